@@ -1,0 +1,43 @@
+# shardnat_add_library(NAME [DEPENDS target...] [TEST_DEPENDS target...])
+#
+# Defines the library shardnat::NAME from the .cc and .proto files of the current directory, and the
+# test NAME_test from its *_test.cc files. Files named *main.cc are left to the caller.
+function(shardnat_add_library name)
+  cmake_parse_arguments(PARSE_ARGV 1 arg "" "" "DEPENDS;TEST_DEPENDS")
+  file(GLOB sources CONFIGURE_DEPENDS *.cc *.h)
+  file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc)
+  file(GLOB schemas CONFIGURE_DEPENDS *.proto)
+  list(FILTER sources EXCLUDE REGEX "(_test|main)\\.cc$")
+
+  set(generated_directory "${PROJECT_BINARY_DIR}/generated")
+  file(MAKE_DIRECTORY "${generated_directory}")
+  foreach(schema IN LISTS schemas)
+    file(RELATIVE_PATH stem "${PROJECT_SOURCE_DIR}/src" "${schema}")
+    cmake_path(REMOVE_EXTENSION stem)
+    set(outputs "${generated_directory}/${stem}.pb.cc" "${generated_directory}/${stem}.pb.h")
+    add_custom_command(
+      OUTPUT ${outputs}
+      COMMAND protobuf::protoc "--cpp_out=${generated_directory}" "-I${PROJECT_SOURCE_DIR}/src"
+              "${schema}"
+      DEPENDS "${schema}")
+    list(APPEND sources ${outputs})
+  endforeach()
+
+  add_library(shardnat_${name} STATIC ${sources})
+  add_library(shardnat::${name} ALIAS shardnat_${name})
+  set_target_properties(shardnat_${name} PROPERTIES LINKER_LANGUAGE CXX)
+  target_include_directories(shardnat_${name} PUBLIC "${PROJECT_SOURCE_DIR}/src"
+                                                     "${PROJECT_SOURCE_DIR}")
+  target_include_directories(shardnat_${name} SYSTEM PUBLIC "${generated_directory}")
+  target_link_libraries(shardnat_${name} PUBLIC ${arg_DEPENDS})
+  if(schemas)
+    target_link_libraries(shardnat_${name} PUBLIC protobuf::libprotobuf)
+  endif()
+
+  if(BUILD_TESTING AND test_sources)
+    add_executable(${name}_test ${test_sources})
+    target_link_libraries(${name}_test PRIVATE shardnat_${name} ${arg_TEST_DEPENDS} GTest::gmock
+                                               GTest::gtest_main)
+    add_test(NAME ${name}_test COMMAND ${name}_test WORKING_DIRECTORY "${PROJECT_SOURCE_DIR}")
+  endif()
+endfunction()
