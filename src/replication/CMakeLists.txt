@@ -1,0 +1,1 @@
+shardnat_add_library(replication DEPENDS shardnat::base)

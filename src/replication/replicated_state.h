@@ -1,0 +1,115 @@
+#pragma once
+
+// The boundary between replication, which knows only opaque records, and a slice's state.
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+
+#include "absl/status/status.h"
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "base/time.h"
+
+namespace shardnat::replication {
+
+// A position in the log of one epoch, from 1. It is local to the owner and never sent.
+using LogIndex = uint64_t;
+
+// The largest log record or snapshot chunk, in bytes.
+inline constexpr size_t kMaxRecordSize = 1280;
+
+// The owner's log, as the state uses it. No method calls back into the state.
+class Log {
+ public:
+  virtual ~Log() = default;
+
+  // Appends `record` (1 to kMaxRecordSize bytes), which describes a change that the caller has
+  // already made to its own table. Never fails: a buddy that is absent or too far behind gets a
+  // snapshot instead, and the index is committed after that.
+  virtual LogIndex Append(Bytes record) = 0;
+
+  // Returns an index that is committed only by an ack of something sent after this call. Its
+  // commit proves that no later owner had acted at the time of the call. The calls of one poll
+  // iteration share one log entry.
+  virtual LogIndex AppendBarrier() = 0;
+
+  // Every replica that the slice record names, or may come to name, holds the log up to this index.
+  virtual LogIndex GetCommitIndex() const = 0;
+
+  // Whether a synchronized buddy is answering, so that a commit can be expected in one round trip.
+  virtual bool HasBuddy() const = 0;
+
+  // Whether to create sessions: HasBuddy(), and the unacked backlog is short. It is false for some
+  // hundred milliseconds after a failure, so a first packet should wait for it before it is
+  // refused.
+  virtual bool CanAdmit() const = 0;
+};
+
+// An incremental scan of the owner's table, which keeps changing between the calls.
+//
+// The receiver gets every record appended since the scan began and every chunk, interleaved in the
+// order in which the owner produced them. So a chunk states the current value of what it covers and
+// overwrites it, and a record can refer to an entry that no chunk has covered yet. The scan covers
+// pending and unconfirmed sessions too.
+class SnapshotReader {
+ public:
+  virtual ~SnapshotReader() = default;
+
+  virtual bool IsFinished() const = 0;
+
+  // Writes the next chunk to `chunk` (kMaxRecordSize bytes) and returns its size. Does at most some
+  // 20 us of work, so it may return 0 before the scan is finished.
+  virtual size_t ReadChunk(Time now, MutableBytes chunk) = 0;
+};
+
+enum class OwnershipCause : uint8_t {
+  kCreation,  // A new slice: the table is empty and every port is free.
+  kHandoff,   // The table holds the whole log of the previous owner, which has stopped.
+  kTakeover,  // The table holds at least every committed record.
+  kReset,     // Both replicas were lost: the table is empty, and every port must be quarantined.
+};
+
+// One slice's sessions, quarantine and ledgers. It has a live table, at first empty, and while a
+// snapshot arrives also a staging table. Each call must return within about 1 ms.
+class ReplicatedState {
+ public:
+  virtual ~ReplicatedState() = default;
+
+  // As owner.
+
+  // `log` is empty, and valid until StopOwning() returns. Sessions left unconfirmed by an earlier
+  // StopOwning() are confirmed by the commit of any index of `log`, such as a barrier's.
+  virtual void StartOwning(Time now, Epoch epoch, OwnershipCause cause, Log& log) = 0;
+
+  // The commit index has risen to `commit_index`. May append.
+  virtual void HandleCommit(Time now, LogIndex commit_index) = 0;
+
+  // At most two readers exist at once, and none outlives the ownership.
+  virtual std::unique_ptr<SnapshotReader> StartSnapshot() = 0;
+
+  // The next owner may or may not hold the records after the commit index, so sessions with such a
+  // Create or Delete must be kept as unconfirmed. Must not append.
+  //
+  // A handoff commits the whole log first, and the next owner's records are then applied to this
+  // table with no snapshot. It is lossless only if packets that still wait (for a map or a grant)
+  // are passed on to the next owner.
+  virtual void StopOwning(Time now) = 0;
+
+  // As buddy or learner. After an error the replica asks the owner for a new snapshot.
+
+  // Applies `record` to the staging table if there is one, and otherwise to the live table.
+  virtual absl::Status ApplyRecord(Time now, Bytes record) = 0;
+
+  // Creates an empty staging table; there is none yet. The live table stays as it is.
+  virtual void StartStaging(Time now) = 0;
+  virtual absl::Status ApplySnapshotChunk(Time now, Bytes chunk) = 0;
+  // Replaces the live table with the staging table.
+  virtual void InstallStaging(Time now) = 0;
+  virtual void DiscardStaging() = 0;
+
+  // Empties the live table. There is no staging table.
+  virtual void Clear() = 0;
+};
+
+}  // namespace shardnat::replication
