@@ -1,0 +1,141 @@
+#include "io/event_loop.h"
+
+#include <sys/eventfd.h>
+
+#include <algorithm>
+
+#include "absl/time/time.h"
+#include "base/ids.h"
+#include "io/clock.h"
+#include "io/system_error.h"
+
+namespace shardnat::io {
+namespace {
+
+// An observation that the inputs are empty is valid for this long. It is well below a failure
+// detector's timeout, so a stalled process cannot mistake its own stall for a peer's silence.
+constexpr Duration kReadinessLifetime = 8ms;
+constexpr Duration kMaxSleep = 1h;
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<EventLoop>> EventLoop::Create() {
+  FileDescriptor epoll(epoll_create1(EPOLL_CLOEXEC));
+  RETURN_IF_ERROR(CheckSystemCall(epoll.Get(), "cannot create an epoll instance"));
+  FileDescriptor event_descriptor(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));
+  RETURN_IF_ERROR(CheckSystemCall(event_descriptor.Get(), "cannot create an eventfd"));
+  std::unique_ptr<EventLoop> loop(new EventLoop(std::move(epoll), std::move(event_descriptor)));
+  RETURN_IF_ERROR(loop->WatchDescriptor(loop->mailbox_.GetDescriptor()));
+  return loop;
+}
+
+EventLoop::EventLoop(FileDescriptor epoll, FileDescriptor event_descriptor)
+    : epoll_(std::move(epoll)), mailbox_(std::move(event_descriptor)) {}
+
+EventLoop::CoreId EventLoop::AddCore(NodeCore& core) {
+  const auto id = static_cast<CoreId>(cores_.size());
+  cores_.push_back({.core = &core});
+  RequestPoll(id);
+  return id;
+}
+
+absl::Status EventLoop::AddTransport(CoreId core, const UdpTransport& transport) {
+  const std::span<const UdpSocket> sockets = transport.GetSockets();
+  for (size_t index = 0; index < sockets.size(); ++index) {
+    RETURN_IF_ERROR(AddInput(core, sockets[index].GetDescriptor(), [this, core, sockets, index] {
+      const InputState state =
+          receive_batch_.ReadSocket(sockets[index], static_cast<SocketIndex>(index));
+      cores_[ToNumber(core)].core->Receive(ReadClock(), receive_batch_.GetDatagrams());
+      return state;
+    }));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status EventLoop::AddInput(CoreId core, int descriptor, Reader reader) {
+  RETURN_IF_ERROR(WatchDescriptor(descriptor));
+  inputs_[descriptor] = {core, std::move(reader)};
+  return absl::OkStatus();
+}
+
+void EventLoop::RemoveInput(int descriptor) {
+  epoll_ctl(epoll_.Get(), EPOLL_CTL_DEL, descriptor, nullptr);
+  inputs_.erase(descriptor);
+}
+
+void EventLoop::RequestPoll(CoreId core) {
+  cores_[ToNumber(core)].poll_time = Time();
+  next_poll_time_ = Time();
+}
+
+void EventLoop::Run() {
+  while (!is_stopped_.load()) RunIteration(kNever);
+}
+
+void EventLoop::RunIteration(Time deadline) {
+  Time readiness_time = ReadClock();
+  const Time wake_time =
+      std::clamp(std::min(deadline, next_poll_time_), readiness_time, readiness_time + kMaxSleep);
+  std::span<const epoll_event> events = WaitForEvents(wake_time - readiness_time);
+  // A long sleep is indistinguishable from a stall after the kernel collected the events.
+  if (const Time now = ReadClock(); now - readiness_time > kReadinessLifetime / 2) {
+    readiness_time = now;
+    events = WaitForEvents(0ns);
+  }
+  for (const epoll_event& event : events) ReadInput(event.data.fd);
+  PollCores(readiness_time);
+}
+
+void EventLoop::Stop() {
+  is_stopped_ = true;
+  mailbox_.WakeReader();
+}
+
+absl::Status EventLoop::WatchDescriptor(int descriptor) {
+  epoll_event event = {.events = EPOLLIN, .data = {.fd = descriptor}};
+  return CheckSystemCall(epoll_ctl(epoll_.Get(), EPOLL_CTL_ADD, descriptor, &event),
+                         "cannot add descriptor {} to the event loop", descriptor);
+}
+
+std::span<const epoll_event> EventLoop::WaitForEvents(Duration timeout) {
+  events_.resize(inputs_.size() + 1);
+  const timespec limit = absl::ToTimespec(absl::FromChrono(timeout));
+  int event_count = epoll_pwait2(epoll_.Get(), events_.data(), events_.size(), &limit, nullptr);
+  // SIGCONT interrupts the wait. A call that does not sleep cannot be interrupted.
+  if (event_count < 0) event_count = epoll_wait(epoll_.Get(), events_.data(), events_.size(), 0);
+  return std::span(events_).first(std::max(event_count, 0));
+}
+
+void EventLoop::ReadInput(int descriptor) {
+  if (descriptor == mailbox_.GetDescriptor()) {
+    mailbox_.RunTask();
+    for (CoreState& state : cores_) state.poll_time = Time();
+    return;
+  }
+  const auto input = inputs_.find(descriptor);
+  if (input == inputs_.end()) return;  // Removed earlier in this iteration.
+  const CoreId core = input->second.core;
+  if (input->second.reader() == InputState::kBacklogged) {
+    cores_[ToNumber(core)].input_state = InputState::kBacklogged;
+  }
+  RequestPoll(core);
+}
+
+void EventLoop::PollCores(Time readiness_time) {
+  next_poll_time_ = kNever;
+  Time now = ReadClock();
+  for (CoreState& state : cores_) {
+    if (state.poll_time <= now) {
+      if (now - readiness_time > kReadinessLifetime) state.input_state = InputState::kBacklogged;
+      const InputState input_state = std::exchange(state.input_state, InputState::kDrained);
+      state.poll_time = state.core->Poll(now, input_state);
+      // The core must learn when the backlog has ended, even if no more input arrives.
+      if (input_state == InputState::kBacklogged) state.poll_time = now;
+      // Poll() may have passed input and a later time to another core.
+      if (&state != &cores_.back()) now = ReadClock();
+    }
+    next_poll_time_ = std::min(next_poll_time_, state.poll_time);
+  }
+}
+
+}  // namespace shardnat::io

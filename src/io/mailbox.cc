@@ -1,0 +1,41 @@
+#include "io/mailbox.h"
+
+#include <sys/eventfd.h>
+
+#include "io/clock.h"
+
+namespace shardnat::io {
+
+absl::Status Mailbox::Post(Task task) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (tasks_.size() >= kMaxTaskCount) {
+      return MakeError(absl::StatusCode::kResourceExhausted,
+                       "the worker thread has {} tasks waiting", tasks_.size());
+    }
+    tasks_.push_back(std::move(task));
+  }
+  WakeReader();
+  return absl::OkStatus();
+}
+
+void Mailbox::WakeReader() { eventfd_write(event_descriptor_.Get(), 1); }
+
+void Mailbox::RunTask() {
+  Task task;
+  {
+    // A preempted thread that holds the mutex must not delay the loop's heartbeats.
+    const std::unique_lock lock(mutex_, std::try_to_lock);
+    if (!lock.owns_lock()) return;
+    if (tasks_.size() <= 1) {
+      eventfd_t wake_count = 0;
+      eventfd_read(event_descriptor_.Get(), &wake_count);
+    }
+    if (tasks_.empty()) return;
+    task = std::move(tasks_.front());
+    tasks_.pop_front();
+  }
+  task(ReadClock());
+}
+
+}  // namespace shardnat::io

@@ -1,0 +1,28 @@
+#include "io/network_namespace.h"
+
+#include <fcntl.h>
+#include <sched.h>
+
+#include <future>
+
+#include "io/file_descriptor.h"
+#include "io/system_error.h"
+
+namespace shardnat::io {
+
+absl::Status RunInNetworkNamespace(const std::string& path,
+                                   const std::function<absl::Status()>& function) {
+  if (path.empty()) return function();
+  const FileDescriptor descriptor(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  RETURN_IF_ERROR(CheckSystemCall(descriptor.Get(), "cannot open network namespace {}", path));
+  // A temporary thread never has to return to the caller's namespace.
+  return std::async(std::launch::async,
+                    [&] {
+                      RETURN_IF_ERROR(CheckSystemCall(setns(descriptor.Get(), CLONE_NEWNET),
+                                                      "cannot enter network namespace {}", path));
+                      return function();
+                    })
+      .get();
+}
+
+}  // namespace shardnat::io

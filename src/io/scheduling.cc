@@ -1,0 +1,30 @@
+#include "io/scheduling.h"
+
+#include <sched.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include "io/system_error.h"
+
+namespace shardnat::io {
+
+absl::Status SetThreadNice(int nice) {
+  return CheckSystemCall(setpriority(PRIO_PROCESS, gettid(), nice),
+                         "cannot set the nice value to {}", nice);
+}
+
+absl::Status SetThreadRealtimePriority(int priority) {
+  const sched_param parameters = {.sched_priority = priority};
+  return CheckSystemCall(sched_setscheduler(0, SCHED_RR, &parameters),
+                         "cannot set the real-time priority to {}", priority);
+}
+
+absl::Status PinThreadToCpu(int cpu) {
+  cpu_set_t cpus;
+  CPU_ZERO(&cpus);
+  CPU_SET(cpu, &cpus);
+  return CheckSystemCall(sched_setaffinity(0, sizeof(cpus), &cpus), "cannot pin a thread to CPU {}",
+                         cpu);
+}
+
+}  // namespace shardnat::io

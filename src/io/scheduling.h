@@ -1,0 +1,15 @@
+#pragma once
+
+#include "absl/status/status.h"
+
+namespace shardnat::io {
+
+// Each function applies to the calling thread and to the threads that it creates later.
+
+// `nice` is from -20 (the highest priority) to 19. A negative value needs CAP_SYS_NICE.
+absl::Status SetThreadNice(int nice);
+// Selects SCHED_RR with `priority` from 1 to 99. Needs CAP_SYS_NICE.
+absl::Status SetThreadRealtimePriority(int priority);
+absl::Status PinThreadToCpu(int cpu);
+
+}  // namespace shardnat::io

@@ -1,0 +1,181 @@
+#include "io/udp_socket.h"
+
+#include <linux/sock_diag.h>
+#include <netinet/udp.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/ids.h"
+#include "io/socket_address.h"
+#include "io/system_error.h"
+
+namespace shardnat::io {
+namespace {
+
+constexpr size_t kTrainsPerCall = 64;
+
+struct OutgoingMessage {
+  sockaddr_in destination;
+  iovec vector;
+  alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(uint16_t))> control;
+};
+
+int SetOption(int descriptor, int level, int name, int value) {
+  return setsockopt(descriptor, level, name, &value, sizeof(value));
+}
+
+int SetBufferSize(int descriptor, int privileged_option, int option, int byte_count) {
+  if (SetOption(descriptor, SOL_SOCKET, privileged_option, byte_count) == 0) return 0;
+  return SetOption(descriptor, SOL_SOCKET, option, byte_count);
+}
+
+msghdr BuildHeader(const DatagramTrain& train, OutgoingMessage& message) {
+  message = {.destination = ToSocketAddress(train.destination),
+             .vector = {const_cast<uint8_t*>(train.bytes.data()), train.bytes.size()}};
+  msghdr header = {.msg_name = &message.destination,
+                   .msg_namelen = sizeof(message.destination),
+                   .msg_iov = &message.vector,
+                   .msg_iovlen = 1};
+  if (train.bytes.size() > train.segment_size) {
+    header.msg_control = message.control.data();
+    header.msg_controllen = message.control.size();
+    cmsghdr* control = CMSG_FIRSTHDR(&header);
+    control->cmsg_len = CMSG_LEN(sizeof(uint16_t));
+    control->cmsg_level = SOL_UDP;
+    control->cmsg_type = UDP_SEGMENT;
+    StoreUnaligned(CMSG_DATA(control), train.segment_size);
+  }
+  return header;
+}
+
+// Returns the size of the datagrams that GRO coalesced into `message`.
+size_t GetSegmentSize(const mmsghdr& message) {
+  const cmsghdr* control = CMSG_FIRSTHDR(&message.msg_hdr);
+  if (control == nullptr) return message.msg_len;
+  return LoadUnaligned<int>(CMSG_DATA(control));
+}
+
+}  // namespace
+
+std::string_view GetName(SocketCounter counter) {
+  constexpr std::array<std::string_view, ToNumber(SocketCounter::kCount)> kNames = {
+      "socket_send_buffer_full", "socket_send_failed"};
+  return kNames[ToNumber(counter)];
+}
+
+absl::StatusOr<UdpSocket> UdpSocket::Open(Endpoint local, int buffer_bytes) {
+  const std::string name = ToString(local);
+  FileDescriptor owner(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  const int descriptor = owner.Get();
+  RETURN_IF_ERROR(CheckSystemCall(descriptor, "cannot create a UDP socket for {}", name));
+  RETURN_IF_ERROR(
+      CheckSystemCall(SetOption(descriptor, SOL_UDP, UDP_GRO, 1), "cannot enable UDP_GRO"));
+  // Sets DF and ignores path MTU updates, which unauthenticated ICMP errors could lower.
+  RETURN_IF_ERROR(CheckSystemCall(SetOption(descriptor, SOL_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE),
+                                  "cannot set IP_MTU_DISCOVER"));
+  RETURN_IF_ERROR(
+      CheckSystemCall(SetBufferSize(descriptor, SO_RCVBUFFORCE, SO_RCVBUF, buffer_bytes),
+                      "cannot set SO_RCVBUF to {}", buffer_bytes));
+  RETURN_IF_ERROR(
+      CheckSystemCall(SetBufferSize(descriptor, SO_SNDBUFFORCE, SO_SNDBUF, buffer_bytes),
+                      "cannot set SO_SNDBUF to {}", buffer_bytes));
+
+  sockaddr_in address = ToSocketAddress(local);
+  socklen_t address_size = sizeof(address);
+  auto* generic_address = reinterpret_cast<sockaddr*>(&address);
+  RETURN_IF_ERROR(CheckSystemCall(bind(descriptor, generic_address, address_size),
+                                  "cannot bind a UDP socket to {}", name));
+  RETURN_IF_ERROR(CheckSystemCall(getsockname(descriptor, generic_address, &address_size),
+                                  "cannot read the address of the socket bound to {}", name));
+  return UdpSocket(std::move(owner), ToEndpoint(address));
+}
+
+void UdpSocket::Send(std::span<const DatagramTrain> trains) {
+  std::array<OutgoingMessage, kTrainsPerCall> messages;
+  std::array<mmsghdr, kTrainsPerCall> headers;
+  while (!trains.empty()) {
+    const size_t train_count = std::min(trains.size(), kTrainsPerCall);
+    for (size_t index = 0; index < train_count; ++index) {
+      headers[index] = {BuildHeader(trains[index], messages[index]), 0};
+    }
+    for (size_t index = 0; index < train_count;) {
+      const int sent_count = sendmmsg(descriptor_.Get(), &headers[index], train_count - index, 0);
+      if (sent_count <= 0) {
+        counters_.Add(errno == EAGAIN ? SocketCounter::kSendBufferFull
+                                      : SocketCounter::kSendFailed);
+      }
+      index += std::max(sent_count, 1);
+    }
+    trains = trains.subspan(train_count);
+  }
+}
+
+void UdpSocket::AddDropCounters(CounterMap& total) const {
+  counters_.AddTo(total);
+  std::array<uint32_t, SK_MEMINFO_VARS> values{};
+  socklen_t size = sizeof(values);
+  getsockopt(descriptor_.Get(), SOL_SOCKET, SO_MEMINFO, values.data(), &size);
+  total["socket_receive_buffer_full"] += values[SK_MEMINFO_DROPS];
+}
+
+// The payloads stay uninitialized, so that only the pages in use become resident.
+ReceiveBatch::ReceiveBatch() : messages_(new Message[kMessageCount]) {
+  for (size_t index = 0; index < kMessageCount; ++index) ResetHeader(index);
+}
+
+void ReceiveBatch::ResetHeader(size_t index) {
+  Message& message = messages_[index];
+  message.vector = {message.payload.data(), message.payload.size()};
+  headers_[index].msg_hdr = {.msg_name = &message.source,
+                             .msg_namelen = sizeof(message.source),
+                             .msg_iov = &message.vector,
+                             .msg_iovlen = 1,
+                             .msg_control = message.control.data(),
+                             .msg_controllen = message.control.size()};
+}
+
+InputState ReceiveBatch::ReadSocket(const UdpSocket& socket, SocketIndex socket_index) {
+  datagrams_.clear();
+  const size_t message_count =
+      std::max(0, recvmmsg(socket.GetDescriptor(), headers_.data(), kMessageCount, 0, nullptr));
+  for (size_t index = 0; index < message_count; ++index) {
+    const Endpoint source = ToEndpoint(messages_[index].source);
+    const size_t segment_size = GetSegmentSize(headers_[index]);
+    MutableBytes remaining(messages_[index].payload.data(), headers_[index].msg_len);
+    while (!remaining.empty()) {
+      const size_t size = std::min(segment_size, remaining.size());
+      datagrams_.push_back({source, socket_index, remaining.first(size)});
+      remaining = remaining.subspan(size);
+    }
+    ResetHeader(index);
+  }
+  return message_count == kMessageCount ? InputState::kBacklogged : InputState::kDrained;
+}
+
+absl::StatusOr<std::unique_ptr<UdpTransport>> UdpTransport::Open(
+    const std::vector<Endpoint>& endpoints, int buffer_bytes) {
+  std::vector<UdpSocket> sockets;
+  for (const Endpoint endpoint : endpoints) {
+    ASSIGN_OR_RETURN(UdpSocket socket, UdpSocket::Open(endpoint, buffer_bytes));
+    sockets.push_back(std::move(socket));
+  }
+  return std::make_unique<UdpTransport>(std::move(sockets));
+}
+
+void UdpTransport::Send(std::span<const DatagramTrain> trains) {
+  while (!trains.empty()) {
+    const SocketIndex socket = trains.front().socket;
+    SHARDNAT_CHECK(ToNumber(socket) < sockets_.size());
+    size_t train_count = 1;
+    while (train_count < trains.size() && trains[train_count].socket == socket) ++train_count;
+    sockets_[ToNumber(socket)].Send(trains.first(train_count));
+    trains = trains.subspan(train_count);
+  }
+}
+
+void UdpTransport::AddDropCounters(CounterMap& total) const {
+  for (const UdpSocket& socket : sockets_) socket.AddDropCounters(total);
+}
+
+}  // namespace shardnat::io
