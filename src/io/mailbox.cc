@@ -2,6 +2,10 @@
 
 #include <sys/eventfd.h>
 
+#include <atomic>
+#include <future>
+#include <memory>
+
 #include "io/clock.h"
 
 namespace shardnat::io {
@@ -16,6 +20,27 @@ absl::Status Mailbox::Post(Task task) {
     tasks_.push_back(std::move(task));
   }
   WakeReader();
+  return absl::OkStatus();
+}
+
+absl::Status Mailbox::Call(const Task& task, Duration timeout) {
+  struct CallState {
+    std::atomic_flag is_decided;  // Set by the start of the task or by its cancellation.
+    std::promise<void> completion;
+  };
+  const auto state = std::make_shared<CallState>();
+  const std::future<void> completion = state->completion.get_future();
+  RETURN_IF_ERROR(Post([state, &task](Time now) {
+    if (state->is_decided.test_and_set()) return;
+    task(now);
+    state->completion.set_value();
+  }));
+  if (completion.wait_for(timeout) != std::future_status::ready &&
+      !state->is_decided.test_and_set()) {
+    return MakeError(absl::StatusCode::kDeadlineExceeded,
+                     "the worker thread did not answer within {}", FormatDuration(timeout));
+  }
+  completion.wait();
   return absl::OkStatus();
 }
 

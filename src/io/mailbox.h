@@ -2,27 +2,13 @@
 
 #include <deque>
 #include <functional>
-#include <future>
-#include <memory>
 #include <mutex>
-#include <type_traits>
 
 #include "base/node_core.h"
 #include "base/status.h"
 #include "io/file_descriptor.h"
 
 namespace shardnat::io {
-
-// What Mailbox::Call() returns for a function that returns Result: absl::Status for void and
-// absl::Status, and absl::StatusOr<T> for T and absl::StatusOr<T>.
-template <typename Result>
-struct CallResult : std::type_identity<absl::StatusOr<Result>> {};
-template <typename Value>
-struct CallResult<absl::StatusOr<Value>> : std::type_identity<absl::StatusOr<Value>> {};
-template <>
-struct CallResult<absl::Status> : std::type_identity<absl::Status> {};
-template <>
-struct CallResult<void> : std::type_identity<absl::Status> {};
 
 // Runs closures from any thread on the thread of an event loop, in order.
 class Mailbox {
@@ -38,23 +24,9 @@ class Mailbox {
   // Thread-safe. Fails if kMaxTaskCount tasks are waiting.
   absl::Status Post(Task task);
 
-  // Runs `function(now)` and waits for its result. Must not be called on the loop's thread. After
-  // a timeout the function still runs later, so it must not refer to the caller's stack.
-  template <typename Function, typename Result = std::invoke_result_t<Function, Time>>
-  typename CallResult<Result>::type Call(Function function, Duration timeout) {
-    auto task = std::make_shared<std::packaged_task<Result(Time)>>(std::move(function));
-    std::future<Result> result = task->get_future();
-    RETURN_IF_ERROR(Post([task](Time now) { (*task)(now); }));
-    if (result.wait_for(timeout) != std::future_status::ready) {
-      return MakeError(absl::StatusCode::kDeadlineExceeded,
-                       "the worker thread did not answer within {}", FormatDuration(timeout));
-    }
-    if constexpr (std::is_void_v<Result>) {
-      return absl::OkStatus();
-    } else {
-      return result.get();
-    }
-  }
+  // Runs `task` and waits for it. Fails if it has not started within `timeout`; it then never runs,
+  // so it may refer to the caller's stack. Must not be called on the loop's thread.
+  absl::Status Call(const Task& task, Duration timeout);
 
   // The remaining methods are for the event loop.
 
