@@ -1,0 +1,15 @@
+#include "cli/commands/commands.h"
+
+namespace shardnat::cli {
+namespace {
+
+void AddAllCommands(CLI::App& root) {
+  root.set_version_flag("--version", "shardnat " SHARDNAT_VERSION);
+}
+
+}  // namespace
+}  // namespace shardnat::cli
+
+int main(int argc, char** argv) {
+  return shardnat::cli::RunCommandLine(shardnat::cli::AddAllCommands, argc, argv);
+}

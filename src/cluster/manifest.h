@@ -1,0 +1,97 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <map>
+#include <set>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "base/address.h"
+#include "cluster/cluster_options.h"
+#include "os/process.h"
+
+namespace shardnat::cluster {
+
+inline constexpr uint16_t kFabricPort = 7400;  // The base UDP port of every node.
+inline constexpr uint16_t kAdminPort = 7399;
+inline constexpr uint16_t kEtcdClientPort = 2379;
+inline constexpr uint16_t kEtcdPeerPort = 2380;
+
+enum class MachineKind : uint8_t {
+  kOperator,  // "operator": holds the underlay's parent device; commands reach etcd from here.
+  kEtcd,
+  kRouter,
+  kShard,
+  kHost,
+  kUpstream,  // "internet": the servers, and the upstream peer that connects them to the routers.
+  kGuest,     // Runs no process of the cluster's.
+};
+
+// A network namespace on the underlay, and the node in it.
+struct Machine {
+  std::string name;  // "shard-0", "etcd-2", "internet".
+  MachineKind kind = MachineKind::kGuest;
+  int index = 0;  // The number in the name.
+  Ipv4Address address;
+  std::filesystem::path network_namespace;  // Its underlay device is eth0.
+  os::ProcessIdentity process;              // The latest run of its node.
+
+  Endpoint GetFabricEndpoint() const { return {address, kFabricPort}; }
+  bool RunsNode() const { return kind != MachineKind::kOperator && kind != MachineKind::kGuest; }
+};
+
+// A network namespace whose only device is a TUN device of a host agent.
+struct Vm {
+  std::string name;  // "vm-TENANT-HOST".
+  VmId id{};         // Below 2^32.
+  TenantId tenant{};
+  HostId host{};
+  Ipv4Address address;  // 10.0.0.2 on host-0, and so on.
+  std::filesystem::path network_namespace;
+};
+
+enum class CutId : uint32_t {};
+
+// The description of a local cluster, as stored in its state directory.
+struct Manifest {
+  std::filesystem::path state_directory;  // Absolute.
+  std::string namespace_prefix;           // Unique to this cluster.
+  ClusterOptions options;
+  std::vector<Machine> machines;
+  std::map<CutId, std::set<std::string>> cuts;  // The machines that hold each cut's rules.
+  uint32_t next_cut_number = 1;
+
+  // Appends a machine with the next index and address. Only guests need a `name`.
+  Machine& AddMachine(MachineKind kind, std::string_view name = "");
+  // The error lists the valid names.
+  absl::StatusOr<Machine> FindMachine(std::string_view name) const;
+  std::vector<Machine> GetMachines(MachineKind kind) const;
+  std::vector<Vm> GetVms() const;
+  // The namespace file of a machine or a VM.
+  absl::StatusOr<std::filesystem::path> FindNamespace(std::string_view name) const;
+
+  std::filesystem::path GetClusterKeyPath() const { return GetNodesDirectory() / "cluster.key"; }
+  std::filesystem::path GetAdminTokenPath() const { return GetNodesDirectory() / "admin.token"; }
+  std::filesystem::path GetNodesDirectory() const { return state_directory / "nodes"; }
+  // Holds the node's configuration, admin socket and data.
+  std::filesystem::path GetNodeDirectory(const Machine& machine) const {
+    return GetNodesDirectory() / machine.name;
+  }
+  std::filesystem::path GetLogPath(const Machine& machine) const {
+    return state_directory / "logs" / (machine.name + ".log");
+  }
+};
+
+// Lays out a new cluster. `options` must be valid.
+Manifest CreateManifest(const std::filesystem::path& state_directory,
+                        const ClusterOptions& options);
+
+std::filesystem::path GetManifestPath(const std::filesystem::path& state_directory);
+// Returns kNotFound if the directory holds no cluster.
+absl::StatusOr<Manifest> LoadManifest(const std::filesystem::path& state_directory);
+absl::Status SaveManifest(const Manifest& manifest);
+
+}  // namespace shardnat::cluster

@@ -1,0 +1,1 @@
+shardnat_add_library(operations DEPENDS shardnat::os nlohmann_json::nlohmann_json)

@@ -1,0 +1,73 @@
+#include "os/file.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <array>
+#include <cerrno>
+#include <cstdio>
+#include <cstdlib>
+
+#include "io/system_error.h"
+
+namespace shardnat::os {
+
+absl::StatusOr<io::FileDescriptor> OpenFile(const std::filesystem::path& path, int flags,
+                                            mode_t mode) {
+  io::FileDescriptor file(open(path.c_str(), flags | O_CLOEXEC, mode));
+  RETURN_IF_ERROR(io::CheckSystemCall(file.Get(), "cannot open {}", path.native()));
+  return file;
+}
+
+absl::StatusOr<std::string> ReadFile(const std::filesystem::path& path, size_t max_byte_count) {
+  ASSIGN_OR_RETURN(const io::FileDescriptor file, OpenFile(path, O_RDONLY));
+  std::string content;
+  std::array<char, 16'384> buffer;
+  while (content.size() <= max_byte_count) {
+    const ssize_t byte_count = TEMP_FAILURE_RETRY(read(file.Get(), buffer.data(), buffer.size()));
+    RETURN_IF_ERROR(io::CheckSystemCall(byte_count, "cannot read {}", path.native()));
+    if (byte_count == 0) return content;
+    content.append(buffer.data(), byte_count);
+  }
+  return MakeInvalidArgument("{} is larger than {} bytes", path.native(), max_byte_count);
+}
+
+absl::Status WriteAll(const io::FileDescriptor& file, std::string_view content,
+                      std::string_view name) {
+  while (!content.empty()) {
+    const ssize_t byte_count =
+        TEMP_FAILURE_RETRY(write(file.Get(), content.data(), content.size()));
+    RETURN_IF_ERROR(io::CheckSystemCall(byte_count, "cannot write {}", name));
+    content.remove_prefix(byte_count);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status WriteFileAtomically(const std::filesystem::path& path, std::string_view content,
+                                 mode_t mode) {
+  std::string temporary_path = path.native() + ".XXXXXX";
+  const io::FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
+  RETURN_IF_ERROR(io::CheckSystemCall(file.Get(), "cannot create {}", path.native()));
+  absl::Status status = WriteAll(file, content, path.native());
+  const auto check_result = [&](int result) {
+    status = io::CheckSystemCall(result, "cannot write {}", path.native());
+  };
+  if (status.ok()) check_result(fchmod(file.Get(), mode));
+  if (status.ok()) check_result(fsync(file.Get()));
+  if (status.ok()) check_result(rename(temporary_path.c_str(), path.c_str()));
+  if (!status.ok()) unlink(temporary_path.c_str());
+  return status;
+}
+
+absl::Status CreateDirectories(const std::filesystem::path& path) {
+  std::error_code error;
+  std::filesystem::create_directories(path, error);
+  if (!error) return absl::OkStatus();
+  return absl::ErrnoToStatus(error.value(), "cannot create the directory " + path.native());
+}
+
+std::filesystem::path GetDescriptorPath(const io::FileDescriptor& file) {
+  return fmt::format("/proc/self/fd/{}", file.Get());
+}
+
+}  // namespace shardnat::os
