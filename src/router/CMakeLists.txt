@@ -1,0 +1,1 @@
+shardnat_add_library(router DEPENDS shardnat::wire)

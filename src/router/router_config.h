@@ -1,0 +1,32 @@
+#pragma once
+
+#include <vector>
+
+#include "absl/status/status.h"
+#include "base/address.h"
+#include "wire/keys.h"
+#include "wire/link_settings.h"
+#include "wire/peer.h"
+
+namespace shardnat::router {
+
+struct RouterConfig {
+  RouterId id{};
+  std::vector<wire::RouterAddress> routers;  // Every router, including this one.
+  wire::KeyRing cluster_keys;
+  wire::LinkSettings link;
+
+  // The underlay and admin networks. Tenant packets reach neither these, nor the addresses in
+  // `routers`, nor special-purpose addresses.
+  std::vector<Ipv4Prefix> blocked_destinations;
+
+  // How long packets of a slice's previous epoch still pass the fence. At most 1 s, and it must be
+  // far shorter than the port quarantine.
+  Duration fence_grace = 250ms;
+  // The bound on the frames that wait for a next hop, for each worker.
+  size_t hold_queue_bytes = size_t{16} << 20;
+};
+
+absl::Status ValidateRouterConfig(const RouterConfig& config);
+
+}  // namespace shardnat::router

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "base/address.h"
+#include "base/counters.h"
+#include "base/ids.h"
+#include "wire/link_status.h"
+
+namespace shardnat::router {
+
+enum class RouterCounter : uint8_t {
+  kFramesToShards,
+  kFramesToHosts,
+  kPacketsToUplink,
+  kFramesToPeerRouters,
+  kFramesHeld,
+  kCount,
+};
+std::string_view GetName(RouterCounter counter);
+
+enum class RouterDrop : uint8_t {
+  kFencedPacket,
+  kFencedAnnouncement,
+  kForbiddenFrame,  // The sender's kind may not send this frame type.
+  kMalformedMessage,
+  kInvalidAttachment,
+  kNotAttached,
+  kSpoofedSource,
+  kBlockedDestination,
+  kMalformedPacket,
+  kPacketTooBig,
+  kStaleDevicePacket,
+  kNoRoute,
+  kNoUplink,
+  kVmUnreachable,
+  kHoldQueueFull,
+  kShardCongested,
+  kCount,
+};
+std::string_view GetName(RouterDrop drop);
+
+struct RouteStatus {
+  SliceId slice{};
+  Ipv4Prefix prefix;
+  Epoch epoch = 0;
+  std::optional<ShardId> owner;  // Empty unless reachable, as is `backup`.
+  std::optional<ShardId> backup;
+};
+
+struct RouterStatus {
+  bool is_ready = false;  // Has a route and is not shutting down.
+  bool has_uplink = false;
+  MapVersion map_version = 0;
+  std::vector<RouteStatus> routes;  // Ordered by slice.
+  size_t host_count = 0;            // Hosts whose link to this worker is up.
+  size_t stale_host_count = 0;      // Those among them that use a map older than `map_version`.
+  size_t attached_vm_count = 0;     // VMs registered with this worker.
+  size_t known_vm_count = 0;        // VMs registered with any router.
+  CounterMap counters;              // By RouterCounter.
+  CounterMap drops;                 // By RouterDrop.
+  wire::LinkSetStatus links;
+};
+
+}  // namespace shardnat::router

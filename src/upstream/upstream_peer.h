@@ -1,0 +1,54 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "absl/status/status.h"
+#include "base/node_core.h"
+#include "base/packet_sink.h"
+#include "base/random.h"
+#include "wire/link_set.h"
+
+namespace shardnat::upstream {
+
+struct UpstreamConfig {
+  uint32_t id = 0;  // Unique among a cluster's upstream peers, together with `worker_index`.
+  int worker_index = 0;
+  std::vector<wire::RouterAddress> routers;  // The peer links to every worker of each.
+  wire::KeyRing upstream_keys;               // See wire::DeriveNodeKeys().
+  wire::LinkSettings link;
+  // The destinations that this peer reaches. Routers use the longest match, and hash the address
+  // pair among peers that announce the same prefix.
+  std::vector<Ipv4Prefix> prefixes;
+};
+
+absl::Status ValidateUpstreamConfig(const UpstreamConfig& config);
+
+struct UpstreamStatus {
+  bool is_ready = false;  // Has a ready router.
+  CounterMap counters;
+  CounterMap drops;
+  wire::LinkSetStatus links;
+};
+
+// The internet side of the routers' uplink: receives translated packets from every router, and
+// spreads replies over the routers that are alive.
+class UpstreamPeer final : public NodeCore {
+ public:
+  // `config` must be valid. The references must outlive the peer. `internet` may call
+  // ReceiveFromInternet().
+  UpstreamPeer(const UpstreamConfig& config, Random random, DatagramSender& sender,
+               EventSink& events, PacketSink& internet);
+
+  void SetKeys(wire::KeyRing upstream_keys);
+
+  void Receive(Time now, std::span<const Datagram> datagrams) override;
+  // An input call with plain IPv4 packets for public addresses. A packet over the tunnel MTU is
+  // fragmented, or answered with an ICMP error if it forbids that.
+  void ReceiveFromInternet(Time now, std::span<const Bytes> packets);
+  Time Poll(Time now, InputState input_state) override;
+
+  UpstreamStatus GetStatus() const;
+};
+
+}  // namespace shardnat::upstream

@@ -1,0 +1,184 @@
+#pragma once
+
+// The frames that datagrams bundle. A frame's body is a fixed header followed by a payload. The
+// wire form of a header is its first kWireSize bytes in memory, which contain no padding.
+
+#include <array>
+#include <bit>
+#include <cstdint>
+#include <cstring>
+
+#include "base/address.h"
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "wire/peer.h"
+
+namespace shardnat::wire {
+
+static_assert(std::endian::native == std::endian::little, "The wire format is little-endian");
+
+enum class FrameType : uint8_t {
+  // Forwarded by routers. The payload is an IPv4 packet.
+  kOutbound,
+  kLookup,
+  kInbound,
+  kEgress,
+  kDelivery,
+  // Forwarded by routers.
+  kRedirect,
+  kSliceMessage,
+  // Between the two ends of a link. The body has no header and is opaque to this library.
+  kReplication,
+  kPlacementMap,
+  kDirectory,
+  // Consumed by the link itself.
+  kStateChunk,
+  kStateAck,
+  kCount,
+};
+
+constexpr bool HasPacket(FrameType type) { return type <= FrameType::kDelivery; }
+constexpr bool IsForwarded(FrameType type) { return type <= FrameType::kSliceMessage; }
+
+// The destination of an outbound frame from a host that has no placement map.
+inline constexpr SliceId kAnySlice{0xffff};
+
+// Host to slice. The router has checked `vm`, `tenant` and the packet's source address against the
+// attachment. If `slice` has no route, the router replaces it with a slice that has one.
+struct OutboundHeader {
+  static constexpr FrameType kType = FrameType::kOutbound;
+  static constexpr size_t kWireSize = 20;
+
+  VmId vm{};
+  TenantId tenant{};
+  MapVersion map_version = 0;  // As the host claims; 0 if it has no map.
+  SliceId slice{};
+  RouterWorkerId ingress = kNoRouterWorker;  // Set by the router that the host sent to.
+};
+
+// Slice to slice: an outbound packet in search of its session. Routers read only `slice`, `tenant`.
+struct LookupHeader {
+  static constexpr FrameType kType = FrameType::kLookup;
+  static constexpr size_t kWireSize = 39;
+  static constexpr size_t kMaxRouteLength = 8;
+
+  VmId vm{};
+  TenantId tenant{};
+  MapVersion map_version = 0;
+  SliceId slice{};  // The destination.
+  RouterWorkerId ingress = kNoRouterWorker;
+  std::array<SliceId, kMaxRouteLength> route{};  // The slices to visit after `slice`.
+  uint8_t route_length = 0;                      // At most kMaxRouteLength in a received frame.
+  uint8_t flags = 0;                             // Defined by the slices.
+  uint8_t hop_count = 0;                         // Maintained by the slices.
+};
+
+// Uplink to slice. The router sets `slice` from the packet's destination address.
+struct InboundHeader {
+  static constexpr FrameType kType = FrameType::kInbound;
+  static constexpr size_t kWireSize = 2;
+
+  SliceId slice = kAnySlice;
+};
+
+// Slice to uplink, subject to the epoch fence. The packet's source must be in the slice's prefix.
+struct EgressHeader {
+  static constexpr FrameType kType = FrameType::kEgress;
+  static constexpr size_t kWireSize = 6;
+
+  Epoch epoch = 0;
+  SliceId slice{};  // The sender.
+};
+
+// Slice to VM, subject to the epoch fence. The packet's destination must be the VM's address.
+struct DeliveryHeader {
+  static constexpr FrameType kType = FrameType::kDelivery;
+  static constexpr size_t kWireSize = 20;
+
+  VmId vm{};
+  TenantId tenant{};
+  Epoch epoch = 0;
+  SliceId slice{};                           // The sender.
+  RouterWorkerId ingress = kNoRouterWorker;  // Through which the VM last sent, if known.
+};
+
+// Slice to a VM's host: `slice` has the session of this flow. No payload.
+struct RedirectHeader {
+  static constexpr FrameType kType = FrameType::kRedirect;
+  static constexpr size_t kWireSize = 19;
+
+  VmId vm{};
+  Ipv4Address remote_address;
+  uint16_t inside_port = 0;  // The ports and `protocol` are those of the flow's key.
+  uint16_t remote_port = 0;
+  SliceId slice{};
+  uint8_t protocol = 0;
+};
+
+// Slice to slice, with an opaque payload. May be lost, reordered or duplicated.
+struct SliceMessageHeader {
+  static constexpr FrameType kType = FrameType::kSliceMessage;
+  static constexpr size_t kWireSize = 4;
+
+  SliceId slice{};  // The destination.
+  SliceId source{};
+};
+
+// A view of one frame. In a received frame, `body` is at least as long as the header of `type`,
+// plus kMinPacketSize if HasPacket(type).
+struct Frame {
+  FrameType type = FrameType::kCount;
+  uint8_t pass_count = 0;  // How often one router has passed the frame to another.
+  MutableBytes body;
+
+  // Header::kType must equal `type` in these three methods.
+  template <typename Header>
+  Header GetHeader() const {
+    Header header;
+    std::memcpy(static_cast<void*>(&header), body.data(), Header::kWireSize);
+    return header;
+  }
+  template <typename Header>
+  void SetHeader(const Header& header) const {
+    std::memcpy(body.data(), &header, Header::kWireSize);
+  }
+  template <typename Header>
+  MutableBytes GetPayload() const {
+    return body.subspan(Header::kWireSize);
+  }
+};
+
+// Returns the slice that `frame` is addressed to, or kAnySlice if its type has no such address.
+inline SliceId GetDestinationSlice(const Frame& frame) {
+  switch (frame.type) {
+    case FrameType::kOutbound:
+      return frame.GetHeader<OutboundHeader>().slice;
+    case FrameType::kLookup:
+      return frame.GetHeader<LookupHeader>().slice;
+    case FrameType::kInbound:
+      return frame.GetHeader<InboundHeader>().slice;
+    case FrameType::kSliceMessage:
+      return frame.GetHeader<SliceMessageHeader>().slice;
+    default:
+      return kAnySlice;
+  }
+}
+
+inline constexpr size_t kMinPacketSize = 20;       // An IPv4 header.
+inline constexpr size_t kUnderlayHeaderSize = 28;  // IPv4 and UDP.
+inline constexpr size_t kDatagramOverhead = 28;    // The datagram header and authentication tag.
+inline constexpr size_t kFramePrefixSize = 4;      // Type, pass count and body size.
+
+// The largest frame body, and so the largest opaque message: 1,440 bytes at an MTU of 1,500.
+constexpr size_t GetMaxBodySize(size_t underlay_mtu) {
+  return underlay_mtu - kUnderlayHeaderSize - kDatagramOverhead - kFramePrefixSize;
+}
+
+// The largest packet that fits in every frame type, and so the VMs' MTU: 1,400 bytes at 1,500.
+constexpr size_t GetTunnelMtu(size_t underlay_mtu) {
+  constexpr size_t kMaxHeaderSize = 40;
+  static_assert(LookupHeader::kWireSize <= kMaxHeaderSize);
+  return GetMaxBodySize(underlay_mtu) - kMaxHeaderSize;
+}
+
+}  // namespace shardnat::wire

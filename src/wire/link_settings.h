@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstddef>
+
+#include "absl/status/status.h"
+#include "base/time.h"
+
+namespace shardnat::wire {
+
+// A packet that was queued for longer is discarded: its port may belong to another flow by now.
+inline constexpr Duration kMaxPacketAge = 1s;
+
+// A link is down after `miss_count` intervals of silence.
+struct HeartbeatSettings {
+  Duration interval{};  // 1 ms to 250 ms.
+  int miss_count = 0;   // 2 to 1,000.
+
+  Duration GetTimeout() const { return interval * miss_count; }
+  bool operator==(const HeartbeatSettings&) const = default;
+};
+
+// Must be the same on every node of a cluster.
+struct LinkSettings {
+  size_t underlay_mtu = 1500;                   // 1,380 to 65,535.
+  HeartbeatSettings shard_heartbeat{15ms, 4};   // For links with a shard at either end.
+  HeartbeatSettings host_heartbeat{100ms, 3};   // For all other links.
+  size_t replay_ring_bytes = size_t{32} << 20;  // The bound for each link to a shard.
+
+  bool operator==(const LinkSettings&) const = default;
+};
+
+absl::Status ValidateLinkSettings(const LinkSettings& settings);
+
+}  // namespace shardnat::wire

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <span>
+
+#include "wire/link_set.h"
+#include "wire/route_messages.h"
+
+namespace shardnat::wire {
+
+// A shard worker's side of routing: links to every router worker, reliable announcements, and the
+// routers' reports on the announced slices.
+class RouteAnnouncer {
+ public:
+  // Connects `links`, which must outlive the announcer, to every worker of `routers`.
+  RouteAnnouncer(LinkSet& links, std::span<const RouterAddress> routers);
+
+  // Must be called from LinkHandler::OnLinkChange() for every link to a router.
+  void HandleLinkChange(Link& link);
+
+  // Replaces the announcement of its slice. Both methods are cheap when they change nothing. An
+  // owner's withdrawal makes routers report it lost, so in a handoff it keeps announcing until it
+  // can announce itself as the backup of the next epoch.
+  void Announce(const Announcement& announcement);
+  void Withdraw(SliceId slice);
+
+  // Whether most reachable router workers have lost the owner of `slice` at `epoch`: it is silent,
+  // has restarted or withdrawn, or is degraded while the backup is not. Routers report only on
+  // slices that this worker announces.
+  bool IsOwnerLost(SliceId slice, Epoch epoch) const;
+  // Whether a reachable router worker forwards `slice` directly to its owner at `epoch`.
+  bool IsRouted(SliceId slice, Epoch epoch) const;
+  // The highest epoch of `slice` that a reachable router worker reports, or 0.
+  Epoch GetHighestEpoch(SliceId slice) const;
+  // Whether a link to a router is up and not degraded.
+  bool HasHealthyRouter() const;
+
+  // Returns the link to `preferred` if it is healthy, otherwise another link chosen by the value of
+  // `preferred`, or null if none is up. Pass the flow's ingress for every frame of a flow.
+  Link* SelectLink(RouterWorkerId preferred) const;
+};
+
+}  // namespace shardnat::wire
