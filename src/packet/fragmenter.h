@@ -1,0 +1,27 @@
+#pragma once
+
+#include <algorithm>
+
+#include "absl/functional/function_ref.h"
+#include "packet/packet_view.h"
+
+namespace shardnat::packet {
+
+// Splits the valid IP packet or fragment `packet` into fragments of at most `mtu` bytes (68 if
+// `mtu` is lower), in order. The bytes are valid only during the call of `emit`. The Don't Fragment
+// flag is copied, not obeyed.
+void SplitIntoFragments(Bytes packet, size_t mtu, absl::FunctionRef<void(Bytes)> emit);
+
+// Calls `emit(Bytes)` with the current bytes of `packet`, or with their fragments if they exceed
+// `mtu` or were reassembled. No fragment is larger than the largest that the sender made.
+template <typename Emitter>
+void ForEachFragment(const PacketView& packet, size_t mtu, Emitter emit) {
+  if (packet.fragment_size != 0) mtu = std::min<size_t>(mtu, packet.fragment_size);
+  if (packet.bytes.size() <= mtu) {
+    emit(packet.bytes);
+  } else {
+    SplitIntoFragments(packet.bytes, mtu, emit);
+  }
+}
+
+}  // namespace shardnat::packet

@@ -1,0 +1,65 @@
+#include "packet/responses.h"
+
+#include <algorithm>
+
+#include "packet/checksum.h"
+#include "packet/special_address.h"
+
+namespace shardnat::packet {
+namespace {
+
+// Adds the IP header and both checksums to the `transport_size` bytes that follow it in `buffer`.
+MutableBytes FinishResponse(Protocol protocol, Ipv4Address source, Ipv4Address destination,
+                            size_t transport_size, ResponseBuffer& buffer) {
+  const MutableBytes packet(buffer.data(), ipv4::kMinHeaderSize + transport_size);
+  std::fill_n(packet.begin(), ipv4::kMinHeaderSize, 0);
+  packet[0] = 0x40 | ipv4::kMinHeaderSize / 4;
+  Store16(&packet[ipv4::kLengthOffset], packet.size());
+  Store16(&packet[ipv4::kFragmentFieldOffset], ipv4::kDontFragment);
+  packet[ipv4::kTtlOffset] = ipv4::kDefaultTtl;
+  packet[ipv4::kProtocolOffset] = ToNumber(protocol);
+  Store32(&packet[ipv4::kSourceOffset], source.value);
+  Store32(&packet[ipv4::kDestinationOffset], destination.value);
+  StoreIpChecksum(packet.data());
+  StoreTransportChecksum(packet);
+  return packet;
+}
+
+}  // namespace
+
+MutableBytes BuildTcpReset(const PacketView& cause, ResponseBuffer& buffer) {
+  if (cause.kind != PacketKind::kTcp || cause.HasTcpFlag(tcp::kRst)) return {};
+  uint8_t* header = &buffer[ipv4::kMinHeaderSize];
+  std::fill_n(header, tcp::kMinHeaderSize, 0);
+  Store16(header + kSourcePortOffset, cause.flow_destination.port);
+  Store16(header + kDestinationPortOffset, cause.flow_source.port);
+  header[tcp::kHeaderSizeOffset] = tcp::kMinHeaderSize / 4 << 4;
+  if (cause.HasTcpFlag(tcp::kAck)) {
+    Store32(header + tcp::kSequenceOffset, cause.GetTcpAck());
+    header[tcp::kFlagsOffset] = tcp::kRst;
+  } else {
+    Store32(header + tcp::kAckOffset, cause.GetTcpSequenceEnd());
+    header[tcp::kFlagsOffset] = tcp::kRst | tcp::kAck;
+  }
+  return FinishResponse(Protocol::kTcp, cause.flow_destination.address, cause.flow_source.address,
+                        tcp::kMinHeaderSize, buffer);
+}
+
+MutableBytes BuildIcmpError(const PacketView& cause, IcmpError error, Ipv4Address source,
+                            ResponseBuffer& buffer, uint16_t next_hop_mtu) {
+  if (cause.kind == PacketKind::kIcmpError || cause.GetFragmentOffset() != 0 ||
+      IsSpecialPurposeAddress(cause.GetSourceAddress())) {
+    return {};
+  }
+  const size_t quote_size =
+      std::min(cause.bytes.size(), buffer.size() - ipv4::kMinHeaderSize - icmp::kHeaderSize);
+  uint8_t* header = &buffer[ipv4::kMinHeaderSize];
+  std::fill_n(header, icmp::kHeaderSize, 0);
+  Store16(header, ToNumber(error));
+  Store16(header + icmp::kMtuOffset, next_hop_mtu);
+  std::copy_n(cause.bytes.begin(), quote_size, header + icmp::kHeaderSize);
+  return FinishResponse(Protocol::kIcmp, source, cause.GetSourceAddress(),
+                        icmp::kHeaderSize + quote_size, buffer);
+}
+
+}  // namespace shardnat::packet

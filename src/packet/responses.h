@@ -1,0 +1,34 @@
+#pragma once
+
+// The packets that the gateway itself originates. Callers limit their rate.
+
+#include <array>
+#include <cstdint>
+
+#include "packet/packet_view.h"
+
+namespace shardnat::packet {
+
+// An ICMP error has at most 576 bytes (RFC 1812 section 4.3.2.3).
+using ResponseBuffer = std::array<uint8_t, 576>;
+
+// The high byte is the ICMP type and the low byte is the code.
+enum class IcmpError : uint16_t {
+  kHostUnreachable = 0x0301,  // The refusal for a quota or for ports (RFC 6888 REQ-11).
+  kPortUnreachable = 0x0303,
+  kFragmentationNeeded = 0x0304,
+  kAdministrativelyProhibited = 0x030d,
+  kTtlExceeded = 0x0b00,
+};
+
+// Builds in `buffer` the RST that the sender of the valid packet `cause` accepts (RFC 9293 section
+// 3.10.7.1). Returns an empty span if `cause` is not TCP or is itself a RST.
+MutableBytes BuildTcpReset(const PacketView& cause, ResponseBuffer& buffer);
+
+// Builds in `buffer` an error from `source` to the sender of the valid packet `cause`.
+// `next_hop_mtu` is for kFragmentationNeeded. Returns an empty span if `cause` must not be
+// answered: an ICMP error, a fragment other than the first, or a special-purpose source.
+MutableBytes BuildIcmpError(const PacketView& cause, IcmpError error, Ipv4Address source,
+                            ResponseBuffer& buffer, uint16_t next_hop_mtu = 0);
+
+}  // namespace shardnat::packet

@@ -1,0 +1,1 @@
+shardnat_add_library(packet_testing DEPENDS shardnat::packet)
