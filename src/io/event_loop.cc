@@ -60,7 +60,7 @@ absl::Status EventLoop::AddInput(CoreId core, int descriptor, Reader reader) {
 
 void EventLoop::RemoveInput(int descriptor) {
   epoll_ctl(epoll_.Get(), EPOLL_CTL_DEL, descriptor, nullptr);
-  inputs_.erase(descriptor);
+  inputs_[descriptor].is_removed = true;
 }
 
 void EventLoop::RequestPoll(CoreId core) {
@@ -112,10 +112,10 @@ void EventLoop::ReadInput(int descriptor) {
     for (CoreState& state : cores_) state.poll_time = Time();
     return;
   }
-  const auto input = inputs_.find(descriptor);
-  if (input == inputs_.end()) return;  // Removed earlier in this iteration.
-  const CoreId core = input->second.core;
-  if (input->second.reader() == InputState::kBacklogged) {
+  const Input& input = inputs_.at(descriptor);
+  if (input.is_removed) return;
+  const CoreId core = input.core;
+  if (input.reader() == InputState::kBacklogged) {
     cores_[ToNumber(core)].input_state = InputState::kBacklogged;
   }
   RequestPoll(core);

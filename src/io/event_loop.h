@@ -39,7 +39,7 @@ class EventLoop {
   absl::Status AddTransport(CoreId core, const UdpTransport& transport);
   // Calls `reader` once in each iteration in which `descriptor` is readable.
   absl::Status AddInput(CoreId core, int descriptor, Reader reader);
-  // Call it before closing `descriptor`, and not from that descriptor's reader.
+  // Call it before closing `descriptor`. A reader may remove itself.
   void RemoveInput(int descriptor);
   // Polls the core before the loop next sleeps. For input that bypassed the core's readers.
   void RequestPoll(CoreId core);
@@ -61,6 +61,7 @@ class EventLoop {
   struct Input {
     CoreId core;
     Reader reader;
+    bool is_removed = false;  // The entry remains until its descriptor number is reused.
   };
 
   EventLoop(FileDescriptor epoll, FileDescriptor event_descriptor);

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+namespace shardnat::config {
+
+// Where a configuration comes from.
+struct Source {
+  std::filesystem::path path;          // A TOML file, or empty for none.
+  std::vector<std::string> overrides;  // "KEY=VALUE", as given to --set. The last one wins.
+};
+
+}  // namespace shardnat::config

@@ -1,0 +1,122 @@
+#include "io/network_interface.h"
+
+#include <ifaddrs.h>
+#include <net/route.h>
+#include <sys/ioctl.h>
+
+#include <algorithm>
+#include <bit>
+
+#include "absl/strings/ascii.h"
+#include "io/socket_address.h"
+#include "io/system_error.h"
+
+namespace shardnat::io {
+namespace {
+
+sockaddr ToGenericAddress(Ipv4Address address) {
+  return std::bit_cast<sockaddr>(ToSocketAddress({address, 0}));
+}
+
+}  // namespace
+
+absl::Status ValidateInterfaceName(std::string_view name) {
+  const auto is_allowed = [](char character) {
+    return absl::ascii_isalnum(character) || character == '-' || character == '_' ||
+           character == '.';
+  };
+  if (name.empty() || name.size() >= IFNAMSIZ ||
+      !std::all_of(name.begin(), name.end(), is_allowed)) {
+    return MakeInvalidArgument(
+        "device name '{:.64}' must have 1 to {} letters, digits, '-', '_' or '.'", name,
+        IFNAMSIZ - 1);
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<std::vector<Ipv4Address>> ListLocalAddresses() {
+  ifaddrs* entries = nullptr;
+  RETURN_IF_ERROR(CheckSystemCall(getifaddrs(&entries), "cannot list the local addresses"));
+  std::vector<Ipv4Address> addresses;
+  for (const ifaddrs* entry = entries; entry != nullptr; entry = entry->ifa_next) {
+    if (entry->ifa_addr != nullptr && entry->ifa_addr->sa_family == AF_INET) {
+      addresses.push_back(ToEndpoint(std::bit_cast<sockaddr_in>(*entry->ifa_addr)).address);
+    }
+  }
+  freeifaddrs(entries);
+  return addresses;
+}
+
+absl::StatusOr<NetworkInterface> NetworkInterface::Open(const std::string& name) {
+  RETURN_IF_ERROR(ValidateInterfaceName(name));
+  FileDescriptor descriptor(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  RETURN_IF_ERROR(CheckSystemCall(descriptor.Get(), "cannot create a socket for device {}", name));
+  return NetworkInterface(std::move(descriptor), name);
+}
+
+absl::StatusOr<size_t> NetworkInterface::GetMtu() const {
+  ifreq request{};
+  RETURN_IF_ERROR(
+      CheckSystemCall(SendRequest(SIOCGIFMTU, request), "cannot read the MTU of device {}", name_));
+  return request.ifr_mtu;
+}
+
+absl::Status NetworkInterface::SetMtu(size_t mtu) {
+  ifreq request{};
+  request.ifr_mtu = static_cast<int>(mtu);
+  return CheckSystemCall(SendRequest(SIOCSIFMTU, request), "cannot set the MTU of device {} to {}",
+                         name_, mtu);
+}
+
+absl::Status NetworkInterface::SetTransmitQueueLength(int packet_count) {
+  ifreq request{};
+  request.ifr_qlen = packet_count;
+  return CheckSystemCall(SendRequest(SIOCSIFTXQLEN, request),
+                         "cannot set the queue length of device {} to {}", name_, packet_count);
+}
+
+absl::Status NetworkInterface::SetAddress(Ipv4Address address) {
+  const std::string text = ToString(address);
+  ifreq request{};
+  request.ifr_addr = ToGenericAddress(address);
+  return CheckSystemCall(SendRequest(SIOCSIFADDR, request),
+                         "cannot set the address of device {} to {}", name_, text);
+}
+
+absl::Status NetworkInterface::SetLinkUp() {
+  ifreq request{};
+  RETURN_IF_ERROR(CheckSystemCall(SendRequest(SIOCGIFFLAGS, request),
+                                  "cannot read the flags of device {}", name_));
+  request.ifr_flags |= IFF_UP;
+  return CheckSystemCall(SendRequest(SIOCSIFFLAGS, request), "cannot set device {} up", name_);
+}
+
+absl::Status NetworkInterface::AddRoute(Ipv4Prefix prefix) {
+  const std::string text = ToString(prefix);
+  const int result = ChangeRoute(SIOCADDRT, prefix);
+  if (result < 0 && errno == EEXIST) return absl::OkStatus();
+  return CheckSystemCall(result, "cannot add a route to {} through device {}", text, name_);
+}
+
+absl::Status NetworkInterface::DeleteRoute(Ipv4Prefix prefix) {
+  const std::string text = ToString(prefix);
+  const int result = ChangeRoute(SIOCDELRT, prefix);
+  if (result < 0 && errno == ESRCH) return absl::OkStatus();
+  return CheckSystemCall(result, "cannot delete the route to {} through device {}", text, name_);
+}
+
+int NetworkInterface::SendRequest(uint32_t command, ifreq& request) const {
+  name_.copy(request.ifr_name, IFNAMSIZ - 1);
+  return ioctl(socket_.Get(), command, &request);
+}
+
+int NetworkInterface::ChangeRoute(uint32_t command, Ipv4Prefix prefix) {
+  rtentry route{};
+  route.rt_dst = ToGenericAddress(prefix.base);
+  route.rt_genmask = ToGenericAddress({static_cast<uint32_t>(~(prefix.GetAddressCount() - 1))});
+  route.rt_flags = RTF_UP;
+  route.rt_dev = name_.data();
+  return ioctl(socket_.Get(), command, &route);
+}
+
+}  // namespace shardnat::io

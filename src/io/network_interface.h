@@ -1,0 +1,49 @@
+#pragma once
+
+#include <net/if.h>
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "base/address.h"
+#include "io/file_descriptor.h"
+
+namespace shardnat::io {
+
+// Requires 1 to 15 letters, digits, '-', '_' or '.'.
+absl::Status ValidateInterfaceName(std::string_view name);
+
+// Returns the IPv4 addresses of all interfaces in the current network namespace.
+absl::StatusOr<std::vector<Ipv4Address>> ListLocalAddresses();
+
+// Configures one interface of the network namespace in which it was opened. Changes need
+// CAP_NET_ADMIN.
+class NetworkInterface {
+ public:
+  static absl::StatusOr<NetworkInterface> Open(const std::string& name);
+
+  absl::StatusOr<size_t> GetMtu() const;
+  absl::Status SetMtu(size_t mtu);
+  absl::Status SetTransmitQueueLength(int packet_count);
+  // On a TUN device the prefix length is 32.
+  absl::Status SetAddress(Ipv4Address address);
+  absl::Status SetLinkUp();
+
+  // Both are idempotent, and act on the main routing table.
+  absl::Status AddRoute(Ipv4Prefix prefix);
+  absl::Status DeleteRoute(Ipv4Prefix prefix);
+
+ private:
+  NetworkInterface(FileDescriptor socket, std::string name)
+      : socket_(std::move(socket)), name_(std::move(name)) {}
+
+  int SendRequest(uint32_t command, ifreq& request) const;
+  int ChangeRoute(uint32_t command, Ipv4Prefix prefix);
+
+  FileDescriptor socket_;
+  std::string name_;
+};
+
+}  // namespace shardnat::io
