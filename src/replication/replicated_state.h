@@ -38,12 +38,17 @@ class Log {
   virtual LogIndex GetCommitIndex() const = 0;
 
   // Whether a synchronized buddy is answering, so that a commit can be expected in one round trip.
+  // False while a handoff flushes the log.
   virtual bool HasBuddy() const = 0;
 
   // Whether to create sessions: HasBuddy(), and the unacked backlog is short. It is false for some
   // hundred milliseconds after a failure, so a first packet should wait for it before it is
   // refused.
   virtual bool CanAdmit() const = 0;
+
+  // At the start of this epoch, the table held every record that earlier owners had appended more
+  // than this long before. 0 unless the cause was a takeover; Duration::max() if there is no bound.
+  virtual Duration GetInheritedLag() const = 0;
 };
 
 // An incremental scan of the owner's table, which keeps changing between the calls.

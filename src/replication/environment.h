@@ -1,0 +1,81 @@
+#pragma once
+
+// What a replica needs from the shard worker that drives it.
+
+#include <string_view>
+
+#include "base/bytes.h"
+#include "base/counters.h"
+#include "base/ids.h"
+#include "base/node_core.h"
+#include "replication/settings.h"
+#include "store/cluster_state.h"
+
+namespace shardnat::replication {
+
+// The largest message between two replicas, in bytes.
+inline constexpr size_t kMaxMessageSize = 1320;
+
+struct PeerLink {
+  bool is_up = false;
+  bool is_degraded = false;  // Lossy or slow.
+  bool has_version_mismatch = false;
+  Incarnation incarnation = 0;  // Of the last handshake; 0 before the first.
+};
+
+// What the reachable routers report about one slice.
+struct RouteReport {
+  bool is_owner_lost = false;  // Most of them have lost the owner of the given epoch.
+  bool is_routed = false;      // One of them has a live owner at `highest_epoch`.
+  Epoch highest_epoch = 0;
+};
+
+// No method may call back into a replica.
+class Environment {
+ public:
+  virtual ~Environment() = default;
+
+  // Sends `message`, unreliably, to the worker of `shard` that serves `slice`.
+  virtual void SendToPeer(SliceId slice, ShardId shard, Bytes message) = 0;
+
+  // The state of the link to that worker. Both methods open the link if necessary. It may be closed
+  // once neither has been called for it for Settings::lease.
+  virtual PeerLink GetPeerLink(SliceId slice, ShardId shard) = 0;
+
+  virtual RouteReport GetRouteReport(SliceId slice, Epoch epoch) const = 0;
+  virtual bool HasHealthyRouter() const = 0;
+
+  // The worker's latest view of the store. Replicas keep no reference to it.
+  virtual const store::ClusterState& GetClusterState() const = 0;
+};
+
+enum class Counter : uint8_t {
+  kTakeover,
+  kHandoff,
+  kReset,
+  kDeposition,
+  kBuddyReplacement,
+  kLeaseExpiry,
+  kUnknownOutcome,
+  kRecordRepair,
+  kSnapshotStarted,
+  kSnapshotInstalled,
+  kRetransmission,
+  kInvalidMessage,
+  kCount,
+};
+
+std::string_view GetName(Counter counter);
+
+// Shared by the replicas of one worker, which it must outlive. The worker may change `settings`
+// between calls.
+struct Context {
+  store::ReplicaId self;
+  Settings settings;
+  Environment& environment;
+  store::StoreClient& store;
+  EventSink& events;
+  Counters<Counter> counters;
+};
+
+}  // namespace shardnat::replication

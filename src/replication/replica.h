@@ -1,0 +1,88 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "replication/environment.h"
+#include "replication/replica_status.h"
+#include "replication/replicated_state.h"
+
+namespace shardnat::replication {
+
+// What the worker does with a frame that is addressed to the slice.
+enum class Disposition : uint8_t {
+  kTranslate,  // This replica is the owner and has a lease. Only then may the state emit packets.
+  kHold,       // Queue it until the disposition changes.
+  // Pass it to GetRecord().owner.shard. A frame that was itself relayed is held instead: during a
+  // handoff each replica can briefly believe that the other is the owner.
+  kRelay,
+};
+
+// What the worker announces to the routers.
+struct Route {
+  enum class Kind : uint8_t {
+    kNone,
+    kObserver,  // No route, but the replica needs the routers' reports.
+    kBackup,
+    kOwner,
+  };
+
+  Kind kind = Kind::kNone;
+  Epoch epoch = 0;
+
+  bool operator==(const Route&) const = default;
+};
+
+// Whether a worker of `shard` must have a Replica for a record that it finds in the store: the
+// slice is not removed, and its owner or buddy is any incarnation of `shard`.
+bool NeedsReplica(const store::SliceRecord& record, ShardId shard);
+
+// If `message` invites its receiver to hold a copy of a slice, returns that slice's record, for
+// which the worker then creates a Replica. It drops other messages for slices that it does not
+// have.
+std::optional<store::SliceRecord> ParseInvitation(Bytes message);
+
+// The slice whose Replica takes `message`, or nothing if it is truncated.
+std::optional<SliceId> ParseSliceId(Bytes message);
+
+// Whether `left` is a later record than `right` of the same slice, even across a store's restore.
+bool IsNewer(const store::SliceRecord& left, const store::SliceRecord& right);
+
+// One shard's part in the ownership and replication of one slice, in any role.
+//
+// GetDisposition() and GetRoute() can change with every other call and with time. Evaluate the
+// first for each batch of frames, and both after Poll().
+class Replica {
+ public:
+  // `state` is empty and must outlive the replica. `record` is the newest (see IsNewer) that the
+  // worker has ever seen: it keeps GetRecord() of each replica that it destroys, so that a store
+  // restored from a backup cannot name it as the holder of a table that it has discarded.
+  Replica(Time now, Context& context, const store::SliceRecord& record, ReplicatedState& state);
+  Replica(const Replica&) = delete;
+  Replica& operator=(const Replica&) = delete;
+  ~Replica();
+
+  // `sender` is the authenticated peer of the link.
+  void HandlePeerMessage(Time now, store::ReplicaId sender, Bytes message);
+
+  // Returns false, and does nothing, if this replica did not submit request `id`.
+  bool HandleStoreResult(Time now, store::RequestId id, const store::TransactionResult& result);
+
+  // Must be called whenever Environment::GetClusterState() has changed.
+  void HandleClusterChange(Time now);
+
+  // Must be called in every iteration of the worker, after the state has appended its records and
+  // before the links are flushed. Returns the time of the next call if no input arrives.
+  Time Poll(Time now);
+
+  Disposition GetDisposition(Time now) const;
+  Route GetRoute(Time now) const;
+  Role GetRole() const;
+  // The newest record that this replica knows, from the store or from a peer.
+  const store::SliceRecord& GetRecord() const;
+  // Whether the replica has no table and no task. Implies !NeedsReplica(GetRecord(), self).
+  bool CanBeDestroyed(Time now) const;
+  ReplicaStatus GetStatus(Time now) const;
+};
+
+}  // namespace shardnat::replication

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+#include "base/ids.h"
+#include "store/slice_record.h"
+
+namespace shardnat::replication {
+
+enum class Role : uint8_t { kNone, kLearner, kBuddy, kOwner };
+
+// Whether both replicas are alive and in sync, as the owner sees it, or why they are not.
+enum class Protection : uint8_t {
+  kProtected,
+  kNotOwner,
+  kNoBuddy,
+  kBuddyVersionMismatch,
+  kBuddyRestarted,
+  kBuddyUnreachable,
+  kBuddySlow,
+  kBuddySynchronizing,
+};
+
+// In snake_case, as status output shows them.
+std::string_view GetName(Role role);
+std::string_view GetName(Protection protection);
+
+struct ReplicaStatus {
+  store::SliceRecord record;
+  Role role = Role::kNone;
+  Protection protection = Protection::kNotOwner;
+
+  // As owner.
+  bool has_lease = false;
+  std::optional<ShardId> learner;
+  uint64_t uncommitted_record_count = 0;
+};
+
+}  // namespace shardnat::replication

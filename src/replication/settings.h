@@ -1,0 +1,48 @@
+#pragma once
+
+#include "absl/status/status.h"
+#include "base/time.h"
+
+namespace shardnat::replication {
+
+struct Settings {
+  // An owner translates only for this long after sending a request whose answer confirmed its
+  // epoch. Must be shorter than the port quarantine.
+  Duration lease = 10s;
+
+  // A shard must be healthy for this long before it gets a slice or a buddy role back. The value
+  // doubles with each further failure of that shard, up to `max_hold_down`.
+  Duration hold_down = 5s;
+  Duration max_hold_down = 60s;
+
+  // Gives each slice of a shard another buddy, so that a takeover adds a fraction of a shard's load
+  // to each of several shards instead of doubling the load of one. Off by default, because more
+  // pairs of simultaneous failures then lose sessions. Turn it on if shards run above half of their
+  // capacity. See journal/buddy-layout.md.
+  bool spread_buddies = false;
+
+  // An idle log sends an empty segment this often. Its ack renews the lease.
+  Duration keepalive_interval = 50ms;
+  // The bounds of the retransmission timeout, which follows the round-trip time.
+  Duration min_retransmission_timeout = 2ms;
+  Duration max_retransmission_timeout = 50ms;
+  // A buddy or learner that leaves a segment unacked for this long is replaced.
+  Duration ack_timeout = 250ms;
+  // How long the link to a candidate for buddy may take to come up before others are tried too.
+  Duration candidate_timeout = 40ms;
+  // How long the owner in a handoff waits for its log to be committed.
+  Duration handoff_timeout = 100ms;
+  // How long a new owner that answers its buddy has to announce its route before the buddy believes
+  // routers that report it lost. A former replica keeps relaying for as long.
+  Duration announcement_grace = 500ms;
+  // The least time between two attempts at a store request.
+  Duration store_retry_interval = 50ms;
+  // How long live replicas have to repair a record from an old backup before the slice is reset.
+  Duration reset_delay = 2s;
+
+  bool operator==(const Settings&) const = default;
+};
+
+absl::Status ValidateSettings(const Settings& settings);
+
+}  // namespace shardnat::replication
