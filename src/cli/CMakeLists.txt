@@ -1,3 +1,3 @@
 find_package(CLI11 REQUIRED GLOBAL)
-shardnat_add_library(cli DEPENDS shardnat::base CLI11::CLI11 nlohmann_json::nlohmann_json)
+shardnat_add_library(cli DEPENDS shardnat::admin CLI11::CLI11)
 add_subdirectory(commands)

@@ -6,6 +6,8 @@
 #include <cstdlib>
 #include <utility>
 
+#include "admin/json.h"
+
 namespace shardnat::cli {
 namespace {
 
@@ -41,7 +43,7 @@ Context GetContext(const CLI::App& command) {
 
 void Context::PrintResult(const nlohmann::json& json, std::string_view text) const {
   if (is_json) {
-    fmt::print("{}\n", json.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
+    fmt::print("{}\n", admin::FormatJson(json, 2));
   } else {
     fmt::print("{}\n", text);
   }

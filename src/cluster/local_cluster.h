@@ -10,24 +10,10 @@
 #include "base/address.h"
 #include "base/ids.h"
 #include "cluster/cluster_options.h"
+#include "cluster/firewall.h"
 #include "cluster/manifest.h"
 
 namespace shardnat::cluster {
-
-struct PortRange {
-  uint16_t first = 0;
-  uint16_t last = 65'535;
-
-  bool operator==(const PortRange&) const = default;
-};
-
-// The packets from one machine to another, optionally only those of some TCP or UDP ports.
-struct Link {
-  std::string source;
-  std::string destination;
-  PortRange source_ports;
-  PortRange destination_ports;
-};
 
 // Real processes in network namespaces that have no route out. All state is in a directory, so this
 // handle can be copied and used from several threads and processes. The cluster outlives it.

@@ -19,6 +19,8 @@ inline constexpr uint16_t kFabricPort = 7400;  // The base UDP port of every nod
 inline constexpr uint16_t kAdminPort = 7399;
 inline constexpr uint16_t kEtcdClientPort = 2379;
 inline constexpr uint16_t kEtcdPeerPort = 2380;
+// The namespace of the servers. Its only device is a TUN device of the upstream peer.
+inline constexpr std::string_view kInternetName = "internet";
 
 enum class MachineKind : uint8_t {
   kOperator,  // "operator": holds the underlay's parent device; commands reach etcd from here.
@@ -26,13 +28,14 @@ enum class MachineKind : uint8_t {
   kRouter,
   kShard,
   kHost,
-  kUpstream,  // "internet": the servers, and the upstream peer that connects them to the routers.
+  kUpstream,  // Connects the namespace `internet` to the routers.
   kGuest,     // Runs no process of the cluster's.
 };
+std::string_view GetName(MachineKind kind);
 
 // A network namespace on the underlay, and the node in it.
 struct Machine {
-  std::string name;  // "shard-0", "etcd-2", "internet".
+  std::string name;  // "shard-0", "etcd-2", "upstream-0".
   MachineKind kind = MachineKind::kGuest;
   int index = 0;  // The number in the name.
   Ipv4Address address;
@@ -70,7 +73,13 @@ struct Manifest {
   absl::StatusOr<Machine> FindMachine(std::string_view name) const;
   std::vector<Machine> GetMachines(MachineKind kind) const;
   std::vector<Vm> GetVms() const;
-  // The namespace file of a machine or a VM.
+
+  std::vector<std::filesystem::path> GetNamespaces() const;
+  std::filesystem::path GetNamespacePath(std::string_view name) const;
+  std::filesystem::path GetOperatorNamespace() const {
+    return GetNamespacePath(GetName(MachineKind::kOperator));
+  }
+  // Like GetNamespacePath(), but fails unless `name` is a machine, a VM or kInternetName.
   absl::StatusOr<std::filesystem::path> FindNamespace(std::string_view name) const;
 
   std::filesystem::path GetClusterKeyPath() const { return GetNodesDirectory() / "cluster.key"; }

@@ -8,6 +8,8 @@
 #include <cstdio>
 #include <cstdlib>
 
+#include "absl/strings/ascii.h"
+#include "absl/strings/strip.h"
 #include "io/system_error.h"
 
 namespace shardnat::os {
@@ -30,6 +32,19 @@ absl::StatusOr<std::string> ReadFile(const std::filesystem::path& path, size_t m
     content.append(buffer.data(), byte_count);
   }
   return MakeInvalidArgument("{} is larger than {} bytes", path.native(), max_byte_count);
+}
+
+absl::StatusOr<std::string> ReadSecretFile(const std::filesystem::path& path) {
+  constexpr size_t kMaxSecretFileSize = 4096;
+  ASSIGN_OR_RETURN(const std::string content, ReadFile(path, kMaxSecretFileSize));
+  struct stat information {};
+  RETURN_IF_ERROR(
+      io::CheckSystemCall(stat(path.c_str(), &information), "cannot read {}", path.native()));
+  if ((information.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
+    return MakeFailedPrecondition("{0} holds a secret but has mode {1:04o}; run `chmod 600 {0}`",
+                                  path.native(), information.st_mode & ALLPERMS);
+  }
+  return std::string(absl::StripAsciiWhitespace(absl::StripPrefix(content, "\xEF\xBB\xBF")));
 }
 
 absl::Status WriteAll(const io::FileDescriptor& file, std::string_view content,

@@ -23,6 +23,10 @@ absl::StatusOr<io::FileDescriptor> OpenFile(const std::filesystem::path& path, i
 absl::StatusOr<std::string> ReadFile(const std::filesystem::path& path,
                                      size_t max_byte_count = 16 << 20);
 
+// Reads a key or token without its byte order mark and surrounding whitespace. Refuses a file that
+// anyone but its owner can access.
+absl::StatusOr<std::string> ReadSecretFile(const std::filesystem::path& path);
+
 // Writes all of `content`. `name` appears in the error message.
 absl::Status WriteAll(const io::FileDescriptor& file, std::string_view content,
                       std::string_view name);

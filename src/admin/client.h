@@ -1,0 +1,23 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <string>
+
+#include "absl/status/statusor.h"
+#include "admin/address.h"
+#include "base/time.h"
+
+namespace shardnat::admin {
+
+struct Request {
+  std::string path;     // "/v1/status"
+  nlohmann::json body;  // Null for GET; anything else is sent with POST.
+  Duration timeout = 5s;
+};
+
+// Returns the handler's result or error, or kUnavailable if the server does not answer in time.
+// `token` may be empty. Blocks, and is thread-safe.
+absl::StatusOr<nlohmann::json> SendRequest(const Address& address, const std::string& token,
+                                           const Request& request);
+
+}  // namespace shardnat::admin

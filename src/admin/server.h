@@ -1,0 +1,56 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "base/address.h"
+
+namespace shardnat::admin {
+
+struct ServerOptions {
+  std::filesystem::path socket_path;  // Created with mode 0600. Empty for none.
+  std::optional<Endpoint> endpoint;   // For TCP.
+  // TCP clients must present this file's token. Required unless `endpoint` is on loopback.
+  std::filesystem::path token_path;
+};
+
+// An HTTP server. Handlers run on its threads, several at once. Their errors reach the client as an
+// HTTP error with the body {"code": NUMBER, "error": MESSAGE}.
+class Server {
+ public:
+  using TextHandler = std::function<absl::StatusOr<std::string>()>;
+  using QueryHandler = std::function<absl::StatusOr<nlohmann::json>()>;
+  // May let nlohmann::json exceptions escape, which count as an invalid argument.
+  using CallHandler = std::function<absl::StatusOr<nlohmann::json>(const nlohmann::json& body)>;
+
+  Server();
+  // Waits for the handlers that are running.
+  ~Server();
+
+  // Add all handlers before Start(). The first two are for GET, the third for POST.
+  void AddTextHandler(std::string path, std::string content_type, TextHandler handler);
+  void AddQueryHandler(std::string path, QueryHandler handler);
+  void AddCallHandler(std::string path, CallHandler handler);
+
+  // Returns once the server accepts connections.
+  absl::Status Start(const ServerOptions& options);
+
+  // The TCP port, which the kernel chooses if ServerOptions::endpoint has port 0.
+  uint16_t GetPort() const { return port_; }
+
+ private:
+  struct Route;
+  class Listener;
+
+  std::vector<Route> routes_;
+  std::vector<std::unique_ptr<Listener>> listeners_;
+  uint16_t port_ = 0;
+};
+
+}  // namespace shardnat::admin

@@ -1,0 +1,165 @@
+#include "cluster/network.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <csignal>
+#include <set>
+#include <span>
+
+#include "base/number.h"
+#include "base/status.h"
+#include "io/network_namespace.h"
+#include "os/file.h"
+#include "os/parallel.h"
+
+namespace shardnat::cluster {
+namespace {
+
+using std::filesystem::path;
+
+constexpr Duration kExitTimeout = 10s;
+constexpr int kMaxKillRounds = 20;
+
+absl::Status RunIpCommands(const path& network_namespace, const std::string& commands) {
+  return os::RunCommand({{"ip", "-batch", "-"}, network_namespace}, commands).status();
+}
+
+// Router solicitations would show up as dropped packets in the host agents' counters.
+absl::Status DisableIpv6() {
+  const path setting = "/proc/sys/net/ipv6/conf/default/disable_ipv6";
+  if (!std::filesystem::exists(setting)) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const io::FileDescriptor file, os::OpenFile(setting, O_WRONLY));
+  return os::WriteAll(file, "1", setting.native());
+}
+
+absl::Status CreateNamespaces(std::span<const path> namespaces) {
+  std::string commands;
+  for (const path& file : namespaces)
+    commands += fmt::format("netns add {}\n", file.filename().native());
+  RETURN_IF_ERROR(RunIpCommands({}, commands));
+  return os::RunInParallel(namespaces.size(), [&](size_t index) {
+    RETURN_IF_ERROR(io::RunInNetworkNamespace(namespaces[index], DisableIpv6));
+    return RunIpCommands(namespaces[index], "link set lo up\n");
+  });
+}
+
+std::string GetMacAddress(const Machine& machine) {
+  const uint32_t number = machine.address.value - kUnderlayPrefix.base.value;
+  return fmt::format("02:00:00:00:{:02x}:{:02x}", number >> 8, number & 0xff);
+}
+
+// To be run in the operator's namespace.
+std::string FormatDeviceCommand(const Machine& machine) {
+  return fmt::format(
+      "link add link underlay name eth0 netns {} address {} type macvlan mode bridge\n",
+      machine.network_namespace.filename().native(), GetMacAddress(machine));
+}
+
+// With static neighbours, no ARP delays a first packet or turns a silent fault into an error.
+std::string FormatNeighbourCommand(const Machine& neighbour) {
+  return fmt::format("neighbour replace {} lladdr {} dev eth0 nud permanent\n",
+                     ToString(neighbour.address), GetMacAddress(neighbour));
+}
+
+// Connects the machines from `first_new_index` on to each other and to the earlier ones.
+absl::Status ConnectMachines(const Manifest& manifest, size_t first_new_index) {
+  const std::vector<Machine>& machines = manifest.machines;
+  std::string device_commands;
+  // In reverse, because the name eth0 is taken in the parent's namespace once the operator has it.
+  for (size_t index = machines.size(); index-- > first_new_index;) {
+    device_commands += FormatDeviceCommand(machines[index]);
+  }
+  RETURN_IF_ERROR(RunIpCommands(manifest.GetOperatorNamespace(), device_commands));
+  return os::RunInParallel(machines.size(), [&](size_t index) {
+    const bool is_new = index >= first_new_index;
+    std::string commands;
+    if (is_new) {
+      commands = fmt::format("address add {}/{} dev eth0\nlink set eth0 up\n",
+                             ToString(machines[index].address), kUnderlayPrefix.length);
+    }
+    for (size_t other = is_new ? 0 : first_new_index; other < machines.size(); ++other) {
+      if (other != index) commands += FormatNeighbourCommand(machines[other]);
+    }
+    return RunIpCommands(machines[index].network_namespace, commands);
+  });
+}
+
+ino_t GetInode(const path& file) {
+  struct stat information {};
+  return stat(file.c_str(), &information) == 0 ? information.st_ino : 0;
+}
+
+std::vector<os::ProcessIdentity> FindProcesses(const std::map<ino_t, path>& namespaces) {
+  std::vector<os::ProcessIdentity> processes;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
+    const std::optional<pid_t> pid = ParseNumber<pid_t>(entry.path().filename().native());
+    if (!pid.has_value() || *pid == getpid()) continue;
+    const path link = entry.path() / "ns/net";
+    const auto match = namespaces.find(GetInode(link));
+    if (match == namespaces.end()) continue;
+    // Comparing again after reading the identity excludes a reused process id.
+    const absl::StatusOr<os::ProcessIdentity> process = os::GetProcessIdentity(*pid);
+    std::error_code error;
+    if (process.ok() && std::filesystem::equivalent(link, match->second, error)) {
+      processes.push_back(*process);
+    }
+  }
+  return processes;
+}
+
+// Repeats because a process can fork between the search and the signal.
+absl::Status KillProcesses(const std::map<ino_t, path>& namespaces) {
+  for (int round = 0; round < kMaxKillRounds; ++round) {
+    const std::vector<os::ProcessIdentity> processes = FindProcesses(namespaces);
+    if (processes.empty()) return absl::OkStatus();
+    for (const auto process : processes) os::SendSignal(process, SIGKILL).IgnoreError();
+    for (const auto process : processes) {
+      if (!os::WaitForExit(process, kExitTimeout)) {
+        return MakeFailedPrecondition("process {} survived SIGKILL for {}", process.pid,
+                                      FormatDuration(kExitTimeout));
+      }
+    }
+  }
+  return MakeFailedPrecondition("new processes keep appearing in the cluster's namespaces");
+}
+
+}  // namespace
+
+absl::Status CreateNetwork(const Manifest& manifest) {
+  RETURN_IF_ERROR(CreateNamespaces(manifest.GetNamespaces()));
+  RETURN_IF_ERROR(
+      RunIpCommands(manifest.GetOperatorNamespace(),
+                    fmt::format("link add underlay mtu {0} type veth peer name carrier mtu {0}\n"
+                                "link set carrier arp off up\nlink set underlay arp off up\n",
+                                manifest.options.underlay_mtu)));
+  if (manifest.options.host_count > 0) {
+    const Ipv4Address first_server{kServerPrefix.base.value + 1};
+    RETURN_IF_ERROR(
+        RunIpCommands(manifest.GetNamespacePath(kInternetName),
+                      fmt::format("address add {}/32 dev lo\nroute add local {} dev lo\n",
+                                  ToString(first_server), ToString(kServerPrefix))));
+  }
+  return ConnectMachines(manifest, 0);
+}
+
+absl::Status ConnectLastMachine(const Manifest& manifest) {
+  RETURN_IF_ERROR(CreateNamespaces({&manifest.machines.back().network_namespace, 1}));
+  return ConnectMachines(manifest, manifest.machines.size() - 1);
+}
+
+absl::Status DestroyNetwork(const Manifest& manifest) {
+  std::map<ino_t, path> namespaces;
+  std::string commands;
+  for (const path& file : manifest.GetNamespaces()) {
+    const ino_t inode = GetInode(file);
+    if (inode == 0) continue;
+    namespaces.emplace(inode, file);
+    commands += fmt::format("netns delete {}\n", file.filename().native());
+  }
+  if (namespaces.empty()) return absl::OkStatus();
+  RETURN_IF_ERROR(KillProcesses(namespaces));
+  return RunIpCommands({}, commands);
+}
+
+}  // namespace shardnat::cluster

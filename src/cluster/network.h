@@ -1,0 +1,20 @@
+#pragma once
+
+// The namespaces of a local cluster and the underlay between them: one macvlan device per machine,
+// in bridge mode, on a parent device in the operator's namespace.
+
+#include "absl/status/status.h"
+#include "cluster/manifest.h"
+
+namespace shardnat::cluster {
+
+absl::Status CreateNetwork(const Manifest& manifest);
+
+// Adds the last machine of `manifest` to the network of the others.
+absl::Status ConnectLastMachine(const Manifest& manifest);
+
+// Kills the processes in the namespaces, except for the caller, and removes the namespaces. Also
+// works on a network that exists only in part.
+absl::Status DestroyNetwork(const Manifest& manifest);
+
+}  // namespace shardnat::cluster

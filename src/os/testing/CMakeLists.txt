@@ -1,0 +1,1 @@
+shardnat_add_library(os_testing DEPENDS shardnat::os)
