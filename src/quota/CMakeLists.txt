@@ -1,0 +1,1 @@
+shardnat_add_library(quota DEPENDS shardnat::base shardnat::replication)

@@ -1,0 +1,269 @@
+#include "quota/quota_manager.h"
+
+#include <algorithm>
+#include <limits>
+#include <utility>
+
+namespace shardnat::quota {
+namespace {
+
+// These bound the duration of one Poll().
+constexpr int kMaxReportsPerPoll = 512;
+constexpr int kMaxLedgersPerPoll = 16;
+
+constexpr uint64_t kMaxRate = 1'000'000'000;
+
+}  // namespace
+
+QuotaManager::QuotaManager(SliceId slice, Epoch epoch, const QuotaSettings& settings,
+                           replication::Log& log, QuotaDelegate& delegate)
+    : slice_(slice),
+      epoch_(epoch),
+      settings_(settings),
+      delegate_(delegate),
+      gate_(log),
+      term_(Term{epoch} << 32) {}
+
+void QuotaManager::SetMap(MapVersion version, std::vector<SliceId> slices) {
+  if (version <= map_version_) return;
+  // Under a skipped version, any ledger may have been on another slice.
+  const bool is_consecutive = version == map_version_ + 1 && !ring_.IsEmpty();
+  if (!is_consecutive) ledgers_.clear();
+  map_version_ = version;
+  slices_ = std::move(slices);
+  std::sort(slices_.begin(), slices_.end());
+  const LedgerRing old_ring = std::exchange(ring_, LedgerRing(slices_));
+  gate_.Clear();
+  ++term_;
+  for (auto& [id, ledger] : ledgers_) ledger.SetSlices(slices_);
+  for (auto& [id, tenant] : tenants_) {
+    PlaceLedger(id, tenant.limits.session_cap);
+    if (!tenant.account || ring_.IsEmpty()) continue;
+    if (is_consecutive && old_ring.FindLedgerSlice(id) == ring_.FindLedgerSlice(id)) continue;
+    tenant.account->ResetTerm();
+    due_accounts_.insert(id);
+  }
+}
+
+void QuotaManager::SetLimits(const LimitsByTenant& limits) {
+  ++term_;
+  const auto has_no_limit = [&](const auto& entry) { return !limits.contains(entry.first); };
+  absl::erase_if(tenants_, has_no_limit);
+  absl::erase_if(ledgers_, has_no_limit);
+  for (const auto& [id, new_limits] : limits) {
+    Tenant& tenant = tenants_[id];
+    if (new_limits.session_cap != tenant.limits.session_cap) {
+      SetSessionCap(id, tenant, new_limits.session_cap);
+    }
+    if (new_limits.new_flows_per_second != tenant.limits.new_flows_per_second) {
+      const uint64_t rate = std::min(new_limits.new_flows_per_second.value_or(0), kMaxRate);
+      tenant.local_bucket = rate == 0 ? std::nullopt : std::optional(RateLimiter(rate));
+      tenant.ledger_bucket = tenant.local_bucket;
+    }
+    tenant.limits = new_limits;
+  }
+}
+
+void QuotaManager::SetSessionCap(TenantId id, Tenant& tenant, std::optional<uint64_t> cap) {
+  PlaceLedger(id, cap);
+  tenant.refusal_end_time = Time::min();
+  if (!cap) {
+    tenant.account.reset();
+    return;
+  }
+  const uint32_t session_count = delegate_.GetSessionCount(id);
+  if (!tenant.account) {
+    tenant.account.emplace(id, epoch_, session_count);
+  } else if (cap < tenant.limits.session_cap) {
+    tenant.account->DropUnusedQuota(session_count);
+  }
+  due_accounts_.insert(id);
+}
+
+void QuotaManager::PlaceLedger(TenantId id, std::optional<uint64_t> cap) {
+  if (!cap || ring_.IsEmpty() || ring_.FindLedgerSlice(id) != slice_) {
+    ledgers_.erase(id);
+    return;
+  }
+  ledgers_.try_emplace(id, id, term_, *cap, slices_).first->second.SetCap(*cap);
+  due_ledgers_.try_emplace(id, false);
+}
+
+QuotaManager::Tenant* QuotaManager::FindTenant(TenantId id) {
+  const auto found = tenants_.find(id);
+  return found == tenants_.end() ? nullptr : &found->second;
+}
+
+Verdict QuotaManager::CheckNewFlow(Time now, TenantId id) const {
+  const auto found = tenants_.find(id);
+  if (found == tenants_.end()) return Verdict::kAllowed;
+  const Tenant& tenant = found->second;
+  if (tenant.limits.new_flows_per_second &&
+      !(tenant.local_bucket && tenant.local_bucket->HasToken(now))) {
+    return Verdict::kRateExceeded;
+  }
+  if (!tenant.account) return Verdict::kAllowed;
+  const uint32_t session_count = delegate_.GetSessionCount(id);
+  if (session_count >= tenant.limits.session_cap) return Verdict::kCapReached;
+  if (session_count < tenant.account->GetLimit()) return Verdict::kAllowed;
+  return now < tenant.refusal_end_time ? Verdict::kCapReached : Verdict::kNeedsGrant;
+}
+
+void QuotaManager::RecordNewSession(Time now, TenantId id) {
+  Tenant* tenant = FindTenant(id);
+  if (tenant == nullptr) return;
+  if (tenant->local_bucket) {
+    tenant->local_bucket->TakeTokens(now, 1);
+    ++unreported_flow_counts_[id];
+  }
+  if (tenant->account) ScheduleReportIfNeeded(id, *tenant->account);
+}
+
+void QuotaManager::RecordEndedSession(TenantId id) {
+  Tenant* tenant = FindTenant(id);
+  if (tenant == nullptr || !tenant->account) return;
+  tenant->refusal_end_time = Time::min();
+  tenant->account->TrimLimit(delegate_.GetSessionCount(id));
+  ScheduleReportIfNeeded(id, *tenant->account);
+}
+
+void QuotaManager::RecordWaitingCountChange(TenantId id) {
+  const Tenant* tenant = FindTenant(id);
+  if (tenant != nullptr && tenant->account) ScheduleReportIfNeeded(id, *tenant->account);
+}
+
+Demand QuotaManager::GetDemand(TenantId id, const Account& account) const {
+  const uint32_t session_count = delegate_.GetSessionCount(id);
+  // While there is unused quota, packets wait for something other than a grant.
+  return {session_count, session_count < account.GetLimit() ? 0 : delegate_.GetWaitingCount(id)};
+}
+
+void QuotaManager::ScheduleReportIfNeeded(TenantId id, const Account& account) {
+  if (account.NeedsReport(GetDemand(id, account))) due_accounts_.insert(id);
+}
+
+bool QuotaManager::HandleMessage(Time now, SliceId source, Bytes bytes) {
+  std::optional<Message> message = ParseMessage(bytes);
+  if (!message) return false;
+  const MapVersion version = message->header.map_version;
+  if (version > map_version_) {
+    delegate_.RequestMap(version);
+  } else if (version < map_version_) {
+    outbox_.AddDestination(source);
+  } else if (const auto received = gate_.FilterMessage({source, *std::move(message)})) {
+    DispatchMessage(now, *received);
+  }
+  return true;
+}
+
+void QuotaManager::DispatchMessage(Time now, const ReceivedMessage& received) {
+  if (ring_.IsEmpty()) return;
+  for (const Entry& entry : received.message.entries) {
+    std::visit([&](const auto& value) { HandleEntry(now, received.source, value); }, entry);
+  }
+}
+
+void QuotaManager::HandleEntry(Time /*now*/, SliceId source, const Report& report) {
+  const auto ledger = ledgers_.find(report.tenant);
+  if (ledger == ledgers_.end()) return;
+  ledger->second.HandleReport(source, report);
+  due_ledgers_.try_emplace(report.tenant, false);
+}
+
+void QuotaManager::HandleEntry(Time now, SliceId source, const Grant& grant) {
+  const TenantId id = grant.tenant;
+  Tenant* tenant = FindTenant(id);
+  if (tenant == nullptr || !tenant->account || source != ring_.FindLedgerSlice(id)) return;
+  if (tenant->account->HandleGrant(grant)) {
+    tenant->refusal_end_time = now + settings_.refusal_cache_duration;
+  }
+  delegate_.RetryAdmission(now, id);
+  tenant->account->TrimLimit(delegate_.GetSessionCount(id));
+  ScheduleReportIfNeeded(id, *tenant->account);
+}
+
+void QuotaManager::HandleEntry(Time now, SliceId source, const RateUsage& usage) {
+  Tenant* tenant = FindTenant(usage.tenant);
+  if (tenant == nullptr || !tenant->ledger_bucket) return;
+  tenant->ledger_bucket->TakeTokens(now, usage.flow_count);
+  const int64_t delay_us = std::min<int64_t>(tenant->ledger_bucket->GetRefillDelay(now) / 1us,
+                                             std::numeric_limits<uint32_t>::max());
+  outbox_.AddEntry(source, RateBalance{usage.tenant, static_cast<uint32_t>(delay_us)});
+}
+
+void QuotaManager::HandleEntry(Time now, SliceId /*source*/, const RateBalance& balance) {
+  Tenant* tenant = FindTenant(balance.tenant);
+  if (tenant == nullptr || !tenant->local_bucket) return;
+  tenant->local_bucket->RaiseRefillDelay(now, balance.refill_delay_us * 1us);
+}
+
+Time QuotaManager::Poll(Time now) {
+  if (ring_.IsEmpty()) return kNever;
+  while (const auto received = gate_.PopMessage()) DispatchMessage(now, *received);
+  if (now >= retransmission_time_) Retransmit();
+  SendReports();
+  SendGrants();
+  if (now >= rate_report_time_) SendRateUsage(now);
+  outbox_.FlushMessages({epoch_, map_version_}, [&](SliceId destination, Bytes message) {
+    delegate_.SendQuotaMessage(destination, message);
+  });
+
+  if (retransmission_time_ == kNever &&
+      !(unanswered_accounts_.empty() && unanswered_ledgers_.empty())) {
+    retransmission_time_ = now + settings_.retransmission_interval;
+  }
+  if (!due_accounts_.empty() || !due_ledgers_.empty()) return now;
+  return std::min(retransmission_time_,
+                  unreported_flow_counts_.empty() ? kNever : rate_report_time_);
+}
+
+void QuotaManager::Retransmit() {
+  retransmission_time_ = kNever;
+  absl::erase_if(unanswered_accounts_, [&](TenantId id) {
+    const Tenant* tenant = FindTenant(id);
+    if (tenant == nullptr || !tenant->account) return true;
+    const Report& report = tenant->account->GetLastReport();
+    // A request that was answered but not satisfied gets a second Grant, which can be lost too.
+    if (!tenant->account->IsAwaitingGrant() && report.waiting_count == 0) return true;
+    outbox_.AddEntry(ring_.FindLedgerSlice(id), report);
+    return false;
+  });
+  for (const TenantId id : unanswered_ledgers_) due_ledgers_[id] = true;
+  unanswered_ledgers_.clear();
+}
+
+void QuotaManager::SendReports() {
+  for (int count = 0; count < kMaxReportsPerPoll && !due_accounts_.empty(); ++count) {
+    const TenantId id = *due_accounts_.begin();
+    due_accounts_.erase(due_accounts_.begin());
+    Tenant* tenant = FindTenant(id);
+    if (tenant == nullptr || !tenant->account) continue;
+    const Demand demand = GetDemand(id, *tenant->account);
+    if (!tenant->account->NeedsReport(demand)) continue;
+    outbox_.AddEntry(ring_.FindLedgerSlice(id),
+                     tenant->account->StartReport(demand, ++last_sequence_));
+    unanswered_accounts_.insert(id);
+  }
+}
+
+void QuotaManager::SendGrants() {
+  for (int count = 0; count < kMaxLedgersPerPoll && !due_ledgers_.empty(); ++count) {
+    const auto [id, is_retransmission] = *due_ledgers_.begin();
+    due_ledgers_.erase(due_ledgers_.begin());
+    const auto ledger = ledgers_.find(id);
+    if (ledger != ledgers_.end() && ledger->second.IssueGrants(is_retransmission, outbox_)) {
+      unanswered_ledgers_.insert(id);
+    }
+  }
+}
+
+void QuotaManager::SendRateUsage(Time now) {
+  if (unreported_flow_counts_.empty()) return;
+  for (const auto& [id, flow_count] : unreported_flow_counts_) {
+    outbox_.AddEntry(ring_.FindLedgerSlice(id), RateUsage{id, flow_count});
+  }
+  unreported_flow_counts_.clear();
+  rate_report_time_ = now + settings_.rate_report_interval;
+}
+
+}  // namespace shardnat::quota

@@ -1,0 +1,135 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "absl/container/btree_map.h"
+#include "absl/container/btree_set.h"
+#include "absl/container/flat_hash_map.h"
+#include "base/rate_limiter.h"
+#include "quota/account.h"
+#include "quota/ledger.h"
+#include "quota/ledger_ring.h"
+#include "quota/message_gate.h"
+
+namespace shardnat::quota {
+
+struct QuotaSettings {
+  Duration retransmission_interval = 25ms;
+  // How long a slice refuses on its own after the ledger has confirmed that the cap is reached.
+  Duration refusal_cache_duration = 20ms;
+  // The minimum interval between a slice's reports of admitted flows for rate limits.
+  Duration rate_report_interval = 5ms;
+
+  bool operator==(const QuotaSettings&) const = default;
+};
+
+// Cluster-wide limits. An absent value means no limit.
+struct Limits {
+  std::optional<uint64_t> session_cap;
+  std::optional<uint64_t> new_flows_per_second;  // With a burst of one second.
+
+  bool operator==(const Limits&) const = default;
+};
+
+using LimitsByTenant = absl::btree_map<TenantId, Limits>;
+
+enum class Verdict : uint8_t { kAllowed, kNeedsGrant, kCapReached, kRateExceeded };
+
+// The slice, as its QuotaManager sees it.
+class QuotaDelegate {
+ public:
+  virtual ~QuotaDelegate() = default;
+
+  // Includes sessions with an uncommitted Create or Delete.
+  virtual uint32_t GetSessionCount(TenantId tenant) const = 0;
+  virtual uint32_t GetWaitingCount(TenantId tenant) const = 0;
+  // The verdict for `tenant` may have changed. Unused quota may be returned right after the call.
+  virtual void RetryAdmission(Time now, TenantId tenant) = 0;
+  virtual void SendQuotaMessage(SliceId destination, Bytes message) = 0;
+  // A peer has map `version`, which is newer than the local one.
+  virtual void RequestMap(MapVersion version) = 0;
+};
+
+// Enforces the tenants' cluster-wide limits on one slice, during one epoch of ownership. It holds
+// the slice's account for every tenant with a cap, and the ledgers that hash to the slice. Slices
+// exchange quota only under equal map versions, so they agree on where each ledger is.
+//
+// A rate limit never delays a packet: each slice admits from its own copy of the tenant's token
+// bucket and reports afterwards, and the ledger's bucket goes into debt for any excess.
+class QuotaManager {
+ public:
+  // `settings`, `log` and `delegate` must outlive the manager.
+  QuotaManager(SliceId slice, Epoch epoch, const QuotaSettings& settings, replication::Log& log,
+               QuotaDelegate& delegate);
+
+  // `slices` are all slices that can hold a session under map `version`.
+  void SetMap(MapVersion version, std::vector<SliceId> slices);
+  void SetLimits(const LimitsByTenant& limits);
+
+  Verdict CheckNewFlow(Time now, TenantId id) const;
+  // The following three are called after the change that they name.
+  void RecordNewSession(Time now, TenantId id);
+  void RecordEndedSession(TenantId id);
+  void RecordWaitingCountChange(TenantId id);
+
+  // Returns false if `bytes` are malformed.
+  bool HandleMessage(Time now, SliceId source, Bytes bytes);
+  // Sends the messages that are due, and returns the time of the next call.
+  Time Poll(Time now);
+
+ private:
+  struct Tenant {
+    Limits limits;
+    std::optional<Account> account;
+    Time refusal_end_time = Time::min();
+    std::optional<RateLimiter> local_bucket;   // Absent also for a rate of 0.
+    std::optional<RateLimiter> ledger_bucket;  // Used only on the ledger's slice.
+  };
+
+  Tenant* FindTenant(TenantId id);
+  void SetSessionCap(TenantId id, Tenant& tenant, std::optional<uint64_t> cap);
+  // Creates, updates or deletes the local ledger of `id`.
+  void PlaceLedger(TenantId id, std::optional<uint64_t> cap);
+  Demand GetDemand(TenantId id, const Account& account) const;
+  void ScheduleReportIfNeeded(TenantId id, const Account& account);
+
+  void DispatchMessage(Time now, const ReceivedMessage& received);
+  void HandleEntry(Time now, SliceId source, const Report& report);
+  void HandleEntry(Time now, SliceId source, const Grant& grant);
+  void HandleEntry(Time now, SliceId source, const RateUsage& usage);
+  void HandleEntry(Time now, SliceId source, const RateBalance& balance);
+
+  void Retransmit();
+  void SendReports();
+  void SendGrants();
+  void SendRateUsage(Time now);
+
+  const SliceId slice_;
+  const Epoch epoch_;
+  const QuotaSettings& settings_;
+  QuotaDelegate& delegate_;
+  MessageGate gate_;
+  Outbox outbox_;
+
+  MapVersion map_version_ = 0;
+  std::vector<SliceId> slices_;
+  LedgerRing ring_;
+
+  absl::flat_hash_map<TenantId, Tenant> tenants_;  // Those with a limit.
+  absl::btree_map<TenantId, Ledger> ledgers_;
+  Term term_;  // For new ledgers. It rises with every change of the map or the limits.
+  uint64_t last_sequence_ = 0;
+
+  absl::btree_set<TenantId> due_accounts_;
+  absl::btree_set<TenantId> unanswered_accounts_;
+  absl::btree_map<TenantId, bool> due_ledgers_;  // The value is true for a retransmission.
+  absl::btree_set<TenantId> unanswered_ledgers_;
+  Time retransmission_time_ = kNever;
+
+  absl::btree_map<TenantId, uint32_t> unreported_flow_counts_;
+  Time rate_report_time_ = Time::min();
+};
+
+}  // namespace shardnat::quota
