@@ -1,0 +1,57 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "store/cluster_state.h"
+#include "store/transaction.h"
+
+namespace shardnat::etcd {
+
+struct ClientConfig {
+  std::vector<std::string> endpoints;  // One URL for each member, such as "https://10.0.0.1:2379".
+  // PEM files. Empty for none.
+  std::string ca_file;
+  std::string certificate_file;
+  std::string key_file;
+};
+
+// A client of etcd's v3 JSON gateway with one background thread. Methods are thread-safe. Callbacks
+// run on the background thread, must not block, and are not called after the destructor returns.
+class Client {
+ public:
+  using ResultCallback = std::function<void(store::TransactionResult)>;
+  using StateCallback = std::function<void(store::ClusterStatePointer)>;
+  using Planner = std::function<absl::StatusOr<store::Transaction>(const store::ClusterState&)>;
+
+  // Validates `config`, without connecting. Sockets belong to the caller's network namespace.
+  static absl::StatusOr<std::unique_ptr<Client>> Create(ClientConfig config);
+  ~Client();
+
+  // Calls `callback` exactly once, with kUnknown if no member answered within about a second.
+  void Submit(store::Transaction transaction, ResultCallback callback);
+
+  // Calls `callback` with the first state and after every change, and reconnects as needed. Call it
+  // at most once.
+  void StartWatch(StateCallback callback);
+
+  // Blocks for a linearizable read of the whole state.
+  absl::StatusOr<store::ClusterStatePointer> ReadState(Duration timeout = 5s);
+
+  // Blocks while it reads the state, plans and submits, until the transaction applies or `planner`
+  // fails. Returns a state that includes the change.
+  absl::StatusOr<store::ClusterStatePointer> ApplyChange(const Planner& planner,
+                                                         Duration timeout = 10s);
+
+ private:
+  class Implementation;
+
+  explicit Client(std::unique_ptr<Implementation> implementation);
+
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace shardnat::etcd

@@ -1,0 +1,1 @@
+shardnat_add_library(placement DEPENDS shardnat::base)

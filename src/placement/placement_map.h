@@ -1,0 +1,83 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "absl/container/inlined_vector.h"
+#include "absl/status/statusor.h"
+#include "base/address.h"
+#include "base/ids.h"
+
+namespace shardnat::placement {
+
+using Bucket = uint32_t;
+using BucketHashKey = std::array<uint8_t, 16>;
+
+// A bucket count is prime, as Maglev's permutations require. Simulations use smaller ones.
+inline constexpr uint32_t kDefaultBucketCount = 65'537;
+inline constexpr size_t kMaxPreviousHolderCount = 8;
+
+using HolderList = absl::InlinedVector<SliceId, kMaxPreviousHolderCount>;
+
+struct SliceEntry {
+  SliceId id{};
+  Ipv4Prefix prefix;
+  uint32_t weight = 0;  // Relative share of the buckets; 0 while the slice's shard drains.
+
+  bool operator==(const SliceEntry&) const = default;
+};
+
+// States that `slice` was the home of `bucket` and may still have sessions in it.
+struct Holding {
+  Bucket bucket = 0;
+  SliceId slice{};
+
+  auto operator<=>(const Holding&) const = default;
+};
+
+// One immutable version of the table from bucket to home slice and previous holders. Two copies of
+// one version have the same homes, but one may lack holders that have released their buckets.
+class PlacementMap {
+ public:
+  struct Contents {
+    MapVersion version = 0;
+    BucketHashKey hash_key{};        // The same in every version.
+    std::vector<SliceEntry> slices;  // Sorted by id.
+    std::vector<SliceId> homes;      // Indexed by bucket.
+    std::vector<Holding> holdings;   // Sorted. Never names a bucket's home.
+  };
+
+  // Fails if `contents` breaks a rule stated above or names a slice that is not in `slices`.
+  static absl::StatusOr<std::shared_ptr<const PlacementMap>> Create(Contents contents);
+
+  MapVersion version() const { return contents_.version; }
+  uint32_t bucket_count() const { return contents_.homes.size(); }
+  std::span<const SliceEntry> slices() const { return contents_.slices; }
+  const Contents& contents() const { return contents_; }
+
+  Bucket GetBucket(TenantId tenant, Ipv4Address inside_address, Ipv4Address remote_address) const;
+  SliceId GetHome(Bucket bucket) const { return contents_.homes[bucket]; }
+  // Sorted by id.
+  HolderList GetPreviousHolders(Bucket bucket) const;
+  // The sorted buckets of which `slice` is a previous holder. Linear in the number of holdings.
+  std::vector<Bucket> GetHeldBuckets(SliceId slice) const;
+  // Returns null if the map has no such slice. Never null for a home or a holder.
+  const SliceEntry* FindSlice(SliceId slice) const;
+
+  // Returns this version without the `released` holdings, which must be sorted.
+  std::shared_ptr<const PlacementMap> RemoveHoldings(std::span<const Holding> released) const;
+
+ private:
+  explicit PlacementMap(Contents contents) : contents_(std::move(contents)) {}
+
+  Contents contents_;
+};
+
+using MapPointer = std::shared_ptr<const PlacementMap>;
+
+inline MapVersion GetVersion(const MapPointer& map) { return map ? map->version() : 0; }
+
+}  // namespace shardnat::placement

@@ -1,0 +1,1 @@
+shardnat_add_library(store DEPENDS shardnat::base shardnat::placement)

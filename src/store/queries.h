@@ -1,0 +1,30 @@
+#pragma once
+
+// Facts that follow from a ClusterState.
+
+#include <vector>
+
+#include "store/cluster_state.h"
+
+namespace shardnat::store {
+
+// kRemoved also for a shard that was never added.
+Membership GetMembership(const ClusterState& state, ShardId shard);
+
+// Whether the shard's registered incarnation has been asked to hand over its replicas.
+bool IsEvacuating(const ClusterState& state, ShardId shard);
+
+// The slices of the shard's prefix, without removed ones.
+std::vector<SliceRecord> GetNativeSlices(const ClusterState& state, ShardId shard);
+
+// Whether `slice` has a positive weight or is a previous holder of a bucket. If not, it has no
+// session and can get none.
+bool HoldsBuckets(const ClusterState& state, SliceId slice);
+
+// Whether any slice record names the shard as owner or buddy.
+bool HoldsReplicas(const ClusterState& state, ShardId shard);
+
+// Whether the shard is draining, its native slices hold no bucket, and it holds no replica.
+bool IsDrained(const ClusterState& state, ShardId shard);
+
+}  // namespace shardnat::store

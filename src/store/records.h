@@ -1,0 +1,103 @@
+#pragma once
+
+// The store's records other than the slice record. In each, `revision` is that of the key and is
+// not part of the value, and `generation` increases with every write.
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/address.h"
+#include "base/ids.h"
+#include "base/time.h"
+#include "placement/placement_map.h"
+#include "store/transaction.h"
+
+namespace shardnat::store {
+
+// What a shard states about itself when it starts. It does not imply that the shard is alive.
+struct ShardRegistration {
+  ShardId id{};
+  Incarnation incarnation = 0;
+  Endpoint endpoint;  // The base for GetWorkerEndpoint().
+  int worker_count = 1;
+  Ipv4Prefix prefix;
+  std::string failure_domain;  // Empty: the shard shares a domain with no other.
+  std::string admin_address;
+  uint32_t process_id = 0;
+
+  Revision revision = 0;
+
+  bool operator==(const ShardRegistration&) const = default;
+};
+
+enum class Membership : uint8_t { kActive, kDraining, kRemoved };
+
+// What the operator has asked of a shard. A shard without an intent has not been added.
+struct ShardIntent {
+  ShardId id{};
+  uint64_t generation = 0;
+  Membership membership = Membership::kActive;
+  // The incarnation that must hand over all its replicas; 0 for none.
+  Incarnation evacuated_incarnation = 0;
+
+  Revision revision = 0;
+
+  bool operator==(const ShardIntent&) const = default;
+};
+
+// A tenant's overrides. An absent value means the shards' configured default.
+struct TenantSettings {
+  std::optional<uint64_t> session_cap;
+  std::optional<uint64_t> new_flow_rate;  // Flows per second in the whole cluster.
+  std::optional<Duration> tcp_established_timeout;
+  std::optional<Duration> tcp_opening_timeout;
+  std::optional<Duration> tcp_closed_timeout;
+  std::optional<Duration> udp_timeout;
+  std::optional<Duration> icmp_timeout;
+
+  bool operator==(const TenantSettings&) const = default;
+};
+
+struct TenantRecord {
+  TenantId id{};
+  uint64_t generation = 0;
+  TenantSettings settings;
+
+  Revision revision = 0;
+
+  bool operator==(const TenantRecord&) const = default;
+};
+
+// The buckets in which a previous holder has no session left. It applies only to `map_version`.
+struct ReleaseRecord {
+  SliceId id{};
+  MapVersion map_version = 0;
+  std::vector<placement::Bucket> buckets;
+
+  Revision revision = 0;
+
+  bool operator==(const ReleaseRecord&) const = default;
+};
+
+Transaction::Write EncodeRecord(const ShardRegistration& record);
+Transaction::Write EncodeRecord(const ShardIntent& record);
+Transaction::Write EncodeRecord(const TenantRecord& record);
+Transaction::Write EncodeRecord(const ReleaseRecord& record);
+Transaction::Write EncodeRecord(const placement::PlacementMap& map);
+
+// Each fails if the value is malformed or has a newer format version.
+absl::StatusOr<ShardRegistration> DecodeShardRegistration(const KeyValue& entry);
+absl::StatusOr<ShardIntent> DecodeShardIntent(const KeyValue& entry);
+absl::StatusOr<TenantRecord> DecodeTenantRecord(const KeyValue& entry);
+absl::StatusOr<ReleaseRecord> DecodeReleaseRecord(const KeyValue& entry);
+absl::StatusOr<placement::MapPointer> DecodeMapRecord(const KeyValue& entry);
+
+// Makes `transaction` write `record`, on the condition that its key still has `revision`.
+template <typename Record>
+void AddCompareAndSwap(Transaction& transaction, const Record& record, Revision revision) {
+  transaction.writes.push_back(EncodeRecord(record));
+  transaction.conditions.push_back({transaction.writes.back().key, revision});
+}
+
+}  // namespace shardnat::store

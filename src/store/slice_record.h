@@ -1,0 +1,47 @@
+#pragma once
+
+#include <optional>
+
+#include "base/address.h"
+#include "base/ids.h"
+#include "store/transaction.h"
+
+namespace shardnat::store {
+
+// One run of one shard. A restarted shard is another replica and holds nothing.
+struct ReplicaId {
+  ShardId shard{};
+  Incarnation incarnation = 0;
+
+  auto operator<=>(const ReplicaId&) const = default;
+};
+
+// Names the replicas that hold every session of a slice. It changes only by compare-and-swap.
+struct SliceRecord {
+  SliceId id{};
+  Ipv4Prefix prefix;
+  ShardId native_shard{};
+  // Increases with every write. Unlike the revision, it is comparable across a restore of the
+  // store.
+  uint64_t generation = 0;
+  Epoch epoch = 0;
+  ReplicaId owner;
+  std::optional<ReplicaId> buddy;  // Absent from a creation or reset until the first replace_buddy.
+  // The epoch of the last creation or reset, whose owner starts with an empty table. If it is above
+  // 1, the addresses have been in use, and that owner first quarantines all ports.
+  Epoch initial_epoch = 0;
+  uint32_t reset_count = 0;  // How often both replicas were lost.
+  bool removed = false;      // The record remains so that a later slice gets a higher epoch.
+
+  Revision revision = 0;  // Of the key; not part of the value.
+
+  bool operator==(const SliceRecord&) const = default;
+};
+
+// Returns the record that follows `record` when `owner` restarts the slice with no sessions.
+SliceRecord MakeResetRecord(SliceRecord record, ReplicaId owner);
+
+Transaction::Write EncodeRecord(const SliceRecord& record);
+absl::StatusOr<SliceRecord> DecodeSliceRecord(const KeyValue& entry);
+
+}  // namespace shardnat::store
