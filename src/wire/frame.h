@@ -7,6 +7,7 @@
 #include <bit>
 #include <cstdint>
 #include <cstring>
+#include <optional>
 
 #include "base/address.h"
 #include "base/bytes.h"
@@ -168,6 +169,41 @@ inline constexpr size_t kMinPacketSize = 20;       // An IPv4 header.
 inline constexpr size_t kUnderlayHeaderSize = 28;  // IPv4 and UDP.
 inline constexpr size_t kDatagramOverhead = 28;    // The datagram header and authentication tag.
 inline constexpr size_t kFramePrefixSize = 4;      // Type, pass count and body size.
+
+// Writes the prefix of a frame at `destination` and returns the body that follows it.
+inline MutableBytes WriteFramePrefix(uint8_t* destination, FrameType type, uint8_t pass_count,
+                                     size_t body_size) {
+  destination[0] = ToNumber(type);
+  destination[1] = pass_count;
+  StoreUnaligned(destination + 2, static_cast<uint16_t>(body_size));
+  return {destination + kFramePrefixSize, body_size};
+}
+
+// Removes the first frame from `frames`. Returns nullopt and leaves `frames` unchanged if it is
+// empty or malformed.
+inline std::optional<Frame> TakeFrame(MutableBytes& frames) {
+  static constexpr std::array<uint8_t, ToNumber(FrameType::kCount)> kMinBodySizes = {
+      OutboundHeader::kWireSize + kMinPacketSize,
+      LookupHeader::kWireSize + kMinPacketSize,
+      InboundHeader::kWireSize + kMinPacketSize,
+      EgressHeader::kWireSize + kMinPacketSize,
+      DeliveryHeader::kWireSize + kMinPacketSize,
+      RedirectHeader::kWireSize,
+      SliceMessageHeader::kWireSize};
+  if (frames.size() < kFramePrefixSize || frames[0] >= kMinBodySizes.size()) return std::nullopt;
+  const size_t body_size = LoadUnaligned<uint16_t>(frames.data() + 2);
+  if (body_size < kMinBodySizes[frames[0]] || body_size > frames.size() - kFramePrefixSize) {
+    return std::nullopt;
+  }
+  const Frame frame{static_cast<FrameType>(frames[0]), frames[1],
+                    frames.subspan(kFramePrefixSize, body_size)};
+  if (frame.type == FrameType::kLookup &&
+      frame.GetHeader<LookupHeader>().route_length > LookupHeader::kMaxRouteLength) {
+    return std::nullopt;
+  }
+  frames = frames.subspan(kFramePrefixSize + body_size);
+  return frame;
+}
 
 // The largest frame body, and so the largest opaque message: 1,440 bytes at an MTU of 1,500.
 constexpr size_t GetMaxBodySize(size_t underlay_mtu) {

@@ -1,12 +1,21 @@
 #pragma once
 
+#include <algorithm>
 #include <cstring>
+#include <memory>
+#include <optional>
 
 #include "base/bytes.h"
 #include "base/ids.h"
 #include "base/time.h"
 #include "wire/frame.h"
+#include "wire/link_context.h"
+#include "wire/link_keys.h"
+#include "wire/link_quality.h"
 #include "wire/peer.h"
+#include "wire/replay_ring.h"
+#include "wire/replay_window.h"
+#include "wire/state_exchange.h"
 
 namespace shardnat::wire {
 
@@ -14,18 +23,36 @@ namespace shardnat::wire {
 // never delivers one twice. Owned by a LinkSet.
 class Link {
  public:
-  PeerId GetPeer() const;
+  // `heartbeat_phase` offsets the times at which the link's timers run.
+  Link(LinkContext& context, uint16_t index, PeerId peer, Endpoint endpoint,
+       Duration heartbeat_phase);
+  Link(const Link&) = delete;
+  Link& operator=(const Link&) = delete;
+
+  PeerId GetPeer() const { return peer_; }
+  Endpoint GetEndpoint() const { return endpoint_; }
   // Of the last handshake; 0 before the first.
-  Incarnation GetPeerIncarnation() const;
+  Incarnation GetPeerIncarnation() const { return peer_incarnation_; }
   // Whether both directions work.
-  bool IsUp() const;
+  bool IsUp() const { return is_up_; }
   // Whether the link loses or delays datagrams for a reason other than overload of either end.
-  bool IsDegraded() const;
+  bool IsDegraded() const { return is_degraded_; }
+  // Whether the peer has more input than it can read.
+  bool IsPeerOverloaded() const { return HasPeerFlag(BundleHeader::kOverloaded); }
+  // The approximate size of the frames retained for replay.
+  size_t GetUnacknowledgedByteCount() const { return replay_ring_.GetByteCount(); }
 
   // Queues a frame until LinkSet::Flush() and returns its body for the caller to fill before the
   // next call on any link of the set. Works on a link that is down too. The frame is dropped and
   // counted if no handshake has completed or `body_size` exceeds GetMaxBodySize().
-  MutableBytes AppendFrame(FrameType type, size_t body_size, uint8_t pass_count = 0);
+  MutableBytes AppendFrame(FrameType type, size_t body_size, uint8_t pass_count = 0) {
+    const size_t frame_size = kFramePrefixSize + body_size;
+    if (frame_size > bundle_capacity_ && !OpenBundle(frame_size)) return DropFrame(body_size);
+    bundle_capacity_ -= frame_size;
+    bundle_has_forwarded_frame_ |= IsForwarded(type);
+    return WriteFramePrefix(std::exchange(cursor_, cursor_ + frame_size), type, pass_count,
+                            body_size);
+  }
 
   // Returns the queued copy of `payload`, which the caller may modify as for AppendFrame().
   template <typename Header>
@@ -35,14 +62,97 @@ class Link {
     std::copy(payload.begin(), payload.end(), body.data() + Header::kWireSize);
     return body.subspan(Header::kWireSize);
   }
-  void SendMessage(FrameType type, Bytes body);
+  void SendMessage(FrameType type, Bytes body) {
+    std::copy(body.begin(), body.end(), AppendFrame(type, body.size()).data());
+  }
   void ForwardFrame(const Frame& frame) { SendMessage(frame.type, frame.body); }
 
   // Replaces the value that this end publishes. The peer eventually receives the latest value,
   // whole, also after its own restart. Does nothing if the value is unchanged.
-  void PublishState(Bytes state);
+  void PublishState(Bytes state) { state_exchange_.Publish(state); }
+  // Whether the peer has received the latest published value.
+  bool IsStateDelivered() const { return state_exchange_.IsDelivered(); }
   // The peer's published value. Kept while the link is down; empty after the peer restarts.
-  Bytes GetPeerState() const;
+  Bytes GetPeerState() const { return state_exchange_.GetPeerState(); }
+
+ private:
+  friend class LinkSet;
+
+  // Sending, in link_send.cc.
+  bool OpenBundle(size_t frame_size);
+  MutableBytes DropFrame(size_t body_size);
+  void SealBundle();
+  uint8_t GetLocalFlags() const;
+  void QueueHeartbeat();
+  DatagramTrain GetTrain() const;
+  // Returns what is queued. The bytes are valid until any link of the set appends a frame.
+  DatagramTrain FinishTrain();
+
+  // Receiving, in link_receive.cc.
+  void ReceiveBundle(const Datagram& datagram, const BundleHeader& header);
+  std::optional<uint64_t> AuthenticateBundle(Endpoint source, Bytes message);
+  void DeliverFrames(MutableBytes frames, uint64_t counter, bool is_stale);
+
+  // Handshake, timers and state changes, in link.cc.
+  HandshakeMessage MakeHandshakeMessage() const;
+  void SendHellos();
+  void HandleHello(const Key& key, const HandshakeMessage& hello, Endpoint source);
+  void HandleHelloReply(const Key& key, const HandshakeMessage& reply);
+  void HandleRejection(uint8_t peer_version);
+  void HandleKeyRingChange();
+  void InstallKey(std::unique_ptr<LinkKey> key);
+  void ForgetPeer();
+  // Returns the time of the next call.
+  Time RunTimers();
+  void RunHeartbeatTimer();
+  Time DetectSilence();
+  bool IsExpired() const;
+  void UpdateState();
+  void ReportStateChange();
+  void ReplayUnacknowledgedFrames();
+  LinkStatus GetStatus() const;
+  bool HasPeerFlag(uint8_t flag) const { return (peer_flags_ & flag) != 0; }
+
+  LinkContext& context_;
+  const PeerId peer_;
+  const uint16_t index_;
+  const SocketIndex socket_;
+  Endpoint endpoint_;
+
+  // The train that is being built: sealed and padded bundles, then at most one open bundle.
+  std::unique_ptr<TrainBuffer> train_;
+  uint8_t* open_bundle_ = nullptr;
+  uint8_t* cursor_ = nullptr;
+  size_t bundle_capacity_ = 0;  // The bytes that remain for frames; 0 if no bundle is open.
+  bool bundle_has_forwarded_frame_ = false;
+
+  bool is_requested_ = false;
+  bool hears_peer_ = false;
+  bool is_up_ = false;
+  bool is_degraded_ = false;
+  bool is_key_retired_ = false;
+  uint8_t peer_flags_ = 0;
+  Time last_receive_time_;
+  LinkProgress progress_;
+  AckTracker ack_tracker_;
+  LinkQuality quality_;
+  LinkKeys keys_;
+  ReplayWindow replay_window_;
+  ReplayRing replay_ring_;
+  StateExchange state_exchange_;
+
+  const HeartbeatSettings heartbeat_;
+  const Duration heartbeat_phase_;
+  const uint64_t instance_;
+  std::optional<uint64_t> peer_instance_;
+  Incarnation peer_incarnation_ = 0;
+  std::optional<uint8_t> rejecting_peer_version_;  // Set while the peer rejects handshakes.
+  bool has_failed_ = false;                        // Whether the link has ever gone down.
+  Time next_heartbeat_time_ = Time::min();
+  Time next_hello_time_ = Time::min();
+  Time overdue_since_ = kNever;     // When the peer's silence was first seen to exceed the timeout.
+  Time last_requested_time_;        // When either end last requested the link.
+  Time key_discard_time_ = kNever;  // When the link keys of removed long-term keys expire.
 };
 
 // The callbacks of a LinkSet. They may send on any link, and call Connect() and Disconnect().

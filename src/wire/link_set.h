@@ -1,7 +1,12 @@
 #pragma once
 
+#include <functional>
+#include <memory>
+#include <queue>
 #include <span>
+#include <vector>
 
+#include "absl/container/btree_map.h"
 #include "base/node_core.h"
 #include "base/random.h"
 #include "wire/keys.h"
@@ -18,16 +23,13 @@ namespace shardnat::wire {
 // before it, so a frame is acknowledged only after the output that it caused has been sent.
 class LinkSet {
  public:
-  struct Config {
-    PeerId self;
-    Incarnation incarnation = 0;  // Reported to peers. Only shards need one.
-    KeyRing keys;                 // Node keys if IsEdge(self.kind), otherwise cluster keys.
-    LinkSettings settings;
-  };
+  using Config = LinkSetConfig;
 
   // The references must outlive the set. The constructor does not call `handler`.
   LinkSet(Config config, Random random, DatagramSender& sender, EventSink& events,
           LinkHandler& handler);
+  LinkSet(const LinkSet&) = delete;
+  LinkSet& operator=(const LinkSet&) = delete;
 
   // Establishes and maintains a link to `peer`, whose node listens on the base endpoint `base`.
   // Idempotent; a later call may change `base`. Both ends may connect to each other. The reference
@@ -44,14 +46,37 @@ class LinkSet {
   void Receive(Time now, std::span<const Datagram> datagrams);
   // Queues heartbeats and handshakes and detects failures.
   void RunTimers(Time now, InputState input_state);
-  // Sends everything queued. Returns the time at which RunTimers() is due.
-  Time Flush(Time now);
+  // Sends everything queued. Returns the time at which RunTimers() is due. A shard that still holds
+  // frames passes the earliest of their arrival times, which delays their acknowledgment by up to
+  // 30 ms.
+  Time Flush(Time now, Time oldest_held_arrival = kNever);
 
   // Whether packets read from a device at `now` may have been queued during a stall of this worker
   // longer than kMaxPacketAge. Stale packets that arrive on links never reach the handler.
   bool IsDeviceInputStale(Time now);
 
   LinkSetStatus GetStatus() const;
+
+ private:
+  using Timer = std::pair<Time, uint16_t>;  // A deadline and a link index.
+
+  void AdvanceTime(Time now);
+  Link& CreateLink(PeerId peer, Endpoint endpoint);
+  void DestroyLink(Link& link);
+  void ReceiveDatagram(const Datagram& datagram);
+  void ReceiveHandshake(const Datagram& datagram);
+  void ReceiveRejection(const Datagram& datagram);
+  void RejectHello(const Datagram& datagram, std::string_view cause);
+
+  LinkContext context_;
+  const Duration heartbeat_phase_;
+  std::vector<std::unique_ptr<Link>> links_;  // By link index; null where the index is free.
+  std::vector<uint16_t> free_indexes_;
+  absl::btree_map<PeerId, Link*> links_by_peer_;
+  absl::btree_map<Endpoint, PeerId> requested_peers_;
+  std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;  // One for each link.
+  std::vector<DatagramTrain> trains_;
+  Time next_rejection_event_time_ = Time::min();
 };
 
 }  // namespace shardnat::wire

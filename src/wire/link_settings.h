@@ -7,12 +7,9 @@
 
 namespace shardnat::wire {
 
-// A packet that was queued for longer is discarded: its port may belong to another flow by now.
-inline constexpr Duration kMaxPacketAge = 1s;
-
 // A link is down after `miss_count` intervals of silence.
 struct HeartbeatSettings {
-  Duration interval{};  // 1 ms to 250 ms.
+  Duration interval{};  // At least 1 ms.
   int miss_count = 0;   // 2 to 1,000.
 
   Duration GetTimeout() const { return interval * miss_count; }
@@ -25,6 +22,9 @@ struct LinkSettings {
   HeartbeatSettings shard_heartbeat{15ms, 4};   // For links with a shard at either end.
   HeartbeatSettings host_heartbeat{100ms, 3};   // For all other links.
   size_t replay_ring_bytes = size_t{32} << 20;  // The bound for each link to a shard.
+  // A packet that was queued for longer is discarded, because its port may belong to another flow
+  // by now. At least 8 heartbeat intervals, and far shorter than the port quarantine.
+  Duration max_packet_age = 1s;
 
   bool operator==(const LinkSettings&) const = default;
 };

@@ -43,6 +43,7 @@ std::string_view GetName(LinkCounter counter);
 enum class LinkDrop : uint8_t {
   kMalformedDatagram,
   kVersionMismatch,
+  kUnknownLink,
   kAuthenticationFailed,
   kReplayedDatagram,
   kUnexpectedPeer,

@@ -1,0 +1,78 @@
+#pragma once
+
+// The layouts of UDP payloads. docs/protocol.md describes their use.
+
+#include <array>
+#include <cstdint>
+
+#include "wire/frame.h"
+#include "wire/gmac.h"
+#include "wire/keys.h"
+#include "wire/link_status.h"
+
+namespace shardnat::wire {
+
+// The second byte of every datagram. kHello and kRejection keep their values in every protocol
+// version, so that incompatible nodes can tell each other.
+enum class DatagramType : uint8_t { kHello, kRejection, kHelloReply, kBundle };
+
+// The unauthenticated answer to a hello with another version or an unknown key.
+struct Rejection {
+  uint8_t version = kProtocolVersion;
+  DatagramType type = DatagramType::kRejection;
+};
+
+// Followed by frames, the tag of the header and the frames, and padding that is ignored.
+struct BundleHeader {
+  static constexpr uint8_t kHearsPeer = 1 << 0;   // The sender receives this link's datagrams.
+  static constexpr uint8_t kRequested = 1 << 1;   // The sender has called Connect().
+  static constexpr uint8_t kDegraded = 1 << 2;    // The sender sees loss, or gets too little CPU.
+  static constexpr uint8_t kOverloaded = 1 << 3;  // The sender has more input than it can read.
+  static constexpr uint8_t kKeyRetired = 1 << 4;  // The sender needs a handshake with another key.
+
+  uint8_t version = kProtocolVersion;
+  DatagramType type = DatagramType::kBundle;
+  uint16_t link_index = 0;  // In the receiver's LinkSet.
+  uint16_t frames_size = 0;
+  uint8_t flags = 0;
+  uint8_t reserved = 0;
+  // The low 32 bits of 64-bit counters. The full `counter` is the nonce of the tag.
+  uint32_t counter = 0;
+  uint32_t acknowledged_counter = 0;
+};
+static_assert(sizeof(BundleHeader) + Gmac::kTagSize == kDatagramOverhead);
+
+// Returns the counter nearest to `reference` that has the given low bits.
+constexpr uint64_t ExpandCounter(uint32_t low_bits, uint64_t reference) {
+  return reference + static_cast<int32_t>(low_bits - static_cast<uint32_t>(reference));
+}
+
+struct PeerRecord {
+  uint32_t node = 0;
+  uint16_t worker = 0;
+  PeerKind kind{};
+  uint8_t reserved = 0;
+
+  static PeerRecord FromPeerId(PeerId peer) { return {peer.node, peer.worker, peer.kind}; }
+  PeerId ToPeerId() const { return {kind, node, worker}; }
+};
+
+using HandshakeNonce = std::array<uint8_t, 16>;
+
+// A hello or its reply.
+struct HandshakeMessage {
+  uint8_t version = kProtocolVersion;
+  DatagramType type = DatagramType::kHello;
+  uint16_t link_index = 0;  // In the sender's LinkSet.
+  uint32_t reserved = 0;
+  PeerRecord sender;
+  PeerRecord receiver;
+  Incarnation incarnation = 0;
+  uint64_t link_instance = 0;  // Random. Changes when the sender has lost the link's state.
+  uint64_t counter = 0;        // Of the last bundle that the sender sent on the link.
+  HandshakeNonce hello_nonce{};
+  HandshakeNonce reply_nonce{};
+  Signature signature{};
+};
+
+}  // namespace shardnat::wire

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <memory>
+
+#include "base/bytes.h"
+#include "wire/keys.h"
+
+struct gcm_key_data;
+
+namespace shardnat::wire {
+
+// AES-128-GMAC with a 96-bit tag, using the best instruction set of the CPU.
+class Gmac {
+ public:
+  static constexpr size_t kTagSize = 12;
+
+  // Must never be used for two messages under one key.
+  struct Nonce {
+    uint64_t counter = 0;
+    uint32_t direction = 0;
+  };
+
+  explicit Gmac(const Key& key);
+  ~Gmac();
+
+  // `tag` points to kTagSize bytes.
+  void ComputeTag(Nonce nonce, Bytes message, uint8_t* tag) const;
+  bool VerifyTag(Nonce nonce, Bytes message, const uint8_t* tag) const;
+
+ private:
+  std::unique_ptr<gcm_key_data> key_data_;
+};
+
+}  // namespace shardnat::wire

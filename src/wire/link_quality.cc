@@ -1,0 +1,50 @@
+#include "wire/link_quality.h"
+
+#include <algorithm>
+
+namespace shardnat::wire {
+namespace {
+
+// One outage or stall affects one sample, so it never activates a symptom.
+constexpr int kActivationSampleCount = 2;
+constexpr int kDeactivationSampleCount = 4;
+constexpr uint64_t kMinLossSampleSize = 32;
+constexpr uint64_t kMinDeliveryPercent = 95;
+
+}  // namespace
+
+void LinkQuality::Symptom::RecordSample(bool is_present) {
+  contrary_sample_count = is_present == is_active ? 0 : contrary_sample_count + 1;
+  if (contrary_sample_count >= (is_active ? kDeactivationSampleCount : kActivationSampleCount)) {
+    *this = {is_present};
+  }
+}
+
+void LinkQuality::TakeSample(Time now, const LinkProgress& progress, bool is_up) {
+  next_sample_time_ = now + max_packet_age_ / kSamplesPerPacketAge;
+  SampleLoss(progress);
+  delay_.RecordSample(is_up && !was_overloaded_ &&
+                      progress.acknowledged_counter + 1 < checkpoints_[0].next_counter);
+  was_overloaded_ = false;
+
+  if (progress.sent_counter == 0) return;
+  std::shift_right(checkpoints_.begin(), checkpoints_.end(), 1);
+  checkpoints_[0] = {progress.sent_counter + 1, progress.last_send_time};
+  for (const SendCheckpoint& checkpoint : checkpoints_) {
+    if (now - checkpoint.time >= max_packet_age_) {
+      min_fresh_counter_ = std::max(min_fresh_counter_, checkpoint.next_counter);
+    }
+  }
+}
+
+void LinkQuality::SampleLoss(const LinkProgress& progress) {
+  const uint64_t expected_count = progress.expected_count - sampled_expected_count_;
+  const uint64_t received_count = progress.received_count - sampled_received_count_;
+  if (expected_count < kMinLossSampleSize && !was_overloaded_) return;
+  loss_.RecordSample(!was_overloaded_ &&
+                     received_count * 100 < expected_count * kMinDeliveryPercent);
+  sampled_expected_count_ = progress.expected_count;
+  sampled_received_count_ = progress.received_count;
+}
+
+}  // namespace shardnat::wire

@@ -1,0 +1,63 @@
+// The part of Link that verifies received bundles and delivers their frames.
+
+#include "wire/link.h"
+
+namespace shardnat::wire {
+
+void Link::ReceiveBundle(const Datagram& datagram, const BundleHeader& header) {
+  const MutableBytes message = datagram.bytes.first(sizeof(BundleHeader) + header.frames_size);
+  const std::optional<uint64_t> counter = AuthenticateBundle(datagram.source, message);
+  if (!counter) return context_.drops.Add(LinkDrop::kAuthenticationFailed);
+  const uint64_t previous_highest = replay_window_.GetHighest();
+  if (!replay_window_.Insert(*counter)) return context_.drops.Add(LinkDrop::kReplayedDatagram);
+
+  uint64_t ack = ExpandCounter(header.acknowledged_counter, progress_.sent_counter);
+  if (ack > progress_.sent_counter) ack = 0;
+  if (ack > progress_.acknowledged_counter) {
+    progress_.acknowledged_counter = ack;
+    if (peer_.kind == PeerKind::kShard) replay_ring_.Acknowledge(ack);
+  }
+  ++progress_.received_count;
+  if (*counter > previous_highest) {
+    progress_.expected_count += previous_highest == 0 ? 1 : *counter - previous_highest;
+    peer_flags_ = header.flags;
+  }
+  quality_.Update(context_.now, progress_, is_up_);
+  if (IsPeerOverloaded() || context_.monitor.IsOverloaded(context_.now)) quality_.RecordOverload();
+
+  last_receive_time_ = context_.now;
+  if (!std::exchange(hears_peer_, true)) QueueHeartbeat();
+  UpdateState();
+  DeliverFrames(message.subspan(sizeof(BundleHeader)), *counter, quality_.IsStale(ack));
+}
+
+std::optional<uint64_t> Link::AuthenticateBundle(Endpoint source, Bytes message) {
+  if (const auto counter = keys_.VerifyBundle(message, replay_window_.GetHighest())) return counter;
+  std::unique_ptr<LinkKey> key = keys_.TakeConfirmedKey(message);
+  if (key == nullptr) return std::nullopt;
+  if (!is_requested_) endpoint_ = source;
+  InstallKey(std::move(key));
+  return keys_.VerifyBundle(message, replay_window_.GetHighest());
+}
+
+void Link::DeliverFrames(MutableBytes frames, uint64_t counter, bool is_stale) {
+  bool must_delay_ack = context_.config.self.kind == PeerKind::kShard;
+  while (const std::optional<Frame> frame = TakeFrame(frames)) {
+    if (IsForwarded(frame->type)) {
+      if (is_stale) {
+        context_.drops.Add(LinkDrop::kStalePacket);
+        continue;
+      }
+      if (std::exchange(must_delay_ack, false)) {
+        ack_tracker_.RecordBundle(counter, context_.now, context_.output_progress);
+      }
+    } else if (frame->type == FrameType::kStateChunk || frame->type == FrameType::kStateAck) {
+      if (state_exchange_.HandleFrame(*frame)) context_.handler.OnLinkChange(context_.now, *this);
+      continue;
+    }
+    context_.handler.OnFrame(context_.now, *this, *frame);
+  }
+  if (!frames.empty()) context_.drops.Add(LinkDrop::kMalformedDatagram);
+}
+
+}  // namespace shardnat::wire

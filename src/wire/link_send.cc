@@ -1,0 +1,104 @@
+// The part of Link that packs frames into bundles, and bundles into trains.
+
+#include "wire/link.h"
+
+namespace shardnat::wire {
+namespace {
+
+size_t GetSegmentSize(const LinkContext& context) {
+  return context.config.settings.underlay_mtu - kUnderlayHeaderSize;
+}
+
+std::unique_ptr<TrainBuffer> AcquireBuffer(LinkContext& context) {
+  if (context.free_buffers.empty()) return std::make_unique_for_overwrite<TrainBuffer>();
+  std::unique_ptr<TrainBuffer> buffer = std::move(context.free_buffers.back());
+  context.free_buffers.pop_back();
+  return buffer;
+}
+
+}  // namespace
+
+bool Link::OpenBundle(size_t frame_size) {
+  const size_t segment_size = GetSegmentSize(context_);
+  if (keys_.GetCurrent() == nullptr || frame_size > segment_size - kDatagramOverhead) return false;
+  size_t offset = 0;
+  if (train_ == nullptr) {
+    train_ = AcquireBuffer(context_);
+    context_.links_to_flush.push_back(this);
+  } else {
+    SealBundle();
+    offset = (cursor_ - train_->data() + segment_size - 1) / segment_size * segment_size;
+    if (offset + segment_size <= train_->size()) {
+      // The buffer has held other tenants' packets, so the padding must be overwritten.
+      std::fill(cursor_, train_->data() + offset, 0);
+    } else {
+      const DatagramTrain full_train = GetTrain();
+      context_.sender.Send({&full_train, 1});
+      offset = 0;
+    }
+  }
+  open_bundle_ = train_->data() + offset;
+  cursor_ = open_bundle_ + sizeof(BundleHeader);
+  bundle_capacity_ = segment_size - kDatagramOverhead;
+  return true;
+}
+
+MutableBytes Link::DropFrame(size_t body_size) {
+  context_.drops.Add(keys_.GetCurrent() == nullptr ? LinkDrop::kLinkNotEstablished
+                                                   : LinkDrop::kOversizeFrame);
+  context_.dropped_frame.resize(body_size);
+  return context_.dropped_frame;
+}
+
+void Link::SealBundle() {
+  if (open_bundle_ == nullptr) return;
+  quality_.Update(context_.now, progress_, is_up_);
+  const LinkKey& key = *keys_.GetCurrent();
+  const Bytes frames(open_bundle_ + sizeof(BundleHeader), cursor_);
+  const uint64_t counter = ++progress_.sent_counter;
+  const uint64_t ack =
+      ack_tracker_.ComputeAck(replay_window_.GetHighest(), context_.output_progress);
+  StoreUnaligned(open_bundle_, BundleHeader{.link_index = key.remote.link_index,
+                                            .frames_size = static_cast<uint16_t>(frames.size()),
+                                            .flags = GetLocalFlags(),
+                                            .counter = static_cast<uint32_t>(counter),
+                                            .acknowledged_counter = static_cast<uint32_t>(ack)});
+  if (bundle_has_forwarded_frame_ && peer_.kind == PeerKind::kShard && is_up_ &&
+      !replay_ring_.Append(counter, context_.now, frames)) {
+    context_.counters.Add(LinkCounter::kReplayRingOverflows);
+  }
+  key.gmac.ComputeTag({counter, key.send_direction}, {open_bundle_, cursor_}, cursor_);
+  cursor_ += Gmac::kTagSize;
+  progress_.last_send_time = context_.now;
+  context_.counters.Add(LinkCounter::kDatagramsSent);
+  open_bundle_ = nullptr;
+  bundle_capacity_ = 0;
+  bundle_has_forwarded_frame_ = false;
+}
+
+uint8_t Link::GetLocalFlags() const {
+  return (hears_peer_ ? BundleHeader::kHearsPeer : 0) |
+         (is_requested_ ? BundleHeader::kRequested : 0) |
+         (quality_.IsLossy() || context_.monitor.IsStarved() ? BundleHeader::kDegraded : 0) |
+         (context_.monitor.IsOverloaded(context_.now) ? BundleHeader::kOverloaded : 0) |
+         (is_key_retired_ ? BundleHeader::kKeyRetired : 0);
+}
+
+void Link::QueueHeartbeat() {
+  if (open_bundle_ == nullptr) OpenBundle(0);
+}
+
+DatagramTrain Link::GetTrain() const {
+  const Bytes bytes(train_->data(), cursor_);
+  const size_t segment_size = std::min(bytes.size(), GetSegmentSize(context_));
+  return {endpoint_, socket_, static_cast<uint16_t>(segment_size), bytes};
+}
+
+DatagramTrain Link::FinishTrain() {
+  SealBundle();
+  const DatagramTrain train = GetTrain();
+  context_.free_buffers.push_back(std::move(train_));
+  return train;
+}
+
+}  // namespace shardnat::wire

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "base/node_core.h"
+#include "wire/link_settings.h"
+
+namespace shardnat::wire {
+
+// Observes the scheduling and the load of the local worker, so that its own delays are not
+// attributed to its peers.
+class WorkerMonitor {
+ public:
+  explicit WorkerMonitor(const LinkSettings& settings);
+
+  // Must be called with the time of every call into the core.
+  void RecordActivity(Time now);
+  void RecordPoll(Time now, InputState input_state);
+  // The worker is stalled if it does not run by `deadline`.
+  void SetDeadline(Time deadline) { deadline_ = deadline; }
+
+  // Whether a peer's silence may be due to unread input or to a recent stall, which may have
+  // stopped the peer too. `heartbeat_interval` is that of the peer's link.
+  bool MayHaveMissedInput(Time now, Duration heartbeat_interval) const;
+  // Whether input has recently arrived faster than the worker reads it.
+  bool IsOverloaded(Time now) const { return now < overloaded_until_; }
+  // Whether the worker has been stalled for a large part of the last second.
+  bool IsStarved() const { return starved_period_count_ >= 2; }
+  // Whether device queues may still hold packets from a stall longer than max_packet_age.
+  bool IsDeviceInputStale(Time now) const {
+    return pending_drain_count_ > 0 && now < stale_input_deadline_;
+  }
+
+ private:
+  Duration min_stall_;
+  Duration max_packet_age_;
+  Time deadline_ = kNever;
+  Time last_activity_ = kNever;
+  Time last_stall_end_ = Time::min();
+  Time backlogged_since_ = kNever;
+  Time overloaded_until_ = Time::min();
+  Time period_end_ = Time::min();
+  Duration stalled_in_period_{};
+  int starved_period_count_ = 0;
+  int pending_drain_count_ = 0;
+  Time stale_input_deadline_;
+};
+
+}  // namespace shardnat::wire
