@@ -1,0 +1,18 @@
+#pragma once
+
+#include "config/toml_reader.h"
+#include "replication/settings.h"
+#include "router/router_config.h"
+
+namespace shardnat::config {
+
+// The tables [timeouts] and [failover]. Every kind of node reads and validates them, because their
+// safety conditions span routers and shards, and so that one set of overrides suits all nodes.
+struct ClusterSettings {
+  replication::Settings replication;
+  Duration fence_grace = router::RouterConfig().fence_grace;
+};
+
+ClusterSettings ReadClusterSettings(TomlReader& reader);
+
+}  // namespace shardnat::config

@@ -1,0 +1,63 @@
+#include "config/host_config.h"
+
+#include <map>
+#include <set>
+
+#include "config/cluster_settings.h"
+
+namespace shardnat::config {
+
+absl::StatusOr<HostConfig> LoadHostConfig(const Source& source) {
+  ASSIGN_OR_RETURN(TomlReader reader, TomlReader::Load(source));
+  HostConfig config = {.node = ReadNodeSettings(reader)};
+  host::HostConfig& core = config.core;
+  reader.Read(reader.Require("id"), core.id, ParseHostId);
+  config.node.name = ToString(core.id);
+  config.node.listen = ReadListenEndpoint(reader, 1);
+  core.routers = ReadRouters(reader);
+  core.link = ReadLinkSettings(reader);
+  reader.Read("placement.map_delay", core.map_delay);
+  reader.Read("placement.flow_cache_capacity", core.flow_cache_capacity);
+  std::filesystem::path state_directory;
+  reader.Read("state_directory", state_directory);
+  if (!state_directory.empty()) {
+    config.vm_changes_file = state_directory / (config.node.name + "-vms.toml");
+  }
+  for (const std::string& prefix : reader.ListTables("vms"))
+    config.vms.push_back(ReadVm(reader, prefix));
+  ReadClusterSettings(reader);
+  core.host_keys = ReadKeys(reader);
+  RETURN_IF_ERROR(reader.Finish());
+  RETURN_IF_ERROR(host::ValidateHostConfig(core));
+  RETURN_IF_ERROR(ValidateVms(core.id, config.vms));
+  return config;
+}
+
+VmConfig ReadVm(TomlReader& reader, const std::string& key_prefix) {
+  reader.Require(key_prefix + "device");
+  VmConfig vm = {.device = ReadDeviceLocation(reader, key_prefix)};
+  reader.Read(reader.Require(key_prefix + "attachment"), vm.attachment, wire::ParseAttachment);
+  return vm;
+}
+
+absl::Status ValidateVms(HostId host, const std::vector<VmConfig>& vms) {
+  std::set<VmId> ids;
+  std::map<std::pair<std::string, std::string>, VmId> device_users;
+  for (const auto& [attachment, device] : vms) {
+    const uint64_t id = ToNumber(attachment.vm);
+    if (attachment.host != host) {
+      return MakeInvalidArgument("the attachment of VM {} is for {}, but this is {}", id,
+                                 ToString(attachment.host), ToString(host));
+    }
+    if (!ids.insert(attachment.vm).second) return MakeInvalidArgument("VM {} is listed twice", id);
+    const auto [user, is_new] =
+        device_users.insert({{device.network_namespace, device.name}, attachment.vm});
+    if (!is_new) {
+      return MakeInvalidArgument("VM {} and VM {} both use device {}", ToNumber(user->second), id,
+                                 device.name);
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace shardnat::config

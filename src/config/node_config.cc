@@ -1,0 +1,121 @@
+#include "config/node_config.h"
+
+#include <sched.h>
+
+#include <algorithm>
+#include <array>
+
+#include "config/key_file.h"
+#include "io/network_interface.h"
+
+namespace shardnat::config {
+namespace {
+
+constexpr std::array kReloadableKeyPrefixes = {"blocked_destinations", "key_file", "log.", "vms"};
+
+absl::StatusOr<Event::Severity> ParseLogLevel(std::string_view text) {
+  if (text == "info") return Event::Severity::kInfo;
+  if (text == "warning") return Event::Severity::kWarning;
+  if (text == "error") return Event::Severity::kError;
+  return MakeInvalidArgument("expected info, warning or error, but got '{:.64}'", text);
+}
+
+absl::StatusOr<std::string> ParseInterfaceName(std::string_view text) {
+  RETURN_IF_ERROR(io::ValidateInterfaceName(text));
+  return std::string(text);
+}
+
+// Requires each entry of `document` that needs a restart to be in `other` too.
+absl::Status ValidateFixedKeys(const Document& document, const Document& other) {
+  for (const auto& entry : document) {
+    const auto is_prefix = [&](std::string_view prefix) { return entry.first.starts_with(prefix); };
+    if (std::any_of(kReloadableKeyPrefixes.begin(), kReloadableKeyPrefixes.end(), is_prefix))
+      continue;
+    const auto other_entry = other.find(entry.first);
+    if (other_entry == other.end() || other_entry->second.items != entry.second.items) {
+      return MakeFailedPrecondition("a change of '{}' needs a restart; nothing was applied",
+                                    entry.first);
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+NodeSettings ReadNodeSettings(TomlReader& reader) {
+  NodeSettings node = {.document = reader.GetDocument()};
+  reader.Read("underlay.socket_buffer_bytes", node.socket_buffer_bytes,
+              MakeNumberParser(1 << 16, 1 << 29));
+  reader.Read("admin.socket", node.admin.socket);
+  reader.Read("admin.listen", node.admin.listen, ParseEndpoint);
+  reader.Read("admin.token_file", node.admin.token_file);
+  reader.Read("process.nice", node.process.nice, MakeNumberParser(-20, 19));
+  reader.Read("process.realtime_priority", node.process.realtime_priority, MakeNumberParser(0, 99));
+  reader.ReadArray("process.cpus", node.process.cpus, MakeNumberParser(0, CPU_SETSIZE - 1));
+  reader.Read("process.shutdown_timeout", node.process.shutdown_timeout);
+  reader.Read("log.level", node.log_level, ParseLogLevel);
+  return node;
+}
+
+int ReadWorkerCount(TomlReader& reader, int default_count) {
+  int worker_count = default_count;
+  reader.Read("workers", worker_count, MakeNumberParser(1, wire::kMaxWorkerCount));
+  return worker_count;
+}
+
+Endpoint ReadListenEndpoint(TomlReader& reader, int worker_count) {
+  Endpoint listen;
+  reader.Read("listen", listen, ParseEndpoint);
+  const int last_port = listen.port + worker_count * kSocketsPerWorker - 1;
+  if (last_port > UINT16_MAX) {
+    reader.CheckStatus("listen", MakeInvalidArgument("{} workers need the ports {} to {}",
+                                                     worker_count, listen.port, last_port));
+  }
+  return listen;
+}
+
+wire::KeyRing ReadKeys(TomlReader& reader) {
+  std::filesystem::path path;
+  reader.Read(reader.Require("key_file"), path);
+  if (!reader.HasKey("key_file")) return {};
+  const absl::StatusOr<wire::KeyRing> keys = ReadKeyFile(path);
+  return reader.CheckStatus("key_file", keys.status()) ? *keys : wire::KeyRing();
+}
+
+wire::LinkSettings ReadLinkSettings(TomlReader& reader) {
+  wire::LinkSettings link;
+  reader.Read("underlay.mtu", link.underlay_mtu);
+  reader.Read("failover.shard_heartbeat_interval", link.shard_heartbeat.interval);
+  reader.Read("failover.shard_heartbeat_misses", link.shard_heartbeat.miss_count);
+  reader.Read("failover.host_heartbeat_interval", link.host_heartbeat.interval);
+  reader.Read("failover.host_heartbeat_misses", link.host_heartbeat.miss_count);
+  reader.Read("failover.replay_ring_bytes", link.replay_ring_bytes);
+  return link;
+}
+
+std::vector<wire::RouterAddress> ReadRouters(TomlReader& reader) {
+  std::vector<wire::RouterAddress> routers;
+  for (const std::string& prefix : reader.ListTables(reader.Require("routers"))) {
+    wire::RouterAddress& router = routers.emplace_back();
+    reader.Read(reader.Require(prefix + "id"), router.id, ParseRouterId);
+    reader.Read(reader.Require(prefix + "endpoint"), router.endpoint, ParseEndpoint);
+    reader.Read(prefix + "workers", router.worker_count,
+                MakeNumberParser(1, wire::kMaxWorkerCount));
+  }
+  return routers;
+}
+
+DeviceLocation ReadDeviceLocation(TomlReader& reader, const std::string& key_prefix) {
+  DeviceLocation location;
+  reader.Read(key_prefix + "device", location.name, ParseInterfaceName);
+  reader.Read(key_prefix + "network_namespace", location.network_namespace);
+  if (!location.network_namespace.empty()) reader.Require(key_prefix + "device");
+  return location;
+}
+
+absl::Status ValidateReload(const NodeSettings& running, const NodeSettings& reloaded) {
+  RETURN_IF_ERROR(ValidateFixedKeys(running.document, reloaded.document));
+  return ValidateFixedKeys(reloaded.document, running.document);
+}
+
+}  // namespace shardnat::config

@@ -1,0 +1,69 @@
+#pragma once
+
+// The configuration keys that every kind of node has. See docs/configuration.md.
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/node_core.h"
+#include "config/toml_reader.h"
+#include "wire/keys.h"
+#include "wire/link_settings.h"
+#include "wire/peer.h"
+
+namespace shardnat::config {
+
+// An empty value disables that listener.
+struct AdminSettings {
+  std::filesystem::path socket;
+  std::optional<Endpoint> listen;
+  std::filesystem::path token_file;
+};
+
+struct ProcessSettings {
+  int nice = -10;
+  // Runs the workers under SCHED_RR if positive, so that no ordinary process delays a heartbeat.
+  // Off by default, because an overloaded worker then starves everything else on its CPU. Turn it
+  // on if the machine is shared with batch work. See journal/event-loop.md.
+  int realtime_priority = 0;
+  std::vector<int> cpus;  // Worker N is pinned to entry N modulo the size. Empty for no pinning.
+  Duration shutdown_timeout = 30s;
+};
+
+struct NodeSettings {
+  std::string name;  // Such as "shard-0".
+  Endpoint listen;   // The base endpoint. Port 0 picks free ports.
+  int worker_count = 1;
+  // Holds the burst of a replay after a failover.
+  int socket_buffer_bytes = 32 << 20;
+  AdminSettings admin;
+  ProcessSettings process;
+  Event::Severity log_level = Event::Severity::kInfo;
+  Document document;  // All keys as written.
+};
+
+struct DeviceLocation {
+  std::string name;
+  std::filesystem::path network_namespace;  // Empty for that of the process.
+
+  bool operator==(const DeviceLocation&) const = default;
+};
+
+// Reads all fields but `name`, `listen` and `worker_count`, whose keys depend on the kind of node.
+NodeSettings ReadNodeSettings(TomlReader& reader);
+// Reads `workers`.
+int ReadWorkerCount(TomlReader& reader, int default_count);
+// Reads `listen`, which must leave a range of ports for `worker_count` workers.
+Endpoint ReadListenEndpoint(TomlReader& reader, int worker_count);
+wire::KeyRing ReadKeys(TomlReader& reader);
+wire::LinkSettings ReadLinkSettings(TomlReader& reader);
+std::vector<wire::RouterAddress> ReadRouters(TomlReader& reader);
+// Reads `device` and `network_namespace` under `key_prefix`.
+DeviceLocation ReadDeviceLocation(TomlReader& reader, const std::string& key_prefix);
+
+// Fails, naming the key, if the two differ in a key that needs a restart.
+absl::Status ValidateReload(const NodeSettings& running, const NodeSettings& reloaded);
+
+}  // namespace shardnat::config

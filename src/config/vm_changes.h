@@ -1,0 +1,39 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <vector>
+
+#include "config/host_config.h"
+
+namespace shardnat::config {
+
+// The VMs that were attached to or detached from a running host agent. A change overrides that VM's
+// entry in the configuration file, unless the entry has a greater move counter.
+class VmChanges {
+ public:
+  // An empty `path` or a missing file holds no changes.
+  static absl::StatusOr<VmChanges> Load(const std::filesystem::path& path);
+  // Creates the parent directory and replaces the file atomically.
+  absl::Status Save(const std::filesystem::path& path) const;
+
+  // Fails if the host already has an attachment of the VM with a greater move counter.
+  absl::Status AttachVm(const VmConfig& vm, const std::vector<VmConfig>& configured_vms);
+  // Fails if the VM is not attached.
+  absl::Status DetachVm(VmId id, const std::vector<VmConfig>& configured_vms);
+
+  // Returns the attached VMs, ordered by id.
+  std::vector<VmConfig> ApplyTo(const std::vector<VmConfig>& configured_vms) const;
+
+ private:
+  struct Change {
+    VmConfig vm;
+    bool is_detached = false;
+  };
+
+  std::map<VmId, Change> MergeWith(const std::vector<VmConfig>& configured_vms) const;
+
+  std::map<VmId, Change> changes_;
+};
+
+}  // namespace shardnat::config

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "io/file_descriptor.h"
+#include "io/packet_device.h"
+
+namespace shardnat::io {
+
+enum class TunCounter : uint8_t {
+  kWriteFailed,  // The device is down, or the kernel refused the packet.
+  kCount,
+};
+std::string_view GetName(TunCounter counter);
+
+// One queue of a TUN device.
+class TunDevice final : public PacketDevice {
+ public:
+  enum class QueueMode : uint8_t { kSingle, kMultiple };
+
+  // Opens a queue of the device `name` in the current network namespace, and creates the device if
+  // it is missing. `queue_mode` must match that of an existing device.
+  static absl::StatusOr<std::unique_ptr<TunDevice>> Open(const std::string& name,
+                                                         QueueMode queue_mode);
+
+  explicit TunDevice(FileDescriptor descriptor) : descriptor_(std::move(descriptor)) {}
+
+  // A device that is not persistent disappears, with its routes, when its last queue is closed.
+  bool IsPersistent() const;
+  absl::Status MakePersistent();
+
+  int GetDescriptor() const override { return descriptor_.Get(); }
+  absl::StatusOr<PacketBatch> ReadPackets() override;
+  void WritePacket(Bytes packet) override;
+  void FlushPackets() override {}
+  void AddDropCounters(CounterMap& total) const override { counters_.AddTo(total); }
+
+ private:
+  FileDescriptor descriptor_;
+  Counters<TunCounter> counters_;
+};
+
+}  // namespace shardnat::io

@@ -1,0 +1,1 @@
+shardnat_add_library(server DEPENDS shardnat::config shardnat::io shardnat::os spdlog::spdlog)

@@ -1,0 +1,51 @@
+#include "server/gateway_device.h"
+
+#include <optional>
+
+#include "base/status.h"
+#include "io/network_namespace.h"
+
+namespace shardnat::server {
+namespace {
+
+constexpr int kQueuePacketCount = 8192;
+
+}  // namespace
+
+absl::StatusOr<GatewayDevice> GatewayDevice::Open(const config::DeviceLocation& location,
+                                                  int queue_count, size_t mtu) {
+  std::optional<GatewayDevice> device;
+  RETURN_IF_ERROR(io::RunInNetworkNamespace(location.network_namespace, [&] {
+    ASSIGN_OR_RETURN(io::NetworkInterface interface, io::NetworkInterface::Open(location.name));
+    device = GatewayDevice(std::move(interface));
+    return device->OpenQueues(location.name, queue_count, mtu);
+  }));
+  return *std::move(device);
+}
+
+absl::Status GatewayDevice::OpenQueues(const std::string& name, int queue_count, size_t mtu) {
+  using QueueMode = io::TunDevice::QueueMode;
+  const QueueMode queue_mode = queue_count == 1 ? QueueMode::kSingle : QueueMode::kMultiple;
+  for (int index = 0; index < queue_count; ++index) {
+    ASSIGN_OR_RETURN(queues_.emplace_back(), io::TunDevice::Open(name, queue_mode));
+  }
+  RETURN_IF_ERROR(interface_.SetMtu(mtu));
+  RETURN_IF_ERROR(interface_.SetTransmitQueueLength(kQueuePacketCount));
+  return interface_.SetLinkUp();
+}
+
+absl::Status GatewayDevice::SetRoutes(const std::set<Ipv4Prefix>& prefixes) {
+  for (const Ipv4Prefix prefix : prefixes) {
+    if (routes_.contains(prefix)) continue;
+    RETURN_IF_ERROR(interface_.AddRoute(prefix));
+    routes_.insert(prefix);
+  }
+  for (const Ipv4Prefix prefix : std::set(routes_)) {
+    if (prefixes.contains(prefix)) continue;
+    RETURN_IF_ERROR(interface_.DeleteRoute(prefix));
+    routes_.erase(prefix);
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace shardnat::server

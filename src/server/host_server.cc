@@ -1,0 +1,130 @@
+#include "server/host_server.h"
+
+#include <algorithm>
+
+namespace shardnat::server {
+namespace {
+
+// Returns the ids of the entries of `vms` that are not in `old_vms`.
+std::set<VmId> FindChangedVms(const std::vector<config::VmConfig>& old_vms,
+                              const std::vector<config::VmConfig>& vms) {
+  std::set<VmId> ids;
+  for (const config::VmConfig& vm : vms) {
+    if (std::find(old_vms.begin(), old_vms.end(), vm) == old_vms.end())
+      ids.insert(vm.attachment.vm);
+  }
+  return ids;
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<HostServer>> HostServer::Start(const config::Source& source) {
+  ASSIGN_OR_RETURN(const config::HostConfig config, config::LoadHostConfig(source));
+  std::unique_ptr<HostServer> server(new HostServer(source, config));
+  RETURN_IF_ERROR(server->StartAgent());
+  return server;
+}
+
+absl::Status HostServer::StartAgent() {
+  const config::HostConfig& config = GetConfig();
+  const std::lock_guard lock(mutex_);
+  ASSIGN_OR_RETURN(changes_, config::VmChanges::Load(config.vm_changes_file));
+  configured_vms_ = config.vms;
+  ASSIGN_OR_RETURN(Worker* const worker, AddWorker(1));
+  switch_.emplace(*worker, GetEventSink());
+  auto agent = std::make_unique<host::HostAgent>(config.core, Random::CreateFromEntropy(),
+                                                 worker->GetSender(), GetEventSink(), *switch_);
+  // The agent's first message to its routers must already name every VM.
+  ASSIGN_OR_RETURN(devices_,
+                   OpenDevices(changes_.ApplyTo(config.vms), FindChangedVms({}, config.vms)));
+  RETURN_IF_ERROR(switch_->SetVms(devices_, *agent));
+  return StartWorker(0, std::move(agent));
+}
+
+absl::Status HostServer::AttachVm(const config::VmConfig& vm) {
+  const std::lock_guard lock(mutex_);
+  config::VmChanges changes = changes_;
+  RETURN_IF_ERROR(changes.AttachVm(vm, configured_vms_));
+  return CommitChanges(changes, {vm.attachment.vm});
+}
+
+absl::Status HostServer::DetachVm(VmId vm) {
+  const std::lock_guard lock(mutex_);
+  config::VmChanges changes = changes_;
+  RETURN_IF_ERROR(changes.DetachVm(vm, configured_vms_));
+  return CommitChanges(changes, {});
+}
+
+std::vector<config::VmConfig> HostServer::ListVms() {
+  const std::lock_guard lock(mutex_);
+  return changes_.ApplyTo(configured_vms_);
+}
+
+absl::StatusOr<config::NodeSettings> HostServer::ApplyConfig(const config::Source& source) {
+  ASSIGN_OR_RETURN(const config::HostConfig config, config::LoadHostConfig(source));
+  RETURN_IF_ERROR(config::ValidateReload(GetConfig().node, config.node));
+  const std::lock_guard lock(mutex_);
+  RETURN_IF_ERROR(
+      ApplyVms(changes_.ApplyTo(config.vms), FindChangedVms(configured_vms_, config.vms)));
+  configured_vms_ = config.vms;
+  RETURN_IF_ERROR(PostToWorkers(
+      [config](host::HostAgent& agent, Time) { agent.SetKeys(config.core.host_keys); }));
+  return config.node;
+}
+
+absl::StatusOr<VmDeviceMap> HostServer::OpenDevices(const std::vector<config::VmConfig>& vms,
+                                                    const std::set<VmId>& required_vms) {
+  RETURN_IF_ERROR(config::ValidateVms(GetConfig().core.id, vms));
+  const size_t mtu = wire::GetTunnelMtu(GetConfig().core.link.underlay_mtu);
+  VmDeviceMap devices;
+  for (const config::VmConfig& vm : vms) {
+    // A device that was deleted no longer reports persistence.
+    const auto reusable = std::find_if(devices_.begin(), devices_.end(), [&](const auto& entry) {
+      return entry.second.config.device == vm.device && entry.second.device->IsPersistent();
+    });
+    absl::StatusOr<VmDevice> device =
+        reusable != devices_.end() ? VmDevice{vm, reusable->second.device} : OpenVmDevice(vm, mtu);
+    if (device.ok()) {
+      devices[vm.attachment.vm] = *std::move(device);
+    } else if (required_vms.contains(vm.attachment.vm)) {
+      return device.status();
+    } else {
+      GetEventSink().ReportEvent(
+          {Event::Severity::kError, "vm_device_failed", std::string(device.status().message())});
+    }
+  }
+  return devices;
+}
+
+absl::Status HostServer::ApplyVms(const std::vector<config::VmConfig>& vms,
+                                  const std::set<VmId>& required_vms) {
+  ASSIGN_OR_RETURN(VmDeviceMap devices, OpenDevices(vms, required_vms));
+  absl::Status status;
+  RETURN_IF_ERROR(RunOnWorker(0, [&](host::HostAgent& agent, Time) {
+    status = switch_->SetVms(devices, agent);
+    if (!status.ok()) status.Update(switch_->SetVms(devices_, agent));
+  }));
+  // Closing a device is slow, so the last reference is dropped here and not on the worker.
+  if (status.ok()) devices_ = std::move(devices);
+  return status;
+}
+
+absl::Status HostServer::CommitChanges(const config::VmChanges& changes,
+                                       const std::set<VmId>& required_vms) {
+  const std::filesystem::path& path = GetConfig().vm_changes_file;
+  if (path.empty()) {
+    return MakeFailedPrecondition(
+        "{} needs state_directory in its configuration to attach or detach a VM",
+        GetConfig().node.name);
+  }
+  RETURN_IF_ERROR(ApplyVms(changes.ApplyTo(configured_vms_), required_vms));
+  absl::Status status = changes.Save(path);
+  if (status.ok()) {
+    changes_ = changes;
+  } else {
+    status.Update(ApplyVms(changes_.ApplyTo(configured_vms_), {}));
+  }
+  return status;
+}
+
+}  // namespace shardnat::server

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "config/host_config.h"
+#include "config/vm_changes.h"
+#include "host/host_agent.h"
+#include "server/node_server.h"
+#include "server/vm_devices.h"
+
+namespace shardnat::server {
+
+// Runs a host agent with one TUN device for each VM. It never deletes a device, so a VM keeps its
+// address, routes and connections through a restart of the agent or a move to another host.
+class HostServer final : public CoreServer<host::HostAgent, config::HostConfig> {
+ public:
+  static absl::StatusOr<std::unique_ptr<HostServer>> Start(const config::Source& source);
+  ~HostServer() override { StopWorkers(); }
+
+  // Adds a VM, or replaces its attachment or device. Like DetachVm(), it needs `state_directory`,
+  // where it saves the change for the next start.
+  absl::Status AttachVm(const config::VmConfig& vm);
+  absl::Status DetachVm(VmId vm);
+  // Ordered by VM id.
+  std::vector<config::VmConfig> ListVms();
+
+ private:
+  using CoreServer::CoreServer;
+
+  absl::Status StartAgent();
+  absl::StatusOr<config::NodeSettings> ApplyConfig(const config::Source& source) override;
+
+  // These need `mutex_`. Only a VM in `required_vms` fails the call if its device cannot be
+  // opened. Any other is logged and skipped: one VM's deleted namespace must not affect the rest.
+  absl::StatusOr<VmDeviceMap> OpenDevices(const std::vector<config::VmConfig>& vms,
+                                          const std::set<VmId>& required_vms);
+  absl::Status ApplyVms(const std::vector<config::VmConfig>& vms,
+                        const std::set<VmId>& required_vms);
+  absl::Status CommitChanges(const config::VmChanges& changes, const std::set<VmId>& required_vms);
+
+  std::optional<VmSwitch> switch_;
+  std::mutex mutex_;
+  std::vector<config::VmConfig> configured_vms_;
+  config::VmChanges changes_;
+  VmDeviceMap devices_;
+};
+
+}  // namespace shardnat::server

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "config/router_config.h"
+#include "router/router_worker.h"
+#include "server/gateway_device.h"
+#include "server/node_server.h"
+
+namespace shardnat::server {
+
+// Runs a router. With an uplink device it keeps a kernel route for each routed prefix.
+class RouterServer final : public CoreServer<router::RouterWorker, config::RouterConfig> {
+ public:
+  static absl::StatusOr<std::unique_ptr<RouterServer>> Start(const config::Source& source);
+  ~RouterServer() override { StopWorkers(); }
+
+ private:
+  using CoreServer::CoreServer;
+
+  absl::Status StartWorkers();
+  absl::StatusOr<config::NodeSettings> ApplyConfig(const config::Source& source) override;
+  void RunMaintenance() override;
+  absl::Status BeginShutdown() override;
+  bool IsReadyToExit(Duration shutdown_duration) override;
+
+  std::optional<GatewayDevice> uplink_;
+  absl::Status route_status_;  // Of the last update, so that an error is logged once.
+};
+
+}  // namespace shardnat::server

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "config/host_config.h"
+#include "host/host_agent.h"
+#include "io/tun_device.h"
+#include "server/worker.h"
+
+namespace shardnat::server {
+
+struct VmDevice {
+  config::VmConfig config;
+  // Shared by the old and the new set during a change, so that the device stays open.
+  std::shared_ptr<io::TunDevice> device;
+};
+using VmDeviceMap = std::map<VmId, VmDevice>;
+
+// Opens the persistent TUN device of `vm`. An existing device keeps its configuration. A missing
+// one is created with `mtu`, and in a VM's own namespace with its address and a default route.
+absl::StatusOr<VmDevice> OpenVmDevice(const config::VmConfig& vm, size_t mtu);
+
+// Connects the VMs' devices to the host agent. Only for the worker's thread.
+class VmSwitch final : public host::VmPacketSink {
+ public:
+  VmSwitch(Worker& worker, EventSink& events) : worker_(worker), events_(events) {}
+
+  // Makes `vms` the attached set. After an error, only some of the changes have been made.
+  absl::Status SetVms(const VmDeviceMap& vms, host::HostAgent& agent);
+
+  void WritePacket(VmId vm, Bytes packet) override;
+
+ private:
+  absl::Status ConnectDevice(VmId id, io::TunDevice& device, host::HostAgent& agent);
+
+  Worker& worker_;
+  EventSink& events_;
+  VmDeviceMap vms_;
+};
+
+}  // namespace shardnat::server

@@ -1,0 +1,94 @@
+#include "server/worker.h"
+
+#include <pthread.h>
+
+#include <future>
+
+#include "io/clock.h"
+#include "io/scheduling.h"
+
+namespace shardnat::server {
+
+absl::StatusOr<std::unique_ptr<Worker>> Worker::Create(int index,
+                                                       const std::vector<Endpoint>& endpoints,
+                                                       int socket_buffer_bytes) {
+  ASSIGN_OR_RETURN(auto loop, io::EventLoop::Create());
+  ASSIGN_OR_RETURN(auto transport, io::UdpTransport::Open(endpoints, socket_buffer_bytes));
+  std::unique_ptr<Worker> worker(new Worker(index, std::move(loop), std::move(transport)));
+  RETURN_IF_ERROR(worker->loop_->AddTransport(worker->core_id_, *worker->transport_));
+  return worker;
+}
+
+Worker::Worker(int index, std::unique_ptr<io::EventLoop> loop,
+               std::unique_ptr<io::UdpTransport> transport)
+    : index_(index),
+      loop_(std::move(loop)),
+      transport_(std::move(transport)),
+      core_id_(loop_->AddCore(*this)) {}
+
+absl::Status Worker::AddDevice(io::PacketDevice& device, DeviceHandler handler) {
+  RETURN_IF_ERROR(loop_->AddInput(
+      core_id_, device.GetDescriptor(), [this, &device, handler = std::move(handler)] {
+        const absl::StatusOr<io::PacketBatch> batch = device.ReadPackets();
+        if (!batch.ok()) {
+          loop_->RemoveInput(device.GetDescriptor());
+          handler.report_failure(batch.status());
+          return InputState::kDrained;
+        }
+        handler.receive_packets(io::ReadClock(), batch->packets);
+        return batch->input_state;
+      }));
+  devices_.push_back(&device);
+  return absl::OkStatus();
+}
+
+void Worker::RemoveDevice(io::PacketDevice& device) {
+  loop_->RemoveInput(device.GetDescriptor());
+  device.AddDropCounters(removed_device_drops_);
+  std::erase(devices_, &device);
+}
+
+void Worker::AddDropCounters(CounterMap& total) const {
+  transport_->AddDropCounters(total);
+  AddCounters(removed_device_drops_, total);
+  for (const io::PacketDevice* device : devices_) device->AddDropCounters(total);
+}
+
+absl::Status Worker::Start(NodeCore& core, const config::ProcessSettings& settings) {
+  core_ = &core;
+  std::promise<absl::Status> promise;
+  std::future<absl::Status> result = promise.get_future();
+  thread_ = std::thread([this, &settings, promise = std::move(promise)]() mutable {
+    const absl::Status status = ConfigureThread(settings);
+    promise.set_value(status);
+    if (status.ok()) loop_->Run();
+  });
+  return result.get();
+}
+
+void Worker::Stop() {
+  if (!thread_.joinable()) return;
+  loop_->Stop();
+  thread_.join();
+}
+
+absl::Status Worker::ConfigureThread(const config::ProcessSettings& settings) const {
+  pthread_setname_np(pthread_self(), fmt::format("worker-{}", index_).c_str());
+  if (!settings.cpus.empty()) {
+    RETURN_IF_ERROR(io::PinThreadToCpu(settings.cpus[index_ % settings.cpus.size()]));
+  }
+  if (settings.realtime_priority == 0) return absl::OkStatus();
+  return io::SetThreadRealtimePriority(settings.realtime_priority);
+}
+
+void Worker::Receive(Time now, std::span<const Datagram> datagrams) {
+  core_->Receive(now, datagrams);
+}
+
+Time Worker::Poll(Time now, InputState input_state) {
+  const Time next_poll_time = core_->Poll(now, input_state);
+  for (io::PacketDevice* device : devices_) device->FlushPackets();
+  return next_poll_time;
+}
+
+}  // namespace shardnat::server

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <thread>
+#include <vector>
+
+#include "config/node_config.h"
+#include "io/event_loop.h"
+#include "io/packet_device.h"
+
+namespace shardnat::server {
+
+// One thread that drives one core from its sockets and packet devices. After Start(), other threads
+// may call only GetMailbox() and Stop().
+class Worker final : private NodeCore {
+ public:
+  struct DeviceHandler {
+    std::function<void(Time now, std::span<const Bytes> packets)> receive_packets;
+    // Called once, after which the worker no longer reads the device.
+    std::function<void(const absl::Status& error)> report_failure;
+  };
+
+  // Binds one socket to each of `endpoints`, in the order of SocketIndex.
+  static absl::StatusOr<std::unique_ptr<Worker>> Create(int index,
+                                                        const std::vector<Endpoint>& endpoints,
+                                                        int socket_buffer_bytes);
+  ~Worker() override { Stop(); }
+
+  DatagramSender& GetSender() { return *transport_; }
+  io::Mailbox& GetMailbox() { return loop_->GetMailbox(); }
+
+  // Reads `device`, and flushes it after each poll. It must stay valid until its removal or Stop().
+  absl::Status AddDevice(io::PacketDevice& device, DeviceHandler handler);
+  void RemoveDevice(io::PacketDevice& device);
+  void AddDropCounters(CounterMap& total) const;
+
+  // `core` must stay valid until Stop().
+  absl::Status Start(NodeCore& core, const config::ProcessSettings& settings);
+  // Joins the thread. Idempotent.
+  void Stop();
+
+ private:
+  Worker(int index, std::unique_ptr<io::EventLoop> loop,
+         std::unique_ptr<io::UdpTransport> transport);
+
+  absl::Status ConfigureThread(const config::ProcessSettings& settings) const;
+  void Receive(Time now, std::span<const Datagram> datagrams) override;
+  Time Poll(Time now, InputState input_state) override;
+
+  int index_;
+  std::unique_ptr<io::EventLoop> loop_;
+  std::unique_ptr<io::UdpTransport> transport_;
+  io::EventLoop::CoreId core_id_;
+  NodeCore* core_ = nullptr;
+  std::vector<io::PacketDevice*> devices_;
+  CounterMap removed_device_drops_;
+  std::thread thread_;
+};
+
+}  // namespace shardnat::server
