@@ -1,1 +1,1 @@
-shardnat_add_library(replication DEPENDS shardnat::base)
+shardnat_add_library(replication DEPENDS shardnat::base shardnat::store)

@@ -1,9 +1,12 @@
 #pragma once
 
-#include <memory>
 #include <optional>
 
 #include "replication/environment.h"
+#include "replication/follower.h"
+#include "replication/messages.h"
+#include "replication/owner.h"
+#include "replication/record_client.h"
 #include "replication/replica_status.h"
 #include "replication/replicated_state.h"
 
@@ -37,17 +40,6 @@ struct Route {
 // slice is not removed, and its owner or buddy is any incarnation of `shard`.
 bool NeedsReplica(const store::SliceRecord& record, ShardId shard);
 
-// If `message` invites its receiver to hold a copy of a slice, returns that slice's record, for
-// which the worker then creates a Replica. It drops other messages for slices that it does not
-// have.
-std::optional<store::SliceRecord> ParseInvitation(Bytes message);
-
-// The slice whose Replica takes `message`, or nothing if it is truncated.
-std::optional<SliceId> ParseSliceId(Bytes message);
-
-// Whether `left` is a later record than `right` of the same slice, even across a store's restore.
-bool IsNewer(const store::SliceRecord& left, const store::SliceRecord& right);
-
 // One shard's part in the ownership and replication of one slice, in any role.
 //
 // GetDisposition() and GetRoute() can change with every other call and with time. Evaluate the
@@ -60,7 +52,6 @@ class Replica {
   Replica(Time now, Context& context, const store::SliceRecord& record, ReplicatedState& state);
   Replica(const Replica&) = delete;
   Replica& operator=(const Replica&) = delete;
-  ~Replica();
 
   // `sender` is the authenticated peer of the link.
   void HandlePeerMessage(Time now, store::ReplicaId sender, Bytes message);
@@ -83,6 +74,28 @@ class Replica {
   // Whether the replica has no table and no task. Implies !NeedsReplica(GetRecord(), self).
   bool CanBeDestroyed(Time now) const;
   ReplicaStatus GetStatus(Time now) const;
+
+ private:
+  void Handle(Time now, store::ReplicaId sender, const Offer& offer);
+  void Handle(Time now, store::ReplicaId sender, const Segment& segment);
+  void Handle(Time now, store::ReplicaId sender, const Ack& ack);
+  void Handle(Time now, store::ReplicaId sender, const Reject& reject);
+  void Handle(Time now, store::ReplicaId sender, const Release& release);
+  void Handle(Time now, store::ReplicaId sender, const RecordNotice& notice);
+  void Handle(Time now, store::ReplicaId sender, const Resignation& resignation);
+
+  // Changes the role if the newest record requires it.
+  void Reconcile(Time now);
+  bool IsIdle() const;
+
+  Context& context_;
+  ReplicatedState& state_;
+  RecordClient records_;
+  PeerHistory history_;
+  // Exactly one of the two has a value.
+  std::optional<Owner> owner_;
+  std::optional<Follower> follower_;
+  Time idle_since_ = kNever;
 };
 
 }  // namespace shardnat::replication

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <vector>
+
+#include "store/cluster_state.h"
+
+namespace shardnat::replication {
+
+// How suitable the operator's intent makes a shard for holding replicas. Greater is better.
+enum class Eligibility : uint8_t {
+  kNone,        // Evacuating, removed or never added.
+  kLastResort,  // Draining.
+  kFull,
+};
+
+Eligibility GetEligibility(const store::ClusterState& state, ShardId shard);
+
+struct Candidate {
+  store::ReplicaId replica;  // The registered incarnation.
+  Eligibility eligibility = Eligibility::kNone;
+};
+
+// Returns the shards that can be the buddy of a slice of `owner`, best first: by eligibility, then
+// those in another failure domain, then along a ring that alternates between the domains. Each
+// shard is the first choice of about one other, and a change of membership affects only its
+// neighbors. Different values of `rotation` give different first choices that are equally good.
+std::vector<Candidate> ListBuddyCandidates(const store::ClusterState& state, ShardId owner,
+                                           size_t rotation);
+
+}  // namespace shardnat::replication

@@ -1,0 +1,95 @@
+#include "replication/buddy_selector.h"
+
+#include <algorithm>
+
+#include "store/queries.h"
+
+namespace shardnat::replication {
+namespace {
+
+// Bounds the links that an owner keeps open only to see whether a better buddy has returned.
+constexpr size_t kMaxWatchedCandidateCount = 3;
+// After this many doublings a search covers every possible shard id.
+constexpr int64_t kMaxSearchStep = 17;
+
+size_t GetIndexInNativeShard(const store::ClusterState& state, const store::SliceRecord& record) {
+  const std::vector<store::SliceRecord> slices = store::GetNativeSlices(state, record.native_shard);
+  return std::count_if(slices.begin(), slices.end(),
+                       [&](const store::SliceRecord& slice) { return slice.id < record.id; });
+}
+
+}  // namespace
+
+BuddySelector::BuddySelector(Context& context, const store::SliceRecord& record,
+                             PeerHistory& history)
+    : context_(context), record_(record), history_(history) {
+  ListCandidates();
+}
+
+void BuddySelector::HandleClusterChange() {
+  const store::ClusterState& state = context_.environment.GetClusterState();
+  if (!registrations_.SharesStorageWith(state.registrations) ||
+      !intents_.SharesStorageWith(state.intents)) {
+    ListCandidates();
+  }
+}
+
+void BuddySelector::ListCandidates() {
+  const store::ClusterState& state = context_.environment.GetClusterState();
+  registrations_ = state.registrations;
+  intents_ = state.intents;
+  is_spread_ = context_.settings.spread_buddies;
+  candidates_ = ListBuddyCandidates(state, context_.self.shard,
+                                    is_spread_ ? GetIndexInNativeShard(state, record_) : 0);
+  native_replica_.reset();
+  for (const Candidate& candidate : candidates_) {
+    if (candidate.replica.shard == record_.native_shard &&
+        candidate.eligibility == Eligibility::kFull) {
+      native_replica_ = candidate.replica;
+    }
+  }
+}
+
+std::optional<store::ReplicaId> BuddySelector::FindReplacement(Time now, Time search_start,
+                                                               const Requirement& requirement) {
+  const int64_t step = (now - search_start) / context_.settings.candidate_timeout;
+  size_t remaining_count = size_t{1} << std::min(step, kMaxSearchStep);
+  std::optional<store::ReplicaId> degraded_candidate;
+  for (const auto& [registered, eligibility] : candidates_) {
+    if (eligibility < requirement.min_eligibility) break;
+    if (history_.HasFailedAttemptSince(now - requirement.retry_delay, registered.shard)) continue;
+    if (registered == record_.buddy) continue;
+    if (remaining_count-- == 0) return std::nullopt;
+    const PeerLink link = context_.environment.GetPeerLink(record_.id, registered.shard);
+    if (!link.is_up || link.incarnation != registered.incarnation) continue;
+    if (!link.is_degraded) return registered;
+    if (!degraded_candidate && requirement.allows_degraded_link) degraded_candidate = registered;
+  }
+  return step > 0 ? degraded_candidate : std::nullopt;
+}
+
+std::optional<store::ReplicaId> BuddySelector::FindFailbackTarget(Time now) {
+  if (!native_replica_ || !HasPassedHoldDown(now, *native_replica_)) return std::nullopt;
+  return native_replica_;
+}
+
+std::optional<store::ReplicaId> BuddySelector::FindBetterBuddy(Time now) {
+  if (is_spread_ != context_.settings.spread_buddies) ListCandidates();
+  if (native_replica_ == record_.buddy) return std::nullopt;
+  for (size_t rank = 0; rank < std::min(candidates_.size(), kMaxWatchedCandidateCount); ++rank) {
+    const auto& [replica, eligibility] = candidates_[rank];
+    if (replica == record_.buddy || eligibility != Eligibility::kFull) break;
+    // The native shard returns by failback.
+    if (replica != native_replica_ && HasPassedHoldDown(now, replica)) return replica;
+  }
+  return std::nullopt;
+}
+
+bool BuddySelector::HasPassedHoldDown(Time now, store::ReplicaId replica) {
+  const PeerLink link = context_.environment.GetPeerLink(record_.id, replica.shard);
+  const bool is_healthy =
+      link.is_up && !link.is_degraded && link.incarnation == replica.incarnation;
+  return history_.ObserveHealth(now, replica.shard, is_healthy);
+}
+
+}  // namespace shardnat::replication

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "replication/buddy_order.h"
+#include "replication/environment.h"
+#include "replication/peer_history.h"
+
+namespace shardnat::replication {
+
+// Chooses an owner's next learner, from the order of candidates and the state of the links to them.
+class BuddySelector {
+ public:
+  struct Requirement {
+    Eligibility min_eligibility = Eligibility::kFull;
+    bool allows_degraded_link = false;
+    Duration retry_delay{};  // Since the candidate's last failed attempt.
+  };
+
+  // `record` is a reference to the replica's newest record.
+  BuddySelector(Context& context, const store::SliceRecord& record, PeerHistory& history);
+
+  void HandleClusterChange();
+
+  // Returns the best reachable candidate other than the buddy. The number of candidates that it
+  // tries doubles with each candidate_timeout since `search_start`, so dead ones cost little time.
+  std::optional<store::ReplicaId> FindReplacement(Time now, Time search_start,
+                                                  const Requirement& requirement);
+
+  // The two methods below time the hold-down, so they must be called regularly.
+
+  // Returns the slice's native shard if it is active and past its hold-down.
+  std::optional<store::ReplicaId> FindFailbackTarget(Time now);
+  // Returns a candidate that ranks above the buddy and is past its hold-down.
+  std::optional<store::ReplicaId> FindBetterBuddy(Time now);
+
+ private:
+  void ListCandidates();
+  bool HasPassedHoldDown(Time now, store::ReplicaId replica);
+
+  Context& context_;
+  const store::SliceRecord& record_;
+  PeerHistory& history_;
+
+  std::vector<Candidate> candidates_;
+  std::optional<store::ReplicaId> native_replica_;
+  // The inputs from which the two members above were computed.
+  store::RecordTable<store::ShardRegistration> registrations_;
+  store::RecordTable<store::ShardIntent> intents_;
+  bool is_spread_ = false;
+};
+
+}  // namespace shardnat::replication

@@ -1,0 +1,26 @@
+#include "replication/environment.h"
+
+#include <array>
+
+namespace shardnat::replication {
+
+std::string_view GetName(Counter counter) {
+  static constexpr auto kNames = std::to_array<std::string_view>({
+      "takeover",
+      "handoff",
+      "slice_reset",
+      "deposition",
+      "buddy_replacement",
+      "lease_expiry",
+      "unknown_outcome",
+      "slice_record_repair",
+      "snapshot_started",
+      "snapshot_installed",
+      "log_retransmission",
+      "invalid_replication_message",
+  });
+  static_assert(kNames.size() == static_cast<size_t>(Counter::kCount));
+  return kNames[static_cast<size_t>(counter)];
+}
+
+}  // namespace shardnat::replication

@@ -1,0 +1,74 @@
+#include "replication/failure_detector.h"
+
+#include <algorithm>
+
+namespace shardnat::replication {
+
+FailureDetector::FailureDetector(Time now, Context& context, RecordClient& records,
+                                 bool was_deposed)
+    : context_(context),
+      records_(records),
+      was_deposed_(was_deposed),
+      epoch_(records.record().epoch),
+      epoch_start_(now) {}
+
+Time FailureDetector::Poll(Time now, bool is_buddy) {
+  if (epoch_ != records_.record().epoch) {
+    epoch_ = records_.record().epoch;
+    epoch_start_ = now;
+    unserved_since_ = kNever;
+  }
+  return is_buddy ? PollTakeover(now) : PollReset(now);
+}
+
+bool FailureDetector::HasRestarted(store::ReplicaId replica) const {
+  const store::ShardRegistration* registration =
+      context_.environment.GetClusterState().registrations.Find(replica.shard);
+  return registration != nullptr && registration->incarnation > replica.incarnation;
+}
+
+bool FailureDetector::AreBothReplicasLost() const {
+  const store::SliceRecord& record = records_.record();
+  return !record.removed && HasRestarted(record.owner) &&
+         (!record.buddy || HasRestarted(*record.buddy));
+}
+
+Time FailureDetector::PollTakeover(Time now) {
+  const store::SliceRecord& record = records_.record();
+  const PeerLink link = context_.environment.GetPeerLink(record.id, record.owner.shard);
+  const RouteReport routes = context_.environment.GetRouteReport(record.id, record.epoch);
+  // This record is outdated, even if a store that was restored from a backup still has it.
+  if (routes.highest_epoch > record.epoch) return kNever;
+
+  const bool has_restarted =
+      link.incarnation > record.owner.incarnation || HasRestarted(record.owner);
+  if (!has_restarted) {
+    if (!routes.is_owner_lost) return kNever;
+    const Time grace_end = epoch_start_ + context_.settings.announcement_grace;
+    if ((link.is_up || was_deposed_) && now < grace_end) return grace_end;
+  }
+  if (!records_.CanWrite(now)) return kNever;
+  if (last_takeover_attempt_.epoch != record.epoch + 1) {
+    last_takeover_attempt_ = {record.epoch + 1, now,
+                              has_restarted ? "has restarted" : "was lost by the routers"};
+  }
+  records_.SubmitSwap(now);
+  return kNever;
+}
+
+Time FailureDetector::PollReset(Time now) {
+  const store::SliceRecord& record = records_.record();
+  const RouteReport routes = context_.environment.GetRouteReport(record.id, record.epoch);
+  // An old backup can name two lost replicas while two others serve the slice.
+  if (!AreBothReplicasLost() || routes.is_routed || !context_.environment.HasHealthyRouter()) {
+    unserved_since_ = kNever;
+    return kNever;
+  }
+  unserved_since_ = std::min(unserved_since_, now);
+  const Time reset_time = unserved_since_ + context_.settings.reset_delay;
+  if (now < reset_time) return reset_time;
+  if (records_.CanWrite(now)) records_.SubmitReset(now, routes.highest_epoch);
+  return kNever;
+}
+
+}  // namespace shardnat::replication

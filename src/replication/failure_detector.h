@@ -1,0 +1,47 @@
+#pragma once
+
+#include <string_view>
+
+#include "replication/record_client.h"
+
+namespace shardnat::replication {
+
+// A follower's changes to the slice record: the takeover from a failed owner, and the reset after
+// the loss of both replicas.
+class FailureDetector {
+ public:
+  struct Attempt {
+    Epoch epoch = 0;  // The epoch that the swap would start.
+    Time start_time;
+    std::string_view cause;
+  };
+
+  // `was_deposed`: this replica has just lost the slice by a takeover, so what it knows of links
+  // and routes may date from before its own failure.
+  FailureDetector(Time now, Context& context, RecordClient& records, bool was_deposed);
+
+  // `is_buddy`: the record names this replica as the buddy, and it has its table. Returns the time
+  // of the next call.
+  Time Poll(Time now, bool is_buddy);
+
+  // Whether the store shows newer incarnations of both recorded replicas.
+  bool AreBothReplicasLost() const;
+
+  const Attempt& last_takeover_attempt() const { return last_takeover_attempt_; }
+
+ private:
+  bool HasRestarted(store::ReplicaId replica) const;
+  Time PollTakeover(Time now);
+  Time PollReset(Time now);
+
+  Context& context_;
+  RecordClient& records_;
+  const bool was_deposed_;
+
+  Epoch epoch_;
+  Time epoch_start_;  // When this replica learned of `epoch_`.
+  Time unserved_since_ = kNever;
+  Attempt last_takeover_attempt_;
+};
+
+}  // namespace shardnat::replication

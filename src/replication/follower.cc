@@ -1,0 +1,177 @@
+#include "replication/follower.h"
+
+#include <algorithm>
+
+#include "replication/events.h"
+
+namespace shardnat::replication {
+namespace {
+
+// The next owner waits longer than the previous one, which learns of the swap at another time.
+constexpr int kHandoffWaitFactor = 2;
+
+}  // namespace
+
+Follower::Follower(Time now, Context& context, ReplicatedState& state, RecordClient& records,
+                   TableOrigin origin)
+    : context_(context),
+      state_(state),
+      records_(records),
+      detector_(now, context, records, origin == TableOrigin::kDeposed),
+      origin_(origin),
+      first_epoch_(records.record().epoch),
+      has_table_(origin != TableOrigin::kNone),
+      notice_timer_(context.settings) {}
+
+void Follower::HandleOffer(Time now, store::ReplicaId sender, const Offer& offer) {
+  const store::SliceRecord& record = records_.record();
+  if (IsNewer(record, offer.record)) return Send(sender.shard, RecordNotice{record});
+  if (sender != record.owner || offer.stream.epoch != record.epoch ||
+      offer.stream < last_offered_stream_) {
+    return;
+  }
+  last_offered_record_ = offer.record;
+  if (offer.stream > last_offered_stream_) {
+    last_offered_stream_ = offer.stream;
+    stream_.reset();
+    const bool can_continue = origin_ == TableOrigin::kHandedOff && record.epoch == first_epoch_;
+    if (can_continue || !offer.is_continuation) stream_.emplace(now, context_, state_, offer);
+    origin_ = TableOrigin::kNone;
+  }
+  if (!stream_) return Send(sender.shard, Reject{offer.stream});
+  stream_->HandleOffer(offer);
+}
+
+void Follower::HandleResignation(store::ReplicaId sender, const Resignation& resignation) {
+  const store::SliceRecord& record = records_.record();
+  if (resignation.record.epoch == record.epoch && sender == record.buddy)
+    resignation_ = resignation;
+}
+
+void Follower::HandleSegment(Time now, store::ReplicaId sender, const Segment& segment) {
+  const store::SliceRecord& record = records_.record();
+  if (!stream_ || stream_->id() != segment.stream || stream_->owner() != sender) {
+    if (segment.stream.epoch < record.epoch) return Send(sender.shard, RecordNotice{record});
+    if (segment.stream == last_offered_stream_) Send(sender.shard, Reject{segment.stream});
+    return;
+  }
+  const absl::Status status = stream_->HandleSegment(now, segment);
+  if (stream_->IsInstalled()) {
+    has_table_ = true;
+    synchronized_time_ = stream_->synchronized_time();
+  }
+  if (!status.ok()) {
+    ReportEvent(context_, Counter::kInvalidMessage, Event::Severity::kError, record,
+                fmt::format("cannot apply the log of {}: {}", ToString(sender.shard),
+                            std::string(status.message())));
+    stream_.reset();
+    Send(sender.shard, Reject{segment.stream});
+  }
+}
+
+void Follower::HandleRelease(store::ReplicaId sender, const Release& release) {
+  if (release.stream != last_offered_stream_ || sender != last_offered_record_.owner) return;
+  if (!IsRecorded()) DiscardTable();
+}
+
+bool Follower::IsRecorded() const {
+  const store::SliceRecord& record = records_.record();
+  return !record.removed && (record.owner == context_.self || record.buddy == context_.self);
+}
+
+// The owner proposes a learner only on the condition that the store has the record last offered.
+bool Follower::MayBecomeRecorded() const {
+  return !IsNewer(records_.record(), last_offered_record_);
+}
+
+void Follower::DiscardTable() {
+  stream_.reset();
+  if (has_table_) state_.Clear();
+  has_table_ = false;
+  origin_ = TableOrigin::kNone;
+  synchronized_time_ = Time::min();
+}
+
+std::optional<Succession> Follower::Reconcile(Time now) {
+  const store::SliceRecord& record = records_.record();
+  if (record.epoch != first_epoch_) origin_ = TableOrigin::kNone;
+  if (record.owner == context_.self && !record.removed) return FindSuccession(now);
+  handoff_start_ = kNever;
+  if (stream_ && stream_->id().epoch != record.epoch) stream_.reset();
+  if (!IsRecorded() && !MayBecomeRecorded()) DiscardTable();
+  return std::nullopt;
+}
+
+std::optional<Succession> Follower::FindSuccession(Time now) {
+  const store::SliceRecord& record = records_.record();
+  if (record.epoch == record.initial_epoch) return StartEmpty();
+  if (!has_table_ || !record.buddy) return std::nullopt;
+
+  handoff_start_ = std::min(handoff_start_, now);
+  const bool has_resigned = resignation_ && resignation_->record.epoch == record.epoch;
+  if (has_resigned && resignation_->is_log_complete) {
+    ReportEvent(context_, Counter::kHandoff, Event::Severity::kInfo, record,
+                fmt::format("{} has handed the slice over", ToString(record.buddy->shard)));
+    return Succession{OwnershipCause::kHandoff};
+  }
+  const FailureDetector::Attempt& attempt = detector_.last_takeover_attempt();
+  if (attempt.epoch == record.epoch) return TakeOver(now, attempt.cause, attempt.start_time);
+  if (has_resigned ||
+      now >= handoff_start_ + kHandoffWaitFactor * context_.settings.handoff_timeout ||
+      !context_.environment.GetPeerLink(record.id, record.buddy->shard).is_up) {
+    return TakeOver(now, "did not finish its handoff", handoff_start_);
+  }
+  return std::nullopt;
+}
+
+Succession Follower::StartEmpty() {
+  const store::SliceRecord& record = records_.record();
+  DiscardTable();
+  if (record.epoch == 1) return {OwnershipCause::kCreation};
+  if (record.reset_count > 0) {
+    ReportEvent(context_, Counter::kReset, Event::Severity::kError, record,
+                "both replicas were lost; the slice restarts with no sessions and with every port "
+                "in quarantine");
+  }
+  return {OwnershipCause::kReset};
+}
+
+Succession Follower::TakeOver(Time now, std::string_view cause, Time start_time) {
+  const store::SliceRecord& record = records_.record();
+  ReportEvent(context_, Counter::kTakeover, Event::Severity::kWarning, record,
+              fmt::format("{} {}; the swap took {:.1f} ms", ToString(record.buddy->shard), cause,
+                          ToMilliseconds(now - start_time)));
+  return {OwnershipCause::kTakeover,
+          synchronized_time_ == Time::min() ? Duration::max() : now - synchronized_time_};
+}
+
+Time Follower::Poll(Time now) {
+  const store::SliceRecord& record = records_.record();
+  Time deadline = detector_.Poll(now, has_table_ && record.buddy == context_.self);
+  if (stream_) deadline = std::min(deadline, stream_->Flush(now));
+
+  // The two replicas of a swap tell each other, because either may be cut off from the store.
+  if (handoff_start_ != kNever) {
+    if (notice_timer_.ConsumeExpiry(now)) Send(record.buddy->shard, RecordNotice{record});
+    return std::min({deadline, notice_timer_.deadline(),
+                     handoff_start_ + kHandoffWaitFactor * context_.settings.handoff_timeout});
+  }
+  if (origin_ != TableOrigin::kNone) {
+    if (notice_timer_.ConsumeExpiry(now)) {
+      Send(record.owner.shard, Resignation{origin_ == TableOrigin::kHandedOff, record});
+    }
+    return std::min(deadline, notice_timer_.deadline());
+  }
+  return deadline;
+}
+
+Role Follower::GetRole() const {
+  if (has_table_ && IsRecorded()) return Role::kBuddy;
+  return has_table_ || stream_ ? Role::kLearner : Role::kNone;
+}
+
+void Follower::Send(ShardId shard, const Message& message) {
+  SendMessage(context_, records_.record().id, shard, message);
+}
+
+}  // namespace shardnat::replication

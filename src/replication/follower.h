@@ -1,0 +1,69 @@
+#pragma once
+
+#include <optional>
+
+#include "replication/failure_detector.h"
+#include "replication/incoming_stream.h"
+#include "replication/replica_status.h"
+#include "replication/retransmission_timer.h"
+#include "replication/succession.h"
+
+namespace shardnat::replication {
+
+// A replica's role while it does not own the slice: decides which stream to accept, how long to
+// keep the table, and when to become the owner.
+class Follower {
+ public:
+  Follower(Time now, Context& context, ReplicatedState& state, RecordClient& records,
+           TableOrigin origin);
+
+  // The caller has passed the records of these two messages to the RecordClient.
+  void HandleOffer(Time now, store::ReplicaId sender, const Offer& offer);
+  void HandleResignation(store::ReplicaId sender, const Resignation& resignation);
+
+  void HandleSegment(Time now, store::ReplicaId sender, const Segment& segment);
+  void HandleRelease(store::ReplicaId sender, const Release& release);
+
+  // Acts on the newest record. If it returns a value, the caller must destroy the follower, which
+  // ends its acks, and only then act as the owner.
+  std::optional<Succession> Reconcile(Time now);
+
+  // Returns the time of the next call.
+  Time Poll(Time now);
+
+  // kBuddy also while the follower waits for the end of a handoff to it.
+  Role GetRole() const;
+  bool IsResetPending() const { return detector_.AreBothReplicasLost(); }
+
+ private:
+  bool IsRecorded() const;
+  bool MayBecomeRecorded() const;
+  void DiscardTable();
+  void Send(ShardId shard, const Message& message);
+  std::optional<Succession> FindSuccession(Time now);
+  Succession StartEmpty();
+  Succession TakeOver(Time now, std::string_view cause, Time start_time);
+
+  Context& context_;
+  ReplicatedState& state_;
+  RecordClient& records_;
+  FailureDetector detector_;
+
+  // Until the first stream of a later owner is accepted.
+  TableOrigin origin_;
+  const Epoch first_epoch_;
+  bool has_table_;
+  // The live table has every record that its owner had appended at this time.
+  Time synchronized_time_ = Time::min();
+
+  std::optional<IncomingStream> stream_;
+  StreamId last_offered_stream_;
+  store::SliceRecord last_offered_record_;
+
+  // Since when the record names this replica as the owner, by a swap that it did not submit.
+  Time handoff_start_ = kNever;
+  std::optional<Resignation> resignation_;
+  RetransmissionTimer notice_timer_;
+};
+
+}  // namespace shardnat::replication

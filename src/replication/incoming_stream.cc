@@ -1,0 +1,87 @@
+#include "replication/incoming_stream.h"
+
+#include <algorithm>
+
+#include "base/status.h"
+
+namespace shardnat::replication {
+
+IncomingStream::IncomingStream(Time now, Context& context, ReplicatedState& state,
+                               const Offer& offer)
+    : context_(context),
+      state_(state),
+      slice_(offer.record.id),
+      owner_(offer.record.owner),
+      id_(offer.stream),
+      offered_generation_(offer.record.generation),
+      is_staging_(!offer.is_continuation) {
+  if (is_staging_) state_.StartStaging(now);
+}
+
+IncomingStream::~IncomingStream() {
+  if (is_staging_) state_.DiscardStaging();
+}
+
+void IncomingStream::HandleOffer(const Offer& offer) {
+  offered_generation_ = std::max(offered_generation_, offer.record.generation);
+  next_ack_time_ = Time::min();
+}
+
+absl::Status IncomingStream::HandleSegment(Time now, const Segment& segment) {
+  if (segment.sequence >= next_sequence_ + kWindowSegmentCount) {
+    return MakeInvalidArgument("segment {} is beyond the window that starts at {}",
+                               segment.sequence, next_sequence_);
+  }
+  next_ack_time_ = Time::min();
+  highest_transmission_ = std::max(highest_transmission_, segment.transmission);
+  if (segment.sequence < next_sequence_) return absl::OkStatus();
+  if (segment.sequence > next_sequence_) {
+    buffered_segments_[segment.sequence] = {{segment.items.begin(), segment.items.end()},
+                                            segment.echoed_time};
+    return absl::OkStatus();
+  }
+  RETURN_IF_ERROR(ApplyNextSegment(now, segment.items, segment.echoed_time));
+  while (const auto buffered = buffered_segments_.extract(next_sequence_)) {
+    RETURN_IF_ERROR(ApplyNextSegment(now, buffered.mapped().items, buffered.mapped().echoed_time));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status IncomingStream::ApplyNextSegment(Time now, Bytes items, Time echoed_time) {
+  while (!items.empty()) {
+    const std::optional<Item> item = TakeItem(items);
+    if (!item) return MakeInvalidArgument("segment {} has a malformed item", next_sequence_);
+    RETURN_IF_ERROR(ApplyItem(now, *item));
+  }
+  ++next_sequence_;
+  synchronized_time_ = std::max(synchronized_time_, echoed_time);
+  return absl::OkStatus();
+}
+
+absl::Status IncomingStream::ApplyItem(Time now, const Item& item) {
+  if (item.kind == ItemKind::kRecord) return state_.ApplyRecord(now, item.body);
+  if (!is_staging_) {
+    return MakeInvalidArgument("segment {} continues a finished snapshot", next_sequence_);
+  }
+  if (item.kind == ItemKind::kSnapshotChunk) return state_.ApplySnapshotChunk(now, item.body);
+  state_.InstallStaging(now);
+  is_staging_ = false;
+  context_.counters.Add(Counter::kSnapshotInstalled);
+  return absl::OkStatus();
+}
+
+Time IncomingStream::Flush(Time now) {
+  if (now < next_ack_time_) return next_ack_time_;
+  uint64_t buffered_mask = 0;
+  for (const auto& [sequence, segment] : buffered_segments_) {
+    buffered_mask |= uint64_t{1} << (sequence - next_sequence_);
+  }
+  SendMessage(context_, slice_, owner_.shard,
+              Ack{id_, offered_generation_, next_sequence_, buffered_mask, highest_transmission_,
+                  now, context_.environment.HasHealthyRouter()});
+  // An owner that has abandoned the stream answers the repeated ack with a Release.
+  next_ack_time_ = now + context_.settings.ack_timeout;
+  return next_ack_time_;
+}
+
+}  // namespace shardnat::replication

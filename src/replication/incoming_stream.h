@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "replication/messages.h"
+
+namespace shardnat::replication {
+
+// The follower's end of a stream: orders the segments, applies their items to the state, and acks.
+// A snapshot goes to the staging table, so the live table is intact until the snapshot is complete.
+class IncomingStream {
+ public:
+  IncomingStream(Time now, Context& context, ReplicatedState& state, const Offer& offer);
+  IncomingStream(const IncomingStream&) = delete;
+  IncomingStream& operator=(const IncomingStream&) = delete;
+  // Discards an incomplete snapshot.
+  ~IncomingStream();
+
+  // Takes a later offer of this stream.
+  void HandleOffer(const Offer& offer);
+
+  // After an error the stream is unusable.
+  absl::Status HandleSegment(Time now, const Segment& segment);
+
+  // Acks what has arrived since the last call. Returns the time of the next call.
+  Time Flush(Time now);
+
+  StreamId id() const { return id_; }
+  store::ReplicaId owner() const { return owner_; }
+  // Whether the live table is this stream's.
+  bool IsInstalled() const { return !is_staging_; }
+  // The stream has delivered every record that the owner had appended at this time.
+  Time synchronized_time() const { return synchronized_time_; }
+
+ private:
+  struct BufferedSegment {
+    std::vector<uint8_t> items;
+    Time echoed_time;
+  };
+
+  absl::Status ApplyNextSegment(Time now, Bytes items, Time echoed_time);
+  absl::Status ApplyItem(Time now, const Item& item);
+
+  Context& context_;
+  ReplicatedState& state_;
+  const SliceId slice_;
+  const store::ReplicaId owner_;
+  const StreamId id_;
+
+  uint64_t offered_generation_;
+  bool is_staging_;
+  uint64_t next_sequence_ = 0;
+  uint64_t highest_transmission_ = 0;
+  std::map<uint64_t, BufferedSegment> buffered_segments_;  // By sequence, within the window.
+  Time synchronized_time_ = Time::min();
+  Time next_ack_time_ = Time::min();
+};
+
+}  // namespace shardnat::replication

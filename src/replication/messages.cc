@@ -1,0 +1,166 @@
+#include "replication/messages.h"
+
+#include <algorithm>
+#include <array>
+#include <concepts>
+#include <tuple>
+
+#include "base/check.h"
+#include "store/keys.h"
+
+namespace shardnat::replication {
+namespace {
+
+// A message is the slice id, the index of the alternative, and these fields in network byte order.
+// A byte string or a record extends to the end of the message.
+constexpr size_t kHeaderSize = 3;
+
+auto TieFields(Offer& offer) { return std::tie(offer.stream, offer.is_continuation, offer.record); }
+auto TieFields(Segment& segment) {
+  return std::tie(segment.stream, segment.sequence, segment.transmission, segment.echoed_time,
+                  segment.items);
+}
+auto TieFields(Ack& ack) {
+  return std::tie(ack.stream, ack.offered_generation, ack.next_sequence, ack.buffered_mask,
+                  ack.highest_transmission, ack.send_time, ack.has_healthy_router);
+}
+auto TieFields(Reject& reject) { return std::tie(reject.stream); }
+auto TieFields(Release& release) { return std::tie(release.stream); }
+auto TieFields(RecordNotice& notice) { return std::tie(notice.record); }
+auto TieFields(Resignation& resignation) {
+  return std::tie(resignation.is_log_complete, resignation.record);
+}
+
+class FieldWriter {
+ public:
+  void Write(Bytes bytes) {
+    SHARDNAT_CHECK(bytes.size() <= buffer_.size() - size_);
+    std::copy(bytes.begin(), bytes.end(), buffer_.begin() + size_);
+    size_ += bytes.size();
+  }
+  template <std::unsigned_integral Number>
+  void Write(Number number) {
+    std::array<uint8_t, sizeof(uint64_t)> bytes;
+    Store64(bytes.data(), number);
+    Write(Bytes(bytes).last(sizeof(Number)));
+  }
+  void Write(Time time) { Write(static_cast<uint64_t>(time.time_since_epoch().count())); }
+  void Write(StreamId stream) {
+    Write(stream.epoch);
+    Write(stream.number);
+  }
+  void Write(const store::SliceRecord& record) {
+    Write(static_cast<uint64_t>(record.revision));
+    Write(AsBytes(store::EncodeRecord(record).value));
+  }
+
+  Bytes GetBytes() const { return Bytes(buffer_).first(size_); }
+
+ private:
+  std::array<uint8_t, kMaxMessageSize> buffer_;
+  size_t size_ = 0;
+};
+
+// Each Read() returns whether the field was well-formed.
+class FieldReader {
+ public:
+  FieldReader(SliceId slice, Bytes bytes) : slice_(slice), bytes_(bytes) {}
+
+  bool Read(Bytes& bytes) {
+    bytes = std::exchange(bytes_, {});
+    return bytes.size() <= kMaxItemsSize;
+  }
+  template <std::unsigned_integral Number>
+  bool Read(Number& number) {
+    if (bytes_.size() < sizeof(Number)) return false;
+    std::array<uint8_t, sizeof(uint64_t)> padded{};
+    std::copy_n(bytes_.begin(), sizeof(Number), padded.end() - sizeof(Number));
+    number = static_cast<Number>(Load64(padded.data()));
+    bytes_ = bytes_.subspan(sizeof(Number));
+    return true;
+  }
+  bool Read(Time& time) {
+    uint64_t count = 0;
+    if (!Read(count)) return false;
+    time = Time(Duration(static_cast<Duration::rep>(count)));
+    return true;
+  }
+  bool Read(StreamId& stream) { return Read(stream.epoch) && Read(stream.number); }
+  bool Read(store::SliceRecord& record) {
+    uint64_t revision = 0;
+    Bytes value;
+    if (!Read(revision) || !Read(value)) return false;
+    const auto decoded =
+        store::DecodeSliceRecord({store::GetSliceKey(slice_), std::string(AsStringView(value)),
+                                  static_cast<store::Revision>(revision)});
+    if (!decoded.ok()) return false;
+    record = *decoded;
+    return record.id == slice_;
+  }
+
+ private:
+  SliceId slice_;
+  Bytes bytes_;
+};
+
+template <size_t kIndex = 0>
+std::optional<Message> ParseAlternative(size_t index, FieldReader& reader) {
+  if constexpr (kIndex == std::variant_size_v<Message>) {
+    return std::nullopt;
+  } else {
+    if (index != kIndex) return ParseAlternative<kIndex + 1>(index, reader);
+    std::variant_alternative_t<kIndex, Message> body;
+    const auto read_fields = [&](auto&... fields) { return (reader.Read(fields) && ...); };
+    if (!std::apply(read_fields, TieFields(body))) return std::nullopt;
+    return body;
+  }
+}
+
+}  // namespace
+
+void SendMessage(Context& context, SliceId slice, ShardId shard, const Message& message) {
+  FieldWriter writer;
+  writer.Write(ToNumber(slice));
+  writer.Write(static_cast<uint8_t>(message.index()));
+  const auto write_fields = [&](const auto&... fields) { (writer.Write(fields), ...); };
+  std::visit([&](auto body) { std::apply(write_fields, TieFields(body)); }, message);
+  context.environment.SendToPeer(slice, shard, writer.GetBytes());
+}
+
+std::optional<SliceId> ParseSliceId(Bytes message) {
+  if (message.size() < kHeaderSize) return std::nullopt;
+  return SliceId{Load16(message.data())};
+}
+
+std::optional<Message> ParseMessage(Bytes bytes) {
+  const std::optional<SliceId> slice = ParseSliceId(bytes);
+  if (!slice) return std::nullopt;
+  FieldReader reader(*slice, bytes.subspan(kHeaderSize));
+  return ParseAlternative(bytes[sizeof(SliceId)], reader);
+}
+
+std::optional<store::SliceRecord> ParseInvitation(Bytes message) {
+  const std::optional<Message> parsed = ParseMessage(message);
+  if (!parsed || !std::holds_alternative<Offer>(*parsed)) return std::nullopt;
+  return std::get<Offer>(*parsed).record;
+}
+
+void AppendItem(const Item& item, std::vector<uint8_t>& items) {
+  std::array<uint8_t, Item::kHeaderSize> header = {ToNumber(item.kind)};
+  Store16(&header[1], static_cast<uint16_t>(item.body.size()));
+  items.insert(items.end(), header.begin(), header.end());
+  items.insert(items.end(), item.body.begin(), item.body.end());
+}
+
+std::optional<Item> TakeItem(Bytes& items) {
+  if (items.size() < Item::kHeaderSize || items[0] > ToNumber(ItemKind::kSnapshotEnd)) {
+    return std::nullopt;
+  }
+  const size_t body_size = Load16(&items[1]);
+  if (body_size > items.size() - Item::kHeaderSize) return std::nullopt;
+  const Item item{ItemKind{items[0]}, items.subspan(Item::kHeaderSize, body_size)};
+  items = items.subspan(Item::kHeaderSize + body_size);
+  return item;
+}
+
+}  // namespace shardnat::replication

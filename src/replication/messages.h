@@ -1,0 +1,111 @@
+#pragma once
+
+// The messages between the replicas of a slice. Any of them may be lost, delayed or duplicated.
+
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "replication/environment.h"
+#include "replication/replicated_state.h"
+
+namespace shardnat::replication {
+
+// A stream carries an owner's log to one follower (buddy or learner). Later streams have greater
+// ids.
+struct StreamId {
+  Epoch epoch = 0;
+  uint32_t number = 0;
+
+  auto operator<=>(const StreamId&) const = default;
+};
+
+// Owner to follower: opens a stream, or reports a change of the record on an open one.
+struct Offer {
+  StreamId stream;
+  // The stream has no snapshot: it extends the table that the follower has just handed off.
+  bool is_continuation = false;
+  store::SliceRecord record;
+};
+
+// Owner to follower: consecutive items of a stream.
+struct Segment {
+  StreamId stream;
+  uint64_t sequence = 0;      // From 0.
+  uint64_t transmission = 0;  // From 1; a retransmission gets a new value.
+  // The stream up to here has every record appended before the ack with this `send_time` was sent.
+  Time echoed_time = Time::min();
+  Bytes items;
+};
+
+// Follower to owner.
+struct Ack {
+  StreamId stream;
+  // The follower keeps its table until it knows the outcome of a write to the record that has this
+  // generation, or until a Release.
+  uint64_t offered_generation = 0;
+  uint64_t next_sequence = 0;  // All earlier segments have been applied.
+  uint64_t buffered_mask = 0;  // Bit n: segment next_sequence + n has arrived.
+  uint64_t highest_transmission = 0;
+  Time send_time;  // On the follower's clock.
+  bool has_healthy_router = false;
+};
+
+// Follower to owner: the follower cannot use the stream and needs a new one with a snapshot.
+struct Reject {
+  StreamId stream;
+};
+
+// Owner to learner: the owner will never propose the table of this stream.
+struct Release {
+  StreamId stream;
+};
+
+// To a peer that acts on an older record.
+struct RecordNotice {
+  store::SliceRecord record;
+};
+
+// Previous owner to next owner: the previous owner has stopped.
+struct Resignation {
+  bool is_log_complete = false;  // The next owner has acked every record of the previous epoch.
+  store::SliceRecord record;
+};
+
+// The order of the alternatives is part of the wire format.
+using Message = std::variant<Offer, Segment, Ack, Reject, Release, RecordNotice, Resignation>;
+
+void SendMessage(Context& context, SliceId slice, ShardId shard, const Message& message);
+
+// The result refers to `bytes`. Returns nothing if they are malformed.
+std::optional<Message> ParseMessage(Bytes bytes);
+
+// The slice whose Replica takes `message`, or nothing if it is truncated.
+std::optional<SliceId> ParseSliceId(Bytes message);
+
+// If `message` invites its receiver to hold a copy of a slice, returns that slice's record, for
+// which the worker then creates a Replica. It drops other messages for slices that it does not
+// have.
+std::optional<store::SliceRecord> ParseInvitation(Bytes message);
+
+// The most segments that can be sent and not yet applied: the width of Ack::buffered_mask.
+inline constexpr size_t kWindowSegmentCount = 64;
+
+enum class ItemKind : uint8_t { kRecord, kSnapshotChunk, kSnapshotEnd };
+
+struct Item {
+  static constexpr size_t kHeaderSize = 3;
+
+  ItemKind kind = ItemKind::kRecord;
+  Bytes body;
+};
+
+// The bound on Segment::items, in bytes.
+inline constexpr size_t kMaxItemsSize = Item::kHeaderSize + kMaxRecordSize;
+
+void AppendItem(const Item& item, std::vector<uint8_t>& items);
+
+// Removes the first item from `items`. Returns nothing if it is malformed.
+std::optional<Item> TakeItem(Bytes& items);
+
+}  // namespace shardnat::replication

@@ -1,0 +1,116 @@
+#include "replication/outgoing_stream.h"
+
+#include <algorithm>
+#include <array>
+
+namespace shardnat::replication {
+namespace {
+
+// Bounds the time that one iteration of the worker spends on a snapshot.
+constexpr int kSnapshotChunksPerFlush = 8;
+// With this many queued segments the slice admits no flow.
+constexpr size_t kLongBacklogSegmentCount = 4 * kWindowSegmentCount;
+// About 10 MiB, the size of a large snapshot. A follower that is further behind starts again.
+constexpr size_t kMaxBacklogSegmentCount = 8192;
+
+}  // namespace
+
+OutgoingStream::OutgoingStream(Time now, Context& context, ReplicatedState& state, SliceId slice,
+                               store::ReplicaId follower, StreamId id, bool is_continuation)
+    : context_(context),
+      state_(state),
+      slice_(slice),
+      follower_(follower),
+      id_(id),
+      is_continuation_(is_continuation),
+      start_time_(now),
+      phase_(is_continuation ? Phase::kLog : Phase::kOffering),
+      sender_(context, slice, follower.shard, id),
+      offer_timer_(context.settings),
+      keepalive_time_(now) {}
+
+void OutgoingStream::Append(LogIndex index, Bytes record) {
+  if (phase_ != Phase::kSnapshot && phase_ != Phase::kLog) return;
+  if (!record.empty()) sender_.QueueItem({ItemKind::kRecord, record});
+  if (phase_ == Phase::kLog) sender_.MarkIndex(index);
+  if (sender_.GetQueueLength() >= kMaxBacklogSegmentCount) phase_ = Phase::kBroken;
+}
+
+void OutgoingStream::HandleAck(Time now, const Ack& ack) {
+  if (!sender_.HandleAck(now, ack)) return;
+  acked_generation_ = std::max(acked_generation_.value_or(0), ack.offered_generation);
+  has_healthy_router_ = ack.has_healthy_router;
+  if (phase_ == Phase::kOffering) {
+    phase_ = Phase::kSnapshot;
+    snapshot_ = state_.StartSnapshot();
+    context_.counters.Add(Counter::kSnapshotStarted);
+  }
+}
+
+Time OutgoingStream::Flush(Time now, const store::SliceRecord& record, LogIndex last_index) {
+  if (IsBroken()) return kNever;
+  Time deadline = kNever;
+  if (acked_generation_ < record.generation) {
+    if (offer_timer_.ConsumeExpiry(now)) {
+      SendMessage(context_, slice_, follower_.shard, Offer{id_, is_continuation_, record});
+    }
+    deadline = offer_timer_.deadline();
+  }
+  QueueSnapshotChunks(now, last_index);
+  if (phase_ == Phase::kLog) {
+    if (now >= keepalive_time_) {
+      sender_.MarkIndex(last_index);
+      keepalive_time_ = now + context_.settings.keepalive_interval;
+    }
+    deadline = std::min(deadline, keepalive_time_);
+  }
+  deadline = std::min(deadline, sender_.Flush(now));
+  return CanQueueSnapshotChunk() ? now : deadline;
+}
+
+bool OutgoingStream::CanQueueSnapshotChunk() const {
+  return phase_ == Phase::kSnapshot && sender_.GetQueueLength() < kWindowSegmentCount;
+}
+
+void OutgoingStream::QueueSnapshotChunks(Time now, LogIndex last_index) {
+  for (int count = 0; count < kSnapshotChunksPerFlush && CanQueueSnapshotChunk(); ++count) {
+    if (snapshot_->IsFinished()) {
+      sender_.QueueItem({ItemKind::kSnapshotEnd, {}});
+      sender_.MarkIndex(last_index);
+      snapshot_.reset();
+      phase_ = Phase::kLog;
+      return;
+    }
+    std::array<uint8_t, kMaxRecordSize> chunk;
+    const size_t size = snapshot_->ReadChunk(now, chunk);
+    if (size > 0) sender_.QueueItem({ItemKind::kSnapshotChunk, Bytes(chunk).first(size)});
+  }
+}
+
+bool OutgoingStream::IsAckOverdue(Time now) const {
+  Time wait_start = phase_ == Phase::kOffering ? start_time_ : sender_.GetOldestSendTime();
+  // A snapshot keeps the window full, so there only a lack of progress counts.
+  if (!GetProgress()) wait_start = std::max(wait_start, sender_.last_advance_time());
+  return wait_start <= now - context_.settings.ack_timeout;
+}
+
+Protection OutgoingStream::GetProtection(Time now) const {
+  const PeerLink link = context_.environment.GetPeerLink(slice_, follower_.shard);
+  if (!link.is_up && link.has_version_mismatch) return Protection::kBuddyVersionMismatch;
+  if (link.incarnation > follower_.incarnation) return Protection::kBuddyRestarted;
+  if (!link.is_up) return Protection::kBuddyUnreachable;
+  if (IsBroken() || IsAckOverdue(now)) return Protection::kBuddySlow;
+  return GetProgress() || is_continuation_ ? Protection::kProtected
+                                           : Protection::kBuddySynchronizing;
+}
+
+bool OutgoingStream::HasLongBacklog() const {
+  return sender_.GetQueueLength() >= kLongBacklogSegmentCount;
+}
+
+bool OutgoingStream::IsImpaired() const {
+  return context_.environment.GetPeerLink(slice_, follower_.shard).is_degraded ||
+         (!has_healthy_router_ && context_.environment.HasHealthyRouter());
+}
+
+}  // namespace shardnat::replication

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "replication/replica_status.h"
+#include "replication/segment_sender.h"
+
+namespace shardnat::replication {
+
+// The owner's end of a stream: an offer, then a snapshot interleaved with the log, then the log.
+class OutgoingStream {
+ public:
+  // A continuation has no snapshot, and must be opened while the log is empty.
+  OutgoingStream(Time now, Context& context, ReplicatedState& state, SliceId slice,
+                 store::ReplicaId follower, StreamId id, bool is_continuation);
+
+  // An empty `record` is a barrier.
+  void Append(LogIndex index, Bytes record);
+
+  void HandleAck(Time now, const Ack& ack);
+  void HandleReject() { phase_ = Phase::kBroken; }
+
+  // Advances the snapshot by a bounded amount and sends. `last_index` is the end of the log.
+  // Returns the time of the next call.
+  Time Flush(Time now, const store::SliceRecord& record, LogIndex last_index);
+
+  // kProtected if the follower has installed the snapshot and acks in time.
+  Protection GetProtection(Time now) const;
+
+  // Nothing until the follower has installed the snapshot.
+  const std::optional<Progress>& GetProgress() const { return sender_.progress(); }
+  bool HasLongBacklog() const;
+  // Whether the follower has rejected the stream or fallen too far behind for it.
+  bool IsBroken() const { return phase_ == Phase::kBroken; }
+  // Whether the follower would be a bad owner, because of its link or its lack of routers.
+  bool IsImpaired() const;
+
+  store::ReplicaId follower() const { return follower_; }
+  StreamId id() const { return id_; }
+  Time start_time() const { return start_time_; }
+  // See Ack::offered_generation. Nothing before the first ack.
+  std::optional<uint64_t> acked_generation() const { return acked_generation_; }
+
+ private:
+  enum class Phase : uint8_t { kOffering, kSnapshot, kLog, kBroken };
+
+  bool CanQueueSnapshotChunk() const;
+  void QueueSnapshotChunks(Time now, LogIndex last_index);
+  bool IsAckOverdue(Time now) const;
+
+  Context& context_;
+  ReplicatedState& state_;
+  const SliceId slice_;
+  const store::ReplicaId follower_;
+  const StreamId id_;
+  const bool is_continuation_;
+  const Time start_time_;
+
+  Phase phase_;
+  SegmentSender sender_;
+  std::unique_ptr<SnapshotReader> snapshot_;
+  RetransmissionTimer offer_timer_;
+  Time keepalive_time_;
+  std::optional<uint64_t> acked_generation_;
+  bool has_healthy_router_ = true;
+};
+
+}  // namespace shardnat::replication

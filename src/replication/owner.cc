@@ -1,0 +1,111 @@
+#include "replication/owner.h"
+
+#include <algorithm>
+
+#include "replication/events.h"
+
+namespace shardnat::replication {
+namespace {
+
+// Without acks, the owner reads the store after 1/4 of the lease and withdraws 1/10 before its end.
+constexpr int kLeaseRenewalDivisor = 4;
+constexpr int kWithdrawalMarginDivisor = 10;
+
+}  // namespace
+
+Owner::Owner(Time now, Context& context, ReplicatedState& state, RecordClient& records,
+             PeerHistory& history, const Succession& succession)
+    : context_(context),
+      state_(state),
+      records_(records),
+      epoch_(records.record().epoch),
+      log_(now, context, state, records.record(), succession.cause == OwnershipCause::kHandoff,
+           succession.inherited_lag),
+      reconfigurer_(context, records, log_, history),
+      lease_start_(records.confirmation_time()) {
+  state_.StartOwning(now, epoch_, succession.cause, log_);
+}
+
+void Owner::HandleAck(Time now, store::ReplicaId sender, const Ack& ack) {
+  log_.HandleAck(now, sender, ack);
+  ApplyProgress(now);
+}
+
+void Owner::HandleReject(store::ReplicaId sender, const Reject& reject) {
+  log_.HandleReject(sender, reject);
+}
+
+void Owner::ApplyProgress(Time now) {
+  if (const std::optional<Progress> progress = log_.GetQuorumProgress()) {
+    lease_start_ = std::max(lease_start_, progress->time);
+  }
+  // A commit releases packets, and an ack may have spent longer than the lease in a socket queue.
+  if (HasLease(now) && log_.AdvanceCommitIndex()) state_.HandleCommit(now, log_.GetCommitIndex());
+}
+
+std::optional<TableOrigin> Owner::Reconcile(Time now) {
+  const store::SliceRecord& record = records_.record();
+  if (record.epoch == epoch_ && record.owner == context_.self && !record.removed) {
+    lease_start_ = std::max(lease_start_, records_.confirmation_time());
+    if (record.buddy && (log_.buddy() == nullptr || log_.buddy()->follower() != record.buddy)) {
+      reconfigurer_.HandleNewBuddy(now);
+    }
+    log_.HandleRecord(now, record);
+    ApplyProgress(now);
+    return std::nullopt;
+  }
+  if (!IsOwnHandoff(record)) return Stop(now, TableOrigin::kDeposed);
+
+  // The buddy acks this epoch until it gets the Resignation, as if neither knew of the swap yet.
+  log_.StartClosing();
+  handoff_deadline_ = std::min(handoff_deadline_, now + context_.settings.handoff_timeout);
+  if (now >= handoff_deadline_) return Stop(now, TableOrigin::kDeposed);
+  if (log_.GetUncommittedCount() == 0) return Stop(now, TableOrigin::kHandedOff);
+  return std::nullopt;
+}
+
+bool Owner::IsOwnHandoff(const store::SliceRecord& record) const {
+  return reconfigurer_.has_submitted_handoff() && record.epoch == epoch_ + 1 &&
+         record.buddy == context_.self && !record.removed;
+}
+
+TableOrigin Owner::Stop(Time now, TableOrigin origin) {
+  const store::SliceRecord& record = records_.record();
+  if (origin == TableOrigin::kDeposed && !record.removed) {
+    ReportEvent(context_, Counter::kDeposition, Event::Severity::kWarning, record,
+                fmt::format("{} has taken over, with {} log entries uncommitted here",
+                            ToString(record.owner.shard), log_.GetUncommittedCount()));
+  }
+  log_.Close();
+  state_.StopOwning(now);
+  return origin;
+}
+
+Time Owner::Poll(Time now) {
+  Time deadline = handoff_deadline_;
+  if (!IsHandingOff()) deadline = std::min(reconfigurer_.Poll(now), MaintainLease(now));
+  return std::min(deadline, log_.Flush(now));
+}
+
+Time Owner::GetWithdrawalTime() const {
+  const Duration lease = context_.settings.lease;
+  return lease_start_ + (lease - lease / kWithdrawalMarginDivisor);
+}
+
+Time Owner::MaintainLease(Time now) {
+  const Duration lease = context_.settings.lease;
+  if (std::exchange(had_lease_, HasLease(now)) && !had_lease_) {
+    ReportEvent(context_, Counter::kLeaseExpiry, Event::Severity::kError, records_.record(),
+                fmt::format("translation has stopped: neither the buddy nor the store has "
+                            "confirmed the epoch for {}",
+                            FormatDuration(lease)));
+  }
+  const Time renewal_time = lease_start_ + lease / kLeaseRenewalDivisor;
+  if (now >= renewal_time) records_.RequestRead();
+  for (const Time time : {renewal_time, GetWithdrawalTime(), lease_start_ + lease}) {
+    if (time > now) return time;
+  }
+  return kNever;
+}
+
+}  // namespace shardnat::replication

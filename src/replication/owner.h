@@ -1,0 +1,59 @@
+#pragma once
+
+#include "replication/owner_log.h"
+#include "replication/reconfigurer.h"
+#include "replication/succession.h"
+
+namespace shardnat::replication {
+
+// A replica's role while it owns the slice, for one epoch: the lease, the commits, and the end.
+class Owner {
+ public:
+  // The record of `records` names this replica as the owner. Calls state.StartOwning().
+  Owner(Time now, Context& context, ReplicatedState& state, RecordClient& records,
+        PeerHistory& history, const Succession& succession);
+  Owner(const Owner&) = delete;
+  Owner& operator=(const Owner&) = delete;
+
+  void HandleAck(Time now, store::ReplicaId sender, const Ack& ack);
+  void HandleReject(store::ReplicaId sender, const Reject& reject);
+  // A later owner is already acting, so a handoff cannot be completed.
+  void AbortHandoff() { handoff_deadline_ = Time::min(); }
+  void HandleClusterChange() { reconfigurer_.HandleClusterChange(); }
+
+  // Acts on the newest record. If the ownership has ended, calls state.StopOwning() and returns
+  // what the table now is; the owner must then be destroyed.
+  std::optional<TableOrigin> Reconcile(Time now);
+
+  // Returns the time of the next call.
+  Time Poll(Time now);
+
+  bool HasLease(Time now) const { return now < lease_start_ + context_.settings.lease; }
+  bool CanTranslate(Time now) const { return HasLease(now) && !IsHandingOff(); }
+  // False shortly before the lease ends, so that routers move the route while packets still pass.
+  bool CanAnnounce(Time now) const { return now < GetWithdrawalTime(); }
+
+  Epoch epoch() const { return epoch_; }
+  const OwnerLog& log() const { return log_; }
+
+ private:
+  bool IsHandingOff() const { return handoff_deadline_ != kNever; }
+  bool IsOwnHandoff(const store::SliceRecord& record) const;
+  Time GetWithdrawalTime() const;
+  void ApplyProgress(Time now);
+  Time MaintainLease(Time now);
+  TableOrigin Stop(Time now, TableOrigin origin);
+
+  Context& context_;
+  ReplicatedState& state_;
+  RecordClient& records_;
+  const Epoch epoch_;
+  OwnerLog log_;
+  Reconfigurer reconfigurer_;
+
+  Time lease_start_;
+  bool had_lease_ = false;
+  Time handoff_deadline_ = kNever;
+};
+
+}  // namespace shardnat::replication

@@ -1,0 +1,139 @@
+#include "replication/owner_log.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace shardnat::replication {
+
+OwnerLog::OwnerLog(Time now, Context& context, ReplicatedState& state,
+                   const store::SliceRecord& record, bool is_continuation, Duration inherited_lag)
+    : context_(context), state_(state), inherited_lag_(inherited_lag), record_(record) {
+  if (record.buddy) buddy_ = OpenStream(now, *record.buddy, is_continuation);
+  RefreshBuddyState(now);
+}
+
+LogIndex OwnerLog::Append(Bytes record) {
+  SHARDNAT_CHECK(!record.empty() && record.size() <= kMaxRecordSize);
+  return AppendEntry(record);
+}
+
+LogIndex OwnerLog::AppendBarrier() {
+  return last_index_ > flushed_index_ ? last_index_ : AppendEntry({});
+}
+
+LogIndex OwnerLog::AppendEntry(Bytes record) {
+  ++last_index_;
+  if (buddy_) buddy_->Append(last_index_, record);
+  if (learner_) learner_->Append(last_index_, record);
+  return last_index_;
+}
+
+void OwnerLog::HandleRecord(Time now, const store::SliceRecord& record) {
+  if (record.generation != record_.generation) is_learner_proposed_ = false;
+  if (record.buddy != record_.buddy) {
+    is_learner_proposed_ = false;
+    if (learner_ && record.buddy == learner_->follower()) {
+      buddy_ = std::move(learner_);
+    } else {
+      buddy_ = record.buddy ? OpenStream(now, *record.buddy) : nullptr;
+    }
+    RefreshBuddyState(now);
+  }
+  record_ = record;
+}
+
+void OwnerLog::HandleAck(Time now, store::ReplicaId sender, const Ack& ack) {
+  OutgoingStream* stream = FindStream(sender);
+  if (stream == nullptr) {
+    // The first message dismisses a replaced buddy, the second an abandoned learner.
+    SendMessage(context_, record_.id, sender.shard, RecordNotice{record_});
+    SendMessage(context_, record_.id, sender.shard, Release{ack.stream});
+  } else if (stream->id() == ack.stream) {
+    stream->HandleAck(now, ack);
+    if (!has_buddy_) RefreshBuddyState(now);
+  }
+}
+
+void OwnerLog::HandleReject(store::ReplicaId sender, const Reject& reject) {
+  OutgoingStream* stream = FindStream(sender);
+  if (stream != nullptr && stream->id() == reject.stream) stream->HandleReject();
+}
+
+std::optional<Progress> OwnerLog::GetQuorumProgress() const {
+  if (!buddy_ || !buddy_->GetProgress()) return std::nullopt;
+  Progress progress = *buddy_->GetProgress();
+  // A proposed learner may be the recorded buddy already. It counts from the end of its snapshot,
+  // because under load it would otherwise never catch up with the commit index.
+  if (learner_ && learner_->GetProgress()) {
+    progress.index = std::min(progress.index, learner_->GetProgress()->index);
+    progress.time = std::min(progress.time, learner_->GetProgress()->time);
+  }
+  return progress;
+}
+
+bool OwnerLog::AdvanceCommitIndex() {
+  const std::optional<Progress> progress = GetQuorumProgress();
+  if (!progress || progress->index <= commit_index_) return false;
+  commit_index_ = progress->index;
+  return true;
+}
+
+Time OwnerLog::Flush(Time now) {
+  flushed_index_ = last_index_;
+  Time deadline = kNever;
+  if (buddy_ && buddy_->IsBroken()) {
+    // The delay limits the rate of snapshots to a buddy that rejects every one.
+    deadline = buddy_->start_time() + context_.settings.ack_timeout;
+    if (now >= deadline) buddy_ = OpenStream(now, buddy_->follower());
+  }
+  if (buddy_) deadline = std::min(deadline, buddy_->Flush(now, record_, last_index_));
+  if (learner_) deadline = std::min(deadline, learner_->Flush(now, record_, last_index_));
+  RefreshBuddyState(now);
+  return deadline;
+}
+
+void OwnerLog::StartLearner(Time now, store::ReplicaId replica) {
+  SHARDNAT_CHECK(!learner_ && record_.buddy != replica);
+  learner_ = OpenStream(now, replica);
+}
+
+void OwnerLog::DropLearner() {
+  SHARDNAT_CHECK(!is_learner_proposed_);
+  SendMessage(context_, record_.id, learner_->follower().shard, Release{learner_->id()});
+  learner_.reset();
+}
+
+bool OwnerLog::CanProposeLearner() const {
+  return learner_ && learner_->GetProgress() && learner_->GetProgress()->index >= commit_index_ &&
+         learner_->acked_generation() == record_.generation;
+}
+
+void OwnerLog::Close() {
+  is_closing_ = true;
+  buddy_.reset();
+  learner_.reset();
+}
+
+Protection OwnerLog::GetProtection(Time now) const {
+  return buddy_ ? buddy_->GetProtection(now) : Protection::kNoBuddy;
+}
+
+std::unique_ptr<OutgoingStream> OwnerLog::OpenStream(Time now, store::ReplicaId follower,
+                                                     bool is_continuation) {
+  return std::make_unique<OutgoingStream>(now, context_, state_, record_.id, follower,
+                                          StreamId{record_.epoch, ++stream_count_},
+                                          is_continuation);
+}
+
+OutgoingStream* OwnerLog::FindStream(store::ReplicaId follower) const {
+  if (buddy_ && buddy_->follower() == follower) return buddy_.get();
+  return learner_ && learner_->follower() == follower ? learner_.get() : nullptr;
+}
+
+void OwnerLog::RefreshBuddyState(Time now) {
+  has_buddy_ = GetProtection(now) == Protection::kProtected &&
+               (!is_learner_proposed_ || learner_->GetProtection(now) == Protection::kProtected);
+}
+
+}  // namespace shardnat::replication

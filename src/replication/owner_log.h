@@ -1,0 +1,84 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "replication/outgoing_stream.h"
+
+namespace shardnat::replication {
+
+// The log of one epoch: sends it to the recorded buddy and to at most one learner, and decides what
+// is committed.
+class OwnerLog final : public Log {
+ public:
+  // With `is_continuation`, the buddy has just handed off this table and needs no snapshot.
+  OwnerLog(Time now, Context& context, ReplicatedState& state, const store::SliceRecord& record,
+           bool is_continuation, Duration inherited_lag);
+
+  LogIndex Append(Bytes record) override;
+  LogIndex AppendBarrier() override;
+  LogIndex GetCommitIndex() const override { return commit_index_; }
+  bool HasBuddy() const override { return has_buddy_ && !is_closing_; }
+  bool CanAdmit() const override { return HasBuddy() && !buddy_->HasLongBacklog(); }
+  Duration GetInheritedLag() const override { return inherited_lag_; }
+
+  // Takes the newest record of this epoch. Any change decides the outcome of a proposal.
+  void HandleRecord(Time now, const store::SliceRecord& record);
+  void HandleAck(Time now, store::ReplicaId sender, const Ack& ack);
+  void HandleReject(store::ReplicaId sender, const Reject& reject);
+
+  // What the acks of all replicas that the record names, or may come to name, prove together.
+  std::optional<Progress> GetQuorumProgress() const;
+
+  // Raises the commit index to that progress. Returns whether it rose.
+  bool AdvanceCommitIndex();
+
+  // Returns the time of the next call.
+  Time Flush(Time now);
+
+  // There must be no learner, and `replica` must not be the buddy.
+  void StartLearner(Time now, store::ReplicaId replica);
+  // The learner must not have been proposed.
+  void DropLearner();
+  // Whether the learner holds everything that is committed, and keeps it until it knows the
+  // outcome.
+  bool CanProposeLearner() const;
+  // Must precede the submission of replace_buddy. The learner then stays until the record changes.
+  void MarkLearnerProposed() { is_learner_proposed_ = true; }
+
+  // Stops admission for a handoff.
+  void StartClosing() { is_closing_ = true; }
+  // Ends the streams and their snapshots. Only the methods of Log may be called afterwards.
+  void Close();
+
+  Protection GetProtection(Time now) const;
+  uint64_t GetUncommittedCount() const { return last_index_ - commit_index_; }
+  // Each may be null.
+  const OutgoingStream* buddy() const { return buddy_.get(); }
+  const OutgoingStream* learner() const { return learner_.get(); }
+  bool is_learner_proposed() const { return is_learner_proposed_; }
+
+ private:
+  LogIndex AppendEntry(Bytes record);
+  std::unique_ptr<OutgoingStream> OpenStream(Time now, store::ReplicaId follower,
+                                             bool is_continuation = false);
+  OutgoingStream* FindStream(store::ReplicaId follower) const;
+  void RefreshBuddyState(Time now);
+
+  Context& context_;
+  ReplicatedState& state_;
+  const Duration inherited_lag_;
+  store::SliceRecord record_;
+
+  std::unique_ptr<OutgoingStream> buddy_;
+  std::unique_ptr<OutgoingStream> learner_;
+  uint32_t stream_count_ = 0;
+  LogIndex last_index_ = 0;
+  LogIndex flushed_index_ = 0;  // No later entry has been sent.
+  LogIndex commit_index_ = 0;
+  bool is_learner_proposed_ = false;
+  bool has_buddy_ = false;
+  bool is_closing_ = false;
+};
+
+}  // namespace shardnat::replication

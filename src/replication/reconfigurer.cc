@@ -1,0 +1,132 @@
+#include "replication/reconfigurer.h"
+
+#include <algorithm>
+
+#include "replication/events.h"
+#include "store/queries.h"
+
+namespace shardnat::replication {
+namespace {
+
+bool IsFailure(Protection protection) {
+  return protection != Protection::kProtected && protection != Protection::kBuddySynchronizing;
+}
+
+}  // namespace
+
+Reconfigurer::Reconfigurer(Context& context, RecordClient& records, OwnerLog& log,
+                           PeerHistory& history)
+    : context_(context),
+      records_(records),
+      log_(log),
+      history_(history),
+      selector_(context, records.record(), history) {
+  HandleClusterChange();
+}
+
+void Reconfigurer::HandleClusterChange() {
+  selector_.HandleClusterChange();
+  const store::ClusterState& state = context_.environment.GetClusterState();
+  const store::SliceRecord& record = records_.record();
+  own_eligibility_ = GetEligibility(state, context_.self.shard);
+  if (record.buddy) buddy_eligibility_ = GetEligibility(state, record.buddy->shard);
+  // A draining shard serves its own slices until their sessions have ended.
+  must_leave_ =
+      own_eligibility_ == Eligibility::kNone ||
+      (own_eligibility_ == Eligibility::kLastResort &&
+       (record.native_shard != context_.self.shard || !store::HoldsBuckets(state, record.id)));
+}
+
+void Reconfigurer::HandleNewBuddy(Time now) {
+  const store::SliceRecord& record = records_.record();
+  const Protection protection = log_.GetProtection(now);
+  std::string detail = fmt::format("the buddy is now {}", ToString(record.buddy->shard));
+  if (const OutgoingStream* learner = log_.learner()) {
+    detail +=
+        fmt::format(", after {:.1f} ms as learner", ToMilliseconds(now - learner->start_time()));
+  }
+  if (const OutgoingStream* old_buddy = log_.buddy()) {
+    const ShardId shard = old_buddy->follower().shard;
+    std::string_view cause = "planned";
+    if (IsFailure(protection) || old_buddy->IsImpaired()) {
+      cause = IsFailure(protection) ? GetName(protection) : "buddy_impaired";
+      history_.RecordFailure(now, shard);
+    }
+    detail += fmt::format("; it replaces {} ({})", ToString(shard), cause);
+  }
+  ReportEvent(context_, Counter::kBuddyReplacement, Event::Severity::kInfo, record, detail);
+  impaired_since_ = kNever;
+  search_start_ = kNever;
+  HandleClusterChange();
+}
+
+Time Reconfigurer::Poll(Time now) {
+  const Reason reason = AssessBuddy(now);
+  search_start_ = reason == Reason::kNone ? kNever : std::min(search_start_, now);
+  const std::optional<store::ReplicaId> failback_target = selector_.FindFailbackTarget(now);
+  const std::optional<store::ReplicaId> preferred_buddy =
+      failback_target ? failback_target : selector_.FindBetterBuddy(now);
+
+  if (log_.learner() != nullptr) DriveLearner(now, reason, preferred_buddy);
+  if (log_.learner() != nullptr) return now + context_.settings.keepalive_interval;
+
+  if (ShouldHandOff(now, failback_target)) {
+    // The owner serves until it learns that the swap applied, so a slow store causes no stall.
+    if (records_.CanWrite(now)) {
+      has_submitted_handoff_ = true;
+      records_.SubmitSwap(now);
+    }
+  } else if (preferred_buddy && preferred_buddy != records_.record().buddy) {
+    log_.StartLearner(now, *preferred_buddy);
+  } else if (reason != Reason::kNone) {
+    const auto replacement = selector_.FindReplacement(now, search_start_, GetRequirement(reason));
+    if (replacement) log_.StartLearner(now, *replacement);
+    const Duration step = context_.settings.candidate_timeout;
+    return now + step - (now - search_start_) % step;
+  }
+  return now + context_.settings.keepalive_interval;
+}
+
+Reconfigurer::Reason Reconfigurer::AssessBuddy(Time now) {
+  if (IsFailure(log_.GetProtection(now))) return Reason::kFailed;
+  impaired_since_ = log_.buddy()->IsImpaired() ? std::min(impaired_since_, now) : kNever;
+  if (buddy_eligibility_ != Eligibility::kFull) return Reason::kLeaving;
+  return impaired_since_ <= now - context_.settings.ack_timeout ? Reason::kImpaired : Reason::kNone;
+}
+
+BuddySelector::Requirement Reconfigurer::GetRequirement(Reason reason) const {
+  const bool is_urgent = reason == Reason::kFailed || buddy_eligibility_ == Eligibility::kNone;
+  return {.min_eligibility = is_urgent ? Eligibility::kLastResort : Eligibility::kFull,
+          .allows_degraded_link = reason == Reason::kFailed,
+          .retry_delay = reason == Reason::kImpaired ? context_.settings.hold_down
+                                                     : 2 * context_.settings.ack_timeout};
+}
+
+void Reconfigurer::DriveLearner(Time now, Reason reason,
+                                std::optional<store::ReplicaId> preferred_buddy) {
+  const OutgoingStream& learner = *log_.learner();
+  const bool has_failed =
+      IsFailure(learner.GetProtection(now)) || (reason != Reason::kFailed && learner.IsImpaired());
+  const bool is_needed = reason != Reason::kNone || preferred_buddy == learner.follower();
+  if (!has_failed && is_needed) {
+    if (log_.CanProposeLearner() && records_.CanWrite(now)) {
+      log_.MarkLearnerProposed();
+      records_.SubmitReplaceBuddy(now, learner.follower());
+    }
+  } else if (log_.is_learner_proposed()) {
+    // No read can show that the proposal will never apply.
+    if (records_.CanWrite(now)) records_.SubmitForcedWrite(now);
+  } else {
+    if (has_failed) history_.RecordFailedAttempt(now, learner.follower().shard);
+    log_.DropLearner();
+  }
+}
+
+bool Reconfigurer::ShouldHandOff(Time now, std::optional<store::ReplicaId> failback_target) const {
+  const bool is_failback = failback_target && failback_target == records_.record().buddy;
+  const bool is_leaving = must_leave_ && buddy_eligibility_ > own_eligibility_;
+  return (is_failback || is_leaving) && log_.GetProtection(now) == Protection::kProtected &&
+         log_.CanAdmit() && log_.buddy()->GetProgress() && !log_.buddy()->IsImpaired();
+}
+
+}  // namespace shardnat::replication

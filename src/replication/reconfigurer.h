@@ -1,0 +1,50 @@
+#pragma once
+
+#include <optional>
+
+#include "replication/buddy_selector.h"
+#include "replication/owner_log.h"
+#include "replication/record_client.h"
+
+namespace shardnat::replication {
+
+// An owner's changes to its slice record: replaces a buddy that has failed, is leaving or is not
+// the best choice, and starts the handoff for a failback, an evacuation or the end of a drain.
+class Reconfigurer {
+ public:
+  Reconfigurer(Context& context, RecordClient& records, OwnerLog& log, PeerHistory& history);
+
+  void HandleClusterChange();
+
+  // Must be called when the record has a new buddy, before the log is told.
+  void HandleNewBuddy(Time now);
+
+  // Returns the time of the next call.
+  Time Poll(Time now);
+
+  bool has_submitted_handoff() const { return has_submitted_handoff_; }
+
+ private:
+  // Why the slice needs another buddy.
+  enum class Reason : uint8_t { kNone, kImpaired, kLeaving, kFailed };
+
+  Reason AssessBuddy(Time now);
+  BuddySelector::Requirement GetRequirement(Reason reason) const;
+  void DriveLearner(Time now, Reason reason, std::optional<store::ReplicaId> preferred_buddy);
+  bool ShouldHandOff(Time now, std::optional<store::ReplicaId> failback_target) const;
+
+  Context& context_;
+  RecordClient& records_;
+  OwnerLog& log_;
+  PeerHistory& history_;
+  BuddySelector selector_;
+
+  Eligibility own_eligibility_ = Eligibility::kFull;
+  Eligibility buddy_eligibility_ = Eligibility::kFull;
+  bool must_leave_ = false;
+  Time impaired_since_ = kNever;
+  Time search_start_ = kNever;
+  bool has_submitted_handoff_ = false;
+};
+
+}  // namespace shardnat::replication

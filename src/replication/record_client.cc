@@ -1,0 +1,139 @@
+#include "replication/record_client.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "base/check.h"
+#include "replication/events.h"
+#include "store/keys.h"
+
+namespace shardnat::replication {
+
+bool IsNewer(const store::SliceRecord& left, const store::SliceRecord& right) {
+  return std::tie(left.epoch, left.generation) > std::tie(right.epoch, right.generation);
+}
+
+RecordClient::RecordClient(Context& context, const store::SliceRecord& record) : context_(context) {
+  Adopt(record);
+  HandleClusterChange();
+}
+
+void RecordClient::Adopt(const store::SliceRecord& record) {
+  if (record.epoch != record_.epoch || record.owner != record_.owner) {
+    confirmation_time_ = Time::min();
+  }
+  record_ = record;
+  store::Transaction::Write encoded = store::EncodeRecord(record);
+  stored_ = {std::move(encoded.key), record.revision, std::move(encoded.value)};
+  needs_repair_ = false;
+}
+
+void RecordClient::Learn(const store::SliceRecord& record) {
+  if (IsNewer(record, record_)) Adopt(record);
+}
+
+void RecordClient::HandleClusterChange() {
+  const store::SliceRecord* watched =
+      context_.environment.GetClusterState().slices.Find(record_.id);
+  if (watched != nullptr) Learn(*watched);
+  // Only a linearizable read can tell a lagging watch from a store that has lost data.
+  if (watched == nullptr || *watched != record_) needs_read_ = true;
+}
+
+bool RecordClient::HandleResult(store::RequestId id, const store::TransactionResult& result) {
+  if (read_.id != id && write_.id != id) return false;
+  const bool is_write = write_.id == id;
+  Request& request = is_write ? write_ : read_;
+  request.id.reset();
+  if (result.outcome == store::Outcome::kUnknown) {
+    if (is_write) context_.counters.Add(Counter::kUnknownOutcome);
+    needs_read_ = true;
+  } else {
+    HandleRead(request, result.reads.at(0));
+  }
+  return true;
+}
+
+void RecordClient::HandleRead(const Request& request, const store::KeyValue& entry) {
+  store::SliceRecord stored;  // Older than any record if the key does not exist.
+  std::optional<std::string> value;
+  if (entry.revision != 0) {
+    const absl::StatusOr<store::SliceRecord> decoded = store::DecodeSliceRecord(entry);
+    if (!decoded.ok()) return;  // ClusterState::decode_errors reports it.
+    stored = *decoded;
+    value = entry.value;
+  }
+  if (!IsNewer(record_, stored)) {
+    Adopt(stored);
+    stored_.value = value;  // Another software version may encode the same record differently.
+    confirmation_time_ = std::max(confirmation_time_, request.submit_time);
+  } else if (IsNewer(request.known_record, stored)) {
+    stored_ = {entry.key, entry.revision, value};
+    if (std::exchange(needs_repair_, true)) return;
+    ReportEvent(context_, Counter::kRecordRepair, Event::Severity::kWarning, record_,
+                fmt::format("the store has lost the record and is back at generation {} of {}",
+                            stored.generation, record_.generation));
+  }
+}
+
+Time RecordClient::Poll(Time now) {
+  if (needs_repair_ && now >= GetNextSubmitTime(write_)) {
+    // The record is written unchanged, so that a replica with a newer one overwrites it in turn.
+    Submit(now, write_, {.conditions = {stored_}, .writes = {store::EncodeRecord(record_)}});
+  }
+  if (needs_read_ && now >= GetNextSubmitTime(read_)) {
+    needs_read_ = false;
+    Submit(now, read_, {});
+  }
+  const Time write_time = GetNextSubmitTime(write_);
+  return std::min(needs_read_ ? GetNextSubmitTime(read_) : kNever,
+                  write_time > now ? write_time : kNever);
+}
+
+void RecordClient::RequestRead() {
+  if (!read_.id) needs_read_ = true;
+}
+
+bool RecordClient::CanWrite(Time now) const {
+  return !needs_repair_ && now >= GetNextSubmitTime(write_);
+}
+
+void RecordClient::SubmitSwap(Time now) {
+  store::SliceRecord next = record_;
+  ++next.epoch;
+  std::swap(next.owner, next.buddy.value());
+  SubmitSuccessor(now, next);
+}
+
+void RecordClient::SubmitReplaceBuddy(Time now, store::ReplicaId buddy) {
+  store::SliceRecord next = record_;
+  next.buddy = buddy;
+  SubmitSuccessor(now, next);
+}
+
+void RecordClient::SubmitReset(Time now, Epoch highest_epoch) {
+  store::SliceRecord last = record_;
+  last.epoch = std::max(last.epoch, highest_epoch);
+  SubmitSuccessor(now, store::MakeResetRecord(last, context_.self));
+}
+
+void RecordClient::SubmitForcedWrite(Time now) { SubmitSuccessor(now, record_); }
+
+void RecordClient::SubmitSuccessor(Time now, store::SliceRecord next) {
+  SHARDNAT_CHECK(CanWrite(now));
+  next.generation = record_.generation + 1;
+  Submit(now, write_, {.conditions = {stored_}, .writes = {store::EncodeRecord(next)}});
+}
+
+void RecordClient::Submit(Time now, Request& request, store::Transaction transaction) {
+  transaction.reads = {store::GetSliceKey(record_.id)};
+  request = {context_.store.Submit(std::move(transaction)), now, record_};
+}
+
+Time RecordClient::GetNextSubmitTime(const Request& request) const {
+  if (request.id) return kNever;
+  const bool is_retry = !IsNewer(record_, request.known_record);
+  return request.submit_time + (is_retry ? context_.settings.store_retry_interval : 0s);
+}
+
+}  // namespace shardnat::replication

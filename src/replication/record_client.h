@@ -1,0 +1,70 @@
+#pragma once
+
+#include <optional>
+
+#include "replication/environment.h"
+
+namespace shardnat::replication {
+
+// Whether `left` is a later record than `right` of the same slice, even across a store's restore.
+bool IsNewer(const store::SliceRecord& left, const store::SliceRecord& right);
+
+// A replica's access to its slice record: keeps the newest known record, changes it by
+// compare-and-swap, and writes it back to a store that has lost it. At most one read and one write
+// are outstanding.
+class RecordClient {
+ public:
+  RecordClient(Context& context, const store::SliceRecord& record);
+
+  // Takes a record that the store held at some time. Ignores it unless it is newer.
+  void Learn(const store::SliceRecord& record);
+  void HandleClusterChange();
+  // Returns false if request `id` is not this client's.
+  bool HandleResult(store::RequestId id, const store::TransactionResult& result);
+
+  // Submits the reads and repairs that are due. Returns the time of the next call.
+  Time Poll(Time now);
+
+  // Asks for a linearizable read, unless one is outstanding.
+  void RequestRead();
+
+  bool CanWrite(Time now) const;
+
+  // The transitions. Each requires CanWrite() and applies only if the store holds record(). The
+  // caller sees the outcome as a change of record(), possibly much later, and otherwise tries
+  // again.
+  void SubmitSwap(Time now);
+  void SubmitReplaceBuddy(Time now, store::ReplicaId buddy);
+  // `highest_epoch` is the highest that the routers know; the new epoch exceeds it.
+  void SubmitReset(Time now, Epoch highest_epoch);
+  // Changes only the generation, after which no earlier write can apply.
+  void SubmitForcedWrite(Time now);
+
+  const store::SliceRecord& record() const { return record_; }
+  // The store named the owner and epoch of record() at or after this time.
+  Time confirmation_time() const { return confirmation_time_; }
+
+ private:
+  struct Request {
+    std::optional<store::RequestId> id;  // While it is outstanding.
+    Time submit_time = Time::min();
+    store::SliceRecord known_record;  // At `submit_time`.
+  };
+
+  void Adopt(const store::SliceRecord& record);
+  void HandleRead(const Request& request, const store::KeyValue& entry);
+  void SubmitSuccessor(Time now, store::SliceRecord next);
+  void Submit(Time now, Request& request, store::Transaction transaction);
+  Time GetNextSubmitTime(const Request& request) const;
+
+  Context& context_;
+  store::SliceRecord record_;
+  store::Transaction::Condition stored_;  // What the store is believed to hold.
+  Time confirmation_time_ = Time::min();
+  Request read_;
+  Request write_;
+  bool needs_read_ = false;
+  bool needs_repair_ = false;
+};
+
+}  // namespace shardnat::replication

@@ -1,0 +1,141 @@
+#include "replication/replica.h"
+
+#include <algorithm>
+
+namespace shardnat::replication {
+
+bool NeedsReplica(const store::SliceRecord& record, ShardId shard) {
+  return !record.removed &&
+         (record.owner.shard == shard || (record.buddy && record.buddy->shard == shard));
+}
+
+Replica::Replica(Time now, Context& context, const store::SliceRecord& record,
+                 ReplicatedState& state)
+    : context_(context), state_(state), records_(context, record), history_(context.settings) {
+  follower_.emplace(now, context_, state_, records_, TableOrigin::kNone);
+}
+
+void Replica::HandlePeerMessage(Time now, store::ReplicaId sender, Bytes message) {
+  const std::optional<Message> parsed = ParseMessage(message);
+  if (!parsed) return context_.counters.Add(Counter::kInvalidMessage);
+  std::visit([&](const auto& body) { this->Handle(now, sender, body); }, *parsed);
+}
+
+void Replica::Handle(Time now, store::ReplicaId sender, const Offer& offer) {
+  records_.Learn(offer.record);
+  if (owner_ && offer.record.epoch > owner_->epoch()) owner_->AbortHandoff();
+  Reconcile(now);
+  if (follower_) return follower_->HandleOffer(now, sender, offer);
+  SendMessage(context_, GetRecord().id, sender.shard, RecordNotice{GetRecord()});
+}
+
+void Replica::Handle(Time now, store::ReplicaId sender, const Segment& segment) {
+  if (follower_) return follower_->HandleSegment(now, sender, segment);
+  SendMessage(context_, GetRecord().id, sender.shard, RecordNotice{GetRecord()});
+}
+
+void Replica::Handle(Time now, store::ReplicaId sender, const Ack& ack) {
+  if (owner_ && ack.stream.epoch == owner_->epoch()) return owner_->HandleAck(now, sender, ack);
+  SendMessage(context_, GetRecord().id, sender.shard, RecordNotice{GetRecord()});
+}
+
+void Replica::Handle(Time /*now*/, store::ReplicaId sender, const Reject& reject) {
+  if (owner_) owner_->HandleReject(sender, reject);
+}
+
+void Replica::Handle(Time /*now*/, store::ReplicaId sender, const Release& release) {
+  if (follower_) follower_->HandleRelease(sender, release);
+}
+
+void Replica::Handle(Time now, store::ReplicaId /*sender*/, const RecordNotice& notice) {
+  records_.Learn(notice.record);
+  Reconcile(now);
+}
+
+void Replica::Handle(Time now, store::ReplicaId sender, const Resignation& resignation) {
+  records_.Learn(resignation.record);
+  if (follower_) follower_->HandleResignation(sender, resignation);
+  Reconcile(now);
+}
+
+bool Replica::HandleStoreResult(Time now, store::RequestId id,
+                                const store::TransactionResult& result) {
+  if (!records_.HandleResult(id, result)) return false;
+  Reconcile(now);
+  return true;
+}
+
+void Replica::HandleClusterChange(Time now) {
+  records_.HandleClusterChange();
+  Reconcile(now);
+  if (owner_) owner_->HandleClusterChange();
+}
+
+void Replica::Reconcile(Time now) {
+  if (owner_) {
+    const std::optional<TableOrigin> origin = owner_->Reconcile(now);
+    if (!origin) return;
+    owner_.reset();
+    follower_.emplace(now, context_, state_, records_, *origin);
+  }
+  const std::optional<Succession> succession = follower_->Reconcile(now);
+  if (!succession) return;
+  follower_.reset();
+  if (succession->cause == OwnershipCause::kTakeover) {
+    history_.RecordFailure(now, GetRecord().buddy->shard);
+  }
+  owner_.emplace(now, context_, state_, records_, history_, *succession);
+}
+
+Time Replica::Poll(Time now) {
+  Reconcile(now);
+  Time deadline = owner_ ? owner_->Poll(now) : follower_->Poll(now);
+  deadline = std::min(deadline, records_.Poll(now));
+  idle_since_ = IsIdle() ? std::min(idle_since_, now) : kNever;
+  if (idle_since_ != kNever && !CanBeDestroyed(now)) {
+    deadline = std::min(deadline, idle_since_ + context_.settings.announcement_grace);
+  }
+  return std::max(deadline, now);
+}
+
+Disposition Replica::GetDisposition(Time now) const {
+  if (owner_) return owner_->CanTranslate(now) ? Disposition::kTranslate : Disposition::kHold;
+  const store::SliceRecord& record = GetRecord();
+  if (record.removed || record.owner.shard == context_.self.shard) return Disposition::kHold;
+  const PeerLink link = context_.environment.GetPeerLink(record.id, record.owner.shard);
+  return link.is_up && link.incarnation == record.owner.incarnation ? Disposition::kRelay
+                                                                    : Disposition::kHold;
+}
+
+Route Replica::GetRoute(Time now) const {
+  if (owner_)
+    return owner_->CanAnnounce(now) ? Route{Route::Kind::kOwner, owner_->epoch()} : Route{};
+  if (GetRole() == Role::kBuddy) return {Route::Kind::kBackup, GetRecord().epoch};
+  return follower_->IsResetPending() ? Route{Route::Kind::kObserver, GetRecord().epoch} : Route{};
+}
+
+Role Replica::GetRole() const { return owner_ ? Role::kOwner : follower_->GetRole(); }
+
+const store::SliceRecord& Replica::GetRecord() const { return records_.record(); }
+
+bool Replica::IsIdle() const {
+  return GetRole() == Role::kNone && !NeedsReplica(GetRecord(), context_.self.shard);
+}
+
+bool Replica::CanBeDestroyed(Time now) const {
+  return IsIdle() && idle_since_ <= now - context_.settings.announcement_grace;
+}
+
+ReplicaStatus Replica::GetStatus(Time now) const {
+  ReplicaStatus status{.record = GetRecord(), .role = GetRole()};
+  if (owner_) {
+    const OwnerLog& log = owner_->log();
+    status.protection = log.GetProtection(now);
+    status.has_lease = owner_->HasLease(now);
+    if (log.learner() != nullptr) status.learner = log.learner()->follower().shard;
+    status.uncommitted_record_count = log.GetUncommittedCount();
+  }
+  return status;
+}
+
+}  // namespace shardnat::replication

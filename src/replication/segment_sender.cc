@@ -1,0 +1,102 @@
+#include "replication/segment_sender.h"
+
+#include <algorithm>
+
+namespace shardnat::replication {
+namespace {
+
+constexpr int kRoundTripSmoothingDivisor = 8;
+constexpr int kRoundTripsPerTimeout = 2;
+
+}  // namespace
+
+SegmentSender::SegmentSender(Context& context, SliceId slice, ShardId shard, StreamId stream)
+    : context_(context), slice_(slice), shard_(shard), stream_(stream), timer_(context.settings) {}
+
+void SegmentSender::QueueItem(const Item& item) {
+  AppendItem(item, GetUnsentEntry(Item::kHeaderSize + item.body.size()).items);
+}
+
+void SegmentSender::MarkIndex(LogIndex index) { GetUnsentEntry(0).index = index; }
+
+SegmentSender::Entry& SegmentSender::GetUnsentEntry(size_t required_size) {
+  if (queue_.size() > sent_count_ && queue_.back().items.size() + required_size <= kMaxItemsSize) {
+    return queue_.back();
+  }
+  queue_.push_back({});
+  Entry& entry = queue_.back();
+  if (!spare_buffers_.empty()) {
+    entry.items = std::move(spare_buffers_.back());
+    spare_buffers_.pop_back();
+    entry.items.clear();
+  }
+  return entry;
+}
+
+bool SegmentSender::HandleAck(Time now, const Ack& ack) {
+  if (ack.next_sequence < first_sequence_ || ack.next_sequence > first_sequence_ + sent_count_ ||
+      ack.highest_transmission > last_transmission_) {
+    return false;
+  }
+  while (first_sequence_ < ack.next_sequence) RemoveAckedEntry(now);
+  for (size_t offset = 0; offset < sent_count_; ++offset) {
+    if ((ack.buffered_mask >> offset & 1) != 0) queue_[offset].is_buffered = true;
+  }
+  highest_acked_transmission_ = std::max(highest_acked_transmission_, ack.highest_transmission);
+  follower_time_ = std::max(follower_time_, ack.send_time);
+  return true;
+}
+
+void SegmentSender::RemoveAckedEntry(Time now) {
+  Entry& entry = queue_.front();
+  if (entry.index) progress_ = Progress{*entry.index, entry.first_send_time};
+  if (!entry.is_retransmitted && !entry.is_buffered) {
+    const Duration sample = now - entry.first_send_time;
+    round_trip_time_ += (sample - round_trip_time_) / kRoundTripSmoothingDivisor;
+    timer_.Restart(now, kRoundTripsPerTimeout * std::max(round_trip_time_, sample));
+  } else {
+    // Karn's algorithm: the sample is ambiguous, so the increased timeout stays.
+    timer_.Restart(now, timer_.timeout());
+  }
+  if (spare_buffers_.size() < kWindowSegmentCount) spare_buffers_.push_back(std::move(entry.items));
+  queue_.pop_front();
+  ++first_sequence_;
+  --sent_count_;
+  last_advance_time_ = now;
+}
+
+Time SegmentSender::Flush(Time now) {
+  // Fast retransmission: a segment is lost if one that was transmitted later has arrived.
+  for (size_t offset = 0; offset < sent_count_; ++offset) {
+    const Entry& entry = queue_[offset];
+    if (!entry.is_buffered && entry.transmission < highest_acked_transmission_) Retransmit(offset);
+  }
+  if (sent_count_ == 0) {
+    timer_.Restart(now, timer_.timeout());
+  } else if (timer_.ConsumeExpiry(now)) {
+    Retransmit(0);
+  }
+  while (sent_count_ < std::min(queue_.size(), kWindowSegmentCount)) {
+    Entry& entry = queue_[sent_count_];
+    entry.first_send_time = now;
+    if (sent_count_ + 1 == queue_.size()) entry.echoed_time = follower_time_;
+    Transmit(sent_count_++);
+  }
+  return sent_count_ > 0 ? timer_.deadline() : kNever;
+}
+
+void SegmentSender::Transmit(size_t offset) {
+  Entry& entry = queue_[offset];
+  entry.transmission = ++last_transmission_;
+  SendMessage(context_, slice_, shard_,
+              Segment{stream_, first_sequence_ + offset, entry.transmission, entry.echoed_time,
+                      entry.items});
+}
+
+void SegmentSender::Retransmit(size_t offset) {
+  queue_[offset].is_retransmitted = true;
+  context_.counters.Add(Counter::kRetransmission);
+  Transmit(offset);
+}
+
+}  // namespace shardnat::replication

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "replication/messages.h"
+#include "replication/retransmission_timer.h"
+
+namespace shardnat::replication {
+
+// What a follower's acks prove.
+struct Progress {
+  LogIndex index = 0;  // Its live table holds the log up to here.
+  Time time;           // It had not acted as a later owner at this time.
+};
+
+// The sending half of a stream: packs items into segments, and delivers them with a window,
+// selective acks and retransmission. The caller bounds the queue.
+class SegmentSender {
+ public:
+  SegmentSender(Context& context, SliceId slice, ShardId shard, StreamId stream);
+
+  void QueueItem(const Item& item);
+
+  // States that a follower that has applied everything queued so far holds the log up to `index`.
+  // The ack of a segment that has not been sent yet, if necessary an empty one, reports it.
+  void MarkIndex(LogIndex index);
+
+  // Returns false for an ack that is older than an earlier one or acks what was never sent.
+  bool HandleAck(Time now, const Ack& ack);
+
+  // Sends what is new or lost. Returns the time of the next retransmission.
+  Time Flush(Time now);
+
+  // Of the last marked segment that was acked.
+  const std::optional<Progress>& progress() const { return progress_; }
+  // Counts the segments that are unsent or unacked.
+  size_t GetQueueLength() const { return queue_.size(); }
+  // When the oldest unacked segment was first sent, or kNever.
+  Time GetOldestSendTime() const { return sent_count_ > 0 ? queue_[0].first_send_time : kNever; }
+  Time last_advance_time() const { return last_advance_time_; }
+
+ private:
+  struct Entry {
+    std::vector<uint8_t> items;
+    std::optional<LogIndex> index;
+    Time first_send_time;
+    Time echoed_time = Time::min();
+    uint64_t transmission = 0;  // The latest.
+    bool is_retransmitted = false;
+    bool is_buffered = false;  // The follower has it, but lacks an earlier one.
+  };
+
+  Entry& GetUnsentEntry(size_t required_size);
+  void Transmit(size_t offset);
+  void Retransmit(size_t offset);
+  void RemoveAckedEntry(Time now);
+
+  Context& context_;
+  const SliceId slice_;
+  const ShardId shard_;
+  const StreamId stream_;
+
+  std::deque<Entry> queue_;
+  std::vector<std::vector<uint8_t>> spare_buffers_;
+  uint64_t first_sequence_ = 0;  // Of queue_[0].
+  size_t sent_count_ = 0;        // The entries before this offset have been sent.
+  uint64_t last_transmission_ = 0;
+  uint64_t highest_acked_transmission_ = 0;
+  Time follower_time_ = Time::min();
+  Time last_advance_time_ = Time::min();
+  Duration round_trip_time_{};
+  RetransmissionTimer timer_;
+  std::optional<Progress> progress_;
+};
+
+}  // namespace shardnat::replication
