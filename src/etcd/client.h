@@ -2,22 +2,13 @@
 
 #include <functional>
 #include <memory>
-#include <string>
-#include <vector>
 
 #include "base/time.h"
+#include "etcd/client_config.h"
 #include "store/cluster_state.h"
 #include "store/transaction.h"
 
 namespace shardnat::etcd {
-
-struct ClientConfig {
-  std::vector<std::string> endpoints;  // One URL for each member, such as "https://10.0.0.1:2379".
-  // PEM files. Empty for none.
-  std::string ca_file;
-  std::string certificate_file;
-  std::string key_file;
-};
 
 // A client of etcd's v3 JSON gateway with one background thread. Methods are thread-safe. Callbacks
 // run on the background thread, must not block, and are not called after the destructor returns.
@@ -47,7 +38,7 @@ class Client {
                                                          Duration timeout = 10s);
 
  private:
-  class Implementation;
+  struct Implementation;
 
   explicit Client(std::unique_ptr<Implementation> implementation);
 

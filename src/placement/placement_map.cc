@@ -36,6 +36,10 @@ absl::Status ValidateHoldings(const PlacementMap::Contents& contents, const Slic
 
 }  // namespace
 
+PlacementMap::PlacementMap(Contents contents) : contents_(std::move(contents)) {
+  for (const Holding& holding : contents_.holdings) previous_holders_.insert(holding.slice);
+}
+
 absl::StatusOr<MapPointer> PlacementMap::Create(Contents contents) {
   if (contents.version == 0 || contents.homes.empty()) {
     return MakeInvalidArgument("placement map has version {} and {} buckets; both must be positive",

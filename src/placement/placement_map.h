@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "absl/container/btree_set.h"
 #include "absl/container/inlined_vector.h"
 #include "absl/status/statusor.h"
 #include "base/address.h"
@@ -64,6 +65,8 @@ class PlacementMap {
   HolderList GetPreviousHolders(Bucket bucket) const;
   // The sorted buckets of which `slice` is a previous holder. Linear in the number of holdings.
   std::vector<Bucket> GetHeldBuckets(SliceId slice) const;
+  // Whether GetHeldBuckets() is not empty, in logarithmic time.
+  bool IsPreviousHolder(SliceId slice) const { return previous_holders_.contains(slice); }
   // Returns null if the map has no such slice. Never null for a home or a holder.
   const SliceEntry* FindSlice(SliceId slice) const;
 
@@ -71,9 +74,10 @@ class PlacementMap {
   std::shared_ptr<const PlacementMap> RemoveHoldings(std::span<const Holding> released) const;
 
  private:
-  explicit PlacementMap(Contents contents) : contents_(std::move(contents)) {}
+  explicit PlacementMap(Contents contents);
 
   Contents contents_;
+  absl::btree_set<SliceId> previous_holders_;
 };
 
 using MapPointer = std::shared_ptr<const PlacementMap>;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <span>
 
 #include "store/cluster_state.h"
@@ -18,29 +19,31 @@ class ClusterStateBuilder {
   ClusterStatePointer ApplyChanges(Revision revision, std::span<const KeyValue> entries);
 
  private:
+  // The last entry for each key.
+  using Entries = std::map<std::string_view, const KeyValue*>;
   template <typename Record>
   using Decoder = absl::StatusOr<Record> (*)(const KeyValue&);
-  using Entries = std::map<std::string_view, const KeyValue*>;
 
+  // Returns nothing if the key is missing or its value is malformed.
   template <typename Record>
   std::optional<Record> DecodeEntry(const KeyValue& entry, Decoder<Record> decode);
-  template <typename Record>
-  std::vector<Record> DecodeEntries(const Entries& entries, std::string_view key_prefix,
-                                    Decoder<Record> decode);
-  template <typename Record>
+  // Keeps the record with the greater `version` member, and schedules a repair if the store's is
+  // less.
+  template <typename Record, typename Version>
   void MergeRecords(const Entries& entries, std::string_view key_prefix, Decoder<Record> decode,
-                    uint64_t Record::*generation, RecordTable<Record>& table);
+                    Version Record::*version, RecordTable<Record>& table);
   template <typename Record>
   void ScheduleRepair(const Record& record, const KeyValue& entry);
+  void ReplaceSlices(const Entries& entries);
   void MergeMap(const KeyValue& entry);
   void ApplyReleases();
-  void ApplyEntries(Revision revision, const Entries& entries);
-  ClusterStatePointer PublishState();
 
   ClusterState state_;
   placement::MapPointer stored_map_;
-  std::map<std::string, std::shared_ptr<const Transaction>> repairs_;  // By key.
-  std::map<std::string, std::string> decode_errors_;                   // By key.
+  // All by key.
+  std::set<std::string> known_keys_;
+  std::map<std::string, std::shared_ptr<const Transaction>> repairs_;
+  std::map<std::string, std::string> decode_errors_;
   bool has_new_data_loss_ = false;
 };
 

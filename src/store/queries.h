@@ -21,6 +21,9 @@ std::vector<SliceRecord> GetNativeSlices(const ClusterState& state, ShardId shar
 // session and can get none.
 bool HoldsBuckets(const ClusterState& state, SliceId slice);
 
+// Whether HoldsBuckets() is true for any native slice of the shard.
+bool IsPrefixInUse(const ClusterState& state, ShardId shard);
+
 // Whether any slice record names the shard as owner or buddy.
 bool HoldsReplicas(const ClusterState& state, ShardId shard);
 

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "etcd/http_loop.h"
+
+namespace shardnat::etcd {
+
+// Sends a request to the member that answered last, and repeats it on the other members while no
+// answer arrives. A dead member, or a request forwarded to a dead leader, thus costs 200 ms rather
+// than the whole timeout. Use only on the loop's thread.
+class HedgedCaller {
+ public:
+  struct Response {
+    std::string body;
+    size_t member_index = 0;
+    bool was_repeated = false;  // Another attempt may have been executed too.
+  };
+  using Callback = std::function<void(absl::StatusOr<Response>)>;
+
+  explicit HedgedCaller(HttpLoop& loop) : loop_(loop) {}
+
+  // Calls `callback` exactly once, at the latest after `timeout`.
+  void StartCall(std::string_view path, std::string body, Duration timeout, Callback callback);
+
+ private:
+  struct Call;
+
+  void StartAttempt(const std::shared_ptr<Call>& call);
+  void ScheduleHedge(const std::shared_ptr<Call>& call);
+  void FinishCall(Call& call, absl::StatusOr<Response> response);
+
+  HttpLoop& loop_;
+  size_t preferred_member_index_ = 0;
+};
+
+}  // namespace shardnat::etcd

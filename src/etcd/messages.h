@@ -1,0 +1,37 @@
+#pragma once
+
+// The JSON messages of etcd's v3 gateway.
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "store/transaction.h"
+
+namespace shardnat::etcd {
+
+inline constexpr std::string_view kTransactionPath = "/v3/kv/txn";
+inline constexpr std::string_view kRangePath = "/v3/kv/range";
+inline constexpr std::string_view kWatchPath = "/v3/watch";
+
+struct EntryBatch {
+  store::Revision revision = 0;
+  std::vector<store::KeyValue> entries;  // A deleted key has revision 0.
+};
+
+std::string EncodeTransaction(const store::Transaction& transaction);
+absl::StatusOr<store::TransactionResult> DecodeTransactionResponse(
+    std::string_view response, const std::vector<std::string>& read_keys);
+
+// A linearizable read of all of shardnat's keys.
+std::string EncodeListingRequest();
+// A linearizable read that returns only the revision.
+std::string EncodeProbeRequest();
+absl::StatusOr<EntryBatch> DecodeRangeResponse(std::string_view response);
+
+std::string EncodeWatchRequest(store::Revision start_revision);
+// Fails if etcd has canceled the watch, as it does when the start revision is compacted.
+absl::StatusOr<EntryBatch> DecodeWatchResponse(std::string_view line);
+
+}  // namespace shardnat::etcd

@@ -1,0 +1,317 @@
+#include "store/actions.h"
+
+#include <algorithm>
+#include <bit>
+#include <limits>
+
+#include "base/status.h"
+#include "placement/maglev.h"
+#include "store/keys.h"
+#include "store/queries.h"
+
+namespace shardnat::store {
+namespace {
+
+using placement::SliceEntry;
+
+// etcd's default limit is 128 operations in a transaction.
+constexpr int kMaxSliceCount = 64;
+
+template <typename Record>
+Revision GetRevision(const Record* record) {
+  return record == nullptr ? 0 : record->revision;
+}
+
+absl::StatusOr<const ShardRegistration*> FindRegistration(const ClusterState& state,
+                                                          ShardId shard) {
+  const ShardRegistration* registration = state.registrations.Find(shard);
+  if (registration != nullptr) return registration;
+  return MakeError(absl::StatusCode::kNotFound,
+                   "{} is not registered; start it with `shardnat shard run` first",
+                   ToString(shard));
+}
+
+absl::StatusOr<const ShardRegistration*> FindMember(const ClusterState& state, ShardId shard) {
+  if (GetMembership(state, shard) == Membership::kRemoved) {
+    return MakeError(absl::StatusCode::kNotFound, "{} is not a member of the cluster",
+                     ToString(shard));
+  }
+  return FindRegistration(state, shard);
+}
+
+// Writes the shard's intent if `modify` changes it.
+template <typename Modifier>
+void UpdateIntent(const ClusterState& state, ShardId shard, Transaction& transaction,
+                  const Modifier& modify) {
+  const ShardIntent* current = state.intents.Find(shard);
+  ShardIntent intent = current == nullptr ? ShardIntent{.id = shard} : *current;
+  modify(intent);
+  if (current != nullptr && intent == *current) return;
+  ++intent.generation;
+  AddCompareAndSwap(transaction, intent, intent.revision);
+}
+
+void ActivateIntent(ShardIntent& intent) {
+  intent.membership = Membership::kActive;
+  intent.evacuated_incarnation = 0;
+}
+
+// Fails unless two shards other than `shard` can hold replicas. The added conditions keep two
+// concurrent changes from each relying on the shard that the other takes away.
+absl::Status RequireTwoOtherShards(const ClusterState& state, ShardId shard,
+                                   Transaction& transaction) {
+  int count = 0;
+  for (const auto& [id, intent] : state.intents) {
+    if (id == shard || intent.membership != Membership::kActive || IsEvacuating(state, id))
+      continue;
+    transaction.conditions.push_back({GetIntentKey(id), intent.revision});
+    if (++count == 2) return absl::OkStatus();
+  }
+  return MakeFailedPrecondition(
+      "without {} the number of active shards would be {}, and every slice needs an owner and a "
+      "buddy; "
+      "add or undrain a shard first",
+      ToString(shard), count);
+}
+
+// Edits the slices and weights of the placement map.
+class MapChange {
+ public:
+  explicit MapChange(const ClusterState& state) : state_(state) {
+    if (state.map) entries_ = state.map->contents().slices;
+  }
+
+  void EraseShard(ShardId shard) {
+    for (const SliceRecord& slice : GetNativeSlices(state_, shard)) {
+      std::erase_if(entries_, [&](const SliceEntry& entry) { return entry.id == slice.id; });
+    }
+  }
+
+  void SetShard(ShardId shard, Membership membership) {
+    EraseShard(shard);
+    for (const SliceRecord& slice : GetNativeSlices(state_, shard)) {
+      const uint32_t weight =
+          membership == Membership::kActive ? slice.prefix.GetAddressCount() : 0;
+      entries_.push_back({slice.id, slice.prefix, weight});
+    }
+    std::ranges::sort(entries_, {}, &SliceEntry::id);
+  }
+
+  const std::vector<SliceEntry>& entries() const { return entries_; }
+
+  // Writes the next version if there is a map and the entries have changed.
+  absl::Status AddTo(Transaction& transaction) const {
+    if (!state_.map || entries_ == state_.map->contents().slices) {
+      transaction.conditions.push_back({std::string(kMapKey), state_.map_revision});
+      return absl::OkStatus();
+    }
+    ASSIGN_OR_RETURN(const auto map, placement::CreateNextMap(*state_.map, entries_));
+    AddCompareAndSwap(transaction, *map, state_.map_revision);
+    return absl::OkStatus();
+  }
+
+ private:
+  const ClusterState& state_;
+  std::vector<SliceEntry> entries_;
+};
+
+// Returns an epoch above that of every earlier slice with an address in `prefix`.
+absl::StatusOr<Epoch> GetInitialEpoch(const ClusterState& state, Ipv4Prefix prefix) {
+  Epoch epoch = 1;
+  for (const auto& [id, slice] : state.slices) {
+    if (!slice.prefix.Overlaps(prefix)) continue;
+    if (!slice.removed) {
+      return MakeFailedPrecondition("prefix {} overlaps slice {} of {}", ToString(prefix),
+                                    ToString(slice.prefix), ToString(slice.native_shard));
+    }
+    epoch = std::max(epoch, slice.epoch + 1);
+  }
+  return epoch;
+}
+
+}  // namespace
+
+absl::StatusOr<Transaction> PlanRegistration(const ClusterState& state,
+                                             ShardRegistration& registration) {
+  const ShardRegistration* previous = state.registrations.Find(registration.id);
+  if (previous != nullptr && previous->prefix != registration.prefix &&
+      GetMembership(state, registration.id) != Membership::kRemoved) {
+    return MakeFailedPrecondition(
+        "{} is a member with prefix {}; drain and remove it before changing its prefix to {}",
+        ToString(registration.id), ToString(previous->prefix), ToString(registration.prefix));
+  }
+  const auto exceed_incarnation = [&](ReplicaId replica) {
+    if (replica.shard != registration.id) return;
+    registration.incarnation = std::max(registration.incarnation, replica.incarnation + 1);
+  };
+  if (previous != nullptr) exceed_incarnation({previous->id, previous->incarnation});
+  for (const auto& [id, slice] : state.slices) {
+    exceed_incarnation(slice.owner);
+    if (slice.buddy) exceed_incarnation(*slice.buddy);
+  }
+  Transaction transaction;
+  AddCompareAndSwap(transaction, registration, GetRevision(previous));
+  return transaction;
+}
+
+absl::StatusOr<Transaction> PlanSliceCreation(const ClusterState& state, ShardId shard,
+                                              int slice_count) {
+  if (slice_count < 1 || slice_count > kMaxSliceCount ||
+      !std::has_single_bit<uint32_t>(slice_count)) {
+    return MakeInvalidArgument("slice count {} is not a power of two from 1 to {}", slice_count,
+                               kMaxSliceCount);
+  }
+  ASSIGN_OR_RETURN(const ShardRegistration* registration, FindRegistration(state, shard));
+  Transaction transaction;
+  if (GetMembership(state, shard) != Membership::kRemoved) return transaction;
+
+  const Ipv4Prefix prefix = registration->prefix;
+  ASSIGN_OR_RETURN(const Epoch epoch, GetInitialEpoch(state, prefix));
+  const uint32_t count = std::min<uint64_t>(slice_count, prefix.GetAddressCount());
+  // Two concurrent creations choose the same first id, so only one applies.
+  const uint32_t first_id =
+      state.slices.size() == 0 ? 0 : ToNumber(std::prev(state.slices.end())->first) + 1;
+  if (first_id + count > std::numeric_limits<uint16_t>::max()) {
+    return MakeFailedPrecondition("the cluster has used all {} slice ids", first_id);
+  }
+  SliceRecord record{
+      .prefix = {prefix.base, static_cast<uint8_t>(prefix.length + std::countr_zero(count))},
+      .native_shard = shard,
+      .generation = 1,
+      .epoch = epoch,
+      .owner = {shard, registration->incarnation},
+      .initial_epoch = epoch};
+  for (uint32_t index = 0; index < count; ++index) {
+    record.id = static_cast<SliceId>(first_id + index);
+    AddCompareAndSwap(transaction, record, 0);
+    record.prefix.base.value += record.prefix.GetAddressCount();
+  }
+  transaction.conditions.push_back({GetRegistrationKey(shard), registration->revision});
+  UpdateIntent(state, shard, transaction, ActivateIntent);
+  return transaction;
+}
+
+absl::StatusOr<Transaction> PlanPlacement(const ClusterState& state,
+                                          std::span<const ShardId> shards, Random& random,
+                                          uint32_t bucket_count) {
+  MapChange change(state);
+  for (const ShardId shard : shards) {
+    RETURN_IF_ERROR(FindMember(state, shard).status());
+    change.SetShard(shard, GetMembership(state, shard));
+  }
+  Transaction transaction;
+  if (state.map) {
+    RETURN_IF_ERROR(change.AddTo(transaction));
+    return transaction;
+  }
+  placement::BucketHashKey hash_key;
+  random.FillBytes(hash_key);
+  ASSIGN_OR_RETURN(const auto map,
+                   placement::CreateFirstMap(change.entries(), hash_key, bucket_count));
+  AddCompareAndSwap(transaction, *map, 0);
+  return transaction;
+}
+
+absl::StatusOr<Transaction> PlanDrain(const ClusterState& state, ShardId shard) {
+  RETURN_IF_ERROR(FindMember(state, shard).status());
+  Transaction transaction;
+  if (GetMembership(state, shard) == Membership::kActive) {
+    RETURN_IF_ERROR(RequireTwoOtherShards(state, shard, transaction));
+  }
+  UpdateIntent(state, shard, transaction,
+               [](ShardIntent& intent) { intent.membership = Membership::kDraining; });
+  MapChange change(state);
+  change.SetShard(shard, Membership::kDraining);
+  RETURN_IF_ERROR(change.AddTo(transaction));
+  return transaction;
+}
+
+absl::StatusOr<Transaction> PlanUndrain(const ClusterState& state, ShardId shard) {
+  RETURN_IF_ERROR(FindMember(state, shard).status());
+  Transaction transaction;
+  UpdateIntent(state, shard, transaction, ActivateIntent);
+  MapChange change(state);
+  change.SetShard(shard, Membership::kActive);
+  RETURN_IF_ERROR(change.AddTo(transaction));
+  return transaction;
+}
+
+absl::StatusOr<Transaction> PlanEvacuation(const ClusterState& state, ShardId shard) {
+  ASSIGN_OR_RETURN(const ShardRegistration* registration, FindMember(state, shard));
+  Transaction transaction;
+  if (IsEvacuating(state, shard)) return transaction;
+  RETURN_IF_ERROR(RequireTwoOtherShards(state, shard, transaction));
+  UpdateIntent(state, shard, transaction, [&](ShardIntent& intent) {
+    intent.evacuated_incarnation = registration->incarnation;
+  });
+  return transaction;
+}
+
+absl::StatusOr<Transaction> PlanRemoval(const ClusterState& state, ShardId shard,
+                                        bool discard_sessions) {
+  RETURN_IF_ERROR(FindRegistration(state, shard).status());
+  Transaction transaction;
+  if (GetMembership(state, shard) == Membership::kRemoved) return transaction;
+  if (!discard_sessions && !IsDrained(state, shard)) {
+    return MakeFailedPrecondition(
+        "removing {0} would lose sessions, because it is not drained; run `shardnat shard drain "
+        "{0} --wait` first",
+        ToString(shard));
+  }
+  if (GetMembership(state, shard) == Membership::kActive) {
+    RETURN_IF_ERROR(RequireTwoOtherShards(state, shard, transaction));
+  }
+  UpdateIntent(state, shard, transaction,
+               [](ShardIntent& intent) { intent.membership = Membership::kRemoved; });
+  for (SliceRecord& slice : GetNativeSlices(state, shard)) {
+    ++slice.generation;
+    slice.removed = true;
+    AddCompareAndSwap(transaction, slice, slice.revision);
+  }
+  MapChange change(state);
+  change.EraseShard(shard);
+  RETURN_IF_ERROR(change.AddTo(transaction));
+  return transaction;
+}
+
+absl::StatusOr<Transaction> PlanSliceReset(const ClusterState& state, SliceId slice,
+                                           ShardId new_owner) {
+  const SliceRecord* record = state.slices.Find(slice);
+  if (record == nullptr || record->removed) {
+    return MakeError(absl::StatusCode::kNotFound, "slice {} does not exist", ToNumber(slice));
+  }
+  ASSIGN_OR_RETURN(const ShardRegistration* registration, FindMember(state, new_owner));
+  const ReplicaId owner{new_owner, registration->incarnation};
+  Transaction transaction;
+  // A replica that the record names is not gone: an earlier attempt has applied.
+  if (record->owner == owner || record->buddy == owner) return transaction;
+  AddCompareAndSwap(transaction, MakeResetRecord(*record, owner), record->revision);
+  return transaction;
+}
+
+Transaction PlanTenantSettings(const ClusterState& state, TenantId tenant,
+                               const TenantSettings& settings) {
+  const TenantRecord* current = state.tenants.Find(tenant);
+  TenantRecord record = current == nullptr ? TenantRecord{.id = tenant} : *current;
+  Transaction transaction;
+  if (record.settings == settings) return transaction;
+  ++record.generation;
+  record.settings = settings;
+  AddCompareAndSwap(transaction, record, record.revision);
+  return transaction;
+}
+
+Transaction PlanRelease(const ClusterState& state, SliceId slice,
+                        std::span<const placement::Bucket> buckets) {
+  const ReleaseRecord* current = state.releases.Find(slice);
+  absl::btree_set<placement::Bucket> released(buckets.begin(), buckets.end());
+  if (current != nullptr && current->map_version == state.map->version()) {
+    released.insert(current->buckets.begin(), current->buckets.end());
+  }
+  Transaction transaction{.conditions = {{std::string(kMapKey), state.map_revision}}};
+  const ReleaseRecord record{slice, state.map->version(), {released.begin(), released.end()}};
+  AddCompareAndSwap(transaction, record, GetRevision(current));
+  return transaction;
+}
+
+}  // namespace shardnat::store

@@ -1,0 +1,151 @@
+#include "store/cluster_state_builder.h"
+
+#include <algorithm>
+
+#include "base/number.h"
+#include "store/keys.h"
+
+namespace shardnat::store {
+namespace {
+
+// Calls `visit` with the id and entry of each key that consists of `key_prefix` and an id.
+template <typename Id, typename Entries, typename Visitor>
+void VisitEntries(const Entries& entries, std::string_view key_prefix, const Visitor& visit) {
+  for (auto entry = entries.lower_bound(key_prefix);
+       entry != entries.end() && entry->first.starts_with(key_prefix); ++entry) {
+    const auto number =
+        ParseNumber<std::underlying_type_t<Id>>(entry->first.substr(key_prefix.size()));
+    if (number) visit(Id{*number}, *entry->second);
+  }
+}
+
+}  // namespace
+
+ClusterStatePointer ClusterStateBuilder::ApplyListing(Revision revision,
+                                                      std::span<const KeyValue> entries) {
+  // A known key counts as missing unless a later entry overrides that.
+  std::vector<KeyValue> changes;
+  changes.reserve(known_keys_.size() + entries.size());
+  for (const std::string& key : known_keys_) changes.push_back({key});
+  changes.insert(changes.end(), entries.begin(), entries.end());
+  return ApplyChanges(revision, changes);
+}
+
+ClusterStatePointer ClusterStateBuilder::ApplyChanges(Revision revision,
+                                                      std::span<const KeyValue> entries) {
+  has_new_data_loss_ = revision < state_.revision;
+  state_.revision = revision;
+  Entries latest;
+  for (const KeyValue& entry : entries) {
+    latest[entry.key] = &entry;
+    known_keys_.insert(entry.key);
+    repairs_.erase(entry.key);
+    decode_errors_.erase(entry.key);
+  }
+
+  MergeRecords(latest, kRegistrationKeyPrefix, DecodeShardRegistration,
+               &ShardRegistration::incarnation, state_.registrations);
+  MergeRecords(latest, kIntentKeyPrefix, DecodeShardIntent, &ShardIntent::generation,
+               state_.intents);
+  MergeRecords(latest, kTenantKeyPrefix, DecodeTenantRecord, &TenantRecord::generation,
+               state_.tenants);
+  ReplaceSlices(latest);
+
+  const RecordTable<ReleaseRecord> previous_releases = state_.releases;
+  MergeRecords(latest, kReleaseKeyPrefix, DecodeReleaseRecord, &ReleaseRecord::map_version,
+               state_.releases);
+  const auto map_entry = latest.find(kMapKey);
+  if (map_entry != latest.end()) MergeMap(*map_entry->second);
+  if (map_entry != latest.end() || !state_.releases.SharesStorageWith(previous_releases))
+    ApplyReleases();
+
+  if (has_new_data_loss_) ++state_.data_loss_count;
+  auto snapshot = std::make_shared<ClusterState>(state_);
+  for (const auto& [key, repair] : repairs_) snapshot->repairs.push_back(repair);
+  for (const auto& [key, error] : decode_errors_) snapshot->decode_errors.push_back(error);
+  return snapshot;
+}
+
+template <typename Record>
+std::optional<Record> ClusterStateBuilder::DecodeEntry(const KeyValue& entry,
+                                                       Decoder<Record> decode) {
+  if (entry.revision == 0) return std::nullopt;
+  absl::StatusOr<Record> record = decode(entry);
+  if (record.ok()) return *std::move(record);
+  decode_errors_[entry.key] = std::string(record.status().message());
+  return std::nullopt;
+}
+
+template <typename Record, typename Version>
+void ClusterStateBuilder::MergeRecords(const Entries& entries, std::string_view key_prefix,
+                                       Decoder<Record> decode, Version Record::*version,
+                                       RecordTable<Record>& table) {
+  using Id = typename RecordTable<Record>::Id;
+  std::vector<Record> records;
+  VisitEntries<Id>(entries, key_prefix, [&](Id id, const KeyValue& entry) {
+    const Record* known = table.Find(id);
+    std::optional<Record> stored = DecodeEntry(entry, decode);
+    if (stored && (known == nullptr || (*stored).*version >= known->*version)) {
+      records.push_back(*std::move(stored));
+    } else if (known != nullptr) {
+      ScheduleRepair(*known, entry);
+      records.emplace_back(*known).revision = entry.revision;
+    }
+  });
+  table.Put(records);
+}
+
+template <typename Record>
+void ClusterStateBuilder::ScheduleRepair(const Record& record, const KeyValue& entry) {
+  // A value that this release cannot decode may come from a newer release.
+  if (decode_errors_.contains(entry.key)) return;
+  auto repair = std::make_shared<Transaction>();
+  AddCompareAndSwap(*repair, record, entry.revision);
+  repairs_[entry.key] = std::move(repair);
+  has_new_data_loss_ = true;
+}
+
+void ClusterStateBuilder::ReplaceSlices(const Entries& entries) {
+  std::vector<SliceRecord> records;
+  std::vector<SliceId> missing_ids;
+  VisitEntries<SliceId>(entries, kSliceKeyPrefix, [&](SliceId id, const KeyValue& entry) {
+    const SliceRecord* known = state_.slices.Find(id);
+    const auto stored = DecodeEntry(entry, DecodeSliceRecord);
+    const bool is_outdated =
+        known != nullptr && (!stored || stored->generation < known->generation);
+    if (is_outdated && known->removed) {
+      // A removed slice has no replica that could repair its record.
+      ScheduleRepair(*known, entry);
+      records.emplace_back(*known).revision = entry.revision;
+    } else if (stored) {
+      has_new_data_loss_ |= is_outdated;
+      records.push_back(*stored);
+    } else if (entry.revision == 0 && known != nullptr) {
+      has_new_data_loss_ = true;
+      missing_ids.push_back(id);
+    }
+  });
+  state_.slices.Put(records, missing_ids);
+}
+
+void ClusterStateBuilder::MergeMap(const KeyValue& entry) {
+  state_.map_revision = entry.revision;
+  placement::MapPointer map = DecodeEntry(entry, DecodeMapRecord).value_or(nullptr);
+  if (GetVersion(map) >= GetVersion(stored_map_)) {
+    stored_map_ = std::move(map);
+  } else {
+    ScheduleRepair(*stored_map_, entry);
+  }
+}
+
+void ClusterStateBuilder::ApplyReleases() {
+  std::vector<placement::Holding> released;
+  for (const auto& [slice, release] : state_.releases) {
+    if (!stored_map_ || release.map_version != stored_map_->version()) continue;
+    for (const placement::Bucket bucket : release.buckets) released.push_back({bucket, slice});
+  }
+  std::ranges::sort(released);
+  state_.map = released.empty() ? stored_map_ : stored_map_->RemoveHoldings(released);
+}
+
+}  // namespace shardnat::store

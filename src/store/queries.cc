@@ -1,0 +1,51 @@
+#include "store/queries.h"
+
+#include <algorithm>
+
+namespace shardnat::store {
+
+Membership GetMembership(const ClusterState& state, ShardId shard) {
+  const ShardIntent* intent = state.intents.Find(shard);
+  return intent == nullptr ? Membership::kRemoved : intent->membership;
+}
+
+bool IsEvacuating(const ClusterState& state, ShardId shard) {
+  const ShardIntent* intent = state.intents.Find(shard);
+  const ShardRegistration* registration = state.registrations.Find(shard);
+  return intent != nullptr && registration != nullptr &&
+         intent->evacuated_incarnation == registration->incarnation;
+}
+
+std::vector<SliceRecord> GetNativeSlices(const ClusterState& state, ShardId shard) {
+  std::vector<SliceRecord> slices;
+  for (const auto& [id, record] : state.slices) {
+    if (record.native_shard == shard && !record.removed) slices.push_back(record);
+  }
+  return slices;
+}
+
+bool HoldsBuckets(const ClusterState& state, SliceId slice) {
+  const placement::SliceEntry* entry = state.map ? state.map->FindSlice(slice) : nullptr;
+  return entry != nullptr && (entry->weight > 0 || state.map->IsPreviousHolder(slice));
+}
+
+bool HoldsReplicas(const ClusterState& state, ShardId shard) {
+  return std::any_of(state.slices.begin(), state.slices.end(), [&](const auto& entry) {
+    const SliceRecord& record = entry.second;
+    return !record.removed &&
+           (record.owner.shard == shard || (record.buddy && record.buddy->shard == shard));
+  });
+}
+
+bool IsPrefixInUse(const ClusterState& state, ShardId shard) {
+  return std::ranges::any_of(GetNativeSlices(state, shard), [&](const SliceRecord& slice) {
+    return HoldsBuckets(state, slice.id);
+  });
+}
+
+bool IsDrained(const ClusterState& state, ShardId shard) {
+  return GetMembership(state, shard) == Membership::kDraining && !IsPrefixInUse(state, shard) &&
+         !HoldsReplicas(state, shard);
+}
+
+}  // namespace shardnat::store

@@ -1,0 +1,216 @@
+// The encoding of the records of records.h and slice_record.h.
+
+#include "base/status.h"
+#include "placement/map_codec.h"
+#include "store/keys.h"
+#include "store/records.h"
+#include "store/records.pb.h"
+#include "store/slice_record.h"
+
+namespace shardnat::store {
+namespace {
+
+constexpr uint32_t kFormatVersion = 1;
+
+Transaction::Write MakeWrite(std::string key, std::string body) {
+  proto::Envelope envelope;
+  envelope.set_format_version(kFormatVersion);
+  envelope.set_body(std::move(body));
+  return {std::move(key), envelope.SerializeAsString()};
+}
+
+absl::Status MakeMalformedError(const KeyValue& entry) {
+  return MakeError(absl::StatusCode::kDataLoss, "etcd key {} has a malformed value", entry.key);
+}
+
+absl::StatusOr<std::string> DecodeBody(const KeyValue& entry) {
+  proto::Envelope envelope;
+  if (!envelope.ParseFromString(entry.value)) return MakeMalformedError(entry);
+  if (envelope.format_version() != kFormatVersion) {
+    return MakeFailedPrecondition(
+        "etcd key {} has format version {}; this release reads version {}", entry.key,
+        envelope.format_version(), kFormatVersion);
+  }
+  return std::move(*envelope.mutable_body());
+}
+
+template <typename Message>
+absl::StatusOr<Message> DecodeMessage(const KeyValue& entry) {
+  ASSIGN_OR_RETURN(const std::string body, DecodeBody(entry));
+  Message message;
+  if (!message.ParseFromString(body)) return MakeMalformedError(entry);
+  if constexpr (requires { message.prefix(); }) {
+    if (message.prefix().length() > 32) return MakeMalformedError(entry);
+  }
+  return message;
+}
+
+void EncodePrefix(Ipv4Prefix prefix, proto::Prefix& message) {
+  message.set_base(prefix.base.value);
+  message.set_length(prefix.length);
+}
+
+Ipv4Prefix DecodePrefix(const proto::Prefix& message) {
+  return {{message.base()}, static_cast<uint8_t>(message.length())};
+}
+
+void EncodeReplica(ReplicaId replica, proto::Replica& message) {
+  message.set_shard(ToNumber(replica.shard));
+  message.set_incarnation(replica.incarnation);
+}
+
+ReplicaId DecodeReplica(const proto::Replica& message) {
+  return {static_cast<ShardId>(message.shard()), message.incarnation()};
+}
+
+struct TimeoutField {
+  std::optional<Duration> TenantSettings::*member;
+  bool (proto::Tenant::*is_present)() const;
+  int64_t (proto::Tenant::*get)() const;
+  void (proto::Tenant::*set)(int64_t);
+};
+
+using proto::Tenant;
+constexpr TimeoutField kTimeoutFields[] = {
+    {&TenantSettings::tcp_established_timeout, &Tenant::has_tcp_established_timeout_ns,
+     &Tenant::tcp_established_timeout_ns, &Tenant::set_tcp_established_timeout_ns},
+    {&TenantSettings::tcp_opening_timeout, &Tenant::has_tcp_opening_timeout_ns,
+     &Tenant::tcp_opening_timeout_ns, &Tenant::set_tcp_opening_timeout_ns},
+    {&TenantSettings::tcp_closed_timeout, &Tenant::has_tcp_closed_timeout_ns,
+     &Tenant::tcp_closed_timeout_ns, &Tenant::set_tcp_closed_timeout_ns},
+    {&TenantSettings::udp_timeout, &Tenant::has_udp_timeout_ns, &Tenant::udp_timeout_ns,
+     &Tenant::set_udp_timeout_ns},
+    {&TenantSettings::icmp_timeout, &Tenant::has_icmp_timeout_ns, &Tenant::icmp_timeout_ns,
+     &Tenant::set_icmp_timeout_ns},
+};
+
+}  // namespace
+
+Transaction::Write EncodeRecord(const SliceRecord& record) {
+  proto::Slice message;
+  message.set_id(ToNumber(record.id));
+  EncodePrefix(record.prefix, *message.mutable_prefix());
+  message.set_native_shard(ToNumber(record.native_shard));
+  message.set_generation(record.generation);
+  message.set_epoch(record.epoch);
+  EncodeReplica(record.owner, *message.mutable_owner());
+  if (record.buddy) EncodeReplica(*record.buddy, *message.mutable_buddy());
+  message.set_initial_epoch(record.initial_epoch);
+  message.set_reset_count(record.reset_count);
+  message.set_removed(record.removed);
+  return MakeWrite(GetSliceKey(record.id), message.SerializeAsString());
+}
+
+absl::StatusOr<SliceRecord> DecodeSliceRecord(const KeyValue& entry) {
+  ASSIGN_OR_RETURN(const auto message, DecodeMessage<proto::Slice>(entry));
+  SliceRecord record{.id = static_cast<SliceId>(message.id()),
+                     .prefix = DecodePrefix(message.prefix()),
+                     .native_shard = static_cast<ShardId>(message.native_shard()),
+                     .generation = message.generation(),
+                     .epoch = message.epoch(),
+                     .owner = DecodeReplica(message.owner()),
+                     .initial_epoch = message.initial_epoch(),
+                     .reset_count = message.reset_count(),
+                     .removed = message.removed(),
+                     .revision = entry.revision};
+  if (message.has_buddy()) record.buddy = DecodeReplica(message.buddy());
+  return record;
+}
+
+Transaction::Write EncodeRecord(const ShardRegistration& record) {
+  proto::Registration message;
+  message.set_id(ToNumber(record.id));
+  message.set_incarnation(record.incarnation);
+  message.set_address(record.endpoint.address.value);
+  message.set_port(record.endpoint.port);
+  message.set_worker_count(record.worker_count);
+  EncodePrefix(record.prefix, *message.mutable_prefix());
+  message.set_failure_domain(record.failure_domain);
+  message.set_admin_address(record.admin_address);
+  message.set_process_id(record.process_id);
+  return MakeWrite(GetRegistrationKey(record.id), message.SerializeAsString());
+}
+
+absl::StatusOr<ShardRegistration> DecodeShardRegistration(const KeyValue& entry) {
+  ASSIGN_OR_RETURN(const auto message, DecodeMessage<proto::Registration>(entry));
+  if (message.worker_count() == 0) return MakeMalformedError(entry);
+  return ShardRegistration{.id = static_cast<ShardId>(message.id()),
+                           .incarnation = message.incarnation(),
+                           .endpoint = {{message.address()}, static_cast<uint16_t>(message.port())},
+                           .worker_count = static_cast<int>(message.worker_count()),
+                           .prefix = DecodePrefix(message.prefix()),
+                           .failure_domain = message.failure_domain(),
+                           .admin_address = message.admin_address(),
+                           .process_id = message.process_id(),
+                           .revision = entry.revision};
+}
+
+Transaction::Write EncodeRecord(const ShardIntent& record) {
+  proto::Intent message;
+  message.set_id(ToNumber(record.id));
+  message.set_generation(record.generation);
+  message.set_membership(static_cast<proto::Intent::Membership>(record.membership));
+  message.set_evacuated_incarnation(record.evacuated_incarnation);
+  return MakeWrite(GetIntentKey(record.id), message.SerializeAsString());
+}
+
+absl::StatusOr<ShardIntent> DecodeShardIntent(const KeyValue& entry) {
+  ASSIGN_OR_RETURN(const auto message, DecodeMessage<proto::Intent>(entry));
+  if (!proto::Intent::Membership_IsValid(message.membership())) return MakeMalformedError(entry);
+  return ShardIntent{.id = static_cast<ShardId>(message.id()),
+                     .generation = message.generation(),
+                     .membership = static_cast<Membership>(message.membership()),
+                     .evacuated_incarnation = message.evacuated_incarnation(),
+                     .revision = entry.revision};
+}
+
+Transaction::Write EncodeRecord(const TenantRecord& record) {
+  const TenantSettings& settings = record.settings;
+  Tenant message;
+  message.set_id(ToNumber(record.id));
+  message.set_generation(record.generation);
+  if (settings.session_cap) message.set_session_cap(*settings.session_cap);
+  if (settings.new_flow_rate) message.set_new_flow_rate(*settings.new_flow_rate);
+  for (const TimeoutField& field : kTimeoutFields) {
+    if (const auto& timeout = settings.*field.member) (message.*field.set)(timeout->count());
+  }
+  return MakeWrite(GetTenantKey(record.id), message.SerializeAsString());
+}
+
+absl::StatusOr<TenantRecord> DecodeTenantRecord(const KeyValue& entry) {
+  ASSIGN_OR_RETURN(const auto message, DecodeMessage<Tenant>(entry));
+  TenantSettings settings;
+  if (message.has_session_cap()) settings.session_cap = message.session_cap();
+  if (message.has_new_flow_rate()) settings.new_flow_rate = message.new_flow_rate();
+  for (const TimeoutField& field : kTimeoutFields) {
+    if ((message.*field.is_present)()) settings.*field.member = Duration((message.*field.get)());
+  }
+  return TenantRecord{TenantId{message.id()}, message.generation(), settings, entry.revision};
+}
+
+Transaction::Write EncodeRecord(const ReleaseRecord& record) {
+  proto::Release message;
+  message.set_slice(ToNumber(record.id));
+  message.set_map_version(record.map_version);
+  message.mutable_buckets()->Add(record.buckets.begin(), record.buckets.end());
+  return MakeWrite(GetReleaseKey(record.id), message.SerializeAsString());
+}
+
+absl::StatusOr<ReleaseRecord> DecodeReleaseRecord(const KeyValue& entry) {
+  ASSIGN_OR_RETURN(const auto message, DecodeMessage<proto::Release>(entry));
+  return ReleaseRecord{.id = static_cast<SliceId>(message.slice()),
+                       .map_version = message.map_version(),
+                       .buckets = {message.buckets().begin(), message.buckets().end()},
+                       .revision = entry.revision};
+}
+
+Transaction::Write EncodeRecord(const placement::PlacementMap& map) {
+  return MakeWrite(std::string(kMapKey), placement::EncodeMap(map));
+}
+
+absl::StatusOr<placement::MapPointer> DecodeMapRecord(const KeyValue& entry) {
+  ASSIGN_OR_RETURN(const std::string body, DecodeBody(entry));
+  return placement::DecodeMap(body);
+}
+
+}  // namespace shardnat::store
