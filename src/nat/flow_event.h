@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/address.h"
+#include "base/ids.h"
+#include "base/time.h"
+#include "packet/flow_key.h"
+
+namespace shardnat::nat {
+
+// A change to a binding, as one replica sees it. Owner and buddy both report every binding.
+struct FlowEvent {
+  enum class Kind : uint8_t {
+    kCreated,
+    kActive,  // An existing binding: received in a snapshot, or reported again every hour.
+    kDeleted,
+  };
+
+  Kind kind = Kind::kCreated;
+  bool is_owner = false;
+  Duration age{};  // The time since the session's creation, with an error of about 100 ms.
+  packet::FlowKey flow;
+  VmId vm{};
+  Endpoint public_endpoint;
+};
+
+// The interval between two kActive events of a session.
+inline constexpr Duration kActiveReportInterval = 1h;
+
+// Receives the events of one worker's tables. Its methods must not block.
+class FlowEventSink {
+ public:
+  virtual ~FlowEventSink() = default;
+
+  virtual void ReportFlowEvent(Time now, const FlowEvent& event) = 0;
+  // States that every binding that existed in `prefix` from `start` until `now` has been reported.
+  virtual void ReportCoverage(Time now, Ipv4Prefix prefix, Time start) = 0;
+};
+
+}  // namespace shardnat::nat

@@ -1,0 +1,202 @@
+#include "nat/port_allocator.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace shardnat::nat {
+namespace {
+
+constexpr uint32_t kMaxProbesPerAddress = 32;
+constexpr uint32_t kMaxProbesPerChoice = 128;
+constexpr int kMaxEndedQuarantinesPerCall = 512;
+
+// Unkeyed, because every replica must prefer the same address.
+uint32_t HashAddressPair(const packet::FlowKey& flow) {
+  constexpr uint64_t kGoldenRatio = 0x9e37'79b9'7f4a'7c15;
+  const uint64_t addresses = uint64_t{flow.inside.address.value} << 32 | flow.remote.address.value;
+  return MultiplyAndFold(MultiplyAndFold(addresses, kGoldenRatio) + ToNumber(flow.tenant),
+                         kGoldenRatio);
+}
+
+}  // namespace
+
+PortAllocator::PortAllocator(const Settings& settings, const PortSpace& ports, Random& random)
+    : quarantine_(settings.port_quarantine),
+      same_remote_quarantine_(settings.port_quarantine_same_remote),
+      alpha_(settings.fair_share_alpha),
+      ports_(ports),
+      hasher_(random),
+      pool_(ports),
+      queue_(ports.GetPortCount()),
+      released_port_mask_(std::bit_ceil(ports.GetPortCount()) - 1),
+      released_ports_(released_port_mask_ + 1) {}
+
+PortAllocator::Choice PortAllocator::ChoosePort(const packet::FlowKey& flow, VmId vm,
+                                                Random& random) const {
+  const TenantUsage usage = GetTenantUsage(flow.tenant);
+  const uint64_t held_count = usage.bound_count + usage.quarantined_count;
+  const uint32_t free_count = GetUsage().free_count;
+  const bool is_within_share = held_count < alpha_ * free_count;
+  const std::optional<PortIndex> own_port = FindOwnPort(flow, vm);
+  // A quarantined port already counts against the tenant's share.
+  if (own_port && (is_within_share || pool_.GetState(*own_port) == PortState::kQuarantined)) {
+    return {*own_port};
+  }
+  if (free_count == 0) return {.refusal = PortRefusal::kExhausted};
+  if (!is_within_share) return {.refusal = PortRefusal::kFairShare};
+
+  const uint32_t address_count = ports_.GetAddressCount();
+  const uint32_t preferred_index = HashAddressPair(flow);
+  uint32_t probe_budget = kMaxProbesPerChoice;
+  for (uint32_t step = 0; step < address_count; ++step) {
+    const uint32_t address_index = (preferred_index + step) & (address_count - 1);
+    // A second threshold reserves unrestricted ports on every address. Otherwise a tenant that
+    // closes connections at once could restrict every free port towards one popular server.
+    const uint32_t count = pool_.GetCount(PortState::kUnrestricted, address_index);
+    if (held_count + usage.restricted_count < alpha_ * address_count * count) {
+      return {pool_.GetFreePort(PortState::kUnrestricted, address_index, random.DrawBelow(count))};
+    }
+    if (const auto port = FindRestrictedPort(address_index, flow.remote, probe_budget, random)) {
+      return {*port};
+    }
+  }
+  return {.refusal = pool_.GetCount(PortState::kUnrestricted) == 0 ? PortRefusal::kExhausted
+                                                                   : PortRefusal::kFairShare};
+}
+
+uint64_t PortAllocator::GetFingerprint(const packet::FlowKey& flow, VmId vm) const {
+  return hasher_.HashFlow(flow) + ToNumber(vm);
+}
+
+std::optional<PortIndex> PortAllocator::FindOwnPort(const packet::FlowKey& flow, VmId vm) const {
+  const uint64_t fingerprint = GetFingerprint(flow, vm);
+  const PortIndex port = released_ports_[fingerprint & released_port_mask_];
+  const QuarantineQueue::Entry* entry = queue_.FindLatest(port);
+  if (entry == nullptr || entry->flow_fingerprint != fingerprint ||
+      entry->release.tenant != flow.tenant || entry->release.remote != flow.remote ||
+      pool_.GetState(port) == PortState::kBound) {
+    return std::nullopt;
+  }
+  return port;
+}
+
+std::optional<PortIndex> PortAllocator::FindRestrictedPort(uint32_t address_index, Endpoint remote,
+                                                           uint32_t& probe_budget,
+                                                           Random& random) const {
+  const uint32_t count = pool_.GetCount(PortState::kRestricted, address_index);
+  const uint32_t probe_count = std::min({count, kMaxProbesPerAddress, probe_budget});
+  if (probe_count == 0) return std::nullopt;
+  probe_budget -= probe_count;
+  // Adjacent ranks were often released by one burst to one server, so the probes are spread out.
+  const uint32_t stride = count / probe_count;
+  const uint32_t first_rank = random.DrawBelow(count);
+  for (uint32_t probe = 0; probe < probe_count; ++probe) {
+    const PortIndex port = pool_.GetFreePort(PortState::kRestricted, address_index,
+                                             (first_rank + probe * stride) % count);
+    if (!queue_.HasServed(port, remote)) return port;
+  }
+  return std::nullopt;
+}
+
+void PortAllocator::BindPort(PortIndex port, TenantId tenant) {
+  SHARDNAT_CHECK(pool_.GetState(port) != PortState::kBound);
+  ChangeState(port, GetLastTenant(port), tenant, PortState::kBound);
+}
+
+void PortAllocator::ReleasePort(Tick now, PortIndex port, const packet::FlowKey& flow, VmId vm) {
+  ChangeState(port, flow.tenant, flow.tenant, PortState::kQuarantined);
+  const uint64_t fingerprint = GetFingerprint(flow, vm);
+  queue_.PushNewest({port, flow.tenant, flow.remote, now}, fingerprint);
+  released_ports_[fingerprint & released_port_mask_] = port;
+}
+
+void PortAllocator::AddNewestRelease(const PortRelease& release) {
+  SHARDNAT_CHECK(pool_.GetState(release.port) != PortState::kBound);
+  ChangeState(release.port, GetLastTenant(release.port), release.tenant, PortState::kQuarantined);
+  queue_.PushNewest(release, /*flow_fingerprint=*/0);
+}
+
+void PortAllocator::AddOldestRelease(const PortRelease& release) {
+  if (queue_.HasServed(release.port, release.remote)) return;
+  const bool has_newer_quarantine_ended = first_quarantined_ > queue_.GetBegin();
+  queue_.PushOldest(release);
+  if (!has_newer_quarantine_ended) first_quarantined_ = queue_.GetBegin();
+  if (pool_.GetState(release.port) == PortState::kUnrestricted) {
+    ChangeState(release.port, release.tenant, release.tenant,
+                has_newer_quarantine_ended ? PortState::kRestricted : PortState::kQuarantined);
+  }
+}
+
+void PortAllocator::EndDueQuarantines(Tick now) {
+  if (now >= full_quarantine_deadline_.value_or(kNeverTick)) full_quarantine_deadline_.reset();
+  for (int count = 0; count < kMaxEndedQuarantinesPerCall &&
+                      GetEntryDeadline(first_quarantined_, quarantine_) <= now;
+       ++count) {
+    EndQuarantine(first_quarantined_++, PortState::kRestricted);
+  }
+  for (int count = 0;
+       count < kMaxEndedQuarantinesPerCall && queue_.GetBegin() < first_quarantined_ &&
+       GetEntryDeadline(queue_.GetBegin(), same_remote_quarantine_) <= now;
+       ++count) {
+    EndQuarantine(queue_.GetBegin(), PortState::kUnrestricted);
+    queue_.PopOldest();
+  }
+}
+
+void PortAllocator::EndQuarantine(QuarantineQueue::Position position, PortState state) {
+  const PortRelease& release = queue_.GetEntry(position).release;
+  if (queue_.IsLatest(position) && pool_.GetState(release.port) != PortState::kBound) {
+    ChangeState(release.port, release.tenant, release.tenant, state);
+  }
+}
+
+Tick PortAllocator::GetNextDeadline() const {
+  return std::min({full_quarantine_deadline_.value_or(kNeverTick),
+                   GetEntryDeadline(first_quarantined_, quarantine_),
+                   GetEntryDeadline(queue_.GetBegin(), same_remote_quarantine_)});
+}
+
+Tick PortAllocator::GetEntryDeadline(QuarantineQueue::Position position,
+                                     Duration quarantine) const {
+  if (position == queue_.GetEnd()) return kNeverTick;
+  return GetDeadlineTick(queue_.GetEntry(position).release.release_tick, quarantine);
+}
+
+PortUsage PortAllocator::GetUsage() const {
+  PortUsage usage{.total_count = ports_.GetPortCount(),
+                  .bound_count = pool_.GetCount(PortState::kBound)};
+  if (!full_quarantine_deadline_) {
+    usage.restricted_count = pool_.GetCount(PortState::kRestricted);
+    usage.free_count = usage.restricted_count + pool_.GetCount(PortState::kUnrestricted);
+  }
+  usage.quarantined_count = usage.total_count - usage.bound_count - usage.free_count;
+  return usage;
+}
+
+TenantUsage PortAllocator::GetTenantUsage(TenantId tenant) const {
+  const auto usage = tenant_usage_.find(tenant);
+  return usage == tenant_usage_.end() ? TenantUsage{} : usage->second;
+}
+
+TenantId PortAllocator::GetLastTenant(PortIndex port) const {
+  if (pool_.GetState(port) == PortState::kUnrestricted) return TenantId{};
+  return queue_.FindLatest(port)->release.tenant;
+}
+
+void PortAllocator::ChangeState(PortIndex port, TenantId old_tenant, TenantId new_tenant,
+                                PortState state) {
+  AdjustUsage(new_tenant, state, 1);
+  AdjustUsage(old_tenant, pool_.GetState(port), -1);
+  pool_.SetState(port, state);
+}
+
+void PortAllocator::AdjustUsage(TenantId tenant, PortState state, int change) {
+  if (state == PortState::kUnrestricted) return;
+  TenantUsage& usage = tenant_usage_[tenant];
+  if (state == PortState::kBound) usage.bound_count += change;
+  if (state == PortState::kQuarantined) usage.quarantined_count += change;
+  if (state == PortState::kRestricted) usage.restricted_count += change;
+  if (usage == TenantUsage{}) tenant_usage_.erase(tenant);
+}
+
+}  // namespace shardnat::nat

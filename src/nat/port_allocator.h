@@ -1,0 +1,102 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "absl/container/flat_hash_map.h"
+#include "base/random.h"
+#include "nat/flow_hasher.h"
+#include "nat/port_pool.h"
+#include "nat/quarantine_queue.h"
+#include "nat/settings.h"
+#include "packet/flow_key.h"
+
+namespace shardnat::nat {
+
+enum class PortRefusal : uint8_t {
+  kNone,
+  kExhausted,  // Every port is bound, or quarantined for this flow.
+  kFairShare,  // The remaining ports are reserved for tenants that hold fewer.
+};
+
+// total = bound + quarantined + free.
+struct PortUsage {
+  uint32_t total_count = 0;
+  uint32_t bound_count = 0;  // To a session in any status.
+  uint32_t quarantined_count = 0;
+  uint32_t free_count = 0;
+  uint32_t restricted_count = 0;  // The free ports that are still in a same-remote quarantine.
+};
+
+// The ports whose current or last session belongs to one tenant.
+struct TenantUsage {
+  uint32_t bound_count = 0;
+  uint32_t quarantined_count = 0;
+  uint32_t restricted_count = 0;
+
+  bool operator==(const TenantUsage&) const = default;
+};
+
+// Chooses the ports of one slice, and enforces both quarantines and the tenants' fair shares.
+class PortAllocator {
+ public:
+  struct Choice {
+    PortIndex port = 0;  // Valid if `refusal` is kNone.
+    PortRefusal refusal = PortRefusal::kNone;
+  };
+
+  PortAllocator(const Settings& settings, const PortSpace& ports, Random& random);
+
+  // Returns the port that `flow` of `vm` recently released, or else a random eligible port, on the
+  // same address for all flows between two hosts while that address has one. Changes nothing.
+  Choice ChoosePort(const packet::FlowKey& flow, VmId vm, Random& random) const;
+
+  // `port` must not be bound. Any quarantine is overridden, because the owner's clock decides.
+  void BindPort(PortIndex port, TenantId tenant);
+  void ReleasePort(Tick now, PortIndex port, const packet::FlowKey& flow, VmId vm);
+  // Quarantines a port whose session this replica never held. The port must not be bound.
+  void AddNewestRelease(const PortRelease& release);
+  // Adds a release from a snapshot, which precedes all that this replica knows.
+  void AddOldestRelease(const PortRelease& release);
+
+  // Treats every free port as quarantined until `deadline`.
+  void QuarantineAll(Tick deadline) { full_quarantine_deadline_ = deadline; }
+  std::optional<Tick> GetFullQuarantineDeadline() const { return full_quarantine_deadline_; }
+
+  // Ends a bounded number of the quarantines that are due.
+  void EndDueQuarantines(Tick now);
+  Tick GetNextDeadline() const;
+
+  PortUsage GetUsage() const;
+  TenantUsage GetTenantUsage(TenantId tenant) const;
+  const QuarantineQueue& GetQuarantineQueue() const { return queue_; }
+
+ private:
+  uint64_t GetFingerprint(const packet::FlowKey& flow, VmId vm) const;
+  std::optional<PortIndex> FindOwnPort(const packet::FlowKey& flow, VmId vm) const;
+  std::optional<PortIndex> FindRestrictedPort(uint32_t address_index, Endpoint remote,
+                                              uint32_t& probe_budget, Random& random) const;
+  // Sets the state of `port`, and moves it from the usage of `old_tenant` to that of `new_tenant`.
+  void ChangeState(PortIndex port, TenantId old_tenant, TenantId new_tenant, PortState state);
+  void AdjustUsage(TenantId tenant, PortState state, int change);
+  TenantId GetLastTenant(PortIndex port) const;
+  Tick GetEntryDeadline(QuarantineQueue::Position position, Duration quarantine) const;
+  void EndQuarantine(QuarantineQueue::Position position, PortState state);
+
+  Duration quarantine_;
+  Duration same_remote_quarantine_;
+  uint64_t alpha_;
+  PortSpace ports_;
+  FlowHasher hasher_;
+  PortPool pool_;
+  QuarantineQueue queue_;
+  // The entries before this position are past `quarantine_`.
+  QuarantineQueue::Position first_quarantined_ = 0;
+  // A direct-mapped cache from a flow's fingerprint to the port that it released.
+  uint64_t released_port_mask_;
+  ZeroedArray<PortIndex> released_ports_;
+  absl::flat_hash_map<TenantId, TenantUsage> tenant_usage_;
+  std::optional<Tick> full_quarantine_deadline_;
+};
+
+}  // namespace shardnat::nat

@@ -1,0 +1,78 @@
+#include "nat/quarantine_queue.h"
+
+#include <algorithm>
+
+namespace shardnat::nat {
+namespace {
+
+constexpr uint32_t kPresentFlag = 1U << 31;
+
+// The low 31 bits identify a position, because the queue is far shorter than 2^31 entries.
+uint32_t CompressPosition(QuarantineQueue::Position position) {
+  return static_cast<uint32_t>(position) | kPresentFlag;
+}
+
+}  // namespace
+
+void QuarantineQueue::PushNewest(const PortRelease& release, uint64_t flow_fingerprint) {
+  Position previous = GetLatestPosition(release.port);
+  // A flow that repeatedly takes its port back must not lengthen the chain.
+  if (previous >= begin_ && GetEntry(previous).release.remote == release.remote) {
+    previous = GetPreviousPosition(previous);
+  }
+  const uint32_t previous_distance = previous >= begin_ ? end_ - previous : 0;
+  entries_.push_back({release, previous_distance, flow_fingerprint});
+  latest_positions_[release.port] = CompressPosition(end_++);
+}
+
+void QuarantineQueue::PushOldest(PortRelease release) {
+  if (!entries_.empty()) {
+    release.release_tick = std::min(release.release_tick, entries_.front().release.release_tick);
+  }
+  const Position new_position = begin_ - 1;
+  Position oldest = GetLatestPosition(release.port);
+  if (oldest < begin_) {
+    latest_positions_[release.port] = CompressPosition(new_position);
+  } else {
+    while (GetPreviousPosition(oldest) >= begin_) oldest = GetPreviousPosition(oldest);
+    entries_[oldest - begin_].previous_distance = oldest - new_position;
+  }
+  entries_.push_front({release});
+  begin_ = new_position;
+}
+
+void QuarantineQueue::PopOldest() {
+  if (IsLatest(begin_)) latest_positions_[entries_.front().release.port] = 0;
+  entries_.pop_front();
+  ++begin_;
+}
+
+const QuarantineQueue::Entry* QuarantineQueue::FindLatest(PortIndex port) const {
+  const Position position = GetLatestPosition(port);
+  return position >= begin_ ? &GetEntry(position) : nullptr;
+}
+
+bool QuarantineQueue::IsLatest(Position position) const {
+  return latest_positions_[GetEntry(position).release.port] == CompressPosition(position);
+}
+
+bool QuarantineQueue::HasServed(PortIndex port, Endpoint remote) const {
+  for (Position position = GetLatestPosition(port); position >= begin_;
+       position = GetPreviousPosition(position)) {
+    if (GetEntry(position).release.remote == remote) return true;
+  }
+  return false;
+}
+
+QuarantineQueue::Position QuarantineQueue::GetLatestPosition(PortIndex port) const {
+  const uint32_t compressed = latest_positions_[port];
+  if (compressed == 0) return begin_ - 1;
+  return begin_ + ((compressed - static_cast<uint32_t>(begin_)) & ~kPresentFlag);
+}
+
+QuarantineQueue::Position QuarantineQueue::GetPreviousPosition(Position position) const {
+  const uint32_t distance = GetEntry(position).previous_distance;
+  return distance == 0 ? begin_ - 1 : position - distance;
+}
+
+}  // namespace shardnat::nat

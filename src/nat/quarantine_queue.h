@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+
+#include "base/address.h"
+#include "base/ids.h"
+#include "nat/port_space.h"
+#include "nat/tick.h"
+#include "nat/zeroed_array.h"
+
+namespace shardnat::nat {
+
+// States that a session of `tenant` with `remote` released `port` during `release_tick`.
+struct PortRelease {
+  PortIndex port = 0;
+  TenantId tenant{};
+  Endpoint remote;
+  Tick release_tick = 0;
+};
+
+// The recent releases of a slice's ports in order of time, also chained by port. Each entry has a
+// position, which is consecutive and stable. It holds one entry for each session that ended within
+// the same-remote quarantine.
+class QuarantineQueue {
+ public:
+  using Position = int64_t;
+
+  struct Entry {
+    PortRelease release;
+    uint32_t previous_distance = 0;  // Back to the port's previous entry; 0 if there is none.
+    uint64_t flow_fingerprint = 0;   // Identifies the flow and its VM; 0 if unknown.
+  };
+
+  explicit QuarantineQueue(uint32_t port_count) : latest_positions_(port_count) {}
+
+  Position GetBegin() const { return begin_; }
+  Position GetEnd() const { return end_; }
+  const Entry& GetEntry(Position position) const { return entries_[position - begin_]; }
+
+  // `release` must not be older than any entry.
+  void PushNewest(const PortRelease& release, uint64_t flow_fingerprint);
+  // `release` must have happened before every entry. Its tick is lowered to theirs if necessary.
+  void PushOldest(PortRelease release);
+  void PopOldest();
+
+  // Returns the newest entry of `port`, or null.
+  const Entry* FindLatest(PortIndex port) const;
+  bool IsLatest(Position position) const;
+  bool HasServed(PortIndex port, Endpoint remote) const;
+
+ private:
+  // These return a position below `begin_` if there is no such entry.
+  Position GetLatestPosition(PortIndex port) const;
+  Position GetPreviousPosition(Position position) const;
+
+  std::deque<Entry> entries_;
+  Position begin_ = 0;
+  Position end_ = 0;
+  ZeroedArray<uint32_t> latest_positions_;  // By port: 0, or the result of CompressPosition().
+};
+
+}  // namespace shardnat::nat

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "base/address.h"
+#include "base/ids.h"
+#include "nat/tcp_tracker.h"
+#include "nat/tick.h"
+#include "nat/zeroed_array.h"
+#include "packet/flow_key.h"
+#include "packet/packet_view.h"
+
+namespace shardnat::nat {
+
+// A session's index in one table, from 1. Ids are dense, reused, and differ between replicas.
+using SessionId = uint32_t;
+
+enum class SessionStatus : uint8_t {
+  kFree,
+  kPending,      // The Create is not committed. Outbound packets wait.
+  kLive,         // The only status in which packets are translated.
+  kDeleting,     // The Delete is not committed. Outbound packets wait, and then find no session.
+  kUnconfirmed,  // It was pending or deleting when this replica lost ownership.
+};
+
+// Binds one flow to one public endpoint. Only the table modifies it, except for `router_hint`.
+// The flow's fields are stored separately so that a session fills exactly one cache line.
+struct alignas(kCacheLineSize) Session {
+  VmId vm{};
+  TenantId tenant{};
+  Ipv4Address inside_address;
+  Ipv4Address remote_address;
+  Ipv4Address public_address;
+  Tick last_packet_tick = 0;
+  // Opaque to the table. Replicas get the value that it has at the Create or at a snapshot.
+  uint32_t router_hint = 0;
+  TcpTracker tcp_tracker;
+  packet::Protocol protocol = packet::Protocol::kTcp;
+  SessionStatus status : 3 = SessionStatus::kFree;
+  FlowState flow_state : 4 = 0;
+  uint16_t inside_port = 0;
+  uint16_t remote_port = 0;
+  uint16_t public_port = 0;
+
+  Endpoint GetInsideEndpoint() const { return {inside_address, inside_port}; }
+  Endpoint GetRemoteEndpoint() const { return {remote_address, remote_port}; }
+  Endpoint GetPublicEndpoint() const { return {public_address, public_port}; }
+  packet::FlowKey GetFlow() const {
+    return {tenant, protocol, GetInsideEndpoint(), GetRemoteEndpoint()};
+  }
+
+  // True if the outbound `packet` starts a new connection on the tuple of this closed one. The
+  // caller then deletes this session and admits the packet as a new flow.
+  bool IsReopenedBy(const packet::PacketView& packet) const {
+    return packet.IsInitialSyn() && IsClosed(flow_state);
+  }
+};
+static_assert(sizeof(Session) == kCacheLineSize);
+
+// "pending", "deleting" or "unconfirmed"; for a live TCP session "opening", "established",
+// "half_closed" or "closed"; for any other live session "active".
+std::string_view GetStateName(const Session& session);
+
+}  // namespace shardnat::nat

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/random.h"
+#include "nat/flow_hasher.h"
+#include "nat/port_space.h"
+#include "nat/session.h"
+#include "nat/zeroed_array.h"
+
+namespace shardnat::nat {
+
+// A dense array of sessions with two indexes, by public endpoint and by flow. It has room for a
+// session on every port, never rehashes or moves a session, and touches memory only as it fills.
+//
+// A lookup reads an index entry and then the session. To overlap the cache misses of a batch, run
+// each Prefetch...Index for all packets, then each Prefetch...Session, and then each Find.
+class SessionStore {
+ public:
+  SessionStore(const PortSpace& ports, Random& random);
+
+  uint64_t HashFlow(const packet::FlowKey& flow) const { return hasher_.HashFlow(flow); }
+  void PrefetchFlowIndex(uint64_t hash) const { __builtin_prefetch(&GetChainHead(hash)); }
+  void PrefetchFlowSession(uint64_t hash) const {
+    __builtin_prefetch(&sessions_[GetChainHead(hash)]);
+  }
+  // Returns the session in any status, or null. `hash` is HashFlow(flow).
+  Session* FindByFlow(const packet::FlowKey& flow, uint64_t hash) const {
+    for (SessionId id = GetChainHead(hash); id != 0; id = next_ids_[id]) {
+      if (sessions_[id].GetFlow() == flow) return &sessions_[id];
+    }
+    return nullptr;
+  }
+  Session* FindByFlow(const packet::FlowKey& flow) const {
+    return FindByFlow(flow, HashFlow(flow));
+  }
+
+  void PrefetchPublicIndex(Endpoint endpoint) const {
+    if (ports_.Contains(endpoint)) __builtin_prefetch(&ids_by_port_[ports_.ToIndex(endpoint)]);
+  }
+  void PrefetchPublicSession(Endpoint endpoint) const {
+    __builtin_prefetch(FindByPublicEndpoint(endpoint));
+  }
+  // Returns the session in any status, or null. `endpoint` may be outside the slice.
+  Session* FindByPublicEndpoint(Endpoint endpoint) const {
+    const SessionId id = ports_.Contains(endpoint) ? ids_by_port_[ports_.ToIndex(endpoint)] : 0;
+    return id == 0 ? nullptr : &sessions_[id];
+  }
+  // Returns the session of the inbound, unfragmented `packet` in any status, or null.
+  Session* FindByReply(const packet::PacketView& packet) const {
+    Session* session = FindByPublicEndpoint(packet.flow_destination);
+    const bool is_match = session != nullptr && session->protocol == packet.flow_protocol &&
+                          session->GetRemoteEndpoint() == packet.flow_source;
+    return is_match ? session : nullptr;
+  }
+
+  // Sessions in any status.
+  uint32_t GetSessionCount() const { return session_count_; }
+  // Every session's id is below this limit, which never decreases.
+  SessionId GetIdLimit() const { return id_limit_; }
+  // Returns null if `id` is not in use.
+  Session* GetSession(SessionId id) const {
+    return id < id_limit_ && sessions_[id].status != SessionStatus::kFree ? &sessions_[id]
+                                                                          : nullptr;
+  }
+  // `session` must be an element of this store, not a copy.
+  SessionId GetId(const Session& session) const { return &session - &sessions_[0]; }
+  const PortSpace& GetPortSpace() const { return ports_; }
+
+ protected:
+  // No session may have the flow or the public endpoint of `session`.
+  Session& InsertSession(const Session& session);
+  void EraseSession(Session& session);
+
+ private:
+  SessionId& GetChainHead(uint64_t hash) const { return chain_heads_[hash & chain_mask_]; }
+
+  PortSpace ports_;
+  FlowHasher hasher_;
+  uint64_t chain_mask_;
+  ZeroedArray<Session> sessions_;
+  ZeroedArray<SessionId> ids_by_port_;
+  ZeroedArray<SessionId> chain_heads_;
+  ZeroedArray<SessionId> next_ids_;  // The next id in a hash chain, or in the list of free ids.
+  SessionId first_free_id_ = 0;
+  SessionId id_limit_ = 1;
+  uint32_t session_count_ = 0;
+};
+
+}  // namespace shardnat::nat

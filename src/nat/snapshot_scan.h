@@ -1,0 +1,44 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "nat/session_table.h"
+
+namespace shardnat::nat {
+
+// Encodes a table's sessions and quarantines in chunks while the table keeps changing.
+//
+// An empty table becomes equal to the scanned one by applying the chunks and every record logged
+// since the scan's construction, interleaved in the order in which they were produced. No
+// quarantine ends earlier on the receiver than the settings require.
+class SnapshotScan {
+ public:
+  // `table` must outlive the scan.
+  explicit SnapshotScan(const SessionTable& table);
+
+  bool IsFinished() const { return phase_ == Phase::kFinished; }
+
+  // Writes the next chunk to `chunk`, which has at least kMaxEncodedRecordSize bytes, and returns
+  // its size. The work is bounded, so the size may be 0 before the scan is finished.
+  size_t ReadChunk(Time now, MutableBytes chunk);
+
+ private:
+  enum class Phase : uint8_t { kPortRange, kFullQuarantine, kReleases, kSessions, kFinished };
+
+  // Each advances the scan by one entry, which may need no record.
+  std::optional<Record> ReadEntry(Time now);
+  std::optional<Record> ReadFullQuarantine(Tick now);
+  std::optional<Record> ReadRelease(Tick now);
+  std::optional<Record> ReadSession(Time now);
+
+  const SessionTable& table_;
+  Phase phase_ = Phase::kPortRange;
+  // The Deletes that were logged but not committed at construction: the receiver will not get
+  // their records, and they were not yet in the quarantine queue.
+  std::vector<QuarantineRecord> uncommitted_releases_;
+  QuarantineQueue::Position release_end_;  // The releases before it have not been read.
+  SessionId session_id_end_;               // The sessions below it have not been read.
+};
+
+}  // namespace shardnat::nat

@@ -1,0 +1,133 @@
+#include "nat/tcp_tracker.h"
+
+namespace shardnat::nat {
+namespace {
+
+using packet::PacketView;
+namespace tcp = packet::tcp;
+
+constexpr size_t kVm = ToNumber(Direction::kOutbound);
+constexpr size_t kRemote = ToNumber(Direction::kInbound);
+
+constexpr bool IsAfter(uint32_t sequence, uint32_t other) {
+  return static_cast<int32_t>(sequence - other) > 0;
+}
+
+constexpr bool IsInRange(uint32_t sequence, uint32_t first, uint32_t last) {
+  return sequence - first <= last - first;
+}
+
+constexpr FlowState GetFinishedFlag(size_t sender) {
+  return sender == kVm ? kOutboundFinished : kInboundFinished;
+}
+
+}  // namespace
+
+FlowState TcpTracker::TrackSegment(FlowState state, const PacketView& segment,
+                                   Direction direction) {
+  const size_t sender = ToNumber(direction);
+  const size_t peer = 1 - sender;
+  if (segment.HasTcpFlag(tcp::kRst)) {
+    if (!IsResetAcceptable(state, segment, sender)) return state;
+    flags_[kVm].has_sent_since_reset = flags_[kRemote].has_sent_since_reset = false;
+    return state | kReset;
+  }
+  if (!segment.HasTcpFlag(tcp::kAck)) {
+    return sender == kVm && segment.IsInitialSyn() ? TrackInitialSyn(state, segment) : state;
+  }
+
+  if (sender == kVm) {
+    state |= kAnswered;
+    if (!flags_[kVm].is_sequence_known) LearnSequence(kVm, segment.GetTcpSequence());
+    if (!flags_[kRemote].is_sequence_known) LearnSequence(kRemote, segment.GetTcpAck());
+  } else if (segment.HasTcpFlag(tcp::kSyn)) {
+    return TrackSynAck(state, segment);
+  } else if ((state & kAnswered) == 0) {
+    return state;  // A challenge ACK, or a segment of an earlier connection.
+  }
+  if ((state & kReset) != 0) {
+    // Segments from one side may have been in flight. Both sides sending means that the RST was
+    // ignored.
+    flags_[sender].has_sent_since_reset = true;
+    if (flags_[peer].has_sent_since_reset) state &= ~kReset;
+  }
+  return TrackAck(TrackData(state, segment, sender), segment.GetTcpAck(), peer);
+}
+
+FlowState TcpTracker::TrackInitialSyn(FlowState state, const PacketView& segment) {
+  if ((state & kAnswered) != 0) {
+    // A duplicate, or the VM reuses the tuple after a close that was not seen. A SYN-ACK decides.
+    flags_[kVm].has_repeated_syn = true;
+  } else {
+    // With Fast Open the server may acknowledge the SYN with or without its data.
+    LearnSequence(kVm, segment.GetTcpSequence() + 1);
+    contiguous_end_[kVm] = segment.GetTcpSequenceEnd();
+  }
+  return state;
+}
+
+FlowState TcpTracker::TrackSynAck(FlowState state, const PacketView& segment) {
+  if ((state & kAnswered) != 0) {
+    if (!flags_[kVm].has_repeated_syn) return state;
+    *this = TcpTracker();
+    return kAnswered;
+  }
+  if (!flags_[kVm].is_sequence_known) return kAnswered;
+  if (!AcknowledgesSyn(segment)) return state;
+  LearnSequence(kRemote, segment.GetTcpSequenceEnd());
+  return kAnswered;
+}
+
+FlowState TcpTracker::TrackData(FlowState state, const PacketView& segment, size_t sender) {
+  const uint32_t end = segment.GetTcpSequenceEnd();
+  const bool is_contiguous = flags_[sender].is_sequence_known &&
+                             IsInRange(contiguous_end_[sender], segment.GetTcpSequence(), end);
+  if (is_contiguous && end != contiguous_end_[sender]) {
+    contiguous_end_[sender] = end;
+    state &= ~GetFinishedFlag(sender);  // Data after a FIN disproves that FIN.
+  }
+  if (!segment.HasTcpFlag(tcp::kFin)) return state;
+  flags_[sender].has_unconfirmed_fin = !is_contiguous;
+  fin_end_low_bits_[sender] = static_cast<uint16_t>(end);
+  return is_contiguous ? state | GetFinishedFlag(sender) : state;
+}
+
+FlowState TcpTracker::TrackAck(FlowState state, uint32_t ack, size_t acked_sender) {
+  SenderFlags& flags = flags_[acked_sender];
+  if (!flags.is_sequence_known) return state;
+  last_acked_[acked_sender] = ack;
+  if (IsAfter(ack, contiguous_end_[acked_sender])) {
+    contiguous_end_[acked_sender] = ack;
+    state &= ~GetFinishedFlag(acked_sender);
+  }
+  if (flags.has_unconfirmed_fin && ack == contiguous_end_[acked_sender] &&
+      static_cast<uint16_t>(ack) == fin_end_low_bits_[acked_sender]) {
+    flags.has_unconfirmed_fin = false;
+    state |= GetFinishedFlag(acked_sender);
+  }
+  return state;
+}
+
+// An endpoint accepts only a RST at exactly its next expected sequence number (RFC 5961).
+bool TcpTracker::IsResetAcceptable(FlowState state, const PacketView& segment,
+                                   size_t sender) const {
+  if (sender == kRemote && (state & kAnswered) == 0) return AcknowledgesSyn(segment);
+  if (!flags_[sender].is_sequence_known) {
+    // The VM is trusted, except during a handshake, when it answers stale segments with a RST.
+    return sender == kVm && (state & kAnswered) != 0 && !flags_[kVm].has_repeated_syn;
+  }
+  const uint32_t sequence = segment.GetTcpSequence();
+  return sequence == contiguous_end_[sender] || sequence == last_acked_[sender];
+}
+
+bool TcpTracker::AcknowledgesSyn(const PacketView& segment) const {
+  return flags_[kVm].is_sequence_known && segment.HasTcpFlag(tcp::kAck) &&
+         IsInRange(segment.GetTcpAck(), last_acked_[kVm], contiguous_end_[kVm]);
+}
+
+void TcpTracker::LearnSequence(size_t sender, uint32_t sequence) {
+  flags_[sender].is_sequence_known = true;
+  contiguous_end_[sender] = last_acked_[sender] = sequence;
+}
+
+}  // namespace shardnat::nat

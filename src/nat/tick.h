@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+
+#include "base/time.h"
+
+namespace shardnat::nat {
+
+// A time or duration in units of kTickDuration, which keeps table entries small.
+using Tick = uint32_t;
+
+inline constexpr Duration kTickDuration = 100ms;
+inline constexpr Tick kNeverTick = std::numeric_limits<Tick>::max();
+
+// Rounds up.
+constexpr Tick ToTickCount(Duration duration) {
+  return static_cast<Tick>((duration + kTickDuration - 1ns) / kTickDuration);
+}
+
+// The first tick at which `duration` has certainly passed since an event during `start_tick`.
+constexpr Tick GetDeadlineTick(Tick start_tick, Duration duration) {
+  return start_tick + 1 + ToTickCount(duration);
+}
+
+// Converts between times and ticks for 10 years after `origin`.
+class TickClock {
+ public:
+  // The greatest age that can be subtracted from any tick.
+  static constexpr Tick kMaxAge = ToTickCount(24h * 365 * 3);
+
+  explicit TickClock(Time origin) : origin_(origin) {}
+
+  Tick ToTick(Time time) const {
+    return kOriginTick + static_cast<Tick>((time - origin_) / kTickDuration);
+  }
+  Time ToTime(Tick tick) const {
+    return tick == kNeverTick ? kNever : origin_ + (int64_t{tick} - kOriginTick) * kTickDuration;
+  }
+
+ private:
+  static constexpr Tick kOriginTick = kMaxAge + 1;
+
+  Time origin_;
+};
+
+}  // namespace shardnat::nat

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+
+#include "absl/functional/function_ref.h"
+#include "nat/tick.h"
+#include "nat/zeroed_array.h"
+
+namespace shardnat::nat {
+
+// One timer for each dense id, in 4 bytes. Each block of 64 timers has a lower bound of its
+// deadlines, so a pass reads only the blocks that are due. A pass starts at most once per tick.
+class TimerArray {
+ public:
+  explicit TimerArray(uint32_t id_limit);
+
+  // Replaces the deadline of `id`. `deadline` must not be 0.
+  void SetTimer(uint32_t id, Tick deadline);
+  void CancelTimer(uint32_t id) { deadlines_[id] = 0; }
+  // Makes every running timer fire early, in O(1).
+  void FireAllEarly();
+
+  // Stops some of the timers that are due and calls `fire(id)` for each, a few hundred at most.
+  // `fire` may set the timer of `id`, but no other.
+  void FireDueTimers(Tick now, absl::FunctionRef<void(uint32_t)> fire);
+  // The tick at which FireDueTimers() has work; 0 during a pass.
+  Tick GetNextDeadline() const { return is_pass_running_ ? 0 : earliest_deadline_; }
+
+ private:
+  void StartPass();
+  // Returns the number of timers fired.
+  uint32_t FireBlock(uint32_t block, Tick due_tick, absl::FunctionRef<void(uint32_t)> fire);
+
+  // In both arrays 0 means that no timer is running.
+  ZeroedArray<Tick> deadlines_;
+  ZeroedArray<Tick> block_deadlines_;
+  uint32_t block_count_ = 0;
+  uint32_t next_block_ = 0;
+  Tick earliest_deadline_ = kNeverTick;
+  bool is_pass_running_ = false;
+  bool is_firing_all_ = false;
+};
+
+}  // namespace shardnat::nat

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "base/random.h"
+#include "nat/flow_hasher.h"
+#include "nat/settings.h"
+#include "packet/packet_view.h"
+
+namespace shardnat::nat {
+
+// The gateway is one IP hop. The caller answers such a packet with IcmpError::kTtlExceeded.
+inline bool IsTtlExpired(const packet::PacketView& packet) { return packet.GetTtl() <= 1; }
+
+// Rewrites packets in place: the endpoint, also in the quoted headers of an ICMP error; the TTL;
+// the MSS of a SYN; and the checksums, incrementally. Options, DSCP and ECN are preserved.
+//
+// In both methods `packet` is valid, not a fragment, and its TTL has not expired. `bytes` is the
+// memory of `packet.bytes` or a copy of it. The flow fields of `packet` are not updated.
+class Translator {
+ public:
+  Translator(const Settings& settings, Random& random);
+
+  // Also assigns a new IP ID to a packet that was or may be fragmented, because the IDs of two VMs
+  // can collide behind one public address.
+  void TranslateOutbound(const packet::PacketView& packet, MutableBytes bytes,
+                         Endpoint public_endpoint);
+  void TranslateInbound(const packet::PacketView& packet, MutableBytes bytes,
+                        Endpoint inside_endpoint) const;
+
+ private:
+  static constexpr size_t kIpIdCounterCount = 1024;
+
+  uint16_t AllocateIpId(Ipv4Address public_address, Ipv4Address remote_address);
+
+  uint16_t max_segment_size_;
+  FlowHasher hasher_;
+  std::array<uint16_t, kIpIdCounterCount> ip_id_counters_{};
+};
+
+}  // namespace shardnat::nat

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <list>
+#include <map>
+#include <optional>
+#include <set>
+#include <string_view>
+#include <vector>
+
+#include "base/counters.h"
+#include "base/time.h"
+#include "packet/packet_view.h"
+
+namespace shardnat::packet {
+
+// Why fragments were dropped. The counters count fragments.
+enum class FragmentDrop : uint8_t { kTimeout, kMemoryLimit, kDuplicate, kInvalid, kCount };
+std::string_view GetName(FragmentDrop reason);
+
+struct ReassemblerSettings {
+  Duration timeout = 5s;
+  // The limits include the bookkeeping of each fragment.
+  size_t max_bytes_per_account = 1 << 20;
+  size_t max_total_bytes = 4 << 20;
+};
+
+// Reassembles IP fragments that arrive in any order, so that a packet is looked up and translated
+// once and as a whole. Overlapping fragments discard their packet.
+//
+// Memory is charged to accounts. At an account's limit its own oldest packet is discarded, and at
+// the total limit that of the largest account, so a flood displaces only itself.
+class Reassembler {
+ public:
+  explicit Reassembler(const ReassemblerSettings& settings = {}) : settings_(settings) {}
+
+  // Adds `fragment`, whose kind is kFragment. Returns the whole, valid packet if this completes it.
+  // Only fragments with the same `account` and `sender` are joined: for a VM's packets the tenant
+  // and the VM, and for replies a value derived from the remote address and 0.
+  std::optional<StoredPacket> AddFragment(Time now, uint64_t account, uint64_t sender,
+                                          const PacketView& fragment);
+
+  // Discards a bounded number of expired packets, and returns the time of the next call.
+  Time Poll(Time now);
+
+  size_t GetByteCount() const { return total_byte_count_; }
+  const Counters<FragmentDrop>& GetDropCounters() const { return drops_; }
+
+ private:
+  struct Key {
+    uint64_t account;
+    uint64_t sender;
+    Ipv4Address source;
+    Ipv4Address destination;
+    uint16_t ip_id;
+    Protocol protocol;
+
+    auto operator<=>(const Key&) const = default;
+  };
+
+  struct PartialPacket {
+    Time deadline;
+    std::map<size_t, StoredPacket> fragments;  // By offset.
+    size_t received_data_size = 0;
+    size_t byte_count = 0;
+    std::list<Key>::iterator arrival_position;
+    std::list<Key>::iterator account_position;
+  };
+  using PartialPackets = std::map<Key, PartialPacket>;
+
+  struct Account {
+    size_t byte_count = 0;
+    std::list<Key> arrival_order;
+  };
+
+  PartialPackets::iterator FindOrAddPacket(Time now, const Key& key);
+  void SetAccountByteCount(uint64_t account, size_t byte_count);
+  void EnforceLimits(uint64_t account);
+  void DiscardPacket(PartialPackets::iterator entry, FragmentDrop reason);
+  void ErasePacket(PartialPackets::iterator entry);
+
+  ReassemblerSettings settings_;
+  PartialPackets packets_;
+  std::list<Key> arrival_order_;
+  std::map<uint64_t, Account> accounts_;
+  std::set<std::pair<size_t, uint64_t>> accounts_by_byte_count_;
+  size_t total_byte_count_ = 0;
+  Counters<FragmentDrop> drops_;
+};
+
+}  // namespace shardnat::packet
