@@ -1,3 +1,6 @@
+# Builds every NAME_test.
+add_custom_target(unit_tests)
+
 # shardnat_add_library(NAME [DEPENDS target...] [TEST_DEPENDS target...])
 #
 # Defines the library shardnat::NAME from the .cc and .proto files of the current directory, and the
@@ -39,5 +42,7 @@ function(shardnat_add_library name)
     target_link_libraries(${name}_test PRIVATE shardnat_${name} ${arg_TEST_DEPENDS} GTest::gmock
                                                GTest::gtest_main)
     add_test(NAME ${name}_test COMMAND ${name}_test WORKING_DIRECTORY "${PROJECT_SOURCE_DIR}")
+    set_tests_properties(${name}_test PROPERTIES LABELS unit)
+    add_dependencies(unit_tests ${name}_test)
   endif()
 endfunction()
