@@ -1,0 +1,311 @@
+/*
+ * Ownership of one slice that has one public port. Run scripts/check-model.
+ *
+ * Checked after every step:
+ *   1. Both replicas in the slice record hold every session that has translated a packet, until
+ *      the latest owner deletes it.
+ *   2. No two shards can translate the port for different flows.
+ *
+ * Each action below is atomic and may happen whenever its guard holds, or never. That covers
+ * pauses, partitions, lost messages and false alarms. A restarted process holds nothing, so it is
+ * modeled as another shard. Routers and their epoch fence are left out: the lease alone must do.
+ *
+ * RULE(name) marks each rule of the protocol. With -DOMITTED_RULE=name the model runs without that
+ * rule, and spin must then find a violation.
+ */
+
+#ifndef SHARD_COUNT
+#define SHARD_COUNT  4 /* 3 or 4. */
+#endif
+#define MAX_REVISION 3 /* Writes to the slice record. */
+#define MAX_FLOW     2 /* Flows are numbered from 1. */
+
+#define WAIT_FOR_COMMIT         1  /* Translate only after the Create is acked. */
+#define CONFIRM_AFTER_TAKEOVER  2  /* Translate an unconfirmed session only after an ack. */
+#define COMMIT_NEEDS_LEARNER    3  /* During replace_buddy, a commit needs the learner's ack... */
+#define COMMIT_NEEDS_OLD_BUDDY  4  /* ...and the old buddy's. */
+#define LEARNER_CATCHES_UP      5  /* Propose a learner only when it has the whole log. */
+#define WAIT_FOR_NEW_REVISION   6  /* Only a changed revision resolves a timed-out proposal. */
+#define STOP_ACKING             7  /* A new owner acks nothing of the previous epoch. */
+#define KEEP_TABLE              8  /* A deposed owner keeps its table until its resync... */
+#define KEEP_UNACKED_CREATE     9  /* ...including sessions with an unacked Create... */
+#define KEEP_UNACKED_DELETE     10 /* ...or an unacked Delete. */
+#define TRANSLATE_NEEDS_LEASE   11
+#define LEASE_NEEDS_LEARNER     12 /* A lease needs the same acks as a commit. */
+#define RESET_NEEDS_PROOF       13 /* Reset only when both replicas are known to be gone. */
+#define ONLY_OWNER_TRANSLATES   14
+
+#ifndef OMITTED_RULE
+#define OMITTED_RULE 0
+#endif
+#define RULE(name) (OMITTED_RULE != name)
+
+#define NOBODY SHARD_COUNT
+#define BIT(s) (1 << (s))
+
+mtype = { FREE, CREATING, ACTIVE, DELETING, UNCONFIRMED, QUARANTINED };
+
+typedef Record { byte revision; byte epoch = 1; byte owner = 0; byte buddy = 1 };
+
+typedef Shard {
+  Record view;           /* The slice record as this shard last read it. */
+  bool crashed;
+  bool has_lease;
+
+  mtype port = FREE;     /* The session table. */
+  byte flow;
+  byte older_leases;     /* The set of shards whose lease began before this port's quarantine. */
+  byte table_epoch;      /* The epoch of the log that filled the table. */
+
+  byte acks;             /* As owner: the set of shards that have acked the whole log. */
+  byte learner = NOBODY;
+  bool replacing         /* As owner: replace_buddy is sent, and its outcome is unknown. */
+};
+
+Record record;                /* In etcd. */
+byte proposed_buddy = NOBODY; /* A replace_buddy in flight that is based on the current revision. */
+Shard shard[SHARD_COUNT];
+
+/* History, for the invariants only. */
+byte flow_count;
+byte translated_flows;
+byte ended_flows;
+byte serving_epoch = 1; /* The highest epoch that its owner has read. */
+
+hidden byte i, j;
+
+#define IS_OWNER(s) (!shard[s].crashed && shard[s].view.owner == s)
+#define IS_GONE(s)  (s >= SHARD_COUNT || shard[s].crashed)
+#define IS_WRITABLE (record.revision < MAX_REVISION)
+
+/* Whether shard f accepts the log of shard s. */
+#define FOLLOWS(f, s)                                                                       \
+  (!IS_GONE(f) && shard[s].view.epoch >= shard[f].view.epoch &&                             \
+   shard[s].view.epoch >= shard[f].table_epoch && !IS_OWNER(f))
+
+#define HAS_ACK(s, f) (shard[s].acks & BIT(f))
+#define IS_ACKED(s)                                                                         \
+  ((HAS_ACK(s, shard[s].view.buddy) || (shard[s].replacing && !RULE(COMMIT_NEEDS_OLD_BUDDY))) && \
+   (HAS_ACK(s, shard[s].learner) || !shard[s].replacing || !RULE(COMMIT_NEEDS_LEARNER)))
+
+#define IS_SERVING(s)                                                                       \
+  ((IS_OWNER(s) && (shard[s].has_lease || !RULE(TRANSLATE_NEEDS_LEASE))) ||                 \
+   (!shard[s].crashed && shard[s].view.buddy == s && !RULE(ONLY_OWNER_TRANSLATES)))
+#define TRANSLATES(s)                                                                       \
+  (IS_SERVING(s) && (shard[s].port == ACTIVE ||                                             \
+                     (shard[s].port == CREATING && !RULE(WAIT_FOR_COMMIT)) ||               \
+                     (shard[s].port == UNCONFIRMED && !RULE(CONFIRM_AFTER_TAKEOVER))))
+
+#define HOLDS_LIVE_FLOWS(s) \
+  (IS_GONE(s) || (translated_flows & ~ended_flows & ~BIT(shard[s].flow)) == 0)
+
+inline check_invariants() {
+  for (i : 0 .. SHARD_COUNT - 1) {
+    if
+    :: TRANSLATES(i) ->
+       translated_flows = translated_flows | BIT(shard[i].flow);
+       for (j : 0 .. SHARD_COUNT - 1) { assert(!TRANSLATES(j) || shard[j].flow == shard[i].flow) }
+    :: else
+    fi
+  }
+  assert(HOLDS_LIVE_FLOWS(record.owner) && HOLDS_LIVE_FLOWS(record.buddy))
+}
+
+#define ACTION(guard, effect) d_step { guard -> effect; renew_leases(); check_invariants() }
+
+/* ---- The lease ---- */
+
+inline set_lease(s, value) {
+  shard[s].has_lease = value;
+  for (j : 0 .. SHARD_COUNT - 1) { shard[j].older_leases = shard[j].older_leases & ~BIT(s) }
+}
+
+/* A lease only permits translation, so the worst case is to renew it whenever that is possible. */
+inline renew_leases() {
+  for (i : 0 .. SHARD_COUNT - 1) {
+    if
+    :: IS_OWNER(i) && shard[i].view.epoch == record.epoch -> set_lease(i, true) /* Read of etcd. */
+    :: IS_OWNER(i) && FOLLOWS(shard[i].view.buddy, i) &&
+       (!shard[i].replacing || FOLLOWS(shard[i].learner, i) || !RULE(LEASE_NEEDS_LEARNER)) ->
+       set_lease(i, true)
+    :: else
+    fi
+  }
+}
+
+/* ---- The session table ---- */
+
+inline free_port(s) { shard[s].port = FREE; shard[s].flow = 0; shard[s].older_leases = 0 }
+
+inline start_quarantine(s) {
+  free_port(s);
+  shard[s].port = QUARANTINED;
+  for (i : 0 .. SHARD_COUNT - 1) {
+    shard[s].older_leases = shard[s].older_leases | (shard[i].has_lease << i)
+  }
+}
+
+/* The model's only notion of time: a quarantine outlasts every lease that began before it. */
+inline end_quarantine(s) {
+  for (i : 0 .. SHARD_COUNT - 1) {
+    if
+    :: shard[s].older_leases & BIT(i) -> set_lease(i, false)
+    :: else
+    fi
+  }
+  free_port(s)
+}
+
+/* ---- The log ---- */
+
+inline log_create(s) {
+  flow_count++;
+  shard[s].port = CREATING; shard[s].flow = flow_count; shard[s].acks = 0
+}
+
+/* Once a successor serves, the old owner sees no traffic and expires flows that are in use. */
+inline log_delete(s) {
+  shard[s].port = DELETING; shard[s].acks = 0;
+  if
+  :: shard[s].view.epoch == serving_epoch -> ended_flows = ended_flows | BIT(shard[s].flow)
+  :: else
+  fi
+}
+
+/* Shard f applies the log of s, or installs its snapshot. */
+inline copy_table(s, f) {
+  shard[f].table_epoch = shard[s].view.epoch;
+  if
+  :: shard[s].port == DELETING -> start_quarantine(f)
+  :: else ->
+     shard[f].port = (shard[s].flow != 0 -> ACTIVE : shard[s].port);
+     shard[f].flow = shard[s].flow;
+     shard[f].older_leases = shard[s].older_leases
+  fi
+}
+
+inline receive_ack(s, f) { shard[s].acks = shard[s].acks | BIT(f) }
+
+/* The commit is a separate action, so the ack can also be late or lost. */
+inline replicate(s, f) {
+  if
+  :: ACTION(IS_OWNER(s) && !HAS_ACK(s, f) && FOLLOWS(f, s), copy_table(s, f); receive_ack(s, f))
+  :: ACTION(IS_OWNER(s) && !IS_GONE(f) && IS_OWNER(f) && !RULE(STOP_ACKING), receive_ack(s, f))
+  fi
+}
+
+/* ---- The slice record ---- */
+
+inline write_record() { record.revision++; proposed_buddy = NOBODY }
+
+inline apply_swap() {
+  i = record.owner; record.owner = record.buddy; record.buddy = i;
+  record.epoch++;
+  write_record()
+}
+
+/* Clears the state, so that spin does not distinguish between crashed shards' histories. */
+inline crash(s) {
+  shard[s].crashed = true; shard[s].table_epoch = 0; shard[s].acks = 0;
+  shard[s].view.revision = 0; shard[s].view.epoch = 0;
+  shard[s].view.owner = NOBODY; shard[s].view.buddy = NOBODY;
+  set_lease(s, false);
+  free_port(s);
+  drop_learner(s)
+}
+
+/* Elsewhere a crash looks like an endless pause, so only this action needs to model it. */
+inline apply_reset(s) {
+  for (i : 0 .. SHARD_COUNT - 1) {
+    if
+    :: (i == record.owner || i == record.buddy) && RULE(RESET_NEEDS_PROOF) -> crash(i)
+    :: else
+    fi
+  }
+  ended_flows = ended_flows | translated_flows;
+  record.owner = s; record.buddy = NOBODY; record.epoch++;
+  write_record();
+  read_record(s);
+  start_quarantine(s)
+}
+
+inline propose_buddy(s) {
+  shard[s].replacing = true;
+  proposed_buddy = (shard[s].view.revision == record.revision -> shard[s].learner : proposed_buddy)
+}
+
+inline drop_learner(s) {
+  shard[s].acks = shard[s].acks & BIT(shard[s].view.buddy);
+  shard[s].learner = NOBODY; shard[s].replacing = false
+}
+
+inline step_down(s) {
+  shard[s].acks = 0;
+  set_lease(s, false);
+  if
+  :: !RULE(KEEP_TABLE) ||
+     (shard[s].port == CREATING && !RULE(KEEP_UNACKED_CREATE)) ||
+     (shard[s].port == DELETING && !RULE(KEEP_UNACKED_DELETE)) -> free_port(s)
+  :: else
+  fi;
+  if
+  :: shard[s].port == CREATING || shard[s].port == DELETING -> shard[s].port = UNCONFIRMED
+  :: else
+  fi
+}
+
+inline read_record(s) {
+  if
+  :: IS_OWNER(s) && shard[s].view.epoch != record.epoch -> step_down(s)
+  :: else
+  fi;
+  shard[s].view.revision = record.revision; shard[s].view.epoch = record.epoch;
+  shard[s].view.owner = record.owner; shard[s].view.buddy = record.buddy;
+  serving_epoch = (IS_OWNER(s) -> record.epoch : serving_epoch);
+  drop_learner(s)
+}
+
+active proctype Etcd() {
+end:
+  do
+  /* A takeover or a handoff, at any moment and for no reason. */
+  :: ACTION(IS_WRITABLE && record.buddy != NOBODY, apply_swap())
+  :: ACTION(IS_WRITABLE && proposed_buddy != NOBODY, record.buddy = proposed_buddy; write_record())
+  /* The write that an owner forces after a timeout, which overtakes its proposal. */
+  :: ACTION(IS_WRITABLE && proposed_buddy != NOBODY, write_record())
+  od
+}
+
+#define ID   (_pid - 1)
+#define SELF shard[ID]
+#define MAY_RECRUIT(f) \
+  (IS_OWNER(ID) && SELF.learner == NOBODY && f != ID && f != SELF.view.buddy && !IS_GONE(f))
+
+active [SHARD_COUNT] proctype ShardProcess() {
+end:
+  do
+  /* Sessions. */
+  :: ACTION(IS_OWNER(ID) && SELF.port == FREE && flow_count < MAX_FLOW, log_create(ID))
+  :: ACTION(IS_OWNER(ID) && SELF.port == ACTIVE, log_delete(ID))
+  :: replicate(ID, SELF.view.buddy)
+  :: replicate(ID, SELF.learner)
+  :: ACTION(IS_ACKED(ID) && (SELF.port == CREATING || SELF.port == UNCONFIRMED), SELF.port = ACTIVE)
+  :: ACTION(IS_ACKED(ID) && SELF.port == DELETING, start_quarantine(ID))
+  :: ACTION(IS_OWNER(ID) && SELF.port == QUARANTINED, end_quarantine(ID))
+
+  /* Replacing the buddy. */
+  :: ACTION(MAY_RECRUIT(0), SELF.learner = 0)
+  :: ACTION(MAY_RECRUIT(1), SELF.learner = 1)
+  :: ACTION(MAY_RECRUIT(2), SELF.learner = 2)
+  :: ACTION(MAY_RECRUIT(3) && shard[2].table_epoch != 0, SELF.learner = 3) /* By symmetry. */
+  :: ACTION(SELF.learner != NOBODY && !SELF.replacing &&
+            (HAS_ACK(ID, SELF.learner) || !RULE(LEARNER_CATCHES_UP)), propose_buddy(ID))
+  :: ACTION(SELF.learner != NOBODY && (!SELF.replacing || !RULE(WAIT_FOR_NEW_REVISION)),
+            drop_learner(ID))
+
+  /* Learning of a change, and recovering from the loss of both replicas. */
+  :: ACTION(SELF.view.revision < record.revision && (IS_OWNER(ID) || record.owner == ID),
+            read_record(ID))
+  :: ACTION(IS_WRITABLE && ID == 2 && record.owner < 2 && record.buddy < 2, apply_reset(ID))
+  od
+}
