@@ -16,6 +16,8 @@ struct KeyValue {
   std::string key;
   std::string value;
   Revision revision = 0;  // Of the key's last write; 0 if the key does not exist.
+
+  bool operator==(const KeyValue&) const = default;
 };
 
 struct Transaction {

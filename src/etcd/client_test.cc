@@ -1,0 +1,128 @@
+#include "etcd/client.h"
+
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include <condition_variable>
+#include <csignal>
+#include <future>
+
+#include "base/status.h"
+#include "os/process.h"
+#include "os/testing/temporary_directory.h"
+#include "store/actions.h"
+#include "store/memory_store.h"
+
+namespace shardnat::etcd {
+namespace {
+
+constexpr Duration kTimeout = 60s;
+
+// Runs one etcd member on a loopback address that is unique to this process.
+class ClientTest : public ::testing::Test {
+ protected:
+  ClientTest() { StartServer("first"); }
+  ~ClientTest() override { StopServer(); }
+
+  static std::string GetUrl(int port) {
+    return fmt::format("http://{}:{}", ToString(Ipv4Address{0x7f800000U | getpid()}), port);
+  }
+
+  void StartServer(const std::string& data_directory) {
+    const os::Command command{
+        {"etcd", "--data-dir", directory_.GetPath() / data_directory, "--listen-client-urls",
+         GetUrl(12379), "--advertise-client-urls", GetUrl(12379), "--listen-peer-urls",
+         GetUrl(12380), "--initial-advertise-peer-urls", GetUrl(12380), "--initial-cluster",
+         "default=" + GetUrl(12380), "--heartbeat-interval=10", "--election-timeout=100"}};
+    server_ = os::StartDaemon(command, directory_.GetPath() / "log").value();
+  }
+
+  void StopServer() {
+    EXPECT_TRUE(os::SendSignal(server_, SIGKILL).ok());
+    EXPECT_TRUE(os::WaitForExit(server_, kTimeout));
+  }
+
+  static void SetSessionCap(Client& client, uint64_t cap) {
+    const auto plan = [&](const store::ClusterState& state) {
+      return store::PlanTenantSettings(state, TenantId{1}, {.session_cap = cap});
+    };
+    const auto state = client.ApplyChange(plan, kTimeout);
+    ASSERT_TRUE(state.ok()) << state.status();
+    EXPECT_EQ((*state)->tenants.Find(TenantId{1})->settings.session_cap, cap);
+  }
+
+  store::TransactionResult Execute(const store::Transaction& transaction) {
+    const auto promise = std::make_shared<std::promise<store::TransactionResult>>();
+    auto future = promise->get_future();
+    client_->Submit(transaction, [promise](auto result) { promise->set_value(std::move(result)); });
+    return future.get();
+  }
+
+  void StartWatch() {
+    client_->StartWatch([this](store::ClusterStatePointer state) {
+      const std::lock_guard lock(mutex_);
+      watched_state_ = std::move(state);
+      state_changed_.notify_all();
+    });
+  }
+
+  bool WaitUntil(const std::function<bool(const store::ClusterState&)>& predicate) {
+    std::unique_lock lock(mutex_);
+    return state_changed_.wait_for(lock, kTimeout,
+                                   [&] { return watched_state_ && predicate(*watched_state_); });
+  }
+
+  os::TemporaryDirectory directory_;
+  os::ProcessIdentity server_;
+  std::mutex mutex_;
+  std::condition_variable state_changed_;
+  store::ClusterStatePointer watched_state_;
+  std::unique_ptr<Client> client_ = Client::Create({{GetUrl(12379)}}).value();
+};
+
+TEST_F(ClientTest, TransactionsAgreeWithMemoryStore) {
+  SetSessionCap(*client_, 1);
+  store::MemoryStore model;
+  model.Execute({.writes = {{"tenant", ""}}});
+  const std::string binary_value(200'000, '\0');
+  const std::vector<store::Transaction> transactions = {
+      {.reads = {"a"}},
+      {{{"a", 0, ""}}, {{"a", "0"}}, {"a"}},
+      {{{"a", 0}}, {{"a", "1"}, {"b", binary_value}}, {"b", "c", "a"}},
+      {{{"a", 0}}, {{"a", "2"}}, {"a"}},
+      {{{"a", 3, "other"}}, {{"a", "3"}}},
+      {{{"a", 3, "1"}, {"b", 3}}, {{"a", "4"}}, {"a"}}};
+  for (const store::Transaction& transaction : transactions) {
+    const auto expected = model.Execute(transaction);
+    const auto actual = Execute(transaction);
+    EXPECT_EQ(actual.outcome, expected.outcome);
+    EXPECT_EQ(actual.revision, expected.revision);
+    EXPECT_TRUE(actual.reads == expected.reads);
+  }
+}
+
+TEST_F(ClientTest, OutcomeIsUnknownWhileServerIsPaused) {
+  SetSessionCap(*client_, 1);
+  ASSERT_TRUE(os::SendSignal(server_, SIGSTOP).ok());
+  while (!os::IsStopped(server_)) std::this_thread::yield();
+  EXPECT_EQ(Execute({.writes = {{"a", "1"}}}).outcome, store::Outcome::kUnknown);
+  EXPECT_THAT(client_->ReadState(50ms).status().ToString(), ::testing::HasSubstr(GetUrl(12379)));
+}
+
+TEST_F(ClientTest, SkipsMemberThatRefusesConnections) {
+  SetSessionCap(**Client::Create({{GetUrl(12381), GetUrl(12379)}}), 5);
+}
+
+TEST_F(ClientTest, WatchSeesChangesAndDataLoss) {
+  StartWatch();
+  ASSERT_TRUE(WaitUntil([](const auto& state) { return state.tenants.size() == 0; }));
+  SetSessionCap(*client_, 7);
+  ASSERT_TRUE(WaitUntil([](const auto& state) { return state.tenants.size() == 1; }));
+  StopServer();
+  StartServer("second");
+  EXPECT_TRUE(WaitUntil(
+      [](const auto& state) { return state.repairs.size() == 1 && state.tenants.size() == 1; }));
+}
+
+}  // namespace
+}  // namespace shardnat::etcd
