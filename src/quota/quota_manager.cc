@@ -32,7 +32,8 @@ void QuotaManager::SetMap(MapVersion version, std::vector<SliceId> slices) {
   map_version_ = version;
   slices_ = std::move(slices);
   std::sort(slices_.begin(), slices_.end());
-  const LedgerRing old_ring = std::exchange(ring_, LedgerRing(slices_));
+  const bool is_member = std::binary_search(slices_.begin(), slices_.end(), slice_);
+  const LedgerRing old_ring = std::exchange(ring_, is_member ? LedgerRing(slices_) : LedgerRing());
   gate_.Clear();
   ++term_;
   for (auto& [id, ledger] : ledgers_) ledger.SetSlices(slices_);

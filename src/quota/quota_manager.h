@@ -115,7 +115,7 @@ class QuotaManager {
 
   MapVersion map_version_ = 0;
   std::vector<SliceId> slices_;
-  LedgerRing ring_;
+  LedgerRing ring_;  // Empty while the map lacks this slice.
 
   absl::flat_hash_map<TenantId, Tenant> tenants_;  // Those with a limit.
   absl::btree_map<TenantId, Ledger> ledgers_;

@@ -1,0 +1,169 @@
+#include "slice/admission.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace shardnat::slice {
+namespace {
+
+constexpr int kMaxRetriesPerPoll = 512;
+constexpr int kMaxRetriesPerOverloadedPoll = 16;
+
+QueueKey GetQueueKey(TenantId tenant) { return {WaitCause::kAdmission, ToNumber(tenant)}; }
+
+}  // namespace
+
+Admission::Admission(SliceContext& context, Epoch epoch, replication::Log& log,
+                     nat::SessionTable& sessions, WaitQueues& queues, Emitter& emitter,
+                     PacketProcessor& processor)
+    : context_(context),
+      log_(log),
+      sessions_(sessions),
+      queues_(queues),
+      emitter_(emitter),
+      processor_(processor),
+      quotas_(context.id, epoch, context.settings.quota, log, *this) {}
+
+std::optional<Admission::Obstacle> Admission::FindObstacle(Time now, TenantId tenant) const {
+  const quota::Verdict verdict = quotas_.CheckNewFlow(now, tenant);
+  if (verdict == quota::Verdict::kRateExceeded) return Obstacle{Refusal::kRateLimit, false};
+  // Without a buddy the tenant's count includes sessions that are due to be deleted.
+  if (!log_.HasBuddy()) return Obstacle{Refusal::kBuddyUnreachable, true};
+  if (verdict == quota::Verdict::kCapReached) return Obstacle{Refusal::kSessionCap, false};
+  if (!log_.CanAdmit()) return Obstacle{Refusal::kBuddyUnreachable, true};
+  if (verdict == quota::Verdict::kNeedsGrant) return Obstacle{Refusal::kQuotaUnavailable, true};
+  return std::nullopt;
+}
+
+void Admission::AdmitPacket(Time now, const TransitPacket& packet) {
+  const TenantId tenant = packet.header.tenant;
+  const std::optional<Obstacle> obstacle = FindObstacle(now, tenant);
+  if (!obstacle && (is_retrying_ || (!is_overloaded_ && !waiting_tenants_.contains(tenant)))) {
+    CreateSession(now, packet);
+    return;
+  }
+  const Obstacle cause = obstacle.value_or(Obstacle{Refusal::kOverload, true});
+  if (!cause.is_transient || !queues_.PushPacket(now, GetQueueKey(tenant), packet)) {
+    emitter_.RefusePacket(now, packet, cause.reason);
+    return;
+  }
+  waiting_tenants_.insert(tenant);
+  quotas_.RecordWaitingCountChange(tenant);
+}
+
+void Admission::CreateSession(Time now, const TransitPacket& packet) {
+  if (!queues_.HasRoomFor(packet)) {
+    emitter_.RefusePacket(now, packet, Refusal::kBuddyUnreachable);
+    return;
+  }
+  const nat::Session* session =
+      sessions_.Create(now, packet.GetFlow(), packet.header.vm, ToNumber(packet.header.ingress))
+          .session;
+  if (session == nullptr) {
+    emitter_.RefusePacket(now, packet, Refusal::kPortsExhausted);
+    return;
+  }
+  queues_.PushPacket(now, {WaitCause::kSessionCommit, sessions_.GetId(*session)}, packet);
+  quotas_.RecordNewSession(now, session->tenant);
+  context_.activity.Add(Activity::kSessionCreated);
+}
+
+void Admission::RefuseExpiredPacket(Time now, const TransitPacket& packet) {
+  const std::optional<Obstacle> obstacle = FindObstacle(now, packet.header.tenant);
+  // No ICMP error is sent, because the timeout may be due to a lost lease.
+  context_.refusals.RecordRefusal(packet.GetFlow(),
+                                  obstacle ? obstacle->reason : Refusal::kOverload);
+  quotas_.RecordWaitingCountChange(packet.header.tenant);
+}
+
+bool Admission::RetryFrontPacket(Time now, TenantId tenant) {
+  const WaitingPacket* front = queues_.GetFront(GetQueueKey(tenant));
+  if (front == nullptr) {
+    waiting_tenants_.erase(tenant);
+    return false;
+  }
+  const std::optional<Obstacle> obstacle = FindObstacle(now, tenant);
+  if (obstacle && obstacle->is_transient &&
+      sessions_.FindByFlow(front->packet.GetFlow()) == nullptr) {
+    quotas_.RecordWaitingCountChange(tenant);
+    return false;
+  }
+  is_retrying_ = true;
+  queues_.PopPacket(front->key,
+                    [&](TransitPacket& packet) { processor_.ProcessPacket(now, packet); });
+  is_retrying_ = false;
+  quotas_.RecordWaitingCountChange(tenant);
+  return true;
+}
+
+Time Admission::Poll(Time now, InputState input_state) {
+  backlog_start_time_ =
+      input_state == InputState::kDrained ? kNever : std::min(backlog_start_time_, now);
+  is_overloaded_ = backlog_start_time_ <= now - context_.settings.overload_threshold;
+
+  int budget = is_overloaded_ ? kMaxRetriesPerOverloadedPoll : kMaxRetriesPerPoll;
+  for (size_t untried_count = waiting_tenants_.size();
+       untried_count > 0 && !waiting_tenants_.empty() && log_.CanAdmit();) {
+    const auto next = waiting_tenants_.upper_bound(last_served_tenant_);
+    last_served_tenant_ = next == waiting_tenants_.end() ? *waiting_tenants_.begin() : *next;
+    if (!RetryFrontPacket(now, last_served_tenant_)) {
+      --untried_count;
+      continue;
+    }
+    if (--budget == 0) return now;
+    untried_count = waiting_tenants_.size();
+  }
+  return kNever;
+}
+
+FlowTrace Admission::TraceNewFlow(Time now, const packet::FlowKey& flow) const {
+  const Refusal reason =
+      FindObstacle(now, flow.tenant).value_or(Obstacle{Refusal::kCount, false}).reason;
+  switch (reason) {
+    case Refusal::kRateLimit:
+      return {.refusal = reason, .explanation = "the tenant exceeds its new-flow rate"};
+    case Refusal::kSessionCap:
+      return {.refusal = reason, .explanation = "the tenant has reached its session cap"};
+    case Refusal::kBuddyUnreachable:
+      return {.refusal = reason, .explanation = "no buddy is acknowledging the slice's log"};
+    default:
+      break;
+  }
+  const nat::PortRefusal port_refusal = sessions_.CheckCreate(flow, VmId{});
+  if (port_refusal == nat::PortRefusal::kNone) {
+    return {.needs_grant = reason == Refusal::kQuotaUnavailable};
+  }
+  const nat::PortUsage ports = sessions_.GetPortUsage();
+  const nat::TenantUsage usage = sessions_.GetTenantUsage(flow.tenant);
+  return {.refusal = Refusal::kPortsExhausted,
+          .explanation = fmt::format(
+              "{}: {} of the slice's {} ports are free, and the tenant has {} bound and {} "
+              "quarantined",
+              port_refusal == nat::PortRefusal::kFairShare
+                  ? "the tenant has its fair share of ports"
+                  : "every port is bound, or quarantined for this destination",
+              ports.free_count, ports.total_count, usage.bound_count, usage.quarantined_count)};
+}
+
+uint32_t Admission::GetSessionCount(TenantId tenant) const {
+  return sessions_.GetTenantUsage(tenant).bound_count;
+}
+
+uint32_t Admission::GetWaitingCount(TenantId tenant) const {
+  // A grant that cannot be used at once would only be returned and requested again.
+  return log_.CanAdmit() ? queues_.GetCount(GetQueueKey(tenant)) : 0;
+}
+
+void Admission::RetryAdmission(Time now, TenantId tenant) {
+  int budget = kMaxRetriesPerPoll;
+  while (budget > 0 && RetryFrontPacket(now, tenant)) --budget;
+}
+
+void Admission::SendQuotaMessage(SliceId destination, Bytes message) {
+  context_.output.SendSliceMessage({.slice = destination, .source = context_.id}, message);
+}
+
+void Admission::RequestMap(MapVersion version) { context_.output.RequestMap(version); }
+
+}  // namespace shardnat::slice

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <optional>
+
+#include "absl/container/btree_set.h"
+#include "base/node_core.h"
+#include "nat/session_table.h"
+#include "quota/quota_manager.h"
+#include "slice/emitter.h"
+#include "slice/wait_queues.h"
+
+namespace shardnat::slice {
+
+// Processes a packet that has waited from the start, because its session and the map may have
+// changed meanwhile.
+class PacketProcessor {
+ public:
+  virtual ~PacketProcessor() = default;
+  virtual void ProcessPacket(Time now, TransitPacket& packet) = 0;
+};
+
+// Creates, delays or refuses the sessions of flows that are known to have none. While the buddy, a
+// grant or CPU time is lacking, first packets wait in a queue per tenant, and the queues are served
+// round-robin.
+class Admission : private quota::QuotaDelegate {
+ public:
+  Admission(SliceContext& context, Epoch epoch, replication::Log& log, nat::SessionTable& sessions,
+            WaitQueues& queues, Emitter& emitter, PacketProcessor& processor);
+
+  quota::QuotaManager& quotas() { return quotas_; }
+
+  // If it creates a session, `packet` waits in that session's kSessionCommit queue.
+  void AdmitPacket(Time now, const TransitPacket& packet);
+  // Refuses `packet`, which was removed from a kAdmission queue at its timeout.
+  void RefuseExpiredPacket(Time now, const TransitPacket& packet);
+  // Retries a bounded number of waiting packets, and returns the time of the next call.
+  Time Poll(Time now, InputState input_state);
+
+  // Predicts the result of AdmitPacket() and changes nothing.
+  FlowTrace TraceNewFlow(Time now, const packet::FlowKey& flow) const;
+
+ private:
+  // Why a tenant cannot have a new session at this moment.
+  struct Obstacle {
+    Refusal reason;
+    bool is_transient;
+  };
+
+  std::optional<Obstacle> FindObstacle(Time now, TenantId tenant) const;
+  void CreateSession(Time now, const TransitPacket& packet);
+  // Returns false if `tenant` has no waiting packet that can proceed.
+  bool RetryFrontPacket(Time now, TenantId tenant);
+
+  uint32_t GetSessionCount(TenantId tenant) const override;
+  uint32_t GetWaitingCount(TenantId tenant) const override;
+  void RetryAdmission(Time now, TenantId tenant) override;
+  void SendQuotaMessage(SliceId destination, Bytes message) override;
+  void RequestMap(MapVersion version) override;
+
+  SliceContext& context_;
+  replication::Log& log_;
+  nat::SessionTable& sessions_;
+  WaitQueues& queues_;
+  Emitter& emitter_;
+  PacketProcessor& processor_;
+  quota::QuotaManager quotas_;
+
+  absl::btree_set<TenantId> waiting_tenants_;  // Includes every tenant with a waiting packet.
+  TenantId last_served_tenant_{};
+  bool is_retrying_ = false;  // The packet in AdmitPacket() has had its turn in the queue.
+  Time backlog_start_time_ = kNever;
+  bool is_overloaded_ = false;
+};
+
+}  // namespace shardnat::slice

@@ -1,0 +1,43 @@
+#include "slice/counter_names.h"
+
+#include <array>
+
+#include "base/ids.h"
+
+namespace shardnat::slice {
+
+std::string_view GetName(Refusal refusal) {
+  static constexpr std::array kNames = {"buddy_unreachable", "session_cap",       "ports_exhausted",
+                                        "rate_limit",        "quota_unavailable", "map_unavailable",
+                                        "overload"};
+  static_assert(kNames.size() == ToNumber(Refusal::kCount));
+  return kNames[ToNumber(refusal)];
+}
+
+std::string_view GetName(Drop drop) {
+  static constexpr std::array kNames = {"malformed_packet",         "unsupported_packet",
+                                        "forbidden_destination",    "ttl_expired",
+                                        "outbound_without_session", "inbound_without_session",
+                                        "lookup_hop_limit",         "wait_timeout",
+                                        "wait_queue_full",          "malformed_slice_message"};
+  static_assert(kNames.size() == ToNumber(Drop::kCount));
+  return kNames[ToNumber(drop)];
+}
+
+std::string_view GetName(Activity activity) {
+  static constexpr std::array kNames = {"outbound_translated",
+                                        "inbound_translated",
+                                        "session_created",
+                                        "lookup_relayed",
+                                        "lookup_restarted",
+                                        "lookup_repeated",
+                                        "redirect_sent",
+                                        "reset_sent",
+                                        "icmp_error_sent",
+                                        "response_suppressed",
+                                        "uncommitted_handshake_delivered"};
+  static_assert(kNames.size() == ToNumber(Activity::kCount));
+  return kNames[ToNumber(activity)];
+}
+
+}  // namespace shardnat::slice

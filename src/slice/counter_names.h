@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+namespace shardnat::slice {
+
+// Why a packet that would have opened a session was not translated. The counters count packets.
+enum class Refusal : uint8_t {
+  kBuddyUnreachable,  // No commit in time, on the home or on a previous holder.
+  kSessionCap,
+  kPortsExhausted,  // No eligible port, or none within the tenant's fair share.
+  kRateLimit,
+  kQuotaUnavailable,  // The tenant's ledger neither granted nor refused in time.
+  kMapUnavailable,    // A newer map exists and did not arrive in time.
+  kOverload,
+  kCount,
+};
+
+// Why any other packet or message was discarded.
+enum class Drop : uint8_t {
+  kMalformedPacket,
+  kUnsupportedPacket,
+  kForbiddenDestination,
+  kTtlExpired,
+  kOutboundWithoutSession,
+  kInboundWithoutSession,
+  kLookupHopLimit,
+  kWaitTimeout,
+  kWaitQueueFull,
+  kMalformedSliceMessage,
+  kCount,
+};
+
+// What a slice has done.
+enum class Activity : uint8_t {
+  kOutboundTranslated,
+  kInboundTranslated,
+  kSessionCreated,
+  kLookupRelayed,
+  kLookupRestarted,  // Under a newer map.
+  kLookupRepeated,   // Because a miss was unconfirmed.
+  kRedirectSent,
+  kResetSent,
+  kIcmpErrorSent,
+  kResponseSuppressed,  // By `max_responses_per_second`.
+  kUncommittedHandshakeDelivered,
+  kCount,
+};
+
+std::string_view GetName(Refusal refusal);
+std::string_view GetName(Drop drop);
+std::string_view GetName(Activity activity);
+
+}  // namespace shardnat::slice

@@ -1,0 +1,129 @@
+#include "slice/emitter.h"
+
+#include <vector>
+
+#include "packet/fragmenter.h"
+#include "slice/lookup.h"
+
+namespace shardnat::slice {
+namespace {
+
+template <typename Header>
+void ReturnFrame(const Header& header, Bytes payload, SliceOutput& output) {
+  std::vector<uint8_t> body(Header::kWireSize + payload.size());
+  const wire::Frame frame{.type = Header::kType, .body = body};
+  frame.SetHeader(header);
+  std::copy(payload.begin(), payload.end(), frame.GetPayload<Header>().begin());
+  output.ReturnFrame(frame);
+}
+
+}  // namespace
+
+void Emitter::TranslateOutbound(const TransitPacket& packet, const nat::Session& session) {
+  context_.translator.TranslateOutbound(packet.view, packet.GetMutableBytes(),
+                                        session.GetPublicEndpoint());
+  packet::ForEachFragment(packet.view, GetMtu(), [&](Bytes bytes) {
+    context_.output.SendEgress({.epoch = epoch_, .slice = context_.id}, packet.header.ingress,
+                               bytes);
+  });
+  context_.activity.Add(Activity::kOutboundTranslated);
+  if (!NeedsRedirect(packet)) return;
+  context_.output.SendRedirect({.vm = session.vm,
+                                .remote_address = session.remote_address,
+                                .inside_port = session.inside_port,
+                                .remote_port = session.remote_port,
+                                .slice = context_.id,
+                                .protocol = ToNumber(session.protocol)},
+                               packet.header.ingress);
+  context_.activity.Add(Activity::kRedirectSent);
+}
+
+void Emitter::TranslateInbound(const TransitPacket& packet, const nat::Session& session) {
+  context_.translator.TranslateInbound(packet.view, packet.GetMutableBytes(),
+                                       session.GetInsideEndpoint());
+  const wire::DeliveryHeader header{
+      .vm = session.vm,
+      .tenant = session.tenant,
+      .epoch = epoch_,
+      .slice = context_.id,
+      .ingress = static_cast<wire::RouterWorkerId>(session.router_hint)};
+  packet::ForEachFragment(packet.view, GetMtu(),
+                          [&](Bytes bytes) { context_.output.SendDelivery(header, bytes); });
+  context_.activity.Add(Activity::kInboundTranslated);
+}
+
+void Emitter::RelayPacket(const TransitPacket& packet) {
+  packet::ForEachFragment(packet.view, GetMtu(),
+                          [&](Bytes bytes) { context_.output.SendLookup(packet.header, bytes); });
+  context_.activity.Add(Activity::kLookupRelayed);
+}
+
+void Emitter::ReturnPacket(const TransitPacket& packet) {
+  const wire::OutboundHeader outbound_header{.vm = packet.header.vm,
+                                             .tenant = packet.header.tenant,
+                                             .slice = context_.id,
+                                             .ingress = packet.header.ingress};
+  packet::ForEachFragment(packet.view, GetMtu(), [&](Bytes bytes) {
+    if (packet.IsOutbound()) {
+      ReturnFrame(outbound_header, bytes, context_.output);
+    } else {
+      ReturnFrame(wire::InboundHeader{context_.id}, bytes, context_.output);
+    }
+  });
+}
+
+void Emitter::RefusePacket(Time now, const TransitPacket& packet, Refusal reason) {
+  context_.refusals.RecordRefusal(packet.GetFlow(), reason);
+  if (reason == Refusal::kSessionCap || reason == Refusal::kPortsExhausted) {
+    SendIcmpError(now, packet, packet::IcmpError::kHostUnreachable);
+  }
+}
+
+void Emitter::AbandonPacket(Time now, const TransitPacket& packet, Refusal refusal, Drop drop) {
+  if (packet.CanOpenSession()) {
+    RefusePacket(now, packet, refusal);
+  } else {
+    context_.drops.Add(drop);
+  }
+}
+
+void Emitter::AnswerWithReset(Time now, const TransitPacket& packet) {
+  context_.drops.Add(Drop::kOutboundWithoutSession);
+  packet::ResponseBuffer buffer;
+  SendResponse(now, packet, packet::BuildTcpReset(packet.view, buffer), Activity::kResetSent);
+}
+
+void Emitter::AnswerExpiredTtl(Time now, const TransitPacket& packet) {
+  context_.drops.Add(Drop::kTtlExpired);
+  SendIcmpError(now, packet, packet::IcmpError::kTtlExceeded);
+}
+
+void Emitter::SendIcmpError(Time now, const TransitPacket& cause, packet::IcmpError error) {
+  const Ipv4Address source =
+      cause.IsOutbound() ? context_.prefix.base : cause.view.GetDestinationAddress();
+  packet::ResponseBuffer buffer;
+  SendResponse(now, cause, packet::BuildIcmpError(cause.view, error, source, buffer),
+               Activity::kIcmpErrorSent);
+}
+
+void Emitter::SendResponse(Time now, const TransitPacket& cause, Bytes response,
+                           Activity activity) {
+  if (response.empty()) return;
+  const wire::LookupHeader& origin = cause.header;
+  RateLimiter& limiter =
+      response_limiters_.try_emplace(origin.tenant, context_.settings.max_responses_per_second)
+          .first->second;
+  if (!limiter.TryTakeToken(now)) {
+    context_.activity.Add(Activity::kResponseSuppressed);
+    return;
+  }
+  context_.activity.Add(activity);
+  if (cause.IsOutbound()) {
+    context_.output.SendDelivery({origin.vm, origin.tenant, epoch_, context_.id, origin.ingress},
+                                 response);
+  } else {
+    context_.output.SendEgress({epoch_, context_.id}, wire::kNoRouterWorker, response);
+  }
+}
+
+}  // namespace shardnat::slice

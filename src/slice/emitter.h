@@ -1,0 +1,45 @@
+#pragma once
+
+#include "absl/container/flat_hash_map.h"
+#include "base/rate_limiter.h"
+#include "nat/session.h"
+#include "packet/responses.h"
+#include "slice/slice_context.h"
+#include "slice/transit_packet.h"
+
+namespace shardnat::slice {
+
+// Carries out and counts the final action on each packet during one epoch of ownership.
+class Emitter {
+ public:
+  Emitter(SliceContext& context, Epoch epoch) : context_(context), epoch_(epoch) {}
+
+  // These two rewrite `packet` in place.
+  void TranslateOutbound(const TransitPacket& packet, const nat::Session& session);
+  void TranslateInbound(const TransitPacket& packet, const nat::Session& session);
+
+  // Sends `packet` to the slice that its header names.
+  void RelayPacket(const TransitPacket& packet);
+  // Gives `packet` back to the worker, for the next owner. Its lookup starts again there.
+  void ReturnPacket(const TransitPacket& packet);
+
+  // Refuses the first packet of a flow. Only a refusal that a retry would not overcome is answered
+  // with an ICMP error.
+  void RefusePacket(Time now, const TransitPacket& packet, Refusal reason);
+  // Discards a packet that cannot wait: as a refusal if it could open a session, or else as a drop.
+  void AbandonPacket(Time now, const TransitPacket& packet, Refusal refusal, Drop drop);
+  void AnswerWithReset(Time now, const TransitPacket& packet);
+  void AnswerExpiredTtl(Time now, const TransitPacket& packet);
+
+ private:
+  void SendIcmpError(Time now, const TransitPacket& cause, packet::IcmpError error);
+  // Sends `response`, which may be empty, back to the sender of `cause`.
+  void SendResponse(Time now, const TransitPacket& cause, Bytes response, Activity activity);
+  size_t GetMtu() const { return context_.settings.nat.tunnel_mtu; }
+
+  SliceContext& context_;
+  const Epoch epoch_;
+  absl::flat_hash_map<TenantId, RateLimiter> response_limiters_;
+};
+
+}  // namespace shardnat::slice

@@ -1,0 +1,107 @@
+#include "slice/lookup.h"
+
+#include <algorithm>
+
+namespace shardnat::slice {
+namespace {
+
+// Enough for several restarts of a full route, each with a repetition.
+constexpr uint8_t kMaxHopCount = 100;
+static_assert(wire::LookupHeader::kMaxRouteLength >= placement::kMaxPreviousHolderCount);
+
+bool CanCauseReset(const packet::PacketView& view) {
+  return view.kind == packet::PacketKind::kTcp && !view.HasTcpFlag(packet::tcp::kRst);
+}
+
+// Addresses `header` to the first slice of the non-empty `route`.
+void SetRoute(std::span<const SliceId> route, wire::LookupHeader& header) {
+  header.slice = route.front();
+  header.route = {};
+  std::copy(route.begin() + 1, route.end(), header.route.begin());
+  header.route_length = route.size() - 1;
+  ++header.hop_count;
+}
+
+LookupStep ReportMiss(const packet::PacketView& view, wire::LookupHeader next_header) {
+  if ((next_header.flags & kNeedsConfirmation) != 0) {
+    return {LookupAction::kRelayAfterBarrier, next_header};
+  }
+  if (view.CanOpenSession() && (next_header.flags & kHasUnconfirmedMiss) == 0) {
+    return {LookupAction::kRelayAfterOptionalBarrier, next_header};
+  }
+  next_header.flags |= kHasUnconfirmedMiss;
+  return {LookupAction::kRelay, next_header};
+}
+
+LookupStep ConcludeNoSession(const packet::PacketView& view) {
+  if (view.CanOpenSession()) return {LookupAction::kAdmit};
+  return {CanCauseReset(view) ? LookupAction::kResetAfterBarrier
+                              : LookupAction::kDropWithoutSession};
+}
+
+LookupStep StartPass(SliceId slice, const placement::PlacementMap& map, MapVersion version_floor,
+                     const TransitPacket& packet, bool needs_confirmation) {
+  const packet::FlowKey flow = packet.GetFlow();
+  const placement::Bucket bucket =
+      map.GetBucket(flow.tenant, flow.inside.address, flow.remote.address);
+  const SliceId home = map.GetHome(bucket);
+  const placement::HolderList holders = map.GetPreviousHolders(bucket);
+  if (home == slice && holders.empty()) {
+    if (map.version() < version_floor) return {LookupAction::kWaitForMap};
+    return ConcludeNoSession(packet.view);
+  }
+
+  absl::InlinedVector<SliceId, placement::kMaxPreviousHolderCount + 1> route;
+  std::remove_copy(holders.begin(), holders.end(), std::back_inserter(route), slice);
+  const bool is_holder = route.size() < holders.size();
+  route.push_back(home);
+
+  wire::LookupHeader header = packet.header;
+  header.map_version = map.version();
+  header.flags = needs_confirmation ? kNeedsConfirmation : 0;
+  if (home == slice && !packet.IsRelayed()) header.flags |= kHostSentToHome;
+  SetRoute(route, header);
+  return is_holder ? ReportMiss(packet.view, header) : LookupStep{LookupAction::kRelay, header};
+}
+
+}  // namespace
+
+LookupStep PlanLookupStep(SliceId slice, const placement::PlacementMap* map,
+                          MapVersion version_floor, const TransitPacket& packet) {
+  const wire::LookupHeader& header = packet.header;
+  if (header.hop_count >= kMaxHopCount) return {LookupAction::kDropAtHopLimit};
+
+  const bool is_restart =
+      packet.IsRelayed() && map != nullptr && header.map_version < map->version();
+  const bool is_start = !packet.IsRelayed() || is_restart;
+  // A previous holder follows the route in the frame, so it needs no map.
+  if (!is_start && header.route_length > 0) {
+    wire::LookupHeader next_header = header;
+    SetRoute({header.route.data(), header.route_length}, next_header);
+    return ReportMiss(packet.view, next_header);
+  }
+  if (map == nullptr) return {LookupAction::kWaitForMap};
+  if (is_start) {
+    LookupStep step = StartPass(slice, *map, version_floor, packet, packet.view.IsInitialSyn());
+    step.is_restart = is_restart;
+    return step;
+  }
+
+  // The pass has ended at its home.
+  if (map->version() < version_floor) return {LookupAction::kWaitForMap};
+  LookupStep step = ConcludeNoSession(packet.view);
+  if (step.action != LookupAction::kDropWithoutSession &&
+      (header.flags & kHasUnconfirmedMiss) != 0) {
+    step = StartPass(slice, *map, version_floor, packet, /*needs_confirmation=*/true);
+    step.is_repetition = true;
+  }
+  return step;
+}
+
+bool NeedsRedirect(const TransitPacket& packet) {
+  const bool is_back_at_first_slice =
+      packet.header.route_length == 0 && (packet.header.flags & kHostSentToHome) != 0;
+  return packet.IsRelayed() && !is_back_at_first_slice;
+}
+
+}  // namespace shardnat::slice

@@ -1,0 +1,51 @@
+#pragma once
+
+// Decides what a slice does with an outbound packet for which it has no session.
+//
+// The packet visits every previous holder of its bucket and then the home, all under one map
+// version. Only the home concludes that the flow has no session, and only if each holder's miss was
+// confirmed by a barrier, which a deposed owner cannot commit.
+//
+// A packet that may belong to an established flow must not wait for an absent buddy, so its first
+// pass may collect unconfirmed misses. If that pass finds no session, the home repeats it with
+// kNeedsConfirmation.
+
+#include <cstdint>
+
+#include "placement/placement_map.h"
+#include "slice/transit_packet.h"
+
+namespace shardnat::slice {
+
+// The bits of wire::LookupHeader::flags.
+inline constexpr uint8_t kHasUnconfirmedMiss = 0x01;
+inline constexpr uint8_t kNeedsConfirmation = 0x02;
+inline constexpr uint8_t kHostSentToHome = 0x04;
+
+enum class LookupAction : uint8_t {
+  kRelay,                      // At once.
+  kRelayAfterBarrier,          // Never without it.
+  kRelayAfterOptionalBarrier,  // Or without it, but with kHasUnconfirmedMiss.
+  kWaitForMap,
+  kAdmit,
+  kResetAfterBarrier,
+  kDropWithoutSession,
+  kDropAtHopLimit,
+};
+
+struct LookupStep {
+  LookupAction action = LookupAction::kDropWithoutSession;
+  wire::LookupHeader next_header;  // For the three relay actions.
+  bool is_restart = false;         // The packet's earlier misses were under an older map.
+  bool is_repetition = false;      // One of the packet's earlier misses was unconfirmed.
+};
+
+// `map` may be null. `version_floor` is the highest map version that `slice` has seen, including
+// that of `map` and that of `packet` if it was relayed.
+LookupStep PlanLookupStep(SliceId slice, const placement::PlacementMap* map,
+                          MapVersion version_floor, const TransitPacket& packet);
+
+// Whether the host sent `packet` to another slice than the one that it has now reached.
+bool NeedsRedirect(const TransitPacket& packet);
+
+}  // namespace shardnat::slice

@@ -1,0 +1,278 @@
+#include "slice/packet_path.h"
+
+#include <algorithm>
+#include <array>
+
+#include "packet/special_address.h"
+#include "slice/lookup.h"
+
+namespace shardnat::slice {
+namespace {
+
+// The number of packets whose cache misses overlap.
+constexpr size_t kBatchSize = 16;
+
+}  // namespace
+
+PacketPath::PacketPath(Time now, Epoch epoch, replication::OwnershipCause cause,
+                       SliceContext& context, ReplicatedTable& table, replication::Log& log)
+    : context_(context),
+      table_(table),
+      sessions_(table.sessions()),
+      log_(log),
+      queues_(context.settings.max_waiting_bytes),
+      emitter_(context, epoch),
+      admission_(context, epoch, log, sessions_, queues_, emitter_, *this),
+      holder_release_(context, sessions_, log) {
+  // The other half of the timeout covers transit times and the routers' grace for the old epoch.
+  const bool may_have_unlogged_handshakes =
+      log.GetInheritedLag() > context.settings.handshake_commit_timeout / 2;
+  const Duration previous_lease =
+      cause == replication::OwnershipCause::kTakeover ? context.lease : 0s;
+  table.StartOwning(now, may_have_unlogged_handshakes, previous_lease, log, *this);
+  HandleMapChange();
+}
+
+void PacketPath::HandleMapChange() {
+  RaiseVersionFloor(placement::GetVersion(context_.map));
+  if (!context_.map) return;
+  std::vector<SliceId> slices;
+  for (const placement::SliceEntry& entry : context_.map->slices()) slices.push_back(entry.id);
+  admission_.quotas().SetMap(context_.map->version(), std::move(slices));
+}
+
+void PacketPath::RaiseVersionFloor(MapVersion version) {
+  table_.RaiseVersionFloor(version);
+  if (table_.GetVersionFloor() > placement::GetVersion(context_.map)) {
+    context_.output.RequestMap(table_.GetVersionFloor());
+  }
+}
+
+bool PacketPath::HasCurrentMap() const {
+  return context_.map && context_.map->version() >= table_.GetVersionFloor();
+}
+
+Time PacketPath::Poll(Time now, InputState input_state) {
+  DiscardExpiredPackets(now);
+  const bool has_lease = context_.output.HasLease(now);
+  // An owner without a buddy may have been deposed, and then no longer sees its sessions' packets.
+  Time deadline = sessions_.Poll(now, /*may_expire=*/has_lease && log_.HasBuddy());
+  if (!has_lease) return deadline;
+
+  deadline = std::min(deadline, EndOptionalWaits(now));
+  deadline = std::min(deadline, admission_.Poll(now, input_state));
+  if (HasCurrentMap()) {
+    deadline = std::min(deadline, ResumeMapWaiters(now));
+    deadline = std::min(deadline, admission_.quotas().Poll(now));
+    deadline = std::min(deadline, holder_release_.Poll(now));
+  }
+  if (const WaitingPacket* oldest = queues_.GetOldest()) {
+    deadline = std::min(deadline, oldest->start_time + context_.settings.first_packet_timeout);
+  }
+  return deadline;
+}
+
+void PacketPath::HandleFrames(Time now, std::span<const wire::Frame> frames) {
+  for (size_t start = 0; start < frames.size(); start += kBatchSize) {
+    HandleBatch(now, frames.subspan(start, std::min(kBatchSize, frames.size() - start)));
+  }
+}
+
+void PacketPath::HandleBatch(Time now, std::span<const wire::Frame> frames) {
+  std::array<TransitPacket, kBatchSize> packets;
+  std::array<uint64_t, kBatchSize> hashes;
+  size_t count = 0;
+  for (const wire::Frame& frame : frames) {
+    TransitPacket& packet = packets[count];
+    if (!DecodeFrame(now, frame, packet)) continue;
+    if (packet.IsOutbound()) {
+      hashes[count] = sessions_.HashFlow(packet.GetFlow());
+      sessions_.PrefetchFlowIndex(hashes[count]);
+    } else {
+      sessions_.PrefetchPublicIndex(packet.view.flow_destination);
+    }
+    ++count;
+  }
+  for (size_t index = 0; index < count; ++index) {
+    if (packets[index].IsOutbound()) {
+      sessions_.PrefetchFlowSession(hashes[index]);
+    } else {
+      sessions_.PrefetchPublicSession(packets[index].view.flow_destination);
+    }
+  }
+  for (size_t index = 0; index < count; ++index) {
+    TransitPacket& packet = packets[index];
+    if (packet.view.kind == packet::PacketKind::kFragment) {
+      HandleFragment(now, packet);
+    } else if (packet.IsOutbound()) {
+      ProcessOutbound(now, packet, sessions_.FindByFlow(packet.GetFlow(), hashes[index]));
+    } else {
+      ProcessInbound(now, packet);
+    }
+  }
+}
+
+bool PacketPath::DecodeFrame(Time now, const wire::Frame& frame, TransitPacket& packet) {
+  Bytes bytes;
+  packet.direction = nat::Direction::kOutbound;
+  if (frame.type == wire::FrameType::kOutbound) {
+    const auto header = frame.GetHeader<wire::OutboundHeader>();
+    packet.header = {header.vm, header.tenant, header.map_version, header.slice, header.ingress};
+    bytes = frame.GetPayload<wire::OutboundHeader>();
+  } else if (frame.type == wire::FrameType::kInbound) {
+    packet.direction = nat::Direction::kInbound;
+    bytes = frame.GetPayload<wire::InboundHeader>();
+  } else if (frame.type == wire::FrameType::kLookup) {
+    packet.header = frame.GetHeader<wire::LookupHeader>();
+    bytes = frame.GetPayload<wire::LookupHeader>();
+  } else {
+    HandleSliceMessage(now, frame);
+    return false;
+  }
+
+  packet.view = packet::ParsePacket(bytes);
+  if (!packet.view.IsValid()) {
+    context_.drops.Add(packet.view.kind == packet::PacketKind::kMalformed
+                           ? Drop::kMalformedPacket
+                           : Drop::kUnsupportedPacket);
+    return false;
+  }
+  if (!packet.IsOutbound()) return true;
+  if (packet::IsSpecialPurposeAddress(packet.view.flow_destination.address)) {
+    context_.drops.Add(Drop::kForbiddenDestination);
+    return false;
+  }
+  if (nat::IsTtlExpired(packet.view)) {
+    emitter_.AnswerExpiredTtl(now, packet);
+    return false;
+  }
+  return true;
+}
+
+void PacketPath::HandleSliceMessage(Time now, const wire::Frame& frame) {
+  SHARDNAT_CHECK(frame.type == wire::FrameType::kSliceMessage);
+  // Under an older map than an earlier owner's, the slice could take a grant from a former ledger.
+  if (context_.map && !HasCurrentMap()) return;
+  if (!admission_.quotas().HandleMessage(now, frame.GetHeader<wire::SliceMessageHeader>().source,
+                                         frame.GetPayload<wire::SliceMessageHeader>())) {
+    context_.drops.Add(Drop::kMalformedSliceMessage);
+  }
+}
+
+void PacketPath::HandleFragment(Time now, TransitPacket& packet) {
+  std::optional<packet::StoredPacket> whole =
+      packet.IsOutbound()
+          ? context_.outbound_reassembler.AddFragment(now, ToNumber(packet.header.tenant),
+                                                      ToNumber(packet.header.vm), packet.view)
+          : context_.inbound_reassembler.AddFragment(now, packet.view.GetSourceAddress().value,
+                                                     /*sender=*/0, packet.view);
+  if (!whole) return;
+  packet.view = whole->GetView();
+  ProcessPacket(now, packet);
+}
+
+void PacketPath::ProcessPacket(Time now, TransitPacket& packet) {
+  if (packet.IsOutbound()) {
+    ProcessOutbound(now, packet, sessions_.FindByFlow(packet.GetFlow()));
+  } else {
+    ProcessInbound(now, packet);
+  }
+}
+
+void PacketPath::ProcessOutbound(Time now, TransitPacket& packet, nat::Session* session) {
+  // A VM that has taken over an inside address cannot use its predecessor's session.
+  const bool is_of_other_vm = session != nullptr && session->vm != packet.header.vm;
+  if (session == nullptr || (is_of_other_vm && !packet.CanOpenSession())) {
+    ContinueLookup(now, packet);
+    return;
+  }
+  if (session->status == nat::SessionStatus::kLive) {
+    if (is_of_other_vm || session->IsReopenedBy(packet.view)) sessions_.Delete(*session);
+  } else if (session->status == nat::SessionStatus::kUnconfirmed && !is_of_other_vm) {
+    nat::SessionTable::ConfirmByPacket(*session, packet.view, packet.direction);
+  }
+  if (session->status != nat::SessionStatus::kLive) {
+    QueueForSession(now, packet, *session);
+    return;
+  }
+  session->router_hint = ToNumber(packet.header.ingress);
+  sessions_.TrackPacket(now, *session, packet.view, packet.direction);
+  emitter_.TranslateOutbound(packet, *session);
+}
+
+void PacketPath::ProcessInbound(Time now, TransitPacket& packet) {
+  nat::Session* session = sessions_.FindByReply(packet.view);
+  if (session == nullptr) {
+    context_.drops.Add(Drop::kInboundWithoutSession);
+    return;
+  }
+  packet.header.tenant = session->tenant;
+  if (session->status == nat::SessionStatus::kUnconfirmed) {
+    nat::SessionTable::ConfirmByPacket(*session, packet.view, packet.direction);
+  }
+  if (session->status == nat::SessionStatus::kUnconfirmed) {
+    QueueForSession(now, packet, *session);
+  } else if (session->status != nat::SessionStatus::kLive) {
+    context_.drops.Add(Drop::kInboundWithoutSession);
+  } else if (nat::IsTtlExpired(packet.view)) {
+    emitter_.AnswerExpiredTtl(now, packet);
+  } else {
+    sessions_.TrackPacket(now, *session, packet.view, packet.direction);
+    if (!DelayForHandshake(now, packet, *session)) emitter_.TranslateInbound(packet, *session);
+  }
+}
+
+bool PacketPath::DelayForHandshake(Time now, const TransitPacket& packet,
+                                   const nat::Session& session) {
+  const bool needs_commit = packet.view.HasTcpFlag(packet::tcp::kSyn) && !is_log_stalled_ &&
+                            table_.GetLastRecordIndex() > log_.GetCommitIndex();
+  if (!needs_commit && handshakes_.empty()) return false;
+  const QueueKey key{WaitCause::kHandshakeCommit, sessions_.GetId(session)};
+  // With Fast Open, data follows the SYN-ACK at once and must not overtake it.
+  const bool is_first = queues_.GetCount(key) == 0;
+  if (is_first && !needs_commit) return false;
+  if (!queues_.PushPacket(now, key, packet)) {
+    context_.drops.Add(Drop::kWaitQueueFull);
+  } else if (is_first) {
+    handshakes_.push_back(
+        {key.id, table_.GetLastRecordIndex(), now + context_.settings.handshake_commit_timeout});
+  }
+  return true;
+}
+
+void PacketPath::ContinueLookup(Time now, TransitPacket& packet) {
+  const MapVersion local_version = placement::GetVersion(context_.map);
+  if (packet.IsRelayed()) {
+    RaiseVersionFloor(packet.header.map_version);
+  } else if (packet.header.map_version > local_version) {
+    // Only a hint: a host must not be able to stop admission by claiming a version.
+    context_.output.RequestMap(local_version + 1);
+  }
+
+  const LookupStep step =
+      PlanLookupStep(context_.id, context_.map.get(), table_.GetVersionFloor(), packet);
+  if (step.is_restart) context_.activity.Add(Activity::kLookupRestarted);
+  if (step.is_repetition) context_.activity.Add(Activity::kLookupRepeated);
+  TransitPacket relayed{.view = packet.view, .header = step.next_header};
+  switch (step.action) {
+    case LookupAction::kRelay:
+      return emitter_.RelayPacket(relayed);
+    case LookupAction::kRelayAfterBarrier:
+      return QueuePacket(now, {WaitCause::kRelayBarrier}, relayed, log_.AppendBarrier());
+    case LookupAction::kRelayAfterOptionalBarrier:
+      if (!log_.HasBuddy()) return RelayUnconfirmed(relayed);
+      return QueuePacket(now, {WaitCause::kOptionalRelayBarrier}, relayed, log_.AppendBarrier());
+    case LookupAction::kWaitForMap:
+      return QueuePacket(now, {WaitCause::kMap}, packet);
+    case LookupAction::kAdmit:
+      return admission_.AdmitPacket(now, packet);
+    case LookupAction::kResetAfterBarrier:
+      return QueuePacket(now, {WaitCause::kResetBarrier}, packet, log_.AppendBarrier());
+    case LookupAction::kDropWithoutSession:
+      return context_.drops.Add(Drop::kOutboundWithoutSession);
+    case LookupAction::kDropAtHopLimit:
+      return context_.drops.Add(Drop::kLookupHopLimit);
+  }
+}
+
+}  // namespace shardnat::slice

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <deque>
+#include <span>
+
+#include "absl/container/flat_hash_set.h"
+#include "slice/admission.h"
+#include "slice/emitter.h"
+#include "slice/holder_release.h"
+#include "slice/replicated_table.h"
+#include "slice/wait_queues.h"
+
+namespace shardnat::slice {
+
+// The owner's side of a slice, which exists for one epoch. It takes each packet to its session, to
+// the next slice of its lookup or to admission, and resumes packets when what they wait for occurs.
+class PacketPath final : private SessionObserver, private PacketProcessor {
+ public:
+  // Starts the ownership of `table`.
+  PacketPath(Time now, Epoch epoch, replication::OwnershipCause cause, SliceContext& context,
+             ReplicatedTable& table, replication::Log& log);
+  PacketPath(const PacketPath&) = delete;
+  PacketPath& operator=(const PacketPath&) = delete;
+
+  // Returns the waiting packets to the worker and ends the ownership. It must be the last call.
+  void StopOwning(Time now);
+
+  void HandleMapChange();
+  void HandleFrames(Time now, std::span<const wire::Frame> frames);
+  void HandleCommit(Time now, replication::LogIndex commit_index);
+  Time Poll(Time now, InputState input_state);
+
+  Admission& admission() { return admission_; }
+  const WaitQueues& queues() const { return queues_; }
+
+ private:
+  // A SYN-ACK that waits for the commit of `log_index`.
+  struct Handshake {
+    nat::SessionId session_id;
+    replication::LogIndex log_index;
+    Time deadline;
+  };
+
+  // Defined in packet_path.cc: a packet's way from its frame to its session.
+  void HandleBatch(Time now, std::span<const wire::Frame> frames);
+  // Returns true if `frame` holds a packet or fragment to process. Otherwise consumes it.
+  bool DecodeFrame(Time now, const wire::Frame& frame, TransitPacket& packet);
+  void HandleSliceMessage(Time now, const wire::Frame& frame);
+  void HandleFragment(Time now, TransitPacket& packet);
+  void ProcessPacket(Time now, TransitPacket& packet) override;
+  void ProcessOutbound(Time now, TransitPacket& packet, nat::Session* session);
+  void ProcessInbound(Time now, TransitPacket& packet);
+  // Returns true if it has queued or dropped the inbound `packet`.
+  bool DelayForHandshake(Time now, const TransitPacket& packet, const nat::Session& session);
+  void ContinueLookup(Time now, TransitPacket& packet);
+  void RaiseVersionFloor(MapVersion version);
+  bool HasCurrentMap() const;
+
+  // Defined in packet_path_waiting.cc: the start and the end of each wait.
+  void QueuePacket(Time now, QueueKey key, const TransitPacket& packet,
+                   replication::LogIndex barrier = 0);
+  void QueueForSession(Time now, const TransitPacket& packet, const nat::Session& session);
+  void HandleSessionConfirmed(Time now, nat::Session& session) override;
+  void HandleSessionRemoved(Time now, nat::SessionId id, TenantId tenant) override;
+  void ReleaseFrontHandshake();
+  void ReleaseBarriers(Time now, replication::LogIndex commit_index);
+  void RelayUnconfirmed(TransitPacket& packet);
+  // Without a lease every packet counts as expired.
+  void DiscardExpiredPackets(Time now);
+  void DiscardPacketsUpTo(Time now, Time last_start_time);
+  // Each returns the time of its next call.
+  Time ResumeMapWaiters(Time now);
+  Time EndOptionalWaits(Time now);
+
+  SliceContext& context_;
+  ReplicatedTable& table_;
+  nat::SessionTable& sessions_;
+  replication::Log& log_;
+  WaitQueues queues_;
+  Emitter emitter_;
+  Admission admission_;
+  HolderRelease holder_release_;
+
+  std::deque<Handshake> handshakes_;
+  // A SYN-ACK has timed out since the last commit, so the next ones do not wait.
+  bool is_log_stalled_ = false;
+  // Pending sessions whose first packet was refused. They are deleted unless a retry arrives.
+  absl::flat_hash_set<nat::SessionId> refused_session_ids_;
+};
+
+}  // namespace shardnat::slice

@@ -1,0 +1,148 @@
+// The members of PacketPath that start and end a packet's wait.
+
+#include <algorithm>
+
+#include "slice/lookup.h"
+#include "slice/packet_path.h"
+
+namespace shardnat::slice {
+namespace {
+
+constexpr int kMaxMapWaitersPerPoll = 512;
+
+// Not for kAdmission, whose reason varies.
+Refusal GetRefusalReason(WaitCause cause) {
+  return cause == WaitCause::kMap ? Refusal::kMapUnavailable : Refusal::kBuddyUnreachable;
+}
+
+}  // namespace
+
+void PacketPath::QueuePacket(Time now, QueueKey key, const TransitPacket& packet,
+                             replication::LogIndex barrier) {
+  if (!queues_.PushPacket(now, key, packet, barrier)) {
+    emitter_.AbandonPacket(now, packet, GetRefusalReason(key.cause), Drop::kWaitQueueFull);
+  }
+}
+
+void PacketPath::QueueForSession(Time now, const TransitPacket& packet,
+                                 const nat::Session& session) {
+  QueuePacket(now, {WaitCause::kSessionCommit, sessions_.GetId(session)}, packet);
+}
+
+void PacketPath::HandleCommit(Time now, replication::LogIndex commit_index) {
+  DiscardExpiredPackets(now);
+  is_log_stalled_ = false;
+  while (!handshakes_.empty() && handshakes_.front().log_index <= commit_index) {
+    ReleaseFrontHandshake();
+  }
+  sessions_.HandleCommit(now, commit_index);
+  ReleaseBarriers(now, commit_index);
+}
+
+void PacketPath::HandleSessionConfirmed(Time now, nat::Session& session) {
+  const QueueKey key{WaitCause::kSessionCommit, sessions_.GetId(session)};
+  if (refused_session_ids_.erase(key.id) > 0 && queues_.GetCount(key) == 0) {
+    sessions_.Delete(session);
+    return;
+  }
+  queues_.PopAllPackets(key, [&](TransitPacket& packet) { ProcessPacket(now, packet); });
+}
+
+void PacketPath::HandleSessionRemoved(Time now, nat::SessionId id, TenantId tenant) {
+  admission_.quotas().RecordEndedSession(tenant);
+  queues_.PopAllPackets({WaitCause::kSessionCommit, id},
+                        [&](TransitPacket& packet) { ProcessPacket(now, packet); });
+}
+
+void PacketPath::ReleaseFrontHandshake() {
+  const QueueKey key{WaitCause::kHandshakeCommit, handshakes_.front().session_id};
+  handshakes_.pop_front();
+  queues_.PopAllPackets(key, [&](TransitPacket& packet) {
+    const nat::Session* session = sessions_.FindByReply(packet.view);
+    if (session != nullptr && session->status == nat::SessionStatus::kLive) {
+      emitter_.TranslateInbound(packet, *session);
+    } else {
+      context_.drops.Add(Drop::kInboundWithoutSession);
+    }
+  });
+}
+
+void PacketPath::ReleaseBarriers(Time now, replication::LogIndex commit_index) {
+  for (const WaitCause cause :
+       {WaitCause::kRelayBarrier, WaitCause::kOptionalRelayBarrier, WaitCause::kResetBarrier}) {
+    while (const WaitingPacket* front = queues_.GetFront({cause})) {
+      if (front->barrier > commit_index) break;
+      queues_.PopPacket({cause}, [&](TransitPacket& packet) {
+        if (cause == WaitCause::kResetBarrier) {
+          emitter_.AnswerWithReset(now, packet);
+        } else {
+          emitter_.RelayPacket(packet);
+        }
+      });
+    }
+  }
+}
+
+void PacketPath::RelayUnconfirmed(TransitPacket& packet) {
+  packet.header.flags |= kHasUnconfirmedMiss;
+  emitter_.RelayPacket(packet);
+}
+
+Time PacketPath::EndOptionalWaits(Time now) {
+  while (!handshakes_.empty() && handshakes_.front().deadline <= now) {
+    is_log_stalled_ = true;
+    context_.activity.Add(Activity::kUncommittedHandshakeDelivered);
+    ReleaseFrontHandshake();
+  }
+  const Time handshake_deadline = handshakes_.empty() ? kNever : handshakes_.front().deadline;
+
+  while (const WaitingPacket* front = queues_.GetFront({WaitCause::kOptionalRelayBarrier})) {
+    const Time deadline = front->start_time + context_.settings.optional_barrier_timeout;
+    if (deadline > now) return std::min(deadline, handshake_deadline);
+    queues_.PopPacket(front->key, [&](TransitPacket& packet) { RelayUnconfirmed(packet); });
+  }
+  return handshake_deadline;
+}
+
+Time PacketPath::ResumeMapWaiters(Time now) {
+  const QueueKey key{WaitCause::kMap};
+  for (int count = 0; count < kMaxMapWaitersPerPoll; ++count) {
+    if (queues_.GetCount(key) == 0) return kNever;
+    queues_.PopPacket(key, [&](TransitPacket& packet) { ProcessPacket(now, packet); });
+  }
+  return now;
+}
+
+void PacketPath::DiscardExpiredPackets(Time now) {
+  if (queues_.GetTotalCount() == 0) return;
+  DiscardPacketsUpTo(
+      now, context_.output.HasLease(now) ? now - context_.settings.first_packet_timeout : now);
+}
+
+void PacketPath::DiscardPacketsUpTo(Time now, Time last_start_time) {
+  while (const WaitingPacket* oldest = queues_.GetOldest()) {
+    if (oldest->start_time > last_start_time) break;
+    const QueueKey key = oldest->key;
+    if (key.cause == WaitCause::kSessionCommit &&
+        sessions_.GetSession(key.id)->status == nat::SessionStatus::kPending) {
+      refused_session_ids_.insert(key.id);
+    }
+    queues_.PopPacket(key, [&](TransitPacket& packet) {
+      if (key.cause == WaitCause::kAdmission) {
+        admission_.RefuseExpiredPacket(now, packet);
+      } else {
+        emitter_.AbandonPacket(now, packet, GetRefusalReason(key.cause), Drop::kWaitTimeout);
+      }
+    });
+  }
+}
+
+void PacketPath::StopOwning(Time now) {
+  DiscardPacketsUpTo(now, now - context_.settings.first_packet_timeout);
+  while (const WaitingPacket* oldest = queues_.GetOldest()) {
+    queues_.PopPacket(oldest->key, [&](TransitPacket& packet) { emitter_.ReturnPacket(packet); });
+  }
+  table_.StopOwning();
+}
+
+}  // namespace shardnat::slice

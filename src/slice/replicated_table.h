@@ -1,0 +1,57 @@
+#pragma once
+
+#include <memory>
+
+#include "nat/session_table.h"
+#include "replication/replicated_state.h"
+
+namespace shardnat::slice {
+
+// Learns of the commits that waiting packets depend on. Both methods may modify the table.
+class SessionObserver {
+ public:
+  virtual ~SessionObserver() = default;
+  virtual void HandleSessionConfirmed(Time now, nat::Session& session) = 0;
+  virtual void HandleSessionRemoved(Time now, nat::SessionId id, TenantId tenant) = 0;
+};
+
+// Everything that a slice's log replicates: the session table and the version floor, which is the
+// highest map version that any owner has acted on.
+class ReplicatedTable : private nat::SessionTable::Delegate {
+ public:
+  ReplicatedTable(const nat::Settings& settings, Ipv4Prefix prefix, Random random, Time now,
+                  nat::FlowEventSink* flow_events);
+
+  nat::SessionTable& sessions() { return sessions_; }
+  const nat::SessionTable& sessions() const { return sessions_; }
+  MapVersion GetVersionFloor() const { return version_floor_; }
+
+  // As buddy or learner. `bytes` are a log record or a snapshot chunk.
+  absl::Status ApplyRecord(Time now, Bytes bytes);
+
+  // See nat::SessionTable::StartOwning(). `log` and `observer` must stay valid until StopOwning().
+  void StartOwning(Time now, bool may_have_unlogged_handshakes, Duration previous_lease,
+                   replication::Log& log, SessionObserver& observer);
+
+  // As owner.
+  void StopOwning();
+  // Has no effect unless `version` exceeds the floor.
+  void RaiseVersionFloor(MapVersion version);
+  // The index of the last record that this owner appended, or 0.
+  replication::LogIndex GetLastRecordIndex() const { return last_record_index_; }
+  std::unique_ptr<replication::SnapshotReader> StartSnapshot() const;
+
+ private:
+  uint64_t AppendRecord(Bytes record) override;
+  void HandleSessionAdded(const nat::Session& /*session*/) override {}
+  void HandleSessionConfirmed(Time now, nat::Session& session) override;
+  void HandleSessionRemoved(Time now, nat::SessionId id, const nat::Session& session) override;
+
+  nat::SessionTable sessions_;
+  MapVersion version_floor_ = 0;
+  replication::Log* log_ = nullptr;
+  SessionObserver* observer_ = nullptr;
+  replication::LogIndex last_record_index_ = 0;
+};
+
+}  // namespace shardnat::slice

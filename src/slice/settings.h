@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+
+#include "absl/status/status.h"
+#include "nat/settings.h"
+#include "packet/reassembler.h"
+#include "quota/quota_manager.h"
+
+namespace shardnat::slice {
+
+struct Settings {
+  nat::Settings nat;
+  quota::QuotaSettings quota;
+  packet::ReassemblerSettings reassembly;
+
+  // How long a packet waits for each of the buddy, a grant and a map. It is shorter than TCP's
+  // initial retransmission timeout.
+  Duration first_packet_timeout = 900ms;
+  // How long a SYN-ACK waits for the commit of its Update before it is delivered without one. A new
+  // owner whose log may lag by over half of this treats opening sessions as established.
+  Duration handshake_commit_timeout = 500ms;
+  // How long a previous holder delays a packet that may belong to an established flow for a
+  // barrier.
+  Duration optional_barrier_timeout = 10ms;
+  // The interval between a previous holder's searches for buckets in which it has no session left.
+  Duration release_scan_interval = 1s;
+  // After the worker's input has been backlogged for this long, new flows yield to established
+  // ones.
+  Duration overload_threshold = 10ms;
+
+  // The memory of one slice's waiting packets. One tenant can use at most half of it.
+  size_t max_waiting_bytes = 8 << 20;
+  // The RSTs and ICMP errors that one slice originates for one tenant.
+  uint32_t max_responses_per_second = 10'000;
+};
+
+absl::Status ValidateSettings(const Settings& settings);
+
+}  // namespace shardnat::slice

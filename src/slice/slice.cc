@@ -1,0 +1,165 @@
+#include "slice/slice.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "slice/packet_path.h"
+#include "slice/session_query.h"
+
+namespace shardnat::slice {
+
+Slice::Slice(SliceId id, Ipv4Prefix prefix, const Settings& settings, Duration lease, Random random,
+             Time now, SliceOutput& output, nat::FlowEventSink* flow_events)
+    : random_(std::move(random)),
+      flow_events_(flow_events),
+      context_{.id = id,
+               .prefix = prefix,
+               .settings = settings,
+               .lease = lease,
+               .output = output,
+               .translator = nat::Translator(settings.nat, random_),
+               .outbound_reassembler = packet::Reassembler(settings.reassembly),
+               .inbound_reassembler = packet::Reassembler(settings.reassembly)},
+      last_poll_time_(now),
+      table_(CreateTable(now)) {}
+
+Slice::~Slice() = default;
+
+std::unique_ptr<ReplicatedTable> Slice::CreateTable(Time now) {
+  return std::make_unique<ReplicatedTable>(context_.settings.nat, context_.prefix, random_.Fork(),
+                                           now, flow_events_);
+}
+
+void Slice::SetMap(const placement::MapPointer& map) {
+  if (!map || map == context_.map || map->version() < placement::GetVersion(context_.map)) return;
+  context_.map = map;
+  if (packet_path_) packet_path_->HandleMapChange();
+}
+
+void Slice::SetTenants(const TenantTable& tenants) {
+  if (tenants.SharesStorageWith(tenants_)) return;
+  tenants_ = tenants;
+  ApplyTenantPolicy();
+}
+
+void Slice::SetDefaultTimeouts(const nat::IdleTimeouts& timeouts) {
+  context_.settings.nat.timeouts = timeouts;
+  ApplyTenantPolicy();
+}
+
+void Slice::ApplyTenantPolicy() {
+  if (!packet_path_) return;
+  table_->sessions().SetTimeoutPolicy(BuildTimeoutPolicy(context_.settings.nat.timeouts, tenants_));
+  packet_path_->admission().quotas().SetLimits(CollectLimits(tenants_));
+}
+
+Time Slice::Poll(Time now, InputState input_state) {
+  last_poll_time_ = now;
+  return std::min(
+      {packet_path_ ? packet_path_->Poll(now, input_state) : table_->sessions().Poll(now),
+       context_.outbound_reassembler.Poll(now), context_.inbound_reassembler.Poll(now)});
+}
+
+void Slice::ReportSynchronized(Time now) { table_->sessions().ReportSynchronized(now); }
+
+void Slice::HandleFrames(Time now, std::span<const wire::Frame> frames) {
+  SHARDNAT_CHECK(packet_path_);
+  packet_path_->HandleFrames(now, frames);
+}
+
+Time Slice::GetOldestHeldArrival() const {
+  const WaitingPacket* oldest = packet_path_ ? packet_path_->queues().GetOldest() : nullptr;
+  return oldest == nullptr ? kNever : oldest->start_time;
+}
+
+uint32_t Slice::GetSessionCount() const { return table_->sessions().GetSessionCount(); }
+
+SliceStatus Slice::GetStatus() const {
+  SliceStatus status{
+      .session_count = GetSessionCount(),
+      .pending_session_count = table_->sessions().GetPendingCount(),
+      .waiting_packet_count = packet_path_ ? packet_path_->queues().GetTotalCount() : 0,
+      .ports = table_->sessions().GetPortUsage(),
+      .version_floor = table_->GetVersionFloor()};
+  context_.refusals.GetTotals().AddTo(status.refusals);
+  context_.drops.AddTo(status.drops);
+  context_.outbound_reassembler.GetDropCounters().AddTo(status.drops);
+  context_.inbound_reassembler.GetDropCounters().AddTo(status.drops);
+  context_.activity.AddTo(status.activity);
+  return status;
+}
+
+SessionPage Slice::ListSessions(Time now, const SessionFilter& filter,
+                                nat::SessionId cursor) const {
+  return ReadSessionPage(now, table_->sessions(), filter, cursor);
+}
+
+std::vector<TenantStatus> Slice::ListTenants() const {
+  std::vector<TenantId> ids = context_.refusals.ListTenants();
+  std::sort(ids.begin(), ids.end());
+  ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
+  std::vector<TenantStatus> tenants;
+  tenants.reserve(ids.size());
+  for (const TenantId id : ids) tenants.push_back(GetTenantStatus(id));
+  return tenants;
+}
+
+TenantStatus Slice::GetTenantStatus(TenantId tenant) const {
+  TenantStatus status{.tenant = tenant, .ports = table_->sessions().GetTenantUsage(tenant)};
+  context_.refusals.FillTenantStatus(status);
+  return status;
+}
+
+FlowTrace Slice::TraceFlow(Time now, const packet::FlowKey& flow) const {
+  if (const nat::Session* session = table_->sessions().FindByFlow(flow)) {
+    return {.session = DescribeSession(now, table_->sessions(), *session)};
+  }
+  if (!packet_path_) return {};
+  const MapVersion version = placement::GetVersion(context_.map);
+  if (version < table_->GetVersionFloor()) {
+    return {.refusal = Refusal::kMapUnavailable,
+            .explanation = fmt::format("the slice has map version {} and waits for version {}",
+                                       version, table_->GetVersionFloor())};
+  }
+  return packet_path_->admission().TraceNewFlow(now, flow);
+}
+
+void Slice::StartOwning(Time now, Epoch epoch, replication::OwnershipCause cause,
+                        replication::Log& log) {
+  packet_path_ = std::make_unique<PacketPath>(now, epoch, cause, context_, *table_, log);
+  if (cause == replication::OwnershipCause::kReset) table_->sessions().QuarantineAllPorts(now);
+  ApplyTenantPolicy();
+}
+
+void Slice::HandleCommit(Time now, replication::LogIndex commit_index) {
+  packet_path_->HandleCommit(now, commit_index);
+}
+
+std::unique_ptr<replication::SnapshotReader> Slice::StartSnapshot() {
+  return table_->StartSnapshot();
+}
+
+void Slice::StopOwning(Time now) {
+  packet_path_->StopOwning(now);
+  packet_path_.reset();
+}
+
+absl::Status Slice::ApplyRecord(Time now, Bytes record) {
+  return (staging_table_ ? staging_table_ : table_)->ApplyRecord(now, record);
+}
+
+void Slice::StartStaging(Time now) { staging_table_ = CreateTable(now); }
+
+absl::Status Slice::ApplySnapshotChunk(Time now, Bytes chunk) {
+  return staging_table_->ApplyRecord(now, chunk);
+}
+
+void Slice::InstallStaging(Time /*now*/) { table_ = std::move(staging_table_); }
+
+void Slice::DiscardStaging() { staging_table_.reset(); }
+
+void Slice::Clear() { table_ = CreateTable(last_poll_time_); }
+
+}  // namespace shardnat::slice

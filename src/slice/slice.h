@@ -1,0 +1,88 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "base/node_core.h"
+#include "base/random.h"
+#include "nat/flow_event.h"
+#include "replication/replicated_state.h"
+#include "slice/slice_context.h"
+#include "slice/slice_status.h"
+#include "slice/tenant_policy.h"
+
+namespace shardnat::slice {
+
+class PacketPath;
+class ReplicatedTable;
+
+// One replica of a slice: its sessions in every role, and its packet path while it is the owner.
+// A replication::Replica changes the role through the ReplicatedState interface.
+class Slice final : public replication::ReplicatedState {
+ public:
+  // `settings` must be valid, and `lease` is the duration of an owner's lease. `output` and
+  // `flow_events`, which may be null, must outlive the slice.
+  Slice(SliceId id, Ipv4Prefix prefix, const Settings& settings, Duration lease, Random random,
+        Time now, SliceOutput& output, nat::FlowEventSink* flow_events);
+  ~Slice() override;
+
+  // In every role. The first two are cheap if nothing has changed.
+
+  // Ignores a null `map` and one with an older version than the current one.
+  void SetMap(const placement::MapPointer& map);
+  void SetTenants(const TenantTable& tenants);
+  // Applies to existing sessions too. `timeouts` must be valid.
+  void SetDefaultTimeouts(const nat::IdleTimeouts& timeouts);
+
+  // Call it in each iteration, after the input and before the replica sends its log. Returns the
+  // time of the next call.
+  Time Poll(Time now, InputState input_state);
+  // See nat::SessionTable::ReportSynchronized().
+  void ReportSynchronized(Time now);
+
+  // Only as an owner with a lease. Takes outbound, lookup, inbound and slice message frames, and
+  // may modify their bytes. Larger batches cost less per frame.
+  void HandleFrames(Time now, std::span<const wire::Frame> frames);
+
+  // When the packet that has waited longest began to wait, or kNever.
+  Time GetOldestHeldArrival() const;
+
+  // Queries, in every role.
+  uint32_t GetSessionCount() const;
+  SliceStatus GetStatus() const;
+  // See ReadSessionPage().
+  SessionPage ListSessions(Time now, const SessionFilter& filter, nat::SessionId cursor) const;
+  // The tenants that hold a port or have had a refusal, sorted by id.
+  std::vector<TenantStatus> ListTenants() const;
+  TenantStatus GetTenantStatus(TenantId tenant) const;
+  // Predicts a refusal only as owner.
+  FlowTrace TraceFlow(Time now, const packet::FlowKey& flow) const;
+
+  void StartOwning(Time now, Epoch epoch, replication::OwnershipCause cause,
+                   replication::Log& log) override;
+  void HandleCommit(Time now, replication::LogIndex commit_index) override;
+  std::unique_ptr<replication::SnapshotReader> StartSnapshot() override;
+  void StopOwning(Time now) override;
+  absl::Status ApplyRecord(Time now, Bytes record) override;
+  void StartStaging(Time now) override;
+  absl::Status ApplySnapshotChunk(Time now, Bytes chunk) override;
+  void InstallStaging(Time now) override;
+  void DiscardStaging() override;
+  void Clear() override;
+
+ private:
+  std::unique_ptr<ReplicatedTable> CreateTable(Time now);
+  void ApplyTenantPolicy();
+
+  Random random_;
+  nat::FlowEventSink* flow_events_;
+  SliceContext context_;
+  TenantTable tenants_;
+  Time last_poll_time_;
+  std::unique_ptr<ReplicatedTable> table_;
+  std::unique_ptr<ReplicatedTable> staging_table_;  // Null unless a snapshot is arriving.
+  std::unique_ptr<PacketPath> packet_path_;         // Null unless this replica is the owner.
+};
+
+}  // namespace shardnat::slice

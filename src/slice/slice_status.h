@@ -1,0 +1,76 @@
+#pragma once
+
+// The results of a slice's read-only queries.
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/counters.h"
+#include "nat/port_allocator.h"
+#include "nat/session.h"
+#include "slice/counter_names.h"
+
+namespace shardnat::slice {
+
+// The counters cover the lifetime of the Slice object, in all roles.
+struct SliceStatus {
+  uint32_t session_count = 0;  // Includes those with an uncommitted Create or Delete.
+  uint32_t pending_session_count = 0;
+  size_t waiting_packet_count = 0;
+  nat::PortUsage ports;
+  MapVersion version_floor = 0;  // The highest map version that the slice has seen.
+  CounterMap refusals;
+  CounterMap drops;
+  CounterMap activity;
+};
+
+struct SessionInfo {
+  packet::FlowKey flow;
+  VmId vm{};
+  Endpoint public_endpoint;
+  std::string_view state;  // See nat::GetStateName().
+  Duration age{};
+  Duration idle_duration{};  // Meaningful only on the owner.
+  Duration idle_timeout{};
+};
+
+// A session matches if it has every value that is present.
+struct SessionFilter {
+  std::optional<TenantId> tenant;
+  std::optional<Ipv4Address> inside_address;
+  std::optional<Ipv4Address> remote_address;
+  std::optional<Endpoint> public_endpoint;
+};
+
+struct SessionPage {
+  std::vector<SessionInfo> sessions;  // May be empty before the last page.
+  std::optional<nat::SessionId> next_cursor;
+};
+
+// A source, destination and reason that account for many of a tenant's refusals.
+struct RefusalSource {
+  Ipv4Address inside_address;
+  Endpoint remote;
+  Refusal reason = Refusal::kCount;
+  uint64_t packet_count = 0;  // A lower bound.
+};
+
+struct TenantStatus {
+  TenantId tenant{};
+  nat::TenantUsage ports;  // `bound_count` is the number of sessions.
+  Counters<Refusal> refusals;
+  std::vector<RefusalSource> refusal_sources;
+};
+
+// What would happen to a flow's next packet on one slice.
+struct FlowTrace {
+  std::optional<SessionInfo> session;
+  // The following assume that there is no session and that this slice is the flow's home.
+  std::optional<Refusal> refusal;
+  std::string explanation;   // Of `refusal`.
+  bool needs_grant = false;  // The tenant's ledger would decide.
+};
+
+}  // namespace shardnat::slice

@@ -1,0 +1,23 @@
+#pragma once
+
+// Converts the store's tenant records to the forms that the table and the quotas use.
+
+#include "nat/settings.h"
+#include "quota/quota_manager.h"
+#include "store/cluster_state.h"
+
+namespace shardnat::slice {
+
+using TenantTable = store::RecordTable<store::TenantRecord>;
+
+nat::IdleTimeouts ApplyTimeoutOverrides(nat::IdleTimeouts defaults,
+                                        const store::TenantSettings& overrides);
+
+// A tenant whose timeouts are invalid gets `defaults`.
+nat::TimeoutPolicy BuildTimeoutPolicy(const nat::IdleTimeouts& defaults,
+                                      const TenantTable& tenants);
+
+// Omits the tenants that have no limit.
+quota::LimitsByTenant CollectLimits(const TenantTable& tenants);
+
+}  // namespace shardnat::slice

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "nat/tcp_tracker.h"
+#include "packet/packet_view.h"
+#include "wire/frame.h"
+
+namespace shardnat::slice {
+
+// A valid, untranslated packet in writable memory, with what its frame said about it.
+struct TransitPacket {
+  packet::PacketView view;
+  // The `hop_count` of a packet that came directly from its host is 0, and its `map_version` is
+  // then the host's unverified claim. For an inbound packet only `tenant` is set, once it is known.
+  wire::LookupHeader header;
+  nat::Direction direction = nat::Direction::kOutbound;
+
+  bool IsOutbound() const { return direction == nat::Direction::kOutbound; }
+  bool IsRelayed() const { return header.hop_count > 0; }
+  bool CanOpenSession() const { return IsOutbound() && view.CanOpenSession(); }
+  // For an outbound packet.
+  packet::FlowKey GetFlow() const { return view.GetOutboundFlow(header.tenant); }
+  MutableBytes GetMutableBytes() const {
+    return {const_cast<uint8_t*>(view.bytes.data()), view.bytes.size()};
+  }
+};
+
+}  // namespace shardnat::slice

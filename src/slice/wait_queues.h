@@ -1,0 +1,113 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <utility>
+
+#include "absl/container/flat_hash_map.h"
+#include "absl/container/inlined_vector.h"
+#include "replication/replicated_state.h"
+#include "slice/transit_packet.h"
+
+namespace shardnat::slice {
+
+// What the packets of a queue wait for.
+enum class WaitCause : uint32_t {
+  kSessionCommit,    // One queue for each session that is not live.
+  kHandshakeCommit,  // One queue for each session: a SYN-ACK and the replies behind it.
+  kAdmission,        // One queue for each tenant.
+  kMap,
+  kRelayBarrier,
+  kOptionalRelayBarrier,
+  kResetBarrier,
+};
+
+struct QueueKey {
+  WaitCause cause = WaitCause::kMap;
+  uint32_t id = 0;  // The session or tenant, if `cause` has a queue for each.
+
+  bool operator==(const QueueKey&) const = default;
+  template <typename Hash>
+  friend Hash AbslHashValue(Hash hash, QueueKey key) {
+    return Hash::combine(std::move(hash), uint64_t{ToNumber(key.cause)} << 32 | key.id);
+  }
+};
+
+struct WaitingPacket {
+  TransitPacket packet;
+  QueueKey key;
+  Time start_time;
+  replication::LogIndex barrier = 0;
+};
+
+// FIFO queues of packet copies under one memory limit. A tenant may add a packet only while it uses
+// less memory than remains free, so a tenant with few waiting packets finds room during any flood.
+class WaitQueues {
+ public:
+  explicit WaitQueues(size_t max_byte_count) : free_byte_count_(max_byte_count) {}
+
+  bool HasRoomFor(const TransitPacket& packet) const;
+  // Returns false, and adds nothing, unless HasRoomFor(packet).
+  bool PushPacket(Time now, QueueKey key, const TransitPacket& packet,
+                  replication::LogIndex barrier = 0);
+
+  size_t GetTotalCount() const { return total_count_; }
+  uint32_t GetCount(QueueKey key) const;
+  // These two return null if there is no packet. The oldest packet is the front of its queue.
+  const WaitingPacket* GetFront(QueueKey key) const;
+  const WaitingPacket* GetOldest() const { return oldest_; }
+
+  // Removes the front of the non-empty queue `key` and calls `handle(TransitPacket&)`, which may
+  // modify any queue.
+  template <typename Handler>
+  void PopPacket(QueueKey key, Handler handle) {
+    Node& node = UnlinkFront(key);
+    handle(node.packet);
+    FreeNode(node);
+  }
+
+  // The same for every packet that is in the queue now, which is empty before the first call.
+  template <typename Handler>
+  void PopAllPackets(QueueKey key, Handler handle) {
+    for (Node* next = UnlinkQueue(key); next != nullptr;) {
+      Node& node = *std::exchange(next, next->next);
+      handle(node.packet);
+      FreeNode(node);
+    }
+  }
+
+ private:
+  static constexpr size_t kInlineByteCount = 128;  // Enough for a SYN or a typical DNS query.
+
+  struct Node : WaitingPacket {
+    absl::InlinedVector<uint8_t, kInlineByteCount> bytes;
+    Node* next = nullptr;  // In its queue, or in the free list.
+    Node* older = nullptr;
+    Node* newer = nullptr;
+  };
+  struct Queue {
+    Node* front = nullptr;
+    Node* back = nullptr;
+    uint32_t count = 0;
+  };
+
+  static size_t GetChargedSize(const TransitPacket& packet) {
+    return sizeof(Node) + packet.view.bytes.size();
+  }
+  Node& UnlinkFront(QueueKey key);
+  Node* UnlinkQueue(QueueKey key);
+  // Removes `node` from the age list and from the accounting.
+  void DischargeNode(Node& node);
+  void FreeNode(Node& node);
+
+  std::deque<Node> nodes_;
+  Node* first_free_ = nullptr;
+  Node* oldest_ = nullptr;
+  Node* newest_ = nullptr;
+  absl::flat_hash_map<QueueKey, Queue> queues_;  // None is empty.
+  absl::flat_hash_map<TenantId, size_t> tenant_byte_counts_;
+  size_t free_byte_count_;
+  size_t total_count_ = 0;
+};
+
+}  // namespace shardnat::slice
