@@ -61,9 +61,9 @@ void Follower::HandleSegment(Time now, store::ReplicaId sender, const Segment& s
     synchronized_time_ = stream_->synchronized_time();
   }
   if (!status.ok()) {
-    ReportEvent(context_, Counter::kInvalidMessage, Event::Severity::kError, record,
-                fmt::format("cannot apply the log of {}: {}", ToString(sender.shard),
-                            std::string(status.message())));
+    ReportEvent(
+        context_, Counter::kInvalidMessage, Event::Severity::kError, record,
+        fmt::format("cannot apply the log of {}: {}", ToString(sender.shard), status.ToString()));
     stream_.reset();
     Send(sender.shard, Reject{segment.stream});
   }

@@ -59,8 +59,10 @@ std::optional<TableOrigin> Owner::Reconcile(Time now) {
   // The buddy acks this epoch until it gets the Resignation, as if neither knew of the swap yet.
   log_.StartClosing();
   handoff_deadline_ = std::min(handoff_deadline_, now + context_.settings.handoff_timeout);
-  if (now >= handoff_deadline_) return Stop(now, TableOrigin::kDeposed);
   if (log_.GetUncommittedCount() == 0) return Stop(now, TableOrigin::kHandedOff);
+  if (now >= handoff_deadline_ || log_.GetProtection(now) != Protection::kProtected) {
+    return Stop(now, TableOrigin::kAbortedHandoff);
+  }
   return std::nullopt;
 }
 
@@ -71,7 +73,7 @@ bool Owner::IsOwnHandoff(const store::SliceRecord& record) const {
 
 TableOrigin Owner::Stop(Time now, TableOrigin origin) {
   const store::SliceRecord& record = records_.record();
-  if (origin == TableOrigin::kDeposed && !record.removed) {
+  if (origin != TableOrigin::kHandedOff && !record.removed) {
     ReportEvent(context_, Counter::kDeposition, Event::Severity::kWarning, record,
                 fmt::format("{} has taken over, with {} log entries uncommitted here",
                             ToString(record.owner.shard), log_.GetUncommittedCount()));

@@ -1,0 +1,152 @@
+#include "replication/failure_detector.h"
+
+#include "replication/testing/replica_fixture.h"
+
+namespace shardnat::replication {
+namespace {
+
+using TakeoverTest = ReplicaFixture<4>;
+
+TEST_F(TakeoverTest, BuddyTakesOverFromACrashedOwnerAndGetsANewBuddy) {
+  SetLoad(true);
+  RunFor(100ms);
+  CrashShard(kShardA);
+  ASSERT_TRUE(RunUntil(kDetectionTime + 2 * kStep, [&] { return IsTranslating(kShardB); }));
+  EXPECT_EQ(GetState(kShardB).last_ownership().cause, OwnershipCause::kTakeover);
+  EXPECT_FALSE(GetState(kShardB).log()->CanAdmit());
+  EXPECT_LT(GetState(kShardB).log()->GetInheritedLag(), 70ms);
+  EXPECT_TRUE(RunUntilProtected(kShardB, kShardC, 20ms));
+}
+
+TEST_F(TakeoverTest, InheritedLagIncludesThePauseOfTheBuddy) {
+  CrashShard(kShardC);
+  CrashShard(kShardD);
+  GetFaults(kShardB).is_paused = true;
+  RunFor(2s);
+  CrashShard(kShardA);
+  GetFaults(kShardB) = {};
+  ASSERT_TRUE(RunUntil(1s, [&] { return IsTranslating(kShardB); }));
+  EXPECT_GT(GetState(kShardB).log()->GetInheritedLag(), 2s);
+}
+
+TEST_F(TakeoverTest, RestartOfTheOwnerNeedsNoDetectionTime) {
+  StartShard(kShardA);
+  EXPECT_TRUE(RunUntil(3 * kStep, [&] { return IsTranslating(kShardB); }));
+  EXPECT_EQ(GetState(kShardA).last_ownership().epoch, 0);
+}
+
+TEST_F(TakeoverTest, CutLinkToTheBuddyCausesNoTakeover) {
+  GetFaults(kShardB).unreachable_shards = {kShardA};
+  ASSERT_TRUE(RunUntilProtected(kShardA, kShardC));
+  RunFor(20s);
+  EXPECT_EQ(GetStoredRecord().epoch, 1);
+  EXPECT_EQ(FindReplica(kShardB), nullptr);
+  EXPECT_TRUE(GetState(kShardB).keys().empty());
+}
+
+TEST_F(TakeoverTest, BuddyRelaysButDoesNotTranslateWithoutASwap) {
+  GetFaults(kShardA).is_cut_from_routers = true;
+  GetFaults(kShardB).is_cut_from_store = true;
+  RunFor(1s);
+  EXPECT_EQ(FindReplica(kShardB)->GetDisposition(now()), Disposition::kRelay);
+  CrashShard(kShardA);
+  RunFor(1s);
+  EXPECT_EQ(FindReplica(kShardB)->GetDisposition(now()), Disposition::kHold);
+  GetFaults(kShardB) = {};
+  EXPECT_TRUE(RunUntilProtected(kShardB, kShardC));
+}
+
+TEST_F(TakeoverTest, BuddyAcksUntilItKnowsThatItsSwapApplied) {
+  GetFaults(kShardA) = {.is_cut_from_routers = true, .is_cut_from_store = true};
+  GetFaults(kShardB).loses_store_replies = true;
+  ASSERT_TRUE(RunUntil(1s, [&] { return GetCount(Counter::kUnknownOutcome) > 0; }));
+  ASSERT_EQ(GetStoredRecord().epoch, 2);
+  EXPECT_TRUE(CommitKey(kShardA));
+
+  DropMessages([](int, int receiver, const Message& message) {
+    return receiver == kShardA && !std::holds_alternative<Ack>(message);
+  });
+  GetFaults(kShardB) = {};
+  ASSERT_TRUE(RunUntil(1s, [&] { return IsTranslating(kShardB); }));
+  EXPECT_FALSE(CommitKey(kShardA, 1s));
+}
+
+TEST_F(TakeoverTest, DeposedOwnerKeepsItsTableUntilItsResyncHasFinished) {
+  DropMessages([](int sender, int, const Message& message) {
+    return sender == kShardB && std::holds_alternative<Segment>(message);
+  });
+  ApplySwap();
+  ASSERT_TRUE(RunUntil(1s, [&] { return GetState(kShardA).IsStaging(); }));
+  CrashShard(kShardB);
+  ASSERT_TRUE(RunUntilProtected(kShardA, kShardC));
+  EXPECT_EQ(GetState(kShardC).keys().size(), 10);
+  EXPECT_EQ(GetState(kShardA).log()->GetInheritedLag(), Duration::max());
+}
+
+using LeaseTest = ReplicaFixture<3>;
+
+TEST_F(LeaseTest, AcksRenewItWithoutTheStore) {
+  for (const int shard : {kShardA, kShardB, kShardC}) GetFaults(shard).is_cut_from_store = true;
+  EXPECT_FALSE(RunUntil(3 * kSettings.lease, [&] { return !IsTranslating(kShardA); }));
+  EXPECT_TRUE(CommitKey(kShardA));
+}
+
+TEST_F(LeaseTest, StoreRenewsItWithoutABuddy) {
+  CutFromOtherShards(kShardA);
+  EXPECT_FALSE(RunUntil(3 * kSettings.lease, [&] { return !IsTranslating(kShardA); }));
+  EXPECT_EQ(GetProtection(kShardA), Protection::kBuddyUnreachable);
+  EXPECT_FALSE(GetState(kShardA).log()->CanAdmit());
+}
+
+TEST_F(LeaseTest, OwnerWithdrawsBeforeItEnds) {
+  CutFromOtherShards(kShardA);
+  GetFaults(kShardB).unreachable_shards = {kShardA};
+  GetFaults(kShardA).is_cut_from_store = true;
+  ASSERT_TRUE(RunUntil(kSettings.lease, [&] { return !IsTranslating(kShardA); }));
+  EXPECT_TRUE(IsTranslating(kShardB));
+  EXPECT_EQ(GetCount(Counter::kLeaseExpiry), 1);
+}
+
+TEST_F(LeaseTest, AckThatWaitedThroughAPauseCommitsNothing) {
+  const KeySetState::Key key = InsertKey(kShardA);
+  RunFor(2 * kStep);
+  GetFaults(kShardA) = {.is_paused = true, .is_cut_from_store = true};
+  DropMessagesTo(kShardA);
+  RunFor(2 * kSettings.lease);
+  GetFaults(kShardA).is_paused = false;
+  RunFor(10ms);
+  EXPECT_FALSE(IsTranslating(kShardA));
+  EXPECT_FALSE(IsCommitted(key));
+}
+
+using ResetTest = ReplicaFixture<4>;
+
+TEST_F(ResetTest, FollowsTheRestartOfBothReplicas) {
+  StartShard(kShardA);
+  StartShard(kShardB);
+  ASSERT_TRUE(RunUntilProtected(kShardA, kShardB, 3s));
+  EXPECT_EQ(GetState(kShardA).last_ownership().cause, OwnershipCause::kReset);
+  EXPECT_EQ(GetStoredRecord().epoch, 2);
+  EXPECT_EQ(GetCount(Counter::kReset), 1);
+}
+
+TEST_F(ResetTest, NeverFollowsSilence) {
+  GetFaults(kShardB).is_paused = true;
+  StartShard(kShardA);
+  RunFor(60s);
+  EXPECT_EQ(GetStoredRecord().epoch, 1);
+  GetFaults(kShardB) = {};
+  ASSERT_TRUE(RunUntilProtected(kShardA, kShardB, 10s));
+  EXPECT_EQ(GetState(kShardA).keys().size(), 10);
+}
+
+TEST_F(ResetTest, OperatorCanNameAnyShard) {
+  CrashShard(kShardA);
+  CrashShard(kShardB);
+  WriteRecord(store::MakeResetRecord(GetStoredRecord(), GetReplicaId(kShardC)));
+  ASSERT_TRUE(RunUntilProtected(kShardC, kShardD));
+  EXPECT_EQ(GetState(kShardC).last_ownership().cause, OwnershipCause::kReset);
+}
+
+}  // namespace
+}  // namespace shardnat::replication

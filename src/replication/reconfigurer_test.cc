@@ -1,0 +1,176 @@
+#include "replication/reconfigurer.h"
+
+#include "replication/testing/replica_fixture.h"
+
+namespace shardnat::replication {
+namespace {
+
+using BuddyReplacementTest = ReplicaFixture<4>;
+
+TEST_F(BuddyReplacementTest, CrashedBuddyIsReplacedAndReturnsAfterItsHoldDown) {
+  CrashShard(kShardB);
+  ASSERT_TRUE(RunUntilProtected(kShardA, kShardC, 80ms));
+  StartShard(kShardB);
+  EXPECT_FALSE(RunUntilProtected(kShardA, kShardB, kSettings.hold_down));
+  EXPECT_TRUE(RunUntilProtected(kShardA, kShardB));
+}
+
+TEST_F(BuddyReplacementTest, SlowBuddyIsReplaced) {
+  SetMessageFilter([](int sender, int, const Message&) {
+    return std::vector<Duration>{sender == kShardB ? 400ms : 0ms};
+  });
+  EXPECT_TRUE(RunUntilProtected(kShardA, kShardC));
+  EXPECT_FALSE(RunUntilProtected(kShardA, kShardB, 20s));
+}
+
+TEST_F(BuddyReplacementTest, DegradedBuddyIsReplaced) {
+  GetFaults(kShardB).is_degraded = true;
+  EXPECT_TRUE(RunUntilProtected(kShardA, kShardC));
+}
+
+TEST_F(BuddyReplacementTest, DegradedOwnerKeepsItsBuddy) {
+  GetFaults(kShardA).is_degraded = true;
+  RunFor(10s);
+  EXPECT_EQ(GetCount(Counter::kSnapshotStarted), 1);
+  CrashShard(kShardB);
+  EXPECT_TRUE(RunUntilProtected(kShardA, kShardC));
+}
+
+TEST_F(BuddyReplacementTest, BuddyWithoutRoutersIsReplacedAndDoesNotReturn) {
+  GetFaults(kShardB).is_cut_from_routers = true;
+  EXPECT_TRUE(RunUntilProtected(kShardA, kShardC));
+  EXPECT_FALSE(RunUntilProtected(kShardA, kShardB, 20s));
+}
+
+TEST_F(BuddyReplacementTest, DrainingShardIsBuddyOnlyAsALastResort) {
+  SetIntent(kShardC, store::Membership::kDraining);
+  CrashShard(kShardB);
+  ASSERT_TRUE(RunUntilProtected(kShardA, kShardD));
+  CrashShard(kShardD);
+  EXPECT_TRUE(RunUntilProtected(kShardA, kShardC));
+}
+
+using LargeClusterTest = ReplicaFixture<12>;
+
+TEST_F(LargeClusterTest, ManyDeadCandidatesAreSkippedQuickly) {
+  for (int shard = 1; shard < 11; ++shard) CrashShard(shard);
+  EXPECT_TRUE(RunUntilProtected(kShardA, 11, 250ms));
+}
+
+using TwoShardTest = ReplicaFixture<2>;
+
+TEST_F(TwoShardTest, RestartedOwnerBecomesBuddyAtOnceAndOwnerAfterItsHoldDown) {
+  StartShard(kShardA);
+  ASSERT_TRUE(RunUntilProtected(kShardB, kShardA, 20ms));
+  EXPECT_TRUE(RunUntilProtected(kShardA, kShardB, kSettings.hold_down + 1s));
+  EXPECT_EQ(GetState(kShardA).keys().size(), 10);
+}
+
+TEST_F(TwoShardTest, StatusNamesAVersionMismatch) {
+  GetFaults(kShardB).has_other_version = true;
+  StartShard(kShardB);
+  RunFor(1s);
+  EXPECT_EQ(GetProtection(kShardA), Protection::kBuddyVersionMismatch);
+}
+
+class HandoffTest : public ReplicaFixture<4> {
+ protected:
+  void EvacuateShard(int shard) {
+    SetIntent(shard, store::Membership::kActive, /*is_evacuating=*/true);
+  }
+
+  // Pauses A until it is deposed, and returns how long it then takes to get the slice back.
+  Duration MeasureFailback() {
+    GetFaults(kShardA).is_paused = true;
+    RunFor(200ms);
+    GetFaults(kShardA) = {};
+    const Time start = now();
+    EXPECT_TRUE(RunUntilProtected(kShardA, kShardB, 70s));
+    return std::chrono::floor<std::chrono::seconds>(now() - start);
+  }
+};
+
+TEST_F(HandoffTest, EvacuationUnderLoadNeedsNoResyncAndBarelyStalls) {
+  SetLoad(true);
+  RunFor(10ms);
+  EvacuateShard(kShardA);
+  Duration stall{};
+  for (int step = 0; step < 1000; ++step) {
+    RunFor(kStep);
+    const int owner = IsTranslating(kShardA) ? kShardA : kShardB;
+    if (!IsTranslating(owner) || !GetState(owner).log()->CanAdmit()) stall += kStep;
+  }
+  EXPECT_LE(stall, 5 * kStep);
+  EXPECT_EQ(GetState(kShardB).last_ownership().cause, OwnershipCause::kHandoff);
+  EXPECT_TRUE(RunUntilProtected(kShardB, kShardC));
+  EXPECT_EQ(GetCount(Counter::kSnapshotStarted), 2);
+  EXPECT_EQ(FindReplica(kShardA), nullptr);
+}
+
+TEST_F(HandoffTest, EvacuatedShardGetsItsSliceBackOnlyAfterARestart) {
+  EvacuateShard(kShardA);
+  ASSERT_TRUE(RunUntilProtected(kShardB, kShardC));
+  EXPECT_FALSE(RunUntilProtected(kShardA, kShardB, 20s));
+  StartShard(kShardA);
+  EXPECT_TRUE(RunUntilProtected(kShardA, kShardB, kSettings.hold_down + 1s));
+  EXPECT_EQ(GetCount(Counter::kTakeover), 0);
+}
+
+TEST_F(HandoffTest, OwnerServesWhileTheStoreDoesNotAnswer) {
+  SetIntent(kShardB, store::Membership::kDraining);
+  SetIntent(kShardA, store::Membership::kDraining);
+  ASSERT_TRUE(RunUntil(1s, [&] { return GetStoredRecord().buddy == GetReplicaId(kShardC); }));
+  GetFaults(kShardA).is_cut_from_store = true;
+  EXPECT_FALSE(RunUntil(2s, [&] { return !IsTranslating(kShardA); }));
+  EXPECT_TRUE(CommitKey(kShardA));
+  store().Execute(delayed_writes().at(0));
+  ASSERT_TRUE(RunUntilProtected(kShardC, kShardD));
+  EXPECT_EQ(GetState(kShardC).last_ownership().cause, OwnershipCause::kHandoff);
+}
+
+TEST_F(HandoffTest, NextOwnerTakesOverIfThePreviousOneCrashes) {
+  EvacuateShard(kShardA);
+  ASSERT_TRUE(RunUntil(1s, [&] { return GetStoredRecord().epoch == 2; }));
+  CrashShard(kShardA);
+  EXPECT_TRUE(RunUntilProtected(kShardB, kShardC, 100ms));
+}
+
+TEST_F(HandoffTest, PreviousOwnerTakesOverIfTheNextOneCrashes) {
+  EvacuateShard(kShardA);
+  ASSERT_TRUE(RunUntil(1s, [&] { return GetStoredRecord().epoch == 2; }));
+  CrashShard(kShardB);
+  InsertKey(kShardA);
+  EXPECT_TRUE(RunUntil(100ms, [&] { return GetState(kShardA).last_ownership().epoch == 3; }));
+  EXPECT_TRUE(RunUntilProtected(kShardC, kShardD));
+}
+
+TEST_F(HandoffTest, HoldDownDoublesWithEachFailureAndIsForgotten) {
+  for (const Duration expected : {5s, 10s, 20s, 40s, 60s}) EXPECT_EQ(MeasureFailback(), expected);
+  RunFor(kSettings.max_hold_down);
+  EXPECT_EQ(MeasureFailback(), 5s);
+}
+
+TEST_F(HandoffTest, RepeatedPausesCauseOneTakeover) {
+  for (Duration pause = 55ms; pause < 75ms; pause += kStep) {
+    GetFaults(kShardA).is_paused = true;
+    RunFor(pause);
+    GetFaults(kShardA) = {};
+    RunFor(1s);
+  }
+  EXPECT_EQ(GetStoredRecord().epoch, 2);
+}
+
+TEST_F(HandoffTest, RemovedSliceLeavesNoReplica) {
+  store::SliceRecord record = GetStoredRecord();
+  ++record.generation;
+  record.removed = true;
+  WriteRecord(record);
+  RunFor(1s);
+  for (const int shard : {kShardA, kShardB}) {
+    EXPECT_EQ(FindReplica(shard), nullptr);
+    EXPECT_TRUE(GetState(shard).keys().empty());
+  }
+}
+
+}  // namespace
+}  // namespace shardnat::replication

@@ -1,0 +1,1 @@
+shardnat_add_library(replication_testing DEPENDS shardnat::replication GTest::gtest)

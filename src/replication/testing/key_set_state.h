@@ -1,0 +1,65 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <set>
+#include <utility>
+#include <vector>
+
+#include "replication/replicated_state.h"
+
+namespace shardnat::replication {
+
+// The simplest replicated state: a growing set of numbers.
+class KeySetState final : public ReplicatedState {
+ public:
+  using Key = uint64_t;
+
+  struct Insertion {
+    Key key = 0;
+    LogIndex index = 0;
+    Epoch epoch = 0;
+    Time time;
+  };
+
+  struct Ownership {
+    Epoch epoch = 0;
+    OwnershipCause cause = OwnershipCause::kCreation;
+    Time start_time;
+  };
+
+  // Requires log().
+  void Insert(Time now, Key key);
+
+  void StartOwning(Time now, Epoch epoch, OwnershipCause cause, Log& log) override;
+  void HandleCommit(Time now, LogIndex commit_index) override;
+  std::unique_ptr<SnapshotReader> StartSnapshot() override;
+  void StopOwning(Time now) override;
+  absl::Status ApplyRecord(Time now, Bytes record) override;
+  void StartStaging(Time now) override;
+  absl::Status ApplySnapshotChunk(Time now, Bytes chunk) override;
+  void InstallStaging(Time now) override;
+  void DiscardStaging() override;
+  void Clear() override;
+
+  void RejectNextRecord() { rejects_next_record_ = true; }
+  // Returns the insertions that were committed since the last call.
+  std::vector<Insertion> TakeCommittedInsertions() { return std::exchange(committed_, {}); }
+
+  const std::set<Key>& keys() const { return keys_; }
+  bool IsStaging() const { return staging_keys_.has_value(); }
+  // Null unless this is the owner's state.
+  Log* log() const { return log_; }
+  const Ownership& last_ownership() const { return last_ownership_; }
+
+ private:
+  std::set<Key> keys_;
+  std::optional<std::set<Key>> staging_keys_;
+  Log* log_ = nullptr;
+  Ownership last_ownership_;
+  std::deque<Insertion> uncommitted_;
+  std::vector<Insertion> committed_;
+  bool rejects_next_record_ = false;
+};
+
+}  // namespace shardnat::replication
