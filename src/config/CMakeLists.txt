@@ -1,3 +1,3 @@
 pkg_check_modules(tomlplusplus REQUIRED IMPORTED_TARGET tomlplusplus)
 shardnat_add_library(config DEPENDS shardnat::host shardnat::io shardnat::os shardnat::replication
-                     shardnat::router shardnat::upstream PkgConfig::tomlplusplus)
+                     shardnat::etcd shardnat::nat shardnat::router shardnat::upstream PkgConfig::tomlplusplus)

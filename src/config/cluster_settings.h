@@ -1,14 +1,17 @@
 #pragma once
 
 #include "config/toml_reader.h"
+#include "nat/settings.h"
 #include "replication/settings.h"
 #include "router/router_config.h"
 
 namespace shardnat::config {
 
-// The tables [timeouts] and [failover]. Every kind of node reads and validates them, because their
-// safety conditions span routers and shards, and so that one set of overrides suits all nodes.
+// The tables [timeouts], [ports] and [failover]. Every kind of node reads and validates them,
+// because their safety conditions span routers and shards, and so that one set of overrides suits
+// all nodes.
 struct ClusterSettings {
+  nat::Settings nat;
   replication::Settings replication;
   Duration fence_grace = router::RouterConfig().fence_grace;
 };

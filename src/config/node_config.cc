@@ -20,11 +20,6 @@ absl::StatusOr<Event::Severity> ParseLogLevel(std::string_view text) {
   return MakeInvalidArgument("expected info, warning or error, but got '{:.64}'", text);
 }
 
-absl::StatusOr<std::string> ParseInterfaceName(std::string_view text) {
-  RETURN_IF_ERROR(io::ValidateInterfaceName(text));
-  return std::string(text);
-}
-
 // Requires each entry of `document` that needs a restart to be in `other` too.
 absl::Status ValidateFixedKeys(const Document& document, const Document& other) {
   for (const auto& entry : document) {
@@ -103,6 +98,11 @@ std::vector<wire::RouterAddress> ReadRouters(TomlReader& reader) {
                 MakeNumberParser(1, wire::kMaxWorkerCount));
   }
   return routers;
+}
+
+absl::StatusOr<std::string> ParseInterfaceName(std::string_view text) {
+  RETURN_IF_ERROR(io::ValidateInterfaceName(text));
+  return std::string(text);
 }
 
 DeviceLocation ReadDeviceLocation(TomlReader& reader, const std::string& key_prefix) {

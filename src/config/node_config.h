@@ -60,6 +60,7 @@ Endpoint ReadListenEndpoint(TomlReader& reader, int worker_count);
 wire::KeyRing ReadKeys(TomlReader& reader);
 wire::LinkSettings ReadLinkSettings(TomlReader& reader);
 std::vector<wire::RouterAddress> ReadRouters(TomlReader& reader);
+absl::StatusOr<std::string> ParseInterfaceName(std::string_view text);
 // Reads `device` and `network_namespace` under `key_prefix`.
 DeviceLocation ReadDeviceLocation(TomlReader& reader, const std::string& key_prefix);
 

@@ -3,6 +3,33 @@
 #include "config/cluster_settings.h"
 
 namespace shardnat::config {
+namespace {
+
+std::optional<XdpSettings> ReadXdpSettings(TomlReader& reader, const std::string& table) {
+  const std::string interface_key = table + ".interface";
+  const std::string gateway_key = table + ".gateway";
+  XdpSettings settings;
+  reader.Read(interface_key, settings.interface, ParseInterfaceName);
+  reader.Read(gateway_key, settings.gateway, ParseIpv4Address);
+  if (!reader.HasKey(interface_key) && !reader.HasKey(gateway_key)) return std::nullopt;
+  reader.Require(interface_key);
+  reader.Require(gateway_key);
+  return settings;
+}
+
+absl::Status ValidateXdpUplink(const RouterConfig& config) {
+  if (!config.xdp_uplink) return absl::OkStatus();
+  if (config.uplink.name.empty() || !config.uplink.network_namespace.empty()) {
+    return MakeInvalidArgument("xdp.uplink needs uplink.device, without uplink.network_namespace");
+  }
+  if (config.xdp_underlay && config.xdp_underlay->interface == config.xdp_uplink->interface) {
+    return MakeInvalidArgument("xdp.underlay and xdp.uplink cannot share interface {}",
+                               config.xdp_uplink->interface);
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
 
 absl::StatusOr<RouterConfig> LoadRouterConfig(const Source& source) {
   ASSIGN_OR_RETURN(TomlReader reader, TomlReader::Load(source));
@@ -15,9 +42,12 @@ absl::StatusOr<RouterConfig> LoadRouterConfig(const Source& source) {
   reader.Read("hold_queue_bytes", core.hold_queue_bytes);
   core.fence_grace = ReadClusterSettings(reader).fence_grace;
   config.uplink = ReadDeviceLocation(reader, "uplink.");
+  config.xdp_underlay = ReadXdpSettings(reader, "xdp.underlay");
+  config.xdp_uplink = ReadXdpSettings(reader, "xdp.uplink");
   core.cluster_keys = ReadKeys(reader);
   RETURN_IF_ERROR(reader.Finish());
   RETURN_IF_ERROR(router::ValidateRouterConfig(core));
+  RETURN_IF_ERROR(ValidateXdpUplink(config));
 
   config.node.name = ToString(core.id);
   for (const wire::RouterAddress& router : core.routers) {

@@ -5,10 +5,21 @@
 
 namespace shardnat::config {
 
+// An edge of a router that bypasses the kernel's network stack with AF_XDP, which divides the cost
+// of a lone packet. Off by default, because it needs the names of dedicated interfaces, steering of
+// their queues and more capabilities. Turn it on where routers are limited by CPU. See
+// journal/router-edges.md.
+struct XdpSettings {
+  std::string interface;
+  Ipv4Address gateway;  // The next hop of everything that is sent.
+};
+
 struct RouterConfig {
   NodeSettings node;
   router::RouterConfig core;
   DeviceLocation uplink;  // The name is empty if the router has only upstream peers.
+  std::optional<XdpSettings> xdp_underlay;
+  std::optional<XdpSettings> xdp_uplink;
 };
 
 // Reads and validates the configuration and the key file. Has no side effects.

@@ -31,9 +31,8 @@ absl::Status MakeUnknownKeyError(const std::string& key, const std::set<std::str
       sibling_keys.insert(known_key.substr(prefix.size()));
     }
   }
-  return MakeInvalidArgument(
-      "unknown key '{}'; expected one of: {}", key,
-      absl::StrJoin(sibling_keys.empty() ? top_level_keys : sibling_keys, ", "));
+  return MakeError(absl::StatusCode::kNotFound, "unknown key '{}'; expected one of: {}", key,
+                   absl::StrJoin(sibling_keys.empty() ? top_level_keys : sibling_keys, ", "));
 }
 
 }  // namespace
@@ -88,7 +87,7 @@ std::vector<std::string> TomlReader::ListTables(const std::string& key) {
 
 bool TomlReader::CheckStatus(const std::string& key, const absl::Status& status) {
   if (!status.ok()) {
-    first_error_.Update(MakeError(status.code(), "{}: {}", key, std::string(status.message())));
+    first_error_.Update(MakeInvalidArgument("{}: {}", key, std::string(status.message())));
   }
   return status.ok();
 }

@@ -77,7 +77,7 @@ class TomlReader {
   // Records `status` as an error of `key` unless it is OK. Returns whether it is OK.
   bool CheckStatus(const std::string& key, const absl::Status& status);
 
-  // Fails if a key was never read, or with the first recorded error.
+  // Returns the first recorded error as kInvalidArgument, or kNotFound if a key was never read.
   absl::Status Finish() const;
 
   const Document& GetDocument() const { return document_; }

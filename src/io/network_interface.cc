@@ -1,6 +1,9 @@
 #include "io/network_interface.h"
 
 #include <ifaddrs.h>
+#include <linux/neighbour.h>
+#include <linux/rtnetlink.h>
+#include <net/if_arp.h>
 #include <net/route.h>
 #include <sys/ioctl.h>
 
@@ -16,6 +19,12 @@ namespace {
 
 sockaddr ToGenericAddress(Ipv4Address address) {
   return std::bit_cast<sockaddr>(ToSocketAddress({address, 0}));
+}
+
+MacAddress ToMacAddress(const sockaddr& address) {
+  MacAddress result;
+  std::copy_n(address.sa_data, result.size(), result.begin());
+  return result;
 }
 
 }  // namespace
@@ -54,11 +63,14 @@ absl::StatusOr<NetworkInterface> NetworkInterface::Open(const std::string& name)
   return NetworkInterface(std::move(descriptor), name);
 }
 
-absl::StatusOr<size_t> NetworkInterface::GetMtu() const {
+absl::StatusOr<MacAddress> NetworkInterface::GetMacAddress() const {
   ifreq request{};
-  RETURN_IF_ERROR(
-      CheckSystemCall(SendRequest(SIOCGIFMTU, request), "cannot read the MTU of device {}", name_));
-  return request.ifr_mtu;
+  RETURN_IF_ERROR(CheckSystemCall(SendRequest(SIOCGIFHWADDR, request),
+                                  "cannot read the MAC address of device {}", name_));
+  if (request.ifr_hwaddr.sa_family != ARPHRD_ETHER) {
+    return MakeInvalidArgument("device {} is not an Ethernet interface", name_);
+  }
+  return ToMacAddress(request.ifr_hwaddr);
 }
 
 absl::Status NetworkInterface::SetMtu(size_t mtu) {
@@ -103,6 +115,35 @@ absl::Status NetworkInterface::DeleteRoute(Ipv4Prefix prefix) {
   const int result = ChangeRoute(SIOCDELRT, prefix);
   if (result < 0 && errno == ESRCH) return absl::OkStatus();
   return CheckSystemCall(result, "cannot delete the route to {} through device {}", text, name_);
+}
+
+absl::Status NetworkInterface::RefreshNeighbor(Ipv4Address address) const {
+  ifreq index_request{};
+  RETURN_IF_ERROR(
+      CheckSystemCall(SendRequest(SIOCGIFINDEX, index_request), "cannot find device {}", name_));
+  const struct {
+    nlmsghdr header;
+    ndmsg neighbor;
+    rtattr attribute;
+    uint32_t address;
+  } request = {
+      {sizeof(request), RTM_NEWNEIGH, NLM_F_REQUEST | NLM_F_CREATE},
+      {.ndm_family = AF_INET, .ndm_ifindex = index_request.ifr_ifindex, .ndm_flags = NTF_USE},
+      {RTA_LENGTH(sizeof(uint32_t)), NDA_DST},
+      htonl(address.value)};
+  const FileDescriptor netlink(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE));
+  RETURN_IF_ERROR(CheckSystemCall(netlink.Get(), "cannot create a netlink socket"));
+  return CheckSystemCall(send(netlink.Get(), &request, sizeof(request), 0),
+                         "cannot refresh a neighbor of device {}", name_);
+}
+
+std::optional<Neighbor> NetworkInterface::FindNeighbor(Ipv4Address address) const {
+  arpreq request = {.arp_pa = ToGenericAddress(address)};
+  name_.copy(request.arp_dev, sizeof(request.arp_dev) - 1);
+  if (ioctl(socket_.Get(), SIOCGARP, &request) < 0 || (request.arp_flags & ATF_COM) == 0) {
+    return std::nullopt;
+  }
+  return Neighbor{ToMacAddress(request.arp_ha), (request.arp_flags & ATF_PERM) != 0};
 }
 
 int NetworkInterface::SendRequest(uint32_t command, ifreq& request) const {

@@ -2,6 +2,8 @@
 
 #include <net/if.h>
 
+#include <array>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -11,6 +13,13 @@
 #include "io/file_descriptor.h"
 
 namespace shardnat::io {
+
+using MacAddress = std::array<uint8_t, 6>;
+
+struct Neighbor {
+  MacAddress address{};
+  bool is_static = false;
+};
 
 // Requires 1 to 15 letters, digits, '-', '_' or '.'.
 absl::Status ValidateInterfaceName(std::string_view name);
@@ -24,7 +33,7 @@ class NetworkInterface {
  public:
   static absl::StatusOr<NetworkInterface> Open(const std::string& name);
 
-  absl::StatusOr<size_t> GetMtu() const;
+  absl::StatusOr<MacAddress> GetMacAddress() const;
   absl::Status SetMtu(size_t mtu);
   absl::Status SetTransmitQueueLength(int packet_count);
   // On a TUN device the prefix length is 32.
@@ -34,6 +43,11 @@ class NetworkInterface {
   // Both are idempotent, and act on the main routing table.
   absl::Status AddRoute(Ipv4Prefix prefix);
   absl::Status DeleteRoute(Ipv4Prefix prefix);
+
+  // Makes the kernel resolve or confirm `address` as it does when it sends a packet there.
+  // Turns a static entry into a dynamic one. Only for an interface of the current namespace.
+  absl::Status RefreshNeighbor(Ipv4Address address) const;
+  std::optional<Neighbor> FindNeighbor(Ipv4Address address) const;
 
  private:
   NetworkInterface(FileDescriptor socket, std::string name)

@@ -1,1 +1,2 @@
-shardnat_add_library(server DEPENDS shardnat::config shardnat::io shardnat::os spdlog::spdlog)
+shardnat_add_library(server DEPENDS shardnat::config shardnat::io shardnat::os shardnat::xdp
+                     spdlog::spdlog)

@@ -39,20 +39,28 @@ absl::Status RouterServer::StartWorkers() {
                      GatewayDevice::Open(config.uplink, config.node.worker_count,
                                          wire::GetTunnelMtu(config.core.link.underlay_mtu)));
   }
+  RETURN_IF_ERROR(xdp_edges_.Open(config));
   for (int index = 0; index < config.node.worker_count; ++index) {
     ASSIGN_OR_RETURN(Worker* const worker, AddWorker(kSocketsPerWorker));
-    io::PacketDevice* const queue = uplink_ ? &uplink_->GetQueue(index) : nullptr;
-    auto core =
-        std::make_unique<router::RouterWorker>(config.core, index, Random::CreateFromEntropy(),
-                                               worker->GetSender(), GetEventSink(), queue);
-    if (queue != nullptr) {
-      RETURN_IF_ERROR(worker->AddDevice(
-          *queue, {std::bind_front(&router::RouterWorker::ReceiveFromUplink, core.get()),
-                   [this](const absl::Status& error) { ReportFatalError(error); }}));
-    }
+    ASSIGN_OR_RETURN(DatagramSender* const sender, xdp_edges_.ConnectUnderlay(*worker));
+    ASSIGN_OR_RETURN(PacketSink* const uplink, ConnectUplink(*worker));
+    auto core = std::make_unique<router::RouterWorker>(
+        config.core, index, Random::CreateFromEntropy(), *sender, GetEventSink(), uplink);
     RETURN_IF_ERROR(StartWorker(index, std::move(core)));
   }
   return absl::OkStatus();
+}
+
+absl::StatusOr<PacketSink*> RouterServer::ConnectUplink(Worker& worker) {
+  if (!uplink_) return nullptr;
+  const int index = worker.GetIndex();
+  const Worker::DeviceHandler handler = {
+      [this, index](Time now, std::span<const Bytes> packets) {
+        GetCore(index).ReceiveFromUplink(now, packets);
+      },
+      [this](const absl::Status& error) { ReportFatalError(error); }};
+  RETURN_IF_ERROR(worker.AddDevice(uplink_->GetQueue(index), handler));
+  return xdp_edges_.ConnectUplink(worker, uplink_->GetQueue(index), handler);
 }
 
 absl::StatusOr<config::NodeSettings> RouterServer::ApplyConfig(const config::Source& source) {
@@ -63,16 +71,22 @@ absl::StatusOr<config::NodeSettings> RouterServer::ApplyConfig(const config::Sou
   return config.node;
 }
 
-void RouterServer::RunMaintenance() {
-  if (!uplink_) return;
+absl::Status RouterServer::UpdateRoutes() {
+  if (!uplink_) return absl::OkStatus();
   std::set<Ipv4Prefix> prefixes;
-  absl::Status status;
   for (int index = 0; index < GetWorkerCount(); ++index) {
-    status.Update(RunOnWorker(index, [&](router::RouterWorker& core, Time) {
-      for (const Ipv4Prefix prefix : core.GetRoutedPrefixes()) prefixes.insert(prefix);
-    }));
+    std::vector<Ipv4Prefix> routed;
+    RETURN_IF_ERROR(RunOnWorker(
+        index, [&](router::RouterWorker& core, Time) { routed = core.GetRoutedPrefixes(); }));
+    prefixes.insert(routed.begin(), routed.end());
   }
-  if (status.ok()) status = uplink_->SetRoutes(prefixes);
+  RETURN_IF_ERROR(uplink_->SetRoutes(prefixes));
+  return xdp_edges_.SetPublicPrefixes(prefixes);
+}
+
+void RouterServer::RunMaintenance() {
+  absl::Status status = UpdateRoutes();
+  status.Update(xdp_edges_.RefreshNextHops());
   if (!status.ok() && status != route_status_) {
     GetEventSink().ReportEvent(
         {Event::Severity::kError, "route_update_failed", std::string(status.message())});

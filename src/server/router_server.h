@@ -7,6 +7,7 @@
 #include "router/router_worker.h"
 #include "server/gateway_device.h"
 #include "server/node_server.h"
+#include "server/xdp_edges.h"
 
 namespace shardnat::server {
 
@@ -20,12 +21,16 @@ class RouterServer final : public CoreServer<router::RouterWorker, config::Route
   using CoreServer::CoreServer;
 
   absl::Status StartWorkers();
+  // Returns null if the router has no uplink device.
+  absl::StatusOr<PacketSink*> ConnectUplink(Worker& worker);
+  absl::Status UpdateRoutes();
   absl::StatusOr<config::NodeSettings> ApplyConfig(const config::Source& source) override;
   void RunMaintenance() override;
   absl::Status BeginShutdown() override;
   bool IsReadyToExit(Duration shutdown_duration) override;
 
   std::optional<GatewayDevice> uplink_;
+  XdpEdges xdp_edges_;
   absl::Status route_status_;  // Of the last update, so that an error is logged once.
 };
 

@@ -48,7 +48,14 @@ void Worker::RemoveDevice(io::PacketDevice& device) {
   std::erase(devices_, &device);
 }
 
+absl::Status Worker::AddDatagramInput(const DatagramInput& input) {
+  datagram_inputs_.push_back(input);
+  return loop_->AddInput(core_id_, input.descriptor,
+                         [this, input] { return input.read_datagrams(*core_); });
+}
+
 void Worker::AddDropCounters(CounterMap& total) const {
+  for (const DatagramInput& input : datagram_inputs_) input.add_drop_counters(total);
   transport_->AddDropCounters(total);
   AddCounters(removed_device_drops_, total);
   for (const io::PacketDevice* device : devices_) device->AddDropCounters(total);

@@ -12,7 +12,7 @@
 namespace shardnat::server {
 
 // One thread that drives one core from its sockets and packet devices. After Start(), other threads
-// may call only GetMailbox() and Stop().
+// may call only GetIndex(), GetMailbox() and Stop().
 class Worker final : private NodeCore {
  public:
   struct DeviceHandler {
@@ -21,18 +21,27 @@ class Worker final : private NodeCore {
     std::function<void(const absl::Status& error)> report_failure;
   };
 
+  // A source of datagrams other than the worker's sockets.
+  struct DatagramInput {
+    int descriptor = -1;
+    std::function<InputState(NodeCore& core)> read_datagrams;  // See io::EventLoop::Reader.
+    std::function<void(CounterMap& total)> add_drop_counters;
+  };
+
   // Binds one socket to each of `endpoints`, in the order of SocketIndex.
   static absl::StatusOr<std::unique_ptr<Worker>> Create(int index,
                                                         const std::vector<Endpoint>& endpoints,
                                                         int socket_buffer_bytes);
   ~Worker() override { Stop(); }
 
+  int GetIndex() const { return index_; }
   DatagramSender& GetSender() { return *transport_; }
   io::Mailbox& GetMailbox() { return loop_->GetMailbox(); }
 
   // Reads `device`, and flushes it after each poll. It must stay valid until its removal or Stop().
   absl::Status AddDevice(io::PacketDevice& device, DeviceHandler handler);
   void RemoveDevice(io::PacketDevice& device);
+  absl::Status AddDatagramInput(const DatagramInput& input);
   void AddDropCounters(CounterMap& total) const;
 
   // `core` must stay valid until Stop().
@@ -54,6 +63,7 @@ class Worker final : private NodeCore {
   io::EventLoop::CoreId core_id_;
   NodeCore* core_ = nullptr;
   std::vector<io::PacketDevice*> devices_;
+  std::vector<DatagramInput> datagram_inputs_;
   CounterMap removed_device_drops_;
   std::thread thread_;
 };
