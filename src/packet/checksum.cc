@@ -3,22 +3,32 @@
 #include <array>
 
 namespace shardnat::packet {
+namespace {
+
+using WordVector = uint64_t __attribute__((vector_size(32)));
+
+// Sums `block_count` vectors as 32-bit words. The loader picks the variant for the CPU.
+#if defined(__x86_64__)
+__attribute__((target_clones("avx2", "default")))
+#endif
+uint64_t
+SumBlocks(const uint8_t* data, size_t block_count) {
+  WordVector sums{};
+  for (size_t block = 0; block < block_count; ++block) {
+    WordVector words;
+    std::memcpy(&words, data + block * sizeof(words), sizeof(words));
+    sums += (words & 0xffff'ffff) + (words >> 32);
+  }
+  return sums[0] + sums[1] + sums[2] + sums[3];
+}
+
+}  // namespace
 
 uint16_t ComputeChecksum(Bytes bytes, uint64_t initial_sum) {
-  // The sum is independent of byte order, so words are added as loaded and swapped once. The
-  // compiler vectorizes the independent lanes.
-  constexpr size_t kLaneCount = 4;
-  constexpr size_t kBlockSize = kLaneCount * sizeof(uint64_t);
-  std::array<uint64_t, kLaneCount> lanes{};
-  size_t offset = 0;
-  for (; offset + kBlockSize <= bytes.size(); offset += kBlockSize) {
-#pragma GCC unroll 4
-    for (size_t lane = 0; lane < kLaneCount; ++lane) {
-      const auto word = LoadUnaligned<uint64_t>(&bytes[offset + lane * sizeof(uint64_t)]);
-      lanes[lane] += (word & 0xffff'ffff) + (word >> 32);
-    }
-  }
-  uint64_t sum = lanes[0] + lanes[1] + lanes[2] + lanes[3];
+  // The sum is independent of byte order, so words are added as loaded and swapped once.
+  const size_t block_count = bytes.size() / sizeof(WordVector);
+  uint64_t sum = SumBlocks(bytes.data(), block_count);
+  size_t offset = block_count * sizeof(WordVector);
   for (; offset + 2 <= bytes.size(); offset += 2) sum += LoadUnaligned<uint16_t>(&bytes[offset]);
   if (offset < bytes.size()) initial_sum += uint64_t{bytes[offset]} << 8;
   return ~FoldSum(initial_sum + be16toh(FoldSum(sum)));

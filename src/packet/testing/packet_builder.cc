@@ -45,7 +45,7 @@ PacketBuffer BuildTransportHeader(const PacketSpec& spec) {
     Store32(&header[tcp::kAckOffset], spec.ack);
     header[tcp::kHeaderSizeOffset] = header.size() / 4 << 4;
     header[tcp::kFlagsOffset] = spec.tcp_flags;
-    Store16(&header[tcp::kWindowOffset], 0xffff);
+    Store16(&header[tcp::kWindowOffset], spec.window);
   } else {
     Store16(&header[udp::kLengthOffset], header.size() + spec.payload.size());
   }

@@ -22,6 +22,7 @@ struct PacketSpec {
   uint8_t tcp_flags = tcp::kAck;
   uint32_t sequence = 0;
   uint32_t ack = 0;
+  uint16_t window = 0xffff;
   uint8_t icmp_type = icmp::kEchoRequest;
   uint8_t icmp_code = 0;
   std::string payload;  // In an ICMP error, the quoted packet.

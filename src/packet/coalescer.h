@@ -1,0 +1,46 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <vector>
+
+#include "absl/functional/function_ref.h"
+#include "packet/offload.h"
+#include "packet/packet_view.h"
+
+namespace shardnat::packet {
+
+// Merges consecutive segments of a few interleaved TCP flows into packets with a segmentation
+// offload, as GRO does. The receiver will not verify a merged packet's checksum, so only segments
+// with a correct one are merged. Other packets pass unchanged, and each flow keeps its order.
+class Coalescer {
+ public:
+  // The bytes are valid only during the call.
+  using Writer = absl::FunctionRef<void(Bytes, const Offload&)>;
+
+  // Writes `packet` or keeps a copy of it.
+  void AddPacket(Bytes packet, Writer write);
+  // Writes all that is kept.
+  void Flush(Writer write);
+
+ private:
+  static constexpr size_t kMaxFlowCount = 8;
+
+  struct MergedPacket {
+    std::vector<uint8_t> bytes;  // The first segment and the later payloads. Empty if unused.
+    Endpoint source;
+    Endpoint destination;
+    size_t header_size = 0;
+    size_t segment_size = 0;
+  };
+
+  static bool CanAppend(const MergedPacket& merged, const PacketView& segment);
+  static void WriteMergedPacket(MergedPacket& merged, Writer write);
+  MergedPacket* FindMergedPacket(const PacketView& segment);
+  void StartMergedPacket(const PacketView& segment, Writer write);
+
+  std::array<MergedPacket, kMaxFlowCount> merged_packets_;
+  size_t next_evicted_index_ = 0;
+};
+
+}  // namespace shardnat::packet

@@ -1,0 +1,141 @@
+#include "packet/reassembler.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "packet/checksum.h"
+#include "packet/fragmenter.h"
+#include "packet/testing/example_endpoints.h"
+#include "packet/testing/packet_builder.h"
+
+namespace shardnat::packet {
+namespace {
+
+PacketBuffer BuildDatagram(char filler, uint16_t ip_id = 1, uint8_t tos = 0) {
+  return BuildPacket({.protocol = Protocol::kUdp,
+                      .source = kExampleVm,
+                      .destination = kExampleServer,
+                      .payload = std::string(4000, filler),
+                      .tos = tos,
+                      .ip_id = ip_id,
+                      .dont_fragment = false});
+}
+
+std::vector<PacketBuffer> SplitPacket(const PacketView& packet, size_t mtu = 1396) {
+  std::vector<PacketBuffer> fragments;
+  ForEachFragment(packet, mtu,
+                  [&](Bytes bytes) { fragments.emplace_back(bytes.begin(), bytes.end()); });
+  return fragments;
+}
+
+std::vector<PacketBuffer> BuildFragments(char filler, uint16_t ip_id = 1, uint8_t tos = 0) {
+  return SplitPacket(ParsePacket(BuildDatagram(filler, ip_id, tos)));
+}
+
+class ReassemblerTest : public ::testing::Test {
+ protected:
+  static constexpr ReassemblerSettings kSettings{.max_bytes_per_account = 20'000,
+                                                 .max_total_bytes = 50'000};
+
+  // Returns the completed packet, or an empty buffer.
+  PacketBuffer AddFragment(Bytes fragment, uint64_t account = 1, uint64_t sender = 1) {
+    auto packet = reassembler_.AddFragment(now_, account, sender, ParsePacket(fragment));
+    return packet ? PacketBuffer(packet->GetBytes().begin(), packet->GetBytes().end())
+                  : PacketBuffer();
+  }
+  uint64_t GetDropCount(FragmentDrop reason) const {
+    return reassembler_.GetDropCounters().Get(reason);
+  }
+
+  Time now_;
+  Reassembler reassembler_{kSettings};
+};
+
+TEST_F(ReassemblerTest, JoinsAllOrdersWithoutMixingSenders) {
+  const auto first = BuildFragments('v');
+  const auto second = BuildFragments('w');
+  ASSERT_EQ(first.size(), 3);
+  std::vector order = {0, 1, 2};
+  do {
+    for (const int index : order) {
+      const bool is_last = index == order.back();
+      EXPECT_EQ(AddFragment(first[index], 1, 1), is_last ? BuildDatagram('v') : PacketBuffer());
+      EXPECT_EQ(AddFragment(second[index], 1, 2), is_last ? BuildDatagram('w') : PacketBuffer());
+    }
+    EXPECT_EQ(reassembler_.GetByteCount(), 0);
+  } while (std::next_permutation(order.begin(), order.end()));
+}
+
+TEST_F(ReassemblerTest, ResultSplitsAtSendersFragmentSize) {
+  const auto fragments = SplitPacket(ParsePacket(BuildDatagram('v')), 1280);
+  std::optional<StoredPacket> packet;
+  for (const PacketBuffer& fragment : fragments)
+    packet = reassembler_.AddFragment(now_, 1, 1, ParsePacket(fragment));
+  ASSERT_TRUE(packet);
+  EXPECT_EQ(SplitPacket(packet->GetView(), 1400), fragments);
+}
+
+TEST_F(ReassemblerTest, JoinsFragmentsOfFragmentsAndKeepsOptions) {
+  constexpr uint8_t kRecordRoute = 7;
+  const PacketBuffer original = BuildPacket(
+      {.payload = std::string(3000, 'x'), .ip_options = {kRecordRoute, 7, 4, 0, 0, 0, 0}});
+  PacketBuffer result;
+  int option_count = 0;
+  for (const PacketBuffer& fragment : SplitPacket(ParsePacket(original), 1500)) {
+    for (const PacketBuffer& part : SplitPacket(ParsePacket(fragment), 1400)) {
+      EXPECT_LE(part.size(), 1400);
+      option_count += part[ipv4::kMinHeaderSize] == kRecordRoute;
+      result = AddFragment(part);
+    }
+  }
+  EXPECT_EQ(option_count, 1);
+  EXPECT_EQ(result, original);
+}
+
+TEST_F(ReassemblerTest, IgnoresDuplicateButDiscardsPacketOnOverlap) {
+  const auto fragments = BuildFragments('v');
+  for (const int index : {0, 0, 1}) AddFragment(fragments[index]);
+  EXPECT_EQ(AddFragment(fragments[2]), BuildDatagram('v'));
+  EXPECT_EQ(GetDropCount(FragmentDrop::kDuplicate), 1);
+
+  for (const int index : {0, 1}) AddFragment(fragments[index]);
+  AddFragment(BuildFragments('w')[1]);
+  EXPECT_TRUE(AddFragment(fragments[2]).empty());
+  EXPECT_EQ(GetDropCount(FragmentDrop::kInvalid), 3);
+}
+
+TEST_F(ReassemblerTest, KeepsCongestionMarkOfAnyFragment) {
+  auto fragments = BuildFragments('v', 1, /*tos=*/0xba);
+  fragments[1][ipv4::kTosOffset] = 0xbb;
+  StoreIpChecksum(fragments[1].data());
+  for (const int index : {0, 1}) AddFragment(fragments[index]);
+  EXPECT_EQ(AddFragment(fragments[2]), BuildDatagram('v', 1, /*tos=*/0xbb));
+}
+
+TEST_F(ReassemblerTest, IncompletePacketExpires) {
+  AddFragment(BuildFragments('v')[2]);
+  EXPECT_EQ(reassembler_.Poll(now_), now_ + kSettings.timeout);
+  EXPECT_EQ(reassembler_.Poll(now_ + kSettings.timeout), kNever);
+  EXPECT_EQ(GetDropCount(FragmentDrop::kTimeout), 1);
+  EXPECT_EQ(reassembler_.GetByteCount(), 0);
+}
+
+TEST_F(ReassemblerTest, FloodsDisplaceOnlyThemselves) {
+  const auto fragments = BuildFragments('v');
+  for (const int index : {0, 1}) AddFragment(fragments[index]);
+  const size_t initial_byte_count = reassembler_.GetByteCount();
+  for (uint64_t account = 2; account < 6; ++account) {
+    for (uint16_t ip_id = 0; ip_id < 100; ++ip_id)
+      AddFragment(BuildFragments('w', ip_id)[1], account);
+    EXPECT_LE(reassembler_.GetByteCount(),
+              std::min(initial_byte_count + (account - 1) * kSettings.max_bytes_per_account,
+                       kSettings.max_total_bytes));
+  }
+  EXPECT_GT(GetDropCount(FragmentDrop::kMemoryLimit), 350);
+  EXPECT_EQ(AddFragment(fragments[2]), BuildDatagram('v'));
+}
+
+}  // namespace
+}  // namespace shardnat::packet

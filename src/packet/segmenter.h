@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "packet/offload.h"
+#include "packet/packet_view.h"
+
+namespace shardnat::packet {
+
+// Turns packets with offloads into a batch of ordinary IP packets, which it stores.
+class Segmenter {
+ public:
+  static constexpr size_t kMaxSegmentsPerPacket = 2048;
+
+  Segmenter();
+
+  // Whether AddPacket() may be called with any packet.
+  bool HasRoom() const;
+  // Adds the segments of the untrusted `packet`. Adds nothing and returns false if `offload` does
+  // not fit the packet or would give over kMaxSegmentsPerPacket segments.
+  bool AddPacket(Bytes packet, const Offload& offload);
+
+  // Valid until the next call of a non-const method.
+  std::span<const Bytes> GetPackets() const { return packets_; }
+  void Clear();
+
+ private:
+  MutableBytes AllocatePacket(size_t size);
+  bool AddSinglePacket(Bytes packet, const Offload& offload);
+  void AddSegment(const PacketView& packet, size_t segment_size, size_t segment_index);
+
+  std::unique_ptr<uint8_t[]> buffer_;
+  size_t used_size_ = 0;
+  std::vector<Bytes> packets_;
+};
+
+}  // namespace shardnat::packet
