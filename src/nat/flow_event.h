@@ -25,6 +25,16 @@ struct FlowEvent {
   Endpoint public_endpoint;
 };
 
+// States for which period, up to the present, one table's events are complete.
+struct Coverage {
+  Ipv4Prefix prefix;
+  // A binding that was reported since this time exists until its kDeleted event.
+  Time table_start;
+  // Every binding that has existed since this time was reported.
+  Time synchronized_start;
+};
+
+inline constexpr Duration kCoverageReportInterval = 500ms;
 // The interval between two kActive events of a session.
 inline constexpr Duration kActiveReportInterval = 1h;
 
@@ -34,8 +44,7 @@ class FlowEventSink {
   virtual ~FlowEventSink() = default;
 
   virtual void ReportFlowEvent(Time now, const FlowEvent& event) = 0;
-  // States that every binding that existed in `prefix` from `start` until `now` has been reported.
-  virtual void ReportCoverage(Time now, Ipv4Prefix prefix, Time start) = 0;
+  virtual void ReportCoverage(Time now, const Coverage& coverage) = 0;
 };
 
 }  // namespace shardnat::nat

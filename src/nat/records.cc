@@ -2,43 +2,12 @@
 
 #include "base/check.h"
 #include "base/status.h"
+#include "nat/field_codec.h"
 
 namespace shardnat::nat {
 namespace {
 
 static_assert(std::variant_size_v<Record> < kRecordTypeLimit);
-
-template <typename Field>
-constexpr size_t GetEncodedSize(const Field&) {
-  return sizeof(Field);
-}
-
-constexpr size_t GetEncodedSize(const Endpoint&) { return sizeof(uint32_t) + sizeof(uint16_t); }
-
-template <typename Field>
-void WriteField(uint8_t*& cursor, Field field) {
-  const uint64_t big_endian = htobe64(static_cast<uint64_t>(field) << (64 - 8 * sizeof(Field)));
-  std::memcpy(cursor, &big_endian, sizeof(Field));
-  cursor += sizeof(Field);
-}
-
-void WriteField(uint8_t*& cursor, Endpoint endpoint) {
-  WriteField(cursor, endpoint.address.value);
-  WriteField(cursor, endpoint.port);
-}
-
-template <typename Field>
-void ReadField(const uint8_t*& cursor, Field& field) {
-  uint64_t big_endian = 0;
-  std::memcpy(&big_endian, cursor, sizeof(Field));
-  field = static_cast<Field>(be64toh(big_endian) >> (64 - 8 * sizeof(Field)));
-  cursor += sizeof(Field);
-}
-
-void ReadField(const uint8_t*& cursor, Endpoint& endpoint) {
-  ReadField(cursor, endpoint.address.value);
-  ReadField(cursor, endpoint.port);
-}
 
 // Decodes `input` as the alternative of Record that its type byte names, trying kIndex and up.
 template <size_t kIndex = 0>

@@ -17,7 +17,6 @@ constexpr uint16_t kDnsPort = 53;
 constexpr size_t kMaxUncommittedDeleteCount = 2048;
 constexpr SessionId kActiveReportBatchSize = 256;
 constexpr Duration kActiveReportBatchInterval = 10ms;
-constexpr Duration kCoverageReportInterval = 1s;
 
 }  // namespace
 
@@ -34,6 +33,7 @@ SessionTable::SessionTable(const Settings& settings, Ipv4Prefix prefix, Random r
       timers_(GetPortSpace().GetPortCount() + 1),
       creation_ticks_(GetPortSpace().GetPortCount() + 1),
       next_active_report_time_(flow_events == nullptr ? kNever : now + kActiveReportInterval),
+      coverage_{prefix, now, kNever},
       next_coverage_report_time_(flow_events == nullptr ? kNever : now) {}
 
 Time SessionTable::Poll(Time now, bool may_expire) {
@@ -295,8 +295,8 @@ void SessionTable::ReportActiveSessions(Time now) {
 void SessionTable::ReportSynchronized(Time now) {
   if (now >= next_active_report_time_) ReportActiveSessions(now);
   if (now < next_coverage_report_time_) return;
-  if (!coverage_start_) coverage_start_ = now;
-  flow_events_->ReportCoverage(now, GetPortSpace().GetPrefix(), *coverage_start_);
+  coverage_.synchronized_start = std::min(coverage_.synchronized_start, now);
+  flow_events_->ReportCoverage(now, coverage_);
   next_coverage_report_time_ = now + kCoverageReportInterval;
 }
 

@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <deque>
-#include <optional>
 
 #include "absl/status/status.h"
 #include "base/random.h"
@@ -158,7 +157,7 @@ class SessionTable : public SessionStore {
 
   Time next_active_report_time_;
   SessionId next_active_report_id_ = 1;
-  std::optional<Time> coverage_start_;
+  Coverage coverage_;
   Time next_coverage_report_time_;
 };
 

@@ -1,0 +1,2 @@
+shardnat_add_library(flowlog DEPENDS shardnat::nat shardnat::os Threads::Threads
+                     TEST_DEPENDS shardnat::os_testing)

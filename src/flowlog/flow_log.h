@@ -1,0 +1,84 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <optional>
+#include <thread>
+#include <vector>
+
+#include "base/counters.h"
+#include "base/node_core.h"
+#include "flowlog/event_queue.h"
+#include "flowlog/ipfix_encoder.h"
+#include "flowlog/log_directory.h"
+#include "flowlog/settings.h"
+#include "flowlog/whois.h"
+#include "io/udp_socket.h"
+
+namespace shardnat::flowlog {
+
+// The counts are of binding records since the start of the process.
+struct FlowLogStatus {
+  uint64_t written_record_count = 0;
+  uint64_t lost_record_count = 0;      // To a full queue or a failed write.
+  uint64_t exported_record_count = 0;  // Passed to the IPFIX socket.
+  uint64_t dropped_ipfix_message_count = 0;
+};
+
+// A shard's flow log. Its own thread takes the workers' events from queues, writes them to disk
+// and exports them, so that a slow or full disk loses records but never blocks a worker.
+class FlowLog {
+ public:
+  // `settings` must be valid. `events` is called from the log's thread when the disk fails or
+  // recovers, and must outlive the log.
+  static absl::StatusOr<std::unique_ptr<FlowLog>> Start(const Settings& settings, ShardId shard,
+                                                        int worker_count, EventSink& events);
+  // Writes what is queued. The workers must have stopped.
+  ~FlowLog() = default;
+
+  // The sink for one worker's thread. Null if both the directory and IPFIX are disabled.
+  nat::FlowEventSink* GetSink(int worker_index);
+
+  // These two are thread-safe.
+  FlowLogStatus GetStatus() const;
+  // Blocks on the disk, so a worker must not call it. The log trails the workers by up to
+  // kMaxLogDelay.
+  absl::StatusOr<Attribution> FindAttribution(Endpoint public_endpoint, WallTimeRange period) const;
+
+  static constexpr Duration kMaxLogDelay = nat::kCoverageReportInterval + 200ms;
+
+ private:
+  FlowLog(const Settings& settings, ShardId shard, EventSink& events);
+
+  void RunThread(const std::stop_token& stop_token);
+  void UpdateClockOffset();
+  WallTime ToWallTime(Time time) const;
+  // Returns true if `queue` may have more entries.
+  bool ProcessBatch(EventQueue& queue);
+  void WriteRecords(size_t binding_count);
+  void ExportRecords();
+  void ReportDiskStatus(const absl::Status& status);
+
+  const Settings settings_;
+  EventSink& events_;
+  std::vector<std::unique_ptr<EventQueue>> queues_;
+  std::atomic<uint64_t> written_count_ = 0;
+  std::atomic<uint64_t> unwritten_count_ = 0;
+  std::atomic<uint64_t> exported_count_ = 0;
+  std::atomic<uint64_t> dropped_message_count_ = 0;
+
+  // Only `thread_` uses these.
+  std::optional<LogDirectory> directory_;
+  std::optional<io::UdpSocket> ipfix_socket_;
+  IpfixEncoder ipfix_encoder_;
+  Duration clock_offset_{};  // The wall clock minus the monotonic clock.
+  Time last_write_loss_time_ = Time::min();
+  Time write_retry_time_ = Time::min();
+  bool is_disk_failing_ = false;
+  std::vector<Record> records_;
+  std::vector<BindingRecord> exported_records_;
+
+  std::jthread thread_;  // Last, so that it is joined before the other members are destroyed.
+};
+
+}  // namespace shardnat::flowlog

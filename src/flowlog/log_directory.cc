@@ -1,0 +1,98 @@
+#include "flowlog/log_directory.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <algorithm>
+
+#include "io/system_error.h"
+#include "os/file.h"
+
+namespace shardnat::flowlog {
+namespace {
+
+// These bound the cost of a query in the segment that has no index yet, and in a coverage chain.
+constexpr uint64_t kMaxSegmentByteCount = 32 << 20;
+constexpr Duration kMaxSegmentDuration = 15min;
+constexpr uint64_t kMinSegmentCount = 8;
+
+}  // namespace
+
+absl::StatusOr<LogDirectory> LogDirectory::Open(const Settings& settings) {
+  RETURN_IF_ERROR(os::CreateDirectories(settings.directory));
+  ASSIGN_OR_RETURN(io::FileDescriptor lock,
+                   os::OpenFile(settings.directory, O_RDONLY | O_DIRECTORY));
+  RETURN_IF_ERROR(
+      io::CheckSystemCall(flock(lock.Get(), LOCK_EX | LOCK_NB),
+                          "cannot lock flow_log.directory {}, which only one shard may use",
+                          settings.directory.native()));
+  ASSIGN_OR_RETURN(const std::vector<uint64_t> numbers, ListSegments(settings.directory));
+  LogDirectory directory(settings, std::move(lock));
+  for (const uint64_t number : numbers) directory.AddClosedSegment(number);
+  return directory;
+}
+
+LogDirectory::LogDirectory(const Settings& settings, io::FileDescriptor lock)
+    : directory_(settings.directory),
+      lock_(std::move(lock)),
+      record_size_(settings.log_destinations ? kRecordSizeWithDestination : kRecordSize),
+      max_byte_count_(uint64_t{settings.max_size_mib} << 20),
+      max_segment_byte_count_(std::min(kMaxSegmentByteCount, max_byte_count_ / kMinSegmentCount)) {}
+
+absl::Status LogDirectory::AppendRecords(std::span<const Record> records) {
+  if (records.empty()) return absl::OkStatus();
+  const WallTime time = GetTime(records.front());
+  const uint64_t byte_count = records.size() * (kEntryNumberSize + record_size_);
+  if (writer_ && (writer_->GetByteCount() + byte_count > max_segment_byte_count_ ||
+                  std::chrono::abs(time - segment_start_) > kMaxSegmentDuration)) {
+    RETURN_IF_ERROR(FinishSegment());
+  }
+  if (!writer_) RETURN_IF_ERROR(StartSegment(time));
+  absl::Status status = writer_->AppendRecords(records);
+  if (!status.ok()) {
+    writer_.reset();
+    AddClosedSegment(segment_number_);
+  }
+  return status;
+}
+
+absl::Status LogDirectory::FinishSegment() {
+  if (!writer_) return absl::OkStatus();
+  absl::Status status = writer_->Finish();
+  writer_.reset();
+  AddClosedSegment(segment_number_);
+  return status;
+}
+
+absl::Status LogDirectory::StartSegment(WallTime time) {
+  while (closed_byte_count_ + max_segment_byte_count_ > max_byte_count_) {
+    const SegmentPaths paths = GetSegmentPaths(directory_, closed_segments_.front().number);
+    for (const std::filesystem::path& path : {paths.index, paths.entries}) {
+      std::error_code error;
+      std::filesystem::remove(path, error);
+      if (error)
+        return MakeFailedPrecondition("cannot delete {}: {}", path.native(), error.message());
+    }
+    closed_byte_count_ -= closed_segments_.front().byte_count;
+    closed_segments_.pop_front();
+  }
+  ASSIGN_OR_RETURN(
+      writer_, SegmentWriter::Create(GetSegmentPaths(directory_, segment_number_), record_size_));
+  segment_start_ = time;
+  return absl::OkStatus();
+}
+
+void LogDirectory::AddClosedSegment(uint64_t number) {
+  const SegmentPaths paths = GetSegmentPaths(directory_, number);
+  uint64_t byte_count = 0;
+  for (const std::filesystem::path& path : {paths.index, paths.entries}) {
+    std::error_code error;
+    const uint64_t file_size = std::filesystem::file_size(path, error);
+    if (!error) byte_count += file_size;
+  }
+  closed_segments_.push_back({number, byte_count});
+  closed_byte_count_ += byte_count;
+  segment_number_ = number + 1;
+}
+
+}  // namespace shardnat::flowlog

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <span>
+
+#include "flowlog/segment_writer.h"
+#include "flowlog/settings.h"
+
+namespace shardnat::flowlog {
+
+// Appends records to the segments of one directory, rotates them and deletes the oldest.
+class LogDirectory {
+ public:
+  // Fails if another LogDirectory, in any process, has the directory open.
+  static absl::StatusOr<LogDirectory> Open(const Settings& settings);
+
+  // After an error some of `records` are lost, and the next call starts a new segment.
+  absl::Status AppendRecords(std::span<const Record> records);
+  // Completes the current segment, if there is one.
+  absl::Status FinishSegment();
+
+ private:
+  struct ClosedSegment {
+    uint64_t number;
+    uint64_t byte_count;
+  };
+
+  LogDirectory(const Settings& settings, io::FileDescriptor lock);
+
+  absl::Status StartSegment(WallTime time);
+  void AddClosedSegment(uint64_t number);
+
+  std::filesystem::path directory_;
+  io::FileDescriptor lock_;
+  size_t record_size_;
+  uint64_t max_byte_count_;
+  uint64_t max_segment_byte_count_;
+
+  std::deque<ClosedSegment> closed_segments_;
+  uint64_t closed_byte_count_ = 0;
+  std::optional<SegmentWriter> writer_;
+  uint64_t segment_number_ = 1;  // Of `writer_`, or of the next one.
+  WallTime segment_start_;
+};
+
+}  // namespace shardnat::flowlog

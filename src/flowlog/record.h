@@ -1,0 +1,56 @@
+#pragma once
+
+#include <optional>
+#include <variant>
+
+#include "base/bytes.h"
+#include "flowlog/wall_time.h"
+#include "nat/flow_event.h"
+
+namespace shardnat::flowlog {
+
+using EventKind = nat::FlowEvent::Kind;
+
+// A stored nat::FlowEvent.
+struct BindingRecord {
+  WallTime time;
+  EventKind kind = EventKind::kCreated;
+  WallTime start_time;  // Of the session.
+  Endpoint public_endpoint;
+  packet::FlowKey flow;  // `remote` is 0.0.0.0:0 unless destinations are logged.
+  VmId vm{};
+
+  bool operator==(const BindingRecord&) const = default;
+};
+
+// A stored nat::Coverage. It holds only for the records after `last_loss_time`.
+struct CoverageRecord {
+  WallTime time;
+  Ipv4Prefix prefix;
+  WallTime table_start;
+  WallTime synchronized_start;
+  WallTime last_loss_time;  // The Unix epoch if this process has lost no record.
+};
+
+using Record = std::variant<BindingRecord, CoverageRecord>;
+
+inline WallTime GetTime(const Record& record) {
+  return std::visit([](const auto& alternative) { return alternative.time; }, record);
+}
+
+// Records are indexed by their public endpoint, and coverage records by this value.
+inline constexpr Endpoint kCoverageKey{};
+
+inline Endpoint GetKey(const Record& record) {
+  const auto* binding = std::get_if<BindingRecord>(&record);
+  return binding == nullptr ? kCoverageKey : binding->public_endpoint;
+}
+
+inline constexpr size_t kRecordSize = 37;
+inline constexpr size_t kRecordSizeWithDestination = 43;
+
+// `bytes` has one of the two record sizes, which selects the layout.
+void EncodeRecord(const Record& record, MutableBytes bytes);
+std::optional<Record> DecodeRecord(Bytes bytes);
+
+}  // namespace shardnat::flowlog

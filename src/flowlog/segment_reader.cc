@@ -1,0 +1,117 @@
+#include "flowlog/segment_reader.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <array>
+
+#include "io/system_error.h"
+#include "os/file.h"
+
+namespace shardnat::flowlog {
+namespace {
+
+constexpr size_t kEntriesPerRead = 4096;
+
+// Returns the number of bytes read, which is below the size of `buffer` at the end of the file.
+absl::StatusOr<size_t> ReadAtOffset(const io::FileDescriptor& file,
+                                    const std::filesystem::path& path, uint64_t offset,
+                                    MutableBytes buffer) {
+  const ssize_t size = pread(file.Get(), buffer.data(), buffer.size(), offset);
+  RETURN_IF_ERROR(io::CheckSystemCall(size, "cannot read {}", path.native()));
+  return size;
+}
+
+absl::Status ReadExactly(const io::FileDescriptor& file, const std::filesystem::path& path,
+                         uint64_t offset, MutableBytes buffer) {
+  ASSIGN_OR_RETURN(const size_t size, ReadAtOffset(file, path, offset, buffer));
+  if (size == buffer.size()) return absl::OkStatus();
+  return MakeError(absl::StatusCode::kDataLoss, "{} is truncated", path.native());
+}
+
+}  // namespace
+
+absl::StatusOr<SegmentReader> SegmentReader::Open(const SegmentPaths& paths) {
+  SegmentReader reader;
+  reader.paths_ = paths;
+  if (auto index = os::OpenFile(paths.index, O_RDONLY); index.ok())
+    reader.index_ = *std::move(index);
+  ASSIGN_OR_RETURN(reader.entries_, os::OpenFile(paths.entries, O_RDONLY));
+  RETURN_IF_ERROR(reader.ReadHeader());
+  return reader;
+}
+
+absl::Status SegmentReader::ReadHeader() {
+  std::array<uint8_t, kSegmentHeaderSize> header{};
+  ASSIGN_OR_RETURN(const size_t size, ReadAtOffset(entries_, paths_.entries, 0, header));
+  if (size < header.size() || Load64(header.data()) == 0) {
+    return absl::OkStatus();  // The writer stopped before the header reached the disk.
+  }
+  const size_t record_size = Load32(&header[kSegmentMagic.size()]);
+  if (!AsStringView(header).starts_with(kSegmentMagic) ||
+      (record_size != kRecordSize && record_size != kRecordSizeWithDestination)) {
+    return MakeFailedPrecondition("{} is not a flow log of format {}", paths_.entries.native(),
+                                  kSegmentMagic);
+  }
+  entry_size_ = kEntryNumberSize + record_size;
+  return ReadTimeRange();
+}
+
+absl::Status SegmentReader::ReadTimeRange() {
+  if (!index_.IsValid()) {
+    return ScanRecords([&](const Record& record) { time_range_.Include(GetTime(record)); });
+  }
+  std::array<uint8_t, kIndexHeaderSize> header{};
+  RETURN_IF_ERROR(ReadExactly(index_, paths_.index, 0, header));
+  time_range_ = {FromUnixMilliseconds(Load64(header.data())),
+                 FromUnixMilliseconds(Load64(&header[sizeof(uint64_t)]))};
+  return absl::OkStatus();
+}
+
+absl::StatusOr<std::vector<Record>> SegmentReader::FindRecords(Endpoint key) const {
+  std::vector<Record> records;
+  const auto collect_match = [&](const Record& record) {
+    if (GetKey(record) == key) records.push_back(record);
+  };
+  if (index_.IsValid()) {
+    RETURN_IF_ERROR(WalkChain(key, collect_match));
+  } else {
+    RETURN_IF_ERROR(ScanRecords(collect_match));
+    std::reverse(records.begin(), records.end());
+  }
+  return records;
+}
+
+absl::Status SegmentReader::ScanRecords(absl::FunctionRef<void(const Record&)> visit) const {
+  std::vector<uint8_t> buffer(kEntriesPerRead * entry_size_);
+  for (uint64_t offset = kSegmentHeaderSize;; offset += buffer.size()) {
+    ASSIGN_OR_RETURN(const size_t size, ReadAtOffset(entries_, paths_.entries, offset, buffer));
+    for (Bytes entries(buffer.data(), size); entries.size() >= entry_size_;
+         entries = entries.subspan(entry_size_)) {
+      const auto record = DecodeRecord(entries.first(entry_size_).subspan(kEntryNumberSize));
+      if (!record) return absl::OkStatus();
+      visit(*record);
+    }
+    if (size < buffer.size()) return absl::OkStatus();
+  }
+}
+
+absl::Status SegmentReader::WalkChain(Endpoint key,
+                                      absl::FunctionRef<void(const Record&)> visit) const {
+  std::vector<uint8_t> entry(entry_size_);
+  RETURN_IF_ERROR(
+      ReadExactly(index_, paths_.index, GetChainOffset(key), {entry.data(), kEntryNumberSize}));
+  while (const uint64_t number = Load32(entry.data())) {
+    RETURN_IF_ERROR(ReadExactly(entries_, paths_.entries,
+                                kSegmentHeaderSize + (number - 1) * entry_size_, entry));
+    const auto record = DecodeRecord(Bytes(entry).subspan(kEntryNumberSize));
+    if (!record || Load32(entry.data()) >= number) {
+      return MakeError(absl::StatusCode::kDataLoss, "entry {} of {} is corrupt", number,
+                       paths_.entries.native());
+    }
+    visit(*record);
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace shardnat::flowlog

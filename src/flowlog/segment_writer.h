@@ -1,0 +1,43 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "flowlog/record.h"
+#include "flowlog/segment_format.h"
+#include "io/file_descriptor.h"
+
+namespace shardnat::flowlog {
+
+// Writes one segment. After an error it must not be used, and the segment stays readable up to its
+// last whole entry.
+class SegmentWriter {
+ public:
+  // Leaves no file behind on failure.
+  static absl::StatusOr<SegmentWriter> Create(const SegmentPaths& paths, size_t record_size);
+
+  absl::Status AppendRecords(std::span<const Record> records);
+  // Makes the entries durable and writes the index.
+  absl::Status Finish();
+
+  // The size of both files after Finish().
+  uint64_t GetByteCount() const {
+    return kSegmentHeaderSize + entry_count_ * entry_size_ + kIndexSize;
+  }
+
+ private:
+  SegmentWriter(SegmentPaths paths, io::FileDescriptor file, size_t record_size)
+      : paths_(std::move(paths)),
+        file_(std::move(file)),
+        entry_size_(kEntryNumberSize + record_size) {}
+
+  SegmentPaths paths_;
+  io::FileDescriptor file_;
+  size_t entry_size_;
+  uint32_t entry_count_ = 0;
+  WallTimeRange time_range_;
+  std::vector<uint8_t> index_ = std::vector<uint8_t>(kIndexSize);
+  std::vector<uint8_t> buffer_;
+};
+
+}  // namespace shardnat::flowlog

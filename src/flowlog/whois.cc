@@ -1,0 +1,99 @@
+#include "flowlog/whois.h"
+
+#include <algorithm>
+
+#include "base/status.h"
+#include "flowlog/segment_reader.h"
+
+namespace shardnat::flowlog {
+namespace {
+
+using Verdict = Attribution::Verdict;
+
+// An existing binding has a record within this time, which allows for the duration of a report.
+constexpr auto kLookBehind =
+    std::chrono::ceil<std::chrono::seconds>(nat::kActiveReportInterval + 15min);
+// A replica that was synchronized at some time has written a coverage record within this time.
+constexpr auto kLookAhead = 60s;
+
+// The records that bear on one query.
+struct Evidence {
+  std::optional<BindingRecord> previous;      // The last one up to the start of the period.
+  std::optional<BindingRecord> next;          // The first one after the start of the period.
+  std::optional<CoverageRecord> coverage;     // The first after the period, or else the last in it.
+  WallTime searched_start = WallTime::max();  // No segment since this time is missing.
+};
+
+absl::Status AddEvidence(const SegmentReader& segment, Endpoint endpoint, WallTimeRange period,
+                         Evidence& evidence) {
+  ASSIGN_OR_RETURN(const std::vector<Record> bindings, segment.FindRecords(endpoint));
+  for (const Record& record : bindings) {
+    const auto* binding = std::get_if<BindingRecord>(&record);
+    if (binding == nullptr || evidence.previous) break;
+    (binding->time > period.first ? evidence.next : evidence.previous) = *binding;
+  }
+  if (segment.GetTimeRange().last < period.first) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const std::vector<Record> coverages, segment.FindRecords(kCoverageKey));
+  for (const Record& record : coverages) {
+    const auto* coverage = std::get_if<CoverageRecord>(&record);
+    if (coverage != nullptr && coverage->prefix.Contains(endpoint.address) &&
+        coverage->table_start <= period.first &&
+        coverage->time >= (evidence.coverage ? period.last : period.first)) {
+      evidence.coverage = *coverage;
+    }
+  }
+  return absl::OkStatus();
+}
+
+// Reads the segments from the newest to the oldest that matters.
+absl::StatusOr<Evidence> CollectEvidence(const std::filesystem::path& directory, Endpoint endpoint,
+                                         WallTimeRange period) {
+  ASSIGN_OR_RETURN(const std::vector<uint64_t> numbers, ListSegments(directory));
+  Evidence evidence;
+  std::optional<uint64_t> last_searched_number;
+  for (auto number = numbers.rbegin(); number != numbers.rend(); ++number) {
+    if (last_searched_number && *last_searched_number != *number + 1) break;
+    const auto segment = SegmentReader::Open(GetSegmentPaths(directory, *number));
+    if (absl::IsNotFound(segment.status())) break;
+    RETURN_IF_ERROR(segment.status());
+    const WallTimeRange range = segment->GetTimeRange();
+    if (range.first > period.last + kLookAhead && !last_searched_number) continue;
+    last_searched_number = *number;
+    RETURN_IF_ERROR(AddEvidence(*segment, endpoint, period, evidence));
+    evidence.searched_start =
+        std::min(evidence.searched_start, *number == 1 ? WallTime() : range.first);
+    if (evidence.previous || range.first < period.first - kLookBehind) break;
+  }
+  return evidence;
+}
+
+Attribution EvaluateEvidence(const Evidence& evidence, WallTimeRange period) {
+  if (evidence.next && evidence.next->start_time <= period.last)
+    return {Verdict::kBound, evidence.next};
+  if (!evidence.coverage) return {Verdict::kNotCovered};
+
+  const CoverageRecord& coverage = *evidence.coverage;
+  // An older record may belong to a table that was discarded, or lack its successor.
+  const bool is_previous_current = evidence.previous &&
+                                   evidence.previous->time >= coverage.table_start &&
+                                   evidence.previous->time > coverage.last_loss_time;
+  if (is_previous_current && evidence.previous->kind != EventKind::kDeleted) {
+    return {Verdict::kBound, evidence.previous};
+  }
+  if (coverage.synchronized_start > period.first || coverage.time < period.last)
+    return {Verdict::kNotCovered};
+  const WallTime intact_start = std::max(coverage.last_loss_time, evidence.searched_start);
+  const WallTime required_start = std::max(coverage.table_start, period.first - kLookBehind);
+  return {is_previous_current || intact_start < required_start ? Verdict::kUnbound
+                                                               : Verdict::kIncomplete};
+}
+
+}  // namespace
+
+absl::StatusOr<Attribution> FindAttribution(const std::filesystem::path& directory,
+                                            Endpoint public_endpoint, WallTimeRange period) {
+  ASSIGN_OR_RETURN(const Evidence evidence, CollectEvidence(directory, public_endpoint, period));
+  return EvaluateEvidence(evidence, period);
+}
+
+}  // namespace shardnat::flowlog

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "absl/status/statusor.h"
+#include "flowlog/record.h"
+
+namespace shardnat::flowlog {
+
+// What one shard's log says about a public endpoint at some time.
+struct Attribution {
+  // In ascending order of precedence when several logs answer.
+  enum class Verdict : uint8_t {
+    kNotCovered,  // The shard held no replica of the address then, or that part was deleted.
+    kIncomplete,  // It held a replica, but records that could matter were lost or deleted.
+    kUnbound,
+    kBound,
+  };
+
+  Verdict verdict = Verdict::kNotCovered;
+  // With kBound, a record of the binding. If its kind is kDeleted, its time is the binding's end.
+  std::optional<BindingRecord> binding;
+};
+
+// Searches the log in `directory` for a binding of `public_endpoint` at any time in `period`.
+// Blocks on the disk. A writer may be running.
+absl::StatusOr<Attribution> FindAttribution(const std::filesystem::path& directory,
+                                            Endpoint public_endpoint, WallTimeRange period);
+
+}  // namespace shardnat::flowlog
