@@ -27,7 +27,8 @@ void Follower::HandleOffer(Time now, store::ReplicaId sender, const Offer& offer
   const store::SliceRecord& record = records_.record();
   if (IsNewer(record, offer.record)) return Send(sender.shard, RecordNotice{record});
   if (sender != record.owner || offer.stream.epoch != record.epoch ||
-      offer.stream < last_offered_stream_) {
+      offer.stream < last_offered_stream_ ||
+      offer.follower_incarnation != context_.self.incarnation) {
     return;
   }
   last_offered_record_ = offer.record;

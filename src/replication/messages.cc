@@ -15,7 +15,9 @@ namespace {
 // A byte string or a record extends to the end of the message.
 constexpr size_t kHeaderSize = 3;
 
-auto TieFields(Offer& offer) { return std::tie(offer.stream, offer.is_continuation, offer.record); }
+auto TieFields(Offer& offer) {
+  return std::tie(offer.stream, offer.follower_incarnation, offer.is_continuation, offer.record);
+}
 auto TieFields(Segment& segment) {
   return std::tie(segment.stream, segment.sequence, segment.transmission, segment.echoed_time,
                   segment.items);

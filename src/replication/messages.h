@@ -23,6 +23,8 @@ struct StreamId {
 // Owner to follower: opens a stream, or reports a change of the record on an open one.
 struct Offer {
   StreamId stream;
+  // An offer to a buddy that has restarted reaches its successor, which must not accept it.
+  Incarnation follower_incarnation = 0;
   // The stream has no snapshot: it extends the table that the follower has just handed off.
   bool is_continuation = false;
   store::SliceRecord record;

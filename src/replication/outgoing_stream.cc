@@ -52,7 +52,8 @@ Time OutgoingStream::Flush(Time now, const store::SliceRecord& record, LogIndex 
   Time deadline = kNever;
   if (acked_generation_ < record.generation) {
     if (offer_timer_.ConsumeExpiry(now)) {
-      SendMessage(context_, slice_, follower_.shard, Offer{id_, is_continuation_, record});
+      SendMessage(context_, slice_, follower_.shard,
+                  Offer{id_, follower_.incarnation, is_continuation_, record});
     }
     deadline = offer_timer_.deadline();
   }

@@ -153,6 +153,15 @@ TEST_F(TwoShardLogTest, BuddyThatCannotApplyARecordGetsASnapshot) {
   EXPECT_EQ(GetCount(Counter::kSnapshotInstalled), 2);
 }
 
+TEST_F(TwoShardLogTest, RestartedBuddyIgnoresOffersToItsPreviousIncarnation) {
+  GetFaults(kShardA).is_cut_from_store = true;
+  GetState(kShardB).RejectNextRecord();
+  InsertKey(kShardA);
+  RunFor(2 * kStep);
+  StartShard(kShardB);
+  EXPECT_FALSE(RunUntil(1s, [&] { return GetState(kShardB).IsStaging(); }));
+}
+
 TEST_F(TwoShardLogTest, ShortOutageNeedsNoSnapshot) {
   CutFromOtherShards(kShardA);
   EXPECT_FALSE(CommitKey(kShardA, 5s));
