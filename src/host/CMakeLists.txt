@@ -1,1 +1,1 @@
-shardnat_add_library(host DEPENDS shardnat::wire)
+shardnat_add_library(host DEPENDS shardnat::placement shardnat::wire)

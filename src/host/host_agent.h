@@ -1,13 +1,21 @@
 #pragma once
 
+#include <map>
 #include <span>
 #include <vector>
 
+#include "absl/container/btree_map.h"
 #include "absl/status/status.h"
 #include "base/node_core.h"
 #include "base/random.h"
+#include "host/flow_cache.h"
+#include "host/host_status.h"
+#include "packet/packet_view.h"
+#include "placement/map_transfer.h"
 #include "wire/attachment.h"
+#include "wire/device_gate.h"
 #include "wire/link_set.h"
+#include "wire/router_links.h"
 
 namespace shardnat::host {
 
@@ -25,28 +33,6 @@ struct HostConfig {
 
 absl::Status ValidateHostConfig(const HostConfig& config);
 
-enum class AttachmentState : uint8_t {
-  kPending,   // No reachable router has answered yet.
-  kAccepted,  // By a reachable router.
-  kRejected,  // The signature is invalid, or the VM has moved to another host.
-};
-std::string_view GetName(AttachmentState state);
-
-struct VmStatus {
-  wire::Attachment attachment;
-  AttachmentState state = AttachmentState::kPending;
-};
-
-struct HostStatus {
-  bool is_ready = false;  // Has a map and a ready router, and no attachment is pending.
-  MapVersion map_version = 0;
-  size_t cached_flow_count = 0;
-  std::vector<VmStatus> vms;  // Ordered by VM id.
-  CounterMap counters;
-  CounterMap drops;
-  wire::LinkSetStatus links;
-};
-
 // The output side of the VMs' devices.
 class VmPacketSink {
  public:
@@ -56,7 +42,7 @@ class VmPacketSink {
 };
 
 // Carries the packets of one host's VMs to and from the fabric.
-class HostAgent final : public NodeCore {
+class HostAgent final : public NodeCore, private wire::LinkHandler {
  public:
   // `config` must be valid. The references must outlive the agent.
   HostAgent(const HostConfig& config, Random random, DatagramSender& sender, EventSink& events,
@@ -66,14 +52,51 @@ class HostAgent final : public NodeCore {
   // is full. Only routers can verify the signature: see VmStatus::state.
   absl::Status AttachVm(const wire::Attachment& attachment);
   absl::Status DetachVm(VmId vm);
-  void SetKeys(wire::KeyRing host_keys);
+  void SetKeys(wire::KeyRing host_keys) { links_.SetKeys(std::move(host_keys)); }
+  void SetRouters(std::span<const wire::RouterAddress> routers);
+  // Starts no fetch of a newer map before `time`.
+  void HoldMapUntil(Time time) { map_hold_end_ = time; }
 
   void Receive(Time now, std::span<const Datagram> datagrams) override;
-  // An input call with IPv4 packets of at most wire::GetTunnelMtu() bytes from the device of `vm`.
+  // An input call with IPv4 packets from the device of `vm`. A packet over the tunnel MTU is
+  // fragmented, or answered with an ICMP error if it forbids that.
   void ReceiveFromVm(Time now, VmId vm, std::span<const Bytes> packets);
   Time Poll(Time now, InputState input_state) override;
 
   HostStatus GetStatus() const;
+
+ private:
+  void OnFrame(Time now, wire::Link& link, const wire::Frame& frame) override;
+  void OnLinkChange(Time now, wire::Link& link) override;
+
+  void SendPacket(const wire::Attachment& attachment, const packet::PacketView& packet, Bytes bytes,
+                  wire::Link& router);
+  SliceId SelectSlice(const wire::Attachment& attachment, const packet::PacketView& packet);
+  SliceId GetHomeSlice(const packet::FlowKey& flow) const;
+  void DeliverPacket(const wire::Frame& frame);
+  void HandleRedirect(const wire::RedirectHeader& redirect);
+  void PublishStateIfChanged();
+  // Returns the time of the next call.
+  Time PullMap(Time now);
+
+  const HostId id_;
+  const Duration map_delay_;
+  Random random_;
+  VmPacketSink& vm_sink_;
+  wire::LinkSet links_;
+  wire::RouterLinks routers_;
+  absl::btree_map<VmId, wire::Attachment> attachments_;
+  bool has_unpublished_state_ = true;
+  FlowCache flow_cache_;
+  wire::DeviceGate device_gate_;
+
+  placement::MapClient map_client_{placement::MapDetail::kHomesOnly};
+  MapVersion highest_offered_version_ = 0;
+  std::map<Time, MapVersion> scheduled_fetches_;
+  Time map_hold_end_ = Time::min();
+
+  Counters<HostCounter> counters_;
+  Counters<HostDrop> drops_;
 };
 
 }  // namespace shardnat::host

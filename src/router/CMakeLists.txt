@@ -1,1 +1,1 @@
-shardnat_add_library(router DEPENDS shardnat::wire)
+shardnat_add_library(router DEPENDS shardnat::placement shardnat::wire)

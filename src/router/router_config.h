@@ -23,6 +23,11 @@ struct RouterConfig {
   // How long packets of a slice's previous epoch still pass the fence. At most 1 s, and it must be
   // far shorter than the port quarantine.
   Duration fence_grace = 250ms;
+  // How long a slice's prefix and epoch are remembered while no reachable shard announces them.
+  Duration route_retention = 15s;
+  // Announcements and withdrawals take effect after this delay. Load tests set it to model a fabric
+  // with slower route propagation.
+  Duration route_delay = 0s;
   // The bound on the frames that wait for a next hop, for each worker.
   size_t hold_queue_bytes = size_t{16} << 20;
 };

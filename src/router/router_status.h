@@ -7,6 +7,7 @@
 #include "base/address.h"
 #include "base/counters.h"
 #include "base/ids.h"
+#include "base/time.h"
 #include "wire/link_status.h"
 
 namespace shardnat::router {
@@ -30,9 +31,6 @@ enum class RouterDrop : uint8_t {
   kNotAttached,
   kSpoofedSource,
   kBlockedDestination,
-  kMalformedPacket,
-  kPacketTooBig,
-  kStaleDevicePacket,
   kNoRoute,
   kNoUplink,
   kVmUnreachable,
@@ -48,6 +46,9 @@ struct RouteStatus {
   Epoch epoch = 0;
   std::optional<ShardId> owner;  // Empty unless reachable, as is `backup`.
   std::optional<ShardId> backup;
+  std::optional<ShardId> next_hop;
+  Time next_hop_change_time;  // On the router's clock.
+  uint64_t next_hop_change_count = 0;
 };
 
 struct RouterStatus {
@@ -58,7 +59,7 @@ struct RouterStatus {
   size_t host_count = 0;            // Hosts whose link to this worker is up.
   size_t stale_host_count = 0;      // Those among them that use a map older than `map_version`.
   size_t attached_vm_count = 0;     // VMs registered with this worker.
-  size_t known_vm_count = 0;        // VMs registered with any router.
+  size_t known_vm_count = 0;        // VMs registered with any other router worker.
   CounterMap counters;              // By RouterCounter.
   CounterMap drops;                 // By RouterDrop.
   wire::LinkSetStatus links;

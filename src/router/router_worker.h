@@ -1,18 +1,24 @@
 #pragma once
 
+#include <deque>
 #include <span>
 #include <vector>
 
 #include "base/node_core.h"
 #include "base/packet_sink.h"
 #include "base/random.h"
+#include "router/directory_exchange.h"
+#include "router/forwarder.h"
+#include "router/host_registry.h"
+#include "router/map_relay.h"
 #include "router/router_config.h"
 #include "router/router_status.h"
+#include "wire/device_gate.h"
 
 namespace shardnat::router {
 
 // One worker thread of a router. Workers share nothing, and link to each other as peers.
-class RouterWorker final : public NodeCore {
+class RouterWorker final : public NodeCore, private wire::LinkHandler {
  public:
   // `config` must be valid. `uplink` is this worker's queue of the uplink device, or null if the
   // router has only upstream peers. It must outlive the worker, as must `sender` and `events`.
@@ -25,16 +31,55 @@ class RouterWorker final : public NodeCore {
   void ReceiveFromUplink(Time now, std::span<const Bytes> packets);
   Time Poll(Time now, InputState input_state) override;
 
-  // Applies `cluster_keys` and `blocked_destinations` of a valid `config`. The other fields need a
-  // restart.
+  // Applies `routers`, `cluster_keys` and `blocked_destinations` of a valid `config`. The other
+  // fields need a restart.
   void Reload(const RouterConfig& config);
   // Asks all peers to prefer other routers, and keeps forwarding. Exiting 300 ms later loses no
   // packet.
-  void BeginShutdown();
+  void BeginShutdown() { is_shutting_down_ = true; }
 
   // The prefixes to export upstream, ordered: those with a next hop. Empty after BeginShutdown().
   std::vector<Ipv4Prefix> GetRoutedPrefixes() const;
   RouterStatus GetStatus() const;
+
+ private:
+  // Announcements that wait for RouterConfig::route_delay.
+  struct DelayedAnnouncements {
+    Time apply_time;
+    wire::Link* shard = nullptr;
+    std::vector<wire::AnnouncementRecord> records;
+  };
+
+  void OnFrame(Time now, wire::Link& link, const wire::Frame& frame) override;
+  void OnLinkChange(Time now, wire::Link& link) override;
+  void OnUnacknowledgedFrame(Time now, const wire::Frame& frame) override;
+
+  void HandleControlFrame(Time now, wire::Link& link, const wire::Frame& frame);
+  void HandleShardChange(Time now, wire::Link& shard);
+  void HandlePeerRouterChange(Time now, wire::Link& peer);
+  // Returns the time of the next call.
+  Time ApplyDueAnnouncements(Time now);
+  wire::RouterState GetState() const;
+  void PublishChangedStates(Time now);
+  void PublishState(Time now, wire::PeerId peer);
+
+  const Duration route_delay_;
+  PacketSink* const uplink_device_;
+  bool is_shutting_down_ = false;
+  Counters<RouterDrop> drops_;
+  wire::LinkSet links_;
+  wire::DeviceGate device_gate_;
+  ForwardingTables tables_;
+  Forwarder forwarder_;
+  HostRegistry hosts_;
+  DirectoryExchange directory_exchange_;
+  MapRelay map_relay_;
+  std::deque<DelayedAnnouncements> delayed_announcements_;
+
+  absl::btree_map<wire::PeerId, wire::Link*> live_links_;
+  std::vector<wire::PeerId> peers_to_update_;  // Those whose view of this worker may be outdated.
+  wire::RouterState published_state_;
+  uint64_t published_directory_sequence_ = 0;
 };
 
 }  // namespace shardnat::router

@@ -7,7 +7,9 @@
 #include "base/node_core.h"
 #include "base/packet_sink.h"
 #include "base/random.h"
+#include "wire/device_gate.h"
 #include "wire/link_set.h"
+#include "wire/router_links.h"
 
 namespace shardnat::upstream {
 
@@ -33,14 +35,15 @@ struct UpstreamStatus {
 
 // The internet side of the routers' uplink: receives translated packets from every router, and
 // spreads replies over the routers that are alive.
-class UpstreamPeer final : public NodeCore {
+class UpstreamPeer final : public NodeCore, private wire::LinkHandler {
  public:
   // `config` must be valid. The references must outlive the peer. `internet` may call
   // ReceiveFromInternet().
   UpstreamPeer(const UpstreamConfig& config, Random random, DatagramSender& sender,
                EventSink& events, PacketSink& internet);
 
-  void SetKeys(wire::KeyRing upstream_keys);
+  void SetKeys(wire::KeyRing upstream_keys) { links_.SetKeys(std::move(upstream_keys)); }
+  void SetRouters(std::span<const wire::RouterAddress> routers);
 
   void Receive(Time now, std::span<const Datagram> datagrams) override;
   // An input call with plain IPv4 packets for public addresses. A packet over the tunnel MTU is
@@ -49,6 +52,18 @@ class UpstreamPeer final : public NodeCore {
   Time Poll(Time now, InputState input_state) override;
 
   UpstreamStatus GetStatus() const;
+
+ private:
+  void OnFrame(Time now, wire::Link& link, const wire::Frame& frame) override;
+  void OnLinkChange(Time now, wire::Link& link) override;
+
+  PacketSink& internet_;
+  wire::LinkSet links_;
+  wire::RouterLinks routers_;
+  wire::DeviceGate device_gate_;
+  uint64_t to_internet_count_ = 0;
+  uint64_t to_router_count_ = 0;
+  uint64_t no_router_drop_count_ = 0;
 };
 
 }  // namespace shardnat::upstream

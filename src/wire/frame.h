@@ -30,8 +30,10 @@ enum class FrameType : uint8_t {
   kSliceMessage,
   // Between the two ends of a link. The body has no header and is opaque to this library.
   kReplication,
-  kPlacementMap,
-  kDirectory,
+  kMapRequest,
+  kMapChunk,
+  kDirectoryRequest,
+  kDirectoryReply,
   // Consumed by the link itself.
   kStateChunk,
   kStateAck,

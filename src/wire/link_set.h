@@ -31,6 +31,8 @@ class LinkSet {
   LinkSet(const LinkSet&) = delete;
   LinkSet& operator=(const LinkSet&) = delete;
 
+  PeerId GetSelf() const { return context_.config.self; }
+
   // Establishes and maintains a link to `peer`, whose node listens on the base endpoint `base`.
   // Idempotent; a later call may change `base`. Both ends may connect to each other. The reference
   // is valid until Disconnect().

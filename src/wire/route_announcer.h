@@ -1,11 +1,23 @@
 #pragma once
 
 #include <span>
+#include <vector>
 
+#include "absl/container/btree_map.h"
 #include "wire/link_set.h"
-#include "wire/route_messages.h"
+#include "wire/published_state.h"
+#include "wire/router_links.h"
 
 namespace shardnat::wire {
+
+struct Announcement {
+  SliceId slice{};
+  Ipv4Prefix prefix;
+  Epoch epoch = 0;
+  RouteRole role = RouteRole::kOwner;
+
+  bool operator==(const Announcement&) const = default;
+};
 
 // A shard worker's side of routing: links to every router worker, reliable announcements, and the
 // routers' reports on the announced slices.
@@ -13,6 +25,10 @@ class RouteAnnouncer {
  public:
   // Connects `links`, which must outlive the announcer, to every worker of `routers`.
   RouteAnnouncer(LinkSet& links, std::span<const RouterAddress> routers);
+
+  void SetRouters(std::span<const RouterAddress> routers);
+  // Tells routers which placement map they can pull from this worker with kMapRequest frames.
+  void SetMapVersion(MapVersion version);
 
   // Must be called from LinkHandler::OnLinkChange() for every link to a router.
   void HandleLinkChange(Link& link);
@@ -36,7 +52,20 @@ class RouteAnnouncer {
 
   // Returns the link to `preferred` if it is healthy, otherwise another link chosen by the value of
   // `preferred`, or null if none is up. Pass the flow's ingress for every frame of a flow.
-  Link* SelectLink(RouterWorkerId preferred) const;
+  Link* SelectLink(RouterWorkerId preferred) const {
+    return routers_.SelectPreferredLink(preferred);
+  }
+
+ private:
+  void PublishState();
+  // The number of reachable router workers whose report on `slice` satisfies `predicate`.
+  size_t CountReports(SliceId slice, absl::FunctionRef<bool(const RouteReport&)> predicate) const;
+
+  RouterLinks routers_;
+  MapVersion map_version_ = 0;
+  absl::btree_map<SliceId, Announcement> announcements_;
+  // Has the router workers whose link is up. Each list is ordered by slice.
+  absl::btree_map<PeerId, std::vector<RouteReport>> reports_;
 };
 
 }  // namespace shardnat::wire

@@ -1,0 +1,241 @@
+#include "host/host_agent.h"
+
+#include "base/status.h"
+#include "host/router_selection.h"
+#include "wire/published_state.h"
+
+namespace shardnat::host {
+namespace {
+
+MapVersion GetOfferedMapVersion(const wire::Link& router) {
+  if (!router.IsUp()) return 0;
+  return wire::DecodeStateHeader<wire::RouterState>(router.GetPeerState()).map_version;
+}
+
+// `vms` is ordered by VM id.
+void ApplyVerdicts(const wire::Link& router, std::vector<VmStatus>& vms) {
+  for (const wire::AttachmentVerdict& verdict :
+       wire::DecodeStateList<wire::RouterState, wire::AttachmentVerdict>(router.GetPeerState())) {
+    const auto vm = std::ranges::lower_bound(
+        vms, verdict.vm, {}, [](const VmStatus& status) { return status.attachment.vm; });
+    if (vm != vms.end() && vm->attachment.signature == verdict.signature &&
+        vm->state != AttachmentState::kAccepted) {
+      vm->state =
+          verdict.is_accepted != 0 ? AttachmentState::kAccepted : AttachmentState::kRejected;
+    }
+  }
+}
+
+}  // namespace
+
+absl::Status ValidateHostConfig(const HostConfig& config) {
+  if (config.flow_cache_capacity < 2) {
+    return MakeInvalidArgument("flow_cache_capacity is {}, expected at least 2",
+                               config.flow_cache_capacity);
+  }
+  RETURN_IF_ERROR(wire::ValidateRouters(config.routers));
+  RETURN_IF_ERROR(wire::ValidateKeyRing(config.host_keys));
+  return wire::ValidateLinkSettings(config.link);
+}
+
+HostAgent::HostAgent(const HostConfig& config, Random random, DatagramSender& sender,
+                     EventSink& events, VmPacketSink& vm_sink)
+    : id_(config.id),
+      map_delay_(config.map_delay),
+      random_(std::move(random)),
+      vm_sink_(vm_sink),
+      links_({.self = wire::MakePeerId(id_), .keys = config.host_keys, .settings = config.link},
+             random_.Fork(), sender, events, *this),
+      routers_(links_),
+      flow_cache_(config.flow_cache_capacity),
+      device_gate_(links_, config.link) {
+  SetRouters(config.routers);
+}
+
+absl::Status HostAgent::AttachVm(const wire::Attachment& attachment) {
+  if (attachment.host != id_) {
+    return MakeInvalidArgument("the attachment of VM {} is for {}, but this host is {}",
+                               ToNumber(attachment.vm), ToString(attachment.host), ToString(id_));
+  }
+  if (attachments_.size() >= wire::kMaxAttachmentsPerHost &&
+      !attachments_.contains(attachment.vm)) {
+    return MakeFailedPrecondition("{} already has the maximum of {} VMs", ToString(id_),
+                                  wire::kMaxAttachmentsPerHost);
+  }
+  attachments_[attachment.vm] = attachment;
+  has_unpublished_state_ = true;
+  return absl::OkStatus();
+}
+
+absl::Status HostAgent::DetachVm(VmId vm) {
+  if (attachments_.erase(vm) == 0) {
+    return MakeError(absl::StatusCode::kNotFound, "VM {} is not attached to {}", ToNumber(vm),
+                     ToString(id_));
+  }
+  has_unpublished_state_ = true;
+  return absl::OkStatus();
+}
+
+void HostAgent::SetRouters(std::span<const wire::RouterAddress> routers) {
+  routers_.SetWorkers(SelectRouterWorkers(id_, routers));
+}
+
+void HostAgent::Receive(Time now, std::span<const Datagram> datagrams) {
+  links_.Receive(now, datagrams);
+}
+
+void HostAgent::ReceiveFromVm(Time now, VmId vm, std::span<const Bytes> packets) {
+  if (links_.IsDeviceInputStale(now))
+    return drops_.Add(HostDrop::kStaleDevicePacket, packets.size());
+  const auto attachment = attachments_.find(vm);
+  if (attachment == attachments_.end()) return drops_.Add(HostDrop::kNotAttached, packets.size());
+  // All flows of a VM use one router, because slices send replies through the one it last used.
+  wire::Link* router = routers_.SelectLink(ToNumber(vm));
+  if (router == nullptr) return drops_.Add(HostDrop::kNoRouter, packets.size());
+  PublishStateIfChanged();  // A new VM's attachment must precede its first packet.
+  device_gate_.AdmitPackets(
+      now, packets,
+      [&](const packet::PacketView& packet, Bytes bytes) {
+        SendPacket(attachment->second, packet, bytes, *router);
+      },
+      [&](Bytes error) { vm_sink_.WritePacket(vm, error); });
+}
+
+Time HostAgent::Poll(Time now, InputState input_state) {
+  links_.RunTimers(now, input_state);
+  flow_cache_.EvictIdleEntries(now);
+  PublishStateIfChanged();
+  const Time map_deadline = PullMap(now);
+  return std::min(links_.Flush(now), map_deadline);
+}
+
+HostStatus HostAgent::GetStatus() const {
+  HostStatus status{.map_version = placement::GetVersion(map_client_.map()),
+                    .cached_flow_count = flow_cache_.GetSize(),
+                    .links = links_.GetStatus()};
+  for (const auto& [vm, attachment] : attachments_) status.vms.push_back({attachment});
+  for (const wire::Link* router : routers_.GetLinks()) {
+    if (router->IsUp()) ApplyVerdicts(*router, status.vms);
+  }
+  status.is_ready =
+      status.map_version != 0 && routers_.HasReadyRouter() &&
+      std::ranges::count(status.vms, AttachmentState::kPending, &VmStatus::state) == 0;
+  counters_.AddTo(status.counters);
+  drops_.AddTo(status.drops);
+  return status;
+}
+
+void HostAgent::OnFrame(Time /*now*/, wire::Link& /*link*/, const wire::Frame& frame) {
+  if (frame.type == wire::FrameType::kDelivery) {
+    DeliverPacket(frame);
+  } else if (frame.type == wire::FrameType::kRedirect) {
+    HandleRedirect(frame.GetHeader<wire::RedirectHeader>());
+  } else if (frame.type == wire::FrameType::kMapChunk) {
+    has_unpublished_state_ |= map_client_.HandleChunk(frame.body);
+  }
+}
+
+void HostAgent::OnLinkChange(Time now, wire::Link& link) {
+  routers_.HandleLinkChange(link);
+  const MapVersion version = GetOfferedMapVersion(link);
+  if (version <= highest_offered_version_) return;
+  highest_offered_version_ = version;
+  if (map_client_.map() == nullptr) return map_client_.RequireVersion(version);
+  scheduled_fetches_[now + Duration(random_.DrawBelow(map_delay_.count() + 1))] = version;
+}
+
+void HostAgent::SendPacket(const wire::Attachment& attachment, const packet::PacketView& packet,
+                           Bytes bytes, wire::Link& router) {
+  if (packet.GetSourceAddress() != attachment.inside_address) {
+    return drops_.Add(HostDrop::kSpoofedSource);
+  }
+  const wire::OutboundHeader header{.vm = attachment.vm,
+                                    .tenant = attachment.tenant,
+                                    .map_version = placement::GetVersion(map_client_.map()),
+                                    .slice = SelectSlice(attachment, packet)};
+  router.SendFrame(header, bytes);
+  counters_.Add(HostCounter::kPacketsToRouters);
+}
+
+SliceId HostAgent::SelectSlice(const wire::Attachment& attachment,
+                               const packet::PacketView& packet) {
+  const packet::FlowKey flow = packet.GetOutboundFlow(attachment.tenant);
+  // All fragments of a datagram must meet on one slice, and only the first has ports.
+  if (flow_cache_.GetSize() != 0 && packet.kind != packet::PacketKind::kFragment) {
+    if (packet.IsInitialSyn()) {
+      flow_cache_.Erase(flow);
+    } else if (const std::optional<SliceId> slice = flow_cache_.FindSlice(flow)) {
+      return *slice;
+    }
+  }
+  return GetHomeSlice(flow);
+}
+
+SliceId HostAgent::GetHomeSlice(const packet::FlowKey& flow) const {
+  const placement::MapPointer& map = map_client_.map();
+  if (map == nullptr) return wire::kAnySlice;
+  return map->GetHome(map->GetBucket(flow.tenant, flow.inside.address, flow.remote.address));
+}
+
+void HostAgent::DeliverPacket(const wire::Frame& frame) {
+  const auto header = frame.GetHeader<wire::DeliveryHeader>();
+  const Bytes packet = frame.GetPayload<wire::DeliveryHeader>();
+  const auto attachment = attachments_.find(header.vm);
+  if (attachment == attachments_.end()) return drops_.Add(HostDrop::kNotAttached);
+  const Ipv4Address destination{Load32(&packet[packet::ipv4::kDestinationOffset])};
+  if (header.tenant != attachment->second.tenant ||
+      destination != attachment->second.inside_address) {
+    return drops_.Add(HostDrop::kWrongRecipient);
+  }
+  counters_.Add(HostCounter::kPacketsToVms);
+  vm_sink_.WritePacket(header.vm, packet);
+}
+
+void HostAgent::HandleRedirect(const wire::RedirectHeader& redirect) {
+  const auto attachment = attachments_.find(redirect.vm);
+  if (attachment == attachments_.end()) return;
+  counters_.Add(HostCounter::kRedirects);
+  const packet::FlowKey flow{attachment->second.tenant,
+                             static_cast<packet::Protocol>(redirect.protocol),
+                             {attachment->second.inside_address, redirect.inside_port},
+                             {redirect.remote_address, redirect.remote_port}};
+  if (redirect.slice == GetHomeSlice(flow)) {
+    flow_cache_.Erase(flow);
+  } else {
+    flow_cache_.Insert(flow, redirect.slice);
+  }
+}
+
+void HostAgent::PublishStateIfChanged() {
+  if (!std::exchange(has_unpublished_state_, false)) return;
+  std::vector<wire::Attachment> records;
+  for (const auto& [vm, attachment] : attachments_) records.push_back(attachment);
+  const wire::NodeState state{placement::GetVersion(map_client_.map())};
+  routers_.PublishState(wire::EncodeState(state, records));
+}
+
+Time HostAgent::PullMap(Time now) {
+  const auto get_fetch_time = [&] {
+    return scheduled_fetches_.empty() ? kNever
+                                      : std::max(scheduled_fetches_.begin()->first, map_hold_end_);
+  };
+  while (get_fetch_time() <= now) {
+    map_client_.RequireVersion(scheduled_fetches_.begin()->second);
+    scheduled_fetches_.erase(scheduled_fetches_.begin());
+  }
+  if (const std::optional<std::string> request = map_client_.TakeRequest(now)) {
+    std::vector<wire::Link*> servers;
+    for (wire::Link* router : routers_.GetLinks()) {
+      if (GetOfferedMapVersion(*router) > placement::GetVersion(map_client_.map())) {
+        servers.push_back(router);
+      }
+    }
+    if (!servers.empty()) {
+      servers[random_.DrawBelow(servers.size())]->SendMessage(wire::FrameType::kMapRequest,
+                                                              AsBytes(*request));
+    }
+  }
+  return std::min(get_fetch_time(), map_client_.GetDeadline());
+}
+
+}  // namespace shardnat::host

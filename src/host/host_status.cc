@@ -1,0 +1,35 @@
+#include "host/host_status.h"
+
+#include <array>
+
+namespace shardnat::host {
+
+std::string_view GetName(HostCounter counter) {
+  constexpr std::array kNames = {
+      "packets_to_routers",
+      "packets_to_vms",
+      "redirects",
+  };
+  static_assert(kNames.size() == ToNumber(HostCounter::kCount));
+  return kNames.at(ToNumber(counter));
+}
+
+std::string_view GetName(HostDrop drop) {
+  constexpr std::array kNames = {
+      "not_attached",       "spoofed_source", "wrong_recipient",     "malformed_packet",
+      "unsupported_packet", "packet_too_big", "stale_device_packet", "no_router",
+  };
+  static_assert(kNames.size() == ToNumber(HostDrop::kCount));
+  return kNames.at(ToNumber(drop));
+}
+
+std::string_view GetName(AttachmentState state) {
+  constexpr std::array kNames = {
+      "pending",
+      "accepted",
+      "rejected",
+  };
+  return kNames.at(ToNumber(state));
+}
+
+}  // namespace shardnat::host

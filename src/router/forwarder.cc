@@ -1,0 +1,254 @@
+#include "router/forwarder.h"
+
+#include "base/mix_bits.h"
+#include "wire/device_gate.h"
+
+namespace shardnat::router {
+namespace {
+
+using wire::Frame;
+using wire::FrameType;
+
+// How much all router workers together queue at an overloaded shard worker before they drop. It is
+// below the size of the shard's socket buffer, which would drop every tenant's packets alike.
+constexpr size_t kShardQueueByteCount = size_t{8} << 20;
+constexpr size_t kMinCongestionByteCount = size_t{128} << 10;
+// The first pass finds a router of the VM's host, whose own link to the host may be down.
+constexpr int kMaxPassCountToVm = 2;
+constexpr Duration kExpiryInterval = 100ms;
+
+Ipv4Address GetSource(Bytes packet) { return {Load32(&packet[packet::ipv4::kSourceOffset])}; }
+Ipv4Address GetDestination(Bytes packet) {
+  return {Load32(&packet[packet::ipv4::kDestinationOffset])};
+}
+
+// Who is charged for a frame's use of a shared queue: its tenant, or the remote address of a packet
+// from the internet, or else one account for all control frames.
+uint64_t GetAccount(const Frame& frame) {
+  constexpr uint64_t kFirstRemoteAccount = uint64_t{1} << 32;
+  constexpr uint64_t kControlAccount = uint64_t{2} << 32;
+  switch (frame.type) {
+    case FrameType::kOutbound:
+      return ToNumber(frame.GetHeader<wire::OutboundHeader>().tenant);
+    case FrameType::kLookup:
+      return ToNumber(frame.GetHeader<wire::LookupHeader>().tenant);
+    case FrameType::kDelivery:
+      return ToNumber(frame.GetHeader<wire::DeliveryHeader>().tenant);
+    case FrameType::kInbound:
+      return kFirstRemoteAccount + GetSource(frame.GetPayload<wire::InboundHeader>()).value;
+    default:
+      return kControlAccount;
+  }
+}
+
+// Among frames of one type, identifies those that wait for the same next hop.
+uint64_t GetHoldDestination(const Frame& frame) {
+  switch (frame.type) {
+    case FrameType::kEgress:
+      return ToNumber(frame.GetHeader<wire::EgressHeader>().slice);
+    case FrameType::kDelivery:
+      return ToNumber(frame.GetHeader<wire::DeliveryHeader>().vm);
+    case FrameType::kRedirect:
+      return ToNumber(frame.GetHeader<wire::RedirectHeader>().vm);
+    default:
+      return ToNumber(wire::GetDestinationSlice(frame));
+  }
+}
+
+RouterDrop GetExpiryReason(FrameType type) {
+  if (type == FrameType::kDelivery || type == FrameType::kRedirect)
+    return RouterDrop::kVmUnreachable;
+  return type == FrameType::kEgress ? RouterDrop::kNoUplink : RouterDrop::kNoRoute;
+}
+
+}  // namespace
+
+Forwarder::Forwarder(const RouterConfig& config, wire::RouterWorkerId self,
+                     const ForwardingTables& tables, PacketSink* uplink_device,
+                     Counters<RouterDrop>& drops)
+    : self_(self),
+      congestion_byte_count_(
+          std::max(kMinCongestionByteCount,
+                   kShardQueueByteCount / wire::ListRouterWorkers(config.routers).size())),
+      tables_(tables),
+      uplink_device_(uplink_device),
+      drops_(drops),
+      hold_queue_(config.hold_queue_bytes, config.link.max_packet_age) {}
+
+void Forwarder::ForwardFromHost(Time now, const wire::Link& host, const Frame& frame) {
+  auto header = frame.GetHeader<wire::OutboundHeader>();
+  const Bytes packet = frame.GetPayload<wire::OutboundHeader>();
+  const LocalVm* vm = tables_.directory.FindLocalVm(header.vm);
+  if (vm == nullptr || vm->host != &host) return drops_.Add(RouterDrop::kNotAttached);
+  if (header.tenant != vm->tenant || GetSource(packet) != vm->inside_address) {
+    return drops_.Add(RouterDrop::kSpoofedSource);
+  }
+  if (tables_.destination_filter.IsBlocked(GetDestination(packet))) {
+    return drops_.Add(RouterDrop::kBlockedDestination);
+  }
+  header.ingress = self_;
+  frame.SetHeader(header);
+  if (!TryForwardOutbound(frame)) HoldFrame(now, frame);
+}
+
+void Forwarder::ForwardFromUplink(Time now, Bytes packet) {
+  const wire::InboundHeader header{tables_.routes.FindSlice(GetDestination(packet))};
+  const Route* route = tables_.routes.FindRoute(header.slice);
+  if (route != nullptr && route->next_hop != nullptr && !IsCongested(*route->next_hop)) {
+    route->next_hop->SendFrame(header, packet);
+    return counters_.Add(RouterCounter::kFramesToShards);
+  }
+  // Only the uncommon cases pay for a copy that puts the header before the packet.
+  inbound_body_.resize(wire::InboundHeader::kWireSize);
+  inbound_body_.insert(inbound_body_.end(), packet.begin(), packet.end());
+  ForwardFrame(now, {FrameType::kInbound, 0, inbound_body_});
+}
+
+void Forwarder::ForwardFrame(Time now, const Frame& frame) {
+  if (!TryForward(now, frame)) HoldFrame(now, frame);
+}
+
+void Forwarder::RetryHeldFrames(Time now) {
+  hold_queue_.RetryFrames(
+      now, [&](const Frame& frame) { return TryForward(now, frame); },
+      [&](const Frame& frame) { drops_.Add(GetExpiryReason(frame.type)); });
+  retry_time_ = hold_queue_.IsEmpty() ? kNever : now + kExpiryInterval;
+}
+
+Time Forwarder::RunTimers(Time now) {
+  if (now >= retry_time_) RetryHeldFrames(now);
+  return retry_time_;
+}
+
+bool Forwarder::TryForward(Time now, const Frame& frame) {
+  switch (frame.type) {
+    case FrameType::kOutbound:
+      return TryForwardOutbound(frame);
+    case FrameType::kInbound:
+      return TryForwardInbound(frame);
+    case FrameType::kEgress:
+      return TryForwardEgress(now, frame);
+    case FrameType::kDelivery:
+      return TryForwardDelivery(now, frame);
+    case FrameType::kRedirect:
+      return TryForwardToVm(frame.GetHeader<wire::RedirectHeader>().vm, self_, frame);
+    default:
+      return TryForwardToSlice(wire::GetDestinationSlice(frame), frame);
+  }
+}
+
+bool Forwarder::TryForwardToSlice(SliceId slice, const Frame& frame) {
+  const Route* route = tables_.routes.FindRoute(slice);
+  if (route == nullptr || route->next_hop == nullptr) {
+    return TryPassToPeer(tables_.peer_routers.SelectLink(ToNumber(slice)), frame);
+  }
+  if (IsCongested(*route->next_hop) && wire::HasPacket(frame.type) &&
+      fair_dropper_.ShouldDrop(GetAccount(frame))) {
+    return DropFrame(RouterDrop::kShardCongested);
+  }
+  route->next_hop->ForwardFrame(frame);
+  counters_.Add(RouterCounter::kFramesToShards);
+  return true;
+}
+
+bool Forwarder::TryForwardOutbound(const Frame& frame) {
+  auto header = frame.GetHeader<wire::OutboundHeader>();
+  const std::span<const SliceId> slices = tables_.routes.GetRoutedSlices();
+  if ((header.slice != wire::kAnySlice || slices.empty()) &&
+      TryForwardToSlice(header.slice, frame)) {
+    return true;
+  }
+  if (slices.empty()) return false;
+  // The host has no map, or its map names a removed slice. Any slice can look up the session.
+  const uint64_t hash = MixBits(wire::GetAddressPair(frame.GetPayload<wire::OutboundHeader>()));
+  header.slice = slices[(hash >> 32) % slices.size()];
+  frame.SetHeader(header);
+  return TryForwardToSlice(header.slice, frame);
+}
+
+bool Forwarder::TryForwardInbound(const Frame& frame) {
+  const SliceId slice =
+      tables_.routes.FindSlice(GetDestination(frame.GetPayload<wire::InboundHeader>()));
+  frame.SetHeader(wire::InboundHeader{slice});
+  if (TryForwardToSlice(slice, frame)) return true;
+  // Unless this worker has just started, an unknown address is unassigned, and waiting is useless.
+  const bool is_unassigned = slice == wire::kAnySlice && !tables_.routes.GetRoutedSlices().empty();
+  return is_unassigned && DropFrame(RouterDrop::kNoRoute);
+}
+
+bool Forwarder::TryForwardEgress(Time now, const Frame& frame) {
+  const auto header = frame.GetHeader<wire::EgressHeader>();
+  const Bytes packet = frame.GetPayload<wire::EgressHeader>();
+  const uint64_t key = wire::GetAddressPair(packet);
+  const Route* route = tables_.routes.FindRoute(header.slice);
+  // Without a route this worker cannot apply the fence.
+  if (route == nullptr) return TryPassToPeer(tables_.peers_with_uplink.SelectLink(key), frame);
+  if (!route->AcceptsEpoch(now, header.epoch)) return DropFrame(RouterDrop::kFencedPacket);
+  if (!route->prefix->Contains(GetSource(packet))) return DropFrame(RouterDrop::kSpoofedSource);
+
+  if (wire::Link* upstream = tables_.uplinks.SelectLink(GetDestination(packet), key)) {
+    upstream->ForwardFrame(frame);
+  } else if (uplink_device_ != nullptr) {
+    uplink_device_->WritePacket(packet);
+  } else {
+    return TryPassToPeer(tables_.peers_with_uplink.SelectLink(key), frame) ||
+           (tables_.uplinks.HasLiveRoute() && DropFrame(RouterDrop::kNoUplink));
+  }
+  counters_.Add(RouterCounter::kPacketsToUplink);
+  return true;
+}
+
+bool Forwarder::TryForwardDelivery(Time now, const Frame& frame) {
+  const auto header = frame.GetHeader<wire::DeliveryHeader>();
+  const Route* route = tables_.routes.FindRoute(header.slice);
+  if (route != nullptr && !route->AcceptsEpoch(now, header.epoch)) {
+    return DropFrame(RouterDrop::kFencedPacket);
+  }
+  // The first router must apply the fence, so it waits for the sender's announcement.
+  if (route == nullptr && frame.pass_count == 0) return false;
+  return TryForwardToVm(header.vm, header.ingress, frame);
+}
+
+bool Forwarder::TryForwardToVm(VmId vm, wire::RouterWorkerId ingress, const Frame& frame) {
+  const LocalVm* local = tables_.directory.FindLocalVm(vm);
+  if (local != nullptr && local->host->IsUp()) {
+    local->host->ForwardFrame(frame);
+    counters_.Add(RouterCounter::kFramesToHosts);
+    return true;
+  }
+  const RemoteVm* remote = tables_.directory.FindRemoteVm(vm);
+  if (remote == nullptr) return false;
+  // The shard has avoided `ingress`, and it detects a router's failure sooner than this worker
+  // does.
+  wire::Link* peer = nullptr;
+  for (const wire::RouterWorkerId router : remote->routers) {
+    wire::Link* link = tables_.peer_routers.FindLiveLink(router);
+    if (link == nullptr) continue;
+    peer = link;
+    if (router != ingress) break;
+  }
+  return TryPassToPeer(peer, frame, kMaxPassCountToVm);
+}
+
+bool Forwarder::TryPassToPeer(wire::Link* peer, const Frame& frame, int max_pass_count) {
+  if (peer == nullptr || frame.pass_count >= max_pass_count) return false;
+  const MutableBytes body = peer->AppendFrame(frame.type, frame.body.size(), frame.pass_count + 1);
+  std::copy(frame.body.begin(), frame.body.end(), body.data());
+  counters_.Add(RouterCounter::kFramesToPeerRouters);
+  return true;
+}
+
+bool Forwarder::DropFrame(RouterDrop reason) {
+  drops_.Add(reason);
+  return true;
+}
+
+void Forwarder::HoldFrame(Time now, const Frame& frame) {
+  if (!hold_queue_.HoldFrame(now, frame, GetHoldDestination(frame), GetAccount(frame))) {
+    return drops_.Add(RouterDrop::kHoldQueueFull);
+  }
+  counters_.Add(RouterCounter::kFramesHeld);
+  retry_time_ = std::min(retry_time_, now + kExpiryInterval);
+}
+
+}  // namespace shardnat::router

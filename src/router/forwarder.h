@@ -1,0 +1,78 @@
+#pragma once
+
+#include <vector>
+
+#include "base/packet_sink.h"
+#include "router/destination_filter.h"
+#include "router/fair_dropper.h"
+#include "router/hold_queue.h"
+#include "router/route_table.h"
+#include "router/uplink_table.h"
+#include "router/vm_directory.h"
+#include "wire/router_links.h"
+
+namespace shardnat::router {
+
+// What a router worker's control plane maintains for its data plane.
+struct ForwardingTables {
+  RouteTable routes;
+  DestinationFilter destination_filter;
+  wire::RouterLinks peer_routers;
+  wire::LinkGroup peers_with_uplink{};
+  UplinkTable uplinks{};
+  VmDirectory directory{};
+};
+
+// The data plane of a router worker. A frame goes to its next hop if there is one, otherwise to a
+// peer router, and otherwise waits briefly. Every method may modify the frame's header.
+class Forwarder {
+ public:
+  // The pointer, which may be null, and the references must outlive the forwarder.
+  Forwarder(const RouterConfig& config, wire::RouterWorkerId self, const ForwardingTables& tables,
+            PacketSink* uplink_device, Counters<RouterDrop>& drops);
+
+  // Takes a kOutbound frame from `host`, which is not trusted.
+  void ForwardFromHost(Time now, const wire::Link& host, const wire::Frame& frame);
+  // Takes a packet of at least an IPv4 header from the uplink device or an upstream peer.
+  void ForwardFromUplink(Time now, Bytes packet);
+  // Takes any wire::IsForwarded() frame from a shard, a peer router or a replay ring.
+  void ForwardFrame(Time now, const wire::Frame& frame);
+
+  // Makes the next RunTimers() retry the held frames.
+  void HandleTableChange() { retry_time_ = Time::min(); }
+  void RetryHeldFrames(Time now);
+  // Returns the time of the next call.
+  Time RunTimers(Time now);
+
+  const Counters<RouterCounter>& GetCounters() const { return counters_; }
+
+ private:
+  // Each Try method returns false if the frame has to wait, and true if it was sent or dropped.
+  bool TryForward(Time now, const wire::Frame& frame);
+  bool TryForwardToSlice(SliceId slice, const wire::Frame& frame);
+  bool TryForwardOutbound(const wire::Frame& frame);
+  bool TryForwardInbound(const wire::Frame& frame);
+  bool TryForwardEgress(Time now, const wire::Frame& frame);
+  bool TryForwardDelivery(Time now, const wire::Frame& frame);
+  bool TryForwardToVm(VmId vm, wire::RouterWorkerId ingress, const wire::Frame& frame);
+  bool TryPassToPeer(wire::Link* peer, const wire::Frame& frame, int max_pass_count = 1);
+  bool DropFrame(RouterDrop reason);
+
+  bool IsCongested(const wire::Link& shard) const {
+    return shard.IsPeerOverloaded() && shard.GetUnacknowledgedByteCount() > congestion_byte_count_;
+  }
+  void HoldFrame(Time now, const wire::Frame& frame);
+
+  const wire::RouterWorkerId self_;
+  const size_t congestion_byte_count_;
+  const ForwardingTables& tables_;
+  PacketSink* const uplink_device_;
+  Counters<RouterDrop>& drops_;
+  Counters<RouterCounter> counters_;
+  HoldQueue hold_queue_;
+  Time retry_time_ = kNever;
+  std::vector<uint8_t> inbound_body_;
+  FairDropper fair_dropper_;
+};
+
+}  // namespace shardnat::router

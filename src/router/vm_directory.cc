@@ -1,0 +1,61 @@
+#include "router/vm_directory.h"
+
+namespace shardnat::router {
+namespace {
+
+// A peer that falls behind by more removals keeps entries for VMs that are gone. It then passes
+// their packets to this worker, which drops them.
+constexpr size_t kMaxRemovalRecordCount = 65'536;
+
+}  // namespace
+
+const RemoteVm* VmDirectory::FindRemoteVm(VmId vm) const {
+  const auto entry = remote_vms_.find(vm);
+  return entry == remote_vms_.end() ? nullptr : &entry->second;
+}
+
+void VmDirectory::AddLocalVm(VmId vm, LocalVm local) {
+  const RemoteVm* remote = FindRemoteVm(vm);
+  if (remote != nullptr && remote->move_counter > local.move_counter) return;
+  if (const LocalVm* previous = FindLocalVm(vm)) {
+    if (previous->move_counter > local.move_counter) return;
+    RemoveLocalVm(vm, *previous->host);
+  }
+  local.log_sequence = ++last_sequence_;
+  log_[last_sequence_] = {vm, local.move_counter, 1};
+  local_vms_[vm] = local;
+}
+
+void VmDirectory::RemoveLocalVm(VmId vm, const wire::Link& host) {
+  const LocalVm* local = FindLocalVm(vm);
+  if (local == nullptr || local->host != &host) return;
+  hosts_to_notify_.insert(host.GetPeer());
+  log_.erase(local->log_sequence);
+  log_[++last_sequence_] = {vm, local->move_counter, 0};
+  local_vms_.erase(vm);
+  removal_sequences_.push_back(last_sequence_);
+  if (removal_sequences_.size() > kMaxRemovalRecordCount) {
+    log_.erase(removal_sequences_.front());
+    removal_sequences_.pop_front();
+  }
+}
+
+void VmDirectory::ApplyRemoteRecord(wire::RouterWorkerId router, const DirectoryRecord& record) {
+  RemoteVm& remote = remote_vms_[record.vm];
+  auto& [first, second] = remote.routers;
+  if (first == router) std::swap(first, second);
+  if (second == router) second = wire::kNoRouterWorker;
+  if (record.is_attached != 0 && record.move_counter >= remote.move_counter) {
+    second = record.move_counter == remote.move_counter ? first : wire::kNoRouterWorker;
+    first = router;
+    remote.move_counter = record.move_counter;
+  }
+  if (first == wire::kNoRouterWorker) remote_vms_.erase(record.vm);
+
+  const LocalVm* local = FindLocalVm(record.vm);
+  if (record.is_attached != 0 && local != nullptr && local->move_counter < record.move_counter) {
+    RemoveLocalVm(record.vm, *local->host);
+  }
+}
+
+}  // namespace shardnat::router

@@ -1,0 +1,65 @@
+#pragma once
+
+#include "base/counters.h"
+#include "base/packet_sink.h"
+#include "base/rate_limiter.h"
+#include "packet/fragmenter.h"
+#include "wire/link_set.h"
+
+namespace shardnat::wire {
+
+enum class DeviceDrop : uint8_t {
+  kStaleDevicePacket,
+  kMalformedPacket,
+  kUnsupportedPacket,
+  kPacketTooBig,
+  kCount
+};
+std::string_view GetName(DeviceDrop drop);
+
+// The key by which packets are spread over equal next hops. It has no ports, so that fragments and
+// ICMP errors follow their flow. `packet` has at least an IPv4 header.
+inline uint64_t GetAddressPair(Bytes packet) {
+  return LoadUnaligned<uint64_t>(&packet[packet::ipv4::kSourceOffset]);
+}
+
+// Admits the plain packets of a device, a VM's or an uplink, into the tunnel.
+class DeviceGate {
+ public:
+  // `links` must outlive the gate.
+  DeviceGate(LinkSet& links, const LinkSettings& settings)
+      : links_(links), tunnel_mtu_(GetTunnelMtu(settings.underlay_mtu)) {}
+
+  // Calls `emit(const PacketView&, Bytes)` with each valid packet and its bytes, or once for each
+  // fragment if it exceeds the tunnel MTU. If such a packet forbids fragmentation, calls
+  // `respond(Bytes)` with an ICMP error for its sender instead.
+  template <typename Emitter, typename Responder>
+  void AdmitPackets(Time now, std::span<const Bytes> packets, Emitter emit, Responder respond) {
+    if (links_.IsDeviceInputStale(now)) {
+      return drops_.Add(DeviceDrop::kStaleDevicePacket, packets.size());
+    }
+    for (const Bytes bytes : packets) {
+      const packet::PacketView packet = packet::ParsePacket(bytes);
+      if (packet.IsValid() && (packet.bytes.size() <= tunnel_mtu_ || !packet.HasDontFragment())) {
+        packet::ForEachFragment(packet, tunnel_mtu_, [&](Bytes part) { emit(packet, part); });
+      } else {
+        RejectPacket(now, packet, respond);
+      }
+    }
+  }
+
+  void AddDropsTo(CounterMap& total) const { drops_.AddTo(total); }
+
+ private:
+  static constexpr uint64_t kIcmpErrorsPerSecond = 10'000;
+
+  void RejectPacket(Time now, const packet::PacketView& packet,
+                    absl::FunctionRef<void(Bytes)> respond);
+
+  LinkSet& links_;
+  size_t tunnel_mtu_;
+  RateLimiter icmp_limiter_{kIcmpErrorsPerSecond};
+  Counters<DeviceDrop> drops_;
+};
+
+}  // namespace shardnat::wire

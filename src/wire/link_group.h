@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/mix_bits.h"
+#include "wire/link.h"
+
+namespace shardnat::wire {
+
+// Spreads traffic over alternative next hops, using those of the highest rank. While the membership
+// is constant, a key changes its link only if that link's rank is no longer the highest.
+class LinkGroup {
+ public:
+  // Must be called whenever a member's link changes. Links that are down are never selected; a
+  // preferred link ranks above all others, and then a healthy link above a degraded one.
+  void UpdateMember(Link& link, bool is_preferred = true);
+  void RemoveMember(PeerId peer);
+  bool HasMembers() const { return !members_.empty(); }
+
+  // Returns null if no link is up.
+  Link* SelectLink(uint64_t key) const {
+    if (best_links_.empty()) return nullptr;
+    const uint64_t hash = MixBits(key);
+    const Member& member = members_[(hash >> 32) * members_.size() >> 32];
+    if (member.rank == best_rank_) return member.link;
+    return best_links_[(hash & 0xffff'ffff) * best_links_.size() >> 32];
+  }
+
+ private:
+  struct Member {
+    PeerId peer;
+    Link* link = nullptr;  // Valid only if `rank` is positive.
+    int rank = 0;
+  };
+
+  void UpdateBestLinks();
+
+  std::vector<Member> members_;  // Ordered by peer, so that all workers select alike.
+  std::vector<Link*> best_links_;
+  int best_rank_ = 0;
+};
+
+}  // namespace shardnat::wire

@@ -1,0 +1,60 @@
+#include "wire/router_links.h"
+
+#include "wire/published_state.h"
+
+namespace shardnat::wire {
+namespace {
+
+bool IsRouterReady(const Link& link) {
+  return link.IsUp() && DecodeStateHeader<RouterState>(link.GetPeerState()).is_ready != 0;
+}
+
+}  // namespace
+
+std::vector<RouterWorkerAddress> ListRouterWorkers(std::span<const RouterAddress> routers) {
+  std::vector<RouterWorkerAddress> workers;
+  for (const RouterAddress& router : routers) {
+    for (int worker = 0; worker < router.worker_count; ++worker) {
+      workers.push_back({MakePeerId(router.id, worker), router.endpoint});
+    }
+  }
+  return workers;
+}
+
+void RouterLinks::SetWorkers(std::span<const RouterWorkerAddress> workers) {
+  for (const Link* link : links_) link_set_.Disconnect(link->GetPeer());
+  links_.clear();
+  entries_.clear();
+  group_ = {};
+  for (const RouterWorkerAddress& worker : workers) {
+    if (worker.peer == link_set_.GetSelf()) continue;
+    Link& link = link_set_.Connect(worker.peer, worker.base);
+    link.PublishState(state_);
+    links_.push_back(&link);
+    entries_[ToRouterWorkerId(worker.peer)].link = &link;
+    HandleLinkChange(link);
+  }
+}
+
+void RouterLinks::HandleLinkChange(Link& link) {
+  const auto entry = entries_.find(ToRouterWorkerId(link.GetPeer()));
+  if (entry == entries_.end()) return;
+  const bool is_ready = IsRouterReady(link);
+  entry->second.is_healthy = is_ready && !link.IsDegraded();
+  const PeerId self = link_set_.GetSelf();
+  if (self.kind != PeerKind::kRouter || self.node != link.GetPeer().node) {
+    group_.UpdateMember(link, is_ready);
+  }
+}
+
+void RouterLinks::PublishState(std::vector<uint8_t> state) {
+  state_ = std::move(state);
+  for (Link* link : links_) link->PublishState(state_);
+}
+
+bool RouterLinks::HasReadyRouter() const {
+  const Link* best = SelectLink(0);
+  return best != nullptr && IsRouterReady(*best);
+}
+
+}  // namespace shardnat::wire

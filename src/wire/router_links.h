@@ -1,0 +1,61 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "wire/link_group.h"
+#include "wire/link_set.h"
+
+namespace shardnat::wire {
+
+struct RouterWorkerAddress {
+  PeerId peer;
+  Endpoint base;
+};
+
+std::vector<RouterWorkerAddress> ListRouterWorkers(std::span<const RouterAddress> routers);
+
+// The links from one worker to router workers, and the choice among them.
+class RouterLinks {
+ public:
+  // `links` must outlive this object.
+  explicit RouterLinks(LinkSet& links) : link_set_(links) {}
+
+  // Connects to `workers`, except the local worker, and disconnects from all others.
+  void SetWorkers(std::span<const RouterWorkerAddress> workers);
+  // Must be called from LinkHandler::OnLinkChange() for every link to a router.
+  void HandleLinkChange(Link& link);
+  // Publishes `state` on every present and future link.
+  void PublishState(std::vector<uint8_t> state);
+
+  std::span<Link* const> GetLinks() const { return links_; }
+  // Returns the link to `worker` if it is up, otherwise null.
+  Link* FindLiveLink(RouterWorkerId worker) const {
+    const auto entry = entries_.find(worker);
+    return entry != entries_.end() && entry->second.link->IsUp() ? entry->second.link : nullptr;
+  }
+  // Selects by `key` among the best links to other nodes. Returns null if none is up.
+  Link* SelectLink(uint64_t key) const { return group_.SelectLink(key); }
+  // Returns the link to `preferred` if it is healthy and its router is ready, else SelectLink().
+  Link* SelectPreferredLink(RouterWorkerId preferred) const {
+    const auto entry = entries_.find(preferred);
+    if (entry != entries_.end() && entry->second.is_healthy) return entry->second.link;
+    return SelectLink(ToNumber(preferred));
+  }
+  bool HasReadyRouter() const;
+
+ private:
+  struct Entry {
+    Link* link = nullptr;
+    bool is_healthy = false;
+  };
+
+  LinkSet& link_set_;
+  std::vector<Link*> links_;
+  absl::flat_hash_map<RouterWorkerId, Entry> entries_;
+  LinkGroup group_;
+  std::vector<uint8_t> state_;
+};
+
+}  // namespace shardnat::wire
