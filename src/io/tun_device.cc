@@ -3,20 +3,70 @@
 #include <fcntl.h>
 #include <linux/if_tun.h>
 #include <sys/ioctl.h>
+#include <sys/uio.h>
 
 #include <array>
+#include <functional>
 #include <vector>
 
 #include "base/ids.h"
 #include "io/network_interface.h"
 #include "io/system_error.h"
+#include "packet/segmenter.h"
 
 namespace shardnat::io {
 namespace {
 
-constexpr size_t kMaxPacketBytes = 65'535;
+using packet::Offload;
+
 // The budget of one ReadPackets() call, so that a flooded device cannot starve other inputs.
 constexpr size_t kMaxReadCount = 64;
+
+constexpr unsigned kTcpOffloads = TUN_F_CSUM | TUN_F_TSO4 | TUN_F_TSO_ECN;
+constexpr unsigned kUdpOffloads = 0x60;  // TUN_F_USO4 and TUN_F_USO6, from Linux 6.2.
+
+// struct virtio_net_hdr, whose kernel header is not valid C++.
+struct VirtioHeader {
+  static constexpr uint8_t kNeedsChecksum = 1;
+  static constexpr uint8_t kGsoNone = 0;
+  static constexpr uint8_t kGsoTcp = 1;
+  static constexpr uint8_t kGsoUdp = 5;
+
+  uint8_t flags;
+  uint8_t gso_type;
+  uint16_t header_size;
+  uint16_t segment_size;
+  uint16_t checksum_start;
+  uint16_t checksum_offset;
+};
+
+Offload ToOffload(const VirtioHeader& header) {
+  Offload::Kind kind = Offload::Kind::kTcp;
+  if (header.gso_type == VirtioHeader::kGsoNone) kind = Offload::Kind::kNone;
+  if (header.gso_type == VirtioHeader::kGsoUdp) kind = Offload::Kind::kUdp;
+  return {.kind = kind,
+          .segment_size = header.segment_size,
+          .header_size = header.header_size,
+          .needs_checksum = (header.flags & VirtioHeader::kNeedsChecksum) != 0,
+          .checksum_start = header.checksum_start,
+          .checksum_offset = header.checksum_offset};
+}
+
+// The coalescer merges only TCP.
+VirtioHeader ToVirtioHeader(const Offload& offload) {
+  return {.flags = offload.needs_checksum ? VirtioHeader::kNeedsChecksum : uint8_t{0},
+          .gso_type =
+              offload.kind == Offload::Kind::kTcp ? VirtioHeader::kGsoTcp : VirtioHeader::kGsoNone,
+          .header_size = offload.header_size,
+          .segment_size = offload.segment_size,
+          .checksum_start = offload.checksum_start,
+          .checksum_offset = offload.checksum_offset};
+}
+
+int EnableOffloads(int descriptor) {
+  if (ioctl(descriptor, TUNSETOFFLOAD, kTcpOffloads | kUdpOffloads) == 0) return 0;
+  return ioctl(descriptor, TUNSETOFFLOAD, kTcpOffloads);  // Debian 12 has Linux 6.1.
+}
 
 }  // namespace
 
@@ -33,11 +83,13 @@ absl::StatusOr<std::unique_ptr<TunDevice>> TunDevice::Open(const std::string& na
   RETURN_IF_ERROR(CheckSystemCall(descriptor.Get(), "cannot open /dev/net/tun"));
   ifreq request{};
   name.copy(request.ifr_name, IFNAMSIZ - 1);
-  request.ifr_flags = IFF_TUN | IFF_NO_PI;
+  request.ifr_flags = IFF_TUN | IFF_NO_PI | IFF_VNET_HDR;
   if (queue_mode == QueueMode::kMultiple) request.ifr_flags |= IFF_MULTI_QUEUE;
   RETURN_IF_ERROR(CheckSystemCall(ioctl(descriptor.Get(), TUNSETIFF, &request),
                                   "cannot open {} as a {}-queue TUN device", name,
                                   queue_mode == QueueMode::kSingle ? "single" : "multi"));
+  RETURN_IF_ERROR(
+      CheckSystemCall(EnableOffloads(descriptor.Get()), "cannot enable offloads on {}", name));
   return std::make_unique<TunDevice>(std::move(descriptor));
 }
 
@@ -53,24 +105,40 @@ absl::Status TunDevice::MakePersistent() {
 }
 
 absl::StatusOr<PacketBatch> TunDevice::ReadPackets() {
-  thread_local std::vector<uint8_t> buffer(4 * kMaxPacketBytes);
-  thread_local std::vector<Bytes> packets;
-  packets.clear();
-  MutableBytes space = buffer;
-  while (packets.size() < kMaxReadCount && space.size() >= kMaxPacketBytes) {
-    const ssize_t size = read(descriptor_.Get(), space.data(), space.size());
-    if (size < 0 && errno == EAGAIN) return PacketBatch{packets, InputState::kDrained};
-    RETURN_IF_ERROR(CheckSystemCall(size, "cannot read from the TUN device"));
-    packets.emplace_back(space.first(size));
-    space = space.subspan(size);
+  // Shared by the devices of a thread, of which a host agent has one for each VM.
+  thread_local std::vector<uint8_t> buffer(sizeof(VirtioHeader) + packet::ipv4::kMaxPacketSize);
+  thread_local packet::Segmenter segmenter;
+  segmenter.Clear();
+  for (size_t read_count = 0; read_count < kMaxReadCount && segmenter.HasRoom(); ++read_count) {
+    const ssize_t size = read(descriptor_.Get(), buffer.data(), buffer.size());
+    if (size < 0 && errno == EAGAIN)
+      return PacketBatch{segmenter.GetPackets(), InputState::kDrained};
+    if (size < 0 && errno == EBADFD) return MakeFailedPrecondition("the TUN device was deleted");
+    // Any other error concerns one packet, which the kernel has dropped.
+    const Bytes message(buffer.data(), std::max<ssize_t>(size, 0));
+    if (message.size() <= sizeof(VirtioHeader) ||
+        !segmenter.AddPacket(message.subspan(sizeof(VirtioHeader)),
+                             ToOffload(LoadUnaligned<VirtioHeader>(message.data())))) {
+      counters_.Add(TunCounter::kInvalidOffload);
+    }
   }
-  return PacketBatch{packets, InputState::kBacklogged};
+  return PacketBatch{segmenter.GetPackets(), InputState::kBacklogged};
 }
 
 void TunDevice::WritePacket(Bytes packet) {
-  if (write(descriptor_.Get(), packet.data(), packet.size()) < 0) {
+  coalescer_.AddPacket(packet, std::bind_front(&TunDevice::WriteToKernel, this));
+}
+
+void TunDevice::FlushPackets() {
+  coalescer_.Flush(std::bind_front(&TunDevice::WriteToKernel, this));
+}
+
+void TunDevice::WriteToKernel(Bytes packet, const Offload& offload) {
+  VirtioHeader header = ToVirtioHeader(offload);
+  const std::array<iovec, 2> vectors = {
+      {{&header, sizeof(header)}, {const_cast<uint8_t*>(packet.data()), packet.size()}}};
+  if (writev(descriptor_.Get(), vectors.data(), vectors.size()) < 0)
     counters_.Add(TunCounter::kWriteFailed);
-  }
 }
 
 }  // namespace shardnat::io

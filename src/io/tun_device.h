@@ -6,16 +6,19 @@
 
 #include "io/file_descriptor.h"
 #include "io/packet_device.h"
+#include "packet/coalescer.h"
 
 namespace shardnat::io {
 
 enum class TunCounter : uint8_t {
-  kWriteFailed,  // The device is down, or the kernel refused the packet.
+  kWriteFailed,     // The device is down, or the kernel refused the packet.
+  kInvalidOffload,  // A packet that cannot be segmented as it requests.
   kCount,
 };
 std::string_view GetName(TunCounter counter);
 
-// One queue of a TUN device.
+// One queue of a TUN device. It exchanges up to 64 KB of a stream with the kernel in one system
+// call, and segments or coalesces it, so that its user sees only ordinary packets.
 class TunDevice final : public PacketDevice {
  public:
   enum class QueueMode : uint8_t { kSingle, kMultiple };
@@ -34,11 +37,14 @@ class TunDevice final : public PacketDevice {
   int GetDescriptor() const override { return descriptor_.Get(); }
   absl::StatusOr<PacketBatch> ReadPackets() override;
   void WritePacket(Bytes packet) override;
-  void FlushPackets() override {}
+  void FlushPackets() override;
   void AddDropCounters(CounterMap& total) const override { counters_.AddTo(total); }
 
  private:
+  void WriteToKernel(Bytes packet, const packet::Offload& offload);
+
   FileDescriptor descriptor_;
+  packet::Coalescer coalescer_;
   Counters<TunCounter> counters_;
 };
 
