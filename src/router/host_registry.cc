@@ -5,6 +5,10 @@ namespace shardnat::router {
 void HostRegistry::HandleLinkChange(wire::Link& link) {
   auto attachments = wire::DecodeStateList<wire::NodeState, wire::Attachment>(link.GetPeerState());
   attachments.resize(std::min(attachments.size(), wire::kMaxAttachmentsPerHost));
+  if (link.GetPeerState().size() >
+      sizeof(wire::NodeState) + wire::EncodeRecords(attachments).size()) {
+    drops_.Add(RouterDrop::kMalformedMessage);
+  }
   Host& host = hosts_[link.GetPeer()];
   host.link = &link;
   const absl::btree_map<VmId, Claim> previous_claims = std::exchange(host.claims, {});

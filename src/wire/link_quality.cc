@@ -5,17 +5,18 @@
 namespace shardnat::wire {
 namespace {
 
-// One outage or stall affects one sample, so it never activates a symptom.
-constexpr int kActivationSampleCount = 2;
-constexpr int kDeactivationSampleCount = 4;
-constexpr uint64_t kMinLossSampleSize = 32;
-constexpr uint64_t kMinDeliveryPercent = 95;
+// A symptom changes after this many consecutive samples, so one outage or stall never activates it.
+constexpr int kHysteresisSampleCount = 2;
+// A loss sample spans as many periods as it needs to reach either count.
+constexpr uint64_t kLossSampleBundleCount = 256;
+constexpr uint64_t kLossSampleLostCount = 5;
+constexpr uint64_t kMinDeliveryPercent = 98;
 
 }  // namespace
 
 void LinkQuality::Symptom::RecordSample(bool is_present) {
   contrary_sample_count = is_present == is_active ? 0 : contrary_sample_count + 1;
-  if (contrary_sample_count >= (is_active ? kDeactivationSampleCount : kActivationSampleCount)) {
+  if (contrary_sample_count >= kHysteresisSampleCount) {
     *this = {is_present};
   }
 }
@@ -40,7 +41,9 @@ void LinkQuality::TakeSample(Time now, const LinkProgress& progress, bool is_up)
 void LinkQuality::SampleLoss(const LinkProgress& progress) {
   const uint64_t expected_count = progress.expected_count - sampled_expected_count_;
   const uint64_t received_count = progress.received_count - sampled_received_count_;
-  if (expected_count < kMinLossSampleSize && !was_overloaded_) return;
+  if (expected_count < kLossSampleBundleCount &&
+      expected_count < received_count + kLossSampleLostCount && !was_overloaded_)
+    return;
   loss_.RecordSample(!was_overloaded_ &&
                      received_count * 100 < expected_count * kMinDeliveryPercent);
   sampled_expected_count_ = progress.expected_count;

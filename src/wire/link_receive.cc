@@ -19,7 +19,8 @@ void Link::ReceiveBundle(const Datagram& datagram, const BundleHeader& header) {
   }
   ++progress_.received_count;
   if (*counter > previous_highest) {
-    progress_.expected_count += previous_highest == 0 ? 1 : *counter - previous_highest;
+    // What an outage has lost says nothing about the link after it.
+    progress_.expected_count += hears_peer_ ? *counter - previous_highest : 1;
     peer_flags_ = header.flags;
   }
   quality_.Update(context_.now, progress_, is_up_);

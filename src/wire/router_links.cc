@@ -22,7 +22,11 @@ std::vector<RouterWorkerAddress> ListRouterWorkers(std::span<const RouterAddress
 }
 
 void RouterLinks::SetWorkers(std::span<const RouterWorkerAddress> workers) {
-  for (const Link* link : links_) link_set_.Disconnect(link->GetPeer());
+  for (Link* link : links_) {
+    if (std::ranges::count(workers, link->GetPeer(), &RouterWorkerAddress::peer) != 0) continue;
+    link->PublishState({});  // Makes the router stop using the link before it closes.
+    link_set_.Disconnect(link->GetPeer());
+  }
   links_.clear();
   entries_.clear();
   group_ = {};

@@ -1,0 +1,25 @@
+#include "host/router_selection.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+
+namespace shardnat::host {
+namespace {
+
+TEST(RouterSelectionTest, SpreadsHostsEvenlyOverWorkersOfDistinctRouters) {
+  std::vector<wire::RouterAddress> routers;
+  for (uint16_t id = 0; id < 8; ++id) routers.push_back({RouterId{id}, {}, 4});
+  std::map<wire::PeerId, int> host_counts;
+  for (uint32_t host = 0; host < 16'000; ++host) {
+    const auto workers = SelectRouterWorkers(HostId{host}, routers);
+    ASSERT_EQ(workers.size(), 2);
+    ASSERT_NE(workers[0].peer.node, workers[1].peer.node);
+    for (const wire::RouterWorkerAddress& worker : workers) ++host_counts[worker.peer];
+  }
+  EXPECT_EQ(host_counts.size(), 32);
+  for (const auto& [worker, count] : host_counts) EXPECT_NEAR(count, 1000, 150);
+}
+
+}  // namespace
+}  // namespace shardnat::host

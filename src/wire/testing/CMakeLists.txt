@@ -1,0 +1,1 @@
+shardnat_add_library(wire_testing DEPENDS shardnat::wire)
