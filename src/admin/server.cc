@@ -79,6 +79,11 @@ absl::StatusOr<AccessCheck> CreateTcpAccessCheck(Endpoint endpoint,
 
 }  // namespace
 
+absl::Status ValidateServerOptions(const ServerOptions& options) {
+  if (!options.endpoint.has_value()) return absl::OkStatus();
+  return CreateTcpAccessCheck(*options.endpoint, options.token_path).status();
+}
+
 struct Server::Route {
   bool is_post = false;
   std::string path;

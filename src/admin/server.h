@@ -20,6 +20,9 @@ struct ServerOptions {
   std::filesystem::path token_path;
 };
 
+// Also reads the token file.
+absl::Status ValidateServerOptions(const ServerOptions& options);
+
 // An HTTP server. Handlers run on its threads, several at once. Their errors reach the client as an
 // HTTP error with the body {"code": NUMBER, "error": MESSAGE}.
 class Server {

@@ -72,6 +72,11 @@ CLI::App& GetCommandGroup(CLI::App& root, const std::string& name, const std::st
   return group;
 }
 
+void AddSetOption(CLI::App& command, std::vector<std::string>& target,
+                  const std::string& description) {
+  command.add_option("--set", target, description)->type_name("KEY=VALUE")->allow_extra_args(false);
+}
+
 int RunCommandLine(const std::function<void(CLI::App&)>& add_commands, int argc,
                    const char* const* argv) {
   CLI::App root("A sharded egress NAT whose connections survive the failure of a shard",

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "absl/status/statusor.h"
 
@@ -46,6 +47,10 @@ CLI::Option* AddParsedOption(CLI::App& command, const std::string& name, Target&
       },
       description);
 }
+
+// Adds the repeatable option --set KEY=VALUE.
+void AddSetOption(CLI::App& command, std::vector<std::string>& target,
+                  const std::string& description);
 
 // Parses the command line, runs the chosen command and returns the exit code: 0, 1 if the command
 // failed, or 2 for a usage error.

@@ -43,7 +43,12 @@ struct Machine {
   os::ProcessIdentity process;              // The latest run of its node.
 
   Endpoint GetFabricEndpoint() const { return {address, kFabricPort}; }
+  std::string GetUrl(uint16_t port) const { return "http://" + ToString(Endpoint{address, port}); }
+  bool HasDerivedKeys() const {
+    return kind == MachineKind::kHost || kind == MachineKind::kUpstream;
+  }
   bool RunsNode() const { return kind != MachineKind::kOperator && kind != MachineKind::kGuest; }
+  bool RunsShardnat() const { return RunsNode() && kind != MachineKind::kEtcd; }
 };
 
 // A network namespace whose only device is a TUN device of a host agent.
@@ -89,8 +94,18 @@ struct Manifest {
   std::filesystem::path GetNodeDirectory(const Machine& machine) const {
     return GetNodesDirectory() / machine.name;
   }
+  std::filesystem::path GetAdminSocketPath(const Machine& machine) const {
+    return GetNodeDirectory(machine) / "admin.sock";
+  }
+  std::filesystem::path GetConfigPath(const Machine& machine) const {
+    return GetNodeDirectory(machine) / "config.toml";
+  }
+  std::filesystem::path GetKeyPath(const Machine& machine) const {
+    return machine.HasDerivedKeys() ? GetNodeDirectory(machine) / "node.key" : GetClusterKeyPath();
+  }
+  std::filesystem::path GetLogDirectory() const { return state_directory / "logs"; }
   std::filesystem::path GetLogPath(const Machine& machine) const {
-    return state_directory / "logs" / (machine.name + ".log");
+    return GetLogDirectory() / (machine.name + ".log");
   }
 };
 

@@ -1,1 +1,2 @@
-shardnat_add_library(operations DEPENDS shardnat::os nlohmann_json::nlohmann_json)
+shardnat_add_library(operations DEPENDS shardnat::admin shardnat::config shardnat::etcd
+                     shardnat::store shardnat::wire)

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <nlohmann/json.hpp>
 #include <optional>
 #include <string>
@@ -10,17 +11,24 @@
 #include "base/address.h"
 #include "base/counters.h"
 #include "base/ids.h"
+#include "store/cluster_state.h"
 
 namespace shardnat::operations {
+
+// Answers of the admin API, by node name.
+using NodeReplies = std::map<std::string, absl::StatusOr<nlohmann::json>>;
 
 struct NodeStatus {
   std::string name;   // "shard-0", "router-1", "host-2".
   std::string error;  // Why the node did not answer; empty if it did.
   int pid = 0;
   CounterMap counters;    // Summed over its workers, since the start of the process.
+  CounterMap drops;       // Likewise, by reason.
   nlohmann::json report;  // The node's whole answer to GET /v1/status; null without one.
 
   bool IsReachable() const { return error.empty(); }
+  bool IsReady() const { return IsReachable() && report.value("ready", false); }
+  MapVersion GetMapVersion() const { return IsReachable() ? report.value("map_version", 0U) : 0; }
 };
 
 enum class ShardState : uint8_t { kActive, kDraining, kDrained, kDown };
@@ -29,7 +37,9 @@ std::string_view GetName(ShardState state);
 struct ShardStatus {
   ShardId id{};
   ShardState state = ShardState::kDown;
-  bool is_member = false;  // False before `shard add` and after `shard remove`.
+  bool is_member = false;    // False before `shard add` and after `shard remove`.
+  bool is_draining = false;  // This and `is_drained` also apply while it is down.
+  bool is_drained = false;
   bool is_evacuating = false;
   std::optional<Ipv4Prefix> prefix;
   std::string failure_domain;
@@ -47,6 +57,7 @@ struct SliceStatus {
   ShardId owner{};
   std::optional<ShardId> buddy;
   Epoch epoch = 0;
+  uint32_t reset_count = 0;
   bool is_routed = false;     // The owner serves it and a router forwards its prefix.
   bool is_protected = false;  // Both replicas are alive and in sync.
   std::string problem;        // Why it is not routed or not protected.
@@ -62,10 +73,18 @@ struct ClusterStatus {
   std::vector<SliceStatus> slices;  // Ordered by id.
   std::vector<NodeStatus> routers;
   std::vector<NodeStatus> hosts;  // Those that the operator's configuration lists.
+  std::vector<NodeStatus> upstreams;
 
   // Returns nullptr for an unknown shard.
   const ShardStatus* FindShard(ShardId id) const;
+  std::vector<const NodeStatus*> GetNodes() const;
+  // Returns kUnavailable with one of the causes if the cluster is not healthy.
+  absl::Status CheckHealth() const;
 };
+
+// Combines a read of etcd with the nodes' answers to GET /v1/status.
+ClusterStatus BuildClusterStatus(const absl::StatusOr<store::ClusterStatePointer>& state,
+                                 const NodeReplies& replies);
 
 // The output of `shardnat status --json`.
 nlohmann::json ToJson(const ClusterStatus& status);

@@ -2,15 +2,25 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <memory>
+#include <mutex>
 #include <span>
+#include <string>
+#include <vector>
 
 #include "absl/status/statusor.h"
+#include "admin/client.h"
 #include "base/ids.h"
 #include "base/time.h"
+#include "etcd/client.h"
 #include "operations/cluster_status.h"
+#include "operations/operator_config.h"
 
 namespace shardnat::operations {
+
+// How long a query of all nodes waits for a silent one.
+inline constexpr Duration kStatusTimeout = 600ms;
 
 enum class ShardAction : uint8_t { kAdd, kDrain, kUndrain, kEvacuate, kRemove };
 
@@ -22,6 +32,16 @@ class OperatorClient {
   static absl::StatusOr<std::unique_ptr<OperatorClient>> Open(
       const std::filesystem::path& state_directory);
 
+  const OperatorConfig& GetConfig() const { return config_; }
+  etcd::Client& GetStore() { return *store_; }
+
+  // The configured nodes and registered shards whose name starts with `prefix`, such as "shard-".
+  std::vector<std::string> ListNodes(std::string_view prefix = "");
+  // An error message starts with the node's name.
+  absl::StatusOr<nlohmann::json> CallNode(const std::string& name, const admin::Request& request);
+  // Calls the nodes in parallel.
+  NodeReplies CallNodes(std::span<const std::string> names, const admin::Request& request);
+
   // Queries etcd and all nodes in parallel. Returns within 1 s, whichever of them are silent.
   ClusterStatus GetStatus();
   absl::Status WaitUntilHealthy(Duration timeout);
@@ -30,6 +50,19 @@ class OperatorClient {
   absl::Status StartShardAction(ShardAction action, ShardId shard);
 
   absl::Status SetSessionCap(std::span<const TenantId> tenants, uint64_t session_cap);
+
+ private:
+  explicit OperatorClient(OperatorConfig config)
+      : config_(std::move(config)), addresses_(config_.nodes) {}
+
+  // Also learns the admin addresses of the registered shards.
+  absl::StatusOr<store::ClusterStatePointer> ReadState(Duration timeout);
+  NodeAddresses GetAddresses();
+
+  const OperatorConfig config_;
+  std::unique_ptr<etcd::Client> store_;
+  std::mutex mutex_;
+  NodeAddresses addresses_;  // Guarded by mutex_.
 };
 
 }  // namespace shardnat::operations

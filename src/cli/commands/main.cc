@@ -5,6 +5,10 @@ namespace {
 
 void AddAllCommands(CLI::App& root) {
   root.set_version_flag("--version", "shardnat " SHARDNAT_VERSION);
+  AddStatusCommand(root);
+  AddEventsCommand(root);
+  AddShardCommands(root);
+  AddKeyCommands(root);
 }
 
 }  // namespace

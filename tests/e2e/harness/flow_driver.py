@@ -41,7 +41,7 @@ class FlowDriver:
         self._servers: set[tuple[str, Endpoint]] = set()
         self._timers: list[tuple[float, int]] = []  # A heap of send times and flow ids.
         self._poller = select.epoll()
-        self._handlers: dict[int, Callable[[], None]] = {}
+        self._handlers: dict[int, Callable[[], object]] = {}
         self._is_stopping = False
         self._thread = threading.Thread(target=self._run_loop, daemon=True)
         self._thread.start()
@@ -122,7 +122,7 @@ class FlowDriver:
         created.bind(endpoint)
         return created
 
-    def _watch_socket(self, watched: socket.socket, handler: Callable[[], None],
+    def _watch_socket(self, watched: socket.socket, handler: Callable[[], object],
                       events: int = select.EPOLLIN) -> None:
         self._unwatch_socket(watched)
         self._handlers[watched.fileno()] = handler

@@ -1,0 +1,40 @@
+#include "admin/handlers/handlers.h"
+
+#include "admin/handlers/node_report.h"
+
+namespace shardnat::admin {
+namespace {
+
+using nlohmann::json;
+
+template <typename Node>
+void AddCommonHandlers(Server& server, Node& node) {
+  server.AddQueryHandler("/v1/status", [&node] { return BuildReport(node); });
+  server.AddTextHandler("/healthz", "text/plain", [&node]() -> absl::StatusOr<std::string> {
+    RETURN_IF_ERROR(node.GetIoCounters().status());  // Fails if a worker hangs.
+    return "ok\n";
+  });
+  server.AddTextHandler("/readyz", "text/plain", [&node]() -> absl::StatusOr<std::string> {
+    ASSIGN_OR_RETURN(const json report, BuildReport(node));
+    if (!report.at("ready").template get<bool>()) return absl::UnavailableError("not ready");
+    return "ok\n";
+  });
+  server.AddCallHandler("/v1/reload", [&node](const json&) -> absl::StatusOr<json> {
+    RETURN_IF_ERROR(node.Reload());
+    return json::object();
+  });
+  AddEventHandler(server, node);
+}
+
+}  // namespace
+
+void AddHandlers(Server& server, server::RouterServer& node) { AddCommonHandlers(server, node); }
+
+void AddHandlers(Server& server, server::HostServer& node) {
+  AddCommonHandlers(server, node);
+  AddVmHandlers(server, node);
+}
+
+void AddHandlers(Server& server, server::UpstreamServer& node) { AddCommonHandlers(server, node); }
+
+}  // namespace shardnat::admin

@@ -1,0 +1,107 @@
+#include "admin/handlers/node_report.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+
+namespace shardnat::admin {
+namespace {
+
+using nlohmann::json;
+
+template <typename Core, typename Config,
+          typename Status = decltype(std::declval<Core>().GetStatus())>
+absl::StatusOr<std::vector<Status>> GetWorkerStatuses(server::CoreServer<Core, Config>& node) {
+  std::vector<Status> statuses(node.GetWorkerCount());
+  for (int index = 0; index < node.GetWorkerCount(); ++index) {
+    RETURN_IF_ERROR(
+        node.RunOnWorker(index, [&](Core& core, Time) { statuses[index] = core.GetStatus(); }));
+  }
+  return statuses;
+}
+
+template <typename Status, typename Value>
+Value GetMinimum(const std::vector<Status>& workers, Value Status::*field) {
+  Value minimum = workers.front().*field;
+  for (const Status& worker : workers) minimum = std::min(minimum, worker.*field);
+  return minimum;
+}
+
+template <typename Status, typename Value>
+Value GetSum(const std::vector<Status>& workers, Value Status::*field) {
+  Value sum = 0;
+  for (const Status& worker : workers) sum += worker.*field;
+  return sum;
+}
+
+// The fields that every kind of node has.
+template <typename Node, typename Status>
+absl::StatusOr<json> BuildCommonReport(Node& node, const std::vector<Status>& workers) {
+  CounterMap counters;
+  ASSIGN_OR_RETURN(CounterMap drops, node.GetIoCounters());
+  std::set<json> link_problems;  // Once per peer node, not per pair of workers.
+  for (const Status& worker : workers) {
+    AddCounters(worker.counters, counters);
+    AddCounters(worker.links.counters, counters);
+    AddCounters(worker.drops, drops);
+    AddCounters(worker.links.drops, drops);
+    for (const wire::LinkStatus& link : worker.links.links) {
+      if (link.state == wire::LinkState::kUp) continue;
+      link_problems.insert(json{{"peer", wire::GetNodeName(link.peer)},
+                                {"state", GetName(link.state)},
+                                {"peer_protocol_version", link.peer_version}});
+    }
+  }
+  return json{{"id", node.GetConfig().node.name},
+              {"pid", getpid()},
+              {"protocol_version", wire::kProtocolVersion},
+              {"worker_count", workers.size()},
+              {"ready", GetMinimum(workers, &Status::is_ready)},
+              {"counters", counters},
+              {"drops", drops},
+              {"link_problems", link_problems}};
+}
+
+json ToJson(const std::optional<ShardId>& shard) { return shard ? json(ToString(*shard)) : json(); }
+
+}  // namespace
+
+absl::StatusOr<json> BuildReport(server::RouterServer& node) {
+  using router::RouterStatus;
+  ASSIGN_OR_RETURN(const std::vector<RouterStatus> workers, GetWorkerStatuses(node));
+  ASSIGN_OR_RETURN(json report, BuildCommonReport(node, workers));
+  json routes = json::array();
+  int routed_slice_count = 0;
+  for (const router::RouteStatus& route : workers.front().routes) {
+    routed_slice_count += route.owner.has_value() ? 1 : 0;
+    routes.push_back({{"prefix", ToString(route.prefix)},
+                      {"epoch", route.epoch},
+                      {"owner", ToJson(route.owner)},
+                      {"backup", ToJson(route.backup)}});
+  }
+  report.update({{"map_version", GetMinimum(workers, &RouterStatus::map_version)},
+                 {"has_uplink", GetMinimum(workers, &RouterStatus::has_uplink)},
+                 {"host_count", GetSum(workers, &RouterStatus::host_count)},
+                 {"stale_host_count", GetSum(workers, &RouterStatus::stale_host_count)},
+                 {"vm_count", GetSum(workers, &RouterStatus::attached_vm_count)},
+                 {"routed_slice_count", routed_slice_count},
+                 {"routes", std::move(routes)}});
+  return report;
+}
+
+absl::StatusOr<json> BuildReport(server::HostServer& node) {
+  ASSIGN_OR_RETURN(const std::vector<host::HostStatus> workers, GetWorkerStatuses(node));
+  ASSIGN_OR_RETURN(json report, BuildCommonReport(node, workers));
+  const host::HostStatus& agent = workers.front();
+  report.update({{"map_version", agent.map_version},
+                 {"cached_flow_count", agent.cached_flow_count},
+                 {"vm_count", agent.vms.size()}});
+  return report;
+}
+
+absl::StatusOr<json> BuildReport(server::UpstreamServer& node) {
+  ASSIGN_OR_RETURN(const std::vector<upstream::UpstreamStatus> workers, GetWorkerStatuses(node));
+  return BuildCommonReport(node, workers);
+}
+
+}  // namespace shardnat::admin

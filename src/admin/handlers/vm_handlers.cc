@@ -1,0 +1,42 @@
+#include "admin/handlers/handlers.h"
+
+namespace shardnat::admin {
+namespace {
+
+using nlohmann::json;
+
+absl::StatusOr<json> ListVms(server::HostServer& node) {
+  std::map<VmId, config::DeviceLocation> devices;
+  for (const config::VmConfig& vm : node.ListVms()) devices[vm.attachment.vm] = vm.device;
+  host::HostStatus status;
+  RETURN_IF_ERROR(
+      node.RunOnWorker(0, [&](host::HostAgent& agent, Time) { status = agent.GetStatus(); }));
+  json vms = json::array();
+  for (const auto& [attachment, state] : status.vms) {
+    const config::DeviceLocation& device = devices[attachment.vm];
+    vms.push_back({{"attachment", wire::FormatAttachment(attachment)},
+                   {"state", GetName(state)},
+                   {"device", device.name},
+                   {"network_namespace", device.network_namespace}});
+  }
+  return vms;
+}
+
+}  // namespace
+
+void AddVmHandlers(Server& server, server::HostServer& node) {
+  server.AddQueryHandler("/v1/vms", [&node] { return ListVms(node); });
+  server.AddCallHandler("/v1/vms/attach", [&node](const json& body) -> absl::StatusOr<json> {
+    ASSIGN_OR_RETURN(const auto attachment,
+                     wire::ParseAttachment(body.at("attachment").get<std::string>()));
+    RETURN_IF_ERROR(
+        node.AttachVm({attachment, {body.at("device"), body.value("network_namespace", "")}}));
+    return json::object();
+  });
+  server.AddCallHandler("/v1/vms/detach", [&node](const json& body) -> absl::StatusOr<json> {
+    RETURN_IF_ERROR(node.DetachVm(body.at("vm")));
+    return json::object();
+  });
+}
+
+}  // namespace shardnat::admin

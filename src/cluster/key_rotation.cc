@@ -1,0 +1,33 @@
+#include "cluster/key_rotation.h"
+
+#include "base/status.h"
+#include "cluster/node_config.h"
+#include "operations/key_files.h"
+#include "operations/vm_actions.h"
+
+namespace shardnat::cluster {
+namespace {
+
+absl::Status DistributeKeys(const Manifest& manifest, operations::OperatorClient& client) {
+  for (const Machine& machine : manifest.machines) {
+    if (!machine.RunsShardnat()) continue;
+    RETURN_IF_ERROR(WriteNodeKeys(manifest, machine));
+    RETURN_IF_ERROR(
+        client.CallNode(machine.name, {"/v1/reload", nlohmann::json::object()}).status());
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status RotateClusterKey(const Manifest& manifest) {
+  ASSIGN_OR_RETURN(const auto client, operations::OperatorClient::Open(manifest.state_directory));
+  RETURN_IF_ERROR(DistributeKeys(manifest, *client));  // Fails before any change if a node is down.
+  RETURN_IF_ERROR(operations::AppendNewKey(manifest.GetClusterKeyPath()));
+  RETURN_IF_ERROR(DistributeKeys(manifest, *client));
+  RETURN_IF_ERROR(RefreshAttachments(*client).status());
+  RETURN_IF_ERROR(operations::RemoveOldKeys(manifest.GetClusterKeyPath()));
+  return DistributeKeys(manifest, *client);
+}
+
+}  // namespace shardnat::cluster

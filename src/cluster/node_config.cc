@@ -1,0 +1,112 @@
+#include "cluster/node_config.h"
+
+#include <toml++/toml.h>
+
+#include <sstream>
+
+#include "base/status.h"
+#include "operations/key_files.h"
+#include "operations/operator_config.h"
+#include "os/file.h"
+
+namespace shardnat::cluster {
+namespace {
+
+absl::Status WriteToml(const std::filesystem::path& path, const toml::table& table) {
+  std::ostringstream text;
+  text << toml::toml_formatter(table, toml::format_flags::allow_unicode_strings) << '\n';
+  return os::WriteFileAtomically(path, text.str());
+}
+
+toml::table MakeEtcdTable(const Manifest& manifest) {
+  toml::array endpoints;
+  for (const Machine& member : manifest.GetMachines(MachineKind::kEtcd)) {
+    endpoints.push_back(member.GetUrl(kEtcdClientPort));
+  }
+  return toml::table{{"endpoints", endpoints}};
+}
+
+toml::array MakeRouterArray(const Manifest& manifest) {
+  toml::array routers;
+  for (const Machine& router : manifest.GetMachines(MachineKind::kRouter)) {
+    routers.push_back(toml::table{{"id", router.name},
+                                  {"endpoint", ToString(router.GetFabricEndpoint())},
+                                  {"workers", manifest.options.router_worker_count}});
+  }
+  return routers;
+}
+
+void AddShardKeys(const Manifest& manifest, const Machine& machine, toml::table& table) {
+  const ClusterOptions& options = manifest.options;
+  table.insert("workers", options.shard_worker_count);
+  table.insert("prefix", ToString(GetShardPrefix(options, static_cast<ShardId>(machine.index))));
+  if (options.failure_domain_count > 0) {
+    table.insert("failure_domain",
+                 fmt::format("domain-{}", machine.index % options.failure_domain_count));
+  }
+  table.insert("etcd", MakeEtcdTable(manifest));
+  table.insert("flow_log", toml::table{{"directory", "flow-log"}});
+}
+
+void AddUpstreamKeys(const Manifest& manifest, toml::table& table) {
+  table.insert("device", "eth0");
+  table.insert("network_namespace", manifest.GetNamespacePath(kInternetName).native());
+  table.insert("destinations", toml::array{"0.0.0.0/0"});
+  table.insert("routes", toml::array{ToString(kPublicPrefix)});
+}
+
+toml::table MakeNodeTable(const Manifest& manifest, const Machine& machine) {
+  toml::table table{
+      {"id", machine.name},
+      {"key_file", manifest.GetKeyPath(machine).native()},
+      {"routers", MakeRouterArray(manifest)},
+      {"underlay", toml::table{{"mtu", manifest.options.underlay_mtu}}},
+      {"admin", toml::table{{"socket", manifest.GetAdminSocketPath(machine).native()},
+                            {"listen", ToString(Endpoint{machine.address, kAdminPort})},
+                            {"token_file", manifest.GetAdminTokenPath().native()}}}};
+  if (machine.kind == MachineKind::kRouter) {
+    table.insert("blocked_destinations", toml::array{ToString(kUnderlayPrefix)});
+    return table;
+  }
+  table.insert("listen", ToString(machine.GetFabricEndpoint()));
+  if (machine.kind == MachineKind::kShard) AddShardKeys(manifest, machine, table);
+  if (machine.kind == MachineKind::kHost) {
+    table.insert("state_directory", ".");
+    table.insert("placement",
+                 toml::table{{"map_delay", FormatDuration(manifest.options.map_delay)}});
+  }
+  if (machine.kind == MachineKind::kUpstream) AddUpstreamKeys(manifest, table);
+  return table;
+}
+
+}  // namespace
+
+absl::Status WriteNodeKeys(const Manifest& manifest, const Machine& machine) {
+  if (!machine.HasDerivedKeys()) return absl::OkStatus();
+  return operations::DeriveNodeKeyFile(manifest.GetClusterKeyPath(), machine.name,
+                                       manifest.GetKeyPath(machine));
+}
+
+absl::Status WriteNodeFiles(const Manifest& manifest, const Machine& machine) {
+  if (!machine.RunsShardnat()) return absl::OkStatus();
+  RETURN_IF_ERROR(os::CreateDirectories(manifest.GetNodeDirectory(machine)));
+  RETURN_IF_ERROR(WriteNodeKeys(manifest, machine));
+  return WriteToml(manifest.GetConfigPath(machine), MakeNodeTable(manifest, machine));
+}
+
+absl::Status WriteOperatorConfig(const Manifest& manifest) {
+  toml::array nodes;
+  for (const Machine& machine : manifest.machines) {
+    if (!machine.RunsShardnat()) continue;
+    nodes.push_back(toml::table{{"id", machine.name},
+                                {"admin", manifest.GetAdminSocketPath(machine).native()}});
+  }
+  return WriteToml(operations::GetOperatorConfigPath(manifest.state_directory),
+                   toml::table{{"network_namespace", manifest.GetOperatorNamespace().native()},
+                               {"admin_token_file", manifest.GetAdminTokenPath().native()},
+                               {"cluster_key_file", manifest.GetClusterKeyPath().native()},
+                               {"etcd", MakeEtcdTable(manifest)},
+                               {"nodes", nodes}});
+}
+
+}  // namespace shardnat::cluster

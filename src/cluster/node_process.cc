@@ -1,0 +1,86 @@
+#include "cluster/node_process.h"
+
+#include <fmt/format.h>
+
+#include "absl/strings/ascii.h"
+#include "admin/client.h"
+#include "base/status.h"
+#include "cluster/node_settings.h"
+#include "os/polling.h"
+
+namespace shardnat::cluster {
+namespace {
+
+constexpr Duration kStartTimeout = 60s;
+constexpr Duration kPollInterval = 10ms;
+
+std::vector<std::string> GetEtcdArguments(const Manifest& manifest, const Machine& machine) {
+  std::vector<std::string> members;
+  for (const Machine& member : manifest.GetMachines(MachineKind::kEtcd)) {
+    members.push_back(member.name + "=" + member.GetUrl(kEtcdPeerPort));
+  }
+  const std::string client_url = machine.GetUrl(kEtcdClientPort);
+  const std::string peer_url = machine.GetUrl(kEtcdPeerPort);
+  return {"env",
+          "NO_PROXY=*",
+          "nice",
+          "-n-10",  // A takeover waits for etcd, so it runs at the nodes' priority.
+          "etcd",
+          "--name=" + machine.name,
+          "--data-dir=" + (manifest.GetNodeDirectory(machine) / "data").native(),
+          "--listen-client-urls=" + client_url,
+          "--advertise-client-urls=" + client_url,
+          "--listen-peer-urls=" + peer_url,
+          "--initial-advertise-peer-urls=" + peer_url,
+          fmt::format("--initial-cluster={}", fmt::join(members, ",")),
+          "--heartbeat-interval=50",
+          "--election-timeout=500",
+          "--pre-vote",
+          "--auto-compaction-mode=revision",
+          "--auto-compaction-retention=1000",
+          "--logger=zap",
+          "--log-level=warn"};
+}
+
+std::vector<std::string> GetNodeArguments(const Manifest& manifest, const Machine& machine,
+                                          std::span<const std::string> settings) {
+  std::vector<std::string> arguments = {std::filesystem::read_symlink("/proc/self/exe"),
+                                        std::string(GetName(machine.kind)), "run", "--config",
+                                        manifest.GetConfigPath(machine)};
+  for (const std::string& setting : GetNodeSettings(manifest, machine)) {
+    arguments.push_back("--set=" + setting);
+  }
+  for (const std::string& setting : settings) arguments.push_back("--set=" + setting);
+  return arguments;
+}
+
+}  // namespace
+
+absl::Status StartNodeProcess(const Manifest& manifest, Machine& machine,
+                              std::span<const std::string> settings) {
+  const os::Command command{machine.kind == MachineKind::kEtcd
+                                ? GetEtcdArguments(manifest, machine)
+                                : GetNodeArguments(manifest, machine, settings),
+                            machine.network_namespace};
+  ASSIGN_OR_RETURN(machine.process, os::StartDaemon(command, manifest.GetLogPath(machine)));
+  return absl::OkStatus();
+}
+
+absl::Status CheckNodeIsAlive(const Manifest& manifest, const Machine& machine) {
+  if (os::IsAlive(machine.process)) return absl::OkStatus();
+  const std::string log_path = manifest.GetLogPath(machine);
+  ASSIGN_OR_RETURN(std::string last_lines, os::RunCommand({{"tail", "-n3", log_path}}));
+  absl::StripAsciiWhitespace(&last_lines);
+  return MakeFailedPrecondition("{} has exited; {} ends with:\n{}", machine.name, log_path,
+                                last_lines);
+}
+
+absl::Status WaitUntilNodeAnswers(const Manifest& manifest, const Machine& machine) {
+  if (machine.kind == MachineKind::kEtcd) return absl::OkStatus();
+  return os::RetryWhileUnavailable(kStartTimeout, kPollInterval, [&] {
+    RETURN_IF_ERROR(CheckNodeIsAlive(manifest, machine));
+    return admin::SendRequest(manifest.GetAdminSocketPath(machine), "", {"/v1/status"}).status();
+  });
+}
+
+}  // namespace shardnat::cluster

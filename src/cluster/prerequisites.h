@@ -1,0 +1,10 @@
+#pragma once
+
+#include "absl/status/status.h"
+
+namespace shardnat::cluster {
+
+// Returns an error that says what this machine or user lacks to run a local cluster.
+absl::Status CheckPrerequisites();
+
+}  // namespace shardnat::cluster

@@ -1,0 +1,101 @@
+#include "cluster/startup.h"
+
+#include "base/status.h"
+#include "cluster/network.h"
+#include "cluster/node_config.h"
+#include "cluster/node_process.h"
+#include "cluster/node_settings.h"
+#include "operations/key_files.h"
+#include "operations/shard_actions.h"
+#include "operations/vm_actions.h"
+#include "os/file.h"
+#include "os/parallel.h"
+#include "os/polling.h"
+
+namespace shardnat::cluster {
+namespace {
+
+using operations::ClusterStatus;
+
+constexpr Duration kStepTimeout = 60s;
+constexpr Duration kPollInterval = 25ms;
+
+absl::Status WriteClusterFiles(const Manifest& manifest) {
+  RETURN_IF_ERROR(SaveManifest(manifest));
+  RETURN_IF_ERROR(os::CreateDirectories(manifest.GetNodesDirectory()));
+  RETURN_IF_ERROR(os::CreateDirectories(manifest.GetLogDirectory()));
+  RETURN_IF_ERROR(operations::GenerateClusterKeyFile(manifest.GetClusterKeyPath()));
+  RETURN_IF_ERROR(operations::GenerateTokenFile(manifest.GetAdminTokenPath()));
+  RETURN_IF_ERROR(WriteOperatorConfig(manifest));
+  return os::RunInParallel(manifest.machines.size(), [&](size_t index) {
+    unlink(manifest.GetLogPath(manifest.machines[index]).c_str());  // Of an earlier cluster.
+    return WriteNodeFiles(manifest, manifest.machines[index]);
+  });
+}
+
+absl::Status CheckRegistrations(const ClusterStatus& status) {
+  if (!status.store_error.empty()) return absl::UnavailableError(status.store_error);
+  for (const operations::ShardStatus& shard : status.shards) {
+    if (!shard.prefix.has_value() || !shard.node.IsReachable()) {
+      return absl::UnavailableError(shard.node.name + " has not registered");
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status CheckReadiness(const ClusterStatus& status) {
+  RETURN_IF_ERROR(status.CheckHealth());
+  RETURN_IF_ERROR(operations::CheckMapPropagation(status));
+  for (const operations::NodeStatus* node : status.GetNodes()) {
+    if (!node->IsReady()) return absl::UnavailableError(node->name + " is not ready");
+  }
+  for (const operations::NodeStatus& router : status.routers) {
+    if (router.report.at("routed_slice_count") != status.slices.size()) {
+      return absl::UnavailableError(router.name + " lacks routes");
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status AttachVms(const Manifest& manifest, operations::OperatorClient& client) {
+  for (const Machine& host : manifest.GetMachines(MachineKind::kHost)) {
+    RETURN_IF_ERROR(WaitUntilNodeAnswers(manifest, host));
+  }
+  const std::vector<Vm> vms = manifest.GetVms();
+  return os::RunInParallel(vms.size(), [&](size_t index) {
+    const Vm& vm = vms[index];
+    return AttachVm(client,
+                    {{vm.id, vm.tenant, vm.address, vm.host}, {"eth0", vm.network_namespace}});
+  });
+}
+
+}  // namespace
+
+absl::Status StartCluster(Manifest& manifest, const std::function<bool()>& is_cancelled) {
+  RETURN_IF_ERROR(WriteClusterFiles(manifest));
+  RETURN_IF_ERROR(CheckSettings(manifest));
+  RETURN_IF_ERROR(CreateNetwork(manifest));
+  std::vector<ShardId> shards;
+  for (Machine& machine : manifest.machines) {
+    if (machine.RunsNode()) RETURN_IF_ERROR(StartNodeProcess(manifest, machine));
+    if (machine.kind == MachineKind::kShard) shards.push_back(static_cast<ShardId>(machine.index));
+  }
+  RETURN_IF_ERROR(SaveManifest(manifest));
+
+  ASSIGN_OR_RETURN(const auto client, operations::OperatorClient::Open(manifest.state_directory));
+  const auto wait_until = [&](absl::Status (*check_status)(const ClusterStatus&)) {
+    return os::RetryWhileUnavailable(kStepTimeout, kPollInterval, [&] {
+      if (is_cancelled()) return absl::CancelledError("interrupted");
+      for (const Machine& machine : manifest.machines) {
+        if (machine.RunsNode()) RETURN_IF_ERROR(CheckNodeIsAlive(manifest, machine));
+      }
+      return check_status(client->GetStatus());
+    });
+  };
+  RETURN_IF_ERROR(wait_until(CheckRegistrations));
+  RETURN_IF_ERROR(AddShards(*client, shards));
+  RETURN_IF_ERROR(AttachVms(manifest, *client));
+  return wait_until(CheckReadiness);
+}
+
+}  // namespace shardnat::cluster

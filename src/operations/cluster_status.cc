@@ -1,0 +1,202 @@
+#include "operations/cluster_status.h"
+
+#include <algorithm>
+
+#include "base/status.h"
+#include "store/queries.h"
+
+namespace shardnat::operations {
+namespace {
+
+using nlohmann::json;
+using ShardMap = std::map<ShardId, ShardStatus>;
+using SliceRecords = std::map<SliceId, store::SliceRecord>;
+
+NodeStatus ParseNodeReply(const std::string& name, const absl::StatusOr<json>& reply) {
+  if (!reply.ok()) return {.name = name, .error = std::string(reply.status().message())};
+  if (reply->at("id") != name) {
+    return {.name = name, .error = "its address belongs to " + reply->at("id").get<std::string>()};
+  }
+  return {.name = name,
+          .pid = reply->at("pid"),
+          .counters = reply->at("counters"),
+          .drops = reply->at("drops"),
+          .report = *reply};
+}
+
+// The error of a malformed id or prefix becomes an exception, like that of any other field.
+store::SliceRecord ParseSliceRecord(const json& slice) {
+  const auto parse_shard = [&](const char* key) {
+    return ParseShardId(slice.at(key).get<std::string>()).value();
+  };
+  store::SliceRecord record{
+      .id = slice.at("id"),
+      .prefix = ParseIpv4Prefix(slice.at("prefix").get<std::string>()).value(),
+      .native_shard = parse_shard("native_shard"),
+      .generation = slice.at("generation"),
+      .epoch = slice.at("epoch"),
+      .owner = {parse_shard("owner")},
+      .reset_count = slice.at("reset_count")};
+  if (!slice.at("buddy").is_null()) record.buddy = {parse_shard("buddy")};
+  return record;
+}
+
+// A shard can be ahead of etcd, which is read at another moment or may have lost data.
+void KeepNewestRecord(const store::SliceRecord& record, SliceRecords& records) {
+  store::SliceRecord& newest = records.try_emplace(record.id, record).first->second;
+  if (record.generation >= newest.generation) newest = record;
+}
+
+void AddShardReport(ShardStatus& shard, SliceRecords& records) {
+  const json& report = shard.node.report;
+  report.at("refused").get_to(shard.refused);
+  shard.is_member = report.at("member");
+  shard.is_draining = report.at("draining");
+  shard.is_drained = report.at("drained");
+  shard.is_evacuating = report.at("evacuating");
+  for (const json& slice : report.at("slices")) KeepNewestRecord(ParseSliceRecord(slice), records);
+}
+
+void AddStoreState(const store::ClusterState& state, ShardMap& shards, SliceRecords& records) {
+  for (const auto& [id, record] : state.slices) KeepNewestRecord(record, records);
+  for (const auto& [id, registration] : state.registrations) {
+    shards[id].prefix = registration.prefix;
+    shards[id].failure_domain = registration.failure_domain;
+    if (shards[id].node.pid == 0) shards[id].node.pid = static_cast<int>(registration.process_id);
+  }
+  for (const auto& [id, intent] : state.intents) {
+    ShardStatus& shard = shards[id];
+    shard.is_member = intent.membership != store::Membership::kRemoved;
+    shard.is_draining = intent.membership == store::Membership::kDraining;
+    shard.is_drained = store::IsDrained(state, id);
+    shard.is_evacuating = store::IsEvacuating(state, id);
+  }
+}
+
+// Returns nullptr unless the shard has answered that it has `role` in the record's epoch.
+const json* FindReplicaReport(const ShardStatus& shard, const store::SliceRecord& record,
+                              const char* role) {
+  if (shard.node.report.is_null()) return nullptr;
+  for (const json& slice : shard.node.report.at("slices")) {
+    if (slice.at("id") == record.id && slice.at("epoch") == record.epoch &&
+        slice.value("role", "") == role)
+      return &slice;
+  }
+  return nullptr;
+}
+
+SliceStatus BuildSliceStatus(const store::SliceRecord& record, ShardMap& shards) {
+  SliceStatus slice{.id = record.id,
+                    .prefix = record.prefix,
+                    .native_shard = record.native_shard,
+                    .owner = record.owner.shard,
+                    .epoch = record.epoch,
+                    .reset_count = record.reset_count};
+  ShardStatus& owner = shards[slice.owner];
+  ++owner.owned_slice_count;
+  if (record.buddy.has_value()) {
+    slice.buddy = record.buddy->shard;
+    ++shards[*slice.buddy].buddy_slice_count;
+  }
+  const json* report = FindReplicaReport(owner, record, "owner");
+  if (report == nullptr) {
+    slice.problem = owner.node.report.is_null() ? "owner_down" : "owner_not_serving";
+    return slice;
+  }
+  slice.report = *report;
+  slice.session_count = report->value("session_count", uint64_t{0});
+  owner.session_count += slice.session_count;
+
+  const std::string protection = report->value("protection", "unknown");
+  if (protection != "protected") {
+    slice.problem = protection;
+  } else if (!slice.buddy || FindReplicaReport(shards[*slice.buddy], record, "buddy") == nullptr) {
+    slice.problem = "buddy_down";
+  }
+  slice.is_protected = slice.problem.empty();
+  const bool has_lease = report->value("has_lease", false);
+  slice.is_routed = has_lease && report->value("routed", false);
+  if (!slice.is_routed) slice.problem = has_lease ? "not_routed" : "no_lease";
+  return slice;
+}
+
+ShardState GetShardState(const ShardStatus& shard) {
+  if (!shard.node.IsReachable()) return ShardState::kDown;
+  if (shard.is_drained || !shard.is_member) return ShardState::kDrained;
+  return shard.is_draining ? ShardState::kDraining : ShardState::kActive;
+}
+
+}  // namespace
+
+std::string_view GetName(ShardState state) {
+  constexpr std::array kNames = {"active", "draining", "drained", "down"};
+  return kNames.at(ToNumber(state));
+}
+
+const ShardStatus* ClusterStatus::FindShard(ShardId id) const {
+  const auto match = std::find_if(shards.begin(), shards.end(),
+                                  [&](const ShardStatus& shard) { return shard.id == id; });
+  return match == shards.end() ? nullptr : &*match;
+}
+
+std::vector<const NodeStatus*> ClusterStatus::GetNodes() const {
+  std::vector<const NodeStatus*> nodes;
+  for (const ShardStatus& shard : shards) {
+    if (shard.is_member) nodes.push_back(&shard.node);
+  }
+  for (const auto* group : {&routers, &hosts, &upstreams}) {
+    for (const NodeStatus& node : *group) nodes.push_back(&node);
+  }
+  return nodes;
+}
+
+absl::Status ClusterStatus::CheckHealth() const {
+  for (const SliceStatus& slice : slices) {
+    if (!slice.problem.empty()) {
+      return MakeError(absl::StatusCode::kUnavailable, "slice {} on {}: {}", ToString(slice.prefix),
+                       ToString(slice.owner), slice.problem);
+    }
+  }
+  if (!slices.empty()) return absl::OkStatus();
+  return absl::UnavailableError(store_error.empty() ? "no shard has been added" : store_error);
+}
+
+ClusterStatus BuildClusterStatus(const absl::StatusOr<store::ClusterStatePointer>& state,
+                                 const NodeReplies& replies) {
+  ClusterStatus status{.store_error = std::string(state.status().message())};
+  ShardMap shards;
+  SliceRecords records;
+  for (const auto& [name, reply] : replies) {
+    const absl::StatusOr<ShardId> shard = ParseShardId(name);
+    NodeStatus& node = shard.ok()                 ? shards[*shard].node
+                       : ParseRouterId(name).ok() ? status.routers.emplace_back()
+                       : ParseHostId(name).ok()   ? status.hosts.emplace_back()
+                                                  : status.upstreams.emplace_back();
+    try {
+      node = ParseNodeReply(name, reply);
+      if (!shard.ok()) continue;
+      shards[*shard].is_member = !state.ok();  // Unless the shard or etcd says otherwise.
+      if (node.IsReachable()) AddShardReport(shards[*shard], records);
+      status.map_version = std::max(status.map_version, node.GetMapVersion());
+    } catch (const std::exception& error) {
+      node = {.name = name, .error = fmt::format("incompatible status format: {}", error.what())};
+    }
+  }
+  if (state.ok()) {
+    AddStoreState(**state, shards, records);
+    if ((*state)->map) status.map_version = std::max(status.map_version, (*state)->map->version());
+  }
+  for (const auto& [id, record] : records) {
+    if (!record.removed) status.slices.push_back(BuildSliceStatus(record, shards));
+  }
+  for (auto& [id, shard] : shards) {
+    shard.id = id;
+    if (shard.node.name.empty()) shard.node = {.name = ToString(id), .error = "no admin address"};
+    shard.state = GetShardState(shard);
+    status.shards.push_back(std::move(shard));
+  }
+  status.is_healthy = status.CheckHealth().ok();
+  return status;
+}
+
+}  // namespace shardnat::operations

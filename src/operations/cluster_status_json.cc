@@ -1,0 +1,83 @@
+#include "operations/cluster_status.h"
+
+namespace shardnat::operations {
+namespace {
+
+using nlohmann::json;
+
+json ToNullIfEmpty(const std::string& text) { return text.empty() ? json() : json(text); }
+
+json ToJson(const NodeStatus& node) {
+  json entry = node.report;
+  entry["id"] = node.name;
+  entry["state"] = node.IsReachable() ? "up" : "down";
+  entry["error"] = ToNullIfEmpty(node.error);
+  entry["pid"] = node.pid;
+  return entry;
+}
+
+json ToJson(const ShardStatus& shard) {
+  // A shard that is down has these fields too.
+  CounterMap refused = {
+      {"buddy_unreachable", 0}, {"session_cap", 0}, {"ports_exhausted", 0}, {"rate_limit", 0}};
+  AddCounters(shard.refused, refused);
+  json entry = ToJson(shard.node);
+  for (const char* key : {"slices", "member", "draining", "drained"}) entry.erase(key);
+  entry.update({{"state", GetName(shard.state)},
+                {"evacuating", shard.is_evacuating},
+                {"prefix", shard.prefix ? json(ToString(*shard.prefix)) : json()},
+                {"failure_domain", ToNullIfEmpty(shard.failure_domain)},
+                {"session_count", shard.session_count},
+                {"owned_slice_count", shard.owned_slice_count},
+                {"buddy_slice_count", shard.buddy_slice_count},
+                {"refused", refused}});
+  return entry;
+}
+
+json ToJson(const SliceStatus& slice) {
+  json entry = slice.report.is_null() ? json::object() : slice.report;
+  for (const char* key : {"role", "protection", "generation"}) entry.erase(key);
+  entry.update({{"id", slice.id},
+                {"prefix", ToString(slice.prefix)},
+                {"native_shard", ToString(slice.native_shard)},
+                {"owner", ToString(slice.owner)},
+                {"buddy", slice.buddy ? json(ToString(*slice.buddy)) : json()},
+                {"epoch", slice.epoch},
+                {"reset_count", slice.reset_count},
+                {"routed", slice.is_routed},
+                {"protected", slice.is_protected},
+                {"problem", ToNullIfEmpty(slice.problem)},
+                {"session_count", slice.session_count}});
+  return entry;
+}
+
+template <typename Item>
+json ToJsonArray(const std::vector<Item>& items) {
+  json array = json::array();
+  for (const Item& item : items) array.push_back(ToJson(item));
+  return array;
+}
+
+}  // namespace
+
+json ToJson(const ClusterStatus& status) {
+  json result = {{"healthy", status.is_healthy},
+                 {"map_version", status.map_version},
+                 {"etcd_error", ToNullIfEmpty(status.store_error)},
+                 {"shards", json::array()},
+                 {"spare_shards", json::array()},
+                 {"slices", ToJsonArray(status.slices)},
+                 {"routers", ToJsonArray(status.routers)},
+                 {"hosts", ToJsonArray(status.hosts)},
+                 {"upstreams", ToJsonArray(status.upstreams)}};
+  for (const ShardStatus& shard : status.shards) {
+    if (shard.is_member) {
+      result["shards"].push_back(ToJson(shard));
+    } else if (shard.node.IsReachable()) {
+      result["spare_shards"].push_back(shard.node.name);
+    }
+  }
+  return result;
+}
+
+}  // namespace shardnat::operations

@@ -1,0 +1,178 @@
+#include "operations/operator_client.h"
+
+#include <algorithm>
+#include <future>
+
+#include "base/status.h"
+#include "io/clock.h"
+#include "io/network_namespace.h"
+#include "operations/shard_actions.h"
+#include "os/parallel.h"
+#include "os/polling.h"
+#include "store/actions.h"
+
+namespace shardnat::operations {
+namespace {
+
+constexpr Duration kMinStatusTimeout = 200ms;  // For the shards that only etcd names.
+constexpr Duration kDiscoveryTimeout = 2s;
+constexpr Duration kPollInterval = 50ms;
+constexpr size_t kMaxParallelCallCount = 256;
+constexpr size_t kTenantsPerTransaction = 100;  // etcd allows 128 operations.
+
+bool WasRemoved(const store::ClusterState& state, ShardId shard) {
+  const store::ShardIntent* intent = state.intents.Find(shard);
+  return intent != nullptr && intent->membership == store::Membership::kRemoved;
+}
+
+store::Transaction PlanSessionCap(const store::ClusterState& state,
+                                  std::span<const TenantId> tenants, uint64_t session_cap) {
+  store::Transaction all;
+  for (const TenantId tenant : tenants) {
+    const store::TenantRecord* record = state.tenants.Find(tenant);
+    store::TenantSettings settings = record != nullptr ? record->settings : store::TenantSettings();
+    settings.session_cap = session_cap;
+    const store::Transaction one = store::PlanTenantSettings(state, tenant, settings);
+    all.conditions.insert(all.conditions.end(), one.conditions.begin(), one.conditions.end());
+    all.writes.insert(all.writes.end(), one.writes.begin(), one.writes.end());
+  }
+  return all;
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<OperatorClient>> OperatorClient::Open(
+    const std::filesystem::path& state_directory) {
+  const std::filesystem::path path = GetOperatorConfigPath(state_directory);
+  if (std::error_code error; !std::filesystem::exists(path, error) && !error) {
+    return MakeError(absl::StatusCode::kNotFound,
+                     "there is no cluster in {}; start one with `shardnat cluster up`, or point "
+                     "--state-dir or SHARDNAT_STATE_DIR at a directory with an operator.toml",
+                     state_directory.native());
+  }
+  ASSIGN_OR_RETURN(OperatorConfig config, LoadOperatorConfig({path}));
+  std::unique_ptr<OperatorClient> client(new OperatorClient(std::move(config)));
+  RETURN_IF_ERROR(io::RunInNetworkNamespace(client->config_.network_namespace, [&] {
+    ASSIGN_OR_RETURN(client->store_, etcd::Client::Create(client->config_.etcd));
+    return absl::OkStatus();
+  }));
+  return client;
+}
+
+absl::StatusOr<store::ClusterStatePointer> OperatorClient::ReadState(Duration timeout) {
+  ASSIGN_OR_RETURN(store::ClusterStatePointer state, store_->ReadState(timeout));
+  NodeAddresses addresses = config_.nodes;
+  for (const auto& [shard, registration] : state->registrations) {
+    const absl::StatusOr<admin::Address> address = admin::ParseAddress(registration.admin_address);
+    if (address.ok() && !WasRemoved(*state, shard)) addresses.emplace(ToString(shard), *address);
+  }
+  const std::lock_guard lock(mutex_);
+  addresses_ = std::move(addresses);
+  return state;
+}
+
+NodeAddresses OperatorClient::GetAddresses() {
+  const std::lock_guard lock(mutex_);
+  return addresses_;
+}
+
+std::vector<std::string> OperatorClient::ListNodes(std::string_view prefix) {
+  ReadState(kDiscoveryTimeout).IgnoreError();  // The configured nodes work without etcd.
+  std::vector<std::string> names;
+  for (const auto& [name, address] : GetAddresses()) {
+    if (name.starts_with(prefix)) names.push_back(name);
+  }
+  return names;
+}
+
+absl::StatusOr<nlohmann::json> OperatorClient::CallNode(const std::string& name,
+                                                        const admin::Request& request) {
+  absl::StatusOr<nlohmann::json> reply = std::move(CallNodes({&name, 1}, request).at(name));
+  if (reply.ok()) return reply;
+  return MakeError(reply.status().code(), "{}: {}", name, std::string(reply.status().message()));
+}
+
+NodeReplies OperatorClient::CallNodes(std::span<const std::string> names,
+                                      const admin::Request& request) {
+  NodeAddresses addresses = GetAddresses();
+  const auto is_known = [&](const std::string& name) { return addresses.contains(name); };
+  if (!std::all_of(names.begin(), names.end(), is_known) && ReadState(kDiscoveryTimeout).ok()) {
+    addresses = GetAddresses();
+  }
+  std::vector<absl::StatusOr<nlohmann::json>> results(
+      names.size(), absl::NotFoundError("no admin address in operator.toml or etcd"));
+  const auto call_node = [&](size_t index) {
+    if (is_known(names[index])) {
+      results[index] = admin::SendRequest(addresses.at(names[index]), config_.admin_token, request);
+    }
+    return absl::OkStatus();
+  };
+  const absl::Status status = io::RunInNetworkNamespace(config_.network_namespace, [&] {
+    return os::RunInParallel(names.size(), call_node, kMaxParallelCallCount);
+  });
+  NodeReplies replies;
+  for (size_t index = 0; index < names.size(); ++index) {
+    replies.emplace(names[index], status.ok() ? std::move(results[index]) : status);
+  }
+  return replies;
+}
+
+ClusterStatus OperatorClient::GetStatus() {
+  const Time deadline = io::ReadClock() + kStatusTimeout;
+  const auto query_nodes = [this](bool is_configured, Duration timeout) {
+    std::vector<std::string> names;
+    for (const auto& [name, address] : GetAddresses()) {
+      if (config_.nodes.contains(name) == is_configured) names.push_back(name);
+    }
+    return CallNodes(names, {.path = "/v1/status", .timeout = timeout});
+  };
+  auto configured_replies =
+      std::async(std::launch::async, query_nodes, /*is_configured=*/true, kStatusTimeout);
+  const absl::StatusOr<store::ClusterStatePointer> state = ReadState(kStatusTimeout);
+  const Duration remaining =
+      std::chrono::floor<std::chrono::milliseconds>(deadline - io::ReadClock());
+  NodeReplies replies =
+      query_nodes(/*is_configured=*/false, std::max(remaining, kMinStatusTimeout));
+  replies.merge(configured_replies.get());
+  return BuildClusterStatus(state, replies);
+}
+
+absl::Status OperatorClient::WaitUntilHealthy(Duration timeout) {
+  return os::RetryWhileUnavailable(timeout, kPollInterval,
+                                   [this] { return GetStatus().CheckHealth(); });
+}
+
+absl::Status OperatorClient::StartShardAction(ShardAction action, ShardId shard) {
+  const auto apply_plan = [&](auto plan) {
+    return store_->ApplyChange([&](const store::ClusterState& state) { return plan(state, shard); })
+        .status();
+  };
+  switch (action) {
+    case ShardAction::kAdd:
+      return AddShards(*this, {&shard, 1});
+    case ShardAction::kDrain:
+      return apply_plan(store::PlanDrain);
+    case ShardAction::kUndrain:
+      return apply_plan(store::PlanUndrain);
+    case ShardAction::kEvacuate:
+      return apply_plan(store::PlanEvacuation);
+    case ShardAction::kRemove:
+      break;
+  }
+  return RemoveShard(*this, shard, /*discard_sessions=*/false);
+}
+
+absl::Status OperatorClient::SetSessionCap(std::span<const TenantId> tenants,
+                                           uint64_t session_cap) {
+  while (!tenants.empty()) {
+    const auto batch = tenants.first(std::min(tenants.size(), kTenantsPerTransaction));
+    const auto plan = [&](const store::ClusterState& state) {
+      return PlanSessionCap(state, batch, session_cap);
+    };
+    RETURN_IF_ERROR(store_->ApplyChange(plan).status());
+    tenants = tenants.subspan(batch.size());
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace shardnat::operations

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <string>
+
+#include "absl/status/statusor.h"
+#include "admin/address.h"
+#include "config/source.h"
+#include "etcd/client.h"
+
+namespace shardnat::operations {
+
+// Admin addresses by node name.
+using NodeAddresses = std::map<std::string, admin::Address>;
+
+// How commands reach a cluster. See deploy/examples/operator.toml.
+struct OperatorConfig {
+  etcd::ClientConfig etcd;
+  NodeAddresses nodes;  // A shard that is not listed is found through its registration in etcd.
+  std::string admin_token;
+  std::filesystem::path cluster_key_file;   // Needed only to sign attachments.
+  std::filesystem::path network_namespace;  // From which to connect; empty for the caller's.
+};
+
+std::filesystem::path GetOperatorConfigPath(const std::filesystem::path& state_directory);
+absl::StatusOr<OperatorConfig> LoadOperatorConfig(const config::Source& source);
+
+}  // namespace shardnat::operations

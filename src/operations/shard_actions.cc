@@ -1,0 +1,214 @@
+#include "operations/shard_actions.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/status.h"
+#include "os/polling.h"
+#include "store/actions.h"
+#include "store/queries.h"
+
+namespace shardnat::operations {
+namespace {
+
+using store::ClusterState;
+
+constexpr Duration kRegistrationTimeout = 5s;
+constexpr Duration kProtectionTimeout = 60s;
+constexpr Duration kPollInterval = 25ms;
+constexpr Duration kProgressInterval = 200ms;
+constexpr absl::StatusCode kUnavailable = absl::StatusCode::kUnavailable;
+
+absl::Status CheckShardsAreRunning(const ClusterStatus& status, std::span<const ShardId> shards) {
+  if (!status.store_error.empty()) return absl::UnavailableError(status.store_error);
+  for (const ShardId id : shards) {
+    const ShardStatus* shard = status.FindShard(id);
+    if (shard == nullptr || !shard->prefix.has_value()) {
+      return MakeError(kUnavailable, "{} has not registered in etcd; start it first", ToString(id));
+    }
+    if (!shard->node.IsReachable()) {
+      return MakeError(kUnavailable, "{} is down: {}", ToString(id), shard->node.error);
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status CheckNativeSlices(const ClusterStatus& status, ShardId shard, bool require_ownership) {
+  for (const SliceStatus& slice : status.slices) {
+    if (slice.native_shard != shard) continue;
+    if (!slice.problem.empty()) {
+      return MakeError(kUnavailable, "slice {}: {}", ToString(slice.prefix), slice.problem);
+    }
+    if (require_ownership && slice.owner != shard) {
+      return MakeError(kUnavailable, "slice {} is still on {}", ToString(slice.prefix),
+                       ToString(slice.owner));
+    }
+  }
+  return absl::OkStatus();
+}
+
+// Returns text such as "12 sessions (7 on shard-0, 5 on shard-2)" for the shard's native slices, or
+// nothing if they have none.
+std::optional<std::string> DescribeSessions(const ClusterStatus& status, ShardId shard) {
+  std::map<ShardId, uint64_t> counts_by_owner;
+  for (const SliceStatus& slice : status.slices) {
+    if (slice.native_shard == shard && slice.session_count > 0) {
+      counts_by_owner[slice.owner] += slice.session_count;
+    }
+  }
+  if (counts_by_owner.empty()) return std::nullopt;
+  uint64_t total = 0;
+  std::vector<std::string> parts;
+  for (const auto& [owner, count] : counts_by_owner) {
+    total += count;
+    parts.push_back(fmt::format("{} on {}", count, ToString(owner)));
+  }
+  return fmt::format("{} sessions ({})", total, fmt::join(parts, ", "));
+}
+
+absl::Status CheckHandoff(const ShardStatus& shard) {
+  if (shard.owned_slice_count + shard.buddy_slice_count == 0) return absl::OkStatus();
+  return MakeError(kUnavailable, "still the owner of {} slices and the buddy of {}",
+                   shard.owned_slice_count, shard.buddy_slice_count);
+}
+
+absl::Status CheckDrain(const ClusterStatus& status, const ShardStatus& shard) {
+  if (shard.is_drained) return absl::OkStatus();
+  if (!shard.is_draining)
+    return MakeFailedPrecondition("the drain of {} was cancelled", shard.node.name);
+  if (const auto sessions = DescribeSessions(status, shard.id)) {
+    return MakeError(kUnavailable, "{} remain", *sessions);
+  }
+  RETURN_IF_ERROR(CheckHandoff(shard));
+  return absl::UnavailableError("its slices still hold buckets");
+}
+
+// The native shard if it can serve, and otherwise the one with the fewest slices.
+absl::StatusOr<ShardId> ChooseOwner(const ClusterStatus& status, const SliceStatus& slice) {
+  const ShardStatus* best = nullptr;
+  for (const ShardStatus& shard : status.shards) {
+    if (shard.state != ShardState::kActive || shard.is_evacuating) continue;
+    if (shard.id == slice.native_shard) return shard.id;
+    if (best == nullptr || shard.owned_slice_count < best->owned_slice_count) best = &shard;
+  }
+  if (best == nullptr) return MakeFailedPrecondition("no active shard can take the slice");
+  return best->id;
+}
+
+absl::Status CheckReplicaIsGone(const ClusterStatus& status, store::ReplicaId replica) {
+  const ShardStatus* shard = status.FindShard(replica.shard);
+  if (shard == nullptr || !shard->node.IsReachable() ||
+      shard->node.report.value("incarnation", replica.incarnation) != replica.incarnation) {
+    return absl::OkStatus();
+  }
+  return MakeFailedPrecondition(
+      "{} is running and has the slice's sessions, which a reset would lose", shard->node.name);
+}
+
+}  // namespace
+
+absl::Status AddShards(OperatorClient& client, std::span<const ShardId> shards) {
+  RETURN_IF_ERROR(os::RetryWhileUnavailable(kRegistrationTimeout, kPollInterval, [&] {
+    return CheckShardsAreRunning(client.GetStatus(), shards);
+  }));
+  store::ClusterStatePointer latest;
+  for (const ShardId shard : shards) {
+    const auto plan = [&](const ClusterState& state) { return PlanSliceCreation(state, shard); };
+    ASSIGN_OR_RETURN(latest, client.GetStore().ApplyChange(plan));
+  }
+  // The first shard of a cluster can have no buddy yet, and takes no bucket from another shard.
+  if (latest != nullptr && latest->intents.size() > 1) {
+    RETURN_IF_ERROR(os::RetryWhileUnavailable(kProtectionTimeout, kPollInterval, [&] {
+      const ClusterStatus status = client.GetStatus();
+      if (!status.store_error.empty()) return absl::UnavailableError(status.store_error);
+      for (const ShardId shard : shards) {
+        RETURN_IF_ERROR(CheckNativeSlices(status, shard, /*require_ownership=*/false));
+      }
+      return absl::OkStatus();
+    }));
+  }
+  Random random = Random::CreateFromEntropy();
+  const auto plan = [&](const ClusterState& state) { return PlanPlacement(state, shards, random); };
+  return client.GetStore().ApplyChange(plan).status();
+}
+
+absl::Status RemoveShard(OperatorClient& client, ShardId shard, bool discard_sessions) {
+  const auto plan = [&](const ClusterState& state) {
+    return PlanRemoval(state, shard, discard_sessions);
+  };
+  absl::Status status = client.GetStore().ApplyChange(plan).status();
+  if (discard_sessions || !absl::IsFailedPrecondition(status)) return status;
+  const std::optional<std::string> sessions = DescribeSessions(client.GetStatus(), shard);
+  if (!sessions.has_value()) return status;
+  return MakeFailedPrecondition(
+      "removing {0} would lose {1}; run `shardnat shard drain {0} --wait` first, or pass --force",
+      ToString(shard), *sessions);
+}
+
+absl::StatusOr<ShardId> ResetSlice(OperatorClient& client, Ipv4Prefix prefix) {
+  ASSIGN_OR_RETURN(const store::ClusterStatePointer checked, client.GetStore().ReadState());
+  const ClusterStatus status = client.GetStatus();
+  const auto slice = std::find_if(status.slices.begin(), status.slices.end(),
+                                  [&](const SliceStatus& entry) { return entry.prefix == prefix; });
+  const store::SliceRecord* record =
+      slice == status.slices.end() ? nullptr : checked->slices.Find(slice->id);
+  if (record == nullptr) {
+    return MakeInvalidArgument("no slice has the prefix {}; see `shardnat status --slices`",
+                               ToString(prefix));
+  }
+  RETURN_IF_ERROR(CheckReplicaIsGone(status, record->owner));
+  if (record->buddy.has_value()) RETURN_IF_ERROR(CheckReplicaIsGone(status, *record->buddy));
+  ASSIGN_OR_RETURN(const ShardId owner, ChooseOwner(status, *slice));
+
+  // Resets only the record that was checked, so that a retry cannot reset the slice twice.
+  const auto plan = [&](const ClusterState& state) -> absl::StatusOr<store::Transaction> {
+    const store::SliceRecord* current = state.slices.Find(record->id);
+    if (current != nullptr && *current == *record) return PlanSliceReset(state, record->id, owner);
+    if (current != nullptr && current->reset_count > record->reset_count)
+      return store::Transaction();
+    return absl::AbortedError("the slice's record has just changed, so a replica is alive");
+  };
+  RETURN_IF_ERROR(client.GetStore().ApplyChange(plan).status());
+  return owner;
+}
+
+absl::Status CheckMapPropagation(const ClusterStatus& status) {
+  for (const ShardStatus& shard : status.shards) {
+    if (shard.node.IsReachable() && shard.node.GetMapVersion() < status.map_version) {
+      return MakeError(kUnavailable, "{} has not loaded map version {}", shard.node.name,
+                       status.map_version);
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status CheckShardAction(const ClusterStatus& status, ShardAction action, ShardId shard) {
+  if (!status.store_error.empty()) return absl::UnavailableError(status.store_error);
+  if (action == ShardAction::kRemove) return CheckMapPropagation(status);
+  const ShardStatus* entry = status.FindShard(shard);
+  if (entry == nullptr || !entry->is_member) {
+    return MakeFailedPrecondition("{} is no longer a member of the cluster", ToString(shard));
+  }
+  if (action == ShardAction::kDrain) return CheckDrain(status, *entry);
+  if (action == ShardAction::kEvacuate) {
+    if (entry->is_evacuating) return CheckHandoff(*entry);
+    return MakeFailedPrecondition("the evacuation of {} was cancelled", ToString(shard));
+  }
+  return CheckNativeSlices(status, shard, /*require_ownership=*/true);
+}
+
+absl::Status WaitForShardAction(OperatorClient& client, ShardAction action, ShardId shard,
+                                Duration timeout,
+                                const std::function<void(const std::string&)>& report_progress) {
+  absl::Status previous;
+  return os::RetryWhileUnavailable(timeout, kProgressInterval, [&] {
+    const absl::Status status = CheckShardAction(client.GetStatus(), action, shard);
+    if (report_progress && absl::IsUnavailable(status) && status != previous) {
+      report_progress(std::string(status.message()));
+    }
+    return previous = status;
+  });
+}
+
+}  // namespace shardnat::operations

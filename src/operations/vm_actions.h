@@ -1,0 +1,44 @@
+#pragma once
+
+// Attaches VMs to running host agents.
+
+#include <string>
+#include <vector>
+
+#include "config/host_config.h"
+#include "operations/operator_client.h"
+
+namespace shardnat::operations {
+
+struct AttachedVm {
+  config::VmConfig config;
+  std::string state;  // The name of its host::AttachmentState.
+};
+
+struct VmList {
+  std::vector<AttachedVm> vms;
+  std::vector<std::string> unreachable_hosts;
+
+  absl::StatusOr<config::VmConfig> FindVm(VmId vm) const;
+};
+
+// Asks the hosts that the operator's configuration lists.
+VmList ListVms(OperatorClient& client);
+
+// Signs with the newest cluster key. Raises the move counter to at least the Unix time in seconds,
+// so that the result also supersedes an attachment that is on an unreachable host.
+absl::StatusOr<wire::Attachment> IssueAttachment(const OperatorConfig& config,
+                                                 wire::Attachment attachment);
+
+// Issues the attachment, passes it to its host and waits until a router has accepted it.
+absl::Status AttachVm(OperatorClient& client, const config::VmConfig& vm);
+absl::Status DetachVm(OperatorClient& client, const wire::Attachment& attachment);
+// Attaches the VM at `source` again if `destination` fails.
+absl::Status MoveVm(OperatorClient& client, const config::VmConfig& source,
+                    const config::VmConfig& destination);
+
+// Signs every attachment with the newest cluster key and returns their number. Fails if a host is
+// unreachable.
+absl::StatusOr<size_t> RefreshAttachments(OperatorClient& client);
+
+}  // namespace shardnat::operations
