@@ -141,12 +141,6 @@ std::optional<Message> ParseMessage(Bytes bytes) {
   return ParseAlternative(bytes[sizeof(SliceId)], reader);
 }
 
-std::optional<store::SliceRecord> ParseInvitation(Bytes message) {
-  const std::optional<Message> parsed = ParseMessage(message);
-  if (!parsed || !std::holds_alternative<Offer>(*parsed)) return std::nullopt;
-  return std::get<Offer>(*parsed).record;
-}
-
 void AppendItem(const Item& item, std::vector<uint8_t>& items) {
   std::array<uint8_t, Item::kHeaderSize> header = {ToNumber(item.kind)};
   Store16(&header[1], static_cast<uint16_t>(item.body.size()));

@@ -85,11 +85,6 @@ std::optional<Message> ParseMessage(Bytes bytes);
 // The slice whose Replica takes `message`, or nothing if it is truncated.
 std::optional<SliceId> ParseSliceId(Bytes message);
 
-// If `message` invites its receiver to hold a copy of a slice, returns that slice's record, for
-// which the worker then creates a Replica. It drops other messages for slices that it does not
-// have.
-std::optional<store::SliceRecord> ParseInvitation(Bytes message);
-
 // The most segments that can be sent and not yet applied: the width of Ack::buffered_mask.
 inline constexpr size_t kWindowSegmentCount = 64;
 

@@ -28,7 +28,6 @@ TEST(MessagesTest, ParsesTheWireFormat) {
   EXPECT_EQ(ack.highest_transmission, 265);
   EXPECT_EQ(ack.send_time, Time(8ns));
   EXPECT_TRUE(ack.has_healthy_router);
-  EXPECT_FALSE(ParseInvitation(kAck));
 }
 
 TEST(MessagesTest, RejectsEveryTruncation) {

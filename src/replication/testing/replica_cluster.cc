@@ -86,7 +86,8 @@ class ReplicaCluster::Process final : public Environment, public store::StoreCli
     }
     while (!inbox_.empty() && inbox_.begin()->first <= now) {
       const Envelope envelope = std::move(inbox_.extract(inbox_.begin()).mapped());
-      if (const auto record = ParseInvitation(envelope.bytes)) CreateReplica(now, *record);
+      if (const store::SliceRecord* record = cluster_state_->slices.Find(kSlice))
+        CreateReplica(now, *record);
       if (replica) replica->HandlePeerMessage(now, envelope.sender, envelope.bytes);
     }
     if (!replica) return;
