@@ -1,0 +1,4 @@
+add_subdirectory(workload)
+add_subdirectory(record)
+add_subdirectory(traffic)
+add_subdirectory(checker)

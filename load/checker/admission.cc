@@ -1,0 +1,172 @@
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+#include "load/checker/eligibility.h"
+#include "load/checker/predicates.h"
+
+namespace shardnat::load {
+namespace {
+
+// Admission has not recovered while more eligible flows than this lose their first packet.
+constexpr double kMaxRecoveredLossFraction = 0.01;
+
+// Counts of the eligible flows that started in some interval.
+struct FlowCounts {
+  double total = 0;
+  double established = 0;
+  double lost_first_packet = 0;
+
+  void AddFlow(const FlowRecord& flow) {
+    ++total;
+    established += flow.is_established;
+    lost_first_packet += flow.has_lost_first_packet;
+  }
+};
+
+// A failed connect has an infinite delay.
+float GetFirstPacketDelayMs(const FlowRecord& flow) {
+  if (flow.has_connect_failed || !flow.IsAdmitted()) return std::numeric_limits<float>::infinity();
+  return static_cast<float>(ToMilliseconds(flow.admit - flow.start));
+}
+
+// Reorders `values`, which must not be empty.
+double SelectQuantile(std::vector<float>& values, double quantile) {
+  const auto position = values.begin() + (std::llround(std::ceil(quantile * values.size())) - 1);
+  std::nth_element(values.begin(), position, values.end());
+  constexpr double kMicrosecondsPerMillisecond = 1000;
+  return std::round(*position * kMicrosecondsPerMillisecond) / kMicrosecondsPerMillisecond;
+}
+
+bool IsExcusedByFault(const ObservedRun& run, const FlowRecord& flow) {
+  constexpr Micros kLastSynDelay = 7s;
+  const Interval transmissions{flow.start, std::min(flow.end, flow.start + kLastSynDelay) + 1us};
+  return std::any_of(run.GetFaults().begin(), run.GetFaults().end(), [&](const Fault& fault) {
+    return !fault.event->is_benign && fault.window.Overlaps(transmissions);
+  });
+}
+
+void MeasureConnectSuccess(const ObservedRun& run, const std::vector<FlowCounts>& seconds,
+                           Verdict& verdict) {
+  double minimum = 1;
+  for (size_t second = 0; second < seconds.size(); ++second) {
+    const Interval interval{second * 1s, (second + 1) * 1s};
+    const auto suspends_bound = [interval](const Fault& fault) {
+      return (fault.is_on_control_plane || fault.event->tier == Tier::kTarget) &&
+             fault.window.Overlaps(interval);
+    };
+    const FlowCounts& counts = seconds[second];
+    if (counts.established >= minimum * counts.total ||
+        !run.GetMeasureInterval().Overlaps(interval) ||
+        std::any_of(run.GetFaults().begin(), run.GetFaults().end(), suspends_bound)) {
+      continue;
+    }
+    minimum = counts.established / counts.total;
+    verdict.examples[Metric::kConnectSuccessFractionPerS] = {
+        fmt::format("{} of the {} flows of second {}", counts.established, counts.total, second)};
+  }
+  verdict.metrics[Metric::kConnectSuccessFractionPerS] = minimum;
+}
+
+Micros GetAdmissionRecovery(const ObservedRun& run, const Fault& fault,
+                            const std::vector<FlowCounts>& buckets) {
+  const Micros origin = std::max<Micros>(fault.interval.end, 0s);
+  Micros end = run.GetMeasureInterval().end;
+  for (const Fault& other : run.GetFaults()) {
+    if (other.interval.begin > fault.interval.begin) end = std::min(end, other.interval.begin);
+  }
+  Micros recovery_time = origin;
+  for (size_t index = GetBucketIndex(origin); index < GetBucketIndex(std::max(end, origin));
+       ++index) {
+    if (buckets[index].lost_first_packet > kMaxRecoveredLossFraction * buckets[index].total) {
+      recovery_time = (index + 1) * kBucketDuration;
+    }
+  }
+  return recovery_time - origin;
+}
+
+void MeasurePacketLoss(const ObservedRun& run, Verdict& verdict) {
+  const RunRecord& record = run.GetRecord();
+  for (const LostPacket& packet : record.lost_packets) {
+    if (!packet.was_live) continue;
+    const auto describe = [&] {
+      const FlowRecord& flow = record.flows[packet.flow];
+      return fmt::format("{} packet {} at {:.3f} s (on shard-{}): {}",
+                         packet.sender == Side::kVm ? "outbound" : "inbound", packet.ordinal,
+                         ToSeconds(packet.time), run.GetOwner(flow, packet.time),
+                         run.DescribeFlow(flow));
+    };
+    ++verdict.GetTimelinePoint(packet.time).lost_packet_count;
+    verdict.CountViolation(Metric::kLostPacketCount, describe);
+    if (run.IsSteady(packet.time))
+      verdict.CountViolation(Metric::kSteadyPacketLossFraction, describe);
+  }
+  double sent_count = 0;
+  for (size_t index = 0; index < record.buckets.size(); ++index) {
+    if (run.IsSteady(index * kBucketDuration + kBucketDuration / 2)) {
+      sent_count += record.buckets[index].live_packet_count;
+    }
+  }
+  verdict.metrics[Metric::kSteadyPacketLossFraction] /= std::max(sent_count, 1.0);
+}
+
+void MeasureFirstPackets(const ObservedRun& run, const std::vector<bool>& is_eligible,
+                         Verdict& verdict) {
+  std::vector<float> steady_delays;
+  std::vector<std::vector<float>> delays_by_second(verdict.timeline.size());
+  FlowIndex index = 0;
+  for (const FlowRecord& flow : run.GetRecord().flows) {
+    if (!is_eligible[index++]) continue;
+    delays_by_second[flow.start / 1s].push_back(GetFirstPacketDelayMs(flow));
+    verdict.GetTimelinePoint(flow.start).lost_first_packet_count += flow.has_lost_first_packet;
+    if (!run.IsSteady(flow.start)) continue;
+    steady_delays.push_back(GetFirstPacketDelayMs(flow));
+    if (flow.has_lost_first_packet) {
+      verdict.CountViolation(Metric::kSteadyFirstPacketLossFraction,
+                             [&] { return run.DescribeFlow(flow); });
+    }
+  }
+  for (size_t second = 0; second < delays_by_second.size(); ++second) {
+    if (delays_by_second[second].empty()) continue;
+    verdict.timeline[second].first_packet_p99_ms = SelectQuantile(delays_by_second[second], 0.99);
+  }
+  if (steady_delays.empty()) return;
+  verdict.metrics[Metric::kSteadyFirstPacketLossFraction] /= steady_delays.size();
+  verdict.metrics[Metric::kSteadyFirstPacketP50Ms] = SelectQuantile(steady_delays, 0.5);
+  verdict.metrics[Metric::kSteadyFirstPacketP99Ms] = SelectQuantile(steady_delays, 0.99);
+  verdict.metrics[Metric::kSteadyFirstPacketP999Ms] = SelectQuantile(steady_delays, 0.999);
+}
+
+}  // namespace
+
+void CheckAdmission(const ObservedRun& run, Verdict& verdict) {
+  verdict.InitializeMetrics({Metric::kUnexcusedConnectFailureCount, Metric::kAdmissionRecoveryS,
+                             Metric::kSteadyFirstPacketLossFraction,
+                             Metric::kSteadyPacketLossFraction, Metric::kLostPacketCount});
+  const std::vector<bool> is_eligible = FindEligibleFlows(run);
+  std::vector<FlowCounts> seconds(verdict.timeline.size());
+  std::vector<FlowCounts> buckets(GetBucketIndex(run.GetWorkload().phases.GetEnd()) + 1);
+  FlowIndex index = 0;
+  for (const FlowRecord& flow : run.GetRecord().flows) {
+    if (!is_eligible[index++]) continue;
+    seconds[flow.start / 1s].AddFlow(flow);
+    buckets[GetBucketIndex(flow.start)].AddFlow(flow);
+    if (flow.has_connect_failed && !IsExcusedByFault(run, flow)) {
+      verdict.CountViolation(Metric::kUnexcusedConnectFailureCount,
+                             [&] { return run.DescribeFlow(flow); });
+    }
+  }
+  MeasureConnectSuccess(run, seconds, verdict);
+  for (const Fault& fault : run.GetFaults()) {
+    EventOutcome& outcome = verdict.events[fault.event_index];
+    outcome.admission_recovery_s = ToSeconds(GetAdmissionRecovery(run, fault, buckets));
+    verdict.RaiseMaximum(Metric::kAdmissionRecoveryS, *outcome.admission_recovery_s,
+                         [&] { return outcome.description; });
+  }
+  MeasurePacketLoss(run, verdict);
+  MeasureFirstPackets(run, is_eligible, verdict);
+}
+
+}  // namespace shardnat::load

@@ -1,0 +1,60 @@
+#include "load/checker/checker.h"
+
+#include <fmt/core.h>
+
+#include "base/ids.h"
+#include "load/checker/predicates.h"
+
+namespace shardnat::load {
+namespace {
+
+std::vector<EventOutcome> ListEvents(const ObservedRun& run) {
+  std::vector<EventOutcome> outcomes;
+  for (const WorkloadEvent& event : run.GetWorkload().events) {
+    const EventRecord& record = run.GetRecord().events[outcomes.size()];
+    outcomes.push_back({.description = DescribeEvent(event, record),
+                        .is_skipped = record.is_skipped,
+                        .interval = record.interval});
+  }
+  for (const Fault& fault : run.GetFaults()) outcomes[fault.event_index].is_fault = true;
+  return outcomes;
+}
+
+void CopyCounts(const RunRecord& record, Verdict& verdict) {
+  verdict.metrics[Metric::kMisdeliveredPacketCount] = record.packet_counts.misdelivered;
+  verdict.metrics[Metric::kCorruptedPacketCount] = record.packet_counts.corrupted;
+  verdict.metrics[Metric::kDuplicatePacketCount] = record.packet_counts.duplicate;
+  verdict.metrics[Metric::kInvalidPacketForwardedCount] = record.packet_counts.invalid_forwarded;
+  verdict.InitializeMetrics({Metric::kUnscriptedExitCount, Metric::kFailedOperationCount});
+  for (const std::string& text : record.unscripted_exits) {
+    verdict.CountViolation(Metric::kUnscriptedExitCount, [&] { return text; });
+  }
+  for (const std::string& text : record.failed_operations) {
+    verdict.CountViolation(Metric::kFailedOperationCount, [&] { return text; });
+  }
+  verdict.gateway_counters = record.gateway_counters;
+}
+
+}  // namespace
+
+Verdict CheckRun(const Workload& workload, const RunRecord& record, Tier tier, Micros clock_error) {
+  const ObservedRun run(workload, record, tier, clock_error);
+  Verdict verdict{.events = ListEvents(run)};
+  verdict.timeline.resize(
+      std::chrono::ceil<std::chrono::seconds>(workload.phases.GetEnd()).count());
+  CopyCounts(record, verdict);
+  for (const auto check :
+       {CheckFlowSurvival, CheckStalls, CheckBindings, CheckPlacement, CheckRefusals,
+        CheckSessionCaps, CheckAdmission, MeasureLoad, CheckValidity}) {
+    check(run, verdict);
+  }
+  for (const Bound& bound : workload.bounds) {
+    const auto value = verdict.metrics.find(bound.metric);
+    if (value != verdict.metrics.end() && !bound.IsSatisfiedBy(value->second)) {
+      verdict.failed_bounds.push_back(bound);
+    }
+  }
+  return verdict;
+}
+
+}  // namespace shardnat::load

@@ -1,0 +1,199 @@
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <map>
+#include <span>
+#include <tuple>
+
+#include "absl/container/flat_hash_map.h"
+#include "load/checker/predicates.h"
+
+namespace shardnat::load {
+namespace {
+
+constexpr Micros kSilentDropTimeout = 15s;
+// Consecutive losses closer together than this are one burst, not a lasting outage.
+constexpr Micros kMinOutageSpan = 200ms;
+
+// What happened to one flow besides its FlowRecord. Most flows have none of this.
+struct FlowIncidents {
+  Micros endpoint_change_time = kNoTime;   // The last packet with another public endpoint.
+  std::vector<LostPacket> inbound_losses;  // Ordered by ordinal.
+};
+using IncidentMap = std::map<FlowIndex, FlowIncidents>;
+
+IncidentMap CollectIncidents(const RunRecord& record) {
+  IncidentMap incidents;
+  for (const StrayPacket& packet : record.stray_packets) {
+    const FlowRecord& flow = record.flows[packet.flow];
+    if (flow.IsLive(packet.time) && packet.public_endpoint != flow.GetPublicEndpoint()) {
+      incidents[packet.flow].endpoint_change_time = packet.time;
+    }
+  }
+  for (const LostPacket& packet : record.lost_packets) {
+    if (packet.sender == Side::kServer && packet.was_live) {
+      incidents[packet.flow].inbound_losses.push_back(packet);
+    }
+  }
+  return incidents;
+}
+
+// Returns the start of a series of consecutive lost transmissions that spans kMinOutageSpan.
+template <typename Filter>
+std::optional<Micros> FindOutage(std::span<const LostPacket> losses, const Filter& is_counted) {
+  const LostPacket* first = nullptr;
+  uint32_t previous_ordinal = 0;
+  for (const LostPacket& loss : losses) {
+    if (!is_counted(loss)) continue;
+    if (first == nullptr || loss.ordinal != previous_ordinal + 1) first = &loss;
+    if (loss.time - first->time >= kMinOutageSpan) return first->time;
+    previous_ordinal = loss.ordinal;
+  }
+  return std::nullopt;
+}
+
+void CountBrokenFlows(const ObservedRun& run, const IncidentMap& incidents, Verdict& verdict) {
+  const RunRecord& record = run.GetRecord();
+  absl::flat_hash_map<std::tuple<Endpoint, Ipv4Address, bool>, std::vector<Micros>> error_times;
+  for (const ServerError& error : record.server_errors) {
+    error_times[{error.public_endpoint, error.server_address, error.is_udp}].push_back(error.time);
+  }
+  const auto has_server_error = [&](const FlowRecord& flow) {
+    const auto entry =
+        error_times.find({flow.GetPublicEndpoint(), flow.server_address, flow.is_udp});
+    return entry != error_times.end() &&
+           std::any_of(entry->second.begin(), entry->second.end(),
+                       [&](Micros time) { return flow.IsLive(time); });
+  };
+  const auto find_cause = [&](FlowIndex index, const FlowRecord& flow) -> std::string_view {
+    if (flow.has_received_error) return "the VM received a RST or an ICMP error";
+    if (has_server_error(flow)) return "the server received a RST or an ICMP error";
+    const auto entry = incidents.find(index);
+    if (entry != incidents.end() && entry->second.endpoint_change_time != kNoTime) {
+      return "the public endpoint changed";
+    }
+    if (flow.application_stall_ms * 1ms >= kSilentDropTimeout) return "data stayed undelivered";
+    return flow.is_audit_unanswered ? "the audit failed" : "";
+  };
+  FlowIndex index = 0;
+  for (const FlowRecord& flow : record.flows) {
+    const std::string_view cause = find_cause(index++, flow);
+    if (!flow.is_established || cause.empty()) continue;
+    verdict.CountViolation(Metric::kBrokenFlowCount,
+                           [&] { return fmt::format("{}: {}", cause, run.DescribeFlow(flow)); });
+  }
+}
+
+bool WasTranslatedByCrashedShard(const ObservedRun& run, const Fault& crash,
+                                 const FlowRecord& flow) {
+  const EventRecord& event = run.GetRecord().events[crash.event_index];
+  const Micros kill_time = event.full_effect.begin;
+  if (flow.admit > kill_time + kTransitMargin || flow.end <= crash.interval.begin) return false;
+  const std::vector<int> owners =
+      run.GetRoutes().GetOwners(flow.public_address, {std::min(flow.start, kill_time), kill_time});
+  return std::any_of(owners.begin(), owners.end(),
+                     [&](int owner) { return event.target.Contains(Role::kShard, owner); });
+}
+
+// One lost packet that is followed by a delivered one shows that the mapping still exists.
+bool HasLostMapping(const ObservedRun& run, const Fault& crash, const FlowRecord& flow,
+                    const FlowIncidents& incidents) {
+  const Micros change_time = incidents.endpoint_change_time;
+  if (change_time != kNoTime && change_time >= crash.interval.begin) return true;
+  const auto is_unexplained = [&](const LostPacket& loss) {
+    return loss.time > crash.interval.begin + kRecoveryDeadline && !run.IsLossy(loss.time);
+  };
+  const auto is_final = [&](const LostPacket& loss) {
+    return loss.ordinal > flow.last_inbound_ordinal && is_unexplained(loss);
+  };
+  const std::vector<LostPacket>& losses = incidents.inbound_losses;
+  return FindOutage(losses, is_unexplained) || std::any_of(losses.begin(), losses.end(), is_final);
+}
+
+void CheckCrash(const ObservedRun& run, const Fault& crash, const IncidentMap& incidents,
+                Verdict& verdict) {
+  constexpr Micros kReplicationLagWindow = 10ms;
+  const RunRecord& record = run.GetRecord();
+  for (const auto& [index, flow_incidents] : incidents) {
+    const FlowRecord& flow = record.flows[index];
+    if (WasTranslatedByCrashedShard(run, crash, flow) &&
+        HasLostMapping(run, crash, flow, flow_incidents)) {
+      verdict.CountViolation(Metric::kLostMappingCount, [&] { return run.DescribeFlow(flow); });
+    }
+  }
+  // The injection takes some time, so the shard's last admission marks the moment of the crash.
+  const EventRecord& event = record.events[crash.event_index];
+  const Interval injection{crash.interval.begin - kReplicationLagWindow,
+                           event.full_effect.begin + run.GetClockError()};
+  std::vector<Micros> admit_times;
+  Micros crash_time = crash.interval.begin;
+  for (const FlowRecord& flow : record.flows) {
+    if (injection.Contains(flow.admit) &&
+        event.target.Contains(Role::kShard, run.GetOwner(flow, flow.admit))) {
+      admit_times.push_back(flow.admit);
+      crash_time = std::max(crash_time, flow.admit);
+    }
+  }
+  verdict.metrics[Metric::kAdmittedBeforeCrashCount] +=
+      std::count_if(admit_times.begin(), admit_times.end(),
+                    [&](Micros time) { return time >= crash_time - kReplicationLagWindow; });
+}
+
+std::optional<Micros> FindLateOutage(const ObservedRun& run, const FlowRecord& flow,
+                                     const FlowIncidents& incidents) {
+  std::vector<const Fault*> faults;
+  for (const Fault& fault : run.GetFaults()) {
+    if (run.IsAffected(fault, flow)) faults.push_back(&fault);
+  }
+  for (const Fault* fault : faults) {
+    // No gateway can reach the VMs of a host that is not running.
+    const bool is_host_down =
+        run.GetRecord().events[fault->event_index].target.role == Role::kHost &&
+        !fault->event->IsOnLinks();
+    const Micros origin = is_host_down ? fault->interval.end : fault->interval.begin;
+    Interval interval{origin + kRecoveryDeadline, kNoTime};
+    for (const Fault* other : faults) {
+      if (other->interval.begin > fault->interval.begin) {
+        interval.end = std::min(interval.end, other->interval.begin);
+      }
+    }
+    const auto is_late = [interval](const LostPacket& loss) {
+      return interval.Contains(loss.time);
+    };
+    if (const auto time = FindOutage(incidents.inbound_losses, is_late)) return time;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+void CheckFlowSurvival(const ObservedRun& run, Verdict& verdict) {
+  const RunRecord& record = run.GetRecord();
+  verdict.InitializeMetrics({Metric::kBrokenFlowCount, Metric::kLostMappingCount,
+                             Metric::kLateRecoveryFlowCount, Metric::kApplicationStallMs});
+  const IncidentMap incidents = CollectIncidents(record);
+  CountBrokenFlows(run, incidents, verdict);
+  for (const Fault& fault : run.GetFaults()) {
+    if (fault.is_crash && record.events[fault.event_index].target.role == Role::kShard) {
+      CheckCrash(run, fault, incidents, verdict);
+    }
+  }
+  for (const auto& [index, flow_incidents] : incidents) {
+    const FlowRecord& flow = record.flows[index];
+    const std::optional<Micros> time = FindLateOutage(run, flow, flow_incidents);
+    if (!flow.is_established || !time) continue;
+    verdict.CountViolation(Metric::kLateRecoveryFlowCount, [&] {
+      return fmt::format("replies lost from {:.3f} s: {}", ToSeconds(*time),
+                         run.DescribeFlow(flow));
+    });
+  }
+  const auto worst = std::max_element(
+      record.flows.begin(), record.flows.end(), [](const auto& left, const auto& right) {
+        return left.application_stall_ms < right.application_stall_ms;
+      });
+  if (worst == record.flows.end()) return;
+  verdict.RaiseMaximum(Metric::kApplicationStallMs, worst->application_stall_ms,
+                       [&] { return run.DescribeFlow(*worst); });
+}
+
+}  // namespace shardnat::load

@@ -1,0 +1,134 @@
+#include "load/checker/observed_run.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace shardnat::load {
+namespace {
+
+constexpr Micros kFaultWindowTail = 15s;
+constexpr Micros kBenignWindowTail = 1s;
+
+bool IsFault(const WorkloadEvent& event, const EventRecord& record) {
+  switch (event.action) {
+    case Action::kCrash:
+    case Action::kPause:
+    case Action::kThrottle:
+    case Action::kPartition:
+    case Action::kDegradeLink:
+    case Action::kRestartHosts:
+      return true;
+    case Action::kStopWhenDrained:
+      return record.has_timed_out;
+    case Action::kRollingRestart:
+      return record.target.role != Role::kShard;
+    default:
+      return false;
+  }
+}
+
+bool HasEnd(const WorkloadEvent& event, const EventRecord& record, Role role) {
+  return record.target.role == role || (event.IsOnLinks() && record.destination.role == role);
+}
+
+bool CanDropPackets(const WorkloadEvent& event, const EventRecord& record) {
+  if (HasEnd(event, record, Role::kControlPlane)) return false;
+  if (event.action == Action::kDegradeLink) return event.impairment.loss_fraction > 0;
+  const bool is_between_shards = event.IsOnLinks() && record.target.role == Role::kShard &&
+                                 record.destination.role == Role::kShard;
+  return !is_between_shards;
+}
+
+Fault CreateFault(size_t index, const WorkloadEvent& event, const EventRecord& record,
+                  Micros clock_error) {
+  Fault fault{
+      .event_index = index,
+      .event = &event,
+      .interval = {record.interval.begin - clock_error, record.interval.end + clock_error},
+      .is_crash = event.action == Action::kCrash || event.action == Action::kStopWhenDrained,
+      .is_on_control_plane = HasEnd(event, record, Role::kControlPlane)};
+  const Micros begin = fault.interval.begin;
+  if (fault.is_crash) fault.interval.end = begin;
+  fault.window = {begin,
+                  fault.interval.end + (event.is_benign ? kBenignWindowTail : kFaultWindowTail)};
+  if (CanDropPackets(event, record)) {
+    fault.lossy_interval = {begin, fault.interval.end + kRecoveryDeadline};
+  }
+  if (fault.is_on_control_plane) return fault;
+  // A link between hosts and a shard is cut at the hosts, so it affects exactly their flows.
+  const Role affected_role = HasEnd(event, record, Role::kHost) ? Role::kHost : Role::kShard;
+  for (const NodeSet& nodes : {record.target, record.destination}) {
+    if (nodes.is_named && nodes.role == affected_role) fault.affected_nodes.push_back(nodes);
+  }
+  return fault;
+}
+
+}  // namespace
+
+ObservedRun::ObservedRun(const Workload& workload, const RunRecord& record, Tier tier,
+                         Micros clock_error)
+    : workload_(workload),
+      record_(record),
+      tier_(tier),
+      clock_error_(clock_error),
+      routes_(record.routes) {
+  for (size_t index = 0; index < record.events.size(); ++index) {
+    const EventRecord& event = record.events[index];
+    if (!event.is_skipped && IsFault(workload.events[index], event)) {
+      faults_.push_back(CreateFault(index, workload.events[index], event, clock_error));
+    }
+  }
+}
+
+std::vector<size_t> ObservedRun::FindEvents(Action action) const {
+  std::vector<size_t> indexes;
+  for (size_t index = 0; index < record_.events.size(); ++index) {
+    if (workload_.events[index].action == action && !record_.events[index].is_skipped) {
+      indexes.push_back(index);
+    }
+  }
+  return indexes;
+}
+
+std::map<int, double> ObservedRun::CountLiveFlowsByOwner(Micros time) const {
+  std::map<int, double> counts;
+  for (const FlowRecord& flow : record_.flows) {
+    if (flow.IsLive(time)) ++counts[GetOwner(flow, time)];
+  }
+  return counts;
+}
+
+bool ObservedRun::IsAffected(const Fault& fault, const FlowRecord& flow) const {
+  const int owner = GetOwner(flow, fault.interval.begin);
+  return std::any_of(
+      fault.affected_nodes.begin(), fault.affected_nodes.end(), [&](const NodeSet& nodes) {
+        return nodes.Contains(Role::kShard, owner) || nodes.Contains(Role::kHost, flow.host);
+      });
+}
+
+bool ObservedRun::IsSteady(Micros time) const {
+  return GetMeasureInterval().Contains(time) &&
+         std::none_of(faults_.begin(), faults_.end(),
+                      [time](const Fault& fault) { return fault.window.Contains(time); });
+}
+
+bool ObservedRun::IsLossy(Micros time) const {
+  return std::any_of(faults_.begin(), faults_.end(),
+                     [time](const Fault& fault) { return fault.lossy_interval.Contains(time); });
+}
+
+std::string ObservedRun::DescribeFlow(const FlowRecord& flow) const {
+  std::string text =
+      fmt::format("{} flow of tenant {}, VM {} port {} on host {} to {}, started at {:.3f} s",
+                  flow.is_udp ? "UDP" : "TCP", flow.tenant, flow.vm, flow.inside_port, flow.host,
+                  ToString(flow.server_address), ToSeconds(flow.start));
+  if (flow.IsAdmitted()) {
+    text += fmt::format(", live as {} from {:.3f} s (on shard-{}) to {:.3f} s",
+                        ToString(flow.GetPublicEndpoint()), ToSeconds(flow.admit),
+                        GetOwner(flow, flow.admit), ToSeconds(flow.end));
+  }
+  return text;
+}
+
+}  // namespace shardnat::load

@@ -1,0 +1,115 @@
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <tuple>
+
+#include "load/checker/predicates.h"
+
+namespace shardnat::load {
+namespace {
+
+// Two gaps with loss are one stall unless this much loss-free delivery separates them.
+constexpr Micros kMinRecoveryTime = 100ms;
+
+std::vector<ProbeGap> MergeGaps(const RunRecord& record) {
+  std::vector<ProbeGap> gaps(record.probe_gaps.begin(), record.probe_gaps.end());
+  std::sort(gaps.begin(), gaps.end(), [](const ProbeGap& left, const ProbeGap& right) {
+    return std::tie(left.flow, left.has_loss, left.interval.begin) <
+           std::tie(right.flow, right.has_loss, right.interval.begin);
+  });
+  std::vector<ProbeGap> merged;
+  for (const ProbeGap& gap : gaps) {
+    if (!merged.empty() && merged.back().flow == gap.flow && merged.back().has_loss &&
+        gap.interval.begin - merged.back().interval.end < kMinRecoveryTime) {
+      merged.back().interval.end = std::max(merged.back().interval.end, gap.interval.end);
+    } else {
+      merged.push_back(gap);
+    }
+  }
+  return merged;
+}
+
+// The stall of a flow whose host was restarted is measured from the start of the new process.
+Micros GetStall(const ObservedRun& run, const FlowRecord& flow, Interval gap) {
+  Micros begin = gap.begin + run.GetWorkload().probes.interval;
+  for (const Fault& fault : run.GetFaults()) {
+    if (fault.event->action == Action::kRestartHosts && gap.Overlaps(fault.interval) &&
+        run.IsAffected(fault, flow)) {
+      begin = std::max(begin, run.GetRecord().events[fault.event_index].full_effect.end);
+    }
+  }
+  return gap.end - begin;
+}
+
+void ScoreGap(const ObservedRun& run, const ProbeGap& gap, Verdict& verdict) {
+  const FlowRecord& flow = run.GetRecord().flows[gap.flow];
+  const double stall_ms = ToMilliseconds(GetStall(run, flow, gap.interval));
+  double& timeline_stall_ms = verdict.GetTimelinePoint(gap.interval.end).stall_ms;
+  timeline_stall_ms = std::max(timeline_stall_ms, stall_ms);
+  if (gap.interval.end < run.GetMeasureInterval().begin) return;
+
+  bool is_affected = false;
+  bool is_affected_by_target_event = false;
+  for (const Fault& fault : run.GetFaults()) {
+    if (!fault.window.Overlaps(gap.interval) || !run.IsAffected(fault, flow)) continue;
+    is_affected = true;
+    is_affected_by_target_event |= fault.event->tier == Tier::kTarget;
+    std::optional<double>& event_stall_ms = verdict.events[fault.event_index].affected_stall_ms;
+    event_stall_ms = std::max(event_stall_ms.value_or(0), stall_ms);
+  }
+  const auto describe = [&] {
+    return fmt::format("{} gap {} loss from {:.3f} s (on shard-{}) to {:.3f} s: {}",
+                       flow.is_inbound_probe ? "inbound" : "outbound",
+                       gap.has_loss ? "with" : "without", ToSeconds(gap.interval.begin),
+                       run.GetOwner(flow, gap.interval.begin), ToSeconds(gap.interval.end),
+                       run.DescribeFlow(flow));
+  };
+  Metric metric = flow.is_inbound_probe ? Metric::kInboundStallMs : Metric::kOutboundStallMs;
+  if (is_affected_by_target_event) metric = Metric::kTargetEventStallMs;
+  verdict.RaiseMaximum(metric, stall_ms, describe);
+  if (!is_affected) verdict.RaiseMaximum(Metric::kUnaffectedStallMs, stall_ms, describe);
+}
+
+// Returns the time from `fault` until every shard that answers reports only protected slices.
+Micros GetRedundancyRecovery(const ObservedRun& run, const Fault& fault) {
+  const RunRecord& record = run.GetRecord();
+  Interval interval{fault.interval.begin,
+                    std::min(fault.window.end, record.events[fault.event_index].full_effect.end)};
+  for (const EventRecord& event : record.events) {
+    if (!event.is_skipped && event.interval.begin > interval.begin + 1s) {
+      interval.end = std::min(interval.end, event.interval.begin);
+    }
+  }
+  Micros recovery_time = interval.begin;
+  std::map<int, bool> was_unprotected;
+  for (const ShardSample& sample : record.shard_samples) {
+    if (!interval.Contains(sample.time)) continue;
+    const bool is_unprotected = sample.unprotected_slice_count > 0;
+    if (std::exchange(was_unprotected[sample.shard], is_unprotected) || is_unprotected) {
+      recovery_time = std::max(recovery_time, sample.time);
+    }
+  }
+  return recovery_time - interval.begin;
+}
+
+}  // namespace
+
+void CheckStalls(const ObservedRun& run, Verdict& verdict) {
+  if (run.GetWorkload().probes.flow_count > 0) {
+    verdict.InitializeMetrics(
+        {Metric::kInboundStallMs, Metric::kOutboundStallMs, Metric::kUnaffectedStallMs});
+  }
+  for (const ProbeGap& gap : MergeGaps(run.GetRecord())) ScoreGap(run, gap, verdict);
+  for (const Fault& fault : run.GetFaults()) {
+    const bool stops_process = fault.is_crash || fault.event->action == Action::kPause;
+    if (!stops_process || run.GetRecord().events[fault.event_index].target.role != Role::kShard) {
+      continue;
+    }
+    EventOutcome& outcome = verdict.events[fault.event_index];
+    outcome.redundancy_recovery_s = ToSeconds(GetRedundancyRecovery(run, fault));
+    verdict.RaiseMaximum(Metric::kRedundancyRecoveryS, *outcome.redundancy_recovery_s,
+                         [&] { return outcome.description; });
+  }
+}
+
+}  // namespace shardnat::load

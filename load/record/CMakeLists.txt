@@ -1,0 +1,1 @@
+shardnat_add_library(load_record DEPENDS shardnat::load_workload)

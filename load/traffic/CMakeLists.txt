@@ -1,0 +1,1 @@
+shardnat_add_library(load_traffic DEPENDS shardnat::load_record)

@@ -1,0 +1,266 @@
+#include "load/traffic/generator.h"
+
+#include <algorithm>
+
+namespace shardnat::load {
+namespace {
+
+// The audit packets are first sent within this time, or within half of a short audit phase.
+constexpr Micros kMaxAuditSweepDuration = 10s;
+constexpr Micros kSweepStep = 1ms;
+
+}  // namespace
+
+Generator::Generator(GeneratorConfig config, PacketOutput& output)
+    : config_(std::move(config)),
+      output_(output),
+      context_(config_, output),
+      tcp_(context_),
+      udp_(context_),
+      probes_(context_, tcp_),
+      schedule_(config_),
+      invalid_packets_(config_, output) {
+  const Phases& phases = config_.workload.phases;
+  const Micros audit_start = phases.GetAuditStart();
+  sweeps_.push_back(
+      {{audit_start, audit_start + std::min(kMaxAuditSweepDuration, phases.audit / 2)},
+       [this](Micros now, Flow& flow) { AuditFlow(now, flow); }});
+}
+
+void Generator::ReceiveAtVm(Micros now, uint32_t vm, Bytes packet) {
+  Recorder& recorder = context_.GetRecorder();
+  const DecodedPacket decoded = DecodePacket(packet);
+  if (decoded.kind == DecodedPacket::Kind::kCorrupted) {
+    ++recorder.GetRecord().packet_counts.corrupted;
+  } else if (decoded.kind == DecodedPacket::Kind::kError) {
+    ReceiveError(now, vm, decoded.fields);
+  } else if (const auto delivery = recorder.RecordVmReception(now, vm, decoded.fields)) {
+    if (delivery->message.kind == MessageKind::kProbe) {
+      probes_.RecordReception(now, *delivery->flow, delivery->message);
+    }
+    DeliverMessage(now, *delivery->flow, delivery->message);
+  }
+}
+
+void Generator::ReceiveAtServer(Micros now, Bytes packet) {
+  Recorder& recorder = context_.GetRecorder();
+  const DecodedPacket decoded = DecodePacket(packet);
+  const PacketFields& fields = decoded.fields;
+  if (fields.destination.address == config_.internet.sink_address) {
+    ++recorder.GetRecord().packet_counts.invalid_forwarded;
+  } else if (decoded.kind == DecodedPacket::Kind::kCorrupted) {
+    ++recorder.GetRecord().packet_counts.corrupted;
+  } else if (decoded.kind == DecodedPacket::Kind::kError) {
+    if (fields.destination.address == config_.internet.scanner_address) return;
+    recorder.AppendRow(&RunRecord::server_errors,
+                       ServerError{now, fields.source, fields.destination.address, fields.is_udp});
+  } else if (fields.tag.generator == config_.id) {
+    AcceptArrival({now, fields});
+  } else {
+    output_.ForwardArrival({now, fields});
+  }
+}
+
+void Generator::AcceptArrival(const ServerArrival& arrival) {
+  const auto delivery = context_.GetRecorder().RecordServerReception(arrival);
+  if (!delivery || delivery->flow->record.is_unanswered) return;
+  Flow& flow = *delivery->flow;
+  const Message& message = delivery->message;
+  if (message.kind == MessageKind::kAuditAnswer) {
+    flow.record.is_audit_unanswered = false;
+    return;
+  }
+  if (message.kind == MessageKind::kProbe) probes_.RecordReception(arrival.time, flow, message);
+  // The server reacts after the whole round trip, and its packets reach the gateway at once.
+  context_.AddTimer(arrival.time + flow.server->round_trip, flow, FlowTimer::Kind::kServerReception,
+                    message);
+}
+
+Micros Generator::RunTimers(Micros now) {
+  if (now >= config_.workload.phases.GetEnd()) return kNoTime;
+  TimerQueue<FlowTimer>& timers = context_.GetTimers();
+  while (timers.PopExpiredTimers(now, due_timers_)) {
+    for (const FlowTimer& timer : due_timers_) RunTimer(now, timer);
+  }
+  AdvanceSweeps(now);
+  context_.GetRecorder().RetireTransmissions(now - Recorder::kLossTimeout);
+  probes_.OpenMissingProbes(now);
+  schedule_.PopArrivals(now, due_arrivals_);
+  for (const FlowArrival& arrival : due_arrivals_) OpenFlow(now, arrival);
+
+  Micros next_time = std::max(invalid_packets_.SendDuePackets(now), now + kTimerTick);
+  for (const Sweep& sweep : sweeps_) {
+    next_time = std::min(next_time, std::max(sweep.interval.begin, now + kSweepStep));
+  }
+  return std::min({next_time, timers.GetNextExpiry(), schedule_.GetNextArrivalTime()});
+}
+
+void Generator::CloseFlows(std::vector<Ipv4Prefix> prefixes, Interval interval) {
+  auto close_flow = [this, prefixes = std::move(prefixes)](Micros now, Flow& flow) {
+    const auto contains_flow = [&](Ipv4Prefix prefix) {
+      return prefix.Contains(flow.record.public_address);
+    };
+    if (std::none_of(prefixes.begin(), prefixes.end(), contains_flow)) return;
+    if (flow.close_mode == CloseMode::kAbandon) flow.close_mode = CloseMode::kVmFin;
+    RequestClose(now, flow);
+  };
+  sweeps_.push_back({interval, std::move(close_flow)});
+}
+
+RunRecord Generator::FinishRecord() {
+  const Micros end = config_.workload.phases.GetEnd();
+  Recorder& recorder = context_.GetRecorder();
+  FlowTable& flows = context_.GetFlows();
+  probes_.FinishProbes(end);
+  recorder.RetireTransmissions(kNoTime);
+  for (FlowSlot slot = 0; slot < flows.GetSlotCount(); ++slot) {
+    if (Flow* flow = flows.FindFlowInSlot(slot)) recorder.SaveFlow(end, *flow);
+  }
+  return std::move(recorder.GetRecord());
+}
+
+void Generator::OpenFlow(Micros now, const FlowArrival& arrival) {
+  const FlowClass& flow_class = config_.workload.flow_classes[arrival.flow_class];
+  const ServerSet& set = config_.internet.sets[flow_class.destination_set];
+  RandomStream random = arrival.random;
+  const Server& server = set.servers[set.choice.DrawIndex(random)];
+  const Flow* predecessor = random.DrawBernoulli(flow_class.tuple_reuse_fraction)
+                                ? context_.TakeRecentlyClosedFlow(now, flow_class)
+                                : nullptr;
+  Flow* flow =
+      predecessor == nullptr
+          ? context_.CreateFlow(now, arrival.time, flow_class, arrival.vm, server, random)
+          : context_.CreateFlow(now, arrival.time, flow_class, predecessor->record.vm,
+                                *predecessor->server, random, predecessor->record.inside_port);
+  if (flow == nullptr) return;
+  flow->record.is_prefill = arrival.is_prefill;
+  flow->record.allows_port_refusal = arrival.allows_port_refusal;
+  if (flow_class.is_udp) {
+    udp_.OpenFlow(now, *flow);
+  } else {
+    tcp_.OpenFlow(now, *flow);
+  }
+}
+
+void Generator::ReceiveError(Micros now, uint32_t vm, const PacketFields& fields) {
+  Flow* flow = context_.GetFlows().FindFlow(
+      InsideTuple{vm, fields.is_udp, fields.source.address, fields.destination.port});
+  if (flow == nullptr) return;
+  if (flow->record.is_established) {
+    flow->record.has_received_error |= flow->record.IsLive(now);
+  } else if (flow->phase != FlowPhase::kStopped) {
+    context_.FailConnect(now, *flow);
+  }
+}
+
+void Generator::DeliverMessage(Micros now, Flow& flow, const Message& message) {
+  if (flow.phase == FlowPhase::kStopped || now >= config_.workload.phases.GetEnd()) return;
+  if (message.kind == MessageKind::kAudit) {
+    SendAuditMessage(now, flow, MessageKind::kAuditAnswer, Side::kVm);
+  } else if (flow.record.is_udp) {
+    udp_.ReceiveMessage(now, flow, message);
+  } else {
+    if (message.kind == MessageKind::kProbe) probes_.AcknowledgeSegment(now, flow, message);
+    tcp_.ReceiveMessage(now, flow, message);
+  }
+}
+
+void Generator::RunTimer(Micros now, const FlowTimer& timer) {
+  Flow* flow = context_.GetFlows().FindFlow(timer.flow);
+  if (flow == nullptr) return;
+  if (timer.kind != FlowTimer::Kind::kRelease && context_.StopIfExpired(now, *flow)) return;
+  switch (timer.kind) {
+    case FlowTimer::Kind::kServerReception:
+      DeliverMessage(now, *flow, timer.message);
+      break;
+    case FlowTimer::Kind::kRetransmit:
+      RetransmitIfDue(now, *flow, timer.message.sender);
+      break;
+    case FlowTimer::Kind::kExchange:
+      RunPeriodicExchange(now, *flow);
+      break;
+    case FlowTimer::Kind::kProbe:
+      probes_.SendSegment(now, *flow);
+      break;
+    case FlowTimer::Kind::kLifetime:
+      RequestClose(now, *flow);
+      break;
+    case FlowTimer::Kind::kAudit:
+      if (flow->record.is_audit_unanswered || !flow->is_audited) AuditFlow(now, *flow);
+      break;
+    case FlowTimer::Kind::kRelease:
+      context_.ReleaseFlow(now, *flow);
+      break;
+  }
+}
+
+void Generator::RunPeriodicExchange(Micros now, Flow& flow) {
+  if (flow.phase != FlowPhase::kOpen) return;
+  context_.AddTimer(now + flow.flow_class->exchange_interval, flow, FlowTimer::Kind::kExchange);
+  if (flow.record.is_udp) {
+    udp_.StartExchange(now, flow);
+  } else {
+    tcp_.StartExchange(now, flow);
+  }
+}
+
+void Generator::RetransmitIfDue(Micros now, Flow& flow, Side sender) {
+  Micros& retransmit_time = flow.GetStream(sender).retransmit_time;
+  if (now < retransmit_time) return;
+  retransmit_time = kNoTime;
+  if (flow.record.is_udp) {
+    udp_.RepeatPackets(now, flow, sender);
+  } else {
+    tcp_.RetransmitSegments(now, flow, sender);
+  }
+}
+
+void Generator::RequestClose(Micros now, Flow& flow) {
+  if (flow.phase != FlowPhase::kOpen || now >= config_.workload.phases.GetAuditStart()) return;
+  if (flow.record.IsProbe()) {
+    probes_.RequestClose(flow);
+    return;
+  }
+  flow.phase = FlowPhase::kCloseRequested;
+  if (flow.record.is_udp) {
+    udp_.CloseIfIdle(now, flow);
+  } else {
+    tcp_.CloseIfIdle(now, flow);
+  }
+}
+
+void Generator::AuditFlow(Micros now, Flow& flow) {
+  if (flow.phase == FlowPhase::kClosing || flow.record.is_unanswered) return;
+  flow.phase = FlowPhase::kOpen;  // Cancels a close that still waits for an exchange.
+  context_.AddTimer(now + kRepeatInterval, flow, FlowTimer::Kind::kAudit);
+  if (!flow.record.is_established) return;
+  flow.is_audited = true;
+  flow.record.is_audit_unanswered = true;
+  SendAuditMessage(now, flow, MessageKind::kAudit, Side::kServer);
+}
+
+void Generator::SendAuditMessage(Micros now, Flow& flow, MessageKind kind, Side sender) {
+  if (flow.record.is_udp) {
+    context_.GetRecorder().SendMessage(now, flow, {kind, sender, kTagSize});
+  } else {
+    tcp_.SendUnreliableSegment(now, flow, {kind, sender});
+  }
+}
+
+void Generator::AdvanceSweeps(Micros now) {
+  FlowTable& flows = context_.GetFlows();
+  for (Sweep& sweep : sweeps_) {
+    if (now < sweep.interval.begin) continue;
+    FlowSlot end_slot = flows.GetSlotCount();
+    if (now < sweep.interval.end) {
+      end_slot = end_slot * (now - sweep.interval.begin) / sweep.interval.GetDuration();
+    }
+    for (; sweep.next_slot < end_slot; ++sweep.next_slot) {
+      Flow* flow = flows.FindFlowInSlot(sweep.next_slot);
+      if (flow != nullptr && !context_.StopIfExpired(now, *flow)) sweep.visit_flow(now, *flow);
+    }
+  }
+  std::erase_if(sweeps_, [now](const Sweep& sweep) { return now >= sweep.interval.end; });
+}
+
+}  // namespace shardnat::load

@@ -1,0 +1,1 @@
+shardnat_add_library(load_workload DEPENDS shardnat::base shardnat::config)

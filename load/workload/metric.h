@@ -1,0 +1,70 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string_view>
+
+namespace shardnat::load {
+
+// docs/load-testing.md defines each metric.
+enum class Metric : uint8_t {
+  kBrokenFlowCount,
+  kMisdeliveredPacketCount,
+  kCorruptedPacketCount,
+  kInvalidPacketForwardedCount,
+  kLostMappingCount,
+  kAdmittedBeforeCrashCount,
+  kInboundStallMs,
+  kOutboundStallMs,
+  kUnaffectedStallMs,
+  kTargetEventStallMs,
+  kApplicationStallMs,
+  kLateRecoveryFlowCount,
+  kRedundancyRecoveryS,
+  kDoubleBindingCount,
+  kEarlyPortReuseCount,
+  kNewFlowOnDrainingShardCount,
+  kDrainTimeoutCount,
+  kAddedShardShareRatio,
+  kIsolatedAdmissionCount,
+  kRefusalCounterViolationCount,
+  kRefusedPacketCount,
+  kOverCapAdmissionCount,
+  kCapOvershootCount,
+  kUnexcusedConnectFailureCount,
+  kConnectSuccessFractionPerS,
+  kAdmissionRecoveryS,
+  kSteadyFirstPacketLossFraction,
+  kSteadyPacketLossFraction,
+  kSteadyFirstPacketP50Ms,
+  kSteadyFirstPacketP99Ms,
+  kSteadyFirstPacketP999Ms,
+  kLostPacketCount,
+  kDuplicatePacketCount,
+  kRouteChangeCount,
+  kUnscriptedExitCount,
+  kFailedOperationCount,
+  kShardSessionImbalance,
+  kPacketsPerShardCpuS,
+  kPacketsPerRouterCpuS,
+  kPacketsPerHostCpuS,
+  kPacketsPerTotalCpuS,
+  kShardMemoryBytesPerSession,
+  // The fields of the table [expected].
+  kNewFlowsPerS,
+  kSessionCount,
+  kPrefillFlowCount,
+  kPacketsPerS,
+  kMegabitsPerS,
+  kTcpPortUtilization,
+  kUdpPortUtilization,
+  kCount,
+};
+inline constexpr Metric kFirstExpectedMetric = Metric::kNewFlowsPerS;
+
+std::string_view GetName(Metric metric);
+
+// A metric that does not apply to a run is absent.
+using MetricValues = std::map<Metric, double>;
+
+}  // namespace shardnat::load
