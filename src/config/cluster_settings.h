@@ -7,12 +7,13 @@
 
 namespace shardnat::config {
 
-// The tables [timeouts], [ports] and [failover]. Every kind of node reads and validates them,
+// The settings that must be equal on all nodes. Every kind of node reads and validates them,
 // because their safety conditions span routers and shards, and so that one set of overrides suits
 // all nodes.
 struct ClusterSettings {
   nat::Settings nat;
   replication::Settings replication;
+  wire::LinkSettings link;
   Duration fence_grace = router::RouterConfig().fence_grace;
 };
 

@@ -15,7 +15,7 @@ absl::StatusOr<HostConfig> LoadHostConfig(const Source& source) {
   config.node.name = ToString(core.id);
   config.node.listen = ReadListenEndpoint(reader, 1);
   core.routers = ReadRouters(reader);
-  core.link = ReadLinkSettings(reader);
+  core.link = ReadClusterSettings(reader).link;
   reader.Read("placement.map_delay", core.map_delay);
   reader.Read("placement.flow_cache_capacity", core.flow_cache_capacity);
   std::filesystem::path state_directory;
@@ -25,7 +25,6 @@ absl::StatusOr<HostConfig> LoadHostConfig(const Source& source) {
   }
   for (const std::string& prefix : reader.ListTables("vms"))
     config.vms.push_back(ReadVm(reader, prefix));
-  ReadClusterSettings(reader);
   core.host_keys = ReadKeys(reader);
   RETURN_IF_ERROR(reader.Finish());
   RETURN_IF_ERROR(host::ValidateHostConfig(core));

@@ -11,7 +11,8 @@
 namespace shardnat::config {
 namespace {
 
-constexpr std::array kReloadableKeyPrefixes = {"blocked_destinations", "key_file", "log.", "vms"};
+constexpr std::array kReloadableKeyPrefixes = {"blocked_destinations", "key_file", "log.",
+                                               "routers", "vms"};
 
 absl::StatusOr<Event::Severity> ParseLogLevel(std::string_view text) {
   if (text == "info") return Event::Severity::kInfo;
@@ -77,17 +78,6 @@ wire::KeyRing ReadKeys(TomlReader& reader) {
   return reader.CheckStatus("key_file", keys.status()) ? *keys : wire::KeyRing();
 }
 
-wire::LinkSettings ReadLinkSettings(TomlReader& reader) {
-  wire::LinkSettings link;
-  reader.Read("underlay.mtu", link.underlay_mtu);
-  reader.Read("failover.shard_heartbeat_interval", link.shard_heartbeat.interval);
-  reader.Read("failover.shard_heartbeat_misses", link.shard_heartbeat.miss_count);
-  reader.Read("failover.host_heartbeat_interval", link.host_heartbeat.interval);
-  reader.Read("failover.host_heartbeat_misses", link.host_heartbeat.miss_count);
-  reader.Read("failover.replay_ring_bytes", link.replay_ring_bytes);
-  return link;
-}
-
 std::vector<wire::RouterAddress> ReadRouters(TomlReader& reader) {
   std::vector<wire::RouterAddress> routers;
   for (const std::string& prefix : reader.ListTables(reader.Require("routers"))) {
@@ -115,7 +105,13 @@ DeviceLocation ReadDeviceLocation(TomlReader& reader, const std::string& key_pre
 
 absl::Status ValidateReload(const NodeSettings& running, const NodeSettings& reloaded) {
   RETURN_IF_ERROR(ValidateFixedKeys(running.document, reloaded.document));
-  return ValidateFixedKeys(reloaded.document, running.document);
+  RETURN_IF_ERROR(ValidateFixedKeys(reloaded.document, running.document));
+  if (running.listen != reloaded.listen || running.worker_count != reloaded.worker_count) {
+    return MakeFailedPrecondition(
+        "a change of the entry of {} in 'routers' needs a restart; nothing was applied",
+        running.name);
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace shardnat::config

@@ -10,7 +10,6 @@
 #include "base/node_core.h"
 #include "config/toml_reader.h"
 #include "wire/keys.h"
-#include "wire/link_settings.h"
 #include "wire/peer.h"
 
 namespace shardnat::config {
@@ -58,7 +57,6 @@ int ReadWorkerCount(TomlReader& reader, int default_count);
 // Reads `listen`, which must leave a range of ports for `worker_count` workers.
 Endpoint ReadListenEndpoint(TomlReader& reader, int worker_count);
 wire::KeyRing ReadKeys(TomlReader& reader);
-wire::LinkSettings ReadLinkSettings(TomlReader& reader);
 std::vector<wire::RouterAddress> ReadRouters(TomlReader& reader);
 absl::StatusOr<std::string> ParseInterfaceName(std::string_view text);
 // Reads `device` and `network_namespace` under `key_prefix`.

@@ -37,10 +37,13 @@ absl::StatusOr<RouterConfig> LoadRouterConfig(const Source& source) {
   router::RouterConfig& core = config.core;
   reader.Read(reader.Require("id"), core.id, ParseRouterId);
   core.routers = ReadRouters(reader);
-  core.link = ReadLinkSettings(reader);
+  const ClusterSettings cluster = ReadClusterSettings(reader);
+  core.link = cluster.link;
+  core.fence_grace = cluster.fence_grace;
   reader.ReadArray("blocked_destinations", core.blocked_destinations, ParseIpv4Prefix);
   reader.Read("hold_queue_bytes", core.hold_queue_bytes);
-  core.fence_grace = ReadClusterSettings(reader).fence_grace;
+  reader.Read("route_retention", core.route_retention);
+  reader.Read("route_delay", core.route_delay);
   config.uplink = ReadDeviceLocation(reader, "uplink.");
   config.xdp_underlay = ReadXdpSettings(reader, "xdp.underlay");
   config.xdp_uplink = ReadXdpSettings(reader, "xdp.uplink");

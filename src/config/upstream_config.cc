@@ -25,12 +25,11 @@ absl::StatusOr<UpstreamConfig> LoadUpstreamConfig(const Source& source) {
   config.node.worker_count = ReadWorkerCount(reader, 1);
   config.node.listen = ReadListenEndpoint(reader, config.node.worker_count);
   core.routers = ReadRouters(reader);
-  core.link = ReadLinkSettings(reader);
+  core.link = ReadClusterSettings(reader).link;
   reader.ReadArray(reader.Require("destinations"), core.prefixes, ParseIpv4Prefix);
   reader.ReadArray("routes", config.routes, ParseIpv4Prefix);
   reader.Require("device");
   config.device = ReadDeviceLocation(reader, "");
-  ReadClusterSettings(reader);
   core.upstream_keys = ReadKeys(reader);
   RETURN_IF_ERROR(reader.Finish());
   RETURN_IF_ERROR(upstream::ValidateUpstreamConfig(core));

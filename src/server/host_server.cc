@@ -67,8 +67,10 @@ absl::StatusOr<config::NodeSettings> HostServer::ApplyConfig(const config::Sourc
   RETURN_IF_ERROR(
       ApplyVms(changes_.ApplyTo(config.vms), FindChangedVms(configured_vms_, config.vms)));
   configured_vms_ = config.vms;
-  RETURN_IF_ERROR(PostToWorkers(
-      [config](host::HostAgent& agent, Time) { agent.SetKeys(config.core.host_keys); }));
+  RETURN_IF_ERROR(PostToWorkers([config](host::HostAgent& agent, Time) {
+    agent.SetKeys(config.core.host_keys);
+    agent.SetRouters(config.core.routers);
+  }));
   return config.node;
 }
 

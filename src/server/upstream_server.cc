@@ -35,8 +35,10 @@ absl::Status UpstreamServer::StartWorkers() {
 absl::StatusOr<config::NodeSettings> UpstreamServer::ApplyConfig(const config::Source& source) {
   ASSIGN_OR_RETURN(const config::UpstreamConfig config, config::LoadUpstreamConfig(source));
   RETURN_IF_ERROR(config::ValidateReload(GetConfig().node, config.node));
-  RETURN_IF_ERROR(PostToWorkers(
-      [config](upstream::UpstreamPeer& core, Time) { core.SetKeys(config.core.upstream_keys); }));
+  RETURN_IF_ERROR(PostToWorkers([config](upstream::UpstreamPeer& core, Time) {
+    core.SetKeys(config.core.upstream_keys);
+    core.SetRouters(config.core.routers);
+  }));
   return config.node;
 }
 

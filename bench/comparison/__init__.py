@@ -1,0 +1,1 @@
+"""Measures shardnat beside Linux NAT. docs/performance.md describes the method."""

@@ -1,0 +1,56 @@
+"""Assigns CPUs, steers the kernel's receive processing to them, and reads their busy time."""
+
+import os
+import time
+from collections.abc import Sequence
+from pathlib import Path
+
+from .testbed import NICE, BenchmarkError, Namespace, run_command
+
+# How long a device waits before it polls again, like a NIC's interrupt moderation.
+MEASURED_POLL_INTERVAL_US = 100
+UNMEASURED_POLL_INTERVAL_US = 20
+
+
+class CpuAllocator:
+    """Hands out each CPU once, from the highest number down."""
+
+    def __init__(self) -> None:
+        self._free_cpus = sorted(os.sched_getaffinity(0))
+
+    def take_cpus(self, count: int) -> list[int]:
+        """Returns CPUs ordered by number modulo `count`, the queue that XDP picks on a veth."""
+        if count > len(self._free_cpus):
+            raise BenchmarkError(f"this case needs more than the {len(os.sched_getaffinity(0))} "
+                                 "available CPUs, because generators run on CPUs of their own")
+        return sorted((self._free_cpus.pop() for _ in range(count)), key=lambda cpu: cpu % count)
+
+
+def _find_napi_threads(device: str) -> set[int]:
+    rows = (line.split(maxsplit=1) for line in run_command("ps", "-eo", "pid=,args=").splitlines())
+    return {int(pid) for pid, name in rows if name.startswith(f"[napi/{device}-")}
+
+
+def steer_receive(namespace: Namespace, sender: Namespace, device: str, cpus: Sequence[int],
+                  poll_interval_us: int, sender_device: str = "") -> None:
+    """Moves the receive processing of each queue of a veth from the sender's CPU to `cpus`."""
+    # A veth uses NAPI only if it has GRO and its peer has no TSO.
+    sender.run("ethtool", "-K", sender_device or device, "tso", "off")
+    namespace.run("ethtool", "-K", device, "gro", "on")
+    old_threads = _find_napi_threads(device)
+    settings = {"gro_flush_timeout": poll_interval_us * 1000, "napi_defer_hard_irqs": 20,
+                "threaded": 1}
+    for name, value in settings.items():
+        namespace.run("tee", f"/sys/class/net/{device}/{name}", standard_input=str(value))
+    for thread_id, cpu in zip(sorted(_find_napi_threads(device) - old_threads), cpus, strict=True):
+        os.sched_setaffinity(thread_id, [cpu])
+        os.sched_setscheduler(thread_id, os.SCHED_BATCH, os.sched_param(0))
+        os.setpriority(os.PRIO_PROCESS, thread_id, NICE)
+
+
+def read_busy_seconds(cpus: Sequence[int]) -> float:
+    """Returns a counter of the time in which `cpus` were not idle, whatever they ran."""
+    names = {f"cpu{cpu}" for cpu in cpus}
+    rows = (line.split() for line in Path("/proc/stat").read_text().splitlines())
+    idle_ticks = sum(int(row[4]) + int(row[5]) for row in rows if row[0] in names)
+    return len(names) * time.monotonic() - idle_ticks / os.sysconf("SC_CLK_TCK")

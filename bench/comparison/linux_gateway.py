@@ -1,0 +1,121 @@
+"""The peer: nftables SNAT for tenants in VXLAN, optionally replicated by conntrackd."""
+
+import itertools
+
+from . import addresses
+from .cpus import CpuAllocator
+from .generator import HOST_COUNT, Generator, connect_wires
+from .rate_search import Rig
+from .testbed import Namespace, Testbed, connect_namespaces, wait_until
+
+PUBLIC_ADDRESS_COUNT = 16
+
+# The tunnel's own packets skip connection tracking, which makes these the cheapest rules that work.
+RULES = f"""
+table ip gateway {{
+  chain tunnel_input {{
+    type filter hook prerouting priority raw; iif inside notrack
+  }}
+  chain tunnel_output {{
+    type filter hook output priority raw; notrack
+  }}
+  chain translation {{
+    type nat hook postrouting priority srcnat
+    oif outside snat to {addresses.PUBLIC_PREFIX[1]}-{addresses.PUBLIC_PREFIX[PUBLIC_ADDRESS_COUNT]}
+  }}
+}}
+"""
+
+# Two events for each connection instead of one for each TCP state.
+REPLICATION_RULES = """
+insert rule ip gateway translation ct event set assured,destroy
+insert rule ip gateway tunnel_input iif sync notrack
+"""
+
+CONNTRACKD_CONFIG = """
+Sync {{
+  Mode FTFW {{
+    ResendQueueSize 262144
+  }}
+  UDP {{
+    IPv4_address {local}
+    IPv4_Destination_Address {remote}
+    Port 3780
+    Interface sync
+    SndSocketBuffer 33554432
+    RcvSocketBuffer 33554432
+  }}
+}}
+General {{
+  Systemd off
+  HashSize 524288
+  HashLimit 1048576
+  LockFile {stem}.lock
+  UNIX {{
+    Path {stem}.socket
+  }}
+  NetlinkBufferSize 268435456
+  NetlinkBufferSizeMaxGrowth 268435456
+}}
+"""
+
+
+def configure_nat(gateway: Namespace) -> None:
+    """Adds SNAT, and a tunnel to each host for the addresses of its VMs."""
+    commands = [f"link add tunnel address {addresses.GATEWAY_MAC_ADDRESS} mtu 1450 type vxlan id 1 "
+                f"local {addresses.GATEWAY_ADDRESSES['inside']} dstport {addresses.VXLAN_PORT} "
+                "nolearning noudpcsum", "link set tunnel up"]
+    subnets = addresses.VM_PREFIX.subnets(new_prefix=addresses.VM_PREFIX_LENGTH_PER_HOST)
+    for index, subnet in enumerate(itertools.islice(subnets, HOST_COUNT)):
+        commands += [f"neighbor add {subnet[0]} lladdr {get_host_mac_address(index)} dev tunnel",
+                     f"route add {subnet} via {subnet[0]} dev tunnel onlink"]
+    gateway.run_ip_commands(commands)
+    gateway.run("bridge", "-batch", "-", standard_input="\n".join(
+        f"fdb add {get_host_mac_address(index)} dev tunnel dst {addresses.HOST_PREFIX[index + 1]}"
+        for index in range(HOST_COUNT)))
+    gateway.run("nft", "-f", "-", standard_input=RULES)
+    gateway.set_sysctls({"net.netfilter.nf_conntrack_checksum": 0,
+                         "net.netfilter.nf_conntrack_events": 0,
+                         "net.netfilter.nf_conntrack_tcp_be_liberal": 1,
+                         "net.netfilter.nf_conntrack_tcp_timeout_time_wait": 1,
+                         "net.netfilter.nf_conntrack_udp_timeout": 300,
+                         "net.netfilter.nf_conntrack_udp_timeout_stream": 300,
+                         "net.ipv4.ip_early_demux": 0})
+
+
+def get_host_mac_address(host_index: int) -> str:
+    return f"02:00:00:01:{host_index // 256:02x}:{host_index % 256:02x}"
+
+
+def _start_replication(testbed: Testbed, gateway: Namespace, cpu: int) -> None:
+    backup = testbed.add_namespace("backup")
+    primary_address, backup_address = "10.0.0.1", "10.0.0.2"
+    connect_namespaces(gateway, primary_address, backup, backup_address, "sync")
+    gateway.run("nft", "-f", "-", standard_input=REPLICATION_RULES)
+    gateway.set_sysctls({"net.netfilter.nf_conntrack_events": 1})
+    for name, namespace, local, remote in (("primary", gateway, primary_address, backup_address),
+                                           ("backup", backup, backup_address, primary_address)):
+        stem = testbed.directory / name
+        config = stem.with_suffix(".conf")
+        config.write_text(CONNTRACKD_CONFIG.format(local=local, remote=remote, stem=stem))
+        process = testbed.start_process(name, namespace,
+                                        ["taskset", "-c", cpu, "conntrackd", "-C", config])
+        wait_until(lambda: bool(namespace.run("conntrackd", "-C", config, "-s")), "conntrackd")
+        # It makes itself a real-time process, which would preempt packets for each single event.
+        namespace.run("chrt", "--batch", "--pid", 0, process.pid)
+
+
+def start_rig(testbed: Testbed, flow_count: int, is_replicated: bool = False) -> Rig:
+    """Starts the gateway with all of its work on one CPU."""
+    allocator = CpuAllocator()
+    measured_cpus = allocator.take_cpus(1)
+    gateway = testbed.add_namespace("gateway")
+    edge = testbed.add_namespace("edge")
+    connect_wires(gateway, measured_cpus, edge, allocator)
+    configure_nat(gateway)
+    if is_replicated:
+        _start_replication(testbed, gateway, measured_cpus[0])
+    settings = ["attachment=vxlan",
+                f"vxlan_endpoint={addresses.GATEWAY_ADDRESSES['inside']}:{addresses.VXLAN_PORT}"]
+    return Rig(Generator(testbed, edge, allocator.take_cpus(2), flow_count, settings),
+               measured_cpus)

@@ -1,0 +1,87 @@
+"""Finds the highest rate that a gateway carries within the limits on loss and delay."""
+
+import dataclasses
+import logging
+import time
+from dataclasses import dataclass
+
+from .cpus import read_busy_seconds
+from .generator import Generator, Load, TrialResult
+from .testbed import BenchmarkError
+
+MAX_LOSS_FRACTION = 0.001
+MAX_P99_DELAY_MS = 1.0
+MIN_DELIVERED_FRACTION = 0.97  # Of the requested rate. Below it, the generator is the limit.
+TRIAL_SECONDS = 2
+ATTEMPTS_PER_RATE = 2
+SEARCH_FACTOR = 1.4
+SEARCH_PRECISION = 1.05
+MIN_RATE = 1000
+
+
+@dataclass(frozen=True)
+class Rig:
+    """A running gateway with established flows."""
+
+    generator: Generator
+    measured_cpus: list[int]
+
+
+@dataclass(frozen=True)
+class Workload:
+    """`unit_load` is the load at a rate of 1. Without data packets, a rate counts connections."""
+
+    unit_load: Load
+    # How long after the last packet a gateway still works for it, in replication and expiry.
+    settle_seconds: float = 0
+
+
+@dataclass(frozen=True)
+class Measurement:
+    offered_rate: float
+    rate: float
+    rate_per_cpu_second: float
+    trial: TrialResult
+
+    @property
+    def is_within_limits(self) -> bool:
+        return (self.trial.loss_fraction < MAX_LOSS_FRACTION
+                and self.trial.p99_delay_ms < MAX_P99_DELAY_MS
+                and self.rate >= MIN_DELIVERED_FRACTION * self.offered_rate)
+
+
+def measure_rate(rig: Rig, workload: Workload, rate: float) -> Measurement:
+    unit = workload.unit_load
+    load = dataclasses.replace(unit, seconds=TRIAL_SECONDS, data_rate=unit.data_rate * rate,
+                               short_flow_rate=unit.short_flow_rate * rate)
+    start_seconds = read_busy_seconds(rig.measured_cpus)
+    trial = rig.generator.run_trial(load)
+    time.sleep(workload.settle_seconds)
+    cpu_seconds = read_busy_seconds(rig.measured_cpus) - start_seconds
+    count = trial.received_count if unit.data_rate else trial.completed_flow_count
+    logging.debug("offered %9.0f/s, delivered %9.0f/s, %9.0f per CPU-second, loss %7.3f%%, "
+                  "delay %.3f ms, p99 %.3f ms", rate, count / load.seconds, count / cpu_seconds,
+                  100 * trial.loss_fraction, trial.median_delay_ms, trial.p99_delay_ms)
+    return Measurement(rate, count / load.seconds, count / cpu_seconds, trial)
+
+
+def find_max_rate(rig: Rig, workload: Workload, first_rate: float) -> Measurement:
+    """Returns the trial at the highest rate that was within the limits."""
+    best: Measurement | None = None
+    lowest_failed_rate = float("inf")
+    rate = first_rate
+    while best is None or lowest_failed_rate > SEARCH_PRECISION * best.offered_rate:
+        if rate < MIN_RATE:
+            raise BenchmarkError(f"no rate above {MIN_RATE}/s met the limits on loss and delay; "
+                                 "the machine may be busy")
+        attempts = (measure_rate(rig, workload, rate) for _ in range(ATTEMPTS_PER_RATE))
+        if passed := next((attempt for attempt in attempts if attempt.is_within_limits), None):
+            best = passed
+        else:
+            lowest_failed_rate = rate
+        if best is None:
+            rate /= SEARCH_FACTOR
+        else:
+            rate = min(best.offered_rate * SEARCH_FACTOR,
+                       (best.offered_rate * lowest_failed_rate) ** 0.5)
+    return best

@@ -1,0 +1,56 @@
+#include "config/vm_changes.h"
+
+#include <gmock/gmock.h>
+
+#include "os/file.h"
+#include "os/testing/temporary_directory.h"
+
+namespace shardnat::config {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+VmConfig MakeVm(uint64_t id, uint32_t move_counter = 0) {
+  return {{.vm = VmId{id},
+           .tenant = TenantId{1},
+           .inside_address = {0x0a000002},
+           .move_counter = move_counter},
+          {"eth0", fmt::format("/run/netns/vm '{}\"", id)}};
+}
+
+TEST(VmChangesTest, ChangesSurviveARestart) {
+  const os::TemporaryDirectory directory;
+  const std::filesystem::path path = directory.GetPath() / "state" / "vms.toml";
+  const std::vector configured = {MakeVm(1), MakeVm(2)};
+  VmChanges changes = VmChanges::Load(path).value();
+  ASSERT_TRUE(changes.Save(path).ok());
+  EXPECT_EQ(VmChanges::Load(path).value().ApplyTo(configured), configured);
+
+  ASSERT_TRUE(changes.DetachVm(VmId{1}, configured).ok());
+  ASSERT_TRUE(changes.AttachVm(MakeVm(3), configured).ok());
+  ASSERT_TRUE(changes.Save(path).ok());
+  EXPECT_THAT(VmChanges::Load(path).value().ApplyTo(configured), ElementsAre(MakeVm(2), MakeVm(3)));
+}
+
+TEST(VmChangesTest, GreaterMoveCounterWins) {
+  VmChanges changes;
+  ASSERT_TRUE(changes.DetachVm(VmId{1}, {MakeVm(1)}).ok());
+  EXPECT_THAT(changes.ApplyTo({MakeVm(1)}), IsEmpty());
+  EXPECT_THAT(changes.ApplyTo({MakeVm(1, 2)}), ElementsAre(MakeVm(1, 2)));
+  EXPECT_FALSE(changes.AttachVm(MakeVm(1, 1), {MakeVm(1, 2)}).ok());
+}
+
+TEST(VmChangesTest, RefusesToDetachAnUnknownVm) {
+  EXPECT_TRUE(absl::IsNotFound(VmChanges().DetachVm(VmId{2}, {MakeVm(1)})));
+}
+
+TEST(VmChangesTest, RefusesAnotherFormatVersion) {
+  const os::TemporaryDirectory directory;
+  const std::filesystem::path path = directory.GetPath() / "vms.toml";
+  ASSERT_TRUE(os::WriteFileAtomically(path, "version = 2").ok());
+  EXPECT_TRUE(absl::IsFailedPrecondition(VmChanges::Load(path).status()));
+}
+
+}  // namespace
+}  // namespace shardnat::config
