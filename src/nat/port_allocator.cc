@@ -178,6 +178,14 @@ TenantUsage PortAllocator::GetTenantUsage(TenantId tenant) const {
   return usage == tenant_usage_.end() ? TenantUsage{} : usage->second;
 }
 
+std::vector<TenantId> PortAllocator::ListTenants() const {
+  std::vector<TenantId> tenants;
+  tenants.reserve(tenant_usage_.size());
+  for (const auto& [tenant, usage] : tenant_usage_) tenants.push_back(tenant);
+  std::sort(tenants.begin(), tenants.end());
+  return tenants;
+}
+
 TenantId PortAllocator::GetLastTenant(PortIndex port) const {
   if (pool_.GetState(port) == PortState::kUnrestricted) return TenantId{};
   return queue_.FindLatest(port)->release.tenant;

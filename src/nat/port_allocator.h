@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "absl/container/flat_hash_map.h"
 #include "base/random.h"
@@ -69,6 +70,7 @@ class PortAllocator {
 
   PortUsage GetUsage() const;
   TenantUsage GetTenantUsage(TenantId tenant) const;
+  std::vector<TenantId> ListTenants() const;
   const QuarantineQueue& GetQuarantineQueue() const { return queue_; }
 
  private:

@@ -238,7 +238,6 @@ Session& SessionTable::AddSession(Time now, const CreateRecord& record, SessionS
                                            .public_port = record.public_endpoint.port});
   creation_ticks_[GetId(session)] = tick - std::min(record.age, TickClock::kMaxAge);
   timers_.SetTimer(GetId(session), GetExpiryTick(session));
-  delegate_.HandleSessionAdded(session);
   return session;
 }
 

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <vector>
 
 #include "absl/status/status.h"
 #include "base/random.h"
@@ -26,8 +27,6 @@ class SessionTable : public SessionStore {
 
     // Appends `record` to the slice's log and returns its index. Called only as owner.
     virtual uint64_t AppendRecord(Bytes record) = 0;
-    // Called in every role. Must not modify the table.
-    virtual void HandleSessionAdded(const Session& session) = 0;
     // A commit has made `session` live. May modify the table.
     virtual void HandleSessionConfirmed(Time now, Session& session) = 0;
     // Called in every role, with a copy of a session that is gone and the id that it had. May
@@ -57,6 +56,8 @@ class SessionTable : public SessionStore {
 
   PortUsage GetPortUsage() const { return allocator_.GetUsage(); }
   TenantUsage GetTenantUsage(TenantId tenant) const { return allocator_.GetTenantUsage(tenant); }
+  // The tenants whose usage is not zero, in ascending order.
+  std::vector<TenantId> ListTenants() const { return allocator_.ListTenants(); }
   // The sessions whose Create is not committed.
   uint32_t GetPendingCount() const { return is_owner_ ? uncommitted_creates_.size() : 0; }
   Duration GetAge(Time now, const Session& session) const;

@@ -43,7 +43,6 @@ class ReplicatedTable : private nat::SessionTable::Delegate {
 
  private:
   uint64_t AppendRecord(Bytes record) override;
-  void HandleSessionAdded(const nat::Session& /*session*/) override {}
   void HandleSessionConfirmed(Time now, nat::Session& session) override;
   void HandleSessionRemoved(Time now, nat::SessionId id, const nat::Session& session) override;
 
