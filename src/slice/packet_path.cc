@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <new>
 
 #include "packet/special_address.h"
 #include "slice/lookup.h"
@@ -10,7 +11,7 @@ namespace shardnat::slice {
 namespace {
 
 // The number of packets whose cache misses overlap.
-constexpr size_t kBatchSize = 16;
+constexpr size_t kBatchSize = 32;
 
 }  // namespace
 
@@ -113,11 +114,13 @@ void PacketPath::HandleBatch(Time now, std::span<const wire::Frame> frames) {
 }
 
 bool PacketPath::DecodeFrame(Time now, const wire::Frame& frame, TransitPacket& packet) {
+  // The members are constructed in place, because copying a temporary stalls on store forwarding.
   Bytes bytes;
   packet.direction = nat::Direction::kOutbound;
   if (frame.type == wire::FrameType::kOutbound) {
     const auto header = frame.GetHeader<wire::OutboundHeader>();
-    packet.header = {header.vm, header.tenant, header.map_version, header.slice, header.ingress};
+    new (&packet.header) wire::LookupHeader{header.vm, header.tenant, header.map_version,
+                                            header.slice, header.ingress};
     bytes = frame.GetPayload<wire::OutboundHeader>();
   } else if (frame.type == wire::FrameType::kInbound) {
     packet.direction = nat::Direction::kInbound;
@@ -130,7 +133,7 @@ bool PacketPath::DecodeFrame(Time now, const wire::Frame& frame, TransitPacket& 
     return false;
   }
 
-  packet.view = packet::ParsePacket(bytes);
+  new (&packet.view) packet::PacketView(packet::ParsePacket(bytes));
   if (!packet.view.IsValid()) {
     context_.drops.Add(packet.view.kind == packet::PacketKind::kMalformed
                            ? Drop::kMalformedPacket

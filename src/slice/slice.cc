@@ -98,6 +98,7 @@ SessionPage Slice::ListSessions(Time now, const SessionFilter& filter,
 
 std::vector<TenantStatus> Slice::ListTenants() const {
   std::vector<TenantId> ids = context_.refusals.ListTenants();
+  for (const TenantId id : table_->sessions().ListTenants()) ids.push_back(id);
   std::sort(ids.begin(), ids.end());
   ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
   std::vector<TenantStatus> tenants;

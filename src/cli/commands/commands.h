@@ -5,6 +5,7 @@
 namespace shardnat::cli {
 
 CLI::App& GetShardGroup(CLI::App& root);
+CLI::App& GetSessionGroup(CLI::App& root);
 
 // Each function adds the commands of one topic, and is defined in the file of that topic.
 void AddClusterCommands(CLI::App& root);
@@ -12,6 +13,9 @@ void AddStatusCommand(CLI::App& root);
 void AddEventsCommand(CLI::App& root);
 void AddNodeCommands(CLI::App& root);
 void AddShardCommands(CLI::App& root);
+void AddTenantCommands(CLI::App& root);
+void AddSessionListCommand(CLI::App& root);
+void AddTraceCommand(CLI::App& root);
 void AddVmCommands(CLI::App& root);
 void AddKeyCommands(CLI::App& root);
 void AddFaultCommands(CLI::App& group);

@@ -8,6 +8,9 @@ void AddAllCommands(CLI::App& root) {
   AddStatusCommand(root);
   AddEventsCommand(root);
   AddShardCommands(root);
+  AddTenantCommands(root);
+  AddSessionListCommand(root);
+  AddTraceCommand(root);
   AddKeyCommands(root);
 }
 

@@ -1,0 +1,121 @@
+#include "operations/tenants.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/status.h"
+#include "os/polling.h"
+#include "store/actions.h"
+
+namespace shardnat::operations {
+namespace {
+
+using nlohmann::json;
+
+constexpr size_t kMaxRankedCount = 10;
+constexpr Duration kScanTimeout = 3s;
+constexpr Duration kPropagationTimeout = 2s;
+constexpr Duration kPropagationPollInterval = 10ms;
+
+// The keys are JSON objects.
+using CountsByKey = std::map<json, uint64_t>;
+
+// Returns the keys with the largest counts, each extended by the field `count_name`.
+json RankCounts(const CountsByKey& counts, const char* count_name) {
+  std::vector<std::pair<json, uint64_t>> entries(counts.begin(), counts.end());
+  std::stable_sort(entries.begin(), entries.end(),
+                   [](const auto& left, const auto& right) { return left.second > right.second; });
+  entries.resize(std::min(entries.size(), kMaxRankedCount));
+  json ranking = json::array();
+  for (auto& [key, count] : entries) {
+    key[count_name] = count;
+    ranking.push_back(key);
+  }
+  return ranking;
+}
+
+}  // namespace
+
+absl::StatusOr<TenantList> ListTenants(OperatorClient& client) {
+  ASSIGN_OR_RETURN(const store::ClusterStatePointer state, client.GetStore().ReadState());
+  TenantList list;
+  for (const auto& [id, record] : state->tenants) list.tenants[id].settings = record.settings;
+
+  std::set<SliceId> reported_slices;
+  for (const auto& [name, reply] : client.CallNodes(
+           client.ListNodes("shard-"), {.path = "/v1/tenants", .timeout = kStatusTimeout})) {
+    if (!reply.ok()) continue;
+    reported_slices.merge(reply->at("slices").get<std::set<SliceId>>());
+    for (const json& tenant : reply->at("tenants")) {
+      TenantUsage& usage = list.tenants[tenant.at("id").get<TenantId>()];
+      usage.session_count += tenant.at("session_count").get<uint64_t>();
+      usage.quarantined_port_count += tenant.at("quarantined_port_count").get<uint64_t>();
+      AddCounters(tenant.at("refused").get<CounterMap>(), usage.refused);
+    }
+  }
+  if (!state->map) return list;
+  for (const placement::SliceEntry& slice : state->map->slices()) {
+    if (!reported_slices.contains(slice.id)) {
+      list.unreachable_slices.push_back(ToString(slice.prefix));
+    }
+  }
+  return list;
+}
+
+json RankTenantSources(OperatorClient& client, TenantId tenant) {
+  CountsByKey vms;
+  CountsByKey destinations;
+  CountsByKey refusals;
+  const admin::Request request{"/v1/tenants/sources", {{"tenant", tenant}}, kScanTimeout};
+  for (const auto& [name, reply] : client.CallNodes(client.ListNodes("shard-"), request)) {
+    if (!reply.ok()) continue;
+    for (const auto& [vm, count] : reply->at("sessions_by_vm").get<CounterMap>()) {
+      vms[json{{"vm", vm}}] += count;
+    }
+    for (const auto& [remote, count] : reply->at("sessions_by_destination").get<CounterMap>()) {
+      destinations[json{{"destination", remote}}] += count;
+    }
+    for (json source : reply->at("refusal_sources")) {
+      const uint64_t packet_count = source.at("packet_count");
+      source.erase("packet_count");
+      refusals[source] += packet_count;
+    }
+  }
+  return {{"top_vms", RankCounts(vms, "session_count")},
+          {"top_destinations", RankCounts(destinations, "session_count")},
+          {"top_refusals", RankCounts(refusals, "packet_count")}};
+}
+
+absl::StatusOr<std::vector<std::string>> ChangeTenantSettings(
+    OperatorClient& client, TenantId tenant,
+    const std::function<void(store::TenantSettings&)>& change) {
+  const auto plan_change = [&](const store::ClusterState& state) {
+    const store::TenantRecord* record = state.tenants.Find(tenant);
+    store::TenantSettings settings = record != nullptr ? record->settings : store::TenantSettings();
+    change(settings);
+    return store::PlanTenantSettings(state, tenant, settings);
+  };
+  ASSIGN_OR_RETURN(const auto state, client.GetStore().ApplyChange(plan_change));
+  const store::TenantRecord* record = state->tenants.Find(tenant);
+  const uint64_t generation = record == nullptr ? 0 : record->generation;
+
+  std::vector<std::string> pending_shards = client.ListNodes("shard-");
+  const admin::Request request{"/v1/tenants/generation", {{"tenant", tenant}}, kStatusTimeout};
+  const auto check_shards = [&] {
+    absl::Status status;
+    for (const auto& [name, reply] : client.CallNodes(pending_shards, request)) {
+      if (!reply.ok()) continue;
+      if (reply->at("generation") >= generation) {
+        std::erase(pending_shards, name);
+      } else {
+        status = absl::UnavailableError(name);
+      }
+    }
+    return status;
+  };
+  os::RetryWhileUnavailable(kPropagationTimeout, kPropagationPollInterval, check_shards)
+      .IgnoreError();
+  return pending_shards;
+}
+
+}  // namespace shardnat::operations

@@ -1,0 +1,276 @@
+#include "quota/quota_manager.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <map>
+
+#include "base/random.h"
+#include "quota/testing/fake_log.h"
+
+namespace shardnat::quota {
+namespace {
+
+constexpr TenantId kTenant{7};
+constexpr QuotaSettings kSettings;
+
+struct Envelope {
+  SliceId source;
+  SliceId destination;
+  std::vector<uint8_t> bytes;
+};
+
+// One epoch of a slice, reduced to counts of sessions and waiting flows.
+struct Owner : QuotaDelegate {
+  Owner(SliceId slice, Epoch epoch, std::vector<Envelope>& network)
+      : slice(slice),
+        epoch(epoch),
+        network(network),
+        manager(slice, epoch, kSettings, log, *this) {}
+
+  uint32_t GetSessionCount(TenantId) const override { return session_count; }
+  uint32_t GetWaitingCount(TenantId) const override { return waiting_count; }
+  void RequestMap(MapVersion) override {}
+  void SendQuotaMessage(SliceId destination, Bytes message) override {
+    network.push_back({slice, destination, {message.begin(), message.end()}});
+  }
+  void RetryAdmission(Time now, TenantId) override {
+    while (waiting_count > 0) {
+      const Verdict verdict = manager.CheckNewFlow(now, kTenant);
+      if (verdict == Verdict::kNeedsGrant) break;
+      --waiting_count;
+      ++(verdict == Verdict::kAllowed ? session_count : refused_count);
+      if (verdict == Verdict::kAllowed) manager.RecordNewSession(now, kTenant);
+    }
+    manager.RecordWaitingCountChange(kTenant);
+  }
+
+  void CloseFlows(uint32_t count) {
+    for (; count > 0 && session_count > 0; --count) {
+      --session_count;
+      manager.RecordEndedSession(kTenant);
+    }
+  }
+
+  SliceId slice;
+  Epoch epoch;
+  std::vector<Envelope>& network;
+  FakeLog log;
+  QuotaManager manager;
+  uint32_t session_count = 0;
+  uint32_t waiting_count = 0;
+  uint32_t refused_count = 0;
+};
+
+class Cluster {
+ public:
+  explicit Cluster(int slice_count, uint64_t seed = 0) : random_(seed) {
+    for (int index = 0; index < slice_count; ++index) AddSlice();
+  }
+
+  Owner& GetOwner(size_t index) { return owners_[slices_[index % slices_.size()]].back(); }
+  size_t GetLedgerIndex() const { return ToNumber(LedgerRing(slices_).FindLedgerSlice(kTenant)); }
+  size_t GetMessageCount() const { return message_count_; }
+  uint32_t GetTotal(uint32_t Owner::*count) const {
+    uint32_t total = 0;
+    for (const auto& [slice, epochs] : owners_) total += epochs.back().*count;
+    return total;
+  }
+
+  void AddSlice() {
+    const auto slice = static_cast<SliceId>(slices_.size());
+    slices_.push_back(slice);
+    owners_[slice].emplace_back(slice, 1, network_).manager.SetLimits(limits_);
+    for (auto& [id, epochs] : owners_) epochs.back().manager.SetMap(slices_.size(), slices_);
+  }
+
+  void SetLimits(Limits limits) {
+    limits_[kTenant] = limits;
+    for (auto& [id, epochs] : owners_) epochs.back().manager.SetLimits(limits_);
+    RunFor(100ms);
+  }
+
+  // The deposed owner keeps running, but commits nothing.
+  Owner& DeposeOwner(size_t index) {
+    Owner& deposed = GetOwner(index);
+    Owner& next = owners_[deposed.slice].emplace_back(deposed.slice, deposed.epoch + 1, network_);
+    next.session_count = deposed.session_count;
+    next.manager.SetMap(slices_.size(), slices_);
+    next.manager.SetLimits(limits_);
+    return deposed;
+  }
+
+  void OpenFlows(size_t index, uint32_t count) {
+    GetOwner(index).waiting_count += count;
+    GetOwner(index).RetryAdmission(now_, kTenant);
+  }
+
+  void RunFor(Duration duration) {
+    for (const Time end = now_ + duration; now_ < end; now_ += 1ms) {
+      for (const Envelope& envelope : std::exchange(network_, {})) DeliverMessage(envelope);
+      for (auto& [slice, epochs] : owners_) {
+        epochs.back().log.commit_index = epochs.back().log.last_index;
+        for (Owner& owner : epochs) owner.manager.Poll(now_);
+      }
+    }
+  }
+
+  // Messages are lost, duplicated, delayed, and routed to deposed owners.
+  bool is_network_faulty = false;
+  std::optional<SliceId> unreachable_slice;
+
+ private:
+  void DeliverMessage(const Envelope& envelope) {
+    ++message_count_;
+    if (envelope.destination == unreachable_slice || envelope.source == unreachable_slice) return;
+    std::deque<Owner>& epochs = owners_[envelope.destination];
+    size_t index = epochs.size() - 1;
+    if (is_network_faulty) {
+      if (random_.DrawBelow(3) == 0) network_.push_back(envelope);
+      if (random_.DrawBelow(4) == 0) return;
+      if (index > 0 && random_.DrawBelow(2) == 0) --index;
+    }
+    EXPECT_TRUE(epochs[index].manager.HandleMessage(now_, envelope.source, envelope.bytes));
+  }
+
+  Random random_;
+  Time now_;
+  LimitsByTenant limits_;
+  std::vector<SliceId> slices_;
+  std::vector<Envelope> network_;
+  std::map<SliceId, std::deque<Owner>> owners_;
+  size_t message_count_ = 0;
+};
+
+class SessionCapTest : public testing::TestWithParam<uint32_t> {};
+INSTANTIATE_TEST_SUITE_P(Caps, SessionCapTest, testing::Values(0, 1, 10, 100, 1'000'000));
+
+TEST_P(SessionCapTest, AdmitsExactlyTheCapAcrossSlices) {
+  Cluster cluster(8);
+  cluster.SetLimits({.session_cap = GetParam()});
+  cluster.OpenFlows(1, GetParam() / 3);
+  cluster.OpenFlows(2, GetParam() - GetParam() / 3);
+  cluster.RunFor(100ms);
+  EXPECT_EQ(cluster.GetTotal(&Owner::session_count), GetParam());
+
+  cluster.OpenFlows(3, 1);
+  cluster.RunFor(10ms);
+  EXPECT_EQ(cluster.GetTotal(&Owner::session_count), GetParam());
+  EXPECT_EQ(cluster.GetTotal(&Owner::refused_count), 1);
+}
+
+TEST(QuotaManagerTest, QuotaOfEndedSessionMovesToAnotherSlice) {
+  Cluster cluster(4);
+  cluster.SetLimits({.session_cap = 10});
+  cluster.OpenFlows(0, 10);
+  cluster.RunFor(50ms);
+  cluster.GetOwner(0).CloseFlows(1);
+  cluster.RunFor(50ms);
+  cluster.OpenFlows(1, 2);
+  cluster.RunFor(50ms);
+  EXPECT_EQ(cluster.GetOwner(1).session_count, 1);
+  EXPECT_EQ(cluster.GetOwner(1).refused_count, 1);
+}
+
+TEST(QuotaManagerTest, TenantFarBelowCapNeedsNoMessage) {
+  Cluster cluster(8);
+  cluster.SetLimits({.session_cap = 1'000'000});
+  const size_t message_count = cluster.GetMessageCount();
+  for (size_t index = 0; index < 8; ++index) cluster.OpenFlows(index, 1000);
+  EXPECT_EQ(cluster.GetTotal(&Owner::session_count), 8000);
+  cluster.RunFor(1s);
+  EXPECT_EQ(cluster.GetMessageCount(), message_count);
+}
+
+TEST(QuotaManagerTest, FirstOrLoweredCapCountsExistingSessions) {
+  for (const Limits initial_limits : {Limits{}, Limits{.session_cap = 100'000}}) {
+    Cluster cluster(4);
+    cluster.SetLimits(initial_limits);
+    cluster.OpenFlows(0, 8);
+    cluster.OpenFlows(1, 8);
+    cluster.SetLimits({.session_cap = 10});
+    cluster.GetOwner(0).CloseFlows(1);
+    cluster.OpenFlows(0, 1);
+    cluster.RunFor(50ms);
+    EXPECT_EQ(cluster.GetTotal(&Owner::session_count), 15);
+
+    cluster.GetOwner(1).CloseFlows(8);
+    cluster.RunFor(50ms);
+    cluster.OpenFlows(2, 5);
+    cluster.RunFor(50ms);
+    EXPECT_EQ(cluster.GetTotal(&Owner::session_count), 10);
+  }
+}
+
+TEST(QuotaManagerTest, NewLedgerGrantsNothingUntilEverySliceHasReported) {
+  Cluster cluster(4);
+  cluster.SetLimits({.session_cap = 10});
+  const size_t ledger_index = cluster.GetLedgerIndex();
+  cluster.OpenFlows(ledger_index + 1, 9);
+  cluster.RunFor(50ms);
+  cluster.unreachable_slice = cluster.GetOwner(ledger_index + 1).slice;
+  cluster.DeposeOwner(ledger_index);
+  cluster.OpenFlows(ledger_index + 2, 5);
+  cluster.RunFor(200ms);
+  EXPECT_EQ(cluster.GetTotal(&Owner::waiting_count), 5);
+
+  cluster.unreachable_slice.reset();
+  cluster.RunFor(200ms);
+  EXPECT_EQ(cluster.GetTotal(&Owner::session_count), 10);
+  EXPECT_EQ(cluster.GetTotal(&Owner::refused_count), 4);
+}
+
+TEST(QuotaManagerTest, CapHoldsUnderRandomFaultsAndIsReachedAfterwards) {
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    Random random(seed);
+    const uint32_t cap = seed % 2 == 0 ? 10 : 200;
+    Cluster cluster(2, seed);
+    cluster.SetLimits({.session_cap = cap});
+    cluster.is_network_faulty = true;
+    for (int step = 0; step < 200; ++step) {
+      const uint64_t choice = random.DrawBelow(100);
+      if (choice < 50) {
+        cluster.OpenFlows(random(), random.DrawBelow(cap / 3));
+      } else if (choice < 90) {
+        cluster.GetOwner(random()).CloseFlows(random.DrawBelow(cap / 2));
+      } else if (choice < 99) {
+        cluster.DeposeOwner(random());
+      } else {
+        cluster.AddSlice();
+      }
+      cluster.RunFor(1ms * (1 + random.DrawBelow(20)));
+      ASSERT_LE(cluster.GetTotal(&Owner::session_count), cap) << "seed " << seed;
+    }
+    cluster.is_network_faulty = false;
+    cluster.RunFor(200ms);
+    cluster.OpenFlows(random(), cap);
+    cluster.RunFor(100ms);
+    ASSERT_EQ(cluster.GetTotal(&Owner::session_count), cap) << "seed " << seed;
+    ASSERT_EQ(cluster.GetTotal(&Owner::waiting_count), 0) << "seed " << seed;
+  }
+}
+
+TEST(QuotaManagerTest, RateLimitIsClusterWideForAnySpreadOverSlices) {
+  for (const int used_slice_count : {1, 16}) {
+    Cluster cluster(16);
+    cluster.SetLimits({.new_flows_per_second = 100});
+    for (int index = 0; index < 10'000; ++index) {
+      cluster.OpenFlows(index % used_slice_count, 1);
+      cluster.RunFor(1ms);
+    }
+    EXPECT_NEAR(cluster.GetTotal(&Owner::session_count), 1100, 20);
+  }
+}
+
+TEST(QuotaManagerTest, FlowsBelowTheRateLimitAreAdmitted) {
+  Cluster cluster(16);
+  cluster.SetLimits({.new_flows_per_second = 100});
+  for (int index = 0; index < 500; ++index) {
+    cluster.OpenFlows(index * index, 1);
+    cluster.RunFor(11ms);
+  }
+  EXPECT_EQ(cluster.GetTotal(&Owner::session_count), 500);
+}
+
+}  // namespace
+}  // namespace shardnat::quota

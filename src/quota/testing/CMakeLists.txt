@@ -1,0 +1,1 @@
+shardnat_add_library(quota_testing DEPENDS shardnat::replication)

@@ -1,0 +1,157 @@
+// The cost of one slice without sockets, links or the log's transport. It includes copying each
+// frame into a receive buffer.
+
+#include <benchmark/benchmark.h>
+
+#include "base/check.h"
+#include "packet/checksum.h"
+#include "slice/testing/scripted_replica.h"
+
+namespace shardnat::slice {
+namespace {
+
+using packet::tcp::kAck;
+using packet::tcp::kFin;
+using packet::tcp::kSyn;
+
+constexpr size_t kBatchSize = 128;
+constexpr uint32_t kTenantCount = 256;
+constexpr uint32_t kSessionCount = 49'152;  // One slice's share of 12 million, rounded.
+
+// An owner whose log records are applied to its buddy at once.
+class ReplicaPair : private SliceOutput, private quota::FakeLog {
+ public:
+  struct Flow {
+    uint32_t index = 0;
+    Endpoint public_endpoint;
+  };
+
+  ReplicaPair() {
+    owner_.SetMap(map_);
+    owner_.StartOwning(now_, 1, replication::OwnershipCause::kCreation, *this);
+  }
+
+  // Sends one segment on each of `flows`, commits, and checks that all were translated.
+  void SendSegments(std::span<Flow, kBatchSize> flows, nat::Direction direction,
+                    uint8_t tcp_flags) {
+    packet::PacketSpec spec = MakeSegment(tcp_flags);
+    spec.ack = 1;
+    if (direction == nat::Direction::kInbound) spec.source = kRemote;
+    const packet::PacketBuffer segment = packet::BuildPacket(spec);
+    for (size_t index = 0; index < kBatchSize; ++index) {
+      const Flow& flow = flows[index];
+      if (direction == nat::Direction::kOutbound) {
+        const wire::OutboundHeader header{.vm = kVm, .tenant = TenantId{flow.index % kTenantCount}};
+        uint8_t* bytes = WriteFrame(index, header, segment);
+        Store16(bytes + packet::ipv4::kMinHeaderSize, flow.index / kTenantCount % UINT16_MAX + 1);
+      } else {
+        uint8_t* bytes = WriteFrame(index, wire::InboundHeader{}, segment);
+        Store32(bytes + packet::ipv4::kDestinationOffset, flow.public_endpoint.address.value);
+        Store16(bytes + packet::ipv4::kMinHeaderSize + packet::kDestinationPortOffset,
+                flow.public_endpoint.port);
+        packet::StoreIpChecksum(bytes);
+      }
+    }
+    untranslated_flows_ = flows;
+    owner_.HandleFrames(now_, frames_);
+    commit_index = last_index;
+    owner_.HandleCommit(now_, commit_index);
+    SHARDNAT_CHECK(untranslated_flows_.empty());
+  }
+
+  void OpenFlows(std::span<Flow, kBatchSize> flows) {
+    for (Flow& flow : flows) flow.index = opened_count_++;
+    SendSegments(flows, nat::Direction::kOutbound, kSyn);
+    SendSegments(flows, nat::Direction::kInbound, kSyn | kAck);
+    SendSegments(flows, nat::Direction::kOutbound, kAck);
+  }
+
+  void AdvanceTime(Duration duration) {
+    now_ += duration;
+    for (Slice* replica : {&owner_, &buddy_}) {
+      while (replica->Poll(now_, InputState::kDrained) <= now_) continue;
+    }
+  }
+
+ private:
+  template <typename Header>
+  uint8_t* WriteFrame(size_t index, const Header& header, Bytes segment) {
+    frames_[index] = {.type = Header::kType,
+                      .body = {buffers_[index].data(), Header::kWireSize + segment.size()}};
+    frames_[index].SetHeader(header);
+    uint8_t* bytes = &buffers_[index][Header::kWireSize];
+    std::copy(segment.begin(), segment.end(), bytes);
+    return bytes;
+  }
+
+  replication::LogIndex Append(Bytes record) override {
+    SHARDNAT_CHECK(buddy_.ApplyRecord(now_, record).ok());
+    return ++last_index;
+  }
+  void SendEgress(const wire::EgressHeader&, wire::RouterWorkerId, Bytes bytes) override {
+    untranslated_flows_.front().public_endpoint = {{Load32(&bytes[packet::ipv4::kSourceOffset])},
+                                                   Load16(&bytes[packet::ipv4::kMinHeaderSize])};
+    untranslated_flows_ = untranslated_flows_.subspan(1);
+  }
+  void SendDelivery(const wire::DeliveryHeader&, Bytes) override {
+    untranslated_flows_ = untranslated_flows_.subspan(1);
+  }
+  bool HasLease(Time) const override { return true; }
+  void SendLookup(const wire::LookupHeader&, Bytes) override {}
+  void SendRedirect(const wire::RedirectHeader&, wire::RouterWorkerId) override {}
+  void SendSliceMessage(const wire::SliceMessageHeader&, Bytes) override {}
+  void ReturnFrame(const wire::Frame&) override {}
+  void RequestMap(MapVersion) override {}
+  void ReleaseBuckets(MapVersion, std::span<const placement::Bucket>) override {}
+
+  Time now_;
+  placement::MapPointer map_ = MakeUniformMap(1, kSliceA);
+  Slice owner_{kSliceA, map_->slices()[0].prefix, {}, 10s, Random(1), now_, *this, nullptr};
+  Slice buddy_{kSliceA, map_->slices()[0].prefix, {}, 10s, Random(2), now_, *this, nullptr};
+  std::array<std::array<uint8_t, 64>, kBatchSize> buffers_{};
+  std::array<wire::Frame, kBatchSize> frames_;
+  std::span<Flow> untranslated_flows_;
+  uint32_t opened_count_ = 0;
+};
+
+void TranslateEstablishedPackets(benchmark::State& state) {
+  ReplicaPair pair;
+  std::array<ReplicaPair::Flow, kBatchSize> batch;
+  std::vector<ReplicaPair::Flow> flows;
+  while (flows.size() < kSessionCount) {
+    pair.OpenFlows(batch);
+    flows.insert(flows.end(), batch.begin(), batch.end());
+  }
+  std::shuffle(flows.begin(), flows.end(), Random(3));
+  size_t offset = 0;
+  while (state.KeepRunningBatch(2 * kBatchSize)) {
+    for (const auto direction : {nat::Direction::kOutbound, nat::Direction::kInbound}) {
+      pair.SendSegments(std::span(flows).subspan(offset).first<kBatchSize>(), direction, kAck);
+      offset = (offset + kBatchSize) % flows.size();
+    }
+  }
+}
+
+// At 1,600 connections per simulated second, which is one slice's share of 400,000.
+void OpenAndCloseConnections(benchmark::State& state) {
+  ReplicaPair pair;
+  std::array<ReplicaPair::Flow, kBatchSize> batch;
+  while (state.KeepRunningBatch(kBatchSize)) {
+    pair.OpenFlows(batch);
+    pair.SendSegments(batch, nat::Direction::kOutbound, kFin | kAck);
+    pair.SendSegments(batch, nat::Direction::kInbound, kFin | kAck);
+    pair.AdvanceTime(80ms);
+  }
+}
+
+void PollIdleReplicas(benchmark::State& state) {
+  ReplicaPair pair;
+  while (state.KeepRunning()) pair.AdvanceTime(1us);
+}
+
+BENCHMARK(TranslateEstablishedPackets);
+BENCHMARK(OpenAndCloseConnections);
+BENCHMARK(PollIdleReplicas);
+
+}  // namespace
+}  // namespace shardnat::slice

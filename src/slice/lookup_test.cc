@@ -1,0 +1,222 @@
+// Each test that names a counterexample follows the shortest execution in which a bounded model
+// breaks a promise without that rule.
+
+#include <gtest/gtest.h>
+
+#include "slice/testing/scripted_replica.h"
+
+namespace shardnat::slice {
+namespace {
+
+using packet::tcp::kAck;
+using packet::tcp::kSyn;
+using replication::OwnershipCause;
+
+class LookupTest : public testing::Test {
+ protected:
+  LookupTest() {
+    for (ScriptedReplica* replica : {&a_, &b_, &c_}) replica->StartOwning();
+    a_.CommitLog(&buddy_of_a_);
+  }
+
+  static void OpenFlow(ScriptedReplica& home) {
+    home.ReceiveFromVm(MakeSegment(kSyn));
+    home.CommitLog();
+    ASSERT_EQ(home.egress.size(), 1);
+  }
+
+  // Under version 2, which A learns of only through the lookup.
+  void OpenFlowOnB() {
+    b_.slice.SetMap(version_2_);
+    b_.ReceiveFromVm(MakeSegment(kSyn));
+    a_.ReceiveLookup(b_);
+    a_.CommitLog(&buddy_of_a_);
+    b_.ReceiveLookup(a_);
+    b_.CommitLog();
+    ASSERT_EQ(b_.egress.size(), 1);
+  }
+
+  void ExpectPacketReachesBAfterMapArrives(ScriptedReplica& stale_home) {
+    stale_home.ReceiveFromVm(MakeSegment(kAck));
+    stale_home.CommitLog();
+    ASSERT_TRUE(stale_home.deliveries.empty());
+    EXPECT_EQ(stale_home.requested_version, 2);
+
+    stale_home.slice.SetMap(version_2_);
+    stale_home.RunFor();
+    b_.ReceiveLookup(stale_home);
+    EXPECT_EQ(b_.egress.size(), 2);
+  }
+
+  const placement::MapPointer version_2_ = MakeUniformMap(2, kSliceB, {kSliceA});
+  ScriptedReplica a_{kSliceA};
+  ScriptedReplica buddy_of_a_{kSliceA};
+  ScriptedReplica b_{kSliceB};
+  ScriptedReplica c_{kSliceC};
+};
+
+TEST_F(LookupTest, PreviousHolderTranslatesAndRedirectsTheHost) {
+  OpenFlow(a_);
+  b_.slice.SetMap(version_2_);
+  b_.ReceiveFromVm(MakeSegment(kAck));
+  a_.ReceiveLookup(b_);
+  ASSERT_EQ(a_.egress.size(), 2);
+  ASSERT_EQ(a_.redirects.size(), 1);
+  EXPECT_EQ(a_.redirects[0].slice, kSliceA);
+  EXPECT_EQ(a_.redirects[0].inside_port, kInside.port);
+}
+
+TEST_F(LookupTest, HostThatSentToTheHomeIsNotRedirected) {
+  OpenFlowOnB();
+  EXPECT_TRUE(b_.redirects.empty());
+}
+
+// Counterexample no_version_floor.
+TEST_F(LookupTest, FormerHomeConcludesNothingBelowItsVersionFloor) {
+  OpenFlowOnB();
+  ExpectPacketReachesBAfterMapArrives(a_);
+}
+
+// Counterexample no_logged_version.
+TEST_F(LookupTest, VersionFloorSurvivesTakeover) {
+  OpenFlowOnB();
+  buddy_of_a_.StartOwning(OwnershipCause::kTakeover);
+  ExpectPacketReachesBAfterMapArrives(buddy_of_a_);
+}
+
+TEST_F(LookupTest, SnapshotCarriesVersionFloor) {
+  OpenFlowOnB();
+  ScriptedReplica learner(kSliceA);
+  learner.slice.StartStaging(learner.now);
+  for (const auto reader = a_.slice.StartSnapshot(); !reader->IsFinished();) {
+    std::array<uint8_t, replication::kMaxRecordSize> chunk;
+    const size_t size = reader->ReadChunk(a_.now, chunk);
+    ASSERT_TRUE(learner.slice.ApplySnapshotChunk(learner.now, {chunk.data(), size}).ok());
+  }
+  learner.slice.InstallStaging(learner.now);
+  learner.StartOwning(OwnershipCause::kTakeover);
+  ExpectPacketReachesBAfterMapArrives(learner);
+}
+
+// Counterexample no_miss_barrier.
+TEST_F(LookupTest, DeposedHolderCannotConfirmAMiss) {
+  buddy_of_a_.StartOwning(OwnershipCause::kTakeover);
+  OpenFlow(buddy_of_a_);
+  b_.slice.SetMap(version_2_);
+  for (const packet::PacketSpec& spec : {MakeSegment(kAck), MakeSegment(kSyn), MakeDatagram()}) {
+    b_.ReceiveFromVm(spec);
+    while (!b_.lookups.empty()) {
+      a_.ReceiveLookup(b_);
+      a_.RunFor(1s);
+      if (!a_.lookups.empty()) b_.ReceiveLookup(a_);
+      b_.CommitLog();
+    }
+  }
+  EXPECT_TRUE(b_.deliveries.empty());
+  EXPECT_EQ(b_.slice.GetSessionCount(), 0);
+  EXPECT_EQ(a_.GetRefusalCount(Refusal::kBuddyUnreachable), 2);
+}
+
+// Counterexample no_pending_hit.
+TEST_F(LookupTest, PendingSessionIsAHit) {
+  a_.ReceiveFromVm(MakeSegment(kSyn));
+  a_.slice.SetMap(version_2_);
+  a_.ReceiveFromVm(MakeSegment(kSyn));
+  a_.CommitLog();
+  EXPECT_TRUE(a_.lookups.empty());
+  EXPECT_EQ(a_.egress.size(), 2);
+}
+
+// Counterexample no_removal_barrier.
+TEST_F(LookupTest, HolderReleasesBucketsOnlyAfterABarrier) {
+  a_.slice.SetMap(version_2_);
+  a_.RunFor(5s);
+  EXPECT_TRUE(a_.released_buckets.empty());
+  a_.CommitLog();
+  EXPECT_EQ(a_.released_buckets.size(), version_2_->bucket_count());
+}
+
+TEST_F(LookupTest, HolderKeepsABucketUntilItsLastSessionEnds) {
+  OpenFlow(a_);
+  a_.slice.SetMap(version_2_);
+  a_.RunFor();
+  a_.CommitLog();
+  EXPECT_EQ(a_.released_buckets.size(), version_2_->bucket_count() - 1);
+
+  for (const Duration duration : {61s, 2s}) {
+    a_.RunFor(duration);
+    a_.CommitLog();
+  }
+  EXPECT_EQ(a_.released_buckets.size(), version_2_->bucket_count());
+}
+
+// Counterexample no_rst_barrier.
+TEST_F(LookupTest, ResetIsSentOnlyAfterABarrier) {
+  a_.ReceiveFromVm(MakeSegment(kAck));
+  a_.RunFor(100ms);
+  EXPECT_TRUE(a_.deliveries.empty());
+  a_.CommitLog();
+  ASSERT_EQ(a_.deliveries.size(), 1);
+  EXPECT_TRUE(a_.deliveries[0].GetView().HasTcpFlag(packet::tcp::kRst));
+}
+
+// Counterexample check_stall.
+TEST_F(LookupTest, EstablishedPacketPassesAHolderWithoutMapOrBuddy) {
+  OpenFlowOnB();
+  a_.log.has_buddy = false;
+  c_.slice.SetMap(version_2_);
+  c_.ReceiveFromVm(MakeSegment(kAck));
+  a_.ReceiveLookup(c_);
+  ASSERT_EQ(a_.lookups.size(), 1);
+  b_.ReceiveLookup(a_);
+  EXPECT_EQ(b_.egress.size(), 2);
+  EXPECT_EQ(b_.redirects.size(), 1);
+}
+
+// Counterexample no_restart.
+TEST_F(LookupTest, HomeWithNewerMapRestartsTheLookup) {
+  a_.slice.SetMap(version_2_);
+  a_.ReceiveFromVm(MakeSegment(kSyn));
+  a_.CommitLog();
+  const auto delayed_lookups = std::exchange(a_.lookups, {});
+
+  a_.slice.SetMap(MakeUniformMap(3, kSliceA, {kSliceB}));
+  a_.ReceiveFromVm(MakeSegment(kSyn));
+  b_.ReceiveLookup(a_);
+  b_.CommitLog();
+  a_.ReceiveLookup(b_);
+  a_.CommitLog();
+
+  b_.slice.SetMap(MakeUniformMap(4, kSliceB, {kSliceA}));
+  a_.lookups = delayed_lookups;
+  b_.ReceiveLookup(a_);
+  ASSERT_EQ(b_.slice.GetSessionCount(), 0);
+  a_.ReceiveLookup(b_);
+  EXPECT_EQ(a_.egress.size(), 2);
+}
+
+TEST_F(LookupTest, FirstDatagramSurvivesAHolderWithASlowBuddy) {
+  b_.slice.SetMap(version_2_);
+  b_.ReceiveFromVm(MakeDatagram());
+  a_.ReceiveLookup(b_);
+  a_.RunFor(10ms);
+  b_.ReceiveLookup(a_);
+  EXPECT_EQ(b_.slice.GetSessionCount(), 0);
+
+  a_.ReceiveLookup(b_);
+  a_.RunFor(500ms);
+  a_.CommitLog();
+  b_.ReceiveLookup(a_);
+  b_.CommitLog();
+  EXPECT_EQ(b_.egress.size(), 1);
+}
+
+TEST_F(LookupTest, VersionThatAHostClaimsDoesNotStopAdmission) {
+  a_.ReceiveFromVm(MakeSegment(kSyn), {.vm = kVm, .tenant = kTenant, .map_version = 1000});
+  a_.CommitLog();
+  EXPECT_EQ(a_.egress.size(), 1);
+  EXPECT_EQ(a_.slice.GetStatus().version_floor, 1);
+}
+
+}  // namespace
+}  // namespace shardnat::slice

@@ -1,0 +1,238 @@
+#include "slice/slice.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "slice/testing/scripted_replica.h"
+
+namespace shardnat::slice {
+namespace {
+
+using packet::tcp::kAck;
+using packet::tcp::kRst;
+using packet::tcp::kSyn;
+using replication::OwnershipCause;
+
+constexpr wire::OutboundHeader kOtherTenant{.vm = VmId{2}, .tenant = TenantId{2}};
+
+class SliceTest : public testing::Test {
+ protected:
+  SliceTest() { owner_.StartOwning(); }
+
+  void SendSyns(int count) {
+    for (int port = 1; port <= count; ++port) owner_.ReceiveFromVm(MakeSegment(kSyn, port));
+  }
+  void OpenFlow() {
+    owner_.ReceiveFromVm(MakeSegment(kSyn));
+    owner_.CommitLog(&buddy_);
+  }
+  void EstablishFlow() {
+    OpenFlow();
+    owner_.ReceiveReply(kSyn | kAck);
+    owner_.CommitLog(&buddy_);
+  }
+
+  ScriptedReplica owner_{kSliceA};
+  ScriptedReplica buddy_{kSliceA};
+};
+
+TEST_F(SliceTest, FirstPacketsLeaveInOrderAfterTheCommit) {
+  owner_.ReceiveFromVm(MakeDatagram("first"));
+  owner_.ReceiveFromVm(MakeDatagram("second"));
+  const Time arrival = owner_.now;
+  owner_.RunFor(100ms);
+  EXPECT_TRUE(owner_.egress.empty());
+  EXPECT_EQ(owner_.slice.GetOldestHeldArrival(), arrival);
+
+  owner_.CommitLog();
+  ASSERT_EQ(owner_.egress.size(), 2);
+  EXPECT_EQ(AsStringView(owner_.egress[0].GetView().GetPayload()), "first");
+  EXPECT_EQ(owner_.slice.GetSessionCount(), 1);
+  EXPECT_EQ(owner_.slice.GetOldestHeldArrival(), kNever);
+}
+
+TEST_F(SliceTest, UncommittedFlowIsRefusedSilentlyAndLeavesNoSession) {
+  owner_.ReceiveFromVm(MakeSegment(kSyn));
+  owner_.RunFor(1s);
+  EXPECT_EQ(owner_.GetRefusalCount(Refusal::kBuddyUnreachable), 1);
+  owner_.CommitLog(&buddy_);  // The Create.
+  owner_.CommitLog(&buddy_);  // The Delete.
+  EXPECT_TRUE(owner_.egress.empty());
+  EXPECT_TRUE(owner_.deliveries.empty());
+  EXPECT_EQ(owner_.slice.GetSessionCount(), 0);
+  EXPECT_EQ(buddy_.slice.GetSessionCount(), 0);
+}
+
+TEST_F(SliceTest, FirstPacketWaitsForANewBuddy) {
+  owner_.log.has_buddy = false;
+  owner_.ReceiveFromVm(MakeSegment(kSyn));
+  owner_.RunFor(500ms);
+  EXPECT_EQ(owner_.slice.GetSessionCount(), 0);
+  owner_.log.has_buddy = true;
+  owner_.RunFor();
+  owner_.CommitLog();
+  EXPECT_EQ(owner_.egress.size(), 1);
+}
+
+TEST_F(SliceTest, CommitWithoutLeaseTranslatesNothing) {
+  owner_.ReceiveFromVm(MakeSegment(kSyn));
+  owner_.has_lease = false;
+  owner_.CommitLog();
+  EXPECT_TRUE(owner_.egress.empty());
+  EXPECT_EQ(owner_.GetRefusalCount(Refusal::kBuddyUnreachable), 1);
+}
+
+TEST_F(SliceTest, SynAckAndTheDataBehindItWaitForTheCommit) {
+  OpenFlow();
+  owner_.ReceiveReply(kSyn | kAck);
+  owner_.ReceiveReply(kAck);
+  EXPECT_TRUE(owner_.deliveries.empty());
+  owner_.CommitLog();
+  ASSERT_EQ(owner_.deliveries.size(), 2);
+  EXPECT_TRUE(owner_.deliveries[0].GetView().HasTcpFlag(kSyn));
+}
+
+TEST_F(SliceTest, HandshakeDeliveredWithoutCommitOutlivesTakeover) {
+  OpenFlow();
+  owner_.ReceiveReply(kSyn | kAck);
+  owner_.RunFor(500ms);
+  EXPECT_EQ(owner_.deliveries.size(), 1);
+
+  buddy_.log.inherited_lag = 500ms;
+  buddy_.StartOwning(OwnershipCause::kTakeover);
+  buddy_.RunFor(1h);
+  buddy_.CommitLog();
+  EXPECT_EQ(buddy_.slice.GetSessionCount(), 1);
+}
+
+TEST_F(SliceTest, UnansweredSynExpiresAfterAPromptTakeover) {
+  OpenFlow();
+  buddy_.log.inherited_lag = 100ms;
+  buddy_.StartOwning(OwnershipCause::kTakeover);
+  buddy_.RunFor(71s);
+  buddy_.CommitLog();
+  EXPECT_EQ(buddy_.slice.GetSessionCount(), 0);
+}
+
+TEST_F(SliceTest, SynOnClosedSessionIsAdmittedAgainOnTheSamePort) {
+  EstablishFlow();
+  owner_.ReceiveFromVm(MakeSegment(kRst));
+  owner_.ReceiveFromVm(MakeSegment(kSyn));
+  owner_.CommitLog();  // The Delete.
+  EXPECT_EQ(owner_.egress.size(), 2);
+  owner_.CommitLog();  // The Create.
+  ASSERT_EQ(owner_.egress.size(), 3);
+  EXPECT_EQ(owner_.egress[2].GetView().flow_source, owner_.egress[0].GetView().flow_source);
+}
+
+TEST_F(SliceTest, DeposedOwnerReturnsItsWaitingPackets) {
+  OpenFlow();
+  owner_.ReceiveReply(kSyn | kAck);
+  owner_.ReceiveFromVm(MakeDatagram());
+  owner_.slice.StopOwning(owner_.now);
+  EXPECT_THAT(owner_.returned_frame_types,
+              testing::ElementsAre(wire::FrameType::kInbound, wire::FrameType::kOutbound));
+}
+
+// Counterexample translate_unacked.
+TEST_F(SliceTest, ReturningOwnerTranslatesAnUnconfirmedSessionOnlyAfterACommit) {
+  owner_.ReceiveFromVm(MakeSegment(kSyn));
+  owner_.slice.StopOwning(owner_.now);
+  owner_.log = {};
+  owner_.StartOwning(OwnershipCause::kTakeover);
+  owner_.ReceiveFromVm(MakeSegment(kSyn));
+  EXPECT_TRUE(owner_.egress.empty());
+  owner_.CommitLog(&buddy_);
+  EXPECT_EQ(owner_.egress.size(), 1);
+  EXPECT_EQ(buddy_.slice.GetSessionCount(), 1);
+}
+
+TEST_F(SliceTest, FloodLeavesQueueSpaceAndTurnsForAnotherTenant) {
+  constexpr int kFloodSize = 30'000;
+  owner_.log.has_buddy = false;
+  SendSyns(kFloodSize);
+  const size_t waiting_count = owner_.slice.GetStatus().waiting_packet_count;
+  EXPECT_LT(waiting_count, kFloodSize);
+  EXPECT_EQ(owner_.GetRefusalCount(Refusal::kBuddyUnreachable), kFloodSize - waiting_count);
+
+  owner_.ReceiveFromVm(MakeSegment(kSyn), kOtherTenant);
+  owner_.log.has_buddy = true;
+  owner_.slice.Poll(owner_.now, InputState::kDrained);
+  EXPECT_EQ(owner_.slice.GetTenantStatus(kOtherTenant.tenant).ports.bound_count, 1);
+  EXPECT_LT(owner_.slice.GetSessionCount(), waiting_count);
+}
+
+TEST_F(SliceTest, OverloadShedsNewFlowsAndServesEstablishedOnes) {
+  EstablishFlow();
+  owner_.slice.Poll(owner_.now, InputState::kBacklogged);
+  owner_.now += 100ms;
+  owner_.slice.Poll(owner_.now, InputState::kBacklogged);
+  SendSyns(30'000);
+  owner_.ReceiveFromVm(MakeSegment(kAck));
+  EXPECT_EQ(owner_.egress.size(), 2);
+  EXPECT_EQ(owner_.slice.GetSessionCount(), 1);
+  EXPECT_GT(owner_.GetRefusalCount(Refusal::kOverload), 0);
+}
+
+TEST_F(SliceTest, RefusalAtTheCapIsAnsweredAttributedAndTraced) {
+  EstablishFlow();
+  TenantTable tenants;
+  tenants.Put({{.id = kTenant, .settings = {.session_cap = 1}}});
+  owner_.slice.SetTenants(tenants);
+  owner_.ReceiveFromVm(MakeDatagram());
+  EXPECT_EQ(owner_.deliveries.back().GetView().kind, packet::PacketKind::kIcmpError);
+
+  const TenantStatus status = owner_.slice.GetTenantStatus(kTenant);
+  ASSERT_EQ(status.refusal_sources.size(), 1);
+  EXPECT_EQ(status.refusal_sources[0].inside_address, kInside.address);
+  EXPECT_EQ(status.refusal_sources[0].remote, kRemote);
+  EXPECT_EQ(status.refusal_sources[0].reason, Refusal::kSessionCap);
+  const packet::FlowKey flow{kTenant, packet::Protocol::kUdp, kInside, kRemote};
+  EXPECT_EQ(owner_.slice.TraceFlow(owner_.now, flow).refusal, Refusal::kSessionCap);
+}
+
+TEST_F(SliceTest, TenantTimeoutAppliesToItsExistingSessionsOnly) {
+  owner_.ReceiveFromVm(MakeDatagram());
+  owner_.ReceiveFromVm(MakeDatagram(), kOtherTenant);
+  owner_.CommitLog();
+  TenantTable tenants;
+  tenants.Put({{.id = kTenant, .settings = {.udp_timeout = 5s}}});
+  owner_.slice.SetTenants(tenants);
+  owner_.RunFor(6s);
+  owner_.CommitLog();
+  const std::vector<TenantStatus> statuses = owner_.slice.ListTenants();
+  ASSERT_EQ(statuses.size(), 2);
+  EXPECT_EQ(statuses[0].ports.bound_count, 0);
+  EXPECT_EQ(statuses[1].ports.bound_count, 1);
+}
+
+TEST_F(SliceTest, PagesListEachMatchingSessionOnce) {
+  SendSyns(5000);
+  owner_.ReceiveFromVm(MakeSegment(kSyn), kOtherTenant);
+  std::vector<uint16_t> ports;
+  for (std::optional<nat::SessionId> cursor = 0; cursor;) {
+    const SessionPage page = owner_.slice.ListSessions(owner_.now, {.tenant = kTenant}, *cursor);
+    for (const SessionInfo& session : page.sessions) ports.push_back(session.flow.inside.port);
+    cursor = page.next_cursor;
+  }
+  EXPECT_EQ(ports.size(), 5000);
+  EXPECT_EQ(std::set(ports.begin(), ports.end()).size(), 5000);
+}
+
+TEST_F(SliceTest, SpecialPurposeDestinationAndExpiredTtlOpenNoSession) {
+  packet::PacketSpec link_local = MakeDatagram();
+  link_local.destination.address = Ipv4Address::FromOctets(169, 254, 0, 1);
+  owner_.ReceiveFromVm(link_local);
+  packet::PacketSpec last_hop = MakeDatagram();
+  last_hop.ttl = 1;
+  owner_.ReceiveFromVm(last_hop);
+
+  const SliceStatus status = owner_.slice.GetStatus();
+  EXPECT_EQ(status.session_count, 0);
+  EXPECT_EQ(status.drops.at("forbidden_destination"), 1);
+  EXPECT_EQ(status.drops.at("ttl_expired"), 1);
+  EXPECT_EQ(owner_.deliveries.size(), 1);
+}
+
+}  // namespace
+}  // namespace shardnat::slice

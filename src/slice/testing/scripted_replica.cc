@@ -1,0 +1,130 @@
+#include "slice/testing/scripted_replica.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+
+namespace shardnat::slice {
+namespace {
+
+constexpr placement::Bucket kBucketCount = 3;
+constexpr Duration kLease = 10s;
+
+Ipv4Prefix GetPrefix(SliceId id) {
+  return {Ipv4Address::FromOctets(198, 18, 0, 4 * ToNumber(id)), 30};
+}
+
+}  // namespace
+
+placement::MapPointer MakeUniformMap(MapVersion version, SliceId home,
+                                     const std::vector<SliceId>& sorted_holders) {
+  placement::PlacementMap::Contents contents{.version = version};
+  for (const SliceId id : {kSliceA, kSliceB, kSliceC}) {
+    contents.slices.push_back({id, GetPrefix(id), 1});
+  }
+  for (placement::Bucket bucket = 0; bucket < kBucketCount; ++bucket) {
+    contents.homes.push_back(home);
+    for (const SliceId holder : sorted_holders) contents.holdings.push_back({bucket, holder});
+  }
+  return placement::PlacementMap::Create(std::move(contents)).value();
+}
+
+packet::PacketSpec MakeSegment(uint8_t tcp_flags, uint16_t inside_port) {
+  const uint32_t sequence = (tcp_flags & packet::tcp::kSyn) != 0 ? 0 : 1;
+  return {.source = {kInside.address, inside_port},
+          .destination = kRemote,
+          .tcp_flags = tcp_flags,
+          .sequence = sequence,
+          .ack = sequence};
+}
+
+packet::PacketSpec MakeDatagram(std::string payload) {
+  return {.protocol = packet::Protocol::kUdp,
+          .source = kInside,
+          .destination = kRemote,
+          .payload = std::move(payload)};
+}
+
+ScriptedReplica::ScriptedReplica(SliceId id, const Settings& settings)
+    : slice(id, GetPrefix(id), settings, kLease, Random(ToNumber(id)), now, *this, nullptr),
+      id_(id) {
+  slice.SetMap(MakeUniformMap(1, kSliceA));
+}
+
+void ScriptedReplica::StartOwning(replication::OwnershipCause cause) {
+  slice.StartOwning(now, cause == replication::OwnershipCause::kCreation ? 1 : 2, cause, log);
+}
+
+void ScriptedReplica::CommitLog(ScriptedReplica* buddy) {
+  for (const std::vector<uint8_t>& record : std::exchange(log.unsent_records, {})) {
+    if (buddy != nullptr) SHARDNAT_CHECK(buddy->slice.ApplyRecord(buddy->now, record).ok());
+  }
+  log.commit_index = log.last_index;
+  slice.HandleCommit(now, log.commit_index);
+  RunFor();
+}
+
+void ScriptedReplica::RunFor(Duration duration) {
+  const Time end = now + duration;
+  while (now <= end) now = std::max(now, slice.Poll(now, InputState::kDrained));
+  now = end;
+}
+
+template <typename Header>
+void ScriptedReplica::ReceiveFrame(const Header& header, Bytes payload) {
+  std::vector<uint8_t> body(Header::kWireSize + payload.size());
+  std::copy(payload.begin(), payload.end(), body.begin() + Header::kWireSize);
+  const wire::Frame frame{.type = Header::kType, .body = body};
+  frame.SetHeader(header);
+  slice.HandleFrames(now, {&frame, 1});
+}
+
+void ScriptedReplica::ReceiveFromVm(const packet::PacketSpec& spec, wire::OutboundHeader header) {
+  header.slice = id_;
+  ReceiveFrame(header, packet::BuildPacket(spec));
+}
+
+void ScriptedReplica::ReceiveReply(uint8_t tcp_flags) {
+  packet::PacketSpec spec = MakeSegment(tcp_flags);
+  spec.source = kRemote;
+  spec.destination = egress.back().GetView().flow_source;
+  spec.ack = 1;
+  ReceiveFrame(wire::InboundHeader{id_}, packet::BuildPacket(spec));
+}
+
+void ScriptedReplica::ReceiveLookup(ScriptedReplica& sender) {
+  SHARDNAT_CHECK(!sender.lookups.empty() && sender.lookups.front().header.slice == id_);
+  const Lookup lookup = std::move(sender.lookups.front());
+  sender.lookups.pop_front();
+  ReceiveFrame(lookup.header, lookup.packet);
+}
+
+uint64_t ScriptedReplica::GetRefusalCount(Refusal reason) const {
+  return slice.GetStatus().refusals.at(std::string(GetName(reason)));
+}
+
+void ScriptedReplica::SendEgress(const wire::EgressHeader& /*header*/,
+                                 wire::RouterWorkerId /*ingress*/, Bytes packet) {
+  egress.emplace_back(packet::ParsePacket(packet));
+}
+
+void ScriptedReplica::SendDelivery(const wire::DeliveryHeader& /*header*/, Bytes packet) {
+  deliveries.emplace_back(packet::ParsePacket(packet));
+}
+
+void ScriptedReplica::SendLookup(const wire::LookupHeader& header, Bytes packet) {
+  lookups.push_back({header, {packet.begin(), packet.end()}});
+}
+
+void ScriptedReplica::SendRedirect(const wire::RedirectHeader& header,
+                                   wire::RouterWorkerId /*ingress*/) {
+  redirects.push_back(header);
+}
+
+void ScriptedReplica::ReleaseBuckets(MapVersion /*version*/,
+                                     std::span<const placement::Bucket> buckets) {
+  released_buckets.assign(buckets.begin(), buckets.end());
+}
+
+}  // namespace shardnat::slice

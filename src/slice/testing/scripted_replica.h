@@ -1,0 +1,88 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "packet/testing/packet_builder.h"
+#include "quota/testing/fake_log.h"
+#include "slice/slice.h"
+
+namespace shardnat::slice {
+
+inline constexpr SliceId kSliceA{0};
+inline constexpr SliceId kSliceB{1};
+inline constexpr SliceId kSliceC{2};
+inline constexpr TenantId kTenant{1};
+inline constexpr VmId kVm{1};
+inline constexpr Endpoint kInside{Ipv4Address::FromOctets(10, 0, 0, 2), 40'000};
+inline constexpr Endpoint kRemote{Ipv4Address::FromOctets(203, 0, 113, 1), 443};
+
+// A map of the slices A, B and C in which every bucket has the same home and previous holders.
+placement::MapPointer MakeUniformMap(MapVersion version, SliceId home,
+                                     const std::vector<SliceId>& sorted_holders = {});
+
+// Packets from kInside to kRemote.
+packet::PacketSpec MakeSegment(uint8_t tcp_flags, uint16_t inside_port = kInside.port);
+packet::PacketSpec MakeDatagram(std::string payload = "");
+
+// A real Slice whose log, ownership and frames a test controls step by step.
+class ScriptedReplica : private SliceOutput {
+ public:
+  struct Lookup {
+    wire::LookupHeader header;
+    packet::PacketBuffer packet;
+  };
+
+  // Starts as a buddy, with map version 1, in which A is the home.
+  explicit ScriptedReplica(SliceId id, const Settings& settings = {});
+
+  void StartOwning(replication::OwnershipCause cause = replication::OwnershipCause::kCreation);
+  // Commits the log, after applying its new records to `buddy` if that is not null.
+  void CommitLog(ScriptedReplica* buddy = nullptr);
+  // Polls at once, and then at every deadline within `duration`.
+  void RunFor(Duration duration = 0s);
+
+  void ReceiveFromVm(const packet::PacketSpec& spec,
+                     wire::OutboundHeader header = {.vm = kVm, .tenant = kTenant});
+  // Receives a segment that answers the last packet in `egress`.
+  void ReceiveReply(uint8_t tcp_flags);
+  // Takes the oldest of `sender.lookups`, which must be addressed to this slice.
+  void ReceiveLookup(ScriptedReplica& sender);
+
+  uint64_t GetRefusalCount(Refusal reason) const;
+
+  Time now;
+  quota::FakeLog log;
+  bool has_lease = true;
+  Slice slice;
+
+  // What the slice has sent.
+  std::vector<packet::StoredPacket> egress;
+  std::vector<packet::StoredPacket> deliveries;
+  std::deque<Lookup> lookups;
+  std::vector<wire::RedirectHeader> redirects;
+  std::vector<wire::FrameType> returned_frame_types;
+  MapVersion requested_version = 0;
+  std::vector<placement::Bucket> released_buckets;
+
+ private:
+  template <typename Header>
+  void ReceiveFrame(const Header& header, Bytes payload);
+
+  bool HasLease(Time /*now*/) const override { return has_lease; }
+  void SendEgress(const wire::EgressHeader& header, wire::RouterWorkerId ingress,
+                  Bytes packet) override;
+  void SendDelivery(const wire::DeliveryHeader& header, Bytes packet) override;
+  void SendLookup(const wire::LookupHeader& header, Bytes packet) override;
+  void SendRedirect(const wire::RedirectHeader& header, wire::RouterWorkerId ingress) override;
+  void SendSliceMessage(const wire::SliceMessageHeader& /*header*/, Bytes /*message*/) override {}
+  void ReturnFrame(const wire::Frame& frame) override {
+    returned_frame_types.push_back(frame.type);
+  }
+  void RequestMap(MapVersion version) override { requested_version = version; }
+  void ReleaseBuckets(MapVersion version, std::span<const placement::Bucket> buckets) override;
+
+  SliceId id_;
+};
+
+}  // namespace shardnat::slice
