@@ -1,0 +1,2 @@
+shardnat_add_library(shard DEPENDS shardnat::placement shardnat::replication shardnat::slice
+                                   shardnat::store shardnat::wire)

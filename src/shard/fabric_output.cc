@@ -1,0 +1,55 @@
+#include "shard/fabric_output.h"
+
+#include "store/actions.h"
+
+namespace shardnat::shard {
+
+template <typename Header>
+void FabricOutput::SendToRouter(wire::RouterWorkerId preferred, const Header& header,
+                                Bytes payload) {
+  if (wire::Link* link = context_.announcer.SelectLink(preferred)) {
+    link->SendFrame(header, payload);
+  } else {
+    context_.drops.Add(ShardDrop::kNoRouter);
+  }
+}
+
+bool FabricOutput::HasLease(Time now) const { return replica_.GetStatus(now).has_lease; }
+
+void FabricOutput::SendEgress(const wire::EgressHeader& header, wire::RouterWorkerId ingress,
+                              Bytes packet) {
+  SendToRouter(ingress, header, packet);
+}
+
+void FabricOutput::SendDelivery(const wire::DeliveryHeader& header, Bytes packet) {
+  SendToRouter(header.ingress, header, packet);
+}
+
+void FabricOutput::SendLookup(const wire::LookupHeader& header, Bytes packet) {
+  SendToRouter(header.ingress, header, packet);
+}
+
+void FabricOutput::SendRedirect(const wire::RedirectHeader& header, wire::RouterWorkerId ingress) {
+  SendToRouter(ingress, header, {});
+}
+
+void FabricOutput::SendSliceMessage(const wire::SliceMessageHeader& header, Bytes message) {
+  SendToRouter(wire::kNoRouterWorker, header, message);
+}
+
+void FabricOutput::ReturnFrame(const wire::Frame& frame) {
+  if (!hold_queue_.ReturnFrame(context_.now, frame)) context_.drops.Add(ShardDrop::kHoldQueueFull);
+}
+
+void FabricOutput::RequestMap(MapVersion version) {
+  context_.map_source.RequireVersion(context_.now, version);
+}
+
+void FabricOutput::ReleaseBuckets(MapVersion version, std::span<const placement::Bucket> buckets) {
+  // The result does not matter: the slice repeats the call until the map shows the release.
+  if (placement::GetVersion(context_.cluster_state->map) != version) return;
+  context_.replicas.store.Submit(
+      store::PlanRelease(*context_.cluster_state, replica_.GetRecord().id, buckets));
+}
+
+}  // namespace shardnat::shard

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "replication/replica.h"
+#include "shard/hold_queue.h"
+#include "shard/worker_context.h"
+#include "slice/slice_output.h"
+
+namespace shardnat::shard {
+
+// Carries one slice's output to the routers and the store.
+class FabricOutput final : public slice::SliceOutput {
+ public:
+  // Does not use `replica` during construction.
+  FabricOutput(WorkerContext& context, const replication::Replica& replica, HoldQueue& hold_queue)
+      : context_(context), replica_(replica), hold_queue_(hold_queue) {}
+
+  bool HasLease(Time now) const override;
+  void SendEgress(const wire::EgressHeader& header, wire::RouterWorkerId ingress,
+                  Bytes packet) override;
+  void SendDelivery(const wire::DeliveryHeader& header, Bytes packet) override;
+  void SendLookup(const wire::LookupHeader& header, Bytes packet) override;
+  void SendRedirect(const wire::RedirectHeader& header, wire::RouterWorkerId ingress) override;
+  void SendSliceMessage(const wire::SliceMessageHeader& header, Bytes message) override;
+  void ReturnFrame(const wire::Frame& frame) override;
+  void RequestMap(MapVersion version) override;
+  void ReleaseBuckets(MapVersion version, std::span<const placement::Bucket> buckets) override;
+
+ private:
+  template <typename Header>
+  void SendToRouter(wire::RouterWorkerId preferred, const Header& header, Bytes payload);
+
+  WorkerContext& context_;
+  const replication::Replica& replica_;
+  HoldQueue& hold_queue_;
+};
+
+}  // namespace shardnat::shard

@@ -1,0 +1,164 @@
+#include "shard/hosted_slice.h"
+
+#include <algorithm>
+
+namespace shardnat::shard {
+namespace {
+
+using replication::Disposition;
+using replication::Route;
+
+// Replicas can briefly disagree about the owner, so a relayed frame may have to go back.
+constexpr uint8_t kMaxRelayCount = 3;
+// By how many frames one Poll() shortens the hold queue at most.
+constexpr size_t kReleaseBatchSize = 1024;
+
+wire::RouteRole ToRouteRole(Route::Kind kind) {
+  if (kind == Route::Kind::kOwner) return wire::RouteRole::kOwner;
+  return kind == Route::Kind::kBackup ? wire::RouteRole::kBackup : wire::RouteRole::kObserver;
+}
+
+}  // namespace
+
+HostedSlice::HostedSlice(WorkerContext& context, const store::SliceRecord& record, Random random)
+    : context_(context),
+      hold_queue_(context.config.hold_queue_bytes),
+      output_(context, replica_, hold_queue_),
+      slice_(record.id, record.prefix, context.config.slice, context.config.replication.lease,
+             std::move(random), context.now, output_, context.flow_events),
+      replica_(context.now, context.replicas, record, slice_) {
+  PassClusterStateToSlice();
+}
+
+void HostedSlice::HandleClusterChange() {
+  PassClusterStateToSlice();
+  replica_.HandleClusterChange(context_.now);
+}
+
+void HostedSlice::PassClusterStateToSlice() {
+  slice_.SetMap(context_.map_source.map());
+  slice_.SetTenants(context_.cluster_state->tenants);
+}
+
+void HostedSlice::ProcessBatch() {
+  if (batch_.empty()) return;
+  const Disposition disposition = hold_queue_.IsEmpty() ? GetDisposition() : Disposition::kHold;
+  if (disposition == Disposition::kTranslate) {
+    AnnounceRoute();
+    slice_.HandleFrames(context_.now, batch_);
+  } else {
+    wire::Link* owner = disposition == Disposition::kRelay ? UseOwnerLink() : nullptr;
+    for (const wire::Frame& frame : batch_) {
+      // A shard that relays a frame here believes that this replica is the owner, and this replica
+      // may be about to learn the same.
+      if (owner != nullptr && frame.pass_count == 0) {
+        RelayFrame(*owner, frame);
+      } else {
+        HoldFrame(frame);
+      }
+    }
+  }
+  batch_.clear();
+}
+
+void HostedSlice::HoldFrame(const wire::Frame& frame) {
+  if (!hold_queue_.AppendFrame(context_.now, frame)) {
+    context_.drops.Add(ShardDrop::kHoldQueueFull);
+    return;
+  }
+  ++newly_held_count_;
+  context_.counters.Add(ShardCounter::kFramesHeld);
+}
+
+// The replica's disposition, or kHold if there is no link on which to send the result.
+Disposition HostedSlice::GetDisposition() {
+  const Disposition disposition = replica_.GetDisposition(context_.now);
+  if (disposition == Disposition::kHold) return disposition;
+  const wire::Link* next_hop = disposition == Disposition::kRelay
+                                   ? UseOwnerLink()
+                                   : context_.announcer.SelectLink(wire::kNoRouterWorker);
+  return next_hop != nullptr && next_hop->IsUp() ? disposition : Disposition::kHold;
+}
+
+wire::Link* HostedSlice::UseOwnerLink() {
+  return context_.UsePeerLink(replica_.GetRecord().id, replica_.GetRecord().owner.shard);
+}
+
+void HostedSlice::RelayFrame(wire::Link& owner, const wire::Frame& frame) {
+  if (frame.pass_count >= kMaxRelayCount) {
+    context_.drops.Add(ShardDrop::kRelayLimit);
+    return;
+  }
+  std::ranges::copy(frame.body,
+                    owner.AppendFrame(frame.type, frame.body.size(), frame.pass_count + 1).begin());
+  context_.counters.Add(ShardCounter::kFramesRelayed);
+}
+
+Time HostedSlice::ReleaseHeldFrames() {
+  if (hold_queue_.IsEmpty()) return kNever;
+  const Time now = context_.now;
+  const Duration max_age = context_.config.link.max_packet_age;
+  const size_t expired_count = hold_queue_.PeekFrames(now - max_age, SIZE_MAX).size();
+  hold_queue_.RemoveOldestFrames(expired_count);
+  context_.drops.Add(ShardDrop::kHoldTimeout, expired_count);
+
+  const size_t max_count = kReleaseBatchSize + std::exchange(newly_held_count_, 0);
+  if (hold_queue_.IsEmpty()) return kNever;
+  const Disposition disposition = GetDisposition();
+  if (disposition == Disposition::kHold) return hold_queue_.GetOldestArrival() + max_age;
+
+  if (disposition == Disposition::kRelay && hold_queue_.PeekFrames(now, 1).front().pass_count > 0) {
+    const Time relay_time =
+        hold_queue_.GetOldestArrival() + context_.config.link.shard_heartbeat.interval / 2;
+    if (now < relay_time) return relay_time;
+  }
+  const std::vector<wire::Frame> frames = hold_queue_.PeekFrames(now, max_count);
+  if (disposition == Disposition::kTranslate) {
+    AnnounceRoute();
+    slice_.HandleFrames(now, frames);
+  } else {
+    wire::Link& owner = *UseOwnerLink();
+    for (const wire::Frame& frame : frames) RelayFrame(owner, frame);
+  }
+  hold_queue_.RemoveOldestFrames(frames.size());
+  return hold_queue_.IsEmpty() ? kNever : now;
+}
+
+Time HostedSlice::Poll(InputState input_state) {
+  const Time now = context_.now;
+  const auto get_duties = [&] {
+    return std::pair(replica_.GetRole(), replica_.GetDisposition(now));
+  };
+  const auto [role, disposition] = get_duties();
+  if (disposition != Disposition::kHold && role >= replication::Role::kBuddy)
+    slice_.ReportSynchronized(now);
+
+  // The replica comes last, so that it sends the records of this iteration.
+  const Time deadline =
+      std::min({ReleaseHeldFrames(), slice_.Poll(now, input_state), replica_.Poll(now)});
+  AnnounceRoute();
+  return get_duties() == std::pair(role, disposition) ? deadline : now;
+}
+
+void HostedSlice::AnnounceRoute() {
+  const Route route = replica_.GetRoute(context_.now);
+  if (std::exchange(announced_route_, route) == route) return;
+  const store::SliceRecord& record = replica_.GetRecord();
+  if (route.kind == Route::Kind::kNone) {
+    context_.announcer.Withdraw(record.id);
+  } else {
+    context_.announcer.Announce({record.id, record.prefix, route.epoch, ToRouteRole(route.kind)});
+  }
+}
+
+bool HostedSlice::CanBeDestroyed() const {
+  return hold_queue_.IsEmpty() && replica_.CanBeDestroyed(context_.now);
+}
+
+HostedSliceStatus HostedSlice::GetStatus(Time now) const {
+  const store::SliceRecord& record = replica_.GetRecord();
+  return {replica_.GetStatus(now), slice_.GetStatus(),
+          context_.announcer.IsRouted(record.id, record.epoch)};
+}
+
+}  // namespace shardnat::shard

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <vector>
+
+#include "replication/replica.h"
+#include "shard/fabric_output.h"
+#include "shard/hold_queue.h"
+#include "shard/worker_context.h"
+#include "slice/slice.h"
+
+namespace shardnat::shard {
+
+// One slice on one worker. It announces the replica's route, and translates, relays or holds the
+// slice's frames as the replica's role requires, without changing their order.
+class HostedSlice {
+ public:
+  HostedSlice(WorkerContext& context, const store::SliceRecord& record, Random random);
+  HostedSlice(const HostedSlice&) = delete;
+  HostedSlice& operator=(const HostedSlice&) = delete;
+
+  slice::Slice& slice() { return slice_; }
+  const slice::Slice& slice() const { return slice_; }
+  replication::Replica& replica() { return replica_; }
+  const replication::Replica& replica() const { return replica_; }
+
+  // `frame` must stay valid until ProcessBatch(). Its pass_count is the number of shards that have
+  // relayed it.
+  void AddToBatch(const wire::Frame& frame) { batch_.push_back(frame); }
+  void ProcessBatch();
+  // Copies `frame` for a later Poll().
+  void HoldFrame(const wire::Frame& frame);
+
+  // Must be called when the worker's cluster state or map has changed.
+  void HandleClusterChange();
+
+  // Returns the time of the next call.
+  Time Poll(InputState input_state);
+
+  bool CanBeDestroyed() const;
+  HostedSliceStatus GetStatus(Time now) const;
+
+ private:
+  void PassClusterStateToSlice();
+  void AnnounceRoute();
+  replication::Disposition GetDisposition();
+  wire::Link* UseOwnerLink();
+  void RelayFrame(wire::Link& owner, const wire::Frame& frame);
+  Time ReleaseHeldFrames();
+
+  WorkerContext& context_;
+  HoldQueue hold_queue_;
+  FabricOutput output_;
+  slice::Slice slice_;
+  replication::Replica replica_;
+  replication::Route announced_route_;
+  std::vector<wire::Frame> batch_;
+  size_t newly_held_count_ = 0;  // Since the last Poll().
+};
+
+}  // namespace shardnat::shard

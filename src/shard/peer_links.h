@@ -1,0 +1,33 @@
+#pragma once
+
+#include "absl/container/btree_map.h"
+#include "store/cluster_state.h"
+#include "wire/link_set.h"
+
+namespace shardnat::shard {
+
+// A worker's links to other shards. They exist only while they are used, so that heartbeats do not
+// grow with the square of the shard count.
+class PeerLinks {
+ public:
+  explicit PeerLinks(wire::LinkSet& links) : links_(links) {}
+
+  // Returns the link to the worker of `shard` that serves `slice`, and opens it if necessary.
+  // Returns null if `shard` is not registered in `state`.
+  wire::Link* UseLink(Time now, const store::ClusterState& state, ShardId shard, SliceId slice);
+
+  // Closes the links that were last used before `oldest_use`.
+  void CloseIdleLinks(Time oldest_use);
+
+ private:
+  struct Usage {
+    wire::Link* link = nullptr;
+    Endpoint endpoint;
+    Time last_use;
+  };
+
+  wire::LinkSet& links_;
+  absl::btree_map<wire::PeerId, Usage> usages_;
+};
+
+}  // namespace shardnat::shard

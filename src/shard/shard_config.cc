@@ -1,0 +1,19 @@
+#include "shard/shard_config.h"
+
+#include "base/status.h"
+
+namespace shardnat::shard {
+
+absl::Status ValidateShardConfig(const ShardConfig& config) {
+  if (config.worker_count < 1 || config.worker_count > wire::kMaxWorkerCount) {
+    return MakeInvalidArgument("workers is {}; it must be from 1 to {}", config.worker_count,
+                               wire::kMaxWorkerCount);
+  }
+  RETURN_IF_ERROR(wire::ValidateRouters(config.routers));
+  RETURN_IF_ERROR(wire::ValidateKeyRing(config.cluster_keys));
+  RETURN_IF_ERROR(wire::ValidateLinkSettings(config.link));
+  RETURN_IF_ERROR(replication::ValidateSettings(config.replication));
+  return slice::ValidateSettings(config.slice);
+}
+
+}  // namespace shardnat::shard

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <vector>
+
+#include "replication/settings.h"
+#include "slice/settings.h"
+#include "wire/keys.h"
+#include "wire/link_settings.h"
+#include "wire/peer.h"
+
+namespace shardnat::shard {
+
+struct ShardConfig {
+  ShardId id{};
+  int worker_count = 1;
+  std::vector<wire::RouterAddress> routers;
+  wire::KeyRing cluster_keys;
+
+  wire::LinkSettings link;
+  replication::Settings replication;
+  slice::Settings slice;
+
+  // The bound on one slice's frames that wait for a takeover or handoff.
+  size_t hold_queue_bytes = size_t{32} << 20;
+};
+
+absl::Status ValidateShardConfig(const ShardConfig& config);
+
+}  // namespace shardnat::shard

@@ -1,0 +1,171 @@
+#include "shard/shard_worker.h"
+
+#include <algorithm>
+
+namespace shardnat::shard {
+
+using wire::FrameType;
+using wire::PeerKind;
+
+ShardWorker::ShardWorker(const ShardConfig& config, Incarnation incarnation, int worker_index,
+                         Random random, const WorkerServices& services)
+    : worker_index_(worker_index),
+      random_(std::move(random)),
+      context_(config, incarnation, worker_index, random_.Fork(), services, *this),
+      store_repairer_(services.store, random_.Fork()) {}
+
+void ShardWorker::Receive(Time now, std::span<const Datagram> datagrams) {
+  context_.now = now;
+  context_.links.Receive(now, datagrams);
+  for (const auto& [id, slice] : slices_) slice->ProcessBatch();
+}
+
+void ShardWorker::OnFrame(Time /*now*/, wire::Link& link, const wire::Frame& frame) {
+  const SliceId destination = wire::GetDestinationSlice(frame);
+  if (destination == wire::kAnySlice) {
+    HandleControlFrame(link, frame);
+  } else if (HostedSlice* slice = FindDestination(destination)) {
+    const bool is_relayed = link.GetPeer().kind == PeerKind::kShard;
+    slice->AddToBatch({frame.type, is_relayed ? frame.pass_count : uint8_t{0}, frame.body});
+  }
+}
+
+void ShardWorker::HandleControlFrame(wire::Link& link, const wire::Frame& frame) {
+  const bool is_from_shard = link.GetPeer().kind == PeerKind::kShard;
+  if (frame.type == FrameType::kReplication && is_from_shard) {
+    HandleReplicationMessage(link, frame.body);
+  } else if (frame.type == FrameType::kMapRequest) {
+    context_.map_source.HandleRequest(link, frame.body);
+  } else if (frame.type != FrameType::kMapChunk || !is_from_shard) {
+    context_.drops.Add(ShardDrop::kForbiddenFrame);
+  } else if (context_.map_source.HandleChunk(context_.now, frame.body)) {
+    context_.counters.Add(ShardCounter::kMapsPulledFromPeer);
+    DistributeClusterChange();
+  }
+}
+
+void ShardWorker::HandleReplicationMessage(const wire::Link& link, Bytes message) {
+  const SliceId id = replication::ParseSliceId(message).value_or(wire::kAnySlice);
+  if (!slices_.contains(id)) {
+    if (const store::SliceRecord* record = FindNewestRecord(id)) AddSlice(*record);
+  }
+  if (HostedSlice* slice = FindDestination(id)) {
+    const store::ReplicaId sender{static_cast<ShardId>(link.GetPeer().node),
+                                  link.GetPeerIncarnation()};
+    slice->replica().HandlePeerMessage(context_.now, sender, message);
+  }
+}
+
+void ShardWorker::OnLinkChange(Time /*now*/, wire::Link& link) {
+  if (link.GetPeer().kind == PeerKind::kRouter) context_.announcer.HandleLinkChange(link);
+}
+
+void ShardWorker::OnUnacknowledgedFrame(Time /*now*/, const wire::Frame& frame) {
+  if (HostedSlice* slice = FindDestination(wire::GetDestinationSlice(frame)))
+    slice->HoldFrame(frame);
+}
+
+HostedSlice* ShardWorker::FindDestination(SliceId id) {
+  const auto slice = slices_.find(id);
+  if (slice != slices_.end()) return slice->second.get();
+  context_.drops.Add(ShardDrop::kUnknownSlice);
+  return nullptr;
+}
+
+void ShardWorker::HandleClusterState(Time now, store::ClusterStatePointer state) {
+  context_.now = now;
+  const bool have_slices_changed = !state->slices.SharesStorageWith(context_.cluster_state->slices);
+  context_.cluster_state = std::move(state);
+  context_.map_source.SetStoredMap(context_.cluster_state->map);
+  DistributeClusterChange();
+  if (!have_slices_changed) return;
+  for (const auto& [id, stored_record] : context_.cluster_state->slices) {
+    if (!replication::NeedsReplica(stored_record, context_.config.id) || slices_.contains(id))
+      continue;
+    if (const store::SliceRecord* record = FindNewestRecord(id)) AddSlice(*record);
+  }
+}
+
+void ShardWorker::DistributeClusterChange() {
+  context_.announcer.SetMapVersion(placement::GetVersion(GetMap()));
+  for (const auto& [id, slice] : slices_) slice->HandleClusterChange();
+}
+
+void ShardWorker::HandleStoreResult(Time now, store::RequestId id,
+                                    const store::TransactionResult& result) {
+  context_.now = now;
+  if (store_repairer_.HandleStoreResult(id)) return;
+  for (const auto& [slice_id, slice] : slices_) {
+    if (slice->replica().HandleStoreResult(now, id, result)) return;
+  }
+}
+
+const store::SliceRecord* ShardWorker::FindNewestRecord(SliceId id) const {
+  if (GetWorkerIndex(id, context_.config.worker_count) != worker_index_) return nullptr;
+  const store::SliceRecord* stored = context_.cluster_state->slices.Find(id);
+  const auto remembered = removed_slice_records_.find(id);
+  if (remembered == removed_slice_records_.end()) return stored;
+  return stored != nullptr && replication::IsNewer(*stored, remembered->second)
+             ? stored
+             : &remembered->second;
+}
+
+void ShardWorker::AddSlice(const store::SliceRecord& record) {
+  slices_[record.id] = std::make_unique<HostedSlice>(context_, record, random_.Fork());
+}
+
+ShardWorker::SliceTable::iterator ShardWorker::RemoveSlice(SliceTable::iterator slice) {
+  context_.announcer.Withdraw(slice->first);
+  removed_slice_records_[slice->first] = slice->second->replica().GetRecord();
+  AddSliceCounters(slice->second->slice().GetStatus(), removed_slice_counters_);
+  return slices_.erase(slice);
+}
+
+void ShardWorker::Reload(const ShardConfig& config) {
+  context_.links.SetKeys(config.cluster_keys);
+  context_.announcer.SetRouters(config.routers);
+  context_.config.slice.nat.timeouts = config.slice.nat.timeouts;
+  for (const auto& [id, slice] : slices_)
+    slice->slice().SetDefaultTimeouts(config.slice.nat.timeouts);
+}
+
+Time ShardWorker::Poll(Time now, InputState input_state) {
+  context_.now = now;
+  context_.links.RunTimers(now, input_state);
+
+  Time deadline = kNever;
+  Time oldest_held_arrival = kNever;
+  for (auto entry = slices_.begin(); entry != slices_.end();) {
+    HostedSlice& slice = *entry->second;
+    deadline = std::min(deadline, slice.Poll(input_state));
+    oldest_held_arrival = std::min(oldest_held_arrival, slice.slice().GetOldestHeldArrival());
+    entry = slice.CanBeDestroyed() ? RemoveSlice(entry) : std::next(entry);
+  }
+
+  const store::ClusterState& state = *context_.cluster_state;
+  const replication::Settings& settings = context_.config.replication;
+  deadline = std::min(deadline, context_.map_source.Poll(now, state));
+  if (worker_index_ == 0) {
+    deadline = std::min(deadline, store_repairer_.Poll(now, state, settings.store_retry_interval));
+  }
+  context_.peers.CloseIdleLinks(now - settings.lease);
+  return std::min(deadline, context_.links.Flush(now, oldest_held_arrival));
+}
+
+ShardStatus ShardWorker::GetStatus(Time now) const {
+  ShardStatus status = removed_slice_counters_;
+  status.map_version = placement::GetVersion(GetMap());
+  status.has_healthy_router = context_.HasHealthyRouter();
+  status.links = context_.links.GetStatus();
+  // Every reason is listed, also on a worker that has had no slice.
+  Counters<slice::Refusal>().AddTo(status.refusals);
+  context_.drops.AddTo(status.drops);
+  context_.counters.AddTo(status.counters);
+  context_.replicas.counters.AddTo(status.counters);
+  for (const auto& [id, slice] : slices_) {
+    AddSliceCounters(status.slices.emplace_back(slice->GetStatus(now)).slice, status);
+  }
+  return status;
+}
+
+}  // namespace shardnat::shard

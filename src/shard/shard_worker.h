@@ -1,0 +1,63 @@
+#pragma once
+
+#include <memory>
+
+#include "absl/container/btree_map.h"
+#include "base/node_core.h"
+#include "shard/hosted_slice.h"
+#include "shard/store_repairer.h"
+#include "shard/worker_context.h"
+
+namespace shardnat::shard {
+
+// One worker thread of a shard. It keeps a HostedSlice for each slice in which it has a role, and
+// dispatches frames, store results and cluster changes to them.
+class ShardWorker final : public NodeCore, private wire::LinkHandler {
+ public:
+  using SliceTable = absl::btree_map<SliceId, std::unique_ptr<HostedSlice>>;
+
+  // `config` must be valid, and the store must have registered `incarnation`.
+  ShardWorker(const ShardConfig& config, Incarnation incarnation, int worker_index, Random random,
+              const WorkerServices& services);
+
+  // Input calls.
+  void Receive(Time now, std::span<const Datagram> datagrams) override;
+  void HandleClusterState(Time now, store::ClusterStatePointer state);
+  void HandleStoreResult(Time now, store::RequestId id, const store::TransactionResult& result);
+  // Applies the routers, keys and idle timeouts of a valid `config`. The rest needs a restart.
+  void Reload(const ShardConfig& config);
+
+  Time Poll(Time now, InputState input_state) override;
+
+  ShardStatus GetStatus(Time now) const;
+  const store::ClusterStatePointer& GetClusterState() const { return context_.cluster_state; }
+  // May be newer than the map of GetClusterState(). Null before the first map.
+  const placement::MapPointer& GetMap() const { return context_.map_source.map(); }
+  // Empty once an evacuation has finished, including the relaying that follows a handoff.
+  const SliceTable& GetSlices() const { return slices_; }
+
+ private:
+  void OnFrame(Time now, wire::Link& link, const wire::Frame& frame) override;
+  void OnLinkChange(Time now, wire::Link& link) override;
+  void OnUnacknowledgedFrame(Time now, const wire::Frame& frame) override;
+
+  void HandleControlFrame(wire::Link& link, const wire::Frame& frame);
+  void HandleReplicationMessage(const wire::Link& link, Bytes message);
+  void DistributeClusterChange();
+  // Counts a drop and returns null if the slice is not hosted.
+  HostedSlice* FindDestination(SliceId id);
+  // Returns null if the slice belongs to another worker, or no record of it is known.
+  const store::SliceRecord* FindNewestRecord(SliceId id) const;
+  void AddSlice(const store::SliceRecord& record);
+  SliceTable::iterator RemoveSlice(SliceTable::iterator slice);
+
+  const int worker_index_;
+  Random random_;
+  WorkerContext context_;
+  StoreRepairer store_repairer_;
+  SliceTable slices_;
+  absl::btree_map<SliceId, store::SliceRecord> removed_slice_records_;
+  ShardStatus removed_slice_counters_;
+};
+
+}  // namespace shardnat::shard

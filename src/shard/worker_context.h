@@ -1,0 +1,50 @@
+#pragma once
+
+#include "nat/flow_event.h"
+#include "replication/environment.h"
+#include "shard/map_source.h"
+#include "shard/peer_links.h"
+#include "shard/shard_config.h"
+#include "shard/shard_status.h"
+#include "wire/route_announcer.h"
+
+namespace shardnat::shard {
+
+// The driver's side of one worker. Each must outlive the worker.
+struct WorkerServices {
+  DatagramSender& sender;
+  store::StoreClient& store;
+  EventSink& events;
+  nat::FlowEventSink* flow_events = nullptr;  // Null for no flow log.
+};
+
+// What the slices of one worker share.
+struct WorkerContext final : replication::Environment {
+  WorkerContext(const ShardConfig& shard_config, Incarnation incarnation, int worker_index,
+                Random random, const WorkerServices& services, wire::LinkHandler& link_handler);
+
+  void SendToPeer(SliceId slice, ShardId shard, Bytes message) override;
+  replication::PeerLink GetPeerLink(SliceId slice, ShardId shard) override;
+  replication::RouteReport GetRouteReport(SliceId slice, Epoch epoch) const override;
+  bool HasHealthyRouter() const override { return announcer.HasHealthyRouter(); }
+  const store::ClusterState& GetClusterState() const override { return *cluster_state; }
+
+  // Returns null if `shard` is this shard or is not registered.
+  wire::Link* UsePeerLink(SliceId slice, ShardId shard);
+
+  ShardConfig config;
+  nat::FlowEventSink* const flow_events;
+  Time now{};  // Of the driver's current call.
+  store::ClusterStatePointer cluster_state = std::make_shared<store::ClusterState>();
+
+  wire::LinkSet links;
+  wire::RouteAnnouncer announcer;
+  PeerLinks peers;
+  MapSource map_source;
+  replication::Context replicas;
+
+  Counters<ShardCounter> counters;
+  Counters<ShardDrop> drops;
+};
+
+}  // namespace shardnat::shard
