@@ -16,6 +16,8 @@ constexpr size_t kMinCongestionByteCount = size_t{128} << 10;
 // The first pass finds a router of the VM's host, whose own link to the host may be down.
 constexpr int kMaxPassCountToVm = 2;
 constexpr Duration kExpiryInterval = 100ms;
+// Fewer VMs stay in the CPU cache anyway.
+constexpr size_t kMinVmCountForPrefetch = 256;
 
 Ipv4Address GetSource(Bytes packet) { return {Load32(&packet[packet::ipv4::kSourceOffset])}; }
 Ipv4Address GetDestination(Bytes packet) {
@@ -74,6 +76,33 @@ Forwarder::Forwarder(const RouterConfig& config, wire::RouterWorkerId self,
       uplink_device_(uplink_device),
       drops_(drops),
       hold_queue_(config.hold_queue_bytes, config.link.max_packet_age) {}
+
+void Forwarder::ForwardBatch(Time now) {
+  const std::span<const BatchEntry> batch(batch_.data(), std::exchange(batch_size_, 0));
+  if (tables_.directory.GetLocalVmCount() >= kMinVmCountForPrefetch) PrefetchVms(batch);
+  for (const auto& [frame, host] : batch) {
+    if (host != nullptr) {
+      ForwardFromHost(now, *host, frame);
+    } else {
+      ForwardFrame(now, frame);
+    }
+  }
+}
+
+void Forwarder::PrefetchVms(std::span<const BatchEntry> batch) const {
+  for (const auto& [frame, host] : batch) {
+    if (host != nullptr) {
+      tables_.directory.PrefetchLocalVm(frame.GetHeader<wire::OutboundHeader>().vm);
+    } else if (frame.type == FrameType::kDelivery) {
+      tables_.directory.PrefetchLocalVm(frame.GetHeader<wire::DeliveryHeader>().vm);
+    }
+  }
+  for (const auto& [frame, host] : batch) {
+    if (frame.type != FrameType::kDelivery) continue;
+    const LocalVm* vm = tables_.directory.FindLocalVm(frame.GetHeader<wire::DeliveryHeader>().vm);
+    if (vm != nullptr) vm->host->PrefetchState();
+  }
+}
 
 void Forwarder::ForwardFromHost(Time now, const wire::Link& host, const Frame& frame) {
   auto header = frame.GetHeader<wire::OutboundHeader>();

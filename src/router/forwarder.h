@@ -31,11 +31,17 @@ class Forwarder {
   Forwarder(const RouterConfig& config, wire::RouterWorkerId self, const ForwardingTables& tables,
             PacketSink* uplink_device, Counters<RouterDrop>& drops);
 
-  // Takes a kOutbound frame from `host`, which is not trusted.
-  void ForwardFromHost(Time now, const wire::Link& host, const wire::Frame& frame);
-  // Takes a packet of at least an IPv4 header from the uplink device or an upstream peer.
+  // Adds a wire::IsForwarded() frame to the batch, whose table lookups overlap. `host` is the link
+  // on which a kOutbound frame has arrived from a host, and null for a trusted sender. Both must
+  // stay valid until ForwardBatch().
+  void AddToBatch(Time now, const wire::Frame& frame, const wire::Link* host) {
+    batch_[batch_size_++] = {frame, host};
+    if (batch_size_ == batch_.size()) ForwardBatch(now);
+  }
+  void ForwardBatch(Time now);
+  // Takes a packet of at least an IPv4 header from the uplink device.
   void ForwardFromUplink(Time now, Bytes packet);
-  // Takes any wire::IsForwarded() frame from a shard, a peer router or a replay ring.
+  // Takes a trusted wire::IsForwarded() frame.
   void ForwardFrame(Time now, const wire::Frame& frame);
 
   // Makes the next RunTimers() retry the held frames.
@@ -47,6 +53,16 @@ class Forwarder {
   const Counters<RouterCounter>& GetCounters() const { return counters_; }
 
  private:
+  static constexpr size_t kMaxBatchSize = 32;
+
+  struct BatchEntry {
+    wire::Frame frame;
+    const wire::Link* host = nullptr;
+  };
+
+  void PrefetchVms(std::span<const BatchEntry> batch) const;
+  void ForwardFromHost(Time now, const wire::Link& host, const wire::Frame& frame);
+
   // Each Try method returns false if the frame has to wait, and true if it was sent or dropped.
   bool TryForward(Time now, const wire::Frame& frame);
   bool TryForwardToSlice(SliceId slice, const wire::Frame& frame);
@@ -69,6 +85,8 @@ class Forwarder {
   PacketSink* const uplink_device_;
   Counters<RouterDrop>& drops_;
   Counters<RouterCounter> counters_;
+  std::array<BatchEntry, kMaxBatchSize> batch_;
+  size_t batch_size_ = 0;
   HoldQueue hold_queue_;
   Time retry_time_ = kNever;
   std::vector<uint8_t> inbound_body_;

@@ -40,6 +40,7 @@ RouterWorker::RouterWorker(const RouterConfig& config, int worker_index, Random 
 
 void RouterWorker::Receive(Time now, std::span<const Datagram> datagrams) {
   links_.Receive(now, datagrams);
+  forwarder_.ForwardBatch(now);
 }
 
 void RouterWorker::ReceiveFromUplink(Time now, std::span<const Bytes> packets) {
@@ -104,10 +105,8 @@ void RouterWorker::OnFrame(Time now, wire::Link& link, const wire::Frame& frame)
     drops_.Add(RouterDrop::kForbiddenFrame);
   } else if (!wire::IsForwarded(frame.type)) {
     HandleControlFrame(now, link, frame);
-  } else if (sender == PeerKind::kHost) {
-    forwarder_.ForwardFromHost(now, link, frame);
   } else {
-    forwarder_.ForwardFrame(now, frame);
+    forwarder_.AddToBatch(now, frame, sender == PeerKind::kHost ? &link : nullptr);
   }
 }
 
@@ -123,6 +122,7 @@ void RouterWorker::OnLinkChange(Time now, wire::Link& link) {
     case PeerKind::kRouter:
       return HandlePeerRouterChange(now, link);
     case PeerKind::kHost:
+      forwarder_.ForwardBatch(now);  // These frames were sent under the previous attachments.
       return hosts_.HandleLinkChange(link);
     case PeerKind::kUpstream:
       return tables_.uplinks.HandleLinkChange(link);

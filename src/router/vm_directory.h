@@ -45,6 +45,7 @@ class VmDirectory {
     return entry == local_vms_.end() ? nullptr : &entry->second;
   }
   const RemoteVm* FindRemoteVm(VmId vm) const;
+  void PrefetchLocalVm(VmId vm) const { local_vms_.prefetch(vm); }
   size_t GetLocalVmCount() const { return local_vms_.size(); }
   size_t GetRemoteVmCount() const { return remote_vms_.size(); }
 

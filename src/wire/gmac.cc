@@ -22,18 +22,17 @@ IMB_MGR* GetManager() {
 
 }  // namespace
 
-Gmac::Gmac(const Key& key) : key_data_(std::make_unique<gcm_key_data>()) {
+Gmac::Gmac(const Key& key) {
+  static_assert(sizeof(gcm_key_data) <= sizeof(key_data_));
   static_assert(alignof(gcm_key_data) == 64, "intel-ipsec-mb.h needs the macro LINUX");
-  IMB_AES128_GCM_PRE(GetManager(), key.data(), key_data_.get());
+  IMB_AES128_GCM_PRE(GetManager(), key.data(), reinterpret_cast<gcm_key_data*>(key_data_.data()));
 }
-
-Gmac::~Gmac() = default;
 
 void Gmac::ComputeTag(Nonce nonce, Bytes message, uint8_t* tag) const {
   gcm_context_data context;
-  IMB_AES128_GCM_ENC(GetManager(), key_data_.get(), &context, nullptr, nullptr, 0,
-                     reinterpret_cast<const uint8_t*>(&nonce), message.data(), message.size(), tag,
-                     kTagSize);
+  IMB_AES128_GCM_ENC(GetManager(), reinterpret_cast<const gcm_key_data*>(key_data_.data()),
+                     &context, nullptr, nullptr, 0, reinterpret_cast<const uint8_t*>(&nonce),
+                     message.data(), message.size(), tag, kTagSize);
 }
 
 bool Gmac::VerifyTag(Nonce nonce, Bytes message, const uint8_t* tag) const {

@@ -1,11 +1,10 @@
 #pragma once
 
-#include <memory>
+#include <array>
+#include <cstddef>
 
 #include "base/bytes.h"
 #include "wire/keys.h"
-
-struct gcm_key_data;
 
 namespace shardnat::wire {
 
@@ -21,14 +20,14 @@ class Gmac {
   };
 
   explicit Gmac(const Key& key);
-  ~Gmac();
 
   // `tag` points to kTagSize bytes.
   void ComputeTag(Nonce nonce, Bytes message, uint8_t* tag) const;
   bool VerifyTag(Nonce nonce, Bytes message, const uint8_t* tag) const;
 
  private:
-  std::unique_ptr<gcm_key_data> key_data_;
+  // The library's expanded key, in place so that one prefetch of the owner covers it.
+  alignas(64) std::array<std::byte, 1024> key_data_;
 };
 
 }  // namespace shardnat::wire

@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "base/ids.h"
+#include "base/prefetch.h"
 #include "base/time.h"
 #include "wire/frame.h"
 #include "wire/link_context.h"
@@ -41,6 +42,12 @@ class Link {
   bool IsPeerOverloaded() const { return HasPeerFlag(BundleHeader::kOverloaded); }
   // The approximate size of the frames retained for replay.
   size_t GetUnacknowledgedByteCount() const { return replay_ring_.GetByteCount(); }
+
+  // Starts loading the members that sending and receiving use: those before `replay_ring_`.
+  void PrefetchState() const {
+    PrefetchRange(
+        this, reinterpret_cast<const char*>(&replay_ring_) - reinterpret_cast<const char*>(this));
+  }
 
   // Queues a frame until LinkSet::Flush() and returns its body for the caller to fill before the
   // next call on any link of the set. Works on a link that is down too. The frame is dropped and
@@ -80,6 +87,7 @@ class Link {
 
   // Sending, in link_send.cc.
   bool OpenBundle(size_t frame_size);
+  uint8_t* StartNextSegment();
   MutableBytes DropFrame(size_t body_size);
   void SealBundle();
   uint8_t GetLocalFlags() const;
@@ -111,6 +119,10 @@ class Link {
   void ReportStateChange();
   void ReplayUnacknowledgedFrames();
   LinkStatus GetStatus() const;
+  void PrefetchKey() const {
+    if (const LinkKey* key = keys_.GetCurrent())
+      PrefetchRange(key, offsetof(LinkKey, remote.sender));
+  }
   bool HasPeerFlag(uint8_t flag) const { return (peer_flags_ & flag) != 0; }
 
   LinkContext& context_;
@@ -120,7 +132,8 @@ class Link {
   Endpoint endpoint_;
 
   // The train that is being built: sealed and padded bundles, then at most one open bundle.
-  std::unique_ptr<TrainBuffer> train_;
+  BufferPool::Buffer train_;
+  BufferPool* train_pool_ = nullptr;
   uint8_t* open_bundle_ = nullptr;
   uint8_t* cursor_ = nullptr;
   size_t bundle_capacity_ = 0;  // The bytes that remain for frames; 0 if no bundle is open.

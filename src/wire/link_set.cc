@@ -4,6 +4,7 @@
 
 #include <limits>
 
+#include "absl/container/inlined_vector.h"
 #include "base/check.h"
 #include "wire/records.h"
 
@@ -20,6 +21,10 @@ constexpr size_t kMaxLinkCountForAccept = 49'152;
 // heartbeats are still spread over the interval.
 constexpr int kLinksPerPhase = 16;
 constexpr Duration kPhaseStep = 3700us;
+
+// Fewer links stay in the CPU cache anyway.
+constexpr size_t kMinLinkCountForPrefetch = 32;
+constexpr size_t kPrefetchBatchSize = 16;
 
 constexpr Duration kMaxAckDelay = 30ms;
 constexpr Duration kRejectionEventInterval = 10s;
@@ -88,7 +93,13 @@ void LinkSet::SetKeys(KeyRing keys) {
 void LinkSet::Receive(Time now, std::span<const Datagram> datagrams) {
   AdvanceTime(now);
   context_.counters.Add(LinkCounter::kDatagramsReceived, datagrams.size());
-  for (const Datagram& datagram : datagrams) ReceiveDatagram(datagram);
+  const bool should_prefetch = links_.size() >= kMinLinkCountForPrefetch;
+  while (!datagrams.empty()) {
+    const auto batch = datagrams.first(std::min(datagrams.size(), kPrefetchBatchSize));
+    datagrams = datagrams.subspan(batch.size());
+    if (should_prefetch) PrefetchLinks(batch);
+    for (const Datagram& datagram : batch) ReceiveDatagram(datagram);
+  }
 }
 
 void LinkSet::RunTimers(Time now, InputState input_state) {
@@ -169,6 +180,22 @@ void LinkSet::DestroyLink(Link& link) {
   free_indexes_.push_back(index);
 }
 
+Link* LinkSet::FindLinkByIndex(uint16_t index) const {
+  return index < links_.size() ? links_[index].get() : nullptr;
+}
+
+void LinkSet::PrefetchLinks(std::span<const Datagram> batch) const {
+  absl::InlinedVector<const Link*, kPrefetchBatchSize> links;
+  for (const Datagram& datagram : batch) {
+    const auto header = DecodeRecord<BundleHeader>(datagram.bytes);
+    const Link* link = header ? FindLinkByIndex(header->link_index) : nullptr;
+    if (link == nullptr || (!links.empty() && links.back() == link)) continue;
+    link->PrefetchState();
+    links.push_back(link);
+  }
+  for (const Link* link : links) link->PrefetchKey();
+}
+
 void LinkSet::ReceiveDatagram(const Datagram& datagram) {
   const Bytes bytes = datagram.bytes;
   if (bytes.size() < sizeof(Rejection)) return context_.drops.Add(LinkDrop::kMalformedDatagram);
@@ -191,10 +218,9 @@ void LinkSet::ReceiveDatagram(const Datagram& datagram) {
       kDatagramOverhead + header->frames_size > bytes.size()) {
     return context_.drops.Add(LinkDrop::kMalformedDatagram);
   }
-  if (header->link_index >= links_.size() || links_[header->link_index] == nullptr) {
-    return context_.drops.Add(LinkDrop::kUnknownLink);
-  }
-  links_[header->link_index]->ReceiveBundle(datagram, *header);
+  Link* link = FindLinkByIndex(header->link_index);
+  if (link == nullptr) return context_.drops.Add(LinkDrop::kUnknownLink);
+  link->ReceiveBundle(datagram, *header);
 }
 
 void LinkSet::ReceiveHandshake(const Datagram& datagram) {

@@ -65,6 +65,8 @@ class LinkSet {
   void AdvanceTime(Time now);
   Link& CreateLink(PeerId peer, Endpoint endpoint);
   void DestroyLink(Link& link);
+  Link* FindLinkByIndex(uint16_t index) const;
+  void PrefetchLinks(std::span<const Datagram> batch) const;
   void ReceiveDatagram(const Datagram& datagram);
   void ReceiveHandshake(const Datagram& datagram);
   void ReceiveRejection(const Datagram& datagram);
