@@ -1,1 +1,2 @@
-shardnat_add_library(nat DEPENDS shardnat::packet TEST_DEPENDS shardnat::packet_testing)
+shardnat_add_library(nat DEPENDS shardnat::packet TEST_DEPENDS shardnat::nat_testing)
+add_subdirectory(testing)

@@ -1,0 +1,37 @@
+#include "flowlog/wall_time.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "base/time.h"
+
+namespace shardnat::flowlog {
+namespace {
+
+TEST(WallTimeTest, TimeWithoutFractionDenotesWholeSecond) {
+  for (const char* text : {"2025-01-31T12:00:00Z", "2025-01-31T13:00:00+01:00", "1738324800"}) {
+    const auto range = ParseWallTime(text);
+    ASSERT_TRUE(range.ok()) << text;
+    EXPECT_EQ(FormatWallTime(range->first), "2025-01-31T12:00:00.000Z");
+    EXPECT_EQ(range->last - range->first, 999ms);
+  }
+}
+
+TEST(WallTimeTest, TimeWithFractionIsExact) {
+  for (const char* text : {"2025-01-31T12:00:00.123Z", "1738324800.123"}) {
+    const auto range = ParseWallTime(text);
+    ASSERT_TRUE(range.ok()) << text;
+    EXPECT_EQ(FormatWallTime(range->first), "2025-01-31T12:00:00.123Z");
+    EXPECT_EQ(range->last, range->first);
+  }
+}
+
+TEST(WallTimeTest, RejectsAmbiguousAndInvalidTimes) {
+  for (const char* text :
+       {"", "2025-01-31T12:00:00", "1738324800123", "-1", "nan", "infinite-future"}) {
+    EXPECT_FALSE(ParseWallTime(text).ok()) << text;
+  }
+}
+
+}  // namespace
+}  // namespace shardnat::flowlog

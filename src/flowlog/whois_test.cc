@@ -1,0 +1,163 @@
+#include "flowlog/whois.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <fstream>
+
+#include "flowlog/log_directory.h"
+#include "os/testing/temporary_directory.h"
+
+namespace shardnat::flowlog {
+namespace {
+
+using ::testing::HasSubstr;
+using Verdict = Attribution::Verdict;
+
+constexpr Ipv4Prefix kPrefix{Ipv4Address::FromOctets(198, 18, 0, 0), 30};
+constexpr Endpoint kEndpoint{kPrefix.base, 2000};
+constexpr Endpoint kRemote{Ipv4Address::FromOctets(203, 0, 113, 1), 443};
+
+WallTime MakeTime(int seconds) { return FromUnixMilliseconds(1'700'000'000'000) + seconds * 1s; }
+
+// Times are seconds after an arbitrary origin.
+class WhoisTest : public ::testing::Test {
+ protected:
+  WhoisTest() { ReopenLog(); }
+
+  void ReopenLog() {
+    log_.reset();
+    log_ = LogDirectory::Open(settings_).value();
+  }
+  void AddBinding(int time, EventKind kind, int start, uint32_t tenant,
+                  Endpoint endpoint = kEndpoint, size_t count = 1) {
+    const BindingRecord record{MakeTime(time),
+                               kind,
+                               MakeTime(start),
+                               endpoint,
+                               {.tenant = TenantId{tenant}, .remote = kRemote}};
+    ASSERT_TRUE(log_->AppendRecords(std::vector<Record>(count, record)).ok());
+  }
+  void AddCoverage(int time, int table_start = 0, WallTime last_loss_time = {}) {
+    const Record record = CoverageRecord{MakeTime(time), kPrefix, MakeTime(table_start),
+                                         MakeTime(table_start + 1), last_loss_time};
+    ASSERT_TRUE(log_->AppendRecords({&record, 1}).ok());
+  }
+  void FinishSegment() { ASSERT_TRUE(log_->FinishSegment().ok()); }
+
+  absl::StatusOr<Attribution> QueryLog(int time) {
+    return FindAttribution(settings_.directory, kEndpoint, {MakeTime(time), MakeTime(time)});
+  }
+  Verdict GetVerdict(int time) { return QueryLog(time).value().verdict; }
+  uint32_t GetTenant(int time) {
+    return ToNumber(QueryLog(time).value().binding.value().flow.tenant);
+  }
+
+  os::TemporaryDirectory directory_;
+  Settings settings_{.directory = directory_.GetPath(), .max_size_mib = 4};
+  std::optional<LogDirectory> log_;
+};
+
+TEST_F(WhoisTest, AttributesSuccessiveBindingsWithAndWithoutIndex) {
+  for (int time = 1; time <= 300; ++time) {
+    if (time == 10) AddBinding(10, EventKind::kCreated, 10, 1);
+    if (time == 200) AddBinding(200, EventKind::kDeleted, 10, 1);
+    if (time == 220) AddBinding(220, EventKind::kCreated, 220, 2);
+    AddCoverage(time);
+    if (time % 70 == 0) FinishSegment();
+  }
+  EXPECT_EQ(GetVerdict(0), Verdict::kNotCovered);
+  EXPECT_EQ(GetVerdict(9), Verdict::kUnbound);
+  for (const int time : {10, 75, 199}) EXPECT_EQ(GetTenant(time), 1);
+  EXPECT_EQ(GetVerdict(215), Verdict::kUnbound);
+  EXPECT_EQ(GetTenant(300), 2);
+  EXPECT_EQ(GetVerdict(301), Verdict::kNotCovered);
+}
+
+TEST_F(WhoisTest, StoresDestinationOnlyIfEnabled) {
+  AddBinding(10, EventKind::kDeleted, 1, 1);
+  settings_.log_destinations = true;
+  ReopenLog();
+  AddBinding(50, EventKind::kDeleted, 40, 1);
+  EXPECT_EQ(QueryLog(5)->binding->flow.remote, Endpoint{});
+  EXPECT_EQ(QueryLog(45)->binding->flow.remote, kRemote);
+}
+
+TEST_F(WhoisTest, BindingOfDiscardedTableDoesNotOutliveIt) {
+  AddBinding(10, EventKind::kCreated, 10, 1);
+  AddCoverage(11);
+  ReopenLog();
+  AddCoverage(50, /*table_start=*/40);
+  EXPECT_EQ(GetTenant(11), 1);
+  EXPECT_EQ(GetVerdict(30), Verdict::kNotCovered);
+  EXPECT_EQ(GetVerdict(45), Verdict::kUnbound);
+}
+
+TEST_F(WhoisTest, SnapshotRecordAttributesTimeBeforeCoverage) {
+  AddBinding(40, EventKind::kActive, 10, 1);
+  EXPECT_EQ(GetTenant(20), 1);
+  EXPECT_EQ(GetVerdict(5), Verdict::kNotCovered);
+}
+
+TEST_F(WhoisTest, LossMakesAnswerUnknownUntilEverySessionIsReportedAgain) {
+  AddBinding(10, EventKind::kCreated, 10, 1);
+  AddCoverage(15);
+  for (const int time : {50, 5000}) AddCoverage(time, 0, /*last_loss_time=*/MakeTime(20));
+  EXPECT_EQ(GetTenant(15), 1);
+  EXPECT_EQ(GetVerdict(50), Verdict::kIncomplete);
+  EXPECT_EQ(GetVerdict(5000), Verdict::kUnbound);
+}
+
+TEST_F(WhoisTest, MissingSegmentDoesNotExtendEarlierBinding) {
+  AddBinding(10, EventKind::kCreated, 10, 1);
+  FinishSegment();
+  AddBinding(20, EventKind::kDeleted, 10, 1);
+  FinishSegment();
+  AddCoverage(50);
+  std::filesystem::remove(GetSegmentPaths(settings_.directory, 2).entries);
+  EXPECT_EQ(GetVerdict(50), Verdict::kIncomplete);
+}
+
+TEST_F(WhoisTest, RotationBoundsSizeAndDeletedRecordsAreUnknown) {
+  AddBinding(10, EventKind::kCreated, 10, 1);
+  for (int time = 11; time <= 300; ++time) {
+    AddBinding(time, EventKind::kActive, 1, 2, {kPrefix.base, 3000}, /*count=*/1000);
+    AddCoverage(time);
+  }
+  uint64_t byte_count = 0;
+  for (const auto& file : std::filesystem::directory_iterator(settings_.directory))
+    byte_count += file.file_size();
+  EXPECT_LE(byte_count, 4 << 20);
+  EXPECT_GT(byte_count, 3 << 20);
+  EXPECT_EQ(GetVerdict(20), Verdict::kNotCovered);
+  EXPECT_EQ(GetVerdict(300), Verdict::kIncomplete);
+}
+
+TEST_F(WhoisTest, ReadsSegmentWithTornEnd) {
+  AddBinding(10, EventKind::kCreated, 10, 1);
+  for (const int time : {11, 12}) AddCoverage(time);
+  const auto path = GetSegmentPaths(settings_.directory, 1).entries;
+  std::filesystem::resize_file(path, std::filesystem::file_size(path) - 1);
+  ReopenLog();
+  EXPECT_EQ(GetTenant(11), 1);
+  EXPECT_EQ(GetVerdict(12), Verdict::kNotCovered);
+}
+
+TEST_F(WhoisTest, ReportsDamagedSegmentAndUnsupportedVersion) {
+  AddBinding(10, EventKind::kCreated, 10, 1);
+  FinishSegment();
+  const auto path = GetSegmentPaths(settings_.directory, 1).entries;
+  std::filesystem::resize_file(path, kSegmentHeaderSize + 1);
+  EXPECT_THAT(QueryLog(10).status().ToString(), HasSubstr("is truncated"));
+  std::filesystem::resize_file(path, 100);
+  EXPECT_THAT(QueryLog(10).status().ToString(), HasSubstr("is corrupt"));
+  std::ofstream(path) << "SNATFLW2....";
+  EXPECT_THAT(QueryLog(10).status().ToString(), HasSubstr("not a flow log of format SNATFLW1"));
+}
+
+TEST_F(WhoisTest, SecondWriterIsRefused) {
+  EXPECT_THAT(LogDirectory::Open(settings_).status().ToString(), HasSubstr("only one shard"));
+}
+
+}  // namespace
+}  // namespace shardnat::flowlog

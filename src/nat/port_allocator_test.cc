@@ -1,0 +1,151 @@
+#include "nat/port_allocator.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "nat/testing/test_replica.h"
+
+namespace shardnat::nat {
+namespace {
+
+constexpr VmId kVm{1};
+constexpr Endpoint kSecondServer{packet::kExampleServer.address, 80};
+constexpr Endpoint kThirdServer{packet::kExampleServer.address, 22};
+
+// An allocator with a clock.
+class TimedAllocator {
+ public:
+  explicit TimedAllocator(const Settings& settings, uint8_t prefix_length = 32)
+      : allocator(settings, PortSpace({kExamplePublicAddress, prefix_length}, settings), random) {}
+
+  std::optional<PortIndex> AllocatePort(const packet::FlowKey& flow, VmId vm = kVm) {
+    const PortAllocator::Choice choice = allocator.ChoosePort(flow, vm, random);
+    last_refusal = choice.refusal;
+    if (choice.refusal != PortRefusal::kNone) return std::nullopt;
+    allocator.BindPort(choice.port, flow.tenant);
+    return choice.port;
+  }
+  bool AllocateAndRelease(const packet::FlowKey& flow) {
+    const auto port = AllocatePort(flow);
+    if (port) allocator.ReleasePort(now, *port, flow, kVm);
+    return port.has_value();
+  }
+  void AdvanceTime(Duration duration) {
+    now += ToTickCount(duration);
+    while (allocator.GetNextDeadline() <= now) allocator.EndDueQuarantines(now);
+  }
+
+  Random random{1};
+  PortAllocator allocator;
+  Tick now = 1;
+  PortRefusal last_refusal = PortRefusal::kNone;
+};
+
+TEST(PortAllocatorTest, QuarantinesTowardsEveryRemoteServed) {
+  TimedAllocator ports({.last_port = 1024});
+  ASSERT_TRUE(ports.AllocateAndRelease(MakeExampleFlow(1)));
+  ports.AdvanceTime(15s);
+  EXPECT_FALSE(ports.AllocatePort(MakeExampleFlow(2, 1, kSecondServer)));
+  ports.AdvanceTime(100ms);
+  ASSERT_TRUE(ports.AllocateAndRelease(MakeExampleFlow(2, 1, kSecondServer)));
+  ports.AdvanceTime(15100ms);
+  ASSERT_TRUE(ports.AllocateAndRelease(MakeExampleFlow(3, 1, kThirdServer)));
+  ports.AdvanceTime(34800ms);
+  EXPECT_FALSE(ports.AllocatePort(MakeExampleFlow(4)));
+  ports.AdvanceTime(100ms);
+  EXPECT_FALSE(ports.AllocatePort(MakeExampleFlow(4, 1, kSecondServer)));
+  EXPECT_EQ(ports.last_refusal, PortRefusal::kExhausted);
+  EXPECT_TRUE(ports.AllocatePort(MakeExampleFlow(4)));
+}
+
+TEST(PortAllocatorTest, OnlySameFlowOfSameVmTakesPortBack) {
+  TimedAllocator ports({.last_port = 1024});
+  for (int count = 0; count < 100; ++count)
+    ASSERT_TRUE(ports.AllocateAndRelease(MakeExampleFlow(1)));
+  EXPECT_FALSE(ports.AllocatePort(MakeExampleFlow(1), VmId{2}));
+  EXPECT_FALSE(ports.AllocatePort(MakeExampleFlow(1, /*tenant=*/2)));
+  ports.AdvanceTime(66s);
+  EXPECT_TRUE(ports.allocator.ListTenants().empty());
+}
+
+TEST(PortAllocatorTest, FindsOnlyFreePortOfFullSlice) {
+  TimedAllocator ports({.fair_share_alpha = 1'000'000}, 30);
+  const auto first_port = ports.AllocatePort(MakeExampleFlow(0));
+  uint32_t flow_count = 1;
+  while (ports.AllocatePort(MakeExampleFlow(flow_count))) ++flow_count;
+  EXPECT_EQ(flow_count, 4 * 64'512);
+  ports.allocator.ReleasePort(ports.now, *first_port, MakeExampleFlow(0), kVm);
+  ports.AdvanceTime(16s);
+  EXPECT_EQ(ports.AllocatePort(MakeExampleFlow(0, 2, kSecondServer)), first_port);
+}
+
+TEST(PortAllocatorTest, AddressPairGetsOneAddressAndUnorderedPorts) {
+  TimedAllocator ports({}, 30);
+  std::set<uint32_t> all_addresses;
+  for (uint32_t vm = 0; vm < 32; ++vm) {
+    std::vector<PortIndex> chosen;
+    for (uint32_t number = 0; number < 21; ++number) {
+      chosen.push_back(*ports.AllocatePort(MakeExampleFlow(
+          vm << 16 | number, 1, {packet::kExampleServer.address, static_cast<uint16_t>(number)})));
+      EXPECT_EQ(chosen.back() / 64'512, chosen.front() / 64'512);
+    }
+    EXPECT_FALSE(std::is_sorted(chosen.begin(), chosen.end()) ||
+                 std::is_sorted(chosen.rbegin(), chosen.rend()));
+    all_addresses.insert(chosen.front() / 64'512);
+  }
+  EXPECT_EQ(all_addresses.size(), 4);
+}
+
+TEST(PortAllocatorTest, OneTenantHoldsAtMostEightNinths) {
+  TimedAllocator ports({.first_port = 1, .last_port = 900});
+  uint32_t flow_count = 0;
+  while (flow_count % 2 == 0 ? ports.AllocateAndRelease(MakeExampleFlow(flow_count))
+                             : ports.AllocatePort(MakeExampleFlow(flow_count)).has_value()) {
+    ++flow_count;
+  }
+  EXPECT_EQ(ports.last_refusal, PortRefusal::kFairShare);
+  EXPECT_EQ(ports.allocator.GetTenantUsage(TenantId{1}), (TenantUsage{400, 400, 0}));
+  EXPECT_TRUE(ports.AllocatePort(MakeExampleFlow(0, 2)));
+}
+
+TEST(PortAllocatorTest, ChurnToOneServerLeavesPortsForAnotherTenantOfThatServer) {
+  TimedAllocator ports({}, 30);
+  uint32_t number = 0;
+  int refused_count = 0;
+  std::set<uint32_t> small_tenant_addresses;
+  for (uint32_t tick = 0; tick < ToTickCount(100s); ++tick) {
+    for (int count = 0; count < 1000; ++count)
+      refused_count += !ports.AllocateAndRelease(MakeExampleFlow(++number));
+    for (int count = 0; count < 10; ++count) {
+      const auto port = ports.AllocatePort(MakeExampleFlow(tick * 10 + count, 2));
+      ASSERT_TRUE(port) << tick;
+      small_tenant_addresses.insert(*port / 64'512);
+      ports.allocator.ReleasePort(ports.now, *port, MakeExampleFlow(tick * 10 + count, 2), kVm);
+    }
+    ports.AdvanceTime(kTickDuration);
+  }
+  EXPECT_GT(refused_count, 0);
+  EXPECT_EQ(small_tenant_addresses.size(), 1);
+}
+
+TEST(PortAllocatorTest, SustainsThreeThousandDistinctFlowsPerSecondToOneServer) {
+  TimedAllocator ports({}, 30);
+  constexpr uint32_t kFlowsPerTick = 300;
+  constexpr uint32_t kLingeringCount = kFlowsPerTick * ToTickCount(10200ms);
+  std::vector<PortIndex> chosen;
+  for (uint32_t number = 0; number < kFlowsPerTick * ToTickCount(160s); ++number) {
+    const auto port = ports.AllocatePort(MakeExampleFlow(number));
+    ASSERT_TRUE(port) << number;
+    chosen.push_back(*port);
+    if (number >= kLingeringCount) {
+      const uint32_t closed = number - kLingeringCount;
+      ports.allocator.ReleasePort(ports.now, chosen[closed], MakeExampleFlow(closed), kVm);
+    }
+    if (number % kFlowsPerTick == 0) ports.AdvanceTime(kTickDuration);
+  }
+}
+
+}  // namespace
+}  // namespace shardnat::nat

@@ -1,0 +1,244 @@
+#include "nat/session_table.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "nat/testing/test_replica.h"
+
+namespace shardnat::nat {
+namespace {
+
+using packet::FlowKey;
+using packet::Protocol;
+using packet::tcp::kAck;
+using packet::tcp::kRst;
+using packet::tcp::kSyn;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+
+constexpr Settings kSettings{.last_port = 1039};
+constexpr Duration kExpirySlack = 3 * kTickDuration;
+
+class SessionTableTest : public ::testing::Test {
+ protected:
+  SessionTableTest() { owner_->table.StartOwning(now_, false); }
+
+  void ReplicateLog() {
+    owner_->SendRecords(now_, *buddy_);
+    owner_->CommitLog(now_);
+  }
+  void AdvanceTime(Duration duration) {
+    now_ += duration;
+    owner_->RunTimers(now_);
+    buddy_->RunTimers(now_);
+    ReplicateLog();
+  }
+  FlowKey OpenFlow(Protocol protocol = Protocol::kTcp, uint16_t remote_port = 443,
+                   uint32_t tenant = 1) {
+    FlowKey flow =
+        MakeExampleFlow(++flow_count_, tenant, {packet::kExampleServer.address, remote_port});
+    flow.protocol = protocol;
+    owner_->table.Create(now_, flow, VmId{1}, 0);
+    ReplicateLog();
+    TrackPacket(flow, Direction::kOutbound, kSyn);
+    return flow;
+  }
+  void TrackPacket(const FlowKey& flow, Direction direction, uint8_t tcp_flags = kAck) {
+    const auto bytes =
+        packet::BuildPacket({.protocol = flow.protocol, .tcp_flags = tcp_flags, .ack = 1});
+    owner_->table.TrackPacket(now_, *FindSession(flow), packet::ParsePacket(bytes), direction);
+  }
+  Session* FindSession(const FlowKey& flow) { return owner_->table.FindByFlow(flow); }
+  // Discards the owner and its unsent records, promotes the buddy and adds a new buddy.
+  void CrashOwner(bool may_have_unlogged_handshakes = false, Duration lease = 0s) {
+    owner_ = std::exchange(buddy_, std::make_unique<TestReplica>(kSettings, 32, now_));
+    owner_->table.StartOwning(now_, may_have_unlogged_handshakes, lease);
+    owner_->SendSnapshot(now_, *buddy_);
+  }
+  void ExpectExpiryAfter(const FlowKey& flow, Duration timeout) {
+    AdvanceTime(timeout);
+    EXPECT_NE(FindSession(flow), nullptr) << ToString(flow);
+    AdvanceTime(kExpirySlack);
+    EXPECT_EQ(FindSession(flow), nullptr) << ToString(flow);
+    EXPECT_EQ(buddy_->table.FindByFlow(flow), nullptr) << ToString(flow);
+  }
+
+  Time now_ = Time() + 99ms;
+  uint32_t flow_count_ = 0;
+  std::unique_ptr<TestReplica> owner_ = std::make_unique<TestReplica>(kSettings);
+  std::unique_ptr<TestReplica> buddy_ = std::make_unique<TestReplica>(kSettings);
+};
+
+TEST_F(SessionTableTest, CreateAndDeleteTakeEffectAtCommit) {
+  Session& session = *owner_->table.Create(now_, MakeExampleFlow(1), VmId{5}, 9).session;
+  owner_->table.HandleCommit(now_, 0);
+  EXPECT_EQ(GetStateName(session), "pending");
+  ReplicateLog();
+  EXPECT_EQ(GetStateName(session), "opening");
+  EXPECT_EQ(owner_->confirmed_count, 1);
+  EXPECT_EQ(buddy_->table.FindByPublicEndpoint(session.GetPublicEndpoint())->router_hint, 9);
+
+  owner_->table.Delete(session);
+  owner_->RunTimers(now_ += 1h);
+  EXPECT_EQ(owner_->table.GetTenantUsage(TenantId{1}), (TenantUsage{.bound_count = 1}));
+  ReplicateLog();
+  for (const TestReplica* replica : {owner_.get(), buddy_.get()}) {
+    EXPECT_EQ(replica->removed_count, 1);
+    EXPECT_EQ(replica->table.GetTenantUsage(TenantId{1}), (TenantUsage{.quarantined_count = 1}));
+  }
+}
+
+TEST_F(SessionTableTest, ReplyMustMatchProtocolAndRemoteEndpoint) {
+  const FlowKey flow = OpenFlow();
+  const Endpoint endpoint = FindSession(flow)->GetPublicEndpoint();
+  const auto find_session = [&](const packet::PacketSpec& spec) {
+    return owner_->table.FindByReply(packet::ParsePacket(BuildPacket(spec)));
+  };
+  EXPECT_EQ(find_session({Protocol::kTcp, flow.remote, endpoint}), FindSession(flow));
+  EXPECT_EQ(find_session({Protocol::kUdp, flow.remote, endpoint}), nullptr);
+  EXPECT_EQ(find_session({Protocol::kTcp, {flow.remote.address, 1}, endpoint}), nullptr);
+  EXPECT_EQ(find_session({Protocol::kTcp, flow.remote, {endpoint.address, 1}}), nullptr);
+  EXPECT_EQ(find_session({Protocol::kTcp, flow.remote, {{1}, endpoint.port}}), nullptr);
+}
+
+TEST_F(SessionTableTest, EachStateHasItsTimeout) {
+  ExpectExpiryAfter(OpenFlow(), 60s);
+  ExpectExpiryAfter(OpenFlow(Protocol::kUdp, 53), 300s);
+  const auto open_answered_flow = [&](Protocol protocol, uint16_t port, uint8_t tcp_flags) {
+    const FlowKey flow = OpenFlow(protocol, port);
+    AdvanceTime(30s);
+    TrackPacket(flow, Direction::kInbound, tcp_flags);
+    return flow;
+  };
+  ExpectExpiryAfter(open_answered_flow(Protocol::kTcp, 443, kSyn | kAck), 7440s);
+  ExpectExpiryAfter(open_answered_flow(Protocol::kTcp, 443, kRst | kAck), 10s);
+  ExpectExpiryAfter(open_answered_flow(Protocol::kUdp, 443, 0), 300s);
+  ExpectExpiryAfter(open_answered_flow(Protocol::kUdp, 53, 0), 10s);
+  ExpectExpiryAfter(open_answered_flow(Protocol::kIcmp, 0, 0), 60s);
+}
+
+TEST_F(SessionTableTest, IcmpErrorDoesNotRefreshTimer) {
+  const FlowKey flow = OpenFlow();
+  AdvanceTime(30s);
+  owner_->table.TrackPacket(now_, *FindSession(flow), {.kind = packet::PacketKind::kIcmpError},
+                            Direction::kInbound);
+  ExpectExpiryAfter(flow, 30s);
+}
+
+TEST_F(SessionTableTest, TenantTimeoutAppliesToExistingSessions) {
+  const FlowKey shortened = OpenFlow(Protocol::kUdp);
+  const FlowKey lengthened = OpenFlow(Protocol::kUdp, 443, 2);
+  AdvanceTime(1s);
+  owner_->table.SetTimeoutPolicy(
+      {.by_tenant = {{TenantId{1}, {.udp = 5s}}, {TenantId{2}, {.udp = 1005s}}}});
+  ExpectExpiryAfter(shortened, 4s);
+  ExpectExpiryAfter(lengthened, 1000s - kExpirySlack);
+}
+
+TEST_F(SessionTableTest, TakeoverRestartsTimersAfterLeaseExceptForClosedSessions) {
+  const FlowKey idle = OpenFlow(Protocol::kUdp);
+  AdvanceTime(290s);
+  const FlowKey closed = OpenFlow();
+  TrackPacket(closed, Direction::kInbound, kRst | kAck);
+  ReplicateLog();
+  CrashOwner(false, /*lease=*/10s);
+  ExpectExpiryAfter(closed, 10s);
+  ExpectExpiryAfter(idle, 300s - kExpirySlack);
+}
+
+TEST_F(SessionTableTest, OpeningSessionBecomesEstablishedOnlyIfHandshakeMayBeUnlogged) {
+  const FlowKey unanswered = OpenFlow();
+  CrashOwner();
+  ExpectExpiryAfter(unanswered, 60s);
+  const FlowKey uncertain = OpenFlow();
+  CrashOwner(/*may_have_unlogged_handshakes=*/true);
+  CrashOwner();
+  ExpectExpiryAfter(uncertain, 7440s);
+}
+
+TEST_F(SessionTableTest, UncommittedChangesBecomeUnconfirmedUntilCommitOrProof) {
+  Session& deleted = *FindSession(OpenFlow());
+  owner_->table.Delete(deleted);
+  Session& created = *owner_->table.Create(now_, MakeExampleFlow(9), VmId{1}, 0).session;
+  owner_->table.StopOwning();
+  owner_->table.StartOwning(now_, false);
+  const auto confirm_by_packet = [&](uint8_t flags) {
+    return SessionTable::ConfirmByPacket(
+        created, packet::ParsePacket(packet::BuildPacket({.tcp_flags = flags})),
+        Direction::kOutbound);
+  };
+  EXPECT_FALSE(confirm_by_packet(kSyn));
+  EXPECT_TRUE(confirm_by_packet(kAck));
+  EXPECT_EQ(created.status, SessionStatus::kLive);
+  owner_->RunTimers(now_ += 1h);
+  EXPECT_EQ(deleted.status, SessionStatus::kUnconfirmed);
+  ReplicateLog();
+  EXPECT_EQ(deleted.status, SessionStatus::kLive);
+  AdvanceTime(1s);
+  EXPECT_EQ(owner_->table.GetSessionCount(), 0);
+}
+
+TEST_F(SessionTableTest, QuarantineAfterResetSurvivesTakeover) {
+  owner_->table.QuarantineAllPorts(now_);
+  AdvanceTime(5s);
+  owner_->SendSnapshot(now_, *buddy_);
+  CrashOwner();
+  AdvanceTime(10s);
+  EXPECT_EQ(owner_->table.CheckCreate(MakeExampleFlow(1), VmId{1}), PortRefusal::kExhausted);
+  EXPECT_EQ(owner_->table.GetPortUsage().quarantined_count, 16);
+  AdvanceTime(kExpirySlack);
+  EXPECT_EQ(owner_->table.CheckCreate(MakeExampleFlow(1), VmId{1}), PortRefusal::kNone);
+}
+
+TEST_F(SessionTableTest, ReplicaRefusesInvalidRecords) {
+  const FlowKey flow = OpenFlow();
+  const Endpoint endpoint = FindSession(flow)->GetPublicEndpoint();
+  const auto get_error = [&](const Record& record, size_t removed_size = 0) {
+    packet::PacketBuffer bytes(kMaxEncodedRecordSize);
+    bytes.resize(EncodeRecord(record, bytes) - removed_size);
+    return buddy_->table.ApplyRecord(now_, bytes).ToString();
+  };
+  EXPECT_THAT(get_error(CreateRecord{endpoint, MakeExampleFlow(9)}), HasSubstr("conflicts"));
+  EXPECT_THAT(get_error(CreateRecord{}), HasSubstr("not a public endpoint"));
+  EXPECT_THAT(get_error(CreateRecord{}, 1), HasSubstr("has 40 bytes, expected 41"));
+  EXPECT_THAT(get_error(UpdateRecord{endpoint, 0x80}), HasSubstr("flow state"));
+  EXPECT_THAT(get_error(DeleteRecord{endpoint}), HasSubstr("does not match"));
+  EXPECT_THAT(get_error(PortRangeRecord{1, 2}), HasSubstr("port range 1-2"));
+  EXPECT_THAT(buddy_->table.ApplyRecord(now_, AsBytes("?")).ToString(), HasSubstr("type 63"));
+  EXPECT_NE(buddy_->table.FindByFlow(flow), nullptr);
+}
+
+struct EventRecorder : FlowEventSink {
+  void ReportFlowEvent(Time /*now*/, const FlowEvent& event) override {
+    kinds.push_back(event.kind);
+    last_age = event.age;
+  }
+  void ReportCoverage(Time /*now*/, const Coverage& coverage) override {
+    coverage_starts.push_back(coverage.synchronized_start);
+  }
+
+  std::vector<FlowEvent::Kind> kinds;
+  Duration last_age{};
+  std::vector<Time> coverage_starts;
+};
+
+TEST_F(SessionTableTest, BuddyReportsSnapshotLogAndHourlyEvents) {
+  using Kind = FlowEvent::Kind;
+  TrackPacket(OpenFlow(), Direction::kOutbound, kAck);
+  AdvanceTime(100s);
+  EventRecorder recorder;
+  buddy_ = std::make_unique<TestReplica>(kSettings, 32, now_, &recorder);
+  owner_->SendSnapshot(now_, *buddy_);
+  const Time start = now_;
+  for (int count = 0; count < 2; ++count) buddy_->table.ReportSynchronized(now_);
+  OpenFlow();
+  AdvanceTime(kActiveReportInterval);
+  buddy_->table.ReportSynchronized(now_);
+  EXPECT_THAT(recorder.kinds,
+              ElementsAre(Kind::kActive, Kind::kCreated, Kind::kDeleted, Kind::kActive));
+  EXPECT_EQ(recorder.last_age, kActiveReportInterval + 100s);
+  EXPECT_THAT(recorder.coverage_starts, ElementsAre(start, start));
+}
+
+}  // namespace
+}  // namespace shardnat::nat

@@ -1,0 +1,168 @@
+#include "nat/tcp_tracker.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "packet/testing/packet_builder.h"
+
+namespace shardnat::nat {
+namespace {
+
+using packet::tcp::kAck;
+using packet::tcp::kFin;
+using packet::tcp::kRst;
+using packet::tcp::kSyn;
+
+// Sequence numbers are relative, so each SYN has 0. The VM's numbers wrap around after 16 bytes.
+class TcpTrackerTest : public ::testing::Test {
+ protected:
+  static constexpr uint32_t kVmBase = 0xffff'fff0;
+  static constexpr uint32_t kServerBase = 0x7fff'fff0;
+
+  void SendFromVm(uint8_t flags, uint32_t sequence, uint32_t ack = 0, size_t size = 0) {
+    TrackSegment(Direction::kOutbound, flags, kVmBase + sequence, kServerBase + ack, size);
+  }
+  void SendFromServer(uint8_t flags, uint32_t sequence, uint32_t ack = 0, size_t size = 0) {
+    TrackSegment(Direction::kInbound, flags, kServerBase + sequence, kVmBase + ack, size);
+  }
+  void CompleteHandshake() {
+    SendFromVm(kSyn, 0);
+    SendFromServer(kSyn | kAck, 0, 1);
+    SendFromVm(kAck, 1, 1);
+  }
+  void SimulateTakeover() { tracker_ = TcpTracker(); }
+
+  FlowState state_ = 0;
+
+ private:
+  void TrackSegment(Direction direction, uint8_t flags, uint32_t sequence, uint32_t ack,
+                    size_t size) {
+    const auto bytes = packet::BuildPacket(
+        {.tcp_flags = flags, .sequence = sequence, .ack = ack, .payload = std::string(size, 'x')});
+    state_ = tracker_.TrackSegment(state_, packet::ParsePacket(bytes), direction);
+  }
+
+  TcpTracker tracker_;
+};
+
+TEST_F(TcpTrackerTest, OnlyMatchingSynAckEstablishes) {
+  SendFromVm(kSyn, 0);
+  SendFromServer(kSyn | kAck, 0, 2);
+  EXPECT_EQ(state_, 0);
+  SendFromServer(kSyn | kAck, 0, 1);
+  EXPECT_EQ(state_, kAnswered);
+}
+
+TEST_F(TcpTrackerTest, FastOpenEstablishesWhetherOrNotDataIsAccepted) {
+  for (const uint32_t ack : {1, 101}) {
+    state_ = 0;
+    SendFromVm(kSyn, 0, 0, 100);
+    SendFromServer(kSyn | kAck, 0, ack);
+    EXPECT_EQ(state_, kAnswered);
+  }
+}
+
+TEST_F(TcpTrackerTest, SimultaneousOpenEstablishesAndCloses) {
+  SendFromVm(kSyn, 0);
+  SendFromServer(kSyn, 0);
+  SendFromVm(kSyn | kAck, 0, 1);
+  SendFromServer(kSyn | kAck, 0, 1);
+  EXPECT_EQ(state_, kAnswered);
+  SendFromVm(kFin | kAck, 1, 1);
+  SendFromServer(kFin | kAck, 1, 1);
+  EXPECT_TRUE(IsClosed(state_));
+}
+
+TEST_F(TcpTrackerTest, RefusalMustAcknowledgeSyn) {
+  SendFromVm(kSyn, 0);
+  SendFromServer(kRst | kAck, 0, 99);
+  SendFromServer(kRst, 0, 1);
+  EXPECT_FALSE(IsClosed(state_));
+  SendFromServer(kRst | kAck, 0, 1);
+  EXPECT_TRUE(IsClosed(state_));
+}
+
+TEST_F(TcpTrackerTest, ResetOfChallengeAckLeavesHandshakeOpen) {
+  SendFromVm(kSyn, 0);
+  SendFromServer(kAck, 500, 900);
+  SendFromVm(kRst, 900);
+  EXPECT_EQ(state_, 0);
+}
+
+TEST_F(TcpTrackerTest, HalfCloseStaysOpenUntilSecondFin) {
+  CompleteHandshake();
+  SendFromVm(kFin | kAck, 1, 1, 50);
+  SendFromServer(kAck, 1, 52, 100);
+  EXPECT_EQ(state_, kAnswered | kOutboundFinished);
+  SendFromServer(kFin | kAck, 77'777, 52);
+  EXPECT_FALSE(IsClosed(state_));
+  SendFromServer(kFin | kAck, 101, 52);
+  EXPECT_TRUE(IsClosed(state_));
+  SendFromVm(kAck, 52, 102);
+  EXPECT_TRUE(IsClosed(state_));
+}
+
+TEST_F(TcpTrackerTest, FinAfterGapCountsOnceAcknowledged) {
+  CompleteHandshake();
+  SendFromServer(kFin | kAck, 101, 1);
+  SendFromServer(kAck, 1, 1, 100);
+  EXPECT_EQ(state_, kAnswered);
+  SendFromVm(kAck, 1, 102);
+  EXPECT_EQ(state_, kAnswered | kInboundFinished);
+}
+
+TEST_F(TcpTrackerTest, ResetNeedsExactSequenceEvenAfterSpoofedData) {
+  CompleteHandshake();
+  SendFromServer(kAck, 1, 1, 100);
+  SendFromVm(kAck, 1, 101);
+  SendFromServer(kAck, 10'000'000, 1, 100);
+  for (const uint32_t sequence : {1, 100, 102, 10'000'100}) {
+    SendFromServer(kRst, sequence);
+    EXPECT_EQ(state_, kAnswered) << sequence;
+  }
+  SendFromServer(kRst, 101);
+  EXPECT_TRUE(IsClosed(state_));
+}
+
+TEST_F(TcpTrackerTest, OnlyTrafficInBothDirectionsRevertsReset) {
+  CompleteHandshake();
+  SendFromServer(kRst, 1);
+  SendFromVm(kAck, 1, 1, 100);
+  SendFromVm(kFin | kAck, 101, 1);
+  EXPECT_TRUE(IsClosed(state_));
+  SendFromServer(kAck, 1, 102);
+  EXPECT_FALSE(IsClosed(state_));
+}
+
+TEST_F(TcpTrackerTest, AfterTakeoverOnlyVmTeachesSequenceNumbers) {
+  CompleteHandshake();
+  SimulateTakeover();
+  SendFromServer(kAck, 500, 1);
+  SendFromServer(kRst, 500);
+  EXPECT_EQ(state_, kAnswered);
+  SendFromServer(kFin | kAck, 1, 1);
+  SendFromVm(kFin | kAck, 1, 2);
+  EXPECT_TRUE(IsClosed(state_));
+}
+
+TEST_F(TcpTrackerTest, AfterTakeoverResetFromVmCloses) {
+  CompleteHandshake();
+  SimulateTakeover();
+  SendFromVm(kRst | kAck, 1, 1);
+  EXPECT_TRUE(IsClosed(state_));
+}
+
+TEST_F(TcpTrackerTest, NewHandshakeOnHalfClosedTupleStartsAgain) {
+  CompleteHandshake();
+  SendFromVm(kFin | kAck, 1, 1);
+  SendFromVm(kSyn, -5000);
+  EXPECT_EQ(state_, kAnswered | kOutboundFinished);
+  SendFromServer(kSyn | kAck, -9000, -4999);
+  SendFromVm(kAck, -4999, -8999);
+  EXPECT_EQ(state_, kAnswered);
+  SendFromServer(kRst, -8999);
+  EXPECT_TRUE(IsClosed(state_));
+}
+
+}  // namespace
+}  // namespace shardnat::nat

@@ -1,0 +1,45 @@
+#include "nat/testing/test_replica.h"
+
+#include "base/check.h"
+
+namespace shardnat::nat {
+
+packet::FlowKey MakeExampleFlow(uint32_t number, uint32_t tenant, Endpoint remote) {
+  const Endpoint inside{{packet::kExampleVm.address.value + (number >> 16)},
+                        static_cast<uint16_t>(number)};
+  return {TenantId{tenant}, packet::Protocol::kTcp, inside, remote};
+}
+
+uint64_t TestReplica::AppendRecord(Bytes record) {
+  unsent_records.emplace_back(record.begin(), record.end());
+  return ++last_log_index;
+}
+
+void TestReplica::AppendChunk(Time now, SnapshotScan& scan, size_t chunk_size) {
+  packet::PacketBuffer& chunk = unsent_records.emplace_back(chunk_size);
+  chunk.resize(scan.ReadChunk(now, chunk));
+}
+
+void TestReplica::SendRecords(Time now, TestReplica& receiver) {
+  for (const packet::PacketBuffer& record : unsent_records) {
+    const absl::Status status = receiver.table.ApplyRecord(now, record);
+    SHARDNAT_CHECK(status.ok());
+  }
+  unsent_records.clear();
+}
+
+void TestReplica::SendSnapshot(Time now, TestReplica& receiver) {
+  constexpr size_t kChunkSize = 1280;
+  unsent_records.clear();
+  for (SnapshotScan scan(table); !scan.IsFinished();) {
+    AppendChunk(now, scan, kChunkSize);
+    SendRecords(now, receiver);
+  }
+}
+
+void TestReplica::RunTimers(Time now) {
+  while (table.Poll(now) <= now) {
+  }
+}
+
+}  // namespace shardnat::nat

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <deque>
+
+#include "nat/session_table.h"
+#include "nat/snapshot_scan.h"
+#include "packet/testing/example_endpoints.h"
+#include "packet/testing/packet_builder.h"
+
+namespace shardnat::nat {
+
+inline constexpr Ipv4Address kExamplePublicAddress = Ipv4Address::FromOctets(198, 18, 0, 0);
+
+// Returns distinct TCP flows of `tenant` to `remote`. Each VM has 65,536 consecutive numbers.
+packet::FlowKey MakeExampleFlow(uint32_t number, uint32_t tenant = 1,
+                                Endpoint remote = packet::kExampleServer);
+
+// A table whose log the test delivers and commits.
+class TestReplica : public SessionTable::Delegate {
+ public:
+  explicit TestReplica(const Settings& settings, uint8_t prefix_length = 32, Time now = {},
+                       FlowEventSink* flow_events = nullptr)
+      : table(settings, {kExamplePublicAddress, prefix_length},
+              Random(now.time_since_epoch().count()), now, *this, flow_events) {}
+
+  uint64_t AppendRecord(Bytes record) override;
+  void HandleSessionConfirmed(Time /*now*/, Session& /*session*/) override { ++confirmed_count; }
+  void HandleSessionRemoved(Time /*now*/, SessionId /*id*/, const Session& /*session*/) override {
+    ++removed_count;
+  }
+
+  // Adds the next chunk of `scan` to `unsent_records`.
+  void AppendChunk(Time now, SnapshotScan& scan, size_t chunk_size);
+  // Applies `unsent_records` to `receiver`, which must accept them.
+  void SendRecords(Time now, TestReplica& receiver);
+  // Discards `unsent_records` and applies a whole snapshot to the empty `receiver`.
+  void SendSnapshot(Time now, TestReplica& receiver);
+  void CommitLog(Time now) { table.HandleCommit(now, last_log_index); }
+  // Polls until no timer is due.
+  void RunTimers(Time now);
+
+  SessionTable table;
+  std::deque<packet::PacketBuffer> unsent_records;
+  uint64_t last_log_index = 0;
+  int confirmed_count = 0;
+  int removed_count = 0;
+};
+
+}  // namespace shardnat::nat

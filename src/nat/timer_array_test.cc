@@ -1,0 +1,43 @@
+#include "nat/timer_array.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "base/random.h"
+
+namespace shardnat::nat {
+namespace {
+
+TEST(TimerArrayTest, FiresEachTimerAtItsDeadlineInBoundedSteps) {
+  constexpr uint32_t kIdLimit = 20'000;
+  Random random(1);
+  TimerArray timers(kIdLimit);
+  std::vector<Tick> deadlines(kIdLimit, kNeverTick);
+  for (Tick now = 1; now < 100; ++now) {
+    for (int count = 0; count < 2000; ++count) {
+      const uint32_t id = random.DrawBelow(kIdLimit);
+      deadlines[id] = now + random.DrawBelow(20);
+      timers.SetTimer(id, deadlines[id]);
+      if (count % 10 == 0) {
+        timers.CancelTimer(id);
+        deadlines[id] = kNeverTick;
+      }
+    }
+    const bool is_firing_all = now % 30 == 0;
+    if (is_firing_all) timers.FireAllEarly();
+    while (timers.GetNextDeadline() <= now) {
+      int fired_count = 0;
+      timers.FireDueTimers(now, [&](uint32_t id) {
+        EXPECT_TRUE(is_firing_all ? deadlines[id] != kNeverTick : deadlines[id] == now);
+        deadlines[id] = kNeverTick;
+        ++fired_count;
+      });
+      ASSERT_LT(fired_count, 600);
+    }
+    ASSERT_GT(*std::min_element(deadlines.begin(), deadlines.end()),
+              is_firing_all ? kNeverTick - 1 : now);
+  }
+}
+
+}  // namespace
+}  // namespace shardnat::nat
