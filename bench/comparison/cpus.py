@@ -7,7 +7,8 @@ from pathlib import Path
 
 from .testbed import NICE, BenchmarkError, Namespace, run_command
 
-# How long a device waits before it polls again, like a NIC's interrupt moderation.
+# How long a device waits before it polls again, like a NIC's interrupt moderation. Only for
+# packets that XDP takes: with moderation, GRO holds the others for up to a timer tick.
 MEASURED_POLL_INTERVAL_US = 100
 UNMEASURED_POLL_INTERVAL_US = 20
 
@@ -32,7 +33,7 @@ def _find_napi_threads(device: str) -> set[int]:
 
 
 def steer_receive(namespace: Namespace, sender: Namespace, device: str, cpus: Sequence[int],
-                  poll_interval_us: int, sender_device: str = "") -> None:
+                  poll_interval_us: int = 0, sender_device: str = "") -> None:
     """Moves the receive processing of each queue of a veth from the sender's CPU to `cpus`."""
     # A veth uses NAPI only if it has GRO and its peer has no TSO.
     sender.run("ethtool", "-K", sender_device or device, "tso", "off")

@@ -60,7 +60,7 @@ def connect_edge(gateway: Namespace, neighbor: Namespace, side: str, queue_count
 
 
 def connect_wires(gateway: Namespace, gateway_cpus: Sequence[int], generator: Namespace,
-                  allocator: CpuAllocator) -> None:
+                  allocator: CpuAllocator, gateway_uses_xdp: bool = False) -> None:
     """Builds both Wires of bench/generator/wire.h, with one queue for each of `gateway_cpus`."""
     queue_count = len(gateway_cpus)
     queues = f"numrxqueues {queue_count} numtxqueues {queue_count}"
@@ -72,7 +72,8 @@ def connect_wires(gateway: Namespace, gateway_cpus: Sequence[int], generator: Na
             f"link add {side}-out {queues} type veth peer name {side}-relay {queues}",
             f"link set {side}-out up", f"link set {side}-relay up"])
         cpus = allocator.take_cpus(queue_count)
-        steer_receive(gateway, generator, side, gateway_cpus, MEASURED_POLL_INTERVAL_US)
+        steer_receive(gateway, generator, side, gateway_cpus,
+                      MEASURED_POLL_INTERVAL_US if gateway_uses_xdp else 0)
         steer_receive(generator, gateway, side, cpus, UNMEASURED_POLL_INTERVAL_US)
         steer_receive(generator, generator, f"{side}-relay", cpus, UNMEASURED_POLL_INTERVAL_US,
                       sender_device=f"{side}-out")

@@ -11,8 +11,9 @@
 namespace shardnat::config {
 namespace {
 
-constexpr std::array kReloadableKeyPrefixes = {"blocked_destinations", "key_file", "log.",
-                                               "routers", "vms"};
+constexpr std::array kReloadableKeyPrefixes = {
+    "blocked_destinations", "key_file",      "log.",         "routers", "timeouts.answered_dns",
+    "timeouts.icmp",        "timeouts.tcp_", "timeouts.udp", "vms"};
 
 absl::StatusOr<Event::Severity> ParseLogLevel(std::string_view text) {
   if (text == "info") return Event::Severity::kInfo;
@@ -53,8 +54,8 @@ NodeSettings ReadNodeSettings(TomlReader& reader) {
   return node;
 }
 
-int ReadWorkerCount(TomlReader& reader, int default_count) {
-  int worker_count = default_count;
+int ReadWorkerCount(TomlReader& reader) {
+  int worker_count = 1;
   reader.Read("workers", worker_count, MakeNumberParser(1, wire::kMaxWorkerCount));
   return worker_count;
 }

@@ -53,7 +53,7 @@ struct DeviceLocation {
 // Reads all fields but `name`, `listen` and `worker_count`, whose keys depend on the kind of node.
 NodeSettings ReadNodeSettings(TomlReader& reader);
 // Reads `workers`.
-int ReadWorkerCount(TomlReader& reader, int default_count);
+int ReadWorkerCount(TomlReader& reader);
 // Reads `listen`, which must leave a range of ports for `worker_count` workers.
 Endpoint ReadListenEndpoint(TomlReader& reader, int worker_count);
 wire::KeyRing ReadKeys(TomlReader& reader);

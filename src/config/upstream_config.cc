@@ -22,7 +22,7 @@ absl::StatusOr<UpstreamConfig> LoadUpstreamConfig(const Source& source) {
   upstream::UpstreamConfig& core = config.core;
   reader.Read(reader.Require("id"), core.id, ParseUpstreamId);
   config.node.name = fmt::format("{}{}", kNamePrefix, core.id);
-  config.node.worker_count = ReadWorkerCount(reader, 1);
+  config.node.worker_count = ReadWorkerCount(reader);
   config.node.listen = ReadListenEndpoint(reader, config.node.worker_count);
   core.routers = ReadRouters(reader);
   core.link = ReadClusterSettings(reader).link;

@@ -17,10 +17,17 @@ absl::Status Mailbox::Post(Task task) {
       return MakeError(absl::StatusCode::kResourceExhausted,
                        "the worker thread has {} tasks waiting", tasks_.size());
     }
+  }
+  PostWithoutLimit(std::move(task));
+  return absl::OkStatus();
+}
+
+void Mailbox::PostWithoutLimit(Task task) {
+  {
+    const std::lock_guard lock(mutex_);
     tasks_.push_back(std::move(task));
   }
   WakeReader();
-  return absl::OkStatus();
 }
 
 absl::Status Mailbox::Call(const Task& task, Duration timeout) {

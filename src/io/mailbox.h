@@ -23,6 +23,8 @@ class Mailbox {
 
   // Thread-safe. Fails if kMaxTaskCount tasks are waiting.
   absl::Status Post(Task task);
+  // For tasks that must not be lost, and whose number the caller bounds.
+  void PostWithoutLimit(Task task);
 
   // Runs `task` and waits for it. Fails if it has not started within `timeout`; it then never runs,
   // so it may refer to the caller's stack. Must not be called on the loop's thread.

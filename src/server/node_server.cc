@@ -77,7 +77,7 @@ absl::Status NodeServer::RunShutdown() {
   while (true) {
     RunMaintenance();
     const Duration elapsed = io::ReadClock() - start_time;
-    if (IsReadyToExit(elapsed)) return absl::OkStatus();
+    if (ContinueShutdown(elapsed)) return absl::OkStatus();
     if (elapsed >= settings_.process.shutdown_timeout) {
       return MakeError(absl::StatusCode::kDeadlineExceeded,
                        "no other node took over within process.shutdown_timeout ({})",

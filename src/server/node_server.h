@@ -47,7 +47,8 @@ class NodeServer {
   // Run() calls these three on its own thread; the first and last periodically.
   virtual void RunMaintenance() {}
   virtual absl::Status BeginShutdown() { return absl::OkStatus(); }
-  virtual bool IsReadyToExit(Duration /*shutdown_duration*/) { return true; }
+  // Returns whether the process can exit without loss.
+  virtual bool ContinueShutdown(Duration /*shutdown_duration*/) { return true; }
 
  private:
   absl::Status GetFatalError();

@@ -98,7 +98,7 @@ absl::Status RouterServer::BeginShutdown() {
   return PostToWorkers([](router::RouterWorker& core, Time) { core.BeginShutdown(); });
 }
 
-bool RouterServer::IsReadyToExit(Duration shutdown_duration) {
+bool RouterServer::ContinueShutdown(Duration shutdown_duration) {
   return shutdown_duration >= kShutdownDelay;
 }
 

@@ -27,7 +27,7 @@ class RouterServer final : public CoreServer<router::RouterWorker, config::Route
   absl::StatusOr<config::NodeSettings> ApplyConfig(const config::Source& source) override;
   void RunMaintenance() override;
   absl::Status BeginShutdown() override;
-  bool IsReadyToExit(Duration shutdown_duration) override;
+  bool ContinueShutdown(Duration shutdown_duration) override;
 
   std::optional<GatewayDevice> uplink_;
   XdpEdges xdp_edges_;

@@ -1,0 +1,130 @@
+"""The product: one router and its shards, started with the shardnat binary as an operator would."""
+
+import itertools
+import json
+import secrets
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from typing import Any
+
+from . import addresses
+from .cpus import UNMEASURED_POLL_INTERVAL_US, CpuAllocator, steer_receive
+from .generator import Generator, connect_edge, connect_wires
+from .rate_search import Rig
+from .testbed import BINARY_DIRECTORY, Namespace, Testbed, connect_namespaces, wait_until
+
+SHARDNAT = BINARY_DIRECTORY / "shardnat"
+PORT = 7000
+ROUTER_ADDRESS = addresses.GATEWAY_ADDRESSES["inside"]
+ETCD_URL = f"http://{ROUTER_ADDRESS}:2379"
+UPLINK_SETTINGS = ["uplink.device=uplink"]
+XDP_SETTINGS = ["xdp.underlay.interface=inside", "xdp.uplink.interface=outside",
+                f"xdp.underlay.gateway={addresses.NEIGHBOR_ADDRESSES['inside']}",
+                f"xdp.uplink.gateway={addresses.NEIGHBOR_ADDRESSES['outside']}"]
+
+
+@dataclass(frozen=True)
+class ClusterOptions:
+    shard_count: int = 2
+    prefix_length: int = 28
+    uses_xdp: bool = True
+    has_flow_log: bool = True
+    settings: list[str] = field(default_factory=list)  # KEY=VALUE for every node.
+
+
+def _get_shard_address(index: int) -> str:
+    return f"10.0.0.{index + 1}"
+
+
+class Cluster:
+    """Each node has its own namespace, and a veth pair to every other."""
+
+    def __init__(self, testbed: Testbed, options: ClusterOptions) -> None:
+        self._testbed = testbed
+        self._options = options
+        self.router = testbed.add_namespace("router-0")
+        self.shards = {f"shard-{index}": testbed.add_namespace(f"shard-{index}")
+                       for index in range(options.shard_count)}
+        numbered_shards = list(enumerate(self.shards.values()))
+        for index, shard in numbered_shards:
+            connect_namespaces(self.router, ROUTER_ADDRESS, shard, _get_shard_address(index),
+                               f"shard-{index}")
+        for (index, shard), (other_index, other) in itertools.combinations(numbered_shards, 2):
+            connect_namespaces(shard, _get_shard_address(index), other,
+                               _get_shard_address(other_index), f"log-{index}-{other_index}")
+
+        key_file = testbed.directory / "cluster.key"
+        key_file.touch(mode=0o600)
+        key_file.write_text(f"v1:{secrets.token_hex(32)}\n")
+        (testbed.directory / "operator.toml").write_text(
+            f"cluster_key_file = '{key_file}'\netcd.endpoints = ['{ETCD_URL}']\n" + "".join(
+                f"[[nodes]]\nid = '{name}'\nadmin = '{testbed.directory / name}.socket'\n"
+                for name in ["router-0", *self.shards]))
+        self.fabric_settings = [f"key_file={key_file}"]
+
+    def start_nodes(self, router_cpus: list[int], shard_cpus: list[list[int]],
+                    router_settings: Sequence[str] = ()) -> None:
+        """Starts one worker on each CPU, and returns once the cluster is healthy."""
+        self.fabric_settings.append(f"routers=[{{id = 'router-0', workers = {len(router_cpus)}, "
+                                    f"endpoint = '{ROUTER_ADDRESS}:{PORT}'}}]")
+        self._testbed.start_process("etcd", self.router, [
+            "etcd", "--data-dir", self._testbed.directory / "etcd",
+            "--listen-client-urls", ETCD_URL, "--advertise-client-urls", ETCD_URL])
+        self.start_node("router-0", self.router, router_cpus, router_settings)
+        prefixes = addresses.PUBLIC_PREFIX.subnets(new_prefix=self._options.prefix_length)
+        for index, (name, namespace) in enumerate(self.shards.items()):
+            settings = [f"listen={_get_shard_address(index)}:{PORT}", f"prefix={next(prefixes)}",
+                        f"workers={len(shard_cpus[index])}", f"etcd.endpoints={ETCD_URL}"]
+            if self._options.has_flow_log:
+                settings.append(f"flow_log.directory={self._testbed.directory / name}")
+            self.start_node(name, namespace, shard_cpus[index], settings)
+        wait_until(lambda: all((self._testbed.directory / f"{name}.socket").exists()
+                               for name in self.shards), "the shards to register")
+        self.run_command("shard", "add", *self.shards)
+        wait_until(lambda: bool(self.run_command("status")["healthy"]), "a healthy cluster")
+
+    def start_node(self, name: str, namespace: Namespace, cpus: list[int],
+                   settings: Sequence[str]) -> None:
+        all_settings = [f"id={name}", f"process.cpus={cpus}",
+                        f"admin.socket={self._testbed.directory / name}.socket",
+                        *self.fabric_settings, *settings, *self._options.settings]
+        self._testbed.start_process(name, namespace, [
+            SHARDNAT, name.split("-")[0], "run", "--config", "/dev/null",
+            *(f"--set={setting}" for setting in all_settings)])
+
+    def run_command(self, *arguments: object) -> Any:
+        return json.loads(self.router.run(SHARDNAT, *arguments, "--json",
+                                          "--state-dir", self._testbed.directory))
+
+
+def start_tier_rig(testbed: Testbed, options: ClusterOptions, flow_count: int,
+                   router_worker_count: int = 1, measures_shards: bool = True) -> Rig:
+    """Serves many hosts and plain IP. The shards share the router's CPUs if `measures_shards`."""
+    allocator = CpuAllocator()
+    router_cpus = allocator.take_cpus(router_worker_count)
+    cluster = Cluster(testbed, options)
+    edge = testbed.add_namespace("edge")
+    connect_wires(cluster.router, router_cpus, edge, allocator, options.uses_xdp)
+    cluster.start_nodes(
+        router_cpus,
+        [router_cpus if measures_shards else allocator.take_cpus(1) for _ in cluster.shards],
+        UPLINK_SETTINGS + (XDP_SETTINGS if options.uses_xdp else []))
+    return Rig(Generator(testbed, edge, allocator.take_cpus(2 * router_worker_count), flow_count,
+                         ["attachment=wire", *cluster.fabric_settings]), router_cpus)
+
+
+def start_shard_rig(testbed: Testbed, cluster: Cluster, flow_count: int,
+                    shard_worker_count: int = 1, lane_count: int = 4) -> Rig:
+    """Measures the CPUs that all shards share. The router has one other CPU for each lane."""
+    allocator = CpuAllocator()
+    shard_cpus = allocator.take_cpus(shard_worker_count)
+    edge = testbed.add_namespace("edge")
+    connect_edge(cluster.router, edge, "inside")
+    router_receive_cpus = allocator.take_cpus(1)
+    for device, shard in cluster.shards.items():
+        steer_receive(shard, cluster.router, device, shard_cpus[:1])
+        steer_receive(cluster.router, shard, device, router_receive_cpus,
+                      UNMEASURED_POLL_INTERVAL_US)
+    cluster.start_nodes(allocator.take_cpus(lane_count), [shard_cpus for _ in cluster.shards])
+    return Rig(Generator(testbed, edge, allocator.take_cpus(2 * lane_count), flow_count,
+                         ["attachment=sockets", *cluster.fabric_settings]), shard_cpus)

@@ -1,0 +1,112 @@
+#include "config/node_config.h"
+
+#include <gmock/gmock.h>
+
+#include "config/host_config.h"
+#include "config/router_config.h"
+#include "config/shard_config.h"
+#include "config/upstream_config.h"
+#include "os/file.h"
+#include "os/testing/temporary_directory.h"
+
+namespace shardnat::config {
+namespace {
+
+using Overrides = std::vector<std::string>;
+
+MATCHER_P(FailsWith, text, "") {
+  *result_listener << arg;
+  return !arg.ok() && arg.ToString().find(text) != std::string::npos;
+}
+
+class NodeConfigTest : public ::testing::Test {
+ protected:
+  void SetUp() override { WriteKeyFile(os::kPrivateFileMode); }
+
+  void WriteKeyFile(mode_t mode) {
+    Random random(1);
+    ASSERT_TRUE(
+        os::WriteFileAtomically(key_file_, wire::FormatKeyRing({wire::GenerateKey(random)})).ok());
+    std::filesystem::permissions(key_file_, static_cast<std::filesystem::perms>(mode));
+  }
+
+  Source MakeSource(Overrides settings, const Overrides& overrides) const {
+    settings.push_back("key_file=" + key_file_.string());
+    settings.push_back("routers=[{id = 'router-0', endpoint = '10.0.0.1:7000', workers = 2}]");
+    settings.insert(settings.end(), overrides.begin(), overrides.end());
+    return {.overrides = settings};
+  }
+  absl::StatusOr<ShardConfig> LoadShard(const Overrides& overrides = {}) const {
+    return LoadShardConfig(MakeSource({"id=shard-1", "listen=10.0.0.2:7000", "prefix=198.18.0.0/28",
+                                       "etcd.endpoints=http://127.0.0.1:2379"},
+                                      overrides));
+  }
+  absl::StatusOr<RouterConfig> LoadRouter(const Overrides& overrides = {}) const {
+    return LoadRouterConfig(MakeSource({"id=router-0"}, overrides));
+  }
+  absl::StatusOr<HostConfig> LoadHost(const Overrides& overrides = {}) const {
+    return LoadHostConfig(MakeSource({"id=host-0"}, overrides));
+  }
+
+  os::TemporaryDirectory directory_;
+  std::filesystem::path key_file_ = directory_.GetPath() / "cluster.key";
+};
+
+TEST_F(NodeConfigTest, EveryKindAcceptsAShortLeaseAndQuarantine) {
+  const Overrides overrides = {"failover.lease=1s", "timeouts.port_quarantine=2s",
+                               "timeouts.udp=3s"};
+  EXPECT_EQ(LoadShard(overrides).value().core.slice.nat.timeouts.udp, 3s);
+  EXPECT_EQ(LoadRouter(overrides).value().core.fence_grace, 100ms);
+  EXPECT_EQ(LoadHost(overrides).value().core.link.host_heartbeat.GetTimeout(), 300ms);
+  const Source upstream =
+      MakeSource({"id=upstream-0", "device=tun0", "destinations=0.0.0.0/0"}, overrides);
+  EXPECT_EQ(LoadUpstreamConfig(upstream).value().core.link.max_packet_age, 400ms);
+}
+
+TEST_F(NodeConfigTest, RefusesAQuarantineThatADeposedOwnerCanOutlast) {
+  EXPECT_THAT(LoadShard({"timeouts.port_quarantine=10s"}).status(), FailsWith("failover.lease"));
+  EXPECT_THAT(LoadShard({"failover.lease=20s"}).status(), FailsWith("timeouts.port_quarantine"));
+  EXPECT_THAT(LoadRouter({"failover.max_packet_age=3s"}).status(), FailsWith("bound twice"));
+}
+
+TEST_F(NodeConfigTest, RefusesAKeyFileThatOthersCanRead) {
+  WriteKeyFile(os::kPublicFileMode);
+  EXPECT_THAT(LoadShard().status(), FailsWith("key_file"));
+}
+
+TEST_F(NodeConfigTest, RefusesUnusableShardAddresses) {
+  EXPECT_THAT(LoadShard({"listen=0.0.0.0:7000"}).status(), FailsWith("specific address"));
+  EXPECT_THAT(LoadShard({"listen=10.0.0.2:65530", "workers=4"}).status(), FailsWith("65537"));
+  EXPECT_THAT(LoadShard({"prefix=198.18.0.0/16"}).status(), FailsWith("too large"));
+}
+
+TEST_F(NodeConfigTest, RefusesIncompleteXdpSettings) {
+  EXPECT_THAT(LoadRouter({"xdp.underlay.interface=eth0"}).status(),
+              FailsWith("xdp.underlay.gateway"));
+  EXPECT_THAT(LoadRouter({"xdp.uplink.interface=eth0", "xdp.uplink.gateway=10.0.0.9"}).status(),
+              FailsWith("uplink.device"));
+}
+
+TEST_F(NodeConfigTest, ReloadRefusesKeysThatNeedARestart) {
+  const NodeSettings shard = LoadShard().value().node;
+  EXPECT_TRUE(
+      ValidateReload(shard, LoadShard({"timeouts.udp=5s", "routers[0].workers=1"}).value().node)
+          .ok());
+  EXPECT_THAT(ValidateReload(shard, LoadShard({"failover.lease=5s"}).value().node),
+              FailsWith("failover.lease"));
+  EXPECT_THAT(ValidateReload(LoadShard({"workers=2"}).value().node, shard), FailsWith("workers"));
+  EXPECT_THAT(
+      ValidateReload(LoadRouter().value().node, LoadRouter({"routers[0].workers=1"}).value().node),
+      FailsWith("router-0"));
+}
+
+TEST(ValidateVmsTest, RefusesForeignAndConflictingVms) {
+  const VmConfig first = {{.vm = VmId{1}}, {"tun0"}};
+  const VmConfig second = {{.vm = VmId{2}}, {"tun0"}};
+  EXPECT_THAT(ValidateVms(HostId{1}, {first}), FailsWith("is for host-0"));
+  EXPECT_THAT(ValidateVms(HostId{0}, {first, first}), FailsWith("listed twice"));
+  EXPECT_THAT(ValidateVms(HostId{0}, {first, second}), FailsWith("both use device tun0"));
+}
+
+}  // namespace
+}  // namespace shardnat::config

@@ -1,0 +1,66 @@
+#include "config/shard_config.h"
+
+#include "config/cluster_settings.h"
+#include "config/etcd_settings.h"
+#include "packet/special_address.h"
+
+namespace shardnat::config {
+namespace {
+
+// The default four slices of such a prefix are each as large as a session table can be.
+constexpr int kMinPrefixLength = nat::kMinSlicePrefixLength - 2;
+
+absl::StatusOr<Ipv4Prefix> ParsePublicPrefix(std::string_view text) {
+  ASSIGN_OR_RETURN(const Ipv4Prefix prefix, ParseIpv4Prefix(text));
+  if (prefix.length < kMinPrefixLength) {
+    return MakeInvalidArgument("{} is too large; expected a /{} to a /32", text, kMinPrefixLength);
+  }
+  if (packet::IsSpecialPurposeAddress(prefix.base)) {
+    return MakeInvalidArgument("{} is a special-purpose range that cannot be routed", text);
+  }
+  return prefix;
+}
+
+flowlog::Settings ReadFlowLogSettings(TomlReader& reader) {
+  flowlog::Settings settings;
+  reader.Read("flow_log.directory", settings.directory);
+  reader.Read("flow_log.max_size_mib", settings.max_size_mib);
+  reader.Read("flow_log.log_destinations", settings.log_destinations);
+  reader.Read("flow_log.ipfix_collector", settings.ipfix_collector, ParseEndpoint);
+  return settings;
+}
+
+}  // namespace
+
+absl::StatusOr<ShardConfig> LoadShardConfig(const Source& source) {
+  ASSIGN_OR_RETURN(TomlReader reader, TomlReader::Load(source));
+  ShardConfig config = {.node = ReadNodeSettings(reader)};
+  shard::ShardConfig& core = config.core;
+  reader.Read(reader.Require("id"), core.id, ParseShardId);
+  config.node.name = ToString(core.id);
+  config.node.worker_count = core.worker_count = ReadWorkerCount(reader);
+  reader.Require("listen");
+  config.node.listen = ReadListenEndpoint(reader, core.worker_count);
+  reader.Read(reader.Require("prefix"), config.prefix, ParsePublicPrefix);
+  reader.Read("failure_domain", config.failure_domain);
+  reader.Read("hold_queue_bytes", core.hold_queue_bytes);
+  core.routers = ReadRouters(reader);
+  const ClusterSettings cluster = ReadClusterSettings(reader);
+  core.link = cluster.link;
+  core.replication = cluster.replication;
+  core.slice.nat = cluster.nat;
+  config.etcd = ReadEtcdSettings(reader);
+  config.flow_log = ReadFlowLogSettings(reader);
+  core.cluster_keys = ReadKeys(reader);
+  RETURN_IF_ERROR(reader.Finish());
+  if (config.node.listen.address == Ipv4Address() || config.node.listen.port == 0) {
+    return MakeInvalidArgument(
+        "listen: other shards connect to it, so {} needs a specific address and port",
+        ToString(config.node.listen));
+  }
+  RETURN_IF_ERROR(shard::ValidateShardConfig(core));
+  RETURN_IF_ERROR(flowlog::ValidateSettings(config.flow_log));
+  return config;
+}
+
+}  // namespace shardnat::config

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <string>
+
+#include "config/node_config.h"
+#include "etcd/client.h"
+#include "flowlog/settings.h"
+#include "shard/shard_config.h"
+
+namespace shardnat::config {
+
+struct ShardConfig {
+  NodeSettings node;
+  shard::ShardConfig core;
+  Ipv4Prefix prefix;
+  std::string failure_domain;
+  etcd::ClientConfig etcd;
+  flowlog::Settings flow_log;
+};
+
+// Reads and validates the configuration and the key file. Has no side effects.
+absl::StatusOr<ShardConfig> LoadShardConfig(const Source& source);
+
+}  // namespace shardnat::config

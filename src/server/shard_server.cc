@@ -1,0 +1,139 @@
+#include "server/shard_server.h"
+
+#include "io/clock.h"
+#include "server/signals.h"
+#include "store/actions.h"
+
+namespace shardnat::server {
+namespace {
+
+constexpr Duration kStoreTimeout = 3s;
+constexpr Duration kRegistrationRetryDelay = 200ms;
+
+store::ShardRegistration MakeRegistration(const config::ShardConfig& config) {
+  store::ShardRegistration registration = {
+      .id = config.core.id,
+      .incarnation =
+          static_cast<Incarnation>(std::chrono::system_clock::now().time_since_epoch() / 1us),
+      .endpoint = config.node.listen,
+      .worker_count = config.node.worker_count,
+      .prefix = config.prefix,
+      .failure_domain = config.failure_domain,
+      .process_id = static_cast<uint32_t>(getpid())};
+  if (std::optional<Endpoint> admin = config.node.admin.listen) {
+    if (admin->address == Ipv4Address()) admin->address = config.node.listen.address;
+    registration.admin_address = ToString(*admin);
+  }
+  return registration;
+}
+
+bool IsPermanent(const absl::Status& status) {
+  return absl::IsFailedPrecondition(status) || absl::IsInvalidArgument(status) ||
+         absl::IsNotFound(status);
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<ShardServer>> ShardServer::Start(const config::Source& source) {
+  ASSIGN_OR_RETURN(const config::ShardConfig config, config::LoadShardConfig(source));
+  std::unique_ptr<ShardServer> server(new ShardServer(source, config));
+  RETURN_IF_ERROR(server->StartWorkers());
+  return server;
+}
+
+absl::Status ShardServer::StartWorkers() {
+  const config::ShardConfig& config = GetConfig();
+  // Binding comes first: a second copy of a running shard must fail before it deposes the first.
+  for (int index = 0; index < config.node.worker_count; ++index) {
+    RETURN_IF_ERROR(AddWorker(kSocketsPerWorker).status());
+  }
+  ASSIGN_OR_RETURN(flow_log_, flowlog::FlowLog::Start(config.flow_log, config.core.id,
+                                                      GetWorkerCount(), GetEventSink()));
+  ASSIGN_OR_RETURN(etcd_, etcd::Client::Create(config.etcd));
+  ASSIGN_OR_RETURN(const store::ClusterStatePointer state, RegisterIncarnation());
+  for (int index = 0; index < GetWorkerCount(); ++index)
+    RETURN_IF_ERROR(StartShardWorker(index, state));
+  etcd_->StartWatch([this](const store::ClusterStatePointer& new_state) {
+    for (StoreBridge& bridge : bridges_) bridge.PublishState(new_state);
+  });
+  return absl::OkStatus();
+}
+
+absl::StatusOr<store::ClusterStatePointer> ShardServer::RegisterIncarnation() {
+  store::ShardRegistration registration = MakeRegistration(GetConfig());
+  const auto plan_registration = [&](const store::ClusterState& state) {
+    return store::PlanRegistration(state, registration);
+  };
+  while (true) {
+    absl::StatusOr<store::ClusterStatePointer> state =
+        etcd_->ApplyChange(plan_registration, kStoreTimeout);
+    incarnation_ = registration.incarnation;
+    if (state.ok() || IsPermanent(state.status())) return state;
+    GetEventSink().ReportEvent(
+        {Event::Severity::kWarning, "waiting_for_etcd", std::string(state.status().message())});
+    if (WaitForSignal(kRegistrationRetryDelay) == Signal::kTerminate) return state;
+  }
+}
+
+absl::Status ShardServer::StartShardWorker(int index, const store::ClusterStatePointer& state) {
+  const StoreBridge::Handler handler = {
+      [this, index](Time now, store::ClusterStatePointer new_state) {
+        GetCore(index).HandleClusterState(now, std::move(new_state));
+      },
+      [this, index](Time now, store::RequestId id, const store::TransactionResult& result) {
+        GetCore(index).HandleStoreResult(now, id, result);
+      }};
+  Worker& worker = GetWorker(index);
+  StoreBridge& bridge = bridges_.emplace_back(*etcd_, worker.GetMailbox(), handler);
+  auto core = std::make_unique<shard::ShardWorker>(
+      GetConfig().core, incarnation_, index, Random::CreateFromEntropy(),
+      shard::WorkerServices{worker.GetSender(), bridge, GetEventSink(), flow_log_->GetSink(index)});
+  core->HandleClusterState(io::ReadClock(), state);
+  return StartWorker(index, std::move(core));
+}
+
+absl::StatusOr<config::NodeSettings> ShardServer::ApplyConfig(const config::Source& source) {
+  ASSIGN_OR_RETURN(const config::ShardConfig config, config::LoadShardConfig(source));
+  RETURN_IF_ERROR(config::ValidateReload(GetConfig().node, config.node));
+  RETURN_IF_ERROR(
+      PostToWorkers([config](shard::ShardWorker& core, Time) { core.Reload(config.core); }));
+  return config.node;
+}
+
+bool ShardServer::ContinueShutdown(Duration /*shutdown_duration*/) {
+  if (!HasSlices()) return true;
+  if (is_evacuating_) return false;
+  const absl::Status status = RequestEvacuation();
+  is_evacuating_ = status.ok();
+  if (!status.ok()) {
+    GetEventSink().ReportEvent(
+        {Event::Severity::kWarning, "cannot_evacuate", std::string(status.message())});
+  }
+  // Without etcd no buddy could take over, so the shard keeps serving and tries again.
+  return IsPermanent(status);
+}
+
+bool ShardServer::HasSlices() {
+  for (int index = 0; index < GetWorkerCount(); ++index) {
+    bool is_empty = false;
+    const absl::Status status = RunOnWorker(
+        index, [&](shard::ShardWorker& core, Time) { is_empty = core.GetSlices().empty(); });
+    if (!status.ok() || !is_empty) return true;
+  }
+  return false;
+}
+
+absl::Status ShardServer::RequestEvacuation() {
+  const ShardId id = GetConfig().core.id;
+  const auto plan_evacuation =
+      [&](const store::ClusterState& state) -> absl::StatusOr<store::Transaction> {
+    const store::ShardRegistration* registration = state.registrations.Find(id);
+    if (registration != nullptr && registration->incarnation > incarnation_) {
+      return MakeFailedPrecondition("a newer process has registered as {}", ToString(id));
+    }
+    return store::PlanEvacuation(state, id);
+  };
+  return etcd_->ApplyChange(plan_evacuation, kStoreTimeout).status();
+}
+
+}  // namespace shardnat::server

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "config/shard_config.h"
+#include "flowlog/flow_log.h"
+#include "server/node_server.h"
+#include "server/store_bridge.h"
+#include "shard/shard_worker.h"
+
+namespace shardnat::server {
+
+// Runs a shard. A graceful shutdown evacuates it first.
+class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardConfig> {
+ public:
+  // Blocks until etcd has registered the new incarnation, or until SIGTERM.
+  static absl::StatusOr<std::unique_ptr<ShardServer>> Start(const config::Source& source);
+  ~ShardServer() override { StopWorkers(); }
+
+  Incarnation GetIncarnation() const { return incarnation_; }
+  const flowlog::FlowLog& GetFlowLog() const { return *flow_log_; }
+
+ private:
+  using CoreServer::CoreServer;
+
+  absl::Status StartWorkers();
+  absl::StatusOr<store::ClusterStatePointer> RegisterIncarnation();
+  absl::Status StartShardWorker(int index, const store::ClusterStatePointer& state);
+  absl::StatusOr<config::NodeSettings> ApplyConfig(const config::Source& source) override;
+  bool ContinueShutdown(Duration shutdown_duration) override;
+  bool HasSlices();
+  absl::Status RequestEvacuation();
+
+  std::unique_ptr<flowlog::FlowLog> flow_log_;
+  std::deque<StoreBridge> bridges_;
+  std::unique_ptr<etcd::Client> etcd_;  // After `bridges_`, which its callbacks use.
+  Incarnation incarnation_ = 0;
+  bool is_evacuating_ = false;
+};
+
+}  // namespace shardnat::server
