@@ -42,6 +42,7 @@ class Link {
   bool IsPeerOverloaded() const { return HasPeerFlag(BundleHeader::kOverloaded); }
   // The approximate size of the frames retained for replay.
   size_t GetUnacknowledgedByteCount() const { return replay_ring_.GetByteCount(); }
+  LinkStatus GetStatus() const;
 
   // Starts loading the members that sending and receiving use: those before `replay_ring_`.
   void PrefetchState() const {
@@ -87,7 +88,6 @@ class Link {
 
   // Sending, in link_send.cc.
   bool OpenBundle(size_t frame_size);
-  uint8_t* StartNextSegment();
   MutableBytes DropFrame(size_t body_size);
   void SealBundle();
   uint8_t GetLocalFlags() const;
@@ -118,7 +118,6 @@ class Link {
   void UpdateState();
   void ReportStateChange();
   void ReplayUnacknowledgedFrames();
-  LinkStatus GetStatus() const;
   void PrefetchKey() const {
     if (const LinkKey* key = keys_.GetCurrent())
       PrefetchRange(key, offsetof(LinkKey, remote.sender));
@@ -132,8 +131,7 @@ class Link {
   Endpoint endpoint_;
 
   // The train that is being built: sealed and padded bundles, then at most one open bundle.
-  BufferPool::Buffer train_;
-  BufferPool* train_pool_ = nullptr;
+  std::unique_ptr<TrainBuffer> train_;
   uint8_t* open_bundle_ = nullptr;
   uint8_t* cursor_ = nullptr;
   size_t bundle_capacity_ = 0;  // The bytes that remain for frames; 0 if no bundle is open.

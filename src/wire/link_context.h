@@ -1,13 +1,13 @@
 #pragma once
 
+#include <array>
+#include <memory>
 #include <vector>
 
 #include "base/counters.h"
 #include "base/node_core.h"
 #include "base/random.h"
 #include "wire/ack_tracker.h"
-#include "wire/buffer_pool.h"
-#include "wire/frame.h"
 #include "wire/keys.h"
 #include "wire/link_settings.h"
 #include "wire/link_status.h"
@@ -24,6 +24,8 @@ struct LinkSetConfig {
   KeyRing keys;                 // Node keys if IsEdge(self.kind), otherwise cluster keys.
   LinkSettings settings;
 };
+
+using TrainBuffer = std::array<uint8_t, DatagramTrain::kMaxByteCount>;
 
 // The state that a LinkSet shares with its links.
 struct LinkContext {
@@ -50,10 +52,7 @@ struct LinkContext {
   Counters<LinkCounter> counters{};
   Counters<LinkDrop> drops{};
   std::vector<Link*> links_to_flush{};
-  // A link takes a train buffer only for its second bundle, so that single bundles for many hosts
-  // occupy few pages.
-  BufferPool bundle_buffers{config.settings.underlay_mtu - kUnderlayHeaderSize};
-  BufferPool train_buffers{DatagramTrain::kMaxByteCount};
+  std::vector<std::unique_ptr<TrainBuffer>> free_buffers{};
   std::vector<uint8_t> dropped_frame{};  // What Link::AppendFrame() returns for a dropped frame.
 };
 

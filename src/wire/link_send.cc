@@ -3,42 +3,45 @@
 #include "wire/link.h"
 
 namespace shardnat::wire {
+namespace {
+
+size_t GetSegmentSize(const LinkContext& context) {
+  return context.config.settings.underlay_mtu - kUnderlayHeaderSize;
+}
+
+std::unique_ptr<TrainBuffer> AcquireBuffer(LinkContext& context) {
+  if (context.free_buffers.empty()) return std::make_unique_for_overwrite<TrainBuffer>();
+  std::unique_ptr<TrainBuffer> buffer = std::move(context.free_buffers.back());
+  context.free_buffers.pop_back();
+  return buffer;
+}
+
+}  // namespace
 
 bool Link::OpenBundle(size_t frame_size) {
-  const size_t capacity = context_.bundle_buffers.GetBufferSize() - kDatagramOverhead;
-  if (keys_.GetCurrent() == nullptr || frame_size > capacity) return false;
+  const size_t segment_size = GetSegmentSize(context_);
+  if (keys_.GetCurrent() == nullptr || frame_size > segment_size - kDatagramOverhead) return false;
+  size_t offset = 0;
   if (train_ == nullptr) {
-    train_pool_ = &context_.bundle_buffers;
-    train_ = train_pool_->AcquireBuffer();
-    open_bundle_ = train_.get();
+    train_ = AcquireBuffer(context_);
     context_.links_to_flush.push_back(this);
     PrefetchKey();
   } else {
     SealBundle();
-    open_bundle_ = StartNextSegment();
+    offset = (cursor_ - train_->data() + segment_size - 1) / segment_size * segment_size;
+    if (offset + segment_size <= train_->size()) {
+      // The buffer has held other tenants' packets, so the padding must be overwritten.
+      std::fill(cursor_, train_->data() + offset, 0);
+    } else {
+      const DatagramTrain full_train = GetTrain();
+      context_.sender.Send({&full_train, 1});
+      offset = 0;
+    }
   }
+  open_bundle_ = train_->data() + offset;
   cursor_ = open_bundle_ + sizeof(BundleHeader);
-  bundle_capacity_ = capacity;
+  bundle_capacity_ = segment_size - kDatagramOverhead;
   return true;
-}
-
-uint8_t* Link::StartNextSegment() {
-  const size_t segment_size = context_.bundle_buffers.GetBufferSize();
-  const size_t used_size = cursor_ - train_.get();
-  const size_t padded_size = (used_size + segment_size - 1) / segment_size * segment_size;
-  if (padded_size + segment_size > DatagramTrain::kMaxByteCount) {
-    const DatagramTrain full_train = GetTrain();
-    context_.sender.Send({&full_train, 1});
-    return train_.get();
-  }
-  if (train_pool_ != &context_.train_buffers) {
-    BufferPool::Buffer larger = context_.train_buffers.AcquireBuffer();
-    std::copy_n(train_.get(), used_size, larger.get());
-    train_pool_->ReleaseBuffer(std::exchange(train_, std::move(larger)));
-    train_pool_ = &context_.train_buffers;
-  }
-  // The buffer has held other tenants' packets, so the padding must be overwritten.
-  return std::fill_n(train_.get() + used_size, padded_size - used_size, 0);
 }
 
 MutableBytes Link::DropFrame(size_t body_size) {
@@ -87,15 +90,15 @@ void Link::QueueHeartbeat() {
 }
 
 DatagramTrain Link::GetTrain() const {
-  const Bytes bytes(train_.get(), cursor_);
-  const size_t segment_size = std::min(bytes.size(), context_.bundle_buffers.GetBufferSize());
+  const Bytes bytes(train_->data(), cursor_);
+  const size_t segment_size = std::min(bytes.size(), GetSegmentSize(context_));
   return {endpoint_, socket_, static_cast<uint16_t>(segment_size), bytes};
 }
 
 DatagramTrain Link::FinishTrain() {
   SealBundle();
   const DatagramTrain train = GetTrain();
-  train_pool_->ReleaseBuffer(std::move(train_));
+  context_.free_buffers.push_back(std::move(train_));
   return train;
 }
 
