@@ -38,9 +38,9 @@ void BuddySelector::ListCandidates() {
   const store::ClusterState& state = context_.environment.GetClusterState();
   registrations_ = state.registrations;
   intents_ = state.intents;
-  is_spread_ = context_.settings.spread_buddies;
-  candidates_ = ListBuddyCandidates(state, context_.self.shard,
-                                    is_spread_ ? GetIndexInNativeShard(state, record_) : 0);
+  const size_t rotation =
+      context_.settings.spread_buddies ? GetIndexInNativeShard(state, record_) : 0;
+  candidates_ = ListBuddyCandidates(state, context_.self.shard, rotation);
   native_replica_.reset();
   for (const Candidate& candidate : candidates_) {
     if (candidate.replica.shard == record_.native_shard &&
@@ -74,7 +74,6 @@ std::optional<store::ReplicaId> BuddySelector::FindFailbackTarget(Time now) {
 }
 
 std::optional<store::ReplicaId> BuddySelector::FindBetterBuddy(Time now) {
-  if (is_spread_ != context_.settings.spread_buddies) ListCandidates();
   if (native_replica_ == record_.buddy) return std::nullopt;
   for (size_t rank = 0; rank < std::min(candidates_.size(), kMaxWatchedCandidateCount); ++rank) {
     const auto& [replica, eligibility] = candidates_[rank];

@@ -48,7 +48,6 @@ class BuddySelector {
   // The inputs from which the two members above were computed.
   store::RecordTable<store::ShardRegistration> registrations_;
   store::RecordTable<store::ShardIntent> intents_;
-  bool is_spread_ = false;
 };
 
 }  // namespace shardnat::replication

@@ -67,11 +67,10 @@ enum class Counter : uint8_t {
 
 std::string_view GetName(Counter counter);
 
-// Shared by the replicas of one worker, which it must outlive. The worker may change `settings`
-// between calls.
+// Shared by the replicas of one worker, which it must outlive.
 struct Context {
   store::ReplicaId self;
-  Settings settings;
+  const Settings settings;
   Environment& environment;
   store::StoreClient& store;
   EventSink& events;

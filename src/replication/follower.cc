@@ -45,8 +45,9 @@ void Follower::HandleOffer(Time now, store::ReplicaId sender, const Offer& offer
 
 void Follower::HandleResignation(store::ReplicaId sender, const Resignation& resignation) {
   const store::SliceRecord& record = records_.record();
-  if (resignation.record.epoch == record.epoch && sender == record.buddy)
+  if (resignation.record.epoch == record.epoch && sender == record.buddy) {
     resignation_ = resignation;
+  }
 }
 
 void Follower::HandleSegment(Time now, store::ReplicaId sender, const Segment& segment) {

@@ -13,6 +13,13 @@ bool IsNewer(const store::SliceRecord& left, const store::SliceRecord& right) {
   return std::tie(left.epoch, left.generation) > std::tie(right.epoch, right.generation);
 }
 
+store::SliceRecord MakeSwappedRecord(store::SliceRecord record) {
+  ++record.generation;
+  ++record.epoch;
+  std::swap(record.owner, record.buddy.value());
+  return record;
+}
+
 RecordClient::RecordClient(Context& context, const store::SliceRecord& record) : context_(context) {
   Adopt(record);
   HandleClusterChange();
@@ -98,12 +105,7 @@ bool RecordClient::CanWrite(Time now) const {
   return !needs_repair_ && now >= GetNextSubmitTime(write_);
 }
 
-void RecordClient::SubmitSwap(Time now) {
-  store::SliceRecord next = record_;
-  ++next.epoch;
-  std::swap(next.owner, next.buddy.value());
-  SubmitSuccessor(now, next);
-}
+void RecordClient::SubmitSwap(Time now) { SubmitSuccessor(now, MakeSwappedRecord(record_)); }
 
 void RecordClient::SubmitReplaceBuddy(Time now, store::ReplicaId buddy) {
   store::SliceRecord next = record_;

@@ -9,6 +9,9 @@ namespace shardnat::replication {
 // Whether `left` is a later record than `right` of the same slice, even across a store's restore.
 bool IsNewer(const store::SliceRecord& left, const store::SliceRecord& right);
 
+// Returns the record that follows `record`, which must have a buddy, in a takeover or handoff.
+store::SliceRecord MakeSwappedRecord(store::SliceRecord record);
+
 // A replica's access to its slice record: keeps the newest known record, changes it by
 // compare-and-swap, and writes it back to a store that has lost it. At most one read and one write
 // are outstanding.

@@ -108,8 +108,9 @@ Disposition Replica::GetDisposition(Time now) const {
 }
 
 Route Replica::GetRoute(Time now) const {
-  if (owner_)
+  if (owner_) {
     return owner_->CanAnnounce(now) ? Route{Route::Kind::kOwner, owner_->epoch()} : Route{};
+  }
   if (GetRole() == Role::kBuddy) return {Route::Kind::kBackup, GetRecord().epoch};
   return follower_->IsResetPending() ? Route{Route::Kind::kObserver, GetRecord().epoch} : Route{};
 }

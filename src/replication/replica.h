@@ -14,7 +14,7 @@ namespace shardnat::replication {
 
 // What the worker does with a frame that is addressed to the slice.
 enum class Disposition : uint8_t {
-  kTranslate,  // This replica is the owner and has a lease. Only then may the state emit packets.
+  kTranslate,  // This replica is the owner and has a lease.
   kHold,       // Queue it until the disposition changes.
   // Pass it to GetRecord().owner.shard. A frame that was itself relayed is held instead: during a
   // handoff each replica can briefly believe that the other is the owner.
@@ -67,6 +67,8 @@ class Replica {
   Time Poll(Time now);
 
   Disposition GetDisposition(Time now) const;
+  // Whether the state may emit packets. Also true while a handoff commits the last records.
+  bool HasLease(Time now) const { return owner_ && owner_->HasLease(now); }
   Route GetRoute(Time now) const;
   Role GetRole() const;
   // The newest record that this replica knows, from the store or from a peer.

@@ -14,7 +14,7 @@ void FabricOutput::SendToRouter(wire::RouterWorkerId preferred, const Header& he
   }
 }
 
-bool FabricOutput::HasLease(Time now) const { return replica_.GetStatus(now).has_lease; }
+bool FabricOutput::HasLease(Time now) const { return replica_.HasLease(now); }
 
 void FabricOutput::SendEgress(const wire::EgressHeader& header, wire::RouterWorkerId ingress,
                               Bytes packet) {

@@ -130,8 +130,9 @@ Time HostedSlice::Poll(InputState input_state) {
     return std::pair(replica_.GetRole(), replica_.GetDisposition(now));
   };
   const auto [role, disposition] = get_duties();
-  if (disposition != Disposition::kHold && role >= replication::Role::kBuddy)
+  if (disposition != Disposition::kHold && role >= replication::Role::kBuddy) {
     slice_.ReportSynchronized(now);
+  }
 
   // The replica comes last, so that it sends the records of this iteration.
   const Time deadline =

@@ -61,8 +61,9 @@ void ShardWorker::OnLinkChange(Time /*now*/, wire::Link& link) {
 }
 
 void ShardWorker::OnUnacknowledgedFrame(Time /*now*/, const wire::Frame& frame) {
-  if (HostedSlice* slice = FindDestination(wire::GetDestinationSlice(frame)))
+  if (HostedSlice* slice = FindDestination(wire::GetDestinationSlice(frame))) {
     slice->HoldFrame(frame);
+  }
 }
 
 HostedSlice* ShardWorker::FindDestination(SliceId id) {
@@ -80,8 +81,9 @@ void ShardWorker::HandleClusterState(Time now, store::ClusterStatePointer state)
   DistributeClusterChange();
   if (!have_slices_changed) return;
   for (const auto& [id, stored_record] : context_.cluster_state->slices) {
-    if (!replication::NeedsReplica(stored_record, context_.config.id) || slices_.contains(id))
+    if (!replication::NeedsReplica(stored_record, context_.config.id) || slices_.contains(id)) {
       continue;
+    }
     if (const store::SliceRecord* record = FindNewestRecord(id)) AddSlice(*record);
   }
 }
@@ -125,8 +127,9 @@ void ShardWorker::Reload(const ShardConfig& config) {
   context_.links.SetKeys(config.cluster_keys);
   context_.announcer.SetRouters(config.routers);
   context_.config.slice.nat.timeouts = config.slice.nat.timeouts;
-  for (const auto& [id, slice] : slices_)
+  for (const auto& [id, slice] : slices_) {
     slice->slice().SetDefaultTimeouts(config.slice.nat.timeouts);
+  }
 }
 
 Time ShardWorker::Poll(Time now, InputState input_state) {

@@ -1,7 +1,5 @@
 #include "shard/worker_context.h"
 
-#include <algorithm>
-
 namespace shardnat::shard {
 
 WorkerContext::WorkerContext(const ShardConfig& shard_config, Incarnation incarnation,
@@ -23,8 +21,9 @@ wire::Link* WorkerContext::UsePeerLink(SliceId slice, ShardId shard) {
 }
 
 void WorkerContext::SendToPeer(SliceId slice, ShardId shard, Bytes message) {
-  if (wire::Link* link = UsePeerLink(slice, shard))
+  if (wire::Link* link = UsePeerLink(slice, shard)) {
     link->SendMessage(wire::FrameType::kReplication, message);
+  }
 }
 
 replication::PeerLink WorkerContext::GetPeerLink(SliceId slice, ShardId shard) {
@@ -33,10 +32,7 @@ replication::PeerLink WorkerContext::GetPeerLink(SliceId slice, ShardId shard) {
   return {.is_up = link->IsUp(),
           .is_degraded = link->IsDegraded(),
           .has_version_mismatch =
-              !link->IsUp() && std::ranges::find(static_cast<const std::vector<wire::LinkStatus>&>(
-                                                     links.GetStatus().links),
-                                                 link->GetPeer(), &wire::LinkStatus::peer)
-                                       ->state == wire::LinkState::kVersionMismatch,
+              !link->IsUp() && link->GetStatus().state == wire::LinkState::kVersionMismatch,
           .incarnation = link->GetPeerIncarnation()};
 }
 

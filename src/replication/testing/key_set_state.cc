@@ -69,8 +69,9 @@ void KeySetState::StopOwning(Time /*now*/) {
 
 absl::Status KeySetState::ApplyRecord(Time /*now*/, Bytes record) {
   SHARDNAT_CHECK(log_ == nullptr && record.size() == kEntrySize);
-  if (std::exchange(rejects_next_record_, false))
+  if (std::exchange(rejects_next_record_, false)) {
     return absl::DataLossError("rejected by the test");
+  }
   // A second delivery of a record would be a fault of the stream.
   SHARDNAT_CHECK((IsStaging() ? *staging_keys_ : keys_).insert(Load64(record.data())).second);
   return absl::OkStatus();

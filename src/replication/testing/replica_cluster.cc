@@ -86,8 +86,9 @@ class ReplicaCluster::Process final : public Environment, public store::StoreCli
     }
     while (!inbox_.empty() && inbox_.begin()->first <= now) {
       const Envelope envelope = std::move(inbox_.extract(inbox_.begin()).mapped());
-      if (const store::SliceRecord* record = cluster_state_->slices.Find(kSlice))
+      if (const store::SliceRecord* record = cluster_state_->slices.Find(kSlice)) {
         CreateReplica(now, *record);
+      }
       if (replica) replica->HandlePeerMessage(now, envelope.sender, envelope.bytes);
     }
     if (!replica) return;
@@ -236,8 +237,9 @@ Protection ReplicaCluster::GetProtection(int shard) const {
 
 uint64_t ReplicaCluster::GetCount(Counter counter) const {
   uint64_t count = 0;
-  for (const auto& process : processes_)
+  for (const auto& process : processes_) {
     count += process ? process->context.counters.Get(counter) : 0;
+  }
   return count;
 }
 
@@ -246,13 +248,7 @@ store::SliceRecord ReplicaCluster::GetStoredRecord() const {
   return entry.revision == 0 ? store::SliceRecord{} : store::DecodeSliceRecord(entry).value();
 }
 
-void ReplicaCluster::ApplySwap() {
-  store::SliceRecord record = GetStoredRecord();
-  ++record.generation;
-  ++record.epoch;
-  std::swap(record.owner, record.buddy.value());
-  WriteRecord(record);
-}
+void ReplicaCluster::ApplySwap() { WriteRecord(MakeSwappedRecord(GetStoredRecord())); }
 
 void ReplicaCluster::WriteRecord(const store::SliceRecord& record) {
   store_.Execute({.writes = {store::EncodeRecord(record)}});
