@@ -34,8 +34,10 @@ Context GetContext(const CLI::App& command) {
   }
   if (context.state_directory.empty()) {
     const char* value = std::getenv("SHARDNAT_STATE_DIR");
-    context.state_directory = value != nullptr && *value != '\0' ? value : kDefaultStateDirectory;
+    if (value != nullptr) context.state_directory = value;
   }
+  context.is_state_directory_explicit = !context.state_directory.empty();
+  if (!context.is_state_directory_explicit) context.state_directory = kDefaultStateDirectory;
   return context;
 }
 

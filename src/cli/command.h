@@ -14,8 +14,9 @@ namespace shardnat::cli {
 
 // The options that every command accepts.
 struct Context {
-  std::filesystem::path state_directory;  // --state-dir, SHARDNAT_STATE_DIR or the default.
-  bool is_json = false;                   // --json
+  std::filesystem::path state_directory;     // --state-dir, SHARDNAT_STATE_DIR or the default.
+  bool is_state_directory_explicit = false;  // False if it is the default.
+  bool is_json = false;                      // --json
 
   // Prints `json` with --json, and otherwise `text`, each followed by a newline.
   void PrintResult(const nlohmann::json& json, std::string_view text) const;

@@ -103,7 +103,9 @@ NodeReplies OperatorClient::CallNodes(std::span<const std::string> names,
       names.size(), absl::NotFoundError("no admin address in operator.toml or etcd"));
   const auto call_node = [&](size_t index) {
     if (is_known(names[index])) {
-      results[index] = admin::SendRequest(addresses.at(names[index]), config_.admin_token, request);
+      const std::string& token =
+          ParseHostId(names[index]).ok() ? config_.host_admin_token : config_.admin_token;
+      results[index] = admin::SendRequest(addresses.at(names[index]), token, request);
     }
     return absl::OkStatus();
   };

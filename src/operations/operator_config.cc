@@ -5,6 +5,17 @@
 #include "config/toml_reader.h"
 
 namespace shardnat::operations {
+namespace {
+
+void ReadToken(config::TomlReader& reader, const std::string& key, std::string& output) {
+  std::filesystem::path path;
+  reader.Read(key, path);
+  if (path.empty()) return;
+  const absl::StatusOr<std::string> token = admin::ReadTokenFile(path);
+  if (reader.CheckStatus(key, token.status())) output = *token;
+}
+
+}  // namespace
 
 std::filesystem::path GetOperatorConfigPath(const std::filesystem::path& state_directory) {
   return state_directory / "operator.toml";
@@ -13,8 +24,9 @@ std::filesystem::path GetOperatorConfigPath(const std::filesystem::path& state_d
 absl::StatusOr<OperatorConfig> LoadOperatorConfig(const config::Source& source) {
   ASSIGN_OR_RETURN(config::TomlReader reader, config::TomlReader::Load(source));
   OperatorConfig config{.etcd = config::ReadEtcdSettings(reader)};
-  std::filesystem::path token_file;
-  reader.Read("admin_token_file", token_file);
+  ReadToken(reader, "admin_token_file", config.admin_token);
+  config.host_admin_token = config.admin_token;
+  ReadToken(reader, "host_admin_token_file", config.host_admin_token);
   reader.Read("cluster_key_file", config.cluster_key_file);
   reader.Read("network_namespace", config.network_namespace);
   for (const std::string& prefix : reader.ListTables("nodes")) {
@@ -27,9 +39,6 @@ absl::StatusOr<OperatorConfig> LoadOperatorConfig(const config::Source& source) 
     }
   }
   RETURN_IF_ERROR(reader.Finish());
-  if (!token_file.empty()) {
-    ASSIGN_OR_RETURN(config.admin_token, admin::ReadTokenFile(token_file));
-  }
   return config;
 }
 

@@ -19,6 +19,7 @@ struct OperatorConfig {
   etcd::ClientConfig etcd;
   NodeAddresses nodes;  // A shard that is not listed is found through its registration in etcd.
   std::string admin_token;
+  std::string host_admin_token;             // Defaults to `admin_token`.
   std::filesystem::path cluster_key_file;   // Needed only to sign attachments.
   std::filesystem::path network_namespace;  // From which to connect; empty for the caller's.
 };

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "io/clock.h"
+
 namespace shardnat::admin {
 namespace {
 
@@ -77,7 +79,9 @@ absl::StatusOr<json> BuildReport(server::RouterServer& node) {
     routes.push_back({{"prefix", ToString(route.prefix)},
                       {"epoch", route.epoch},
                       {"owner", ToJson(route.owner)},
-                      {"backup", ToJson(route.backup)}});
+                      {"backup", ToJson(route.backup)},
+                      {"next_hop", ToJson(route.next_hop)},
+                      {"next_hop_age_s", ToSeconds(io::ReadClock() - route.next_hop_change_time)}});
   }
   report.update({{"map_version", GetMinimum(workers, &RouterStatus::map_version)},
                  {"has_uplink", GetMinimum(workers, &RouterStatus::has_uplink)},

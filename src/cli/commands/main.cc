@@ -5,12 +5,15 @@ namespace {
 
 void AddAllCommands(CLI::App& root) {
   root.set_version_flag("--version", "shardnat " SHARDNAT_VERSION);
+  AddClusterCommands(root);
   AddStatusCommand(root);
   AddEventsCommand(root);
+  AddNodeCommands(root);
   AddShardCommands(root);
   AddTenantCommands(root);
   AddSessionListCommand(root);
   AddTraceCommand(root);
+  AddVmCommands(root);
   AddKeyCommands(root);
 }
 

@@ -1,0 +1,176 @@
+// Attaches, moves and detaches VMs.
+
+#include <fmt/format.h>
+
+#include "base/status.h"
+#include "cli/commands/commands.h"
+#include "cli/commands/id_parser.h"
+#include "cli/table.h"
+#include "operations/vm_actions.h"
+
+namespace shardnat::cli {
+namespace {
+
+using config::VmConfig;
+using operations::OperatorClient;
+
+// The arguments are the options that the command line has set.
+using VmAction = absl::Status (*)(const Context&, OperatorClient&, const VmConfig& arguments);
+
+void PrintChange(const Context& context, const wire::Attachment& attachment, const char* change) {
+  context.PrintResult(
+      {{"id", attachment.vm}, {"host", ToString(attachment.host)}},
+      fmt::format("VM {} {} {}.", ToNumber(attachment.vm), change, ToString(attachment.host)));
+}
+
+absl::Status RunList(const Context& context, OperatorClient& client, const VmConfig&) {
+  const operations::VmList list = ListVms(client);
+  nlohmann::json vms = nlohmann::json::array();
+  Table table({"VM", "TENANT", "ADDRESS", "HOST", "STATE", "DEVICE", "NAMESPACE"});
+  for (const auto& [vm, state] : list.vms) {
+    const wire::Attachment& attachment = vm.attachment;
+    const nlohmann::json entry = {{"id", attachment.vm},
+                                  {"tenant", attachment.tenant},
+                                  {"address", ToString(attachment.inside_address)},
+                                  {"host", ToString(attachment.host)},
+                                  {"state", state},
+                                  {"device", vm.device.name},
+                                  {"network_namespace", vm.device.network_namespace}};
+    vms.push_back(entry);
+    table.AddRow({entry["id"].dump(), entry["tenant"].dump(), entry["address"], entry["host"],
+                  state, vm.device.name, vm.device.network_namespace});
+  }
+  context.PrintResult({{"vms", vms}, {"unreachable_hosts", list.unreachable_hosts}},
+                      table.Format());
+  if (!list.unreachable_hosts.empty()) {
+    fmt::print(stderr, "No answer from {}.\n", fmt::join(list.unreachable_hosts, ", "));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status CheckConflict(const wire::Attachment& existing, const wire::Attachment& added) {
+  const bool has_same_address =
+      existing.tenant == added.tenant && existing.inside_address == added.inside_address;
+  const bool is_repetition = has_same_address && existing.host == added.host;
+  if (existing.vm == added.vm ? is_repetition : !has_same_address) return absl::OkStatus();
+  return MakeFailedPrecondition(
+      "VM {} is attached to {} with the address {} of tenant {}; move or detach it",
+      ToNumber(existing.vm), ToString(existing.host), ToString(existing.inside_address),
+      ToNumber(existing.tenant));
+}
+
+absl::Status RunAttach(const Context& context, OperatorClient& client, const VmConfig& arguments) {
+  for (const operations::AttachedVm& vm : ListVms(client).vms) {
+    RETURN_IF_ERROR(CheckConflict(vm.config.attachment, arguments.attachment));
+  }
+  RETURN_IF_ERROR(AttachVm(client, arguments));
+  PrintChange(context, arguments.attachment, "is attached to");
+  return absl::OkStatus();
+}
+
+absl::Status RunDetach(const Context& context, OperatorClient& client, const VmConfig& arguments) {
+  ASSIGN_OR_RETURN(const VmConfig vm, ListVms(client).FindVm(arguments.attachment.vm));
+  RETURN_IF_ERROR(DetachVm(client, vm.attachment));
+  PrintChange(context, vm.attachment, "is detached from");
+  return absl::OkStatus();
+}
+
+absl::Status RunMove(const Context& context, OperatorClient& client, const VmConfig& arguments) {
+  ASSIGN_OR_RETURN(const VmConfig source, ListVms(client).FindVm(arguments.attachment.vm));
+  VmConfig destination = source;
+  destination.attachment.host = arguments.attachment.host;
+  if (!arguments.device.name.empty()) destination.device = arguments.device;
+  RETURN_IF_ERROR(MoveVm(client, source, destination));
+  PrintChange(context, destination.attachment, "has moved to");
+  return absl::OkStatus();
+}
+
+absl::Status RunSign(const Context& context, OperatorClient& client, const VmConfig& arguments) {
+  ASSIGN_OR_RETURN(const auto issued, IssueAttachment(client.GetConfig(), arguments.attachment));
+  const std::string text = wire::FormatAttachment(issued);
+  context.PrintResult({{"attachment", text}}, text);
+  return absl::OkStatus();
+}
+
+absl::Status RunRefresh(const Context& context, OperatorClient& client, const VmConfig&) {
+  ASSIGN_OR_RETURN(const size_t count, RefreshAttachments(client));
+  context.PrintResult({{"vm_count", count}},
+                      fmt::format("Signed {} attachments with the newest key.", count));
+  return absl::OkStatus();
+}
+
+// Builds one command from the options that it takes.
+class VmCommandBuilder {
+ public:
+  VmCommandBuilder(CLI::App& group, const char* name, const char* description, VmAction action)
+      : command_(AddCommand(group, name, description, [action, vm = vm_](const Context& context) {
+          ASSIGN_OR_RETURN(const auto client, OperatorClient::Open(context.state_directory));
+          return action(context, *client, *vm);
+        })) {}
+
+  VmCommandBuilder& AddId() {
+    AddParsedOption(command_, "VM", vm_->attachment.vm, ParseId<VmId>,
+                    "The VM's number, which no other VM may ever use")
+        ->required();
+    return *this;
+  }
+
+  VmCommandBuilder& AddHost() {
+    AddParsedOption(command_, "--host", vm_->attachment.host, ParseHostId, "Such as host-0")
+        ->required();
+    return *this;
+  }
+
+  VmCommandBuilder& AddAddress() {
+    AddParsedOption(command_, "--tenant", vm_->attachment.tenant, ParseId<TenantId>,
+                    "The tenant's number")
+        ->required();
+    AddParsedOption(command_, "--address", vm_->attachment.inside_address, ParseIpv4Address,
+                    "The inside address")
+        ->required();
+    return *this;
+  }
+
+  VmCommandBuilder& AddDevice(bool is_required) {
+    CLI::Option* device =
+        command_.add_option("--device", vm_->device.name, "The TUN device")->required(is_required);
+    command_
+        .add_option_function<std::string>(
+            "--network-namespace",
+            [vm = vm_](const std::string& path) { vm->device.network_namespace = path; },
+            "The device's namespace on the host, such as /run/netns/NAME")
+        ->needs(device);
+    return *this;
+  }
+
+ private:
+  const std::shared_ptr<VmConfig> vm_ = std::make_shared<VmConfig>();
+  CLI::App& command_;
+};
+
+}  // namespace
+
+void AddVmCommands(CLI::App& root) {
+  CLI::App& group = GetCommandGroup(root, "vm", "Attach, move and detach VMs");
+  const auto add_command = [&](const char* name, const char* description, VmAction action) {
+    return VmCommandBuilder(group, name, description, action);
+  };
+  add_command("list", "List the attached VMs", RunList);
+  add_command("attach", "Attach a VM to a running host agent", RunAttach)
+      .AddId()
+      .AddHost()
+      .AddAddress()
+      .AddDevice(/*is_required=*/true);
+  add_command("move", "Move a VM to another host, keeping its connections", RunMove)
+      .AddId()
+      .AddHost()
+      .AddDevice(/*is_required=*/false);
+  add_command("detach", "Detach a VM", RunDetach).AddId();
+  add_command("sign", "Print an attachment for a host's configuration file", RunSign)
+      .AddId()
+      .AddHost()
+      .AddAddress();
+  add_command("refresh", "Sign all attachments with the newest cluster key", RunRefresh);
+}
+
+}  // namespace shardnat::cli

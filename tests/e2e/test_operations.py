@@ -1,0 +1,176 @@
+"""An operator's changes keep sessions, or are refused."""
+
+import ipaddress
+import os
+import signal
+from pathlib import Path
+
+from harness.traffic import select_flows
+from harness.waiting import wait_until
+
+
+def open_mixed_flows(traffic):
+    return traffic.open_flows(60, interval_s=0.03) + traffic.open_flows(100)
+
+
+def get_epochs(cluster):
+    return [row["epoch"] for row in cluster.get_status()["slices"]]
+
+
+def test_add_evacuate_and_failback_lose_no_packet(start_cluster, start_traffic):
+    cluster = start_cluster(map_delay="3s")
+    traffic = start_traffic(cluster)
+    open_mixed_flows(traffic)
+
+    assert cluster.run_json("cluster", "add-shard", "--spare") == {"id": "shard-4"}
+    assert cluster.get_status()["spare_shards"] == ["shard-4"]
+    for _ in range(2):
+        cluster.run("shard", "add", "shard-4", "--wait")
+        assert cluster.get_status()["map_version"] == 2
+
+    cluster.run("shard", "evacuate", "shard-0", "--wait")
+    cluster.crash_node("shard-0")
+    cluster.wait_until_healthy(without=["shard-0"], timeout_s=0)
+    cluster.start_node("shard-0")
+    cluster.wait_for_failback("shard-0")
+    traffic.audit_flows(allow_loss=False)
+
+
+def test_sigterm_evacuates_before_exit(cluster, traffic):
+    open_mixed_flows(traffic)
+    for shard in ("shard-0", "shard-1", "shard-2", "shard-3"):
+        cluster.stop_node(shard)
+        cluster.wait_until_healthy(without=[shard], timeout_s=0)
+        cluster.start_node(shard)
+        cluster.wait_for_failback(shard)
+    traffic.audit_flows(allow_loss=False)
+
+
+def test_rolling_restart_of_routers_and_hosts_breaks_no_flow(cluster, traffic):
+    open_mixed_flows(traffic)
+    for node in ("router-0", "router-1", "host-0", "host-1"):
+        cluster.stop_node(node)
+        cluster.start_node(node)
+        wait_until(lambda: cluster.get_node_status(node).get("ready"), f"{node} is ready")
+        traffic.audit_flows()
+
+
+def test_remove_refuses_until_no_session_would_be_lost(start_cluster, start_traffic):
+    cluster = start_cluster(settings={"timeouts.tcp_closed": "1s"})
+    traffic = start_traffic(cluster)
+    flows = select_flows(cluster.get_status(), traffic.open_flows(80, protocols=["tcp"]),
+                         native_shard="shard-1")
+
+    result = cluster.run("shard", "remove", "shard-1", check=False)
+    assert result.returncode == 1 and f"would lose {len(flows)} sessions" in result.stderr
+    traffic.audit_flows()
+
+    traffic.close_flows(flows)
+    cluster.run("shard", "drain", "shard-1", "--wait")
+    cluster.run("shard", "remove", "shard-1", "--wait")
+    cluster.crash_node("shard-1")
+    status = cluster.wait_until_healthy(timeout_s=0)
+    assert [shard["id"] for shard in status["shards"]] == ["shard-0", "shard-2", "shard-3"]
+    traffic.open_flows(40)
+    traffic.audit_flows(allow_loss=False)
+
+
+def test_changes_that_leave_no_buddy_or_name_no_shard_are_refused(start_cluster):
+    cluster = start_cluster(shards=2)
+    for action, shard in [("drain", "shard-0"), ("evacuate", "shard-0"), ("remove", "shard-0"),
+                          ("drain", "shard-7"), ("undrain", "shard-7"), ("add", "shard-7"),
+                          ("remove", "shard-7"), ("drain", "router-0")]:
+        result = cluster.run("shard", action, shard, check=False)
+        assert result.returncode == 1 and shard in result.stderr, (action, result.stderr)
+    assert cluster.get_status()["map_version"] == 1
+
+
+def test_reset_restores_a_slice_only_after_both_replicas_are_lost(start_cluster, start_traffic):
+    cluster = start_cluster(settings={"failover.lease": "1s", "timeouts.port_quarantine": "3s",
+                                      "timeouts.port_quarantine_same_remote": "3s"})
+    first = cluster.get_status()["slices"][0]
+    result = cluster.run("slice", "reset", first["prefix"], "--both-replicas-lost", check=False)
+    assert result.returncode == 1 and "has the slice's sessions" in result.stderr
+
+    replicas = [first["owner"], first["buddy"]]
+    cluster.partition_nodes(replicas, ["etcd-0"])  # Neither can replace the other in between.
+    for shard in replicas:
+        cluster.crash_node(shard)
+    assert "--both-replicas-lost" in cluster.run("slice", "reset", first["prefix"],
+                                                 check=False).stderr
+    for row in cluster.get_status()["slices"]:
+        if {row["owner"], row["buddy"]} == set(replicas):
+            cluster.run("slice", "reset", row["prefix"], "--both-replicas-lost")
+    status = cluster.wait_until_healthy(without=replicas)
+    assert status["slices"][0]["reset_count"] == 1
+
+    wait_until(lambda: not any(row["ports"]["quarantined"]
+                               for row in cluster.wait_until_healthy()["slices"]),
+               "the quarantine has ended")
+    traffic = start_traffic(cluster)
+    assert select_flows(status, traffic.open_flows(80), native_shard=first["owner"])
+    traffic.audit_flows()
+
+
+def test_reload_is_atomic_and_keeps_sessions(cluster, traffic):
+    open_mixed_flows(traffic)
+    node = cluster.describe_node("shard-0")
+    config_file = Path(node["config_file"])
+    original = config_file.read_text()
+    epochs = get_epochs(cluster)
+
+    config_file.write_text(original + "\n[timeouts]\nudp = 5\n")
+    for command in (["shard", "check", "--config", config_file], ["reload", "shard-0"]):
+        result = cluster.run(*command, check=False)
+        assert result.returncode == 1 and "timeouts.udp" in result.stdout + result.stderr
+    os.kill(node["pid"], signal.SIGHUP)
+    wait_until(lambda: Path(node["log_file"]).read_text().count("timeouts.udp") == 2,
+               "the shard has logged both failed reloads")
+
+    config_file.write_text(original.replace("198.18.0.0/28", "198.18.9.0/28"))
+    assert cluster.run_json("shard", "check", "--config", config_file)["valid"]
+    result = cluster.run("shard", "reload", "--config", config_file, check=False)
+    assert result.returncode == 1 and "needs a restart" in result.stderr
+
+    config_file.write_text(original + '\n[log]\nlevel = "warning"\n')
+    for _ in range(10):
+        assert all(row["reloaded"] for row in cluster.run_json("reload")["nodes"])
+    traffic.audit_flows(allow_loss=False)
+    assert get_epochs(cluster) == epochs
+
+
+def test_reload_applies_blocked_destinations(cluster):
+    for router in ("router-0", "router-1"):
+        path = Path(cluster.describe_node(router)["config_file"])
+        path.write_text(path.read_text().replace("100.64.0.0/16", "203.0.113.9/32"))
+    cluster.run_in("vm-1-0", "ping", "-nc1", "203.0.113.9")
+    cluster.run("reload", "router-0", "router-1")
+    assert cluster.run_in("vm-1-0", "ping", "-nc1", "-W1", "203.0.113.9", check=False).returncode
+    cluster.run_in("vm-1-0", "ping", "-nc1", "203.0.113.8")
+
+
+def test_moved_vm_keeps_its_flows_and_failed_move_changes_nothing(cluster, traffic):
+    traffic.open_flows(40)
+    vm = cluster.description["vms"][0]
+
+    result = cluster.run("vm", "move", vm["id"], "--host=host-9", check=False)
+    assert result.returncode == 1 and "stays on host-0" in result.stderr
+    result = cluster.run("vm", "attach", 7, "--host=host-1", "--device=tun7",
+                         "--tenant", vm["tenant"], "--address", vm["address"], check=False)
+    assert result.returncode == 1 and f"VM {vm['id']} is attached" in result.stderr
+    traffic.audit_flows()
+
+    cluster.run("vm", "move", vm["id"], "--host=host-1")
+    hosts = [row["host"] for row in cluster.run_json("vm", "list")["vms"] if row["id"] == vm["id"]]
+    assert hosts == ["host-1"]
+    cluster.crash_node("host-0")
+    traffic.audit_flows([flow for flow in traffic.flows if flow.vm == vm["name"]])
+
+
+def test_events_show_a_takeover(cluster):
+    buddy = cluster.get_status()["slices"][0]["buddy"]
+    cluster.crash_node("shard-0")
+    cluster.wait_until_healthy(without=["shard-0"])
+    result = cluster.run_json("events", "--limit=1000")
+    assert (buddy, "takeover") in [(event["node"], event["name"]) for event in result["events"]]
+    assert list(result["errors"]) == ["shard-0"]

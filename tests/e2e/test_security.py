@@ -1,0 +1,96 @@
+"""Authentication of the admin API and the fabric, and the handling of keys."""
+
+import re
+import socket
+import stat
+from pathlib import Path
+
+from harness.admin import read_admin_token, send_admin_request
+from harness.cluster import BINARY, run_command
+from harness.waiting import wait_until
+
+SECRET_PATTERN = re.compile("[0-9a-f]{64}")
+
+
+def list_secret_files(cluster):
+    return [path for path in cluster.state_directory.rglob("*")
+            if path.suffix in (".key", ".token")]
+
+
+def read_secrets(cluster):
+    return {secret for path in list_secret_files(cluster)
+            for secret in SECRET_PATTERN.findall(path.read_text())}
+
+
+def test_admin_api_needs_the_token_on_the_network(cluster):
+    token = read_admin_token(cluster)
+    for node in ("shard-0", "router-0", "host-0"):
+        for path, body in [("/v1/status", None), ("/healthz", None), ("/readyz", None),
+                           ("/v1/reload", "{}")]:
+            statuses = [send_admin_request(cluster, node, path, candidate, body)[0]
+                        for candidate in (None, token[::-1], token)]
+            assert statuses == [401, 401, 200], (node, path)
+
+
+def test_key_rotation_loses_no_packet_and_reveals_no_secret(cluster, traffic):
+    traffic.open_flows(60, interval_s=0.02)
+    old_secrets = read_secrets(cluster)
+    output = cluster.run("cluster", "rotate-key").stdout
+    assert read_secrets(cluster) & old_secrets == {read_admin_token(cluster)}
+    traffic.open_flows(20)
+    traffic.audit_flows(allow_loss=False)
+
+    for node in ("host-0", "router-0", "router-1"):
+        cluster.stop_node(node)
+        cluster.start_node(node)
+        wait_until(lambda: cluster.get_node_status(node).get("ready"), f"{node} is ready")
+    traffic.audit_flows()
+
+    output += cluster.run("status", "--json").stdout + cluster.run("vm", "list", "--json").stdout
+    output += "".join(path.read_text() for path in cluster.state_directory.glob("logs/*"))
+    assert not [secret for secret in old_secrets | read_secrets(cluster) if secret in output]
+    assert {stat.S_IMODE(path.stat().st_mode) for path in list_secret_files(cluster)} == {0o600}
+
+
+def test_host_with_key_of_another_host_is_dropped_and_counted(cluster):
+    other_key = Path(cluster.describe_node("host-1")["config_file"]).with_name("node.key")
+    cluster.stop_node("host-0")
+    assert cluster.get_node_status("router-0")["drops"]["authentication_failed"] == 0
+    cluster.run("cluster", "start", "host-0", f"--set=key_file={other_key}")
+
+    assert cluster.run_in("vm-1-0", "ping", "-nc1", "-W2", "203.0.113.1", check=False).returncode
+    assert cluster.get_node_status("router-0")["drops"]["authentication_failed"] > 0
+    assert send_admin_request(cluster, "host-0", "/readyz", read_admin_token(cluster))[0] == 503
+    cluster.run_in("vm-1-1", "ping", "-nc1", "203.0.113.1")
+
+
+def test_duplicate_of_a_control_datagram_is_dropped_and_counted(cluster):
+    shard, router = (cluster.describe_node(name)["address"] for name in ("shard-0", "router-0"))
+    capture = cluster.create_socket("router-0", socket.SOCK_RAW, socket.IPPROTO_UDP)
+    capture.connect((shard, 0))
+    packet = wait_until(lambda: (data := capture.recv(2000))[12:16] == socket.inet_aton(shard)
+                        and data, "the router has received a datagram from the shard")
+    count = cluster.get_node_status("router-0")["drops"]["replayed_datagram"]
+
+    without_udp_checksum = packet[:26] + bytes(2) + packet[28:]
+    sender = cluster.create_socket("shard-0", socket.SOCK_RAW, socket.IPPROTO_RAW)
+    sender.sendto(without_udp_checksum, (router, 0))
+    wait_until(lambda: cluster.get_node_status("router-0")["drops"]["replayed_datagram"] > count,
+               "the router has counted the duplicate")
+
+
+def test_key_commands_protect_existing_keys(tmp_path):
+    key_file = tmp_path / "cluster.key"
+    run_command(BINARY, "key", "generate", key_file)
+    content = key_file.read_text()
+    derive = ["derive", "--cluster-key", key_file]
+    for arguments, expected_error in [
+            (["generate", key_file], "already exists"),
+            (["generate-token", key_file], "already exists"),
+            ([*derive, "--node=host-0", key_file], "is the cluster key file"),
+            ([*derive, "--node=shard-0", tmp_path / "node.key"], "expected host-N")]:
+        assert expected_error in run_command(BINARY, "key", *arguments, check=False).stderr
+
+    key_file.chmod(0o644)
+    assert "chmod 600" in run_command(BINARY, "key", "add", key_file, check=False).stderr
+    assert key_file.read_text() == content
