@@ -3,6 +3,7 @@
 #include "base/status.h"
 #include "config/host_config.h"
 #include "config/router_config.h"
+#include "config/shard_config.h"
 #include "config/upstream_config.h"
 
 namespace shardnat::cluster {
@@ -25,7 +26,7 @@ ScopedSetting SplitScope(const std::string& setting) {
 }
 
 absl::Status CheckConfig(MachineKind kind, const config::Source& source) {
-  if (kind == MachineKind::kShard) return absl::OkStatus();
+  if (kind == MachineKind::kShard) return config::LoadShardConfig(source).status();
   if (kind == MachineKind::kRouter) return config::LoadRouterConfig(source).status();
   if (kind == MachineKind::kHost) return config::LoadHostConfig(source).status();
   return config::LoadUpstreamConfig(source).status();

@@ -28,6 +28,8 @@ void AddCommonHandlers(Server& server, Node& node) {
 
 }  // namespace
 
+void AddHandlers(Server& server, server::ShardServer& node) { AddCommonHandlers(server, node); }
+
 void AddHandlers(Server& server, server::RouterServer& node) { AddCommonHandlers(server, node); }
 
 void AddHandlers(Server& server, server::HostServer& node) {

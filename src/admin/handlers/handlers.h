@@ -5,11 +5,13 @@
 #include "admin/server.h"
 #include "server/host_server.h"
 #include "server/router_server.h"
+#include "server/shard_server.h"
 #include "server/upstream_server.h"
 
 namespace shardnat::admin {
 
 // Adds all handlers of `node`, which must outlive `server`.
+void AddHandlers(Server& server, server::ShardServer& node);
 void AddHandlers(Server& server, server::RouterServer& node);
 void AddHandlers(Server& server, server::HostServer& node);
 void AddHandlers(Server& server, server::UpstreamServer& node);

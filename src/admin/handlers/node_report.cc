@@ -1,9 +1,6 @@
 #include "admin/handlers/node_report.h"
 
-#include <unistd.h>
-
-#include <algorithm>
-
+#include "admin/handlers/common_report.h"
 #include "io/clock.h"
 
 namespace shardnat::admin {
@@ -21,50 +18,6 @@ absl::StatusOr<std::vector<Status>> GetWorkerStatuses(server::CoreServer<Core, C
   }
   return statuses;
 }
-
-template <typename Status, typename Value>
-Value GetMinimum(const std::vector<Status>& workers, Value Status::*field) {
-  Value minimum = workers.front().*field;
-  for (const Status& worker : workers) minimum = std::min(minimum, worker.*field);
-  return minimum;
-}
-
-template <typename Status, typename Value>
-Value GetSum(const std::vector<Status>& workers, Value Status::*field) {
-  Value sum = 0;
-  for (const Status& worker : workers) sum += worker.*field;
-  return sum;
-}
-
-// The fields that every kind of node has.
-template <typename Node, typename Status>
-absl::StatusOr<json> BuildCommonReport(Node& node, const std::vector<Status>& workers) {
-  CounterMap counters;
-  ASSIGN_OR_RETURN(CounterMap drops, node.GetIoCounters());
-  std::set<json> link_problems;  // Once per peer node, not per pair of workers.
-  for (const Status& worker : workers) {
-    AddCounters(worker.counters, counters);
-    AddCounters(worker.links.counters, counters);
-    AddCounters(worker.drops, drops);
-    AddCounters(worker.links.drops, drops);
-    for (const wire::LinkStatus& link : worker.links.links) {
-      if (link.state == wire::LinkState::kUp) continue;
-      link_problems.insert(json{{"peer", wire::GetNodeName(link.peer)},
-                                {"state", GetName(link.state)},
-                                {"peer_protocol_version", link.peer_version}});
-    }
-  }
-  return json{{"id", node.GetConfig().node.name},
-              {"pid", getpid()},
-              {"protocol_version", wire::kProtocolVersion},
-              {"worker_count", workers.size()},
-              {"ready", GetMinimum(workers, &Status::is_ready)},
-              {"counters", counters},
-              {"drops", drops},
-              {"link_problems", link_problems}};
-}
-
-json ToJson(const std::optional<ShardId>& shard) { return shard ? json(ToString(*shard)) : json(); }
 
 }  // namespace
 

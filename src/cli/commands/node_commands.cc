@@ -92,6 +92,7 @@ absl::Status RunReload(const Context& context, const std::vector<std::string>& n
 }  // namespace
 
 void AddNodeCommands(CLI::App& root) {
+  AddProcessCommands<server::ShardServer, config::LoadShardConfig>(GetShardGroup(root));
   AddProcessCommands<server::RouterServer, config::LoadRouterConfig>(
       GetCommandGroup(root, "router", "Run a router"));
   AddProcessCommands<server::HostServer, config::LoadHostConfig>(

@@ -1,0 +1,74 @@
+#include "admin/handlers/common_report.h"
+#include "admin/handlers/node_report.h"
+#include "store/queries.h"
+
+namespace shardnat::admin {
+namespace {
+
+using nlohmann::json;
+
+struct WorkerStatus : shard::ShardStatus {
+  bool is_ready = false;
+  store::ClusterStatePointer cluster_state;
+};
+
+json BuildSliceReport(const shard::HostedSliceStatus& hosted) {
+  const replication::ReplicaStatus& replica = hosted.replica;
+  const store::SliceRecord& record = replica.record;
+  const nat::PortUsage& ports = hosted.slice.ports;
+  return {{"id", record.id},
+          {"prefix", ToString(record.prefix)},
+          {"native_shard", ToString(record.native_shard)},
+          {"owner", ToString(record.owner.shard)},
+          {"buddy", record.buddy ? ToJson(record.buddy->shard) : json()},
+          {"learner", ToJson(replica.learner)},
+          {"generation", record.generation},
+          {"epoch", record.epoch},
+          {"reset_count", record.reset_count},
+          {"role", GetName(replica.role)},
+          {"protection", GetName(replica.protection)},
+          {"has_lease", replica.has_lease},
+          {"routed", hosted.is_routed},
+          {"uncommitted_record_count", replica.uncommitted_record_count},
+          {"session_count", hosted.slice.session_count},
+          {"pending_session_count", hosted.slice.pending_session_count},
+          {"ports",
+           {{"total", ports.total_count},
+            {"bound", ports.bound_count},
+            {"quarantined", ports.quarantined_count},
+            {"free", ports.free_count}}}};
+}
+
+}  // namespace
+
+absl::StatusOr<json> BuildReport(server::ShardServer& node) {
+  std::vector<WorkerStatus> workers;
+  for (int index = 0; index < node.GetWorkerCount(); ++index) {
+    RETURN_IF_ERROR(node.RunOnWorker(index, [&](shard::ShardWorker& core, Time now) {
+      workers.push_back({core.GetStatus(now), false, core.GetClusterState()});
+    }));
+    workers.back().is_ready = workers.back().has_healthy_router;
+  }
+  ASSIGN_OR_RETURN(json report, BuildCommonReport(node, workers));
+  CounterMap refusals;
+  json slices = json::array();
+  for (const WorkerStatus& worker : workers) {
+    AddCounters(worker.refusals, refusals);
+    for (const auto& slice : worker.slices) slices.push_back(BuildSliceReport(slice));
+  }
+  const ShardId id = node.GetConfig().core.id;
+  const store::ClusterState& state = *workers.front().cluster_state;
+  const store::Membership membership = GetMembership(state, id);
+  report.update(
+      {{"incarnation", node.GetIncarnation()},
+       {"map_version", GetMinimum<WorkerStatus, MapVersion>(workers, &WorkerStatus::map_version)},
+       {"member", membership != store::Membership::kRemoved},
+       {"draining", membership == store::Membership::kDraining},
+       {"drained", IsDrained(state, id)},
+       {"evacuating", IsEvacuating(state, id)},
+       {"refused", refusals},
+       {"slices", std::move(slices)}});
+  return report;
+}
+
+}  // namespace shardnat::admin
