@@ -128,11 +128,11 @@ absl::Status KillProcesses(const std::map<ino_t, path>& namespaces) {
 
 absl::Status CreateNetwork(const Manifest& manifest) {
   RETURN_IF_ERROR(CreateNamespaces(manifest.GetNamespaces()));
-  RETURN_IF_ERROR(
-      RunIpCommands(manifest.GetOperatorNamespace(),
-                    fmt::format("link add underlay mtu {0} type veth peer name carrier mtu {0}\n"
-                                "link set carrier arp off up\nlink set underlay arp off up\n",
-                                manifest.options.underlay_mtu)));
+  RETURN_IF_ERROR(RunIpCommands(
+      manifest.GetOperatorNamespace(),
+      fmt::format("link add underlay mtu {0} type veth peer name underlay-peer mtu {0}\n"
+                  "link set underlay-peer arp off up\nlink set underlay arp off up\n",
+                  manifest.options.underlay_mtu)));
   if (manifest.options.host_count > 0) {
     const Ipv4Address first_server{kServerPrefix.base.value + 1};
     RETURN_IF_ERROR(
