@@ -79,16 +79,22 @@ std::optional<store::ReplicaId> BuddySelector::FindBetterBuddy(Time now) {
     const auto& [replica, eligibility] = candidates_[rank];
     if (replica == record_.buddy || eligibility != Eligibility::kFull) break;
     // The native shard returns by failback.
-    if (replica != native_replica_ && HasPassedHoldDown(now, replica)) return replica;
+    if (replica == native_replica_) continue;
+    if (history_.HasEverFailed(replica.shard) ? HasPassedHoldDown(now, replica)
+                                              : IsHealthy(replica)) {
+      return replica;
+    }
   }
   return std::nullopt;
 }
 
-bool BuddySelector::HasPassedHoldDown(Time now, store::ReplicaId replica) {
+bool BuddySelector::IsHealthy(store::ReplicaId replica) const {
   const PeerLink link = context_.environment.GetPeerLink(record_.id, replica.shard);
-  const bool is_healthy =
-      link.is_up && !link.is_degraded && link.incarnation == replica.incarnation;
-  return history_.ObserveHealth(now, replica.shard, is_healthy);
+  return link.is_up && !link.is_degraded && link.incarnation == replica.incarnation;
+}
+
+bool BuddySelector::HasPassedHoldDown(Time now, store::ReplicaId replica) {
+  return history_.ObserveHealth(now, replica.shard, IsHealthy(replica));
 }
 
 }  // namespace shardnat::replication

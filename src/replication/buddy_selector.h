@@ -32,11 +32,12 @@ class BuddySelector {
 
   // Returns the slice's native shard if it is active and past its hold-down.
   std::optional<store::ReplicaId> FindFailbackTarget(Time now);
-  // Returns a candidate that ranks above the buddy and is past its hold-down.
+  // Returns a candidate that ranks above the buddy, and has never failed or is past its hold-down.
   std::optional<store::ReplicaId> FindBetterBuddy(Time now);
 
  private:
   void ListCandidates();
+  bool IsHealthy(store::ReplicaId replica) const;
   bool HasPassedHoldDown(Time now, store::ReplicaId replica);
 
   Context& context_;

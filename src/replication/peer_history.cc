@@ -22,6 +22,12 @@ void PeerHistory::RecordFailedAttempt(Time now, ShardId shard) {
   peer.failed_attempt_time = now;
 }
 
+bool PeerHistory::HasEverFailed(ShardId shard) const {
+  const auto entry = peers_.find(shard);
+  return entry != peers_.end() &&
+         std::max(entry->second.failure_time, entry->second.failed_attempt_time) > Time::min();
+}
+
 bool PeerHistory::HasFailedAttemptSince(Time time, ShardId shard) const {
   const auto entry = peers_.find(shard);
   return entry != peers_.end() && entry->second.failed_attempt_time > time;

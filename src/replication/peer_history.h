@@ -19,6 +19,7 @@ class PeerHistory {
   // Notes that `shard` failed as a learner, which harms no flow and only restarts its hold-down.
   void RecordFailedAttempt(Time now, ShardId shard);
 
+  bool HasEverFailed(ShardId shard) const;
   bool HasFailedAttemptSince(Time time, ShardId shard) const;
 
   // Takes the current health of `shard`, and returns whether it has been healthy for its whole

@@ -15,6 +15,13 @@ TEST_F(BuddyReplacementTest, CrashedBuddyIsReplacedAndReturnsAfterItsHoldDown) {
   EXPECT_TRUE(RunUntilProtected(kShardA, kShardB));
 }
 
+TEST_F(BuddyReplacementTest, AddedShardTakesItsPositionInTheRingAtOnce) {
+  SetIntent(kShardB, store::Membership::kRemoved);
+  ASSERT_TRUE(RunUntilProtected(kShardA, kShardC));
+  SetIntent(kShardB, store::Membership::kActive);
+  EXPECT_TRUE(RunUntilProtected(kShardA, kShardB, 20ms));
+}
+
 TEST_F(BuddyReplacementTest, SlowBuddyIsReplaced) {
   SetMessageFilter([](int sender, int, const Message&) {
     return std::vector<Duration>{sender == kShardB ? 400ms : 0ms};
