@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "absl/strings/str_cat.h"
 #include "base/status.h"
 #include "operations/tenants.h"
 #include "packet/special_address.h"
@@ -133,8 +134,7 @@ std::vector<std::string> ListSessions(OperatorClient& client, const slice::Sessi
                                     ? absl::UnavailableError("the owner did not answer")
                                     : ListSliceSessions(client, slice, filter, visit);
     if (!status.ok()) {
-      errors.push_back(
-          fmt::format("{}: {}", ToString(slice.prefix), std::string(status.message())));
+      errors.push_back(absl::StrCat(ToString(slice.prefix), ": ", status.message()));
     }
   }
   return errors;

@@ -28,7 +28,11 @@ void AddCommonHandlers(Server& server, Node& node) {
 
 }  // namespace
 
-void AddHandlers(Server& server, server::ShardServer& node) { AddCommonHandlers(server, node); }
+void AddHandlers(Server& server, server::ShardServer& node) {
+  AddCommonHandlers(server, node);
+  AddSessionHandlers(server, node);
+  AddTenantHandlers(server, node);
+}
 
 void AddHandlers(Server& server, server::RouterServer& node) { AddCommonHandlers(server, node); }
 

@@ -1,0 +1,113 @@
+#include <algorithm>
+#include <map>
+
+#include "absl/container/flat_hash_map.h"
+#include "admin/handlers/handlers.h"
+#include "admin/handlers/slice_reader.h"
+#include "base/status.h"
+
+namespace shardnat::admin {
+namespace {
+
+using nlohmann::json;
+
+// The VMs and the destinations with the most sessions that one shard reports.
+constexpr size_t kMaxRankedCount = 100;
+
+struct TenantTotals {
+  uint64_t session_count = 0;
+  uint64_t quarantined_port_count = 0;
+  CounterMap refused;
+};
+
+absl::StatusOr<json> ListTenants(server::ShardServer& node) {
+  ASSIGN_OR_RETURN(const std::vector<SliceId> ids, ListOwnedSlices(node));
+  std::map<TenantId, TenantTotals> totals_by_tenant;
+  for (const SliceId id : ids) {
+    std::vector<slice::TenantStatus> statuses;
+    RETURN_IF_ERROR(ReadOwnedSlice(
+        node, id, [&](const slice::Slice& slice, Time) { statuses = slice.ListTenants(); }));
+    for (const slice::TenantStatus& status : statuses) {
+      TenantTotals& totals = totals_by_tenant[status.tenant];
+      totals.session_count += status.ports.bound_count;
+      totals.quarantined_port_count += status.ports.quarantined_count;
+      status.refusals.AddTo(totals.refused);
+    }
+  }
+  json tenants = json::array();
+  for (const auto& [tenant, totals] : totals_by_tenant) {
+    tenants.push_back({{"id", tenant},
+                       {"session_count", totals.session_count},
+                       {"quarantined_port_count", totals.quarantined_port_count},
+                       {"refused", totals.refused}});
+  }
+  return json{{"slices", ids}, {"tenants", std::move(tenants)}};
+}
+
+template <typename Key>
+CounterMap SelectLargestCounts(const absl::flat_hash_map<Key, uint64_t>& counts) {
+  std::vector<std::pair<uint64_t, Key>> entries;
+  entries.reserve(counts.size());
+  for (const auto& [key, count] : counts) entries.emplace_back(count, key);
+  std::sort(entries.begin(), entries.end(), std::greater<>());
+  entries.resize(std::min(entries.size(), kMaxRankedCount));
+  CounterMap largest;
+  for (const auto& [count, key] : entries) largest[ToString(key)] = count;
+  return largest;
+}
+
+absl::StatusOr<json> RankSources(server::ShardServer& node, TenantId tenant) {
+  absl::flat_hash_map<Ipv4Address, uint64_t> sessions_by_vm;
+  absl::flat_hash_map<Endpoint, uint64_t> sessions_by_destination;
+  json refusal_sources = json::array();
+  ASSIGN_OR_RETURN(const std::vector<SliceId> ids, ListOwnedSlices(node));
+  for (const SliceId id : ids) {
+    for (std::optional<nat::SessionId> cursor = 0; cursor;) {
+      ASSIGN_OR_RETURN(const auto page, ReadSessions(node, id, {.tenant = tenant}, *cursor));
+      for (const slice::SessionInfo& session : page.sessions) {
+        ++sessions_by_vm[session.flow.inside.address];
+        ++sessions_by_destination[session.flow.remote];
+      }
+      cursor = page.next_cursor;
+    }
+    slice::TenantStatus status;
+    RETURN_IF_ERROR(ReadOwnedSlice(node, id, [&](const slice::Slice& slice, Time) {
+      status = slice.GetTenantStatus(tenant);
+    }));
+    for (const slice::RefusalSource& source : status.refusal_sources) {
+      refusal_sources.push_back({{"vm", ToString(source.inside_address)},
+                                 {"destination", ToString(source.remote)},
+                                 {"reason", GetName(source.reason)},
+                                 {"packet_count", source.packet_count}});
+    }
+  }
+  return json{{"sessions_by_vm", SelectLargestCounts(sessions_by_vm)},
+              {"sessions_by_destination", SelectLargestCounts(sessions_by_destination)},
+              {"refusal_sources", std::move(refusal_sources)}};
+}
+
+// The generation of the tenant's record that every worker has applied; 0 for none.
+absl::StatusOr<json> GetAppliedGeneration(server::ShardServer& node, TenantId tenant) {
+  uint64_t generation = UINT64_MAX;
+  for (int index = 0; index < node.GetWorkerCount(); ++index) {
+    store::ClusterStatePointer state;
+    RETURN_IF_ERROR(node.RunOnWorker(
+        index, [&](shard::ShardWorker& worker, Time) { state = worker.GetClusterState(); }));
+    const store::TenantRecord* record = state ? state->tenants.Find(tenant) : nullptr;
+    generation = std::min(generation, record == nullptr ? 0 : record->generation);
+  }
+  return json{{"generation", generation}};
+}
+
+}  // namespace
+
+void AddTenantHandlers(Server& server, server::ShardServer& node) {
+  server.AddQueryHandler("/v1/tenants", [&node] { return ListTenants(node); });
+  server.AddCallHandler("/v1/tenants/sources",
+                        [&node](const json& body) { return RankSources(node, body.at("tenant")); });
+  server.AddCallHandler("/v1/tenants/generation", [&node](const json& body) {
+    return GetAppliedGeneration(node, body.at("tenant"));
+  });
+}
+
+}  // namespace shardnat::admin
