@@ -50,9 +50,10 @@ class Measurement:
                 and self.rate >= MIN_DELIVERED_FRACTION * self.offered_rate)
 
 
-def measure_rate(rig: Rig, workload: Workload, rate: float) -> Measurement:
+def measure_rate(rig: Rig, workload: Workload, rate: float,
+                 seconds: float = TRIAL_SECONDS) -> Measurement:
     unit = workload.unit_load
-    load = dataclasses.replace(unit, seconds=TRIAL_SECONDS, data_rate=unit.data_rate * rate,
+    load = dataclasses.replace(unit, seconds=seconds, data_rate=unit.data_rate * rate,
                                short_flow_rate=unit.short_flow_rate * rate)
     start_seconds = read_busy_seconds(rig.measured_cpus)
     trial = rig.generator.run_trial(load)

@@ -5,6 +5,7 @@ import json
 import secrets
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from ipaddress import IPv4Address
 from typing import Any
 
 from . import addresses
@@ -64,9 +65,10 @@ class Cluster:
 
     def start_nodes(self, router_cpus: list[int], shard_cpus: list[list[int]],
                     router_settings: Sequence[str] = ()) -> None:
-        """Starts one worker on each CPU, and returns once the cluster is healthy."""
-        self.fabric_settings.append(f"routers=[{{id = 'router-0', workers = {len(router_cpus)}, "
-                                    f"endpoint = '{ROUTER_ADDRESS}:{PORT}'}}]")
+        """Starts a worker on each CPU, or one unpinned for none, and waits for health."""
+        self.fabric_settings.append(
+            f"routers=[{{id = 'router-0', workers = {len(router_cpus) or 1}, "
+            f"endpoint = '{ROUTER_ADDRESS}:{PORT}'}}]")
         self._testbed.start_process("etcd", self.router, [
             "etcd", "--data-dir", self._testbed.directory / "etcd",
             "--listen-client-urls", ETCD_URL, "--advertise-client-urls", ETCD_URL])
@@ -74,7 +76,7 @@ class Cluster:
         prefixes = addresses.PUBLIC_PREFIX.subnets(new_prefix=self._options.prefix_length)
         for index, (name, namespace) in enumerate(self.shards.items()):
             settings = [f"listen={_get_shard_address(index)}:{PORT}", f"prefix={next(prefixes)}",
-                        f"workers={len(shard_cpus[index])}", f"etcd.endpoints={ETCD_URL}"]
+                        f"workers={len(shard_cpus[index]) or 1}", f"etcd.endpoints={ETCD_URL}"]
             if self._options.has_flow_log:
                 settings.append(f"flow_log.directory={self._testbed.directory / name}")
             self.start_node(name, namespace, shard_cpus[index], settings)
@@ -91,6 +93,19 @@ class Cluster:
         self._testbed.start_process(name, namespace, [
             SHARDNAT, name.split("-")[0], "run", "--config", "/dev/null",
             *(f"--set={setting}" for setting in all_settings)])
+
+    def start_host(self, host: Namespace, vm: Namespace, vm_address: IPv4Address) -> None:
+        key_file = self._testbed.directory / "host-0.key"
+        self.run_command("key", "derive", key_file, "--node", "host-0",
+                         "--cluster-key", self._testbed.directory / "cluster.key")
+        token = self.run_command("vm", "sign", 1, "--host", "host-0", "--tenant", 1,
+                                 "--address", vm_address)["attachment"]
+        self.start_node("host-0", host, [], [
+            f"key_file={key_file}",
+            f"vms=[{{attachment = '{token}', device = 'eth0', network_namespace = '{vm.path}'}}]"])
+
+    def sum_epochs(self) -> int:
+        return sum(entry["epoch"] for entry in self.run_command("status")["slices"])
 
     def run_command(self, *arguments: object) -> Any:
         return json.loads(self.router.run(SHARDNAT, *arguments, "--json",
@@ -114,7 +129,7 @@ def start_tier_rig(testbed: Testbed, options: ClusterOptions, flow_count: int,
 
 
 def start_shard_rig(testbed: Testbed, cluster: Cluster, flow_count: int,
-                    shard_worker_count: int = 1, lane_count: int = 4) -> Rig:
+                    shard_worker_count: int, lane_count: int) -> Rig:
     """Measures the CPUs that all shards share. The router has one other CPU for each lane."""
     allocator = CpuAllocator()
     shard_cpus = allocator.take_cpus(shard_worker_count)

@@ -1,0 +1,119 @@
+"""The cases that use the generator. Each side of a case starts from a fresh testbed."""
+
+import dataclasses
+import re
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+
+from . import linux_gateway
+from .generator import Load
+from .rate_search import Measurement, Rig, Workload, find_max_rate, measure_rate
+from .shardnat_gateway import Cluster, ClusterOptions, start_shard_rig, start_tier_rig
+from .testbed import Testbed, open_testbed
+
+FLOW_COUNT = 200_000
+# The kernel's limit of 262,144 tracked connections must leave room for the closed ones.
+FLOW_COUNT_DURING_CHURN = 100_000
+SESSIONS_PER_SHARD = 187_500
+PACKETS_PER_FLOW = 78
+PACKETS_PER_SHORT_FLOW = 0.54 * 6 + 0.46 * 2
+
+SMALL_PACKETS = Workload(Load(data_rate=1, packet_size=64))
+LARGE_PACKETS = Workload(Load(data_rate=1, packet_size=1400))
+CONNECTIONS = Workload(Load(short_flow_rate=1), settle_seconds=1.5)
+MIXED_TRAFFIC = Workload(Load(data_rate=1 - PACKETS_PER_SHORT_FLOW / PACKETS_PER_FLOW,
+                              short_flow_rate=1 / PACKETS_PER_FLOW, has_short_udp_flows=True))
+
+# The figures of one run by name.
+Figures = dict[str, float]
+
+
+@dataclass(frozen=True)
+class Case:
+    """Compares the figure `metric` of two sides. The ratio is the first over the second."""
+
+    name: str
+    metric: str
+    sides: dict[str, Callable[[], Figures]]
+
+
+def _get_figures(measurement: Measurement) -> Figures:
+    return {"per_second": measurement.rate, "per_cpu_second": measurement.rate_per_cpu_second,
+            "loss_fraction": measurement.trial.loss_fraction,
+            "p99_delay_ms": measurement.trial.p99_delay_ms}
+
+
+def _search(start_rig: Callable[[Testbed], Rig], workload: Workload, first_rate: float) -> Figures:
+    with open_testbed() as testbed:
+        return _get_figures(find_max_rate(start_rig(testbed), workload, first_rate))
+
+
+def _start_shards(testbed: Testbed, options: ClusterOptions, flow_count: int = FLOW_COUNT,
+                  worker_count: int = 1, lane_count: int = 2) -> Rig:
+    return start_shard_rig(testbed, Cluster(testbed, options), flow_count, worker_count, lane_count)
+
+
+def list_peer_cases(options: ClusterOptions) -> list[Case]:
+    start_peer = partial(linux_gateway.start_rig, flow_count=FLOW_COUNT)
+    start_shards = partial(_start_shards, options=options)
+    start_tier = partial(start_tier_rig, options=options, flow_count=FLOW_COUNT)
+    # Closed sessions expire within the trial, as the peer's do, and quarantine needs more ports.
+    churn_options = dataclasses.replace(
+        options, prefix_length=25, settings=["timeouts.tcp_closed=1s", *options.settings])
+    start_churn = partial(_start_shards, options=churn_options, flow_count=FLOW_COUNT_DURING_CHURN)
+    start_peer_churn = partial(start_peer, flow_count=FLOW_COUNT_DURING_CHURN, is_replicated=True)
+    return [
+        Case("shard_small", "per_second",
+             {"shardnat": partial(_search, start_shards, SMALL_PACKETS, 2_000_000),
+              "peer": partial(_search, start_peer, SMALL_PACKETS, 140_000)}),
+        Case("shard_large", "per_second",
+             {"shardnat": partial(_search, start_shards, LARGE_PACKETS, 500_000),
+              "peer": partial(_search, start_peer, LARGE_PACKETS, 130_000)}),
+        Case("shard_new_flows", "per_cpu_second",
+             {"shardnat": partial(_search, start_churn, CONNECTIONS, 100_000),
+              "peer": partial(_search, start_peer_churn, CONNECTIONS, 10_000)}),
+        Case("tier_mixed", "per_cpu_second",
+             {"shardnat": partial(_search, start_tier, MIXED_TRAFFIC, 250_000),
+              "peer": partial(_search, start_peer, MIXED_TRAFFIC, 130_000)})]
+
+
+def list_scaling_cases(options: ClusterOptions) -> list[Case]:
+    def measure_shards(worker_count: int) -> Figures:
+        start_rig = partial(_start_shards, options=options, worker_count=worker_count, lane_count=8)
+        return _search(start_rig, LARGE_PACKETS, 300_000 * worker_count)
+
+    def measure_router(worker_count: int) -> Figures:
+        start_rig = partial(start_tier_rig, options=dataclasses.replace(options, shard_count=4),
+                            flow_count=FLOW_COUNT, router_worker_count=worker_count,
+                            measures_shards=False)
+        return _search(start_rig, MIXED_TRAFFIC, 250_000 * worker_count)
+
+    return [Case(name, "per_second",
+                 {"four_workers": partial(measure, 4), "one_worker": partial(measure, 1)})
+            for name, measure in (("shard", measure_shards), ("router", measure_router))]
+
+
+def measure_overload(options: ClusterOptions) -> Figures:
+    """Offers the shards twice the highest rate that they carry."""
+    with open_testbed() as testbed:
+        cluster = Cluster(testbed, options)
+        rig = start_shard_rig(testbed, cluster, FLOW_COUNT, shard_worker_count=1, lane_count=4)
+        best = find_max_rate(rig, MIXED_TRAFFIC, 500_000)
+        first_epoch_sum = cluster.sum_epochs()
+        overload = measure_rate(rig, MIXED_TRAFFIC, 2 * best.offered_rate, seconds=10)
+        trial = overload.trial
+        return {"best_per_second": best.rate, "overloaded_per_second": overload.rate,
+                "delivered_data_fraction": trial.received_data_count / trial.sent_data_count,
+                "completed_flow_fraction": trial.completed_flow_count / trial.started_flow_count,
+                "takeover_count": cluster.sum_epochs() - first_epoch_sum}
+
+
+def measure_memory(options: ClusterOptions) -> Figures:
+    """Reads the peak resident size of a shard with its own sessions and its buddy's."""
+    with open_testbed() as testbed:
+        rig = _start_shards(testbed, options, SESSIONS_PER_SHARD * options.shard_count)
+        measure_rate(rig, LARGE_PACKETS, 200_000)
+        status = Path(f"/proc/{testbed.processes['shard-0'].pid}/status").read_text()
+        return {"peak_resident_mib": int(re.findall(r"VmHWM:\s+(\d+)", status)[0]) / 1024}

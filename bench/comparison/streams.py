@@ -1,0 +1,97 @@
+"""Real clients in one VM against real servers: iperf3, wrk and ping. No process is pinned."""
+
+import json
+import os
+import re
+from pathlib import Path
+
+from . import addresses, linux_gateway
+from .cases import Figures
+from .generator import connect_edge
+from .shardnat_gateway import UPLINK_SETTINGS, Cluster, ClusterOptions
+from .testbed import (BenchmarkError, Namespace, Testbed, connect_namespaces, open_testbed,
+                      wait_until)
+
+CLIENT_SECONDS = 4
+HOST_ADDRESS = addresses.HOST_PREFIX[1]
+VM_ADDRESS = addresses.VM_PREFIX[1]
+SERVER_ADDRESS = addresses.SERVER_PREFIX[1]
+
+NGINX_CONFIG = """
+daemon off; master_process off; pid nginx.pid; error_log stderr;
+events { worker_connections 1000; }
+http { access_log off; server { listen 80 backlog=4096; return 200 "ok"; } }
+"""
+
+
+def _connect_edges(testbed: Testbed, gateway: Namespace) -> tuple[Namespace, Namespace]:
+    """Starts the servers, and returns the namespaces of the host and its VM."""
+    host, vm, internet = map(testbed.add_namespace, ("host", "vm", "internet"))
+    connect_edge(gateway, host, "inside")
+    connect_edge(gateway, internet, "outside")
+    host.run_ip_commands([f"address add {HOST_ADDRESS} dev lo"])
+    internet.run_ip_commands([
+        f"address add {SERVER_ADDRESS} dev lo",
+        f"route add {addresses.PUBLIC_PREFIX} via {addresses.GATEWAY_ADDRESSES['outside']}"])
+    (testbed.directory / "nginx.conf").write_text(NGINX_CONFIG)
+    testbed.start_process("nginx", internet, ["nginx", "-p", testbed.directory, "-c", "nginx.conf"])
+    testbed.start_process("iperf3", internet, ["iperf3", "--server", "--bind", SERVER_ADDRESS])
+    wait_until(lambda: len(internet.run("ss", "-Hlt").splitlines()) == 2, "the servers to listen")
+    return host, vm
+
+
+def _read_cpu_seconds(process_id: int) -> float:
+    fields = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def _run_clients(testbed: Testbed, vm: Namespace) -> Figures:
+    wait_until(lambda: bool(vm.run("ping", "-c1", "-W1", SERVER_ADDRESS)), "a path to the server")
+    ping_output = vm.run("ping", "-q", "-c200", "-i0.005", SERVER_ADDRESS)
+    figures = {"round_trip_ms": float(re.findall(r"= [\d.]+/([\d.]+)/", ping_output)[0])}
+
+    agent = testbed.processes.get("host-0")
+    for direction, flags in {"upload": [], "download": ["--reverse"]}.items():
+        start_seconds = _read_cpu_seconds(agent.pid) if agent else 0
+        report = json.loads(vm.run("iperf3", "--json", "--client", SERVER_ADDRESS,
+                                   "--time", CLIENT_SECONDS, *flags))["end"]
+        figures[f"{direction}_gbit_s"] = report["sum_received"]["bits_per_second"] / 1e9
+        figures[f"{direction}_retransmissions"] = report["sum_sent"]["retransmits"]
+        if agent:
+            cpu_seconds = _read_cpu_seconds(agent.pid) - start_seconds
+            figures[f"{direction}_host_agent_cores"] = cpu_seconds / CLIENT_SECONDS
+
+    wrk_output = vm.run("wrk", "-t2", "-c64", f"-d{CLIENT_SECONDS}s", "-H", "Connection: close",
+                        f"http://{SERVER_ADDRESS}/")
+    if "Socket errors" in wrk_output:
+        raise BenchmarkError(f"wrk reported errors: {wrk_output}")
+    figures["connections_per_second"] = float(re.findall(r"Requests/sec:\s+(\S+)", wrk_output)[0])
+    return figures
+
+
+def measure_shardnat_streams(options: ClusterOptions) -> Figures:
+    with open_testbed() as testbed:
+        cluster = Cluster(testbed, options)
+        host, vm = _connect_edges(testbed, cluster.router)
+        cluster.start_nodes([], [[] for _ in cluster.shards], UPLINK_SETTINGS)
+        cluster.start_host(host, vm, VM_ADDRESS)
+        return _run_clients(testbed, vm)
+
+
+def measure_peer_streams() -> Figures:
+    with open_testbed() as testbed:
+        gateway = testbed.add_namespace("gateway")
+        host, vm = _connect_edges(testbed, gateway)
+        linux_gateway.configure_nat(gateway)
+        vm_next_hop, tunnel_next_hop = addresses.VM_PREFIX[2], addresses.VM_PREFIX[3]
+        connect_namespaces(host, str(vm_next_hop), vm, str(VM_ADDRESS), "eth0")
+        vm.run_ip_commands(["link set eth0 mtu 1450", f"route add default via {vm_next_hop}"])
+        host.run_ip_commands([
+            f"link add tunnel address {linux_gateway.get_host_mac_address(0)} mtu 1450 type vxlan "
+            f"id 1 local {HOST_ADDRESS} remote {addresses.GATEWAY_ADDRESSES['inside']} "
+            f"dstport {addresses.VXLAN_PORT} nolearning noudpcsum",
+            "link set tunnel up",
+            f"neighbor add {tunnel_next_hop} lladdr {addresses.GATEWAY_MAC_ADDRESS} dev tunnel",
+            f"route add {addresses.SERVER_PREFIX} via {tunnel_next_hop} dev tunnel onlink"])
+        host.set_sysctls({"net.ipv4.ip_forward": 1})
+        return _run_clients(testbed, vm)
