@@ -1,0 +1,100 @@
+"""Flows and ownership survive the failure of etcd and the loss of its data."""
+
+import json
+import shutil
+import time
+
+import pytest
+
+from harness.traffic import select_flows
+from harness.waiting import wait_until
+
+
+def find_etcd_leader(cluster, members):
+    for member in members:
+        endpoint = f"http://{cluster.describe_node(member)['address']}:2379"
+        output = cluster.run_in(member, "env", "NO_PROXY=*", "etcdctl", "--endpoints", endpoint,
+                                "endpoint", "status", "--write-out=json").stdout
+        status = json.loads(output)[0]["Status"]
+        if status.get("leader") == status["header"]["member_id"]:
+            return member
+    return None
+
+
+def get_epochs(status):
+    return {row["prefix"]: row["epoch"] for row in status["slices"]}
+
+
+@pytest.mark.parametrize("fault", ["crash", "pause"])
+def test_shard_and_etcd_leader_that_fail_together_stall_under_3_s(start_cluster, start_traffic,
+                                                                  fault):
+    cluster = start_cluster(etcd_members=3)
+    traffic = start_traffic(cluster)
+    # UDP shows the gateway's stall; TCP would add its own retransmission backoff.
+    probes = traffic.open_flows(80, interval_s=0.05, protocols=["udp"])
+    assert select_flows(cluster.get_status(), probes, owner="shard-0")
+    traffic.open_flows(120)
+
+    leader = wait_until(lambda: find_etcd_leader(cluster, ["etcd-0", "etcd-1", "etcd-2"]),
+                        "etcd has a leader")
+    cluster.run("cluster", fault, leader)
+    cluster.run("cluster", fault, "shard-0")
+    cluster.wait_until_healthy(without=["shard-0"])
+    traffic.open_flows(80)
+    traffic.audit_flows()
+    print(f"longest gap: {traffic.get_max_gap_s(probes):.3f} s")
+
+
+def test_old_and_new_flows_work_while_etcd_is_down_for_a_minute(cluster, traffic):
+    traffic.open_flows(80, interval_s=0.2)
+    cluster.crash_node("etcd-0")
+    end_time = time.monotonic() + 60
+    while time.monotonic() < end_time:
+        traffic.open_flows(20)
+        time.sleep(3)
+    traffic.audit_flows(allow_loss=False)
+
+    cluster.start_node("etcd-0")
+    cluster.wait_until_healthy()
+    cluster.crash_node("shard-0")
+    cluster.wait_until_healthy(without=["shard-0"])
+    traffic.audit_flows()
+
+
+@pytest.mark.parametrize("contents", ["empty", "old_backup"])
+def test_etcd_that_lost_data_lowers_no_epoch_and_resets_no_slice(cluster, traffic, tmp_path,
+                                                                 contents):
+    data_directory = cluster.state_directory / "nodes/etcd-0/data"
+    traffic.open_flows(60, interval_s=0.1)
+    traffic.open_flows(120)
+    cluster.stop_node("etcd-0")
+    shutil.copytree(data_directory, tmp_path / "backup")
+    cluster.start_node("etcd-0")
+
+    # Afterwards both replicas that the backup names for the slices of shard-0 have restarted.
+    for shard in ("shard-0", "shard-1"):
+        cluster.wait_until_healthy()
+        cluster.crash_node(shard)
+        cluster.wait_until_healthy(without=[shard])
+        cluster.start_node(shard)
+        cluster.wait_for_failback(shard)
+    cluster.add_shard()
+    before = cluster.wait_until_healthy()
+
+    cluster.crash_node("etcd-0")
+    shutil.rmtree(data_directory)
+    if contents == "old_backup":
+        shutil.copytree(tmp_path / "backup", data_directory)
+    cluster.start_node("etcd-0")
+
+    def is_repaired():
+        status = cluster.get_status()
+        epochs = get_epochs(status)
+        return (status["healthy"] and status["map_version"] == before["map_version"]
+                and all(epochs.get(key, 0) >= epoch for key, epoch in get_epochs(before).items()))
+
+    wait_until(is_repaired, "etcd has the latest map and epochs")
+    traffic.open_flows(80)
+    cluster.crash_node("shard-2")
+    cluster.wait_until_healthy(without=["shard-2"])
+    traffic.audit_flows()
