@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <cstdio>
 #include <cstdlib>
 #include <utility>
@@ -15,6 +16,17 @@ constexpr const char* kDefaultStateDirectory = "/var/lib/shardnat-cluster";
 constexpr int kFailureExitCode = 1;
 constexpr int kUsageExitCode = 2;
 
+struct RootCommand : CLI::App {
+  RootCommand(const char* const* begin, const char* const* end)
+      : CLI::App("A sharded egress NAT whose connections survive the failure of a shard",
+                 "shardnat") {
+    const auto* separator = std::find(begin, end, std::string_view("--"));
+    if (separator != end) trailing_arguments.assign(separator + 1, end);
+  }
+
+  std::vector<std::string> trailing_arguments;
+};
+
 void AddContextOptions(CLI::App& command) {
   command.add_option("--state-dir")
       ->description(fmt::format("Directory of the cluster [$SHARDNAT_STATE_DIR, or {}]",
@@ -27,6 +39,9 @@ void AddContextOptions(CLI::App& command) {
 Context GetContext(const CLI::App& command) {
   Context context;
   for (const CLI::App* level = &command; level != nullptr; level = level->get_parent()) {
+    if (const auto* root = dynamic_cast<const RootCommand*>(level)) {
+      context.trailing_arguments = root->trailing_arguments;
+    }
     context.is_json |= level->count("--json") > 0;
     if (context.state_directory.empty() && level->count("--state-dir") > 0) {
       context.state_directory = level->get_option("--state-dir")->as<std::string>();
@@ -81,8 +96,7 @@ void AddSetOption(CLI::App& command, std::vector<std::string>& target,
 
 int RunCommandLine(const std::function<void(CLI::App&)>& add_commands, int argc,
                    const char* const* argv) {
-  CLI::App root("A sharded egress NAT whose connections survive the failure of a shard",
-                "shardnat");
+  RootCommand root(argv, argv + argc);
   AddContextOptions(root);
   root.require_subcommand(1);
   add_commands(root);

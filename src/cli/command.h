@@ -17,6 +17,8 @@ struct Context {
   std::filesystem::path state_directory;     // --state-dir, SHARDNAT_STATE_DIR or the default.
   bool is_state_directory_explicit = false;  // False if it is the default.
   bool is_json = false;                      // --json
+  // Those after "--", verbatim. CLI11 would split an argument such as "[a,b]".
+  std::vector<std::string> trailing_arguments;
 
   // Prints `json` with --json, and otherwise `text`, each followed by a newline.
   void PrintResult(const nlohmann::json& json, std::string_view text) const;

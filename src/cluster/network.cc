@@ -85,6 +85,19 @@ absl::Status ConnectMachines(const Manifest& manifest, size_t first_new_index) {
   });
 }
 
+// A local route would not do: some servers ignore connections to an address of no interface.
+absl::Status AddServerAddresses(const Manifest& manifest) {
+  constexpr auto kAddressCount = static_cast<uint32_t>(kServerPrefix.GetAddressCount());
+  std::string commands;
+  // Offset 0 comes last, because the first address becomes the default source.
+  for (uint32_t offset = 1; offset <= kAddressCount; ++offset) {
+    commands +=
+        fmt::format("address add {}/32 dev lo\n",
+                    ToString(Ipv4Address{kServerPrefix.base.value + offset % kAddressCount}));
+  }
+  return RunIpCommands(manifest.GetNamespacePath(kInternetName), commands);
+}
+
 ino_t GetInode(const path& file) {
   struct stat information {};
   return stat(file.c_str(), &information) == 0 ? information.st_ino : 0;
@@ -133,13 +146,7 @@ absl::Status CreateNetwork(const Manifest& manifest) {
       fmt::format("link add underlay mtu {0} type veth peer name underlay-peer mtu {0}\n"
                   "link set underlay-peer arp off up\nlink set underlay arp off up\n",
                   manifest.options.underlay_mtu)));
-  if (manifest.options.host_count > 0) {
-    const Ipv4Address first_server{kServerPrefix.base.value + 1};
-    RETURN_IF_ERROR(
-        RunIpCommands(manifest.GetNamespacePath(kInternetName),
-                      fmt::format("address add {}/32 dev lo\nroute add local {} dev lo\n",
-                                  ToString(first_server), ToString(kServerPrefix))));
-  }
+  if (manifest.options.host_count > 0) RETURN_IF_ERROR(AddServerAddresses(manifest));
   return ConnectMachines(manifest, 0);
 }
 

@@ -144,6 +144,7 @@ void AddExecCommand(CLI::App& group) {
       [options](const Context& context) {
         ASSIGN_OR_RETURN(const Manifest manifest, cluster::LoadManifest(context.state_directory));
         ASSIGN_OR_RETURN(const auto file, manifest.FindNamespace(options->name));
+        if (!context.trailing_arguments.empty()) options->command = context.trailing_arguments;
         // Unlike a plain setns(), `ip netns exec` also gives the command the namespace's /sys.
         const std::string name = file.filename();
         std::vector<const char*> arguments = {"ip", "netns", "exec", name.c_str()};
