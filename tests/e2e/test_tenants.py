@@ -1,5 +1,6 @@
 """Tenant limits as kernel sockets see them, and the commands that explain a refusal."""
 
+import socket
 import time
 
 from harness.traffic import find_slice
@@ -61,10 +62,11 @@ def test_lowered_cap_evicts_nothing_and_can_be_removed(start_cluster, start_traf
 def test_rate_limit_is_shared_by_all_slices(cluster, traffic):
     rate = 50
     cluster.run("tenant", "set", 1, "--new-flow-rate", rate)
+    client = cluster.create_socket("vm-1-0", socket.SOCK_DGRAM)
     start_time = time.monotonic()
-    for _ in range(300):
-        traffic.open_flows(2, protocols=["udp"], vms=TENANT_1_VMS, wait=False)
-        time.sleep(0.005)
+    for index in range(600):
+        client.sendto(b"", (f"203.0.113.{1 + index % 250}", 1000 + index))
+        time.sleep(0.0025)
     traffic.open_flows(200, vms=TENANT_2_VMS)
 
     tenant = show_tenant(cluster)
