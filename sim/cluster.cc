@@ -1,0 +1,289 @@
+#include "sim/cluster.h"
+
+#include "base/check.h"
+#include "sim/draw.h"
+#include "store/actions.h"
+#include "upstream/upstream_peer.h"
+
+namespace shardnat::sim {
+namespace {
+
+// From a host agent to its VM, and from the upstream peer to a server.
+constexpr Duration kDeviceDelay = 20us;
+
+Endpoint GetBaseEndpoint(Node node) {
+  constexpr uint16_t kPort = 4700;
+  const Ipv4Address first = Ipv4Address::FromOctets(172, 16 + ToNumber(node.kind), 0, 1);
+  return {{first.value + node.index}, kPort};
+}
+
+int GetWorkerCount(const Options& options, Node node) {
+  if (node.kind == Node::Kind::kShard) return options.shard_worker_count;
+  return node.kind == Node::Kind::kRouter ? options.router_worker_count : 1;
+}
+
+void AbortOnError(const absl::Status& status) {
+  if (!status.ok()) AbortOnFailedCheck(status.ToString().c_str(), __FILE__, __LINE__);
+}
+
+}  // namespace
+
+class Cluster::StoreClient final : public store::StoreClient {
+ public:
+  StoreClient(StoreService& store, Worker& worker) : store_(store), worker_(worker) {}
+
+  store::RequestId Submit(store::Transaction transaction) override {
+    const store::RequestId id{++request_count_};
+    const auto handle_result = [this, id, run_number = worker_.run_number()](const auto& result) {
+      if (run_number != worker_.run_number()) return;
+      worker_.QueueInput([this, id, result](Time now) {
+        dynamic_cast<shard::ShardWorker&>(*worker_.core()).HandleStoreResult(now, id, result);
+      });
+    };
+    worker_.EmitOutput([this, transaction = std::move(transaction), handle_result] {
+      store_.SubmitTransaction(worker_.node(), transaction, handle_result);
+    });
+    return id;
+  }
+
+ private:
+  StoreService& store_;
+  Worker& worker_;
+  uint64_t request_count_ = 0;
+};
+
+Cluster::Cluster(World& world, Network& network, StoreService& store, Options options,
+                 Handlers handlers)
+    : world_(world),
+      network_(network),
+      store_(store),
+      options_(std::move(options)),
+      handlers_(std::move(handlers)),
+      cluster_keys_{wire::GenerateKey(world.random())} {
+  for (int index = 0; index < options_.router_count; ++index) {
+    routers_.push_back({static_cast<RouterId>(index), GetBaseEndpoint(Node::Router(index)),
+                        options_.router_worker_count});
+  }
+}
+
+Cluster::~Cluster() = default;
+
+Cluster::Machine& Cluster::GetOrCreateMachine(Node node) {
+  Machine& machine = machines_[node];
+  if (!machine.workers.empty()) return machine;
+  const Duration clock_offset = DrawDuration(world_.random(), 1s, 1000h);
+  const double clock_drift =
+      options_.max_clock_drift * DrawElement(world_.random(), {-1.0, 0.0, 1.0});
+  for (int index = 0; index < GetWorkerCount(options_, node); ++index) {
+    Worker& worker = *machine.workers.emplace_back(
+        std::make_unique<Worker>(world_, network_, node, index, GetBaseEndpoint(node)));
+    worker.SetClock(clock_offset, clock_drift);
+    machine.store_clients.push_back(std::make_unique<StoreClient>(store_, worker));
+  }
+  return machine;
+}
+
+void Cluster::StartNode(Node node) {
+  if (IsRunning(node)) return;
+  world_.WriteTrace(TraceLevel::kEvents, "start {}", ToString(node));
+  Machine& machine = GetOrCreateMachine(node);
+  switch (node.kind) {
+    case Node::Kind::kShard:
+      return StartShard(node, machine);
+    case Node::Kind::kRouter:
+      return StartRouter(node, machine);
+    case Node::Kind::kHost:
+      return StartHost(node, *machine.workers.front());
+    default:
+      SHARDNAT_CHECK(node == kUpstream);
+      return StartUpstream(*machine.workers.front());
+  }
+}
+
+shard::ShardConfig Cluster::MakeShardConfig(Node node) const {
+  shard::ShardConfig config = options_.shard;
+  config.id = node.ToShardId();
+  config.worker_count = options_.shard_worker_count;
+  config.routers = routers_;
+  config.cluster_keys = cluster_keys_;
+  AbortOnError(shard::ValidateShardConfig(config));
+  return config;
+}
+
+void Cluster::ReloadShard(Node shard) {
+  for (int index = 0; index < options_.shard_worker_count; ++index) {
+    GetWorker(shard, index).QueueInput([this, shard, index](Time) {
+      GetCore<shard::ShardWorker>(shard, index).Reload(MakeShardConfig(shard));
+    });
+  }
+}
+
+void Cluster::StartShard(Node node, Machine& machine) {
+  const shard::ShardConfig config = MakeShardConfig(node);
+  store::ShardRegistration registration{
+      .id = config.id,
+      .incarnation = ++incarnations_[config.id],
+      .endpoint = GetBaseEndpoint(node),
+      .worker_count = config.worker_count,
+      .prefix = GetShardPrefix(options_, node),
+      .failure_domain = std::to_string(node.index / options_.shards_per_failure_domain)};
+  store_.ExecuteTransaction(store::PlanRegistration(*store_.state(), registration).value());
+
+  for (int index = 0; index < config.worker_count; ++index) {
+    Worker& worker = *machine.workers[index];
+    worker.Start(std::make_unique<shard::ShardWorker>(
+        config, registration.incarnation, index, world_.random().Fork(),
+        shard::WorkerServices{worker, *machine.store_clients[index], worker}));
+  }
+  const auto distribute_state = [this, node](const store::ClusterStatePointer& state) {
+    for (int index = 0; index < options_.shard_worker_count; ++index) {
+      GetWorker(node, index).QueueInput([this, node, index, state](Time now) {
+        GetCore<shard::ShardWorker>(node, index).HandleClusterState(now, state);
+      });
+    }
+  };
+  distribute_state(store_.StartWatch(node, distribute_state));
+}
+
+void Cluster::StartRouter(Node node, Machine& machine) {
+  const router::RouterConfig config{.id = static_cast<RouterId>(node.index),
+                                    .routers = routers_,
+                                    .cluster_keys = cluster_keys_,
+                                    .link = options_.shard.link,
+                                    .fence_grace = options_.fence_grace};
+  AbortOnError(router::ValidateRouterConfig(config));
+  for (int index = 0; index < options_.router_worker_count; ++index) {
+    Worker& worker = *machine.workers[index];
+    worker.Start(std::make_unique<router::RouterWorker>(config, index, world_.random().Fork(),
+                                                        worker, worker, nullptr));
+  }
+}
+
+void Cluster::StartHost(Node node, Worker& worker) {
+  const host::HostConfig config{
+      .id = static_cast<HostId>(node.index),
+      .routers = routers_,
+      .host_keys = wire::DeriveNodeKeys(cluster_keys_, wire::PeerKind::kHost, node.index),
+      .link = options_.shard.link,
+      .map_delay = options_.map_delay};
+  AbortOnError(host::ValidateHostConfig(config));
+  host::VmPacketSink& sink = *this;
+  worker.Start(
+      std::make_unique<host::HostAgent>(config, world_.random().Fork(), worker, worker, sink));
+  for (const auto& [vm, attachment] : attachments_) {
+    if (attachment.host == config.id) SubmitAttachment(attachment);
+  }
+}
+
+void Cluster::StartUpstream(Worker& worker) {
+  const upstream::UpstreamConfig config{
+      .routers = routers_,
+      .upstream_keys = wire::DeriveNodeKeys(cluster_keys_, wire::PeerKind::kUpstream, 0),
+      .link = options_.shard.link,
+      .prefixes = {Ipv4Prefix{.length = 0}}};
+  AbortOnError(upstream::ValidateUpstreamConfig(config));
+  PacketSink& sink = *this;
+  worker.Start(std::make_unique<upstream::UpstreamPeer>(config, world_.random().Fork(), worker,
+                                                        worker, sink));
+}
+
+void Cluster::CrashNode(Node node) {
+  if (!IsRunning(node)) return;
+  world_.WriteTrace(TraceLevel::kEvents, "crash {}", ToString(node));
+  Machine& machine = machines_.at(node);
+  AddCounters(ReadCounters(node), machine.counters_before_crashes);
+  for (const auto& worker : machine.workers) worker->Stop();
+  store_.StopWatch(node);
+  handlers_.observe_crash();
+}
+
+void Cluster::PauseNode(Node node, PausePoint point, std::optional<int> worker_index) {
+  constexpr std::array kPointNames = {"between iterations", "after a clock read", "before a send"};
+  for (int index = 0; index < GetWorkerCount(options_, node); ++index) {
+    if (worker_index.value_or(index) != index) continue;
+    world_.WriteTrace(TraceLevel::kEvents, "pause {}/{} {}", ToString(node), index,
+                      kPointNames.at(ToNumber(point)));
+    GetWorker(node, index).Pause(point);
+  }
+}
+
+void Cluster::ResumeNode(Node node) {
+  if (IsResponsive(node)) return;
+  world_.WriteTrace(TraceLevel::kEvents, "resume {}", ToString(node));
+  for (const auto& worker : machines_.at(node).workers) worker->Resume();
+}
+
+std::vector<Node> Cluster::GetNodes() const {
+  std::vector<Node> nodes;
+  nodes.reserve(machines_.size());
+  for (const auto& [node, machine] : machines_) nodes.push_back(node);
+  return nodes;
+}
+
+bool Cluster::IsRunning(Node node) const {
+  return machines_.contains(node) && GetWorker(node).core() != nullptr;
+}
+
+bool Cluster::IsRunning(const store::ReplicaId& replica) const {
+  return IsRunning(Node::Shard(replica.shard)) &&
+         incarnations_.at(replica.shard) == replica.incarnation;
+}
+
+Vm Cluster::AttachVm(TenantId tenant, Ipv4Address address, Node host) {
+  const Vm vm{static_cast<VmId>(++vm_count_), tenant, address};
+  MoveVm(vm, host);
+  return vm;
+}
+
+void Cluster::MoveVm(const Vm& vm, Node host) {
+  uint32_t move_counter = 0;
+  if (attachments_.contains(vm.id)) {
+    move_counter = attachments_.at(vm.id).move_counter + 1;
+    DetachVm(vm);
+  }
+  attachments_[vm.id] = wire::SignAttachment(
+      cluster_keys_.front(),
+      {vm.id, vm.tenant, vm.address, static_cast<HostId>(host.index), move_counter});
+  if (IsRunning(host)) SubmitAttachment(attachments_[vm.id]);
+}
+
+void Cluster::SubmitAttachment(const wire::Attachment& attachment) {
+  const Node host = GetHost(attachment.vm);
+  GetWorker(host).QueueInput([this, host, attachment](Time) {
+    AbortOnError(GetCore<host::HostAgent>(host).AttachVm(attachment));
+  });
+}
+
+void Cluster::DetachVm(const Vm& vm) {
+  const Node host = GetHost(vm.id);
+  GetWorker(host).QueueInput(
+      [this, host, vm](Time) { AbortOnError(GetCore<host::HostAgent>(host).DetachVm(vm.id)); });
+  attachments_.erase(vm.id);
+}
+
+Node Cluster::GetHost(VmId vm) const {
+  return Node::Host(static_cast<int>(attachments_.at(vm).host));
+}
+
+void Cluster::SendFromVm(VmId vm, packet::PacketBuffer packet) {
+  const Node host = GetHost(vm);
+  GetWorker(host).QueueDeviceInput([this, host, vm, packet = std::move(packet)](Time now) {
+    GetCore<host::HostAgent>(host).ReceiveFromVm(now, vm, std::array{Bytes(packet)});
+  });
+}
+
+void Cluster::SendFromInternet(packet::PacketBuffer packet) {
+  GetWorker(kUpstream).QueueDeviceInput([this, packet = std::move(packet)](Time now) {
+    GetCore<upstream::UpstreamPeer>(kUpstream).ReceiveFromInternet(now, std::array{Bytes(packet)});
+  });
+}
+
+// A device write is never postponed by a pause: no gateway could guard its very last instruction.
+void Cluster::ForwardPacket(std::optional<VmId> vm, Bytes packet) {
+  world_.ScheduleAfter(kDeviceDelay,
+                       [this, vm, copy = packet::PacketBuffer(packet.begin(), packet.end())] {
+                         handlers_.receive_packet(vm, copy);
+                       });
+}
+
+}  // namespace shardnat::sim

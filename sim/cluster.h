@@ -1,0 +1,123 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "host/host_agent.h"
+#include "router/router_worker.h"
+#include "shard/shard_worker.h"
+#include "sim/options.h"
+#include "sim/store_service.h"
+#include "sim/traffic.h"
+#include "sim/worker.h"
+
+namespace shardnat::sim {
+
+// The simulated processes, and the VMs that are attached to them.
+class Cluster final : public Gateway, private host::VmPacketSink, private PacketSink {
+ public:
+  struct Handlers {
+    std::function<void(std::optional<VmId>, Bytes)> receive_packet;  // As Traffic::ReceivePacket().
+    std::function<void()> observe_crash;
+  };
+
+  // Starts nothing.
+  Cluster(World& world, Network& network, StoreService& store, Options options, Handlers handlers);
+  ~Cluster() override;
+
+  const Options& options() const { return options_; }
+
+  // Each of these four does nothing if the node is already in the requested state. A node starts
+  // with no state. A shard registers its new incarnation regardless of network rules.
+  void StartNode(Node node);
+  void CrashNode(Node node);
+  void PauseNode(Node node, PausePoint point = PausePoint::kBetweenIterations,
+                 std::optional<int> worker_index = std::nullopt);
+  void ResumeNode(Node node);
+  // Reloads the shard's unchanged configuration.
+  void ReloadShard(Node shard);
+
+  // Every node that has ever run.
+  std::vector<Node> GetNodes() const;
+  int GetShardCount() const { return static_cast<int>(incarnations_.size()); }
+  // A paused node counts as running.
+  bool IsRunning(Node node) const;
+  bool IsRunning(const store::ReplicaId& replica) const;
+
+  Vm AttachVm(TenantId tenant, Ipv4Address address, Node host);
+  void MoveVm(const Vm& vm, Node host);
+  void DetachVm(const Vm& vm);
+
+  // For packets that a test builds itself: see Traffic::TakeRawPackets().
+  void SendFromVm(VmId vm, packet::PacketBuffer packet) override;
+  void SendFromInternet(packet::PacketBuffer packet) override;
+
+  // The core of a running node. Core is ShardWorker, RouterWorker, HostAgent or UpstreamPeer. Make
+  // calls that change it from GetWorker().QueueInput().
+  template <typename Core>
+  Core& GetCore(Node node, int worker_index = 0) const {
+    return dynamic_cast<Core&>(*GetWorker(node, worker_index).core());
+  }
+  Worker& GetWorker(Node node, int worker_index = 0) const {
+    return *machines_.at(node).workers.at(worker_index);
+  }
+
+  // Defined in cluster_status.cc. The first two return nothing unless `shard` runs that replica.
+  const slice::Slice* FindSlice(Node shard, SliceId slice) const;
+  std::optional<replication::ReplicaStatus> GetReplicaStatus(Node shard, SliceId slice) const;
+  std::vector<slice::SessionInfo> ListSessions(Node shard, SliceId slice,
+                                               const slice::SessionFilter& filter = {}) const;
+  bool IsProtected(SliceId slice) const;
+  // Every slice is protected and routed to its owner, and every host is ready. Ignores routers and
+  // hosts that are crashed or paused.
+  bool IsHealthy() const;
+  // The sums of the counters of `nodes`, including their crashed processes. Names have a prefix:
+  // "shard.takeover", "shard.refused.session_cap", "router.dropped.fenced_packet",
+  // "host.link.datagrams_sent". GetCounter() aborts if there is no such counter.
+  CounterMap GetCounters(Node nodes) const;
+  uint64_t GetCounter(Node nodes, const std::string& name) const;
+
+ private:
+  class StoreClient;
+  struct Machine {
+    std::vector<std::unique_ptr<StoreClient>> store_clients;
+    std::vector<std::unique_ptr<Worker>> workers;
+    CounterMap counters_before_crashes;
+  };
+
+  Machine& GetOrCreateMachine(Node node);
+  shard::ShardConfig MakeShardConfig(Node node) const;
+  void StartShard(Node node, Machine& machine);
+  void StartRouter(Node node, Machine& machine);
+  void StartHost(Node node, Worker& worker);
+  void StartUpstream(Worker& worker);
+  void SubmitAttachment(const wire::Attachment& attachment);
+  Node GetHost(VmId vm) const;
+
+  Worker& GetSliceWorker(Node shard, SliceId slice) const;
+  const shard::HostedSlice* FindHostedSlice(Node shard, SliceId slice) const;
+  bool IsResponsive(Node node) const;
+  bool IsReady(Node node, int worker_index) const;
+  CounterMap ReadCounters(Node node) const;
+
+  void WritePacket(VmId vm, Bytes packet) override { ForwardPacket(vm, packet); }
+  void WritePacket(Bytes packet) override { ForwardPacket(std::nullopt, packet); }
+  void ForwardPacket(std::optional<VmId> vm, Bytes packet);
+
+  World& world_;
+  Network& network_;
+  StoreService& store_;
+  Options options_;
+  Handlers handlers_;
+  wire::KeyRing cluster_keys_;
+  std::vector<wire::RouterAddress> routers_;
+  std::map<Node, Machine> machines_;
+  std::map<ShardId, Incarnation> incarnations_;
+  std::map<VmId, wire::Attachment> attachments_;
+  uint64_t vm_count_ = 0;
+};
+
+}  // namespace shardnat::sim

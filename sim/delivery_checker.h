@@ -1,0 +1,41 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "sim/traffic.h"
+
+namespace shardnat::sim {
+
+// Checks the promises about progress (P1, P3 and P6): every packet of a live flow, and every first
+// packet, arrives within `max_delay` unless an excuse covers it.
+class DeliveryChecker {
+ public:
+  enum class Scope : uint8_t { kFirstPackets, kAllPackets };
+
+  // Covers the packets that could have been in transit at any time from `start` to `end`.
+  struct Excuse {
+    Scope scope = Scope::kAllPackets;
+    Time start;
+    Time end = kNever;
+    std::optional<TenantId> tenant;  // Empty for every tenant.
+  };
+
+  DeliveryChecker(World& world, const Traffic& traffic, Duration max_delay)
+      : world_(world), traffic_(traffic), max_delay_(max_delay) {}
+
+  void AddExcuse(const Excuse& excuse) { excuses_.push_back(excuse); }
+
+  // Checks the packets that were sent at least `max_delay` ago.
+  void CheckDeliveries();
+
+ private:
+  bool IsExcused(const SentPacket& packet, bool is_first_packet) const;
+
+  World& world_;
+  const Traffic& traffic_;
+  Duration max_delay_;
+  std::vector<Excuse> excuses_;
+};
+
+}  // namespace shardnat::sim

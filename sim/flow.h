@@ -1,0 +1,68 @@
+#pragma once
+
+// What the simulated VMs and servers have observed. All times are true times.
+
+#include <algorithm>
+#include <optional>
+
+#include "base/time.h"
+#include "packet/flow_key.h"
+#include "sim/packet_tag.h"
+
+namespace shardnat::sim {
+
+enum class Side : uint8_t { kVm, kServer };
+
+struct Vm {
+  VmId id{};
+  TenantId tenant{};
+  Ipv4Address address;
+};
+
+struct Flow {
+  size_t index = 0;
+  VmId vm{};
+  packet::FlowKey key;
+  Time start_time;
+
+  // As the server saw it. It may change only after the flow has been idle past its timeout.
+  std::optional<Endpoint> public_endpoint;
+  Time admission_time = kNever;  // When the server first saw `public_endpoint`.
+  // TCP: the VM has received the SYN-ACK. Otherwise: the server has received a packet.
+  bool is_established = false;
+  // The earliest time at which a correct gateway can expire the session: the send time of the last
+  // delivered packet plus the idle timeout.
+  Time expiry_time;
+  // When an endpoint sent a RST or the second FIN, or both replicas of the session were lost.
+  Time close_time = kNever;
+  bool is_lost = false;  // Both replicas of its session were lost.
+
+  int server_receive_count = 0;  // Without duplicates, as is `vm_receive_count`.
+  int vm_receive_count = 0;
+  int undelivered_count = 0;
+  int gateway_reset_count = 0;  // RSTs from the gateway that the VM's kernel would accept.
+  int refusal_count = 0;        // ICMP errors from the gateway.
+
+  Time GetEndTime() const { return std::min(expiry_time, close_time); }
+  bool IsLive(Time time) const { return public_endpoint.has_value() && time < GetEndTime(); }
+  bool IsClosed() const { return close_time != kNever; }
+};
+
+struct SentPacket {
+  PacketId id = 0;
+  const Flow* flow = nullptr;
+  Side sender = Side::kVm;
+  Endpoint destination;
+  uint16_t payload_size = 0;
+  // Whether the packet may create a session: a SYN, or a datagram from the VM.
+  bool can_open_session = false;
+  Time send_time;
+  Time flow_end_time;  // Flow::GetEndTime() just before the packet was sent.
+  Time delivery_time = kNever;
+};
+
+inline std::string ToString(const Flow& flow) {
+  return "flow " + std::to_string(flow.index) + " (" + ToString(flow.key) + ")";
+}
+
+}  // namespace shardnat::sim

@@ -1,0 +1,97 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "base/address.h"
+#include "sim/node.h"
+#include "sim/world.h"
+#include "store/transaction.h"
+
+namespace shardnat::sim {
+
+enum class Channel : uint8_t { kDatagram, kStoreRequest, kStoreResponse, kWatch };
+
+// What a rule can see of a message at the moment when it is sent.
+struct Message {
+  Node from;
+  Node to;
+  Channel channel = Channel::kDatagram;
+  MutableBytes datagram;  // Empty on other channels. See sim/frames.h. A filter may corrupt it.
+  const store::Transaction* transaction = nullptr;  // Of a store request or response.
+};
+
+// Selects the messages that match every member that is set:
+//   {.from = {Node::Shard(0)}, .to = {kAllRouters, kStore}, .both_ways = true}
+struct Selector {
+  std::vector<Node> from;
+  std::vector<Node> to;
+  bool both_ways = false;
+  std::optional<Channel> channel;
+  std::function<bool(const Message&)> filter;
+};
+
+struct Impairment {
+  double loss_probability = 0;
+  double duplication_probability = 0;  // Only for datagrams.
+  Duration delay{};
+  Duration jitter{};  // The bound of a random extra delay, which reorders messages.
+};
+
+// Carries datagrams and store traffic between nodes, subject to rules that tests add and remove.
+class Network {
+ public:
+  enum class RuleId : uint64_t {};
+  using Buffer = std::vector<uint8_t>;
+  using Receiver = std::function<void(Endpoint source, Buffer datagram)>;
+
+  // `baseline` applies to every message.
+  Network(World& world, const Impairment& baseline) : world_(world), baseline_(baseline) {}
+
+  RuleId ImpairMessages(Selector selector, const Impairment& impairment);
+  RuleId DropMessages(Selector selector);
+  // Queues the messages in order, without a time limit.
+  RuleId HoldMessages(Selector selector);
+
+  // The rule stays in force after these two.
+  void ReleaseHeldMessages(RuleId id);
+  void DiscardHeldMessages(RuleId id);
+  // These release the held messages. An unknown `id` is ignored.
+  void RemoveRule(RuleId id);
+  void RemoveAllRules();
+
+  // How many messages the rule has selected.
+  uint64_t GetMatchCount(RuleId id) const { return rules_.at(id).match_count; }
+
+  // For the simulated machines.
+  void BindSocket(Node node, Endpoint endpoint, Receiver receiver);
+  void SendDatagram(Node from, Endpoint source, Endpoint destination, Bytes datagram);
+  // Runs `delivery` when `message` arrives, if it does.
+  void SendMessage(const Message& message, Scheduler::Task delivery);
+
+ private:
+  struct Rule {
+    Selector selector;
+    Impairment impairment;
+    bool holds_messages = false;
+    std::vector<Scheduler::Task> held_deliveries;
+    uint64_t match_count = 0;
+  };
+  struct Socket {
+    Node node;
+    Receiver receiver;
+  };
+
+  RuleId AddRule(Rule rule);
+
+  World& world_;
+  Impairment baseline_;
+  std::map<RuleId, Rule> rules_;
+  uint64_t next_rule_number_ = 0;
+  absl::flat_hash_map<Endpoint, std::unique_ptr<Socket>> sockets_;
+};
+
+}  // namespace shardnat::sim

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "shard/shard_config.h"
+#include "sim/network.h"
+
+namespace shardnat::sim {
+
+// The defaults have the product's timers and port range, and a small topology in which slice N is
+// native to shard N.
+struct Options {
+  uint64_t seed = 1;
+  TraceLevel trace_level = TraceLevel::kNone;
+  std::ostream* trace_output = &std::cout;
+
+  int shard_count = 4;
+  int router_count = 2;
+  int host_count = 2;
+  int tenant_count = 2;      // Each has one VM on each host.
+  int slices_per_shard = 1;  // A power of two, as is `addresses_per_slice`.
+  int addresses_per_slice = 1;
+  int shard_worker_count = 1;
+  int router_worker_count = 1;
+  int shards_per_failure_domain = 1;
+  uint32_t bucket_count = 61;
+
+  // Its `link` applies to every node. The simulator fills in the ids, addresses and keys.
+  shard::ShardConfig shard;
+  Duration map_delay = 0s;
+  Duration fence_grace = 250ms;
+  Duration store_timeout = 500ms;
+
+  Impairment network{.delay = 100us};
+  // The clocks of different nodes run faster or slower by up to this fraction.
+  double max_clock_drift = 0;
+};
+
+// Shortens the lease, quarantines, idle timeouts and hold-down to about a second, and keeps their
+// order, so that ports are reused within a few simulated seconds.
+void UseShortTimers(Options& options);
+
+// Stretches heartbeats to 1 s, which makes an idle simulated hour cost about a second. Detecting a
+// failure then takes 3 s.
+void UseSlowHeartbeats(Options& options);
+
+// Limits each public address to `port_count` ports.
+void SetPortCount(Options& options, int port_count);
+
+Ipv4Prefix GetShardPrefix(const Options& options, Node shard);
+
+// The gateway's timeouts and quarantines in true time, on the fastest possible clock.
+nat::Settings GetGuaranteedTimeouts(const Options& options);
+
+}  // namespace shardnat::sim

@@ -1,0 +1,100 @@
+#include "sim/replica_checker.h"
+
+#include "replication/replica.h"
+
+namespace shardnat::sim {
+
+void ReplicaChecker::ObserveStore(const store::ClusterState& state) {
+  for (const auto& [id, record] : state.slices) {
+    SliceState& slice = slices_[id];
+    if (record.epoch == slice.record.epoch && record.owner != slice.record.owner) {
+      world_.ReportViolation(fmt::format("invariant: epoch {} of slice {} has two owners",
+                                         record.epoch, ToNumber(id)));
+    }
+    if (!replication::IsNewer(record, slice.record)) continue;
+    slice.record = record;
+    DetectLoss(slice);
+    for (const Flow& flow : traffic_.flows()) CheckReplicasHoldFlow(record, flow);
+  }
+}
+
+void ReplicaChecker::ObserveCrash() {
+  for (auto& [id, slice] : slices_) DetectLoss(slice);
+}
+
+void ReplicaChecker::DetectLoss(SliceState& slice) {
+  const bool is_lost = !slice.record.removed && GetRunningReplicas(slice.record).empty();
+  if (std::exchange(slice.is_lost, is_lost) || !is_lost) return;
+  world_.WriteTrace(TraceLevel::kEvents, "both replicas of slice {} are lost",
+                    ToNumber(slice.record.id));
+  ++world_.counters()["double_losses"];
+  traffic_.LoseFlows(slice.record.prefix);
+}
+
+std::vector<Node> ReplicaChecker::GetRunningReplicas(const store::SliceRecord& record) const {
+  std::vector<Node> replicas;
+  if (cluster_.IsRunning(record.owner)) replicas.push_back(Node::Shard(record.owner.shard));
+  if (record.buddy && cluster_.IsRunning(*record.buddy)) {
+    replicas.push_back(Node::Shard(record.buddy->shard));
+  }
+  return replicas;
+}
+
+bool ReplicaChecker::HoldsLastReplica(Node node) const {
+  return std::any_of(slices_.begin(), slices_.end(), [&](const auto& entry) {
+    const store::SliceRecord& record = entry.second.record;
+    return !record.removed && GetRunningReplicas(record) == std::vector{node};
+  });
+}
+
+void ReplicaChecker::CheckFlow(const Flow& flow) {
+  for (const auto& [id, slice] : slices_) CheckReplicasHoldFlow(slice.record, flow);
+}
+
+void ReplicaChecker::CheckAllFlows() {
+  for (const Flow& flow : traffic_.flows()) {
+    if (flow.IsLive(world_.now())) CheckFlow(flow);
+  }
+}
+
+void ReplicaChecker::CheckReplicasHoldFlow(const store::SliceRecord& record, const Flow& flow) {
+  if (!flow.IsLive(world_.now()) || !record.prefix.Contains(flow.public_endpoint->address)) return;
+  for (const Node shard : GetRunningReplicas(record)) {
+    const auto sessions =
+        cluster_.ListSessions(shard, record.id, {.public_endpoint = flow.public_endpoint});
+    if (!sessions.empty() && sessions.front().flow == flow.key) continue;
+    world_.ReportViolation(fmt::format(
+        "P1: {}, a recorded replica of slice {}, lacks the translated session {} of {}",
+        ToString(shard), ToNumber(record.id), ToString(*flow.public_endpoint), ToString(flow)));
+  }
+}
+
+void ReplicaChecker::CheckSessionsAreUnique() {
+  std::map<std::pair<VmId, packet::FlowKey>, Endpoint> public_endpoints;
+  for (const auto& [id, slice] : slices_) {
+    if (!cluster_.IsRunning(slice.record.owner)) continue;
+    for (const auto& session : cluster_.ListSessions(Node::Shard(slice.record.owner.shard), id)) {
+      // The buddy may have applied the Delete, or may never get the Create.
+      if (session.state == "deleting" || session.state == "unconfirmed") continue;
+      const auto [entry, is_new] =
+          public_endpoints.try_emplace({session.vm, session.flow}, session.public_endpoint);
+      if (is_new) continue;
+      world_.ReportViolation(fmt::format("invariant: {} has two sessions, {} and {}",
+                                         ToString(session.flow), ToString(entry->second),
+                                         ToString(session.public_endpoint)));
+    }
+  }
+}
+
+bool ReplicaChecker::AreReplicasEqual(SliceId slice) const {
+  std::vector<std::map<Endpoint, packet::FlowKey>> tables;
+  for (const Node shard : GetRunningReplicas(slices_.at(slice).record)) {
+    auto& table = tables.emplace_back();
+    for (const auto& session : cluster_.ListSessions(shard, slice)) {
+      table[session.public_endpoint] = session.flow;
+    }
+  }
+  return tables.size() == 2 && tables[0] == tables[1];
+}
+
+}  // namespace shardnat::sim

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+
+#include "sim/cluster.h"
+#include "sim/traffic.h"
+
+namespace shardnat::sim {
+
+// Checks the invariants behind the promises by reading the shards' tables, which finds a defect
+// even if no crash follows to expose it:
+//   - Both replicas in a slice record hold the session of every live flow (P1, P4).
+//   - No flow has sessions on two slices.
+//   - The store never accepts two different owners for one epoch.
+// It also tells `traffic` when both replicas of a slice are gone.
+class ReplicaChecker {
+ public:
+  ReplicaChecker(World& world, const Cluster& cluster, Traffic& traffic)
+      : world_(world), cluster_(cluster), traffic_(traffic) {}
+
+  void ObserveStore(const store::ClusterState& state);
+  void ObserveCrash();
+
+  void CheckFlow(const Flow& flow);
+  void CheckAllFlows();
+  void CheckSessionsAreUnique();
+  // Holds only while the cluster is healthy and no record is in transit.
+  bool AreReplicasEqual(SliceId slice) const;
+
+  // Whether a crash of `node` would lose a slice.
+  bool HoldsLastReplica(Node node) const;
+
+ private:
+  struct SliceState {
+    store::SliceRecord record;  // The newest, which a restored store may lack.
+    bool is_lost = false;
+  };
+
+  std::vector<Node> GetRunningReplicas(const store::SliceRecord& record) const;
+  void DetectLoss(SliceState& slice);
+  void CheckReplicasHoldFlow(const store::SliceRecord& record, const Flow& flow);
+
+  World& world_;
+  const Cluster& cluster_;
+  Traffic& traffic_;
+  std::map<SliceId, SliceState> slices_;
+};
+
+}  // namespace shardnat::sim

@@ -1,0 +1,1 @@
+shardnat_add_library(scenarios DEPENDS shardnat::sim GTest::gtest)

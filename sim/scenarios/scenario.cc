@@ -1,0 +1,55 @@
+#include "sim/scenarios/scenario.h"
+
+#include <cstdlib>
+
+#include "base/number.h"
+
+namespace shardnat::sim {
+namespace {
+
+Options ApplyTraceVariable(Options options) {
+  if (const char* level = std::getenv("SHARDNAT_SIM_TRACE")) {
+    options.trace_level = static_cast<TraceLevel>(ParseNumber<uint8_t>(level).value());
+  }
+  return options;
+}
+
+}  // namespace
+
+Scenario::Scenario(const Options& options) : Simulation(ApplyTraceVariable(options)) {}
+
+Scenario::~Scenario() {
+  replica_checker().CheckAllFlows();
+  replica_checker().CheckSessionsAreUnique();
+  for (const std::string& violation : violations()) ADD_FAILURE() << violation;
+}
+
+bool Scenario::WaitForOwner(SliceId slice, Node owner, Duration timeout) {
+  return RunUntil([&] { return GetOwner(slice) == owner; }, timeout);
+}
+
+Network::RuleId Scenario::CutLinks(std::vector<Node> first, std::vector<Node> second) {
+  return network().DropMessages(
+      {.from = std::move(first), .to = std::move(second), .both_ways = true});
+}
+
+Network::RuleId Scenario::HoldWatch(Node shard) {
+  return network().HoldMessages({.to = {shard}, .channel = Channel::kWatch});
+}
+
+Network::RuleId Scenario::HoldStoreWrites(Node shard) {
+  const auto has_writes = [](const Message& request) {
+    return !request.transaction->writes.empty();
+  };
+  return network().HoldMessages(
+      {.from = {shard}, .channel = Channel::kStoreRequest, .filter = has_writes});
+}
+
+Network::RuleId Scenario::HoldFrames(Node from, Node to, wire::FrameType type) {
+  const auto has_frame = [type](const Message& message) {
+    return ContainsFrame(message.datagram, type);
+  };
+  return network().HoldMessages({.from = {from}, .to = {to}, .filter = has_frame});
+}
+
+}  // namespace shardnat::sim

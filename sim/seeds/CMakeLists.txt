@@ -1,0 +1,3 @@
+shardnat_add_library(seeds DEPENDS shardnat::sim)
+add_executable(shardnat-sim main.cc)
+target_link_libraries(shardnat-sim PRIVATE shardnat::os shardnat::seeds CLI11::CLI11)

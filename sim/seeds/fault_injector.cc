@@ -1,0 +1,185 @@
+#include "sim/seeds/fault_injector.h"
+
+#include "sim/draw.h"
+#include "sim/frames.h"
+
+namespace shardnat::sim {
+namespace {
+
+constexpr int kMaxKindCount = 8;
+
+}  // namespace
+
+FaultInjector::FaultInjector(Simulation& simulation, const SeedPlan& plan)
+    : simulation_(simulation),
+      cluster_(simulation.cluster()),
+      network_(simulation.network()),
+      plan_(plan),
+      random_(simulation.random().Fork()),
+      backups_(1) {
+  std::vector<Injection> candidates = {&FaultInjector::CrashNode,    &FaultInjector::CrashNode,
+                                       &FaultInjector::PauseNode,    &FaultInjector::PauseNode,
+                                       &FaultInjector::IsolateShard, &FaultInjector::CutLink,
+                                       &FaultInjector::DegradeNode,  &FaultInjector::DisturbStore};
+  if (plan.has_single_faults) {
+    candidates.push_back(&FaultInjector::RestoreStore);
+  } else {
+    candidates.insert(candidates.end(), {&FaultInjector::SplitCluster, &FaultInjector::HoldFrames,
+                                         &FaultInjector::DisturbStore});
+  }
+  for (int count = DrawInteger(random_, 2, kMaxKindCount); count > 0; --count) {
+    injections_.push_back(DrawElement(random_, candidates));
+  }
+}
+
+std::optional<Fault> FaultInjector::InjectFault() {
+  backups_.push_back(simulation_.store().TakeBackup());
+  return (this->*DrawElement(random_, injections_))();
+}
+
+std::optional<Fault> FaultInjector::CrashNode() {
+  const Node node = DrawNode();
+  if (!cluster_.IsRunning(node)) return std::nullopt;
+  if (DrawBool(random_, 0.5)) {  // Crash after processing input and before sending the output.
+    cluster_.PauseNode(node, PausePoint::kBeforeSend);
+    simulation_.RunFor(1ms);
+  }
+  if (!plan_.allows_double_loss && simulation_.replica_checker().HoldsLastReplica(node)) {
+    cluster_.ResumeNode(node);
+    return std::nullopt;
+  }
+  cluster_.CrashNode(node);
+  return DescribeNodeFailure(node, [this, node] { cluster_.StartNode(node); });
+}
+
+std::optional<Fault> FaultInjector::PauseNode() {
+  const Node node = DrawNode();
+  const PausePoint point = DrawElement(
+      random_,
+      {PausePoint::kBetweenIterations, PausePoint::kAfterClockRead, PausePoint::kBeforeSend});
+  const bool pauses_one_worker = DrawBool(random_, 0.3);
+  cluster_.PauseNode(node, point, pauses_one_worker ? std::optional(0) : std::nullopt);
+  return DescribeNodeFailure(node, [this, node] { cluster_.ResumeNode(node); });
+}
+
+Fault FaultInjector::DescribeNodeFailure(Node node, std::function<void()> undo) const {
+  // The routers' replay makes a shard's failure lossless for established flows.
+  if (node.kind == Node::Kind::kShard) return {std::move(undo), Outage::kNone, Outage::kBrief};
+  if (node.kind == Node::Kind::kRouter && plan_.options.router_count > 1) {
+    return {std::move(undo), Outage::kBrief, Outage::kBrief};
+  }
+  return {std::move(undo)};
+}
+
+std::optional<Fault> FaultInjector::IsolateShard() {
+  const Node shard = DrawShard();
+  const auto cut_from = [&](std::vector<Node> peers) {
+    return MakeRuleRemoval(network_.DropMessages(DrawDirection({shard}, std::move(peers))));
+  };
+  switch (random_.DrawBelow(4)) {
+    case 0:
+      return Fault{cut_from({kAllShards}), Outage::kNone, Outage::kThroughout};
+    case 1:
+      return Fault{cut_from({kAllRouters}), Outage::kBrief, Outage::kBrief};
+    case 2:
+      return Fault{cut_from({kAllRouters, kAllShards}), Outage::kBrief, Outage::kBrief};
+    default:
+      return Fault{cut_from({kAllRouters, kAllShards, kStore}), Outage::kBrief, Outage::kBrief};
+  }
+}
+
+std::optional<Fault> FaultInjector::CutLink() {
+  const Node first = DrawNode();
+  const bool joins_shards = first.kind == Node::Kind::kShard && DrawBool(random_, 0.5);
+  const Node second = joins_shards ? DrawShard() : DrawRouter();
+  if (first == second) return std::nullopt;
+  auto undo = MakeRuleRemoval(network_.DropMessages(DrawDirection({first}, {second})));
+  return DescribeNodeFailure(second, std::move(undo));
+}
+
+std::optional<Fault> FaultInjector::DegradeNode() {
+  const Impairment impairment{.loss_probability = DrawElement(random_, {0.0, 0.02, 0.2, 0.5}),
+                              .duplication_probability = DrawElement(random_, {0.0, 0.3}),
+                              .delay = DrawElement<Duration>(random_, {0s, 0s, 5ms, 60ms}),
+                              .jitter = DrawElement<Duration>(random_, {0s, 2ms, 30ms, 200ms})};
+  return Fault{
+      MakeRuleRemoval(network_.ImpairMessages(DrawDirection({DrawNode()}, {}), impairment))};
+}
+
+std::optional<Fault> FaultInjector::DisturbStore() {
+  Selector selector{.from = {DrawBool(random_, 0.7) ? DrawShard() : kAllShards},
+                    .to = {kStore},
+                    .both_ways = true,
+                    .channel = DrawElement<std::optional<Channel>>(
+                        random_, {std::nullopt, Channel::kStoreRequest, Channel::kStoreResponse,
+                                  Channel::kWatch})};
+  if (DrawBool(random_, 0.2)) selector = {.from = {kStore}, .to = selector.from};
+  Network::RuleId rule{};
+  switch (random_.DrawBelow(3)) {
+    case 0:
+      rule = network_.DropMessages(selector);
+      break;
+    case 1:
+      rule = network_.HoldMessages(selector);
+      break;
+    default:
+      rule = network_.ImpairMessages(
+          selector, {.loss_probability = 0.2, .jitter = 2 * plan_.options.store_timeout});
+  }
+  return Fault{MakeRuleRemoval(rule), Outage::kNone, Outage::kNone};
+}
+
+std::optional<Fault> FaultInjector::RestoreStore() {
+  if (simulation_.administrator().IsAddingShards()) return std::nullopt;
+  simulation_.store().RestoreBackup(DrawElement(random_, backups_));
+  return Fault{[] {}, Outage::kNone, Outage::kNone};
+}
+
+std::optional<Fault> FaultInjector::SplitCluster() {
+  // The nodes of the third side reach both of the others.
+  std::array<std::vector<Node>, 3> sides;
+  std::vector<Node> nodes = cluster_.GetNodes();
+  nodes.push_back(kStore);
+  for (const Node node : nodes) {
+    const bool is_edge = node.kind == Node::Kind::kHost || node == kUpstream;
+    sides.at(DrawBool(random_, is_edge ? 0.7 : 0.1) ? 2 : random_.DrawBelow(2)).push_back(node);
+  }
+  if (sides[0].empty() || sides[1].empty()) return std::nullopt;
+  return Fault{MakeRuleRemoval(network_.DropMessages(DrawDirection(sides[0], sides[1])))};
+}
+
+// Heartbeats still pass, so no failure detector notices.
+std::optional<Fault> FaultInjector::HoldFrames() {
+  using wire::FrameType;
+  const FrameType type =
+      DrawElement(random_, {FrameType::kLookup, FrameType::kOutbound, FrameType::kSliceMessage,
+                            FrameType::kReplication, FrameType::kMapChunk, FrameType::kStateChunk});
+  Selector selector = DrawDirection({DrawShard()}, {});
+  selector.filter = [type](const Message& message) {
+    return ContainsFrame(message.datagram, type);
+  };
+  return Fault{MakeRuleRemoval(network_.HoldMessages(selector))};
+}
+
+std::function<void()> FaultInjector::MakeRuleRemoval(Network::RuleId rule) {
+  return [this, rule] { network_.RemoveRule(rule); };
+}
+
+Selector FaultInjector::DrawDirection(std::vector<Node> first, std::vector<Node> second) {
+  if (DrawBool(random_, 0.5)) std::swap(first, second);
+  return {.from = std::move(first), .to = std::move(second), .both_ways = DrawBool(random_, 0.6)};
+}
+
+Node FaultInjector::DrawShard() {
+  return Node::Shard(DrawInteger(random_, 0, cluster_.GetShardCount() - 1));
+}
+
+Node FaultInjector::DrawRouter() {
+  return Node::Router(DrawInteger(random_, 0, plan_.options.router_count - 1));
+}
+
+Node FaultInjector::DrawNode() {
+  return DrawBool(random_, 0.5) ? DrawShard() : DrawElement(random_, cluster_.GetNodes());
+}
+
+}  // namespace shardnat::sim

@@ -1,0 +1,114 @@
+#include "sim/seeds/random_operator.h"
+
+#include "sim/draw.h"
+#include "store/queries.h"
+
+namespace shardnat::sim {
+namespace {
+
+constexpr int kMaxAddedShardCount = 2;
+constexpr Duration kCapPropagationDelay = 350ms;  // Three lost watch events.
+
+}  // namespace
+
+RandomOperator::RandomOperator(Simulation& simulation, const SeedPlan& plan)
+    : simulation_(simulation),
+      administrator_(simulation.administrator()),
+      plan_(plan),
+      random_(simulation.random().Fork()),
+      change_probability_(DrawElement(random_, {0.0, 0.3, 0.6, 0.7})) {
+  if (!plan.session_cap) return;
+  SetSessionCap(*plan.session_cap);
+  simulation.RunFor(kCapPropagationDelay);
+  simulation.safety_checker().ExpectSessionCap(kCappedTenant, *plan.session_cap);
+}
+
+void RandomOperator::MakeChanges() {
+  while (DrawBool(random_, change_probability_)) {
+    MakeChange();
+    simulation_.RunFor(DrawDuration(random_, 0s, DrawElement<Duration>(random_, {500us, 30ms})));
+  }
+}
+
+void RandomOperator::MakeChange() {
+  enum class Change : uint8_t { kAdd, kDrain, kUndrain, kEvacuate, kRemove, kSetCap };
+
+  const int shard_count = simulation_.cluster().GetShardCount();
+  const Node shard = Node::Shard(DrawInteger(random_, 0, shard_count - 1));
+  switch (
+      DrawElement(random_, {Change::kAdd, Change::kDrain, Change::kDrain, Change::kDrain,
+                            Change::kUndrain, Change::kUndrain, Change::kUndrain, Change::kUndrain,
+                            Change::kEvacuate, Change::kRemove, Change::kSetCap})) {
+    case Change::kAdd:
+      if (shard_count < plan_.options.shard_count + kMaxAddedShardCount) administrator_.AddShards();
+      return;
+    case Change::kDrain:
+      return DrainShard(shard);
+    case Change::kUndrain:
+      return UndrainShard(shard);
+    case Change::kEvacuate:
+      if (CanSpareShard(shard)) administrator_.EvacuateShard(shard).IgnoreError();
+      return;
+    case Change::kRemove:
+      if (administrator_.RemoveShard(shard).ok()) ++simulation_.counters()["shard_removals"];
+      return;
+    case Change::kSetCap:  // Never above the first cap, which the checker holds the tenant to.
+      if (plan_.session_cap) SetSessionCap(1 + random_.DrawBelow(*plan_.session_cap));
+  }
+}
+
+// A slice needs two shards, and a third to admit flows while one of those is down.
+bool RandomOperator::CanSpareShard(Node shard) const {
+  const store::ClusterState& state = *simulation_.store().state();
+  int remaining_count = 0;
+  for (const auto& [id, intent] : state.intents) {
+    if (id != shard.ToShardId() && intent.membership == store::Membership::kActive &&
+        !store::IsEvacuating(state, id)) {
+      ++remaining_count;
+    }
+  }
+  return remaining_count >= (plan_.has_single_faults ? 3 : 2);
+}
+
+void RandomOperator::DrainShard(Node shard) {
+  if (administrator_.IsAddingShards() && shard.index >= plan_.options.shard_count) return;
+  if (!CanSpareShard(shard) || !administrator_.DrainShard(shard).ok()) return;
+  drains_.push_back({shard, simulation_.now()});
+}
+
+void RandomOperator::UndrainShard(Node shard) {
+  if (administrator_.IsAddingShards() && shard.index >= plan_.options.shard_count) return;
+  if (!administrator_.UndrainShard(shard).ok()) return;
+  for (Drain& drain : drains_) {
+    if (drain.shard == shard) drain.end_time = std::min(drain.end_time, simulation_.now());
+  }
+}
+
+void RandomOperator::SetSessionCap(uint64_t cap) {
+  session_cap_ = cap;
+  administrator_.SetTenantSettings(kCappedTenant, {.session_cap = cap});
+}
+
+void RandomOperator::CheckDrainsTookNoFlows(Duration propagation_delay, Time earliest_start_time) {
+  for (const Drain& drain : drains_) {
+    const Ipv4Prefix prefix = GetShardPrefix(plan_.options, drain.shard);
+    const Time start_time = std::max(drain.start_time, earliest_start_time) + propagation_delay;
+    for (const Flow& flow : simulation_.traffic().flows()) {
+      if (!flow.public_endpoint || !prefix.Contains(flow.public_endpoint->address)) continue;
+      if (flow.start_time < start_time || flow.admission_time >= drain.end_time) continue;
+      simulation_.ReportViolation(fmt::format("P3: {} started at {} on the draining {}",
+                                              ToString(flow), FormatTime(flow.start_time),
+                                              ToString(drain.shard)));
+    }
+  }
+}
+
+bool RandomOperator::AreDrainsFinished() const {
+  const store::ClusterState& state = *simulation_.store().state();
+  return std::all_of(state.intents.begin(), state.intents.end(), [&](const auto& entry) {
+    return entry.second.membership != store::Membership::kDraining ||
+           store::IsDrained(state, entry.first);
+  });
+}
+
+}  // namespace shardnat::sim

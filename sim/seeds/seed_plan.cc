@@ -1,0 +1,64 @@
+#include "sim/seeds/seed_plan.h"
+
+#include "sim/draw.h"
+
+namespace shardnat::sim {
+namespace {
+
+Options DrawOptions(Random& random, bool has_single_faults) {
+  Options options;
+  UseShortTimers(options);
+  options.seed = random();
+  options.shard_count = DrawElement(random, {has_single_faults ? 4 : 2, 3, 3, 4, 4, 5});
+  options.router_count = DrawElement(random, {1, 2, 2, 2, 2, 3});
+  options.host_count = DrawElement(random, {1, 2, 2});
+  options.slices_per_shard = DrawElement(random, {1, 1, 1, 2});
+  options.addresses_per_slice = DrawElement(random, {1, 1, 2});
+  options.shard_worker_count = DrawInteger(random, 1, options.slices_per_shard);
+  options.router_worker_count = DrawBool(random, 0.1) ? 2 : 1;
+  options.shards_per_failure_domain = DrawElement(random, {1, 1, 2});
+  options.bucket_count = DrawElement(random, {17, 31});
+  options.shard.replication.spread_buddies = DrawBool(random, 0.3);
+  options.map_delay = DrawElement<Duration>(random, {0s, 100ms, 3s});
+  options.network = {.duplication_probability = DrawElement(random, {0.0, 0.0, 0.02}),
+                     .delay = DrawDuration(random, 20us, 300us),
+                     .jitter = DrawElement<Duration>(random, {0s, 100us, 1ms})};
+  if (!has_single_faults) options.network.loss_probability = DrawElement(random, {0.0, 0.0, 0.002});
+  options.max_clock_drift = DrawElement(random, {0.0, 0.001, 0.02});
+  return options;
+}
+
+}  // namespace
+
+SeedPlan DrawSeedPlan(uint64_t seed) {
+  Random random(seed);
+  SeedPlan plan;
+  plan.has_single_faults = DrawBool(random, 0.3);
+  plan.options = DrawOptions(random, plan.has_single_faults);
+  plan.allows_double_loss = !plan.has_single_faults && DrawBool(random, 0.25);
+  plan.fault_count =
+      plan.has_single_faults ? DrawInteger(random, 0, 4) : DrawInteger(random, 5, 40);
+  plan.mean_flow_interval = DrawElement<Duration>(random, {15ms, 40ms});
+
+  plan.has_scarce_ports = DrawBool(random, plan.has_single_faults ? 0.2 : 0.6);
+  SetPortCount(plan.options, plan.has_scarce_ports ? DrawElement(random, {3, 8, 20}) : 2000);
+  if (DrawBool(random, 0.4)) plan.session_cap = DrawElement(random, {1, 4, 12, 30});
+  plan.expires_all_sessions = DrawBool(random, 0.3);
+  if (!plan.expires_all_sessions) plan.options.shard.slice.nat.timeouts.tcp_established = 1h;
+  return plan;
+}
+
+std::string ToString(const SeedPlan& plan) {
+  const Options& options = plan.options;
+  const nat::Settings& nat = options.shard.slice.nat;
+  return fmt::format(
+      "{} {} faults; {} shards with {} workers and {} slices; {} routers with {} workers; {} ports "
+      "per address; session cap {}; TCP timeout {}; clock drift {}",
+      plan.fault_count, plan.has_single_faults ? "single" : "overlapping", options.shard_count,
+      options.shard_worker_count, options.slices_per_shard, options.router_count,
+      options.router_worker_count, nat.last_port - nat.first_port + 1,
+      plan.session_cap ? std::to_string(*plan.session_cap) : "none",
+      FormatDuration(nat.timeouts.tcp_established), options.max_clock_drift);
+}
+
+}  // namespace shardnat::sim

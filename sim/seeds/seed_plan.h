@@ -1,0 +1,31 @@
+#pragma once
+
+#include <optional>
+
+#include "sim/options.h"
+
+namespace shardnat::sim {
+
+inline constexpr TenantId kCappedTenant{1};
+
+// The part of a seed's run that is drawn before it starts.
+struct SeedPlan {
+  Options options;
+  // If set, each fault starts in a healthy cluster, and the promises about progress are checked
+  // throughout. Otherwise faults overlap, and progress is checked only after healing.
+  bool has_single_faults = false;
+  // Whether a crash may destroy the last replica of a slice.
+  bool allows_double_loss = false;
+  // Few enough ports to force their reuse, so that any new flow may be refused.
+  bool has_scarce_ports = false;
+  // Whether TCP's idle timeout is short, and the run ends by waiting for every session to expire.
+  bool expires_all_sessions = false;
+  std::optional<uint64_t> session_cap;  // Of kCappedTenant.
+  int fault_count = 0;
+  Duration mean_flow_interval{};
+};
+
+SeedPlan DrawSeedPlan(uint64_t seed);
+std::string ToString(const SeedPlan& plan);
+
+}  // namespace shardnat::sim

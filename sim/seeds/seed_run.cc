@@ -1,0 +1,266 @@
+#include "sim/seeds/seed_run.h"
+
+#include "sim/delivery_checker.h"
+#include "sim/draw.h"
+#include "sim/seeds/fault_injector.h"
+#include "sim/seeds/random_operator.h"
+#include "sim/seeds/workload.h"
+
+namespace shardnat::sim {
+namespace {
+
+using Scope = DeliveryChecker::Scope;
+
+// The bounds for the timers of UseShortTimers().
+constexpr Duration kMaxPacketDelay = 500ms;
+constexpr Duration kMaxOutage = 700ms;
+constexpr Duration kMapPropagationDelay = 100ms;
+constexpr Duration kRecoveryTimeout = 10s;
+
+constexpr Duration kInvariantCheckInterval = 150ms;
+constexpr Duration kPollInterval = 50ms;
+constexpr int kMaxTransmissionCount = 20;
+
+class SeedRun {
+ public:
+  explicit SeedRun(const SeedPlan& plan)
+      : plan_(plan),
+        simulation_(plan.options),
+        random_(simulation_.random().Fork()),
+        deliveries_(simulation_, simulation_.traffic(), kMaxPacketDelay),
+        operator_(simulation_, plan),
+        injector_(simulation_, plan),
+        workload_(simulation_, plan.mean_flow_interval) {}
+
+  SeedResult Run() {
+    ExcuseExpectedRefusals();
+    ScheduleInvariantChecks();
+    simulation_.RunFor(DrawDuration(random_, 0s, 500ms));
+    for (int index = 0; index < plan_.fault_count && IsPassing(); ++index) {
+      operator_.MakeChanges();
+      workload_.OpenBurst();
+      simulation_.RunFor(DrawDuration(random_, 0s, 2ms));
+      plan_.has_single_faults ? RunSingleFault() : StartOverlappingFault();
+    }
+    operator_.MakeChanges();
+    simulation_.RunFor(DrawDuration(random_, 0s, 1500ms));
+    if (IsPassing()) HealCluster();
+    if (IsPassing()) AuditFlows(Side::kServer);
+    if (IsPassing()) AuditFlows(Side::kVm);
+    if (plan_.has_single_faults) {
+      deliveries_.CheckDeliveries();
+      operator_.CheckDrainsTookNoFlows(kMapPropagationDelay, last_outage_end_);
+    }
+    if (IsPassing() && plan_.expires_all_sessions) ExpireAllSessions();
+    if (IsPassing()) CheckAdmission();
+    return {simulation_.violations(), CollectCounters()};
+  }
+
+ private:
+  bool IsPassing() const { return simulation_.violations().empty(); }
+
+  void ExpectProgress(bool has_progressed, std::string_view expectation) {
+    if (has_progressed) return;
+    simulation_.ReportViolation(fmt::format("liveness: expected {}", expectation));
+  }
+
+  void ExcuseExpectedRefusals() {
+    if (plan_.has_scarce_ports) deliveries_.AddExcuse({Scope::kFirstPackets});
+    if (plan_.session_cap) {
+      deliveries_.AddExcuse({.scope = Scope::kFirstPackets, .tenant = kCappedTenant});
+    }
+  }
+
+  void ScheduleInvariantChecks() {
+    simulation_.ScheduleAfter(kInvariantCheckInterval, [this] {
+      simulation_.replica_checker().CheckAllFlows();
+      simulation_.replica_checker().CheckSessionsAreUnique();
+      ScheduleInvariantChecks();
+    });
+  }
+
+  // From less than the failure detector's timeout to more than an idle timeout and a quarantine.
+  Duration DrawFaultDuration() {
+    return DrawDuration(random_, 0s,
+                        DrawElement<Duration>(random_, {5ms, 200ms, 200ms, 1s, 1s, 5s}));
+  }
+
+  void RunSingleFault() {
+    const Time start = simulation_.now();
+    const std::optional<Fault> fault = injector_.InjectFault();
+    if (!fault) return;
+    simulation_.RunFor(DrawFaultDuration());
+    fault->undo();
+    ExcuseOutage(fault->established_flows, Scope::kAllPackets, start);
+    ExcuseOutage(fault->new_flows, Scope::kFirstPackets, start);
+    simulation_.RunFor(kMaxOutage);
+    last_outage_end_ = simulation_.now();
+    ExpectProgress(simulation_.WaitUntilHealthy(), "a healthy cluster after a single fault");
+  }
+
+  void ExcuseOutage(Outage outage, Scope scope, Time fault_start) {
+    if (outage == Outage::kNone) return;
+    const Time fault_end = simulation_.now();
+    deliveries_.AddExcuse(
+        {scope, fault_start, outage == Outage::kBrief ? fault_start + kMaxOutage : fault_end});
+    deliveries_.AddExcuse({scope, fault_end, fault_end + kMaxOutage});
+  }
+
+  void StartOverlappingFault() {
+    if (const std::optional<Fault> fault = injector_.InjectFault()) {
+      simulation_.ScheduleAfter(DrawFaultDuration(), fault->undo);
+    }
+    if (DrawBool(random_, 0.4)) return RunUntilNextStoreWrite();
+    simulation_.RunFor(
+        DrawDuration(random_, 0s, DrawElement<Duration>(random_, {0s, 150ms, 800ms})));
+  }
+
+  // Lets the next fault hit a takeover, handoff or buddy replacement in progress.
+  void RunUntilNextStoreWrite() {
+    Network& network = simulation_.network();
+    const Network::RuleId rule = network.ImpairMessages(
+        {.channel = Channel::kStoreRequest,
+         .filter = [](const Message& request) { return !request.transaction->writes.empty(); }},
+        {.jitter = DrawElement<Duration>(random_, {2ms, 20ms, 500ms})});
+    simulation_.RunUntil([&] { return network.GetMatchCount(rule) > 0; }, 300ms);
+    network.RemoveRule(rule);
+  }
+
+  void HealCluster() {
+    simulation_.WriteTrace(TraceLevel::kEvents, "healing");
+    simulation_.network().RemoveAllRules();
+    for (const Node node : simulation_.cluster().GetNodes()) {
+      simulation_.cluster().ResumeNode(node);
+      simulation_.cluster().StartNode(node);
+    }
+    ExpectProgress(simulation_.WaitUntilHealthy(kRecoveryTimeout), "a healthy cluster");
+    ExpectProgress(simulation_.WaitForFailback(kRecoveryTimeout), "every slice to fail back");
+  }
+
+  // Sends from `side` repeatedly until each flow `is_done`. Returns those that never were.
+  std::vector<const Flow*> RetransmitUntilDone(std::vector<const Flow*> flows, Side side,
+                                               const std::function<bool(const Flow&)>& is_done) {
+    for (int count = 0; count < kMaxTransmissionCount && !flows.empty(); ++count) {
+      for (const Flow* flow : flows) simulation_.traffic().SendPacket(*flow, side);
+      simulation_.RunFor(kPollInterval);
+      std::erase_if(flows, [&](const Flow* flow) { return is_done(*flow); });
+    }
+    return flows;
+  }
+
+  void AuditFlows(Side side) {
+    const auto get_receive_count = [side](const Flow& flow) {
+      return side == Side::kVm ? flow.server_receive_count : flow.vm_receive_count;
+    };
+    std::vector<const Flow*> flows;
+    std::vector<int> initial_counts;
+    for (const Flow& flow : simulation_.traffic().flows()) {
+      initial_counts.push_back(get_receive_count(flow));
+      if (flow.is_established && flow.IsLive(simulation_.now())) flows.push_back(&flow);
+    }
+    simulation_.counters()["audited_flows"] += flows.size();
+    const auto is_done = [&](const Flow& flow) {
+      return get_receive_count(flow) > initial_counts[flow.index] ||
+             !flow.IsLive(simulation_.now());
+    };
+    for (const Flow* flow : RetransmitUntilDone(flows, side, is_done)) {
+      simulation_.ReportViolation(fmt::format("P0: {} failed the final audit", ToString(*flow)));
+    }
+  }
+
+  bool AreAllPortsFree() {
+    for (int index = 0; index < simulation_.cluster().GetShardCount(); ++index) {
+      for (const auto& [id, record] : simulation_.store().state()->slices) {
+        const slice::Slice* slice = simulation_.cluster().FindSlice(Node::Shard(index), id);
+        if (slice == nullptr) continue;
+        const slice::SliceStatus status = slice->GetStatus();
+        if (status.session_count + status.ports.quarantined_count > 0) return false;
+      }
+    }
+    return true;
+  }
+
+  void ExpireAllSessions() {
+    simulation_.WriteTrace(TraceLevel::kEvents, "stopping the workload");
+    workload_.Stop();
+    simulation_.RunFor(kMaxPacketDelay);
+    ExpectProgress(simulation_.RunUntil([&] { return AreAllPortsFree(); }, 2 * kRecoveryTimeout,
+                                        kPollInterval),
+                   "every session and quarantine to end on every replica");
+    ExpectProgress(simulation_.RunUntil([&] { return operator_.AreDrainsFinished(); },
+                                        kRecoveryTimeout, kPollInterval),
+                   "every drain to finish");
+  }
+
+  // Returns how many of `flow_count` new flows of `tenant` become established.
+  size_t ConnectFlows(int tenant, size_t flow_count) {
+    std::vector<const Flow*> flows;
+    for (size_t index = 0; index < flow_count; ++index) {
+      flows.push_back(&simulation_.traffic().OpenFlow(
+          {.vm = simulation_.GetVm(tenant), .remote = {GetServerAddress(index), 22}}));
+    }
+    const auto is_done = [](const Flow& flow) { return flow.is_established; };
+    return flow_count - RetransmitUntilDone(flows, Side::kVm, is_done).size();
+  }
+
+  void CheckAdmission() {
+    if (!plan_.expires_all_sessions && (plan_.has_scarce_ports || HadDoubleLoss())) return;
+    const size_t flow_count = plan_.has_scarce_ports ? 2 : 20;
+    ExpectProgress(ConnectFlows(ToNumber(kCappedTenant) + 1, flow_count) == flow_count,
+                   "every new flow to succeed (P6)");
+    const std::optional<uint64_t> cap = operator_.session_cap();
+    if (!cap || !plan_.expires_all_sessions || plan_.has_scarce_ports) return;
+    simulation_.safety_checker().ExpectSessionCap(kCappedTenant, *cap);
+    ExpectProgress(ConnectFlows(ToNumber(kCappedTenant), *cap + 2) >= *cap,
+                   "the capped tenant to reach its cap (P6)");
+  }
+
+  bool HadDoubleLoss() { return simulation_.counters()["double_losses"] > 0; }
+
+  CounterMap CollectCounters() {
+    CounterMap counters;
+    for (const Node nodes : {kAllShards, kAllRouters, kAllHosts, kUpstream}) {
+      AddCounters(simulation_.cluster().GetCounters(nodes), counters);
+    }
+    for (const auto& [name, value] : simulation_.counters()) counters["sim." + name] = value;
+    counters["sim.flows"] = simulation_.traffic().flows().size();
+    counters["sim.packets"] = simulation_.traffic().packets().size();
+    counters["sim.milliseconds"] = (simulation_.now() - Time()) / 1ms;
+    return counters;
+  }
+
+  const SeedPlan& plan_;
+  Simulation simulation_;
+  Random random_;
+  DeliveryChecker deliveries_;
+  RandomOperator operator_;
+  FaultInjector injector_;
+  Workload workload_;
+  Time last_outage_end_;
+};
+
+}  // namespace
+
+SeedResult RunSeed(uint64_t seed, TraceLevel trace_level, std::ostream& trace_output) {
+  SeedPlan plan = DrawSeedPlan(seed);
+  plan.options.trace_level = trace_level;
+  plan.options.trace_output = &trace_output;
+  if (trace_level != TraceLevel::kNone) trace_output << ToString(plan) << '\n';
+  return SeedRun(plan).Run();
+}
+
+CounterMap SelectRarePaths(const CounterMap& counters) {
+  CounterMap rare_paths;
+  for (const char* name :
+       {"shard.takeover", "shard.handoff", "shard.reset", "shard.buddy_replacement",
+        "shard.lease_expiry", "shard.unknown_outcome", "shard.record_repair",
+        "shard.lookup_restarted", "shard.lookup_repeated", "shard.refused.buddy_unreachable",
+        "shard.refused.session_cap", "shard.refused.ports_exhausted",
+        "router.dropped.fenced_packet", "router.link.frames_replayed", "sim.port_reuses",
+        "sim.store_writes_after_timeout", "sim.gateway_resets"}) {
+    rare_paths[name] = counters.contains(name) ? counters.at(name) : 0;
+  }
+  return rare_paths;
+}
+
+}  // namespace shardnat::sim

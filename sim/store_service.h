@@ -1,0 +1,79 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "sim/network.h"
+#include "store/cluster_state_builder.h"
+#include "store/memory_store.h"
+
+namespace shardnat::sim {
+
+// The simulated etcd. Requests, responses and watch events are network messages to and from kStore,
+// so network rules delay or lose them. A request that is still held when it times out can apply
+// after its sender was told that the outcome is unknown.
+class StoreService {
+ public:
+  using ResultHandler = std::function<void(const store::TransactionResult&)>;
+  using StateHandler = std::function<void(const store::ClusterStatePointer&)>;
+
+  // `change_handler` is called at once after each change of the store's contents.
+  StoreService(World& world, Network& network, Duration request_timeout,
+               std::function<void()> change_handler);
+
+  // The contents, as a process that starts now would read them.
+  const store::ClusterStatePointer& state() const { return state_; }
+
+  // Executes `transaction` at once, regardless of network rules.
+  store::TransactionResult ExecuteTransaction(const store::Transaction& transaction);
+  // Calls `handler` exactly once, with the response or after the request timeout.
+  void SubmitTransaction(Node client, store::Transaction transaction, ResultHandler handler);
+
+  // Returns the current state, and later calls `handler` with newer ones. A watch may skip states,
+  // and catches up after lost events.
+  store::ClusterStatePointer StartWatch(Node client, StateHandler handler);
+  void StopWatch(Node client) { watches_.erase(client); }
+
+  store::MemoryStore TakeBackup() const { return store_; }
+  // Replaces the contents. With a default-constructed `backup`, the store returns empty.
+  void RestoreBackup(store::MemoryStore backup);
+
+ private:
+  // Orders the store's states, also across restores.
+  struct Version {
+    int restore_count = 0;
+    store::Revision revision = 0;
+
+    auto operator<=>(const Version&) const = default;
+  };
+  struct Watch {
+    Node client;
+    StateHandler handler;
+    Version delivered_version;
+    store::ClusterStateBuilder builder;
+  };
+
+  Version GetVersion() const { return {restore_count_, store_.revision()}; }
+  void PublishChange();
+  void ScheduleWatchEvents(Duration delay, bool& is_scheduled);
+  void SendWatchEvent(const std::shared_ptr<Watch>& watch);
+  static void DeliverWatchEvent(Watch& watch, Version version,
+                                std::vector<store::KeyValue> entries);
+
+  World& world_;
+  Network& network_;
+  Duration request_timeout_;
+  std::function<void()> change_handler_;
+
+  store::MemoryStore store_;
+  int restore_count_ = 0;
+  store::ClusterStateBuilder builder_;
+  store::ClusterStatePointer state_;
+
+  std::map<Node, std::shared_ptr<Watch>> watches_;
+  bool is_notification_scheduled_ = false;
+  bool is_retry_scheduled_ = false;
+};
+
+}  // namespace shardnat::sim

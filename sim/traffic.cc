@@ -1,0 +1,140 @@
+// The sending half of Traffic. The receiving half is in traffic_receive.cc.
+
+#include "sim/traffic.h"
+
+#include "base/check.h"
+
+namespace shardnat::sim {
+namespace {
+
+using packet::Protocol;
+namespace tcp = packet::tcp;
+
+constexpr uint16_t kFirstInsidePort = 10'000;
+constexpr uint16_t kInsidePortCount = 55'000;
+
+}  // namespace
+
+const Flow& Traffic::OpenFlow(const FlowSpec& spec) {
+  packet::FlowKey key{{}, spec.protocol, {spec.vm.address, spec.inside_port}, spec.remote};
+  if (key.inside.port == 0) {
+    key.inside.port = kFirstInsidePort + opened_flow_counts_[spec.vm.id]++ % kInsidePortCount;
+  }
+  if (key.protocol == Protocol::kIcmp) key.remote.port = 0;
+  flow_indexes_[{spec.vm.id, key}] = flows_.size();
+  key.tenant = spec.vm.tenant;
+
+  const Flow& flow = flows_.emplace_back(Flow{flows_.size(), spec.vm.id, key, world_.now()});
+  Connection& connection = connections_.emplace_back();
+  connection.is_server_silent = spec.is_server_silent;
+  for (TcpEndpoint& endpoint : connection.endpoints) {
+    endpoint.initial_sequence = static_cast<uint32_t>(world_.random()());
+    endpoint.next_sequence = endpoint.initial_sequence + 1;
+  }
+  SendPacket(flow, Side::kVm);
+  return flow;
+}
+
+void Traffic::SendPacket(const Flow& flow, Side side, size_t payload_size) {
+  if (flow.key.protocol != Protocol::kTcp) return TransmitPacket(flow, side, {}, payload_size);
+  if (!flow.is_established) return SendSegment(flow, side, tcp::kSyn);
+  if (GetTcpEndpoint(flow, side).has_sent_fin) return SendSegment(flow, side, tcp::kFin);
+  SendSegment(flow, side, tcp::kPsh, payload_size);
+}
+
+void Traffic::SendFin(const Flow& flow, Side side) {
+  SHARDNAT_CHECK(flow.is_established);
+  TcpEndpoint& endpoint = GetTcpEndpoint(flow, side);
+  if (!std::exchange(endpoint.has_sent_fin, true)) ++endpoint.next_sequence;
+  SendSegment(flow, side, tcp::kFin);
+  if (GetTcpEndpoint(flow, Side::kVm).has_sent_fin &&
+      GetTcpEndpoint(flow, Side::kServer).has_sent_fin) {
+    AbandonFlow(flow);
+  }
+}
+
+void Traffic::CloseFlow(const Flow& flow, Side side) {
+  connections_[flow.index].answers_fin = true;
+  SendFin(flow, side);
+}
+
+void Traffic::ResetFlow(const Flow& flow, Side side) {
+  SendSegment(flow, side, tcp::kRst);
+  AbandonFlow(flow);
+}
+
+void Traffic::AbandonFlow(const Flow& flow) {
+  flows_[flow.index].close_time = std::min(flow.close_time, world_.now());
+}
+
+void Traffic::LoseFlows(Ipv4Prefix prefix) {
+  losses_.push_back({prefix, world_.now()});
+  checker_.ForgetRemotes(prefix);
+  for (Flow& flow : flows_) {
+    if (!flow.public_endpoint || !prefix.Contains(flow.public_endpoint->address)) continue;
+    flow.is_lost = true;
+    AbandonFlow(flow);
+  }
+}
+
+Traffic::TcpEndpoint& Traffic::GetTcpEndpoint(const Flow& flow, Side side) {
+  SHARDNAT_CHECK(flow.key.protocol == Protocol::kTcp);
+  return connections_[flow.index].endpoints.at(ToNumber(side));
+}
+
+void Traffic::SendSegment(const Flow& flow, Side side, uint8_t tcp_flags, size_t payload_size) {
+  if (side == Side::kServer && connections_[flow.index].is_server_silent) return;
+  TcpEndpoint& endpoint = GetTcpEndpoint(flow, side);
+  packet::PacketSpec spec{.tcp_flags = tcp_flags, .sequence = endpoint.next_sequence};
+  if (tcp_flags == tcp::kSyn) spec.sequence = endpoint.initial_sequence;
+  if (tcp_flags == tcp::kFin) --spec.sequence;
+  if (endpoint.expected_sequence) {
+    spec.tcp_flags |= tcp::kAck;
+    spec.ack = *endpoint.expected_sequence;
+  }
+  endpoint.next_sequence += payload_size;
+  TransmitPacket(flow, side, std::move(spec), payload_size);
+}
+
+void Traffic::TransmitPacket(const Flow& flow, Side side, packet::PacketSpec spec,
+                             size_t payload_size) {
+  if (side == Side::kVm) {
+    spec.source = flow.key.inside;
+    spec.destination = flow.key.remote;
+  } else {
+    if (!flow.public_endpoint) return;
+    spec.source = flow.key.remote;
+    spec.destination = *flow.public_endpoint;
+    spec.icmp_type = packet::icmp::kEchoReply;
+  }
+  const auto id = static_cast<PacketId>(packets_.size());
+  spec.protocol = flow.key.protocol;
+  spec.ip_id = static_cast<uint16_t>(id);  // An ICMP error need not quote the tag.
+  spec.payload.assign(payload_size, static_cast<char>(id));
+  AddPacketTag(spec, id);
+
+  const bool is_opening = spec.protocol != Protocol::kTcp || spec.tcp_flags == tcp::kSyn;
+  packets_.push_back({.id = id,
+                      .flow = &flow,
+                      .sender = side,
+                      .destination = spec.destination,
+                      .payload_size = static_cast<uint16_t>(spec.payload.size()),
+                      .can_open_session = side == Side::kVm && is_opening,
+                      .send_time = world_.now(),
+                      .flow_end_time = flow.GetEndTime()});
+  ++flows_[flow.index].undelivered_count;
+
+  packet::PacketBuffer bytes = packet::BuildPacket(spec);
+  if (world_.IsTracing(TraceLevel::kPackets)) {
+    world_.WriteTrace(TraceLevel::kPackets, "flow {}: {} sends {}", flow.index,
+                      side == Side::kVm ? fmt::format("VM {}", ToNumber(flow.vm)) : "server",
+                      FormatPacket(packet::ParsePacket(bytes)));
+  }
+  if (side == Side::kVm) {
+    gateway_.SendFromVm(flow.vm, std::move(bytes));
+  } else {
+    gateway_.SendFromInternet(std::move(bytes));
+  }
+}
+
+}  // namespace shardnat::sim

@@ -1,0 +1,120 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "sim/flow.h"
+#include "sim/safety_checker.h"
+
+namespace shardnat::sim {
+
+// The address of simulated server `index`. Any index below 2^20 is valid.
+constexpr Ipv4Address GetServerAddress(uint32_t index) {
+  return {Ipv4Address::FromOctets(203, 0, 113, 1).value + index};
+}
+
+struct FlowSpec {
+  Vm vm;
+  packet::Protocol protocol = packet::Protocol::kTcp;
+  Endpoint remote{GetServerAddress(0), 443};
+  uint16_t inside_port = 0;       // 0 takes the VM's next port.
+  bool is_server_silent = false;  // The server does not answer a SYN.
+};
+
+// A packet that an endpoint received and no Flow sent: a test's own, or one from the gateway.
+struct RawPacket {
+  std::optional<VmId> vm;  // Empty if a server received it.
+  packet::PacketBuffer bytes;
+};
+
+// Where the endpoints' packets enter the gateway.
+class Gateway {
+ public:
+  virtual ~Gateway() = default;
+  virtual void SendFromVm(VmId vm, packet::PacketBuffer packet) = 0;
+  virtual void SendFromInternet(packet::PacketBuffer packet) = 0;
+};
+
+// The VMs' and servers' network stacks. They complete TCP's opening and closing handshakes, but
+// retransmit nothing and answer no data unless told to. Every observation goes to the checker.
+class Traffic {
+ public:
+  // `timeouts` are the gateway's, in true time.
+  Traffic(World& world, Gateway& gateway, SafetyChecker& checker, const nat::IdleTimeouts& timeouts)
+      : world_(world), gateway_(gateway), checker_(checker), timeouts_(timeouts) {}
+
+  // Sends the flow's first packet. The reference stays valid and shows later observations.
+  const Flow& OpenFlow(const FlowSpec& spec);
+  // Sends data, or repeats the side's SYN or FIN while that is unanswered. A server sends nothing
+  // before it has received a packet.
+  void SendPacket(const Flow& flow, Side side, size_t payload_size = 8);
+  // Half-closes a TCP flow, or closes it if the other side has done so.
+  void SendFin(const Flow& flow, Side side);
+  // Sends a FIN that the other side answers with its own.
+  void CloseFlow(const Flow& flow, Side side);
+  void ResetFlow(const Flow& flow, Side side);
+  // Ends the checks of `flow` without telling the gateway, as when its VM is deleted.
+  void AbandonFlow(const Flow& flow);
+  // Both replicas of `prefix` are lost, which ends its flows.
+  void LoseFlows(Ipv4Prefix prefix);
+
+  const std::deque<Flow>& flows() const { return flows_; }
+  const std::deque<SentPacket>& packets() const { return packets_; }
+  // Returns those that arrived since the last call.
+  std::vector<RawPacket> TakeRawPackets() { return std::exchange(raw_packets_, {}); }
+
+  // `handler` is called each time a flow gets a public endpoint.
+  void SetAdmissionHandler(std::function<void(const Flow&)> handler) {
+    admission_handler_ = std::move(handler);
+  }
+
+  // Takes a packet from the gateway for `vm` or, if that is empty, for a server.
+  void ReceivePacket(std::optional<VmId> vm, Bytes bytes);
+
+ private:
+  struct TcpEndpoint {
+    uint32_t initial_sequence = 0;
+    uint32_t next_sequence = 0;
+    std::optional<uint32_t> expected_sequence;  // Empty before the peer's SYN.
+    bool has_sent_fin = false;
+  };
+  struct Connection {
+    std::array<TcpEndpoint, 2> endpoints;  // By Side.
+    bool is_server_silent = false;
+    bool answers_fin = false;
+  };
+  struct Loss {
+    Ipv4Prefix prefix;
+    Time time;
+  };
+
+  TcpEndpoint& GetTcpEndpoint(const Flow& flow, Side side);
+  void SendSegment(const Flow& flow, Side side, uint8_t tcp_flags, size_t payload_size = 0);
+  void TransmitPacket(const Flow& flow, Side side, packet::PacketSpec spec, size_t payload_size);
+
+  void ObserveAtServer(const SentPacket& sent, Endpoint source);
+  void ObserveAtVm(const SentPacket& sent);
+  void RefreshFlow(Flow& flow, Time send_time) const;
+  void AnswerSegment(const Flow& flow, Side receiver, const packet::PacketView& segment);
+  void ObserveGatewayError(VmId vm, const packet::PacketView& error);
+
+  World& world_;
+  Gateway& gateway_;
+  SafetyChecker& checker_;
+  nat::IdleTimeouts timeouts_;
+  std::function<void(const Flow&)> admission_handler_;
+
+  std::deque<Flow> flows_;
+  std::deque<Connection> connections_;  // By Flow::index.
+  std::deque<SentPacket> packets_;      // By PacketId.
+  std::vector<RawPacket> raw_packets_;
+  std::vector<Loss> losses_;
+  std::map<VmId, uint32_t> opened_flow_counts_;
+  // The index of the latest flow of each socket. The keys' tenant is 0.
+  absl::flat_hash_map<std::pair<VmId, packet::FlowKey>, size_t> flow_indexes_;
+};
+
+}  // namespace shardnat::sim

@@ -1,0 +1,143 @@
+// The receiving half of Traffic.
+
+#include "sim/traffic.h"
+
+namespace shardnat::sim {
+namespace {
+
+using packet::Protocol;
+namespace tcp = packet::tcp;
+
+constexpr uint16_t kDnsPort = 53;
+
+Duration GetIdleTimeout(const Flow& flow, const nat::IdleTimeouts& timeouts) {
+  if (flow.key.protocol == Protocol::kIcmp) return timeouts.icmp;
+  if (flow.key.protocol == Protocol::kTcp) {
+    return flow.is_established ? timeouts.tcp_established
+                               : std::min(timeouts.tcp_opening, timeouts.tcp_established);
+  }
+  return flow.key.remote.port == kDnsPort ? std::min(timeouts.udp, timeouts.answered_dns)
+                                          : timeouts.udp;
+}
+
+bool IsIntact(const SentPacket& sent, const packet::PacketView& received, Side receiver) {
+  const packet::FlowKey& key = sent.flow->key;
+  const Endpoint remote = receiver == Side::kVm ? received.flow_source : received.flow_destination;
+  return sent.sender != receiver && received.flow_protocol == key.protocol &&
+         remote == key.remote && received.GetPayload().size() == sent.payload_size;
+}
+
+}  // namespace
+
+void Traffic::ReceivePacket(std::optional<VmId> vm, Bytes bytes) {
+  const packet::PacketView received = packet::ParsePacket(bytes);
+  const std::optional<PacketId> id = FindPacketTag(received);
+  if (world_.IsTracing(TraceLevel::kPackets)) {
+    world_.WriteTrace(TraceLevel::kPackets, "{}{} receives {}",
+                      id ? fmt::format("flow {}: ", packets_.at(*id).flow->index) : "",
+                      vm ? fmt::format("VM {}", ToNumber(*vm)) : "server", FormatPacket(received));
+  }
+  const Side receiver = vm ? Side::kVm : Side::kServer;
+  if (!received.IsValid() || !packet::HasValidChecksums(bytes) ||
+      (id && !IsIntact(packets_.at(*id), received, receiver))) {
+    return world_.ReportViolation("P0: corrupted " + FormatPacket(received));
+  }
+  if (!id) {
+    raw_packets_.push_back({vm, {bytes.begin(), bytes.end()}});
+    if (vm) ObserveGatewayError(*vm, received);
+    return;
+  }
+
+  SentPacket& sent = packets_[*id];
+  Flow& flow = flows_[sent.flow->index];
+  if (vm) {
+    checker_.CheckVmReceive(sent, *vm, received.flow_destination);
+    if (*vm != flow.vm || received.flow_destination != flow.key.inside) return;
+    ObserveAtVm(sent);
+  } else {
+    checker_.CheckServerReceive(sent, received.flow_source);
+    ObserveAtServer(sent, received.flow_source);
+  }
+  if (sent.delivery_time != kNever) {
+    ++world_.counters()["duplicate_packets"];
+    return;
+  }
+  sent.delivery_time = world_.now();
+  --flow.undelivered_count;
+  ++(vm ? flow.vm_receive_count : flow.server_receive_count);
+  if (flow.key.protocol == Protocol::kTcp) AnswerSegment(flow, receiver, received);
+}
+
+void Traffic::ObserveAtServer(const SentPacket& sent, Endpoint source) {
+  Flow& flow = flows_[sent.flow->index];
+  if (flow.public_endpoint == source) return RefreshFlow(flow, sent.send_time);
+  if (flow.public_endpoint && flow.IsClosed()) return;  // A late packet has opened a new session.
+
+  flow.public_endpoint = source;
+  flow.admission_time = world_.now();
+  flow.is_established = flow.key.protocol != Protocol::kTcp;
+  RefreshFlow(flow, sent.send_time);
+  for (const Loss& loss : losses_) {
+    if (sent.send_time > loss.time || !loss.prefix.Contains(source.address)) continue;
+    flow.is_lost = true;
+    flow.close_time = std::min(flow.close_time, loss.time);
+    checker_.ForgetRemotes(loss.prefix);
+  }
+  if (!flow.IsLive(world_.now())) return;
+  checker_.CheckAdmission(flow);
+  if (admission_handler_) admission_handler_(flow);
+}
+
+void Traffic::ObserveAtVm(const SentPacket& sent) {
+  Flow& flow = flows_[sent.flow->index];
+  if (flow.public_endpoint != sent.destination) return;
+  flow.is_established = true;
+  RefreshFlow(flow, sent.send_time);
+}
+
+void Traffic::RefreshFlow(Flow& flow, Time send_time) const {
+  flow.expiry_time = std::max(flow.expiry_time, send_time + GetIdleTimeout(flow, timeouts_));
+}
+
+void Traffic::AnswerSegment(const Flow& flow, Side receiver, const packet::PacketView& segment) {
+  TcpEndpoint& endpoint = GetTcpEndpoint(flow, receiver);
+  const uint32_t end = segment.GetTcpSequenceEnd();
+  if (static_cast<int32_t>(end - endpoint.expected_sequence.value_or(end)) >= 0) {
+    endpoint.expected_sequence = end;
+  }
+  const bool is_live = flow.IsLive(world_.now());
+  if (segment.HasTcpFlag(tcp::kSyn) && is_live) {
+    SendSegment(flow, receiver, receiver == Side::kServer ? tcp::kSyn : tcp::kAck);
+  }
+  if (!segment.HasTcpFlag(tcp::kFin) || !flow.is_established) return;
+  if (connections_[flow.index].answers_fin && !endpoint.has_sent_fin && is_live) {
+    SendFin(flow, receiver);
+  } else {
+    SendSegment(flow, receiver, tcp::kAck);
+  }
+}
+
+void Traffic::ObserveGatewayError(VmId vm, const packet::PacketView& error) {
+  const packet::FlowKey key{{}, error.flow_protocol, error.flow_destination, error.flow_source};
+  const auto entry = flow_indexes_.find({vm, key});
+  if (entry == flow_indexes_.end()) return;
+  Flow& flow = flows_[entry->second];
+
+  if (error.HasTcpFlag(tcp::kRst) &&
+      error.GetTcpSequence() == GetTcpEndpoint(flow, Side::kVm).expected_sequence) {
+    checker_.CheckGatewayReset(flow);
+    ++flow.gateway_reset_count;
+    ++world_.counters()["gateway_resets"];
+    AbandonFlow(flow);
+  }
+  if (error.kind != packet::PacketKind::kIcmpError) return;
+  const uint16_t quoted_ip_id = Load16(&error.GetPayload()[packet::ipv4::kIdOffset]);
+  const size_t age = static_cast<uint16_t>(packets_.size() - 1 - quoted_ip_id);
+  if (age >= packets_.size()) return;
+  const SentPacket& refused = packets_[packets_.size() - 1 - age];
+  if (refused.flow != &flow) return;
+  checker_.CheckRefusal(refused);
+  ++flow.refusal_count;
+}
+
+}  // namespace shardnat::sim
