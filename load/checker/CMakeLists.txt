@@ -1,1 +1,1 @@
-shardnat_add_library(load_checker DEPENDS shardnat::load_record)
+shardnat_add_library(load_checker DEPENDS shardnat::load_record TEST_DEPENDS shardnat::load_testing)

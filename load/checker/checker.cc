@@ -48,12 +48,6 @@ Verdict CheckRun(const Workload& workload, const RunRecord& record, Tier tier, M
         CheckSessionCaps, CheckAdmission, MeasureLoad, CheckValidity}) {
     check(run, verdict);
   }
-  for (const Bound& bound : workload.bounds) {
-    const auto value = verdict.metrics.find(bound.metric);
-    if (value != verdict.metrics.end() && !bound.IsSatisfiedBy(value->second)) {
-      verdict.failed_bounds.push_back(bound);
-    }
-  }
   return verdict;
 }
 

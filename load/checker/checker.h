@@ -5,7 +5,7 @@
 
 namespace shardnat::load {
 
-// Computes every metric of `record` and compares it with the bounds of `workload`, which is the
+// Computes every metric of `record`, a run of `workload`, which is the
 // result of ApplyVariant() for `tier`. `clock_error` is 0 for a record from one machine.
 Verdict CheckRun(const Workload& workload, const RunRecord& record, Tier tier,
                  Micros clock_error = 0s);

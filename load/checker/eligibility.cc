@@ -23,11 +23,10 @@ Interval GetChargeInterval(const ObservedRun& run, const FlowRecord& flow) {
   const auto fails_owner = [&](const Fault& fault) {
     return interval.Contains(fault.interval.begin) && run.IsAffected(fault, flow);
   };
-  // A close that the new owner saw ends the session promptly.
-  const bool has_restarted_timer =
-      !flow.is_closed && std::any_of(run.GetFaults().begin(), run.GetFaults().end(), fails_owner);
-  if (flow.has_lost_closing_packet || has_restarted_timer)
+  if (flow.has_lost_closing_packet ||
+      std::any_of(run.GetFaults().begin(), run.GetFaults().end(), fails_owner)) {
     interval.end += flow.GetIdleTimeout(timeouts);
+  }
   return interval;
 }
 

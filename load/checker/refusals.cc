@@ -55,11 +55,11 @@ CounterIncrease GetRefusalIncrease(const RunRecord& record, Interval interval) {
   return increase;
 }
 
-// A shard that crashes takes with it the refusals that it had not counted or reported yet.
+// A shard that crashes takes with it the refusals that it counted after the last sample.
 bool MayBeUncounted(const ObservedRun& run, Micros time) {
   const auto precedes_crash = [time](const Fault& fault) {
     const Micros crash_time = fault.interval.begin;
-    return fault.is_crash && Interval{crash_time - kCountingDelay, crash_time}.Contains(time);
+    return fault.is_crash && Interval{crash_time - kSampleInterval, crash_time}.Contains(time);
   };
   return run.IsLossy(time) ||
          std::any_of(run.GetFaults().begin(), run.GetFaults().end(), precedes_crash);

@@ -39,7 +39,7 @@ struct Verdict {
   MetricValues metrics;
   // For diagnosis: the first few violations of a count, or the worst case of a maximum.
   std::map<Metric, std::vector<std::string>> examples;
-  std::vector<Bound> failed_bounds;
+
   std::vector<std::string> invalid_reasons;  // With any, the run neither passes nor fails.
   std::vector<EventOutcome> events;          // One for each of Workload::events.
   std::vector<TimelinePoint> timeline;

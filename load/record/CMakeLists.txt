@@ -1,1 +1,2 @@
-shardnat_add_library(load_record DEPENDS shardnat::load_workload)
+shardnat_add_library(load_record DEPENDS shardnat::load_workload nlohmann_json::nlohmann_json
+                     TEST_DEPENDS shardnat::os_testing)

@@ -28,13 +28,6 @@ void AddRows(const std::vector<Row>& part, std::vector<Row>& total) {
   for (size_t index = 0; index < part.size(); ++index) total[index] += part[index];
 }
 
-void MergeNodeSet(const NodeSet& part, NodeSet& total) {
-  std::vector<int> indexes;
-  std::set_union(part.indexes.begin(), part.indexes.end(), total.indexes.begin(),
-                 total.indexes.end(), std::back_inserter(indexes));
-  total.indexes = std::move(indexes);
-}
-
 // Every part applies an event to its own processes, so the event spans the times of all parts.
 void MergeEvent(const EventRecord& part, EventRecord& total) {
   if (part.is_skipped) return;
@@ -43,8 +36,8 @@ void MergeEvent(const EventRecord& part, EventRecord& total) {
                     std::max(total.interval.end, part.interval.end)};
   total.full_effect = {std::max(total.full_effect.begin, part.full_effect.begin),
                        std::min(total.full_effect.end, part.full_effect.end)};
-  MergeNodeSet(part.target, total.target);
-  MergeNodeSet(part.destination, total.destination);
+  total.target.AddNodes(part.target);
+  total.destination.AddNodes(part.destination);
   total.has_timed_out |= part.has_timed_out;
 }
 
@@ -69,6 +62,13 @@ bool NodeSet::Contains(Role node_role, int index) const {
   return role == node_role && std::binary_search(indexes.begin(), indexes.end(), index);
 }
 
+void NodeSet::AddNodes(const NodeSet& nodes) {
+  std::vector<int> merged;
+  std::set_union(indexes.begin(), indexes.end(), nodes.indexes.begin(), nodes.indexes.end(),
+                 std::back_inserter(merged));
+  indexes = std::move(merged);
+}
+
 std::string GetNodeName(Role role, int index) {
   return fmt::format("{}-{}", kNodeNamePrefixes[ToNumber(role)], index);
 }
@@ -86,6 +86,12 @@ std::string DescribeEvent(const WorkloadEvent& event, const EventRecord& record)
     text += (event.is_bidirectional ? " <-> " : " -> ") + ToString(record.destination);
   }
   return record.has_timed_out ? text + " (timed out)" : text;
+}
+
+void RunRecord::AddGatewayCounters(std::string_view prefix, const CounterMap& counters) {
+  for (const auto& [name, count] : counters) {
+    if (count > 0) gateway_counters[fmt::format("{}.{}", prefix, name)] += count;
+  }
 }
 
 void MergeRecord(RunRecord part, RunRecord& total) {

@@ -120,6 +120,9 @@ struct RouteRecord {
   int shard = kNoShard;
 };
 
+// The interval at which routes and counters are sampled.
+inline constexpr Micros kSampleInterval = 100ms;
+
 struct ShardSample {
   Micros time{};
   int shard = 0;
@@ -135,6 +138,8 @@ struct NodeSet {
   bool is_named = false;     // False for `all_shards`, `fabric` and `control_plane`.
 
   bool Contains(Role node_role, int index) const;
+  // `nodes` must have the same role.
+  void AddNodes(const NodeSet& nodes);
 };
 std::string GetNodeName(Role role, int index);  // "shard-3", "etcd-0"
 std::string ToString(const NodeSet& nodes);
@@ -178,6 +183,9 @@ struct RunRecord {
   std::vector<std::string> unscripted_exits;
   std::vector<std::string> failed_operations;  // Operator commands that the gateway refused.
   std::vector<std::string> harness_problems;   // Each one makes the run invalid.
+
+  // Adds the counters that are not zero, as "`prefix`.NAME".
+  void AddGatewayCounters(std::string_view prefix, const CounterMap& counters);
 };
 
 // Adds the record of another thread or machine to `total`.

@@ -1,1 +1,2 @@
-shardnat_add_library(load_traffic DEPENDS shardnat::load_record)
+shardnat_add_library(load_traffic DEPENDS shardnat::load_record
+                     TEST_DEPENDS shardnat::load_testing shardnat::packet_testing)

@@ -106,7 +106,6 @@ void ArrivalSchedule::AddPrefillSources(size_t class_index) {
 }
 
 void ArrivalSchedule::AddEventSources(const WorkloadEvent& event) {
-  const Micros begin = config_.workload.GetInterval(event).begin;
   for (const Tenant& tenant : GetTenants(event.flow_class)) {
     std::vector<double> shares;
     for (uint32_t vm = tenant.first_vm; vm < tenant.first_vm + tenant.vm_count; ++vm) {
@@ -117,8 +116,7 @@ void ArrivalSchedule::AddEventSources(const WorkloadEvent& event) {
         .vm = tenant.first_vm,
         .allows_port_refusal = event.allows_port_refusal,
         .random = RandomStream(config_.seed).DeriveStream("events").DeriveStream(event.file_index)};
-    AddUniformSources(arrival, shares, event.flows_per_tenant,
-                      {begin, begin + event.duration.value_or(kDefaultRampDuration)});
+    AddUniformSources(arrival, shares, event.flows_per_tenant, config_.workload.GetInterval(event));
   }
 }
 

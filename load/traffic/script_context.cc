@@ -108,7 +108,7 @@ void ScriptContext::StopFlow(Micros now, Flow& flow) {
   AddTimer(std::max(now, flow.record.end) + kTupleHoldTime, flow, FlowTimer::Kind::kRelease);
   // A flow that ends by idle expiry is still live, so its tuple cannot start a new flow.
   if (flow.flow_class->tuple_reuse_fraction > 0 && flow.record.is_closed) {
-    GetClosedFlows(now, *flow.flow_class).push_back({now, flow.handle});
+    GetClosedFlows(now, *flow.flow_class).push_back({flow.record.end, flow.handle});
   }
 }
 

@@ -12,6 +12,12 @@ constexpr int kMaxFlowsPerTenant = 100'000'000;
 
 using AliasRoles = std::map<std::string, Role>;
 
+std::optional<Micros> GetDefaultDuration(Action action) {
+  if (action == Action::kOpenFlows || action == Action::kCloseFlows) return 1s;
+  if (action == Action::kRestartHosts || action == Action::kRollingRestart) return 0s;
+  return std::nullopt;
+}
+
 void ReadTarget(const TableReader& table, WorkloadEvent& event) {
   table.ReadValue(table.Require("target"), event.target, ParseSelector);
 }
@@ -129,8 +135,9 @@ absl::StatusOr<Role> ValidateSelector(const Selector& selector, std::optional<Ro
   return role;
 }
 
-std::optional<Role> GetRequiredTargetRole(Action action) {
+std::optional<Role> GetRequiredRole(Action action) {
   switch (action) {
+    case Action::kCloseFlows:
     case Action::kAddShard:
     case Action::kDrain:
     case Action::kStopWhenDrained:
@@ -152,15 +159,15 @@ absl::Status ValidateEvent(const WorkloadEvent& event, const Workload& workload,
       (event.throttle_period < 1ms || event.throttle_run > event.throttle_period)) {
     return MakeInvalidArgument("period_ms must be at least 1 and at least run_ms");
   }
-  const Topology& topology = workload.topology;
-  ASSIGN_OR_RETURN(
-      const Role role,
-      ValidateSelector(event.target, GetRequiredTargetRole(event.action), topology, aliases));
-  RETURN_IF_ERROR(ValidateSelector(event.destination, std::nullopt, topology, aliases).status());
-  for (const Selector& selector : event.prefixes_of) {
-    RETURN_IF_ERROR(ValidateSelector(selector, Role::kShard, topology, aliases).status());
+  std::vector<Role> roles;
+  for (const Selector& selector : event.GetSelectors()) {
+    ASSIGN_OR_RETURN(roles.emplace_back(), ValidateSelector(selector, GetRequiredRole(event.action),
+                                                            workload.topology, aliases));
   }
-  if (!event.alias.empty()) aliases[event.alias] = role;
+  if (!event.alias.empty()) {
+    if (roles.empty()) return MakeInvalidArgument("alias needs an action with a target");
+    aliases[event.alias] = roles.front();
+  }
   return absl::OkStatus();
 }
 
@@ -172,6 +179,7 @@ WorkloadEvent ReadEvent(const TableReader& table, const Workload& workload) {
   table.ReadChoice("action", event.action, kActionNames);
   table.ReadDuration(table.Require("at_s"), event.at);
   table.ReadDuration("jitter_s", event.jitter);
+  event.duration = GetDefaultDuration(event.action);
   table.ReadDuration("duration_s", event.duration);
   table.ReadValue("alias", event.alias);
   table.ReadValue("benign", event.is_benign);

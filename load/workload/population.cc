@@ -88,8 +88,9 @@ Population CreatePopulation(const Workload& workload, uint64_t seed) {
   return population;
 }
 
-std::vector<std::vector<uint32_t>> DivideHosts(const Population& population,
-                                               std::vector<uint32_t> hosts, size_t group_count) {
+std::vector<std::vector<uint32_t>> DivideHosts(const Population& population, size_t group_count) {
+  std::vector<uint32_t> hosts(population.hosts.size());
+  std::iota(hosts.begin(), hosts.end(), 0);
   std::stable_sort(hosts.begin(), hosts.end(), [&](uint32_t left, uint32_t right) {
     return population.hosts[left].arrival_rate_per_s > population.hosts[right].arrival_rate_per_s;
   });

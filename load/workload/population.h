@@ -42,9 +42,8 @@ struct Population {
 
 Population CreatePopulation(const Workload& workload, uint64_t seed);
 
-// Divides `hosts` into `group_count` groups of about equal load.
-std::vector<std::vector<uint32_t>> DivideHosts(const Population& population,
-                                               std::vector<uint32_t> hosts, size_t group_count);
+// Divides the hosts into `group_count` groups of about equal load.
+std::vector<std::vector<uint32_t>> DivideHosts(const Population& population, size_t group_count);
 
 // Divides `total` in proportion to `shares`, which sum to 1. The counts sum to `total`.
 std::vector<int64_t> ApportionCount(int64_t total, std::span<const double> shares);

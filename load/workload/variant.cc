@@ -35,8 +35,8 @@ void ScaleEvents(const ScaleFactors& factors, int original_shard_count, Workload
     }
   };
   for (WorkloadEvent& event : workload.events) {
-    renumber_spare_shard(event.target);
-    renumber_spare_shard(event.destination);
+    if (event.target) renumber_spare_shard(*event.target);
+    if (event.destination) renumber_spare_shard(*event.destination);
     for (Selector& selector : event.prefixes_of) renumber_spare_shard(selector);
     for (double& rate : event.invalid_packets_per_s) rate *= factors.load;
     if (event.action == Action::kSetSessionCap &&
@@ -56,7 +56,7 @@ void ScaleWorkload(const ScaleFactors& factors, Workload& workload) {
   ScaleCount(topology.vm_count, factors.load);
   ScaleCount(topology.public_addresses_per_shard, factors.address);
   for (TenantGroup& group : workload.tenant_groups) {
-    ScaleCount(group.tenant_count, factors.load);
+    if (group.scales_tenant_count) ScaleCount(group.tenant_count, factors.load);
     ScaleCount(group.vm_count, factors.load);
     if (group.session_cap && group.scales_session_cap) ScaleCount(*group.session_cap, factors.load);
   }

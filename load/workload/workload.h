@@ -31,6 +31,10 @@ struct Phases {
   Interval GetMeasureInterval() const { return {prefill + warmup, prefill + warmup + measure}; }
   Micros GetAuditStart() const { return GetMeasureInterval().end; }
   Micros GetEnd() const { return GetAuditStart() + audit; }
+  std::string_view GetPhaseName(Micros time) const {
+    if (time < GetMeasureInterval().begin) return time < prefill ? "prefill" : "warmup";
+    return time < GetAuditStart() ? "measure" : "audit";
+  }
 };
 
 inline constexpr int kMaxHostCount = 65'536;
@@ -77,6 +81,7 @@ struct TenantGroup {
   double vm_zipf_exponent = 0;
   std::optional<int64_t> session_cap;
   bool scales_session_cap = true;
+  bool scales_tenant_count = true;
 };
 
 struct DestinationSet {
@@ -150,9 +155,6 @@ struct LinkImpairment {
 enum class InvalidPacketKind : uint8_t { kUnsolicited, kUnknownFlow, kMalformed };
 inline constexpr size_t kInvalidPacketKindCount = 3;
 
-// The duration of open_flows and close_flows without `duration_s`.
-inline constexpr Micros kDefaultRampDuration = 1s;
-
 // An action uses only the fields that the file format gives it.
 struct WorkloadEvent {
   Action action = Action::kCrash;
@@ -161,8 +163,8 @@ struct WorkloadEvent {
   Micros jitter{};
   // Also holds `restart_after_s`. Without it, the effect lasts to the end of the run.
   std::optional<Micros> duration;
-  Selector target;  // `source` for the actions on links.
-  Selector destination;
+  std::optional<Selector> target;  // `source` for the actions on links.
+  std::optional<Selector> destination;
   std::string alias;
   bool is_benign = false;
   Tier tier = Tier::kBrief;
@@ -183,6 +185,12 @@ struct WorkloadEvent {
   std::array<double, kInvalidPacketKindCount> invalid_packets_per_s{};
 
   bool IsOnLinks() const { return action == Action::kPartition || action == Action::kDegradeLink; }
+  std::vector<Selector> GetSelectors() const {
+    std::vector<Selector> selectors = prefixes_of;
+    if (target) selectors.push_back(*target);
+    if (destination) selectors.push_back(*destination);
+    return selectors;
+  }
 };
 
 struct Bound {
@@ -195,6 +203,10 @@ struct Bound {
     return (is_maximum ? "max_" : "min_") + std::string(GetName(metric));
   }
   bool IsSatisfiedBy(double value) const { return is_maximum ? value <= limit : value >= limit; }
+  // A metric that does not apply to a run violates no bound.
+  bool IsViolatedBy(const MetricValues& values) const {
+    return values.contains(metric) && !IsSatisfiedBy(values.at(metric));
+  }
 };
 
 struct ScaleFactors {

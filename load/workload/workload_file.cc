@@ -67,6 +67,7 @@ TenantGroup ReadTenantGroup(const TableReader& table) {
   table.ReadValue("session_cap", group.session_cap,
                   config::MakeNumberParser<int64_t>(0, kMaxSessionCap));
   table.ReadValue("scale_session_cap", group.scales_session_cap);
+  table.ReadValue("scale_tenant_count", group.scales_tenant_count);
   return group;
 }
 

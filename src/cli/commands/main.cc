@@ -1,4 +1,5 @@
 #include "cli/commands/commands.h"
+#include "load/command/load_command.h"
 
 namespace shardnat::cli {
 namespace {
@@ -15,6 +16,7 @@ void AddAllCommands(CLI::App& root) {
   AddTraceCommand(root);
   AddVmCommands(root);
   AddKeyCommands(root);
+  load::AddLoadCommand(root);
 }
 
 }  // namespace

@@ -1,0 +1,290 @@
+// Each predicate on constructed records, just inside and just outside its limit.
+
+#include "load/checker/checker.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "load/testing/small_workload.h"
+
+namespace shardnat::load {
+namespace {
+
+using enum Metric;
+using testing::Contains;
+using testing::HasSubstr;
+
+const NodeSet kShard0{Role::kShard, {0}, true};
+const NodeSet kAllShards{Role::kShard, {0, 1}};
+
+Ipv4Address GetShardAddress(uint8_t shard) { return Ipv4Address::FromOctets(198, 18, 0, shard); }
+
+class CheckerTest : public testing::Test {
+ protected:
+  CheckerTest() {
+    for (const int shard : {0, 1, 2})
+      record_.routes.push_back({0s, {GetShardAddress(shard)}, shard});
+  }
+
+  // Adds an established TCP flow with its own inside and public port.
+  FlowRecord& AddFlow(Micros admit, Micros end, uint8_t shard = 0) {
+    const auto port = static_cast<uint16_t>(kFirstPublicPort + record_.flows.size());
+    return record_.flows.emplace_back(FlowRecord{.start = admit,
+                                                 .admit = admit,
+                                                 .end = end,
+                                                 .public_address = GetShardAddress(shard),
+                                                 .public_port = port,
+                                                 .inside_port = port,
+                                                 .is_established = true});
+  }
+
+  FlowRecord& AddRefusedFlow(Micros start) {
+    record_.lost_packets.push_back({start, static_cast<FlowIndex>(record_.flows.size()), 1});
+    return record_.flows.emplace_back(FlowRecord{.start = start,
+                                                 .end = start + 1ms,
+                                                 .has_connect_failed = true,
+                                                 .has_lost_first_packet = true});
+  }
+
+  WorkloadEvent& AddEvent(Action action, Interval interval, const NodeSet& target = {},
+                          const NodeSet& destination = {}) {
+    record_.events.push_back({false, interval, interval, target, destination});
+    return workload_.events.emplace_back(WorkloadEvent{.action = action});
+  }
+
+  void AddRefusals(Micros time, uint64_t count) {
+    record_.shard_samples = {{.time = time}, {.time = time + 100ms, .refusal_count = count}};
+  }
+
+  double GetMetric(Metric metric, Tier tier = Tier::kTarget, Micros clock_error = 0s) const {
+    return CheckRun(workload_, record_, tier, clock_error).metrics.at(metric);
+  }
+  std::vector<std::string> GetInvalidReasons() const {
+    return CheckRun(workload_, record_, Tier::kTarget).invalid_reasons;
+  }
+
+  Workload workload_ = CreateSmallWorkload();
+  RunRecord record_;
+};
+
+TEST_F(CheckerTest, ErrorBreaksOnlyALiveFlow) {
+  const FlowRecord& flow = AddFlow(10s, 20s);
+  record_.server_errors.push_back({20s, flow.GetPublicEndpoint()});
+  EXPECT_EQ(GetMetric(kBrokenFlowCount), 0);
+  record_.server_errors.push_back({19s, flow.GetPublicEndpoint()});
+  AddFlow(10s, 20s).has_received_error = true;
+  EXPECT_EQ(GetMetric(kBrokenFlowCount), 2);
+}
+
+TEST_F(CheckerTest, MappingOfAHalfOpenFlowMustSurviveACrash) {
+  FlowRecord& flow = AddFlow(9999ms, 70s);
+  flow.is_established = false;
+  AddEvent(Action::kCrash, {10s, 65s}, kShard0);
+  EXPECT_EQ(GetMetric(kAdmittedBeforeCrashCount), 1);
+  record_.lost_packets.push_back({12999ms, 0, 3, Side::kServer, true});
+  EXPECT_EQ(GetMetric(kLostMappingCount), 0);
+  record_.lost_packets.push_back({16999ms, 0, 4, Side::kServer, true});
+  EXPECT_EQ(GetMetric(kLostMappingCount), 1);
+  flow.last_inbound_ordinal = 5;
+  EXPECT_EQ(GetMetric(kLostMappingCount), 0);
+}
+
+TEST_F(CheckerTest, DoubleBindingNeedsOverlapOneProtocolAndTwoSockets) {
+  const FlowRecord& first = AddFlow(10s, 20s);
+  FlowRecord& second = AddFlow(19990ms, 30s);
+  second.public_port = first.public_port;
+  EXPECT_EQ(GetMetric(kDoubleBindingCount), 1);
+  EXPECT_EQ(GetMetric(kDoubleBindingCount, Tier::kTarget, 20ms), 0);
+  EXPECT_EQ(GetMetric(kEarlyPortReuseCount, Tier::kTarget, 20ms), 1);
+  second.is_udp = true;
+  EXPECT_EQ(GetMetric(kDoubleBindingCount), 0);
+  second.is_udp = false;
+  second.inside_port = first.inside_port;
+  EXPECT_EQ(GetMetric(kDoubleBindingCount), 0);
+  second.vm = 1;
+  EXPECT_EQ(GetMetric(kDoubleBindingCount), 1);
+}
+
+TEST_F(CheckerTest, ReuseMustWaitForTheDelayAndForStalePackets) {
+  const FlowRecord& first = AddFlow(10s, 20s);
+  FlowRecord& second = AddFlow(21899ms, 30s);
+  second.public_port = first.public_port;
+  EXPECT_EQ(GetMetric(kEarlyPortReuseCount), 1);
+  second.admit = 21900ms;
+  record_.stray_packets.push_back({21500ms, 0, first.GetPublicEndpoint()});
+  EXPECT_EQ(GetMetric(kEarlyPortReuseCount), 0);
+  record_.stray_packets.push_back({25s, 0, first.GetPublicEndpoint()});
+  EXPECT_EQ(GetMetric(kEarlyPortReuseCount), 1);
+  EXPECT_EQ(GetMetric(kDoubleBindingCount), 0);
+}
+
+TEST_F(CheckerTest, OnlyCloseStallsWithLossMerge) {
+  AddFlow(5s, 70s).is_inbound_probe = true;
+  record_.probe_gaps = {{{10000ms, 10060ms}, 0, true}, {{10150ms, 10210ms}, 0, false}};
+  EXPECT_EQ(GetMetric(kInboundStallMs), 50);
+  record_.probe_gaps[1].has_loss = true;
+  EXPECT_EQ(GetMetric(kInboundStallMs), 200);
+  record_.probe_gaps[1].interval.begin = 10160ms;
+  EXPECT_EQ(GetMetric(kInboundStallMs), 50);
+}
+
+TEST_F(CheckerTest, StallsAreClassifiedByTheFaultsThatAffectThem) {
+  AddFlow(5s, 70s, 0).is_outbound_probe = true;
+  AddFlow(5s, 70s, 1).is_outbound_probe = true;
+  record_.probe_gaps = {{{10s, 10510ms}, 0}, {{10s, 10040ms}, 1}};
+  WorkloadEvent& event = AddEvent(Action::kDrain, {10s, 12s}, kShard0);
+  EXPECT_EQ(GetMetric(kUnaffectedStallMs), 500);
+  event.action = Action::kPause;
+  EXPECT_EQ(GetMetric(kUnaffectedStallMs), 30);
+  EXPECT_EQ(GetMetric(kOutboundStallMs), 500);
+  event.tier = Tier::kTarget;
+  EXPECT_EQ(GetMetric(kOutboundStallMs), 30);
+  EXPECT_EQ(GetMetric(kTargetEventStallMs), 500);
+}
+
+TEST_F(CheckerTest, StallOfARestartedHostStartsWithItsNewProcess) {
+  AddFlow(5s, 70s).is_inbound_probe = true;
+  record_.probe_gaps = {{{9995ms, 12040ms}, 0, true}};
+  AddEvent(Action::kRestartHosts, {10s, 12s}, {Role::kHost, {0}, true});
+  EXPECT_EQ(GetMetric(kInboundStallMs), 40);
+}
+
+TEST_F(CheckerTest, DrainingShardGetsNoNewFlowAfterThePropagationDelay) {
+  workload_.topology.map_propagation = 2s;
+  AddEvent(Action::kDrain, {10s, 10s}, kShard0);
+  AddFlow(13s, 20s, 0);
+  AddFlow(14s, 20s, 1);
+  EXPECT_EQ(GetMetric(kNewFlowOnDrainingShardCount), 0);
+  AddFlow(13001ms, 20s, 0);
+  EXPECT_EQ(GetMetric(kNewFlowOnDrainingShardCount, Tier::kBrief), 1);
+  AddEvent(Action::kDelayMap, {9s, 15s}, {Role::kHost, {0}, true});
+  EXPECT_EQ(GetMetric(kNewFlowOnDrainingShardCount, Tier::kBrief), 0);
+  EXPECT_EQ(GetMetric(kNewFlowOnDrainingShardCount, Tier::kStrict), 1);
+}
+
+TEST_F(CheckerTest, DrainTimesOutOnlyWithoutFlows) {
+  AddEvent(Action::kStopWhenDrained, {30s, 30s}, kShard0);
+  record_.events.back().has_timed_out = true;
+  FlowRecord& flow = AddFlow(10s, 31s);
+  EXPECT_EQ(GetMetric(kDrainTimeoutCount), 0);
+  flow.end = 20s;
+  EXPECT_EQ(GetMetric(kDrainTimeoutCount), 1);
+}
+
+TEST_F(CheckerTest, AddedShardShareComparesWithTheMean) {
+  AddEvent(Action::kAddShard, {10s, 10s}, {Role::kShard, {2}, true});
+  for (const int shard : {0, 0, 0, 1, 1, 2}) AddFlow(44s, 50s, shard);
+  EXPECT_EQ(GetMetric(kAddedShardShareRatio), 0.5);
+}
+
+TEST_F(CheckerTest, IsolatedShardMustNotAdmit) {
+  AddEvent(Action::kPartition, {10s, 20s}, kShard0, kAllShards);
+  AddFlow(10001ms, 30s).start = 9999ms;
+  AddFlow(15s, 30s, 1);
+  EXPECT_EQ(GetMetric(kIsolatedAdmissionCount), 0);
+  AddFlow(15s, 30s, 0);
+  EXPECT_EQ(GetMetric(kIsolatedAdmissionCount), 1);
+  record_.routes.push_back({15050ms, {GetShardAddress(0)}, 1});
+  EXPECT_EQ(GetMetric(kIsolatedAdmissionCount), 0);
+  EXPECT_EQ(GetMetric(kRouteChangeCount), 1);
+}
+
+TEST_F(CheckerTest, RefusalCountersMustMatchTheRefusalsSeen) {
+  AddEvent(Action::kPartition, {10s, 20s}, kShard0, kAllShards);
+  for (int index = 0; index < 100; ++index) AddRefusedFlow(15s);
+  // The whole run and the fault's window are two intervals.
+  for (const auto& [count, violation_count] : {std::pair{98, 2}, {99, 0}, {100, 0}, {101, 2}}) {
+    AddRefusals(15s, count);
+    EXPECT_EQ(GetMetric(kRefusalCounterViolationCount), violation_count) << count;
+    EXPECT_EQ(GetMetric(kRefusedPacketCount), count);
+  }
+}
+
+TEST_F(CheckerTest, FlowAboveTheCapIsAnOvershoot) {
+  workload_.tenant_groups[0].session_cap = 2;
+  AddFlow(10s, 40s);
+  AddFlow(10s, 20050ms);
+  AddFlow(15s, 40s).tenant = 1;
+  FlowRecord& third = AddFlow(20060ms, 40s);
+  EXPECT_EQ(GetMetric(kCapOvershootCount) + GetMetric(kOverCapAdmissionCount), 0);
+  third.start = third.admit = 10500ms;
+  EXPECT_EQ(GetMetric(kCapOvershootCount), 1);
+  EXPECT_EQ(GetMetric(kOverCapAdmissionCount), 0);
+  third.start = third.admit = 11s;
+  EXPECT_EQ(GetMetric(kOverCapAdmissionCount), 1);
+}
+
+TEST_F(CheckerTest, LoweredCapAppliesAfterThePropagationDelay) {
+  workload_.topology.map_propagation = 2s;
+  AddEvent(Action::kSetSessionCap, {20s, 20s}).session_cap = 1;
+  AddFlow(10s, 40s);
+  AddFlow(21999ms, 40s);
+  EXPECT_EQ(GetMetric(kCapOvershootCount), 0);
+  AddFlow(22s, 40s);
+  EXPECT_EQ(GetMetric(kCapOvershootCount), 1);
+}
+
+TEST_F(CheckerTest, CapExcusesARefusalOnlyNearTheCap) {
+  workload_.tenant_groups[0].session_cap = 100;
+  for (int index = 0; index < 94; ++index) AddFlow(10s, 40s);
+  AddRefusedFlow(20s);
+  EXPECT_EQ(GetMetric(kUnexcusedConnectFailureCount), 1);
+  EXPECT_EQ(GetMetric(kConnectSuccessFractionPerS), 0);
+  EXPECT_EQ(GetMetric(kSteadyFirstPacketP999Ms), std::numeric_limits<double>::infinity());
+  AddFlow(10s, 17s);  // Still charged: it lingers for 1 s and is quarantined for 2 s.
+  EXPECT_EQ(GetMetric(kUnexcusedConnectFailureCount), 0);
+  EXPECT_EQ(GetMetric(kConnectSuccessFractionPerS), 1);
+}
+
+TEST_F(CheckerTest, BenignFaultExcusesNoConnectFailure) {
+  WorkloadEvent& pause = AddEvent(Action::kPause, {10s, 11s}, kShard0);
+  AddRefusedFlow(10500ms);
+  EXPECT_EQ(GetMetric(kUnexcusedConnectFailureCount), 0);
+  pause.is_benign = true;
+  EXPECT_EQ(GetMetric(kUnexcusedConnectFailureCount), 1);
+}
+
+TEST_F(CheckerTest, FairShareExcusesOnlyPermittedFlowsAtTheThreshold) {
+  // The threshold is 8/9 of the 64,512 ports of the slice.
+  for (int index = 0; index < 57'343; ++index) AddFlow(10s, 40s);
+  AddRefusedFlow(20s).allows_port_refusal = true;
+  AddRefusedFlow(20s);
+  EXPECT_EQ(GetMetric(kUnexcusedConnectFailureCount), 2);
+  AddFlow(10s, 40s);
+  EXPECT_EQ(GetMetric(kUnexcusedConnectFailureCount), 1);
+}
+
+TEST_F(CheckerTest, RedundancyRecoveryEndsWithTheFirstProtectedSample) {
+  AddEvent(Action::kCrash, {10s, 20s}, kShard0);
+  record_.shard_samples = {{10100ms, 1, 4}, {10200ms, 1, 1}, {10300ms, 1, 0}, {10400ms, 1, 0}};
+  EXPECT_EQ(GetMetric(kRedundancyRecoveryS), 0.3);
+}
+
+TEST_F(CheckerTest, CostIsMeasuredInTheCostWindow) {
+  workload_.cost_window = {1s, 3s};
+  record_.buckets.resize(80, {.delivered_packet_count = 100});
+  record_.resources.resize(8, {{0.25, 0.5, 0.25, 0}, 4000});
+  for (const int shard : {0, 0, 0, 1}) AddFlow(1s, 9s, shard);
+  EXPECT_EQ(GetMetric(kPacketsPerShardCpuS), 4000);
+  EXPECT_EQ(GetMetric(kPacketsPerTotalCpuS), 1000);
+  EXPECT_EQ(GetMetric(kShardMemoryBytesPerSession), 1000);
+  EXPECT_EQ(GetMetric(kShardSessionImbalance), 1.5);
+}
+
+TEST_F(CheckerTest, RunIsInvalidIfTooLittleLoadIsOffered) {
+  record_.buckets = {{.scheduled_flow_count = 100, .offered_flow_count = 98}};
+  EXPECT_THAT(GetInvalidReasons(), testing::IsEmpty());
+  record_.buckets[0].offered_flow_count = 97;
+  EXPECT_THAT(GetInvalidReasons(), Contains(HasSubstr("offered 97 of the 100")));
+}
+
+TEST_F(CheckerTest, RunIsInvalidIfAFailingShardLacksAProbe) {
+  AddEvent(Action::kCrash, {10s, 20s}, kShard0);
+  AddFlow(5s, 70s).is_inbound_probe = true;
+  EXPECT_THAT(GetInvalidReasons(), Contains(HasSubstr("shard-0 had no probe")));
+  AddFlow(5s, 70s).is_outbound_probe = true;
+  EXPECT_THAT(GetInvalidReasons(), testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace shardnat::load

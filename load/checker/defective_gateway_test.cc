@@ -1,0 +1,179 @@
+// The generator and the checker together must notice each kind of defect in a gateway.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "load/checker/checker.h"
+#include "load/testing/model_gateway.h"
+#include "load/testing/small_workload.h"
+
+namespace shardnat::load {
+namespace {
+
+using enum Metric;
+
+class DefectiveGatewayTest : public testing::Test {
+ protected:
+  void AddCrash() { workload_.events.push_back({.action = Action::kCrash, .at = 10s}); }
+
+  MetricValues RunAndCheck() {
+    const Verdict verdict =
+        CheckRun(workload_, RunAgainstModelGateway(workload_, defects_), Tier::kTarget);
+    EXPECT_THAT(verdict.invalid_reasons, testing::IsEmpty());
+    return verdict.metrics;
+  }
+
+  // Applies `change` to the first packet that a server sends after 10 s.
+  void ChangeOneReply(const std::function<void(uint32_t& vm, MutableBytes packet)>& change) {
+    defects_.filter_packet = [change, is_done = false](Micros now, Side sender, uint32_t& vm,
+                                                       MutableBytes packet) mutable {
+      if (now > 10s && sender == Side::kServer && packet.size() > 1000 &&
+          !std::exchange(is_done, true))
+        change(vm, packet);
+      return true;
+    };
+  }
+
+  Workload workload_ = CreateSmallWorkload();
+  GatewayDefects defects_;
+};
+
+TEST_F(DefectiveGatewayTest, CorrectGatewayHasNoViolation) {
+  AddCrash();
+  const MetricValues metrics = RunAndCheck();
+  for (const Metric metric :
+       {kBrokenFlowCount, kMisdeliveredPacketCount, kCorruptedPacketCount, kLostMappingCount,
+        kInboundStallMs, kOutboundStallMs, kLateRecoveryFlowCount, kDoubleBindingCount,
+        kEarlyPortReuseCount, kRefusalCounterViolationCount, kUnexcusedConnectFailureCount,
+        kLostPacketCount, kAdmissionRecoveryS}) {
+    EXPECT_EQ(metrics.at(metric), 0) << GetName(metric);
+  }
+  EXPECT_EQ(metrics.at(kConnectSuccessFractionPerS), 1);
+  EXPECT_NEAR(metrics.at(kNewFlowsPerS), 300, 20);
+  // Fetches have 10 packets and a close of 2 on average, lookups 2, idle flows 3, probes 110/s.
+  EXPECT_NEAR(metrics.at(kPacketsPerS), 150 * 12 + 50 * 2 + 100 * 3 + 24 * 110, 150);
+}
+
+TEST_F(DefectiveGatewayTest, AsynchronousReplicationLosesMappings) {
+  AddCrash();
+  defects_.replication_lag = 100ms;
+  const MetricValues metrics = RunAndCheck();
+  EXPECT_NEAR(metrics.at(kLostMappingCount), 13, 10);  // 150 flows/s on the shard, for 100 ms.
+  EXPECT_GT(metrics.at(kBrokenFlowCount), 0);
+}
+
+TEST_F(DefectiveGatewayTest, OnlyTheAuditRevealsLostIdleMappings) {
+  workload_.flow_classes.erase(workload_.flow_classes.begin(), workload_.flow_classes.end() - 1);
+  AddCrash();
+  defects_.replication_lag = 1s;
+  const MetricValues metrics = RunAndCheck();
+  EXPECT_NEAR(metrics.at(kBrokenFlowCount), 50, 25);
+  EXPECT_EQ(metrics.at(kInboundStallMs), 0);
+}
+
+TEST_F(DefectiveGatewayTest, RecreatedSessionChangesTheEndpoint) {
+  workload_.flow_classes = {{.is_udp = true,
+                             .arrival_rate_per_s = 100,
+                             .lifetime_s = {.location = 5},
+                             .exchange_interval = 1s,
+                             .request = {1, 100, 100}}};
+  AddCrash();
+  defects_.replication_lag = 1s;
+  const MetricValues metrics = RunAndCheck();
+  EXPECT_GT(metrics.at(kBrokenFlowCount), 0);
+  EXPECT_EQ(metrics.at(kLostMappingCount), metrics.at(kBrokenFlowCount));
+  EXPECT_EQ(metrics.at(kLostPacketCount), 0);
+}
+
+TEST_F(DefectiveGatewayTest, PortSharedBetweenDestinationsIsADoubleBinding) {
+  defects_.shares_ports = true;
+  const MetricValues metrics = RunAndCheck();
+  EXPECT_GT(metrics.at(kDoubleBindingCount), 0);
+  EXPECT_EQ(metrics.at(kBrokenFlowCount), 0);
+}
+
+TEST_F(DefectiveGatewayTest, ShortOutageStallsOnlyAffectedFlows) {
+  AddCrash();
+  defects_.failover_time = 300ms;
+  const MetricValues metrics = RunAndCheck();
+  EXPECT_NEAR(metrics.at(kInboundStallMs), 300, 11);
+  EXPECT_NEAR(metrics.at(kOutboundStallMs), 300, 11);
+  EXPECT_EQ(metrics.at(kUnaffectedStallMs), 0);
+  EXPECT_GE(metrics.at(kApplicationStallMs), 660);  // The second retransmission.
+  EXPECT_NEAR(metrics.at(kAdmissionRecoveryS), 0.3, 0.01);
+  for (const Metric metric : {kBrokenFlowCount, kLostMappingCount, kLateRecoveryFlowCount,
+                              kSteadyPacketLossFraction, kRefusalCounterViolationCount}) {
+    EXPECT_EQ(metrics.at(metric), 0) << GetName(metric);
+  }
+}
+
+TEST_F(DefectiveGatewayTest, SlowFailoverIsALateRecovery) {
+  AddCrash();
+  defects_.failover_time = 3500ms;
+  const MetricValues metrics = RunAndCheck();
+  EXPECT_GT(metrics.at(kLateRecoveryFlowCount), 0);
+  EXPECT_EQ(metrics.at(kBrokenFlowCount), 0);
+}
+
+TEST_F(DefectiveGatewayTest, StallThatNeverEndsCounts) {
+  AddCrash();
+  defects_.failover_time = 1h;
+  EXPECT_NEAR(RunAndCheck().at(kInboundStallMs), 50'000, 20);
+}
+
+TEST_F(DefectiveGatewayTest, DroppingOnlyLargePacketsBreaksFlows) {
+  defects_.filter_packet = [](Micros now, Side, uint32_t&, MutableBytes packet) {
+    return packet.size() < 1000 || !Interval{10s, 26s}.Contains(now);
+  };
+  const MetricValues metrics = RunAndCheck();
+  EXPECT_GT(metrics.at(kBrokenFlowCount), 0);
+  EXPECT_GT(metrics.at(kSteadyPacketLossFraction), 0);
+}
+
+TEST_F(DefectiveGatewayTest, RandomLossIsMeasuredAndBreaksNothing) {
+  defects_.filter_packet = [random = RandomStream(7)](Micros, Side, uint32_t&,
+                                                      MutableBytes) mutable {
+    return !random.DrawBernoulli(0.02);
+  };
+  const MetricValues metrics = RunAndCheck();
+  EXPECT_NEAR(metrics.at(kSteadyPacketLossFraction), 0.02, 0.002);
+  EXPECT_NEAR(metrics.at(kSteadyFirstPacketLossFraction), 0.02, 0.005);
+  EXPECT_NEAR(metrics.at(kSteadyFirstPacketP99Ms), 1000, 2);
+  EXPECT_EQ(metrics.at(kRefusalCounterViolationCount), 1);  // The model counts no refusal.
+  EXPECT_EQ(metrics.at(kBrokenFlowCount), 0);
+}
+
+TEST_F(DefectiveGatewayTest, ChangedPayloadIsCorruption) {
+  // Swapping two words keeps the checksum valid.
+  ChangeOneReply([](uint32_t&, MutableBytes packet) {
+    std::swap_ranges(&packet[100], &packet[104], &packet[200]);
+  });
+  EXPECT_EQ(RunAndCheck().at(kCorruptedPacketCount), 1);
+}
+
+TEST_F(DefectiveGatewayTest, WrongTranslationIsCorruption) {
+  ChangeOneReply([](uint32_t&, MutableBytes packet) {
+    PacketFields fields = DecodePacket(packet).fields;
+    ++fields.source.port;
+    PacketBuffer buffer;
+    std::copy_n(EncodePacket(fields, buffer).begin(), packet.size(), packet.begin());
+  });
+  EXPECT_EQ(RunAndCheck().at(kCorruptedPacketCount), 1);
+}
+
+TEST_F(DefectiveGatewayTest, ReplyToAnotherVmIsMisdelivered) {
+  ChangeOneReply([](uint32_t& vm, MutableBytes) { vm ^= 1; });
+  EXPECT_EQ(RunAndCheck().at(kMisdeliveredPacketCount), 1);
+}
+
+TEST_F(DefectiveGatewayTest, ForwardedInvalidPacketsAreCounted) {
+  workload_.events.push_back({.action = Action::kSendInvalidPackets,
+                              .duration = 2s,
+                              .invalid_packets_per_s = {64, 64, 64}});
+  EXPECT_EQ(RunAndCheck().at(kInvalidPacketForwardedCount), 0);
+  defects_.adopts_unknown_flows = true;
+  EXPECT_EQ(RunAndCheck().at(kInvalidPacketForwardedCount), 128);
+}
+
+}  // namespace
+}  // namespace shardnat::load

@@ -1,0 +1,173 @@
+#include "load/command/load_command.h"
+
+#include <fmt/format.h>
+
+#include "admin/json.h"
+#include "config/toml_reader.h"
+#include "load/command/run_modes.h"
+#include "load/command/sizing.h"
+#include "load/report/reports.h"
+#include "load/report/sections.h"
+#include "load/workload/workload_file.h"
+#include "os/file.h"
+
+namespace shardnat::load {
+namespace {
+
+constexpr int kInvalidRunExitCode = 3;
+constexpr int kMaxThreadCount = 64;
+
+absl::StatusOr<Tier> ParseTier(std::string_view text) {
+  const auto* match = std::find(kTierNames.begin(), kTierNames.end(), text);
+  if (match != kTierNames.end()) return static_cast<Tier>(match - kTierNames.begin());
+  return MakeInvalidArgument("expected one of: {}, but got '{:.64}'", fmt::join(kTierNames, ", "),
+                             text);
+}
+
+absl::StatusOr<uint64_t> ParseSeed(std::string_view text) {
+  return config::MakeNumberParser<uint64_t>()(text);
+}
+
+absl::StatusOr<int> ParseThreadCount(std::string_view text) {
+  return config::MakeNumberParser(1, kMaxThreadCount)(text);
+}
+
+absl::Status DescribeWorkload(const Workload& file, const Variant& variant,
+                              const cli::Context& context) {
+  ASSIGN_OR_RETURN(const Workload workload, ApplyVariant(file, variant));
+  const double seconds = ToSeconds(workload.phases.GetEnd());
+  const double packet_rate = std::round(EstimatePacketsPerSecond(workload));
+  context.PrintResult(
+      {{"workload", workload.name},
+       {"shard_count", workload.topology.shard_count},
+       {"event_count", workload.events.size()},
+       {"duration_s", seconds},
+       {"packets_per_s", packet_rate}},
+      fmt::format("{}: {} shards, {} events, {} s for each seed, about {} packets/s", workload.name,
+                  workload.topology.shard_count, workload.events.size(), seconds,
+                  FormatValue(packet_rate)));
+  return absl::OkStatus();
+}
+
+absl::Status ReportResults(const Summary& summary, const LoadOptions& options,
+                           const cli::Context& context) {
+  nlohmann::json json = BuildJsonReport(summary);
+  const std::filesystem::path html_path = options.GetReportPath(".html");
+  absl::Status status = os::WriteFileAtomically(html_path, FormatHtmlReport(summary));
+  status.Update(
+      os::WriteFileAtomically(options.GetReportPath(".json"), admin::FormatJson(json) + "\n"));
+  if (status.ok()) fmt::print(stderr, "wrote {} and its .json\n", html_path.native());
+  for (nlohmann::json& run : json["runs"]) run.erase("timeline");
+  context.PrintResult(json, FormatTextReport(summary));
+  RETURN_IF_ERROR(status);
+  if (!summary.failed_bounds.empty()) {
+    return MakeFailedPrecondition(
+        "failed bounds: {}",
+        fmt::join(json["failed_bounds"].get<std::vector<std::string>>(), ", "));
+  }
+  if (!summary.IsValid()) throw CLI::RuntimeError(kInvalidRunExitCode);
+  return absl::OkStatus();
+}
+
+absl::Status RunLoadCommand(const LoadOptions& options, const cli::Context& context) {
+  ASSIGN_OR_RETURN(const Workload workload, LoadWorkload(options.workload));
+  const std::vector<uint64_t> seeds = options.seed ? std::vector{*options.seed} : workload.seeds;
+  Variant variant = options.variant;
+  variant.seed = seeds.front();
+  if (options.is_full_size) variant.scale = workload.full_size.shard;
+  if (options.is_check_only) return DescribeWorkload(workload, variant, context);
+  if (!options.layout_path.empty()) return RunPart(workload, variant, options, context);
+
+  RETURN_IF_ERROR(os::CreateDirectories(options.report_directory));
+  std::vector<RunResult> runs;
+  if (options.merged_paths.empty()) {
+    for (const uint64_t seed : seeds) {
+      variant.seed = seed;
+      ASSIGN_OR_RETURN(runs.emplace_back(), RunLocally(workload, variant, options, context));
+    }
+  } else {
+    ASSIGN_OR_RETURN(runs.emplace_back(), MergeParts(workload, options));
+  }
+  return ReportResults(SummarizeRuns(std::move(runs)), options, context);
+}
+
+void AddWorkloadOptions(CLI::App& command, LoadOptions& options) {
+  command.add_option("WORKLOAD", options.workload.path, "Workload file (TOML)")->required();
+  cli::AddParsedOption(command, "--seed", options.seed, ParseSeed,
+                       "Run only this seed [the file's seeds]")
+      ->type_name("N");
+  cli::AddParsedOption(command, "--tier", options.variant.tier, ParseTier,
+                       "Events and bounds to include [target]")
+      ->type_name("brief|strict|target");
+  CLI::Option* scale = command.add_option("--scale", options.variant.scale,
+                                          "Size, from 1 to the file's full_size.shard_factor [1]");
+  command.add_flag("--full-size", options.is_full_size, "Apply all of the file's [full_size]")
+      ->excludes(scale);
+  command.add_option("--load-fraction", options.variant.load_fraction,
+                     "Multiply the arrival rates by this fraction [1]");
+  command.add_option("--override", options.workload.overrides, "Change a key of the workload file")
+      ->type_name("KEY=VALUE")
+      ->allow_extra_args(false);
+  command.add_flag("--check", options.is_check_only, "Only validate the workload file");
+  command.add_option("--report-dir", options.report_directory,
+                     "Directory of the HTML and JSON reports and the logs [load-reports]");
+}
+
+void AddLocalOptions(CLI::App& command, LoadOptions& options) {
+  command.option_defaults()->group("On one machine");
+  cli::AddParsedOption(command, "--threads", options.generator_thread_count, ParseThreadCount,
+                       "Threads that generate load [by load]")
+      ->type_name("N");
+  cli::AddParsedOption(command, "--router-workers", options.router_worker_count, ParseThreadCount,
+                       "Threads of each router [by load]")
+      ->type_name("N");
+  cli::AddParsedOption(command, "--shard-workers", options.shard_worker_count, ParseThreadCount,
+                       "Threads of each shard [by load]")
+      ->type_name("N");
+  command.add_option("--etcd-members", options.etcd_member_count, "1, 3 or 5 [1]");
+  command.add_option("--set", options.node_settings, "Change a setting of the cluster's nodes")
+      ->type_name("KEY=VALUE")
+      ->allow_extra_args(false);
+}
+
+void AddPartOptions(CLI::App& command, LoadOptions& options) {
+  command.option_defaults()->group("On several machines");
+  CLI::Option* layout =
+      command.add_option("--layout", options.layout_path, "Run one part of this layout file");
+  for (CLI::Option* option :
+       {command.add_option("--part", options.part_index, "Index of this machine's part"),
+        command.add_option("--start-time", options.start_unix_s,
+                           "Common start of all parts, in Unix seconds"),
+        command.add_option("--record", options.record_path,
+                           "File in which to save this part's record")}) {
+    option->needs(layout);
+    layout->needs(option);
+  }
+  CLI::Option* merge =
+      command.add_option("--merge", options.merged_paths, "Check these records of all parts")
+          ->excludes(layout);
+  for (const char* name : {"--seed", "--tier", "--scale", "--full-size", "--load-fraction"})
+    merge->excludes(name);
+  for (const char* name :
+       {"--threads", "--router-workers", "--shard-workers", "--etcd-members", "--set"}) {
+    layout->excludes(name);
+  }
+  cli::AddParsedOption(command, "--clock-error", options.clock_error, ParseDuration,
+                       "Greatest difference between the parts' clocks [0s]")
+      ->type_name("DURATION")
+      ->needs(merge);
+}
+
+}  // namespace
+
+void AddLoadCommand(CLI::App& root) {
+  const auto options = std::make_shared<LoadOptions>();
+  CLI::App& command = cli::AddCommand(
+      root, "load", "Drive a cluster with a workload and its faults, and check the promises",
+      [options](const cli::Context& context) { return RunLoadCommand(*options, context); });
+  AddWorkloadOptions(command, *options);
+  AddLocalOptions(command, *options);
+  AddPartOptions(command, *options);
+}
+
+}  // namespace shardnat::load

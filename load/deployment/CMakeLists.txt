@@ -1,0 +1,1 @@
+shardnat_add_library(load_deployment DEPENDS shardnat::cluster shardnat::load_driver)

@@ -1,0 +1,34 @@
+#pragma once
+
+// The file that divides a run among machines. See docs/load-testing.md.
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "cluster/firewall.h"
+#include "load/deployment/deployment.h"
+
+namespace shardnat::load {
+
+// A gateway process that a part starts, and can therefore inject faults into.
+struct LayoutNode {
+  Node node;
+  std::vector<std::string> command;
+  cluster::PortRange ports;  // The ports on which it listens.
+};
+
+struct LayoutPart {
+  Ipv4Address address;
+  int thread_count = 0;
+  std::vector<LayoutNode> nodes;
+};
+
+struct Layout {
+  std::filesystem::path router_config;  // The configuration file of any router.
+  std::vector<LayoutPart> parts;
+};
+
+absl::StatusOr<Layout> LoadLayout(const std::filesystem::path& path);
+
+}  // namespace shardnat::load

@@ -1,0 +1,153 @@
+#include "load/deployment/local_deployment.h"
+
+#include <cstdio>
+#include <mutex>
+
+#include "base/status.h"
+#include "cluster/local_cluster.h"
+#include "cluster/node_settings.h"
+#include "load/deployment/gateway_settings.h"
+#include "load/deployment/link_relay.h"
+
+namespace shardnat::load {
+namespace {
+
+using cluster::MachineKind;
+
+constexpr std::string_view kGuestName = "load";
+
+class LocalDeployment final : public Deployment {
+ public:
+  LocalDeployment(cluster::LocalCluster cluster, bool owns_cluster)
+      : cluster_(std::move(cluster)), owns_cluster_(owns_cluster) {}
+
+  ~LocalDeployment() override {
+    operator_.reset();
+    if (!owns_cluster_) return;
+    if (const absl::Status status = cluster_.Destroy(); !status.ok()) {
+      fmt::print(stderr, "shardnat: cannot remove the cluster: {}\n",
+                 std::string(status.message()));
+    }
+  }
+
+  absl::Status Connect(const Topology& topology) {
+    ASSIGN_OR_RETURN(const cluster::Manifest manifest, cluster_.GetManifest());
+    const cluster::ClusterOptions& options = manifest.options;
+    if (options.shard_count < topology.shard_count) {
+      return MakeFailedPrecondition("the workload needs {} shards, but the cluster in {} has {}",
+                                    topology.shard_count, manifest.state_directory.native(),
+                                    options.shard_count);
+    }
+    AddNodes(Role::kShard,
+             std::max(options.shard_count, topology.shard_count + topology.spare_shard_count));
+    AddNodes(Role::kRouter, options.router_count);
+    AddNodes(Role::kControlPlane, options.etcd_member_count);
+    const cluster::Machine router = manifest.GetMachines(MachineKind::kRouter).front();
+    ASSIGN_OR_RETURN(fabric_, LoadFabricAccess({manifest.GetConfigPath(router),
+                                                cluster::GetNodeSettings(manifest, router)}));
+    ASSIGN_OR_RETURN(const cluster::Machine guest, cluster_.AddGuestMachine(kGuestName));
+    fabric_.network_namespace = guest.network_namespace;
+    ASSIGN_OR_RETURN(operator_, operations::OperatorClient::Open(manifest.state_directory));
+    return absl::OkStatus();
+  }
+
+  const FabricAccess& GetFabric() const override { return fabric_; }
+  operations::OperatorClient& GetOperator() override { return *operator_; }
+  bool IsCoordinator() const override { return true; }
+  std::vector<Node> ListNodes() const override { return nodes_; }
+  bool ControlsNode(Node) const override { return true; }
+  bool ShareMachine(Node first, Node second) const override { return first == second; }
+
+  std::map<Node, os::ProcessIdentity> GetProcesses() const override {
+    std::map<Node, os::ProcessIdentity> processes;
+    const absl::StatusOr<cluster::Manifest> manifest = cluster_.GetManifest();
+    if (!manifest.ok()) return processes;
+    for (const Node node : nodes_) {
+      if (const auto machine = manifest->FindMachine(node.GetName()); machine.ok()) {
+        processes[node] = machine->process;
+      }
+    }
+    return processes;
+  }
+
+  absl::Status StartNode(Node node) override {
+    // The cluster numbers its spare shards in the order of their start.
+    std::unique_lock lock(spare_shard_mutex_);
+    while (!GetProcesses().contains(node)) RETURN_IF_ERROR(cluster_.StartSpareShard().status());
+    lock.unlock();
+    return os::IsAlive(GetProcesses()[node]) ? absl::OkStatus()
+                                             : cluster_.StartNode(node.GetName());
+  }
+
+  absl::Status CrashNode(Node node, bool is_silent) override {
+    return cluster_.CrashNode(node.GetName(), is_silent);
+  }
+
+  absl::Status StopNode(Node node) override { return cluster_.StopNode(node.GetName()); }
+
+  absl::StatusOr<RevertAction> CutLinks(std::span<const NodeLink> links) override {
+    std::vector<cluster::Link> named_links;
+    for (const NodeLink& link : links)
+      named_links.push_back({link.source.GetName(), link.destination.GetName()});
+    ASSIGN_OR_RETURN(const cluster::CutId cut, cluster_.CutLinks(named_links));
+    return RevertAction([this, cut] { return cluster_.RestoreLinks(cut); });
+  }
+
+  absl::StatusOr<RevertAction> ImpairLinks(std::span<const NodeLink> links,
+                                           const LinkImpairment& impairment,
+                                           RandomStream random) override {
+    ASSIGN_OR_RETURN(const cluster::Manifest manifest, cluster_.GetManifest());
+    std::vector<LinkRelay::Link> relayed_links;
+    for (const NodeLink& link : links) {
+      LinkRelay::Link& relayed_link = relayed_links.emplace_back();
+      ASSIGN_OR_RETURN(relayed_link.source, manifest.FindMachine(link.source.GetName()));
+      ASSIGN_OR_RETURN(relayed_link.destination, manifest.FindMachine(link.destination.GetName()));
+    }
+    ASSIGN_OR_RETURN(const std::shared_ptr<LinkRelay> relay,
+                     LinkRelay::Start(relayed_links, impairment, random));
+    return RevertAction([relay] { return relay->RestoreLinks(); });
+  }
+
+ private:
+  void AddNodes(Role role, int count) {
+    for (int index = 0; index < count; ++index) nodes_.push_back({role, index});
+  }
+
+  const cluster::LocalCluster cluster_;
+  const bool owns_cluster_;
+  std::vector<Node> nodes_;
+  FabricAccess fabric_;
+  std::unique_ptr<operations::OperatorClient> operator_;
+  std::mutex spare_shard_mutex_;
+};
+
+absl::StatusOr<std::unique_ptr<Deployment>> ConnectToCluster(
+    const Workload& workload, const absl::StatusOr<cluster::LocalCluster>& cluster,
+    bool owns_cluster) {
+  RETURN_IF_ERROR(cluster.status());
+  auto deployment = std::make_unique<LocalDeployment>(*cluster, owns_cluster);
+  RETURN_IF_ERROR(deployment->Connect(workload.topology));
+  return deployment;
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Deployment>> CreateLocalDeployment(
+    const Workload& workload, const std::filesystem::path& state_directory,
+    cluster::ClusterOptions options) {
+  options.shard_count = workload.topology.shard_count;
+  options.router_count = workload.topology.router_count;
+  options.addresses_per_shard = workload.topology.public_addresses_per_shard;
+  options.host_count = 0;
+  // A router's settings include a shard's, and the cluster gives each node the keys that it knows.
+  const std::vector<std::string> settings = GetGatewaySettings(workload, Role::kRouter);
+  options.settings.insert(options.settings.begin(), settings.begin(), settings.end());
+  return ConnectToCluster(workload, cluster::LocalCluster::Create(state_directory, options), true);
+}
+
+absl::StatusOr<std::unique_ptr<Deployment>> OpenLocalDeployment(
+    const Workload& workload, const std::filesystem::path& state_directory) {
+  return ConnectToCluster(workload, cluster::LocalCluster::Open(state_directory), false);
+}
+
+}  // namespace shardnat::load

@@ -1,0 +1,157 @@
+#include "load/deployment/part_deployment.h"
+
+#include <atomic>
+#include <csignal>
+#include <mutex>
+
+#include "base/status.h"
+#include "load/deployment/gateway_settings.h"
+
+namespace shardnat::load {
+namespace {
+
+constexpr Duration kExitTimeout = 60s;
+
+absl::Status EndProcess(os::ProcessIdentity process, int signal_number) {
+  if (!os::IsAlive(process)) return absl::OkStatus();
+  RETURN_IF_ERROR(os::SendSignal(process, signal_number));
+  if (os::WaitForExit(process, kExitTimeout)) return absl::OkStatus();
+  return MakeError(absl::StatusCode::kDeadlineExceeded, "process {} has not exited after {}",
+                   process.pid, FormatDuration(kExitTimeout));
+}
+
+class PartDeployment final : public Deployment {
+ public:
+  PartDeployment(const Workload& workload, const Layout& layout, size_t part_index,
+                 std::filesystem::path state_directory)
+      : part_index_(part_index), state_directory_(std::move(state_directory)) {
+    for (size_t index = 0; index < layout.parts.size(); ++index) {
+      for (LayoutNode node : layout.parts[index].nodes) {
+        if (node.node.role != Role::kControlPlane) {
+          for (const std::string& setting : GetGatewaySettings(workload, node.node.role)) {
+            node.command.push_back("--set=" + setting);
+          }
+        }
+        nodes_[node.node] = {node, index};
+        firewall_view_.machines.push_back(
+            {.name = node.node.GetName(), .address = layout.parts[index].address});
+      }
+    }
+  }
+
+  ~PartDeployment() override {
+    for (const auto& [node, process] : processes_) EndProcess(process, SIGKILL).IgnoreError();
+  }
+
+  absl::Status StartNodes(const Topology& topology, const std::filesystem::path& router_config) {
+    ASSIGN_OR_RETURN(fabric_, LoadFabricAccess({router_config}));
+    ASSIGN_OR_RETURN(operator_, operations::OperatorClient::Open(state_directory_));
+    for (const auto& [node, entry] : nodes_) {
+      const bool is_spare = node.role == Role::kShard && node.index >= topology.shard_count;
+      if (ControlsNode(node) && !is_spare) RETURN_IF_ERROR(StartNode(node));
+    }
+    return absl::OkStatus();
+  }
+
+  const FabricAccess& GetFabric() const override { return fabric_; }
+  operations::OperatorClient& GetOperator() override { return *operator_; }
+  bool IsCoordinator() const override { return part_index_ == 0; }
+
+  std::vector<Node> ListNodes() const override {
+    std::vector<Node> nodes;
+    nodes.reserve(nodes_.size());
+    for (const auto& [node, entry] : nodes_) nodes.push_back(node);
+    return nodes;
+  }
+
+  bool ControlsNode(Node node) const override { return FindPart(node) == part_index_; }
+  bool ShareMachine(Node first, Node second) const override {
+    return FindPart(first) == FindPart(second);
+  }
+
+  std::map<Node, os::ProcessIdentity> GetProcesses() const override {
+    const std::lock_guard lock(mutex_);
+    return processes_;
+  }
+
+  absl::Status StartNode(Node node) override {
+    RETURN_IF_ERROR(EndProcess(GetProcesses()[node], SIGKILL));  // Completes a silent crash.
+    ASSIGN_OR_RETURN(const os::ProcessIdentity process,
+                     os::StartDaemon({nodes_.at(node).layout.command},
+                                     state_directory_ / (node.GetName() + ".log")));
+    const std::lock_guard lock(mutex_);
+    processes_[node] = process;
+    return absl::OkStatus();
+  }
+
+  // A silently crashed process stays stopped until its restart, so that its sockets stay open.
+  absl::Status CrashNode(Node node, bool is_silent) override {
+    return os::SendSignal(GetProcesses()[node], is_silent ? SIGSTOP : SIGKILL);
+  }
+
+  absl::Status StopNode(Node node) override { return EndProcess(GetProcesses()[node], SIGTERM); }
+
+  absl::StatusOr<RevertAction> CutLinks(std::span<const NodeLink> links) override {
+    const cluster::CutId cut{++cut_count_};
+    cluster::Manifest view = firewall_view_;
+    std::set<std::string>& destinations = view.cuts[cut];
+    std::vector<cluster::Link> own_links;
+    for (const auto& [source, destination] : links) {
+      if (!ControlsNode(destination)) continue;
+      own_links.push_back({source.GetName(), destination.GetName(), GetPorts(source, destination),
+                           GetPorts(destination, source)});
+      destinations.insert(destination.GetName());
+    }
+    RETURN_IF_ERROR(cluster::InstallCut(view, cut, own_links));
+    return RevertAction([view, cut] { return cluster::RemoveCut(view, cut); });
+  }
+
+  absl::StatusOr<RevertAction> ImpairLinks(std::span<const NodeLink>, const LinkImpairment&,
+                                           RandomStream) override {
+    return absl::UnimplementedError("on several machines, only the links of hosts can be degraded");
+  }
+
+ private:
+  struct NodeEntry {
+    LayoutNode layout;
+    size_t part_index = 0;
+  };
+
+  std::optional<size_t> FindPart(Node node) const {
+    const auto entry = nodes_.find(node);
+    return entry == nodes_.end() ? std::nullopt : std::optional(entry->second.part_index);
+  }
+
+  // The ports that `node` uses on its link with `peer`. Clients of etcd use any port.
+  cluster::PortRange GetPorts(Node node, Node peer) const {
+    const bool is_client = peer.role == Role::kControlPlane && node.role != Role::kControlPlane;
+    return is_client ? cluster::PortRange() : nodes_.at(node).layout.ports;
+  }
+
+  const size_t part_index_;
+  const std::filesystem::path state_directory_;
+  std::map<Node, NodeEntry> nodes_;
+  // Every node as a machine in the current network namespace, for the functions of the firewall.
+  cluster::Manifest firewall_view_;
+  FabricAccess fabric_;
+  std::unique_ptr<operations::OperatorClient> operator_;
+  std::atomic<uint32_t> cut_count_ = 0;
+  mutable std::mutex mutex_;
+  std::map<Node, os::ProcessIdentity> processes_;  // Guarded by mutex_.
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Deployment>> StartPartDeployment(
+    const Workload& workload, const Layout& layout, size_t part_index,
+    const std::filesystem::path& state_directory) {
+  if (part_index >= layout.parts.size()) {
+    return MakeInvalidArgument("part {} does not exist; the layout has {} parts, numbered from 0",
+                               part_index, layout.parts.size());
+  }
+  auto deployment = std::make_unique<PartDeployment>(workload, layout, part_index, state_directory);
+  RETURN_IF_ERROR(deployment->StartNodes(workload.topology, layout.router_config));
+  return deployment;
+}
+
+}  // namespace shardnat::load

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <algorithm>
+#include <utility>
+
+#include "io/clock.h"
+#include "io/event_loop.h"
+#include "load/driver/fabric_access.h"
+#include "load/traffic/generator.h"
+#include "wire/link_status.h"
+
+namespace shardnat::load {
+
+// Measures the time for which a thread runs host agents, as opposed to the simulation around them.
+class HostStopwatch {
+ public:
+  // Sets the state of the stopwatch for its own lifetime. Scopes may nest.
+  class Scope {
+   public:
+    Scope(HostStopwatch& stopwatch, bool is_running)
+        : stopwatch_(stopwatch), was_running_(stopwatch.SetRunning(is_running)) {}
+    Scope(const Scope&) = delete;
+    Scope& operator=(const Scope&) = delete;
+    ~Scope() { stopwatch_.SetRunning(was_running_); }
+
+    // The latest reading of the clock.
+    Time GetTime() const { return stopwatch_.switch_time_; }
+
+   private:
+    HostStopwatch& stopwatch_;
+    bool was_running_;
+  };
+
+  Duration TakeElapsedTime() { return std::exchange(elapsed_, 0s); }
+
+ private:
+  bool SetRunning(bool is_running) {
+    const Time previous_time = std::exchange(switch_time_, io::ReadClock());
+    if (is_running_) elapsed_ += switch_time_ - previous_time;
+    return std::exchange(is_running_, is_running);
+  }
+
+  bool is_running_ = false;
+  Time switch_time_;
+  Duration elapsed_{};
+};
+
+// The link events of simulated nodes mirror those in the routers' logs.
+class NullEventSink final : public EventSink {
+ public:
+  void ReportEvent(Event) override {}
+};
+
+inline bool AreAllLinksUp(const wire::LinkSetStatus& status) {
+  return std::all_of(status.links.begin(), status.links.end(), [](const wire::LinkStatus& link) {
+    return link.state == wire::LinkState::kUp;
+  });
+}
+
+// What the simulated hosts of one thread share.
+struct HostContext {
+  const FabricAccess& fabric;
+  const GeneratorConfig& config;
+  Generator& generator;
+  io::EventLoop& loop;
+  uint64_t first_vm_id = 0;  // The VmId of VM 0 of the population.
+  Time run_start = kNever;
+  io::ReceiveBatch receive_batch;
+  HostStopwatch stopwatch;
+  NullEventSink events;
+
+  Micros ToRunTime(Time time) const {
+    return time < run_start ? 0s : std::chrono::floor<Micros>(time - run_start);
+  }
+};
+
+}  // namespace shardnat::load

@@ -1,0 +1,168 @@
+#include "load/driver/simulated_host.h"
+
+#include <algorithm>
+
+#include "base/status.h"
+
+namespace shardnat::load {
+namespace {
+
+// Stands for the queues of the VMs' devices.
+constexpr size_t kMaxQueuedPacketCount = 16'384;
+
+}  // namespace
+
+SimulatedHost::SimulatedHost(HostContext& context, uint32_t index, io::UdpSocket socket)
+    : context_(context),
+      index_(index),
+      socket_(std::move(socket)),
+      core_id_(context.loop.AddCore(*this)),
+      delay_line_(
+          RandomStream(context.config.seed).DeriveStream("host_links").DeriveStream(index)) {}
+
+bool SimulatedHost::IsReady() const {
+  if (agent_ == nullptr) return false;
+  const host::HostStatus status = agent_->GetStatus();
+  return status.is_ready && AreAllLinksUp(status.links);
+}
+
+void SimulatedHost::AddDropCounters(CounterMap& socket_drops, CounterMap& agent_drops) const {
+  socket_.AddDropCounters(socket_drops);
+  if (agent_ != nullptr) AddCounters(agent_->GetStatus().drops, agent_drops);
+}
+
+absl::Status SimulatedHost::StartAgent() {
+  const FabricAccess& fabric = context_.fabric;
+  const Population& population = context_.config.population;
+  const HostId id{kFirstSimulatedId + index_};
+  const host::HostConfig config{
+      .id = id,
+      .routers = fabric.routers,
+      .host_keys = wire::DeriveNodeKeys(fabric.cluster_keys, wire::PeerKind::kHost, ToNumber(id)),
+      .link = fabric.link,
+      .map_delay = context_.config.workload.topology.map_propagation};
+  RETURN_IF_ERROR(host::ValidateHostConfig(config));
+  agent_ = std::make_unique<host::HostAgent>(config, Random::CreateFromEntropy(),
+                                             static_cast<DatagramSender&>(*this), context_.events,
+                                             static_cast<host::VmPacketSink&>(*this));
+  agent_->HoldMapUntil(map_hold_end_);
+  for (const uint32_t index : population.hosts[index_].vms) {
+    const Vm& vm = population.vms[index];
+    RETURN_IF_ERROR(agent_->AttachVm(wire::SignAttachment(
+        fabric.cluster_keys.back(),
+        {VmId{context_.first_vm_id + index}, GetTenantId(vm.tenant), vm.address, id})));
+  }
+  context_.loop.RequestPoll(core_id_);
+  return SetPaused(false);
+}
+
+absl::Status SimulatedHost::SetPaused(bool is_paused) {
+  if (std::exchange(is_paused_, is_paused) == is_paused) return absl::OkStatus();
+  if (is_paused) {
+    context_.loop.RemoveInput(socket_.GetDescriptor());
+    return absl::OkStatus();
+  }
+  has_resumed_ = true;
+  for (const QueuedPacket& packet : std::exchange(queued_packets_, {}))
+    SendFromVm(packet.vm, packet.bytes);
+  return context_.loop.AddInput(core_id_, socket_.GetDescriptor(), [this] { return ReadSocket(); });
+}
+
+void SimulatedHost::HoldMapUntil(Time time) {
+  map_hold_end_ = std::max(map_hold_end_, time);
+  if (agent_ != nullptr) agent_->HoldMapUntil(map_hold_end_);
+}
+
+void SimulatedHost::AddLinkFault(size_t fault_id, const HostLinkFault& fault) {
+  const auto busiest = std::max_element(
+      sent_byte_counts_.begin(), sent_byte_counts_.end(),
+      [](const auto& left, const auto& right) { return left.second < right.second; });
+  link_faults_[fault_id] = {fault,
+                            busiest != sent_byte_counts_.end() ? busiest->first : Endpoint()};
+}
+
+void SimulatedHost::SendFromVm(uint32_t vm, Bytes packet) {
+  if (agent_ == nullptr) return;
+  if (is_paused_) {
+    if (queued_packets_.size() < kMaxQueuedPacketCount) {
+      queued_packets_.push_back({vm, {packet.begin(), packet.end()}});
+    }
+    return;
+  }
+  const HostStopwatch::Scope scope(context_.stopwatch, true);
+  agent_->ReceiveFromVm(scope.GetTime(), VmId{context_.first_vm_id + vm}, {&packet, 1});
+  context_.loop.RequestPoll(core_id_);
+}
+
+void SimulatedHost::Receive(Time now, std::span<const Datagram> datagrams) {
+  if (agent_ == nullptr) return;
+  if (link_faults_.empty()) return agent_->Receive(now, datagrams);
+  for (const Datagram& datagram : datagrams)
+    ImpairDatagram(now, false, datagram.source, datagram.bytes);
+}
+
+Time SimulatedHost::Poll(Time /*now*/, InputState input_state) {
+  if (agent_ == nullptr || is_paused_) return kNever;
+  // The event loop has not looked at the socket of an agent that has just resumed.
+  if (std::exchange(has_resumed_, false)) return Time();
+  const HostStopwatch::Scope scope(context_.stopwatch, true);
+  ReleaseDelayedDatagrams(scope.GetTime());
+  const Time poll_time = agent_->Poll(scope.GetTime(), input_state);
+  return std::min(poll_time, delay_line_.GetNextDueTime());
+}
+
+void SimulatedHost::Send(std::span<const DatagramTrain> trains) {
+  for (const DatagramTrain& train : trains)
+    sent_byte_counts_[train.destination] += train.bytes.size();
+  if (link_faults_.empty()) return socket_.Send(trains);
+  const Time now = io::ReadClock();
+  for (const DatagramTrain& train : trains) {
+    for (size_t offset = 0; offset < train.bytes.size(); offset += train.segment_size) {
+      const size_t size = std::min<size_t>(train.segment_size, train.bytes.size() - offset);
+      ImpairDatagram(now, true, train.destination, train.bytes.subspan(offset, size));
+    }
+  }
+}
+
+void SimulatedHost::WritePacket(VmId vm, Bytes packet) {
+  const HostStopwatch::Scope scope(context_.stopwatch, false);
+  context_.generator.ReceiveAtVm(context_.ToRunTime(scope.GetTime()),
+                                 ToNumber(vm) - context_.first_vm_id, packet);
+}
+
+InputState SimulatedHost::ReadSocket() {
+  const HostStopwatch::Scope scope(context_.stopwatch, true);
+  const InputState state = context_.receive_batch.ReadSocket(socket_, SocketIndex::kPrimary);
+  Receive(io::ReadClock(), context_.receive_batch.GetDatagrams());
+  return state;
+}
+
+void SimulatedHost::ImpairDatagram(Time now, bool is_outbound, Endpoint router, Bytes bytes) {
+  const LinkImpairment* worst = nullptr;
+  for (const auto& [id, active] : link_faults_) {
+    const HostLinkFault& fault = active.fault;
+    const bool applies = (is_outbound ? fault.is_outbound : fault.is_inbound) &&
+                         (fault.is_on_all_routers || router == active.router);
+    if (applies && (worst == nullptr || fault.impairment.loss_fraction > worst->loss_fraction)) {
+      worst = &fault.impairment;
+    }
+  }
+  delay_line_.PushPacket(now, worst != nullptr ? *worst : LinkImpairment(),
+                         {is_outbound, router, {bytes.begin(), bytes.end()}});
+}
+
+void SimulatedHost::ReleaseDelayedDatagrams(Time now) {
+  while (std::optional<DelayedDatagram> delayed = delay_line_.PopDuePacket(now)) {
+    if (delayed->is_outbound) {
+      const DatagramTrain train{.destination = delayed->router,
+                                .segment_size = static_cast<uint16_t>(delayed->bytes.size()),
+                                .bytes = delayed->bytes};
+      socket_.Send({&train, 1});
+    } else {
+      const Datagram datagram{.source = delayed->router, .bytes = delayed->bytes};
+      agent_->Receive(io::ReadClock(), {&datagram, 1});
+    }
+  }
+}
+
+}  // namespace shardnat::load

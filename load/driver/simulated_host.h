@@ -1,0 +1,83 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "host/host_agent.h"
+#include "load/driver/delay_line.h"
+#include "load/driver/host_context.h"
+
+namespace shardnat::load {
+
+// A fault on the links between a host and its routers.
+struct HostLinkFault {
+  LinkImpairment impairment;
+  bool is_outbound = false;
+  bool is_inbound = false;
+  bool is_on_all_routers = false;  // Otherwise only on the one that carries most of its traffic.
+};
+
+// A real host agent with its own socket, between simulated VMs and a layer that injects faults.
+class SimulatedHost final : public NodeCore, private DatagramSender, private host::VmPacketSink {
+ public:
+  // Adds the host to the context's event loop. Its agent does not run before StartAgent().
+  SimulatedHost(HostContext& context, uint32_t index, io::UdpSocket socket);
+
+  bool IsReady() const;
+  // Adds the drops in the socket, which are the harness's fault, and those of the agent.
+  void AddDropCounters(CounterMap& socket_drops, CounterMap& agent_drops) const;
+
+  // Starts a new agent with no state but its attachments.
+  absl::Status StartAgent();
+  void StopAgent() { agent_.reset(); }
+  // A paused agent reads neither its socket nor its VMs' packets.
+  absl::Status SetPaused(bool is_paused);
+  void HoldMapUntil(Time time);
+  void AddLinkFault(size_t fault_id, const HostLinkFault& fault);
+  void RemoveLinkFault(size_t fault_id) { link_faults_.erase(fault_id); }
+
+  void SendFromVm(uint32_t vm, Bytes packet);
+
+  void Receive(Time now, std::span<const Datagram> datagrams) override;
+  Time Poll(Time now, InputState input_state) override;
+
+ private:
+  struct ActiveFault {
+    HostLinkFault fault;
+    Endpoint router;
+  };
+  struct DelayedDatagram {
+    bool is_outbound = false;
+    Endpoint router;
+    std::vector<uint8_t> bytes;
+  };
+  struct QueuedPacket {
+    uint32_t vm = 0;
+    std::vector<uint8_t> bytes;
+  };
+
+  void Send(std::span<const DatagramTrain> trains) override;
+  void WritePacket(VmId vm, Bytes packet) override;
+
+  InputState ReadSocket();
+  // Passes the datagram through the delay line, under the fault of its link if there is one.
+  void ImpairDatagram(Time now, bool is_outbound, Endpoint router, Bytes bytes);
+  void ReleaseDelayedDatagrams(Time now);
+
+  HostContext& context_;
+  const uint32_t index_;
+  io::UdpSocket socket_;
+  const io::EventLoop::CoreId core_id_;
+  std::unique_ptr<host::HostAgent> agent_;
+  bool is_paused_ = true;
+  bool has_resumed_ = false;  // Since the last Poll().
+  Time map_hold_end_;
+  std::vector<QueuedPacket> queued_packets_;  // From VMs, during a pause.
+  std::map<Endpoint, uint64_t> sent_byte_counts_;
+  std::map<size_t, ActiveFault> link_faults_;
+  DelayLine<DelayedDatagram> delay_line_;
+};
+
+}  // namespace shardnat::load

@@ -1,0 +1,117 @@
+#include "load/driver/traffic_driver.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "base/status.h"
+#include "io/network_namespace.h"
+
+namespace shardnat::load {
+namespace {
+
+// A VM id is never reused, so each run takes a new random block of them.
+uint64_t DrawFirstVmId() {
+  constexpr uint64_t kBlockMask = 0x3fff'ffff'0000'0000;
+  constexpr uint64_t kSimulatedVmBit = uint64_t{1} << 62;
+  return kSimulatedVmBit | (Random::CreateFromEntropy()() & kBlockMask);
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<TrafficDriver>> TrafficDriver::Create(
+    const Workload& workload, uint64_t seed, const FabricAccess& fabric, const TrafficShare& share,
+    const std::vector<Ipv4Prefix>& public_prefixes) {
+  std::unique_ptr<TrafficDriver> driver(new TrafficDriver(CreatePopulation(workload, seed)));
+  const std::span<const int> all_counts = share.thread_counts;
+  const std::span<const int> earlier_counts = all_counts.first(share.part_index);
+  const int thread_count = all_counts[share.part_index];
+  if (thread_count == 0) return driver;
+
+  const auto count_generating_parts = [](std::span<const int> counts) {
+    return counts.size() - std::count(counts.begin(), counts.end(), 0);
+  };
+  ASSIGN_OR_RETURN(driver->internet_,
+                   CreateInternet(workload, seed, count_generating_parts(earlier_counts),
+                                  count_generating_parts(all_counts)));
+  const std::vector<std::vector<uint32_t>> host_groups =
+      DivideHosts(driver->population_, std::accumulate(all_counts.begin(), all_counts.end(), 0));
+  const int first_id = std::accumulate(earlier_counts.begin(), earlier_counts.end(), 0);
+  const uint64_t first_vm_id = DrawFirstVmId();
+  const auto create_threads = [&] {
+    for (int id = first_id; id < first_id + thread_count; ++id) {
+      GeneratorConfig config{workload,       driver->population_,       driver->internet_,
+                             seed,           static_cast<uint16_t>(id), host_groups[id],
+                             public_prefixes};
+      ASSIGN_OR_RETURN(auto thread, TrafficThread::Create(std::move(config), fabric, first_vm_id,
+                                                          driver->threads_));
+      driver->threads_.push_back(std::move(thread));
+    }
+    return absl::OkStatus();
+  };
+  RETURN_IF_ERROR(io::RunInNetworkNamespace(fabric.network_namespace, create_threads));
+  for (const auto& thread : driver->threads_) thread->Start();
+  return driver;
+}
+
+absl::Status TrafficDriver::CheckReadiness() {
+  return CallOnEachThread([](TrafficThread& thread) {
+    if (thread.IsReady()) return absl::OkStatus();
+    return absl::UnavailableError(
+        "the simulated hosts and upstream peers have not reached every router");
+  });
+}
+
+absl::Status TrafficDriver::StartTraffic(Time run_start) {
+  return CallOnEachThread([run_start](TrafficThread& thread) {
+    thread.SetRunStart(run_start);
+    return absl::OkStatus();
+  });
+}
+
+absl::StatusOr<TrafficProgress> TrafficDriver::GetProgress() {
+  TrafficProgress progress;
+  RETURN_IF_ERROR(CallOnEachThread([&](TrafficThread& thread) {
+    progress += thread.GetGenerator().GetProgress();
+    return absl::OkStatus();
+  }));
+  return progress;
+}
+
+absl::Status TrafficDriver::CloseFlows(const std::vector<Ipv4Prefix>& prefixes, Interval interval) {
+  return CallOnEachThread([&](TrafficThread& thread) {
+    thread.GetGenerator().CloseFlows(prefixes, interval);
+    return absl::OkStatus();
+  });
+}
+
+absl::Status TrafficDriver::ApplyToHosts(
+    std::span<const int> hosts, const std::function<absl::Status(SimulatedHost&)>& action) {
+  return CallOnEachThread([&](TrafficThread& thread) {
+    for (const int index : hosts) {
+      if (SimulatedHost* host = thread.FindHost(index)) RETURN_IF_ERROR(action(*host));
+    }
+    return absl::OkStatus();
+  });
+}
+
+RunRecord TrafficDriver::FinishRecord() {
+  StopThreads();
+  RunRecord record;
+  for (const auto& thread : threads_) MergeRecord(thread->FinishRecord(), record);
+  threads_.clear();
+  return record;
+}
+
+absl::Status TrafficDriver::CallOnEachThread(
+    const std::function<absl::Status(TrafficThread&)>& task) {
+  for (const auto& thread : threads_) {
+    RETURN_IF_ERROR(thread->CallOnThread([&] { return task(*thread); }));
+  }
+  return absl::OkStatus();
+}
+
+void TrafficDriver::StopThreads() {
+  for (const auto& thread : threads_) thread->Stop();
+}
+
+}  // namespace shardnat::load

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "load/driver/traffic_thread.h"
+
+namespace shardnat::load {
+
+// How the traffic of a run is divided among machines.
+struct TrafficShare {
+  std::vector<int> thread_counts;  // For each part. A part with no thread generates no traffic.
+  size_t part_index = 0;
+};
+
+// Runs this machine's share of a workload's traffic against a real fabric. The methods between
+// StartTraffic() and FinishRecord() are thread-safe.
+class TrafficDriver {
+ public:
+  // Connects the hosts and upstream peers, which send no packet yet. `workload` and `fabric` must
+  // outlive the driver.
+  static absl::StatusOr<std::unique_ptr<TrafficDriver>> Create(
+      const Workload& workload, uint64_t seed, const FabricAccess& fabric,
+      const TrafficShare& share, const std::vector<Ipv4Prefix>& public_prefixes);
+  ~TrafficDriver() { StopThreads(); }
+
+  // Returns kUnavailable until every host and upstream peer is connected.
+  absl::Status CheckReadiness();
+  absl::Status StartTraffic(Time run_start);
+
+  absl::StatusOr<TrafficProgress> GetProgress();
+  absl::Status CloseFlows(const std::vector<Ipv4Prefix>& prefixes, Interval interval);
+  // Calls `action`, on the right thread, with each of `hosts` that runs on this machine.
+  absl::Status ApplyToHosts(std::span<const int> hosts,
+                            const std::function<absl::Status(SimulatedHost&)>& action);
+
+  RunRecord FinishRecord();
+
+ private:
+  explicit TrafficDriver(Population population) : population_(std::move(population)) {}
+
+  absl::Status CallOnEachThread(const std::function<absl::Status(TrafficThread&)>& task);
+  void StopThreads();
+
+  const Population population_;
+  Internet internet_;
+  TrafficThread::Group threads_;
+};
+
+}  // namespace shardnat::load

@@ -1,0 +1,165 @@
+#include "load/driver/traffic_thread.h"
+
+#include <pthread.h>
+
+#include "base/status.h"
+#include "load/driver/thread_priority.h"
+
+namespace shardnat::load {
+namespace {
+
+// Arrivals wait at most this long for the thread of their flow. They keep their time of reception.
+constexpr Duration kMaxPollInterval = 1ms;
+// Holds the replay of a whole shard's traffic after a failover.
+constexpr int kUpstreamBufferBytes = 32 << 20;
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<TrafficThread>> TrafficThread::Create(GeneratorConfig config,
+                                                                     const FabricAccess& fabric,
+                                                                     uint64_t first_vm_id,
+                                                                     const Group& group) {
+  ASSIGN_OR_RETURN(std::unique_ptr<io::EventLoop> loop, io::EventLoop::Create());
+  std::unique_ptr<TrafficThread> thread(
+      new TrafficThread(std::move(config), fabric, first_vm_id, group, std::move(loop)));
+  for (const uint32_t index : thread->config_.hosts) {
+    ASSIGN_OR_RETURN(io::UdpSocket socket, io::UdpSocket::Open({}));
+    thread->hosts_[index] =
+        std::make_unique<SimulatedHost>(thread->context_, index, std::move(socket));
+    RETURN_IF_ERROR(thread->hosts_[index]->StartAgent());
+  }
+  RETURN_IF_ERROR(thread->CreateUpstreamPeer());
+  return thread;
+}
+
+TrafficThread::TrafficThread(GeneratorConfig config, const FabricAccess& fabric,
+                             uint64_t first_vm_id, const Group& group,
+                             std::unique_ptr<io::EventLoop> loop)
+    : config_(std::move(config)),
+      group_(group),
+      loop_(std::move(loop)),
+      generator_(config_, *this),
+      context_{fabric, config_, generator_, *loop_, first_vm_id},
+      hosts_(config_.population.hosts.size()),
+      resources_(config_.workload.phases.GetEnd() / 1s + 1) {
+  // As the first core, so that the hosts and the upstream peer flush its packets at once.
+  loop_->AddCore(*this);
+}
+
+void TrafficThread::Start() {
+  outgoing_arrivals_.resize(group_.size());
+  thread_ = std::thread([this] {
+    pthread_setname_np(pthread_self(), "generator");
+    RaiseThreadPriority();
+    loop_->Run();
+  });
+}
+
+void TrafficThread::Stop() {
+  loop_->Stop();
+  if (thread_.joinable()) thread_.join();
+}
+
+absl::Status TrafficThread::CallOnThread(const std::function<absl::Status()>& task) {
+  constexpr Duration kTimeout = 1min;
+  absl::Status status;
+  RETURN_IF_ERROR(loop_->GetMailbox().Call([&](Time) { status = task(); }, kTimeout));
+  return status;
+}
+
+bool TrafficThread::IsReady() const {
+  const upstream::UpstreamStatus status = upstream_->GetStatus();
+  return status.is_ready && AreAllLinksUp(status.links) &&
+         std::all_of(config_.hosts.begin(), config_.hosts.end(),
+                     [this](uint32_t index) { return hosts_[index]->IsReady(); });
+}
+
+RunRecord TrafficThread::FinishRecord() {
+  RunRecord record = generator_.FinishRecord();
+  record.resources = std::move(resources_);
+  CounterMap socket_drops;
+  CounterMap host_drops;
+  upstream_transport_->AddDropCounters(socket_drops);
+  for (const uint32_t index : config_.hosts)
+    hosts_[index]->AddDropCounters(socket_drops, host_drops);
+  record.AddGatewayCounters("host", host_drops);
+  record.AddGatewayCounters("upstream", upstream_->GetStatus().drops);
+  for (const auto& [reason, count] : socket_drops) {
+    if (count == 0) continue;
+    record.harness_problems.push_back(
+        fmt::format("generator {} dropped {} datagrams: {}", config_.id, count, reason));
+  }
+  return record;
+}
+
+absl::Status TrafficThread::CreateUpstreamPeer() {
+  const FabricAccess& fabric = context_.fabric;
+  const uint32_t id = kFirstSimulatedId + config_.id;
+  const upstream::UpstreamConfig config{
+      .id = id,
+      .routers = fabric.routers,
+      .upstream_keys = wire::DeriveNodeKeys(fabric.cluster_keys, wire::PeerKind::kUpstream, id),
+      .link = fabric.link,
+      .prefixes = {config_.internet.prefix}};
+  RETURN_IF_ERROR(upstream::ValidateUpstreamConfig(config));
+  ASSIGN_OR_RETURN(upstream_transport_, io::UdpTransport::Open({Endpoint()}, kUpstreamBufferBytes));
+  upstream_ = std::make_unique<upstream::UpstreamPeer>(config, Random::CreateFromEntropy(),
+                                                       *upstream_transport_, context_.events,
+                                                       static_cast<PacketSink&>(*this));
+  upstream_core_id_ = loop_->AddCore(*upstream_);
+  return loop_->AddTransport(upstream_core_id_, *upstream_transport_);
+}
+
+void TrafficThread::ExchangeArrivals() {
+  for (size_t index = 0; index < group_.size(); ++index) {
+    std::vector<ServerArrival>& arrivals = outgoing_arrivals_[index];
+    TrafficThread& recipient = *group_[index];
+    if (arrivals.empty()) continue;
+    // Waiting for a thread that was preempted would delay this thread's probes.
+    if (const std::unique_lock lock(recipient.incoming_mutex_, std::try_to_lock); lock) {
+      recipient.incoming_arrivals_.insert(recipient.incoming_arrivals_.end(), arrivals.begin(),
+                                          arrivals.end());
+      arrivals.clear();
+    }
+  }
+  if (const std::unique_lock lock(incoming_mutex_, std::try_to_lock); lock) {
+    accepted_arrivals_.swap(incoming_arrivals_);
+  }
+  for (const ServerArrival& arrival : accepted_arrivals_) generator_.AcceptArrival(arrival);
+  accepted_arrivals_.clear();
+}
+
+Time TrafficThread::Poll(Time now, InputState /*input_state*/) {
+  const double host_seconds = ToSeconds(context_.stopwatch.TakeElapsedTime());
+  if (now < context_.run_start) return context_.run_start;
+  const Micros run_time = context_.ToRunTime(now);
+  const size_t second = std::min<size_t>(run_time / 1s, resources_.size() - 1);
+  resources_[second].cpu_seconds[ToNumber(Role::kHost)] += host_seconds;
+  ExchangeArrivals();
+  const Micros next_time = generator_.RunTimers(context_.ToRunTime(io::ReadClock()));
+  return context_.run_start + std::min(next_time, context_.ToRunTime(now + kMaxPollInterval));
+}
+
+void TrafficThread::SendFromVm(uint32_t vm, Bytes packet) {
+  hosts_[config_.population.vms[vm].host]->SendFromVm(vm, packet);
+}
+
+void TrafficThread::SendFromServer(Bytes packet) {
+  upstream_->ReceiveFromInternet(io::ReadClock(), {&packet, 1});
+  loop_->RequestPoll(upstream_core_id_);
+}
+
+void TrafficThread::ForwardArrival(const ServerArrival& arrival) {
+  const size_t index = arrival.fields.tag.generator - group_.front()->config_.id;
+  if (index < group_.size()) {
+    outgoing_arrivals_[index].push_back(arrival);
+  } else {
+    generator_.AcceptArrival(arrival);  // Counts the packet of another part as misdelivered.
+  }
+}
+
+void TrafficThread::WritePacket(Bytes packet) {
+  generator_.ReceiveAtServer(context_.ToRunTime(io::ReadClock()), packet);
+}
+
+}  // namespace shardnat::load

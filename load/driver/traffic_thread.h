@@ -1,0 +1,74 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <span>
+#include <thread>
+#include <vector>
+
+#include "load/driver/simulated_host.h"
+#include "upstream/upstream_peer.h"
+
+namespace shardnat::load {
+
+// One thread that runs a generator, the hosts of its VMs and an upstream peer.
+class TrafficThread final : private NodeCore, private PacketOutput, private PacketSink {
+ public:
+  using Group = std::vector<std::unique_ptr<TrafficThread>>;
+
+  // Opens the sockets in the current network namespace. `group` holds all threads of this part,
+  // with consecutive generator ids, by the time of Start().
+  static absl::StatusOr<std::unique_ptr<TrafficThread>> Create(GeneratorConfig config,
+                                                               const FabricAccess& fabric,
+                                                               uint64_t first_vm_id,
+                                                               const Group& group);
+  ~TrafficThread() override { Stop(); }
+
+  void Start();
+  void Stop();
+
+  // Runs `task` on the thread and waits for it. Call the remaining methods only from such a task,
+  // or after Stop().
+  absl::Status CallOnThread(const std::function<absl::Status()>& task);
+
+  // Whether every link is up and every host has a map.
+  bool IsReady() const;
+  void SetRunStart(Time time) { context_.run_start = time; }
+  Generator& GetGenerator() { return generator_; }
+  // Returns nullptr for a host of another thread.
+  SimulatedHost* FindHost(uint32_t index) { return hosts_[index].get(); }
+  RunRecord FinishRecord();
+
+ private:
+  TrafficThread(GeneratorConfig config, const FabricAccess& fabric, uint64_t first_vm_id,
+                const Group& group, std::unique_ptr<io::EventLoop> loop);
+
+  absl::Status CreateUpstreamPeer();
+  void ExchangeArrivals();
+
+  void Receive(Time, std::span<const Datagram>) override {}
+  Time Poll(Time now, InputState input_state) override;
+  void SendFromVm(uint32_t vm, Bytes packet) override;
+  void SendFromServer(Bytes packet) override;
+  void ForwardArrival(const ServerArrival& arrival) override;
+  void WritePacket(Bytes packet) override;
+
+  const GeneratorConfig config_;
+  const Group& group_;
+  std::unique_ptr<io::EventLoop> loop_;
+  Generator generator_;
+  HostContext context_;
+  std::vector<std::unique_ptr<SimulatedHost>> hosts_;  // Indexed like Population::hosts.
+  std::unique_ptr<io::UdpTransport> upstream_transport_;
+  std::unique_ptr<upstream::UpstreamPeer> upstream_;
+  io::EventLoop::CoreId upstream_core_id_{};
+  std::vector<ResourceSample> resources_;
+  std::vector<std::vector<ServerArrival>> outgoing_arrivals_;  // Indexed like group_.
+  std::vector<ServerArrival> accepted_arrivals_;
+  std::mutex incoming_mutex_;
+  std::vector<ServerArrival> incoming_arrivals_;  // Guarded by incoming_mutex_.
+  std::thread thread_;
+};
+
+}  // namespace shardnat::load

@@ -1,0 +1,1 @@
+shardnat_add_library(load_faults DEPENDS shardnat::load_deployment)

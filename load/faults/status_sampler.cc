@@ -1,0 +1,123 @@
+#include "load/faults/status_sampler.h"
+
+#include "base/status.h"
+
+namespace shardnat::load {
+namespace {
+
+using nlohmann::json;
+
+constexpr Duration kRequestTimeout = 500ms;
+
+absl::StatusOr<json> ReadReport(const RunContext& context, const std::string& node) {
+  return context.deployment.GetOperator().CallNode(
+      node, {.path = "/v1/status", .timeout = kRequestTimeout});
+}
+
+bool WaitForNextSample(const RunClock& clock) {
+  return clock.WaitUntil((std::max(clock.ReadTime(), -kSampleInterval) / kSampleInterval + 1) *
+                         kSampleInterval);
+}
+
+// Sums the increase of a process's counters over its incarnations.
+class CounterAccumulator {
+ public:
+  // The first sample is the baseline, unless it follows a restart.
+  void AddSample(const CounterMap& counters, bool has_restarted) {
+    if (has_restarted) previous_.emplace();
+    if (!previous_) previous_ = counters;
+    for (const auto& [name, count] : counters) {
+      uint64_t& previous_count = (*previous_)[name];
+      increases_[name] += count - std::min(count, previous_count);
+      previous_count = count;
+    }
+  }
+
+  const CounterMap& GetIncreases() const { return increases_; }
+  uint64_t GetTotalIncrease() const {
+    uint64_t total = 0;
+    for (const auto& [name, count] : increases_) total += count;
+    return total;
+  }
+
+ private:
+  std::optional<CounterMap> previous_;
+  CounterMap increases_;
+};
+
+int CountUnprotectedSlices(const json& report) {
+  const json& slices = report.at("slices");
+  return std::count_if(slices.begin(), slices.end(), [](const json& slice) {
+    return slice.value("role", "") == "owner" && slice.value("protection", "") != "protected";
+  });
+}
+
+}  // namespace
+
+absl::StatusOr<std::vector<RouteRecord>> ReadRoutes(const RunContext& context,
+                                                    size_t& router_index) {
+  const std::vector<wire::RouterAddress>& routers = context.deployment.GetFabric().routers;
+  absl::StatusOr<json> report;
+  for (size_t attempt = 0; attempt < routers.size(); ++attempt) {
+    report = ReadReport(context, ToString(routers[router_index].id));
+    if (report.ok()) break;
+    router_index = (router_index + 1) % routers.size();
+  }
+  RETURN_IF_ERROR(report.status());
+  const Micros now = context.clock.ReadTime();
+  std::vector<RouteRecord> routes;
+  for (const json& route : report->at("routes")) {
+    if (route.at("next_hop").is_null()) continue;
+    ASSIGN_OR_RETURN(const Ipv4Prefix prefix,
+                     ParseIpv4Prefix(route.at("prefix").get<std::string>()));
+    ASSIGN_OR_RETURN(const ShardId shard, ParseShardId(route.at("next_hop").get<std::string>()));
+    routes.push_back({now - FromSeconds(route.at("next_hop_age_s")), prefix, ToNumber(shard)});
+  }
+  return routes;
+}
+
+RunRecord SampleRoutes(const RunContext& context) {
+  RunRecord record;
+  std::map<Ipv4Prefix, RouteRecord> current_routes;
+  size_t router_index = 0;
+  do {
+    for (RouteRecord route :
+         ReadRoutes(context, router_index).value_or(std::vector<RouteRecord>())) {
+      RouteRecord& current =
+          current_routes.try_emplace(route.prefix, RouteRecord{-kNoTime}).first->second;
+      if (route.shard == current.shard) continue;
+      route.time =
+          std::max(route.time, current.time);  // Another router may report an older change.
+      record.routes.push_back(current = route);
+    }
+  } while (WaitForNextSample(context.clock));
+  for (const wire::RouterAddress& router : context.deployment.GetFabric().routers) {
+    const absl::StatusOr<json> report = ReadReport(context, ToString(router.id));
+    if (report.ok()) record.AddGatewayCounters("router", report->at("drops"));
+  }
+  return record;
+}
+
+RunRecord SampleShard(const RunContext& context, int shard) {
+  RunRecord record;
+  CounterAccumulator refusals;
+  CounterAccumulator drops;
+  json incarnation;
+  bool is_first_attempt = true;
+  do {
+    const absl::StatusOr<json> report = ReadReport(context, GetNodeName(Role::kShard, shard));
+    const bool is_baseline = std::exchange(is_first_attempt, false);
+    if (!report.ok()) continue;
+    const bool has_restarted = !is_baseline && incarnation != report->at("incarnation");
+    incarnation = report->at("incarnation");
+    refusals.AddSample(report->at("refused"), has_restarted);
+    drops.AddSample(report->at("drops"), has_restarted);
+    record.shard_samples.push_back({context.clock.ReadTime(), shard,
+                                    CountUnprotectedSlices(*report), refusals.GetTotalIncrease()});
+  } while (WaitForNextSample(context.clock));
+  record.AddGatewayCounters("shard.refused", refusals.GetIncreases());
+  record.AddGatewayCounters("shard", drops.GetIncreases());
+  return record;
+}
+
+}  // namespace shardnat::load

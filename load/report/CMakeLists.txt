@@ -1,0 +1,1 @@
+shardnat_add_library(load_report DEPENDS shardnat::cli shardnat::load_checker)

@@ -1,0 +1,138 @@
+#include "load/testing/model_gateway.h"
+
+#include <map>
+#include <tuple>
+
+#include "load/traffic/generator.h"
+
+namespace shardnat::load {
+namespace {
+
+constexpr uint64_t kSeed = 1;
+constexpr std::array<Ipv4Prefix, 2> kPrefixes = {
+    {{Ipv4Address::FromOctets(198, 18, 0, 0)}, {Ipv4Address::FromOctets(198, 18, 0, 1)}}};
+
+class ModelGateway final : public PacketOutput {
+ public:
+  ModelGateway(GatewayDefects defects, Micros crash_time)
+      : defects_(std::move(defects)), crash_time_(crash_time) {}
+
+  void SendFromVm(uint32_t vm, Bytes packet) override { QueuePacket(Side::kVm, vm, packet); }
+  void SendFromServer(Bytes packet) override { QueuePacket(Side::kServer, 0, packet); }
+  void ForwardArrival(const ServerArrival&) override {}
+
+  void DeliverPackets(Micros now, Generator& generator) {
+    for (Packet& packet : std::exchange(queue_, {})) {
+      const bool is_outbound = packet.sender == Side::kVm;
+      if (!(is_outbound ? TranslateOutbound(now, packet) : TranslateInbound(now, packet))) continue;
+      PacketBuffer buffer;
+      const MutableBytes bytes = EncodePacket(packet.fields, buffer);
+      if (defects_.filter_packet && !defects_.filter_packet(now, packet.sender, packet.vm, bytes))
+        continue;
+      if (is_outbound) {
+        generator.ReceiveAtServer(now, bytes);
+      } else {
+        generator.ReceiveAtVm(now, packet.vm, bytes);
+      }
+    }
+  }
+
+ private:
+  struct Packet {
+    Side sender;
+    uint32_t vm;
+    PacketFields fields;
+  };
+  struct Session {
+    Micros creation_time{};
+    uint32_t vm = 0;
+    Endpoint inside;
+    Endpoint outside;
+  };
+
+  void QueuePacket(Side sender, uint32_t vm, Bytes bytes) {
+    const DecodedPacket decoded = DecodePacket(bytes);
+    if (decoded.kind == DecodedPacket::Kind::kTagged)
+      queue_.push_back({sender, vm, decoded.fields});
+  }
+
+  bool IsLost(Micros now, const Session& session) const {
+    return now >= crash_time_ && kPrefixes[0].Contains(session.outside.address) &&
+           Interval{crash_time_ - defects_.replication_lag, crash_time_}.Contains(
+               session.creation_time);
+  }
+
+  bool IsServed(Micros now, const Session& session) const {
+    return !kPrefixes[0].Contains(session.outside.address) ||
+           !Interval{crash_time_, crash_time_ + defects_.failover_time}.Contains(now);
+  }
+
+  bool TranslateOutbound(Micros now, Packet& packet) {
+    PacketFields& fields = packet.fields;
+    const auto key = std::make_tuple(packet.vm, fields.is_udp, fields.source, fields.destination);
+    auto entry = sessions_by_flow_.find(key);
+    if (entry == sessions_by_flow_.end() || IsLost(now, entry->second)) {
+      if (!fields.is_udp && fields.tcp_flags != kTcpSyn && !defects_.adopts_unknown_flows)
+        return false;
+      const Ipv4Address address = kPrefixes[fields.source.port % 2].base;
+      const Ipv4Address scope = defects_.shares_ports ? fields.destination.address : Ipv4Address();
+      const auto port =
+          static_cast<uint16_t>(kFirstPublicPort + used_port_counts_[{address, scope}]++);
+      entry = sessions_by_flow_
+                  .insert_or_assign(key, Session{now, packet.vm, fields.source, {address, port}})
+                  .first;
+      sessions_by_reply_[{entry->second.outside, fields.destination}] = entry->second;
+    }
+    fields.source = entry->second.outside;
+    return IsServed(now, entry->second);
+  }
+
+  bool TranslateInbound(Micros now, Packet& packet) const {
+    const auto entry = sessions_by_reply_.find({packet.fields.destination, packet.fields.source});
+    if (entry == sessions_by_reply_.end() || IsLost(now, entry->second)) return false;
+    packet.vm = entry->second.vm;
+    packet.fields.destination = entry->second.inside;
+    return IsServed(now, entry->second);
+  }
+
+  const GatewayDefects defects_;
+  const Micros crash_time_;
+  std::vector<Packet> queue_;
+  std::map<std::tuple<uint32_t, bool, Endpoint, Endpoint>, Session> sessions_by_flow_;
+  std::map<std::pair<Endpoint, Endpoint>, Session> sessions_by_reply_;
+  std::map<std::pair<Ipv4Address, Ipv4Address>, int> used_port_counts_;
+};
+
+}  // namespace
+
+RunRecord RunAgainstModelGateway(const Workload& workload, const GatewayDefects& defects) {
+  RunRecord record{.routes = {{0s, kPrefixes[0], 0}, {0s, kPrefixes[1], 1}}};
+  Micros crash_time = kNoTime;
+  for (const WorkloadEvent& event : workload.events) {
+    const Interval interval = workload.GetInterval(event);
+    record.events.push_back({false, interval, interval});
+    if (event.action != Action::kCrash) continue;
+    crash_time = interval.begin;
+    record.events.back().target = {Role::kShard, {0}, true};
+    record.routes.push_back({crash_time + defects.failover_time + 1us, kPrefixes[0], 1});
+  }
+  const Population population = CreatePopulation(workload, kSeed);
+  const Internet internet = CreateInternet(workload, kSeed, 0, 1).value();
+  ModelGateway gateway(defects, crash_time);
+  Generator generator({workload,
+                       population,
+                       internet,
+                       kSeed,
+                       0,
+                       DivideHosts(population, 1).front(),
+                       {kPrefixes.begin(), kPrefixes.end()}},
+                      gateway);
+  for (Micros now = 0s; now <= workload.phases.GetEnd(); now += 1ms) {
+    generator.RunTimers(now);
+    gateway.DeliverPackets(now, generator);
+  }
+  MergeRecord(generator.FinishRecord(), record);
+  return record;
+}
+
+}  // namespace shardnat::load

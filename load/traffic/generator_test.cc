@@ -1,0 +1,160 @@
+#include "load/traffic/generator.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <map>
+#include <set>
+
+#include "load/testing/model_gateway.h"
+#include "load/testing/small_workload.h"
+
+namespace shardnat::load {
+namespace {
+
+// ">" is outbound and "<" inbound. The letter is S, F or R for those flags, D for data, else A.
+std::string DescribePacket(Side sender, const PacketFields& fields) {
+  char letter = fields.payload_size > 0 ? 'D' : 'A';
+  if ((fields.tcp_flags & kTcpSyn) != 0) letter = 'S';
+  if ((fields.tcp_flags & kTcpFin) != 0) letter = 'F';
+  if ((fields.tcp_flags & kTcpRst) != 0) letter = 'R';
+  return {sender == Side::kVm ? '>' : '<', letter};
+}
+
+struct FlowTrace {
+  std::string packets;
+  std::vector<Micros> times;  // Relative to the start of the flow.
+  std::vector<PacketFields> fields;
+  FlowRecord record;
+};
+
+// Runs one flow of `flow_class`, and drops the packets with the positions `dropped_positions`.
+FlowTrace TraceFlow(const FlowClass& flow_class, const std::set<size_t>& dropped_positions = {}) {
+  Workload workload = CreateSmallWorkload();
+  workload.phases = {0s, 0s, 15s, 4s};
+  workload.probes.flow_count = 0;
+  workload.tenant_groups[0].tenant_count = 1;
+  workload.flow_classes = {flow_class};
+  workload.events = {{.action = Action::kOpenFlows, .duration = 0s, .flows_per_tenant = 1}};
+  FlowTrace trace;
+  const auto record_packet = [&](Micros now, Side sender, uint32_t&, MutableBytes packet) {
+    trace.fields.push_back(DecodePacket(packet).fields);
+    trace.packets += (trace.times.empty() ? "" : " ") + DescribePacket(sender, trace.fields.back());
+    trace.times.push_back(now);
+    return !dropped_positions.contains(trace.times.size() - 1);
+  };
+  trace.record = RunAgainstModelGateway(workload, {.filter_packet = record_packet}).flows.at(0);
+  return trace;
+}
+
+const FlowClass kFetch{.request = {1, 100, 600}, .response = {3, 1000, 1400}};
+
+TEST(GeneratorTest, TcpFlowFollowsItsCloseMode) {
+  const std::array<std::string, kCloseModeNames.size()> closes = {" >F <A <F >A", " <F >A >F <A",
+                                                                  " >R", " <R", ""};
+  for (size_t mode = 0; mode < closes.size(); ++mode) {
+    FlowClass flow_class = kFetch;
+    flow_class.close_weights = {};
+    flow_class.close_weights[mode] = 1;
+    const FlowTrace trace = TraceFlow(flow_class);
+    EXPECT_EQ(trace.packets, ">S <S >A >D <D <D <D >A >A" + closes[mode]);
+    EXPECT_EQ(trace.record.end > 7440s, closes[mode].empty());
+  }
+}
+
+TEST(GeneratorTest, LostDataIsRetransmittedWithItsSequenceNumber) {
+  const FlowTrace trace = TraceFlow(kFetch, {3, 4});
+  EXPECT_THAT(trace.packets, testing::StartsWith(">S <S >A >D >D >D <D"));
+  EXPECT_EQ(trace.fields[5].sequence, trace.fields[0].sequence + 1);
+  EXPECT_EQ(trace.fields[6].acknowledgment,
+            trace.fields[5].sequence + trace.fields[3].payload_size);
+  EXPECT_NEAR(trace.record.application_stall_ms, 220 + 440, 3);
+}
+
+TEST(GeneratorTest, ConnectFailsAfterFourSyns) {
+  const FlowTrace trace = TraceFlow(kFetch, {0, 1, 2, 3});
+  EXPECT_THAT(trace.times, testing::ElementsAre(0s, 1s, 3s, 7s));
+  EXPECT_TRUE(trace.record.has_connect_failed && trace.record.has_lost_first_packet);
+  EXPECT_EQ(trace.record.end, 10s);
+}
+
+TEST(GeneratorTest, UnansweredFlowLivesForTheHandshakeTimeout) {
+  const FlowTrace trace = TraceFlow({.unanswered_fraction = 1});
+  EXPECT_EQ(trace.packets, ">S >S >S >S");
+  EXPECT_EQ(trace.record.end, 7s + 60s);
+}
+
+TEST(GeneratorTest, HalfClosedFlowReceivesDataAndIsAuditedServerFirst) {
+  const FlowClass flow_class{.lifetime_s = {.location = 100},
+                             .initiator = Side::kServer,
+                             .request = {1, 100, 100},
+                             .is_half_closed = true};
+  EXPECT_EQ(TraceFlow(flow_class).packets, ">S <S >A >F <D <A >A <A >A");
+  EXPECT_FALSE(TraceFlow(flow_class, {7}).record.is_audit_unanswered);
+  EXPECT_TRUE(TraceFlow(flow_class, {7, 9}).record.is_audit_unanswered);
+}
+
+TEST(GeneratorTest, UdpRequestIsRepeatedUntilItIsAnswered) {
+  const FlowTrace trace =
+      TraceFlow({.is_udp = true, .request = {1, 60, 60}, .response = {1, 80, 80}}, {0, 2});
+  EXPECT_EQ(trace.packets, ">D >D <D >D <D");
+  EXPECT_EQ(trace.times[3], 2s);
+  EXPECT_EQ(trace.record.end, trace.times[4] + 5s);
+}
+
+TEST(GeneratorTest, UdpServerCanInitiateEveryExchange) {
+  const FlowClass flow_class{.is_udp = true,
+                             .lifetime_s = {.location = 3},
+                             .initiator = Side::kServer,
+                             .exchange_interval = 1s,
+                             .request = {1, 100, 100}};
+  EXPECT_EQ(TraceFlow(flow_class).packets, ">D <D <D <D <D");
+}
+
+TEST(GeneratorTest, OfferedFlowsDoNotDependOnTheGateway) {
+  Workload workload = CreateSmallWorkload();
+  workload.probes.flow_count = 0;
+  const auto list_flows = [&](const GatewayDefects& defects) {
+    std::vector<std::tuple<Micros, uint32_t, Ipv4Address>> flows;
+    for (const FlowRecord& flow : RunAgainstModelGateway(workload, defects).flows) {
+      flows.emplace_back(flow.start, flow.vm, flow.server_address);
+    }
+    return flows;
+  };
+  EXPECT_TRUE(list_flows({}) == list_flows({.filter_packet = [](auto&&...) { return false; }}));
+}
+
+TEST(GeneratorTest, PrefillAndScaledArrivalsHaveTheirRates) {
+  Workload workload = CreateSmallWorkload();
+  workload.probes.flow_count = 0;
+  workload.flow_classes = {
+      {.arrival_rate_per_s = 100, .lifetime_s = {.location = 7}, .is_prefilled = true}};
+  workload.events = {
+      {.action = Action::kScaleArrivals, .at = 15s, .duration = 10s, .multiplier = 3}};
+  std::map<int64_t, int> counts;  // By tens of seconds, with the prefill at -1.
+  for (const FlowRecord& flow : RunAgainstModelGateway(workload).flows)
+    ++counts[flow.is_prefill ? -1 : flow.start / 10s];
+  EXPECT_EQ(counts[-1], 700);
+  EXPECT_NEAR(counts[1], 1000, 100);
+  EXPECT_NEAR(counts[2], 3000, 200);
+  EXPECT_EQ(counts[5], 0);
+}
+
+TEST(GeneratorTest, TuplesAreReusedOneToTwoSecondsAfterTheirClose) {
+  Workload workload = CreateSmallWorkload();
+  workload.flow_classes = {{.arrival_rate_per_s = 100, .tuple_reuse_fraction = 0.25}};
+  std::map<std::tuple<uint32_t, uint16_t, Ipv4Address>, Micros> end_times;
+  int reuse_count = 0;
+  for (const FlowRecord& flow : RunAgainstModelGateway(workload).flows) {
+    const auto [entry, is_new] =
+        end_times.try_emplace({flow.vm, flow.inside_port, flow.server_address});
+    const Micros age = flow.start - std::exchange(entry->second, flow.end);
+    if (is_new || age >= 30s) continue;
+    EXPECT_TRUE((Interval{1s, 2s + 1us}.Contains(age))) << age.count();
+    ++reuse_count;
+  }
+  EXPECT_NEAR(reuse_count, 41 * 25, 100);
+}
+
+}  // namespace
+}  // namespace shardnat::load

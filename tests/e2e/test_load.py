@@ -1,0 +1,101 @@
+"""`shardnat load` on real processes."""
+
+import json
+import signal
+import subprocess
+import time
+
+from harness.cluster import BINARY, REPOSITORY, run_command
+
+SMOKE_WORKLOAD = REPOSITORY / "workloads/smoke.toml"
+INVALID_RUN_EXIT_CODE = 3
+
+
+def check_report(result):
+    """Requires that no bound failed, and returns the metrics."""
+    assert result.stdout, result.stderr
+    report = json.loads(result.stdout)
+    assert report["failed_bounds"] == [], result.stdout
+    # A busy machine may delay the generator. That is reported, and cannot hide a violation.
+    for reason in report["runs"][0]["invalid_reasons"]:
+        assert "ms late" in reason or "the generator offered" in reason
+    assert result.returncode == (0 if report["valid"] else INVALID_RUN_EXIT_CODE)
+    assert report["metrics"]["new_flows_per_s"] > 100
+    return report["metrics"]
+
+
+def write_workload(path, events):
+    """The smoke workload with other events."""
+    text = SMOKE_WORKLOAD.read_text()
+    path.write_text(text[:text.index("[[events]]")] + events + "\n"
+                    + text[text.index("[pass.brief]"):])
+    return path
+
+
+def test_smoke_workload_keeps_the_promises(tmp_path):
+    metrics = check_report(run_command(BINARY, "load", SMOKE_WORKLOAD, "--tier=strict", "--json",
+                                       "--state-dir", tmp_path / "cluster", cwd=tmp_path,
+                                       check=False))
+    assert metrics["route_change_count"] > 0
+    assert metrics["inbound_stall_ms"] > 0
+    assert metrics["added_shard_share_ratio"] > 0
+    assert "add_shard shard-3" in (tmp_path / "load-reports/smoke.html").read_text()
+
+
+def test_loss_of_both_replicas_on_a_running_cluster_fails_the_run(start_cluster, tmp_path):
+    cluster = start_cluster(shards=3)
+    workload = write_workload(tmp_path / "double.toml", "".join(
+        f"[[events]]\nat_s = 1\naction = 'crash'\ntarget = '{target}'\nrestart_after_s = 1\n"
+        for target in ("shard:0", "buddy_of:shard:0")))
+    result = cluster.run("load", workload, "--tier=brief", "--override=phases.measure_s=6",
+                         "--json", cwd=tmp_path, check=False)
+    assert result.returncode == 1
+    assert {"max_broken_flow_count", "max_lost_mapping_count"} <= set(
+        json.loads(result.stdout)["failed_bounds"])
+    cluster.wait_until_healthy()
+
+
+def test_parts_run_separately_and_merge(start_cluster, tmp_path):
+    # The loopback addresses of a VM's namespace stand for three machines.
+    cluster = start_cluster(shards=2, hosts=1, tenants=1)
+    directory = tmp_path / "layout"
+    run_command(REPOSITORY / "scripts/load-layout", directory, "--binary", BINARY,
+                "--prefix-length=30", "127.0.0.1,etcd=1,router=1,shard=1,threads=1",
+                "127.0.0.2,router=1,shard=1,threads=1", "127.0.0.3,shard=1")
+    workload = write_workload(
+        tmp_path / "parts.toml",
+        "[[events]]\nat_s = 1\naction = 'partition'\nsource = 'shard:1'\n"
+        "destination = 'all_shards'\nbidirectional = true\nduration_s = 3\n"
+        "[[events]]\nat_s = 10\naction = 'crash'\ntarget = 'machine_of:shard:2'\nsilent = true\n")
+    records = [tmp_path / f"part-{index}" for index in range(3)]
+    start_time = int(time.time()) + 20
+    parts = [cluster.spawn_in("vm-1-0", BINARY, "load", workload, "--tier=strict",
+                              "--state-dir", directory, "--layout", directory / "layout.toml",
+                              "--part", index, "--start-time", start_time, "--record", record)
+             for index, record in enumerate(records)]
+    assert [part.wait(90) for part in parts] == [0, 0, 0]
+
+    metrics = check_report(run_command(BINARY, "load", workload, "--json", "--merge", *records,
+                                       cwd=tmp_path, check=False))
+    assert metrics["refused_packet_count"] > 0
+    assert metrics["route_change_count"] > 0
+
+
+def test_interrupt_removes_the_cluster(tmp_path, cleanup):
+    state_directory = tmp_path / "cluster"
+    cleanup.callback(run_command, BINARY, "cluster", "down", "--state-dir", state_directory,
+                     check=False)
+    with subprocess.Popen([BINARY, "load", SMOKE_WORKLOAD, "--state-dir", state_directory],
+                          cwd=tmp_path, stderr=subprocess.PIPE, text=True) as process:
+        assert any("ready" in line for line in process.stderr)
+        process.send_signal(signal.SIGTERM)
+        assert process.wait(30) == -signal.SIGTERM
+    assert [path.name for path in state_directory.iterdir()] == ["logs"]
+
+
+def test_unknown_key_is_refused_before_anything_starts(tmp_path):
+    result = run_command(BINARY, "load", SMOKE_WORKLOAD, "--override=probes.colour=1",
+                         cwd=tmp_path, check=False)
+    assert result.returncode == 1
+    assert "unknown key 'probes.colour'" in result.stderr
+    assert not list(tmp_path.iterdir())
