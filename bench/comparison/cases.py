@@ -9,7 +9,7 @@ from pathlib import Path
 
 from . import linux_gateway
 from .generator import Load
-from .rate_search import Measurement, Rig, Workload, find_max_rate, measure_rate
+from .rate_search import Measurement, Rig, find_max_rate, measure_rate
 from .shardnat_gateway import Cluster, ClusterOptions, start_shard_rig, start_tier_rig
 from .testbed import Testbed, open_testbed
 
@@ -20,11 +20,11 @@ SESSIONS_PER_SHARD = 187_500
 PACKETS_PER_FLOW = 78
 PACKETS_PER_SHORT_FLOW = 0.54 * 6 + 0.46 * 2
 
-SMALL_PACKETS = Workload(Load(data_rate=1, packet_size=64))
-LARGE_PACKETS = Workload(Load(data_rate=1, packet_size=1400))
-CONNECTIONS = Workload(Load(short_flow_rate=1), settle_seconds=1.5)
-MIXED_TRAFFIC = Workload(Load(data_rate=1 - PACKETS_PER_SHORT_FLOW / PACKETS_PER_FLOW,
-                              short_flow_rate=1 / PACKETS_PER_FLOW, has_short_udp_flows=True))
+SMALL_PACKETS = Load(data_rate=1, packet_size=64)
+LARGE_PACKETS = Load(data_rate=1, packet_size=1400)
+CONNECTIONS = Load(short_flow_rate=1)
+MIXED_TRAFFIC = Load(data_rate=1 - PACKETS_PER_SHORT_FLOW / PACKETS_PER_FLOW,
+                     short_flow_rate=1 / PACKETS_PER_FLOW, has_short_udp_flows=True)
 
 # The figures of one run by name.
 Figures = dict[str, float]
@@ -45,9 +45,9 @@ def _get_figures(measurement: Measurement) -> Figures:
             "p99_delay_ms": measurement.trial.p99_delay_ms}
 
 
-def _search(start_rig: Callable[[Testbed], Rig], workload: Workload, first_rate: float) -> Figures:
+def _search(start_rig: Callable[[Testbed], Rig], unit: Load, first_rate: float) -> Figures:
     with open_testbed() as testbed:
-        return _get_figures(find_max_rate(start_rig(testbed), workload, first_rate))
+        return _get_figures(find_max_rate(start_rig(testbed), unit, first_rate))
 
 
 def _start_shards(testbed: Testbed, options: ClusterOptions, flow_count: int = FLOW_COUNT,
@@ -71,7 +71,7 @@ def list_peer_cases(options: ClusterOptions) -> list[Case]:
         Case("shard_large", "per_second",
              {"shardnat": partial(_search, start_shards, LARGE_PACKETS, 500_000),
               "peer": partial(_search, start_peer, LARGE_PACKETS, 130_000)}),
-        Case("shard_new_flows", "per_cpu_second",
+        Case("shard_new_flows", "per_second",
              {"shardnat": partial(_search, start_churn, CONNECTIONS, 100_000),
               "peer": partial(_search, start_peer_churn, CONNECTIONS, 10_000)}),
         Case("tier_mixed", "per_cpu_second",

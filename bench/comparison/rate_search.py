@@ -2,7 +2,6 @@
 
 import dataclasses
 import logging
-import time
 from dataclasses import dataclass
 
 from .cpus import read_busy_seconds
@@ -28,15 +27,6 @@ class Rig:
 
 
 @dataclass(frozen=True)
-class Workload:
-    """`unit_load` is the load at a rate of 1. Without data packets, a rate counts connections."""
-
-    unit_load: Load
-    # How long after the last packet a gateway still works for it, in replication and expiry.
-    settle_seconds: float = 0
-
-
-@dataclass(frozen=True)
 class Measurement:
     offered_rate: float
     rate: float
@@ -50,14 +40,13 @@ class Measurement:
                 and self.rate >= MIN_DELIVERED_FRACTION * self.offered_rate)
 
 
-def measure_rate(rig: Rig, workload: Workload, rate: float,
+def measure_rate(rig: Rig, unit: Load, rate: float,
                  seconds: float = TRIAL_SECONDS) -> Measurement:
-    unit = workload.unit_load
+    """`unit` is the load at a rate of 1. Without data packets, a rate counts connections."""
     load = dataclasses.replace(unit, seconds=seconds, data_rate=unit.data_rate * rate,
                                short_flow_rate=unit.short_flow_rate * rate)
     start_seconds = read_busy_seconds(rig.measured_cpus)
     trial = rig.generator.run_trial(load)
-    time.sleep(workload.settle_seconds)
     cpu_seconds = read_busy_seconds(rig.measured_cpus) - start_seconds
     count = trial.received_count if unit.data_rate else trial.completed_flow_count
     logging.debug("offered %9.0f/s, delivered %9.0f/s, %9.0f per CPU-second, loss %7.3f%%, "
@@ -66,7 +55,7 @@ def measure_rate(rig: Rig, workload: Workload, rate: float,
     return Measurement(rate, count / load.seconds, count / cpu_seconds, trial)
 
 
-def find_max_rate(rig: Rig, workload: Workload, first_rate: float) -> Measurement:
+def find_max_rate(rig: Rig, unit: Load, first_rate: float) -> Measurement:
     """Returns the trial at the highest rate that was within the limits."""
     best: Measurement | None = None
     lowest_failed_rate = float("inf")
@@ -75,7 +64,7 @@ def find_max_rate(rig: Rig, workload: Workload, first_rate: float) -> Measuremen
         if rate < MIN_RATE:
             raise BenchmarkError(f"no rate above {MIN_RATE}/s met the limits on loss and delay; "
                                  "the machine may be busy")
-        attempts = (measure_rate(rig, workload, rate) for _ in range(ATTEMPTS_PER_RATE))
+        attempts = (measure_rate(rig, unit, rate) for _ in range(ATTEMPTS_PER_RATE))
         if passed := next((attempt for attempt in attempts if attempt.is_within_limits), None):
             best = passed
         else:
