@@ -17,7 +17,7 @@ namespace {
 using io::CheckSystemCall;
 
 constexpr size_t kFrameSize = 2048;
-constexpr uint32_t kReceiveFrameCount = 4096;
+constexpr uint32_t kReceiveFrameCount = 1024;
 constexpr uint32_t kTransmitFrameCount = 2048;
 constexpr size_t kMemorySize = (kReceiveFrameCount + kTransmitFrameCount) * kFrameSize;
 constexpr uint32_t kMaxReadCount = 256;
