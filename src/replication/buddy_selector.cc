@@ -80,10 +80,8 @@ std::optional<store::ReplicaId> BuddySelector::FindBetterBuddy(Time now) {
     if (replica == record_.buddy || eligibility != Eligibility::kFull) break;
     // The native shard returns by failback.
     if (replica == native_replica_) continue;
-    if (history_.HasEverFailed(replica.shard) ? HasPassedHoldDown(now, replica)
-                                              : IsHealthy(replica)) {
-      return replica;
-    }
+    if (HasPassedHoldDown(now, replica)) return replica;
+    if (rank == 0 && !history_.HasEverFailed(replica.shard) && IsHealthy(replica)) return replica;
   }
   return std::nullopt;
 }

@@ -32,7 +32,8 @@ class BuddySelector {
 
   // Returns the slice's native shard if it is active and past its hold-down.
   std::optional<store::ReplicaId> FindFailbackTarget(Time now);
-  // Returns a candidate that ranks above the buddy, and has never failed or is past its hold-down.
+  // Returns a candidate that ranks above the buddy and is past its hold-down. The first choice has
+  // no hold-down unless it has failed before.
   std::optional<store::ReplicaId> FindBetterBuddy(Time now);
 
  private:

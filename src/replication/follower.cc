@@ -167,6 +167,12 @@ Time Follower::Poll(Time now) {
   return deadline;
 }
 
+bool Follower::IsTakeoverImminent(Time now) const {
+  const FailureDetector::Attempt& attempt = detector_.last_takeover_attempt();
+  return attempt.epoch > records_.record().epoch &&
+         now < attempt.start_time + context_.settings.handoff_timeout;
+}
+
 Role Follower::GetRole() const {
   if (has_table_ && IsRecorded()) return Role::kBuddy;
   return has_table_ || stream_ ? Role::kLearner : Role::kNone;

@@ -33,6 +33,8 @@ class Follower {
 
   // kBuddy also while the follower waits for the end of a handoff to it.
   Role GetRole() const;
+  // Whether a takeover was submitted so recently that its outcome is worth waiting for.
+  bool IsTakeoverImminent(Time now) const;
   bool IsResetPending() const { return detector_.AreBothReplicasLost(); }
 
  private:

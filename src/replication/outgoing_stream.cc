@@ -8,8 +8,6 @@ namespace {
 
 // Bounds the time that one iteration of the worker spends on a snapshot.
 constexpr int kSnapshotChunksPerFlush = 8;
-// With this many queued segments the slice admits no flow.
-constexpr size_t kLongBacklogSegmentCount = 4 * kWindowSegmentCount;
 // About 10 MiB, the size of a large snapshot. A follower that is further behind starts again.
 constexpr size_t kMaxBacklogSegmentCount = 8192;
 
@@ -103,10 +101,6 @@ Protection OutgoingStream::GetProtection(Time now) const {
   if (IsBroken() || IsAckOverdue(now)) return Protection::kBuddySlow;
   return GetProgress() || is_continuation_ ? Protection::kProtected
                                            : Protection::kBuddySynchronizing;
-}
-
-bool OutgoingStream::HasLongBacklog() const {
-  return sender_.GetQueueLength() >= kLongBacklogSegmentCount;
 }
 
 bool OutgoingStream::IsImpaired() const {

@@ -30,7 +30,6 @@ class OutgoingStream {
 
   // Nothing until the follower has installed the snapshot.
   const std::optional<Progress>& GetProgress() const { return sender_.progress(); }
-  bool HasLongBacklog() const;
   // Whether the follower has rejected the stream or fallen too far behind for it.
   bool IsBroken() const { return phase_ == Phase::kBroken; }
   // Whether the follower would be a bad owner, because of its link or its lack of routers.

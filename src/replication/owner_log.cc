@@ -6,6 +6,13 @@
 
 namespace shardnat::replication {
 
+namespace {
+
+// The uncommitted entries up to which an idle log admits flows.
+constexpr uint64_t kInitialAdmissionWindow = 256;
+
+}  // namespace
+
 OwnerLog::OwnerLog(Time now, Context& context, ReplicatedState& state,
                    const store::SliceRecord& record, bool is_continuation, Duration inherited_lag)
     : context_(context), state_(state), inherited_lag_(inherited_lag), record_(record) {
@@ -20,6 +27,19 @@ LogIndex OwnerLog::Append(Bytes record) {
 
 LogIndex OwnerLog::AppendBarrier() {
   return last_index_ > flushed_index_ ? last_index_ : AppendEntry({});
+}
+
+// The window adds what was committed recently. So it doubles with each round trip, and stays so
+// short for a slow buddy that an admitted flow is committed before its first packet times out.
+bool OwnerLog::CanAdmit() const {
+  return HasBuddy() &&
+         GetUncommittedCount() < kInitialAdmissionWindow + (commit_index_ - older_commit_sample_);
+}
+
+void OwnerLog::SampleCommitIndex(Time now) {
+  if (now < sample_time_ + context_.settings.ack_timeout / 2) return;
+  sample_time_ = now;
+  older_commit_sample_ = std::exchange(newer_commit_sample_, commit_index_);
 }
 
 LogIndex OwnerLog::AppendEntry(Bytes record) {
@@ -81,6 +101,7 @@ bool OwnerLog::AdvanceCommitIndex() {
 
 Time OwnerLog::Flush(Time now) {
   flushed_index_ = last_index_;
+  SampleCommitIndex(now);
   Time deadline = kNever;
   if (buddy_ && buddy_->IsBroken()) {
     // The delay limits the rate of snapshots to a buddy that rejects every one.

@@ -19,7 +19,7 @@ class OwnerLog final : public Log {
   LogIndex AppendBarrier() override;
   LogIndex GetCommitIndex() const override { return commit_index_; }
   bool HasBuddy() const override { return has_buddy_ && !is_closing_; }
-  bool CanAdmit() const override { return HasBuddy() && !buddy_->HasLongBacklog(); }
+  bool CanAdmit() const override;
   Duration GetInheritedLag() const override { return inherited_lag_; }
 
   // Takes the newest record of this epoch. Any change decides the outcome of a proposal.
@@ -64,6 +64,7 @@ class OwnerLog final : public Log {
                                              bool is_continuation = false);
   OutgoingStream* FindStream(store::ReplicaId follower) const;
   void RefreshBuddyState(Time now);
+  void SampleCommitIndex(Time now);
 
   Context& context_;
   ReplicatedState& state_;
@@ -76,6 +77,10 @@ class OwnerLog final : public Log {
   LogIndex last_index_ = 0;
   LogIndex flushed_index_ = 0;  // No later entry has been sent.
   LogIndex commit_index_ = 0;
+  // Two samples of the commit index, which show how fast the followers ack.
+  LogIndex older_commit_sample_ = 0;
+  LogIndex newer_commit_sample_ = 0;
+  Time sample_time_ = Time::min();
   bool is_learner_proposed_ = false;
   bool has_buddy_ = false;
   bool is_closing_ = false;

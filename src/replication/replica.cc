@@ -101,7 +101,10 @@ Time Replica::Poll(Time now) {
 Disposition Replica::GetDisposition(Time now) const {
   if (owner_) return owner_->CanTranslate(now) ? Disposition::kTranslate : Disposition::kHold;
   const store::SliceRecord& record = GetRecord();
-  if (record.removed || record.owner.shard == context_.self.shard) return Disposition::kHold;
+  if (record.removed || record.owner.shard == context_.self.shard ||
+      follower_->IsTakeoverImminent(now)) {
+    return Disposition::kHold;
+  }
   const PeerLink link = context_.environment.GetPeerLink(record.id, record.owner.shard);
   return link.is_up && link.incarnation == record.owner.incarnation ? Disposition::kRelay
                                                                     : Disposition::kHold;

@@ -44,6 +44,7 @@ class HostedSlice {
   void AnnounceRoute();
   replication::Disposition GetDisposition();
   wire::Link* UseOwnerLink();
+  void ScheduleRelaying();
   void RelayFrame(wire::Link& owner, const wire::Frame& frame);
   Time ReleaseHeldFrames();
 
@@ -54,7 +55,9 @@ class HostedSlice {
   replication::Replica replica_;
   replication::Route announced_route_;
   std::vector<wire::Frame> batch_;
-  size_t newly_held_count_ = 0;  // Since the last Poll().
+  size_t newly_held_count_ = 0;          // Since the last Poll().
+  Time last_active_time_ = Time::min();  // When it last received a frame or was the owner.
+  Time relay_start_time_ = Time::min();
 };
 
 }  // namespace shardnat::shard

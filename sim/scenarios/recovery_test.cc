@@ -1,0 +1,119 @@
+// How long packets wait, and whether any is lost, while the replicas of a slice change under load.
+
+#include "sim/scenarios/ownership_scenario.h"
+
+namespace shardnat::sim {
+namespace {
+
+constexpr SliceId kSlice = OwnershipScenario::kSlice;
+
+// Every 250 us, opens a flow and sends a packet each way on an old one.
+void RunLoad(OwnershipScenario& sim, Duration duration) {
+  const FlowSpec spec = sim.MakeFlowSpec();
+  for (const Time end = sim.now() + duration; sim.now() < end; sim.RunFor(250us)) {
+    sim.traffic().OpenFlow(spec);
+    sim.traffic().SendPacket(sim.traffic().flows().front(), Side::kVm);
+    sim.traffic().SendPacket(sim.traffic().flows().front(), Side::kServer);
+  }
+}
+
+// Runs load for `duration` after `change`, and returns the longest delay of any packet.
+Duration MeasureDelay(OwnershipScenario& sim, Duration duration,
+                      const std::function<void()>& change) {
+  sim.ConnectFlows(1);
+  const size_t first_packet = sim.traffic().packets().size();
+  RunLoad(sim, 20ms);
+  change();
+  RunLoad(sim, duration);
+  sim.RunFor(100ms);
+  return sim.GetMaxPacketDelay(first_packet);
+}
+
+Options MakeOptions(uint64_t seed) {
+  Options options{.seed = seed, .network = {.delay = 50us, .jitter = 100us}};
+  options.shard.replication.hold_down = 300ms;
+  return options;
+}
+
+TEST(RecoveryTest, EvacuationAndFailbackLoseNoPacketAndRefuseNoFlow) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    SCOPED_TRACE(seed);
+    OwnershipScenario sim(MakeOptions(seed));
+    const auto evacuate = [&] { ASSERT_TRUE(sim.administrator().EvacuateShard(kShardA).ok()); };
+    EXPECT_LT(MeasureDelay(sim, 100ms, evacuate), 20ms);
+    EXPECT_EQ(sim.GetOwner(kSlice), kShardB);
+
+    sim.cluster().CrashNode(kShardA);
+    EXPECT_LT(MeasureDelay(sim, 700ms, [&] { sim.cluster().StartNode(kShardA); }), 20ms);
+    EXPECT_EQ(sim.GetOwner(kSlice), kShardA);
+    EXPECT_EQ(sim.cluster().GetCounter(kAllShards, "shard.takeover"), 0);
+  }
+}
+
+// The network keeps the order, because a link acks the latest datagram that it has processed.
+TEST(RecoveryTest, FailureOfOwnerOrBuddyLosesNoPacketOfOldOrNewFlows) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    for (const Node shard : {kShardA, kShardB}) {
+      SCOPED_TRACE(fmt::format("seed {}, {}", seed, ToString(shard)));
+      OwnershipScenario crashed({.seed = seed});
+      EXPECT_LT(MeasureDelay(crashed, 200ms, [&] { crashed.cluster().CrashNode(shard); }), 100ms);
+      OwnershipScenario cut({.seed = seed});
+      EXPECT_LT(MeasureDelay(cut, 200ms, [&] { cut.CutLinks({shard}, {kAllRouters}); }), 100ms);
+    }
+  }
+}
+
+TEST(RecoveryTest, LossyShardLosesItsRolesUntilItRecovers) {
+  for (const Node shard : {kShardA, kShardB}) {
+    OwnershipScenario sim;
+    sim.ConnectFlows(1);
+    const auto loss = sim.network().ImpairMessages(
+        {.from = {shard}, .to = {kAllShards, kAllRouters}, .both_ways = true},
+        {.loss_probability = 0.1});
+    RunLoad(sim, 3s);
+    const auto has_role = [&] {
+      return sim.GetOwner(kSlice) == shard || sim.GetBuddy(kSlice) == shard;
+    };
+    EXPECT_FALSE(sim.RunUntil(has_role, 60s));
+    sim.network().RemoveRule(loss);
+    EXPECT_TRUE(sim.RunUntil(has_role, 30s));
+  }
+}
+
+TEST(RecoveryTest, ThrottledShardLosesItsRolesOnce) {
+  for (const Node shard : {kShardA, kShardB}) {
+    OwnershipScenario sim;
+    for (int period = 0; period < 600; ++period) {
+      sim.cluster().PauseNode(shard);
+      sim.RunFor(40ms);
+      sim.cluster().ResumeNode(shard);
+      sim.RunFor(10ms);
+      if (period < 60) continue;
+      ASSERT_NE(sim.GetOwner(kSlice), shard) << period;
+      ASSERT_NE(sim.GetBuddy(kSlice), shard) << period;
+    }
+  }
+}
+
+TEST(RecoveryTest, FailureDomainOfEightShardsIsLostAtOnce) {
+  for (const bool spread_buddies : {false, true}) {
+    Options options{.shard_count = 24,
+                    .slices_per_shard = 2,
+                    .shards_per_failure_domain = 8,
+                    .bucket_count = 251};
+    options.shard.replication.spread_buddies = spread_buddies;
+    SetPortCount(options, 256);
+    OwnershipScenario sim(options);
+    for (uint32_t index = 0; index < 300; ++index) {
+      ASSERT_TRUE(sim.ConnectFlow({.vm = sim.GetVm(), .remote = {GetServerAddress(index), 443}})
+                      .is_established);
+    }
+    for (int index = 0; index < 8; ++index) sim.cluster().CrashNode(Node::Shard(index));
+    sim.RunFor(100ms);
+    EXPECT_TRUE(sim.WaitUntilHealthy(900ms));
+    sim.AuditAllFlows();
+  }
+}
+
+}  // namespace
+}  // namespace shardnat::sim
