@@ -32,7 +32,7 @@ std::optional<ShardId> GetShardId(const wire::Link* link) {
 RouteTable::RouteTable(const RouterConfig& config, Counters<RouterDrop>& drops)
     : fence_grace_(config.fence_grace),
       route_retention_(config.route_retention),
-      link_timeout_(config.link.shard_heartbeat.GetTimeout()),
+      heartbeat_(config.link.shard_heartbeat),
       drops_(drops) {}
 
 void RouteTable::SetAnnouncements(Time now, wire::Link& shard,
@@ -53,6 +53,11 @@ void RouteTable::SetAnnouncements(Time now, wire::Link& shard,
     if (slices.contains(slice)) continue;
     std::erase_if(routes_[ToNumber(slice)].announcers,
                   [&](const Route::Announcer& announcer) { return announcer.link == &shard; });
+    if (shard.GetStatus().state == wire::LinkState::kOneWay) {
+      // This is also how a stall of this worker appears, and then the link recovers at once.
+      routes_[ToNumber(slice)].earliest_loss_report_time = now + heartbeat_.interval;
+      timers_.emplace(now + heartbeat_.interval, slice);
+    }
     UpdateRoute(now, slice);
   }
   shards_to_notify_.insert(shard.GetPeer());
@@ -118,7 +123,7 @@ void RouteTable::AddAnnouncer(Time now, SliceId slice, const Route::Announcer& a
     drops_.Add(RouterDrop::kFencedAnnouncement);
   }
   if (announcer.role != RouteRole::kOwner) {
-    timers_.emplace(now + link_timeout_, slice);
+    timers_.emplace(now + heartbeat_.GetTimeout(), slice);
     timers_.emplace(now + kUnseenOwnerTimeout, slice);
   }
 }
@@ -172,8 +177,10 @@ void RouteTable::ErasePrefix(SliceId slice) {
 
 bool RouteTable::IsOwnerLost(Time now, const Route& route,
                              const Route::Announcer& announcer) const {
+  if (now < route.earliest_loss_report_time) return false;
   // After this router's own outage, the backup's link may come up slightly before the owner's.
-  if (announcer.epoch < route.epoch || now - announcer.since < link_timeout_) return false;
+  if (announcer.epoch < route.epoch || now - announcer.since < heartbeat_.GetTimeout())
+    return false;
   if (announcer.epoch > route.epoch) return now - announcer.since >= kUnseenOwnerTimeout;
   return route.owner == nullptr || route.next_hop != route.owner;
 }

@@ -37,6 +37,7 @@ struct Route {
   wire::Link* backup = nullptr;
   Time next_hop_change_time;
   uint64_t next_hop_change_count = 0;
+  Time earliest_loss_report_time = Time::min();
   std::vector<Announcer> announcers;  // In order of announcement.
 };
 
@@ -84,7 +85,7 @@ class RouteTable {
 
   const Duration fence_grace_;
   const Duration route_retention_;
-  const Duration link_timeout_;
+  const wire::HeartbeatSettings heartbeat_;
   Counters<RouterDrop>& drops_;
   std::vector<Route> routes_;  // By slice id.
   PrefixTable<SliceId> slices_by_prefix_;

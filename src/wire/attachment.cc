@@ -49,7 +49,7 @@ std::string FormatAttachment(const Attachment& attachment) {
 absl::StatusOr<Attachment> ParseAttachment(std::string_view text) {
   const std::vector<std::string> fields = absl::StrSplit(
       absl::StripAsciiWhitespace({text.data(), text.size()}), absl::MaxSplits(':', kFieldCount));
-  if (fields[0] != "v1") return MakeFieldError("version");
+  if (fields.empty() || fields[0] != "v1") return MakeFieldError("version");
   if (fields.size() != kFieldCount) return MakeFieldError("field count");
   const auto vm = ParseNumber<uint64_t>(fields[1]);
   if (!vm) return MakeFieldError("VM");

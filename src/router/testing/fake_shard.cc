@@ -26,8 +26,9 @@ void FakeShard::OnFrame(Time /*now*/, wire::Link& link, const wire::Frame& frame
     return map_server_.HandleRequest(
         frame.body, [&](Bytes chunk) { link.SendMessage(wire::FrameType::kMapChunk, chunk); });
   }
-  ++packet_count;
   const bool is_outbound = frame.type == wire::FrameType::kOutbound;
+  if (!is_outbound && frame.type != wire::FrameType::kInbound) return;
+  ++packet_count;
   if (is_outbound) last_outbound = frame.GetHeader<wire::OutboundHeader>();
   wire::Link* router = announcer.SelectLink(last_outbound.ingress);
   if (router == nullptr) return;

@@ -1,0 +1,188 @@
+// What failures cost in delay, loss and duplicates, with a packet every millisecond each way.
+
+#include "sim/scenarios/scenario.h"
+
+namespace shardnat::sim {
+namespace {
+
+constexpr SliceId kSlice{0};
+constexpr Node kOwner = Node::Shard(0);
+
+class FabricScenario : public Scenario {
+ public:
+  struct Outcome {
+    int lost_count = 0;
+    Duration max_delay{};
+  };
+
+  // Opens one flow on kSlice from each VM.
+  explicit FabricScenario(const Options& options = {.router_worker_count = 2}) : Scenario(options) {
+    for (int host = 0; host < options.host_count; ++host) {
+      for (int tenant = 1; tenant <= options.tenant_count; ++tenant) {
+        EXPECT_TRUE(ConnectFlow(PlaceOnSlice({GetVm(tenant, host)}, kSlice)).is_established);
+      }
+    }
+    RunFor(1s);  // A buddy is slower to take over just after an epoch has begun.
+    SendTraffic(50ms);
+  }
+
+  void SendTraffic(Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 1ms) {
+      RunFor(1ms);
+      for (const Flow& flow : traffic().flows()) {
+        traffic().SendPacket(flow, Side::kServer);
+        traffic().SendPacket(flow, Side::kVm);
+      }
+    }
+  }
+
+  // Covers the packets sent since the last call.
+  Outcome TakeOutcome() {
+    RunFor(500ms);
+    Outcome outcome;
+    for (; next_packet_ < traffic().packets().size(); ++next_packet_) {
+      const SentPacket& packet = traffic().packets()[next_packet_];
+      if (packet.delivery_time == kNever) {
+        ++outcome.lost_count;
+      } else {
+        outcome.max_delay = std::max(outcome.max_delay, packet.delivery_time - packet.send_time);
+      }
+    }
+    return outcome;
+  }
+
+  // Returns the outcome of the traffic that follows a recovery period.
+  Outcome MeasureAfter(Duration recovery_time) {
+    SendTraffic(recovery_time);
+    next_packet_ = traffic().packets().size();
+    SendTraffic(200ms);
+    return TakeOutcome();
+  }
+
+ private:
+  size_t next_packet_ = 0;
+};
+
+TEST(FabricTest, OwnerCrashAtAnyPointOfAPacketsPathLosesNothing) {
+  for (Duration offset = 0us; offset <= 500us; offset += 50us) {
+    FabricScenario sim;
+    sim.RunFor(offset);
+    sim.cluster().CrashNode(kOwner);
+    sim.SendTraffic(200ms);
+    const auto outcome = sim.TakeOutcome();
+    EXPECT_EQ(outcome.lost_count, 0) << FormatDuration(offset);
+    EXPECT_LT(ToMilliseconds(outcome.max_delay), 70) << FormatDuration(offset);
+  }
+}
+
+TEST(FabricTest, OwnerPauseOfAnyLengthLosesNothing) {
+  for (const PausePoint point :
+       {PausePoint::kBetweenIterations, PausePoint::kAfterClockRead, PausePoint::kBeforeSend}) {
+    for (const Duration length : {30ms, 55ms, 60ms, 62ms, 65ms, 100ms, 400ms, 1500ms}) {
+      FabricScenario sim;
+      sim.cluster().PauseNode(kOwner, point);
+      sim.SendTraffic(length);
+      sim.cluster().ResumeNode(kOwner);
+      sim.SendTraffic(200ms);
+      const auto outcome = sim.TakeOutcome();
+      EXPECT_EQ(outcome.lost_count, 0) << FormatDuration(length);
+      EXPECT_LT(ToMilliseconds(outcome.max_delay), 70) << FormatDuration(length);
+    }
+  }
+}
+
+TEST(FabricTest, OwnerRestartWithinTheTimeoutLosesNothing) {
+  FabricScenario sim;
+  sim.cluster().CrashNode(kOwner);
+  sim.SendTraffic(10ms);
+  sim.cluster().StartNode(kOwner);
+  sim.SendTraffic(200ms);
+  EXPECT_EQ(sim.TakeOutcome().lost_count, 0);
+}
+
+TEST(FabricTest, OwnerCrashBehindARelayingBuddyLosesNothing) {
+  FabricScenario sim;
+  sim.CutLinks({kOwner}, {Node::Router(0)});
+  EXPECT_EQ(sim.MeasureAfter(100ms).lost_count, 0);
+  EXPECT_GT(sim.cluster().GetCounter(kAllShards, "shard.frames_relayed"), 0);
+  sim.cluster().CrashNode(kOwner);
+  sim.SendTraffic(200ms);
+  EXPECT_EQ(sim.TakeOutcome().lost_count, 0);
+}
+
+TEST(FabricTest, OneCutLinkIsBypassedWithoutATakeover) {
+  for (const Node node : {kOwner, Node::Host(0), kUpstream, Node::Router(2)}) {
+    for (const Node router : {Node::Router(0), Node::Router(1)}) {
+      for (const Selector& cut : {Selector{{node}, {router}}, Selector{{router}, {node}},
+                                  Selector{{node}, {router}, true}}) {
+        SCOPED_TRACE(ToString(cut.from[0]) + (cut.both_ways ? " <-> " : " -> ") +
+                     ToString(cut.to[0]));
+        FabricScenario sim({.router_count = 3, .router_worker_count = 2});
+        sim.network().DropMessages(cut);
+        EXPECT_EQ(sim.MeasureAfter(310ms).lost_count, 0);
+        sim.network().RemoveAllRules();
+        EXPECT_EQ(sim.MeasureAfter(0ms).lost_count, 0);
+        EXPECT_EQ(sim.GetSlice(kSlice).epoch, 1);
+      }
+    }
+  }
+}
+
+TEST(FabricTest, OwnerCutOneWayFromEveryRouterIsReplaced) {
+  for (const Selector& cut :
+       {Selector{{kOwner}, {kAllRouters}}, Selector{{kAllRouters}, {kOwner}}}) {
+    FabricScenario sim;
+    sim.network().DropMessages(cut);
+    sim.SendTraffic(200ms);
+    EXPECT_EQ(sim.TakeOutcome().lost_count, 0);
+    EXPECT_NE(sim.GetOwner(kSlice), kOwner);
+  }
+}
+
+TEST(FabricTest, RouterCutFromEveryShardIsAvoided) {
+  FabricScenario sim;
+  sim.CutLinks({Node::Router(0)}, {kAllShards});
+  EXPECT_EQ(sim.MeasureAfter(70ms).lost_count, 0);
+  EXPECT_EQ(sim.GetSlice(kSlice).epoch, 1);
+}
+
+TEST(FabricTest, OutageOfEveryRouterCausesNoTakeover) {
+  FabricScenario sim;
+  const std::array routers = {Node::Router(0), Node::Router(1)};
+  for (const Duration length : {50ms, 200ms, 2000ms}) {
+    for (const Node router : routers) sim.cluster().PauseNode(router);
+    sim.SendTraffic(length);
+    for (const Node router : routers) sim.cluster().ResumeNode(router);
+    EXPECT_EQ(sim.MeasureAfter(200ms).lost_count, 0);
+
+    for (const Node router : routers) sim.cluster().CrashNode(router);
+    sim.SendTraffic(length);
+    for (const Node router : routers) sim.cluster().StartNode(router);
+    EXPECT_EQ(sim.MeasureAfter(500ms).lost_count, 0);
+  }
+  EXPECT_EQ(sim.cluster().GetCounter(kAllShards, "shard.takeover"), 0);
+}
+
+TEST(FabricTest, LossyOrSlowOwnerIsReplaced) {
+  for (const Impairment impairment :
+       {Impairment{.loss_probability = 0.05}, Impairment{.loss_probability = 0.5},
+        Impairment{.delay = 200ms}}) {
+    FabricScenario sim;
+    sim.network().ImpairMessages({.from = {kOwner}, .both_ways = true}, impairment);
+    const auto outcome = sim.MeasureAfter(3s);
+    EXPECT_EQ(outcome.lost_count, 0);
+    EXPECT_LT(ToMilliseconds(outcome.max_delay), 10);
+    EXPECT_NE(sim.GetOwner(kSlice), kOwner);
+  }
+}
+
+TEST(FabricTest, LossyRouterIsAvoidedWithoutATakeover) {
+  FabricScenario sim;
+  sim.network().ImpairMessages({.from = {Node::Router(0)}, .both_ways = true},
+                               {.loss_probability = 0.2});
+  EXPECT_EQ(sim.MeasureAfter(3s).lost_count, 0);
+  EXPECT_EQ(sim.GetSlice(kSlice).epoch, 1);
+}
+
+}  // namespace
+}  // namespace shardnat::sim
