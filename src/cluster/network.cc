@@ -85,7 +85,7 @@ absl::Status ConnectMachines(const Manifest& manifest, size_t first_new_index) {
   });
 }
 
-// A local route would not do: some servers ignore connections to an address of no interface.
+// Unlike a local route, addresses are visible to servers that enumerate the interfaces.
 absl::Status AddServerAddresses(const Manifest& manifest) {
   constexpr auto kAddressCount = static_cast<uint32_t>(kServerPrefix.GetAddressCount());
   std::string commands;
@@ -153,6 +153,13 @@ absl::Status CreateNetwork(const Manifest& manifest) {
 absl::Status ConnectLastMachine(const Manifest& manifest) {
   RETURN_IF_ERROR(CreateNamespaces({&manifest.machines.back().network_namespace, 1}));
   return ConnectMachines(manifest, manifest.machines.size() - 1);
+}
+
+absl::Status ConfigureInternetDevice(const Manifest& manifest) {
+  if (manifest.options.host_count == 0) return absl::OkStatus();
+  const Ipv4Address address{kServerPrefix.base.value + 1};
+  return RunIpCommands(manifest.GetNamespacePath(kInternetName),
+                       fmt::format("address add {}/32 dev eth0\n", ToString(address)));
 }
 
 absl::Status DestroyNetwork(const Manifest& manifest) {

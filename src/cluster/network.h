@@ -13,6 +13,10 @@ absl::Status CreateNetwork(const Manifest& manifest);
 // Adds the last machine of `manifest` to the network of the others.
 absl::Status ConnectLastMachine(const Manifest& manifest);
 
+// Gives an address to the upstream peer's device, which must exist. dnsmasq closes connections that
+// arrive on a device without one.
+absl::Status ConfigureInternetDevice(const Manifest& manifest);
+
 // Kills the processes in the namespaces, except for the caller, and removes the namespaces. Also
 // works on a network that exists only in part.
 absl::Status DestroyNetwork(const Manifest& manifest);

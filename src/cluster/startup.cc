@@ -95,7 +95,8 @@ absl::Status StartCluster(Manifest& manifest, const std::function<bool()>& is_ca
   RETURN_IF_ERROR(wait_until(CheckRegistrations));
   RETURN_IF_ERROR(AddShards(*client, shards));
   RETURN_IF_ERROR(AttachVms(manifest, *client));
-  return wait_until(CheckReadiness);
+  RETURN_IF_ERROR(wait_until(CheckReadiness));
+  return ConfigureInternetDevice(manifest);
 }
 
 }  // namespace shardnat::cluster
