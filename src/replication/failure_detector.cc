@@ -48,8 +48,8 @@ Time FailureDetector::PollTakeover(Time now) {
     if ((link.is_up || was_deposed_) && now < grace_end) return grace_end;
   }
   if (!records_.CanWrite(now)) return kNever;
-  if (last_takeover_attempt_.epoch != record.epoch + 1) {
-    last_takeover_attempt_ = {record.epoch + 1, now,
+  if (last_takeover_attempt_.generation != record.generation + 1) {
+    last_takeover_attempt_ = {record.generation + 1, now,
                               has_restarted ? "has restarted" : "was lost by the routers"};
   }
   records_.SubmitSwap(now);

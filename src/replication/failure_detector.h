@@ -11,7 +11,7 @@ namespace shardnat::replication {
 class FailureDetector {
  public:
   struct Attempt {
-    Epoch epoch = 0;  // The epoch that the swap would start.
+    uint64_t generation = 0;  // Of the record that the swap would write.
     Time start_time;
     std::string_view cause;
   };

@@ -117,7 +117,8 @@ std::optional<Succession> Follower::FindSuccession(Time now) {
     return Succession{OwnershipCause::kHandoff};
   }
   const FailureDetector::Attempt& attempt = detector_.last_takeover_attempt();
-  if (attempt.epoch == record.epoch) return TakeOver(now, attempt.cause, attempt.start_time);
+  if (attempt.generation == record.generation)
+    return TakeOver(now, attempt.cause, attempt.start_time);
   if (has_resigned ||
       now >= handoff_start_ + kHandoffWaitFactor * context_.settings.handoff_timeout ||
       !context_.environment.GetPeerLink(record.id, record.buddy->shard).is_up) {
@@ -169,7 +170,7 @@ Time Follower::Poll(Time now) {
 
 bool Follower::IsTakeoverImminent(Time now) const {
   const FailureDetector::Attempt& attempt = detector_.last_takeover_attempt();
-  return attempt.epoch > records_.record().epoch &&
+  return attempt.generation > records_.record().generation &&
          now < attempt.start_time + context_.settings.handoff_timeout;
 }
 

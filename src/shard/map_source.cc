@@ -54,6 +54,8 @@ Time MapSource::Poll(Time now, const store::ClusterState& state) {
   if (link == nullptr || !link->IsUp()) return peer_deadline_;
   if (const auto request = client_.TakeRequest(now)) {
     link->SendMessage(wire::FrameType::kMapRequest, AsBytes(*request));
+    // If this request times out, the next one goes to the next peer.
+    peer_deadline_ = client_.GetDeadline();
   }
   return std::min(peer_deadline_, client_.GetDeadline());
 }

@@ -9,7 +9,7 @@ namespace shardnat::shard {
 // that the store's watch has not delivered, it is pulled from the other shards, each in turn.
 class MapSource {
  public:
-  // `peer_timeout` is how long the watch, and then each peer, has to deliver.
+  // `peer_timeout` is how long the watch has to deliver, and then each peer's link to come up.
   MapSource(ShardId self, PeerLinks& peers, Duration peer_timeout)
       : self_(self), peers_(peers), peer_timeout_(peer_timeout), peer_(self) {}
 
