@@ -85,8 +85,6 @@ void HostAgent::Receive(Time now, std::span<const Datagram> datagrams) {
 }
 
 void HostAgent::ReceiveFromVm(Time now, VmId vm, std::span<const Bytes> packets) {
-  if (links_.IsDeviceInputStale(now))
-    return drops_.Add(HostDrop::kStaleDevicePacket, packets.size());
   const auto attachment = attachments_.find(vm);
   if (attachment == attachments_.end()) return drops_.Add(HostDrop::kNotAttached, packets.size());
   // All flows of a VM use one router, because slices send replies through the one it last used.
@@ -122,6 +120,7 @@ HostStatus HostAgent::GetStatus() const {
       std::ranges::count(status.vms, AttachmentState::kPending, &VmStatus::state) == 0;
   counters_.AddTo(status.counters);
   drops_.AddTo(status.drops);
+  device_gate_.AddDropsTo(status.drops);
   return status;
 }
 

@@ -16,8 +16,10 @@ std::string_view GetName(HostCounter counter) {
 
 std::string_view GetName(HostDrop drop) {
   constexpr std::array kNames = {
-      "not_attached",       "spoofed_source", "wrong_recipient",     "malformed_packet",
-      "unsupported_packet", "packet_too_big", "stale_device_packet", "no_router",
+      "not_attached",
+      "spoofed_source",
+      "wrong_recipient",
+      "no_router",
   };
   static_assert(kNames.size() == ToNumber(HostDrop::kCount));
   return kNames.at(ToNumber(drop));

@@ -16,10 +16,6 @@ enum class HostDrop : uint8_t {
   kNotAttached,
   kSpoofedSource,
   kWrongRecipient,  // A delivery whose tenant or destination address is not the VM's.
-  kMalformedPacket,
-  kUnsupportedPacket,
-  kPacketTooBig,
-  kStaleDevicePacket,
   kNoRouter,
   kCount,
 };

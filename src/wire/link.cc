@@ -71,6 +71,9 @@ void Link::HandleHello(const Key& key, const HandshakeMessage& hello, Endpoint s
 }
 
 void Link::HandleHelloReply(const Key& key, const HandshakeMessage& reply) {
+  const LinkKey* current = keys_.GetCurrent();
+  // Each repetition of a hello is answered, so a repeated reply is no sign of an attack.
+  if (current != nullptr && current->remote.reply_nonce == reply.reply_nonce) return;
   std::unique_ptr<LinkKey> link_key = keys_.AcceptReply(key, reply);
   if (link_key == nullptr) return context_.drops.Add(LinkDrop::kReplayedDatagram);
   InstallKey(std::move(link_key));

@@ -7,10 +7,12 @@ namespace {
 
 // A symptom changes after this many consecutive samples, so one outage or stall never activates it.
 constexpr int kHysteresisSampleCount = 2;
-// A loss sample spans as many periods as it needs to reach either count.
+// A loss sample ends early once it reaches either count, and otherwise after max_packet_age.
 constexpr uint64_t kLossSampleBundleCount = 256;
 constexpr uint64_t kLossSampleLostCount = 5;
-constexpr uint64_t kMinDeliveryPercent = 98;
+// A sample shows loss if it exceeds both of these.
+constexpr uint64_t kToleratedLossPercent = 2;
+constexpr uint64_t kToleratedLostCount = 2;
 
 }  // namespace
 
@@ -41,11 +43,14 @@ void LinkQuality::TakeSample(Time now, const LinkProgress& progress, bool is_up)
 void LinkQuality::SampleLoss(const LinkProgress& progress) {
   const uint64_t expected_count = progress.expected_count - sampled_expected_count_;
   const uint64_t received_count = progress.received_count - sampled_received_count_;
-  if (expected_count < kLossSampleBundleCount &&
-      expected_count < received_count + kLossSampleLostCount && !was_overloaded_)
+  const uint64_t lost_count = expected_count - std::min(expected_count, received_count);
+  if (++loss_period_count_ < kSamplesPerPacketAge && expected_count < kLossSampleBundleCount &&
+      lost_count < kLossSampleLostCount && !was_overloaded_) {
     return;
-  loss_.RecordSample(!was_overloaded_ &&
-                     received_count * 100 < expected_count * kMinDeliveryPercent);
+  }
+  loss_.RecordSample(!was_overloaded_ && lost_count > kToleratedLostCount &&
+                     lost_count * 100 > expected_count * kToleratedLossPercent);
+  loss_period_count_ = 0;
   sampled_expected_count_ = progress.expected_count;
   sampled_received_count_ = progress.received_count;
 }

@@ -65,6 +65,7 @@ class LinkQuality {
   Symptom loss_;
   Symptom delay_;
   Duration max_packet_age_;
+  size_t loss_period_count_ = 0;
   uint64_t sampled_expected_count_ = 0;
   uint64_t sampled_received_count_ = 0;
   std::array<SendCheckpoint, kSamplesPerPacketAge + 1> checkpoints_{};  // Newest first.

@@ -251,7 +251,7 @@ TEST_F(LinkSetTest, LossDegradesBothEndsUntilItStops) {
   EXPECT_TRUE(GetLinkToShard().IsDegraded());
   EXPECT_TRUE(GetLinkToRouter().IsDegraded());
   network_.SetFilter(nullptr);
-  network_.RunFor(10s);
+  network_.RunFor(3500ms);
   EXPECT_FALSE(GetLinkToShard().IsDegraded());
 }
 

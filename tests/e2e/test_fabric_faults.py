@@ -1,8 +1,11 @@
 """Flows survive the failure of a router, a host agent or any one link."""
 
+import socket
 import time
 
 import pytest
+
+from harness.cluster import SERVER_ADDRESS
 
 # Longer than the detection time of every link, and than the age at which queued packets expire.
 FAULT_DURATION_S = 1.5
@@ -63,3 +66,16 @@ def test_shard_cut_one_way_from_all_routers_is_replaced(cluster, traffic, is_sha
     time.sleep(FAULT_DURATION_S)
     check_old_and_new_flows(traffic)
     assert "shard-0" not in {entry["owner"] for entry in cluster.get_status()["slices"]}
+
+
+def test_vm_cannot_send_from_the_address_of_another_vm(cluster):
+    server = cluster.create_socket("internet", socket.SOCK_DGRAM)
+    server.bind((SERVER_ADDRESS, 0))
+    addresses = {vm["name"]: vm["address"] for vm in cluster.description["vms"]}
+    for source_vm in ("vm-1-1", "vm-1-0"):
+        sender = cluster.create_socket("vm-1-0", socket.SOCK_DGRAM)
+        sender.setsockopt(socket.SOL_IP, socket.IP_TRANSPARENT, 1)
+        sender.bind((addresses[source_vm], 0))
+        sender.sendto(source_vm.encode(), server.getsockname())
+    assert server.recv(100) == b"vm-1-0"
+    assert cluster.get_node_status("host-0")["drops"]["spoofed_source"] == 1
