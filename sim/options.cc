@@ -22,6 +22,7 @@ void UseShortTimers(Options& options) {
   failover.reset_delay = 500ms;
 
   slice::Settings& slice = options.shard.slice;
+  slice.handshake_commit_timeout = 300ms;
   slice.release_scan_interval = 100ms;
   slice.nat.port_quarantine = 1600ms;
   slice.nat.port_quarantine_same_remote = 2500ms;

@@ -3,6 +3,11 @@
 #include "replication/replica.h"
 
 namespace shardnat::sim {
+namespace {
+
+constexpr int kMaxWritesPerSecond = 40;
+
+}  // namespace
 
 void ReplicaChecker::ObserveStore(const store::ClusterState& state) {
   for (const auto& [id, record] : state.slices) {
@@ -13,6 +18,7 @@ void ReplicaChecker::ObserveStore(const store::ClusterState& state) {
     }
     if (!replication::IsNewer(record, slice.record)) continue;
     slice.record = record;
+    DetectFlapping(slice);
     DetectLoss(slice);
     for (const Flow& flow : traffic_.flows()) CheckReplicasHoldFlow(record, flow);
   }
@@ -20,6 +26,16 @@ void ReplicaChecker::ObserveStore(const store::ClusterState& state) {
 
 void ReplicaChecker::ObserveCrash() {
   for (auto& [id, slice] : slices_) DetectLoss(slice);
+}
+
+void ReplicaChecker::DetectFlapping(SliceState& slice) {
+  if (world_.now() >= slice.write_count_start + 1s) {
+    slice.write_count_start = world_.now();
+    slice.write_count = 0;
+  }
+  if (++slice.write_count != kMaxWritesPerSecond) return;
+  world_.ReportViolation(fmt::format("flapping: the record of slice {} changed {} times in 1 s",
+                                     ToNumber(slice.record.id), slice.write_count));
 }
 
 void ReplicaChecker::DetectLoss(SliceState& slice) {

@@ -11,7 +11,7 @@ namespace shardnat::sim {
 // even if no crash follows to expose it:
 //   - Both replicas in a slice record hold the session of every live flow (P1, P4).
 //   - No flow has sessions on two slices.
-//   - The store never accepts two different owners for one epoch.
+//   - The store never accepts two different owners for one epoch, and no record flaps.
 // It also tells `traffic` when both replicas of a slice are gone.
 class ReplicaChecker {
  public:
@@ -34,9 +34,12 @@ class ReplicaChecker {
   struct SliceState {
     store::SliceRecord record;  // The newest, which a restored store may lack.
     bool is_lost = false;
+    Time write_count_start;
+    int write_count = 0;
   };
 
   std::vector<Node> GetRunningReplicas(const store::SliceRecord& record) const;
+  void DetectFlapping(SliceState& slice);
   void DetectLoss(SliceState& slice);
   void CheckReplicasHoldFlow(const store::SliceRecord& record, const Flow& flow);
 

@@ -56,7 +56,7 @@ void Worker::Stop() {
   for (auto& queue : socket_queues_) queue.clear();
   inputs_.clear();
   unsent_outputs_.clear();
-  stale_clock_reading_.reset();
+  postponed_poll_.reset();
   requested_pause_.reset();
   is_paused_ = false;
 }
@@ -75,7 +75,7 @@ void Worker::Resume() {
   requested_pause_.reset();
   if (!std::exchange(is_paused_, false)) return;
   for (const Scheduler::Task& output : std::exchange(unsent_outputs_, {})) output();
-  if (const auto reading = std::exchange(stale_clock_reading_, {})) RunIteration(*reading);
+  if (const auto input_state = std::exchange(postponed_poll_, {})) PollCore(*input_state);
   ScheduleIteration(world_.now());
 }
 
@@ -144,10 +144,11 @@ void Worker::HandleTimer() {
 
   const std::optional<PausePoint> pause_point = TakeDuePause();
   is_paused_ = pause_point.has_value();
+  const InputState input_state = ReadInput();
   if (pause_point == PausePoint::kAfterClockRead) {
-    stale_clock_reading_ = ReadClock();
+    postponed_poll_ = input_state;
   } else {
-    RunIteration(ReadClock());
+    PollCore(input_state);
   }
 }
 
@@ -174,15 +175,14 @@ std::optional<PausePoint> Worker::TakeDuePause() {
   return std::exchange(requested_pause_, std::nullopt);
 }
 
-void Worker::RunIteration(Time now) {
-  const bool had_input = HasInput();
+InputState Worker::ReadInput() {
+  if (!HasInput()) return InputState::kDrained;
+  idle_iteration_count_ = 0;
+  const Time now = ReadClock();
   ReadSocket(now, SocketIndex::kPrimary);
   ReadSocket(now, SocketIndex::kSecondary);
   for (const Input& input : std::exchange(inputs_, {})) input(now);
-  const bool is_backlogged = HasInput();
-  const Time deadline =
-      core_->Poll(now, is_backlogged ? InputState::kBacklogged : InputState::kDrained);
-  ScheduleDeadline(is_backlogged ? now : deadline, had_input);
+  return HasInput() ? InputState::kBacklogged : InputState::kDrained;
 }
 
 void Worker::ReadSocket(Time now, SocketIndex socket) {
@@ -196,11 +196,13 @@ void Worker::ReadSocket(Time now, SocketIndex socket) {
   for (size_t count = 0; count < batch.size(); ++count) queue.pop_front();
 }
 
-void Worker::ScheduleDeadline(Time deadline, bool had_input) {
-  if (deadline == kNever) return;
+void Worker::PollCore(InputState input_state) {
   const Time now = ReadClock();
+  Time deadline = core_->Poll(now, input_state);
+  if (input_state == InputState::kBacklogged) deadline = now;
+  if (deadline == kNever) return;
   const Duration delay = ScaleDuration(std::max(deadline, now) - now, 1 / (1 + clock_drift_));
-  idle_iteration_count_ = delay > 0s ? 0 : idle_iteration_count_ + (had_input ? 0 : 1);
+  idle_iteration_count_ = delay > 0s ? 0 : idle_iteration_count_ + 1;
   if (idle_iteration_count_ == kMaxIdleIterationCount) {
     world_.ReportViolation(fmt::format("busy loop: {} asked for {} immediate iterations in a row",
                                        ToString(node_), kMaxIdleIterationCount));

@@ -14,7 +14,7 @@ namespace shardnat::sim {
 // that has more than heartbeats to process, and after kMaxPauseDelay in any iteration.
 enum class PausePoint : uint8_t {
   kBetweenIterations,
-  kAfterClockRead,  // On resuming, it processes its input with the time from before the pause.
+  kAfterClockRead,  // Its input calls get the time before the pause, and Poll() the time after.
   kBeforeSend,      // After its lease check. It sends the iteration's output on resuming.
 };
 inline constexpr Duration kMaxPauseDelay = 30ms;
@@ -65,9 +65,9 @@ class Worker final : public DatagramSender, public EventSink {
   bool HasInput() const;
   bool HasSubstantialInput();
   std::optional<PausePoint> TakeDuePause();
-  void RunIteration(Time now);
+  InputState ReadInput();
   void ReadSocket(Time now, SocketIndex socket);
-  void ScheduleDeadline(Time deadline, bool had_input);
+  void PollCore(InputState input_state);
 
   World& world_;
   Network& network_;
@@ -89,7 +89,7 @@ class Worker final : public DatagramSender, public EventSink {
   bool is_paused_ = false;
   std::optional<PausePoint> requested_pause_;
   Time pause_request_time_;
-  std::optional<Time> stale_clock_reading_;
+  std::optional<InputState> postponed_poll_;
   std::vector<Scheduler::Task> unsent_outputs_;
 };
 

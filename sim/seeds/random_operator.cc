@@ -1,5 +1,7 @@
 #include "sim/seeds/random_operator.h"
 
+#include <set>
+
 #include "sim/draw.h"
 #include "store/queries.h"
 
@@ -93,8 +95,11 @@ void RandomOperator::CheckDrainsTookNoFlows(Duration propagation_delay, Time ear
   for (const Drain& drain : drains_) {
     const Ipv4Prefix prefix = GetShardPrefix(plan_.options, drain.shard);
     const Time start_time = std::max(drain.start_time, earliest_start_time) + propagation_delay;
+    // A connection that reuses a tuple keeps its session if the gateway could not verify the close.
+    std::set<std::pair<packet::FlowKey, Endpoint>> sessions;
     for (const Flow& flow : simulation_.traffic().flows()) {
       if (!flow.public_endpoint || !prefix.Contains(flow.public_endpoint->address)) continue;
+      if (!sessions.emplace(flow.key, *flow.public_endpoint).second) continue;
       if (flow.start_time < start_time || flow.admission_time >= drain.end_time) continue;
       simulation_.ReportViolation(fmt::format("P3: {} started at {} on the draining {}",
                                               ToString(flow), FormatTime(flow.start_time),

@@ -252,8 +252,8 @@ SeedResult RunSeed(uint64_t seed, TraceLevel trace_level, std::ostream& trace_ou
 CounterMap SelectRarePaths(const CounterMap& counters) {
   CounterMap rare_paths;
   for (const char* name :
-       {"shard.takeover", "shard.handoff", "shard.reset", "shard.buddy_replacement",
-        "shard.lease_expiry", "shard.unknown_outcome", "shard.record_repair",
+       {"shard.takeover", "shard.handoff", "shard.slice_reset", "shard.buddy_replacement",
+        "shard.lease_expiry", "shard.unknown_outcome", "shard.slice_record_repair",
         "shard.lookup_restarted", "shard.lookup_repeated", "shard.refused.buddy_unreachable",
         "shard.refused.session_cap", "shard.refused.ports_exhausted",
         "router.dropped.fenced_packet", "router.link.frames_replayed", "sim.port_reuses",
