@@ -1,9 +1,11 @@
 #include "io/scheduling.h"
 
+#include <fcntl.h>
 #include <sched.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include "io/file_descriptor.h"
 #include "io/system_error.h"
 
 namespace shardnat::io {
@@ -11,6 +13,15 @@ namespace shardnat::io {
 absl::Status SetThreadNice(int nice) {
   return CheckSystemCall(setpriority(PRIO_PROCESS, gettid(), nice),
                          "cannot set the nice value to {}", nice);
+}
+
+absl::Status SetSessionNice(int nice) {
+  if (getsid(0) != getpid()) return absl::OkStatus();
+  const FileDescriptor file(open("/proc/self/autogroup", O_WRONLY | O_CLOEXEC));
+  if (!file.IsValid()) return absl::OkStatus();  // The kernel has no autogroups.
+  const std::string text = std::to_string(nice);
+  return CheckSystemCall(write(file.Get(), text.data(), text.size()),
+                         "cannot set the session's nice value to {}", nice);
 }
 
 absl::Status SetThreadRealtimePriority(int priority) {

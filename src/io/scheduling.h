@@ -4,10 +4,13 @@
 
 namespace shardnat::io {
 
-// Each function applies to the calling thread and to the threads that it creates later.
+// A thread setting applies to the calling thread and to the threads that it creates later.
 
 // `nice` is from -20 (the highest priority) to 19. A negative value needs CAP_SYS_NICE.
 absl::Status SetThreadNice(int nice);
+// With kernel.sched_autogroup_enabled, sessions compete as equals whatever their threads' nice
+// values. Sets the weight of the caller's session if the caller leads it.
+absl::Status SetSessionNice(int nice);
 // Selects SCHED_RR with `priority` from 1 to 99. Needs CAP_SYS_NICE.
 absl::Status SetThreadRealtimePriority(int priority);
 absl::Status PinThreadToCpu(int cpu);

@@ -71,8 +71,8 @@ int EnableOffloads(int descriptor) {
 }  // namespace
 
 std::string_view GetName(TunCounter counter) {
-  constexpr std::array<std::string_view, ToNumber(TunCounter::kCount)> kNames = {
-      "device_write_failed"};
+  constexpr std::array kNames = {"device_write_failed", "device_invalid_offload"};
+  static_assert(kNames.size() == ToNumber(TunCounter::kCount));
   return kNames[ToNumber(counter)];
 }
 

@@ -59,8 +59,8 @@ size_t GetSegmentSize(const mmsghdr& message) {
 }  // namespace
 
 std::string_view GetName(SocketCounter counter) {
-  constexpr std::array<std::string_view, ToNumber(SocketCounter::kCount)> kNames = {
-      "socket_send_buffer_full", "socket_send_failed"};
+  constexpr std::array kNames = {"socket_send_buffer_full", "socket_send_failed"};
+  static_assert(kNames.size() == ToNumber(SocketCounter::kCount));
   return kNames[ToNumber(counter)];
 }
 

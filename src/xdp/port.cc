@@ -33,8 +33,8 @@ int ToSystemCallResult(int result) {
 }  // namespace
 
 std::string_view GetName(PortCounter counter) {
-  constexpr std::array<std::string_view, ToNumber(PortCounter::kCount)> kNames = {
-      "xdp_transmit_ring_full", "xdp_malformed_packet"};
+  constexpr std::array kNames = {"xdp_transmit_ring_full", "xdp_malformed_packet"};
+  static_assert(kNames.size() == ToNumber(PortCounter::kCount));
   return kNames[ToNumber(counter)];
 }
 
