@@ -5,3 +5,4 @@ shardnat_add_library(sim DEPENDS shardnat::host shardnat::packet_testing shardna
                      shardnat::shard shardnat::upstream)
 add_subdirectory(scenarios)
 add_subdirectory(seeds)
+add_subdirectory(scale)

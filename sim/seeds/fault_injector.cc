@@ -49,7 +49,9 @@ std::optional<Fault> FaultInjector::CrashNode() {
     return std::nullopt;
   }
   cluster_.CrashNode(node);
-  return DescribeNodeFailure(node, [this, node] { cluster_.StartNode(node); });
+  Fault fault = DescribeNodeFailure(node, [this, node] { cluster_.StartNode(node); });
+  if (node.kind == Node::Kind::kShard) fault.crashed_shard = node;
+  return fault;
 }
 
 std::optional<Fault> FaultInjector::PauseNode() {

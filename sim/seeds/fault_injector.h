@@ -20,6 +20,7 @@ struct Fault {
   std::function<void()> undo;
   Outage established_flows = Outage::kThroughout;
   Outage new_flows = Outage::kThroughout;
+  std::optional<Node> crashed_shard;
 };
 
 // Injects random faults. Each seed uses a random subset of the kinds, which reaches rare

@@ -9,6 +9,7 @@ namespace shardnat::sim {
 namespace {
 
 constexpr int kMaxAddedShardCount = 2;
+constexpr uint64_t kUnreachableCap = 3000;        // Needs grants, but excuses no refusal.
 constexpr Duration kCapPropagationDelay = 350ms;  // Three lost watch events.
 
 }  // namespace
@@ -19,6 +20,9 @@ RandomOperator::RandomOperator(Simulation& simulation, const SeedPlan& plan)
       plan_(plan),
       random_(simulation.random().Fork()),
       change_probability_(DrawElement(random_, {0.0, 0.3, 0.6, 0.7})) {
+  if (DrawBool(random_, 0.5)) {
+    administrator_.SetTenantSettings(kUnlimitedTenant, {.session_cap = kUnreachableCap});
+  }
   if (!plan.session_cap) return;
   SetSessionCap(*plan.session_cap);
   simulation.RunFor(kCapPropagationDelay);
@@ -59,13 +63,12 @@ void RandomOperator::MakeChange() {
   }
 }
 
-// A slice needs two shards, and a third to admit flows while one of those is down.
 bool RandomOperator::CanSpareShard(Node shard) const {
   const store::ClusterState& state = *simulation_.store().state();
   int remaining_count = 0;
   for (const auto& [id, intent] : state.intents) {
     if (id != shard.ToShardId() && intent.membership == store::Membership::kActive &&
-        !store::IsEvacuating(state, id)) {
+        !store::IsEvacuating(state, id) && simulation_.cluster().IsRunning(Node::Shard(id))) {
       ++remaining_count;
     }
   }

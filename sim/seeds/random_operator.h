@@ -21,6 +21,9 @@ class RandomOperator {
   // Whether every draining shard has finished.
   bool AreDrainsFinished() const;
 
+  // Whether enough shards would remain for two replicas and, with single faults, for one to fail.
+  bool CanSpareShard(Node shard) const;
+
   // The current cap of kCappedTenant.
   std::optional<uint64_t> session_cap() const { return session_cap_; }
 
@@ -32,7 +35,6 @@ class RandomOperator {
   };
 
   void MakeChange();
-  bool CanSpareShard(Node shard) const;
   void DrainShard(Node shard);
   void UndrainShard(Node shard);
   void SetSessionCap(uint64_t cap);

@@ -5,9 +5,22 @@
 namespace shardnat::sim {
 namespace {
 
+void VaryTimers(Random& random, Options& options) {
+  nat::Settings& nat = options.shard.slice.nat;
+  if (DrawBool(random, 0.3)) nat.port_quarantine = 1300ms;
+  if (DrawBool(random, 0.85)) return;
+  // The product's failure detection, with a lease and quarantines that suit it.
+  options.fence_grace = Options().fence_grace;
+  options.store_timeout = Options().store_timeout;
+  options.shard.link = {};
+  options.shard.replication = {.lease = 2s, .hold_down = 500ms, .max_hold_down = 2s};
+  nat.port_quarantine = nat.port_quarantine_same_remote = 4500ms;
+}
+
 Options DrawOptions(Random& random, bool has_single_faults) {
   Options options;
   UseShortTimers(options);
+  VaryTimers(random, options);
   options.seed = random();
   options.shard_count = DrawElement(random, {has_single_faults ? 4 : 2, 3, 3, 4, 4, 5});
   options.router_count = DrawElement(random, {1, 2, 2, 2, 2, 3});

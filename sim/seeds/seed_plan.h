@@ -7,6 +7,7 @@
 namespace shardnat::sim {
 
 inline constexpr TenantId kCappedTenant{1};
+inline constexpr TenantId kUnlimitedTenant{2};
 
 // The part of a seed's run that is drawn before it starts.
 struct SeedPlan {

@@ -90,7 +90,9 @@ class SeedRun {
     const std::optional<Fault> fault = injector_.InjectFault();
     if (!fault) return;
     simulation_.RunFor(DrawFaultDuration());
-    fault->undo();
+    const bool may_stay_down =
+        fault->crashed_shard && operator_.CanSpareShard(*fault->crashed_shard);
+    if (!may_stay_down || DrawBool(random_, 0.5)) fault->undo();
     ExcuseOutage(fault->established_flows, Scope::kAllPackets, start);
     ExcuseOutage(fault->new_flows, Scope::kFirstPackets, start);
     simulation_.RunFor(kMaxOutage);
@@ -206,7 +208,7 @@ class SeedRun {
   void CheckAdmission() {
     if (!plan_.expires_all_sessions && (plan_.has_scarce_ports || HadDoubleLoss())) return;
     const size_t flow_count = plan_.has_scarce_ports ? 2 : 20;
-    ExpectProgress(ConnectFlows(ToNumber(kCappedTenant) + 1, flow_count) == flow_count,
+    ExpectProgress(ConnectFlows(ToNumber(kUnlimitedTenant), flow_count) == flow_count,
                    "every new flow to succeed (P6)");
     const std::optional<uint64_t> cap = operator_.session_cap();
     if (!cap || !plan_.expires_all_sessions || plan_.has_scarce_ports) return;

@@ -1,0 +1,132 @@
+#include "sim/scale/scale_run.h"
+
+#include "sim/frames.h"
+#include "sim/simulation.h"
+#include "store/actions.h"
+
+namespace shardnat::sim {
+namespace {
+
+constexpr Duration kPromisedStall = 3s;
+constexpr Duration kProbeInterval = 10ms;
+
+std::string GetRolePair(const Message& message) {
+  constexpr std::array kRoleNames = {"shard", "router", "host", "upstream"};
+  const auto [first, second] = std::minmax(message.from.kind, message.to.kind);
+  return fmt::format("{}_{}", kRoleNames.at(ToNumber(first)), kRoleNames.at(ToNumber(second)));
+}
+
+std::string_view GetFrameCategory(wire::FrameType type) {
+  switch (type) {
+    case wire::FrameType::kMapRequest:
+    case wire::FrameType::kMapChunk:
+      return "map";
+    case wire::FrameType::kReplication:
+      return "log";
+    default:
+      return wire::HasPacket(type) ? "packets" : "control";
+  }
+}
+
+void CountMessage(const Message& message, CounterMap& counters) {
+  if (message.channel == Channel::kWatch) ++counters["store.watch_responses"];
+  if (message.channel == Channel::kStoreRequest) {
+    ++counters[message.transaction->writes.empty() ? "store.reads" : "store.writes"];
+  }
+  if (message.channel != Channel::kDatagram) return;
+  const std::vector<wire::Frame> frames = ParseFrames(message.datagram);
+  if (frames.empty()) ++counters["heartbeats." + GetRolePair(message)];
+  for (const wire::Frame& frame : frames) {
+    counters[fmt::format("bytes.{}.{}", GetFrameCategory(frame.type), GetRolePair(message))] +=
+        frame.body.size();
+  }
+}
+
+// `run_phase` returns whether the phase has reached its goal.
+CounterMap MeasurePhase(Simulation& simulation, std::string_view goal,
+                        const std::function<bool()>& run_phase) {
+  CounterMap counters;
+  const auto count_message = [&](const Message& message) {
+    CountMessage(message, counters);
+    return false;
+  };
+  const Network::RuleId rule = simulation.network().ImpairMessages({.filter = count_message}, {});
+  if (!run_phase()) simulation.ReportViolation(fmt::format("liveness: expected {}", goal));
+  simulation.network().RemoveRule(rule);
+  return counters;
+}
+
+bool HasEveryHostTheMap(Simulation& simulation) {
+  for (int index = 0; index < simulation.cluster().options().host_count; ++index) {
+    const auto& host = simulation.cluster().GetCore<host::HostAgent>(Node::Host(index));
+    if (host.GetStatus().map_version != simulation.store().state()->map->version()) return false;
+  }
+  return true;
+}
+
+// Probes every flow in both directions until the cluster is healthy.
+bool LoseFailureDomain(Simulation& simulation, ScaleResult& result) {
+  const Time start = simulation.now();
+  for (int index = 0; index < simulation.cluster().options().shards_per_failure_domain; ++index) {
+    simulation.cluster().CrashNode(Node::Shard(index));
+  }
+  while (!simulation.cluster().IsHealthy() && simulation.now() < start + kPromisedStall) {
+    for (const Flow& flow : simulation.traffic().flows()) {
+      simulation.traffic().SendPacket(flow, Side::kServer);
+      simulation.traffic().SendPacket(flow, Side::kVm);
+    }
+    simulation.RunFor(kProbeInterval);
+  }
+  result.recovery_time = simulation.now() - start;
+  result.affected_flow_count = simulation.traffic().flows().size();
+  for (const SentPacket& packet : simulation.traffic().packets()) {
+    if (packet.delivery_time == kNever) {
+      ++result.lost_packet_count;
+    } else {
+      result.max_packet_delay =
+          std::max(result.max_packet_delay, packet.delivery_time - packet.send_time);
+    }
+  }
+  return simulation.cluster().IsHealthy() && result.lost_packet_count == 0;
+}
+
+}  // namespace
+
+ScaleResult RunAtScale(const ScaleOptions& options) {
+  Simulation simulation({.shard_count = options.shard_count,
+                         .router_count = options.router_count,
+                         .host_count = options.host_count,
+                         .tenant_count = options.vms_per_host,
+                         .slices_per_shard = store::kDefaultSliceCount,
+                         .shards_per_failure_domain = options.shards_per_failure_domain,
+                         .bucket_count = placement::kDefaultBucketCount});
+  simulation.RunFor(300ms);
+
+  ScaleResult result;
+  result.idle_second = MeasurePhase(simulation, "a healthy cluster", [&] {
+    simulation.RunFor(1s);
+    return simulation.cluster().IsHealthy();
+  });
+  result.host_restart = MeasurePhase(simulation, "a ready host", [&] {
+    simulation.cluster().CrashNode(Node::Host(0));
+    simulation.cluster().StartNode(Node::Host(0));
+    return simulation.WaitUntilHealthy();
+  });
+  result.drain = MeasurePhase(simulation, "every host to get the new map", [&] {
+    return simulation.administrator().DrainShard(Node::Shard(options.shard_count / 2)).ok() &&
+           simulation.RunUntil([&] { return HasEveryHostTheMap(simulation); }, 10s, 100ms);
+  });
+
+  const store::ClusterStatePointer state = simulation.store().state();
+  for (const auto& [id, record] : state->slices) {
+    if (ToNumber(record.native_shard) >= options.shards_per_failure_domain) continue;
+    const Vm vm = simulation.GetVm(1, ToNumber(id) % options.host_count);
+    simulation.ConnectFlow(simulation.PlaceOnSlice({vm}, id));
+  }
+  result.domain_loss = MeasurePhase(simulation, "a lossless recovery",
+                                    [&] { return LoseFailureDomain(simulation, result); });
+  result.violations = simulation.violations();
+  return result;
+}
+
+}  // namespace shardnat::sim

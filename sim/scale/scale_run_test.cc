@@ -1,0 +1,43 @@
+#include "sim/scale/scale_run.h"
+
+#include <gmock/gmock.h>
+
+namespace shardnat::sim {
+namespace {
+
+ScaleResult RunWithSize(int shard_count, int host_count) {
+  ScaleResult result = RunAtScale({.shard_count = shard_count,
+                                   .router_count = 2,
+                                   .host_count = host_count,
+                                   .shards_per_failure_domain = 2});
+  EXPECT_THAT(result.violations, testing::IsEmpty());
+  return result;
+}
+
+// Expects that no counter whose name contains `role` has grown by more than a quarter.
+void ExpectNoGrowth(const CounterMap& before, const CounterMap& after, std::string_view role) {
+  int compared_count = 0;
+  for (const auto& [name, value] : after) {
+    if (name.find(role) == std::string::npos) continue;
+    EXPECT_LE(value, before.at(name) * 5 / 4) << name;
+    ++compared_count;
+  }
+  EXPECT_GT(compared_count, 0) << role;
+}
+
+TEST(ScaleRunTest, NoTrafficGrowsAsHostsTimesShards) {
+  const ScaleResult base = RunWithSize(6, 10);
+
+  const ScaleResult more_hosts = RunWithSize(6, 40);
+  ExpectNoGrowth(base.idle_second, more_hosts.idle_second, "shard");
+  ExpectNoGrowth(base.drain, more_hosts.drain, "map.shard");
+  ExpectNoGrowth(base.drain, more_hosts.drain, "store");
+  ExpectNoGrowth(base.domain_loss, more_hosts.domain_loss, "store");
+
+  const ScaleResult more_shards = RunWithSize(24, 10);
+  ExpectNoGrowth(base.idle_second, more_shards.idle_second, "host");
+  ExpectNoGrowth(base.drain, more_shards.drain, "map.router_host");
+}
+
+}  // namespace
+}  // namespace shardnat::sim
