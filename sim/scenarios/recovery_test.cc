@@ -57,8 +57,15 @@ TEST(RecoveryTest, FailureOfOwnerOrBuddyLosesNoPacketOfOldOrNewFlows) {
       SCOPED_TRACE(fmt::format("seed {}, {}", seed, ToString(shard)));
       OwnershipScenario crashed({.seed = seed});
       EXPECT_LT(MeasureDelay(crashed, 200ms, [&] { crashed.cluster().CrashNode(shard); }), 100ms);
-      OwnershipScenario cut({.seed = seed});
-      EXPECT_LT(MeasureDelay(cut, 200ms, [&] { cut.CutLinks({shard}, {kAllRouters}); }), 100ms);
+      const Selector cuts[] = {{.from = {shard}, .to = {kAllRouters}},
+                               {.from = {kAllRouters}, .to = {shard}},
+                               {.from = {shard}, .to = {kAllRouters}, .both_ways = true},
+                               {.from = {shard}, .to = {Node::Router(0)}}};
+      for (const Selector& cut : cuts) {
+        OwnershipScenario sim({.seed = seed, .router_count = 1 + static_cast<int>(seed)});
+        EXPECT_LT(MeasureDelay(sim, 200ms, [&] { sim.network().DropMessages(cut); }), 100ms)
+            << "cut " << &cut - cuts;
+      }
     }
   }
 }

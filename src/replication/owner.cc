@@ -10,6 +10,8 @@ namespace {
 // Without acks, the owner reads the store after 1/4 of the lease and withdraws 1/10 before its end.
 constexpr int kLeaseRenewalDivisor = 4;
 constexpr int kWithdrawalMarginDivisor = 10;
+// No packet waits longer for a record. See Log::GetConfirmationTime().
+constexpr Duration kRecentRecordAge = 1s;
 
 }  // namespace
 
@@ -21,8 +23,8 @@ Owner::Owner(Time now, Context& context, ReplicatedState& state, RecordClient& r
       epoch_(records.record().epoch),
       log_(now, context, state, records.record(), succession.cause == OwnershipCause::kHandoff,
            succession.inherited_lag),
-      reconfigurer_(context, records, log_, history),
-      lease_start_(records.confirmation_time()) {
+      reconfigurer_(context, records, log_, history) {
+  log_.AdvanceConfirmationTime(records.confirmation_time());
   state_.StartOwning(now, epoch_, succession.cause, log_);
 }
 
@@ -36,17 +38,15 @@ void Owner::HandleReject(store::ReplicaId sender, const Reject& reject) {
 }
 
 void Owner::ApplyProgress(Time now) {
-  if (const std::optional<Progress> progress = log_.GetQuorumProgress()) {
-    lease_start_ = std::max(lease_start_, progress->time);
-  }
+  log_.AdvanceConfirmationTime(IsCurrent(records_.record()) ? records_.confirmation_time()
+                                                            : Time::min());
   // A commit releases packets, and an ack may have spent longer than the lease in a socket queue.
   if (HasLease(now) && log_.AdvanceCommitIndex()) state_.HandleCommit(now, log_.GetCommitIndex());
 }
 
 std::optional<TableOrigin> Owner::Reconcile(Time now) {
   const store::SliceRecord& record = records_.record();
-  if (record.epoch == epoch_ && record.owner == context_.self && !record.removed) {
-    lease_start_ = std::max(lease_start_, records_.confirmation_time());
+  if (IsCurrent(record)) {
     if (record.buddy && (log_.buddy() == nullptr || log_.buddy()->follower() != record.buddy)) {
       reconfigurer_.HandleNewBuddy(now);
     }
@@ -64,6 +64,10 @@ std::optional<TableOrigin> Owner::Reconcile(Time now) {
     return Stop(now, TableOrigin::kAbortedHandoff);
   }
   return std::nullopt;
+}
+
+bool Owner::IsCurrent(const store::SliceRecord& record) const {
+  return record.epoch == epoch_ && record.owner == context_.self && !record.removed;
 }
 
 bool Owner::IsOwnHandoff(const store::SliceRecord& record) const {
@@ -91,7 +95,15 @@ Time Owner::Poll(Time now) {
 
 Time Owner::GetWithdrawalTime() const {
   const Duration lease = context_.settings.lease;
-  return lease_start_ + (lease - lease / kWithdrawalMarginDivisor);
+  return log_.GetConfirmationTime() + (lease - lease / kWithdrawalMarginDivisor);
+}
+
+Duration Owner::GetRenewalInterval(Time now) const {
+  const Settings& settings = context_.settings;
+  const Duration interval = settings.lease / kLeaseRenewalDivisor;
+  const bool is_record_waiting = !log_.HasBuddy() && log_.GetUncommittedCount() > 0 &&
+                                 now < log_.last_append_time() + kRecentRecordAge;
+  return is_record_waiting ? std::min(interval, 2 * settings.store_retry_interval) : interval;
 }
 
 Time Owner::MaintainLease(Time now) {
@@ -102,9 +114,10 @@ Time Owner::MaintainLease(Time now) {
                             "confirmed the epoch for {}",
                             FormatDuration(lease)));
   }
-  const Time renewal_time = lease_start_ + lease / kLeaseRenewalDivisor;
+  const Time lease_start = log_.GetConfirmationTime();
+  const Time renewal_time = lease_start + GetRenewalInterval(now);
   if (now >= renewal_time) records_.RequestRead();
-  for (const Time time : {renewal_time, GetWithdrawalTime(), lease_start_ + lease}) {
+  for (const Time time : {renewal_time, GetWithdrawalTime(), lease_start + lease}) {
     if (time > now) return time;
   }
   return kNever;

@@ -28,7 +28,9 @@ class Owner {
   // Returns the time of the next call.
   Time Poll(Time now);
 
-  bool HasLease(Time now) const { return now < lease_start_ + context_.settings.lease; }
+  bool HasLease(Time now) const {
+    return now < log_.GetConfirmationTime() + context_.settings.lease;
+  }
   bool CanTranslate(Time now) const { return HasLease(now) && !IsHandingOff(); }
   // False shortly before the lease ends, so that routers move the route while packets still pass.
   bool CanAnnounce(Time now) const { return now < GetWithdrawalTime(); }
@@ -38,8 +40,10 @@ class Owner {
 
  private:
   bool IsHandingOff() const { return handoff_deadline_ != kNever; }
+  bool IsCurrent(const store::SliceRecord& record) const;
   bool IsOwnHandoff(const store::SliceRecord& record) const;
   Time GetWithdrawalTime() const;
+  Duration GetRenewalInterval(Time now) const;
   void ApplyProgress(Time now);
   Time MaintainLease(Time now);
   TableOrigin Stop(Time now, TableOrigin origin);
@@ -51,7 +55,6 @@ class Owner {
   OwnerLog log_;
   Reconfigurer reconfigurer_;
 
-  Time lease_start_;
   bool had_lease_ = false;
   Time handoff_deadline_ = kNever;
 };

@@ -92,6 +92,12 @@ std::optional<Progress> OwnerLog::GetQuorumProgress() const {
   return progress;
 }
 
+void OwnerLog::AdvanceConfirmationTime(Time store_confirmation_time) {
+  const std::optional<Progress> progress = GetQuorumProgress();
+  confirmation_time_ = std::max(
+      {confirmation_time_, store_confirmation_time, progress ? progress->time : Time::min()});
+}
+
 bool OwnerLog::AdvanceCommitIndex() {
   const std::optional<Progress> progress = GetQuorumProgress();
   if (!progress || progress->index <= commit_index_) return false;
@@ -100,7 +106,7 @@ bool OwnerLog::AdvanceCommitIndex() {
 }
 
 Time OwnerLog::Flush(Time now) {
-  flushed_index_ = last_index_;
+  if (std::exchange(flushed_index_, last_index_) != last_index_) last_append_time_ = now;
   SampleCommitIndex(now);
   Time deadline = kNever;
   if (buddy_ && buddy_->IsBroken()) {

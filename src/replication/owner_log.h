@@ -20,6 +20,7 @@ class OwnerLog final : public Log {
   LogIndex GetCommitIndex() const override { return commit_index_; }
   bool HasBuddy() const override { return has_buddy_ && !is_closing_; }
   bool CanAdmit() const override;
+  Time GetConfirmationTime() const override { return confirmation_time_; }
   Duration GetInheritedLag() const override { return inherited_lag_; }
 
   // Takes the newest record of this epoch. Any change decides the outcome of a proposal.
@@ -27,10 +28,9 @@ class OwnerLog final : public Log {
   void HandleAck(Time now, store::ReplicaId sender, const Ack& ack);
   void HandleReject(store::ReplicaId sender, const Reject& reject);
 
-  // What the acks of all replicas that the record names, or may come to name, prove together.
-  std::optional<Progress> GetQuorumProgress() const;
-
-  // Raises the commit index to that progress. Returns whether it rose.
+  // Raises the confirmation time to what the acks prove, or to `store_confirmation_time`.
+  void AdvanceConfirmationTime(Time store_confirmation_time);
+  // Raises the commit index to what the acks prove. Returns whether it rose.
   bool AdvanceCommitIndex();
 
   // Returns the time of the next call.
@@ -53,6 +53,7 @@ class OwnerLog final : public Log {
 
   Protection GetProtection(Time now) const;
   uint64_t GetUncommittedCount() const { return last_index_ - commit_index_; }
+  Time last_append_time() const { return last_append_time_; }
   // Each may be null.
   const OutgoingStream* buddy() const { return buddy_.get(); }
   const OutgoingStream* learner() const { return learner_.get(); }
@@ -60,6 +61,8 @@ class OwnerLog final : public Log {
 
  private:
   LogIndex AppendEntry(Bytes record);
+  // What the acks of all replicas that the record names, or may come to name, prove together.
+  std::optional<Progress> GetQuorumProgress() const;
   std::unique_ptr<OutgoingStream> OpenStream(Time now, store::ReplicaId follower,
                                              bool is_continuation = false);
   OutgoingStream* FindStream(store::ReplicaId follower) const;
@@ -77,6 +80,8 @@ class OwnerLog final : public Log {
   LogIndex last_index_ = 0;
   LogIndex flushed_index_ = 0;  // No later entry has been sent.
   LogIndex commit_index_ = 0;
+  Time confirmation_time_ = Time::min();
+  Time last_append_time_ = Time::min();
   // Two samples of the commit index, which show how fast the followers ack.
   LogIndex older_commit_sample_ = 0;
   LogIndex newer_commit_sample_ = 0;

@@ -125,8 +125,13 @@ void Reconfigurer::DriveLearner(Time now, Reason reason,
 bool Reconfigurer::ShouldHandOff(Time now, std::optional<store::ReplicaId> failback_target) const {
   const bool is_failback = failback_target && failback_target == records_.record().buddy;
   const bool is_leaving = must_leave_ && buddy_eligibility_ > own_eligibility_;
-  return (is_failback || is_leaving) && log_.GetProtection(now) == Protection::kProtected &&
-         log_.CanAdmit() && log_.buddy()->GetProgress() && !log_.buddy()->IsImpaired();
+  if (!is_failback && !is_leaving) return false;
+  // With an older view of the operator's intents than the previous owner's, it would hand back.
+  const store::SliceRecord* watched =
+      context_.environment.GetClusterState().slices.Find(records_.record().id);
+  return watched != nullptr && watched->epoch == records_.record().epoch &&
+         log_.GetProtection(now) == Protection::kProtected && log_.CanAdmit() &&
+         log_.buddy()->GetProgress() && !log_.buddy()->IsImpaired();
 }
 
 }  // namespace shardnat::replication

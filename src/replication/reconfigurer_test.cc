@@ -123,6 +123,13 @@ TEST_F(HandoffTest, EvacuatedShardGetsItsSliceBackOnlyAfterARestart) {
   EXPECT_EQ(GetCount(Counter::kTakeover), 0);
 }
 
+TEST_F(HandoffTest, OwnerWithAStaleWatchDoesNotHandTheSliceBack) {
+  GetFaults(kShardB).has_stopped_watch = true;
+  EvacuateShard(kShardA);
+  RunFor(20s);
+  EXPECT_EQ(GetStoredRecord().epoch, 2);
+}
+
 TEST_F(HandoffTest, OwnerServesWhileTheStoreDoesNotAnswer) {
   SetIntent(kShardB, store::Membership::kDraining);
   SetIntent(kShardA, store::Membership::kDraining);

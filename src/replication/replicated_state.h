@@ -46,6 +46,10 @@ class Log {
   // refused.
   virtual bool CanAdmit() const = 0;
 
+  // No later owner had acted at this time. While a recent record waits for a buddy, reads of the
+  // store advance it about every 100 ms.
+  virtual Time GetConfirmationTime() const = 0;
+
   // At the start of this epoch, the table held every record that earlier owners had appended more
   // than this long before. 0 unless the cause was a takeover; Duration::max() if there is no bound.
   virtual Duration GetInheritedLag() const = 0;

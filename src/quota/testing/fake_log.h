@@ -16,12 +16,14 @@ struct FakeLog : replication::Log {
   replication::LogIndex GetCommitIndex() const override { return commit_index; }
   bool HasBuddy() const override { return has_buddy; }
   bool CanAdmit() const override { return has_buddy; }
+  Time GetConfirmationTime() const override { return confirmation_time; }
   Duration GetInheritedLag() const override { return inherited_lag; }
 
   std::vector<std::vector<uint8_t>> unsent_records;
   replication::LogIndex last_index = 0;
   replication::LogIndex commit_index = 0;
   bool has_buddy = true;
+  Time confirmation_time;
   Duration inherited_lag{};
 };
 

@@ -120,7 +120,8 @@ class ReplicaCluster::Process final : public Environment, public store::StoreCli
 
   void WatchStore(Time now) {
     const std::pair version(cluster_.restore_count_, cluster_.store_.revision());
-    if (version == watched_version_ || (cluster_state_ && !ReceivesFromStore())) return;
+    const bool is_watching = ReceivesFromStore() && !faults_.has_stopped_watch;
+    if (version == watched_version_ || (cluster_state_ && !is_watching)) return;
     watched_version_ = version;
     cluster_state_ = builder_.ApplyListing(version.second, cluster_.store_.ListChanges());
     for (const auto& repair : cluster_state_->repairs) cluster_.store_.Execute(*repair);

@@ -35,6 +35,7 @@ class ReplicaCluster {
     bool is_cut_from_store = false;
     // Its requests apply, but time out, and its watch stops.
     bool loses_store_replies = false;
+    bool has_stopped_watch = false;
     std::set<int> unreachable_shards;  // What it sends to them is lost, and the links go down.
   };
 
