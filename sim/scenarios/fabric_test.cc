@@ -128,14 +128,22 @@ TEST(FabricTest, OneCutLinkIsBypassedWithoutATakeover) {
   }
 }
 
-TEST(FabricTest, OwnerCutOneWayFromEveryRouterIsReplaced) {
-  for (const Selector& cut :
-       {Selector{{kOwner}, {kAllRouters}}, Selector{{kAllRouters}, {kOwner}}}) {
-    FabricScenario sim;
-    sim.network().DropMessages(cut);
-    sim.SendTraffic(200ms);
-    EXPECT_EQ(sim.TakeOutcome().lost_count, 0);
-    EXPECT_NE(sim.GetOwner(kSlice), kOwner);
+TEST(FabricTest, OwnerCutFromEveryRouterIsReplacedWithoutLoss) {
+  for (const Selector& cut : {Selector{{kOwner}, {kAllRouters}}, Selector{{kAllRouters}, {kOwner}},
+                              Selector{{kOwner}, {kAllRouters}, true}}) {
+    for (uint64_t seed = 1; seed <= 15; ++seed) {
+      FabricScenario sim({.seed = seed});
+      // Only one router hears the owner just before the cut, so the other detects it sooner.
+      sim.RunFor(seed * 3ms);
+      sim.traffic().SendPacket(sim.traffic().flows().front(), Side::kVm);
+      sim.RunFor(1ms);
+      sim.network().DropMessages(cut);
+      sim.SendTraffic(200ms);
+      const auto outcome = sim.TakeOutcome();
+      EXPECT_EQ(outcome.lost_count, 0) << "seed " << seed;
+      EXPECT_LT(ToMilliseconds(outcome.max_delay), 90) << "seed " << seed;
+      EXPECT_NE(sim.GetOwner(kSlice), kOwner);
+    }
   }
 }
 

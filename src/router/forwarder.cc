@@ -123,7 +123,8 @@ void Forwarder::ForwardFromHost(Time now, const wire::Link& host, const Frame& f
 void Forwarder::ForwardFromUplink(Time now, Bytes packet) {
   const wire::InboundHeader header{tables_.routes.FindSlice(GetDestination(packet))};
   const Route* route = tables_.routes.FindRoute(header.slice);
-  if (route != nullptr && route->next_hop != nullptr && !IsCongested(*route->next_hop)) {
+  if (route != nullptr && route->next_hop != nullptr && !route->IsPaused() &&
+      !IsCongested(*route->next_hop)) {
     route->next_hop->SendFrame(header, packet);
     return counters_.Add(RouterCounter::kFramesToShards);
   }
@@ -171,6 +172,7 @@ bool Forwarder::TryForwardToSlice(SliceId slice, const Frame& frame) {
   if (route == nullptr || route->next_hop == nullptr) {
     return TryPassToPeer(tables_.peer_routers.SelectLink(ToNumber(slice)), frame);
   }
+  if (route->IsPaused()) return false;
   if (IsCongested(*route->next_hop) && wire::HasPacket(frame.type) &&
       fair_dropper_.ShouldDrop(GetAccount(frame))) {
     return DropFrame(RouterDrop::kShardCongested);
@@ -187,7 +189,7 @@ bool Forwarder::TryForwardOutbound(const Frame& frame) {
       TryForwardToSlice(header.slice, frame)) {
     return true;
   }
-  if (slices.empty()) return false;
+  if (slices.empty() || std::ranges::binary_search(slices, header.slice)) return false;
   // The host has no map, or its map names a removed slice. Any slice can look up the session.
   const uint64_t hash = MixBits(wire::GetAddressPair(frame.GetPayload<wire::OutboundHeader>()));
   header.slice = slices[(hash >> 32) % slices.size()];

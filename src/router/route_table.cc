@@ -7,7 +7,7 @@ namespace {
 
 using wire::RouteRole;
 
-// How long a backup may announce an epoch before an owner that was never seen counts as lost.
+// How long a router that has seen no owner of a slice, as after its restart, waits for one.
 constexpr Duration kUnseenOwnerTimeout = 500ms;
 
 // Returns the announcer of `role` with the highest epoch that passes the fence. Of two backups in
@@ -50,21 +50,13 @@ void RouteTable::SetAnnouncements(Time now, wire::Link& shard,
     UpdateRoute(now, record.slice);
   }
   for (const SliceId slice : previous_slices) {
-    if (slices.contains(slice)) continue;
-    std::erase_if(routes_[ToNumber(slice)].announcers,
-                  [&](const Route::Announcer& announcer) { return announcer.link == &shard; });
-    if (shard.GetStatus().state == wire::LinkState::kOneWay) {
-      // This is also how a stall of this worker appears, and then the link recovers at once.
-      routes_[ToNumber(slice)].earliest_loss_report_time = now + heartbeat_.interval;
-      timers_.emplace(now + heartbeat_.interval, slice);
-    }
-    UpdateRoute(now, slice);
+    if (!slices.contains(slice)) RemoveAnnouncer(now, slice, shard);
   }
   shards_to_notify_.insert(shard.GetPeer());
   if (slices.empty()) slices_by_shard_.erase(shard.GetPeer());
 }
 
-Time RouteTable::RunTimers(Time now) {
+void RouteTable::RunTimers(Time now) {
   while (!timers_.empty() && timers_.begin()->first <= now) {
     const SliceId slice = timers_.begin()->second;
     timers_.erase(timers_.begin());
@@ -76,7 +68,6 @@ Time RouteTable::RunTimers(Time now) {
     }
     UpdateRoute(now, slice);
   }
-  return timers_.empty() ? kNever : timers_.begin()->first;
 }
 
 std::vector<wire::RouteReport> RouteTable::MakeReports(Time now, const wire::Link& shard) const {
@@ -128,6 +119,25 @@ void RouteTable::AddAnnouncer(Time now, SliceId slice, const Route::Announcer& a
   }
 }
 
+void RouteTable::RemoveAnnouncer(Time now, SliceId slice, const wire::Link& shard) {
+  Route& route = routes_[ToNumber(slice)];
+  std::erase_if(route.announcers,
+                [&](const Route::Announcer& announcer) { return announcer.link == &shard; });
+  if (route.next_hop == &shard && !shard.IsUp()) {
+    // If the owner has lost every router, it may not know yet, and would send the output of what
+    // the backup relays into another dead link. Links that fail together are detected within this
+    // time.
+    route.pause_end = now + heartbeat_.interval * 5 / 3;
+    timers_.emplace(route.pause_end, slice);
+  }
+  if (shard.GetStatus().state == wire::LinkState::kOneWay) {
+    // This is also how a stall of this worker appears, and then the link recovers at once.
+    route.earliest_loss_report_time = now + heartbeat_.interval;
+    timers_.emplace(route.earliest_loss_report_time, slice);
+  }
+  UpdateRoute(now, slice);
+}
+
 void RouteTable::UpdateRoute(Time now, SliceId slice) {
   Route& route = routes_[ToNumber(slice)];
   const Route::Announcer* owner = FindBestAnnouncer(route, RouteRole::kOwner);
@@ -138,6 +148,7 @@ void RouteTable::UpdateRoute(Time now, SliceId slice) {
   const Route::Announcer* backup = FindBestAnnouncer(route, RouteRole::kBackup);
   route.owner = owner ? owner->link : nullptr;
   route.backup = backup ? backup->link : nullptr;
+  if (owner != nullptr || now >= route.pause_end) route.pause_end = kNever;
   const bool prefers_backup =
       owner == nullptr || (backup && owner->link->IsDegraded() && !backup->link->IsDegraded());
   SetNextHop(now, slice, prefers_backup ? backup : owner);
@@ -181,8 +192,8 @@ bool RouteTable::IsOwnerLost(Time now, const Route& route,
   // After this router's own outage, the backup's link may come up slightly before the owner's.
   if (announcer.epoch < route.epoch || now - announcer.since < heartbeat_.GetTimeout())
     return false;
-  if (announcer.epoch > route.epoch) return now - announcer.since >= kUnseenOwnerTimeout;
-  return route.owner == nullptr || route.next_hop != route.owner;
+  if (route.epoch == 0) return now - announcer.since >= kUnseenOwnerTimeout;
+  return announcer.epoch > route.epoch || route.owner == nullptr || route.next_hop != route.owner;
 }
 
 }  // namespace shardnat::router

@@ -29,7 +29,10 @@ struct Route {
     return packet_epoch >= epoch || (packet_epoch + 1 == epoch && now < grace_end);
   }
 
+  bool IsPaused() const { return pause_end != kNever; }
+
   wire::Link* next_hop = nullptr;    // `owner`, `backup` or null.
+  Time pause_end = kNever;           // Frames for the slice wait unless this is kNever.
   std::optional<Ipv4Prefix> prefix;  // Set once the slice has had a next hop.
   Epoch epoch = 0;                   // The highest that an owner has announced.
   Time grace_end = Time::min();      // For the previous epoch.
@@ -51,8 +54,8 @@ class RouteTable {
   // records when it goes down.
   void SetAnnouncements(Time now, wire::Link& shard,
                         std::span<const wire::AnnouncementRecord> records);
-  // Returns the time of the next call.
-  Time RunTimers(Time now);
+  Time GetDeadline() const { return timers_.empty() ? kNever : timers_.begin()->first; }
+  void RunTimers(Time now);
 
   // Returns null unless the slice has a next hop or had one within RouterConfig::route_retention.
   const Route* FindRoute(SliceId slice) const {
@@ -78,6 +81,7 @@ class RouteTable {
 
  private:
   void AddAnnouncer(Time now, SliceId slice, const Route::Announcer& announcer);
+  void RemoveAnnouncer(Time now, SliceId slice, const wire::Link& shard);
   void UpdateRoute(Time now, SliceId slice);
   void SetNextHop(Time now, SliceId slice, const Route::Announcer* announcer);
   void ErasePrefix(SliceId slice);

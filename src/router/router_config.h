@@ -29,7 +29,7 @@ struct RouterConfig {
   // with slower route propagation.
   Duration route_delay = 0s;
   // The bound on the frames that wait for a next hop, for each worker.
-  size_t hold_queue_bytes = size_t{16} << 20;
+  size_t hold_queue_bytes = size_t{64} << 20;
 };
 
 absl::Status ValidateRouterConfig(const RouterConfig& config);

@@ -54,7 +54,11 @@ void RouterWorker::ReceiveFromUplink(Time now, std::span<const Bytes> packets) {
 
 Time RouterWorker::Poll(Time now, InputState input_state) {
   links_.RunTimers(now, input_state);
-  const Time deadline = std::min({ApplyDueAnnouncements(now), tables_.routes.RunTimers(now),
+  if (now >= tables_.routes.GetDeadline()) {
+    tables_.routes.RunTimers(now);
+    forwarder_.HandleTableChange();
+  }
+  const Time deadline = std::min({ApplyDueAnnouncements(now), tables_.routes.GetDeadline(),
                                   directory_exchange_.RunTimers(now), map_relay_.RunTimers(now),
                                   forwarder_.RunTimers(now)});
   PublishChangedStates(now);

@@ -38,9 +38,9 @@ TEST_F(RouterWorkerTest, ReportsWithdrawnOwnerAtOnce) {
 
 TEST_F(RouterWorkerTest, ReportsOwnerThatNeverAnnouncesOnlyAfterADelay) {
   shards[1]->Announce(2, RouteRole::kBackup);
-  network.RunFor(400ms);
+  network.RunFor(55ms);
   EXPECT_FALSE(shards[1]->announcer.IsOwnerLost(kTestSlice, 2));
-  network.RunFor(200ms);
+  network.RunFor(10ms);
   EXPECT_TRUE(shards[1]->announcer.IsOwnerLost(kTestSlice, 2));
   EXPECT_EQ(shards[1]->announcer.GetHighestEpoch(kTestSlice), 1);
 }

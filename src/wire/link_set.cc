@@ -130,7 +130,10 @@ Time LinkSet::Flush(Time now, Time oldest_held_arrival) {
     context_.sender.Send(trains_);
   }
   ++context_.output_progress.flush_count;
-  context_.output_progress.oldest_held_arrival = std::max(oldest_held_arrival, now - kMaxAckDelay);
+  // The delay must stay well below that at which the peer considers the link slow.
+  const Duration max_ack_delay =
+      std::min(kMaxAckDelay, context_.config.settings.max_packet_age / 16);
+  context_.output_progress.oldest_held_arrival = std::max(oldest_held_arrival, now - max_ack_delay);
 
   Time deadline = timers_.empty() ? kNever : std::max(now, timers_.top().first);
   if (context_.monitor.IsDeviceInputStale(now)) deadline = now;
