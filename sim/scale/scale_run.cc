@@ -78,6 +78,7 @@ bool LoseFailureDomain(Simulation& simulation, ScaleResult& result) {
     simulation.RunFor(kProbeInterval);
   }
   result.recovery_time = simulation.now() - start;
+  simulation.RunFor(kProbeInterval);  // Replayed packets may still be in transit.
   result.affected_flow_count = simulation.traffic().flows().size();
   for (const SentPacket& packet : simulation.traffic().packets()) {
     if (packet.delivery_time == kNever) {
