@@ -1,2 +1,3 @@
 shardnat_add_library(nat DEPENDS shardnat::packet TEST_DEPENDS shardnat::nat_testing)
 add_subdirectory(testing)
+add_subdirectory(benchmark)

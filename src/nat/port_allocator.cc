@@ -6,8 +6,12 @@
 namespace shardnat::nat {
 namespace {
 
-constexpr uint32_t kMaxProbesPerAddress = 32;
+// Up to this many restricted ports of an address are searched exhaustively, and more are sampled.
+constexpr uint32_t kMaxExhaustiveSearchSize = 32;
+constexpr uint32_t kSampleSize = 8;
 constexpr uint32_t kMaxProbesPerChoice = 128;
+constexpr uint32_t kMaxReleasedPortCount = 8192;
+constexpr int kPrefetchDistance = 12;
 constexpr int kMaxEndedQuarantinesPerCall = 512;
 
 // Unkeyed, because every replica must prefer the same address.
@@ -28,7 +32,7 @@ PortAllocator::PortAllocator(const Settings& settings, const PortSpace& ports, R
       hasher_(random),
       pool_(ports),
       queue_(ports.GetPortCount()),
-      released_port_mask_(std::bit_ceil(ports.GetPortCount()) - 1),
+      released_port_mask_(std::min(std::bit_ceil(ports.GetPortCount()), kMaxReleasedPortCount) - 1),
       released_ports_(released_port_mask_ + 1) {}
 
 PortAllocator::Choice PortAllocator::ChoosePort(const packet::FlowKey& flow, VmId vm,
@@ -70,7 +74,8 @@ uint64_t PortAllocator::GetFingerprint(const packet::FlowKey& flow, VmId vm) con
 
 std::optional<PortIndex> PortAllocator::FindOwnPort(const packet::FlowKey& flow, VmId vm) const {
   const uint64_t fingerprint = GetFingerprint(flow, vm);
-  const PortIndex port = released_ports_[fingerprint & released_port_mask_];
+  const auto [port, high_bits] = released_ports_[fingerprint & released_port_mask_];
+  if (high_bits != fingerprint >> 32) return std::nullopt;
   const QuarantineQueue::Entry* entry = queue_.FindLatest(port);
   if (entry == nullptr || entry->flow_fingerprint != fingerprint ||
       entry->release.tenant != flow.tenant || entry->release.remote != flow.remote ||
@@ -84,7 +89,8 @@ std::optional<PortIndex> PortAllocator::FindRestrictedPort(uint32_t address_inde
                                                            uint32_t& probe_budget,
                                                            Random& random) const {
   const uint32_t count = pool_.GetCount(PortState::kRestricted, address_index);
-  const uint32_t probe_count = std::min({count, kMaxProbesPerAddress, probe_budget});
+  const uint32_t probe_count =
+      std::min(count <= kMaxExhaustiveSearchSize ? count : kSampleSize, probe_budget);
   if (probe_count == 0) return std::nullopt;
   probe_budget -= probe_count;
   // Adjacent ranks were often released by one burst to one server, so the probes are spread out.
@@ -107,7 +113,8 @@ void PortAllocator::ReleasePort(Tick now, PortIndex port, const packet::FlowKey&
   ChangeState(port, flow.tenant, flow.tenant, PortState::kQuarantined);
   const uint64_t fingerprint = GetFingerprint(flow, vm);
   queue_.PushNewest({port, flow.tenant, flow.remote, now}, fingerprint);
-  released_ports_[fingerprint & released_port_mask_] = port;
+  released_ports_[fingerprint & released_port_mask_] = {port,
+                                                        static_cast<uint32_t>(fingerprint >> 32)};
 }
 
 void PortAllocator::AddNewestRelease(const PortRelease& release) {
@@ -144,6 +151,8 @@ void PortAllocator::EndDueQuarantines(Tick now) {
 }
 
 void PortAllocator::EndQuarantine(QuarantineQueue::Position position, PortState state) {
+  if (position + kPrefetchDistance < queue_.GetEnd())
+    PrefetchPort(queue_.GetEntry(position + kPrefetchDistance).release.port);
   const PortRelease& release = queue_.GetEntry(position).release;
   if (queue_.IsLatest(position) && pool_.GetState(release.port) != PortState::kBound) {
     ChangeState(release.port, release.tenant, release.tenant, state);

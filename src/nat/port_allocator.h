@@ -52,6 +52,10 @@ class PortAllocator {
   // same address for all flows between two hosts while that address has one. Changes nothing.
   Choice ChoosePort(const packet::FlowKey& flow, VmId vm, Random& random) const;
 
+  void PrefetchPort(PortIndex port) const {
+    pool_.PrefetchState(port);
+    queue_.PrefetchLatest(port);
+  }
   // `port` must not be bound. Any quarantine is overridden, because the owner's clock decides.
   void BindPort(PortIndex port, TenantId tenant);
   void ReleasePort(Tick now, PortIndex port, const packet::FlowKey& flow, VmId vm);
@@ -74,6 +78,11 @@ class PortAllocator {
   const QuarantineQueue& GetQuarantineQueue() const { return queue_; }
 
  private:
+  struct ReleasedPort {
+    PortIndex port;
+    uint32_t fingerprint_high_bits;
+  };
+
   uint64_t GetFingerprint(const packet::FlowKey& flow, VmId vm) const;
   std::optional<PortIndex> FindOwnPort(const packet::FlowKey& flow, VmId vm) const;
   std::optional<PortIndex> FindRestrictedPort(uint32_t address_index, Endpoint remote,
@@ -96,7 +105,7 @@ class PortAllocator {
   QuarantineQueue::Position first_quarantined_ = 0;
   // A direct-mapped cache from a flow's fingerprint to the port that it released.
   uint64_t released_port_mask_;
-  ZeroedArray<PortIndex> released_ports_;
+  ZeroedArray<ReleasedPort> released_ports_;
   absl::flat_hash_map<TenantId, TenantUsage> tenant_usage_;
   std::optional<Tick> full_quarantine_deadline_;
 };

@@ -24,6 +24,7 @@ class PortPool {
   explicit PortPool(const PortSpace& ports);
 
   PortState GetState(PortIndex port) const { return ports_[port].state; }
+  void PrefetchState(PortIndex port) const { PrefetchCacheLine(&ports_[port]); }
   void SetState(PortIndex port, PortState state);
 
   uint32_t GetCount(PortState state) const { return total_counts_[ToNumber(state)]; }

@@ -44,6 +44,7 @@ class QuarantineQueue {
   void PushOldest(PortRelease release);
   void PopOldest();
 
+  void PrefetchLatest(PortIndex port) const { PrefetchCacheLine(&latest_positions_[port]); }
   // Returns the newest entry of `port`, or null.
   const Entry* FindLatest(PortIndex port) const;
   bool IsLatest(Position position) const;

@@ -20,9 +20,9 @@ class SessionStore {
   SessionStore(const PortSpace& ports, Random& random);
 
   uint64_t HashFlow(const packet::FlowKey& flow) const { return hasher_.HashFlow(flow); }
-  void PrefetchFlowIndex(uint64_t hash) const { __builtin_prefetch(&GetChainHead(hash)); }
+  void PrefetchFlowIndex(uint64_t hash) const { PrefetchCacheLine(&GetChainHead(hash)); }
   void PrefetchFlowSession(uint64_t hash) const {
-    __builtin_prefetch(&sessions_[GetChainHead(hash)]);
+    PrefetchCacheLine(&sessions_[GetChainHead(hash)]);
   }
   // Returns the session in any status, or null. `hash` is HashFlow(flow).
   Session* FindByFlow(const packet::FlowKey& flow, uint64_t hash) const {
@@ -36,10 +36,10 @@ class SessionStore {
   }
 
   void PrefetchPublicIndex(Endpoint endpoint) const {
-    if (ports_.Contains(endpoint)) __builtin_prefetch(&ids_by_port_[ports_.ToIndex(endpoint)]);
+    if (ports_.Contains(endpoint)) PrefetchCacheLine(&ids_by_port_[ports_.ToIndex(endpoint)]);
   }
   void PrefetchPublicSession(Endpoint endpoint) const {
-    __builtin_prefetch(FindByPublicEndpoint(endpoint));
+    PrefetchCacheLine(FindByPublicEndpoint(endpoint));
   }
   // Returns the session in any status, or null. `endpoint` may be outside the slice.
   Session* FindByPublicEndpoint(Endpoint endpoint) const {

@@ -119,6 +119,7 @@ SessionTable::CreateResult SessionTable::Create(Time now, const packet::FlowKey&
   const PortAllocator::Choice choice = allocator_.ChoosePort(flow, vm, random_);
   if (choice.refusal != PortRefusal::kNone) return {.refusal = choice.refusal};
   const CreateRecord record{GetPortSpace().ToEndpoint(choice.port), flow, vm, router_hint};
+  PrefetchPort(record.public_endpoint);
   Session& session = AddSession(now, record, SessionStatus::kPending);
   uncommitted_creates_.push_back({LogRecord(record), GetId(session)});
   return {&session};
@@ -133,6 +134,8 @@ void SessionTable::Delete(Session& session) {
   SHARDNAT_CHECK(is_owner_ && session.status == SessionStatus::kLive);
   session.status = SessionStatus::kDeleting;
   timers_.CancelTimer(GetId(session));
+  PrefetchPort(session.GetPublicEndpoint());
+  PrefetchFlowIndex(HashFlow(session.GetFlow()));
   const DeleteRecord record{session.GetPublicEndpoint(), session.tenant,
                             session.GetRemoteEndpoint()};
   uncommitted_deletes_.push_back({LogRecord(record), GetId(session)});
@@ -218,6 +221,12 @@ void SessionTable::ExpireIfIdle(Tick now, Session& session) {
   } else {
     timers_.SetTimer(GetId(session), std::max(expiry_tick, now + 1));
   }
+}
+
+void SessionTable::PrefetchPort(Endpoint public_endpoint) const {
+  if (!GetPortSpace().Contains(public_endpoint)) return;
+  PrefetchPublicIndex(public_endpoint);
+  allocator_.PrefetchPort(GetPortSpace().ToIndex(public_endpoint));
 }
 
 Session& SessionTable::AddSession(Time now, const CreateRecord& record, SessionStatus status) {

@@ -107,6 +107,8 @@ class SessionTable : public SessionStore {
     SessionId id;
   };
 
+  // Overlaps the cache misses of adding or removing a session.
+  void PrefetchPort(Endpoint public_endpoint) const;
   Session& AddSession(Time now, const CreateRecord& record, SessionStatus status);
   void RemoveSession(Time now, Session& session);
   void CommitCreate(Time now, Session& session);
@@ -127,6 +129,7 @@ class SessionTable : public SessionStore {
   void ExpireIfIdle(Tick now, Session& session);
 
   // Defined in session_table_replica.cc.
+  void PrefetchEntry(const Record& record) const;
   absl::Status ValidatePublicEndpoint(Endpoint endpoint) const;
   absl::Status ApplyEntry(Time now, const CreateRecord& record);
   absl::Status ApplyEntry(Time now, const UpdateRecord& record);

@@ -2,12 +2,15 @@
 
 #include <algorithm>
 
+#include "absl/container/inlined_vector.h"
 #include "base/check.h"
 #include "base/status.h"
 #include "nat/session_table.h"
 
 namespace shardnat::nat {
 namespace {
+
+constexpr size_t kPrefetchBatchSize = 32;
 
 absl::Status ValidateFlowState(FlowState state) {
   if ((state & ~kAllFlowStateFlags) == 0) return absl::OkStatus();
@@ -19,12 +22,31 @@ absl::Status ValidateFlowState(FlowState state) {
 absl::Status SessionTable::ApplyRecord(Time now, Bytes bytes) {
   SHARDNAT_CHECK(!is_owner_);
   while (!bytes.empty()) {
-    ASSIGN_OR_RETURN(const Record record, DecodeRecord(bytes));
-    RETURN_IF_ERROR(std::visit([&](const auto& entry) { return ApplyEntry(now, entry); }, record));
+    absl::InlinedVector<Record, kPrefetchBatchSize> records;
+    while (!bytes.empty() && records.size() < kPrefetchBatchSize) {
+      ASSIGN_OR_RETURN(const Record record, DecodeRecord(bytes));
+      PrefetchEntry(record);
+      records.push_back(record);
+    }
+    for (const Record& record : records) {
+      RETURN_IF_ERROR(
+          std::visit([&](const auto& entry) { return ApplyEntry(now, entry); }, record));
+    }
   }
   // A snapshot has releases whose quarantine has ended, which must not accumulate until a Poll().
   allocator_.EndDueQuarantines(clock_.ToTick(now));
   return absl::OkStatus();
+}
+
+void SessionTable::PrefetchEntry(const Record& record) const {
+  if (const auto* creation = std::get_if<CreateRecord>(&record)) {
+    PrefetchPort(creation->public_endpoint);
+    PrefetchFlowIndex(HashFlow(creation->flow));
+  } else if (const auto* deletion = std::get_if<DeleteRecord>(&record)) {
+    PrefetchPort(deletion->public_endpoint);
+  } else if (const auto* quarantine = std::get_if<QuarantineRecord>(&record)) {
+    PrefetchPort(quarantine->public_endpoint);
+  }
 }
 
 absl::Status SessionTable::ValidatePublicEndpoint(Endpoint endpoint) const {

@@ -56,8 +56,13 @@ FlowState TcpTracker::TrackSegment(FlowState state, const PacketView& segment,
 
 FlowState TcpTracker::TrackInitialSyn(FlowState state, const PacketView& segment) {
   if ((state & kAnswered) != 0) {
-    // A duplicate, or the VM reuses the tuple after a close that was not seen. A SYN-ACK decides.
+    const uint32_t syn_end = segment.GetTcpSequence() + 1;
+    if (flags_[kVm].is_sequence_known && syn_end == last_acked_[kVm]) return state;
+    // An old duplicate, or the VM reuses the tuple after a close that was not seen. A SYN-ACK
+    // decides.
     flags_[kVm].has_repeated_syn = true;
+    flags_[kVm].has_unconfirmed_fin = false;
+    awaited_ack_low_bits_[kVm] = static_cast<uint16_t>(syn_end);
   } else {
     // With Fast Open the server may acknowledge the SYN with or without its data.
     LearnSequence(kVm, segment.GetTcpSequence() + 1);
@@ -69,7 +74,13 @@ FlowState TcpTracker::TrackInitialSyn(FlowState state, const PacketView& segment
 FlowState TcpTracker::TrackSynAck(FlowState state, const PacketView& segment) {
   if ((state & kAnswered) != 0) {
     if (!flags_[kVm].has_repeated_syn) return state;
+    const bool is_awaited =
+        static_cast<uint16_t>(segment.GetTcpAck()) == awaited_ack_low_bits_[kVm];
     *this = TcpTracker();
+    if (is_awaited) {
+      LearnSequence(kVm, segment.GetTcpAck());
+      LearnSequence(kRemote, segment.GetTcpSequenceEnd());
+    }
     return kAnswered;
   }
   if (!flags_[kVm].is_sequence_known) return kAnswered;
@@ -88,7 +99,7 @@ FlowState TcpTracker::TrackData(FlowState state, const PacketView& segment, size
   }
   if (!segment.HasTcpFlag(tcp::kFin)) return state;
   flags_[sender].has_unconfirmed_fin = !is_contiguous;
-  fin_end_low_bits_[sender] = static_cast<uint16_t>(end);
+  awaited_ack_low_bits_[sender] = static_cast<uint16_t>(end);
   return is_contiguous ? state | GetFinishedFlag(sender) : state;
 }
 
@@ -101,7 +112,7 @@ FlowState TcpTracker::TrackAck(FlowState state, uint32_t ack, size_t acked_sende
     state &= ~GetFinishedFlag(acked_sender);
   }
   if (flags.has_unconfirmed_fin && ack == contiguous_end_[acked_sender] &&
-      static_cast<uint16_t>(ack) == fin_end_low_bits_[acked_sender]) {
+      static_cast<uint16_t>(ack) == awaited_ack_low_bits_[acked_sender]) {
     flags.has_unconfirmed_fin = false;
     state |= GetFinishedFlag(acked_sender);
   }

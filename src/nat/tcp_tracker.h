@@ -49,9 +49,9 @@ class TcpTracker {
   };
 
   // The arrays are indexed by the sender's Direction.
-  std::array<uint32_t, 2> contiguous_end_{};  // The end of the data seen without a gap.
-  std::array<uint32_t, 2> last_acked_{};      // The peer's latest acknowledgment number.
-  std::array<uint16_t, 2> fin_end_low_bits_{};
+  std::array<uint32_t, 2> contiguous_end_{};        // The end of the data seen without a gap.
+  std::array<uint32_t, 2> last_acked_{};            // The peer's latest acknowledgment number.
+  std::array<uint16_t, 2> awaited_ack_low_bits_{};  // Of an unconfirmed FIN or a repeated SYN.
   std::array<SenderFlags, 2> flags_{};
 };
 

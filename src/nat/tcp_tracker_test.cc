@@ -152,6 +152,18 @@ TEST_F(TcpTrackerTest, AfterTakeoverResetFromVmCloses) {
   EXPECT_TRUE(IsClosed(state_));
 }
 
+TEST_F(TcpTrackerTest, ResetIsAcceptedAfterDuplicateHandshake) {
+  for (const uint32_t acked : {1, 101}) {
+    state_ = 0;
+    CompleteHandshake();
+    SendFromServer(kAck, 1, acked);
+    SendFromVm(kSyn, 0);
+    SendFromServer(kSyn | kAck, 0, 1);
+    SendFromServer(kRst, 1);
+    EXPECT_TRUE(IsClosed(state_));
+  }
+}
+
 TEST_F(TcpTrackerTest, NewHandshakeOnHalfClosedTupleStartsAgain) {
   CompleteHandshake();
   SendFromVm(kFin | kAck, 1, 1);

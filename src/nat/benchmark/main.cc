@@ -1,0 +1,136 @@
+// The cost of the session table at one slice's share of the peak: a /30 with 46,875 sessions and
+// 1,600 new flows per simulated second.
+
+#include <benchmark/benchmark.h>
+#include <unistd.h>
+
+#include <fstream>
+
+#include "nat/testing/test_replica.h"
+#include "nat/translator.h"
+#include "packet/checksum.h"
+
+namespace shardnat::nat {
+namespace {
+
+constexpr uint8_t kPrefixLength = 30;
+constexpr size_t kSessionCount = 46'875;
+constexpr uint32_t kTenantCount = 256;
+constexpr int kBatchSize = 64;
+constexpr Duration kBatchInterval = 40ms;
+
+// An owner and its buddy, with full quarantine queues.
+struct LoadedSlice {
+  LoadedSlice() {
+    owner.table.StartOwning(now, false);
+    while (now < Time(100s)) ReplaceOldestSessions();
+  }
+
+  void ReplaceOldestSessions() {
+    for (int count = 0; count < kBatchSize; ++count, ++flow_count) {
+      const packet::FlowKey flow = MakeExampleFlow(flow_count, flow_count % kTenantCount);
+      sessions.push_back(owner.table.Create(now, flow, VmId{1}, 0).session);
+    }
+    for (; sessions.size() > kSessionCount; sessions.pop_front())
+      owner.table.Delete(*sessions.front());
+    owner.SendRecords(now, buddy);
+    owner.CommitLog(now);
+    now += kBatchInterval;
+    owner.RunTimers(now);
+    buddy.RunTimers(now);
+  }
+
+  Time now;
+  TestReplica owner{{}, kPrefixLength};
+  TestReplica buddy{{}, kPrefixLength};
+  std::deque<Session*> sessions;
+  uint32_t flow_count = 0;
+};
+
+double GetResidentMib() {
+  double total_pages = 0;
+  double resident_pages = 0;
+  std::ifstream("/proc/self/statm") >> total_pages >> resident_pages;
+  return resident_pages * getpagesize() / (1 << 20);
+}
+
+// A shard owns four slices and is the buddy of four.
+void FillShard(benchmark::State& state) {
+  const double initial_mib = GetResidentMib();
+  while (state.KeepRunning()) {
+    const std::deque<LoadedSlice> slices(4);
+    state.counters["resident_mib"] = GetResidentMib() - initial_mib;
+  }
+}
+
+// One session's creation, deletion and quarantines, on both replicas.
+void ReplaceSession(benchmark::State& state) {
+  LoadedSlice slice;
+  while (state.KeepRunningBatch(kBatchSize)) slice.ReplaceOldestSessions();
+}
+
+void TransferSnapshot(benchmark::State& state) {
+  LoadedSlice slice;
+  while (state.KeepRunning()) {
+    TestReplica learner({}, kPrefixLength);
+    slice.owner.SendSnapshot(slice.now, learner);
+  }
+}
+
+void ReplaceFullTableWithEmptyOne(benchmark::State& state) {
+  LoadedSlice slice;
+  auto learner = std::make_unique<TestReplica>(Settings{}, kPrefixLength);
+  while (state.KeepRunning()) {
+    state.PauseTiming();
+    slice.owner.SendSnapshot(slice.now, *learner);
+    state.ResumeTiming();
+    learner = std::make_unique<TestReplica>(Settings{}, kPrefixLength);
+  }
+}
+
+// The tenant has used all ports that it may take towards one server.
+void RefuseFlow(benchmark::State& state) {
+  Random random(1);
+  PortAllocator allocator({}, PortSpace({kExamplePublicAddress, kPrefixLength}, {}), random);
+  uint32_t number = 0;
+  const auto choose_port = [&] {
+    return allocator.ChoosePort(MakeExampleFlow(++number), VmId{1}, random);
+  };
+  for (const Tick now : {1, 200}) {
+    for (auto choice = choose_port(); choice.refusal == PortRefusal::kNone;
+         choice = choose_port()) {
+      allocator.BindPort(choice.port, TenantId{1});
+      allocator.ReleasePort(now, choice.port, MakeExampleFlow(number), VmId{1});
+    }
+    while (allocator.GetUsage().quarantined_count > 0)
+      allocator.EndDueQuarantines(now + ToTickCount(16s));
+  }
+  while (state.KeepRunning()) SHARDNAT_CHECK(choose_port().refusal != PortRefusal::kNone);
+}
+
+void ParseAndTranslatePacket(benchmark::State& state) {
+  Random random(1);
+  Translator translator({}, random);
+  const packet::PacketBuffer original = packet::BuildPacket({});
+  packet::PacketBuffer bytes;
+  while (state.KeepRunning()) {
+    bytes = original;
+    translator.TranslateOutbound(packet::ParsePacket(original), bytes, packet::kExampleVm);
+  }
+}
+
+void ComputeFullSizeChecksum(benchmark::State& state) {
+  const packet::PacketBuffer bytes(1400, 1);
+  while (state.KeepRunning()) benchmark::DoNotOptimize(packet::ComputeChecksum(bytes));
+}
+
+BENCHMARK(FillShard)->Iterations(1)->Unit(benchmark::kMillisecond);
+BENCHMARK(ReplaceSession)->Iterations(1 << 19);
+BENCHMARK(TransferSnapshot)->Iterations(10)->Unit(benchmark::kMillisecond);
+BENCHMARK(ReplaceFullTableWithEmptyOne)->Iterations(10)->Unit(benchmark::kMicrosecond);
+BENCHMARK(RefuseFlow)->Iterations(100'000);
+BENCHMARK(ParseAndTranslatePacket);
+BENCHMARK(ComputeFullSizeChecksum);
+
+}  // namespace
+}  // namespace shardnat::nat
