@@ -1,6 +1,7 @@
 #include "flowlog/whois.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/status.h"
 #include "flowlog/segment_reader.h"
@@ -15,6 +16,8 @@ constexpr auto kLookBehind =
     std::chrono::ceil<std::chrono::seconds>(nat::kActiveReportInterval + 15min);
 // A replica that was synchronized at some time has written a coverage record within this time.
 constexpr auto kLookAhead = 60s;
+// Only the start time in a kCreated record is exact. The others come from a rounded age.
+constexpr auto kMaxStartTimeError = 1s;
 
 // The records that bear on one query.
 struct Evidence {
@@ -67,7 +70,18 @@ absl::StatusOr<Evidence> CollectEvidence(const std::filesystem::path& directory,
   return evidence;
 }
 
+bool IsSameBinding(const BindingRecord& earlier, const BindingRecord& later) {
+  return earlier.kind != EventKind::kDeleted && later.kind != EventKind::kCreated &&
+         earlier.flow == later.flow &&
+         std::chrono::abs(later.start_time - earlier.start_time) < kMaxStartTimeError;
+}
+
 Attribution EvaluateEvidence(const Evidence& evidence, WallTimeRange period) {
+  if (evidence.previous && evidence.next && IsSameBinding(*evidence.previous, *evidence.next)) {
+    BindingRecord binding = *evidence.next;
+    binding.start_time = evidence.previous->start_time;
+    return {Verdict::kBound, binding};
+  }
   if (evidence.next && evidence.next->start_time <= period.last)
     return {Verdict::kBound, evidence.next};
   if (!evidence.coverage) return {Verdict::kNotCovered};
@@ -89,6 +103,11 @@ Attribution EvaluateEvidence(const Evidence& evidence, WallTimeRange period) {
 }
 
 }  // namespace
+
+std::string_view GetName(Verdict verdict) {
+  constexpr std::array kNames = {"not_covered", "incomplete", "unbound", "bound"};
+  return kNames[ToNumber(verdict)];
+}
 
 absl::StatusOr<Attribution> FindAttribution(const std::filesystem::path& directory,
                                             Endpoint public_endpoint, WallTimeRange period) {

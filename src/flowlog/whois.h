@@ -10,7 +10,6 @@ namespace shardnat::flowlog {
 
 // What one shard's log says about a public endpoint at some time.
 struct Attribution {
-  // In ascending order of precedence when several logs answer.
   enum class Verdict : uint8_t {
     kNotCovered,  // The shard held no replica of the address then, or that part was deleted.
     kIncomplete,  // It held a replica, but records that could matter were lost or deleted.
@@ -22,6 +21,8 @@ struct Attribution {
   // With kBound, a record of the binding. If its kind is kDeleted, its time is the binding's end.
   std::optional<BindingRecord> binding;
 };
+
+std::string_view GetName(Attribution::Verdict verdict);
 
 // Searches the log in `directory` for a binding of `public_endpoint` at any time in `period`.
 // Blocks on the disk. A writer may be running.

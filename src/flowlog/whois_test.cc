@@ -74,6 +74,15 @@ TEST_F(WhoisTest, AttributesSuccessiveBindingsWithAndWithoutIndex) {
   EXPECT_EQ(GetVerdict(301), Verdict::kNotCovered);
 }
 
+TEST_F(WhoisTest, JoinsCreationWithDeletionWhoseStartIsRounded) {
+  AddBinding(10, EventKind::kCreated, 10, 1);
+  const Record deletion = BindingRecord{
+      MakeTime(20), EventKind::kDeleted, MakeTime(10) + 50ms, kEndpoint, {TenantId{1}}};
+  ASSERT_TRUE(log_->AppendRecords({&deletion, 1}).ok());
+  EXPECT_EQ(QueryLog(10)->binding->start_time, MakeTime(10));
+  EXPECT_EQ(QueryLog(10)->binding->time, MakeTime(20));
+}
+
 TEST_F(WhoisTest, StoresDestinationOnlyIfEnabled) {
   AddBinding(10, EventKind::kDeleted, 1, 1);
   settings_.log_destinations = true;

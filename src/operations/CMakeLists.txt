@@ -1,2 +1,2 @@
 shardnat_add_library(operations DEPENDS shardnat::admin shardnat::config shardnat::etcd
-                     shardnat::slice shardnat::store shardnat::wire)
+                     shardnat::flowlog shardnat::slice shardnat::store shardnat::wire)

@@ -30,6 +30,7 @@ void AddCommonHandlers(Server& server, Node& node) {
 
 void AddHandlers(Server& server, server::ShardServer& node) {
   AddCommonHandlers(server, node);
+  AddWhoisHandler(server, node);
   AddSessionHandlers(server, node);
   AddTenantHandlers(server, node);
 }

@@ -15,6 +15,7 @@ void AddNodeCommands(CLI::App& root);
 void AddShardCommands(CLI::App& root);
 void AddTenantCommands(CLI::App& root);
 void AddSessionListCommand(CLI::App& root);
+void AddWhoisCommand(CLI::App& root);
 void AddTraceCommand(CLI::App& root);
 void AddVmCommands(CLI::App& root);
 void AddKeyCommands(CLI::App& root);

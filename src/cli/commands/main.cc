@@ -13,6 +13,7 @@ void AddAllCommands(CLI::App& root) {
   AddShardCommands(root);
   AddTenantCommands(root);
   AddSessionListCommand(root);
+  AddWhoisCommand(root);
   AddTraceCommand(root);
   AddVmCommands(root);
   AddKeyCommands(root);

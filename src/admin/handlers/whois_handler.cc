@@ -1,0 +1,37 @@
+// Answers attribution queries from a shard's flow log. See docs/flow-log.md.
+
+#include "admin/handlers/handlers.h"
+#include "base/status.h"
+
+namespace shardnat::admin {
+namespace {
+
+using nlohmann::json;
+
+json DescribeBinding(const flowlog::BindingRecord& binding) {
+  const packet::FlowKey& flow = binding.flow;
+  const bool has_ended = binding.kind == flowlog::EventKind::kDeleted;
+  return {{"tenant", flow.tenant},
+          {"vm", binding.vm},
+          {"protocol", GetName(flow.protocol)},
+          {"inside_address", ToString(flow.inside.address)},
+          {"inside_port", flow.inside.port},
+          {"remote", flow.remote == Endpoint{} ? json() : json(ToString(flow.remote))},
+          {"start_time", flowlog::FormatWallTime(binding.start_time)},
+          {"end_time", has_ended ? json(flowlog::FormatWallTime(binding.time)) : json()}};
+}
+
+}  // namespace
+
+void AddWhoisHandler(Server& server, server::ShardServer& node) {
+  server.AddCallHandler("/v1/whois", [&node](const json& body) -> absl::StatusOr<json> {
+    ASSIGN_OR_RETURN(const Endpoint endpoint, ParseEndpoint(body.at("public").get<std::string>()));
+    ASSIGN_OR_RETURN(const auto period, flowlog::ParseWallTime(body.at("at").get<std::string>()));
+    ASSIGN_OR_RETURN(const auto attribution, node.GetFlowLog().FindAttribution(endpoint, period));
+    json reply = attribution.binding ? DescribeBinding(*attribution.binding) : json::object();
+    reply["result"] = GetName(attribution.verdict);
+    return reply;
+  });
+}
+
+}  // namespace shardnat::admin

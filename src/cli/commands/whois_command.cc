@@ -1,0 +1,65 @@
+// Attributes a public endpoint to a tenant, now or in the past.
+
+#include <fmt/format.h>
+
+#include "base/status.h"
+#include "cli/commands/commands.h"
+#include "cli/table.h"
+#include "operations/whois.h"
+
+namespace shardnat::cli {
+namespace {
+
+using nlohmann::json;
+
+struct WhoisOptions {
+  Endpoint public_endpoint;
+  std::optional<std::string> time;
+};
+
+std::string FormatAnswer(const json& answer) {
+  const auto get_text = [&](const char* key) {
+    return answer.at(key).is_null() ? std::string() : answer.at(key).get<std::string>();
+  };
+  if (answer.at("tenant").is_null()) return get_text("public") + ": " + get_text("result");
+  Table table({"PUBLIC", "TENANT", "VM", "PROTOCOL", "INSIDE", "REMOTE", "START", "END"});
+  table.AddRow({get_text("public"), answer.at("tenant").dump(), answer.at("vm").dump(),
+                get_text("protocol"),
+                get_text("inside_address") + ":" + answer.at("inside_port").dump(),
+                get_text("remote"), get_text("start_time"), get_text("end_time")});
+  return table.Format();
+}
+
+absl::Status RunWhois(const Context& context, const WhoisOptions& options) {
+  ASSIGN_OR_RETURN(const auto client, operations::OperatorClient::Open(context.state_directory));
+  json answer;
+  if (options.time) {
+    ASSIGN_OR_RETURN(answer, FindPastBinding(*client, options.public_endpoint, *options.time));
+  } else {
+    answer = FindCurrentBinding(*client, options.public_endpoint);
+  }
+  context.PrintResult(answer, FormatAnswer(answer));
+  const auto reasons = answer.at("reasons").get<std::vector<std::string>>();
+  if (reasons.empty()) return absl::OkStatus();
+  return MakeError(absl::StatusCode::kUnavailable, "{}", fmt::join(reasons, "; "));
+}
+
+}  // namespace
+
+void AddWhoisCommand(CLI::App& root) {
+  const auto options = std::make_shared<WhoisOptions>();
+  CLI::App& command = AddCommand(
+      GetSessionGroup(root), "whois", "Show which tenant and VM use or used a public endpoint",
+      [options](const Context& context) { return RunWhois(context, *options); });
+  AddParsedOption(command, "PUBLIC", options->public_endpoint, ParseEndpoint,
+                  "The public ADDRESS:PORT")
+      ->required();
+  command
+      .add_option_function<std::string>(
+          "--at", [options](const std::string& time) { options->time = time; },
+          "Search the flow logs for this time: RFC 3339, such as 2025-01-31T12:00:00Z, or Unix "
+          "seconds")
+      ->type_name("TIME");
+}
+
+}  // namespace shardnat::cli

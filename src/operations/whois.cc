@@ -1,0 +1,89 @@
+#include "operations/whois.h"
+
+#include <thread>
+
+#include "base/status.h"
+#include "flowlog/flow_log.h"
+#include "operations/sessions.h"
+
+namespace shardnat::operations {
+namespace {
+
+using nlohmann::json;
+using Verdict = flowlog::Attribution::Verdict;
+
+constexpr auto kMaxClockSkew = 2s;
+constexpr Duration kSlowDiskTimeout = 5s;
+
+json MakeAnswer(Endpoint public_endpoint, std::string_view result,
+                const std::vector<std::string>& reasons = {}) {
+  json answer = {{"public", ToString(public_endpoint)}, {"result", result}, {"reasons", reasons}};
+  for (const char* key : {"tenant", "vm", "protocol", "inside_address", "inside_port", "remote",
+                          "start_time", "end_time"}) {
+    answer[key] = nullptr;
+  }
+  return answer;
+}
+
+json MergeReplies(Endpoint public_endpoint, const NodeReplies& replies) {
+  std::vector<std::string> reasons = {
+      "no reachable shard has a complete log of this address for that time"};
+  bool is_unbound = false;
+  for (const auto& [shard, reply] : replies) {
+    if (!reply.ok()) {
+      reasons.push_back(fmt::format("{}: {}", shard, std::string(reply.status().message())));
+      continue;
+    }
+    const auto result = reply->at("result").get<std::string>();
+    if (result == GetName(Verdict::kBound)) {
+      json answer = MakeAnswer(public_endpoint, result);
+      answer.update(*reply);
+      return answer;
+    }
+    is_unbound |= result == GetName(Verdict::kUnbound);
+    if (result == GetName(Verdict::kIncomplete))
+      reasons.push_back(shard + ": records were lost or deleted");
+  }
+  return is_unbound ? MakeAnswer(public_endpoint, GetName(Verdict::kUnbound))
+                    : MakeAnswer(public_endpoint, "unknown", reasons);
+}
+
+}  // namespace
+
+json FindCurrentBinding(OperatorClient& client, Endpoint public_endpoint) {
+  json answer = MakeAnswer(public_endpoint, GetName(Verdict::kUnbound));
+  const auto errors =
+      ListSessions(client, {.public_endpoint = public_endpoint}, [&](const json& session) {
+        for (const char* key : {"tenant", "vm", "protocol", "remote"})
+          answer[key] = session.at(key);
+        if (const auto inside = ParseEndpoint(session.at("inside").get<std::string>());
+            inside.ok()) {
+          answer.update(
+              {{"inside_address", ToString(inside->address)}, {"inside_port", inside->port}});
+        }
+        answer["result"] = GetName(Verdict::kBound);
+        answer["start_time"] = flowlog::FormatWallTime(flowlog::ReadWallClock() -
+                                                       session.at("age_s").get<int64_t>() * 1s);
+      });
+  return errors.empty() ? answer : MakeAnswer(public_endpoint, "unknown", errors);
+}
+
+absl::StatusOr<json> FindPastBinding(OperatorClient& client, Endpoint public_endpoint,
+                                     const std::string& time) {
+  ASSIGN_OR_RETURN(const flowlog::WallTimeRange period, flowlog::ParseWallTime(time));
+  if (period.first > flowlog::ReadWallClock() + kMaxClockSkew) {
+    return MakeInvalidArgument("the time {} is in the future",
+                               flowlog::FormatWallTime(period.first));
+  }
+  const std::vector<std::string> shards = client.ListNodes("shard-");
+  const auto query_shards = [&](Duration timeout) {
+    const json body = {{"public", ToString(public_endpoint)}, {"at", time}};
+    return MergeReplies(public_endpoint, client.CallNodes(shards, {"/v1/whois", body, timeout}));
+  };
+  // One definite reply suffices, so the first attempt does not wait for slow or silent shards.
+  if (json answer = query_shards(kStatusTimeout); answer["result"] != "unknown") return answer;
+  std::this_thread::sleep_until(period.last + flowlog::FlowLog::kMaxLogDelay);
+  return query_shards(kSlowDiskTimeout);
+}
+
+}  // namespace shardnat::operations
