@@ -9,9 +9,11 @@ namespace {
 using wire::Frame;
 using wire::FrameType;
 
-// How much all router workers together queue at an overloaded shard worker before they drop. It is
+// How much all router workers together queue at an overloaded shard worker before they drop a
+// flood. At kSevereCongestionFactor times as much they drop for every busy account. That is still
 // below the size of the shard's socket buffer, which would drop every tenant's packets alike.
 constexpr size_t kShardQueueByteCount = size_t{8} << 20;
+constexpr size_t kSevereCongestionFactor = 3;
 constexpr size_t kMinCongestionByteCount = size_t{128} << 10;
 // The first pass finds a router of the VM's host, whose own link to the host may be down.
 constexpr int kMaxPassCountToVm = 2;
@@ -173,8 +175,7 @@ bool Forwarder::TryForwardToSlice(SliceId slice, const Frame& frame) {
     return TryPassToPeer(tables_.peer_routers.SelectLink(ToNumber(slice)), frame);
   }
   if (route->IsPaused()) return false;
-  if (IsCongested(*route->next_hop) && wire::HasPacket(frame.type) &&
-      fair_dropper_.ShouldDrop(GetAccount(frame))) {
+  if (IsCongested(*route->next_hop) && ShouldShed(*route->next_hop, frame)) {
     return DropFrame(RouterDrop::kShardCongested);
   }
   route->next_hop->ForwardFrame(frame);
@@ -267,6 +268,14 @@ bool Forwarder::TryPassToPeer(wire::Link* peer, const Frame& frame, int max_pass
   std::copy(frame.body.begin(), frame.body.end(), body.data());
   counters_.Add(RouterCounter::kFramesToPeerRouters);
   return true;
+}
+
+bool Forwarder::ShouldShed(const wire::Link& congested_shard, const Frame& frame) {
+  if (!wire::HasPacket(frame.type)) return false;
+  const bool is_severe = congested_shard.GetUnacknowledgedByteCount() >
+                         kSevereCongestionFactor * congestion_byte_count_;
+  return share_estimator_.CountFrame(GetAccount(frame)) >=
+         (is_severe ? Share::kAtLeastAverage : Share::kMajority);
 }
 
 bool Forwarder::DropFrame(RouterDrop reason) {

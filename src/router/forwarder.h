@@ -4,9 +4,9 @@
 
 #include "base/packet_sink.h"
 #include "router/destination_filter.h"
-#include "router/fair_dropper.h"
 #include "router/hold_queue.h"
 #include "router/route_table.h"
+#include "router/share_estimator.h"
 #include "router/uplink_table.h"
 #include "router/vm_directory.h"
 #include "wire/router_links.h"
@@ -77,6 +77,7 @@ class Forwarder {
   bool IsCongested(const wire::Link& shard) const {
     return shard.IsPeerOverloaded() && shard.GetUnacknowledgedByteCount() > congestion_byte_count_;
   }
+  bool ShouldShed(const wire::Link& congested_shard, const wire::Frame& frame);
   void HoldFrame(Time now, const wire::Frame& frame);
 
   const wire::RouterWorkerId self_;
@@ -90,7 +91,7 @@ class Forwarder {
   HoldQueue hold_queue_;
   Time retry_time_ = kNever;
   std::vector<uint8_t> inbound_body_;
-  FairDropper fair_dropper_;
+  ShareEstimator share_estimator_;
 };
 
 }  // namespace shardnat::router

@@ -152,6 +152,24 @@ TEST_F(RouterWorkerTest, UsesTheUplinkDeviceOfAPeerRouter) {
   }
 }
 
+TEST_F(RouterWorkerTest, ShedsOnlyTheFloodToAnOverloadedShard) {
+  const Endpoint shard = GetEndpoint(PeerKind::kShard, 0);
+  network.SetInputState(shard, InputState::kBacklogged);
+  network.RunFor(100ms);
+  network.SetPaused(shard, true);
+  const auto flood_packet = packet::BuildPacket(
+      {.source = kTestServer, .destination = kTestPublic, .payload = std::string(1300, 'x')});
+  upstream->ReceiveFromInternet(network.GetTime(), std::vector<Bytes>(5'000, flood_packet));
+  network.RunFor(1ms);
+  const uint64_t shed_count = GetRouterDropCount("shard_congested");
+  EXPECT_GT(shed_count, 2'000);
+  for (uint32_t offset = 1; offset <= 20; ++offset) {
+    SendFromInternet(
+        {.source = {{kTestServer.address.value + offset}, 443}, .destination = kTestPublic});
+  }
+  EXPECT_EQ(GetRouterDropCount("shard_congested"), shed_count);
+}
+
 TEST(RouteDelayTest, PostponesAnnouncements) {
   TestFabric fabric({.route_delay = 200ms});
   fabric.shards[1]->Announce(2, RouteRole::kOwner);

@@ -6,12 +6,13 @@
 
 namespace shardnat::router {
 
-// Chooses which frames to drop while their next hop is congested: those of the accounts that
-// recently offered at least the average number of frames. Accounts are hashed into a fixed table.
-class FairDropper {
+enum class Share : uint8_t { kBelowAverage, kAtLeastAverage, kMajority };
+
+// Estimates each account's share of the recent frames. Accounts are hashed into a fixed table.
+class ShareEstimator {
  public:
-  // Counts one frame of `account`, and returns whether to drop it.
-  bool ShouldDrop(uint64_t account);
+  // Counts one frame of `account`, and returns the account's share.
+  Share CountFrame(uint64_t account);
 
  private:
   static constexpr int kIndexBitCount = 10;

@@ -1,4 +1,4 @@
-#include "router/fair_dropper.h"
+#include "router/share_estimator.h"
 
 #include "base/mix_bits.h"
 
@@ -10,7 +10,7 @@ constexpr uint32_t kDecayFrameCount = 16'384;
 
 }  // namespace
 
-bool FairDropper::ShouldDrop(uint64_t account) {
+Share ShareEstimator::CountFrame(uint64_t account) {
   if (total_frame_count_ == kDecayFrameCount) {
     total_frame_count_ = 0;
     active_account_count_ = 0;
@@ -23,7 +23,9 @@ bool FairDropper::ShouldDrop(uint64_t account) {
   uint16_t& count = frame_counts_[MixBits(account) >> (64 - kIndexBitCount)];
   if (count++ == 0) ++active_account_count_;
   ++total_frame_count_;
-  return count * active_account_count_ >= total_frame_count_;
+  if (count > total_frame_count_ / 2) return Share::kMajority;
+  return count * active_account_count_ >= total_frame_count_ ? Share::kAtLeastAverage
+                                                             : Share::kBelowAverage;
 }
 
 }  // namespace shardnat::router
