@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "nat/port_space.h"
 #include "nat/zeroed_array.h"
 
@@ -24,7 +25,7 @@ class PortPool {
   explicit PortPool(const PortSpace& ports);
 
   PortState GetState(PortIndex port) const { return ports_[port].state; }
-  void PrefetchState(PortIndex port) const { PrefetchCacheLine(&ports_[port]); }
+  void PrefetchState(PortIndex port) const { PrefetchRange(&ports_[port], 1); }
   void SetState(PortIndex port, PortState state);
 
   uint32_t GetCount(PortState state) const { return total_counts_[ToNumber(state)]; }

@@ -5,6 +5,7 @@
 
 #include "base/address.h"
 #include "base/ids.h"
+#include "base/prefetch.h"
 #include "nat/port_space.h"
 #include "nat/tick.h"
 #include "nat/zeroed_array.h"
@@ -44,7 +45,7 @@ class QuarantineQueue {
   void PushOldest(PortRelease release);
   void PopOldest();
 
-  void PrefetchLatest(PortIndex port) const { PrefetchCacheLine(&latest_positions_[port]); }
+  void PrefetchLatest(PortIndex port) const { PrefetchRange(&latest_positions_[port], 1); }
   // Returns the newest entry of `port`, or null.
   const Entry* FindLatest(PortIndex port) const;
   bool IsLatest(Position position) const;

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "base/prefetch.h"
 #include "base/random.h"
 #include "nat/flow_hasher.h"
 #include "nat/port_space.h"
@@ -20,9 +21,9 @@ class SessionStore {
   SessionStore(const PortSpace& ports, Random& random);
 
   uint64_t HashFlow(const packet::FlowKey& flow) const { return hasher_.HashFlow(flow); }
-  void PrefetchFlowIndex(uint64_t hash) const { PrefetchCacheLine(&GetChainHead(hash)); }
+  void PrefetchFlowIndex(uint64_t hash) const { PrefetchRange(&GetChainHead(hash), 1); }
   void PrefetchFlowSession(uint64_t hash) const {
-    PrefetchCacheLine(&sessions_[GetChainHead(hash)]);
+    PrefetchRange(&sessions_[GetChainHead(hash)], 1);
   }
   // Returns the session in any status, or null. `hash` is HashFlow(flow).
   Session* FindByFlow(const packet::FlowKey& flow, uint64_t hash) const {
@@ -36,10 +37,10 @@ class SessionStore {
   }
 
   void PrefetchPublicIndex(Endpoint endpoint) const {
-    if (ports_.Contains(endpoint)) PrefetchCacheLine(&ids_by_port_[ports_.ToIndex(endpoint)]);
+    if (ports_.Contains(endpoint)) PrefetchRange(&ids_by_port_[ports_.ToIndex(endpoint)], 1);
   }
   void PrefetchPublicSession(Endpoint endpoint) const {
-    PrefetchCacheLine(FindByPublicEndpoint(endpoint));
+    PrefetchRange(FindByPublicEndpoint(endpoint), 1);
   }
   // Returns the session in any status, or null. `endpoint` may be outside the slice.
   Session* FindByPublicEndpoint(Endpoint endpoint) const {

@@ -7,11 +7,6 @@ namespace shardnat::nat {
 
 inline constexpr size_t kCacheLineSize = 64;
 
-inline void PrefetchCacheLine(const void* address) {
-  __builtin_prefetch(address);
-  asm volatile("");  // GCC deletes the calls of a function whose only effect is a prefetch.
-}
-
 // Zero-filled memory that is aligned to a cache line. A large block costs neither time nor resident
 // memory until its pages are touched.
 class ZeroedMemory {

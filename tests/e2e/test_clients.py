@@ -1,5 +1,6 @@
 """PostgreSQL, git and wrk keep working through a crash, a failback, a pause and a drain."""
 
+import ipaddress
 import os
 import re
 import shutil
@@ -23,7 +24,11 @@ def inject_faults(cluster):
     sessions = wait_until(
         lambda: cluster.run_json("session", "list", "--remote", SERVER_ADDRESS)["sessions"],
         "the client has connected")
-    shard = sessions[0]["owner"]
+    address = ipaddress.ip_address(sessions[0]["public"].split(":")[0])
+    # After a false alarm the current owner is not the shard that failback and drain concern.
+    shard = next(row["native_shard"] for row in cluster.wait_until_healthy()["slices"]
+                 if address in ipaddress.ip_network(row["prefix"]))
+    cluster.wait_for_failback(shard)
     for name, fail, recover in [("crash", cluster.crash_node, cluster.start_node),
                                 ("pause", cluster.pause_node, cluster.resume_node)]:
         fail(shard)

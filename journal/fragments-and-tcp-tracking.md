@@ -1,0 +1,28 @@
+# Fragments and TCP tracking
+
+Both decisions concern correctness, and the rejected options were reasoned through, not built.
+
+## Fragments are reassembled
+
+Only a first fragment has ports. Forwarding the others by remembering its ports avoids a copy, but a
+packet can pass its home slice twice in a lookup, wait for a commit, or restart under a newer map, and
+each pass would need its own state. State that outlives a packet is dangerous too: a server that reuses
+an IP ID towards another port of the same public address would send a fragment to the wrong tenant.
+
+A slice therefore reassembles, handles one packet, and fragments every output. The IP ID is assigned
+once for the whole packet. The costs are allocations for each fragment, and that a crash loses
+incomplete packets.
+
+## A RST needs an exact sequence number
+
+Closing a live session breaks a connection 10 s later, whereas missing a close only holds a port. A
+window test accepts RSTs that the VM ignores (RFC 5961), and a highest-seen counter can be moved by
+one spoofed segment. The tracker advances only over contiguous data or acknowledgments, and accepts
+two values: the sender's next sequence number and the peer's last acknowledgment.
+
+Reopening a reset session on any later segment would keep each one with data in flight for two hours.
+It takes segments from both sides.
+
+A wrong guess: a SYN and SYN-ACK on an established session made the tracker forget its sequence
+numbers, which seemed the safe reaction to tuple reuse. Simulator seed 6320 duplicated a handshake, and
+the server's RST was then ignored. The tracker now learns from a SYN-ACK that matches the repeated SYN.

@@ -1,0 +1,39 @@
+# Port allocation
+
+## Problem
+
+A port must be unguessable, found at once when it is the last one, and outside two quarantines, one of
+which depends on the new flow's remote endpoint.
+
+## Choice
+
+Random probing of a bitmap needs 258,048 probes on average for a slice's last port, and a FIFO of free
+ports is guessable. Each address instead has a permutation of its ports in three parts: unrestricted,
+restricted (free, but not towards some remote endpoints), and unavailable. A draw is one random index,
+and a change of state at most two swaps. Entries are stored XOR their own position, so zeroed memory
+is a valid pool and a new table costs nothing.
+
+Restricted ports are sampled only when the tenant may take no unrestricted port. With 32 probes for each
+address a refusal cost 9 us, which a flood pays for every SYN. With 8 it costs 2.4 us. The price is
+that a tenant over its share can be refused although a few eligible ports exist.
+
+## Departure from the design: a second threshold
+
+The design's rule, holdings < alpha x free ports, forgets a port after 15 s. A tenant that closes
+connections to one server at once can thus pass through the whole pool in 65 s. Every free port is
+then restricted towards that server, and other tenants cannot reach it. So taking an unrestricted
+port also requires that the tenant's holdings, with the restricted ports that it left, are below alpha
+x the unrestricted ports. The test is made for each address, or the heavy tenant would empty the one
+that a small tenant prefers.
+
+`PortAllocatorTest` has both sides. Beside 10,000 connections a second, a tenant with 100 a second to
+the same server is never refused and keeps one address. Alone, 3,000 distinct flows a second to one
+server are never refused; by calculation they occupy 226,000 ports of the 229,000 allowed, so that is
+the limit of a /30 unless tuples repeat.
+
+## Taking a port back
+
+A client that churns faster reuses its 28,000 ephemeral ports within the 10 s that closed sessions
+linger. Returning a reused tuple's port bounds such a client by its tuples instead of its rate. A
+direct-mapped cache of 8,192 recent releases finds the port. A miss only costs a fresh port, so the
+cache is not in snapshots.
