@@ -165,11 +165,11 @@ TEST(FailoverTest, SnapshotSurvivesReloadsAndTheLossOfItsLastDatagram) {
   OwnershipScenario sim;
   sim.ConnectFlows(20'000);
   const uint64_t snapshot_count = sim.cluster().GetCounter(kShardA, "shard.snapshot_started");
-  sim.network().ImpairMessages({.from = {kShardC}, .to = {kShardA}}, {.delay = 2ms});
+  sim.network().ImpairMessages({.from = {kShardD}, .to = {kShardA}}, {.delay = 2ms});
   const auto last_datagram =
-      sim.network().DropMessages(SelectStreamItems(kShardA, kShardC, ItemKind::kSnapshotEnd));
+      sim.network().DropMessages(SelectStreamItems(kShardA, kShardD, ItemKind::kSnapshotEnd));
   sim.CutLinks({kShardA}, {kShardB});
-  ASSERT_TRUE(sim.WaitForRole(kShardC, Role::kLearner));
+  ASSERT_TRUE(sim.WaitForRole(kShardD, Role::kLearner));
   for (int count = 0; count < 10; ++count) {
     sim.RunFor(1ms);
     sim.cluster().ReloadShard(kShardA);
@@ -178,7 +178,7 @@ TEST(FailoverTest, SnapshotSurvivesReloadsAndTheLossOfItsLastDatagram) {
   ASSERT_TRUE(sim.WaitForMatch(last_datagram));
   sim.network().RemoveRule(last_datagram);
 
-  ASSERT_TRUE(sim.WaitForRole(kShardC, Role::kBuddy));
+  ASSERT_TRUE(sim.WaitForRole(kShardD, Role::kBuddy));
   EXPECT_EQ(sim.cluster().GetCounter(kShardA, "shard.snapshot_started"), snapshot_count + 1);
   EXPECT_TRUE(sim.replica_checker().AreReplicasEqual(kSlice));
 }

@@ -72,7 +72,10 @@ std::vector<Candidate> ListBuddyCandidates(const store::ClusterState& state, Sha
   rotation += std::find_if(ring.begin(), ring.end(), is_in_other_domain) - ring.begin();
   std::stable_sort(ring.begin(), ring.end(), is_better);
   const auto best_end = std::upper_bound(ring.begin(), ring.end(), ring.front(), is_better);
-  std::rotate(ring.begin(), ring.begin() + rotation % (best_end - ring.begin()), best_end);
+  const auto first_choice = ring.begin() + rotation % (best_end - ring.begin());
+  std::rotate(ring.begin(), first_choice, first_choice + 1);
+  // If the first choice fails, its successors are busy with its slices.
+  std::reverse(ring.begin() + 1, best_end);
 
   std::vector<Candidate> candidates;
   candidates.reserve(ring.size());

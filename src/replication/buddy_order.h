@@ -21,9 +21,10 @@ struct Candidate {
 };
 
 // Returns the shards that can be the buddy of a slice of `owner`, best first: by eligibility, then
-// those in another failure domain, then along a ring that alternates between the domains. Each
-// shard is the first choice of about one other, and a change of membership affects only its
-// neighbors. Different values of `rotation` give different first choices that are equally good.
+// those in another failure domain, then by position on a ring that alternates between the domains:
+// the successor, and after it the predecessors. Each shard is the first choice of about one other,
+// and a change of membership affects only its neighbors. Different values of `rotation` give
+// different first choices that are equally good.
 std::vector<Candidate> ListBuddyCandidates(const store::ClusterState& state, ShardId owner,
                                            size_t rotation);
 

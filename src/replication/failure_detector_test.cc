@@ -37,7 +37,7 @@ TEST_F(TakeoverTest, RestartOfTheOwnerNeedsNoDetectionTime) {
 
 TEST_F(TakeoverTest, CutLinkToTheBuddyCausesNoTakeover) {
   GetFaults(kShardB).unreachable_shards = {kShardA};
-  ASSERT_TRUE(RunUntilProtected(kShardA, kShardC));
+  ASSERT_TRUE(RunUntilProtected(kShardA, kShardD));
   RunFor(20s);
   EXPECT_EQ(GetStoredRecord().epoch, 1);
   EXPECT_EQ(FindReplica(kShardB), nullptr);
@@ -78,8 +78,8 @@ TEST_F(TakeoverTest, DeposedOwnerKeepsItsTableUntilItsResyncHasFinished) {
   ApplySwap();
   ASSERT_TRUE(RunUntil(1s, [&] { return GetState(kShardA).IsStaging(); }));
   CrashShard(kShardB);
-  ASSERT_TRUE(RunUntilProtected(kShardA, kShardC));
-  EXPECT_EQ(GetState(kShardC).keys().size(), 10);
+  ASSERT_TRUE(RunUntilProtected(kShardA, kShardD));
+  EXPECT_EQ(GetState(kShardD).keys().size(), 10);
   EXPECT_EQ(GetState(kShardA).log()->GetInheritedLag(), Duration::max());
 }
 

@@ -8,6 +8,8 @@ namespace {
 
 // Bounds the time that one iteration of the worker spends on a snapshot.
 constexpr int kSnapshotChunksPerFlush = 8;
+// Limits a snapshot for which no flow waits to 5 MB/s.
+constexpr Duration kPacedChunkInterval = 2ms;
 // About 10 MiB, the size of a large snapshot. A follower that is further behind starts again.
 constexpr size_t kMaxBacklogSegmentCount = 8192;
 
@@ -45,7 +47,8 @@ void OutgoingStream::HandleAck(Time now, const Ack& ack) {
   }
 }
 
-Time OutgoingStream::Flush(Time now, const store::SliceRecord& record, LogIndex last_index) {
+Time OutgoingStream::Flush(Time now, const store::SliceRecord& record, LogIndex last_index,
+                           bool is_urgent) {
   if (IsBroken()) return kNever;
   Time deadline = kNever;
   if (acked_generation_ < record.generation) {
@@ -55,7 +58,8 @@ Time OutgoingStream::Flush(Time now, const store::SliceRecord& record, LogIndex 
     }
     deadline = offer_timer_.deadline();
   }
-  QueueSnapshotChunks(now, last_index);
+  const Duration chunk_interval = is_urgent ? 0s : kPacedChunkInterval;
+  if (now >= last_chunk_time_ + chunk_interval) QueueSnapshotChunks(now, last_index);
   if (phase_ == Phase::kLog) {
     if (now >= keepalive_time_) {
       sender_.MarkIndex(last_index);
@@ -64,7 +68,7 @@ Time OutgoingStream::Flush(Time now, const store::SliceRecord& record, LogIndex 
     deadline = std::min(deadline, keepalive_time_);
   }
   deadline = std::min(deadline, sender_.Flush(now));
-  return CanQueueSnapshotChunk() ? now : deadline;
+  return CanQueueSnapshotChunk() ? std::min(deadline, last_chunk_time_ + chunk_interval) : deadline;
 }
 
 bool OutgoingStream::CanQueueSnapshotChunk() const {
@@ -82,7 +86,9 @@ void OutgoingStream::QueueSnapshotChunks(Time now, LogIndex last_index) {
     }
     std::array<uint8_t, kMaxRecordSize> chunk;
     const size_t size = snapshot_->ReadChunk(now, chunk);
-    if (size > 0) sender_.QueueItem({ItemKind::kSnapshotChunk, Bytes(chunk).first(size)});
+    if (size == 0) continue;
+    sender_.QueueItem({ItemKind::kSnapshotChunk, Bytes(chunk).first(size)});
+    last_chunk_time_ = now;
   }
 }
 

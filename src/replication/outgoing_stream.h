@@ -22,8 +22,8 @@ class OutgoingStream {
   void HandleReject() { phase_ = Phase::kBroken; }
 
   // Advances the snapshot by a bounded amount and sends. `last_index` is the end of the log.
-  // Returns the time of the next call.
-  Time Flush(Time now, const store::SliceRecord& record, LogIndex last_index);
+  // Unless `is_urgent`, the snapshot is paced. Returns the time of the next call.
+  Time Flush(Time now, const store::SliceRecord& record, LogIndex last_index, bool is_urgent);
 
   // kProtected if the follower has installed the snapshot and acks in time.
   Protection GetProtection(Time now) const;
@@ -61,6 +61,7 @@ class OutgoingStream {
   std::unique_ptr<SnapshotReader> snapshot_;
   RetransmissionTimer offer_timer_;
   Time keepalive_time_;
+  Time last_chunk_time_ = Time::min();
   std::optional<uint64_t> acked_generation_;
   bool has_healthy_router_ = true;
 };

@@ -114,9 +114,12 @@ Time OwnerLog::Flush(Time now) {
     deadline = buddy_->start_time() + context_.settings.ack_timeout;
     if (now >= deadline) buddy_ = OpenStream(now, buddy_->follower());
   }
-  if (buddy_) deadline = std::min(deadline, buddy_->Flush(now, record_, last_index_));
-  if (learner_) deadline = std::min(deadline, learner_->Flush(now, record_, last_index_));
   RefreshBuddyState(now);
+  for (OutgoingStream* stream : {buddy_.get(), learner_.get()}) {
+    if (stream == nullptr) continue;
+    deadline =
+        std::min(deadline, stream->Flush(now, record_, last_index_, /*is_urgent=*/!has_buddy_));
+  }
   return deadline;
 }
 

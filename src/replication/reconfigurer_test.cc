@@ -9,7 +9,7 @@ using BuddyReplacementTest = ReplicaFixture<4>;
 
 TEST_F(BuddyReplacementTest, CrashedBuddyIsReplacedAndReturnsAfterItsHoldDown) {
   CrashShard(kShardB);
-  ASSERT_TRUE(RunUntilProtected(kShardA, kShardC, 80ms));
+  ASSERT_TRUE(RunUntilProtected(kShardA, kShardD, 80ms));
   StartShard(kShardB);
   EXPECT_FALSE(RunUntilProtected(kShardA, kShardB, kSettings.hold_down));
   EXPECT_TRUE(RunUntilProtected(kShardA, kShardB));
@@ -26,13 +26,13 @@ TEST_F(BuddyReplacementTest, SlowBuddyIsReplaced) {
   SetMessageFilter([](int sender, int, const Message&) {
     return std::vector<Duration>{sender == kShardB ? 400ms : 0ms};
   });
-  EXPECT_TRUE(RunUntilProtected(kShardA, kShardC));
+  EXPECT_TRUE(RunUntilProtected(kShardA, kShardD));
   EXPECT_FALSE(RunUntilProtected(kShardA, kShardB, 20s));
 }
 
 TEST_F(BuddyReplacementTest, DegradedBuddyIsReplaced) {
   GetFaults(kShardB).is_degraded = true;
-  EXPECT_TRUE(RunUntilProtected(kShardA, kShardC));
+  EXPECT_TRUE(RunUntilProtected(kShardA, kShardD));
 }
 
 TEST_F(BuddyReplacementTest, DegradedOwnerKeepsItsBuddy) {
@@ -40,12 +40,12 @@ TEST_F(BuddyReplacementTest, DegradedOwnerKeepsItsBuddy) {
   RunFor(10s);
   EXPECT_EQ(GetCount(Counter::kSnapshotStarted), 1);
   CrashShard(kShardB);
-  EXPECT_TRUE(RunUntilProtected(kShardA, kShardC));
+  EXPECT_TRUE(RunUntilProtected(kShardA, kShardD));
 }
 
 TEST_F(BuddyReplacementTest, BuddyWithoutRoutersIsReplacedAndDoesNotReturn) {
   GetFaults(kShardB).is_cut_from_routers = true;
-  EXPECT_TRUE(RunUntilProtected(kShardA, kShardC));
+  EXPECT_TRUE(RunUntilProtected(kShardA, kShardD));
   EXPECT_FALSE(RunUntilProtected(kShardA, kShardB, 20s));
 }
 
@@ -60,8 +60,10 @@ TEST_F(BuddyReplacementTest, DrainingShardIsBuddyOnlyAsALastResort) {
 using LargeClusterTest = ReplicaFixture<12>;
 
 TEST_F(LargeClusterTest, ManyDeadCandidatesAreSkippedQuickly) {
-  for (int shard = 1; shard < 11; ++shard) CrashShard(shard);
-  EXPECT_TRUE(RunUntilProtected(kShardA, 11, 250ms));
+  for (int shard = 1; shard < 12; ++shard) {
+    if (shard != kShardC) CrashShard(shard);
+  }
+  EXPECT_TRUE(RunUntilProtected(kShardA, kShardC, 250ms));
 }
 
 using TwoShardTest = ReplicaFixture<2>;
@@ -155,7 +157,7 @@ TEST_F(HandoffTest, PreviousOwnerTakesOverIfTheNextOneCrashes) {
   CrashShard(kShardB);
   InsertKey(kShardA);
   EXPECT_TRUE(RunUntil(100ms, [&] { return GetState(kShardA).last_ownership().epoch == 3; }));
-  EXPECT_TRUE(RunUntilProtected(kShardC, kShardD));
+  EXPECT_TRUE(RunUntilProtected(kShardD, kShardC));
 }
 
 TEST_F(HandoffTest, HoldDownDoublesWithEachFailureAndIsForgotten) {
