@@ -47,7 +47,7 @@ void SetError(const absl::Status& error, httplib::Response& response) {
     response.set_header("WWW-Authenticate", "Basic realm=\"shardnat\"");
   }
   response.set_content(
-      FormatJson({{"code", error.raw_code()}, {"error", std::string(error.message())}}),
+      FormatJson({{"code", error.raw_code()}, {"error", std::string{error.message()}}}),
       kJsonContentType);
 }
 

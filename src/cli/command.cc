@@ -74,7 +74,7 @@ CLI::App& AddCommand(CLI::App& parent, const std::string& name, const std::strin
   command.callback([&command, action = std::move(action)] {
     const absl::Status status = action(GetContext(command));
     if (status.ok()) return;
-    fmt::print(stderr, "shardnat: {}\n", std::string(status.message()));
+    fmt::print(stderr, "shardnat: {}\n", std::string{status.message()});
     throw CLI::RuntimeError(kFailureExitCode);
   });
   return command;

@@ -45,7 +45,7 @@ CLI::Option* AddParsedOption(CLI::App& command, const std::string& name, Target&
       name,
       [name, &target, parse](const std::string& text) {
         absl::StatusOr<Value> value = parse(text);
-        if (!value.ok()) throw CLI::ValidationError(name, std::string(value.status().message()));
+        if (!value.ok()) throw CLI::ValidationError(name, std::string{value.status().message()});
         target = *std::move(value);
       },
       description);

@@ -201,7 +201,7 @@ absl::Status LocalCluster::StartNode(std::string_view name,
   }));
   ASSIGN_OR_RETURN(const Manifest manifest, GetManifest());
   ASSIGN_OR_RETURN(const Machine machine, manifest.FindMachine(name));
-  return WaitUntilNodeAnswers(manifest, machine);
+  return WaitForNodeStart(manifest, machine);
 }
 
 absl::StatusOr<CutId> LocalCluster::CutLinks(std::span<const Link> links) const {

@@ -16,7 +16,8 @@ absl::Status StartNodeProcess(const Manifest& manifest, Machine& machine,
 // The error quotes the end of the node's log.
 absl::Status CheckNodeIsAlive(const Manifest& manifest, const Machine& machine);
 
-// Waits until the node's admin API answers. Returns at once for etcd, which has none.
-absl::Status WaitUntilNodeAnswers(const Manifest& manifest, const Machine& machine);
+// Waits a few seconds for the node's admin API, and fails only if the node exits: a shard does not
+// answer before it has reached etcd, which may be down. Returns at once for etcd itself.
+absl::Status WaitForNodeStart(const Manifest& manifest, const Machine& machine);
 
 }  // namespace shardnat::cluster

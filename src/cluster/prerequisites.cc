@@ -16,7 +16,7 @@ absl::Status CheckProgram(const os::Command& command, std::string_view package) 
   const absl::Status status = os::RunCommand(command).status();
   if (status.ok()) return absl::OkStatus();
   return MakeFailedPrecondition("a local cluster needs `{}` from the package {}: {}",
-                                command.arguments[0], package, std::string(status.message()));
+                                command.arguments[0], package, std::string{status.message()});
 }
 
 absl::Status CheckNamespacePermission() {
@@ -35,7 +35,7 @@ absl::Status CheckPrerequisites() {
   RETURN_IF_ERROR(std::async(std::launch::async, CheckNamespacePermission).get());
   if (const absl::Status status = os::OpenFile("/dev/net/tun", O_RDWR).status(); !status.ok()) {
     return MakeFailedPrecondition("a local cluster needs TUN devices (`modprobe tun`): {}",
-                                  std::string(status.message()));
+                                  std::string{status.message()});
   }
   RETURN_IF_ERROR(CheckProgram({{"ip", "-Version"}}, "iproute2"));
   RETURN_IF_ERROR(CheckProgram({{"nft", "--version"}}, "nftables"));

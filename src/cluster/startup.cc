@@ -33,12 +33,15 @@ absl::Status WriteClusterFiles(const Manifest& manifest) {
   });
 }
 
-absl::Status CheckRegistrations(const ClusterStatus& status) {
+absl::Status CheckNodesHaveStarted(const ClusterStatus& status) {
   if (!status.store_error.empty()) return absl::UnavailableError(status.store_error);
   for (const operations::ShardStatus& shard : status.shards) {
     if (!shard.prefix.has_value() || !shard.node.IsReachable()) {
       return absl::UnavailableError(shard.node.name + " has not registered");
     }
+  }
+  for (const operations::NodeStatus* node : status.GetNodes()) {
+    if (!node->IsReachable()) return absl::UnavailableError(node->name + ": " + node->error);
   }
   return absl::OkStatus();
 }
@@ -49,6 +52,11 @@ absl::Status CheckReadiness(const ClusterStatus& status) {
   for (const operations::NodeStatus* node : status.GetNodes()) {
     if (!node->IsReady()) return absl::UnavailableError(node->name + " is not ready");
   }
+  for (const operations::SliceStatus& slice : status.slices) {
+    if (slice.owner != slice.native_shard || !slice.report.at("learner").is_null()) {
+      return absl::UnavailableError(ToString(slice.prefix) + " is changing its replicas");
+    }
+  }
   for (const operations::NodeStatus& router : status.routers) {
     if (router.report.at("routed_slice_count") != status.slices.size()) {
       return absl::UnavailableError(router.name + " lacks routes");
@@ -58,9 +66,6 @@ absl::Status CheckReadiness(const ClusterStatus& status) {
 }
 
 absl::Status AttachVms(const Manifest& manifest, operations::OperatorClient& client) {
-  for (const Machine& host : manifest.GetMachines(MachineKind::kHost)) {
-    RETURN_IF_ERROR(WaitUntilNodeAnswers(manifest, host));
-  }
   const std::vector<Vm> vms = manifest.GetVms();
   return os::RunInParallel(vms.size(), [&](size_t index) {
     const Vm& vm = vms[index];
@@ -92,7 +97,7 @@ absl::Status StartCluster(Manifest& manifest, const std::function<bool()>& is_ca
       return check_status(client->GetStatus());
     });
   };
-  RETURN_IF_ERROR(wait_until(CheckRegistrations));
+  RETURN_IF_ERROR(wait_until(CheckNodesHaveStarted));
   RETURN_IF_ERROR(AddShards(*client, shards));
   RETURN_IF_ERROR(AttachVms(manifest, *client));
   RETURN_IF_ERROR(wait_until(CheckReadiness));

@@ -13,7 +13,7 @@ using ShardMap = std::map<ShardId, ShardStatus>;
 using SliceRecords = std::map<SliceId, store::SliceRecord>;
 
 NodeStatus ParseNodeReply(const std::string& name, const absl::StatusOr<json>& reply) {
-  if (!reply.ok()) return {.name = name, .error = std::string(reply.status().message())};
+  if (!reply.ok()) return {.name = name, .error = std::string{reply.status().message()}};
   if (reply->at("id") != name) {
     return {.name = name, .error = "its address belongs to " + reply->at("id").get<std::string>()};
   }
@@ -163,7 +163,7 @@ absl::Status ClusterStatus::CheckHealth() const {
 
 ClusterStatus BuildClusterStatus(const absl::StatusOr<store::ClusterStatePointer>& state,
                                  const NodeReplies& replies) {
-  ClusterStatus status{.store_error = std::string(state.status().message())};
+  ClusterStatus status{.store_error = std::string{state.status().message()}};
   ShardMap shards;
   SliceRecords records;
   for (const auto& [name, reply] : replies) {

@@ -89,7 +89,7 @@ absl::StatusOr<nlohmann::json> OperatorClient::CallNode(const std::string& name,
                                                         const admin::Request& request) {
   absl::StatusOr<nlohmann::json> reply = std::move(CallNodes({&name, 1}, request).at(name));
   if (reply.ok()) return reply;
-  return MakeError(reply.status().code(), "{}: {}", name, std::string(reply.status().message()));
+  return MakeError(reply.status().code(), "{}: {}", name, std::string{reply.status().message()});
 }
 
 NodeReplies OperatorClient::CallNodes(std::span<const std::string> names,

@@ -11,7 +11,7 @@ RecentEvents GetRecentEvents(OperatorClient& client, std::span<const std::string
   for (const auto& [node, reply] :
        client.CallNodes(nodes, {.path = "/v1/events", .timeout = kStatusTimeout})) {
     if (!reply.ok()) {
-      recent.errors[node] = std::string(reply.status().message());
+      recent.errors[node] = std::string{reply.status().message()};
       continue;
     }
     for (const nlohmann::json& event : *reply) events.emplace_back(event)["node"] = node;

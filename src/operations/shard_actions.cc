@@ -73,6 +73,15 @@ absl::Status CheckHandoff(const ShardStatus& shard) {
                    shard.owned_slice_count, shard.buddy_slice_count);
 }
 
+absl::Status CheckEvacuation(const ShardStatus& shard) {
+  if (!shard.is_evacuating) {
+    return MakeFailedPrecondition("the evacuation of {} was cancelled", shard.node.name);
+  }
+  RETURN_IF_ERROR(CheckHandoff(shard));
+  if (!shard.node.IsReachable() || shard.node.report.at("slices").empty()) return absl::OkStatus();
+  return absl::UnavailableError("still relaying packets to the new owners");
+}
+
 absl::Status CheckDrain(const ClusterStatus& status, const ShardStatus& shard) {
   if (shard.is_drained) return absl::OkStatus();
   if (!shard.is_draining)
@@ -191,10 +200,7 @@ absl::Status CheckShardAction(const ClusterStatus& status, ShardAction action, S
     return MakeFailedPrecondition("{} is no longer a member of the cluster", ToString(shard));
   }
   if (action == ShardAction::kDrain) return CheckDrain(status, *entry);
-  if (action == ShardAction::kEvacuate) {
-    if (entry->is_evacuating) return CheckHandoff(*entry);
-    return MakeFailedPrecondition("the evacuation of {} was cancelled", ToString(shard));
-  }
+  if (action == ShardAction::kEvacuate) return CheckEvacuation(*entry);
   return CheckNativeSlices(status, shard, /*require_ownership=*/true);
 }
 
@@ -205,7 +211,7 @@ absl::Status WaitForShardAction(OperatorClient& client, ShardAction action, Shar
   return os::RetryWhileUnavailable(timeout, kProgressInterval, [&] {
     const absl::Status status = CheckShardAction(client.GetStatus(), action, shard);
     if (report_progress && absl::IsUnavailable(status) && status != previous) {
-      report_progress(std::string(status.message()));
+      report_progress(std::string{status.message()});
     }
     return previous = status;
   });

@@ -113,7 +113,7 @@ absl::Status MoveVm(OperatorClient& client, const config::VmConfig& source,
   DetachVm(client, attachment).IgnoreError();  // The destination may never have got the VM.
   attachment.host = source.attachment.host;
   const bool is_restored = AttachVm(client, {attachment, source.device}).ok();
-  return MakeError(status.code(), "{}; the VM {} {}", std::string(status.message()),
+  return MakeError(status.code(), "{}; the VM {} {}", std::string{status.message()},
                    is_restored ? "stays on" : "is also detached from", ToString(attachment.host));
 }
 

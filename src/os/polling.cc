@@ -15,7 +15,7 @@ absl::Status RetryWhileUnavailable(Duration timeout, Duration interval,
     if (!absl::IsUnavailable(status)) return status;
     if (io::ReadClock() - start >= timeout) {
       return MakeError(absl::StatusCode::kDeadlineExceeded, "timeout after {}: {}",
-                       FormatDuration(timeout), std::string(status.message()));
+                       FormatDuration(timeout), std::string{status.message()});
     }
     std::this_thread::sleep_for(interval);
   }

@@ -36,7 +36,8 @@ json BuildSliceReport(const shard::HostedSliceStatus& hosted) {
            {{"total", ports.total_count},
             {"bound", ports.bound_count},
             {"quarantined", ports.quarantined_count},
-            {"free", ports.free_count}}}};
+            {"free", ports.free_count},
+            {"restricted", ports.restricted_count}}}};
 }
 
 }  // namespace
@@ -56,6 +57,11 @@ absl::StatusOr<json> BuildReport(server::ShardServer& node) {
     AddCounters(worker.refusals, refusals);
     for (const auto& slice : worker.slices) slices.push_back(BuildSliceReport(slice));
   }
+  const flowlog::FlowLogStatus flow_log = node.GetFlowLog().GetStatus();
+  report["counters"].update({{"flow_log_records_written", flow_log.written_record_count},
+                             {"flow_log_records_lost", flow_log.lost_record_count},
+                             {"ipfix_records_exported", flow_log.exported_record_count},
+                             {"ipfix_messages_dropped", flow_log.dropped_ipfix_message_count}});
   const ShardId id = node.GetConfig().core.id;
   const store::ClusterState& state = *workers.front().cluster_state;
   const store::Membership membership = GetMembership(state, id);

@@ -79,7 +79,7 @@ absl::Status RunReload(const Context& context, const std::vector<std::string>& n
   int failure_count = 0;
   for (const auto& [name, reply] : client->CallNodes(names.empty() ? client->ListNodes() : names,
                                                      {"/v1/reload", nlohmann::json::object()})) {
-    const std::string result = reply.ok() ? "reloaded" : std::string(reply.status().message());
+    const std::string result = reply.ok() ? "reloaded" : std::string{reply.status().message()};
     nodes.push_back({{"id", name}, {"reloaded", reply.ok()}, {"result", result}});
     table.AddRow({name, result});
     failure_count += reply.ok() ? 0 : 1;
