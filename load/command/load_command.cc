@@ -4,6 +4,7 @@
 
 #include "admin/json.h"
 #include "config/toml_reader.h"
+#include "load/command/own_session.h"
 #include "load/command/run_modes.h"
 #include "load/command/sizing.h"
 #include "load/report/reports.h"
@@ -76,6 +77,7 @@ absl::Status RunLoadCommand(const LoadOptions& options, const cli::Context& cont
   variant.seed = seeds.front();
   if (options.is_full_size) variant.scale = workload.full_size.shard;
   if (options.is_check_only) return DescribeWorkload(workload, variant, context);
+  RETURN_IF_ERROR(ContinueInOwnSession());
   if (!options.layout_path.empty()) return RunPart(workload, variant, options, context);
 
   RETURN_IF_ERROR(os::CreateDirectories(options.report_directory));

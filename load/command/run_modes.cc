@@ -25,7 +25,8 @@ namespace {
 
 using std::filesystem::path;
 
-void PrintProgress(const std::string& line) { fmt::print(stderr, "{}\n", line); }
+// Unlike fmt::print(), does not throw if the output is closed.
+void PrintProgress(const std::string& line) { std::fputs((line + "\n").c_str(), stderr); }
 
 int CountAvailableCpus() {
   cpu_set_t cpus{};

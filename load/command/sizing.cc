@@ -6,8 +6,8 @@
 namespace shardnat::load {
 namespace {
 
-// The packet rates at which a thread is about half busy. See journal/load-generator.md.
-constexpr double kPacketsPerGenerator = 90'000;
+// The packet rates that one thread carries with headroom. See journal/load-generator.md.
+constexpr double kPacketsPerGenerator = 60'000;
 constexpr double kPacketsPerRouterWorker = 100'000;
 constexpr double kPacketsPerShardWorker = 150'000;
 

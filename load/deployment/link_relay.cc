@@ -10,7 +10,7 @@
 namespace shardnat::load {
 namespace {
 
-constexpr int kQueuePacketCount = 65'536;
+constexpr int kQueuePacketCount = 16'384;
 constexpr size_t kDeviceMtu = 65'535;  // The underlay's own MTU is what limits the nodes.
 constexpr size_t kDestinationAddressOffset = 16;
 

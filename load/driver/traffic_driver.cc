@@ -5,6 +5,7 @@
 
 #include "base/status.h"
 #include "io/network_namespace.h"
+#include "load/driver/thread_priority.h"
 
 namespace shardnat::load {
 namespace {
@@ -49,6 +50,7 @@ absl::StatusOr<std::unique_ptr<TrafficDriver>> TrafficDriver::Create(
     return absl::OkStatus();
   };
   RETURN_IF_ERROR(io::RunInNetworkNamespace(fabric.network_namespace, create_threads));
+  RaiseSessionPriority(thread_count);
   for (const auto& thread : driver->threads_) thread->Start();
   return driver;
 }

@@ -5,8 +5,8 @@
 namespace shardnat::load {
 namespace {
 
-// The audit packets are first sent within this time, or within half of a short audit phase.
-constexpr Micros kMaxAuditSweepDuration = 10s;
+// The end of the audit phase, or half of a short one, is reserved for retransmissions.
+constexpr Micros kAuditRetransmissionTime = 5s;
 constexpr Micros kSweepStep = 1ms;
 
 }  // namespace
@@ -22,9 +22,9 @@ Generator::Generator(GeneratorConfig config, PacketOutput& output)
       invalid_packets_(config_, output) {
   const Phases& phases = config_.workload.phases;
   const Micros audit_start = phases.GetAuditStart();
-  sweeps_.push_back(
-      {{audit_start, audit_start + std::min(kMaxAuditSweepDuration, phases.audit / 2)},
-       [this](Micros now, Flow& flow) { AuditFlow(now, flow); }});
+  const Micros sweep_end = phases.GetEnd() - std::min(kAuditRetransmissionTime, phases.audit / 2);
+  sweeps_.push_back({{audit_start, std::min(audit_start + phases.audit_sweep, sweep_end)},
+                     [this](Micros now, Flow& flow) { AuditFlow(now, flow); }});
 }
 
 void Generator::ReceiveAtVm(Micros now, uint32_t vm, Bytes packet) {

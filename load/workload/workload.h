@@ -27,6 +27,7 @@ struct Phases {
   Micros warmup{};
   Micros measure{};
   Micros audit{};
+  Micros audit_sweep = 10s;  // The first audit packets are spread over this time at most.
 
   Interval GetMeasureInterval() const { return {prefill + warmup, prefill + warmup + measure}; }
   Micros GetAuditStart() const { return GetMeasureInterval().end; }

@@ -26,6 +26,7 @@ void ReadPhases(const TableReader& table, Phases& phases) {
   table.ReadDuration("warmup_s", phases.warmup);
   table.ReadDuration(table.Require("measure_s"), phases.measure);
   table.ReadDuration(table.Require("audit_s"), phases.audit);
+  table.ReadDuration("audit_sweep_s", phases.audit_sweep);
 }
 
 void ReadTopology(const TableReader& table, Topology& topology) {
