@@ -68,6 +68,7 @@ class Rebalancer {
 
   absl::StatusOr<MapPointer> BuildMap(MapVersion version, const BucketHashKey& hash_key) {
     RETURN_IF_ERROR(ComputeSurpluses());
+    ReturnBucketsToHolders();
     for (size_t limit = 0; limit <= kMaxPreviousHolderCount; ++limit) MoveBuckets(limit);
 
     PlacementMap::Contents contents{.version = version, .hash_key = hash_key, .slices = slices_};
@@ -108,6 +109,17 @@ class Rebalancer {
                              [&](size_t index) { return surpluses_[index]; });
     for (size_t rank = 0; rank < remainder; ++rank) --surpluses_[rounded_down_indexes[rank]];
     return absl::OkStatus();
+  }
+
+  // A slice below its share first takes back the buckets in which it may still have sessions, which
+  // lengthens no list of previous holders.
+  void ReturnBucketsToHolders() {
+    for (Bucket bucket = 0; bucket < home_indexes_.size(); ++bucket) {
+      if (surpluses_[home_indexes_[bucket]] <= 0) continue;
+      const auto holder = std::ranges::find_if(
+          holders_[bucket], [&](SliceId slice) { return surpluses_[FindIndex(slice)] < 0; });
+      if (holder != holders_[bucket].end()) MoveBucket(bucket, FindIndex(*holder));
+    }
   }
 
   // Lets the slices below their share take turns claiming buckets that have at most

@@ -60,6 +60,16 @@ TEST(MaglevTest, OverlappingChangesKeepEveryEarlierHomeReachable) {
   }
 }
 
+TEST(MaglevTest, UndrainRestoresTheBucketsThatTheSliceStillHolds) {
+  std::vector<SliceEntry> slices = MakeSlices(16);
+  const MapPointer original = *CreateFirstMap(slices, {});
+  slices[3].weight = 0;
+  const MapPointer drained = *CreateNextMap(*original, slices);
+  const MapPointer undrained = *CreateNextMap(*drained, MakeSlices(16));
+  EXPECT_EQ(undrained->contents().homes, original->contents().homes);
+  EXPECT_EQ(undrained->contents().holdings.size(), drained->contents().holdings.size());
+}
+
 TEST(MaglevTest, RefusesChangeThatExceedsHolderLimit) {
   MapPointer map = *CreateFirstMap(MakeSlices(1), {}, 31);
   const auto move_all_buckets = [&] {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "absl/container/btree_map.h"
 #include "base/bytes.h"
 #include "base/status.h"
 #include "placement/placement.pb.h"
@@ -35,6 +36,44 @@ absl::StatusOr<std::vector<Holding>> DecodePairs(const proto::Map::BucketSlices&
   return pairs;
 }
 
+void EncodeSlices(const PlacementMap& map, const PlacementMap* base, proto::Map& message) {
+  for (const SliceEntry& slice : map.slices()) {
+    const SliceEntry* known = base == nullptr ? nullptr : base->FindSlice(slice.id);
+    if (known != nullptr && *known == slice) continue;
+    proto::Map::Slice& entry = *message.add_slices();
+    entry.set_id(ToNumber(slice.id));
+    entry.set_prefix_base(slice.prefix.base.value);
+    entry.set_prefix_length(slice.prefix.length);
+    entry.set_weight(slice.weight);
+  }
+  if (base == nullptr) return;
+  for (const SliceEntry& slice : base->slices()) {
+    if (map.FindSlice(slice.id) == nullptr) message.add_removed_slices(ToNumber(slice.id));
+  }
+}
+
+absl::StatusOr<std::vector<SliceEntry>> DecodeSlices(const proto::Map& message,
+                                                     const PlacementMap* base) {
+  absl::btree_map<SliceId, SliceEntry> slices_by_id;
+  if (base != nullptr) {
+    for (const SliceEntry& slice : base->slices()) slices_by_id[slice.id] = slice;
+  }
+  for (const uint32_t id : message.removed_slices()) slices_by_id.erase(static_cast<SliceId>(id));
+  for (const proto::Map::Slice& slice : message.slices()) {
+    if (slice.prefix_length() > 32) {
+      return MakeInvalidArgument("slice {} has prefix length {}", slice.id(),
+                                 slice.prefix_length());
+    }
+    const auto id = static_cast<SliceId>(slice.id());
+    slices_by_id[id] = {
+        id, {{slice.prefix_base()}, static_cast<uint8_t>(slice.prefix_length())}, slice.weight()};
+  }
+  std::vector<SliceEntry> slices;
+  slices.reserve(slices_by_id.size());
+  for (const auto& [id, slice] : slices_by_id) slices.push_back(slice);
+  return slices;
+}
+
 void EncodeHomes(const PlacementMap& map, const PlacementMap* base, proto::Map& message) {
   if (base == nullptr) {
     message.mutable_homes()->resize(map.bucket_count() * sizeof(SliceId));
@@ -55,16 +94,13 @@ void EncodeHomes(const PlacementMap& map, const PlacementMap* base, proto::Map& 
 
 absl::StatusOr<std::vector<SliceId>> DecodeHomes(const proto::Map& message,
                                                  const PlacementMap* base) {
-  if (message.base_version() == 0) {
+  if (base == nullptr) {
     const Bytes bytes = AsBytes(message.homes());
     std::vector<SliceId> homes(bytes.size() / sizeof(SliceId));
     for (Bucket bucket = 0; bucket < homes.size(); ++bucket) {
       homes[bucket] = SliceId{Load16(&bytes[bucket * sizeof(SliceId)])};
     }
     return homes;
-  }
-  if (base == nullptr || base->version() != message.base_version()) {
-    return MakeInvalidArgument("placement map delta needs version {}", message.base_version());
   }
   std::vector<SliceId> homes = base->contents().homes;
   ASSIGN_OR_RETURN(const auto changes, DecodePairs(message.changed_homes(), homes.size()));
@@ -78,13 +114,7 @@ std::string EncodeMap(const PlacementMap& map, MapDetail detail, const Placement
   proto::Map message;
   message.set_version(map.version());
   message.set_hash_key(std::string(AsStringView(map.contents().hash_key)));
-  for (const SliceEntry& slice : map.slices()) {
-    proto::Map::Slice& entry = *message.add_slices();
-    entry.set_id(ToNumber(slice.id));
-    entry.set_prefix_base(slice.prefix.base.value);
-    entry.set_prefix_length(slice.prefix.length);
-    entry.set_weight(slice.weight);
-  }
+  EncodeSlices(map, base, message);
   EncodeHomes(map, base, message);
   if (detail == MapDetail::kWithHolders)
     EncodePairs(map.contents().holdings, *message.mutable_holdings());
@@ -99,15 +129,11 @@ absl::StatusOr<MapPointer> DecodeMap(const std::string& encoding, const Placemen
   }
   contents.version = message.version();
   std::ranges::copy(message.hash_key(), contents.hash_key.begin());
-  for (const proto::Map::Slice& slice : message.slices()) {
-    if (slice.prefix_length() > 32) {
-      return MakeInvalidArgument("slice {} has prefix length {}", slice.id(),
-                                 slice.prefix_length());
-    }
-    contents.slices.push_back({static_cast<SliceId>(slice.id()),
-                               {{slice.prefix_base()}, static_cast<uint8_t>(slice.prefix_length())},
-                               slice.weight()});
+  if (message.base_version() == 0) base = nullptr;
+  if (message.base_version() != (base == nullptr ? 0 : base->version())) {
+    return MakeInvalidArgument("placement map delta needs version {}", message.base_version());
   }
+  ASSIGN_OR_RETURN(contents.slices, DecodeSlices(message, base));
   ASSIGN_OR_RETURN(contents.homes, DecodeHomes(message, base));
   ASSIGN_OR_RETURN(contents.holdings, DecodePairs(message.holdings(), contents.homes.size()));
   return PlacementMap::Create(std::move(contents));

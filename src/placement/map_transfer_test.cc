@@ -54,6 +54,17 @@ TEST_F(MapTransferTest, SendsSmallDeltaToClientWithRecentMap) {
   EXPECT_TRUE(client.map()->contents().holdings.empty());
 }
 
+TEST_F(MapTransferTest, DeltaCarriesOnlyAddedChangedAndRemovedSlices) {
+  const MapPointer base = *CreateFirstMap(MakeSlices(1024), {});
+  std::vector<SliceEntry> slices = MakeSlices(1025);
+  slices[7].weight = 0;
+  slices.erase(slices.begin() + 3);
+  const std::string delta =
+      EncodeMap(**CreateNextMap(*base, slices), MapDetail::kHomesOnly, base.get());
+  EXPECT_LT(delta.size(), 1000);
+  EXPECT_EQ(DecodeMap(delta, base.get()).value()->contents().slices, slices);
+}
+
 TEST_F(MapTransferTest, RestartsWhenMapChangesDuringTransfer) {
   server_.SetMap(first_);
   MapClient client(MapDetail::kHomesOnly);

@@ -15,8 +15,8 @@ constexpr size_t kBatchSize = 32;
 
 }  // namespace
 
-PacketPath::PacketPath(Time now, Epoch epoch, replication::OwnershipCause cause,
-                       SliceContext& context, ReplicatedTable& table, replication::Log& log)
+PacketPath::PacketPath(Time now, Epoch epoch, SliceContext& context, ReplicatedTable& table,
+                       replication::Log& log)
     : context_(context),
       table_(table),
       sessions_(table.sessions()),
@@ -25,11 +25,11 @@ PacketPath::PacketPath(Time now, Epoch epoch, replication::OwnershipCause cause,
       emitter_(context, epoch),
       admission_(context, epoch, log, sessions_, queues_, emitter_, *this),
       holder_release_(context, sessions_, log) {
-  // The other half of the timeout covers transit times and the routers' grace for the old epoch.
+  // The last quarter of the timeout is a margin for transit time and clock drift.
   const bool may_have_unlogged_handshakes =
-      log.GetInheritedLag() > context.settings.handshake_commit_timeout / 2;
-  const Duration previous_lease =
-      cause == replication::OwnershipCause::kTakeover ? context.lease : 0s;
+      log.GetInheritedLag() > context.settings.handshake_commit_timeout * 3 / 4;
+  // Even after a handoff, an owner that was deposed shortly before may still have its lease.
+  const Duration previous_lease = sessions_.GetSessionCount() > 0 ? context.lease : 0s;
   table.StartOwning(now, may_have_unlogged_handshakes, previous_lease, log, *this);
   HandleMapChange();
 }
@@ -60,7 +60,8 @@ Time PacketPath::Poll(Time now, InputState input_state) {
   Time deadline = sessions_.Poll(now, /*may_expire=*/has_lease && log_.HasBuddy());
   if (!has_lease) return deadline;
 
-  deadline = std::min(deadline, EndOptionalWaits(now));
+  ReleaseConfirmedHandshakes();
+  deadline = std::min(deadline, EndOptionalBarriers(now));
   deadline = std::min(deadline, admission_.Poll(now, input_state));
   if (HasCurrentMap()) {
     deadline = std::min(deadline, ResumeMapWaiters(now));
@@ -227,7 +228,7 @@ void PacketPath::ProcessInbound(Time now, TransitPacket& packet) {
 
 bool PacketPath::DelayForHandshake(Time now, const TransitPacket& packet,
                                    const nat::Session& session) {
-  const bool needs_commit = packet.view.HasTcpFlag(packet::tcp::kSyn) && !is_log_stalled_ &&
+  const bool needs_commit = packet.view.HasTcpFlag(packet::tcp::kSyn) &&
                             table_.GetLastRecordIndex() > log_.GetCommitIndex();
   if (!needs_commit && handshakes_.empty()) return false;
   const QueueKey key{WaitCause::kHandshakeCommit, sessions_.GetId(session)};

@@ -17,8 +17,8 @@ namespace shardnat::slice {
 class PacketPath final : private SessionObserver, private PacketProcessor {
  public:
   // Starts the ownership of `table`.
-  PacketPath(Time now, Epoch epoch, replication::OwnershipCause cause, SliceContext& context,
-             ReplicatedTable& table, replication::Log& log);
+  PacketPath(Time now, Epoch epoch, SliceContext& context, ReplicatedTable& table,
+             replication::Log& log);
   PacketPath(const PacketPath&) = delete;
   PacketPath& operator=(const PacketPath&) = delete;
 
@@ -34,11 +34,12 @@ class PacketPath final : private SessionObserver, private PacketProcessor {
   const WaitQueues& queues() const { return queues_; }
 
  private:
-  // A SYN-ACK that waits for the commit of `log_index`.
+  // A SYN-ACK that waits for the commit of `log_index`, or for a confirmation of the epoch that is
+  // no older than `min_confirmation_time`.
   struct Handshake {
     nat::SessionId session_id;
     replication::LogIndex log_index;
-    Time deadline;
+    Time min_confirmation_time;
   };
 
   // Defined in packet_path.cc: a packet's way from its frame to its session.
@@ -63,6 +64,7 @@ class PacketPath final : private SessionObserver, private PacketProcessor {
   void HandleSessionConfirmed(Time now, nat::Session& session) override;
   void HandleSessionRemoved(Time now, nat::SessionId id, TenantId tenant) override;
   void ReleaseFrontHandshake();
+  void ReleaseConfirmedHandshakes();
   void ReleaseBarriers(Time now, replication::LogIndex commit_index);
   void RelayUnconfirmed(TransitPacket& packet);
   // Without a lease every packet counts as expired.
@@ -70,7 +72,7 @@ class PacketPath final : private SessionObserver, private PacketProcessor {
   void DiscardPacketsUpTo(Time now, Time last_start_time);
   // Each returns the time of its next call.
   Time ResumeMapWaiters(Time now);
-  Time EndOptionalWaits(Time now);
+  Time EndOptionalBarriers(Time now);
 
   SliceContext& context_;
   ReplicatedTable& table_;
@@ -82,8 +84,6 @@ class PacketPath final : private SessionObserver, private PacketProcessor {
   HolderRelease holder_release_;
 
   std::deque<Handshake> handshakes_;
-  // A SYN-ACK has timed out since the last commit, so the next ones do not wait.
-  bool is_log_stalled_ = false;
   // Pending sessions whose first packet was refused. They are deleted unless a retry arrives.
   absl::flat_hash_set<nat::SessionId> refused_session_ids_;
 };

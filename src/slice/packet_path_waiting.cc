@@ -31,7 +31,6 @@ void PacketPath::QueueForSession(Time now, const TransitPacket& packet,
 
 void PacketPath::HandleCommit(Time now, replication::LogIndex commit_index) {
   DiscardExpiredPackets(now);
-  is_log_stalled_ = false;
   while (!handshakes_.empty() && handshakes_.front().log_index <= commit_index) {
     ReleaseFrontHandshake();
   }
@@ -88,20 +87,21 @@ void PacketPath::RelayUnconfirmed(TransitPacket& packet) {
   emitter_.RelayPacket(packet);
 }
 
-Time PacketPath::EndOptionalWaits(Time now) {
-  while (!handshakes_.empty() && handshakes_.front().deadline <= now) {
-    is_log_stalled_ = true;
+void PacketPath::ReleaseConfirmedHandshakes() {
+  while (!handshakes_.empty() &&
+         handshakes_.front().min_confirmation_time <= log_.GetConfirmationTime()) {
     context_.activity.Add(Activity::kUncommittedHandshakeDelivered);
     ReleaseFrontHandshake();
   }
-  const Time handshake_deadline = handshakes_.empty() ? kNever : handshakes_.front().deadline;
+}
 
+Time PacketPath::EndOptionalBarriers(Time now) {
   while (const WaitingPacket* front = queues_.GetFront({WaitCause::kOptionalRelayBarrier})) {
     const Time deadline = front->start_time + context_.settings.optional_barrier_timeout;
-    if (deadline > now) return std::min(deadline, handshake_deadline);
+    if (deadline > now) return deadline;
     queues_.PopPacket(front->key, [&](TransitPacket& packet) { RelayUnconfirmed(packet); });
   }
-  return handshake_deadline;
+  return kNever;
 }
 
 Time PacketPath::ResumeMapWaiters(Time now) {

@@ -17,9 +17,10 @@ struct Settings {
   // How long a packet waits for each of the buddy, a grant and a map. It is shorter than TCP's
   // initial retransmission timeout.
   Duration first_packet_timeout = 900ms;
-  // How long a SYN-ACK waits for the commit of its Update before it is delivered without one. A new
-  // owner whose log may lag by over half of this treats opening sessions as established.
-  Duration handshake_commit_timeout = 500ms;
+  // A SYN-ACK waits for the commit of its Update, or for proof that the owner was still the owner
+  // this long after the Update. A new owner whose log may lag by nearly this much treats opening
+  // sessions as established.
+  Duration handshake_commit_timeout = 400ms;
   // How long a previous holder delays a packet that may belong to an established flow for a
   // barrier.
   Duration optional_barrier_timeout = 10ms;

@@ -129,7 +129,7 @@ FlowTrace Slice::TraceFlow(Time now, const packet::FlowKey& flow) const {
 
 void Slice::StartOwning(Time now, Epoch epoch, replication::OwnershipCause cause,
                         replication::Log& log) {
-  packet_path_ = std::make_unique<PacketPath>(now, epoch, cause, context_, *table_, log);
+  packet_path_ = std::make_unique<PacketPath>(now, epoch, context_, *table_, log);
   if (cause == replication::OwnershipCause::kReset) table_->sessions().QuarantineAllPorts(now);
   ApplyTenantPolicy();
 }

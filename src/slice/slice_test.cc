@@ -96,6 +96,9 @@ TEST_F(SliceTest, HandshakeDeliveredWithoutCommitOutlivesTakeover) {
   OpenFlow();
   owner_.ReceiveReply(kSyn | kAck);
   owner_.RunFor(500ms);
+  EXPECT_TRUE(owner_.deliveries.empty());  // The buddy may have taken over with a short lag.
+  owner_.log.confirmation_time = owner_.now;
+  owner_.RunFor();
   EXPECT_EQ(owner_.deliveries.size(), 1);
 
   buddy_.log.inherited_lag = 500ms;

@@ -1,0 +1,20 @@
+# A handshake that meets a takeover
+
+A connection that the VM saw complete must keep the established timeout (2 hours) on the next owner, even if it
+then stays idle. An unanswered SYN must not get that timeout: it would hold a port and quota, and block a
+drain, for 2 hours. So the SYN-ACK waits for the commit of its Update. The open question was what to do when the
+commit does not come.
+
+| Option | Result |
+|---|---|
+| Never deliver without a commit | A two-shard cluster that has lost a shard never completes the handshakes in flight. |
+| Deliver at once, and treat all opening sessions as established after every takeover | Safe. At peak, 3% of 9,000 crawler flows a second are unanswered, so each crash of one of 8 shards would turn about 2,000 of them into 2-hour sessions (computed, not measured). |
+| Deliver after 500 ms. A new owner promotes opening sessions only if its log may lag by over 250 ms. | Built first, and wrong. In a simulated partition the buddy took over after 90 ms and promoted nothing. The deposed owner still had its lease and a router, and delivered the SYN-ACK at 500 ms. The flow died at the opening timeout. |
+| Deliver once etcd confirms that the owner was still the owner 400 ms after the Update. Promote if the lag may exceed 300 ms. | Chosen. Any takeover after such a delivery has a lag of at least 400 ms. An ordinary crash promotes nothing. |
+
+This departs from the design, in which a SYN-ACK goes at once when there is no buddy. The cost is up to about
+500 ms for the handshakes in flight when a slice loses its buddy and finds no other.
+
+The simulator found a related gap in idle timers. A deposed owner can keep translating, and so refreshing, a flow
+until its lease ends. A new owner therefore restarts the timers at the end of that lease. At first it did so only
+after a takeover, and a handoff 40 ms after a takeover expired a flow early. Now every new owner does.

@@ -1,0 +1,47 @@
+#include "sim/scenarios/raw_flow.h"
+
+namespace shardnat::sim {
+
+RawFlow::RawFlow(Scenario& sim, const FlowSpec& spec) : sim_(sim), spec_(spec) {
+  using packet::tcp::kAck;
+  using packet::tcp::kSyn;
+
+  const std::vector<RawPacket> received = ExchangePacket(Side::kVm, {.tcp_flags = kSyn});
+  public_endpoint_ = packet::ParsePacket(received.at(0).bytes).flow_source;
+  if (spec.protocol != packet::Protocol::kTcp) return;
+  EXPECT_TRUE(IsTranslated(Side::kServer, {.tcp_flags = kSyn | kAck, .ack = 1}));
+  EXPECT_TRUE(IsTranslated(Side::kVm, {.sequence = 1, .ack = 1}));
+}
+
+packet::PacketBuffer RawFlow::BuildPacket(Side sender, packet::PacketSpec spec) const {
+  spec.protocol = spec_.protocol;
+  spec.source = sender == Side::kVm ? Endpoint{spec_.vm.address, spec_.inside_port} : spec_.remote;
+  spec.destination = sender == Side::kVm ? spec_.remote : public_endpoint_;
+  return packet::BuildPacket(spec);
+}
+
+void RawFlow::SendPacket(Side sender, packet::PacketBuffer packet) {
+  if (sender == Side::kVm) {
+    sim_.cluster().SendFromVm(spec_.vm.id, std::move(packet));
+  } else {
+    sim_.cluster().SendFromInternet(std::move(packet));
+  }
+}
+
+std::vector<RawPacket> RawFlow::ExchangePacket(Side sender, const packet::PacketSpec& spec) {
+  SendPacket(sender, BuildPacket(sender, spec));
+  return CollectRawPackets(sim_);
+}
+
+bool RawFlow::IsTranslated(Side sender, const packet::PacketSpec& spec) {
+  const std::vector<RawPacket> received = ExchangePacket(sender, spec);
+  return received.size() == 1 &&
+         (sender == Side::kVm ? !received[0].vm : received[0].vm == spec_.vm.id);
+}
+
+std::vector<RawPacket> CollectRawPackets(Scenario& sim) {
+  sim.RunFor(10ms);
+  return sim.traffic().TakeRawPackets();
+}
+
+}  // namespace shardnat::sim
