@@ -96,9 +96,12 @@ class Testbed:
         with open(self.directory / f"{name}.log", "w") as log:
             process = subprocess.Popen(
                 command, stdin=subprocess.PIPE if has_pipes else subprocess.DEVNULL,
-                stdout=subprocess.PIPE if has_pipes else log, stderr=log, text=True)
+                stdout=subprocess.PIPE if has_pipes else log, stderr=log, text=True,
+                start_new_session=True)
         self._cleanup.callback(process.wait)
         self._cleanup.callback(process.kill)
+        if (session_nice := Path(f"/proc/{process.pid}/autogroup")).exists():
+            session_nice.write_text(str(NICE))
         self.processes[name] = process
         return process
 

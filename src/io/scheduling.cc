@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sched.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -15,9 +16,10 @@ absl::Status SetThreadNice(int nice) {
                          "cannot set the nice value to {}", nice);
 }
 
-absl::Status SetSessionNice(int nice) {
-  if (getsid(0) != getpid()) return absl::OkStatus();
-  const FileDescriptor file(open("/proc/self/autogroup", O_WRONLY | O_CLOEXEC));
+absl::Status SetSessionNice(pid_t process, int nice) {
+  if (getsid(process) != process) return absl::OkStatus();
+  const FileDescriptor file(
+      open(fmt::format("/proc/{}/autogroup", process).c_str(), O_WRONLY | O_CLOEXEC));
   if (!file.IsValid()) return absl::OkStatus();  // The kernel has no autogroups.
   const std::string text = std::to_string(nice);
   return CheckSystemCall(write(file.Get(), text.data(), text.size()),
@@ -29,6 +31,8 @@ absl::Status SetThreadRealtimePriority(int priority) {
   return CheckSystemCall(sched_setscheduler(0, SCHED_RR, &parameters),
                          "cannot set the real-time priority to {}", priority);
 }
+
+void DisableTimerSlack() { prctl(PR_SET_TIMERSLACK, 1); }
 
 absl::Status PinThreadToCpu(int cpu) {
   cpu_set_t cpus;

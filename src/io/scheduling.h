@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include "absl/status/status.h"
 
 namespace shardnat::io {
@@ -9,10 +11,12 @@ namespace shardnat::io {
 // `nice` is from -20 (the highest priority) to 19. A negative value needs CAP_SYS_NICE.
 absl::Status SetThreadNice(int nice);
 // With kernel.sched_autogroup_enabled, sessions compete as equals whatever their threads' nice
-// values. Sets the weight of the caller's session if the caller leads it.
-absl::Status SetSessionNice(int nice);
+// values. Sets the weight of the session that `process` leads, if any.
+absl::Status SetSessionNice(pid_t process, int nice);
 // Selects SCHED_RR with `priority` from 1 to 99. Needs CAP_SYS_NICE.
 absl::Status SetThreadRealtimePriority(int priority);
+// Stops the kernel from ending each sleep up to 50 us late.
+void DisableTimerSlack();
 absl::Status PinThreadToCpu(int cpu);
 
 }  // namespace shardnat::io

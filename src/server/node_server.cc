@@ -25,7 +25,7 @@ NodeServer::NodeServer(config::Source source, const config::NodeSettings& settin
       event_log_(BlockSignalsAndOpenLog(settings.name)) {
   event_log_.SetMinimumSeverity(settings.log_level);
   // A service manager may forbid this, and its control group takes precedence anyway.
-  io::SetSessionNice(settings.process.nice).IgnoreError();
+  io::SetSessionNice(getpid(), settings.process.nice).IgnoreError();
   if (const absl::Status status = io::SetThreadNice(settings.process.nice); !status.ok()) {
     event_log_.ReportEvent(
         {Event::Severity::kWarning, "priority_not_set",

@@ -1,6 +1,7 @@
 #include "xdp/filter.h"
 
 #include <bpf/bpf.h>
+#include <linux/if_link.h>
 #include <net/if.h>
 #include <netinet/in.h>
 
@@ -65,7 +66,9 @@ absl::Status Filter::AddSocket(int queue_index, int descriptor) {
 
 absl::Status Filter::AttachTo(const std::string& interface) {
   const int index = static_cast<int>(if_nametoindex(interface.c_str()));
-  attachment_ = io::FileDescriptor(bpf_link_create(program_.Get(), index, BPF_XDP, nullptr));
+  // The kernel's generic mode runs after GRO, which may have merged datagrams.
+  static const bpf_link_create_opts options = {.sz = sizeof(options), .flags = XDP_FLAGS_DRV_MODE};
+  attachment_ = io::FileDescriptor(bpf_link_create(program_.Get(), index, BPF_XDP, &options));
   return CheckSystemCall(attachment_.Get(), "cannot attach an XDP program to {}", interface);
 }
 

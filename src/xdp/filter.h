@@ -24,7 +24,7 @@ class Filter {
 
   absl::Status SetDestinations(const std::set<Ipv4Prefix>& prefixes);
   absl::Status AddSocket(int queue_index, int descriptor);
-  // Fails if the interface already has an XDP program.
+  // Fails if the interface already has an XDP program, or its driver does not support XDP.
   absl::Status AttachTo(const std::string& interface);
 
  private:

@@ -1,0 +1,102 @@
+"""A router that exchanges plain IP packets with the internet, through TUN or AF_XDP."""
+
+import json
+import os
+import socket
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import SERVER_ADDRESS
+from harness.waiting import wait_until
+
+ROUTER_UPLINK_ADDRESS = "192.0.2.1"
+GATEWAY_ADDRESS = "192.0.2.2"
+
+
+def connect_router(cluster, device, router_address, neighbor, neighbor_address):
+    cluster.run_in("router-0", "ip", "link", "add", device, "type", "veth", "peer", "name", device,
+                   "netns", cluster.description["namespace_prefix"] + neighbor)
+    for namespace, local, remote in (("router-0", router_address, neighbor_address),
+                                     (neighbor, neighbor_address, router_address)):
+        cluster.run_in(namespace, "ip", "address", "add", local, "peer", remote, "dev", device)
+        cluster.run_in(namespace, "ip", "link", "set", device, "up")
+        # As on a wire, every packet must have its checksum.
+        cluster.run_in(namespace, "ethtool", "-K", device, "tx", "off")
+
+
+def start_cluster_with_uplink(start_cluster, uses_xdp):
+    cluster = start_cluster(shards=2, routers=1, hosts=1)
+    router, host = cluster.describe_node("router-0"), cluster.describe_node("host-0")
+    cluster.stop_node("upstream-0")
+    cluster.stop_node("router-0")
+    connect_router(cluster, "inside", router["address"], "host-0", host["address"])
+    connect_router(cluster, "outside", ROUTER_UPLINK_ADDRESS, "internet", GATEWAY_ADDRESS)
+    cluster.run_in("router-0", "sysctl", "net.ipv4.ip_forward=1")
+    cluster.run_in("router-0", "ip", "route", "add", "203.0.113.0/24", "via", GATEWAY_ADDRESS)
+    cluster.run_in("internet", "ip", "route", "add", "198.18.0.0/16", "via", ROUTER_UPLINK_ADDRESS)
+
+    settings = "uplink.device = 'uplink'\n"
+    if uses_xdp:
+        settings += (f"xdp.underlay = {{interface = 'inside', gateway = '{host['address']}'}}\n"
+                     f"xdp.uplink = {{interface = 'outside', gateway = '{GATEWAY_ADDRESS}'}}\n")
+    config = Path(router["config_file"])
+    config.write_text(settings + config.read_text())
+    cluster.start_node("router-0")
+    prefixes = {entry["prefix"] for entry in cluster.wait_until_healthy()["slices"]}
+    wait_until(lambda: list_exported_prefixes(cluster) == prefixes, "every slice has a route")
+    return cluster
+
+
+def list_exported_prefixes(cluster):
+    routes = json.loads(cluster.run_in("router-0", "ip", "-json", "route").stdout)
+    return {route["dst"] for route in routes if route.get("dev") == "uplink"}
+
+
+def count_packets_forwarded_by_kernel(cluster):
+    names, values = cluster.run_in("router-0", "head", "-2", "/proc/net/snmp").stdout.splitlines()
+    return int(dict(zip(names.split(), values.split()))["ForwDatagrams"])
+
+
+def transfer_both_ways(cluster, port):
+    listener = cluster.create_socket("internet")
+    listener.bind((SERVER_ADDRESS, port))
+    listener.listen()
+    client = cluster.create_socket("vm-1-0")
+    client.connect((SERVER_ADDRESS, port))
+    payload = os.urandom(8 << 20)
+    with listener.accept()[0] as server, ThreadPoolExecutor() as executor:
+        server.settimeout(10)
+        for sender, receiver in ((client, server), (server, client)):
+            received = executor.submit(receiver.makefile("rb").read)
+            sender.sendall(payload)
+            sender.shutdown(socket.SHUT_WR)
+            assert received.result() == payload
+
+
+def test_tun_uplink_carries_traffic_and_its_routes_end_with_the_router(start_cluster):
+    cluster = start_cluster_with_uplink(start_cluster, uses_xdp=False)
+    transfer_both_ways(cluster, 8000)
+    assert count_packets_forwarded_by_kernel(cluster) > 0
+
+    cluster.create_socket("vm-1-0", socket.SOCK_DGRAM).sendto(b"x", (ROUTER_UPLINK_ADDRESS, 9))
+    wait_until(lambda: cluster.get_node_status("router-0")["drops"]["blocked_destination"],
+               "the router blocks a packet for its own address")
+
+    cluster.crash_node("router-0")
+    wait_until(lambda: not list_exported_prefixes(cluster), "the routes are gone")
+
+
+def test_xdp_edges_bypass_the_kernel_and_survive_a_restart(start_cluster):
+    cluster = start_cluster_with_uplink(start_cluster, uses_xdp=True)
+    transfer_both_ways(cluster, 8000)
+    cluster.crash_node("router-0")
+    cluster.start_node("router-0")
+    cluster.wait_until_healthy()
+
+    cluster.run_in("router-0", "nft", "-f", "-", input="""table ip no_kernel_path {
+        chain prerouting { type filter hook prerouting priority 0; iif { inside, outside } drop; }
+        chain postrouting { type filter hook postrouting priority 0; oif { inside, outside } drop; }
+    }\n""")
+    transfer_both_ways(cluster, 8001)
