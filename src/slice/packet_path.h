@@ -66,6 +66,7 @@ class PacketPath final : private SessionObserver, private PacketProcessor {
   void ReleaseFrontHandshake();
   void ReleaseConfirmedHandshakes();
   void ReleaseBarriers(Time now, replication::LogIndex commit_index);
+  void ResetUnknownFlow(Time now, const TransitPacket& packet);
   void RelayUnconfirmed(TransitPacket& packet);
   // Without a lease every packet counts as expired.
   void DiscardExpiredPackets(Time now);

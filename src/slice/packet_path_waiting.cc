@@ -73,12 +73,24 @@ void PacketPath::ReleaseBarriers(Time now, replication::LogIndex commit_index) {
       if (front->barrier > commit_index) break;
       queues_.PopPacket({cause}, [&](TransitPacket& packet) {
         if (cause == WaitCause::kResetBarrier) {
-          emitter_.AnswerWithReset(now, packet);
+          ResetUnknownFlow(now, packet);
         } else {
           emitter_.RelayPacket(packet);
         }
       });
     }
+  }
+}
+
+void PacketPath::ResetUnknownFlow(Time now, const TransitPacket& packet) {
+  // A late segment of a closed connection must not cause a RST for a new one on the same tuple.
+  const bool may_be_reopened =
+      sessions_.FindByFlow(packet.GetFlow()) != nullptr ||
+      queues_.GetCount({WaitCause::kAdmission, ToNumber(packet.header.tenant)}) > 0;
+  if (may_be_reopened) {
+    context_.drops.Add(Drop::kOutboundWithoutSession);
+  } else {
+    emitter_.AnswerWithReset(now, packet);
   }
 }
 

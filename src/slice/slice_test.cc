@@ -128,6 +128,16 @@ TEST_F(SliceTest, SynOnClosedSessionIsAdmittedAgainOnTheSamePort) {
   EXPECT_EQ(owner_.egress[2].GetView().flow_source, owner_.egress[0].GetView().flow_source);
 }
 
+TEST_F(SliceTest, LateSegmentDoesNotResetANewConnectionOnItsTuple) {
+  for (const bool has_buddy : {true, false}) {
+    owner_.log.has_buddy = has_buddy;
+    owner_.ReceiveFromVm(MakeSegment(kAck, 1 + has_buddy));
+    owner_.ReceiveFromVm(MakeSegment(kSyn, 1 + has_buddy));
+    owner_.CommitLog();
+    EXPECT_TRUE(owner_.deliveries.empty());
+  }
+}
+
 TEST_F(SliceTest, DeposedOwnerReturnsItsWaitingPackets) {
   OpenFlow();
   owner_.ReceiveReply(kSyn | kAck);
