@@ -93,8 +93,9 @@ absl::StatusOr<store::ClusterStatePointer> Client::ApplyChange(const Planner& pl
     auto state = ReadState(deadline - Time::clock::now());
     last_error = state.status();
     if (!state.ok()) continue;
-    if (!(*state)->decode_errors.empty())
+    if (!(*state)->decode_errors.empty()) {
       return absl::DataLossError((*state)->decode_errors.front());
+    }
     ASSIGN_OR_RETURN(const store::Transaction transaction, planner(**state));
     if (transaction.writes.empty()) return state;
 

@@ -5,8 +5,9 @@
 namespace shardnat::etcd {
 
 absl::Status ValidateClientConfig(const ClientConfig& config) {
-  if (config.endpoints.empty())
+  if (config.endpoints.empty()) {
     return MakeInvalidArgument("etcd.endpoints must list at least one URL");
+  }
   if (config.certificate_file.empty() != config.key_file.empty()) {
     return MakeInvalidArgument("etcd.certificate_file and etcd.key_file must be given together");
   }

@@ -23,8 +23,9 @@ void Watcher::Start(std::function<void(store::ClusterStatePointer)> on_state) {
 void Watcher::RequestListing() {
   caller_.StartCall(kRangePath, EncodeListingRequest(), kListingTimeout,
                     [this](const auto& response) {
-                      if (const absl::Status status = HandleListing(response); !status.ok())
+                      if (const absl::Status status = HandleListing(response); !status.ok()) {
                         RestartAfterError(status);
+                      }
                     });
 }
 

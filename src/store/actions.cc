@@ -62,15 +62,15 @@ absl::Status RequireTwoOtherShards(const ClusterState& state, ShardId shard,
                                    Transaction& transaction) {
   int count = 0;
   for (const auto& [id, intent] : state.intents) {
-    if (id == shard || intent.membership != Membership::kActive || IsEvacuating(state, id))
+    if (id == shard || intent.membership != Membership::kActive || IsEvacuating(state, id)) {
       continue;
+    }
     transaction.conditions.push_back({GetIntentKey(id), intent.revision});
     if (++count == 2) return absl::OkStatus();
   }
   return MakeFailedPrecondition(
       "without {} the number of active shards would be {}, and every slice needs an owner and a "
-      "buddy; "
-      "add or undrain a shard first",
+      "buddy; add or undrain a shard first",
       ToString(shard), count);
 }
 

@@ -19,6 +19,26 @@ void VisitEntries(const Entries& entries, std::string_view key_prefix, const Vis
   }
 }
 
+// Each returns what the store should hold, if it holds `stored` and has held `known`.
+template <typename Record>
+Record SelectNewest(const Record& stored, const Record& known) {
+  return stored.generation >= known.generation ? stored : known;
+}
+
+ShardRegistration SelectNewest(const ShardRegistration& stored, const ShardRegistration& known) {
+  return stored.incarnation >= known.incarnation ? stored : known;
+}
+
+// A holder does not repeat a release that it has seen, so those of one map version accumulate.
+ReleaseRecord SelectNewest(const ReleaseRecord& stored, const ReleaseRecord& known) {
+  if (stored.map_version != known.map_version) {
+    return stored.map_version > known.map_version ? stored : known;
+  }
+  ReleaseRecord merged{stored.id, stored.map_version};
+  std::ranges::set_union(stored.buckets, known.buckets, std::back_inserter(merged.buckets));
+  return merged;
+}
+
 }  // namespace
 
 ClusterStatePointer ClusterStateBuilder::ApplyListing(Revision revision,
@@ -43,21 +63,18 @@ ClusterStatePointer ClusterStateBuilder::ApplyChanges(Revision revision,
     decode_errors_.erase(entry.key);
   }
 
-  MergeRecords(latest, kRegistrationKeyPrefix, DecodeShardRegistration,
-               &ShardRegistration::incarnation, state_.registrations);
-  MergeRecords(latest, kIntentKeyPrefix, DecodeShardIntent, &ShardIntent::generation,
-               state_.intents);
-  MergeRecords(latest, kTenantKeyPrefix, DecodeTenantRecord, &TenantRecord::generation,
-               state_.tenants);
+  MergeRecords(latest, kRegistrationKeyPrefix, DecodeShardRegistration, state_.registrations);
+  MergeRecords(latest, kIntentKeyPrefix, DecodeShardIntent, state_.intents);
+  MergeRecords(latest, kTenantKeyPrefix, DecodeTenantRecord, state_.tenants);
   ReplaceSlices(latest);
 
   const RecordTable<ReleaseRecord> previous_releases = state_.releases;
-  MergeRecords(latest, kReleaseKeyPrefix, DecodeReleaseRecord, &ReleaseRecord::map_version,
-               state_.releases);
+  MergeRecords(latest, kReleaseKeyPrefix, DecodeReleaseRecord, state_.releases);
   const auto map_entry = latest.find(kMapKey);
   if (map_entry != latest.end()) MergeMap(*map_entry->second);
-  if (map_entry != latest.end() || !state_.releases.SharesStorageWith(previous_releases))
+  if (map_entry != latest.end() || !state_.releases.SharesStorageWith(previous_releases)) {
     ApplyReleases();
+  }
 
   if (has_new_data_loss_) ++state_.data_loss_count;
   auto snapshot = std::make_shared<ClusterState>(state_);
@@ -76,20 +93,20 @@ std::optional<Record> ClusterStateBuilder::DecodeEntry(const KeyValue& entry,
   return std::nullopt;
 }
 
-template <typename Record, typename Version>
+template <typename Record>
 void ClusterStateBuilder::MergeRecords(const Entries& entries, std::string_view key_prefix,
-                                       Decoder<Record> decode, Version Record::*version,
-                                       RecordTable<Record>& table) {
+                                       Decoder<Record> decode, RecordTable<Record>& table) {
   using Id = typename RecordTable<Record>::Id;
   std::vector<Record> records;
   VisitEntries<Id>(entries, key_prefix, [&](Id id, const KeyValue& entry) {
     const Record* known = table.Find(id);
-    std::optional<Record> stored = DecodeEntry(entry, decode);
-    if (stored && (known == nullptr || (*stored).*version >= known->*version)) {
-      records.push_back(*std::move(stored));
-    } else if (known != nullptr) {
-      ScheduleRepair(*known, entry);
-      records.emplace_back(*known).revision = entry.revision;
+    const std::optional<Record> stored = DecodeEntry(entry, decode);
+    if (known != nullptr) {
+      Record& newest = records.emplace_back(stored ? SelectNewest(*stored, *known) : *known);
+      newest.revision = entry.revision;
+      if (newest != stored) ScheduleRepair(newest, entry);
+    } else if (stored) {
+      records.push_back(*stored);
     }
   });
   table.Put(records);

@@ -29,9 +29,9 @@ class ClusterStateBuilder {
   std::optional<Record> DecodeEntry(const KeyValue& entry, Decoder<Record> decode);
   // Keeps the record with the greater `version` member, and schedules a repair if the store's is
   // less.
-  template <typename Record, typename Version>
+  template <typename Record>
   void MergeRecords(const Entries& entries, std::string_view key_prefix, Decoder<Record> decode,
-                    Version Record::*version, RecordTable<Record>& table);
+                    RecordTable<Record>& table);
   template <typename Record>
   void ScheduleRepair(const Record& record, const KeyValue& entry);
   void ReplaceSlices(const Entries& entries);

@@ -34,6 +34,25 @@ TEST(ClusterStateBuilderTest, RepairsEmptyOrOutdatedStore) {
   }
 }
 
+TEST(ClusterStateBuilderTest, RepairsLostReleasesOfTheCurrentMapVersion) {
+  TestStore cluster;
+  const auto write_release = [&](std::vector<placement::Bucket> buckets) {
+    cluster.Apply(
+        Transaction{.writes = {EncodeRecord(ReleaseRecord{SliceId{1}, 5, std::move(buckets)})}});
+  };
+  write_release({1});
+  const MemoryStore backup = cluster.store();
+  write_release({1, 2});
+  cluster.RestoreBackup(backup);
+  write_release({1, 3});
+
+  ASSERT_EQ(cluster.state().repairs.size(), 1);
+  cluster.Apply(*cluster.state().repairs[0]);
+  EXPECT_TRUE(cluster.state().repairs.empty());
+  EXPECT_THAT(DecodeReleaseRecord(cluster.store().ReadKey(GetReleaseKey(SliceId{1})))->buckets,
+              ::testing::ElementsAre(1, 2, 3));
+}
+
 TEST(ClusterStateBuilderTest, ReportsNewerFormatAndDoesNotOverwriteIt) {
   TestStore cluster;
   cluster.AddShard(0);

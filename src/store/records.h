@@ -73,7 +73,7 @@ struct TenantRecord {
 struct ReleaseRecord {
   SliceId id{};
   MapVersion map_version = 0;
-  std::vector<placement::Bucket> buckets;
+  std::vector<placement::Bucket> buckets;  // Ascending.
 
   Revision revision = 0;
 
