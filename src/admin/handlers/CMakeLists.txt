@@ -1,1 +1,1 @@
-shardnat_add_library(admin_handlers DEPENDS shardnat::admin shardnat::server)
+shardnat_add_library(admin_handlers DEPENDS shardnat::admin shardnat::metrics shardnat::server)

@@ -1,6 +1,7 @@
 #include "admin/handlers/handlers.h"
 
 #include "admin/handlers/node_report.h"
+#include "metrics/exposition.h"
 
 namespace shardnat::admin {
 namespace {
@@ -18,6 +19,10 @@ void AddCommonHandlers(Server& server, Node& node) {
     ASSIGN_OR_RETURN(const json report, BuildReport(node));
     if (!report.at("ready").template get<bool>()) return absl::UnavailableError("not ready");
     return "ok\n";
+  });
+  server.AddTextHandler("/metrics", metrics::kContentType, [&node]() -> absl::StatusOr<std::string> {
+    ASSIGN_OR_RETURN(const json report, BuildReport(node));
+    return metrics::FormatMetrics(report);
   });
   server.AddCallHandler("/v1/reload", [&node](const json&) -> absl::StatusOr<json> {
     RETURN_IF_ERROR(node.Reload());

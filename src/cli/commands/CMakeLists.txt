@@ -1,4 +1,5 @@
-shardnat_add_library(commands DEPENDS shardnat::admin_handlers shardnat::cli shardnat::cluster)
+shardnat_add_library(commands DEPENDS shardnat::admin_handlers shardnat::cli shardnat::cluster
+                     shardnat::dashboard)
 
 add_executable(shardnat main.cc)
 target_link_libraries(shardnat PRIVATE shardnat::commands shardnat::load_command)

@@ -11,6 +11,7 @@ CLI::App& GetSessionGroup(CLI::App& root);
 void AddClusterCommands(CLI::App& root);
 void AddStatusCommand(CLI::App& root);
 void AddEventsCommand(CLI::App& root);
+void AddDashboardCommand(CLI::App& root);
 void AddNodeCommands(CLI::App& root);
 void AddShardCommands(CLI::App& root);
 void AddTenantCommands(CLI::App& root);

@@ -9,6 +9,7 @@ void AddAllCommands(CLI::App& root) {
   AddClusterCommands(root);
   AddStatusCommand(root);
   AddEventsCommand(root);
+  AddDashboardCommand(root);
   AddNodeCommands(root);
   AddShardCommands(root);
   AddTenantCommands(root);

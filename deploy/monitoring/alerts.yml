@@ -1,0 +1,66 @@
+# Prometheus alerting rules. docs/monitoring.md says how to respond to each.
+groups:
+  - name: shardnat
+    rules:
+      - alert: ShardnatSessionsLost
+        expr: delta(max by (slice) (shardnat_slice_resets_total)[1h:15s]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Slice {{ $labels.slice }} lost both replicas and all its sessions."
+
+      - alert: ShardnatSliceUnavailable
+        expr: |
+          max by (slice) (max_over_time(shardnat_slice_sessions[10m])) > 0
+          unless max by (slice) (shardnat_slice_routed) == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Slice {{ $labels.slice }} had sessions and has no routed owner."
+
+      - alert: ShardnatSliceUnprotected
+        expr: max by (slice) (shardnat_slice_protected) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Slice {{ $labels.slice }} has one copy of its sessions and refuses new flows."
+
+      - alert: ShardnatPortsNearlyExhausted
+        expr: max by (slice) (shardnat_slice_port_utilization_ratio) >= 0.8
+        labels: {severity: warning}
+        annotations:
+          summary: "Slice {{ $labels.slice }} uses 80% of its ports or more."
+
+      - alert: ShardnatFlowsRefused
+        expr: sum by (node, reason) (rate(shardnat_refused_packets_total[5m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} refuses new flows ({{ $labels.reason }})."
+
+      - alert: ShardnatHostsStale
+        expr: sum by (node) (shardnat_router_stale_hosts) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Hosts of {{ $labels.node }} have used an old placement map for 2 minutes."
+
+      - alert: ShardnatNodeNotReady
+        expr: |
+          max by (node) (max_over_time(shardnat_ready[15m]))
+          unless max by (node) (shardnat_ready) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} is down or cannot carry traffic."
+
+      - alert: ShardnatIncompatiblePeers
+        expr: sum by (node, state) (shardnat_peers_with_link_problems{state=~".*_mismatch"}) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} cannot link to a peer ({{ $labels.state }})."
+
+      - alert: ShardnatFlowLogIncomplete
+        expr: sum by (node) (rate(shardnat_events_total{event="flow_log_records_lost"}[5m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} loses flow log records."

@@ -1,0 +1,35 @@
+// Serves the live page of a cluster.
+
+#include <unistd.h>
+
+#include "base/status.h"
+#include "cli/commands/commands.h"
+#include "dashboard/dashboard.h"
+
+namespace shardnat::cli {
+namespace {
+
+absl::Status RunDashboard(const Context& context, const admin::ServerOptions& options) {
+  RETURN_IF_ERROR(ValidateServerOptions(options));
+  ASSIGN_OR_RETURN(const auto client, operations::OperatorClient::Open(context.state_directory));
+  admin::Server server;
+  dashboard::AddDashboardHandlers(server, *client);
+  RETURN_IF_ERROR(server.Start(options));
+  const std::string url = fmt::format("http://{}:{}/", ToString(options.endpoint->address), server.GetPort());
+  context.PrintResult({{"url", url}}, fmt::format("Serving the dashboard at {} (Ctrl-C stops it)", url));
+  std::fflush(stdout);
+  while (true) pause();
+}
+
+}  // namespace
+
+void AddDashboardCommand(CLI::App& root) {
+  const auto options = std::make_shared<admin::ServerOptions>();
+  options->endpoint = Endpoint{Ipv4Address::FromOctets(127, 0, 0, 1), 7080};
+  CLI::App& command = AddCommand(root, "dashboard", "Serve a live page of the cluster's state",
+                 [options](const Context& context) { return RunDashboard(context, *options); });
+  AddParsedOption(command, "--listen", options->endpoint, ParseEndpoint, "ADDRESS:PORT (default: 127.0.0.1:7080)");
+  command.add_option("--token-file", options->token_path, "The password that browsers must give; required unless --listen is on loopback");
+}
+
+}  // namespace shardnat::cli

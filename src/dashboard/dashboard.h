@@ -1,0 +1,11 @@
+#pragma once
+
+#include "admin/server.h"
+#include "operations/operator_client.h"
+
+namespace shardnat::dashboard {
+
+// Serves the page at / and its data at /overview. `client` must outlive `server`.
+void AddDashboardHandlers(admin::Server& server, operations::OperatorClient& client);
+
+}  // namespace shardnat::dashboard
