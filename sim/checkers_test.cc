@@ -52,7 +52,7 @@ class CheckersTest : public testing::Test, public Gateway {
     EXPECT_THAT(world_.violations(), ElementsAre(HasSubstr(text)));
   }
 
-  const nat::Settings settings_;
+  const nat::Settings settings_{};
   World world_{1};
   SafetyChecker safety_{world_, settings_};
   Traffic traffic_{world_, *this, safety_, settings_.timeouts};

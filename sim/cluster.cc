@@ -26,11 +26,9 @@ void AbortOnError(const absl::Status& status) {
   if (!status.ok()) AbortOnFailedCheck(status.ToString().c_str(), __FILE__, __LINE__);
 }
 
-}  // namespace
-
-class Cluster::StoreClient final : public store::StoreClient {
+class WorkerStoreClient final : public store::StoreClient {
  public:
-  StoreClient(StoreService& store, Worker& worker) : store_(store), worker_(worker) {}
+  WorkerStoreClient(StoreService& store, Worker& worker) : store_(store), worker_(worker) {}
 
   store::RequestId Submit(store::Transaction transaction) override {
     const store::RequestId id{++request_count_};
@@ -52,6 +50,8 @@ class Cluster::StoreClient final : public store::StoreClient {
   uint64_t request_count_ = 0;
 };
 
+}  // namespace
+
 Cluster::Cluster(World& world, Network& network, StoreService& store, Options options,
                  Handlers handlers)
     : world_(world),
@@ -66,8 +66,6 @@ Cluster::Cluster(World& world, Network& network, StoreService& store, Options op
   }
 }
 
-Cluster::~Cluster() = default;
-
 Cluster::Machine& Cluster::GetOrCreateMachine(Node node) {
   Machine& machine = machines_[node];
   if (!machine.workers.empty()) return machine;
@@ -78,7 +76,7 @@ Cluster::Machine& Cluster::GetOrCreateMachine(Node node) {
     Worker& worker = *machine.workers.emplace_back(
         std::make_unique<Worker>(world_, network_, node, index, GetBaseEndpoint(node)));
     worker.SetClock(clock_offset, clock_drift);
-    machine.store_clients.push_back(std::make_unique<StoreClient>(store_, worker));
+    machine.store_clients.push_back(std::make_unique<WorkerStoreClient>(store_, worker));
   }
   return machine;
 }

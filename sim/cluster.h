@@ -26,7 +26,6 @@ class Cluster final : public Gateway, private host::VmPacketSink, private Packet
 
   // Starts nothing.
   Cluster(World& world, Network& network, StoreService& store, Options options, Handlers handlers);
-  ~Cluster() override;
 
   const Options& options() const { return options_; }
 
@@ -81,9 +80,8 @@ class Cluster final : public Gateway, private host::VmPacketSink, private Packet
   uint64_t GetCounter(Node nodes, const std::string& name) const;
 
  private:
-  class StoreClient;
   struct Machine {
-    std::vector<std::unique_ptr<StoreClient>> store_clients;
+    std::vector<std::unique_ptr<store::StoreClient>> store_clients;
     std::vector<std::unique_ptr<Worker>> workers;
     CounterMap counters_before_crashes;
   };
