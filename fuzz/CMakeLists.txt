@@ -11,5 +11,5 @@ foreach(source IN LISTS fuzzer_sources)
     add_library(${name} OBJECT ${source})
   endif()
   target_link_libraries(${name} PRIVATE shardnat::nat_testing shardnat::placement shardnat::quota
-                                        shardnat::replication shardnat::wire_testing)
+                                        shardnat::replication shardnat::router_testing)
 endforeach()

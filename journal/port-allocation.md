@@ -17,6 +17,11 @@ Restricted ports are sampled only when the tenant may take no unrestricted port.
 address a refusal cost 9 us, which a flood pays for every SYN. With 8 it costs 2.4 us. The price is
 that a tenant over its share can be refused although a few eligible ports exist.
 
+Taking the first eligible sample was a mistake. The peak workload once reused a port 1.3 s after its
+quarantine, and the checker counted an early reuse: the previous flow had lost its last SYN in a
+failover, so it ended 4 s later for its endpoints than for the gateway. The search now stops only at a
+port from the older half of the restricted ones, and otherwise takes the oldest sample.
+
 ## Departure from the design: a second threshold
 
 The design's rule, holdings < alpha x free ports, forgets a port after 15 s. A tenant that closes

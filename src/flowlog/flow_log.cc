@@ -155,8 +155,7 @@ void FlowLog::ReportDiskStatus(const absl::Status& status) {
   if (status.ok()) {
     events_.ReportEvent({Event::Severity::kInfo, "flow_log_recovered", "writes succeed again"});
   } else {
-    events_.ReportEvent(
-        {Event::Severity::kError, "flow_log_failed", std::string(status.message())});
+    events_.ReportEvent({Event::Severity::kError, "flow_log_failed", status.ToString()});
   }
 }
 

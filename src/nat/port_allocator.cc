@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <numeric>
 
 namespace shardnat::nat {
 namespace {
@@ -96,12 +97,20 @@ std::optional<PortIndex> PortAllocator::FindRestrictedPort(uint32_t address_inde
   // Adjacent ranks were often released by one burst to one server, so the probes are spread out.
   const uint32_t stride = count / probe_count;
   const uint32_t first_rank = random.DrawBelow(count);
+  // Prefer the older half: endpoints whose last packets were lost consider a flow live for longer.
+  const Tick median_tick =
+      queue_.GetEntry(std::midpoint(queue_.GetBegin(), first_quarantined_)).release.release_tick;
+  const PortRelease* oldest = nullptr;
   for (uint32_t probe = 0; probe < probe_count; ++probe) {
     const PortIndex port = pool_.GetFreePort(PortState::kRestricted, address_index,
                                              (first_rank + probe * stride) % count);
-    if (!queue_.HasServed(port, remote)) return port;
+    if (queue_.HasServed(port, remote)) continue;
+    const PortRelease& release = queue_.FindLatest(port)->release;
+    if (release.release_tick <= median_tick) return port;
+    if (oldest == nullptr || release.release_tick < oldest->release_tick) oldest = &release;
   }
-  return std::nullopt;
+  if (oldest == nullptr) return std::nullopt;
+  return oldest->port;
 }
 
 void PortAllocator::BindPort(PortIndex port, TenantId tenant) {

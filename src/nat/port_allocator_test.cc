@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <map>
 #include <set>
 
 #include "nat/testing/test_replica.h"
@@ -68,6 +69,21 @@ TEST(PortAllocatorTest, OnlySameFlowOfSameVmTakesPortBack) {
   EXPECT_FALSE(ports.AllocatePort(MakeExampleFlow(1, /*tenant=*/2)));
   ports.AdvanceTime(66s);
   EXPECT_TRUE(ports.allocator.ListTenants().empty());
+}
+
+TEST(PortAllocatorTest, AvoidsPortsWhoseQuarantineHasJustEnded) {
+  TimedAllocator ports({.first_port = 1, .last_port = 5000});
+  std::map<PortIndex, Tick> release_ticks;
+  for (uint16_t number = 0; number < 20'000; ++number) {
+    const packet::FlowKey flow = MakeExampleFlow(number, number % 100, {.port = number});
+    const PortIndex port = ports.AllocatePort(flow).value();
+    if (release_ticks.contains(port)) {
+      ASSERT_GT(ports.now - release_ticks[port], ToTickCount(19s));
+    }
+    ports.allocator.ReleasePort(ports.now, port, flow, kVm);
+    release_ticks[port] = ports.now;
+    if (number % 10 == 0) ports.AdvanceTime(kTickDuration);
+  }
 }
 
 TEST(PortAllocatorTest, FindsOnlyFreePortOfFullSlice) {

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "absl/strings/str_cat.h"
 #include "base/status.h"
 #include "flowlog/flow_log.h"
 #include "operations/sessions.h"
@@ -31,7 +32,7 @@ json MergeReplies(Endpoint public_endpoint, const NodeReplies& replies) {
   bool is_unbound = false;
   for (const auto& [shard, reply] : replies) {
     if (!reply.ok()) {
-      reasons.push_back(fmt::format("{}: {}", shard, std::string(reply.status().message())));
+      reasons.push_back(absl::StrCat(shard, ": ", reply.status().message()));
       continue;
     }
     const auto result = reply->at("result").get<std::string>();

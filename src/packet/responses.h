@@ -15,9 +15,7 @@ using ResponseBuffer = std::array<uint8_t, 576>;
 // The high byte is the ICMP type and the low byte is the code.
 enum class IcmpError : uint16_t {
   kHostUnreachable = 0x0301,  // The refusal for a quota or for ports (RFC 6888 REQ-11).
-  kPortUnreachable = 0x0303,
   kFragmentationNeeded = 0x0304,
-  kAdministrativelyProhibited = 0x030d,
   kTtlExceeded = 0x0b00,
 };
 
