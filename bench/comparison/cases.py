@@ -11,7 +11,7 @@ from . import linux_gateway
 from .generator import Load
 from .rate_search import Measurement, Rig, find_max_rate, measure_rate
 from .shardnat_gateway import Cluster, ClusterOptions, start_shard_rig, start_tier_rig
-from .testbed import Testbed, open_testbed
+from .testbed import BenchmarkError, Testbed, open_testbed
 
 FLOW_COUNT = 200_000
 # The kernel's limit of 262,144 tracked connections must leave room for the closed ones.
@@ -101,8 +101,10 @@ def measure_overload(options: ClusterOptions) -> Figures:
         cluster = Cluster(testbed, options)
         rig = start_shard_rig(testbed, cluster, FLOW_COUNT, shard_worker_count=1, lane_count=4)
         best = find_max_rate(rig, MIXED_TRAFFIC, 500_000)
+        if best.rate == 0:
+            raise BenchmarkError("cannot measure overload without a highest rate")
         first_epoch_sum = cluster.sum_epochs()
-        overload = measure_rate(rig, MIXED_TRAFFIC, 2 * best.offered_rate, seconds=10)
+        overload = measure_rate(rig, MIXED_TRAFFIC, 2 * best.offered_rate, seconds=5)
         trial = overload.trial
         return {"best_per_second": best.rate, "overloaded_per_second": overload.rate,
                 "delivered_data_fraction": trial.received_data_count / trial.sent_data_count,

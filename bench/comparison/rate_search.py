@@ -11,11 +11,11 @@ from .testbed import BenchmarkError
 MAX_LOSS_FRACTION = 0.001
 MAX_P99_DELAY_MS = 1.0
 MIN_DELIVERED_FRACTION = 0.97  # Of the requested rate. Below it, the generator is the limit.
-TRIAL_SECONDS = 2
-ATTEMPTS_PER_RATE = 2
+TRIAL_SECONDS = 1
+ATTEMPTS_PER_RATE = 3  # One stall of a virtual CPU fails a trial at any rate.
 SEARCH_FACTOR = 1.4
 SEARCH_PRECISION = 1.05
-MIN_RATE = 1000
+SEARCH_RANGE = 15  # The search gives up this far below its first rate.
 
 
 @dataclass(frozen=True)
@@ -56,14 +56,14 @@ def measure_rate(rig: Rig, unit: Load, rate: float,
 
 
 def find_max_rate(rig: Rig, unit: Load, first_rate: float) -> Measurement:
-    """Returns the trial at the highest rate that was within the limits."""
+    """Returns the trial at the highest rate that was within the limits, or rates of 0."""
     best: Measurement | None = None
     lowest_failed_rate = float("inf")
     rate = first_rate
     while best is None or lowest_failed_rate > SEARCH_PRECISION * best.offered_rate:
-        if rate < MIN_RATE:
-            raise BenchmarkError(f"no rate above {MIN_RATE}/s met the limits on loss and delay; "
-                                 "the machine may be busy")
+        if rate < first_rate / SEARCH_RANGE:
+            logging.warning("no rate met the limits on loss and delay; is the machine busy?")
+            return Measurement(0, 0, 0, measure_rate(rig, unit, rate).trial)
         attempts = (measure_rate(rig, unit, rate) for _ in range(ATTEMPTS_PER_RATE))
         if passed := next((attempt for attempt in attempts if attempt.is_within_limits), None):
             best = passed

@@ -12,8 +12,8 @@
 namespace shardnat::bench {
 namespace {
 
-constexpr Duration kStartDelay = 20ms;
-constexpr Duration kDrainDuration = 100ms;  // A packet that arrives later is lost.
+constexpr Duration kStartDelay = 5ms;
+constexpr Duration kDrainDuration = 30ms;  // A packet that arrives later is lost.
 constexpr Duration kIdleSleep = 100us;
 
 }  // namespace

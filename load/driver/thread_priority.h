@@ -21,7 +21,7 @@ inline void RaiseSessionPriority(int thread_count) {
   constexpr int kMinNice = -20;
   const auto step_count =
       static_cast<int>(std::log(thread_count) / std::log(kWeightRatioPerNiceStep));
-  io::SetSessionNice(std::max(kMinNice, kNodeNice - step_count)).IgnoreError();
+  io::SetSessionNice(getpid(), std::max(kMinNice, kNodeNice - step_count)).IgnoreError();
 }
 
 }  // namespace shardnat::load
