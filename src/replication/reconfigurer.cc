@@ -88,7 +88,11 @@ Time Reconfigurer::Poll(Time now) {
 }
 
 Reconfigurer::Reason Reconfigurer::AssessBuddy(Time now) {
-  if (IsFailure(log_.GetProtection(now))) return Reason::kFailed;
+  // After a takeover the buddy is the failed owner, although its link may not have timed out yet.
+  if (IsFailure(log_.GetProtection(now)) ||
+      (!log_.HasBuddy() && !log_.buddy()->acked_generation())) {
+    return Reason::kFailed;
+  }
   impaired_since_ = log_.buddy()->IsImpaired() ? std::min(impaired_since_, now) : kNever;
   if (buddy_eligibility_ != Eligibility::kFull) return Reason::kLeaving;
   return impaired_since_ <= now - context_.settings.ack_timeout ? Reason::kImpaired : Reason::kNone;

@@ -1,0 +1,54 @@
+# Ownership: handoff, relaying and a store that loses data
+
+## Handoff without waiting for etcd
+
+The obvious order is to stop, flush the log and then swap. It puts an etcd write into the stall, and
+an etcd that does not answer leaves the owner stopped with an unknown outcome.
+
+The owner instead swaps first and keeps serving. The buddy recognizes a swap that it did not submit,
+and keeps acking the old epoch until the owner resigns. This is safe, because it is
+indistinguishable from both hearing of the swap late. The stall is the flush, the resignation and
+the new owner's first ack.
+
+The simulator found two faults here:
+
+- An evacuating shard handed a slice to an owner whose watch was delayed, which saw an active native
+  shard and handed it straight back: 1,300 epochs in one second. An owner now starts a handoff only
+  once its watch has reached the record that made it owner.
+- A takeover attempt that had been rejected seconds earlier made a later handoff look like a
+  takeover. Attempts are now matched by the record's generation.
+
+## The buddy delays its first relayed packet
+
+When an owner loses all routers, they notice up to one heartbeat interval apart. The first version
+relayed the first router's replay at once. The owner had not yet noticed its other links, so it
+translated those packets into a cut link and acked them, and they were lost: in all 4 simulated cuts,
+and 149 to 353 packets per cut in `workloads/partitions.toml`.
+
+The buddy now holds the first frames for one heartbeat interval, and also while its own swap is in
+flight. The simulated cuts lose nothing. The price is 17 ms more stall when only one router has lost
+the owner.
+
+## An etcd that returns empty or from a backup
+
+Revisions go backwards, so records carry their own generation, and writes are conditional on the
+value as well as the revision. A replica writes its record back when a linearizable read returns one
+that is older than what it knew before the read. Three further cases each needed a rule and have a
+test in `record_client_test.cc`:
+
+| The backup names | Danger | Rule |
+|---|---|---|
+| a former owner that is still running | It restarts the slice with an empty table | A worker remembers the last record of every slice that it held |
+| two replicas that have both restarted since | They reset a live slice | No reset while a router has a live route, nor for 2 s after |
+| a former buddy that was paused | It takes over with a stale table | No takeover while a router knows a higher epoch |
+
+The starting design lets any shard reset a slice. Only the restarted replicas do, since the condition
+implies that they are running.
+
+## Not solved
+
+On a machine with a load average above 50 on 32 cores, shards stalled for over 60 ms again and again,
+and each slice changed owner every few seconds. Every takeover costs a snapshot, which adds load.
+Hold-downs do not help, because they delay only failback. Delaying a takeover after a recent one
+would lengthen the stall of a real second failure, so it was not built; raise the heartbeat timeout
+on such a machine.

@@ -1,0 +1,49 @@
+# The replication log
+
+## Problem
+
+A first packet waits for the buddy's ack, so the log's latency is a connection's latency. The same
+channel must bring a new buddy up to date, with some 50,000 sessions and their quarantine, in well
+under a second, while the table keeps changing and the worker keeps translating.
+
+## One stream per follower, with the snapshot inside it
+
+The usual design has one shared log, and a snapshot taken at an index, after which the log is
+replayed from that index. That needs either a frozen table or a log kept for the whole transfer.
+
+Here each follower has its own stream, and snapshot chunks enter it between log records in the order
+in which the owner produced both. A chunk is then exactly the state after the records before it, and
+the follower is current the moment the last chunk arrives. There is no shared log, no catch-up phase
+and one retransmission mechanism. Log indexes never leave the owner. The cost is a second copy of
+each record while a learner exists. The shared-log design was not built.
+
+## Admission under a slow buddy
+
+`FailoverTest.SlowBuddyLimitsAdmissionButNotEstablishedFlows` offers 6,250 SYNs a second for 60 s to
+an owner whose link to its buddy carries 35 kB of records a second.
+
+| The slice admits a flow while | Flows admitted |
+|---|---|
+| fewer than 256 datagrams are queued and the oldest is under 250 ms old | 3,670 |
+| unacked records are fewer than 256 plus those acked in the last 125 to 250 ms | 33,514 |
+
+The first rule was a congestion collapse. Whenever the log emptied, the slice admitted its whole
+queue of waiting SYNs, which was many seconds of the buddy's work. Most timed out before their commit,
+and each then cost a `Delete` too. The second rule doubles with each round trip, like TCP's slow
+start, so it does not limit a fast buddy.
+
+## Departures from the starting design
+
+- **A learner counts towards commits from the end of its snapshot,** not from its proposal. A learner
+  that is slightly slower than the buddy would otherwise trail the commit index forever under load.
+- **The log has a keepalive of 50 ms.** It renews the lease, and each one echoes the follower's clock.
+  So a new owner has a bound on how far its table lags, even after its own pause, and need not treat
+  every unanswered SYN as an established session.
+
+## A fault that random testing found
+
+`ReplicaTest` runs real replicas under random faults. Seed 5,591 of the first version never
+converged. An owner kept offering a stream to its restarted buddy while it synchronized that same
+shard's new process as a learner. The new process accepted the offer meant for its predecessor,
+which had the higher stream number, and ignored its own stream from then on. Offers now name the
+follower's incarnation, and 64,000 seeds passed after the fix.
