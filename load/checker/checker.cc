@@ -8,6 +8,16 @@
 namespace shardnat::load {
 namespace {
 
+Micros GetRestartTime(const ObservedRun& run, const EventRecord& crash) {
+  for (const size_t index : run.FindEvents(Action::kRestart)) {
+    const EventRecord& restart = run.GetRecord().events[index];
+    if (restart.target == crash.target && crash.interval.Contains(restart.interval.begin)) {
+      return restart.interval.end;
+    }
+  }
+  return crash.interval.end;
+}
+
 std::vector<EventOutcome> ListEvents(const ObservedRun& run) {
   std::vector<EventOutcome> outcomes;
   for (const WorkloadEvent& event : run.GetWorkload().events) {
@@ -16,7 +26,12 @@ std::vector<EventOutcome> ListEvents(const ObservedRun& run) {
                         .is_skipped = record.is_skipped,
                         .interval = record.interval});
   }
-  for (const Fault& fault : run.GetFaults()) outcomes[fault.event_index].is_fault = true;
+  for (const Fault& fault : run.GetFaults()) {
+    EventOutcome& outcome = outcomes[fault.event_index];
+    outcome.is_fault = true;
+    if (fault.is_crash)
+      outcome.interval.end = GetRestartTime(run, run.GetRecord().events[fault.event_index]);
+  }
   return outcomes;
 }
 

@@ -115,6 +115,14 @@ TEST_F(DefectiveGatewayTest, SlowFailoverIsALateRecovery) {
   EXPECT_EQ(metrics.at(kBrokenFlowCount), 0);
 }
 
+TEST_F(DefectiveGatewayTest, ReorderingIsNotLossAndDoesNotMergeStalls) {
+  defects_.jitter = 30ms;
+  const MetricValues metrics = RunAndCheck();
+  EXPECT_NEAR(metrics.at(kInboundStallMs), 28, 3);
+  EXPECT_EQ(metrics.at(kSteadyPacketLossFraction), 0);
+  EXPECT_EQ(metrics.at(kBrokenFlowCount), 0);
+}
+
 TEST_F(DefectiveGatewayTest, StallThatNeverEndsCounts) {
   AddCrash();
   defects_.failover_time = 1h;

@@ -10,6 +10,7 @@ namespace {
 
 // Two gaps with loss are one stall unless this much loss-free delivery separates them.
 constexpr Micros kMinRecoveryTime = 100ms;
+constexpr Micros kSimultaneousEventSpan = 1s;
 
 std::vector<ProbeGap> MergeGaps(const RunRecord& record) {
   std::vector<ProbeGap> gaps(record.probe_gaps.begin(), record.probe_gaps.end());
@@ -41,6 +42,15 @@ Micros GetStall(const ObservedRun& run, const FlowRecord& flow, Interval gap) {
   return gap.end - begin;
 }
 
+// Fault windows overlap, and the report shows a stall only beside the most recent fault.
+bool IsSuperseded(const ObservedRun& run, const Fault& fault, Interval gap) {
+  const Interval later_times{fault.interval.begin + kSimultaneousEventSpan, gap.end};
+  return gap.begin >= later_times.begin &&
+         std::any_of(run.GetFaults().begin(), run.GetFaults().end(), [&](const Fault& other) {
+           return later_times.Contains(other.interval.begin);
+         });
+}
+
 void ScoreGap(const ObservedRun& run, const ProbeGap& gap, Verdict& verdict) {
   const FlowRecord& flow = run.GetRecord().flows[gap.flow];
   const double stall_ms = ToMilliseconds(GetStall(run, flow, gap.interval));
@@ -54,6 +64,7 @@ void ScoreGap(const ObservedRun& run, const ProbeGap& gap, Verdict& verdict) {
     if (!fault.window.Overlaps(gap.interval) || !run.IsAffected(fault, flow)) continue;
     is_affected = true;
     is_affected_by_target_event |= fault.event->tier == Tier::kTarget;
+    if (IsSuperseded(run, fault, gap.interval)) continue;
     std::optional<double>& event_stall_ms = verdict.events[fault.event_index].affected_stall_ms;
     event_stall_ms = std::max(event_stall_ms.value_or(0), stall_ms);
   }
@@ -76,7 +87,7 @@ Micros GetRedundancyRecovery(const ObservedRun& run, const Fault& fault) {
   Interval interval{fault.interval.begin,
                     std::min(fault.window.end, record.events[fault.event_index].full_effect.end)};
   for (const EventRecord& event : record.events) {
-    if (!event.is_skipped && event.interval.begin > interval.begin + 1s) {
+    if (!event.is_skipped && event.interval.begin > interval.begin + kSimultaneousEventSpan) {
       interval.end = std::min(interval.end, event.interval.begin);
     }
   }

@@ -92,7 +92,8 @@ class PartDeployment final : public Deployment {
   absl::Status StopNode(Node node) override { return EndProcess(GetProcesses()[node], SIGTERM); }
 
   absl::StatusOr<RevertAction> CutLinks(std::span<const NodeLink> links) override {
-    const cluster::CutId cut{++cut_count_};
+    // Parts may share a machine, and so a firewall.
+    const auto cut = static_cast<cluster::CutId>(part_index_ << 16 | ++cut_count_);
     cluster::Manifest view = firewall_view_;
     std::set<std::string>& destinations = view.cuts[cut];
     std::vector<cluster::Link> own_links;

@@ -137,6 +137,7 @@ struct NodeSet {
   std::vector<int> indexes;  // Ascending.
   bool is_named = false;     // False for `all_shards`, `fabric` and `control_plane`.
 
+  bool operator==(const NodeSet&) const = default;
   bool Contains(Role node_role, int index) const;
   // `nodes` must have the same role.
   void AddNodes(const NodeSet& nodes);

@@ -22,7 +22,11 @@ class ModelGateway final : public PacketOutput {
   void ForwardArrival(const ServerArrival&) override {}
 
   void DeliverPackets(Micros now, Generator& generator) {
-    for (Packet& packet : std::exchange(queue_, {})) {
+    for (const Packet& packet : std::exchange(queue_, {})) {
+      delayed_packets_.emplace(now + Micros(random_.DrawBelow(defects_.jitter.count())), packet);
+    }
+    while (!delayed_packets_.empty() && delayed_packets_.begin()->first <= now) {
+      Packet packet = delayed_packets_.extract(delayed_packets_.begin()).mapped();
       const bool is_outbound = packet.sender == Side::kVm;
       if (!(is_outbound ? TranslateOutbound(now, packet) : TranslateInbound(now, packet))) continue;
       PacketBuffer buffer;
@@ -98,6 +102,8 @@ class ModelGateway final : public PacketOutput {
   const GatewayDefects defects_;
   const Micros crash_time_;
   std::vector<Packet> queue_;
+  std::multimap<Micros, Packet> delayed_packets_;
+  RandomStream random_;
   std::map<std::tuple<uint32_t, bool, Endpoint, Endpoint>, Session> sessions_by_flow_;
   std::map<std::pair<Endpoint, Endpoint>, Session> sessions_by_reply_;
   std::map<std::pair<Ipv4Address, Ipv4Address>, int> used_port_counts_;

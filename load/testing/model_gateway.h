@@ -17,6 +17,8 @@ struct GatewayDefects {
   bool shares_ports = false;
   // Any TCP segment creates a session, not only a SYN.
   bool adopts_unknown_flows = false;
+  // Each packet is delayed by a random time below this.
+  Micros jitter{};
   // Sees each translated packet, and the VM that sends or receives it. Returns false to drop it.
   std::function<bool(Micros now, Side sender, uint32_t& vm, MutableBytes packet)> filter_packet;
 };

@@ -11,6 +11,7 @@ constexpr Micros kMaxSendDelay = 20ms;
 // Shorter stalls without loss are not recorded.
 constexpr Micros kMinRecordedStall = 1ms;
 constexpr Micros kCheckInterval = 10ms;
+constexpr size_t kMaxTrackedSkipCount = 256;
 
 }  // namespace
 
@@ -71,7 +72,15 @@ void ProbeScript::SendSegment(Micros now, Flow& flow) {
 void ProbeScript::RecordReception(Micros time, const Flow& flow, const Message& message) {
   Probe* probe = FindProbe(flow);
   if (probe == nullptr) return;
-  RecordGap(time, *probe, message.index > probe->last_received_index + 1);
+  const bool skips_segments = message.index > probe->last_received_index + 1;
+  if (skips_segments) {
+    if (probe->skipped_segments.size() == kMaxTrackedSkipCount) probe->skipped_segments.pop_front();
+    probe->skipped_segments.push_back({probe->last_received_index + 1, message.index, 0,
+                                       context_.GetRecorder().GetRecord().probe_gaps.size()});
+  } else if (message.index < probe->last_received_index) {
+    RecordReorderedSegment(*probe, message.index);
+  }
+  RecordGap(time, *probe, skips_segments);
   probe->last_received_index = std::max(probe->last_received_index, message.index);
 }
 
@@ -129,6 +138,15 @@ void ProbeScript::RecordGap(Micros time, Probe& probe, bool has_loss) {
                                      ProbeGap{gap, probe.flow->index, has_loss});
   }
   probe.last_reception_time = std::max(probe.last_reception_time, time);
+}
+
+void ProbeScript::RecordReorderedSegment(Probe& probe, uint32_t index) {
+  std::deque<ProbeGap>& gaps = context_.GetRecorder().GetRecord().probe_gaps;
+  for (SkippedSegments& skipped : probe.skipped_segments) {
+    if (index < skipped.begin_index || index >= skipped.end_index) continue;
+    const bool is_complete = ++skipped.arrived_count == skipped.end_index - skipped.begin_index;
+    if (is_complete && skipped.gap_row < gaps.size()) gaps[skipped.gap_row].has_loss = false;
+  }
 }
 
 void ProbeScript::DetachFlow(Micros now, Probe& probe) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+#include <optional>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
@@ -25,6 +27,14 @@ class ProbeScript {
   void FinishProbes(Micros now);
 
  private:
+  // Segments that a reception skipped. They were only reordered if all of them still arrive.
+  struct SkippedSegments {
+    uint32_t begin_index = 0;
+    uint32_t end_index = 0;
+    uint32_t arrived_count = 0;
+    size_t gap_row = 0;  // In RunRecord::probe_gaps.
+  };
+
   struct Probe {
     uint32_t vm = 0;
     Side sender = Side::kVm;
@@ -36,11 +46,13 @@ class ProbeScript {
     uint32_t sent_count = 0;
     uint32_t last_received_index = 0;
     bool is_close_requested = false;
+    std::deque<SkippedSegments> skipped_segments;  // The most recent ones, in order.
   };
 
   Probe* FindProbe(const Flow& flow);
   void OpenProbe(Micros now, size_t probe_index);
   void RecordGap(Micros time, Probe& probe, bool has_loss);
+  void RecordReorderedSegment(Probe& probe, uint32_t index);
   // Ends the association of `probe` with its flow.
   void DetachFlow(Micros now, Probe& probe);
 
