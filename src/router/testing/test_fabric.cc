@@ -28,7 +28,7 @@ TestFabric::TestFabric(RouterConfig router_config) : config(std::move(router_con
   const Endpoint endpoint = GetEndpoint(PeerKind::kUpstream, 0);
   upstream.emplace(upstream_config, random_.Fork(), network.GetSender(endpoint), network, internet);
   network.SetCore(endpoint, &*upstream);
-  network.RunFor(1s);
+  network.RunFor(config.route_delay + config.link.shard_heartbeat.GetTimeout() + 1ms);
 }
 
 wire::Attachment TestFabric::MakeAttachment(uint32_t host, uint32_t move_counter,

@@ -35,6 +35,8 @@ class TestNetwork : public EventSink {
   void InjectDatagram(const Transmission& transmission);
 
   void RunFor(Duration duration);
+  // Advances the clock without running any core.
+  void SkipTime(Duration duration) { now_ += duration; }
   Time GetTime() const { return now_; }
   size_t GetTrainCount() const { return train_count_; }
 
