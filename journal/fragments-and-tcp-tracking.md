@@ -26,3 +26,9 @@ It takes segments from both sides.
 A wrong guess: a SYN and SYN-ACK on an established session made the tracker forget its sequence
 numbers, which seemed the safe reaction to tuple reuse. Simulator seed 6320 duplicated a handshake, and
 the server's RST was then ignored. The tracker now learns from a SYN-ACK that matches the repeated SYN.
+
+Another: following the latest acknowledgment instead of the highest, so that a spoofed one would heal.
+In seed 10003 a resumed owner relayed duplicates of a tuple's previous connection. Its ACK made its RST
+plausible, and the live connection was closed. Acknowledgments now only advance, and a segment counts
+only if one of its two numbers is within 32 KiB of the tracked value or both are within 16 MiB. A new
+owner that has not yet seen a segment from the VM cannot make this test.

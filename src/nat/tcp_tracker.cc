@@ -9,12 +9,20 @@ namespace tcp = packet::tcp;
 constexpr size_t kVm = ToNumber(Direction::kOutbound);
 constexpr size_t kRemote = ToNumber(Direction::kInbound);
 
+// Distances in sequence space: of a few lost segments, and of a large window.
+constexpr uint32_t kSmallGap = 1 << 15;
+constexpr uint32_t kLargeGap = 1 << 24;
+
 constexpr bool IsAfter(uint32_t sequence, uint32_t other) {
   return static_cast<int32_t>(sequence - other) > 0;
 }
 
 constexpr bool IsInRange(uint32_t sequence, uint32_t first, uint32_t last) {
   return sequence - first <= last - first;
+}
+
+constexpr bool IsNear(uint32_t sequence, uint32_t other, uint32_t distance) {
+  return IsInRange(sequence, other - distance, other + distance);
 }
 
 constexpr FlowState GetFinishedFlag(size_t sender) {
@@ -39,7 +47,10 @@ FlowState TcpTracker::TrackSegment(FlowState state, const PacketView& segment,
   if (sender == kVm) {
     state |= kAnswered;
     if (!flags_[kVm].is_sequence_known) LearnSequence(kVm, segment.GetTcpSequence());
-    if (!flags_[kRemote].is_sequence_known) LearnSequence(kRemote, segment.GetTcpAck());
+    if (!flags_[kRemote].is_sequence_known &&
+        IsNear(segment.GetTcpSequence(), contiguous_end_[kVm], kSmallGap)) {
+      LearnSequence(kRemote, segment.GetTcpAck());
+    }
   } else if (segment.HasTcpFlag(tcp::kSyn)) {
     return TrackSynAck(state, segment);
   } else if ((state & kAnswered) == 0) {
@@ -51,6 +62,7 @@ FlowState TcpTracker::TrackSegment(FlowState state, const PacketView& segment,
     flags_[sender].has_sent_since_reset = true;
     if (flags_[peer].has_sent_since_reset) state &= ~kReset;
   }
+  if (IsOfOtherConnection(segment, sender)) return state;
   return TrackAck(TrackData(state, segment, sender), segment.GetTcpAck(), peer);
 }
 
@@ -105,7 +117,7 @@ FlowState TcpTracker::TrackData(FlowState state, const PacketView& segment, size
 
 FlowState TcpTracker::TrackAck(FlowState state, uint32_t ack, size_t acked_sender) {
   SenderFlags& flags = flags_[acked_sender];
-  if (!flags.is_sequence_known) return state;
+  if (!flags.is_sequence_known || IsAfter(last_acked_[acked_sender], ack)) return state;
   last_acked_[acked_sender] = ack;
   if (IsAfter(ack, contiguous_end_[acked_sender])) {
     contiguous_end_[acked_sender] = ack;
@@ -117,6 +129,15 @@ FlowState TcpTracker::TrackAck(FlowState state, uint32_t ack, size_t acked_sende
     state |= GetFinishedFlag(acked_sender);
   }
   return state;
+}
+
+bool TcpTracker::IsOfOtherConnection(const PacketView& segment, size_t sender) const {
+  if (!flags_[kVm].is_sequence_known) return false;
+  const auto count_near_numbers = [&](uint32_t distance) {
+    return IsNear(segment.GetTcpSequence(), contiguous_end_[sender], distance) +
+           IsNear(segment.GetTcpAck(), contiguous_end_[1 - sender], distance);
+  };
+  return count_near_numbers(kSmallGap) == 0 && count_near_numbers(kLargeGap) < 2;
 }
 
 // An endpoint accepts only a RST at exactly its next expected sequence number (RFC 5961).

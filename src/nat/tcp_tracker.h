@@ -37,6 +37,7 @@ class TcpTracker {
   FlowState TrackSynAck(FlowState state, const packet::PacketView& segment);
   FlowState TrackData(FlowState state, const packet::PacketView& segment, size_t sender);
   FlowState TrackAck(FlowState state, uint32_t ack, size_t acked_sender);
+  bool IsOfOtherConnection(const packet::PacketView& segment, size_t sender) const;
   bool IsResetAcceptable(FlowState state, const packet::PacketView& segment, size_t sender) const;
   bool AcknowledgesSyn(const packet::PacketView& segment) const;
   void LearnSequence(size_t sender, uint32_t sequence);
@@ -50,7 +51,7 @@ class TcpTracker {
 
   // The arrays are indexed by the sender's Direction.
   std::array<uint32_t, 2> contiguous_end_{};        // The end of the data seen without a gap.
-  std::array<uint32_t, 2> last_acked_{};            // The peer's latest acknowledgment number.
+  std::array<uint32_t, 2> last_acked_{};            // The peer's highest acknowledgment number.
   std::array<uint16_t, 2> awaited_ack_low_bits_{};  // Of an unconfirmed FIN or a repeated SYN.
   std::array<SenderFlags, 2> flags_{};
 };

@@ -164,6 +164,30 @@ TEST_F(TcpTrackerTest, ResetIsAcceptedAfterDuplicateHandshake) {
   }
 }
 
+TEST_F(TcpTrackerTest, DuplicatesOfPreviousConnectionDoNotClose) {
+  for (const bool is_handshake_complete : {true, false}) {
+    for (const uint32_t old_sequence : {-70'000, -900'000'000, 900'000'000}) {
+      SimulateTakeover();
+      state_ = 0;
+      SendFromVm(kSyn, 0);
+      if (is_handshake_complete) CompleteHandshake();
+      SendFromVm(kFin | kAck, old_sequence, old_sequence);
+      SendFromServer(kFin | kAck, old_sequence, old_sequence + 1);
+      SendFromServer(kRst, old_sequence);
+      SendFromVm(kRst, old_sequence + 1);
+      EXPECT_EQ(state_, kAnswered) << old_sequence;
+    }
+  }
+}
+
+TEST_F(TcpTrackerTest, FollowsAcknowledgmentsAcrossLargeGaps) {
+  CompleteHandshake();
+  SendFromVm(kAck, 1, 500'000'000);
+  SendFromVm(kAck, 5'000'000, 505'000'000);
+  SendFromServer(kRst, 505'000'000);
+  EXPECT_TRUE(IsClosed(state_));
+}
+
 TEST_F(TcpTrackerTest, NewHandshakeOnHalfClosedTupleStartsAgain) {
   CompleteHandshake();
   SendFromVm(kFin | kAck, 1, 1);
