@@ -3,6 +3,8 @@ install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME shardnat.conf)
 install(FILES sysctl.conf DESTINATION lib/sysctl.d RENAME 60-shardnat.conf)
 install(FILES shardnat.1 DESTINATION "${CMAKE_INSTALL_MANDIR}/man1")
 install(DIRECTORY examples DESTINATION "${CMAKE_INSTALL_DATADIR}/shardnat")
+install(FILES monitoring/alerts.yml monitoring/grafana-dashboard.json
+        DESTINATION "${CMAKE_INSTALL_DATADIR}/shardnat/monitoring")
 install(DIRECTORY ../docs/ TYPE DOC)
 
 set(CPACK_GENERATOR DEB)

@@ -6,6 +6,8 @@
 #include "admin/client.h"
 #include "base/status.h"
 #include "cluster/node_settings.h"
+#include "config/node_config.h"
+#include "io/scheduling.h"
 #include "os/polling.h"
 
 namespace shardnat::cluster {
@@ -13,6 +15,9 @@ namespace {
 
 constexpr Duration kStartTimeout = 3s;
 constexpr Duration kPollInterval = 10ms;
+
+// A takeover waits for etcd, so it runs at the nodes' default priority.
+int GetEtcdNice() { return config::ProcessSettings().nice; }
 
 std::vector<std::string> GetEtcdArguments(const Manifest& manifest, const Machine& machine) {
   std::vector<std::string> members;
@@ -24,7 +29,7 @@ std::vector<std::string> GetEtcdArguments(const Manifest& manifest, const Machin
   return {"env",
           "NO_PROXY=*",
           "nice",
-          "-n-10",  // A takeover waits for etcd, so it runs at the nodes' priority.
+          fmt::format("-n{}", GetEtcdNice()),
           "etcd",
           "--name=" + machine.name,
           "--data-dir=" + (manifest.GetNodeDirectory(machine) / "data").native(),
@@ -63,6 +68,9 @@ absl::Status StartNodeProcess(const Manifest& manifest, Machine& machine,
                                 : GetNodeArguments(manifest, machine, settings),
                             machine.network_namespace};
   ASSIGN_OR_RETURN(machine.process, os::StartDaemon(command, manifest.GetLogPath(machine)));
+  if (machine.kind == MachineKind::kEtcd) {
+    io::SetSessionNice(machine.process.pid, GetEtcdNice()).IgnoreError();  // Needs CAP_SYS_NICE.
+  }
   return absl::OkStatus();
 }
 

@@ -50,7 +50,8 @@ class ContainerNetwork:
              "systemd-nspawn", "--quiet", "--boot", "--register=no", "--keep-unit",
              "--console=passive", "--resolv-conf=off", "--volatile=overlay",
              f"--directory={_IMAGE}", f"--machine={namespace}", f"--hostname={name}",
-             "--bind-ro=/dev/null:/etc/hostname", "--capability=CAP_NET_ADMIN",
+             "--bind-ro=/dev/null:/etc/hostname", "--system-call-filter=bpf",
+             "--capability=CAP_NET_ADMIN,CAP_BPF,CAP_IPC_LOCK",
              f"--network-namespace-path=/run/netns/{namespace}"],
             env={**os.environ, **_NSPAWN_ENVIRONMENT},
             stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL))
@@ -88,7 +89,11 @@ class ContainerNetwork:
         if bridge not in self._bridges:
             self._bridges.add(bridge)
             run_command("ip", "-n", self._switch, "link", "add", bridge, "up", "type", "bridge")
+        queues = ["numrxqueues", 2, "numtxqueues", 2]  # AF_XDP needs one per router worker.
         run_command("ip", "-n", self._switch, "link", "add", f"to-{address}", "master", bridge,
-                    "up", "type", "veth", "peer", "name", device, "netns", namespace)
+                    "up", *queues, "type", "veth",
+                    "peer", "name", device, *queues, "netns", namespace)
         run_command("ip", "-n", namespace, "address", "add", f"{address}/24", "dev", device)
         run_command("ip", "-n", namespace, "link", "set", device, "up")
+        # Unlike a real network card, a veth device would pass incomplete checksums to AF_XDP.
+        run_command("ip", "netns", "exec", namespace, "ethtool", "--offload", device, "tx", "off")

@@ -17,6 +17,7 @@ from harness.cluster import REPOSITORY, SERVER_ADDRESS
 from harness.downloads import compute_checksum
 from harness.waiting import wait_until
 
+GUIDE = (REPOSITORY / "docs/deployment.md").read_text()
 ADDRESSES = {
     "operator": {"eth0": "10.1.0.5"},
     **{f"etcd-{n}": {"eth0": f"10.1.0.1{n}"} for n in range(3)},
@@ -35,9 +36,8 @@ def cleanup():
 
 
 def follow_guide(machines):
-    guide = (REPOSITORY / "docs/deployment.md").read_text()
-    blocks = re.findall(r"^```sh\n# On: (.*?)\n(.*?)^```", guide, re.MULTILINE | re.DOTALL)
-    assert len(blocks) == guide.count("```") / 2
+    blocks = re.findall(r"^```sh\n# On: (.*?)\n(.*?)^```", GUIDE, re.MULTILINE | re.DOTALL)
+    assert len(blocks) == GUIDE.count("```") / 2
     for patterns, script in blocks:
         targets = [machines[name] for pattern in patterns.split()
                    for name in fnmatch.filter(machines, pattern)]
@@ -64,6 +64,36 @@ def is_settled(operator):
             and all(node.get("ready") for node in status["routers"] + status["hosts"]))
 
 
+def grant_privileges(machine, unit, setting):
+    """Restarts `unit` with the lines that the guide's table gives for `setting`."""
+    row = GUIDE.partition(f"| `{setting}` |")[2].splitlines()[0]
+    directory = machine.root / f"etc/systemd/system/{unit}.service.d"
+    directory.mkdir()
+    (directory / "override.conf").write_text("\n".join(["[Service]", *re.findall("`(.*?)`", row)]))
+    machine.run_script(f"systemctl daemon-reload; systemctl restart {unit}")
+
+
+def check_optional_privileges(machines):
+    for name in ("router-0", "router-1"):
+        with open(machines[name].root / "etc/shardnat/router.toml", "a") as config:
+            config.write('[xdp.uplink]\ninterface = "eth1"\ngateway = "192.0.2.1"\n')
+        grant_privileges(machines[name], "shardnat-router", "xdp.*")
+    grant_privileges(machines["host-0"], "shardnat-host", "network_namespace")
+    wait_until(lambda: is_settled(machines["operator"]), "the nodes run with the new settings")
+    machines["host-0"].run_script("ip netns add vm2")
+    machines["operator"].run_script("shardnat vm attach 2 --tenant 2 --address 10.0.0.2 --host "
+                                    "host-0 --device eth0 --network-namespace /run/netns/vm2")
+    machines["host-0"].run_script(f"ip netns exec vm2 curl --fail http://{SERVER_ADDRESS} "
+                                  "--max-time 30")
+
+
+def print_diagnostics(machines):
+    print(machines["operator"].run_script("shardnat status", check=False).stdout)
+    print(machines["upstream"].run_script("ip route").stdout)
+    for name in NODES:
+        print(machines[name].run_script("journalctl --lines 20 --unit 'shardnat-*' || :").stdout)
+
+
 def test_installed_package_runs_local_cluster(cleanup):
     machine = ContainerNetwork(cleanup).start_container("laptop", {})
     machine.run_script(f"""
@@ -79,6 +109,7 @@ def test_installed_package_runs_local_cluster(cleanup):
 def test_guide_gives_cluster_that_carries_download_through_rolling_restart(cleanup, tmp_path):
     network = ContainerNetwork(cleanup)
     machines = {name: network.start_container(name, ADDRESSES[name]) for name in ADDRESSES}
+    cleanup.callback(print_diagnostics, machines)
     host, operator = machines["host-0"], machines["operator"]
     (tmp_path / "file").write_bytes(os.urandom(64 << 20))
     checksum = compute_checksum(tmp_path / "file")
@@ -104,3 +135,5 @@ def test_guide_gives_cluster_that_carries_download_through_rolling_restart(clean
             wait_until(lambda: is_settled(operator), f"the cluster has settled after {name}", 60)
         copy.write(download.stdout.read())
     assert compute_checksum(tmp_path / "copy") == checksum
+
+    check_optional_privileges(machines)

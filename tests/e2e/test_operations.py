@@ -1,6 +1,5 @@
 """An operator's changes keep sessions, or are refused."""
 
-import ipaddress
 import os
 import signal
 from pathlib import Path

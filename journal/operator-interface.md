@@ -1,0 +1,39 @@
+# Status, the admin API and the deployment test
+
+## Where `status` gets its facts
+
+**Problem.** There is no controller to ask, and `status` is needed most while something is down.
+
+| Option | Fails when |
+|---|---|
+| Read etcd only | etcd has no liveness: a slice whose two replicas are dead looks protected |
+| Ask the shards only | A slice whose replicas are both down disappears, and a deposed owner still claims its slice |
+| Shards publish their status in etcd | Writes grow with the cluster and compete with takeovers; nothing works without etcd |
+| **Both in parallel; the record with the highest generation wins** (chosen) | A silent node costs the full timeout |
+
+Only the last was built. A slice counts as protected only if owner and buddy both answer with the
+record's epoch. The owner's word alone would show `healthy` between a buddy's crash and its detection,
+and a script that waits for health would go on to stop a second shard.
+
+With 64 shards on the 32-core machine, three runs each: 0.12 to 0.15 s, and 0.69 to 0.70 s with one
+shard paused. The timeout is 600 ms.
+
+## Admin API
+
+A local cluster's commands use Unix sockets: a crashed node refuses at once, where TCP to a silently
+crashed machine would wait for the timeout in every poll. State directories can exceed the 108 bytes of
+`sockaddr_un`, so both sides go through `/proc/self/fd`.
+
+Over TCP the API is plain HTTP with a token, like the underlay that is authenticated but not
+encrypted. One token for all nodes would have given every host access to the shards, which its derived
+key is meant to prevent, so hosts have their own. They still share that one.
+
+The move counter of an attachment is at least the Unix time. A plain counter cannot be read from a dead
+host, which is when a VM most needs to move.
+
+## Testing the deployment guide
+
+Running the guide's commands in bare network namespaces needs stand-ins for `apt-get` and `systemctl`,
+and then tests neither the package's dependencies nor the units' sandbox. So the test boots eleven
+`systemd-nspawn` containers from a debootstrap image and runs the guide's blocks verbatim. It needs
+control groups of its own, which is why `scripts/test` does not include it.
