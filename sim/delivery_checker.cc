@@ -27,7 +27,7 @@ bool DeliveryChecker::IsExcused(const SentPacket& packet, bool is_first_packet) 
   return std::any_of(excuses_.begin(), excuses_.end(), [&](const Excuse& excuse) {
     return (is_first_packet || excuse.scope == Scope::kAllPackets) &&
            excuse.tenant.value_or(tenant) == tenant && packet.send_time <= excuse.end &&
-           packet.send_time + max_delay_ >= excuse.start;
+           packet.send_time >= excuse.start;
   });
 }
 

@@ -13,7 +13,7 @@ class DeliveryChecker {
  public:
   enum class Scope : uint8_t { kFirstPackets, kAllPackets };
 
-  // Covers the packets that could have been in transit at any time from `start` to `end`.
+  // Covers the packets that were sent from `start` to `end`.
   struct Excuse {
     Scope scope = Scope::kAllPackets;
     Time start;

@@ -97,7 +97,7 @@ class Traffic {
 
   void ObserveAtServer(const SentPacket& sent, Endpoint source);
   void ObserveAtVm(const SentPacket& sent);
-  void RefreshFlow(Flow& flow, Time send_time) const;
+  void RefreshFlow(Flow& flow, const SentPacket& sent) const;
   void AnswerSegment(const Flow& flow, Side receiver, const packet::PacketView& segment);
   void ObserveGatewayError(VmId vm, const packet::PacketView& error);
 

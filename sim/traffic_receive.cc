@@ -70,13 +70,13 @@ void Traffic::ReceivePacket(std::optional<VmId> vm, Bytes bytes) {
 
 void Traffic::ObserveAtServer(const SentPacket& sent, Endpoint source) {
   Flow& flow = flows_[sent.flow->index];
-  if (flow.public_endpoint == source) return RefreshFlow(flow, sent.send_time);
+  if (flow.public_endpoint == source) return RefreshFlow(flow, sent);
   if (flow.public_endpoint && flow.IsClosed()) return;  // A late packet has opened a new session.
 
   flow.public_endpoint = source;
   flow.admission_time = world_.now();
   flow.is_established = flow.key.protocol != Protocol::kTcp;
-  RefreshFlow(flow, sent.send_time);
+  RefreshFlow(flow, sent);
   for (const Loss& loss : losses_) {
     if (sent.send_time > loss.time || !loss.prefix.Contains(source.address)) continue;
     flow.is_lost = true;
@@ -92,11 +92,13 @@ void Traffic::ObserveAtVm(const SentPacket& sent) {
   Flow& flow = flows_[sent.flow->index];
   if (flow.public_endpoint != sent.destination) return;
   flow.is_established = true;
-  RefreshFlow(flow, sent.send_time);
+  RefreshFlow(flow, sent);
 }
 
-void Traffic::RefreshFlow(Flow& flow, Time send_time) const {
-  flow.expiry_time = std::max(flow.expiry_time, send_time + GetIdleTimeout(flow, timeouts_));
+void Traffic::RefreshFlow(Flow& flow, const SentPacket& sent) const {
+  // An expired flow has ended, even if a late packet still finds its session.
+  if (!sent.can_open_session && world_.now() >= flow.expiry_time) return;
+  flow.expiry_time = std::max(flow.expiry_time, sent.send_time + GetIdleTimeout(flow, timeouts_));
 }
 
 void Traffic::AnswerSegment(const Flow& flow, Side receiver, const packet::PacketView& segment) {

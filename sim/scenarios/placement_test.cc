@@ -77,7 +77,7 @@ TEST(PlacementTest, DelayedReleaseCannotRemoveAHolderThatHasNewSessions) {
   const Flow& flow = sim.ConnectFlow(FindFlowOfSliceInBothMaps(sim, *first_map));
   ASSERT_EQ(sim.GetSlice(flow).id, kSlice);
   ASSERT_TRUE(sim.administrator().DrainShard(kNativeShard).ok());
-  sim.network().RemoveRule(held_writes);
+  sim.network().ReleaseHeldMessages(held_writes);  // No later release may overwrite it.
   RestartHost(sim);
   EXPECT_TRUE(sim.ProbeFlow(flow, Side::kVm));
 }

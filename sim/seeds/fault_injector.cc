@@ -8,6 +8,8 @@ namespace {
 
 constexpr int kMaxKindCount = 8;
 
+bool IsEdge(Node node) { return node.kind == Node::Kind::kHost || node == kUpstream; }
+
 }  // namespace
 
 FaultInjector::FaultInjector(Simulation& simulation, const SeedPlan& plan)
@@ -24,8 +26,9 @@ FaultInjector::FaultInjector(Simulation& simulation, const SeedPlan& plan)
   if (plan.has_single_faults) {
     candidates.push_back(&FaultInjector::RestoreStore);
   } else {
-    candidates.insert(candidates.end(), {&FaultInjector::SplitCluster, &FaultInjector::HoldFrames,
-                                         &FaultInjector::DisturbStore});
+    candidates.insert(candidates.end(),
+                      {&FaultInjector::SplitCluster, &FaultInjector::DeposeUnawareOwner,
+                       &FaultInjector::HoldFrames, &FaultInjector::DisturbStore});
   }
   for (int count = DrawInteger(random_, 2, kMaxKindCount); count > 0; --count) {
     injections_.push_back(DrawElement(random_, candidates));
@@ -143,11 +146,21 @@ std::optional<Fault> FaultInjector::SplitCluster() {
   std::vector<Node> nodes = cluster_.GetNodes();
   nodes.push_back(kStore);
   for (const Node node : nodes) {
-    const bool is_edge = node.kind == Node::Kind::kHost || node == kUpstream;
-    sides.at(DrawBool(random_, is_edge ? 0.7 : 0.1) ? 2 : random_.DrawBelow(2)).push_back(node);
+    sides.at(DrawBool(random_, IsEdge(node) ? 0.7 : 0.1) ? 2 : random_.DrawBelow(2))
+        .push_back(node);
   }
   if (sides[0].empty() || sides[1].empty()) return std::nullopt;
   return Fault{MakeRuleRemoval(network_.DropMessages(DrawDirection(sides[0], sides[1])))};
+}
+
+// A shard and a router lose the rest of the cluster, but still reach the hosts and the internet.
+std::optional<Fault> FaultInjector::DeposeUnawareOwner() {
+  const std::vector<Node> isolated = {DrawShard(), DrawRouter()};
+  std::vector<Node> others = {kStore};
+  for (const Node node : cluster_.GetNodes()) {
+    if (!IsEdge(node) && node != isolated[0] && node != isolated[1]) others.push_back(node);
+  }
+  return Fault{MakeRuleRemoval(network_.DropMessages({isolated, others, /*both_ways=*/true}))};
 }
 
 // Heartbeats still pass, so no failure detector notices.

@@ -43,6 +43,7 @@ class FaultInjector {
   std::optional<Fault> DisturbStore();
   std::optional<Fault> RestoreStore();
   std::optional<Fault> SplitCluster();
+  std::optional<Fault> DeposeUnawareOwner();
   std::optional<Fault> HoldFrames();
 
   Fault DescribeNodeFailure(Node node, std::function<void()> undo) const;

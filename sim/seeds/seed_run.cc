@@ -13,6 +13,7 @@ using Scope = DeliveryChecker::Scope;
 
 // The bounds for the timers of UseShortTimers().
 constexpr Duration kMaxPacketDelay = 500ms;
+constexpr Duration kMaxTransitTime = 10ms;
 constexpr Duration kMaxOutage = 700ms;
 constexpr Duration kMapPropagationDelay = 100ms;
 constexpr Duration kRecoveryTimeout = 10s;
@@ -95,6 +96,10 @@ class SeedRun {
     if (!may_stay_down || DrawBool(random_, 0.5)) fault->undo();
     ExcuseOutage(fault->established_flows, Scope::kAllPackets, start);
     ExcuseOutage(fault->new_flows, Scope::kFirstPackets, start);
+    if (plan_.options.network.jitter > 0s) {
+      // The ack of a datagram that overtakes another removes both from the replay ring.
+      deliveries_.AddExcuse({Scope::kAllPackets, start - kMaxTransitTime, start + kMaxPauseDelay});
+    }
     simulation_.RunFor(kMaxOutage);
     last_outage_end_ = simulation_.now();
     ExpectProgress(simulation_.WaitUntilHealthy(), "a healthy cluster after a single fault");
@@ -103,9 +108,9 @@ class SeedRun {
   void ExcuseOutage(Outage outage, Scope scope, Time fault_start) {
     if (outage == Outage::kNone) return;
     const Time fault_end = simulation_.now();
-    deliveries_.AddExcuse(
-        {scope, fault_start, outage == Outage::kBrief ? fault_start + kMaxOutage : fault_end});
-    deliveries_.AddExcuse({scope, fault_end, fault_end + kMaxOutage});
+    deliveries_.AddExcuse({scope, fault_start - kMaxPacketDelay,
+                           outage == Outage::kBrief ? fault_start + kMaxOutage : fault_end});
+    deliveries_.AddExcuse({scope, fault_end - kMaxPacketDelay, fault_end + kMaxOutage});
   }
 
   void StartOverlappingFault() {

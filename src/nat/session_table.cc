@@ -161,6 +161,16 @@ void SessionTable::CommitCreate(Time now, Session& session) {
   delegate_.HandleSessionConfirmed(now, session);
 }
 
+void SessionTable::ReopenOrDelete(Time now, Session& session) {
+  if (clock_.ToTick(now) >= previous_lease_end_tick_ ||
+      creation_ticks_[GetId(session)] >= takeover_tick_) {
+    return Delete(session);
+  }
+  session.last_packet_tick = std::max(clock_.ToTick(now), takeover_tick_);
+  session.tcp_tracker = TcpTracker();
+  ChangeFlowState(session, kAnswered);
+}
+
 bool SessionTable::ConfirmByPacket(Session& session, const packet::PacketView& packet,
                                    Direction direction) {
   SHARDNAT_CHECK(session.status == SessionStatus::kUnconfirmed);

@@ -89,12 +89,20 @@ class SessionTable : public SessionStore {
   PortRefusal CheckCreate(const packet::FlowKey& flow, VmId vm) const;
   // Logs the Delete of the live `session`. The commit removes it and quarantines its port.
   void Delete(Session& session);
+  // For a SYN on the closed `session`. Deletes it, except shortly after it was inherited: the close
+  // and the SYN may then be replays, and the new connection may already use the endpoint.
+  void ReopenOrDelete(Time now, Session& session);
   void HandleCommit(Time now, uint64_t commit_index);
 
   // Makes the unconfirmed `session` live and returns true if `packet` proves that it was in use.
   static bool ConfirmByPacket(Session& session, const packet::PacketView& packet,
                               Direction direction);
-  // Refreshes the idle timer of the live `session`, and logs an Update if `packet` changes its
+  // Whether the outbound `packet` is a SYN that this owner has not tracked on `session` before.
+  bool MayStartConnection(const Session& session, const packet::PacketView& packet) const {
+    return packet.IsInitialSyn() &&
+           (IsInherited(session) || !session.tcp_tracker.IsKnownSyn(packet));
+  }
+  // Refreshes the idle timer of `session`, and logs an Update if `packet` changes its
   // state. An inbound SYN-ACK should then wait for the commit of everything logged so far.
   void TrackPacket(Time now, Session& session, const packet::PacketView& packet,
                    Direction direction);

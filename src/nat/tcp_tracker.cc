@@ -66,6 +66,13 @@ FlowState TcpTracker::TrackSegment(FlowState state, const PacketView& segment,
   return TrackAck(TrackData(state, segment, sender), segment.GetTcpAck(), peer);
 }
 
+bool TcpTracker::IsKnownSyn(const PacketView& syn) const {
+  const uint32_t syn_end = syn.GetTcpSequence() + 1;
+  return (flags_[kVm].is_sequence_known && syn_end == last_acked_[kVm]) ||
+         (flags_[kVm].has_repeated_syn &&
+          static_cast<uint16_t>(syn_end) == awaited_ack_low_bits_[kVm]);
+}
+
 FlowState TcpTracker::TrackInitialSyn(FlowState state, const PacketView& segment) {
   if ((state & kAnswered) != 0) {
     const uint32_t syn_end = segment.GetTcpSequence() + 1;

@@ -31,6 +31,8 @@ class TcpTracker {
  public:
   // Returns the state that follows `state` after `segment`.
   FlowState TrackSegment(FlowState state, const packet::PacketView& segment, Direction direction);
+  // Whether the VM's `syn` repeats one that this tracker has seen.
+  bool IsKnownSyn(const packet::PacketView& syn) const;
 
  private:
   FlowState TrackInitialSyn(FlowState state, const packet::PacketView& segment);

@@ -191,12 +191,21 @@ void PacketPath::ProcessOutbound(Time now, TransitPacket& packet, nat::Session* 
     return;
   }
   if (session->status == nat::SessionStatus::kLive) {
-    if (is_of_other_vm || session->IsReopenedBy(packet.view)) sessions_.Delete(*session);
+    if (is_of_other_vm) {
+      sessions_.Delete(*session);
+    } else if (session->IsReopenedBy(packet.view)) {
+      sessions_.ReopenOrDelete(now, *session);
+    }
   } else if (session->status == nat::SessionStatus::kUnconfirmed && !is_of_other_vm) {
     nat::SessionTable::ConfirmByPacket(*session, packet.view, packet.direction);
   }
   if (session->status != nat::SessionStatus::kLive) {
     QueueForSession(now, packet, *session);
+    return;
+  }
+  if (sessions_.MayStartConnection(*session, packet.view)) {
+    // The other replica may have seen the previous connection close, and would expire this one.
+    QueuePacket(now, {WaitCause::kReuseBarrier}, packet, log_.AppendBarrier());
     return;
   }
   session->router_hint = ToNumber(packet.header.ingress);

@@ -66,6 +66,8 @@ class PacketPath final : private SessionObserver, private PacketProcessor {
   void ReleaseFrontHandshake();
   void ReleaseConfirmedHandshakes();
   void ReleaseBarriers(Time now, replication::LogIndex commit_index);
+  // Like ProcessPacket(), but a SYN needs no further barrier.
+  void ProcessAfterCommit(Time now, TransitPacket& packet);
   void ResetUnknownFlow(Time now, const TransitPacket& packet);
   void RelayUnconfirmed(TransitPacket& packet);
   // Without a lease every packet counts as expired.

@@ -44,7 +44,7 @@ void PacketPath::HandleSessionConfirmed(Time now, nat::Session& session) {
     sessions_.Delete(session);
     return;
   }
-  queues_.PopAllPackets(key, [&](TransitPacket& packet) { ProcessPacket(now, packet); });
+  queues_.PopAllPackets(key, [&](TransitPacket& packet) { ProcessAfterCommit(now, packet); });
 }
 
 void PacketPath::HandleSessionRemoved(Time now, nat::SessionId id, TenantId tenant) {
@@ -67,13 +67,15 @@ void PacketPath::ReleaseFrontHandshake() {
 }
 
 void PacketPath::ReleaseBarriers(Time now, replication::LogIndex commit_index) {
-  for (const WaitCause cause :
-       {WaitCause::kRelayBarrier, WaitCause::kOptionalRelayBarrier, WaitCause::kResetBarrier}) {
+  for (const WaitCause cause : {WaitCause::kRelayBarrier, WaitCause::kOptionalRelayBarrier,
+                                WaitCause::kResetBarrier, WaitCause::kReuseBarrier}) {
     while (const WaitingPacket* front = queues_.GetFront({cause})) {
       if (front->barrier > commit_index) break;
       queues_.PopPacket({cause}, [&](TransitPacket& packet) {
         if (cause == WaitCause::kResetBarrier) {
           ResetUnknownFlow(now, packet);
+        } else if (cause == WaitCause::kReuseBarrier) {
+          ProcessAfterCommit(now, packet);
         } else {
           emitter_.RelayPacket(packet);
         }
@@ -92,6 +94,15 @@ void PacketPath::ResetUnknownFlow(Time now, const TransitPacket& packet) {
   } else {
     emitter_.AnswerWithReset(now, packet);
   }
+}
+
+void PacketPath::ProcessAfterCommit(Time now, TransitPacket& packet) {
+  if (!packet.IsOutbound() || !packet.view.IsInitialSyn()) return ProcessPacket(now, packet);
+  nat::Session* session = sessions_.FindByFlow(packet.GetFlow());
+  if (session != nullptr && session->status == nat::SessionStatus::kLive) {
+    sessions_.TrackPacket(now, *session, packet.view, packet.direction);
+  }
+  ProcessOutbound(now, packet, session);
 }
 
 void PacketPath::RelayUnconfirmed(TransitPacket& packet) {

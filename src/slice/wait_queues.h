@@ -20,6 +20,7 @@ enum class WaitCause : uint32_t {
   kRelayBarrier,
   kOptionalRelayBarrier,
   kResetBarrier,
+  kReuseBarrier,  // A SYN that may start a new connection on an open session.
 };
 
 struct QueueKey {

@@ -1,0 +1,77 @@
+// Defects that random seeds have found.
+
+#include "sim/scenarios/ownership_scenario.h"
+
+namespace shardnat::sim {
+namespace {
+
+using replication::Role;
+
+TEST(RegressionTest, ReusedTupleWaitsForAReplicaThatSawThePreviousConnectionClose) {
+  OwnershipScenario sim;
+  FlowSpec spec = sim.MakeFlowSpec();
+  spec.inside_port = 40'000;
+  const Flow& first_flow = sim.ConnectFlow(spec);
+  const Network::RuleId partition = sim.CutLinks({kShardA, kShardB}, {kAllShards});
+  sim.traffic().ResetFlow(first_flow, Side::kVm);
+  sim.RunFor(1ms);
+  sim.ApplySwap();
+  ASSERT_TRUE(sim.WaitForRole(kShardB, Role::kOwner));
+  sim.RunFor(10ms);
+
+  // The session is established on B, and closed on A.
+  const Flow& second_flow = sim.ConnectFlow(spec);
+  EXPECT_EQ(second_flow.server_receive_count, 0);
+  sim.network().RemoveRule(partition);
+  ASSERT_TRUE(sim.ProbeFlow(second_flow, Side::kVm));
+  ASSERT_TRUE(sim.RunUntil([&] { return second_flow.is_established; }, 1s));
+
+  sim.cluster().CrashNode(kShardB);
+  sim.RunFor(sim.cluster().options().shard.slice.nat.timeouts.tcp_closed + 1s);
+  EXPECT_TRUE(sim.AuditFlow(second_flow));
+}
+
+TEST(RegressionTest, ReplayOfACloseAndTheNextSynDeletesNoSession) {
+  OwnershipScenario sim({.router_count = 1});
+  FlowSpec spec = sim.MakeFlowSpec();
+  spec.inside_port = 40'000;
+  const Flow& first_flow = sim.ConnectFlow(spec);
+  sim.RunFor(100ms);
+  std::vector<packet::PacketBuffer> sent_packets;
+  const auto copy_packets = [&](const Message& message) {
+    for (const wire::Frame& frame : ParseFrames(message.datagram)) {
+      if (frame.type != wire::FrameType::kOutbound) continue;
+      const Bytes bytes = frame.GetPayload<wire::OutboundHeader>();
+      sent_packets.emplace_back(bytes.begin(), bytes.end());
+    }
+    return false;
+  };
+  const auto rule = sim.network().DropMessages({.from = {kAllHosts}, .filter = copy_packets});
+  sim.traffic().ResetFlow(first_flow, Side::kVm);
+  const Flow& second_flow = sim.ConnectFlow(spec);
+  sim.network().RemoveRule(rule);
+
+  // After the drain, a second admission of the SYN would take another slice's address.
+  ASSERT_TRUE(sim.administrator().DrainShard(kShardA).ok());
+  sim.cluster().CrashNode(kShardA);
+  ASSERT_TRUE(sim.WaitUntilHealthy());
+  ASSERT_EQ(sent_packets.size(), 3);  // RST, SYN and ACK.
+  for (const auto& bytes : sent_packets) sim.cluster().SendFromVm(spec.vm.id, bytes);
+  sim.RunFor(sim.cluster().options().shard.slice.nat.timeouts.tcp_closed + 1s);
+  EXPECT_TRUE(sim.AuditFlow(second_flow));
+}
+
+TEST(RegressionTest, CrashOfTheNewOwnerAtAnyStepOfAHandoffStallsBriefly) {
+  for (Duration offset = 0us; offset < 1500us; offset += 100us) {
+    SCOPED_TRACE(FormatDuration(offset));
+    OwnershipScenario sim;
+    const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec());
+    ASSERT_TRUE(sim.administrator().EvacuateShard(kShardA).ok());
+    sim.RunFor(offset);
+    sim.cluster().CrashNode(kShardB);
+    EXPECT_TRUE(sim.ProbeFlow(flow, Side::kServer, 100ms));
+  }
+}
+
+}  // namespace
+}  // namespace shardnat::sim
