@@ -16,6 +16,20 @@ A rebuild moves five times too much at 256 shards, so the map is stored as an ex
 only the surplus moves. The price is that a host cannot compute the map from the member list: it
 downloads 137 KB once.
 
+The rebalancer prefers buckets with few previous holders. That at first made an undrain take a set of
+buckets disjoint from the slice's old one, which doubled the buckets that need a lookup. A slice now first
+takes back the buckets that it still holds.
+
+## Deltas
+
+The first deltas repeated the whole list of slices, which grew as hosts x shards. They now carry only
+the slices that changed. Bytes per host for the drain of one shard:
+
+| Shards | Whole slice list (simulated traffic) | Changed slices only (size of the encoding) |
+|---|---|---|
+| 64 | 6,300 | 2,766 |
+| 256 | 15,300 | 895 |
+
 ## Removing previous holders
 
 The starting design has each previous holder remove itself by rewriting the map, which makes a new

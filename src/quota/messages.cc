@@ -59,6 +59,7 @@ void Outbox::FlushMessages(MessageHeader header, absl::FunctionRef<void(SliceId,
     send(destination, Bytes(buffer.data(), size));
   }
   entries_.clear();
+  entry_count_ = 0;
 }
 
 }  // namespace shardnat::quota

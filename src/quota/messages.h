@@ -76,13 +76,18 @@ std::optional<Message> ParseMessage(Bytes bytes);
 // Collects entries and packs those for one slice into as few messages as possible.
 class Outbox {
  public:
-  void AddEntry(SliceId destination, const Entry& entry) { entries_[destination].push_back(entry); }
+  void AddEntry(SliceId destination, const Entry& entry) {
+    entries_[destination].push_back(entry);
+    ++entry_count_;
+  }
+  size_t GetEntryCount() const { return entry_count_; }
   // Ensures that `destination` gets a message, even one with only a header.
   void AddDestination(SliceId destination) { entries_.try_emplace(destination); }
   void FlushMessages(MessageHeader header, absl::FunctionRef<void(SliceId, Bytes)> send);
 
  private:
   absl::btree_map<SliceId, std::vector<Entry>> entries_;
+  size_t entry_count_ = 0;
 };
 
 }  // namespace shardnat::quota

@@ -11,6 +11,9 @@ namespace {
 constexpr int kMaxReportsPerPoll = 512;
 constexpr int kMaxLedgersPerPoll = 16;
 
+// The average number of paced entries per retransmission interval, for any number of tenants.
+constexpr size_t kPacedEntriesPerInterval = 25;
+
 constexpr uint64_t kMaxRate = 1'000'000'000;
 
 }  // namespace
@@ -20,6 +23,7 @@ QuotaManager::QuotaManager(SliceId slice, Epoch epoch, const QuotaSettings& sett
     : slice_(slice),
       epoch_(epoch),
       settings_(settings),
+      log_(log),
       delegate_(delegate),
       gate_(log),
       term_(Term{epoch} << 32) {}
@@ -37,13 +41,15 @@ void QuotaManager::SetMap(MapVersion version, std::vector<SliceId> slices) {
   gate_.Clear();
   ++term_;
   for (auto& [id, ledger] : ledgers_) ledger.SetSlices(slices_);
+  absl::btree_set<TenantId> moved_tenants;
   for (auto& [id, tenant] : tenants_) {
     PlaceLedger(id, tenant.limits.session_cap);
     if (!tenant.account || ring_.IsEmpty()) continue;
     if (is_consecutive && old_ring.FindLedgerSlice(id) == ring_.FindLedgerSlice(id)) continue;
     tenant.account->ResetTerm();
-    due_accounts_.insert(id);
+    moved_tenants.insert(id);
   }
+  for (const TenantId id : moved_tenants) unannounced_accounts_.PushTenant(id, Time::min());
 }
 
 void QuotaManager::SetLimits(const LimitsByTenant& limits) {
@@ -78,7 +84,7 @@ void QuotaManager::SetSessionCap(TenantId id, Tenant& tenant, std::optional<uint
   } else if (cap < tenant.limits.session_cap) {
     tenant.account->DropUnusedQuota(session_count);
   }
-  due_accounts_.insert(id);
+  unannounced_accounts_.PushTenant(id, Time::min());
 }
 
 void QuotaManager::PlaceLedger(TenantId id, std::optional<uint64_t> cap) {
@@ -87,7 +93,7 @@ void QuotaManager::PlaceLedger(TenantId id, std::optional<uint64_t> cap) {
     return;
   }
   ledgers_.try_emplace(id, id, term_, *cap, slices_).first->second.SetCap(*cap);
-  due_ledgers_.try_emplace(id, false);
+  due_ledgers_.insert(id);
 }
 
 QuotaManager::Tenant* QuotaManager::FindTenant(TenantId id) {
@@ -168,7 +174,7 @@ void QuotaManager::HandleEntry(Time /*now*/, SliceId source, const Report& repor
   const auto ledger = ledgers_.find(report.tenant);
   if (ledger == ledgers_.end()) return;
   ledger->second.HandleReport(source, report);
-  due_ledgers_.try_emplace(report.tenant, false);
+  due_ledgers_.insert(report.tenant);
 }
 
 void QuotaManager::HandleEntry(Time now, SliceId source, const Grant& grant) {
@@ -201,61 +207,88 @@ void QuotaManager::HandleEntry(Time now, SliceId /*source*/, const RateBalance& 
 Time QuotaManager::Poll(Time now) {
   if (ring_.IsEmpty()) return kNever;
   while (const auto received = gate_.PopMessage()) DispatchMessage(now, *received);
-  if (now >= retransmission_time_) Retransmit();
-  SendReports();
-  SendGrants();
+  SendDueEntries(now);
+  if (now >= GetPacedDeadline()) SendPacedEntries(now);
   if (now >= rate_report_time_) SendRateUsage(now);
   outbox_.FlushMessages({epoch_, map_version_}, [&](SliceId destination, Bytes message) {
     delegate_.SendQuotaMessage(destination, message);
   });
 
-  if (retransmission_time_ == kNever &&
-      !(unanswered_accounts_.empty() && unanswered_ledgers_.empty())) {
-    retransmission_time_ = now + settings_.retransmission_interval;
-  }
   if (!due_accounts_.empty() || !due_ledgers_.empty()) return now;
-  return std::min(retransmission_time_,
-                  unreported_flow_counts_.empty() ? kNever : rate_report_time_);
+  return std::max(now, std::min(GetPacedDeadline(),
+                                unreported_flow_counts_.empty() ? kNever : rate_report_time_));
 }
 
-void QuotaManager::Retransmit() {
-  retransmission_time_ = kNever;
-  absl::erase_if(unanswered_accounts_, [&](TenantId id) {
-    const Tenant* tenant = FindTenant(id);
-    if (tenant == nullptr || !tenant->account) return true;
-    const Report& report = tenant->account->GetLastReport();
-    // A request that was answered but not satisfied gets a second Grant, which can be lost too.
-    if (!tenant->account->IsAwaitingGrant() && report.waiting_count == 0) return true;
-    outbox_.AddEntry(ring_.FindLedgerSlice(id), report);
-    return false;
-  });
-  for (const TenantId id : unanswered_ledgers_) due_ledgers_[id] = true;
-  unanswered_ledgers_.clear();
-}
-
-void QuotaManager::SendReports() {
+void QuotaManager::SendDueEntries(Time now) {
   for (int count = 0; count < kMaxReportsPerPoll && !due_accounts_.empty(); ++count) {
-    const TenantId id = *due_accounts_.begin();
-    due_accounts_.erase(due_accounts_.begin());
-    Tenant* tenant = FindTenant(id);
-    if (tenant == nullptr || !tenant->account) continue;
-    const Demand demand = GetDemand(id, *tenant->account);
-    if (!tenant->account->NeedsReport(demand)) continue;
-    outbox_.AddEntry(ring_.FindLedgerSlice(id),
-                     tenant->account->StartReport(demand, ++last_sequence_));
-    unanswered_accounts_.insert(id);
+    SendReportIfNeeded(now, due_accounts_.extract(due_accounts_.begin()).value());
+  }
+  for (int count = 0; count < kMaxLedgersPerPoll && !due_ledgers_.empty(); ++count) {
+    SendGrants(now, due_ledgers_.extract(due_ledgers_.begin()).value(),
+               /*is_retransmission=*/false);
   }
 }
 
-void QuotaManager::SendGrants() {
-  for (int count = 0; count < kMaxLedgersPerPoll && !due_ledgers_.empty(); ++count) {
-    const auto [id, is_retransmission] = *due_ledgers_.begin();
-    due_ledgers_.erase(due_ledgers_.begin());
-    const auto ledger = ledgers_.find(id);
-    if (ledger != ledgers_.end() && ledger->second.IssueGrants(is_retransmission, outbox_)) {
-      unanswered_ledgers_.insert(id);
+Time QuotaManager::GetPacedDeadline() const {
+  // Until a new owner has a buddy, its gate holds back every answer.
+  if (log_.GetCommitIndex() == 0 && !log_.HasBuddy()) return kNever;
+  return std::max(
+      next_paced_time_,
+      std::min({requesting_accounts_.GetDeadline(), unanswered_accounts_.GetDeadline(),
+                unanswered_ledgers_.GetDeadline(), unannounced_accounts_.GetDeadline()}));
+}
+
+void QuotaManager::SendPacedEntries(Time now) {
+  size_t total_count = 0;
+  for (const auto& [queue, send] :
+       {std::pair(&requesting_accounts_, &QuotaManager::RetransmitReport),
+        std::pair(&unanswered_accounts_, &QuotaManager::RetransmitReport),
+        std::pair(&unanswered_ledgers_, &QuotaManager::RetransmitGrants),
+        std::pair(&unannounced_accounts_, &QuotaManager::SendReportIfNeeded)}) {
+    const size_t max_count = total_count + kPacedEntriesPerInterval;
+    while (total_count < max_count) {
+      const std::optional<TenantId> id = queue->PopDueTenant(now);
+      if (!id) break;
+      total_count += (this->*send)(now, *id);
     }
   }
+  next_paced_time_ =
+      now + Duration(settings_.retransmission_interval * total_count / kPacedEntriesPerInterval);
+}
+
+void QuotaManager::SendReport(Time now, const Report& report) {
+  outbox_.AddEntry(ring_.FindLedgerSlice(report.tenant), report);
+  (report.waiting_count > 0 ? requesting_accounts_ : unanswered_accounts_)
+      .PushTenant(report.tenant, now + settings_.retransmission_interval);
+}
+
+size_t QuotaManager::SendReportIfNeeded(Time now, TenantId id) {
+  Tenant* tenant = FindTenant(id);
+  if (tenant == nullptr || !tenant->account) return 0;
+  const Demand demand = GetDemand(id, *tenant->account);
+  if (!tenant->account->NeedsReport(demand)) return 0;
+  SendReport(now, tenant->account->StartReport(demand, ++last_sequence_));
+  return 1;
+}
+
+size_t QuotaManager::RetransmitReport(Time now, TenantId id) {
+  const Tenant* tenant = FindTenant(id);
+  if (tenant == nullptr || !tenant->account) return 0;
+  const Report& report = tenant->account->GetLastReport();
+  // A request that was answered but not satisfied gets a second Grant, which can be lost too.
+  if (!tenant->account->IsAwaitingGrant() && report.waiting_count == 0) return 0;
+  SendReport(now, report);
+  return 1;
+}
+
+size_t QuotaManager::SendGrants(Time now, TenantId id, bool is_retransmission) {
+  const auto ledger = ledgers_.find(id);
+  if (ledger == ledgers_.end()) return 0;
+  const size_t old_count = outbox_.GetEntryCount();
+  if (ledger->second.IssueGrants(is_retransmission, outbox_)) {
+    unanswered_ledgers_.PushTenant(id, now + settings_.retransmission_interval);
+  }
+  return outbox_.GetEntryCount() - old_count;
 }
 
 void QuotaManager::SendRateUsage(Time now) {

@@ -12,6 +12,7 @@
 #include "quota/ledger.h"
 #include "quota/ledger_ring.h"
 #include "quota/message_gate.h"
+#include "quota/retry_queue.h"
 
 namespace shardnat::quota {
 
@@ -101,14 +102,22 @@ class QuotaManager {
   void HandleEntry(Time now, SliceId source, const RateUsage& usage);
   void HandleEntry(Time now, SliceId source, const RateBalance& balance);
 
-  void Retransmit();
-  void SendReports();
-  void SendGrants();
+  // These return the number of entries that they added to the outbox.
+  size_t SendReportIfNeeded(Time now, TenantId id);
+  size_t RetransmitReport(Time now, TenantId id);
+  size_t RetransmitGrants(Time now, TenantId id) { return SendGrants(now, id, true); }
+  size_t SendGrants(Time now, TenantId id, bool is_retransmission);
+
+  void SendReport(Time now, const Report& report);
+  void SendDueEntries(Time now);
+  void SendPacedEntries(Time now);
+  Time GetPacedDeadline() const;
   void SendRateUsage(Time now);
 
   const SliceId slice_;
   const Epoch epoch_;
   const QuotaSettings& settings_;
+  const replication::Log& log_;
   QuotaDelegate& delegate_;
   MessageGate gate_;
   Outbox outbox_;
@@ -122,11 +131,16 @@ class QuotaManager {
   Term term_;  // For new ledgers. It rises with every change of the map or the limits.
   uint64_t last_sequence_ = 0;
 
+  // These are caused by a flow or a received message, and are sent at once.
   absl::btree_set<TenantId> due_accounts_;
-  absl::btree_set<TenantId> unanswered_accounts_;
-  absl::btree_map<TenantId, bool> due_ledgers_;  // The value is true for a retransmission.
-  absl::btree_set<TenantId> unanswered_ledgers_;
-  Time retransmission_time_ = kNever;
+  absl::btree_set<TenantId> due_ledgers_;
+
+  // These are paced, because a failover makes them due for every tenant at once.
+  RetryQueue requesting_accounts_;  // Their last Report has waiting packets.
+  RetryQueue unanswered_accounts_;
+  RetryQueue unanswered_ledgers_;
+  RetryQueue unannounced_accounts_;  // Their ledger has had no Report from this owner.
+  Time next_paced_time_ = Time::min();
 
   absl::btree_map<TenantId, uint32_t> unreported_flow_counts_;
   Time rate_report_time_ = Time::min();

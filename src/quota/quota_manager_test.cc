@@ -250,6 +250,24 @@ TEST(QuotaManagerTest, CapHoldsUnderRandomFaultsAndIsReachedAfterwards) {
   }
 }
 
+TEST(QuotaManagerTest, TrafficOfAnUnansweredOwnerIsBoundedAtFullScale) {
+  std::vector<SliceId> slices(256);
+  for (size_t index = 0; index < slices.size(); ++index)
+    slices[index] = static_cast<SliceId>(index);
+  LimitsByTenant limits;
+  for (uint32_t id = 1; id <= 2720; ++id) limits[TenantId{id}] = {.session_cap = 1'000'000};
+  std::vector<Envelope> network;
+  Owner owner(SliceId{1}, 2, network);
+  owner.manager.SetMap(1, slices);
+  owner.manager.SetLimits(limits);
+  for (Time now; now < Time(10s); now += 1ms) owner.manager.Poll(now);
+
+  size_t byte_count = 0;
+  for (const Envelope& envelope : network) byte_count += envelope.bytes.size();
+  EXPECT_LT(network.size(), 12'000);
+  EXPECT_LT(byte_count, 750'000);
+}
+
 TEST(QuotaManagerTest, RateLimitIsClusterWideForAnySpreadOverSlices) {
   for (const int used_slice_count : {1, 16}) {
     Cluster cluster(16);

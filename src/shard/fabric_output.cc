@@ -16,6 +16,12 @@ void FabricOutput::SendToRouter(wire::RouterWorkerId preferred, const Header& he
 
 bool FabricOutput::HasLease(Time now) const { return replica_.HasLease(now); }
 
+bool FabricOutput::IsRouted() const {
+  const store::SliceRecord& record = replica_.GetRecord();
+  return record.owner == context_.replicas.self &&
+         context_.announcer.IsRouted(record.id, record.epoch);
+}
+
 void FabricOutput::SendEgress(const wire::EgressHeader& header, wire::RouterWorkerId ingress,
                               Bytes packet) {
   SendToRouter(ingress, header, packet);

@@ -15,6 +15,7 @@ class FabricOutput final : public slice::SliceOutput {
       : context_(context), replica_(replica), hold_queue_(hold_queue) {}
 
   bool HasLease(Time now) const override;
+  bool IsRouted() const override;
   void SendEgress(const wire::EgressHeader& header, wire::RouterWorkerId ingress,
                   Bytes packet) override;
   void SendDelivery(const wire::DeliveryHeader& header, Bytes packet) override;

@@ -71,10 +71,7 @@ void Admission::CreateSession(Time now, const TransitPacket& packet) {
 
 void Admission::RefuseExpiredPacket(Time now, const TransitPacket& packet) {
   const std::optional<Obstacle> obstacle = FindObstacle(now, packet.header.tenant);
-  // No ICMP error is sent, because the timeout may be due to a lost lease.
-  context_.refusals.RecordRefusal(packet.GetFlow(),
-                                  obstacle ? obstacle->reason : Refusal::kOverload);
-  quotas_.RecordWaitingCountChange(packet.header.tenant);
+  emitter_.RefusePacket(now, packet, obstacle ? obstacle->reason : Refusal::kOverload);
 }
 
 bool Admission::RetryFrontPacket(Time now, TenantId tenant) {

@@ -9,6 +9,8 @@ namespace shardnat::slice {
 namespace {
 
 constexpr int kMaxMapWaitersPerPoll = 512;
+// A timeout that is handled later than this means that the worker was stalled.
+constexpr Duration kMaxTimerDelay = 50ms;
 
 // Not for kAdmission, whose reason varies.
 Refusal GetRefusalReason(WaitCause cause) {
@@ -137,25 +139,32 @@ Time PacketPath::ResumeMapWaiters(Time now) {
 }
 
 void PacketPath::DiscardExpiredPackets(Time now) {
-  if (queues_.GetTotalCount() == 0) return;
   DiscardPacketsUpTo(
       now, context_.output.HasLease(now) ? now - context_.settings.first_packet_timeout : now);
 }
 
 void PacketPath::DiscardPacketsUpTo(Time now, Time last_start_time) {
+  if (queues_.GetOldest() == nullptr || queues_.GetOldest()->start_time > last_start_time) return;
+  // Routers replay the packets of a stalled or unreachable owner to its successor, so discarding
+  // the local copy is not a refusal that the VM sees.
+  const bool is_serving = context_.output.HasLease(now) && context_.output.IsRouted();
   while (const WaitingPacket* oldest = queues_.GetOldest()) {
     if (oldest->start_time > last_start_time) break;
+    const bool is_only_copy = is_serving && last_start_time - oldest->start_time <= kMaxTimerDelay;
     const QueueKey key = oldest->key;
     if (key.cause == WaitCause::kSessionCommit &&
         sessions_.GetSession(key.id)->status == nat::SessionStatus::kPending) {
       refused_session_ids_.insert(key.id);
     }
     queues_.PopPacket(key, [&](TransitPacket& packet) {
-      if (key.cause == WaitCause::kAdmission) {
+      if (!is_only_copy) {
+        context_.drops.Add(Drop::kWaitTimeout);
+      } else if (key.cause == WaitCause::kAdmission) {
         admission_.RefuseExpiredPacket(now, packet);
       } else {
         emitter_.AbandonPacket(now, packet, GetRefusalReason(key.cause), Drop::kWaitTimeout);
       }
+      admission_.quotas().RecordWaitingCountChange(packet.header.tenant);
     });
   }
 }

@@ -79,7 +79,18 @@ TEST_F(SliceTest, CommitWithoutLeaseTranslatesNothing) {
   owner_.has_lease = false;
   owner_.CommitLog();
   EXPECT_TRUE(owner_.egress.empty());
-  EXPECT_EQ(owner_.GetRefusalCount(Refusal::kBuddyUnreachable), 1);
+  EXPECT_EQ(owner_.slice.GetStatus().drops.at("wait_timeout"), 1);
+}
+
+TEST_F(SliceTest, TimeoutOnAStalledOrUnroutedOwnerIsNotARefusal) {
+  owner_.ReceiveFromVm(MakeSegment(kSyn));
+  owner_.now += 5s;
+  owner_.RunFor();
+  owner_.ReceiveFromVm(MakeDatagram());
+  owner_.is_routed = false;
+  owner_.RunFor(1s);
+  EXPECT_EQ(owner_.GetRefusalCount(Refusal::kBuddyUnreachable), 0);
+  EXPECT_EQ(owner_.slice.GetStatus().drops.at("wait_timeout"), 2);
 }
 
 TEST_F(SliceTest, SynAckAndTheDataBehindItWaitForTheCommit) {
