@@ -272,6 +272,8 @@ size_t QuotaManager::SendReportIfNeeded(Time now, TenantId id) {
 }
 
 size_t QuotaManager::RetransmitReport(Time now, TenantId id) {
+  // A Report that was written for a former ledger must not reach the current one.
+  if (SendReportIfNeeded(now, id) > 0) return 1;
   const Tenant* tenant = FindTenant(id);
   if (tenant == nullptr || !tenant->account) return 0;
   const Report& report = tenant->account->GetLastReport();
