@@ -149,6 +149,15 @@ TEST_F(CheckerTest, StallOfARestartedHostStartsWithItsNewProcess) {
   EXPECT_EQ(GetMetric(kInboundStallMs), 40);
 }
 
+TEST_F(CheckerTest, PacketInFlightIsExcusedByALinkFaultButNotByACrash) {
+  AddFlow(5s, 70s);
+  record_.lost_packets.push_back({9999ms, 0, 2, Side::kVm, true});
+  WorkloadEvent& event = AddEvent(Action::kPartition, {10s, 12s}, kShard0, {Role::kRouter, {0}});
+  EXPECT_EQ(GetMetric(kSteadyPacketLossFraction), 0);
+  event.action = Action::kCrash;
+  EXPECT_GT(GetMetric(kSteadyPacketLossFraction), 0);
+}
+
 TEST_F(CheckerTest, DrainingShardGetsNoNewFlowAfterThePropagationDelay) {
   workload_.topology.map_propagation = 2s;
   AddEvent(Action::kDrain, {10s, 10s}, kShard0);

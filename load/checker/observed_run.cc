@@ -53,7 +53,10 @@ Fault CreateFault(size_t index, const WorkloadEvent& event, const EventRecord& r
   fault.window = {begin,
                   fault.interval.end + (event.is_benign ? kBenignWindowTail : kFaultWindowTail)};
   if (CanDropPackets(event, record)) {
-    fault.lossy_interval = {begin, fault.interval.end + kRecoveryDeadline};
+    // A fault of a link or host also drops the packets in flight, which no gateway can prevent.
+    const bool drops_packets_in_flight = event.IsOnLinks() || record.target.role != Role::kShard;
+    fault.lossy_interval = {begin - (drops_packets_in_flight ? kTransitMargin : 0s),
+                            fault.interval.end + kRecoveryDeadline};
   }
   if (fault.is_on_control_plane) return fault;
   // A link between hosts and a shard is cut at the hosts, so it affects exactly their flows.
@@ -109,8 +112,11 @@ bool ObservedRun::IsAffected(const Fault& fault, const FlowRecord& flow) const {
 
 bool ObservedRun::IsSteady(Micros time) const {
   return GetMeasureInterval().Contains(time) &&
-         std::none_of(faults_.begin(), faults_.end(),
-                      [time](const Fault& fault) { return fault.window.Contains(time); });
+         std::none_of(faults_.begin(), faults_.end(), [time](const Fault& fault) {
+           const bool is_in_flight_at_start =
+               time < fault.window.begin && fault.lossy_interval.Contains(time);
+           return fault.window.Contains(time) || is_in_flight_at_start;
+         });
 }
 
 bool ObservedRun::IsLossy(Micros time) const {

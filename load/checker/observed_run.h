@@ -48,7 +48,7 @@ class ObservedRun {
   }
   std::map<int, double> CountLiveFlowsByOwner(Micros time) const;
   bool IsAffected(const Fault& fault, const FlowRecord& flow) const;
-  // Whether `time` is in the measure phase and outside every fault window.
+  // Whether a packet sent at `time` is in the measure phase and outside every fault window.
   bool IsSteady(Micros time) const;
   // Whether an injected fault may have dropped a packet that was sent at `time`.
   bool IsLossy(Micros time) const;

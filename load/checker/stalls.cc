@@ -91,7 +91,10 @@ Micros GetRedundancyRecovery(const ObservedRun& run, const Fault& fault) {
       interval.end = std::min(interval.end, event.interval.begin);
     }
   }
-  Micros recovery_time = interval.begin;
+  // A slice can lose and regain its protection between the takeover and the next sample.
+  const std::vector<RouteRecord> route_changes = run.GetRoutes().GetChanges(interval);
+  Micros recovery_time =
+      route_changes.empty() ? interval.begin : route_changes.front().time + kSampleInterval;
   std::map<int, bool> was_unprotected;
   for (const ShardSample& sample : record.shard_samples) {
     if (!interval.Contains(sample.time)) continue;

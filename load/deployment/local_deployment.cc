@@ -26,7 +26,7 @@ class LocalDeployment final : public Deployment {
     if (!owns_cluster_) return;
     if (const absl::Status status = cluster_.Destroy(); !status.ok()) {
       fmt::print(stderr, "shardnat: cannot remove the cluster: {}\n",
-                 std::string(status.message()));
+                 static_cast<std::string>(status.message()));
     }
   }
 

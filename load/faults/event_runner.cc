@@ -89,7 +89,7 @@ RunRecord RunEvents(const RunContext& context, ProcessSupervisor& processes) {
     if (results[index].ok() || lacks_alias) continue;
     (IsOperatorAction(events[index].action) ? record.failed_operations : record.harness_problems)
         .push_back(fmt::format("{}: {}", DescribeEvent(events[index], record.events[index]),
-                               std::string(results[index].message())));
+                               static_cast<std::string>(results[index].message())));
   }
   return record;
 }

@@ -196,7 +196,7 @@ absl::Status ValidateEvents(const Workload& workload) {
     if (const absl::Status status = ValidateEvent(*event, workload, aliases); !status.ok()) {
       return MakeInvalidArgument("events[{}] ({}): {}", event->file_index,
                                  kActionNames[ToNumber(event->action)],
-                                 std::string(status.message()));
+                                 static_cast<std::string>(status.message()));
     }
   }
   return absl::OkStatus();

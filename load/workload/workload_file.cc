@@ -263,7 +263,8 @@ absl::StatusOr<Workload> LoadWorkload(const config::Source& source) {
   absl::Status status = reader.Finish();
   if (status.ok()) status = ValidateWorkload(workload);
   if (status.ok()) return workload;
-  return MakeInvalidArgument("{}: {}", source.path.string(), std::string(status.message()));
+  return MakeInvalidArgument("{}: {}", source.path.string(),
+                             static_cast<std::string>(status.message()));
 }
 
 }  // namespace shardnat::load
