@@ -1,2 +1,0 @@
-add_subdirectory(generator)
-add_subdirectory(direct)

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from . import linux_gateway
 from .generator import Load
-from .rate_search import Measurement, Rig, find_max_rate, measure_rate
+from .rate_search import Rig, find_max_rate, find_saturation_rate, measure_rate
 from .shardnat_gateway import Cluster, ClusterOptions, start_shard_rig, start_tier_rig
 from .testbed import BenchmarkError, Testbed, open_testbed
 
@@ -39,20 +39,21 @@ class Case:
     sides: dict[str, Callable[[], Figures]]
 
 
-def _get_figures(measurement: Measurement) -> Figures:
-    return {"per_second": measurement.rate, "per_cpu_second": measurement.rate_per_cpu_second,
-            "loss_fraction": measurement.trial.loss_fraction,
-            "p99_delay_ms": measurement.trial.p99_delay_ms}
-
-
 def _search(start_rig: Callable[[Testbed], Rig], unit: Load, first_rate: float) -> Figures:
     with open_testbed() as testbed:
-        return _get_figures(find_max_rate(start_rig(testbed), unit, first_rate))
+        rig = start_rig(testbed)
+        best = find_max_rate(rig, unit, first_rate)
+        saturation_rate = find_saturation_rate(rig, unit, 1.3 * best.rate or first_rate)
+        cpu_count = len(rig.measured_cpus)
+        return {"per_second": best.rate, "per_core": best.rate / cpu_count,
+                "per_cpu_second": best.rate_per_cpu_second,
+                "p99_delay_ms": best.trial.p99_delay_ms,
+                "saturated_per_core": saturation_rate / cpu_count}
 
 
 def _start_shards(testbed: Testbed, options: ClusterOptions, flow_count: int = FLOW_COUNT,
-                  worker_count: int = 1, lane_count: int = 2) -> Rig:
-    return start_shard_rig(testbed, Cluster(testbed, options), flow_count, worker_count, lane_count)
+                  lane_count: int = 4, shares_cpus: bool = False) -> Rig:
+    return start_shard_rig(testbed, Cluster(testbed, options), flow_count, lane_count, shares_cpus)
 
 
 def list_peer_cases(options: ClusterOptions) -> list[Case]:
@@ -65,30 +66,31 @@ def list_peer_cases(options: ClusterOptions) -> list[Case]:
     start_churn = partial(_start_shards, options=churn_options, flow_count=FLOW_COUNT_DURING_CHURN)
     start_peer_churn = partial(start_peer, flow_count=FLOW_COUNT_DURING_CHURN, is_replicated=True)
     return [
-        Case("shard_small", "per_second",
-             {"shardnat": partial(_search, start_shards, SMALL_PACKETS, 2_000_000),
+        Case("shard_small", "per_core",
+             {"shardnat": partial(_search, start_shards, SMALL_PACKETS, 4_000_000),
               "peer": partial(_search, start_peer, SMALL_PACKETS, 140_000)}),
-        Case("shard_large", "per_second",
-             {"shardnat": partial(_search, start_shards, LARGE_PACKETS, 500_000),
+        Case("shard_large", "per_core",
+             {"shardnat": partial(_search, start_shards, LARGE_PACKETS, 800_000),
               "peer": partial(_search, start_peer, LARGE_PACKETS, 130_000)}),
-        Case("shard_new_flows", "per_second",
-             {"shardnat": partial(_search, start_churn, CONNECTIONS, 100_000),
-              "peer": partial(_search, start_peer_churn, CONNECTIONS, 10_000)}),
+        Case("shard_new_flows", "per_core",
+             {"shardnat": partial(_search, start_churn, CONNECTIONS, 150_000),
+              "peer": partial(_search, start_peer_churn, CONNECTIONS, 15_000)}),
         Case("tier_mixed", "per_cpu_second",
-             {"shardnat": partial(_search, start_tier, MIXED_TRAFFIC, 250_000),
+             {"shardnat": partial(_search, start_tier, MIXED_TRAFFIC, 130_000),
               "peer": partial(_search, start_peer, MIXED_TRAFFIC, 130_000)})]
 
 
 def list_scaling_cases(options: ClusterOptions) -> list[Case]:
     def measure_shards(worker_count: int) -> Figures:
-        start_rig = partial(_start_shards, options=options, worker_count=worker_count, lane_count=8)
+        start_rig = partial(_start_shards, lane_count=8, shares_cpus=True,
+                            options=dataclasses.replace(options, shard_worker_count=worker_count))
         return _search(start_rig, LARGE_PACKETS, 300_000 * worker_count)
 
     def measure_router(worker_count: int) -> Figures:
         start_rig = partial(start_tier_rig, options=dataclasses.replace(options, shard_count=4),
                             flow_count=FLOW_COUNT, router_worker_count=worker_count,
                             measures_shards=False)
-        return _search(start_rig, MIXED_TRAFFIC, 250_000 * worker_count)
+        return _search(start_rig, MIXED_TRAFFIC, 130_000 * worker_count)
 
     return [Case(name, "per_second",
                  {"four_workers": partial(measure, 4), "one_worker": partial(measure, 1)})
@@ -99,14 +101,12 @@ def measure_overload(options: ClusterOptions) -> Figures:
     """Offers the shards twice the highest rate that they carry."""
     with open_testbed() as testbed:
         cluster = Cluster(testbed, options)
-        rig = start_shard_rig(testbed, cluster, FLOW_COUNT, shard_worker_count=1, lane_count=4)
-        best = find_max_rate(rig, MIXED_TRAFFIC, 500_000)
-        if best.rate == 0:
-            raise BenchmarkError("cannot measure overload without a highest rate")
+        rig = start_shard_rig(testbed, cluster, FLOW_COUNT, lane_count=8)
+        best_rate = find_saturation_rate(rig, MIXED_TRAFFIC, 500_000)
         first_epoch_sum = cluster.sum_epochs()
-        overload = measure_rate(rig, MIXED_TRAFFIC, 2 * best.offered_rate, seconds=5)
+        overload = measure_rate(rig, MIXED_TRAFFIC, 2 * best_rate, seconds=5)
         trial = overload.trial
-        return {"best_per_second": best.rate, "overloaded_per_second": overload.rate,
+        return {"best_per_second": best_rate, "fraction_of_best": overload.rate / best_rate,
                 "delivered_data_fraction": trial.received_data_count / trial.sent_data_count,
                 "completed_flow_fraction": trial.completed_flow_count / trial.started_flow_count,
                 "takeover_count": cluster.sum_epochs() - first_epoch_sum}

@@ -11,6 +11,7 @@ from .testbed import BenchmarkError
 MAX_LOSS_FRACTION = 0.001
 MAX_P99_DELAY_MS = 1.0
 MIN_DELIVERED_FRACTION = 0.97  # Of the requested rate. Below it, the generator is the limit.
+SATURATED_FRACTION = 0.8
 TRIAL_SECONDS = 1
 ATTEMPTS_PER_RATE = 3  # One stall of a virtual CPU fails a trial at any rate.
 SEARCH_FACTOR = 1.4
@@ -75,3 +76,14 @@ def find_max_rate(rig: Rig, unit: Load, first_rate: float) -> Measurement:
             rate = min(best.offered_rate * SEARCH_FACTOR,
                        (best.offered_rate * lowest_failed_rate) ** 0.5)
     return best
+
+
+def find_saturation_rate(rig: Rig, unit: Load, first_rate: float) -> float:
+    """Returns the highest delivered rate, whatever the loss and delay."""
+    best_rate = 0.0
+    rate = first_rate
+    while True:
+        best_rate = max(best_rate, measure_rate(rig, unit, rate).rate)
+        if best_rate < SATURATED_FRACTION * rate:
+            return best_rate
+        rate *= SEARCH_FACTOR

@@ -27,6 +27,7 @@ XDP_SETTINGS = ["xdp.underlay.interface=inside", "xdp.uplink.interface=outside",
 @dataclass(frozen=True)
 class ClusterOptions:
     shard_count: int = 2
+    shard_worker_count: int = 1
     prefix_length: int = 28
     uses_xdp: bool = True
     has_flow_log: bool = True
@@ -42,14 +43,14 @@ class Cluster:
 
     def __init__(self, testbed: Testbed, options: ClusterOptions) -> None:
         self._testbed = testbed
-        self._options = options
+        self.options = options
         self.router = testbed.add_namespace("router-0")
         self.shards = {f"shard-{index}": testbed.add_namespace(f"shard-{index}")
                        for index in range(options.shard_count)}
         numbered_shards = list(enumerate(self.shards.values()))
         for index, shard in numbered_shards:
             connect_namespaces(self.router, ROUTER_ADDRESS, shard, _get_shard_address(index),
-                               f"shard-{index}")
+                               f"shard-{index}", options.shard_worker_count)
         for (index, shard), (other_index, other) in itertools.combinations(numbered_shards, 2):
             connect_namespaces(shard, _get_shard_address(index), other,
                                _get_shard_address(other_index), f"log-{index}-{other_index}")
@@ -73,11 +74,11 @@ class Cluster:
             "etcd", "--data-dir", self._testbed.directory / "etcd",
             "--listen-client-urls", ETCD_URL, "--advertise-client-urls", ETCD_URL])
         self.start_node("router-0", self.router, router_cpus, router_settings)
-        prefixes = addresses.PUBLIC_PREFIX.subnets(new_prefix=self._options.prefix_length)
+        prefixes = addresses.PUBLIC_PREFIX.subnets(new_prefix=self.options.prefix_length)
         for index, (name, namespace) in enumerate(self.shards.items()):
             settings = [f"listen={_get_shard_address(index)}:{PORT}", f"prefix={next(prefixes)}",
                         f"workers={len(shard_cpus[index]) or 1}", f"etcd.endpoints={ETCD_URL}"]
-            if self._options.has_flow_log:
+            if self.options.has_flow_log:
                 settings.append(f"flow_log.directory={self._testbed.directory / name}")
             self.start_node(name, namespace, shard_cpus[index], settings)
         wait_until(lambda: all((self._testbed.directory / f"{name}.socket").exists()
@@ -89,7 +90,7 @@ class Cluster:
                    settings: Sequence[str]) -> None:
         all_settings = [f"id={name}", f"process.cpus={cpus}",
                         f"admin.socket={self._testbed.directory / name}.socket",
-                        *self.fabric_settings, *settings, *self._options.settings]
+                        *self.fabric_settings, *settings, *self.options.settings]
         self._testbed.start_process(name, namespace, [
             SHARDNAT, name.split("-")[0], "run", "--config", "/dev/null",
             *(f"--set={setting}" for setting in all_settings)])
@@ -128,18 +129,19 @@ def start_tier_rig(testbed: Testbed, options: ClusterOptions, flow_count: int,
                          ["attachment=wire", *cluster.fabric_settings]), router_cpus)
 
 
-def start_shard_rig(testbed: Testbed, cluster: Cluster, flow_count: int,
-                    shard_worker_count: int, lane_count: int) -> Rig:
-    """Measures the CPUs that all shards share. The router has one other CPU for each lane."""
+def start_shard_rig(testbed: Testbed, cluster: Cluster, flow_count: int, lane_count: int,
+                    shares_cpus: bool = False) -> Rig:
+    """Measures the CPUs of the shards. The router has one other CPU for each lane."""
     allocator = CpuAllocator()
-    shard_cpus = allocator.take_cpus(shard_worker_count)
+    worker_count = cluster.options.shard_worker_count
+    shared_cpus = allocator.take_cpus(worker_count) if shares_cpus else []
+    shard_cpus = [shared_cpus or allocator.take_cpus(worker_count) for _ in cluster.shards]
     edge = testbed.add_namespace("edge")
     connect_edge(cluster.router, edge, "inside")
-    router_receive_cpus = allocator.take_cpus(1)
-    for device, shard in cluster.shards.items():
-        steer_receive(shard, cluster.router, device, shard_cpus[:1])
-        steer_receive(cluster.router, shard, device, router_receive_cpus,
-                      UNMEASURED_POLL_INTERVAL_US)
-    cluster.start_nodes(allocator.take_cpus(lane_count), [shard_cpus for _ in cluster.shards])
-    return Rig(Generator(testbed, edge, allocator.take_cpus(2 * lane_count), flow_count,
-                         ["attachment=sockets", *cluster.fabric_settings]), shard_cpus)
+    for (device, shard), cpus in zip(cluster.shards.items(), shard_cpus):
+        steer_receive(shard, cluster.router, device, cpus)
+        steer_receive(cluster.router, shard, device, allocator.take_cpus(1) * worker_count)
+    cluster.start_nodes(allocator.take_cpus(lane_count), shard_cpus)
+    generator = Generator(testbed, edge, allocator.take_cpus(2 * lane_count), flow_count,
+                          ["attachment=sockets", *cluster.fabric_settings])
+    return Rig(generator, sorted(set(itertools.chain(*shard_cpus))))

@@ -13,6 +13,8 @@ namespace {
 
 constexpr uint16_t kHostPort = 7000;
 constexpr Duration kTimerScanInterval = 5ms;
+// The length of a busy worker's iteration. The wait counts as delay.
+constexpr Duration kFlushInterval = 100us;
 
 VmId GetVmId(uint32_t vm_index) { return static_cast<VmId>(vm_index + 1); }
 
@@ -128,7 +130,10 @@ class SocketConnector : public CoreConnector {
       : transport_(std::move(transport)) {}
 
   void ExchangePackets() override {
-    GetCore().Poll(io::ReadClock(), input_state_);
+    if (const Time now = io::ReadClock(); now >= flush_time_) {
+      GetCore().Poll(now, input_state_);
+      flush_time_ = now + kFlushInterval;
+    }
     input_state_ = batch_.ReadSocket(transport_->GetSockets()[0], SocketIndex::kPrimary);
     GetCore().Receive(io::ReadClock(), batch_.GetDatagrams());
   }
@@ -140,6 +145,7 @@ class SocketConnector : public CoreConnector {
  private:
   std::unique_ptr<io::UdpTransport> transport_;
   io::ReceiveBatch batch_;
+  Time flush_time_;
   InputState input_state_ = InputState::kDrained;
 };
 

@@ -11,7 +11,6 @@
 namespace shardnat::config {
 namespace {
 
-constexpr Duration kMaxBatchInterval = 2ms;
 constexpr std::array kReloadableKeyPrefixes = {
     "blocked_destinations", "key_file",      "log.",         "routers", "timeouts.answered_dns",
     "timeouts.icmp",        "timeouts.tcp_", "timeouts.udp", "vms"};
@@ -50,12 +49,6 @@ NodeSettings ReadNodeSettings(TomlReader& reader) {
   reader.Read("process.nice", node.process.nice, MakeNumberParser(-20, 19));
   reader.Read("process.realtime_priority", node.process.realtime_priority, MakeNumberParser(0, 99));
   reader.ReadArray("process.cpus", node.process.cpus, MakeNumberParser(0, CPU_SETSIZE - 1));
-  reader.Read("process.batch_interval", node.process.batch_interval);
-  if (node.process.batch_interval > kMaxBatchInterval) {
-    reader.CheckStatus(
-        "process.batch_interval",
-        MakeInvalidArgument("expected at most {}", FormatDuration(kMaxBatchInterval)));
-  }
   reader.Read("process.shutdown_timeout", node.process.shutdown_timeout);
   reader.Read("log.level", node.log_level, ParseLogLevel);
   return node;

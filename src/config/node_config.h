@@ -28,7 +28,6 @@ struct ProcessSettings {
   // on if the machine is shared with batch work. See journal/event-loop.md.
   int realtime_priority = 0;
   std::vector<int> cpus;  // Worker N is pinned to entry N modulo the size. Empty for no pinning.
-  Duration batch_interval = 100us;
   Duration shutdown_timeout = 30s;
 };
 

@@ -3,7 +3,6 @@
 #include <sys/eventfd.h>
 
 #include <algorithm>
-#include <thread>
 
 #include "absl/time/time.h"
 #include "base/ids.h"
@@ -17,8 +16,6 @@ namespace {
 // detector's timeout, so a stalled process cannot mistake its own stall for a peer's silence.
 constexpr Duration kReadinessLifetime = 8ms;
 constexpr Duration kMaxSleep = 1h;
-// More than the exchanges of one connection's setup.
-constexpr uint64_t kShortWaitsBeforeBatching = 8;
 
 }  // namespace
 
@@ -76,32 +73,17 @@ void EventLoop::Run() {
 }
 
 void EventLoop::RunIteration(Time deadline) {
-  deadline = std::min(deadline, next_poll_time_);
-  Time readiness_time = WaitForBatch(deadline);
-  const Time wake_time = std::clamp(deadline, readiness_time, readiness_time + kMaxSleep);
+  Time readiness_time = ReadClock();
+  const Time wake_time =
+      std::clamp(std::min(deadline, next_poll_time_), readiness_time, readiness_time + kMaxSleep);
   std::span<const epoll_event> events = WaitForEvents(wake_time - readiness_time);
-  const Time now = ReadClock();
-  const Duration wait_duration = now - readiness_time;
   // A long sleep is indistinguishable from a stall after the kernel collected the events.
-  if (wait_duration > kReadinessLifetime / 2) {
+  if (const Time now = ReadClock(); now - readiness_time > kReadinessLifetime / 2) {
     readiness_time = now;
     events = WaitForEvents(0ns);
   }
-  if (wait_duration >= batch_interval_) {
-    short_wait_count_ = 0;
-  } else if (!events.empty()) {
-    ++short_wait_count_;
-    last_input_time_ = now;
-  }
   for (const epoll_event& event : events) ReadInput(event.data.fd);
   PollCores(readiness_time);
-}
-
-Time EventLoop::WaitForBatch(Time deadline) const {
-  if (short_wait_count_ >= kShortWaitsBeforeBatching) {
-    std::this_thread::sleep_until(std::min(deadline, last_input_time_ + batch_interval_));
-  }
-  return ReadClock();
 }
 
 void EventLoop::Stop() {

@@ -46,10 +46,6 @@ class EventLoop {
 
   Mailbox& GetMailbox() { return mailbox_; }
 
-  // While input keeps arriving in gaps shorter than `interval`, the loop reads it once per interval
-  // instead of being woken for each datagram. Sparse input is never delayed. 0 disables it.
-  void SetBatchInterval(Duration interval) { batch_interval_ = interval; }
-
   // Runs iterations until Stop().
   void Run();
   // Waits for input, a core's timer or `deadline`, reads the input and polls the cores concerned.
@@ -72,8 +68,6 @@ class EventLoop {
 
   absl::Status WatchDescriptor(int descriptor);
   std::span<const epoll_event> WaitForEvents(Duration timeout);
-  // Returns the time after the wait.
-  Time WaitForBatch(Time deadline) const;
   void ReadInput(int descriptor);
   void PollCores(Time readiness_time);
 
@@ -84,9 +78,6 @@ class EventLoop {
   absl::node_hash_map<int, Input> inputs_;
   std::vector<epoll_event> events_;
   Time next_poll_time_ = kNever;  // The minimum of the cores' poll times.
-  Duration batch_interval_{};
-  Time last_input_time_;
-  uint64_t short_wait_count_ = 0;  // Consecutive waits for input shorter than `batch_interval_`.
   std::atomic<bool> is_stopped_ = false;
 };
 

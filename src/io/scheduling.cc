@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <sched.h>
-#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -31,8 +30,6 @@ absl::Status SetThreadRealtimePriority(int priority) {
   return CheckSystemCall(sched_setscheduler(0, SCHED_RR, &parameters),
                          "cannot set the real-time priority to {}", priority);
 }
-
-void DisableTimerSlack() { prctl(PR_SET_TIMERSLACK, 1); }
 
 absl::Status PinThreadToCpu(int cpu) {
   cpu_set_t cpus;

@@ -15,8 +15,6 @@ absl::Status SetThreadNice(int nice);
 absl::Status SetSessionNice(pid_t process, int nice);
 // Selects SCHED_RR with `priority` from 1 to 99. Needs CAP_SYS_NICE.
 absl::Status SetThreadRealtimePriority(int priority);
-// Stops the kernel from ending each sleep up to 50 us late.
-void DisableTimerSlack();
 absl::Status PinThreadToCpu(int cpu);
 
 }  // namespace shardnat::io

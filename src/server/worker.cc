@@ -63,7 +63,6 @@ void Worker::AddDropCounters(CounterMap& total) const {
 
 absl::Status Worker::Start(NodeCore& core, const config::ProcessSettings& settings) {
   core_ = &core;
-  loop_->SetBatchInterval(settings.batch_interval);
   std::promise<absl::Status> promise;
   std::future<absl::Status> result = promise.get_future();
   thread_ = std::thread([this, &settings, promise = std::move(promise)]() mutable {
@@ -82,7 +81,6 @@ void Worker::Stop() {
 
 absl::Status Worker::ConfigureThread(const config::ProcessSettings& settings) const {
   pthread_setname_np(pthread_self(), fmt::format("worker-{}", index_).c_str());
-  io::DisableTimerSlack();
   if (!settings.cpus.empty()) {
     RETURN_IF_ERROR(io::PinThreadToCpu(settings.cpus[index_ % settings.cpus.size()]));
   }
