@@ -1,0 +1,61 @@
+# The load generator and its checker
+
+## Problem
+
+`shardnat load` has to offer 720,000 packets/s and 1.5M sessions on a third of one machine, and judge
+every packet. One record for each transmission and reception would be about 210M records for one
+peak run, and eight times that at full size.
+
+## Records for flows, not packets
+
+Two designs were considered. Only the second was built.
+
+1. VM and server keep separate logs, which are joined afterwards. This works across any machines, but
+   loss, the end of a flow and every delay then need per-packet records and two clocks.
+2. One thread simulates both ends of a flow. It keeps each transmission for 5 s, checks the arriving
+   packet against it, and then forgets it unless it was lost.
+
+With the second, a peak run leaves 8.04M flow records of 56 bytes. It has two costs:
+
+- Routers hash a packet to any upstream peer, so most packets arrive on another thread than their
+  flow's. That thread verifies and timestamps the packet, and passes on only the header fields.
+- Across machines, each part needs its own servers. Every destination set is divided among the
+  parts, so one VM's flows go to fewer servers than the file says. The gateway hashes the address
+  pair, so this makes the load on slices more skewed, not less.
+
+## Cost of a thread
+
+At 88,000 packets/s a generator thread was 70% busy. 60% of that was the kernel, and a quarter of the
+total was wakeups; no function of the generator exceeded 3%. So the work went into avoiding pauses
+instead, because a probe that is 20 ms late invalidates a run: no table grows by copying, the tuple
+index is 509 small hash tables, and the audit is a paced sweep. The default is one thread for every
+60,000 packets/s.
+
+## Scheduling
+
+The first runs on a shared machine were all invalid, with probes 27 to 152 ms late, although the
+threads had nice -10.
+
+| Attempt | Result |
+|---|---|
+| SCHED_RR for generator and nodes | At peak, recurring stalls of about 50 ms, which matches the kernel's throttling of real-time threads |
+| A session of its own, with a weight for its thread count | The same partition workload was valid under a similar background load |
+
+With `kernel.sched_autogroup_enabled`, nice values count only inside a session. Each node leads its
+own session, whereas all generator threads shared one with the shell.
+
+## Readings of the promises
+
+- **Lost mapping.** One lost reply that is followed by a delivered one proves that the mapping
+  exists. It counts as packet loss, which has its own bound, and not as a lost mapping.
+- **Idle expiry.** A packet that was sent but dropped still extends the flow's life. This found early
+  port reuse after a lost SYN retransmission, and led to ports being taken from the older half.
+- **Refusal counters** are sampled, and a first packet can wait 900 ms before it is refused. So the
+  comparison for a fault window allows 1 s at its edges. The comparison for the whole run is exact,
+  and found 2 refusals among 8M flows whose packets a replay had delivered after all.
+- **Packets in flight** when a link or host fails are not steady loss: the fault drops them, and they
+  made a bound of 0 fail by 3 to 8 packets. A shard's crash or pause gets no such allowance.
+
+Two mistakes of the checker showed up as false stalls. Reordered probe segments counted as loss, so
+jitter of 5 ms merged into stalls of 120 to 170 ms. And the event table showed a stall beside every
+fault whose window contained it, which sent us looking for a 300 ms stall in the wrong fault.
