@@ -37,6 +37,12 @@ Create and Delete on both replicas, at all times. But a holder creates no sessio
 map version stays the same, so a scan of the table is exact. It runs once a second, 512 sessions per poll,
 and only while the slice holds buckets.
 
+## A barrier before a refusal too
+
+The design puts a barrier before a RST, but not before the ICMP error for a cap or for ports. The independent
+audit saw a resumed, deposed owner send that error 2 ms after its successor had admitted the same datagram.
+Refusals now wait for a barrier, and are counted only then.
+
 ## Found by the scripted scenarios
 
 - A shard without its etcd watch never got the map from the only peer that had it. Peers rotated every 30 ms

@@ -44,8 +44,9 @@ void Admission::AdmitPacket(Time now, const TransitPacket& packet) {
     return;
   }
   const Obstacle cause = obstacle.value_or(Obstacle{Refusal::kOverload, true});
-  if (!cause.is_transient || !queues_.PushPacket(now, GetQueueKey(tenant), packet)) {
-    emitter_.RefusePacket(now, packet, cause.reason);
+  if (!cause.is_transient) return RefuseAfterBarrier(now, packet, cause.reason);
+  if (!queues_.PushPacket(now, GetQueueKey(tenant), packet)) {
+    emitter_.RefusePacket(packet, cause.reason);
     return;
   }
   waiting_tenants_.insert(tenant);
@@ -54,14 +55,14 @@ void Admission::AdmitPacket(Time now, const TransitPacket& packet) {
 
 void Admission::CreateSession(Time now, const TransitPacket& packet) {
   if (!queues_.HasRoomFor(packet)) {
-    emitter_.RefusePacket(now, packet, Refusal::kBuddyUnreachable);
+    emitter_.RefusePacket(packet, Refusal::kBuddyUnreachable);
     return;
   }
   const nat::Session* session =
       sessions_.Create(now, packet.GetFlow(), packet.header.vm, ToNumber(packet.header.ingress))
           .session;
   if (session == nullptr) {
-    emitter_.RefusePacket(now, packet, Refusal::kPortsExhausted);
+    RefuseAfterBarrier(now, packet, Refusal::kPortsExhausted);
     return;
   }
   queues_.PushPacket(now, {WaitCause::kSessionCommit, sessions_.GetId(*session)}, packet);
@@ -69,9 +70,36 @@ void Admission::CreateSession(Time now, const TransitPacket& packet) {
   context_.activity.Add(Activity::kSessionCreated);
 }
 
+void Admission::RefuseAfterBarrier(Time now, const TransitPacket& packet, Refusal reason) {
+  const QueueKey key{WaitCause::kRefusalBarrier, ToNumber(reason)};
+  if (!queues_.PushPacket(now, key, packet, log_.AppendBarrier())) {
+    emitter_.RefusePacket(packet, reason);
+  }
+}
+
+void Admission::HandleCommit(Time now, replication::LogIndex commit_index) {
+  for (const Refusal reason :
+       {Refusal::kSessionCap, Refusal::kPortsExhausted, Refusal::kRateLimit}) {
+    const QueueKey key{WaitCause::kRefusalBarrier, ToNumber(reason)};
+    while (const WaitingPacket* front = queues_.GetFront(key)) {
+      if (front->barrier > commit_index) break;
+      queues_.PopPacket(key, [&](TransitPacket& packet) { FinishRefusal(now, packet, reason); });
+    }
+  }
+}
+
+void Admission::FinishRefusal(Time now, TransitPacket& packet, Refusal reason) {
+  // A later packet of the flow may have been admitted meanwhile.
+  if (sessions_.FindByFlow(packet.GetFlow()) != nullptr)
+    return processor_.ProcessPacket(now, packet);
+  emitter_.RefusePacket(packet, reason);
+  // Under a rate limit the sender's own retry can succeed.
+  if (reason != Refusal::kRateLimit) emitter_.AnswerWithUnreachable(now, packet);
+}
+
 void Admission::RefuseExpiredPacket(Time now, const TransitPacket& packet) {
   const std::optional<Obstacle> obstacle = FindObstacle(now, packet.header.tenant);
-  emitter_.RefusePacket(now, packet, obstacle ? obstacle->reason : Refusal::kOverload);
+  emitter_.RefusePacket(packet, obstacle ? obstacle->reason : Refusal::kOverload);
 }
 
 bool Admission::RetryFrontPacket(Time now, TenantId tenant) {

@@ -33,6 +33,7 @@ class Admission : private quota::QuotaDelegate {
   void AdmitPacket(Time now, const TransitPacket& packet);
   // Refuses `packet`, which was removed from a kAdmission queue at its timeout.
   void RefuseExpiredPacket(Time now, const TransitPacket& packet);
+  void HandleCommit(Time now, replication::LogIndex commit_index);
   // Retries a bounded number of waiting packets, and returns the time of the next call.
   Time Poll(Time now, InputState input_state);
 
@@ -48,6 +49,9 @@ class Admission : private quota::QuotaDelegate {
 
   std::optional<Obstacle> FindObstacle(Time now, TenantId tenant) const;
   void CreateSession(Time now, const TransitPacket& packet);
+  // A deposed owner must not refuse a flow that its successor admits.
+  void RefuseAfterBarrier(Time now, const TransitPacket& packet, Refusal reason);
+  void FinishRefusal(Time now, TransitPacket& packet, Refusal reason);
   // Returns false if `tenant` has no waiting packet that can proceed.
   bool RetryFrontPacket(Time now, TenantId tenant);
 

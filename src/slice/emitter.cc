@@ -72,16 +72,17 @@ void Emitter::ReturnPacket(const TransitPacket& packet) {
   });
 }
 
-void Emitter::RefusePacket(Time now, const TransitPacket& packet, Refusal reason) {
+void Emitter::RefusePacket(const TransitPacket& packet, Refusal reason) {
   context_.refusals.RecordRefusal(packet.GetFlow(), reason);
-  if (reason == Refusal::kSessionCap || reason == Refusal::kPortsExhausted) {
-    SendIcmpError(now, packet, packet::IcmpError::kHostUnreachable);
-  }
 }
 
-void Emitter::AbandonPacket(Time now, const TransitPacket& packet, Refusal refusal, Drop drop) {
+void Emitter::AnswerWithUnreachable(Time now, const TransitPacket& packet) {
+  SendIcmpError(now, packet, packet::IcmpError::kHostUnreachable);
+}
+
+void Emitter::AbandonPacket(const TransitPacket& packet, Refusal refusal, Drop drop) {
   if (packet.CanOpenSession()) {
-    RefusePacket(now, packet, refusal);
+    RefusePacket(packet, refusal);
   } else {
     context_.drops.Add(drop);
   }

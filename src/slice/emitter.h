@@ -23,11 +23,11 @@ class Emitter {
   // Gives `packet` back to the worker, for the next owner. Its lookup starts again there.
   void ReturnPacket(const TransitPacket& packet);
 
-  // Refuses the first packet of a flow. Only a refusal that a retry would not overcome is answered
-  // with an ICMP error.
-  void RefusePacket(Time now, const TransitPacket& packet, Refusal reason);
+  // Counts the refusal of a flow's first packet, and sends nothing.
+  void RefusePacket(const TransitPacket& packet, Refusal reason);
+  void AnswerWithUnreachable(Time now, const TransitPacket& packet);
   // Discards a packet that cannot wait: as a refusal if it could open a session, or else as a drop.
-  void AbandonPacket(Time now, const TransitPacket& packet, Refusal refusal, Drop drop);
+  void AbandonPacket(const TransitPacket& packet, Refusal refusal, Drop drop);
   void AnswerWithReset(Time now, const TransitPacket& packet);
   void AnswerExpiredTtl(Time now, const TransitPacket& packet);
 

@@ -22,7 +22,7 @@ Refusal GetRefusalReason(WaitCause cause) {
 void PacketPath::QueuePacket(Time now, QueueKey key, const TransitPacket& packet,
                              replication::LogIndex barrier) {
   if (!queues_.PushPacket(now, key, packet, barrier)) {
-    emitter_.AbandonPacket(now, packet, GetRefusalReason(key.cause), Drop::kWaitQueueFull);
+    emitter_.AbandonPacket(packet, GetRefusalReason(key.cause), Drop::kWaitQueueFull);
   }
 }
 
@@ -38,6 +38,7 @@ void PacketPath::HandleCommit(Time now, replication::LogIndex commit_index) {
   }
   sessions_.HandleCommit(now, commit_index);
   ReleaseBarriers(now, commit_index);
+  admission_.HandleCommit(now, commit_index);
 }
 
 void PacketPath::HandleSessionConfirmed(Time now, nat::Session& session) {
@@ -162,7 +163,7 @@ void PacketPath::DiscardPacketsUpTo(Time now, Time last_start_time) {
       } else if (key.cause == WaitCause::kAdmission) {
         admission_.RefuseExpiredPacket(now, packet);
       } else {
-        emitter_.AbandonPacket(now, packet, GetRefusalReason(key.cause), Drop::kWaitTimeout);
+        emitter_.AbandonPacket(packet, GetRefusalReason(key.cause), Drop::kWaitTimeout);
       }
       admission_.quotas().RecordWaitingCountChange(packet.header.tenant);
     });

@@ -204,6 +204,8 @@ TEST_F(SliceTest, RefusalAtTheCapIsAnsweredAttributedAndTraced) {
   tenants.Put({{.id = kTenant, .settings = {.session_cap = 1}}});
   owner_.slice.SetTenants(tenants);
   owner_.ReceiveFromVm(MakeDatagram());
+  EXPECT_EQ(owner_.deliveries.size(), 1);  // Until a commit, the owner may be deposed.
+  owner_.CommitLog();
   EXPECT_EQ(owner_.deliveries.back().GetView().kind, packet::PacketKind::kIcmpError);
 
   const TenantStatus status = owner_.slice.GetTenantStatus(kTenant);

@@ -20,12 +20,13 @@ enum class WaitCause : uint32_t {
   kRelayBarrier,
   kOptionalRelayBarrier,
   kResetBarrier,
-  kReuseBarrier,  // A SYN that may start a new connection on an open session.
+  kRefusalBarrier,  // One queue for each reason.
+  kReuseBarrier,    // A SYN that may start a new connection on an open session.
 };
 
 struct QueueKey {
   WaitCause cause = WaitCause::kMap;
-  uint32_t id = 0;  // The session or tenant, if `cause` has a queue for each.
+  uint32_t id = 0;  // The session, tenant or reason, if `cause` has a queue for each.
 
   bool operator==(const QueueKey&) const = default;
   template <typename Hash>

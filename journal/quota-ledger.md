@@ -1,0 +1,65 @@
+# Session caps: ledgers on shards, not grants in etcd
+
+A cap is cluster-wide and exact, and a tenant under 95% of it must not be refused. With a cap of 10 and 256 slices
+no slice can keep spare quota, so near a cap every new flow needs a grant. The question was who issues it.
+
+## etcd against ledgers
+
+The etcd variant keeps each tenant's granted total in a key, and a slice takes a grant by compare-and-swap. Its grant
+path was built as a standalone program (commit 1b53112, `src/etcd_grants`, since removed) and run closed-loop against
+one etcd member on loopback, three times. It does not return quota, which would double its writes.
+
+| etcd | Grants/s | Median | p99 |
+|---|---|---|---|
+| 1 slice, 1 tenant | 502 to 756 | 1.2 to 1.6 ms | 3.1 to 7.2 ms |
+| 16 slices, 1 tenant | 214 to 440 | 5.0 to 16 ms | 262 to 528 ms |
+| 16 slices, 16 tenants | 4,216 to 5,234 | 2.3 to 2.9 ms | 9.9 to 13 ms |
+
+Ledgers were measured in the product with `shardnat load`: 16 slices, 1,000 tenants, 10,000 new flows/s, three
+alternating pairs of runs. With a cap of 60 every flow needs a grant, and with a cap of 1,000,000 none does. These are
+whole first-packet delays from VM to server. No flow was refused.
+
+| Ledgers | Median | p99 |
+|---|---|---|
+| A grant for every flow | 2.25, 2.10, 1.14 ms | 7.6, 7.1, 2.9 ms |
+| Standing grants | 1.07, 0.78, 0.62 ms | 4.4, 2.7, 1.7 ms |
+
+The machine ran other work during both sets, at different times, so only large differences count. A ledger's grant
+added 0.5 to 1.3 ms at twice the best rate that etcd reached. etcd also degrades under contention for one tenant, would put
+tenants' floods in the queue that takeovers depend on, and would stop new flows when it is down. Ledgers were chosen.
+
+## The ledger is not in the log
+
+The design replicates each ledger in its slice's log. But three cases need a count of every slice's usage anyway: a cap
+that is set on a running tenant, a ledger lost in a reset, and a ledger whose slice is removed. Given that step, a
+replicated ledger is a second recovery mechanism, and adds a commit to each grant. So the ledger is soft state, and a
+new one always starts by asking every slice. One barrier per pair of epochs keeps deposed owners out
+(`quota/message_gate.h`).
+
+The cost: while some slice is unreachable or has no buddy, a ledger that starts cannot grant. That takes a second fault,
+or a first cap set during a fault. Standing grants keep working.
+
+## What failed
+
+**Unpaced retransmission.** Every unanswered report was repeated every 25 ms, and a takeover makes all of a slice's
+reports unanswered. That was invisible with 4 shards. With 256 slices and 2,722 capped tenants, a few false takeovers
+made machines send 100 MB/s, which caused more takeovers, and the cluster stayed down at 3% delivery. Now retransmissions
+and a new owner's first reports share a budget of 1,000 entries per second per slice, and a tenant with a waiting packet
+reports at once.
+
+**Counting every timeout as a refusal.** An owner that resumed from a pause counted its waiting first packets as refused,
+although routers had replayed them to its successor, which admitted them. A timeout is now a refusal only on an owner that
+is routed and was not stalled.
+
+## Rate limits
+
+Escrow would delay first packets and strand tokens on idle slices. Instead each slice admits from its own copy of the
+token bucket and reports afterwards, and the ledger's bucket goes into debt. Offered 1,000 flows/s for 10 s against a limit
+of 100/s with a burst of 100, both 1 and 16 slices admit within 20 of 1,100 (`quota_manager_test.cc`).
+
+## No default cap
+
+Any default cap or rate would refuse some legitimate tenant. The fair shares of ports and queues protect the others without
+one. In one run of `workloads/port-exhaustion.toml` (300,000 connections to one server on 258,048 ports, and a crash), no
+other tenant lost a connection or a first packet. First-packet p99 was 4.1 ms, against 2.8 ms in a simultaneous run without
+the flood and the crash.
