@@ -70,6 +70,26 @@ TEST(RecoveryTest, FailureOfOwnerOrBuddyLosesNoPacketOfOldOrNewFlows) {
   }
 }
 
+TEST(RecoveryTest, PausedOwnerCountsNoRefusalForFlowsThatItsSuccessorAdmitted) {
+  for (const Duration pause : {100ms, 950ms, 3000ms}) {
+    OwnershipScenario sim;
+    EXPECT_LT(MeasureDelay(sim, 80ms,
+                           [&] {
+                             sim.cluster().PauseNode(kShardA);
+                             sim.HoldWatch(kShardA);
+                             sim.CutLinks({kShardA}, {kAllShards});
+                           }),
+              100ms);
+    sim.RunFor(pause);
+    sim.cluster().ResumeNode(kShardA);
+    sim.RunFor(5ms);
+    sim.network().RemoveAllRules();
+    sim.RunFor(2s);
+    EXPECT_EQ(sim.cluster().GetCounter(kAllShards, "shard.refused.buddy_unreachable"), 0)
+        << FormatDuration(pause);
+  }
+}
+
 TEST(RecoveryTest, LossyShardLosesItsRolesUntilItRecovers) {
   for (const Node shard : {kShardA, kShardB}) {
     OwnershipScenario sim;

@@ -75,6 +75,7 @@ struct Context {
   store::StoreClient& store;
   EventSink& events;
   Counters<Counter> counters;
+  Time last_deposition_time = Time::min();  // When one of them last lost its slice by a takeover.
 };
 
 }  // namespace shardnat::replication

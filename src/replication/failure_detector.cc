@@ -4,11 +4,10 @@
 
 namespace shardnat::replication {
 
-FailureDetector::FailureDetector(Time now, Context& context, RecordClient& records,
-                                 bool was_deposed)
+FailureDetector::FailureDetector(Time now, Context& context, RecordClient& records)
     : context_(context),
       records_(records),
-      was_deposed_(was_deposed),
+
       epoch_(records.record().epoch),
       epoch_start_(now) {}
 
@@ -16,6 +15,7 @@ Time FailureDetector::Poll(Time now, bool is_buddy) {
   if (epoch_ != records_.record().epoch) {
     epoch_ = records_.record().epoch;
     epoch_start_ = now;
+    owner_lost_since_ = kNever;
     unserved_since_ = kNever;
   }
   return is_buddy ? PollTakeover(now) : PollReset(now);
@@ -43,9 +43,10 @@ Time FailureDetector::PollTakeover(Time now) {
   const bool has_restarted =
       link.incarnation > record.owner.incarnation || HasRestarted(record.owner);
   if (!has_restarted) {
+    owner_lost_since_ = routes.is_owner_lost ? std::min(owner_lost_since_, now) : kNever;
     if (!routes.is_owner_lost) return kNever;
-    const Time grace_end = epoch_start_ + context_.settings.announcement_grace;
-    if ((link.is_up || was_deposed_) && now < grace_end) return grace_end;
+    const Time takeover_time = GetTakeoverTime(link.is_up);
+    if (now < takeover_time) return takeover_time;
   }
   if (!records_.CanWrite(now)) return kNever;
   if (last_takeover_attempt_.generation != record.generation + 1) {
@@ -54,6 +55,16 @@ Time FailureDetector::PollTakeover(Time now) {
   }
   records_.SubmitSwap(now);
   return kNever;
+}
+
+Time FailureDetector::GetTakeoverTime(bool is_owner_reachable) const {
+  const Settings& settings = context_.settings;
+  // A worker that has just failed itself would be no better an owner, and its reports may date from
+  // before that failure. Without the delay, overloaded shards take slices from each other forever.
+  if (owner_lost_since_ < context_.last_deposition_time + settings.hold_down) {
+    return owner_lost_since_ + settings.announcement_grace;
+  }
+  return is_owner_reachable ? epoch_start_ + settings.announcement_grace : owner_lost_since_;
 }
 
 Time FailureDetector::PollReset(Time now) {

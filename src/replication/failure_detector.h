@@ -16,9 +16,7 @@ class FailureDetector {
     std::string_view cause;
   };
 
-  // `was_deposed`: this replica has just lost the slice by a takeover, so what it knows of links
-  // and routes may date from before its own failure.
-  FailureDetector(Time now, Context& context, RecordClient& records, bool was_deposed);
+  FailureDetector(Time now, Context& context, RecordClient& records);
 
   // `is_buddy`: the record names this replica as the buddy, and it has its table. Returns the time
   // of the next call.
@@ -32,14 +30,15 @@ class FailureDetector {
  private:
   bool HasRestarted(store::ReplicaId replica) const;
   Time PollTakeover(Time now);
+  Time GetTakeoverTime(bool is_owner_reachable) const;
   Time PollReset(Time now);
 
   Context& context_;
   RecordClient& records_;
-  const bool was_deposed_;
 
   Epoch epoch_;
   Time epoch_start_;  // When this replica learned of `epoch_`.
+  Time owner_lost_since_ = kNever;
   Time unserved_since_ = kNever;
   Attempt last_takeover_attempt_;
 };

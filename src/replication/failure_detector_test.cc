@@ -83,6 +83,18 @@ TEST_F(TakeoverTest, DeposedOwnerKeepsItsTableUntilItsResyncHasFinished) {
   EXPECT_EQ(GetState(kShardA).log()->GetInheritedLag(), Duration::max());
 }
 
+TEST_F(TakeoverTest, ShardsThatPauseInTurnDoNotKeepSwapping) {
+  CrashShard(kShardC);
+  CrashShard(kShardD);
+  for (int count = 0; count < 10; ++count) {
+    GetFaults(count % 2).is_paused = true;
+    RunFor(200ms);
+    GetFaults(count % 2) = {};
+    RunFor(200ms);
+  }
+  EXPECT_EQ(GetStoredRecord().epoch, 2);
+}
+
 using LeaseTest = ReplicaFixture<3>;
 
 TEST_F(LeaseTest, AcksRenewItWithoutTheStore) {

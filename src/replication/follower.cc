@@ -17,7 +17,7 @@ Follower::Follower(Time now, Context& context, ReplicatedState& state, RecordCli
     : context_(context),
       state_(state),
       records_(records),
-      detector_(now, context, records, origin == TableOrigin::kDeposed),
+      detector_(now, context, records),
       origin_(origin),
       first_epoch_(records.record().epoch),
       has_table_(origin != TableOrigin::kNone),

@@ -82,6 +82,7 @@ TableOrigin Owner::Stop(Time now, TableOrigin origin) {
                 fmt::format("{} has taken over, with {} log entries uncommitted here",
                             ToString(record.owner.shard), log_.GetUncommittedCount()));
   }
+  if (origin == TableOrigin::kDeposed && !record.removed) context_.last_deposition_time = now;
   log_.Close();
   state_.StopOwning(now);
   return origin;

@@ -51,6 +51,7 @@ void Reconfigurer::HandleNewBuddy(Time now) {
     if (IsFailure(protection) || old_buddy->IsImpaired()) {
       cause = IsFailure(protection) ? GetName(protection) : "buddy_impaired";
       history_.RecordFailure(now, shard);
+      if (!IsFailure(protection)) last_impaired_replacement_time_ = now;
     }
     detail += fmt::format("; it replaces {} ({})", ToString(shard), cause);
   }
@@ -95,6 +96,8 @@ Reconfigurer::Reason Reconfigurer::AssessBuddy(Time now) {
   }
   impaired_since_ = log_.buddy()->IsImpaired() ? std::min(impaired_since_, now) : kNever;
   if (buddy_eligibility_ != Eligibility::kFull) return Reason::kLeaving;
+  // If one buddy after another is impaired, the cause is congestion, to which a snapshot adds.
+  if (now < last_impaired_replacement_time_ + context_.settings.hold_down) return Reason::kNone;
   return impaired_since_ <= now - context_.settings.ack_timeout ? Reason::kImpaired : Reason::kNone;
 }
 

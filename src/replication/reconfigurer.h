@@ -44,6 +44,7 @@ class Reconfigurer {
   bool must_leave_ = false;
   Time impaired_since_ = kNever;
   Time search_start_ = kNever;
+  Time last_impaired_replacement_time_ = Time::min();
   bool has_submitted_handoff_ = false;
 };
 
