@@ -1,0 +1,1 @@
+"""An independent check of the promises with kernel sockets. See docs/audit.md."""

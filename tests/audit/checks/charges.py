@@ -1,0 +1,59 @@
+"""Upper bounds on how long a flow counts against its tenant's cap and share of ports."""
+
+import collections
+import itertools
+import math
+from typing import Iterator, NamedTuple, Optional
+
+from audit.flow_kinds import SIDES
+from audit.flows import Flow
+from audit.history import History, Interval
+from audit.plan import LEASE_S, TCP_OPENING_TIMEOUT_S, UDP_TIMEOUT_S
+from audit.records import Status
+
+_RELEASE_DELAY_S = 1.0  # From a session's timeout until its quota is available again.
+
+
+class Charge(NamedTuple):
+    """Starts when the flow opens. `prefix` is None if no server saw the flow."""
+    flow: Flow
+    prefix: Optional[str]
+    end_time: float
+
+
+def list_charges(history: History, tenant: int) -> Iterator[Charge]:
+    restarts = _list_timer_restarts(history)
+    for flow in history.list_tenant_flows(tenant):
+        if flow.is_refused_by_icmp:
+            continue
+        prefix = history.find_slice(flow.bindings[0].public_endpoint) if flow.bindings else None
+        end_time = _get_latest_end_time(flow, restarts[prefix])
+        if flow.opening.time < history.plan.expiry_time:
+            end_time = min(end_time, history.plan.refill_time)
+        yield Charge(flow, prefix, end_time)
+
+
+def _get_latest_end_time(flow: Flow, restarts: list[Interval]) -> float:
+    is_tcp = flow.kind.protocol == "tcp"
+    timeout_s = (TCP_OPENING_TIMEOUT_S if is_tcp else UDP_TIMEOUT_S) + _RELEASE_DELAY_S
+    last_time = max([flow.opening.time] + [event.time for event in flow.events]
+                    + [sent.send_time for side in SIDES for sent in flow.transmissions[side]])
+    end_time = last_time + timeout_s
+    for earliest_time, latest_time in restarts:
+        if is_tcp and earliest_time < last_time and flow.opening.time < latest_time:
+            return math.inf  # A new owner may be unable to verify the close.
+        if earliest_time < end_time:
+            end_time = max(end_time, latest_time + LEASE_S + timeout_s)
+    return end_time
+
+
+def _list_timer_restarts(history: History) -> dict[Optional[str], list[Interval]]:
+    """Returns when each slice changed its owner or had a problem. The key None has all slices."""
+    restarts: dict[Optional[str], list[Interval]] = collections.defaultdict(list)
+    for before, after in itertools.pairwise(history.list_records(Status)):
+        for prefix, row in before.slices.items():
+            later_row = after.slices.get(prefix, row)
+            if row["problem"] or later_row["problem"] or later_row["epoch"] != row["epoch"]:
+                for key in (prefix, None):
+                    restarts[key].append((before.time, after.end_time))
+    return restarts

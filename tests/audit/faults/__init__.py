@@ -1,0 +1,1 @@
+"""Random faults and planned changes on a local cluster."""

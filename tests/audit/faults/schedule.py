@@ -1,0 +1,49 @@
+"""Draws episodes until the plan's fault phase ends."""
+
+import subprocess
+import time
+
+from audit.faults import changes, failures
+from audit.faults.injector import Injector
+from audit.plan import Plan
+from audit.records import OperatorFailure, Recorder
+from harness.cluster import Cluster
+
+_WARM_UP_S = 3.0
+_MAX_EPISODE_S = 12.0
+_MAX_INTERVAL_S = 6.0
+_EPISODE_WEIGHTS = {
+    failures.fail_shard: 5,
+    failures.crash_both_replicas_in_turn: 3,
+    failures.fail_both_replicas: 1,
+    failures.isolate_shard_from_shards: 2,
+    failures.cut_shard_links: 3,
+    failures.cut_one_link: 4,
+    failures.fail_router: 3,
+    failures.fail_host: 2,
+    failures.fail_upstream: 1,
+    failures.fail_etcd_member: 2,
+    failures.combine_failures: 2,
+    changes.add_shard: 3,
+    changes.drain_shard: 3,
+    changes.undrain_shard: 2,
+    changes.retire_drained_shards: 4,
+    changes.restart_shard: 4,
+    changes.revert_evacuation: 2,
+    changes.rotate_key: 1,
+}
+
+
+def inject_faults(cluster: Cluster, plan: Plan, recorder: Recorder) -> None:
+    """Stops at the first command that fails, and records the failure."""
+    injector = Injector(cluster, plan, recorder)
+    time.sleep(max(0, plan.start_time + _WARM_UP_S - time.time()))
+    try:
+        while time.time() + _MAX_EPISODE_S < plan.fault_end_time:
+            run_episode, = injector.random.choices(list(_EPISODE_WEIGHTS),
+                                                   list(_EPISODE_WEIGHTS.values()))
+            run_episode(injector)
+            injector.sleep_randomly(_MAX_INTERVAL_S)
+            injector.wait_until_healthy()
+    except (RuntimeError, TimeoutError, subprocess.TimeoutExpired) as error:
+        recorder.write(OperatorFailure(time.time(), str(error)))

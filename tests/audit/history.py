@@ -1,0 +1,69 @@
+"""All records of a run, indexed for the checks."""
+
+import collections
+import functools
+import ipaddress
+from typing import Iterable, Optional, TypeVar, cast
+
+from audit.flows import Flow
+from audit.plan import Plan
+from audit.records import Action, Effect, Open, Receive, Record, Send, SocketEvent, Status
+
+RECOVERY_LIMIT_S = 3.0
+# A fault can drop a packet that was sent earlier and is still queued in the gateway.
+_TRANSIT_S = 0.25
+
+RecordType = TypeVar("RecordType", bound=Record)
+Interval = tuple[float, float]
+
+
+class History:
+    def __init__(self, plan: Plan, records: Iterable[Record]) -> None:
+        self.plan = plan
+        self._records: dict[type, list[Record]] = collections.defaultdict(list)
+        for record in sorted(records, key=lambda record: record.time):
+            self._records[type(record)].append(record)
+        self.flows = {opening.flow_id: Flow(opening, plan) for opening in self.list_records(Open)}
+        for send in self.list_records(Send):
+            self.flows[send.flow_id].add_send(send)
+        for receive in self.list_records(Receive):
+            if receive.flow_id == receive.message_flow_id:
+                self.flows[receive.flow_id].add_receive(receive)
+        for event in self.list_records(SocketEvent):
+            if event.flow_id in self.flows:
+                self.flows[event.flow_id].events.append(event)
+
+    def list_records(self, record_type: type[RecordType]) -> list[RecordType]:
+        """Sorted by time."""
+        return cast(list[RecordType], self._records[record_type])
+
+    def list_tenant_flows(self, tenant: int) -> list[Flow]:
+        return [flow for flow in self.flows.values() if flow.opening.tenant == tenant]
+
+    def list_actions(self, name: str) -> list[Action]:
+        return [action for action in self.list_records(Action) if action.name == name]
+
+    def list_fault_windows(self, host: int, *effects: Effect) -> list[Interval]:
+        """Returns when one of `effects` is permitted for the flows of `host`, sorted by start."""
+        return [(action.time - _TRANSIT_S, action.end_time + RECOVERY_LIMIT_S)
+                for action in self.list_records(Action)
+                if action.effect in effects and action.host in (None, host)]
+
+    def find_slice(self, public_endpoint: str) -> Optional[str]:
+        """Returns the prefix of the slice that contains `public_endpoint`."""
+        return self._slices_by_address.get(public_endpoint.partition(":")[0])
+
+    @functools.cached_property
+    def native_shards(self) -> dict[Optional[str], str]:
+        """By slice prefix."""
+        return {prefix: row["native_shard"] for status in self.list_records(Status)
+                for prefix, row in status.slices.items()}
+
+    @functools.cached_property
+    def _slices_by_address(self) -> dict[str, Optional[str]]:
+        return {str(address): prefix for prefix in self.native_shards
+                for address in ipaddress.IPv4Network(prefix)}
+
+
+def is_in_any_interval(time: float, intervals: Iterable[Interval]) -> bool:
+    return any(start_time <= time <= end_time for start_time, end_time in intervals)

@@ -1,0 +1,80 @@
+"""Records one run on a local cluster."""
+
+import contextlib
+import json
+import random
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+from audit.faults.schedule import inject_faults
+from audit.history import History
+from audit.plan import HOST_COUNT, NODE_SETTINGS, TENANTS, Plan, write_plan
+from audit.records import Recorder, Whois, read_records
+from harness.cluster import Cluster
+
+_STARTUP_S = 4.0
+_EXIT_TIMEOUT_S = 30.0
+_WHOIS_SAMPLE_SIZE = 100
+_MIN_WHOIS_BINDING_S = 1.0  # The flow log's times are accurate to about 100 ms.
+
+
+def record_local_run(seed: int, duration_s: float, directory: Path) -> None:
+    """Leaves the plan, the records, the final status and the nodes' logs in `directory`."""
+    cluster = Cluster(directory / "cluster")
+    try:
+        _start_cluster(cluster, seed)
+        plan = Plan(seed, time.time() + _STARTUP_S, duration_s)
+        write_plan(plan, directory)
+        processes = _spawn_processes(cluster, directory)
+        with contextlib.closing(Recorder(directory, "faults")) as recorder:
+            inject_faults(cluster, plan, recorder)
+        for process in processes:
+            if process.wait(max(0, plan.stop_time - time.time()) + _EXIT_TIMEOUT_S) != 0:
+                raise subprocess.CalledProcessError(process.returncode, process.args)
+        (directory / "status.json").write_text(json.dumps(cluster.get_status()))
+        _record_whois_answers(cluster, History(plan, read_records(directory)), directory)
+    finally:
+        cluster.stop()
+
+
+def _start_cluster(cluster: Cluster, seed: int) -> None:
+    generator = random.Random(f"topology {seed}")
+    options = {
+        "shards": generator.choice([3, 4, 4, 5]),
+        "routers": generator.choice([2, 2, 3]),
+        "etcd_members": generator.choice([1, 3]),
+        "shard_workers": generator.choice([1, 1, 2]),
+        "router_workers": generator.choice([1, 1, 2]),
+        "map_delay": generator.choice(["0s", "10s", "10s"]),
+    }
+    settings = {"failover.spread_buddies": generator.choice(["false", "false", "true"])}
+    print(f"topology: {options | settings}")
+    cluster.start(NODE_SETTINGS | settings, hosts=HOST_COUNT, tenants=len(TENANTS),
+                  addresses_per_shard=4, **options)
+
+
+def _spawn_processes(cluster: Cluster, directory: Path) -> list[subprocess.Popen[str]]:
+    def spawn(namespace: str, role: str, *options: str) -> subprocess.Popen[str]:
+        return cluster.spawn_in(namespace, "nice", "-n-5", sys.executable, "-B", "-m", "audit",
+                                role, directory, *options, start_new_session=True)
+
+    return [spawn("operator", "observer", f"--state-dir={cluster.state_directory}"),
+            spawn("internet", "server"),
+            *(spawn(f"vm-{tenant}-{host}", "client", f"--tenant={tenant}", f"--host={host}")
+              for tenant in TENANTS for host in range(HOST_COUNT))]
+
+
+def _record_whois_answers(cluster: Cluster, history: History, directory: Path) -> None:
+    bindings = [(flow_id, binding) for flow_id, flow in history.flows.items()
+                for binding in flow.bindings
+                if binding.end_time - binding.start_time > _MIN_WHOIS_BINDING_S]
+    random.Random(history.plan.seed).shuffle(bindings)
+    with contextlib.closing(Recorder(directory, "whois")) as recorder:
+        for flow_id, (start_time, end_time, public_endpoint) in bindings[:_WHOIS_SAMPLE_SIZE]:
+            query_time = (start_time + end_time) / 2
+            answer = cluster.run_json("session", "whois", public_endpoint,
+                                      f"--at={query_time:.3f}", check=False)
+            recorder.write(Whois(query_time, flow_id, answer["result"], answer["tenant"],
+                                 answer["inside_port"]))

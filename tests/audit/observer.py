@@ -1,0 +1,37 @@
+"""The operator's process: configures the tenants and samples `shardnat status`."""
+
+import time
+
+from audit import plan as parameters
+from audit.plan import Plan
+from audit.records import Recorder, Status
+from harness.cluster import Cluster
+
+_SAMPLE_INTERVAL_S = 0.25
+_SHARD_FIELDS = ("state", "pid", "refused")
+_SLICE_FIELDS = ("native_shard", "owner", "buddy", "epoch", "problem", "session_count",
+                 "reset_count", "ports")
+
+
+def observe_cluster(cluster: Cluster, plan: Plan, recorder: Recorder) -> None:
+    """Must start before the plan's start time. Returns at its stop time."""
+    cluster.run("tenant", "set", parameters.CAPPED_TENANT,
+                f"--session-cap={parameters.SESSION_CAP}")
+    cluster.run("tenant", "set", parameters.SHORT_TIMEOUT_TENANT,
+                f"--tcp-established-timeout={parameters.SHORT_TCP_TIMEOUT_S}s")
+    _sample_status(cluster, recorder, plan.expiry_time)
+    for tenant in parameters.TENANTS:
+        cluster.run("tenant", "set", tenant, f"--udp-timeout={parameters.FINAL_TIMEOUT_S}s",
+                    f"--tcp-established-timeout={parameters.FINAL_TIMEOUT_S}s")
+    _sample_status(cluster, recorder, plan.stop_time)
+
+
+def _sample_status(cluster: Cluster, recorder: Recorder, end_time: float) -> None:
+    while (start_time := time.time()) < end_time:
+        status = cluster.get_status()
+        recorder.write(Status(
+            start_time, time.time(), status["healthy"],
+            {row["id"]: {key: row.get(key) for key in _SHARD_FIELDS} for row in status["shards"]},
+            {row["prefix"]: {key: row.get(key) for key in _SLICE_FIELDS}
+             for row in status["slices"]}))
+        time.sleep(_SAMPLE_INTERVAL_S)

@@ -1,0 +1,1 @@
+"""Clients and servers. They record what their sockets do, and judge nothing."""

@@ -1,0 +1,1 @@
+"""Shows that each check accepts a correct record and rejects a violation."""

@@ -1,0 +1,44 @@
+import pytest
+
+from audit.flow_kinds import CLIENT
+from audit.plan import CAPPED_TENANT, SESSION_CAP, UDP_TIMEOUT_S
+from audit.records import Effect
+
+
+@pytest.mark.parametrize("flow_count, time, is_admitted, expected", [
+    (SESSION_CAP - 1, 1, True, []),
+    (SESSION_CAP, UDP_TIMEOUT_S - 0.1, True, ["session_cap"]),
+    (SESSION_CAP, UDP_TIMEOUT_S, True, []),
+    (SESSION_CAP, 1, False, []),
+    (SESSION_CAP * 9 // 10, 1, False, ["new_flows"]),
+    (SESSION_CAP, UDP_TIMEOUT_S + 2, False, ["new_flows"])])
+def test_cap_is_exact(run, flow_count, time, is_admitted, expected):
+    for _ in range(flow_count):
+        run.add_flow(0, tenant=CAPPED_TENANT)
+    run.add_flow(time, tenant=CAPPED_TENANT, is_admitted=is_admitted)
+    assert run.list_failed_checks() == expected
+
+
+@pytest.mark.parametrize("kind", ["udp_busy", "tcp_busy"])
+@pytest.mark.parametrize("time, expected", [(9, ["new_flows"]), (12.9, []), (13.1, ["new_flows"])])
+def test_new_flow_may_fail_only_within_3_s_of_a_crash(run, kind, time, expected):
+    run.add_action(10, 10, "crash", Effect.LOSS)
+    run.add_flow(time, kind, is_admitted=False)
+    assert run.list_failed_checks() == expected
+
+
+@pytest.mark.parametrize("connect_s, expected", [(0.02, []), (1.0, ["new_flows"])])
+def test_syn_timeout_fails(run, connect_s, expected):
+    flow = run.add_flow(0, "tcp_silent", is_admitted=False)
+    run.add_event(flow, CLIENT, connect_s, "connected_after_retry")
+    assert run.list_failed_checks() == expected
+
+
+@pytest.mark.parametrize("held_count, free_count, expected", [
+    (16, 2, []), (15, 2, ["new_flows"]), (1, 0, ["new_flows"])])
+def test_ports_may_be_refused_only_above_the_fair_share(run, held_count, free_count, expected):
+    for _ in range(held_count):
+        run.add_flow(0, tenant=2)
+    run.add_status(1, ports={"free": free_count, "restricted": 0})
+    run.add_event(run.add_flow(2, tenant=2, is_admitted=False), CLIENT, 2, "EHOSTUNREACH")
+    assert run.list_failed_checks() == expected

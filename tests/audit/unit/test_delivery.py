@@ -1,0 +1,50 @@
+import pytest
+
+from audit.flow_kinds import CLIENT, SERVER
+from audit.records import Effect
+
+
+def add_udp_stall(run, side, duration_s):
+    flow = run.add_flow(9)
+    for index in range(100):
+        run.add_message(flow, side, 10 + index / 10, None if index / 10 <= duration_s else 0.001)
+
+
+@pytest.mark.parametrize("side", [CLIENT, SERVER])
+@pytest.mark.parametrize("duration_s, expected", [(2.8, []), (3.0, ["stalls"])])
+def test_stall_after_a_crash_is_limited_to_3_s(run, side, duration_s, expected):
+    run.add_action(10, 10.1, "crash", Effect.LOSS)
+    add_udp_stall(run, side, duration_s)
+    assert run.list_failed_checks() == expected
+
+
+@pytest.mark.parametrize("host, duration_s, expected", [
+    (0, 6.5, []), (0, 7.5, ["stalls", "packet_loss"]), (1, 4, ["stalls", "packet_loss"])])
+def test_outage_excuses_only_its_host_and_duration(run, host, duration_s, expected):
+    run.add_action(10, 14, "host_outage", Effect.OUTAGE, host=host)
+    add_udp_stall(run, SERVER, duration_s)
+    assert run.list_failed_checks() == expected
+
+
+@pytest.mark.parametrize("effect, delay_s, expected", [
+    (Effect.LOSS, 2.9, []), (Effect.LOSS, 3.1, ["stalls"]), (Effect.LOSS, None, ["stalls"]),
+    (Effect.OUTAGE, 12.6, []), (Effect.OUTAGE, 25.4, ["stalls"])])
+def test_tcp_backoff_is_excused_only_after_an_outage(run, effect, delay_s, expected):
+    run.add_action(10, 17, "cut", effect)
+    run.add_message(run.add_flow(0, "tcp_idle"), SERVER, 10, delay_s)
+    assert run.list_failed_checks() == expected
+
+
+def test_silence_after_a_lost_datagram_is_no_stall(run):
+    run.add_action(1, 1, "crash", Effect.LOSS)
+    flow = run.add_flow(0, "udp_idle")
+    run.add_message(flow, SERVER, 1, None)
+    run.add_message(flow, SERVER, 9)
+    assert run.list_failed_checks() == []
+
+
+@pytest.mark.parametrize("effect", [Effect.NONE, Effect.REFUSAL])
+def test_one_lost_datagram_fails_unless_loss_is_permitted(run, effect):
+    run.add_action(0, 2, "evacuate", effect)
+    run.add_message(run.add_flow(0), SERVER, 1, None)
+    assert run.list_failed_checks() == ["packet_loss"]
