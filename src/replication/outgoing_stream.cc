@@ -8,6 +8,11 @@ namespace {
 
 // Bounds the time that one iteration of the worker spends on a snapshot.
 constexpr int kSnapshotChunksPerFlush = 8;
+// The unacked chunks bound the time that one iteration of the follower spends on a snapshot. The
+// first chunks cost it most, because nearly every entry touches a new page of the staging table.
+constexpr size_t kInitialSnapshotWindow = 4;
+constexpr size_t kMaxSnapshotWindow = kWindowSegmentCount / 2;
+constexpr size_t kChunksPerWindowIncrement = 8;
 // Limits a snapshot for which no flow waits to 5 MB/s.
 constexpr Duration kPacedChunkInterval = 2ms;
 // About 10 MiB, the size of a large snapshot. A follower that is further behind starts again.
@@ -72,7 +77,9 @@ Time OutgoingStream::Flush(Time now, const store::SliceRecord& record, LogIndex 
 }
 
 bool OutgoingStream::CanQueueSnapshotChunk() const {
-  return phase_ == Phase::kSnapshot && sender_.GetQueueLength() < kWindowSegmentCount;
+  const size_t window = std::min(kMaxSnapshotWindow,
+                                 kInitialSnapshotWindow + chunk_count_ / kChunksPerWindowIncrement);
+  return phase_ == Phase::kSnapshot && sender_.queued_chunk_count() < window;
 }
 
 void OutgoingStream::QueueSnapshotChunks(Time now, LogIndex last_index) {
@@ -89,6 +96,7 @@ void OutgoingStream::QueueSnapshotChunks(Time now, LogIndex last_index) {
     if (size == 0) continue;
     sender_.QueueItem({ItemKind::kSnapshotChunk, Bytes(chunk).first(size)});
     last_chunk_time_ = now;
+    ++chunk_count_;
   }
 }
 

@@ -62,6 +62,7 @@ class OutgoingStream {
   RetransmissionTimer offer_timer_;
   Time keepalive_time_;
   Time last_chunk_time_ = Time::min();
+  size_t chunk_count_ = 0;
   std::optional<uint64_t> acked_generation_;
   bool has_healthy_router_ = true;
 };

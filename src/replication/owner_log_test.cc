@@ -68,6 +68,16 @@ TEST_F(OwnerLogTest, SnapshotUnderLoadSurvivesLossDuplicationAndReordering) {
   EXPECT_EQ(GetCount(Counter::kSnapshotStarted), 2);
 }
 
+TEST_F(OwnerLogTest, SnapshotAdvancesWhileRecordsAloneFillTheWindow) {
+  InsertKeys(kShardA, 3000);
+  SetLoad(true);
+  SetMessageFilter([](int sender, int, const Message&) {
+    return std::vector<Duration>{sender == kShardC ? 2 * kWindowSegmentCount * kStep : 0ms};
+  });
+  StartPlannedReplacement();
+  EXPECT_TRUE(RunUntilProtected(kShardA, kShardC, 6s));
+}
+
 TEST_F(OwnerLogTest, LongBacklogStopsAdmissionUntilItIsAcked) {
   InsertKeys(kShardA, 10'000);
   EXPECT_FALSE(GetState(kShardA).log()->CanAdmit());

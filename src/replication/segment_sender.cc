@@ -14,7 +14,11 @@ SegmentSender::SegmentSender(Context& context, SliceId slice, ShardId shard, Str
     : context_(context), slice_(slice), shard_(shard), stream_(stream), timer_(context.settings) {}
 
 void SegmentSender::QueueItem(const Item& item) {
-  AppendItem(item, GetUnsentEntry(Item::kHeaderSize + item.body.size()).items);
+  Entry& entry = GetUnsentEntry(Item::kHeaderSize + item.body.size());
+  AppendItem(item, entry.items);
+  if (item.kind != ItemKind::kSnapshotChunk) return;
+  ++entry.chunk_count;
+  ++queued_chunk_count_;
 }
 
 void SegmentSender::MarkIndex(LogIndex index) { GetUnsentEntry(0).index = index; }
@@ -59,6 +63,7 @@ void SegmentSender::RemoveAckedEntry(Time now) {
     timer_.Restart(now, timer_.timeout());
   }
   if (spare_buffers_.size() < kWindowSegmentCount) spare_buffers_.push_back(std::move(entry.items));
+  queued_chunk_count_ -= entry.chunk_count;
   queue_.pop_front();
   ++first_sequence_;
   --sent_count_;

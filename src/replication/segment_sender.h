@@ -35,8 +35,9 @@ class SegmentSender {
 
   // Of the last marked segment that was acked.
   const std::optional<Progress>& progress() const { return progress_; }
-  // Counts the segments that are unsent or unacked.
+  // These count the segments and the snapshot chunks that are unsent or unacked.
   size_t GetQueueLength() const { return queue_.size(); }
+  size_t queued_chunk_count() const { return queued_chunk_count_; }
   // When the oldest unacked segment was first sent, or kNever.
   Time GetOldestSendTime() const { return sent_count_ > 0 ? queue_[0].first_send_time : kNever; }
   Time last_advance_time() const { return last_advance_time_; }
@@ -44,6 +45,7 @@ class SegmentSender {
  private:
   struct Entry {
     std::vector<uint8_t> items;
+    size_t chunk_count = 0;
     std::optional<LogIndex> index;
     Time first_send_time;
     Time echoed_time = Time::min();
@@ -66,6 +68,7 @@ class SegmentSender {
   std::vector<std::vector<uint8_t>> spare_buffers_;
   uint64_t first_sequence_ = 0;  // Of queue_[0].
   size_t sent_count_ = 0;        // The entries before this offset have been sent.
+  size_t queued_chunk_count_ = 0;
   uint64_t last_transmission_ = 0;
   uint64_t highest_acked_transmission_ = 0;
   Time follower_time_ = Time::min();
