@@ -76,7 +76,7 @@ def list_peer_cases(options: ClusterOptions) -> list[Case]:
              {"shardnat": partial(_search, start_churn, CONNECTIONS, 150_000),
               "peer": partial(_search, start_peer_churn, CONNECTIONS, 15_000)}),
         Case("tier_mixed", "per_cpu_second",
-             {"shardnat": partial(_search, start_tier, MIXED_TRAFFIC, 130_000),
+             {"shardnat": partial(_search, start_tier, MIXED_TRAFFIC, 200_000),
               "peer": partial(_search, start_peer, MIXED_TRAFFIC, 130_000)})]
 
 
@@ -90,7 +90,7 @@ def list_scaling_cases(options: ClusterOptions) -> list[Case]:
         start_rig = partial(start_tier_rig, options=dataclasses.replace(options, shard_count=4),
                             flow_count=FLOW_COUNT, router_worker_count=worker_count,
                             measures_shards=False)
-        return _search(start_rig, MIXED_TRAFFIC, 130_000 * worker_count)
+        return _search(start_rig, MIXED_TRAFFIC, 200_000 * worker_count)
 
     return [Case(name, "per_second",
                  {"four_workers": partial(measure, 4), "one_worker": partial(measure, 1)})

@@ -115,18 +115,19 @@ class Cluster:
 
 def start_tier_rig(testbed: Testbed, options: ClusterOptions, flow_count: int,
                    router_worker_count: int = 1, measures_shards: bool = True) -> Rig:
-    """Serves many hosts and plain IP. The shards share the router's CPUs if `measures_shards`."""
+    """Serves many hosts and plain IP. Measured shards share one CPU; others get one each."""
     allocator = CpuAllocator()
     router_cpus = allocator.take_cpus(router_worker_count)
+    shared_cpus = allocator.take_cpus(1) if measures_shards else []
     cluster = Cluster(testbed, options)
     edge = testbed.add_namespace("edge")
     connect_wires(cluster.router, router_cpus, edge, allocator, options.uses_xdp)
-    cluster.start_nodes(
-        router_cpus,
-        [router_cpus if measures_shards else allocator.take_cpus(1) for _ in cluster.shards],
-        UPLINK_SETTINGS + (XDP_SETTINGS if options.uses_xdp else []))
-    return Rig(Generator(testbed, edge, allocator.take_cpus(2 * router_worker_count), flow_count,
-                         ["attachment=wire", *cluster.fabric_settings]), router_cpus)
+    cluster.start_nodes(router_cpus,
+                        [shared_cpus or allocator.take_cpus(1) for _ in cluster.shards],
+                        UPLINK_SETTINGS + (XDP_SETTINGS if options.uses_xdp else []))
+    generator = Generator(testbed, edge, allocator.take_cpus(2 * router_worker_count), flow_count,
+                          ["attachment=wire", *cluster.fabric_settings])
+    return Rig(generator, router_cpus + shared_cpus)
 
 
 def start_shard_rig(testbed: Testbed, cluster: Cluster, flow_count: int, lane_count: int,
