@@ -7,6 +7,8 @@ namespace {
 
 // All counts are halved when their sum reaches this value.
 constexpr uint32_t kDecayFrameCount = 16'384;
+// Fewer frames do not tell a flood from a burst.
+constexpr uint32_t kMinSampleFrameCount = 512;
 
 }  // namespace
 
@@ -22,7 +24,7 @@ Share ShareEstimator::CountFrame(uint64_t account) {
   }
   uint16_t& count = frame_counts_[MixBits(account) >> (64 - kIndexBitCount)];
   if (count++ == 0) ++active_account_count_;
-  ++total_frame_count_;
+  if (++total_frame_count_ < kMinSampleFrameCount) return Share::kBelowAverage;
   if (count > total_frame_count_ / 2) return Share::kMajority;
   return count * active_account_count_ >= total_frame_count_ ? Share::kAtLeastAverage
                                                              : Share::kBelowAverage;

@@ -11,6 +11,7 @@ TEST(ShareEstimatorTest, ClassifiesAccountsByTheirRecentFrames) {
     for (int index = 1; index < frame_count; ++index) estimator.CountFrame(account);
     return estimator.CountFrame(account);
   };
+  EXPECT_EQ(count_frames(1, 100), Share::kBelowAverage);
   EXPECT_EQ(count_frames(1, 200'000), Share::kMajority);
   for (int round = 0; round < 40'000; ++round) {
     const std::array shares = {count_frames(100, 4), count_frames(101, 1),

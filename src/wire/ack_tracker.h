@@ -15,7 +15,7 @@ struct OutputProgress {
 };
 
 // Computes the counter that a shard acknowledges on one link: the highest one below every bundle
-// whose output may not have been sent.
+// that may still arrive, or whose output may not have been sent.
 class AckTracker {
  public:
   // Records the arrival of a bundle with frames that its sender retains.
@@ -23,16 +23,28 @@ class AckTracker {
     const bool is_new_iteration =
         receipts_.empty() || receipts_.back().flush_count != progress.flush_count;
     if (is_new_iteration && receipts_.size() < kMaxReceiptCount) receipts_.push_back({counter});
-    receipts_.back() = {std::min(receipts_.back().first_counter, counter), progress.flush_count,
-                        now};
+    Receipt& receipt = receipts_.back();
+    receipt.first_counter = std::min(receipt.first_counter, counter);
+    receipt.flush_count = progress.flush_count;
+    receipt.last_arrival = now;
   }
 
-  uint64_t ComputeAck(uint64_t highest_received, const OutputProgress& progress) {
-    while (!receipts_.empty() && receipts_.front().flush_count < progress.flush_count &&
-           receipts_.front().last_arrival < progress.oldest_held_arrival) {
-      receipts_.erase(receipts_.begin());
-    }
-    return receipts_.empty() ? highest_received : receipts_.front().first_counter - 1;
+  // Records that a later bundle has overtaken those from `first_counter`, which count as lost only
+  // after `timeout`.
+  void RecordGap(uint64_t first_counter, Time now, Duration timeout,
+                 const OutputProgress& progress) {
+    RecordBundle(first_counter, now, progress);
+    receipts_.back().gap_deadline = now + timeout;
+  }
+
+  uint64_t ComputeAck(uint64_t highest_received, Time now, const OutputProgress& progress) {
+    std::erase_if(receipts_, [&](const Receipt& receipt) {
+      return receipt.flush_count < progress.flush_count &&
+             receipt.last_arrival < progress.oldest_held_arrival && receipt.gap_deadline <= now;
+    });
+    uint64_t ack = highest_received;
+    for (const Receipt& receipt : receipts_) ack = std::min(ack, receipt.first_counter - 1);
+    return ack;
   }
 
  private:
@@ -44,6 +56,7 @@ class AckTracker {
     uint64_t first_counter = 0;
     uint64_t flush_count = 0;
     Time last_arrival;
+    Time gap_deadline = Time::min();
   };
 
   std::vector<Receipt> receipts_;

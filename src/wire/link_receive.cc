@@ -17,6 +17,10 @@ void Link::ReceiveBundle(const Datagram& datagram, const BundleHeader& header) {
     progress_.acknowledged_counter = ack;
     if (peer_.kind == PeerKind::kShard) replay_ring_.Acknowledge(ack);
   }
+  if (*counter > previous_highest + 1 && is_up_ && context_.config.self.kind == PeerKind::kShard) {
+    ack_tracker_.RecordGap(previous_highest + 1, context_.now, heartbeat_.interval,
+                           context_.output_progress);
+  }
   ++progress_.received_count;
   if (*counter > previous_highest) {
     // What an outage has lost says nothing about the link after it.

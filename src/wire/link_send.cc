@@ -58,7 +58,7 @@ void Link::SealBundle() {
   const Bytes frames(open_bundle_ + sizeof(BundleHeader), cursor_);
   const uint64_t counter = ++progress_.sent_counter;
   const uint64_t ack =
-      ack_tracker_.ComputeAck(replay_window_.GetHighest(), context_.output_progress);
+      ack_tracker_.ComputeAck(replay_window_.GetHighest(), context_.now, context_.output_progress);
   StoreUnaligned(open_bundle_, BundleHeader{.link_index = key.remote.link_index,
                                             .frames_size = static_cast<uint16_t>(frames.size()),
                                             .flags = GetLocalFlags(),

@@ -180,6 +180,22 @@ TEST_F(LinkSetTest, DoesNotAcknowledgeHeldFrame) {
   EXPECT_THAT(router_->replayed_bodies, ElementsAre("held"));
 }
 
+TEST_F(LinkSetTest, DoesNotAcknowledgeFrameThatWasOvertaken) {
+  network_.SetFilter([](Transmission& sent) {
+    if (AsStringView(sent.bytes).find("late") != std::string_view::npos) sent.delay = 10ms;
+    return true;
+  });
+  for (const char* body : {"late", "early"}) {
+    SendText(GetLinkToShard(), body);
+    network_.RunFor(1ms);
+  }
+  SendText(GetLinkToRouter(), "carries the acknowledgment");
+  network_.RunFor(1ms);
+  shard_.reset();
+  network_.RunFor(100ms);
+  EXPECT_THAT(router_->replayed_bodies, ::testing::Contains("late"));
+}
+
 TEST_F(LinkSetTest, FastRestartReplaysFramesAndExchangesStateAgain) {
   GetLinkToShard().PublishState(AsBytes("of router"));
   GetLinkToRouter().PublishState(AsBytes("of shard"));
