@@ -19,13 +19,16 @@ constexpr Duration kCacheLifetime = 500ms;
 
 json GetTopTenants(OperatorClient& client) {
   std::vector<json> rows;
-  for (const auto& [tenant, usage] : ListTenants(client).value_or(operations::TenantList{}).tenants) {
-    rows.push_back({{"id", tenant},
-                    {"session_count", usage.session_count},
-                    {"session_cap", usage.settings.session_cap ? json(*usage.settings.session_cap) : json()},
-                    {"refused", usage.refused}});
+  for (const auto& [tenant, usage] :
+       ListTenants(client).value_or(operations::TenantList{}).tenants) {
+    rows.push_back(
+        {{"id", tenant},
+         {"session_count", usage.session_count},
+         {"session_cap", usage.settings.session_cap ? json(*usage.settings.session_cap) : json()},
+         {"refused", usage.refused}});
   }
-  std::ranges::stable_sort(rows, std::greater(), [](const json& row) { return row["session_count"].get<uint64_t>(); });
+  std::ranges::stable_sort(rows, std::greater(),
+                           [](const json& row) { return row["session_count"].get<uint64_t>(); });
   rows.resize(std::min(rows.size(), kRowCount));
   return rows;
 }
@@ -76,7 +79,10 @@ void AddDashboardHandlers(admin::Server& server, OperatorClient& client) {
   server.AddTextHandler("/", "text/html; charset=utf-8", [] { return std::string(kHtml); });
   server.AddTextHandler("/dashboard.css", "text/css", [] { return std::string(kStyleSheet); });
   server.AddTextHandler("/dashboard.js", "text/javascript", [] { return std::string(kScript); });
-  server.AddQueryHandler("/overview", [cache = std::make_shared<OverviewCache>(client)]() -> absl::StatusOr<json> { return cache->GetOverview(); });
+  server.AddQueryHandler(
+      "/overview", [cache = std::make_shared<OverviewCache>(client)]() -> absl::StatusOr<json> {
+        return cache->GetOverview();
+      });
 }
 
 }  // namespace shardnat::dashboard

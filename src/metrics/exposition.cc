@@ -28,13 +28,15 @@ constexpr Definition kNodeMetrics[] = {
     {"counters", "events_total", "Packets handled and protocol events.", "event"},
     {"drops", "dropped_total", "Packets and messages dropped.", "reason"},
     {"refused", "refused_packets_total", "First packets of new flows that were refused.", "reason"},
-    {"link_problem_counts", "peers_with_link_problems", "Peer nodes with a link that is not healthy.", "state"},
+    {"link_problem_counts", "peers_with_link_problems",
+     "Peer nodes with a link that is not healthy.", "state"},
     {"draining", "shard_draining", "1 if the shard is draining or drained."},
     {"drained", "shard_drained", "1 if the shard is drained and can be stopped."},
     {"has_uplink", "router_uplink_up", "1 if the router has a working uplink."},
     {"routed_slice_count", "router_routed_slices", "Slices whose owner the router reaches."},
     {"host_count", "router_hosts", "Hosts whose link to the router is up."},
-    {"stale_host_count", "router_stale_hosts", "Hosts with an older placement map than the router."},
+    {"stale_host_count", "router_stale_hosts",
+     "Hosts with an older placement map than the router."},
     {"vm_count", "attached_vms", "VMs attached to the host, or registered with the router."},
     {"cached_flow_count", "host_cached_flows", "Flows that the host sends to a previous holder."},
 };
@@ -44,16 +46,20 @@ constexpr Definition kSliceMetrics[] = {
     {"protected", "slice_protected", "1 if both replicas are alive and in sync."},
     {"routed", "slice_routed", "1 if a router forwards the slice to its owner."},
     {"epoch", "slice_epoch", "The number of owners that the slice has had."},
-    {"reset_count", "slice_resets_total", "How often the slice has lost both replicas and its sessions."},
+    {"reset_count", "slice_resets_total",
+     "How often the slice has lost both replicas and its sessions."},
     {"session_count", "slice_sessions", "Sessions, including those that wait for the buddy."},
-    {"uncommitted_record_count", "slice_uncommitted_records", "Log records that the buddy has not acknowledged."},
+    {"uncommitted_record_count", "slice_uncommitted_records",
+     "Log records that the buddy has not acknowledged."},
     {"ports", "slice_ports", "Public ports.", "state"},
-    {"port_utilization", "slice_port_utilization_ratio", "The fraction of the ports that is bound or in either quarantine."},
+    {"port_utilization", "slice_port_utilization_ratio",
+     "The fraction of the ports that is bound or in either quarantine."},
 };
 
 class MetricSet {
  public:
-  void AddFields(std::span<const Definition> definitions, const json& object, const Labels& labels) {
+  void AddFields(std::span<const Definition> definitions, const json& object,
+                 const Labels& labels) {
     for (const Definition& definition : definitions) {
       const auto field = object.find(definition.field);
       if (field == object.end()) continue;
@@ -85,7 +91,8 @@ class MetricSet {
     family.type = is_counter ? prometheus::MetricType::Counter : prometheus::MetricType::Gauge;
     prometheus::ClientMetric& sample = family.metric.emplace_back();
     sample.label = labels;
-    (is_counter ? sample.counter.value : sample.gauge.value) = value.is_boolean() ? value.get<bool>() : value.get<double>();
+    (is_counter ? sample.counter.value : sample.gauge.value) =
+        value.is_boolean() ? value.get<bool>() : value.get<double>();
   }
 
   std::map<std::string_view, prometheus::MetricFamily> families_;
@@ -95,7 +102,8 @@ json AddDerivedSliceFields(json slice) {
   slice["protected"] = slice.at("protection") == "protected";
   json& ports = slice.at("ports");
   // Restricted ports are free, but a new flow to the busiest destination may be unable to use them.
-  const double available_count = ports.at("free").get<double>() - ports.at("restricted").get<double>();
+  const double available_count =
+      ports.at("free").get<double>() - ports.at("restricted").get<double>();
   slice["port_utilization"] = 1 - available_count / ports.at("total").get<double>();
   // The remaining states partition the pool.
   ports.erase("total");
@@ -115,7 +123,8 @@ std::string FormatMetrics(const json& report) {
   metrics.AddFields(kNodeMetrics, {{"link_problem_counts", link_problem_counts}}, {node});
   for (const json& slice : report.value("slices", json::array())) {
     if (slice.at("role") != "owner") continue;
-    metrics.AddFields(kSliceMetrics, AddDerivedSliceFields(slice), {node, {"slice", slice.at("prefix")}});
+    metrics.AddFields(kSliceMetrics, AddDerivedSliceFields(slice),
+                      {node, {"slice", slice.at("prefix")}});
   }
   return metrics.Serialize();
 }

@@ -28,7 +28,8 @@ TEST(ExpositionTest, ExportsCountersAndOnlyOwnedSlices) {
 }
 
 TEST(ExpositionTest, EscapesLabelValues) {
-  const std::string text = FormatMetrics({{"id", "a\"} 9\nb"}, {"ready", false}, {"link_problems", nlohmann::json::array()}});
+  const std::string text = FormatMetrics(
+      {{"id", "a\"} 9\nb"}, {"ready", false}, {"link_problems", nlohmann::json::array()}});
   EXPECT_THAT(text, HasSubstr(R"(shardnat_ready{node="a\"} 9\nb"} 0)"));
 }
 

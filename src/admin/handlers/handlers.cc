@@ -20,10 +20,11 @@ void AddCommonHandlers(Server& server, Node& node) {
     if (!report.at("ready").template get<bool>()) return absl::UnavailableError("not ready");
     return "ok\n";
   });
-  server.AddTextHandler("/metrics", metrics::kContentType, [&node]() -> absl::StatusOr<std::string> {
-    ASSIGN_OR_RETURN(const json report, BuildReport(node));
-    return metrics::FormatMetrics(report);
-  });
+  server.AddTextHandler("/metrics", metrics::kContentType,
+                        [&node]() -> absl::StatusOr<std::string> {
+                          ASSIGN_OR_RETURN(const json report, BuildReport(node));
+                          return metrics::FormatMetrics(report);
+                        });
   server.AddCallHandler("/v1/reload", [&node](const json&) -> absl::StatusOr<json> {
     RETURN_IF_ERROR(node.Reload());
     return json::object();

@@ -15,8 +15,10 @@ absl::Status RunDashboard(const Context& context, const admin::ServerOptions& op
   admin::Server server;
   dashboard::AddDashboardHandlers(server, *client);
   RETURN_IF_ERROR(server.Start(options));
-  const std::string url = fmt::format("http://{}:{}/", ToString(options.endpoint->address), server.GetPort());
-  context.PrintResult({{"url", url}}, fmt::format("Serving the dashboard at {} (Ctrl-C stops it)", url));
+  const std::string url =
+      fmt::format("http://{}:{}/", ToString(options.endpoint->address), server.GetPort());
+  context.PrintResult({{"url", url}},
+                      fmt::format("Serving the dashboard at {} (Ctrl-C stops it)", url));
   std::fflush(stdout);
   while (true) pause();
 }
@@ -26,10 +28,14 @@ absl::Status RunDashboard(const Context& context, const admin::ServerOptions& op
 void AddDashboardCommand(CLI::App& root) {
   const auto options = std::make_shared<admin::ServerOptions>();
   options->endpoint = Endpoint{Ipv4Address::FromOctets(127, 0, 0, 1), 7080};
-  CLI::App& command = AddCommand(root, "dashboard", "Serve a live page of the cluster's state",
+  CLI::App& command =
+      AddCommand(root, "dashboard", "Serve a live page of the cluster's state",
                  [options](const Context& context) { return RunDashboard(context, *options); });
-  AddParsedOption(command, "--listen", options->endpoint, ParseEndpoint, "ADDRESS:PORT (default: 127.0.0.1:7080)");
-  command.add_option("--token-file", options->token_path, "The password that browsers must give; required unless --listen is on loopback");
+  AddParsedOption(command, "--listen", options->endpoint, ParseEndpoint,
+                  "ADDRESS:PORT (default: 127.0.0.1:7080)");
+  command.add_option(
+      "--token-file", options->token_path,
+      "The password that browsers must give; required unless --listen is on loopback");
 }
 
 }  // namespace shardnat::cli
