@@ -33,7 +33,7 @@ I kept 4 x 15 ms. It meets the target of 100 ms, and an idle link is silent for 
 
 ## The ring belongs to the link
 
-The design has a ring that is replayed "when the route moves". I put it in the link and replay when the
+The starting design has a ring that is replayed "when the route moves". I put it in the link and replay when the
 *link goes down*:
 
 - A handoff moves the route while the old owner still relays, so replaying then would only duplicate.

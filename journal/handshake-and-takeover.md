@@ -12,7 +12,7 @@ commit does not come.
 | Deliver after 500 ms. A new owner promotes opening sessions only if its log may lag by over 250 ms. | Built first, and wrong. In a simulated partition the buddy took over after 90 ms and promoted nothing. The deposed owner still had its lease and a router, and delivered the SYN-ACK at 500 ms. The flow died at the opening timeout. |
 | Deliver once etcd confirms that the owner was still the owner 400 ms after the Update. Promote if the lag may exceed 300 ms. | Chosen. Any takeover after such a delivery has a lag of at least 400 ms. An ordinary crash promotes nothing. |
 
-This departs from the design, in which a SYN-ACK goes at once when there is no buddy. The cost is up to about
+This departs from the starting design, in which a SYN-ACK goes at once when there is no buddy. The cost is up to about
 500 ms for the handshakes in flight when a slice loses its buddy and finds no other.
 
 The simulator found a related gap in idle timers. A deposed owner can keep translating, and so refreshing, a flow

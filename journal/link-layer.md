@@ -29,12 +29,12 @@ router and shard, in 0.81 datagrams. Letting frames span datagrams would remove 
 reordered datagram would then damage its neighbors, and every spanning frame needs a copy at the receiver.
 I did not build it. The cost is underlay bandwidth: a third more at this size mix.
 
-## Departures from the design
+## Departures from the starting design
 
 **Frames address a slice by id, not by prefix.** The id is 2 bytes and indexes an array. A lookup's route of
 nine prefixes would not fit beside a 1,400-byte packet. Hosts still never address a process.
 
-**The age of a packet comes from acknowledgments.** The design has a stalled process discard its queues. That
+**The age of a packet comes from acknowledgments.** The starting design has a stalled process discard its queues. That
 misses a process stopped between its last clock reading and `sendmmsg`, and packets delayed in the network.
 A bundle is younger than the bundle that it acknowledges, so the receiver checks the age for all three cases.
 Only devices still use the stall rule.

@@ -15,7 +15,7 @@ from one pinned core, alternately, on the 32-core machine while it also ran buil
 | **macvlan in bridge mode** (chosen) | 148k, 130k, 138k |
 
 The sender's core runs the whole path. With macvlan a packet passes one backlog queue instead of two.
-The cost: AF_XDP gets no native XDP there. Neighbours are static, because a failed ARP would turn a
+The cost: AF_XDP gets no native XDP there. Neighbors are static, because a failed ARP would turn a
 silent crash into `EHOSTUNREACH`.
 
 ## Faults
@@ -25,15 +25,15 @@ silent crash into `EHOSTUNREACH`.
   separately, and leaves no hook where there is no fault.
 - A crash is SIGSTOP, then a table that drops everything, then SIGKILL. With the kill first, the kernel
   answers with ICMP errors and RSTs; with the table first, the fault begins as a partition. Setting the
-  link down would flush the static neighbours.
+  link down would flush the static neighbors.
 - Processes start with `posix_spawn`, because `fork` in the load generator would write-protect all its
   memory in the middle of a measurement.
 - etcd keeps `fsync`, although a local cluster needs no durability. Every takeover includes one etcd
   write, and without it the measured stalls would be too short.
 
-## Departure from the design
+## Departure from the starting design
 
-The design puts the upstream process in `internet`. Here it is the node `upstream-0` on the underlay,
+The starting design puts the upstream process in `internet`. Here it is the node `upstream-0` on the underlay,
 and only its TUN device is in `internet`. So a capture there shows just what the internet would see,
 and servers have no route to the underlay.
 

@@ -1,6 +1,6 @@
 # Lookup along previous holders
 
-The rules are the design's: a version floor in the log, a barrier before a miss, a RST or a release, and a
+The rules are the starting design's: a version floor in the log, a barrier before a miss, a RST or a release, and a
 restart under a newer map. `src/slice/lookup_test.cc` scripts each counterexample against the real code. This
 entry records where the implementation differs, and why.
 
@@ -25,7 +25,7 @@ holder whose buddy takes 20 ms to ack.
 
 ## One version floor per slice
 
-The design keeps the floor per bucket. One number per slice needs one log record per map version. The cost is
+The starting design keeps the floor per bucket. One number per slice needs one log record per map version. The cost is
 that a slice which has heard of a newer map delays all its new flows, not only those of moved buckets, until
 the map arrives from etcd or a peer. A version that a host claims never raises the floor, or one host could
 stop a slice's admission.
@@ -39,7 +39,7 @@ and only while the slice holds buckets.
 
 ## A barrier before a refusal too
 
-The design puts a barrier before a RST, but not before the ICMP error for a cap or for ports. The independent
+The starting design puts a barrier before a RST, but not before the ICMP error for a cap or for ports. The independent
 audit saw a resumed, deposed owner send that error 2 ms after its successor had admitted the same datagram.
 Refusals now wait for a barrier, and are counted only then.
 

@@ -22,9 +22,9 @@ quarantine, and the checker counted an early reuse: the previous flow had lost i
 failover, so it ended 4 s later for its endpoints than for the gateway. The search now stops only at a
 port from the older half of the restricted ones, and otherwise takes the oldest sample.
 
-## Departure from the design: a second threshold
+## Departure from the starting design: a second threshold
 
-The design's rule, holdings < alpha x free ports, forgets a port after 15 s. A tenant that closes
+The starting design's rule, holdings < alpha x free ports, forgets a port after 15 s. A tenant that closes
 connections to one server at once can thus pass through the whole pool in 65 s. Every free port is
 then restricted towards that server, and other tenants cannot reach it. So taking an unrestricted
 port also requires that the tenant's holdings, with the restricted ports that it left, are below alpha

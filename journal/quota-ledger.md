@@ -30,7 +30,7 @@ tenants' floods in the queue that takeovers depend on, and would stop new flows 
 
 ## The ledger is not in the log
 
-The design replicates each ledger in its slice's log. But three cases need a count of every slice's usage anyway: a cap
+The starting design replicates each ledger in its slice's log. But three cases need a count of every slice's usage anyway: a cap
 that is set on a running tenant, a ledger lost in a reset, and a ledger whose slice is removed. Given that step, a
 replicated ledger is a second recovery mechanism, and adds a commit to each grant. So the ledger is soft state, and a
 new one always starts by asking every slice. One barrier per pair of epochs keeps deposed owners out

@@ -6,9 +6,9 @@ A shard with a /28 has a million ports and holds as many for its buddy. With 187
 side it must fit in 256 MiB. At 6,250 new flows a second the 65 s quarantine adds 406,000 entries on
 each side, more than there are sessions.
 
-## Departure from the design: a dense array
+## Departure from the starting design: a dense array
 
-The design indexes sessions directly by (address, port). Ports are drawn at random, so every page of
+The starting design indexes sessions directly by (address, port). Ports are drawn at random, so every page of
 that array is touched although 82% of it is empty: 126 MiB at 64 bytes a session, before any index or
 quarantine. That is arithmetic; the direct array was not built.
 
