@@ -1,0 +1,37 @@
+# Measuring fairly over veth
+
+A veth runs the receiver's stack on the sender's CPU, and passes socket buffers where a NIC passes frames.
+Both would move cost between the generator and the gateway.
+
+- **Receive processing** runs in NAPI threads that are pinned to the CPU that should pay for it.
+- **Frames.** The generator sends through a second veth pair whose XDP program redirects to the gateway. The
+  peer then builds its socket buffers and AF_XDP needs none, as on a NIC.
+
+## Mistakes on the way
+
+- Interrupt moderation (`gro_flush_timeout`) on every device gave the peer a median delay of 2 ms at 4,000
+  packets/s, because GRO then holds packets for up to a timer tick. The same mistake on the router's side of
+  the shard links later gave shards a p99 of 2 to 4 ms at any rate. Moderation is now used only where XDP
+  takes the packets.
+- Generators that flushed after every packet sent a shard nearly empty bundles. They now flush every 100 us,
+  and that wait counts as delay.
+- The router and two shards on one core met the delay limit only up to 20,000 to 60,000 packets/s, although
+  they saturated at 190,000. The router now has one core and the shards share another; both are charged.
+- New flows were first rated per CPU-second. A worker is nearly always busy far below saturation, so that
+  gave 24,000 at an offered 50,000 and 48,000 at 100,000. The case now reports the highest rate per core.
+
+## Tuning the peer
+
+It has no tracking of the tunnel's own packets, no checksum verification or events in conntrack, liberal TCP
+tracking, and unique inside addresses, so it needs no zones. conntrackd gets two events per connection and
+keeps replicas in its cheaper external cache. In `tier_mixed` it does not replicate at all.
+
+Turning GRO off needs an XDP program on a veth. At 125,000 packets/s on a busy machine, six alternating
+trials gave these thousands of packets per CPU-second. The differences are within the noise, so GRO stays on.
+
+| | Median | Range |
+|---|---|---|
+| GRO | 190 | 166 to 220 |
+| No GRO | 209 | 162 to 233 |
+| No GRO, 100 us moderation | 199 | 166 to 220 |
+| No GRO, 250 us moderation | 214 | 143 to 233 |
