@@ -11,7 +11,7 @@ from . import linux_gateway
 from .generator import Load
 from .rate_search import Rig, find_max_rate, find_saturation_rate, measure_rate
 from .shardnat_gateway import Cluster, ClusterOptions, start_shard_rig, start_tier_rig
-from .testbed import BenchmarkError, Testbed, open_testbed
+from .testbed import Testbed, open_testbed
 
 FLOW_COUNT = 200_000
 # The kernel's limit of 262,144 tracked connections must leave room for the closed ones.

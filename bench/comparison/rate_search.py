@@ -6,7 +6,6 @@ from dataclasses import dataclass
 
 from .cpus import read_busy_seconds
 from .generator import Generator, Load, TrialResult
-from .testbed import BenchmarkError
 
 MAX_LOSS_FRACTION = 0.001
 MAX_P99_DELAY_MS = 1.0

@@ -9,7 +9,7 @@ from ipaddress import IPv4Address
 from typing import Any
 
 from . import addresses
-from .cpus import UNMEASURED_POLL_INTERVAL_US, CpuAllocator, steer_receive
+from .cpus import CpuAllocator, steer_receive
 from .generator import Generator, connect_edge, connect_wires
 from .rate_search import Rig
 from .testbed import BINARY_DIRECTORY, Namespace, Testbed, connect_namespaces, wait_until

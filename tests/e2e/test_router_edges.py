@@ -6,8 +6,6 @@ import socket
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import pytest
-
 from harness.cluster import SERVER_ADDRESS
 from harness.waiting import wait_until
 
