@@ -15,6 +15,7 @@ using packet::Protocol;
 constexpr uint16_t kDnsPort = 53;
 // Expiry pauses at this backlog, which bounds the work of one commit or change of ownership.
 constexpr size_t kMaxUncommittedDeleteCount = 2048;
+constexpr Duration kExpiryStepInterval = 1ms;
 constexpr SessionId kActiveReportBatchSize = 256;
 constexpr Duration kActiveReportBatchInterval = 10ms;
 
@@ -39,12 +40,20 @@ SessionTable::SessionTable(const Settings& settings, Ipv4Prefix prefix, Random r
 Time SessionTable::Poll(Time now, bool may_expire) {
   const Tick tick = clock_.ToTick(now);
   allocator_.EndDueQuarantines(tick);
-  Tick deadline = allocator_.GetNextDeadline();
+  Time deadline = clock_.ToTime(allocator_.GetNextDeadline());
   if (is_owner_ && may_expire && uncommitted_deletes_.size() < kMaxUncommittedDeleteCount) {
-    timers_.FireDueTimers(tick, [&](SessionId id) { ExpireIfIdle(tick, *GetSession(id)); });
-    deadline = std::min(deadline, timers_.GetNextDeadline());
+    deadline = std::min(deadline, RunExpiryStep(now, tick));
   }
-  return std::max(clock_.ToTime(deadline), now);
+  return std::max(deadline, now);
+}
+
+Time SessionTable::RunExpiryStep(Time now, Tick tick) {
+  const auto expire = [&](SessionId id) { ExpireIfIdle(tick, *GetSession(id)); };
+  const double elapsed_fraction = ToSeconds(now - clock_.ToTime(tick)) / ToSeconds(kTickDuration);
+  if (now >= next_expiry_step_time_ && timers_.FireDueTimers(tick, expire, elapsed_fraction)) {
+    next_expiry_step_time_ = now + kExpiryStepInterval;
+  }
+  return std::max(clock_.ToTime(timers_.GetNextDeadline()), next_expiry_step_time_);
 }
 
 void SessionTable::SetTimeoutPolicy(const TimeoutPolicy& policy) {

@@ -134,6 +134,8 @@ class SessionTable : public SessionStore {
   void AdoptSession(Session& session);
   void ChangeFlowState(Session& session, FlowState state);
   Tick GetExpiryTick(const Session& session) const;
+  // Spreads one tick's expiries over the tick, so that they delay no packet by much.
+  Time RunExpiryStep(Time now, Tick tick);
   void ExpireIfIdle(Tick now, Session& session);
 
   // Defined in session_table_replica.cc.
@@ -155,6 +157,7 @@ class SessionTable : public SessionStore {
   Random random_;
   // A timer is never later than its session's expiry. Packets do not move it.
   TimerArray timers_;
+  Time next_expiry_step_time_ = Time::min();
   ZeroedArray<Tick> creation_ticks_;
 
   bool is_owner_ = false;

@@ -11,6 +11,8 @@ constexpr uint32_t kBlockSize = 64;
 constexpr uint32_t kWorkLimit = 32'768;
 constexpr uint32_t kWorkPerScannedBlock = 64;
 constexpr uint32_t kWorkPerFiredTimer = 64;
+// So many timers fire in one call even if the pass is ahead of the clock.
+constexpr uint32_t kUnpacedTimerCount = 8;
 
 }  // namespace
 
@@ -33,23 +35,30 @@ void TimerArray::FireAllEarly() {
 void TimerArray::StartPass() {
   is_pass_running_ = true;
   next_block_ = 0;
+  pass_deadline_ = earliest_deadline_;
   earliest_deadline_ = kNeverTick;
 }
 
-void TimerArray::FireDueTimers(Tick now, absl::FunctionRef<void(uint32_t)> fire) {
-  if (now < GetNextDeadline()) return;
+bool TimerArray::FireDueTimers(Tick now, absl::FunctionRef<void(uint32_t)> fire,
+                               double elapsed_fraction) {
+  if (now < GetNextDeadline()) return false;
   if (!is_pass_running_) StartPass();
   const Tick due_tick = is_firing_all_ ? kNeverTick : now;
+  const double paced_block_count = block_count_ * (now == pass_deadline_ ? elapsed_fraction : 1);
+  uint32_t fired_count = 0;
   for (uint32_t work = 0; next_block_ < block_count_; ++next_block_, ++work) {
-    if (work >= kWorkLimit) return;
+    if (fired_count >= kUnpacedTimerCount && next_block_ >= paced_block_count) return true;
+    if (work + kWorkPerFiredTimer * fired_count >= kWorkLimit) return false;
     const Tick block_deadline = block_deadlines_[next_block_];
     if (block_deadline > due_tick) {
       earliest_deadline_ = std::min(earliest_deadline_, block_deadline);
     } else if (block_deadline != 0) {
-      work += kWorkPerScannedBlock + kWorkPerFiredTimer * FireBlock(next_block_, due_tick, fire);
+      work += kWorkPerScannedBlock;
+      fired_count += FireBlock(next_block_, due_tick, fire);
     }
   }
   is_pass_running_ = is_firing_all_ = false;
+  return false;
 }
 
 uint32_t TimerArray::FireBlock(uint32_t block, Tick due_tick,

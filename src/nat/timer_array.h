@@ -22,7 +22,11 @@ class TimerArray {
 
   // Stops some of the timers that are due and calls `fire(id)` for each, a few hundred at most.
   // `fire` may set the timer of `id`, but no other.
-  void FireDueTimers(Tick now, absl::FunctionRef<void(uint32_t)> fire);
+  //
+  // Apart from a few timers per call, a pass that starts on time gets no further ahead than
+  // `elapsed_fraction`, the part of the tick `now` that has passed. Returns whether that stopped
+  // it.
+  bool FireDueTimers(Tick now, absl::FunctionRef<void(uint32_t)> fire, double elapsed_fraction = 1);
   // The tick at which FireDueTimers() has work; 0 during a pass.
   Tick GetNextDeadline() const { return is_pass_running_ ? 0 : earliest_deadline_; }
 
@@ -37,6 +41,7 @@ class TimerArray {
   uint32_t block_count_ = 0;
   uint32_t next_block_ = 0;
   Tick earliest_deadline_ = kNeverTick;
+  Tick pass_deadline_ = 0;  // The deadline that started the pass.
   bool is_pass_running_ = false;
   bool is_firing_all_ = false;
 };

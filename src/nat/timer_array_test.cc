@@ -8,6 +8,18 @@
 namespace shardnat::nat {
 namespace {
 
+TEST(TimerArrayTest, SpreadsAPassOverItsTickUnlessItIsLate) {
+  constexpr uint32_t kIdLimit = 6400;
+  TimerArray timers(kIdLimit);
+  for (uint32_t id = 0; id < kIdLimit; id += 32) timers.SetTimer(id, 5);
+  int fired_count = 0;
+  const auto count_timer = [&](uint32_t) { ++fired_count; };
+  EXPECT_TRUE(timers.FireDueTimers(5, count_timer, 0.25));
+  EXPECT_EQ(fired_count, 50);
+  EXPECT_FALSE(timers.FireDueTimers(6, count_timer, 0));
+  EXPECT_EQ(fired_count, 200);
+}
+
 TEST(TimerArrayTest, FiresEachTimerAtItsDeadlineInBoundedSteps) {
   constexpr uint32_t kIdLimit = 20'000;
   Random random(1);
