@@ -13,6 +13,7 @@ from .testbed import (BenchmarkError, Namespace, Testbed, connect_namespaces, op
                       wait_until)
 
 CLIENT_SECONDS = 4
+IPERF_FLAGS: dict[str, list[str]] = {"upload": [], "download": ["--reverse"]}
 HOST_ADDRESS = addresses.HOST_PREFIX[1]
 VM_ADDRESS = addresses.VM_PREFIX[1]
 SERVER_ADDRESS = addresses.SERVER_PREFIX[1]
@@ -51,7 +52,7 @@ def _run_clients(testbed: Testbed, vm: Namespace) -> Figures:
     figures = {"round_trip_ms": float(re.findall(r"= [\d.]+/([\d.]+)/", ping_output)[0])}
 
     agent = testbed.processes.get("host-0")
-    for direction, flags in {"upload": [], "download": ["--reverse"]}.items():
+    for direction, flags in IPERF_FLAGS.items():
         start_seconds = _read_cpu_seconds(agent.pid) if agent else 0
         report = json.loads(vm.run("iperf3", "--json", "--client", SERVER_ADDRESS,
                                    "--time", CLIENT_SECONDS, *flags))["end"]
