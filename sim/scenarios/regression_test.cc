@@ -50,6 +50,7 @@ TEST(RegressionTest, ReplayOfACloseAndTheNextSynDeletesNoSession) {
   sim.traffic().ResetFlow(first_flow, Side::kVm);
   const Flow& second_flow = sim.ConnectFlow(spec);
   sim.network().RemoveRule(rule);
+  sim.RunFor(100ms);
 
   // After the drain, a second admission of the SYN would take another slice's address.
   ASSERT_TRUE(sim.administrator().DrainShard(kShardA).ok());

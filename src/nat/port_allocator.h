@@ -44,6 +44,7 @@ class PortAllocator {
   struct Choice {
     PortIndex port = 0;  // Valid if `refusal` is kNone.
     PortRefusal refusal = PortRefusal::kNone;
+    bool is_own_port = false;  // The same flow has released it recently.
   };
 
   PortAllocator(const Settings& settings, const PortSpace& ports, Random& random);

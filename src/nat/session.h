@@ -38,7 +38,7 @@ struct alignas(kCacheLineSize) Session {
   TcpTracker tcp_tracker;
   packet::Protocol protocol = packet::Protocol::kTcp;
   SessionStatus status : 3 = SessionStatus::kFree;
-  FlowState flow_state : 4 = 0;
+  FlowState flow_state : 5 = 0;
   uint16_t inside_port = 0;
   uint16_t remote_port = 0;
   uint16_t public_port = 0;
@@ -50,8 +50,8 @@ struct alignas(kCacheLineSize) Session {
     return {tenant, protocol, GetInsideEndpoint(), GetRemoteEndpoint()};
   }
 
-  // True if the outbound `packet` starts a new connection on the tuple of this closed one. See
-  // SessionTable::ReopenOrDelete().
+  // True if the outbound `packet` starts a new connection on the tuple of this closed one. The
+  // caller then deletes this session and admits the packet as a new flow.
   bool IsReopenedBy(const packet::PacketView& packet) const {
     return packet.IsInitialSyn() && IsClosed(flow_state);
   }

@@ -127,7 +127,8 @@ SessionTable::CreateResult SessionTable::Create(Time now, const packet::FlowKey&
   SHARDNAT_CHECK(is_owner_ && FindByFlow(flow) == nullptr);
   const PortAllocator::Choice choice = allocator_.ChoosePort(flow, vm, random_);
   if (choice.refusal != PortRefusal::kNone) return {.refusal = choice.refusal};
-  const CreateRecord record{GetPortSpace().ToEndpoint(choice.port), flow, vm, router_hint};
+  CreateRecord record{GetPortSpace().ToEndpoint(choice.port), flow, vm, router_hint};
+  if (choice.is_own_port && flow.protocol == Protocol::kTcp) record.flow_state = kTupleReused;
   PrefetchPort(record.public_endpoint);
   Session& session = AddSession(now, record, SessionStatus::kPending);
   uncommitted_creates_.push_back({LogRecord(record), GetId(session)});
@@ -170,16 +171,6 @@ void SessionTable::CommitCreate(Time now, Session& session) {
   delegate_.HandleSessionConfirmed(now, session);
 }
 
-void SessionTable::ReopenOrDelete(Time now, Session& session) {
-  if (clock_.ToTick(now) >= previous_lease_end_tick_ ||
-      creation_ticks_[GetId(session)] >= takeover_tick_) {
-    return Delete(session);
-  }
-  session.last_packet_tick = std::max(clock_.ToTick(now), takeover_tick_);
-  session.tcp_tracker = TcpTracker();
-  ChangeFlowState(session, kAnswered);
-}
-
 bool SessionTable::ConfirmByPacket(Session& session, const packet::PacketView& packet,
                                    Direction direction) {
   SHARDNAT_CHECK(session.status == SessionStatus::kUnconfirmed);
@@ -197,11 +188,31 @@ void SessionTable::TrackPacket(Time now, Session& session, const packet::PacketV
   session.last_packet_tick = std::max(clock_.ToTick(now), takeover_tick_);
   FlowState state = session.flow_state;
   if (packet.kind == PacketKind::kTcp) {
-    state = session.tcp_tracker.TrackSegment(state, packet, direction);
+    state = TrackSegment(session, packet, direction);
   } else if (packet.kind == PacketKind::kUdp && session.remote_port == kDnsPort) {
     state = direction == Direction::kInbound ? kAnswered : 0;
   }
   if (state != session.flow_state) ChangeFlowState(session, state);
+}
+
+FlowState SessionTable::TrackSegment(Session& session, const packet::PacketView& segment,
+                                     Direction direction) const {
+  FlowState state = session.flow_state;
+  if (direction == Direction::kOutbound && (state & kAnswered) != 0 &&
+      MayStartConnection(session, segment)) {
+    state |= kTupleReused;
+  }
+  // A failover replays segments, and the new owner cannot tell which connection they belong to.
+  if ((state & kTupleReused) != 0 && !IsClosed(state) && IsInPreviousLease(session) &&
+      !segment.HasTcpFlag(packet::tcp::kSyn)) {
+    return state | kAnswered;
+  }
+  return session.tcp_tracker.TrackSegment(state, segment, direction) | (state & kTupleReused);
+}
+
+bool SessionTable::IsInPreviousLease(const Session& session) const {
+  return session.last_packet_tick < previous_lease_end_tick_ &&
+         creation_ticks_[GetId(session)] < takeover_tick_;
 }
 
 FlowState SessionTable::GetEffectiveState(const Session& session) const {
@@ -225,8 +236,7 @@ void SessionTable::ChangeFlowState(Session& session, FlowState state) {
 
 Tick SessionTable::GetExpiryTick(const Session& session) const {
   Tick idle_start = session.last_packet_tick;
-  if (idle_start < previous_lease_end_tick_ && !IsClosed(session.flow_state) &&
-      creation_ticks_[GetId(session)] < takeover_tick_) {
+  if (IsInPreviousLease(session) && !IsClosed(session.flow_state)) {
     idle_start = previous_lease_end_tick_;
   }
   return GetDeadlineTick(idle_start, GetIdleTimeout(session));

@@ -89,9 +89,6 @@ class SessionTable : public SessionStore {
   PortRefusal CheckCreate(const packet::FlowKey& flow, VmId vm) const;
   // Logs the Delete of the live `session`. The commit removes it and quarantines its port.
   void Delete(Session& session);
-  // For a SYN on the closed `session`. Deletes it, except shortly after it was inherited: the close
-  // and the SYN may then be replays, and the new connection may already use the endpoint.
-  void ReopenOrDelete(Time now, Session& session);
   void HandleCommit(Time now, uint64_t commit_index);
 
   // Makes the unconfirmed `session` live and returns true if `packet` proves that it was in use.
@@ -130,6 +127,9 @@ class SessionTable : public SessionStore {
   bool IsInherited(const Session& session) const {
     return session.last_packet_tick < takeover_tick_;
   }
+  // Whether an earlier owner created `session`, and could still have a lease at its last packet.
+  bool IsInPreviousLease(const Session& session) const;
+  FlowState TrackSegment(Session& session, const packet::PacketView& segment, Direction direction) const;
   FlowState GetEffectiveState(const Session& session) const;
   void AdoptSession(Session& session);
   void ChangeFlowState(Session& session, FlowState state);

@@ -17,7 +17,9 @@ inline constexpr FlowState kAnswered = 0x01;
 inline constexpr FlowState kOutboundFinished = 0x02;
 inline constexpr FlowState kInboundFinished = 0x04;
 inline constexpr FlowState kReset = 0x08;
-inline constexpr FlowState kAllFlowStateFlags = 0x0f;
+// TCP: an earlier connection had the same tuple and public endpoint.
+inline constexpr FlowState kTupleReused = 0x10;
+inline constexpr FlowState kAllFlowStateFlags = 0x1f;
 
 constexpr bool IsClosed(FlowState state) {
   constexpr FlowState kBothFinished = kOutboundFinished | kInboundFinished;
