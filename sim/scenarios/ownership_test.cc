@@ -138,7 +138,7 @@ TEST(OwnershipTest, ReturningOwnerDoesNotTranslateItsUnackedSession) {
   OwnershipScenario sim;
   sim.CutLinks({kShardA}, {kAllShards});
   sim.HoldWatch(kShardB);
-  const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec(), 5ms);
+  const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec(Protocol::kUdp), 5ms);
   ASSERT_EQ(sim.cluster().ListSessions(kShardA, kSlice).size(), 1);
   for (const Role role : {Role::kBuddy, Role::kOwner}) {
     sim.ApplySwap();

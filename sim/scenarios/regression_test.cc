@@ -62,6 +62,23 @@ TEST(RegressionTest, ReplayOfACloseAndTheNextSynDeletesNoSession) {
   EXPECT_TRUE(sim.AuditFlow(second_flow));
 }
 
+TEST(RegressionTest, DatagramThatWasOvertakenBeforeACrashIsReplayed) {
+  for (Duration offset = 0ms; offset < 15ms; offset += 1ms) {  // One heartbeat interval.
+    OwnershipScenario sim({.router_count = 1});
+    const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec());
+    sim.RunFor(100ms + offset);
+    const auto rule = sim.network().ImpairMessages({{kAllRouters}, {kShardA}}, {.delay = 3ms});
+    sim.traffic().SendPacket(flow, Side::kServer);
+    sim.RunFor(200us);
+    sim.network().RemoveRule(rule);
+    ASSERT_TRUE(sim.ProbeFlow(flow, Side::kServer));
+    sim.RunFor(2ms);
+    sim.cluster().CrashNode(kShardA);
+    sim.RunFor(100ms);
+    EXPECT_EQ(flow.undelivered_count, 0) << FormatDuration(offset);
+  }
+}
+
 TEST(RegressionTest, CrashOfTheNewOwnerAtAnyStepOfAHandoffStallsBriefly) {
   for (Duration offset = 0us; offset < 1500us; offset += 100us) {
     SCOPED_TRACE(FormatDuration(offset));

@@ -13,7 +13,6 @@ using Scope = DeliveryChecker::Scope;
 
 // The bounds for the timers of UseShortTimers().
 constexpr Duration kMaxPacketDelay = 500ms;
-constexpr Duration kMaxTransitTime = 10ms;
 constexpr Duration kMaxOutage = 700ms;
 constexpr Duration kMapPropagationDelay = 100ms;
 constexpr Duration kRecoveryTimeout = 10s;
@@ -96,10 +95,6 @@ class SeedRun {
     if (!may_stay_down || DrawBool(random_, 0.5)) fault->undo();
     ExcuseOutage(fault->established_flows, Scope::kAllPackets, start);
     ExcuseOutage(fault->new_flows, Scope::kFirstPackets, start);
-    if (plan_.options.network.jitter > 0s) {
-      // The ack of a datagram that overtakes another removes both from the replay ring.
-      deliveries_.AddExcuse({Scope::kAllPackets, start - kMaxTransitTime, start + kMaxPauseDelay});
-    }
     simulation_.RunFor(kMaxOutage);
     last_outage_end_ = simulation_.now();
     ExpectProgress(simulation_.WaitUntilHealthy(), "a healthy cluster after a single fault");

@@ -1,0 +1,93 @@
+# The simulator and the model
+
+## The problem
+
+The promises must hold under any partition and any pause, and the dangerous windows are microseconds wide. A run on real
+processes tries one interleaving in tens of seconds, and cannot repeat it.
+
+## Decisions
+
+**Real cores, real datagrams.** A profile of the seeds is flat: the scheduler takes 6% and authentication 4%. Replacing the
+links with a cheaper imitation would have gained little, and three of the defects below are in links and routers.
+
+**Scaled timers.** With the defaults, a port is reused no sooner than 315 s after a UDP flow's last packet, and nearly all
+the CPU would go to heartbeats. With timeouts near 1 s, a seed covers 7 simulated seconds in about 0.05 CPU-seconds. 15% of
+the seeds keep the default failure detection, in case scaling hides an interaction.
+
+**Two kinds of seeds.** With overlapping faults almost any loss is excusable, so those seeds can check only safety and the
+final recovery. Seeds with single faults require every packet, and they found two of the defects below.
+
+**The checker uses lower bounds.** A session must live until the *send* time of its last delivered packet plus the timeout
+on the fastest clock. Then no check needs a tolerance for transit time.
+
+**It also reads the tables.** Every lost session below was reported by the replica invariant, before any endpoint noticed.
+
+**Each seed uses a few kinds of fault**, and 40% of the overlapping faults wait for the next write to etcd.
+
+## What the seeds found
+
+The four basic scenarios passed on the first run of the integrated cores. The seeds then found:
+
+| Frequency | Defect | Fix |
+|---|---|---|
+| 1 in 8 | An idle link stayed degraded for 512 heartbeats, which blocked failback and drains | Loss samples also end by time |
+| 1 in 200 | An evacuating shard and a peer with a stale watch handed a slice back and forth 1,300 times in a second. It first showed as a session that did not expire, so there is now a check for flapping | No failback on a stale watch |
+| 1 in 2,000 | A deposed owner delivered a SYN-ACK that the new owner never heard of, and the connection died at the opening timeout | An uncommitted SYN-ACK needs a later proof of ownership |
+| 1 in 2,500 | A duplicated handshake erased the sequence numbers, so a valid RST was ignored | The tracker recognizes its SYN |
+| 1 in 7,000 | A handoff right after a takeover forgot that the first owner still had a lease, and expired a flow early | Every new owner adds the lease to the idle timers |
+| 1 in 7,000 | A new owner that died before its first announcement stalled its slice for 500 ms | Routers use the ordinary timeout |
+| 1 in 8,000 | A SYN reused the tuple of a session that only the *other* replica had seen close. That replica later expired it | Such a SYN waits for a barrier |
+| 1 in 30,000 | A failover replayed the previous connection's RST or FIN, and the new owner closed the current one | Reused tuples are marked, and a new owner ignores their closes for one lease |
+| 1 in 70,000 | A datagram overtook another, was acked, and the shard crashed: the first was never replayed | No ack past a gap younger than 5 ms |
+
+None is in the rules that the bounded models cover. The wrong answers are all where TCP state or idle timers, which are
+replicated asynchronously or not at all, meet a second ownership change.
+
+## Wrong guesses
+
+- The first fix for replayed closes reopened the session when the SYN was replayed too. Three thousand seeds later a RST
+  was replayed alone. The mutation check also showed that the fix's test passed without it.
+- The overtaken datagram was first excused in the checker as network loss. A review called that a loosened test. The
+  product fix took 20 lines, and the excuse is gone.
+- A paused worker first processed *new* input with its *old* clock reading, and sessions expired early. The real event loop
+  reads the clock after the input, so the simulator now does.
+- Two checks asked for more than the promises. A late reply revived an expired flow, although a returning owner may deliver
+  such a reply from a session that its buddy has deleted. And a connection that reuses the tuple of a session whose close could
+  not be verified counted as a new flow on a draining shard. Both were corrected.
+
+## Seeds do not replace scenarios
+
+`scripts/check-mutations --seeds 400` gave these counts of failing seeds:
+
+| Seeds of 400 | Removed rule |
+|---|---|
+| 175 to 400 | Double binding, asynchronous replication, no quarantine |
+| 12 to 59 | Old buddy's ack, forced write, keeping the table, restarting a lookup, guard on a release |
+| 1 to 6 | Lease, reset on silence, stop acking, learner's catch-up, learner's ack, unacked Create, pending hit, version floor |
+| 0 | The three lookup barriers, logged version, unacked Delete, lease from the old buddy, map pull, route in the frame, reuse barrier |
+
+A fault that isolates one shard together with one router raised "lease" and "stop acking" from 0 of 300 to 3 and 4 of
+400. So each rule has a scripted test, and the seeds are for defects that nobody has thought of.
+
+## etcd losing data during other faults
+
+Seeds restore etcd only as a single fault. As an experiment every seed restored it repeatedly among overlapping faults: 26 of
+600 failed, and 23 of 1,500 when the operator made no change after a restore. One cause was a defect in repairing
+release records, which was fixed. In the other traces that were read, etcd had forgotten a write that only one replica knew
+of and then accepted a different one, or etcd and every shard had lost their state. No protocol on top of compare-and-swap
+survives that, so `docs/guarantees.md` lists it as a limit.
+
+## The model's size
+
+| Model with 4 shards | States | Time |
+|---|---|---|
+| Crashes, lost acks and lease renewals as separate actions | Not finished | Over 100 s |
+| A crash only as part of a reset; a lost ack as a commit that never happens | Over 4.3 million | Not finished in 25 s |
+| The lease renewed whenever possible, which is the worst case; at most one reset | 7.0 million | About 45 s |
+
+With 3 shards the last step went from 2.0 million states to 289,000, which is what CI checks.
+
+## Ten times the brief
+
+`shardnat-sim-scale` found one term that grew as hosts times shards: each map delta repeated the whole list of slices. A drain
+at 256 shards and 20,000 hosts sent 306 MB to the hosts, and sends 18.3 MB now.
