@@ -1,13 +1,13 @@
 """P1 and P3: a single failure stalls no flow for over 3 s, and only a fault loses a packet."""
 
+import itertools
 import math
 from typing import Iterator, NamedTuple
 
 from audit.checks.violation import Violation
 from audit.flow_kinds import SIDES
-from audit.flows import Flow
+from audit.flows import Flow, Transmission
 from audit.history import RECOVERY_LIMIT_S, History, Interval, is_in_any_interval
-from audit.plan import HOST_COUNT
 from audit.records import Effect
 
 _SILENCE_S = 2.0
@@ -22,14 +22,13 @@ class Stall(NamedTuple):
 
 def list_longest_stalls(history: History) -> Iterator[Stall]:
     """Yields the longest stall outside outages for each direction of each flow."""
-    outages = {}
-    for host in range(HOST_COUNT):
-        windows = history.list_fault_windows(host, Effect.OUTAGE)
-        outages[host, "udp"] = [(start, end - RECOVERY_LIMIT_S) for start, end in windows]
-        outages[host, "tcp"] = _extend_by_backoff(windows)
     for flow in history.flows.values():
-        excluded = outages[flow.opening.host, flow.kind.protocol]
+        outages = [(start, end - RECOVERY_LIMIT_S)
+                   for start, end in history.list_fault_windows(flow.opening.host, Effect.OUTAGE)]
+        losses = history.list_fault_windows(flow.opening.host, Effect.LOSS, Effect.OUTAGE)
         for side in SIDES:
+            excluded = outages if flow.kind.protocol == "udp" else [
+                _extend_by_backoff(outage, losses, flow.transmissions[side]) for outage in outages]
             parts = [(end - start, start) for wait in _list_waits(flow, side)
                      for start, end in _subtract_intervals(wait, excluded)]
             if parts:
@@ -71,14 +70,20 @@ def _list_waits(flow: Flow, side: str) -> Iterator[Interval]:
             yield sent.send_time, min(end_time, live_end_time)
 
 
-def _extend_by_backoff(windows: list[Interval]) -> list[Interval]:
-    """TCP doubles its timeout, so its next attempt can be as far off as the outage was long."""
-    extended: list[Interval] = []
-    for start_time, end_time in windows:
-        if extended and start_time <= extended[-1][1] + RECOVERY_LIMIT_S:
-            start_time = extended[-1][0]
-        extended.append((start_time, 2 * end_time - start_time - RECOVERY_LIMIT_S))
-    return extended
+def _extend_by_backoff(outage: Interval, losses: list[Interval],
+                       transmissions: list[Transmission]) -> Interval:
+    """Extends `outage` until a TCP sender has left its backoff, or must have.
+
+    TCP doubles its timeout, so its next attempt can be as far off as the outage was long, and as
+    far again if one of `losses` hits that attempt.
+    """
+    start_time, end_time = outage
+    attempt_time = 2 * end_time - start_time + RECOVERY_LIMIT_S
+    limit = max([attempt_time] + [2 * loss_end - start_time for loss_start, loss_end in losses
+                                  if end_time < loss_start < attempt_time])
+    recovery_time = next((sent.receive_time for previous, sent in itertools.pairwise(transmissions)
+                          if sent.send_time > max(end_time, previous.receive_time)), math.inf)
+    return start_time, min(recovery_time, limit)
 
 
 def _subtract_intervals(interval: Interval, excluded: list[Interval]) -> Iterator[Interval]:

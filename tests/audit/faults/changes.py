@@ -4,14 +4,14 @@ from audit.faults.injector import Injector
 from audit.records import Effect
 
 _MIN_ACTIVE_SHARD_COUNT = 3
-_MAX_SHARD_COUNT = 7
+MAX_SHARD_COUNT = 7
 
 
 def add_shard(injector: Injector) -> None:
     """May drain the new shard again. It has no permanent flow, so that drain can finish."""
-    if len(injector.list_running_nodes("shard")) >= _MAX_SHARD_COUNT:
+    if len(injector.list_running_nodes("shard")) >= MAX_SHARD_COUNT:
         return
-    shard = injector.cluster.run("cluster", "add-shard", "--spare").stdout.strip()
+    shard = injector.start_spare_shard()
     injector.change_shard("add", shard, "--wait", "--timeout=20s")
     if injector.random.random() < 0.5:
         injector.sleep_randomly(4)
@@ -57,5 +57,9 @@ def revert_evacuation(injector: Injector) -> None:
 
 
 def rotate_key(injector: Injector) -> None:
+    """The command requires every node to be running, including a removed shard."""
+    nodes = injector.cluster.run_json("cluster", "list")["nodes"]
+    if any(node["state"] != "running" for node in nodes):
+        return
     with injector.record_action("rotate_key", "", Effect.NONE):
         injector.cluster.run("cluster", "rotate-key")

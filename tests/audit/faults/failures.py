@@ -102,6 +102,16 @@ def fail_etcd_member(injector: Injector) -> None:
             injector.sleep_randomly(_MAX_FAILURE_S)
 
 
+def split_cluster(injector: Injector) -> None:
+    """A shard and a router keep only the hosts and the uplink, so no epoch fence stops them."""
+    minority = [injector.choose_node("shard"), injector.choose_node("router")]
+    majority = [node for node in injector.list_running_nodes("shard", "router", "etcd")
+                if node not in minority]
+    with (injector.record_action("split", ",".join(minority), Effect.OUTAGE),
+          injector.cut_links(minority, majority)):
+        time.sleep(injector.random.uniform(1, _MAX_FAILURE_S))
+
+
 def combine_failures(injector: Injector) -> None:
     """Overlapping cuts and pauses of any nodes, and at most one crash: only safety is promised."""
     nodes = injector.list_running_nodes(*_NODE_KINDS)

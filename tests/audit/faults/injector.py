@@ -34,6 +34,9 @@ class Injector:
         with self.record_action(verb, node, effect):
             self.cluster.run("cluster", verb, node)
 
+    def start_spare_shard(self) -> str:
+        return self.cluster.run("cluster", "add-shard", "--spare").stdout.strip()
+
     def change_shard(self, verb: str, shard: str, *options: str) -> None:
         with self.record_action(verb, shard, Effect.NONE):
             self.cluster.run("shard", verb, shard, *options)

@@ -3,7 +3,7 @@
 import subprocess
 import time
 
-from audit.faults import changes, failures
+from audit.faults import changes, failures, interruptions
 from audit.faults.injector import Injector
 from audit.plan import Plan
 from audit.records import OperatorFailure, Recorder
@@ -23,6 +23,7 @@ _EPISODE_WEIGHTS = {
     failures.fail_host: 2,
     failures.fail_upstream: 1,
     failures.fail_etcd_member: 2,
+    failures.split_cluster: 1,
     failures.combine_failures: 2,
     changes.add_shard: 3,
     changes.drain_shard: 3,
@@ -31,6 +32,8 @@ _EPISODE_WEIGHTS = {
     changes.restart_shard: 4,
     changes.revert_evacuation: 2,
     changes.rotate_key: 1,
+    interruptions.interrupt_evacuation: 3,
+    interruptions.interrupt_addition: 2,
 }
 
 

@@ -35,6 +35,17 @@ def test_tcp_backoff_is_excused_only_after_an_outage(run, effect, delay_s, expec
     assert run.list_failed_checks() == expected
 
 
+def test_second_fault_doubles_the_backoff_only_of_flows_that_have_not_recovered(run):
+    run.add_action(10, 17, "cut", Effect.OUTAGE)
+    run.add_action(22.5, 22.5, "crash", Effect.LOSS)
+    run.add_message(run.add_flow(0, "tcp_idle"), SERVER, 10, 25.4)
+    assert run.list_failed_checks() == []
+    recovered = run.add_flow(0, "tcp_busy")
+    run.add_message(recovered, CLIENT, 18)
+    run.add_message(recovered, CLIENT, 22.5, 3.1)
+    assert run.list_failed_checks() == ["stalls"]
+
+
 def test_silence_after_a_lost_datagram_is_no_stall(run):
     run.add_action(1, 1, "crash", Effect.LOSS)
     flow = run.add_flow(0, "udp_idle")
