@@ -19,6 +19,20 @@ thread's nice value counts only inside its group. A node that leads its session 
 too. `SCHED_RR` is a setting and not the default: at peak the workers are 96% busy, and real-time throttling
 then added stalls of 50 ms.
 
+## Expiry in bursts
+
+Sessions expire on a 100 ms tick, and each tick's deletes ran back to back on the owner and then on its
+buddy. Each step was bounded, but the steps did not leave room for packets. A pass now advances with the
+clock, in steps 1 ms apart. Three alternating runs:
+
+| p99 delay, ms | In one burst | Spread over the tick |
+|---|---|---|
+| 100,000 connections/s on two shards | 5.4, 3.2, 2.5 | 0.96, 1.33, 0.89 |
+| 200,000 connections/s on two shards | 12.7, 13.7, 11.6 | 1.96, 2.52, 1.28 |
+| First packet at peak | 1.58, 1.36, 1.24 | 1.21, 1.37, 1.12 |
+
+The guess that these bursts explained the whole excess over 1 ms at peak was wrong.
+
 ## Adaptive batching: tried and removed
 
 A profile of `workloads/peak.toml` showed a third of a worker's CPU going to wakeups: 21% to waking the

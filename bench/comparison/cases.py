@@ -17,6 +17,7 @@ FLOW_COUNT = 200_000
 # The kernel's limit of 262,144 tracked connections must leave room for the closed ones.
 FLOW_COUNT_DURING_CHURN = 100_000
 SESSIONS_PER_SHARD = 187_500
+WARMUP_SECONDS = 2  # Until closed sessions expire as fast as new ones open.
 PACKETS_PER_FLOW = 78
 PACKETS_PER_SHORT_FLOW = 0.54 * 6 + 0.46 * 2
 
@@ -42,28 +43,37 @@ class Case:
 def _search(start_rig: Callable[[Testbed], Rig], unit: Load, first_rate: float) -> Figures:
     with open_testbed() as testbed:
         rig = start_rig(testbed)
+        measure_rate(rig, unit, first_rate, WARMUP_SECONDS)
         best = find_max_rate(rig, unit, first_rate)
         saturation_rate = find_saturation_rate(rig, unit, 1.3 * best.rate or first_rate)
         cpu_count = len(rig.measured_cpus)
-        return {"per_second": best.rate, "per_core": best.rate / cpu_count,
+        return {"per_core": best.rate / cpu_count,
                 "per_cpu_second": best.rate_per_cpu_second,
                 "p99_delay_ms": best.trial.p99_delay_ms,
                 "saturated_per_core": saturation_rate / cpu_count}
 
 
-def _start_shards(testbed: Testbed, options: ClusterOptions, flow_count: int = FLOW_COUNT,
-                  lane_count: int = 4, shares_cpus: bool = False) -> Rig:
-    return start_shard_rig(testbed, Cluster(testbed, options), flow_count, lane_count, shares_cpus)
+def _saturate(start_rig: Callable[[Testbed], Rig], unit: Load, first_rate: float) -> Figures:
+    with open_testbed() as testbed:
+        return {"saturated_per_second": find_saturation_rate(start_rig(testbed), unit, first_rate)}
+
+
+def _start_shards(testbed: Testbed, options: ClusterOptions, flow_count: int = FLOW_COUNT) -> Rig:
+    return start_shard_rig(testbed, Cluster(testbed, options), flow_count, lane_count=4)
+
+
+def _start_shards_for_churn(testbed: Testbed, options: ClusterOptions) -> Rig:
+    """Closed sessions expire during the search, as the peer's do. Quarantine needs more ports."""
+    churn_options = dataclasses.replace(
+        options, prefix_length=25, settings=["timeouts.tcp_closed=1s", *options.settings])
+    return _start_shards(testbed, churn_options, FLOW_COUNT_DURING_CHURN)
 
 
 def list_peer_cases(options: ClusterOptions) -> list[Case]:
     start_peer = partial(linux_gateway.start_rig, flow_count=FLOW_COUNT)
     start_shards = partial(_start_shards, options=options)
     start_tier = partial(start_tier_rig, options=options, flow_count=FLOW_COUNT)
-    # Closed sessions expire within the trial, as the peer's do, and quarantine needs more ports.
-    churn_options = dataclasses.replace(
-        options, prefix_length=25, settings=["timeouts.tcp_closed=1s", *options.settings])
-    start_churn = partial(_start_shards, options=churn_options, flow_count=FLOW_COUNT_DURING_CHURN)
+    start_churn = partial(_start_shards_for_churn, options=options)
     start_peer_churn = partial(start_peer, flow_count=FLOW_COUNT_DURING_CHURN, is_replicated=True)
     return [
         Case("shard_small", "per_core",
@@ -73,7 +83,7 @@ def list_peer_cases(options: ClusterOptions) -> list[Case]:
              {"shardnat": partial(_search, start_shards, LARGE_PACKETS, 800_000),
               "peer": partial(_search, start_peer, LARGE_PACKETS, 130_000)}),
         Case("shard_new_flows", "per_core",
-             {"shardnat": partial(_search, start_churn, CONNECTIONS, 150_000),
+             {"shardnat": partial(_search, start_churn, CONNECTIONS, 100_000),
               "peer": partial(_search, start_peer_churn, CONNECTIONS, 15_000)}),
         Case("tier_mixed", "per_cpu_second",
              {"shardnat": partial(_search, start_tier, MIXED_TRAFFIC, 200_000),
@@ -82,17 +92,17 @@ def list_peer_cases(options: ClusterOptions) -> list[Case]:
 
 def list_scaling_cases(options: ClusterOptions) -> list[Case]:
     def measure_shards(worker_count: int) -> Figures:
-        start_rig = partial(_start_shards, lane_count=8, shares_cpus=True,
+        start_rig = partial(_start_shards_for_churn,
                             options=dataclasses.replace(options, shard_worker_count=worker_count))
-        return _search(start_rig, LARGE_PACKETS, 300_000 * worker_count)
+        return _saturate(start_rig, CONNECTIONS, 100_000 * worker_count)
 
     def measure_router(worker_count: int) -> Figures:
         start_rig = partial(start_tier_rig, options=dataclasses.replace(options, shard_count=4),
                             flow_count=FLOW_COUNT, router_worker_count=worker_count,
                             measures_shards=False)
-        return _search(start_rig, MIXED_TRAFFIC, 200_000 * worker_count)
+        return _saturate(start_rig, MIXED_TRAFFIC, 200_000 * worker_count)
 
-    return [Case(name, "per_second",
+    return [Case(name, "saturated_per_second",
                  {"four_workers": partial(measure, 4), "one_worker": partial(measure, 1)})
             for name, measure in (("shard", measure_shards), ("router", measure_router))]
 

@@ -130,13 +130,11 @@ def start_tier_rig(testbed: Testbed, options: ClusterOptions, flow_count: int,
     return Rig(generator, router_cpus + shared_cpus)
 
 
-def start_shard_rig(testbed: Testbed, cluster: Cluster, flow_count: int, lane_count: int,
-                    shares_cpus: bool = False) -> Rig:
+def start_shard_rig(testbed: Testbed, cluster: Cluster, flow_count: int, lane_count: int) -> Rig:
     """Measures the CPUs of the shards. The router has one other CPU for each lane."""
     allocator = CpuAllocator()
     worker_count = cluster.options.shard_worker_count
-    shared_cpus = allocator.take_cpus(worker_count) if shares_cpus else []
-    shard_cpus = [shared_cpus or allocator.take_cpus(worker_count) for _ in cluster.shards]
+    shard_cpus = [allocator.take_cpus(worker_count) for _ in cluster.shards]
     edge = testbed.add_namespace("edge")
     connect_edge(cluster.router, edge, "inside")
     for (device, shard), cpus in zip(cluster.shards.items(), shard_cpus):
