@@ -38,7 +38,8 @@ The four basic scenarios passed on the first run of the integrated cores. The se
 | 1 in 7,000 | A new owner that died before its first announcement stalled its slice for 500 ms | Routers use the ordinary timeout |
 | 1 in 8,000 | A SYN reused the tuple of a session that only the *other* replica had seen close. That replica later expired it | Such a SYN waits for a barrier |
 | 1 in 30,000 | A failover replayed the previous connection's RST or FIN, and the new owner closed the current one | Reused tuples are marked, and a new owner ignores their closes for one lease |
-| 1 in 70,000 | A datagram overtook another, was acked, and the shard crashed: the first was never replayed | No ack past a gap younger than 5 ms |
+| 1 in 70,000 | A datagram overtook another, was acked, and the shard crashed: the first was never replayed | No ack past a gap younger than one heartbeat interval |
+| 1 in 75,000 | A FIN of the previous connection stayed counted, because the next SYN-ACK went through a deposed owner | A new SYN clears the FINs |
 
 None is in the rules that the bounded models cover. The wrong answers are all where TCP state or idle timers, which are
 replicated asynchronously or not at all, meet a second ownership change.
@@ -48,7 +49,10 @@ replicated asynchronously or not at all, meet a second ownership change.
 - The first fix for replayed closes reopened the session when the SYN was replayed too. Three thousand seeds later a RST
   was replayed alone. The mutation check also showed that the fix's test passed without it.
 - The overtaken datagram was first excused in the checker as network loss. A review called that a loosened test. The
-  product fix took 20 lines, and the excuse is gone.
+  product was fixed, and the excuse is gone.
+- The checker ended a flow when its second FIN was *sent*, as the gateway did, so no seed noticed that a session expired while
+  a lost FIN was still being retransmitted. `shardnat load` found that on real machines. The checker now waits for the
+  FIN's delivery, and the gateway for its acknowledgment.
 - A paused worker first processed *new* input with its *old* clock reading, and sessions expired early. The real event loop
   reads the clock after the input, so the simulator now does.
 - Two checks asked for more than the promises. A late reply revived an expired flow, although a returning owner may deliver

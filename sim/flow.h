@@ -33,7 +33,7 @@ struct Flow {
   // The earliest time at which a correct gateway can expire the session: the send time of the last
   // delivered packet plus the idle timeout.
   Time expiry_time;
-  // When an endpoint sent a RST or the second FIN, or both replicas of the session were lost.
+  // When an endpoint sent a RST or received the second FIN, or both replicas were lost.
   Time close_time = kNever;
   bool is_lost = false;  // Both replicas of its session were lost.
 

@@ -47,10 +47,6 @@ void Traffic::SendFin(const Flow& flow, Side side) {
   TcpEndpoint& endpoint = GetTcpEndpoint(flow, side);
   if (!std::exchange(endpoint.has_sent_fin, true)) ++endpoint.next_sequence;
   SendSegment(flow, side, tcp::kFin);
-  if (GetTcpEndpoint(flow, Side::kVm).has_sent_fin &&
-      GetTcpEndpoint(flow, Side::kServer).has_sent_fin) {
-    AbandonFlow(flow);
-  }
 }
 
 void Traffic::CloseFlow(const Flow& flow, Side side) {

@@ -80,6 +80,7 @@ class Traffic {
     uint32_t next_sequence = 0;
     std::optional<uint32_t> expected_sequence;  // Empty before the peer's SYN.
     bool has_sent_fin = false;
+    bool has_received_fin = false;
   };
   struct Connection {
     std::array<TcpEndpoint, 2> endpoints;  // By Side.

@@ -112,6 +112,11 @@ void Traffic::AnswerSegment(const Flow& flow, Side receiver, const packet::Packe
     SendSegment(flow, receiver, receiver == Side::kServer ? tcp::kSyn : tcp::kAck);
   }
   if (!segment.HasTcpFlag(tcp::kFin) || !flow.is_established) return;
+  endpoint.has_received_fin = true;
+  if (GetTcpEndpoint(flow, Side::kVm).has_received_fin &&
+      GetTcpEndpoint(flow, Side::kServer).has_received_fin) {
+    AbandonFlow(flow);
+  }
   if (connections_[flow.index].answers_fin && !endpoint.has_sent_fin && is_live) {
     SendFin(flow, receiver);
   } else {

@@ -31,7 +31,7 @@ TEST(RegressionTest, ReusedTupleWaitsForAReplicaThatSawThePreviousConnectionClos
   EXPECT_TRUE(sim.AuditFlow(second_flow));
 }
 
-TEST(RegressionTest, ReplayOfACloseAndTheNextSynDeletesNoSession) {
+void ExpectSessionSurvivesReplayedClose(Duration delay_before_crash) {
   OwnershipScenario sim({.router_count = 1});
   FlowSpec spec = sim.MakeFlowSpec();
   spec.inside_port = 40'000;
@@ -50,7 +50,7 @@ TEST(RegressionTest, ReplayOfACloseAndTheNextSynDeletesNoSession) {
   sim.traffic().ResetFlow(first_flow, Side::kVm);
   const Flow& second_flow = sim.ConnectFlow(spec);
   sim.network().RemoveRule(rule);
-  sim.RunFor(100ms);
+  sim.RunFor(delay_before_crash);
 
   // After the drain, a second admission of the SYN would take another slice's address.
   ASSERT_TRUE(sim.administrator().DrainShard(kShardA).ok());
@@ -60,6 +60,24 @@ TEST(RegressionTest, ReplayOfACloseAndTheNextSynDeletesNoSession) {
   for (const auto& bytes : sent_packets) sim.cluster().SendFromVm(spec.vm.id, bytes);
   sim.RunFor(sim.cluster().options().shard.slice.nat.timeouts.tcp_closed + 1s);
   EXPECT_TRUE(sim.AuditFlow(second_flow));
+}
+
+TEST(RegressionTest, ReplayOfACloseAndTheNextSynDeletesNoSession) {
+  // Without a delay, the router's own replay first teaches the new owner the sequence numbers.
+  for (const Duration delay : {0ms, 100ms}) ExpectSessionSurvivesReplayedClose(delay);
+}
+
+TEST(RegressionTest, SessionOutlivesTheClosedTimeoutUntilItsLastFinIsDelivered) {
+  Scenario sim;
+  const Flow& flow = sim.ConnectFlow({sim.GetVm()});
+  sim.traffic().SendFin(flow, Side::kVm);
+  sim.RunFor(10ms);
+  const auto rule = sim.network().DropMessages({.to = {kAllHosts}});
+  sim.traffic().SendFin(flow, Side::kServer);
+  sim.RunFor(10ms);
+  sim.network().RemoveRule(rule);
+  sim.RunFor(sim.cluster().options().shard.slice.nat.timeouts.tcp_closed + 1s);
+  EXPECT_TRUE(sim.ProbeFlow(flow, Side::kServer));
 }
 
 TEST(RegressionTest, DatagramThatWasOvertakenBeforeACrashIsReplayed) {

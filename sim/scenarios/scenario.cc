@@ -24,10 +24,6 @@ Scenario::~Scenario() {
   for (const std::string& violation : violations()) ADD_FAILURE() << violation;
 }
 
-bool Scenario::WaitForOwner(SliceId slice, Node owner, Duration timeout) {
-  return RunUntil([&] { return GetOwner(slice) == owner; }, timeout);
-}
-
 Network::RuleId Scenario::CutLinks(std::vector<Node> first, std::vector<Node> second) {
   return network().DropMessages(
       {.from = std::move(first), .to = std::move(second), .both_ways = true});

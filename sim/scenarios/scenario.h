@@ -17,7 +17,6 @@ class Scenario : public Simulation {
   // As the store records them now. GetBuddy() requires that there is one.
   Node GetOwner(SliceId slice) const { return Node::Shard(GetSlice(slice).owner.shard); }
   Node GetBuddy(SliceId slice) const { return Node::Shard(GetSlice(slice).buddy.value().shard); }
-  [[nodiscard]] bool WaitForOwner(SliceId slice, Node owner, Duration timeout = 3s);
 
   // Each returns a rule for Network::RemoveRule().
   Network::RuleId CutLinks(std::vector<Node> first, std::vector<Node> second);  // Both ways.

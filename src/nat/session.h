@@ -36,9 +36,9 @@ struct alignas(kCacheLineSize) Session {
   // Opaque to the table. Replicas get the value that it has at the Create or at a snapshot.
   uint32_t router_hint = 0;
   TcpTracker tcp_tracker;
-  packet::Protocol protocol = packet::Protocol::kTcp;
+  packet::Protocol protocol : 5 = packet::Protocol::kTcp;
   SessionStatus status : 3 = SessionStatus::kFree;
-  FlowState flow_state : 5 = 0;
+  FlowState flow_state = 0;
   uint16_t inside_port = 0;
   uint16_t remote_port = 0;
   uint16_t public_port = 0;

@@ -29,6 +29,14 @@ constexpr FlowState GetFinishedFlag(size_t sender) {
   return sender == kVm ? kOutboundFinished : kInboundFinished;
 }
 
+constexpr FlowState GetFinUnackedFlag(size_t sender) {
+  return sender == kVm ? kOutboundFinUnacked : kInboundFinUnacked;
+}
+
+constexpr FlowState GetFinFlags(size_t sender) {
+  return GetFinishedFlag(sender) | GetFinUnackedFlag(sender);
+}
+
 }  // namespace
 
 FlowState TcpTracker::TrackSegment(FlowState state, const PacketView& segment,
@@ -63,6 +71,7 @@ FlowState TcpTracker::TrackSegment(FlowState state, const PacketView& segment,
     if (flags_[peer].has_sent_since_reset) state &= ~kReset;
   }
   if (IsOfOtherConnection(segment, sender)) return state;
+  state = TrackInheritedFin(state, segment, peer);
   return TrackAck(TrackData(state, segment, sender), segment.GetTcpAck(), peer);
 }
 
@@ -82,6 +91,7 @@ FlowState TcpTracker::TrackInitialSyn(FlowState state, const PacketView& segment
     flags_[kVm].has_repeated_syn = true;
     flags_[kVm].has_unconfirmed_fin = false;
     awaited_ack_low_bits_[kVm] = static_cast<uint16_t>(syn_end);
+    state &= ~(GetFinFlags(kVm) | GetFinFlags(kRemote));  // A deposed owner may get the SYN-ACK.
   } else {
     // With Fast Open the server may acknowledge the SYN with or without its data.
     LearnSequence(kVm, segment.GetTcpSequence() + 1);
@@ -114,12 +124,15 @@ FlowState TcpTracker::TrackData(FlowState state, const PacketView& segment, size
                              IsInRange(contiguous_end_[sender], segment.GetTcpSequence(), end);
   if (is_contiguous && end != contiguous_end_[sender]) {
     contiguous_end_[sender] = end;
-    state &= ~GetFinishedFlag(sender);  // Data after a FIN disproves that FIN.
+    state &= ~GetFinFlags(sender);  // Data after a FIN disproves that FIN.
   }
   if (!segment.HasTcpFlag(tcp::kFin)) return state;
-  flags_[sender].has_unconfirmed_fin = !is_contiguous;
+  if (is_contiguous && end == last_acked_[sender]) {
+    return (state | GetFinishedFlag(sender)) & ~GetFinUnackedFlag(sender);
+  }
+  flags_[sender].has_unconfirmed_fin = true;
   awaited_ack_low_bits_[sender] = static_cast<uint16_t>(end);
-  return is_contiguous ? state | GetFinishedFlag(sender) : state;
+  return is_contiguous ? state | GetFinFlags(sender) : state;
 }
 
 FlowState TcpTracker::TrackAck(FlowState state, uint32_t ack, size_t acked_sender) {
@@ -128,14 +141,24 @@ FlowState TcpTracker::TrackAck(FlowState state, uint32_t ack, size_t acked_sende
   last_acked_[acked_sender] = ack;
   if (IsAfter(ack, contiguous_end_[acked_sender])) {
     contiguous_end_[acked_sender] = ack;
-    state &= ~GetFinishedFlag(acked_sender);
+    state &= ~GetFinFlags(acked_sender);
   }
   if (flags.has_unconfirmed_fin && ack == contiguous_end_[acked_sender] &&
       static_cast<uint16_t>(ack) == awaited_ack_low_bits_[acked_sender]) {
     flags.has_unconfirmed_fin = false;
-    state |= GetFinishedFlag(acked_sender);
+    state = (state | GetFinishedFlag(acked_sender)) & ~GetFinUnackedFlag(acked_sender);
   }
   return state;
+}
+
+// The sequence number of a FIN that an earlier owner saw is unknown. Any segment of the peer counts
+// as its acknowledgment, except a repeated FIN.
+FlowState TcpTracker::TrackInheritedFin(FlowState state, const PacketView& segment,
+                                        size_t acked_sender) const {
+  const bool is_repeated_fin =
+      segment.HasTcpFlag(tcp::kFin) && (state & GetFinishedFlag(1 - acked_sender)) != 0;
+  if (flags_[acked_sender].has_unconfirmed_fin || is_repeated_fin) return state;
+  return state & ~GetFinUnackedFlag(acked_sender);
 }
 
 bool TcpTracker::IsOfOtherConnection(const PacketView& segment, size_t sender) const {

@@ -19,11 +19,15 @@ inline constexpr FlowState kInboundFinished = 0x04;
 inline constexpr FlowState kReset = 0x08;
 // TCP: an earlier connection had the same tuple and public endpoint.
 inline constexpr FlowState kTupleReused = 0x10;
-inline constexpr FlowState kAllFlowStateFlags = 0x1f;
+// TCP: the side has finished, but its FIN may still need retransmitting.
+inline constexpr FlowState kOutboundFinUnacked = 0x20;
+inline constexpr FlowState kInboundFinUnacked = 0x40;
+inline constexpr FlowState kAllFlowStateFlags = 0x7f;
 
 constexpr bool IsClosed(FlowState state) {
   constexpr FlowState kBothFinished = kOutboundFinished | kInboundFinished;
-  return (state & kReset) != 0 || (state & kBothFinished) == kBothFinished;
+  constexpr FlowState kFinFlags = kBothFinished | kOutboundFinUnacked | kInboundFinUnacked;
+  return (state & kReset) != 0 || (state & kFinFlags) == kBothFinished;
 }
 
 // Follows the sequence numbers of one connection, to tell the FIN and RST segments that an endpoint
@@ -41,6 +45,8 @@ class TcpTracker {
   FlowState TrackSynAck(FlowState state, const packet::PacketView& segment);
   FlowState TrackData(FlowState state, const packet::PacketView& segment, size_t sender);
   FlowState TrackAck(FlowState state, uint32_t ack, size_t acked_sender);
+  FlowState TrackInheritedFin(FlowState state, const packet::PacketView& segment,
+                              size_t acked_sender) const;
   bool IsOfOtherConnection(const packet::PacketView& segment, size_t sender) const;
   bool IsResetAcceptable(FlowState state, const packet::PacketView& segment, size_t sender) const;
   bool AcknowledgesSyn(const packet::PacketView& segment) const;

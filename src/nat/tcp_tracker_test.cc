@@ -70,6 +70,9 @@ TEST_F(TcpTrackerTest, SimultaneousOpenEstablishesAndCloses) {
   EXPECT_EQ(state_, kAnswered);
   SendFromVm(kFin | kAck, 1, 1);
   SendFromServer(kFin | kAck, 1, 1);
+  SendFromVm(kAck, 2, 2);
+  EXPECT_FALSE(IsClosed(state_));
+  SendFromServer(kAck, 2, 2);
   EXPECT_TRUE(IsClosed(state_));
 }
 
@@ -89,7 +92,7 @@ TEST_F(TcpTrackerTest, ResetOfChallengeAckLeavesHandshakeOpen) {
   EXPECT_EQ(state_, 0);
 }
 
-TEST_F(TcpTrackerTest, HalfCloseStaysOpenUntilSecondFin) {
+TEST_F(TcpTrackerTest, HalfCloseStaysOpenUntilSecondFinIsAcknowledged) {
   CompleteHandshake();
   SendFromVm(kFin | kAck, 1, 1, 50);
   SendFromServer(kAck, 1, 52, 100);
@@ -97,8 +100,21 @@ TEST_F(TcpTrackerTest, HalfCloseStaysOpenUntilSecondFin) {
   SendFromServer(kFin | kAck, 77'777, 52);
   EXPECT_FALSE(IsClosed(state_));
   SendFromServer(kFin | kAck, 101, 52);
-  EXPECT_TRUE(IsClosed(state_));
+  EXPECT_FALSE(IsClosed(state_));
   SendFromVm(kAck, 52, 102);
+  EXPECT_TRUE(IsClosed(state_));
+}
+
+TEST_F(TcpTrackerTest, LastAckClosesAfterTakeoverButRepeatedFinDoesNot) {
+  CompleteHandshake();
+  SendFromVm(kFin | kAck, 1, 1);
+  SendFromServer(kFin | kAck, 1, 2);
+  SimulateTakeover();
+  SendFromVm(kFin | kAck, 1, 1);
+  EXPECT_FALSE(IsClosed(state_));
+  SendFromServer(kFin | kAck, 1, 2);
+  SimulateTakeover();
+  SendFromVm(kAck, 2, 2);
   EXPECT_TRUE(IsClosed(state_));
 }
 
@@ -142,6 +158,7 @@ TEST_F(TcpTrackerTest, AfterTakeoverOnlyVmTeachesSequenceNumbers) {
   EXPECT_EQ(state_, kAnswered);
   SendFromServer(kFin | kAck, 1, 1);
   SendFromVm(kFin | kAck, 1, 2);
+  SendFromServer(kAck, 2, 2);
   EXPECT_TRUE(IsClosed(state_));
 }
 
@@ -192,7 +209,7 @@ TEST_F(TcpTrackerTest, NewHandshakeOnHalfClosedTupleStartsAgain) {
   CompleteHandshake();
   SendFromVm(kFin | kAck, 1, 1);
   SendFromVm(kSyn, -5000);
-  EXPECT_EQ(state_, kAnswered | kOutboundFinished);
+  EXPECT_EQ(state_, kAnswered);
   SendFromServer(kSyn | kAck, -9000, -4999);
   SendFromVm(kAck, -4999, -8999);
   EXPECT_EQ(state_, kAnswered);
