@@ -1,4 +1,6 @@
+#include "admin/json.h"
 #include "operations/cluster_status.h"
+#include "slice/counter_names.h"
 
 namespace shardnat::operations {
 namespace {
@@ -17,15 +19,13 @@ json ToJson(const NodeStatus& node) {
 }
 
 json ToJson(const ShardStatus& shard) {
-  // A shard that is down has these fields too.
-  CounterMap refused = {
-      {"buddy_unreachable", 0}, {"session_cap", 0}, {"ports_exhausted", 0}, {"rate_limit", 0}};
-  AddCounters(shard.refused, refused);
+  CounterMap refused = shard.refused;
+  Counters<slice::Refusal>().AddTo(refused);  // Every reason appears, even if the shard is down.
   json entry = ToJson(shard.node);
   for (const char* key : {"slices", "member", "draining", "drained"}) entry.erase(key);
   entry.update({{"state", GetName(shard.state)},
                 {"evacuating", shard.is_evacuating},
-                {"prefix", shard.prefix ? json(ToString(*shard.prefix)) : json()},
+                {"prefix", admin::ToStringOrNull(shard.prefix)},
                 {"failure_domain", ToNullIfEmpty(shard.failure_domain)},
                 {"session_count", shard.session_count},
                 {"owned_slice_count", shard.owned_slice_count},
@@ -41,7 +41,7 @@ json ToJson(const SliceStatus& slice) {
                 {"prefix", ToString(slice.prefix)},
                 {"native_shard", ToString(slice.native_shard)},
                 {"owner", ToString(slice.owner)},
-                {"buddy", slice.buddy ? json(ToString(*slice.buddy)) : json()},
+                {"buddy", admin::ToStringOrNull(slice.buddy)},
                 {"epoch", slice.epoch},
                 {"reset_count", slice.reset_count},
                 {"routed", slice.is_routed},

@@ -60,6 +60,7 @@ TEST_F(ClusterStatusTest, SliceIsUnprotectedBeforeItsOwnerNoticesTheBuddysCrash)
   EXPECT_EQ(status["slices"][0]["problem"], "buddy_down");
   EXPECT_EQ(status["shards"][1]["state"], "down");
   EXPECT_EQ(status["shards"][1]["refused"]["session_cap"], 0);
+  EXPECT_TRUE(status["shards"][1]["refused"].contains("overload"));
 }
 
 TEST_F(ClusterStatusTest, DoesNotBelieveDeposedOwner) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "absl/strings/str_cat.h"
+#include "admin/json.h"
 #include "base/status.h"
 #include "operations/tenants.h"
 #include "packet/special_address.h"
@@ -64,7 +65,7 @@ json DescribeResult(const SliceStatus& slice, const char* result, const json& re
                     const std::string& explanation) {
   return {{"slice", ToString(slice.prefix)},
           {"owner", ToString(slice.owner)},
-          {"buddy", slice.buddy ? json(ToString(*slice.buddy)) : json()},
+          {"buddy", admin::ToStringOrNull(slice.buddy)},
           {"result", result},
           {"reason", reason},
           {"explanation", explanation},

@@ -6,7 +6,6 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
-#include <optional>
 #include <set>
 #include <vector>
 
@@ -55,10 +54,6 @@ absl::StatusOr<nlohmann::json> BuildCommonReport(Node& node, const std::vector<S
                         {"counters", counters},
                         {"drops", drops},
                         {"link_problems", link_problems}};
-}
-
-inline nlohmann::json ToJson(const std::optional<ShardId>& shard) {
-  return shard ? nlohmann::json(ToString(*shard)) : nlohmann::json();
 }
 
 }  // namespace shardnat::admin

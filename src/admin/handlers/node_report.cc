@@ -1,6 +1,7 @@
 #include "admin/handlers/node_report.h"
 
 #include "admin/handlers/common_report.h"
+#include "admin/json.h"
 #include "io/clock.h"
 
 namespace shardnat::admin {
@@ -31,9 +32,9 @@ absl::StatusOr<json> BuildReport(server::RouterServer& node) {
     routed_slice_count += route.owner.has_value() ? 1 : 0;
     routes.push_back({{"prefix", ToString(route.prefix)},
                       {"epoch", route.epoch},
-                      {"owner", ToJson(route.owner)},
-                      {"backup", ToJson(route.backup)},
-                      {"next_hop", ToJson(route.next_hop)},
+                      {"owner", ToStringOrNull(route.owner)},
+                      {"backup", ToStringOrNull(route.backup)},
+                      {"next_hop", ToStringOrNull(route.next_hop)},
                       {"next_hop_age_s", ToSeconds(io::ReadClock() - route.next_hop_change_time)}});
   }
   report.update({{"map_version", GetMinimum(workers, &RouterStatus::map_version)},

@@ -1,5 +1,6 @@
 #include "admin/handlers/common_report.h"
 #include "admin/handlers/node_report.h"
+#include "admin/json.h"
 #include "store/queries.h"
 
 namespace shardnat::admin {
@@ -20,8 +21,8 @@ json BuildSliceReport(const shard::HostedSliceStatus& hosted) {
           {"prefix", ToString(record.prefix)},
           {"native_shard", ToString(record.native_shard)},
           {"owner", ToString(record.owner.shard)},
-          {"buddy", record.buddy ? ToJson(record.buddy->shard) : json()},
-          {"learner", ToJson(replica.learner)},
+          {"buddy", record.buddy ? json(ToString(record.buddy->shard)) : json()},
+          {"learner", ToStringOrNull(replica.learner)},
           {"generation", record.generation},
           {"epoch", record.epoch},
           {"reset_count", record.reset_count},

@@ -6,6 +6,7 @@
 #include "base/status.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/id_parser.h"
+#include "cli/format.h"
 #include "operations/sessions.h"
 
 namespace shardnat::cli {
@@ -17,17 +18,12 @@ using operations::OperatorClient;
 // The widths are fixed, because rows are printed as they arrive.
 constexpr std::string_view kRowFormat = "{:<8} {:<8} {:<21} {:<21} {:<21} {:<11} {:>7} {:>7} {}\n";
 
-std::string GetText(const json& object, const char* key) {
-  const json& value = object.at(key);
-  if (value.is_null()) return "none";
-  return value.is_string() ? value.get<std::string>() : value.dump();
-}
-
 void PrintSessionRow(const json& session) {
-  fmt::print(kRowFormat, GetText(session, "tenant"), GetText(session, "protocol"),
-             GetText(session, "inside"), GetText(session, "remote"), GetText(session, "public"),
-             GetText(session, "state"), GetText(session, "age_s") + "s",
-             GetText(session, "idle_s") + "s", GetText(session, "owner"));
+  fmt::print(kRowFormat, FormatField(session, "tenant"), FormatField(session, "protocol"),
+             FormatField(session, "inside"), FormatField(session, "remote"),
+             FormatField(session, "public"), FormatField(session, "state"),
+             FormatField(session, "age_s") + "s", FormatField(session, "idle_s") + "s",
+             FormatField(session, "owner"));
 }
 
 absl::Status RunList(const Context& context, const slice::SessionFilter& filter) {
@@ -51,22 +47,22 @@ absl::Status RunList(const Context& context, const slice::SessionFilter& filter)
 }
 
 std::string FormatTrace(const packet::FlowKey& flow, const json& trace) {
-  std::string text =
-      fmt::format("Flow:     {}\nBucket:   {} in map version {}, home {}", ToString(flow),
-                  GetText(trace, "bucket"), GetText(trace, "map_version"), GetText(trace, "home"));
+  std::string text = fmt::format("Flow:     {}\nBucket:   {} in map version {}, home {}",
+                                 ToString(flow), FormatField(trace, "bucket"),
+                                 FormatField(trace, "map_version"), FormatField(trace, "home"));
   const auto holders = trace.at("previous_holders").get<std::vector<std::string>>();
   if (!holders.empty()) text += fmt::format(", previous holders {}", fmt::join(holders, " "));
-  text += fmt::format("\nSlice:    {}, owner {}, buddy {}\n", GetText(trace, "slice"),
-                      GetText(trace, "owner"), GetText(trace, "buddy"));
+  text += fmt::format("\nSlice:    {}, owner {}, buddy {}\n", FormatField(trace, "slice"),
+                      FormatField(trace, "owner"), FormatField(trace, "buddy"));
   if (const json& session = trace.at("session"); !session.is_null()) {
     return text + fmt::format("Mapping:  {}, {}, age {}s, idle {}s of {}s",
-                              GetText(session, "public"), GetText(session, "state"),
-                              GetText(session, "age_s"), GetText(session, "idle_s"),
+                              FormatField(session, "public"), FormatField(session, "state"),
+                              FormatField(session, "age_s"), FormatField(session, "idle_s"),
                               session.at("idle_timeout_s").get<double>());
   }
-  text += "Result:   " + GetText(trace, "result");
-  if (!trace.at("reason").is_null()) text += fmt::format(" ({})", GetText(trace, "reason"));
-  return text + ": " + GetText(trace, "explanation");
+  text += "Result:   " + FormatField(trace, "result");
+  if (!trace.at("reason").is_null()) text += fmt::format(" ({})", FormatField(trace, "reason"));
+  return text + ": " + FormatField(trace, "explanation");
 }
 
 absl::Status RunTrace(const Context& context, packet::FlowKey flow) {

@@ -4,6 +4,7 @@
 
 #include "base/status.h"
 #include "cli/commands/commands.h"
+#include "cli/format.h"
 #include "cli/table.h"
 #include "operations/operator_client.h"
 
@@ -12,14 +13,6 @@ namespace {
 
 using operations::ClusterStatus;
 using operations::NodeStatus;
-
-std::string FormatNonzeroCounters(const CounterMap& counters) {
-  std::vector<std::string> parts;
-  for (const auto& [name, value] : counters) {
-    if (value > 0) parts.push_back(fmt::format("{}={}", name, value));
-  }
-  return fmt::format("{}", fmt::join(parts, " "));
-}
 
 std::string FormatSummary(const ClusterStatus& status) {
   uint64_t session_count = 0;

@@ -7,6 +7,7 @@
 #include "base/status.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/id_parser.h"
+#include "cli/format.h"
 #include "cli/table.h"
 #include "nat/settings.h"
 #include "operations/tenants.h"
@@ -101,14 +102,10 @@ std::string FormatUsage(const std::map<TenantId, TenantUsage>& tenants) {
   Table table(
       {"TENANT", "SESSIONS", "SESSION CAP", "NEW-FLOW RATE", "QUARANTINED PORTS", "REFUSED"});
   for (const auto& [tenant, usage] : tenants) {
-    std::vector<std::string> refusals;
-    for (const auto& [reason, count] : usage.refused) {
-      if (count > 0) refusals.push_back(fmt::format("{}={}", reason, count));
-    }
     table.AddRow(
         {std::to_string(ToNumber(tenant)), std::to_string(usage.session_count),
          FormatLimit(usage.settings.session_cap), FormatLimit(usage.settings.new_flow_rate),
-         std::to_string(usage.quarantined_port_count), fmt::to_string(fmt::join(refusals, " "))});
+         std::to_string(usage.quarantined_port_count), FormatNonzeroCounters(usage.refused)});
   }
   return table.Format();
 }
@@ -119,10 +116,7 @@ std::string FormatRanking(const json& entries, const Table::Row& headings, const
   Table table(headings);
   for (const json& entry : entries) {
     Table::Row row;
-    for (const std::string& key : keys) {
-      const json& value = entry.at(key);
-      row.push_back(value.is_string() ? value.get<std::string>() : value.dump());
-    }
+    for (const std::string& key : keys) row.push_back(FormatField(entry, key));
     table.AddRow(std::move(row));
   }
   return "\n\n" + table.Format();

@@ -4,6 +4,7 @@
 
 #include "base/status.h"
 #include "cli/commands/commands.h"
+#include "cli/format.h"
 #include "cli/table.h"
 #include "operations/whois.h"
 
@@ -18,15 +19,12 @@ struct WhoisOptions {
 };
 
 std::string FormatAnswer(const json& answer) {
-  const auto get_text = [&](const char* key) {
-    return answer.at(key).is_null() ? std::string() : answer.at(key).get<std::string>();
-  };
+  const auto get_text = [&](const char* key) { return FormatField(answer, key, ""); };
   if (answer.at("tenant").is_null()) return get_text("public") + ": " + get_text("result");
   Table table({"PUBLIC", "TENANT", "VM", "PROTOCOL", "INSIDE", "REMOTE", "START", "END"});
-  table.AddRow({get_text("public"), answer.at("tenant").dump(), answer.at("vm").dump(),
-                get_text("protocol"),
-                get_text("inside_address") + ":" + answer.at("inside_port").dump(),
-                get_text("remote"), get_text("start_time"), get_text("end_time")});
+  table.AddRow({get_text("public"), get_text("tenant"), get_text("vm"), get_text("protocol"),
+                get_text("inside_address") + ":" + get_text("inside_port"), get_text("remote"),
+                get_text("start_time"), get_text("end_time")});
   return table.Format();
 }
 
