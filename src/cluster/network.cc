@@ -1,14 +1,11 @@
 #include "cluster/network.h"
 
 #include <fcntl.h>
-#include <sys/stat.h>
 
-#include <csignal>
-#include <set>
 #include <span>
 
-#include "base/number.h"
 #include "base/status.h"
+#include "cluster/namespace_processes.h"
 #include "io/network_namespace.h"
 #include "os/file.h"
 #include "os/parallel.h"
@@ -17,9 +14,6 @@ namespace shardnat::cluster {
 namespace {
 
 using std::filesystem::path;
-
-constexpr Duration kExitTimeout = 10s;
-constexpr int kMaxKillRounds = 20;
 
 absl::Status RunIpCommands(const path& network_namespace, const std::string& commands) {
   return os::RunCommand({{"ip", "-batch", "-"}, network_namespace}, commands).status();
@@ -56,10 +50,10 @@ std::string FormatDeviceCommand(const Machine& machine) {
       machine.network_namespace.filename().native(), GetMacAddress(machine));
 }
 
-// With static neighbours, no ARP delays a first packet or turns a silent fault into an error.
-std::string FormatNeighbourCommand(const Machine& neighbour) {
-  return fmt::format("neighbour replace {} lladdr {} dev eth0 nud permanent\n",
-                     ToString(neighbour.address), GetMacAddress(neighbour));
+// With static neighbors, no ARP delays a first packet or turns a silent fault into an error.
+std::string FormatNeighborCommand(const Machine& neighbor) {
+  return fmt::format("neighbor replace {} lladdr {} dev eth0 nud permanent\n",
+                     ToString(neighbor.address), GetMacAddress(neighbor));
 }
 
 // Connects the machines from `first_new_index` on to each other and to the earlier ones.
@@ -79,7 +73,7 @@ absl::Status ConnectMachines(const Manifest& manifest, size_t first_new_index) {
                              ToString(machines[index].address), kUnderlayPrefix.length);
     }
     for (size_t other = is_new ? 0 : first_new_index; other < machines.size(); ++other) {
-      if (other != index) commands += FormatNeighbourCommand(machines[other]);
+      if (other != index) commands += FormatNeighborCommand(machines[other]);
     }
     return RunIpCommands(machines[index].network_namespace, commands);
   });
@@ -96,45 +90,6 @@ absl::Status AddServerAddresses(const Manifest& manifest) {
                     ToString(Ipv4Address{kServerPrefix.base.value + offset % kAddressCount}));
   }
   return RunIpCommands(manifest.GetNamespacePath(kInternetName), commands);
-}
-
-ino_t GetInode(const path& file) {
-  struct stat information {};
-  return stat(file.c_str(), &information) == 0 ? information.st_ino : 0;
-}
-
-std::vector<os::ProcessIdentity> FindProcesses(const std::map<ino_t, path>& namespaces) {
-  std::vector<os::ProcessIdentity> processes;
-  for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
-    const std::optional<pid_t> pid = ParseNumber<pid_t>(entry.path().filename().native());
-    if (!pid.has_value() || *pid == getpid()) continue;
-    const path link = entry.path() / "ns/net";
-    const auto match = namespaces.find(GetInode(link));
-    if (match == namespaces.end()) continue;
-    // Comparing again after reading the identity excludes a reused process id.
-    const absl::StatusOr<os::ProcessIdentity> process = os::GetProcessIdentity(*pid);
-    std::error_code error;
-    if (process.ok() && std::filesystem::equivalent(link, match->second, error)) {
-      processes.push_back(*process);
-    }
-  }
-  return processes;
-}
-
-// Repeats because a process can fork between the search and the signal.
-absl::Status KillProcesses(const std::map<ino_t, path>& namespaces) {
-  for (int round = 0; round < kMaxKillRounds; ++round) {
-    const std::vector<os::ProcessIdentity> processes = FindProcesses(namespaces);
-    if (processes.empty()) return absl::OkStatus();
-    for (const auto process : processes) os::SendSignal(process, SIGKILL).IgnoreError();
-    for (const auto process : processes) {
-      if (!os::WaitForExit(process, kExitTimeout)) {
-        return MakeFailedPrecondition("process {} survived SIGKILL for {}", process.pid,
-                                      FormatDuration(kExitTimeout));
-      }
-    }
-  }
-  return MakeFailedPrecondition("new processes keep appearing in the cluster's namespaces");
 }
 
 }  // namespace
@@ -163,16 +118,15 @@ absl::Status ConfigureInternetDevice(const Manifest& manifest) {
 }
 
 absl::Status DestroyNetwork(const Manifest& manifest) {
-  std::map<ino_t, path> namespaces;
+  std::vector<path> namespaces;
   std::string commands;
   for (const path& file : manifest.GetNamespaces()) {
-    const ino_t inode = GetInode(file);
-    if (inode == 0) continue;
-    namespaces.emplace(inode, file);
+    if (std::error_code error; !std::filesystem::exists(file, error)) continue;
+    namespaces.push_back(file);
     commands += fmt::format("netns delete {}\n", file.filename().native());
   }
   if (namespaces.empty()) return absl::OkStatus();
-  RETURN_IF_ERROR(KillProcesses(namespaces));
+  RETURN_IF_ERROR(KillProcessesInNamespaces(namespaces));
   return RunIpCommands({}, commands);
 }
 

@@ -1,12 +1,7 @@
 #include "operations/sessions.h"
 
-#include <algorithm>
-
 #include "absl/strings/str_cat.h"
-#include "admin/json.h"
 #include "base/status.h"
-#include "operations/tenants.h"
-#include "packet/special_address.h"
 
 namespace shardnat::operations {
 namespace {
@@ -39,89 +34,6 @@ absl::Status ListSliceSessions(OperatorClient& client, const SliceStatus& slice,
   return absl::OkStatus();
 }
 
-// One slice on the route of a flow's lookup.
-struct TracedSlice {
-  SliceStatus status;
-  json trace;  // Null if the owner did not answer.
-};
-
-absl::StatusOr<TracedSlice> FindTracedSlice(const ClusterStatus& cluster,
-                                            const NodeReplies& replies, SliceId id) {
-  const auto status = std::find_if(cluster.slices.begin(), cluster.slices.end(),
-                                   [&](const SliceStatus& slice) { return slice.id == id; });
-  if (status == cluster.slices.end()) {
-    return MakeError(absl::StatusCode::kUnavailable, "no shard reports slice {}", ToNumber(id));
-  }
-  TracedSlice traced{.status = *status};
-  const auto reply = replies.find(ToString(status->owner));
-  if (reply == replies.end() || !reply->second.ok()) return traced;
-  for (const json& trace : reply->second->at("slices")) {
-    if (trace.at("id").get<SliceId>() == id) traced.trace = trace;
-  }
-  return traced;
-}
-
-json DescribeResult(const SliceStatus& slice, const char* result, const json& reason,
-                    const std::string& explanation) {
-  return {{"slice", ToString(slice.prefix)},
-          {"owner", ToString(slice.owner)},
-          {"buddy", admin::ToStringOrNull(slice.buddy)},
-          {"result", result},
-          {"reason", reason},
-          {"explanation", explanation},
-          {"session", nullptr}};
-}
-
-json DescribeRefusal(const SliceStatus& slice, slice::Refusal reason,
-                     const std::string& explanation) {
-  return DescribeResult(slice, "refused", GetName(reason), explanation);
-}
-
-absl::StatusOr<json> PredictAdmission(OperatorClient& client, TenantId tenant,
-                                      const TracedSlice& home) {
-  if (!home.trace.at("refusal").is_null()) {
-    return DescribeResult(home.status, "refused", home.trace.at("refusal"),
-                          home.trace.at("explanation"));
-  }
-  if (home.trace.at("needs_grant").get<bool>()) {
-    ASSIGN_OR_RETURN(TenantList list, ListTenants(client));
-    const TenantUsage& usage = list.tenants[tenant];
-    if (usage.settings.session_cap && usage.session_count >= *usage.settings.session_cap) {
-      return DescribeRefusal(home.status, slice::Refusal::kSessionCap,
-                             fmt::format("the tenant has {} sessions and a cap of {}",
-                                         usage.session_count, *usage.settings.session_cap));
-    }
-  }
-  return DescribeResult(home.status, "admitted", nullptr,
-                        "its first packet would create a session");
-}
-
-// `route` lists the previous holders and then the home.
-absl::StatusOr<json> EvaluateRoute(OperatorClient& client, const packet::FlowKey& flow,
-                                   const std::vector<TracedSlice>& route) {
-  const TracedSlice& home = route.back();
-  if (packet::IsSpecialPurposeAddress(flow.remote.address)) {
-    return DescribeResult(home.status, "dropped", GetName(slice::Drop::kForbiddenDestination),
-                          "the remote address is a special-purpose address");
-  }
-  for (const auto& [status, trace] : route) {
-    if (trace.is_null() || trace.at("session").is_null()) continue;
-    json result = DescribeResult(status, "mapped", nullptr, "the flow has a session");
-    result["session"] = trace.at("session");
-    return result;
-  }
-  for (const auto& [status, trace] : route) {
-    if (trace.is_null())
-      return DescribeResult(status, "unknown", nullptr, "the owner did not answer");
-    if (!status.is_routed) return DescribeResult(status, "dropped", "no_route", status.problem);
-    // A previous holder needs its buddy to confirm that it has no session.
-    if (trace.at("refusal") == json(GetName(slice::Refusal::kBuddyUnreachable))) {
-      return DescribeRefusal(status, slice::Refusal::kBuddyUnreachable, trace.at("explanation"));
-    }
-  }
-  return PredictAdmission(client, flow.tenant, home);
-}
-
 }  // namespace
 
 std::vector<std::string> ListSessions(OperatorClient& client, const slice::SessionFilter& filter,
@@ -139,38 +51,6 @@ std::vector<std::string> ListSessions(OperatorClient& client, const slice::Sessi
     }
   }
   return errors;
-}
-
-absl::StatusOr<json> TraceFlow(OperatorClient& client, const packet::FlowKey& flow) {
-  const ClusterStatus cluster = client.GetStatus();
-  const json body = {{"tenant", flow.tenant},
-                     {"protocol", GetName(flow.protocol)},
-                     {"inside", ToString(flow.inside)},
-                     {"remote", ToString(flow.remote)}};
-  const NodeReplies replies =
-      client.CallNodes(client.ListNodes("shard-"), {"/v1/trace", body, kStatusTimeout});
-  const json* newest = nullptr;
-  for (const auto& [name, reply] : replies) {
-    if (reply.ok() && (newest == nullptr || reply->at("map_version") > newest->at("map_version"))) {
-      newest = &*reply;
-    }
-  }
-  if (newest == nullptr) return absl::UnavailableError("no shard with a placement map answered");
-
-  auto ids = newest->at("previous_holders").get<std::vector<SliceId>>();
-  ids.push_back(newest->at("home").get<SliceId>());
-  std::vector<TracedSlice> route;
-  std::vector<std::string> prefixes;
-  for (const SliceId id : ids) {
-    ASSIGN_OR_RETURN(route.emplace_back(), FindTracedSlice(cluster, replies, id));
-    prefixes.push_back(ToString(route.back().status.prefix));
-  }
-  ASSIGN_OR_RETURN(json result, EvaluateRoute(client, flow, route));
-  result.update({{"map_version", newest->at("map_version")},
-                 {"bucket", newest->at("bucket")},
-                 {"home", prefixes.back()},
-                 {"previous_holders", std::vector(prefixes.begin(), prefixes.end() - 1)}});
-  return result;
 }
 
 }  // namespace shardnat::operations

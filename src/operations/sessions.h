@@ -1,6 +1,6 @@
 #pragma once
 
-// Lists and traces live sessions. The JSON formats are in docs/tenants.md.
+// Lists live sessions. The JSON format is in docs/tenants.md.
 
 #include <functional>
 #include <string>
@@ -15,8 +15,5 @@ namespace shardnat::operations {
 // Returns one error message for each slice that could not be read completely.
 std::vector<std::string> ListSessions(OperatorClient& client, const slice::SessionFilter& filter,
                                       const std::function<void(const nlohmann::json&)>& visit);
-
-// Finds the bucket, slice and session of `flow`, or predicts what happens to its first packet.
-absl::StatusOr<nlohmann::json> TraceFlow(OperatorClient& client, const packet::FlowKey& flow);
 
 }  // namespace shardnat::operations

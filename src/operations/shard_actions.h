@@ -1,6 +1,6 @@
 #pragma once
 
-// The operator's changes to shards and slices that take more than one transaction or a check.
+// Changes the membership of shards, and follows the progress of a change.
 
 #include <functional>
 #include <optional>
@@ -17,10 +17,6 @@ absl::Status AddShards(OperatorClient& client, std::span<const ShardId> shards);
 
 // Without `discard_sessions`, refuses a shard that is not drained and says what would be lost.
 absl::Status RemoveShard(OperatorClient& client, ShardId shard, bool discard_sessions);
-
-// Restarts the slice without sessions and returns its new owner. Refuses if one of its replicas
-// answers.
-absl::StatusOr<ShardId> ResetSlice(OperatorClient& client, Ipv4Prefix prefix);
 
 // Returns OK if `action` is complete, kUnavailable with a description of what remains, or another
 // error if the action has been reverted.

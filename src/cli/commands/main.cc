@@ -12,6 +12,7 @@ void AddAllCommands(CLI::App& root) {
   AddDashboardCommand(root);
   AddNodeCommands(root);
   AddShardCommands(root);
+  AddSliceResetCommand(root);
   AddTenantCommands(root);
   AddSessionListCommand(root);
   AddWhoisCommand(root);

@@ -1,4 +1,4 @@
-// Changes the membership of shards, and resets slices.
+// Changes the membership of shards.
 
 #include <fmt/format.h>
 
@@ -94,35 +94,6 @@ void AddActionCommand(CLI::App& group, const ActionDefinition& definition) {
   }
 }
 
-void AddResetCommand(CLI::App& group) {
-  struct Options {
-    Ipv4Prefix prefix;
-    bool is_confirmed = false;
-  };
-  const auto options = std::make_shared<Options>();
-  CLI::App& command = AddCommand(
-      group, "reset", "Restart a slice without its sessions, after both replicas were lost",
-      [options](const Context& context) {
-        const std::string prefix = ToString(options->prefix);
-        if (!options->is_confirmed) {
-          return MakeFailedPrecondition(
-              "a reset loses every session of {}; make sure that its owner and buddy are stopped, "
-              "not just unreachable, and pass --both-replicas-lost",
-              prefix);
-        }
-        ASSIGN_OR_RETURN(const auto client, OperatorClient::Open(context.state_directory));
-        ASSIGN_OR_RETURN(const ShardId owner, ResetSlice(*client, options->prefix));
-        context.PrintResult(
-            {{"prefix", prefix}, {"owner", ToString(owner)}},
-            fmt::format("{} restarts on {} and admits flows after the port quarantine.", prefix,
-                        ToString(owner)));
-        return absl::OkStatus();
-      });
-  AddParsedOption(command, "PREFIX", options->prefix, ParseIpv4Prefix, "The slice's prefix")
-      ->required();
-  command.add_flag("--both-replicas-lost", options->is_confirmed, "Confirm that both are stopped");
-}
-
 }  // namespace
 
 CLI::App& GetShardGroup(CLI::App& root) {
@@ -132,7 +103,6 @@ CLI::App& GetShardGroup(CLI::App& root) {
 void AddShardCommands(CLI::App& root) {
   for (const ActionDefinition& definition : kActions)
     AddActionCommand(GetShardGroup(root), definition);
-  AddResetCommand(GetCommandGroup(root, "slice", "Recover a slice"));
 }
 
 }  // namespace shardnat::cli

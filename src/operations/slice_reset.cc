@@ -1,0 +1,64 @@
+#include "operations/slice_reset.h"
+
+#include <algorithm>
+
+#include "base/status.h"
+#include "store/actions.h"
+
+namespace shardnat::operations {
+namespace {
+
+using store::ClusterState;
+
+// The native shard if it can serve, and otherwise the one with the fewest slices.
+absl::StatusOr<ShardId> ChooseOwner(const ClusterStatus& status, const SliceStatus& slice) {
+  const ShardStatus* best = nullptr;
+  for (const ShardStatus& shard : status.shards) {
+    if (shard.state != ShardState::kActive || shard.is_evacuating) continue;
+    if (shard.id == slice.native_shard) return shard.id;
+    if (best == nullptr || shard.owned_slice_count < best->owned_slice_count) best = &shard;
+  }
+  if (best == nullptr) return MakeFailedPrecondition("no active shard can take the slice");
+  return best->id;
+}
+
+absl::Status CheckReplicaIsGone(const ClusterStatus& status, store::ReplicaId replica) {
+  const ShardStatus* shard = status.FindShard(replica.shard);
+  if (shard == nullptr || !shard->node.IsReachable() ||
+      shard->node.report.value("incarnation", replica.incarnation) != replica.incarnation) {
+    return absl::OkStatus();
+  }
+  return MakeFailedPrecondition(
+      "{} is running and has the slice's sessions, which a reset would lose", shard->node.name);
+}
+
+}  // namespace
+
+absl::StatusOr<ShardId> ResetSlice(OperatorClient& client, Ipv4Prefix prefix) {
+  ASSIGN_OR_RETURN(const store::ClusterStatePointer checked, client.GetStore().ReadState());
+  const ClusterStatus status = client.GetStatus();
+  const auto slice = std::find_if(status.slices.begin(), status.slices.end(),
+                                  [&](const SliceStatus& entry) { return entry.prefix == prefix; });
+  const store::SliceRecord* record =
+      slice == status.slices.end() ? nullptr : checked->slices.Find(slice->id);
+  if (record == nullptr) {
+    return MakeInvalidArgument("no slice has the prefix {}; see `shardnat status --slices`",
+                               ToString(prefix));
+  }
+  RETURN_IF_ERROR(CheckReplicaIsGone(status, record->owner));
+  if (record->buddy.has_value()) RETURN_IF_ERROR(CheckReplicaIsGone(status, *record->buddy));
+  ASSIGN_OR_RETURN(const ShardId owner, ChooseOwner(status, *slice));
+
+  // Resets only the record that was checked, so that a retry cannot reset the slice twice.
+  const auto plan = [&](const ClusterState& state) -> absl::StatusOr<store::Transaction> {
+    const store::SliceRecord* current = state.slices.Find(record->id);
+    if (current != nullptr && *current == *record) return PlanSliceReset(state, record->id, owner);
+    if (current != nullptr && current->reset_count > record->reset_count)
+      return store::Transaction();
+    return absl::AbortedError("the slice's record has just changed, so a replica is alive");
+  };
+  RETURN_IF_ERROR(client.GetStore().ApplyChange(plan).status());
+  return owner;
+}
+
+}  // namespace shardnat::operations

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "operations/operator_client.h"
+
+namespace shardnat::operations {
+
+// Restarts the slice without sessions and returns its new owner. Refuses if one of its replicas
+// answers.
+absl::StatusOr<ShardId> ResetSlice(OperatorClient& client, Ipv4Prefix prefix);
+
+}  // namespace shardnat::operations
