@@ -8,7 +8,6 @@
 #include "io/network_namespace.h"
 #include "operations/shard_actions.h"
 #include "os/parallel.h"
-#include "os/polling.h"
 #include "store/actions.h"
 
 namespace shardnat::operations {
@@ -16,7 +15,6 @@ namespace {
 
 constexpr Duration kMinStatusTimeout = 200ms;  // For the shards that only etcd names.
 constexpr Duration kDiscoveryTimeout = 2s;
-constexpr Duration kPollInterval = 50ms;
 constexpr size_t kMaxParallelCallCount = 256;
 constexpr size_t kTenantsPerTransaction = 100;  // etcd allows 128 operations.
 
@@ -137,11 +135,6 @@ ClusterStatus OperatorClient::GetStatus() {
       query_nodes(/*is_configured=*/false, std::max(remaining, kMinStatusTimeout));
   replies.merge(configured_replies.get());
   return BuildClusterStatus(state, replies);
-}
-
-absl::Status OperatorClient::WaitUntilHealthy(Duration timeout) {
-  return os::RetryWhileUnavailable(timeout, kPollInterval,
-                                   [this] { return GetStatus().CheckHealth(); });
 }
 
 absl::Status OperatorClient::StartShardAction(ShardAction action, ShardId shard) {

@@ -44,7 +44,6 @@ class OperatorClient {
 
   // Queries etcd and all nodes in parallel. Returns within 1 s, whichever of them are silent.
   ClusterStatus GetStatus();
-  absl::Status WaitUntilHealthy(Duration timeout);
 
   // Returns once etcd has the change, which the shards then carry out. Repeating it is harmless.
   absl::Status StartShardAction(ShardAction action, ShardId shard);

@@ -92,7 +92,7 @@ std::vector<RouteStatus> RouteTable::GetStatus() const {
     if (!route.prefix) continue;
     status.push_back({static_cast<SliceId>(index), *route.prefix, route.epoch,
                       GetShardId(route.owner), GetShardId(route.backup), GetShardId(route.next_hop),
-                      route.next_hop_change_time, route.next_hop_change_count});
+                      route.next_hop_change_time});
   }
   return status;
 }
@@ -175,7 +175,6 @@ void RouteTable::SetNextHop(Time now, SliceId slice, const Route::Announcer* ann
   }
   route.next_hop = next_hop;
   route.next_hop_change_time = now;
-  ++route.next_hop_change_count;
 }
 
 void RouteTable::ErasePrefix(SliceId slice) {

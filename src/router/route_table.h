@@ -39,7 +39,6 @@ struct Route {
   wire::Link* owner = nullptr;
   wire::Link* backup = nullptr;
   Time next_hop_change_time;
-  uint64_t next_hop_change_count = 0;
   Time earliest_loss_report_time = Time::min();
   std::vector<Announcer> announcers;  // In order of announcement.
 };

@@ -48,7 +48,6 @@ struct RouteStatus {
   std::optional<ShardId> backup;
   std::optional<ShardId> next_hop;
   Time next_hop_change_time;  // On the router's clock.
-  uint64_t next_hop_change_count = 0;
 };
 
 struct RouterStatus {
