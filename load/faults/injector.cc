@@ -1,9 +1,11 @@
 #include "load/faults/injector.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/status.h"
 #include "load/faults/selector_resolver.h"
+#include "operations/tenants.h"
 #include "os/parallel.h"
 
 namespace shardnat::load {
@@ -197,8 +199,8 @@ absl::Status Injector::StartShardAction(ShardAction action) {
   for (const int shard : record_.target.indexes) {
     absl::Status status;
     do {
-      status =
-          context_.deployment.GetOperator().StartShardAction(action, static_cast<ShardId>(shard));
+      status = operations::StartShardAction(context_.deployment.GetOperator(), action,
+                                            std::array{static_cast<ShardId>(shard)});
     } while (!status.ok() && context_.clock.ReadTime() < record_.interval.begin + kCommandTimeout &&
              context_.clock.WaitFor(kStatusPollInterval));
     RETURN_IF_ERROR(status);
@@ -300,7 +302,7 @@ absl::Status SetSessionCap(operations::OperatorClient& client, const Workload& w
   }
   std::vector<TenantId> tenants(group_index ? groups[*group_index].tenant_count : 1);
   for (TenantId& tenant : tenants) tenant = GetTenantId(tenant_index++);
-  return client.SetSessionCap(tenants, session_cap.value_or(kMaxSessionCap));
+  return operations::SetSessionCap(client, tenants, session_cap.value_or(kMaxSessionCap));
 }
 
 }  // namespace shardnat::load

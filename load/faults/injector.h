@@ -2,6 +2,7 @@
 
 #include "load/faults/process_supervisor.h"
 #include "load/faults/run_context.h"
+#include "operations/shard_actions.h"
 
 namespace shardnat::load {
 

@@ -6,9 +6,7 @@
 #include "base/status.h"
 #include "io/clock.h"
 #include "io/network_namespace.h"
-#include "operations/shard_actions.h"
 #include "os/parallel.h"
-#include "store/actions.h"
 
 namespace shardnat::operations {
 namespace {
@@ -16,25 +14,10 @@ namespace {
 constexpr Duration kMinStatusTimeout = 200ms;  // For the shards that only etcd names.
 constexpr Duration kDiscoveryTimeout = 2s;
 constexpr size_t kMaxParallelCallCount = 256;
-constexpr size_t kTenantsPerTransaction = 100;  // etcd allows 128 operations.
 
 bool WasRemoved(const store::ClusterState& state, ShardId shard) {
   const store::ShardIntent* intent = state.intents.Find(shard);
   return intent != nullptr && intent->membership == store::Membership::kRemoved;
-}
-
-store::Transaction PlanSessionCap(const store::ClusterState& state,
-                                  std::span<const TenantId> tenants, uint64_t session_cap) {
-  store::Transaction all;
-  for (const TenantId tenant : tenants) {
-    const store::TenantRecord* record = state.tenants.Find(tenant);
-    store::TenantSettings settings = record != nullptr ? record->settings : store::TenantSettings();
-    settings.session_cap = session_cap;
-    const store::Transaction one = store::PlanTenantSettings(state, tenant, settings);
-    all.conditions.insert(all.conditions.end(), one.conditions.begin(), one.conditions.end());
-    all.writes.insert(all.writes.end(), one.writes.begin(), one.writes.end());
-  }
-  return all;
 }
 
 }  // namespace
@@ -135,39 +118,6 @@ ClusterStatus OperatorClient::GetStatus() {
       query_nodes(/*is_configured=*/false, std::max(remaining, kMinStatusTimeout));
   replies.merge(configured_replies.get());
   return BuildClusterStatus(state, replies);
-}
-
-absl::Status OperatorClient::StartShardAction(ShardAction action, ShardId shard) {
-  const auto apply_plan = [&](auto plan) {
-    return store_->ApplyChange([&](const store::ClusterState& state) { return plan(state, shard); })
-        .status();
-  };
-  switch (action) {
-    case ShardAction::kAdd:
-      return AddShards(*this, {&shard, 1});
-    case ShardAction::kDrain:
-      return apply_plan(store::PlanDrain);
-    case ShardAction::kUndrain:
-      return apply_plan(store::PlanUndrain);
-    case ShardAction::kEvacuate:
-      return apply_plan(store::PlanEvacuation);
-    case ShardAction::kRemove:
-      break;
-  }
-  return RemoveShard(*this, shard, /*discard_sessions=*/false);
-}
-
-absl::Status OperatorClient::SetSessionCap(std::span<const TenantId> tenants,
-                                           uint64_t session_cap) {
-  while (!tenants.empty()) {
-    const auto batch = tenants.first(std::min(tenants.size(), kTenantsPerTransaction));
-    const auto plan = [&](const store::ClusterState& state) {
-      return PlanSessionCap(state, batch, session_cap);
-    };
-    RETURN_IF_ERROR(store_->ApplyChange(plan).status());
-    tenants = tenants.subspan(batch.size());
-  }
-  return absl::OkStatus();
 }
 
 }  // namespace shardnat::operations

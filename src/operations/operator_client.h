@@ -22,9 +22,7 @@ namespace shardnat::operations {
 // How long a query of all nodes waits for a silent one.
 inline constexpr Duration kStatusTimeout = 600ms;
 
-enum class ShardAction : uint8_t { kAdd, kDrain, kUndrain, kEvacuate, kRemove };
-
-// Operates a cluster, local or deployed, through etcd and the nodes' admin API. Every method blocks
+// Reaches a cluster, local or deployed, through etcd and the nodes' admin API. Every method blocks
 // and is thread-safe.
 class OperatorClient {
  public:
@@ -44,11 +42,6 @@ class OperatorClient {
 
   // Queries etcd and all nodes in parallel. Returns within 1 s, whichever of them are silent.
   ClusterStatus GetStatus();
-
-  // Returns once etcd has the change, which the shards then carry out. Repeating it is harmless.
-  absl::Status StartShardAction(ShardAction action, ShardId shard);
-
-  absl::Status SetSessionCap(std::span<const TenantId> tenants, uint64_t session_cap);
 
  private:
   explicit OperatorClient(OperatorConfig config)

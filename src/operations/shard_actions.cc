@@ -93,6 +93,19 @@ absl::Status CheckDrain(const ClusterStatus& status, const ShardStatus& shard) {
   return absl::UnavailableError("its slices still hold buckets");
 }
 
+absl::Status RemoveShard(OperatorClient& client, ShardId shard, bool discard_sessions) {
+  const auto plan = [&](const ClusterState& state) {
+    return PlanRemoval(state, shard, discard_sessions);
+  };
+  absl::Status status = client.GetStore().ApplyChange(plan).status();
+  if (discard_sessions || !absl::IsFailedPrecondition(status)) return status;
+  const std::optional<std::string> sessions = DescribeSessions(client.GetStatus(), shard);
+  if (!sessions.has_value()) return status;
+  return MakeFailedPrecondition(
+      "removing {0} would lose {1}; run `shardnat shard drain {0} --wait` first, or pass --force",
+      ToString(shard), *sessions);
+}
+
 }  // namespace
 
 absl::Status AddShards(OperatorClient& client, std::span<const ShardId> shards) {
@@ -120,17 +133,19 @@ absl::Status AddShards(OperatorClient& client, std::span<const ShardId> shards) 
   return client.GetStore().ApplyChange(plan).status();
 }
 
-absl::Status RemoveShard(OperatorClient& client, ShardId shard, bool discard_sessions) {
-  const auto plan = [&](const ClusterState& state) {
-    return PlanRemoval(state, shard, discard_sessions);
-  };
-  absl::Status status = client.GetStore().ApplyChange(plan).status();
-  if (discard_sessions || !absl::IsFailedPrecondition(status)) return status;
-  const std::optional<std::string> sessions = DescribeSessions(client.GetStatus(), shard);
-  if (!sessions.has_value()) return status;
-  return MakeFailedPrecondition(
-      "removing {0} would lose {1}; run `shardnat shard drain {0} --wait` first, or pass --force",
-      ToString(shard), *sessions);
+absl::Status StartShardAction(OperatorClient& client, ShardAction action,
+                              std::span<const ShardId> shards, bool discard_sessions) {
+  if (action == ShardAction::kAdd) return AddShards(client, shards);
+  for (const ShardId shard : shards) {
+    const auto plan = [&](const ClusterState& state) -> absl::StatusOr<store::Transaction> {
+      if (action == ShardAction::kDrain) return PlanDrain(state, shard);
+      if (action == ShardAction::kUndrain) return PlanUndrain(state, shard);
+      return PlanEvacuation(state, shard);
+    };
+    RETURN_IF_ERROR(action == ShardAction::kRemove ? RemoveShard(client, shard, discard_sessions)
+                                                   : client.GetStore().ApplyChange(plan).status());
+  }
+  return absl::OkStatus();
 }
 
 absl::Status CheckMapPropagation(const ClusterStatus& status) {

@@ -11,12 +11,16 @@
 
 namespace shardnat::operations {
 
+enum class ShardAction : uint8_t { kAdd, kDrain, kUndrain, kEvacuate, kRemove };
+
 // Creates the shards' slices, waits until they have buddies, and then gives them buckets in one
 // map version.
 absl::Status AddShards(OperatorClient& client, std::span<const ShardId> shards);
 
-// Without `discard_sessions`, refuses a shard that is not drained and says what would be lost.
-absl::Status RemoveShard(OperatorClient& client, ShardId shard, bool discard_sessions);
+// Returns once etcd has the change, which the shards then carry out. Repeating it is harmless.
+// kRemove refuses a shard that is not drained, unless `discard_sessions` is set.
+absl::Status StartShardAction(OperatorClient& client, ShardAction action,
+                              std::span<const ShardId> shards, bool discard_sessions = false);
 
 // Returns OK if `action` is complete, kUnavailable with a description of what remains, or another
 // error if the action has been reverted.

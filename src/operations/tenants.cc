@@ -13,6 +13,7 @@ namespace {
 using nlohmann::json;
 
 constexpr size_t kMaxRankedCount = 10;
+constexpr size_t kTenantsPerTransaction = 100;  // etcd allows 128 operations.
 constexpr Duration kScanTimeout = 3s;
 constexpr Duration kPropagationTimeout = 2s;
 constexpr Duration kPropagationPollInterval = 10ms;
@@ -32,6 +33,24 @@ json RankCounts(const CountsByKey& counts, const char* count_name) {
     ranking.push_back(key);
   }
   return ranking;
+}
+
+store::TenantSettings GetStoredSettings(const store::ClusterState& state, TenantId tenant) {
+  const store::TenantRecord* record = state.tenants.Find(tenant);
+  return record != nullptr ? record->settings : store::TenantSettings();
+}
+
+store::Transaction PlanSessionCap(const store::ClusterState& state,
+                                  std::span<const TenantId> tenants, uint64_t session_cap) {
+  store::Transaction all;
+  for (const TenantId tenant : tenants) {
+    store::TenantSettings settings = GetStoredSettings(state, tenant);
+    settings.session_cap = session_cap;
+    const store::Transaction one = store::PlanTenantSettings(state, tenant, settings);
+    all.conditions.insert(all.conditions.end(), one.conditions.begin(), one.conditions.end());
+    all.writes.insert(all.writes.end(), one.writes.begin(), one.writes.end());
+  }
+  return all;
 }
 
 }  // namespace
@@ -90,8 +109,7 @@ absl::StatusOr<std::vector<std::string>> ChangeTenantSettings(
     OperatorClient& client, TenantId tenant,
     const std::function<void(store::TenantSettings&)>& change) {
   const auto plan_change = [&](const store::ClusterState& state) {
-    const store::TenantRecord* record = state.tenants.Find(tenant);
-    store::TenantSettings settings = record != nullptr ? record->settings : store::TenantSettings();
+    store::TenantSettings settings = GetStoredSettings(state, tenant);
     change(settings);
     return store::PlanTenantSettings(state, tenant, settings);
   };
@@ -116,6 +134,19 @@ absl::StatusOr<std::vector<std::string>> ChangeTenantSettings(
   os::RetryWhileUnavailable(kPropagationTimeout, kPropagationPollInterval, check_shards)
       .IgnoreError();
   return pending_shards;
+}
+
+absl::Status SetSessionCap(OperatorClient& client, std::span<const TenantId> tenants,
+                           uint64_t session_cap) {
+  while (!tenants.empty()) {
+    const auto batch = tenants.first(std::min(tenants.size(), kTenantsPerTransaction));
+    const auto plan = [&](const store::ClusterState& state) {
+      return PlanSessionCap(state, batch, session_cap);
+    };
+    RETURN_IF_ERROR(client.GetStore().ApplyChange(plan).status());
+    tenants = tenants.subspan(batch.size());
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace shardnat::operations

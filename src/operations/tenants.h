@@ -38,4 +38,8 @@ absl::StatusOr<std::vector<std::string>> ChangeTenantSettings(
     OperatorClient& client, TenantId tenant,
     const std::function<void(store::TenantSettings&)>& change);
 
+// Stores one cap for many tenants, in few transactions. Does not wait for the shards.
+absl::Status SetSessionCap(OperatorClient& client, std::span<const TenantId> tenants,
+                           uint64_t session_cap);
+
 }  // namespace shardnat::operations

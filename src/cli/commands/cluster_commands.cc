@@ -96,7 +96,7 @@ absl::Status RunAddShard(const Context& context, bool is_spare) {
   context.PrintResult({{"id", ToString(shard)}}, ToString(shard));
   if (is_spare) return absl::OkStatus();
   ASSIGN_OR_RETURN(const auto client, operations::OperatorClient::Open(context.state_directory));
-  RETURN_IF_ERROR(client->StartShardAction(operations::ShardAction::kAdd, shard));
+  RETURN_IF_ERROR(StartShardAction(*client, operations::ShardAction::kAdd, {&shard, 1}));
   return WaitForShardAction(*client, operations::ShardAction::kAdd, shard, kAddShardTimeout);
 }
 

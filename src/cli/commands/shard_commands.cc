@@ -42,13 +42,6 @@ struct ActionOptions {
   bool force = false;
 };
 
-absl::Status StartAction(OperatorClient& client, ShardAction action,
-                         const std::vector<ShardId>& shards, bool force) {
-  if (action == ShardAction::kAdd) return AddShards(client, shards);
-  if (action == ShardAction::kRemove) return RemoveShard(client, shards.front(), force);
-  return client.StartShardAction(action, shards.front());
-}
-
 absl::Status RunAction(const Context& context, const ActionDefinition& definition,
                        const ActionOptions& options) {
   std::vector<ShardId> shards;
@@ -56,7 +49,7 @@ absl::Status RunAction(const Context& context, const ActionDefinition& definitio
     ASSIGN_OR_RETURN(shards.emplace_back(), ParseShardId(name));
   }
   ASSIGN_OR_RETURN(const auto client, OperatorClient::Open(context.state_directory));
-  RETURN_IF_ERROR(StartAction(*client, definition.action, shards, options.force));
+  RETURN_IF_ERROR(StartShardAction(*client, definition.action, shards, options.force));
   // Flows that start after the command should follow the new map. A shard that lags is no error.
   os::RetryWhileUnavailable(kMapPropagationTimeout, kMapPollInterval, [&] {
     return CheckMapPropagation(client->GetStatus());
