@@ -42,7 +42,7 @@ The starting design has a ring that is replayed "when the route moves". I put it
 - A relaying buddy gets the same ring with no code of its own.
 
 A shard that holds a first packet for its buddy delays the cumulative acknowledgment by up to 30 ms. The
-design says that such a packet must not hold up other acknowledgments, but acknowledging it would lose
+starting design says that such a packet must not hold up other acknowledgments, but acknowledging it would lose
 it in a crash, and a late acknowledgment delays no packet. The ring's age limit is the general 1 s, not
 250 ms, because a backlogged router may take 300 ms to detect a failure.
 
