@@ -50,7 +50,6 @@ TEST(RecoveryTest, EvacuationAndFailbackLoseNoPacketAndRefuseNoFlow) {
   }
 }
 
-// The network keeps the order, because a link acks the latest datagram that it has processed.
 TEST(RecoveryTest, FailureOfOwnerOrBuddyLosesNoPacketOfOldOrNewFlows) {
   for (uint64_t seed = 1; seed <= 4; ++seed) {
     for (const Node shard : {kShardA, kShardB}) {
@@ -88,6 +87,18 @@ TEST(RecoveryTest, PausedOwnerCountsNoRefusalForFlowsThatItsSuccessorAdmitted) {
     EXPECT_EQ(sim.cluster().GetCounter(kAllShards, "shard.refused.buddy_unreachable"), 0)
         << FormatDuration(pause);
   }
+}
+
+TEST(RecoveryTest, OwnerWithoutBuddyCountsNoRefusalForARepeatedSynOfAnAdmittedFlow) {
+  OwnershipScenario sim({.shard_count = 2});
+  FlowSpec spec = sim.MakeFlowSpec();
+  spec.is_server_silent = true;
+  const Flow& flow = sim.ConnectFlow(spec);
+  sim.RunFor(100ms);
+  sim.cluster().CrashNode(kShardA);
+  sim.traffic().SendPacket(flow, Side::kVm);
+  sim.RunFor(2s);
+  EXPECT_EQ(sim.cluster().GetCounter(kShardB, "shard.refused.buddy_unreachable"), 0);
 }
 
 TEST(RecoveryTest, LossyShardLosesItsRolesUntilItRecovers) {

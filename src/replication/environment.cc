@@ -19,8 +19,8 @@ std::string_view GetName(Counter counter) {
       "log_retransmission",
       "invalid_replication_message",
   });
-  static_assert(kNames.size() == static_cast<size_t>(Counter::kCount));
-  return kNames[static_cast<size_t>(counter)];
+  static_assert(kNames.size() == ToNumber(Counter::kCount));
+  return kNames[ToNumber(counter)];
 }
 
 }  // namespace shardnat::replication

@@ -158,7 +158,8 @@ void PacketPath::DiscardPacketsUpTo(Time now, Time last_start_time) {
       refused_session_ids_.insert(key.id);
     }
     queues_.PopPacket(key, [&](TransitPacket& packet) {
-      if (!is_only_copy) {
+      // A SYN that has a live session nearly always repeats one that was admitted.
+      if (!is_only_copy || key.cause == WaitCause::kReuseBarrier) {
         context_.drops.Add(Drop::kWaitTimeout);
       } else if (key.cause == WaitCause::kAdmission) {
         admission_.RefuseExpiredPacket(now, packet);
