@@ -45,10 +45,14 @@ test in `record_client_test.cc`:
 The starting design lets any shard reset a slice. Only the restarted replicas do, since the condition
 implies that they are running.
 
-## Not solved
+## Takeovers that feed themselves
 
 On a machine with a load average above 50 on 32 cores, shards stalled for over 60 ms again and again,
 and each slice changed owner every few seconds. Every takeover costs a snapshot, which adds load.
-Hold-downs do not help, because they delay only failback. Delaying a takeover after a recent one
-would lengthen the stall of a real second failure, so it was not built; raise the heartbeat timeout
-on such a machine.
+Hold-downs do not help, because they delay only failback.
+
+Damping was first rejected, because it lengthens the stall of a real second failure. Then a run with
+64 shards on noisy machines reached 200 takeovers a second and did not recover. A worker that was
+deposed in the last 5 s now waits another 500 ms before any takeover, and a slice replaces an impaired
+buddy at most once in 5 s. Quota retransmissions were paced at the same time, so the gain of the
+damping alone is unknown; with both, the 64-shard run finished with 30 false takeovers.
