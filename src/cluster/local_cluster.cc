@@ -124,6 +124,7 @@ absl::StatusOr<LocalCluster> LocalCluster::Create(const path& state_directory,
 
 absl::StatusOr<LocalCluster> LocalCluster::Open(const path& state_directory) {
   ASSIGN_OR_RETURN(const Manifest manifest, LoadManifest(state_directory));
+  RETURN_IF_ERROR(CheckUserIsRoot());
   return LocalCluster(manifest.state_directory);
 }
 

@@ -45,8 +45,10 @@ absl::Status CheckSettingReachesNode(const Manifest& manifest, const ScopedSetti
       setting.assignment, setting.scope);
   for (const Machine& machine : manifest.machines) {
     if (!setting.AppliesTo(machine)) continue;
-    error = CheckKeyIsKnown(manifest, machine, setting);
-    if (error.ok()) break;
+    absl::Status status = CheckKeyIsKnown(manifest, machine, setting);
+    if (status.ok()) return status;
+    // The error lists the keys of one kind of node, and a shard's are the most relevant.
+    if (!absl::IsNotFound(error) || machine.kind == MachineKind::kShard) error = std::move(status);
   }
   return error;
 }

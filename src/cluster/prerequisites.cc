@@ -27,11 +27,14 @@ absl::Status CheckNamespacePermission() {
 
 }  // namespace
 
+absl::Status CheckUserIsRoot() {
+  if (geteuid() == 0) return absl::OkStatus();
+  return absl::PermissionDeniedError(
+      "a local cluster needs root, for its network namespaces and TUN devices; use sudo");
+}
+
 absl::Status CheckPrerequisites() {
-  if (geteuid() != 0) {
-    return absl::PermissionDeniedError(
-        "a local cluster needs root, to create network namespaces and TUN devices; use sudo");
-  }
+  RETURN_IF_ERROR(CheckUserIsRoot());
   RETURN_IF_ERROR(std::async(std::launch::async, CheckNamespacePermission).get());
   if (const absl::Status status = os::OpenFile("/dev/net/tun", O_RDWR).status(); !status.ok()) {
     return MakeFailedPrecondition("a local cluster needs TUN devices (`modprobe tun`): {}",

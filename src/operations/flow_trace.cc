@@ -70,13 +70,33 @@ absl::StatusOr<json> PredictAdmission(OperatorClient& client, TenantId tenant,
                         "its first packet would create a session");
 }
 
+// Returns nothing if no reachable router blocks `address`.
+std::optional<std::string> DescribeBlockingRouter(const ClusterStatus& cluster,
+                                                  Ipv4Address address) {
+  for (const NodeStatus& router : cluster.routers) {
+    if (!router.IsReachable()) continue;
+    for (const std::string& text :
+         router.report.value("blocked_destinations", std::vector<std::string>())) {
+      const absl::StatusOr<Ipv4Prefix> prefix = ParseIpv4Prefix(text);
+      if (prefix.ok() && prefix->Contains(address)) {
+        return fmt::format("{} blocks {}", router.name, text);
+      }
+    }
+  }
+  return std::nullopt;
+}
+
 // `route` lists the previous holders and then the home.
-absl::StatusOr<json> EvaluateRoute(OperatorClient& client, const packet::FlowKey& flow,
+absl::StatusOr<json> EvaluateRoute(OperatorClient& client, const ClusterStatus& cluster,
+                                   const packet::FlowKey& flow,
                                    const std::vector<TracedSlice>& route) {
   const TracedSlice& home = route.back();
   if (packet::IsSpecialPurposeAddress(flow.remote.address)) {
     return DescribeResult(home.status, "dropped", GetName(slice::Drop::kForbiddenDestination),
                           "the remote address is a special-purpose address");
+  }
+  if (const auto explanation = DescribeBlockingRouter(cluster, flow.remote.address)) {
+    return DescribeResult(home.status, "dropped", "blocked_destination", *explanation);
   }
   for (const auto& [status, trace] : route) {
     if (trace.is_null() || trace.at("session").is_null()) continue;
@@ -122,7 +142,7 @@ absl::StatusOr<json> TraceFlow(OperatorClient& client, const packet::FlowKey& fl
     ASSIGN_OR_RETURN(route.emplace_back(), FindTracedSlice(cluster, replies, id));
     prefixes.push_back(ToString(route.back().status.prefix));
   }
-  ASSIGN_OR_RETURN(json result, EvaluateRoute(client, flow, route));
+  ASSIGN_OR_RETURN(json result, EvaluateRoute(client, cluster, flow, route));
   result.update({{"map_version", newest->at("map_version")},
                  {"bucket", newest->at("bucket")},
                  {"home", prefixes.back()},

@@ -20,16 +20,24 @@ constexpr Duration kPollInterval = 25ms;
 constexpr Duration kProgressInterval = 200ms;
 constexpr absl::StatusCode kUnavailable = absl::StatusCode::kUnavailable;
 
-absl::Status CheckShardsAreRunning(const ClusterStatus& status, std::span<const ShardId> shards) {
+absl::Status CheckShardIsActive(const ShardStatus& shard) {
+  if (!shard.node.IsReachable()) {
+    return MakeError(kUnavailable, "{} is down: {}", shard.node.name, shard.node.error);
+  }
+  if (!shard.is_member || (!shard.is_draining && !shard.is_evacuating)) return absl::OkStatus();
+  return MakeFailedPrecondition("{0} is {1}; revert that with `shardnat shard undrain {0}`",
+                                shard.node.name,
+                                shard.is_draining ? GetName(shard.state) : "evacuated");
+}
+
+absl::Status CheckShardsCanBeAdded(const ClusterStatus& status, std::span<const ShardId> shards) {
   if (!status.store_error.empty()) return absl::UnavailableError(status.store_error);
   for (const ShardId id : shards) {
     const ShardStatus* shard = status.FindShard(id);
     if (shard == nullptr || !shard->prefix.has_value()) {
       return MakeError(kUnavailable, "{} has not registered in etcd; start it first", ToString(id));
     }
-    if (!shard->node.IsReachable()) {
-      return MakeError(kUnavailable, "{} is down: {}", ToString(id), shard->node.error);
-    }
+    RETURN_IF_ERROR(CheckShardIsActive(*shard));
   }
   return absl::OkStatus();
 }
@@ -43,6 +51,22 @@ absl::Status CheckNativeSlices(const ClusterStatus& status, ShardId shard, bool 
     if (require_ownership && slice.owner != shard) {
       return MakeError(kUnavailable, "slice {} is still on {}", ToString(slice.prefix),
                        ToString(slice.owner));
+    }
+  }
+  return absl::OkStatus();
+}
+
+// A slice whose addresses belonged to a removed slice starts with every port in quarantine, and
+// would refuse the new flows of its buckets.
+absl::Status CheckQuarantineHasEnded(const ClusterStatus& status, ShardId shard) {
+  for (const SliceStatus& slice : status.slices) {
+    if (slice.native_shard != shard || slice.report.is_null()) continue;
+    const nlohmann::json& ports = slice.report.at("ports");
+    if (ports.at("quarantined") == ports.at("total")) {
+      return MakeError(kUnavailable,
+                       "every port of slice {} is in quarantine; repeat the command after "
+                       "timeouts.port_quarantine",
+                       ToString(slice.prefix));
     }
   }
   return absl::OkStatus();
@@ -67,17 +91,21 @@ std::optional<std::string> DescribeSessions(const ClusterStatus& status, ShardId
   return fmt::format("{} sessions ({})", total, fmt::join(parts, ", "));
 }
 
-absl::Status CheckHandoff(const ShardStatus& shard) {
+absl::Status CheckHandoff(const ClusterStatus& status, const ShardStatus& shard) {
   if (shard.owned_slice_count + shard.buddy_slice_count == 0) return absl::OkStatus();
-  return MakeError(kUnavailable, "still the owner of {} slices and the buddy of {}",
-                   shard.owned_slice_count, shard.buddy_slice_count);
+  const auto successor_count = std::ranges::count_if(status.shards, [](const ShardStatus& other) {
+    return other.state == ShardState::kActive && other.is_member && !other.is_evacuating;
+  });
+  return MakeError(kUnavailable, "still holds slices, {} as owner and {} as buddy{}",
+                   shard.owned_slice_count, shard.buddy_slice_count,
+                   successor_count < 2 ? "; waiting until two other shards are active" : "");
 }
 
-absl::Status CheckEvacuation(const ShardStatus& shard) {
+absl::Status CheckEvacuation(const ClusterStatus& status, const ShardStatus& shard) {
   if (!shard.is_evacuating) {
     return MakeFailedPrecondition("the evacuation of {} was cancelled", shard.node.name);
   }
-  RETURN_IF_ERROR(CheckHandoff(shard));
+  RETURN_IF_ERROR(CheckHandoff(status, shard));
   if (!shard.node.IsReachable() || shard.node.report.at("slices").empty()) return absl::OkStatus();
   return absl::UnavailableError("still relaying packets to the new owners");
 }
@@ -89,7 +117,7 @@ absl::Status CheckDrain(const ClusterStatus& status, const ShardStatus& shard) {
   if (const auto sessions = DescribeSessions(status, shard.id)) {
     return MakeError(kUnavailable, "{} remain", *sessions);
   }
-  RETURN_IF_ERROR(CheckHandoff(shard));
+  RETURN_IF_ERROR(CheckHandoff(status, shard));
   return absl::UnavailableError("its slices still hold buckets");
 }
 
@@ -110,7 +138,7 @@ absl::Status RemoveShard(OperatorClient& client, ShardId shard, bool discard_ses
 
 absl::Status AddShards(OperatorClient& client, std::span<const ShardId> shards) {
   RETURN_IF_ERROR(os::RetryWhileUnavailable(kRegistrationTimeout, kPollInterval, [&] {
-    return CheckShardsAreRunning(client.GetStatus(), shards);
+    return CheckShardsCanBeAdded(client.GetStatus(), shards);
   }));
   store::ClusterStatePointer latest;
   for (const ShardId shard : shards) {
@@ -124,6 +152,7 @@ absl::Status AddShards(OperatorClient& client, std::span<const ShardId> shards) 
       if (!status.store_error.empty()) return absl::UnavailableError(status.store_error);
       for (const ShardId shard : shards) {
         RETURN_IF_ERROR(CheckNativeSlices(status, shard, /*require_ownership=*/false));
+        RETURN_IF_ERROR(CheckQuarantineHasEnded(status, shard));
       }
       return absl::OkStatus();
     }));
@@ -166,7 +195,8 @@ absl::Status CheckShardAction(const ClusterStatus& status, ShardAction action, S
     return MakeFailedPrecondition("{} is no longer a member of the cluster", ToString(shard));
   }
   if (action == ShardAction::kDrain) return CheckDrain(status, *entry);
-  if (action == ShardAction::kEvacuate) return CheckEvacuation(*entry);
+  if (action == ShardAction::kEvacuate) return CheckEvacuation(status, *entry);
+  RETURN_IF_ERROR(CheckShardIsActive(*entry));
   return CheckNativeSlices(status, shard, /*require_ownership=*/true);
 }
 

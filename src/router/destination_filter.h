@@ -19,6 +19,8 @@ class DestinationFilter {
     return next != prefixes_.begin() && std::prev(next)->Contains(address);
   }
 
+  const std::vector<Ipv4Prefix>& GetPrefixes() const { return prefixes_; }
+
  private:
   std::vector<Ipv4Prefix> prefixes_;  // Ordered and disjoint.
 };

@@ -62,6 +62,7 @@ struct RouterStatus {
   CounterMap counters;              // By RouterCounter.
   CounterMap drops;                 // By RouterDrop.
   wire::LinkSetStatus links;
+  std::vector<Ipv4Prefix> blocked_destinations;  // Besides the special-purpose addresses.
 };
 
 }  // namespace shardnat::router

@@ -91,7 +91,8 @@ RouterStatus RouterWorker::GetStatus() const {
                       .routes = tables_.routes.GetStatus(),
                       .attached_vm_count = tables_.directory.GetLocalVmCount(),
                       .known_vm_count = tables_.directory.GetRemoteVmCount(),
-                      .links = links_.GetStatus()};
+                      .links = links_.GetStatus(),
+                      .blocked_destinations = tables_.destination_filter.GetPrefixes()};
   for (const auto& [peer, link] : live_links_) {
     if (peer.kind != PeerKind::kHost) continue;
     ++status.host_count;

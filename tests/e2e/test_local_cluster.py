@@ -123,6 +123,7 @@ def test_interrupted_start_leaves_nothing(tmp_path):
     ("--addresses-per-shard=3", "power of two"),
     ("--map-delay=10", "unit"),
     ("--set=timeouts.udpp=5s", "timeouts.udpp"),
+    ("--set=flowlog.directory=log", "flow_log"),
     ("--set=shard-9:log.level=info", "shard-9"),
     ("--set=timeouts.port_quarantine=1s", "lease"),
 ])
@@ -145,6 +146,15 @@ def test_start_without_root_or_tun_says_what_it_needs(tmp_path):
                          "sh", *command, check=False, cwd=tmp_path)
     assert result.returncode == 1 and "needs TUN" in result.stderr
     assert not (tmp_path / "state").exists()
+
+
+def test_faults_and_down_without_root_say_what_they_need(cluster):
+    shutil.copy(BINARY, cluster.state_directory / "shardnat")
+    cluster.state_directory.chmod(0o755)
+    for arguments in (["crash", "shard-0"], ["heal"], ["add-shard"], ["down"]):
+        result = run_command("./shardnat", "cluster", *arguments, "--state-dir=.", check=False,
+                             cwd=cluster.state_directory, user="nobody")
+        assert result.returncode == 1 and "needs root" in result.stderr
 
 
 def test_state_directory_may_be_long_and_contain_any_character(tmp_path, cleanup):

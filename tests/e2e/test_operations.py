@@ -8,6 +8,12 @@ from harness.traffic import select_flows
 from harness.waiting import wait_until
 
 
+def assert_shard_is_evacuated(cluster, shard):
+    for row in cluster.get_status()["slices"]:
+        assert shard not in (row["owner"], row["buddy"])
+    cluster.wait_until_healthy(without=[shard])
+
+
 def open_mixed_flows(traffic):
     return traffic.open_flows(60, interval_s=0.03) + traffic.open_flows(100)
 
@@ -29,7 +35,7 @@ def test_add_evacuate_and_failback_lose_no_packet(start_cluster, start_traffic):
 
     cluster.run("shard", "evacuate", "shard-0", "--wait")
     cluster.crash_node("shard-0")
-    cluster.wait_until_healthy(without=["shard-0"], timeout_s=0)
+    assert_shard_is_evacuated(cluster, "shard-0")
     cluster.start_node("shard-0")
     cluster.wait_for_failback("shard-0")
     traffic.audit_flows(allow_loss=False)
@@ -39,7 +45,7 @@ def test_sigterm_evacuates_before_exit(cluster, traffic):
     open_mixed_flows(traffic)
     for shard in ("shard-0", "shard-1", "shard-2", "shard-3"):
         cluster.stop_node(shard)
-        cluster.wait_until_healthy(without=[shard], timeout_s=0)
+        assert_shard_is_evacuated(cluster, shard)
         cluster.start_node(shard)
         cluster.wait_for_failback(shard)
     traffic.audit_flows(allow_loss=False)
@@ -68,10 +74,36 @@ def test_remove_refuses_until_no_session_would_be_lost(start_cluster, start_traf
     cluster.run("shard", "drain", "shard-1", "--wait")
     cluster.run("shard", "remove", "shard-1", "--wait")
     cluster.crash_node("shard-1")
-    status = cluster.wait_until_healthy(timeout_s=0)
+    status = cluster.wait_until_healthy()
     assert [shard["id"] for shard in status["shards"]] == ["shard-0", "shard-2", "shard-3"]
     traffic.open_flows(40)
     traffic.audit_flows(allow_loss=False)
+
+
+def test_shard_added_again_after_its_removal_refuses_no_flow(start_cluster, start_traffic):
+    cluster = start_cluster(settings={"failover.lease": "2s", "timeouts.port_quarantine": "5s"})
+    for action in ("drain", "remove", "add"):
+        cluster.run("shard", action, "shard-1", "--wait")
+    flows = start_traffic(cluster).open_flows(80)
+    status = cluster.get_status()
+    assert select_flows(status, flows, native_shard="shard-1")
+    assert not any(shard["refused"]["ports_exhausted"] for shard in status["shards"])
+
+
+def test_add_refuses_a_drained_or_evacuated_shard_and_names_undrain(cluster):
+    for action, shard in [("drain", "shard-0"), ("evacuate", "shard-1")]:
+        cluster.run("shard", action, shard, "--wait")
+        result = cluster.run("shard", "add", shard, check=False)
+        assert result.returncode == 1 and f"shard undrain {shard}" in result.stderr
+
+
+def test_wait_that_a_crashed_shard_blocks_names_the_cause(start_cluster):
+    cluster = start_cluster(shards=3)
+    cluster.crash_node("shard-2")
+    for action, shard, cause in [("drain", "shard-0", "until two other shards are active"),
+                                 ("undrain", "shard-2", "shard-2 is down")]:
+        result = cluster.run("shard", action, shard, "--wait", "--timeout=2s", check=False)
+        assert result.returncode == 1 and cause in result.stderr
 
 
 def test_changes_that_leave_no_buddy_or_name_no_shard_are_refused(start_cluster):

@@ -131,6 +131,13 @@ def test_list_and_trace_show_the_endpoints_that_servers_see(cluster, traffic):
                "trace names the missing buddy")
 
 
+def test_trace_names_a_destination_that_the_routers_block(cluster):
+    underlay_address = cluster.describe_node("etcd-0")["address"]
+    trace = cluster.run_json("trace", "--tenant", 1, "icmp", "10.0.0.2", underlay_address)
+    assert (trace["result"], trace["reason"]) == ("dropped", "blocked_destination")
+    assert trace["explanation"] == "router-0 blocks 100.64.0.0/16"
+
+
 def test_invalid_settings_are_rejected_with_their_cause(cluster):
     for arguments, cause in [([1], "at least one setting"),
                              (["first", "--session-cap", 1], "first"),

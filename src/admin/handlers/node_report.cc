@@ -37,11 +37,16 @@ absl::StatusOr<json> BuildReport(server::RouterServer& node) {
                       {"next_hop", ToStringOrNull(route.next_hop)},
                       {"next_hop_age_s", ToSeconds(io::ReadClock() - route.next_hop_change_time)}});
   }
+  json blocked_destinations = json::array();
+  for (const Ipv4Prefix prefix : workers.front().blocked_destinations) {
+    blocked_destinations.push_back(ToString(prefix));
+  }
   report.update({{"map_version", GetMinimum(workers, &RouterStatus::map_version)},
                  {"has_uplink", GetMinimum(workers, &RouterStatus::has_uplink)},
                  {"host_count", GetSum(workers, &RouterStatus::host_count)},
                  {"stale_host_count", GetSum(workers, &RouterStatus::stale_host_count)},
                  {"vm_count", GetSum(workers, &RouterStatus::attached_vm_count)},
+                 {"blocked_destinations", std::move(blocked_destinations)},
                  {"routed_slice_count", routed_slice_count},
                  {"routes", std::move(routes)}});
   return report;

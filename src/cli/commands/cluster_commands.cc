@@ -55,12 +55,15 @@ absl::Status RunUp(const Context& context, const cluster::ClusterOptions& option
   ASSIGN_OR_RETURN(const auto local, LocalCluster::Create(context.state_directory, options));
   ASSIGN_OR_RETURN(const Manifest manifest, local.GetManifest());
   context.PrintResult(DescribeCluster(manifest),
-                      fmt::format("The cluster in {} is healthy. Next:\n"
+                      fmt::format("The cluster in {} is healthy. Next{}:\n"
                                   "  shardnat status\n"
                                   "  shardnat cluster exec vm-1-0 -- ping 203.0.113.10\n"
                                   "  shardnat cluster crash shard-0\n"
                                   "  shardnat cluster down",
-                                  manifest.state_directory.native()));
+                                  manifest.state_directory.native(),
+                                  context.is_state_directory_explicit
+                                      ? ", with the same --state-dir or SHARDNAT_STATE_DIR"
+                                      : ""));
   return absl::OkStatus();
 }
 
