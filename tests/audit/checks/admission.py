@@ -2,7 +2,7 @@
 
 import bisect
 import collections
-from typing import Iterator
+from typing import Iterator, Optional
 
 from audit.checks.charges import Charge, list_charges
 from audit.checks.violation import Violation
@@ -10,7 +10,7 @@ from audit.flows import Flow
 from audit.history import History, is_in_any_interval
 from audit.plan import (CAPPED_TENANT, DEFAULT_TENANT, FAIR_SHARE_ALPHA, SAME_REMOTE_QUARANTINE_S,
                         SESSION_CAP, SHORT_TIMEOUT_TENANT)
-from audit.records import Effect, Status
+from audit.records import Action, Effect, Open, Status
 
 _MIN_CAP_UTILIZATION = 0.95
 _ADMISSION_DELAY_S = 1.0  # A flow can lose its quota to one that was opened this much later.
@@ -35,7 +35,7 @@ def check_new_flows(history: History) -> Iterator[Violation]:
                 continue
             if not flow.is_refused_by_icmp:
                 yield Violation(flow.opening.time, "lost its first packet outside a fault", flow)
-            elif not _may_exceed_port_share(history, flow.opening.time, charges):
+            elif not _may_exceed_port_share(history, flow, charges):
                 yield Violation(flow.opening.time, "refused below its cap and port share", flow)
 
 
@@ -54,15 +54,33 @@ def _may_be_near_cap(flow: Flow, charges: list[Charge]) -> bool:
     return charged_count >= _MIN_CAP_UTILIZATION * SESSION_CAP
 
 
-def _may_exceed_port_share(history: History, time: float, charges: list[Charge]) -> bool:
-    """Whether on some slice the tenant may hold FAIR_SHARE_ALPHA times the unrestricted ports."""
+def _may_exceed_port_share(history: History, flow: Flow, charges: list[Charge]) -> bool:
+    """Whether the tenant may hold FAIR_SHARE_ALPHA times the unrestricted ports of its slice."""
+    time = flow.opening.time
+    homes = _find_home_slices(history, flow)
     held_counts = collections.Counter(
         charge.prefix for charge in charges
         if charge.flow.opening.time <= time < charge.end_time + SAME_REMOTE_QUARANTINE_S)
     status = [status for status in history.list_records(Status) if status.end_time <= time][-1]
     taken_counts = collections.Counter(
-        history.find_slice(flow.bindings[0].public_endpoint) for flow in history.flows.values()
-        if status.time <= flow.opening.time <= time and flow.bindings)
+        history.find_slice(other.bindings[0].public_endpoint) for other in history.flows.values()
+        if status.time <= other.opening.time <= time and other.bindings)
     return any(held_counts[prefix] >= FAIR_SHARE_ALPHA * max(
         row["ports"]["free"] - row["ports"]["restricted"] - taken_counts[prefix], 1)
-        for prefix, row in status.slices.items() if row["ports"])
+        for prefix, row in status.slices.items() if row["ports"] and prefix in homes)
+
+
+def _find_home_slices(history: History, flow: Flow) -> set[Optional[str]]:
+    """Returns the slices of the same address pair's flows under the same map, or else all."""
+    def get_placement_key(opening: Open) -> tuple[int, int, str, int]:
+        return (opening.tenant, opening.host, opening.server_address,
+                bisect.bisect(change_times, opening.time))
+
+    change_times = sorted(time for action in history.list_records(Action)
+                          if action.name in ("add", "interrupted_add", "drain", "undrain")
+                          for time in (action.time, action.end_time + _ADMISSION_DELAY_S))
+    key = get_placement_key(flow.opening)
+    return {history.find_slice(other.bindings[0].public_endpoint)
+            for other in history.list_tenant_flows(flow.opening.tenant)
+            if get_placement_key(other.opening) == key and other.bindings
+            } or set(history.native_shards)

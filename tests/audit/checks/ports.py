@@ -7,7 +7,7 @@ from audit.checks.violation import Violation
 from audit.flows import Binding, Flow
 from audit.history import History
 from audit.plan import QUARANTINE_S, SAME_REMOTE_QUARANTINE_S
-from audit.records import Whois
+from audit.records import Status, Whois
 
 
 class Reuse(NamedTuple):
@@ -37,6 +37,17 @@ def check_port_reuse(history: History) -> Iterator[Violation]:
             relation = "is still bound to" if gap_s < 0 else f"was freed {gap_s:.2f} s earlier by"
             yield Violation(binding.start_time, f"{binding.public_endpoint} {relation} flow "
                             f"{earlier_flow.opening.flow_id}", flow)
+
+
+def check_port_release(history: History) -> Iterator[Violation]:
+    """At the end, only the flows that refilled the cap may keep a port bound or quarantined."""
+    expected = sum(bool(flow.bindings) and flow.opening.time > history.plan.expiry_time
+                   for flow in history.flows.values())
+    for status in history.list_records(Status)[-1:]:
+        usages = [row["ports"] for row in status.slices.values() if row["ports"]]
+        count = sum(usage["total"] - usage["free"] + usage["restricted"] for usage in usages)
+        if count > expected:
+            yield Violation(status.time, f"{count} ports are withheld, expected at most {expected}")
 
 
 def check_attribution(history: History) -> Iterator[Violation]:

@@ -25,5 +25,6 @@ CHECKS: list[tuple[str, Callable[[History], Iterator[Violation]]]] = [
     ("P4", replication.check_refusal_counters),
     ("P5", admission.check_session_cap),
     ("P6", admission.check_new_flows),
+    ("P6", ports.check_port_release),
     ("log", ports.check_attribution),
 ]

@@ -6,6 +6,7 @@ import time
 from audit.faults.changes import MAX_SHARD_COUNT
 from audit.faults.failures import fail_shard
 from audit.faults.injector import Injector
+from audit.records import Effect
 
 _MAX_HEAD_START_S = 0.1
 
@@ -25,7 +26,8 @@ def interrupt_addition(injector: Injector) -> None:
 
 def _fail_shard_during(injector: Injector, verb: str, shard: str) -> None:
     """The interrupted command may fail, but must leave a state that the next command accepts."""
-    with concurrent.futures.ThreadPoolExecutor() as executor:
+    with (injector.record_action(f"interrupted_{verb}", shard, Effect.NONE),
+          concurrent.futures.ThreadPoolExecutor() as executor):
         command = executor.submit(injector.cluster.run, "shard", verb, shard, check=False)
         time.sleep(injector.random.uniform(0, _MAX_HEAD_START_S))
         fail_shard(injector)

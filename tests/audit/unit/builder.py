@@ -68,7 +68,7 @@ class RecordBuilder:
                    **slice_fields: Any) -> None:
         row = {"native_shard": "shard-0", "owner": "shard-0", "buddy": "shard-1", "epoch": 1,
                "problem": None, "session_count": 0, "reset_count": 0,
-               "ports": {"free": 512, "restricted": 0}}
+               "ports": {"total": 512, "free": 512, "restricted": 0}}
         shard = {"state": state, "refused": {"buddy_unreachable": refusal_count}}
         self.records.append(Status(time, time, True, {"shard-0": shard},
                                    {"198.18.0.0/32": row | slice_fields}))

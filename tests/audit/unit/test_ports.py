@@ -3,7 +3,7 @@ import pytest
 from audit.flow_kinds import CLIENT, SERVER
 from audit.plan import QUARANTINE_S, SAME_REMOTE_QUARANTINE_S, UDP_TIMEOUT_S
 from audit.records import Whois
-from audit.unit.builder import ENDPOINT
+from audit.unit.builder import ENDPOINT, PLAN
 
 
 @pytest.mark.parametrize("server_address, gap_s, expected", [
@@ -34,3 +34,10 @@ def test_whois_must_not_answer_wrongly(run, result, tenant, expected):
     flow = run.add_flow(0, tenant=1)
     run.records.append(Whois(1, flow, result, tenant, inside_port=flow))
     assert run.list_failed_checks() == expected
+
+
+def test_port_that_no_flow_accounts_for_fails(run):
+    run.add_status(PLAN.stop_time, ports={"total": 512, "free": 511, "restricted": 0})
+    assert run.list_failed_checks() == ["port_release"]
+    run.add_flow(PLAN.refill_time)
+    assert run.list_failed_checks() == []
