@@ -9,7 +9,8 @@ std::string_view GetStateName(const Session& session) {
   if (session.protocol != packet::Protocol::kTcp) return "active";
   if (IsClosed(session.flow_state)) return "closed";
   if ((session.flow_state & kAnswered) == 0) return "opening";
-  return (session.flow_state & (kOutboundFinished | kInboundFinished)) == 0 ? "established" : "half_closed";
+  return (session.flow_state & (kOutboundFinished | kInboundFinished)) == 0 ? "established"
+                                                                            : "half_closed";
 }
 
 }  // namespace shardnat::nat

@@ -192,7 +192,9 @@ void SessionTable::TrackPacket(Time now, Session& session, const packet::PacketV
   } else if (packet.kind == PacketKind::kUdp && session.remote_port == kDnsPort) {
     state = direction == Direction::kInbound ? kAnswered : 0;
   }
-  if (state != session.flow_state) ChangeFlowState(session, state);
+  // Every SYN-ACK is logged, or a deposed owner could deliver that of the tuple's next connection.
+  const bool is_syn_ack = direction == Direction::kInbound && packet.HasTcpFlag(packet::tcp::kSyn);
+  if (state != session.flow_state || is_syn_ack) ChangeFlowState(session, state);
 }
 
 FlowState SessionTable::TrackSegment(Session& session, const packet::PacketView& segment,

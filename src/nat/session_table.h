@@ -129,7 +129,8 @@ class SessionTable : public SessionStore {
   }
   // Whether an earlier owner created `session`, and could still have a lease at its last packet.
   bool IsInPreviousLease(const Session& session) const;
-  FlowState TrackSegment(Session& session, const packet::PacketView& segment, Direction direction) const;
+  FlowState TrackSegment(Session& session, const packet::PacketView& segment,
+                         Direction direction) const;
   FlowState GetEffectiveState(const Session& session) const;
   void AdoptSession(Session& session);
   void ChangeFlowState(Session& session, FlowState state);

@@ -71,7 +71,7 @@ FlowState TcpTracker::TrackSegment(FlowState state, const PacketView& segment,
     if (flags_[peer].has_sent_since_reset) state &= ~kReset;
   }
   if (IsOfOtherConnection(segment, sender)) return state;
-  state = TrackInheritedFin(state, segment, peer);
+  state = TrackInheritedFins(state, segment, sender);
   return TrackAck(TrackData(state, segment, sender), segment.GetTcpAck(), peer);
 }
 
@@ -127,9 +127,7 @@ FlowState TcpTracker::TrackData(FlowState state, const PacketView& segment, size
     state &= ~GetFinFlags(sender);  // Data after a FIN disproves that FIN.
   }
   if (!segment.HasTcpFlag(tcp::kFin)) return state;
-  if (is_contiguous && end == last_acked_[sender]) {
-    return (state | GetFinishedFlag(sender)) & ~GetFinUnackedFlag(sender);
-  }
+  if ((state & GetFinFlags(sender)) == GetFinishedFlag(sender)) return state;
   flags_[sender].has_unconfirmed_fin = true;
   awaited_ack_low_bits_[sender] = static_cast<uint16_t>(end);
   return is_contiguous ? state | GetFinFlags(sender) : state;
@@ -151,14 +149,23 @@ FlowState TcpTracker::TrackAck(FlowState state, uint32_t ack, size_t acked_sende
   return state;
 }
 
-// The sequence number of a FIN that an earlier owner saw is unknown. Any segment of the peer counts
-// as its acknowledgment, except a repeated FIN.
-FlowState TcpTracker::TrackInheritedFin(FlowState state, const PacketView& segment,
-                                        size_t acked_sender) const {
-  const bool is_repeated_fin =
-      segment.HasTcpFlag(tcp::kFin) && (state & GetFinishedFlag(1 - acked_sender)) != 0;
-  if (flags_[acked_sender].has_unconfirmed_fin || is_repeated_fin) return state;
-  return state & ~GetFinUnackedFlag(acked_sender);
+// The sequence number of a FIN that an earlier owner saw is unknown, so a segment of the peer
+// counts as its acknowledgment. The peer's own FIN may be a retransmission, and counts only once
+// the next segment of the first side shows that sequence number.
+FlowState TcpTracker::TrackInheritedFins(FlowState state, const PacketView& segment,
+                                         size_t sender) {
+  const size_t peer = 1 - sender;
+  if (segment.HasTcpFlag(tcp::kFin)) {
+    if ((state & GetFinUnackedFlag(peer)) != 0 && !flags_[peer].has_unconfirmed_fin) {
+      awaited_ack_low_bits_[peer] = static_cast<uint16_t>(segment.GetTcpAck());
+    }
+    return state;
+  }
+  if (!flags_[sender].has_unconfirmed_fin &&
+      static_cast<uint16_t>(segment.GetTcpSequence()) == awaited_ack_low_bits_[sender]) {
+    state &= ~GetFinUnackedFlag(sender);
+  }
+  return flags_[peer].has_unconfirmed_fin ? state : state & ~GetFinUnackedFlag(peer);
 }
 
 bool TcpTracker::IsOfOtherConnection(const PacketView& segment, size_t sender) const {

@@ -45,8 +45,7 @@ class TcpTracker {
   FlowState TrackSynAck(FlowState state, const packet::PacketView& segment);
   FlowState TrackData(FlowState state, const packet::PacketView& segment, size_t sender);
   FlowState TrackAck(FlowState state, uint32_t ack, size_t acked_sender);
-  FlowState TrackInheritedFin(FlowState state, const packet::PacketView& segment,
-                              size_t acked_sender) const;
+  FlowState TrackInheritedFins(FlowState state, const packet::PacketView& segment, size_t sender);
   bool IsOfOtherConnection(const packet::PacketView& segment, size_t sender) const;
   bool IsResetAcceptable(FlowState state, const packet::PacketView& segment, size_t sender) const;
   bool AcknowledgesSyn(const packet::PacketView& segment) const;

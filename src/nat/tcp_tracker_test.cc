@@ -118,6 +118,29 @@ TEST_F(TcpTrackerTest, LastAckClosesAfterTakeoverButRepeatedFinDoesNot) {
   EXPECT_TRUE(IsClosed(state_));
 }
 
+TEST_F(TcpTrackerTest, InheritedFinIsAcknowledgedOnlyByAFinThatCoversIt) {
+  for (const uint32_t server_ack : {1, 2}) {
+    state_ = 0;
+    CompleteHandshake();
+    SendFromVm(kFin | kAck, 1, 1);
+    SimulateTakeover();
+    SendFromServer(kFin | kAck, 1, server_ack);
+    SendFromVm(kAck, 2, 2);
+    EXPECT_EQ(IsClosed(state_), server_ack == 2);
+  }
+}
+
+TEST_F(TcpTrackerTest, FinThatItsSendersNextSegmentOvertookStillNeedsAnAck) {
+  CompleteHandshake();
+  SimulateTakeover();
+  SendFromServer(kFin | kAck, 1, 1);
+  SendFromVm(kAck, 2, 2);
+  SendFromVm(kFin | kAck, 1, 2);
+  EXPECT_FALSE(IsClosed(state_));
+  SendFromServer(kAck, 2, 2);
+  EXPECT_TRUE(IsClosed(state_));
+}
+
 TEST_F(TcpTrackerTest, FinAfterGapCountsOnceAcknowledged) {
   CompleteHandshake();
   SendFromServer(kFin | kAck, 101, 1);
