@@ -106,7 +106,7 @@ std::string FormatTimeline(const RunResult& run) {
       "<svg role=\"img\" aria-label=\"Timeline\" viewBox=\"0 {} {} {}\">\n", -label_height,
       kPlotLeft + kPlotWidth + 2 * kLineHeight, label_height + kTotalHeight + 2 * kLineHeight);
   svg += FormatBand(verdict, {0s, measure.begin}, "unscored", "prefill and warmup");
-  svg += FormatBand(verdict, {measure.end, kNoTime}, "unscored", "audit");
+  svg += FormatBand(verdict, {measure.end, run.workload.phases.GetEnd()}, "unscored", "audit");
   for (size_t index = 0; index < verdict.events.size(); ++index) {
     const EventOutcome& event = verdict.events[index];
     if (event.is_skipped) continue;
