@@ -41,7 +41,10 @@ class Ledger {
   void RaiseLimits();
   bool IsCapReached() const;
   bool IsUpToDate(const Member& member) const {
-    return member.report.term == term_ && member.report.block_size == block_size_;
+    // Near the cap no quota is spare, so a raise whose Grant was lost must not stay booked.
+    const bool has_unconfirmed_raise = block_size_ == 0 && member.limit > member.report.limit;
+    return member.report.term == term_ && member.report.block_size == block_size_ &&
+           !has_unconfirmed_raise;
   }
 
   TenantId tenant_;

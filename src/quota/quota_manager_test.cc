@@ -230,7 +230,8 @@ TEST(QuotaManagerTest, CapHoldsUnderRandomFaultsAndIsReachedAfterwards) {
     for (int step = 0; step < 200; ++step) {
       const uint64_t choice = random.DrawBelow(100);
       if (choice < 50) {
-        cluster.OpenFlows(random(), random.DrawBelow(cap / 3));
+        const size_t slice_index = random();
+        cluster.OpenFlows(slice_index, random.DrawBelow(cap / 3));
       } else if (choice < 90) {
         cluster.GetOwner(random()).CloseFlows(random.DrawBelow(cap / 2));
       } else if (choice < 99) {
