@@ -14,6 +14,11 @@ def assert_shard_is_evacuated(cluster, shard):
     cluster.wait_until_healthy(without=[shard])
 
 
+def count_handoffs_to_other_shards(cluster, shard):
+    return sum(row["counters"]["handoff"] for row in cluster.get_status()["shards"]
+               if row["id"] != shard)
+
+
 def open_mixed_flows(traffic):
     return traffic.open_flows(60, interval_s=0.03) + traffic.open_flows(100)
 
@@ -34,8 +39,8 @@ def test_add_evacuate_and_failback_lose_no_packet(start_cluster, start_traffic):
         assert cluster.get_status()["map_version"] == 2
 
     cluster.run("shard", "evacuate", "shard-0", "--wait")
-    cluster.crash_node("shard-0")
     assert_shard_is_evacuated(cluster, "shard-0")
+    cluster.crash_node("shard-0")
     cluster.start_node("shard-0")
     cluster.wait_for_failback("shard-0")
     traffic.audit_flows(allow_loss=False)
@@ -44,7 +49,10 @@ def test_add_evacuate_and_failback_lose_no_packet(start_cluster, start_traffic):
 def test_sigterm_evacuates_before_exit(cluster, traffic):
     open_mixed_flows(traffic)
     for shard in ("shard-0", "shard-1", "shard-2", "shard-3"):
+        cluster.wait_for_failback(shard)
+        handoff_count = count_handoffs_to_other_shards(cluster, shard)
         cluster.stop_node(shard)
+        assert count_handoffs_to_other_shards(cluster, shard) >= handoff_count + 4
         assert_shard_is_evacuated(cluster, shard)
         cluster.start_node(shard)
         cluster.wait_for_failback(shard)
@@ -73,6 +81,7 @@ def test_remove_refuses_until_no_session_would_be_lost(start_cluster, start_traf
     traffic.close_flows(flows)
     cluster.run("shard", "drain", "shard-1", "--wait")
     cluster.run("shard", "remove", "shard-1", "--wait")
+    assert_shard_is_evacuated(cluster, "shard-1")
     cluster.crash_node("shard-1")
     status = cluster.wait_until_healthy()
     assert [shard["id"] for shard in status["shards"]] == ["shard-0", "shard-2", "shard-3"]
