@@ -69,8 +69,10 @@ absl::Status AttachVms(const Manifest& manifest, operations::OperatorClient& cli
   const std::vector<Vm> vms = manifest.GetVms();
   return os::RunInParallel(vms.size(), [&](size_t index) {
     const Vm& vm = vms[index];
-    return AttachVm(client,
-                    {{vm.id, vm.tenant, vm.address, vm.host}, {"eth0", vm.network_namespace}});
+    return os::RetryWhileUnavailable(kStepTimeout, kPollInterval, [&] {
+      return AttachVm(client,
+                      {{vm.id, vm.tenant, vm.address, vm.host}, {"eth0", vm.network_namespace}});
+    });
   });
 }
 
