@@ -40,9 +40,13 @@ The four basic scenarios passed on the first run of the integrated cores. The se
 | 1 in 30,000 | A failover replayed the previous connection's RST or FIN, and the new owner closed the current one | Reused tuples are marked, and a new owner ignores their closes for one lease |
 | 1 in 70,000 | A datagram overtook another, was acked, and the shard crashed: the first was never replayed | No ack past a gap younger than one heartbeat interval |
 | 1 in 75,000 | A FIN of the previous connection stayed counted, because the next SYN-ACK went through a deposed owner | A new SYN clears the FINs |
+| 1 in 10,000 | A new owner took a repeated FIN for the ack of an inherited one | It compares the sequence numbers |
+| 1 in 50,000 | A deposed owner delivered the SYN-ACK of a reused tuple, since its own state did not change | Every SYN-ACK is logged |
+| 1 in 40,000 | The replayed RST came from a connection on the bucket's previous home, so the tuple was not marked | The holder marks the lookup |
 
 None is in the rules that the bounded models cover. The wrong answers are all where TCP state or idle timers, which are
-replicated asynchronously or not at all, meet a second ownership change.
+replicated asynchronously or not at all, meet a second ownership change. Most of the later rows have one cause: sequence
+numbers are not replicated. Logging them with each Update would replace several of these rules, and is the next thing to try.
 
 ## Wrong guesses
 
@@ -91,7 +95,7 @@ survives that, so `docs/guarantees.md` lists it as a limit.
 
 With 3 shards the last step went from 2.0 million states to 289,000, which is what CI checks.
 
-## Ten times the brief
+## 256 shards and 20,000 hosts
 
 `shardnat-sim-scale` found one term that grew as hosts times shards: each map delta repeated the whole list of slices. A drain
 at 256 shards and 20,000 hosts sent 306 MB to the hosts, and sends 18.3 MB now.

@@ -67,6 +67,26 @@ TEST(RegressionTest, ReplayOfACloseAndTheNextSynDeletesNoSession) {
   for (const Duration delay : {0ms, 100ms}) ExpectSessionSurvivesReplayedClose(delay);
 }
 
+TEST(RegressionTest, LateResetOfAConnectionOnThePreviousHomeClosesNothing) {
+  OwnershipScenario sim;
+  FlowSpec spec = sim.MakeFlowSpec();
+  spec.inside_port = 40'000;
+  const Flow& first_flow = sim.ConnectFlow(spec);
+  ASSERT_TRUE(sim.administrator().DrainShard(kShardA).ok());
+  sim.traffic().ResetFlow(first_flow, Side::kVm);
+  sim.RunFor(100ms);
+  const Flow& second_flow = sim.ConnectFlow(spec);
+  sim.RunFor(100ms);
+
+  sim.cluster().CrashNode(sim.GetOwner(sim.GetSlice(second_flow).id));
+  ASSERT_TRUE(sim.WaitUntilHealthy());
+  sim.cluster().SendFromVm(spec.vm.id, packet::BuildPacket({.source = first_flow.key.inside,
+                                                            .destination = spec.remote,
+                                                            .tcp_flags = packet::tcp::kRst}));
+  sim.RunFor(sim.cluster().options().shard.slice.nat.timeouts.tcp_closed + 1s);
+  EXPECT_TRUE(sim.AuditFlow(second_flow));
+}
+
 TEST(RegressionTest, SessionOutlivesTheClosedTimeoutUntilItsLastFinIsDelivered) {
   Scenario sim;
   const Flow& flow = sim.ConnectFlow({sim.GetVm()});

@@ -78,6 +78,9 @@ class PortAllocator {
   std::vector<TenantId> ListTenants() const;
   const QuarantineQueue& GetQuarantineQueue() const { return queue_; }
 
+  // The port that `flow` has released within the same-remote quarantine, if this replica knows.
+  std::optional<PortIndex> FindOwnPort(const packet::FlowKey& flow, VmId vm) const;
+
  private:
   struct ReleasedPort {
     PortIndex port;
@@ -85,7 +88,6 @@ class PortAllocator {
   };
 
   uint64_t GetFingerprint(const packet::FlowKey& flow, VmId vm) const;
-  std::optional<PortIndex> FindOwnPort(const packet::FlowKey& flow, VmId vm) const;
   std::optional<PortIndex> FindRestrictedPort(uint32_t address_index, Endpoint remote,
                                               uint32_t& probe_budget, Random& random) const;
   // Sets the state of `port`, and moves it from the usage of `old_tenant` to that of `new_tenant`.

@@ -123,12 +123,14 @@ void SessionTable::QuarantineAllPorts(Time now) {
 }
 
 SessionTable::CreateResult SessionTable::Create(Time now, const packet::FlowKey& flow, VmId vm,
-                                                uint32_t router_hint) {
+                                                uint32_t router_hint, bool is_tuple_reused) {
   SHARDNAT_CHECK(is_owner_ && FindByFlow(flow) == nullptr);
   const PortAllocator::Choice choice = allocator_.ChoosePort(flow, vm, random_);
   if (choice.refusal != PortRefusal::kNone) return {.refusal = choice.refusal};
   CreateRecord record{GetPortSpace().ToEndpoint(choice.port), flow, vm, router_hint};
-  if (choice.is_own_port && flow.protocol == Protocol::kTcp) record.flow_state = kTupleReused;
+  if (is_tuple_reused || (choice.is_own_port && flow.protocol == Protocol::kTcp)) {
+    record.flow_state = kTupleReused;
+  }
   PrefetchPort(record.public_endpoint);
   Session& session = AddSession(now, record, SessionStatus::kPending);
   uncommitted_creates_.push_back({LogRecord(record), GetId(session)});

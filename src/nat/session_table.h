@@ -84,7 +84,11 @@ class SessionTable : public SessionStore {
   void QuarantineAllPorts(Time now);
 
   // Adds a pending session for `flow`, which must have none in any status, and logs its Create.
-  CreateResult Create(Time now, const packet::FlowKey& flow, VmId vm, uint32_t router_hint);
+  CreateResult Create(Time now, const packet::FlowKey& flow, VmId vm, uint32_t router_hint,
+                      bool is_tuple_reused = false);
+  bool HasRecentlyRemoved(const packet::FlowKey& flow, VmId vm) const {
+    return allocator_.FindOwnPort(flow, vm).has_value();
+  }
   // Whether Create() would refuse `flow`.
   PortRefusal CheckCreate(const packet::FlowKey& flow, VmId vm) const;
   // Logs the Delete of the live `session`. The commit removes it and quarantines its port.

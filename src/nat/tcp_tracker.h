@@ -17,7 +17,7 @@ inline constexpr FlowState kAnswered = 0x01;
 inline constexpr FlowState kOutboundFinished = 0x02;
 inline constexpr FlowState kInboundFinished = 0x04;
 inline constexpr FlowState kReset = 0x08;
-// TCP: an earlier connection had the same tuple and public endpoint.
+// TCP: an earlier connection had the same tuple.
 inline constexpr FlowState kTupleReused = 0x10;
 // TCP: the side has finished, but its FIN may still need retransmitting.
 inline constexpr FlowState kOutboundFinUnacked = 0x20;

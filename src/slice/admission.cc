@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "slice/lookup.h"
+
 namespace shardnat::slice {
 namespace {
 
@@ -59,7 +61,9 @@ void Admission::CreateSession(Time now, const TransitPacket& packet) {
     return;
   }
   const nat::Session* session =
-      sessions_.Create(now, packet.GetFlow(), packet.header.vm, ToNumber(packet.header.ingress))
+      sessions_
+          .Create(now, packet.GetFlow(), packet.header.vm, ToNumber(packet.header.ingress),
+                  (packet.header.flags & kHolderHadTuple) != 0)
           .session;
   if (session == nullptr) {
     RefuseAfterBarrier(now, packet, Refusal::kPortsExhausted);

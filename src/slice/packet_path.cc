@@ -263,6 +263,10 @@ void PacketPath::ContinueLookup(Time now, TransitPacket& packet) {
   if (step.is_restart) context_.activity.Add(Activity::kLookupRestarted);
   if (step.is_repetition) context_.activity.Add(Activity::kLookupRepeated);
   TransitPacket relayed{.view = packet.view, .header = step.next_header};
+  if (step.action == LookupAction::kRelayAfterBarrier && packet.view.IsInitialSyn() &&
+      sessions_.HasRecentlyRemoved(packet.GetFlow(), packet.header.vm)) {
+    relayed.header.flags |= kHolderHadTuple;
+  }
   switch (step.action) {
     case LookupAction::kRelay:
       return emitter_.RelayPacket(relayed);
