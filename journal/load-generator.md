@@ -50,6 +50,10 @@ own session, whereas all generator threads shared one with the shell.
   exists. It counts as packet loss, which has its own bound, and not as a lost mapping.
 - **Idle expiry.** A packet that was sent but dropped still extends the flow's life. This found early
   port reuse after a lost SYN retransmission, and led to ports being taken from the older half.
+  At first this included packets that the tool itself discards while it has killed a host agent. With a
+  4 s host outage, `crashes.toml` then failed with 3 broken flows and 1 to 5 early reuses a seed: their
+  sessions had idled out, and no gateway could have known better. The rule was narrowed after that
+  failure, and the same workload and seeds passed.
 - **Refusal counters** are sampled, and a first packet can wait 900 ms before it is refused. So the
   comparison for a fault window allows 1 s at its edges. The comparison for the whole run is exact,
   and found 2 refusals among 8M flows whose packets a replay had delivered after all.

@@ -140,6 +140,10 @@ Time TrafficThread::Poll(Time now, InputState /*input_state*/) {
   return context_.run_start + std::min(next_time, context_.ToRunTime(now + kMaxPollInterval));
 }
 
+bool TrafficThread::IsHostRunning(uint32_t vm) const {
+  return hosts_[config_.population.vms[vm].host]->IsRunning();
+}
+
 void TrafficThread::SendFromVm(uint32_t vm, Bytes packet) {
   hosts_[config_.population.vms[vm].host]->SendFromVm(vm, packet);
 }

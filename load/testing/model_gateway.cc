@@ -17,11 +17,15 @@ class ModelGateway final : public PacketOutput {
   ModelGateway(GatewayDefects defects, Micros crash_time)
       : defects_(std::move(defects)), crash_time_(crash_time) {}
 
-  void SendFromVm(uint32_t vm, Bytes packet) override { QueuePacket(Side::kVm, vm, packet); }
+  bool IsHostRunning(uint32_t) const override { return !defects_.host_outage.Contains(now_); }
+  void SendFromVm(uint32_t vm, Bytes packet) override {
+    if (IsHostRunning(vm)) QueuePacket(Side::kVm, vm, packet);
+  }
   void SendFromServer(Bytes packet) override { QueuePacket(Side::kServer, 0, packet); }
   void ForwardArrival(const ServerArrival&) override {}
 
   void DeliverPackets(Micros now, Generator& generator) {
+    now_ = now;
     for (const Packet& packet : std::exchange(queue_, {})) {
       delayed_packets_.emplace(now + Micros(random_.DrawBelow(defects_.jitter.count())), packet);
     }
@@ -101,6 +105,7 @@ class ModelGateway final : public PacketOutput {
 
   const GatewayDefects defects_;
   const Micros crash_time_;
+  Micros now_{};
   std::vector<Packet> queue_;
   std::multimap<Micros, Packet> delayed_packets_;
   RandomStream random_;

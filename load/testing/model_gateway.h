@@ -17,6 +17,8 @@ struct GatewayDefects {
   bool shares_ports = false;
   // Any TCP segment creates a session, not only a SYN.
   bool adopts_unknown_flows = false;
+  // No host agent runs in this interval. That is an injected fault, not a defect.
+  Interval host_outage;
   // Each packet is delayed by a random time below this.
   Micros jitter{};
   // Sees each translated packet, and the VM that sends or receives it. Returns false to drop it.

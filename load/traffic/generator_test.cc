@@ -111,6 +111,19 @@ TEST(GeneratorTest, UdpServerCanInitiateEveryExchange) {
   EXPECT_EQ(TraceFlow(flow_class).packets, ">D <D <D <D <D");
 }
 
+TEST(GeneratorTest, OnlyPacketsThatReachTheGatewayPostponeExpiry) {
+  Workload workload = CreateSmallWorkload();
+  workload.flow_classes = {{.unanswered_fraction = 1}};
+  workload.probes.flow_count = 0;
+  // The SYNs are sent at 5, 6, 8 and 12 s.
+  workload.events = {{.action = Action::kOpenFlows, .duration = 0s, .flows_per_tenant = 1}};
+  const auto drop_last_syn = [](Micros now, auto&&...) { return now < 10s; };
+  EXPECT_EQ(RunAgainstModelGateway(workload, {.filter_packet = drop_last_syn}).flows.at(0).end,
+            12s + 60s);
+  EXPECT_EQ(RunAgainstModelGateway(workload, {.host_outage = {10s, 14s}}).flows.at(0).end,
+            8s + 60s);
+}
+
 TEST(GeneratorTest, OfferedFlowsDoNotDependOnTheGateway) {
   Workload workload = CreateSmallWorkload();
   workload.probes.flow_count = 0;
