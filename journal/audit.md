@@ -22,9 +22,10 @@ To test their sharpness, a real cluster ran with settings slightly different fro
 
 ## Where the checker was wrong
 
-| Report | Cause | Correction |
+| False or missing report | Cause | Correction |
 |---|---|---|
 | An 8 s stall | One lost datagram, and then the flow's planned silence | A UDP wait ends when the sender stops trying |
 | A lost first packet, with a SYN retried after 19 ms | The short quarantine reused a port within the server's TIME_WAIT | Only a SYN timeout counts |
 | Refusals outside a fault | The sessions above had put the tenant over its share of ports | The check computes the documented share, and another check looks for leaked ports |
 | A 5 s TCP stall | A router crashed during a retransmission that followed a 10 s outage, and the backoff doubled | Backoff is followed for each flow, until that flow recovers |
+| None, although a port was reused while its flow's last FIN was still being retransmitted | A flow ended when its second FIN was sent | It ends when that FIN arrives. A record from before the gateway's fix then failed, and later ones pass |

@@ -89,9 +89,9 @@ class Flow:
 
     @functools.cached_property
     def close_time(self) -> float:
-        """When an endpoint sent a RST or the second FIN. Infinite if neither happened."""
-        return min(max(self.get_event_time("fin", side) for side in SIDES),
-                   *(self.get_event_time("abort", side) for side in SIDES))
+        """When an endpoint sent a RST or received the second FIN. Infinite if neither happened."""
+        fin_times = [self.get_event_time(name, side) for name in ("fin", "eof") for side in SIDES]
+        return min(max(fin_times), *(self.get_event_time("abort", side) for side in SIDES))
 
     @functools.cached_property
     def bindings(self) -> list[Binding]:

@@ -18,12 +18,14 @@ def test_port_is_reusable_only_after_timeout_and_quarantine(run, server_address,
     assert run.list_failed_checks() == expected
 
 
-def test_only_the_second_fin_frees_a_port_for_any_protocol(run):
+def test_only_the_arrival_of_the_second_fin_frees_a_port_for_any_protocol(run):
     flow = run.add_flow(0, "tcp_silent", endpoint=ENDPOINT)
     run.add_event(flow, CLIENT, 1, "fin")
+    run.add_event(flow, SERVER, 1.1, "eof")
+    run.add_event(flow, SERVER, 2, "fin")
     run.add_flow(50, endpoint=ENDPOINT)
     assert run.list_failed_checks() == ["port_reuse"]
-    run.add_event(flow, SERVER, 2, "fin")
+    run.add_event(flow, CLIENT, 2.1, "eof")
     assert run.list_failed_checks() == []
 
 
