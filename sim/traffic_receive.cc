@@ -104,7 +104,9 @@ void Traffic::RefreshFlow(Flow& flow, const SentPacket& sent) const {
 void Traffic::AnswerSegment(const Flow& flow, Side receiver, const packet::PacketView& segment) {
   TcpEndpoint& endpoint = GetTcpEndpoint(flow, receiver);
   const uint32_t end = segment.GetTcpSequenceEnd();
-  if (static_cast<int32_t>(end - endpoint.expected_sequence.value_or(end)) >= 0) {
+  // An empty segment advances nothing, or the receiver would acknowledge a FIN that was lost.
+  if (end != segment.GetTcpSequence() &&
+      static_cast<int32_t>(end - endpoint.expected_sequence.value_or(end)) >= 0) {
     endpoint.expected_sequence = end;
   }
   const bool is_live = flow.IsLive(world_.now());
