@@ -57,6 +57,7 @@ numbers are not replicated. Logging them with each Update would replace several 
 - The checker ended a flow when its second FIN was *sent*, as the gateway did, so no seed noticed that a session expired while
   a lost FIN was still being retransmitted. `shardnat load` found that on real machines. The checker now waits for the
   FIN's delivery, and the gateway for its acknowledgment.
+- The last failing seed was the simulator's fault: its server acknowledged a FIN that it had not received.
 - A paused worker first processed *new* input with its *old* clock reading, and sessions expired early. The real event loop
   reads the clock after the input, so the simulator now does.
 - Two checks asked for more than the promises. A late reply revived an expired flow, although a returning owner may deliver
