@@ -11,6 +11,8 @@ namespace {
 
 constexpr Duration kTransactionTimeout = 1s;
 constexpr Duration kRetryDelay = 20ms;
+// A healthy etcd 3.4 occasionally answers a listing with HTTP status 500 ("unexpected EOF").
+constexpr int kMaxReadAttemptCount = 4;
 
 using Response = absl::StatusOr<HedgedCaller::Response>;
 
@@ -79,9 +81,16 @@ void Client::StartWatch(StateCallback callback) {
 }
 
 absl::StatusOr<store::ClusterStatePointer> Client::ReadState(Duration timeout) {
-  ASSIGN_OR_RETURN(const auto response,
-                   implementation_->CallAndWait(kRangePath, EncodeListingRequest(), timeout));
-  ASSIGN_OR_RETURN(const EntryBatch listing, DecodeRangeResponse(response.body));
+  const Time deadline = Time::clock::now() + timeout;
+  Response response;
+  for (int attempt = 0; attempt < kMaxReadAttemptCount; ++attempt) {
+    response = implementation_->CallAndWait(kRangePath, EncodeListingRequest(),
+                                            deadline - Time::clock::now());
+    if (response.ok() || Time::clock::now() + kRetryDelay >= deadline) break;
+    std::this_thread::sleep_for(kRetryDelay);
+  }
+  RETURN_IF_ERROR(response.status());
+  ASSIGN_OR_RETURN(const EntryBatch listing, DecodeRangeResponse(response->body));
   return store::ClusterStateBuilder().ApplyListing(listing.revision, listing.entries);
 }
 
