@@ -10,7 +10,7 @@
 namespace shardnat::wire {
 
 // The first byte of every datagram.
-inline constexpr uint8_t kProtocolVersion = 1;
+inline constexpr uint8_t kProtocolVersion = 2;
 
 enum class LinkState : uint8_t {
   kUp,
