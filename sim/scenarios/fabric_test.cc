@@ -91,6 +91,32 @@ TEST(FabricTest, OwnerPauseOfAnyLengthLosesNothing) {
   }
 }
 
+TEST(FabricTest, FloodDuringATakeoverDisplacesNoPacketOfAnotherTenant) {
+  constexpr int kFloodFlowCount = 100;
+  for (const Side sender : {Side::kVm, Side::kServer}) {
+    Scenario sim({.shard = {.hold_queue_bytes = 100'000}});
+    const Flow& quiet_flow = sim.ConnectFlow(sim.PlaceOnSlice({sim.GetVm(2)}, kSlice));
+    for (int index = 0; index < kFloodFlowCount; ++index) {
+      const FlowSpec spec{.vm = sim.GetVm(1), .remote = {GetServerAddress(index * 100), 443}};
+      ASSERT_TRUE(sim.ConnectFlow(sim.PlaceOnSlice(spec, kSlice)).is_established);
+    }
+    sim.RunFor(1s);
+    const auto slow_store = sim.HoldStoreWrites(sim.GetBuddy(kSlice));
+    sim.cluster().CrashNode(kOwner);
+    sim.RunFor(200ms);
+    for (int count = 0; count < 20 * kFloodFlowCount; ++count) {
+      sim.traffic().SendPacket(sim.traffic().flows()[1 + count % kFloodFlowCount], sender);
+    }
+    sim.RunFor(10ms);
+    for (int count = 0; count < 10; ++count) sim.traffic().SendPacket(quiet_flow, sender, 1000);
+    sim.RunFor(10ms);
+    sim.network().RemoveRule(slow_store);
+    sim.RunFor(500ms);
+    EXPECT_GT(sim.cluster().GetCounter(kAllShards, "shard.dropped.hold_queue_full"), 0);
+    EXPECT_EQ(quiet_flow.undelivered_count, 0);
+  }
+}
+
 TEST(FabricTest, OwnerRestartWithinTheTimeoutLosesNothing) {
   FabricScenario sim;
   sim.cluster().CrashNode(kOwner);

@@ -26,25 +26,6 @@ Ipv4Address GetDestination(Bytes packet) {
   return {Load32(&packet[packet::ipv4::kDestinationOffset])};
 }
 
-// Who is charged for a frame's use of a shared queue: its tenant, or the remote address of a packet
-// from the internet, or else one account for all control frames.
-uint64_t GetAccount(const Frame& frame) {
-  constexpr uint64_t kFirstRemoteAccount = uint64_t{1} << 32;
-  constexpr uint64_t kControlAccount = uint64_t{2} << 32;
-  switch (frame.type) {
-    case FrameType::kOutbound:
-      return ToNumber(frame.GetHeader<wire::OutboundHeader>().tenant);
-    case FrameType::kLookup:
-      return ToNumber(frame.GetHeader<wire::LookupHeader>().tenant);
-    case FrameType::kDelivery:
-      return ToNumber(frame.GetHeader<wire::DeliveryHeader>().tenant);
-    case FrameType::kInbound:
-      return kFirstRemoteAccount + GetSource(frame.GetPayload<wire::InboundHeader>()).value;
-    default:
-      return kControlAccount;
-  }
-}
-
 // Among frames of one type, identifies those that wait for the same next hop.
 uint64_t GetHoldDestination(const Frame& frame) {
   switch (frame.type) {
@@ -77,7 +58,7 @@ Forwarder::Forwarder(const RouterConfig& config, wire::RouterWorkerId self,
       tables_(tables),
       uplink_device_(uplink_device),
       drops_(drops),
-      hold_queue_(config.hold_queue_bytes, config.link.max_packet_age) {}
+      held_frames_(config.hold_queue_bytes, config.link.max_packet_age) {}
 
 void Forwarder::ForwardBatch(Time now) {
   const std::span<const BatchEntry> batch(batch_.data(), std::exchange(batch_size_, 0));
@@ -141,10 +122,10 @@ void Forwarder::ForwardFrame(Time now, const Frame& frame) {
 }
 
 void Forwarder::RetryHeldFrames(Time now) {
-  hold_queue_.RetryFrames(
+  held_frames_.RetryFrames(
       now, [&](const Frame& frame) { return TryForward(now, frame); },
       [&](const Frame& frame) { drops_.Add(GetExpiryReason(frame.type)); });
-  retry_time_ = hold_queue_.IsEmpty() ? kNever : now + kExpiryInterval;
+  retry_time_ = held_frames_.IsEmpty() ? kNever : now + kExpiryInterval;
 }
 
 Time Forwarder::RunTimers(Time now) {
@@ -274,7 +255,7 @@ bool Forwarder::ShouldShed(const wire::Link& congested_shard, const Frame& frame
   if (!wire::HasPacket(frame.type)) return false;
   const bool is_severe = congested_shard.GetUnacknowledgedByteCount() >
                          kSevereCongestionFactor * congestion_byte_count_;
-  return share_estimator_.CountFrame(GetAccount(frame)) >=
+  return share_estimator_.CountFrame(wire::GetAccount(frame)) >=
          (is_severe ? Share::kAtLeastAverage : Share::kMajority);
 }
 
@@ -284,7 +265,7 @@ bool Forwarder::DropFrame(RouterDrop reason) {
 }
 
 void Forwarder::HoldFrame(Time now, const Frame& frame) {
-  if (!hold_queue_.HoldFrame(now, frame, GetHoldDestination(frame), GetAccount(frame))) {
+  if (!held_frames_.HoldFrame(now, frame, GetHoldDestination(frame))) {
     return drops_.Add(RouterDrop::kHoldQueueFull);
   }
   counters_.Add(RouterCounter::kFramesHeld);

@@ -4,7 +4,7 @@
 
 #include "base/packet_sink.h"
 #include "router/destination_filter.h"
-#include "router/hold_queue.h"
+#include "router/destination_queues.h"
 #include "router/route_table.h"
 #include "router/share_estimator.h"
 #include "router/uplink_table.h"
@@ -88,7 +88,7 @@ class Forwarder {
   Counters<RouterCounter> counters_;
   std::array<BatchEntry, kMaxBatchSize> batch_;
   size_t batch_size_ = 0;
-  HoldQueue hold_queue_;
+  DestinationQueues held_frames_;
   Time retry_time_ = kNever;
   std::vector<uint8_t> inbound_body_;
   ShareEstimator share_estimator_;

@@ -43,10 +43,6 @@ void FabricOutput::SendSliceMessage(const wire::SliceMessageHeader& header, Byte
   SendToRouter(wire::kNoRouterWorker, header, message);
 }
 
-void FabricOutput::ReturnFrame(const wire::Frame& frame) {
-  if (!hold_queue_.ReturnFrame(context_.now, frame)) context_.drops.Add(ShardDrop::kHoldQueueFull);
-}
-
 void FabricOutput::RequestMap(MapVersion version) {
   context_.map_source.RequireVersion(context_.now, version);
 }

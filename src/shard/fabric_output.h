@@ -1,7 +1,8 @@
 #pragma once
 
+#include <functional>
+
 #include "replication/replica.h"
-#include "shard/hold_queue.h"
 #include "shard/worker_context.h"
 #include "slice/slice_output.h"
 
@@ -10,9 +11,12 @@ namespace shardnat::shard {
 // Carries one slice's output to the routers and the store.
 class FabricOutput final : public slice::SliceOutput {
  public:
-  // Does not use `replica` during construction.
-  FabricOutput(WorkerContext& context, const replication::Replica& replica, HoldQueue& hold_queue)
-      : context_(context), replica_(replica), hold_queue_(hold_queue) {}
+  using FrameHandler = std::function<void(const wire::Frame&)>;
+
+  // Does not use `replica` during construction. `return_frame` implements ReturnFrame().
+  FabricOutput(WorkerContext& context, const replication::Replica& replica,
+               FrameHandler return_frame)
+      : context_(context), replica_(replica), return_frame_(std::move(return_frame)) {}
 
   bool HasLease(Time now) const override;
   bool IsRouted() const override;
@@ -22,7 +26,7 @@ class FabricOutput final : public slice::SliceOutput {
   void SendLookup(const wire::LookupHeader& header, Bytes packet) override;
   void SendRedirect(const wire::RedirectHeader& header, wire::RouterWorkerId ingress) override;
   void SendSliceMessage(const wire::SliceMessageHeader& header, Bytes message) override;
-  void ReturnFrame(const wire::Frame& frame) override;
+  void ReturnFrame(const wire::Frame& frame) override { return_frame_(frame); }
   void RequestMap(MapVersion version) override;
   void ReleaseBuckets(MapVersion version, std::span<const placement::Bucket> buckets) override;
 
@@ -32,7 +36,7 @@ class FabricOutput final : public slice::SliceOutput {
 
   WorkerContext& context_;
   const replication::Replica& replica_;
-  HoldQueue& hold_queue_;
+  const FrameHandler return_frame_;
 };
 
 }  // namespace shardnat::shard

@@ -22,8 +22,8 @@ wire::RouteRole ToRouteRole(Route::Kind kind) {
 
 HostedSlice::HostedSlice(WorkerContext& context, const store::SliceRecord& record, Random random)
     : context_(context),
-      hold_queue_(context.config.hold_queue_bytes),
-      output_(context, replica_, hold_queue_),
+      hold_buffer_(context.config.hold_queue_bytes),
+      output_(context, replica_, [this](const wire::Frame& frame) { ReturnFrame(frame); }),
       slice_(record.id, record.prefix, context.config.slice, context.config.replication.lease,
              std::move(random), context.now, output_, context.flow_events),
       replica_(context.now, context.replicas, record, slice_) {
@@ -74,8 +74,21 @@ void HostedSlice::ScheduleRelaying() {
   }
 }
 
+// Unlike a router, a replica knows the tenant of a reply, however many addresses send to it.
+wire::Account HostedSlice::FindAccount(const wire::Frame& frame) const {
+  if (frame.type != wire::FrameType::kInbound) return wire::GetAccount(frame);
+  const auto tenant = slice_.FindReceivingTenant(frame.GetPayload<wire::InboundHeader>());
+  return tenant ? wire::GetAccount(*tenant) : wire::kUnsolicitedAccount;
+}
+
+void HostedSlice::ReturnFrame(const wire::Frame& frame) {
+  if (!hold_queue_.ReturnFrame(context_.now, frame, FindAccount(frame))) {
+    context_.drops.Add(ShardDrop::kHoldQueueFull);
+  }
+}
+
 void HostedSlice::HoldFrame(const wire::Frame& frame) {
-  if (!hold_queue_.AppendFrame(context_.now, frame)) {
+  if (!hold_queue_.AppendFrame(context_.now, frame, FindAccount(frame))) {
     context_.drops.Add(ShardDrop::kHoldQueueFull);
     return;
   }
@@ -111,9 +124,10 @@ Time HostedSlice::ReleaseHeldFrames() {
   if (hold_queue_.IsEmpty()) return kNever;
   const Time now = context_.now;
   const Duration max_age = context_.config.link.max_packet_age;
-  const size_t expired_count = hold_queue_.PeekFrames(now - max_age, SIZE_MAX).size();
-  hold_queue_.RemoveOldestFrames(expired_count);
-  context_.drops.Add(ShardDrop::kHoldTimeout, expired_count);
+  while (hold_queue_.GetOldestArrival() <= now - max_age) {
+    hold_queue_.RemoveOldestFrames(1);
+    context_.drops.Add(ShardDrop::kHoldTimeout);
+  }
 
   const size_t max_count = kReleaseBatchSize + std::exchange(newly_held_count_, 0);
   if (hold_queue_.IsEmpty()) return kNever;
@@ -121,13 +135,13 @@ Time HostedSlice::ReleaseHeldFrames() {
   if (disposition == Disposition::kHold) return hold_queue_.GetOldestArrival() + max_age;
 
   if (disposition == Disposition::kRelay) {
-    const bool was_relayed = hold_queue_.PeekFrames(now, 1).front().pass_count > 0;
+    const bool was_relayed = hold_queue_.PeekOldestFrame().pass_count > 0;
     const Time relay_time = was_relayed ? hold_queue_.GetOldestArrival() +
                                               context_.config.link.shard_heartbeat.interval / 2
                                         : relay_start_time_;
     if (now < relay_time) return relay_time;
   }
-  const std::vector<wire::Frame> frames = hold_queue_.PeekFrames(now, max_count);
+  const std::vector<wire::Frame> frames = hold_queue_.PeekFrames(max_count);
   if (disposition == Disposition::kTranslate) {
     AnnounceRoute();
     slice_.HandleFrames(now, frames);

@@ -4,9 +4,9 @@
 
 #include "replication/replica.h"
 #include "shard/fabric_output.h"
-#include "shard/hold_queue.h"
 #include "shard/worker_context.h"
 #include "slice/slice.h"
+#include "wire/hold_queue.h"
 
 namespace shardnat::shard {
 
@@ -46,10 +46,13 @@ class HostedSlice {
   wire::Link* UseOwnerLink();
   void ScheduleRelaying();
   void RelayFrame(wire::Link& owner, const wire::Frame& frame);
+  wire::Account FindAccount(const wire::Frame& frame) const;
+  void ReturnFrame(const wire::Frame& frame);
   Time ReleaseHeldFrames();
 
   WorkerContext& context_;
-  HoldQueue hold_queue_;
+  wire::HoldBuffer hold_buffer_;
+  wire::HoldQueue hold_queue_{hold_buffer_};
   FabricOutput output_;
   slice::Slice slice_;
   replication::Replica replica_;

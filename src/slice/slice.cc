@@ -113,6 +113,13 @@ TenantStatus Slice::GetTenantStatus(TenantId tenant) const {
   return status;
 }
 
+std::optional<TenantId> Slice::FindReceivingTenant(Bytes inbound_packet) const {
+  const packet::PacketView view = packet::ParsePacket(inbound_packet);
+  if (!view.IsValid() || view.kind == packet::PacketKind::kFragment) return std::nullopt;
+  const nat::Session* session = table_->sessions().FindByReply(view);
+  return session != nullptr ? std::optional(session->tenant) : std::nullopt;
+}
+
 FlowTrace Slice::TraceFlow(Time now, const packet::FlowKey& flow) const {
   if (const nat::Session* session = table_->sessions().FindByFlow(flow)) {
     return {.session = DescribeSession(now, table_->sessions(), *session)};

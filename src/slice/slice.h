@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -56,6 +57,8 @@ class Slice final : public replication::ReplicatedState {
   // The tenants that hold a port or have had a refusal, sorted by id.
   std::vector<TenantStatus> ListTenants() const;
   TenantStatus GetTenantStatus(TenantId tenant) const;
+  // Returns the tenant of the session that would translate the untrusted `inbound_packet`, if any.
+  std::optional<TenantId> FindReceivingTenant(Bytes inbound_packet) const;
   // Predicts a refusal only as owner.
   FlowTrace TraceFlow(Time now, const packet::FlowKey& flow) const;
 

@@ -78,8 +78,6 @@ class Link {
   // Replaces the value that this end publishes. The peer eventually receives the latest value,
   // whole, also after its own restart. Does nothing if the value is unchanged.
   void PublishState(Bytes state) { state_exchange_.Publish(state); }
-  // Whether the peer has received the latest published value.
-  bool IsStateDelivered() const { return state_exchange_.IsDelivered(); }
   // The peer's published value. Kept while the link is down; empty after the peer restarts.
   Bytes GetPeerState() const { return state_exchange_.GetPeerState(); }
 

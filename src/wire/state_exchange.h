@@ -20,8 +20,6 @@ class StateExchange {
 
   // `state` has at most kMaxStateSize bytes.
   void Publish(Bytes state);
-  // Whether the peer has acknowledged the published value.
-  bool IsDelivered() const { return is_delivered_; }
   Bytes GetPeerState() const { return peer_state_; }
 
   // Sends again what the peer has not acknowledged.
