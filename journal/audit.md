@@ -18,7 +18,7 @@ To test their sharpness, a real cluster ran with settings slightly different fro
 |---|---|
 | A paused owner resumed and sent an ICMP refusal for a datagram that its successor had admitted (P0) | Fixed: refusals wait for a barrier, as RSTs do |
 | A slice whose owner changed more often than the idle timeout held 484 sessions for about 60 live flows, and refused tenants that had few live ones | Open. Each change of owner restarts the timers, even a handoff, which could carry the idle times instead |
-| With one of three shards evacuated and another failed, every new flow was refused (P6) | Kept, because an evacuated shard must stay safe to stop. The guarantee's assumption now says so |
+| With one of three shards evacuated and another failed, every new flow was refused (P6) | At first kept, so that an evacuated shard stayed safe to stop. That gained nothing: stopping it as a buddy only brings the same refusals back. Fixed: it is the buddy of last resort, and `status` says that it is not safe to stop |
 | A server's RST after a takeover leaves an idle session to its established timeout: 13 of 60 connections after one of four shards crashed | Open, and documented. It can delay a drain by that timeout |
 
 ## Where the checker was wrong

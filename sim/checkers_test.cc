@@ -60,6 +60,18 @@ class CheckersTest : public testing::Test, public Gateway {
   PacketBuffer last_packet_;
 };
 
+TEST_F(CheckersTest, DelayedReplyRefreshesAFlowOnlyIfItWasSentWithinTheTimeout) {
+  for (const bool is_within_timeout : {true, false}) {
+    const Flow& flow =
+        AdmitFlow({kFirstVm, Protocol::kUdp}, is_within_timeout ? kPublic : kOtherPublic);
+    world_.RunFor(settings_.timeouts.udp - (is_within_timeout ? 1ms : 0ms));
+    traffic_.SendPacket(flow, Side::kServer);
+    world_.RunFor(100ms);
+    DeliverToVm(flow.vm, flow.key.inside);
+    EXPECT_EQ(flow.IsLive(world_.now()), is_within_timeout);
+  }
+}
+
 TEST_F(CheckersTest, ChangedEndpointIsAViolationOnlyWhileTheFlowLives) {
   const Flow& flow = AdmitFlow({kFirstVm, Protocol::kUdp}, kPublic);
   world_.RunFor(settings_.timeouts.udp);

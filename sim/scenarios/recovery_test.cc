@@ -1,6 +1,7 @@
 // How long packets wait, and whether any is lost, while the replicas of a slice change under load.
 
 #include "sim/scenarios/ownership_scenario.h"
+#include "store/queries.h"
 
 namespace shardnat::sim {
 namespace {
@@ -65,6 +66,26 @@ TEST(RecoveryTest, FailureOfOwnerOrBuddyLosesNoPacketOfOldOrNewFlows) {
         EXPECT_LT(MeasureDelay(sim, 200ms, [&] { sim.network().DropMessages(cut); }), 100ms)
             << "cut " << &cut - cuts;
       }
+    }
+  }
+}
+
+TEST(RecoveryTest, EvacuatedOrDrainedThirdShardIsBuddyUntilTheFailedShardReturns) {
+  for (const auto retire_shard : {&Administrator::EvacuateShard, &Administrator::DrainShard}) {
+    for (const Node failed_shard : {kShardA, kShardB}) {
+      OwnershipScenario sim({.shard_count = 3});
+      const auto is_safe_to_stop = [&] {
+        return !store::HoldsReplicas(*sim.store().state(), kShardC.ToShardId());
+      };
+      ASSERT_TRUE((sim.administrator().*retire_shard)(kShardC).ok());
+      ASSERT_TRUE(sim.RunUntil(is_safe_to_stop, 10s));
+      sim.RunFor(1s);
+
+      EXPECT_LT(MeasureDelay(sim, 300ms, [&] { sim.cluster().CrashNode(failed_shard); }), 200ms);
+      EXPECT_TRUE(sim.cluster().IsHealthy());
+      EXPECT_FALSE(is_safe_to_stop());
+      sim.cluster().StartNode(failed_shard);
+      EXPECT_TRUE(sim.RunUntil(is_safe_to_stop, 1s));
     }
   }
 }

@@ -53,10 +53,12 @@ void RandomOperator::MakeChange() {
     case Change::kUndrain:
       return UndrainShard(shard);
     case Change::kEvacuate:
-      if (CanSpareShard(shard)) administrator_.EvacuateShard(shard).IgnoreError();
+      if (HasTwoOtherActiveShards(shard)) administrator_.EvacuateShard(shard).IgnoreError();
       return;
     case Change::kRemove:
-      if (administrator_.RemoveShard(shard).ok()) ++simulation_.counters()["shard_removals"];
+      if (CanSpareShard(shard) && administrator_.RemoveShard(shard).ok()) {
+        ++simulation_.counters()["shard_removals"];
+      }
       return;
     case Change::kSetCap:  // Never above the first cap, which the checker holds the tenant to.
       if (plan_.session_cap) SetSessionCap(1 + random_.DrawBelow(*plan_.session_cap));
@@ -64,20 +66,32 @@ void RandomOperator::MakeChange() {
 }
 
 bool RandomOperator::CanSpareShard(Node shard) const {
+  // After the next single fault, every slice must find a buddy.
+  return HasTwoOtherActiveShards(shard) &&
+         (!plan_.has_single_faults ||
+          CountOtherRunningShards(shard, replication::Eligibility::kEvacuating) >= 3);
+}
+
+bool RandomOperator::HasTwoOtherActiveShards(Node shard) const {
+  return CountOtherRunningShards(shard, replication::Eligibility::kFull) >= 2;
+}
+
+int RandomOperator::CountOtherRunningShards(Node shard,
+                                            replication::Eligibility min_eligibility) const {
   const store::ClusterState& state = *simulation_.store().state();
-  int remaining_count = 0;
+  int count = 0;
   for (const auto& [id, intent] : state.intents) {
-    if (id != shard.ToShardId() && intent.membership == store::Membership::kActive &&
-        !store::IsEvacuating(state, id) && simulation_.cluster().IsRunning(Node::Shard(id))) {
-      ++remaining_count;
+    if (id != shard.ToShardId() && replication::GetEligibility(state, id) >= min_eligibility &&
+        simulation_.cluster().IsRunning(Node::Shard(id))) {
+      ++count;
     }
   }
-  return remaining_count >= (plan_.has_single_faults ? 3 : 2);
+  return count;
 }
 
 void RandomOperator::DrainShard(Node shard) {
   if (administrator_.IsAddingShards() && shard.index >= plan_.options.shard_count) return;
-  if (!CanSpareShard(shard) || !administrator_.DrainShard(shard).ok()) return;
+  if (!HasTwoOtherActiveShards(shard) || !administrator_.DrainShard(shard).ok()) return;
   drains_.push_back({shard, simulation_.now()});
 }
 

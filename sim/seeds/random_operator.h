@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "replication/buddy_order.h"
 #include "sim/seeds/seed_plan.h"
 #include "sim/simulation.h"
 
@@ -34,6 +35,8 @@ class RandomOperator {
     Time end_time = kNever;
   };
 
+  bool HasTwoOtherActiveShards(Node shard) const;
+  int CountOtherRunningShards(Node shard, replication::Eligibility min_eligibility) const;
   void MakeChange();
   void DrainShard(Node shard);
   void UndrainShard(Node shard);

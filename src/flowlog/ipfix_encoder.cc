@@ -3,12 +3,10 @@
 #include <array>
 #include <utility>
 
-#include "nat/field_codec.h"
+#include "base/field_codec.h"
 
 namespace shardnat::flowlog {
 namespace {
-
-using nat::WriteField;
 
 constexpr uint16_t kIpfixVersion = 10;
 constexpr uint16_t kTemplateSetId = 2;

@@ -1,12 +1,12 @@
 #include "flowlog/record.h"
 
-#include "nat/field_codec.h"
+#include "base/field_codec.h"
 
 namespace shardnat::flowlog {
 namespace {
 
-using nat::ReadField;
-using nat::WriteField;
+using shardnat::ReadField;
+using shardnat::WriteField;
 
 // The first byte of a binding record has the event kind above the 5 bits of the protocol number.
 constexpr int kKindShift = 5;

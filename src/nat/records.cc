@@ -1,8 +1,8 @@
 #include "nat/records.h"
 
 #include "base/check.h"
+#include "base/field_codec.h"
 #include "base/status.h"
-#include "nat/field_codec.h"
 
 namespace shardnat::nat {
 namespace {

@@ -161,6 +161,17 @@ absl::Status ClusterStatus::CheckHealth() const {
   return absl::UnavailableError(store_error.empty() ? "no shard has been added" : store_error);
 }
 
+absl::Status ClusterStatus::CheckSafeToStop(const ShardStatus& shard) const {
+  if (!shard.HoldsSlices()) return absl::OkStatus();
+  const auto successor_count = std::ranges::count_if(shards, [](const ShardStatus& other) {
+    return other.state == ShardState::kActive && other.is_member && !other.is_evacuating;
+  });
+  return MakeError(absl::StatusCode::kUnavailable,
+                   "not safe to stop: still holds slices, {} as owner and {} as buddy{}",
+                   shard.owned_slice_count, shard.buddy_slice_count,
+                   successor_count < 2 ? "; waiting until two other shards are active" : "");
+}
+
 ClusterStatus BuildClusterStatus(const absl::StatusOr<store::ClusterStatePointer>& state,
                                  const NodeReplies& replies) {
   ClusterStatus status{.store_error = std::string{state.status().message()}};

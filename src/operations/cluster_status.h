@@ -48,6 +48,8 @@ struct ShardStatus {
   int buddy_slice_count = 0;
   CounterMap refused;  // Refused first packets by reason.
   NodeStatus node;
+
+  bool HoldsSlices() const { return owned_slice_count + buddy_slice_count > 0; }
 };
 
 struct SliceStatus {
@@ -80,6 +82,9 @@ struct ClusterStatus {
   std::vector<const NodeStatus*> GetNodes() const;
   // Returns kUnavailable with one of the causes if the cluster is not healthy.
   absl::Status CheckHealth() const;
+  // Returns kUnavailable with the cause if `shard` holds a slice. A drained or evacuated shard does
+  // so again while a slice has no other candidate for its buddy.
+  absl::Status CheckSafeToStop(const ShardStatus& shard) const;
 };
 
 // Combines a read of etcd with the nodes' answers to GET /v1/status.

@@ -25,6 +25,7 @@ json ToJson(const ShardStatus& shard) {
   for (const char* key : {"slices", "member", "draining", "drained"}) entry.erase(key);
   entry.update({{"state", GetName(shard.state)},
                 {"evacuating", shard.is_evacuating},
+                {"safe_to_stop", !shard.HoldsSlices()},
                 {"prefix", admin::ToStringOrNull(shard.prefix)},
                 {"failure_domain", ToNullIfEmpty(shard.failure_domain)},
                 {"session_count", shard.session_count},

@@ -102,5 +102,15 @@ TEST_F(ClusterStatusTest, DrainProgressNamesTheSessionsAndEndsWithUndrain) {
   EXPECT_TRUE(absl::IsFailedPrecondition(check_drain()));
 }
 
+TEST_F(ClusterStatusTest, EvacuatedShardThatIsABuddyIsNotSafeToStop) {
+  state_->registrations.Put({{.id = ShardId{1}, .incarnation = 1}});
+  state_->intents.Put({{.id = ShardId{1}, .evacuated_incarnation = 1}});
+  const ClusterStatus status = BuildStatus();
+  EXPECT_EQ(ToJson(status)["shards"][1]["safe_to_stop"], false);
+  EXPECT_EQ(CheckShardAction(status, ShardAction::kEvacuate, ShardId{1}),
+            absl::UnavailableError("not safe to stop: still holds slices, 0 as owner and 1 as "
+                                   "buddy; waiting until two other shards are active"));
+}
+
 }  // namespace
 }  // namespace shardnat::operations

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
-
 #include "base/status.h"
 #include "os/polling.h"
 #include "store/actions.h"
@@ -91,21 +89,11 @@ std::optional<std::string> DescribeSessions(const ClusterStatus& status, ShardId
   return fmt::format("{} sessions ({})", total, fmt::join(parts, ", "));
 }
 
-absl::Status CheckHandoff(const ClusterStatus& status, const ShardStatus& shard) {
-  if (shard.owned_slice_count + shard.buddy_slice_count == 0) return absl::OkStatus();
-  const auto successor_count = std::ranges::count_if(status.shards, [](const ShardStatus& other) {
-    return other.state == ShardState::kActive && other.is_member && !other.is_evacuating;
-  });
-  return MakeError(kUnavailable, "still holds slices, {} as owner and {} as buddy{}",
-                   shard.owned_slice_count, shard.buddy_slice_count,
-                   successor_count < 2 ? "; waiting until two other shards are active" : "");
-}
-
 absl::Status CheckEvacuation(const ClusterStatus& status, const ShardStatus& shard) {
   if (!shard.is_evacuating) {
     return MakeFailedPrecondition("the evacuation of {} was cancelled", shard.node.name);
   }
-  RETURN_IF_ERROR(CheckHandoff(status, shard));
+  RETURN_IF_ERROR(status.CheckSafeToStop(shard));
   if (!shard.node.IsReachable() || shard.node.report.at("slices").empty()) return absl::OkStatus();
   return absl::UnavailableError("still relaying packets to the new owners");
 }
@@ -117,7 +105,7 @@ absl::Status CheckDrain(const ClusterStatus& status, const ShardStatus& shard) {
   if (const auto sessions = DescribeSessions(status, shard.id)) {
     return MakeError(kUnavailable, "{} remain", *sessions);
   }
-  RETURN_IF_ERROR(CheckHandoff(status, shard));
+  RETURN_IF_ERROR(status.CheckSafeToStop(shard));
   return absl::UnavailableError("its slices still hold buckets");
 }
 

@@ -40,10 +40,9 @@ std::vector<RingEntry> BuildRing(const store::ClusterState& state, ShardId owner
 
 Eligibility GetEligibility(const store::ClusterState& state, ShardId shard) {
   const store::Membership membership = store::GetMembership(state, shard);
-  if (membership == store::Membership::kRemoved || store::IsEvacuating(state, shard)) {
-    return Eligibility::kNone;
-  }
-  return membership == store::Membership::kActive ? Eligibility::kFull : Eligibility::kLastResort;
+  if (membership == store::Membership::kRemoved) return Eligibility::kNone;
+  if (store::IsEvacuating(state, shard)) return Eligibility::kEvacuating;
+  return membership == store::Membership::kActive ? Eligibility::kFull : Eligibility::kDraining;
 }
 
 std::vector<Candidate> ListBuddyCandidates(const store::ClusterState& state, ShardId owner,

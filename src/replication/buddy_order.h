@@ -8,8 +8,9 @@ namespace shardnat::replication {
 
 // How suitable the operator's intent makes a shard for holding replicas. Greater is better.
 enum class Eligibility : uint8_t {
-  kNone,        // Evacuating, removed or never added.
-  kLastResort,  // Draining.
+  kNone,        // Removed or never added.
+  kEvacuating,  // Only for a slice that would otherwise have no buddy and refuse new flows.
+  kDraining,
   kFull,
 };
 

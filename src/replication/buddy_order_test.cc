@@ -48,15 +48,16 @@ TEST(BuddyOrderTest, RotationSpreadsTheChoicesOverOtherDomains) {
   EXPECT_THAT(ListFirstChoices(MakeState("aabb"), 1), ElementsAre(3, 2, 0, 1));
 }
 
-TEST(BuddyOrderTest, RanksDrainingShardsLastAndOmitsEvacuatingAndRemovedOnes) {
+TEST(BuddyOrderTest, RanksDrainingAndEvacuatingShardsLastAndOmitsRemovedOnes) {
   store::ClusterState state = MakeState("abcda");
   state.intents.Put({{.id = ShardId{1}, .membership = store::Membership::kDraining},
                      {.id = ShardId{2}, .evacuated_incarnation = 1},
                      {.id = ShardId{3}, .membership = store::Membership::kRemoved}});
   const std::vector<Candidate> candidates = ListBuddyCandidates(state, ShardId{0}, 0);
-  ASSERT_EQ(candidates.size(), 2);
+  ASSERT_EQ(candidates.size(), 3);
   EXPECT_EQ(candidates[0].replica.shard, ShardId{4});
   EXPECT_EQ(candidates[1].replica.shard, ShardId{1});
+  EXPECT_EQ(candidates[2].replica.shard, ShardId{2});
 }
 
 TEST(BuddyOrderTest, SingleShardHasNoCandidate) {

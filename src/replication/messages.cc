@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "base/check.h"
+#include "base/field_codec.h"
 #include "store/keys.h"
 
 namespace shardnat::replication {
@@ -35,16 +36,11 @@ auto TieFields(Resignation& resignation) {
 
 class FieldWriter {
  public:
-  void Write(Bytes bytes) {
-    SHARDNAT_CHECK(bytes.size() <= buffer_.size() - size_);
-    std::copy(bytes.begin(), bytes.end(), buffer_.begin() + size_);
-    size_ += bytes.size();
-  }
+  void Write(Bytes bytes) { std::copy(bytes.begin(), bytes.end(), ReserveBytes(bytes.size())); }
   template <std::unsigned_integral Number>
   void Write(Number number) {
-    std::array<uint8_t, sizeof(uint64_t)> bytes;
-    Store64(bytes.data(), number);
-    Write(Bytes(bytes).last(sizeof(Number)));
+    uint8_t* cursor = ReserveBytes(sizeof(Number));
+    WriteField(cursor, number);
   }
   void Write(Time time) { Write(static_cast<uint64_t>(time.time_since_epoch().count())); }
   void Write(StreamId stream) {
@@ -59,6 +55,11 @@ class FieldWriter {
   Bytes GetBytes() const { return Bytes(buffer_).first(size_); }
 
  private:
+  uint8_t* ReserveBytes(size_t count) {
+    SHARDNAT_CHECK(count <= buffer_.size() - size_);
+    return buffer_.data() + std::exchange(size_, size_ + count);
+  }
+
   std::array<uint8_t, kMaxMessageSize> buffer_;
   size_t size_ = 0;
 };
@@ -75,9 +76,8 @@ class FieldReader {
   template <std::unsigned_integral Number>
   bool Read(Number& number) {
     if (bytes_.size() < sizeof(Number)) return false;
-    std::array<uint8_t, sizeof(uint64_t)> padded{};
-    std::copy_n(bytes_.begin(), sizeof(Number), padded.end() - sizeof(Number));
-    number = static_cast<Number>(Load64(padded.data()));
+    const uint8_t* cursor = bytes_.data();
+    ReadField(cursor, number);
     bytes_ = bytes_.subspan(sizeof(Number));
     return true;
   }

@@ -32,8 +32,8 @@ void Reconfigurer::HandleClusterChange() {
   if (record.buddy) buddy_eligibility_ = GetEligibility(state, record.buddy->shard);
   // A draining shard serves its own slices until their sessions have ended.
   must_leave_ =
-      own_eligibility_ == Eligibility::kNone ||
-      (own_eligibility_ == Eligibility::kLastResort &&
+      own_eligibility_ <= Eligibility::kEvacuating ||
+      (own_eligibility_ == Eligibility::kDraining &&
        (record.native_shard != context_.self.shard || !store::HoldsBuckets(state, record.id)));
 }
 
@@ -102,8 +102,9 @@ Reconfigurer::Reason Reconfigurer::AssessBuddy(Time now) {
 }
 
 BuddySelector::Requirement Reconfigurer::GetRequirement(Reason reason) const {
-  const bool is_urgent = reason == Reason::kFailed || buddy_eligibility_ == Eligibility::kNone;
-  return {.min_eligibility = is_urgent ? Eligibility::kLastResort : Eligibility::kFull,
+  const Eligibility improvement =
+      buddy_eligibility_ < Eligibility::kDraining ? Eligibility::kDraining : Eligibility::kFull;
+  return {.min_eligibility = reason == Reason::kFailed ? Eligibility::kEvacuating : improvement,
           .allows_degraded_link = reason == Reason::kFailed,
           .retry_delay = reason == Reason::kImpaired ? context_.settings.hold_down
                                                      : 2 * context_.settings.ack_timeout};

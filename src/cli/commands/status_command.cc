@@ -32,10 +32,7 @@ std::string FormatShards(const ClusterStatus& status) {
   for (const operations::ShardStatus& shard : status.shards) {
     if (!shard.is_member && !shard.node.IsReachable()) continue;
     std::string state(shard.is_member ? GetName(shard.state) : "spare");
-    if (shard.is_evacuating) {
-      state +=
-          shard.owned_slice_count + shard.buddy_slice_count > 0 ? ", evacuating" : ", evacuated";
-    }
+    if (shard.is_evacuating) state += shard.HoldsSlices() ? ", evacuating" : ", evacuated";
     table.AddRow({shard.node.name, state, std::to_string(shard.node.pid),
                   shard.prefix ? ToString(*shard.prefix) : "", shard.failure_domain,
                   std::to_string(shard.owned_slice_count), std::to_string(shard.buddy_slice_count),
@@ -91,6 +88,12 @@ void AppendWarnings(const ClusterStatus& status, std::vector<std::string>& secti
     for (const auto& [state, peers] : peers_by_state) {
       warnings.push_back(
           fmt::format("{}: link to {}: {}", node->name, fmt::join(peers, ", "), state));
+    }
+  }
+  for (const operations::ShardStatus& shard : status.shards) {
+    if (!shard.node.IsReachable() || (!shard.is_draining && !shard.is_evacuating)) continue;
+    if (const absl::Status check = status.CheckSafeToStop(shard); !check.ok()) {
+      warnings.push_back(fmt::format("{}: {}", shard.node.name, std::string(check.message())));
     }
   }
   if (!warnings.empty())

@@ -8,7 +8,7 @@
 #include "base/address.h"
 #include "base/bytes.h"
 
-namespace shardnat::nat {
+namespace shardnat {
 
 template <typename Field>
 constexpr size_t GetEncodedSize(const Field&) {
@@ -42,4 +42,4 @@ inline void ReadField(const uint8_t*& cursor, Endpoint& endpoint) {
   ReadField(cursor, endpoint.port);
 }
 
-}  // namespace shardnat::nat
+}  // namespace shardnat
