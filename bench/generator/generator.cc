@@ -119,7 +119,7 @@ TrialResult Generator::RunTrial(Trial load, Duration duration) {
   load.open_rate /= thread_count / 2;
   load.short_flow_rate /= thread_count / 2;
   for (const auto& thread : threads_) thread->StartTrial(load);
-  std::this_thread::sleep_until(load.end_time + kDrainDuration);
+  std::this_thread::sleep_for(load.end_time + kDrainDuration - io::ReadClock());
   TrialResult result;
   for (const auto& thread : threads_) result.AddResult(thread->GetResult());
   return result;

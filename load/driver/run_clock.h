@@ -22,7 +22,8 @@ class RunClock {
   // Returns false, at once, if Stop() has been called.
   bool WaitUntil(Micros time) const {
     std::unique_lock lock(mutex_);
-    return !stopped_.wait_until(lock, ToMachineTime(time), [this] { return is_stopped_; });
+    return !stopped_.wait_for(lock, ToMachineTime(time) - io::ReadClock(),
+                              [this] { return is_stopped_; });
   }
   bool WaitFor(Micros duration) const { return WaitUntil(ReadTime() + duration); }
 

@@ -9,8 +9,11 @@
 
 #include <algorithm>
 #include <bit>
+#include <fstream>
+#include <vector>
 
 #include "absl/strings/ascii.h"
+#include "absl/strings/str_split.h"
 #include "io/socket_address.h"
 #include "io/system_error.h"
 
@@ -19,6 +22,10 @@ namespace {
 
 sockaddr ToGenericAddress(Ipv4Address address) {
   return std::bit_cast<sockaddr>(ToSocketAddress({address, 0}));
+}
+
+Ipv4Address ToIpv4Address(const sockaddr& address) {
+  return ToEndpoint(std::bit_cast<sockaddr_in>(address)).address;
 }
 
 MacAddress ToMacAddress(const sockaddr& address) {
@@ -43,17 +50,31 @@ absl::Status ValidateInterfaceName(std::string_view name) {
   return absl::OkStatus();
 }
 
-absl::StatusOr<std::vector<Ipv4Address>> ListLocalAddresses() {
+absl::StatusOr<std::set<Ipv4Address>> ListLocalAddresses() {
   ifaddrs* entries = nullptr;
   RETURN_IF_ERROR(CheckSystemCall(getifaddrs(&entries), "cannot list the local addresses"));
-  std::vector<Ipv4Address> addresses;
+  std::set<Ipv4Address> addresses;
   for (const ifaddrs* entry = entries; entry != nullptr; entry = entry->ifa_next) {
-    if (entry->ifa_addr != nullptr && entry->ifa_addr->sa_family == AF_INET) {
-      addresses.push_back(ToEndpoint(std::bit_cast<sockaddr_in>(*entry->ifa_addr)).address);
-    }
+    if (entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != AF_INET) continue;
+    const Ipv4Address address = ToIpv4Address(*entry->ifa_addr);
+    addresses.insert(address);
+    // Subnets of one or two addresses have no broadcast address.
+    const uint32_t host_mask = ~ToIpv4Address(*entry->ifa_netmask).value;
+    if (host_mask > 1) addresses.insert({address.value | host_mask});
   }
   freeifaddrs(entries);
   return addresses;
+}
+
+// Netlink has the same counter, but would wait for every reconfiguration of the machine's network.
+uint64_t ReadTransmitDropCount(const std::string& name) {
+  constexpr size_t kTransmitDropColumn = 12;
+  std::ifstream file("/proc/thread-self/net/dev");
+  for (std::string line; std::getline(file, line);) {
+    const std::vector<std::string> columns = absl::StrSplit(line, ' ', absl::SkipEmpty());
+    if (columns.at(0) == name + ":") return std::stoull(columns.at(kTransmitDropColumn));
+  }
+  return 0;
 }
 
 absl::StatusOr<NetworkInterface> NetworkInterface::Open(const std::string& name) {

@@ -4,9 +4,9 @@
 
 #include <array>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
-#include <vector>
 
 #include "absl/status/statusor.h"
 #include "base/address.h"
@@ -24,8 +24,13 @@ struct Neighbor {
 // Requires 1 to 15 letters, digits, '-', '_' or '.'.
 absl::Status ValidateInterfaceName(std::string_view name);
 
-// Returns the IPv4 addresses of all interfaces in the current network namespace.
-absl::StatusOr<std::vector<Ipv4Address>> ListLocalAddresses();
+// Returns the IPv4 addresses that the current network namespace delivers to local sockets: those of
+// its interfaces, and the broadcast addresses of their subnets.
+absl::StatusOr<std::set<Ipv4Address>> ListLocalAddresses();
+
+// Returns the packets that the interface `name` of the current network namespace has dropped
+// instead of sending them, or 0 if it does not exist.
+uint64_t ReadTransmitDropCount(const std::string& name);
 
 // Configures one interface of the network namespace in which it was opened. Changes need
 // CAP_NET_ADMIN.

@@ -88,6 +88,10 @@ absl::StatusOr<std::unique_ptr<TunDevice>> TunDevice::Open(const std::string& na
   RETURN_IF_ERROR(CheckSystemCall(ioctl(descriptor.Get(), TUNSETIFF, &request),
                                   "cannot open {} as a {}-queue TUN device", name,
                                   queue_mode == QueueMode::kSingle ? "single" : "multi"));
+  // A persistent device keeps the header size that its previous user has set.
+  const int header_size = sizeof(VirtioHeader);
+  RETURN_IF_ERROR(CheckSystemCall(ioctl(descriptor.Get(), TUNSETVNETHDRSZ, &header_size),
+                                  "cannot set the virtio header size of {}", name));
   RETURN_IF_ERROR(
       CheckSystemCall(EnableOffloads(descriptor.Get()), "cannot enable offloads on {}", name));
   return std::make_unique<TunDevice>(std::move(descriptor));

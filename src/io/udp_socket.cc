@@ -25,6 +25,13 @@ int SetOption(int descriptor, int level, int name, int value) {
   return setsockopt(descriptor, level, name, &value, sizeof(value));
 }
 
+int GetOption(int descriptor, int name) {
+  int value = 0;
+  socklen_t size = sizeof(value);
+  getsockopt(descriptor, SOL_SOCKET, name, &value, &size);
+  return value;
+}
+
 int SetBufferSize(int descriptor, int privileged_option, int option, int byte_count) {
   if (SetOption(descriptor, SOL_SOCKET, privileged_option, byte_count) == 0) return 0;
   return SetOption(descriptor, SOL_SOCKET, option, byte_count);
@@ -59,7 +66,8 @@ size_t GetSegmentSize(const mmsghdr& message) {
 }  // namespace
 
 std::string_view GetName(SocketCounter counter) {
-  constexpr std::array kNames = {"socket_send_buffer_full", "socket_send_failed"};
+  constexpr std::array kNames = {"socket_send_buffer_full", "socket_mtu_exceeded",
+                                 "socket_send_failed"};
   static_assert(kNames.size() == ToNumber(SocketCounter::kCount));
   return kNames[ToNumber(counter)];
 }
@@ -91,6 +99,13 @@ absl::StatusOr<UdpSocket> UdpSocket::Open(Endpoint local, int buffer_bytes) {
   return UdpSocket(std::move(owner), ToEndpoint(address));
 }
 
+int UdpSocket::GetBufferBytes() const {
+  // The kernel doubles the requested size to allow for its own overhead.
+  return std::min(GetOption(descriptor_.Get(), SO_RCVBUF),
+                  GetOption(descriptor_.Get(), SO_SNDBUF)) /
+         2;
+}
+
 void UdpSocket::Send(std::span<const DatagramTrain> trains) {
   std::array<OutgoingMessage, kTrainsPerCall> messages;
   std::array<mmsghdr, kTrainsPerCall> headers;
@@ -99,16 +114,49 @@ void UdpSocket::Send(std::span<const DatagramTrain> trains) {
     for (size_t index = 0; index < train_count; ++index) {
       headers[index] = {BuildHeader(trains[index], messages[index]), 0};
     }
-    for (size_t index = 0; index < train_count;) {
-      const int sent_count = sendmmsg(descriptor_.Get(), &headers[index], train_count - index, 0);
-      if (sent_count <= 0) {
-        counters_.Add(errno == EAGAIN ? SocketCounter::kSendBufferFull
-                                      : SocketCounter::kSendFailed);
+    for (size_t index = 0; index < train_count; ++index) {
+      index += SendUntilError({&headers[index], train_count - index});
+      if (index == train_count) break;
+      // The kernel refuses GSO on an IPsec route and, in Linux 6.1, without checksum offload.
+      const bool uses_gso = headers[index].msg_hdr.msg_control != nullptr;
+      if (uses_gso && (errno == EIO || errno == EINVAL)) {
+        SendWithoutGso(trains[index]);
+      } else {
+        CountSendError();
       }
-      index += std::max(sent_count, 1);
     }
     trains = trains.subspan(train_count);
   }
+}
+
+size_t UdpSocket::SendUntilError(std::span<mmsghdr> headers) {
+  size_t sent_count = 0;
+  // A call that has sent some messages does not report the error of the next one.
+  while (sent_count < headers.size()) {
+    const int result =
+        sendmmsg(descriptor_.Get(), &headers[sent_count], headers.size() - sent_count, 0);
+    if (result <= 0) break;
+    sent_count += result;
+  }
+  return sent_count;
+}
+
+void UdpSocket::SendWithoutGso(const DatagramTrain& train) {
+  std::array<OutgoingMessage, DatagramTrain::kMaxSegmentCount> messages;
+  std::array<mmsghdr, DatagramTrain::kMaxSegmentCount> headers;
+  size_t count = 0;
+  DatagramTrain datagram = train;
+  for (Bytes remaining = train.bytes; !remaining.empty(); ++count) {
+    datagram.bytes = remaining.first(std::min<size_t>(train.segment_size, remaining.size()));
+    remaining = remaining.subspan(datagram.bytes.size());
+    headers.at(count) = {BuildHeader(datagram, messages.at(count)), 0};
+  }
+  if (SendUntilError({headers.data(), count}) < count) CountSendError();
+}
+
+void UdpSocket::CountSendError() {
+  if (errno == EAGAIN) return counters_.Add(SocketCounter::kSendBufferFull);
+  counters_.Add(errno == EMSGSIZE ? SocketCounter::kMtuExceeded : SocketCounter::kSendFailed);
 }
 
 void UdpSocket::AddDropCounters(CounterMap& total) const {

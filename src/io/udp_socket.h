@@ -18,7 +18,8 @@ namespace shardnat::io {
 
 enum class SocketCounter : uint8_t {
   kSendBufferFull,  // Trains dropped because the socket's send buffer was full.
-  kSendFailed,      // Trains dropped for another error: no route, or larger than the MTU.
+  kMtuExceeded,     // Trains dropped because their datagrams exceed the interface's MTU.
+  kSendFailed,      // Trains dropped for another error, such as a missing route.
   kCount,
 };
 std::string_view GetName(SocketCounter counter);
@@ -35,6 +36,9 @@ class UdpSocket {
   int GetDescriptor() const { return descriptor_.Get(); }
   Endpoint GetLocalEndpoint() const { return local_; }
 
+  // The smaller of the two buffers that the kernel has granted, in the unit of `buffer_bytes`.
+  int GetBufferBytes() const;
+
   // Sends or drops each train. Ignores DatagramTrain::socket.
   void Send(std::span<const DatagramTrain> trains);
 
@@ -44,6 +48,12 @@ class UdpSocket {
  private:
   UdpSocket(FileDescriptor descriptor, Endpoint local)
       : descriptor_(std::move(descriptor)), local_(local) {}
+
+  // Returns how many of `headers` the kernel has accepted before the first error, which is in
+  // errno.
+  size_t SendUntilError(std::span<mmsghdr> headers);
+  void SendWithoutGso(const DatagramTrain& train);
+  void CountSendError();
 
   FileDescriptor descriptor_;
   Endpoint local_;

@@ -1,7 +1,12 @@
 #include "io/udp_socket.h"
 
 #include <gmock/gmock.h>
+#include <linux/if_tun.h>
 #include <poll.h>
+#include <sys/ioctl.h>
+
+#include "io/tun_device.h"
+#include "os/testing/network_namespace_fixture.h"
 
 namespace shardnat::io {
 namespace {
@@ -50,6 +55,51 @@ TEST(UdpSocketTest, BindErrorNamesTheEndpoint) {
   const UdpSocket socket = UdpSocket::Open(kLoopback).value();
   EXPECT_THAT(UdpSocket::Open(socket.GetLocalEndpoint()).status().ToString(),
               ::testing::HasSubstr(ToString(socket.GetLocalEndpoint())));
+}
+
+TEST(UdpSocketTest, TrainIsSentAsDatagramsIfTheKernelRefusesGso) {
+  const UdpSocket receiver = UdpSocket::Open(kLoopback).value();
+  UdpSocket sender = UdpSocket::Open(kLoopback).value();
+  const int is_enabled = 1;  // Every kernel refuses GSO without checksums.
+  setsockopt(sender.GetDescriptor(), SOL_SOCKET, SO_NO_CHECK, &is_enabled, sizeof(is_enabled));
+  const DatagramTrain train = {receiver.GetLocalEndpoint(), SocketIndex::kPrimary, 2,
+                               AsBytes("aab")};
+  sender.Send(std::vector{train, train});
+  EXPECT_THAT(ReceivePayloads(receiver, sender.GetLocalEndpoint(), 4),
+              ::testing::ElementsAre("aa", "b", "aa", "b"));
+}
+
+TEST(UdpSocketTest, ReportsTheSmallerBuffer) {
+  const UdpSocket socket = UdpSocket::Open(kLoopback, 100'000).value();
+  EXPECT_EQ(socket.GetBufferBytes(), 100'000);
+  const int byte_count = 50'000;
+  setsockopt(socket.GetDescriptor(), SOL_SOCKET, SO_SNDBUF, &byte_count, sizeof(byte_count));
+  EXPECT_EQ(socket.GetBufferBytes(), byte_count);
+}
+
+using UdpInterfaceTest = os::NetworkNamespaceFixture;
+
+TEST_F(UdpInterfaceTest, TrainCrossesAnInterfaceWithoutChecksumOffload) {
+  const auto device = TunDevice::Open("tun", TunDevice::QueueMode::kSingle).value();
+  RunCommand("ip address add 192.0.2.1/24 dev tun");
+  RunCommand("ip link set tun up");
+  ASSERT_EQ(ioctl(device->GetDescriptor(), TUNSETOFFLOAD, 0), 0);
+  const DatagramTrain train = {
+      {Ipv4Address::FromOctets(192, 0, 2, 2), 9}, SocketIndex::kPrimary, 3, AsBytes("aaabbbc")};
+  UdpSocket::Open({})->Send({&train, 1});
+  EXPECT_EQ(device->ReadPackets()->packets.size(), 3);
+}
+
+TEST_F(UdpInterfaceTest, DatagramsOverTheMtuHaveTheirOwnCounter) {
+  RunCommand("ip link set lo mtu 1400 up");
+  UdpSocket socket = UdpSocket::Open(kLoopback).value();
+  const std::string bytes(3000, 'x');
+  const DatagramTrain train = {socket.GetLocalEndpoint(), SocketIndex::kPrimary, 1472,
+                               AsBytes(bytes)};
+  socket.Send({&train, 1});
+  CounterMap drops;
+  socket.AddDropCounters(drops);
+  EXPECT_EQ(drops["socket_mtu_exceeded"], 1);
 }
 
 }  // namespace

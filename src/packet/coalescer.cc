@@ -51,6 +51,11 @@ bool Coalescer::CanAppend(const MergedPacket& merged, const PacketView& segment)
   const size_t payload_size = segment.GetPayload().size();
   const uint32_t next_sequence = Load32(&merged.bytes[kTcpOffset + tcp::kSequenceOffset]) +
                                  merged.bytes.size() - merged.header_size;
+  // The kernel numbers the segments consecutively. IDs matter only if they may be fragmented.
+  const size_t segment_count = (merged.bytes.size() - merged.header_size) / merged.segment_size;
+  const auto next_id =
+      static_cast<uint16_t>(Load16(&merged.bytes[ipv4::kIdOffset]) + segment_count);
+  if (!segment.HasDontFragment() && segment.GetIpId() != next_id) return false;
   // Every field must be equal except for the lengths, IP ID, sequence number, PSH and checksums.
   return segment.bytes.size() - payload_size == merged.header_size &&
          payload_size <= merged.segment_size &&

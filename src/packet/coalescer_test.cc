@@ -89,5 +89,17 @@ TEST(CoalescerTest, SegmentingOutputRestoresEachFlowExactly) {
   }
 }
 
+TEST(CoalescerTest, FragmentableSegmentsMergeOnlyWithConsecutiveIds) {
+  const auto count_outputs = [](uint16_t second_id) {
+    return CoalescePackets(
+               {BuildPacket({.payload = "aa", .ip_id = 0xffff, .dont_fragment = false}),
+                BuildPacket(
+                    {.sequence = 2, .payload = "bb", .ip_id = second_id, .dont_fragment = false})})
+        .size();
+  };
+  EXPECT_EQ(count_outputs(0), 1);
+  EXPECT_EQ(count_outputs(7), 2);
+}
+
 }  // namespace
 }  // namespace shardnat::packet

@@ -13,7 +13,8 @@ namespace shardnat::packet {
 // Turns packets with offloads into a batch of ordinary IP packets, which it stores.
 class Segmenter {
  public:
-  static constexpr size_t kMaxSegmentsPerPacket = 2048;
+  // Linux TCP sends segments of as few as 8 bytes.
+  static constexpr size_t kMaxSegmentsPerPacket = 8192;
 
   Segmenter();
 

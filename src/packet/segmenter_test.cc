@@ -51,12 +51,12 @@ TEST(SegmenterTest, CompletesPartialChecksum) {
 }
 
 TEST(SegmenterTest, RejectsOffloadThatDoesNotFitPacket) {
-  const PacketBuffer packet = BuildPacket({.payload = std::string(3000, 'x')});
+  const PacketBuffer packet = BuildPacket({.payload = std::string(9000, 'x')});
   Segmenter segmenter;
   EXPECT_FALSE(segmenter.AddPacket(packet, {Offload::Kind::kTcp, 0}));
   EXPECT_FALSE(segmenter.AddPacket(packet, {Offload::Kind::kTcp, 1}));
   EXPECT_FALSE(segmenter.AddPacket(packet, {Offload::Kind::kUdp, 1000}));
-  EXPECT_FALSE(segmenter.AddPacket(packet, {.needs_checksum = true, .checksum_start = 3039}));
+  EXPECT_FALSE(segmenter.AddPacket(packet, {.needs_checksum = true, .checksum_start = 9039}));
   EXPECT_TRUE(segmenter.GetPackets().empty());
 }
 
@@ -69,7 +69,7 @@ TEST(SegmenterTest, HoldsWorstCasePacketWhileItHasRoom) {
   EXPECT_TRUE(segmenter.AddPacket(
       BuildPacket(
           {.payload = std::string(65'415, 'x'), .ip_options = options, .tcp_options = options}),
-      {Offload::Kind::kTcp, 32}));
+      {Offload::Kind::kTcp, 8}));
   EXPECT_FALSE(segmenter.HasRoom());
   segmenter.Clear();
   EXPECT_TRUE(segmenter.HasRoom());

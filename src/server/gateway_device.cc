@@ -17,17 +17,17 @@ absl::StatusOr<GatewayDevice> GatewayDevice::Open(const config::DeviceLocation& 
   std::optional<GatewayDevice> device;
   RETURN_IF_ERROR(io::RunInNetworkNamespace(location.network_namespace, [&] {
     ASSIGN_OR_RETURN(io::NetworkInterface interface, io::NetworkInterface::Open(location.name));
-    device = GatewayDevice(std::move(interface));
-    return device->OpenQueues(location.name, queue_count, mtu);
+    device = GatewayDevice(location, std::move(interface));
+    return device->OpenQueues(queue_count, mtu);
   }));
   return *std::move(device);
 }
 
-absl::Status GatewayDevice::OpenQueues(const std::string& name, int queue_count, size_t mtu) {
+absl::Status GatewayDevice::OpenQueues(int queue_count, size_t mtu) {
   using QueueMode = io::TunDevice::QueueMode;
   const QueueMode queue_mode = queue_count == 1 ? QueueMode::kSingle : QueueMode::kMultiple;
   for (int index = 0; index < queue_count; ++index) {
-    ASSIGN_OR_RETURN(queues_.emplace_back(), io::TunDevice::Open(name, queue_mode));
+    ASSIGN_OR_RETURN(queues_.emplace_back(), io::TunDevice::Open(location_.name, queue_mode));
   }
   RETURN_IF_ERROR(interface_.SetMtu(mtu));
   RETURN_IF_ERROR(interface_.SetTransmitQueueLength(kQueuePacketCount));
@@ -46,6 +46,13 @@ absl::Status GatewayDevice::SetRoutes(const std::set<Ipv4Prefix>& prefixes) {
     routes_.erase(prefix);
   }
   return absl::OkStatus();
+}
+
+absl::Status GatewayDevice::AddDropCounters(CounterMap& total) const {
+  return io::RunInNetworkNamespace(location_.network_namespace, [&] {
+    total["device_queue_full"] += io::ReadTransmitDropCount(location_.name);
+    return absl::OkStatus();
+  });
 }
 
 }  // namespace shardnat::server

@@ -22,12 +22,16 @@ class GatewayDevice {
 
   // Makes `prefixes` the kernel's routes into the device. Never touches the queues.
   absl::Status SetRoutes(const std::set<Ipv4Prefix>& prefixes);
+  // Adds "device_queue_full": the packets that the kernel could not queue. Thread-safe.
+  absl::Status AddDropCounters(CounterMap& total) const;
 
  private:
-  explicit GatewayDevice(io::NetworkInterface interface) : interface_(std::move(interface)) {}
+  GatewayDevice(config::DeviceLocation location, io::NetworkInterface interface)
+      : location_(std::move(location)), interface_(std::move(interface)) {}
 
-  absl::Status OpenQueues(const std::string& name, int queue_count, size_t mtu);
+  absl::Status OpenQueues(int queue_count, size_t mtu);
 
+  config::DeviceLocation location_;
   io::NetworkInterface interface_;
   std::vector<std::unique_ptr<io::TunDevice>> queues_;
   std::set<Ipv4Prefix> routes_;

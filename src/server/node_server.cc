@@ -39,6 +39,7 @@ absl::StatusOr<CounterMap> NodeServer::GetIoCounters() {
   for (int index = 0; index < GetWorkerCount(); ++index) {
     RETURN_IF_ERROR(CallWorker(index, [&](Time) { workers_[index]->AddDropCounters(total); }));
   }
+  RETURN_IF_ERROR(AddDeviceDropCounters(total));
   return total;
 }
 
@@ -99,6 +100,13 @@ absl::StatusOr<Worker*> NodeServer::AddWorker(int socket_count) {
         GetWorkerEndpoint(settings_.listen, index, static_cast<SocketIndex>(socket));
   }
   ASSIGN_OR_RETURN(auto worker, Worker::Create(index, endpoints, settings_.socket_buffer_bytes));
+  if (index == 0 && worker->GetSocketBufferBytes() < settings_.socket_buffer_bytes) {
+    event_log_.ReportEvent(
+        {Event::Severity::kWarning, "socket_buffer_limited",
+         fmt::format("underlay.socket_buffer_bytes is {}, but the kernel granted {}, so bursts "
+                     "will be dropped; raise net.core.rmem_max and net.core.wmem_max",
+                     settings_.socket_buffer_bytes, worker->GetSocketBufferBytes())});
+  }
   return workers_.emplace_back(std::move(worker)).get();
 }
 

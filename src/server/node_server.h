@@ -44,6 +44,10 @@ class NodeServer {
 
   // Loads and applies the configuration, and returns its common part. Calls are serialized.
   virtual absl::StatusOr<config::NodeSettings> ApplyConfig(const config::Source& source) = 0;
+  // Adds the drops that the kernel counts for a whole device. Called on any thread.
+  virtual absl::Status AddDeviceDropCounters(CounterMap& /*total*/) const {
+    return absl::OkStatus();
+  }
   // Run() calls these three on its own thread; the first and last periodically.
   virtual void RunMaintenance() {}
   virtual absl::Status BeginShutdown() { return absl::OkStatus(); }

@@ -9,24 +9,28 @@ namespace {
 // Exceeds what RouterWorker::BeginShutdown() needs, to let a route withdrawal propagate upstream.
 constexpr Duration kShutdownDelay = 1s;
 
-// The kernel would deliver a tenant's packet for one of its own addresses to local services.
-absl::StatusOr<config::RouterConfig> LoadConfigAndBlockLocalAddresses(
-    const config::Source& source) {
-  ASSIGN_OR_RETURN(config::RouterConfig config, config::LoadRouterConfig(source));
-  if (config.uplink.name.empty()) return config;
-  RETURN_IF_ERROR(io::RunInNetworkNamespace(config.uplink.network_namespace, [&] {
-    ASSIGN_OR_RETURN(const std::vector<Ipv4Address> addresses, io::ListLocalAddresses());
-    for (const Ipv4Address address : addresses)
-      config.core.blocked_destinations.push_back({address});
+// The kernel would deliver a tenant's packet for one of these addresses to local services.
+absl::StatusOr<std::set<Ipv4Address>> ListAddressesBehindUplink(
+    const config::DeviceLocation& uplink) {
+  std::set<Ipv4Address> addresses;
+  if (uplink.name.empty()) return addresses;
+  RETURN_IF_ERROR(io::RunInNetworkNamespace(uplink.network_namespace, [&] {
+    ASSIGN_OR_RETURN(addresses, io::ListLocalAddresses());
     return absl::OkStatus();
   }));
+  return addresses;
+}
+
+router::RouterConfig BlockAddresses(router::RouterConfig config,
+                                    const std::set<Ipv4Address>& addresses) {
+  for (const Ipv4Address address : addresses) config.blocked_destinations.push_back({address});
   return config;
 }
 
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<RouterServer>> RouterServer::Start(const config::Source& source) {
-  ASSIGN_OR_RETURN(const config::RouterConfig config, LoadConfigAndBlockLocalAddresses(source));
+  ASSIGN_OR_RETURN(const config::RouterConfig config, config::LoadRouterConfig(source));
   std::unique_ptr<RouterServer> server(new RouterServer(source, config));
   RETURN_IF_ERROR(server->StartWorkers());
   return server;
@@ -40,12 +44,15 @@ absl::Status RouterServer::StartWorkers() {
                                          wire::GetTunnelMtu(config.core.link.underlay_mtu)));
   }
   RETURN_IF_ERROR(xdp_edges_.Open(config));
+  core_config_ = config.core;
+  ASSIGN_OR_RETURN(local_addresses_, ListAddressesBehindUplink(config.uplink));
   for (int index = 0; index < config.node.worker_count; ++index) {
     ASSIGN_OR_RETURN(Worker* const worker, AddWorker(kSocketsPerWorker));
     ASSIGN_OR_RETURN(DatagramSender* const sender, xdp_edges_.ConnectUnderlay(*worker));
     ASSIGN_OR_RETURN(PacketSink* const uplink, ConnectUplink(*worker));
     auto core = std::make_unique<router::RouterWorker>(
-        config.core, index, Random::CreateFromEntropy(), *sender, GetEventSink(), uplink);
+        BlockAddresses(core_config_, local_addresses_), index, Random::CreateFromEntropy(), *sender,
+        GetEventSink(), uplink);
     RETURN_IF_ERROR(StartWorker(index, std::move(core)));
   }
   return absl::OkStatus();
@@ -64,11 +71,32 @@ absl::StatusOr<PacketSink*> RouterServer::ConnectUplink(Worker& worker) {
 }
 
 absl::StatusOr<config::NodeSettings> RouterServer::ApplyConfig(const config::Source& source) {
-  ASSIGN_OR_RETURN(const config::RouterConfig config, LoadConfigAndBlockLocalAddresses(source));
+  ASSIGN_OR_RETURN(const config::RouterConfig config, config::LoadRouterConfig(source));
   RETURN_IF_ERROR(config::ValidateReload(GetConfig().node, config.node));
-  RETURN_IF_ERROR(
-      PostToWorkers([config](router::RouterWorker& core, Time) { core.Reload(config.core); }));
+  const std::lock_guard lock(config_mutex_);
+  RETURN_IF_ERROR(ReloadWorkers(config.core));
   return config.node;
+}
+
+absl::Status RouterServer::ReloadWorkers(const router::RouterConfig& config) {
+  ASSIGN_OR_RETURN(std::set<Ipv4Address> addresses, ListAddressesBehindUplink(GetConfig().uplink));
+  RETURN_IF_ERROR(
+      PostToWorkers([worker_config = BlockAddresses(config, addresses)](
+                        router::RouterWorker& core, Time) { core.Reload(worker_config); }));
+  core_config_ = config;
+  local_addresses_ = std::move(addresses);
+  return absl::OkStatus();
+}
+
+absl::Status RouterServer::UpdateBlockedAddresses() {
+  ASSIGN_OR_RETURN(const std::set<Ipv4Address> addresses,
+                   ListAddressesBehindUplink(GetConfig().uplink));
+  const std::lock_guard lock(config_mutex_);
+  return addresses == local_addresses_ ? absl::OkStatus() : ReloadWorkers(core_config_);
+}
+
+absl::Status RouterServer::AddDeviceDropCounters(CounterMap& total) const {
+  return uplink_ ? uplink_->AddDropCounters(total) : absl::OkStatus();
 }
 
 absl::Status RouterServer::UpdateRoutes() {
@@ -86,6 +114,7 @@ absl::Status RouterServer::UpdateRoutes() {
 
 void RouterServer::RunMaintenance() {
   absl::Status status = UpdateRoutes();
+  status.Update(UpdateBlockedAddresses());
   status.Update(xdp_edges_.RefreshNextHops());
   if (!status.ok() && status != route_status_) {
     GetEventSink().ReportEvent(

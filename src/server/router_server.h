@@ -1,7 +1,9 @@
 #pragma once
 
 #include <memory>
+#include <mutex>
 #include <optional>
+#include <set>
 
 #include "config/router_config.h"
 #include "router/router_worker.h"
@@ -24,13 +26,21 @@ class RouterServer final : public CoreServer<router::RouterWorker, config::Route
   // Returns null if the router has no uplink device.
   absl::StatusOr<PacketSink*> ConnectUplink(Worker& worker);
   absl::Status UpdateRoutes();
+  // Applies `config` to the workers, and blocks the machine's current addresses too. Requires
+  // `config_mutex_`.
+  absl::Status ReloadWorkers(const router::RouterConfig& config);
+  absl::Status UpdateBlockedAddresses();
   absl::StatusOr<config::NodeSettings> ApplyConfig(const config::Source& source) override;
+  absl::Status AddDeviceDropCounters(CounterMap& total) const override;
   void RunMaintenance() override;
   absl::Status BeginShutdown() override;
   bool ContinueShutdown(Duration shutdown_duration) override;
 
   std::optional<GatewayDevice> uplink_;
   XdpEdges xdp_edges_;
+  std::mutex config_mutex_;  // Guards the next two members once the workers run.
+  router::RouterConfig core_config_;
+  std::set<Ipv4Address> local_addresses_;
   absl::Status route_status_;  // Of the last update, so that an error is logged once.
 };
 

@@ -21,6 +21,9 @@ class UpstreamServer final : public CoreServer<upstream::UpstreamPeer, config::U
 
   absl::Status StartWorkers();
   absl::StatusOr<config::NodeSettings> ApplyConfig(const config::Source& source) override;
+  absl::Status AddDeviceDropCounters(CounterMap& total) const override {
+    return device_->AddDropCounters(total);
+  }
 
   std::optional<GatewayDevice> device_;
 };

@@ -36,6 +36,7 @@ class Worker final : private NodeCore {
 
   int GetIndex() const { return index_; }
   DatagramSender& GetSender() { return *transport_; }
+  int GetSocketBufferBytes() const { return transport_->GetSockets().front().GetBufferBytes(); }
   io::Mailbox& GetMailbox() { return loop_->GetMailbox(); }
 
   // Reads `device`, and flushes it after each poll. It must stay valid until its removal or Stop().

@@ -12,9 +12,9 @@ constexpr Duration kStarvationPeriod = 500ms;
 constexpr Duration kMaxStallPerPeriod = 200ms;
 // The driver may have observed the first empty queue before the stall, so a second one is needed.
 constexpr int kDrainCountAfterStall = 2;
-// Bounds the discarding when input never pauses. Every device queue is read many times over by
-// then.
-constexpr Duration kMaxDiscardTime = 100ms;
+// Bounds the discarding when input never pauses. Reading a full TUN queue of 64 KB packets, 512
+// MiB, takes a fraction of this time.
+constexpr Duration kMaxDiscardTime = 1s;
 
 }  // namespace
 

@@ -4,11 +4,13 @@
 #include <sys/mman.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <array>
 
 #include "base/check.h"
 #include "base/ids.h"
 #include "io/system_error.h"
+#include "os/polling.h"
 #include "packet/headers.h"
 
 namespace shardnat::xdp {
@@ -23,6 +25,11 @@ constexpr size_t kMemorySize = (kReceiveFrameCount + kTransmitFrameCount) * kFra
 constexpr uint32_t kMaxReadCount = 256;
 // In copy mode, packets in flight count against the socket's send buffer.
 constexpr int kSendBufferBytes = kTransmitFrameCount * kFrameSize;
+// In copy mode one system call sends at most this many frames.
+constexpr uint32_t kFramesPerSend = 32;
+// The kernel releases a queue asynchronously after its previous socket was closed.
+constexpr Duration kBindTimeout = 2s;
+constexpr Duration kBindRetryInterval = 10ms;
 
 // libxdp returns a negated errno.
 int ToSystemCallResult(int result) {
@@ -33,16 +40,21 @@ int ToSystemCallResult(int result) {
 }  // namespace
 
 std::string_view GetName(PortCounter counter) {
-  constexpr std::array kNames = {"xdp_transmit_ring_full", "xdp_malformed_packet"};
+  constexpr std::array kNames = {"xdp_transmit_ring_full", "xdp_transmit_failed",
+                                 "xdp_malformed_packet"};
   static_assert(kNames.size() == ToNumber(PortCounter::kCount));
   return kNames[ToNumber(counter)];
 }
 
 absl::StatusOr<std::unique_ptr<Port>> Port::Open(const std::string& interface, int queue_index) {
-  std::unique_ptr<Port> port(new Port());
   ASSIGN_OR_RETURN(const io::NetworkInterface device, io::NetworkInterface::Open(interface));
-  ASSIGN_OR_RETURN(port->local_address_, device.GetMacAddress());
-  RETURN_IF_ERROR(port->CreateSocket(interface, queue_index));
+  ASSIGN_OR_RETURN(const io::MacAddress local_address, device.GetMacAddress());
+  std::unique_ptr<Port> port;
+  RETURN_IF_ERROR(os::RetryWhileUnavailable(kBindTimeout, kBindRetryInterval, [&] {
+    port.reset(new Port());
+    return port->CreateSocket(interface, queue_index);
+  }));
+  port->local_address_ = local_address;
   for (size_t index = 0; index < kReceiveFrameCount + kTransmitFrameCount; ++index) {
     auto& frames =
         index < kReceiveFrameCount ? port->received_frames_ : port->free_transmit_frames_;
@@ -76,10 +88,15 @@ absl::Status Port::CreateSocket(const std::string& interface, int queue_index) {
 
   xsk_socket_config socket_config = {.rx_size = kReceiveFrameCount, .tx_size = kTransmitFrameCount};
   socket_config.libxdp_flags = XSK_LIBXDP_FLAGS__INHIBIT_PROG_LOAD;
-  RETURN_IF_ERROR(CheckSystemCall(
-      ToSystemCallResult(xsk_socket__create(&socket_, interface.c_str(), queue_index, memory_,
-                                            &receive_ring_, &transmit_ring_, &socket_config)),
-      "cannot bind an XDP socket to queue {} of {}", queue_index, interface));
+  const int result = xsk_socket__create(&socket_, interface.c_str(), queue_index, memory_,
+                                        &receive_ring_, &transmit_ring_, &socket_config);
+  if (result == -EBUSY) {
+    return MakeError(absl::StatusCode::kUnavailable,
+                     "another XDP socket is bound to queue {} of {}", queue_index, interface);
+  }
+  RETURN_IF_ERROR(CheckSystemCall(ToSystemCallResult(result),
+                                  "cannot bind an XDP socket to queue {} of {}", queue_index,
+                                  interface));
   return CheckSystemCall(setsockopt(GetDescriptor(), SOL_SOCKET, SO_SNDBUFFORCE, &kSendBufferBytes,
                                     sizeof(kSendBufferBytes)),
                          "cannot set the send buffer of an XDP socket to {} bytes",
@@ -130,17 +147,44 @@ MutableBytes Port::AppendPacket(size_t size) {
 }
 
 void Port::FlushPackets() {
-  xsk_ring_prod__submit(&transmit_ring_, std::exchange(queued_count_, 0));
-  // In copy mode one call sends at most 32 packets. What a full device refuses stays in the ring
-  // until the next flush.
-  uint32_t free_count = xsk_prod_nb_free(&transmit_ring_, kTransmitFrameCount);
-  while (free_count < kTransmitFrameCount) {
-    send(GetDescriptor(), nullptr, 0, MSG_DONTWAIT);
-    const uint32_t previous_count = free_count;
-    free_count = xsk_prod_nb_free(&transmit_ring_, kTransmitFrameCount);
-    if (free_count == previous_count) break;
-  }
+  xsk_ring_prod__submit(&transmit_ring_, queued_count_);
+  pending_count_ = std::min(pending_count_ + std::exchange(queued_count_, 0), kTransmitFrameCount);
+  TransmitPendingFrames();
   ReclaimTransmitFrames();
+}
+
+// Linux 6.1 publishes its position in the ring only at the end of what it has seen there, so only
+// the results of the calls show progress. What a full device refuses stays until the next flush.
+void Port::TransmitPendingFrames() {
+  for (uint32_t attempted_count = 0; attempted_count < pending_count_;) {
+    if (send(GetDescriptor(), nullptr, 0, MSG_DONTWAIT) >= 0) {
+      pending_count_ =
+          std::min(pending_count_,
+                   kTransmitFrameCount - xsk_prod_nb_free(&transmit_ring_, kTransmitFrameCount));
+      return;
+    }
+    if (errno == EAGAIN) {
+      attempted_count += kFramesPerSend;
+    } else if (errno == EBUSY) {  // The device has dropped one frame, as it does without a carrier.
+      counters_.Add(PortCounter::kTransmitFailed);
+      --pending_count_;
+    } else {
+      return CancelPendingFrames();
+    }
+  }
+}
+
+// The kernel sends the ring's frames whenever the interface comes up again, when their public ports
+// may belong to other flows. A frame cannot be withdrawn, so it is addressed to this interface.
+void Port::CancelPendingFrames() {
+  for (uint32_t age = 1; age <= pending_count_; ++age) {
+    const xdp_desc& frame =
+        *xsk_ring_prod__tx_desc(&transmit_ring_, transmit_ring_.cached_prod - age);
+    uint8_t* const destination = frames_ + frame.addr + offsetof(ethhdr, h_dest);
+    if (LoadUnaligned<io::MacAddress>(destination) == local_address_) return;
+    StoreUnaligned(destination, local_address_);
+    counters_.Add(PortCounter::kTransmitFailed);
+  }
 }
 
 void Port::AddDropCounters(CounterMap& total) const {

@@ -18,14 +18,14 @@ namespace shardnat::xdp {
 // What fits in a 2,048-byte frame after the kernel's headroom and the Ethernet header.
 inline constexpr size_t kMaxPacketSize = 1778;
 
-enum class PortCounter : uint8_t { kTransmitRingFull, kMalformedPacket, kCount };
+enum class PortCounter : uint8_t { kTransmitRingFull, kTransmitFailed, kMalformedPacket, kCount };
 std::string_view GetName(PortCounter counter);
 
 // An AF_XDP socket on one queue of an Ethernet interface. It receives the IPv4 packets that a
 // Filter selects, and sends IPv4 packets to one next hop. Not thread-safe.
 class Port {
  public:
-  // Needs CAP_NET_RAW, and CAP_IPC_LOCK for its frames.
+  // Needs CAP_NET_RAW, and CAP_IPC_LOCK for its frames. Waits briefly if the queue is in use.
   static absl::StatusOr<std::unique_ptr<Port>> Open(const std::string& interface, int queue_index);
   Port(const Port&) = delete;
   Port& operator=(const Port&) = delete;
@@ -55,6 +55,8 @@ class Port {
 
   absl::Status CreateSocket(const std::string& interface, int queue_index);
   void RefillReceiveFrames();
+  void TransmitPendingFrames();
+  void CancelPendingFrames();
   void ReclaimTransmitFrames();
 
   uint8_t* frames_ = nullptr;
@@ -69,7 +71,8 @@ class Port {
   std::vector<uint64_t> received_frames_;
   std::vector<uint64_t> free_transmit_frames_;  // A stack, so that the next frame is in the cache.
   std::vector<MutableBytes> packets_;
-  uint32_t queued_count_ = 0;
+  uint32_t queued_count_ = 0;   // Frames that are not yet submitted to the transmit ring.
+  uint32_t pending_count_ = 0;  // At least the submitted frames that the kernel has not yet sent.
 
   io::MacAddress local_address_{};
   std::optional<io::MacAddress> next_hop_;

@@ -57,6 +57,17 @@ def count_packets_forwarded_by_kernel(cluster):
     return int(dict(zip(names.split(), values.split()))["ForwDatagrams"])
 
 
+def is_destination_blocked(cluster, address):
+    def count_outcomes():
+        status = cluster.get_node_status("router-0")
+        return status["drops"]["blocked_destination"], status["counters"]["packets_to_uplink"]
+
+    old_counts = count_outcomes()
+    cluster.create_socket("vm-1-0", socket.SOCK_DGRAM).sendto(b"x", (address, 9))
+    wait_until(lambda: count_outcomes() != old_counts, "the router has handled the packet")
+    return count_outcomes()[0] > old_counts[0]
+
+
 def transfer_both_ways(cluster, port):
     listener = cluster.create_socket("internet")
     listener.bind((SERVER_ADDRESS, port))
@@ -78,9 +89,12 @@ def test_tun_uplink_carries_traffic_and_its_routes_end_with_the_router(start_clu
     transfer_both_ways(cluster, 8000)
     assert count_packets_forwarded_by_kernel(cluster) > 0
 
-    cluster.create_socket("vm-1-0", socket.SOCK_DGRAM).sendto(b"x", (ROUTER_UPLINK_ADDRESS, 9))
-    wait_until(lambda: cluster.get_node_status("router-0")["drops"]["blocked_destination"],
-               "the router blocks a packet for its own address")
+    assert is_destination_blocked(cluster, ROUTER_UPLINK_ADDRESS)
+    assert not is_destination_blocked(cluster, "198.51.100.1")
+    cluster.run_in("router-0", "ip", "address", "add", "198.51.100.1/24", "dev", "outside")
+    wait_until(lambda: is_destination_blocked(cluster, "198.51.100.1"),
+               "the router blocks an address that its machine has gained")
+    assert is_destination_blocked(cluster, "198.51.100.255")
 
     cluster.crash_node("router-0")
     wait_until(lambda: not list_exported_prefixes(cluster), "the routes are gone")

@@ -1,0 +1,62 @@
+#include "io/tun_device.h"
+
+#include <gmock/gmock.h>
+#include <linux/if_tun.h>
+#include <sys/ioctl.h>
+
+#include "io/udp_socket.h"
+#include "os/testing/network_namespace_fixture.h"
+
+namespace shardnat::io {
+namespace {
+
+using ::testing::ElementsAre;
+
+class TunDeviceTest : public os::NetworkNamespaceFixture {
+ protected:
+  void OpenDevice() {
+    device_ = TunDevice::Open("tun", TunDevice::QueueMode::kSingle).value();
+    RunCommand("ip address replace 192.0.2.1/24 dev tun");
+    RunCommand("ip link set tun up");
+  }
+
+  // Sends `bytes` into the device as UDP datagrams of 3 bytes, and returns the payloads read.
+  std::vector<std::string> TransferDatagrams(std::string_view bytes) {
+    const DatagramTrain train = {
+        {Ipv4Address::FromOctets(192, 0, 2, 2), 9}, SocketIndex::kPrimary, 3, AsBytes(bytes)};
+    UdpSocket::Open({})->Send({&train, 1});
+    const PacketBatch batch = device_->ReadPackets().value();
+    std::vector<std::string> payloads;
+    for (const Bytes packet : batch.packets) {
+      const packet::PacketView view = packet::ParsePacket(packet);
+      payloads.emplace_back(view.IsValid() ? AsStringView(view.GetPayload()) : "invalid");
+    }
+    return payloads;
+  }
+
+  std::unique_ptr<TunDevice> device_;
+};
+
+TEST_F(TunDeviceTest, UdpTrainIsReadAsOrdinaryPackets) {
+  OpenDevice();
+  EXPECT_THAT(TransferDatagrams("aaabbbc"), ElementsAre("aaa", "bbb", "c"));
+}
+
+TEST_F(TunDeviceTest, ResetsTheHeaderSizeOfAPersistentDevice) {
+  OpenDevice();
+  ASSERT_TRUE(device_->MakePersistent().ok());
+  const int header_size = 12;
+  ASSERT_EQ(ioctl(device_->GetDescriptor(), TUNSETVNETHDRSZ, &header_size), 0);
+  device_.reset();
+  OpenDevice();
+  EXPECT_THAT(TransferDatagrams("a"), ElementsAre("a"));
+}
+
+TEST_F(TunDeviceTest, DeletionIsAnError) {
+  OpenDevice();
+  RunCommand("ip link delete tun");
+  EXPECT_FALSE(device_->ReadPackets().ok());
+}
+
+}  // namespace
+}  // namespace shardnat::io
