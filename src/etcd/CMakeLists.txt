@@ -1,3 +1,3 @@
 find_package(CURL REQUIRED GLOBAL)
-shardnat_add_library(etcd DEPENDS shardnat::store CURL::libcurl nlohmann_json::nlohmann_json
-                     spdlog::spdlog Threads::Threads TEST_DEPENDS shardnat::os)
+shardnat_add_library(etcd DEPENDS shardnat::os shardnat::store CURL::libcurl
+                     nlohmann_json::nlohmann_json spdlog::spdlog Threads::Threads)

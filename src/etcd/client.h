@@ -5,6 +5,7 @@
 
 #include "base/time.h"
 #include "etcd/client_config.h"
+#include "etcd/messages.h"
 #include "store/cluster_state.h"
 #include "store/transaction.h"
 
@@ -23,17 +24,20 @@ class Client {
   ~Client();
 
   // Calls `callback` exactly once, with kUnknown if no member answered within about a second.
+  // The transaction may be sent more than once, so its writes must falsify its conditions, and
+  // kRejected may mean that an earlier attempt has applied.
   void Submit(store::Transaction transaction, ResultCallback callback);
 
   // Calls `callback` with the first state and after every change, and reconnects as needed. Call it
   // at most once.
   void StartWatch(StateCallback callback);
 
-  // Blocks for a linearizable read of the whole state.
-  absl::StatusOr<store::ClusterStatePointer> ReadState(Duration timeout = 5s);
+  // Blocks for a linearizable read of the state. Fails with kUnavailable.
+  absl::StatusOr<store::ClusterStatePointer> ReadState(Duration timeout = 5s,
+                                                       ListingScope scope = ListingScope::kAll);
 
   // Blocks while it reads the state, plans and submits, until the transaction applies or `planner`
-  // fails. Returns a state that includes the change.
+  // fails. Returns the state that it planned from, with the change applied.
   absl::StatusOr<store::ClusterStatePointer> ApplyChange(const Planner& planner,
                                                          Duration timeout = 10s);
 

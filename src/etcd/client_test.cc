@@ -1,13 +1,19 @@
 #include "etcd/client.h"
 
 #include <gmock/gmock.h>
+#include <spdlog/sinks/ostream_sink.h>
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <condition_variable>
 #include <csignal>
 #include <future>
+#include <nlohmann/json.hpp>
+#include <sstream>
 
+#include "absl/strings/match.h"
 #include "base/status.h"
+#include "os/polling.h"
 #include "os/process.h"
 #include "os/testing/temporary_directory.h"
 #include "store/actions.h"
@@ -28,18 +34,34 @@ class ClientTest : public ::testing::Test {
     return fmt::format("http://{}:{}", ToString(Ipv4Address{0x7f800000U | getpid()}), port);
   }
 
-  void StartServer(const std::string& data_directory) {
+  void StartServer(const std::string& data_directory, const std::string& option = "--pre-vote") {
     const os::Command command{
         {"etcd", "--data-dir", directory_.GetPath() / data_directory, "--listen-client-urls",
          GetUrl(12379), "--advertise-client-urls", GetUrl(12379), "--listen-peer-urls",
          GetUrl(12380), "--initial-advertise-peer-urls", GetUrl(12380), "--initial-cluster",
-         "default=" + GetUrl(12380), "--heartbeat-interval=10", "--election-timeout=100"}};
+         "default=" + GetUrl(12380), "--heartbeat-interval=10", "--election-timeout=100", option}};
     server_ = os::StartDaemon(command, directory_.GetPath() / "log").value();
   }
 
   void StopServer() {
     EXPECT_TRUE(os::SendSignal(server_, SIGKILL).ok());
     EXPECT_TRUE(os::WaitForExit(server_, kTimeout));
+  }
+
+  void RestartServer(const std::string& option) {
+    StopServer();
+    StartServer("first", option);
+  }
+
+  static std::string RunEtcdctl(std::vector<std::string> arguments) {
+    arguments.insert(arguments.begin(),
+                     {"env", "NO_PROXY=*", "etcdctl", "--endpoints", GetUrl(12379)});
+    return os::RunCommand({arguments}).value();
+  }
+
+  static int64_t GetRaftIndex() {
+    return nlohmann::json::parse(
+        RunEtcdctl({"endpoint", "status", "--write-out=json"}))[0]["Status"]["raftIndex"];
   }
 
   static void SetSessionCap(Client& client, uint64_t cap) {
@@ -111,6 +133,110 @@ TEST_F(ClientTest, OutcomeIsUnknownWhileServerIsPaused) {
 
 TEST_F(ClientTest, SkipsMemberThatRefusesConnections) {
   SetSessionCap(**Client::Create({{GetUrl(12381), GetUrl(12379)}}), 5);
+}
+
+TEST_F(ClientTest, ReadGoesThroughTheRaftLog) {
+  SetSessionCap(*client_, 1);
+  const int64_t raft_index = GetRaftIndex();
+  EXPECT_EQ(Execute({.reads = {"a"}}).revision, 2);
+  EXPECT_GT(GetRaftIndex(), raft_index);
+}
+
+TEST_F(ClientTest, ListingCanOmitTenants) {
+  SetSessionCap(*client_, 1);
+  Execute({.writes = {store::EncodeRecord(store::SliceRecord{})}});
+  const auto state = client_->ReadState(kTimeout, ListingScope::kWithoutTenants).value();
+  EXPECT_EQ(state->slices.size(), 1);
+  EXPECT_EQ(state->tenants.size(), 0);
+}
+
+TEST_F(ClientTest, ExceededQuotaIsLoggedAndStillAllowsReads) {
+  RestartServer("--quota-backend-bytes=200000");
+  SetSessionCap(*client_, 1);
+  std::ostringstream log;
+  spdlog::default_logger()->sinks().push_back(
+      std::make_shared<spdlog::sinks::ostream_sink_mt>(log));
+  EXPECT_EQ(Execute({.writes = {{"a", std::string(300'000, 'x')}}}).outcome,
+            store::Outcome::kUnknown);
+  spdlog::default_logger()->sinks().pop_back();
+  EXPECT_THAT(log.str(), ::testing::HasSubstr("database space exceeded"));
+  EXPECT_EQ(Execute({.reads = {"a"}}).outcome, store::Outcome::kApplied);
+}
+
+TEST_F(ClientTest, ErrorNamesTheDisabledGateway) {
+  RestartServer("--enable-grpc-gateway=false");
+  const auto check_error = [&] {
+    const absl::Status status = client_->ReadState().status();
+    return absl::StrContains(status.message(), "enable-grpc-gateway")
+               ? absl::OkStatus()
+               : absl::UnavailableError(status.ToString());
+  };
+  EXPECT_EQ(os::RetryWhileUnavailable(kTimeout, 10ms, check_error), absl::OkStatus());
+}
+
+// Watches so many records that no scheduled listing happens within kTimeout.
+class LargeStoreTest : public ClientTest {
+ protected:
+  void SetUp() override {
+    SetSessionCap(*client_, 7);
+    store::Transaction batch;
+    for (uint16_t id = 1; id <= 2000; ++id) {
+      batch.writes.push_back(store::EncodeRecord(store::ShardRegistration{.id = ShardId{id}}));
+      batch.writes.push_back(store::EncodeRecord(store::TenantRecord{TenantId{id}, 2}));
+      if (id % 50 != 0) continue;
+      Write(std::exchange(batch, {}));
+    }
+    StartWatch();
+    ASSERT_TRUE(WaitUntil([this](const auto& state) {
+      initial_tenants_ = state.tenants;
+      return true;
+    }));
+  }
+
+  // Retries `transaction`, which has no condition, until etcd confirms it.
+  store::Revision Write(const store::Transaction& transaction) {
+    store::Revision revision = 0;
+    const auto attempt = [&] {
+      revision = Execute(transaction).revision;
+      return revision != 0 ? absl::OkStatus() : absl::UnavailableError("unknown outcome");
+    };
+    EXPECT_EQ(os::RetryWhileUnavailable(kTimeout, 10ms, attempt), absl::OkStatus());
+    return revision;
+  }
+
+  store::RecordTable<store::TenantRecord> initial_tenants_;
+};
+
+TEST_F(LargeStoreTest, InterruptedWatchResumesWithoutAListing) {
+  StopServer();
+  StartServer("first");
+  Write({.writes = {store::EncodeRecord(store::SliceRecord{})}});
+  ASSERT_TRUE(WaitUntil([this](const auto& state) {
+    EXPECT_TRUE(state.tenants.SharesStorageWith(initial_tenants_));
+    return state.slices.size() == 1;
+  }));
+}
+
+TEST_F(LargeStoreTest, InterruptedWatchListsAgainAfterCompaction) {
+  RunEtcdctl({"compact", std::to_string(Write({.writes = {{"a", "1"}}}))});
+  StopServer();
+  StartServer("first");
+  EXPECT_TRUE(WaitUntil([this](const auto& state) {
+    return !state.tenants.SharesStorageWith(initial_tenants_) && state.data_loss_count == 0;
+  }));
+}
+
+TEST_F(LargeStoreTest, InterruptedWatchListsAgainAfterDataLoss) {
+  StopServer();
+  StartServer("second");
+  EXPECT_TRUE(WaitUntil([](const auto& state) { return state.repairs.size() == 4000; }));
+}
+
+TEST_F(ClientTest, WatchThatFallsBehindTheStoreListsAgain) {
+  StartWatch();
+  ASSERT_TRUE(WaitUntil([](const auto& state) { return state.revision == 1; }));
+  Execute({.writes = {{"key outside the watched range", "1"}}});
+  EXPECT_TRUE(WaitUntil([](const auto& state) { return state.revision == 2; }));
 }
 
 TEST_F(ClientTest, WatchSeesChangesAndDataLoss) {

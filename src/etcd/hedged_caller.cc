@@ -32,7 +32,7 @@ void HedgedCaller::StartAttempt(const std::shared_ptr<Call>& call) {
   const auto on_completion = [this, call, member_index](absl::StatusOr<std::string> body) {
     if (body.ok()) {
       preferred_member_index_ = member_index;
-      FinishCall(*call, Response{*std::move(body), member_index, call->attempts.size() > 1});
+      FinishCall(*call, Response{*std::move(body), member_index});
       return;
     }
     ++call->failure_count;

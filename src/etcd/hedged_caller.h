@@ -9,13 +9,13 @@ namespace shardnat::etcd {
 
 // Sends a request to the member that answered last, and repeats it on the other members while no
 // answer arrives. A dead member, or a request forwarded to a dead leader, thus costs 200 ms rather
-// than the whole timeout. Use only on the loop's thread.
+// than the whole timeout. Any number of the attempts may be executed, so a request must be cheap
+// and idempotent. Use only on the loop's thread.
 class HedgedCaller {
  public:
   struct Response {
     std::string body;
     size_t member_index = 0;
-    bool was_repeated = false;  // Another attempt may have been executed too.
   };
   using Callback = std::function<void(absl::StatusOr<Response>)>;
 

@@ -13,6 +13,12 @@ int64_t RoundUpToMilliseconds(Duration duration) {
   return std::chrono::ceil<std::chrono::milliseconds>(duration).count();
 }
 
+std::string DescribeHttpError(int64_t http_status, std::string_view body) {
+  // etcd 3.4 disables the gateway by default when it is started with --config-file.
+  if (http_status == 404) body = "the JSON gateway is disabled; set enable-grpc-gateway to true";
+  return fmt::format("HTTP status {}: {:.200}", http_status, body.substr(0, body.find('\n')));
+}
+
 CURLM* CreateMultiHandle() {
   SHARDNAT_CHECK(curl_global_init(CURL_GLOBAL_DEFAULT) == CURLE_OK);
   CURLM* multi = curl_multi_init();
@@ -71,9 +77,8 @@ class HttpLoop::Transfer {
       request_.on_completion(std::move(response_));
       return;
     }
-    const std::string cause = code == CURLE_OK
-                                  ? fmt::format("HTTP status {}: {:.200}", http_status, response_)
-                                  : error_text_.data();
+    const std::string cause =
+        code == CURLE_OK ? DescribeHttpError(http_status, response_) : error_text_.data();
     request_.on_completion(
         MakeError(absl::StatusCode::kUnavailable, "etcd at {}: {}", endpoint_, cause));
   }

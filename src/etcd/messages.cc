@@ -69,6 +69,13 @@ std::string EncodeTransaction(const store::Transaction& transaction) {
     message["success"].push_back(
         {{"request_put", {{"key", EncodeBytes(key)}, {"value", EncodeBytes(value)}}}});
   }
+  if (transaction.writes.empty()) {
+    // A read renews a lease, and etcd 3.4.20 to 3.4.41 can answer a read-only transaction with
+    // stale data after a member was paused. Deleting a key that never exists changes nothing, but
+    // orders the transaction through the Raft log.
+    message["failure"].push_back(
+        {{"request_delete_range", {{"key", EncodeBytes(store::kKeyPrefix)}}}});
+  }
   for (const std::string& key : transaction.reads) {
     const json read = {{"request_range", {{"key", EncodeBytes(key)}}}};
     message["success"].push_back(read);
@@ -95,7 +102,13 @@ absl::StatusOr<store::TransactionResult> DecodeTransactionResponse(
   });
 }
 
-std::string EncodeListingRequest() { return MakeKeyRange().dump(); }
+std::string EncodeListingRequest(ListingScope scope) {
+  json request = MakeKeyRange();
+  if (scope == ListingScope::kWithoutTenants) {
+    request["range_end"] = EncodeBytes(store::kTenantKeyPrefix);
+  }
+  return request.dump();
+}
 
 std::string EncodeProbeRequest() { return json{{"key", EncodeBytes(store::kKeyPrefix)}}.dump(); }
 
@@ -113,20 +126,22 @@ std::string EncodeWatchRequest(store::Revision start_revision) {
   return json{{"create_request", request}}.dump();
 }
 
-absl::StatusOr<EntryBatch> DecodeWatchResponse(std::string_view line) {
-  return DecodeJson<EntryBatch>(line, [&](json& message) -> absl::StatusOr<EntryBatch> {
+absl::StatusOr<std::vector<WatchEvent>> DecodeWatchResponse(std::string_view line) {
+  using Events = std::vector<WatchEvent>;
+  return DecodeJson<Events>(line, [&](json& message) -> absl::StatusOr<Events> {
     json& result = message.at("result");
     if (result.value("canceled", false)) {
       return MakeError(absl::StatusCode::kAborted, "etcd canceled the watch: {:.300}", line);
     }
     // The header's revision can be ahead of the events delivered so far, so it is not used.
-    EntryBatch batch;
+    Events events;
     for (const json& event : result["events"]) {
-      store::KeyValue& entry = batch.entries.emplace_back(DecodeEntry(event.at("kv")));
-      batch.revision = entry.revision;
+      store::KeyValue entry = DecodeEntry(event.at("kv"));
+      const store::Revision revision = entry.revision;
       if (event.value("type", "PUT") == "DELETE") entry.revision = 0;
+      events.push_back({revision, std::move(entry)});
     }
-    return batch;
+    return events;
   });
 }
 

@@ -20,18 +20,28 @@ struct EntryBatch {
   std::vector<store::KeyValue> entries;  // A deleted key has revision 0.
 };
 
+struct WatchEvent {
+  store::Revision revision = 0;
+  store::KeyValue entry;  // Has revision 0 if the event deletes the key.
+
+  bool operator==(const WatchEvent&) const = default;
+};
+
+// Tenants' records can outnumber all the others a hundredfold.
+enum class ListingScope : uint8_t { kAll, kWithoutTenants };
+
 std::string EncodeTransaction(const store::Transaction& transaction);
 absl::StatusOr<store::TransactionResult> DecodeTransactionResponse(
     std::string_view response, const std::vector<std::string>& read_keys);
 
-// A linearizable read of all of shardnat's keys.
-std::string EncodeListingRequest();
+// A linearizable read of shardnat's keys.
+std::string EncodeListingRequest(ListingScope scope);
 // A linearizable read that returns only the revision.
 std::string EncodeProbeRequest();
 absl::StatusOr<EntryBatch> DecodeRangeResponse(std::string_view response);
 
 std::string EncodeWatchRequest(store::Revision start_revision);
-// Fails if etcd has canceled the watch, as it does when the start revision is compacted.
-absl::StatusOr<EntryBatch> DecodeWatchResponse(std::string_view line);
+// Fails with kAborted if etcd has canceled the watch, as it does after a compaction.
+absl::StatusOr<std::vector<WatchEvent>> DecodeWatchResponse(std::string_view line);
 
 }  // namespace shardnat::etcd

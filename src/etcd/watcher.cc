@@ -3,81 +3,131 @@
 #include <spdlog/spdlog.h>
 
 #include "base/status.h"
-#include "etcd/messages.h"
 
 namespace shardnat::etcd {
 namespace {
 
-constexpr Duration kListingTimeout = 3s;
+constexpr Duration kListingTimeout = 10s;
 constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kProbeInterval = 1s;
 constexpr Duration kProbeTimeout = 1s;
+// The gateway needs about 13 us to list a key, so scheduled listings take a quarter of a core.
+constexpr Duration kListingDelayPerKey = 50us;
+
+absl::StatusOr<store::Revision> DecodeRevision(const absl::StatusOr<std::string>& body) {
+  RETURN_IF_ERROR(body.status());
+  ASSIGN_OR_RETURN(const EntryBatch probe, DecodeRangeResponse(*body));
+  return probe.revision;
+}
 
 }  // namespace
 
 void Watcher::Start(std::function<void(store::ClusterStatePointer)> on_state) {
   on_state_ = std::move(on_state);
-  RequestListing();
+  SelectMember();
 }
 
-void Watcher::RequestListing() {
-  caller_.StartCall(kRangePath, EncodeListingRequest(), kListingTimeout,
-                    [this](const auto& response) {
-                      if (const absl::Status status = HandleListing(response); !status.ok()) {
-                        RestartAfterError(status);
-                      }
-                    });
+void Watcher::SelectMember() {
+  caller_.StartCall(kRangePath, EncodeProbeRequest(), kProbeTimeout,
+                    [this](const auto& response) { RestartOnError(HandleSelection(response)); });
 }
 
-absl::Status Watcher::HandleListing(const absl::StatusOr<HedgedCaller::Response>& response) {
+absl::Status Watcher::HandleSelection(const absl::StatusOr<HedgedCaller::Response>& response) {
   RETURN_IF_ERROR(response.status());
-  ASSIGN_OR_RETURN(const EntryBatch listing, DecodeRangeResponse(response->body));
-  if (std::exchange(has_logged_outage_, false)) spdlog::info("etcd is reachable again");
-  on_state_(builder_.ApplyListing(listing.revision, listing.entries));
+  ASSIGN_OR_RETURN(const store::Revision revision, DecodeRevision(response->body));
+  member_index_ = response->member_index;
+  needs_listing_ |= revision < cursor_.revision();
+  if (needs_listing_) {
+    HttpLoop::Request request{member_index_, kRangePath, EncodeListingRequest(ListingScope::kAll),
+                              kListingTimeout};
+    request.on_completion = [this](const auto& body) { RestartOnError(HandleListing(body)); };
+    loop_.StartTransfer(std::move(request));
+  } else {
+    StartWatch(cursor_.PrepareResumption());
+    ScheduleListing();  // The cursor compares only one write.
+  }
+  return absl::OkStatus();
+}
 
+absl::Status Watcher::HandleListing(const absl::StatusOr<std::string>& body) {
+  RETURN_IF_ERROR(body.status());
+  ASSIGN_OR_RETURN(const EntryBatch listing, DecodeRangeResponse(*body));
+  needs_listing_ = false;
+  cursor_ = WatchCursor(listing);
+  state_ = builder_.ApplyListing(listing.revision, listing.entries);
+  on_state_(state_);
+  StartWatch(listing.revision + 1);
+  return absl::OkStatus();
+}
+
+void Watcher::StartWatch(store::Revision start_revision) {
+  if (std::exchange(has_logged_outage_, false)) spdlog::info("etcd is reachable again");
   watch_error_ = absl::OkStatus();
-  HttpLoop::Request request{response->member_index, kWatchPath,
-                            EncodeWatchRequest(listing.revision + 1)};
+  HttpLoop::Request request{member_index_, kWatchPath, EncodeWatchRequest(start_revision)};
   request.on_line = [this](std::string_view line) {
     watch_error_ = HandleWatchLine(line);
     return watch_error_.ok();
   };
   request.on_completion = [this](const absl::StatusOr<std::string>& body) {
     watch_error_.Update(body.ok() ? absl::UnavailableError("etcd ended the watch") : body.status());
-    RestartAfterError(watch_error_);
+    RestartOnError(watch_error_);
   };
   watch_ = loop_.StartTransfer(std::move(request));
-  ScheduleProbe(response->member_index);
-  return absl::OkStatus();
+  ScheduleProbe(/*previous_revision=*/0);
 }
 
 absl::Status Watcher::HandleWatchLine(std::string_view line) {
-  ASSIGN_OR_RETURN(const EntryBatch changes, DecodeWatchResponse(line));
-  if (!changes.entries.empty()) on_state_(builder_.ApplyChanges(changes.revision, changes.entries));
+  ASSIGN_OR_RETURN(std::vector<WatchEvent> events, DecodeWatchResponse(line));
+  ASSIGN_OR_RETURN(const EntryBatch changes, cursor_.Advance(std::move(events)));
+  if (changes.entries.empty()) return absl::OkStatus();
+  state_ = builder_.ApplyChanges(changes.revision, changes.entries);
+  on_state_(state_);
   return absl::OkStatus();
 }
 
 // A watch on a member that is dead, paused or without quorum stays open and silent. A linearizable
-// read on the same member fails in all three cases.
-void Watcher::ScheduleProbe(size_t member_index) {
-  HttpLoop::Request request{member_index, kRangePath, EncodeProbeRequest(), kProbeTimeout};
-  request.on_completion = [this, member_index, watch = watch_](const auto& body) {
+// read on the same member fails in all three cases. Its revision also reveals a watch that has
+// stalled on a working member, which etcd's guarantees allow.
+void Watcher::ScheduleProbe(store::Revision previous_revision) {
+  HttpLoop::Request request{member_index_, kRangePath, EncodeProbeRequest(), kProbeTimeout};
+  request.on_completion = [this, previous_revision, watch = watch_](const auto& body) {
     if (watch != watch_) return;
-    if (body.ok()) {
-      ScheduleProbe(member_index);
-    } else {
-      RestartAfterError(body.status());
-    }
+    const absl::StatusOr<store::Revision> revision = DecodeRevision(body);
+    RestartOnError(revision.status());
+    if (!revision.ok()) return;
+    if (cursor_.revision() < previous_revision) ScheduleListing();
+    ScheduleProbe(*revision);
   };
   loop_.ScheduleTask(kProbeInterval, [this, request] { loop_.StartTransfer(request); });
 }
 
-void Watcher::RestartAfterError(const absl::Status& error) {
-  if (!std::exchange(has_logged_outage_, true)) {
-    spdlog::warn("the etcd watch is interrupted: {}", std::string(error.message()));
-  }
+void Watcher::ScheduleListing() {
+  if (std::exchange(is_listing_scheduled_, true)) return;
+  const size_t key_count =
+      state_->registrations.size() * (state_->tenants.size() + state_->slices.size());
+  // The fixed part leaves etcd to the takeovers of a fault that has also interrupted the watch.
+  const Duration delay = kListingDelayPerKey * (key_count / 2 + random_.DrawBelow(key_count + 1));
+  loop_.ScheduleTask(delay, [this] {
+    is_listing_scheduled_ = false;
+    needs_listing_ = true;
+    if (!watch_) return;  // A restart is in progress.
+    StopWatch();
+    SelectMember();
+  });
+}
+
+void Watcher::StopWatch() {
   if (watch_) loop_.CancelTransfer(*std::exchange(watch_, std::nullopt));
-  loop_.ScheduleTask(kRetryDelay, [this] { RequestListing(); });
+}
+
+void Watcher::RestartOnError(const absl::Status& status) {
+  if (status.ok()) return;
+  if (!std::exchange(has_logged_outage_, true)) {
+    spdlog::warn("the etcd watch is interrupted: {}", std::string(status.message()));
+  }
+  needs_listing_ |= !absl::IsUnavailable(status);
+  StopWatch();
+  loop_.ScheduleTask(kRetryDelay, [this] { SelectMember(); });
 }
 
 }  // namespace shardnat::etcd

@@ -1,13 +1,16 @@
 #pragma once
 
+#include "base/random.h"
 #include "etcd/hedged_caller.h"
+#include "etcd/watch_cursor.h"
 #include "store/cluster_state_builder.h"
 
 namespace shardnat::etcd {
 
-// Follows shardnat's keys: it lists them, watches from that revision on the member that answered,
-// and starts over after any error. Starting over with a listing covers compaction, and a store that
-// returns empty or from a backup. Use only on the loop's thread.
+// Follows shardnat's keys: it lists them and watches from that revision. After an interruption it
+// resumes the watch on a member that answers. It lists again at once only if the history was
+// compacted or has changed, because listings by all shards at the same time overload etcd. Use only
+// on the loop's thread.
 class Watcher {
  public:
   Watcher(HttpLoop& loop, HedgedCaller& caller) : loop_(loop), caller_(caller) {}
@@ -15,18 +18,31 @@ class Watcher {
   void Start(std::function<void(store::ClusterStatePointer)> on_state);
 
  private:
-  void RequestListing();
-  absl::Status HandleListing(const absl::StatusOr<HedgedCaller::Response>& response);
+  void SelectMember();
+  absl::Status HandleSelection(const absl::StatusOr<HedgedCaller::Response>& response);
+  absl::Status HandleListing(const absl::StatusOr<std::string>& body);
+  void StartWatch(store::Revision start_revision);
   absl::Status HandleWatchLine(std::string_view line);
-  void ScheduleProbe(size_t member_index);
-  void RestartAfterError(const absl::Status& error);
+  // `previous_revision` is the store's revision in the previous probe of this watch, or 0.
+  void ScheduleProbe(store::Revision previous_revision);
+  // Lists again after a random delay that grows with the cost of a listing by every shard.
+  void ScheduleListing();
+  void StopWatch();
+  // Does nothing if `status` is OK.
+  void RestartOnError(const absl::Status& status);
 
   HttpLoop& loop_;
   HedgedCaller& caller_;
   std::function<void(store::ClusterStatePointer)> on_state_;
+  Random random_ = Random::CreateFromEntropy();
   store::ClusterStateBuilder builder_;
+  WatchCursor cursor_{EntryBatch{}};
+  size_t member_index_ = 0;
   std::optional<HttpLoop::TransferId> watch_;
   absl::Status watch_error_;
+  store::ClusterStatePointer state_;
+  bool needs_listing_ = true;
+  bool is_listing_scheduled_ = false;
   bool has_logged_outage_ = false;
 };
 

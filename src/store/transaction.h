@@ -43,7 +43,7 @@ struct Transaction {
 
 enum class Outcome : uint8_t {
   kApplied,
-  kRejected,  // A condition was false.
+  kRejected,  // A condition was false, possibly because the client sent it twice.
   kUnknown,   // No answer. The transaction may have applied, and may still apply at any later time.
 };
 
