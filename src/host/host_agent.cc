@@ -48,7 +48,7 @@ HostAgent::HostAgent(const HostConfig& config, Random random, DatagramSender& se
              random_.Fork(), sender, events, *this),
       routers_(links_),
       flow_cache_(config.flow_cache_capacity),
-      device_gate_(links_, config.link) {
+      device_gate_(links_, config.link, wire::DeviceGate::ErrorRate::kUnlimited) {
   SetRouters(config.routers);
 }
 

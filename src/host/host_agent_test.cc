@@ -40,6 +40,14 @@ TEST_F(HostAgentTest, DropsSpoofedSource) {
   EXPECT_EQ(hosts[0]->GetStatus().drops.at("spoofed_source"), 1);
 }
 
+TEST_F(HostAgentTest, FloodOfOversizePacketsDoesNotSuppressPathMtuDiscovery) {
+  const packet::PacketBuffer oversize = packet::BuildPacket(
+      {.source = kTestInside, .destination = kTestServer, .payload = std::string(1460, 'x')});
+  const std::vector<Bytes> flood(20'000, oversize);
+  hosts[0]->ReceiveFromVm(network.GetTime(), kTestVm, flood);
+  EXPECT_EQ(vm_devices[0].packets.size(), flood.size());
+}
+
 TEST_F(HostAgentTest, DeliversOnlyToTheAttachedTenantAndAddress) {
   GetShardLink().SendFrame(
       wire::DeliveryHeader{kTestVm, TenantId{9}, 1, kTestSlice},

@@ -10,10 +10,11 @@ namespace {
 
 // Adds the IP header and both checksums to the `transport_size` bytes that follow it in `buffer`.
 MutableBytes FinishResponse(Protocol protocol, Ipv4Address source, Ipv4Address destination,
-                            size_t transport_size, ResponseBuffer& buffer) {
+                            uint8_t tos, size_t transport_size, ResponseBuffer& buffer) {
   const MutableBytes packet(buffer.data(), ipv4::kMinHeaderSize + transport_size);
   std::fill_n(packet.begin(), ipv4::kMinHeaderSize, 0);
   packet[0] = 0x40 | ipv4::kMinHeaderSize / 4;
+  packet[ipv4::kTosOffset] = tos;
   Store16(&packet[ipv4::kLengthOffset], packet.size());
   Store16(&packet[ipv4::kFragmentFieldOffset], ipv4::kDontFragment);
   packet[ipv4::kTtlOffset] = ipv4::kDefaultTtl;
@@ -42,13 +43,14 @@ MutableBytes BuildTcpReset(const PacketView& cause, ResponseBuffer& buffer) {
     header[tcp::kFlagsOffset] = tcp::kRst | tcp::kAck;
   }
   return FinishResponse(Protocol::kTcp, cause.flow_destination.address, cause.flow_source.address,
-                        tcp::kMinHeaderSize, buffer);
+                        /*tos=*/0, tcp::kMinHeaderSize, buffer);
 }
 
 MutableBytes BuildIcmpError(const PacketView& cause, IcmpError error, Ipv4Address source,
                             ResponseBuffer& buffer, uint16_t next_hop_mtu) {
   if (cause.kind == PacketKind::kIcmpError || cause.GetFragmentOffset() != 0 ||
-      IsSpecialPurposeAddress(cause.GetSourceAddress())) {
+      IsSpecialPurposeAddress(cause.GetSourceAddress()) ||
+      IsSpecialPurposeAddress(cause.GetDestinationAddress())) {
     return {};
   }
   const size_t quote_size =
@@ -59,6 +61,7 @@ MutableBytes BuildIcmpError(const PacketView& cause, IcmpError error, Ipv4Addres
   Store16(header + icmp::kMtuOffset, next_hop_mtu);
   std::copy_n(cause.bytes.begin(), quote_size, header + icmp::kHeaderSize);
   return FinishResponse(Protocol::kIcmp, source, cause.GetSourceAddress(),
+                        cause.bytes[ipv4::kTosOffset] & ~ipv4::kEcnMask,
                         icmp::kHeaderSize + quote_size, buffer);
 }
 

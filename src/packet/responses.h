@@ -24,8 +24,9 @@ enum class IcmpError : uint16_t {
 MutableBytes BuildTcpReset(const PacketView& cause, ResponseBuffer& buffer);
 
 // Builds in `buffer` an error from `source` to the sender of the valid packet `cause`.
-// `next_hop_mtu` is for kFragmentationNeeded. Returns an empty span if `cause` must not be
-// answered: an ICMP error, a fragment other than the first, or a special-purpose source.
+// It has the DSCP of `cause` (RFC 5508 section 7.7). `next_hop_mtu` is for kFragmentationNeeded.
+// Returns an empty span if `cause` must not be answered (RFC 1812 section 4.3.2.7): an ICMP error,
+// a fragment other than the first, or a special-purpose source or destination.
 MutableBytes BuildIcmpError(const PacketView& cause, IcmpError error, Ipv4Address source,
                             ResponseBuffer& buffer, uint16_t next_hop_mtu = 0);
 

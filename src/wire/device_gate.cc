@@ -23,7 +23,7 @@ void DeviceGate::RejectPacket(Time now, const packet::PacketView& packet,
     return drops_.Add(DeviceDrop::kMalformedPacket);
   if (!packet.IsValid()) return drops_.Add(DeviceDrop::kUnsupportedPacket);
   drops_.Add(DeviceDrop::kPacketTooBig);
-  if (!icmp_limiter_.TryTakeToken(now)) return;
+  if (error_rate_ == ErrorRate::kLimited && !icmp_limiter_.TryTakeToken(now)) return;
   packet::ResponseBuffer buffer;
   const Bytes error = packet::BuildIcmpError(packet, packet::IcmpError::kFragmentationNeeded,
                                              packet.GetDestinationAddress(), buffer, tunnel_mtu_);

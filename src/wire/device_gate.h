@@ -26,9 +26,14 @@ inline uint64_t GetAddressPair(Bytes packet) {
 // Admits the plain packets of a device, a VM's or an uplink, into the tunnel.
 class DeviceGate {
  public:
+  // A gate that serves several VMs must not limit its ICMP errors, or one tenant could suppress the
+  // path MTU discovery of the others. Each error returns only to the VM that caused it.
+  enum class ErrorRate : uint8_t { kLimited, kUnlimited };
+
   // `links` must outlive the gate.
-  DeviceGate(LinkSet& links, const LinkSettings& settings)
-      : links_(links), tunnel_mtu_(GetTunnelMtu(settings.underlay_mtu)) {}
+  DeviceGate(LinkSet& links, const LinkSettings& settings,
+             ErrorRate error_rate = ErrorRate::kLimited)
+      : links_(links), tunnel_mtu_(GetTunnelMtu(settings.underlay_mtu)), error_rate_(error_rate) {}
 
   // Calls `emit(const PacketView&, Bytes)` with each valid packet and its bytes, or once for each
   // fragment if it exceeds the tunnel MTU. If such a packet forbids fragmentation, calls
@@ -58,6 +63,7 @@ class DeviceGate {
 
   LinkSet& links_;
   size_t tunnel_mtu_;
+  ErrorRate error_rate_;
   RateLimiter icmp_limiter_{kIcmpErrorsPerSecond};
   Counters<DeviceDrop> drops_;
 };
