@@ -14,7 +14,7 @@ from typing import Any
 from .cases import (Case, Figures, list_peer_cases, list_scaling_cases, measure_memory,
                     measure_overload)
 from .shardnat_gateway import ClusterOptions
-from .streams import measure_peer_streams, measure_shardnat_streams
+from .streams import measure_local_cluster_streams, measure_peer_streams, measure_shardnat_streams
 from .testbed import BenchmarkError
 
 Row = dict[str, Any]
@@ -81,7 +81,7 @@ def run_suite(arguments: argparse.Namespace) -> list[Row]:
         return run_cases(case_lists[arguments.suite](options), arguments.case, arguments.runs)
     sides_by_suite: dict[str, dict[str, Callable[[], Figures]]] = {
         "streams": {"shardnat": partial(measure_shardnat_streams, options),
-                    "peer": measure_peer_streams},
+                    "peer": measure_peer_streams, "local_cluster": measure_local_cluster_streams},
         "overload": {"shardnat": partial(measure_overload, options)},
         "memory": {"shardnat": partial(measure_memory, options)}}
     runs = run_alternately(arguments.suite, sides_by_suite[arguments.suite], arguments.runs)

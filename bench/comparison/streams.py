@@ -3,26 +3,36 @@
 import json
 import os
 import re
+from ipaddress import IPv4Address
 from pathlib import Path
 
 from . import addresses, linux_gateway
 from .cases import Figures
 from .generator import connect_edge
-from .shardnat_gateway import UPLINK_SETTINGS, Cluster, ClusterOptions
+from .shardnat_gateway import SHARDNAT, UPLINK_SETTINGS, Cluster, ClusterOptions
 from .testbed import (BenchmarkError, Namespace, Testbed, connect_namespaces, open_testbed,
-                      wait_until)
+                      run_command, wait_until)
 
 CLIENT_SECONDS = 4
 IPERF_FLAGS: dict[str, list[str]] = {"upload": [], "download": ["--reverse"]}
 HOST_ADDRESS = addresses.HOST_PREFIX[1]
 VM_ADDRESS = addresses.VM_PREFIX[1]
 SERVER_ADDRESS = addresses.SERVER_PREFIX[1]
+LOCAL_CLUSTER_SERVER_ADDRESS = IPv4Address("203.0.113.1")
 
 NGINX_CONFIG = """
 daemon off; master_process off; pid nginx.pid; error_log stderr;
 events { worker_connections 1000; }
 http { access_log off; server { listen 80 backlog=4096; return 200 "ok"; } }
 """
+
+
+def _start_servers(testbed: Testbed, internet: Namespace, address: IPv4Address) -> None:
+    (testbed.directory / "nginx.conf").write_text(NGINX_CONFIG)
+    testbed.start_process("nginx", internet, ["nginx", "-p", testbed.directory, "-c", "nginx.conf"])
+    testbed.start_process("iperf3", internet, ["iperf3", "--server", "--bind", address])
+    wait_until(lambda: all(name in internet.run("ss", "-Hltp") for name in ("nginx", "iperf3")),
+               "the servers to listen")
 
 
 def _connect_edges(testbed: Testbed, gateway: Namespace) -> tuple[Namespace, Namespace]:
@@ -34,10 +44,7 @@ def _connect_edges(testbed: Testbed, gateway: Namespace) -> tuple[Namespace, Nam
     internet.run_ip_commands([
         f"address add {SERVER_ADDRESS} dev lo",
         f"route add {addresses.PUBLIC_PREFIX} via {addresses.GATEWAY_ADDRESSES['outside']}"])
-    (testbed.directory / "nginx.conf").write_text(NGINX_CONFIG)
-    testbed.start_process("nginx", internet, ["nginx", "-p", testbed.directory, "-c", "nginx.conf"])
-    testbed.start_process("iperf3", internet, ["iperf3", "--server", "--bind", SERVER_ADDRESS])
-    wait_until(lambda: len(internet.run("ss", "-Hlt").splitlines()) == 2, "the servers to listen")
+    _start_servers(testbed, internet, SERVER_ADDRESS)
     return host, vm
 
 
@@ -46,24 +53,24 @@ def _read_cpu_seconds(process_id: int) -> float:
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
-def _run_clients(testbed: Testbed, vm: Namespace) -> Figures:
-    wait_until(lambda: bool(vm.run("ping", "-c1", "-W1", SERVER_ADDRESS)), "a path to the server")
-    ping_output = vm.run("ping", "-q", "-c200", "-i0.005", SERVER_ADDRESS)
+def _run_clients(vm: Namespace, server: IPv4Address, agent_id: int | None = None) -> Figures:
+    """`agent_id` is the process id of the host agent, if there is one."""
+    wait_until(lambda: bool(vm.run("ping", "-c1", "-W1", server)), "a path to the server")
+    ping_output = vm.run("ping", "-q", "-c200", "-i0.005", server)
     figures = {"round_trip_ms": float(re.findall(r"= [\d.]+/([\d.]+)/", ping_output)[0])}
 
-    agent = testbed.processes.get("host-0")
     for direction, flags in IPERF_FLAGS.items():
-        start_seconds = _read_cpu_seconds(agent.pid) if agent else 0
-        report = json.loads(vm.run("iperf3", "--json", "--client", SERVER_ADDRESS,
+        start_seconds = _read_cpu_seconds(agent_id) if agent_id else 0
+        report = json.loads(vm.run("iperf3", "--json", "--client", server,
                                    "--time", CLIENT_SECONDS, *flags))["end"]
         figures[f"{direction}_gbit_s"] = report["sum_received"]["bits_per_second"] / 1e9
         figures[f"{direction}_retransmissions"] = report["sum_sent"]["retransmits"]
-        if agent:
-            cpu_seconds = _read_cpu_seconds(agent.pid) - start_seconds
+        if agent_id:
+            cpu_seconds = _read_cpu_seconds(agent_id) - start_seconds
             figures[f"{direction}_host_agent_cores"] = cpu_seconds / CLIENT_SECONDS
 
     wrk_output = vm.run("wrk", "-t2", "-c64", f"-d{CLIENT_SECONDS}s", "-H", "Connection: close",
-                        f"http://{SERVER_ADDRESS}/")
+                        f"http://{server}/")
     if "Socket errors" in wrk_output:
         raise BenchmarkError(f"wrk reported errors: {wrk_output}")
     figures["connections_per_second"] = float(re.findall(r"Requests/sec:\s+(\S+)", wrk_output)[0])
@@ -76,7 +83,22 @@ def measure_shardnat_streams(options: ClusterOptions) -> Figures:
         host, vm = _connect_edges(testbed, cluster.router)
         cluster.start_nodes([], [[] for _ in cluster.shards], UPLINK_SETTINGS)
         cluster.start_host(host, vm, VM_ADDRESS)
-        return _run_clients(testbed, vm)
+        return _run_clients(vm, SERVER_ADDRESS, testbed.processes["host-0"].pid)
+
+
+def measure_local_cluster_streams() -> Figures:
+    """Uses the defaults of `shardnat cluster up`, whose path includes an upstream peer."""
+    with open_testbed() as testbed:
+        flags = ["--json", "--state-dir", testbed.directory / "cluster"]
+        cluster = json.loads(run_command(SHARDNAT, "cluster", "up", *flags))
+        try:
+            prefix = cluster["namespace_prefix"]
+            agent_id = next(node["pid"] for node in cluster["nodes"] if node["name"] == "host-0")
+            _start_servers(testbed, Namespace(prefix + "internet"), LOCAL_CLUSTER_SERVER_ADDRESS)
+            return _run_clients(Namespace(prefix + "vm-1-0"), LOCAL_CLUSTER_SERVER_ADDRESS,
+                                agent_id)
+        finally:
+            run_command(SHARDNAT, "cluster", "down", *flags)
 
 
 def measure_peer_streams() -> Figures:
@@ -95,4 +117,4 @@ def measure_peer_streams() -> Figures:
             f"neighbor add {tunnel_next_hop} lladdr {addresses.GATEWAY_MAC_ADDRESS} dev tunnel",
             f"route add {addresses.SERVER_PREFIX} via {tunnel_next_hop} dev tunnel onlink"])
         host.set_sysctls({"net.ipv4.ip_forward": 1})
-        return _run_clients(testbed, vm)
+        return _run_clients(vm, SERVER_ADDRESS)
