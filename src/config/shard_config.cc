@@ -24,7 +24,9 @@ absl::StatusOr<Ipv4Prefix> ParsePublicPrefix(std::string_view text) {
 flowlog::Settings ReadFlowLogSettings(TomlReader& reader) {
   flowlog::Settings settings;
   reader.Read("flow_log.directory", settings.directory);
-  reader.Read("flow_log.max_size_mib", settings.max_size_mib);
+  reader.Read("flow_log.max_size_mib", settings.max_size_mib, MakeNumberParser<uint32_t>());
+  reader.Read("flow_log.min_size_mib", settings.min_size_mib);
+  reader.Read("flow_log.min_free_percent", settings.min_free_percent);
   reader.Read("flow_log.log_destinations", settings.log_destinations);
   reader.Read("flow_log.ipfix_collector", settings.ipfix_collector, ParseEndpoint);
   return settings;

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/statvfs.h>
 
 #include <algorithm>
 
@@ -36,8 +37,11 @@ LogDirectory::LogDirectory(const Settings& settings, io::FileDescriptor lock)
     : directory_(settings.directory),
       lock_(std::move(lock)),
       record_size_(settings.log_destinations ? kRecordSizeWithDestination : kRecordSize),
-      max_byte_count_(uint64_t{settings.max_size_mib} << 20),
-      max_segment_byte_count_(std::min(kMaxSegmentByteCount, max_byte_count_ / kMinSegmentCount)) {}
+      guaranteed_byte_count_(uint64_t{settings.GetGuaranteedSizeMib()} << 20),
+      min_free_percent_(settings.max_size_mib ? std::nullopt
+                                              : std::optional(settings.min_free_percent)),
+      max_segment_byte_count_(
+          std::min(kMaxSegmentByteCount, guaranteed_byte_count_ / kMinSegmentCount)) {}
 
 absl::Status LogDirectory::AppendRecords(std::span<const Record> records) {
   if (records.empty()) return absl::OkStatus();
@@ -64,8 +68,18 @@ absl::Status LogDirectory::FinishSegment() {
   return status;
 }
 
-absl::Status LogDirectory::StartSegment(WallTime time) {
-  while (closed_byte_count_ + max_segment_byte_count_ > max_byte_count_) {
+absl::Status LogDirectory::DeleteOldestSegments() {
+  uint64_t max_closed_byte_count = guaranteed_byte_count_ - max_segment_byte_count_;
+  if (min_free_percent_) {
+    struct statvfs space {};
+    RETURN_IF_ERROR(io::CheckSystemCall(fstatvfs(lock_.Get(), &space),
+                                        "cannot read the free space of {}", directory_.native()));
+    if (space.f_bavail * 100 >= space.f_blocks * *min_free_percent_) return absl::OkStatus();
+    // Shrinks gradually, so that another program that fills the disk briefly erases little.
+    const uint64_t step = std::min(closed_byte_count_, 2 * max_segment_byte_count_);
+    max_closed_byte_count = std::max(max_closed_byte_count, closed_byte_count_ - step);
+  }
+  while (closed_byte_count_ > max_closed_byte_count) {
     const SegmentPaths paths = GetSegmentPaths(directory_, closed_segments_.front().number);
     for (const std::filesystem::path& path : {paths.index, paths.entries}) {
       std::error_code error;
@@ -76,6 +90,11 @@ absl::Status LogDirectory::StartSegment(WallTime time) {
     closed_byte_count_ -= closed_segments_.front().byte_count;
     closed_segments_.pop_front();
   }
+  return absl::OkStatus();
+}
+
+absl::Status LogDirectory::StartSegment(WallTime time) {
+  RETURN_IF_ERROR(DeleteOldestSegments());
   ASSIGN_OR_RETURN(
       writer_, SegmentWriter::Create(GetSegmentPaths(directory_, segment_number_), record_size_));
   segment_start_ = time;

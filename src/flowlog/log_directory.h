@@ -28,13 +28,16 @@ class LogDirectory {
 
   LogDirectory(const Settings& settings, io::FileDescriptor lock);
 
+  // Makes room for one more segment.
+  absl::Status DeleteOldestSegments();
   absl::Status StartSegment(WallTime time);
   void AddClosedSegment(uint64_t number);
 
   std::filesystem::path directory_;
   io::FileDescriptor lock_;
   size_t record_size_;
-  uint64_t max_byte_count_;
+  uint64_t guaranteed_byte_count_;
+  std::optional<uint32_t> min_free_percent_;  // Empty if the size is fixed.
   uint64_t max_segment_byte_count_;
 
   std::deque<ClosedSegment> closed_segments_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <numeric>
 
 #include "base/status.h"
 #include "flowlog/segment_reader.h"
@@ -48,10 +49,33 @@ absl::Status AddEvidence(const SegmentReader& segment, Endpoint endpoint, WallTi
   return absl::OkStatus();
 }
 
+// Removes from `numbers` the segments that start after `time`, by bisection. If a step of the clock
+// has disordered the segments, the result can lack some that matter, and with them the coverage.
+absl::Status EraseLaterSegments(const std::filesystem::path& directory, WallTime time,
+                                std::vector<uint64_t>& numbers) {
+  for (size_t kept_count = 0; kept_count < numbers.size();) {
+    const size_t middle = std::midpoint(kept_count, numbers.size());
+    size_t index = middle;
+    WallTime start = WallTime::max();  // Of the first segment from `middle` on that has a record.
+    while (start == WallTime::max() && index < numbers.size()) {
+      const auto segment = SegmentReader::Open(GetSegmentPaths(directory, numbers[index++]));
+      if (!absl::IsNotFound(segment.status())) RETURN_IF_ERROR(segment.status());
+      start = segment.ok() ? segment->GetTimeRange().first : WallTime();
+    }
+    if (start > time) {
+      numbers.resize(middle);
+    } else {
+      kept_count = index;
+    }
+  }
+  return absl::OkStatus();
+}
+
 // Reads the segments from the newest to the oldest that matters.
 absl::StatusOr<Evidence> CollectEvidence(const std::filesystem::path& directory, Endpoint endpoint,
                                          WallTimeRange period) {
-  ASSIGN_OR_RETURN(const std::vector<uint64_t> numbers, ListSegments(directory));
+  ASSIGN_OR_RETURN(std::vector<uint64_t> numbers, ListSegments(directory));
+  RETURN_IF_ERROR(EraseLaterSegments(directory, period.last + kLookAhead, numbers));
   Evidence evidence;
   std::optional<uint64_t> last_searched_number;
   for (auto number = numbers.rbegin(); number != numbers.rend(); ++number) {
@@ -60,7 +84,6 @@ absl::StatusOr<Evidence> CollectEvidence(const std::filesystem::path& directory,
     if (absl::IsNotFound(segment.status())) break;
     RETURN_IF_ERROR(segment.status());
     const WallTimeRange range = segment->GetTimeRange();
-    if (range.first > period.last + kLookAhead && !last_searched_number) continue;
     last_searched_number = *number;
     RETURN_IF_ERROR(AddEvidence(*segment, endpoint, period, evidence));
     evidence.searched_start =

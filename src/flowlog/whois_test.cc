@@ -44,6 +44,17 @@ class WhoisTest : public ::testing::Test {
     ASSERT_TRUE(log_->AppendRecords({&record, 1}).ok());
   }
   void FinishSegment() { ASSERT_TRUE(log_->FinishSegment().ok()); }
+  // Adds records of another port for each second. Returns the size of the directory.
+  uint64_t FillLog(int first_time, int last_time) {
+    for (int time = first_time; time <= last_time; ++time) {
+      AddBinding(time, EventKind::kActive, 1, 2, {kPrefix.base, 3000}, /*count=*/1000);
+      AddCoverage(time);
+    }
+    uint64_t byte_count = 0;
+    for (const auto& file : std::filesystem::directory_iterator(settings_.directory))
+      byte_count += file.file_size();
+    return byte_count;
+  }
 
   absl::StatusOr<Attribution> QueryLog(int time) {
     return FindAttribution(settings_.directory, kEndpoint, {MakeTime(time), MakeTime(time)});
@@ -127,15 +138,33 @@ TEST_F(WhoisTest, MissingSegmentDoesNotExtendEarlierBinding) {
   EXPECT_EQ(GetVerdict(50), Verdict::kIncomplete);
 }
 
+TEST_F(WhoisTest, LogWithoutMaxSizeGrowsUntilDiskSpaceIsLowAndKeepsItsMinSize) {
+  settings_ = {.directory = directory_.GetPath(), .min_size_mib = 4, .min_free_percent = 1};
+  ReopenLog();
+  AddBinding(10, EventKind::kCreated, 10, 1);
+  EXPECT_GT(FillLog(11, 300), 8 << 20);
+  EXPECT_EQ(GetTenant(20), 1);
+
+  settings_.min_free_percent = 100;
+  ReopenLog();
+  const uint64_t byte_count = FillLog(301, 800);
+  EXPECT_LE(byte_count, 4 << 20);
+  EXPECT_GT(byte_count, 3 << 20);
+}
+
+TEST_F(WhoisTest, EmptySegmentDoesNotHideLaterOnes) {
+  for (int time = 100; time <= 900; time += 100) {
+    AddBinding(time, EventKind::kDeleted, time - 10, time);
+    FinishSegment();
+  }
+  std::filesystem::resize_file(GetSegmentPaths(settings_.directory, 5).entries, 0);
+  std::filesystem::remove(GetSegmentPaths(settings_.directory, 5).index);
+  for (const int time : {100, 400, 600, 900}) EXPECT_EQ(GetTenant(time - 5), time);
+}
+
 TEST_F(WhoisTest, RotationBoundsSizeAndDeletedRecordsAreUnknown) {
   AddBinding(10, EventKind::kCreated, 10, 1);
-  for (int time = 11; time <= 300; ++time) {
-    AddBinding(time, EventKind::kActive, 1, 2, {kPrefix.base, 3000}, /*count=*/1000);
-    AddCoverage(time);
-  }
-  uint64_t byte_count = 0;
-  for (const auto& file : std::filesystem::directory_iterator(settings_.directory))
-    byte_count += file.file_size();
+  const uint64_t byte_count = FillLog(11, 300);
   EXPECT_LE(byte_count, 4 << 20);
   EXPECT_GT(byte_count, 3 << 20);
   EXPECT_EQ(GetVerdict(20), Verdict::kNotCovered);
