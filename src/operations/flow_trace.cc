@@ -1,5 +1,7 @@
 #include "operations/flow_trace.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "admin/json.h"
@@ -86,6 +88,44 @@ std::optional<std::string> DescribeBlockingRouter(const ClusterStatus& cluster,
   return std::nullopt;
 }
 
+// Replaces the outcome in `result` unless a router accepts packets from the flow's inside address.
+// Does nothing if operator.toml lists no router.
+void ApplyAttachmentCheck(const NodeReplies& routers, const packet::FlowKey& flow, json& result) {
+  if (routers.empty()) return;
+  const json* unreachable_vm = nullptr;
+  std::vector<std::string> silent_routers;
+  for (const auto& [name, reply] : routers) {
+    if (!reply.ok()) {
+      silent_routers.push_back(name);
+      continue;
+    }
+    for (const json& vm : *reply) {
+      if (vm.at("host_up").get<bool>()) return;
+      unreachable_vm = &vm;
+    }
+  }
+  json reason = "not_attached";
+  std::string explanation = fmt::format("no VM of tenant {} is attached with the address {}",
+                                        ToNumber(flow.tenant), ToString(flow.inside.address));
+  if (unreachable_vm != nullptr) {
+    reason = "vm_unreachable";
+    explanation =
+        fmt::format("VM {} is on {}, which has no link to a router",
+                    unreachable_vm->at("vm").dump(), unreachable_vm->at("host").get<std::string>());
+  }
+  if (!silent_routers.empty()) {
+    reason = nullptr;
+    explanation += fmt::format(", but {} did not answer", fmt::join(silent_routers, ", "));
+  }
+  if (result.at("result") == "refused") {
+    explanation += fmt::format("; the shard would also refuse the flow ({})",
+                               result.at("reason").get<std::string>());
+  }
+  result.update({{"result", reason.is_null() ? "unknown" : "dropped"},
+                 {"reason", reason},
+                 {"explanation", explanation}});
+}
+
 // `route` lists the previous holders and then the home.
 absl::StatusOr<json> EvaluateRoute(OperatorClient& client, const ClusterStatus& cluster,
                                    const packet::FlowKey& flow,
@@ -143,6 +183,12 @@ absl::StatusOr<json> TraceFlow(OperatorClient& client, const packet::FlowKey& fl
     prefixes.push_back(ToString(route.back().status.prefix));
   }
   ASSIGN_OR_RETURN(json result, EvaluateRoute(client, cluster, flow, route));
+  if (result.at("result") != "dropped") {
+    const json source = {{"tenant", flow.tenant}, {"address", ToString(flow.inside.address)}};
+    ApplyAttachmentCheck(
+        client.CallNodes(client.ListNodes("router-"), {"/v1/vms/find", source, kStatusTimeout}),
+        flow, result);
+  }
   result.update({{"map_version", newest->at("map_version")},
                  {"bucket", newest->at("bucket")},
                  {"home", prefixes.back()},

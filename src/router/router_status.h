@@ -50,6 +50,12 @@ struct RouteStatus {
   Time next_hop_change_time;  // On the router's clock.
 };
 
+struct AttachmentStatus {
+  VmId vm{};
+  HostId host{};
+  bool is_host_up = false;
+};
+
 struct RouterStatus {
   bool is_ready = false;  // Has a route and is not shutting down.
   bool has_uplink = false;

@@ -41,6 +41,7 @@ class RouterWorker final : public NodeCore, private wire::LinkHandler {
   // The prefixes to export upstream, ordered: those with a next hop. Empty after BeginShutdown().
   std::vector<Ipv4Prefix> GetRoutedPrefixes() const;
   RouterStatus GetStatus() const;
+  const VmDirectory& GetVmDirectory() const { return tables_.directory; }
 
  private:
   // Announcements that wait for RouterConfig::route_delay.

@@ -14,6 +14,17 @@ const RemoteVm* VmDirectory::FindRemoteVm(VmId vm) const {
   return entry == remote_vms_.end() ? nullptr : &entry->second;
 }
 
+std::vector<AttachmentStatus> VmDirectory::ListAttachments(TenantId tenant,
+                                                           Ipv4Address inside_address) const {
+  std::vector<AttachmentStatus> attachments;
+  for (const auto& [vm, local] : local_vms_) {
+    if (local.tenant == tenant && local.inside_address == inside_address) {
+      attachments.push_back({vm, HostId{local.host->GetPeer().node}, local.host->IsUp()});
+    }
+  }
+  return attachments;
+}
+
 void VmDirectory::AddLocalVm(VmId vm, LocalVm local) {
   const RemoteVm* remote = FindRemoteVm(vm);
   if (remote != nullptr && remote->move_counter > local.move_counter) return;

@@ -6,6 +6,7 @@
 #include "absl/container/btree_map.h"
 #include "absl/container/btree_set.h"
 #include "absl/container/flat_hash_map.h"
+#include "router/router_status.h"
 #include "wire/link.h"
 
 namespace shardnat::router {
@@ -48,6 +49,8 @@ class VmDirectory {
   void PrefetchLocalVm(VmId vm) const { local_vms_.prefetch(vm); }
   size_t GetLocalVmCount() const { return local_vms_.size(); }
   size_t GetRemoteVmCount() const { return remote_vms_.size(); }
+  // Scans all local VMs. The order of the result is unspecified.
+  std::vector<AttachmentStatus> ListAttachments(TenantId tenant, Ipv4Address inside_address) const;
 
   // Does nothing if an attachment of the VM with a greater move counter is known.
   void AddLocalVm(VmId vm, LocalVm local);

@@ -3,6 +3,7 @@
 import socket
 import time
 
+from harness.cluster import SERVER_ADDRESS
 from harness.traffic import find_slice
 from harness.waiting import wait_until
 
@@ -136,6 +137,23 @@ def test_trace_names_a_destination_that_the_routers_block(cluster):
     trace = cluster.run_json("trace", "--tenant", 1, "icmp", "10.0.0.2", underlay_address)
     assert (trace["result"], trace["reason"]) == ("dropped", "blocked_destination")
     assert trace["explanation"] == "router-0 blocks 100.64.0.0/16"
+
+
+def test_trace_names_a_vm_that_is_not_attached_or_whose_host_is_down(cluster):
+    vm = cluster.description["vms"][0]
+
+    def trace_flow(tenant=vm["tenant"], address=vm["address"]):
+        trace = cluster.run_json("trace", "--tenant", tenant, "icmp", address, SERVER_ADDRESS)
+        return trace["result"], trace["reason"]
+
+    assert trace_flow(tenant=9) == trace_flow(address="10.9.9.9") == ("dropped", "not_attached")
+    assert trace_flow() == ("admitted", None)
+    cluster.crash_node("host-0")
+    wait_until(lambda: trace_flow() == ("dropped", "vm_unreachable"), "trace names the host")
+    cluster.crash_node("router-0")
+    assert trace_flow() == trace_flow(tenant=9) == ("unknown", None)
+    cluster.start_node("host-0")
+    wait_until(lambda: trace_flow() == ("admitted", None), "one router suffices")
 
 
 def test_invalid_settings_are_rejected_with_their_cause(cluster):

@@ -41,7 +41,10 @@ void AddHandlers(Server& server, server::ShardServer& node) {
   AddTenantHandlers(server, node);
 }
 
-void AddHandlers(Server& server, server::RouterServer& node) { AddCommonHandlers(server, node); }
+void AddHandlers(Server& server, server::RouterServer& node) {
+  AddCommonHandlers(server, node);
+  AddVmHandlers(server, node);
+}
 
 void AddHandlers(Server& server, server::HostServer& node) {
   AddCommonHandlers(server, node);

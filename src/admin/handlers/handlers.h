@@ -19,6 +19,7 @@ void AddHandlers(Server& server, server::UpstreamServer& node);
 // Each of these is defined in the file of its topic.
 void AddEventHandler(Server& server, server::NodeServer& node);
 void AddVmHandlers(Server& server, server::HostServer& node);
+void AddVmHandlers(Server& server, server::RouterServer& node);
 void AddWhoisHandler(Server& server, server::ShardServer& node);
 void AddSessionHandlers(Server& server, server::ShardServer& node);
 void AddTenantHandlers(Server& server, server::ShardServer& node);

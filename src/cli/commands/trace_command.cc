@@ -23,10 +23,12 @@ std::string FormatTrace(const packet::FlowKey& flow, const json& trace) {
   text += fmt::format("\nSlice:    {}, owner {}, buddy {}\n", FormatField(trace, "slice"),
                       FormatField(trace, "owner"), FormatField(trace, "buddy"));
   if (const json& session = trace.at("session"); !session.is_null()) {
-    return text + fmt::format("Mapping:  {}, {}, age {}s, idle {}s of {}s",
-                              FormatField(session, "public"), FormatField(session, "state"),
-                              FormatField(session, "age_s"), FormatField(session, "idle_s"),
-                              session.at("idle_timeout_s").get<double>());
+    text +=
+        fmt::format("Mapping:  {}, {}, age {}s, idle {}s of {}s", FormatField(session, "public"),
+                    FormatField(session, "state"), FormatField(session, "age_s"),
+                    FormatField(session, "idle_s"), session.at("idle_timeout_s").get<double>());
+    if (trace.at("result") == "mapped") return text;
+    text += '\n';
   }
   text += "Result:   " + FormatField(trace, "result");
   if (!trace.at("reason").is_null()) text += fmt::format(" ({})", FormatField(trace, "reason"));
