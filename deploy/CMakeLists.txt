@@ -5,7 +5,10 @@ install(FILES shardnat.1 DESTINATION "${CMAKE_INSTALL_MANDIR}/man1")
 install(DIRECTORY examples DESTINATION "${CMAKE_INSTALL_DATADIR}/shardnat")
 install(FILES monitoring/alerts.yml monitoring/grafana-dashboard.json
         DESTINATION "${CMAKE_INSTALL_DATADIR}/shardnat/monitoring")
-install(DIRECTORY ../docs/ TYPE DOC)
+# The documents keep their layout, so that their relative links work.
+install(FILES ../README.md ../CHANGELOG.md TYPE DOC)
+install(DIRECTORY ../docs ../journal ../workloads TYPE DOC)
+install(DIRECTORY examples DESTINATION "${CMAKE_INSTALL_DOCDIR}/deploy")
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_STRIP_FILES ON)
