@@ -15,7 +15,6 @@ namespace shardnat::wire {
 namespace {
 
 constexpr char kKeyPrefix[] = "v1:";
-constexpr char kByteOrderMark[] = "\xEF\xBB\xBF";
 
 }  // namespace
 
@@ -41,7 +40,7 @@ std::string FormatKeyRing(const KeyRing& keys) {
 absl::StatusOr<KeyRing> ParseKeyRing(std::string_view text) {
   KeyRing keys;
   int line_number = 0;
-  const absl::string_view lines = absl::StripPrefix({text.data(), text.size()}, kByteOrderMark);
+  const absl::string_view lines(text.data(), text.size());
   for (absl::string_view line : absl::StrSplit(lines, '\n')) {
     ++line_number;
     line = absl::StripAsciiWhitespace(line);

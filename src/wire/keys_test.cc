@@ -7,10 +7,10 @@ namespace {
 
 using ::testing::HasSubstr;
 
-TEST(KeysTest, ParsesFileWithByteOrderMarkCommentsAndCrlf) {
+TEST(KeysTest, ParsesFileWithCommentsAndCrlf) {
   Random random(1);
   const KeyRing keys = {GenerateKey(random), GenerateKey(random)};
-  std::string text = "\xEF\xBB\xBF# comment\r\n\r\n" + FormatKeyRing(keys);
+  std::string text = "# comment\r\n\r\n" + FormatKeyRing(keys);
   text.insert(text.size() - 1, "\r");
   EXPECT_EQ(ParseKeyRing(text).value(), keys);
 }
