@@ -26,6 +26,18 @@ absl::Status MakeTransportError(CURLcode code, Duration timeout) {
     return absl::UnavailableError("no answer within " + FormatDuration(timeout));
   }
   if (code == CURLE_COULDNT_CONNECT) return absl::UnavailableError("cannot connect");
+  if (code == CURLE_PEER_FAILED_VERIFICATION) {
+    return absl::UnauthenticatedError(
+        "its certificate is expired, names another address, or was not issued by admin_ca_file");
+  }
+  if (code == CURLE_SSL_CONNECT_ERROR) {
+    return absl::UnavailableError(
+        "the TLS handshake failed; the node may lack admin.certificate_file");
+  }
+  if (code == CURLE_GOT_NOTHING || code == CURLE_RECV_ERROR) {
+    return absl::UnavailableError(
+        "it closed the connection; a node with TLS needs admin_ca_file in operator.toml");
+  }
   return absl::UnavailableError(curl_easy_strerror(code));
 }
 
@@ -46,29 +58,35 @@ absl::StatusOr<nlohmann::json> ParseResponse(long http_status, const std::string
 
 }  // namespace
 
-absl::StatusOr<nlohmann::json> SendRequest(const Address& address, const std::string& token,
+absl::StatusOr<nlohmann::json> SendRequest(const Address& address, const Credentials& credentials,
                                            const Request& request) {
   static const CURLcode initialization = curl_global_init(CURL_GLOBAL_DEFAULT);
   const std::unique_ptr<CURL, void (*)(CURL*)> handle(curl_easy_init(), curl_easy_cleanup);
   SHARDNAT_CHECK(initialization == CURLE_OK && handle != nullptr);
   CURL* const curl = handle.get();
 
-  std::string authority = "localhost";
-  ShortSocketPath socket_path;
+  std::string origin = "http://localhost";
+  absl::StatusOr<ShortSocketPath> socket_path;
   if (const auto* endpoint = std::get_if<Endpoint>(&address)) {
-    authority = ToString(*endpoint);
+    origin = (credentials.ca_path.empty() ? "http://" : "https://") + ToString(*endpoint);
+    curl_easy_setopt(curl, CURLOPT_CAINFO, credentials.ca_path.c_str());
+    curl_easy_setopt(curl, CURLOPT_CAPATH, nullptr);  // Excludes the system's CAs.
   } else {
-    ASSIGN_OR_RETURN(socket_path, ShortenSocketPath(std::get<std::filesystem::path>(address)));
-    curl_easy_setopt(curl, CURLOPT_UNIX_SOCKET_PATH, socket_path.path.c_str());
+    socket_path = ShortenSocketPath(std::get<std::filesystem::path>(address));
+    // systemd deletes the directory of a stopped node's socket.
+    if (absl::IsNotFound(socket_path.status()))
+      return absl::UnavailableError(socket_path.status().message());
+    RETURN_IF_ERROR(socket_path.status());
+    curl_easy_setopt(curl, CURLOPT_UNIX_SOCKET_PATH, socket_path->path.c_str());
   }
-  curl_easy_setopt(curl, CURLOPT_URL, ("http://" + authority + request.path).c_str());
+  curl_easy_setopt(curl, CURLOPT_URL, (origin + request.path).c_str());
   curl_easy_setopt(curl, CURLOPT_PROXY, "");
   curl_easy_setopt(curl, CURLOPT_NOSIGNAL, 1L);
   curl_easy_setopt(curl, CURLOPT_TIMEOUT_MS,
                    std::max(1L, static_cast<long>(ToMilliseconds(request.timeout))));
-  if (!token.empty()) {
+  if (!credentials.token.empty()) {
     curl_easy_setopt(curl, CURLOPT_HTTPAUTH, CURLAUTH_BEARER);
-    curl_easy_setopt(curl, CURLOPT_XOAUTH2_BEARER, token.c_str());
+    curl_easy_setopt(curl, CURLOPT_XOAUTH2_BEARER, credentials.token.c_str());
   }
   const std::unique_ptr<curl_slist, void (*)(curl_slist*)> headers(
       curl_slist_append(nullptr, "Content-Type: application/json"), curl_slist_free_all);

@@ -15,9 +15,15 @@ struct Request {
   Duration timeout = 5s;
 };
 
+struct Credentials {
+  std::string token;  // May be empty.
+  // If set, a TCP connection uses TLS, and this CA must have issued a certificate for its address.
+  std::filesystem::path ca_path;
+};
+
 // Returns the handler's result or error, or kUnavailable if the server does not answer in time.
-// `token` may be empty. Blocks, and is thread-safe.
-absl::StatusOr<nlohmann::json> SendRequest(const Address& address, const std::string& token,
+// Blocks, and is thread-safe.
+absl::StatusOr<nlohmann::json> SendRequest(const Address& address, const Credentials& credentials,
                                            const Request& request);
 
 }  // namespace shardnat::admin

@@ -1,14 +1,17 @@
 #include "admin/server.h"
 
+#include <fmt/format.h>
 #include <httplib.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <thread>
 
 #include "admin/address.h"
 #include "admin/json.h"
 #include "admin/token.h"
 #include "io/system_error.h"
+#include "os/file.h"
 
 namespace shardnat::admin {
 namespace {
@@ -17,6 +20,7 @@ constexpr size_t kThreadCount = 4;
 constexpr size_t kMaxBodySize = 1 << 20;
 constexpr const char* kJsonContentType = "application/json; charset=utf-8";
 constexpr Ipv4Prefix kLoopbackPrefix{Ipv4Address::FromOctets(127, 0, 0, 0), 8};
+constexpr std::array<std::string_view, 3> kMonitoringPaths = {"/metrics", "/healthz", "/readyz"};
 
 using AccessCheck = std::function<absl::Status(const httplib::Request&)>;
 
@@ -62,26 +66,60 @@ absl::Status CheckLoopbackHost(const httplib::Request& request) {
   return absl::PermissionDeniedError("without a token, the Host header must name loopback");
 }
 
-absl::StatusOr<AccessCheck> CreateTcpAccessCheck(Endpoint endpoint,
-                                                 const std::filesystem::path& token_path) {
-  if (token_path.empty()) {
-    if (kLoopbackPrefix.Contains(endpoint.address)) return AccessCheck(CheckLoopbackHost);
+absl::StatusOr<std::string> ReadOptionalToken(const std::filesystem::path& path) {
+  return path.empty() ? std::string() : ReadTokenFile(path);
+}
+
+absl::StatusOr<AccessCheck> CreateTcpAccessCheck(const ServerOptions& options) {
+  ASSIGN_OR_RETURN(const std::string token, ReadOptionalToken(options.token_path));
+  ASSIGN_OR_RETURN(const std::string monitoring_token,
+                   ReadOptionalToken(options.monitoring_token_path));
+  if (token.empty() && monitoring_token.empty()) {
+    if (kLoopbackPrefix.Contains(options.endpoint->address)) return AccessCheck(CheckLoopbackHost);
     return MakeInvalidArgument("listening on {}, which is not loopback, requires a token file",
-                               ToString(endpoint));
+                               ToString(*options.endpoint));
   }
-  ASSIGN_OR_RETURN(const std::string token, ReadTokenFile(token_path));
-  return AccessCheck([token](const httplib::Request& request) {
-    return IsAuthorized(request.get_header_value("Authorization"), token)
-               ? absl::OkStatus()
-               : absl::UnauthenticatedError("the admin token is missing or wrong");
+  if (token == monitoring_token) {
+    return MakeInvalidArgument("the monitoring token in {} must differ from the admin token",
+                               options.monitoring_token_path.native());
+  }
+  return AccessCheck([token, monitoring_token](const httplib::Request& request) {
+    const std::string header = request.get_header_value("Authorization");
+    if (IsAuthorized(header, token)) return absl::OkStatus();
+    if (!IsAuthorized(header, monitoring_token)) {
+      return absl::UnauthenticatedError("the admin token is missing or wrong");
+    }
+    if (std::ranges::count(kMonitoringPaths, request.path) > 0) return absl::OkStatus();
+    return MakeError(absl::StatusCode::kPermissionDenied, "the monitoring token permits only {}",
+                     fmt::join(kMonitoringPaths, ", "));
   });
+}
+
+absl::StatusOr<std::unique_ptr<httplib::Server>> CreateTcpServer(const ServerOptions& options) {
+  if (!options.UsesTls()) return std::make_unique<httplib::Server>();
+  if (options.certificate_path.empty() || options.key_path.empty()) {
+    return MakeInvalidArgument("TLS needs both a certificate file and a key file");
+  }
+  // The library does not say why a file is unusable.
+  RETURN_IF_ERROR(os::ReadFile(options.certificate_path).status());
+  RETURN_IF_ERROR(os::ReadSecretFile(options.key_path).status());
+  auto http = std::make_unique<httplib::SSLServer>(options.certificate_path.c_str(),
+                                                   options.key_path.c_str());
+  if (http->is_valid()) return http;
+  return MakeInvalidArgument("{} must be a PEM certificate, and {} its unencrypted private key",
+                             options.certificate_path.native(), options.key_path.native());
 }
 
 }  // namespace
 
+bool ServerOptions::ExposesToken() const {
+  return endpoint.has_value() && !kLoopbackPrefix.Contains(endpoint->address) && !UsesTls();
+}
+
 absl::Status ValidateServerOptions(const ServerOptions& options) {
   if (!options.endpoint.has_value()) return absl::OkStatus();
-  return CreateTcpAccessCheck(*options.endpoint, options.token_path).status();
+  RETURN_IF_ERROR(CreateTcpAccessCheck(options).status());
+  return CreateTcpServer(options).status();
 }
 
 struct Server::Route {
@@ -93,19 +131,20 @@ struct Server::Route {
 
 class Server::Listener {
  public:
-  Listener(const std::vector<Route>& routes, AccessCheck check_access)
-      : check_access_(std::move(check_access)) {
-    http_.new_task_queue = [] { return new httplib::ThreadPool(kThreadCount); };
-    http_.set_keep_alive_max_count(1);  // An idle connection would occupy a thread.
-    http_.set_keep_alive_timeout(1);
-    http_.set_payload_max_length(kMaxBodySize);
-    http_.set_socket_options([this](int socket) {
+  Listener(std::unique_ptr<httplib::Server> http, const std::vector<Route>& routes,
+           AccessCheck check_access)
+      : check_access_(std::move(check_access)), http_(std::move(http)) {
+    http_->new_task_queue = [] { return new httplib::ThreadPool(kThreadCount); };
+    http_->set_keep_alive_max_count(1);  // An idle connection would occupy a thread.
+    http_->set_keep_alive_timeout(1);
+    http_->set_payload_max_length(kMaxBodySize);
+    http_->set_socket_options([this](int socket) {
       socket_ = socket;
       const int enabled = 1;
       setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
       fchmod(socket, S_IRUSR | S_IWUSR);  // A Unix socket's file inherits this mode.
     });
-    http_.set_pre_routing_handler([this](const auto& request, httplib::Response& response) {
+    http_->set_pre_routing_handler([this](const auto& request, httplib::Response& response) {
       const absl::Status access = check_access_(request);
       if (access.ok()) return httplib::Server::HandlerResponse::Unhandled;
       SetError(access, response);
@@ -115,7 +154,7 @@ class Server::Listener {
   }
 
   ~Listener() {
-    http_.stop();
+    http_->stop();
     if (thread_.joinable()) thread_.join();
     if (!socket_path_.empty()) unlink(socket_path_.c_str());
   }
@@ -124,9 +163,9 @@ class Server::Listener {
     ASSIGN_OR_RETURN(const ShortSocketPath alias, ShortenSocketPath(path));
     std::error_code error;
     if (std::filesystem::is_socket(path, error)) unlink(path.c_str());  // Left by a crash.
-    http_.set_address_family(AF_UNIX);
+    http_->set_address_family(AF_UNIX);
     constexpr int kIgnoredPort = 1;
-    RETURN_IF_ERROR(io::CheckSystemCall(http_.bind_to_port(alias.path, kIgnoredPort) ? 0 : -1,
+    RETURN_IF_ERROR(io::CheckSystemCall(http_->bind_to_port(alias.path, kIgnoredPort) ? 0 : -1,
                                         "cannot listen on {}", path.native()));
     socket_path_ = path;
     StartThread();
@@ -135,11 +174,11 @@ class Server::Listener {
 
   absl::StatusOr<uint16_t> ListenOnEndpoint(Endpoint endpoint) {
     const std::string host = ToString(endpoint.address);
-    http_.set_tcp_nodelay(true);
+    http_->set_tcp_nodelay(true);
     int port = -1;
     if (endpoint.port == 0) {
-      port = http_.bind_to_any_port(host);
-    } else if (http_.bind_to_port(host, endpoint.port)) {
+      port = http_->bind_to_any_port(host);
+    } else if (http_->bind_to_port(host, endpoint.port)) {
       port = endpoint.port;
     }
     RETURN_IF_ERROR(io::CheckSystemCall(port, "cannot listen on {}:{}", host, endpoint.port));
@@ -172,21 +211,21 @@ class Server::Listener {
       }
     };
     if (route.is_post) {
-      http_.Post(route.path, handler);
+      http_->Post(route.path, handler);
     } else {
-      http_.Get(route.path, handler);
+      http_->Get(route.path, handler);
     }
   }
 
   void StartThread() {
     listen(socket_, SOMAXCONN);  // The library's backlog of 5 would refuse concurrent clients.
-    thread_ = std::thread([this] { http_.listen_after_bind(); });
+    thread_ = std::thread([this] { http_->listen_after_bind(); });
     // Until then, stop() would have no effect.
-    while (!http_.is_running()) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    while (!http_->is_running()) std::this_thread::sleep_for(std::chrono::milliseconds(1));
   }
 
   const AccessCheck check_access_;
-  httplib::Server http_;
+  const std::unique_ptr<httplib::Server> http_;
   int socket_ = -1;  // Owned by http_.
   std::filesystem::path socket_path_;
   std::thread thread_;
@@ -219,14 +258,15 @@ void Server::AddCallHandler(std::string path, CallHandler handler) {
 
 absl::Status Server::Start(const ServerOptions& options) {
   if (options.endpoint.has_value()) {
-    ASSIGN_OR_RETURN(AccessCheck check,
-                     CreateTcpAccessCheck(*options.endpoint, options.token_path));
-    listeners_.push_back(std::make_unique<Listener>(routes_, std::move(check)));
+    ASSIGN_OR_RETURN(AccessCheck check, CreateTcpAccessCheck(options));
+    ASSIGN_OR_RETURN(auto http, CreateTcpServer(options));
+    listeners_.push_back(std::make_unique<Listener>(std::move(http), routes_, std::move(check)));
     ASSIGN_OR_RETURN(port_, listeners_.back()->ListenOnEndpoint(*options.endpoint));
   }
   if (!options.socket_path.empty()) {
     const auto allow_all = [](const httplib::Request&) { return absl::OkStatus(); };
-    listeners_.push_back(std::make_unique<Listener>(routes_, allow_all));
+    listeners_.push_back(
+        std::make_unique<Listener>(std::make_unique<httplib::Server>(), routes_, allow_all));
     RETURN_IF_ERROR(listeners_.back()->ListenOnSocket(options.socket_path));
   }
   return absl::OkStatus();

@@ -16,11 +16,20 @@ namespace shardnat::admin {
 struct ServerOptions {
   std::filesystem::path socket_path;  // Created with mode 0600. Empty for none.
   std::optional<Endpoint> endpoint;   // For TCP.
-  // TCP clients must present this file's token. Required unless `endpoint` is on loopback.
+  // A TCP client must present the token of one of these two files. Both may be empty only if
+  // `endpoint` is on loopback.
   std::filesystem::path token_path;
+  std::filesystem::path monitoring_token_path;  // Permits only /metrics, /healthz and /readyz.
+  // With these two PEM files, `endpoint` serves TLS.
+  std::filesystem::path certificate_path;
+  std::filesystem::path key_path;
+
+  bool UsesTls() const { return !certificate_path.empty() || !key_path.empty(); }
+  // Whether clients send their token over a network without encryption.
+  bool ExposesToken() const;
 };
 
-// Also reads the token file.
+// Also reads the tokens, the certificate and its key.
 absl::Status ValidateServerOptions(const ServerOptions& options);
 
 // An HTTP server. Handlers run on its threads, several at once. Their errors reach the client as an

@@ -30,19 +30,19 @@ class ServerTest : public testing::Test {
 
 TEST_F(ServerTest, PassesResultsAndErrors) {
   ASSERT_TRUE(server_.Start({.socket_path = socket_path_}).ok());
-  EXPECT_EQ(SendRequest(socket_path_, "", {"/double", {{"number", 4}}}).value(), 8);
-  EXPECT_EQ(SendRequest(socket_path_, "", {"/error"}).status(),
+  EXPECT_EQ(SendRequest(socket_path_, {}, {"/double", {{"number", 4}}}).value(), 8);
+  EXPECT_EQ(SendRequest(socket_path_, {}, {"/error"}).status(),
             absl::FailedPreconditionError("cause"));
   EXPECT_TRUE(absl::IsInvalidArgument(
-      SendRequest(socket_path_, "", {"/double", {{"number", "text"}}}).status()));
-  EXPECT_TRUE(absl::IsUnimplemented(SendRequest(socket_path_, "", {"/unknown"}).status()));
+      SendRequest(socket_path_, {}, {"/double", {{"number", "text"}}}).status()));
+  EXPECT_TRUE(absl::IsUnimplemented(SendRequest(socket_path_, {}, {"/unknown"}).status()));
 }
 
 TEST_F(ServerTest, SocketIsPrivateAndMayHaveLongPath) {
   const auto path = directory_.GetPath() / std::string(200, 'd') / "admin.sock";
   ASSERT_TRUE(os::CreateDirectories(path.parent_path()).ok());
   ASSERT_TRUE(server_.Start({.socket_path = path}).ok());
-  EXPECT_EQ(SendRequest(path, "", {"/value"}).value(), 7);
+  EXPECT_EQ(SendRequest(path, {}, {"/value"}).value(), 7);
   EXPECT_EQ(std::filesystem::status(path).permissions(), std::filesystem::perms{0600});
 }
 
@@ -57,13 +57,22 @@ TEST_F(ServerTest, RequiresConfiguredToken) {
   ASSERT_TRUE(server_.Start({.endpoint = Endpoint{kLoopback}, .token_path = token_path}).ok());
   const Endpoint endpoint{kLoopback, server_.GetPort()};
 
-  EXPECT_EQ(SendRequest(endpoint, token, {"/value"}).value(), 7);
+  EXPECT_EQ(SendRequest(endpoint, {token}, {"/value"}).value(), 7);
   for (const std::string& wrong_token : {std::string(), GenerateToken(), token.substr(1)}) {
-    EXPECT_TRUE(absl::IsUnauthenticated(SendRequest(endpoint, wrong_token, {"/value"}).status()));
+    EXPECT_TRUE(absl::IsUnauthenticated(SendRequest(endpoint, {wrong_token}, {"/value"}).status()));
   }
   httplib::Client browser("127.0.0.1", endpoint.port);
   browser.set_basic_auth("anyone", token);
   EXPECT_EQ(browser.Get("/value")->status, 200);
+}
+
+TEST_F(ServerTest, RefusesMonitoringTokenThatEqualsAdminToken) {
+  const auto path = directory_.GetPath() / "token";
+  ASSERT_TRUE(os::WriteFileAtomically(path, GenerateToken(), os::kPrivateFileMode).ok());
+  ServerOptions options{.endpoint = Endpoint{kLoopback}, .monitoring_token_path = path};
+  EXPECT_TRUE(ValidateServerOptions(options).ok());
+  options.token_path = path;
+  EXPECT_TRUE(absl::IsInvalidArgument(ValidateServerOptions(options)));
 }
 
 TEST_F(ServerTest, LoopbackWithoutTokenRefusesRequestsOfOtherOrigins) {

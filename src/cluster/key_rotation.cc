@@ -10,10 +10,11 @@ namespace {
 
 absl::Status DistributeKeys(const Manifest& manifest, operations::OperatorClient& client) {
   for (const Machine& machine : manifest.machines) {
-    if (!machine.RunsShardnat()) continue;
-    RETURN_IF_ERROR(WriteNodeKeys(manifest, machine));
-    RETURN_IF_ERROR(
-        client.CallNode(machine.name, {"/v1/reload", nlohmann::json::object()}).status());
+    if (machine.RunsShardnat()) RETURN_IF_ERROR(WriteNodeKeys(manifest, machine));
+  }
+  for (const auto& [name, reply] : client.OmitRetiredShards(
+           client.CallNodes(client.ListNodes(), {"/v1/reload", nlohmann::json::object()}))) {
+    if (!reply.ok()) return operations::AddNodeName(name, reply.status());
   }
   return absl::OkStatus();
 }

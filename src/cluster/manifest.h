@@ -89,6 +89,9 @@ struct Manifest {
 
   std::filesystem::path GetClusterKeyPath() const { return GetNodesDirectory() / "cluster.key"; }
   std::filesystem::path GetAdminTokenPath() const { return GetNodesDirectory() / "admin.token"; }
+  std::filesystem::path GetMonitoringTokenPath() const {
+    return GetNodesDirectory() / "monitoring.token";
+  }
   std::filesystem::path GetNodesDirectory() const { return state_directory / "nodes"; }
   // Holds the node's configuration, admin socket and data.
   std::filesystem::path GetNodeDirectory(const Machine& machine) const {

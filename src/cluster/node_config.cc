@@ -61,9 +61,11 @@ toml::table MakeNodeTable(const Manifest& manifest, const Machine& machine) {
       {"key_file", manifest.GetKeyPath(machine).native()},
       {"routers", MakeRouterArray(manifest)},
       {"underlay", toml::table{{"mtu", manifest.options.underlay_mtu}}},
-      {"admin", toml::table{{"socket", manifest.GetAdminSocketPath(machine).native()},
-                            {"listen", ToString(Endpoint{machine.address, kAdminPort})},
-                            {"token_file", manifest.GetAdminTokenPath().native()}}}};
+      {"admin",
+       toml::table{{"socket", manifest.GetAdminSocketPath(machine).native()},
+                   {"listen", ToString(Endpoint{machine.address, kAdminPort})},
+                   {"token_file", manifest.GetAdminTokenPath().native()},
+                   {"monitoring_token_file", manifest.GetMonitoringTokenPath().native()}}}};
   if (machine.kind == MachineKind::kRouter) {
     table.insert("blocked_destinations", toml::array{ToString(kUnderlayPrefix)});
     return table;

@@ -87,7 +87,7 @@ absl::Status WaitForNodeStart(const Manifest& manifest, const Machine& machine) 
   if (machine.kind == MachineKind::kEtcd) return absl::OkStatus();
   const absl::Status status = os::RetryWhileUnavailable(kStartTimeout, kPollInterval, [&] {
     RETURN_IF_ERROR(CheckNodeIsAlive(manifest, machine));
-    return admin::SendRequest(manifest.GetAdminSocketPath(machine), "", {"/v1/status"}).status();
+    return admin::SendRequest(manifest.GetAdminSocketPath(machine), {}, {"/v1/status"}).status();
   });
   return absl::IsDeadlineExceeded(status) ? absl::OkStatus() : status;
 }

@@ -26,6 +26,7 @@ absl::Status WriteClusterFiles(const Manifest& manifest) {
   RETURN_IF_ERROR(os::CreateDirectories(manifest.GetLogDirectory()));
   RETURN_IF_ERROR(operations::GenerateClusterKeyFile(manifest.GetClusterKeyPath()));
   RETURN_IF_ERROR(operations::GenerateTokenFile(manifest.GetAdminTokenPath()));
+  RETURN_IF_ERROR(operations::GenerateTokenFile(manifest.GetMonitoringTokenPath()));
   RETURN_IF_ERROR(WriteOperatorConfig(manifest));
   return os::RunInParallel(manifest.machines.size(), [&](size_t index) {
     unlink(manifest.GetLogPath(manifest.machines[index]).c_str());  // Of an earlier cluster.
@@ -69,10 +70,8 @@ absl::Status AttachVms(const Manifest& manifest, operations::OperatorClient& cli
   const std::vector<Vm> vms = manifest.GetVms();
   return os::RunInParallel(vms.size(), [&](size_t index) {
     const Vm& vm = vms[index];
-    return os::RetryWhileUnavailable(kStepTimeout, kPollInterval, [&] {
-      return AttachVm(client,
-                      {{vm.id, vm.tenant, vm.address, vm.host}, {"eth0", vm.network_namespace}});
-    });
+    return AttachVm(client,
+                    {{vm.id, vm.tenant, vm.address, vm.host}, {"eth0", vm.network_namespace}});
   });
 }
 

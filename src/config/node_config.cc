@@ -46,6 +46,9 @@ NodeSettings ReadNodeSettings(TomlReader& reader) {
   reader.Read("admin.socket", node.admin.socket);
   reader.Read("admin.listen", node.admin.listen, ParseEndpoint);
   reader.Read("admin.token_file", node.admin.token_file);
+  reader.Read("admin.monitoring_token_file", node.admin.monitoring_token_file);
+  reader.Read("admin.certificate_file", node.admin.certificate_file);
+  reader.Read("admin.key_file", node.admin.key_file);
   reader.Read("process.nice", node.process.nice, MakeNumberParser(-20, 19));
   reader.Read("process.realtime_priority", node.process.realtime_priority, MakeNumberParser(0, 99));
   reader.ReadArray("process.cpus", node.process.cpus, MakeNumberParser(0, CPU_SETSIZE - 1));

@@ -14,11 +14,14 @@
 
 namespace shardnat::config {
 
-// An empty value disables that listener.
+// The keys behind admin::ServerOptions.
 struct AdminSettings {
   std::filesystem::path socket;
   std::optional<Endpoint> listen;
   std::filesystem::path token_file;
+  std::filesystem::path monitoring_token_file;
+  std::filesystem::path certificate_file;
+  std::filesystem::path key_file;
 };
 
 struct ProcessSettings {

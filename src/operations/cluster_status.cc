@@ -66,7 +66,8 @@ void AddStoreState(const store::ClusterState& state, ShardMap& shards, SliceReco
   }
   for (const auto& [id, intent] : state.intents) {
     ShardStatus& shard = shards[id];
-    shard.is_member = intent.membership != store::Membership::kRemoved;
+    shard.is_removed = intent.membership == store::Membership::kRemoved;
+    shard.is_member = !shard.is_removed;
     shard.is_draining = intent.membership == store::Membership::kDraining;
     shard.is_drained = store::IsDrained(state, id);
     shard.is_evacuating = store::IsEvacuating(state, id);

@@ -37,7 +37,8 @@ std::string_view GetName(ShardState state);
 struct ShardStatus {
   ShardId id{};
   ShardState state = ShardState::kDown;
-  bool is_member = false;    // False before `shard add` and after `shard remove`.
+  bool is_member = false;  // False before `shard add` and after `shard remove`.
+  bool is_removed = false;
   bool is_draining = false;  // This and `is_drained` also apply while it is down.
   bool is_drained = false;
   bool is_evacuating = false;

@@ -22,6 +22,10 @@ bool WasRemoved(const store::ClusterState& state, ShardId shard) {
 
 }  // namespace
 
+absl::Status AddNodeName(const std::string& name, const absl::Status& error) {
+  return MakeError(error.code(), "{}: {}", name, std::string{error.message()});
+}
+
 absl::StatusOr<std::unique_ptr<OperatorClient>> OperatorClient::Open(
     const std::filesystem::path& state_directory) {
   const std::filesystem::path path = GetOperatorConfigPath(state_directory);
@@ -41,14 +45,21 @@ absl::StatusOr<std::unique_ptr<OperatorClient>> OperatorClient::Open(
 }
 
 absl::StatusOr<store::ClusterStatePointer> OperatorClient::ReadState(Duration timeout) {
-  ASSIGN_OR_RETURN(store::ClusterStatePointer state, store_->ReadState(timeout));
+  ASSIGN_OR_RETURN(store::ClusterStatePointer state,
+                   store_->ReadState(timeout, etcd::ListingScope::kWithoutTenants));
   NodeAddresses addresses = config_.nodes;
+  std::set<std::string> removed_shards;
   for (const auto& [shard, registration] : state->registrations) {
     const absl::StatusOr<admin::Address> address = admin::ParseAddress(registration.admin_address);
-    if (address.ok() && !WasRemoved(*state, shard)) addresses.emplace(ToString(shard), *address);
+    if (WasRemoved(*state, shard)) {
+      removed_shards.insert(ToString(shard));
+    } else if (address.ok()) {
+      addresses.emplace(ToString(shard), *address);
+    }
   }
   const std::lock_guard lock(mutex_);
   addresses_ = std::move(addresses);
+  removed_shards_ = std::move(removed_shards);
   return state;
 }
 
@@ -70,7 +81,7 @@ absl::StatusOr<nlohmann::json> OperatorClient::CallNode(const std::string& name,
                                                         const admin::Request& request) {
   absl::StatusOr<nlohmann::json> reply = std::move(CallNodes({&name, 1}, request).at(name));
   if (reply.ok()) return reply;
-  return MakeError(reply.status().code(), "{}: {}", name, std::string{reply.status().message()});
+  return AddNodeName(name, reply.status());
 }
 
 NodeReplies OperatorClient::CallNodes(std::span<const std::string> names,
@@ -84,9 +95,8 @@ NodeReplies OperatorClient::CallNodes(std::span<const std::string> names,
       names.size(), absl::NotFoundError("no admin address in operator.toml or etcd"));
   const auto call_node = [&](size_t index) {
     if (is_known(names[index])) {
-      const std::string& token =
-          ParseHostId(names[index]).ok() ? config_.host_admin_token : config_.admin_token;
-      results[index] = admin::SendRequest(addresses.at(names[index]), token, request);
+      results[index] = admin::SendRequest(addresses.at(names[index]),
+                                          config_.GetCredentials(names[index]), request);
     }
     return absl::OkStatus();
   };
@@ -97,6 +107,14 @@ NodeReplies OperatorClient::CallNodes(std::span<const std::string> names,
   for (size_t index = 0; index < names.size(); ++index) {
     replies.emplace(names[index], status.ok() ? std::move(results[index]) : status);
   }
+  return replies;
+}
+
+NodeReplies OperatorClient::OmitRetiredShards(NodeReplies replies) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(replies, [&](const auto& entry) {
+    return removed_shards_.contains(entry.first) && absl::IsUnavailable(entry.second.status());
+  });
   return replies;
 }
 

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -21,6 +22,9 @@ namespace shardnat::operations {
 
 // How long a query of all nodes waits for a silent one.
 inline constexpr Duration kStatusTimeout = 600ms;
+
+// Returns `error` with `name` before its message.
+absl::Status AddNodeName(const std::string& name, const absl::Status& error);
 
 // Reaches a cluster, local or deployed, through etcd and the nodes' admin API. Every method blocks
 // and is thread-safe.
@@ -39,6 +43,9 @@ class OperatorClient {
   absl::StatusOr<nlohmann::json> CallNode(const std::string& name, const admin::Request& request);
   // Calls the nodes in parallel.
   NodeReplies CallNodes(std::span<const std::string> names, const admin::Request& request);
+  // Erases the replies of the shards that have been removed from the cluster and did not answer.
+  // Call ListNodes() first.
+  NodeReplies OmitRetiredShards(NodeReplies replies);
 
   // Queries etcd and all nodes in parallel. Returns within 1 s, whichever of them are silent.
   ClusterStatus GetStatus();
@@ -47,14 +54,15 @@ class OperatorClient {
   explicit OperatorClient(OperatorConfig config)
       : config_(std::move(config)), addresses_(config_.nodes) {}
 
-  // Also learns the admin addresses of the registered shards.
+  // Also learns the admin addresses of the registered shards, and which shards are removed.
   absl::StatusOr<store::ClusterStatePointer> ReadState(Duration timeout);
   NodeAddresses GetAddresses();
 
   const OperatorConfig config_;
   std::unique_ptr<etcd::Client> store_;
   std::mutex mutex_;
-  NodeAddresses addresses_;  // Guarded by mutex_.
+  NodeAddresses addresses_;               // Guarded by mutex_.
+  std::set<std::string> removed_shards_;  // Guarded by mutex_.
 };
 
 }  // namespace shardnat::operations

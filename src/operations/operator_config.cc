@@ -1,6 +1,7 @@
 #include "operations/operator_config.h"
 
 #include "admin/token.h"
+#include "base/ids.h"
 #include "config/etcd_settings.h"
 #include "config/toml_reader.h"
 
@@ -17,6 +18,11 @@ void ReadToken(config::TomlReader& reader, const std::string& key, std::string& 
 
 }  // namespace
 
+admin::Credentials OperatorConfig::GetCredentials(const std::string& node) const {
+  return {ParseHostId(node).ok() ? host_admin_token : admin_token,
+          nodes_without_tls.contains(node) ? std::filesystem::path() : admin_ca_file};
+}
+
 std::filesystem::path GetOperatorConfigPath(const std::filesystem::path& state_directory) {
   return state_directory / "operator.toml";
 }
@@ -27,6 +33,7 @@ absl::StatusOr<OperatorConfig> LoadOperatorConfig(const config::Source& source) 
   ReadToken(reader, "admin_token_file", config.admin_token);
   config.host_admin_token = config.admin_token;
   ReadToken(reader, "host_admin_token_file", config.host_admin_token);
+  reader.Read("admin_ca_file", config.admin_ca_file);
   reader.Read("cluster_key_file", config.cluster_key_file);
   reader.Read("network_namespace", config.network_namespace);
   for (const std::string& prefix : reader.ListTables("nodes")) {
@@ -34,6 +41,10 @@ absl::StatusOr<OperatorConfig> LoadOperatorConfig(const config::Source& source) 
     admin::Address address;
     reader.Read(reader.Require(prefix + "id"), name);
     reader.Read(reader.Require(prefix + "admin"), address, admin::ParseAddress);
+    bool uses_tls = true;
+    reader.Read(prefix + "tls", uses_tls);
+    if (!uses_tls) config.nodes_without_tls.insert(name);
+    if (uses_tls && reader.HasKey(prefix + "tls")) reader.Require("admin_ca_file");
     if (!config.nodes.emplace(name, address).second) {
       reader.CheckStatus(prefix + "id", MakeInvalidArgument("{} is listed twice", name));
     }

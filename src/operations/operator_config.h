@@ -2,10 +2,11 @@
 
 #include <filesystem>
 #include <map>
+#include <set>
 #include <string>
 
 #include "absl/status/statusor.h"
-#include "admin/address.h"
+#include "admin/client.h"
 #include "config/source.h"
 #include "etcd/client.h"
 
@@ -19,9 +20,13 @@ struct OperatorConfig {
   etcd::ClientConfig etcd;
   NodeAddresses nodes;  // A shard that is not listed is found through its registration in etcd.
   std::string admin_token;
-  std::string host_admin_token;             // Defaults to `admin_token`.
+  std::string host_admin_token;         // Defaults to `admin_token`.
+  std::filesystem::path admin_ca_file;  // Empty if no node uses TLS.
+  std::set<std::string> nodes_without_tls;
   std::filesystem::path cluster_key_file;   // Needed only to sign attachments.
   std::filesystem::path network_namespace;  // From which to connect; empty for the caller's.
+
+  admin::Credentials GetCredentials(const std::string& node) const;
 };
 
 std::filesystem::path GetOperatorConfigPath(const std::filesystem::path& state_directory);

@@ -8,8 +8,8 @@ RecentEvents GetRecentEvents(OperatorClient& client, std::span<const std::string
                              size_t limit) {
   RecentEvents recent;
   std::vector<nlohmann::json>& events = recent.events;
-  for (const auto& [node, reply] :
-       client.CallNodes(nodes, {.path = "/v1/events", .timeout = kStatusTimeout})) {
+  for (const auto& [node, reply] : client.OmitRetiredShards(
+           client.CallNodes(nodes, {.path = "/v1/events", .timeout = kStatusTimeout}))) {
     if (!reply.ok()) {
       recent.errors[node] = std::string{reply.status().message()};
       continue;

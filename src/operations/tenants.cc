@@ -121,13 +121,12 @@ absl::StatusOr<std::vector<std::string>> ChangeTenantSettings(
   const admin::Request request{"/v1/tenants/generation", {{"tenant", tenant}}, kStatusTimeout};
   const auto check_shards = [&] {
     absl::Status status;
-    for (const auto& [name, reply] : client.CallNodes(pending_shards, request)) {
-      if (!reply.ok()) continue;
-      if (reply->at("generation") >= generation) {
-        std::erase(pending_shards, name);
-      } else {
-        status = absl::UnavailableError(name);
-      }
+    const NodeReplies replies = client.OmitRetiredShards(client.CallNodes(pending_shards, request));
+    pending_shards.clear();
+    for (const auto& [name, reply] : replies) {
+      if (reply.ok() && reply->at("generation") >= generation) continue;
+      pending_shards.push_back(name);
+      if (reply.ok()) status = absl::UnavailableError(name);
     }
     return status;
   };

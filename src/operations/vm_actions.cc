@@ -11,6 +11,8 @@
 namespace shardnat::operations {
 namespace {
 
+constexpr Duration kHostTimeout = 10s;
+constexpr Duration kHostRetryInterval = 200ms;
 constexpr Duration kAcceptTimeout = 20s;
 constexpr Duration kPollInterval = 10ms;
 
@@ -95,7 +97,8 @@ absl::StatusOr<wire::Attachment> IssueAttachment(const OperatorConfig& config,
 
 absl::Status AttachVm(OperatorClient& client, const config::VmConfig& vm) {
   ASSIGN_OR_RETURN(const auto attachment, IssueAttachment(client.GetConfig(), vm.attachment));
-  return SendAttachment(client, attachment, vm.device);
+  return os::RetryWhileUnavailable(kHostTimeout, kHostRetryInterval,
+                                   [&] { return SendAttachment(client, attachment, vm.device); });
 }
 
 absl::Status DetachVm(OperatorClient& client, const wire::Attachment& attachment) {

@@ -31,6 +31,7 @@ absl::StatusOr<wire::Attachment> IssueAttachment(const OperatorConfig& config,
                                                  wire::Attachment attachment);
 
 // Issues the attachment, passes it to its host and waits until a router has accepted it.
+// Retries for 10 s while the host does not answer.
 absl::Status AttachVm(OperatorClient& client, const config::VmConfig& vm);
 absl::Status DetachVm(OperatorClient& client, const wire::Attachment& attachment);
 // Attaches the VM at `source` again if `destination` fails.

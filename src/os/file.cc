@@ -35,7 +35,7 @@ absl::StatusOr<std::string> ReadFile(const std::filesystem::path& path, size_t m
 }
 
 absl::StatusOr<std::string> ReadSecretFile(const std::filesystem::path& path) {
-  constexpr size_t kMaxSecretFileSize = 4096;
+  constexpr size_t kMaxSecretFileSize = 16'384;
   ASSIGN_OR_RETURN(const std::string content, ReadFile(path, kMaxSecretFileSize));
   struct stat information {};
   RETURN_IF_ERROR(

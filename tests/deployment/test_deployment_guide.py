@@ -118,9 +118,13 @@ def test_guide_gives_cluster_that_carries_download_through_rolling_restart(clean
     follow_guide(machines)
     assert compute_checksum(host.root / "root/download") == checksum
     for address in ("10.1.0.20", "10.1.0.30", "10.1.0.40"):
-        host.run_script(f"curl --max-time 5 {address}:7399")
-        assert host.run_script(f"ip netns exec vm1 curl --max-time 1 {address}:7399",
+        command = f"curl --insecure https://{address}:7399"
+        host.run_script(f"{command} --max-time 5")
+        assert host.run_script(f"ip netns exec vm1 {command} --max-time 1",
                                check=False).returncode != 0
+        operator.run_script(f"""cd /etc/shardnat
+            curl --fail --cacert admin-ca.crt --oauth2-bearer "$(cat monitoring.token)" \\
+              https://{address}:7399/metrics""")
 
     # The download is read in parts, so the connection stays open throughout.
     download = cleanup.enter_context(subprocess.Popen(

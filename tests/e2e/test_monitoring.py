@@ -21,7 +21,7 @@ def start_prometheus(cluster, directory):
         "rule_files": [str(MONITORING_DIRECTORY / "alerts.yml")],
         "scrape_configs": [{
             "job_name": "shardnat",
-            "authorization": {"credentials_file": cluster.description["admin_token_file"]},
+            "authorization": {"credentials_file": cluster.description["monitoring_token_file"]},
             "static_configs": [{"targets": targets}]}]}))
     cluster.spawn_in("operator", "prometheus", f"--config.file={config_path}", "--log.level=warn",
                      f"--storage.tsdb.path={directory / 'tsdb'}",

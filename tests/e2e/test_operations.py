@@ -85,6 +85,11 @@ def test_remove_refuses_until_no_session_would_be_lost(start_cluster, start_traf
     cluster.crash_node("shard-1")
     status = cluster.wait_until_healthy()
     assert [shard["id"] for shard in status["shards"]] == ["shard-0", "shard-2", "shard-3"]
+    for command in (["reload"], ["cluster", "rotate-key"], ["events"],
+                    ["tenant", "set", 1, "--session-cap", 1000]):
+        assert cluster.run(*command).stderr == ""
+    assert "shard-1: " not in cluster.run("status").stdout
+    assert cluster.run("reload", "shard-1", check=False).returncode == 1
     traffic.open_flows(40)
     traffic.audit_flows(allow_loss=False)
 

@@ -22,6 +22,18 @@ def read_secrets(cluster):
             for secret in SECRET_PATTERN.findall(path.read_text())}
 
 
+def read_monitoring_token(cluster):
+    return Path(cluster.description["monitoring_token_file"]).read_text().strip()
+
+
+def create_certificate(path, address):
+    """Writes a self-signed certificate to PATH.crt and its key to PATH.key."""
+    run_command("openssl", "req", "-x509", "-newkey", "ed25519", "-noenc", "-subj", "/CN=test",
+                "-addext", f"subjectAltName=IP:{address}", "-keyout", f"{path}.key",
+                "-out", f"{path}.crt")
+    return f"{path}.crt", f"{path}.key"
+
+
 def test_admin_api_needs_the_token_on_the_network(cluster):
     token = read_admin_token(cluster)
     for node in ("shard-0", "router-0", "host-0"):
@@ -32,11 +44,50 @@ def test_admin_api_needs_the_token_on_the_network(cluster):
             assert statuses == [401, 401, 200], (node, path)
 
 
+def test_monitoring_token_permits_only_metrics_and_health(cluster):
+    token = read_monitoring_token(cluster)
+    for node in ("shard-0", "router-0", "host-0"):
+        for path, body, expected_status in [
+                ("/metrics", None, 200), ("/healthz", None, 200), ("/readyz", None, 200),
+                ("/v1/status", None, 403), ("/v1/vms", None, 403), ("/v1/reload", "{}", 403)]:
+            assert send_admin_request(cluster, node, path, token, body)[0] == expected_status
+
+
+def test_commands_reach_a_tls_listener_only_with_its_ca(cluster, tmp_path):
+    node = cluster.describe_node("router-0")
+    certificate, key = create_certificate(tmp_path / "node", node["address"])
+    other_certificate, other_key = create_certificate(tmp_path / "other", node["address"])
+    check = ["router", "check", "--config", node["config_file"]]
+    settings = [f"--set=admin.certificate_file={certificate}", f"--set=admin.key_file={key}"]
+    assert "unencrypted" in cluster.run(*check).stderr
+    assert cluster.run(*check, *settings).stderr == ""
+    assert "needs both" in cluster.run(*check, settings[0], check=False).stderr
+    assert "private key" in cluster.run(*check, settings[0], f"--set=admin.key_file={other_key}",
+                                        check=False).stderr
+    operator_path = cluster.state_directory / "operator.toml"
+    original = operator_path.read_text()
+
+    def reload_over_tcp(ca_file, node_keys=""):
+        address = node["admin_url"].removeprefix("http://")
+        operator_path.write_text(f'admin_ca_file = "{ca_file}"\n' + original.replace(
+            f'"{node["admin_socket"]}"', f'"{address}"\n{node_keys}'))
+        return cluster.run_json("reload", "router-0", check=False)["nodes"][0]["result"]
+
+    assert "admin.certificate_file" in reload_over_tcp(certificate)
+    assert reload_over_tcp(certificate, "tls = false") == "reloaded"
+    cluster.stop_node("router-0")
+    cluster.run("cluster", "start", "router-0", *settings)
+    assert "admin_ca_file" in reload_over_tcp(certificate, "tls = false")
+    assert "not issued by" in reload_over_tcp(other_certificate)
+    assert reload_over_tcp(certificate) == "reloaded"
+
+
 def test_key_rotation_loses_no_packet_and_reveals_no_secret(cluster, traffic):
     traffic.open_flows(60, interval_s=0.02)
     old_secrets = read_secrets(cluster)
     output = cluster.run("cluster", "rotate-key").stdout
-    assert read_secrets(cluster) & old_secrets == {read_admin_token(cluster)}
+    assert read_secrets(cluster) & old_secrets == {read_admin_token(cluster),
+                                                   read_monitoring_token(cluster)}
     traffic.open_flows(20)
     traffic.audit_flows(allow_loss=False)
 

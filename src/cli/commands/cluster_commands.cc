@@ -27,6 +27,7 @@ nlohmann::json DescribeCluster(const Manifest& manifest) {
   nlohmann::json json = {{"state_directory", manifest.state_directory},
                          {"namespace_prefix", manifest.namespace_prefix},
                          {"admin_token_file", manifest.GetAdminTokenPath()},
+                         {"monitoring_token_file", manifest.GetMonitoringTokenPath()},
                          {"vms", nlohmann::json::array()}};
   for (const Machine& machine : manifest.machines) {
     if (!machine.RunsNode()) continue;

@@ -11,12 +11,16 @@ namespace {
 
 absl::Status RunDashboard(const Context& context, const admin::ServerOptions& options) {
   RETURN_IF_ERROR(ValidateServerOptions(options));
+  if (options.ExposesToken()) {
+    fmt::print(stderr,
+               "warning: without --certificate-file, the token crosses the network unencrypted\n");
+  }
   ASSIGN_OR_RETURN(const auto client, operations::OperatorClient::Open(context.state_directory));
   admin::Server server;
   dashboard::AddDashboardHandlers(server, *client);
   RETURN_IF_ERROR(server.Start(options));
-  const std::string url =
-      fmt::format("http://{}:{}/", ToString(options.endpoint->address), server.GetPort());
+  const std::string url = fmt::format("{}://{}:{}/", options.UsesTls() ? "https" : "http",
+                                      ToString(options.endpoint->address), server.GetPort());
   context.PrintResult({{"url", url}},
                       fmt::format("Serving the dashboard at {} (Ctrl-C stops it)", url));
   std::fflush(stdout);
@@ -36,6 +40,9 @@ void AddDashboardCommand(CLI::App& root) {
   command.add_option(
       "--token-file", options->token_path,
       "The password that browsers must give; required unless --listen is on loopback");
+  command.add_option("--certificate-file", options->certificate_path,
+                     "Serve HTTPS with this PEM certificate");
+  command.add_option("--key-file", options->key_path, "The certificate's private key");
 }
 
 }  // namespace shardnat::cli

@@ -26,7 +26,8 @@ CLI::App& AddFileCommand(CLI::App& group, const std::string& name, const std::st
 void AddKeyCommands(CLI::App& root) {
   CLI::App& group = GetCommandGroup(root, "key", "Create and rotate keys and admin tokens");
   AddFileCommand(group, "generate", "Create a cluster key", operations::GenerateClusterKeyFile);
-  AddFileCommand(group, "generate-token", "Create an admin token", operations::GenerateTokenFile);
+  AddFileCommand(group, "generate-token", "Create an admin or monitoring token",
+                 operations::GenerateTokenFile);
   AddFileCommand(group, "add", "Add a new key to a cluster key file", operations::AppendNewKey);
   AddFileCommand(group, "prune", "Remove all keys but the newest", operations::RemoveOldKeys);
 

@@ -10,15 +10,19 @@ namespace shardnat::cli {
 namespace {
 
 admin::ServerOptions GetAdminOptions(const config::NodeSettings& node) {
-  return {node.admin.socket, node.admin.listen, node.admin.token_file};
+  return {.socket_path = node.admin.socket,
+          .endpoint = node.admin.listen,
+          .token_path = node.admin.token_file,
+          .monitoring_token_path = node.admin.monitoring_token_file,
+          .certificate_path = node.admin.certificate_file,
+          .key_path = node.admin.key_file};
 }
 
-// Returns the node's name.
 template <auto LoadConfig>
-absl::StatusOr<std::string> CheckConfig(const config::Source& source) {
+absl::StatusOr<config::NodeSettings> CheckConfig(const config::Source& source) {
   ASSIGN_OR_RETURN(const auto config, LoadConfig(source));
   RETURN_IF_ERROR(admin::ValidateServerOptions(GetAdminOptions(config.node)));
-  return config.node.name;
+  return config.node;
 }
 
 template <auto LoadConfig>
@@ -28,7 +32,7 @@ absl::Status ReloadLocalNode(const Context& context, const config::Source& sourc
   if (node.admin.socket.empty())
     return MakeFailedPrecondition("admin.socket is not set; send SIGHUP");
   RETURN_IF_ERROR(
-      admin::SendRequest(node.admin.socket, "", {"/v1/reload", nlohmann::json::object()}).status());
+      admin::SendRequest(node.admin.socket, {}, {"/v1/reload", nlohmann::json::object()}).status());
   context.PrintResult({{"id", node.name}, {"reloaded", true}}, node.name + " has reloaded.");
   return absl::OkStatus();
 }
@@ -51,14 +55,19 @@ void AddProcessCommands(CLI::App& group) {
                    RETURN_IF_ERROR(CheckConfig<LoadConfig>(*source).status());
                    return RunNode<NodeServer>(*source);
                  });
-  CLI::App& check =
-      AddCommand(group, "check", "Check a configuration without applying it",
-                 [source](const Context& context) {
-                   ASSIGN_OR_RETURN(const std::string name, CheckConfig<LoadConfig>(*source));
-                   context.PrintResult({{"id", name}, {"valid", true}},
-                                       fmt::format("The configuration of {} is valid.", name));
-                   return absl::OkStatus();
-                 });
+  CLI::App& check = AddCommand(
+      group, "check", "Check a configuration without applying it",
+      [source](const Context& context) {
+        ASSIGN_OR_RETURN(const auto node, CheckConfig<LoadConfig>(*source));
+        if (GetAdminOptions(node).ExposesToken()) {
+          fmt::print(
+              stderr,
+              "warning: without admin.certificate_file, tokens cross the network unencrypted\n");
+        }
+        context.PrintResult({{"id", node.name}, {"valid", true}},
+                            fmt::format("The configuration of {} is valid.", node.name));
+        return absl::OkStatus();
+      });
   CLI::App& reload = AddCommand(
       group, "reload", "Reload the node that runs on this machine",
       [source](const Context& context) { return ReloadLocalNode<LoadConfig>(context, *source); });
@@ -77,8 +86,11 @@ absl::Status RunReload(const Context& context, const std::vector<std::string>& n
   nlohmann::json nodes = nlohmann::json::array();
   Table table({"NODE", "RESULT"});
   int failure_count = 0;
-  for (const auto& [name, reply] : client->CallNodes(names.empty() ? client->ListNodes() : names,
-                                                     {"/v1/reload", nlohmann::json::object()})) {
+  const admin::Request request{"/v1/reload", nlohmann::json::object()};
+  const operations::NodeReplies replies =
+      names.empty() ? client->OmitRetiredShards(client->CallNodes(client->ListNodes(), request))
+                    : client->CallNodes(names, request);
+  for (const auto& [name, reply] : replies) {
     const std::string result = reply.ok() ? "reloaded" : std::string{reply.status().message()};
     nodes.push_back({{"id", name}, {"reloaded", reply.ok()}, {"result", result}});
     table.AddRow({name, result});

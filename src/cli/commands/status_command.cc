@@ -72,17 +72,19 @@ std::string FormatOtherNodes(const ClusterStatus& status) {
 void AppendWarnings(const ClusterStatus& status, std::vector<std::string>& sections) {
   std::vector<std::string> warnings;
   if (!status.store_error.empty()) warnings.push_back("etcd: " + status.store_error);
-  std::set<std::string> down_nodes;
+  std::set<std::string> absent_nodes;
+  for (const operations::ShardStatus& shard : status.shards) {
+    if (shard.is_removed) absent_nodes.insert(shard.node.name);
+  }
   for (const NodeStatus* node : status.GetNodes()) {
-    if (node->IsReachable()) continue;
-    down_nodes.insert(node->name);
+    if (node->IsReachable() || !absent_nodes.insert(node->name).second) continue;
     warnings.push_back(fmt::format("{}: {}", node->name, node->error));
   }
   for (const NodeStatus* node : status.GetNodes()) {
     if (!node->IsReachable()) continue;
     std::map<std::string, std::vector<std::string>> peers_by_state;
     for (const nlohmann::json& link : node->report.value("link_problems", nlohmann::json())) {
-      if (!down_nodes.contains(link.at("peer")))
+      if (!absent_nodes.contains(link.at("peer")))
         peers_by_state[link.at("state")].push_back(link.at("peer"));
     }
     for (const auto& [state, peers] : peers_by_state) {
