@@ -129,6 +129,7 @@ void Forwarder::RetryHeldFrames(Time now) {
 }
 
 Time Forwarder::RunTimers(Time now) {
+  share_estimator_.AdvanceTime(now);
   if (now >= retry_time_) RetryHeldFrames(now);
   return retry_time_;
 }

@@ -170,6 +170,24 @@ TEST_F(RouterWorkerTest, ShedsOnlyTheFloodToAnOverloadedShard) {
   EXPECT_EQ(GetRouterDropCount("shard_congested"), shed_count);
 }
 
+// With many routers, one flow is easily the majority of the few packets that find a link congested.
+TEST_F(RouterWorkerTest, DoesNotMistakeRepeatedBriefCongestionForAFlood) {
+  const Endpoint shard = GetEndpoint(PeerKind::kShard, 0);
+  const auto burst_packet = packet::BuildPacket(
+      {.source = kTestServer, .destination = kTestPublic, .payload = std::string(1300, 'x')});
+  network.SetInputState(shard, InputState::kBacklogged);
+  network.RunFor(100ms);
+  for (int round = 0; round < 20; ++round) {
+    network.SetPaused(shard, true);
+    // About 50 packets more than a router's third of the shard's queue.
+    upstream->ReceiveFromInternet(network.GetTime(), std::vector<Bytes>(2'100, burst_packet));
+    network.RunFor(1ms);
+    network.SetPaused(shard, false);
+    network.RunFor(500ms);
+  }
+  EXPECT_EQ(GetRouterDropCount("shard_congested"), 0);
+}
+
 TEST(RouteDelayTest, PostponesAnnouncements) {
   TestFabric fabric({.route_delay = 200ms});
   fabric.shards[1]->Announce(2, RouteRole::kOwner);

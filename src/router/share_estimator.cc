@@ -5,29 +5,37 @@
 namespace shardnat::router {
 namespace {
 
-// All counts are halved when their sum reaches this value.
+// All counts are halved when their sum reaches this value, and after each interval.
 constexpr uint32_t kDecayFrameCount = 16'384;
+constexpr Duration kDecayInterval = 100ms;
 // Fewer frames do not tell a flood from a burst.
 constexpr uint32_t kMinSampleFrameCount = 512;
 
 }  // namespace
 
 Share ShareEstimator::CountFrame(uint64_t account) {
-  if (total_frame_count_ == kDecayFrameCount) {
-    total_frame_count_ = 0;
-    active_account_count_ = 0;
-    for (uint16_t& count : frame_counts_) {
-      count /= 2;
-      total_frame_count_ += count;
-      active_account_count_ += count != 0 ? 1 : 0;
-    }
-  }
+  if (total_frame_count_ == kDecayFrameCount) HalveCounts();
   uint16_t& count = frame_counts_[MixBits(account) >> (64 - kIndexBitCount)];
   if (count++ == 0) ++active_account_count_;
   if (++total_frame_count_ < kMinSampleFrameCount) return Share::kBelowAverage;
   if (count > total_frame_count_ / 2) return Share::kMajority;
   return count * active_account_count_ >= total_frame_count_ ? Share::kAtLeastAverage
                                                              : Share::kBelowAverage;
+}
+
+void ShareEstimator::AdvanceTime(Time now) {
+  for (; total_frame_count_ > 0 && now >= decay_time_; decay_time_ += kDecayInterval) HalveCounts();
+  if (total_frame_count_ == 0) decay_time_ = now + kDecayInterval;
+}
+
+void ShareEstimator::HalveCounts() {
+  total_frame_count_ = 0;
+  active_account_count_ = 0;
+  for (uint16_t& count : frame_counts_) {
+    count /= 2;
+    total_frame_count_ += count;
+    active_account_count_ += count != 0 ? 1 : 0;
+  }
 }
 
 }  // namespace shardnat::router
