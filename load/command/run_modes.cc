@@ -175,6 +175,7 @@ absl::Status RunPart(const Workload& workload, const Variant& variant, const Loa
   ASSIGN_OR_RETURN(
       const std::unique_ptr<Deployment> deployment,
       StartPartDeployment(run_workload, layout, options.part_index, context.state_directory));
+  execution_options.share.routers = layout.parts[options.part_index].routers;
   ASSIGN_OR_RETURN(const Execution execution,
                    ExecuteWorkload(run_workload, *deployment, execution_options));
   std::this_thread::sleep_for(kLingerTime);

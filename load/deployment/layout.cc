@@ -46,6 +46,7 @@ absl::StatusOr<Layout> LoadLayout(const std::filesystem::path& path) {
     LayoutPart& part = layout.parts.emplace_back();
     table.ReadValue(table.Require("address"), part.address, ParseIpv4Address);
     table.ReadNumber("threads", part.thread_count, 0, kMaxThreadCount);
+    table.ReadArray("routers", part.routers, ParseRouterId);
     total_thread_count += part.thread_count;
     for (const TableReader& node_table : table.ListTables("nodes")) {
       part.nodes.push_back(ReadNode(node_table));

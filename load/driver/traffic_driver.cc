@@ -17,6 +17,20 @@ uint64_t DrawFirstVmId() {
   return kSimulatedVmBit | (Random::CreateFromEntropy()() & kBlockMask);
 }
 
+absl::StatusOr<FabricAccess> SelectRouters(FabricAccess fabric, std::span<const RouterId> ids) {
+  if (ids.empty()) return fabric;
+  for (const RouterId id : ids) {
+    if (std::ranges::count(fabric.routers, id, &wire::RouterAddress::id) == 0) {
+      return MakeInvalidArgument(
+          "this part's routers include {}, which router_config does not list", ToString(id));
+    }
+  }
+  std::erase_if(fabric.routers, [ids](const wire::RouterAddress& router) {
+    return std::ranges::count(ids, router.id) == 0;
+  });
+  return fabric;
+}
+
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<TrafficDriver>> TrafficDriver::Create(
@@ -27,6 +41,7 @@ absl::StatusOr<std::unique_ptr<TrafficDriver>> TrafficDriver::Create(
   const std::span<const int> earlier_counts = all_counts.first(share.part_index);
   const int thread_count = all_counts[share.part_index];
   if (thread_count == 0) return driver;
+  ASSIGN_OR_RETURN(driver->fabric_, SelectRouters(fabric, share.routers));
 
   const auto count_generating_parts = [](std::span<const int> counts) {
     return counts.size() - std::count(counts.begin(), counts.end(), 0);
@@ -35,7 +50,7 @@ absl::StatusOr<std::unique_ptr<TrafficDriver>> TrafficDriver::Create(
                    CreateInternet(workload, seed, count_generating_parts(earlier_counts),
                                   count_generating_parts(all_counts)));
   const std::vector<std::vector<uint32_t>> host_groups =
-      DivideHosts(driver->population_, std::accumulate(all_counts.begin(), all_counts.end(), 0));
+      DivideHosts(driver->population_, all_counts);
   const int first_id = std::accumulate(earlier_counts.begin(), earlier_counts.end(), 0);
   const uint64_t first_vm_id = DrawFirstVmId();
   const auto create_threads = [&] {
@@ -43,8 +58,8 @@ absl::StatusOr<std::unique_ptr<TrafficDriver>> TrafficDriver::Create(
       GeneratorConfig config{workload,       driver->population_,       driver->internet_,
                              seed,           static_cast<uint16_t>(id), host_groups[id],
                              public_prefixes};
-      ASSIGN_OR_RETURN(auto thread, TrafficThread::Create(std::move(config), fabric, first_vm_id,
-                                                          driver->threads_));
+      ASSIGN_OR_RETURN(auto thread, TrafficThread::Create(std::move(config), driver->fabric_,
+                                                          first_vm_id, driver->threads_));
       driver->threads_.push_back(std::move(thread));
     }
     return absl::OkStatus();

@@ -14,13 +14,15 @@ namespace shardnat::load {
 struct TrafficShare {
   std::vector<int> thread_counts;  // For each part. A part with no thread generates no traffic.
   size_t part_index = 0;
+  std::vector<RouterId>
+      routers;  // Those that this part's traffic enters and leaves by. Empty for all.
 };
 
 // Runs this machine's share of a workload's traffic against a real fabric. The methods between
 // StartTraffic() and FinishRecord() are thread-safe.
 class TrafficDriver {
  public:
-  // Connects the hosts and upstream peers, which send no packet yet. `workload` and `fabric` must
+  // Connects the hosts and upstream peers, which send no packet yet. `workload` must
   // outlive the driver.
   static absl::StatusOr<std::unique_ptr<TrafficDriver>> Create(
       const Workload& workload, uint64_t seed, const FabricAccess& fabric,
@@ -47,6 +49,7 @@ class TrafficDriver {
 
   const Population population_;
   Internet internet_;
+  FabricAccess fabric_;
   TrafficThread::Group threads_;
 };
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "load/driver/simulated_host.h"
+#include "load/driver/stall_monitor.h"
 #include "upstream/upstream_peer.h"
 
 namespace shardnat::load {
@@ -65,6 +66,7 @@ class TrafficThread final : private NodeCore, private PacketOutput, private Pack
   std::unique_ptr<upstream::UpstreamPeer> upstream_;
   io::EventLoop::CoreId upstream_core_id_{};
   std::vector<ResourceSample> resources_;
+  StallMonitor stall_monitor_;
   std::vector<std::vector<ServerArrival>> outgoing_arrivals_;  // Indexed like group_.
   std::vector<ServerArrival> accepted_arrivals_;
   std::mutex incoming_mutex_;

@@ -135,7 +135,7 @@ RunRecord RunAgainstModelGateway(const Workload& workload, const GatewayDefects&
                        internet,
                        kSeed,
                        0,
-                       DivideHosts(population, 1).front(),
+                       DivideHosts(population, std::array{1}).front(),
                        {kPrefixes.begin(), kPrefixes.end()}},
                       gateway);
   for (Micros now = 0s; now <= workload.phases.GetEnd(); now += 1ms) {

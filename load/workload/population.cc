@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <limits>
 #include <numeric>
 
 #include "base/status.h"
@@ -76,6 +77,23 @@ void AddProbeTenant(Population& population) {
   }
 }
 
+// `hosts` are ordered by decreasing load. A group of weight 0 stays empty.
+std::vector<std::vector<uint32_t>> DivideByWeight(const Population& population,
+                                                  std::span<const uint32_t> hosts,
+                                                  std::span<const int> weights) {
+  std::vector<std::vector<uint32_t>> groups(weights.size());
+  std::vector<double> loads;
+  for (const int weight : weights) {
+    loads.push_back(weight > 0 ? 0 : std::numeric_limits<double>::infinity());
+  }
+  for (const uint32_t host : hosts) {
+    const size_t group = std::min_element(loads.begin(), loads.end()) - loads.begin();
+    groups[group].push_back(host);
+    loads[group] += (population.hosts[host].arrival_rate_per_s + kIdleHostLoad) / weights[group];
+  }
+  return groups;
+}
+
 }  // namespace
 
 Population CreatePopulation(const Workload& workload, uint64_t seed) {
@@ -88,18 +106,19 @@ Population CreatePopulation(const Workload& workload, uint64_t seed) {
   return population;
 }
 
-std::vector<std::vector<uint32_t>> DivideHosts(const Population& population, size_t group_count) {
+std::vector<std::vector<uint32_t>> DivideHosts(const Population& population,
+                                               std::span<const int> thread_counts) {
   std::vector<uint32_t> hosts(population.hosts.size());
   std::iota(hosts.begin(), hosts.end(), 0);
   std::stable_sort(hosts.begin(), hosts.end(), [&](uint32_t left, uint32_t right) {
     return population.hosts[left].arrival_rate_per_s > population.hosts[right].arrival_rate_per_s;
   });
-  std::vector<std::vector<uint32_t>> groups(group_count);
-  std::vector<double> loads(group_count);
-  for (const uint32_t host : hosts) {
-    const size_t group = std::min_element(loads.begin(), loads.end()) - loads.begin();
-    groups[group].push_back(host);
-    loads[group] += population.hosts[host].arrival_rate_per_s + kIdleHostLoad;
+  std::vector<std::vector<uint32_t>> groups;
+  const auto part_hosts = DivideByWeight(population, hosts, thread_counts);
+  for (size_t part = 0; part < thread_counts.size(); ++part) {
+    const auto thread_hosts =
+        DivideByWeight(population, part_hosts[part], std::vector<int>(thread_counts[part], 1));
+    groups.insert(groups.end(), thread_hosts.begin(), thread_hosts.end());
   }
   return groups;
 }

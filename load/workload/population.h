@@ -42,8 +42,10 @@ struct Population {
 
 Population CreatePopulation(const Workload& workload, uint64_t seed);
 
-// Divides the hosts into `group_count` groups of about equal load.
-std::vector<std::vector<uint32_t>> DivideHosts(const Population& population, size_t group_count);
+// Divides the hosts into one group for each thread of each part, in that order. It balances the
+// load of the parts first, because one busy host can exceed a thread's share.
+std::vector<std::vector<uint32_t>> DivideHosts(const Population& population,
+                                               std::span<const int> thread_counts);
 
 // Divides `total` in proportion to `shares`, which sum to 1. The counts sum to `total`.
 std::vector<int64_t> ApportionCount(int64_t total, std::span<const double> shares);

@@ -24,6 +24,20 @@ TEST(PopulationTest, HostsAreEquallyFullAndTheBusiestVmsShareTheFirstOnes) {
   }
 }
 
+TEST(PopulationTest, PartsHaveEqualLoadAlthoughOneHostExceedsTheShareOfAThread) {
+  const Population population = CreatePopulation(LoadWorkload({"workloads/peak.toml"}).value(), 1);
+  const auto groups = DivideHosts(population, std::array{0, 8, 8, 0, 8, 8});
+  ASSERT_EQ(groups.size(), 32U);
+  ASSERT_GT(population.hosts[0].arrival_rate_per_s, 2 * 50'000 / 32);
+  std::array<double, 4> part_rates{};
+  for (size_t thread = 0; thread < groups.size(); ++thread) {
+    for (const uint32_t host : groups[thread]) {
+      part_rates[thread / 8] += population.hosts[host].arrival_rate_per_s;
+    }
+  }
+  for (const double rate : part_rates) EXPECT_NEAR(rate, 12'500, 600);
+}
+
 TEST(PopulationTest, PartsHaveDisjointServers) {
   constexpr size_t kPartCount = 4;
   Workload workload = LoadWorkload({"workloads/peak.toml"}).value();

@@ -61,7 +61,7 @@ def test_parts_run_separately_and_merge(start_cluster, tmp_path):
     directory = tmp_path / "layout"
     run_command(REPOSITORY / "scripts/load-layout", directory, "--binary", BINARY,
                 "--prefix-length=30", "127.0.0.1,etcd=1,router=1,shard=1,threads=1",
-                "127.0.0.2,router=1,shard=1,threads=1", "127.0.0.3,shard=1")
+                "127.0.0.2,router=1,shard=1", "127.0.0.3,shard=1,threads=1", "--local-routers")
     workload = write_workload(
         tmp_path / "parts.toml",
         "[[events]]\nat_s = 1\naction = 'partition'\nsource = 'shard:1'\n"

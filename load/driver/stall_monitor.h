@@ -1,0 +1,42 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "io/file_descriptor.h"
+#include "load/workload/run_time.h"
+
+namespace shardnat::load {
+
+struct CpuUsage {
+  Micros elapsed_time{};
+  Micros running_time{};
+};
+
+// Finds the longest iteration of a thread's loop and what the thread spent it on. That tells an
+// overloaded generator from a busy machine.
+class StallMonitor {
+ public:
+  // Call it once in every iteration, always on the same thread. About once a millisecond, returns
+  // the thread's use of its CPU since the previous result.
+  std::optional<CpuUsage> RecordIteration(Micros now);
+
+  std::string DescribeLongestIteration() const;
+
+ private:
+  // Cumulative times of the thread.
+  struct Sample {
+    Micros time{};
+    Micros running_time{};
+    Micros run_queue_time{};
+  };
+
+  Sample TakeSample(Micros now) const;
+
+  io::FileDescriptor scheduler_statistics_;
+  Sample previous_{.time = kNoTime};
+  Sample longest_begin_;
+  Sample longest_end_;
+};
+
+}  // namespace shardnat::load
