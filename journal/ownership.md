@@ -42,6 +42,17 @@ test in `record_client_test.cc`:
 | two replicas that have both restarted since | They reset a live slice | No reset while a router has a live route, nor for 2 s after |
 | a former buddy that was paused | It takes over with a stale table | No takeover while a router knows a higher epoch |
 
+That held only while nothing else was wrong. With a second fault, two cases lost sessions
+(`sim/scenarios/store_loss_test.cc`): a buddy that was replaced within one epoch took over with its old
+table, and two restarted replicas reset a slice whose real buddy was only paused.
+
+| Option | Result |
+|---|---|
+| Every shard repairs slice records, as it already did all others | Chosen. It removed code, and a write has as many witnesses as there are shards |
+| Announcements carry the generation, and no replica writes while a router knows a newer one | Chosen. It delays only writes that an intact etcd would reject. It needs no shard to reach etcd first |
+| Wait after a detected loss | Not built. A replica that was cut off since before the backup detects nothing |
+| After a loss, wait until every shard has written back | Not built. One dead shard would end all failovers |
+
 The starting design lets any shard reset a slice. Only the restarted replicas do, since the condition
 implies that they are running.
 

@@ -47,3 +47,18 @@ converged. An owner kept offering a stream to its restarted buddy while it synch
 shard's new process as a learner. The new process accepted the offer meant for its predecessor,
 which had the higher stream number, and ignored its own stream from then on. Offers now name the
 follower's incarnation, and 64,000 seeds passed after the fix.
+
+## Many snapshots to one receiver
+
+The bounds on a snapshot applied to each stream, so a restarted shard that got 16 roles back received
+16 windows and 16 times the paced rate. In the simulator, with 90,000 sessions, 2,000 replies/s and a
+queue of 128 datagrams in front of that shard:
+
+| Its network carries | Bounds for each stream | Shared bounds |
+|---|---|---|
+| 20,000 datagrams/s | Replies delayed by 6.9 ms | 0.7 ms |
+| 10,000 datagrams/s | Replies lost | 1.7 ms |
+
+Each ack now carries the number of snapshots that the receiving worker has in progress, and the sender
+divides the bounds by it, or by its own number if that is greater. Admitting one snapshot at a time was
+not built: it needs a queue at the receiver, and a way to keep an urgent snapshot from waiting in it.

@@ -63,6 +63,8 @@ numbers are not replicated. Logging them with each Update would replace several 
 - Two checks asked for more than the promises. A late reply revived an expired flow, although a returning owner may deliver
   such a reply from a session that its buddy has deleted. And a connection that reuses the tuple of a session whose close could
   not be verified counted as a new flow on a draining shard. Both were corrected.
+- The first of these corrections went too far, as a later review found. It compared the reply's *delivery* time with the expiry, so a
+  reply that was sent in time and delayed by a failover no longer counted as traffic. It now compares the send time.
 
 ## Seeds do not replace scenarios
 
@@ -80,11 +82,23 @@ A fault that isolates one shard together with one router raised "lease" and "sto
 
 ## etcd losing data during other faults
 
-Seeds restore etcd only as a single fault. As an experiment every seed restored it repeatedly among overlapping faults: 26 of
-600 failed, and 23 of 1,500 when the operator made no change after a restore. One cause was a defect in repairing
-release records, which was fixed. In the other traces that were read, etcd had forgotten a write that only one replica knew
-of and then accepted a different one, or etcd and every shard had lost their state. No protocol on top of compare-and-swap
-survives that, so `docs/guarantees.md` lists it as a limit.
+At first seeds restored etcd only as a single fault. In an experiment every seed restored it repeatedly among overlapping faults,
+with no operator change after a restore. The protocol changes are in [ownership.md](ownership.md).
+
+| Protocol | Checks | Failing seeds of 1,500 |
+|---|---|---|
+| Only a slice's replicas repair its record | All | 23, and 19 in a later run |
+| Every shard repairs it, and routers report its version | All | 16 |
+| The same | Only what endpoints see, and liveness | 4 |
+
+Most of the 16 are a write that etcd forgot before its own writer heard of it. Nobody acted on it, but the replica check takes it
+for the current record. Two of the 4 reset a flow, after repeated restores and several crashes, and two never became healthy. To the
+surviving nodes, a write that all of them have forgotten or never seen looks like no write, so only refusing every takeover from a
+silent owner would close that gap.
+
+The default seeds now restore etcd among overlapping faults and operator changes, with every check, under the assumption in
+`docs/guarantees.md`: one shard has seen etcd's last state and reaches it first. Without "first", 1 of 1,500 failed: a replaced buddy,
+partitioned from every router that knew better, retried its swap in the 0.6 ms before the repair.
 
 ## The model's size
 

@@ -45,6 +45,7 @@ class Cluster final : public Gateway, private host::VmPacketSink, private Packet
   // A paused node counts as running.
   bool IsRunning(Node node) const;
   bool IsRunning(const store::ReplicaId& replica) const;
+  bool IsResponsive(Node node) const;  // Running and not paused.
 
   Vm AttachVm(TenantId tenant, Ipv4Address address, Node host);
   void MoveVm(const Vm& vm, Node host);
@@ -97,7 +98,6 @@ class Cluster final : public Gateway, private host::VmPacketSink, private Packet
 
   Worker& GetSliceWorker(Node shard, SliceId slice) const;
   const shard::HostedSlice* FindHostedSlice(Node shard, SliceId slice) const;
-  bool IsResponsive(Node node) const;
   bool IsReady(Node node, int worker_index) const;
   CounterMap ReadCounters(Node node) const;
 

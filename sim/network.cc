@@ -13,13 +13,14 @@ bool IncludesNode(const std::vector<Node>& patterns, Node node) {
                                          [&](Node pattern) { return pattern.Includes(node); });
 }
 
+bool SelectsDirection(const Selector& selector, Node from, Node to) {
+  return IncludesNode(selector.from, from) && IncludesNode(selector.to, to);
+}
+
 bool SelectsMessage(const Selector& selector, const Message& message) {
-  const auto selects_direction = [&](Node from, Node to) {
-    return IncludesNode(selector.from, from) && IncludesNode(selector.to, to);
-  };
   return selector.channel.value_or(message.channel) == message.channel &&
-         (selects_direction(message.from, message.to) ||
-          (selector.both_ways && selects_direction(message.to, message.from))) &&
+         (SelectsDirection(selector, message.from, message.to) ||
+          (selector.both_ways && SelectsDirection(selector, message.to, message.from))) &&
          (!selector.filter || selector.filter(message));
 }
 
@@ -48,6 +49,14 @@ struct Transit {
     is_duplicated |= DrawBool(random, impairment.duplication_probability);
     delay += DrawDuration(random, impairment.delay, impairment.delay + impairment.jitter);
   }
+
+  void ApplyBottleneck(Time now, const Bottleneck& bottleneck, Time& queue_end_time) {
+    const Duration wait_time = std::max(queue_end_time, now) - now;
+    is_lost |= wait_time >= bottleneck.max_queue_length * bottleneck.service_time;
+    if (is_lost) return;
+    delay += wait_time;
+    queue_end_time = now + wait_time + bottleneck.service_time;
+  }
 };
 
 }  // namespace
@@ -62,6 +71,10 @@ Network::RuleId Network::DropMessages(Selector selector) {
 
 Network::RuleId Network::HoldMessages(Selector selector) {
   return AddRule({.selector = std::move(selector), .holds_messages = true});
+}
+
+Network::RuleId Network::LimitRate(Selector selector, const Bottleneck& bottleneck) {
+  return AddRule({.selector = std::move(selector), .bottleneck = bottleneck});
 }
 
 Network::RuleId Network::AddRule(Rule rule) {
@@ -99,6 +112,13 @@ void Network::RemoveAllRules() {
   while (!rules_.empty()) RemoveRule(rules_.begin()->first);
 }
 
+bool Network::HasRuleBetween(Node first, Node second) const {
+  return std::any_of(rules_.begin(), rules_.end(), [&](const auto& entry) {
+    const Selector& selector = entry.second.selector;
+    return SelectsDirection(selector, first, second) || SelectsDirection(selector, second, first);
+  });
+}
+
 void Network::BindSocket(Node node, Endpoint endpoint, Receiver receiver) {
   sockets_.emplace(endpoint, std::make_unique<Socket>(Socket{node, std::move(receiver)}));
 }
@@ -130,6 +150,9 @@ void Network::SendMessage(const Message& message, Scheduler::Task delivery) {
     ++rule.match_count;
     if (rule.holds_messages) holding_rule = &rule;
     transit.ApplyImpairment(world_.random(), rule.impairment);
+    if (rule.bottleneck) {
+      transit.ApplyBottleneck(world_.now(), *rule.bottleneck, rule.queue_end_time);
+    }
   }
   if (transit.is_lost) return;
   if (holding_rule != nullptr) {

@@ -41,6 +41,12 @@ struct Impairment {
   Duration jitter{};  // The bound of a random extra delay, which reorders messages.
 };
 
+// A first-in, first-out queue that drops what arrives while it is full.
+struct Bottleneck {
+  Duration service_time{};  // For each message.
+  int max_queue_length = 0;
+};
+
 // Carries datagrams and store traffic between nodes, subject to rules that tests add and remove.
 class Network {
  public:
@@ -55,6 +61,8 @@ class Network {
   RuleId DropMessages(Selector selector);
   // Queues the messages in order, without a time limit.
   RuleId HoldMessages(Selector selector);
+  // All selected messages share one queue.
+  RuleId LimitRate(Selector selector, const Bottleneck& bottleneck);
 
   // The rule stays in force after these two.
   void ReleaseHeldMessages(RuleId id);
@@ -63,6 +71,8 @@ class Network {
   void RemoveRule(RuleId id);
   void RemoveAllRules();
 
+  // Whether a rule can select a message between the two nodes, in either direction.
+  bool HasRuleBetween(Node first, Node second) const;
   // How many messages the rule has selected.
   uint64_t GetMatchCount(RuleId id) const { return rules_.at(id).match_count; }
 
@@ -78,6 +88,8 @@ class Network {
     Impairment impairment;
     bool holds_messages = false;
     std::vector<Scheduler::Task> held_deliveries;
+    std::optional<Bottleneck> bottleneck;
+    Time queue_end_time;  // When the bottleneck will have passed on its last message.
     uint64_t match_count = 0;
   };
   struct Socket {

@@ -1,7 +1,5 @@
 #include "sim/replica_checker.h"
 
-#include "replication/replica.h"
-
 namespace shardnat::sim {
 namespace {
 
@@ -16,7 +14,7 @@ void ReplicaChecker::ObserveStore(const store::ClusterState& state) {
       world_.ReportViolation(fmt::format("invariant: epoch {} of slice {} has two owners",
                                          record.epoch, ToNumber(id)));
     }
-    if (!replication::IsNewer(record, slice.record)) continue;
+    if (!IsNewer(record, slice.record)) continue;
     slice.record = record;
     DetectFlapping(slice);
     DetectLoss(slice);

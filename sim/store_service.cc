@@ -63,7 +63,8 @@ void StoreService::SubmitTransaction(Node client, store::Transaction transaction
   ++world_.counters()["store_requests"];
   world_.ScheduleAfter(request_timeout_, [request] { request->Finish({}); });
 
-  const auto execute_request = [this, client, request] {
+  const auto execute_request = [this, client, request, restore_count = restore_count_] {
+    if (restore_count != restore_count_) return;  // A restore closes all connections.
     store::TransactionResult result = ExecuteTransaction(request->transaction);
     const bool is_applied = result.outcome == store::Outcome::kApplied;
     world_.WriteTrace(TraceLevel::kFrames, "store: {} {} writes and {} reads of {}",
@@ -83,6 +84,12 @@ store::ClusterStatePointer StoreService::StartWatch(Node client, StateHandler ha
   const auto watch = std::make_shared<Watch>(Watch{client, std::move(handler), GetVersion()});
   watches_[client] = watch;
   return watch->builder.ApplyListing(store_.revision(), store_.ListChanges());
+}
+
+bool StoreService::IsInSync(Node client) const {
+  const auto entry = watches_.find(client);
+  return entry != watches_.end() && entry->second->delivered_version == GetVersion() &&
+         !entry->second->has_repairs;
 }
 
 void StoreService::RestoreBackup(store::MemoryStore backup) {
@@ -128,11 +135,15 @@ void StoreService::DeliverWatchEvent(Watch& watch, Version version,
                                      std::vector<store::KeyValue> entries) {
   if (version <= watch.delivered_version) return;
   const Version previous = std::exchange(watch.delivered_version, version);
+  store::ClusterStatePointer state;
   if (version.restore_count != previous.restore_count) {
-    return watch.handler(watch.builder.ApplyListing(version.revision, entries));
+    state = watch.builder.ApplyListing(version.revision, entries);
+  } else {
+    std::erase_if(entries, [&](const auto& entry) { return entry.revision <= previous.revision; });
+    state = watch.builder.ApplyChanges(version.revision, entries);
   }
-  std::erase_if(entries, [&](const auto& entry) { return entry.revision <= previous.revision; });
-  watch.handler(watch.builder.ApplyChanges(version.revision, entries));
+  watch.has_repairs = !state->repairs.empty();
+  watch.handler(state);
 }
 
 }  // namespace shardnat::sim

@@ -34,6 +34,8 @@ class StoreService {
   // and catches up after lost events.
   store::ClusterStatePointer StartWatch(Node client, StateHandler handler);
   void StopWatch(Node client) { watches_.erase(client); }
+  // Whether `client` has seen the current contents, and knows no record that they lack.
+  bool IsInSync(Node client) const;
 
   store::MemoryStore TakeBackup() const { return store_; }
   // Replaces the contents. With a default-constructed `backup`, the store returns empty.
@@ -52,6 +54,7 @@ class StoreService {
     StateHandler handler;
     Version delivered_version;
     store::ClusterStateBuilder builder;
+    bool has_repairs = false;
   };
 
   Version GetVersion() const { return {restore_count_, store_.revision()}; }

@@ -90,6 +90,38 @@ TEST(RecoveryTest, EvacuatedOrDrainedThirdShardIsBuddyUntilTheFailedShardReturns
   }
 }
 
+// The restarted shard receives 16 snapshots at once: 8 as owner and 8 as buddy.
+TEST(RecoveryTest, FailbackToAMachineWithASlowNetworkLosesNoReply) {
+  constexpr int kFlowCount = 90'000;
+  constexpr int kServerCount = 200;
+  Options options{.shard_count = 3, .slices_per_shard = 8, .bucket_count = 251};
+  options.shard.replication.hold_down = 300ms;
+  OwnershipScenario sim(options);
+  sim.administrator().SetTenantSettings(TenantId{1},
+                                        {.session_cap = 1'000'000, .new_flow_rate = 1'000'000});
+  sim.RunFor(100ms);
+  for (int index = 0; index < kFlowCount; ++index) {
+    sim.traffic().OpenFlow({sim.GetVm(1, index % 2),
+                            packet::Protocol::kUdp,
+                            {GetServerAddress(index % kServerCount), 443}});
+    if (index % kServerCount == 0) sim.RunFor(1ms);
+  }
+  sim.cluster().CrashNode(kShardA);
+  sim.RunFor(1s);
+  sim.network().LimitRate({.to = {kShardA}, .channel = Channel::kDatagram},
+                          {.service_time = 100us, .max_queue_length = 128});
+  sim.cluster().StartNode(kShardA);
+
+  const size_t first_packet = sim.traffic().packets().size();
+  for (int index = 0; index < 4000; ++index) {
+    sim.traffic().SendPacket(sim.traffic().flows()[index % kServerCount], Side::kServer);
+    sim.RunFor(500us);
+  }
+  sim.RunFor(100ms);
+  EXPECT_LT(sim.GetMaxPacketDelay(first_packet), 10ms);
+  EXPECT_TRUE(sim.WaitForFailback(0s));
+}
+
 TEST(RecoveryTest, PausedOwnerCountsNoRefusalForFlowsThatItsSuccessorAdmitted) {
   for (const Duration pause : {100ms, 950ms, 3000ms}) {
     OwnershipScenario sim;

@@ -1,5 +1,7 @@
 #include "sim/seeds/fault_injector.h"
 
+#include <set>
+
 #include "sim/draw.h"
 #include "sim/frames.h"
 
@@ -7,6 +9,7 @@ namespace shardnat::sim {
 namespace {
 
 constexpr int kMaxKindCount = 8;
+constexpr Duration kRepairTimeout = 3s;
 
 bool IsEdge(Node node) { return node.kind == Node::Kind::kHost || node == kUpstream; }
 
@@ -19,13 +22,11 @@ FaultInjector::FaultInjector(Simulation& simulation, const SeedPlan& plan)
       plan_(plan),
       random_(simulation.random().Fork()),
       backups_(1) {
-  std::vector<Injection> candidates = {&FaultInjector::CrashNode,    &FaultInjector::CrashNode,
-                                       &FaultInjector::PauseNode,    &FaultInjector::PauseNode,
-                                       &FaultInjector::IsolateShard, &FaultInjector::CutLink,
-                                       &FaultInjector::DegradeNode,  &FaultInjector::DisturbStore};
-  if (plan.has_single_faults) {
-    candidates.push_back(&FaultInjector::RestoreStore);
-  } else {
+  std::vector<Injection> candidates = {
+      &FaultInjector::CrashNode,   &FaultInjector::CrashNode,    &FaultInjector::PauseNode,
+      &FaultInjector::PauseNode,   &FaultInjector::IsolateShard, &FaultInjector::CutLink,
+      &FaultInjector::DegradeNode, &FaultInjector::DisturbStore, &FaultInjector::RestoreStore};
+  if (!plan.has_single_faults) {
     candidates.insert(candidates.end(),
                       {&FaultInjector::SplitCluster, &FaultInjector::DeposeUnawareOwner,
                        &FaultInjector::HoldFrames, &FaultInjector::DisturbStore});
@@ -134,9 +135,28 @@ std::optional<Fault> FaultInjector::DisturbStore() {
   return Fault{MakeRuleRemoval(rule), Outage::kNone, Outage::kNone};
 }
 
+// The assumption of docs/guarantees.md: some shard has seen the store's last state, and reaches the
+// restored store before the shards that have not.
 std::optional<Fault> FaultInjector::RestoreStore() {
   if (simulation_.administrator().IsAddingShards()) return std::nullopt;
-  simulation_.store().RestoreBackup(DrawElement(random_, backups_));
+  StoreService& store = simulation_.store();
+  std::set<Node> outdated_nodes;
+  for (const Node node : cluster_.GetNodes()) {
+    if (!store.IsInSync(node) || !cluster_.IsResponsive(node)) outdated_nodes.insert(node);
+  }
+  const Node witness = DrawShard();
+  if (outdated_nodes.contains(witness) || network_.HasRuleBetween(witness, kStore)) {
+    return std::nullopt;
+  }
+
+  const Network::RuleId rule = network_.DropMessages(
+      {.channel = Channel::kStoreRequest,
+       .filter = [&](const Message& request) { return outdated_nodes.contains(request.from); }});
+  store.RestoreBackup(DrawElement(random_, backups_));
+  if (!simulation_.RunUntil([&] { return store.IsInSync(witness); }, kRepairTimeout)) {
+    simulation_.ReportViolation("liveness: expected the repair of the restored store");
+  }
+  network_.RemoveRule(rule);
   return Fault{[] {}, Outage::kNone, Outage::kNone};
 }
 

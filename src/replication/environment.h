@@ -3,6 +3,7 @@
 // What a replica needs from the shard worker that drives it.
 
 #include <string_view>
+#include <utility>
 
 #include "base/bytes.h"
 #include "base/counters.h"
@@ -26,8 +27,9 @@ struct PeerLink {
 // What the reachable routers report about one slice.
 struct RouteReport {
   bool is_owner_lost = false;  // Most of them have lost the owner of the given epoch.
-  bool is_routed = false;      // One of them has a live owner at `highest_epoch`.
-  Epoch highest_epoch = 0;
+  bool is_routed = false;      // One of them has a live owner at the highest epoch.
+  // The epoch and generation of the latest record that one of them has seen announced.
+  std::pair<Epoch, uint64_t> newest_version;
 };
 
 // No method may call back into a replica.
@@ -76,6 +78,9 @@ struct Context {
   EventSink& events;
   Counters<Counter> counters;
   Time last_deposition_time = Time::min();  // When one of them last lost its slice by a takeover.
+  // The snapshots in progress, which share the worker's bounds.
+  uint32_t incoming_snapshot_count = 0;
+  uint32_t outgoing_snapshot_count = 0;
 };
 
 }  // namespace shardnat::replication

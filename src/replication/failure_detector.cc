@@ -5,11 +5,7 @@
 namespace shardnat::replication {
 
 FailureDetector::FailureDetector(Time now, Context& context, RecordClient& records)
-    : context_(context),
-      records_(records),
-
-      epoch_(records.record().epoch),
-      epoch_start_(now) {}
+    : context_(context), records_(records), epoch_(records.record().epoch), epoch_start_(now) {}
 
 Time FailureDetector::Poll(Time now, bool is_buddy) {
   if (epoch_ != records_.record().epoch) {
@@ -37,9 +33,6 @@ Time FailureDetector::PollTakeover(Time now) {
   const store::SliceRecord& record = records_.record();
   const PeerLink link = context_.environment.GetPeerLink(record.id, record.owner.shard);
   const RouteReport routes = context_.environment.GetRouteReport(record.id, record.epoch);
-  // This record is outdated, even if a store that was restored from a backup still has it.
-  if (routes.highest_epoch > record.epoch) return kNever;
-
   const bool has_restarted =
       link.incarnation > record.owner.incarnation || HasRestarted(record.owner);
   if (!has_restarted) {
@@ -78,7 +71,7 @@ Time FailureDetector::PollReset(Time now) {
   unserved_since_ = std::min(unserved_since_, now);
   const Time reset_time = unserved_since_ + context_.settings.reset_delay;
   if (now < reset_time) return reset_time;
-  if (records_.CanWrite(now)) records_.SubmitReset(now, routes.highest_epoch);
+  if (records_.CanWrite(now)) records_.SubmitReset(now);
   return kNever;
 }
 

@@ -15,11 +15,15 @@ IncomingStream::IncomingStream(Time now, Context& context, ReplicatedState& stat
       id_(offer.stream),
       offered_generation_(offer.record.generation),
       is_staging_(!offer.is_continuation) {
-  if (is_staging_) state_.StartStaging(now);
+  if (!is_staging_) return;
+  state_.StartStaging(now);
+  ++context_.incoming_snapshot_count;
 }
 
 IncomingStream::~IncomingStream() {
-  if (is_staging_) state_.DiscardStaging();
+  if (!is_staging_) return;
+  state_.DiscardStaging();
+  --context_.incoming_snapshot_count;
 }
 
 void IncomingStream::HandleOffer(const Offer& offer) {
@@ -66,6 +70,7 @@ absl::Status IncomingStream::ApplyItem(Time now, const Item& item) {
   if (item.kind == ItemKind::kSnapshotChunk) return state_.ApplySnapshotChunk(now, item.body);
   state_.InstallStaging(now);
   is_staging_ = false;
+  --context_.incoming_snapshot_count;
   context_.counters.Add(Counter::kSnapshotInstalled);
   return absl::OkStatus();
 }
@@ -78,7 +83,7 @@ Time IncomingStream::Flush(Time now) {
   }
   SendMessage(context_, slice_, owner_.shard,
               Ack{id_, offered_generation_, next_sequence_, buffered_mask, highest_transmission_,
-                  now, context_.environment.HasHealthyRouter()});
+                  now, context_.environment.HasHealthyRouter(), context_.incoming_snapshot_count});
   // An owner that has abandoned the stream answers the repeated ack with a Release.
   next_ack_time_ = now + context_.settings.ack_timeout;
   return next_ack_time_;

@@ -25,7 +25,8 @@ auto TieFields(Segment& segment) {
 }
 auto TieFields(Ack& ack) {
   return std::tie(ack.stream, ack.offered_generation, ack.next_sequence, ack.buffered_mask,
-                  ack.highest_transmission, ack.send_time, ack.has_healthy_router);
+                  ack.highest_transmission, ack.send_time, ack.has_healthy_router,
+                  ack.snapshot_count);
 }
 auto TieFields(Reject& reject) { return std::tie(reject.stream); }
 auto TieFields(Release& release) { return std::tie(release.stream); }

@@ -51,6 +51,7 @@ struct Ack {
   uint64_t highest_transmission = 0;
   Time send_time;  // On the follower's clock.
   bool has_healthy_router = false;
+  uint32_t snapshot_count = 0;  // That the follower's worker is receiving, for all of its slices.
 };
 
 // Follower to owner: the follower cannot use the stream and needs a new one with a snapshot.

@@ -14,7 +14,8 @@ constexpr uint8_t kAck[] = {
     0, 0, 0, 0, 0, 0, 0, 6,     // Buffered mask.
     0, 0, 0, 0, 0, 0, 1, 9,     // Highest transmission.
     0, 0, 0, 0, 0, 0, 0, 8,     // Send time.
-    1,
+    1,                          // Has a healthy router.
+    0, 0, 0, 2,                 // Snapshot count.
 };
 // clang-format on
 
@@ -28,6 +29,7 @@ TEST(MessagesTest, ParsesTheWireFormat) {
   EXPECT_EQ(ack.highest_transmission, 265);
   EXPECT_EQ(ack.send_time, Time(8ns));
   EXPECT_TRUE(ack.has_healthy_router);
+  EXPECT_EQ(ack.snapshot_count, 2);
 }
 
 TEST(MessagesTest, RejectsEveryTruncation) {

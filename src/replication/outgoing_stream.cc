@@ -6,17 +6,27 @@
 namespace shardnat::replication {
 namespace {
 
-// Bounds the time that one iteration of the worker spends on a snapshot.
-constexpr int kSnapshotChunksPerFlush = 8;
-// The unacked chunks bound the time that one iteration of the follower spends on a snapshot. The
-// first chunks cost it most, because nearly every entry touches a new page of the staging table.
+// All snapshots that one worker sends, or that one worker receives, share these bounds equally.
+//
+// Bounds the time that one iteration of the worker spends on snapshots.
+constexpr size_t kSnapshotChunksPerFlush = 8;
+// The unacked chunks bound the time that one iteration of the follower spends on snapshots, and the
+// queue that they can form in front of it.
+constexpr size_t kSharedSnapshotWindow = 64;
+// Limits the snapshots for which no flow waits to 5 MB/s.
+constexpr Duration kPacedChunkInterval = 250us;
+
+// The window of one snapshot grows between these two. The first chunks cost the follower most,
+// because nearly every entry touches a new page of the staging table.
 constexpr size_t kInitialSnapshotWindow = 4;
 constexpr size_t kMaxSnapshotWindow = kWindowSegmentCount / 2;
 constexpr size_t kChunksPerWindowIncrement = 8;
-// Limits a snapshot for which no flow waits to 5 MB/s.
-constexpr Duration kPacedChunkInterval = 2ms;
 // About 10 MiB, the size of a large snapshot. A follower that is further behind starts again.
 constexpr size_t kMaxBacklogSegmentCount = 8192;
+
+size_t GetShare(size_t total, size_t sharing_count) {
+  return std::max<size_t>(1, total / sharing_count);
+}
 
 }  // namespace
 
@@ -45,9 +55,11 @@ void OutgoingStream::HandleAck(Time now, const Ack& ack) {
   if (!sender_.HandleAck(now, ack)) return;
   acked_generation_ = std::max(acked_generation_.value_or(0), ack.offered_generation);
   has_healthy_router_ = ack.has_healthy_router;
+  follower_snapshot_count_ = ack.snapshot_count;
   if (phase_ == Phase::kOffering) {
     phase_ = Phase::kSnapshot;
     snapshot_ = state_.StartSnapshot();
+    ++context_.outgoing_snapshot_count;
     context_.counters.Add(Counter::kSnapshotStarted);
   }
 }
@@ -63,8 +75,7 @@ Time OutgoingStream::Flush(Time now, const store::SliceRecord& record, LogIndex 
     }
     deadline = offer_timer_.deadline();
   }
-  const Duration chunk_interval = is_urgent ? 0s : kPacedChunkInterval;
-  if (now >= last_chunk_time_ + chunk_interval) QueueSnapshotChunks(now, last_index);
+  if (is_urgent || now >= paced_send_time_) QueueSnapshotChunks(now, last_index);
   if (phase_ == Phase::kLog) {
     if (now >= keepalive_time_) {
       sender_.MarkIndex(last_index);
@@ -73,21 +84,33 @@ Time OutgoingStream::Flush(Time now, const store::SliceRecord& record, LogIndex 
     deadline = std::min(deadline, keepalive_time_);
   }
   deadline = std::min(deadline, sender_.Flush(now));
-  return CanQueueSnapshotChunk() ? std::min(deadline, last_chunk_time_ + chunk_interval) : deadline;
+  return CanQueueSnapshotChunk() ? std::min(deadline, is_urgent ? now : paced_send_time_)
+                                 : deadline;
+}
+
+size_t OutgoingStream::GetSharingCount() const {
+  return std::max({1U, context_.outgoing_snapshot_count, follower_snapshot_count_});
+}
+
+void OutgoingStream::EndSnapshot() {
+  if (std::exchange(snapshot_, nullptr)) --context_.outgoing_snapshot_count;
 }
 
 bool OutgoingStream::CanQueueSnapshotChunk() const {
-  const size_t window = std::min(kMaxSnapshotWindow,
-                                 kInitialSnapshotWindow + chunk_count_ / kChunksPerWindowIncrement);
+  const size_t window =
+      std::min({kMaxSnapshotWindow, GetShare(kSharedSnapshotWindow, GetSharingCount()),
+                kInitialSnapshotWindow + chunk_count_ / kChunksPerWindowIncrement});
   return phase_ == Phase::kSnapshot && sender_.queued_chunk_count() < window;
 }
 
 void OutgoingStream::QueueSnapshotChunks(Time now, LogIndex last_index) {
-  for (int count = 0; count < kSnapshotChunksPerFlush && CanQueueSnapshotChunk(); ++count) {
+  const size_t sharing_count = GetSharingCount();
+  const size_t max_count = GetShare(kSnapshotChunksPerFlush, sharing_count);
+  for (size_t count = 0; count < max_count && CanQueueSnapshotChunk(); ++count) {
     if (snapshot_->IsFinished()) {
       sender_.QueueItem({ItemKind::kSnapshotEnd, {}});
       sender_.MarkIndex(last_index);
-      snapshot_.reset();
+      EndSnapshot();
       phase_ = Phase::kLog;
       return;
     }
@@ -95,7 +118,8 @@ void OutgoingStream::QueueSnapshotChunks(Time now, LogIndex last_index) {
     const size_t size = snapshot_->ReadChunk(now, chunk);
     if (size == 0) continue;
     sender_.QueueItem({ItemKind::kSnapshotChunk, Bytes(chunk).first(size)});
-    last_chunk_time_ = now;
+    paced_send_time_ =
+        now + kPacedChunkInterval * static_cast<int64_t>((count + 1) * sharing_count);
     ++chunk_count_;
   }
 }

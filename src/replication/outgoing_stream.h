@@ -14,6 +14,9 @@ class OutgoingStream {
   // A continuation has no snapshot, and must be opened while the log is empty.
   OutgoingStream(Time now, Context& context, ReplicatedState& state, SliceId slice,
                  store::ReplicaId follower, StreamId id, bool is_continuation);
+  OutgoingStream(const OutgoingStream&) = delete;
+  OutgoingStream& operator=(const OutgoingStream&) = delete;
+  ~OutgoingStream() { EndSnapshot(); }
 
   // An empty `record` is a barrier.
   void Append(LogIndex index, Bytes record);
@@ -44,7 +47,10 @@ class OutgoingStream {
  private:
   enum class Phase : uint8_t { kOffering, kSnapshot, kLog, kBroken };
 
+  // The number of snapshots that share the bounds of this worker or of the follower's.
+  size_t GetSharingCount() const;
   bool CanQueueSnapshotChunk() const;
+  void EndSnapshot();
   void QueueSnapshotChunks(Time now, LogIndex last_index);
   bool IsAckOverdue(Time now) const;
 
@@ -61,8 +67,9 @@ class OutgoingStream {
   std::unique_ptr<SnapshotReader> snapshot_;
   RetransmissionTimer offer_timer_;
   Time keepalive_time_;
-  Time last_chunk_time_ = Time::min();
+  Time paced_send_time_ = Time::min();  // Of the next chunks.
   size_t chunk_count_ = 0;
+  uint32_t follower_snapshot_count_ = 0;
   std::optional<uint64_t> acked_generation_;
   bool has_healthy_router_ = true;
 };

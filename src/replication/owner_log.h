@@ -53,6 +53,7 @@ class OwnerLog final : public Log {
 
   Protection GetProtection(Time now) const;
   uint64_t GetUncommittedCount() const { return last_index_ - commit_index_; }
+  uint64_t generation() const { return record_.generation; }
   Time last_append_time() const { return last_append_time_; }
   // Each may be null.
   const OutgoingStream* buddy() const { return buddy_.get(); }

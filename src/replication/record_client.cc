@@ -1,17 +1,12 @@
 #include "replication/record_client.h"
 
 #include <algorithm>
-#include <tuple>
 
 #include "base/check.h"
 #include "replication/events.h"
 #include "store/keys.h"
 
 namespace shardnat::replication {
-
-bool IsNewer(const store::SliceRecord& left, const store::SliceRecord& right) {
-  return std::tie(left.epoch, left.generation) > std::tie(right.epoch, right.generation);
-}
 
 store::SliceRecord MakeSwappedRecord(store::SliceRecord record) {
   ++record.generation;
@@ -102,7 +97,9 @@ void RecordClient::RequestRead() {
 }
 
 bool RecordClient::CanWrite(Time now) const {
-  return !needs_repair_ && now >= GetNextSubmitTime(write_);
+  return !needs_repair_ && now >= GetNextSubmitTime(write_) &&
+         context_.environment.GetRouteReport(record_.id, record_.epoch).newest_version <=
+             std::pair(record_.epoch, record_.generation);
 }
 
 void RecordClient::SubmitSwap(Time now) { SubmitSuccessor(now, MakeSwappedRecord(record_)); }
@@ -113,10 +110,8 @@ void RecordClient::SubmitReplaceBuddy(Time now, store::ReplicaId buddy) {
   SubmitSuccessor(now, next);
 }
 
-void RecordClient::SubmitReset(Time now, Epoch highest_epoch) {
-  store::SliceRecord last = record_;
-  last.epoch = std::max(last.epoch, highest_epoch);
-  SubmitSuccessor(now, store::MakeResetRecord(last, context_.self));
+void RecordClient::SubmitReset(Time now) {
+  SubmitSuccessor(now, store::MakeResetRecord(record_, context_.self));
 }
 
 void RecordClient::SubmitForcedWrite(Time now) { SubmitSuccessor(now, record_); }

@@ -6,8 +6,7 @@
 
 namespace shardnat::replication {
 
-// Whether `left` is a later record than `right` of the same slice, even across a store's restore.
-bool IsNewer(const store::SliceRecord& left, const store::SliceRecord& right);
+using store::IsNewer;
 
 // Returns the record that follows `record`, which must have a buddy, in a takeover or handoff.
 store::SliceRecord MakeSwappedRecord(store::SliceRecord record);
@@ -31,6 +30,7 @@ class RecordClient {
   // Asks for a linearizable read, unless one is outstanding.
   void RequestRead();
 
+  // False while the routers know a later record, which a restored store may have lost.
   bool CanWrite(Time now) const;
 
   // The transitions. Each requires CanWrite() and applies only if the store holds record(). The
@@ -38,8 +38,7 @@ class RecordClient {
   // again.
   void SubmitSwap(Time now);
   void SubmitReplaceBuddy(Time now, store::ReplicaId buddy);
-  // `highest_epoch` is the highest that the routers know; the new epoch exceeds it.
-  void SubmitReset(Time now, Epoch highest_epoch);
+  void SubmitReset(Time now);
   // Changes only the generation, after which no earlier write can apply.
   void SubmitForcedWrite(Time now);
 

@@ -112,10 +112,15 @@ Disposition Replica::GetDisposition(Time now) const {
 
 Route Replica::GetRoute(Time now) const {
   if (owner_) {
-    return owner_->CanAnnounce(now) ? Route{Route::Kind::kOwner, owner_->epoch()} : Route{};
+    return owner_->CanAnnounce(now)
+               ? Route{Route::Kind::kOwner, owner_->epoch(), owner_->log().generation()}
+               : Route{};
   }
-  if (GetRole() == Role::kBuddy) return {Route::Kind::kBackup, GetRecord().epoch};
-  return follower_->IsResetPending() ? Route{Route::Kind::kObserver, GetRecord().epoch} : Route{};
+  const store::SliceRecord& record = GetRecord();
+  if (GetRole() == Role::kBuddy) return {Route::Kind::kBackup, record.epoch, record.generation};
+  return follower_->IsResetPending()
+             ? Route{Route::Kind::kObserver, record.epoch, record.generation}
+             : Route{};
 }
 
 Role Replica::GetRole() const { return owner_ ? Role::kOwner : follower_->GetRole(); }

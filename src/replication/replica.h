@@ -32,6 +32,7 @@ struct Route {
 
   Kind kind = Kind::kNone;
   Epoch epoch = 0;
+  uint64_t generation = 0;  // Of the newest known record of `epoch`.
 
   bool operator==(const Route&) const = default;
 };

@@ -46,7 +46,8 @@ void RouteTable::SetAnnouncements(Time now, wire::Link& shard,
       continue;
     }
     slices.insert(record.slice);
-    AddAnnouncer(now, record.slice, {&shard, *prefix, record.epoch, record.role, now});
+    AddAnnouncer(now, record.slice,
+                 {&shard, *prefix, record.epoch, record.generation, record.role, now});
     UpdateRoute(now, record.slice);
   }
   for (const SliceId slice : previous_slices) {
@@ -80,7 +81,8 @@ std::vector<wire::RouteReport> RouteTable::MakeReports(Time now, const wire::Lin
     reports.push_back({.slice = slice,
                        .is_routed = route.owner != nullptr && route.next_hop == route.owner,
                        .highest_epoch = route.epoch,
-                       .lost_epoch = IsOwnerLost(now, route, *announcer) ? announcer->epoch : 0});
+                       .lost_epoch = IsOwnerLost(now, route, *announcer) ? announcer->epoch : 0,
+                       .newest_version = route.newest_version});
   }
   return reports;
 }
@@ -152,8 +154,24 @@ void RouteTable::UpdateRoute(Time now, SliceId slice) {
   const bool prefers_backup =
       owner == nullptr || (backup && owner->link->IsDegraded() && !backup->link->IsDegraded());
   SetNextHop(now, slice, prefers_backup ? backup : owner);
+  UpdateNewestVersion(now, slice);
   for (const Route::Announcer& announcer : route.announcers) {
     shards_to_notify_.insert(announcer.link->GetPeer());
+  }
+}
+
+void RouteTable::UpdateNewestVersion(Time now, SliceId slice) {
+  Route& route = routes_[ToNumber(slice)];
+  wire::RecordVersion announced;
+  for (const Route::Announcer& announcer : route.announcers) {
+    announced = std::max(announced, {announcer.epoch, announcer.generation});
+  }
+  if (announced >= route.newest_version || now >= route.newest_version_expiry) {
+    route.newest_version = announced;
+    route.newest_version_expiry = kNever;
+  } else if (route.newest_version_expiry == kNever) {
+    route.newest_version_expiry = now + route_retention_;
+    timers_.emplace(route.newest_version_expiry, slice);
   }
 }
 

@@ -20,6 +20,7 @@ struct Route {
     wire::Link* link = nullptr;  // Always up.
     Ipv4Prefix prefix;
     Epoch epoch = 0;
+    uint32_t generation = 0;
     wire::RouteRole role{};
     Time since;
   };
@@ -40,7 +41,10 @@ struct Route {
   wire::Link* backup = nullptr;
   Time next_hop_change_time;
   Time earliest_loss_report_time = Time::min();
-  std::vector<Announcer> announcers;  // In order of announcement.
+  // Tells a replica that its record is outdated, even if etcd has lost the later one.
+  wire::RecordVersion newest_version;
+  Time newest_version_expiry = kNever;  // Set while no shard announces that version.
+  std::vector<Announcer> announcers;    // In order of announcement.
 };
 
 // The routes to slices, learned from the shards' announcements.
@@ -82,6 +86,7 @@ class RouteTable {
   void AddAnnouncer(Time now, SliceId slice, const Route::Announcer& announcer);
   void RemoveAnnouncer(Time now, SliceId slice, const wire::Link& shard);
   void UpdateRoute(Time now, SliceId slice);
+  void UpdateNewestVersion(Time now, SliceId slice);
   void SetNextHop(Time now, SliceId slice, const Route::Announcer* announcer);
   void ErasePrefix(SliceId slice);
   bool IsOwnerLost(Time now, const Route& route, const Route::Announcer& announcer) const;

@@ -179,7 +179,8 @@ void HostedSlice::AnnounceRoute() {
   if (route.kind == Route::Kind::kNone) {
     context_.announcer.Withdraw(record.id);
   } else {
-    context_.announcer.Announce({record.id, record.prefix, route.epoch, ToRouteRole(route.kind)});
+    context_.announcer.Announce({record.id, record.prefix, route.epoch, ToRouteRole(route.kind),
+                                 static_cast<uint32_t>(route.generation)});
   }
 }
 

@@ -37,10 +37,10 @@ replication::PeerLink WorkerContext::GetPeerLink(SliceId slice, ShardId shard) {
 }
 
 replication::RouteReport WorkerContext::GetRouteReport(SliceId slice, Epoch epoch) const {
-  const Epoch highest_epoch = announcer.GetHighestEpoch(slice);
+  const wire::RecordVersion newest = announcer.GetNewestVersion(slice);
   return {.is_owner_lost = announcer.IsOwnerLost(slice, epoch),
-          .is_routed = announcer.IsRouted(slice, highest_epoch),
-          .highest_epoch = highest_epoch};
+          .is_routed = announcer.IsRouted(slice, announcer.GetHighestEpoch(slice)),
+          .newest_version = {newest.epoch, newest.generation}};
 }
 
 }  // namespace shardnat::shard

@@ -48,9 +48,8 @@ class RecordTable {
 
 // One process's view of the store. It may be arbitrarily stale.
 //
-// If the store loses data, `slices` and `revision` follow it backwards: only a slice's replicas can
-// repair its record. Every other member keeps the newest record that this process has seen, and
-// `repairs` writes those back.
+// If the store loses data, the revisions follow it backwards. Every table keeps the newest records
+// that this process has seen, and `repairs` writes those back.
 struct ClusterState {
   Revision revision = 0;
   RecordTable<ShardRegistration> registrations;
@@ -63,8 +62,6 @@ struct ClusterState {
       map;  // Without the released holdings. Null before the first shard is added.
   Revision map_revision = 0;
 
-  // How often this process has seen the store lose data.
-  uint32_t data_loss_count = 0;
   std::vector<std::shared_ptr<const Transaction>> repairs;
   // One message for each key whose value cannot be decoded.
   std::vector<std::string> decode_errors;

@@ -29,6 +29,10 @@ ShardRegistration SelectNewest(const ShardRegistration& stored, const ShardRegis
   return stored.incarnation >= known.incarnation ? stored : known;
 }
 
+SliceRecord SelectNewest(const SliceRecord& stored, const SliceRecord& known) {
+  return IsNewer(known, stored) ? known : stored;
+}
+
 // A holder does not repeat a release that it has seen, so those of one map version accumulate.
 ReleaseRecord SelectNewest(const ReleaseRecord& stored, const ReleaseRecord& known) {
   if (stored.map_version != known.map_version) {
@@ -53,7 +57,6 @@ ClusterStatePointer ClusterStateBuilder::ApplyListing(Revision revision,
 
 ClusterStatePointer ClusterStateBuilder::ApplyChanges(Revision revision,
                                                       std::span<const KeyValue> entries) {
-  has_new_data_loss_ = revision < state_.revision;
   state_.revision = revision;
   Entries latest;
   for (const KeyValue& entry : entries) {
@@ -66,7 +69,7 @@ ClusterStatePointer ClusterStateBuilder::ApplyChanges(Revision revision,
   MergeRecords(latest, kRegistrationKeyPrefix, DecodeShardRegistration, state_.registrations);
   MergeRecords(latest, kIntentKeyPrefix, DecodeShardIntent, state_.intents);
   MergeRecords(latest, kTenantKeyPrefix, DecodeTenantRecord, state_.tenants);
-  ReplaceSlices(latest);
+  MergeRecords(latest, kSliceKeyPrefix, DecodeSliceRecord, state_.slices);
 
   const RecordTable<ReleaseRecord> previous_releases = state_.releases;
   MergeRecords(latest, kReleaseKeyPrefix, DecodeReleaseRecord, state_.releases);
@@ -76,7 +79,6 @@ ClusterStatePointer ClusterStateBuilder::ApplyChanges(Revision revision,
     ApplyReleases();
   }
 
-  if (has_new_data_loss_) ++state_.data_loss_count;
   auto snapshot = std::make_shared<ClusterState>(state_);
   for (const auto& [key, repair] : repairs_) snapshot->repairs.push_back(repair);
   for (const auto& [key, error] : decode_errors_) snapshot->decode_errors.push_back(error);
@@ -119,30 +121,6 @@ void ClusterStateBuilder::ScheduleRepair(const Record& record, const KeyValue& e
   auto repair = std::make_shared<Transaction>();
   AddCompareAndSwap(*repair, record, entry.revision);
   repairs_[entry.key] = std::move(repair);
-  has_new_data_loss_ = true;
-}
-
-void ClusterStateBuilder::ReplaceSlices(const Entries& entries) {
-  std::vector<SliceRecord> records;
-  std::vector<SliceId> missing_ids;
-  VisitEntries<SliceId>(entries, kSliceKeyPrefix, [&](SliceId id, const KeyValue& entry) {
-    const SliceRecord* known = state_.slices.Find(id);
-    const auto stored = DecodeEntry(entry, DecodeSliceRecord);
-    const bool is_outdated =
-        known != nullptr && (!stored || stored->generation < known->generation);
-    if (is_outdated && known->removed) {
-      // A removed slice has no replica that could repair its record.
-      ScheduleRepair(*known, entry);
-      records.emplace_back(*known).revision = entry.revision;
-    } else if (stored) {
-      has_new_data_loss_ |= is_outdated;
-      records.push_back(*stored);
-    } else if (entry.revision == 0 && known != nullptr) {
-      has_new_data_loss_ = true;
-      missing_ids.push_back(id);
-    }
-  });
-  state_.slices.Put(records, missing_ids);
 }
 
 void ClusterStateBuilder::MergeMap(const KeyValue& entry) {

@@ -27,14 +27,12 @@ class ClusterStateBuilder {
   // Returns nothing if the key is missing or its value is malformed.
   template <typename Record>
   std::optional<Record> DecodeEntry(const KeyValue& entry, Decoder<Record> decode);
-  // Keeps the record with the greater `version` member, and schedules a repair if the store's is
-  // less.
+  // Keeps the newer of the known and the stored record, and schedules a repair of an older one.
   template <typename Record>
   void MergeRecords(const Entries& entries, std::string_view key_prefix, Decoder<Record> decode,
                     RecordTable<Record>& table);
   template <typename Record>
   void ScheduleRepair(const Record& record, const KeyValue& entry);
-  void ReplaceSlices(const Entries& entries);
   void MergeMap(const KeyValue& entry);
   void ApplyReleases();
 
@@ -44,7 +42,6 @@ class ClusterStateBuilder {
   std::set<std::string> known_keys_;
   std::map<std::string, std::shared_ptr<const Transaction>> repairs_;
   std::map<std::string, std::string> decode_errors_;
-  bool has_new_data_loss_ = false;
 };
 
 }  // namespace shardnat::store

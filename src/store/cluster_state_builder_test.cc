@@ -20,17 +20,16 @@ TEST(ClusterStateBuilderTest, RepairsEmptyOrOutdatedStore) {
 
     cluster.RestoreBackup(backup);
     EXPECT_EQ(cluster.state().map->version(), 4);
-    EXPECT_EQ(cluster.state().slices.size(), is_empty ? 0 : 12);
     const auto repairs = cluster.state().repairs;
     for (const auto& repair : repairs) cluster.Apply(*repair);
     EXPECT_TRUE(cluster.state().repairs.empty());
-    EXPECT_EQ(cluster.state().data_loss_count, 1);
 
     const auto fresh = ClusterStateBuilder().ApplyListing(1, cluster.store().ListChanges());
     EXPECT_EQ(fresh->map->contents().holdings, cluster.state().map->contents().holdings);
     EXPECT_EQ(GetMembership(*fresh, ShardId{2}), Membership::kDraining);
     EXPECT_EQ(fresh->tenants.Find(TenantId{1})->settings, settings);
     EXPECT_EQ(fresh->registrations.size(), 3);
+    EXPECT_EQ(fresh->slices.size(), 12);
   }
 }
 

@@ -1,6 +1,12 @@
 #include "store/slice_record.h"
 
+#include <tuple>
+
 namespace shardnat::store {
+
+bool IsNewer(const SliceRecord& left, const SliceRecord& right) {
+  return std::tie(left.epoch, left.generation) > std::tie(right.epoch, right.generation);
+}
 
 SliceRecord MakeResetRecord(SliceRecord record, ReplicaId owner) {
   ++record.generation;

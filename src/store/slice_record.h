@@ -38,6 +38,9 @@ struct SliceRecord {
   bool operator==(const SliceRecord&) const = default;
 };
 
+// Whether `left` is a later record than `right` of the same slice, even across a store's restore.
+bool IsNewer(const SliceRecord& left, const SliceRecord& right);
+
 // Returns the record that follows `record` when `owner` restarts the slice with no sessions.
 SliceRecord MakeResetRecord(SliceRecord record, ReplicaId owner);
 

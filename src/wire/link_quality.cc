@@ -48,7 +48,9 @@ void LinkQuality::SampleLoss(const LinkProgress& progress) {
       lost_count < kLossSampleLostCount && !was_overloaded_) {
     return;
   }
-  loss_.RecordSample(!was_overloaded_ && lost_count > kToleratedLostCount &&
+  // A lossy link is avoided, and then carries too few bundles to exceed the tolerated count.
+  const uint64_t tolerated_count = loss_.is_active ? 0 : kToleratedLostCount;
+  loss_.RecordSample(!was_overloaded_ && lost_count > tolerated_count &&
                      lost_count * 100 > expected_count * kToleratedLossPercent);
   loss_period_count_ = 0;
   sampled_expected_count_ = progress.expected_count;

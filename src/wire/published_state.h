@@ -54,19 +54,29 @@ enum class RouteRole : uint16_t {
   kObserver,  // No route: only asks for reports.
 };
 
+// Orders the versions of one slice record.
+struct RecordVersion {
+  Epoch epoch = 0;
+  uint32_t generation = 0;
+
+  auto operator<=>(const RecordVersion&) const = default;
+};
+
 struct AnnouncementRecord {
   PrefixRecord prefix;
   Epoch epoch = 0;
   SliceId slice{};
   RouteRole role{};
+  uint32_t generation = 0;  // Of the slice record that the announcer knows.
 };
 
 // A router's answer to one announcement.
 struct RouteReport {
   SliceId slice{};
-  uint16_t is_routed = 0;   // Whether the next hop is the owner at `highest_epoch`.
-  Epoch highest_epoch = 0;  // That an owner has announced.
-  Epoch lost_epoch = 0;     // The announcement's epoch if its owner is lost, otherwise 0.
+  uint16_t is_routed = 0;        // Whether the next hop is the owner at `highest_epoch`.
+  Epoch highest_epoch = 0;       // That an owner has announced.
+  Epoch lost_epoch = 0;          // The announcement's epoch if its owner is lost, otherwise 0.
+  RecordVersion newest_version;  // That any shard has announced, in any role.
 };
 
 // A router's answer to one attachment.

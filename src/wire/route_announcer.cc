@@ -64,6 +64,15 @@ Epoch RouteAnnouncer::GetHighestEpoch(SliceId slice) const {
   return highest;
 }
 
+RecordVersion RouteAnnouncer::GetNewestVersion(SliceId slice) const {
+  RecordVersion newest;
+  for (const auto& [router, reports] : reports_) {
+    const RouteReport* report = FindReport(reports, slice);
+    if (report != nullptr) newest = std::max(newest, report->newest_version);
+  }
+  return newest;
+}
+
 bool RouteAnnouncer::HasHealthyRouter() const {
   return std::ranges::any_of(routers_.GetLinks(),
                              [](const Link* link) { return link->IsUp() && !link->IsDegraded(); });
@@ -73,7 +82,8 @@ void RouteAnnouncer::PublishState() {
   std::vector<AnnouncementRecord> records;
   for (const auto& [slice, announcement] : announcements_) {
     const PrefixRecord prefix{announcement.prefix.base, announcement.prefix.length};
-    records.push_back({prefix, announcement.epoch, slice, announcement.role});
+    records.push_back(
+        {prefix, announcement.epoch, slice, announcement.role, announcement.generation});
   }
   routers_.PublishState(EncodeState(NodeState{map_version_}, records));
 }

@@ -15,6 +15,7 @@ struct Announcement {
   Ipv4Prefix prefix;
   Epoch epoch = 0;
   RouteRole role = RouteRole::kOwner;
+  uint32_t generation = 0;
 
   bool operator==(const Announcement&) const = default;
 };
@@ -47,6 +48,8 @@ class RouteAnnouncer {
   bool IsRouted(SliceId slice, Epoch epoch) const;
   // The highest epoch of `slice` that a reachable router worker reports, or 0.
   Epoch GetHighestEpoch(SliceId slice) const;
+  // The latest record of `slice` that a reachable router worker has seen announced.
+  RecordVersion GetNewestVersion(SliceId slice) const;
   // Whether a link to a router is up and not degraded.
   bool HasHealthyRouter() const;
 

@@ -50,7 +50,7 @@ class ReplicaCluster::Process final : public Environment, public store::StoreCli
     const bool is_routed = cluster_.last_announcement_time_ > cluster_.now_ - kDetectionTime;
     return {.is_owner_lost = !is_routed || cluster_.routed_epoch_ != epoch,
             .is_routed = is_routed,
-            .highest_epoch = cluster_.routed_epoch_};
+            .newest_version = cluster_.announced_version_};
   }
 
   bool HasHealthyRouter() const override { return !faults_.is_cut_from_routers; }
@@ -291,6 +291,7 @@ void ReplicaCluster::UpdateRoutes() {
   for (int shard = 0; shard < shard_count_; ++shard) {
     if (!IsActive(shard) || faults_[shard].is_cut_from_routers || !FindReplica(shard)) continue;
     const Route route = FindReplica(shard)->GetRoute(now_);
+    announced_version_ = std::max(announced_version_, std::pair(route.epoch, route.generation));
     if (route.kind == Route::Kind::kOwner && route.epoch >= routed_epoch_) {
       routed_epoch_ = route.epoch;
       last_announcement_time_ = now_;

@@ -109,6 +109,7 @@ class ReplicaCluster {
   bool has_load_ = false;
 
   Epoch routed_epoch_ = 0;
+  std::pair<Epoch, uint64_t> announced_version_;
   Time last_announcement_time_ = now_;
 
   std::set<KeySetState::Key> committed_keys_;
