@@ -13,6 +13,7 @@ from typing import Any
 
 from .cases import (Case, Figures, list_peer_cases, list_scaling_cases, measure_memory,
                     measure_overload)
+from .failover import measure_peer_failover, measure_shardnat_failover
 from .shardnat_gateway import ClusterOptions
 from .streams import measure_local_cluster_streams, measure_peer_streams, measure_shardnat_streams
 from .testbed import BenchmarkError
@@ -23,7 +24,8 @@ Row = dict[str, Any]
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         prog="scripts/bench", description="Runs the benchmarks of docs/performance.md.")
-    parser.add_argument("suite", choices=["peer", "scaling", "streams", "overload", "memory"])
+    parser.add_argument(
+        "suite", choices=["peer", "scaling", "streams", "failover", "overload", "memory"])
     parser.add_argument("--json", action="store_true", help="print JSON instead of a table")
     parser.add_argument("--case", action="append", help="run only this case of peer or scaling")
     parser.add_argument("--runs", type=int, choices=range(1, 21), default=3, metavar="1..20",
@@ -82,6 +84,8 @@ def run_suite(arguments: argparse.Namespace) -> list[Row]:
     sides_by_suite: dict[str, dict[str, Callable[[], Figures]]] = {
         "streams": {"shardnat": partial(measure_shardnat_streams, options),
                     "peer": measure_peer_streams, "local_cluster": measure_local_cluster_streams},
+        "failover": {"shardnat": partial(measure_shardnat_failover, options),
+                     "peer": measure_peer_failover},
         "overload": {"shardnat": partial(measure_overload, options)},
         "memory": {"shardnat": partial(measure_memory, options)}}
     runs = run_alternately(arguments.suite, sides_by_suite[arguments.suite], arguments.runs)

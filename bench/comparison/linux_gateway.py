@@ -1,6 +1,7 @@
 """The peer: nftables SNAT for tenants in VXLAN, optionally replicated by conntrackd."""
 
 import itertools
+import os
 
 from . import addresses
 from .cpus import CpuAllocator
@@ -36,6 +37,7 @@ CONNTRACKD_CONFIG = """
 Sync {{
   Mode FTFW {{
     ResendQueueSize 262144
+    DisableExternalCache {writes_to_kernel}
   }}
   UDP {{
     IPv4_address {local}
@@ -87,22 +89,32 @@ def get_host_mac_address(host_index: int) -> str:
     return f"02:00:00:01:{host_index // 256:02x}:{host_index % 256:02x}"
 
 
-def _start_replication(testbed: Testbed, gateway: Namespace, cpu: int) -> None:
-    backup = testbed.add_namespace("backup")
+def start_conntrackd_pair(testbed: Testbed, primary: Namespace, backup: Namespace,
+                          writes_to_kernel: bool) -> list[int]:
+    """Returns the process ids. Without `writes_to_kernel`, the backup only caches its replicas."""
     primary_address, backup_address = "10.0.0.1", "10.0.0.2"
-    connect_namespaces(gateway, primary_address, backup, backup_address, "sync")
-    gateway.run("nft", "-f", "-", standard_input=REPLICATION_RULES)
-    gateway.set_sysctls({"net.netfilter.nf_conntrack_events": 1})
-    for name, namespace, local, remote in (("primary", gateway, primary_address, backup_address),
+    connect_namespaces(primary, primary_address, backup, backup_address, "sync")
+    process_ids = []
+    for name, namespace, local, remote in (("primary", primary, primary_address, backup_address),
                                            ("backup", backup, backup_address, primary_address)):
+        namespace.set_sysctls({"net.netfilter.nf_conntrack_events": 1})
         stem = testbed.directory / name
         config = stem.with_suffix(".conf")
-        config.write_text(CONNTRACKD_CONFIG.format(local=local, remote=remote, stem=stem))
-        process = testbed.start_process(name, namespace,
-                                        ["taskset", "-c", cpu, "conntrackd", "-C", config])
+        config.write_text(CONNTRACKD_CONFIG.format(
+            local=local, remote=remote, stem=stem,
+            writes_to_kernel="on" if writes_to_kernel else "off"))
+        process_ids.append(testbed.start_process(name, namespace, ["conntrackd", "-C", config]).pid)
         wait_until(lambda: bool(namespace.run("conntrackd", "-C", config, "-s")), "conntrackd")
+    return process_ids
+
+
+def _start_replication(testbed: Testbed, gateway: Namespace, cpu: int) -> None:
+    backup = testbed.add_namespace("backup")
+    for process_id in start_conntrackd_pair(testbed, gateway, backup, writes_to_kernel=False):
+        os.sched_setaffinity(process_id, [cpu])
         # It makes itself a real-time process, which would preempt packets for each single event.
-        namespace.run("chrt", "--batch", "--pid", 0, process.pid)
+        os.sched_setscheduler(process_id, os.SCHED_BATCH, os.sched_param(0))
+    gateway.run("nft", "-f", "-", standard_input=REPLICATION_RULES)
 
 
 def start_rig(testbed: Testbed, flow_count: int, is_replicated: bool = False) -> Rig:

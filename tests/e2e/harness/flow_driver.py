@@ -8,9 +8,8 @@ import socket
 import threading
 import time
 from dataclasses import dataclass
-from typing import Callable, Optional
+from typing import Callable, Optional, Protocol
 
-from harness.cluster import Cluster
 from harness.flow import MESSAGE_SIZE, Endpoint, Flow, decode_message, encode_message
 
 SERVER_PORT = 7007
@@ -19,6 +18,16 @@ _FIRST_INSIDE_PORT = 10_000  # Below the kernel's ephemeral ports.
 _UDP_RETRY_INTERVAL_S = 1.0  # As for a SYN.
 _POLL_TIMEOUT_S = 0.002
 _SOCKET_TYPES = {"tcp": socket.SOCK_STREAM, "udp": socket.SOCK_DGRAM}
+
+
+class Network(Protocol):
+    """The namespaces of VMs, and the namespace `internet`, with a NAT between them."""
+
+    def get_vm_names(self) -> list[str]:
+        ...
+
+    def create_socket(self, namespace: str, socket_type: int) -> socket.socket:
+        ...
 
 
 @dataclass
@@ -32,11 +41,11 @@ class _Stream:
 class FlowDriver:
     """Callers hold `lock` for every method but stop()."""
 
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, network: Network) -> None:
         self.lock = threading.Lock()
         self.flows: list[Flow] = []  # Indexed by id.
         self.errors: list[str] = []  # Those that cannot be attributed to a flow.
-        self._cluster = cluster
+        self._network = network
         self._flow_counts: collections.Counter[str] = collections.Counter()
         self._servers: set[tuple[str, Endpoint]] = set()
         self._timers: list[tuple[float, int]] = []  # A heap of send times and flow ids.
@@ -115,7 +124,7 @@ class FlowDriver:
         heapq.heappush(self._timers, (deadline, flow.id))
 
     def _bind_socket(self, namespace: str, protocol: str, endpoint: Endpoint) -> socket.socket:
-        created = self._cluster.create_socket(namespace, _SOCKET_TYPES[protocol])
+        created = self._network.create_socket(namespace, _SOCKET_TYPES[protocol])
         created.setblocking(False)
         if protocol == "tcp":
             created.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)

@@ -4,9 +4,9 @@ import collections
 import itertools
 from typing import Optional, Sequence
 
-from harness.cluster import Cluster, Json
+from harness.cluster import Json
 from harness.flow import Flow
-from harness.flow_driver import FlowDriver
+from harness.flow_driver import FlowDriver, Network
 from harness.waiting import wait_until
 
 PROMISED_MAX_GAP_S = 3.0
@@ -31,10 +31,10 @@ def _assert_none(flows: Sequence[Flow], problem: str) -> None:
 class Traffic:
     """Use one per cluster. A `flows` parameter defaults to all flows that were not closed."""
 
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, network: Network) -> None:
         self.flows: list[Flow] = []
-        self._vms = cluster.get_vm_names()
-        self._driver = FlowDriver(cluster)
+        self._vms = network.get_vm_names()
+        self._driver = FlowDriver(network)
 
     def stop(self) -> None:
         self._driver.stop()
