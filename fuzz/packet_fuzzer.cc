@@ -75,7 +75,8 @@ void RunInput(FuzzInput input) {
     std::optional<packet::StoredPacket> whole;
     if (view.kind == PacketKind::kFragment) {
       CheckFragmentation(view, mtu);
-      whole = reassembler.AddFragment(now, /*account=*/is_outbound, 0, view);
+      whole = reassembler.AddFragment(
+          now, {static_cast<packet::FragmentAccount::Kind>(is_outbound)}, 0, view);
       reassembler.Poll(now);
       SHARDNAT_CHECK(reassembler.GetByteCount() <= kSettings.max_total_bytes);
       if (!whole) continue;

@@ -15,7 +15,7 @@ void RunInput(FuzzInput input) {
     replica.table.ApplyRecord(now, input.TakeBytes()).IgnoreError();
     replica.RunTimers(now += input.TakeNumber<uint8_t>() * 500ms);
   }
-  replica.table.StartOwning(now, /*may_have_unlogged_handshakes=*/true);
+  replica.table.StartOwning(now, nat::Inheritance::kLagging);
   nat::TestReplica learner(kSettings);
   replica.SendSnapshot(now, learner);
   SHARDNAT_CHECK(learner.table.GetSessionCount() == replica.table.GetSessionCount());

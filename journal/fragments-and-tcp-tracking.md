@@ -13,6 +13,10 @@ A slice therefore reassembles, handles one packet, and fragments every output. T
 once for the whole packet. The costs are allocations for each fragment, and that a crash loses
 incomplete packets.
 
+Replies were first charged to their remote address, and the largest account lost its oldest packet. A flood of
+single fragments from forged addresses then displaced exactly the real packets, which had two. A first fragment that
+matches a session now moves its packet to the tenant's account, and unmatched packets are discarded first.
+
 ## A RST needs an exact sequence number
 
 Closing a live session breaks a connection 10 s later, whereas missing a close only holds a port. A
@@ -30,5 +34,8 @@ the server's RST was then ignored. The tracker now learns from a SYN-ACK that ma
 Another: following the latest acknowledgment instead of the highest, so that a spoofed one would heal.
 In seed 10003 a resumed owner relayed duplicates of a tuple's previous connection. Its ACK made its RST
 plausible, and the live connection was closed. Acknowledgments now only advance, and a segment counts
-only if one of its two numbers is within 32 KiB of the tracked value or both are within 16 MiB. A new
-owner that has not yet seen a segment from the VM cannot make this test.
+only if one of its two numbers is within 32 KiB of the tracked value or both are within 16 MiB.
+
+Two more were found by reading. Stale segments reverted a RST, because that check preceded this test. And any
+SYN-ACK after a repeated SYN erased the tracker. Ignoring an unmatched one would be wrong too, since it may answer
+an earlier SYN, so the VM's next segment decides.

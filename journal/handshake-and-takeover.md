@@ -17,4 +17,5 @@ This departs from the starting design, in which a SYN-ACK goes at once when ther
 
 The simulator found a related gap in idle timers. A deposed owner can keep translating, and so refreshing, a flow
 until its lease ends. A new owner therefore restarts the timers at the end of that lease. At first it did so only
-after a takeover, and a handoff 40 ms after a takeover expired a flow early. Now every new owner does.
+after a takeover, and a handoff 40 ms after a takeover expired a flow early. Then every new owner did, until
+[checkpoints](session-checkpoints.md) carried the extension through a handoff.

@@ -42,3 +42,10 @@ A client that churns faster reuses its 28,000 ephemeral ports within the 10 s th
 linger. Returning a reused tuple's port bounds such a client by its tuples instead of its rate. A
 direct-mapped cache of 8,192 recent releases finds the port. A miss only costs a fresh port, so the
 cache is not in snapshots.
+
+## Unrestricted ports also avoid the most recent
+
+With both quarantines equal, a run with starved nodes reported 14 early reuses. The endpoints' last packets had been
+dropped, so they counted their flows live for longer than the shard did, and a uniform draw took some ports the moment
+their quarantine ended although most of the pool was idle. Each port now stores, in a spare byte, the generation in which it
+became unrestricted. A draw is repeated while it hits the newest quarter, at most 16 times.

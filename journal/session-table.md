@@ -39,7 +39,6 @@ An earlier series separated the second row. A session's life took 2.99, 3.40 and
   prefetches as pure and deletes its calls. An empty `asm volatile` keeps them.
 - **Huge pages were rejected.** They gain nothing above the noise for sessions, and rounding each
   array up to 2 MiB doubles the memory. One arena per table would waste less, and was not tried.
-- **Dropping a full table takes 1 to 2 ms** on the worker. It happens once per resynchronization and is
-  far below the failure detector's 60 ms, so it was not moved to another thread.
+- **Dropping a full table took 1 to 2 ms** on the worker. A retired table is now unmapped 512 KiB per poll.
 - What remains is mostly cache misses on random ports. The buddy applies log records one at a time,
   so only the misses within one record overlap.

@@ -93,7 +93,7 @@ std::vector<std::pair<std::optional<VmId>, std::string>> ReassemblePayloads(
   packet::Reassembler reassembler;
   std::vector<std::pair<std::optional<VmId>, std::string>> payloads;
   for (const auto& [vm, bytes] : fragments) {
-    const auto whole = reassembler.AddFragment(Time(), 0, ToNumber(vm.value_or(VmId{})),
+    const auto whole = reassembler.AddFragment(Time(), {}, ToNumber(vm.value_or(VmId{})),
                                                packet::ParsePacket(bytes));
     if (!whole) continue;
     EXPECT_TRUE(packet::HasValidChecksums(whole->GetView().bytes));

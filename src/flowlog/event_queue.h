@@ -4,8 +4,8 @@
 #include <cstdint>
 #include <variant>
 
+#include "nat/arena.h"
 #include "nat/flow_event.h"
-#include "nat/zeroed_array.h"
 
 namespace shardnat::flowlog {
 
@@ -22,7 +22,8 @@ class EventQueue final : public nat::FlowEventSink {
   };
 
   // `capacity` is a power of two.
-  explicit EventQueue(size_t capacity) : capacity_(capacity), entries_(capacity) {}
+  explicit EventQueue(size_t capacity)
+      : capacity_(capacity), entries_(arena_.AllocateArray<Entry>(capacity)) {}
 
   // For the producer.
   void ReportFlowEvent(Time now, const nat::FlowEvent& event) override;
@@ -45,7 +46,8 @@ class EventQueue final : public nat::FlowEventSink {
   bool TryPush(const Entry& entry);
 
   const size_t capacity_;
-  nat::ZeroedArray<Entry> entries_;
+  nat::Arena arena_;
+  std::span<Entry> entries_;
   std::atomic<uint64_t> read_position_ = 0;
   // The producer's fields have their own cache line.
   alignas(nat::kCacheLineSize) std::atomic<uint64_t> write_position_ = 0;

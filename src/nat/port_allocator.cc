@@ -25,16 +25,17 @@ uint32_t HashAddressPair(const packet::FlowKey& flow) {
 
 }  // namespace
 
-PortAllocator::PortAllocator(const Settings& settings, const PortSpace& ports, Random& random)
+PortAllocator::PortAllocator(Arena& arena, const Settings& settings, const PortSpace& ports,
+                             Random& random)
     : quarantine_(settings.port_quarantine),
       same_remote_quarantine_(settings.port_quarantine_same_remote),
       alpha_(settings.fair_share_alpha),
       ports_(ports),
       hasher_(random),
-      pool_(ports),
-      queue_(ports.GetPortCount()),
+      pool_(arena, ports),
+      queue_(arena, ports.GetPortCount()),
       released_port_mask_(std::min(std::bit_ceil(ports.GetPortCount()), kMaxReleasedPortCount) - 1),
-      released_ports_(released_port_mask_ + 1) {}
+      released_ports_(arena.AllocateArray<ReleasedPort>(released_port_mask_ + 1)) {}
 
 PortAllocator::Choice PortAllocator::ChoosePort(const packet::FlowKey& flow, VmId vm,
                                                 Random& random) const {
@@ -45,7 +46,7 @@ PortAllocator::Choice PortAllocator::ChoosePort(const packet::FlowKey& flow, VmI
   const std::optional<PortIndex> own_port = FindOwnPort(flow, vm);
   // A quarantined port already counts against the tenant's share.
   if (own_port && (is_within_share || pool_.GetState(*own_port) == PortState::kQuarantined)) {
-    return {.port = *own_port, .is_own_port = true};
+    return {*own_port};
   }
   if (free_count == 0) return {.refusal = PortRefusal::kExhausted};
   if (!is_within_share) return {.refusal = PortRefusal::kFairShare};
@@ -59,7 +60,7 @@ PortAllocator::Choice PortAllocator::ChoosePort(const packet::FlowKey& flow, VmI
     // closes connections at once could restrict every free port towards one popular server.
     const uint32_t count = pool_.GetCount(PortState::kUnrestricted, address_index);
     if (held_count + usage.restricted_count < alpha_ * address_count * count) {
-      return {pool_.GetFreePort(PortState::kUnrestricted, address_index, random.DrawBelow(count))};
+      return {pool_.DrawUnrestrictedPort(address_index, random)};
     }
     if (const auto port = FindRestrictedPort(address_index, flow.remote, probe_budget, random)) {
       return {*port};

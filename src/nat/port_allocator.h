@@ -44,10 +44,9 @@ class PortAllocator {
   struct Choice {
     PortIndex port = 0;  // Valid if `refusal` is kNone.
     PortRefusal refusal = PortRefusal::kNone;
-    bool is_own_port = false;  // The same flow has released it recently.
   };
 
-  PortAllocator(const Settings& settings, const PortSpace& ports, Random& random);
+  PortAllocator(Arena& arena, const Settings& settings, const PortSpace& ports, Random& random);
 
   // Returns the port that `flow` of `vm` recently released, or else a random eligible port, on the
   // same address for all flows between two hosts while that address has one. Changes nothing.
@@ -72,14 +71,13 @@ class PortAllocator {
   // Ends a bounded number of the quarantines that are due.
   void EndDueQuarantines(Tick now);
   Tick GetNextDeadline() const;
+  // See SessionTable::ReleaseMemoryStep().
+  bool ReleaseMemoryStep() { return queue_.ReleaseMemoryStep(); }
 
   PortUsage GetUsage() const;
   TenantUsage GetTenantUsage(TenantId tenant) const;
   std::vector<TenantId> ListTenants() const;
   const QuarantineQueue& GetQuarantineQueue() const { return queue_; }
-
-  // The port that `flow` has released within the same-remote quarantine, if this replica knows.
-  std::optional<PortIndex> FindOwnPort(const packet::FlowKey& flow, VmId vm) const;
 
  private:
   struct ReleasedPort {
@@ -88,6 +86,8 @@ class PortAllocator {
   };
 
   uint64_t GetFingerprint(const packet::FlowKey& flow, VmId vm) const;
+  // The port that `flow` has released within the same-remote quarantine, if this replica knows.
+  std::optional<PortIndex> FindOwnPort(const packet::FlowKey& flow, VmId vm) const;
   std::optional<PortIndex> FindRestrictedPort(uint32_t address_index, Endpoint remote,
                                               uint32_t& probe_budget, Random& random) const;
   // Sets the state of `port`, and moves it from the usage of `old_tenant` to that of `new_tenant`.
@@ -108,7 +108,7 @@ class PortAllocator {
   QuarantineQueue::Position first_quarantined_ = 0;
   // A direct-mapped cache from a flow's fingerprint to the port that it released.
   uint64_t released_port_mask_;
-  ZeroedArray<ReleasedPort> released_ports_;
+  std::span<ReleasedPort> released_ports_;
   absl::flat_hash_map<TenantId, TenantUsage> tenant_usage_;
   std::optional<Tick> full_quarantine_deadline_;
 };

@@ -19,7 +19,8 @@ constexpr Endpoint kThirdServer{packet::kExampleServer.address, 22};
 class TimedAllocator {
  public:
   explicit TimedAllocator(const Settings& settings, uint8_t prefix_length = 32)
-      : allocator(settings, PortSpace({kExamplePublicAddress, prefix_length}, settings), random) {}
+      : allocator(arena, settings, PortSpace({kExamplePublicAddress, prefix_length}, settings),
+                  random) {}
 
   std::optional<PortIndex> AllocatePort(const packet::FlowKey& flow, VmId vm = kVm) {
     const PortAllocator::Choice choice = allocator.ChoosePort(flow, vm, random);
@@ -39,6 +40,7 @@ class TimedAllocator {
   }
 
   Random random{1};
+  Arena arena;
   PortAllocator allocator;
   Tick now = 1;
   PortRefusal last_refusal = PortRefusal::kNone;
@@ -71,8 +73,9 @@ TEST(PortAllocatorTest, OnlySameFlowOfSameVmTakesPortBack) {
   EXPECT_TRUE(ports.allocator.ListTenants().empty());
 }
 
-TEST(PortAllocatorTest, AvoidsPortsWhoseQuarantineHasJustEnded) {
-  TimedAllocator ports({.first_port = 1, .last_port = 5000});
+void ExpectNoReuseWithin19Seconds(Duration same_remote_quarantine) {
+  TimedAllocator ports(
+      {.port_quarantine_same_remote = same_remote_quarantine, .first_port = 1, .last_port = 5000});
   std::map<PortIndex, Tick> release_ticks;
   for (uint16_t number = 0; number < 20'000; ++number) {
     const packet::FlowKey flow = MakeExampleFlow(number, number % 100, {.port = number});
@@ -84,6 +87,10 @@ TEST(PortAllocatorTest, AvoidsPortsWhoseQuarantineHasJustEnded) {
     release_ticks[port] = ports.now;
     if (number % 10 == 0) ports.AdvanceTime(kTickDuration);
   }
+}
+
+TEST(PortAllocatorTest, AvoidsPortsWhoseQuarantineHasJustEnded) {
+  for (const Duration quarantine : {65s, 15s}) ExpectNoReuseWithin19Seconds(quarantine);
 }
 
 TEST(PortAllocatorTest, FindsOnlyFreePortOfFullSlice) {

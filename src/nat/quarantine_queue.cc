@@ -47,6 +47,12 @@ void QuarantineQueue::PopOldest() {
   ++begin_;
 }
 
+bool QuarantineQueue::ReleaseMemoryStep() {
+  constexpr size_t kEntriesPerStep = 8192;
+  entries_.resize(entries_.size() - std::min(entries_.size(), kEntriesPerStep));
+  return entries_.empty();
+}
+
 const QuarantineQueue::Entry* QuarantineQueue::FindLatest(PortIndex port) const {
   const Position position = GetLatestPosition(port);
   return position >= begin_ ? &GetEntry(position) : nullptr;

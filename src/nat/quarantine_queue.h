@@ -6,9 +6,9 @@
 #include "base/address.h"
 #include "base/ids.h"
 #include "base/prefetch.h"
+#include "nat/arena.h"
 #include "nat/port_space.h"
 #include "nat/tick.h"
-#include "nat/zeroed_array.h"
 
 namespace shardnat::nat {
 
@@ -33,7 +33,8 @@ class QuarantineQueue {
     uint64_t flow_fingerprint = 0;   // Identifies the flow and its VM; 0 if unknown.
   };
 
-  explicit QuarantineQueue(uint32_t port_count) : latest_positions_(port_count) {}
+  QuarantineQueue(Arena& arena, uint32_t port_count)
+      : latest_positions_(arena.AllocateArray<uint32_t>(port_count)) {}
 
   Position GetBegin() const { return begin_; }
   Position GetEnd() const { return end_; }
@@ -44,6 +45,8 @@ class QuarantineQueue {
   // `release` must have happened before every entry. Its tick is lowered to theirs if necessary.
   void PushOldest(PortRelease release);
   void PopOldest();
+  // See SessionTable::ReleaseMemoryStep().
+  bool ReleaseMemoryStep();
 
   void PrefetchLatest(PortIndex port) const { PrefetchRange(&latest_positions_[port], 1); }
   // Returns the newest entry of `port`, or null.
@@ -59,7 +62,7 @@ class QuarantineQueue {
   std::deque<Entry> entries_;
   Position begin_ = 0;
   Position end_ = 0;
-  ZeroedArray<uint32_t> latest_positions_;  // By port: 0, or the result of CompressPosition().
+  std::span<uint32_t> latest_positions_;  // By port: 0, or the result of CompressPosition().
 };
 
 }  // namespace shardnat::nat

@@ -5,9 +5,9 @@
 
 #include "base/address.h"
 #include "base/ids.h"
+#include "nat/arena.h"
 #include "nat/tcp_tracker.h"
 #include "nat/tick.h"
-#include "nat/zeroed_array.h"
 #include "packet/flow_key.h"
 #include "packet/packet_view.h"
 
@@ -54,6 +54,15 @@ struct alignas(kCacheLineSize) Session {
   // caller then deletes this session and admits the packet as a new flow.
   bool IsReopenedBy(const packet::PacketView& packet) const {
     return packet.IsInitialSyn() && IsClosed(flow_state);
+  }
+  // Whether the outbound `packet` is a SYN that has not been tracked on this session before.
+  bool MayBeRestartedBy(const packet::PacketView& packet) const {
+    return packet.IsInitialSyn() && !tcp_tracker.IsKnownSyn(packet);
+  }
+  // Whether `packet` must not be tracked or translated before a renewal. See kOverdue.
+  bool NeedsRenewalFor(const packet::PacketView& packet) const {
+    return (flow_state & (kOverdue | kRenewing)) != 0 &&
+           packet.kind != packet::PacketKind::kIcmpError;
   }
 };
 static_assert(sizeof(Session) == kCacheLineSize);

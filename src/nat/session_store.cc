@@ -9,10 +9,10 @@ SessionStore::SessionStore(const PortSpace& ports, Random& random)
     : ports_(ports),
       hasher_(random),
       chain_mask_(std::bit_ceil(ports.GetPortCount()) - 1),
-      sessions_(ports.GetPortCount() + 1),
-      ids_by_port_(ports.GetPortCount()),
-      chain_heads_(chain_mask_ + 1),
-      next_ids_(ports.GetPortCount() + 1) {}
+      sessions_(arena_.AllocateArray<Session>(ports.GetPortCount() + 1)),
+      ids_by_port_(arena_.AllocateArray<SessionId>(ports.GetPortCount())),
+      chain_heads_(arena_.AllocateArray<SessionId>(chain_mask_ + 1)),
+      next_ids_(arena_.AllocateArray<SessionId>(ports.GetPortCount() + 1)) {}
 
 Session& SessionStore::InsertSession(const Session& session) {
   SHARDNAT_CHECK(session_count_ < ports_.GetPortCount());

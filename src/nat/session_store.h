@@ -4,10 +4,10 @@
 
 #include "base/prefetch.h"
 #include "base/random.h"
+#include "nat/arena.h"
 #include "nat/flow_hasher.h"
 #include "nat/port_space.h"
 #include "nat/session.h"
-#include "nat/zeroed_array.h"
 
 namespace shardnat::nat {
 
@@ -59,6 +59,7 @@ class SessionStore {
   uint32_t GetSessionCount() const { return session_count_; }
   // Every session's id is below this limit, which never decreases.
   SessionId GetIdLimit() const { return id_limit_; }
+  void PrefetchSession(SessionId id) const { PrefetchRange(&sessions_[id], 1); }
   // Returns null if `id` is not in use.
   Session* GetSession(SessionId id) const {
     return id < id_limit_ && sessions_[id].status != SessionStatus::kFree ? &sessions_[id]
@@ -69,6 +70,7 @@ class SessionStore {
   const PortSpace& GetPortSpace() const { return ports_; }
 
  protected:
+  Arena& GetArena() { return arena_; }
   // No session may have the flow or the public endpoint of `session`.
   Session& InsertSession(const Session& session);
   void EraseSession(Session& session);
@@ -76,13 +78,14 @@ class SessionStore {
  private:
   SessionId& GetChainHead(uint64_t hash) const { return chain_heads_[hash & chain_mask_]; }
 
+  Arena arena_;
   PortSpace ports_;
   FlowHasher hasher_;
   uint64_t chain_mask_;
-  ZeroedArray<Session> sessions_;
-  ZeroedArray<SessionId> ids_by_port_;
-  ZeroedArray<SessionId> chain_heads_;
-  ZeroedArray<SessionId> next_ids_;  // The next id in a hash chain, or in the list of free ids.
+  std::span<Session> sessions_;
+  std::span<SessionId> ids_by_port_;
+  std::span<SessionId> chain_heads_;
+  std::span<SessionId> next_ids_;  // The next id in a hash chain, or in the list of free ids.
   SessionId first_free_id_ = 0;
   SessionId id_limit_ = 1;
   uint32_t session_count_ = 0;

@@ -9,13 +9,8 @@
 namespace shardnat::nat {
 namespace {
 
-using packet::PacketKind;
-using packet::Protocol;
-
-constexpr uint16_t kDnsPort = 53;
 // Expiry pauses at this backlog, which bounds the work of one commit or change of ownership.
 constexpr size_t kMaxUncommittedDeleteCount = 2048;
-constexpr Duration kExpiryStepInterval = 1ms;
 constexpr SessionId kActiveReportBatchSize = 256;
 constexpr Duration kActiveReportBatchInterval = 10ms;
 
@@ -29,31 +24,28 @@ SessionTable::SessionTable(const Settings& settings, Ipv4Prefix prefix, Random r
       port_quarantine_(settings.port_quarantine),
       timeout_policy_{settings.timeouts},
       clock_(now),
-      allocator_(settings, GetPortSpace(), random),
+      allocator_(GetArena(), settings, GetPortSpace(), random),
       random_(std::move(random)),
-      timers_(GetPortSpace().GetPortCount() + 1),
-      creation_ticks_(GetPortSpace().GetPortCount() + 1),
+      timers_(GetArena(), GetPortSpace().GetPortCount() + 1),
+      history_(GetArena().AllocateArray<SessionHistory>(GetPortSpace().GetPortCount() + 1)),
+      changed_ids_(GetArena(), GetPortSpace().GetPortCount() + 1),
       next_active_report_time_(flow_events == nullptr ? kNever : now + kActiveReportInterval),
       coverage_{prefix, now, kNever},
       next_coverage_report_time_(flow_events == nullptr ? kNever : now) {}
 
-Time SessionTable::Poll(Time now, bool may_expire) {
+Time SessionTable::Poll(Time now, bool may_log) {
   const Tick tick = clock_.ToTick(now);
   allocator_.EndDueQuarantines(tick);
   Time deadline = clock_.ToTime(allocator_.GetNextDeadline());
-  if (is_owner_ && may_expire && uncommitted_deletes_.size() < kMaxUncommittedDeleteCount) {
+  if (!is_owner_ || !may_log) {
+    has_checkpoint_backlog_ = true;
+    return std::max(deadline, now);
+  }
+  if (uncommitted_deletes_.size() < kMaxUncommittedDeleteCount) {
     deadline = std::min(deadline, RunExpiryStep(now, tick));
   }
+  deadline = std::min(deadline, RunCheckpointStep(now));
   return std::max(deadline, now);
-}
-
-Time SessionTable::RunExpiryStep(Time now, Tick tick) {
-  const auto expire = [&](SessionId id) { ExpireIfIdle(tick, *GetSession(id)); };
-  const double elapsed_fraction = ToSeconds(now - clock_.ToTime(tick)) / ToSeconds(kTickDuration);
-  if (now >= next_expiry_step_time_ && timers_.FireDueTimers(tick, expire, elapsed_fraction)) {
-    next_expiry_step_time_ = now + kExpiryStepInterval;
-  }
-  return std::max(clock_.ToTime(timers_.GetNextDeadline()), next_expiry_step_time_);
 }
 
 void SessionTable::SetTimeoutPolicy(const TimeoutPolicy& policy) {
@@ -63,34 +55,19 @@ void SessionTable::SetTimeoutPolicy(const TimeoutPolicy& policy) {
 }
 
 Duration SessionTable::GetAge(Time now, const Session& session) const {
-  return (clock_.ToTick(now) - creation_ticks_[GetId(session)]) * kTickDuration;
+  return (clock_.ToTick(now) - history_[GetId(session)].creation_tick) * kTickDuration;
 }
 
-Duration SessionTable::GetIdleDuration(Time now, const Session& session) const {
-  const Time last_packet_time = clock_.ToTime(std::max(session.last_packet_tick, takeover_tick_));
-  return std::max(now - last_packet_time, Duration::zero());
-}
-
-Duration SessionTable::GetIdleTimeout(const Session& session) const {
-  const auto entry = timeout_policy_.by_tenant.find(session.tenant);
-  const IdleTimeouts& timeouts =
-      entry == timeout_policy_.by_tenant.end() ? timeout_policy_.defaults : entry->second;
-  const bool is_answered = (GetEffectiveState(session) & kAnswered) != 0;
-  if (session.protocol == Protocol::kIcmp) return timeouts.icmp;
-  if (session.protocol == Protocol::kUdp) {
-    return is_answered ? std::min(timeouts.answered_dns, timeouts.udp) : timeouts.udp;
-  }
-  if (IsClosed(session.flow_state)) return timeouts.tcp_closed;
-  return is_answered ? timeouts.tcp_established : timeouts.tcp_opening;
-}
-
-void SessionTable::StartOwning(Time now, bool may_have_unlogged_handshakes,
-                               Duration previous_lease) {
+void SessionTable::StartOwning(Time now, Inheritance inheritance, Duration lease) {
   SHARDNAT_CHECK(!is_owner_);
   is_owner_ = true;
-  takeover_tick_ = std::max(clock_.ToTick(now), takeover_tick_) + 1;
-  previous_lease_end_tick_ = clock_.ToTick(now + previous_lease);
-  if (may_have_unlogged_handshakes) unlogged_handshake_tick_ = takeover_tick_;
+  if (inheritance != Inheritance::kComplete) takeover_tick_ = clock_.ToTick(now) + 1;
+  if (inheritance == Inheritance::kLagging) {
+    lagging_takeover_tick_ = std::max(takeover_tick_, lagging_takeover_tick_ + 1);
+  }
+  checkpoint_log_index_ = 0;
+  lease_tick_count_ = ToTickCount(lease);
+  previous_lease_end_time_ = now + lease;
   timers_.FireAllEarly();
   for (const UncommittedChange& change : std::exchange(uncommitted_creates_, {})) {
     const Session* session = GetSession(change.id);
@@ -123,15 +100,13 @@ void SessionTable::QuarantineAllPorts(Time now) {
 }
 
 SessionTable::CreateResult SessionTable::Create(Time now, const packet::FlowKey& flow, VmId vm,
-                                                uint32_t router_hint, bool is_tuple_reused) {
+                                                uint32_t router_hint, uint32_t syn_sequence) {
   SHARDNAT_CHECK(is_owner_ && FindByFlow(flow) == nullptr);
   const PortAllocator::Choice choice = allocator_.ChoosePort(flow, vm, random_);
   if (choice.refusal != PortRefusal::kNone) return {.refusal = choice.refusal};
-  CreateRecord record{GetPortSpace().ToEndpoint(choice.port), flow, vm, router_hint};
-  if (is_tuple_reused || (choice.is_own_port && flow.protocol == Protocol::kTcp)) {
-    record.flow_state = kTupleReused;
-  }
-  PrefetchPort(record.public_endpoint);
+  const CreateRecord record{{GetPortSpace().ToEndpoint(choice.port), flow, vm, router_hint},
+                            syn_sequence};
+  PrefetchPort(record.binding.public_endpoint);
   Session& session = AddSession(now, record, SessionStatus::kPending);
   uncommitted_creates_.push_back({LogRecord(record), GetId(session)});
   return {&session};
@@ -146,6 +121,7 @@ void SessionTable::Delete(Session& session) {
   SHARDNAT_CHECK(is_owner_ && session.status == SessionStatus::kLive);
   session.status = SessionStatus::kDeleting;
   timers_.CancelTimer(GetId(session));
+  changed_ids_.EraseId(GetId(session));
   PrefetchPort(session.GetPublicEndpoint());
   PrefetchFlowIndex(HashFlow(session.GetFlow()));
   const DeleteRecord record{session.GetPublicEndpoint(), session.tenant,
@@ -155,6 +131,7 @@ void SessionTable::Delete(Session& session) {
 
 void SessionTable::HandleCommit(Time now, uint64_t commit_index) {
   SHARDNAT_CHECK(is_owner_);
+  if (checkpoint_log_index_ != 0 && checkpoint_log_index_ <= commit_index) CommitCheckpoints(now);
   const auto pop_committed = [&](std::deque<UncommittedChange>& changes) -> Session* {
     if (changes.empty() || changes.front().log_index > commit_index) return nullptr;
     Session* session = GetSession(changes.front().id);
@@ -183,79 +160,6 @@ bool SessionTable::ConfirmByPacket(Session& session, const packet::PacketView& p
   return is_proof;
 }
 
-void SessionTable::TrackPacket(Time now, Session& session, const packet::PacketView& packet,
-                               Direction direction) {
-  if (packet.kind == PacketKind::kIcmpError) return;  // RFC 5508 REQ-6.
-  if (IsInherited(session)) AdoptSession(session);
-  session.last_packet_tick = std::max(clock_.ToTick(now), takeover_tick_);
-  FlowState state = session.flow_state;
-  if (packet.kind == PacketKind::kTcp) {
-    state = TrackSegment(session, packet, direction);
-  } else if (packet.kind == PacketKind::kUdp && session.remote_port == kDnsPort) {
-    state = direction == Direction::kInbound ? kAnswered : 0;
-  }
-  // Every SYN-ACK is logged, or a deposed owner could deliver that of the tuple's next connection.
-  const bool is_syn_ack = direction == Direction::kInbound && packet.HasTcpFlag(packet::tcp::kSyn);
-  if (state != session.flow_state || is_syn_ack) ChangeFlowState(session, state);
-}
-
-FlowState SessionTable::TrackSegment(Session& session, const packet::PacketView& segment,
-                                     Direction direction) const {
-  FlowState state = session.flow_state;
-  if (direction == Direction::kOutbound && (state & kAnswered) != 0 &&
-      MayStartConnection(session, segment)) {
-    state |= kTupleReused;
-  }
-  // A failover replays segments, and the new owner cannot tell which connection they belong to.
-  if ((state & kTupleReused) != 0 && !IsClosed(state) && IsInPreviousLease(session) &&
-      !segment.HasTcpFlag(packet::tcp::kSyn)) {
-    return state | kAnswered;
-  }
-  return session.tcp_tracker.TrackSegment(state, segment, direction) | (state & kTupleReused);
-}
-
-bool SessionTable::IsInPreviousLease(const Session& session) const {
-  return session.last_packet_tick < previous_lease_end_tick_ &&
-         creation_ticks_[GetId(session)] < takeover_tick_;
-}
-
-FlowState SessionTable::GetEffectiveState(const Session& session) const {
-  const bool may_be_established =
-      session.protocol == Protocol::kTcp && session.last_packet_tick < unlogged_handshake_tick_;
-  return session.flow_state | (may_be_established ? kAnswered : 0);
-}
-
-void SessionTable::AdoptSession(Session& session) {
-  const FlowState state = GetEffectiveState(session);
-  session.last_packet_tick = takeover_tick_;
-  session.tcp_tracker = TcpTracker();
-  if (state != session.flow_state) ChangeFlowState(session, state);
-}
-
-void SessionTable::ChangeFlowState(Session& session, FlowState state) {
-  session.flow_state = state;
-  timers_.SetTimer(GetId(session), GetExpiryTick(session));
-  LogRecord(UpdateRecord{session.GetPublicEndpoint(), state});
-}
-
-Tick SessionTable::GetExpiryTick(const Session& session) const {
-  Tick idle_start = session.last_packet_tick;
-  if (IsInPreviousLease(session) && !IsClosed(session.flow_state)) {
-    idle_start = previous_lease_end_tick_;
-  }
-  return GetDeadlineTick(idle_start, GetIdleTimeout(session));
-}
-
-void SessionTable::ExpireIfIdle(Tick now, Session& session) {
-  if (IsInherited(session)) AdoptSession(session);
-  const Tick expiry_tick = GetExpiryTick(session);
-  if (expiry_tick <= now && session.status == SessionStatus::kLive) {
-    Delete(session);
-  } else {
-    timers_.SetTimer(GetId(session), std::max(expiry_tick, now + 1));
-  }
-}
-
 void SessionTable::PrefetchPort(Endpoint public_endpoint) const {
   if (!GetPortSpace().Contains(public_endpoint)) return;
   PrefetchPublicIndex(public_endpoint);
@@ -264,21 +168,23 @@ void SessionTable::PrefetchPort(Endpoint public_endpoint) const {
 
 Session& SessionTable::AddSession(Time now, const CreateRecord& record, SessionStatus status) {
   const Tick tick = clock_.ToTick(now);
-  allocator_.BindPort(GetPortSpace().ToIndex(record.public_endpoint), record.flow.tenant);
-  Session& session = InsertSession(Session{.vm = record.vm,
-                                           .tenant = record.flow.tenant,
-                                           .inside_address = record.flow.inside.address,
-                                           .remote_address = record.flow.remote.address,
-                                           .public_address = record.public_endpoint.address,
-                                           .last_packet_tick = std::max(tick, takeover_tick_),
-                                           .router_hint = record.router_hint,
-                                           .protocol = record.flow.protocol,
-                                           .status = status,
-                                           .flow_state = record.flow_state,
-                                           .inside_port = record.flow.inside.port,
-                                           .remote_port = record.flow.remote.port,
-                                           .public_port = record.public_endpoint.port});
-  creation_ticks_[GetId(session)] = tick - std::min(record.age, TickClock::kMaxAge);
+  const auto& [public_endpoint, flow, vm, router_hint] = record.binding;
+  allocator_.BindPort(GetPortSpace().ToIndex(public_endpoint), flow.tenant);
+  Session& session =
+      InsertSession(Session{.vm = vm,
+                            .tenant = flow.tenant,
+                            .inside_address = flow.inside.address,
+                            .remote_address = flow.remote.address,
+                            .public_address = public_endpoint.address,
+                            .last_packet_tick = std::max(tick, lagging_takeover_tick_),
+                            .router_hint = router_hint,
+                            .tcp_tracker = TcpTracker(record.syn_sequence),
+                            .protocol = flow.protocol,
+                            .status = status,
+                            .inside_port = flow.inside.port,
+                            .remote_port = flow.remote.port,
+                            .public_port = public_endpoint.port});
+  history_[GetId(session)] = {.creation_tick = tick, .takeover_tick = 0};
   timers_.SetTimer(GetId(session), GetExpiryTick(session));
   return session;
 }
@@ -290,17 +196,17 @@ void SessionTable::RemoveSession(Time now, Session& session) {
   allocator_.ReleasePort(clock_.ToTick(now), GetPortSpace().ToIndex(session.GetPublicEndpoint()),
                          session.GetFlow(), session.vm);
   timers_.CancelTimer(id);
+  changed_ids_.EraseId(id);
   EraseSession(session);
   delegate_.HandleSessionRemoved(now, id, removed);
 }
 
-CreateRecord SessionTable::DescribeSession(Time now, const Session& session) const {
-  return {.public_endpoint = session.GetPublicEndpoint(),
-          .flow = session.GetFlow(),
-          .vm = session.vm,
-          .router_hint = session.router_hint,
-          .flow_state = GetEffectiveState(session),
-          .age = std::max<Tick>(ToTickCount(GetAge(now, session)), 1)};
+SessionRecord SessionTable::DescribeSession(Time now, const Session& session) const {
+  return {
+      .binding = {session.GetPublicEndpoint(), session.GetFlow(), session.vm, session.router_hint},
+      .progress = DescribeProgress(now, session),
+      .age = std::max<Tick>(ToTickCount(GetAge(now, session)), 1),
+      .takeover_age = GetMinimumAge(clock_.ToTick(now), GetTakeoverTick(session))};
 }
 
 PortRangeRecord SessionTable::DescribePortRange() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
 #include <vector>
@@ -7,6 +8,7 @@
 #include "absl/status/status.h"
 #include "base/random.h"
 #include "nat/flow_event.h"
+#include "nat/id_set.h"
 #include "nat/port_allocator.h"
 #include "nat/records.h"
 #include "nat/session.h"
@@ -15,6 +17,17 @@
 #include "nat/timer_array.h"
 
 namespace shardnat::nat {
+
+// A packet's effect on the idle timer and the sequence numbers is logged within this time, unless
+// the previous such checkpoints are uncommitted or the slice exceeds its rate limit for them.
+inline constexpr Duration kCheckpointInterval = 5ms;
+
+// What a new owner's table may lack of the packets that earlier owners have translated.
+enum class Inheritance : uint8_t {
+  kComplete,  // Nothing, as after a handoff.
+  kRecent,    // Checkpoints, and Updates for which no packet waits.
+  kLagging,   // Also the Updates of handshakes and renewals.
+};
 
 // One replica of a slice's sessions and ports. As owner it logs each change through its delegate;
 // otherwise it applies the owner's records. Lookup and iteration are inherited from SessionStore.
@@ -45,14 +58,22 @@ class SessionTable : public SessionStore {
 
   // In every role.
 
-  // Does a bounded amount of timer work and returns the time of the next call. Sessions expire only
-  // as owner and if `may_expire`, which is false while nothing should be logged, as in a handoff.
-  Time Poll(Time now, bool may_expire = true);
+  // Does a bounded amount of timer work and returns the time of the next call. Expiry and
+  // checkpoints happen only as owner and if `may_log`.
+  Time Poll(Time now, bool may_log = true);
+  // No session expires before `end`.
+  void SuspendExpiry(Time end) { next_expiry_step_time_ = std::max(next_expiry_step_time_, end); }
   // Applies to existing sessions too. Every timeout must be valid.
   void SetTimeoutPolicy(const TimeoutPolicy& policy);
   // Tells the flow log that this table holds every session of the slice. Call it on each poll in
   // which this replica is an owner with a lease or a synchronized buddy.
   void ReportSynchronized(Time now);
+
+  // Frees a bounded amount of memory, after which no other method may be called. Returns true if
+  // so little remains that the destructor is quick.
+  bool ReleaseMemoryStep() {
+    return allocator_.ReleaseMemoryStep() && GetArena().ReleaseMemoryStep();
+  }
 
   PortUsage GetPortUsage() const { return allocator_.GetUsage(); }
   TenantUsage GetTenantUsage(TenantId tenant) const { return allocator_.GetTenantUsage(tenant); }
@@ -61,7 +82,6 @@ class SessionTable : public SessionStore {
   // The sessions whose Create is not committed.
   uint32_t GetPendingCount() const { return is_owner_ ? uncommitted_creates_.size() : 0; }
   Duration GetAge(Time now, const Session& session) const;
-  // Meaningful only as owner.
   Duration GetIdleDuration(Time now, const Session& session) const;
   Duration GetIdleTimeout(const Session& session) const;
 
@@ -70,11 +90,11 @@ class SessionTable : public SessionStore {
   // Applies a log record or a snapshot chunk, in the order in which the owner produced them.
   absl::Status ApplyRecord(Time now, Bytes bytes);
 
-  // Restarts every idle timer in O(1), and logs a Create for each unconfirmed session. If an
-  // earlier owner may have delivered a SYN-ACK whose Update this replica lacks, opening TCP
-  // sessions become established. An earlier owner may go on translating for `previous_lease`, so
-  // the timers of sessions that are not closed restart only after that.
-  void StartOwning(Time now, bool may_have_unlogged_handshakes, Duration previous_lease = 0s);
+  // Logs each unconfirmed session, and is otherwise O(1). Unless `inheritance` is complete, a
+  // session that is not overdue lives as if it had a packet at the end of the previous owner's
+  // `lease`, or now if it is closed. With kLagging that includes overdue sessions, and opening TCP
+  // sessions become established.
+  void StartOwning(Time now, Inheritance inheritance = Inheritance::kComplete, Duration lease = 0s);
 
   // As owner.
 
@@ -85,10 +105,7 @@ class SessionTable : public SessionStore {
 
   // Adds a pending session for `flow`, which must have none in any status, and logs its Create.
   CreateResult Create(Time now, const packet::FlowKey& flow, VmId vm, uint32_t router_hint,
-                      bool is_tuple_reused = false);
-  bool HasRecentlyRemoved(const packet::FlowKey& flow, VmId vm) const {
-    return allocator_.FindOwnPort(flow, vm).has_value();
-  }
+                      uint32_t syn_sequence = 0);
   // Whether Create() would refuse `flow`.
   PortRefusal CheckCreate(const packet::FlowKey& flow, VmId vm) const;
   // Logs the Delete of the live `session`. The commit removes it and quarantines its port.
@@ -98,15 +115,20 @@ class SessionTable : public SessionStore {
   // Makes the unconfirmed `session` live and returns true if `packet` proves that it was in use.
   static bool ConfirmByPacket(Session& session, const packet::PacketView& packet,
                               Direction direction);
-  // Whether the outbound `packet` is a SYN that this owner has not tracked on `session` before.
-  bool MayStartConnection(const Session& session, const packet::PacketView& packet) const {
-    return packet.IsInitialSyn() &&
-           (IsInherited(session) || !session.tcp_tracker.IsKnownSyn(packet));
-  }
+  // Logs the Update for which a packet must wait if Session::NeedsRenewalFor() it.
+  void StartRenewal(Time now, Session& session);
+  // Call it when that Update is committed, or when a successor that lacks it would be kLagging.
+  void FinishRenewal(Time now, Session& session);
   // Refreshes the idle timer of `session`, and logs an Update if `packet` changes its
   // state. An inbound SYN-ACK should then wait for the commit of everything logged so far.
   void TrackPacket(Time now, Session& session, const packet::PacketView& packet,
                    Direction direction);
+  // Logs a bounded number of checkpoints.
+  void LogCheckpoints(Time now);
+  // The time of the oldest packet whose checkpoint is about to be logged, or kNever.
+  Time GetOldestUnloggedPacketTime() const {
+    return changed_ids_.IsEmpty() || has_checkpoint_backlog_ ? kNever : checkpoint_interval_start_;
+  }
 
  private:
   friend class SnapshotScan;
@@ -116,37 +138,56 @@ class SessionTable : public SessionStore {
     SessionId id;
   };
 
+  struct SessionHistory {
+    Tick creation_tick;
+    Tick takeover_tick;  // A lower bound of GetTakeoverTick(), and equal to it if overdue.
+  };
+
   // Overlaps the cache misses of adding or removing a session.
   void PrefetchPort(Endpoint public_endpoint) const;
   Session& AddSession(Time now, const CreateRecord& record, SessionStatus status);
   void RemoveSession(Time now, Session& session);
   void CommitCreate(Time now, Session& session);
-  CreateRecord DescribeSession(Time now, const Session& session) const;
+  SessionRecord DescribeSession(Time now, const Session& session) const;
   PortRangeRecord DescribePortRange() const;
   uint64_t LogRecord(const Record& record);
   void ReportFlowEvent(Time now, FlowEvent::Kind kind, const Session& session);
   void ReportActiveSessions(Time now);
 
-  // True until this owner has adopted `session` from an earlier ownership.
-  bool IsInherited(const Session& session) const {
-    return session.last_packet_tick < takeover_tick_;
+  // Defined in session_table_lifetime.cc.
+  void ChangeFlowState(Time now, Session& session, FlowState state);
+  void SetFlowState(Session& session, FlowState state);
+  Time RunCheckpointStep(Time now);
+  void CommitCheckpoints(Time now);
+  void StartCheckpointInterval(Time now);
+  FlowProgress DescribeProgress(Time now, const Session& session) const;
+  // Whether a kLagging takeover has yet to be applied to `session`.
+  bool IsOutdated(const Session& session) const {
+    return session.last_packet_tick < lagging_takeover_tick_;
   }
-  // Whether an earlier owner created `session`, and could still have a lease at its last packet.
-  bool IsInPreviousLease(const Session& session) const;
-  FlowState TrackSegment(Session& session, const packet::PacketView& segment,
-                         Direction direction) const;
+  Tick GetLastPacketTick(const Session& session) const {
+    return std::max(session.last_packet_tick, lagging_takeover_tick_);
+  }
   FlowState GetEffectiveState(const Session& session) const;
-  void AdoptSession(Session& session);
-  void ChangeFlowState(Session& session, FlowState state);
+  void AdoptOutdatedSession(Time now, Session& session);
+  // The last takeover, by any replica, that may have lost a checkpoint of `session`.
+  Tick GetTakeoverTick(const Session& session) const;
+  // Until when the owner that lost that takeover may have translated packets of `session`.
+  Tick GetLastUnloggedPacketTick(const Session& session) const;
+  // When `session` is deleted or becomes overdue.
   Tick GetExpiryTick(const Session& session) const;
   // Spreads one tick's expiries over the tick, so that they delay no packet by much.
   Time RunExpiryStep(Time now, Tick tick);
-  void ExpireIfIdle(Tick now, Session& session);
+  void ExpireIfIdle(Time now, Tick tick, Session& session);
 
   // Defined in session_table_replica.cc.
   void PrefetchEntry(const Record& record) const;
   absl::Status ValidatePublicEndpoint(Endpoint endpoint) const;
+  // Returns the session that has `binding`, or null if it can be added.
+  absl::StatusOr<Session*> FindByBinding(const Binding& binding) const;
+  void ApplyProgress(Time now, Session& session, const FlowProgress& progress);
   absl::Status ApplyEntry(Time now, const CreateRecord& record);
+  absl::Status ApplyEntry(Time now, const SessionRecord& record);
   absl::Status ApplyEntry(Time now, const UpdateRecord& record);
   absl::Status ApplyEntry(Time now, const DeleteRecord& record);
   absl::Status ApplyEntry(Time now, const QuarantineRecord& record);
@@ -163,14 +204,20 @@ class SessionTable : public SessionStore {
   // A timer is never later than its session's expiry. Packets do not move it.
   TimerArray timers_;
   Time next_expiry_step_time_ = Time::min();
-  ZeroedArray<Tick> creation_ticks_;
+  std::span<SessionHistory> history_;
+
+  IdSet changed_ids_;  // The sessions that need a checkpoint.
+  Time checkpoint_interval_start_;
+  uint64_t checkpoint_log_index_ = 0;  // 0 once the last checkpoints are committed.
+  Time checkpoint_log_time_;
+  bool has_checkpoint_backlog_ = false;  // Some of them changed before the current interval.
 
   bool is_owner_ = false;
-  // Greater than the `last_packet_tick` of every session at the last StartOwning().
+  // The tick after this replica's last takeover, and after its last one with Inheritance::kLagging.
   Tick takeover_tick_ = 0;
-  Tick previous_lease_end_tick_ = 0;
-  // Opening sessions whose `last_packet_tick` is below this count as established.
-  Tick unlogged_handshake_tick_ = 0;
+  Tick lagging_takeover_tick_ = 0;
+  Tick lease_tick_count_ = 0;
+  Time previous_lease_end_time_;
   // After StopOwning(), `uncommitted_creates_` lists the unconfirmed sessions.
   std::deque<UncommittedChange> uncommitted_creates_;
   std::deque<UncommittedChange> uncommitted_deletes_;

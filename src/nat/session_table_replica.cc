@@ -10,12 +10,7 @@
 namespace shardnat::nat {
 namespace {
 
-constexpr size_t kPrefetchBatchSize = 32;
-
-absl::Status ValidateFlowState(FlowState state) {
-  if ((state & ~kAllFlowStateFlags) == 0) return absl::OkStatus();
-  return MakeInvalidArgument("session record has the unsupported flow state {:#x}", state);
-}
+constexpr size_t kPrefetchBatchSize = 36;
 
 }  // namespace
 
@@ -29,6 +24,10 @@ absl::Status SessionTable::ApplyRecord(Time now, Bytes bytes) {
       records.push_back(record);
     }
     for (const Record& record : records) {
+      const auto* update = std::get_if<UpdateRecord>(&record);
+      if (update != nullptr) PrefetchPublicSession(update->public_endpoint);
+    }
+    for (const Record& record : records) {
       RETURN_IF_ERROR(
           std::visit([&](const auto& entry) { return ApplyEntry(now, entry); }, record));
     }
@@ -39,9 +38,16 @@ absl::Status SessionTable::ApplyRecord(Time now, Bytes bytes) {
 }
 
 void SessionTable::PrefetchEntry(const Record& record) const {
+  const auto prefetch_binding = [&](const Binding& binding) {
+    PrefetchPort(binding.public_endpoint);
+    PrefetchFlowIndex(HashFlow(binding.flow));
+  };
   if (const auto* creation = std::get_if<CreateRecord>(&record)) {
-    PrefetchPort(creation->public_endpoint);
-    PrefetchFlowIndex(HashFlow(creation->flow));
+    prefetch_binding(creation->binding);
+  } else if (const auto* copy = std::get_if<SessionRecord>(&record)) {
+    prefetch_binding(copy->binding);
+  } else if (const auto* update = std::get_if<UpdateRecord>(&record)) {
+    PrefetchPublicIndex(update->public_endpoint);
   } else if (const auto* deletion = std::get_if<DeleteRecord>(&record)) {
     PrefetchPort(deletion->public_endpoint);
   } else if (const auto* quarantine = std::get_if<QuarantineRecord>(&record)) {
@@ -55,34 +61,57 @@ absl::Status SessionTable::ValidatePublicEndpoint(Endpoint endpoint) const {
                              ToString(endpoint), ToString(GetPortSpace().GetPrefix()));
 }
 
-absl::Status SessionTable::ApplyEntry(Time now, const CreateRecord& record) {
-  RETURN_IF_ERROR(ValidatePublicEndpoint(record.public_endpoint));
-  RETURN_IF_ERROR(ValidateFlowState(record.flow_state));
-  if (!packet::IsSupported(record.flow.protocol)) {
+absl::StatusOr<Session*> SessionTable::FindByBinding(const Binding& binding) const {
+  RETURN_IF_ERROR(ValidatePublicEndpoint(binding.public_endpoint));
+  if (!packet::IsSupported(binding.flow.protocol)) {
     return MakeInvalidArgument("session record has the unsupported protocol {}",
-                               ToNumber(record.flow.protocol));
+                               ToNumber(binding.flow.protocol));
   }
-  Session* session = FindByPublicEndpoint(record.public_endpoint);
-  if (session != FindByFlow(record.flow) || (session != nullptr && session->vm != record.vm)) {
-    return MakeFailedPrecondition("the Create of {} for {} conflicts with an existing session",
-                                  ToString(record.public_endpoint), ToString(record.flow));
+  Session* session = FindByPublicEndpoint(binding.public_endpoint);
+  if (session != FindByFlow(binding.flow) || (session != nullptr && session->vm != binding.vm)) {
+    return MakeFailedPrecondition("the binding of {} to {} conflicts with an existing session",
+                                  ToString(binding.public_endpoint), ToString(binding.flow));
   }
-  if (session == nullptr) {
-    ReportFlowEvent(now, record.age == 0 ? FlowEvent::Kind::kCreated : FlowEvent::Kind::kActive,
-                    AddSession(now, record, SessionStatus::kLive));
-  } else {
-    // Both the log and the snapshot had it, or the owner repeated it as unconfirmed.
-    session->status = SessionStatus::kLive;
-    session->flow_state = record.flow_state;
-    session->router_hint = record.router_hint;
+  return session;
+}
+
+void SessionTable::ApplyProgress(Time now, Session& session, const FlowProgress& progress) {
+  SetFlowState(session, progress.flow_state);
+  session.last_packet_tick =
+      std::max(clock_.SubtractAge(now, progress.last_packet_age), lagging_takeover_tick_);
+  session.tcp_tracker = progress.tcp_tracker;
+  session.tcp_tracker.MarkInherited();
+}
+
+absl::Status SessionTable::ApplyEntry(Time now, const CreateRecord& record) {
+  ASSIGN_OR_RETURN(const Session* existing, FindByBinding(record.binding));
+  if (existing != nullptr) {
+    return MakeFailedPrecondition("the Create of {} repeats an existing session",
+                                  ToString(record.binding.public_endpoint));
   }
+  Session& session = AddSession(now, record, SessionStatus::kLive);
+  session.tcp_tracker.MarkInherited();
+  ReportFlowEvent(now, FlowEvent::Kind::kCreated, session);
   return absl::OkStatus();
 }
 
-absl::Status SessionTable::ApplyEntry(Time /*now*/, const UpdateRecord& record) {
-  RETURN_IF_ERROR(ValidateFlowState(record.flow_state));
+absl::Status SessionTable::ApplyEntry(Time now, const SessionRecord& record) {
+  // It exists if both the log and the snapshot had it, or if the owner repeats it as unconfirmed.
+  ASSIGN_OR_RETURN(Session* const existing, FindByBinding(record.binding));
+  Session& session =
+      existing != nullptr ? *existing : AddSession(now, {record.binding}, SessionStatus::kLive);
+  session.status = SessionStatus::kLive;
+  session.router_hint = record.binding.router_hint;
+  history_[GetId(session)] = {clock_.SubtractAge(now, record.age),
+                              clock_.SubtractAge(now, record.takeover_age)};
+  ApplyProgress(now, session, record.progress);
+  if (existing == nullptr) ReportFlowEvent(now, FlowEvent::Kind::kActive, session);
+  return absl::OkStatus();
+}
+
+absl::Status SessionTable::ApplyEntry(Time now, const UpdateRecord& record) {
   if (Session* session = FindByPublicEndpoint(record.public_endpoint)) {
-    session->flow_state = record.flow_state;
+    ApplyProgress(now, *session, record.progress);
   }
   return absl::OkStatus();
 }
@@ -105,8 +134,7 @@ absl::Status SessionTable::ApplyEntry(Time now, const DeleteRecord& record) {
 absl::Status SessionTable::ApplyEntry(Time now, const QuarantineRecord& record) {
   RETURN_IF_ERROR(ValidatePublicEndpoint(record.public_endpoint));
   allocator_.AddOldestRelease({GetPortSpace().ToIndex(record.public_endpoint), record.tenant,
-                               record.remote,
-                               clock_.ToTick(now) - std::min(record.age, TickClock::kMaxAge)});
+                               record.remote, clock_.SubtractAge(now, record.age)});
   return absl::OkStatus();
 }
 

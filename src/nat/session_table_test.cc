@@ -17,11 +17,12 @@ using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 
 constexpr Settings kSettings{.last_port = 1039};
+constexpr Duration kLease = 10s;
 constexpr Duration kExpirySlack = 3 * kTickDuration;
 
 class SessionTableTest : public ::testing::Test {
  protected:
-  SessionTableTest() { owner_->table.StartOwning(now_, false); }
+  SessionTableTest() { owner_->table.StartOwning(now_); }
 
   void ReplicateLog() {
     owner_->SendRecords(now_, *buddy_);
@@ -50,10 +51,17 @@ class SessionTableTest : public ::testing::Test {
   }
   Session* FindSession(const FlowKey& flow) { return owner_->table.FindByFlow(flow); }
   // Discards the owner and its unsent records, promotes the buddy and adds a new buddy.
-  void CrashOwner(bool may_have_unlogged_handshakes = false, Duration lease = 0s) {
+  void CrashOwner(Inheritance inheritance = Inheritance::kRecent, Duration lease = 0s) {
     owner_ = std::exchange(buddy_, std::make_unique<TestReplica>(kSettings, 32, now_));
-    owner_->table.StartOwning(now_, may_have_unlogged_handshakes, lease);
+    owner_->table.StartOwning(now_, inheritance, lease);
     owner_->SendSnapshot(now_, *buddy_);
+  }
+  void HandOff() {
+    owner_->table.LogCheckpoints(now_);
+    ReplicateLog();
+    owner_->table.StopOwning();
+    std::swap(owner_, buddy_);
+    owner_->table.StartOwning(now_, Inheritance::kComplete, kLease);
   }
   void ExpectExpiryAfter(const FlowKey& flow, Duration timeout) {
     AdvanceTime(timeout);
@@ -141,9 +149,66 @@ TEST_F(SessionTableTest, TakeoverRestartsTimersAfterLeaseExceptForClosedSessions
   const FlowKey closed = OpenFlow();
   TrackPacket(closed, Direction::kInbound, kRst | kAck);
   ReplicateLog();
-  CrashOwner(false, /*lease=*/10s);
+  CrashOwner(Inheritance::kRecent, kLease);
   ExpectExpiryAfter(closed, 10s);
   ExpectExpiryAfter(idle, 300s - kExpirySlack);
+}
+
+TEST_F(SessionTableTest, HandoffKeepsTheIdleTime) {
+  const FlowKey flow = OpenFlow(Protocol::kUdp);
+  AdvanceTime(100s);
+  TrackPacket(flow, Direction::kInbound);
+  for (int count = 0; count < 5; ++count) {
+    HandOff();
+    AdvanceTime(50s);
+  }
+  ExpectExpiryAfter(flow, 50s);
+}
+
+TEST_F(SessionTableTest, HandoffKeepsTheExtensionByAnEarlierTakeover) {
+  const FlowKey flow = OpenFlow(Protocol::kUdp);
+  AdvanceTime(100s);
+  CrashOwner(Inheritance::kRecent, kLease);
+  HandOff();
+  ExpectExpiryAfter(flow, kLease + 300s);
+}
+
+TEST_F(SessionTableTest, OnlyRenewalOrLaggingTakeoverExtendsAnOverdueSession) {
+  const auto open_overdue_flow = [&] {
+    const FlowKey flow = OpenFlow(Protocol::kUdp);
+    AdvanceTime(200s);
+    CrashOwner(Inheritance::kRecent, kLease);
+    AdvanceTime(200s);
+    return flow;
+  };
+  FlowKey flow = open_overdue_flow();
+  CrashOwner(Inheritance::kRecent, kLease);
+  ExpectExpiryAfter(flow, kLease + 100s);
+
+  flow = open_overdue_flow();
+  CrashOwner(Inheritance::kLagging, kLease);
+  ExpectExpiryAfter(flow, kLease + 300s);
+
+  flow = open_overdue_flow();
+  owner_->table.StartRenewal(now_, *FindSession(flow));
+  EXPECT_TRUE(FindSession(flow)->NeedsRenewalFor({.kind = packet::PacketKind::kUdp}));
+  AdvanceTime(1s);
+  CrashOwner(Inheritance::kRecent, kLease);
+  ExpectExpiryAfter(flow, kLease + 300s);
+}
+
+TEST_F(SessionTableTest, OneCheckpointCoversThePacketsOfAnInterval) {
+  const FlowKey flow = OpenFlow();
+  TrackPacket(flow, Direction::kOutbound);
+  AdvanceTime(100s);
+  for (int count = 0; count < 3; ++count) TrackPacket(flow, Direction::kOutbound);
+  EXPECT_EQ(owner_->table.GetOldestUnloggedPacketTime(), now_);
+  EXPECT_EQ(owner_->table.Poll(now_), now_ + kCheckpointInterval);
+  const uint64_t log_index = owner_->last_log_index;
+  AdvanceTime(kCheckpointInterval);
+  EXPECT_EQ(owner_->last_log_index, log_index + 1);
+  EXPECT_EQ(owner_->table.GetOldestUnloggedPacketTime(), kNever);
+  EXPECT_LT(buddy_->table.GetIdleDuration(now_, *buddy_->table.FindByFlow(flow)), 1s);
 }
 
 TEST_F(SessionTableTest, OpeningSessionBecomesEstablishedOnlyIfHandshakeMayBeUnlogged) {
@@ -151,7 +216,7 @@ TEST_F(SessionTableTest, OpeningSessionBecomesEstablishedOnlyIfHandshakeMayBeUnl
   CrashOwner();
   ExpectExpiryAfter(unanswered, 60s);
   const FlowKey uncertain = OpenFlow();
-  CrashOwner(/*may_have_unlogged_handshakes=*/true);
+  CrashOwner(Inheritance::kLagging);
   CrashOwner();
   ExpectExpiryAfter(uncertain, 7440s);
 }
@@ -161,7 +226,7 @@ TEST_F(SessionTableTest, UncommittedChangesBecomeUnconfirmedUntilCommitOrProof) 
   owner_->table.Delete(deleted);
   Session& created = *owner_->table.Create(now_, MakeExampleFlow(9), VmId{1}, 0).session;
   owner_->table.StopOwning();
-  owner_->table.StartOwning(now_, false);
+  owner_->table.StartOwning(now_);
   const auto confirm_by_packet = [&](uint8_t flags) {
     return SessionTable::ConfirmByPacket(
         created, packet::ParsePacket(packet::BuildPacket({.tcp_flags = flags})),
@@ -198,10 +263,10 @@ TEST_F(SessionTableTest, ReplicaRefusesInvalidRecords) {
     bytes.resize(EncodeRecord(record, bytes) - removed_size);
     return buddy_->table.ApplyRecord(now_, bytes).ToString();
   };
-  EXPECT_THAT(get_error(CreateRecord{endpoint, MakeExampleFlow(9)}), HasSubstr("conflicts"));
+  EXPECT_THAT(get_error(CreateRecord{{endpoint, MakeExampleFlow(9)}}), HasSubstr("conflicts"));
   EXPECT_THAT(get_error(CreateRecord{}), HasSubstr("not a public endpoint"));
-  EXPECT_THAT(get_error(CreateRecord{}, 1), HasSubstr("has 40 bytes, expected 41"));
-  EXPECT_THAT(get_error(UpdateRecord{endpoint, 0x80}), HasSubstr("flow state"));
+  EXPECT_THAT(get_error(CreateRecord{}, 1), HasSubstr("has 39 bytes, expected 40"));
+  EXPECT_THAT(get_error(CreateRecord{{endpoint, flow, VmId{1}}}), HasSubstr("repeats"));
   EXPECT_THAT(get_error(DeleteRecord{endpoint}), HasSubstr("does not match"));
   EXPECT_THAT(get_error(PortRangeRecord{1, 2}), HasSubstr("port range 1-2"));
   EXPECT_THAT(buddy_->table.ApplyRecord(now_, AsBytes("?")).ToString(), HasSubstr("type 63"));

@@ -36,10 +36,11 @@ absl::Status ValidateSettings(const Settings& settings) {
         FormatDuration(settings.port_quarantine));
   }
   if (settings.first_port == 0 || settings.first_port > settings.last_port) {
-    return MakeInvalidArgument("first_port ({}) must be between 1 and last_port ({})",
+    return MakeInvalidArgument("ports.first ({}) must be between 1 and ports.last ({})",
                                settings.first_port, settings.last_port);
   }
-  if (settings.fair_share_alpha == 0) return MakeInvalidArgument("fair_share_alpha must not be 0");
+  if (settings.fair_share_alpha == 0)
+    return MakeInvalidArgument("ports.fair_share_alpha must not be 0");
   if (settings.tunnel_mtu < kMinTunnelMtu) {
     return MakeInvalidArgument("tunnel_mtu ({}) must be at least {}", settings.tunnel_mtu,
                                kMinTunnelMtu);

@@ -60,10 +60,8 @@ std::optional<Record> SnapshotScan::ReadRelease(Tick now) {
     return std::nullopt;
   }
   const PortRelease& release = queue.GetEntry(--release_end_).release;
-  // The age is rounded down, so that the receiver's quarantine cannot end early.
-  const Tick age = std::max<Tick>(now - release.release_tick, 1) - 1;
   return QuarantineRecord{table_.GetPortSpace().ToEndpoint(release.port), release.tenant,
-                          release.remote, age};
+                          release.remote, GetMinimumAge(now, release.release_tick)};
 }
 
 std::optional<Record> SnapshotScan::ReadSession(Time now) {

@@ -22,7 +22,7 @@ constexpr uint8_t kPrefixLength = 31;
 // learner, and repeats. It checks each allocation against an exact history of the releases.
 class SnapshotModel : public FlowEventSink {
  public:
-  explicit SnapshotModel(uint64_t seed) : random_(seed) { owner_->table.StartOwning(now_, false); }
+  explicit SnapshotModel(uint64_t seed) : random_(seed) { owner_->table.StartOwning(now_); }
 
   void TransferOwnership() {
     for (int count = 0; count < 40; ++count) RunOperation();
@@ -38,7 +38,7 @@ class SnapshotModel : public FlowEventSink {
     owner_->CommitLog(now_);
     ASSERT_EQ(ListSessions(learner->table), ListSessions(owner_->table));
     owner_ = std::move(learner);
-    owner_->table.StartOwning(now_, random_.DrawBelow(2) == 0);
+    owner_->table.StartOwning(now_, static_cast<Inheritance>(random_.DrawBelow(3)));
   }
 
   void ExpectEmptyAfterTimeouts() {

@@ -37,7 +37,13 @@ constexpr FlowState GetFinFlags(size_t sender) {
   return GetFinishedFlag(sender) | GetFinUnackedFlag(sender);
 }
 
+constexpr FlowState AcknowledgeFin(FlowState state, size_t sender) {
+  return (state | GetFinishedFlag(sender)) & ~GetFinUnackedFlag(sender);
+}
+
 }  // namespace
+
+TcpTracker::TcpTracker(uint32_t syn_sequence) { LearnSequence(kVm, syn_sequence + 1); }
 
 FlowState TcpTracker::TrackSegment(FlowState state, const PacketView& segment,
                                    Direction direction) {
@@ -45,7 +51,7 @@ FlowState TcpTracker::TrackSegment(FlowState state, const PacketView& segment,
   const size_t peer = 1 - sender;
   if (segment.HasTcpFlag(tcp::kRst)) {
     if (!IsResetAcceptable(state, segment, sender)) return state;
-    flags_[kVm].has_sent_since_reset = flags_[kRemote].has_sent_since_reset = false;
+    for (const size_t side : {kVm, kRemote}) ClearFlag(kSentSinceReset, side);
     return state | kReset;
   }
   if (!segment.HasTcpFlag(tcp::kAck)) {
@@ -53,9 +59,10 @@ FlowState TcpTracker::TrackSegment(FlowState state, const PacketView& segment,
   }
 
   if (sender == kVm) {
+    if (HasFlag(kUnmatchedSynAck) && IsOfOtherConnection(segment, kVm)) state = RestartTracking();
     state |= kAnswered;
-    if (!flags_[kVm].is_sequence_known) LearnSequence(kVm, segment.GetTcpSequence());
-    if (!flags_[kRemote].is_sequence_known &&
+    if (!HasFlag(kSequenceKnown, kVm)) LearnSequence(kVm, segment.GetTcpSequence());
+    if (!HasFlag(kSequenceKnown, kRemote) &&
         IsNear(segment.GetTcpSequence(), contiguous_end_[kVm], kSmallGap)) {
       LearnSequence(kRemote, segment.GetTcpAck());
     }
@@ -64,63 +71,83 @@ FlowState TcpTracker::TrackSegment(FlowState state, const PacketView& segment,
   } else if ((state & kAnswered) == 0) {
     return state;  // A challenge ACK, or a segment of an earlier connection.
   }
-  if ((state & kReset) != 0) {
-    // Segments from one side may have been in flight. Both sides sending means that the RST was
-    // ignored.
-    flags_[sender].has_sent_since_reset = true;
-    if (flags_[peer].has_sent_since_reset) state &= ~kReset;
-  }
   if (IsOfOtherConnection(segment, sender)) return state;
-  state = TrackInheritedFins(state, segment, sender);
+  if ((state & kReset) != 0) state = TrackAfterReset(state, segment, sender);
   return TrackAck(TrackData(state, segment, sender), segment.GetTcpAck(), peer);
 }
 
 bool TcpTracker::IsKnownSyn(const PacketView& syn) const {
   const uint32_t syn_end = syn.GetTcpSequence() + 1;
-  return (flags_[kVm].is_sequence_known && syn_end == last_acked_[kVm]) ||
-         (flags_[kVm].has_repeated_syn &&
-          static_cast<uint16_t>(syn_end) == awaited_ack_low_bits_[kVm]);
+  return (HasFlag(kSequenceKnown, kVm) && syn_end == last_acked_[kVm]) ||
+         (HasFlag(kRepeatedSyn) && static_cast<uint16_t>(syn_end) == repeated_syn_end_low_bits_);
+}
+
+FlowState TcpTracker::VerifyConnection(FlowState state, const PacketView& segment,
+                                       Direction direction) {
+  if (direction != Direction::kOutbound || !segment.HasTcpFlag(tcp::kAck) ||
+      segment.HasTcpFlag(tcp::kRst)) {
+    return state;
+  }
+  ClearFlag(kInherited);
+  return IsOfOtherConnection(segment, kVm) ? RestartTracking() : state;
+}
+
+FlowState TcpTracker::RestartTracking() {
+  *this = TcpTracker();
+  return kAnswered;
 }
 
 FlowState TcpTracker::TrackInitialSyn(FlowState state, const PacketView& segment) {
-  if ((state & kAnswered) != 0) {
-    const uint32_t syn_end = segment.GetTcpSequence() + 1;
-    if (flags_[kVm].is_sequence_known && syn_end == last_acked_[kVm]) return state;
-    // An old duplicate, or the VM reuses the tuple after a close that was not seen. A SYN-ACK
-    // decides.
-    flags_[kVm].has_repeated_syn = true;
-    flags_[kVm].has_unconfirmed_fin = false;
-    awaited_ack_low_bits_[kVm] = static_cast<uint16_t>(syn_end);
-    state &= ~(GetFinFlags(kVm) | GetFinFlags(kRemote));  // A deposed owner may get the SYN-ACK.
-  } else {
+  const uint32_t syn_end = segment.GetTcpSequence() + 1;
+  if ((state & kAnswered) == 0) {
     // With Fast Open the server may acknowledge the SYN with or without its data.
-    LearnSequence(kVm, segment.GetTcpSequence() + 1);
+    LearnSequence(kVm, syn_end);
     contiguous_end_[kVm] = segment.GetTcpSequenceEnd();
+    return state;
   }
-  return state;
+  if (HasFlag(kSequenceKnown, kVm) && syn_end == last_acked_[kVm]) return state;
+  // An old duplicate, or the VM reuses the tuple after a close that was not seen. A SYN-ACK
+  // decides.
+  SetFlag(kRepeatedSyn);
+  ClearFlag(kUnconfirmedFin, kVm);
+  repeated_syn_end_low_bits_ = static_cast<uint16_t>(syn_end);
+  return state & ~(GetFinFlags(kVm) | GetFinFlags(kRemote));  // Another owner may get the SYN-ACK.
 }
 
 FlowState TcpTracker::TrackSynAck(FlowState state, const PacketView& segment) {
   if ((state & kAnswered) != 0) {
-    if (!flags_[kVm].has_repeated_syn) return state;
-    const bool is_awaited =
-        static_cast<uint16_t>(segment.GetTcpAck()) == awaited_ack_low_bits_[kVm];
-    *this = TcpTracker();
-    if (is_awaited) {
-      LearnSequence(kVm, segment.GetTcpAck());
-      LearnSequence(kRemote, segment.GetTcpSequenceEnd());
+    if (!HasFlag(kRepeatedSyn)) return state;
+    if (static_cast<uint16_t>(segment.GetTcpAck()) != repeated_syn_end_low_bits_) {
+      // It is stale or spoofed, or it answers another SYN. The VM's next segment decides.
+      SetFlag(kUnmatchedSynAck);
+      return state;
     }
-    return kAnswered;
+    *this = TcpTracker(segment.GetTcpAck() - 1);
+  } else if (!AcknowledgesSyn(segment)) {
+    return IsInherited() ? kAnswered : state;
   }
-  if (!flags_[kVm].is_sequence_known) return kAnswered;
-  if (!AcknowledgesSyn(segment)) return state;
   LearnSequence(kRemote, segment.GetTcpSequenceEnd());
   return kAnswered;
 }
 
+// Segments from one side may have been in flight. Current segments from both sides mean that the
+// RST was ignored.
+FlowState TcpTracker::TrackAfterReset(FlowState state, const PacketView& segment, size_t sender) {
+  const size_t peer = 1 - sender;
+  const auto is_acked = [&](size_t side, uint32_t sequence) {
+    return HasFlag(kAcked, side) && IsAfter(last_acked_[side], sequence);
+  };
+  // A keepalive ends one byte before the acknowledged sequence number.
+  if (is_acked(sender, segment.GetTcpSequenceEnd() + 1) || is_acked(peer, segment.GetTcpAck())) {
+    return state;
+  }
+  SetFlag(kSentSinceReset, sender);
+  return HasFlag(kSentSinceReset, peer) ? state & ~kReset : state;
+}
+
 FlowState TcpTracker::TrackData(FlowState state, const PacketView& segment, size_t sender) {
   const uint32_t end = segment.GetTcpSequenceEnd();
-  const bool is_contiguous = flags_[sender].is_sequence_known &&
+  const bool is_contiguous = HasFlag(kSequenceKnown, sender) &&
                              IsInRange(contiguous_end_[sender], segment.GetTcpSequence(), end);
   if (is_contiguous && end != contiguous_end_[sender]) {
     contiguous_end_[sender] = end;
@@ -128,48 +155,33 @@ FlowState TcpTracker::TrackData(FlowState state, const PacketView& segment, size
   }
   if (!segment.HasTcpFlag(tcp::kFin)) return state;
   if ((state & GetFinFlags(sender)) == GetFinishedFlag(sender)) return state;
-  flags_[sender].has_unconfirmed_fin = true;
-  awaited_ack_low_bits_[sender] = static_cast<uint16_t>(end);
+  // In a replay by several routers, an acknowledgment can precede its FIN.
+  if (HasFlag(kAcked, sender) && end == last_acked_[sender]) return AcknowledgeFin(state, sender);
+  SetFlag(kUnconfirmedFin, sender);
+  fin_end_low_bits_[sender] = static_cast<uint16_t>(end);
   return is_contiguous ? state | GetFinFlags(sender) : state;
 }
 
 FlowState TcpTracker::TrackAck(FlowState state, uint32_t ack, size_t acked_sender) {
-  SenderFlags& flags = flags_[acked_sender];
-  if (!flags.is_sequence_known || IsAfter(last_acked_[acked_sender], ack)) return state;
+  if (!HasFlag(kSequenceKnown, acked_sender) || IsAfter(last_acked_[acked_sender], ack)) {
+    return state;
+  }
+  SetFlag(kAcked, acked_sender);
   last_acked_[acked_sender] = ack;
   if (IsAfter(ack, contiguous_end_[acked_sender])) {
     contiguous_end_[acked_sender] = ack;
     state &= ~GetFinFlags(acked_sender);
   }
-  if (flags.has_unconfirmed_fin && ack == contiguous_end_[acked_sender] &&
-      static_cast<uint16_t>(ack) == awaited_ack_low_bits_[acked_sender]) {
-    flags.has_unconfirmed_fin = false;
-    state = (state | GetFinishedFlag(acked_sender)) & ~GetFinUnackedFlag(acked_sender);
+  if (HasFlag(kUnconfirmedFin, acked_sender) && ack == contiguous_end_[acked_sender] &&
+      static_cast<uint16_t>(ack) == fin_end_low_bits_[acked_sender]) {
+    ClearFlag(kUnconfirmedFin, acked_sender);
+    return AcknowledgeFin(state, acked_sender);
   }
   return state;
 }
 
-// The sequence number of a FIN that an earlier owner saw is unknown, so a segment of the peer
-// counts as its acknowledgment. The peer's own FIN may be a retransmission, and counts only once
-// the next segment of the first side shows that sequence number.
-FlowState TcpTracker::TrackInheritedFins(FlowState state, const PacketView& segment,
-                                         size_t sender) {
-  const size_t peer = 1 - sender;
-  if (segment.HasTcpFlag(tcp::kFin)) {
-    if ((state & GetFinUnackedFlag(peer)) != 0 && !flags_[peer].has_unconfirmed_fin) {
-      awaited_ack_low_bits_[peer] = static_cast<uint16_t>(segment.GetTcpAck());
-    }
-    return state;
-  }
-  if (!flags_[sender].has_unconfirmed_fin &&
-      static_cast<uint16_t>(segment.GetTcpSequence()) == awaited_ack_low_bits_[sender]) {
-    state &= ~GetFinUnackedFlag(sender);
-  }
-  return flags_[peer].has_unconfirmed_fin ? state : state & ~GetFinUnackedFlag(peer);
-}
-
 bool TcpTracker::IsOfOtherConnection(const PacketView& segment, size_t sender) const {
-  if (!flags_[kVm].is_sequence_known) return false;
+  if (!HasFlag(kSequenceKnown, kVm)) return false;
   const auto count_near_numbers = [&](uint32_t distance) {
     return IsNear(segment.GetTcpSequence(), contiguous_end_[sender], distance) +
            IsNear(segment.GetTcpAck(), contiguous_end_[1 - sender], distance);
@@ -181,21 +193,18 @@ bool TcpTracker::IsOfOtherConnection(const PacketView& segment, size_t sender) c
 bool TcpTracker::IsResetAcceptable(FlowState state, const PacketView& segment,
                                    size_t sender) const {
   if (sender == kRemote && (state & kAnswered) == 0) return AcknowledgesSyn(segment);
-  if (!flags_[sender].is_sequence_known) {
-    // The VM is trusted, except during a handshake, when it answers stale segments with a RST.
-    return sender == kVm && (state & kAnswered) != 0 && !flags_[kVm].has_repeated_syn;
-  }
+  if (!HasFlag(kSequenceKnown, sender)) return sender == kRemote && AcknowledgesSyn(segment);
   const uint32_t sequence = segment.GetTcpSequence();
   return sequence == contiguous_end_[sender] || sequence == last_acked_[sender];
 }
 
 bool TcpTracker::AcknowledgesSyn(const PacketView& segment) const {
-  return flags_[kVm].is_sequence_known && segment.HasTcpFlag(tcp::kAck) &&
+  return HasFlag(kSequenceKnown, kVm) && segment.HasTcpFlag(tcp::kAck) &&
          IsInRange(segment.GetTcpAck(), last_acked_[kVm], contiguous_end_[kVm]);
 }
 
 void TcpTracker::LearnSequence(size_t sender, uint32_t sequence) {
-  flags_[sender].is_sequence_known = true;
+  SetFlag(kSequenceKnown, sender);
   contiguous_end_[sender] = last_acked_[sender] = sequence;
 }
 

@@ -9,7 +9,7 @@ namespace shardnat::nat {
 
 enum class Direction : uint8_t { kOutbound, kInbound };
 
-// The replicated part of a flow's state, which selects its idle timeout. A set of the flags below.
+// The part of a flow's state that selects its idle timeout. A set of the flags below.
 using FlowState = uint8_t;
 
 // TCP: the handshake has completed. DNS: the last packet was a response.
@@ -17,12 +17,15 @@ inline constexpr FlowState kAnswered = 0x01;
 inline constexpr FlowState kOutboundFinished = 0x02;
 inline constexpr FlowState kInboundFinished = 0x04;
 inline constexpr FlowState kReset = 0x08;
-// TCP: an earlier connection had the same tuple.
-inline constexpr FlowState kTupleReused = 0x10;
 // TCP: the side has finished, but its FIN may still need retransmitting.
-inline constexpr FlowState kOutboundFinUnacked = 0x20;
-inline constexpr FlowState kInboundFinUnacked = 0x40;
-inline constexpr FlowState kAllFlowStateFlags = 0x7f;
+inline constexpr FlowState kOutboundFinUnacked = 0x10;
+inline constexpr FlowState kInboundFinUnacked = 0x20;
+// The timeout has passed since the last known packet, and the session remains only because a failed
+// owner may have translated a later one. Further takeovers do not extend its life, so a packet must
+// wait until the buddy has cleared this flag.
+inline constexpr FlowState kOverdue = 0x40;
+// The Update that clears kOverdue may not be committed yet.
+inline constexpr FlowState kRenewing = 0x80;
 
 constexpr bool IsClosed(FlowState state) {
   constexpr FlowState kBothFinished = kOutboundFinished | kInboundFinished;
@@ -31,38 +34,67 @@ constexpr bool IsClosed(FlowState state) {
 }
 
 // Follows the sequence numbers of one connection, to tell the FIN and RST segments that an endpoint
-// accepts from stale or spoofed ones. When in doubt it leaves the connection open. It starts with
-// no knowledge, as after a takeover, and then trusts the VM's segments to teach it.
+// accepts from stale or spoofed ones. When in doubt it leaves the connection open. Without
+// knowledge of the sequence numbers it trusts the VM's segments to teach them.
 class TcpTracker {
  public:
+  TcpTracker() = default;
+  // For a connection whose SYN, from the VM, has the sequence number `syn_sequence`.
+  explicit TcpTracker(uint32_t syn_sequence);
+
   // Returns the state that follows `state` after `segment`.
   FlowState TrackSegment(FlowState state, const packet::PacketView& segment, Direction direction);
   // Whether the VM's `syn` repeats one that this tracker has seen.
   bool IsKnownSyn(const packet::PacketView& syn) const;
 
+  // An inherited tracker is a copy from another owner. It may have missed segments, and even the
+  // start of another connection.
+  void MarkInherited() { SetFlag(kInherited); }
+  bool IsInherited() const { return HasFlag(kInherited); }
+  // Call it before TrackSegment() with a `segment` that cannot be an old duplicate. An ACK from the
+  // VM ends the inherited status, and restarts the tracking if it is of another connection.
+  FlowState VerifyConnection(FlowState state, const packet::PacketView& segment,
+                             Direction direction);
+
+  void VisitFields(auto visit) {
+    visit(contiguous_end_[0], contiguous_end_[1], last_acked_[0], last_acked_[1],
+          fin_end_low_bits_[0], fin_end_low_bits_[1], repeated_syn_end_low_bits_, flags_);
+  }
+
  private:
+  enum Flag : uint16_t {
+    // Each of these is two bits, one for each sender.
+    kSequenceKnown = 1 << 0,
+    kAcked = 1 << 2,  // `last_acked_` comes from a segment of the peer.
+    kUnconfirmedFin = 1 << 4,
+    kSentSinceReset = 1 << 6,
+
+    kRepeatedSyn = 1 << 8,      // A SYN after the handshake, which may start a new connection.
+    kUnmatchedSynAck = 1 << 9,  // A SYN-ACK followed the repeated SYN without acknowledging it.
+    kInherited = 1 << 10,
+  };
+
+  bool HasFlag(Flag flag, size_t sender = 0) const { return (flags_ & flag << sender) != 0; }
+  void SetFlag(Flag flag, size_t sender = 0) { flags_ |= flag << sender; }
+  void ClearFlag(Flag flag, size_t sender = 0) { flags_ &= ~(flag << sender); }
+
+  FlowState RestartTracking();
   FlowState TrackInitialSyn(FlowState state, const packet::PacketView& segment);
   FlowState TrackSynAck(FlowState state, const packet::PacketView& segment);
   FlowState TrackData(FlowState state, const packet::PacketView& segment, size_t sender);
   FlowState TrackAck(FlowState state, uint32_t ack, size_t acked_sender);
-  FlowState TrackInheritedFins(FlowState state, const packet::PacketView& segment, size_t sender);
+  FlowState TrackAfterReset(FlowState state, const packet::PacketView& segment, size_t sender);
   bool IsOfOtherConnection(const packet::PacketView& segment, size_t sender) const;
   bool IsResetAcceptable(FlowState state, const packet::PacketView& segment, size_t sender) const;
   bool AcknowledgesSyn(const packet::PacketView& segment) const;
   void LearnSequence(size_t sender, uint32_t sequence);
 
-  struct SenderFlags {
-    bool is_sequence_known : 1;
-    bool has_unconfirmed_fin : 1;
-    bool has_sent_since_reset : 1;
-    bool has_repeated_syn : 1;  // A SYN after the handshake, which may start a new connection.
-  };
-
   // The arrays are indexed by the sender's Direction.
-  std::array<uint32_t, 2> contiguous_end_{};        // The end of the data seen without a gap.
-  std::array<uint32_t, 2> last_acked_{};            // The peer's highest acknowledgment number.
-  std::array<uint16_t, 2> awaited_ack_low_bits_{};  // Of an unconfirmed FIN or a repeated SYN.
-  std::array<SenderFlags, 2> flags_{};
+  std::array<uint32_t, 2> contiguous_end_{};    // The end of the data seen without a gap.
+  std::array<uint32_t, 2> last_acked_{};        // The peer's highest acknowledgment number.
+  std::array<uint16_t, 2> fin_end_low_bits_{};  // Of an unconfirmed FIN.
+  uint16_t repeated_syn_end_low_bits_ = 0;
+  uint16_t flags_ = 0;
 };
 
 }  // namespace shardnat::nat

@@ -30,8 +30,8 @@ class TcpTrackerTest : public ::testing::Test {
     SendFromServer(kSyn | kAck, 0, 1);
     SendFromVm(kAck, 1, 1);
   }
-  void SimulateTakeover() { tracker_ = TcpTracker(); }
 
+  TcpTracker tracker_;
   FlowState state_ = 0;
 
  private:
@@ -41,8 +41,6 @@ class TcpTrackerTest : public ::testing::Test {
         {.tcp_flags = flags, .sequence = sequence, .ack = ack, .payload = std::string(size, 'x')});
     state_ = tracker_.TrackSegment(state_, packet::ParsePacket(bytes), direction);
   }
-
-  TcpTracker tracker_;
 };
 
 TEST_F(TcpTrackerTest, OnlyMatchingSynAckEstablishes) {
@@ -105,34 +103,17 @@ TEST_F(TcpTrackerTest, HalfCloseStaysOpenUntilSecondFinIsAcknowledged) {
   EXPECT_TRUE(IsClosed(state_));
 }
 
-TEST_F(TcpTrackerTest, LastAckClosesAfterTakeoverButRepeatedFinDoesNot) {
+TEST_F(TcpTrackerTest, AckCountsEvenIfItOvertookItsFin) {
   CompleteHandshake();
   SendFromVm(kFin | kAck, 1, 1);
-  SendFromServer(kFin | kAck, 1, 2);
-  SimulateTakeover();
-  SendFromVm(kFin | kAck, 1, 1);
+  SendFromVm(kAck, 2, 2);
   EXPECT_FALSE(IsClosed(state_));
   SendFromServer(kFin | kAck, 1, 2);
-  SimulateTakeover();
-  SendFromVm(kAck, 2, 2);
   EXPECT_TRUE(IsClosed(state_));
 }
 
-TEST_F(TcpTrackerTest, InheritedFinIsAcknowledgedOnlyByAFinThatCoversIt) {
-  for (const uint32_t server_ack : {1, 2}) {
-    state_ = 0;
-    CompleteHandshake();
-    SendFromVm(kFin | kAck, 1, 1);
-    SimulateTakeover();
-    SendFromServer(kFin | kAck, 1, server_ack);
-    SendFromVm(kAck, 2, 2);
-    EXPECT_EQ(IsClosed(state_), server_ack == 2);
-  }
-}
-
 TEST_F(TcpTrackerTest, FinThatItsSendersNextSegmentOvertookStillNeedsAnAck) {
-  CompleteHandshake();
-  SimulateTakeover();
+  state_ = kAnswered;
   SendFromServer(kFin | kAck, 1, 1);
   SendFromVm(kAck, 2, 2);
   SendFromVm(kFin | kAck, 1, 2);
@@ -173,22 +154,49 @@ TEST_F(TcpTrackerTest, OnlyTrafficInBothDirectionsRevertsReset) {
   EXPECT_FALSE(IsClosed(state_));
 }
 
-TEST_F(TcpTrackerTest, AfterTakeoverOnlyVmTeachesSequenceNumbers) {
+TEST_F(TcpTrackerTest, StaleSegmentsDoNotRevertReset) {
   CompleteHandshake();
-  SimulateTakeover();
-  SendFromServer(kAck, 500, 1);
-  SendFromServer(kRst, 500);
-  EXPECT_EQ(state_, kAnswered);
-  SendFromServer(kFin | kAck, 1, 1);
-  SendFromVm(kFin | kAck, 1, 2);
-  SendFromServer(kAck, 2, 2);
+  SendFromVm(kAck, 1, 1, 100);
+  SendFromServer(kAck, 1, 101, 100);
+  SendFromVm(kAck, 101, 101);
+  SendFromServer(kRst, 101);
+  for (const uint32_t sequence : {1, 900'000'000}) {
+    SendFromVm(kAck, sequence, sequence);
+    SendFromServer(kAck, sequence, sequence);
+    EXPECT_TRUE(IsClosed(state_)) << sequence;
+  }
+}
+
+TEST_F(TcpTrackerTest, InheritedTrackerOfAnEarlierConnectionLearnsOnlyFromTheVm) {
+  CompleteHandshake();
+  tracker_.MarkInherited();
+  const auto bytes = packet::BuildPacket({.sequence = 900'000'000, .ack = 900'000'000});
+  for (const Direction direction : {Direction::kInbound, Direction::kOutbound}) {
+    state_ = tracker_.VerifyConnection(state_, packet::ParsePacket(bytes), direction);
+    SendFromVm(kAck, 900'000'000, 900'000'000);
+    SendFromServer(kRst, 900'000'000);
+    EXPECT_EQ(IsClosed(state_), direction == Direction::kOutbound);
+  }
+}
+
+TEST_F(TcpTrackerTest, UnmatchedSynAckKeepsTheSequenceNumbers) {
+  CompleteHandshake();
+  SendFromVm(kSyn, 900'000'000);
+  SendFromServer(kSyn | kAck, 5, 5);
+  SendFromVm(kRst, 900'000'001);
+  EXPECT_FALSE(IsClosed(state_));
+  SendFromServer(kRst, 1);
   EXPECT_TRUE(IsClosed(state_));
 }
 
-TEST_F(TcpTrackerTest, AfterTakeoverResetFromVmCloses) {
+TEST_F(TcpTrackerTest, FollowsUnmatchedSynAckThatTheVmAccepts) {
   CompleteHandshake();
-  SimulateTakeover();
-  SendFromVm(kRst | kAck, 1, 1);
+  for (const uint32_t sequence : {900'000'000, 77}) SendFromVm(kSyn, sequence);
+  SendFromServer(kSyn | kAck, 500'000'000, 900'000'001);
+  SendFromVm(kAck, 900'000'001, 500'000'001);
+  SendFromServer(kRst, 1);
+  EXPECT_FALSE(IsClosed(state_));
+  SendFromServer(kRst, 500'000'001);
   EXPECT_TRUE(IsClosed(state_));
 }
 
@@ -207,7 +215,7 @@ TEST_F(TcpTrackerTest, ResetIsAcceptedAfterDuplicateHandshake) {
 TEST_F(TcpTrackerTest, DuplicatesOfPreviousConnectionDoNotClose) {
   for (const bool is_handshake_complete : {true, false}) {
     for (const uint32_t old_sequence : {-70'000, -900'000'000, 900'000'000}) {
-      SimulateTakeover();
+      tracker_ = TcpTracker();
       state_ = 0;
       SendFromVm(kSyn, 0);
       if (is_handshake_complete) CompleteHandshake();

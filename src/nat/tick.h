@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <limits>
 
@@ -23,6 +24,12 @@ constexpr Tick GetDeadlineTick(Tick start_tick, Duration duration) {
   return start_tick + 1 + ToTickCount(duration);
 }
 
+// The ticks that have certainly passed at `now` since an event during `event_tick`. A replica that
+// subtracts them from its own tick does not date the event too early.
+constexpr Tick GetMinimumAge(Tick now, Tick event_tick) {
+  return now > event_tick ? now - event_tick - 1 : 0;
+}
+
 // Converts between times and ticks for 10 years after `origin`.
 class TickClock {
  public:
@@ -34,6 +41,7 @@ class TickClock {
   Tick ToTick(Time time) const {
     return kOriginTick + static_cast<Tick>((time - origin_) / kTickDuration);
   }
+  Tick SubtractAge(Time now, Tick age) const { return ToTick(now) - std::min(age, kMaxAge); }
   Time ToTime(Tick tick) const {
     return tick == kNeverTick ? kNever : origin_ + (int64_t{tick} - kOriginTick) * kTickDuration;
   }

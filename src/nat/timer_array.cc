@@ -16,8 +16,9 @@ constexpr uint32_t kUnpacedTimerCount = 8;
 
 }  // namespace
 
-TimerArray::TimerArray(uint32_t id_limit)
-    : deadlines_(id_limit + kBlockSize), block_deadlines_(id_limit / kBlockSize + 1) {}
+TimerArray::TimerArray(Arena& arena, uint32_t id_limit)
+    : deadlines_(arena.AllocateArray<Tick>(id_limit + kBlockSize)),
+      block_deadlines_(arena.AllocateArray<Tick>(id_limit / kBlockSize + 1)) {}
 
 void TimerArray::SetTimer(uint32_t id, Tick deadline) {
   deadlines_[id] = deadline;

@@ -3,8 +3,8 @@
 #include <cstdint>
 
 #include "absl/functional/function_ref.h"
+#include "nat/arena.h"
 #include "nat/tick.h"
-#include "nat/zeroed_array.h"
 
 namespace shardnat::nat {
 
@@ -12,7 +12,7 @@ namespace shardnat::nat {
 // deadlines, so a pass reads only the blocks that are due. A pass starts at most once per tick.
 class TimerArray {
  public:
-  explicit TimerArray(uint32_t id_limit);
+  TimerArray(Arena& arena, uint32_t id_limit);
 
   // Replaces the deadline of `id`. `deadline` must not be 0.
   void SetTimer(uint32_t id, Tick deadline);
@@ -36,8 +36,8 @@ class TimerArray {
   uint32_t FireBlock(uint32_t block, Tick due_tick, absl::FunctionRef<void(uint32_t)> fire);
 
   // In both arrays 0 means that no timer is running.
-  ZeroedArray<Tick> deadlines_;
-  ZeroedArray<Tick> block_deadlines_;
+  std::span<Tick> deadlines_;
+  std::span<Tick> block_deadlines_;
   uint32_t block_count_ = 0;
   uint32_t next_block_ = 0;
   Tick earliest_deadline_ = kNeverTick;

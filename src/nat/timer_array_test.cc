@@ -10,7 +10,8 @@ namespace {
 
 TEST(TimerArrayTest, SpreadsAPassOverItsTickUnlessItIsLate) {
   constexpr uint32_t kIdLimit = 6400;
-  TimerArray timers(kIdLimit);
+  Arena arena;
+  TimerArray timers(arena, kIdLimit);
   for (uint32_t id = 0; id < kIdLimit; id += 32) timers.SetTimer(id, 5);
   int fired_count = 0;
   const auto count_timer = [&](uint32_t) { ++fired_count; };
@@ -23,7 +24,8 @@ TEST(TimerArrayTest, SpreadsAPassOverItsTickUnlessItIsLate) {
 TEST(TimerArrayTest, FiresEachTimerAtItsDeadlineInBoundedSteps) {
   constexpr uint32_t kIdLimit = 20'000;
   Random random(1);
-  TimerArray timers(kIdLimit);
+  Arena arena;
+  TimerArray timers(arena, kIdLimit);
   std::vector<Tick> deadlines(kIdLimit, kNeverTick);
   for (Tick now = 1; now < 100; ++now) {
     for (int count = 0; count < 2000; ++count) {

@@ -69,7 +69,9 @@ bool HasValidFragmentSize(const PacketView& view) {
 PacketKind ParseTransport(PacketView& view) {
   if (!IsSupported(view.flow_protocol)) return PacketKind::kUnsupported;
   if ((view.GetFragmentField() & (ipv4::kMoreFragments | ipv4::kFragmentOffsetMask)) != 0) {
-    return HasValidFragmentSize(view) ? PacketKind::kFragment : PacketKind::kMalformed;
+    if (!HasValidFragmentSize(view)) return PacketKind::kMalformed;
+    if (view.GetFragmentOffset() == 0) ReadFlowPorts(view.GetTransportBytes().data(), view);
+    return PacketKind::kFragment;
   }
   const Bytes transport = view.GetTransportBytes();
   if (view.flow_protocol == Protocol::kTcp) {

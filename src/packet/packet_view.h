@@ -13,7 +13,7 @@ namespace shardnat::packet {
 enum class PacketKind : uint8_t {
   kMalformed,    // Truncated, inconsistent lengths, or a wrong IP header checksum.
   kUnsupported,  // Not IPv4, another protocol or ICMP type, or a source route option.
-  kFragment,     // Any fragment, including the first. Its flow has addresses but no ports.
+  kFragment,     // Any fragment. Only the first one's flow has ports.
   kTcp,
   kUdp,
   kEchoRequest,

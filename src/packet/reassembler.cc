@@ -68,16 +68,19 @@ std::optional<StoredPacket> JoinFragments(const Fragments& fragments, size_t dat
 }  // namespace
 
 std::string_view GetName(FragmentDrop reason) {
-  constexpr std::array<std::string_view, ToNumber(FragmentDrop::kCount)> kNames = {
-      "fragment_timeout", "fragment_memory_limit", "fragment_duplicate", "fragment_invalid"};
+  constexpr auto kNames = std::to_array<std::string_view>(
+      {"fragment_timeout", "fragment_memory_limit", "fragment_duplicate", "fragment_invalid"});
+  static_assert(kNames.size() == ToNumber(FragmentDrop::kCount));
   return kNames[ToNumber(reason)];
 }
 
-std::optional<StoredPacket> Reassembler::AddFragment(Time now, uint64_t account, uint64_t sender,
-                                                     const PacketView& fragment) {
-  const auto entry = FindOrAddPacket(
-      now, {account, sender, fragment.GetSourceAddress(), fragment.GetDestinationAddress(),
-            fragment.GetIpId(), fragment.flow_protocol});
+std::optional<StoredPacket> Reassembler::AddFragment(Time now, FragmentAccount account,
+                                                     uint64_t sender, const PacketView& fragment) {
+  const auto entry =
+      FindOrAddPacket(now,
+                      {sender, fragment.GetSourceAddress(), fragment.GetDestinationAddress(),
+                       fragment.GetIpId(), fragment.flow_protocol},
+                      account);
   PartialPacket& partial = entry->second;
   if (IsDuplicate(partial.fragments, fragment)) {
     drops_.Add(FragmentDrop::kDuplicate);
@@ -100,9 +103,13 @@ std::optional<StoredPacket> Reassembler::AddFragment(Time now, uint64_t account,
     return packet;
   }
   const size_t byte_count = fragment.bytes.size() + kOverheadPerFragment;
+  if (account.kind > partial.account.kind) {
+    RemoveFromAccount(partial);
+    AddToAccount(entry, account);
+  }
   partial.byte_count += byte_count;
-  SetAccountByteCount(account, accounts_[account].byte_count + byte_count);
-  EnforceLimits(account);
+  SetAccountByteCount(partial.account, accounts_[partial.account].byte_count + byte_count);
+  EnforceLimits(partial.account);
   return std::nullopt;
 }
 
@@ -116,27 +123,45 @@ Time Reassembler::Poll(Time now) {
   return now;
 }
 
-Reassembler::PartialPackets::iterator Reassembler::FindOrAddPacket(Time now, const Key& key) {
+Reassembler::PartialPackets::iterator Reassembler::FindOrAddPacket(Time now, const Key& key,
+                                                                   FragmentAccount account) {
   if (const auto entry = packets_.find(key); entry != packets_.end()) {
     if (entry->second.deadline > now) return entry;
     DiscardPacket(entry, FragmentDrop::kTimeout);
   }
-  std::list<Key>& account_order = accounts_[key.account].arrival_order;
   PartialPacket partial{.deadline = now + settings_.timeout,
-                        .arrival_position = arrival_order_.insert(arrival_order_.end(), key),
-                        .account_position = account_order.insert(account_order.end(), key)};
-  return packets_.emplace(key, std::move(partial)).first;
+                        .arrival_position = arrival_order_.insert(arrival_order_.end(), key)};
+  const auto entry = packets_.emplace(key, std::move(partial)).first;
+  AddToAccount(entry, account);
+  return entry;
 }
 
-void Reassembler::SetAccountByteCount(uint64_t account, size_t byte_count) {
+void Reassembler::AddToAccount(PartialPackets::iterator entry, FragmentAccount account) {
+  PartialPacket& partial = entry->second;
+  Account& usage = accounts_[account];
+  partial.account = account;
+  partial.account_position = usage.arrival_order.insert(usage.arrival_order.end(), entry->first);
+  SetAccountByteCount(account, usage.byte_count + partial.byte_count);
+}
+
+void Reassembler::RemoveFromAccount(const PartialPacket& partial) {
+  Account& usage = accounts_[partial.account];
+  SetAccountByteCount(partial.account, usage.byte_count - partial.byte_count);
+  usage.arrival_order.erase(partial.account_position);
+  if (usage.arrival_order.empty()) accounts_.erase(partial.account);
+}
+
+void Reassembler::SetAccountByteCount(FragmentAccount account, size_t byte_count) {
+  AccountGroup& group =
+      account.kind == FragmentAccount::Kind::kTenant ? tenants_ : remote_addresses_;
   const size_t old_byte_count = std::exchange(accounts_[account].byte_count, byte_count);
-  total_byte_count_ = total_byte_count_ - old_byte_count + byte_count;
-  accounts_by_byte_count_.erase({old_byte_count, account});
-  if (byte_count > 0) accounts_by_byte_count_.emplace(byte_count, account);
+  group.byte_count = group.byte_count - old_byte_count + byte_count;
+  group.by_byte_count.erase({old_byte_count, account});
+  if (byte_count > 0) group.by_byte_count.emplace(byte_count, account);
 }
 
-void Reassembler::EnforceLimits(uint64_t account) {
-  const auto discard_oldest = [&](uint64_t charged_account) {
+void Reassembler::EnforceLimits(FragmentAccount account) {
+  const auto discard_oldest = [&](FragmentAccount charged_account) {
     DiscardPacket(packets_.find(accounts_[charged_account].arrival_order.front()),
                   FragmentDrop::kMemoryLimit);
   };
@@ -144,8 +169,11 @@ void Reassembler::EnforceLimits(uint64_t account) {
          accounts_[account].byte_count > settings_.max_bytes_per_account) {
     discard_oldest(account);
   }
-  while (total_byte_count_ > settings_.max_total_bytes) {
-    discard_oldest(accounts_by_byte_count_.rbegin()->second);
+  while (GetByteCount() > settings_.max_total_bytes) {
+    const bool is_remote_largest =
+        tenants_.byte_count == 0 || remote_addresses_.byte_count > settings_.max_bytes_per_account;
+    discard_oldest(
+        (is_remote_largest ? remote_addresses_ : tenants_).by_byte_count.rbegin()->second);
   }
 }
 
@@ -155,11 +183,7 @@ void Reassembler::DiscardPacket(PartialPackets::iterator entry, FragmentDrop rea
 }
 
 void Reassembler::ErasePacket(PartialPackets::iterator entry) {
-  const uint64_t account_id = entry->first.account;
-  Account& account = accounts_[account_id];
-  SetAccountByteCount(account_id, account.byte_count - entry->second.byte_count);
-  account.arrival_order.erase(entry->second.account_position);
-  if (account.arrival_order.empty()) accounts_.erase(account_id);
+  RemoveFromAccount(entry->second);
   arrival_order_.erase(entry->second.arrival_position);
   packets_.erase(entry);
 }

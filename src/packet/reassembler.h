@@ -26,30 +26,43 @@ struct ReassemblerSettings {
   size_t max_total_bytes = 4 << 20;
 };
 
+// What the memory of an incomplete packet is charged to.
+struct FragmentAccount {
+  enum class Kind : uint8_t {
+    kRemoteAddress,  // Of a reply that has not matched a session. Anyone can forge many of these.
+    kTenant,
+  };
+
+  Kind kind = Kind::kTenant;
+  uint32_t id = 0;
+
+  auto operator<=>(const FragmentAccount&) const = default;
+};
+
 // Reassembles IP fragments that arrive in any order, so that a packet is looked up and translated
 // once and as a whole. Overlapping fragments discard their packet.
 //
 // Memory is charged to accounts. At an account's limit its own oldest packet is discarded, and at
-// the total limit that of the largest account, so a flood displaces only itself.
+// the total limit that of the largest account, so a flood displaces only itself. There, remote
+// addresses together count as larger than any tenant while they exceed one account's limit.
 class Reassembler {
  public:
   explicit Reassembler(const ReassemblerSettings& settings = {}) : settings_(settings) {}
 
   // Adds `fragment`, whose kind is kFragment. Returns the whole, valid packet if this completes it.
-  // Only fragments with the same `account` and `sender` are joined: for a VM's packets the tenant
-  // and the VM, and for replies a value derived from the remote address and 0.
-  std::optional<StoredPacket> AddFragment(Time now, uint64_t account, uint64_t sender,
+  // Only fragments with the same `sender` are joined: the VM's id, or 0 for replies. A packet is
+  // charged to the first tenant that is given as the `account` of one of its fragments.
+  std::optional<StoredPacket> AddFragment(Time now, FragmentAccount account, uint64_t sender,
                                           const PacketView& fragment);
 
   // Discards a bounded number of expired packets, and returns the time of the next call.
   Time Poll(Time now);
 
-  size_t GetByteCount() const { return total_byte_count_; }
+  size_t GetByteCount() const { return remote_addresses_.byte_count + tenants_.byte_count; }
   const Counters<FragmentDrop>& GetDropCounters() const { return drops_; }
 
  private:
   struct Key {
-    uint64_t account;
     uint64_t sender;
     Ipv4Address source;
     Ipv4Address destination;
@@ -61,6 +74,7 @@ class Reassembler {
 
   struct PartialPacket {
     Time deadline;
+    FragmentAccount account;
     std::map<size_t, StoredPacket> fragments;  // By offset.
     size_t received_data_size = 0;
     size_t byte_count = 0;
@@ -74,18 +88,26 @@ class Reassembler {
     std::list<Key> arrival_order;
   };
 
-  PartialPackets::iterator FindOrAddPacket(Time now, const Key& key);
-  void SetAccountByteCount(uint64_t account, size_t byte_count);
-  void EnforceLimits(uint64_t account);
+  // The accounts of one kind.
+  struct AccountGroup {
+    size_t byte_count = 0;
+    std::set<std::pair<size_t, FragmentAccount>> by_byte_count;
+  };
+
+  PartialPackets::iterator FindOrAddPacket(Time now, const Key& key, FragmentAccount account);
+  void AddToAccount(PartialPackets::iterator entry, FragmentAccount account);
+  void RemoveFromAccount(const PartialPacket& partial);
+  void SetAccountByteCount(FragmentAccount account, size_t byte_count);
+  void EnforceLimits(FragmentAccount account);
   void DiscardPacket(PartialPackets::iterator entry, FragmentDrop reason);
   void ErasePacket(PartialPackets::iterator entry);
 
   ReassemblerSettings settings_;
   PartialPackets packets_;
   std::list<Key> arrival_order_;
-  std::map<uint64_t, Account> accounts_;
-  std::set<std::pair<size_t, uint64_t>> accounts_by_byte_count_;
-  size_t total_byte_count_ = 0;
+  std::map<FragmentAccount, Account> accounts_;
+  AccountGroup remote_addresses_;
+  AccountGroup tenants_;
   Counters<FragmentDrop> drops_;
 };
 

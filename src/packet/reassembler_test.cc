@@ -40,7 +40,7 @@ class ReassemblerTest : public ::testing::Test {
                                                  .max_total_bytes = 50'000};
 
   // Returns the completed packet, or an empty buffer.
-  PacketBuffer AddFragment(Bytes fragment, uint64_t account = 1, uint64_t sender = 1) {
+  PacketBuffer AddFragment(Bytes fragment, FragmentAccount account = {}, uint64_t sender = 1) {
     auto packet = reassembler_.AddFragment(now_, account, sender, ParsePacket(fragment));
     return packet ? PacketBuffer(packet->GetBytes().begin(), packet->GetBytes().end())
                   : PacketBuffer();
@@ -61,8 +61,8 @@ TEST_F(ReassemblerTest, JoinsAllOrdersWithoutMixingSenders) {
   do {
     for (const int index : order) {
       const bool is_last = index == order.back();
-      EXPECT_EQ(AddFragment(first[index], 1, 1), is_last ? BuildDatagram('v') : PacketBuffer());
-      EXPECT_EQ(AddFragment(second[index], 1, 2), is_last ? BuildDatagram('w') : PacketBuffer());
+      EXPECT_EQ(AddFragment(first[index], {}, 1), is_last ? BuildDatagram('v') : PacketBuffer());
+      EXPECT_EQ(AddFragment(second[index], {}, 2), is_last ? BuildDatagram('w') : PacketBuffer());
     }
     EXPECT_EQ(reassembler_.GetByteCount(), 0);
   } while (std::next_permutation(order.begin(), order.end()));
@@ -72,7 +72,7 @@ TEST_F(ReassemblerTest, ResultSplitsAtSendersFragmentSize) {
   const auto fragments = SplitPacket(ParsePacket(BuildDatagram('v')), 1280);
   std::optional<StoredPacket> packet;
   for (const PacketBuffer& fragment : fragments)
-    packet = reassembler_.AddFragment(now_, 1, 1, ParsePacket(fragment));
+    packet = reassembler_.AddFragment(now_, {}, 1, ParsePacket(fragment));
   ASSERT_TRUE(packet);
   EXPECT_EQ(SplitPacket(packet->GetView(), 1400), fragments);
 }
@@ -126,15 +126,27 @@ TEST_F(ReassemblerTest, FloodsDisplaceOnlyThemselves) {
   const auto fragments = BuildFragments('v');
   for (const int index : {0, 1}) AddFragment(fragments[index]);
   const size_t initial_byte_count = reassembler_.GetByteCount();
-  for (uint64_t account = 2; account < 6; ++account) {
+  for (uint32_t account = 2; account < 6; ++account) {
     for (uint16_t ip_id = 0; ip_id < 100; ++ip_id)
-      AddFragment(BuildFragments('w', ip_id)[1], account);
+      AddFragment(BuildFragments('w', ip_id)[1], {.id = account}, /*sender=*/account);
     EXPECT_LE(reassembler_.GetByteCount(),
               std::min(initial_byte_count + (account - 1) * kSettings.max_bytes_per_account,
                        kSettings.max_total_bytes));
   }
   EXPECT_GT(GetDropCount(FragmentDrop::kMemoryLimit), 350);
   EXPECT_EQ(AddFragment(fragments[2]), BuildDatagram('v'));
+}
+
+TEST_F(ReassemblerTest, FloodFromManyAddressesDoesNotDisplaceATenant) {
+  using Kind = FragmentAccount::Kind;
+  const auto fragments = BuildFragments('v');
+  AddFragment(fragments[1], {Kind::kRemoteAddress, 1});
+  AddFragment(fragments[0], {Kind::kTenant, 1});
+  for (uint16_t number = 2; number < 100; ++number) {
+    AddFragment(BuildFragments('w', number)[1], {Kind::kRemoteAddress, number});
+  }
+  EXPECT_LE(reassembler_.GetByteCount(), kSettings.max_total_bytes);
+  EXPECT_EQ(AddFragment(fragments[2], {Kind::kRemoteAddress, 1}), BuildDatagram('v'));
 }
 
 }  // namespace

@@ -31,6 +31,8 @@ class Owner {
   bool HasLease(Time now) const {
     return now < log_.GetConfirmationTime() + context_.settings.lease;
   }
+  // The record already names the next owner, and the log is being flushed.
+  bool IsHandingOff() const { return handoff_deadline_ != kNever; }
   bool CanTranslate(Time now) const { return HasLease(now) && !IsHandingOff(); }
   // False shortly before the lease ends, so that routers move the route while packets still pass.
   bool CanAnnounce(Time now) const { return now < GetWithdrawalTime(); }
@@ -39,7 +41,6 @@ class Owner {
   const OwnerLog& log() const { return log_; }
 
  private:
-  bool IsHandingOff() const { return handoff_deadline_ != kNever; }
   bool IsCurrent(const store::SliceRecord& record) const;
   bool IsOwnHandoff(const store::SliceRecord& record) const;
   Time GetWithdrawalTime() const;

@@ -111,13 +111,16 @@ Disposition Replica::GetDisposition(Time now) const {
 }
 
 Route Replica::GetRoute(Time now) const {
+  const store::SliceRecord& record = GetRecord();
+  // In a handoff, this announcement lets routers detect a failure of the next owner.
+  if (owner_ ? owner_->IsHandingOff() : GetRole() == Role::kBuddy) {
+    return {Route::Kind::kBackup, record.epoch, record.generation};
+  }
   if (owner_) {
     return owner_->CanAnnounce(now)
                ? Route{Route::Kind::kOwner, owner_->epoch(), owner_->log().generation()}
                : Route{};
   }
-  const store::SliceRecord& record = GetRecord();
-  if (GetRole() == Role::kBuddy) return {Route::Kind::kBackup, record.epoch, record.generation};
   return follower_->IsResetPending()
              ? Route{Route::Kind::kObserver, record.epoch, record.generation}
              : Route{};

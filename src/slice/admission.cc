@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "slice/lookup.h"
-
 namespace shardnat::slice {
 namespace {
 
@@ -63,7 +61,7 @@ void Admission::CreateSession(Time now, const TransitPacket& packet) {
   const nat::Session* session =
       sessions_
           .Create(now, packet.GetFlow(), packet.header.vm, ToNumber(packet.header.ingress),
-                  (packet.header.flags & kHolderHadTuple) != 0)
+                  packet.view.IsInitialSyn() ? packet.view.GetTcpSequence() : 0)
           .session;
   if (session == nullptr) {
     RefuseAfterBarrier(now, packet, Refusal::kPortsExhausted);

@@ -21,7 +21,6 @@ namespace shardnat::slice {
 inline constexpr uint8_t kHasUnconfirmedMiss = 0x01;
 inline constexpr uint8_t kNeedsConfirmation = 0x02;
 inline constexpr uint8_t kHostSentToHome = 0x04;
-inline constexpr uint8_t kHolderHadTuple = 0x08;  // For an earlier TCP connection.
 
 enum class LookupAction : uint8_t {
   kRelay,                      // At once.

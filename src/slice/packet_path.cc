@@ -13,10 +13,19 @@ namespace {
 // The number of packets whose cache misses overlap.
 constexpr size_t kBatchSize = 32;
 
+nat::Inheritance GetInheritance(replication::OwnershipCause cause, const replication::Log& log,
+                                const Settings& settings) {
+  if (cause != replication::OwnershipCause::kTakeover) return nat::Inheritance::kComplete;
+  // The last quarter of the timeout is a margin for transit time and clock drift.
+  return log.GetInheritedLag() > settings.handshake_commit_timeout * 3 / 4
+             ? nat::Inheritance::kLagging
+             : nat::Inheritance::kRecent;
+}
+
 }  // namespace
 
-PacketPath::PacketPath(Time now, Epoch epoch, SliceContext& context, ReplicatedTable& table,
-                       replication::Log& log)
+PacketPath::PacketPath(Time now, Epoch epoch, replication::OwnershipCause cause,
+                       SliceContext& context, ReplicatedTable& table, replication::Log& log)
     : context_(context),
       table_(table),
       sessions_(table.sessions()),
@@ -25,12 +34,7 @@ PacketPath::PacketPath(Time now, Epoch epoch, SliceContext& context, ReplicatedT
       emitter_(context, epoch),
       admission_(context, epoch, log, sessions_, queues_, emitter_, *this),
       holder_release_(context, sessions_, log) {
-  // The last quarter of the timeout is a margin for transit time and clock drift.
-  const bool may_have_unlogged_handshakes =
-      log.GetInheritedLag() > context.settings.handshake_commit_timeout * 3 / 4;
-  // Even after a handoff, an owner that was deposed shortly before may still have its lease.
-  const Duration previous_lease = sessions_.GetSessionCount() > 0 ? context.lease : 0s;
-  table.StartOwning(now, may_have_unlogged_handshakes, previous_lease, log, *this);
+  table.StartOwning(now, GetInheritance(cause, log, context.settings), context.lease, log, *this);
   HandleMapChange();
 }
 
@@ -57,10 +61,10 @@ Time PacketPath::Poll(Time now, InputState input_state) {
   DiscardExpiredPackets(now);
   const bool has_lease = context_.output.HasLease(now);
   // An owner without a buddy may have been deposed, and then no longer sees its sessions' packets.
-  Time deadline = sessions_.Poll(now, /*may_expire=*/has_lease && log_.HasBuddy());
+  Time deadline = sessions_.Poll(now, /*may_log=*/has_lease && log_.HasBuddy());
   if (!has_lease) return deadline;
 
-  ReleaseConfirmedHandshakes();
+  EndConfirmedUpdateWaits(now);
   deadline = std::min(deadline, EndOptionalBarriers(now));
   deadline = std::min(deadline, admission_.Poll(now, input_state));
   if (HasCurrentMap()) {
@@ -164,12 +168,19 @@ void PacketPath::HandleSliceMessage(Time now, const wire::Frame& frame) {
 }
 
 void PacketPath::HandleFragment(Time now, TransitPacket& packet) {
-  std::optional<packet::StoredPacket> whole =
-      packet.IsOutbound()
-          ? context_.outbound_reassembler.AddFragment(now, ToNumber(packet.header.tenant),
-                                                      ToNumber(packet.header.vm), packet.view)
-          : context_.inbound_reassembler.AddFragment(now, packet.view.GetSourceAddress().value,
-                                                     /*sender=*/0, packet.view);
+  using Kind = packet::FragmentAccount::Kind;
+  std::optional<packet::StoredPacket> whole;
+  if (packet.IsOutbound()) {
+    whole = context_.outbound_reassembler.AddFragment(
+        now, {Kind::kTenant, ToNumber(packet.header.tenant)}, ToNumber(packet.header.vm),
+        packet.view);
+  } else {
+    packet::FragmentAccount account{Kind::kRemoteAddress, packet.view.GetSourceAddress().value};
+    if (const nat::Session* session = sessions_.FindByReply(packet.view)) {
+      account = {Kind::kTenant, ToNumber(session->tenant)};
+    }
+    whole = context_.inbound_reassembler.AddFragment(now, account, /*sender=*/0, packet.view);
+  }
   if (!whole) return;
   packet.view = whole->GetView();
   ProcessPacket(now, packet);
@@ -199,7 +210,8 @@ void PacketPath::ProcessOutbound(Time now, TransitPacket& packet, nat::Session* 
     QueueForSession(now, packet, *session);
     return;
   }
-  if (sessions_.MayStartConnection(*session, packet.view)) {
+  if (session->NeedsRenewalFor(packet.view)) return QueueForRenewal(now, packet, *session);
+  if (session->MayBeRestartedBy(packet.view)) {
     // The other replica may have seen the previous connection close, and would expire this one.
     QueuePacket(now, {WaitCause::kReuseBarrier}, packet, log_.AppendBarrier());
     return;
@@ -225,6 +237,8 @@ void PacketPath::ProcessInbound(Time now, TransitPacket& packet) {
     context_.drops.Add(Drop::kInboundWithoutSession);
   } else if (nat::IsTtlExpired(packet.view)) {
     emitter_.AnswerExpiredTtl(now, packet);
+  } else if (session->NeedsRenewalFor(packet.view)) {
+    QueueForRenewal(now, packet, *session);
   } else {
     sessions_.TrackPacket(now, *session, packet.view, packet.direction);
     if (!DelayForHandshake(now, packet, *session)) emitter_.TranslateInbound(packet, *session);
@@ -235,17 +249,11 @@ bool PacketPath::DelayForHandshake(Time now, const TransitPacket& packet,
                                    const nat::Session& session) {
   const bool needs_commit = packet.view.HasTcpFlag(packet::tcp::kSyn) &&
                             table_.GetLastRecordIndex() > log_.GetCommitIndex();
-  if (!needs_commit && handshakes_.empty()) return false;
+  if (!needs_commit && update_waits_.empty()) return false;
   const QueueKey key{WaitCause::kHandshakeCommit, sessions_.GetId(session)};
   // With Fast Open, data follows the SYN-ACK at once and must not overtake it.
-  const bool is_first = queues_.GetCount(key) == 0;
-  if (is_first && !needs_commit) return false;
-  if (!queues_.PushPacket(now, key, packet)) {
-    context_.drops.Add(Drop::kWaitQueueFull);
-  } else if (is_first) {
-    handshakes_.push_back(
-        {key.id, table_.GetLastRecordIndex(), now + context_.settings.handshake_commit_timeout});
-  }
+  if (!needs_commit && queues_.GetCount(key) == 0) return false;
+  QueueForUpdate(now, key, packet);
   return true;
 }
 
@@ -263,10 +271,6 @@ void PacketPath::ContinueLookup(Time now, TransitPacket& packet) {
   if (step.is_restart) context_.activity.Add(Activity::kLookupRestarted);
   if (step.is_repetition) context_.activity.Add(Activity::kLookupRepeated);
   TransitPacket relayed{.view = packet.view, .header = step.next_header};
-  if (step.action == LookupAction::kRelayAfterBarrier && packet.view.IsInitialSyn() &&
-      sessions_.HasRecentlyRemoved(packet.GetFlow(), packet.header.vm)) {
-    relayed.header.flags |= kHolderHadTuple;
-  }
   switch (step.action) {
     case LookupAction::kRelay:
       return emitter_.RelayPacket(relayed);

@@ -17,8 +17,8 @@ namespace shardnat::slice {
 class PacketPath final : private SessionObserver, private PacketProcessor {
  public:
   // Starts the ownership of `table`.
-  PacketPath(Time now, Epoch epoch, SliceContext& context, ReplicatedTable& table,
-             replication::Log& log);
+  PacketPath(Time now, Epoch epoch, replication::OwnershipCause cause, SliceContext& context,
+             ReplicatedTable& table, replication::Log& log);
   PacketPath(const PacketPath&) = delete;
   PacketPath& operator=(const PacketPath&) = delete;
 
@@ -34,10 +34,10 @@ class PacketPath final : private SessionObserver, private PacketProcessor {
   const WaitQueues& queues() const { return queues_; }
 
  private:
-  // A SYN-ACK that waits for the commit of `log_index`, or for a confirmation of the epoch that is
-  // no older than `min_confirmation_time`.
-  struct Handshake {
-    nat::SessionId session_id;
+  // The SYN-ACK or the renewal in the queue `key` waits for the commit of `log_index`, or for a
+  // confirmation of the epoch that is no older than `min_confirmation_time`.
+  struct UpdateWait {
+    QueueKey key;
     replication::LogIndex log_index;
     Time min_confirmation_time;
   };
@@ -63,8 +63,11 @@ class PacketPath final : private SessionObserver, private PacketProcessor {
   void QueueForSession(Time now, const TransitPacket& packet, const nat::Session& session);
   void HandleSessionConfirmed(Time now, nat::Session& session) override;
   void HandleSessionRemoved(Time now, nat::SessionId id, TenantId tenant) override;
-  void ReleaseFrontHandshake();
-  void ReleaseConfirmedHandshakes();
+  // If `packet` is the first in the queue `key`, it waits for the last record logged.
+  void QueueForUpdate(Time now, QueueKey key, const TransitPacket& packet);
+  void QueueForRenewal(Time now, const TransitPacket& packet, nat::Session& session);
+  void EndFrontUpdateWait(Time now);
+  void EndConfirmedUpdateWaits(Time now);
   void ReleaseBarriers(Time now, replication::LogIndex commit_index);
   // Like ProcessPacket(), but a SYN needs no further barrier.
   void ProcessAfterCommit(Time now, TransitPacket& packet);
@@ -86,7 +89,7 @@ class PacketPath final : private SessionObserver, private PacketProcessor {
   Admission admission_;
   HolderRelease holder_release_;
 
-  std::deque<Handshake> handshakes_;
+  std::deque<UpdateWait> update_waits_;
   // Pending sessions whose first packet was refused. They are deleted unless a retry arrives.
   absl::flat_hash_set<nat::SessionId> refused_session_ids_;
 };

@@ -33,8 +33,8 @@ void PacketPath::QueueForSession(Time now, const TransitPacket& packet,
 
 void PacketPath::HandleCommit(Time now, replication::LogIndex commit_index) {
   DiscardExpiredPackets(now);
-  while (!handshakes_.empty() && handshakes_.front().log_index <= commit_index) {
-    ReleaseFrontHandshake();
+  while (!update_waits_.empty() && update_waits_.front().log_index <= commit_index) {
+    EndFrontUpdateWait(now);
   }
   sessions_.HandleCommit(now, commit_index);
   ReleaseBarriers(now, commit_index);
@@ -56,9 +56,31 @@ void PacketPath::HandleSessionRemoved(Time now, nat::SessionId id, TenantId tena
                         [&](TransitPacket& packet) { ProcessPacket(now, packet); });
 }
 
-void PacketPath::ReleaseFrontHandshake() {
-  const QueueKey key{WaitCause::kHandshakeCommit, handshakes_.front().session_id};
-  handshakes_.pop_front();
+void PacketPath::QueueForUpdate(Time now, QueueKey key, const TransitPacket& packet) {
+  const bool is_first = queues_.GetCount(key) == 0;
+  if (!queues_.PushPacket(now, key, packet)) {
+    context_.drops.Add(Drop::kWaitQueueFull);
+  } else if (is_first) {
+    update_waits_.push_back(
+        {key, table_.GetLastRecordIndex(), now + context_.settings.handshake_commit_timeout});
+  }
+}
+
+void PacketPath::QueueForRenewal(Time now, const TransitPacket& packet, nat::Session& session) {
+  const QueueKey key{WaitCause::kRenewalCommit, sessions_.GetId(session)};
+  if (queues_.GetCount(key) == 0) sessions_.StartRenewal(now, session);
+  QueueForUpdate(now, key, packet);
+}
+
+void PacketPath::EndFrontUpdateWait(Time now) {
+  const QueueKey key = update_waits_.front().key;
+  update_waits_.pop_front();
+  if (key.cause == WaitCause::kRenewalCommit) {
+    nat::Session* session = sessions_.GetSession(key.id);
+    if (session != nullptr && queues_.GetCount(key) > 0) sessions_.FinishRenewal(now, *session);
+    queues_.PopAllPackets(key, [&](TransitPacket& packet) { ProcessPacket(now, packet); });
+    return;
+  }
   queues_.PopAllPackets(key, [&](TransitPacket& packet) {
     const nat::Session* session = sessions_.FindByReply(packet.view);
     if (session != nullptr && session->status == nat::SessionStatus::kLive) {
@@ -113,11 +135,13 @@ void PacketPath::RelayUnconfirmed(TransitPacket& packet) {
   emitter_.RelayPacket(packet);
 }
 
-void PacketPath::ReleaseConfirmedHandshakes() {
-  while (!handshakes_.empty() &&
-         handshakes_.front().min_confirmation_time <= log_.GetConfirmationTime()) {
-    context_.activity.Add(Activity::kUncommittedHandshakeDelivered);
-    ReleaseFrontHandshake();
+void PacketPath::EndConfirmedUpdateWaits(Time now) {
+  while (!update_waits_.empty() &&
+         update_waits_.front().min_confirmation_time <= log_.GetConfirmationTime()) {
+    if (update_waits_.front().key.cause == WaitCause::kHandshakeCommit) {
+      context_.activity.Add(Activity::kUncommittedHandshakeDelivered);
+    }
+    EndFrontUpdateWait(now);
   }
 }
 

@@ -59,13 +59,12 @@ absl::Status ReplicatedTable::ApplyRecord(Time now, Bytes bytes) {
   return absl::OkStatus();
 }
 
-void ReplicatedTable::StartOwning(Time now, bool may_have_unlogged_handshakes,
-                                  Duration previous_lease, replication::Log& log,
-                                  SessionObserver& observer) {
+void ReplicatedTable::StartOwning(Time now, nat::Inheritance inheritance, Duration lease,
+                                  replication::Log& log, SessionObserver& observer) {
   log_ = &log;
   observer_ = &observer;
   last_record_index_ = 0;
-  sessions_.StartOwning(now, may_have_unlogged_handshakes, previous_lease);
+  sessions_.StartOwning(now, inheritance, lease);
 }
 
 void ReplicatedTable::StopOwning() {

@@ -30,8 +30,8 @@ class ReplicatedTable : private nat::SessionTable::Delegate {
   absl::Status ApplyRecord(Time now, Bytes bytes);
 
   // See nat::SessionTable::StartOwning(). `log` and `observer` must stay valid until StopOwning().
-  void StartOwning(Time now, bool may_have_unlogged_handshakes, Duration previous_lease,
-                   replication::Log& log, SessionObserver& observer);
+  void StartOwning(Time now, nat::Inheritance inheritance, Duration lease, replication::Log& log,
+                   SessionObserver& observer);
 
   // As owner.
   void StopOwning();

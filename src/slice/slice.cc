@@ -32,6 +32,16 @@ std::unique_ptr<ReplicatedTable> Slice::CreateTable(Time now) {
                                            now, flow_events_);
 }
 
+void Slice::RetireTable(std::unique_ptr<ReplicatedTable> table) {
+  if (!table->sessions().ReleaseMemoryStep()) retired_tables_.push_back(std::move(table));
+}
+
+Time Slice::ReleaseRetiredMemory(Time now) {
+  if (retired_tables_.empty()) return kNever;
+  if (retired_tables_.back()->sessions().ReleaseMemoryStep()) retired_tables_.pop_back();
+  return now;
+}
+
 void Slice::SetMap(const placement::MapPointer& map) {
   if (!map || map == context_.map || map->version() < placement::GetVersion(context_.map)) return;
   context_.map = map;
@@ -59,8 +69,11 @@ Time Slice::Poll(Time now, InputState input_state) {
   last_poll_time_ = now;
   return std::min(
       {packet_path_ ? packet_path_->Poll(now, input_state) : table_->sessions().Poll(now),
-       context_.outbound_reassembler.Poll(now), context_.inbound_reassembler.Poll(now)});
+       context_.outbound_reassembler.Poll(now), context_.inbound_reassembler.Poll(now),
+       ReleaseRetiredMemory(now)});
 }
+
+void Slice::SuspendExpiry(Time end) { table_->sessions().SuspendExpiry(end); }
 
 void Slice::ReportSynchronized(Time now) { table_->sessions().ReportSynchronized(now); }
 
@@ -70,8 +83,10 @@ void Slice::HandleFrames(Time now, std::span<const wire::Frame> frames) {
 }
 
 Time Slice::GetOldestHeldArrival() const {
-  const WaitingPacket* oldest = packet_path_ ? packet_path_->queues().GetOldest() : nullptr;
-  return oldest == nullptr ? kNever : oldest->start_time;
+  if (!packet_path_) return kNever;
+  const WaitingPacket* oldest = packet_path_->queues().GetOldest();
+  return std::min(oldest == nullptr ? kNever : oldest->start_time,
+                  table_->sessions().GetOldestUnloggedPacketTime());
 }
 
 uint32_t Slice::GetSessionCount() const { return table_->sessions().GetSessionCount(); }
@@ -136,7 +151,7 @@ FlowTrace Slice::TraceFlow(Time now, const packet::FlowKey& flow) const {
 
 void Slice::StartOwning(Time now, Epoch epoch, replication::OwnershipCause cause,
                         replication::Log& log) {
-  packet_path_ = std::make_unique<PacketPath>(now, epoch, context_, *table_, log);
+  packet_path_ = std::make_unique<PacketPath>(now, epoch, cause, context_, *table_, log);
   if (cause == replication::OwnershipCause::kReset) table_->sessions().QuarantineAllPorts(now);
   ApplyTenantPolicy();
 }
@@ -148,6 +163,8 @@ void Slice::HandleCommit(Time now, replication::LogIndex commit_index) {
 std::unique_ptr<replication::SnapshotReader> Slice::StartSnapshot() {
   return table_->StartSnapshot();
 }
+
+void Slice::AppendDeferredRecords(Time now) { table_->sessions().LogCheckpoints(now); }
 
 void Slice::StopOwning(Time now) {
   packet_path_->StopOwning(now);
@@ -164,10 +181,12 @@ absl::Status Slice::ApplySnapshotChunk(Time now, Bytes chunk) {
   return staging_table_->ApplyRecord(now, chunk);
 }
 
-void Slice::InstallStaging(Time /*now*/) { table_ = std::move(staging_table_); }
+void Slice::InstallStaging(Time /*now*/) {
+  RetireTable(std::exchange(table_, std::move(staging_table_)));
+}
 
-void Slice::DiscardStaging() { staging_table_.reset(); }
+void Slice::DiscardStaging() { RetireTable(std::move(staging_table_)); }
 
-void Slice::Clear() { table_ = CreateTable(last_poll_time_); }
+void Slice::Clear() { RetireTable(std::exchange(table_, CreateTable(last_poll_time_))); }
 
 }  // namespace shardnat::slice

@@ -39,6 +39,8 @@ class Slice final : public replication::ReplicatedState {
   // Call it in each iteration, after the input and before the replica sends its log. Returns the
   // time of the next call.
   Time Poll(Time now, InputState input_state);
+  // No session of the current table expires before `end`.
+  void SuspendExpiry(Time end);
   // See nat::SessionTable::ReportSynchronized().
   void ReportSynchronized(Time now);
 
@@ -46,7 +48,7 @@ class Slice final : public replication::ReplicatedState {
   // may modify their bytes. Larger batches cost less per frame.
   void HandleFrames(Time now, std::span<const wire::Frame> frames);
 
-  // When the packet that has waited longest began to wait, or kNever.
+  // The arrival of the oldest packet that waits or whose checkpoint is not logged yet, or kNever.
   Time GetOldestHeldArrival() const;
 
   // Queries, in every role.
@@ -66,6 +68,7 @@ class Slice final : public replication::ReplicatedState {
                    replication::Log& log) override;
   void HandleCommit(Time now, replication::LogIndex commit_index) override;
   std::unique_ptr<replication::SnapshotReader> StartSnapshot() override;
+  void AppendDeferredRecords(Time now) override;
   void StopOwning(Time now) override;
   absl::Status ApplyRecord(Time now, Bytes record) override;
   void StartStaging(Time now) override;
@@ -76,6 +79,9 @@ class Slice final : public replication::ReplicatedState {
 
  private:
   std::unique_ptr<ReplicatedTable> CreateTable(Time now);
+  // Destroying a full table takes milliseconds, so Poll() frees a retired one in steps.
+  void RetireTable(std::unique_ptr<ReplicatedTable> table);
+  Time ReleaseRetiredMemory(Time now);
   void ApplyTenantPolicy();
 
   Random random_;
@@ -85,7 +91,8 @@ class Slice final : public replication::ReplicatedState {
   Time last_poll_time_;
   std::unique_ptr<ReplicatedTable> table_;
   std::unique_ptr<ReplicatedTable> staging_table_;  // Null unless a snapshot is arriving.
-  std::unique_ptr<PacketPath> packet_path_;         // Null unless this replica is the owner.
+  std::vector<std::unique_ptr<ReplicatedTable>> retired_tables_;
+  std::unique_ptr<PacketPath> packet_path_;  // Null unless this replica is the owner.
 };
 
 }  // namespace shardnat::slice

@@ -15,6 +15,7 @@ namespace shardnat::slice {
 enum class WaitCause : uint32_t {
   kSessionCommit,    // One queue for each session that is not live.
   kHandshakeCommit,  // One queue for each session: a SYN-ACK and the replies behind it.
+  kRenewalCommit,    // One queue for each session that was overdue.
   kAdmission,        // One queue for each tenant.
   kMap,
   kRelayBarrier,

@@ -22,7 +22,7 @@ constexpr Duration kBatchInterval = 40ms;
 // An owner and its buddy, with full quarantine queues.
 struct LoadedSlice {
   LoadedSlice() {
-    owner.table.StartOwning(now, false);
+    owner.table.StartOwning(now);
     while (now < Time(100s)) ReplaceOldestSessions();
   }
 
@@ -77,21 +77,28 @@ void TransferSnapshot(benchmark::State& state) {
   }
 }
 
-void ReplaceFullTableWithEmptyOne(benchmark::State& state) {
+void ReleaseFullTable(benchmark::State& state) {
   LoadedSlice slice;
-  auto learner = std::make_unique<TestReplica>(Settings{}, kPrefixLength);
+  Duration longest_step{};
   while (state.KeepRunning()) {
     state.PauseTiming();
+    auto learner = std::make_unique<TestReplica>(Settings{}, kPrefixLength);
     slice.owner.SendSnapshot(slice.now, *learner);
     state.ResumeTiming();
-    learner = std::make_unique<TestReplica>(Settings{}, kPrefixLength);
+    while (learner) {
+      const auto start = std::chrono::steady_clock::now();
+      if (learner->table.ReleaseMemoryStep()) learner.reset();
+      longest_step = std::max<Duration>(longest_step, std::chrono::steady_clock::now() - start);
+    }
   }
+  state.counters["longest_step_ms"] = ToMilliseconds(longest_step);
 }
 
 // The tenant has used all ports that it may take towards one server.
 void RefuseFlow(benchmark::State& state) {
   Random random(1);
-  PortAllocator allocator({}, PortSpace({kExamplePublicAddress, kPrefixLength}, {}), random);
+  Arena arena;
+  PortAllocator allocator(arena, {}, PortSpace({kExamplePublicAddress, kPrefixLength}, {}), random);
   uint32_t number = 0;
   const auto choose_port = [&] {
     return allocator.ChoosePort(MakeExampleFlow(++number), VmId{1}, random);
@@ -127,7 +134,7 @@ void ComputeFullSizeChecksum(benchmark::State& state) {
 BENCHMARK(FillShard)->Iterations(1)->Unit(benchmark::kMillisecond);
 BENCHMARK(ReplaceSession)->Iterations(1 << 19);
 BENCHMARK(TransferSnapshot)->Iterations(10)->Unit(benchmark::kMillisecond);
-BENCHMARK(ReplaceFullTableWithEmptyOne)->Iterations(10)->Unit(benchmark::kMicrosecond);
+BENCHMARK(ReleaseFullTable)->Iterations(10)->Unit(benchmark::kMicrosecond);
 BENCHMARK(RefuseFlow)->Iterations(100'000);
 BENCHMARK(ParseAndTranslatePacket);
 BENCHMARK(ComputeFullSizeChecksum);

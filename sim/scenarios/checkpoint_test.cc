@@ -1,0 +1,136 @@
+// Sequence numbers and idle times across changes of owner.
+
+#include "sim/scenarios/ownership_scenario.h"
+#include "sim/scenarios/raw_flow.h"
+
+namespace shardnat::sim {
+namespace {
+
+using packet::Protocol;
+using packet::tcp::kRst;
+using replication::Role;
+
+constexpr SliceId kSlice = OwnershipScenario::kSlice;
+constexpr Duration kClosedTimeout = 1s;
+constexpr Duration kUdpTimeout = 8s;
+
+Options GetOptions() {
+  Options options;
+  options.shard.replication.lease = 2s;
+  options.shard.slice.nat.timeouts = {.tcp_closed = kClosedTimeout, .udp = kUdpTimeout};
+  return options;
+}
+
+size_t CountSessions(Scenario& sim) {
+  return sim.cluster().FindSlice(sim.GetOwner(kSlice), kSlice)->GetSessionCount();
+}
+
+FlowSpec MakeFixedPortSpec(const OwnershipScenario& sim, Protocol protocol) {
+  FlowSpec spec = sim.MakeFlowSpec(protocol);
+  spec.inside_port = 40'000;
+  return spec;
+}
+
+void ExpectOnlyExactResetToClose(bool is_crash, Duration idle_duration) {
+  SCOPED_TRACE(fmt::format("is_crash {}, idle for {}", is_crash, FormatDuration(idle_duration)));
+  OwnershipScenario sim(GetOptions());
+  RawFlow flow(sim, MakeFixedPortSpec(sim, Protocol::kTcp));
+  flow.SendPacket(Side::kServer,
+                  flow.BuildPacket(Side::kServer, {.sequence = 1, .ack = 1, .payload = "data"}));
+  sim.RunFor(idle_duration);
+  if (is_crash) {
+    sim.cluster().CrashNode(kShardA);
+  } else {
+    ASSERT_TRUE(sim.administrator().EvacuateShard(kShardA).ok());
+  }
+  ASSERT_TRUE(sim.WaitForRole(kShardB, Role::kOwner));
+  sim.RunFor(100ms);
+  for (const uint32_t sequence : {4U, 6U, 1U << 31, 5U}) {
+    flow.ExchangePacket(Side::kServer, {.tcp_flags = kRst, .sequence = sequence});
+    sim.RunFor(2 * kClosedTimeout);
+    EXPECT_EQ(CountSessions(sim), sequence == 5 ? 0 : 1) << sequence;
+  }
+}
+
+TEST(CheckpointTest, NewOwnerVerifiesAServersResetOfAnIdleFlow) {
+  for (const bool is_crash : {true, false}) {
+    for (const Duration idle_duration : {1ms, 4ms, 6ms, 1000ms}) {
+      ExpectOnlyExactResetToClose(is_crash, idle_duration);
+    }
+  }
+}
+
+TEST(CheckpointTest, RouterReplaysASegmentWhoseCheckpointWasNotLogged) {
+  Options options = GetOptions();
+  options.router_count = 1;
+  OwnershipScenario sim(options);
+  const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec());
+  const Flow& ack_carrier = sim.ConnectFlow(sim.MakeFlowSpec());
+  sim.RunFor(100ms);
+  sim.traffic().SendPacket(flow, Side::kServer);
+  for (int count = 0; count < 4; ++count) {
+    sim.RunFor(1ms);
+    sim.traffic().SendPacket(ack_carrier, Side::kServer);
+  }
+  sim.cluster().CrashNode(kShardA);
+  sim.RunFor(200ms);
+  sim.traffic().ResetFlow(flow, Side::kServer);
+  sim.RunFor(2 * kClosedTimeout);
+  EXPECT_EQ(CountSessions(sim), 1);
+}
+
+TEST(CheckpointTest, IdleSessionExpiresDespiteFrequentCrashes) {
+  OwnershipScenario sim(GetOptions());
+  sim.ConnectFlow(sim.MakeFlowSpec(Protocol::kUdp));
+  for (const Time end = sim.now() + 2 * kUdpTimeout + 3s; sim.now() < end;) {
+    const Node owner = sim.GetOwner(kSlice);
+    sim.cluster().CrashNode(owner);
+    sim.RunFor(1s);
+    sim.cluster().StartNode(owner);
+    sim.RunFor(1s);
+  }
+  EXPECT_EQ(CountSessions(sim), 0);
+}
+
+// Leaves B as the owner of a session that is overdue although A refreshed it 3 s ago.
+const Flow& MakeLiveFlowOverdue(OwnershipScenario& sim) {
+  const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec(Protocol::kUdp));
+  sim.RunFor(kUdpTimeout - 1s);
+  sim.CutLinks({kShardA}, {kAllShards});
+  EXPECT_TRUE(sim.ProbeFlow(flow, Side::kServer));
+  sim.RunFor(50ms);
+  sim.cluster().CrashNode(kShardA);
+  sim.RunFor(3s);
+  return flow;
+}
+
+TEST(CheckpointTest, PacketOfAnOverdueSessionCountsAfterTheNextCrash) {
+  for (const Duration delay_before_crash : {50ms, 700ms}) {
+    OwnershipScenario sim(GetOptions());
+    const Flow& flow = MakeLiveFlowOverdue(sim);
+    sim.CutLinks({kShardB}, {kAllShards});
+    const bool is_delivered = sim.ProbeFlow(flow, Side::kServer, delay_before_crash);
+    // Without a buddy the packet waits until a successor would restart every timer.
+    EXPECT_EQ(is_delivered, delay_before_crash == 700ms);
+    sim.RunFor(50ms);
+    sim.cluster().CrashNode(kShardB);
+    sim.RunFor(is_delivered ? kUdpTimeout - 200ms : 1s);
+    EXPECT_TRUE(sim.AuditFlow(flow));
+  }
+}
+
+TEST(CheckpointTest, ReplayedResetDoesNotCloseATupleWhoseReuseWasForgotten) {
+  OwnershipScenario sim(GetOptions());
+  RawFlow flow(sim, MakeFixedPortSpec(sim, Protocol::kTcp));
+  sim.RunFor(100ms);
+  sim.cluster().CrashNode(kShardA);
+  sim.RunFor(200ms);
+  constexpr uint32_t kOldSequence = 900'000'000;
+  flow.ExchangePacket(Side::kVm, {.sequence = kOldSequence, .ack = kOldSequence});
+  flow.ExchangePacket(Side::kVm, {.tcp_flags = kRst, .sequence = kOldSequence});
+  sim.RunFor(2 * kClosedTimeout);
+  EXPECT_TRUE(flow.IsTranslated(Side::kServer, {.sequence = 1, .ack = 1}));
+}
+
+}  // namespace
+}  // namespace shardnat::sim

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <type_traits>
+#include <vector>
+
+namespace shardnat::nat {
+
+inline constexpr size_t kCacheLineSize = 64;
+
+// Owns the fixed-size arrays of one table. A large array costs neither time nor resident memory
+// until its pages are touched.
+class Arena {
+ public:
+  Arena() = default;
+  ~Arena();
+  Arena(const Arena&) = delete;
+  Arena& operator=(const Arena&) = delete;
+
+  // The array is aligned to a cache line and filled with zero bytes. No constructor runs.
+  template <typename Element>
+  std::span<Element> AllocateArray(size_t element_count) {
+    static_assert(std::is_trivially_copyable_v<Element> && alignof(Element) <= kCacheLineSize);
+    return {static_cast<Element*>(AllocateBytes(element_count * sizeof(Element))), element_count};
+  }
+
+  // Returns a bounded amount of memory to the kernel, after which no array may be used. Returns
+  // true if so little remains that the destructor is quick.
+  bool ReleaseMemoryStep();
+
+ private:
+  void* AllocateBytes(size_t byte_count);
+
+  std::vector<void*> heap_blocks_;
+  std::vector<std::span<uint8_t>> mappings_;
+};
+
+}  // namespace shardnat::nat

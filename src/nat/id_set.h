@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "nat/arena.h"
+
+namespace shardnat::nat {
+
+// A set of dense ids in one bit each, which is emptied in round-robin order.
+class IdSet {
+ public:
+  IdSet(Arena& arena, uint32_t id_limit)
+      : words_(arena.AllocateArray<uint64_t>(id_limit / kBitsPerWord + 1)) {}
+
+  bool IsEmpty() const { return id_count_ == 0; }
+  void InsertId(uint32_t id) {
+    uint64_t& word = words_[id / kBitsPerWord];
+    id_count_ += (word & GetMask(id)) == 0;
+    word |= GetMask(id);
+    if (id / kBitsPerWord >= word_count_) word_count_ = id / kBitsPerWord + 1;
+  }
+  void EraseId(uint32_t id) {
+    uint64_t& word = words_[id / kBitsPerWord];
+    id_count_ -= (word & GetMask(id)) != 0;
+    word &= ~GetMask(id);
+  }
+  // Moves as many ids as fit to `buffer`, starting after the last id taken, and returns them.
+  std::span<uint32_t> TakeIds(std::span<uint32_t> buffer);
+
+ private:
+  static constexpr uint32_t kBitsPerWord = 64;
+  static constexpr uint64_t GetMask(uint32_t id) { return uint64_t{1} << id % kBitsPerWord; }
+
+  std::span<uint64_t> words_;
+  uint32_t word_count_ = 0;  // The words from this index up have never been used.
+  uint32_t id_count_ = 0;
+  uint32_t next_id_ = 0;
+};
+
+}  // namespace shardnat::nat
