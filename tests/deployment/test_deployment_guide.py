@@ -117,6 +117,7 @@ def test_guide_gives_cluster_that_carries_download_through_rolling_restart(clean
 
     follow_guide(machines)
     assert compute_checksum(host.root / "root/download") == checksum
+    operator.run_script("apt-get install --yes --no-install-recommends curl")
     for address in ("10.1.0.20", "10.1.0.30", "10.1.0.40"):
         command = f"curl --insecure https://{address}:7399"
         host.run_script(f"{command} --max-time 5")
