@@ -3,14 +3,6 @@
 #include <algorithm>
 
 namespace shardnat::wire {
-namespace {
-
-const RouteReport* FindReport(const std::vector<RouteReport>& reports, SliceId slice) {
-  const auto report = std::ranges::lower_bound(reports, slice, {}, &RouteReport::slice);
-  return report != reports.end() && report->slice == slice ? &*report : nullptr;
-}
-
-}  // namespace
 
 RouteAnnouncer::RouteAnnouncer(LinkSet& links, std::span<const RouterAddress> routers)
     : routers_(links) {
@@ -32,6 +24,7 @@ void RouteAnnouncer::HandleLinkChange(Link& link) {
   } else {
     reports_.erase(link.GetPeer());
   }
+  SummarizeReports();
 }
 
 void RouteAnnouncer::Announce(const Announcement& announcement) {
@@ -44,33 +37,12 @@ void RouteAnnouncer::Withdraw(SliceId slice) {
 }
 
 bool RouteAnnouncer::IsOwnerLost(SliceId slice, Epoch epoch) const {
-  const size_t lost_count =
-      CountReports(slice, [&](const RouteReport& report) { return report.lost_epoch == epoch; });
-  return lost_count * 2 > reports_.size();
+  return 2 * std::ranges::count(GetSummary(slice).lost_epochs, epoch) > std::ssize(reports_);
 }
 
 bool RouteAnnouncer::IsRouted(SliceId slice, Epoch epoch) const {
-  return CountReports(slice, [&](const RouteReport& report) {
-           return report.is_routed != 0 && report.highest_epoch == epoch;
-         }) > 0;
-}
-
-Epoch RouteAnnouncer::GetHighestEpoch(SliceId slice) const {
-  Epoch highest = 0;
-  for (const auto& [router, reports] : reports_) {
-    const RouteReport* report = FindReport(reports, slice);
-    if (report != nullptr) highest = std::max(highest, report->highest_epoch);
-  }
-  return highest;
-}
-
-RecordVersion RouteAnnouncer::GetNewestVersion(SliceId slice) const {
-  RecordVersion newest;
-  for (const auto& [router, reports] : reports_) {
-    const RouteReport* report = FindReport(reports, slice);
-    if (report != nullptr) newest = std::max(newest, report->newest_version);
-  }
-  return newest;
+  const std::vector<Epoch>& epochs = GetSummary(slice).routed_epochs;
+  return std::ranges::find(epochs, epoch) != epochs.end();
 }
 
 bool RouteAnnouncer::HasHealthyRouter() const {
@@ -88,14 +60,22 @@ void RouteAnnouncer::PublishState() {
   routers_.PublishState(EncodeState(NodeState{map_version_}, records));
 }
 
-size_t RouteAnnouncer::CountReports(SliceId slice,
-                                    absl::FunctionRef<bool(const RouteReport&)> predicate) const {
-  size_t count = 0;
+void RouteAnnouncer::SummarizeReports() {
+  summaries_.clear();
   for (const auto& [router, reports] : reports_) {
-    const RouteReport* report = FindReport(reports, slice);
-    if (report != nullptr && predicate(*report)) ++count;
+    for (const RouteReport& report : reports) {
+      Summary& summary = summaries_[report.slice];
+      summary.highest_epoch = std::max(summary.highest_epoch, report.highest_epoch);
+      summary.newest_version = std::max(summary.newest_version, report.newest_version);
+      if (report.lost_epoch != 0) summary.lost_epochs.push_back(report.lost_epoch);
+      if (report.is_routed != 0) summary.routed_epochs.push_back(report.highest_epoch);
+    }
   }
-  return count;
+}
+
+const RouteAnnouncer::Summary& RouteAnnouncer::GetSummary(SliceId slice) const {
+  const auto entry = summaries_.find(slice);
+  return entry != summaries_.end() ? entry->second : empty_summary_;
 }
 
 }  // namespace shardnat::wire

@@ -47,9 +47,9 @@ class RouteAnnouncer {
   // Whether a reachable router worker forwards `slice` directly to its owner at `epoch`.
   bool IsRouted(SliceId slice, Epoch epoch) const;
   // The highest epoch of `slice` that a reachable router worker reports, or 0.
-  Epoch GetHighestEpoch(SliceId slice) const;
+  Epoch GetHighestEpoch(SliceId slice) const { return GetSummary(slice).highest_epoch; }
   // The latest record of `slice` that a reachable router worker has seen announced.
-  RecordVersion GetNewestVersion(SliceId slice) const;
+  RecordVersion GetNewestVersion(SliceId slice) const { return GetSummary(slice).newest_version; }
   // Whether a link to a router is up and not degraded.
   bool HasHealthyRouter() const;
 
@@ -60,15 +60,25 @@ class RouteAnnouncer {
   }
 
  private:
+  // The reports of all reachable router workers on one slice, which its replica reads in each poll.
+  struct Summary {
+    Epoch highest_epoch = 0;
+    RecordVersion newest_version;
+    std::vector<Epoch> lost_epochs;    // One for each report of a lost owner.
+    std::vector<Epoch> routed_epochs;  // One for each report of a route to the owner.
+  };
+
   void PublishState();
-  // The number of reachable router workers whose report on `slice` satisfies `predicate`.
-  size_t CountReports(SliceId slice, absl::FunctionRef<bool(const RouteReport&)> predicate) const;
+  void SummarizeReports();
+  const Summary& GetSummary(SliceId slice) const;
 
   RouterLinks routers_;
   MapVersion map_version_ = 0;
   absl::btree_map<SliceId, Announcement> announcements_;
   // Has the router workers whose link is up. Each list is ordered by slice.
   absl::btree_map<PeerId, std::vector<RouteReport>> reports_;
+  absl::btree_map<SliceId, Summary> summaries_;
+  const Summary empty_summary_;
 };
 
 }  // namespace shardnat::wire
