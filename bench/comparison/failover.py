@@ -15,8 +15,6 @@ from .testbed import BenchmarkError, open_testbed
 
 UDP_FLOW_COUNT = 16
 UDP_INTERVAL_S = 0.002
-# Longer than TCP's minimum retransmission timeout, so that no later segment reveals a loss.
-TCP_INTERVAL_S = 0.4
 TCP_FLOW_COUNT = 200
 SETTLING_TIME_S = 1.5
 
@@ -24,10 +22,7 @@ SETTLING_TIME_S = 1.5
 def _measure_crash(network: Network, crash_gateway: Callable[[], None]) -> Figures:
     traffic = Traffic(network)
     try:
-        tcp_flows = []
-        for _ in range(TCP_FLOW_COUNT):  # Spreads the messages over the interval.
-            tcp_flows += traffic.open_flows(1, TCP_INTERVAL_S, protocols=["tcp"], wait=False)
-            time.sleep(TCP_INTERVAL_S / TCP_FLOW_COUNT)
+        tcp_flows = traffic.open_request_flows(TCP_FLOW_COUNT)
         udp_flows = traffic.open_flows(UDP_FLOW_COUNT, UDP_INTERVAL_S, protocols=["udp"])
         time.sleep(SETTLING_TIME_S)
         traffic.reset_statistics()

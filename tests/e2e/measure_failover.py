@@ -2,6 +2,7 @@
 
 import argparse
 import contextlib
+import os
 import subprocess
 import sys
 import tempfile
@@ -11,8 +12,11 @@ from pathlib import Path
 from harness.cluster import Cluster
 from harness.traffic import Traffic
 
-FLOW_COUNT = 64
-MESSAGE_INTERVAL_S = 0.01
+STREAM_FLOW_COUNT = 64
+STREAM_INTERVAL_S = 0.01
+REQUEST_FLOW_COUNT = 400
+# Otherwise this process's own waits for a CPU would count as stalls.
+REALTIME_PRIORITY = 1
 
 
 def main() -> int:
@@ -33,11 +37,16 @@ def main() -> int:
              "timeouts.port_quarantine_same_remote": f"{timeouts['port_reuse_delay_s']}s"},
             shards=workload["topology"]["shard_count"],
             routers=workload["topology"]["router_count"], router_workers=2)
-        traffic = Traffic(cluster)
+        os.sched_setscheduler(0, os.SCHED_RR, os.sched_param(REALTIME_PRIORITY))
+        traffic = Traffic(cluster)  # Its thread inherits the priority.
+        os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0))
         cleanup.callback(traffic.stop)
-        traffic.open_flows(FLOW_COUNT, MESSAGE_INTERVAL_S, protocols=["tcp"])
+        flows = {"request": traffic.open_request_flows(REQUEST_FLOW_COUNT),
+                 "stream": traffic.open_flows(STREAM_FLOW_COUNT, STREAM_INTERVAL_S, ["tcp"])}
         load = subprocess.run([*cluster.command, "load", arguments.workload, *load_options])
-        print(f"longest stall of a kernel TCP message: {1000 * traffic.get_max_gap_s():.1f} ms")
+        for kind, group in flows.items():
+            stall_ms = 1000 * traffic.get_max_gap_s(group)
+            print(f"longest stall of a kernel TCP {kind}: {stall_ms:.1f} ms")
         traffic.audit_flows()
     return load.returncode
 

@@ -2,6 +2,7 @@
 
 import collections
 import itertools
+import time
 from typing import Optional, Sequence
 
 from harness.cluster import Json
@@ -11,6 +12,8 @@ from harness.waiting import wait_until
 
 PROMISED_MAX_GAP_S = 3.0
 _DELIVERY_TIMEOUT_S = 10.0
+# Longer than TCP's minimum retransmission timeout, so that no later segment reveals a loss.
+_REQUEST_INTERVAL_S = 0.4
 
 
 def find_slice(status: Json, flow: Flow) -> Json:
@@ -55,6 +58,16 @@ class Traffic:
         self.flows = self.flows + flows
         if wait:
             self.wait_until_established(flows)
+        return flows
+
+    def open_request_flows(self, count: int) -> list[Flow]:
+        """Opens TCP flows on which each loss costs a timeout. Their messages are evenly spaced."""
+        flows = []
+        for index in range(count):
+            flows += self.open_flows(1, _REQUEST_INTERVAL_S, protocols=["tcp"],
+                                     vms=[self._vms[index % len(self._vms)]], wait=False)
+            time.sleep(_REQUEST_INTERVAL_S / count)
+        self.wait_until_established(flows)
         return flows
 
     def wait_until_established(self, flows: Sequence[Flow],
