@@ -197,6 +197,26 @@ TEST(FabricTest, OutageOfEveryRouterCausesNoTakeover) {
   EXPECT_EQ(sim.cluster().GetCounter(kAllShards, "shard.takeover"), 0);
 }
 
+TEST(FabricTest, BusySessionOutlivesAnOutageLongerThanItsTimeout) {
+  for (const Impairment impairment : {Impairment{.loss_probability = 1}, Impairment{.delay = 1s}}) {
+    Options options;
+    UseShortTimers(options);
+    Scenario sim(options);
+    const Flow& flow = sim.ConnectFlow({sim.GetVm(), packet::Protocol::kUdp});
+    const Duration timeout = options.shard.slice.nat.timeouts.udp;
+    sim.network().ImpairMessages({{kAllRouters}, {kAllShards}}, impairment);
+    for (int count = 0; count < 30; ++count) {
+      sim.traffic().SendPacket(flow, Side::kServer);
+      sim.RunFor(timeout / 10);
+    }
+    sim.network().RemoveAllRules();
+    sim.RunFor(timeout / 2);
+    EXPECT_TRUE(sim.ProbeFlow(flow, Side::kServer));
+    sim.RunFor(6 * timeout);
+    EXPECT_FALSE(sim.ProbeFlow(flow, Side::kServer));
+  }
+}
+
 TEST(FabricTest, LossyOrSlowOwnerIsReplaced) {
   for (const Impairment impairment :
        {Impairment{.loss_probability = 0.05}, Impairment{.loss_probability = 0.5},

@@ -153,6 +153,16 @@ Time HostedSlice::ReleaseHeldFrames() {
   return hold_queue_.IsEmpty() ? kNever : now;
 }
 
+void HostedSlice::DetectOutage() {
+  const Time now = context_.now;
+  const uint64_t stale_count = context_.links.GetStalePacketCount();
+  if (std::exchange(stale_packet_count_, stale_count) != stale_count ||
+      hold_queue_.GetOldestArrival() <= now - context_.config.link.max_packet_age ||
+      context_.announcer.SelectLink(wire::kNoRouterWorker) == nullptr) {
+    slice_.SuspendExpiry(outage_tracker_.RecordSymptom(now));
+  }
+}
+
 Time HostedSlice::Poll(InputState input_state) {
   const Time now = context_.now;
   const auto get_duties = [&] {
@@ -164,6 +174,7 @@ Time HostedSlice::Poll(InputState input_state) {
   }
 
   if (role == replication::Role::kOwner) last_active_time_ = now;
+  DetectOutage();
 
   // The replica comes last, so that it sends the records of this iteration.
   const Time deadline =

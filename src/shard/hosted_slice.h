@@ -4,6 +4,7 @@
 
 #include "replication/replica.h"
 #include "shard/fabric_output.h"
+#include "shard/outage_tracker.h"
 #include "shard/worker_context.h"
 #include "slice/slice.h"
 #include "wire/hold_queue.h"
@@ -49,6 +50,7 @@ class HostedSlice {
   wire::Account FindAccount(const wire::Frame& frame) const;
   void ReturnFrame(const wire::Frame& frame);
   Time ReleaseHeldFrames();
+  void DetectOutage();
 
   WorkerContext& context_;
   wire::HoldBuffer hold_buffer_;
@@ -61,6 +63,8 @@ class HostedSlice {
   size_t newly_held_count_ = 0;          // Since the last Poll().
   Time last_active_time_ = Time::min();  // When it last received a frame or was the owner.
   Time relay_start_time_ = Time::min();
+  OutageTracker outage_tracker_{context_.config.link.max_packet_age};
+  uint64_t stale_packet_count_ = context_.links.GetStalePacketCount();  // At the last Poll().
 };
 
 }  // namespace shardnat::shard

@@ -57,6 +57,8 @@ class LinkSet {
   // longer than kMaxPacketAge. Stale packets that arrive on links never reach the handler.
   bool IsDeviceInputStale(Time now);
 
+  // How many received packets were discarded because of their age.
+  uint64_t GetStalePacketCount() const { return context_.drops.Get(LinkDrop::kStalePacket); }
   LinkSetStatus GetStatus() const;
 
  private:
