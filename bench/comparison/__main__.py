@@ -11,8 +11,8 @@ from collections.abc import Callable, Mapping
 from functools import partial
 from typing import Any
 
-from .cases import (Case, Figures, list_peer_cases, list_scaling_cases, measure_memory,
-                    measure_overload)
+from .cases import (Case, Figures, list_overhead_cases, list_peer_cases, list_scaling_cases,
+                    measure_memory, measure_overload)
 from .failover import measure_peer_failover, measure_shardnat_failover
 from .shardnat_gateway import ClusterOptions
 from .streams import measure_local_cluster_streams, measure_peer_streams, measure_shardnat_streams
@@ -24,10 +24,10 @@ Row = dict[str, Any]
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         prog="scripts/bench", description="Runs the benchmarks of docs/performance.md.")
-    parser.add_argument(
-        "suite", choices=["peer", "scaling", "streams", "failover", "overload", "memory"])
+    parser.add_argument("suite", choices=["peer", "scaling", "overhead", "streams", "failover",
+                                          "overload", "memory"])
     parser.add_argument("--json", action="store_true", help="print JSON instead of a table")
-    parser.add_argument("--case", action="append", help="run only this case of peer or scaling")
+    parser.add_argument("--case", action="append", help="run only this case of the suite")
     parser.add_argument("--runs", type=int, choices=range(1, 21), default=3, metavar="1..20",
                         help="alternating runs of each side (default: 3)")
     parser.add_argument("--shards", type=int, choices=range(2, 17), default=2, metavar="2..16",
@@ -78,7 +78,8 @@ def run_cases(cases: list[Case], names: list[str] | None, run_count: int) -> lis
 def run_suite(arguments: argparse.Namespace) -> list[Row]:
     options = ClusterOptions(shard_count=arguments.shards, uses_xdp=not arguments.no_xdp,
                              has_flow_log=not arguments.no_flow_log, settings=arguments.set)
-    case_lists = {"peer": list_peer_cases, "scaling": list_scaling_cases}
+    case_lists = {"peer": list_peer_cases, "scaling": list_scaling_cases,
+                  "overhead": list_overhead_cases}
     if arguments.suite in case_lists:
         return run_cases(case_lists[arguments.suite](options), arguments.case, arguments.runs)
     sides_by_suite: dict[str, dict[str, Callable[[], Figures]]] = {

@@ -9,6 +9,7 @@ from pathlib import Path
 
 from . import linux_gateway
 from .generator import Load
+from .overhead import measure_overhead
 from .rate_search import Rig, find_max_rate, find_saturation_rate, measure_rate
 from .shardnat_gateway import Cluster, ClusterOptions, start_shard_rig, start_tier_rig
 from .testbed import Testbed, open_testbed
@@ -29,6 +30,9 @@ MIXED_TRAFFIC = Load(data_rate=1 - PACKETS_PER_SHORT_FLOW / PACKETS_PER_FLOW,
 
 # The figures of one run by name.
 Figures = dict[str, float]
+RigFactory = Callable[[Testbed], Rig]
+# A gateway, its load at a rate of 1, and the first rate to try.
+Setup = tuple[RigFactory, Load, float]
 
 
 @dataclass(frozen=True)
@@ -40,7 +44,7 @@ class Case:
     sides: dict[str, Callable[[], Figures]]
 
 
-def _search(start_rig: Callable[[Testbed], Rig], unit: Load, first_rate: float) -> Figures:
+def _search(start_rig: RigFactory, unit: Load, first_rate: float) -> Figures:
     with open_testbed() as testbed:
         rig = start_rig(testbed)
         measure_rate(rig, unit, first_rate, WARMUP_SECONDS)
@@ -53,7 +57,7 @@ def _search(start_rig: Callable[[Testbed], Rig], unit: Load, first_rate: float) 
                 "saturated_per_core": saturation_rate / cpu_count}
 
 
-def _saturate(start_rig: Callable[[Testbed], Rig], unit: Load, first_rate: float) -> Figures:
+def _saturate(start_rig: RigFactory, unit: Load, first_rate: float) -> Figures:
     with open_testbed() as testbed:
         return {"saturated_per_second": find_saturation_rate(start_rig(testbed), unit, first_rate)}
 
@@ -69,25 +73,37 @@ def _start_shards_for_churn(testbed: Testbed, options: ClusterOptions) -> Rig:
     return _start_shards(testbed, churn_options, FLOW_COUNT_DURING_CHURN)
 
 
-def list_peer_cases(options: ClusterOptions) -> list[Case]:
-    start_peer = partial(linux_gateway.start_rig, flow_count=FLOW_COUNT)
+def _list_setups(options: ClusterOptions) -> dict[str, Setup]:
+    """Returns shardnat's side of each case of the peer suite."""
     start_shards = partial(_start_shards, options=options)
     start_tier = partial(start_tier_rig, options=options, flow_count=FLOW_COUNT)
     start_churn = partial(_start_shards_for_churn, options=options)
+    return {"shard_small": (start_shards, SMALL_PACKETS, 4_000_000),
+            "shard_large": (start_shards, LARGE_PACKETS, 800_000),
+            "shard_new_flows": (start_churn, CONNECTIONS, 100_000),
+            "tier_mixed": (start_tier, MIXED_TRAFFIC, 200_000)}
+
+
+def list_peer_cases(options: ClusterOptions) -> list[Case]:
+    def make_case(name: str, metric: str, start_rig: RigFactory, first_rate: float) -> Case:
+        setup = _list_setups(options)[name]
+        _, unit, _ = setup
+        return Case(name, metric, {"shardnat": partial(_search, *setup),
+                                   "peer": partial(_search, start_rig, unit, first_rate)})
+
+    start_peer = partial(linux_gateway.start_rig, flow_count=FLOW_COUNT)
     start_peer_churn = partial(start_peer, flow_count=FLOW_COUNT_DURING_CHURN, is_replicated=True)
-    return [
-        Case("shard_small", "per_core",
-             {"shardnat": partial(_search, start_shards, SMALL_PACKETS, 4_000_000),
-              "peer": partial(_search, start_peer, SMALL_PACKETS, 140_000)}),
-        Case("shard_large", "per_core",
-             {"shardnat": partial(_search, start_shards, LARGE_PACKETS, 800_000),
-              "peer": partial(_search, start_peer, LARGE_PACKETS, 130_000)}),
-        Case("shard_new_flows", "per_core",
-             {"shardnat": partial(_search, start_churn, CONNECTIONS, 100_000),
-              "peer": partial(_search, start_peer_churn, CONNECTIONS, 15_000)}),
-        Case("tier_mixed", "per_cpu_second",
-             {"shardnat": partial(_search, start_tier, MIXED_TRAFFIC, 200_000),
-              "peer": partial(_search, start_peer, MIXED_TRAFFIC, 130_000)})]
+    return [make_case("shard_small", "per_core", start_peer, 140_000),
+            make_case("shard_large", "per_core", start_peer, 130_000),
+            make_case("shard_new_flows", "per_core", start_peer_churn, 15_000),
+            make_case("tier_mixed", "per_cpu_second", start_peer, 130_000)]
+
+
+def list_overhead_cases(options: ClusterOptions) -> list[Case]:
+    bare_setups = _list_setups(dataclasses.replace(options, has_flow_log=False))
+    return [Case(name, "cost_percent",
+                 {"shardnat": partial(measure_overhead, *setup, bare_setups[name][0])})
+            for name, setup in _list_setups(options).items()]
 
 
 def list_scaling_cases(options: ClusterOptions) -> list[Case]:

@@ -80,7 +80,7 @@ class Testbed:
         self.processes: dict[str, subprocess.Popen[str]] = {}
 
     def add_namespace(self, name: str) -> Namespace:
-        namespace = Namespace(f"shardnat-bench-{os.getpid()}-{name}")
+        namespace = Namespace(f"shardnat-bench-{os.getpid()}-{self.directory.name}-{name}")
         run_command("ip", "netns", "add", namespace.name)
         self._cleanup.callback(run_command, "ip", "netns", "delete", namespace.name)
         namespace.set_sysctls({"net.ipv6.conf.default.disable_ipv6": 1,

@@ -21,7 +21,7 @@ size_t AppendResponse(char* data, size_t /*item_size*/, size_t byte_count, void*
   return byte_count;
 }
 
-absl::Status MakeTransportError(CURLcode code, Duration timeout) {
+absl::Status MakeTransportError(CURLcode code, Duration timeout, bool is_plain_tcp) {
   if (code == CURLE_OPERATION_TIMEDOUT) {
     return absl::UnavailableError("no answer within " + FormatDuration(timeout));
   }
@@ -34,7 +34,7 @@ absl::Status MakeTransportError(CURLcode code, Duration timeout) {
     return absl::UnavailableError(
         "the TLS handshake failed; the node may lack admin.certificate_file");
   }
-  if (code == CURLE_GOT_NOTHING || code == CURLE_RECV_ERROR) {
+  if (is_plain_tcp && (code == CURLE_GOT_NOTHING || code == CURLE_RECV_ERROR)) {
     return absl::UnavailableError(
         "it closed the connection; a node with TLS needs admin_ca_file in operator.toml");
   }
@@ -99,7 +99,9 @@ absl::StatusOr<nlohmann::json> SendRequest(const Address& address, const Credent
   curl_easy_setopt(curl, CURLOPT_WRITEDATA, &response);
 
   const CURLcode code = curl_easy_perform(curl);
-  if (code != CURLE_OK) return MakeTransportError(code, request.timeout);
+  const bool is_plain_tcp =
+      std::holds_alternative<Endpoint>(address) && credentials.ca_path.empty();
+  if (code != CURLE_OK) return MakeTransportError(code, request.timeout, is_plain_tcp);
   long http_status = 0;
   curl_easy_getinfo(curl, CURLINFO_RESPONSE_CODE, &http_status);
   return ParseResponse(http_status, response);

@@ -1,9 +1,12 @@
 // Runs nodes, and checks and reloads their configuration.
 
+#include <sys/resource.h>
+
 #include "admin/handlers/handlers.h"
 #include "base/status.h"
 #include "cli/commands/commands.h"
 #include "cli/table.h"
+#include "io/scheduling.h"
 #include "operations/operator_client.h"
 
 namespace shardnat::cli {
@@ -40,6 +43,9 @@ absl::Status ReloadLocalNode(const Context& context, const config::Source& sourc
 template <typename NodeServer>
 absl::Status RunNode(const config::Source& source) {
   ASSIGN_OR_RETURN(const std::unique_ptr<NodeServer> node, NodeServer::Start(source));
+  // The admin threads inherit this, so that a large reply does not delay a worker on the same CPU.
+  constexpr int kAdminNiceIncrement = 10;
+  RETURN_IF_ERROR(io::SetThreadNice(getpriority(PRIO_PROCESS, 0) + kAdminNiceIncrement));
   admin::Server admin_server;
   admin::AddHandlers(admin_server, *node);
   RETURN_IF_ERROR(admin_server.Start(GetAdminOptions(node->GetConfig().node)));

@@ -1,72 +1,64 @@
-// Writes 100 million records (4 GB) under TMPDIR at a shard's peak rate, and queries them.
+// Usage: flowlog_benchmark DIRECTORY
+// Logs 100 million events, whose times end now and follow a shard's peak rate, and prints their
+// cost.
 
-#include <benchmark/benchmark.h>
-#include <fcntl.h>
+#include <fmt/core.h>
 
+#include <ctime>
+
+#include "base/check.h"
 #include "base/random.h"
-#include "flowlog/log_directory.h"
-#include "flowlog/whois.h"
-#include "os/file.h"
-#include "os/testing/temporary_directory.h"
+#include "flowlog/flow_log.h"
+#include "io/clock.h"
 
 namespace shardnat::flowlog {
 namespace {
 
-constexpr int64_t kRecordCount = 100'000'000;
-constexpr int64_t kRecordsPerSecond = 25'000;
-constexpr int64_t kBatchSize = 2500;
+constexpr int64_t kEventCount = 100'000'000;
+constexpr int64_t kEventsPerBatch = 12'500;  // One batch for each coverage report.
 constexpr Ipv4Prefix kPrefix{Ipv4Address::FromOctets(198, 18, 0, 0), 27};
-constexpr WallTime kStart = FromUnixMilliseconds(1'700'000'000'000);
-constexpr WallTime kEnd = kStart + kRecordCount / kRecordsPerSecond * 1s;
 
-const std::filesystem::path& GetLogDirectory() {
-  static const os::TemporaryDirectory directory;
-  return directory.GetPath();
+class EventPrinter : public EventSink {
+  void ReportEvent(Event event) override { fmt::print(stderr, "{}\n", event.message); }
+};
+
+nat::FlowEvent DrawEvent(Random& random, EventKind kind) {
+  const auto address_offset = static_cast<uint32_t>(random.DrawBelow(kPrefix.GetAddressCount()));
+  const auto port = static_cast<uint16_t>(1024 + random.DrawBelow(64'512));
+  return {.kind = kind, .public_endpoint = {{kPrefix.base.value + address_offset}, port}};
 }
 
-void WriteRecord(benchmark::State& state) {
-  LogDirectory log = LogDirectory::Open({.directory = GetLogDirectory()}).value();
+void WriteLog(const std::filesystem::path& directory) {
+  EventPrinter printer;
+  const auto log = FlowLog::Start({.directory = directory}, ShardId{0}, 1, printer).value();
+  nat::FlowEventSink& sink = *log->GetSink(0);
   Random random(1);
-  std::vector<Record> records(kBatchSize);
-  for (WallTime now = kStart; state.KeepRunningBatch(kBatchSize);) {
-    now += 1000ms * kBatchSize / kRecordsPerSecond;
-    for (Record& record : records) {
-      const Endpoint endpoint{
-          {static_cast<uint32_t>(kPrefix.base.value + random.DrawBelow(kPrefix.GetAddressCount()))},
-          static_cast<uint16_t>(1024 + random.DrawBelow(64'512))};
-      record = BindingRecord{now, EventKind::kDeleted, now, endpoint};
+  const Time start = io::ReadClock() - kEventCount / kEventsPerBatch * nat::kCoverageReportInterval;
+  Time now = start;
+  for (uint64_t count = 0; count < kEventCount; count += kEventsPerBatch) {
+    for (int index = 0; index < kEventsPerBatch; index += 2) {
+      sink.ReportFlowEvent(now, DrawEvent(random, EventKind::kCreated));
+      sink.ReportFlowEvent(now, DrawEvent(random, EventKind::kDeleted));
     }
-    records.back() = CoverageRecord{now, kPrefix, kStart, kStart};
-    SHARDNAT_CHECK(log.AppendRecords(records).ok());
+    now += nat::kCoverageReportInterval;
+    sink.ReportCoverage(now, {kPrefix, start, start});
+    constexpr uint64_t kMaxBacklog = 16 * kEventsPerBatch;  // Fits in the queue.
+    while (log->GetStatus().written_record_count + kMaxBacklog < count) {
+      SHARDNAT_CHECK(log->GetStatus().lost_record_count == 0);
+      std::this_thread::sleep_for(1ms);
+    }
   }
 }
-
-// The worst case: the port has no record, so every segment is searched. Needs WriteRecord first.
-void FindUnusedPort(benchmark::State& state, bool is_cached) {
-  while (state.KeepRunning()) {
-    if (!is_cached) {
-      state.PauseTiming();
-      for (const auto& entry : std::filesystem::directory_iterator(GetLogDirectory())) {
-        const io::FileDescriptor file = os::OpenFile(entry, O_RDONLY).value();
-        fdatasync(file.Get());
-        posix_fadvise(file.Get(), 0, 0, POSIX_FADV_DONTNEED);
-      }
-      state.ResumeTiming();
-    }
-    const auto attribution = FindAttribution(GetLogDirectory(), {kPrefix.base, 1}, {kEnd, kEnd});
-    SHARDNAT_CHECK(attribution.value().verdict == Attribution::Verdict::kUnbound);
-  }
-}
-
-BENCHMARK(WriteRecord)->Iterations(kRecordCount);
-BENCHMARK_CAPTURE(FindUnusedPort, cached, true)
-    ->Iterations(1)
-    ->Repetitions(3)
-    ->Unit(benchmark::kMillisecond);
-BENCHMARK_CAPTURE(FindUnusedPort, uncached, false)
-    ->Iterations(1)
-    ->Repetitions(3)
-    ->Unit(benchmark::kMillisecond);
 
 }  // namespace
 }  // namespace shardnat::flowlog
+
+int main(int argc, char** argv) {
+  if (argc != 2) {
+    fmt::print(stderr, "Usage: flowlog_benchmark DIRECTORY\n");
+    return 1;
+  }
+  shardnat::flowlog::WriteLog(argv[1]);
+  fmt::print("{:.1f} ns of CPU for each event\n",
+             1e9 * std::clock() / CLOCKS_PER_SEC / shardnat::flowlog::kEventCount);
+}
