@@ -7,7 +7,6 @@
 #include <array>
 #include <cstdlib>
 #include <ctime>
-#include <utility>
 
 #include "absl/time/time.h"
 
@@ -19,20 +18,19 @@ constexpr Micros kMinSampleInterval = 1ms;
 
 }  // namespace
 
-std::optional<CpuUsage> StallMonitor::RecordIteration(Micros now) {
+void StallMonitor::RecordIteration(Micros now) {
   if (previous_.time == kNoTime) {
     scheduler_statistics_ =
         io::FileDescriptor(open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC));
     previous_ = TakeSample(now);
   }
-  if (now - previous_.time < kMinSampleInterval) return std::nullopt;
+  if (now - previous_.time < kMinSampleInterval) return;
   const Sample sample = TakeSample(now);
   if (now - previous_.time > longest_end_.time - longest_begin_.time) {
     longest_begin_ = previous_;
     longest_end_ = sample;
   }
-  const Sample previous = std::exchange(previous_, sample);
-  return CpuUsage{now - previous.time, sample.running_time - previous.running_time};
+  previous_ = sample;
 }
 
 std::string StallMonitor::DescribeLongestIteration() const {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <optional>
 #include <string>
 
 #include "io/file_descriptor.h"
@@ -8,18 +7,12 @@
 
 namespace shardnat::load {
 
-struct CpuUsage {
-  Micros elapsed_time{};
-  Micros running_time{};
-};
-
 // Finds the longest iteration of a thread's loop and what the thread spent it on. That tells an
 // overloaded generator from a busy machine.
 class StallMonitor {
  public:
-  // Call it once in every iteration, always on the same thread. About once a millisecond, returns
-  // the thread's use of its CPU since the previous result.
-  std::optional<CpuUsage> RecordIteration(Micros now);
+  // Call it once in every iteration, always on the same thread.
+  void RecordIteration(Micros now);
 
   std::string DescribeLongestIteration() const;
 

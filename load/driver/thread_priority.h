@@ -15,14 +15,6 @@ inline constexpr int kNodeNice = -10;
 
 inline void RaiseThreadPriority() { io::SetThreadNice(kNodeNice).IgnoreError(); }
 
-// A generator stands for other machines, so it must not wait for a CPU behind the gateway's
-// workers. The caller must leave its CPU idle for over 5% of the time, or the kernel throttles it
-// for 50 ms.
-inline void RaiseGeneratorPriority() {
-  RaiseThreadPriority();
-  io::SetThreadRealtimePriority(1).IgnoreError();
-}
-
 // The threads of a session share its weight. This gives each of `thread_count` that of one node.
 inline void RaiseSessionPriority(int thread_count) {
   constexpr double kWeightRatioPerNiceStep = 1.25;

@@ -13,14 +13,6 @@ constexpr Duration kMaxPollInterval = 1ms;
 // Holds the replay of a whole shard's traffic after a failover.
 constexpr int kUpstreamBufferBytes = 32 << 20;
 
-// Many short sleeps replace the kernel's throttling of a real-time thread, which lasts 50 ms.
-void SleepIfSaturated(const CpuUsage& usage) {
-  constexpr int kMaxRunningTimePerIdleTime = 8;
-  // A sleep counts as idle time of the next sample, so a saturated thread sleeps 1/17 of the time.
-  const Micros idle_time = usage.elapsed_time - usage.running_time;
-  std::this_thread::sleep_for(usage.running_time / kMaxRunningTimePerIdleTime - idle_time);
-}
-
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<TrafficThread>> TrafficThread::Create(GeneratorConfig config,
@@ -58,7 +50,7 @@ void TrafficThread::Start() {
   outgoing_arrivals_.resize(group_.size());
   thread_ = std::thread([this] {
     pthread_setname_np(pthread_self(), "generator");
-    RaiseGeneratorPriority();
+    RaiseThreadPriority();
     loop_->Run();
   });
 }
@@ -146,7 +138,7 @@ Time TrafficThread::Poll(Time now, InputState /*input_state*/) {
   const Micros run_time = context_.ToRunTime(now);
   const size_t second = std::min<size_t>(run_time / 1s, resources_.size() - 1);
   resources_[second].cpu_seconds[ToNumber(Role::kHost)] += host_seconds;
-  if (const auto usage = stall_monitor_.RecordIteration(run_time)) SleepIfSaturated(*usage);
+  stall_monitor_.RecordIteration(run_time);
   ExchangeArrivals();
   const Micros next_time = generator_.RunTimers(context_.ToRunTime(io::ReadClock()));
   return context_.run_start + std::min(next_time, context_.ToRunTime(now + kMaxPollInterval));
