@@ -116,7 +116,7 @@ absl::StatusOr<LocalCluster> LocalCluster::Create(const path& state_directory,
   RETURN_IF_ERROR(ClearStateDirectory(manifest));
 
   const os::DeferredInterrupts interrupts;
-  const absl::Status status = StartCluster(manifest, [&] { return interrupts.IsPending(); });
+  absl::Status status = StartCluster(manifest, [&] { return interrupts.IsPending(); });
   if (status.ok()) return LocalCluster(manifest.state_directory);
   RemoveCluster(manifest).IgnoreError();  // The first error names the cause.
   return status;

@@ -8,8 +8,8 @@ namespace shardnat::host {
 namespace {
 
 TEST(RouterSelectionTest, SpreadsHostsEvenlyOverWorkersOfDistinctRouters) {
-  std::vector<wire::RouterAddress> routers;
-  for (uint16_t id = 0; id < 8; ++id) routers.push_back({RouterId{id}, {}, 4});
+  std::vector<wire::RouterAddress> routers(8);
+  for (uint16_t id = 0; id < 8; ++id) routers[id] = {RouterId{id}, {}, 4};
   std::map<wire::PeerId, int> host_counts;
   for (uint32_t host = 0; host < 16'000; ++host) {
     const auto workers = SelectRouterWorkers(HostId{host}, routers);
