@@ -10,13 +10,15 @@ and keeps acking the old epoch until the owner resigns. This is safe, because it
 indistinguishable from both hearing of the swap late. The stall is the flush, the resignation and
 the new owner's first ack.
 
-The simulator found two faults here:
+The simulator found three faults here:
 
 - An evacuating shard handed a slice to an owner whose watch was delayed, which saw an active native
   shard and handed it straight back: 1,300 epochs in one second. An owner now starts a handoff only
   once its watch has reached the record that made it owner.
 - A takeover attempt that had been rejected seconds earlier made a later handoff look like a
   takeover. Attempts are now matched by the record's generation.
+- If the link between the two was cut within 0.5 ms of the swap, the packets that the old owner held
+  were lost (1 in 10,000 seeds). It now passes them to a router that reports a route to the new owner.
 
 ## The buddy delays its first relayed packet
 

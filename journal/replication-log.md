@@ -62,3 +62,7 @@ queue of 128 datagrams in front of that shard:
 Each ack now carries the number of snapshots that the receiving worker has in progress, and the sender
 divides the bounds by it, or by its own number if that is greater. Admitting one snapshot at a time was
 not built: it needs a queue at the receiver, and a way to keep an urgent snapshot from waiting in it.
+
+The figures above are for a shared rate of 5 MB/s. At peak that stretched a failback's snapshots from
+0.65 s to 7.5 s. A small shared window protects a slow receiver just as well, because it bounds the
+queue at any speed, so the rate went back to 20 MB/s and the window of paced snapshots to 32.

@@ -51,6 +51,22 @@ TEST(RecoveryTest, EvacuationAndFailbackLoseNoPacketAndRefuseNoFlow) {
   }
 }
 
+TEST(RecoveryTest, CutBetweenTheReplicasAtAnyStepOfAHandoffLosesNoPacket) {
+  for (Duration offset = 0us; offset < 1500us; offset += 50us) {
+    OwnershipScenario sim;
+    const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec());
+    const size_t first_packet = sim.traffic().packets().size();
+    ASSERT_TRUE(sim.administrator().EvacuateShard(kShardA).ok());
+    sim.ScheduleAfter(offset, [&] { sim.CutLinks({kShardA}, {kShardB}); });
+    for (int index = 0; index < 200; ++index) {
+      sim.traffic().SendPacket(flow, index % 2 == 0 ? Side::kVm : Side::kServer);
+      sim.RunFor(50us);
+    }
+    sim.RunFor(200ms);
+    EXPECT_LT(sim.GetMaxPacketDelay(first_packet), 100ms) << FormatDuration(offset);
+  }
+}
+
 TEST(RecoveryTest, FailureOfOwnerOrBuddyLosesNoPacketOfOldOrNewFlows) {
   for (uint64_t seed = 1; seed <= 4; ++seed) {
     for (const Node shard : {kShardA, kShardB}) {

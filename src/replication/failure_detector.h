@@ -22,12 +22,11 @@ class FailureDetector {
   // of the next call.
   Time Poll(Time now, bool is_buddy);
 
-  // Whether the store shows newer incarnations of both recorded replicas.
-  bool AreBothReplicasLost() const;
-
   const Attempt& last_takeover_attempt() const { return last_takeover_attempt_; }
 
  private:
+  // Whether the store shows newer incarnations of both recorded replicas.
+  bool AreBothReplicasLost() const;
   bool HasRestarted(store::ReplicaId replica) const;
   Time PollTakeover(Time now);
   Time GetTakeoverTime(bool is_owner_reachable) const;

@@ -51,7 +51,7 @@ TEST_F(TakeoverTest, BuddyRelaysButDoesNotTranslateWithoutASwap) {
   EXPECT_EQ(FindReplica(kShardB)->GetDisposition(now()), Disposition::kRelay);
   CrashShard(kShardA);
   RunFor(1s);
-  EXPECT_EQ(FindReplica(kShardB)->GetDisposition(now()), Disposition::kHold);
+  EXPECT_EQ(FindReplica(kShardB)->GetDisposition(now()), Disposition::kRelay);
   GetFaults(kShardB) = {};
   EXPECT_TRUE(RunUntilProtected(kShardB, kShardC));
 }

@@ -35,7 +35,6 @@ class Follower {
   Role GetRole() const;
   // Whether a takeover was submitted so recently that its outcome is worth waiting for.
   bool IsTakeoverImminent(Time now) const;
-  bool IsResetPending() const { return detector_.AreBothReplicasLost(); }
 
  private:
   bool IsRecorded() const;

@@ -6,15 +6,10 @@
 namespace shardnat::replication {
 namespace {
 
-// All snapshots that one worker sends, or that one worker receives, share these bounds equally.
-//
-// Bounds the time that one iteration of the worker spends on snapshots.
-constexpr size_t kSnapshotChunksPerFlush = 8;
-// The unacked chunks bound the time that one iteration of the follower spends on snapshots, and the
-// queue that they can form in front of it.
-constexpr size_t kSharedSnapshotWindow = 64;
-// Limits the snapshots for which no flow waits to 5 MB/s.
-constexpr Duration kPacedChunkInterval = 250us;
+// For a slice without a buddy, whose new flows wait for the snapshot.
+constexpr SnapshotLimits kUrgentLimits{.chunks_per_flush = 64, .window = 128};
+// At most 20 MB/s.
+constexpr SnapshotLimits kPacedLimits{.chunks_per_flush = 16, .window = 32, .chunk_interval = 64us};
 
 // The window of one snapshot grows between these two. The first chunks cost the follower most,
 // because nearly every entry touches a new page of the staging table.
@@ -75,7 +70,8 @@ Time OutgoingStream::Flush(Time now, const store::SliceRecord& record, LogIndex 
     }
     deadline = offer_timer_.deadline();
   }
-  if (is_urgent || now >= paced_send_time_) QueueSnapshotChunks(now, last_index);
+  const SnapshotLimits& limits = is_urgent ? kUrgentLimits : kPacedLimits;
+  if (now >= next_chunk_time_) QueueSnapshotChunks(now, last_index, limits);
   if (phase_ == Phase::kLog) {
     if (now >= keepalive_time_) {
       sender_.MarkIndex(last_index);
@@ -84,8 +80,7 @@ Time OutgoingStream::Flush(Time now, const store::SliceRecord& record, LogIndex 
     deadline = std::min(deadline, keepalive_time_);
   }
   deadline = std::min(deadline, sender_.Flush(now));
-  return CanQueueSnapshotChunk() ? std::min(deadline, is_urgent ? now : paced_send_time_)
-                                 : deadline;
+  return CanQueueSnapshotChunk(limits) ? std::min(deadline, next_chunk_time_) : deadline;
 }
 
 size_t OutgoingStream::GetSharingCount() const {
@@ -96,17 +91,18 @@ void OutgoingStream::EndSnapshot() {
   if (std::exchange(snapshot_, nullptr)) --context_.outgoing_snapshot_count;
 }
 
-bool OutgoingStream::CanQueueSnapshotChunk() const {
+bool OutgoingStream::CanQueueSnapshotChunk(const SnapshotLimits& limits) const {
   const size_t window =
-      std::min({kMaxSnapshotWindow, GetShare(kSharedSnapshotWindow, GetSharingCount()),
+      std::min({kMaxSnapshotWindow, GetShare(limits.window, GetSharingCount()),
                 kInitialSnapshotWindow + chunk_count_ / kChunksPerWindowIncrement});
   return phase_ == Phase::kSnapshot && sender_.queued_chunk_count() < window;
 }
 
-void OutgoingStream::QueueSnapshotChunks(Time now, LogIndex last_index) {
+void OutgoingStream::QueueSnapshotChunks(Time now, LogIndex last_index,
+                                         const SnapshotLimits& limits) {
   const size_t sharing_count = GetSharingCount();
-  const size_t max_count = GetShare(kSnapshotChunksPerFlush, sharing_count);
-  for (size_t count = 0; count < max_count && CanQueueSnapshotChunk(); ++count) {
+  const size_t max_count = GetShare(limits.chunks_per_flush, sharing_count);
+  for (size_t count = 0; count < max_count && CanQueueSnapshotChunk(limits); ++count) {
     if (snapshot_->IsFinished()) {
       sender_.QueueItem({ItemKind::kSnapshotEnd, {}});
       sender_.MarkIndex(last_index);
@@ -118,8 +114,8 @@ void OutgoingStream::QueueSnapshotChunks(Time now, LogIndex last_index) {
     const size_t size = snapshot_->ReadChunk(now, chunk);
     if (size == 0) continue;
     sender_.QueueItem({ItemKind::kSnapshotChunk, Bytes(chunk).first(size)});
-    paced_send_time_ =
-        now + kPacedChunkInterval * static_cast<int64_t>((count + 1) * sharing_count);
+    next_chunk_time_ =
+        now + limits.chunk_interval * static_cast<int64_t>((count + 1) * sharing_count);
     ++chunk_count_;
   }
 }

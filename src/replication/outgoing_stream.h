@@ -8,6 +8,14 @@
 
 namespace shardnat::replication {
 
+// All snapshots that one worker sends, and all that one worker receives, share these equally.
+struct SnapshotLimits {
+  size_t chunks_per_flush = 0;  // Bounds the sender's work in one iteration.
+  // The unacked chunks. Bounds the receiver's work in one iteration, and the queue in front of it.
+  size_t window = 0;
+  Duration chunk_interval{};
+};
+
 // The owner's end of a stream: an offer, then a snapshot interleaved with the log, then the log.
 class OutgoingStream {
  public:
@@ -49,9 +57,9 @@ class OutgoingStream {
 
   // The number of snapshots that share the bounds of this worker or of the follower's.
   size_t GetSharingCount() const;
-  bool CanQueueSnapshotChunk() const;
+  bool CanQueueSnapshotChunk(const SnapshotLimits& limits) const;
   void EndSnapshot();
-  void QueueSnapshotChunks(Time now, LogIndex last_index);
+  void QueueSnapshotChunks(Time now, LogIndex last_index, const SnapshotLimits& limits);
   bool IsAckOverdue(Time now) const;
 
   Context& context_;
@@ -67,7 +75,7 @@ class OutgoingStream {
   std::unique_ptr<SnapshotReader> snapshot_;
   RetransmissionTimer offer_timer_;
   Time keepalive_time_;
-  Time paced_send_time_ = Time::min();  // Of the next chunks.
+  Time next_chunk_time_ = Time::min();
   size_t chunk_count_ = 0;
   uint32_t follower_snapshot_count_ = 0;
   std::optional<uint64_t> acked_generation_;

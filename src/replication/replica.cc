@@ -105,9 +105,7 @@ Disposition Replica::GetDisposition(Time now) const {
       follower_->IsTakeoverImminent(now)) {
     return Disposition::kHold;
   }
-  const PeerLink link = context_.environment.GetPeerLink(record.id, record.owner.shard);
-  return link.is_up && link.incarnation == record.owner.incarnation ? Disposition::kRelay
-                                                                    : Disposition::kHold;
+  return Disposition::kRelay;
 }
 
 Route Replica::GetRoute(Time now) const {
@@ -121,9 +119,7 @@ Route Replica::GetRoute(Time now) const {
                ? Route{Route::Kind::kOwner, owner_->epoch(), owner_->log().generation()}
                : Route{};
   }
-  return follower_->IsResetPending()
-             ? Route{Route::Kind::kObserver, record.epoch, record.generation}
-             : Route{};
+  return {Route::Kind::kObserver, record.epoch, record.generation};
 }
 
 Role Replica::GetRole() const { return owner_ ? Role::kOwner : follower_->GetRole(); }

@@ -16,8 +16,8 @@ namespace shardnat::replication {
 enum class Disposition : uint8_t {
   kTranslate,  // This replica is the owner and has a lease.
   kHold,       // Queue it until the disposition changes.
-  // Pass it to GetRecord().owner.shard. A frame that was itself relayed is held instead: during a
-  // handoff each replica can briefly believe that the other is the owner.
+  // Pass it to GetRecord().owner once there is a path. A frame that was itself relayed is held
+  // instead: during a handoff each replica can briefly believe that the other is the owner.
   kRelay,
 };
 

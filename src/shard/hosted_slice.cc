@@ -49,7 +49,7 @@ void HostedSlice::ProcessBatch() {
     slice_.HandleFrames(context_.now, batch_);
   } else {
     const bool can_relay = disposition == Disposition::kRelay && context_.now >= relay_start_time_;
-    wire::Link* owner = can_relay ? UseOwnerLink() : nullptr;
+    wire::Link* owner = can_relay ? FindRelayLink() : nullptr;
     for (const wire::Frame& frame : batch_) {
       // A shard that relays a frame here believes that this replica is the owner, and this replica
       // may be about to learn the same.
@@ -101,13 +101,22 @@ Disposition HostedSlice::GetDisposition() {
   const Disposition disposition = replica_.GetDisposition(context_.now);
   if (disposition == Disposition::kHold) return disposition;
   const wire::Link* next_hop = disposition == Disposition::kRelay
-                                   ? UseOwnerLink()
+                                   ? FindRelayLink()
                                    : context_.announcer.SelectLink(wire::kNoRouterWorker);
   return next_hop != nullptr && next_hop->IsUp() ? disposition : Disposition::kHold;
 }
 
-wire::Link* HostedSlice::UseOwnerLink() {
-  return context_.UsePeerLink(replica_.GetRecord().id, replica_.GetRecord().owner.shard);
+wire::Link* HostedSlice::FindOwnerLink() {
+  const store::SliceRecord& record = replica_.GetRecord();
+  wire::Link* link = context_.UsePeerLink(record.id, record.owner.shard);
+  const bool is_up = link != nullptr && link->IsUp();
+  return is_up && link->GetPeerIncarnation() == record.owner.incarnation ? link : nullptr;
+}
+
+wire::Link* HostedSlice::FindRelayLink() {
+  if (wire::Link* link = FindOwnerLink()) return link;
+  const store::SliceRecord& record = replica_.GetRecord();
+  return context_.announcer.FindRoutingLink(record.id, record.epoch);
 }
 
 void HostedSlice::RelayFrame(wire::Link& owner, const wire::Frame& frame) {
@@ -146,7 +155,7 @@ Time HostedSlice::ReleaseHeldFrames() {
     AnnounceRoute();
     slice_.HandleFrames(now, frames);
   } else {
-    wire::Link& owner = *UseOwnerLink();
+    wire::Link& owner = *FindRelayLink();
     for (const wire::Frame& frame : frames) RelayFrame(owner, frame);
   }
   hold_queue_.RemoveOldestFrames(frames.size());
@@ -169,7 +178,9 @@ Time HostedSlice::Poll(InputState input_state) {
     return std::pair(replica_.GetRole(), replica_.GetDisposition(now));
   };
   const auto [role, disposition] = get_duties();
-  if (disposition != Disposition::kHold && role >= replication::Role::kBuddy) {
+  if (disposition == Disposition::kTranslate ||
+      (disposition == Disposition::kRelay && role == replication::Role::kBuddy &&
+       FindOwnerLink() != nullptr)) {
     slice_.ReportSynchronized(now);
   }
 

@@ -44,7 +44,9 @@ class HostedSlice {
   void PassClusterStateToSlice();
   void AnnounceRoute();
   replication::Disposition GetDisposition();
-  wire::Link* UseOwnerLink();
+  wire::Link* FindOwnerLink();  // Null unless it is up.
+  // Returns the link to the owner, or else to a router that reaches it, or null.
+  wire::Link* FindRelayLink();
   void ScheduleRelaying();
   void RelayFrame(wire::Link& owner, const wire::Frame& frame);
   wire::Account FindAccount(const wire::Frame& frame) const;

@@ -41,8 +41,12 @@ bool RouteAnnouncer::IsOwnerLost(SliceId slice, Epoch epoch) const {
 }
 
 bool RouteAnnouncer::IsRouted(SliceId slice, Epoch epoch) const {
-  const std::vector<Epoch>& epochs = GetSummary(slice).routed_epochs;
-  return std::ranges::find(epochs, epoch) != epochs.end();
+  return GetSummary(slice).routing_workers.contains(epoch);
+}
+
+Link* RouteAnnouncer::FindRoutingLink(SliceId slice, Epoch epoch) const {
+  if (!IsRouted(slice, epoch)) return nullptr;
+  return routers_.FindLiveLink(ToRouterWorkerId(GetSummary(slice).routing_workers.at(epoch)));
 }
 
 bool RouteAnnouncer::HasHealthyRouter() const {
@@ -68,7 +72,7 @@ void RouteAnnouncer::SummarizeReports() {
       summary.highest_epoch = std::max(summary.highest_epoch, report.highest_epoch);
       summary.newest_version = std::max(summary.newest_version, report.newest_version);
       if (report.lost_epoch != 0) summary.lost_epochs.push_back(report.lost_epoch);
-      if (report.is_routed != 0) summary.routed_epochs.push_back(report.highest_epoch);
+      if (report.is_routed != 0) summary.routing_workers.try_emplace(report.highest_epoch, router);
     }
   }
 }

@@ -46,6 +46,8 @@ class RouteAnnouncer {
   bool IsOwnerLost(SliceId slice, Epoch epoch) const;
   // Whether a reachable router worker forwards `slice` directly to its owner at `epoch`.
   bool IsRouted(SliceId slice, Epoch epoch) const;
+  // Returns the link to such a router worker, or null.
+  Link* FindRoutingLink(SliceId slice, Epoch epoch) const;
   // The highest epoch of `slice` that a reachable router worker reports, or 0.
   Epoch GetHighestEpoch(SliceId slice) const { return GetSummary(slice).highest_epoch; }
   // The latest record of `slice` that a reachable router worker has seen announced.
@@ -64,8 +66,8 @@ class RouteAnnouncer {
   struct Summary {
     Epoch highest_epoch = 0;
     RecordVersion newest_version;
-    std::vector<Epoch> lost_epochs;    // One for each report of a lost owner.
-    std::vector<Epoch> routed_epochs;  // One for each report of a route to the owner.
+    std::vector<Epoch> lost_epochs;                  // One for each report of a lost owner.
+    absl::btree_map<Epoch, PeerId> routing_workers;  // One with a route to each epoch's owner.
   };
 
   void PublishState();
