@@ -36,8 +36,30 @@ replicated ledger is a second recovery mechanism, and adds a commit to each gran
 new one always starts by asking every slice. One barrier per pair of epochs keeps deposed owners out
 (`quota/message_gate.h`).
 
-The cost: while some slice is unreachable or has no buddy, a ledger that starts cannot grant. That takes a second fault,
-or a first cap set during a fault. Standing grants keep working.
+## A ledger that starts while a slice is silent
+
+At first such a ledger granted nothing, and we believed that standing grants would carry the tenant. A test showed
+otherwise: the new ledger answered each report with its initial block size of 0, which recalled them all. And a slice
+without a buddy counted as silent, so a cap set during one shard's partition stopped the tenant everywhere.
+
+| Option | Result |
+|---|---|
+| Repeat each slice's own block size until the ledger grants | Kept. Standing grants survive. |
+| Accept etcd's confirmation of the epoch in place of the barrier | Kept. A slice without a buddy reports, and can be the ledger. |
+| Assume that a silent slice has a session on every port | Kept. Helps only caps above 262,000 for each silent /30. |
+| Divide the quota that the reachable slices already hold | Kept. It needs proof that the tenant was within this cap, so reports and grants carry the cap. |
+| Log a ceiling on each slice's limit, as a bound for the next ledger | Not built. A ledger without a buddy could not raise it, which harms a single fault to help a double one. |
+
+A small first cap with a silent slice still grants nothing. Nobody knows that slice's count, and exceeding the cap is
+worse than refusing during a fault.
+
+## Caps on a shard without etcd
+
+Such a shard ignored a new cap. Putting the cap into grants would not reach a buddy that later takes over, nor carry
+timeouts or a cap's removal. A version in the routers' state, as for the map, would be published to 2,000 hosts at each
+change. So workers compare the sum of their tenant records' generations with a peer every 120 ms, and pull pages while
+the peer's is higher (`shard/tenant_source.h`). etcd's revision cannot serve, because it falls when etcd loses data.
+Links between buddies alone are not enough: a pair that is cut from everything but the routers keeps admitting flows.
 
 ## What failed
 
@@ -48,8 +70,7 @@ and a new owner's first reports share a budget of 1,000 entries per second per s
 reports at once.
 
 **Counting every timeout as a refusal.** An owner that resumed from a pause counted its waiting first packets as refused,
-although routers had replayed them to its successor, which admitted them. A timeout is now a refusal only on an owner that
-is routed and was not stalled.
+although routers had replayed them to its successor, which admitted them. See `refusal-counts.md`.
 
 ## Rate limits
 

@@ -4,6 +4,29 @@
 
 namespace shardnat::sim {
 
+uint64_t CountUndeliveredFirstPackets(const Traffic& traffic) {
+  return std::ranges::count_if(traffic.packets(), [](const SentPacket& packet) {
+    return packet.can_open_session && packet.delivery_time == kNever;
+  });
+}
+
+uint64_t SumRefusals(const CounterMap& counters) {
+  uint64_t total = 0;
+  for (const auto& [name, count] : counters) {
+    if (name.starts_with("shard.refused.")) total += count;
+  }
+  return total;
+}
+
+void DeliveryChecker::CheckRefusalCount(const CounterMap& counters) {
+  const uint64_t refusal_count = SumRefusals(counters);
+  const uint64_t undelivered_count = CountUndeliveredFirstPackets(traffic_);
+  if (refusal_count <= undelivered_count) return;
+  world_.ReportViolation(
+      fmt::format("P4: the shards counted {} refusals, but only {} first packets were lost",
+                  refusal_count, undelivered_count));
+}
+
 void DeliveryChecker::CheckDeliveries() {
   uint64_t& checked_count = world_.counters()["required_deliveries"];
   for (const SentPacket& packet : traffic_.packets()) {

@@ -7,6 +7,11 @@
 
 namespace shardnat::sim {
 
+// The packets that could have opened a session and have not reached their server.
+uint64_t CountUndeliveredFirstPackets(const Traffic& traffic);
+// The total of the refusal counters in a result of Cluster::GetCounters().
+uint64_t SumRefusals(const CounterMap& counters);
+
 // Checks the promises about progress (P1, P3 and P6): every packet of a live flow, and every first
 // packet, arrives within `max_delay` unless an excuse covers it.
 class DeliveryChecker {
@@ -28,6 +33,8 @@ class DeliveryChecker {
 
   // Checks the packets that were sent at least `max_delay` ago.
   void CheckDeliveries();
+  // Checks that the shards' `counters` have no more refusals than first packets were lost (P4).
+  void CheckRefusalCount(const CounterMap& counters);
 
  private:
   bool IsExcused(const SentPacket& packet, bool is_first_packet) const;

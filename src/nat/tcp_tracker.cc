@@ -82,6 +82,11 @@ bool TcpTracker::IsKnownSyn(const PacketView& syn) const {
          (HasFlag(kRepeatedSyn) && static_cast<uint16_t>(syn_end) == repeated_syn_end_low_bits_);
 }
 
+bool TcpTracker::MayBeOriginalSyn(const PacketView& syn) const {
+  constexpr uint32_t kMaxDistance = 1 << 20;
+  return HasFlag(kSequenceKnown, kVm) && last_acked_[kVm] - syn.GetTcpSequence() <= kMaxDistance;
+}
+
 FlowState TcpTracker::VerifyConnection(FlowState state, const PacketView& segment,
                                        Direction direction) {
   if (direction != Direction::kOutbound || !segment.HasTcpFlag(tcp::kAck) ||

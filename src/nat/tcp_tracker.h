@@ -46,6 +46,8 @@ class TcpTracker {
   FlowState TrackSegment(FlowState state, const packet::PacketView& segment, Direction direction);
   // Whether the VM's `syn` repeats one that this tracker has seen.
   bool IsKnownSyn(const packet::PacketView& syn) const;
+  // Whether the VM's `syn` is at most 1 MiB behind its acknowledged data, as a late copy is.
+  bool MayBeOriginalSyn(const packet::PacketView& syn) const;
 
   // An inherited tracker is a copy from another owner. It may have missed segments, and even the
   // start of another connection.

@@ -4,8 +4,8 @@
 
 namespace shardnat::quota {
 
-Account::Account(TenantId tenant, Epoch epoch, uint32_t session_count)
-    : last_report_{.tenant = tenant, .epoch = epoch},
+Account::Account(TenantId tenant, Epoch epoch, uint32_t cap, uint32_t session_count)
+    : last_report_{.tenant = tenant, .epoch = epoch, .cap = cap},
       limit_(session_count),
       booked_limit_(session_count) {}
 
@@ -13,9 +13,12 @@ void Account::TrimLimit(uint32_t session_count) {
   if (limit_ > session_count + 2 * block_size_) limit_ = session_count + block_size_;
 }
 
-void Account::DropUnusedQuota(uint32_t session_count) {
-  block_size_ = 0;
-  limit_ = session_count;
+void Account::SetCap(uint32_t cap, uint32_t session_count) {
+  if (cap < last_report_.cap) {
+    block_size_ = 0;
+    limit_ = session_count;
+  }
+  last_report_.cap = cap;
   is_last_report_obsolete_ = true;
 }
 
@@ -30,7 +33,7 @@ bool Account::HandleGrant(const Grant& grant) {
     is_last_report_obsolete_ = true;
   }
   if (is_last_report_obsolete_ || grant.term != term_ || grant.epoch != last_report_.epoch ||
-      grant.sequence != last_report_.sequence) {
+      grant.sequence != last_report_.sequence || grant.cap > last_report_.cap) {
     return false;
   }
   is_awaiting_grant_ = false;

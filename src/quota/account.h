@@ -19,7 +19,7 @@ struct Demand {
 class Account {
  public:
   // The account starts with no unused quota.
-  Account(TenantId tenant, Epoch epoch, uint32_t session_count);
+  Account(TenantId tenant, Epoch epoch, uint32_t cap, uint32_t session_count);
 
   // The slice may create a session while it has fewer than this many.
   uint64_t GetLimit() const { return limit_; }
@@ -27,8 +27,8 @@ class Account {
 
   // Gives up the unused quota above two blocks. Call it after each session that ends.
   void TrimLimit(uint32_t session_count);
-  // Gives up all unused quota, because the cap was lowered.
-  void DropUnusedQuota(uint32_t session_count);
+  // Gives up all unused quota if `cap` is lower than before.
+  void SetCap(uint32_t cap, uint32_t session_count);
   // The ledger has moved to another slice, whose terms are not comparable.
   void ResetTerm();
 

@@ -9,6 +9,9 @@ namespace {
 // An account keeps at most two unused blocks, so all together keep at most half of the free quota.
 constexpr uint64_t kMinFreeBlocksPerSlice = 4;
 
+// How often a new ledger asks a slice before it proceeds without it. This outlasts a failover.
+constexpr uint64_t kSilentSliceRetransmissionCount = 8;
+
 uint64_t SubtractSaturating(uint64_t left, uint64_t right) { return left - std::min(left, right); }
 
 uint64_t GetDemand(const Report& report) {
@@ -17,16 +20,24 @@ uint64_t GetDemand(const Report& report) {
 
 }  // namespace
 
-Ledger::Ledger(TenantId tenant, Term term, uint64_t cap, std::span<const SliceId> slices)
+Ledger::Ledger(TenantId tenant, Term term, uint32_t cap, const SliceCapacities& slices)
     : tenant_(tenant), term_(term), cap_(cap) {
-  for (const SliceId slice : slices) members_.try_emplace(slice);
+  for (const auto& [slice, capacity] : slices) members_[slice].limit = capacity;
 }
 
-void Ledger::SetSlices(std::span<const SliceId> slices) {
-  absl::erase_if(members_, [&](const auto& member) {
-    return !std::binary_search(slices.begin(), slices.end(), member.first);
-  });
-  for (const SliceId slice : slices) members_.try_emplace(slice, Member{.is_limit_known = true});
+void Ledger::SetCap(uint32_t cap) {
+  if (cap < cap_) {
+    inherited_limit_sum_ = 0;
+    has_inherited_block_ = false;
+  }
+  cap_ = cap;
+}
+
+void Ledger::SetSlices(const SliceCapacities& slices) {
+  absl::erase_if(members_, [&](const auto& member) { return !slices.contains(member.first); });
+  for (const auto& [slice, capacity] : slices) {
+    members_.try_emplace(slice, Member{.is_limit_known = true});
+  }
 }
 
 void Ledger::HandleReport(SliceId slice, const Report& report) {
@@ -34,18 +45,28 @@ void Ledger::HandleReport(SliceId slice, const Report& report) {
   if (found == members_.end()) return;
   Member& member = found->second;
   member.needs_grant = true;
-  if (report.term != term_ || std::tie(report.epoch, report.sequence) <=
-                                  std::tie(member.report.epoch, member.report.sequence)) {
+  if (report.term != term_ || report.cap > cap_ ||
+      std::tie(report.epoch, report.sequence) <=
+          std::tie(member.report.epoch, member.report.sequence)) {
     return;
+  }
+  if (!member.is_limit_known) {
+    inherited_limit_sum_ += report.limit;
+    has_inherited_block_ |= report.block_size > 0;
   }
   member = {.report = report, .limit = report.limit, .is_limit_known = true};
 }
 
 bool Ledger::IssueGrants(bool is_retransmission, Outbox& outbox) {
-  if (std::all_of(members_.begin(), members_.end(),
-                  [](const auto& member) { return member.second.is_limit_known; })) {
-    AdjustBlockSize();
-    RaiseLimits();
+  if (is_retransmission) ++retransmission_count_;
+  if (!is_granting_ && ShouldStartGranting()) {
+    is_granting_ = true;
+    for (auto& [slice, member] : members_) member.needs_grant |= member.report.block_size > 0;
+  }
+  if (is_granting_) {
+    const uint64_t usable_cap = GetUsableCap();
+    AdjustBlockSize(usable_cap);
+    RaiseLimits(usable_cap);
   }
   const bool is_cap_reached = IsCapReached();
   bool has_unanswered_grant = false;
@@ -62,18 +83,41 @@ bool Ledger::IssueGrants(bool is_retransmission, Outbox& outbox) {
                                  .epoch = member.report.epoch,
                                  .sequence = member.report.sequence,
                                  .term = term_,
-                                 .limit = member.limit,
-                                 .block_size = block_size_,
+                                 .limit = member.is_limit_known ? member.limit : 0,
+                                 .cap = cap_,
+                                 .block_size = GetBlockSize(member),
                                  .is_cap_reached = is_refused});
   }
   return has_unanswered_grant;
 }
 
-void Ledger::AdjustBlockSize() {
+bool Ledger::ShouldStartGranting() const {
+  bool has_silent_slice = false;
+  bool has_waiting_packet = false;
+  for (const auto& [slice, member] : members_) {
+    has_silent_slice |= !member.is_limit_known;
+    has_waiting_packet |= member.report.waiting_count > 0;
+  }
+  return !has_silent_slice ||
+         (has_waiting_packet && retransmission_count_ >= kSilentSliceRetransmissionCount);
+}
+
+// A silent slice holds no more sessions than it has ports, and none of the quota that an earlier
+// ledger granted to the other slices.
+uint64_t Ledger::GetUsableCap() const {
+  uint64_t silent_capacity = 0;
+  for (const auto& [slice, member] : members_) {
+    if (!member.is_limit_known) silent_capacity += member.limit;
+  }
+  return std::max(SubtractSaturating(cap_, silent_capacity),
+                  has_inherited_block_ ? std::min<uint64_t>(cap_, inherited_limit_sum_) : 0);
+}
+
+void Ledger::AdjustBlockSize(uint64_t usable_cap) {
   uint64_t demand = 0;
   for (const auto& [slice, member] : members_) demand += GetDemand(member.report);
   const uint64_t max_size =
-      SubtractSaturating(cap_, demand) / (kMinFreeBlocksPerSlice * members_.size());
+      SubtractSaturating(usable_cap, demand) / (kMinFreeBlocksPerSlice * members_.size());
   // Each change costs a message to every slice, so the free quota must halve or double first.
   const uint64_t new_size = max_size / 2;
   if (block_size_ <= max_size && new_size <= 2 * block_size_) return;
@@ -81,14 +125,15 @@ void Ledger::AdjustBlockSize() {
   for (auto& [slice, member] : members_) member.needs_grant = true;
 }
 
-void Ledger::RaiseLimits() {
-  uint64_t available = cap_;
+void Ledger::RaiseLimits(uint64_t usable_cap) {
+  uint64_t available = usable_cap;
   for (const auto& [slice, member] : members_) {
-    available = SubtractSaturating(available, member.limit);
+    if (member.is_limit_known) available = SubtractSaturating(available, member.limit);
   }
   // Waiting packets are served before any slice gets a spare block.
   for (const uint64_t spare : {uint64_t{0}, block_size_}) {
     for (auto& [slice, member] : members_) {
+      if (!member.is_limit_known) continue;
       const uint64_t amount =
           std::min(available, SubtractSaturating(GetDemand(member.report) + spare, member.limit));
       member.limit += amount;

@@ -1,12 +1,14 @@
 #pragma once
 
 #include <cstdint>
-#include <span>
 
 #include "absl/container/btree_map.h"
 #include "quota/messages.h"
 
 namespace shardnat::quota {
+
+// The slices of a map version, each with the most sessions that its ports allow.
+using SliceCapacities = absl::btree_map<SliceId, uint64_t>;
 
 // Divides one tenant's session cap among the slices' accounts. It raises a limit only while the
 // limits sum to less than the cap.
@@ -14,13 +16,16 @@ namespace shardnat::quota {
 // A ledger is not replicated. A new one grants nothing until every slice has reported its limit in
 // the new term, and the accounts keep using their limits meanwhile. The same step recovers from a
 // failover, a reset, a moved ledger and a cap that is set on a running tenant.
+//
+// If a slice stays silent while packets wait, the ledger divides among the other slices the quota
+// that the silent one cannot have: see GetUsableCap().
 class Ledger {
  public:
-  Ledger(TenantId tenant, Term term, uint64_t cap, std::span<const SliceId> slices);
+  Ledger(TenantId tenant, Term term, uint32_t cap, const SliceCapacities& slices);
 
-  void SetCap(uint64_t cap) { cap_ = cap; }
-  // Adopts the sorted `slices` of the next map version. Slices that it adds hold no quota yet.
-  void SetSlices(std::span<const SliceId> slices);
+  void SetCap(uint32_t cap);
+  // Adopts the `slices` of the next map version. Slices that it adds hold no quota yet.
+  void SetSlices(const SliceCapacities& slices);
 
   void HandleReport(SliceId slice, const Report& report);
 
@@ -31,26 +36,37 @@ class Ledger {
  private:
   struct Member {
     Report report;
-    uint64_t limit = 0;
+    uint64_t limit = 0;  // The slice's capacity unless `is_limit_known`.
     bool is_limit_known = false;
     bool needs_grant = true;
     bool knows_cap_reached = false;
   };
 
-  void AdjustBlockSize();
-  void RaiseLimits();
+  bool ShouldStartGranting() const;
+  // The bound on the sum of the known limits.
+  uint64_t GetUsableCap() const;
+  void AdjustBlockSize(uint64_t usable_cap);
+  void RaiseLimits(uint64_t usable_cap);
+  uint32_t GetBlockSize(const Member& member) const {
+    return is_granting_ ? block_size_ : member.report.block_size;
+  }
   bool IsCapReached() const;
   bool IsUpToDate(const Member& member) const {
     // Near the cap no quota is spare, so a raise whose Grant was lost must not stay booked.
     const bool has_unconfirmed_raise = block_size_ == 0 && member.limit > member.report.limit;
-    return member.report.term == term_ && member.report.block_size == block_size_ &&
+    return member.report.term == term_ && member.report.block_size == GetBlockSize(member) &&
            !has_unconfirmed_raise;
   }
 
   TenantId tenant_;
   Term term_;
-  uint64_t cap_;
+  uint32_t cap_;
   uint64_t block_size_ = 0;
+  bool is_granting_ = false;
+  uint64_t retransmission_count_ = 0;
+  uint64_t inherited_limit_sum_ = 0;  // Of the slices' first Reports.
+  // A first Report had a block, so an earlier ledger kept the sum of all limits within the cap.
+  bool has_inherited_block_ = false;
   absl::btree_map<SliceId, Member> members_;
 };
 

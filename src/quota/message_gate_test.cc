@@ -13,14 +13,27 @@ TEST(MessageGateTest, DelaysEachNewEpochForABarrierAndDropsEarlierOnes) {
   FakeLog log;
   MessageGate gate(log);
   for (const Epoch epoch : {1, 2}) {
-    EXPECT_FALSE(gate.FilterMessage(MakeMessage(epoch)));
+    EXPECT_FALSE(gate.FilterMessage(Time(), MakeMessage(epoch)));
     EXPECT_FALSE(gate.PopMessage());
     log.commit_index = log.last_index;
     EXPECT_TRUE(gate.PopMessage());
-    EXPECT_TRUE(gate.FilterMessage(MakeMessage(epoch)));
+    EXPECT_TRUE(gate.FilterMessage(Time(), MakeMessage(epoch)));
   }
-  EXPECT_FALSE(gate.FilterMessage(MakeMessage(1)));
+  EXPECT_FALSE(gate.FilterMessage(Time(), MakeMessage(1)));
   EXPECT_FALSE(gate.PopMessage());
+}
+
+TEST(MessageGateTest, ConfirmationReplacesTheBarrierOnceTheMapVersionIsCommitted) {
+  FakeLog log;
+  MessageGate gate(log);
+  gate.Clear();
+  const replication::LogIndex map_index = log.last_index;
+  EXPECT_FALSE(gate.FilterMessage(Time(1s), MakeMessage(1)));
+  log.confirmation_time = Time(2s);
+  EXPECT_FALSE(gate.PopMessage());
+  log.commit_index = map_index;
+  EXPECT_TRUE(gate.PopMessage());
+  EXPECT_FALSE(gate.FilterMessage(Time(3s), MakeMessage(2)));
 }
 
 }  // namespace

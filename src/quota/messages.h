@@ -30,7 +30,8 @@ struct Report {
   uint64_t sequence = 0;
   Term term = 0;
   uint64_t limit = 0;
-  uint64_t block_size = 0;  // The last that the account received.
+  uint32_t cap = 0;  // As the sender knows it. A receiver that knows a lower one ignores the entry.
+  uint32_t block_size = 0;  // The last that the account received.
   uint32_t session_count = 0;
   uint32_t waiting_count = 0;  // First packets that wait for a grant.
 };
@@ -42,7 +43,8 @@ struct Grant {
   uint64_t sequence = 0;
   Term term = 0;
   uint64_t limit = 0;
-  uint64_t block_size = 0;
+  uint32_t cap = 0;  // As in Report.
+  uint32_t block_size = 0;
   uint64_t is_cap_reached = 0;  // 0 or 1.
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 #include <utility>
+#include <vector>
 
 namespace shardnat::quota {
 namespace {
@@ -15,6 +16,7 @@ constexpr int kMaxLedgersPerPoll = 16;
 constexpr size_t kPacedEntriesPerInterval = 25;
 
 constexpr uint64_t kMaxRate = 1'000'000'000;
+constexpr uint64_t kMaxSessionCap = std::numeric_limits<uint32_t>::max();
 
 }  // namespace
 
@@ -28,16 +30,17 @@ QuotaManager::QuotaManager(SliceId slice, Epoch epoch, const QuotaSettings& sett
       gate_(log),
       term_(Term{epoch} << 32) {}
 
-void QuotaManager::SetMap(MapVersion version, std::vector<SliceId> slices) {
+void QuotaManager::SetMap(MapVersion version, SliceCapacities slices) {
   if (version <= map_version_) return;
   // Under a skipped version, any ledger may have been on another slice.
   const bool is_consecutive = version == map_version_ + 1 && !ring_.IsEmpty();
   if (!is_consecutive) ledgers_.clear();
   map_version_ = version;
   slices_ = std::move(slices);
-  std::sort(slices_.begin(), slices_.end());
-  const bool is_member = std::binary_search(slices_.begin(), slices_.end(), slice_);
-  const LedgerRing old_ring = std::exchange(ring_, is_member ? LedgerRing(slices_) : LedgerRing());
+  std::vector<SliceId> ids;
+  for (const auto& [id, capacity] : slices_) ids.push_back(id);
+  const LedgerRing old_ring =
+      std::exchange(ring_, slices_.contains(slice_) ? LedgerRing(ids) : LedgerRing());
   gate_.Clear();
   ++term_;
   for (auto& [id, ledger] : ledgers_) ledger.SetSlices(slices_);
@@ -57,7 +60,8 @@ void QuotaManager::SetLimits(const LimitsByTenant& limits) {
   const auto has_no_limit = [&](const auto& entry) { return !limits.contains(entry.first); };
   absl::erase_if(tenants_, has_no_limit);
   absl::erase_if(ledgers_, has_no_limit);
-  for (const auto& [id, new_limits] : limits) {
+  for (auto [id, new_limits] : limits) {
+    if (new_limits.session_cap > kMaxSessionCap) new_limits.session_cap = kMaxSessionCap;
     Tenant& tenant = tenants_[id];
     if (new_limits.session_cap != tenant.limits.session_cap) {
       SetSessionCap(id, tenant, new_limits.session_cap);
@@ -80,9 +84,9 @@ void QuotaManager::SetSessionCap(TenantId id, Tenant& tenant, std::optional<uint
   }
   const uint32_t session_count = delegate_.GetSessionCount(id);
   if (!tenant.account) {
-    tenant.account.emplace(id, epoch_, session_count);
-  } else if (cap < tenant.limits.session_cap) {
-    tenant.account->DropUnusedQuota(session_count);
+    tenant.account.emplace(id, epoch_, *cap, session_count);
+  } else {
+    tenant.account->SetCap(*cap, session_count);
   }
   unannounced_accounts_.PushTenant(id, Time::min());
 }
@@ -157,7 +161,7 @@ bool QuotaManager::HandleMessage(Time now, SliceId source, Bytes bytes) {
     delegate_.RequestMap(version);
   } else if (version < map_version_) {
     outbox_.AddDestination(source);
-  } else if (const auto received = gate_.FilterMessage({source, *std::move(message)})) {
+  } else if (const auto received = gate_.FilterMessage(now, {source, *std::move(message)})) {
     DispatchMessage(now, *received);
   }
   return true;

@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <optional>
-#include <vector>
 
 #include "absl/container/btree_map.h"
 #include "absl/container/btree_set.h"
@@ -66,7 +65,7 @@ class QuotaManager {
                QuotaDelegate& delegate);
 
   // `slices` are all slices that can hold a session under map `version`.
-  void SetMap(MapVersion version, std::vector<SliceId> slices);
+  void SetMap(MapVersion version, SliceCapacities slices);
   void SetLimits(const LimitsByTenant& limits);
 
   Verdict CheckNewFlow(Time now, TenantId id) const;
@@ -123,7 +122,7 @@ class QuotaManager {
   Outbox outbox_;
 
   MapVersion map_version_ = 0;
-  std::vector<SliceId> slices_;
+  SliceCapacities slices_;
   LedgerRing ring_;  // Empty while the map lacks this slice.
 
   absl::flat_hash_map<TenantId, Tenant> tenants_;  // Those with a limit.

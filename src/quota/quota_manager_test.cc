@@ -14,6 +14,14 @@ namespace {
 constexpr TenantId kTenant{7};
 constexpr QuotaSettings kSettings;
 
+constexpr uint32_t kSliceCapacity = 2'000'000;
+
+SliceCapacities MakeCapacities(size_t slice_count) {
+  SliceCapacities slices;
+  while (slices.size() < slice_count) slices.emplace(SliceId(slices.size()), kSliceCapacity);
+  return slices;
+}
+
 struct Envelope {
   SliceId source;
   SliceId destination;
@@ -81,7 +89,9 @@ class Cluster {
     const auto slice = static_cast<SliceId>(slices_.size());
     slices_.push_back(slice);
     owners_[slice].emplace_back(slice, 1, network_).manager.SetLimits(limits_);
-    for (auto& [id, epochs] : owners_) epochs.back().manager.SetMap(slices_.size(), slices_);
+    for (auto& [id, epochs] : owners_) {
+      epochs.back().manager.SetMap(slices_.size(), MakeCapacities(slices_.size()));
+    }
   }
 
   void SetLimits(Limits limits) {
@@ -95,7 +105,7 @@ class Cluster {
     Owner& deposed = GetOwner(index);
     Owner& next = owners_[deposed.slice].emplace_back(deposed.slice, deposed.epoch + 1, network_);
     next.session_count = deposed.session_count;
-    next.manager.SetMap(slices_.size(), slices_);
+    next.manager.SetMap(slices_.size(), MakeCapacities(slices_.size()));
     next.manager.SetLimits(limits_);
     return deposed;
   }
@@ -202,7 +212,7 @@ TEST(QuotaManagerTest, FirstOrLoweredCapCountsExistingSessions) {
   }
 }
 
-TEST(QuotaManagerTest, NewLedgerGrantsNothingUntilEverySliceHasReported) {
+TEST(QuotaManagerTest, NewLedgerGrantsNothingThatASilentSliceMayHold) {
   Cluster cluster(4);
   cluster.SetLimits({.session_cap = 10});
   const size_t ledger_index = cluster.GetLedgerIndex();
@@ -218,6 +228,51 @@ TEST(QuotaManagerTest, NewLedgerGrantsNothingUntilEverySliceHasReported) {
   cluster.RunFor(200ms);
   EXPECT_EQ(cluster.GetTotal(&Owner::session_count), 10);
   EXPECT_EQ(cluster.GetTotal(&Owner::refused_count), 4);
+}
+
+TEST(QuotaManagerTest, NewLedgerKeepsAndMovesStandingGrantsWhileASliceIsSilent) {
+  Cluster cluster(4);
+  cluster.SetLimits({.session_cap = 3200});  // Each slice has a block of 100.
+  const size_t ledger_index = cluster.GetLedgerIndex();
+  cluster.unreachable_slice = cluster.GetOwner(ledger_index + 1).slice;
+  cluster.DeposeOwner(ledger_index);
+  cluster.RunFor(1s);
+  cluster.OpenFlows(ledger_index + 2, 20);
+  EXPECT_EQ(cluster.GetTotal(&Owner::session_count), 20);
+
+  cluster.OpenFlows(ledger_index, 200);
+  cluster.RunFor(100ms);
+  EXPECT_EQ(cluster.GetTotal(&Owner::session_count), 200);
+  EXPECT_EQ(cluster.GetTotal(&Owner::refused_count), 0);
+}
+
+TEST(QuotaManagerTest, FirstLedgerGrantsWhatExceedsTheCapacityOfASilentSlice) {
+  Cluster cluster(4);
+  const size_t ledger_index = cluster.GetLedgerIndex();
+  cluster.unreachable_slice = cluster.GetOwner(ledger_index + 1).slice;
+  cluster.SetLimits({.session_cap = kSliceCapacity + 50});
+  cluster.OpenFlows(ledger_index + 2, 60);
+  cluster.RunFor(500ms);
+  EXPECT_EQ(cluster.GetTotal(&Owner::session_count), 50);
+}
+
+TEST(QuotaManagerTest, CapHoldsWhileLedgersRestartAndSlicesAreSilent) {
+  constexpr uint32_t kCap = 1000;
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    Random random(seed);
+    Cluster cluster(4, seed);
+    cluster.SetLimits({.session_cap = kCap});
+    cluster.is_network_faulty = true;
+    for (int step = 0; step < 60; ++step) {
+      if (random.DrawBelow(6) == 0) cluster.unreachable_slice = SliceId(random.DrawBelow(6));
+      if (random.DrawBelow(6) == 0) cluster.DeposeOwner(cluster.GetLedgerIndex());
+      cluster.GetOwner(random()).CloseFlows(random.DrawBelow(kCap));
+      const size_t slice_index = random();
+      cluster.OpenFlows(slice_index, random.DrawBelow(kCap / 2));
+      cluster.RunFor(1ms * random.DrawBelow(200));
+      ASSERT_LE(cluster.GetTotal(&Owner::session_count), kCap) << "seed " << seed;
+    }
+  }
 }
 
 TEST(QuotaManagerTest, CapHoldsUnderRandomFaultsAndIsReachedAfterwards) {
@@ -252,14 +307,11 @@ TEST(QuotaManagerTest, CapHoldsUnderRandomFaultsAndIsReachedAfterwards) {
 }
 
 TEST(QuotaManagerTest, TrafficOfAnUnansweredOwnerIsBoundedAtFullScale) {
-  std::vector<SliceId> slices(256);
-  for (size_t index = 0; index < slices.size(); ++index)
-    slices[index] = static_cast<SliceId>(index);
   LimitsByTenant limits;
   for (uint32_t id = 1; id <= 2720; ++id) limits[TenantId{id}] = {.session_cap = 1'000'000};
   std::vector<Envelope> network;
   Owner owner(SliceId{1}, 2, network);
-  owner.manager.SetMap(1, slices);
+  owner.manager.SetMap(1, MakeCapacities(256));
   owner.manager.SetLimits(limits);
   for (Time now; now < Time(10s); now += 1ms) owner.manager.Poll(now);
 

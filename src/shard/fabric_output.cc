@@ -16,10 +16,8 @@ void FabricOutput::SendToRouter(wire::RouterWorkerId preferred, const Header& he
 
 bool FabricOutput::HasLease(Time now) const { return replica_.HasLease(now); }
 
-bool FabricOutput::IsRouted() const {
-  const store::SliceRecord& record = replica_.GetRecord();
-  return record.owner == context_.replicas.self &&
-         context_.announcer.IsRouted(record.id, record.epoch);
+bool FabricOutput::MayHaveBeenReplayed(Time arrival, wire::RouterWorkerId ingress) const {
+  return context_.replay_windows.Contains(arrival, ingress);
 }
 
 void FabricOutput::SendEgress(const wire::EgressHeader& header, wire::RouterWorkerId ingress,

@@ -19,7 +19,7 @@ class FabricOutput final : public slice::SliceOutput {
       : context_(context), replica_(replica), return_frame_(std::move(return_frame)) {}
 
   bool HasLease(Time now) const override;
-  bool IsRouted() const override;
+  bool MayHaveBeenReplayed(Time arrival, wire::RouterWorkerId ingress) const override;
   void SendEgress(const wire::EgressHeader& header, wire::RouterWorkerId ingress,
                   Bytes packet) override;
   void SendDelivery(const wire::DeliveryHeader& header, Bytes packet) override;

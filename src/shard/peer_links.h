@@ -16,6 +16,12 @@ class PeerLinks {
   // Returns null if `shard` is not registered in `state`.
   wire::Link* UseLink(Time now, const store::ClusterState& state, ShardId shard, SliceId slice);
 
+  // Returns the open link at `index` modulo their count, or null. This does not count as a use.
+  wire::Link* SelectOpenLink(size_t index) const {
+    return usages_.empty() ? nullptr
+                           : std::next(usages_.begin(), index % usages_.size())->second.link;
+  }
+
   // Closes the links that were last used before `oldest_use`.
   void CloseIdleLinks(Time oldest_use);
 

@@ -12,17 +12,21 @@ ShardWorker::ShardWorker(const ShardConfig& config, Incarnation incarnation, int
     : worker_index_(worker_index),
       random_(std::move(random)),
       context_(config, incarnation, worker_index, random_.Fork(), services, *this),
-      store_repairer_(services.store, random_.Fork()) {}
+      store_repairer_(services.store, random_.Fork()),
+      tenant_exchange_(context_) {}
 
 void ShardWorker::Receive(Time now, std::span<const Datagram> datagrams) {
-  context_.now = now;
+  context_.SetTime(now);
   context_.links.Receive(now, datagrams);
+  if (AdoptNewestTenants()) DistributeClusterChange();
   for (const auto& [id, slice] : slices_) slice->ProcessBatch();
 }
 
 void ShardWorker::OnFrame(Time /*now*/, wire::Link& link, const wire::Frame& frame) {
   const SliceId destination = wire::GetDestinationSlice(frame);
-  if (destination == wire::kAnySlice) {
+  if (TenantExchange::IsRecipientOf(frame)) {
+    tenant_exchange_.HandleFrame(link, frame);
+  } else if (destination == wire::kAnySlice) {
     HandleControlFrame(link, frame);
   } else if (HostedSlice* slice = FindDestination(destination)) {
     const bool is_relayed = link.GetPeer().kind == PeerKind::kShard;
@@ -57,7 +61,10 @@ void ShardWorker::HandleReplicationMessage(const wire::Link& link, Bytes message
 }
 
 void ShardWorker::OnLinkChange(Time /*now*/, wire::Link& link) {
-  if (link.GetPeer().kind == PeerKind::kRouter) context_.announcer.HandleLinkChange(link);
+  if (link.GetPeer().kind != PeerKind::kRouter) return;
+  context_.announcer.HandleLinkChange(link);
+  context_.replay_windows.RecordLinkState(context_.now, wire::ToRouterWorkerId(link.GetPeer()),
+                                          link.IsUp());
 }
 
 void ShardWorker::OnUnacknowledgedFrame(Time /*now*/, const wire::Frame& frame) {
@@ -74,9 +81,11 @@ HostedSlice* ShardWorker::FindDestination(SliceId id) {
 }
 
 void ShardWorker::HandleClusterState(Time now, store::ClusterStatePointer state) {
-  context_.now = now;
+  context_.SetTime(now);
   const bool have_slices_changed = !state->slices.SharesStorageWith(context_.cluster_state->slices);
   context_.cluster_state = std::move(state);
+  tenant_exchange_.source().SetStoredTable(context_.cluster_state->tenants);
+  AdoptNewestTenants();
   context_.map_source.SetStoredMap(context_.cluster_state->map);
   DistributeClusterChange();
   if (!have_slices_changed) return;
@@ -88,6 +97,15 @@ void ShardWorker::HandleClusterState(Time now, store::ClusterStatePointer state)
   }
 }
 
+bool ShardWorker::AdoptNewestTenants() {
+  const TenantSource::Table& tenants = tenant_exchange_.source().table();
+  if (tenants.SharesStorageWith(context_.cluster_state->tenants)) return false;
+  auto state = std::make_shared<store::ClusterState>(*context_.cluster_state);
+  state->tenants = tenants;
+  context_.cluster_state = std::move(state);
+  return true;
+}
+
 void ShardWorker::DistributeClusterChange() {
   context_.announcer.SetMapVersion(placement::GetVersion(GetMap()));
   for (const auto& [id, slice] : slices_) slice->HandleClusterChange();
@@ -95,7 +113,7 @@ void ShardWorker::DistributeClusterChange() {
 
 void ShardWorker::HandleStoreResult(Time now, store::RequestId id,
                                     const store::TransactionResult& result) {
-  context_.now = now;
+  context_.SetTime(now);
   if (store_repairer_.HandleStoreResult(id)) return;
   for (const auto& [slice_id, slice] : slices_) {
     if (slice->replica().HandleStoreResult(now, id, result)) return;
@@ -133,7 +151,7 @@ void ShardWorker::Reload(const ShardConfig& config) {
 }
 
 Time ShardWorker::Poll(Time now, InputState input_state) {
-  context_.now = now;
+  context_.SetTime(now);
   context_.links.RunTimers(now, input_state);
 
   Time deadline = kNever;
@@ -148,6 +166,7 @@ Time ShardWorker::Poll(Time now, InputState input_state) {
   const store::ClusterState& state = *context_.cluster_state;
   const replication::Settings& settings = context_.config.replication;
   deadline = std::min(deadline, context_.map_source.Poll(now, state));
+  deadline = std::min(deadline, tenant_exchange_.Poll(slices_));
   if (worker_index_ == 0) {
     deadline = std::min(deadline, store_repairer_.Poll(now, state, settings.store_retry_interval));
   }

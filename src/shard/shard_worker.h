@@ -6,6 +6,7 @@
 #include "base/node_core.h"
 #include "shard/hosted_slice.h"
 #include "shard/store_repairer.h"
+#include "shard/tenant_exchange.h"
 #include "shard/worker_context.h"
 
 namespace shardnat::shard {
@@ -30,6 +31,7 @@ class ShardWorker final : public NodeCore, private wire::LinkHandler {
   Time Poll(Time now, InputState input_state) override;
 
   ShardStatus GetStatus(Time now) const;
+  // Its tenants include the records that peers have supplied.
   const store::ClusterStatePointer& GetClusterState() const { return context_.cluster_state; }
   // May be newer than the map of GetClusterState(). Null before the first map.
   const placement::MapPointer& GetMap() const { return context_.map_source.map(); }
@@ -43,6 +45,8 @@ class ShardWorker final : public NodeCore, private wire::LinkHandler {
 
   void HandleControlFrame(wire::Link& link, const wire::Frame& frame);
   void HandleReplicationMessage(const wire::Link& link, Bytes message);
+  // Returns whether the tenants of the cluster state had to be replaced.
+  bool AdoptNewestTenants();
   void DistributeClusterChange();
   // Counts a drop and returns null if the slice is not hosted.
   HostedSlice* FindDestination(SliceId id);
@@ -55,6 +59,7 @@ class ShardWorker final : public NodeCore, private wire::LinkHandler {
   Random random_;
   WorkerContext context_;
   StoreRepairer store_repairer_;
+  TenantExchange tenant_exchange_;
   SliceTable slices_;
   absl::btree_map<SliceId, store::SliceRecord> removed_slice_records_;
   ShardStatus removed_slice_counters_;

@@ -4,6 +4,7 @@
 #include "replication/environment.h"
 #include "shard/map_source.h"
 #include "shard/peer_links.h"
+#include "shard/replay_windows.h"
 #include "shard/shard_config.h"
 #include "shard/shard_status.h"
 #include "wire/route_announcer.h"
@@ -29,6 +30,11 @@ struct WorkerContext final : replication::Environment {
   bool HasHealthyRouter() const override { return announcer.HasHealthyRouter(); }
   const store::ClusterState& GetClusterState() const override { return *cluster_state; }
 
+  // Must start each of the driver's calls.
+  void SetTime(Time time) {
+    now = time;
+    replay_windows.RecordActivity(time);
+  }
   // Returns null if `shard` is this shard or is not registered.
   wire::Link* UsePeerLink(SliceId slice, ShardId shard);
 
@@ -41,6 +47,7 @@ struct WorkerContext final : replication::Environment {
   wire::RouteAnnouncer announcer;
   PeerLinks peers;
   MapSource map_source;
+  ReplayWindows replay_windows{config.link.shard_heartbeat.GetTimeout()};
   replication::Context replicas;
 
   Counters<ShardCounter> counters;

@@ -46,7 +46,7 @@ void Admission::AdmitPacket(Time now, const TransitPacket& packet) {
   const Obstacle cause = obstacle.value_or(Obstacle{Refusal::kOverload, true});
   if (!cause.is_transient) return RefuseAfterBarrier(now, packet, cause.reason);
   if (!queues_.PushPacket(now, GetQueueKey(tenant), packet)) {
-    emitter_.RefusePacket(packet, cause.reason);
+    emitter_.RefusePacket(now, packet, cause.reason);
     return;
   }
   waiting_tenants_.insert(tenant);
@@ -55,7 +55,7 @@ void Admission::AdmitPacket(Time now, const TransitPacket& packet) {
 
 void Admission::CreateSession(Time now, const TransitPacket& packet) {
   if (!queues_.HasRoomFor(packet)) {
-    emitter_.RefusePacket(packet, Refusal::kBuddyUnreachable);
+    emitter_.RefusePacket(now, packet, Refusal::kBuddyUnreachable);
     return;
   }
   const nat::Session* session =
@@ -73,10 +73,10 @@ void Admission::CreateSession(Time now, const TransitPacket& packet) {
 }
 
 void Admission::RefuseAfterBarrier(Time now, const TransitPacket& packet, Refusal reason) {
-  const QueueKey key{WaitCause::kRefusalBarrier, ToNumber(reason)};
-  if (!queues_.PushPacket(now, key, packet, log_.AppendBarrier())) {
-    emitter_.RefusePacket(packet, reason);
-  }
+  if (!queues_.HasRoomFor(packet)) return emitter_.RefusePacket(now, packet, reason);
+  emitter_.RememberRefusal(now, packet);
+  queues_.PushPacket(now, {WaitCause::kRefusalBarrier, ToNumber(reason)}, packet,
+                     log_.AppendBarrier());
 }
 
 void Admission::HandleCommit(Time now, replication::LogIndex commit_index) {
@@ -92,16 +92,18 @@ void Admission::HandleCommit(Time now, replication::LogIndex commit_index) {
 
 void Admission::FinishRefusal(Time now, TransitPacket& packet, Refusal reason) {
   // A later packet of the flow may have been admitted meanwhile.
-  if (sessions_.FindByFlow(packet.GetFlow()) != nullptr)
+  if (sessions_.FindByFlow(packet.GetFlow()) != nullptr) {
+    emitter_.ForgetRefusal(packet);
     return processor_.ProcessPacket(now, packet);
-  emitter_.RefusePacket(packet, reason);
+  }
+  emitter_.CountRefusal(packet, reason);
   // Under a rate limit the sender's own retry can succeed.
   if (reason != Refusal::kRateLimit) emitter_.AnswerWithUnreachable(now, packet);
 }
 
 void Admission::RefuseExpiredPacket(Time now, const TransitPacket& packet) {
   const std::optional<Obstacle> obstacle = FindObstacle(now, packet.header.tenant);
-  emitter_.RefusePacket(packet, obstacle ? obstacle->reason : Refusal::kOverload);
+  emitter_.RefusePacket(now, packet, obstacle ? obstacle->reason : Refusal::kOverload);
 }
 
 bool Admission::RetryFrontPacket(Time now, TenantId tenant) {

@@ -19,7 +19,8 @@ std::string_view GetName(Drop drop) {
                                         "forbidden_destination",    "ttl_expired",
                                         "outbound_without_session", "inbound_without_session",
                                         "lookup_hop_limit",         "wait_timeout",
-                                        "wait_queue_full",          "malformed_slice_message"};
+                                        "wait_queue_full",          "malformed_slice_message",
+                                        "already_refused"};
   static_assert(kNames.size() == ToNumber(Drop::kCount));
   return kNames[ToNumber(drop)];
 }

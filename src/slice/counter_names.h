@@ -29,6 +29,7 @@ enum class Drop : uint8_t {
   kWaitTimeout,
   kWaitQueueFull,
   kMalformedSliceMessage,
+  kAlreadyRefused,  // A replayed copy of a refused packet.
   kCount,
 };
 

@@ -72,7 +72,24 @@ void Emitter::ReturnPacket(const TransitPacket& packet) {
   });
 }
 
-void Emitter::RefusePacket(const TransitPacket& packet, Refusal reason) {
+void Emitter::RefusePacket(Time now, const TransitPacket& packet, Refusal reason) {
+  if (table_.refused_packets().ContainsCopyOf(packet)) {
+    return context_.drops.Add(Drop::kAlreadyRefused);
+  }
+  RememberRefusal(now, packet);
+  CountRefusal(packet, reason);
+}
+
+void Emitter::RememberRefusal(Time now, const TransitPacket& packet) {
+  // The sender's own retransmission comes later than this, so it is never taken for a copy.
+  table_.RecordRefusal(now, packet, packet.arrival_time + context_.settings.first_packet_timeout);
+}
+
+void Emitter::ForgetRefusal(const TransitPacket& packet) {
+  table_.refused_packets().Erase(ComputeFingerprint(packet));
+}
+
+void Emitter::CountRefusal(const TransitPacket& packet, Refusal reason) {
   context_.refusals.RecordRefusal(packet.GetFlow(), reason);
 }
 
@@ -80,9 +97,9 @@ void Emitter::AnswerWithUnreachable(Time now, const TransitPacket& packet) {
   SendIcmpError(now, packet, packet::IcmpError::kHostUnreachable);
 }
 
-void Emitter::AbandonPacket(const TransitPacket& packet, Refusal refusal, Drop drop) {
+void Emitter::AbandonPacket(Time now, const TransitPacket& packet, Refusal refusal, Drop drop) {
   if (packet.CanOpenSession()) {
-    RefusePacket(packet, refusal);
+    RefusePacket(now, packet, refusal);
   } else {
     context_.drops.Add(drop);
   }

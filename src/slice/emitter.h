@@ -4,6 +4,7 @@
 #include "base/rate_limiter.h"
 #include "nat/session.h"
 #include "packet/responses.h"
+#include "slice/replicated_table.h"
 #include "slice/slice_context.h"
 #include "slice/transit_packet.h"
 
@@ -12,7 +13,8 @@ namespace shardnat::slice {
 // Carries out and counts the final action on each packet during one epoch of ownership.
 class Emitter {
  public:
-  Emitter(SliceContext& context, Epoch epoch) : context_(context), epoch_(epoch) {}
+  Emitter(SliceContext& context, ReplicatedTable& table, Epoch epoch)
+      : context_(context), table_(table), epoch_(epoch) {}
 
   // These two rewrite `packet` in place.
   void TranslateOutbound(const TransitPacket& packet, const nat::Session& session);
@@ -23,11 +25,16 @@ class Emitter {
   // Gives `packet` back to the worker, for the next owner. Its lookup starts again there.
   void ReturnPacket(const TransitPacket& packet);
 
-  // Counts the refusal of a flow's first packet, and sends nothing.
-  void RefusePacket(const TransitPacket& packet, Refusal reason);
+  // Counts the refusal of a flow's first packet, once for all its copies, and sends nothing.
+  void RefusePacket(Time now, const TransitPacket& packet, Refusal reason);
+  // The two steps of RefusePacket(), for a refusal that waits for a commit in between.
+  void RememberRefusal(Time now, const TransitPacket& packet);
+  void CountRefusal(const TransitPacket& packet, Refusal reason);
+  // Reverts RememberRefusal() on this replica.
+  void ForgetRefusal(const TransitPacket& packet);
   void AnswerWithUnreachable(Time now, const TransitPacket& packet);
   // Discards a packet that cannot wait: as a refusal if it could open a session, or else as a drop.
-  void AbandonPacket(const TransitPacket& packet, Refusal refusal, Drop drop);
+  void AbandonPacket(Time now, const TransitPacket& packet, Refusal refusal, Drop drop);
   void AnswerWithReset(Time now, const TransitPacket& packet);
   void AnswerExpiredTtl(Time now, const TransitPacket& packet);
 
@@ -38,6 +45,7 @@ class Emitter {
   size_t GetMtu() const { return context_.settings.nat.tunnel_mtu; }
 
   SliceContext& context_;
+  ReplicatedTable& table_;
   const Epoch epoch_;
   absl::flat_hash_map<TenantId, RateLimiter> response_limiters_;
 };

@@ -12,6 +12,8 @@ namespace {
 
 // The number of packets whose cache misses overlap.
 constexpr size_t kBatchSize = 32;
+// Each shard configures its own port range.
+constexpr uint64_t kMaxPortsPerAddress = 65'535;
 
 nat::Inheritance GetInheritance(replication::OwnershipCause cause, const replication::Log& log,
                                 const Settings& settings) {
@@ -31,7 +33,7 @@ PacketPath::PacketPath(Time now, Epoch epoch, replication::OwnershipCause cause,
       sessions_(table.sessions()),
       log_(log),
       queues_(context.settings.max_waiting_bytes),
-      emitter_(context, epoch),
+      emitter_(context, table, epoch),
       admission_(context, epoch, log, sessions_, queues_, emitter_, *this),
       holder_release_(context, sessions_, log) {
   table.StartOwning(now, GetInheritance(cause, log, context.settings), context.lease, log, *this);
@@ -41,8 +43,10 @@ PacketPath::PacketPath(Time now, Epoch epoch, replication::OwnershipCause cause,
 void PacketPath::HandleMapChange() {
   RaiseVersionFloor(placement::GetVersion(context_.map));
   if (!context_.map) return;
-  std::vector<SliceId> slices;
-  for (const placement::SliceEntry& entry : context_.map->slices()) slices.push_back(entry.id);
+  quota::SliceCapacities slices;
+  for (const placement::SliceEntry& entry : context_.map->slices()) {
+    slices[entry.id] = entry.prefix.GetAddressCount() * kMaxPortsPerAddress;
+  }
   admission_.quotas().SetMap(context_.map->version(), std::move(slices));
 }
 
@@ -121,6 +125,7 @@ void PacketPath::HandleBatch(Time now, std::span<const wire::Frame> frames) {
 bool PacketPath::DecodeFrame(Time now, const wire::Frame& frame, TransitPacket& packet) {
   // The members are constructed in place, because copying a temporary stalls on store forwarding.
   Bytes bytes;
+  packet.arrival_time = now;
   packet.direction = nat::Direction::kOutbound;
   if (frame.type == wire::FrameType::kOutbound) {
     const auto header = frame.GetHeader<wire::OutboundHeader>();
@@ -195,6 +200,9 @@ void PacketPath::ProcessPacket(Time now, TransitPacket& packet) {
 }
 
 void PacketPath::ProcessOutbound(Time now, TransitPacket& packet, nat::Session* session) {
+  if (table_.refused_packets().ContainsCopyOf(packet)) {
+    return context_.drops.Add(Drop::kAlreadyRefused);
+  }
   // A VM that has taken over an inside address cannot use its predecessor's session.
   const bool is_of_other_vm = session != nullptr && session->vm != packet.header.vm;
   if (session == nullptr || (is_of_other_vm && !packet.CanOpenSession())) {
@@ -270,7 +278,8 @@ void PacketPath::ContinueLookup(Time now, TransitPacket& packet) {
       PlanLookupStep(context_.id, context_.map.get(), table_.GetVersionFloor(), packet);
   if (step.is_restart) context_.activity.Add(Activity::kLookupRestarted);
   if (step.is_repetition) context_.activity.Add(Activity::kLookupRepeated);
-  TransitPacket relayed{.view = packet.view, .header = step.next_header};
+  TransitPacket relayed{
+      .view = packet.view, .header = step.next_header, .arrival_time = packet.arrival_time};
   switch (step.action) {
     case LookupAction::kRelay:
       return emitter_.RelayPacket(relayed);

@@ -76,6 +76,7 @@ class PacketPath final : private SessionObserver, private PacketProcessor {
   // Without a lease every packet counts as expired.
   void DiscardExpiredPackets(Time now);
   void DiscardPacketsUpTo(Time now, Time last_start_time);
+  bool IsTimeoutARefusal(QueueKey key, const TransitPacket& packet) const;
   // Each returns the time of its next call.
   Time ResumeMapWaiters(Time now);
   Time EndOptionalBarriers(Time now);

@@ -9,8 +9,6 @@ namespace shardnat::slice {
 namespace {
 
 constexpr int kMaxMapWaitersPerPoll = 512;
-// A timeout that is handled later than this means that the worker was stalled.
-constexpr Duration kMaxTimerDelay = 50ms;
 
 // Not for kAdmission, whose reason varies.
 Refusal GetRefusalReason(WaitCause cause) {
@@ -22,7 +20,7 @@ Refusal GetRefusalReason(WaitCause cause) {
 void PacketPath::QueuePacket(Time now, QueueKey key, const TransitPacket& packet,
                              replication::LogIndex barrier) {
   if (!queues_.PushPacket(now, key, packet, barrier)) {
-    emitter_.AbandonPacket(packet, GetRefusalReason(key.cause), Drop::kWaitQueueFull);
+    emitter_.AbandonPacket(now, packet, GetRefusalReason(key.cause), Drop::kWaitQueueFull);
   }
 }
 
@@ -111,9 +109,8 @@ void PacketPath::ReleaseBarriers(Time now, replication::LogIndex commit_index) {
 
 void PacketPath::ResetUnknownFlow(Time now, const TransitPacket& packet) {
   // A late segment of a closed connection must not cause a RST for a new one on the same tuple.
-  const bool may_be_reopened =
-      sessions_.FindByFlow(packet.GetFlow()) != nullptr ||
-      queues_.GetCount({WaitCause::kAdmission, ToNumber(packet.header.tenant)}) > 0;
+  const bool may_be_reopened = sessions_.FindByFlow(packet.GetFlow()) != nullptr ||
+                               queues_.HasSynAwaitingAdmission(packet.GetFlow());
   if (may_be_reopened) {
     context_.drops.Add(Drop::kOutboundWithoutSession);
   } else {
@@ -168,27 +165,35 @@ void PacketPath::DiscardExpiredPackets(Time now) {
       now, context_.output.HasLease(now) ? now - context_.settings.first_packet_timeout : now);
 }
 
+bool PacketPath::IsTimeoutARefusal(QueueKey key, const TransitPacket& packet) const {
+  // A packet of a live session, or the SYN of a closed one, belongs to a flow that was admitted.
+  if (key.cause == WaitCause::kReuseBarrier || key.cause == WaitCause::kRenewalCommit) return false;
+  if (key.cause == WaitCause::kSessionCommit && packet.view.IsInitialSyn()) {
+    const nat::Session& session = *sessions_.GetSession(key.id);
+    if (nat::IsClosed(session.flow_state) && session.tcp_tracker.MayBeOriginalSyn(packet.view)) {
+      return false;
+    }
+  }
+  // The result of a replayed copy is the one that the VM sees.
+  return !context_.output.MayHaveBeenReplayed(packet.arrival_time, packet.header.ingress);
+}
+
 void PacketPath::DiscardPacketsUpTo(Time now, Time last_start_time) {
-  if (queues_.GetOldest() == nullptr || queues_.GetOldest()->start_time > last_start_time) return;
-  // Routers replay the packets of a stalled or unreachable owner to its successor, so discarding
-  // the local copy is not a refusal that the VM sees.
-  const bool is_serving = context_.output.HasLease(now) && context_.output.IsRouted();
   while (const WaitingPacket* oldest = queues_.GetOldest()) {
     if (oldest->start_time > last_start_time) break;
-    const bool is_only_copy = is_serving && last_start_time - oldest->start_time <= kMaxTimerDelay;
     const QueueKey key = oldest->key;
     if (key.cause == WaitCause::kSessionCommit &&
         sessions_.GetSession(key.id)->status == nat::SessionStatus::kPending) {
       refused_session_ids_.insert(key.id);
     }
     queues_.PopPacket(key, [&](TransitPacket& packet) {
-      // A SYN that has a live session nearly always repeats one that was admitted.
-      if (!is_only_copy || key.cause == WaitCause::kReuseBarrier) {
+      if (key.cause == WaitCause::kRefusalBarrier) emitter_.ForgetRefusal(packet);
+      if (!context_.output.HasLease(now) || !IsTimeoutARefusal(key, packet)) {
         context_.drops.Add(Drop::kWaitTimeout);
       } else if (key.cause == WaitCause::kAdmission) {
         admission_.RefuseExpiredPacket(now, packet);
       } else {
-        emitter_.AbandonPacket(packet, GetRefusalReason(key.cause), Drop::kWaitTimeout);
+        emitter_.AbandonPacket(now, packet, GetRefusalReason(key.cause), Drop::kWaitTimeout);
       }
       admission_.quotas().RecordWaitingCountChange(packet.header.tenant);
     });
@@ -198,6 +203,7 @@ void PacketPath::DiscardPacketsUpTo(Time now, Time last_start_time) {
 void PacketPath::StopOwning(Time now) {
   DiscardPacketsUpTo(now, now - context_.settings.first_packet_timeout);
   while (const WaitingPacket* oldest = queues_.GetOldest()) {
+    if (oldest->key.cause == WaitCause::kRefusalBarrier) emitter_.ForgetRefusal(oldest->packet);
     queues_.PopPacket(oldest->key, [&](TransitPacket& packet) { emitter_.ReturnPacket(packet); });
   }
   table_.StopOwning();

@@ -20,6 +20,11 @@ VersionFloorRecord EncodeVersionFloor(MapVersion version) {
   return record;
 }
 
+// The type, the fingerprint, and the time that remains of the entry.
+constexpr uint8_t kRefusalRecordType = kVersionFloorRecordType + 1;
+constexpr size_t kRefusalDurationOffset = 1 + sizeof(uint64_t);
+using RefusalRecord = std::array<uint8_t, kRefusalDurationOffset + sizeof(Duration)>;
+
 // The first chunk is the version floor.
 class TableSnapshotReader : public replication::SnapshotReader {
  public:
@@ -48,6 +53,11 @@ ReplicatedTable::ReplicatedTable(const nat::Settings& settings, Ipv4Prefix prefi
     : sessions_(settings, prefix, std::move(random), now, *this, flow_events) {}
 
 absl::Status ReplicatedTable::ApplyRecord(Time now, Bytes bytes) {
+  if (bytes.size() == sizeof(RefusalRecord) && bytes.front() == kRefusalRecordType) {
+    refused_packets_.Insert(LoadUnaligned<uint64_t>(&bytes[1]),
+                            now + LoadUnaligned<Duration>(&bytes[kRefusalDurationOffset]));
+    return absl::OkStatus();
+  }
   if (bytes.empty() || bytes.front() != kVersionFloorRecordType) {
     return sessions_.ApplyRecord(now, bytes);
   }
@@ -77,6 +87,16 @@ void ReplicatedTable::RaiseVersionFloor(MapVersion version) {
   if (version <= version_floor_) return;
   version_floor_ = version;
   AppendRecord(EncodeVersionFloor(version));
+}
+
+void ReplicatedTable::RecordRefusal(Time now, const TransitPacket& packet, Time end_time) {
+  const uint64_t fingerprint = ComputeFingerprint(packet);
+  refused_packets_.Insert(fingerprint, end_time);
+  if (end_time <= now || !log_->CanAdmit()) return;
+  RefusalRecord record{kRefusalRecordType};
+  StoreUnaligned(&record[1], fingerprint);
+  StoreUnaligned(&record[kRefusalDurationOffset], end_time - now);
+  log_->Append(record);
 }
 
 std::unique_ptr<replication::SnapshotReader> ReplicatedTable::StartSnapshot() const {

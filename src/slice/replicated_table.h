@@ -4,6 +4,7 @@
 
 #include "nat/session_table.h"
 #include "replication/replicated_state.h"
+#include "slice/refused_packets.h"
 
 namespace shardnat::slice {
 
@@ -15,8 +16,8 @@ class SessionObserver {
   virtual void HandleSessionRemoved(Time now, nat::SessionId id, TenantId tenant) = 0;
 };
 
-// Everything that a slice's log replicates: the session table and the version floor, which is the
-// highest map version that any owner has acted on.
+// Everything that a slice's log replicates: the session table, the recent refusals, and the version
+// floor, which is the highest map version that any owner has acted on.
 class ReplicatedTable : private nat::SessionTable::Delegate {
  public:
   ReplicatedTable(const nat::Settings& settings, Ipv4Prefix prefix, Random random, Time now,
@@ -24,6 +25,7 @@ class ReplicatedTable : private nat::SessionTable::Delegate {
 
   nat::SessionTable& sessions() { return sessions_; }
   const nat::SessionTable& sessions() const { return sessions_; }
+  RefusedPackets& refused_packets() { return refused_packets_; }
   MapVersion GetVersionFloor() const { return version_floor_; }
 
   // As buddy or learner. `bytes` are a log record or a snapshot chunk.
@@ -37,6 +39,8 @@ class ReplicatedTable : private nat::SessionTable::Delegate {
   void StopOwning();
   // Has no effect unless `version` exceeds the floor.
   void RaiseVersionFloor(MapVersion version);
+  // Inserts `packet` into refused_packets(), and into the buddy's if that keeps up with the log.
+  void RecordRefusal(Time now, const TransitPacket& packet, Time end_time);
   // The index of the last record that this owner appended, or 0.
   replication::LogIndex GetLastRecordIndex() const { return last_record_index_; }
   std::unique_ptr<replication::SnapshotReader> StartSnapshot() const;
@@ -47,6 +51,7 @@ class ReplicatedTable : private nat::SessionTable::Delegate {
   void HandleSessionRemoved(Time now, nat::SessionId id, const nat::Session& session) override;
 
   nat::SessionTable sessions_;
+  RefusedPackets refused_packets_;  // Not in snapshots: a replay follows within a failover.
   MapVersion version_floor_ = 0;
   replication::Log* log_ = nullptr;
   SessionObserver* observer_ = nullptr;

@@ -17,8 +17,8 @@ class SliceOutput {
 
   // Whether the owner's lease is valid, so that packets which have waited may be translated.
   virtual bool HasLease(Time now) const = 0;
-  // Whether a reachable router forwards the slice to this owner.
-  virtual bool IsRouted() const = 0;
+  // Whether a router may have replayed a packet that arrived through `ingress` at `arrival`.
+  virtual bool MayHaveBeenReplayed(Time arrival, wire::RouterWorkerId ingress) const = 0;
 
   // Each sends one frame to a router. `ingress` is the router worker that the flow's VM uses, and
   // sending through it keeps the flow's packets in order.

@@ -85,12 +85,10 @@ TEST_F(SliceTest, CommitWithoutLeaseTranslatesNothing) {
   EXPECT_EQ(owner_.slice.GetStatus().drops.at("wait_timeout"), 1);
 }
 
-TEST_F(SliceTest, TimeoutOnAStalledOrUnroutedOwnerIsNotARefusal) {
+TEST_F(SliceTest, TimeoutOfAReplayedPacketIsNotARefusal) {
   owner_.ReceiveFromVm(MakeSegment(kSyn));
-  owner_.now += 5s;
-  owner_.RunFor();
   owner_.ReceiveFromVm(MakeDatagram());
-  owner_.is_routed = false;
+  owner_.may_have_been_replayed = true;
   owner_.RunFor(1s);
   EXPECT_EQ(owner_.GetRefusalCount(Refusal::kBuddyUnreachable), 0);
   EXPECT_EQ(owner_.slice.GetStatus().drops.at("wait_timeout"), 2);
@@ -150,6 +148,40 @@ TEST_F(SliceTest, LateSegmentDoesNotResetANewConnectionOnItsTuple) {
     owner_.CommitLog();
     EXPECT_TRUE(owner_.deliveries.empty());
   }
+}
+
+TEST_F(SliceTest, UnknownFlowIsResetWhileAnotherFlowOfItsTenantAwaitsAdmission) {
+  owner_.log.has_buddy = false;
+  owner_.ReceiveFromVm(MakeSegment(kSyn, 1));
+  owner_.RunFor(1s);  // This SYN times out.
+  owner_.ReceiveFromVm(MakeSegment(kSyn, 2));
+  owner_.ReceiveFromVm(MakeSegment(kAck, 1));
+  owner_.CommitLog();
+  ASSERT_EQ(owner_.deliveries.size(), 1);
+  EXPECT_TRUE(owner_.deliveries[0].GetView().HasTcpFlag(kRst));
+}
+
+TEST_F(SliceTest, CopyOfARefusedPacketIsDroppedButAnIdenticalRetransmissionIsAdmitted) {
+  owner_.log.has_buddy = false;
+  owner_.ReceiveFromVm(MakeSegment(kSyn));
+  owner_.RunFor(80ms);
+  owner_.ReceiveFromVm(MakeSegment(kSyn));
+  owner_.RunFor(850ms);
+  owner_.log.has_buddy = true;
+  owner_.RunFor(70ms);
+  EXPECT_EQ(owner_.GetRefusalCount(Refusal::kBuddyUnreachable), 1);
+  EXPECT_EQ(owner_.slice.GetStatus().drops.at("already_refused"), 1);
+  OpenFlow();
+  EXPECT_EQ(owner_.egress.size(), 1);
+}
+
+TEST_F(SliceTest, TimeoutOfTheReplayedSynOfAClosedConnectionIsNotARefusal) {
+  EstablishFlow();
+  owner_.ReceiveFromVm(MakeSegment(kRst));
+  owner_.ReceiveFromVm(MakeSegment(kSyn));
+  owner_.RunFor(1s);
+  EXPECT_EQ(owner_.GetRefusalCount(Refusal::kBuddyUnreachable), 0);
+  EXPECT_EQ(owner_.slice.GetStatus().drops.at("wait_timeout"), 1);
 }
 
 TEST_F(SliceTest, DeposedOwnerReturnsItsWaitingPackets) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/time.h"
 #include "nat/tcp_tracker.h"
 #include "packet/packet_view.h"
 #include "wire/frame.h"
@@ -13,6 +14,7 @@ struct TransitPacket {
   // then the host's unverified claim. For an inbound packet only `tenant` is set, once it is known.
   wire::LookupHeader header;
   nat::Direction direction = nat::Direction::kOutbound;
+  Time arrival_time;  // At this owner.
 
   bool IsOutbound() const { return direction == nat::Direction::kOutbound; }
   bool IsRelayed() const { return header.hop_count > 0; }

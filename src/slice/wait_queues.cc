@@ -3,6 +3,13 @@
 #include "base/check.h"
 
 namespace shardnat::slice {
+namespace {
+
+bool IsSynAwaitingAdmission(const WaitingPacket& waiting) {
+  return waiting.key.cause == WaitCause::kAdmission && waiting.packet.view.IsInitialSyn();
+}
+
+}  // namespace
 
 bool WaitQueues::HasRoomFor(const TransitPacket& packet) const {
   const auto found = tenant_byte_counts_.find(packet.header.tenant);
@@ -31,6 +38,7 @@ bool WaitQueues::PushPacket(Time now, QueueKey key, const TransitPacket& packet,
   (queue.count == 0 ? queue.front : queue.back->next) = &node;
   queue.back = &node;
   ++queue.count;
+  if (IsSynAwaitingAdmission(node)) ++admission_syn_counts_[packet.GetFlow()];
   return true;
 }
 
@@ -69,6 +77,9 @@ void WaitQueues::DischargeNode(Node& node) {
   tenant_byte_counts_[node.packet.header.tenant] -= GetChargedSize(node.packet);
   free_byte_count_ += GetChargedSize(node.packet);
   --total_count_;
+  if (!IsSynAwaitingAdmission(node)) return;
+  const auto count = admission_syn_counts_.find(node.packet.GetFlow());
+  if (--count->second == 0) admission_syn_counts_.erase(count);
 }
 
 void WaitQueues::FreeNode(Node& node) {

@@ -56,6 +56,9 @@ class WaitQueues {
 
   size_t GetTotalCount() const { return total_count_; }
   uint32_t GetCount(QueueKey key) const;
+  bool HasSynAwaitingAdmission(const packet::FlowKey& flow) const {
+    return admission_syn_counts_.contains(flow);
+  }
   // These two return null if there is no packet. The oldest packet is the front of its queue.
   const WaitingPacket* GetFront(QueueKey key) const;
   const WaitingPacket* GetOldest() const { return oldest_; }
@@ -109,6 +112,7 @@ class WaitQueues {
   Node* newest_ = nullptr;
   absl::flat_hash_map<QueueKey, Queue> queues_;  // None is empty.
   absl::flat_hash_map<TenantId, size_t> tenant_byte_counts_;
+  absl::flat_hash_map<packet::FlowKey, uint32_t> admission_syn_counts_;  // None is 0.
   size_t free_byte_count_;
   size_t total_count_ = 0;
 };

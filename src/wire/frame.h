@@ -34,6 +34,7 @@ enum class FrameType : uint8_t {
   kMapChunk,
   kDirectoryRequest,
   kDirectoryReply,
+  kTenantRecords,
   // Consumed by the link itself.
   kStateChunk,
   kStateAck,
@@ -121,10 +122,13 @@ struct RedirectHeader {
 // Slice to slice, with an opaque payload. May be lost, reordered or duplicated.
 struct SliceMessageHeader {
   static constexpr FrameType kType = FrameType::kSliceMessage;
-  static constexpr size_t kWireSize = 4;
+  static constexpr size_t kWireSize = 5;
+
+  enum class Topic : uint8_t { kQuota, kTenantRecords };
 
   SliceId slice{};  // The destination.
   SliceId source{};
+  Topic topic = Topic::kQuota;
 };
 
 // A view of one frame. In a received frame, `body` is at least as long as the header of `type`,

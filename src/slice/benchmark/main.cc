@@ -97,7 +97,9 @@ class ReplicaPair : private SliceOutput, private quota::FakeLog {
     untranslated_flows_ = untranslated_flows_.subspan(1);
   }
   bool HasLease(Time) const override { return true; }
-  bool IsRouted() const override { return true; }
+  bool MayHaveBeenReplayed(Time /*arrival*/, wire::RouterWorkerId /*ingress*/) const override {
+    return false;
+  }
   void SendLookup(const wire::LookupHeader&, Bytes) override {}
   void SendRedirect(const wire::RedirectHeader&, wire::RouterWorkerId) override {}
   void SendSliceMessage(const wire::SliceMessageHeader&, Bytes) override {}

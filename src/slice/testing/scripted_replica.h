@@ -54,7 +54,7 @@ class ScriptedReplica : private SliceOutput {
   Time now;
   quota::FakeLog log;
   bool has_lease = true;
-  bool is_routed = true;
+  bool may_have_been_replayed = false;
   Slice slice;
 
   // What the slice has sent.
@@ -71,7 +71,9 @@ class ScriptedReplica : private SliceOutput {
   void ReceiveFrame(const Header& header, Bytes payload);
 
   bool HasLease(Time /*now*/) const override { return has_lease; }
-  bool IsRouted() const override { return is_routed; }
+  bool MayHaveBeenReplayed(Time /*arrival*/, wire::RouterWorkerId /*ingress*/) const override {
+    return may_have_been_replayed;
+  }
   void SendEgress(const wire::EgressHeader& header, wire::RouterWorkerId ingress,
                   Bytes packet) override;
   void SendDelivery(const wire::DeliveryHeader& header, Bytes packet) override;

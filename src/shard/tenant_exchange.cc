@@ -1,0 +1,46 @@
+#include "shard/tenant_exchange.h"
+
+#include <algorithm>
+
+#include "base/mix_bits.h"
+
+namespace shardnat::shard {
+
+void TenantExchange::HandleFrame(wire::Link& link, const wire::Frame& frame) {
+  if (frame.type == wire::FrameType::kTenantRecords) {
+    if (const auto reply = source_.HandleMessage(frame.body)) link.SendMessage(frame.type, *reply);
+  } else if (const auto reply =
+                 source_.HandleMessage(frame.GetPayload<wire::SliceMessageHeader>())) {
+    const auto header = frame.GetHeader<wire::SliceMessageHeader>();
+    SendThroughRouter(header.source, header.slice, *reply);
+  }
+}
+
+Time TenantExchange::Poll(const absl::btree_map<SliceId, std::unique_ptr<HostedSlice>>& slices) {
+  if (context_.now < next_round_time_) return next_round_time_;
+  next_round_time_ = context_.now + 2 * context_.config.link.shard_heartbeat.GetTimeout();
+  ++round_count_;
+
+  const TenantSource::Message request = source_.MakeRequest();
+  wire::Link* peer = context_.peers.SelectOpenLink(round_count_);
+  if (peer != nullptr && peer->IsUp()) peer->SendMessage(wire::FrameType::kTenantRecords, request);
+
+  // Routers can return an answer only to the owner of a slice.
+  const auto owned = std::ranges::find_if(slices, [](const auto& entry) {
+    return entry.second->replica().GetRole() == replication::Role::kOwner;
+  });
+  const placement::MapPointer& map = context_.map_source.map();
+  if (owned != slices.end() && map) {
+    const uint64_t hash = MixBits(round_count_ << 16 | ToNumber(owned->first)) >> 32;
+    SendThroughRouter(map->slices()[hash % map->slices().size()].id, owned->first, request);
+  }
+  return next_round_time_;
+}
+
+void TenantExchange::SendThroughRouter(SliceId destination, SliceId source, Bytes message) {
+  if (wire::Link* router = context_.announcer.SelectLink(wire::kNoRouterWorker)) {
+    router->SendFrame(wire::SliceMessageHeader{destination, source, kTopic}, message);
+  }
+}
+
+}  // namespace shardnat::shard
