@@ -37,6 +37,15 @@ absl::Status ValidateFixedKeys(const Document& document, const Document& other) 
   return absl::OkStatus();
 }
 
+absl::StatusOr<Duration> ParseBatchInterval(std::string_view text) {
+  // With the default heartbeats, a worker that sleeps for longer considers itself stalled.
+  constexpr Duration kMaxInterval = 5ms;
+  ASSIGN_OR_RETURN(const Duration interval, ParseDuration(text));
+  if (interval <= kMaxInterval) return interval;
+  return MakeInvalidArgument("expected at most {}, but got {}", FormatDuration(kMaxInterval),
+                             FormatDuration(interval));
+}
+
 }  // namespace
 
 NodeSettings ReadNodeSettings(TomlReader& reader) {
@@ -52,6 +61,7 @@ NodeSettings ReadNodeSettings(TomlReader& reader) {
   reader.Read("process.nice", node.process.nice, MakeNumberParser(-20, 19));
   reader.Read("process.realtime_priority", node.process.realtime_priority, MakeNumberParser(0, 99));
   reader.ReadArray("process.cpus", node.process.cpus, MakeNumberParser(0, CPU_SETSIZE - 1));
+  reader.Read("process.batch_interval", node.process.batch_interval, ParseBatchInterval);
   reader.Read("process.shutdown_timeout", node.process.shutdown_timeout);
   reader.Read("log.level", node.log_level, ParseLogLevel);
   return node;

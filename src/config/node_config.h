@@ -31,6 +31,10 @@ struct ProcessSettings {
   // on if the machine is shared with batch work. See journal/event-loop.md.
   int realtime_priority = 0;
   std::vector<int> cpus;  // Worker N is pinned to entry N modulo the size. Empty for no pinning.
+  // A worker sends its output at most this often, in fuller datagrams. Off by default, because each
+  // hop then adds half of it as delay. Turn it on if the underlay limits datagrams per second. See
+  // journal/scale.md.
+  Duration batch_interval{};
   Duration shutdown_timeout = 30s;
 };
 

@@ -3,6 +3,7 @@
 #include <sys/eventfd.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "absl/time/time.h"
 #include "base/ids.h"
@@ -73,6 +74,8 @@ void EventLoop::Run() {
 }
 
 void EventLoop::RunIteration(Time deadline) {
+  const bool is_batching = batch_interval_ > 0ns;
+  if (is_batching) std::this_thread::sleep_for(next_batch_time_ - ReadClock());
   Time readiness_time = ReadClock();
   const Time wake_time =
       std::clamp(std::min(deadline, next_poll_time_), readiness_time, readiness_time + kMaxSleep);
@@ -83,6 +86,7 @@ void EventLoop::RunIteration(Time deadline) {
     events = WaitForEvents(0ns);
   }
   for (const epoll_event& event : events) ReadInput(event.data.fd);
+  if (is_batching) readiness_time = DrainInputs(readiness_time);
   PollCores(readiness_time);
 }
 
@@ -121,6 +125,18 @@ void EventLoop::ReadInput(int descriptor) {
   RequestPoll(core);
 }
 
+Time EventLoop::DrainInputs(Time readiness_time) {
+  const Time start_time = ReadClock();
+  next_batch_time_ = start_time + batch_interval_;
+  while (std::ranges::count(cores_, InputState::kBacklogged, &CoreState::input_state) != 0 &&
+         ReadClock() < start_time + batch_interval_ / 2) {
+    for (CoreState& state : cores_) state.input_state = InputState::kDrained;
+    readiness_time = ReadClock();
+    for (const epoll_event& event : WaitForEvents(0ns)) ReadInput(event.data.fd);
+  }
+  return readiness_time;
+}
+
 void EventLoop::PollCores(Time readiness_time) {
   next_poll_time_ = kNever;
   Time now = ReadClock();
@@ -131,6 +147,7 @@ void EventLoop::PollCores(Time readiness_time) {
       state.poll_time = state.core->Poll(now, input_state);
       // The core must learn when the backlog has ended, even if no more input arrives.
       if (input_state == InputState::kBacklogged) state.poll_time = now;
+      if (state.poll_time <= now) next_batch_time_ = now;
       // Poll() may have passed input and a later time to another core.
       if (&state != &cores_.back()) now = ReadClock();
     }

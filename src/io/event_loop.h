@@ -44,6 +44,10 @@ class EventLoop {
   // Polls the core before the loop next sleeps. For input that bypassed the core's readers.
   void RequestPoll(CoreId core);
 
+  // Lets input and timers accumulate, so that iterations start at least `interval` apart, unless a
+  // core is backlogged or asks for another iteration at once.
+  void SetBatchInterval(Duration interval) { batch_interval_ = interval; }
+
   Mailbox& GetMailbox() { return mailbox_; }
 
   // Runs iterations until Stop().
@@ -69,6 +73,9 @@ class EventLoop {
   absl::Status WatchDescriptor(int descriptor);
   std::span<const epoll_event> WaitForEvents(Duration timeout);
   void ReadInput(int descriptor);
+  // Reads until no core is backlogged or half of the batch interval has passed. Returns the new
+  // readiness time.
+  Time DrainInputs(Time readiness_time);
   void PollCores(Time readiness_time);
 
   FileDescriptor epoll_;
@@ -78,6 +85,8 @@ class EventLoop {
   absl::node_hash_map<int, Input> inputs_;
   std::vector<epoll_event> events_;
   Time next_poll_time_ = kNever;  // The minimum of the cores' poll times.
+  Duration batch_interval_{};
+  Time next_batch_time_;
   std::atomic<bool> is_stopped_ = false;
 };
 

@@ -80,6 +80,26 @@ TEST_F(EventLoopTest, StallAfterReadingIsNotReportedAsDrained) {
   EXPECT_EQ(core_.last_input_state, InputState::kBacklogged);
 }
 
+TEST_F(EventLoopTest, BatchIntervalSpacesThePollsOfSteadyInput) {
+  loop_->SetBatchInterval(5ms);
+  ASSERT_TRUE(loop_->AddInput(core_id_, readable_.Get(), [] { return InputState::kDrained; }).ok());
+  const Time start_time = ReadClock();
+  for (int batch = 0; batch <= 10; ++batch) RunUntilDrained();
+  EXPECT_GE(ReadClock() - start_time, 50ms);
+}
+
+TEST_F(EventLoopTest, BatchIsReadCompletelyBeforeThePoll) {
+  loop_->SetBatchInterval(10s);
+  int read_count = 0;
+  const auto read = [&] {
+    return ++read_count < 5 ? InputState::kBacklogged : InputState::kDrained;
+  };
+  ASSERT_TRUE(loop_->AddInput(core_id_, readable_.Get(), read).ok());
+  loop_->RunIteration(kNever);
+  EXPECT_EQ(read_count, 5);
+  EXPECT_EQ(core_.poll_times.size(), 1);
+}
+
 TEST_F(EventLoopTest, ReaderCanRemoveItself) {
   int read_count = 0;
   const auto read_once = [&] {

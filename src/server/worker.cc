@@ -63,6 +63,7 @@ void Worker::AddDropCounters(CounterMap& total) const {
 
 absl::Status Worker::Start(NodeCore& core, const config::ProcessSettings& settings) {
   core_ = &core;
+  loop_->SetBatchInterval(settings.batch_interval);
   std::promise<absl::Status> promise;
   std::future<absl::Status> result = promise.get_future();
   thread_ = std::thread([this, &settings, promise = std::move(promise)]() mutable {
