@@ -1,7 +1,6 @@
 #include "load/command/run_modes.h"
 
 #include <fcntl.h>
-#include <sched.h>
 #include <sys/resource.h>
 
 #include <cstdio>
@@ -12,6 +11,7 @@
 #include "config/document.h"
 #include "io/system_error.h"
 #include "load/checker/checker.h"
+#include "load/command/cpu_partition.h"
 #include "load/command/execution.h"
 #include "load/command/sizing.h"
 #include "load/deployment/local_deployment.h"
@@ -27,12 +27,6 @@ using std::filesystem::path;
 
 // Unlike fmt::print(), does not throw if the output is closed.
 void PrintProgress(const std::string& line) { std::fputs((line + "\n").c_str(), stderr); }
-
-int CountAvailableCpus() {
-  cpu_set_t cpus{};
-  sched_getaffinity(0, sizeof(cpus), &cpus);
-  return CPU_COUNT(&cpus);
-}
 
 // Every simulated host has a socket.
 void RaiseDescriptorLimit() {
@@ -60,13 +54,15 @@ absl::StatusOr<Execution> ExecuteLocally(const Workload& workload, uint64_t seed
                                          const LoadOptions& options, const path& state_directory) {
   const os::DeferredInterrupts interrupts;
   RaiseDescriptorLimit();
-  const ThreadCounts counts = ChooseThreadCounts(workload, CountAvailableCpus());
+  const CpuPartition cpus;
+  const ThreadCounts counts = ChooseThreadCounts(workload, cpus.GetCpuCount());
   const cluster::ClusterOptions cluster_options{
       .etcd_member_count = options.etcd_member_count,
       .shard_worker_count = options.shard_worker_count.value_or(counts.per_shard),
       .router_worker_count = options.router_worker_count.value_or(counts.per_router),
       .settings = options.node_settings};
   const int thread_count = options.generator_thread_count.value_or(counts.generator);
+  TrafficShare share{{thread_count}};
   std::unique_ptr<Deployment> deployment;
   if (HasRunningCluster(state_directory)) {
     if (!options.node_settings.empty())
@@ -79,13 +75,14 @@ absl::StatusOr<Execution> ExecuteLocally(const Workload& workload, uint64_t seed
         "seed {}: starting a cluster in {}; threads: {} per shard, {} per router, {} for the load",
         seed, state_directory.native(), cluster_options.shard_worker_count,
         cluster_options.router_worker_count, thread_count));
+    share.cpus = cpus.ReserveGeneratorCpus(thread_count);
     ASSIGN_OR_RETURN(deployment, CreateLocalDeployment(workload, state_directory, cluster_options));
   }
-  return ExecuteWorkload(workload, *deployment,
-                         {.seed = seed,
-                          .share = {{thread_count}},
-                          .report_progress = PrintProgress,
-                          .is_interrupted = [&] { return interrupts.IsPending(); }});
+  return ExecuteWorkload(
+      workload, *deployment,
+      {.seed = seed, .share = share, .report_progress = PrintProgress, .is_interrupted = [&] {
+         return interrupts.IsPending();
+       }});
 }
 
 // Keeps the nodes' logs beside the report, and removes the rest of a temporary state directory.

@@ -67,6 +67,10 @@ absl::StatusOr<std::unique_ptr<TrafficDriver>> TrafficDriver::Create(
   RETURN_IF_ERROR(io::RunInNetworkNamespace(fabric.network_namespace, create_threads));
   RaiseSessionPriority(thread_count);
   for (const auto& thread : driver->threads_) thread->Start();
+  for (size_t index = 0; index < share.cpus.size(); ++index) {
+    const auto pin_thread = [&] { return io::PinThreadToCpu(share.cpus[index]); };
+    RETURN_IF_ERROR(driver->threads_[index]->CallOnThread(pin_thread));
+  }
   return driver;
 }
 
