@@ -1,38 +1,42 @@
 #include "packet/checksum.h"
 
-#include <array>
+#include <algorithm>
 
 namespace shardnat::packet {
 namespace {
 
 using WordVector = uint64_t __attribute__((vector_size(32)));
 
-// Sums `block_count` vectors as 32-bit words. The loader picks the variant for the CPU.
+// Returns the one's complement sum of `bytes`, and copies them to `copy` unless it is null. The
+// loader picks the variant for the CPU.
 #if defined(__x86_64__)
 __attribute__((target_clones("avx2", "default")))
 #endif
-uint64_t
-SumBlocks(const uint8_t* data, size_t block_count) {
+uint16_t
+SumBytes(Bytes bytes, uint8_t* copy) {
+  // The sum is independent of byte order, so words are added as loaded and swapped once.
   WordVector sums{};
-  for (size_t block = 0; block < block_count; ++block) {
+  size_t offset = 0;
+  for (; offset + sizeof(WordVector) <= bytes.size(); offset += sizeof(WordVector)) {
     WordVector words;
-    std::memcpy(&words, data + block * sizeof(words), sizeof(words));
+    std::memcpy(&words, &bytes[offset], sizeof(words));
+    if (copy != nullptr) std::memcpy(copy + offset, &words, sizeof(words));
     sums += (words & 0xffff'ffff) + (words >> 32);
   }
-  return sums[0] + sums[1] + sums[2] + sums[3];
+  if (copy != nullptr) std::ranges::copy(bytes.subspan(offset), copy + offset);
+  uint64_t sum = sums[0] + sums[1] + sums[2] + sums[3];
+  for (; offset + 2 <= bytes.size(); offset += 2) sum += LoadUnaligned<uint16_t>(&bytes[offset]);
+  if (offset < bytes.size()) sum += htobe16(bytes[offset] << 8);
+  return be16toh(FoldSum(sum));
 }
 
 }  // namespace
 
 uint16_t ComputeChecksum(Bytes bytes, uint64_t initial_sum) {
-  // The sum is independent of byte order, so words are added as loaded and swapped once.
-  const size_t block_count = bytes.size() / sizeof(WordVector);
-  uint64_t sum = SumBlocks(bytes.data(), block_count);
-  size_t offset = block_count * sizeof(WordVector);
-  for (; offset + 2 <= bytes.size(); offset += 2) sum += LoadUnaligned<uint16_t>(&bytes[offset]);
-  if (offset < bytes.size()) initial_sum += uint64_t{bytes[offset]} << 8;
-  return ~FoldSum(initial_sum + be16toh(FoldSum(sum)));
+  return ~FoldSum(initial_sum + SumBytes(bytes, nullptr));
 }
+
+uint16_t CopyAndSum(Bytes source, uint8_t* destination) { return SumBytes(source, destination); }
 
 uint16_t SumPseudoHeader(const uint8_t* ip_header, size_t transport_size) {
   return FoldSum(uint64_t{transport_size} + ip_header[ipv4::kProtocolOffset] +
@@ -53,8 +57,7 @@ void StoreTransportChecksum(MutableBytes packet) {
   const uint16_t checksum = ComputeChecksum(
       transport,
       protocol == Protocol::kIcmp ? 0 : SumPseudoHeader(packet.data(), transport.size()));
-  // In UDP, 0 means that there is no checksum.
-  Store16(field, checksum == 0 && protocol == Protocol::kUdp ? 0xffff : checksum);
+  Store16(field, protocol == Protocol::kUdp ? ToNonzeroChecksum(checksum) : checksum);
 }
 
 }  // namespace shardnat::packet

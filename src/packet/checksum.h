@@ -20,6 +20,9 @@ constexpr uint16_t FoldSum(uint64_t sum) {
 // The checksum of `bytes` and `initial_sum`. It is 0 if `bytes` include a correct checksum.
 uint16_t ComputeChecksum(Bytes bytes, uint64_t initial_sum = 0);
 
+// Copies `source` to `destination` and returns its one's complement sum, in one pass.
+uint16_t CopyAndSum(Bytes source, uint8_t* destination);
+
 // ComputeChecksum() of an IP header of at least 20 bytes.
 inline uint16_t ComputeIpChecksum(const uint8_t* ip_header) {
   const auto load_word = [&](size_t offset) -> uint64_t {
@@ -30,6 +33,11 @@ inline uint16_t ComputeIpChecksum(const uint8_t* ip_header) {
     sum += load_word(offset);
   }
   return be16toh(static_cast<uint16_t>(~FoldSum(sum)));
+}
+
+// Replaces 0, which in UDP means that there is no checksum, with its equivalent.
+constexpr uint16_t ToNonzeroChecksum(uint16_t checksum) {
+  return checksum == 0 ? 0xffff : checksum;
 }
 
 // The sum of the TCP or UDP pseudo-header for `transport_size` bytes after `ip_header`.

@@ -41,5 +41,16 @@ TEST(ChecksumTest, DeltaMatchesExampleOfRfc1624) {
   EXPECT_EQ(delta.ApplyTo(0xdd2f), 0x0000);
 }
 
+TEST(ChecksumTest, CopyAndSumWritesExactlyItsSource) {
+  Random random(1);
+  for (PacketBuffer source; source.size() < 100; source.push_back(random())) {
+    PacketBuffer destination(source.size() + 1, 0xaa);
+    EXPECT_EQ(CopyAndSum(source, destination.data()), 0xffff - ComputeChecksum(source));
+    EXPECT_EQ(destination.back(), 0xaa);
+    destination.pop_back();
+    EXPECT_EQ(destination, source);
+  }
+}
+
 }  // namespace
 }  // namespace shardnat::packet

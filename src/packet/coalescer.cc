@@ -1,6 +1,7 @@
 #include "packet/coalescer.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "packet/checksum.h"
 
@@ -11,10 +12,17 @@ namespace {
 constexpr size_t kTcpOffset = ipv4::kMinHeaderSize;
 
 bool IsMergeable(const PacketView& segment) {
-  const Bytes transport = segment.GetTransportBytes();
   return segment.ip_header_size == kTcpOffset && (segment.tcp_flags & ~tcp::kPsh) == tcp::kAck &&
-         !segment.GetPayload().empty() &&
-         ComputeChecksum(transport, SumPseudoHeader(segment.bytes.data(), transport.size())) == 0;
+         !segment.GetPayload().empty();
+}
+
+// Copies the payload of `segment` and returns whether its checksum is correct.
+bool CopyAndVerifyPayload(const PacketView& segment, uint8_t* destination) {
+  const Bytes transport = segment.GetTransportBytes();
+  const Bytes payload = segment.GetPayload();
+  const uint64_t sum = SumPseudoHeader(segment.bytes.data(), transport.size());
+  return ComputeChecksum(transport.first(transport.size() - payload.size()),
+                         sum + CopyAndSum(payload, destination)) == 0;
 }
 
 }  // namespace
@@ -25,41 +33,39 @@ void Coalescer::AddPacket(Bytes packet, Writer write) {
   const bool is_pushed = segment.HasTcpFlag(tcp::kPsh);
 
   if (MergedPacket* merged = FindMergedPacket(segment)) {
-    if (CanAppend(*merged, segment) && IsMergeable(segment)) {
-      const Bytes payload = segment.GetPayload();
-      merged->bytes.insert(merged->bytes.end(), payload.begin(), payload.end());
-      merged->bytes[kTcpOffset + tcp::kFlagsOffset] = segment.tcp_flags;
-      if (is_pushed || payload.size() < merged->segment_size) WriteMergedPacket(*merged, write);
+    if (TryAppend(*merged, segment)) {
+      if (is_pushed || segment.GetPayload().size() < merged->segment_size)
+        WriteMergedPacket(*merged, write);
       return;
     }
     WriteMergedPacket(*merged, write);
   }
-  if (is_pushed || !IsMergeable(segment)) return write(packet, {});
-  StartMergedPacket(segment, write);
+  if (is_pushed || !TryStartMergedPacket(segment, write)) write(packet, {});
 }
 
 void Coalescer::Flush(Writer write) {
   for (MergedPacket& merged : merged_packets_) {
-    if (!merged.bytes.empty()) WriteMergedPacket(merged, write);
+    if (merged.size != 0) WriteMergedPacket(merged, write);
   }
 }
 
 bool Coalescer::CanAppend(const MergedPacket& merged, const PacketView& segment) {
   const auto is_range_equal = [&](size_t begin, size_t end) {
-    return std::memcmp(merged.bytes.data() + begin, segment.bytes.data() + begin, end - begin) == 0;
+    return std::memcmp(merged.bytes.get() + begin, segment.bytes.data() + begin, end - begin) == 0;
   };
   const size_t payload_size = segment.GetPayload().size();
-  const uint32_t next_sequence = Load32(&merged.bytes[kTcpOffset + tcp::kSequenceOffset]) +
-                                 merged.bytes.size() - merged.header_size;
+  const uint32_t next_sequence =
+      Load32(&merged.bytes[kTcpOffset + tcp::kSequenceOffset]) + merged.size - merged.header_size;
   // The kernel numbers the segments consecutively. IDs matter only if they may be fragmented.
-  const size_t segment_count = (merged.bytes.size() - merged.header_size) / merged.segment_size;
-  const auto next_id =
-      static_cast<uint16_t>(Load16(&merged.bytes[ipv4::kIdOffset]) + segment_count);
-  if (!segment.HasDontFragment() && segment.GetIpId() != next_id) return false;
+  if (!segment.HasDontFragment()) {
+    const auto id_offset =
+        static_cast<uint16_t>(segment.GetIpId() - Load16(&merged.bytes[ipv4::kIdOffset]));
+    if (merged.header_size + id_offset * merged.segment_size != merged.size) return false;
+  }
   // Every field must be equal except for the lengths, IP ID, sequence number, PSH and checksums.
   return segment.bytes.size() - payload_size == merged.header_size &&
          payload_size <= merged.segment_size &&
-         merged.bytes.size() + payload_size <= ipv4::kMaxPacketSize &&
+         merged.size + payload_size <= ipv4::kMaxPacketSize &&
          segment.GetTcpSequence() == next_sequence && is_range_equal(0, ipv4::kLengthOffset) &&
          is_range_equal(ipv4::kFragmentFieldOffset, ipv4::kChecksumOffset) &&
          is_range_equal(kTcpOffset + tcp::kAckOffset, kTcpOffset + tcp::kFlagsOffset) &&
@@ -67,8 +73,18 @@ bool Coalescer::CanAppend(const MergedPacket& merged, const PacketView& segment)
          is_range_equal(kTcpOffset + tcp::kMinHeaderSize, merged.header_size);
 }
 
+bool Coalescer::TryAppend(MergedPacket& merged, const PacketView& segment) {
+  if (!IsMergeable(segment) || !CanAppend(merged, segment) ||
+      !CopyAndVerifyPayload(segment, &merged.bytes[merged.size])) {
+    return false;
+  }
+  merged.size += segment.GetPayload().size();
+  merged.bytes[kTcpOffset + tcp::kFlagsOffset] = segment.tcp_flags;
+  return true;
+}
+
 void Coalescer::WriteMergedPacket(MergedPacket& merged, Writer write) {
-  std::vector<uint8_t>& bytes = merged.bytes;
+  const MutableBytes bytes(merged.bytes.get(), std::exchange(merged.size, 0));
   Offload offload;
   if (bytes.size() > merged.header_size + merged.segment_size) {
     Store16(&bytes[ipv4::kLengthOffset], bytes.size());
@@ -83,12 +99,11 @@ void Coalescer::WriteMergedPacket(MergedPacket& merged, Writer write) {
                .checksum_offset = tcp::kChecksumOffset};
   }
   write(bytes, offload);
-  bytes.clear();
 }
 
 Coalescer::MergedPacket* Coalescer::FindMergedPacket(const PacketView& segment) {
   for (MergedPacket& merged : merged_packets_) {
-    if (!merged.bytes.empty() && merged.source == segment.flow_source &&
+    if (merged.size != 0 && merged.source == segment.flow_source &&
         merged.destination == segment.flow_destination) {
       return &merged;
     }
@@ -96,18 +111,25 @@ Coalescer::MergedPacket* Coalescer::FindMergedPacket(const PacketView& segment) 
   return nullptr;
 }
 
-void Coalescer::StartMergedPacket(const PacketView& segment, Writer write) {
+bool Coalescer::TryStartMergedPacket(const PacketView& segment, Writer write) {
+  if (!IsMergeable(segment)) return false;
   auto merged = std::find_if(merged_packets_.begin(), merged_packets_.end(),
-                             [](const MergedPacket& packet) { return packet.bytes.empty(); });
+                             [](const MergedPacket& packet) { return packet.size == 0; });
   if (merged == merged_packets_.end()) {
     merged = merged_packets_.begin() + next_evicted_index_++ % kMaxFlowCount;
     WriteMergedPacket(*merged, write);
   }
-  merged->bytes.assign(segment.bytes.begin(), segment.bytes.end());
-  merged->source = segment.flow_source;
-  merged->destination = segment.flow_destination;
+  if (merged->bytes == nullptr) {
+    merged->bytes = std::make_unique_for_overwrite<uint8_t[]>(ipv4::kMaxPacketSize);
+  }
   merged->segment_size = segment.GetPayload().size();
   merged->header_size = segment.bytes.size() - merged->segment_size;
+  if (!CopyAndVerifyPayload(segment, &merged->bytes[merged->header_size])) return false;
+  std::copy_n(segment.bytes.begin(), merged->header_size, merged->bytes.get());
+  merged->size = segment.bytes.size();
+  merged->source = segment.flow_source;
+  merged->destination = segment.flow_destination;
+  return true;
 }
 
 }  // namespace shardnat::packet

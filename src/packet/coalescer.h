@@ -2,7 +2,7 @@
 
 #include <array>
 #include <cstdint>
-#include <vector>
+#include <memory>
 
 #include "absl/functional/function_ref.h"
 #include "packet/offload.h"
@@ -27,7 +27,9 @@ class Coalescer {
   static constexpr size_t kMaxFlowCount = 8;
 
   struct MergedPacket {
-    std::vector<uint8_t> bytes;  // The first segment and the later payloads. Empty if unused.
+    // The first segment and the later payloads. Allocated on first use.
+    std::unique_ptr<uint8_t[]> bytes;
+    size_t size = 0;  // 0 if unused.
     Endpoint source;
     Endpoint destination;
     size_t header_size = 0;
@@ -35,9 +37,10 @@ class Coalescer {
   };
 
   static bool CanAppend(const MergedPacket& merged, const PacketView& segment);
+  static bool TryAppend(MergedPacket& merged, const PacketView& segment);
   static void WriteMergedPacket(MergedPacket& merged, Writer write);
   MergedPacket* FindMergedPacket(const PacketView& segment);
-  void StartMergedPacket(const PacketView& segment, Writer write);
+  bool TryStartMergedPacket(const PacketView& segment, Writer write);
 
   std::array<MergedPacket, kMaxFlowCount> merged_packets_;
   size_t next_evicted_index_ = 0;

@@ -31,7 +31,7 @@ class Segmenter {
  private:
   MutableBytes AllocatePacket(size_t size);
   bool AddSinglePacket(Bytes packet, const Offload& offload);
-  void AddSegment(const PacketView& packet, size_t segment_size, size_t segment_index);
+  void AddSegments(const PacketView& packet, size_t segment_size);
 
   std::unique_ptr<uint8_t[]> buffer_;
   size_t used_size_ = 0;
