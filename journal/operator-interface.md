@@ -24,12 +24,34 @@ A local cluster's commands use Unix sockets: a crashed node refuses at once, whe
 crashed machine would wait for the timeout in every poll. State directories can exceed the 108 bytes of
 `sockaddr_un`, so both sides go through `/proc/self/fd`.
 
-Over TCP the API is plain HTTP with a token, like the underlay that is authenticated but not
-encrypted. One token for all nodes would have given every host access to the shards, which its derived
+Over TCP the API was at first plain HTTP with a token, by analogy with the underlay, which is
+authenticated but not encrypted. The analogy is wrong: a datagram's tag cannot be used again, and a
+bearer token can. The listener now serves TLS, and the guide sets that up. Two details:
+
+- The guide's etcd CA could have issued the certificates, but etcd accepts any certificate of that CA
+  as a client, and every host would have held one. So the admin API has its own CA.
+- Refusing plain HTTP would stop released configurations from starting. `check` warns instead, and
+  the units run it before each start.
+
+Prometheus gets a token for three paths, not one for every GET: `/v1/vms` returns signed attachments.
+
+One token for all nodes would have given every host access to the shards, which its derived
 key is meant to prevent, so hosts have their own. They still share that one.
 
 The move counter of an attachment is at least the Unix time. A plain counter cannot be read from a dead
 host, which is when a VM most needs to move.
+
+## Attachments in `trace`
+
+Asking the hosts would need every one of 2,000 in `operator.toml` and a request to each. Routers
+already know each VM's tenant, address and host link, and they are the ones that drop the packet. A
+router that does not answer turns "not attached" into `unknown`.
+
+## Removed shards
+
+Leaving a removed shard out of every request was the simplest fix for `reload`, but while it runs it
+still answers `whois` and must get new keys to be added again. So it is asked, and left out of the
+result only if it does not answer.
 
 ## Testing the deployment guide
 

@@ -1,24 +1,56 @@
 #include "flowlog/event_queue.h"
 
+#include "flowlog/record_codec.h"
+#include "flowlog/segment_format.h"
+
 namespace shardnat::flowlog {
 
+EventQueue::EventQueue(size_t capacity, size_t record_size, const ClockConverter& clock)
+    : capacity_(capacity),
+      entry_size_(kEntryNumberSize + record_size),
+      clock_(clock),
+      entries_(std::make_unique_for_overwrite<uint8_t[]>(capacity * entry_size_)) {}
+
+bool EventQueue::TryPush(bool is_owner, auto encode) {
+  constexpr uint64_t kPrefetchEntryCount = 16;
+  const uint64_t position = write_position_.load(std::memory_order_relaxed);
+  if (position - read_position_.load(std::memory_order_acquire) == capacity_) return false;
+  __builtin_prefetch(GetEntry(position + kPrefetchEntryCount));
+  const MutableBytes entry(GetEntry(position), entry_size_);
+  entry[0] = is_owner ? 1 : 0;
+  encode(entry.subspan(kEntryNumberSize));
+  write_position_.store(position + 1, std::memory_order_release);
+  return true;
+}
+
 void EventQueue::ReportFlowEvent(Time now, const nat::FlowEvent& event) {
-  if (TryPush({now, event})) return;
+  const auto encode_event = [&](MutableBytes record) {
+    EncodeBinding(clock_.ToWallTime(now), clock_.ToWallTime(now - event.age), event, record);
+  };
+  if (TryPush(event.is_owner, encode_event)) return;
   dropped_count_.fetch_add(1, std::memory_order_relaxed);
   last_drop_time_ = now;
 }
 
 void EventQueue::ReportCoverage(Time now, const nat::Coverage& coverage) {
   // The next report supersedes one that is dropped.
-  TryPush({now, QueuedCoverage{coverage, last_drop_time_}});
+  TryPush(/*is_owner=*/false, [&](MutableBytes record) {
+    EncodeCoverage(
+        {clock_.ToWallTime(now), coverage.prefix, clock_.ToWallTime(coverage.table_start),
+         clock_.ToWallTime(coverage.synchronized_start), clock_.ToWallTime(last_drop_time_)},
+        record);
+  });
 }
 
-bool EventQueue::TryPush(const Entry& entry) {
-  const uint64_t position = write_position_.load(std::memory_order_relaxed);
-  if (position - read_position_.load(std::memory_order_acquire) == capacity_) return false;
-  entries_[position & (capacity_ - 1)] = entry;
-  write_position_.store(position + 1, std::memory_order_release);
-  return true;
+MutableBytes EventQueue::PeekEntries(size_t max_count) {
+  const uint64_t position = read_position_.load(std::memory_order_relaxed);
+  const uint64_t queued_count = write_position_.load(std::memory_order_acquire) - position;
+  const uint64_t contiguous_count = capacity_ - position % capacity_;
+  return {GetEntry(position), std::min({queued_count, contiguous_count, max_count}) * entry_size_};
+}
+
+void EventQueue::PopEntries(Bytes entries) {
+  read_position_.fetch_add(entries.size() / entry_size_, std::memory_order_release);
 }
 
 }  // namespace shardnat::flowlog

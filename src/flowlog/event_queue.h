@@ -2,52 +2,47 @@
 
 #include <atomic>
 #include <cstdint>
-#include <variant>
+#include <memory>
 
+#include "base/bytes.h"
+#include "flowlog/clock_converter.h"
 #include "nat/arena.h"
 #include "nat/flow_event.h"
 
 namespace shardnat::flowlog {
 
 // A bounded queue from one worker to the log's thread. When it is full, events are dropped.
+//
+// It holds the entries of a segment, so that they go to disk without a copy. Until an entry is
+// linked into its hash chain, its first byte is 1 if the event is an owner's, and otherwise 0.
 class EventQueue final : public nat::FlowEventSink {
  public:
-  struct QueuedCoverage {
-    nat::Coverage coverage;
-    Time last_drop_time;  // Time::min() if no event was dropped.
-  };
-  struct Entry {
-    Time time;
-    std::variant<nat::FlowEvent, QueuedCoverage> content;
-  };
-
-  // `capacity` is a power of two.
-  explicit EventQueue(size_t capacity)
-      : capacity_(capacity), entries_(arena_.AllocateArray<Entry>(capacity)) {}
+  // `capacity` is a power of two. `clock` must outlive the queue.
+  EventQueue(size_t capacity, size_t record_size, const ClockConverter& clock);
 
   // For the producer.
   void ReportFlowEvent(Time now, const nat::FlowEvent& event) override;
   void ReportCoverage(Time now, const nat::Coverage& coverage) override;
 
-  // For the consumer. Removes up to `max_count` entries, calling `visit(const Entry&)` for each.
-  template <typename Visitor>
-  void PopEntries(size_t max_count, Visitor visit) {
-    uint64_t position = read_position_.load(std::memory_order_relaxed);
-    const uint64_t end =
-        std::min(write_position_.load(std::memory_order_acquire), position + max_count);
-    for (; position < end; ++position) visit(entries_[position & (capacity_ - 1)]);
-    read_position_.store(end, std::memory_order_release);
-  }
+  // For the consumer. Returns up to `max_count` of the oldest entries, and none only if the queue
+  // is empty. They may be modified until they are passed to PopEntries().
+  MutableBytes PeekEntries(size_t max_count);
+  void PopEntries(Bytes entries);
 
   // For any thread.
   uint64_t GetDroppedCount() const { return dropped_count_.load(std::memory_order_relaxed); }
 
  private:
-  bool TryPush(const Entry& entry);
+  uint8_t* GetEntry(uint64_t position) {
+    return &entries_[(position & (capacity_ - 1)) * entry_size_];
+  }
+  // Calls `encode(MutableBytes record)` unless the queue is full.
+  bool TryPush(bool is_owner, auto encode);
 
   const size_t capacity_;
-  nat::Arena arena_;
-  std::span<Entry> entries_;
+  const size_t entry_size_;
+  const ClockConverter& clock_;
+  const std::unique_ptr<uint8_t[]> entries_;
   std::atomic<uint64_t> read_position_ = 0;
   // The producer's fields have their own cache line.
   alignas(nat::kCacheLineSize) std::atomic<uint64_t> write_position_ = 0;

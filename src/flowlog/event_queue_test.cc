@@ -3,21 +3,28 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "flowlog/record_codec.h"
+
 namespace shardnat::flowlog {
 namespace {
 
 TEST(EventQueueTest, FullQueueDropsEventsAndNextCoverageStatesIt) {
-  EventQueue queue(4);
+  const ClockConverter clock;
+  EventQueue queue(4, kRecordSize, clock);
   for (int second = 1; second <= 6; ++second) queue.ReportFlowEvent(Time(second * 1s), {});
   EXPECT_EQ(queue.GetDroppedCount(), 2);
-  std::vector<EventQueue::Entry> entries;
-  const auto collect_entry = [&](const EventQueue::Entry& entry) { entries.push_back(entry); };
-  queue.PopEntries(3, collect_entry);
+  queue.PopEntries(queue.PeekEntries(3));
   queue.ReportCoverage(Time(7s), {});
-  queue.PopEntries(3, collect_entry);
-  ASSERT_EQ(entries.size(), 5);
-  EXPECT_EQ(entries[3].time, Time(4s));
-  EXPECT_EQ(std::get<EventQueue::QueuedCoverage>(entries[4].content).last_drop_time, Time(6s));
+  // The end of the ring is between the two remaining entries.
+  const auto pop_record = [&] {
+    const Bytes entries = queue.PeekEntries(3);
+    const Record record = DecodeRecord(entries.last(kRecordSize)).value();
+    queue.PopEntries(entries);
+    return record;
+  };
+  EXPECT_EQ(GetTime(pop_record()), WallTime(4s));
+  EXPECT_EQ(std::get<CoverageRecord>(pop_record()).last_loss_time, WallTime(6s));
+  EXPECT_TRUE(queue.PeekEntries(3).empty());
 }
 
 }  // namespace

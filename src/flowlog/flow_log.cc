@@ -14,10 +14,9 @@ namespace {
 // Enough for the snapshots of a whole shard, which arrive as one burst.
 constexpr size_t kTotalQueueCapacity = 1 << 18;
 constexpr size_t kMinQueueCapacity = 1 << 15;
-constexpr size_t kBatchSize = 2048;
-constexpr Duration kDrainInterval = 25ms;
+constexpr size_t kBatchSize = 8192;
+constexpr Duration kDrainInterval = 50ms;
 constexpr Duration kWriteRetryInterval = 1s;
-constexpr Duration kMinClockStep = 10ms;
 
 }  // namespace
 
@@ -35,7 +34,8 @@ absl::StatusOr<std::unique_ptr<FlowLog>> FlowLog::Start(const Settings& settings
   const size_t capacity =
       std::max(std::bit_floor(kTotalQueueCapacity / worker_count), kMinQueueCapacity);
   for (int index = 0; index < worker_count; ++index) {
-    log->queues_.push_back(std::make_unique<EventQueue>(capacity));
+    log->queues_.push_back(std::make_unique<EventQueue>(
+        capacity, GetRecordSize(settings.log_destinations), log->clock_));
   }
   log->thread_ =
       std::jthread([self = log.get()](const std::stop_token& token) { self->RunThread(token); });
@@ -45,7 +45,9 @@ absl::StatusOr<std::unique_ptr<FlowLog>> FlowLog::Start(const Settings& settings
 FlowLog::FlowLog(const Settings& settings, ShardId shard, EventSink& events)
     : settings_(settings),
       events_(events),
-      ipfix_encoder_(ToNumber(shard) + 1, settings.log_destinations) {}
+      ipfix_encoder_(ToNumber(shard) + 1, settings.log_destinations) {
+  clock_.UpdateOffset();
+}
 
 nat::FlowEventSink* FlowLog::GetSink(int worker_index) {
   return queues_.empty() ? nullptr : queues_[worker_index].get();
@@ -67,63 +69,52 @@ void FlowLog::RunThread(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "flow-log");
   while (true) {
     const bool is_stopping = stop_token.stop_requested();
-    UpdateClockOffset();
-    bool has_backlog = false;
-    for (const auto& queue : queues_) has_backlog |= ProcessBatch(*queue);
-    if (has_backlog) continue;
-    if (is_stopping) break;
-    std::this_thread::sleep_for(kDrainInterval);
+    clock_.UpdateOffset();
+    size_t byte_count = 0;
+    for (const auto& queue : queues_) byte_count += ProcessBatch(*queue);
+    if (is_stopping && byte_count == 0) break;
+    const bool has_backlog = byte_count >= kBatchSize * kRecordSize;
+    if (!is_stopping && !has_backlog) std::this_thread::sleep_for(kDrainInterval);
   }
   if (directory_ && !is_disk_failing_) ReportDiskStatus(directory_->FinishSegment());
 }
 
-// Follows steps of the wall clock but not sampling noise, which would reorder the records' times.
-void FlowLog::UpdateClockOffset() {
-  while (true) {
-    const Time start = io::ReadClock();
-    const Duration offset =
-        std::chrono::system_clock::now().time_since_epoch() - start.time_since_epoch();
-    if (io::ReadClock() - start > 1ms) continue;  // The thread was preempted between the readings.
-    if (std::chrono::abs(offset - clock_offset_) >= kMinClockStep) clock_offset_ = offset;
-    return;
-  }
+size_t FlowLog::ProcessBatch(EventQueue& queue) {
+  const MutableBytes entries = queue.PeekEntries(kBatchSize);
+  if (entries.empty()) return 0;
+  const size_t binding_count = PrepareEntries(entries);
+  if (!exported_records_.empty()) ExportRecords();
+  if (directory_) WriteEntries(entries, binding_count);
+  queue.PopEntries(entries);
+  return entries.size();
 }
 
-WallTime FlowLog::ToWallTime(Time time) const {
-  if (time == Time::min()) return {};
-  return WallTime(std::chrono::floor<WallTime::duration>(time.time_since_epoch() + clock_offset_));
-}
-
-bool FlowLog::ProcessBatch(EventQueue& queue) {
-  records_.clear();
+size_t FlowLog::PrepareEntries(MutableBytes entries) {
+  const size_t record_size = GetRecordSize(settings_.log_destinations);
   exported_records_.clear();
   size_t binding_count = 0;
-  queue.PopEntries(kBatchSize, [&](const EventQueue::Entry& entry) {
-    if (const auto* event = std::get_if<nat::FlowEvent>(&entry.content)) {
-      const BindingRecord record{
-          ToWallTime(entry.time), event->kind, ToWallTime(entry.time - event->age),
-          event->public_endpoint, event->flow, event->vm};
-      records_.emplace_back(record);
-      ++binding_count;
-      if (ipfix_socket_ && event->is_owner && event->kind != EventKind::kActive)
-        exported_records_.push_back(record);
-    } else {
-      const auto& [coverage, last_drop_time] = std::get<EventQueue::QueuedCoverage>(entry.content);
-      records_.emplace_back(
-          CoverageRecord{ToWallTime(entry.time), coverage.prefix, ToWallTime(coverage.table_start),
-                         ToWallTime(coverage.synchronized_start),
-                         ToWallTime(std::max(last_drop_time, last_write_loss_time_))});
+  for (; !entries.empty(); entries = entries.subspan(kEntryNumberSize + record_size)) {
+    const MutableBytes record = entries.subspan(kEntryNumberSize, record_size);
+    if (IsCoverage(record)) {
+      auto coverage = std::get<CoverageRecord>(DecodeRecord(record).value());
+      coverage.last_loss_time =
+          std::max(coverage.last_loss_time, clock_.ToWallTime(last_write_loss_time_));
+      EncodeCoverage(coverage, record);
+      continue;
     }
-  });
-  if (!exported_records_.empty()) ExportRecords();
-  if (directory_ && !records_.empty()) WriteRecords(binding_count);
-  return records_.size() == kBatchSize;
+    ++binding_count;
+    if (const bool is_owner = entries[0] != 0; ipfix_socket_ && is_owner) {
+      const auto binding = std::get<BindingRecord>(DecodeRecord(record).value());
+      if (binding.kind != EventKind::kActive) exported_records_.push_back(binding);
+    }
+  }
+  return binding_count;
 }
 
-void FlowLog::WriteRecords(size_t binding_count) {
+void FlowLog::WriteEntries(MutableBytes entries, size_t binding_count) {
   const Time now = io::ReadClock();
   if (now >= write_retry_time_) {
-    const absl::Status status = directory_->AppendRecords(records_);
+    const absl::Status status = directory_->AppendEntries(entries);
     ReportDiskStatus(status);
     if (status.ok()) {
       written_count_ += binding_count;

@@ -51,16 +51,17 @@ class FlowLog {
   FlowLog(const Settings& settings, ShardId shard, EventSink& events);
 
   void RunThread(const std::stop_token& stop_token);
-  void UpdateClockOffset();
-  WallTime ToWallTime(Time time) const;
-  // Returns true if `queue` may have more entries.
-  bool ProcessBatch(EventQueue& queue);
-  void WriteRecords(size_t binding_count);
+  // Returns the number of bytes that it has taken from `queue`.
+  size_t ProcessBatch(EventQueue& queue);
+  // Completes the coverage records and fills `exported_records_`. Returns the number of bindings.
+  size_t PrepareEntries(MutableBytes entries);
+  void WriteEntries(MutableBytes entries, size_t binding_count);
   void ExportRecords();
   void ReportDiskStatus(const absl::Status& status);
 
   const Settings settings_;
   EventSink& events_;
+  ClockConverter clock_;
   std::vector<std::unique_ptr<EventQueue>> queues_;
   std::atomic<uint64_t> written_count_ = 0;
   std::atomic<uint64_t> unwritten_count_ = 0;
@@ -71,11 +72,9 @@ class FlowLog {
   std::optional<LogDirectory> directory_;
   std::optional<io::UdpSocket> ipfix_socket_;
   IpfixEncoder ipfix_encoder_;
-  Duration clock_offset_{};  // The wall clock minus the monotonic clock.
   Time last_write_loss_time_ = Time::min();
   Time write_retry_time_ = Time::min();
   bool is_disk_failing_ = false;
-  std::vector<Record> records_;
   std::vector<BindingRecord> exported_records_;
 
   std::jthread thread_;  // Last, so that it is joined before the other members are destroyed.

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "absl/functional/function_ref.h"
+#include "base/bytes.h"
 #include "flowlog/record.h"
 
 namespace shardnat::flowlog {

@@ -36,23 +36,21 @@ absl::StatusOr<LogDirectory> LogDirectory::Open(const Settings& settings) {
 LogDirectory::LogDirectory(const Settings& settings, io::FileDescriptor lock)
     : directory_(settings.directory),
       lock_(std::move(lock)),
-      record_size_(settings.log_destinations ? kRecordSizeWithDestination : kRecordSize),
+      record_size_(GetRecordSize(settings.log_destinations)),
       guaranteed_byte_count_(uint64_t{settings.GetGuaranteedSizeMib()} << 20),
       min_free_percent_(settings.max_size_mib ? std::nullopt
                                               : std::optional(settings.min_free_percent)),
       max_segment_byte_count_(
           std::min(kMaxSegmentByteCount, guaranteed_byte_count_ / kMinSegmentCount)) {}
 
-absl::Status LogDirectory::AppendRecords(std::span<const Record> records) {
-  if (records.empty()) return absl::OkStatus();
-  const WallTime time = GetTime(records.front());
-  const uint64_t byte_count = records.size() * (kEntryNumberSize + record_size_);
-  if (writer_ && (writer_->GetByteCount() + byte_count > max_segment_byte_count_ ||
+absl::Status LogDirectory::AppendEntries(MutableBytes entries) {
+  const WallTime time = DecodeIndexFields(entries.subspan(kEntryNumberSize, record_size_)).time;
+  if (writer_ && (writer_->GetByteCount() + entries.size() > max_segment_byte_count_ ||
                   std::chrono::abs(time - segment_start_) > kMaxSegmentDuration)) {
     RETURN_IF_ERROR(FinishSegment());
   }
   if (!writer_) RETURN_IF_ERROR(StartSegment(time));
-  absl::Status status = writer_->AppendRecords(records);
+  absl::Status status = writer_->AppendEntries(entries);
   if (!status.ok()) {
     writer_.reset();
     AddClosedSegment(segment_number_);

@@ -2,7 +2,6 @@
 
 #include <deque>
 #include <optional>
-#include <span>
 
 #include "flowlog/segment_writer.h"
 #include "flowlog/settings.h"
@@ -15,8 +14,9 @@ class LogDirectory {
   // Fails if another LogDirectory, in any process, has the directory open.
   static absl::StatusOr<LogDirectory> Open(const Settings& settings);
 
-  // After an error some of `records` are lost, and the next call starts a new segment.
-  absl::Status AppendRecords(std::span<const Record> records);
+  // See SegmentWriter::AppendEntries(). `entries` is not empty and has the settings' record size.
+  // After an error some of `entries` are lost, and the next call starts a new segment.
+  absl::Status AppendEntries(MutableBytes entries);
   // Completes the current segment, if there is one.
   absl::Status FinishSegment();
 

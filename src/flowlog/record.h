@@ -1,9 +1,7 @@
 #pragma once
 
-#include <optional>
 #include <variant>
 
-#include "base/bytes.h"
 #include "flowlog/wall_time.h"
 #include "nat/flow_event.h"
 
@@ -45,12 +43,5 @@ inline Endpoint GetKey(const Record& record) {
   const auto* binding = std::get_if<BindingRecord>(&record);
   return binding == nullptr ? kCoverageKey : binding->public_endpoint;
 }
-
-inline constexpr size_t kRecordSize = 37;
-inline constexpr size_t kRecordSizeWithDestination = 43;
-
-// `bytes` has one of the two record sizes, which selects the layout.
-void EncodeRecord(const Record& record, MutableBytes bytes);
-std::optional<Record> DecodeRecord(Bytes bytes);
 
 }  // namespace shardnat::flowlog

@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "absl/functional/function_ref.h"
-#include "flowlog/record.h"
+#include "flowlog/record_codec.h"
 #include "flowlog/segment_format.h"
 #include "io/file_descriptor.h"
 

@@ -25,18 +25,22 @@ absl::StatusOr<SegmentWriter> SegmentWriter::Create(const SegmentPaths& paths, s
   return SegmentWriter(paths, std::move(file), record_size);
 }
 
-absl::Status SegmentWriter::AppendRecords(std::span<const Record> records) {
-  buffer_.resize(records.size() * entry_size_);
-  uint8_t* entry = buffer_.data();
-  for (const Record& record : records) {
-    uint8_t* chain_head = &index_[GetChainOffset(GetKey(record))];
-    Store32(entry, Load32(chain_head));
-    Store32(chain_head, ++entry_count_);
-    EncodeRecord(record, {entry + kEntryNumberSize, entry_size_ - kEntryNumberSize});
-    time_range_.Include(GetTime(record));
-    entry += entry_size_;
+absl::Status SegmentWriter::AppendEntries(MutableBytes entries) {
+  const auto decode_entry = [&](size_t offset) {
+    return DecodeIndexFields(entries.subspan(offset, entry_size_).subspan(kEntryNumberSize));
+  };
+  // The index leaves the cache between two batches.
+  for (size_t offset = 0; offset < entries.size(); offset += entry_size_) {
+    __builtin_prefetch(&index_[GetChainOffset(decode_entry(offset).key)]);
   }
-  return os::WriteAll(file_, AsStringView(buffer_), paths_.entries.native());
+  for (size_t offset = 0; offset < entries.size(); offset += entry_size_) {
+    const auto [time, key] = decode_entry(offset);
+    uint8_t* chain_head = &index_[GetChainOffset(key)];
+    Store32(&entries[offset], Load32(chain_head));
+    Store32(chain_head, ++entry_count_);
+    time_range_.Include(time);
+  }
+  return os::WriteAll(file_, AsStringView(entries), paths_.entries.native());
 }
 
 absl::Status SegmentWriter::Finish() {

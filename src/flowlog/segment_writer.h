@@ -1,9 +1,8 @@
 #pragma once
 
-#include <span>
 #include <vector>
 
-#include "flowlog/record.h"
+#include "flowlog/record_codec.h"
 #include "flowlog/segment_format.h"
 #include "io/file_descriptor.h"
 
@@ -16,7 +15,8 @@ class SegmentWriter {
   // Leaves no file behind on failure.
   static absl::StatusOr<SegmentWriter> Create(const SegmentPaths& paths, size_t record_size);
 
-  absl::Status AppendRecords(std::span<const Record> records);
+  // Links `entries` into their hash chains, in place, and writes them.
+  absl::Status AppendEntries(MutableBytes entries);
   // Makes the entries durable and writes the index.
   absl::Status Finish();
 
@@ -37,7 +37,6 @@ class SegmentWriter {
   uint32_t entry_count_ = 0;
   WallTimeRange time_range_;
   std::vector<uint8_t> index_ = std::vector<uint8_t>(kIndexSize);
-  std::vector<uint8_t> buffer_;
 };
 
 }  // namespace shardnat::flowlog

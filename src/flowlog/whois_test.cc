@@ -29,6 +29,20 @@ class WhoisTest : public ::testing::Test {
     log_.reset();
     log_ = LogDirectory::Open(settings_).value();
   }
+  void AddRecords(size_t count, const std::function<void(MutableBytes)>& encode) {
+    const size_t record_size = GetRecordSize(settings_.log_destinations);
+    std::vector<uint8_t> entries;
+    for (size_t index = 0; index < count; ++index) {
+      entries.resize(entries.size() + kEntryNumberSize + record_size);
+      encode(MutableBytes(entries).last(record_size));
+    }
+    ASSERT_TRUE(log_->AppendEntries(entries).ok());
+  }
+  void AddBinding(const BindingRecord& record, size_t count = 1) {
+    AddRecords(count, [&](MutableBytes bytes) {
+      EncodeBinding(record.time, record.start_time, record, bytes);
+    });
+  }
   void AddBinding(int time, EventKind kind, int start, uint32_t tenant,
                   Endpoint endpoint = kEndpoint, size_t count = 1) {
     const BindingRecord record{MakeTime(time),
@@ -36,12 +50,12 @@ class WhoisTest : public ::testing::Test {
                                MakeTime(start),
                                endpoint,
                                {.tenant = TenantId{tenant}, .remote = kRemote}};
-    ASSERT_TRUE(log_->AppendRecords(std::vector<Record>(count, record)).ok());
+    AddBinding(record, count);
   }
   void AddCoverage(int time, int table_start = 0, WallTime last_loss_time = {}) {
-    const Record record = CoverageRecord{MakeTime(time), kPrefix, MakeTime(table_start),
-                                         MakeTime(table_start + 1), last_loss_time};
-    ASSERT_TRUE(log_->AppendRecords({&record, 1}).ok());
+    const CoverageRecord record{MakeTime(time), kPrefix, MakeTime(table_start),
+                                MakeTime(table_start + 1), last_loss_time};
+    AddRecords(1, [&](MutableBytes bytes) { EncodeCoverage(record, bytes); });
   }
   void FinishSegment() { ASSERT_TRUE(log_->FinishSegment().ok()); }
   // Adds records of another port for each second. Returns the size of the directory.
@@ -87,9 +101,9 @@ TEST_F(WhoisTest, AttributesSuccessiveBindingsWithAndWithoutIndex) {
 
 TEST_F(WhoisTest, JoinsCreationWithDeletionWhoseStartIsRounded) {
   AddBinding(10, EventKind::kCreated, 10, 1);
-  const Record deletion = BindingRecord{
+  const BindingRecord deletion{
       MakeTime(20), EventKind::kDeleted, MakeTime(10) + 50ms, kEndpoint, {TenantId{1}}};
-  ASSERT_TRUE(log_->AppendRecords({&deletion, 1}).ok());
+  AddBinding(deletion);
   EXPECT_EQ(QueryLog(10)->binding->start_time, MakeTime(10));
   EXPECT_EQ(QueryLog(10)->binding->time, MakeTime(20));
 }
