@@ -23,7 +23,7 @@ SumBytes(Bytes bytes, uint8_t* copy) {
     if (copy != nullptr) std::memcpy(copy + offset, &words, sizeof(words));
     sums += (words & 0xffff'ffff) + (words >> 32);
   }
-  if (copy != nullptr) std::ranges::copy(bytes.subspan(offset), copy + offset);
+  if (copy != nullptr) std::copy(bytes.begin() + offset, bytes.end(), copy + offset);
   uint64_t sum = sums[0] + sums[1] + sums[2] + sums[3];
   for (; offset + 2 <= bytes.size(); offset += 2) sum += LoadUnaligned<uint16_t>(&bytes[offset]);
   if (offset < bytes.size()) sum += htobe16(bytes[offset] << 8);

@@ -44,6 +44,7 @@ void Coalescer::AddPacket(Bytes packet, Writer write) {
 }
 
 void Coalescer::Flush(Writer write) {
+  if (!std::exchange(needs_flush_, false)) return;
   for (MergedPacket& merged : merged_packets_) {
     if (merged.size != 0) WriteMergedPacket(merged, write);
   }
@@ -127,6 +128,7 @@ bool Coalescer::TryStartMergedPacket(const PacketView& segment, Writer write) {
   if (!CopyAndVerifyPayload(segment, &merged->bytes[merged->header_size])) return false;
   std::copy_n(segment.bytes.begin(), merged->header_size, merged->bytes.get());
   merged->size = segment.bytes.size();
+  needs_flush_ = true;
   merged->source = segment.flow_source;
   merged->destination = segment.flow_destination;
   return true;

@@ -42,6 +42,7 @@ class Coalescer {
   MergedPacket* FindMergedPacket(const PacketView& segment);
   bool TryStartMergedPacket(const PacketView& segment, Writer write);
 
+  bool needs_flush_ = false;  // A host agent flushes the devices of all VMs in every iteration.
   std::array<MergedPacket, kMaxFlowCount> merged_packets_;
   size_t next_evicted_index_ = 0;
 };

@@ -60,8 +60,10 @@ TEST(CoalescerTest, SegmentingOutputRestoresEachFlowExactly) {
       PacketSpec spec{.source = {.port = port},
                       .sequence = sequences[port] + draw_rare_event(),
                       .ack = draw_rare_event(),
+                      .window = draw_rare_event(),
                       .payload = std::string(draw_rare_event() ? random.DrawBelow(1400) : 1348,
                                              static_cast<char>(random())),
+                      .ttl = draw_rare_event(),
                       .tos = draw_rare_event(),
                       .tcp_options = {8, 3, draw_rare_event()}};
       if (draw_rare_event()) spec.tcp_flags |= 1 << random.DrawBelow(8);
