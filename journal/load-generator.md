@@ -44,6 +44,22 @@ threads had nice -10.
 With `kernel.sched_autogroup_enabled`, nice values count only inside a session. Each node leads its
 own session, whereas all generator threads shared one with the shell.
 
+Some peak runs were still invalid by one probe of 20 to 28 ms. Page faults and table growth were the
+suspects. So each thread now reads its CPU time and its time on a run queue once a millisecond. Of
+iterations that took 7 to 13 ms, it typically ran for 1 to 4 ms and waited for a CPU for the rest,
+behind a busy worker of the gateway.
+
+| Attempt | Result |
+|---|---|
+| A time slice of 100 us (`sched_setattr`) for two of six threads, on 7 oversubscribed CPUs | Their longest iterations took 47 and 66 ms, against 47 and 53 ms for the unchanged threads |
+| SCHED_RR for two other threads of that run | None over 7 ms. Adopted in 70f24c5, too early. |
+| The same for all threads at peak, three alternating runs on an idle machine | Valid, but the gateway's first-packet p99 rose from 1.2-1.4 ms to 36-192 ms, and two runs lost packets. A real-time thread wakes on its previous CPU, and the kernel left the preempted worker there for up to 830 ms. Reverted. |
+| Disjoint CPUs for generators and gateway, switched within one run | The worst probe stall fell from 12 to 7 ms and the p99 from 1.7 to 1.3 ms, measured with SCHED_RR. Chosen, but without SCHED_RR, which then has no worker to preempt. |
+| Pinning every worker as well | 13 ms and 4 ms |
+
+One cause remains. In those alternating runs the only late probe (27.6 ms) was in the run whose vCPUs
+waited 30 s for the hypervisor, against under 2 s in the others.
+
 ## Readings of the promises
 
 - **Lost mapping.** One lost reply that is followed by a delivered one proves that the mapping

@@ -24,6 +24,9 @@ struct FabricAccess {
   wire::KeyRing cluster_keys;
   wire::LinkSettings link;
   std::string network_namespace;  // In which to open their sockets; empty for the caller's.
+  // Routers that get no traffic, but must reach the servers in case a shard diverts packets to
+  // them.
+  std::vector<wire::RouterAddress> other_routers;
 };
 
 }  // namespace shardnat::load

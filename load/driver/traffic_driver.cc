@@ -25,9 +25,10 @@ absl::StatusOr<FabricAccess> SelectRouters(FabricAccess fabric, std::span<const 
           "this part's routers include {}, which router_config does not list", ToString(id));
     }
   }
-  std::erase_if(fabric.routers, [ids](const wire::RouterAddress& router) {
-    return std::ranges::count(ids, router.id) == 0;
-  });
+  for (const wire::RouterAddress& router : std::exchange(fabric.routers, {})) {
+    const bool is_selected = std::ranges::count(ids, router.id) != 0;
+    (is_selected ? fabric.routers : fabric.other_routers).push_back(router);
+  }
   return fabric;
 }
 

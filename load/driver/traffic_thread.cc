@@ -28,7 +28,8 @@ absl::StatusOr<std::unique_ptr<TrafficThread>> TrafficThread::Create(GeneratorCo
         std::make_unique<SimulatedHost>(thread->context_, index, std::move(socket));
     RETURN_IF_ERROR(thread->hosts_[index]->StartAgent());
   }
-  RETURN_IF_ERROR(thread->CreateUpstreamPeer());
+  RETURN_IF_ERROR(thread->AddUpstreamPeer(fabric.routers));
+  if (!fabric.other_routers.empty()) RETURN_IF_ERROR(thread->AddUpstreamPeer(fabric.other_routers));
   return thread;
 }
 
@@ -68,8 +69,11 @@ absl::Status TrafficThread::CallOnThread(const std::function<absl::Status()>& ta
 }
 
 bool TrafficThread::IsReady() const {
-  const upstream::UpstreamStatus status = upstream_->GetStatus();
-  return status.is_ready && AreAllLinksUp(status.links) &&
+  const auto is_ready = [](const Upstream& upstream) {
+    const upstream::UpstreamStatus status = upstream.peer->GetStatus();
+    return status.is_ready && AreAllLinksUp(status.links);
+  };
+  return std::ranges::all_of(upstreams_, is_ready) &&
          std::all_of(config_.hosts.begin(), config_.hosts.end(),
                      [this](uint32_t index) { return hosts_[index]->IsReady(); });
 }
@@ -79,11 +83,13 @@ RunRecord TrafficThread::FinishRecord() {
   record.resources = std::move(resources_);
   CounterMap socket_drops;
   CounterMap host_drops;
-  upstream_transport_->AddDropCounters(socket_drops);
+  for (const Upstream& upstream : upstreams_) {
+    upstream.transport->AddDropCounters(socket_drops);
+    record.AddGatewayCounters("upstream", upstream.peer->GetStatus().drops);
+  }
   for (const uint32_t index : config_.hosts)
     hosts_[index]->AddDropCounters(socket_drops, host_drops);
   record.AddGatewayCounters("host", host_drops);
-  record.AddGatewayCounters("upstream", upstream_->GetStatus().drops);
   for (const auto& [reason, count] : socket_drops) {
     if (count == 0) continue;
     record.harness_problems.push_back(
@@ -95,22 +101,23 @@ RunRecord TrafficThread::FinishRecord() {
   return record;
 }
 
-absl::Status TrafficThread::CreateUpstreamPeer() {
+absl::Status TrafficThread::AddUpstreamPeer(const std::vector<wire::RouterAddress>& routers) {
   const FabricAccess& fabric = context_.fabric;
   const uint32_t id = kFirstSimulatedId + config_.id;
   const upstream::UpstreamConfig config{
       .id = id,
-      .routers = fabric.routers,
+      .routers = routers,
       .upstream_keys = wire::DeriveNodeKeys(fabric.cluster_keys, wire::PeerKind::kUpstream, id),
       .link = fabric.link,
       .prefixes = {config_.internet.prefix}};
   RETURN_IF_ERROR(upstream::ValidateUpstreamConfig(config));
-  ASSIGN_OR_RETURN(upstream_transport_, io::UdpTransport::Open({Endpoint()}, kUpstreamBufferBytes));
-  upstream_ = std::make_unique<upstream::UpstreamPeer>(config, Random::CreateFromEntropy(),
-                                                       *upstream_transport_, context_.events,
-                                                       static_cast<PacketSink&>(*this));
-  upstream_core_id_ = loop_->AddCore(*upstream_);
-  return loop_->AddTransport(upstream_core_id_, *upstream_transport_);
+  Upstream& added = upstreams_.emplace_back();
+  ASSIGN_OR_RETURN(added.transport, io::UdpTransport::Open({Endpoint()}, kUpstreamBufferBytes));
+  added.peer = std::make_unique<upstream::UpstreamPeer>(config, Random::CreateFromEntropy(),
+                                                        *added.transport, context_.events,
+                                                        static_cast<PacketSink&>(*this));
+  added.core_id = loop_->AddCore(*added.peer);
+  return loop_->AddTransport(added.core_id, *added.transport);
 }
 
 void TrafficThread::ExchangeArrivals() {
@@ -153,8 +160,8 @@ void TrafficThread::SendFromVm(uint32_t vm, Bytes packet) {
 }
 
 void TrafficThread::SendFromServer(Bytes packet) {
-  upstream_->ReceiveFromInternet(io::ReadClock(), {&packet, 1});
-  loop_->RequestPoll(upstream_core_id_);
+  upstreams_.front().peer->ReceiveFromInternet(io::ReadClock(), {&packet, 1});
+  loop_->RequestPoll(upstreams_.front().core_id);
 }
 
 void TrafficThread::ForwardArrival(const ServerArrival& arrival) {

@@ -42,10 +42,16 @@ class TrafficThread final : private NodeCore, private PacketOutput, private Pack
   RunRecord FinishRecord();
 
  private:
+  struct Upstream {
+    std::unique_ptr<io::UdpTransport> transport;
+    std::unique_ptr<upstream::UpstreamPeer> peer;
+    io::EventLoop::CoreId core_id{};
+  };
+
   TrafficThread(GeneratorConfig config, const FabricAccess& fabric, uint64_t first_vm_id,
                 const Group& group, std::unique_ptr<io::EventLoop> loop);
 
-  absl::Status CreateUpstreamPeer();
+  absl::Status AddUpstreamPeer(const std::vector<wire::RouterAddress>& routers);
   void ExchangeArrivals();
 
   void Receive(Time, std::span<const Datagram>) override {}
@@ -62,9 +68,7 @@ class TrafficThread final : private NodeCore, private PacketOutput, private Pack
   Generator generator_;
   HostContext context_;
   std::vector<std::unique_ptr<SimulatedHost>> hosts_;  // Indexed like Population::hosts.
-  std::unique_ptr<io::UdpTransport> upstream_transport_;
-  std::unique_ptr<upstream::UpstreamPeer> upstream_;
-  io::EventLoop::CoreId upstream_core_id_{};
+  std::vector<Upstream> upstreams_;                    // The servers send through the first.
   std::vector<ResourceSample> resources_;
   StallMonitor stall_monitor_;
   std::vector<std::vector<ServerArrival>> outgoing_arrivals_;  // Indexed like group_.

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
+#include "base/prefetch.h"
 #include "load/traffic/flow.h"
 
 namespace shardnat::load {
@@ -42,6 +43,8 @@ class FlowTable {
     Flow& flow = GetSlot(slot);
     return flow.handle.index != Flow::kFreeSlot ? &flow : nullptr;
   }
+
+  void PrefetchFlow(FlowHandle handle) { PrefetchRange(&GetSlot(handle.slot), sizeof(Flow)); }
 
   FlowSlot GetSlotCount() const { return slot_count_; }
 

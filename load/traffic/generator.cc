@@ -80,6 +80,7 @@ Micros Generator::RunTimers(Micros now) {
   if (now >= config_.workload.phases.GetEnd()) return kNoTime;
   TimerQueue<FlowTimer>& timers = context_.GetTimers();
   while (timers.PopExpiredTimers(now, due_timers_)) {
+    for (const FlowTimer& timer : due_timers_) context_.GetFlows().PrefetchFlow(timer.flow);
     for (const FlowTimer& timer : due_timers_) RunTimer(now, timer);
   }
   AdvanceSweeps(now);
