@@ -7,8 +7,11 @@
 namespace shardnat::slice {
 namespace {
 
-constexpr int kMaxRetriesPerPoll = 512;
+constexpr int kMaxRetriesPerPoll = 64;
 constexpr int kMaxRetriesPerOverloadedPoll = 16;
+constexpr int kBacklogSpeedup = 2;
+// A retry may be this much ahead of or behind its schedule, so short waits are not paced.
+constexpr Duration kPacingTolerance = 10ms;
 
 QueueKey GetQueueKey(TenantId tenant) { return {WaitCause::kAdmission, ToNumber(tenant)}; }
 
@@ -49,7 +52,7 @@ void Admission::AdmitPacket(Time now, const TransitPacket& packet) {
     emitter_.RefusePacket(now, packet, cause.reason);
     return;
   }
-  waiting_tenants_.insert(tenant);
+  waiting_tenants_.try_emplace(tenant);
   quotas_.RecordWaitingCountChange(tenant);
 }
 
@@ -118,6 +121,7 @@ bool Admission::RetryFrontPacket(Time now, TenantId tenant) {
     quotas_.RecordWaitingCountChange(tenant);
     return false;
   }
+  if (!TakePacedTurn(now, *front)) return false;
   is_retrying_ = true;
   queues_.PopPacket(front->key,
                     [&](TransitPacket& packet) { processor_.ProcessPacket(now, packet); });
@@ -126,7 +130,19 @@ bool Admission::RetryFrontPacket(Time now, TenantId tenant) {
   return true;
 }
 
+bool Admission::TakePacedTurn(Time now, const WaitingPacket& front) {
+  PacingOrigin& origin = waiting_tenants_[front.packet.header.tenant];
+  if (origin.retry_time == kNever) origin = {front.start_time, now};
+  const Time due_time =
+      origin.retry_time + (front.start_time - origin.start_time) / kBacklogSpeedup;
+  if (due_time < now - kPacingTolerance) origin = {front.start_time, now};
+  if (due_time <= now + kPacingTolerance) return true;
+  next_retry_time_ = std::min(next_retry_time_, due_time - kPacingTolerance);
+  return false;
+}
+
 Time Admission::Poll(Time now, InputState input_state) {
+  next_retry_time_ = kNever;
   backlog_start_time_ =
       input_state == InputState::kDrained ? kNever : std::min(backlog_start_time_, now);
   is_overloaded_ = backlog_start_time_ <= now - context_.settings.overload_threshold;
@@ -135,7 +151,7 @@ Time Admission::Poll(Time now, InputState input_state) {
   for (size_t untried_count = waiting_tenants_.size();
        untried_count > 0 && !waiting_tenants_.empty() && log_.CanAdmit();) {
     const auto next = waiting_tenants_.upper_bound(last_served_tenant_);
-    last_served_tenant_ = next == waiting_tenants_.end() ? *waiting_tenants_.begin() : *next;
+    last_served_tenant_ = (next == waiting_tenants_.end() ? waiting_tenants_.begin() : next)->first;
     if (!RetryFrontPacket(now, last_served_tenant_)) {
       --untried_count;
       continue;
@@ -143,7 +159,7 @@ Time Admission::Poll(Time now, InputState input_state) {
     if (--budget == 0) return now;
     untried_count = waiting_tenants_.size();
   }
-  return kNever;
+  return next_retry_time_;
 }
 
 FlowTrace Admission::TraceNewFlow(Time now, const packet::FlowKey& flow) const {

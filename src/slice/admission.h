@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "absl/container/btree_set.h"
+#include "absl/container/btree_map.h"
 #include "base/node_core.h"
 #include "nat/session_table.h"
 #include "quota/quota_manager.h"
@@ -21,7 +21,8 @@ class PacketProcessor {
 
 // Creates, delays or refuses the sessions of flows that are known to have none. While the buddy, a
 // grant or CPU time is lacking, first packets wait in a queue per tenant, and the queues are served
-// round-robin.
+// round-robin. A backlog leaves at twice the rate at which it arrived, because each admitted flow
+// soon sends more packets, and admitting all at once would overflow the network's queues.
 class Admission : private quota::QuotaDelegate {
  public:
   Admission(SliceContext& context, Epoch epoch, replication::Log& log, nat::SessionTable& sessions,
@@ -47,6 +48,12 @@ class Admission : private quota::QuotaDelegate {
     bool is_transient;
   };
 
+  // The packet from which the schedule of a tenant's backlog is computed.
+  struct PacingOrigin {
+    Time start_time;
+    Time retry_time = kNever;  // kNever before the first retry.
+  };
+
   std::optional<Obstacle> FindObstacle(Time now, TenantId tenant) const;
   void CreateSession(Time now, const TransitPacket& packet);
   // A deposed owner must not refuse a flow that its successor admits.
@@ -54,6 +61,8 @@ class Admission : private quota::QuotaDelegate {
   void FinishRefusal(Time now, TransitPacket& packet, Refusal reason);
   // Returns false if `tenant` has no waiting packet that can proceed.
   bool RetryFrontPacket(Time now, TenantId tenant);
+  // If `front` is not due yet, returns false and lowers `next_retry_time_` to its time.
+  bool TakePacedTurn(Time now, const WaitingPacket& front);
 
   uint32_t GetSessionCount(TenantId tenant) const override;
   uint32_t GetWaitingCount(TenantId tenant) const override;
@@ -69,7 +78,9 @@ class Admission : private quota::QuotaDelegate {
   PacketProcessor& processor_;
   quota::QuotaManager quotas_;
 
-  absl::btree_set<TenantId> waiting_tenants_;  // Includes every tenant with a waiting packet.
+  // Includes every tenant with a waiting packet.
+  absl::btree_map<TenantId, PacingOrigin> waiting_tenants_;
+  Time next_retry_time_ = kNever;
   TenantId last_served_tenant_{};
   bool is_retrying_ = false;  // The packet in AdmitPacket() has had its turn in the queue.
   Time backlog_start_time_ = kNever;

@@ -77,6 +77,19 @@ TEST_F(SliceTest, FirstPacketWaitsForANewBuddy) {
   EXPECT_EQ(owner_.egress.size(), 1);
 }
 
+TEST_F(SliceTest, BacklogIsAdmittedAtTwiceItsArrivalRate) {
+  owner_.log.has_buddy = false;
+  for (int port = 1; port <= 800; ++port) {
+    owner_.ReceiveFromVm(MakeSegment(kSyn, port));
+    owner_.RunFor(1ms);
+  }
+  owner_.log.has_buddy = true;
+  owner_.RunFor(100ms);
+  EXPECT_NEAR(owner_.slice.GetSessionCount(), 200, 25);
+  owner_.RunFor(300ms);
+  EXPECT_EQ(owner_.slice.GetSessionCount(), 800);
+}
+
 TEST_F(SliceTest, CommitWithoutLeaseTranslatesNothing) {
   owner_.ReceiveFromVm(MakeSegment(kSyn));
   owner_.has_lease = false;
