@@ -222,7 +222,7 @@ TEST_F(LargeStoreTest, InterruptedWatchListsAgainAfterCompaction) {
   StopServer();
   StartServer("first");
   EXPECT_TRUE(WaitUntil([this](const auto& state) {
-    return !state.tenants.SharesStorageWith(initial_tenants_) && state.data_loss_count == 0;
+    return !state.tenants.SharesStorageWith(initial_tenants_) && state.repairs.empty();
   }));
 }
 
