@@ -26,7 +26,7 @@ std::string FormatPacketFrame(std::string_view name, const wire::Frame& frame) {
   if constexpr (requires { header.route_length; }) {
     text += fmt::format(" flags {} route length {}", header.flags, header.route_length);
   }
-  return text + " " + FormatPacket(packet::ParsePacket(frame.GetPayload<Header>()));
+  return text + " " + FormatPacket(packet::ParsePacketOrStub(frame.GetPayload<Header>()));
 }
 
 }  // namespace

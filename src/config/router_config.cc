@@ -42,6 +42,7 @@ absl::StatusOr<RouterConfig> LoadRouterConfig(const Source& source) {
   core.fence_grace = cluster.fence_grace;
   reader.ReadArray("blocked_destinations", core.blocked_destinations, ParseIpv4Prefix);
   reader.Read("hold_queue_bytes", core.hold_queue_bytes);
+  reader.Read("payload_store_bytes", core.payload_store_bytes);
   reader.Read("route_retention", core.route_retention);
   reader.Read("route_delay", core.route_delay);
   config.uplink = ReadDeviceLocation(reader, "uplink.");

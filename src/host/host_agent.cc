@@ -77,7 +77,7 @@ absl::Status HostAgent::DetachVm(VmId vm) {
 }
 
 void HostAgent::SetRouters(std::span<const wire::RouterAddress> routers) {
-  routers_.SetWorkers(SelectRouterWorkers(id_, routers));
+  routers_.SetWorkers(SelectRouterWorkers(id_, routers, links_.GetSettings()));
 }
 
 void HostAgent::Receive(Time now, std::span<const Datagram> datagrams) {

@@ -12,7 +12,7 @@ constexpr size_t kRoutersPerHost = 2;
 }  // namespace
 
 std::vector<wire::RouterWorkerAddress> SelectRouterWorkers(
-    HostId host, std::span<const wire::RouterAddress> routers) {
+    HostId host, std::span<const wire::RouterAddress> routers, const wire::LinkSettings& settings) {
   const auto compute_hash = [&](const wire::RouterAddress& router) {
     return MixBits(MixBits(ToNumber(host)) + ToNumber(router.id));
   };
@@ -24,6 +24,12 @@ std::vector<wire::RouterWorkerAddress> SelectRouterWorkers(
   for (const wire::RouterAddress& router : selected) {
     const int worker = static_cast<int>(ToNumber(host) % router.worker_count);
     workers.push_back({wire::MakePeerId(router.id, worker), router.endpoint});
+  }
+  if (!wire::IsFullMesh(routers, settings)) return workers;
+  for (const wire::RouterWorkerAddress& worker : wire::ListRouterWorkers(routers)) {
+    if (std::ranges::count(workers, worker.peer, &wire::RouterWorkerAddress::peer) == 0) {
+      workers.push_back({worker.peer, worker.base, /*is_preferred=*/false});
+    }
   }
   return workers;
 }

@@ -21,9 +21,12 @@ enum class PacketKind : uint8_t {
   kIcmpError,  // Destination unreachable, time exceeded or parameter problem.
 };
 
+// Whether `bytes`, which has at least an IPv4 header, is shorter than that header states.
+inline bool IsStub(Bytes bytes) { return bytes.size() < Load16(&bytes[ipv4::kLengthOffset]); }
+
 // The result of ParsePacket(). It does not own the bytes. Unless IsValid(), only `kind` is defined.
 struct PacketView {
-  Bytes bytes;  // The IP packet without trailing padding.
+  Bytes bytes;  // The IP packet without trailing padding, or all of a stub.
   PacketKind kind = PacketKind::kMalformed;
   uint8_t ip_header_size = 0;
   uint8_t tcp_flags = 0;  // 0 unless `kind` is kTcp.
@@ -41,6 +44,9 @@ struct PacketView {
 
   bool IsValid() const { return kind >= PacketKind::kFragment; }
 
+  // See ParsePacketOrStub().
+  bool IsStub() const { return packet::IsStub(bytes); }
+
   // The addresses in the IP header.
   Ipv4Address GetSourceAddress() const { return {Load32(&bytes[ipv4::kSourceOffset])}; }
   Ipv4Address GetDestinationAddress() const { return {Load32(&bytes[ipv4::kDestinationOffset])}; }
@@ -56,13 +62,13 @@ struct PacketView {
 
   // The bytes after the IP header.
   Bytes GetTransportBytes() const { return bytes.subspan(ip_header_size); }
-  // The bytes after the TCP, UDP or ICMP header. `kind` must not be kFragment.
-  Bytes GetPayload() const {
+  // Of the IP header and the TCP, UDP or ICMP header. `kind` must not be kFragment.
+  size_t GetHeadersSize() const {
     static_assert(udp::kHeaderSize == icmp::kHeaderSize);
-    const Bytes transport = GetTransportBytes();
-    return transport.subspan(kind == PacketKind::kTcp ? tcp::GetHeaderSize(transport.data())
+    return ip_header_size + (kind == PacketKind::kTcp ? tcp::GetHeaderSize(&bytes[ip_header_size])
                                                       : udp::kHeaderSize);
   }
+  Bytes GetPayload() const { return bytes.subspan(GetHeadersSize()); }
 
   // True if any flag of `mask` is set.
   bool HasTcpFlag(uint8_t mask) const { return (tcp_flags & mask) != 0; }
@@ -74,7 +80,8 @@ struct PacketView {
   uint32_t GetTcpSequence() const { return Load32(&bytes[ip_header_size + tcp::kSequenceOffset]); }
   uint32_t GetTcpAck() const { return Load32(&bytes[ip_header_size + tcp::kAckOffset]); }
   uint32_t GetTcpSequenceEnd() const {
-    return GetTcpSequence() + GetPayload().size() + HasTcpFlag(tcp::kSyn) + HasTcpFlag(tcp::kFin);
+    const size_t payload_size = Load16(&bytes[ipv4::kLengthOffset]) - GetHeadersSize();
+    return GetTcpSequence() + payload_size + HasTcpFlag(tcp::kSyn) + HasTcpFlag(tcp::kFin);
   }
 
   // True if the packet may create a session when a VM sends it.
@@ -90,6 +97,10 @@ struct PacketView {
 // Validates untrusted `bytes`. Transport checksums are left to the endpoints, except that an ICMP
 // error's checksum and its quoted IP header's are verified (RFC 5508 REQ-3).
 PacketView ParsePacket(Bytes bytes);
+
+// Also accepts a stub: the unchanged headers of a TCP or UDP packet, followed by opaque bytes that
+// are fewer than its payload. Only routers make stubs, so use this only for what a router has sent.
+PacketView ParsePacketOrStub(Bytes bytes);
 
 // A copy of a valid packet together with its view, for queues.
 class StoredPacket {

@@ -17,6 +17,10 @@ constexpr size_t kSevereCongestionFactor = 3;
 constexpr size_t kMinCongestionByteCount = size_t{128} << 10;
 // The first pass finds a router of the VM's host, whose own link to the host may be down.
 constexpr int kMaxPassCountToVm = 2;
+// The first pass may only find a router that can apply the fence.
+constexpr int kMaxPassCountOfStub = 2;
+// A stub can wait for a route, for a takeover and for admission, each for up to `max_packet_age`.
+constexpr int kMaxQueueCountPerStub = 3;
 constexpr Duration kExpiryInterval = 100ms;
 // Fewer VMs stay in the CPU cache anyway.
 constexpr size_t kMinVmCountForPrefetch = 256;
@@ -48,7 +52,7 @@ RouterDrop GetExpiryReason(FrameType type) {
 
 }  // namespace
 
-Forwarder::Forwarder(const RouterConfig& config, wire::RouterWorkerId self,
+Forwarder::Forwarder(const RouterConfig& config, wire::RouterWorkerId self, Random& random,
                      const ForwardingTables& tables, PacketSink* uplink_device,
                      Counters<RouterDrop>& drops)
     : self_(self),
@@ -58,7 +62,10 @@ Forwarder::Forwarder(const RouterConfig& config, wire::RouterWorkerId self,
       tables_(tables),
       uplink_device_(uplink_device),
       drops_(drops),
-      held_frames_(config.hold_queue_bytes, config.link.max_packet_age) {}
+      held_frames_(config.hold_queue_bytes, config.link.max_packet_age),
+      payloads_(self, random(), config.payload_store_bytes,
+                wire::GetTunnelMtu(config.link.underlay_mtu),
+                kMaxQueueCountPerStub * config.link.max_packet_age) {}
 
 void Forwarder::ForwardBatch(Time now) {
   const std::span<const BatchEntry> batch(batch_.data(), std::exchange(batch_size_, 0));
@@ -100,21 +107,63 @@ void Forwarder::ForwardFromHost(Time now, const wire::Link& host, const Frame& f
   }
   header.ingress = self_;
   frame.SetHeader(header);
-  if (!TryForwardOutbound(frame)) HoldFrame(now, frame);
+  if (!TryForwardOutbound(now, frame)) HoldFrame(now, frame);
 }
 
-void Forwarder::ForwardFromUplink(Time now, Bytes packet) {
-  const wire::InboundHeader header{tables_.routes.FindSlice(GetDestination(packet))};
+template <typename Header>
+bool Forwarder::TrySendStub(Time now, wire::Link& shard, const Header& header,
+                            const packet::PacketView& packet) {
+  if (!payloads_.IsEligible(packet)) return false;
+  const std::optional<PayloadStore::Ticket> ticket =
+      payloads_.StorePayload(now, packet.GetPayload());
+  counters_.Add(ticket ? RouterCounter::kPayloadsStored : RouterCounter::kPayloadStoreOverflows);
+  if (!ticket) return false;
+  constexpr size_t kTicketSize = PayloadStore::Ticket::kWireSize;
+  const MutableBytes stub =
+      shard.SendFrame(header, packet.bytes.first(packet.GetHeadersSize() + kTicketSize));
+  std::memcpy(stub.last(kTicketSize).data(), &*ticket, kTicketSize);
+  return true;
+}
+
+void Forwarder::SendToShard(Time now, const Route& route, const Frame& frame) {
+  counters_.Add(RouterCounter::kFramesToShards);
+  // A stub must return here. Other packets of its flow have to take the same path to stay in order.
+  const auto try_send_stub = [&]<typename Header>(const Header& header) {
+    const Bytes bytes = frame.GetPayload<Header>();
+    return header.ingress == self_ && bytes.size() >= PayloadStore::kMinPacketSize &&
+           TrySendStub(now, *route.next_hop, header, packet::ParsePacket(bytes));
+  };
+  if (ExpectsDirectReturn(route)) {
+    if (frame.type == FrameType::kOutbound) {
+      if (try_send_stub(frame.GetHeader<wire::OutboundHeader>())) return;
+    } else if (frame.type == FrameType::kInbound && tables_.is_full_mesh) {
+      const wire::InboundHeader header{wire::GetDestinationSlice(frame), self_};
+      frame.SetHeader(header);
+      if (try_send_stub(header)) return;
+    }
+  }
+  route.next_hop->ForwardFrame(frame);
+}
+
+void Forwarder::ForwardFromUplink(Time now, const packet::PacketView& packet, Bytes bytes) {
+  wire::InboundHeader header{tables_.routes.FindSlice(GetDestination(bytes))};
   const Route* route = tables_.routes.FindRoute(header.slice);
   if (route != nullptr && route->next_hop != nullptr && !route->IsPaused() &&
-      !IsCongested(*route->next_hop)) {
-    route->next_hop->SendFrame(header, packet);
-    return counters_.Add(RouterCounter::kFramesToShards);
+      ExpectsDirectReturn(*route) && !IsCongested(*route->next_hop)) {
+    counters_.Add(RouterCounter::kFramesToShards);
+    if (tables_.is_full_mesh) {
+      header.ingress = self_;
+      if (TrySendStub(now, *route->next_hop, header, packet)) return;
+    }
+    route->next_hop->SendFrame(header, bytes);
+    return;
   }
   // Only the uncommon cases pay for a copy that puts the header before the packet.
   inbound_body_.resize(wire::InboundHeader::kWireSize);
-  inbound_body_.insert(inbound_body_.end(), packet.begin(), packet.end());
-  ForwardFrame(now, {FrameType::kInbound, 0, inbound_body_});
+  inbound_body_.insert(inbound_body_.end(), bytes.begin(), bytes.end());
+  const Frame frame{FrameType::kInbound, 0, inbound_body_};
+  frame.SetHeader(header);
+  ForwardFrame(now, frame);
 }
 
 void Forwarder::ForwardFrame(Time now, const Frame& frame) {
@@ -137,9 +186,9 @@ Time Forwarder::RunTimers(Time now) {
 bool Forwarder::TryForward(Time now, const Frame& frame) {
   switch (frame.type) {
     case FrameType::kOutbound:
-      return TryForwardOutbound(frame);
+      return TryForwardOutbound(now, frame);
     case FrameType::kInbound:
-      return TryForwardInbound(frame);
+      return TryForwardInbound(now, frame);
     case FrameType::kEgress:
       return TryForwardEgress(now, frame);
     case FrameType::kDelivery:
@@ -147,11 +196,11 @@ bool Forwarder::TryForward(Time now, const Frame& frame) {
     case FrameType::kRedirect:
       return TryForwardToVm(frame.GetHeader<wire::RedirectHeader>().vm, self_, frame);
     default:
-      return TryForwardToSlice(wire::GetDestinationSlice(frame), frame);
+      return TryForwardToSlice(now, wire::GetDestinationSlice(frame), frame);
   }
 }
 
-bool Forwarder::TryForwardToSlice(SliceId slice, const Frame& frame) {
+bool Forwarder::TryForwardToSlice(Time now, SliceId slice, const Frame& frame) {
   const Route* route = tables_.routes.FindRoute(slice);
   if (route == nullptr || route->next_hop == nullptr) {
     return TryPassToPeer(tables_.peer_routers.SelectLink(ToNumber(slice)), frame);
@@ -160,16 +209,15 @@ bool Forwarder::TryForwardToSlice(SliceId slice, const Frame& frame) {
   if (IsCongested(*route->next_hop) && ShouldShed(*route->next_hop, frame)) {
     return DropFrame(RouterDrop::kShardCongested);
   }
-  route->next_hop->ForwardFrame(frame);
-  counters_.Add(RouterCounter::kFramesToShards);
+  SendToShard(now, *route, frame);
   return true;
 }
 
-bool Forwarder::TryForwardOutbound(const Frame& frame) {
+bool Forwarder::TryForwardOutbound(Time now, const Frame& frame) {
   auto header = frame.GetHeader<wire::OutboundHeader>();
   const std::span<const SliceId> slices = tables_.routes.GetRoutedSlices();
   if ((header.slice != wire::kAnySlice || slices.empty()) &&
-      TryForwardToSlice(header.slice, frame)) {
+      TryForwardToSlice(now, header.slice, frame)) {
     return true;
   }
   if (slices.empty() || std::ranges::binary_search(slices, header.slice)) return false;
@@ -177,14 +225,14 @@ bool Forwarder::TryForwardOutbound(const Frame& frame) {
   const uint64_t hash = MixBits(wire::GetAddressPair(frame.GetPayload<wire::OutboundHeader>()));
   header.slice = slices[(hash >> 32) % slices.size()];
   frame.SetHeader(header);
-  return TryForwardToSlice(header.slice, frame);
+  return TryForwardToSlice(now, header.slice, frame);
 }
 
-bool Forwarder::TryForwardInbound(const Frame& frame) {
+bool Forwarder::TryForwardInbound(Time now, const Frame& frame) {
   const SliceId slice =
       tables_.routes.FindSlice(GetDestination(frame.GetPayload<wire::InboundHeader>()));
-  frame.SetHeader(wire::InboundHeader{slice});
-  if (TryForwardToSlice(slice, frame)) return true;
+  frame.SetHeader(wire::InboundHeader{slice, frame.GetHeader<wire::InboundHeader>().ingress});
+  if (TryForwardToSlice(now, slice, frame)) return true;
   // Unless this worker has just started, an unknown address is unassigned, and waiting is useless.
   const bool is_unassigned = slice == wire::kAnySlice && !tables_.routes.GetRoutedSlices().empty();
   return is_unassigned && DropFrame(RouterDrop::kNoRoute);
@@ -199,6 +247,7 @@ bool Forwarder::TryForwardEgress(Time now, const Frame& frame) {
   if (route == nullptr) return TryPassToPeer(tables_.peers_with_uplink.SelectLink(key), frame);
   if (!route->AcceptsEpoch(now, header.epoch)) return DropFrame(RouterDrop::kFencedPacket);
   if (!route->prefix->Contains(GetSource(packet))) return DropFrame(RouterDrop::kSpoofedSource);
+  if (packet::IsStub(packet)) return TryForwardTranslatedStub(now, frame);
 
   if (wire::Link* upstream = tables_.uplinks.SelectLink(GetDestination(packet), key)) {
     upstream->ForwardFrame(frame);
@@ -220,7 +269,24 @@ bool Forwarder::TryForwardDelivery(Time now, const Frame& frame) {
   }
   // The first router must apply the fence, so it waits for the sender's announcement.
   if (route == nullptr && frame.pass_count == 0) return false;
+  if (packet::IsStub(frame.GetPayload<wire::DeliveryHeader>())) {
+    return TryForwardTranslatedStub(now, frame);
+  }
   return TryForwardToVm(header.vm, header.ingress, frame);
+}
+
+bool Forwarder::TryForwardTranslatedStub(Time now, const Frame& frame) {
+  const wire::RouterWorkerId holder = PayloadStore::GetTicket(frame).router;
+  if (holder != self_) {
+    // A stub does not wait, because it would delay every frame for its destination.
+    return TryPassToPeer(tables_.peer_routers.FindLiveLink(holder), frame, kMaxPassCountOfStub) ||
+           DropFrame(RouterDrop::kPayloadUnreachable);
+  }
+  const std::optional<Frame> whole_frame = payloads_.RestorePayload(frame);
+  if (!whole_frame) return DropFrame(RouterDrop::kPayloadReleased);
+  if (!TryForward(now, *whole_frame)) return false;
+  payloads_.ReleasePayload(frame);
+  return true;
 }
 
 bool Forwarder::TryForwardToVm(VmId vm, wire::RouterWorkerId ingress, const Frame& frame) {
@@ -233,13 +299,15 @@ bool Forwarder::TryForwardToVm(VmId vm, wire::RouterWorkerId ingress, const Fram
   const RemoteVm* remote = tables_.directory.FindRemoteVm(vm);
   if (remote == nullptr) return false;
   // The shard has avoided `ingress`, and it detects a router's failure sooner than this worker
-  // does.
+  // does. The other workers of this router probably cannot reach the host either.
   wire::Link* peer = nullptr;
   for (const wire::RouterWorkerId router : remote->routers) {
     wire::Link* link = tables_.peer_routers.FindLiveLink(router);
     if (link == nullptr) continue;
     peer = link;
-    if (router != ingress) break;
+    if (!wire::AreOfOneRouter(router, ingress) &&
+        (local == nullptr || !wire::AreOfOneRouter(router, self_)))
+      break;
   }
   return TryPassToPeer(peer, frame, kMaxPassCountToVm);
 }

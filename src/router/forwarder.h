@@ -5,6 +5,7 @@
 #include "base/packet_sink.h"
 #include "router/destination_filter.h"
 #include "router/destination_queues.h"
+#include "router/payload_store.h"
 #include "router/route_table.h"
 #include "router/share_estimator.h"
 #include "router/uplink_table.h"
@@ -21,6 +22,8 @@ struct ForwardingTables {
   wire::LinkGroup peers_with_uplink{};
   UplinkTable uplinks{};
   VmDirectory directory{};
+  bool is_full_mesh = false;  // See wire::IsFullMesh().
+  bool is_shutting_down = false;
 };
 
 // The data plane of a router worker. A frame goes to its next hop if there is one, otherwise to a
@@ -28,8 +31,8 @@ struct ForwardingTables {
 class Forwarder {
  public:
   // The pointer, which may be null, and the references must outlive the forwarder.
-  Forwarder(const RouterConfig& config, wire::RouterWorkerId self, const ForwardingTables& tables,
-            PacketSink* uplink_device, Counters<RouterDrop>& drops);
+  Forwarder(const RouterConfig& config, wire::RouterWorkerId self, Random& random,
+            const ForwardingTables& tables, PacketSink* uplink_device, Counters<RouterDrop>& drops);
 
   // Adds a wire::IsForwarded() frame to the batch, whose table lookups overlap. `host` is the link
   // on which a kOutbound frame has arrived from a host, and null for a trusted sender. Both must
@@ -39,8 +42,8 @@ class Forwarder {
     if (batch_size_ == batch_.size()) ForwardBatch(now);
   }
   void ForwardBatch(Time now);
-  // Takes a packet of at least an IPv4 header from the uplink device.
-  void ForwardFromUplink(Time now, Bytes packet);
+  // Takes `bytes` from the uplink device: all of the valid `packet`, or one of its fragments.
+  void ForwardFromUplink(Time now, const packet::PacketView& packet, Bytes bytes);
   // Takes a trusted wire::IsForwarded() frame.
   void ForwardFrame(Time now, const wire::Frame& frame);
 
@@ -65,14 +68,25 @@ class Forwarder {
 
   // Each Try method returns false if the frame has to wait, and true if it was sent or dropped.
   bool TryForward(Time now, const wire::Frame& frame);
-  bool TryForwardToSlice(SliceId slice, const wire::Frame& frame);
-  bool TryForwardOutbound(const wire::Frame& frame);
-  bool TryForwardInbound(const wire::Frame& frame);
+  bool TryForwardToSlice(Time now, SliceId slice, const wire::Frame& frame);
+  bool TryForwardOutbound(Time now, const wire::Frame& frame);
+  bool TryForwardInbound(Time now, const wire::Frame& frame);
   bool TryForwardEgress(Time now, const wire::Frame& frame);
   bool TryForwardDelivery(Time now, const wire::Frame& frame);
+  bool TryForwardTranslatedStub(Time now, const wire::Frame& frame);
   bool TryForwardToVm(VmId vm, wire::RouterWorkerId ingress, const wire::Frame& frame);
   bool TryPassToPeer(wire::Link* peer, const wire::Frame& frame, int max_pass_count = 1);
   bool DropFrame(RouterDrop reason);
+
+  // Whether the result of a frame for `route` can be expected back on the link that carries it.
+  bool ExpectsDirectReturn(const Route& route) const {
+    return route.next_hop == route.owner && !route.owner->IsDegraded() && !tables_.is_shutting_down;
+  }
+  void SendToShard(Time now, const Route& route, const wire::Frame& frame);
+  // Returns false if the caller has to send the whole packet.
+  template <typename Header>
+  bool TrySendStub(Time now, wire::Link& shard, const Header& header,
+                   const packet::PacketView& packet);
 
   bool IsCongested(const wire::Link& shard) const {
     return shard.IsPeerOverloaded() && shard.GetUnacknowledgedByteCount() > congestion_byte_count_;
@@ -89,6 +103,7 @@ class Forwarder {
   std::array<BatchEntry, kMaxBatchSize> batch_;
   size_t batch_size_ = 0;
   DestinationQueues held_frames_;
+  PayloadStore payloads_;
   Time retry_time_ = kNever;
   std::vector<uint8_t> inbound_body_;
   ShareEstimator share_estimator_;

@@ -105,7 +105,10 @@ TEST_F(HostRegistryTest, HostCanSendOnlyAsItsOwnAttachments) {
   link.SendFrame(wire::OutboundHeader{kOwnVm, kOwnTenant, 1, kTestSlice}, spoofed);
   link.SendFrame(wire::LookupHeader{kOwnVm, kOwnTenant, 1, kTestSlice}, packet);
   link.SendFrame(wire::EgressHeader{1, kTestSlice}, spoofed);
+  link.SendFrame(wire::OutboundHeader{kOwnVm, kOwnTenant, 1, kTestSlice},
+                 Bytes(packet).first(packet.size() - 1));
   network.RunFor(5ms);
+  EXPECT_EQ(GetRouterDropCount("truncated_packet"), 1);
   EXPECT_EQ(GetRouterDropCount("not_attached"), 1);
   EXPECT_EQ(GetRouterDropCount("spoofed_source"), 2);
   EXPECT_EQ(GetRouterDropCount("forbidden_frame"), 2);

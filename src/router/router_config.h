@@ -30,6 +30,9 @@ struct RouterConfig {
   Duration route_delay = 0s;
   // The bound on the frames that wait for a next hop, for each worker.
   size_t hold_queue_bytes = size_t{64} << 20;
+  // The bound on the payloads that each worker keeps while shards translate their headers. Beyond
+  // it, and so always with 0, shards get whole packets.
+  size_t payload_store_bytes = size_t{32} << 20;
 };
 
 absl::Status ValidateRouterConfig(const RouterConfig& config);

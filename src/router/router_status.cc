@@ -6,8 +6,8 @@ namespace shardnat::router {
 
 std::string_view GetName(RouterCounter counter) {
   constexpr std::array kNames = {
-      "frames_to_shards",       "frames_to_hosts", "packets_to_uplink",
-      "frames_to_peer_routers", "frames_held",
+      "frames_to_shards", "frames_to_hosts", "packets_to_uplink",       "frames_to_peer_routers",
+      "frames_held",      "payloads_stored", "payload_store_overflows",
   };
   static_assert(kNames.size() == ToNumber(RouterCounter::kCount));
   return kNames.at(ToNumber(counter));
@@ -15,10 +15,10 @@ std::string_view GetName(RouterCounter counter) {
 
 std::string_view GetName(RouterDrop drop) {
   constexpr std::array kNames = {
-      "fenced_packet",      "fenced_announcement", "forbidden_frame", "malformed_message",
-      "invalid_attachment", "not_attached",        "spoofed_source",  "blocked_destination",
-      "no_route",           "no_uplink",           "vm_unreachable",  "hold_queue_full",
-      "shard_congested",
+      "fenced_packet",      "fenced_announcement", "forbidden_frame",     "malformed_message",
+      "invalid_attachment", "not_attached",        "spoofed_source",      "blocked_destination",
+      "no_route",           "no_uplink",           "vm_unreachable",      "hold_queue_full",
+      "shard_congested",    "truncated_packet",    "payload_unreachable", "payload_released",
   };
   static_assert(kNames.size() == ToNumber(RouterDrop::kCount));
   return kNames.at(ToNumber(drop));

@@ -18,6 +18,8 @@ enum class RouterCounter : uint8_t {
   kPacketsToUplink,
   kFramesToPeerRouters,
   kFramesHeld,
+  kPayloadsStored,
+  kPayloadStoreOverflows,
   kCount,
 };
 std::string_view GetName(RouterCounter counter);
@@ -36,6 +38,9 @@ enum class RouterDrop : uint8_t {
   kVmUnreachable,
   kHoldQueueFull,
   kShardCongested,
+  kTruncatedPacket,
+  kPayloadUnreachable,  // The router worker that has the payload of a stub does not answer.
+  kPayloadReleased,     // A stub is a duplicate, or has returned too late.
   kCount,
 };
 std::string_view GetName(RouterDrop drop);
@@ -61,6 +66,7 @@ struct RouterStatus {
   bool has_uplink = false;
   MapVersion map_version = 0;
   std::vector<RouteStatus> routes;  // Ordered by slice.
+  bool is_full_mesh = false;        // If so, all workers count the same hosts and VMs.
   size_t host_count = 0;            // Hosts whose link to this worker is up.
   size_t stale_host_count = 0;      // Those among them that use a map older than `map_version`.
   size_t attached_vm_count = 0;     // VMs registered with this worker.

@@ -15,6 +15,12 @@ bool MaySend(PeerKind sender, FrameType type) {
   return true;  // Shards and routers hold the cluster key.
 }
 
+// `frame` is a forwarded frame that a host or an upstream peer may send.
+Bytes GetEdgePacket(const wire::Frame& frame) {
+  return frame.type == FrameType::kOutbound ? frame.GetPayload<wire::OutboundHeader>()
+                                            : frame.GetPayload<wire::InboundHeader>();
+}
+
 MapVersion GetNodeMapVersion(const wire::Link& link) {
   return wire::DecodeStateHeader<wire::NodeState>(link.GetPeerState()).map_version;
 }
@@ -31,11 +37,11 @@ RouterWorker::RouterWorker(const RouterConfig& config, int worker_index, Random 
              random.Fork(), sender, events, *this),
       device_gate_(links_, config.link),
       tables_{RouteTable(config, drops_), DestinationFilter(config), wire::RouterLinks(links_)},
-      forwarder_(config, wire::ToRouterWorkerId(links_.GetSelf()), tables_, uplink, drops_),
+      forwarder_(config, wire::ToRouterWorkerId(links_.GetSelf()), random, tables_, uplink, drops_),
       hosts_(config.cluster_keys, tables_.directory, drops_),
       directory_exchange_(tables_.directory),
       map_relay_(random.Fork()) {
-  tables_.peer_routers.SetWorkers(wire::ListRouterWorkers(config.routers));
+  SetRouters(config.routers);
 }
 
 void RouterWorker::Receive(Time now, std::span<const Datagram> datagrams) {
@@ -46,8 +52,8 @@ void RouterWorker::Receive(Time now, std::span<const Datagram> datagrams) {
 void RouterWorker::ReceiveFromUplink(Time now, std::span<const Bytes> packets) {
   device_gate_.AdmitPackets(
       now, packets,
-      [&](const packet::PacketView& /*view*/, Bytes packet) {
-        forwarder_.ForwardFromUplink(now, packet);
+      [&](const packet::PacketView& packet, Bytes bytes) {
+        forwarder_.ForwardFromUplink(now, packet, bytes);
       },
       [&](Bytes error) { uplink_device_->WritePacket(error); });
 }
@@ -69,13 +75,18 @@ void RouterWorker::Reload(const RouterConfig& config) {
   links_.SetKeys(config.cluster_keys);
   hosts_.SetKeys(config.cluster_keys);
   tables_.destination_filter = DestinationFilter(config);
-  tables_.peer_routers.SetWorkers(wire::ListRouterWorkers(config.routers));
+  SetRouters(config.routers);
   for (const auto& [peer, link] : live_links_) peers_to_update_.push_back(peer);
+}
+
+void RouterWorker::SetRouters(std::span<const wire::RouterAddress> routers) {
+  tables_.peer_routers.SetWorkers(wire::ListRouterWorkers(routers));
+  tables_.is_full_mesh = wire::IsFullMesh(routers, links_.GetSettings());
 }
 
 std::vector<Ipv4Prefix> RouterWorker::GetRoutedPrefixes() const {
   std::vector<Ipv4Prefix> prefixes;
-  if (is_shutting_down_) return prefixes;
+  if (tables_.is_shutting_down) return prefixes;
   for (const SliceId slice : tables_.routes.GetRoutedSlices()) {
     prefixes.push_back(*tables_.routes.FindRoute(slice)->prefix);
   }
@@ -89,6 +100,7 @@ RouterStatus RouterWorker::GetStatus() const {
                       .has_uplink = state.has_uplink != 0,
                       .map_version = state.map_version,
                       .routes = tables_.routes.GetStatus(),
+                      .is_full_mesh = tables_.is_full_mesh,
                       .attached_vm_count = tables_.directory.GetLocalVmCount(),
                       .known_vm_count = tables_.directory.GetRemoteVmCount(),
                       .links = links_.GetStatus(),
@@ -110,6 +122,8 @@ void RouterWorker::OnFrame(Time now, wire::Link& link, const wire::Frame& frame)
     drops_.Add(RouterDrop::kForbiddenFrame);
   } else if (!wire::IsForwarded(frame.type)) {
     HandleControlFrame(now, link, frame);
+  } else if (wire::IsEdge(sender) && packet::IsStub(GetEdgePacket(frame))) {
+    drops_.Add(RouterDrop::kTruncatedPacket);  // Its last bytes would be taken for a ticket.
   } else {
     forwarder_.AddToBatch(now, frame, sender == PeerKind::kHost ? &link : nullptr);
   }
@@ -193,7 +207,7 @@ Time RouterWorker::ApplyDueAnnouncements(Time now) {
 
 wire::RouterState RouterWorker::GetState() const {
   return {.map_version = map_relay_.GetVersion(),
-          .is_ready = !is_shutting_down_ && !tables_.routes.GetRoutedSlices().empty(),
+          .is_ready = !tables_.is_shutting_down && !tables_.routes.GetRoutedSlices().empty(),
           .has_uplink = uplink_device_ != nullptr || tables_.uplinks.HasLiveRoute()};
 }
 

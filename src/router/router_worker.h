@@ -36,7 +36,7 @@ class RouterWorker final : public NodeCore, private wire::LinkHandler {
   void Reload(const RouterConfig& config);
   // Asks all peers to prefer other routers, and keeps forwarding. Exiting 300 ms later loses no
   // packet.
-  void BeginShutdown() { is_shutting_down_ = true; }
+  void BeginShutdown() { tables_.is_shutting_down = true; }
 
   // The prefixes to export upstream, ordered: those with a next hop. Empty after BeginShutdown().
   std::vector<Ipv4Prefix> GetRoutedPrefixes() const;
@@ -55,6 +55,7 @@ class RouterWorker final : public NodeCore, private wire::LinkHandler {
   void OnLinkChange(Time now, wire::Link& link) override;
   void OnUnacknowledgedFrame(Time now, const wire::Frame& frame) override;
 
+  void SetRouters(std::span<const wire::RouterAddress> routers);
   void HandleControlFrame(Time now, wire::Link& link, const wire::Frame& frame);
   void HandleShardChange(Time now, wire::Link& shard);
   void HandlePeerRouterChange(Time now, wire::Link& peer);
@@ -66,7 +67,6 @@ class RouterWorker final : public NodeCore, private wire::LinkHandler {
 
   const Duration route_delay_;
   PacketSink* const uplink_device_;
-  bool is_shutting_down_ = false;
   Counters<RouterDrop> drops_;
   wire::LinkSet links_;
   wire::DeviceGate device_gate_;

@@ -14,6 +14,12 @@ using wire::RouteRole;
 
 class RouterWorkerTest : public ::testing::Test, public TestFabric {};
 
+// Each host links to two of the routers, and shards get whole inbound packets.
+class SparseFabricTest : public ::testing::Test, public TestFabric {
+ protected:
+  SparseFabricTest() : TestFabric({.link = {.max_full_mesh_worker_count = 0}}) {}
+};
+
 TEST_F(RouterWorkerTest, UsesOnlyTheOwnerWhileItIsHealthy) {
   EXPECT_EQ(ExchangePackets(100ms).lost_count, 0);
   EXPECT_EQ(shards[0]->packet_count, 200);
@@ -152,7 +158,7 @@ TEST_F(RouterWorkerTest, UsesTheUplinkDeviceOfAPeerRouter) {
   }
 }
 
-TEST_F(RouterWorkerTest, ShedsOnlyTheFloodToAnOverloadedShard) {
+TEST_F(SparseFabricTest, ShedsOnlyTheFloodToAnOverloadedShard) {
   const Endpoint shard = GetEndpoint(PeerKind::kShard, 0);
   network.SetInputState(shard, InputState::kBacklogged);
   network.RunFor(100ms);
@@ -197,12 +203,16 @@ TEST(RouteDelayTest, PostponesAnnouncements) {
   EXPECT_EQ(fabric.routers[0]->GetStatus().routes.at(0).next_hop, ShardId{1});
 }
 
-// The parameters are the kind of node 0, a router, and a bit mask of the directions to cut.
-class CutLinkTest : public ::testing::TestWithParam<std::tuple<PeerKind, int, int>>,
-                    public TestFabric {};
+// The parameters are the kind of node 0, a router, a bit mask of the directions to cut, and
+// LinkSettings::max_full_mesh_worker_count.
+class CutLinkTest : public ::testing::TestWithParam<std::tuple<PeerKind, int, int, int>>,
+                    public TestFabric {
+ protected:
+  CutLinkTest() : TestFabric({.link = {.max_full_mesh_worker_count = std::get<3>(GetParam())}}) {}
+};
 
 TEST_P(CutLinkTest, BlackholesNothingAndCausesNoTakeover) {
-  const auto [kind, router, directions] = GetParam();
+  const auto [kind, router, directions, max_full_mesh_worker_count] = GetParam();
   ASSERT_EQ(ExchangePackets(5ms).lost_count, 0);
   if ((directions & 1) != 0)
     network.CutOneWay(GetEndpoint(kind, 0), GetEndpoint(PeerKind::kRouter, router));
@@ -220,7 +230,8 @@ INSTANTIATE_TEST_SUITE_P(EveryLink, CutLinkTest,
                          ::testing::Combine(::testing::Values(PeerKind::kShard, PeerKind::kRouter,
                                                               PeerKind::kHost, PeerKind::kUpstream),
                                             ::testing::Range(0, TestFabric::kRouterCount),
-                                            ::testing::Values(1, 2, 3)));
+                                            ::testing::Values(1, 2, 3),
+                                            ::testing::Values(0, TestFabric::kRouterCount)));
 
 }  // namespace
 }  // namespace shardnat::router

@@ -1,5 +1,7 @@
 #include "router/vm_directory.h"
 
+#include <algorithm>
+
 namespace shardnat::router {
 namespace {
 
@@ -53,15 +55,14 @@ void VmDirectory::RemoveLocalVm(VmId vm, const wire::Link& host) {
 
 void VmDirectory::ApplyRemoteRecord(wire::RouterWorkerId router, const DirectoryRecord& record) {
   RemoteVm& remote = remote_vms_[record.vm];
-  auto& [first, second] = remote.routers;
-  if (first == router) std::swap(first, second);
-  if (second == router) second = wire::kNoRouterWorker;
+  auto& routers = remote.routers;
+  routers.erase(std::remove(routers.begin(), routers.end(), router), routers.end());
   if (record.is_attached != 0 && record.move_counter >= remote.move_counter) {
-    second = record.move_counter == remote.move_counter ? first : wire::kNoRouterWorker;
-    first = router;
+    if (record.move_counter > remote.move_counter) routers.clear();
+    routers.insert(routers.begin(), router);
     remote.move_counter = record.move_counter;
   }
-  if (first == wire::kNoRouterWorker) remote_vms_.erase(record.vm);
+  if (routers.empty()) remote_vms_.erase(record.vm);
 
   const LocalVm* local = FindLocalVm(record.vm);
   if (record.is_attached != 0 && local != nullptr && local->move_counter < record.move_counter) {

@@ -1,11 +1,11 @@
 #pragma once
 
-#include <array>
 #include <deque>
 
 #include "absl/container/btree_map.h"
 #include "absl/container/btree_set.h"
 #include "absl/container/flat_hash_map.h"
+#include "absl/container/inlined_vector.h"
 #include "router/router_status.h"
 #include "wire/link.h"
 
@@ -24,7 +24,7 @@ struct LocalVm {
 struct RemoteVm {
   uint32_t move_counter = 0;
   // The one that reported the VM last comes first.
-  std::array<wire::RouterWorkerId, 2> routers = {wire::kNoRouterWorker, wire::kNoRouterWorker};
+  absl::InlinedVector<wire::RouterWorkerId, 8> routers;
 };
 
 // One change to a router worker's local VMs.

@@ -42,14 +42,12 @@ void HostedSlice::PassClusterStateToSlice() {
 
 void HostedSlice::ProcessBatch() {
   if (batch_.empty()) return;
-  ScheduleRelaying();
   const Disposition disposition = hold_queue_.IsEmpty() ? GetDisposition() : Disposition::kHold;
   if (disposition == Disposition::kTranslate) {
     AnnounceRoute();
     slice_.HandleFrames(context_.now, batch_);
   } else {
-    const bool can_relay = disposition == Disposition::kRelay && context_.now >= relay_start_time_;
-    wire::Link* owner = can_relay ? FindRelayLink() : nullptr;
+    wire::Link* owner = disposition == Disposition::kRelay ? FindRelayLink() : nullptr;
     for (const wire::Frame& frame : batch_) {
       // A shard that relays a frame here believes that this replica is the owner, and this replica
       // may be about to learn the same.
@@ -61,17 +59,6 @@ void HostedSlice::ProcessBatch() {
     }
   }
   batch_.clear();
-}
-
-// Frames that start to reach a buddy show that one router has lost the owner. If the owner has lost
-// all routers, it and the other routers notice up to a heartbeat interval later, and until then it
-// would ack relayed frames and send their output into a cut link.
-void HostedSlice::ScheduleRelaying() {
-  const Time now = context_.now;
-  const wire::LinkSettings& link = context_.config.link;
-  if (std::exchange(last_active_time_, now) < now - link.max_packet_age) {
-    relay_start_time_ = now + link.shard_heartbeat.interval + link.shard_heartbeat.interval / 8;
-  }
 }
 
 // Unlike a router, a replica knows the tenant of a reply, however many addresses send to it.
@@ -143,11 +130,9 @@ Time HostedSlice::ReleaseHeldFrames() {
   const Disposition disposition = GetDisposition();
   if (disposition == Disposition::kHold) return hold_queue_.GetOldestArrival() + max_age;
 
-  if (disposition == Disposition::kRelay) {
-    const bool was_relayed = hold_queue_.PeekOldestFrame().pass_count > 0;
-    const Time relay_time = was_relayed ? hold_queue_.GetOldestArrival() +
-                                              context_.config.link.shard_heartbeat.interval / 2
-                                        : relay_start_time_;
+  if (disposition == Disposition::kRelay && hold_queue_.PeekOldestFrame().pass_count > 0) {
+    const Time relay_time =
+        hold_queue_.GetOldestArrival() + context_.config.link.shard_heartbeat.interval / 2;
     if (now < relay_time) return relay_time;
   }
   const std::vector<wire::Frame> frames = hold_queue_.PeekFrames(max_count);
@@ -184,7 +169,6 @@ Time HostedSlice::Poll(InputState input_state) {
     slice_.ReportSynchronized(now);
   }
 
-  if (role == replication::Role::kOwner) last_active_time_ = now;
   DetectOutage();
 
   // The replica comes last, so that it sends the records of this iteration.

@@ -47,7 +47,6 @@ class HostedSlice {
   wire::Link* FindOwnerLink();  // Null unless it is up.
   // Returns the link to the owner, or else to a router that reaches it, or null.
   wire::Link* FindRelayLink();
-  void ScheduleRelaying();
   void RelayFrame(wire::Link& owner, const wire::Frame& frame);
   wire::Account FindAccount(const wire::Frame& frame) const;
   void ReturnFrame(const wire::Frame& frame);
@@ -62,9 +61,7 @@ class HostedSlice {
   replication::Replica replica_;
   replication::Route announced_route_;
   std::vector<wire::Frame> batch_;
-  size_t newly_held_count_ = 0;          // Since the last Poll().
-  Time last_active_time_ = Time::min();  // When it last received a frame or was the owner.
-  Time relay_start_time_ = Time::min();
+  size_t newly_held_count_ = 0;  // Since the last Poll().
   OutageTracker outage_tracker_{context_.config.link.max_packet_age};
   uint64_t stale_packet_count_ = context_.links.GetStalePacketCount();  // At the last Poll().
 };

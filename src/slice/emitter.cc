@@ -46,7 +46,9 @@ void Emitter::TranslateInbound(const TransitPacket& packet, const nat::Session& 
       .tenant = session.tenant,
       .epoch = epoch_,
       .slice = context_.id,
-      .ingress = static_cast<wire::RouterWorkerId>(session.router_hint)};
+      .ingress = packet.header.ingress != wire::kNoRouterWorker
+                     ? packet.header.ingress
+                     : static_cast<wire::RouterWorkerId>(session.router_hint)};
   packet::ForEachFragment(packet.view, GetMtu(),
                           [&](Bytes bytes) { context_.output.SendDelivery(header, bytes); });
   context_.activity.Add(Activity::kInboundTranslated);
@@ -67,7 +69,7 @@ void Emitter::ReturnPacket(const TransitPacket& packet) {
     if (packet.IsOutbound()) {
       ReturnFrame(outbound_header, bytes, context_.output);
     } else {
-      ReturnFrame(wire::InboundHeader{context_.id}, bytes, context_.output);
+      ReturnFrame(wire::InboundHeader{context_.id, packet.header.ingress}, bytes, context_.output);
     }
   });
 }

@@ -134,6 +134,7 @@ bool PacketPath::DecodeFrame(Time now, const wire::Frame& frame, TransitPacket& 
     bytes = frame.GetPayload<wire::OutboundHeader>();
   } else if (frame.type == wire::FrameType::kInbound) {
     packet.direction = nat::Direction::kInbound;
+    packet.header.ingress = frame.GetHeader<wire::InboundHeader>().ingress;
     bytes = frame.GetPayload<wire::InboundHeader>();
   } else if (frame.type == wire::FrameType::kLookup) {
     packet.header = frame.GetHeader<wire::LookupHeader>();
@@ -143,7 +144,7 @@ bool PacketPath::DecodeFrame(Time now, const wire::Frame& frame, TransitPacket& 
     return false;
   }
 
-  new (&packet.view) packet::PacketView(packet::ParsePacket(bytes));
+  new (&packet.view) packet::PacketView(packet::ParsePacketOrStub(bytes));
   if (!packet.view.IsValid()) {
     context_.drops.Add(packet.view.kind == packet::PacketKind::kMalformed
                            ? Drop::kMalformedPacket
@@ -260,7 +261,9 @@ bool PacketPath::DelayForHandshake(Time now, const TransitPacket& packet,
   if (!needs_commit && update_waits_.empty()) return false;
   const QueueKey key{WaitCause::kHandshakeCommit, sessions_.GetId(session)};
   // With Fast Open, data follows the SYN-ACK at once and must not overtake it.
-  if (!needs_commit && queues_.GetCount(key) == 0) return false;
+  // But after a takeover the SYN-ACK is usually a replayed one that the VM already has.
+  if (!needs_commit && (queues_.GetCount(key) == 0 || session.tcp_tracker.IsInherited()))
+    return false;
   QueueForUpdate(now, key, packet);
   return true;
 }

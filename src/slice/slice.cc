@@ -138,7 +138,7 @@ TenantStatus Slice::GetTenantStatus(TenantId tenant) const {
 }
 
 std::optional<TenantId> Slice::FindReceivingTenant(Bytes inbound_packet) const {
-  const packet::PacketView view = packet::ParsePacket(inbound_packet);
+  const packet::PacketView view = packet::ParsePacketOrStub(inbound_packet);
   if (!view.IsValid() || view.kind == packet::PacketKind::kFragment) return std::nullopt;
   const nat::Session* session = table_->sessions().FindByReply(view);
   return session != nullptr ? std::optional(session->tenant) : std::nullopt;

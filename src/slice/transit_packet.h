@@ -11,7 +11,8 @@ namespace shardnat::slice {
 struct TransitPacket {
   packet::PacketView view;
   // The `hop_count` of a packet that came directly from its host is 0, and its `map_version` is
-  // then the host's unverified claim. For an inbound packet only `tenant` is set, once it is known.
+  // then the host's unverified claim. An inbound packet has only `ingress`, and `tenant` once it is
+  // known.
   wire::LookupHeader header;
   nat::Direction direction = nat::Direction::kOutbound;
   Time arrival_time;  // At this owner.

@@ -19,7 +19,7 @@ namespace shardnat::wire {
 static_assert(std::endian::native == std::endian::little, "The wire format is little-endian");
 
 enum class FrameType : uint8_t {
-  // Forwarded by routers. The payload is an IPv4 packet.
+  // Forwarded by routers. The payload is an IPv4 packet or, except on an edge link, a stub.
   kOutbound,
   kLookup,
   kInbound,
@@ -80,9 +80,10 @@ struct LookupHeader {
 // Uplink to slice. The router sets `slice` from the packet's destination address.
 struct InboundHeader {
   static constexpr FrameType kType = FrameType::kInbound;
-  static constexpr size_t kWireSize = 2;
+  static constexpr size_t kWireSize = 4;
 
   SliceId slice = kAnySlice;
+  RouterWorkerId ingress = kNoRouterWorker;  // Set by a router that asks for the delivery frame.
 };
 
 // Slice to uplink, subject to the epoch fence. The packet's source must be in the slice's prefix.
@@ -102,8 +103,9 @@ struct DeliveryHeader {
   VmId vm{};
   TenantId tenant{};
   Epoch epoch = 0;
-  SliceId slice{};                           // The sender.
-  RouterWorkerId ingress = kNoRouterWorker;  // Through which the VM last sent, if known.
+  SliceId slice{};  // The sender.
+  // InboundHeader::ingress, or else the worker through which the VM last sent, if known.
+  RouterWorkerId ingress = kNoRouterWorker;
 };
 
 // Slice to a VM's host: `slice` has the session of this flow. No payload.

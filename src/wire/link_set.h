@@ -32,6 +32,7 @@ class LinkSet {
   LinkSet& operator=(const LinkSet&) = delete;
 
   PeerId GetSelf() const { return context_.config.self; }
+  const LinkSettings& GetSettings() const { return context_.config.settings; }
 
   // Establishes and maintains a link to `peer`, whose node listens on the base endpoint `base`.
   // Idempotent; a later call may change `base`. Both ends may connect to each other. The reference

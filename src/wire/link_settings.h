@@ -25,6 +25,9 @@ struct LinkSettings {
   // A packet that was queued for longer is discarded, because its port may belong to another flow
   // by now. At least 8 heartbeat intervals, and far shorter than the port quarantine.
   Duration max_packet_age = 1s;
+  // See IsFullMesh(). A full mesh costs each router worker the heartbeats of every host, so raise
+  // this only if the routers use AF_XDP (journal/header-only-translation.md).
+  int max_full_mesh_worker_count = 8;
 
   bool operator==(const LinkSettings&) const = default;
 };

@@ -59,6 +59,10 @@ constexpr RouterWorkerId ToRouterWorkerId(PeerId router) {
   return static_cast<RouterWorkerId>(router.node * kMaxWorkerCount + router.worker);
 }
 
+constexpr bool AreOfOneRouter(RouterWorkerId first, RouterWorkerId second) {
+  return ToNumber(first) / kMaxWorkerCount == ToNumber(second) / kMaxWorkerCount;
+}
+
 // One entry of the static router list in every node's configuration.
 struct RouterAddress {
   RouterId id{};

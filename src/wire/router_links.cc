@@ -21,6 +21,10 @@ std::vector<RouterWorkerAddress> ListRouterWorkers(std::span<const RouterAddress
   return workers;
 }
 
+bool IsFullMesh(std::span<const RouterAddress> routers, const LinkSettings& settings) {
+  return std::ssize(ListRouterWorkers(routers)) <= settings.max_full_mesh_worker_count;
+}
+
 void RouterLinks::SetWorkers(std::span<const RouterWorkerAddress> workers) {
   for (Link* link : links_) {
     if (std::ranges::count(workers, link->GetPeer(), &RouterWorkerAddress::peer) != 0) continue;
@@ -35,7 +39,7 @@ void RouterLinks::SetWorkers(std::span<const RouterWorkerAddress> workers) {
     Link& link = link_set_.Connect(worker.peer, worker.base);
     link.PublishState(state_);
     links_.push_back(&link);
-    entries_[ToRouterWorkerId(worker.peer)].link = &link;
+    entries_[ToRouterWorkerId(worker.peer)] = {.link = &link, .is_preferred = worker.is_preferred};
     HandleLinkChange(link);
   }
 }
@@ -47,7 +51,7 @@ void RouterLinks::HandleLinkChange(Link& link) {
   entry->second.is_healthy = is_ready && !link.IsDegraded();
   const PeerId self = link_set_.GetSelf();
   if (self.kind != PeerKind::kRouter || self.node != link.GetPeer().node) {
-    group_.UpdateMember(link, is_ready);
+    group_.UpdateMember(link, is_ready && entry->second.is_preferred);
   }
 }
 

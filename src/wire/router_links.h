@@ -12,9 +12,14 @@ namespace shardnat::wire {
 struct RouterWorkerAddress {
   PeerId peer;
   Endpoint base;
+  bool is_preferred = true;  // Otherwise it ranks as a router that is not ready.
 };
 
 std::vector<RouterWorkerAddress> ListRouterWorkers(std::span<const RouterAddress> routers);
+
+// Whether every host links to every router worker. Any worker can then deliver a reply, so the one
+// that receives it from the uplink can keep its payload.
+bool IsFullMesh(std::span<const RouterAddress> routers, const LinkSettings& settings);
 
 // The links from one worker to router workers, and the choice among them.
 class RouterLinks {
@@ -49,6 +54,7 @@ class RouterLinks {
   struct Entry {
     Link* link = nullptr;
     bool is_healthy = false;
+    bool is_preferred = true;
   };
 
   LinkSet& link_set_;

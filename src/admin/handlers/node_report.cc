@@ -41,11 +41,14 @@ absl::StatusOr<json> BuildReport(server::RouterServer& node) {
   for (const Ipv4Prefix prefix : workers.front().blocked_destinations) {
     blocked_destinations.push_back(ToString(prefix));
   }
+  const auto get_total = [&](size_t RouterStatus::*count) -> size_t {
+    return workers.front().is_full_mesh ? workers.front().*count : GetSum(workers, count);
+  };
   report.update({{"map_version", GetMinimum(workers, &RouterStatus::map_version)},
                  {"has_uplink", GetMinimum(workers, &RouterStatus::has_uplink)},
-                 {"host_count", GetSum(workers, &RouterStatus::host_count)},
-                 {"stale_host_count", GetSum(workers, &RouterStatus::stale_host_count)},
-                 {"vm_count", GetSum(workers, &RouterStatus::attached_vm_count)},
+                 {"host_count", get_total(&RouterStatus::host_count)},
+                 {"stale_host_count", get_total(&RouterStatus::stale_host_count)},
+                 {"vm_count", get_total(&RouterStatus::attached_vm_count)},
                  {"blocked_destinations", std::move(blocked_destinations)},
                  {"routed_slice_count", routed_slice_count},
                  {"routes", std::move(routes)}});

@@ -30,15 +30,17 @@ void FakeShard::OnFrame(Time /*now*/, wire::Link& link, const wire::Frame& frame
   if (!is_outbound && frame.type != wire::FrameType::kInbound) return;
   ++packet_count;
   if (is_outbound) last_outbound = frame.GetHeader<wire::OutboundHeader>();
-  wire::Link* router = announcer.SelectLink(last_outbound.ingress);
+  wire::RouterWorkerId ingress =
+      is_outbound ? wire::kNoRouterWorker : frame.GetHeader<wire::InboundHeader>().ingress;
+  if (ingress == wire::kNoRouterWorker) ingress = last_outbound.ingress;
+  wire::Link* router = announcer.SelectLink(ingress);
   if (router == nullptr) return;
   if (is_outbound) {
     const MutableBytes packet = router->SendFrame(wire::EgressHeader{epoch_, kTestSlice},
                                                   frame.GetPayload<wire::OutboundHeader>());
     Store32(&packet[packet::ipv4::kSourceOffset], kTestPrefix.base.value);
   } else {
-    const wire::DeliveryHeader header{kTestVm, kTestTenant, epoch_, kTestSlice,
-                                      last_outbound.ingress};
+    const wire::DeliveryHeader header{kTestVm, kTestTenant, epoch_, kTestSlice, ingress};
     const MutableBytes packet = router->SendFrame(header, frame.GetPayload<wire::InboundHeader>());
     Store32(&packet[packet::ipv4::kDestinationOffset], kTestInsideAddress.value);
   }

@@ -5,8 +5,16 @@
 #include "base/check.h"
 
 namespace shardnat::router {
+namespace {
 
 using wire::PeerKind;
+
+// Every other one is large enough for a router to keep.
+std::string MakePayload(uint32_t sequence) {
+  return std::string(sequence % 2 * size_t{1000}, static_cast<char>(sequence)) + ".";
+}
+
+}  // namespace
 
 TestFabric::TestFabric(RouterConfig router_config) : config(std::move(router_config)) {
   config.cluster_keys = {wire::kTestKey};
@@ -50,6 +58,7 @@ void TestFabric::StartHost(uint32_t host, Duration map_delay) {
       .id = HostId{host},
       .routers = config.routers,
       .host_keys = wire::DeriveNodeKeys(config.cluster_keys, PeerKind::kHost, host),
+      .link = config.link,
       .map_delay = map_delay};
   hosts[host].emplace(host_config, random_.Fork(), network.GetSender(endpoint), network,
                       vm_devices[host]);
@@ -73,8 +82,14 @@ TrafficResult TestFabric::ExchangePackets(Duration duration, uint32_t host) {
   vm_devices[host].packets.clear();
   const uint32_t sent_count = duration / 1ms;
   for (uint32_t sequence = 0; sequence < sent_count; ++sequence) {
-    SendFromInternet({.source = kTestServer, .destination = kTestPublic, .sequence = sequence});
-    SendFromVm(host, {.source = kTestInside, .destination = kTestServer, .sequence = sequence});
+    packet::PacketSpec spec{.source = kTestServer,
+                            .destination = kTestPublic,
+                            .sequence = sequence,
+                            .payload = MakePayload(sequence)};
+    SendFromInternet(spec);
+    spec.source = kTestInside;
+    spec.destination = kTestServer;
+    SendFromVm(host, spec);
   }
   network.RunFor(200ms);
   TrafficResult result;
@@ -82,6 +97,15 @@ TrafficResult TestFabric::ExchangePackets(Duration duration, uint32_t host) {
     const std::set distinct(recorder->packets.begin(), recorder->packets.end());
     result.lost_count += sent_count - distinct.size();
     result.duplicate_count += recorder->packets.size() - distinct.size();
+    uint32_t highest_sequence = 0;
+    for (const packet::PacketBuffer& packet : recorder->packets) {
+      const Bytes segment = Bytes(packet).subspan(packet::ipv4::kMinHeaderSize);
+      const uint32_t sequence = Load32(&segment[packet::tcp::kSequenceOffset]);
+      SHARDNAT_CHECK(AsStringView(segment.subspan(packet::tcp::kMinHeaderSize)) ==
+                     MakePayload(sequence));
+      result.reordered_count += sequence < highest_sequence ? 1 : 0;
+      highest_sequence = std::max(highest_sequence, sequence);
+    }
   }
   return result;
 }

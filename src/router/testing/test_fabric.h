@@ -26,6 +26,7 @@ struct PacketRecorder : PacketSink, host::VmPacketSink {
 struct TrafficResult {
   size_t lost_count = 0;
   size_t duplicate_count = 0;
+  size_t reordered_count = 0;
 };
 
 // Real routers, hosts and one upstream peer around two fake shards. After construction, shard 0
@@ -52,7 +53,7 @@ class TestFabric {
   void SendFromVm(uint32_t host, const packet::PacketSpec& spec);
   void SendFromInternet(const packet::PacketSpec& spec);
   // Sends one packet per millisecond in each direction between the VM on `host` and the server,
-  // then waits 200 ms for the last ones.
+  // then waits 200 ms for the last ones. Aborts if a packet arrives with another payload.
   TrafficResult ExchangePackets(Duration duration, uint32_t host = 0);
   // Summed over the routers.
   uint64_t GetRouterDropCount(const std::string& reason) const;
