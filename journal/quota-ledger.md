@@ -69,6 +69,13 @@ made machines send 100 MB/s, which caused more takeovers, and the cluster stayed
 and a new owner's first reports share a budget of 1,000 entries per second per slice, and a tenant with a waiting packet
 reports at once.
 
+**Admission behind that pacing.** "Reports at once" was not enough. A new owner reported each tenant at its first packet,
+while it had no buddy and so asked for nothing. Its gate kept only the last 1,024 answers, and an account whose answer was
+lost stayed silent until its paced retransmission. With 2,500 tenants and 500 ms without a buddy, 1,341 of 2,500 flows
+were late or refused (`sim/scenarios/admission_recovery_test.cc`). Now a first waiting packet supersedes an unanswered
+background report, which alone brings that to 0. A new owner also sends nothing until it has a buddy, so the gate does not
+overflow in the first place.
+
 **Counting every timeout as a refusal.** An owner that resumed from a pause counted its waiting first packets as refused,
 although routers had replayed them to its successor, which admitted them. See `refusal-counts.md`.
 

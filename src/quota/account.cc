@@ -47,7 +47,8 @@ bool Account::HandleGrant(const Grant& grant) {
 
 bool Account::NeedsReport(Demand demand) const {
   if (is_last_report_obsolete_) return true;
-  if (is_awaiting_grant_) return false;
+  // A waiting packet must not depend on the paced retransmission of a background Report.
+  if (is_awaiting_grant_) return demand.waiting_count > 0 && last_report_.waiting_count == 0;
   const bool is_quota_low = limit_ <= demand.session_count + block_size_ / 2;
   return limit_ < booked_limit_ || block_size_ != last_report_.block_size ||
          demand.waiting_count != last_report_.waiting_count ||

@@ -15,7 +15,7 @@ struct Demand {
 
 // One slice's share of one tenant's session cap. It keeps between half a block and two blocks of
 // unused quota, where the ledger sets the block size. With a block size of 0 it asks for every
-// session and returns the quota of each that ends. At most one Report is unanswered at a time.
+// session and returns the quota of each that ends. Only the answer to the last Report counts.
 class Account {
  public:
   // The account starts with no unused quota.

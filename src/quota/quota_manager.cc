@@ -210,6 +210,8 @@ void QuotaManager::HandleEntry(Time now, SliceId /*source*/, const RateBalance& 
 
 Time QuotaManager::Poll(Time now) {
   if (ring_.IsEmpty()) return kNever;
+  // Until a new owner has a buddy, answers would only overflow the queue of its gate.
+  if (log_.GetCommitIndex() == 0 && !log_.HasBuddy()) return kNever;
   while (const auto received = gate_.PopMessage()) DispatchMessage(now, *received);
   SendDueEntries(now);
   if (now >= GetPacedDeadline()) SendPacedEntries(now);
@@ -234,8 +236,6 @@ void QuotaManager::SendDueEntries(Time now) {
 }
 
 Time QuotaManager::GetPacedDeadline() const {
-  // Until a new owner has a buddy, its gate holds back every answer.
-  if (log_.GetCommitIndex() == 0 && !log_.HasBuddy()) return kNever;
   return std::max(
       next_paced_time_,
       std::min({requesting_accounts_.GetDeadline(), unanswered_accounts_.GetDeadline(),

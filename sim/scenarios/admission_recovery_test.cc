@@ -1,0 +1,33 @@
+// After a takeover, admission resumes as soon as the slice has a buddy, for any number of tenants.
+
+#include "sim/scenarios/ownership_scenario.h"
+
+namespace shardnat::sim {
+namespace {
+
+TEST(AdmissionRecoveryTest, WaitingFlowsDoNotWaitForPacedQuotaReports) {
+  constexpr int kTenantCount = 2500;
+  constexpr Duration kTimeWithoutBuddy = 500ms;
+  OwnershipScenario sim({.host_count = 1, .tenant_count = kTenantCount});
+  for (int tenant = 1; tenant <= kTenantCount; ++tenant) {
+    sim.administrator().SetTenantSettings(sim.GetVm(tenant).tenant, {.session_cap = 1'000'000});
+  }
+  sim.RunFor(6s);
+
+  sim.cluster().CrashNode(kShardA);
+  const Network::RuleId cut = sim.CutLinks({kShardB}, {kShardC, kShardD});
+  for (int tenant = kTenantCount; tenant >= 1; --tenant) {
+    sim.traffic().OpenFlow(sim.PlaceOnSlice({sim.GetVm(tenant)}, sim.kSlice));
+    sim.RunFor(kTimeWithoutBuddy / kTenantCount);
+  }
+  sim.network().RemoveRule(cut);
+  sim.RunFor(1s);
+
+  const auto is_late = [&](const Flow& flow) {
+    return flow.admission_time > flow.start_time + kTimeWithoutBuddy + 150ms;
+  };
+  EXPECT_EQ(std::ranges::count_if(sim.traffic().flows(), is_late), 0);
+}
+
+}  // namespace
+}  // namespace shardnat::sim
