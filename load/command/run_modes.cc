@@ -62,7 +62,8 @@ absl::StatusOr<Execution> ExecuteLocally(const Workload& workload, uint64_t seed
       .router_worker_count = options.router_worker_count.value_or(counts.per_router),
       .settings = options.node_settings};
   const int thread_count = options.generator_thread_count.value_or(counts.generator);
-  TrafficShare share{{thread_count}};
+  const TrafficShare share{.thread_counts = {thread_count},
+                           .cpus = cpus.ReserveGeneratorCpus(thread_count)};
   std::unique_ptr<Deployment> deployment;
   if (HasRunningCluster(state_directory)) {
     if (!options.node_settings.empty())
@@ -75,7 +76,6 @@ absl::StatusOr<Execution> ExecuteLocally(const Workload& workload, uint64_t seed
         "seed {}: starting a cluster in {}; threads: {} per shard, {} per router, {} for the load",
         seed, state_directory.native(), cluster_options.shard_worker_count,
         cluster_options.router_worker_count, thread_count));
-    share.cpus = cpus.ReserveGeneratorCpus(thread_count);
     ASSIGN_OR_RETURN(deployment, CreateLocalDeployment(workload, state_directory, cluster_options));
   }
   return ExecuteWorkload(

@@ -15,8 +15,8 @@ from harness.traffic import Traffic
 STREAM_FLOW_COUNT = 64
 STREAM_INTERVAL_S = 0.01
 REQUEST_FLOW_COUNT = 400
-# Otherwise this process's own waits for a CPU would count as stalls.
-REALTIME_PRIORITY = 1
+# With a lower priority than the nodes, this process's waits for a CPU would count as stalls.
+NODE_NICE = -10
 
 
 def main() -> int:
@@ -28,6 +28,10 @@ def main() -> int:
     workload = tomllib.loads(arguments.workload.read_text())
     timeouts = workload["timeouts"]
 
+    # At peak, `shardnat load` pins its generators to the last third of the CPUs.
+    cpus = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, cpus[:len(cpus) - len(cpus) // 3])
+
     with tempfile.TemporaryDirectory() as directory, contextlib.ExitStack() as cleanup:
         cluster = Cluster(Path(directory) / "cluster")
         cleanup.callback(cluster.stop)
@@ -37,12 +41,12 @@ def main() -> int:
              "timeouts.port_quarantine_same_remote": f"{timeouts['port_reuse_delay_s']}s"},
             shards=workload["topology"]["shard_count"],
             routers=workload["topology"]["router_count"], router_workers=2)
-        os.sched_setscheduler(0, os.SCHED_RR, os.sched_param(REALTIME_PRIORITY))
-        traffic = Traffic(cluster)  # Its thread inherits the priority.
-        os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0))
+        os.setpriority(os.PRIO_PROCESS, 0, NODE_NICE)
+        traffic = Traffic(cluster)
         cleanup.callback(traffic.stop)
         flows = {"request": traffic.open_request_flows(REQUEST_FLOW_COUNT),
                  "stream": traffic.open_flows(STREAM_FLOW_COUNT, STREAM_INTERVAL_S, ["tcp"])}
+        os.sched_setaffinity(0, cpus)
         load = subprocess.run([*cluster.command, "load", arguments.workload, *load_options])
         for kind, group in flows.items():
             stall_ms = 1000 * traffic.get_max_gap_s(group)

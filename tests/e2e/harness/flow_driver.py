@@ -97,11 +97,14 @@ class FlowDriver:
             self._poller.poll(_POLL_TIMEOUT_S, 1)
             with self.lock:
                 try:
-                    for descriptor, _ in self._poller.poll(0):
-                        self._handlers[descriptor]()
+                    self._read_sockets()
                     self._run_timers()
                 except Exception as error:
                     self.errors.append(repr(error))
+
+    def _read_sockets(self) -> None:
+        for descriptor, _ in self._poller.poll(0):
+            self._handlers[descriptor]()
 
     def _run_timers(self) -> None:
         now = time.monotonic()
@@ -118,6 +121,7 @@ class FlowDriver:
                   and now >= flow.start_time + flow.outbound.sent_count * _UDP_RETRY_INTERVAL_S):
                 self.send_message(flow, from_server=False)
             self._start_timer(flow)
+            self._read_sockets()  # Otherwise the remaining timers would count as delay.
 
     def _start_timer(self, flow: Flow) -> None:
         deadline = time.monotonic() + (flow.interval_s or _UDP_RETRY_INTERVAL_S)
