@@ -82,6 +82,7 @@ class Cluster final : public Gateway, private host::VmPacketSink, private Packet
 
  private:
   struct Machine {
+    std::unique_ptr<wire::ProcessHeartbeat> process_heartbeat;
     std::vector<std::unique_ptr<store::StoreClient>> store_clients;
     std::vector<std::unique_ptr<Worker>> workers;
     CounterMap counters_before_crashes;
@@ -90,6 +91,7 @@ class Cluster final : public Gateway, private host::VmPacketSink, private Packet
   Machine& GetOrCreateMachine(Node node);
   shard::ShardConfig MakeShardConfig(Node node) const;
   void StartShard(Node node, Machine& machine);
+  void RunHeartbeatThread(Node node);
   void StartRouter(Node node, Machine& machine);
   void StartHost(Node node, Worker& worker);
   void StartUpstream(Worker& worker);

@@ -5,6 +5,7 @@
 namespace shardnat::sim {
 
 void UseShortTimers(Options& options) {
+  options.has_process_heartbeat = false;
   options.fence_grace = 100ms;
   options.store_timeout = 100ms;
 
@@ -35,6 +36,7 @@ void UseShortTimers(Options& options) {
 }
 
 void UseSlowHeartbeats(Options& options) {
+  options.has_process_heartbeat = false;
   options.shard.link.shard_heartbeat = {1s, 3};
   options.shard.link.host_heartbeat = {1s, 3};
   options.shard.link.max_packet_age = 8s;

@@ -25,6 +25,7 @@ struct Options {
 
   // Its `link` applies to every node. The simulator fills in the ids, addresses and keys.
   shard::ShardConfig shard;
+  bool has_process_heartbeat = true;
   Duration map_delay = 0s;
   Duration fence_grace = 250ms;
   Duration store_timeout = 500ms;

@@ -29,6 +29,7 @@ Options DrawOptions(Random& random, bool has_single_faults) {
   options.addresses_per_slice = DrawElement(random, {1, 1, 2});
   options.shard_worker_count = DrawInteger(random, 1, options.slices_per_shard);
   options.router_worker_count = DrawBool(random, 0.1) ? 2 : 1;
+  options.shard.link.max_full_mesh_worker_count = DrawElement(random, {0, 8});
   options.shards_per_failure_domain = DrawElement(random, {1, 1, 2});
   options.bucket_count = DrawElement(random, {17, 31});
   options.shard.replication.spread_buddies = DrawBool(random, 0.3);

@@ -9,6 +9,8 @@ namespace {
 
 // The default four slices of such a prefix are each as large as a session table can be.
 constexpr int kMinPrefixLength = nat::kMinSlicePrefixLength - 2;
+// Leaves time to replace a hung worker within the promised 3 s.
+constexpr Duration kMaxWorkerTimeout = 2s;
 
 absl::StatusOr<Ipv4Prefix> ParsePublicPrefix(std::string_view text) {
   ASSIGN_OR_RETURN(const Ipv4Prefix prefix, ParseIpv4Prefix(text));
@@ -46,6 +48,8 @@ absl::StatusOr<ShardConfig> LoadShardConfig(const Source& source) {
   reader.Read(reader.Require("prefix"), config.prefix, ParsePublicPrefix);
   reader.Read("failure_domain", config.failure_domain);
   reader.Read("hold_queue_bytes", core.hold_queue_bytes);
+  reader.Read("failover.process_heartbeat", config.has_process_heartbeat);
+  reader.Read("failover.worker_timeout", config.worker_timeout);
   core.routers = ReadRouters(reader);
   const ClusterSettings cluster = ReadClusterSettings(reader);
   core.link = cluster.link;
@@ -59,6 +63,11 @@ absl::StatusOr<ShardConfig> LoadShardConfig(const Source& source) {
     return MakeInvalidArgument(
         "listen: other shards connect to it, so {} needs a specific address and port",
         ToString(config.node.listen));
+  }
+  if (config.worker_timeout > kMaxWorkerTimeout) {
+    return MakeInvalidArgument("failover.worker_timeout is {}, expected at most {}",
+                               FormatDuration(config.worker_timeout),
+                               FormatDuration(kMaxWorkerTimeout));
   }
   RETURN_IF_ERROR(shard::ValidateShardConfig(core));
   RETURN_IF_ERROR(flowlog::ValidateSettings(config.flow_log));

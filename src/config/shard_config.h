@@ -6,6 +6,7 @@
 #include "etcd/client.h"
 #include "flowlog/settings.h"
 #include "shard/shard_config.h"
+#include "wire/process_heartbeat.h"
 
 namespace shardnat::config {
 
@@ -14,6 +15,8 @@ struct ShardConfig {
   shard::ShardConfig core;
   Ipv4Prefix prefix;
   std::string failure_domain;
+  bool has_process_heartbeat = true;  // See wire::ProcessHeartbeat.
+  Duration worker_timeout = wire::kDefaultWorkerTimeout;
   etcd::ClientConfig etcd;
   flowlog::Settings flow_log;
 };

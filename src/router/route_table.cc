@@ -129,7 +129,7 @@ void RouteTable::RemoveAnnouncer(Time now, SliceId slice, const wire::Link& shar
     // If the owner has lost every router, it may not know yet, and would send the output of what
     // the backup relays into another dead link. Links that fail together are detected within this
     // time.
-    route.pause_end = now + heartbeat_.interval * 5 / 3;
+    route.pause_end = std::max(now, shard.GetPeerDetectionTime()) + heartbeat_.interval * 5 / 3;
     timers_.emplace(route.pause_end, slice);
   }
   if (shard.GetStatus().state == wire::LinkState::kOneWay) {

@@ -51,12 +51,29 @@ absl::Status ShardServer::StartWorkers() {
                                                       GetWorkerCount(), GetEventSink()));
   ASSIGN_OR_RETURN(etcd_, etcd::Client::Create(config.etcd));
   ASSIGN_OR_RETURN(const store::ClusterStatePointer state, RegisterIncarnation());
+  if (config.has_process_heartbeat) StartHeartbeatThread();
   for (int index = 0; index < GetWorkerCount(); ++index)
     RETURN_IF_ERROR(StartShardWorker(index, state));
   etcd_->StartWatch([this](const store::ClusterStatePointer& new_state) {
     for (StoreBridge& bridge : bridges_) bridge.PublishState(new_state);
   });
   return absl::OkStatus();
+}
+
+void ShardServer::StartHeartbeatThread() {
+  HeartbeatThread::Transports transports(GetWorkerCount());
+  for (int index = 0; index < GetWorkerCount(); ++index)
+    transports[index] = &GetWorker(index).GetTransport();
+  auto thread = HeartbeatThread::Start(GetConfig(), std::move(transports));
+  if (thread.ok()) {
+    heartbeat_thread_ = *std::move(thread);
+    return;
+  }
+  GetEventSink().ReportEvent(
+      {Event::Severity::kWarning, "no_process_heartbeat",
+       fmt::format("{}; without CAP_SYS_NICE or RLIMIT_RTPRIO, peers detect a crash of this shard "
+                   "later and mistake a delayed worker for one",
+                   std::string(thread.status().message()))});
 }
 
 absl::StatusOr<store::ClusterStatePointer> ShardServer::RegisterIncarnation() {
@@ -87,7 +104,8 @@ absl::Status ShardServer::StartShardWorker(int index, const store::ClusterStateP
   StoreBridge& bridge = bridges_.emplace_back(*etcd_, worker.GetMailbox(), handler);
   auto core = std::make_unique<shard::ShardWorker>(
       GetConfig().core, incarnation_, index, Random::CreateFromEntropy(),
-      shard::WorkerServices{worker.GetSender(), bridge, GetEventSink(), flow_log_->GetSink(index)});
+      shard::WorkerServices{worker.GetSender(), bridge, GetEventSink(), flow_log_->GetSink(index),
+                            heartbeat_thread_ ? &heartbeat_thread_->GetHeartbeat() : nullptr});
   core->HandleClusterState(io::ReadClock(), state);
   return StartWorker(index, std::move(core));
 }

@@ -5,6 +5,7 @@
 
 #include "config/shard_config.h"
 #include "flowlog/flow_log.h"
+#include "server/heartbeat_thread.h"
 #include "server/node_server.h"
 #include "server/store_bridge.h"
 #include "shard/shard_worker.h"
@@ -25,6 +26,7 @@ class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardCon
   using CoreServer::CoreServer;
 
   absl::Status StartWorkers();
+  void StartHeartbeatThread();
   absl::StatusOr<store::ClusterStatePointer> RegisterIncarnation();
   absl::Status StartShardWorker(int index, const store::ClusterStatePointer& state);
   absl::StatusOr<config::NodeSettings> ApplyConfig(const config::Source& source) override;
@@ -33,6 +35,7 @@ class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardCon
   absl::Status RequestEvacuation();
 
   std::unique_ptr<flowlog::FlowLog> flow_log_;
+  std::unique_ptr<HeartbeatThread> heartbeat_thread_;  // May be null.
   std::deque<StoreBridge> bridges_;
   std::unique_ptr<etcd::Client> etcd_;  // After `bridges_`, which its callbacks use.
   Incarnation incarnation_ = 0;

@@ -36,6 +36,7 @@ class Worker final : private NodeCore {
 
   int GetIndex() const { return index_; }
   DatagramSender& GetSender() { return *transport_; }
+  const io::UdpTransport& GetTransport() const { return *transport_; }
   int GetSocketBufferBytes() const { return transport_->GetSockets().front().GetBufferBytes(); }
   io::Mailbox& GetMailbox() { return loop_->GetMailbox(); }
 

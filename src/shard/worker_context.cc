@@ -8,7 +8,7 @@ WorkerContext::WorkerContext(const ShardConfig& shard_config, Incarnation incarn
     : config(shard_config),
       flow_events(services.flow_events),
       links({wire::MakePeerId(config.id, worker_index), incarnation, config.cluster_keys,
-             config.link},
+             config.link, services.process_heartbeat},
             std::move(random), services.sender, services.events, link_handler),
       announcer(links, config.routers),
       peers(links),

@@ -16,7 +16,8 @@ struct WorkerServices {
   DatagramSender& sender;
   store::StoreClient& store;
   EventSink& events;
-  nat::FlowEventSink* flow_events = nullptr;  // Null for no flow log.
+  nat::FlowEventSink* flow_events = nullptr;            // Null for no flow log.
+  wire::ProcessHeartbeat* process_heartbeat = nullptr;  // Null if the process has none.
 };
 
 // What the slices of one worker share.

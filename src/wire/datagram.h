@@ -14,7 +14,7 @@ namespace shardnat::wire {
 
 // The second byte of every datagram. kHello and kRejection keep their values in every protocol
 // version, so that incompatible nodes can tell each other.
-enum class DatagramType : uint8_t { kHello, kRejection, kHelloReply, kBundle };
+enum class DatagramType : uint8_t { kHello, kRejection, kHelloReply, kBundle, kProcessHeartbeat };
 
 // The unauthenticated answer to a hello with another version or an unknown key.
 struct Rejection {
@@ -47,6 +47,16 @@ constexpr uint64_t ExpandCounter(uint32_t low_bits, uint64_t reference) {
   return reference + static_cast<int32_t>(low_bits - static_cast<uint32_t>(reference));
 }
 
+// States that the sender's process runs. See ProcessHeartbeat.
+struct ProcessHeartbeatMessage {
+  uint8_t version = kProtocolVersion;
+  DatagramType type = DatagramType::kProcessHeartbeat;
+  uint16_t link_index = 0;  // In the receiver's LinkSet.
+  // Of the preceding bytes, with `counter` as the nonce.
+  std::array<uint8_t, Gmac::kTagSize> tag{};
+  uint64_t counter = 0;
+};
+
 struct PeerRecord {
   uint32_t node = 0;
   uint16_t worker = 0;
@@ -63,8 +73,8 @@ using HandshakeNonce = std::array<uint8_t, 16>;
 struct HandshakeMessage {
   uint8_t version = kProtocolVersion;
   DatagramType type = DatagramType::kHello;
-  uint16_t link_index = 0;  // In the sender's LinkSet.
-  uint32_t reserved = 0;
+  uint16_t link_index = 0;         // In the sender's LinkSet.
+  uint32_t worker_timeout_ms = 0;  // Of the sender's ProcessHeartbeat; 0 if it has none.
   PeerRecord sender;
   PeerRecord receiver;
   Incarnation incarnation = 0;

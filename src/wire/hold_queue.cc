@@ -1,6 +1,7 @@
 #include "wire/hold_queue.h"
 
 #include <algorithm>
+#include <cstring>
 
 #include "packet/headers.h"
 
@@ -54,7 +55,7 @@ bool HoldQueue::InsertFrame(EntryList::iterator position, Time arrival, const Fr
   if (!buffer_.ReserveBytes(account, sizeof(Entry) + size)) return false;
   Frame copy = frame;
   copy.body = {static_cast<uint8_t*>(buffer_.GetPool()->allocate(size)), size};
-  std::ranges::copy(frame.body, copy.body.begin());
+  std::memcpy(copy.body.data(), frame.body.data(), size);
   entries_.insert(position, {arrival, account, copy});
   return true;
 }

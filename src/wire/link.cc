@@ -44,12 +44,15 @@ Link::Link(LinkContext& context, uint16_t index, PeerId peer, Endpoint endpoint,
       last_requested_time_(context.now) {}
 
 HandshakeMessage Link::MakeHandshakeMessage() const {
-  return {.link_index = index_,
-          .sender = PeerRecord::FromPeerId(context_.config.self),
-          .receiver = PeerRecord::FromPeerId(peer_),
-          .incarnation = context_.config.incarnation,
-          .link_instance = instance_,
-          .counter = progress_.sent_counter};
+  const ProcessHeartbeat* process = context_.config.process_heartbeat;
+  return {
+      .link_index = index_,
+      .worker_timeout_ms = process ? static_cast<uint32_t>(process->GetWorkerTimeout() / 1ms) : 0,
+      .sender = PeerRecord::FromPeerId(context_.config.self),
+      .receiver = PeerRecord::FromPeerId(peer_),
+      .incarnation = context_.config.incarnation,
+      .link_instance = instance_,
+      .counter = progress_.sent_counter};
 }
 
 void Link::SendHellos() {
@@ -91,6 +94,17 @@ void Link::HandleRejection(uint8_t peer_version) {
                                fmt::format("{} rejected a handshake: {}", ToString(peer_), cause)});
 }
 
+void Link::HandleProcessHeartbeat(const ProcessHeartbeatMessage& message) {
+  if (!keys_.VerifyProcessHeartbeat(message)) {
+    return context_.drops.Add(LinkDrop::kAuthenticationFailed);
+  }
+  if (message.counter <= process_heartbeat_counter_) {
+    return context_.drops.Add(LinkDrop::kReplayedDatagram);
+  }
+  process_heartbeat_counter_ = message.counter;
+  last_process_heartbeat_time_ = context_.now;
+}
+
 void Link::HandleKeyRingChange() {
   is_key_retired_ = keys_.IsCurrentRetired(context_.GetHandshakeKeys(peer_));
   key_discard_time_ = context_.now + kRetiredKeyLifetime;
@@ -102,6 +116,11 @@ void Link::InstallKey(std::unique_ptr<LinkKey> key) {
   peer_instance_ = key->remote.link_instance;
   peer_incarnation_ = key->remote.incarnation;
   keys_.InstallKey(std::move(key));
+  if (context_.config.process_heartbeat != nullptr) {
+    heartbeat_target_ =
+        std::make_shared<ProcessHeartbeat::Target>(*keys_.GetCurrent(), endpoint_, socket_);
+    context_.config.process_heartbeat->AddTarget(heartbeat_target_);
+  }
   is_key_retired_ = false;
   rejecting_peer_version_.reset();
   next_hello_time_ = context_.now + heartbeat_.GetTimeout();
@@ -114,6 +133,7 @@ void Link::ForgetPeer() {
   hears_peer_ = false;
   peer_flags_ = 0;
   replay_window_ = {};
+  process_heartbeat_counter_ = 0;
   ack_tracker_ = {};
   const bool had_state = !GetPeerState().empty();
   state_exchange_.HandlePeerRestart();
@@ -132,7 +152,10 @@ Time Link::RunTimers() {
     key_discard_time_ = kNever;
     SealBundle();
     keys_.DiscardRetired(context_.GetHandshakeKeys(peer_));
-    if (keys_.GetCurrent() == nullptr) hears_peer_ = false;
+    if (keys_.GetCurrent() == nullptr) {
+      hears_peer_ = false;
+      heartbeat_target_.reset();
+    }
   }
   UpdateState();
   if (now >= next_heartbeat_time_) {
@@ -156,9 +179,22 @@ void Link::RunHeartbeatTimer() {
   if (now - progress_.last_send_time >= heartbeat_.interval / 2) QueueHeartbeat();
 }
 
+Time Link::GetSilenceDeadline() const {
+  if (!hears_peer_) return kNever;
+  const LinkKey* key = keys_.GetCurrent();
+  const Duration worker_timeout = (key ? key->remote.worker_timeout_ms : 0) * 1ms;
+  // An untrusted host must not choose its own timeout.
+  if (worker_timeout == 0s || peer_.kind != PeerKind::kShard) {
+    return last_receive_time_ + heartbeat_.GetTimeout();
+  }
+  const Time last_datagram_time = std::max(last_receive_time_, last_process_heartbeat_time_);
+  return std::min(last_receive_time_ + worker_timeout,
+                  last_datagram_time + GetProcessTimeout(heartbeat_));
+}
+
 Time Link::DetectSilence() {
   const Time now = context_.now;
-  const Time deadline = hears_peer_ ? last_receive_time_ + heartbeat_.GetTimeout() : kNever;
+  const Time deadline = GetSilenceDeadline();
   if (now < deadline) {
     overdue_since_ = kNever;
     return deadline;
@@ -169,6 +205,7 @@ Time Link::DetectSilence() {
     return now + kSilenceRecheckInterval;
   }
   hears_peer_ = false;
+  peer_detection_time_ = last_receive_time_ + heartbeat_.GetTimeout();
   QueueHeartbeat();  // If only one direction has failed, this tells the peer at once.
   return kNever;
 }

@@ -42,6 +42,9 @@ class Link {
   bool IsPeerOverloaded() const { return HasPeerFlag(BundleHeader::kOverloaded); }
   // The approximate size of the frames retained for replay.
   size_t GetUnacknowledgedByteCount() const { return replay_ring_.GetByteCount(); }
+  // If this end has found the peer silent: when a peer that was cut off at the same moment has
+  // waited for its own timeout, which may be longer.
+  Time GetPeerDetectionTime() const { return peer_detection_time_; }
   LinkStatus GetStatus() const;
 
   // Starts loading the members that sending and receiving use: those before `replay_ring_`.
@@ -105,12 +108,14 @@ class Link {
   void HandleHello(const Key& key, const HandshakeMessage& hello, Endpoint source);
   void HandleHelloReply(const Key& key, const HandshakeMessage& reply);
   void HandleRejection(uint8_t peer_version);
+  void HandleProcessHeartbeat(const ProcessHeartbeatMessage& message);
   void HandleKeyRingChange();
   void InstallKey(std::unique_ptr<LinkKey> key);
   void ForgetPeer();
   // Returns the time of the next call.
   Time RunTimers();
   void RunHeartbeatTimer();
+  Time GetSilenceDeadline() const;
   Time DetectSilence();
   bool IsExpired() const;
   void UpdateState();
@@ -142,6 +147,7 @@ class Link {
   bool is_key_retired_ = false;
   uint8_t peer_flags_ = 0;
   Time last_receive_time_;
+  std::shared_ptr<ProcessHeartbeat::Target> heartbeat_target_;  // Null if this process has none.
   LinkProgress progress_;
   AckTracker ack_tracker_;
   LinkQuality quality_;
@@ -158,6 +164,9 @@ class Link {
   std::optional<uint8_t> rejecting_peer_version_;  // Set while the peer rejects handshakes.
   bool has_failed_ = false;                        // Whether the link has ever gone down.
   Time next_heartbeat_time_ = Time::min();
+  Time last_process_heartbeat_time_ = Time::min();  // Received from the peer.
+  uint64_t process_heartbeat_counter_ = 0;
+  Time peer_detection_time_ = Time::min();
   Time next_hello_time_ = Time::min();
   Time overdue_since_ = kNever;     // When the peer's silence was first seen to exceed the timeout.
   Time last_requested_time_;        // When either end last requested the link.

@@ -11,6 +11,7 @@
 #include "wire/keys.h"
 #include "wire/link_settings.h"
 #include "wire/link_status.h"
+#include "wire/process_heartbeat.h"
 #include "wire/worker_monitor.h"
 
 namespace shardnat::wire {
@@ -23,6 +24,7 @@ struct LinkSetConfig {
   Incarnation incarnation = 0;  // Reported to peers. Only shards need one.
   KeyRing keys;                 // Node keys if IsEdge(self.kind), otherwise cluster keys.
   LinkSettings settings;
+  ProcessHeartbeat* process_heartbeat = nullptr;  // Optional. Must outlive the set.
 };
 
 using TrainBuffer = std::array<uint8_t, DatagramTrain::kMaxByteCount>;

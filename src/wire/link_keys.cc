@@ -9,9 +9,15 @@ namespace shardnat::wire {
 namespace {
 
 constexpr std::string_view kSignaturePurpose = "handshake";
+// The nonces of bundles have the directions 0 and 1.
+constexpr uint32_t kFirstHeartbeatDirection = 2;
 
 Bytes GetSignedBytes(const HandshakeMessage& message) {
   return EncodeRecord(message).first(offsetof(HandshakeMessage, signature));
+}
+
+Bytes GetSignedBytes(const ProcessHeartbeatMessage& message) {
+  return EncodeRecord(message).first(offsetof(ProcessHeartbeatMessage, tag));
 }
 
 HandshakeMessage SignHandshake(const Key& key, HandshakeMessage message) {
@@ -43,6 +49,13 @@ LinkKey::LinkKey(const Key& long_term_key, const HandshakeMessage& local,
       remote(remote),
       local(local),
       long_term_key(long_term_key) {}
+
+ProcessHeartbeatMessage LinkKey::MakeProcessHeartbeat(uint64_t counter) const {
+  ProcessHeartbeatMessage message{.link_index = remote.link_index, .counter = counter};
+  gmac.ComputeTag({counter, kFirstHeartbeatDirection + send_direction}, GetSignedBytes(message),
+                  message.tag.data());
+  return message;
+}
 
 std::optional<Key> FindSigningKey(const KeyRing& keys, const HandshakeMessage& message) {
   for (const Key& key : keys) {
@@ -85,6 +98,14 @@ std::unique_ptr<LinkKey> LinkKeys::AcceptReply(const Key& key, const HandshakeMe
 std::optional<uint64_t> LinkKeys::VerifyBundle(Bytes message, uint64_t highest_counter) const {
   const auto counter = VerifyWithKey(current_.get(), message, highest_counter);
   return counter ? counter : VerifyWithKey(previous_.get(), message, highest_counter);
+}
+
+bool LinkKeys::VerifyProcessHeartbeat(const ProcessHeartbeatMessage& message) const {
+  return std::ranges::any_of(std::array{current_.get(), previous_.get()}, [&](const LinkKey* key) {
+    return key != nullptr && key->gmac.VerifyTag({message.counter, kFirstHeartbeatDirection + 1 -
+                                                                       key->send_direction},
+                                                 GetSignedBytes(message), message.tag.data());
+  });
 }
 
 std::unique_ptr<LinkKey> LinkKeys::TakeConfirmedKey(Bytes message) {

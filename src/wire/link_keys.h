@@ -13,6 +13,9 @@ namespace shardnat::wire {
 struct LinkKey {
   LinkKey(const Key& long_term_key, const HandshakeMessage& local, const HandshakeMessage& remote);
 
+  // `counter` must increase with each call.
+  ProcessHeartbeatMessage MakeProcessHeartbeat(uint64_t counter) const;
+
   Gmac gmac;
   uint32_t send_direction;  // Separates the nonces of the two ends.
   HandshakeMessage remote;  // The peer's message.
@@ -48,6 +51,7 @@ class LinkKeys {
   // `message` is a bundle's header and frames, and is followed by the tag. Returns the full counter
   // if the current or previous key verifies the tag.
   std::optional<uint64_t> VerifyBundle(Bytes message, uint64_t highest_counter) const;
+  bool VerifyProcessHeartbeat(const ProcessHeartbeatMessage& message) const;
   // Returns the pending key if it verifies the bundle, otherwise null.
   std::unique_ptr<LinkKey> TakeConfirmedKey(Bytes message);
   // Makes a result of AcceptReply() or TakeConfirmedKey() the current key.

@@ -99,6 +99,7 @@ DatagramTrain Link::FinishTrain() {
   SealBundle();
   const DatagramTrain train = GetTrain();
   context_.free_buffers.push_back(std::move(train_));
+  if (heartbeat_target_ != nullptr) heartbeat_target_->RecordSend();
   return train;
 }
 

@@ -216,6 +216,12 @@ void LinkSet::ReceiveDatagram(const Datagram& datagram) {
   if (type == DatagramType::kHello || type == DatagramType::kHelloReply) {
     return ReceiveHandshake(datagram);
   }
+  if (type == DatagramType::kProcessHeartbeat && bytes.size() == sizeof(ProcessHeartbeatMessage)) {
+    const auto message = LoadUnaligned<ProcessHeartbeatMessage>(bytes.data());
+    Link* link = FindLinkByIndex(message.link_index);
+    if (link == nullptr) return context_.drops.Add(LinkDrop::kUnknownLink);
+    return link->HandleProcessHeartbeat(message);
+  }
   const auto header = DecodeRecord<BundleHeader>(bytes);
   if (type != DatagramType::kBundle || !header ||
       kDatagramOverhead + header->frames_size > bytes.size()) {

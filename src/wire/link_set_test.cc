@@ -18,7 +18,7 @@ constexpr PeerId kRouter = MakePeerId(RouterId{0}, 0);
 constexpr Endpoint kShardEndpoint = GetTestEndpoint(kShard);
 constexpr Endpoint kRouterEndpoint = GetTestEndpoint(kRouter);
 
-// Sends a frame that is subject to replay and to the age limit. `body` has at least 4 bytes.
+// Sends a frame that is subject to replay and to the age limit. `body` has at least 5 bytes.
 void SendText(Link& link, const std::string& body) {
   link.SendMessage(FrameType::kSliceMessage, AsBytes(body));
 }
@@ -116,14 +116,14 @@ TEST_F(LinkSetTest, ReplayedSessionHasNoEffectBeforeOrAfterRestart) {
   StartCapture();
   StartShard(2);
   network_.RunFor(10ms);
-  SendText(GetLinkToRouter(), "once");
+  SendText(GetLinkToRouter(), "single");
   network_.RunFor(10ms);
   network_.SetFilter(nullptr);
   router_->down_count = 0;
 
   for (const Transmission& sent : captured_) network_.InjectDatagram(sent);
   network_.RunFor(100ms);
-  EXPECT_THAT(router_->received_bodies, ElementsAre("once"));
+  EXPECT_THAT(router_->received_bodies, ElementsAre("single"));
   EXPECT_GT(router_->GetDropCount("replayed_datagram"), 0);
   EXPECT_EQ(router_->down_count, 0);
 
@@ -173,19 +173,19 @@ TEST_F(LinkSetTest, ReplaysOnlyUnacknowledgedFramesAfterTimeout) {
 
 TEST_F(LinkSetTest, DoesNotAcknowledgeHeldFrame) {
   shard_->oldest_held_arrival = network_.GetTime();
-  SendText(GetLinkToShard(), "held");
+  SendText(GetLinkToShard(), "retained");
   network_.RunFor(25ms);
   shard_.reset();
   network_.RunFor(100ms);
-  EXPECT_THAT(router_->replayed_bodies, ElementsAre("held"));
+  EXPECT_THAT(router_->replayed_bodies, ElementsAre("retained"));
 }
 
 TEST_F(LinkSetTest, DoesNotAcknowledgeFrameThatWasOvertaken) {
   network_.SetFilter([](Transmission& sent) {
-    if (AsStringView(sent.bytes).find("late") != std::string_view::npos) sent.delay = 10ms;
+    if (AsStringView(sent.bytes).find("overtaken") != std::string_view::npos) sent.delay = 10ms;
     return true;
   });
-  for (const char* body : {"late", "early"}) {
+  for (const char* body : {"overtaken", "early"}) {
     SendText(GetLinkToShard(), body);
     network_.RunFor(1ms);
   }
@@ -193,7 +193,7 @@ TEST_F(LinkSetTest, DoesNotAcknowledgeFrameThatWasOvertaken) {
   network_.RunFor(1ms);
   shard_.reset();
   network_.RunFor(100ms);
-  EXPECT_THAT(router_->replayed_bodies, ::testing::Contains("late"));
+  EXPECT_THAT(router_->replayed_bodies, ::testing::Contains("overtaken"));
 }
 
 TEST_F(LinkSetTest, FastRestartReplaysFramesAndExchangesStateAgain) {
@@ -322,8 +322,8 @@ TEST_F(LinkSetTest, RotatesKeysWithoutLossInEitherOrder) {
   const auto set_keys = [&](TestPeer& peer, const KeyRing& keys) {
     peer.links.SetKeys(keys);
     for (int step = 0; step < 30'000; ++step, ++sent_count) {
-      SendText(GetLinkToShard(), "data");
-      SendText(GetLinkToRouter(), "data");
+      SendText(GetLinkToShard(), "payload");
+      SendText(GetLinkToRouter(), "payload");
       network_.RunFor(80us);
     }
   };
