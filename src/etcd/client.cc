@@ -6,6 +6,7 @@
 
 #include "base/status.h"
 #include "etcd/messages.h"
+#include "etcd/preconnector.h"
 #include "etcd/watcher.h"
 #include "os/polling.h"
 
@@ -13,6 +14,8 @@ namespace shardnat::etcd {
 namespace {
 
 constexpr Duration kTransactionTimeout = 1s;
+// A takeover waits this long for a member that has failed together with the owner.
+constexpr Duration kFirstTransactionHedgeDelay = 50ms;
 constexpr Duration kRetryDelay = 20ms;
 // A healthy etcd 3.4 occasionally answers a listing with HTTP status 500 ("unexpected EOF").
 constexpr Duration kReadRetryDuration = 300ms;
@@ -80,6 +83,7 @@ struct Client::Implementation {
   std::unique_ptr<HttpLoop> loop;
   HedgedCaller caller{*loop};
   Watcher watcher{*loop, caller};
+  Preconnector preconnector{*loop};
 };
 
 Client::Client(std::unique_ptr<Implementation> implementation)
@@ -102,15 +106,20 @@ void Client::Submit(store::Transaction transaction, ResultCallback callback) {
               const auto result = GetResult(transaction, response);
               if (!result.ok()) implementation->LogFailure(result.status());
               callback(result.value_or(store::TransactionResult{}));
-            });
+            },
+            kFirstTransactionHedgeDelay);
       });
 }
 
 void Client::StartWatch(StateCallback callback) {
-  implementation_->loop->ScheduleTask(
-      0s, [watcher = &implementation_->watcher, callback = std::move(callback)] {
-        watcher->Start(callback);
-      });
+  Implementation* implementation = implementation_.get();
+  implementation->loop->ScheduleTask(0s, [implementation, callback = std::move(callback)] {
+    implementation->watcher.Start(
+        [implementation, callback](const store::ClusterStatePointer& state) {
+          callback(state);
+          implementation->preconnector.HandleState(state);
+        });
+  });
 }
 
 absl::StatusOr<store::ClusterStatePointer> Client::ReadState(Duration timeout, ListingScope scope) {

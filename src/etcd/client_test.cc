@@ -30,9 +30,8 @@ class ClientTest : public ::testing::Test {
   ClientTest() { StartServer("first"); }
   ~ClientTest() override { StopServer(); }
 
-  static std::string GetUrl(int port) {
-    return fmt::format("http://{}:{}", ToString(Ipv4Address{0x7f800000U | getpid()}), port);
-  }
+  static std::string GetAddress() { return ToString(Ipv4Address{0x7f800000U | getpid()}); }
+  static std::string GetUrl(int port) { return fmt::format("http://{}:{}", GetAddress(), port); }
 
   void StartServer(const std::string& data_directory, const std::string& option = "--pre-vote") {
     const os::Command command{
@@ -133,6 +132,27 @@ TEST_F(ClientTest, OutcomeIsUnknownWhileServerIsPaused) {
 
 TEST_F(ClientTest, SkipsMemberThatRefusesConnections) {
   SetSessionCap(**Client::Create({{GetUrl(12381), GetUrl(12379)}}), 5);
+}
+
+TEST_F(ClientTest, WatchingClientKeepsAConnectionForEachSliceOfAShard) {
+  constexpr uint16_t kSliceCount = 8;
+  SetSessionCap(*client_, 1);
+  const auto plan_slices = [](const store::ClusterState& /*state*/) {
+    store::Transaction transaction;
+    for (uint16_t id = 0; id < kSliceCount; ++id) {
+      transaction.writes.push_back(store::EncodeRecord(store::SliceRecord{.id = SliceId{id}}));
+    }
+    return transaction;
+  };
+  ASSERT_TRUE(client_->ApplyChange(plan_slices, kTimeout).ok());
+  StartWatch();
+  const auto check_connections = [] {
+    const std::string sockets =
+        os::RunCommand({{"ss", "--tcp", "--no-header", "dst", GetAddress() + ":12379"}}).value();
+    return std::ranges::count(sockets, '\n') >= kSliceCount ? absl::OkStatus()
+                                                            : absl::UnavailableError(sockets);
+  };
+  EXPECT_EQ(os::RetryWhileUnavailable(kTimeout, 10ms, check_connections), absl::OkStatus());
 }
 
 TEST_F(ClientTest, ReadGoesThroughTheRaftLog) {

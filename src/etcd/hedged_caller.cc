@@ -3,11 +3,6 @@
 #include <vector>
 
 namespace shardnat::etcd {
-namespace {
-
-constexpr Duration kHedgeDelay = 200ms;
-
-}  // namespace
 
 struct HedgedCaller::Call {
   std::string_view path;
@@ -20,11 +15,11 @@ struct HedgedCaller::Call {
 };
 
 void HedgedCaller::StartCall(std::string_view path, std::string body, Duration timeout,
-                             Callback callback) {
+                             Callback callback, Duration hedge_delay) {
   const auto call = std::make_shared<Call>(Call{path, std::move(body), Time::clock::now() + timeout,
                                                 std::move(callback), preferred_member_index_});
   StartAttempt(call);
-  if (loop_.GetMemberCount() > 1) ScheduleHedge(call);
+  if (loop_.GetMemberCount() > 1) ScheduleHedge(call, hedge_delay);
 }
 
 void HedgedCaller::StartAttempt(const std::shared_ptr<Call>& call) {
@@ -50,11 +45,11 @@ void HedgedCaller::StartAttempt(const std::shared_ptr<Call>& call) {
                            .on_completion = on_completion}));
 }
 
-void HedgedCaller::ScheduleHedge(const std::shared_ptr<Call>& call) {
-  loop_.ScheduleTask(kHedgeDelay, [this, call] {
+void HedgedCaller::ScheduleHedge(const std::shared_ptr<Call>& call, Duration delay) {
+  loop_.ScheduleTask(delay, [this, call, delay] {
     if (!call->callback || Time::clock::now() >= call->deadline) return;
     StartAttempt(call);
-    ScheduleHedge(call);
+    ScheduleHedge(call, std::min(2 * delay, kMaxHedgeDelay));
   });
 }
 

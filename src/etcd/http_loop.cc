@@ -23,8 +23,8 @@ CURLM* CreateMultiHandle() {
   SHARDNAT_CHECK(curl_global_init(CURL_GLOBAL_DEFAULT) == CURLE_OK);
   CURLM* multi = curl_multi_init();
   SHARDNAT_CHECK(multi != nullptr);
-  // Idle connections stay open, so that a takeover does not wait for a TLS handshake.
-  curl_multi_setopt(multi, CURLMOPT_MAXCONNECTS, 32L);
+  // The default size of the cache would close the idle connections of the Preconnector.
+  curl_multi_setopt(multi, CURLMOPT_MAXCONNECTS, 128L);
   return multi;
 }
 
