@@ -12,7 +12,9 @@ void RunInput(FuzzInput input) {
   nat::TestReplica replica(kSettings);
   Time now;
   while (!input.IsEmpty()) {
-    replica.table.ApplyRecord(now, input.TakeBytes()).IgnoreError();
+    const std::vector<uint8_t> record = input.TakeBytes();
+    replica.table.PrefetchRecords(std::array{Bytes(record)});
+    replica.table.ApplyRecord(now, record).IgnoreError();
     replica.RunTimers(now += input.TakeNumber<uint8_t>() * 500ms);
   }
   replica.table.StartOwning(now, nat::Inheritance::kLagging);

@@ -140,7 +140,8 @@ def start_shard_rig(testbed: Testbed, cluster: Cluster, flow_count: int, lane_co
     for (device, shard), cpus in zip(cluster.shards.items(), shard_cpus):
         steer_receive(shard, cluster.router, device, cpus)
         steer_receive(cluster.router, shard, device, allocator.take_cpus(1) * worker_count)
-    cluster.start_nodes(allocator.take_cpus(lane_count), shard_cpus)
+    # The shards get whole packets, as the peer does.
+    cluster.start_nodes(allocator.take_cpus(lane_count), shard_cpus, ["payload_store_bytes=0"])
     generator = Generator(testbed, edge, allocator.take_cpus(2 * lane_count), flow_count,
                           ["attachment=sockets", *cluster.fabric_settings])
     return Rig(generator, sorted(set(itertools.chain(*shard_cpus))))

@@ -79,6 +79,19 @@ TEST(CheckpointTest, RouterReplaysASegmentWhoseCheckpointWasNotLogged) {
   EXPECT_EQ(CountSessions(sim), 1);
 }
 
+TEST(CheckpointTest, RouterReplaysAResetWhoseCheckpointWasNotLogged) {
+  for (Duration delay = 0ms; delay <= 2 * nat::kCheckpointInterval; delay += 1ms) {
+    OwnershipScenario sim(GetOptions());
+    const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec());
+    sim.RunFor(100ms);
+    sim.traffic().ResetFlow(flow, Side::kServer);
+    sim.RunFor(delay);
+    sim.cluster().CrashNode(kShardA);
+    sim.RunFor(2 * kClosedTimeout);
+    EXPECT_EQ(CountSessions(sim), 0) << FormatDuration(delay);
+  }
+}
+
 TEST(CheckpointTest, IdleSessionExpiresDespiteFrequentCrashes) {
   OwnershipScenario sim(GetOptions());
   sim.ConnectFlow(sim.MakeFlowSpec(Protocol::kUdp));

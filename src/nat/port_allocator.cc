@@ -12,8 +12,7 @@ constexpr uint32_t kMaxExhaustiveSearchSize = 32;
 constexpr uint32_t kSampleSize = 8;
 constexpr uint32_t kMaxProbesPerChoice = 128;
 constexpr uint32_t kMaxReleasedPortCount = 8192;
-constexpr int kPrefetchDistance = 12;
-constexpr int kMaxEndedQuarantinesPerCall = 512;
+constexpr int kMaxEndedQuarantinesPerCall = 128;
 
 // Unkeyed, because every replica must prefer the same address.
 uint32_t HashAddressPair(const packet::FlowKey& flow) {
@@ -70,10 +69,6 @@ PortAllocator::Choice PortAllocator::ChoosePort(const packet::FlowKey& flow, VmI
                                                                    : PortRefusal::kFairShare};
 }
 
-uint64_t PortAllocator::GetFingerprint(const packet::FlowKey& flow, VmId vm) const {
-  return hasher_.HashFlow(flow) + ToNumber(vm);
-}
-
 std::optional<PortIndex> PortAllocator::FindOwnPort(const packet::FlowKey& flow, VmId vm) const {
   const uint64_t fingerprint = GetFingerprint(flow, vm);
   const auto [port, high_bits] = released_ports_[fingerprint & released_port_mask_];
@@ -95,16 +90,16 @@ std::optional<PortIndex> PortAllocator::FindRestrictedPort(uint32_t address_inde
       std::min(count <= kMaxExhaustiveSearchSize ? count : kSampleSize, probe_budget);
   if (probe_count == 0) return std::nullopt;
   probe_budget -= probe_count;
-  // Adjacent ranks were often released by one burst to one server, so the probes are spread out.
-  const uint32_t stride = count / probe_count;
   const uint32_t first_rank = random.DrawBelow(count);
   // Prefer the older half: endpoints whose last packets were lost consider a flow live for longer.
   const Tick median_tick =
       queue_.GetEntry(std::midpoint(queue_.GetBegin(), first_quarantined_)).release.release_tick;
   const PortRelease* oldest = nullptr;
   for (uint32_t probe = 0; probe < probe_count; ++probe) {
-    const PortIndex port = pool_.GetFreePort(PortState::kRestricted, address_index,
-                                             (first_rank + probe * stride) % count);
+    const PortIndex port =
+        count <= kMaxExhaustiveSearchSize
+            ? pool_.SelectPort(PortState::kRestricted, address_index, (first_rank + probe) % count)
+            : pool_.DrawPort(PortState::kRestricted, address_index, random);
     if (queue_.HasServed(port, remote)) continue;
     const PortRelease& release = queue_.FindLatest(port)->release;
     if (release.release_tick <= median_tick) return port;
@@ -146,27 +141,30 @@ void PortAllocator::AddOldestRelease(const PortRelease& release) {
 
 void PortAllocator::EndDueQuarantines(Tick now) {
   if (now >= full_quarantine_deadline_.value_or(kNeverTick)) full_quarantine_deadline_.reset();
-  for (int count = 0; count < kMaxEndedQuarantinesPerCall &&
-                      GetEntryDeadline(first_quarantined_, quarantine_) <= now;
-       ++count) {
-    EndQuarantine(first_quarantined_++, PortState::kRestricted);
-  }
-  for (int count = 0;
-       count < kMaxEndedQuarantinesPerCall && queue_.GetBegin() < first_quarantined_ &&
-       GetEntryDeadline(queue_.GetBegin(), same_remote_quarantine_) <= now;
-       ++count) {
-    EndQuarantine(queue_.GetBegin(), PortState::kUnrestricted);
-    queue_.PopOldest();
-  }
+  first_quarantined_ =
+      EndQuarantines(now, first_quarantined_, queue_.GetEnd(), quarantine_, PortState::kRestricted);
+  const QuarantineQueue::Position first_restricted =
+      EndQuarantines(now, queue_.GetBegin(), first_quarantined_, same_remote_quarantine_,
+                     PortState::kUnrestricted);
+  while (queue_.GetBegin() < first_restricted) queue_.PopOldest();
 }
 
-void PortAllocator::EndQuarantine(QuarantineQueue::Position position, PortState state) {
-  if (position + kPrefetchDistance < queue_.GetEnd())
-    PrefetchPort(queue_.GetEntry(position + kPrefetchDistance).release.port);
-  const PortRelease& release = queue_.GetEntry(position).release;
-  if (queue_.IsLatest(position) && pool_.GetState(release.port) != PortState::kBound) {
-    ChangeState(release.port, release.tenant, release.tenant, state);
+QuarantineQueue::Position PortAllocator::EndQuarantines(Tick now, QuarantineQueue::Position begin,
+                                                        QuarantineQueue::Position limit,
+                                                        Duration quarantine, PortState state) {
+  limit = std::min(limit, begin + kMaxEndedQuarantinesPerCall);
+  QuarantineQueue::Position end = begin;
+  while (end < limit && GetEntryDeadline(end, quarantine) <= now) ++end;
+  for (auto position = begin; position < end; ++position) {
+    PrefetchQuarantine(queue_.GetEntry(position).release.port);
   }
+  for (auto position = begin; position < end; ++position) {
+    const PortRelease& release = queue_.GetEntry(position).release;
+    if (queue_.IsLatest(position) && pool_.GetState(release.port) != PortState::kBound) {
+      ChangeState(release.port, release.tenant, release.tenant, state);
+    }
+  }
+  return end;
 }
 
 Tick PortAllocator::GetNextDeadline() const {

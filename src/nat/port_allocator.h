@@ -52,10 +52,16 @@ class PortAllocator {
   // same address for all flows between two hosts while that address has one. Changes nothing.
   Choice ChoosePort(const packet::FlowKey& flow, VmId vm, Random& random) const;
 
-  void PrefetchPort(PortIndex port) const {
-    pool_.PrefetchState(port);
+  void PrefetchState(PortIndex port) const { pool_.PrefetchState(port); }
+  void PrefetchQuarantine(PortIndex port) const {
+    PrefetchState(port);
     queue_.PrefetchLatest(port);
   }
+  void PrefetchRelease(PortIndex port, const packet::FlowKey& flow, VmId vm) const {
+    PrefetchQuarantine(port);
+    PrefetchRange(&released_ports_[GetFingerprint(flow, vm) & released_port_mask_], 1);
+  }
+
   // `port` must not be bound. Any quarantine is overridden, because the owner's clock decides.
   void BindPort(PortIndex port, TenantId tenant);
   void ReleasePort(Tick now, PortIndex port, const packet::FlowKey& flow, VmId vm);
@@ -85,7 +91,9 @@ class PortAllocator {
     uint32_t fingerprint_high_bits;
   };
 
-  uint64_t GetFingerprint(const packet::FlowKey& flow, VmId vm) const;
+  uint64_t GetFingerprint(const packet::FlowKey& flow, VmId vm) const {
+    return hasher_.HashFlow(flow) + ToNumber(vm);
+  }
   // The port that `flow` has released within the same-remote quarantine, if this replica knows.
   std::optional<PortIndex> FindOwnPort(const packet::FlowKey& flow, VmId vm) const;
   std::optional<PortIndex> FindRestrictedPort(uint32_t address_index, Endpoint remote,
@@ -95,7 +103,11 @@ class PortAllocator {
   void AdjustUsage(TenantId tenant, PortState state, int change);
   TenantId GetLastTenant(PortIndex port) const;
   Tick GetEntryDeadline(QuarantineQueue::Position position, Duration quarantine) const;
-  void EndQuarantine(QuarantineQueue::Position position, PortState state);
+  // Gives `state` to the ports of a bounded number of entries, from `begin` up to `limit`, whose
+  // `quarantine` has ended. Returns the position after the last of them.
+  QuarantineQueue::Position EndQuarantines(Tick now, QuarantineQueue::Position begin,
+                                           QuarantineQueue::Position limit, Duration quarantine,
+                                           PortState state);
 
   Duration quarantine_;
   Duration same_remote_quarantine_;

@@ -1,90 +1,120 @@
 #include "nat/port_pool.h"
 
-#include <utility>
+#include <algorithm>
+#include <bit>
 
 namespace shardnat::nat {
 namespace {
 
-constexpr uint32_t kGenerationCount = 255;
-constexpr uint32_t kGenerationsPerAddress = 64;
-constexpr int kMaxDrawCount = 16;
+constexpr uint16_t kPortsPerGroup = 1024;
+// A generation ends when it has this fraction of the address's unrestricted ports. The minimum, a
+// fraction of all its ports, amortizes the clearing of the bitmap.
+constexpr uint32_t kGenerationSizeDivisor = 4;
+constexpr uint32_t kMinGenerationSizeDivisor = 256;
+constexpr int kMaxDrawCount = 24;
+constexpr int kMaxGuessCount = 6;
 
 }  // namespace
 
+// An address's last block and group count the offsets past its last port as unrestricted. No valid
+// rank reaches them.
 PortPool::PortPool(Arena& arena, const PortSpace& ports)
     : ports_per_address_(ports.GetPortsPerAddress()),
-      generation_size_(ports_per_address_ / kGenerationsPerAddress + 1),
-      ports_(arena.AllocateArray<PortEntry>(ports.GetPortCount())),
-      encoded_permutation_(arena.AllocateArray<uint16_t>(ports.GetPortCount())),
-      address_counts_(ports.GetAddressCount(), StateCounts{ports_per_address_}),
-      ended_quarantine_counts_(ports.GetAddressCount()),
+      blocks_per_address_((ports_per_address_ - 1) / kPortsPerBlock + 1),
+      groups_per_address_((ports_per_address_ - 1) / kPortsPerGroup + 1),
+      blocks_(arena.AllocateArray<Block>(size_t{ports.GetAddressCount()} * blocks_per_address_)),
+      group_counts_(size_t{ports.GetAddressCount()} * groups_per_address_,
+                    GroupCounts{kPortsPerGroup}),
+      addresses_(ports.GetAddressCount(), Address{.counts = {ports_per_address_}}),
       total_counts_{ports.GetPortCount()} {}
 
+uint64_t PortPool::Block::GetPortsInState(PortState state) const {
+  return ((ToNumber(state) & 1) != 0 ? state_bits[0] : ~state_bits[0]) &
+         ((ToNumber(state) & 2) != 0 ? state_bits[1] : ~state_bits[1]);
+}
+
+size_t PortPool::GetGroupIndex(Location location) const {
+  return location.address_index * groups_per_address_ + location.offset / kPortsPerGroup;
+}
+
+PortState PortPool::GetState(PortIndex port) const {
+  const Location location = LocatePort(port);
+  const auto& [low_bits, high_bits] = GetBlock(location).state_bits;
+  const uint32_t shift = location.offset % kPortsPerBlock;
+  return static_cast<PortState>((low_bits >> shift & 1) | (high_bits >> shift & 1) << 1);
+}
+
 void PortPool::SetState(PortIndex port, PortState state) {
-  const uint32_t address_index = port / ports_per_address_;
-  const PortIndex base = address_index * ports_per_address_;
-  const uint32_t unrestricted_end = GetCount(PortState::kUnrestricted, address_index);
-  const uint32_t restricted_end =
-      unrestricted_end + GetCount(PortState::kRestricted, address_index);
-  const PortState old_state = std::exchange(ports_[port].state, state);
-  if (state == PortState::kUnrestricted) {
-    ++ended_quarantine_counts_[address_index];
-    ports_[port].generation = GetGeneration(address_index);
-  }
-
-  // The port moves to each boundary that it crosses, and the new counts then shift that boundary.
-  constexpr PortState kMiddle = PortState::kRestricted;
-  if (old_state < kMiddle && state >= kMiddle) MovePort(base, port, unrestricted_end - 1);
-  if (old_state <= kMiddle && state > kMiddle) MovePort(base, port, restricted_end - 1);
-  if (old_state > kMiddle && state <= kMiddle) MovePort(base, port, restricted_end);
-  if (old_state >= kMiddle && state < kMiddle) MovePort(base, port, unrestricted_end);
-
-  for (StateCounts* counts : {&address_counts_[address_index], &total_counts_}) {
-    --(*counts)[ToNumber(old_state)];
-    ++(*counts)[ToNumber(state)];
-  }
+  const Location location = LocatePort(port);
+  const uint8_t old_number = ToNumber(GetState(port));
+  const uint8_t new_number = ToNumber(state);
+  auto& [low_bits, high_bits] = GetBlock(location).state_bits;
+  if (((old_number ^ new_number) & 1) != 0) low_bits ^= location.GetMask();
+  if (((old_number ^ new_number) & 2) != 0) high_bits ^= location.GetMask();
+  const auto update_counts = [&](auto& counts) {
+    --counts[old_number];
+    ++counts[new_number];
+  };
+  update_counts(group_counts_[GetGroupIndex(location)]);
+  update_counts(addresses_[location.address_index].counts);
+  update_counts(total_counts_);
+  if (state == PortState::kUnrestricted) MarkRecent(location);
 }
 
-PortIndex PortPool::GetFreePort(PortState state, uint32_t address_index, uint32_t rank) const {
-  const PortIndex base = address_index * ports_per_address_;
-  const uint32_t position = state == PortState::kRestricted
-                                ? GetCount(PortState::kUnrestricted, address_index) + rank
-                                : rank;
-  return base + (encoded_permutation_[base + position] ^ position);
+void PortPool::MarkRecent(Location location) {
+  Address& address = addresses_[location.address_index];
+  if (address.generation_port_count++ >=
+      std::max(GetCount(PortState::kUnrestricted, location.address_index) / kGenerationSizeDivisor,
+               ports_per_address_ / kMinGenerationSizeDivisor)) {
+    address.generation_parity ^= 1;
+    address.generation_port_count = 1;
+    for (Block& block : std::span(&GetBlock({location.address_index, 0}), blocks_per_address_)) {
+      block.recent_ports[address.generation_parity] = 0;
+    }
+  }
+  GetBlock(location).recent_ports[address.generation_parity] |= location.GetMask();
 }
 
-uint8_t PortPool::GetGeneration(uint32_t address_index) const {
-  return 1 + ended_quarantine_counts_[address_index] / generation_size_ % kGenerationCount;
+PortIndex PortPool::SelectPort(PortState state, uint32_t address_index, uint32_t rank) const {
+  const auto skip_ports = [&](uint32_t count) {
+    if (rank < count) return false;
+    rank -= count;
+    return true;
+  };
+  Location location{address_index, 0};
+  while (skip_ports(group_counts_[GetGroupIndex(location)][ToNumber(state)])) {
+    location.offset += kPortsPerGroup;
+  }
+  while (skip_ports(std::popcount(GetBlock(location).GetPortsInState(state)))) {
+    location.offset += kPortsPerBlock;
+  }
+  uint64_t ports = GetBlock(location).GetPortsInState(state);
+  for (; rank > 0; --rank) ports &= ports - 1;
+  return GetPort(location) + std::countr_zero(ports);
+}
+
+PortIndex PortPool::DrawPort(PortState state, uint32_t address_index, Random& random) const {
+  // A guess is as uniform as a selection by rank, and reads only one block.
+  for (int guess = 0; guess < kMaxGuessCount; ++guess) {
+    const Location location{address_index,
+                            static_cast<uint32_t>(random.DrawBelow(ports_per_address_))};
+    if ((GetBlock(location).GetPortsInState(state) & location.GetMask()) != 0)
+      return GetPort(location);
+  }
+  return SelectPort(state, address_index, random.DrawBelow(GetCount(state, address_index)));
 }
 
 PortIndex PortPool::DrawUnrestrictedPort(uint32_t address_index, Random& random) const {
-  const uint32_t count = GetCount(PortState::kUnrestricted, address_index);
+  const uint32_t parity = addresses_[address_index].generation_parity;
   PortIndex oldest_port = 0;
-  uint32_t greatest_age = 0;
   for (int draw = 0; draw < kMaxDrawCount; ++draw) {
-    const PortIndex port =
-        GetFreePort(PortState::kUnrestricted, address_index, random.DrawBelow(count));
-    const uint32_t generation = ports_[port].generation;
-    const uint32_t age =
-        (GetGeneration(address_index) + kGenerationCount - generation) % kGenerationCount;
-    if (generation == 0 || age > 1 + count / 4 / generation_size_) return port;
-    if (age >= greatest_age) {
-      oldest_port = port;
-      greatest_age = age;
-    }
+    const Location location = LocatePort(DrawPort(PortState::kUnrestricted, address_index, random));
+    const std::array<uint64_t, 2>& recent_ports = GetBlock(location).recent_ports;
+    if (((recent_ports[0] | recent_ports[1]) & location.GetMask()) == 0) return GetPort(location);
+    if (draw == 0 || (recent_ports[parity] & location.GetMask()) == 0)
+      oldest_port = GetPort(location);
   }
   return oldest_port;
-}
-
-void PortPool::MovePort(PortIndex base, PortIndex port, uint32_t position) {
-  const auto assign_position = [&](uint32_t offset, uint32_t new_position) {
-    ports_[base + offset].encoded_position = offset ^ new_position;
-    encoded_permutation_[base + new_position] = offset ^ new_position;
-  };
-  const uint32_t offset = port - base;
-  const uint32_t displaced_offset = encoded_permutation_[base + position] ^ position;
-  assign_position(displaced_offset, ports_[port].encoded_position ^ offset);
-  assign_position(offset, position);
 }
 
 }  // namespace shardnat::nat

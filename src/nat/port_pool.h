@@ -18,51 +18,77 @@ enum class PortState : uint8_t {
   kBound,
 };
 
-// The state of each port, with O(1) changes and O(1) access to the n-th free port of an address.
-// Each address has a permutation of its ports: the unrestricted, the restricted, then the others.
+// The state of each port, in bitmaps that are small enough to stay in the CPU cache.
 class PortPool {
  public:
   // Every port starts unrestricted.
   PortPool(Arena& arena, const PortSpace& ports);
 
-  PortState GetState(PortIndex port) const { return ports_[port].state; }
-  void PrefetchState(PortIndex port) const { PrefetchRange(&ports_[port], 1); }
+  PortState GetState(PortIndex port) const;
+  void PrefetchState(PortIndex port) const { PrefetchRange(&GetBlock(LocatePort(port)), 1); }
   void SetState(PortIndex port, PortState state);
 
   uint32_t GetCount(PortState state) const { return total_counts_[ToNumber(state)]; }
   uint32_t GetCount(PortState state, uint32_t address_index) const {
-    return address_counts_[address_index][ToNumber(state)];
+    return addresses_[address_index].counts[ToNumber(state)];
   }
-  // `state` is one of the two free states, and `rank` is below GetCount(state, address_index).
-  PortIndex GetFreePort(PortState state, uint32_t address_index, uint32_t rank) const;
-  // Returns a random unrestricted port of the address, which must have one. It avoids those that
-  // became unrestricted last: endpoints whose last packets were lost consider a flow live for
-  // longer.
+  // Returns the port of the address that has `rank` lower ones in the same `state`. `rank` must be
+  // below GetCount(state, address_index).
+  PortIndex SelectPort(PortState state, uint32_t address_index, uint32_t rank) const;
+  // Returns a random port in `state`, of an address that has one.
+  PortIndex DrawPort(PortState state, uint32_t address_index, Random& random) const;
+  // The same for kUnrestricted, but it avoids those that became unrestricted last: endpoints whose
+  // last packets were lost consider a flow live for longer.
   PortIndex DrawUnrestrictedPort(uint32_t address_index, Random& random) const;
 
  private:
-  using StateCounts = std::array<uint32_t, 4>;
+  static constexpr size_t kStateCount = 4;
+  static constexpr uint32_t kPortsPerBlock = 64;
 
-  // Both directions of the permutation are stored XOR their own offset within the address, so
-  // that zeroed memory is the identity.
-  struct PortEntry {
-    uint16_t encoded_position;
-    PortState state;
-    uint8_t generation;  // In which it last became unrestricted; 0 if it has never been used.
+  // Each word has one bit for each of the block's ports.
+  struct Block {
+    uint64_t GetPortsInState(PortState state) const;
+
+    std::array<uint64_t, 2> state_bits;  // The low and the high bit of the PortState.
+    // The ports that became unrestricted in the address's last even and last odd generation.
+    std::array<uint64_t, 2> recent_ports;
   };
 
-  // Exchanges `port` with the port at `position` of the address whose first port is `base`.
-  void MovePort(PortIndex base, PortIndex port, uint32_t position);
-  // Cycles from 1 to 255, and advances whenever `generation_size_` ports have become unrestricted.
-  uint8_t GetGeneration(uint32_t address_index) const;
+  struct Address {
+    std::array<uint32_t, kStateCount> counts{};
+    uint32_t generation_parity = 0;
+    uint32_t generation_port_count = 0;
+  };
+
+  struct Location {
+    uint32_t address_index;
+    uint32_t offset;  // From the address's first port.
+
+    uint64_t GetMask() const { return uint64_t{1} << offset % kPortsPerBlock; }
+  };
+
+  // The ports in each state, of a group of consecutive blocks.
+  using GroupCounts = std::array<uint16_t, kStateCount>;
+
+  Location LocatePort(PortIndex port) const {
+    return {port / ports_per_address_, port % ports_per_address_};
+  }
+  PortIndex GetPort(Location location) const {
+    return location.address_index * ports_per_address_ + location.offset;
+  }
+  Block& GetBlock(Location location) const {
+    return blocks_[location.address_index * blocks_per_address_ + location.offset / kPortsPerBlock];
+  }
+  size_t GetGroupIndex(Location location) const;
+  void MarkRecent(Location location);
 
   uint32_t ports_per_address_;
-  uint32_t generation_size_;
-  std::span<PortEntry> ports_;
-  std::span<uint16_t> encoded_permutation_;
-  std::vector<StateCounts> address_counts_;
-  std::vector<uint32_t> ended_quarantine_counts_;  // By address.
-  StateCounts total_counts_;
+  uint32_t blocks_per_address_;
+  uint32_t groups_per_address_;
+  std::span<Block> blocks_;
+  std::vector<GroupCounts> group_counts_;
+  std::vector<Address> addresses_;
+  std::array<uint32_t, kStateCount> total_counts_;
 };
 
 }  // namespace shardnat::nat

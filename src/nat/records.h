@@ -8,8 +8,10 @@
 #include <cstdint>
 #include <variant>
 
-#include "absl/status/statusor.h"
 #include "base/bytes.h"
+#include "base/check.h"
+#include "base/field_codec.h"
+#include "base/status.h"
 #include "nat/tcp_tracker.h"
 #include "nat/tick.h"
 #include "packet/flow_key.h"
@@ -28,7 +30,7 @@ struct Binding {
   VmId vm{};
   uint32_t router_hint = 0;
 
-  void VisitFields(auto visit) {
+  constexpr void VisitFields(auto visit) {
     visit(public_endpoint, flow.tenant, flow.protocol, flow.inside, flow.remote, vm, router_hint);
   }
 };
@@ -39,7 +41,7 @@ struct FlowProgress {
   Tick last_packet_age = 0;
   TcpTracker tcp_tracker;
 
-  void VisitFields(auto visit) {
+  constexpr void VisitFields(auto visit) {
     visit(flow_state, last_packet_age);
     tcp_tracker.VisitFields(visit);
   }
@@ -49,7 +51,7 @@ struct CreateRecord {
   Binding binding;
   uint32_t syn_sequence = 0;  // Only for TCP.
 
-  void VisitFields(auto visit) {
+  constexpr void VisitFields(auto visit) {
     binding.VisitFields(visit);
     visit(syn_sequence);
   }
@@ -60,7 +62,7 @@ struct UpdateRecord {
   Endpoint public_endpoint;
   FlowProgress progress;
 
-  void VisitFields(auto visit) {
+  constexpr void VisitFields(auto visit) {
     visit(public_endpoint);
     progress.VisitFields(visit);
   }
@@ -73,7 +75,7 @@ struct SessionRecord {
   Tick age = 0;
   Tick takeover_age = 0;  // Of the last takeover that may have lost one of its checkpoints.
 
-  void VisitFields(auto visit) {
+  constexpr void VisitFields(auto visit) {
     binding.VisitFields(visit);
     progress.VisitFields(visit);
     visit(age, takeover_age);
@@ -86,7 +88,7 @@ struct DeleteRecord {
   TenantId tenant{};
   Endpoint remote;
 
-  void VisitFields(auto visit) { visit(public_endpoint, tenant, remote); }
+  constexpr void VisitFields(auto visit) { visit(public_endpoint, tenant, remote); }
 };
 
 // A Delete from before the snapshot. A snapshot lists them from the newest to the oldest.
@@ -96,14 +98,14 @@ struct QuarantineRecord {
   Endpoint remote;
   Tick age = 0;
 
-  void VisitFields(auto visit) { visit(public_endpoint, tenant, remote, age); }
+  constexpr void VisitFields(auto visit) { visit(public_endpoint, tenant, remote, age); }
 };
 
 // The quarantine of all ports that follows a reset.
 struct FullQuarantineRecord {
   Tick remaining_ticks = 0;
 
-  void VisitFields(auto visit) { visit(remaining_ticks); }
+  constexpr void VisitFields(auto visit) { visit(remaining_ticks); }
 };
 
 // Starts a snapshot, so that a replica with another port range refuses it.
@@ -111,18 +113,58 @@ struct PortRangeRecord {
   uint16_t first_port = 0;
   uint16_t last_port = 0;
 
-  void VisitFields(auto visit) { visit(first_port, last_port); }
+  constexpr void VisitFields(auto visit) { visit(first_port, last_port); }
 };
 
 // The type byte is 1 + the index in this list, so new alternatives go at its end.
 using Record = std::variant<CreateRecord, UpdateRecord, DeleteRecord, QuarantineRecord,
                             FullQuarantineRecord, PortRangeRecord, SessionRecord>;
+static_assert(std::variant_size_v<Record> < kRecordTypeLimit);
 
-// Writes `record` to `output`, which has at least kMaxEncodedRecordSize bytes. Returns the size.
-size_t EncodeRecord(Record record, MutableBytes output);
+template <typename Entry>
+inline constexpr uint8_t kRecordType = Record(Entry{}).index() + 1;
 
-// Decodes the first record of the non-empty `input` and removes it from `input`. The values of the
-// fields are not validated.
-absl::StatusOr<Record> DecodeRecord(Bytes& input);
+template <typename Entry>
+inline constexpr size_t kEncodedRecordSize = [] {
+  size_t size = 1;
+  Entry{}.VisitFields([&](const auto&... fields) { size += (GetEncodedSize(fields) + ...); });
+  return size;
+}();
+
+// Writes `entry` to `output`, which has at least kMaxEncodedRecordSize bytes. Returns the size.
+template <typename Entry>
+size_t EncodeRecord(Entry entry, MutableBytes output) {
+  static_assert(kEncodedRecordSize<Entry> <= kMaxEncodedRecordSize);
+  SHARDNAT_CHECK(output.size() >= kMaxEncodedRecordSize);
+  uint8_t* cursor = output.data();
+  *cursor++ = kRecordType<Entry>;
+  entry.VisitFields([&](const auto&... fields) { (WriteField(cursor, fields), ...); });
+  return kEncodedRecordSize<Entry>;
+}
+
+inline size_t EncodeRecord(const Record& record, MutableBytes output) {
+  return std::visit([&](const auto& entry) { return EncodeRecord(entry, output); }, record);
+}
+
+// Removes the first entry from the non-empty `input` and returns `visit(entry)`, an absl::Status.
+// The values of the fields are not validated. kIndex is the first alternative of Record to try.
+template <size_t kIndex = 0>
+[[gnu::always_inline]] inline absl::Status DecodeRecord(Bytes& input, const auto& visit) {
+  if constexpr (kIndex == std::variant_size_v<Record>) {
+    return MakeInvalidArgument("unsupported session record type {}", input[0]);
+  } else {
+    using Entry = std::variant_alternative_t<kIndex, Record>;
+    if (input[0] != kRecordType<Entry>) return DecodeRecord<kIndex + 1>(input, visit);
+    if (input.size() < kEncodedRecordSize<Entry>) {
+      return MakeInvalidArgument("session record of type {} has {} bytes, expected {}", input[0],
+                                 input.size(), kEncodedRecordSize<Entry>);
+    }
+    Entry entry;
+    const uint8_t* cursor = &input[1];
+    entry.VisitFields([&](auto&... fields) { (ReadField(cursor, fields), ...); });
+    input = input.subspan(kEncodedRecordSize<Entry>);
+    return visit(entry);
+  }
+}
 
 }  // namespace shardnat::nat

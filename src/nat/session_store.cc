@@ -4,39 +4,58 @@
 #include <utility>
 
 namespace shardnat::nat {
+namespace {
+
+constexpr size_t kChainsPerSession = 4;
+
+}  // namespace
 
 SessionStore::SessionStore(const PortSpace& ports, Random& random)
     : ports_(ports),
       hasher_(random),
-      chain_mask_(std::bit_ceil(ports.GetPortCount()) - 1),
       sessions_(arena_.AllocateArray<Session>(ports.GetPortCount() + 1)),
       ids_by_port_(arena_.AllocateArray<SessionId>(ports.GetPortCount())),
-      chain_heads_(arena_.AllocateArray<SessionId>(chain_mask_ + 1)),
-      next_ids_(arena_.AllocateArray<SessionId>(ports.GetPortCount() + 1)) {}
+      chain_heads_(arena_.AllocateArray<SessionId>(kChainsPerSession * ports.GetPortCount() + 1)),
+      links_(arena_.AllocateArray<ChainLink>(ports.GetPortCount() + 1)) {}
 
 Session& SessionStore::InsertSession(const Session& session) {
   SHARDNAT_CHECK(session_count_ < ports_.GetPortCount());
-  const SessionId id =
-      first_free_id_ == 0 ? id_limit_++ : std::exchange(first_free_id_, next_ids_[first_free_id_]);
+  if (first_free_id_ == 0) {
+    for (size_t count = 0; count < kChainsPerSession; ++count) SplitChain();
+  }
+  const SessionId id = first_free_id_ == 0
+                           ? id_limit_++
+                           : std::exchange(first_free_id_, links_[first_free_id_].next_id);
   const SessionId previous_id =
       std::exchange(ids_by_port_[ports_.ToIndex(session.GetPublicEndpoint())], id);
   SHARDNAT_CHECK(previous_id == 0);
-  next_ids_[id] = std::exchange(GetChainHead(HashFlow(session.GetFlow())), id);
   ++session_count_;
+  links_[id].hash_low_bits = HashFlow(session.GetFlow());
+  LinkSession(id);
   return sessions_[id] = session;
+}
+
+void SessionStore::LinkSession(SessionId id) {
+  links_[id].next_id = std::exchange(GetChainHead(links_[id].hash_low_bits), id);
+}
+
+void SessionStore::SplitChain() {
+  SessionId id = std::exchange(chain_heads_[chain_count_ - std::bit_floor(chain_count_)], 0);
+  chain_mask_ = std::bit_ceil(++chain_count_) - 1;
+  while (id != 0) LinkSession(std::exchange(id, links_[id].next_id));
 }
 
 void SessionStore::EraseSession(Session& session) {
   const SessionId id = GetId(session);
-  SessionId* link = &GetChainHead(HashFlow(session.GetFlow()));
+  SessionId* link = &GetChainHead(links_[id].hash_low_bits);
   while (*link != id) {
     SHARDNAT_CHECK(*link != 0);
-    link = &next_ids_[*link];
+    link = &links_[*link].next_id;
   }
-  *link = next_ids_[id];
+  *link = links_[id].next_id;
   ids_by_port_[ports_.ToIndex(session.GetPublicEndpoint())] = 0;
   session.status = SessionStatus::kFree;
-  next_ids_[id] = std::exchange(first_free_id_, id);
+  links_[id].next_id = std::exchange(first_free_id_, id);
   --session_count_;
 }
 

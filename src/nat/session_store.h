@@ -12,7 +12,8 @@
 namespace shardnat::nat {
 
 // A dense array of sessions with two indexes, by public endpoint and by flow. It has room for a
-// session on every port, never rehashes or moves a session, and touches memory only as it fills.
+// session on every port, never moves a session, and touches memory only as it fills. The flow index
+// grows with the array, by linear hashing, so it stays compact and is never rehashed at once.
 //
 // A lookup reads an index entry and then the session. To overlap the cache misses of a batch, run
 // each Prefetch...Index for all packets, then each Prefetch...Session, and then each Find.
@@ -23,12 +24,16 @@ class SessionStore {
   uint64_t HashFlow(const packet::FlowKey& flow) const { return hasher_.HashFlow(flow); }
   void PrefetchFlowIndex(uint64_t hash) const { PrefetchRange(&GetChainHead(hash), 1); }
   void PrefetchFlowSession(uint64_t hash) const {
-    PrefetchRange(&sessions_[GetChainHead(hash)], 1);
+    const SessionId id = GetChainHead(hash);
+    PrefetchRange(&links_[id], 1);
+    PrefetchSession(id);
   }
   // Returns the session in any status, or null. `hash` is HashFlow(flow).
   Session* FindByFlow(const packet::FlowKey& flow, uint64_t hash) const {
-    for (SessionId id = GetChainHead(hash); id != 0; id = next_ids_[id]) {
-      if (sessions_[id].GetFlow() == flow) return &sessions_[id];
+    for (SessionId id = GetChainHead(hash); id != 0; id = links_[id].next_id) {
+      if (links_[id].hash_low_bits == static_cast<uint32_t>(hash) &&
+          sessions_[id].GetFlow() == flow)
+        return &sessions_[id];
     }
     return nullptr;
   }
@@ -71,21 +76,38 @@ class SessionStore {
 
  protected:
   Arena& GetArena() { return arena_; }
+  SessionId GetIdByPort(PortIndex port) const { return ids_by_port_[port]; }
+  void PrefetchIdByPort(PortIndex port) const { PrefetchRange(&ids_by_port_[port], 1); }
+  void PrefetchChainOf(SessionId id) const { PrefetchChain(links_[id].hash_low_bits); }
+  void PrefetchChain(uint64_t hash) const { PrefetchRange(&links_[GetChainHead(hash)], 1); }
   // No session may have the flow or the public endpoint of `session`.
   Session& InsertSession(const Session& session);
   void EraseSession(Session& session);
 
  private:
-  SessionId& GetChainHead(uint64_t hash) const { return chain_heads_[hash & chain_mask_]; }
+  struct ChainLink {
+    SessionId next_id;       // In the hash chain, or in the list of free ids.
+    uint32_t hash_low_bits;  // Saves reading the sessions of other flows.
+  };
+
+  SessionId& GetChainHead(uint64_t hash) const {
+    const uint64_t index = hash & chain_mask_;
+    // Branch-free, because the outcome is unpredictable.
+    return chain_heads_[index & chain_mask_ >> static_cast<int>(index >= chain_count_)];
+  }
+  void LinkSession(SessionId id);
+  // Adds one hash chain, which takes about half of the sessions of an existing one.
+  void SplitChain();
 
   Arena arena_;
   PortSpace ports_;
   FlowHasher hasher_;
-  uint64_t chain_mask_;
+  uint64_t chain_count_ = 1;
+  uint64_t chain_mask_ = 0;  // std::bit_ceil(chain_count_) - 1.
   std::span<Session> sessions_;
   std::span<SessionId> ids_by_port_;
   std::span<SessionId> chain_heads_;
-  std::span<SessionId> next_ids_;  // The next id in a hash chain, or in the list of free ids.
+  std::span<ChainLink> links_;  // By session.
   SessionId first_free_id_ = 0;
   SessionId id_limit_ = 1;
   uint32_t session_count_ = 0;

@@ -1,7 +1,6 @@
 #include "nat/session_table.h"
 
 #include <algorithm>
-#include <array>
 #include <utility>
 
 #include "base/check.h"
@@ -35,8 +34,7 @@ SessionTable::SessionTable(const Settings& settings, Ipv4Prefix prefix, Random r
 
 Time SessionTable::Poll(Time now, bool may_log) {
   const Tick tick = clock_.ToTick(now);
-  allocator_.EndDueQuarantines(tick);
-  Time deadline = clock_.ToTime(allocator_.GetNextDeadline());
+  Time deadline = RunQuarantineStep(now, tick);
   if (!is_owner_ || !may_log) {
     has_checkpoint_backlog_ = true;
     return std::max(deadline, now);
@@ -106,7 +104,7 @@ SessionTable::CreateResult SessionTable::Create(Time now, const packet::FlowKey&
   if (choice.refusal != PortRefusal::kNone) return {.refusal = choice.refusal};
   const CreateRecord record{{GetPortSpace().ToEndpoint(choice.port), flow, vm, router_hint},
                             syn_sequence};
-  PrefetchPort(record.binding.public_endpoint);
+  PrefetchIdByPort(choice.port);
   Session& session = AddSession(now, record, SessionStatus::kPending);
   uncommitted_creates_.push_back({LogRecord(record), GetId(session)});
   return {&session};
@@ -122,8 +120,6 @@ void SessionTable::Delete(Session& session) {
   session.status = SessionStatus::kDeleting;
   timers_.CancelTimer(GetId(session));
   changed_ids_.EraseId(GetId(session));
-  PrefetchPort(session.GetPublicEndpoint());
-  PrefetchFlowIndex(HashFlow(session.GetFlow()));
   const DeleteRecord record{session.GetPublicEndpoint(), session.tenant,
                             session.GetRemoteEndpoint()};
   uncommitted_deletes_.push_back({LogRecord(record), GetId(session)});
@@ -132,14 +128,25 @@ void SessionTable::Delete(Session& session) {
 void SessionTable::HandleCommit(Time now, uint64_t commit_index) {
   SHARDNAT_CHECK(is_owner_);
   if (checkpoint_log_index_ != 0 && checkpoint_log_index_ <= commit_index) CommitCheckpoints(now);
-  const auto pop_committed = [&](std::deque<UncommittedChange>& changes) -> Session* {
-    if (changes.empty() || changes.front().log_index > commit_index) return nullptr;
-    Session* session = GetSession(changes.front().id);
-    changes.pop_front();
-    return session;
-  };
-  while (Session* session = pop_committed(uncommitted_creates_)) CommitCreate(now, *session);
-  while (Session* session = pop_committed(uncommitted_deletes_)) RemoveSession(now, *session);
+  while (!uncommitted_creates_.empty() && uncommitted_creates_.front().log_index <= commit_index) {
+    Session& session = *GetSession(uncommitted_creates_.front().id);
+    uncommitted_creates_.pop_front();
+    CommitCreate(now, session);
+  }
+  CommitDeletes(now, commit_index);
+}
+
+void SessionTable::CommitDeletes(Time now, uint64_t commit_index) {
+  PrefetchBatch<SessionId> ids;
+  for (const UncommittedChange& change : uncommitted_deletes_) {
+    if (change.log_index > commit_index) break;
+    ids.push_back(change.id);
+  }
+  PrefetchRemovals(ids);
+  for (const SessionId id : ids) {
+    uncommitted_deletes_.pop_front();
+    RemoveSession(now, *GetSession(id));
+  }
 }
 
 void SessionTable::CommitCreate(Time now, Session& session) {
@@ -160,10 +167,24 @@ bool SessionTable::ConfirmByPacket(Session& session, const packet::PacketView& p
   return is_proof;
 }
 
-void SessionTable::PrefetchPort(Endpoint public_endpoint) const {
-  if (!GetPortSpace().Contains(public_endpoint)) return;
-  PrefetchPublicIndex(public_endpoint);
-  allocator_.PrefetchPort(GetPortSpace().ToIndex(public_endpoint));
+void SessionTable::PrefetchSessions(std::span<const SessionId> ids) const {
+  for (const SessionId id : ids) {
+    PrefetchSession(id);
+    PrefetchRange(&history_[id], 1);
+    timers_.PrefetchTimer(id);
+  }
+}
+
+void SessionTable::PrefetchRemovals(std::span<const SessionId> ids) const {
+  PrefetchSessions(ids);
+  for (const SessionId id : ids) PrefetchChainOf(id);
+  for (const SessionId id : ids) {
+    const Session* session = GetSession(id);
+    if (session == nullptr) continue;
+    const PortIndex port = GetPortSpace().ToIndex(session->GetPublicEndpoint());
+    PrefetchIdByPort(port);
+    allocator_.PrefetchRelease(port, session->GetFlow(), session->vm);
+  }
 }
 
 Session& SessionTable::AddSession(Time now, const CreateRecord& record, SessionStatus status) {
@@ -212,11 +233,6 @@ SessionRecord SessionTable::DescribeSession(Time now, const Session& session) co
 PortRangeRecord SessionTable::DescribePortRange() const {
   const PortSpace& ports = GetPortSpace();
   return {ports.ToEndpoint(0).port, ports.ToEndpoint(ports.GetPortCount() - 1).port};
-}
-
-uint64_t SessionTable::LogRecord(const Record& record) {
-  std::array<uint8_t, kMaxEncodedRecordSize> buffer;
-  return delegate_.AppendRecord({buffer.data(), EncodeRecord(record, buffer)});
 }
 
 void SessionTable::ReportFlowEvent(Time now, FlowEvent::Kind kind, const Session& session) {

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 #include <deque>
 #include <vector>
 
+#include "absl/container/inlined_vector.h"
 #include "absl/status/status.h"
 #include "base/random.h"
 #include "nat/flow_event.h"
@@ -18,8 +20,8 @@
 
 namespace shardnat::nat {
 
-// A packet's effect on the idle timer and the sequence numbers is logged within this time, unless
-// the previous such checkpoints are uncommitted or the slice exceeds its rate limit for them.
+// A packet's effect on its session is logged within this time, unless the previous such checkpoints
+// are uncommitted or the slice exceeds its rate limit for them.
 inline constexpr Duration kCheckpointInterval = 5ms;
 
 // What a new owner's table may lack of the packets that earlier owners have translated.
@@ -89,6 +91,8 @@ class SessionTable : public SessionStore {
 
   // Applies a log record or a snapshot chunk, in the order in which the owner produced them.
   absl::Status ApplyRecord(Time now, Bytes bytes);
+  // Overlaps the cache misses of applying `records`, which may be invalid.
+  void PrefetchRecords(std::span<const Bytes> records) const;
 
   // Logs each unconfirmed session, and is otherwise O(1). Unless `inheritance` is complete, a
   // session that is not overdue lives as if it had a packet at the end of the previous owner's
@@ -115,12 +119,15 @@ class SessionTable : public SessionStore {
   // Makes the unconfirmed `session` live and returns true if `packet` proves that it was in use.
   static bool ConfirmByPacket(Session& session, const packet::PacketView& packet,
                               Direction direction);
+  // Whether the outbound `packet` is a copy, replayed in a failover, of the SYN that started the
+  // connection of `session`. It must not be taken for the start of another connection.
+  bool IsReplayedSyn(Time now, const Session& session, const packet::PacketView& packet) const;
   // Logs the Update for which a packet must wait if Session::NeedsRenewalFor() it.
   void StartRenewal(Time now, Session& session);
   // Call it when that Update is committed, or when a successor that lacks it would be kLagging.
   void FinishRenewal(Time now, Session& session);
-  // Refreshes the idle timer of `session`, and logs an Update if `packet` changes its
-  // state. An inbound SYN-ACK should then wait for the commit of everything logged so far.
+  // Refreshes the idle timer of `session`, and logs an Update if `packet` opens its connection. An
+  // inbound SYN-ACK should then wait for the commit of everything logged so far.
   void TrackPacket(Time now, Session& session, const packet::PacketView& packet,
                    Direction direction);
   // Logs a bounded number of checkpoints.
@@ -133,6 +140,9 @@ class SessionTable : public SessionStore {
  private:
   friend class SnapshotScan;
 
+  template <typename Element>
+  using PrefetchBatch = absl::InlinedVector<Element, 128>;
+
   struct UncommittedChange {
     uint64_t log_index;
     SessionId id;
@@ -143,14 +153,19 @@ class SessionTable : public SessionStore {
     Tick takeover_tick;  // A lower bound of GetTakeoverTick(), and equal to it if overdue.
   };
 
-  // Overlaps the cache misses of adding or removing a session.
-  void PrefetchPort(Endpoint public_endpoint) const;
+  void PrefetchSessions(std::span<const SessionId> ids) const;
+  // Overlaps the cache misses of RemoveSession().
+  void PrefetchRemovals(std::span<const SessionId> ids) const;
   Session& AddSession(Time now, const CreateRecord& record, SessionStatus status);
   void RemoveSession(Time now, Session& session);
   void CommitCreate(Time now, Session& session);
+  void CommitDeletes(Time now, uint64_t commit_index);
   SessionRecord DescribeSession(Time now, const Session& session) const;
   PortRangeRecord DescribePortRange() const;
-  uint64_t LogRecord(const Record& record);
+  uint64_t LogRecord(const auto& record) {
+    std::array<uint8_t, kMaxEncodedRecordSize> buffer;
+    return delegate_.AppendRecord({buffer.data(), EncodeRecord(record, buffer)});
+  }
   void ReportFlowEvent(Time now, FlowEvent::Kind kind, const Session& session);
   void ReportActiveSessions(Time now);
 
@@ -176,12 +191,12 @@ class SessionTable : public SessionStore {
   Tick GetLastUnloggedPacketTick(const Session& session) const;
   // When `session` is deleted or becomes overdue.
   Tick GetExpiryTick(const Session& session) const;
-  // Spreads one tick's expiries over the tick, so that they delay no packet by much.
+  // These two spread one tick's work over the tick, so that it delays no packet by much.
   Time RunExpiryStep(Time now, Tick tick);
+  Time RunQuarantineStep(Time now, Tick tick);
   void ExpireIfIdle(Time now, Tick tick, Session& session);
 
   // Defined in session_table_replica.cc.
-  void PrefetchEntry(const Record& record) const;
   absl::Status ValidatePublicEndpoint(Endpoint endpoint) const;
   // Returns the session that has `binding`, or null if it can be added.
   absl::StatusOr<Session*> FindByBinding(const Binding& binding) const;
@@ -204,6 +219,7 @@ class SessionTable : public SessionStore {
   // A timer is never later than its session's expiry. Packets do not move it.
   TimerArray timers_;
   Time next_expiry_step_time_ = Time::min();
+  Time next_quarantine_step_time_ = Time::min();
   std::span<SessionHistory> history_;
 
   IdSet changed_ids_;  // The sessions that need a checkpoint.

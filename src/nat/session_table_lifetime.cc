@@ -13,12 +13,28 @@ using packet::PacketKind;
 using packet::Protocol;
 
 constexpr uint16_t kDnsPort = 53;
-constexpr Duration kExpiryStepInterval = 1ms;
+constexpr Duration kStepInterval = 1ms;
+constexpr Duration kMaxReplayDelay = 2s;
 // These limit a slice to 54,400 checkpoints per second, and so their cost to about 1% of a core.
 constexpr size_t kCheckpointsPerRecord = 34;
 constexpr int kMaxCheckpointRecordsPerCall = 8;
 // A backlog of checkpoints leaves most of a slow buddy's capacity to new flows.
 constexpr int kCommitDelaysPerCheckpoint = 4;
+
+// The first multiple of `interval` after `time`. A worker's slices thus run their timers in the
+// same iteration, and their records share datagrams and wakeups.
+Time GetNextMultiple(Time time, Duration interval) {
+  return time + interval - time.time_since_epoch() % interval;
+}
+
+// Whether a replica that misses the change from `session`'s state to `state` can only keep the
+// session longer.
+bool IsTowardsClosing(const Session& session, FlowState state) {
+  constexpr FlowState kUnackedFlags = kOutboundFinUnacked | kInboundFinUnacked;
+  const FlowState opening_flags = session.protocol == Protocol::kTcp ? kAnswered : 0;
+  return !IsClosed(session.flow_state) && (state & ~session.flow_state & opening_flags) == 0 &&
+         (session.flow_state & ~state & ~kUnackedFlags) == 0;
+}
 
 }  // namespace
 
@@ -57,12 +73,25 @@ void SessionTable::TrackPacket(Time now, Session& session, const packet::PacketV
   // Every SYN-ACK is logged, or a deposed owner could deliver that of the tuple's next connection.
   const bool is_handshake = packet.HasTcpFlag(packet::tcp::kSyn) &&
                             (direction == Direction::kInbound || (state & kAnswered) != 0);
-  if (state != session.flow_state || is_handshake) {
-    ChangeFlowState(now, session, state);
-  } else {
-    if (changed_ids_.IsEmpty()) StartCheckpointInterval(now);
-    changed_ids_.InsertId(GetId(session));
+  const bool is_changed = state != session.flow_state;
+  // Routers replay a packet until its checkpoint is logged, unless there is a backlog.
+  if (is_handshake ||
+      (is_changed && (has_checkpoint_backlog_ || !IsTowardsClosing(session, state)))) {
+    return ChangeFlowState(now, session, state);
   }
+  if (is_changed) {
+    session.flow_state = state;
+    timers_.SetTimer(GetId(session), GetExpiryTick(session));
+  }
+  if (changed_ids_.IsEmpty()) StartCheckpointInterval(now);
+  changed_ids_.InsertId(GetId(session));
+}
+
+bool SessionTable::IsReplayedSyn(Time now, const Session& session,
+                                 const packet::PacketView& packet) const {
+  return (session.IsReopenedBy(packet) || session.MayBeRestartedBy(packet)) &&
+         (session.flow_state & kAnswered) != 0 && session.tcp_tracker.IsInherited() &&
+         session.tcp_tracker.IsStartedBy(packet) && GetAge(now, session) <= kMaxReplayDelay;
 }
 
 void SessionTable::StartRenewal(Time now, Session& session) {
@@ -95,7 +124,7 @@ void SessionTable::StartCheckpointInterval(Time now) {
 
 Time SessionTable::RunCheckpointStep(Time now) {
   if (changed_ids_.IsEmpty() || checkpoint_log_index_ != 0) return kNever;
-  const Time deadline = checkpoint_interval_start_ + kCheckpointInterval;
+  const Time deadline = GetNextMultiple(checkpoint_interval_start_, kCheckpointInterval);
   if (now < deadline) return deadline;
   LogCheckpoints(now);
   return kNever;
@@ -167,12 +196,24 @@ Tick SessionTable::GetLastUnloggedPacketTick(const Session& session) const {
 }
 
 Time SessionTable::RunExpiryStep(Time now, Tick tick) {
-  const auto expire = [&](SessionId id) { ExpireIfIdle(now, tick, *GetSession(id)); };
+  const auto expire = [&](std::span<const SessionId> ids) {
+    PrefetchSessions(ids);
+    for (const SessionId id : ids) ExpireIfIdle(now, tick, *GetSession(id));
+  };
   const double elapsed_fraction = ToSeconds(now - clock_.ToTime(tick)) / ToSeconds(kTickDuration);
   if (now >= next_expiry_step_time_ && timers_.FireDueTimers(tick, expire, elapsed_fraction)) {
-    next_expiry_step_time_ = now + kExpiryStepInterval;
+    next_expiry_step_time_ = GetNextMultiple(now, kStepInterval);
   }
   return std::max(clock_.ToTime(timers_.GetNextDeadline()), next_expiry_step_time_);
+}
+
+Time SessionTable::RunQuarantineStep(Time now, Tick tick) {
+  if (now >= next_quarantine_step_time_ && allocator_.GetNextDeadline() <= tick) {
+    allocator_.EndDueQuarantines(tick);
+    if (allocator_.GetNextDeadline() == tick)
+      next_quarantine_step_time_ = GetNextMultiple(now, kStepInterval);
+  }
+  return std::max(clock_.ToTime(allocator_.GetNextDeadline()), next_quarantine_step_time_);
 }
 
 void SessionTable::ExpireIfIdle(Time now, Tick tick, Session& session) {

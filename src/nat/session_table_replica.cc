@@ -2,57 +2,52 @@
 
 #include <algorithm>
 
-#include "absl/container/inlined_vector.h"
 #include "base/check.h"
 #include "base/status.h"
 #include "nat/session_table.h"
 
 namespace shardnat::nat {
-namespace {
-
-constexpr size_t kPrefetchBatchSize = 36;
-
-}  // namespace
 
 absl::Status SessionTable::ApplyRecord(Time now, Bytes bytes) {
   SHARDNAT_CHECK(!is_owner_);
   while (!bytes.empty()) {
-    absl::InlinedVector<Record, kPrefetchBatchSize> records;
-    while (!bytes.empty() && records.size() < kPrefetchBatchSize) {
-      ASSIGN_OR_RETURN(const Record record, DecodeRecord(bytes));
-      PrefetchEntry(record);
-      records.push_back(record);
-    }
-    for (const Record& record : records) {
-      const auto* update = std::get_if<UpdateRecord>(&record);
-      if (update != nullptr) PrefetchPublicSession(update->public_endpoint);
-    }
-    for (const Record& record : records) {
-      RETURN_IF_ERROR(
-          std::visit([&](const auto& entry) { return ApplyEntry(now, entry); }, record));
-    }
+    RETURN_IF_ERROR(DecodeRecord(bytes, [&](const auto& entry) { return ApplyEntry(now, entry); }));
   }
-  // A snapshot has releases whose quarantine has ended, which must not accumulate until a Poll().
-  allocator_.EndDueQuarantines(clock_.ToTick(now));
   return absl::OkStatus();
 }
 
-void SessionTable::PrefetchEntry(const Record& record) const {
-  const auto prefetch_binding = [&](const Binding& binding) {
-    PrefetchPort(binding.public_endpoint);
-    PrefetchFlowIndex(HashFlow(binding.flow));
+void SessionTable::PrefetchRecords(std::span<const Bytes> records) const {
+  PrefetchBatch<uint64_t> new_flow_hashes;
+  PrefetchBatch<PortIndex> bound_ports, updated_ports, released_ports;
+  const auto add_port = [&](PrefetchBatch<PortIndex>& ports, Endpoint endpoint) {
+    if (GetPortSpace().Contains(endpoint)) ports.push_back(GetPortSpace().ToIndex(endpoint));
   };
-  if (const auto* creation = std::get_if<CreateRecord>(&record)) {
-    prefetch_binding(creation->binding);
-  } else if (const auto* copy = std::get_if<SessionRecord>(&record)) {
-    prefetch_binding(copy->binding);
-  } else if (const auto* update = std::get_if<UpdateRecord>(&record)) {
-    PrefetchPublicIndex(update->public_endpoint);
-  } else if (const auto* deletion = std::get_if<DeleteRecord>(&record)) {
-    PrefetchPort(deletion->public_endpoint);
-  } else if (const auto* quarantine = std::get_if<QuarantineRecord>(&record)) {
-    PrefetchPort(quarantine->public_endpoint);
+  const auto add_entry = [&]<typename Entry>(const Entry& entry) {
+    if constexpr (requires { entry.binding; }) {
+      add_port(bound_ports, entry.binding.public_endpoint);
+      new_flow_hashes.push_back(HashFlow(entry.binding.flow));
+    } else if constexpr (requires { entry.public_endpoint; }) {
+      add_port(std::is_same_v<Entry, UpdateRecord> ? updated_ports : released_ports,
+               entry.public_endpoint);
+    }
+    return absl::OkStatus();
+  };
+  for (Bytes bytes : records) {
+    while (!bytes.empty() && DecodeRecord(bytes, add_entry).ok()) continue;
   }
+
+  for (const PortIndex port : bound_ports) {
+    PrefetchIdByPort(port);
+    allocator_.PrefetchState(port);
+  }
+  for (const uint64_t hash : new_flow_hashes) PrefetchChain(hash);
+  for (const PortIndex port : updated_ports) PrefetchSession(GetIdByPort(port));
+  PrefetchBatch<SessionId> removed_ids;
+  for (const PortIndex port : released_ports) {
+    removed_ids.push_back(GetIdByPort(port));
+    allocator_.PrefetchQuarantine(port);
+  }
+  PrefetchRemovals(removed_ids);
 }
 
 absl::Status SessionTable::ValidatePublicEndpoint(Endpoint endpoint) const {
@@ -135,6 +130,8 @@ absl::Status SessionTable::ApplyEntry(Time now, const QuarantineRecord& record) 
   RETURN_IF_ERROR(ValidatePublicEndpoint(record.public_endpoint));
   allocator_.AddOldestRelease({GetPortSpace().ToIndex(record.public_endpoint), record.tenant,
                                record.remote, clock_.SubtractAge(now, record.age)});
+  // A snapshot has releases whose quarantine has ended, which must not accumulate until a Poll().
+  allocator_.EndDueQuarantines(clock_.ToTick(now));
   return absl::OkStatus();
 }
 

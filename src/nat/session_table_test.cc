@@ -148,7 +148,7 @@ TEST_F(SessionTableTest, TakeoverRestartsTimersAfterLeaseExceptForClosedSessions
   AdvanceTime(290s);
   const FlowKey closed = OpenFlow();
   TrackPacket(closed, Direction::kInbound, kRst | kAck);
-  ReplicateLog();
+  AdvanceTime(kCheckpointInterval);
   CrashOwner(Inheritance::kRecent, kLease);
   ExpectExpiryAfter(closed, 10s);
   ExpectExpiryAfter(idle, 300s - kExpirySlack);
@@ -200,7 +200,7 @@ TEST_F(SessionTableTest, OnlyRenewalOrLaggingTakeoverExtendsAnOverdueSession) {
 TEST_F(SessionTableTest, OneCheckpointCoversThePacketsOfAnInterval) {
   const FlowKey flow = OpenFlow();
   TrackPacket(flow, Direction::kOutbound);
-  AdvanceTime(100s);
+  AdvanceTime(Time(100s) - now_);
   for (int count = 0; count < 3; ++count) TrackPacket(flow, Direction::kOutbound);
   EXPECT_EQ(owner_->table.GetOldestUnloggedPacketTime(), now_);
   EXPECT_EQ(owner_->table.Poll(now_), now_ + kCheckpointInterval);
@@ -209,6 +209,15 @@ TEST_F(SessionTableTest, OneCheckpointCoversThePacketsOfAnInterval) {
   EXPECT_EQ(owner_->last_log_index, log_index + 1);
   EXPECT_EQ(owner_->table.GetOldestUnloggedPacketTime(), kNever);
   EXPECT_LT(buddy_->table.GetIdleDuration(now_, *buddy_->table.FindByFlow(flow)), 1s);
+}
+
+TEST_F(SessionTableTest, OnlyChangesThatShortenATimeoutWaitForACheckpoint) {
+  const FlowKey flow = OpenFlow(Protocol::kUdp, 53);
+  const uint64_t log_index = owner_->last_log_index;
+  TrackPacket(flow, Direction::kInbound);
+  EXPECT_EQ(owner_->last_log_index, log_index);
+  TrackPacket(flow, Direction::kOutbound);
+  EXPECT_EQ(owner_->last_log_index, log_index + 1);
 }
 
 TEST_F(SessionTableTest, OpeningSessionBecomesEstablishedOnlyIfHandshakeMayBeUnlogged) {

@@ -43,7 +43,9 @@ constexpr FlowState AcknowledgeFin(FlowState state, size_t sender) {
 
 }  // namespace
 
-TcpTracker::TcpTracker(uint32_t syn_sequence) { LearnSequence(kVm, syn_sequence + 1); }
+TcpTracker::TcpTracker(uint32_t syn_sequence) : syn_end_low_bits_(syn_sequence + 1) {
+  LearnSequence(kVm, syn_sequence + 1);
+}
 
 FlowState TcpTracker::TrackSegment(FlowState state, const PacketView& segment,
                                    Direction direction) {
@@ -79,12 +81,18 @@ FlowState TcpTracker::TrackSegment(FlowState state, const PacketView& segment,
 bool TcpTracker::IsKnownSyn(const PacketView& syn) const {
   const uint32_t syn_end = syn.GetTcpSequence() + 1;
   return (HasFlag(kSequenceKnown, kVm) && syn_end == last_acked_[kVm]) ||
-         (HasFlag(kRepeatedSyn) && static_cast<uint16_t>(syn_end) == repeated_syn_end_low_bits_);
+         (HasFlag(kRepeatedSyn) && static_cast<uint16_t>(syn_end) == syn_end_low_bits_);
 }
 
 bool TcpTracker::MayBeOriginalSyn(const PacketView& syn) const {
   constexpr uint32_t kMaxDistance = 1 << 20;
   return HasFlag(kSequenceKnown, kVm) && last_acked_[kVm] - syn.GetTcpSequence() <= kMaxDistance;
+}
+
+bool TcpTracker::IsStartedBy(const PacketView& syn) const {
+  const uint32_t syn_end = syn.GetTcpSequence() + 1;
+  return !HasFlag(kRepeatedSyn) && static_cast<uint16_t>(syn_end) == syn_end_low_bits_ &&
+         IsInRange(contiguous_end_[kVm], syn_end, syn_end + kLargeGap);
 }
 
 FlowState TcpTracker::VerifyConnection(FlowState state, const PacketView& segment,
@@ -107,6 +115,7 @@ FlowState TcpTracker::TrackInitialSyn(FlowState state, const PacketView& segment
   if ((state & kAnswered) == 0) {
     // With Fast Open the server may acknowledge the SYN with or without its data.
     LearnSequence(kVm, syn_end);
+    syn_end_low_bits_ = static_cast<uint16_t>(syn_end);
     contiguous_end_[kVm] = segment.GetTcpSequenceEnd();
     return state;
   }
@@ -115,14 +124,14 @@ FlowState TcpTracker::TrackInitialSyn(FlowState state, const PacketView& segment
   // decides.
   SetFlag(kRepeatedSyn);
   ClearFlag(kUnconfirmedFin, kVm);
-  repeated_syn_end_low_bits_ = static_cast<uint16_t>(syn_end);
+  syn_end_low_bits_ = static_cast<uint16_t>(syn_end);
   return state & ~(GetFinFlags(kVm) | GetFinFlags(kRemote));  // Another owner may get the SYN-ACK.
 }
 
 FlowState TcpTracker::TrackSynAck(FlowState state, const PacketView& segment) {
   if ((state & kAnswered) != 0) {
     if (!HasFlag(kRepeatedSyn)) return state;
-    if (static_cast<uint16_t>(segment.GetTcpAck()) != repeated_syn_end_low_bits_) {
+    if (static_cast<uint16_t>(segment.GetTcpAck()) != syn_end_low_bits_) {
       // It is stale or spoofed, or it answers another SYN. The VM's next segment decides.
       SetFlag(kUnmatchedSynAck);
       return state;

@@ -46,6 +46,8 @@ class TcpTracker {
   FlowState TrackSegment(FlowState state, const packet::PacketView& segment, Direction direction);
   // Whether the VM's `syn` repeats one that this tracker has seen.
   bool IsKnownSyn(const packet::PacketView& syn) const;
+  // Whether `syn` has the sequence number with which the tracked connection started.
+  bool IsStartedBy(const packet::PacketView& syn) const;
   // Whether the VM's `syn` is at most 1 MiB behind its acknowledged data, as a late copy is.
   bool MayBeOriginalSyn(const packet::PacketView& syn) const;
 
@@ -58,9 +60,9 @@ class TcpTracker {
   FlowState VerifyConnection(FlowState state, const packet::PacketView& segment,
                              Direction direction);
 
-  void VisitFields(auto visit) {
+  constexpr void VisitFields(auto visit) {
     visit(contiguous_end_[0], contiguous_end_[1], last_acked_[0], last_acked_[1],
-          fin_end_low_bits_[0], fin_end_low_bits_[1], repeated_syn_end_low_bits_, flags_);
+          fin_end_low_bits_[0], fin_end_low_bits_[1], syn_end_low_bits_, flags_);
   }
 
  private:
@@ -95,7 +97,7 @@ class TcpTracker {
   std::array<uint32_t, 2> contiguous_end_{};    // The end of the data seen without a gap.
   std::array<uint32_t, 2> last_acked_{};        // The peer's highest acknowledgment number.
   std::array<uint16_t, 2> fin_end_low_bits_{};  // Of an unconfirmed FIN.
-  uint16_t repeated_syn_end_low_bits_ = 0;
+  uint16_t syn_end_low_bits_ = 0;               // Of the VM's last SYN.
   uint16_t flags_ = 0;
 };
 

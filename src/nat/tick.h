@@ -36,7 +36,8 @@ class TickClock {
   // The greatest age that can be subtracted from any tick.
   static constexpr Tick kMaxAge = ToTickCount(24h * 365 * 3);
 
-  explicit TickClock(Time origin) : origin_(origin) {}
+  // The ticks of all clocks begin together, so that the tables of a worker share their wakeups.
+  explicit TickClock(Time origin) : origin_(origin - origin.time_since_epoch() % kTickDuration) {}
 
   Tick ToTick(Time time) const {
     return kOriginTick + static_cast<Tick>((time - origin_) / kTickDuration);

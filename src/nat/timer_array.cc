@@ -12,7 +12,11 @@ constexpr uint32_t kWorkLimit = 32'768;
 constexpr uint32_t kWorkPerScannedBlock = 64;
 constexpr uint32_t kWorkPerFiredTimer = 64;
 // So many timers fire in one call even if the pass is ahead of the clock.
-constexpr uint32_t kUnpacedTimerCount = 8;
+constexpr uint32_t kUnpacedTimerCount = 32;
+constexpr uint32_t kMaxSampledBlockCount = 256;
+
+// The deadline 0 wraps around, and so is never due.
+constexpr bool IsDue(Tick deadline, Tick now) { return deadline - 1 < now; }
 
 }  // namespace
 
@@ -29,54 +33,77 @@ void TimerArray::SetTimer(uint32_t id, Tick deadline) {
 }
 
 void TimerArray::FireAllEarly() {
-  StartPass();
+  StartPass(block_count_ * kBlockSize);
   is_firing_all_ = true;
 }
 
-void TimerArray::StartPass() {
+void TimerArray::StartPass(uint32_t due_count) {
+  pass_due_count_ = due_count;
   is_pass_running_ = true;
   next_block_ = 0;
   pass_deadline_ = earliest_deadline_;
   earliest_deadline_ = kNeverTick;
+  pass_fired_count_ = 0;
 }
 
-bool TimerArray::FireDueTimers(Tick now, absl::FunctionRef<void(uint32_t)> fire,
+uint32_t TimerArray::EstimateDueCount(Tick now) const {
+  const auto is_due = [now](Tick deadline) { return IsDue(deadline, now); };
+  const uint32_t stride = block_count_ / kMaxSampledBlockCount + 1;
+  uint32_t count = 0;
+  for (uint32_t block = 0; block < block_count_; block += stride) {
+    if (!is_due(block_deadlines_[block])) continue;
+    count += std::ranges::count_if(
+        deadlines_.subspan(size_t{block} * kBlockSize).first<kBlockSize>(), is_due);
+  }
+  // The timers beyond an estimate that is too low would fire in one burst after the tick.
+  return count * stride * 9 / 8;
+}
+
+bool TimerArray::FireDueTimers(Tick now, absl::FunctionRef<void(std::span<const uint32_t>)> fire,
                                double elapsed_fraction) {
   if (now < GetNextDeadline()) return false;
-  if (!is_pass_running_) StartPass();
-  const Tick due_tick = is_firing_all_ ? kNeverTick : now;
-  const double paced_block_count = block_count_ * (now == pass_deadline_ ? elapsed_fraction : 1);
-  uint32_t fired_count = 0;
+  if (!is_pass_running_) StartPass(EstimateDueCount(now));
+  fired_ids_.clear();
+  const bool is_paced = ContinuePass(is_firing_all_ ? kNeverTick : now,
+                                     now == pass_deadline_ && elapsed_fraction < 1
+                                         ? pass_due_count_ * elapsed_fraction - pass_fired_count_
+                                         : kWorkLimit);
+  pass_fired_count_ += fired_ids_.size();
+  fire(fired_ids_);
+  return is_paced;
+}
+
+bool TimerArray::ContinuePass(Tick due_tick, double paced_count) {
   for (uint32_t work = 0; next_block_ < block_count_; ++next_block_, ++work) {
-    if (fired_count >= kUnpacedTimerCount && next_block_ >= paced_block_count) return true;
+    const uint32_t fired_count = fired_ids_.size();
+    if (fired_count >= kUnpacedTimerCount && fired_count >= paced_count) return true;
     if (work + kWorkPerFiredTimer * fired_count >= kWorkLimit) return false;
-    const Tick block_deadline = block_deadlines_[next_block_];
-    if (block_deadline > due_tick) {
-      earliest_deadline_ = std::min(earliest_deadline_, block_deadline);
-    } else if (block_deadline != 0) {
+    if (IsDue(block_deadlines_[next_block_], due_tick)) {
       work += kWorkPerScannedBlock;
-      fired_count += FireBlock(next_block_, due_tick, fire);
+      ScanBlock(next_block_, due_tick);
+    }
+    if (const Tick deadline = block_deadlines_[next_block_]; deadline != 0) {
+      earliest_deadline_ = std::min(earliest_deadline_, deadline);
     }
   }
   is_pass_running_ = is_firing_all_ = false;
   return false;
 }
 
-uint32_t TimerArray::FireBlock(uint32_t block, Tick due_tick,
-                               absl::FunctionRef<void(uint32_t)> fire) {
-  uint32_t fired_count = 0;
-  Tick block_deadline = kNeverTick;
+// Branch-free, because it is unpredictable which timers are due.
+void TimerArray::ScanBlock(uint32_t block, Tick due_tick) {
+  size_t count = fired_ids_.size();
+  fired_ids_.resize(count + kBlockSize);
+  Tick last_idle_tick = kNeverTick;
   for (uint32_t id = block * kBlockSize; id < (block + 1) * kBlockSize; ++id) {
-    if (deadlines_[id] != 0 && deadlines_[id] <= due_tick) {
-      CancelTimer(id);
-      fire(id);
-      ++fired_count;
-    }
-    if (deadlines_[id] != 0) block_deadline = std::min(block_deadline, deadlines_[id]);
+    const uint32_t is_due = IsDue(deadlines_[id], due_tick);
+    const Tick deadline = deadlines_[id] &= is_due - 1;
+    fired_ids_[count] = id;
+    count += is_due;
+    last_idle_tick = std::min(last_idle_tick, deadline - 1);
   }
-  block_deadlines_[block] = block_deadline == kNeverTick ? 0 : block_deadline;
-  earliest_deadline_ = std::min(earliest_deadline_, block_deadline);
-  return fired_count;
+  fired_ids_.resize(count);
+  block_deadlines_[block] = last_idle_tick + 1;
 }
 
 }  // namespace shardnat::nat

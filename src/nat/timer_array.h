@@ -1,8 +1,10 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
 #include "absl/functional/function_ref.h"
+#include "base/prefetch.h"
 #include "nat/arena.h"
 #include "nat/tick.h"
 
@@ -17,23 +19,27 @@ class TimerArray {
   // Replaces the deadline of `id`. `deadline` must not be 0.
   void SetTimer(uint32_t id, Tick deadline);
   void CancelTimer(uint32_t id) { deadlines_[id] = 0; }
+  void PrefetchTimer(uint32_t id) const { PrefetchRange(&deadlines_[id], 1); }
   // Makes every running timer fire early, in O(1).
   void FireAllEarly();
 
-  // Stops some of the timers that are due and calls `fire(id)` for each, a few hundred at most.
-  // `fire` may set the timer of `id`, but no other.
+  // Stops some of the timers that are due, a few hundred at most, and passes their ids to `fire`.
   //
-  // Apart from a few timers per call, a pass that starts on time gets no further ahead than
+  // Apart from a few timers per call, a pass that starts on time fires no more of its timers than
   // `elapsed_fraction`, the part of the tick `now` that has passed. Returns whether that stopped
   // it.
-  bool FireDueTimers(Tick now, absl::FunctionRef<void(uint32_t)> fire, double elapsed_fraction = 1);
+  bool FireDueTimers(Tick now, absl::FunctionRef<void(std::span<const uint32_t>)> fire,
+                     double elapsed_fraction = 1);
   // The tick at which FireDueTimers() has work; 0 during a pass.
   Tick GetNextDeadline() const { return is_pass_running_ ? 0 : earliest_deadline_; }
 
  private:
-  void StartPass();
-  // Returns the number of timers fired.
-  uint32_t FireBlock(uint32_t block, Tick due_tick, absl::FunctionRef<void(uint32_t)> fire);
+  void StartPass(uint32_t due_count);
+  uint32_t EstimateDueCount(Tick now) const;
+  // Returns true if it stops because `fired_ids_` has reached `paced_count`.
+  bool ContinuePass(Tick due_tick, double paced_count);
+  // Moves the due timers of `block` to `fired_ids_`.
+  void ScanBlock(uint32_t block, Tick due_tick);
 
   // In both arrays 0 means that no timer is running.
   std::span<Tick> deadlines_;
@@ -42,6 +48,9 @@ class TimerArray {
   uint32_t next_block_ = 0;
   Tick earliest_deadline_ = kNeverTick;
   Tick pass_deadline_ = 0;  // The deadline that started the pass.
+  uint32_t pass_due_count_ = 0;
+  uint32_t pass_fired_count_ = 0;
+  std::vector<uint32_t> fired_ids_;  // In the current call.
   bool is_pass_running_ = false;
   bool is_firing_all_ = false;
 };

@@ -12,13 +12,14 @@ TEST(TimerArrayTest, SpreadsAPassOverItsTickUnlessItIsLate) {
   constexpr uint32_t kIdLimit = 6400;
   Arena arena;
   TimerArray timers(arena, kIdLimit);
-  for (uint32_t id = 0; id < kIdLimit; id += 32) timers.SetTimer(id, 5);
-  int fired_count = 0;
-  const auto count_timer = [&](uint32_t) { ++fired_count; };
-  EXPECT_TRUE(timers.FireDueTimers(5, count_timer, 0.25));
-  EXPECT_EQ(fired_count, 50);
-  EXPECT_FALSE(timers.FireDueTimers(6, count_timer, 0));
-  EXPECT_EQ(fired_count, 200);
+  // Sessions that were created together have adjacent ids.
+  for (uint32_t id = 0; id < kIdLimit; ++id) timers.SetTimer(id, id < 400 ? 5 : 50);
+  size_t fired_count = 0;
+  const auto count_timers = [&](std::span<const uint32_t> ids) { fired_count += ids.size(); };
+  EXPECT_TRUE(timers.FireDueTimers(5, count_timers, 0.25));
+  EXPECT_EQ(fired_count, 128);
+  EXPECT_FALSE(timers.FireDueTimers(6, count_timers, 0));
+  EXPECT_EQ(fired_count, 400);
 }
 
 TEST(TimerArrayTest, FiresEachTimerAtItsDeadlineInBoundedSteps) {
@@ -40,13 +41,13 @@ TEST(TimerArrayTest, FiresEachTimerAtItsDeadlineInBoundedSteps) {
     const bool is_firing_all = now % 30 == 0;
     if (is_firing_all) timers.FireAllEarly();
     while (timers.GetNextDeadline() <= now) {
-      int fired_count = 0;
-      timers.FireDueTimers(now, [&](uint32_t id) {
-        EXPECT_TRUE(is_firing_all ? deadlines[id] != kNeverTick : deadlines[id] == now);
-        deadlines[id] = kNeverTick;
-        ++fired_count;
+      timers.FireDueTimers(now, [&](std::span<const uint32_t> ids) {
+        EXPECT_LT(ids.size(), 600);
+        for (const uint32_t id : ids) {
+          EXPECT_TRUE(is_firing_all ? deadlines[id] != kNeverTick : deadlines[id] == now);
+          deadlines[id] = kNeverTick;
+        }
       });
-      ASSERT_LT(fired_count, 600);
     }
     ASSERT_GT(*std::min_element(deadlines.begin(), deadlines.end()),
               is_firing_all ? kNeverTick - 1 : now);

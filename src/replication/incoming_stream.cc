@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "absl/container/inlined_vector.h"
 #include "base/status.h"
 
 namespace shardnat::replication {
@@ -52,6 +53,10 @@ absl::Status IncomingStream::HandleSegment(Time now, const Segment& segment) {
 }
 
 absl::Status IncomingStream::ApplyNextSegment(Time now, Bytes items, Time echoed_time) {
+  absl::InlinedVector<Bytes, 128> bodies;
+  for (Bytes rest = items; const std::optional<Item> item = TakeItem(rest);)
+    bodies.push_back(item->body);
+  state_.PrefetchRecords(bodies);
   while (!items.empty()) {
     const std::optional<Item> item = TakeItem(items);
     if (!item) return MakeInvalidArgument("segment {} has a malformed item", next_sequence_);

@@ -113,6 +113,8 @@ class ReplicatedState {
 
   // Applies `record` to the staging table if there is one, and otherwise to the live table.
   virtual absl::Status ApplyRecord(Time now, Bytes record) = 0;
+  // A hint that these records or snapshot chunks are applied next.
+  virtual void PrefetchRecords(std::span<const Bytes> /*records*/) const {}
 
   // Creates an empty staging table; there is none yet. The live table stays as it is.
   virtual void StartStaging(Time now) = 0;

@@ -74,10 +74,9 @@ void ShardWorker::OnUnacknowledgedFrame(Time /*now*/, const wire::Frame& frame) 
 }
 
 HostedSlice* ShardWorker::FindDestination(SliceId id) {
-  const auto slice = slices_.find(id);
-  if (slice != slices_.end()) return slice->second.get();
-  context_.drops.Add(ShardDrop::kUnknownSlice);
-  return nullptr;
+  HostedSlice* slice = ToNumber(id) < slices_by_id_.size() ? slices_by_id_[ToNumber(id)] : nullptr;
+  if (slice == nullptr) context_.drops.Add(ShardDrop::kUnknownSlice);
+  return slice;
 }
 
 void ShardWorker::HandleClusterState(Time now, store::ClusterStatePointer state) {
@@ -132,12 +131,15 @@ const store::SliceRecord* ShardWorker::FindNewestRecord(SliceId id) const {
 
 void ShardWorker::AddSlice(const store::SliceRecord& record) {
   slices_[record.id] = std::make_unique<HostedSlice>(context_, record, random_.Fork());
+  slices_by_id_.resize(std::max<size_t>(slices_by_id_.size(), ToNumber(record.id) + 1));
+  slices_by_id_[ToNumber(record.id)] = slices_[record.id].get();
 }
 
 ShardWorker::SliceTable::iterator ShardWorker::RemoveSlice(SliceTable::iterator slice) {
   context_.announcer.Withdraw(slice->first);
   removed_slice_records_[slice->first] = slice->second->replica().GetRecord();
   AddSliceCounters(slice->second->slice().GetStatus(), removed_slice_counters_);
+  slices_by_id_[ToNumber(slice->first)] = nullptr;
   return slices_.erase(slice);
 }
 

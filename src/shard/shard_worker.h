@@ -61,6 +61,7 @@ class ShardWorker final : public NodeCore, private wire::LinkHandler {
   StoreRepairer store_repairer_;
   TenantExchange tenant_exchange_;
   SliceTable slices_;
+  std::vector<HostedSlice*> slices_by_id_;  // Spares each frame a search of `slices_`.
   absl::btree_map<SliceId, store::SliceRecord> removed_slice_records_;
   ShardStatus removed_slice_counters_;
 };

@@ -30,6 +30,7 @@ enum class Drop : uint8_t {
   kWaitQueueFull,
   kMalformedSliceMessage,
   kAlreadyRefused,  // A replayed copy of a refused packet.
+  kReplayedSyn,     // A replayed copy of the SYN of a connection that is past its handshake.
   kCount,
 };
 

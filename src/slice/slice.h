@@ -9,6 +9,7 @@
 #include "base/random.h"
 #include "nat/flow_event.h"
 #include "replication/replicated_state.h"
+#include "slice/replicated_table.h"
 #include "slice/slice_context.h"
 #include "slice/slice_status.h"
 #include "slice/tenant_policy.h"
@@ -16,7 +17,6 @@
 namespace shardnat::slice {
 
 class PacketPath;
-class ReplicatedTable;
 
 // One replica of a slice: its sessions in every role, and its packet path while it is the owner.
 // A replication::Replica changes the role through the ReplicatedState interface.
@@ -71,6 +71,9 @@ class Slice final : public replication::ReplicatedState {
   void AppendDeferredRecords(Time now) override;
   void StopOwning(Time now) override;
   absl::Status ApplyRecord(Time now, Bytes record) override;
+  void PrefetchRecords(std::span<const Bytes> records) const override {
+    (staging_table_ ? staging_table_ : table_)->sessions().PrefetchRecords(records);
+  }
   void StartStaging(Time now) override;
   absl::Status ApplySnapshotChunk(Time now, Bytes chunk) override;
   void InstallStaging(Time now) override;

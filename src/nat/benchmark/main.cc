@@ -14,6 +14,7 @@ namespace shardnat::nat {
 namespace {
 
 constexpr uint8_t kPrefixLength = 30;
+constexpr size_t kSliceCount = 4;
 constexpr size_t kSessionCount = 46'875;
 constexpr uint32_t kTenantCount = 256;
 constexpr int kBatchSize = 64;
@@ -21,7 +22,8 @@ constexpr Duration kBatchInterval = 40ms;
 
 // An owner and its buddy, with full quarantine queues.
 struct LoadedSlice {
-  LoadedSlice() {
+  explicit LoadedSlice(uint8_t prefix_length = kPrefixLength)
+      : owner({}, prefix_length), buddy({}, prefix_length) {
     owner.table.StartOwning(now);
     while (now < Time(100s)) ReplaceOldestSessions();
   }
@@ -41,8 +43,8 @@ struct LoadedSlice {
   }
 
   Time now;
-  TestReplica owner{{}, kPrefixLength};
-  TestReplica buddy{{}, kPrefixLength};
+  TestReplica owner;
+  TestReplica buddy;
   std::deque<Session*> sessions;
   uint32_t flow_count = 0;
 };
@@ -58,15 +60,19 @@ double GetResidentMib() {
 void FillShard(benchmark::State& state) {
   const double initial_mib = GetResidentMib();
   while (state.KeepRunning()) {
-    const std::deque<LoadedSlice> slices(4);
+    const std::deque<LoadedSlice> slices(kSliceCount);
     state.counters["resident_mib"] = GetResidentMib() - initial_mib;
   }
 }
 
-// One session's creation, deletion and quarantines, on both replicas.
+// One session's creation, deletion and quarantines, on both replicas of a shard's four slices.
+// The argument is the slices' prefix length.
 void ReplaceSession(benchmark::State& state) {
-  LoadedSlice slice;
-  while (state.KeepRunningBatch(kBatchSize)) slice.ReplaceOldestSessions();
+  std::deque<LoadedSlice> slices;
+  while (slices.size() < kSliceCount) slices.emplace_back(state.range(0));
+  while (state.KeepRunningBatch(kSliceCount * kBatchSize)) {
+    for (LoadedSlice& slice : slices) slice.ReplaceOldestSessions();
+  }
 }
 
 void TransferSnapshot(benchmark::State& state) {
@@ -132,7 +138,7 @@ void ComputeFullSizeChecksum(benchmark::State& state) {
 }
 
 BENCHMARK(FillShard)->Iterations(1)->Unit(benchmark::kMillisecond);
-BENCHMARK(ReplaceSession)->Iterations(1 << 19);
+BENCHMARK(ReplaceSession)->Arg(kPrefixLength)->Arg(27)->Iterations(1 << 19);
 BENCHMARK(TransferSnapshot)->Iterations(10)->Unit(benchmark::kMillisecond);
 BENCHMARK(ReleaseFullTable)->Iterations(10)->Unit(benchmark::kMicrosecond);
 BENCHMARK(RefuseFlow)->Iterations(100'000);

@@ -21,6 +21,7 @@ void TestReplica::AppendChunk(Time now, SnapshotScan& scan, size_t chunk_size) {
 }
 
 void TestReplica::SendRecords(Time now, TestReplica& receiver) {
+  receiver.table.PrefetchRecords(std::vector<Bytes>(unsent_records.begin(), unsent_records.end()));
   for (const packet::PacketBuffer& record : unsent_records) {
     const absl::Status status = receiver.table.ApplyRecord(now, record);
     SHARDNAT_CHECK(status.ok());
