@@ -94,7 +94,7 @@ void HostAgent::ReceiveFromVm(Time now, VmId vm, std::span<const Bytes> packets)
   device_gate_.AdmitPackets(
       now, packets,
       [&](const packet::PacketView& packet, Bytes bytes) {
-        SendPacket(attachment->second, packet, bytes, *router);
+        SendPacket(now, attachment->second, packet, bytes, *router);
       },
       [&](Bytes error) { vm_sink_.WritePacket(vm, error); });
 }
@@ -143,15 +143,19 @@ void HostAgent::OnLinkChange(Time now, wire::Link& link) {
   scheduled_fetches_[now + Duration(random_.DrawBelow(map_delay_.count() + 1))] = version;
 }
 
-void HostAgent::SendPacket(const wire::Attachment& attachment, const packet::PacketView& packet,
-                           Bytes bytes, wire::Link& router) {
+void HostAgent::SendPacket(Time now, const wire::Attachment& attachment,
+                           const packet::PacketView& packet, Bytes bytes, wire::Link& router) {
   if (packet.GetSourceAddress() != attachment.inside_address) {
     return drops_.Add(HostDrop::kSpoofedSource);
   }
-  const wire::OutboundHeader header{.vm = attachment.vm,
-                                    .tenant = attachment.tenant,
-                                    .map_version = placement::GetVersion(map_client_.map()),
-                                    .slice = SelectSlice(attachment, packet)};
+  // 256 ticks must outlast the time for which a slice remembers a refused packet.
+  constexpr Duration kSendTick = 64ms;
+  const wire::OutboundHeader header{
+      .vm = attachment.vm,
+      .tenant = attachment.tenant,
+      .map_version = placement::GetVersion(map_client_.map()),
+      .slice = SelectSlice(attachment, packet),
+      .send_tick = static_cast<uint8_t>(now.time_since_epoch() / kSendTick)};
   router.SendFrame(header, bytes);
   counters_.Add(HostCounter::kPacketsToRouters);
 }

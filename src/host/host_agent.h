@@ -69,8 +69,8 @@ class HostAgent final : public NodeCore, private wire::LinkHandler {
   void OnFrame(Time now, wire::Link& link, const wire::Frame& frame) override;
   void OnLinkChange(Time now, wire::Link& link) override;
 
-  void SendPacket(const wire::Attachment& attachment, const packet::PacketView& packet, Bytes bytes,
-                  wire::Link& router);
+  void SendPacket(Time now, const wire::Attachment& attachment, const packet::PacketView& packet,
+                  Bytes bytes, wire::Link& router);
   SliceId SelectSlice(const wire::Attachment& attachment, const packet::PacketView& packet);
   SliceId GetHomeSlice(const packet::FlowKey& flow) const;
   void DeliverPacket(const wire::Frame& frame);

@@ -64,7 +64,8 @@ void Emitter::ReturnPacket(const TransitPacket& packet) {
   const wire::OutboundHeader outbound_header{.vm = packet.header.vm,
                                              .tenant = packet.header.tenant,
                                              .slice = context_.id,
-                                             .ingress = packet.header.ingress};
+                                             .ingress = packet.header.ingress,
+                                             .send_tick = packet.header.send_tick};
   packet::ForEachFragment(packet.view, GetMtu(), [&](Bytes bytes) {
     if (packet.IsOutbound()) {
       ReturnFrame(outbound_header, bytes, context_.output);
@@ -83,8 +84,7 @@ void Emitter::RefusePacket(Time now, const TransitPacket& packet, Refusal reason
 }
 
 void Emitter::RememberRefusal(Time now, const TransitPacket& packet) {
-  // The sender's own retransmission comes later than this, so it is never taken for a copy.
-  table_.RecordRefusal(now, packet, packet.arrival_time + context_.settings.first_packet_timeout);
+  table_.RecordRefusal(now, DescribeRefusedPacket(packet, context_.map.get()));
 }
 
 void Emitter::ForgetRefusal(const TransitPacket& packet) {

@@ -22,12 +22,9 @@ void SetRoute(std::span<const SliceId> route, wire::LookupHeader& header) {
   ++header.hop_count;
 }
 
-LookupStep ReportMiss(const packet::PacketView& view, wire::LookupHeader next_header) {
+LookupStep ReportMiss(wire::LookupHeader next_header) {
   if ((next_header.flags & kNeedsConfirmation) != 0) {
     return {LookupAction::kRelayAfterBarrier, next_header};
-  }
-  if (view.CanOpenSession() && (next_header.flags & kHasUnconfirmedMiss) == 0) {
-    return {LookupAction::kRelayAfterOptionalBarrier, next_header};
   }
   next_header.flags |= kHasUnconfirmedMiss;
   return {LookupAction::kRelay, next_header};
@@ -40,34 +37,47 @@ LookupStep ConcludeNoSession(const packet::PacketView& view) {
 }
 
 LookupStep StartPass(SliceId slice, const placement::PlacementMap& map, MapVersion version_floor,
-                     const TransitPacket& packet, bool needs_confirmation) {
+                     const HolderSummaries& summaries, const TransitPacket& packet,
+                     bool is_repetition) {
   const packet::FlowKey flow = packet.GetFlow();
   const placement::Bucket bucket =
       map.GetBucket(flow.tenant, flow.inside.address, flow.remote.address);
   const SliceId home = map.GetHome(bucket);
-  const placement::HolderList holders = map.GetPreviousHolders(bucket);
+  placement::HolderList holders = map.GetPreviousHolders(bucket);
+  if (home == slice) {
+    const auto lacks_flow = [&](SliceId holder) { return !summaries.MayHaveFlow(holder, flow); };
+    holders.erase(std::remove_if(holders.begin(), holders.end(), lacks_flow), holders.end());
+  }
   if (home == slice && holders.empty()) {
     if (map.version() < version_floor) return {LookupAction::kWaitForMap};
     return ConcludeNoSession(packet.view);
+  }
+
+  wire::LookupHeader header = packet.header;
+  header.map_version = map.version();
+  header.flags = 0;
+  if (home == slice) {
+    if (is_repetition || packet.view.IsInitialSyn()) header.flags |= kNeedsConfirmation;
+    if (!packet.IsRelayed()) header.flags |= kHostSentToHome;
+  } else if (packet.view.IsInitialSyn() && !holders.empty()) {
+    holders.clear();
+    header.flags |= kHasUnconfirmedMiss;
   }
 
   absl::InlinedVector<SliceId, placement::kMaxPreviousHolderCount + 1> route;
   std::remove_copy(holders.begin(), holders.end(), std::back_inserter(route), slice);
   const bool is_holder = route.size() < holders.size();
   route.push_back(home);
-
-  wire::LookupHeader header = packet.header;
-  header.map_version = map.version();
-  header.flags = needs_confirmation ? kNeedsConfirmation : 0;
-  if (home == slice && !packet.IsRelayed()) header.flags |= kHostSentToHome;
   SetRoute(route, header);
-  return is_holder ? ReportMiss(packet.view, header) : LookupStep{LookupAction::kRelay, header};
+  if (is_holder) return ReportMiss(header);
+  return {.action = LookupAction::kRelay, .next_header = header, .is_repetition = is_repetition};
 }
 
 }  // namespace
 
 LookupStep PlanLookupStep(SliceId slice, const placement::PlacementMap* map,
-                          MapVersion version_floor, const TransitPacket& packet) {
+                          MapVersion version_floor, const HolderSummaries& summaries,
+                          const TransitPacket& packet) {
   const wire::LookupHeader& header = packet.header;
   if (header.hop_count >= kMaxHopCount) return {LookupAction::kDropAtHopLimit};
 
@@ -78,22 +88,22 @@ LookupStep PlanLookupStep(SliceId slice, const placement::PlacementMap* map,
   if (!is_start && header.route_length > 0) {
     wire::LookupHeader next_header = header;
     SetRoute({header.route.data(), header.route_length}, next_header);
-    return ReportMiss(packet.view, next_header);
+    return ReportMiss(next_header);
   }
   if (map == nullptr) return {LookupAction::kWaitForMap};
   if (is_start) {
-    LookupStep step = StartPass(slice, *map, version_floor, packet, packet.view.IsInitialSyn());
+    LookupStep step =
+        StartPass(slice, *map, version_floor, summaries, packet, /*is_repetition=*/false);
     step.is_restart = is_restart;
     return step;
   }
 
   // The pass has ended at its home.
   if (map->version() < version_floor) return {LookupAction::kWaitForMap};
-  LookupStep step = ConcludeNoSession(packet.view);
+  const LookupStep step = ConcludeNoSession(packet.view);
   if (step.action != LookupAction::kDropWithoutSession &&
       (header.flags & kHasUnconfirmedMiss) != 0) {
-    step = StartPass(slice, *map, version_floor, packet, /*needs_confirmation=*/true);
-    step.is_repetition = true;
+    return StartPass(slice, *map, version_floor, summaries, packet, /*is_repetition=*/true);
   }
   return step;
 }

@@ -6,13 +6,16 @@
 // version. Only the home concludes that the flow has no session, and only if each holder's miss was
 // confirmed by a barrier, which a deposed owner cannot commit.
 //
+// The home skips each holder whose summary lacks the flow, so a new flow usually visits none.
+//
 // A packet that may belong to an established flow must not wait for an absent buddy, so its first
-// pass may collect unconfirmed misses. If that pass finds no session, the home repeats it with
-// kNeedsConfirmation.
+// pass collects unconfirmed misses. A SYN that starts at another slice goes directly to the home.
+// If such a pass finds no session, the home repeats it with kNeedsConfirmation.
 
 #include <cstdint>
 
 #include "placement/placement_map.h"
+#include "slice/holder_summaries.h"
 #include "slice/transit_packet.h"
 
 namespace shardnat::slice {
@@ -23,9 +26,8 @@ inline constexpr uint8_t kNeedsConfirmation = 0x02;
 inline constexpr uint8_t kHostSentToHome = 0x04;
 
 enum class LookupAction : uint8_t {
-  kRelay,                      // At once.
-  kRelayAfterBarrier,          // Never without it.
-  kRelayAfterOptionalBarrier,  // Or without it, but with kHasUnconfirmedMiss.
+  kRelay,              // At once.
+  kRelayAfterBarrier,  // Never without it.
   kWaitForMap,
   kAdmit,
   kResetAfterBarrier,
@@ -35,7 +37,7 @@ enum class LookupAction : uint8_t {
 
 struct LookupStep {
   LookupAction action = LookupAction::kDropWithoutSession;
-  wire::LookupHeader next_header;  // For the three relay actions.
+  wire::LookupHeader next_header;  // For the two relay actions.
   bool is_restart = false;         // The packet's earlier misses were under an older map.
   bool is_repetition = false;      // One of the packet's earlier misses was unconfirmed.
 };
@@ -43,7 +45,8 @@ struct LookupStep {
 // `map` may be null. `version_floor` is the highest map version that `slice` has seen, including
 // that of `map` and that of `packet` if it was relayed.
 LookupStep PlanLookupStep(SliceId slice, const placement::PlacementMap* map,
-                          MapVersion version_floor, const TransitPacket& packet);
+                          MapVersion version_floor, const HolderSummaries& summaries,
+                          const TransitPacket& packet);
 
 // Whether the host sent `packet` to another slice than the one that it has now reached.
 bool NeedsRedirect(const TransitPacket& packet);

@@ -87,13 +87,7 @@ TEST_F(LookupTest, VersionFloorSurvivesTakeover) {
 TEST_F(LookupTest, SnapshotCarriesVersionFloor) {
   OpenFlowOnB();
   ScriptedReplica learner(kSliceA);
-  learner.slice.StartStaging(learner.now);
-  for (const auto reader = a_.slice.StartSnapshot(); !reader->IsFinished();) {
-    std::array<uint8_t, replication::kMaxRecordSize> chunk;
-    const size_t size = reader->ReadChunk(a_.now, chunk);
-    ASSERT_TRUE(learner.slice.ApplySnapshotChunk(learner.now, {chunk.data(), size}).ok());
-  }
-  learner.slice.InstallStaging(learner.now);
+  learner.InstallSnapshot(a_);
   learner.StartOwning(OwnershipCause::kTakeover);
   ExpectPacketReachesBAfterMapArrives(learner);
 }
@@ -175,8 +169,9 @@ TEST_F(LookupTest, EstablishedPacketPassesAHolderWithoutMapOrBuddy) {
 
 // Counterexample no_restart.
 TEST_F(LookupTest, HomeWithNewerMapRestartsTheLookup) {
-  a_.slice.SetMap(version_2_);
-  a_.ReceiveFromVm(MakeSegment(kSyn));
+  b_.slice.SetMap(version_2_);
+  b_.ReceiveFromVm(MakeSegment(kSyn));
+  a_.ReceiveLookup(b_);
   a_.CommitLog();
   const auto delayed_lookups = std::exchange(a_.lookups, {});
 
@@ -199,7 +194,6 @@ TEST_F(LookupTest, FirstDatagramSurvivesAHolderWithASlowBuddy) {
   b_.slice.SetMap(version_2_);
   b_.ReceiveFromVm(MakeDatagram());
   a_.ReceiveLookup(b_);
-  a_.RunFor(10ms);
   b_.ReceiveLookup(a_);
   EXPECT_EQ(b_.slice.GetSessionCount(), 0);
 
@@ -216,6 +210,107 @@ TEST_F(LookupTest, VersionThatAHostClaimsDoesNotStopAdmission) {
   a_.CommitLog();
   EXPECT_EQ(a_.egress.size(), 1);
   EXPECT_EQ(a_.slice.GetStatus().version_floor, 1);
+}
+
+class SummaryTest : public LookupTest {
+ protected:
+  // B pulls the summary of A, which commits its log unless it `is_deposed`.
+  void TransferSummary(bool is_deposed = false) {
+    a_.RunFor();
+    if (!is_deposed) a_.CommitLog();
+    b_.RunFor(100ms);
+    for (int page_index = 0; page_index < 10; ++page_index) {
+      a_.ReceiveMessages(b_);
+      b_.ReceiveMessages(a_);
+    }
+  }
+
+  void SetMaps(const placement::MapPointer& map) {
+    a_.slice.SetMap(map);
+    b_.slice.SetMap(map);
+  }
+
+  bool IsSynRelayedByB(uint16_t inside_port = kInside.port) {
+    b_.ReceiveFromVm(MakeSegment(kSyn, inside_port));
+    return !std::exchange(b_.lookups, {}).empty();
+  }
+};
+
+TEST_F(SummaryTest, OnlyTheFlowsOfTheHolderVisitIt) {
+  constexpr int kFlowCount = 1000;  // Several pages.
+  for (int port = 1; port <= kFlowCount; ++port) a_.ReceiveFromVm(MakeSegment(kSyn, port));
+  SetMaps(version_2_);
+  TransferSummary();
+  for (int port = 1; port <= 2 * kFlowCount; ++port) {
+    ASSERT_EQ(IsSynRelayedByB(port), port <= kFlowCount) << port;
+  }
+  EXPECT_EQ(b_.slice.GetSessionCount(), kFlowCount);
+}
+
+TEST_F(SummaryTest, SynFromAStaleHostWaitsForNoBarrier) {
+  SetMaps(version_2_);
+  TransferSummary();
+  a_.ReceiveFromVm(MakeSegment(kSyn));
+  b_.ReceiveLookup(a_);
+  b_.CommitLog();
+  EXPECT_EQ(b_.egress.size(), 1);
+}
+
+TEST_F(SummaryTest, DeposedHolderPublishesNoSummary) {
+  SetMaps(version_2_);
+  TransferSummary(/*is_deposed=*/true);
+  EXPECT_TRUE(IsSynRelayedByB());
+}
+
+TEST_F(SummaryTest, SummarySurvivesOnlyConsecutiveVersions) {
+  SetMaps(version_2_);
+  TransferSummary();
+  b_.slice.SetMap(MakeUniformMap(3, kSliceB, {kSliceA}));
+  EXPECT_FALSE(IsSynRelayedByB(1));
+  b_.slice.SetMap(MakeUniformMap(5, kSliceB, {kSliceA}));
+  EXPECT_TRUE(IsSynRelayedByB(2));
+}
+
+TEST_F(SummaryTest, GainedBucketNeedsANewerSummary) {
+  SetMaps(version_2_);
+  TransferSummary();
+  b_.slice.SetMap(MakeUniformMap(3, kSliceA, {kSliceB}));
+  b_.slice.SetMap(MakeUniformMap(4, kSliceB, {kSliceA}));
+  TransferSummary();
+  EXPECT_TRUE(IsSynRelayedByB());
+}
+
+TEST_F(SummaryTest, SummaryDoesNotCoverABucketThatMovesLater) {
+  OpenFlow(a_);
+  placement::PlacementMap::Contents contents = version_2_->contents();
+  const placement::Bucket bucket = version_2_->GetBucket(kTenant, kInside.address, kRemote.address);
+  contents.homes[bucket] = kSliceA;
+  std::erase(contents.holdings, placement::Holding{bucket, kSliceA});
+  SetMaps(placement::PlacementMap::Create(contents).value());
+  TransferSummary();
+  b_.slice.SetMap(MakeUniformMap(3, kSliceB, {kSliceA}));
+  EXPECT_TRUE(IsSynRelayedByB());
+}
+
+TEST_F(SummaryTest, SummaryOfANewerMapIsIgnored) {
+  OpenFlow(a_);
+  a_.slice.SetMap(MakeUniformMap(3, kSliceC, {kSliceA, kSliceB}));
+  b_.slice.SetMap(version_2_);
+  TransferSummary();
+  EXPECT_TRUE(IsSynRelayedByB());
+}
+
+TEST_F(SummaryTest, CopyOfARefusedPacketReachesTheFormerHome) {
+  a_.log.has_buddy = false;
+  a_.ReceiveFromVm(MakeSegment(kSyn));
+  a_.RunFor(1s);
+  a_.log.has_buddy = true;
+  SetMaps(version_2_);
+  TransferSummary();
+  EXPECT_EQ(a_.released_buckets.size(), version_2_->bucket_count() - 1);
+  b_.ReceiveFromVm(MakeSegment(kSyn));
+  a_.ReceiveLookup(b_);
+  EXPECT_EQ(a_.slice.GetStatus().drops.at("already_refused"), 1);
 }
 
 }  // namespace

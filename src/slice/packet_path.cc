@@ -35,7 +35,9 @@ PacketPath::PacketPath(Time now, Epoch epoch, replication::OwnershipCause cause,
       queues_(context.settings.max_waiting_bytes),
       emitter_(context, table, epoch),
       admission_(context, epoch, log, sessions_, queues_, emitter_, *this),
-      holder_release_(context, sessions_, log) {
+      summary_source_(context, epoch),
+      holder_scan_(context, table, log, summary_source_),
+      holder_summaries_(context) {
   table.StartOwning(now, GetInheritance(cause, log, context.settings), context.lease, log, *this);
   HandleMapChange();
 }
@@ -43,6 +45,7 @@ PacketPath::PacketPath(Time now, Epoch epoch, replication::OwnershipCause cause,
 void PacketPath::HandleMapChange() {
   RaiseVersionFloor(placement::GetVersion(context_.map));
   if (!context_.map) return;
+  holder_summaries_.HandleMapChange();
   quota::SliceCapacities slices;
   for (const placement::SliceEntry& entry : context_.map->slices()) {
     slices[entry.id] = entry.prefix.GetAddressCount() * kMaxPortsPerAddress;
@@ -69,12 +72,12 @@ Time PacketPath::Poll(Time now, InputState input_state) {
   if (!has_lease) return deadline;
 
   EndConfirmedUpdateWaits(now);
-  deadline = std::min(deadline, EndOptionalBarriers(now));
   deadline = std::min(deadline, admission_.Poll(now, input_state));
   if (HasCurrentMap()) {
     deadline = std::min(deadline, ResumeMapWaiters(now));
     deadline = std::min(deadline, admission_.quotas().Poll(now));
-    deadline = std::min(deadline, holder_release_.Poll(now));
+    deadline = std::min(deadline, holder_scan_.Poll(now));
+    deadline = std::min(deadline, holder_summaries_.Poll(now));
   }
   if (const WaitingPacket* oldest = queues_.GetOldest()) {
     deadline = std::min(deadline, oldest->start_time + context_.settings.first_packet_timeout);
@@ -131,6 +134,7 @@ bool PacketPath::DecodeFrame(Time now, const wire::Frame& frame, TransitPacket& 
     const auto header = frame.GetHeader<wire::OutboundHeader>();
     new (&packet.header) wire::LookupHeader{header.vm, header.tenant, header.map_version,
                                             header.slice, header.ingress};
+    packet.header.send_tick = header.send_tick;
     bytes = frame.GetPayload<wire::OutboundHeader>();
   } else if (frame.type == wire::FrameType::kInbound) {
     packet.direction = nat::Direction::kInbound;
@@ -165,12 +169,20 @@ bool PacketPath::DecodeFrame(Time now, const wire::Frame& frame, TransitPacket& 
 
 void PacketPath::HandleSliceMessage(Time now, const wire::Frame& frame) {
   SHARDNAT_CHECK(frame.type == wire::FrameType::kSliceMessage);
-  // Under an older map than an earlier owner's, the slice could take a grant from a former ledger.
-  if (context_.map && !HasCurrentMap()) return;
-  if (!admission_.quotas().HandleMessage(now, frame.GetHeader<wire::SliceMessageHeader>().source,
-                                         frame.GetPayload<wire::SliceMessageHeader>())) {
-    context_.drops.Add(Drop::kMalformedSliceMessage);
+  using Topic = wire::SliceMessageHeader::Topic;
+  const auto header = frame.GetHeader<wire::SliceMessageHeader>();
+  const Bytes message = frame.GetPayload<wire::SliceMessageHeader>();
+  bool is_valid = false;
+  if (header.topic == Topic::kSummaryRequest) {
+    is_valid = summary_source_.HandleRequest(header.source, message);
+  } else if (header.topic == Topic::kSummaryPage) {
+    is_valid = holder_summaries_.HandlePage(header.source, message);
+  } else if (header.topic == Topic::kQuota) {
+    // Under an older map than an earlier owner's, the slice could take a former ledger's grant.
+    if (context_.map && !HasCurrentMap()) return;
+    is_valid = admission_.quotas().HandleMessage(now, header.source, message);
   }
+  if (!is_valid) context_.drops.Add(Drop::kMalformedSliceMessage);
 }
 
 void PacketPath::HandleFragment(Time now, TransitPacket& packet) {
@@ -277,8 +289,8 @@ void PacketPath::ContinueLookup(Time now, TransitPacket& packet) {
     context_.output.RequestMap(local_version + 1);
   }
 
-  const LookupStep step =
-      PlanLookupStep(context_.id, context_.map.get(), table_.GetVersionFloor(), packet);
+  const LookupStep step = PlanLookupStep(context_.id, context_.map.get(), table_.GetVersionFloor(),
+                                         holder_summaries_, packet);
   if (step.is_restart) context_.activity.Add(Activity::kLookupRestarted);
   if (step.is_repetition) context_.activity.Add(Activity::kLookupRepeated);
   TransitPacket relayed{
@@ -288,9 +300,6 @@ void PacketPath::ContinueLookup(Time now, TransitPacket& packet) {
       return emitter_.RelayPacket(relayed);
     case LookupAction::kRelayAfterBarrier:
       return QueuePacket(now, {WaitCause::kRelayBarrier}, relayed, log_.AppendBarrier());
-    case LookupAction::kRelayAfterOptionalBarrier:
-      if (!log_.HasBuddy()) return RelayUnconfirmed(relayed);
-      return QueuePacket(now, {WaitCause::kOptionalRelayBarrier}, relayed, log_.AppendBarrier());
     case LookupAction::kWaitForMap:
       return QueuePacket(now, {WaitCause::kMap}, packet);
     case LookupAction::kAdmit:

@@ -6,7 +6,8 @@
 #include "absl/container/flat_hash_set.h"
 #include "slice/admission.h"
 #include "slice/emitter.h"
-#include "slice/holder_release.h"
+#include "slice/holder_scan.h"
+#include "slice/holder_summaries.h"
 #include "slice/replicated_table.h"
 #include "slice/wait_queues.h"
 
@@ -72,14 +73,12 @@ class PacketPath final : private SessionObserver, private PacketProcessor {
   // Like ProcessPacket(), but a SYN needs no further barrier.
   void ProcessAfterCommit(Time now, TransitPacket& packet);
   void ResetUnknownFlow(Time now, const TransitPacket& packet);
-  void RelayUnconfirmed(TransitPacket& packet);
   // Without a lease every packet counts as expired.
   void DiscardExpiredPackets(Time now);
   void DiscardPacketsUpTo(Time now, Time last_start_time);
   bool IsTimeoutARefusal(QueueKey key, const TransitPacket& packet) const;
-  // Each returns the time of its next call.
+  // Returns the time of its next call.
   Time ResumeMapWaiters(Time now);
-  Time EndOptionalBarriers(Time now);
 
   SliceContext& context_;
   ReplicatedTable& table_;
@@ -88,7 +87,9 @@ class PacketPath final : private SessionObserver, private PacketProcessor {
   WaitQueues queues_;
   Emitter emitter_;
   Admission admission_;
-  HolderRelease holder_release_;
+  SummarySource summary_source_;
+  HolderScan holder_scan_;
+  HolderSummaries holder_summaries_;
 
   std::deque<UpdateWait> update_waits_;
   // Pending sessions whose first packet was refused. They are deleted unless a retry arrives.

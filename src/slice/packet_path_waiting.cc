@@ -90,8 +90,8 @@ void PacketPath::EndFrontUpdateWait(Time now) {
 }
 
 void PacketPath::ReleaseBarriers(Time now, replication::LogIndex commit_index) {
-  for (const WaitCause cause : {WaitCause::kRelayBarrier, WaitCause::kOptionalRelayBarrier,
-                                WaitCause::kResetBarrier, WaitCause::kReuseBarrier}) {
+  for (const WaitCause cause :
+       {WaitCause::kRelayBarrier, WaitCause::kResetBarrier, WaitCause::kReuseBarrier}) {
     while (const WaitingPacket* front = queues_.GetFront({cause})) {
       if (front->barrier > commit_index) break;
       queues_.PopPacket({cause}, [&](TransitPacket& packet) {
@@ -127,11 +127,6 @@ void PacketPath::ProcessAfterCommit(Time now, TransitPacket& packet) {
   ProcessOutbound(now, packet, session);
 }
 
-void PacketPath::RelayUnconfirmed(TransitPacket& packet) {
-  packet.header.flags |= kHasUnconfirmedMiss;
-  emitter_.RelayPacket(packet);
-}
-
 void PacketPath::EndConfirmedUpdateWaits(Time now) {
   while (!update_waits_.empty() &&
          update_waits_.front().min_confirmation_time <= log_.GetConfirmationTime()) {
@@ -140,15 +135,6 @@ void PacketPath::EndConfirmedUpdateWaits(Time now) {
     }
     EndFrontUpdateWait(now);
   }
-}
-
-Time PacketPath::EndOptionalBarriers(Time now) {
-  while (const WaitingPacket* front = queues_.GetFront({WaitCause::kOptionalRelayBarrier})) {
-    const Time deadline = front->start_time + context_.settings.optional_barrier_timeout;
-    if (deadline > now) return deadline;
-    queues_.PopPacket(front->key, [&](TransitPacket& packet) { RelayUnconfirmed(packet); });
-  }
-  return kNever;
 }
 
 Time PacketPath::ResumeMapWaiters(Time now) {

@@ -1,5 +1,7 @@
 #include "slice/refused_packets.h"
 
+#include <algorithm>
+
 #include "base/mix_bits.h"
 
 namespace shardnat::slice {
@@ -17,7 +19,7 @@ uint64_t ComputeFingerprint(const TransitPacket& packet) {
   const uint64_t tcp_checksum =
       view.kind == packet::PacketKind::kTcp ? Load16(&transport[packet::tcp::kChecksumOffset]) : 0;
   // The first 8 bytes of the transport header have the ports and a sequence number or a checksum.
-  uint64_t hash = MixBits(ToNumber(packet.header.tenant));
+  uint64_t hash = MixBits(uint64_t{ToNumber(packet.header.tenant)} << 8 | packet.header.send_tick);
   for (const uint64_t word :
        {ToNumber(packet.header.vm),
         LoadUnaligned<uint64_t>(&view.bytes[packet::ipv4::kSourceOffset]),
@@ -28,24 +30,42 @@ uint64_t ComputeFingerprint(const TransitPacket& packet) {
   return hash;
 }
 
-void RefusedPackets::Insert(uint64_t fingerprint, Time end_time) {
-  if (insertions_.size() == kMaxEntryCount) EraseOldest();
-  end_times_[fingerprint] = end_time;
-  insertions_.emplace_back(fingerprint, end_time);
+RefusedPacket DescribeRefusedPacket(const TransitPacket& packet,
+                                    const placement::PlacementMap* map) {
+  const packet::FlowKey flow = packet.GetFlow();
+  RefusedPacket refused{ComputeFingerprint(packet), ComputeFlowHash(flow)};
+  if (map != nullptr) {
+    refused.bucket = map->GetBucket(flow.tenant, flow.inside.address, flow.remote.address);
+  }
+  return refused;
 }
 
-void RefusedPackets::EraseEndedBefore(Time time) {
+void RefusedPackets::Insert(Time now, const RefusedPacket& packet) {
+  if (!fingerprints_.insert(packet.fingerprint).second) return;
+  if (entries_.size() == kMaxEntryCount) EraseOldest();
+  entries_.push_back({packet, now});
+}
+
+void RefusedPackets::EraseExpired(Time now) {
   for (int count = 0; count < kMaxErasuresPerCall; ++count) {
-    if (insertions_.empty() || insertions_.front().second >= time) return;
+    if (entries_.empty() || entries_.front().insertion_time + kRetention > now) return;
     EraseOldest();
   }
 }
 
+const RefusedPacket* RefusedPackets::ReadNext(Cursor& cursor) const {
+  cursor.next_index = std::max(cursor.next_index, erased_count_);
+  while (cursor.next_index < cursor.end_index) {
+    const RefusedPacket& packet = entries_[cursor.next_index++ - erased_count_].packet;
+    if (fingerprints_.contains(packet.fingerprint)) return &packet;
+  }
+  return nullptr;
+}
+
 void RefusedPackets::EraseOldest() {
-  const auto [fingerprint, end_time] = insertions_.front();
-  insertions_.pop_front();
-  const auto found = end_times_.find(fingerprint);
-  if (found != end_times_.end() && found->second == end_time) end_times_.erase(found);
+  fingerprints_.erase(entries_.front().packet.fingerprint);
+  entries_.pop_front();
+  ++erased_count_;
 }
 
 }  // namespace shardnat::slice

@@ -2,39 +2,71 @@
 
 #include <cstdint>
 #include <deque>
+#include <limits>
 
-#include "absl/container/flat_hash_map.h"
+#include "absl/container/flat_hash_set.h"
 #include "base/time.h"
+#include "placement/placement_map.h"
+#include "slice/summary_messages.h"
 #include "slice/transit_packet.h"
 
 namespace shardnat::slice {
 
-// Equal for the copies of an outbound packet, on every shard. A retransmission usually differs,
-// by its IP id.
+// Equal for the copies of an outbound packet, on every shard. A retransmission differs by its send
+// tick, even if its bytes are the same.
 uint64_t ComputeFingerprint(const TransitPacket& packet);
 
-// The fingerprints of recently refused packets. A replay can present a packet again, and the copy
-// must be neither counted as a second refusal nor admitted.
+struct RefusedPacket {
+  uint64_t fingerprint = 0;
+  FlowHash flow_hash = 0;
+  // Out of range if the slice had no map.
+  placement::Bucket bucket = std::numeric_limits<placement::Bucket>::max();
+};
+
+// `map` may be null.
+RefusedPacket DescribeRefusedPacket(const TransitPacket& packet,
+                                    const placement::PlacementMap* map);
+
+// The recently refused packets. A replay can present a packet again, and the copy must be neither
+// counted as a second refusal nor admitted.
 class RefusedPackets {
  public:
-  // Packets with `fingerprint` that arrive before `end_time` are copies. Beyond a bound, the oldest
-  // entry is forgotten.
-  void Insert(uint64_t fingerprint, Time end_time);
-  void Erase(uint64_t fingerprint) { end_times_.erase(fingerprint); }
-  // Forgets a bounded number of the oldest entries that ended before `time`.
-  void EraseEndedBefore(Time time);
+  // A copy can wait up to 1 s each in a socket, a hold queue, a router and two wait queues.
+  static constexpr Duration kRetention = 5s;
+
+  // A range of entries, numbered in the order of their insertion.
+  struct Cursor {
+    uint64_t next_index = 0;
+    uint64_t end_index = 0;
+  };
+
+  // Beyond a bound, the oldest entry is forgotten.
+  void Insert(Time now, const RefusedPacket& packet);
+  void Erase(uint64_t fingerprint) { fingerprints_.erase(fingerprint); }
+  // Forgets a bounded number of entries older than kRetention.
+  void EraseExpired(Time now);
 
   bool ContainsCopyOf(const TransitPacket& packet) const {
-    if (end_times_.empty() || !packet.CanOpenSession()) return false;
-    const auto found = end_times_.find(ComputeFingerprint(packet));
-    return found != end_times_.end() && packet.arrival_time < found->second;
+    return !fingerprints_.empty() && packet.CanOpenSession() &&
+           fingerprints_.contains(ComputeFingerprint(packet));
   }
 
+  // The cursor covers the current entries, and stays valid across every change.
+  Cursor StartReading() const { return {erased_count_, erased_count_ + entries_.size()}; }
+  // Returns null at the end.
+  const RefusedPacket* ReadNext(Cursor& cursor) const;
+
  private:
+  struct Entry {
+    RefusedPacket packet;
+    Time insertion_time;
+  };
+
   void EraseOldest();
 
-  absl::flat_hash_map<uint64_t, Time> end_times_;
-  std::deque<std::pair<uint64_t, Time>> insertions_;  // Oldest first.
+  absl::flat_hash_set<uint64_t> fingerprints_;
+  std::deque<Entry> entries_;  // Oldest first.
+  uint64_t erased_count_ = 0;
 };
 
 }  // namespace shardnat::slice

@@ -7,6 +7,7 @@
 
 #include "base/status.h"
 #include "nat/snapshot_scan.h"
+#include "wire/records.h"
 
 namespace shardnat::slice {
 namespace {
@@ -20,21 +21,24 @@ VersionFloorRecord EncodeVersionFloor(MapVersion version) {
   return record;
 }
 
-// The type, the fingerprint, and the time that remains of the entry.
+// The type is followed by any number of RefusedPacket values.
 constexpr uint8_t kRefusalRecordType = kVersionFloorRecordType + 1;
-constexpr size_t kRefusalDurationOffset = 1 + sizeof(uint64_t);
-using RefusalRecord = std::array<uint8_t, kRefusalDurationOffset + sizeof(Duration)>;
 
-// The first chunk is the version floor.
+// The chunks are the version floor, then the sessions, and then the refused packets. Those come
+// last because an owner without a buddy does not log them.
 class TableSnapshotReader : public replication::SnapshotReader {
  public:
   explicit TableSnapshotReader(const ReplicatedTable& table)
-      : unread_version_floor_(table.GetVersionFloor()), scan_(table.sessions()) {}
+      : unread_version_floor_(table.GetVersionFloor()),
+        scan_(table.sessions()),
+        refused_packets_(table.refused_packets()) {}
 
-  bool IsFinished() const override { return !unread_version_floor_ && scan_.IsFinished(); }
+  bool IsFinished() const override { return is_finished_; }
 
   size_t ReadChunk(Time now, MutableBytes chunk) override {
-    if (!unread_version_floor_) return scan_.ReadChunk(now, chunk);
+    if (!unread_version_floor_) {
+      return scan_.IsFinished() ? ReadRefusals(chunk) : scan_.ReadChunk(now, chunk);
+    }
     const VersionFloorRecord record = EncodeVersionFloor(*unread_version_floor_);
     unread_version_floor_.reset();
     std::copy(record.begin(), record.end(), chunk.begin());
@@ -42,8 +46,24 @@ class TableSnapshotReader : public replication::SnapshotReader {
   }
 
  private:
+  size_t ReadRefusals(MutableBytes chunk) {
+    if (!refusal_cursor_) refusal_cursor_ = refused_packets_.StartReading();
+    chunk.front() = kRefusalRecordType;
+    size_t size = 1;
+    for (; size + sizeof(RefusedPacket) <= chunk.size(); size += sizeof(RefusedPacket)) {
+      const RefusedPacket* refused = refused_packets_.ReadNext(*refusal_cursor_);
+      is_finished_ = refused == nullptr;
+      if (is_finished_) break;
+      StoreUnaligned(&chunk[size], *refused);
+    }
+    return size;
+  }
+
   std::optional<MapVersion> unread_version_floor_;
   nat::SnapshotScan scan_;
+  const RefusedPackets& refused_packets_;
+  std::optional<RefusedPackets::Cursor> refusal_cursor_;
+  bool is_finished_ = false;
 };
 
 }  // namespace
@@ -53,9 +73,10 @@ ReplicatedTable::ReplicatedTable(const nat::Settings& settings, Ipv4Prefix prefi
     : sessions_(settings, prefix, std::move(random), now, *this, flow_events) {}
 
 absl::Status ReplicatedTable::ApplyRecord(Time now, Bytes bytes) {
-  if (bytes.size() == sizeof(RefusalRecord) && bytes.front() == kRefusalRecordType) {
-    refused_packets_.Insert(LoadUnaligned<uint64_t>(&bytes[1]),
-                            now + LoadUnaligned<Duration>(&bytes[kRefusalDurationOffset]));
+  if (!bytes.empty() && bytes.front() == kRefusalRecordType) {
+    for (const RefusedPacket& refused : wire::DecodeRecords<RefusedPacket>(bytes.subspan(1))) {
+      refused_packets_.Insert(now, refused);
+    }
     return absl::OkStatus();
   }
   if (bytes.empty() || bytes.front() != kVersionFloorRecordType) {
@@ -89,13 +110,11 @@ void ReplicatedTable::RaiseVersionFloor(MapVersion version) {
   AppendRecord(EncodeVersionFloor(version));
 }
 
-void ReplicatedTable::RecordRefusal(Time now, const TransitPacket& packet, Time end_time) {
-  const uint64_t fingerprint = ComputeFingerprint(packet);
-  refused_packets_.Insert(fingerprint, end_time);
-  if (end_time <= now || !log_->CanAdmit()) return;
-  RefusalRecord record{kRefusalRecordType};
-  StoreUnaligned(&record[1], fingerprint);
-  StoreUnaligned(&record[kRefusalDurationOffset], end_time - now);
+void ReplicatedTable::RecordRefusal(Time now, const RefusedPacket& packet) {
+  refused_packets_.Insert(now, packet);
+  if (!log_->CanAdmit()) return;
+  std::array<uint8_t, 1 + sizeof(RefusedPacket)> record{kRefusalRecordType};
+  StoreUnaligned(&record[1], packet);
   log_->Append(record);
 }
 

@@ -25,6 +25,7 @@ class ReplicatedTable : private nat::SessionTable::Delegate {
 
   nat::SessionTable& sessions() { return sessions_; }
   const nat::SessionTable& sessions() const { return sessions_; }
+  const RefusedPackets& refused_packets() const { return refused_packets_; }
   RefusedPackets& refused_packets() { return refused_packets_; }
   MapVersion GetVersionFloor() const { return version_floor_; }
 
@@ -40,7 +41,7 @@ class ReplicatedTable : private nat::SessionTable::Delegate {
   // Has no effect unless `version` exceeds the floor.
   void RaiseVersionFloor(MapVersion version);
   // Inserts `packet` into refused_packets(), and into the buddy's if that keeps up with the log.
-  void RecordRefusal(Time now, const TransitPacket& packet, Time end_time);
+  void RecordRefusal(Time now, const RefusedPacket& packet);
   // The index of the last record that this owner appended, or 0.
   replication::LogIndex GetLastRecordIndex() const { return last_record_index_; }
   std::unique_ptr<replication::SnapshotReader> StartSnapshot() const;

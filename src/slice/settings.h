@@ -21,9 +21,6 @@ struct Settings {
   // this long after the Update. A new owner whose log may lag by nearly this much treats opening
   // sessions as established.
   Duration handshake_commit_timeout = 400ms;
-  // How long a previous holder delays a packet that may belong to an established flow for a
-  // barrier.
-  Duration optional_barrier_timeout = 10ms;
   // The interval between a previous holder's searches for buckets in which it has no session left.
   Duration release_scan_interval = 1s;
   // After the worker's input has been backlogged for this long, new flows yield to established

@@ -10,12 +10,6 @@
 
 namespace shardnat::slice {
 
-namespace {
-
-constexpr Duration kMaxTimerDelay = 1s;
-
-}  // namespace
-
 Slice::Slice(SliceId id, Ipv4Prefix prefix, const Settings& settings, Duration lease, Random random,
              Time now, SliceOutput& output, nat::FlowEventSink* flow_events)
     : random_(std::move(random)),
@@ -73,9 +67,7 @@ void Slice::ApplyTenantPolicy() {
 
 Time Slice::Poll(Time now, InputState input_state) {
   last_poll_time_ = now;
-  // A copy that arrived just before its entry ended may still be waiting.
-  table_->refused_packets().EraseEndedBefore(now - context_.settings.first_packet_timeout -
-                                             kMaxTimerDelay);
+  table_->refused_packets().EraseExpired(now);
   return std::min(
       {packet_path_ ? packet_path_->Poll(now, input_state) : table_->sessions().Poll(now),
        context_.outbound_reassembler.Poll(now), context_.inbound_reassembler.Poll(now),

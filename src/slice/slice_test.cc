@@ -184,8 +184,24 @@ TEST_F(SliceTest, CopyOfARefusedPacketIsDroppedButAnIdenticalRetransmissionIsAdm
   owner_.RunFor(70ms);
   EXPECT_EQ(owner_.GetRefusalCount(Refusal::kBuddyUnreachable), 1);
   EXPECT_EQ(owner_.slice.GetStatus().drops.at("already_refused"), 1);
-  OpenFlow();
+  owner_.RunFor(3s);
+  owner_.ReceiveFromVm(MakeSegment(kSyn));  // As from a shard that was paused.
+  EXPECT_EQ(owner_.slice.GetStatus().drops.at("already_refused"), 2);
+  owner_.ReceiveFromVm(MakeSegment(kSyn), {.vm = kVm, .tenant = kTenant, .send_tick = 1});
+  owner_.CommitLog();
   EXPECT_EQ(owner_.egress.size(), 1);
+}
+
+TEST_F(SliceTest, SnapshotCarriesRefusedPackets) {
+  constexpr int kFlowCount = 200;  // Several chunks.
+  owner_.log.has_buddy = false;
+  for (int port = 1; port <= kFlowCount; ++port) owner_.ReceiveFromVm(MakeSegment(kSyn, port));
+  owner_.RunFor(1s);
+  ScriptedReplica learner(kSliceA);
+  learner.InstallSnapshot(owner_);
+  learner.StartOwning(replication::OwnershipCause::kTakeover);
+  for (int port = 1; port <= kFlowCount; ++port) learner.ReceiveFromVm(MakeSegment(kSyn, port));
+  EXPECT_EQ(learner.slice.GetStatus().drops.at("already_refused"), kFlowCount);
 }
 
 TEST_F(SliceTest, TimeoutOfTheReplayedSynOfAClosedConnectionIsNotARefusal) {

@@ -19,7 +19,6 @@ enum class WaitCause : uint32_t {
   kAdmission,        // One queue for each tenant.
   kMap,
   kRelayBarrier,
-  kOptionalRelayBarrier,
   kResetBarrier,
   kRefusalBarrier,  // One queue for each reason.
   kReuseBarrier,    // A SYN that may start a new connection on an open session.

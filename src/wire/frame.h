@@ -51,19 +51,21 @@ inline constexpr SliceId kAnySlice{0xffff};
 // attachment. If `slice` has no route, the router replaces it with a slice that has one.
 struct OutboundHeader {
   static constexpr FrameType kType = FrameType::kOutbound;
-  static constexpr size_t kWireSize = 20;
+  static constexpr size_t kWireSize = 21;
 
   VmId vm{};
   TenantId tenant{};
   MapVersion map_version = 0;  // As the host claims; 0 if it has no map.
   SliceId slice{};
   RouterWorkerId ingress = kNoRouterWorker;  // Set by the router that the host sent to.
+  // The low bits of the host's clock. They distinguish a retransmission from a replayed copy.
+  uint8_t send_tick = 0;
 };
 
 // Slice to slice: an outbound packet in search of its session. Routers read only `slice`, `tenant`.
 struct LookupHeader {
   static constexpr FrameType kType = FrameType::kLookup;
-  static constexpr size_t kWireSize = 39;
+  static constexpr size_t kWireSize = 40;
   static constexpr size_t kMaxRouteLength = 8;
 
   VmId vm{};
@@ -75,6 +77,7 @@ struct LookupHeader {
   uint8_t route_length = 0;                      // At most kMaxRouteLength in a received frame.
   uint8_t flags = 0;                             // Defined by the slices.
   uint8_t hop_count = 0;                         // Maintained by the slices.
+  uint8_t send_tick = 0;
 };
 
 // Uplink to slice. The router sets `slice` from the packet's destination address.
@@ -126,7 +129,7 @@ struct SliceMessageHeader {
   static constexpr FrameType kType = FrameType::kSliceMessage;
   static constexpr size_t kWireSize = 5;
 
-  enum class Topic : uint8_t { kQuota, kTenantRecords };
+  enum class Topic : uint8_t { kQuota, kTenantRecords, kSummaryRequest, kSummaryPage };
 
   SliceId slice{};  // The destination.
   SliceId source{};

@@ -65,6 +65,16 @@ void ScriptedReplica::CommitLog(ScriptedReplica* buddy) {
   RunFor();
 }
 
+void ScriptedReplica::InstallSnapshot(ScriptedReplica& owner) {
+  slice.StartStaging(now);
+  for (const auto reader = owner.slice.StartSnapshot(); !reader->IsFinished();) {
+    std::array<uint8_t, replication::kMaxRecordSize> chunk;
+    const size_t size = reader->ReadChunk(owner.now, chunk);
+    SHARDNAT_CHECK(slice.ApplySnapshotChunk(now, {chunk.data(), size}).ok());
+  }
+  slice.InstallStaging(now);
+}
+
 void ScriptedReplica::RunFor(Duration duration) {
   const Time end = now + duration;
   while (now <= end) now = std::max(now, slice.Poll(now, InputState::kDrained));
@@ -98,6 +108,17 @@ void ScriptedReplica::ReceiveLookup(ScriptedReplica& sender) {
   const Lookup lookup = std::move(sender.lookups.front());
   sender.lookups.pop_front();
   ReceiveFrame(lookup.header, lookup.packet);
+}
+
+void ScriptedReplica::ReceiveMessages(ScriptedReplica& sender) {
+  for (const Message& message : std::exchange(sender.messages, {})) {
+    if (message.header.slice == id_) {
+      ReceiveFrame(message.header, message.bytes);
+    } else {
+      sender.messages.push_back(message);
+    }
+  }
+  RunFor();
 }
 
 uint64_t ScriptedReplica::GetRefusalCount(Refusal reason) const {

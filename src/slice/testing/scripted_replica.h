@@ -33,12 +33,18 @@ class ScriptedReplica : private SliceOutput {
     packet::PacketBuffer packet;
   };
 
+  struct Message {
+    wire::SliceMessageHeader header;
+    std::vector<uint8_t> bytes;
+  };
+
   // Starts as a buddy, with map version 1, in which A is the home.
   explicit ScriptedReplica(SliceId id, const Settings& settings = {});
 
   void StartOwning(replication::OwnershipCause cause = replication::OwnershipCause::kCreation);
   // Commits the log, after applying its new records to `buddy` if that is not null.
   void CommitLog(ScriptedReplica* buddy = nullptr);
+  void InstallSnapshot(ScriptedReplica& owner);
   // Polls at once, and then at every deadline within `duration`.
   void RunFor(Duration duration = 0s);
 
@@ -48,6 +54,8 @@ class ScriptedReplica : private SliceOutput {
   void ReceiveReply(uint8_t tcp_flags);
   // Takes the oldest of `sender.lookups`, which must be addressed to this slice.
   void ReceiveLookup(ScriptedReplica& sender);
+  // Takes those of `sender.messages` that are addressed to this slice, and then polls.
+  void ReceiveMessages(ScriptedReplica& sender);
 
   uint64_t GetRefusalCount(Refusal reason) const;
 
@@ -61,6 +69,7 @@ class ScriptedReplica : private SliceOutput {
   std::vector<packet::StoredPacket> egress;
   std::vector<packet::StoredPacket> deliveries;
   std::deque<Lookup> lookups;
+  std::vector<Message> messages;
   std::vector<wire::RedirectHeader> redirects;
   std::vector<wire::FrameType> returned_frame_types;
   MapVersion requested_version = 0;
@@ -79,7 +88,9 @@ class ScriptedReplica : private SliceOutput {
   void SendDelivery(const wire::DeliveryHeader& header, Bytes packet) override;
   void SendLookup(const wire::LookupHeader& header, Bytes packet) override;
   void SendRedirect(const wire::RedirectHeader& header, wire::RouterWorkerId ingress) override;
-  void SendSliceMessage(const wire::SliceMessageHeader& /*header*/, Bytes /*message*/) override {}
+  void SendSliceMessage(const wire::SliceMessageHeader& header, Bytes message) override {
+    messages.push_back({header, {message.begin(), message.end()}});
+  }
   void ReturnFrame(const wire::Frame& frame) override {
     returned_frame_types.push_back(frame.type);
   }

@@ -1,0 +1,94 @@
+#include "slice/holder_scan.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace shardnat::slice {
+namespace {
+
+// Every packet of the worker waits for one step.
+constexpr uint32_t kEntriesPerPoll = 128;
+// A new summary restarts the transfers of the previous one, so they must be able to finish.
+constexpr Duration kSummaryInterval = 10s;
+
+}  // namespace
+
+Time HolderScan::Poll(Time now) {
+  if (version_ != context_.map->version() || (phase_ == Phase::kIdle && now >= next_scan_time_)) {
+    StartScan(now);
+  }
+  if (phase_ == Phase::kScanning && ScanSessions() && ScanRefusals()) FinishScan();
+  if (phase_ == Phase::kAwaitingBarrier && log_.GetCommitIndex() >= barrier_) PublishResults(now);
+  if (phase_ == Phase::kScanning) return now;
+  return phase_ == Phase::kIdle ? std::max(now, next_scan_time_) : kNever;
+}
+
+void HolderScan::StartScan(Time now) {
+  if (version_ != context_.map->version()) next_summary_time_ = now;
+  version_ = context_.map->version();
+  candidates_ = context_.map->GetHeldBuckets(context_.id);
+  hashes_.reset();
+  if (candidates_.empty()) {
+    summary_source_.PublishSummaries(version_, {});
+    phase_ = Phase::kIdle;
+    next_scan_time_ = kNever;
+    return;
+  }
+  phase_ = Phase::kScanning;
+  next_scan_time_ = now + context_.settings.release_scan_interval;
+  next_session_id_ = 0;
+  refusal_cursor_ = table_.refused_packets().StartReading();
+  is_bucket_occupied_.assign(context_.map->bucket_count(), false);
+  if (now >= next_summary_time_) hashes_.emplace();
+}
+
+bool HolderScan::ScanSessions() {
+  const nat::SessionStore& sessions = table_.sessions();
+  const nat::SessionId end = std::min(next_session_id_ + kEntriesPerPoll, sessions.GetIdLimit());
+  for (; next_session_id_ < end; ++next_session_id_) {
+    const nat::Session* session = sessions.GetSession(next_session_id_);
+    if (session == nullptr) continue;
+    RecordFlow(
+        context_.map->GetBucket(session->tenant, session->inside_address, session->remote_address),
+        ComputeFlowHash(session->GetFlow()));
+  }
+  return end == sessions.GetIdLimit();
+}
+
+bool HolderScan::ScanRefusals() {
+  for (uint32_t count = 0; count < kEntriesPerPoll; ++count) {
+    const RefusedPacket* refused = table_.refused_packets().ReadNext(refusal_cursor_);
+    if (refused == nullptr) return true;
+    if (refused->bucket < is_bucket_occupied_.size()) {
+      RecordFlow(refused->bucket, refused->flow_hash);
+    }
+  }
+  return false;
+}
+
+void HolderScan::RecordFlow(placement::Bucket bucket, FlowHash hash) {
+  is_bucket_occupied_[bucket] = true;
+  if (!hashes_) return;
+  const SliceId home = context_.map->GetHome(bucket);
+  if (home != context_.id) (*hashes_)[home].push_back(hash);
+}
+
+void HolderScan::FinishScan() {
+  std::erase_if(candidates_, [&](placement::Bucket bucket) { return is_bucket_occupied_[bucket]; });
+  if (candidates_.empty() && !hashes_) {
+    phase_ = Phase::kIdle;
+    return;
+  }
+  phase_ = Phase::kAwaitingBarrier;
+  barrier_ = log_.AppendBarrier();
+}
+
+void HolderScan::PublishResults(Time now) {
+  phase_ = Phase::kIdle;
+  if (!candidates_.empty()) context_.output.ReleaseBuckets(version_, candidates_);
+  if (!hashes_) return;
+  summary_source_.PublishSummaries(version_, std::move(*hashes_));
+  next_summary_time_ = now + kSummaryInterval;
+}
+
+}  // namespace shardnat::slice
