@@ -1,11 +1,13 @@
 #include "io/event_loop.h"
 
 #include <sys/eventfd.h>
+#include <sys/timerfd.h>
 
 #include <algorithm>
 #include <thread>
 
 #include "absl/time/time.h"
+#include "base/check.h"
 #include "base/ids.h"
 #include "io/clock.h"
 #include "io/system_error.h"
@@ -25,13 +27,18 @@ absl::StatusOr<std::unique_ptr<EventLoop>> EventLoop::Create() {
   RETURN_IF_ERROR(CheckSystemCall(epoll.Get(), "cannot create an epoll instance"));
   FileDescriptor event_descriptor(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));
   RETURN_IF_ERROR(CheckSystemCall(event_descriptor.Get(), "cannot create an eventfd"));
-  std::unique_ptr<EventLoop> loop(new EventLoop(std::move(epoll), std::move(event_descriptor)));
+  FileDescriptor timer(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC));
+  RETURN_IF_ERROR(CheckSystemCall(timer.Get(), "cannot create a timerfd"));
+  std::unique_ptr<EventLoop> loop(
+      new EventLoop(std::move(epoll), std::move(timer), std::move(event_descriptor)));
+  // Edge-triggered, so that an expiry needs no read.
+  RETURN_IF_ERROR(loop->WatchDescriptor(loop->timer_.Get(), EPOLLIN | EPOLLET));
   RETURN_IF_ERROR(loop->WatchDescriptor(loop->mailbox_.GetDescriptor()));
   return loop;
 }
 
-EventLoop::EventLoop(FileDescriptor epoll, FileDescriptor event_descriptor)
-    : epoll_(std::move(epoll)), mailbox_(std::move(event_descriptor)) {}
+EventLoop::EventLoop(FileDescriptor epoll, FileDescriptor timer, FileDescriptor event_descriptor)
+    : epoll_(std::move(epoll)), timer_(std::move(timer)), mailbox_(std::move(event_descriptor)) {}
 
 EventLoop::CoreId EventLoop::AddCore(NodeCore& core) {
   const auto id = static_cast<CoreId>(cores_.size());
@@ -77,13 +84,14 @@ void EventLoop::RunIteration(Time deadline) {
   const bool is_batching = batch_interval_ > 0ns;
   if (is_batching) std::this_thread::sleep_for(next_batch_time_ - ReadClock());
   Time readiness_time = ReadClock();
-  const Time wake_time =
-      std::clamp(std::min(deadline, next_poll_time_), readiness_time, readiness_time + kMaxSleep);
-  std::span<const epoll_event> events = WaitForEvents(wake_time - readiness_time);
+  const Time wake_time = std::min({deadline, next_poll_time_, readiness_time + kMaxSleep});
+  const bool may_sleep = wake_time > readiness_time;
+  if (may_sleep) ArmTimer(readiness_time, wake_time);
+  std::span<const epoll_event> events = CollectEvents(may_sleep);
   // A long sleep is indistinguishable from a stall after the kernel collected the events.
   if (const Time now = ReadClock(); now - readiness_time > kReadinessLifetime / 2) {
     readiness_time = now;
-    events = WaitForEvents(0ns);
+    events = CollectEvents(/*may_sleep=*/false);
   }
   for (const epoll_event& event : events) ReadInput(event.data.fd);
   if (is_batching) readiness_time = DrainInputs(readiness_time);
@@ -95,22 +103,31 @@ void EventLoop::Stop() {
   mailbox_.WakeReader();
 }
 
-absl::Status EventLoop::WatchDescriptor(int descriptor) {
-  epoll_event event = {.events = EPOLLIN, .data = {.fd = descriptor}};
+absl::Status EventLoop::WatchDescriptor(int descriptor, uint32_t events) {
+  epoll_event event = {.events = events, .data = {.fd = descriptor}};
   return CheckSystemCall(epoll_ctl(epoll_.Get(), EPOLL_CTL_ADD, descriptor, &event),
                          "cannot add descriptor {} to the event loop", descriptor);
 }
 
-std::span<const epoll_event> EventLoop::WaitForEvents(Duration timeout) {
-  events_.resize(inputs_.size() + 1);
-  const timespec limit = absl::ToTimespec(absl::FromChrono(timeout));
-  int event_count = epoll_pwait2(epoll_.Get(), events_.data(), events_.size(), &limit, nullptr);
+// A timeout for each sleep would program the CPU's timer twice, which is slow in a virtual machine.
+void EventLoop::ArmTimer(Time now, Time wake_time) {
+  if (timer_expiry_time_ > now && timer_expiry_time_ <= wake_time) return;
+  timer_expiry_time_ = wake_time;
+  const itimerspec setting = {.it_value =
+                                  absl::ToTimespec(absl::FromChrono(wake_time.time_since_epoch()))};
+  SHARDNAT_CHECK(timerfd_settime(timer_.Get(), TFD_TIMER_ABSTIME, &setting, nullptr) == 0);
+}
+
+std::span<const epoll_event> EventLoop::CollectEvents(bool may_sleep) {
+  events_.resize(inputs_.size() + 2);  // With the mailbox and the timer.
+  int event_count = epoll_wait(epoll_.Get(), events_.data(), events_.size(), may_sleep ? -1 : 0);
   // SIGCONT interrupts the wait. A call that does not sleep cannot be interrupted.
   if (event_count < 0) event_count = epoll_wait(epoll_.Get(), events_.data(), events_.size(), 0);
   return std::span(events_).first(std::max(event_count, 0));
 }
 
 void EventLoop::ReadInput(int descriptor) {
+  if (descriptor == timer_.Get()) return;
   if (descriptor == mailbox_.GetDescriptor()) {
     mailbox_.RunTask();
     for (CoreState& state : cores_) state.poll_time = Time();
@@ -132,7 +149,7 @@ Time EventLoop::DrainInputs(Time readiness_time) {
          ReadClock() < start_time + batch_interval_ / 2) {
     for (CoreState& state : cores_) state.input_state = InputState::kDrained;
     readiness_time = ReadClock();
-    for (const epoll_event& event : WaitForEvents(0ns)) ReadInput(event.data.fd);
+    for (const epoll_event& event : CollectEvents(/*may_sleep=*/false)) ReadInput(event.data.fd);
   }
   return readiness_time;
 }

@@ -53,6 +53,7 @@ class EventLoop {
   // Runs iterations until Stop().
   void Run();
   // Waits for input, a core's timer or `deadline`, reads the input and polls the cores concerned.
+  // The wait can end early.
   void RunIteration(Time deadline);
   void Stop();
 
@@ -68,10 +69,12 @@ class EventLoop {
     bool is_removed = false;  // The entry remains until its descriptor number is reused.
   };
 
-  EventLoop(FileDescriptor epoll, FileDescriptor event_descriptor);
+  EventLoop(FileDescriptor epoll, FileDescriptor timer, FileDescriptor event_descriptor);
 
-  absl::Status WatchDescriptor(int descriptor);
-  std::span<const epoll_event> WaitForEvents(Duration timeout);
+  absl::Status WatchDescriptor(int descriptor, uint32_t events = EPOLLIN);
+  // Makes the timer expire after `now`, and no later than `wake_time`.
+  void ArmTimer(Time now, Time wake_time);
+  std::span<const epoll_event> CollectEvents(bool may_sleep);
   void ReadInput(int descriptor);
   // Reads until no core is backlogged or half of the batch interval has passed. Returns the new
   // readiness time.
@@ -79,6 +82,8 @@ class EventLoop {
   void PollCores(Time readiness_time);
 
   FileDescriptor epoll_;
+  FileDescriptor timer_;
+  Time timer_expiry_time_ = Time::min();
   Mailbox mailbox_;
   ReceiveBatch receive_batch_;
   std::vector<CoreState> cores_;

@@ -75,9 +75,10 @@ def test_port_alert_fires_before_first_refusal(start_cluster, start_traffic, tmp
 
 def test_metrics_are_valid_and_feed_every_grafana_panel(cluster, tmp_path):
     for name in ("shard-0", "router-0", "host-0"):
-        text = run_command("curl", "--fail", "--unix-socket",
-                           cluster.describe_node(name)["admin_socket"],
-                           "http://localhost/metrics").stdout
+        # The absolute path can exceed the 107 bytes that curl accepts.
+        directory, socket_name = cluster.describe_node(name)["admin_socket"].rsplit("/", 1)
+        text = run_command("curl", "--fail", "--unix-socket", socket_name,
+                           "http://localhost/metrics", cwd=directory).stdout
         assert f'shardnat_ready{{node="{name}"}} 1' in text
         run_command("promtool", "check", "metrics", input=text)
 
