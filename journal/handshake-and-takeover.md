@@ -19,3 +19,20 @@ The simulator found a related gap in idle timers. A deposed owner can keep trans
 until its lease ends. A new owner therefore restarts the timers at the end of that lease. At first it did so only
 after a takeover, and a handoff 40 ms after a takeover expired a flow early. Then every new owner did, until
 [checkpoints](session-checkpoints.md) carried the extension through a handoff.
+
+## A reused tuple and a deposed owner
+
+"Both replicas translate identically" fails once the new owner gives a flow *another* endpoint. In 1 of 20,000 seeds,
+an owner was cut off together with one router. Its successor deleted a closed session, and the VM reused the tuple,
+whose bucket had moved to another slice. The host then switched to the isolated router, and the old owner, within its
+lease, sent the new connection's data from the old endpoint. A server answers that with a RST that the VM accepts.
+The quarantine protects a port from other flows, but nothing protected a flow from another port.
+
+| Option | Result |
+|---|---|
+| The old owner needs a barrier for a segment whose sequence numbers are far from the session's | Not built. Linux advances its initial sequence numbers by 16M a second, so a quick reuse looks like the same connection |
+| The new owner refuses such a SYN for one lease | Not built. A connect would stall for up to 10 s |
+| For one lease, an inherited session is not deleted, and a SYN makes a closed one an opening one | Chosen. It needs no heuristic. A connection that does so can stay on a draining shard |
+
+The two owners measure that lease on different clocks. A margin on the new owner's side kept closed sessions past their
+10 s, so the old owner now stops 5% early instead.

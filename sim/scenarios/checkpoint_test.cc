@@ -21,6 +21,14 @@ Options GetOptions() {
   return options;
 }
 
+// A session outlives the deposed owner's lease. As in the defaults, that adds nothing to the
+// timeout.
+Options GetShortLeaseOptions() {
+  Options options = GetOptions();
+  options.shard.replication.lease = kClosedTimeout;
+  return options;
+}
+
 size_t CountSessions(Scenario& sim) {
   return sim.cluster().FindSlice(sim.GetOwner(kSlice), kSlice)->GetSessionCount();
 }
@@ -61,7 +69,7 @@ TEST(CheckpointTest, NewOwnerVerifiesAServersResetOfAnIdleFlow) {
 }
 
 TEST(CheckpointTest, RouterReplaysASegmentWhoseCheckpointWasNotLogged) {
-  Options options = GetOptions();
+  Options options = GetShortLeaseOptions();
   options.router_count = 1;
   OwnershipScenario sim(options);
   const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec());
@@ -81,7 +89,7 @@ TEST(CheckpointTest, RouterReplaysASegmentWhoseCheckpointWasNotLogged) {
 
 TEST(CheckpointTest, RouterReplaysAResetWhoseCheckpointWasNotLogged) {
   for (Duration delay = 0ms; delay <= 2 * nat::kCheckpointInterval; delay += 1ms) {
-    OwnershipScenario sim(GetOptions());
+    OwnershipScenario sim(GetShortLeaseOptions());
     const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec());
     sim.RunFor(100ms);
     sim.traffic().ResetFlow(flow, Side::kServer);

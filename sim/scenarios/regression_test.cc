@@ -31,6 +31,46 @@ TEST(RegressionTest, ReusedTupleWaitsForAReplicaThatSawThePreviousConnectionClos
   EXPECT_TRUE(sim.AuditFlow(second_flow));
 }
 
+// Router 0 still routes to the deposed owner, whose session is that of the first connection.
+void ExpectDeposedOwnerAgreesOnReusedTuple(Duration delay_before_reuse) {
+  Options options;
+  options.shard.slice.nat.timeouts.tcp_closed = 1s;
+  OwnershipScenario sim(options);
+  FlowSpec spec = sim.MakeFlowSpec();
+  spec.inside_port = 40'000;
+  const Flow& first_flow = sim.ConnectFlow(spec);
+  ASSERT_TRUE(sim.administrator().DrainShard(kShardA).ok());
+  const Network::RuleId edge_cut = sim.CutLinks({Node::Router(0)}, {kAllHosts, kUpstream});
+  sim.CutLinks({kShardA, Node::Router(0)}, {kShardB, kShardC, kShardD, Node::Router(1), kStore});
+  sim.RunFor(1s);
+  sim.traffic().CloseFlow(first_flow, Side::kServer);
+  sim.RunFor(delay_before_reuse);
+  const Flow& second_flow = sim.ConnectFlow(spec);
+  ASSERT_TRUE(second_flow.is_established);
+
+  sim.network().RemoveRule(edge_cut);
+  sim.CutLinks({Node::Router(1)}, {kAllHosts});
+  sim.RunFor(2s);
+  EXPECT_TRUE(sim.ProbeFlow(second_flow, Side::kVm));
+  sim.network().RemoveAllRules();
+  sim.RunFor(options.shard.replication.lease);
+  ASSERT_TRUE(sim.AuditFlow(second_flow));
+
+  // After the lease, the tuple's next connection leaves the draining shard.
+  sim.traffic().CloseFlow(second_flow, Side::kServer);
+  sim.RunFor(100ms);
+  const Flow& third_flow = sim.ConnectFlow(spec);
+  EXPECT_NE(third_flow.public_endpoint.value().address, first_flow.public_endpoint->address);
+}
+
+TEST(RegressionTest, ReusedTupleKeepsItsEndpointDuringTheDeposedOwnersLease) {
+  ExpectDeposedOwnerAgreesOnReusedTuple(/*delay_before_reuse=*/100ms);
+}
+
+TEST(RegressionTest, ClosedSessionOutlivesTheDeposedOwnersLease) {
+  ExpectDeposedOwnerAgreesOnReusedTuple(/*delay_before_reuse=*/3s);
+}
+
 void ExpectSessionSurvivesReplayedClose(Duration delay_before_crash) {
   OwnershipScenario sim({.router_count = 1});
   FlowSpec spec = sim.MakeFlowSpec();

@@ -50,8 +50,7 @@ struct alignas(kCacheLineSize) Session {
     return {tenant, protocol, GetInsideEndpoint(), GetRemoteEndpoint()};
   }
 
-  // True if the outbound `packet` starts a new connection on the tuple of this closed one. The
-  // caller then deletes this session and admits the packet as a new flow.
+  // True if the outbound `packet` starts a new connection on the tuple of this closed one.
   bool IsReopenedBy(const packet::PacketView& packet) const {
     return packet.IsInitialSyn() && IsClosed(flow_state);
   }

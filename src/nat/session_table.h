@@ -114,6 +114,9 @@ class SessionTable : public SessionStore {
   PortRefusal CheckCreate(const packet::FlowKey& flow, VmId vm) const;
   // Logs the Delete of the live `session`. The commit removes it and quarantines its port.
   void Delete(Session& session);
+  // Prepares the closed, live `session` for the next connection on its tuple. Deletes it, unless a
+  // deposed owner could still translate that connection: then the session becomes an opening one.
+  void Reopen(Time now, Session& session);
   void HandleCommit(Time now, uint64_t commit_index);
 
   // Makes the unconfirmed `session` live and returns true if `packet` proves that it was in use.
@@ -189,6 +192,8 @@ class SessionTable : public SessionStore {
   Tick GetTakeoverTick(const Session& session) const;
   // Until when the owner that lost that takeover may have translated packets of `session`.
   Tick GetLastUnloggedPacketTick(const Session& session) const;
+  // Until then a deposed owner may translate with `session`, so its flow must keep its endpoint.
+  Tick GetDeposedLeaseEndTick(const Session& session) const;
   // When `session` is deleted or becomes overdue.
   Tick GetExpiryTick(const Session& session) const;
   // These two spread one tick's work over the tick, so that it delays no packet by much.

@@ -94,6 +94,13 @@ bool SessionTable::IsReplayedSyn(Time now, const Session& session,
          session.tcp_tracker.IsStartedBy(packet) && GetAge(now, session) <= kMaxReplayDelay;
 }
 
+void SessionTable::Reopen(Time now, Session& session) {
+  if (clock_.ToTick(now) >= GetDeposedLeaseEndTick(session)) return Delete(session);
+  session.last_packet_tick = std::max(clock_.ToTick(now), GetLastPacketTick(session));
+  session.tcp_tracker = TcpTracker();
+  ChangeFlowState(now, session, 0);
+}
+
 void SessionTable::StartRenewal(Time now, Session& session) {
   if (IsOutdated(session)) AdoptOutdatedSession(now, session);
   session.last_packet_tick = std::max(clock_.ToTick(now), session.last_packet_tick);
@@ -195,6 +202,10 @@ Tick SessionTable::GetLastUnloggedPacketTick(const Session& session) const {
   return GetTakeoverTick(session) + (IsClosed(session.flow_state) ? 0 : lease_tick_count_);
 }
 
+Tick SessionTable::GetDeposedLeaseEndTick(const Session& session) const {
+  return GetTakeoverTick(session) + lease_tick_count_;
+}
+
 Time SessionTable::RunExpiryStep(Time now, Tick tick) {
   const auto expire = [&](std::span<const SessionId> ids) {
     PrefetchSessions(ids);
@@ -223,6 +234,8 @@ void SessionTable::ExpireIfIdle(Time now, Tick tick, Session& session) {
     timers_.SetTimer(GetId(session), std::max(expiry_tick, tick + 1));
   } else if (GetDeadlineTick(GetLastUnloggedPacketTick(session), GetIdleTimeout(session)) > tick) {
     ChangeFlowState(now, session, session.flow_state | kOverdue);
+  } else if (GetDeposedLeaseEndTick(session) > tick) {
+    timers_.SetTimer(GetId(session), GetDeposedLeaseEndTick(session));
   } else {
     Delete(session);
   }

@@ -10,6 +10,8 @@ namespace {
 // Without acks, the owner reads the store after 1/4 of the lease and withdraws 1/10 before its end.
 constexpr int kLeaseRenewalDivisor = 4;
 constexpr int kWithdrawalMarginDivisor = 10;
+// The owner stops 1/20 early, because the next owner measures the lease on another clock.
+constexpr int kClockDriftDivisor = 20;
 // No packet waits longer for a record. See Log::GetConfirmationTime().
 constexpr Duration kRecentRecordAge = 1s;
 
@@ -95,6 +97,11 @@ Time Owner::Poll(Time now) {
   return std::min(deadline, log_.Flush(now));
 }
 
+Time Owner::GetLeaseEndTime() const {
+  const Duration lease = context_.settings.lease;
+  return log_.GetConfirmationTime() + (lease - lease / kClockDriftDivisor);
+}
+
 Time Owner::GetWithdrawalTime() const {
   const Duration lease = context_.settings.lease;
   return log_.GetConfirmationTime() + (lease - lease / kWithdrawalMarginDivisor);
@@ -119,7 +126,7 @@ Time Owner::MaintainLease(Time now) {
   const Time lease_start = log_.GetConfirmationTime();
   const Time renewal_time = lease_start + GetRenewalInterval(now);
   if (now >= renewal_time) records_.RequestRead();
-  for (const Time time : {renewal_time, GetWithdrawalTime(), lease_start + lease}) {
+  for (const Time time : {renewal_time, GetWithdrawalTime(), GetLeaseEndTime()}) {
     if (time > now) return time;
   }
   return kNever;

@@ -28,9 +28,7 @@ class Owner {
   // Returns the time of the next call.
   Time Poll(Time now);
 
-  bool HasLease(Time now) const {
-    return now < log_.GetConfirmationTime() + context_.settings.lease;
-  }
+  bool HasLease(Time now) const { return now < GetLeaseEndTime(); }
   // The record already names the next owner, and the log is being flushed.
   bool IsHandingOff() const { return handoff_deadline_ != kNever; }
   bool CanTranslate(Time now) const { return HasLease(now) && !IsHandingOff(); }
@@ -43,6 +41,7 @@ class Owner {
  private:
   bool IsCurrent(const store::SliceRecord& record) const;
   bool IsOwnHandoff(const store::SliceRecord& record) const;
+  Time GetLeaseEndTime() const;
   Time GetWithdrawalTime() const;
   Duration GetRenewalInterval(Time now) const;
   void ApplyProgress(Time now);

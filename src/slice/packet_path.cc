@@ -223,7 +223,11 @@ void PacketPath::ProcessOutbound(Time now, TransitPacket& packet, nat::Session* 
     return;
   }
   if (session->status == nat::SessionStatus::kLive) {
-    if (is_of_other_vm || session->IsReopenedBy(packet.view)) sessions_.Delete(*session);
+    if (is_of_other_vm) {
+      sessions_.Delete(*session);
+    } else if (session->IsReopenedBy(packet.view)) {
+      sessions_.Reopen(now, *session);
+    }
   } else if (session->status == nat::SessionStatus::kUnconfirmed && !is_of_other_vm) {
     nat::SessionTable::ConfirmByPacket(*session, packet.view, packet.direction);
   }
