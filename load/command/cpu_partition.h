@@ -2,12 +2,16 @@
 
 #include <sched.h>
 
+#include <string>
 #include <vector>
+
+#include "cluster/cluster_options.h"
+#include "load/workload/workload.h"
 
 namespace shardnat::load {
 
-// Divides the CPUs of the calling thread between the generators and everything else, until its
-// destruction. See journal/load-generator.md.
+// Divides the CPUs of the calling thread among the generators, the gateway's workers and everything
+// else, until its destruction. See journal/load-generator.md.
 class CpuPartition {
  public:
   CpuPartition();
@@ -21,10 +25,19 @@ class CpuPartition {
   // threads and processes that it starts later. Reserves nothing unless that is a quarter to a
   // third of the CPUs: the gateway needs the rest, and a lighter run may share the machine with
   // others.
-  std::vector<int> ReserveGeneratorCpus(int thread_count) const;
+  std::vector<int> ReserveGeneratorCpus(int thread_count);
+
+  // Returns the node settings that pin each shard and router worker to one of the remaining CPUs,
+  // or none if there are too few. If enough are left after that, confines the calling thread to
+  // those.
+  std::vector<std::string> ReserveWorkerCpus(const Topology& topology,
+                                             const cluster::ClusterOptions& options);
 
  private:
+  std::vector<int> TakeFreeCpus(int count);
+
   cpu_set_t all_cpus_{};
+  cpu_set_t free_cpus_{};
 };
 
 }  // namespace shardnat::load

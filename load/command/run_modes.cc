@@ -6,6 +6,7 @@
 #include <cstdio>
 #include <cstdlib>
 
+#include "absl/strings/match.h"
 #include "base/status.h"
 #include "cluster/manifest.h"
 #include "config/document.h"
@@ -54,9 +55,9 @@ absl::StatusOr<Execution> ExecuteLocally(const Workload& workload, uint64_t seed
                                          const LoadOptions& options, const path& state_directory) {
   const os::DeferredInterrupts interrupts;
   RaiseDescriptorLimit();
-  const CpuPartition cpus;
+  CpuPartition cpus;
   const ThreadCounts counts = ChooseThreadCounts(workload, cpus.GetCpuCount());
-  const cluster::ClusterOptions cluster_options{
+  cluster::ClusterOptions cluster_options{
       .etcd_member_count = options.etcd_member_count,
       .shard_worker_count = options.shard_worker_count.value_or(counts.per_shard),
       .router_worker_count = options.router_worker_count.value_or(counts.per_router),
@@ -76,6 +77,13 @@ absl::StatusOr<Execution> ExecuteLocally(const Workload& workload, uint64_t seed
         "seed {}: starting a cluster in {}; threads: {} per shard, {} per router, {} for the load",
         seed, state_directory.native(), cluster_options.shard_worker_count,
         cluster_options.router_worker_count, thread_count));
+    const auto sets_cpus = [](const std::string& setting) {
+      return absl::StrContains(setting, "process.cpus");
+    };
+    if (!share.cpus.empty() && std::ranges::none_of(options.node_settings, sets_cpus)) {
+      std::ranges::move(cpus.ReserveWorkerCpus(workload.topology, cluster_options),
+                        std::back_inserter(cluster_options.settings));
+    }
     ASSIGN_OR_RETURN(deployment, CreateLocalDeployment(workload, state_directory, cluster_options));
   }
   return ExecuteWorkload(

@@ -68,7 +68,10 @@ std::vector<std::string> GetNodeSettings(const Manifest& manifest, const Machine
 
 absl::Status CheckSettings(const Manifest& manifest) {
   for (const std::string& text : manifest.options.settings) {
-    RETURN_IF_ERROR(CheckSettingReachesNode(manifest, SplitScope(text)));
+    ScopedSetting setting = SplitScope(text);
+    // A spare shard joins the manifest later.
+    if (ParseShardId(setting.scope).ok()) setting.scope = GetName(MachineKind::kShard);
+    RETURN_IF_ERROR(CheckSettingReachesNode(manifest, setting));
   }
   for (const Machine& machine : manifest.machines) {
     if (!machine.RunsShardnat()) continue;
