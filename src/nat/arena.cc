@@ -12,6 +12,8 @@ namespace {
 
 // calloc() is not lazy enough: it clears recycled blocks of up to 32 MiB with memset().
 constexpr size_t kMinMappedByteCount = 64 << 10;
+// Populating this much takes about 1.5 ms.
+constexpr size_t kMaxPopulatedByteCount = 4 << 20;
 // A multiple of every page size.
 constexpr size_t kReleaseStepByteCount = 512 << 10;
 constexpr std::align_val_t kAlignment{kCacheLineSize};
@@ -33,6 +35,14 @@ void* Arena::AllocateBytes(size_t byte_count) {
   SHARDNAT_CHECK(data != MAP_FAILED);
   mappings_.emplace_back(static_cast<uint8_t*>(data), byte_count);
   return data;
+}
+
+void Arena::PopulateRandomAccessArrays() {
+  for (const std::span<std::byte> array : unpopulated_arrays_) {
+    if (array.size() < kMinMappedByteCount || array.size() > kMaxPopulatedByteCount) continue;
+    madvise(array.data(), array.size(), MADV_POPULATE_WRITE);  // A failure only costs time.
+  }
+  unpopulated_arrays_.clear();
 }
 
 bool Arena::ReleaseMemoryStep() {

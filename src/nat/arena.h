@@ -26,6 +26,17 @@ class Arena {
     return {static_cast<Element*>(AllocateBytes(element_count * sizeof(Element))), element_count};
   }
 
+  // As AllocateArray(), for an array whose first uses are spread over all of its pages.
+  template <typename Element>
+  std::span<Element> AllocateRandomAccessArray(size_t element_count) {
+    const std::span<Element> array = AllocateArray<Element>(element_count);
+    unpopulated_arrays_.push_back(std::as_writable_bytes(array));
+    return array;
+  }
+  // Makes those arrays resident, except very large ones, for a fraction of the cost of their page
+  // faults. A repeated call does nothing.
+  void PopulateRandomAccessArrays();
+
   // Returns a bounded amount of memory to the kernel, after which no array may be used. Returns
   // true if so little remains that the destructor is quick.
   bool ReleaseMemoryStep();
@@ -35,6 +46,7 @@ class Arena {
 
   std::vector<void*> heap_blocks_;
   std::vector<std::span<uint8_t>> mappings_;
+  std::vector<std::span<std::byte>> unpopulated_arrays_;
 };
 
 }  // namespace shardnat::nat

@@ -34,7 +34,7 @@ PortAllocator::PortAllocator(Arena& arena, const Settings& settings, const PortS
       pool_(arena, ports),
       queue_(arena, ports.GetPortCount()),
       released_port_mask_(std::min(std::bit_ceil(ports.GetPortCount()), kMaxReleasedPortCount) - 1),
-      released_ports_(arena.AllocateArray<ReleasedPort>(released_port_mask_ + 1)) {}
+      released_ports_(arena.AllocateRandomAccessArray<ReleasedPort>(released_port_mask_ + 1)) {}
 
 PortAllocator::Choice PortAllocator::ChoosePort(const packet::FlowKey& flow, VmId vm,
                                                 Random& random) const {

@@ -22,7 +22,8 @@ PortPool::PortPool(Arena& arena, const PortSpace& ports)
     : ports_per_address_(ports.GetPortsPerAddress()),
       blocks_per_address_((ports_per_address_ - 1) / kPortsPerBlock + 1),
       groups_per_address_((ports_per_address_ - 1) / kPortsPerGroup + 1),
-      blocks_(arena.AllocateArray<Block>(size_t{ports.GetAddressCount()} * blocks_per_address_)),
+      blocks_(arena.AllocateRandomAccessArray<Block>(size_t{ports.GetAddressCount()} *
+                                                     blocks_per_address_)),
       group_counts_(size_t{ports.GetAddressCount()} * groups_per_address_,
                     GroupCounts{kPortsPerGroup}),
       addresses_(ports.GetAddressCount(), Address{.counts = {ports_per_address_}}),

@@ -34,7 +34,7 @@ class QuarantineQueue {
   };
 
   QuarantineQueue(Arena& arena, uint32_t port_count)
-      : latest_positions_(arena.AllocateArray<uint32_t>(port_count)) {}
+      : latest_positions_(arena.AllocateRandomAccessArray<uint32_t>(port_count)) {}
 
   Position GetBegin() const { return begin_; }
   Position GetEnd() const { return end_; }

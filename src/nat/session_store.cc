@@ -14,7 +14,7 @@ SessionStore::SessionStore(const PortSpace& ports, Random& random)
     : ports_(ports),
       hasher_(random),
       sessions_(arena_.AllocateArray<Session>(ports.GetPortCount() + 1)),
-      ids_by_port_(arena_.AllocateArray<SessionId>(ports.GetPortCount())),
+      ids_by_port_(arena_.AllocateRandomAccessArray<SessionId>(ports.GetPortCount())),
       chain_heads_(arena_.AllocateArray<SessionId>(kChainsPerSession * ports.GetPortCount() + 1)),
       links_(arena_.AllocateArray<ChainLink>(ports.GetPortCount() + 1)) {}
 
