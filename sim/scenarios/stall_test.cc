@@ -39,6 +39,19 @@ TEST(StallTest, DataDoesNotWaitBehindAReplayedSynAck) {
   EXPECT_TRUE(sim.ProbeFlow(flow, Side::kServer, kMaxStall));
 }
 
+TEST(StallTest, ReplayTakesNoDetourIfTheWatchOvertakesTheResultOfTheSwap) {
+  OwnershipScenario sim;
+  const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec());
+  sim.network().ImpairMessages({.channel = Channel::kStoreResponse}, {.delay = 3ms});
+  const auto count_passes = [&] {
+    return sim.cluster().GetCounter(kAllRouters, "router.frames_to_peer_routers");
+  };
+  const uint64_t initial_pass_count = count_passes();
+  sim.cluster().CrashNode(kShardA);
+  EXPECT_TRUE(sim.ProbeFlow(flow, Side::kVm, kMaxStall));
+  EXPECT_EQ(count_passes(), initial_pass_count);
+}
+
 // A is the owner of one slice and the buddy of another.
 void ExpectNoFlapping(Duration pause_length, Duration run_length) {
   OwnershipScenario sim;

@@ -110,8 +110,11 @@ Disposition Replica::GetDisposition(Time now) const {
 
 Route Replica::GetRoute(Time now) const {
   const store::SliceRecord& record = GetRecord();
+  // An owner that learned of the swap from the watch is about to get its lease. If it withdrew
+  // meanwhile, routers would send all the frames that they hold through their peers.
+  const bool awaits_first_lease = owner_ && owner_->log().GetConfirmationTime() == Time::min();
   // In a handoff, this announcement lets routers detect a failure of the next owner.
-  if (owner_ ? owner_->IsHandingOff() : GetRole() == Role::kBuddy) {
+  if (owner_ ? awaits_first_lease || owner_->IsHandingOff() : GetRole() == Role::kBuddy) {
     return {Route::Kind::kBackup, record.epoch, record.generation};
   }
   if (owner_) {
