@@ -85,6 +85,26 @@ TEST_F(CheckersTest, ChangedEndpointIsAViolationOnlyWhileTheFlowLives) {
   ExpectViolation("P0: the public endpoint");
 }
 
+TEST_F(CheckersTest, ExpiredEndpointIsValidOnlyInAPacketSentBeforeTheExpiry) {
+  const Flow& flow = AdmitFlow({kFirstVm, Protocol::kUdp}, kPublic);
+  world_.RunFor(settings_.timeouts.udp - 1ms);
+  traffic_.SendPacket(flow, Side::kVm);
+  const PacketBuffer before_expiry = last_packet_;
+  world_.RunFor(1ms);
+  traffic_.SendPacket(flow, Side::kVm);
+  const PacketBuffer after_expiry = last_packet_;
+  traffic_.SendPacket(flow, Side::kVm);
+  DeliverToServer(kOtherPublic);
+
+  last_packet_ = before_expiry;
+  DeliverToServer(kPublic);
+  EXPECT_THAT(world_.violations(), IsEmpty());
+  EXPECT_EQ(flow.public_endpoint, kOtherPublic);
+  last_packet_ = after_expiry;
+  DeliverToServer(kPublic);
+  ExpectViolation("P0: the public endpoint");
+}
+
 TEST_F(CheckersTest, DoubleBindingCountsAcrossProtocolsAndRemotes) {
   const Flow& half_closed = AdmitFlow({kFirstVm}, kPublic);
   traffic_.SendFin(half_closed, Side::kVm);

@@ -27,6 +27,9 @@ struct Flow {
 
   // As the server saw it. It may change only after the flow has been idle past its timeout.
   std::optional<Endpoint> public_endpoint;
+  // Before that change: the endpoint, and the end time that the flow had reached with it.
+  std::optional<Endpoint> expired_endpoint;
+  Time expired_end_time;
   Time admission_time = kNever;  // When the server first saw `public_endpoint`.
   // TCP: the VM has received the SYN-ACK. Otherwise: the server has received a packet.
   bool is_established = false;
@@ -59,6 +62,12 @@ struct SentPacket {
   Time send_time;
   Time flow_end_time;  // Flow::GetEndTime() just before the packet was sent.
   Time delivery_time = kNever;
+
+  // Whether `source` was the flow's endpoint at `send_time`, and expired while this was in transit.
+  bool UsesExpiredEndpoint(Endpoint source) const {
+    return source == flow->expired_endpoint && source != flow->public_endpoint &&
+           send_time < flow->expired_end_time;
+  }
 };
 
 inline std::string ToString(const Flow& flow) {

@@ -13,7 +13,7 @@ void SafetyChecker::CheckServerReceive(const SentPacket& packet, Endpoint source
   if (source.address == packet.flow->key.inside.address) {
     world_.ReportViolation(fmt::format("P0: packet {} left untranslated", packet.id));
   }
-  CheckEndpointUnchanged(*packet.flow, source);
+  if (!packet.UsesExpiredEndpoint(source)) CheckEndpointUnchanged(*packet.flow, source);
   CheckEndpointExclusive(packet, source);
 }
 

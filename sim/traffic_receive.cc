@@ -72,8 +72,10 @@ void Traffic::ObserveAtServer(const SentPacket& sent, Endpoint source) {
   Flow& flow = flows_[sent.flow->index];
   if (flow.public_endpoint == source) return RefreshFlow(flow, sent);
   if (flow.public_endpoint && flow.IsClosed()) return;  // A late packet has opened a new session.
+  if (sent.UsesExpiredEndpoint(source)) return;
 
-  flow.public_endpoint = source;
+  flow.expired_endpoint = std::exchange(flow.public_endpoint, source);
+  flow.expired_end_time = flow.GetEndTime();
   flow.admission_time = world_.now();
   flow.is_established = flow.key.protocol != Protocol::kTcp;
   RefreshFlow(flow, sent);
