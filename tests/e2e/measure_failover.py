@@ -11,7 +11,7 @@ import tempfile
 import tomllib
 from pathlib import Path
 
-from harness.cluster import Cluster
+from harness.cluster import Cluster, Json
 from harness.takeover_log import describe_takeovers
 from harness.traffic import Traffic
 
@@ -20,6 +20,27 @@ STREAM_INTERVAL_S = 0.01
 REQUEST_FLOW_COUNT = 400
 # With a lower priority than the nodes, this process's waits for a CPU would count as stalls.
 NODE_NICE = -10
+ROUTER_WORKER_COUNT = 2
+MIN_UNPINNED_CPU_COUNT = 4
+
+
+def partition_cpus(topology: Json) -> dict[str, object]:
+    """Divides the CPUs as `shardnat load` does at peak for a cluster that it starts itself.
+
+    Returns the settings that pin the workers, and confines this process to the CPUs that neither
+    they nor the generators use.
+    """
+    cpus = sorted(os.sched_getaffinity(0))
+    del cpus[len(cpus) - len(cpus) // 3:]
+    worker_counts = {f"shard-{index}": 1 for index in range(topology["shard_count"])}
+    worker_counts |= {f"router-{index}": ROUTER_WORKER_COUNT
+                      for index in range(topology["router_count"])}
+    settings: dict[str, object] = {}
+    if sum(worker_counts.values()) + MIN_UNPINNED_CPU_COUNT <= len(cpus):
+        settings = {f"{node}:process.cpus": [cpus.pop() for _ in range(count)]
+                    for node, count in worker_counts.items()}
+    os.sched_setaffinity(0, cpus)
+    return settings
 
 
 def main() -> int:
@@ -34,15 +55,15 @@ def main() -> int:
     report_path = arguments.report_dir / f"{arguments.workload.stem}.json"
     report_path.unlink(missing_ok=True)
 
-    # At peak, `shardnat load` pins its generators to the last third of the CPUs.
-    cpus = sorted(os.sched_getaffinity(0))
-    os.sched_setaffinity(0, cpus[:len(cpus) - len(cpus) // 3])
+    cpus = os.sched_getaffinity(0)
+    cpu_settings = partition_cpus(workload["topology"])
 
     with tempfile.TemporaryDirectory() as directory, contextlib.ExitStack() as cleanup:
         cluster = Cluster(Path(directory) / "cluster")
         cleanup.callback(cluster.stop)
         cluster.start(
-            {"failover.spread_buddies": str(arguments.spread_buddies).lower(),
+            {**cpu_settings,
+             "failover.spread_buddies": str(arguments.spread_buddies).lower(),
              "timeouts.udp": f"{timeouts['udp_idle_s']}s",
              "timeouts.port_quarantine_same_remote": f"{timeouts['port_reuse_delay_s']}s"},
             shards=workload["topology"]["shard_count"],
