@@ -35,6 +35,8 @@ struct ProcessSettings {
   // hop then adds half of it as delay. Turn it on if the underlay limits datagrams per second. See
   // journal/scale.md.
   Duration batch_interval{};
+  // Allows an io::OutputQueue thread for each unpinned worker. See journal/single-stream.md.
+  bool allows_output_threads = true;
   Duration shutdown_timeout = 30s;
 };
 

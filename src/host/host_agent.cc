@@ -99,6 +99,20 @@ void HostAgent::ReceiveFromVm(Time now, VmId vm, std::span<const Bytes> packets)
       [&](Bytes error) { vm_sink_.WritePacket(vm, error); });
 }
 
+bool HostAgent::TryReceiveLargeFromVm(Time now, VmId vm, const packet::LargePacket& packet) {
+  const auto attachment = attachments_.find(vm);
+  wire::Link* router = routers_.SelectLink(ToNumber(vm));
+  if (attachment == attachments_.end() || router == nullptr ||
+      packet.view.GetSourceAddress() != attachment->second.inside_address ||
+      !device_gate_.AdmitsSegments(now, packet)) {
+    return false;
+  }
+  PublishStateIfChanged();
+  wire::SendSegments(*router, MakeHeader(now, attachment->second, packet.view), packet);
+  counters_.Add(HostCounter::kPacketsToRouters, packet.CountSegments());
+  return true;
+}
+
 Time HostAgent::Poll(Time now, InputState input_state) {
   links_.RunTimers(now, input_state);
   flow_cache_.EvictIdleEntries(now);
@@ -148,16 +162,19 @@ void HostAgent::SendPacket(Time now, const wire::Attachment& attachment,
   if (packet.GetSourceAddress() != attachment.inside_address) {
     return drops_.Add(HostDrop::kSpoofedSource);
   }
+  router.SendFrame(MakeHeader(now, attachment, packet), bytes);
+  counters_.Add(HostCounter::kPacketsToRouters);
+}
+
+wire::OutboundHeader HostAgent::MakeHeader(Time now, const wire::Attachment& attachment,
+                                           const packet::PacketView& packet) {
   // 256 ticks must outlast the time for which a slice remembers a refused packet.
   constexpr Duration kSendTick = 64ms;
-  const wire::OutboundHeader header{
-      .vm = attachment.vm,
-      .tenant = attachment.tenant,
-      .map_version = placement::GetVersion(map_client_.map()),
-      .slice = SelectSlice(attachment, packet),
-      .send_tick = static_cast<uint8_t>(now.time_since_epoch() / kSendTick)};
-  router.SendFrame(header, bytes);
-  counters_.Add(HostCounter::kPacketsToRouters);
+  return {.vm = attachment.vm,
+          .tenant = attachment.tenant,
+          .map_version = placement::GetVersion(map_client_.map()),
+          .slice = SelectSlice(attachment, packet),
+          .send_tick = static_cast<uint8_t>(now.time_since_epoch() / kSendTick)};
 }
 
 SliceId HostAgent::SelectSlice(const wire::Attachment& attachment,

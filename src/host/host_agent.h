@@ -61,6 +61,8 @@ class HostAgent final : public NodeCore, private wire::LinkHandler {
   // An input call with IPv4 packets from the device of `vm`. A packet over the tunnel MTU is
   // fragmented, or answered with an ICMP error if it forbids that.
   void ReceiveFromVm(Time now, VmId vm, std::span<const Bytes> packets);
+  // An input call. Returns false if the caller has to pass the segments to ReceiveFromVm().
+  bool TryReceiveLargeFromVm(Time now, VmId vm, const packet::LargePacket& packet);
   Time Poll(Time now, InputState input_state) override;
 
   HostStatus GetStatus() const;
@@ -71,6 +73,8 @@ class HostAgent final : public NodeCore, private wire::LinkHandler {
 
   void SendPacket(Time now, const wire::Attachment& attachment, const packet::PacketView& packet,
                   Bytes bytes, wire::Link& router);
+  wire::OutboundHeader MakeHeader(Time now, const wire::Attachment& attachment,
+                                  const packet::PacketView& packet);
   SliceId SelectSlice(const wire::Attachment& attachment, const packet::PacketView& packet);
   SliceId GetHomeSlice(const packet::FlowKey& flow) const;
   void DeliverPacket(const wire::Frame& frame);

@@ -39,4 +39,9 @@ absl::Status PinThreadToCpu(int cpu) {
                          cpu);
 }
 
+int CountAllowedCpus() {
+  cpu_set_t cpus;
+  return sched_getaffinity(0, sizeof(cpus), &cpus) == 0 ? CPU_COUNT(&cpus) : 0;
+}
+
 }  // namespace shardnat::io

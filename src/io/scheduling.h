@@ -16,5 +16,7 @@ absl::Status SetSessionNice(pid_t process, int nice);
 // Selects SCHED_RR with `priority` from 1 to 99. Needs CAP_SYS_NICE.
 absl::Status SetThreadRealtimePriority(int priority);
 absl::Status PinThreadToCpu(int cpu);
+// Returns how many CPUs the calling thread may run on, or 0 if that is unknown.
+int CountAllowedCpus();
 
 }  // namespace shardnat::io

@@ -12,7 +12,6 @@
 #include "base/ids.h"
 #include "io/network_interface.h"
 #include "io/system_error.h"
-#include "packet/segmenter.h"
 
 namespace shardnat::io {
 namespace {
@@ -21,6 +20,8 @@ using packet::Offload;
 
 // The budget of one ReadPackets() call, so that a flooded device cannot starve other inputs.
 constexpr size_t kMaxReadCount = 64;
+// Smaller segments cost more than their bytes suggest, so they count against the batch's own limit.
+constexpr size_t kMinHandledSegmentSize = 512;
 
 constexpr unsigned kTcpOffloads = TUN_F_CSUM | TUN_F_TSO4 | TUN_F_TSO_ECN;
 constexpr unsigned kUdpOffloads = 0x60;  // TUN_F_USO4 and TUN_F_USO6, from Linux 6.2.
@@ -113,28 +114,54 @@ absl::StatusOr<PacketBatch> TunDevice::ReadPackets() {
   thread_local std::vector<uint8_t> buffer(sizeof(VirtioHeader) + packet::ipv4::kMaxPacketSize);
   thread_local packet::Segmenter segmenter;
   segmenter.Clear();
-  for (size_t read_count = 0; read_count < kMaxReadCount && segmenter.HasRoom(); ++read_count) {
+  size_t byte_count = 0;
+  for (size_t read_count = 0;
+       read_count < kMaxReadCount && byte_count < kEdgeReadByteLimit && segmenter.HasRoom();
+       ++read_count) {
     const ssize_t size = read(descriptor_.Get(), buffer.data(), buffer.size());
     if (size < 0 && errno == EAGAIN)
       return PacketBatch{segmenter.GetPackets(), InputState::kDrained};
     if (size < 0 && errno == EBADFD) return MakeFailedPrecondition("the TUN device was deleted");
     // Any other error concerns one packet, which the kernel has dropped.
     const Bytes message(buffer.data(), std::max<ssize_t>(size, 0));
-    if (message.size() <= sizeof(VirtioHeader) ||
-        !segmenter.AddPacket(message.subspan(sizeof(VirtioHeader)),
-                             ToOffload(LoadUnaligned<VirtioHeader>(message.data())))) {
-      counters_.Add(TunCounter::kInvalidOffload);
-    }
+    byte_count += message.size();
+    if (!HandleMessage(message, segmenter)) counters_.Add(TunCounter::kInvalidOffload);
   }
   return PacketBatch{segmenter.GetPackets(), InputState::kBacklogged};
 }
 
+bool TunDevice::HandleMessage(Bytes message, packet::Segmenter& batch) const {
+  if (message.size() <= sizeof(VirtioHeader)) return false;
+  const Bytes bytes = message.subspan(sizeof(VirtioHeader));
+  const Offload offload = ToOffload(LoadUnaligned<VirtioHeader>(message.data()));
+  const std::optional<packet::LargePacket> large_packet = ParseLargePacket(bytes, offload);
+  if (large_packet && large_packet_handler_ && offload.segment_size >= kMinHandledSegmentSize) {
+    const bool is_consumed = large_packet_handler_(batch.GetPackets(), *large_packet);
+    batch.Clear();
+    if (is_consumed) return true;
+  }
+  return batch.AddPacket(bytes, offload);
+}
+
 void TunDevice::WritePacket(Bytes packet) {
-  coalescer_.AddPacket(packet, std::bind_front(&TunDevice::WriteToKernel, this));
+  coalescer_.AddPacket(packet, std::bind_front(&TunDevice::WriteOrDefer, this));
+}
+
+void TunDevice::WriteLargePacket(MutableBytes packet, uint16_t segment_size) {
+  FlushPackets();
+  WriteOrDefer(packet, packet::PrepareTcpOffload(packet, segment_size));
 }
 
 void TunDevice::FlushPackets() {
-  coalescer_.Flush(std::bind_front(&TunDevice::WriteToKernel, this));
+  coalescer_.Flush(std::bind_front(&TunDevice::WriteOrDefer, this));
+}
+
+void TunDevice::WriteOrDefer(Bytes packet, const Offload& offload) {
+  if (output_queue_ != nullptr) output_queue_->CountWrite(packet.size());
+  if (output_queue_ == nullptr || !output_queue_->IsDeferring()) {
+    return WriteToKernel(packet, offload);
+  }
+  output_queue_->DeferWrite(packet, [this, offload](Bytes copy) { WriteToKernel(copy, offload); });
 }
 
 void TunDevice::WriteToKernel(Bytes packet, const Offload& offload) {

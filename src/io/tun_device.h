@@ -7,6 +7,7 @@
 #include "io/file_descriptor.h"
 #include "io/packet_device.h"
 #include "packet/coalescer.h"
+#include "packet/segmenter.h"
 
 namespace shardnat::io {
 
@@ -18,7 +19,7 @@ enum class TunCounter : uint8_t {
 std::string_view GetName(TunCounter counter);
 
 // One queue of a TUN device. It exchanges up to 64 KB of a stream with the kernel in one system
-// call, and segments or coalesces it, so that its user sees only ordinary packets.
+// call, and segments or coalesces it, unless its user handles large packets.
 class TunDevice final : public PacketDevice {
  public:
   enum class QueueMode : uint8_t { kSingle, kMultiple };
@@ -36,15 +37,26 @@ class TunDevice final : public PacketDevice {
 
   int GetDescriptor() const override { return descriptor_.Get(); }
   absl::StatusOr<PacketBatch> ReadPackets() override;
+  void SetLargePacketHandler(const LargePacketHandler& handler) override {
+    large_packet_handler_ = handler;
+  }
   void WritePacket(Bytes packet) override;
+  bool AcceptsLargePackets() const override { return true; }
+  void WriteLargePacket(MutableBytes packet, uint16_t segment_size) override;
   void FlushPackets() override;
+  void SetOutputQueue(OutputQueue& queue) override { output_queue_ = &queue; }
   void AddDropCounters(CounterMap& total) const override { counters_.AddTo(total); }
 
  private:
+  // Returns false if `message`, a virtio header and a packet, is invalid.
+  bool HandleMessage(Bytes message, packet::Segmenter& batch) const;
+  void WriteOrDefer(Bytes packet, const packet::Offload& offload);
   void WriteToKernel(Bytes packet, const packet::Offload& offload);
 
   FileDescriptor descriptor_;
   packet::Coalescer coalescer_;
+  LargePacketHandler large_packet_handler_;
+  OutputQueue* output_queue_ = nullptr;
   Counters<TunCounter> counters_;
 };
 

@@ -20,11 +20,18 @@ class TunDeviceTest : public os::NetworkNamespaceFixture {
     RunCommand("ip link set tun up");
   }
 
-  // Sends `bytes` into the device as UDP datagrams of 3 bytes, and returns the payloads read.
-  std::vector<std::string> TransferDatagrams(std::string_view bytes) {
-    const DatagramTrain train = {
-        {Ipv4Address::FromOctets(192, 0, 2, 2), 9}, SocketIndex::kPrimary, 3, AsBytes(bytes)};
+  // Sends `bytes` into the device as UDP datagrams.
+  static void SendDatagrams(std::string_view bytes, uint16_t segment_size) {
+    const DatagramTrain train = {{Ipv4Address::FromOctets(192, 0, 2, 2), 9},
+                                 SocketIndex::kPrimary,
+                                 segment_size,
+                                 AsBytes(bytes)};
     UdpSocket::Open({})->Send({&train, 1});
+  }
+
+  // Sends datagrams of 3 bytes, and returns the payloads read.
+  std::vector<std::string> TransferDatagrams(std::string_view bytes) {
+    SendDatagrams(bytes, 3);
     const PacketBatch batch = device_->ReadPackets().value();
     std::vector<std::string> payloads;
     for (const Bytes packet : batch.packets) {
@@ -40,6 +47,25 @@ class TunDeviceTest : public os::NetworkNamespaceFixture {
 TEST_F(TunDeviceTest, UdpTrainIsReadAsOrdinaryPackets) {
   OpenDevice();
   EXPECT_THAT(TransferDatagrams("aaabbbc"), ElementsAre("aaa", "bbb", "c"));
+}
+
+TEST_F(TunDeviceTest, LargePacketHandlerGetsEarlierPacketsFirstAndMayDecline) {
+  OpenDevice();
+  std::vector<size_t> consumed_sizes;
+  device_->SetLargePacketHandler(
+      [&](std::span<const Bytes> earlier_packets, const packet::LargePacket& packet) {
+        for (const Bytes bytes : earlier_packets) {
+          consumed_sizes.push_back(packet::ParsePacket(bytes).GetPayload().size());
+        }
+        if (packet.CountSegments() > 2) return false;
+        consumed_sizes.push_back(packet.view.GetPayload().size());
+        return true;
+      });
+  for (const size_t size : {1, 1500, 2, 2500, 3}) SendDatagrams(std::string(size, 'x'), 1000);
+  const PacketBatch batch = device_->ReadPackets().value();
+  if (consumed_sizes.empty()) GTEST_SKIP() << "UDP segmentation offload needs Linux 6.2";
+  EXPECT_THAT(consumed_sizes, ElementsAre(1, 1500, 2));
+  EXPECT_EQ(batch.packets.size(), 4);
 }
 
 TEST_F(TunDeviceTest, ResetsTheHeaderSizeOfAPersistentDevice) {

@@ -191,20 +191,31 @@ void ReceiveBatch::ResetHeader(size_t index) {
 
 InputState ReceiveBatch::ReadSocket(const UdpSocket& socket, SocketIndex socket_index) {
   datagrams_.clear();
-  const size_t message_count =
-      std::max(0, recvmmsg(socket.GetDescriptor(), headers_.data(), kMessageCount, 0, nullptr));
-  for (size_t index = 0; index < message_count; ++index) {
-    const Endpoint source = ToEndpoint(messages_[index].source);
-    const size_t segment_size = GetSegmentSize(headers_[index]);
-    MutableBytes remaining(messages_[index].payload.data(), headers_[index].msg_len);
-    while (!remaining.empty()) {
-      const size_t size = std::min(segment_size, remaining.size());
-      datagrams_.push_back({source, socket_index, remaining.first(size)});
-      remaining = remaining.subspan(size);
+  size_t message_count = 0;
+  size_t remaining_byte_count = socket.GetReadByteLimit();
+  while (const size_t max_count = std::min(kMessageCount - message_count,
+                                           remaining_byte_count / sizeof(Message::payload))) {
+    const size_t count = std::max(
+        0, recvmmsg(socket.GetDescriptor(), &headers_[message_count], max_count, 0, nullptr));
+    for (const size_t end = message_count + count; message_count < end; ++message_count) {
+      remaining_byte_count -= headers_[message_count].msg_len;
+      AddDatagrams(message_count, socket_index);
     }
-    ResetHeader(index);
+    if (count < max_count) return InputState::kDrained;
   }
-  return message_count == kMessageCount ? InputState::kBacklogged : InputState::kDrained;
+  return InputState::kBacklogged;
+}
+
+void ReceiveBatch::AddDatagrams(size_t index, SocketIndex socket_index) {
+  const Endpoint source = ToEndpoint(messages_[index].source);
+  const size_t segment_size = GetSegmentSize(headers_[index]);
+  MutableBytes remaining(messages_[index].payload.data(), headers_[index].msg_len);
+  while (!remaining.empty()) {
+    const size_t size = std::min(segment_size, remaining.size());
+    datagrams_.push_back({source, socket_index, remaining.first(size)});
+    remaining = remaining.subspan(size);
+  }
+  ResetHeader(index);
 }
 
 absl::StatusOr<std::unique_ptr<UdpTransport>> UdpTransport::Open(

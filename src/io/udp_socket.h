@@ -39,6 +39,10 @@ class UdpSocket {
   // The smaller of the two buffers that the kernel has granted, in the unit of `buffer_bytes`.
   int GetBufferBytes() const;
 
+  // Bounds one ReceiveBatch. At least 64 KiB.
+  void SetReadByteLimit(size_t limit) { read_byte_limit_ = limit; }
+  size_t GetReadByteLimit() const { return read_byte_limit_; }
+
   // Sends or drops each train. Ignores DatagramTrain::socket.
   void Send(std::span<const DatagramTrain> trains);
   // Unlike Send(), thread-safe, and does not count a drop.
@@ -59,6 +63,7 @@ class UdpSocket {
 
   FileDescriptor descriptor_;
   Endpoint local_;
+  size_t read_byte_limit_ = SIZE_MAX;
   Counters<SocketCounter> counters_;
 };
 
@@ -82,6 +87,7 @@ class ReceiveBatch {
   };
 
   void ResetHeader(size_t index);
+  void AddDatagrams(size_t index, SocketIndex socket_index);
 
   std::unique_ptr<Message[]> messages_;
   std::array<mmsghdr, kMessageCount> headers_{};
@@ -98,6 +104,10 @@ class UdpTransport final : public DatagramSender {
   explicit UdpTransport(std::vector<UdpSocket> sockets) : sockets_(std::move(sockets)) {}
 
   void Send(std::span<const DatagramTrain> trains) override;
+
+  void SetReadByteLimit(SocketIndex socket, size_t limit) {
+    sockets_.at(static_cast<size_t>(socket)).SetReadByteLimit(limit);
+  }
 
   // Indexed by SocketIndex.
   std::span<const UdpSocket> GetSockets() const { return sockets_; }

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "packet/checksum.h"
+#include "packet/large_packet.h"
 
 namespace shardnat::packet {
 namespace {
@@ -90,14 +91,7 @@ void Coalescer::WriteMergedPacket(MergedPacket& merged, Writer write) {
   if (bytes.size() > merged.header_size + merged.segment_size) {
     Store16(&bytes[ipv4::kLengthOffset], bytes.size());
     StoreIpChecksum(bytes.data());
-    Store16(&bytes[kTcpOffset + tcp::kChecksumOffset],
-            SumPseudoHeader(bytes.data(), bytes.size() - kTcpOffset));
-    offload = {.kind = Offload::Kind::kTcp,
-               .segment_size = static_cast<uint16_t>(merged.segment_size),
-               .header_size = static_cast<uint16_t>(merged.header_size),
-               .needs_checksum = true,
-               .checksum_start = kTcpOffset,
-               .checksum_offset = tcp::kChecksumOffset};
+    offload = PrepareTcpOffload(bytes, merged.segment_size);
   }
   write(bytes, offload);
 }

@@ -5,23 +5,19 @@
 #include <span>
 #include <vector>
 
-#include "packet/offload.h"
-#include "packet/packet_view.h"
+#include "packet/large_packet.h"
 
 namespace shardnat::packet {
 
 // Turns packets with offloads into a batch of ordinary IP packets, which it stores.
 class Segmenter {
  public:
-  // Linux TCP sends segments of as few as 8 bytes.
-  static constexpr size_t kMaxSegmentsPerPacket = 8192;
-
   Segmenter();
 
   // Whether AddPacket() may be called with any packet.
   bool HasRoom() const;
   // Adds the segments of the untrusted `packet`. Adds nothing and returns false if `offload` does
-  // not fit the packet or would give over kMaxSegmentsPerPacket segments.
+  // not fit the packet or would give over LargePacket::kMaxSegmentCount segments.
   bool AddPacket(Bytes packet, const Offload& offload);
 
   // Valid until the next call of a non-const method.
@@ -31,7 +27,6 @@ class Segmenter {
  private:
   MutableBytes AllocatePacket(size_t size);
   bool AddSinglePacket(Bytes packet, const Offload& offload);
-  void AddSegments(const PacketView& packet, size_t segment_size);
 
   std::unique_ptr<uint8_t[]> buffer_;
   size_t used_size_ = 0;

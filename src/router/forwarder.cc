@@ -30,6 +30,17 @@ Ipv4Address GetDestination(Bytes packet) {
   return {Load32(&packet[packet::ipv4::kDestinationOffset])};
 }
 
+// A cheap guess for two kOutbound frames: equal sizes, addresses and ports.
+bool MayBeSegmentsOfOneStream(const Frame& first, const Frame& second) {
+  constexpr size_t kEndpointsSize = 12;
+  const Bytes packet = first.GetPayload<wire::OutboundHeader>();
+  const Bytes next_packet = second.GetPayload<wire::OutboundHeader>();
+  return packet.size() == next_packet.size() && packet.size() >= PayloadStore::kMinPacketSize &&
+         packet[packet::ipv4::kProtocolOffset] == ToNumber(packet::Protocol::kTcp) &&
+         std::memcmp(&packet[packet::ipv4::kSourceOffset],
+                     &next_packet[packet::ipv4::kSourceOffset], kEndpointsSize) == 0;
+}
+
 // Among frames of one type, identifies those that wait for the same next hop.
 uint64_t GetHoldDestination(const Frame& frame) {
   switch (frame.type) {
@@ -61,18 +72,29 @@ Forwarder::Forwarder(const RouterConfig& config, wire::RouterWorkerId self, Rand
                    kShardQueueByteCount / wire::ListRouterWorkers(config.routers).size())),
       tables_(tables),
       uplink_device_(uplink_device),
+      has_large_packet_uplink_(uplink_device != nullptr && uplink_device->AcceptsLargePackets()),
+      tunnel_mtu_(wire::GetTunnelMtu(config.link.underlay_mtu)),
       drops_(drops),
       held_frames_(config.hold_queue_bytes, config.link.max_packet_age),
-      payloads_(self, random(), config.payload_store_bytes,
-                wire::GetTunnelMtu(config.link.underlay_mtu),
-                kMaxQueueCountPerStub * config.link.max_packet_age) {}
+      payloads_(self, random(), config.payload_store_bytes, tunnel_mtu_,
+                kMaxQueueCountPerStub * config.link.max_packet_age),
+      large_payloads_(self, random(), config.payload_store_bytes, packet::ipv4::kMaxPacketSize,
+                      kMaxQueueCountPerStub * config.link.max_packet_age) {}
 
 void Forwarder::ForwardBatch(Time now) {
+  ProcessBatch(now);
+  if (is_merging_) FinishMerging(now);
+}
+
+void Forwarder::ProcessBatch(Time now) {
   const std::span<const BatchEntry> batch(batch_.data(), std::exchange(batch_size_, 0));
   if (tables_.directory.GetLocalVmCount() >= kMinVmCountForPrefetch) PrefetchVms(batch);
-  for (const auto& [frame, host] : batch) {
+  for (size_t index = 0; index < batch.size(); ++index) {
+    const auto& [frame, host] = batch[index];
     if (host != nullptr) {
-      ForwardFromHost(now, *host, frame);
+      const bool starts_run = index + 1 < batch.size() && batch[index + 1].host == host &&
+                              MayBeSegmentsOfOneStream(frame, batch[index + 1].frame);
+      ForwardFromHost(now, *host, frame, starts_run);
     } else {
       ForwardFrame(now, frame);
     }
@@ -94,7 +116,8 @@ void Forwarder::PrefetchVms(std::span<const BatchEntry> batch) const {
   }
 }
 
-void Forwarder::ForwardFromHost(Time now, const wire::Link& host, const Frame& frame) {
+void Forwarder::ForwardFromHost(Time now, const wire::Link& host, const Frame& frame,
+                                bool starts_run) {
   auto header = frame.GetHeader<wire::OutboundHeader>();
   const Bytes packet = frame.GetPayload<wire::OutboundHeader>();
   const LocalVm* vm = tables_.directory.FindLocalVm(header.vm);
@@ -107,22 +130,15 @@ void Forwarder::ForwardFromHost(Time now, const wire::Link& host, const Frame& f
   }
   header.ingress = self_;
   frame.SetHeader(header);
+  if ((starts_run || is_merging_) && TryMergeOutbound(now, frame, starts_run)) return;
   if (!TryForwardOutbound(now, frame)) HoldFrame(now, frame);
 }
 
-template <typename Header>
-bool Forwarder::TrySendStub(Time now, wire::Link& shard, const Header& header,
-                            const packet::PacketView& packet) {
-  if (!payloads_.IsEligible(packet)) return false;
-  const std::optional<PayloadStore::Ticket> ticket =
-      payloads_.StorePayload(now, packet.GetPayload());
-  counters_.Add(ticket ? RouterCounter::kPayloadsStored : RouterCounter::kPayloadStoreOverflows);
-  if (!ticket) return false;
-  constexpr size_t kTicketSize = PayloadStore::Ticket::kWireSize;
-  const MutableBytes stub =
-      shard.SendFrame(header, packet.bytes.first(packet.GetHeadersSize() + kTicketSize));
-  std::memcpy(stub.last(kTicketSize).data(), &*ticket, kTicketSize);
-  return true;
+wire::Link* Forwarder::FindDirectOwner(SliceId slice) const {
+  const Route* route = tables_.routes.FindRoute(slice);
+  const bool is_direct = route != nullptr && route->next_hop != nullptr && !route->IsPaused() &&
+                         ExpectsDirectReturn(*route) && !IsCongested(*route->next_hop);
+  return is_direct ? route->next_hop : nullptr;
 }
 
 void Forwarder::SendToShard(Time now, const Route& route, const Frame& frame) {
@@ -147,21 +163,19 @@ void Forwarder::SendToShard(Time now, const Route& route, const Frame& frame) {
 
 void Forwarder::ForwardFromUplink(Time now, const packet::PacketView& packet, Bytes bytes) {
   wire::InboundHeader header{tables_.routes.FindSlice(GetDestination(bytes))};
-  const Route* route = tables_.routes.FindRoute(header.slice);
-  if (route != nullptr && route->next_hop != nullptr && !route->IsPaused() &&
-      ExpectsDirectReturn(*route) && !IsCongested(*route->next_hop)) {
+  if (wire::Link* shard = FindDirectOwner(header.slice)) {
     counters_.Add(RouterCounter::kFramesToShards);
     if (tables_.is_full_mesh) {
       header.ingress = self_;
-      if (TrySendStub(now, *route->next_hop, header, packet)) return;
+      if (TrySendStub(now, *shard, header, packet)) return;
     }
-    route->next_hop->SendFrame(header, bytes);
+    shard->SendFrame(header, bytes);
     return;
   }
   // Only the uncommon cases pay for a copy that puts the header before the packet.
-  inbound_body_.resize(wire::InboundHeader::kWireSize);
-  inbound_body_.insert(inbound_body_.end(), bytes.begin(), bytes.end());
-  const Frame frame{FrameType::kInbound, 0, inbound_body_};
+  frame_body_.resize(wire::InboundHeader::kWireSize);
+  frame_body_.insert(frame_body_.end(), bytes.begin(), bytes.end());
+  const Frame frame{FrameType::kInbound, 0, frame_body_};
   frame.SetHeader(header);
   ForwardFrame(now, frame);
 }
@@ -247,7 +261,7 @@ bool Forwarder::TryForwardEgress(Time now, const Frame& frame) {
   if (route == nullptr) return TryPassToPeer(tables_.peers_with_uplink.SelectLink(key), frame);
   if (!route->AcceptsEpoch(now, header.epoch)) return DropFrame(RouterDrop::kFencedPacket);
   if (!route->prefix->Contains(GetSource(packet))) return DropFrame(RouterDrop::kSpoofedSource);
-  if (packet::IsStub(packet)) return TryForwardTranslatedStub(now, frame);
+  if (packet::IsStub(packet)) return TryForwardTranslatedStub(now, frame, packet);
 
   if (wire::Link* upstream = tables_.uplinks.SelectLink(GetDestination(packet), key)) {
     upstream->ForwardFrame(frame);
@@ -269,24 +283,27 @@ bool Forwarder::TryForwardDelivery(Time now, const Frame& frame) {
   }
   // The first router must apply the fence, so it waits for the sender's announcement.
   if (route == nullptr && frame.pass_count == 0) return false;
-  if (packet::IsStub(frame.GetPayload<wire::DeliveryHeader>())) {
-    return TryForwardTranslatedStub(now, frame);
-  }
+  const Bytes packet = frame.GetPayload<wire::DeliveryHeader>();
+  if (packet::IsStub(packet)) return TryForwardTranslatedStub(now, frame, packet);
   return TryForwardToVm(header.vm, header.ingress, frame);
 }
 
-bool Forwarder::TryForwardTranslatedStub(Time now, const Frame& frame) {
+bool Forwarder::TryForwardTranslatedStub(Time now, const Frame& frame, Bytes stub) {
   const wire::RouterWorkerId holder = PayloadStore::GetTicket(frame).router;
   if (holder != self_) {
     // A stub does not wait, because it would delay every frame for its destination.
     return TryPassToPeer(tables_.peer_routers.FindLiveLink(holder), frame, kMaxPassCountOfStub) ||
            DropFrame(RouterDrop::kPayloadUnreachable);
   }
-  const std::optional<Frame> whole_frame = payloads_.RestorePayload(frame);
+  const bool is_large = IsLarge(stub);
+  PayloadStore& store = is_large ? large_payloads_ : payloads_;
+  const std::optional<Frame> whole_frame = store.RestorePayload(frame);
   if (!whole_frame) return DropFrame(RouterDrop::kPayloadReleased);
-  if (!TryForward(now, *whole_frame)) return false;
-  payloads_.ReleasePayload(frame);
-  return true;
+  const bool is_forwarded =
+      is_large ? TryForwardLargeFrame(now, *whole_frame, store.GetSegmentSize(frame))
+               : TryForward(now, *whole_frame);
+  if (is_forwarded) store.ReleasePayload(frame);
+  return is_forwarded;
 }
 
 bool Forwarder::TryForwardToVm(VmId vm, wire::RouterWorkerId ingress, const Frame& frame) {

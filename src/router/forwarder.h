@@ -3,6 +3,8 @@
 #include <vector>
 
 #include "base/packet_sink.h"
+#include "packet/coalescer.h"
+#include "packet/large_packet.h"
 #include "router/destination_filter.h"
 #include "router/destination_queues.h"
 #include "router/payload_store.h"
@@ -39,11 +41,13 @@ class Forwarder {
   // stay valid until ForwardBatch().
   void AddToBatch(Time now, const wire::Frame& frame, const wire::Link* host) {
     batch_[batch_size_++] = {frame, host};
-    if (batch_size_ == batch_.size()) ForwardBatch(now);
+    if (batch_size_ == batch_.size()) ProcessBatch(now);
   }
   void ForwardBatch(Time now);
   // Takes `bytes` from the uplink device: all of the valid `packet`, or one of its fragments.
   void ForwardFromUplink(Time now, const packet::PacketView& packet, Bytes bytes);
+  // Returns false if the caller has to pass the segments to ForwardFromUplink().
+  bool TryForwardLargeFromUplink(Time now, const packet::LargePacket& packet);
   // Takes a trusted wire::IsForwarded() frame.
   void ForwardFrame(Time now, const wire::Frame& frame);
 
@@ -63,8 +67,10 @@ class Forwarder {
     const wire::Link* host = nullptr;
   };
 
+  void ProcessBatch(Time now);
   void PrefetchVms(std::span<const BatchEntry> batch) const;
-  void ForwardFromHost(Time now, const wire::Link& host, const wire::Frame& frame);
+  // `starts_run` tells whether the next frame probably continues the same TCP stream.
+  void ForwardFromHost(Time now, const wire::Link& host, const wire::Frame& frame, bool starts_run);
 
   // Each Try method returns false if the frame has to wait, and true if it was sent or dropped.
   bool TryForward(Time now, const wire::Frame& frame);
@@ -73,7 +79,7 @@ class Forwarder {
   bool TryForwardInbound(Time now, const wire::Frame& frame);
   bool TryForwardEgress(Time now, const wire::Frame& frame);
   bool TryForwardDelivery(Time now, const wire::Frame& frame);
-  bool TryForwardTranslatedStub(Time now, const wire::Frame& frame);
+  bool TryForwardTranslatedStub(Time now, const wire::Frame& frame, Bytes stub);
   bool TryForwardToVm(VmId vm, wire::RouterWorkerId ingress, const wire::Frame& frame);
   bool TryPassToPeer(wire::Link* peer, const wire::Frame& frame, int max_pass_count = 1);
   bool DropFrame(RouterDrop reason);
@@ -82,11 +88,28 @@ class Forwarder {
   bool ExpectsDirectReturn(const Route& route) const {
     return route.next_hop == route.owner && !route.owner->IsDegraded() && !tables_.is_shutting_down;
   }
+  // Returns null unless `slice` can take a stub at once.
+  wire::Link* FindDirectOwner(SliceId slice) const;
   void SendToShard(Time now, const Route& route, const wire::Frame& frame);
-  // Returns false if the caller has to send the whole packet.
+  // Returns false if the caller has to send the whole packet. `segment_size` is that of a large
+  // packet.
   template <typename Header>
   bool TrySendStub(Time now, wire::Link& shard, const Header& header,
-                   const packet::PacketView& packet);
+                   const packet::PacketView& packet, uint16_t segment_size = 0);
+  // Takes a packet or its stub.
+  bool IsLarge(Bytes bytes) const {
+    return Load16(&bytes[packet::ipv4::kLengthOffset]) > tunnel_mtu_;
+  }
+
+  // In forwarder_large_packets.cc.
+  template <typename Header>
+  bool TrySendLargeStub(Time now, const Header& header, const packet::LargePacket& packet);
+  // Returns whether the coalescer has taken the checked kOutbound `frame`.
+  bool TryMergeOutbound(Time now, const wire::Frame& frame, bool starts_run);
+  void FinishMerging(Time now);
+  void ForwardMergedPacket(Time now, Bytes bytes, const packet::Offload& offload);
+  // Takes a translated frame that has passed the fence.
+  bool TryForwardLargeFrame(Time now, const wire::Frame& frame, uint16_t segment_size);
 
   bool IsCongested(const wire::Link& shard) const {
     return shard.IsPeerOverloaded() && shard.GetUnacknowledgedByteCount() > congestion_byte_count_;
@@ -98,15 +121,38 @@ class Forwarder {
   const size_t congestion_byte_count_;
   const ForwardingTables& tables_;
   PacketSink* const uplink_device_;
+  const bool has_large_packet_uplink_;
+  const size_t tunnel_mtu_;
   Counters<RouterDrop>& drops_;
   Counters<RouterCounter> counters_;
   std::array<BatchEntry, kMaxBatchSize> batch_;
   size_t batch_size_ = 0;
   DestinationQueues held_frames_;
   PayloadStore payloads_;
+  PayloadStore large_payloads_;
+  // While `is_merging_`, the coalescer has packets that arrived with `merged_header_`.
+  bool is_merging_ = false;
+  wire::OutboundHeader merged_header_;
+  packet::Coalescer coalescer_;
   Time retry_time_ = kNever;
-  std::vector<uint8_t> inbound_body_;
+  std::vector<uint8_t> frame_body_;
   ShareEstimator share_estimator_;
 };
+
+template <typename Header>
+bool Forwarder::TrySendStub(Time now, wire::Link& shard, const Header& header,
+                            const packet::PacketView& packet, uint16_t segment_size) {
+  PayloadStore& store = segment_size == 0 ? payloads_ : large_payloads_;
+  if (!store.IsEligible(packet)) return false;
+  const std::optional<PayloadStore::Ticket> ticket =
+      store.StorePayload(now, packet.GetPayload(), segment_size);
+  counters_.Add(ticket ? RouterCounter::kPayloadsStored : RouterCounter::kPayloadStoreOverflows);
+  if (!ticket) return false;
+  constexpr size_t kTicketSize = PayloadStore::Ticket::kWireSize;
+  const MutableBytes stub =
+      shard.SendFrame(header, packet.bytes.first(packet.GetHeadersSize() + kTicketSize));
+  std::memcpy(stub.last(kTicketSize).data(), &*ticket, kTicketSize);
+  return true;
+}
 
 }  // namespace shardnat::router

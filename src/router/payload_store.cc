@@ -21,10 +21,12 @@ PayloadStore::PayloadStore(wire::RouterWorkerId self, uint64_t random_bits, size
       memory_(std::make_unique_for_overwrite<uint8_t[]>(max_slot_count_ * slot_size_)),
       last_serial_(random_bits >> 1) {}
 
-std::optional<PayloadStore::Ticket> PayloadStore::StorePayload(Time now, Bytes payload) {
+std::optional<PayloadStore::Ticket> PayloadStore::StorePayload(Time now, Bytes payload,
+                                                               uint16_t segment_size) {
   const std::optional<uint16_t> index = AllocateSlot(now);
   if (!index) return std::nullopt;
-  slots_[*index] = {++last_serial_, now + lifetime_, payload.size()};
+  slots_[*index] = {++last_serial_, now + lifetime_, static_cast<uint16_t>(payload.size()),
+                    segment_size};
   std::copy(payload.begin(), payload.end(), GetPayloadAddress(*index));
   return Ticket{last_serial_, *index, self_};
 }

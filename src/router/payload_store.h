@@ -35,15 +35,19 @@ class PayloadStore {
            packet.GetTtl() > 1;
   }
 
-  // `payload` is that of an eligible packet. Returns nullopt if the store is full.
-  std::optional<Ticket> StorePayload(Time now, Bytes payload);
+  // `payload` is that of an eligible packet. Returns nullopt if the store is full. `segment_size`
+  // is 0 unless it is a packet::LargePacket.
+  std::optional<Ticket> StorePayload(Time now, Bytes payload, uint16_t segment_size = 0);
 
   // `frame` ends with a stub.
   static Ticket GetTicket(const wire::Frame& frame);
   // Returns `frame` with the payload instead of the ticket, valid until the next StorePayload().
   // Returns nullopt if the payload was released or its slot was reused after expiry.
   std::optional<wire::Frame> RestorePayload(const wire::Frame& frame);
-  // RestorePayload(`frame`) must have succeeded in the previous call.
+  // RestorePayload(`frame`) must have succeeded in the previous call, for both methods.
+  uint16_t GetSegmentSize(const wire::Frame& frame) const {
+    return slots_[GetTicket(frame).slot_index].segment_size;
+  }
   void ReleasePayload(const wire::Frame& frame);
 
   static constexpr size_t kMinPacketSize = 160;
@@ -55,7 +59,8 @@ class PayloadStore {
   struct Slot {
     uint64_t serial = 0;  // 0 if the slot is free.
     Time expiry_time;
-    size_t payload_size = 0;
+    uint16_t payload_size = 0;
+    uint16_t segment_size = 0;
   };
 
   std::optional<uint16_t> AllocateSlot(Time now);

@@ -58,6 +58,11 @@ void RouterWorker::ReceiveFromUplink(Time now, std::span<const Bytes> packets) {
       [&](Bytes error) { uplink_device_->WritePacket(error); });
 }
 
+bool RouterWorker::TryReceiveLargeFromUplink(Time now, const packet::LargePacket& packet) {
+  return device_gate_.AdmitsSegments(now, packet) &&
+         forwarder_.TryForwardLargeFromUplink(now, packet);
+}
+
 Time RouterWorker::Poll(Time now, InputState input_state) {
   links_.RunTimers(now, input_state);
   if (now >= tables_.routes.GetDeadline()) {

@@ -29,6 +29,8 @@ class RouterWorker final : public NodeCore, private wire::LinkHandler {
   // An input call with plain IPv4 packets from the uplink device. A packet over the tunnel MTU is
   // fragmented, or answered with an ICMP error if it forbids that.
   void ReceiveFromUplink(Time now, std::span<const Bytes> packets);
+  // An input call. Returns false if the caller has to pass the segments to ReceiveFromUplink().
+  bool TryReceiveLargeFromUplink(Time now, const packet::LargePacket& packet);
   Time Poll(Time now, InputState input_state) override;
 
   // Applies `routers`, `cluster_keys` and `blocked_destinations` of a valid `config`. The other

@@ -31,6 +31,7 @@ absl::Status HostServer::StartAgent() {
   ASSIGN_OR_RETURN(changes_, config::VmChanges::Load(config.vm_changes_file));
   configured_vms_ = config.vms;
   ASSIGN_OR_RETURN(Worker* const worker, AddWorker(1));
+  ConfigureEdgeSocket(*worker, SocketIndex::kPrimary, config.core.link.max_packet_age);
   switch_.emplace(*worker, GetEventSink());
   auto agent = std::make_unique<host::HostAgent>(config.core, Random::CreateFromEntropy(),
                                                  worker->GetSender(), GetEventSink(), *switch_);

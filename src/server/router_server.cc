@@ -48,6 +48,8 @@ absl::Status RouterServer::StartWorkers() {
   ASSIGN_OR_RETURN(local_addresses_, ListAddressesBehindUplink(config.uplink));
   for (int index = 0; index < config.node.worker_count; ++index) {
     ASSIGN_OR_RETURN(Worker* const worker, AddWorker(kSocketsPerWorker));
+    // Heartbeats to shards, on the primary socket, must not wait for a second thread.
+    ConfigureEdgeSocket(*worker, SocketIndex::kSecondary, config.core.link.max_packet_age);
     ASSIGN_OR_RETURN(DatagramSender* const sender, xdp_edges_.ConnectUnderlay(*worker));
     ASSIGN_OR_RETURN(PacketSink* const uplink, ConnectUplink(*worker));
     auto core = std::make_unique<router::RouterWorker>(
@@ -64,6 +66,9 @@ absl::StatusOr<PacketSink*> RouterServer::ConnectUplink(Worker& worker) {
   const Worker::DeviceHandler handler = {
       [this, index](Time now, std::span<const Bytes> packets) {
         GetCore(index).ReceiveFromUplink(now, packets);
+      },
+      [this, index](Time now, const packet::LargePacket& packet) {
+        return GetCore(index).TryReceiveLargeFromUplink(now, packet);
       },
       [this](const absl::Status& error) { ReportFatalError(error); }};
   RETURN_IF_ERROR(worker.AddDevice(uplink_->GetQueue(index), handler));

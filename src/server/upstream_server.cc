@@ -20,12 +20,14 @@ absl::Status UpstreamServer::StartWorkers() {
   upstream::UpstreamConfig core_config = config.core;
   for (int index = 0; index < config.node.worker_count; ++index) {
     ASSIGN_OR_RETURN(Worker* const worker, AddWorker(1));
+    ConfigureEdgeSocket(*worker, SocketIndex::kPrimary, config.core.link.max_packet_age);
     io::PacketDevice& queue = device_->GetQueue(index);
     core_config.worker_index = index;
     auto core = std::make_unique<upstream::UpstreamPeer>(
         core_config, Random::CreateFromEntropy(), worker->GetSender(), GetEventSink(), queue);
     RETURN_IF_ERROR(worker->AddDevice(
         queue, {std::bind_front(&upstream::UpstreamPeer::ReceiveFromInternet, core.get()),
+                std::bind_front(&upstream::UpstreamPeer::TryReceiveLargeFromInternet, core.get()),
                 [this](const absl::Status& error) { ReportFatalError(error); }}));
     RETURN_IF_ERROR(StartWorker(index, std::move(core)));
   }

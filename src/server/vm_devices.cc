@@ -62,12 +62,15 @@ absl::Status VmSwitch::ConnectDevice(VmId id, io::TunDevice& device, host::HostA
   const auto receive_packets = [id, &agent](Time now, std::span<const Bytes> packets) {
     agent.ReceiveFromVm(now, id, packets);
   };
+  const auto try_receive_large_packet = [id, &agent](Time now, const packet::LargePacket& packet) {
+    return agent.TryReceiveLargeFromVm(now, id, packet);
+  };
   const auto report_failure = [this, id](const absl::Status& error) {
     events_.ReportEvent({Event::Severity::kError, "vm_device_failed",
                          fmt::format("VM {}: {}; reload to create the device again", ToNumber(id),
                                      std::string(error.message()))});
   };
-  return worker_.AddDevice(device, {receive_packets, report_failure});
+  return worker_.AddDevice(device, {receive_packets, try_receive_large_packet, report_failure});
 }
 
 void VmSwitch::WritePacket(VmId vm, Bytes packet) { vms_.at(vm).device->WritePacket(packet); }

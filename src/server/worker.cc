@@ -27,6 +27,12 @@ Worker::Worker(int index, std::unique_ptr<io::EventLoop> loop,
       core_id_(loop_->AddCore(*this)) {}
 
 absl::Status Worker::AddDevice(io::PacketDevice& device, DeviceHandler handler) {
+  device.SetLargePacketHandler(
+      [handler](std::span<const Bytes> earlier_packets, const packet::LargePacket& packet) {
+        const Time now = io::ReadClock();
+        if (!earlier_packets.empty()) handler.receive_packets(now, earlier_packets);
+        return handler.try_receive_large_packet(now, packet);
+      });
   RETURN_IF_ERROR(loop_->AddInput(
       core_id_, device.GetDescriptor(), [this, &device, handler = std::move(handler)] {
         const absl::StatusOr<io::PacketBatch> batch = device.ReadPackets();
@@ -38,12 +44,14 @@ absl::Status Worker::AddDevice(io::PacketDevice& device, DeviceHandler handler) 
         handler.receive_packets(io::ReadClock(), batch->packets);
         return batch->input_state;
       }));
+  device.SetOutputQueue(output_queue_);
   devices_.push_back(&device);
   return absl::OkStatus();
 }
 
 void Worker::RemoveDevice(io::PacketDevice& device) {
   loop_->RemoveInput(device.GetDescriptor());
+  output_queue_.WaitUntilEmpty();
   device.AddDropCounters(removed_device_drops_);
   std::erase(devices_, &device);
 }
@@ -54,11 +62,18 @@ absl::Status Worker::AddDatagramInput(const DatagramInput& input) {
                          [this, input] { return input.read_datagrams(*core_); });
 }
 
-void Worker::AddDropCounters(CounterMap& total) const {
+void Worker::AddDropCounters(CounterMap& total) {
+  output_queue_.WaitUntilEmpty();
+  output_queue_.AddDropCounters(total);
   for (const DatagramInput& input : datagram_inputs_) input.add_drop_counters(total);
   transport_->AddDropCounters(total);
   AddCounters(removed_device_drops_, total);
   for (const io::PacketDevice* device : devices_) device->AddDropCounters(total);
+}
+
+void Worker::SetEdgeSocket(SocketIndex socket) {
+  transport_->SetReadByteLimit(socket, io::kEdgeReadByteLimit);
+  sender_.SetQueuedSocket(socket);
 }
 
 absl::Status Worker::Start(NodeCore& core, const config::ProcessSettings& settings) {
@@ -69,7 +84,12 @@ absl::Status Worker::Start(NodeCore& core, const config::ProcessSettings& settin
   thread_ = std::thread([this, &settings, promise = std::move(promise)]() mutable {
     const absl::Status status = ConfigureThread(settings);
     promise.set_value(status);
-    if (status.ok()) loop_->Run();
+    if (!status.ok()) return;
+    // The output thread inherits this thread's priority.
+    if (max_output_age_)
+      output_queue_.StartThread(fmt::format("output-{}", index_), *max_output_age_);
+    loop_->Run();
+    output_queue_.StopThread();
   });
   return result.get();
 }
@@ -96,6 +116,7 @@ void Worker::Receive(Time now, std::span<const Datagram> datagrams) {
 Time Worker::Poll(Time now, InputState input_state) {
   const Time next_poll_time = core_->Poll(now, input_state);
   for (io::PacketDevice* device : devices_) device->FlushPackets();
+  output_queue_.Flush(now);
   return next_poll_time;
 }
 

@@ -2,12 +2,14 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <thread>
 #include <vector>
 
 #include "config/node_config.h"
 #include "io/event_loop.h"
 #include "io/packet_device.h"
+#include "io/queued_sender.h"
 
 namespace shardnat::server {
 
@@ -17,6 +19,8 @@ class Worker final : private NodeCore {
  public:
   struct DeviceHandler {
     std::function<void(Time now, std::span<const Bytes> packets)> receive_packets;
+    // Returns false to get the segments through `receive_packets` instead.
+    std::function<bool(Time now, const packet::LargePacket& packet)> try_receive_large_packet;
     // Called once, after which the worker no longer reads the device.
     std::function<void(const absl::Status& error)> report_failure;
   };
@@ -35,8 +39,8 @@ class Worker final : private NodeCore {
   ~Worker() override { Stop(); }
 
   int GetIndex() const { return index_; }
-  DatagramSender& GetSender() { return *transport_; }
   const io::UdpTransport& GetTransport() const { return *transport_; }
+  DatagramSender& GetSender() { return sender_; }
   int GetSocketBufferBytes() const { return transport_->GetSockets().front().GetBufferBytes(); }
   io::Mailbox& GetMailbox() { return loop_->GetMailbox(); }
 
@@ -44,7 +48,13 @@ class Worker final : private NodeCore {
   absl::Status AddDevice(io::PacketDevice& device, DeviceHandler handler);
   void RemoveDevice(io::PacketDevice& device);
   absl::Status AddDatagramInput(const DatagramInput& input);
-  void AddDropCounters(CounterMap& total) const;
+  void AddDropCounters(CounterMap& total);
+
+  // Names the socket of the links between routers and hosts or upstream peers.
+  void SetEdgeSocket(SocketIndex socket);
+  // Before Start(): lets a second thread write to the devices and the edge socket during bulk
+  // traffic.
+  void EnableOutputThread(Duration max_packet_age) { max_output_age_ = max_packet_age; }
 
   // `core` must stay valid until Stop().
   absl::Status Start(NodeCore& core, const config::ProcessSettings& settings);
@@ -62,6 +72,9 @@ class Worker final : private NodeCore {
   int index_;
   std::unique_ptr<io::EventLoop> loop_;
   std::unique_ptr<io::UdpTransport> transport_;
+  io::OutputQueue output_queue_;
+  io::QueuedSender sender_{*transport_, output_queue_};
+  std::optional<Duration> max_output_age_;  // Set if there is an output thread.
   io::EventLoop::CoreId core_id_;
   NodeCore* core_ = nullptr;
   std::vector<io::PacketDevice*> devices_;

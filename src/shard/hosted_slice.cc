@@ -111,8 +111,8 @@ void HostedSlice::RelayFrame(wire::Link& owner, const wire::Frame& frame) {
     context_.drops.Add(ShardDrop::kRelayLimit);
     return;
   }
-  std::ranges::copy(frame.body,
-                    owner.AppendFrame(frame.type, frame.body.size(), frame.pass_count + 1).begin());
+  std::copy(frame.body.begin(), frame.body.end(),
+            owner.AppendFrame(frame.type, frame.body.size(), frame.pass_count + 1).begin());
   context_.counters.Add(ShardCounter::kFramesRelayed);
 }
 

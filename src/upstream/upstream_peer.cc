@@ -64,6 +64,14 @@ void UpstreamPeer::ReceiveFromInternet(Time now, std::span<const Bytes> packets)
                             [&](Bytes error) { internet_.WritePacket(error); });
 }
 
+bool UpstreamPeer::TryReceiveLargeFromInternet(Time now, const packet::LargePacket& packet) {
+  wire::Link* router = routers_.SelectLink(wire::GetAddressPair(packet.view.bytes));
+  if (router == nullptr || !device_gate_.AdmitsSegments(now, packet)) return false;
+  wire::SendSegments(*router, wire::InboundHeader{}, packet);
+  to_router_count_ += packet.CountSegments();
+  return true;
+}
+
 Time UpstreamPeer::Poll(Time now, InputState input_state) {
   links_.RunTimers(now, input_state);
   return links_.Flush(now);

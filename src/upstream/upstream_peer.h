@@ -49,6 +49,8 @@ class UpstreamPeer final : public NodeCore, private wire::LinkHandler {
   // An input call with plain IPv4 packets for public addresses. A packet over the tunnel MTU is
   // fragmented, or answered with an ICMP error if it forbids that.
   void ReceiveFromInternet(Time now, std::span<const Bytes> packets);
+  // An input call. Returns false if the caller has to pass the segments to ReceiveFromInternet().
+  bool TryReceiveLargeFromInternet(Time now, const packet::LargePacket& packet);
   Time Poll(Time now, InputState input_state) override;
 
   UpstreamStatus GetStatus() const;

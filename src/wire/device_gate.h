@@ -4,6 +4,7 @@
 #include "base/packet_sink.h"
 #include "base/rate_limiter.h"
 #include "packet/fragmenter.h"
+#include "packet/large_packet.h"
 #include "wire/link_set.h"
 
 namespace shardnat::wire {
@@ -21,6 +22,16 @@ std::string_view GetName(DeviceDrop drop);
 // ICMP errors follow their flow. `packet` has at least an IPv4 header.
 inline uint64_t GetAddressPair(Bytes packet) {
   return LoadUnaligned<uint64_t>(&packet[packet::ipv4::kSourceOffset]);
+}
+
+// Sends one frame for each segment of `packet`, and copies the payload only once.
+template <typename Header>
+void SendSegments(Link& link, const Header& header, const packet::LargePacket& packet) {
+  packet::WriteSegments(packet, [&](size_t size) {
+    const Frame frame{Header::kType, 0, link.AppendFrame(Header::kType, Header::kWireSize + size)};
+    frame.SetHeader(header);
+    return frame.GetPayload<Header>();
+  });
 }
 
 // Admits the plain packets of a device, a VM's or an uplink, into the tunnel.
@@ -51,6 +62,12 @@ class DeviceGate {
         RejectPacket(now, packet, respond);
       }
     }
+  }
+
+  // Whether AdmitPackets() would emit every segment of `packet` unchanged.
+  bool AdmitsSegments(Time now, const packet::LargePacket& packet) {
+    return !links_.IsDeviceInputStale(now) &&
+           packet.view.GetHeadersSize() + packet.segment_size <= tunnel_mtu_;
   }
 
   void AddDropsTo(CounterMap& total) const { drops_.AddTo(total); }

@@ -3,6 +3,7 @@
 import json
 import os
 import socket
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -68,15 +69,21 @@ def is_destination_blocked(cluster, address):
     return count_outcomes()[0] > old_counts[0]
 
 
-def transfer_both_ways(cluster, port):
+def open_connection(cluster, port):
     listener = cluster.create_socket("internet")
     listener.bind((SERVER_ADDRESS, port))
     listener.listen()
     client = cluster.create_socket("vm-1-0")
     client.connect((SERVER_ADDRESS, port))
+    server = listener.accept()[0]
+    server.settimeout(10)
+    return client, server
+
+
+def transfer_both_ways(cluster, port):
+    client, server = open_connection(cluster, port)
     payload = os.urandom(8 << 20)
-    with listener.accept()[0] as server, ThreadPoolExecutor() as executor:
-        server.settimeout(10)
+    with server, ThreadPoolExecutor() as executor:
         for sender, receiver in ((client, server), (server, client)):
             received = executor.submit(receiver.makefile("rb").read)
             sender.sendall(payload)
@@ -98,6 +105,47 @@ def test_tun_uplink_carries_traffic_and_its_routes_end_with_the_router(start_clu
 
     cluster.crash_node("router-0")
     wait_until(lambda: not list_exported_prefixes(cluster), "the routes are gone")
+
+
+def test_bulk_stream_is_intact_after_a_crash_of_each_shard(start_cluster):
+    """Large packets get new TCP checksums, so only a comparison can detect a wrong byte."""
+    cluster = start_cluster_with_uplink(start_cluster, uses_xdp=False)
+    client, server = open_connection(cluster, 8000)
+    block = os.urandom(5_000_011)
+    block_counts = {client: 0, server: 0}
+    stop_event = threading.Event()
+
+    def send_blocks(connection):
+        while not stop_event.is_set():
+            connection.sendall(block)
+        connection.shutdown(socket.SHUT_WR)
+
+    def verify_blocks(connection):
+        with connection.makefile("rb") as stream:
+            while received := stream.read(len(block)):
+                is_intact = received == block
+                assert is_intact
+                block_counts[connection] += 1
+
+    def wait_for_blocks():
+        expected_counts = {end: count + 5 for end, count in block_counts.items()}
+        wait_until(lambda: all(block_counts[end] >= expected_counts[end] for end in block_counts),
+                   "both ends receive intact blocks")
+
+    with server, ThreadPoolExecutor() as executor:
+        tasks = [executor.submit(function, end)
+                 for function in (send_blocks, verify_blocks) for end in (client, server)]
+        try:
+            for shard in ("shard-0", "shard-1"):
+                wait_for_blocks()
+                cluster.crash_node(shard)
+                wait_for_blocks()
+                cluster.start_node(shard)
+                cluster.wait_until_healthy()
+        finally:
+            stop_event.set()
+        for task in tasks:
+            task.result()
 
 
 def test_xdp_edges_bypass_the_kernel_and_survive_a_restart(start_cluster):

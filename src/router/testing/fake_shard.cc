@@ -1,6 +1,6 @@
 #include "router/testing/fake_shard.h"
 
-#include "packet/headers.h"
+#include "packet/checksum.h"
 
 namespace shardnat::router {
 
@@ -39,10 +39,12 @@ void FakeShard::OnFrame(Time /*now*/, wire::Link& link, const wire::Frame& frame
     const MutableBytes packet = router->SendFrame(wire::EgressHeader{epoch_, kTestSlice},
                                                   frame.GetPayload<wire::OutboundHeader>());
     Store32(&packet[packet::ipv4::kSourceOffset], kTestPrefix.base.value);
+    packet::StoreIpChecksum(packet.data());
   } else {
     const wire::DeliveryHeader header{kTestVm, kTestTenant, epoch_, kTestSlice, ingress};
     const MutableBytes packet = router->SendFrame(header, frame.GetPayload<wire::InboundHeader>());
     Store32(&packet[packet::ipv4::kDestinationOffset], kTestInsideAddress.value);
+    packet::StoreIpChecksum(packet.data());
   }
 }
 

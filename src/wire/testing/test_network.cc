@@ -48,11 +48,18 @@ void TestNetwork::RunFor(Duration duration) {
 }
 
 void TestNetwork::RunNode(Node& node) {
-  while (!node.inbox.empty() && node.inbox.begin()->first <= now_) {
-    Transmission transmission = std::move(node.inbox.extract(node.inbox.begin()).mapped());
-    const auto socket = static_cast<SocketIndex>(transmission.destination.port % kSocketsPerWorker);
-    const Datagram datagram{transmission.source, socket, transmission.bytes};
-    node.core->Receive(now_, {&datagram, 1});
+  const auto has_input = [&] { return !node.inbox.empty() && node.inbox.begin()->first <= now_; };
+  while (has_input()) {
+    std::vector<Transmission> transmissions(max_batch_size_);
+    std::vector<Datagram> datagrams;
+    for (Transmission& transmission : transmissions) {
+      if (!has_input()) break;
+      transmission = std::move(node.inbox.extract(node.inbox.begin()).mapped());
+      const auto socket =
+          static_cast<SocketIndex>(transmission.destination.port % kSocketsPerWorker);
+      datagrams.push_back({transmission.source, socket, transmission.bytes});
+    }
+    node.core->Receive(now_, datagrams);
     node.deadline = now_;
   }
   if (node.deadline <= now_) node.deadline = node.core->Poll(now_, node.input_state);

@@ -31,6 +31,8 @@ class TestNetwork : public EventSink {
   void CutOneWay(Endpoint source, Endpoint destination) { cuts_.emplace(source, destination); }
   void HealCuts() { cuts_.clear(); }
   void SetFilter(Filter filter) { filter_ = std::move(filter); }
+  // By default each datagram has its own call of NodeCore::Receive().
+  void SetMaxBatchSize(size_t size) { max_batch_size_ = size; }
   // Bypasses the cuts and the filter.
   void InjectDatagram(const Transmission& transmission);
 
@@ -61,6 +63,7 @@ class TestNetwork : public EventSink {
   std::map<Endpoint, Node> nodes_;
   std::set<std::pair<Endpoint, Endpoint>> cuts_;
   Filter filter_;
+  size_t max_batch_size_ = 1;
   size_t train_count_ = 0;
 };
 
