@@ -100,6 +100,18 @@ TEST(CheckpointTest, RouterReplaysAResetWhoseCheckpointWasNotLogged) {
   }
 }
 
+TEST(CheckpointTest, ReplayedHandshakeDoesNotReopenItsClosedSession) {
+  OwnershipScenario sim(GetOptions());
+  RawFlow flow(sim, MakeFixedPortSpec(sim, Protocol::kTcp));
+  flow.ExchangePacket(Side::kServer, {.tcp_flags = kRst, .sequence = 1});
+  sim.cluster().CrashNode(kShardA);
+  sim.RunFor(200ms);
+  flow.ExchangePacket(Side::kVm, {.tcp_flags = packet::tcp::kSyn});
+  flow.ExchangePacket(Side::kVm, {.sequence = 1, .ack = 1});
+  sim.RunFor(2 * kClosedTimeout);
+  EXPECT_EQ(CountSessions(sim), 0);
+}
+
 TEST(CheckpointTest, IdleSessionExpiresDespiteFrequentCrashes) {
   OwnershipScenario sim(GetOptions());
   sim.ConnectFlow(sim.MakeFlowSpec(Protocol::kUdp));

@@ -37,12 +37,19 @@ PortAllocator::PortAllocator(Arena& arena, const Settings& settings, const PortS
       released_ports_(arena.AllocateRandomAccessArray<ReleasedPort>(released_port_mask_ + 1)) {}
 
 PortAllocator::Choice PortAllocator::ChoosePort(const packet::FlowKey& flow, VmId vm,
-                                                Random& random) const {
+                                                Random& random,
+                                                absl::FunctionRef<void(PortIndex)> prefetch) const {
+  const uint32_t address_count = ports_.GetAddressCount();
+  const uint32_t preferred_index = HashAddressPair(flow) & (address_count - 1);
+  const PortIndex guess = pool_.GuessPort(preferred_index, random);
+  PrefetchState(guess);
+  prefetch(guess);
+  const std::optional<PortIndex> own_port = FindOwnPort(flow, vm);
+
   const TenantUsage usage = GetTenantUsage(flow.tenant);
   const uint64_t held_count = usage.bound_count + usage.quarantined_count;
   const uint32_t free_count = GetUsage().free_count;
   const bool is_within_share = held_count < alpha_ * free_count;
-  const std::optional<PortIndex> own_port = FindOwnPort(flow, vm);
   // A quarantined port already counts against the tenant's share.
   if (own_port && (is_within_share || pool_.GetState(*own_port) == PortState::kQuarantined)) {
     return {*own_port};
@@ -50,8 +57,6 @@ PortAllocator::Choice PortAllocator::ChoosePort(const packet::FlowKey& flow, VmI
   if (free_count == 0) return {.refusal = PortRefusal::kExhausted};
   if (!is_within_share) return {.refusal = PortRefusal::kFairShare};
 
-  const uint32_t address_count = ports_.GetAddressCount();
-  const uint32_t preferred_index = HashAddressPair(flow);
   uint32_t probe_budget = kMaxProbesPerChoice;
   for (uint32_t step = 0; step < address_count; ++step) {
     const uint32_t address_index = (preferred_index + step) & (address_count - 1);
@@ -59,6 +64,7 @@ PortAllocator::Choice PortAllocator::ChoosePort(const packet::FlowKey& flow, VmI
     // closes connections at once could restrict every free port towards one popular server.
     const uint32_t count = pool_.GetCount(PortState::kUnrestricted, address_index);
     if (held_count + usage.restricted_count < alpha_ * address_count * count) {
+      if (step == 0 && pool_.IsLongUnrestricted(guess)) return {guess};
       return {pool_.DrawUnrestrictedPort(address_index, random)};
     }
     if (const auto port = FindRestrictedPort(address_index, flow.remote, probe_budget, random)) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
+#include "absl/functional/function_ref.h"
 #include "base/random.h"
 #include "nat/flow_hasher.h"
 #include "nat/port_pool.h"
@@ -50,7 +51,10 @@ class PortAllocator {
 
   // Returns the port that `flow` of `vm` recently released, or else a random eligible port, on the
   // same address for all flows between two hosts while that address has one. Changes nothing.
-  Choice ChoosePort(const packet::FlowKey& flow, VmId vm, Random& random) const;
+  // Calls `prefetch` with the likely result before its own cache misses.
+  Choice ChoosePort(
+      const packet::FlowKey& flow, VmId vm, Random& random,
+      absl::FunctionRef<void(PortIndex)> prefetch = [](PortIndex) {}) const;
 
   void PrefetchState(PortIndex port) const { pool_.PrefetchState(port); }
   void PrefetchQuarantine(PortIndex port) const {

@@ -97,10 +97,8 @@ PortIndex PortPool::SelectPort(PortState state, uint32_t address_index, uint32_t
 PortIndex PortPool::DrawPort(PortState state, uint32_t address_index, Random& random) const {
   // A guess is as uniform as a selection by rank, and reads only one block.
   for (int guess = 0; guess < kMaxGuessCount; ++guess) {
-    const Location location{address_index,
-                            static_cast<uint32_t>(random.DrawBelow(ports_per_address_))};
-    if ((GetBlock(location).GetPortsInState(state) & location.GetMask()) != 0)
-      return GetPort(location);
+    const PortIndex port = GuessPort(address_index, random);
+    if (GetState(port) == state) return port;
   }
   return SelectPort(state, address_index, random.DrawBelow(GetCount(state, address_index)));
 }
@@ -109,13 +107,20 @@ PortIndex PortPool::DrawUnrestrictedPort(uint32_t address_index, Random& random)
   const uint32_t parity = addresses_[address_index].generation_parity;
   PortIndex oldest_port = 0;
   for (int draw = 0; draw < kMaxDrawCount; ++draw) {
-    const Location location = LocatePort(DrawPort(PortState::kUnrestricted, address_index, random));
-    const std::array<uint64_t, 2>& recent_ports = GetBlock(location).recent_ports;
-    if (((recent_ports[0] | recent_ports[1]) & location.GetMask()) == 0) return GetPort(location);
-    if (draw == 0 || (recent_ports[parity] & location.GetMask()) == 0)
-      oldest_port = GetPort(location);
+    const PortIndex port = DrawPort(PortState::kUnrestricted, address_index, random);
+    if (IsLongUnrestricted(port)) return port;
+    const Location location = LocatePort(port);
+    const bool is_newest = (GetBlock(location).recent_ports[parity] & location.GetMask()) != 0;
+    if (draw == 0 || !is_newest) oldest_port = port;
   }
   return oldest_port;
+}
+
+bool PortPool::IsLongUnrestricted(PortIndex port) const {
+  const Location location = LocatePort(port);
+  const Block& block = GetBlock(location);
+  return (block.GetPortsInState(PortState::kUnrestricted) & ~block.recent_ports[0] &
+          ~block.recent_ports[1] & location.GetMask()) != 0;
 }
 
 }  // namespace shardnat::nat

@@ -35,11 +35,18 @@ class PortPool {
   // Returns the port of the address that has `rank` lower ones in the same `state`. `rank` must be
   // below GetCount(state, address_index).
   PortIndex SelectPort(PortState state, uint32_t address_index, uint32_t rank) const;
+  // Returns a random port of the address, in any state.
+  PortIndex GuessPort(uint32_t address_index, Random& random) const {
+    return address_index * ports_per_address_ +
+           static_cast<uint32_t>(random.DrawBelow(ports_per_address_));
+  }
   // Returns a random port in `state`, of an address that has one.
   PortIndex DrawPort(PortState state, uint32_t address_index, Random& random) const;
   // The same for kUnrestricted, but it avoids those that became unrestricted last: endpoints whose
   // last packets were lost consider a flow live for longer.
   PortIndex DrawUnrestrictedPort(uint32_t address_index, Random& random) const;
+  // Whether `port` is one that DrawUnrestrictedPort() prefers.
+  bool IsLongUnrestricted(PortIndex port) const;
 
  private:
   static constexpr size_t kStateCount = 4;

@@ -100,11 +100,11 @@ void SessionTable::QuarantineAllPorts(Time now) {
 SessionTable::CreateResult SessionTable::Create(Time now, const packet::FlowKey& flow, VmId vm,
                                                 uint32_t router_hint, uint32_t syn_sequence) {
   SHARDNAT_CHECK(is_owner_ && FindByFlow(flow) == nullptr);
-  const PortAllocator::Choice choice = allocator_.ChoosePort(flow, vm, random_);
+  const PortAllocator::Choice choice =
+      allocator_.ChoosePort(flow, vm, random_, [this](PortIndex port) { PrefetchIdByPort(port); });
   if (choice.refusal != PortRefusal::kNone) return {.refusal = choice.refusal};
   const CreateRecord record{{GetPortSpace().ToEndpoint(choice.port), flow, vm, router_hint},
                             syn_sequence};
-  PrefetchIdByPort(choice.port);
   Session& session = AddSession(now, record, SessionStatus::kPending);
   uncommitted_creates_.push_back({LogRecord(record), GetId(session)});
   return {&session};

@@ -229,6 +229,7 @@ class SessionTable : public SessionStore {
 
   IdSet changed_ids_;  // The sessions that need a checkpoint.
   Time checkpoint_interval_start_;
+  Duration backlog_phase_{random_.DrawBelow(kCheckpointInterval.count())};
   uint64_t checkpoint_log_index_ = 0;  // 0 once the last checkpoints are committed.
   Time checkpoint_log_time_;
   bool has_checkpoint_backlog_ = false;  // Some of them changed before the current interval.

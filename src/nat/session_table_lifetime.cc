@@ -131,7 +131,10 @@ void SessionTable::StartCheckpointInterval(Time now) {
 
 Time SessionTable::RunCheckpointStep(Time now) {
   if (changed_ids_.IsEmpty() || checkpoint_log_index_ != 0) return kNever;
-  const Time deadline = GetNextMultiple(checkpoint_interval_start_, kCheckpointInterval);
+  // The full batches of several slices together would delay packets.
+  const Duration phase = has_checkpoint_backlog_ ? backlog_phase_ : 0s;
+  const Time deadline =
+      GetNextMultiple(checkpoint_interval_start_ + phase, kCheckpointInterval) - phase;
   if (now < deadline) return deadline;
   LogCheckpoints(now);
   return kNever;

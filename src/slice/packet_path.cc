@@ -92,20 +92,17 @@ void PacketPath::HandleFrames(Time now, std::span<const wire::Frame> frames) {
 }
 
 void PacketPath::HandleBatch(Time now, std::span<const wire::Frame> frames) {
-  std::array<TransitPacket, kBatchSize> packets;
+  absl::InlinedVector<TransitPacket, kBatchSize> packets;
   std::array<uint64_t, kBatchSize> hashes;
-  size_t count = 0;
   for (const wire::Frame& frame : frames) {
-    TransitPacket& packet = packets[count];
-    if (!DecodeFrame(now, frame, packet)) continue;
-    if (packet.IsOutbound()) {
-      hashes[count] = sessions_.HashFlow(packet.GetFlow());
-      sessions_.PrefetchFlowIndex(hashes[count]);
-    } else {
-      sessions_.PrefetchPublicIndex(packet.view.flow_destination);
+    TransitPacket& packet = packets.emplace_back();
+    if (!DecodeFrame(now, frame, packet)) {
+      packets.pop_back();
+    } else if (packet.IsOutbound()) {
+      hashes[packets.size() - 1] = sessions_.HashFlow(packet.GetFlow());
     }
-    ++count;
   }
+  const size_t count = packets.size();
   for (size_t index = 0; index < count; ++index) {
     if (packets[index].IsOutbound()) {
       sessions_.PrefetchFlowSession(hashes[index]);
@@ -221,6 +218,10 @@ void PacketPath::ProcessOutbound(Time now, TransitPacket& packet, nat::Session* 
   if (session == nullptr || (is_of_other_vm && !packet.CanOpenSession())) {
     ContinueLookup(now, packet);
     return;
+  }
+  if (packet.view.IsInitialSyn() && !is_of_other_vm &&
+      sessions_.IsReplayedSyn(now, *session, packet.view)) {
+    return context_.drops.Add(Drop::kReplayedSyn);
   }
   if (session->status == nat::SessionStatus::kLive) {
     if (is_of_other_vm) {

@@ -27,7 +27,8 @@ bool WaitQueues::PushPacket(Time now, QueueKey key, const TransitPacket& packet,
   Node& node = first_free_ == nullptr ? nodes_.emplace_back()
                                       : *std::exchange(first_free_, first_free_->next);
   static_cast<WaitingPacket&>(node) = {packet, key, now, barrier};
-  node.bytes.assign(packet.view.bytes.begin(), packet.view.bytes.end());
+  node.bytes.resize(packet.view.bytes.size());  // assign() would copy byte by byte.
+  std::copy(packet.view.bytes.begin(), packet.view.bytes.end(), node.bytes.data());
   node.packet.view.bytes = node.bytes;
   node.next = nullptr;
   node.newer = nullptr;

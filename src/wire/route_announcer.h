@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "absl/container/btree_map.h"
+#include "absl/container/flat_hash_map.h"
 #include "wire/link_set.h"
 #include "wire/published_state.h"
 #include "wire/router_links.h"
@@ -79,7 +80,7 @@ class RouteAnnouncer {
   absl::btree_map<SliceId, Announcement> announcements_;
   // Has the router workers whose link is up. Each list is ordered by slice.
   absl::btree_map<PeerId, std::vector<RouteReport>> reports_;
-  absl::btree_map<SliceId, Summary> summaries_;
+  absl::flat_hash_map<SliceId, Summary> summaries_;
   const Summary empty_summary_;
 };
 

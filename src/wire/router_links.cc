@@ -39,19 +39,22 @@ void RouterLinks::SetWorkers(std::span<const RouterWorkerAddress> workers) {
     Link& link = link_set_.Connect(worker.peer, worker.base);
     link.PublishState(state_);
     links_.push_back(&link);
-    entries_[ToRouterWorkerId(worker.peer)] = {.link = &link, .is_preferred = worker.is_preferred};
+    const size_t index = ToNumber(ToRouterWorkerId(worker.peer));
+    entries_.resize(std::max(entries_.size(), index + 1));
+    entries_[index] = {.link = &link, .is_preferred = worker.is_preferred};
     HandleLinkChange(link);
   }
 }
 
 void RouterLinks::HandleLinkChange(Link& link) {
-  const auto entry = entries_.find(ToRouterWorkerId(link.GetPeer()));
-  if (entry == entries_.end()) return;
+  const RouterWorkerId worker = ToRouterWorkerId(link.GetPeer());
+  if (GetEntry(worker).link == nullptr) return;
+  Entry& entry = entries_[ToNumber(worker)];
   const bool is_ready = IsRouterReady(link);
-  entry->second.is_healthy = is_ready && !link.IsDegraded();
+  entry.is_healthy = is_ready && !link.IsDegraded();
   const PeerId self = link_set_.GetSelf();
   if (self.kind != PeerKind::kRouter || self.node != link.GetPeer().node) {
-    group_.UpdateMember(link, is_ready && entry->second.is_preferred);
+    group_.UpdateMember(link, is_ready && entry.is_preferred);
   }
 }
 

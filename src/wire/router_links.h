@@ -3,7 +3,6 @@
 #include <span>
 #include <vector>
 
-#include "absl/container/flat_hash_map.h"
 #include "wire/link_group.h"
 #include "wire/link_set.h"
 
@@ -37,16 +36,15 @@ class RouterLinks {
   std::span<Link* const> GetLinks() const { return links_; }
   // Returns the link to `worker` if it is up, otherwise null.
   Link* FindLiveLink(RouterWorkerId worker) const {
-    const auto entry = entries_.find(worker);
-    return entry != entries_.end() && entry->second.link->IsUp() ? entry->second.link : nullptr;
+    Link* link = GetEntry(worker).link;
+    return link != nullptr && link->IsUp() ? link : nullptr;
   }
   // Selects by `key` among the best links to other nodes. Returns null if none is up.
   Link* SelectLink(uint64_t key) const { return group_.SelectLink(key); }
   // Returns the link to `preferred` if it is healthy and its router is ready, else SelectLink().
   Link* SelectPreferredLink(RouterWorkerId preferred) const {
-    const auto entry = entries_.find(preferred);
-    if (entry != entries_.end() && entry->second.is_healthy) return entry->second.link;
-    return SelectLink(ToNumber(preferred));
+    const Entry entry = GetEntry(preferred);
+    return entry.is_healthy ? entry.link : SelectLink(ToNumber(preferred));
   }
   bool HasReadyRouter() const;
 
@@ -57,9 +55,13 @@ class RouterLinks {
     bool is_preferred = true;
   };
 
+  Entry GetEntry(RouterWorkerId worker) const {
+    return ToNumber(worker) < entries_.size() ? entries_[ToNumber(worker)] : Entry{};
+  }
+
   LinkSet& link_set_;
   std::vector<Link*> links_;
-  absl::flat_hash_map<RouterWorkerId, Entry> entries_;
+  std::vector<Entry> entries_;  // By RouterWorkerId.
   LinkGroup group_;
   std::vector<uint8_t> state_;
 };
