@@ -69,7 +69,11 @@ class EventSink {
 };
 
 // Whether the driver emptied all of the core's input queues in this iteration.
-enum class InputState : uint8_t { kDrained, kBacklogged };
+enum class InputState : uint8_t {
+  kDrained,
+  kPrimaryDrained,  // Input remains, but not on the primary socket.
+  kBacklogged,
+};
 
 // The state machine of one worker thread. It makes no system call and reads no clock. One
 // iteration of its driver is any number of input calls followed by one call of Poll(). `now` never

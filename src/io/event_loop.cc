@@ -54,7 +54,7 @@ absl::Status EventLoop::AddTransport(CoreId core, const UdpTransport& transport)
       const InputState state =
           receive_batch_.ReadSocket(sockets[index], static_cast<SocketIndex>(index));
       cores_[ToNumber(core)].core->Receive(ReadClock(), receive_batch_.GetDatagrams());
-      return state;
+      return index == 0 ? state : std::min(state, InputState::kPrimaryDrained);
     }));
   }
   return absl::OkStatus();
@@ -136,16 +136,16 @@ void EventLoop::ReadInput(int descriptor) {
   const Input& input = inputs_.at(descriptor);
   if (input.is_removed) return;
   const CoreId core = input.core;
-  if (input.reader() == InputState::kBacklogged) {
-    cores_[ToNumber(core)].input_state = InputState::kBacklogged;
-  }
+  const InputState state = input.reader();
+  cores_[ToNumber(core)].input_state = std::max(cores_[ToNumber(core)].input_state, state);
   RequestPoll(core);
 }
 
 Time EventLoop::DrainInputs(Time readiness_time) {
   const Time start_time = ReadClock();
   next_batch_time_ = start_time + batch_interval_;
-  while (std::ranges::count(cores_, InputState::kBacklogged, &CoreState::input_state) != 0 &&
+  while (std::ranges::count(cores_, InputState::kDrained, &CoreState::input_state) !=
+             std::ssize(cores_) &&
          ReadClock() < start_time + batch_interval_ / 2) {
     for (CoreState& state : cores_) state.input_state = InputState::kDrained;
     readiness_time = ReadClock();
@@ -163,7 +163,7 @@ void EventLoop::PollCores(Time readiness_time) {
       const InputState input_state = std::exchange(state.input_state, InputState::kDrained);
       state.poll_time = state.core->Poll(now, input_state);
       // The core must learn when the backlog has ended, even if no more input arrives.
-      if (input_state == InputState::kBacklogged) state.poll_time = now;
+      if (input_state != InputState::kDrained) state.poll_time = now;
       if (state.poll_time <= now) next_batch_time_ = now;
       // Poll() may have passed input and a later time to another core.
       if (&state != &cores_.back()) now = ReadClock();

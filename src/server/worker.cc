@@ -42,7 +42,7 @@ absl::Status Worker::AddDevice(io::PacketDevice& device, DeviceHandler handler) 
           return InputState::kDrained;
         }
         handler.receive_packets(io::ReadClock(), batch->packets);
-        return batch->input_state;
+        return std::min(batch->input_state, InputState::kPrimaryDrained);
       }));
   device.SetOutputQueue(output_queue_);
   devices_.push_back(&device);
@@ -58,8 +58,9 @@ void Worker::RemoveDevice(io::PacketDevice& device) {
 
 absl::Status Worker::AddDatagramInput(const DatagramInput& input) {
   datagram_inputs_.push_back(input);
-  return loop_->AddInput(core_id_, input.descriptor,
-                         [this, input] { return input.read_datagrams(*core_); });
+  return loop_->AddInput(core_id_, input.descriptor, [this, input] {
+    return std::min(input.read_datagrams(*core_), InputState::kPrimaryDrained);
+  });
 }
 
 void Worker::AddDropCounters(CounterMap& total) {

@@ -200,7 +200,7 @@ Time Link::DetectSilence() {
     return deadline;
   }
   overdue_since_ = std::min(overdue_since_, now);
-  if (context_.monitor.MayHaveMissedInput(now, heartbeat_.interval) &&
+  if (context_.monitor.MayHaveMissedInput(now, socket_, heartbeat_.interval) &&
       now - overdue_since_ < kMaxDeferredTimeoutCount * heartbeat_.GetTimeout()) {
     return now + kSilenceRecheckInterval;
   }

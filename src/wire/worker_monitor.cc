@@ -41,6 +41,7 @@ void WorkerMonitor::RecordActivity(Time now) {
 }
 
 void WorkerMonitor::RecordPoll(Time now, InputState input_state) {
+  input_state_ = input_state;
   if (input_state == InputState::kDrained) {
     backlogged_since_ = kNever;
     pending_drain_count_ = std::max(0, pending_drain_count_ - 1);
@@ -50,8 +51,12 @@ void WorkerMonitor::RecordPoll(Time now, InputState input_state) {
   if (now - backlogged_since_ >= kMinOverloadBacklog) overloaded_until_ = now + kOverloadHoldTime;
 }
 
-bool WorkerMonitor::MayHaveMissedInput(Time now, Duration heartbeat_interval) const {
-  return backlogged_since_ != kNever || now < last_stall_end_ + 2 * heartbeat_interval;
+bool WorkerMonitor::MayHaveMissedInput(Time now, SocketIndex socket,
+                                       Duration heartbeat_interval) const {
+  const bool is_drained =
+      input_state_ == InputState::kDrained ||
+      (input_state_ == InputState::kPrimaryDrained && socket == SocketIndex::kPrimary);
+  return !is_drained || now < last_stall_end_ + 2 * heartbeat_interval;
 }
 
 }  // namespace shardnat::wire

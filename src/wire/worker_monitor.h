@@ -18,8 +18,8 @@ class WorkerMonitor {
   void SetDeadline(Time deadline) { deadline_ = deadline; }
 
   // Whether a peer's silence may be due to unread input or to a recent stall, which may have
-  // stopped the peer too. `heartbeat_interval` is that of the peer's link.
-  bool MayHaveMissedInput(Time now, Duration heartbeat_interval) const;
+  // stopped the peer too. `socket` and `heartbeat_interval` are those of the peer's link.
+  bool MayHaveMissedInput(Time now, SocketIndex socket, Duration heartbeat_interval) const;
   // Whether input has recently arrived faster than the worker reads it.
   bool IsOverloaded(Time now) const { return now < overloaded_until_; }
   // Whether the worker has been stalled for a large part of the last second.
@@ -35,6 +35,7 @@ class WorkerMonitor {
   Time deadline_ = kNever;
   Time last_activity_ = kNever;
   Time last_stall_end_ = Time::min();
+  InputState input_state_ = InputState::kDrained;
   Time backlogged_since_ = kNever;
   Time overloaded_until_ = Time::min();
   Time period_end_ = Time::min();

@@ -15,5 +15,15 @@ TEST(WorkerMonitorTest, BackloggedDeviceInputIsStaleForOneSecondAfterAStall) {
   EXPECT_FALSE(monitor.IsDeviceInputStale(Time(101s)));
 }
 
+TEST(WorkerMonitorTest, BacklogOfOtherInputsDoesNotExcuseSilenceOnThePrimarySocket) {
+  WorkerMonitor monitor({});
+  const Time now(1000s);
+  monitor.RecordPoll(now, InputState::kPrimaryDrained);
+  EXPECT_FALSE(monitor.MayHaveMissedInput(now, SocketIndex::kPrimary, 15ms));
+  EXPECT_TRUE(monitor.MayHaveMissedInput(now, SocketIndex::kSecondary, 15ms));
+  monitor.RecordPoll(now, InputState::kBacklogged);
+  EXPECT_TRUE(monitor.MayHaveMissedInput(now, SocketIndex::kPrimary, 15ms));
+}
+
 }  // namespace
 }  // namespace shardnat::wire
