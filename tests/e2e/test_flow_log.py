@@ -61,6 +61,36 @@ def test_whois_answers_after_owner_is_lost_and_admits_when_it_cannot(start_clust
     assert get_subscriber(run_whois(cluster, public, bound_time)) == (2, inside)
 
 
+def test_full_disk_loses_records_but_no_packet(start_cluster, start_traffic, tmp_path, cleanup):
+    disk = tmp_path / "disk"
+    disk.mkdir()
+    run_command("mount", "--types=tmpfs", "--options=size=4m", "tmpfs", disk)
+    cleanup.callback(run_command, "umount", "--lazy", disk)
+    cluster = start_cluster(shards=2, settings={f"{shard}:flow_log.directory": disk / shard
+                                                for shard in ("shard-0", "shard-1")})
+    traffic = start_traffic(cluster)
+    traffic.open_flows(8, interval_s=0.05)
+
+    def count_events(name):
+        return cluster.run("events", "--limit", 1000).stdout.count(name)
+
+    run_command("dd", "if=/dev/zero", f"of={disk / 'filler'}", check=False)
+    traffic.open_flows(200)  # Their records exceed the last page of each log.
+    wait_until(lambda: count_events("flow_log_failed") == 2, "both logs have failed")
+    _, unlogged_public = send_datagram(cluster, "vm-2-1")
+    unlogged_time = time.time()
+    assert run_whois(cluster, unlogged_public, unlogged_time)["result"] == "unknown"
+    traffic.audit_flows(allow_loss=False)
+    assert all(shard["counters"]["flow_log_records_lost"] > 0
+               for shard in cluster.get_status()["shards"])
+
+    (disk / "filler").unlink()
+    wait_until(lambda: count_events("flow_log_recovered") == 2, "both logs have recovered")
+    inside, public = send_datagram(cluster, "vm-1-0")
+    assert get_subscriber(run_whois(cluster, public, time.time())) == (1, inside)
+    assert run_whois(cluster, unlogged_public, unlogged_time)["result"] == "unknown"
+
+
 def test_nfcapd_collects_one_creation_and_one_deletion(start_cluster, tmp_path):
     cluster = start_cluster(shards=2, settings={
         **SHORT_UDP_TIMEOUT, "flow_log.log_destinations": "true",
