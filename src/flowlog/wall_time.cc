@@ -1,19 +1,36 @@
 #include "flowlog/wall_time.h"
 
+#include <array>
 #include <cmath>
 
+#include "absl/strings/str_replace.h"
 #include "absl/time/time.h"
 #include "base/number.h"
 #include "base/status.h"
 #include "base/time.h"
 
 namespace shardnat::flowlog {
+namespace {
+
+// Each has a time zone. A space also matches no space.
+constexpr std::array kTimeFormats = {
+    "%Y-%m-%d%ET%H:%M:%E*S%Ez",       // RFC 3339.
+    "%Y-%m-%d %H:%M:%E*S %Ez",        // date --rfc-3339, and most application logs.
+    "%a, %d %b %E4Y %H:%M:%E*S %Ez",  // RFC 5322: mail headers and abuse reports.
+    "%d/%b/%E4Y:%H:%M:%E*S %Ez",      // The access log of a web server.
+};
+
+}  // namespace
 
 absl::StatusOr<WallTimeRange> ParseWallTime(std::string_view text) {
   constexpr double kMaxUnixSeconds = 1e11;  // Refuses a count of milliseconds.
   std::optional<double> seconds = ParseNumber<double>(text);
-  if (absl::Time time; absl::ParseTime(absl::RFC3339_full, std::string(text), &time, nullptr)) {
-    seconds = absl::ToDoubleSeconds(time - absl::UnixEpoch());
+  const std::string date_text =
+      absl::StrReplaceAll(std::string(text), {{"UTC", "Z"}, {"GMT", "Z"}});
+  for (const char* format : kTimeFormats) {
+    if (absl::Time time; absl::ParseTime(format, date_text, &time, nullptr)) {
+      seconds = absl::ToDoubleSeconds(time - absl::UnixEpoch());
+    }
   }
   if (!seconds || !(*seconds >= 0 && *seconds < kMaxUnixSeconds)) {
     return MakeInvalidArgument(

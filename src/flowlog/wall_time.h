@@ -32,7 +32,8 @@ struct WallTimeRange {
   }
 };
 
-// Parses an RFC 3339 time or Unix seconds. Without a fraction, `text` denotes that whole second.
+// Parses Unix seconds, or a time with a zone as in RFC 3339, RFC 5322 or a web server's log.
+// Without a fraction, `text` denotes that whole second.
 absl::StatusOr<WallTimeRange> ParseWallTime(std::string_view text);
 std::string FormatWallTime(WallTime time);  // "2025-01-31T12:00:00.000Z"
 

@@ -1,5 +1,6 @@
 #include "packet/flow_key.h"
 
+#include "absl/strings/ascii.h"
 #include "base/status.h"
 
 namespace shardnat::packet {
@@ -18,7 +19,7 @@ std::string_view GetName(Protocol protocol) {
 
 absl::StatusOr<Protocol> ParseProtocol(std::string_view text) {
   for (const Protocol protocol : {Protocol::kTcp, Protocol::kUdp, Protocol::kIcmp}) {
-    if (text == GetName(protocol)) return protocol;
+    if (absl::AsciiStrToLower(std::string(text)) == GetName(protocol)) return protocol;
   }
   return MakeInvalidArgument("invalid protocol \"{:.32}\": expected tcp, udp or icmp", text);
 }
