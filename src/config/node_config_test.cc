@@ -69,6 +69,14 @@ TEST_F(NodeConfigTest, RefusesAQuarantineThatADeposedOwnerCanOutlast) {
   EXPECT_THAT(LoadRouter({"failover.max_packet_age=3s"}).status(), FailsWith("bound twice"));
 }
 
+TEST_F(NodeConfigTest, FlowLogDefaultsToTheStateDirectoryOfTheService) {
+  setenv("STATE_DIRECTORY", "/state", /*replace=*/1);
+  EXPECT_EQ(LoadShard().value().flow_log.directory, "/state/flow-log");
+  EXPECT_TRUE(LoadShard({"flow_log.directory=''"}).value().flow_log.directory.empty());
+  unsetenv("STATE_DIRECTORY");
+  EXPECT_TRUE(LoadShard().value().flow_log.directory.empty());
+}
+
 TEST_F(NodeConfigTest, RefusesAKeyFileThatOthersCanRead) {
   WriteKeyFile(os::kPublicFileMode);
   EXPECT_THAT(LoadShard().status(), FailsWith("key_file"));

@@ -1,5 +1,7 @@
 #include "config/shard_config.h"
 
+#include <cstdlib>
+
 #include "config/cluster_settings.h"
 #include "config/etcd_settings.h"
 #include "packet/special_address.h"
@@ -25,6 +27,9 @@ absl::StatusOr<Ipv4Prefix> ParsePublicPrefix(std::string_view text) {
 
 flowlog::Settings ReadFlowLogSettings(TomlReader& reader) {
   flowlog::Settings settings;
+  if (const char* state_directory = std::getenv("STATE_DIRECTORY")) {  // systemd sets it.
+    settings.directory = std::filesystem::path(state_directory) / "flow-log";
+  }
   reader.Read("flow_log.directory", settings.directory);
   reader.Read("flow_log.max_size_mib", settings.max_size_mib, MakeNumberParser<uint32_t>());
   reader.Read("flow_log.min_size_mib", settings.min_size_mib);
