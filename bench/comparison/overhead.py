@@ -1,69 +1,90 @@
 """Measures what the flow log and Prometheus's scrapes cost in the cases of the peer suite.
 
-The cost is below the difference between two runs. So a gateway with them and one without run on the
-same CPUs, and carry a saturating load in turn.
+A machine's speed varies from one second to the next by more than that cost. So a gateway with them
+and one without take short turns on the same CPUs, and each is charged the time of its own threads.
 """
 
 import os
-import statistics
+import re
 import time
 from collections.abc import Callable
 from pathlib import Path
 
-from .cpus import read_busy_seconds
 from .generator import Load
-from .rate_search import Rig, find_saturation_rate, measure_rate
+from .rate_search import MIN_DELIVERED_FRACTION, Rig, measure_rate
 from .testbed import Testbed, open_testbed, run_command
 
-PAIR_COUNT = 8
-TRIAL_SECONDS = 2
+TRIAL_SECONDS = 0.1
+TRIALS_PER_SCRAPE = 10
+SCRAPE_COUNT = 6
+WARMUP_TRIAL_COUNT = 20
+WARMUP_RATE_STEP = 1.1
+RATE_STEP = 1.03
 EXPIRY_SECONDS = 1.3  # After a trial of connections, until its sessions have expired.
 
 
-def _pin_background_threads(testbed: Testbed, rig: Rig) -> list[Path]:
-    """Moves a measured node's other threads to its worker's CPU. Returns their /proc entries."""
-    pinned_tasks = []
-    for process in testbed.processes.values():
-        names = {task: (task / "comm").read_text().strip()
-                 for task in Path(f"/proc/{process.pid}/task").iterdir()}
-        workers = [task for task, name in names.items() if name.startswith("worker-")]
-        cpus = {cpu for task in workers for cpu in os.sched_getaffinity(int(task.name))}
-        if cpus and cpus <= set(rig.measured_cpus):
-            for task in names.keys() - workers:
-                os.sched_setaffinity(int(task.name), cpus)
-                pinned_tasks.append(task)
-    return pinned_tasks
+class _Gateway:
+    """A rig whose measured nodes run all their threads on their workers' CPUs."""
+
+    def __init__(self, testbed: Testbed, rig: Rig) -> None:
+        self._rig = rig
+        self._tasks: list[Path] = []  # The /proc entries of those threads.
+        for process in testbed.processes.values():
+            tasks = set(Path(f"/proc/{process.pid}/task").iterdir())
+            workers = {task for task in tasks if (task / "comm").read_text().startswith("worker-")}
+            cpus = {cpu for task in workers for cpu in os.sched_getaffinity(int(task.name))}
+            if cpus and cpus <= set(rig.measured_cpus):
+                self._tasks += tasks
+                for task in tasks - workers:
+                    os.sched_setaffinity(int(task.name), cpus)
+        self.start_accounting()
+
+    def _read_cpu_seconds(self) -> float:
+        return sum(int((task / "schedstat").read_text().split()[0]) for task in self._tasks) / 1e9
+
+    def run_trial(self, unit: Load, rate: float) -> float:
+        """Returns the fraction of `rate` that was delivered."""
+        measurement = measure_rate(self._rig, unit, rate, TRIAL_SECONDS)
+        self._delivered_count += measurement.rate * TRIAL_SECONDS
+        return measurement.rate / rate
+
+    def start_accounting(self) -> None:
+        self._delivered_count = 0.0
+        self._start_seconds = self._read_cpu_seconds()
+
+    def get_count_per_cpu_second(self) -> float:
+        return self._delivered_count / (self._read_cpu_seconds() - self._start_seconds)
 
 
-def _read_cpu_seconds(tasks: list[Path]) -> float:
-    return sum(int((task / "schedstat").read_text().split()[0]) for task in tasks) / 1e9
+def _run_trials(gateways: list[_Gateway], unit: Load, rate: float, trial_count: int,
+                rate_step: float) -> float:
+    """Offers all gateways one rate, which follows the highest that they carry, and returns it."""
+    for _ in range(trial_count):
+        fraction = min(gateway.run_trial(unit, rate) for gateway in gateways)
+        rate *= rate_step if fraction >= MIN_DELIVERED_FRACTION else rate_step ** -2
+    return rate
 
 
-def _run_trial(rig: Rig, unit: Load, rate: float, sockets: list[Path]) -> tuple[float, float]:
-    """Returns the work per CPU-second and the CPU time, including one scrape of each socket."""
-    start_seconds = read_busy_seconds(rig.measured_cpus)
-    count = measure_rate(rig, unit, rate, TRIAL_SECONDS).rate * TRIAL_SECONDS
-    for socket in sockets:
-        run_command("curl", "--fail", "--unix-socket", socket, "http://localhost/metrics")
-    time.sleep(0 if unit.data_rate else EXPIRY_SECONDS)
-    cpu_seconds = read_busy_seconds(rig.measured_cpus) - start_seconds
-    return count / cpu_seconds, cpu_seconds
+def _scrape_metrics(testbed: Testbed) -> str:
+    return "".join(run_command("curl", "--fail", "--unix-socket", socket, "localhost/metrics")
+                   for socket in testbed.directory.glob("*.socket"))
 
 
 def measure_overhead(start_rig: Callable[[Testbed], Rig], unit: Load, first_rate: float,
                      start_bare_rig: Callable[[Testbed], Rig]) -> dict[str, float]:
     """`start_bare_rig` starts the same gateway as `start_rig`, but without a flow log."""
     with open_testbed() as testbed, open_testbed() as bare_testbed:
-        rig, bare_rig = start_rig(testbed), start_bare_rig(bare_testbed)
-        tasks = _pin_background_threads(testbed, rig)
-        _pin_background_threads(bare_testbed, bare_rig)
-        rate = max(find_saturation_rate(side, unit, first_rate) for side in (rig, bare_rig))
-        sockets = list(testbed.directory.glob("*.socket"))
-        start_seconds = _read_cpu_seconds(tasks)
-        pairs = [(_run_trial(rig, unit, rate, sockets), _run_trial(bare_rig, unit, rate, []))
-                 for _ in range(PAIR_COUNT)]
-        background_seconds = _read_cpu_seconds(tasks) - start_seconds
-        return {"cost_percent": statistics.median(100 * (1 - work / bare_work)
-                                                  for (work, _), (bare_work, _) in pairs),
-                "background_thread_percent":
-                    100 * background_seconds / sum(seconds for (_, seconds), _ in pairs)}
+        gateways = [_Gateway(testbed, start_rig(testbed)),
+                    _Gateway(bare_testbed, start_bare_rig(bare_testbed))]
+        rate = _run_trials(gateways, unit, first_rate, WARMUP_TRIAL_COUNT, WARMUP_RATE_STEP)
+        time.sleep(EXPIRY_SECONDS)
+        for gateway in gateways:
+            gateway.start_accounting()
+        for _ in range(SCRAPE_COUNT):
+            rate = _run_trials(gateways, unit, rate, TRIALS_PER_SCRAPE, RATE_STEP)
+            metrics = _scrape_metrics(testbed)
+        time.sleep(EXPIRY_SECONDS)
+        efficiency, bare_efficiency = (gateway.get_count_per_cpu_second() for gateway in gateways)
+        lost_counts = re.findall(r'"flow_log_records_lost".* (\S+)', metrics)
+        return {"cost_percent": 100 * (1 - efficiency / bare_efficiency),
+                "per_cpu_second": efficiency, "lost_record_count": sum(map(float, lost_counts))}
