@@ -109,16 +109,17 @@ struct FullQuarantineRecord {
 };
 
 // Starts a snapshot, so that a replica with another port range refuses it.
-struct PortRangeRecord {
+struct SnapshotStartRecord {
   uint16_t first_port = 0;
   uint16_t last_port = 0;
+  uint32_t session_count = 0;  // Only a hint for the size of the flow index.
 
-  constexpr void VisitFields(auto visit) { visit(first_port, last_port); }
+  constexpr void VisitFields(auto visit) { visit(first_port, last_port, session_count); }
 };
 
 // The type byte is 1 + the index in this list, so new alternatives go at its end.
 using Record = std::variant<CreateRecord, UpdateRecord, DeleteRecord, QuarantineRecord,
-                            FullQuarantineRecord, PortRangeRecord, SessionRecord>;
+                            FullQuarantineRecord, SnapshotStartRecord, SessionRecord>;
 static_assert(std::variant_size_v<Record> < kRecordTypeLimit);
 
 template <typename Entry>

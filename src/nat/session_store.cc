@@ -18,10 +18,20 @@ SessionStore::SessionStore(const PortSpace& ports, Random& random)
       chain_heads_(arena_.AllocateArray<SessionId>(kChainsPerSession * ports.GetPortCount() + 1)),
       links_(arena_.AllocateArray<ChainLink>(ports.GetPortCount() + 1)) {}
 
+void SessionStore::ReserveFlowIndex(uint32_t session_count) {
+  for (SessionId id = 1; id < id_limit_; ++id) GetChainHead(links_[id].hash_low_bits) = 0;
+  chain_count_ =
+      std::max(chain_count_, kChainsPerSession * std::min(session_count, ports_.GetPortCount()));
+  chain_mask_ = std::bit_ceil(chain_count_) - 1;
+  for (SessionId id = 1; id < id_limit_; ++id) {
+    if (GetSession(id) != nullptr) LinkSession(id);
+  }
+}
+
 Session& SessionStore::InsertSession(const Session& session) {
   SHARDNAT_CHECK(session_count_ < ports_.GetPortCount());
   if (first_free_id_ == 0) {
-    for (size_t count = 0; count < kChainsPerSession; ++count) SplitChain();
+    while (chain_count_ <= kChainsPerSession * id_limit_) SplitChain();
   }
   const SessionId id = first_free_id_ == 0
                            ? id_limit_++

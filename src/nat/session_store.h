@@ -76,6 +76,8 @@ class SessionStore {
   void PrefetchIdByPort(PortIndex port) const { PrefetchRange(&ids_by_port_[port], 1); }
   void PrefetchChainOf(SessionId id) const { PrefetchChain(links_[id].hash_low_bits); }
   void PrefetchChain(uint64_t hash) const { PrefetchRange(&links_[GetChainHead(hash)], 1); }
+  // Grows the flow index in one step. It rehashes every session, so the store must be nearly empty.
+  void ReserveFlowIndex(uint32_t session_count);
   // No session may have the flow or the public endpoint of `session`.
   Session& InsertSession(const Session& session);
   void EraseSession(Session& session);

@@ -230,9 +230,10 @@ SessionRecord SessionTable::DescribeSession(Time now, const Session& session) co
       .takeover_age = GetMinimumAge(clock_.ToTick(now), GetTakeoverTick(session))};
 }
 
-PortRangeRecord SessionTable::DescribePortRange() const {
+SnapshotStartRecord SessionTable::DescribeSnapshotStart() const {
   const PortSpace& ports = GetPortSpace();
-  return {ports.ToEndpoint(0).port, ports.ToEndpoint(ports.GetPortCount() - 1).port};
+  return {ports.ToEndpoint(0).port, ports.ToEndpoint(ports.GetPortCount() - 1).port,
+          GetSessionCount()};
 }
 
 void SessionTable::ReportFlowEvent(Time now, FlowEvent::Kind kind, const Session& session) {

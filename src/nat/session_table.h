@@ -164,7 +164,7 @@ class SessionTable : public SessionStore {
   void CommitCreate(Time now, Session& session);
   void CommitDeletes(Time now, uint64_t commit_index);
   SessionRecord DescribeSession(Time now, const Session& session) const;
-  PortRangeRecord DescribePortRange() const;
+  SnapshotStartRecord DescribeSnapshotStart() const;
   uint64_t LogRecord(const auto& record) {
     std::array<uint8_t, kMaxEncodedRecordSize> buffer;
     return delegate_.AppendRecord({buffer.data(), EncodeRecord(record, buffer)});
@@ -212,7 +212,7 @@ class SessionTable : public SessionStore {
   absl::Status ApplyEntry(Time now, const DeleteRecord& record);
   absl::Status ApplyEntry(Time now, const QuarantineRecord& record);
   absl::Status ApplyEntry(Time now, const FullQuarantineRecord& record);
-  absl::Status ApplyEntry(Time now, const PortRangeRecord& record) const;
+  absl::Status ApplyEntry(Time now, const SnapshotStartRecord& record);
 
   Delegate& delegate_;
   FlowEventSink* flow_events_;

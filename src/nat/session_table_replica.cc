@@ -143,9 +143,10 @@ absl::Status SessionTable::ApplyEntry(Time now, const FullQuarantineRecord& reco
   return absl::OkStatus();
 }
 
-absl::Status SessionTable::ApplyEntry(Time /*now*/, const PortRangeRecord& record) const {
-  const PortRangeRecord local = DescribePortRange();
+absl::Status SessionTable::ApplyEntry(Time /*now*/, const SnapshotStartRecord& record) {
+  const SnapshotStartRecord local = DescribeSnapshotStart();
   if (record.first_port == local.first_port && record.last_port == local.last_port) {
+    ReserveFlowIndex(record.session_count);
     return absl::OkStatus();
   }
   return MakeFailedPrecondition("the owner's port range {}-{} differs from this shard's, {}-{}",

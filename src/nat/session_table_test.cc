@@ -277,7 +277,7 @@ TEST_F(SessionTableTest, ReplicaRefusesInvalidRecords) {
   EXPECT_THAT(get_error(CreateRecord{}, 1), HasSubstr("has 39 bytes, expected 40"));
   EXPECT_THAT(get_error(CreateRecord{{endpoint, flow, VmId{1}}}), HasSubstr("repeats"));
   EXPECT_THAT(get_error(DeleteRecord{endpoint}), HasSubstr("does not match"));
-  EXPECT_THAT(get_error(PortRangeRecord{1, 2}), HasSubstr("port range 1-2"));
+  EXPECT_THAT(get_error(SnapshotStartRecord{1, 2}), HasSubstr("port range 1-2"));
   EXPECT_THAT(buddy_->table.ApplyRecord(now_, AsBytes("?")).ToString(), HasSubstr("type 63"));
   EXPECT_NE(buddy_->table.FindByFlow(flow), nullptr);
 }

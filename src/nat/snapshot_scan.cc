@@ -32,9 +32,9 @@ size_t SnapshotScan::ReadChunk(Time now, MutableBytes chunk) {
 }
 
 std::optional<Record> SnapshotScan::ReadEntry(Time now) {
-  if (phase_ == Phase::kPortRange) {
+  if (phase_ == Phase::kStart) {
     phase_ = Phase::kFullQuarantine;
-    return table_.DescribePortRange();
+    return table_.DescribeSnapshotStart();
   }
   if (phase_ == Phase::kFullQuarantine) return ReadFullQuarantine(table_.clock_.ToTick(now));
   if (phase_ == Phase::kReleases) return ReadRelease(table_.clock_.ToTick(now));

@@ -24,7 +24,7 @@ class SnapshotScan {
   size_t ReadChunk(Time now, MutableBytes chunk);
 
  private:
-  enum class Phase : uint8_t { kPortRange, kFullQuarantine, kReleases, kSessions, kFinished };
+  enum class Phase : uint8_t { kStart, kFullQuarantine, kReleases, kSessions, kFinished };
 
   // Each advances the scan by one entry, which may need no record.
   std::optional<Record> ReadEntry(Time now);
@@ -33,7 +33,7 @@ class SnapshotScan {
   std::optional<Record> ReadSession(Time now);
 
   const SessionTable& table_;
-  Phase phase_ = Phase::kPortRange;
+  Phase phase_ = Phase::kStart;
   // The Deletes that were logged but not committed at construction: the receiver will not get
   // their records, and they were not yet in the quarantine queue.
   std::vector<QuarantineRecord> uncommitted_releases_;
