@@ -55,7 +55,18 @@ void QuotaManager::SetMap(MapVersion version, SliceCapacities slices) {
   for (const TenantId id : moved_tenants) unannounced_accounts_.PushTenant(id, Time::min());
 }
 
-void QuotaManager::SetLimits(const LimitsByTenant& limits) {
+void QuotaManager::SetLimits(LimitsByTenant limits) {
+  pending_limits_ = std::move(limits);
+  if (!IsAwaitingFirstBuddy()) ApplyPendingLimits();
+}
+
+bool QuotaManager::IsAwaitingFirstBuddy() const {
+  return log_.GetCommitIndex() == 0 && !log_.HasBuddy();
+}
+
+void QuotaManager::ApplyPendingLimits() {
+  if (!pending_limits_) return;
+  const LimitsByTenant limits = *std::exchange(pending_limits_, std::nullopt);
   ++term_;
   const auto has_no_limit = [&](const auto& entry) { return !limits.contains(entry.first); };
   absl::erase_if(tenants_, has_no_limit);
@@ -106,6 +117,7 @@ QuotaManager::Tenant* QuotaManager::FindTenant(TenantId id) {
 }
 
 Verdict QuotaManager::CheckNewFlow(Time now, TenantId id) const {
+  if (pending_limits_ && pending_limits_->contains(id)) return Verdict::kNeedsGrant;
   const auto found = tenants_.find(id);
   if (found == tenants_.end()) return Verdict::kAllowed;
   const Tenant& tenant = found->second;
@@ -211,7 +223,11 @@ void QuotaManager::HandleEntry(Time now, SliceId /*source*/, const RateBalance& 
 Time QuotaManager::Poll(Time now) {
   if (ring_.IsEmpty()) return kNever;
   // Until a new owner has a buddy, answers would only overflow the queue of its gate.
-  if (log_.GetCommitIndex() == 0 && !log_.HasBuddy()) return kNever;
+  if (IsAwaitingFirstBuddy()) return kNever;
+  if (pending_limits_) {
+    ApplyPendingLimits();
+    return now;  // Waiting packets are retried first.
+  }
   while (const auto received = gate_.PopMessage()) DispatchMessage(now, *received);
   SendDueEntries(now);
   if (now >= GetPacedDeadline()) SendPacedEntries(now);

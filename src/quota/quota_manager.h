@@ -66,7 +66,9 @@ class QuotaManager {
 
   // `slices` are all slices that can hold a session under map `version`.
   void SetMap(MapVersion version, SliceCapacities slices);
-  void SetLimits(const LimitsByTenant& limits);
+  // Takes time for each tenant. A new owner defers that until it has a buddy, so that it does not
+  // lengthen the stall of a takeover.
+  void SetLimits(LimitsByTenant limits);
 
   Verdict CheckNewFlow(Time now, TenantId id) const;
   // The following three are called after the change that they name.
@@ -88,6 +90,8 @@ class QuotaManager {
     std::optional<RateLimiter> ledger_bucket;  // Used only on the ledger's slice.
   };
 
+  bool IsAwaitingFirstBuddy() const;
+  void ApplyPendingLimits();
   Tenant* FindTenant(TenantId id);
   void SetSessionCap(TenantId id, Tenant& tenant, std::optional<uint64_t> cap);
   // Creates, updates or deletes the local ledger of `id`.
@@ -125,6 +129,7 @@ class QuotaManager {
   SliceCapacities slices_;
   LedgerRing ring_;  // Empty while the map lacks this slice.
 
+  std::optional<LimitsByTenant> pending_limits_;
   absl::flat_hash_map<TenantId, Tenant> tenants_;  // Those with a limit.
   absl::btree_map<TenantId, Ledger> ledgers_;
   Term term_;  // For new ledgers. It rises with every change of the map or the limits.

@@ -212,6 +212,22 @@ TEST(QuotaManagerTest, FirstOrLoweredCapCountsExistingSessions) {
   }
 }
 
+TEST(QuotaManagerTest, NewOwnerEnforcesLimitsFromItsFirstBuddyOn) {
+  std::vector<Envelope> network;
+  Owner owner(SliceId{0}, 2, network);
+  owner.log.has_buddy = false;
+  owner.session_count = 10;
+  owner.manager.SetMap(1, MakeCapacities(2));
+  owner.manager.SetLimits({{kTenant, {.session_cap = 10}}});
+  EXPECT_EQ(owner.manager.Poll(Time()), kNever);
+
+  owner.log.has_buddy = true;
+  EXPECT_EQ(owner.manager.CheckNewFlow(Time(), kTenant), Verdict::kNeedsGrant);
+  EXPECT_EQ(owner.manager.CheckNewFlow(Time(), TenantId{8}), Verdict::kAllowed);
+  EXPECT_EQ(owner.manager.Poll(Time()), Time());
+  EXPECT_EQ(owner.manager.CheckNewFlow(Time(), kTenant), Verdict::kCapReached);
+}
+
 TEST(QuotaManagerTest, NewLedgerGrantsNothingThatASilentSliceMayHold) {
   Cluster cluster(4);
   cluster.SetLimits({.session_cap = 10});
