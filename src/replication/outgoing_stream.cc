@@ -7,7 +7,8 @@ namespace shardnat::replication {
 namespace {
 
 // For a slice without a buddy, whose new flows wait for the snapshot.
-constexpr SnapshotLimits kUrgentLimits{.chunks_per_flush = 64, .window = 128};
+constexpr SnapshotLimits kUrgentLimits{
+    .chunks_per_flush = 64, .window = 128, .window_per_millisecond = 24};
 // At most 20 MB/s.
 constexpr SnapshotLimits kPacedLimits{.chunks_per_flush = 16, .window = 32, .chunk_interval = 64us};
 
@@ -92,8 +93,10 @@ void OutgoingStream::EndSnapshot() {
 }
 
 bool OutgoingStream::CanQueueSnapshotChunk(const SnapshotLimits& limits) const {
+  const auto transit_count = static_cast<size_t>(limits.window_per_millisecond *
+                                                 ToMilliseconds(sender_.GetMinRoundTripTime()));
   const size_t window =
-      std::min({kMaxSnapshotWindow, GetShare(limits.window, GetSharingCount()),
+      std::min({kMaxSnapshotWindow, GetShare(limits.window + transit_count, GetSharingCount()),
                 kInitialSnapshotWindow + chunk_count_ / kChunksPerWindowIncrement});
   return phase_ == Phase::kSnapshot && sender_.queued_chunk_count() < window;
 }

@@ -13,6 +13,9 @@ struct SnapshotLimits {
   size_t chunks_per_flush = 0;  // Bounds the sender's work in one iteration.
   // The unacked chunks. Bounds the receiver's work in one iteration, and the queue in front of it.
   size_t window = 0;
+  // Added to `window` for each millisecond of the minimum round trip, because those chunks are in
+  // transit and not in the queue.
+  double window_per_millisecond = 0;
   Duration chunk_interval{};
 };
 

@@ -78,6 +78,16 @@ TEST_F(OwnerLogTest, SnapshotAdvancesWhileRecordsAloneFillTheWindow) {
   EXPECT_TRUE(RunUntilProtected(kShardA, kShardC, 6s));
 }
 
+TEST_F(OwnerLogTest, SharedWindowOfUrgentSnapshotsGrowsWithTheRoundTrip) {
+  InsertKeys(kShardA, 20'000);
+  ASSERT_TRUE(CommitKey(kShardA, 1s));
+  GetContext(kShardA).outgoing_snapshot_count += 15;
+  SetMessageFilter([](int, int, const Message&) { return std::vector<Duration>{7ms}; });
+  CrashShard(kShardB);
+  // With a sixteenth of the fixed window, the 1,000 chunks would take 2 s.
+  EXPECT_TRUE(RunUntil(1s, [&] { return GetStoredRecord().buddy->shard != ShardId{kShardB}; }));
+}
+
 TEST_F(OwnerLogTest, LongBacklogStopsAdmissionUntilItIsAcked) {
   InsertKeys(kShardA, 10'000);
   EXPECT_FALSE(GetState(kShardA).log()->CanAdmit());

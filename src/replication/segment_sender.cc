@@ -56,6 +56,7 @@ void SegmentSender::RemoveAckedEntry(Time now) {
   if (entry.index) progress_ = Progress{*entry.index, entry.first_send_time};
   if (!entry.is_retransmitted && !entry.is_buffered) {
     const Duration sample = now - entry.first_send_time;
+    min_round_trip_time_ = std::min(sample, min_round_trip_time_.value_or(sample));
     round_trip_time_ += (sample - round_trip_time_) / kRoundTripSmoothingDivisor;
     timer_.Restart(now, kRoundTripsPerTimeout * std::max(round_trip_time_, sample));
   } else {

@@ -41,6 +41,8 @@ class SegmentSender {
   // When the oldest unacked segment was first sent, or kNever.
   Time GetOldestSendTime() const { return sent_count_ > 0 ? queue_[0].first_send_time : kNever; }
   Time last_advance_time() const { return last_advance_time_; }
+  // 0 before the first sample.
+  Duration GetMinRoundTripTime() const { return min_round_trip_time_.value_or(0s); }
 
  private:
   struct Entry {
@@ -74,6 +76,7 @@ class SegmentSender {
   Time follower_time_ = Time::min();
   Time last_advance_time_ = Time::min();
   Duration round_trip_time_{};
+  std::optional<Duration> min_round_trip_time_;
   RetransmissionTimer timer_;
   std::optional<Progress> progress_;
 };

@@ -217,6 +217,8 @@ void ReplicaCluster::InsertKeys(int shard, int count) {
 
 KeySetState& ReplicaCluster::GetState(int shard) { return processes_.at(shard)->state; }
 
+Context& ReplicaCluster::GetContext(int shard) { return processes_.at(shard)->context; }
+
 store::ReplicaId ReplicaCluster::GetReplicaId(int shard) const {
   return processes_.at(shard)->context.self;
 }

@@ -68,6 +68,7 @@ class ReplicaCluster {
 
   // Each of these requires that the shard is running.
   KeySetState& GetState(int shard);
+  Context& GetContext(int shard);
   store::ReplicaId GetReplicaId(int shard) const;
   // Null if the shard is not running or has no replica.
   const Replica* FindReplica(int shard) const;
