@@ -4,12 +4,15 @@
 
 #include <algorithm>
 #include <bitset>
+#include <numeric>
 
 #include "base/bytes.h"
 #include "base/status.h"
 
 namespace shardnat::placement {
 namespace {
+
+constexpr Bucket kBucketsPerGroup = 16;
 
 using SliceSet = std::bitset<size_t{1} << 16>;
 
@@ -37,7 +40,17 @@ absl::Status ValidateHoldings(const PlacementMap::Contents& contents, const Slic
 }  // namespace
 
 PlacementMap::PlacementMap(Contents contents) : contents_(std::move(contents)) {
-  for (const Holding& holding : contents_.holdings) previous_holders_.insert(holding.slice);
+  if (contents_.holdings.empty()) return;
+  group_offsets_.resize(bucket_count() / kBucketsPerGroup + 2);
+  SliceSet holders;
+  for (const Holding& holding : contents_.holdings) {
+    holders[ToNumber(holding.slice)] = true;
+    ++group_offsets_[holding.bucket / kBucketsPerGroup + 1];
+  }
+  std::partial_sum(group_offsets_.begin(), group_offsets_.end(), group_offsets_.begin());
+  for (const SliceEntry& slice : contents_.slices) {
+    if (holders[ToNumber(slice.id)]) previous_holders_.insert(slice.id);
+  }
 }
 
 absl::StatusOr<MapPointer> PlacementMap::Create(Contents contents) {
@@ -73,9 +86,11 @@ Bucket PlacementMap::GetBucket(TenantId tenant, Ipv4Address inside_address,
 
 HolderList PlacementMap::GetPreviousHolders(Bucket bucket) const {
   HolderList holders;
-  for (auto holding = std::ranges::lower_bound(contents_.holdings, bucket, {}, &Holding::bucket);
-       holding != contents_.holdings.end() && holding->bucket == bucket; ++holding) {
-    holders.push_back(holding->slice);
+  const std::span<const Holding> holdings = contents_.holdings;
+  if (holdings.empty()) return holders;
+  for (const Holding& holding : holdings.subspan(group_offsets_[bucket / kBucketsPerGroup])) {
+    if (holding.bucket > bucket) break;
+    if (holding.bucket == bucket) holders.push_back(holding.slice);
   }
   return holders;
 }

@@ -78,6 +78,8 @@ class PlacementMap {
 
   Contents contents_;
   absl::btree_set<SliceId> previous_holders_;
+  // For each group of consecutive buckets, the number of holdings in the groups before it.
+  std::vector<uint32_t> group_offsets_;
 };
 
 using MapPointer = std::shared_ptr<const PlacementMap>;

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <limits>
 
 #include "absl/container/inlined_vector.h"
@@ -48,6 +49,16 @@ bool MayLink(PeerId self, PeerId peer) {
   if (!IsValidPeer(peer) || peer == self) return false;
   return self.kind == PeerKind::kRouter || peer.kind == PeerKind::kRouter ||
          (self.kind == PeerKind::kShard && peer.kind == PeerKind::kShard);
+}
+
+// Each train delays those behind it by microseconds. A first packet travels to a shard three times
+// and then upstream, and the trains for hosts are the most numerous.
+void OrderForSending(std::span<Link*> links) {
+  const auto shards_end = std::partition(links.begin(), links.end(), [](const Link* link) {
+    return link->GetPeer().kind == PeerKind::kShard;
+  });
+  std::partition(shards_end, links.end(),
+                 [](const Link* link) { return link->GetPeer().kind != PeerKind::kHost; });
 }
 
 }  // namespace
@@ -125,6 +136,7 @@ Time LinkSet::Flush(Time now, Time oldest_held_arrival) {
   AdvanceTime(now);
   if (!context_.links_to_flush.empty()) {
     trains_.clear();
+    OrderForSending(context_.links_to_flush);
     for (Link* link : context_.links_to_flush) trains_.push_back(link->FinishTrain());
     context_.links_to_flush.clear();
     context_.sender.Send(trains_);
