@@ -10,7 +10,8 @@ constexpr SliceId kSlice = OwnershipScenario::kSlice;
 // The backup names A and B. B was paused before D replaced it, and so lacks the only flow.
 class StoreLossTest : public testing::Test {
  protected:
-  StoreLossTest() {
+  explicit StoreLossTest(bool is_new_buddy_cut_from_routers = false) {
+    if (is_new_buddy_cut_from_routers) sim_.CutLinks({kShardD}, {kAllRouters});
     sim_.CutLinks({kShardB}, {kAllShards, kStore});
     sim_.cluster().PauseNode(kShardB);
     EXPECT_TRUE(sim_.WaitForRole(kShardD, replication::Role::kBuddy));
@@ -37,6 +38,20 @@ class StoreLossTest : public testing::Test {
 };
 
 TEST_F(StoreLossTest, RoutersKeepAReplacedBuddyFromTakingOver) {
+  sim_.cluster().CrashNode(kShardA);
+  RestoreBackup();
+  sim_.cluster().ResumeNode(kShardB);
+  HealAndAuditFlows();
+}
+
+// Routers can learn of D only from the owner's announcement, whose epoch and role do not change.
+class UnannouncedBuddyTest : public StoreLossTest {
+ protected:
+  UnannouncedBuddyTest() : StoreLossTest(/*is_new_buddy_cut_from_routers=*/true) {}
+};
+
+TEST_F(UnannouncedBuddyTest, RoutersKeepAReplacedBuddyFromTakingOver) {
+  sim_.cluster().PauseNode(kShardD);
   sim_.cluster().CrashNode(kShardA);
   RestoreBackup();
   sim_.cluster().ResumeNode(kShardB);

@@ -107,6 +107,7 @@ void RouteTable::AddAnnouncer(Time now, SliceId slice, const Route::Announcer& a
   if (previous != route.announcers.end()) {
     if (previous->epoch == announcer.epoch && previous->role == announcer.role &&
         previous->prefix == announcer.prefix) {
+      previous->generation = announcer.generation;
       return;
     }
     route.announcers.erase(previous);
