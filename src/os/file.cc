@@ -13,6 +13,17 @@
 #include "io/system_error.h"
 
 namespace shardnat::os {
+namespace {
+
+// Makes the creation or renaming of `path` durable.
+absl::Status SyncParentDirectory(const std::filesystem::path& path) {
+  ASSIGN_OR_RETURN(const io::FileDescriptor directory,
+                   OpenFile(path.parent_path() / ".", O_RDONLY | O_DIRECTORY));
+  return io::CheckSystemCall(fsync(directory.Get()), "cannot sync the directory of {}",
+                             path.native());
+}
+
+}  // namespace
 
 absl::StatusOr<io::FileDescriptor> OpenFile(const std::filesystem::path& path, int flags,
                                             mode_t mode) {
@@ -70,7 +81,8 @@ absl::Status WriteFileAtomically(const std::filesystem::path& path, std::string_
   if (status.ok()) check_result(fchmod(file.Get(), mode));
   if (status.ok()) check_result(fsync(file.Get()));
   if (status.ok()) check_result(rename(temporary_path.c_str(), path.c_str()));
-  if (!status.ok()) unlink(temporary_path.c_str());
+  if (status.ok()) return SyncParentDirectory(path);
+  unlink(temporary_path.c_str());
   return status;
 }
 
