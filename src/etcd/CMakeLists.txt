@@ -1,3 +1,3 @@
 find_package(CURL REQUIRED GLOBAL)
 shardnat_add_library(etcd DEPENDS shardnat::os shardnat::store CURL::libcurl
-                     nlohmann_json::nlohmann_json spdlog::spdlog Threads::Threads)
+                     nlohmann_json::nlohmann_json Threads::Threads)

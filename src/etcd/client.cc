@@ -1,7 +1,5 @@
 #include "etcd/client.h"
 
-#include <spdlog/spdlog.h>
-
 #include <future>
 
 #include "base/status.h"
@@ -36,8 +34,8 @@ Duration GetRemainingTime(Time deadline) {
 }  // namespace
 
 struct Client::Implementation {
-  explicit Implementation(ClientConfig config)
-      : loop(std::make_unique<HttpLoop>(std::move(config))) {}
+  Implementation(ClientConfig config, EventSink* events)
+      : events(events), loop(std::make_unique<HttpLoop>(std::move(config))) {}
   // The loop's thread uses the other members, so it stops first.
   ~Implementation() { loop.reset(); }
 
@@ -74,15 +72,17 @@ struct Client::Implementation {
   // An etcd that has exceeded its quota serves reads and watches, and refuses every takeover.
   void LogFailure(const absl::Status& status) {
     const Time now = Time::clock::now();
-    if (now < next_log_time) return;
+    if (events == nullptr || now < next_log_time) return;
     next_log_time = now + kFailureLogInterval;
-    spdlog::warn("an etcd transaction failed: {}", std::string(status.message()));
+    events->ReportEvent(
+        {Event::Severity::kWarning, "etcd_transaction_failed", std::string(status.message())});
   }
 
+  EventSink* const events;
   Time next_log_time = Time::min();
   std::unique_ptr<HttpLoop> loop;
   HedgedCaller caller{*loop};
-  Watcher watcher{*loop, caller};
+  Watcher watcher{*loop, caller, events};
   Preconnector preconnector{*loop};
 };
 
@@ -91,9 +91,10 @@ Client::Client(std::unique_ptr<Implementation> implementation)
 
 Client::~Client() = default;
 
-absl::StatusOr<std::unique_ptr<Client>> Client::Create(ClientConfig config) {
+absl::StatusOr<std::unique_ptr<Client>> Client::Create(ClientConfig config, EventSink* events) {
   RETURN_IF_ERROR(ValidateClientConfig(config));
-  return std::unique_ptr<Client>(new Client(std::make_unique<Implementation>(std::move(config))));
+  return std::unique_ptr<Client>(
+      new Client(std::make_unique<Implementation>(std::move(config), events)));
 }
 
 void Client::Submit(store::Transaction transaction, ResultCallback callback) {

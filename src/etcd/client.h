@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 
+#include "base/node_core.h"
 #include "base/time.h"
 #include "etcd/client_config.h"
 #include "etcd/messages.h"
@@ -20,7 +21,9 @@ class Client {
   using Planner = std::function<absl::StatusOr<store::Transaction>(const store::ClusterState&)>;
 
   // Validates `config`, without connecting. Sockets belong to the caller's network namespace.
-  static absl::StatusOr<std::unique_ptr<Client>> Create(ClientConfig config);
+  // Submit() and StartWatch() report their failures to `events`, which may be null.
+  static absl::StatusOr<std::unique_ptr<Client>> Create(ClientConfig config,
+                                                        EventSink* events = nullptr);
   ~Client();
 
   // Calls `callback` exactly once, with kUnknown if no member answered within about a second.

@@ -1,15 +1,12 @@
 #include "etcd/client.h"
 
 #include <gmock/gmock.h>
-#include <spdlog/sinks/ostream_sink.h>
-#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <condition_variable>
 #include <csignal>
 #include <future>
 #include <nlohmann/json.hpp>
-#include <sstream>
 
 #include "absl/strings/match.h"
 #include "base/status.h"
@@ -23,6 +20,12 @@ namespace shardnat::etcd {
 namespace {
 
 constexpr Duration kTimeout = 60s;
+
+struct EventRecorder : EventSink {
+  void ReportEvent(Event event) override { messages += event.message; }
+
+  std::string messages;
+};
 
 // Runs one etcd member on a loopback address that is unique to this process.
 class ClientTest : public ::testing::Test {
@@ -98,7 +101,8 @@ class ClientTest : public ::testing::Test {
   std::mutex mutex_;
   std::condition_variable state_changed_;
   store::ClusterStatePointer watched_state_;
-  std::unique_ptr<Client> client_ = Client::Create({{GetUrl(12379)}}).value();
+  EventRecorder events_;
+  std::unique_ptr<Client> client_ = Client::Create({{GetUrl(12379)}}, &events_).value();
 };
 
 TEST_F(ClientTest, TransactionsAgreeWithMemoryStore) {
@@ -173,13 +177,9 @@ TEST_F(ClientTest, ListingCanOmitTenants) {
 TEST_F(ClientTest, ExceededQuotaIsLoggedAndStillAllowsReads) {
   RestartServer("--quota-backend-bytes=200000");
   SetSessionCap(*client_, 1);
-  std::ostringstream log;
-  spdlog::default_logger()->sinks().push_back(
-      std::make_shared<spdlog::sinks::ostream_sink_mt>(log));
   EXPECT_EQ(Execute({.writes = {{"a", std::string(300'000, 'x')}}}).outcome,
             store::Outcome::kUnknown);
-  spdlog::default_logger()->sinks().pop_back();
-  EXPECT_THAT(log.str(), ::testing::HasSubstr("database space exceeded"));
+  EXPECT_THAT(events_.messages, ::testing::HasSubstr("database space exceeded"));
   EXPECT_EQ(Execute({.reads = {"a"}}).outcome, store::Outcome::kApplied);
 }
 

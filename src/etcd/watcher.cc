@@ -1,7 +1,5 @@
 #include "etcd/watcher.h"
 
-#include <spdlog/spdlog.h>
-
 #include "base/status.h"
 
 namespace shardnat::etcd {
@@ -61,7 +59,9 @@ absl::Status Watcher::HandleListing(const absl::StatusOr<std::string>& body) {
 }
 
 void Watcher::StartWatch(store::Revision start_revision) {
-  if (std::exchange(has_logged_outage_, false)) spdlog::info("etcd is reachable again");
+  if (std::exchange(has_logged_outage_, false) && events_ != nullptr) {
+    events_->ReportEvent({Event::Severity::kInfo, "etcd_watch_resumed", "etcd is reachable again"});
+  }
   watch_error_ = absl::OkStatus();
   HttpLoop::Request request{member_index_, kWatchPath, EncodeWatchRequest(start_revision)};
   request.on_line = [this](std::string_view line) {
@@ -122,8 +122,9 @@ void Watcher::StopWatch() {
 
 void Watcher::RestartOnError(const absl::Status& status) {
   if (status.ok()) return;
-  if (!std::exchange(has_logged_outage_, true)) {
-    spdlog::warn("the etcd watch is interrupted: {}", std::string(status.message()));
+  if (!std::exchange(has_logged_outage_, true) && events_ != nullptr) {
+    events_->ReportEvent(
+        {Event::Severity::kWarning, "etcd_watch_interrupted", std::string(status.message())});
   }
   needs_listing_ |= !absl::IsUnavailable(status);
   StopWatch();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/node_core.h"
 #include "base/random.h"
 #include "etcd/hedged_caller.h"
 #include "etcd/watch_cursor.h"
@@ -13,7 +14,9 @@ namespace shardnat::etcd {
 // on the loop's thread.
 class Watcher {
  public:
-  Watcher(HttpLoop& loop, HedgedCaller& caller) : loop_(loop), caller_(caller) {}
+  // `events` may be null.
+  Watcher(HttpLoop& loop, HedgedCaller& caller, EventSink* events)
+      : loop_(loop), caller_(caller), events_(events) {}
 
   void Start(std::function<void(store::ClusterStatePointer)> on_state);
 
@@ -33,6 +36,7 @@ class Watcher {
 
   HttpLoop& loop_;
   HedgedCaller& caller_;
+  EventSink* const events_;
   std::function<void(store::ClusterStatePointer)> on_state_;
   Random random_ = Random::CreateFromEntropy();
   store::ClusterStateBuilder builder_;

@@ -49,7 +49,7 @@ absl::Status ShardServer::StartWorkers() {
   }
   ASSIGN_OR_RETURN(flow_log_, flowlog::FlowLog::Start(config.flow_log, config.core.id,
                                                       GetWorkerCount(), GetEventSink()));
-  ASSIGN_OR_RETURN(etcd_, etcd::Client::Create(config.etcd));
+  ASSIGN_OR_RETURN(etcd_, etcd::Client::Create(config.etcd, &GetEventSink()));
   ASSIGN_OR_RETURN(const store::ClusterStatePointer state, RegisterIncarnation());
   if (config.has_process_heartbeat) StartHeartbeatThread();
   for (int index = 0; index < GetWorkerCount(); ++index)
