@@ -44,7 +44,7 @@ store::SliceRecord ParseSliceRecord(const json& slice) {
 // A shard can be ahead of etcd, which is read at another moment or may have lost data.
 void KeepNewestRecord(const store::SliceRecord& record, SliceRecords& records) {
   store::SliceRecord& newest = records.try_emplace(record.id, record).first->second;
-  if (record.generation >= newest.generation) newest = record;
+  if (!store::IsNewer(newest, record)) newest = record;
 }
 
 void AddShardReport(ShardStatus& shard, SliceRecords& records) {

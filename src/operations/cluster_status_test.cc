@@ -80,6 +80,13 @@ TEST_F(ClusterStatusTest, PrefersShardsRecordToThatOfRestoredStore) {
   EXPECT_EQ(BuildStatus().slices[0].epoch, 2);
 }
 
+TEST_F(ClusterStatusTest, PrefersTheLaterEpochToTheLaterGeneration) {
+  ++record_.generation;
+  --record_.epoch;
+  state_->slices.Put({record_});
+  EXPECT_EQ(BuildStatus().slices[0].epoch, 2);
+}
+
 TEST_F(ClusterStatusTest, ClusterWithoutAnswersIsUnhealthy) {
   EXPECT_FALSE(BuildClusterStatus(absl::UnavailableError("no quorum"), {}).is_healthy);
 }
