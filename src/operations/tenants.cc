@@ -85,9 +85,14 @@ json RankTenantSources(OperatorClient& client, TenantId tenant) {
   CountsByKey vms;
   CountsByKey destinations;
   CountsByKey refusals;
+  std::vector<std::string> unranked_shards;
   const admin::Request request{"/v1/tenants/sources", {{"tenant", tenant}}, kScanTimeout};
-  for (const auto& [name, reply] : client.CallNodes(client.ListNodes("shard-"), request)) {
-    if (!reply.ok()) continue;
+  for (const auto& [name, reply] :
+       client.OmitRetiredShards(client.CallNodes(client.ListNodes("shard-"), request))) {
+    if (!reply.ok()) {
+      unranked_shards.push_back(name);
+      continue;
+    }
     for (const auto& [vm, count] : reply->at("sessions_by_vm").get<CounterMap>()) {
       vms[json{{"vm", vm}}] += count;
     }
@@ -102,7 +107,8 @@ json RankTenantSources(OperatorClient& client, TenantId tenant) {
   }
   return {{"top_vms", RankCounts(vms, "session_count")},
           {"top_destinations", RankCounts(destinations, "session_count")},
-          {"top_refusals", RankCounts(refusals, "packet_count")}};
+          {"top_refusals", RankCounts(refusals, "packet_count")},
+          {"unranked_shards", unranked_shards}};
 }
 
 absl::StatusOr<std::vector<std::string>> ChangeTenantSettings(

@@ -29,7 +29,8 @@ struct TenantList {
 absl::StatusOr<TenantList> ListTenants(OperatorClient& client);
 
 // Returns the arrays "top_vms", "top_destinations" and "top_refusals", each in descending order of
-// its counts. It scans every session table, so it takes longer than ListTenants().
+// its counts. It scans every session table, so it takes longer than ListTenants(). The array
+// "unranked_shards" names the shards that did not answer in time.
 nlohmann::json RankTenantSources(OperatorClient& client, TenantId tenant);
 
 // Applies `change` to the tenant's stored settings, and waits briefly until every reachable shard

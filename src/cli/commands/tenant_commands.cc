@@ -150,6 +150,11 @@ absl::Status RunShow(const Context& context, TenantId tenant) {
   json result = ToJson(tenant, usage);
   result.update(RankTenantSources(*client, tenant));
   result["unreachable_slices"] = list.unreachable_slices;
+  const auto unranked_shards = result.at("unranked_shards").get<std::vector<std::string>>();
+  if (!unranked_shards.empty()) {
+    fmt::print(stderr, "warning: the rankings omit the shards that did not answer: {}\n",
+               fmt::join(unranked_shards, ", "));
+  }
   context.PrintResult(
       result,
       FormatUsage({{tenant, usage}}) + "\n\n" + FormatSettings(usage.settings) +
