@@ -1,15 +1,13 @@
 #include "admin/server.h"
 
-#include <fmt/format.h>
 #include <httplib.h>
 #include <sys/stat.h>
 
-#include <algorithm>
 #include <thread>
 
+#include "admin/access_check.h"
 #include "admin/address.h"
 #include "admin/json.h"
-#include "admin/token.h"
 #include "io/system_error.h"
 #include "os/file.h"
 
@@ -19,10 +17,6 @@ namespace {
 constexpr size_t kThreadCount = 4;
 constexpr size_t kMaxBodySize = 1 << 20;
 constexpr const char* kJsonContentType = "application/json; charset=utf-8";
-constexpr Ipv4Prefix kLoopbackPrefix{Ipv4Address::FromOctets(127, 0, 0, 0), 8};
-constexpr std::array<std::string_view, 3> kMonitoringPaths = {"/metrics", "/healthz", "/readyz"};
-
-using AccessCheck = std::function<absl::Status(const httplib::Request&)>;
 
 int GetHttpStatus(absl::StatusCode code) {
   switch (code) {
@@ -55,46 +49,6 @@ void SetError(const absl::Status& error, httplib::Response& response) {
       kJsonContentType);
 }
 
-// Stops a web page from reaching a loopback listener through a DNS name of its own.
-absl::Status CheckLoopbackHost(const httplib::Request& request) {
-  std::string host = request.get_header_value("Host");
-  host = host.substr(0, host.rfind(':'));
-  const absl::StatusOr<Ipv4Address> address = ParseIpv4Address(host);
-  if (host == "localhost" || (address.ok() && kLoopbackPrefix.Contains(*address))) {
-    return absl::OkStatus();
-  }
-  return absl::PermissionDeniedError("without a token, the Host header must name loopback");
-}
-
-absl::StatusOr<std::string> ReadOptionalToken(const std::filesystem::path& path) {
-  return path.empty() ? std::string() : ReadTokenFile(path);
-}
-
-absl::StatusOr<AccessCheck> CreateTcpAccessCheck(const ServerOptions& options) {
-  ASSIGN_OR_RETURN(const std::string token, ReadOptionalToken(options.token_path));
-  ASSIGN_OR_RETURN(const std::string monitoring_token,
-                   ReadOptionalToken(options.monitoring_token_path));
-  if (token.empty() && monitoring_token.empty()) {
-    if (kLoopbackPrefix.Contains(options.endpoint->address)) return AccessCheck(CheckLoopbackHost);
-    return MakeInvalidArgument("listening on {}, which is not loopback, requires a token file",
-                               ToString(*options.endpoint));
-  }
-  if (token == monitoring_token) {
-    return MakeInvalidArgument("the monitoring token in {} must differ from the admin token",
-                               options.monitoring_token_path.native());
-  }
-  return AccessCheck([token, monitoring_token](const httplib::Request& request) {
-    const std::string header = request.get_header_value("Authorization");
-    if (IsAuthorized(header, token)) return absl::OkStatus();
-    if (!IsAuthorized(header, monitoring_token)) {
-      return absl::UnauthenticatedError("the admin token is missing or wrong");
-    }
-    if (std::ranges::count(kMonitoringPaths, request.path) > 0) return absl::OkStatus();
-    return MakeError(absl::StatusCode::kPermissionDenied, "the monitoring token permits only {}",
-                     fmt::join(kMonitoringPaths, ", "));
-  });
-}
-
 absl::StatusOr<std::unique_ptr<httplib::Server>> CreateTcpServer(const ServerOptions& options) {
   if (!options.UsesTls()) return std::make_unique<httplib::Server>();
   if (options.certificate_path.empty() || options.key_path.empty()) {
@@ -111,10 +65,6 @@ absl::StatusOr<std::unique_ptr<httplib::Server>> CreateTcpServer(const ServerOpt
 }
 
 }  // namespace
-
-bool ServerOptions::ExposesToken() const {
-  return endpoint.has_value() && !kLoopbackPrefix.Contains(endpoint->address) && !UsesTls();
-}
 
 absl::Status ValidateServerOptions(const ServerOptions& options) {
   if (!options.endpoint.has_value()) return absl::OkStatus();
@@ -145,7 +95,8 @@ class Server::Listener {
       fchmod(socket, S_IRUSR | S_IWUSR);  // A Unix socket's file inherits this mode.
     });
     http_->set_pre_routing_handler([this](const auto& request, httplib::Response& response) {
-      const absl::Status access = check_access_(request);
+      const absl::Status access = check_access_({request.path, request.get_header_value("Host"),
+                                                 request.get_header_value("Authorization")});
       if (access.ok()) return httplib::Server::HandlerResponse::Unhandled;
       SetError(access, response);
       return httplib::Server::HandlerResponse::Handled;
@@ -264,7 +215,7 @@ absl::Status Server::Start(const ServerOptions& options) {
     ASSIGN_OR_RETURN(port_, listeners_.back()->ListenOnEndpoint(*options.endpoint));
   }
   if (!options.socket_path.empty()) {
-    const auto allow_all = [](const httplib::Request&) { return absl::OkStatus(); };
+    const auto allow_all = [](const AccessRequest&) { return absl::OkStatus(); };
     listeners_.push_back(
         std::make_unique<Listener>(std::make_unique<httplib::Server>(), routes_, allow_all));
     RETURN_IF_ERROR(listeners_.back()->ListenOnSocket(options.socket_path));
