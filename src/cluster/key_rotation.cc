@@ -1,8 +1,9 @@
 #include "cluster/key_rotation.h"
 
 #include "base/status.h"
-#include "cluster/node_config.h"
+#include "cluster/node_files.h"
 #include "operations/key_files.h"
+#include "operations/reload.h"
 #include "operations/vm_actions.h"
 
 namespace shardnat::cluster {
@@ -12,8 +13,7 @@ absl::Status DistributeKeys(const Manifest& manifest, operations::OperatorClient
   for (const Machine& machine : manifest.machines) {
     if (machine.RunsShardnat()) RETURN_IF_ERROR(WriteNodeKeys(manifest, machine));
   }
-  for (const auto& [name, reply] : client.OmitRetiredShards(
-           client.CallNodes(client.ListNodes(), {"/v1/reload", nlohmann::json::object()}))) {
+  for (const auto& [name, reply] : ReloadNodes(client)) {
     if (!reply.ok()) return operations::AddNodeName(name, reply.status());
   }
   return absl::OkStatus();

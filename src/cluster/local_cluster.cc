@@ -7,7 +7,7 @@
 #include <csignal>
 
 #include "cluster/network.h"
-#include "cluster/node_config.h"
+#include "cluster/node_files.h"
 #include "cluster/node_process.h"
 #include "cluster/prerequisites.h"
 #include "cluster/startup.h"

@@ -2,7 +2,7 @@
 
 #include "base/status.h"
 #include "cluster/network.h"
-#include "cluster/node_config.h"
+#include "cluster/node_files.h"
 #include "cluster/node_process.h"
 #include "cluster/node_settings.h"
 #include "operations/key_files.h"

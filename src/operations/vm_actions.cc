@@ -34,6 +34,17 @@ absl::StatusOr<wire::KeyRing> ReadClusterKeys(const OperatorConfig& config) {
   return config::ReadKeyFile(config.cluster_key_file);
 }
 
+absl::Status CheckConflict(const wire::Attachment& existing, const wire::Attachment& added) {
+  const bool has_same_address =
+      existing.tenant == added.tenant && existing.inside_address == added.inside_address;
+  const bool is_repetition = has_same_address && existing.host == added.host;
+  if (existing.vm == added.vm ? is_repetition : !has_same_address) return absl::OkStatus();
+  return MakeFailedPrecondition(
+      "VM {} is attached to {} with the address {} of tenant {}; move or detach it",
+      ToNumber(existing.vm), ToString(existing.host), ToString(existing.inside_address),
+      ToNumber(existing.tenant));
+}
+
 absl::Status CheckAcceptance(OperatorClient& client, const wire::Attachment& attachment) {
   const std::string host = ToString(attachment.host);
   ASSIGN_OR_RETURN(const auto vms, ParseVms(client.CallNode(host, {"/v1/vms"})));
@@ -73,6 +84,11 @@ absl::StatusOr<config::VmConfig> VmList::FindVm(VmId vm) const {
   }
   if (newest != nullptr) return *newest;
   return MakeError(absl::StatusCode::kNotFound, "no reachable host has VM {}", ToNumber(vm));
+}
+
+absl::Status VmList::CheckConflicts(const wire::Attachment& attachment) const {
+  for (const AttachedVm& vm : vms) RETURN_IF_ERROR(CheckConflict(vm.config.attachment, attachment));
+  return absl::OkStatus();
 }
 
 VmList ListVms(OperatorClient& client) {

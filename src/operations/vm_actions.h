@@ -20,6 +20,8 @@ struct VmList {
   std::vector<std::string> unreachable_hosts;
 
   absl::StatusOr<config::VmConfig> FindVm(VmId vm) const;
+  // Fails if the VM is attached differently, or another VM of its tenant has its address.
+  absl::Status CheckConflicts(const wire::Attachment& attachment) const;
 };
 
 // Asks the hosts that the operator's configuration lists.

@@ -23,7 +23,6 @@ absl::Status RunDashboard(const Context& context, const admin::ServerOptions& op
                                       ToString(options.endpoint->address), server.GetPort());
   context.PrintResult({{"url", url}},
                       fmt::format("Serving the dashboard at {} (Ctrl-C stops it)", url));
-  std::fflush(stdout);
   while (true) pause();
 }
 

@@ -7,7 +7,7 @@
 #include "cli/commands/commands.h"
 #include "cli/table.h"
 #include "io/scheduling.h"
-#include "operations/operator_client.h"
+#include "operations/reload.h"
 
 namespace shardnat::cli {
 namespace {
@@ -92,11 +92,7 @@ absl::Status RunReload(const Context& context, const std::vector<std::string>& n
   nlohmann::json nodes = nlohmann::json::array();
   Table table({"NODE", "RESULT"});
   int failure_count = 0;
-  const admin::Request request{"/v1/reload", nlohmann::json::object()};
-  const operations::NodeReplies replies =
-      names.empty() ? client->OmitRetiredShards(client->CallNodes(client->ListNodes(), request))
-                    : client->CallNodes(names, request);
-  for (const auto& [name, reply] : replies) {
+  for (const auto& [name, reply] : ReloadNodes(*client, names)) {
     const std::string result = reply.ok() ? "reloaded" : std::string{reply.status().message()};
     nodes.push_back({{"id", name}, {"reloaded", reply.ok()}, {"result", result}});
     table.AddRow({name, result});

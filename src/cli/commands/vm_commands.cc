@@ -48,21 +48,8 @@ absl::Status RunList(const Context& context, OperatorClient& client, const VmCon
   return absl::OkStatus();
 }
 
-absl::Status CheckConflict(const wire::Attachment& existing, const wire::Attachment& added) {
-  const bool has_same_address =
-      existing.tenant == added.tenant && existing.inside_address == added.inside_address;
-  const bool is_repetition = has_same_address && existing.host == added.host;
-  if (existing.vm == added.vm ? is_repetition : !has_same_address) return absl::OkStatus();
-  return MakeFailedPrecondition(
-      "VM {} is attached to {} with the address {} of tenant {}; move or detach it",
-      ToNumber(existing.vm), ToString(existing.host), ToString(existing.inside_address),
-      ToNumber(existing.tenant));
-}
-
 absl::Status RunAttach(const Context& context, OperatorClient& client, const VmConfig& arguments) {
-  for (const operations::AttachedVm& vm : ListVms(client).vms) {
-    RETURN_IF_ERROR(CheckConflict(vm.config.attachment, arguments.attachment));
-  }
+  RETURN_IF_ERROR(ListVms(client).CheckConflicts(arguments.attachment));
   RETURN_IF_ERROR(AttachVm(client, arguments));
   PrintChange(context, arguments.attachment, "is attached to");
   return absl::OkStatus();

@@ -1,4 +1,4 @@
-#include "cluster/node_config.h"
+#include "cluster/node_files.h"
 
 #include <toml++/toml.h>
 
@@ -36,7 +36,7 @@ toml::array MakeRouterArray(const Manifest& manifest) {
   return routers;
 }
 
-void AddShardKeys(const Manifest& manifest, const Machine& machine, toml::table& table) {
+void AddShardSettings(const Manifest& manifest, const Machine& machine, toml::table& table) {
   const ClusterOptions& options = manifest.options;
   table.insert("workers", options.shard_worker_count);
   table.insert("prefix", ToString(GetShardPrefix(options, static_cast<ShardId>(machine.index))));
@@ -48,7 +48,7 @@ void AddShardKeys(const Manifest& manifest, const Machine& machine, toml::table&
   table.insert("flow_log", toml::table{{"directory", "flow-log"}});
 }
 
-void AddUpstreamKeys(const Manifest& manifest, toml::table& table) {
+void AddUpstreamSettings(const Manifest& manifest, toml::table& table) {
   table.insert("device", "eth0");
   table.insert("network_namespace", manifest.GetNamespacePath(kInternetName).native());
   table.insert("destinations", toml::array{"0.0.0.0/0"});
@@ -71,13 +71,13 @@ toml::table MakeNodeTable(const Manifest& manifest, const Machine& machine) {
     return table;
   }
   table.insert("listen", ToString(machine.GetFabricEndpoint()));
-  if (machine.kind == MachineKind::kShard) AddShardKeys(manifest, machine, table);
+  if (machine.kind == MachineKind::kShard) AddShardSettings(manifest, machine, table);
   if (machine.kind == MachineKind::kHost) {
     table.insert("state_directory", ".");
     table.insert("placement",
                  toml::table{{"map_delay", FormatDuration(manifest.options.map_delay)}});
   }
-  if (machine.kind == MachineKind::kUpstream) AddUpstreamKeys(manifest, table);
+  if (machine.kind == MachineKind::kUpstream) AddUpstreamSettings(manifest, table);
   return table;
 }
 
