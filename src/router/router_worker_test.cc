@@ -176,6 +176,35 @@ TEST_F(SparseFabricTest, ShedsOnlyTheFloodToAnOverloadedShard) {
   EXPECT_EQ(GetRouterDropCount("shard_congested"), shed_count);
 }
 
+// Stubs fill the shard's queue far more slowly than whole packets, so the flood has more packets.
+TEST_F(RouterWorkerTest, ShedsOnlyTheFloodOfStubsToAnOverloadedShard) {
+  constexpr uint32_t kOtherServerCount = 20;
+  const Endpoint shard = GetEndpoint(PeerKind::kShard, 0);
+  network.SetInputState(shard, InputState::kBacklogged);
+  network.RunFor(100ms);
+  network.SetPaused(shard, true);
+  const auto flood_packet = packet::BuildPacket(
+      {.source = kTestServer, .destination = kTestPublic, .payload = std::string(1300, 'x')});
+  upstream->ReceiveFromInternet(network.GetTime(), std::vector<Bytes>(25'000, flood_packet));
+  network.RunFor(1ms);
+  const uint64_t shed_count = GetRouterDropCount("shard_congested");
+  EXPECT_GT(shed_count, 2'000);
+  const std::string payload(1300, 'y');
+  for (uint32_t offset = 1; offset <= kOtherServerCount; ++offset) {
+    SendFromInternet({.source = {{kTestServer.address.value + offset}, 443},
+                      .destination = kTestPublic,
+                      .payload = payload});
+  }
+  EXPECT_EQ(GetRouterDropCount("shard_congested"), shed_count);
+
+  network.SetPaused(shard, false);
+  network.RunFor(100ms);
+  const auto is_of_other_server = [&](Bytes packet) {
+    return AsStringView(packet).ends_with(payload);
+  };
+  EXPECT_EQ(std::ranges::count_if(vm_devices[0].packets, is_of_other_server), kOtherServerCount);
+}
+
 // With many routers, one flow is easily the majority of the few packets that find a link congested.
 TEST_F(RouterWorkerTest, DoesNotMistakeRepeatedBriefCongestionForAFlood) {
   const Endpoint shard = GetEndpoint(PeerKind::kShard, 0);
