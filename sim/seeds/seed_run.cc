@@ -53,9 +53,7 @@ class SeedRun {
     }
     if (IsPassing() && plan_.expires_all_sessions) ExpireAllSessions();
     if (IsPassing()) CheckAdmission();
-    if (plan_.has_single_faults) {
-      deliveries_.CheckRefusalCount(simulation_.cluster().GetCounters(kAllShards));
-    }
+    deliveries_.CheckRefusalCount(simulation_.cluster().GetCounters(kAllShards));
     return {simulation_.violations(), CollectCounters()};
   }
 
