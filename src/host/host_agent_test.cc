@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "router/testing/test_fabric.h"
 
 namespace shardnat::host {
@@ -71,6 +73,16 @@ TEST_F(HostAgentTest, RedirectAppliesToOneFlowUntilItsNextSyn) {
   EXPECT_EQ(SendSegment(1001, packet::tcp::kAck), kTestSlice);
   EXPECT_EQ(SendSegment(1000, packet::tcp::kSyn), kTestSlice);
   EXPECT_EQ(SendSegment(1000, packet::tcp::kAck), kTestSlice);
+}
+
+// A slice drops a retransmission that has the send tick of a refused packet as a copy.
+TEST_F(HostAgentTest, EachRetransmissionWithinTenSecondsHasItsOwnSendTick) {
+  std::set<uint8_t> send_ticks;
+  for (Duration elapsed = 0ms; elapsed <= 10s; elapsed += 100ms) {
+    SendSegment(1000, packet::tcp::kSyn);
+    ASSERT_TRUE(send_ticks.insert(shards[0]->last_outbound.send_tick).second);
+    network.RunFor(100ms);
+  }
 }
 
 TEST_F(HostAgentTest, MapThatNamesARemovedSliceStillReachesASlice) {
