@@ -198,6 +198,7 @@ class SeedRun {
   // Returns how many of `flow_count` new flows of `tenant` become established.
   size_t ConnectFlows(int tenant, size_t flow_count) {
     std::vector<const Flow*> flows;
+    flows.reserve(flow_count);
     for (size_t index = 0; index < flow_count; ++index) {
       flows.push_back(&simulation_.traffic().OpenFlow(
           {.vm = simulation_.GetVm(tenant), .remote = {GetServerAddress(index), 22}}));
