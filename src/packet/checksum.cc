@@ -1,33 +1,59 @@
 #include "packet/checksum.h"
 
-#include <algorithm>
+#include <array>
+#include <numeric>
 
 namespace shardnat::packet {
 namespace {
 
-using WordVector = uint64_t __attribute__((vector_size(32)));
+using Vector32 = uint64_t __attribute__((vector_size(32)));
 
-// Returns the one's complement sum of `bytes`, and copies them to `copy` unless it is null. The
-// loader picks the variant for the CPU.
-#if defined(__x86_64__)
-__attribute__((target_clones("avx2", "default")))
-#endif
-uint16_t
-SumBytes(Bytes bytes, uint8_t* copy) {
-  // The sum is independent of byte order, so words are added as loaded and swapped once.
-  WordVector sums{};
-  size_t offset = 0;
-  for (; offset + sizeof(WordVector) <= bytes.size(); offset += sizeof(WordVector)) {
-    WordVector words;
+// Sums the whole blocks from `offset` on, and advances it.
+template <typename Block>
+[[gnu::always_inline]] inline uint64_t SumBlocks(Bytes bytes, uint8_t* copy, size_t& offset) {
+  Block sums{};
+  for (; offset + sizeof(Block) <= bytes.size(); offset += sizeof(Block)) {
+    Block words;
     std::memcpy(&words, &bytes[offset], sizeof(words));
     if (copy != nullptr) std::memcpy(copy + offset, &words, sizeof(words));
     sums += (words & 0xffff'ffff) + (words >> 32);
   }
-  if (copy != nullptr) std::copy(bytes.begin() + offset, bytes.end(), copy + offset);
-  uint64_t sum = sums[0] + sums[1] + sums[2] + sums[3];
-  for (; offset + 2 <= bytes.size(); offset += 2) sum += LoadUnaligned<uint16_t>(&bytes[offset]);
-  if (offset < bytes.size()) sum += htobe16(bytes[offset] << 8);
+  std::array<uint64_t, sizeof(Block) / 8> lanes;
+  std::memcpy(lanes.data(), &sums, sizeof(sums));
+  return std::accumulate(lanes.begin(), lanes.end(), uint64_t{0});
+}
+
+template <typename Vector>
+[[gnu::always_inline]] inline uint16_t SumWithVectors(Bytes bytes, uint8_t* copy) {
+  // The sum is independent of byte order, so words are added as loaded and swapped once.
+  size_t offset = 0;
+  uint64_t sum = bytes.size() < sizeof(Vector) ? 0 : SumBlocks<Vector>(bytes, copy, offset);
+  sum += SumBlocks<uint64_t>(bytes, copy, offset);
+  for (; offset < bytes.size(); ++offset) {
+    if (copy != nullptr) copy[offset] = bytes[offset];
+    sum += htobe16(offset % 2 == 0 ? bytes[offset] << 8 : bytes[offset]);
+  }
   return be16toh(FoldSum(sum));
+}
+
+#if defined(__x86_64__)
+using Vector64 = uint64_t __attribute__((vector_size(64)));
+
+[[gnu::target("avx512f")]] uint16_t SumWithAvx512(Bytes bytes, uint8_t* copy) {
+  return SumWithVectors<Vector64>(bytes, copy);
+}
+[[gnu::target("avx2")]] uint16_t SumWithAvx2(Bytes bytes, uint8_t* copy) {
+  return SumWithVectors<Vector32>(bytes, copy);
+}
+#endif
+
+// Returns the one's complement sum of `bytes`, and copies them to `copy` unless it is null.
+uint16_t SumBytes(Bytes bytes, uint8_t* copy) {
+#if defined(__x86_64__)
+  if (__builtin_cpu_supports("avx512f")) return SumWithAvx512(bytes, copy);
+  if (__builtin_cpu_supports("avx2")) return SumWithAvx2(bytes, copy);
+#endif
+  return SumWithVectors<Vector32>(bytes, copy);
 }
 
 }  // namespace
