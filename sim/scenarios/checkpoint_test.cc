@@ -112,6 +112,31 @@ TEST(CheckpointTest, ReplayedHandshakeDoesNotReopenItsClosedSession) {
   EXPECT_EQ(CountSessions(sim), 0);
 }
 
+TEST(CheckpointTest, HandoffToADistantBuddySendsTheBacklogBeforeItStalls) {
+  OwnershipScenario sim;
+  sim.ConnectFlows(30'000);
+  sim.network().ImpairMessages({.from = {kShardA}, .to = {kShardB}, .both_ways = true},
+                               {.delay = 6ms});
+  size_t flow_index = 0;
+  const auto send_packets = [&](Duration duration) {
+    for (const Time end = sim.now() + duration; sim.now() < end; sim.RunFor(1ms)) {
+      for (int count = 0; count < 30; ++count) {
+        const auto& flows = sim.traffic().flows();
+        sim.traffic().SendPacket(flows[flow_index++ % flows.size()], Side::kServer);
+      }
+    }
+  };
+  send_packets(1s);
+
+  const size_t first_packet = sim.traffic().packets().size();
+  ASSERT_TRUE(sim.administrator().EvacuateShard(kShardA).ok());
+  send_packets(500ms);
+  sim.RunFor(100ms);
+  EXPECT_EQ(sim.GetOwner(kSlice), kShardB);
+  EXPECT_EQ(sim.cluster().GetCounters(kAllShards)["shard.takeover"], 0);
+  EXPECT_LT(ToMilliseconds(sim.GetMaxPacketDelay(first_packet)), 40);
+}
+
 TEST(CheckpointTest, IdleSessionExpiresDespiteFrequentCrashes) {
   OwnershipScenario sim(GetOptions());
   sim.ConnectFlow(sim.MakeFlowSpec(Protocol::kUdp));

@@ -133,8 +133,8 @@ class SessionTable : public SessionStore {
   // inbound SYN-ACK should then wait for the commit of everything logged so far.
   void TrackPacket(Time now, Session& session, const packet::PacketView& packet,
                    Direction direction);
-  // Logs a bounded number of checkpoints.
-  void LogCheckpoints(Time now);
+  // Logs a bounded number of checkpoints. Returns whether none remains.
+  bool LogCheckpoints(Time now);
   // The time of the oldest packet whose checkpoint is about to be logged, or kNever.
   Time GetOldestUnloggedPacketTime() const {
     return changed_ids_.IsEmpty() || has_checkpoint_backlog_ ? kNever : checkpoint_interval_start_;

@@ -149,7 +149,7 @@ void SessionTable::CommitCheckpoints(Time now) {
       std::max(checkpoint_interval_start_, next_time - kCheckpointInterval);
 }
 
-void SessionTable::LogCheckpoints(Time now) {
+bool SessionTable::LogCheckpoints(Time now) {
   std::array<SessionId, kCheckpointsPerRecord> id_buffer;
   std::array<uint8_t, kCheckpointsPerRecord * kMaxEncodedRecordSize> bytes;
   for (int count = 0; count < kMaxCheckpointRecordsPerCall && !changed_ids_.IsEmpty(); ++count) {
@@ -166,6 +166,7 @@ void SessionTable::LogCheckpoints(Time now) {
     checkpoint_log_time_ = now;
   }
   StartCheckpointInterval(now);
+  return changed_ids_.IsEmpty();
 }
 
 FlowProgress SessionTable::DescribeProgress(Time now, const Session& session) const {

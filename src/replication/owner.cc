@@ -60,7 +60,7 @@ std::optional<TableOrigin> Owner::Reconcile(Time now) {
 
   // The buddy acks this epoch until it gets the Resignation, as if neither knew of the swap yet.
   log_.StartClosing();
-  state_.AppendDeferredRecords(now);
+  log_.AppendDeferredRecords(now);
   handoff_deadline_ = std::min(handoff_deadline_, now + context_.settings.handoff_timeout);
   if (log_.GetUncommittedCount() == 0) return Stop(now, TableOrigin::kHandedOff);
   if (now >= handoff_deadline_ || log_.GetProtection(now) != Protection::kProtected) {

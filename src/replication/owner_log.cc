@@ -10,6 +10,8 @@ namespace {
 
 // The uncommitted entries up to which an idle log admits flows.
 constexpr uint64_t kInitialAdmissionWindow = 256;
+// These leave room in the window of a stream for the records of new flows.
+constexpr size_t kMaxUncommittedDeferredBatchCount = 6;
 
 }  // namespace
 
@@ -137,6 +139,15 @@ void OwnerLog::DropLearner() {
 bool OwnerLog::CanProposeLearner() const {
   return learner_ && learner_->GetProgress() && learner_->GetProgress()->index >= commit_index_ &&
          learner_->acked_generation() == record_.generation;
+}
+
+bool OwnerLog::AppendDeferredRecords(Time now) {
+  std::erase_if(deferred_batch_ends_, [&](LogIndex index) { return index <= commit_index_; });
+  while (deferred_batch_ends_.size() < kMaxUncommittedDeferredBatchCount) {
+    if (state_.AppendDeferredRecords(now)) return true;
+    deferred_batch_ends_.push_back(last_index_);
+  }
+  return false;
 }
 
 void OwnerLog::Close() {

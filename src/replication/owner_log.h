@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "replication/outgoing_stream.h"
 
@@ -46,6 +47,9 @@ class OwnerLog final : public Log {
   // Must precede the submission of replace_buddy. The learner then stays until the record changes.
   void MarkLearnerProposed() { is_learner_proposed_ = true; }
 
+  // Appends the state's deferred records as fast as they are committed. Returns whether none
+  // remains.
+  bool AppendDeferredRecords(Time now);
   // Stops admission for a handoff.
   void StartClosing() { is_closing_ = true; }
   // Ends the streams and their snapshots. Only the methods of Log may be called afterwards.
@@ -81,6 +85,7 @@ class OwnerLog final : public Log {
   LogIndex last_index_ = 0;
   LogIndex flushed_index_ = 0;  // No later entry has been sent.
   LogIndex commit_index_ = 0;
+  std::vector<LogIndex> deferred_batch_ends_;
   Time confirmation_time_ = Time::min();
   Time last_append_time_ = Time::min();
   // Two samples of the commit index, which show how fast the followers ack.

@@ -8,6 +8,9 @@
 namespace shardnat::replication {
 namespace {
 
+// The state may defer records faster than the buddy acks them.
+constexpr Duration kMaxHandoffPreparationTime = 3s;
+
 bool IsFailure(Protection protection) {
   return protection != Protection::kProtected && protection != Protection::kBuddySynchronizing;
 }
@@ -58,11 +61,13 @@ void Reconfigurer::HandleNewBuddy(Time now) {
   ReportEvent(context_, Counter::kBuddyReplacement, Event::Severity::kInfo, record, detail);
   impaired_since_ = kNever;
   search_start_ = kNever;
+  preparation_deadline_ = kNever;
   HandleClusterChange();
 }
 
 Time Reconfigurer::Poll(Time now) {
   const Reason reason = AssessBuddy(now);
+  if (!log_.HasBuddy()) preparation_deadline_ = kNever;
   search_start_ = reason == Reason::kNone ? kNever : std::min(search_start_, now);
   const std::optional<store::ReplicaId> failback_target = selector_.FindFailbackTarget(now);
   const std::optional<store::ReplicaId> preferred_buddy =
@@ -72,11 +77,7 @@ Time Reconfigurer::Poll(Time now) {
   if (log_.learner() != nullptr) return now + context_.settings.keepalive_interval;
 
   if (ShouldHandOff(now, failback_target)) {
-    // The owner serves until it learns that the swap applied, so a slow store causes no stall.
-    if (records_.CanWrite(now)) {
-      has_submitted_handoff_ = true;
-      records_.SubmitSwap(now);
-    }
+    DriveHandoff(now);
   } else if (preferred_buddy && preferred_buddy != records_.record().buddy) {
     log_.StartLearner(now, *preferred_buddy);
   } else if (reason != Reason::kNone) {
@@ -128,6 +129,16 @@ void Reconfigurer::DriveLearner(Time now, Reason reason,
     if (has_failed) history_.RecordFailedAttempt(now, learner.follower().shard);
     log_.DropLearner();
   }
+}
+
+// The owner serves until it learns that the swap applied, so a slow store causes no stall. Packets
+// then wait for the deferred records, so most of those are sent first.
+void Reconfigurer::DriveHandoff(Time now) {
+  preparation_deadline_ = std::min(preparation_deadline_, now + kMaxHandoffPreparationTime);
+  if (now < preparation_deadline_ && !log_.AppendDeferredRecords(now)) return;
+  if (!records_.CanWrite(now)) return;
+  has_submitted_handoff_ = true;
+  records_.SubmitSwap(now);
 }
 
 bool Reconfigurer::ShouldHandOff(Time now, std::optional<store::ReplicaId> failback_target) const {

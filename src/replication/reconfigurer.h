@@ -32,6 +32,7 @@ class Reconfigurer {
   BuddySelector::Requirement GetRequirement(Reason reason) const;
   void DriveLearner(Time now, Reason reason, std::optional<store::ReplicaId> preferred_buddy);
   bool ShouldHandOff(Time now, std::optional<store::ReplicaId> failback_target) const;
+  void DriveHandoff(Time now);
 
   Context& context_;
   RecordClient& records_;
@@ -44,6 +45,7 @@ class Reconfigurer {
   bool must_leave_ = false;
   Time impaired_since_ = kNever;
   Time search_start_ = kNever;
+  Time preparation_deadline_ = kNever;  // Of a handoff to the current buddy.
   Time last_impaired_replacement_time_ = Time::min();
   bool has_submitted_handoff_ = false;
 };

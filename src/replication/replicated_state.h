@@ -97,9 +97,9 @@ class ReplicatedState {
   // At most two readers exist at once, and none outlives the ownership.
   virtual std::unique_ptr<SnapshotReader> StartSnapshot() = 0;
 
-  // Appends some of the records that the state has deferred, if there are any. A handoff repeats
-  // the call until it appends nothing.
-  virtual void AppendDeferredRecords(Time now) = 0;
+  // Appends some of the records that the state has deferred, if there are any: at most about 8 of
+  // the maximum size. Returns whether none remains.
+  virtual bool AppendDeferredRecords(Time now) = 0;
 
   // The next owner may or may not hold the records after the commit index, so sessions with such a
   // Create or Delete must be kept as unconfirmed. Must not append.

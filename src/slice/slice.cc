@@ -165,7 +165,7 @@ std::unique_ptr<replication::SnapshotReader> Slice::StartSnapshot() {
   return table_->StartSnapshot();
 }
 
-void Slice::AppendDeferredRecords(Time now) { table_->sessions().LogCheckpoints(now); }
+bool Slice::AppendDeferredRecords(Time now) { return table_->sessions().LogCheckpoints(now); }
 
 void Slice::StopOwning(Time now) {
   packet_path_->StopOwning(now);

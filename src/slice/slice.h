@@ -68,7 +68,7 @@ class Slice final : public replication::ReplicatedState {
                    replication::Log& log) override;
   void HandleCommit(Time now, replication::LogIndex commit_index) override;
   std::unique_ptr<replication::SnapshotReader> StartSnapshot() override;
-  void AppendDeferredRecords(Time now) override;
+  bool AppendDeferredRecords(Time now) override;
   void StopOwning(Time now) override;
   absl::Status ApplyRecord(Time now, Bytes record) override;
   void PrefetchRecords(std::span<const Bytes> records) const override {

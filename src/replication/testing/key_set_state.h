@@ -34,7 +34,7 @@ class KeySetState final : public ReplicatedState {
   void StartOwning(Time now, Epoch epoch, OwnershipCause cause, Log& log) override;
   void HandleCommit(Time now, LogIndex commit_index) override;
   std::unique_ptr<SnapshotReader> StartSnapshot() override;
-  void AppendDeferredRecords(Time /*now*/) override {}
+  bool AppendDeferredRecords(Time /*now*/) override { return true; }
   void StopOwning(Time now) override;
   absl::Status ApplyRecord(Time now, Bytes record) override;
   void StartStaging(Time now) override;
