@@ -33,6 +33,22 @@ clock, in steps 1 ms apart. Three alternating runs:
 
 The guess that these bursts explained the whole excess over 1 ms at peak was wrong.
 
+## A timeout for each sleep
+
+A timeout that is shorter than the kernel's 4 ms tick programs the CPU's timer when the thread sleeps and
+again when input wakes it. Both trap to the hypervisor. Two threads that exchange one datagram, beside
+compilers:
+
+| Timeout of `epoll_pwait2` | CPU time per wakeup, us |
+|---|---|
+| None | 33, 25, 29 |
+| 1 ms | 43, 39, 40 |
+| 15 ms | 35, 30, 29 |
+
+The loop now keeps one `timerfd`, and sets it only when it has expired or a deadline moves earlier. A deadline
+that moves later causes one needless wakeup. In `tier_mixed` at 200,000 packets/s, packets per CPU-second went
+from 147k, 160k, 155k to 168k, 175k, 152k in alternating runs, so the gain is near the noise.
+
 ## Adaptive batching: tried and removed
 
 A profile of `workloads/peak.toml` showed a third of a worker's CPU going to wakeups: 21% to waking the
