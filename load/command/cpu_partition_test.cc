@@ -8,7 +8,7 @@ namespace {
 TEST(CpuPartitionTest, ReservesAtMostAThirdOfTheCpusUntilItsDestruction) {
   const int cpu_count = CpuPartition().GetCpuCount();
   {
-    const CpuPartition partition;
+    CpuPartition partition;
     EXPECT_TRUE(partition.ReserveGeneratorCpus(cpu_count / 3 + 1).empty());
     // One of 5 CPUs is under a quarter.
     const int expected_count = cpu_count == 5 ? 0 : cpu_count / 3;
