@@ -1,12 +1,13 @@
 # Builds every NAME_test.
 add_custom_target(unit_tests)
 
-# shardnat_add_library(NAME [DEPENDS target...] [TEST_DEPENDS target...])
+# shardnat_add_library(NAME [DEPENDS target...] [TEST_DEPENDS target...] [TEST_PART_COUNT count])
 #
 # Defines the library shardnat::NAME from the .cc and .proto files of the current directory, and the
-# test NAME_test from its *_test.cc files. Files named *main.cc are left to the caller.
+# test NAME_test from its *_test.cc files. Files named *main.cc are left to the caller. CTest
+# runs the test's cases in TEST_PART_COUNT processes, by default one.
 function(shardnat_add_library name)
-  cmake_parse_arguments(PARSE_ARGV 1 arg "" "" "DEPENDS;TEST_DEPENDS")
+  cmake_parse_arguments(PARSE_ARGV 1 arg "" "TEST_PART_COUNT" "DEPENDS;TEST_DEPENDS")
   file(GLOB sources CONFIGURE_DEPENDS *.cc *.h)
   file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc)
   file(GLOB schemas CONFIGURE_DEPENDS *.proto)
@@ -41,8 +42,17 @@ function(shardnat_add_library name)
     add_executable(${name}_test ${test_sources})
     target_link_libraries(${name}_test PRIVATE shardnat_${name} ${arg_TEST_DEPENDS} GTest::gmock
                                                GTest::gtest_main)
-    add_test(NAME ${name}_test COMMAND ${name}_test WORKING_DIRECTORY "${PROJECT_SOURCE_DIR}")
-    set_tests_properties(${name}_test PROPERTIES LABELS unit)
+    if(NOT arg_TEST_PART_COUNT)
+      set(arg_TEST_PART_COUNT 1)
+    endif()
+    math(EXPR last_index "${arg_TEST_PART_COUNT} - 1")
+    foreach(index RANGE ${last_index})
+      add_test(NAME ${name}_test.${index} COMMAND ${name}_test
+               WORKING_DIRECTORY "${PROJECT_SOURCE_DIR}")
+      set_tests_properties(
+        ${name}_test.${index} PROPERTIES LABELS unit
+        ENVIRONMENT "GTEST_TOTAL_SHARDS=${arg_TEST_PART_COUNT};GTEST_SHARD_INDEX=${index}")
+    endforeach()
     add_dependencies(unit_tests ${name}_test)
   endif()
 endfunction()
