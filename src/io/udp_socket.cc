@@ -106,6 +106,10 @@ int UdpSocket::GetBufferBytes() const {
          2;
 }
 
+void UdpSocket::SetReceiveBufferBytes(int buffer_bytes) const {
+  SetBufferSize(descriptor_.Get(), SO_RCVBUFFORCE, SO_RCVBUF, buffer_bytes);
+}
+
 void UdpSocket::Send(std::span<const DatagramTrain> trains) {
   std::array<OutgoingMessage, kTrainsPerCall> messages;
   std::array<mmsghdr, kTrainsPerCall> headers;

@@ -38,6 +38,8 @@ class UdpSocket {
 
   // The smaller of the two buffers that the kernel has granted, in the unit of `buffer_bytes`.
   int GetBufferBytes() const;
+  // Datagrams that are already queued stay so.
+  void SetReceiveBufferBytes(int buffer_bytes) const;
 
   // Bounds one ReceiveBatch. At least 64 KiB.
   void SetReadByteLimit(size_t limit) { read_byte_limit_ = limit; }

@@ -75,6 +75,7 @@ void Worker::AddDropCounters(CounterMap& total) {
 void Worker::SetEdgeSocket(SocketIndex socket) {
   transport_->SetReadByteLimit(socket, io::kEdgeReadByteLimit);
   sender_.SetQueuedSocket(socket);
+  edge_queue_limiter_.emplace(transport_->GetSockets()[ToNumber(socket)]);
 }
 
 absl::Status Worker::Start(NodeCore& core, const config::ProcessSettings& settings) {
@@ -115,6 +116,7 @@ void Worker::Receive(Time now, std::span<const Datagram> datagrams) {
 }
 
 Time Worker::Poll(Time now, InputState input_state) {
+  if (edge_queue_limiter_) edge_queue_limiter_->RecordPoll(now, input_state);
   const Time next_poll_time = core_->Poll(now, input_state);
   for (io::PacketDevice* device : devices_) device->FlushPackets();
   output_queue_.Flush(now);

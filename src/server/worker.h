@@ -10,6 +10,7 @@
 #include "io/event_loop.h"
 #include "io/packet_device.h"
 #include "io/queued_sender.h"
+#include "io/standing_queue_limiter.h"
 
 namespace shardnat::server {
 
@@ -75,6 +76,7 @@ class Worker final : private NodeCore {
   io::OutputQueue output_queue_;
   io::QueuedSender sender_{*transport_, output_queue_};
   std::optional<Duration> max_output_age_;  // Set if there is an output thread.
+  std::optional<io::StandingQueueLimiter> edge_queue_limiter_;
   io::EventLoop::CoreId core_id_;
   NodeCore* core_ = nullptr;
   std::vector<io::PacketDevice*> devices_;

@@ -1,0 +1,25 @@
+#include "io/standing_queue_limiter.h"
+
+#include <algorithm>
+
+namespace shardnat::io {
+namespace {
+
+constexpr Duration kMinBacklogToStartLimit = 500ms;
+constexpr Duration kMinBacklogToExtendLimit = 100ms;
+constexpr Duration kLimitDuration = 1s;
+
+}  // namespace
+
+void StandingQueueLimiter::RecordPoll(Time now, InputState input_state) {
+  backlogged_since_ =
+      input_state == InputState::kDrained ? kNever : std::min(backlogged_since_, now);
+  const Duration min_backlog = is_limited_ ? kMinBacklogToExtendLimit : kMinBacklogToStartLimit;
+  if (backlogged_since_ <= now - min_backlog) limit_end_ = now + kLimitDuration;
+  const bool needs_limit = now < limit_end_ && full_buffer_bytes_ > kLimitedBufferBytes;
+  if (needs_limit == is_limited_) return;
+  is_limited_ = needs_limit;
+  socket_.SetReceiveBufferBytes(is_limited_ ? kLimitedBufferBytes : full_buffer_bytes_);
+}
+
+}  // namespace shardnat::io

@@ -1,0 +1,31 @@
+#include "io/standing_queue_limiter.h"
+
+#include <gtest/gtest.h>
+
+namespace shardnat::io {
+namespace {
+
+TEST(StandingQueueLimiterTest, ShrinksTheBufferOnlyDuringAPersistentBacklog) {
+  constexpr int kFullBytes = UdpSocket::kDefaultBufferBytes;
+  constexpr int kLimitedBytes = StandingQueueLimiter::kLimitedBufferBytes;
+  const UdpSocket socket = UdpSocket::Open({Ipv4Address::FromOctets(127, 0, 0, 1), 0}).value();
+  if (socket.GetBufferBytes() < kFullBytes) GTEST_SKIP() << "needs CAP_NET_ADMIN";
+  StandingQueueLimiter limiter(socket);
+  Time now{1000s};
+  const auto get_size_after = [&](Duration duration, InputState input_state) {
+    for (const Time end = now + duration; now < end; now += 10ms)
+      limiter.RecordPoll(now, input_state);
+    return socket.GetBufferBytes();
+  };
+  EXPECT_EQ(get_size_after(400ms, InputState::kBacklogged), kFullBytes);
+  EXPECT_EQ(get_size_after(10ms, InputState::kDrained), kFullBytes);
+  EXPECT_EQ(get_size_after(400ms, InputState::kBacklogged), kFullBytes);
+  EXPECT_EQ(get_size_after(200ms, InputState::kBacklogged), kLimitedBytes);
+  EXPECT_EQ(get_size_after(800ms, InputState::kDrained), kLimitedBytes);
+  EXPECT_EQ(get_size_after(150ms, InputState::kBacklogged), kLimitedBytes);
+  EXPECT_EQ(get_size_after(800ms, InputState::kDrained), kLimitedBytes);
+  EXPECT_EQ(get_size_after(300ms, InputState::kDrained), kFullBytes);
+}
+
+}  // namespace
+}  // namespace shardnat::io
