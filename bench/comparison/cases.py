@@ -63,7 +63,8 @@ def _saturate(start_rig: RigFactory, unit: Load, first_rate: float) -> Figures:
 
 
 def _start_shards(testbed: Testbed, options: ClusterOptions, flow_count: int = FLOW_COUNT) -> Rig:
-    return start_shard_rig(testbed, Cluster(testbed, options), flow_count, lane_count=4)
+    cluster = Cluster(testbed, options, has_switches=True)
+    return start_shard_rig(testbed, cluster, flow_count, lane_count=4)
 
 
 def _start_shards_for_churn(testbed: Testbed, options: ClusterOptions) -> Rig:
@@ -126,7 +127,7 @@ def list_scaling_cases(options: ClusterOptions) -> list[Case]:
 def measure_overload(options: ClusterOptions) -> Figures:
     """Offers the shards twice the highest rate that they carry."""
     with open_testbed() as testbed:
-        cluster = Cluster(testbed, options)
+        cluster = Cluster(testbed, options, has_switches=True)
         rig = start_shard_rig(testbed, cluster, FLOW_COUNT, lane_count=8)
         best_rate = find_saturation_rate(rig, MIXED_TRAFFIC, 500_000)
         first_epoch_sum = cluster.sum_epochs()

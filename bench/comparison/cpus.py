@@ -8,7 +8,7 @@ from pathlib import Path
 from .testbed import NICE, BenchmarkError, Namespace, run_command
 
 # How long a device waits before it polls again, like a NIC's interrupt moderation. Only for
-# packets that XDP takes: with moderation, GRO holds the others for up to a timer tick.
+# packets that GRO does not coalesce: with moderation, it holds those for up to a timer tick.
 MEASURED_POLL_INTERVAL_US = 100
 UNMEASURED_POLL_INTERVAL_US = 20
 

@@ -9,7 +9,7 @@ from ipaddress import IPv4Address
 from typing import Any
 
 from . import addresses
-from .cpus import CpuAllocator, steer_receive
+from .cpus import UNMEASURED_POLL_INTERVAL_US, CpuAllocator, steer_receive
 from .generator import Generator, connect_edge, connect_wires
 from .rate_search import Rig
 from .testbed import BINARY_DIRECTORY, Namespace, Testbed, connect_namespaces, wait_until
@@ -41,16 +41,22 @@ def _get_shard_address(index: int) -> str:
 class Cluster:
     """Each node has its own namespace, and a veth pair to every other."""
 
-    def __init__(self, testbed: Testbed, options: ClusterOptions) -> None:
+    def __init__(self, testbed: Testbed, options: ClusterOptions,
+                 has_switches: bool = False) -> None:
+        """With `has_switches`, a forwarding namespace lies between each shard and the router."""
         self._testbed = testbed
         self.options = options
         self.router = testbed.add_namespace("router-0")
         self.shards = {f"shard-{index}": testbed.add_namespace(f"shard-{index}")
                        for index in range(options.shard_count)}
         numbered_shards = list(enumerate(self.shards.values()))
+        self.switches: list[Namespace] = []
         for index, shard in numbered_shards:
-            connect_namespaces(self.router, ROUTER_ADDRESS, shard, _get_shard_address(index),
-                               f"shard-{index}", options.shard_worker_count)
+            if has_switches:
+                self.switches.append(self._connect_through_switch(index, shard))
+            else:
+                connect_namespaces(self.router, ROUTER_ADDRESS, shard, _get_shard_address(index),
+                                   f"shard-{index}", options.shard_worker_count)
         for (index, shard), (other_index, other) in itertools.combinations(numbered_shards, 2):
             connect_namespaces(shard, _get_shard_address(index), other,
                                _get_shard_address(other_index), f"log-{index}-{other_index}")
@@ -63,6 +69,17 @@ class Cluster:
                 f"[[nodes]]\nid = '{name}'\nadmin = '{testbed.directory / name}.socket'\n"
                 for name in ["router-0", *self.shards]))
         self.fabric_settings = [f"key_file={key_file}"]
+
+    def _connect_through_switch(self, index: int, shard: Namespace) -> Namespace:
+        switch = self._testbed.add_namespace(f"switch-{index}")
+        switch.set_sysctls({"net.ipv4.ip_forward": 1})
+        switch_address, shard_address = f"10.0.1.{index + 1}", _get_shard_address(index)
+        connect_namespaces(self.router, ROUTER_ADDRESS, switch, switch_address, f"switch-{index}")
+        connect_namespaces(switch, switch_address, shard, shard_address, f"shard-{index}",
+                           self.options.shard_worker_count)
+        self.router.run_ip_commands([f"route add {shard_address} via {switch_address}"])
+        shard.run_ip_commands([f"route add {ROUTER_ADDRESS} via {switch_address}"])
+        return switch
 
     def start_nodes(self, router_cpus: list[int], shard_cpus: list[list[int]],
                     router_settings: Sequence[str] = ()) -> None:
@@ -131,15 +148,18 @@ def start_tier_rig(testbed: Testbed, options: ClusterOptions, flow_count: int,
 
 
 def start_shard_rig(testbed: Testbed, cluster: Cluster, flow_count: int, lane_count: int) -> Rig:
-    """Measures the CPUs of the shards. The router has one other CPU for each lane."""
+    """Measures the shards of a `cluster` with switches. The router has a CPU for each lane."""
     allocator = CpuAllocator()
     worker_count = cluster.options.shard_worker_count
     shard_cpus = [allocator.take_cpus(worker_count) for _ in cluster.shards]
     edge = testbed.add_namespace("edge")
     connect_edge(cluster.router, edge, "inside")
-    for (device, shard), cpus in zip(cluster.shards.items(), shard_cpus):
-        steer_receive(shard, cluster.router, device, cpus)
-        steer_receive(cluster.router, shard, device, allocator.take_cpus(1) * worker_count)
+    for (device, shard), switch, cpus in zip(cluster.shards.items(), cluster.switches, shard_cpus,
+                                             strict=True):
+        steer_receive(shard, switch, device, cpus)
+        # As for the peer, the next hop polls, so the sender does not pay for waking its CPU.
+        steer_receive(switch, shard, device, allocator.take_cpus(1) * worker_count,
+                      UNMEASURED_POLL_INTERVAL_US)
     # The shards get whole packets, as the peer does.
     cluster.start_nodes(allocator.take_cpus(lane_count), shard_cpus, ["payload_store_bytes=0"])
     generator = Generator(testbed, edge, allocator.take_cpus(2 * lane_count), flow_count,

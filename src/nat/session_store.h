@@ -15,13 +15,14 @@ namespace shardnat::nat {
 // session on every port, never moves a session, and touches memory only as it fills. The flow index
 // grows with the array, by linear hashing, so it stays compact and is never rehashed at once.
 //
-// To overlap the cache misses of a batch, call Prefetch...Session for all packets in a loop that
-// does nothing else. A prefetch that misses the TLB stalls the instructions after it.
+// A lookup reads an index entry and then the session. To overlap the cache misses of a batch, run
+// each Prefetch...Index for all packets, then each Prefetch...Session, and then each Find.
 class SessionStore {
  public:
   SessionStore(const PortSpace& ports, Random& random);
 
   uint64_t HashFlow(const packet::FlowKey& flow) const { return hasher_.HashFlow(flow); }
+  void PrefetchFlowIndex(uint64_t hash) const { PrefetchRange(&GetChainHead(hash), 1); }
   void PrefetchFlowSession(uint64_t hash) const {
     const SessionId id = GetChainHead(hash);
     PrefetchRange(&links_[id], 1);
@@ -40,6 +41,9 @@ class SessionStore {
     return FindByFlow(flow, HashFlow(flow));
   }
 
+  void PrefetchPublicIndex(Endpoint endpoint) const {
+    if (ports_.Contains(endpoint)) PrefetchIdByPort(ports_.ToIndex(endpoint));
+  }
   void PrefetchPublicSession(Endpoint endpoint) const {
     PrefetchRange(FindByPublicEndpoint(endpoint), 1);
   }

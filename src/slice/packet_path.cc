@@ -92,17 +92,20 @@ void PacketPath::HandleFrames(Time now, std::span<const wire::Frame> frames) {
 }
 
 void PacketPath::HandleBatch(Time now, std::span<const wire::Frame> frames) {
-  absl::InlinedVector<TransitPacket, kBatchSize> packets;
+  std::array<TransitPacket, kBatchSize> packets;
   std::array<uint64_t, kBatchSize> hashes;
+  size_t count = 0;
   for (const wire::Frame& frame : frames) {
-    TransitPacket& packet = packets.emplace_back();
-    if (!DecodeFrame(now, frame, packet)) {
-      packets.pop_back();
-    } else if (packet.IsOutbound()) {
-      hashes[packets.size() - 1] = sessions_.HashFlow(packet.GetFlow());
+    TransitPacket& packet = packets[count];
+    if (!DecodeFrame(now, frame, packet)) continue;
+    if (packet.IsOutbound()) {
+      hashes[count] = sessions_.HashFlow(packet.GetFlow());
+      sessions_.PrefetchFlowIndex(hashes[count]);
+    } else {
+      sessions_.PrefetchPublicIndex(packet.view.flow_destination);
     }
+    ++count;
   }
-  const size_t count = packets.size();
   for (size_t index = 0; index < count; ++index) {
     if (packets[index].IsOutbound()) {
       sessions_.PrefetchFlowSession(hashes[index]);
