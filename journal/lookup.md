@@ -6,6 +6,9 @@ entry records where the implementation differs, and why.
 
 ## Two passes instead of one
 
+This is the design of 0.1.0. [Summaries](first-packet-latency.md) later removed the first pass's barriers, except for a SYN
+that its home sends to a holder.
+
 A holder's miss counts only after its buddy's ack. If every relayed packet waited for that, then for the 60 ms
 after a buddy's silent crash an established flow would stall behind a shard that has not failed. If a holder
 without a buddy always relayed at once, marked unconfirmed, a first packet that met a buddy replacement would be

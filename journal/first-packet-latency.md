@@ -1,0 +1,56 @@
+# The delay of a flow's first packet
+
+The target is a p99 of 1 ms. Version 0.1.0 had 1.2 ms at peak without events, and 3.1 to 5.6 ms on `workloads/peak.toml`.
+We first blamed that workload's faults. But their windows are not steady time, so they are not in the metric.
+
+## Hops
+
+A temporary library recorded the time of every `sendmmsg` and `recvmmsg` that carried one of a sample of SYNs. This is one
+run on 18 CPUs of a shared machine, at 620,000 packets/s with one worker for each router. It alternated between the settings
+every 2.5 s; the table has the first round, in microseconds.
+
+| Stage | p50, pinned | p99, pinned | p99, not pinned |
+|---|---|---|---|
+| Host to router | 72 | 280 | 483 |
+| In the router | 73 | 232 | 252 |
+| Router to owner | 40 | 239 | **2,320** |
+| Owner to buddy and back | 94 | 592 | **3,164** |
+| Owner to router | 92 | 296 | 426 |
+| In the router | 28 | 93 | 126 |
+| Router to upstream | 59 | 192 | 196 |
+| Whole path | 502 | 1,645 | 4,447 |
+| Whole path, second round | 639 | 2,427 | 5,085 |
+
+The median is the routers' iteration of 120 to 180 us, which a packet waits for and passes twice. No hop can go: P1 needs the
+buddy's ack, and the fence needs the second pass through a router.
+
+The tail was the scheduler. A shard sleeps half of the time, and its wakeups took a whole time slice, which fits being woken on
+the CPU of a router that never sleeps. `shardnat load` now sets `process.cpus` for every node. That gain belongs to the test
+setup: shards on their own machines never share a CPU with a router.
+
+## Summaries
+
+After an add and a drain, a fifth of the buckets have a previous holder for as long as one old connection lives. Each new
+flow there visited every holder and waited for its buddy. A first packet crosses this many links:
+
+| Design | No holder | One | Three | One, from a stale host |
+|---|---|---|---|---|
+| Visit each holder (0.1.0) | 6 | 12 | 20 | 10 |
+| The host sends to the first holder. Not built: hosts would need the holder lists. | 6 | 10 | 18 | 10 |
+| Ask the holders in parallel. Not built. | 6 | 12 | 12 | 10 |
+| The home keeps the hashes of each holder's flows | 6 | 6 | 6 | 8 |
+
+The holder already scanned its table to release buckets, so a summary adds 4 bytes per moved session on the wire. A Bloom
+filter of fixed size for each bucket would be full exactly in the buckets with the most new flows. Sorted hashes would make
+the pages independent of each other, but sorting would stall a drained shard for an estimated 8 ms.
+
+Summaries also replaced the optional barrier of 10 ms for datagrams: the second pass is now rare, so the first waits for nothing.
+
+## Other attempts
+
+| Change | Result alone |
+|---|---|
+| A time slice of 100 us (`sched_setattr`) | p99 of 3.8 and 4.6 ms against 4.4 and 5.1; with pinning, 1.2 and 2.8 against 1.6 and 2.4. Not kept. |
+| Send the trains for shards first and those for hosts last | p50 of 897 against 955 us, alternating every 0.5 s on a busy machine. p99 was 6.1 against 5.5 ms, within that run's noise. Kept. |
+| Also flush a router's output after each socket | p50 of 1,272 us in the same run, because the iteration grew from 300 to 490 us. Not kept. |
+| Build a map without one tree insertion per holding | That had been half of the CPU time outside workers during ten changes, on the thread that also delivers the next map. |
