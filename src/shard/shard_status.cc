@@ -18,9 +18,11 @@ std::string_view GetName(ShardDrop drop) {
 }
 
 void AddSliceCounters(const slice::SliceStatus& slice, ShardStatus& total) {
-  AddCounters(slice.refusals, total.refusals);
-  AddCounters(slice.drops, total.drops);
-  AddCounters(slice.activity, total.counters);
+  slice.refusals.AddTo(total.refusals);
+  slice.drops.AddTo(total.drops);
+  slice.outbound_fragment_drops.AddTo(total.drops);
+  slice.inbound_fragment_drops.AddTo(total.drops);
+  slice.activity.AddTo(total.counters);
 }
 
 }  // namespace shardnat::shard

@@ -310,7 +310,7 @@ TEST_F(SummaryTest, CopyOfARefusedPacketReachesTheFormerHome) {
   EXPECT_EQ(a_.released_buckets.size(), version_2_->bucket_count() - 1);
   b_.ReceiveFromVm(MakeSegment(kSyn));
   a_.ReceiveLookup(b_);
-  EXPECT_EQ(a_.slice.GetStatus().drops.at("already_refused"), 1);
+  EXPECT_EQ(a_.slice.GetStatus().drops.Get(Drop::kAlreadyRefused), 1);
 }
 
 }  // namespace

@@ -93,18 +93,16 @@ Time Slice::GetOldestHeldArrival() const {
 uint32_t Slice::GetSessionCount() const { return table_->sessions().GetSessionCount(); }
 
 SliceStatus Slice::GetStatus() const {
-  SliceStatus status{
-      .session_count = GetSessionCount(),
-      .pending_session_count = table_->sessions().GetPendingCount(),
-      .waiting_packet_count = packet_path_ ? packet_path_->queues().GetTotalCount() : 0,
-      .ports = table_->sessions().GetPortUsage(),
-      .version_floor = table_->GetVersionFloor()};
-  context_.refusals.GetTotals().AddTo(status.refusals);
-  context_.drops.AddTo(status.drops);
-  context_.outbound_reassembler.GetDropCounters().AddTo(status.drops);
-  context_.inbound_reassembler.GetDropCounters().AddTo(status.drops);
-  context_.activity.AddTo(status.activity);
-  return status;
+  return {.session_count = GetSessionCount(),
+          .pending_session_count = table_->sessions().GetPendingCount(),
+          .waiting_packet_count = packet_path_ ? packet_path_->queues().GetTotalCount() : 0,
+          .ports = table_->sessions().GetPortUsage(),
+          .version_floor = table_->GetVersionFloor(),
+          .refusals = context_.refusals.GetTotals(),
+          .drops = context_.drops,
+          .outbound_fragment_drops = context_.outbound_reassembler.GetDropCounters(),
+          .inbound_fragment_drops = context_.inbound_reassembler.GetDropCounters(),
+          .activity = context_.activity};
 }
 
 SessionPage Slice::ListSessions(Time now, const SessionFilter& filter,

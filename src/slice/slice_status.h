@@ -10,6 +10,7 @@
 #include "base/counters.h"
 #include "nat/port_allocator.h"
 #include "nat/session.h"
+#include "packet/reassembler.h"
 #include "slice/counter_names.h"
 
 namespace shardnat::slice {
@@ -21,9 +22,12 @@ struct SliceStatus {
   size_t waiting_packet_count = 0;
   nat::PortUsage ports;
   MapVersion version_floor = 0;  // The highest map version that the slice has seen.
-  CounterMap refusals;
-  CounterMap drops;
-  CounterMap activity;
+  // Not CounterMaps, because the worker builds this while packets wait.
+  Counters<Refusal> refusals;
+  Counters<Drop> drops;
+  Counters<packet::FragmentDrop> outbound_fragment_drops;
+  Counters<packet::FragmentDrop> inbound_fragment_drops;
+  Counters<Activity> activity;
 };
 
 struct SessionInfo {

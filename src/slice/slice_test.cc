@@ -95,7 +95,7 @@ TEST_F(SliceTest, CommitWithoutLeaseTranslatesNothing) {
   owner_.has_lease = false;
   owner_.CommitLog();
   EXPECT_TRUE(owner_.egress.empty());
-  EXPECT_EQ(owner_.slice.GetStatus().drops.at("wait_timeout"), 1);
+  EXPECT_EQ(owner_.slice.GetStatus().drops.Get(Drop::kWaitTimeout), 1);
 }
 
 TEST_F(SliceTest, TimeoutOfAReplayedPacketIsNotARefusal) {
@@ -104,7 +104,7 @@ TEST_F(SliceTest, TimeoutOfAReplayedPacketIsNotARefusal) {
   owner_.may_have_been_replayed = true;
   owner_.RunFor(1s);
   EXPECT_EQ(owner_.GetRefusalCount(Refusal::kBuddyUnreachable), 0);
-  EXPECT_EQ(owner_.slice.GetStatus().drops.at("wait_timeout"), 2);
+  EXPECT_EQ(owner_.slice.GetStatus().drops.Get(Drop::kWaitTimeout), 2);
 }
 
 TEST_F(SliceTest, SynAckAndTheDataBehindItWaitForTheCommit) {
@@ -183,10 +183,10 @@ TEST_F(SliceTest, CopyOfARefusedPacketIsDroppedButAnIdenticalRetransmissionIsAdm
   owner_.log.has_buddy = true;
   owner_.RunFor(70ms);
   EXPECT_EQ(owner_.GetRefusalCount(Refusal::kBuddyUnreachable), 1);
-  EXPECT_EQ(owner_.slice.GetStatus().drops.at("already_refused"), 1);
+  EXPECT_EQ(owner_.slice.GetStatus().drops.Get(Drop::kAlreadyRefused), 1);
   owner_.RunFor(3s);
   owner_.ReceiveFromVm(MakeSegment(kSyn));  // As from a shard that was paused.
-  EXPECT_EQ(owner_.slice.GetStatus().drops.at("already_refused"), 2);
+  EXPECT_EQ(owner_.slice.GetStatus().drops.Get(Drop::kAlreadyRefused), 2);
   owner_.ReceiveFromVm(MakeSegment(kSyn), {.vm = kVm, .tenant = kTenant, .send_tick = 1});
   owner_.CommitLog();
   EXPECT_EQ(owner_.egress.size(), 1);
@@ -201,7 +201,7 @@ TEST_F(SliceTest, SnapshotCarriesRefusedPackets) {
   learner.InstallSnapshot(owner_);
   learner.StartOwning(replication::OwnershipCause::kTakeover);
   for (int port = 1; port <= kFlowCount; ++port) learner.ReceiveFromVm(MakeSegment(kSyn, port));
-  EXPECT_EQ(learner.slice.GetStatus().drops.at("already_refused"), kFlowCount);
+  EXPECT_EQ(learner.slice.GetStatus().drops.Get(Drop::kAlreadyRefused), kFlowCount);
 }
 
 TEST_F(SliceTest, TimeoutOfTheReplayedSynOfAClosedConnectionIsNotARefusal) {
@@ -210,7 +210,7 @@ TEST_F(SliceTest, TimeoutOfTheReplayedSynOfAClosedConnectionIsNotARefusal) {
   owner_.ReceiveFromVm(MakeSegment(kSyn));
   owner_.RunFor(1s);
   EXPECT_EQ(owner_.GetRefusalCount(Refusal::kBuddyUnreachable), 0);
-  EXPECT_EQ(owner_.slice.GetStatus().drops.at("wait_timeout"), 1);
+  EXPECT_EQ(owner_.slice.GetStatus().drops.Get(Drop::kWaitTimeout), 1);
 }
 
 TEST_F(SliceTest, DeposedOwnerReturnsItsWaitingPackets) {
@@ -319,8 +319,8 @@ TEST_F(SliceTest, SpecialPurposeDestinationAndExpiredTtlOpenNoSession) {
 
   const SliceStatus status = owner_.slice.GetStatus();
   EXPECT_EQ(status.session_count, 0);
-  EXPECT_EQ(status.drops.at("forbidden_destination"), 1);
-  EXPECT_EQ(status.drops.at("ttl_expired"), 1);
+  EXPECT_EQ(status.drops.Get(Drop::kForbiddenDestination), 1);
+  EXPECT_EQ(status.drops.Get(Drop::kTtlExpired), 1);
   EXPECT_EQ(owner_.deliveries.size(), 1);
 }
 

@@ -122,7 +122,7 @@ void ScriptedReplica::ReceiveMessages(ScriptedReplica& sender) {
 }
 
 uint64_t ScriptedReplica::GetRefusalCount(Refusal reason) const {
-  return slice.GetStatus().refusals.at(std::string(GetName(reason)));
+  return slice.GetStatus().refusals.Get(reason);
 }
 
 void ScriptedReplica::SendEgress(const wire::EgressHeader& /*header*/,
