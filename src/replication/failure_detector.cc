@@ -55,7 +55,8 @@ Time FailureDetector::GetTakeoverTime(bool is_owner_reachable) const {
   // A worker that has just failed itself would be no better an owner, and its reports may date from
   // before that failure. Without the delay, overloaded shards take slices from each other forever.
   if (owner_lost_since_ < context_.last_deposition_time + settings.hold_down) {
-    return owner_lost_since_ + settings.announcement_grace;
+    // An owner that is silent towards its buddy too is less likely to be merely overloaded.
+    return owner_lost_since_ + settings.announcement_grace / (is_owner_reachable ? 1 : 2);
   }
   return is_owner_reachable ? epoch_start_ + settings.announcement_grace : owner_lost_since_;
 }

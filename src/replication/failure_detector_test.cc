@@ -95,6 +95,15 @@ TEST_F(TakeoverTest, ShardsThatPauseInTurnDoNotKeepSwapping) {
   EXPECT_EQ(GetStoredRecord().epoch, 2);
 }
 
+TEST_F(TakeoverTest, RecentlyDeposedBuddyTakesOverFromACrashedOwner) {
+  CrashShard(kShardC);
+  CrashShard(kShardD);
+  ApplySwap();
+  ASSERT_TRUE(RunUntilProtected(kShardB, kShardA));
+  CrashShard(kShardB);
+  EXPECT_TRUE(RunUntil(kDetectionTime + 250ms + 3 * kStep, [&] { return IsTranslating(kShardA); }));
+}
+
 using LeaseTest = ReplicaFixture<3>;
 
 TEST_F(LeaseTest, AcksRenewItWithoutTheStore) {

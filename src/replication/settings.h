@@ -34,7 +34,8 @@ struct Settings {
   Duration handoff_timeout = 100ms;
   // How long a new owner that answers its buddy has to announce its route before the buddy believes
   // routers that report it lost. A former replica keeps relaying for as long, and a shard that was
-  // deposed within `hold_down` waits as long before any takeover.
+  // deposed within `hold_down` waits as long before a takeover, or half as long if the owner is
+  // silent.
   Duration announcement_grace = 500ms;
   // The least time between two attempts at a store request.
   Duration store_retry_interval = 50ms;
