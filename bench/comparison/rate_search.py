@@ -14,6 +14,7 @@ SATURATED_FRACTION = 0.8
 TRIAL_SECONDS = 1
 ATTEMPTS_PER_RATE = 3  # One stall of a virtual CPU fails a trial at any rate.
 SEARCH_FACTOR = 1.4
+SATURATION_SEARCH_FACTOR = 1.15
 SEARCH_PRECISION = 1.05
 SEARCH_RANGE = 15  # The search gives up this far below its first rate.
 
@@ -85,4 +86,4 @@ def find_saturation_rate(rig: Rig, unit: Load, first_rate: float) -> float:
         best_rate = max(best_rate, measure_rate(rig, unit, rate).rate)
         if best_rate < SATURATED_FRACTION * rate:
             return best_rate
-        rate *= SEARCH_FACTOR
+        rate *= SATURATION_SEARCH_FACTOR

@@ -14,6 +14,8 @@ using packet::Protocol;
 
 constexpr uint16_t kDnsPort = 53;
 constexpr Duration kStepInterval = 1ms;
+// A slice whose expiries take more than this part of a tick runs them apart from other slices.
+constexpr double kMaxSharedStepFraction = 0.1;
 constexpr Duration kMaxReplayDelay = 2s;
 // These limit a slice to 54,400 checkpoints per second, and so their cost to about 1% of a core.
 constexpr size_t kCheckpointsPerRecord = 34;
@@ -21,10 +23,11 @@ constexpr int kMaxCheckpointRecordsPerCall = 8;
 // A backlog of checkpoints leaves most of a slow buddy's capacity to new flows.
 constexpr int kCommitDelaysPerCheckpoint = 4;
 
-// The first multiple of `interval` after `time`. A worker's slices thus run their timers in the
-// same iteration, and their records share datagrams and wakeups.
-Time GetNextMultiple(Time time, Duration interval) {
-  return time + interval - time.time_since_epoch() % interval;
+// The first multiple of `interval` after `time`, on a clock that is ahead by `phase`. With equal
+// phases a worker's slices run their timers in the same iteration, and their records share
+// datagrams and wakeups.
+Time GetNextMultiple(Time time, Duration interval, Duration phase = 0s) {
+  return time + interval - (time.time_since_epoch() + phase) % interval;
 }
 
 // Whether a replica that misses the change from `session`'s state to `state` can only keep the
@@ -90,8 +93,8 @@ void SessionTable::TrackPacket(Time now, Session& session, const packet::PacketV
 bool SessionTable::IsReplayedSyn(Time now, const Session& session,
                                  const packet::PacketView& packet) const {
   return (session.IsReopenedBy(packet) || session.MayBeRestartedBy(packet)) &&
-         (session.flow_state & kAnswered) != 0 && session.tcp_tracker.IsInherited() &&
-         session.tcp_tracker.IsStartedBy(packet) && GetAge(now, session) <= kMaxReplayDelay;
+         (session.flow_state & kAnswered) != 0 && session.tcp_tracker.IsStartedBy(packet) &&
+         GetAge(now, session) <= kMaxReplayDelay;
 }
 
 void SessionTable::Reopen(Time now, Session& session) {
@@ -132,9 +135,8 @@ void SessionTable::StartCheckpointInterval(Time now) {
 Time SessionTable::RunCheckpointStep(Time now) {
   if (changed_ids_.IsEmpty() || checkpoint_log_index_ != 0) return kNever;
   // The full batches of several slices together would delay packets.
-  const Duration phase = has_checkpoint_backlog_ ? backlog_phase_ : 0s;
-  const Time deadline =
-      GetNextMultiple(checkpoint_interval_start_ + phase, kCheckpointInterval) - phase;
+  const Time deadline = GetNextMultiple(checkpoint_interval_start_, kCheckpointInterval,
+                                        has_checkpoint_backlog_ ? backlog_phase_ : 0s);
   if (now < deadline) return deadline;
   LogCheckpoints(now);
   return kNever;
@@ -217,7 +219,8 @@ Time SessionTable::RunExpiryStep(Time now, Tick tick) {
   };
   const double elapsed_fraction = ToSeconds(now - clock_.ToTime(tick)) / ToSeconds(kTickDuration);
   if (now >= next_expiry_step_time_ && timers_.FireDueTimers(tick, expire, elapsed_fraction)) {
-    next_expiry_step_time_ = GetNextMultiple(now, kStepInterval);
+    next_expiry_step_time_ = GetNextMultiple(
+        now, kStepInterval, elapsed_fraction > kMaxSharedStepFraction ? backlog_phase_ : 0s);
   }
   return std::max(clock_.ToTime(timers_.GetNextDeadline()), next_expiry_step_time_);
 }

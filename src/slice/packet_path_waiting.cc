@@ -121,7 +121,8 @@ void PacketPath::ResetUnknownFlow(Time now, const TransitPacket& packet) {
 void PacketPath::ProcessAfterCommit(Time now, TransitPacket& packet) {
   if (!packet.IsOutbound() || !packet.view.IsInitialSyn()) return ProcessPacket(now, packet);
   nat::Session* session = sessions_.FindByFlow(packet.GetFlow());
-  if (session != nullptr && session->status == nat::SessionStatus::kLive) {
+  if (session != nullptr && session->status == nat::SessionStatus::kLive &&
+      !sessions_.IsReplayedSyn(now, *session, packet.view)) {
     sessions_.TrackPacket(now, *session, packet.view, packet.direction);
   }
   ProcessOutbound(now, packet, session);

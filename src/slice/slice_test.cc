@@ -144,6 +144,7 @@ TEST_F(SliceTest, UnansweredSynExpiresAfterAPromptTakeover) {
 
 TEST_F(SliceTest, SynOnClosedSessionIsAdmittedAgainOnTheSamePort) {
   EstablishFlow();
+  owner_.RunFor(3s);  // Earlier, a SYN with the same sequence number is dropped as a copy.
   owner_.ReceiveFromVm(MakeSegment(kRst));
   owner_.ReceiveFromVm(MakeSegment(kSyn));
   owner_.CommitLog();  // The Delete.
@@ -206,6 +207,7 @@ TEST_F(SliceTest, SnapshotCarriesRefusedPackets) {
 
 TEST_F(SliceTest, TimeoutOfTheReplayedSynOfAClosedConnectionIsNotARefusal) {
   EstablishFlow();
+  owner_.RunFor(3s);  // Earlier, a SYN with the same sequence number is dropped as a copy.
   owner_.ReceiveFromVm(MakeSegment(kRst));
   owner_.ReceiveFromVm(MakeSegment(kSyn));
   owner_.RunFor(1s);

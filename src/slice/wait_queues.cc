@@ -1,12 +1,17 @@
 #include "slice/wait_queues.h"
 
 #include "base/check.h"
+#include "base/prefetch.h"
 
 namespace shardnat::slice {
 namespace {
 
 bool IsSynAwaitingAdmission(const WaitingPacket& waiting) {
   return waiting.key.cause == WaitCause::kAdmission && waiting.packet.view.IsInitialSyn();
+}
+
+void PrefetchNode(const auto* node) {
+  if (node != nullptr) PrefetchRange(node, sizeof(*node));
 }
 
 }  // namespace
@@ -26,6 +31,7 @@ bool WaitQueues::PushPacket(Time now, QueueKey key, const TransitPacket& packet,
 
   Node& node = first_free_ == nullptr ? nodes_.emplace_back()
                                       : *std::exchange(first_free_, first_free_->next);
+  PrefetchNode(first_free_);
   static_cast<WaitingPacket&>(node) = {packet, key, now, barrier};
   node.bytes.resize(packet.view.bytes.size());  // assign() would copy byte by byte.
   std::copy(packet.view.bytes.begin(), packet.view.bytes.end(), node.bytes.data());
@@ -58,6 +64,7 @@ WaitQueues::Node& WaitQueues::UnlinkFront(QueueKey key) {
   SHARDNAT_CHECK(found != queues_.end());
   Queue& queue = found->second;
   Node& node = *std::exchange(queue.front, queue.front->next);
+  PrefetchNode(queue.front);
   if (--queue.count == 0) queues_.erase(found);
   DischargeNode(node);
   return node;
@@ -73,6 +80,7 @@ WaitQueues::Node* WaitQueues::UnlinkQueue(QueueKey key) {
 }
 
 void WaitQueues::DischargeNode(Node& node) {
+  PrefetchNode(node.newer);  // Commits release packets in order of age.
   (node.older == nullptr ? oldest_ : node.older->newer) = node.newer;
   (node.newer == nullptr ? newest_ : node.newer->older) = node.older;
   tenant_byte_counts_[node.packet.header.tenant] -= GetChargedSize(node.packet);
