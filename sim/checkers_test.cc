@@ -85,22 +85,22 @@ TEST_F(CheckersTest, ChangedEndpointIsAViolationOnlyWhileTheFlowLives) {
   ExpectViolation("P0: the public endpoint");
 }
 
-TEST_F(CheckersTest, ExpiredEndpointIsValidOnlyInAPacketSentBeforeTheExpiry) {
+TEST_F(CheckersTest, ExpiredEndpointIsValidOnlyInAPacketOlderThanTheIdleTimeout) {
   const Flow& flow = AdmitFlow({kFirstVm, Protocol::kUdp}, kPublic);
+  traffic_.SendPacket(flow, Side::kVm);
+  const PacketBuffer older_packet = last_packet_;
+  world_.RunFor(2ms);
+  traffic_.SendPacket(flow, Side::kVm);
+  const PacketBuffer newer_packet = last_packet_;
   world_.RunFor(settings_.timeouts.udp - 1ms);
-  traffic_.SendPacket(flow, Side::kVm);
-  const PacketBuffer before_expiry = last_packet_;
-  world_.RunFor(1ms);
-  traffic_.SendPacket(flow, Side::kVm);
-  const PacketBuffer after_expiry = last_packet_;
   traffic_.SendPacket(flow, Side::kVm);
   DeliverToServer(kOtherPublic);
 
-  last_packet_ = before_expiry;
+  last_packet_ = older_packet;
   DeliverToServer(kPublic);
   EXPECT_THAT(world_.violations(), IsEmpty());
   EXPECT_EQ(flow.public_endpoint, kOtherPublic);
-  last_packet_ = after_expiry;
+  last_packet_ = newer_packet;
   DeliverToServer(kPublic);
   ExpectViolation("P0: the public endpoint");
 }

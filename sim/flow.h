@@ -27,9 +27,10 @@ struct Flow {
 
   // As the server saw it. It may change only after the flow has been idle past its timeout.
   std::optional<Endpoint> public_endpoint;
-  // Before that change: the endpoint, and the end time that the flow had reached with it.
+  // The endpoint before that change. A packet that was sent at or after the deadline and translated
+  // with it would have kept it from expiring.
   std::optional<Endpoint> expired_endpoint;
-  Time expired_end_time;
+  Time expired_send_deadline;
   Time admission_time = kNever;  // When the server first saw `public_endpoint`.
   // TCP: the VM has received the SYN-ACK. Otherwise: the server has received a packet.
   bool is_established = false;
@@ -66,7 +67,7 @@ struct SentPacket {
   // Whether `source` was the flow's endpoint at `send_time`, and expired while this was in transit.
   bool UsesExpiredEndpoint(Endpoint source) const {
     return source == flow->expired_endpoint && source != flow->public_endpoint &&
-           send_time < flow->expired_end_time;
+           send_time < flow->expired_send_deadline;
   }
 };
 

@@ -75,7 +75,8 @@ void Traffic::ObserveAtServer(const SentPacket& sent, Endpoint source) {
   if (sent.UsesExpiredEndpoint(source)) return;
 
   flow.expired_endpoint = std::exchange(flow.public_endpoint, source);
-  flow.expired_end_time = flow.GetEndTime();
+  flow.expired_send_deadline =
+      std::min(flow.GetEndTime(), world_.now() - GetIdleTimeout(flow, timeouts_));
   flow.admission_time = world_.now();
   flow.is_established = flow.key.protocol != Protocol::kTcp;
   RefreshFlow(flow, sent);
