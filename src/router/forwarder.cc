@@ -143,6 +143,11 @@ wire::Link* Forwarder::FindDirectOwner(SliceId slice) const {
 
 void Forwarder::SendToShard(Time now, const Route& route, const Frame& frame) {
   counters_.Add(RouterCounter::kFramesToShards);
+  if (frame.type == FrameType::kOutbound) {
+    route.next_hop->PrioritizeIfFirstPacket(frame.GetPayload<wire::OutboundHeader>());
+  } else if (frame.type == FrameType::kLookup) {
+    route.next_hop->PrioritizeIfFirstPacket(frame.GetPayload<wire::LookupHeader>());
+  }
   // A stub must return here. Other packets of its flow have to take the same path to stay in order.
   const auto try_send_stub = [&]<typename Header>(const Header& header) {
     const Bytes bytes = frame.GetPayload<Header>();
@@ -265,6 +270,7 @@ bool Forwarder::TryForwardEgress(Time now, const Frame& frame) {
 
   if (wire::Link* upstream = tables_.uplinks.SelectLink(GetDestination(packet), key)) {
     upstream->ForwardFrame(frame);
+    upstream->PrioritizeIfFirstPacket(packet);
   } else if (uplink_device_ != nullptr) {
     uplink_device_->WritePacket(packet);
   } else {

@@ -9,6 +9,10 @@ void FabricOutput::SendToRouter(wire::RouterWorkerId preferred, const Header& he
                                 Bytes payload) {
   if (wire::Link* link = context_.announcer.SelectLink(preferred)) {
     link->SendFrame(header, payload);
+    if constexpr (Header::kType == wire::FrameType::kEgress ||
+                  Header::kType == wire::FrameType::kLookup) {
+      link->PrioritizeIfFirstPacket(payload);
+    }
   } else {
     context_.drops.Add(ShardDrop::kNoRouter);
   }

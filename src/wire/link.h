@@ -77,6 +77,11 @@ class Link {
     std::copy(body.begin(), body.end(), AppendFrame(type, body.size()).data());
   }
   void ForwardFrame(const Frame& frame) { SendMessage(frame.type, frame.body); }
+  // Makes the next flush start with this link if the outbound `packet`, of at least kMinPacketSize
+  // bytes, is a SYN or is not TCP. A first packet has the longest path, and its sender waits for
+  // it.
+  void PrioritizeIfFirstPacket(Bytes packet);
+  bool HasFirstPacket() const { return has_first_packet_; }
 
   // Replaces the value that this end publishes. The peer eventually receives the latest value,
   // whole, also after its own restart. Does nothing if the value is unchanged.
@@ -139,6 +144,7 @@ class Link {
   uint8_t* cursor_ = nullptr;
   size_t bundle_capacity_ = 0;  // The bytes that remain for frames; 0 if no bundle is open.
   bool bundle_has_forwarded_frame_ = false;
+  bool has_first_packet_ = false;
 
   bool is_requested_ = false;
   bool hears_peer_ = false;

@@ -1,5 +1,7 @@
 // The part of Link that packs frames into bundles, and bundles into trains.
 
+#include "packet/flow_key.h"
+#include "packet/headers.h"
 #include "wire/link.h"
 
 namespace shardnat::wire {
@@ -42,6 +44,13 @@ bool Link::OpenBundle(size_t frame_size) {
   cursor_ = open_bundle_ + sizeof(BundleHeader);
   bundle_capacity_ = segment_size - kDatagramOverhead;
   return true;
+}
+
+void Link::PrioritizeIfFirstPacket(Bytes packet) {
+  const size_t flags_offset = size_t{4} * (packet[0] & 0x0f) + packet::tcp::kFlagsOffset;
+  has_first_packet_ |=
+      packet[packet::ipv4::kProtocolOffset] != ToNumber(packet::Protocol::kTcp) ||
+      (flags_offset < packet.size() && (packet[flags_offset] & packet::tcp::kSyn) != 0);
 }
 
 MutableBytes Link::DropFrame(size_t body_size) {
@@ -96,6 +105,7 @@ DatagramTrain Link::GetTrain() const {
 }
 
 DatagramTrain Link::FinishTrain() {
+  has_first_packet_ = false;
   SealBundle();
   const DatagramTrain train = GetTrain();
   context_.free_buffers.push_back(std::move(train_));

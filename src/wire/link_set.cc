@@ -51,14 +51,13 @@ bool MayLink(PeerId self, PeerId peer) {
          (self.kind == PeerKind::kShard && peer.kind == PeerKind::kShard);
 }
 
-// Each train delays those behind it by microseconds. A first packet travels to a shard three times
-// and then upstream, and the trains for hosts are the most numerous.
+// Each train delays those behind it by microseconds. After the first packets themselves come the
+// log and its acks, for which first packets wait.
 void OrderForSending(std::span<Link*> links) {
-  const auto shards_end = std::partition(links.begin(), links.end(), [](const Link* link) {
-    return link->GetPeer().kind == PeerKind::kShard;
-  });
-  std::partition(shards_end, links.end(),
-                 [](const Link* link) { return link->GetPeer().kind != PeerKind::kHost; });
+  const auto others = std::partition(links.begin(), links.end(),
+                                     [](const Link* link) { return link->HasFirstPacket(); });
+  std::partition(others, links.end(),
+                 [](const Link* link) { return link->GetPeer().kind == PeerKind::kShard; });
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "packet/testing/packet_builder.h"
 #include "wire/testing/test_peer.h"
 
 namespace shardnat::wire {
@@ -169,6 +170,23 @@ TEST_F(LinkSetTest, ReplaysOnlyUnacknowledgedFramesAfterTimeout) {
   network_.RunFor(26ms);
   EXPECT_FALSE(GetLinkToShard().IsUp());
   EXPECT_THAT(router_->replayed_bodies, ElementsAre("first", "second"));
+}
+
+TEST_F(LinkSetTest, SendsATrainWithAFirstPacketFirst) {
+  constexpr PeerId kOtherShard = MakePeerId(ShardId{2}, 0);
+  TestPeer other_shard(network_, LinkSet::Config{kOtherShard, 1, {kTestKey}});
+  other_shard.Connect(kRouter);
+  network_.RunFor(1s);
+  Link& other_link = *router_->links.FindLink(kOtherShard);
+  StartCapture();
+  for (const uint8_t flags : {packet::tcp::kSyn, packet::tcp::kAck}) {
+    captured_.clear();
+    SendText(other_link, "first");
+    SendText(GetLinkToShard(), "second");
+    GetLinkToShard().PrioritizeIfFirstPacket(packet::BuildPacket({.tcp_flags = flags}));
+    router_->links.Flush(network_.GetTime());
+    EXPECT_EQ(captured_.at(0).destination == kShardEndpoint, flags == packet::tcp::kSyn);
+  }
 }
 
 TEST_F(LinkSetTest, DoesNotAcknowledgeHeldFrame) {
