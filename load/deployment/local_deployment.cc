@@ -136,6 +136,7 @@ absl::StatusOr<std::unique_ptr<Deployment>> CreateLocalDeployment(
     const Workload& workload, const std::filesystem::path& state_directory,
     cluster::ClusterOptions options) {
   options.shard_count = workload.topology.shard_count;
+  options.spare_shard_count = workload.topology.spare_shard_count;
   options.router_count = workload.topology.router_count;
   options.addresses_per_shard = workload.topology.public_addresses_per_shard;
   options.host_count = 0;

@@ -29,6 +29,8 @@ struct ClusterOptions {
   // "KEY=VALUE" for every node that knows KEY. The prefix "shard:" or "shard-1:" limits a setting
   // to one kind of node or to one node.
   std::vector<std::string> settings;
+  // At creation, `settings` may also name this many shards that will be started later.
+  int spare_shard_count = 0;
 };
 
 absl::Status ValidateClusterOptions(const ClusterOptions& options);

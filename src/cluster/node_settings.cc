@@ -70,7 +70,11 @@ absl::Status CheckSettings(const Manifest& manifest) {
   for (const std::string& text : manifest.options.settings) {
     ScopedSetting setting = SplitScope(text);
     // A spare shard joins the manifest later.
-    if (ParseShardId(setting.scope).ok()) setting.scope = GetName(MachineKind::kShard);
+    const int shard_count = manifest.options.shard_count + manifest.options.spare_shard_count;
+    if (const auto shard = ParseShardId(setting.scope);
+        shard.ok() && ToNumber(*shard) < shard_count) {
+      setting.scope = GetName(MachineKind::kShard);
+    }
     RETURN_IF_ERROR(CheckSettingReachesNode(manifest, setting));
   }
   for (const Machine& machine : manifest.machines) {
