@@ -59,3 +59,20 @@ Running the guide's commands in bare network namespaces needs stand-ins for `apt
 and then tests neither the package's dependencies nor the units' sandbox. So the test boots eleven
 `systemd-nspawn` containers from a debootstrap image and runs the guide's blocks verbatim. It needs
 control groups of its own, which is why `scripts/test` does not include it.
+
+## Checking the upgrade from 0.1.0
+
+A local cluster of 0.1.0 got the new binary by the changelog's steps. Tenant settings, a moved VM and 20
+`whois` answers were the same afterwards. No option, metric series or JSON field of the inspecting
+commands had gone or changed its type, and the new `check` accepted all 267 settings tried that the old
+one accepted. Only the flow log's part became a test, because the rest needs the old binary.
+
+## What a walk through the commands found
+
+- `whois --at` refused the output of `date --rfc-3339` and `date -R`, although abuse reports quote times
+  that way. A time without a zone, or with one like `CST`, is still refused: a guess would accuse the
+  wrong tenant.
+- A shard whose configuration was not copied from the example had no flow log. A fixed default path
+  would make two shards on one machine collide, so the default follows systemd's `StateDirectory`.
+- 139 variants of the configurations, a key file and a workload (byte order marks, CRLF, no-break
+  spaces and so on) were each accepted, or refused with the line or key.
