@@ -48,9 +48,13 @@ Summaries also replaced the optional barrier of 10 ms for datagrams: the second 
 
 ## Other attempts
 
+The send orders alternated every 0.5 s within one run, on a busy machine.
+
 | Change | Result alone |
 |---|---|
 | A time slice of 100 us (`sched_setattr`) | p99 of 3.8 and 4.6 ms against 4.4 and 5.1; with pinning, 1.2 and 2.8 against 1.6 and 2.4. Not kept. |
-| Send the trains for shards first and those for hosts last | p50 of 897 against 955 us, alternating every 0.5 s on a busy machine. p99 was 6.1 against 5.5 ms, within that run's noise. Kept. |
-| Also flush a router's output after each socket | p50 of 1,272 us in the same run, because the iteration grew from 300 to 490 us. Not kept. |
+| Send the trains for shards first and those for hosts last | p50 of 897 against 955 us in one run, and 536 against 534 in another. It mostly moved the wait to the egress. Replaced by the next. |
+| Send the trains that carry a SYN or a datagram first, then those for shards | p50 of 485 against 534 us, and p99 of 3.4 against 3.7 ms, at a fifth of the peak on 7 CPUs. Kept. |
+| Flush a router's output after each socket | p50 of 1,272 against 897 us, because the iteration grew from 300 to 490 us. Not kept. |
+| Copy a slice's counters as arrays for `status` | `malloc` had been about a tenth of the samples in a shard's iterations over 200 us. Not timed alone. |
 | Build a map without one tree insertion per holding | That had been half of the CPU time outside workers during ten changes, on the thread that also delivers the next map. |

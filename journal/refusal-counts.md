@@ -51,3 +51,5 @@ that might have been replayed but were not.
 
 When faults overlap they can be high. In the seed that fails in total, an owner without a buddy counted a timeout and was
 deposed, and its successor refused another copy. Such an owner must count, and can tell nobody.
+Another 20,000 seeds had that once more, and one other cause: the copy of an admitted SYN arrived after its connection had closed
+and expired. That needs a closed timeout below the life of a copy, such as the simulator's 300 ms.
