@@ -69,3 +69,19 @@ Damping was first rejected, because it lengthens the stall of a real second fail
 deposed in the last 5 s now waits another 500 ms before any takeover, and a slice replaces an impaired
 buddy at most once in 5 s. Quota retransmissions were paced at the same time, so the gain of the
 damping alone is unknown; with both, the 64-shard run finished with 30 false takeovers.
+
+The predicted cost then showed in 1 of 12,000 seeds: a second failure soon after the first stalled flows for 520 ms.
+The delay is now 250 ms if the buddy's own link to the owner is down too. Without any delay, two shards that pause
+in turn would swap at every pause. So such a second failure still misses the target of 100 ms.
+
+## A handoff with a backlog
+
+On 64 shards with round trips of 10 to 15 ms, failbacks exceeded `handoff_timeout`. Each then became a takeover, with
+a new snapshot and refused flows. Checkpoints are deferred when the buddy is slow, and the handoff flushed them all
+while packets waited. The simulator reproduces it with 30,000 active sessions and a round trip of 12 ms.
+
+| Option | Longest delay of a packet |
+|---|---|
+| Flush after the swap | 106 ms, and a takeover |
+| Wait until the backlog is gone | Not built. At that round trip the backlog is permanent |
+| Send the backlog a window at a time while serving, and swap when it is empty or after 3 s | 18 ms |

@@ -100,6 +100,23 @@ The default seeds now restore etcd among overlapping faults and operator changes
 `docs/guarantees.md`: one shard has seen etcd's last state and reaches it first. Without "first", 1 of 1,500 failed: a replaced buddy,
 partitioned from every router that knew better, retried its swap in the 0.6 ms before the repair.
 
+The experiment was repeated later, with no witness required and every check. 7 of 1,500 seeds failed. In 6, the replica check
+looked at a shard that only a forgotten write had named. In the seventh, every shard that knew the newest record had crashed,
+and the slices were reset only after the routers had forgotten its version, 15 s later; the check allows 10 s. With
+operator changes 5 ms after a restore, 25 failed. `docs/guarantees.md` excludes these cases, so nothing was changed.
+
+## A second campaign
+
+Four batches of 20,000 seeds, on successive versions, gave three failures:
+
+| Defect | Fix |
+|---|---|
+| A deposed owner translated a reused tuple with its previous endpoint | [The session outlives that owner's lease](handshake-and-takeover.md) |
+| A replayed SYN deleted a closed session while its RST still waited behind the replayed SYN-ACK, and the RST was lost | The same rule prevents the deletion |
+| The checker took a packet that a router had held for longer than the scaled idle timeout for a change of endpoint | It accepts an expired endpoint in a packet that old |
+
+The first correction of the checker accepted any packet sent before the expiry. A review showed that this would hide an early expiry.
+
 ## The model's size
 
 | Model with 4 shards | States | Time |

@@ -53,7 +53,7 @@ absl::StatusOr<ShardId> ResetSlice(OperatorClient& client, Ipv4Prefix prefix) {
   const auto plan = [&](const ClusterState& state) -> absl::StatusOr<store::Transaction> {
     const store::SliceRecord* current = state.slices.Find(record->id);
     if (current != nullptr && *current == *record) return PlanSliceReset(state, record->id, owner);
-    if (current != nullptr && current->reset_count > record->reset_count)
+    if (current != nullptr && current->initial_epoch > record->initial_epoch)
       return store::Transaction();
     return absl::AbortedError("the slice's record has just changed, so a replica is alive");
   };

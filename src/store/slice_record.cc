@@ -11,7 +11,7 @@ bool IsNewer(const SliceRecord& left, const SliceRecord& right) {
 SliceRecord MakeResetRecord(SliceRecord record, ReplicaId owner) {
   ++record.generation;
   record.initial_epoch = ++record.epoch;
-  ++record.reset_count;
+  if (record.buddy) ++record.reset_count;  // A slice admits no session before it has a buddy.
   record.owner = owner;
   record.buddy.reset();
   return record;
