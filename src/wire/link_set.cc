@@ -54,6 +54,7 @@ bool MayLink(PeerId self, PeerId peer) {
 // Each train delays those behind it by microseconds. After the first packets themselves come the
 // log and its acks, for which first packets wait.
 void OrderForSending(std::span<Link*> links) {
+  // NOLINTNEXTLINE(bugprone-nondeterministic-pointer-iteration-order): no address is compared.
   const auto others = std::partition(links.begin(), links.end(),
                                      [](const Link* link) { return link->HasFirstPacket(); });
   std::partition(others, links.end(),
