@@ -29,7 +29,8 @@ soon as later segments arrive. Replay matters for request-response traffic and f
 
 Detection dominates. With the 5 ms traffic, 3 x 10 ms gave 37 to 54 ms and 3 x 100 ms gave 308 to 327 ms.
 I kept 4 x 15 ms. It meets the target of 100 ms, and an idle link is silent for up to 1.5 intervals, so
-3 x 10 ms would mistake a scheduling delay of 15 ms for a crash.
+3 x 10 ms would mistake a scheduling delay of 15 ms for a crash. A heartbeat thread later made 40 ms
+safe (failover-stall.md).
 
 ## The ring belongs to the link
 

@@ -1,9 +1,9 @@
 # Where the stall of a failover goes
 
-The runs have the traffic of `workloads/peak.toml`, on a 32-vCPU machine that was shared with other
-work. Each configuration ran once, so small differences are noise. `docs/failover.md` has the totals.
+The runs have the traffic of `workloads/peak.toml`, on a 32-vCPU machine. Unless stated, it was shared with
+other work and each configuration ran once, so small differences are noise. `docs/failover.md` has the totals.
 
-## Breakdown
+## First breakdown
 
 From the nodes' logs, for two crashes and two pauses with gaps of 70 to 72 ms:
 
@@ -14,9 +14,53 @@ From the nodes' logs, for two crashes and two pauses with gaps of 70 to 72 ms:
 | Swap in etcd, for each of 4 slices | 2.6 to 7.8 ms, median 4.5 |
 | Announcement, and translation of the held packets | the remaining 2 to 6 ms |
 
-Detection dominates, and was left alone: on this machine healthy shards showed gaps of 20 to 50 ms, so
+Detection dominates, and was at first left alone: on this machine healthy shards showed gaps of 20 to 50 ms, so
 a shorter timeout would turn noise into takeovers. On a busy machine the swap grew to 20 to 31 ms
 and the gap to 120 ms. A plain `fdatasync` there took 0.6 ms at the median and 15 ms at worst.
+
+## Two timeouts instead of one
+
+One timeout was too long for a crash and too short for a worker that waits for a CPU: on many machines,
+starved workers were taken over, which doubled the load of their equally starved buddies. A real-time
+thread that only sends heartbeats separates the two cases.
+
+| Option | Result |
+|---|---|
+| Real-time workers and a shorter timeout | Stalls of 50 ms from the kernel's throttling (load-generator.md) |
+| The thread, with 30 ms for the process and 60 ms for the worker | Built first, not measured at peak. It does nothing for starved workers, and stopping an idle machine for 20 ms could cause a takeover. |
+| The thread, with 40 ms and 200 ms | Chosen. It costs 0.4% of a core for each shard. A worker that hangs now stalls its flows for 200 ms instead of 60. |
+
+The first version sent from a socket of its own. With the long worker timeout that is wrong: ECMP or a
+firewall can pass one source port and drop another, and a cut link would then count as a slow worker.
+
+Three alternating runs of 7 faults each on an idle machine, all valid, with no false takeover:
+
+| ms | Before (497253a) | After (37e688a) |
+|---|---|---|
+| Detection | 60.5 to 60.9 | 40.4 to 43.8 |
+| Report and swap of the last slice | 4.3 to 8.5 | 3.7 to 7.8 |
+| Worst gap of each run | 71, 71, 70 | 50, 49, 51 |
+| Worst stall of a kernel TCP request | 68, 66, 73 | 49, 48, 41 |
+| Worst gap on other shards | 15, 15, 10 | 8, 8, 16 |
+
+The 16 ms were in the audit, not at a fault. The second commit also has the first two changes below,
+and others; they were not measured apart. Detection is still four fifths of the stall, and is the
+slack against pauses of a whole virtual machine.
+
+## Three more causes
+
+**Page faults on the learner.** A profile at 1 kHz showed learners in page faults for 20 to 36 ms, almost
+without a system call. The arrays that are indexed by port are touched at random, first by a read and then
+by a write, so each page faulted twice. The smaller first window (below) had not been enough. One
+`MADV_POPULATE_WRITE` for each array, at 1.4 us a page, replaces those faults.
+
+**A detour of the replay.** If etcd's watch overtook the result of the swap, the new owner had no lease for a
+moment and withdrew its backup route. Routers then sent everything that they held through a peer router and
+another slice. I saw it by chance in a simulator trace; no test failed, because no packet was lost.
+
+**Data behind a replayed SYN-ACK.** Kernel TCP requests stalled for 181 to 578 ms while the probes saw 74.
+The new owner held a replayed SYN-ACK until it had a buddy, and queued the connection's data behind it.
+The probes were too old to have a SYN-ACK in the replay. Data of an inherited session no longer waits.
 
 ## Time to a new buddy
 
@@ -42,12 +86,3 @@ log records, so with a long round trip a busy log could starve the snapshot.
 The first two runs shared the machine with compilers and simulators, at load averages of 35 to 55.
 Raising the nodes' priority did not help: the generator ran up to a second late, and the runs were
 invalid.
-
-## Open
-
-- First-packet p99 at peak was 1.6 to 4.1 ms in the valid runs, against a target of 1 ms. The router
-  workers were 90% busy, and the machine spent three quarters of its CPU time in the kernel.
-- A new owner holds a repeated SYN of an existing session until it has a buddy. In the large pair,
-  which had none for a second, that probably explains the 137 lost packets: the shards counted 141
-  more refusals than the VMs saw. Such a SYN now counts as a `wait_timeout` drop; the run was not
-  repeated.
