@@ -87,6 +87,12 @@ class Flow:
     def is_refused_by_icmp(self) -> bool:
         return not self.bindings and self.get_event_time("EHOSTUNREACH", CLIENT) < math.inf
 
+    @property
+    def activity_times(self) -> list[float]:
+        """When either side may have sent a packet."""
+        return ([self.opening.time] + [event.time for event in self.events]
+                + [sent.send_time for side in SIDES for sent in self.transmissions[side]])
+
     @functools.cached_property
     def close_time(self) -> float:
         """When an endpoint sent a RST or received the second FIN. Infinite if neither happened."""

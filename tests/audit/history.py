@@ -3,6 +3,7 @@
 import collections
 import functools
 import ipaddress
+import itertools
 from typing import Iterable, Optional, TypeVar, cast
 
 from audit.flows import Flow
@@ -43,15 +44,23 @@ class History:
     def list_actions(self, name: str) -> list[Action]:
         return [action for action in self.list_records(Action) if action.name == name]
 
-    def list_fault_windows(self, host: int, *effects: Effect) -> list[Interval]:
-        """Returns when one of `effects` is permitted for the flows of `host`, sorted by start."""
+    def list_fault_windows(self, host: Optional[int], *effects: Effect) -> list[Interval]:
+        """Returns when one of `effects` is permitted on `host` (None: any), sorted by start."""
         return [(action.time - _TRANSIT_S, action.end_time + RECOVERY_LIMIT_S)
                 for action in self.list_records(Action)
-                if action.effect in effects and action.host in (None, host)]
+                if action.effect in effects and (host is None or action.host in (None, host))]
 
     def find_slice(self, public_endpoint: str) -> Optional[str]:
         """Returns the prefix of the slice that contains `public_endpoint`."""
         return self._slices_by_address.get(public_endpoint.partition(":")[0])
+
+    def has_changed_owner(self, flow: Flow, start_time: float, end_time: float) -> bool:
+        """Whether the flow's slice has different epochs in the samples around the interval."""
+        prefix = self.find_slice(flow.bindings[0].public_endpoint)
+        return any(before.slices[prefix]["epoch"] != after.slices[prefix]["epoch"]
+                   for before, after in itertools.pairwise(self.list_records(Status))
+                   if start_time < after.end_time and before.time < end_time
+                   and prefix in before.slices and prefix in after.slices)
 
     @functools.cached_property
     def native_shards(self) -> dict[Optional[str], str]:

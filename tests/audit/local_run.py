@@ -8,6 +8,7 @@ import sys
 import time
 from pathlib import Path
 
+from audit.border_router import UPLINK_DEVICE, run_border_router
 from audit.faults.schedule import inject_faults
 from audit.history import History
 from audit.plan import HOST_COUNT, NODE_SETTINGS, TENANTS, Plan, write_plan
@@ -23,8 +24,9 @@ _MIN_WHOIS_BINDING_S = 1.0  # The flow log's times are accurate to about 100 ms.
 def record_local_run(seed: int, duration_s: float, directory: Path) -> None:
     """Leaves the plan, the records, the final status and the nodes' logs in `directory`."""
     cluster = Cluster(directory / "cluster")
-    try:
-        _start_cluster(cluster, seed)
+    with contextlib.ExitStack() as resources:
+        resources.callback(cluster.stop)
+        _start_cluster(cluster, seed, resources)
         plan = Plan(seed, time.time() + _STARTUP_S, duration_s)
         write_plan(plan, directory)
         processes = _spawn_processes(cluster, directory)
@@ -35,24 +37,32 @@ def record_local_run(seed: int, duration_s: float, directory: Path) -> None:
                 raise subprocess.CalledProcessError(process.returncode, process.args)
         (directory / "status.json").write_text(json.dumps(cluster.get_status()))
         _record_whois_answers(cluster, History(plan, read_records(directory)), directory)
-    finally:
-        cluster.stop()
 
 
-def _start_cluster(cluster: Cluster, seed: int) -> None:
+def _start_cluster(cluster: Cluster, seed: int, resources: contextlib.ExitStack) -> None:
     generator = random.Random(f"topology {seed}")
     options = {
         "shards": generator.choice([3, 4, 4, 5]),
         "routers": generator.choice([2, 2, 3]),
         "etcd_members": generator.choice([1, 3]),
         "shard_workers": generator.choice([1, 1, 2]),
-        "router_workers": generator.choice([1, 1, 2]),
+        "router_workers": generator.choice([1, 2, 2, 3]),
         "map_delay": generator.choice(["0s", "10s", "10s"]),
     }
-    settings = {"failover.spread_buddies": generator.choice(["false", "false", "true"])}
+    settings = {
+        "failover.spread_buddies": generator.choice(["false", "false", "true"]),
+        "failover.process_heartbeat": generator.choice(["false", "true", "true", "true"]),
+        "underlay.max_full_mesh_workers": generator.choice(["0", "9", "9"]),
+        "router:payload_store_bytes": generator.choice(["300000", "33554432", "33554432"]),
+    }
+    has_uplink_devices = generator.random() < 0.6
+    if has_uplink_devices:
+        settings["router:uplink.device"] = UPLINK_DEVICE
     print(f"topology: {options | settings}")
     cluster.start(NODE_SETTINGS | settings, hosts=HOST_COUNT, tenants=len(TENANTS),
                   addresses_per_shard=4, **options)
+    if has_uplink_devices:
+        resources.enter_context(run_border_router(cluster))
 
 
 def _spawn_processes(cluster: Cluster, directory: Path) -> list[subprocess.Popen[str]]:

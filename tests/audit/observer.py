@@ -4,10 +4,11 @@ import time
 
 from audit import plan as parameters
 from audit.plan import Plan
-from audit.records import Recorder, Status
+from audit.records import Recorder, Session, Status
 from harness.cluster import Cluster
 
 _SAMPLE_INTERVAL_S = 0.25
+_VM_IDS_PER_TENANT = 1000
 _SHARD_FIELDS = ("state", "pid", "refused")
 _SLICE_FIELDS = ("native_shard", "owner", "buddy", "epoch", "problem", "session_count",
                  "reset_count", "ports")
@@ -19,11 +20,22 @@ def observe_cluster(cluster: Cluster, plan: Plan, recorder: Recorder) -> None:
                 f"--session-cap={parameters.SESSION_CAP}")
     cluster.run("tenant", "set", parameters.SHORT_TIMEOUT_TENANT,
                 f"--tcp-established-timeout={parameters.SHORT_TCP_TIMEOUT_S}s")
+    _sample_status(cluster, recorder, plan.close_time)
+    _record_sessions(cluster, recorder)
     _sample_status(cluster, recorder, plan.expiry_time)
     for tenant in parameters.TENANTS:
         cluster.run("tenant", "set", tenant, f"--udp-timeout={parameters.FINAL_TIMEOUT_S}s",
                     f"--tcp-established-timeout={parameters.FINAL_TIMEOUT_S}s")
     _sample_status(cluster, recorder, plan.stop_time)
+
+
+def _record_sessions(cluster: Cluster, recorder: Recorder) -> None:
+    start_time = time.time()
+    for row in cluster.run_json("session", "list", check=False)["sessions"]:
+        if row["protocol"] == "tcp":
+            recorder.write(Session(start_time, row["tenant"], row["vm"] % _VM_IDS_PER_TENANT,
+                                   int(row["inside"].partition(":")[2]),
+                                   row["remote"].partition(":")[0], row["state"]))
 
 
 def _sample_status(cluster: Cluster, recorder: Recorder, end_time: float) -> None:

@@ -50,6 +50,7 @@ class Plan:
     start_time: float
     duration_s: float
     clock_error_s: float = 0.0  # The largest difference between two machines' clocks.
+    has_bursts: bool = True  # They saturate a network below 1 Gbit/s, which then loses packets.
 
     @property
     def fault_end_time(self) -> float:

@@ -40,7 +40,10 @@ class Receive(NamedTuple):
 
 
 class SocketEvent(NamedTuple):
-    """`name` is connected, connected_after_retry, fin, abort, eof, corrupt, or an errno name."""
+    """`name` is connected, connected_after_retry, fin, abort, eof, corrupt, or an errno name.
+
+    When connect() ends, it is also syn_retransmitted, once for each retransmission.
+    """
     time: float
     flow_id: int
     side: str
@@ -48,16 +51,17 @@ class SocketEvent(NamedTuple):
 
 
 class Exit(NamedTuple):
-    """A client or server has finished. `max_lag_s` is the longest stall of its event loop."""
+    """A client or server has finished."""
     time: float
     process: str
-    max_lag_s: float
+    max_lag_s: float  # The longest stall of its event loop.
+    checksum_error_count: int = 0  # Packets that the kernel dropped in its network namespace.
 
 
 class Effect(enum.StrEnum):
     """What the documentation permits during an action and the recovery from it."""
     NONE = "none"
-    REFUSAL = "refusal"  # New flows may fail.
+    REFUSAL = "refusal"  # New flows may fail, and established ones stall within the limit.
     LOSS = "loss"  # Packets of established flows may be lost too, but the stall limit holds.
     OUTAGE = "outage"  # Flows may also stall without limit.
 
@@ -96,7 +100,18 @@ class Whois(NamedTuple):
     inside_port: Optional[int]
 
 
-Record = Union[Open, Send, Receive, SocketEvent, Exit, Action, OperatorFailure, Status, Whois]
+class Session(NamedTuple):
+    """A TCP session in the output of `session list`, which started at `time`."""
+    time: float
+    tenant: int
+    host: int
+    inside_port: int
+    server_address: str
+    state: str
+
+
+Record = Union[Open, Send, Receive, SocketEvent, Exit, Action, OperatorFailure, Status, Whois,
+               Session]
 _RECORD_TYPES = {record_type.__name__: record_type for record_type in get_args(Record)}
 
 

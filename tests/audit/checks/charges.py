@@ -5,7 +5,6 @@ import itertools
 import math
 from typing import Iterator, NamedTuple, Optional
 
-from audit.flow_kinds import SIDES
 from audit.flows import Flow
 from audit.history import History, Interval
 from audit.plan import LEASE_S, TCP_OPENING_TIMEOUT_S, UDP_TIMEOUT_S
@@ -36,8 +35,7 @@ def list_charges(history: History, tenant: int) -> Iterator[Charge]:
 def _get_latest_end_time(flow: Flow, restarts: list[Interval]) -> float:
     is_tcp = flow.kind.protocol == "tcp"
     timeout_s = (TCP_OPENING_TIMEOUT_S if is_tcp else UDP_TIMEOUT_S) + _RELEASE_DELAY_S
-    last_time = max([flow.opening.time] + [event.time for event in flow.events]
-                    + [sent.send_time for side in SIDES for sent in flow.transmissions[side]])
+    last_time = max(flow.activity_times)
     end_time = last_time + timeout_s
     for earliest_time, latest_time in restarts:
         if is_tcp and earliest_time < last_time and flow.opening.time < latest_time:

@@ -1,12 +1,13 @@
 """P0: a live flow is not reset, moved, corrupted, misdelivered or silently lost."""
 
+import collections
 import itertools
 from typing import Iterator
 
 from audit.checks.violation import Violation
 from audit.flow_kinds import CLIENT, SERVER, SIDES
 from audit.history import History
-from audit.records import Receive, SocketEvent
+from audit.records import Exit, Receive, SocketEvent
 
 
 def check_socket_errors(history: History) -> Iterator[Violation]:
@@ -36,6 +37,18 @@ def check_payloads(history: History) -> Iterator[Violation]:
         if event.name == "corrupt":
             yield Violation(event.time, f"the {event.side} received a corrupt message",
                             history.flows.get(event.flow_id))
+    # TCP's retransmissions would hide a payload that is joined to the wrong headers.
+    for record in history.list_records(Exit):
+        if record.checksum_error_count:
+            yield Violation(record.time, f"{record.process} received {record.checksum_error_count} "
+                            "packets with a wrong checksum")
+    receive_counts: collections.Counter[tuple[int, str]] = collections.Counter()
+    for receive in history.list_records(Receive):
+        flow, key = history.flows[receive.flow_id], (receive.flow_id, receive.side)
+        if flow.kind.protocol == "tcp" and receive.sequence != receive_counts[key]:
+            yield Violation(receive.time, f"the {receive.side} received message "
+                            f"{receive.sequence}, expected {receive_counts[key]}", flow)
+        receive_counts[key] = receive.sequence + 1
 
 
 def check_recipients(history: History) -> Iterator[Violation]:

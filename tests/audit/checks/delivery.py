@@ -11,6 +11,7 @@ from audit.history import RECOVERY_LIMIT_S, History, Interval, is_in_any_interva
 from audit.records import Effect
 
 _SILENCE_S = 2.0
+_TIMEOUT_AFTER_SYN_RETRY_S = 3.0
 
 
 class Stall(NamedTuple):
@@ -27,8 +28,9 @@ def list_longest_stalls(history: History) -> Iterator[Stall]:
                    for start, end in history.list_fault_windows(flow.opening.host, Effect.OUTAGE)]
         losses = history.list_fault_windows(flow.opening.host, Effect.LOSS, Effect.OUTAGE)
         for side in SIDES:
-            excluded = outages if flow.kind.protocol == "udp" else [
-                _extend_by_backoff(outage, losses, flow.transmissions[side]) for outage in outages]
+            excluded = outages if flow.kind.protocol == "udp" else sorted(
+                [_extend_by_backoff(outage, losses, flow.transmissions[side]) for outage in outages]
+                + _list_handshake_backoffs(flow, losses))
             parts = [(end - start, start) for wait in _list_waits(flow, side)
                      for start, end in _subtract_intervals(wait, excluded)]
             if parts:
@@ -84,6 +86,12 @@ def _extend_by_backoff(outage: Interval, losses: list[Interval],
     recovery_time = next((sent.receive_time for previous, sent in itertools.pairwise(transmissions)
                           if sent.send_time > max(end_time, previous.receive_time)), math.inf)
     return start_time, min(recovery_time, limit)
+
+
+def _list_handshake_backoffs(flow: Flow, losses: list[Interval]) -> list[Interval]:
+    """After a lost SYN-ACK, Linux assumes a round trip of 1 s, so one more loss costs 5.2 s."""
+    return [(event.time, event.time + _TIMEOUT_AFTER_SYN_RETRY_S) for event in flow.events
+            if event.name == "connected_after_retry" and is_in_any_interval(event.time, losses)]
 
 
 def _subtract_intervals(interval: Interval, excluded: list[Interval]) -> Iterator[Interval]:

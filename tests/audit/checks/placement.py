@@ -5,11 +5,12 @@ from typing import Iterator
 
 from audit.checks.violation import Violation
 from audit.flows import Flow
-from audit.history import History
-from audit.plan import DEFAULT_TENANT
-from audit.records import Action, Status
+from audit.history import History, is_in_any_interval
+from audit.plan import DEFAULT_TENANT, LEASE_S, TCP_OPENING_TIMEOUT_S
+from audit.records import Action, Effect, Session, Status
 
 _MAP_PROPAGATION_S = 1.0
+_MAX_CLOSE_DELAY_S = 2 * TCP_OPENING_TIMEOUT_S + LEASE_S
 # With 7 shards, this many flows all miss one shard with a probability below 1e-6.
 _MIN_SAMPLE_SIZE = 400
 
@@ -17,7 +18,8 @@ _MIN_SAMPLE_SIZE = 400
 def check_draining_shards(history: History) -> Iterator[Violation]:
     for drain in history.list_actions("drain"):
         for flow in _list_later_flows(history, drain, "undrain"):
-            if _get_native_shard(history, flow) == drain.target:
+            if (_get_native_shard(history, flow) == drain.target
+                    and not _may_continue_session(history, flow)):
                 yield Violation(flow.opening.time, f"admitted by draining {drain.target}", flow)
 
 
@@ -41,6 +43,40 @@ def check_session_expiry(history: History) -> Iterator[Violation]:
         for shard, row in status.shards.items():
             if row["state"] == "draining":
                 yield Violation(status.time, f"{shard} is still draining")
+
+
+def check_closed_sessions(history: History) -> Iterator[Violation]:
+    """A RST or both FINs end a session, also under a new owner. A leak would block a drain."""
+    last_flows = {flow.inside_tuple: flow for flow in history.flows.values()}
+    for time, tenant, host, inside_port, server_address, state in history.list_records(Session):
+        flow = last_flows[tenant, host, "tcp", inside_port, server_address]
+        if flow.close_time + _MAX_CLOSE_DELAY_S < time and not _may_miss_close(history, flow):
+            yield Violation(flow.close_time, f"its session is {state} "
+                            f"{time - flow.close_time:.0f} s after the close", flow)
+
+
+def _may_miss_close(history: History, flow: Flow) -> bool:
+    """Whether the last segment may be lost, or reached an isolated owner that then failed."""
+    close_time = flow.close_time
+    if is_in_any_interval(close_time, history.list_fault_windows(flow.opening.host, Effect.LOSS,
+                                                                 Effect.OUTAGE)):
+        return True
+    return any(isolation.time < close_time and flow.opening.time < isolation.end_time
+               and history.has_changed_owner(flow, isolation.time, isolation.end_time + LEASE_S)
+               and any(isolation.time < time < isolation.end_time for time in flow.activity_times)
+               for isolation in history.list_actions("isolate"))
+
+
+def _may_continue_session(history: History, flow: Flow) -> bool:
+    """The exceptions of P3 for a connection that reuses a tuple."""
+    time = flow.opening.time
+    follows_takeover = (
+        history.has_changed_owner(flow, time - LEASE_S, time)
+        and is_in_any_interval(time, history.list_fault_windows(None, Effect.REFUSAL, Effect.LOSS,
+                                                                Effect.OUTAGE)))
+    return any(earlier.inside_tuple == flow.inside_tuple and earlier.opening.time < time
+               and (follows_takeover or _may_miss_close(history, earlier))
+               for earlier in history.flows.values())
 
 
 def _list_later_flows(history: History, action: Action, reverting_name: str) -> list[Flow]:

@@ -2,7 +2,8 @@
 
 from typing import Callable, Iterator
 
-from audit.checks import admission, connections, delivery, placement, ports, replication, validity
+from audit.checks import (admission, connections, delivery, placement, ports, refusals,
+                          replication, validity)
 from audit.checks.violation import Violation
 from audit.history import History
 
@@ -20,9 +21,11 @@ CHECKS: list[tuple[str, Callable[[History], Iterator[Violation]]]] = [
     ("P3", delivery.check_packet_loss),
     ("P3", placement.check_draining_shards),
     ("P3", placement.check_added_shards),
+    ("P3", placement.check_closed_sessions),
     ("P3", placement.check_session_expiry),
     ("P4", replication.check_isolated_admission),
     ("P4", replication.check_refusal_counters),
+    ("P4", refusals.check_refusal_totals),
     ("P5", admission.check_session_cap),
     ("P6", admission.check_new_flows),
     ("P6", ports.check_port_release),

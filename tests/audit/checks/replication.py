@@ -9,7 +9,7 @@ from audit.history import History
 from audit.plan import DEFAULT_TENANT, SHORT_TIMEOUT_TENANT
 from audit.records import OperatorFailure, Status
 
-_MAX_WAIT_S = 1.2  # A first packet is counted after it has waited 900 ms for the buddy.
+MAX_WAIT_S = 1.2  # A first packet is counted after it has waited 900 ms for the buddy.
 _MAX_SYN_COUNT = 4  # Within the client's connect timeout.
 _MAX_CONNECT_S = 5.0
 
@@ -37,9 +37,9 @@ def check_refusal_counters(history: History) -> Iterator[Violation]:
         count = _sum_refusals(last) - _sum_refusals(first)
         min_count = sum(flow.has_lost_first_packet and not flow.is_refused_by_icmp
                         and flow.opening.tenant in (DEFAULT_TENANT, SHORT_TIMEOUT_TENANT)
-                        and first.end_time < flow.opening.time < last.time - _MAX_WAIT_S
+                        and first.end_time < flow.opening.time < last.time - MAX_WAIT_S
                         for flow in history.flows.values())
-        max_count = sum(_count_refusable_packets(flow, first.time - _MAX_WAIT_S, last.end_time)
+        max_count = sum(_count_refusable_packets(flow, first.time - MAX_WAIT_S, last.end_time)
                         for flow in history.flows.values())
         if not min_count <= count <= max_count:
             yield Violation(isolation.time, f"buddy_unreachable grew by {count}, expected "
@@ -47,7 +47,7 @@ def check_refusal_counters(history: History) -> Iterator[Violation]:
 
 
 def check_slice_records(history: History) -> Iterator[Violation]:
-    """No episode destroys both replicas, so no slice may be reset. Epochs never decrease."""
+    """No episode destroys both replicas, so no used slice is reset. Epochs never decrease."""
     epochs: dict[str, int] = {}
     reset_prefixes = set()
     for status in history.list_records(Status):
@@ -57,7 +57,10 @@ def check_slice_records(history: History) -> Iterator[Violation]:
             epochs[prefix] = row["epoch"]
             if row["reset_count"] and prefix not in reset_prefixes:
                 reset_prefixes.add(prefix)
-                yield Violation(status.time, f"{prefix} was reset")
+                if any(history.find_slice(binding.public_endpoint) == prefix
+                       and binding.start_time < status.time
+                       for flow in history.flows.values() for binding in flow.bindings):
+                    yield Violation(status.time, f"{prefix} was reset")
 
 
 def check_recovery(history: History) -> Iterator[Violation]:

@@ -1,6 +1,8 @@
 """Episodes of failures. Each starts on a healthy cluster and restores every node and link."""
 
 import contextlib
+import shutil
+import tempfile
 import time
 
 from audit.faults.injector import Injector
@@ -11,8 +13,9 @@ _NODE_KINDS = ("shard", "router", "host", "etcd", "upstream")
 _MAX_FAILURE_S = 9.0  # Longer than the lease and the port quarantine together.
 
 
-def fail_shard(injector: Injector) -> None:
-    with injector.fail_node(injector.choose_node("shard"), Effect.LOSS):
+def fail_shard(injector: Injector, effect: Effect = Effect.REFUSAL) -> None:
+    """The routers' replay must deliver every packet, unless `effect` permits more."""
+    with injector.fail_node(injector.choose_node("shard"), effect):
         injector.sleep_randomly(_MAX_FAILURE_S)
 
 
@@ -20,9 +23,9 @@ def crash_both_replicas_in_turn(injector: Injector) -> None:
     """The second replica crashes as soon as the status is healthy without the first."""
     first, second = _choose_replicas(injector)
     has_spare_shards = len(injector.list_shards("active")) >= 4
-    with injector.fail_node(first, Effect.LOSS, ["crash"]):
+    with injector.fail_node(first, Effect.REFUSAL, ["crash"]):
         injector.wait_until_healthy()
-        with injector.fail_node(second, Effect.LOSS, ["crash"]):
+        with injector.fail_node(second, Effect.REFUSAL, ["crash"]):
             injector.sleep_randomly(_MAX_FAILURE_S if has_spare_shards else 1)
 
 
@@ -75,7 +78,7 @@ def fail_router(injector: Injector) -> None:
                             ["crash", "pause", "stop"]):
         injector.sleep_randomly(5)
         if injector.random.random() < 0.4:
-            fail_shard(injector)
+            fail_shard(injector, Effect.LOSS)
 
 
 def fail_host(injector: Injector) -> None:
@@ -87,6 +90,8 @@ def fail_host(injector: Injector) -> None:
 
 def fail_upstream(injector: Injector) -> None:
     """Only pauses it, because its device is the servers' only route."""
+    if not injector.list_running_nodes("upstream"):
+        return
     with (injector.record_action("upstream_outage", "upstream-0", Effect.OUTAGE),
           injector.fail_node("upstream-0", Effect.NONE, ["pause"])):
         injector.sleep_randomly(_MAX_FAILURE_S)
@@ -97,9 +102,31 @@ def fail_etcd_member(injector: Injector) -> None:
     members = injector.list_running_nodes("etcd")
     with injector.fail_node(injector.random.choice(members), Effect.NONE):
         if len(members) > 1:
-            fail_shard(injector)
+            fail_shard(injector, Effect.LOSS)
         else:
             injector.sleep_randomly(_MAX_FAILURE_S)
+
+
+def lose_etcd_data(injector: Injector) -> None:
+    """A lone member returns empty or with the records from before a takeover, as a shard fails."""
+    if injector.list_running_nodes("etcd") != ["etcd-0"]:
+        return
+    data_directory = injector.cluster.state_directory / "nodes/etcd-0/data"
+    with tempfile.TemporaryDirectory(dir=data_directory.parent) as backup_directory:
+        if injector.random.random() < 0.7:
+            with injector.fail_node("etcd-0", Effect.NONE, ["pause"]):
+                shutil.copytree(data_directory, backup_directory, dirs_exist_ok=True)
+        with injector.fail_node(injector.choose_node("shard"), Effect.REFUSAL):
+            injector.sleep_randomly(1)
+        injector.wait_until_healthy()
+        with (injector.record_action("etcd_data_loss", "etcd-0", Effect.OUTAGE),
+              contextlib.ExitStack() as shard_failure):
+            with injector.fail_node("etcd-0", Effect.NONE, ["crash"]):
+                shutil.rmtree(data_directory)
+                shutil.copytree(backup_directory, data_directory)
+                shard_failure.enter_context(
+                    injector.fail_node(injector.choose_node("shard"), Effect.LOSS))
+            injector.sleep_randomly(3)
 
 
 def split_cluster(injector: Injector) -> None:

@@ -2,6 +2,7 @@
 
 import subprocess
 import time
+from typing import Callable
 
 from audit.faults import changes, failures, interruptions
 from audit.faults.injector import Injector
@@ -12,7 +13,7 @@ from harness.cluster import Cluster
 _WARM_UP_S = 3.0
 _MAX_EPISODE_S = 12.0
 _MAX_INTERVAL_S = 6.0
-_EPISODE_WEIGHTS = {
+_EPISODE_WEIGHTS: dict[Callable[[Injector], None], int] = {
     failures.fail_shard: 5,
     failures.crash_both_replicas_in_turn: 3,
     failures.fail_both_replicas: 1,
@@ -23,6 +24,7 @@ _EPISODE_WEIGHTS = {
     failures.fail_host: 2,
     failures.fail_upstream: 1,
     failures.fail_etcd_member: 2,
+    failures.lose_etcd_data: 4,
     failures.split_cluster: 1,
     failures.combine_failures: 2,
     changes.add_shard: 3,

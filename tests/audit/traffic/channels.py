@@ -16,7 +16,7 @@ from audit.traffic.messages import FlowDescription, Message, MessageType
 
 async def read_stream_message(connection: socket.socket) -> Optional[Message]:
     """Returns None at the end of the stream."""
-    data = b""
+    data = bytearray()
     size = messages.PREFIX_SIZE
     while len(data) < size:
         chunk = await asyncio.get_running_loop().sock_recv(connection, size - len(data))

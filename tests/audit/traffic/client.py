@@ -69,8 +69,16 @@ async def _connect_channel(channel: Channel, server_address: str) -> bool:
                                                           (server_address, SERVER_PORT))
     except OSError as error:
         channel.record_event(errno.errorcode[error.errno or errno.ETIMEDOUT])
+        _record_syn_retransmissions(channel)
         return False
     if FLOW_KINDS[channel.flow.kind].protocol == "tcp":
-        has_retried = sockets.get_retransmission_count(channel.connection) > 0
+        has_retried = _record_syn_retransmissions(channel) > 0
         channel.record_event("connected_after_retry" if has_retried else "connected")
     return True
+
+
+def _record_syn_retransmissions(channel: Channel) -> int:
+    count = sockets.get_retransmission_count(channel.connection)
+    for _ in range(count):
+        channel.record_event("syn_retransmitted")
+    return count

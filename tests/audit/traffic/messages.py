@@ -9,7 +9,9 @@ from typing import NamedTuple
 _PREFIX = struct.Struct("!II")  # The size and CRC-32 of the remainder.
 _HEADER = struct.Struct("!Q24sdBI")
 PREFIX_SIZE = _PREFIX.size
-MAX_SIZE = 65536
+MAX_SIZE = 16 << 20
+# Each padding starts at a random offset. Generating megabytes would stall the event loop.
+_PADDING_POOL = random.randbytes(MAX_SIZE)
 
 
 class CorruptMessageError(Exception):
@@ -36,8 +38,9 @@ class Message(NamedTuple):
 
 def encode_message(message: Message, padding_size: int) -> bytes:
     flow = message.flow
+    offset = random.randint(0, MAX_SIZE - padding_size)
     body = _HEADER.pack(flow.flow_id, flow.kind.encode(), flow.end_time, message.type,
-                        message.sequence) + random.randbytes(padding_size)
+                        message.sequence) + _PADDING_POOL[offset:offset + padding_size]
     return _PREFIX.pack(len(body), zlib.crc32(body)) + body
 
 

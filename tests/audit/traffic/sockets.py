@@ -3,6 +3,7 @@
 import asyncio
 import socket
 import struct
+from pathlib import Path
 
 # Python 3.11 lacks these constants.
 _IP_RECVERR = 11
@@ -42,6 +43,13 @@ def enable_reset_on_close(connection: socket.socket) -> None:
 def get_retransmission_count(connection: socket.socket) -> int:
     info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
     return int(_TCP_INFO.unpack(info)[0])
+
+
+def count_checksum_errors() -> int:
+    """Returns the packets with a wrong IP header or transport checksum in this namespace."""
+    rows = [line.split() for line in Path("/proc/self/net/snmp").read_text().splitlines()]
+    return sum(int(value) for names, values in zip(rows[::2], rows[1::2])
+               for name, value in zip(names, values) if name in ("InHdrErrors", "InCsumErrors"))
 
 
 async def receive_datagram(receiver: socket.socket) -> tuple[bytes, Address, float]:

@@ -5,6 +5,7 @@ import time
 
 from audit.plan import Plan
 from audit.records import Exit, Recorder
+from audit.traffic.sockets import count_checksum_errors
 
 _LAG_SAMPLE_INTERVAL_S = 0.02
 
@@ -22,4 +23,4 @@ async def monitor_lag(plan: Plan, recorder: Recorder) -> None:
         now = time.time()
         max_lag_s = max(max_lag_s, now - wake_time)
         wake_time = now + _LAG_SAMPLE_INTERVAL_S
-    recorder.write(Exit(time.time(), recorder.process, max_lag_s))
+    recorder.write(Exit(time.time(), recorder.process, max_lag_s, count_checksum_errors()))

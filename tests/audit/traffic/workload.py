@@ -7,9 +7,11 @@ from audit.plan import CAPPED_TENANT, FLOODING_TENANT, SERVER_ADDRESSES, SESSION
 
 _LONG_KINDS = (8 * ["udp_busy"] + ["tcp_bulk"] + 4 * [
     "udp_inbound", "udp_outbound", "udp_idle", "udp_idle", "tcp_busy", "tcp_idle", "tcp_idle",
-    "tcp_silent", "tcp_silent", "tcp_client_half_closed", "tcp_server_half_closed"])
+    "tcp_silent", "tcp_silent", "tcp_client_half_closed", "tcp_server_half_closed",
+    "udp_sparse_inbound", "udp_sparse_outbound"])
 _SHORT_KINDS = ["tcp_silent", "tcp_silent", "tcp_busy", "tcp_client_abort", "tcp_server_abort",
                 "tcp_client_half_closed", "tcp_server_half_closed"]
+_ABORTED_KINDS = ["tcp_client_abort", "tcp_server_abort", "tcp_busy_server_abort"]
 
 
 class Arrival(NamedTuple):
@@ -42,8 +44,13 @@ def list_arrivals(plan: Plan, tenant: int, host: int) -> list[Arrival]:
     if tenant == FLOODING_TENANT:
         return list(generate(["udp_silent", "udp_silent", "tcp_silent"], 40, (0, 0.2),
                              addresses=SERVER_ADDRESSES[:1]))
+    burst = Arrival(plan.start_time, plan.close_time, "tcp_burst",
+                    generator.choice(SERVER_ADDRESSES))
     return sorted([
         *generate(_LONG_KINDS, 30, None, end_time=plan.start_time + 2),
+        *([burst] if plan.has_bursts else []),
+        *generate(["tcp_bulk"], 0.5, (2, 6)),
+        *generate(_ABORTED_KINDS, 2, (2, 9), end_time=plan.fault_end_time),
         *generate(_LONG_KINDS, 2, (8, 20)),
         *generate(["udp_inbound"], 6, (4.5, 5)),
         *generate(_SHORT_KINDS, 12, (0.05, 1))])

@@ -65,11 +65,12 @@ class RecordBuilder:
         self.records.append(Action(time, end_time, name, target, effect, host))
 
     def add_status(self, time: float, state: str = "active", refusal_count: int = 0,
-                   **slice_fields: Any) -> None:
+                   reason: str = "buddy_unreachable", pid: int = 1, **slice_fields: Any) -> None:
         row = {"native_shard": "shard-0", "owner": "shard-0", "buddy": "shard-1", "epoch": 1,
                "problem": None, "session_count": 0, "reset_count": 0,
                "ports": {"total": 512, "free": 512, "restricted": 0}}
-        shard = {"state": state, "refused": {"buddy_unreachable": refusal_count}}
+        shard = {"state": state, "pid": pid,
+                 "refused": {"buddy_unreachable": 0, reason: refusal_count}}
         self.records.append(Status(time, time, True, {"shard-0": shard},
                                    {"198.18.0.0/32": row | slice_fields}))
 

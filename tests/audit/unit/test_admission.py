@@ -3,6 +3,7 @@ import pytest
 from audit.flow_kinds import CLIENT
 from audit.plan import CAPPED_TENANT, SESSION_CAP, UDP_TIMEOUT_S
 from audit.records import Effect
+from audit.unit.builder import PLAN
 
 
 @pytest.mark.parametrize("flow_count, time, is_admitted, expected", [
@@ -41,4 +42,5 @@ def test_ports_may_be_refused_only_above_the_fair_share(run, held_count, free_co
         run.add_flow(0, tenant=2)
     run.add_status(1, ports={"free": free_count, "restricted": 0})
     run.add_event(run.add_flow(2, tenant=2, is_admitted=False), CLIENT, 2, "EHOSTUNREACH")
+    run.add_status(PLAN.stop_time, refusal_count=1, reason="ports_exhausted")
     assert run.list_failed_checks() == expected

@@ -51,6 +51,17 @@ def test_corrupt_message_fails(run):
     assert run.list_failed_checks() == ["payloads"]
 
 
+def test_wrong_checksum_fails(run):
+    run.records[0] = run.records[0]._replace(checksum_error_count=1)
+    assert run.list_failed_checks() == ["payloads"]
+
+
+def test_repeated_message_in_a_stream_fails(run):
+    run.add_flow(0, "tcp_bulk")
+    run.records.append(run.records[-1])
+    assert run.list_failed_checks() == ["payloads"]
+
+
 @pytest.mark.parametrize("side", [CLIENT, SERVER])
 def test_final_audit_needs_both_directions(run, side):
     run.add_message(run.add_flow(0, "tcp_silent", is_permanent=True), side, PLAN.audit_time)

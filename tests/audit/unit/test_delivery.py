@@ -46,6 +46,15 @@ def test_second_fault_doubles_the_backoff_only_of_flows_that_have_not_recovered(
     assert run.list_failed_checks() == ["stalls"]
 
 
+@pytest.mark.parametrize("effect, expected", [(Effect.LOSS, []), (Effect.REFUSAL, ["stalls"])])
+def test_retried_handshake_excuses_a_longer_timeout_only_after_a_loss(run, effect, expected):
+    run.add_action(10, 10, "crash", effect)
+    flow = run.add_flow(10, "tcp_silent", is_admitted=False)
+    run.add_event(flow, CLIENT, 11, "connected_after_retry")
+    run.add_message(flow, CLIENT, 11, 5.2)
+    assert run.list_failed_checks() == expected
+
+
 def test_silence_after_a_lost_datagram_is_no_stall(run):
     run.add_action(1, 1, "crash", Effect.LOSS)
     flow = run.add_flow(0, "udp_idle")

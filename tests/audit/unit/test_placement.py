@@ -1,6 +1,7 @@
 import pytest
 
-from audit.records import Effect
+from audit.flow_kinds import CLIENT, SERVER
+from audit.records import Effect, Open, Session
 from audit.unit.builder import PLAN
 
 
@@ -10,6 +11,33 @@ def test_new_flow_on_a_draining_shard_fails_unless_it_was_undrained(run):
     assert run.list_failed_checks() == ["draining_shards"]
     run.add_action(11, 11, "undrain", Effect.NONE)
     assert run.list_failed_checks() == []
+
+
+@pytest.mark.parametrize("time, reuses_tuple, expected", [
+    (21, True, []), (21, False, ["draining_shards"]), (22.5, True, ["draining_shards"])])
+def test_reused_tuple_may_stay_for_one_lease_after_a_takeover(run, time, reuses_tuple, expected):
+    earlier = run.add_flow(0, "tcp_client_abort")
+    run.add_event(earlier, CLIENT, time, "abort")
+    run.add_action(10, 10, "drain", Effect.NONE)
+    run.add_action(20, 20, "crash", Effect.REFUSAL)
+    for sample_time, epoch in ((19.9, 1), (20.1, 2), (30, 2)):
+        run.add_status(sample_time, epoch=epoch)
+    run.add_flow(time, "tcp_silent")
+    if reuses_tuple:
+        run.records = [row._replace(inside_port=earlier)
+                       if isinstance(row, Open) and row.time == time else row
+                       for row in run.records]
+    assert [name for name in run.list_failed_checks() if name != "slice_records"] == expected
+
+
+@pytest.mark.parametrize("effect, expected", [
+    (Effect.REFUSAL, ["closed_sessions"]), (Effect.LOSS, [])])
+def test_session_may_outlive_a_reset_only_if_that_may_be_lost(run, effect, expected):
+    flow = run.add_flow(0, "tcp_server_abort")
+    run.add_action(10, 10, "crash", effect)
+    run.add_event(flow, SERVER, 11, "abort")
+    run.records.append(Session(PLAN.close_time, 1, 0, flow, "203.0.113.10", "established"))
+    assert run.list_failed_checks() == expected
 
 
 @pytest.mark.parametrize("shard, expected", [("shard-0", []), ("shard-1", ["added_shards"])])

@@ -1,6 +1,9 @@
 import pytest
 
+from audit.flow_kinds import CLIENT
+from audit.plan import FLOODING_TENANT
 from audit.records import Effect, OperatorFailure, Status
+from audit.unit.builder import PLAN
 
 
 @pytest.mark.parametrize("shard, expected", [("shard-0", ["isolated_admission"]), ("shard-1", [])])
@@ -11,13 +14,25 @@ def test_isolated_owner_must_not_admit(run, shard, expected):
 
 
 @pytest.mark.parametrize("refusal_count, expected", [
-    (1, ["refusal_counters"]), (2, []), (3, ["refusal_counters"])])
+    (1, ["refusal_counters"]), (2, []), (3, ["refusal_counters", "refusal_totals"])])
 def test_refusal_counter_must_match_the_lost_first_packets(run, refusal_count, expected):
     run.add_action(10, 20, "isolate", Effect.REFUSAL)
     run.add_status(11)
     run.add_flow(12, is_admitted=False)
     run.add_flow(13, is_admitted=False)
-    run.add_status(19, refusal_count=refusal_count)
+    for time in (19, PLAN.stop_time):
+        run.add_status(time, refusal_count=refusal_count, pid=2)
+    assert run.list_failed_checks() == expected
+
+
+@pytest.mark.parametrize("refusal_count, expected", [
+    (0, ["refusal_totals"]), (1, []), (2, ["refusal_totals"])])
+@pytest.mark.parametrize("kind", ["udp_silent", "tcp_silent"])
+def test_icmp_refusal_during_a_pause_counts_once(run, kind, refusal_count, expected):
+    run.add_action(PLAN.refill_time, PLAN.refill_time, "pause", Effect.REFUSAL)
+    flow = run.add_flow(PLAN.refill_time, kind, FLOODING_TENANT, is_admitted=False)
+    run.add_event(flow, CLIENT, PLAN.refill_time, "EHOSTUNREACH")
+    run.add_status(PLAN.stop_time, refusal_count=refusal_count, reason="ports_exhausted")
     assert run.list_failed_checks() == expected
 
 
