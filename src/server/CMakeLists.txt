@@ -1,2 +1,3 @@
+pkg_check_modules(systemd REQUIRED IMPORTED_TARGET libsystemd)
 shardnat_add_library(server DEPENDS shardnat::config shardnat::io shardnat::os shardnat::xdp
-                     spdlog::spdlog TEST_DEPENDS shardnat::os_testing)
+                     spdlog::spdlog PkgConfig::systemd TEST_DEPENDS shardnat::os_testing)

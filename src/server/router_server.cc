@@ -1,5 +1,7 @@
 #include "server/router_server.h"
 
+#include <systemd/sd-daemon.h>
+
 #include "io/network_namespace.h"
 #include "wire/frame.h"
 
@@ -104,8 +106,7 @@ absl::Status RouterServer::AddDeviceDropCounters(CounterMap& total) const {
   return uplink_ ? uplink_->AddDropCounters(total) : absl::OkStatus();
 }
 
-absl::Status RouterServer::UpdateRoutes() {
-  if (!uplink_) return absl::OkStatus();
+absl::StatusOr<std::set<Ipv4Prefix>> RouterServer::ListRoutedPrefixes() {
   std::set<Ipv4Prefix> prefixes;
   for (int index = 0; index < GetWorkerCount(); ++index) {
     std::vector<Ipv4Prefix> routed;
@@ -113,12 +114,20 @@ absl::Status RouterServer::UpdateRoutes() {
         index, [&](router::RouterWorker& core, Time) { routed = core.GetRoutedPrefixes(); }));
     prefixes.insert(routed.begin(), routed.end());
   }
+  return prefixes;
+}
+
+absl::Status RouterServer::UpdateRoutes(const std::set<Ipv4Prefix>& prefixes) {
+  if (!uplink_) return absl::OkStatus();
   RETURN_IF_ERROR(uplink_->SetRoutes(prefixes));
   return xdp_edges_.SetPublicPrefixes(prefixes);
 }
 
 void RouterServer::RunMaintenance() {
-  absl::Status status = UpdateRoutes();
+  const absl::StatusOr<std::set<Ipv4Prefix>> prefixes = ListRoutedPrefixes();
+  // A stalled router would keep its routes and lose its share of the replies, so systemd ends it.
+  if (prefixes.ok()) sd_notify(/*unset_environment=*/0, "READY=1\nWATCHDOG=1");
+  absl::Status status = prefixes.ok() ? UpdateRoutes(*prefixes) : prefixes.status();
   status.Update(UpdateBlockedAddresses());
   status.Update(xdp_edges_.RefreshNextHops());
   if (!status.ok() && status != route_status_) {

@@ -25,7 +25,9 @@ class RouterServer final : public CoreServer<router::RouterWorker, config::Route
   absl::Status StartWorkers();
   // Returns null if the router has no uplink device.
   absl::StatusOr<PacketSink*> ConnectUplink(Worker& worker);
-  absl::Status UpdateRoutes();
+  // Fails if a worker does not respond.
+  absl::StatusOr<std::set<Ipv4Prefix>> ListRoutedPrefixes();
+  absl::Status UpdateRoutes(const std::set<Ipv4Prefix>& prefixes);
   // Applies `config` to the workers, and blocks the machine's current addresses too. Requires
   // `config_mutex_`.
   absl::Status ReloadWorkers(const router::RouterConfig& config);

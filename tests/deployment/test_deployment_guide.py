@@ -87,6 +87,14 @@ def check_optional_privileges(machines):
                                   "--max-time 30")
 
 
+def check_stalled_router_is_restarted(machines):
+    get_process_id = "systemctl show --value --property MainPID shardnat-router"
+    machines["router-0"].run_script(f"""process_id=$({get_process_id})
+        kill -STOP "$process_id"
+        timeout 10 tail --pid "$process_id" --follow /dev/null""")
+    wait_until(lambda: is_settled(machines["operator"]), "router-0 has restarted", 60)
+
+
 def print_diagnostics(machines):
     print(machines["operator"].run_script("shardnat status", check=False).stdout)
     print(machines["upstream"].run_script("ip route").stdout)
@@ -138,6 +146,7 @@ def test_guide_gives_cluster_that_carries_download_through_rolling_restart(clean
             unit = "shardnat-" + name.split("-")[0]
             machines[name].run_script(f"systemctl reload {unit}; systemctl restart {unit}")
             wait_until(lambda: is_settled(operator), f"the cluster has settled after {name}", 60)
+        check_stalled_router_is_restarted(machines)
         copy.write(download.stdout.read())
     assert compute_checksum(tmp_path / "copy") == checksum
 
