@@ -6,7 +6,6 @@
 namespace shardnat::nat {
 namespace {
 
-constexpr uint16_t kPortsPerGroup = 1024;
 // A generation ends when it has this fraction of the address's unrestricted ports. The minimum, a
 // fraction of all its ports, amortizes the clearing of the bitmap.
 constexpr uint32_t kGenerationSizeDivisor = 4;
@@ -32,10 +31,6 @@ PortPool::PortPool(Arena& arena, const PortSpace& ports)
 uint64_t PortPool::Block::GetPortsInState(PortState state) const {
   return ((ToNumber(state) & 1) != 0 ? state_bits[0] : ~state_bits[0]) &
          ((ToNumber(state) & 2) != 0 ? state_bits[1] : ~state_bits[1]);
-}
-
-size_t PortPool::GetGroupIndex(Location location) const {
-  return location.address_index * groups_per_address_ + location.offset / kPortsPerGroup;
 }
 
 PortState PortPool::GetState(PortIndex port) const {

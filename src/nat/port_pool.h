@@ -25,7 +25,11 @@ class PortPool {
   PortPool(Arena& arena, const PortSpace& ports);
 
   PortState GetState(PortIndex port) const;
-  void PrefetchState(PortIndex port) const { PrefetchRange(&GetBlock(LocatePort(port)), 1); }
+  void PrefetchState(PortIndex port) const {
+    const Location location = LocatePort(port);
+    PrefetchRange(&GetBlock(location), 1);
+    PrefetchRange(&group_counts_[GetGroupIndex(location)], 1);
+  }
   void SetState(PortIndex port, PortState state);
 
   uint32_t GetCount(PortState state) const { return total_counts_[ToNumber(state)]; }
@@ -51,6 +55,7 @@ class PortPool {
  private:
   static constexpr size_t kStateCount = 4;
   static constexpr uint32_t kPortsPerBlock = 64;
+  static constexpr uint16_t kPortsPerGroup = 1024;
 
   // Each word has one bit for each of the block's ports.
   struct Block {
@@ -86,7 +91,9 @@ class PortPool {
   Block& GetBlock(Location location) const {
     return blocks_[location.address_index * blocks_per_address_ + location.offset / kPortsPerBlock];
   }
-  size_t GetGroupIndex(Location location) const;
+  size_t GetGroupIndex(Location location) const {
+    return location.address_index * groups_per_address_ + location.offset / kPortsPerGroup;
+  }
   void MarkRecent(Location location);
 
   uint32_t ports_per_address_;

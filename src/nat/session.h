@@ -50,6 +50,11 @@ struct alignas(kCacheLineSize) Session {
     return {tenant, protocol, GetInsideEndpoint(), GetRemoteEndpoint()};
   }
 
+  // Whether the inbound, unfragmented `packet` belongs to this session.
+  bool IsDestinationOf(const packet::PacketView& packet) const {
+    return protocol == packet.flow_protocol && GetRemoteEndpoint() == packet.flow_source &&
+           GetPublicEndpoint() == packet.flow_destination;
+  }
   // True if the outbound `packet` starts a new connection on the tuple of this closed one.
   bool IsReopenedBy(const packet::PacketView& packet) const {
     return packet.IsInitialSyn() && IsClosed(flow_state);

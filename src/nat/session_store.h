@@ -55,9 +55,7 @@ class SessionStore {
   // Returns the session of the inbound, unfragmented `packet` in any status, or null.
   Session* FindByReply(const packet::PacketView& packet) const {
     Session* session = FindByPublicEndpoint(packet.flow_destination);
-    const bool is_match = session != nullptr && session->protocol == packet.flow_protocol &&
-                          session->GetRemoteEndpoint() == packet.flow_source;
-    return is_match ? session : nullptr;
+    return session != nullptr && session->IsDestinationOf(packet) ? session : nullptr;
   }
 
   // Sessions in any status.

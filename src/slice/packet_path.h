@@ -70,8 +70,8 @@ class PacketPath final : private SessionObserver, private PacketProcessor {
   void EndFrontUpdateWait(Time now);
   void EndConfirmedUpdateWaits(Time now);
   void ReleaseBarriers(Time now, replication::LogIndex commit_index);
-  // Like ProcessPacket(), but a SYN needs no further barrier.
-  void ProcessAfterCommit(Time now, TransitPacket& packet);
+  // Like ProcessPacket(), but a SYN needs no further barrier. `session` is its flow's, or null.
+  void ProcessAfterCommit(Time now, TransitPacket& packet, nat::Session* session);
   void ResetUnknownFlow(Time now, const TransitPacket& packet);
   // Without a lease every packet counts as expired.
   void DiscardExpiredPackets(Time now);

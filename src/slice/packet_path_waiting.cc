@@ -45,7 +45,8 @@ void PacketPath::HandleSessionConfirmed(Time now, nat::Session& session) {
     sessions_.Delete(session);
     return;
   }
-  queues_.PopAllPackets(key, [&](TransitPacket& packet) { ProcessAfterCommit(now, packet); });
+  queues_.PopAllPackets(key,
+                        [&](TransitPacket& packet) { ProcessAfterCommit(now, packet, &session); });
 }
 
 void PacketPath::HandleSessionRemoved(Time now, nat::SessionId id, TenantId tenant) {
@@ -80,8 +81,9 @@ void PacketPath::EndFrontUpdateWait(Time now) {
     return;
   }
   queues_.PopAllPackets(key, [&](TransitPacket& packet) {
-    const nat::Session* session = sessions_.FindByReply(packet.view);
-    if (session != nullptr && session->status == nat::SessionStatus::kLive) {
+    const nat::Session* session = sessions_.GetSession(key.id);
+    if (session != nullptr && session->IsDestinationOf(packet.view) &&
+        session->status == nat::SessionStatus::kLive) {
       emitter_.TranslateInbound(packet, *session);
     } else {
       context_.drops.Add(Drop::kInboundWithoutSession);
@@ -98,7 +100,7 @@ void PacketPath::ReleaseBarriers(Time now, replication::LogIndex commit_index) {
         if (cause == WaitCause::kResetBarrier) {
           ResetUnknownFlow(now, packet);
         } else if (cause == WaitCause::kReuseBarrier) {
-          ProcessAfterCommit(now, packet);
+          ProcessAfterCommit(now, packet, sessions_.FindByFlow(packet.GetFlow()));
         } else {
           emitter_.RelayPacket(packet);
         }
@@ -118,9 +120,8 @@ void PacketPath::ResetUnknownFlow(Time now, const TransitPacket& packet) {
   }
 }
 
-void PacketPath::ProcessAfterCommit(Time now, TransitPacket& packet) {
+void PacketPath::ProcessAfterCommit(Time now, TransitPacket& packet, nat::Session* session) {
   if (!packet.IsOutbound() || !packet.view.IsInitialSyn()) return ProcessPacket(now, packet);
-  nat::Session* session = sessions_.FindByFlow(packet.GetFlow());
   if (session != nullptr && session->status == nat::SessionStatus::kLive &&
       !sessions_.IsReplayedSyn(now, *session, packet.view)) {
     sessions_.TrackPacket(now, *session, packet.view, packet.direction);

@@ -6,6 +6,9 @@
 namespace shardnat::slice {
 namespace {
 
+constexpr size_t kMaxSlotsPerQueue = 16;
+constexpr size_t kSpareQueueCount = 16;
+
 bool IsSynAwaitingAdmission(const WaitingPacket& waiting) {
   return waiting.key.cause == WaitCause::kAdmission && waiting.packet.view.IsInitialSyn();
 }
@@ -41,6 +44,9 @@ bool WaitQueues::PushPacket(Time now, QueueKey key, const TransitPacket& packet,
   node.older = std::exchange(newest_, &node);
   (node.older == nullptr ? oldest_ : node.older->newer) = &node;
 
+  // In a table that a burst has left large, every new key is a cache miss.
+  if (queues_.capacity() > kMaxSlotsPerQueue * (queues_.size() + kSpareQueueCount))
+    queues_.rehash(0);
   Queue& queue = queues_[key];
   (queue.count == 0 ? queue.front : queue.back->next) = &node;
   queue.back = &node;
