@@ -58,6 +58,23 @@ for a 64 KB segment.
 - With the router and both shards on one core there are no interprocessor interrupts. The saturated rate per core
   was the same (196k and 195k), and the delay higher.
 
+## The limit on delay
+
+Saturated, the tier is about as cheap as the peer. But a rate counts only with a p99 delay under 1 ms, which ends
+at about half of the saturated rate. There the batches are small, and wakeups double the cost: one costs 25 to 40 us
+of CPU time in this virtual machine. Two runs each, at 200,000 packets/s beside compilers:
+
+| Change | Packets per CPU-second | Median delay, ms | p99, ms |
+|---|---|---|---|
+| None | 143k, 156k | 0.74, 0.61 | 5.4, 5.1 |
+| Workers poll for 200 us, with `sched_yield`, before they sleep | 102k, 100k | 0.50, 0.34 | 2.0, 1.2 |
+| None, a minute later | 158k, 153k | 0.51, 0.53 | 1.3, 1.5 |
+| Receive processing preempts the router, as a softirq would | 158k, 153k | 0.47, 0.72 | 2.5, 12.1 |
+| No new flows, to see whether they are the tail | 175k, 171k | 0.53, 0.58 | 1.4, 1.7 |
+
+Polling shortens the tail, but it met the limit only at 100,000 packets/s and costs a third more CPU, so it was
+not kept.
+
 ## What remains
 
 Nanoseconds per packet at 274,000 packets/s, beside compilers. The peer took 6,700 in the same run, so the target
