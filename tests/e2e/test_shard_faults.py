@@ -1,11 +1,19 @@
 """Kernel TCP and UDP flows survive a shard's crash, pause, addition, drain and isolation."""
 
+import os
+import signal
 import time
+from pathlib import Path
 
 from harness.traffic import select_flows
 from harness.waiting import wait_until
 
 MAP_DELAY_S = 10
+
+
+def count_handoffs(shard):
+    """Returns how many slices were handed to `shard`, a result of describe_node()."""
+    return Path(shard["log_file"]).read_text().count(" handoff: ")
 
 
 def test_flows_survive_crash_pause_add_and_drain_with_stale_maps(start_cluster, start_traffic):
@@ -45,6 +53,22 @@ def test_flows_survive_crash_pause_add_and_drain_with_stale_maps(start_cluster, 
     status = cluster.wait_until_healthy(without=["shard-0"])
     assert [shard["state"] for shard in status["shards"]] == [
         "down", "active", "draining", "active", "active"]
+
+
+def test_repeated_brief_pauses_lose_nothing_and_cause_no_flapping(cluster, traffic):
+    flows = traffic.open_flows(80, interval_s=0.05)
+    assert select_flows(cluster.get_status(), flows, owner="shard-0")
+    shard = cluster.describe_node("shard-0")
+    handoff_count = count_handoffs(shard)
+    # Lengths on both sides of the timeouts, for longer than the hold-down.
+    for length_ms in 2 * [10, 25, 30, 35, 40, 45, 50, 60, 70, 100, 200, 300]:
+        os.kill(shard["pid"], signal.SIGSTOP)
+        time.sleep(length_ms / 1000)
+        os.kill(shard["pid"], signal.SIGCONT)
+        time.sleep(0.3)
+    assert count_handoffs(shard) == handoff_count
+    cluster.wait_until_healthy(without=["shard-0"])
+    traffic.audit_flows(allow_loss=False)
 
 
 def test_draining_shard_keeps_old_flows_and_is_drained_after_the_last(start_cluster, start_traffic):
