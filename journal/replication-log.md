@@ -66,3 +66,18 @@ not built: it needs a queue at the receiver, and a way to keep an urgent snapsho
 The figures above are for a shared rate of 5 MB/s. At peak that stretched a failback's snapshots from
 0.65 s to 7.5 s. A small shared window protects a slow receiver just as well, because it bounds the
 queue at any speed, so the rate went back to 20 MB/s and the window of paced snapshots to 32.
+
+## What bounds a snapshot on one machine
+
+Four shards with the sessions and new flows of `workloads/peak.toml` ran on 7 CPUs. After a crash, one learner receives
+all 8 snapshots. The window was the suspect, but that worker was 95% busy. 27% of its time went to splitting the hash
+chains of the growing flow indexes. A snapshot's first record now has the session count, and the index starts at its full size.
+
+| Three runs each, alternately, with two crashes | Growing index | Full size at once |
+|---|---|---|
+| Longest snapshot, ms | 504, 464, 546 | 376, 365, 578 |
+| Two copies restored, s | 0.61, 0.61, 0.61 | 0.50, 0.50, 0.72 |
+| Longest stall of other shards' flows, ms | 13, 24, 36 | 22, 24, 44 |
+
+The machine's other CPUs had a load average above 100 during the third pair. Page faults took another 23% of the learner's
+time. Huge pages were not tried again, because their faults can stall a worker for memory compaction.

@@ -117,6 +117,12 @@ Four batches of 20,000 seeds, on successive versions, gave three failures:
 
 The first correction of the checker accepted any packet sent before the expiry. A review showed that this would hide an early expiry.
 
+Since the refusal counters are also checked under overlapping faults, 3 of 50,000 seeds fail that check and no other. They are
+not excused in the checker, and `docs/guarantees.md` states the limit.
+
+One of the 40 mutations was no longer caught. It resolved a proposal by inventing a newer record, which reached the buddy.
+The buddy wrote it to etcd as a repair, and so supplied the very write that the mutation had removed. The invented record now stays local.
+
 ## The model's size
 
 | Model with 4 shards | States | Time |
