@@ -61,6 +61,4 @@ both directions; and links would grow as hosts x shards. Routers stay.
 - Zero-copy AF_XDP, which needs a real NIC. It would remove two copies and the transmit buffer allocation.
 - Frames that span datagrams. A small frame between two full ones is padded to a whole segment; by
   calculation that adds 40% to the bytes between router and shard on this mix.
-- Carrying a 64 KB segment through the fabric as one frame, to be translated once. TUN offloads end at the
-  host agent and the router, which is why one TCP stream is slower than through the peer.
 - Huge pages for the session tables.

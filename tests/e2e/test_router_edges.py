@@ -7,6 +7,8 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import pytest
+
 from harness.cluster import SERVER_ADDRESS
 from harness.waiting import wait_until
 
@@ -25,8 +27,8 @@ def connect_router(cluster, device, router_address, neighbor, neighbor_address):
         cluster.run_in(namespace, "ethtool", "-K", device, "tx", "off")
 
 
-def start_cluster_with_uplink(start_cluster, uses_xdp):
-    cluster = start_cluster(shards=2, routers=1, hosts=1)
+def start_cluster_with_uplink(start_cluster, uses_xdp, node_settings=None):
+    cluster = start_cluster(shards=2, routers=1, hosts=1, settings=node_settings)
     router, host = cluster.describe_node("router-0"), cluster.describe_node("host-0")
     cluster.stop_node("upstream-0")
     cluster.stop_node("router-0")
@@ -107,9 +109,11 @@ def test_tun_uplink_carries_traffic_and_its_routes_end_with_the_router(start_clu
     wait_until(lambda: not list_exported_prefixes(cluster), "the routes are gone")
 
 
-def test_bulk_stream_is_intact_after_a_crash_of_each_shard(start_cluster):
+@pytest.mark.parametrize("output_threads", ["false", "true"])
+def test_bulk_stream_is_intact_after_a_crash_of_each_shard(start_cluster, output_threads):
     """Large packets get new TCP checksums, so only a comparison can detect a wrong byte."""
-    cluster = start_cluster_with_uplink(start_cluster, uses_xdp=False)
+    cluster = start_cluster_with_uplink(start_cluster, uses_xdp=False,
+                                        node_settings={"process.output_threads": output_threads})
     client, server = open_connection(cluster, 8000)
     block = os.urandom(5_000_011)
     block_counts = {client: 0, server: 0}
