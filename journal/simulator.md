@@ -117,7 +117,7 @@ Four batches of 20,000 seeds, on successive versions, gave three failures:
 
 The first correction of the checker accepted any packet sent before the expiry. A review showed that this would hide an early expiry.
 
-Since the refusal counters are also checked under overlapping faults, 3 of 50,000 seeds fail that check and no other. They are
+Since the refusal counters are also checked under overlapping faults, 8 of 100,000 seeds fail that check and no other. They are
 not excused in the checker, and `docs/guarantees.md` states the limit.
 
 One of the 40 mutations was no longer caught. It resolved a proposal by inventing a newer record, which reached the buddy.
