@@ -40,10 +40,9 @@ void AddShardSettings(const Manifest& manifest, const Machine& machine, toml::ta
   const ClusterOptions& options = manifest.options;
   table.insert("workers", options.shard_worker_count);
   table.insert("prefix", ToString(GetShardPrefix(options, static_cast<ShardId>(machine.index))));
-  if (options.failure_domain_count > 0) {
-    table.insert("failure_domain",
-                 fmt::format("domain-{}", machine.index % options.failure_domain_count));
-  }
+  const int domain_count = options.failure_domain_count;
+  table.insert("failure_domain",
+               domain_count > 0 ? fmt::format("domain-{}", machine.index % domain_count) : "");
   table.insert("etcd", MakeEtcdTable(manifest));
   table.insert("flow_log", toml::table{{"directory", "flow-log"}});
 }

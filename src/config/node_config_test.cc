@@ -77,6 +77,24 @@ TEST_F(NodeConfigTest, FlowLogDefaultsToTheStateDirectoryOfTheService) {
   EXPECT_TRUE(LoadShard().value().flow_log.directory.empty());
 }
 
+TEST_F(NodeConfigTest, FailureDomainDefaultsToTheListenAddress) {
+  EXPECT_EQ(LoadShard().value().failure_domain, "10.0.0.2");
+  EXPECT_EQ(LoadShard({"failure_domain=rack-1"}).value().failure_domain, "rack-1");
+  EXPECT_EQ(LoadShard({"failure_domain=''"}).value().failure_domain, "");
+}
+
+TEST_F(NodeConfigTest, BlockedDestinationsDefaultToThePrivatePrefixes) {
+  const auto list_prefixes = [&](const Overrides& overrides) {
+    const RouterConfig config = LoadRouter(overrides).value();
+    std::string text;
+    for (const Ipv4Prefix prefix : config.core.blocked_destinations) text += ToString(prefix) + " ";
+    return text;
+  };
+  EXPECT_EQ(list_prefixes({}), "10.0.0.0/8 100.64.0.0/10 172.16.0.0/12 192.168.0.0/16 ");
+  EXPECT_EQ(list_prefixes({"blocked_destinations=10.1.0.0/24"}), "10.1.0.0/24 ");
+  EXPECT_EQ(list_prefixes({"blocked_destinations=[]"}), "");
+}
+
 TEST_F(NodeConfigTest, RefusesAKeyFileThatOthersCanRead) {
   WriteKeyFile(os::kPublicFileMode);
   EXPECT_THAT(LoadShard().status(), FailsWith("key_file"));

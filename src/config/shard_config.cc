@@ -51,6 +51,7 @@ absl::StatusOr<ShardConfig> LoadShardConfig(const Source& source) {
   reader.Require("listen");
   config.node.listen = ReadListenEndpoint(reader, core.worker_count);
   reader.Read(reader.Require("prefix"), config.prefix, ParsePublicPrefix);
+  config.failure_domain = ToString(config.node.listen.address);  // Identifies the machine.
   reader.Read("failure_domain", config.failure_domain);
   reader.Read("hold_queue_bytes", core.hold_queue_bytes);
   reader.Read("failover.process_heartbeat", config.has_process_heartbeat);

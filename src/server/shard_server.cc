@@ -32,6 +32,11 @@ bool IsPermanent(const absl::Status& status) {
          absl::IsNotFound(status);
 }
 
+bool MayHoldOnlyCopy(const shard::HostedSliceStatus& status) {
+  return status.replica.role == replication::Role::kOwner && status.slice.session_count > 0 &&
+         status.replica.protection != replication::Protection::kProtected;
+}
+
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<ShardServer>> ShardServer::Start(const config::Source& source) {
@@ -119,24 +124,27 @@ absl::StatusOr<config::NodeSettings> ShardServer::ApplyConfig(const config::Sour
 }
 
 bool ShardServer::ContinueShutdown(Duration /*shutdown_duration*/) {
-  if (!HasSlices()) return true;
-  if (is_evacuating_) return false;
-  const absl::Status status = RequestEvacuation();
-  is_evacuating_ = status.ok();
-  if (!status.ok()) {
-    GetEventSink().ReportEvent(
-        {Event::Severity::kWarning, "cannot_evacuate", std::string(status.message())});
-  }
+  if (!HasSlice([](const shard::HostedSliceStatus&) { return true; })) return true;
   // Without etcd no buddy could take over, so the shard keeps serving and tries again.
-  return IsPermanent(status);
+  if (!evacuation_status_.ok() && !IsPermanent(evacuation_status_)) {
+    evacuation_status_ = RequestEvacuation();
+    if (!evacuation_status_.ok()) {
+      GetEventSink().ReportEvent({Event::Severity::kWarning, "cannot_evacuate",
+                                  std::string(evacuation_status_.message())});
+    }
+  }
+  return IsPermanent(evacuation_status_) && !HasSlice(MayHoldOnlyCopy);
 }
 
-bool ShardServer::HasSlices() {
+bool ShardServer::HasSlice(bool (*predicate)(const shard::HostedSliceStatus&)) {
   for (int index = 0; index < GetWorkerCount(); ++index) {
-    bool is_empty = false;
-    const absl::Status status = RunOnWorker(
-        index, [&](shard::ShardWorker& core, Time) { is_empty = core.GetSlices().empty(); });
-    if (!status.ok() || !is_empty) return true;
+    bool has_match = false;
+    const absl::Status status = RunOnWorker(index, [&](shard::ShardWorker& core, Time now) {
+      has_match = std::ranges::any_of(core.GetSlices(), [&](const auto& entry) {
+        return predicate(entry.second->GetStatus(now));
+      });
+    });
+    if (!status.ok() || has_match) return true;
   }
   return false;
 }

@@ -12,7 +12,8 @@
 
 namespace shardnat::server {
 
-// Runs a shard. A graceful shutdown evacuates it first.
+// Runs a shard. A graceful shutdown evacuates it first. If the cluster has too few shards for
+// that, it waits until a buddy has every session.
 class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardConfig> {
  public:
   // Blocks until etcd has registered the new incarnation, or until SIGTERM.
@@ -31,7 +32,8 @@ class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardCon
   absl::Status StartShardWorker(int index, const store::ClusterStatePointer& state);
   absl::StatusOr<config::NodeSettings> ApplyConfig(const config::Source& source) override;
   bool ContinueShutdown(Duration shutdown_duration) override;
-  bool HasSlices();
+  // Also true if a worker does not answer.
+  bool HasSlice(bool (*predicate)(const shard::HostedSliceStatus&));
   absl::Status RequestEvacuation();
 
   std::unique_ptr<flowlog::FlowLog> flow_log_;
@@ -39,7 +41,7 @@ class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardCon
   std::deque<StoreBridge> bridges_;
   std::unique_ptr<etcd::Client> etcd_;  // After `bridges_`, which its callbacks use.
   Incarnation incarnation_ = 0;
-  bool is_evacuating_ = false;
+  absl::Status evacuation_status_ = absl::UnavailableError("not requested");
 };
 
 }  // namespace shardnat::server

@@ -18,6 +18,7 @@ from harness.downloads import compute_checksum
 from harness.waiting import wait_until
 
 GUIDE = (REPOSITORY / "docs/deployment.md").read_text()
+BLOCKS = re.findall(r"^```sh\n# On: (.*?)\n(.*?)^```", GUIDE, re.MULTILINE | re.DOTALL)
 ADDRESSES = {
     "operator": {"eth0": "10.1.0.5"},
     **{f"etcd-{n}": {"eth0": f"10.1.0.1{n}"} for n in range(3)},
@@ -26,6 +27,7 @@ ADDRESSES = {
     "host-0": {"eth0": "10.1.0.40"},
     "upstream": {"eth1": "192.0.2.1"},
 }
+CURL_TIMEOUT_EXIT_CODE = 28
 NODES = [name for name in ADDRESSES if name.startswith(("shard", "router", "host"))]
 
 
@@ -36,9 +38,8 @@ def cleanup():
 
 
 def follow_guide(machines):
-    blocks = re.findall(r"^```sh\n# On: (.*?)\n(.*?)^```", GUIDE, re.MULTILINE | re.DOTALL)
-    assert len(blocks) == GUIDE.count("```") / 2
-    for patterns, script in blocks:
+    assert len(BLOCKS) == GUIDE.count("```") / 2
+    for patterns, script in BLOCKS:
         targets = [machines[name] for pattern in patterns.split()
                    for name in fnmatch.filter(machines, pattern)]
         assert targets, patterns
@@ -95,6 +96,20 @@ def check_stalled_router_is_restarted(machines):
     wait_until(lambda: is_settled(machines["operator"]), "router-0 has restarted", 60)
 
 
+def check_vm_without_routes_is_confined(machines):
+    host, target = machines["host-0"], machines["shard-0"]
+    target.run_script("ip route add 10.0.9.2 via 10.1.0.40")
+    host.run_script("""ip netns add vm9
+        ip link add tap-vm9 up type veth peer name eth0 netns vm9
+        ip address add 10.0.9.1/30 dev tap-vm9
+        ip -n vm9 link set eth0 up
+        ip -n vm9 address add 10.0.9.2/30 dev eth0
+        ip -n vm9 route add default via 10.0.9.1""")
+    for address in ("10.1.0.20", "10.1.0.40"):
+        command = f"ip netns exec vm9 curl --insecure --max-time 1 https://{address}:7399"
+        assert host.run_script(command, check=False).returncode == CURL_TIMEOUT_EXIT_CODE
+
+
 def print_diagnostics(machines):
     print(machines["operator"].run_script("shardnat status", check=False).stdout)
     print(machines["upstream"].run_script("ip route").stdout)
@@ -134,6 +149,9 @@ def test_guide_gives_cluster_that_carries_download_through_rolling_restart(clean
         operator.run_script(f"""cd /etc/shardnat
             curl --fail --cacert admin-ca.crt --oauth2-bearer "$(cat monitoring.token)" \\
               https://{address}:7399/metrics""")
+    check_vm_without_routes_is_confined(machines)
+    # The guide repeats this block whenever the VM starts.
+    host.run_script(next(script for _, script in BLOCKS if "ip rule" in script))
 
     # The download is read in parts, so the connection stays open throughout.
     download = cleanup.enter_context(subprocess.Popen(

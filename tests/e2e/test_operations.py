@@ -2,6 +2,7 @@
 
 import os
 import signal
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from harness.traffic import select_flows
@@ -57,6 +58,26 @@ def test_sigterm_evacuates_before_exit(cluster, traffic):
         cluster.start_node(shard)
         cluster.wait_for_failback(shard)
     traffic.audit_flows(allow_loss=False)
+
+
+def test_sigterm_of_a_shard_with_the_only_copy_waits_for_a_buddy(start_cluster, start_traffic):
+    cluster = start_cluster(shards=2)
+    traffic = start_traffic(cluster)
+    traffic.open_flows(100)
+    cluster.stop_node("shard-1")
+    wait_until(lambda: {row["owner"] for row in cluster.get_status()["slices"]} == {"shard-0"},
+               "shard-0 owns every slice")
+    node = cluster.describe_node("shard-0")
+
+    with ThreadPoolExecutor() as executor:
+        shutdown = executor.submit(cluster.stop_node, "shard-0")
+        wait_until(lambda: "cannot_evacuate" in Path(node["log_file"]).read_text(),
+                   "shard-0 has begun its shutdown")
+        cluster.start_node("shard-1")
+        shutdown.result(timeout=20)
+    cluster.start_node("shard-0")
+    assert not any(row["reset_count"] for row in cluster.wait_until_healthy()["slices"])
+    traffic.audit_flows()
 
 
 def test_rolling_restart_of_routers_and_hosts_breaks_no_flow(cluster, traffic):

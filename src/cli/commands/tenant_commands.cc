@@ -174,9 +174,6 @@ struct SetOptions {
 };
 
 absl::Status RunSet(const Context& context, const SetOptions& options) {
-  if (options.changes.empty()) {
-    return absl::InvalidArgumentError("give at least one setting, such as --session-cap");
-  }
   ASSIGN_OR_RETURN(const auto client, OperatorClient::Open(context.state_directory));
   TenantSettings new_settings;
   const auto apply_changes = [&](TenantSettings& settings) {
@@ -228,6 +225,11 @@ void AddTenantCommands(CLI::App& root) {
       AddCommand(group, "set", "Change a tenant's limits or timeouts; other settings stay",
                  [options](const Context& context) { return RunSet(context, *options); });
   AddTenantArgument(set, options->tenant);
+  set.parse_complete_callback([options] {
+    if (options->changes.empty()) {
+      throw CLI::ValidationError("give at least one setting, such as --session-cap");
+    }
+  });
   for (const auto& definition : kLimits) {
     AddSettingOption(set, *options, definition, ParseLimit)->type_name("N|unlimited");
   }

@@ -6,6 +6,7 @@
 #include "cli/commands/commands.h"
 #include "cli/format.h"
 #include "cli/table.h"
+#include "flowlog/wall_time.h"
 #include "operations/whois.h"
 
 namespace shardnat::cli {
@@ -17,6 +18,12 @@ struct WhoisOptions {
   Endpoint public_endpoint;
   std::optional<std::string> time;
 };
+
+// Returns `text` unchanged, because its precision is part of the query.
+absl::StatusOr<std::string> ValidateTime(std::string_view text) {
+  RETURN_IF_ERROR(flowlog::ParseWallTime(text).status());
+  return std::string(text);
+}
 
 std::string FormatAnswer(const json& answer) {
   const auto get_text = [&](const char* key) { return FormatField(answer, key, ""); };
@@ -52,11 +59,9 @@ void AddWhoisCommand(CLI::App& root) {
   AddParsedOption(command, "PUBLIC", options->public_endpoint, ParseEndpoint,
                   "The public ADDRESS:PORT")
       ->required();
-  command
-      .add_option_function<std::string>(
-          "--at", [options](const std::string& time) { options->time = time; },
-          "Search the flow logs for this time: RFC 3339, such as 2025-01-31T12:00:00Z, or Unix "
-          "seconds")
+  AddParsedOption(command, "--at", options->time, ValidateTime,
+                  "Search the flow logs for this time: RFC 3339, such as 2025-01-31T12:00:00Z, or "
+                  "Unix seconds")
       ->type_name("TIME");
 }
 

@@ -1,0 +1,92 @@
+"""The reference pages list exactly the keys, metrics, drop reasons and options that exist."""
+
+import re
+
+import pytest
+
+from harness.cluster import BINARY, REPOSITORY, run_command
+
+PAGES = [REPOSITORY / "README.md", REPOSITORY / "CHANGELOG.md", *REPOSITORY.glob("docs/*.md")]
+
+
+def read_files(pattern):
+    return "\n".join(path.read_text() for path in REPOSITORY.glob(pattern))
+
+
+def list_table_entries(text):
+    """Returns the code spans in the first column of every table."""
+    return set(re.findall(r"`(.+?)`", " ".join(re.findall(r"^\| (.*?) \|", text, re.MULTILINE))))
+
+
+def list_commands(*command):
+    """Yields each command without subcommands, and its help text."""
+    text = run_command(BINARY, *command, "--help").stdout
+    names = re.findall(r"^  ([a-z-]+)", text.partition("Subcommands:")[2], re.MULTILINE)
+    for name in names:
+        yield from list_commands(*command, name)
+    if not names:
+        yield " ".join(command), text
+
+
+def list_anchors(path):
+    return {re.sub(r"[^\w -]", "", heading).lower().replace(" ", "-")
+            for heading in re.findall(r"^#+ (.*)", path.read_text(), re.MULTILINE)}
+
+
+def test_configuration_keys_match_the_reference():
+    source = read_files("src/config/*_config.cc") + read_files("src/config/*_settings.cc")
+    keys = set(re.findall(r'reader\.Read(?:Array)?\((?:reader\.Require\()?"(.+?)"', source))
+    keys |= set(re.findall(r'read_path\("(.+?)"', source))
+    keys |= {f"[[{name}]]" for name in re.findall(r'ListTables\(.*?"(\w+)"', source)}
+    keys |= {f"{table}.{name}" for table in re.findall(r'ReadXdpSettings\(reader, "(.+)"', source)
+             for name in ("interface", "gateway")}
+    keys |= {prefix + name for prefix in re.findall(r'ReadDeviceLocation\(reader, "(.*)"', source)
+             for name in ("device", "network_namespace")}
+    assert list_table_entries(read_files("docs/configuration.md")) == keys
+
+
+def test_metrics_and_alerts_match_the_reference():
+    metrics = re.findall(r'\{"\w+", "(\w+)",', read_files("src/metrics/exposition.cc"))
+    alerts = re.findall(r"alert: (\w+)", read_files("deploy/monitoring/alerts.yml"))
+    assert list_table_entries(read_files("docs/monitoring.md")) == {*metrics, *alerts}
+
+
+def test_drop_and_refusal_reasons_match_the_reference(cluster):
+    status = cluster.get_status()
+    reasons = {name for kind in ("shards", "routers", "hosts") for name in status[kind][0]["drops"]}
+    # Only a router with an uplink device or AF_XDP reports these.
+    reasons |= {"device_queue_full", *re.findall(r'"(xdp_\w+)"', read_files("src/xdp/port.cc"))}
+    assert list_table_entries(read_files("docs/drop-reasons.md")) == reasons
+    refusal_table = read_files("docs/tenants.md").partition("| Reason |")[2]
+    assert list_table_entries(refusal_table) == set(status["shards"][0]["refused"])
+
+
+def test_every_command_and_option_is_documented():
+    manual, reference = read_files("docs/*.md"), read_files("docs/cli.md")
+    options = set()
+    for command, text in list_commands():
+        assert "`" + re.sub(r"^\w+ (run|check|reload)$", r"KIND \1", command) in reference
+        options |= set(re.findall(r"--[a-z][a-z-]*", text))
+    assert options - set(re.findall(r"--[a-z][a-z-]*", manual)) == set()
+    assert set(re.findall(r"--[a-z][a-z-]*", reference)) - options <= {"--json", "--state-dir"}
+
+
+@pytest.mark.parametrize("command", ["tenant set 7", "session whois 198.18.0.1:2000 --at noon"])
+def test_usage_error_has_the_documented_exit_code(command, tmp_path):
+    result = run_command(BINARY, "--state-dir", tmp_path, *command.split(), check=False)
+    assert result.returncode == 2
+
+
+def test_relative_links_resolve():
+    for page in PAGES:
+        for link in re.findall(r"\]\((?!https?:)(.+?)\)", page.read_text()):
+            name, _, anchor = link.partition("#")
+            target = page.parent / name if name else page
+            assert target.exists() and (not anchor or anchor in list_anchors(target)), (page, link)
+
+
+def test_guarantees_name_existing_tests():
+    text = read_files("docs/guarantees.md")
+    sources = read_files("sim/scenarios/*.cc") + read_files("tests/e2e/test_*.py")
+    for name in re.findall(r"`(?:\w+Test\.(?=\w)|(?=test_))(\w+)`", text):
+        assert re.search(rf"\b{name}\b", sources), name
