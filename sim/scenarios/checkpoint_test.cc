@@ -100,6 +100,26 @@ TEST(CheckpointTest, RouterReplaysAResetWhoseCheckpointWasNotLogged) {
   }
 }
 
+TEST(CheckpointTest, CheckpointsResumeSoonAfterABuddyOutage) {
+  OwnershipScenario sim(GetOptions());
+  const Flow& earlier_flow = sim.ConnectFlow(sim.MakeFlowSpec());
+  const auto cut = sim.CutLinks({kShardA}, {kAllShards});
+  for (int second = 0; second < 7; ++second) {
+    sim.traffic().SendPacket(earlier_flow, Side::kServer);
+    sim.RunFor(1s);
+  }
+  sim.network().RemoveRule(cut);
+  sim.RunFor(3s);
+  const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec());
+  sim.traffic().SendPacket(flow, Side::kServer);
+  sim.RunFor(300ms);
+  sim.cluster().CrashNode(kShardA);
+  sim.RunFor(200ms);
+  sim.traffic().ResetFlow(flow, Side::kServer);
+  sim.RunFor(3 * kClosedTimeout);
+  EXPECT_EQ(CountSessions(sim), 1);
+}
+
 TEST(CheckpointTest, ReplayedHandshakeDoesNotReopenItsClosedSession) {
   OwnershipScenario sim(GetOptions());
   RawFlow flow(sim, MakeFixedPortSpec(sim, Protocol::kTcp));

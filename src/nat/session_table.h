@@ -232,6 +232,7 @@ class SessionTable : public SessionStore {
   Duration backlog_phase_{random_.DrawBelow(kCheckpointInterval.count())};
   uint64_t checkpoint_log_index_ = 0;  // 0 once the last checkpoints are committed.
   Time checkpoint_log_time_;
+  Duration checkpoint_commit_delay_{};
   bool has_checkpoint_backlog_ = false;  // Some of them changed before the current interval.
 
   bool is_owner_ = false;

@@ -22,6 +22,7 @@ constexpr size_t kCheckpointsPerRecord = 34;
 constexpr int kMaxCheckpointRecordsPerCall = 8;
 // A backlog of checkpoints leaves most of a slow buddy's capacity to new flows.
 constexpr int kCommitDelaysPerCheckpoint = 4;
+constexpr Duration kMaxCheckpointPause = 1s;
 
 // The first multiple of `interval` after `time`, on a clock that is ahead by `phase`. With equal
 // phases a worker's slices run their timers in the same iteration, and their records share
@@ -144,9 +145,13 @@ Time SessionTable::RunCheckpointStep(Time now) {
 
 void SessionTable::CommitCheckpoints(Time now) {
   checkpoint_log_index_ = 0;
+  const Duration delay = now - checkpoint_log_time_;
+  // A single long delay comes from an outage, not from a slow buddy.
+  const Duration repeated_delay = std::min(delay, std::exchange(checkpoint_commit_delay_, delay));
   if (!has_checkpoint_backlog_) return;
   const Time next_time =
-      checkpoint_log_time_ + kCommitDelaysPerCheckpoint * (now - checkpoint_log_time_);
+      std::min(checkpoint_log_time_ + kCommitDelaysPerCheckpoint * repeated_delay,
+               now + kMaxCheckpointPause);
   checkpoint_interval_start_ =
       std::max(checkpoint_interval_start_, next_time - kCheckpointInterval);
 }
