@@ -1,6 +1,7 @@
 // A change of a tenant's settings takes effect on shards that are cut off.
 
 #include <algorithm>
+#include <set>
 
 #include "sim/scenarios/ownership_scenario.h"
 
@@ -44,6 +45,18 @@ TEST(TenantSettingsTest, ShardWithoutStoreAppliesEachCap) {
     sim.CutLinks({shard}, {kStore});
     ExpectEachCapToApply(sim);
   }
+}
+
+TEST(TenantSettingsTest, QuotaMessagesUseEveryRouter) {
+  std::set<Node> routers;
+  OwnershipScenario sim;
+  const auto record_router = [&](const Message& message) {
+    if (ContainsFrame(message.datagram, wire::FrameType::kSliceMessage)) routers.insert(message.to);
+    return false;
+  };
+  sim.network().ImpairMessages({.to = {kAllRouters}, .filter = record_router}, {});
+  ChangeSettings(sim, {.session_cap = 10});
+  EXPECT_EQ(routers.size(), 2);
 }
 
 TEST(TenantSettingsTest, PairThatReachesOnlyTheRoutersAppliesEachCap) {

@@ -42,7 +42,9 @@ void FabricOutput::SendRedirect(const wire::RedirectHeader& header, wire::Router
 }
 
 void FabricOutput::SendSliceMessage(const wire::SliceMessageHeader& header, Bytes message) {
-  SendToRouter(wire::kNoRouterWorker, header, message);
+  wire::Link* link = context_.announcer.SelectLink(header.source, header.slice);
+  if (link == nullptr) return context_.drops.Add(ShardDrop::kNoRouter);
+  link->SendFrame(header, message);
 }
 
 void FabricOutput::RequestMap(MapVersion version) {

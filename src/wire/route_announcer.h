@@ -61,6 +61,11 @@ class RouteAnnouncer {
   Link* SelectLink(RouterWorkerId preferred) const {
     return routers_.SelectPreferredLink(preferred);
   }
+  // Returns the link for messages between two slices, or null if none is up. The pairs are spread
+  // over the routers, because the messages of a new owner can congest a single link.
+  Link* SelectLink(SliceId source, SliceId destination) const {
+    return routers_.SelectLink(uint64_t{ToNumber(source)} << 16 | ToNumber(destination));
+  }
 
  private:
   // The reports of all reachable router workers on one slice, which its replica reads in each poll.
