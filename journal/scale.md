@@ -9,7 +9,7 @@ A UDP test among three 8-vCPU machines carried 50,000 datagrams/s each way witho
 the p99 delay rose to 30-220 ms. With a hundred peers on 3 vCPUs, the slowest machines already queued
 for seconds at 30,000 to 40,000. A router at full load needs about 200,000.
 
-## Attempts
+## First attempts: version 0.1.0
 
 | Run | Result |
 |---|---|
@@ -17,12 +17,10 @@ for seconds at 30,000 to 40,000. A router at full load needs about 200,000.
 | 8 shards at the full 720,000 packets/s, with 16 routers on 42 machines | The rate was reached, but loss began before the first fault, and 18% of packets were lost in steady time. 1,087 double bindings. |
 | 64 shards, an eighth of the rate, 98 machines | Collapsed within seconds of the start, at over 200 takeovers a second. |
 | The same after quota retransmissions were paced | No false takeover, and 12M sessions. Some routers' tunnels saturated: 77M packets were discarded as stale, and 3.5M flows broke. |
-| 8, 16, 32 and 64 shards at 5% of the rate | `docs/capacity.md` |
+| 8, 16, 32 and 64 shards at 5% of the rate | No broken flow. At 64: 30 slices falsely taken over, 1,300 packets lost, a stall of 722 ms, 707 refusals too many. |
 
 The load was lowered to fit the network, after the runs above had failed. No bound was changed. All
 runs together took 383 core-hours.
-
-## What the failed runs found
 
 **Quota messages amplified false takeovers.** A few machines had gaps of over 60 ms even when idle.
 After a takeover, a slice reported each of 2,722 tenants to its ledger and repeated every unanswered
@@ -39,9 +37,79 @@ flows on one machine, and `workloads/crashes.toml` now contains that case.
 begun, the repeats of 12M flows drove the delivered rate of one generator from 25,000 to 7,000
 packets/s. Part of the 3.5M broken flows is therefore the test's own doing.
 
+## Fitting the full rate
+
+The tunnels limit both datagrams and bytes, so three changes were needed together. The figures are for one of
+32 routers, each way. Only the last row was measured.
+
+| Change, cumulative | Datagrams/s | Mbit/s |
+|---|---|---|
+| None | Over 200,000 | 1,100 |
+| Hosts and servers on the router's machine | Over 100,000 | 560 |
+| Stubs in both directions. A link has only 2,800 packets/s, so they hardly share datagrams. | Over 100,000 | 170 |
+| A batch interval of 3 ms | 21,000 | 117 |
+
+Batching alone, with 8 shards, one run each on the same machines:
+
+| Interval | Datagrams/s that a router sends | Packets per CPU-second, shards; routers | First packet, p50 | Stall at a crash |
+|---|---|---|---|---|
+| 0.2 ms | 16,000 to 21,000 | 210,000; 224,000 | 10 ms | 85 ms |
+| 4 ms | 11,000 | 339,000; 429,000 | 25 ms | 96 ms |
+
+It is off by default because of that delay. The price of local routers turned out to be higher: a host cannot
+avoid its router's slow machine.
+
+## The five runs with 64 shards
+
+All offered the full rate, and all were invalid through late probes. Seven runs with 8 to 32 shards passed the
+strict tier, with stalls of 79 to 119 ms; four of them were valid. This series took 326 core-hours.
+
+| Run | Commit, seed, interval | Slices falsely taken over | Stalls at the three faults (ms) | Result |
+|---|---|---|---|---|
+| 1 | 1b548c1, 1, 3 ms | 8 | 116, 103, 116 | No packet of a live flow lost; 3,795 connects failed |
+| 2 | 1fdb889, 1, 3 ms | 16 | 102, 1,314, 116 | 488,000 packets lost |
+| 3 | 1fdb889, 2, 2 ms | 24 | 83, 96, 107 | Strict bounds held; 5,470 packets lost |
+| 4 | 23c604d, 1, 3 ms | 0 | 79, 86, 94 | Strict bounds held; `docs/capacity.md` |
+| 5 | fa8adf8, 3, 3 ms | 32 | Seconds | 24M packets lost, and 637,000 flows broken |
+
+**Run 1: a false takeover cost over 7 s of admission.** A machine's network stopped for 45 ms while its shard held
+8 slices. Their snapshots shared a window of 128 chunks at a round trip of 10 ms, and took 6.6 s. The window now
+grows with the minimum round trip. In a unit test, one of 16 snapshots takes 0.74 s, where the fixed window implies
+2 s; the case did not recur at scale. The failback then aborted on a backlog of checkpoints (ownership.md).
+
+**Run 1: a takeover took time for each tenant.** A new owner built the quota accounts of 2,722 tenants before it
+announced its route: 4 to 7 ms for each slice, against 0.5 ms with 342. It admits nothing without a buddy, so it now
+builds them later. The takeovers of one iteration then came at most 2 ms apart.
+
+**Run 2: one router was saturated.** Its worker needed 70 to 87% of a CPU, against about 50% elsewhere, and the
+hypervisor withheld up to 2.3 of the machine's 8 vCPUs. Its socket dropped 73,000 datagrams, and its part had
+practically all the loss. The checker reported lost mappings, because replies were lost for 200 ms after a crash,
+but every flow passed the audit.
+
+**Run 3: all slice messages of the cluster went through one router.** They had no ingress router, so they all hashed
+alike, to router 16. That router's part had the loss, when a machine that had taken over 8 slices resumed admission;
+routers shed 4,169 packets as `shard_congested`. The quota reports are the likely cause. Messages are now spread by
+their pair of slices. This was found after the last run, so its gain is not measured.
+
+**Run 5: one machine's network was slow throughout.** Round trips to it reached 326 ms before the load began, and
+1.1 s later. Nodes discarded 22M packets for their age. The other 31 parts lost 355,000 packets, about as many as the
+shards refused. The early port reuses that the report lists are flows of that machine whose retransmissions never
+reached a shard, the limit that cpu-starvation.md describes. That machine's own logs were too large to collect.
+
+## What did not help
+
+- **Touching and freeing memory before a run**, against slow first faults. Round trips of up to 220 ms followed for
+  half a minute, with false takeovers, probably while the hypervisor reclaimed the pages.
+- **Choosing the quietest 68 of 100 machines.** The noise moved: the machines that spoiled runs 2 and 5 had ranked
+  15th and 14th of 54.
+- **Idle threads that keep every vCPU running.** Steal time fell, but the longest gap rose from 17 to 100 ms.
+
 ## Open
 
-- Shards still count some refusals whose packets a replay delivers.
-- A restarted machine receives all its snapshots at once, 16 in this layout. The only lost replies
-  that failed a bound fell into that second. Limiting concurrent snapshots was not tried.
-- Nothing here shows how the gateway behaves at 5.8M packets/s on a network that can carry them.
+- No valid run with more than 16 shards. That needs machines with dedicated cores.
+- The edges have not crossed a real network at this size, and no host had a second router. Nor has a real full mesh
+  of 2,000 hosts and 32 routers run.
+- One of run 5's false takeovers lost packets of another machine, sent within 20 ms of it. The cause is unknown.
+- A deposed owner gets a whole snapshot although it lacks only milliseconds of the log. So each false takeover
+  suspends admission, here for 2 to 5 s.
+- A shard moves all traffic of an unhealthy router to a single other one.
