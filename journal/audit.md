@@ -17,9 +17,27 @@ To test their sharpness, a real cluster ran with settings slightly different fro
 | Observation | Outcome |
 |---|---|
 | A paused owner resumed and sent an ICMP refusal for a datagram that its successor had admitted (P0) | Fixed: refusals wait for a barrier, as RSTs do |
-| A slice whose owner changed more often than the idle timeout held 484 sessions for about 60 live flows, and refused tenants that had few live ones | Open. Each change of owner restarts the timers, even a handoff, which could carry the idle times instead |
+| A slice whose owner changed more often than the idle timeout held 484 sessions for about 60 live flows, and refused tenants that had few live ones | Fixed by [checkpoints](session-checkpoints.md), which carry the idle times |
 | With one of three shards evacuated and another failed, every new flow was refused (P6) | At first kept, so that an evacuated shard stayed safe to stop. That gained nothing: stopping it as a buddy only brings the same refusals back. Fixed: it is the buddy of last resort, and `status` says that it is not safe to stop |
-| A server's RST after a takeover leaves an idle session to its established timeout: 13 of 60 connections after one of four shards crashed | Open, and documented. It can delay a drain by that timeout |
+| A server's RST after a takeover leaves an idle session to its established timeout: 13 of 60 connections after one of four shards crashed | Fixed by checkpoints too |
+| One pause of 300 ms left a cleanly closed connection `half_closed` for 7,440 s. The resumed owner relayed its copy of the SYN, which cleared an acknowledged FIN | Fixed: the owner that created a session also drops copies of its SYN |
+| After a buddy outage of length T, a slice logged no checkpoint for another 3T, although its status was healthy. A crash in that time left a reset connection `established` | Fixed: one slow commit no longer paces checkpoints |
+| A connection that closes while its owner is cut off from all shards stays for its idle timeout if that owner then crashes | Documented. No replica can have seen the close |
+| A shard that crashed during its own `shard add` reported lost sessions, although it never had one | Fixed: such a reset is not counted |
+| With BIRD, a paused router process would keep attracting its share of replies (found by reading) | Fixed: systemd's watchdog ends it |
+| The simulator's checker excused any delayed packet with an expired endpoint, which would hide an early expiry (found by reading) | Fixed: the packet must be older than the idle timeout |
+
+## Keeping up with the gateway
+
+After stubs and checkpoints were added, the audit had these gaps:
+
+| Gap | Change |
+|---|---|
+| It always used an upstream peer, so no router ever sent a stub for a 64 KB segment | Uplink devices and a border router |
+| A payload joined to the wrong headers fails its checksum, and TCP's retransmission hides that | The kernels' checksum counters must stay 0 |
+| A shard's crash excused lost packets, although the README promises none | It excuses none |
+| Lowering every timeout at the end also removed sessions whose close was missed | Sessions are listed before that. This check found the three leaks above |
+| Refusals were compared only during an isolation, with up to four SYNs assumed for each connect | Clients record each retransmitted SYN, and all counters are compared through every fault |
 
 ## Where the checker was wrong
 
@@ -29,4 +47,6 @@ To test their sharpness, a real cluster ran with settings slightly different fro
 | A lost first packet, with a SYN retried after 19 ms | The short quarantine reused a port within the server's TIME_WAIT | Only a SYN timeout counts |
 | Refusals outside a fault | The sessions above had put the tenant over its share of ports | The check computes the documented share, and another check looks for leaked ports |
 | A 5 s TCP stall | A router crashed during a retransmission that followed a 10 s outage, and the backoff doubled | Backoff is followed for each flow, until that flow recovers |
+| A 5.2 s TCP stall after two router crashes 1 s apart | The first lost a SYN-ACK and the second the first data. Two drop rules on loopback, with no gateway, also gave 5.2 s | A retried handshake adds 3 s, but only where loss is permitted |
+| Hundreds of refusals too many or too few | `status` shows a silent shard with its pid and with counters of 0 | Such samples are skipped |
 | None, although a port was reused while its flow's last FIN was still being retransmitted | A flow ended when its second FIN was sent | It ends when that FIN arrives. A record from before the gateway's fix then failed, and later ones pass |
