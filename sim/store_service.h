@@ -6,7 +6,7 @@
 
 #include "sim/network.h"
 #include "store/cluster_state_builder.h"
-#include "store/memory_store.h"
+#include "store/testing/memory_store.h"
 
 namespace shardnat::sim {
 

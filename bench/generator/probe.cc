@@ -4,6 +4,7 @@
 
 #include "base/random.h"
 #include "packet/checksum.h"
+#include "packet/ip_header.h"
 
 namespace shardnat::bench {
 namespace {
@@ -74,14 +75,8 @@ Bytes BuildProbe(const Probe& probe, ProbeBuffer& buffer) {
   uint8_t* const ip = buffer.data();
   uint8_t* const transport = ip + ipv4::kMinHeaderSize;
   std::fill_n(ip, kMinProbeSize, 0);
-  ip[0] = 0x45;
-  Store16(ip + ipv4::kLengthOffset, probe.size);
-  Store16(ip + ipv4::kFragmentFieldOffset, ipv4::kDontFragment);
-  ip[ipv4::kTtlOffset] = ipv4::kDefaultTtl;
-  ip[ipv4::kProtocolOffset] = ToNumber(probe.protocol);
-  Store32(ip + ipv4::kSourceOffset, probe.source.address.value);
-  Store32(ip + ipv4::kDestinationOffset, probe.destination.address.value);
-  packet::StoreIpChecksum(ip);
+  ipv4::WriteHeader({ip, probe.size}, probe.protocol, probe.source.address,
+                    probe.destination.address);
 
   Store16(transport + packet::kSourcePortOffset, probe.source.port);
   Store16(transport + packet::kDestinationPortOffset, probe.destination.port);
@@ -102,7 +97,7 @@ std::optional<Probe> ParseProbe(Bytes packet, Time now) {
   const uint8_t* const ip = packet.data();
   const Bytes transport = packet.subspan(ipv4::kMinHeaderSize);
   const uint32_t flow_id = Load32(ip + kFlowIdOffset);
-  if (Load16(ip + ipv4::kLengthOffset) != packet.size() ||
+  if (ipv4::GetTotalSize(packet) != packet.size() ||
       packet::ComputeChecksum(packet.first(ipv4::kMinHeaderSize)) != 0 ||
       packet::ComputeChecksum(transport, packet::SumPseudoHeader(ip, transport.size())) != 0 ||
       std::memcmp(ip + kMinProbeSize, GetPayloadPattern(flow_id), packet.size() - kMinProbeSize) !=
@@ -115,9 +110,9 @@ std::optional<Probe> ParseProbe(Bytes packet, Time now) {
       .flow_id = flow_id,
       .step = static_cast<Step>(time_and_step & kStepMask),
       .send_time = now - age * kTimeUnit,
-      .protocol = static_cast<packet::Protocol>(ip[ipv4::kProtocolOffset]),
-      .source = {{Load32(ip + ipv4::kSourceOffset)}, Load16(&transport[packet::kSourcePortOffset])},
-      .destination = {{Load32(ip + ipv4::kDestinationOffset)},
+      .protocol = ipv4::GetProtocol(packet),
+      .source = {ipv4::GetSourceAddress(packet), Load16(&transport[packet::kSourcePortOffset])},
+      .destination = {ipv4::GetDestinationAddress(packet),
                       Load16(&transport[packet::kDestinationPortOffset])},
       .sequence = Load32(&transport[tcp::kSequenceOffset]),
       .acknowledgment = Load32(&transport[tcp::kAckOffset]),

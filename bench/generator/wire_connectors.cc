@@ -4,7 +4,7 @@
 #include <array>
 
 #include "bench/generator/population.h"
-#include "packet/headers.h"
+#include "packet/ip_header.h"
 #include "xdp/udp_port.h"
 
 namespace shardnat::bench {
@@ -62,7 +62,7 @@ class VxlanConnector final : public Connector {
       return DeliverPacket({}, outer_packet);
     }
     const Bytes packet = datagram->payload.subspan(kTunnelHeaders.size());
-    const Ipv4Address vm_address = {Load32(&packet[packet::ipv4::kDestinationOffset])};
+    const Ipv4Address vm_address = packet::ipv4::GetDestinationAddress(packet);
     const uint32_t host_index = (vm_address.value - kVmPrefix.base.value) / kVmAddressesPerHost;
     const bool is_local = datagram->destination.address == GetHostAddress(host_index);
     DeliverPacket(is_local ? vm_address : Ipv4Address(), packet);

@@ -9,6 +9,7 @@
 #include "load/command/sizing.h"
 #include "load/report/reports.h"
 #include "load/report/sections.h"
+#include "load/workload/table_reader.h"
 #include "load/workload/workload_file.h"
 #include "os/file.h"
 
@@ -19,10 +20,7 @@ constexpr int kInvalidRunExitCode = 3;
 constexpr int kMaxThreadCount = 64;
 
 absl::StatusOr<Tier> ParseTier(std::string_view text) {
-  const auto* match = std::find(kTierNames.begin(), kTierNames.end(), text);
-  if (match != kTierNames.end()) return static_cast<Tier>(match - kTierNames.begin());
-  return MakeInvalidArgument("expected one of: {}, but got '{:.64}'", fmt::join(kTierNames, ", "),
-                             text);
+  return ParseChoice<Tier>(text, kTierNames);
 }
 
 absl::StatusOr<uint64_t> ParseSeed(std::string_view text) {

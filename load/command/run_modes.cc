@@ -7,6 +7,7 @@
 #include <cstdlib>
 
 #include "absl/strings/match.h"
+#include "base/calendar_time.h"
 #include "base/status.h"
 #include "cluster/manifest.h"
 #include "config/document.h"
@@ -131,10 +132,6 @@ absl::Status ValidateForParts(const Workload& workload) {
   return absl::OkStatus();
 }
 
-std::string FormatStartTime(absl::Time time) {
-  return absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", time, absl::UTCTimeZone());
-}
-
 }  // namespace
 
 absl::StatusOr<RunResult> RunLocally(const Workload& workload, const Variant& variant,
@@ -153,7 +150,7 @@ absl::StatusOr<RunResult> RunLocally(const Workload& workload, const Variant& va
   RETURN_IF_ERROR(execution.status());
   PrintProgress(fmt::format("checking {} flows", execution->record.flows.size()));
   result.verdict = CheckRun(result.workload, execution->record, variant.tier);
-  result.start_time = FormatStartTime(execution->start_time);
+  result.start_time = FormatCalendarTime(execution->start_time);
   return result;
 }
 
@@ -207,7 +204,7 @@ absl::StatusOr<RunResult> MergeParts(const Workload& workload, const LoadOptions
   PrintProgress(fmt::format("checking {} flows", merged.record.flows.size()));
   result.verdict = CheckRun(result.workload, merged.record, result.variant.tier,
                             std::chrono::ceil<Micros>(options.clock_error));
-  result.start_time = FormatStartTime(absl::FromUnixSeconds(merged.run.start_unix_s));
+  result.start_time = FormatCalendarTime(absl::FromUnixSeconds(merged.run.start_unix_s));
   return result;
 }
 

@@ -5,14 +5,13 @@
 #include "io/clock.h"
 #include "io/network_namespace.h"
 #include "load/driver/thread_priority.h"
-#include "load/traffic/packet_codec.h"
+#include "packet/ip_header.h"
 
 namespace shardnat::load {
 namespace {
 
 constexpr int kQueuePacketCount = 16'384;
 constexpr size_t kDeviceMtu = 65'535;  // The underlay's own MTU is what limits the nodes.
-constexpr size_t kDestinationAddressOffset = 16;
 
 }  // namespace
 
@@ -85,7 +84,7 @@ InputState LinkRelay::ReadDevice(io::TunDevice& queue) {
   }
   const Time now = io::ReadClock();
   for (const Bytes packet : batch->packets) {
-    if (packet.size() >= kIpHeaderSize)
+    if (packet.size() >= packet::ipv4::kMinHeaderSize)
       delay_line_.PushPacket(now, impairment_, {packet.begin(), packet.end()});
   }
   return batch->input_state;
@@ -93,7 +92,7 @@ InputState LinkRelay::ReadDevice(io::TunDevice& queue) {
 
 Time LinkRelay::Poll(Time now, InputState /*input_state*/) {
   while (const std::optional<std::vector<uint8_t>> packet = delay_line_.PopDuePacket(now)) {
-    const auto device = devices_.find({Load32(packet->data() + kDestinationAddressOffset)});
+    const auto device = devices_.find(packet::ipv4::GetDestinationAddress(*packet));
     if (device != devices_.end()) device->second.queue->WritePacket(*packet);
   }
   for (auto& [address, device] : devices_) device.queue->FlushPackets();

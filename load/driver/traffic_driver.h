@@ -14,8 +14,8 @@ namespace shardnat::load {
 struct TrafficShare {
   std::vector<int> thread_counts;  // For each part. A part with no thread generates no traffic.
   size_t part_index = 0;
-  std::vector<RouterId>
-      routers;            // Those that this part's traffic enters and leaves by. Empty for all.
+  // Those that this part's traffic enters and leaves by. Empty for all.
+  std::vector<RouterId> routers;
   std::vector<int> cpus;  // One for each thread of this part. Empty for no pinning.
 };
 

@@ -26,8 +26,8 @@ struct FlowRecord {
   uint32_t tenant = 0;
   uint32_t vm = 0;
   Ipv4Address public_address;  // With `public_port`, the first endpoint that the server saw.
-  uint32_t last_inbound_ordinal =
-      0;  // The greatest ordinal among the packets that the VM received.
+  // The greatest ordinal among the packets that the VM received.
+  uint32_t last_inbound_ordinal = 0;
   uint16_t public_port = 0;
   uint16_t inside_port = 0;
   uint16_t host = 0;
@@ -45,8 +45,8 @@ struct FlowRecord {
   bool has_lost_first_packet : 1 = false;
   bool has_lost_closing_packet : 1 = false;
   bool is_closed : 1 = false;  // Ended by a RST or the second FIN, not by idle expiry.
-  bool has_received_error : 1 =
-      false;  // An unscripted RST or ICMP error reached the VM while live.
+  // An unscripted RST or ICMP error reached the VM while live.
+  bool has_received_error : 1 = false;
   bool is_audit_unanswered : 1 = false;
 
   bool IsAdmitted() const { return admit != kNoTime; }

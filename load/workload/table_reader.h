@@ -13,6 +13,14 @@
 
 namespace shardnat::load {
 
+// Returns the index of `text` in `names`.
+template <typename Output, typename Names>
+absl::StatusOr<Output> ParseChoice(std::string_view text, const Names& names) {
+  const auto match = std::find(names.begin(), names.end(), text);
+  if (match != names.end()) return static_cast<Output>(match - names.begin());
+  return MakeInvalidArgument("expected one of: {}, but got '{:.64}'", fmt::join(names, ", "), text);
+}
+
 // Reads the value types of the workload format from one table. As in config::TomlReader, an absent
 // key leaves the output unchanged and errors are collected.
 class TableReader {
@@ -59,12 +67,7 @@ class TableReader {
   // Sets `output` to the index of the value in `names`.
   template <typename Output, typename Names>
   void ReadChoice(const std::string& key, Output& output, const Names& names) const {
-    ReadValue(key, output, [&](std::string_view text) -> absl::StatusOr<Output> {
-      const auto match = std::find(names.begin(), names.end(), text);
-      if (match != names.end()) return static_cast<Output>(match - names.begin());
-      return MakeInvalidArgument("expected one of: {}, but got '{:.64}'", fmt::join(names, ", "),
-                                 text);
-    });
+    ReadValue(key, output, [&](std::string_view text) { return ParseChoice<Output>(text, names); });
   }
 
   // Sets `output` to the index of the entry that the required `key` names.

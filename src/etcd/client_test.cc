@@ -14,7 +14,7 @@
 #include "os/process.h"
 #include "os/testing/temporary_directory.h"
 #include "store/actions.h"
-#include "store/memory_store.h"
+#include "store/testing/memory_store.h"
 
 namespace shardnat::etcd {
 namespace {

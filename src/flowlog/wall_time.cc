@@ -5,6 +5,7 @@
 
 #include "absl/strings/str_replace.h"
 #include "absl/time/time.h"
+#include "base/calendar_time.h"
 #include "base/number.h"
 #include "base/status.h"
 #include "base/time.h"
@@ -43,8 +44,7 @@ absl::StatusOr<WallTimeRange> ParseWallTime(std::string_view text) {
 }
 
 std::string FormatWallTime(WallTime time) {
-  return absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::FromUnixMillis(ToUnixMilliseconds(time)),
-                          absl::UTCTimeZone());
+  return FormatCalendarTime(absl::FromUnixMillis(ToUnixMilliseconds(time)));
 }
 
 }  // namespace shardnat::flowlog

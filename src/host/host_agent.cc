@@ -3,6 +3,7 @@
 #include "base/status.h"
 #include "host/router_selection.h"
 #include "wire/published_state.h"
+#include "wire/segment_frames.h"
 
 namespace shardnat::host {
 namespace {
@@ -202,7 +203,7 @@ void HostAgent::DeliverPacket(const wire::Frame& frame) {
   const Bytes packet = frame.GetPayload<wire::DeliveryHeader>();
   const auto attachment = attachments_.find(header.vm);
   if (attachment == attachments_.end()) return drops_.Add(HostDrop::kNotAttached);
-  const Ipv4Address destination{Load32(&packet[packet::ipv4::kDestinationOffset])};
+  const Ipv4Address destination = packet::ipv4::GetDestinationAddress(packet);
   if (header.tenant != attachment->second.tenant ||
       destination != attachment->second.inside_address) {
     return drops_.Add(HostDrop::kWrongRecipient);

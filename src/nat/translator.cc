@@ -42,7 +42,7 @@ void UpdateChecksum(uint8_t* field, const ChecksumDelta& delta) {
 // Returns the change to the IP header, whose checksum it leaves to the caller.
 inline ChecksumDelta ReplaceEndpoint(MutableBytes bytes, EndpointOffsets offsets,
                                      Endpoint endpoint) {
-  const Protocol protocol{bytes[ipv4::kProtocolOffset]};
+  const Protocol protocol = ipv4::GetProtocol(bytes);
   const MutableBytes transport = bytes.subspan(ipv4::GetHeaderSize(bytes.data()));
   const ChecksumDelta ip_delta = ReplaceAddress(&bytes[offsets.address], endpoint.address);
   const bool is_icmp = protocol == Protocol::kIcmp;

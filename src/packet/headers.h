@@ -24,6 +24,7 @@ inline constexpr size_t kChecksumOffset = 10;
 inline constexpr size_t kSourceOffset = 12;
 inline constexpr size_t kDestinationOffset = 16;
 
+inline constexpr uint8_t kVersionWithoutOptions = 0x45;  // The header's first byte.
 inline constexpr uint16_t kDontFragment = 0x4000;
 inline constexpr uint16_t kMoreFragments = 0x2000;
 inline constexpr uint16_t kFragmentOffsetMask = 0x1fff;

@@ -10,8 +10,7 @@ namespace {
 
 // The headers of a TCP or UDP packet with zeros in the fields that differ between its segments.
 struct HeaderTemplate {
-  explicit HeaderTemplate(const PacketView& packet)
-      : size(packet.bytes.size() - packet.GetPayload().size()) {
+  explicit HeaderTemplate(const PacketView& packet) : size(packet.GetHeadersSize()) {
     std::copy_n(packet.bytes.begin(), size, bytes.begin());
     const MutableBytes transport = MutableBytes(bytes).first(size).subspan(packet.ip_header_size);
     for (const size_t offset : {ipv4::kLengthOffset, ipv4::kIdOffset, ipv4::kChecksumOffset}) {

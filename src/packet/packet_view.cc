@@ -100,7 +100,7 @@ PacketKind ParseHeaders(Bytes bytes, PacketView& view) {
   if (!bytes.empty() && !IsVersion4(bytes)) return PacketKind::kUnsupported;
   if (!HasValidIpHeader(bytes)) return PacketKind::kMalformed;
   const size_t header_size = ipv4::GetHeaderSize(bytes.data());
-  const size_t total_size = Load16(&bytes[ipv4::kLengthOffset]);
+  const size_t total_size = ipv4::GetTotalSize(bytes);
   if (total_size < header_size) return PacketKind::kMalformed;
   if (header_size > ipv4::kMinHeaderSize) {
     bool has_source_route = false;

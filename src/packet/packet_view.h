@@ -6,7 +6,7 @@
 #include "base/address.h"
 #include "base/bytes.h"
 #include "packet/flow_key.h"
-#include "packet/headers.h"
+#include "packet/ip_header.h"
 
 namespace shardnat::packet {
 
@@ -22,7 +22,7 @@ enum class PacketKind : uint8_t {
 };
 
 // Whether `bytes`, which has at least an IPv4 header, is shorter than that header states.
-inline bool IsStub(Bytes bytes) { return bytes.size() < Load16(&bytes[ipv4::kLengthOffset]); }
+inline bool IsStub(Bytes bytes) { return bytes.size() < ipv4::GetTotalSize(bytes); }
 
 // The result of ParsePacket(). It does not own the bytes. Unless IsValid(), only `kind` is defined.
 struct PacketView {
@@ -48,8 +48,8 @@ struct PacketView {
   bool IsStub() const { return packet::IsStub(bytes); }
 
   // The addresses in the IP header.
-  Ipv4Address GetSourceAddress() const { return {Load32(&bytes[ipv4::kSourceOffset])}; }
-  Ipv4Address GetDestinationAddress() const { return {Load32(&bytes[ipv4::kDestinationOffset])}; }
+  Ipv4Address GetSourceAddress() const { return ipv4::GetSourceAddress(bytes); }
+  Ipv4Address GetDestinationAddress() const { return ipv4::GetDestinationAddress(bytes); }
   uint8_t GetTtl() const { return bytes[ipv4::kTtlOffset]; }
   uint16_t GetIpId() const { return Load16(&bytes[ipv4::kIdOffset]); }
   uint16_t GetFragmentField() const { return Load16(&bytes[ipv4::kFragmentFieldOffset]); }
@@ -80,7 +80,7 @@ struct PacketView {
   uint32_t GetTcpSequence() const { return Load32(&bytes[ip_header_size + tcp::kSequenceOffset]); }
   uint32_t GetTcpAck() const { return Load32(&bytes[ip_header_size + tcp::kAckOffset]); }
   uint32_t GetTcpSequenceEnd() const {
-    const size_t payload_size = Load16(&bytes[ipv4::kLengthOffset]) - GetHeadersSize();
+    const size_t payload_size = ipv4::GetTotalSize(bytes) - GetHeadersSize();
     return GetTcpSequence() + payload_size + HasTcpFlag(tcp::kSyn) + HasTcpFlag(tcp::kFin);
   }
 

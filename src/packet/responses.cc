@@ -12,16 +12,7 @@ namespace {
 MutableBytes FinishResponse(Protocol protocol, Ipv4Address source, Ipv4Address destination,
                             uint8_t tos, size_t transport_size, ResponseBuffer& buffer) {
   const MutableBytes packet(buffer.data(), ipv4::kMinHeaderSize + transport_size);
-  std::fill_n(packet.begin(), ipv4::kMinHeaderSize, 0);
-  packet[0] = 0x40 | ipv4::kMinHeaderSize / 4;
-  packet[ipv4::kTosOffset] = tos;
-  Store16(&packet[ipv4::kLengthOffset], packet.size());
-  Store16(&packet[ipv4::kFragmentFieldOffset], ipv4::kDontFragment);
-  packet[ipv4::kTtlOffset] = ipv4::kDefaultTtl;
-  packet[ipv4::kProtocolOffset] = ToNumber(protocol);
-  Store32(&packet[ipv4::kSourceOffset], source.value);
-  Store32(&packet[ipv4::kDestinationOffset], destination.value);
-  StoreIpChecksum(packet.data());
+  ipv4::WriteHeader(packet, protocol, source, destination, tos);
   StoreTransportChecksum(packet);
   return packet;
 }

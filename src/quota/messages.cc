@@ -3,36 +3,25 @@
 #include <array>
 #include <type_traits>
 
+#include "base/variant.h"
+
 namespace shardnat::quota {
-namespace {
-
-// Parses an entry whose type byte is `type`, and removes it from the front of `bytes`.
-template <size_t kType = 0>
-std::optional<Entry> ConsumeEntry(uint8_t type, Bytes& bytes) {
-  if constexpr (kType == std::variant_size_v<Entry>) {
-    return std::nullopt;
-  } else {
-    using Value = std::variant_alternative_t<kType, Entry>;
-    static_assert(std::has_unique_object_representations_v<Value>);
-    if (type != kType) return ConsumeEntry<kType + 1>(type, bytes);
-    if (bytes.size() < sizeof(Value)) return std::nullopt;
-    const auto value = LoadUnaligned<Value>(bytes.data());
-    bytes = bytes.subspan(sizeof(Value));
-    return value;
-  }
-}
-
-}  // namespace
 
 std::optional<Message> ParseMessage(Bytes bytes) {
   if (bytes.size() < sizeof(MessageHeader)) return std::nullopt;
   Message message{.header = LoadUnaligned<MessageHeader>(bytes.data())};
   bytes = bytes.subspan(sizeof(MessageHeader));
+  const auto take_value = [&bytes]<typename Value>(Value& value) {
+    static_assert(std::has_unique_object_representations_v<Value>);
+    if (bytes.size() < sizeof(Value)) return false;
+    value = LoadUnaligned<Value>(bytes.data());
+    bytes = bytes.subspan(sizeof(Value));
+    return true;
+  };
   while (!bytes.empty()) {
-    const uint8_t type = bytes.front();
+    std::optional<Entry> entry = MakeAlternative<Entry>(bytes.front());
     bytes = bytes.subspan(1);
-    const std::optional<Entry> entry = ConsumeEntry(type, bytes);
-    if (!entry) return std::nullopt;
+    if (!entry || !std::visit(take_value, *entry)) return std::nullopt;
     message.entries.push_back(*entry);
   }
   return message;

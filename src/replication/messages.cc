@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/field_codec.h"
+#include "base/variant.h"
 #include "store/keys.h"
 
 namespace shardnat::replication {
@@ -106,19 +107,6 @@ class FieldReader {
   Bytes bytes_;
 };
 
-template <size_t kIndex = 0>
-std::optional<Message> ParseAlternative(size_t index, FieldReader& reader) {
-  if constexpr (kIndex == std::variant_size_v<Message>) {
-    return std::nullopt;
-  } else {
-    if (index != kIndex) return ParseAlternative<kIndex + 1>(index, reader);
-    std::variant_alternative_t<kIndex, Message> body;
-    const auto read_fields = [&](auto&... fields) { return (reader.Read(fields) && ...); };
-    if (!std::apply(read_fields, TieFields(body))) return std::nullopt;
-    return body;
-  }
-}
-
 }  // namespace
 
 void SendMessage(Context& context, SliceId slice, ShardId shard, const Message& message) {
@@ -139,7 +127,11 @@ std::optional<Message> ParseMessage(Bytes bytes) {
   const std::optional<SliceId> slice = ParseSliceId(bytes);
   if (!slice) return std::nullopt;
   FieldReader reader(*slice, bytes.subspan(kHeaderSize));
-  return ParseAlternative(bytes[sizeof(SliceId)], reader);
+  const auto read_fields = [&](auto&... fields) { return (reader.Read(fields) && ...); };
+  const auto read_body = [&](auto& body) { return std::apply(read_fields, TieFields(body)); };
+  std::optional<Message> message = MakeAlternative<Message>(bytes[sizeof(SliceId)]);
+  if (message && !std::visit(read_body, *message)) message.reset();
+  return message;
 }
 
 void AppendItem(const Item& item, std::vector<uint8_t>& items) {

@@ -1,10 +1,12 @@
 #include "router/forwarder.h"
 
 #include "base/mix_bits.h"
-#include "wire/device_gate.h"
+#include "wire/frame_builder.h"
 
 namespace shardnat::router {
 namespace {
+
+namespace ipv4 = packet::ipv4;
 
 using wire::Frame;
 using wire::FrameType;
@@ -25,20 +27,15 @@ constexpr Duration kExpiryInterval = 100ms;
 // Fewer VMs stay in the CPU cache anyway.
 constexpr size_t kMinVmCountForPrefetch = 256;
 
-Ipv4Address GetSource(Bytes packet) { return {Load32(&packet[packet::ipv4::kSourceOffset])}; }
-Ipv4Address GetDestination(Bytes packet) {
-  return {Load32(&packet[packet::ipv4::kDestinationOffset])};
-}
-
 // A cheap guess for two kOutbound frames: equal sizes, addresses and ports.
 bool MayBeSegmentsOfOneStream(const Frame& first, const Frame& second) {
   constexpr size_t kEndpointsSize = 12;
   const Bytes packet = first.GetPayload<wire::OutboundHeader>();
   const Bytes next_packet = second.GetPayload<wire::OutboundHeader>();
   return packet.size() == next_packet.size() && packet.size() >= PayloadStore::kMinPacketSize &&
-         packet[packet::ipv4::kProtocolOffset] == ToNumber(packet::Protocol::kTcp) &&
-         std::memcmp(&packet[packet::ipv4::kSourceOffset],
-                     &next_packet[packet::ipv4::kSourceOffset], kEndpointsSize) == 0;
+         ipv4::GetProtocol(packet) == packet::Protocol::kTcp &&
+         std::memcmp(&packet[ipv4::kSourceOffset], &next_packet[ipv4::kSourceOffset],
+                     kEndpointsSize) == 0;
 }
 
 // Among frames of one type, identifies those that wait for the same next hop.
@@ -78,7 +75,7 @@ Forwarder::Forwarder(const RouterConfig& config, wire::RouterWorkerId self, Rand
       held_frames_(config.hold_queue_bytes, config.link.max_packet_age),
       payloads_(self, random(), config.payload_store_bytes, tunnel_mtu_,
                 kMaxQueueCountPerStub * config.link.max_packet_age),
-      large_payloads_(self, random(), config.payload_store_bytes, packet::ipv4::kMaxPacketSize,
+      large_payloads_(self, random(), config.payload_store_bytes, ipv4::kMaxPacketSize,
                       kMaxQueueCountPerStub * config.link.max_packet_age) {}
 
 void Forwarder::ForwardBatch(Time now) {
@@ -122,10 +119,10 @@ void Forwarder::ForwardFromHost(Time now, const wire::Link& host, const Frame& f
   const Bytes packet = frame.GetPayload<wire::OutboundHeader>();
   const LocalVm* vm = tables_.directory.FindLocalVm(header.vm);
   if (vm == nullptr || vm->host != &host) return drops_.Add(RouterDrop::kNotAttached);
-  if (header.tenant != vm->tenant || GetSource(packet) != vm->inside_address) {
+  if (header.tenant != vm->tenant || ipv4::GetSourceAddress(packet) != vm->inside_address) {
     return drops_.Add(RouterDrop::kSpoofedSource);
   }
-  if (tables_.destination_filter.IsBlocked(GetDestination(packet))) {
+  if (tables_.destination_filter.IsBlocked(ipv4::GetDestinationAddress(packet))) {
     return drops_.Add(RouterDrop::kBlockedDestination);
   }
   header.ingress = self_;
@@ -167,7 +164,7 @@ void Forwarder::SendToShard(Time now, const Route& route, const Frame& frame) {
 }
 
 void Forwarder::ForwardFromUplink(Time now, const packet::PacketView& packet, Bytes bytes) {
-  wire::InboundHeader header{tables_.routes.FindSlice(GetDestination(bytes))};
+  wire::InboundHeader header{tables_.routes.FindSlice(ipv4::GetDestinationAddress(bytes))};
   if (wire::Link* shard = FindDirectOwner(header.slice)) {
     counters_.Add(RouterCounter::kFramesToShards);
     if (tables_.is_full_mesh) {
@@ -178,11 +175,7 @@ void Forwarder::ForwardFromUplink(Time now, const packet::PacketView& packet, By
     return;
   }
   // Only the uncommon cases pay for a copy that puts the header before the packet.
-  frame_body_.resize(wire::InboundHeader::kWireSize);
-  frame_body_.insert(frame_body_.end(), bytes.begin(), bytes.end());
-  const Frame frame{FrameType::kInbound, 0, frame_body_};
-  frame.SetHeader(header);
-  ForwardFrame(now, frame);
+  ForwardFrame(now, wire::BuildFrame(header, bytes, frame_body_));
 }
 
 void Forwarder::ForwardFrame(Time now, const Frame& frame) {
@@ -241,15 +234,15 @@ bool Forwarder::TryForwardOutbound(Time now, const Frame& frame) {
   }
   if (slices.empty() || std::ranges::binary_search(slices, header.slice)) return false;
   // The host has no map, or its map names a removed slice. Any slice can look up the session.
-  const uint64_t hash = MixBits(wire::GetAddressPair(frame.GetPayload<wire::OutboundHeader>()));
+  const uint64_t hash = MixBits(ipv4::GetAddressPair(frame.GetPayload<wire::OutboundHeader>()));
   header.slice = slices[(hash >> 32) % slices.size()];
   frame.SetHeader(header);
   return TryForwardToSlice(now, header.slice, frame);
 }
 
 bool Forwarder::TryForwardInbound(Time now, const Frame& frame) {
-  const SliceId slice =
-      tables_.routes.FindSlice(GetDestination(frame.GetPayload<wire::InboundHeader>()));
+  const SliceId slice = tables_.routes.FindSlice(
+      ipv4::GetDestinationAddress(frame.GetPayload<wire::InboundHeader>()));
   frame.SetHeader(wire::InboundHeader{slice, frame.GetHeader<wire::InboundHeader>().ingress});
   if (TryForwardToSlice(now, slice, frame)) return true;
   // Unless this worker has just started, an unknown address is unassigned, and waiting is useless.
@@ -260,15 +253,16 @@ bool Forwarder::TryForwardInbound(Time now, const Frame& frame) {
 bool Forwarder::TryForwardEgress(Time now, const Frame& frame) {
   const auto header = frame.GetHeader<wire::EgressHeader>();
   const Bytes packet = frame.GetPayload<wire::EgressHeader>();
-  const uint64_t key = wire::GetAddressPair(packet);
+  const uint64_t key = ipv4::GetAddressPair(packet);
   const Route* route = tables_.routes.FindRoute(header.slice);
   // Without a route this worker cannot apply the fence.
   if (route == nullptr) return TryPassToPeer(tables_.peers_with_uplink.SelectLink(key), frame);
   if (!route->AcceptsEpoch(now, header.epoch)) return DropFrame(RouterDrop::kFencedPacket);
-  if (!route->prefix->Contains(GetSource(packet))) return DropFrame(RouterDrop::kSpoofedSource);
+  if (!route->prefix->Contains(ipv4::GetSourceAddress(packet)))
+    return DropFrame(RouterDrop::kSpoofedSource);
   if (packet::IsStub(packet)) return TryForwardTranslatedStub(now, frame, packet);
 
-  if (wire::Link* upstream = tables_.uplinks.SelectLink(GetDestination(packet), key)) {
+  if (wire::Link* upstream = tables_.uplinks.SelectLink(ipv4::GetDestinationAddress(packet), key)) {
     upstream->ForwardFrame(frame);
     upstream->PrioritizeIfFirstPacket(packet);
   } else if (uplink_device_ != nullptr) {

@@ -97,9 +97,7 @@ class Forwarder {
   bool TrySendStub(Time now, wire::Link& shard, const Header& header,
                    const packet::PacketView& packet, uint16_t segment_size = 0);
   // Takes a packet or its stub.
-  bool IsLarge(Bytes bytes) const {
-    return Load16(&bytes[packet::ipv4::kLengthOffset]) > tunnel_mtu_;
-  }
+  bool IsLarge(Bytes bytes) const { return packet::ipv4::GetTotalSize(bytes) > tunnel_mtu_; }
 
   // In forwarder_large_packets.cc.
   template <typename Header>

@@ -3,38 +3,14 @@
 #include <functional>
 
 #include "router/forwarder.h"
-#include "wire/device_gate.h"
+#include "wire/frame_builder.h"
+#include "wire/segment_frames.h"
 
 namespace shardnat::router {
-namespace {
 
 using packet::LargePacket;
 using wire::Frame;
 using wire::FrameType;
-
-// Returns a frame in `body` with room for `packet_size` bytes after `header`.
-template <typename Header>
-Frame MakeFrame(const Header& header, size_t packet_size, std::vector<uint8_t>& body) {
-  body.resize(Header::kWireSize + packet_size);
-  const Frame frame{Header::kType, 0, body};
-  frame.SetHeader(header);
-  return frame;
-}
-
-template <typename Header>
-void ForEachSegmentFrame(const Header& header, const LargePacket& packet,
-                         absl::FunctionRef<void(const Frame&)> visit) {
-  std::vector<uint8_t> body;
-  Frame frame;
-  packet::WriteSegments(packet, [&](size_t size) {
-    if (!frame.body.empty()) visit(frame);
-    frame = MakeFrame(header, size, body);
-    return frame.GetPayload<Header>();
-  });
-  visit(frame);
-}
-
-}  // namespace
 
 bool Forwarder::TryForwardLargeFromUplink(Time now, const LargePacket& packet) {
   const SliceId slice = tables_.routes.FindSlice(packet.view.GetDestinationAddress());
@@ -76,15 +52,11 @@ void Forwarder::FinishMerging(Time now) {
 
 void Forwarder::ForwardMergedPacket(Time now, Bytes bytes, const packet::Offload& offload) {
   const std::optional<LargePacket> packet = packet::ParseLargePacket(bytes, offload);
-  if (!packet) {
-    const Frame frame = MakeFrame(merged_header_, bytes.size(), frame_body_);
-    std::copy(bytes.begin(), bytes.end(), frame.GetPayload<wire::OutboundHeader>().begin());
-    return ForwardFrame(now, frame);
-  }
+  if (!packet) return ForwardFrame(now, wire::BuildFrame(merged_header_, bytes, frame_body_));
   // Without DF, the shard must give each segment an IP ID.
   if (packet->view.HasDontFragment() && TrySendLargeStub(now, merged_header_, *packet)) return;
-  ForEachSegmentFrame(merged_header_, *packet,
-                      [&](const Frame& frame) { ForwardFrame(now, frame); });
+  wire::ForEachSegmentFrame(merged_header_, *packet,
+                            [&](const Frame& frame) { ForwardFrame(now, frame); });
 }
 
 bool Forwarder::TryForwardLargeFrame(Time now, const Frame& frame, uint16_t segment_size) {
@@ -103,7 +75,7 @@ bool Forwarder::TryForwardLargeFrame(Time now, const Frame& frame, uint16_t segm
       uplink_device_->WriteLargePacket(bytes, segment_size);
       counters_.Add(RouterCounter::kPacketsToUplink, packet.CountSegments());
     } else {
-      ForEachSegmentFrame(frame.GetHeader<wire::EgressHeader>(), packet, forward_segment);
+      wire::ForEachSegmentFrame(frame.GetHeader<wire::EgressHeader>(), packet, forward_segment);
     }
     return is_forwarded;
   }
@@ -113,7 +85,7 @@ bool Forwarder::TryForwardLargeFrame(Time now, const Frame& frame, uint16_t segm
     wire::SendSegments(*vm->host, header, packet);
     counters_.Add(RouterCounter::kFramesToHosts, packet.CountSegments());
   } else {
-    ForEachSegmentFrame(header, packet, forward_segment);
+    wire::ForEachSegmentFrame(header, packet, forward_segment);
   }
   return is_forwarded;
 }

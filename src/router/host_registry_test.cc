@@ -53,10 +53,10 @@ TEST_F(HostRegistryTest, EveryRouterLearnsAndForgetsManyVms) {
   Random random(1);
   network.SetFilter([&](wire::TestNetwork::Transmission&) { return random.DrawBelow(50) != 0; });
   network.RunFor(3s);
-  for (const auto& router : routers) EXPECT_EQ(router->GetStatus().known_vm_count, kVmCount + 1);
+  for (const auto& router : routers) EXPECT_EQ(router->GetStatus().remote_vm_count, kVmCount + 1);
   StartHost(1);
   network.RunFor(3s);
-  for (const auto& router : routers) EXPECT_EQ(router->GetStatus().known_vm_count, 1);
+  for (const auto& router : routers) EXPECT_EQ(router->GetStatus().remote_vm_count, 1);
 }
 
 TEST_F(HostRegistryTest, AttachmentIsValidWhileItsKeyIsInTheRing) {

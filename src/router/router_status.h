@@ -70,7 +70,7 @@ struct RouterStatus {
   size_t host_count = 0;            // Hosts whose link to this worker is up.
   size_t stale_host_count = 0;      // Those among them that use a map older than `map_version`.
   size_t attached_vm_count = 0;     // VMs registered with this worker.
-  size_t known_vm_count = 0;        // VMs registered with any other router worker.
+  size_t remote_vm_count = 0;       // VMs registered with any other router worker.
   CounterMap counters;              // By RouterCounter.
   CounterMap drops;                 // By RouterDrop.
   wire::LinkSetStatus links;

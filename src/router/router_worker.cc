@@ -107,7 +107,7 @@ RouterStatus RouterWorker::GetStatus() const {
                       .routes = tables_.routes.GetStatus(),
                       .is_full_mesh = tables_.is_full_mesh,
                       .attached_vm_count = tables_.directory.GetLocalVmCount(),
-                      .known_vm_count = tables_.directory.GetRemoteVmCount(),
+                      .remote_vm_count = tables_.directory.GetRemoteVmCount(),
                       .links = links_.GetStatus(),
                       .blocked_destinations = tables_.destination_filter.GetPrefixes()};
   for (const auto& [peer, link] : live_links_) {

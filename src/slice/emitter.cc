@@ -4,17 +4,15 @@
 
 #include "packet/fragmenter.h"
 #include "slice/lookup.h"
+#include "wire/frame_builder.h"
 
 namespace shardnat::slice {
 namespace {
 
 template <typename Header>
 void ReturnFrame(const Header& header, Bytes payload, SliceOutput& output) {
-  std::vector<uint8_t> body(Header::kWireSize + payload.size());
-  const wire::Frame frame{.type = Header::kType, .body = body};
-  frame.SetHeader(header);
-  std::copy(payload.begin(), payload.end(), frame.GetPayload<Header>().begin());
-  output.ReturnFrame(frame);
+  std::vector<uint8_t> body;
+  output.ReturnFrame(wire::BuildFrame(header, payload, body));
 }
 
 }  // namespace

@@ -209,7 +209,9 @@ TEST_F(LookupTest, VersionThatAHostClaimsDoesNotStopAdmission) {
   a_.ReceiveFromVm(MakeSegment(kSyn), {.vm = kVm, .tenant = kTenant, .map_version = 1000});
   a_.CommitLog();
   EXPECT_EQ(a_.egress.size(), 1);
-  EXPECT_EQ(a_.slice.GetStatus().version_floor, 1);
+  a_.ReceiveFromVm(MakeSegment(kSyn, kInside.port + 1));
+  a_.CommitLog();
+  EXPECT_EQ(a_.egress.size(), 2);
 }
 
 class SummaryTest : public LookupTest {

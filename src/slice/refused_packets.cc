@@ -21,8 +21,7 @@ uint64_t ComputeFingerprint(const TransitPacket& packet) {
   // The first 8 bytes of the transport header have the ports and a sequence number or a checksum.
   uint64_t hash = MixBits(uint64_t{ToNumber(packet.header.tenant)} << 8 | packet.header.send_tick);
   for (const uint64_t word :
-       {ToNumber(packet.header.vm),
-        LoadUnaligned<uint64_t>(&view.bytes[packet::ipv4::kSourceOffset]),
+       {ToNumber(packet.header.vm), packet::ipv4::GetAddressPair(view.bytes),
         LoadUnaligned<uint64_t>(transport.data()),
         tcp_checksum << 24 | uint64_t{view.GetIpId()} << 8 | ToNumber(view.flow_protocol)}) {
     hash = MixBits(hash ^ word);

@@ -97,7 +97,6 @@ SliceStatus Slice::GetStatus() const {
           .pending_session_count = table_->sessions().GetPendingCount(),
           .waiting_packet_count = packet_path_ ? packet_path_->queues().GetTotalCount() : 0,
           .ports = table_->sessions().GetPortUsage(),
-          .version_floor = table_->GetVersionFloor(),
           .refusals = context_.refusals.GetTotals(),
           .drops = context_.drops,
           .outbound_fragment_drops = context_.outbound_reassembler.GetDropCounters(),

@@ -21,7 +21,6 @@ struct SliceStatus {
   uint32_t pending_session_count = 0;
   size_t waiting_packet_count = 0;
   nat::PortUsage ports;
-  MapVersion version_floor = 0;  // The highest map version that the slice has seen.
   // Not CounterMaps, because the worker builds this while packets wait.
   Counters<Refusal> refusals;
   Counters<Drop> drops;

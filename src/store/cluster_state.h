@@ -31,12 +31,11 @@ class RecordTable {
   // A constant-time test that implies equal contents.
   bool SharesStorageWith(const RecordTable& other) const { return records_ == other.records_; }
 
-  // Inserts or replaces `records`, and erases `erased_ids`. Linear in the size of the table.
-  void Put(const std::vector<Record>& records, const std::vector<Id>& erased_ids = {}) {
-    if (records.empty() && erased_ids.empty()) return;
+  // Inserts or replaces `records`. Linear in the size of the table.
+  void Put(const std::vector<Record>& records) {
+    if (records.empty()) return;
     auto copy = std::make_shared<Map>(*records_);
     for (const Record& record : records) (*copy)[record.id] = record;
-    for (const Id id : erased_ids) copy->erase(id);
     records_ = std::move(copy);
   }
 

@@ -2,6 +2,7 @@
 
 #include "base/status.h"
 #include "wire/published_state.h"
+#include "wire/segment_frames.h"
 
 namespace shardnat::upstream {
 namespace {
@@ -52,7 +53,7 @@ void UpstreamPeer::Receive(Time now, std::span<const Datagram> datagrams) {
 
 void UpstreamPeer::ReceiveFromInternet(Time now, std::span<const Bytes> packets) {
   const auto send_packet = [&](const packet::PacketView& /*view*/, Bytes packet) {
-    wire::Link* router = routers_.SelectLink(wire::GetAddressPair(packet));
+    wire::Link* router = routers_.SelectLink(packet::ipv4::GetAddressPair(packet));
     if (router == nullptr) {
       ++no_router_drop_count_;
       return;
@@ -65,7 +66,7 @@ void UpstreamPeer::ReceiveFromInternet(Time now, std::span<const Bytes> packets)
 }
 
 bool UpstreamPeer::TryReceiveLargeFromInternet(Time now, const packet::LargePacket& packet) {
-  wire::Link* router = routers_.SelectLink(wire::GetAddressPair(packet.view.bytes));
+  wire::Link* router = routers_.SelectLink(packet::ipv4::GetAddressPair(packet.view.bytes));
   if (router == nullptr || !device_gate_.AdmitsSegments(now, packet)) return false;
   wire::SendSegments(*router, wire::InboundHeader{}, packet);
   to_router_count_ += packet.CountSegments();

@@ -18,22 +18,6 @@ enum class DeviceDrop : uint8_t {
 };
 std::string_view GetName(DeviceDrop drop);
 
-// The key by which packets are spread over equal next hops. It has no ports, so that fragments and
-// ICMP errors follow their flow. `packet` has at least an IPv4 header.
-inline uint64_t GetAddressPair(Bytes packet) {
-  return LoadUnaligned<uint64_t>(&packet[packet::ipv4::kSourceOffset]);
-}
-
-// Sends one frame for each segment of `packet`, and copies the payload only once.
-template <typename Header>
-void SendSegments(Link& link, const Header& header, const packet::LargePacket& packet) {
-  packet::WriteSegments(packet, [&](size_t size) {
-    const Frame frame{Header::kType, 0, link.AppendFrame(Header::kType, Header::kWireSize + size)};
-    frame.SetHeader(header);
-    return frame.GetPayload<Header>();
-  });
-}
-
 // Admits the plain packets of a device, a VM's or an uplink, into the tunnel.
 class DeviceGate {
  public:

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
-#include "packet/headers.h"
+#include "packet/ip_header.h"
 
 namespace shardnat::wire {
 namespace {
@@ -24,7 +24,7 @@ Account GetAccount(const Frame& frame) {
       return GetAccount(frame.GetHeader<DeliveryHeader>().tenant);
     case FrameType::kInbound:
       return kFirstRemoteAccount +
-             Load32(&frame.GetPayload<InboundHeader>()[packet::ipv4::kSourceOffset]);
+             packet::ipv4::GetSourceAddress(frame.GetPayload<InboundHeader>()).value;
     default:
       return kControlAccount;
   }

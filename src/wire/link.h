@@ -31,7 +31,6 @@ class Link {
   Link& operator=(const Link&) = delete;
 
   PeerId GetPeer() const { return peer_; }
-  Endpoint GetEndpoint() const { return endpoint_; }
   // Of the last handshake; 0 before the first.
   Incarnation GetPeerIncarnation() const { return peer_incarnation_; }
   // Whether both directions work.

@@ -1,7 +1,6 @@
 // The part of Link that packs frames into bundles, and bundles into trains.
 
-#include "packet/flow_key.h"
-#include "packet/headers.h"
+#include "packet/ip_header.h"
 #include "wire/link.h"
 
 namespace shardnat::wire {
@@ -47,9 +46,10 @@ bool Link::OpenBundle(size_t frame_size) {
 }
 
 void Link::PrioritizeIfFirstPacket(Bytes packet) {
-  const size_t flags_offset = size_t{4} * (packet[0] & 0x0f) + packet::tcp::kFlagsOffset;
+  const size_t flags_offset =
+      packet::ipv4::GetHeaderSize(packet.data()) + packet::tcp::kFlagsOffset;
   has_first_packet_ |=
-      packet[packet::ipv4::kProtocolOffset] != ToNumber(packet::Protocol::kTcp) ||
+      packet::ipv4::GetProtocol(packet) != packet::Protocol::kTcp ||
       (flags_offset < packet.size() && (packet[flags_offset] & packet::tcp::kSyn) != 0);
 }
 

@@ -102,9 +102,8 @@ class ProgramBuilder {
 
 std::vector<bpf_insn> BuildUdpPortProgram(Endpoint first_endpoint, int port_stride,
                                           int socket_map) {
-  constexpr uint8_t kVersionWithoutOptions = 0x45;
   ProgramBuilder builder;
-  builder.RequireField(BPF_B, 0, kVersionWithoutOptions);
+  builder.RequireField(BPF_B, 0, ipv4::kVersionWithoutOptions);
   builder.RequireField(BPF_B, ipv4::kProtocolOffset, IPPROTO_UDP);
   builder.RequireField(BPF_W, ipv4::kDestinationOffset, htonl(first_endpoint.address.value));
   builder.LoadField(BPF_H, ipv4::kFragmentFieldOffset);

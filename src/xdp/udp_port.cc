@@ -4,6 +4,7 @@
 
 #include "base/ids.h"
 #include "packet/checksum.h"
+#include "packet/ip_header.h"
 
 namespace shardnat::xdp {
 namespace {
@@ -12,21 +13,20 @@ namespace ipv4 = packet::ipv4;
 namespace udp = packet::udp;
 
 constexpr size_t kHeadersSize = ipv4::kMinHeaderSize + udp::kHeaderSize;
-constexpr uint8_t kVersionWithoutOptions = 0x45;
 
 }  // namespace
 
 std::optional<UdpPacket> ParseUdpPacket(MutableBytes packet) {
   const uint8_t* const ip = packet.data();
   const uint8_t* const transport = ip + ipv4::kMinHeaderSize;
-  if (packet.size() < kHeadersSize || ip[0] != kVersionWithoutOptions ||
-      ip[ipv4::kProtocolOffset] != ToNumber(packet::Protocol::kUdp) ||
+  if (packet.size() < kHeadersSize || ip[0] != ipv4::kVersionWithoutOptions ||
+      ipv4::GetProtocol(packet) != packet::Protocol::kUdp ||
       Load16(transport + udp::kLengthOffset) != packet.size() - ipv4::kMinHeaderSize) {
     return std::nullopt;
   }
   return UdpPacket{
-      {{Load32(ip + ipv4::kSourceOffset)}, Load16(transport + packet::kSourcePortOffset)},
-      {{Load32(ip + ipv4::kDestinationOffset)}, Load16(transport + packet::kDestinationPortOffset)},
+      {ipv4::GetSourceAddress(packet), Load16(transport + packet::kSourcePortOffset)},
+      {ipv4::GetDestinationAddress(packet), Load16(transport + packet::kDestinationPortOffset)},
       packet.subspan(kHeadersSize)};
 }
 
@@ -34,20 +34,12 @@ MutableBytes AppendUdpPacket(Port& port, Endpoint source, Endpoint destination,
                              size_t payload_size) {
   const MutableBytes packet = port.AppendPacket(kHeadersSize + payload_size);
   if (packet.empty()) return {};
-  uint8_t* const ip = packet.data();
-  std::fill_n(ip, kHeadersSize, 0);
-  ip[0] = kVersionWithoutOptions;
-  Store16(ip + ipv4::kLengthOffset, packet.size());
-  Store16(ip + ipv4::kFragmentFieldOffset, ipv4::kDontFragment);
-  ip[ipv4::kTtlOffset] = ipv4::kDefaultTtl;
-  ip[ipv4::kProtocolOffset] = ToNumber(packet::Protocol::kUdp);
-  Store32(ip + ipv4::kSourceOffset, source.address.value);
-  Store32(ip + ipv4::kDestinationOffset, destination.address.value);
-  packet::StoreIpChecksum(ip);
-  uint8_t* const transport = ip + ipv4::kMinHeaderSize;
+  ipv4::WriteHeader(packet, packet::Protocol::kUdp, source.address, destination.address);
+  uint8_t* const transport = &packet[ipv4::kMinHeaderSize];
   Store16(transport + packet::kSourcePortOffset, source.port);
   Store16(transport + packet::kDestinationPortOffset, destination.port);
   Store16(transport + udp::kLengthOffset, udp::kHeaderSize + payload_size);
+  Store16(transport + udp::kChecksumOffset, 0);
   return packet.subspan(kHeadersSize);
 }
 

@@ -1,5 +1,5 @@
-#include "absl/time/time.h"
 #include "admin/handlers/handlers.h"
+#include "base/calendar_time.h"
 
 namespace shardnat::admin {
 
@@ -8,8 +8,7 @@ void AddEventHandler(Server& server, server::NodeServer& node) {
     constexpr std::array kSeverityNames = {"info", "warning", "error"};
     nlohmann::json events = nlohmann::json::array();
     for (const auto& [time, event] : node.GetRecentEvents()) {
-      events.push_back({{"time", absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::FromChrono(time),
-                                                  absl::UTCTimeZone())},
+      events.push_back({{"time", FormatCalendarTime(absl::FromChrono(time))},
                         {"severity", kSeverityNames.at(ToNumber(event.severity))},
                         {"name", event.name},
                         {"message", event.message}});

@@ -1,1 +1,2 @@
-shardnat_add_library(replication_testing DEPENDS shardnat::replication GTest::gtest)
+shardnat_add_library(replication_testing DEPENDS shardnat::replication shardnat::store_testing
+                     GTest::gtest)

@@ -7,7 +7,7 @@
 
 #include "replication/replica.h"
 #include "replication/testing/key_set_state.h"
-#include "store/memory_store.h"
+#include "store/testing/memory_store.h"
 
 namespace shardnat::replication {
 

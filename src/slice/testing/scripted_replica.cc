@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "wire/frame_builder.h"
 
 namespace shardnat::slice {
 namespace {
@@ -83,10 +84,8 @@ void ScriptedReplica::RunFor(Duration duration) {
 
 template <typename Header>
 void ScriptedReplica::ReceiveFrame(const Header& header, Bytes payload) {
-  std::vector<uint8_t> body(Header::kWireSize + payload.size());
-  std::copy(payload.begin(), payload.end(), body.begin() + Header::kWireSize);
-  const wire::Frame frame{.type = Header::kType, .body = body};
-  frame.SetHeader(header);
+  std::vector<uint8_t> body;
+  const wire::Frame frame = wire::BuildFrame(header, payload, body);
   slice.HandleFrames(now, {&frame, 1});
 }
 

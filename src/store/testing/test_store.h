@@ -3,7 +3,7 @@
 #include "base/check.h"
 #include "store/actions.h"
 #include "store/cluster_state_builder.h"
-#include "store/memory_store.h"
+#include "store/testing/memory_store.h"
 
 namespace shardnat::store {
 

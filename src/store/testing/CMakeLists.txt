@@ -1,0 +1,1 @@
+shardnat_add_library(store_testing DEPENDS shardnat::store)
