@@ -58,3 +58,15 @@ The send orders alternated every 0.5 s within one run, on a busy machine.
 | Flush a router's output after each socket | p50 of 1,272 against 897 us, because the iteration grew from 300 to 490 us. Not kept. |
 | Copy a slice's counters as arrays for `status` | `malloc` had been about a tenth of the samples in a shard's iterations over 200 us. Not timed alone. |
 | Build a map without one tree insertion per holding | That had been half of the CPU time outside workers during ten changes, on the thread that also delivers the next map. |
+
+## Result
+
+[Performance](../docs/performance.md#first-packets) has the figures; the target is missed. Summaries were not timed alone.
+In one shortened pair of runs with ten changes on 32 CPUs, pinning alone took p99 from 5.8 to 2.6 ms.
+
+Three causes remain after placement changes, from a traced run with four changes on 18 CPUs:
+
+- A stale host's flows pass through their former home, which adds 0.33 to 0.37 ms at the median. They were 10% to 15% of the flows.
+- Until a summary arrives, flows visit the holder: 0.4% of them during the changes, with medians from 3.7 ms.
+- A shard that gets a new replica stops for 7 to 11 ms to populate its arrays, up to three times in a row. This is the
+  suspected cause of the stalls of 32 to 48 ms that established flows saw with ten changes, against a target of 20 ms.
