@@ -35,3 +35,13 @@ trials gave these thousands of packets per CPU-second. The differences are withi
 | No GRO | 209 | 162 to 233 |
 | No GRO, 100 us moderation | 199 | 166 to 220 |
 | No GRO, 250 us moderation | 214 | 143 to 233 |
+
+## The next hop polls for both sides
+
+The peer's output was polled every 20 us, but each train from a shard woke a NAPI thread on a halted CPU. That took 4 to 10%
+of the shard's core, and a NIC has no such cost. Moderation on the router's own device makes GRO hold datagrams, so a
+forwarding namespace without sockets now polls instead. In one comparison at 1,000,000 full-size packets/s, the median p99 of nine
+short trials fell from 12 ms to 0.82 ms; at 800,000 it fell from 0.84 to 0.73 ms. This part of the gain in the shard cases is
+not the product's.
+
+The search for the saturated rate now takes steps of 15% instead of 40%, which also finds higher rates for both sides.

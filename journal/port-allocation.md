@@ -49,3 +49,8 @@ With both quarantines equal, a run with starved nodes reported 14 early reuses. 
 dropped, so they counted their flows live for longer than the shard did, and a uniform draw took some ports the moment
 their quarantine ended although most of the pool was idle. Each port now stores, in a spare byte, the generation in which it
 became unrestricted. A draw is repeated while it hits the newest quarter, at most 16 times.
+
+## Bitmaps instead of the permutation
+
+The permutation and the generation bytes cost too many cache misses; see [new-flow-cost.md](new-flow-cost.md).
+Two bitmaps now mark the ports of the last two generations, each a quarter of the unrestricted ports.

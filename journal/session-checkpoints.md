@@ -59,3 +59,10 @@ This departs from the starting design, in which timers always restart and no est
   time, and a backlog waits four commit delays between batches.
 - **A handoff that now nearly always has records to flush** exposed an older delay. If the next owner crashed meanwhile,
   routers started their timeout only after the old owner's had ended. The old owner now announces its backup route at once.
+- **That pause after a buddy's outage.** The outage counted as a commit delay, so checkpoints stopped for three times its
+  length. A cap of 100 ms let a slow buddy admit only 8,676 flows in a scenario that requires 10,000, and leaving out
+  the time without a buddy gave 9,430. The pause now follows the smaller of the last two delays, up to 1 s.
+- **A second copy of a SYN** reopened its closed session or reverted a FIN, and the session then stayed for 7,440 s. The first fix
+  covered only inherited sessions, but a paused owner also relays its copy to the owner that created the session. Any
+  session past its handshake now drops a SYN with its initial sequence number for 2 s. Dropping is safe, because a new
+  connection with that number retransmits.
