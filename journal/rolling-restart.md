@@ -34,4 +34,11 @@ restart lost 3,791 packets, against none.
 The whole workload then broke no flow on the same 18 CPUs, and only the host agents' restarts lost packets (372).
 That run was invalid by one probe, sent 24 ms late during the audit.
 
+**It is no cure.** A second such run, also invalid, recovered from each router's restart. Then, with all routers up,
+their throughput fell to between 490,000 and 740,000 packets/s for 13 s, probably because of other work on the machine.
+That overload lasted 33 s, lost 13.8M packets and broke 13,113 flows. The generator repeats every unacknowledged
+segment and never slows its arrivals, so loss alone can sustain an overload. Routers need headroom: with 8 workers on the
+same CPUs, the run was valid and passed (`docs/failover.md`). They do not shed new flows before established ones, as
+shards do; that is the next thing to try.
+
 **Not changed.** The queues of a TUN uplink hold 8,192 packets each, and were not tested under such an overload.
