@@ -98,10 +98,9 @@ void Link::HandleProcessHeartbeat(const ProcessHeartbeatMessage& message) {
   if (!keys_.VerifyProcessHeartbeat(message)) {
     return context_.drops.Add(LinkDrop::kAuthenticationFailed);
   }
-  if (message.counter <= process_heartbeat_counter_) {
+  if (!process_heartbeat_window_.Insert(message.counter)) {
     return context_.drops.Add(LinkDrop::kReplayedDatagram);
   }
-  process_heartbeat_counter_ = message.counter;
   last_process_heartbeat_time_ = context_.now;
 }
 
@@ -133,7 +132,7 @@ void Link::ForgetPeer() {
   hears_peer_ = false;
   peer_flags_ = 0;
   replay_window_ = {};
-  process_heartbeat_counter_ = 0;
+  process_heartbeat_window_ = {};
   ack_tracker_ = {};
   const bool had_state = !GetPeerState().empty();
   state_exchange_.HandlePeerRestart();

@@ -170,7 +170,7 @@ class Link {
   bool has_failed_ = false;                        // Whether the link has ever gone down.
   Time next_heartbeat_time_ = Time::min();
   Time last_process_heartbeat_time_ = Time::min();  // Received from the peer.
-  uint64_t process_heartbeat_counter_ = 0;
+  ReplayWindow process_heartbeat_window_;
   Time peer_detection_time_ = Time::min();
   Time next_hello_time_ = Time::min();
   Time overdue_since_ = kNever;     // When the peer's silence was first seen to exceed the timeout.

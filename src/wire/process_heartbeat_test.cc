@@ -88,6 +88,16 @@ TEST_F(ProcessHeartbeatTest, BusyLinkCarriesNone) {
   EXPECT_TRUE(sent_.empty());
 }
 
+TEST_F(ProcessHeartbeatTest, ReorderedMessageIsNotCountedAsAReplay) {
+  network_.SetFilter([count = 0](Transmission& sent) mutable {
+    if (sent.source == kShardEndpoint && ++count % 2 == 0) sent.delay = 15ms;
+    return true;
+  });
+  StallWorkerFor(100ms);
+  EXPECT_TRUE(IsShardUp());
+  EXPECT_EQ(router_.GetDropCount("replayed_datagram"), 0);
+}
+
 TEST_F(ProcessHeartbeatTest, ReplayedOrModifiedMessageDoesNotDelayDetection) {
   StallWorkerFor(20ms);
   network_.RunFor(20ms);
