@@ -47,7 +47,7 @@ def check_refusal_counters(history: History) -> Iterator[Violation]:
 
 
 def check_slice_records(history: History) -> Iterator[Violation]:
-    """No episode destroys both replicas, so no used slice is reset. Epochs never decrease."""
+    """No episode destroys both replicas, so no slice may be reset. Epochs never decrease."""
     epochs: dict[str, int] = {}
     reset_prefixes = set()
     for status in history.list_records(Status):
@@ -57,10 +57,7 @@ def check_slice_records(history: History) -> Iterator[Violation]:
             epochs[prefix] = row["epoch"]
             if row["reset_count"] and prefix not in reset_prefixes:
                 reset_prefixes.add(prefix)
-                if any(history.find_slice(binding.public_endpoint) == prefix
-                       and binding.start_time < status.time
-                       for flow in history.flows.values() for binding in flow.bindings):
-                    yield Violation(status.time, f"{prefix} was reset")
+                yield Violation(status.time, f"{prefix} was reset")
 
 
 def check_recovery(history: History) -> Iterator[Violation]:
