@@ -229,5 +229,25 @@ TEST(CheckpointTest, ReplayedResetDoesNotCloseATupleWhoseReuseWasForgotten) {
   EXPECT_TRUE(flow.IsTranslated(Side::kServer, {.sequence = 1, .ack = 1}));
 }
 
+TEST(CheckpointTest, SynCopyDoesNotRevertAFinOfAnOlderSession) {
+  using packet::tcp::kAck, packet::tcp::kFin, packet::tcp::kSyn;
+  OwnershipScenario sim(GetOptions());
+  sim.cluster().PauseNode(kShardA);
+  ASSERT_TRUE(sim.WaitForRole(kShardB, Role::kOwner));
+  sim.cluster().ResumeNode(kShardA);
+  sim.RunFor(500ms);
+  RawFlow flow(sim, MakeFixedPortSpec(sim, Protocol::kTcp));
+  sim.RunFor(3s);
+  flow.ExchangePacket(Side::kVm, {.sequence = 1, .ack = 1, .payload = "data"});
+  flow.ExchangePacket(Side::kServer, {.tcp_flags = kFin | kAck, .sequence = 1, .ack = 5});
+  flow.ExchangePacket(Side::kVm, {.sequence = 5, .ack = 2});
+  // The copy that waited in the paused owner's socket, for a session that the new owner created.
+  flow.ExchangePacket(Side::kVm, {.tcp_flags = kSyn});
+  flow.ExchangePacket(Side::kVm, {.tcp_flags = kFin | kAck, .sequence = 5, .ack = 2});
+  flow.ExchangePacket(Side::kServer, {.sequence = 2, .ack = 6});
+  sim.RunFor(3 * kClosedTimeout);
+  EXPECT_EQ(CountSessions(sim), 0);
+}
+
 }  // namespace
 }  // namespace shardnat::sim

@@ -90,8 +90,12 @@ bool TcpTracker::MayBeOriginalSyn(const PacketView& syn) const {
 }
 
 bool TcpTracker::IsStartedBy(const PacketView& syn) const {
+  return !HasFlag(kRepeatedSyn) && RepeatsLastSynBeforeData(syn);
+}
+
+bool TcpTracker::RepeatsLastSynBeforeData(const PacketView& syn) const {
   const uint32_t syn_end = syn.GetTcpSequence() + 1;
-  return !HasFlag(kRepeatedSyn) && static_cast<uint16_t>(syn_end) == syn_end_low_bits_ &&
+  return static_cast<uint16_t>(syn_end) == syn_end_low_bits_ &&
          IsInRange(contiguous_end_[kVm], syn_end, syn_end + kLargeGap);
 }
 
@@ -122,7 +126,9 @@ FlowState TcpTracker::TrackInitialSyn(FlowState state, const PacketView& segment
   if (HasFlag(kSequenceKnown, kVm) && syn_end == last_acked_[kVm]) return state;
   // An old duplicate, or the VM reuses the tuple after a close that was not seen. A SYN-ACK
   // decides.
+  const bool is_probably_copy = RepeatsLastSynBeforeData(segment);
   SetFlag(kRepeatedSyn);
+  if (is_probably_copy) return state;  // A FIN that is forgotten would not be repeated.
   ClearFlag(kUnconfirmedFin, kVm);
   syn_end_low_bits_ = static_cast<uint16_t>(syn_end);
   return state & ~(GetFinFlags(kVm) | GetFinFlags(kRemote));  // Another owner may get the SYN-ACK.

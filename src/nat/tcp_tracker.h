@@ -83,6 +83,8 @@ class TcpTracker {
   void ClearFlag(Flag flag, size_t sender = 0) { flags_ &= ~(flag << sender); }
 
   FlowState RestartTracking();
+  // Whether `syn` matches the last tracked SYN, and the VM's tracked data could follow it.
+  bool RepeatsLastSynBeforeData(const packet::PacketView& syn) const;
   FlowState TrackInitialSyn(FlowState state, const packet::PacketView& segment);
   FlowState TrackSynAck(FlowState state, const packet::PacketView& segment);
   FlowState TrackData(FlowState state, const packet::PacketView& segment, size_t sender);
