@@ -59,7 +59,7 @@ Batching alone, with 8 shards, one run each on the same machines:
 It is off by default because of that delay. The price of local routers turned out to be higher: a host cannot
 avoid its router's slow machine.
 
-## The five runs with 64 shards
+## The first five runs with 64 shards
 
 All offered the full rate, and all were invalid through late probes. Seven runs with 8 to 32 shards passed the
 strict tier, with stalls of 79 to 119 ms; four of them were valid. This series took 326 core-hours.
@@ -89,12 +89,40 @@ but every flow passed the audit.
 **Run 3: all slice messages of the cluster went through one router.** They had no ingress router, so they all hashed
 alike, to router 16. That router's part had the loss, when a machine that had taken over 8 slices resumed admission;
 routers shed 4,169 packets as `shard_congested`. The quota reports are the likely cause. Messages are now spread by
-their pair of slices. This was found after the last run, so its gain is not measured.
+their pair of slices. This was found after run 5.
 
 **Run 5: one machine's network was slow throughout.** Round trips to it reached 326 ms before the load began, and
 1.1 s later. Nodes discarded 22M packets for their age. The other 31 parts lost 355,000 packets, about as many as the
 shards refused. The early port reuses that the report lists are flows of that machine whose retransmissions never
 reached a shard, the limit that cpu-starvation.md describes. That machine's own logs were too large to collect.
+
+## Three more runs, with slice messages spread
+
+Commit bf74c19 ran three times on one new set of machines, with the same layout and an interval of 3 ms, for 131
+core-hours. `docs/capacity.md` has the figures, under seeds 4, 5 and 6. All three held the strict bounds, missed the
+100 ms target, and were invalid: 4 to 8 of the 96 generator threads sent a late probe.
+
+**Screening found nothing.** Before each run, 71 idle machines probed each other for 15 s. A machine was to be replaced
+if its round trips exceeded 5 ms at the median or 15 ms at p95. The worst values were 3.8 and 7.1 ms. The five surplus
+machines were the slowest of their sizes with seeds 4 and 5, and arbitrary ones with seed 6, through a mistake in a script.
+
+**These runs do not show that run 5's failure is fixed.** No machine was persistently slow, and spreading slice messages
+does not help a host whose only router is. The evidence on run 3's failure is better, but no controlled comparison: no
+router shed a packet as `shard_congested`, even after a false takeover of 8 slices at the full rate.
+
+- **False takeovers** happened six times, once before the load began. Each time, an independent UDP probe measured round
+  trips of 45 to 290 ms to the owner's machine, so the silence was real. None lost a packet of a live flow.
+- **Seed 4 lost 37 packets** within one second, away from any takeover. At about that time the socket of one router
+  overflowed by 20 datagrams.
+- **Seed 6 failed 557 connects** that began in the second of the machine's crash. The fault window excuses them. One
+  machine took over all 8 slices, and needed 3.8 to 4.4 s for their snapshots, which covered the attempts at 0, 1 and 3 s.
+  Its round trips then rose to 234 ms, although its workers were only half busy, and first packets were lost for 3 s
+  more. That probably included the last attempt, at 7 s. What loaded its network then was not recorded; the quota
+  reports that follow a takeover are a candidate.
+- **The longest stalls of seeds 4 and 6 were failbacks**, without loss, while round trips to the old owner reached 44
+  and 50 ms.
+- **Seed 5's 9.9 s until two copies** is probably not the crash's: the logs show every new buddy after 2.8 s. The figure
+  coincides with a link between two other shards that was down for 4 ms.
 
 ## What did not help
 
@@ -112,4 +140,5 @@ reached a shard, the limit that cpu-starvation.md describes. That machine's own 
 - One of run 5's false takeovers lost packets of another machine, sent within 20 ms of it. The cause is unknown.
 - A deposed owner gets a whole snapshot although it lacks only milliseconds of the log. So each false takeover
   suspends admission, here for 2 to 5 s.
+- A machine that inherits both shards of another can refuse flows for longer than a connect retries.
 - A shard moves all traffic of an unhealthy router to a single other one.
