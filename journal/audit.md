@@ -21,7 +21,8 @@ To test their sharpness, a real cluster ran with settings slightly different fro
 | With one of three shards evacuated and another failed, every new flow was refused (P6) | At first kept, so that an evacuated shard stayed safe to stop. That gained nothing: stopping it as a buddy only brings the same refusals back. Fixed: it is the buddy of last resort, and `status` says that it is not safe to stop |
 | A server's RST after a takeover leaves an idle session to its established timeout: 13 of 60 connections after one of four shards crashed | Fixed by checkpoints too |
 | One pause of 300 ms left a cleanly closed connection `half_closed` for 7,440 s. The resumed owner relayed its copy of the SYN, which cleared an acknowledged FIN | Fixed: the owner that created a session also drops copies of its SYN |
-| The same on a reused tuple that continues an older session. Copies of a SYN are dropped only in the first 2 s of the *session* | Open |
+| The same on a reused tuple that continues an older session. Copies of a SYN are dropped only in the first 2 s of the *session* | Fixed: a later copy is forwarded, but clears no FIN |
+| With uplink devices, the reply to the first flow on an added shard was lost (P3). Apparently `shard add` publishes the map before the routers' kernel routes exist; BGP would widen that gap | Open |
 | After a buddy outage of length T, a slice logged no checkpoint for another 3T, although its status was healthy. A crash in that time left a reset connection `established` | Fixed: one slow commit no longer paces checkpoints |
 | A connection that closes while its owner is cut off from all shards stays for its idle timeout if that owner then crashes | Documented. No replica can have seen the close |
 | A shard that crashed during its own `shard add` reported lost sessions, although it never had one | Fixed: such a reset is not counted |
@@ -50,7 +51,7 @@ After stubs and checkpoints were added, the audit had these gaps:
 | A 5 s TCP stall | A router crashed during a retransmission that followed a 10 s outage, and the backoff doubled | Backoff is followed for each flow, until that flow recovers |
 | A 5.2 s TCP stall after two router crashes 1 s apart | The first lost a SYN-ACK and the second the first data. Two drop rules on loopback, with no gateway, also gave 5.2 s | A retried handshake adds 3 s, but only where loss is permitted |
 | Hundreds of refusals too many or too few | `status` shows a silent shard with its pid and with counters of 0 | Such samples are skipped |
-| Four ports reused up to 0.7 s early, in a run that `run_validity` also failed | The starved server read four FINs up to 1.9 s late. Datagrams through the same slices, which the kernel timestamps, took at most 20 ms | None: the run is invalid |
+| Six ports reused up to 0.7 s early, in three runs that `run_validity` also failed | The starved server read those FINs 1.2 to 1.9 s late. Datagrams through the same slices, which the kernel timestamps, took at most 43 ms | None: the runs are invalid |
 | None, although a port was reused while its flow's last FIN was still being retransmitted | A flow ended when its second FIN was sent | It ends when that FIN arrives. A record from before the gateway's fix then failed, and later ones pass |
 
 ## Power loss on separate machines
