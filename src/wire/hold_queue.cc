@@ -54,7 +54,7 @@ bool HoldQueue::InsertFrame(EntryList::iterator position, Time arrival, const Fr
   const size_t size = frame.body.size();
   if (!buffer_.ReserveBytes(account, sizeof(Entry) + size)) return false;
   Frame copy = frame;
-  copy.body = {static_cast<uint8_t*>(buffer_.GetPool()->allocate(size)), size};
+  copy.body = {static_cast<uint8_t*>(buffer_.GetPool()->allocate(size, alignof(uint8_t))), size};
   std::memcpy(copy.body.data(), frame.body.data(), size);
   entries_.insert(position, {arrival, account, copy});
   return true;
@@ -72,7 +72,8 @@ void HoldQueue::RemoveOldestFrames(size_t count) {
     const Entry entry = entries_.front();
     if (first_appended_ == entries_.begin()) ++first_appended_;
     entries_.pop_front();
-    buffer_.GetPool()->deallocate(entry.frame.body.data(), entry.frame.body.size());
+    buffer_.GetPool()->deallocate(entry.frame.body.data(), entry.frame.body.size(),
+                                  alignof(uint8_t));
     buffer_.ReleaseBytes(entry.account, sizeof(Entry) + entry.frame.body.size());
   }
 }
