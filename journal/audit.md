@@ -22,7 +22,7 @@ To test their sharpness, a real cluster ran with settings slightly different fro
 | A server's RST after a takeover leaves an idle session to its established timeout: 13 of 60 connections after one of four shards crashed | Fixed by checkpoints too |
 | One pause of 300 ms left a cleanly closed connection `half_closed` for 7,440 s. The resumed owner relayed its copy of the SYN, which cleared an acknowledged FIN | Fixed: the owner that created a session also drops copies of its SYN |
 | The same on a reused tuple that continues an older session. Copies of a SYN are dropped only in the first 2 s of the *session* | Fixed: a later copy is forwarded, but clears no FIN |
-| With uplink devices, the reply to the first flow on an added shard was lost (P3). Apparently `shard add` publishes the map before the routers' kernel routes exist; BGP would widen that gap | Open |
+| With uplink devices, the reply to the first flow on an added shard was lost (P3). Apparently `shard add` publishes the map before the routers' kernel routes exist; BGP would widen that gap | Fixed: the command waits for `uplink.route_propagation` |
 | After a buddy outage of length T, a slice logged no checkpoint for another 3T, although its status was healthy. A crash in that time left a reset connection `established` | Fixed: one slow commit no longer paces checkpoints |
 | A connection that closes while its owner is cut off from all shards stays for its idle timeout if that owner then crashes | Documented. No replica can have seen the close |
 | A shard that crashed during its own `shard add` reported lost sessions, although it never had one | Fixed: such a reset is not counted |

@@ -56,6 +56,7 @@ absl::StatusOr<RouterConfig> LoadRouterConfig(const Source& source) {
   reader.Read("route_retention", core.route_retention);
   reader.Read("route_delay", core.route_delay);
   config.uplink = ReadDeviceLocation(reader, "uplink.");
+  reader.Read("uplink.route_propagation", config.uplink_route_propagation);
   config.xdp_underlay = ReadXdpSettings(reader, "xdp.underlay");
   config.xdp_uplink = ReadXdpSettings(reader, "xdp.uplink");
   core.cluster_keys = ReadKeys(reader);

@@ -18,6 +18,8 @@ struct RouterConfig {
   NodeSettings node;
   router::RouterConfig core;
   DeviceLocation uplink;  // The name is empty if the router has only upstream peers.
+  // From a slice's first announcement until upstream routes its prefix to the uplink device.
+  Duration uplink_route_propagation = 3s;
   std::optional<XdpSettings> xdp_underlay;
   std::optional<XdpSettings> xdp_uplink;
 };

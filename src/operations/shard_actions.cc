@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "base/status.h"
 #include "os/polling.h"
 #include "store/actions.h"
@@ -68,6 +70,16 @@ absl::Status CheckQuarantineHasEnded(const ClusterStatus& status, ShardId shard)
     }
   }
   return absl::OkStatus();
+}
+
+// Upstream drops the replies to a new prefix until the routers have exported it.
+void WaitForRoutePropagation(const ClusterStatus& status) {
+  double delay_s = 0;
+  for (const NodeStatus& router : status.routers) {
+    if (router.IsReachable())
+      delay_s = std::max(delay_s, router.report.value("route_propagation_s", 0.0));
+  }
+  std::this_thread::sleep_for(std::chrono::duration<double>(delay_s));
 }
 
 // Returns text such as "12 sessions (7 on shard-0, 5 on shard-2)" for the shard's native slices, or
@@ -145,6 +157,7 @@ absl::Status AddShards(OperatorClient& client, std::span<const ShardId> shards) 
       return absl::OkStatus();
     }));
   }
+  WaitForRoutePropagation(client.GetStatus());
   Random random = Random::CreateFromEntropy();
   const auto plan = [&](const ClusterState& state) { return PlanPlacement(state, shards, random); };
   return client.GetStore().ApplyChange(plan).status();

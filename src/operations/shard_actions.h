@@ -13,8 +13,8 @@ namespace shardnat::operations {
 
 enum class ShardAction : uint8_t { kAdd, kDrain, kUndrain, kEvacuate, kRemove };
 
-// Creates the shards' slices, waits until they have buddies and usable ports, and then gives them
-// buckets in one map version. Refuses a draining, drained or evacuated shard.
+// Creates the shards' slices, waits until they have buddies, usable ports and routes, and then
+// gives them buckets in one map version. Refuses a draining, drained or evacuated shard.
 absl::Status AddShards(OperatorClient& client, std::span<const ShardId> shards);
 
 // Returns once etcd has the change, which the shards then carry out. Repeating it is harmless.

@@ -93,6 +93,18 @@ def transfer_both_ways(cluster, port):
             assert received.result() == payload
 
 
+def test_added_shard_gets_flows_only_after_its_routes_have_propagated(start_cluster):
+    cluster = start_cluster_with_uplink(start_cluster, uses_xdp=False)
+    old_prefixes = list_exported_prefixes(cluster)
+    old_version = cluster.run_json("status")["map_version"]
+    with ThreadPoolExecutor() as executor:
+        addition = executor.submit(cluster.add_shard)
+        wait_until(lambda: list_exported_prefixes(cluster) > old_prefixes, "new routes exist")
+        assert cluster.run_json("status")["map_version"] == old_version
+        addition.result()
+    assert cluster.run_json("status")["map_version"] > old_version
+
+
 def test_tun_uplink_carries_traffic_and_its_routes_end_with_the_router(start_cluster):
     cluster = start_cluster_with_uplink(start_cluster, uses_xdp=False)
     transfer_both_ways(cluster, 8000)

@@ -44,7 +44,11 @@ absl::StatusOr<json> BuildReport(server::RouterServer& node) {
   const auto get_total = [&](size_t RouterStatus::*count) -> size_t {
     return workers.front().is_full_mesh ? workers.front().*count : GetSum(workers, count);
   };
+  const config::RouterConfig& config = node.GetConfig();
+  const Duration route_propagation =
+      config.uplink.name.empty() ? 0s : config.uplink_route_propagation;
   report.update({{"map_version", GetMinimum(workers, &RouterStatus::map_version)},
+                 {"route_propagation_s", ToSeconds(route_propagation)},
                  {"has_uplink", GetMinimum(workers, &RouterStatus::has_uplink)},
                  {"host_count", get_total(&RouterStatus::host_count)},
                  {"stale_host_count", get_total(&RouterStatus::stale_host_count)},
