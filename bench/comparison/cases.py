@@ -114,7 +114,10 @@ def list_scaling_cases(options: ClusterOptions) -> list[Case]:
         return _saturate(start_rig, CONNECTIONS, 100_000 * worker_count)
 
     def measure_router(worker_count: int) -> Figures:
-        start_rig = partial(start_tier_rig, options=dataclasses.replace(options, shard_count=4),
+        # As in a large cluster, each of the generator's hosts links to one worker.
+        router_options = dataclasses.replace(options, shard_count=4, settings=[
+            "underlay.max_full_mesh_workers=0", *options.settings])
+        start_rig = partial(start_tier_rig, options=router_options,
                             flow_count=FLOW_COUNT, router_worker_count=worker_count,
                             measures_shards=False)
         return _saturate(start_rig, MIXED_TRAFFIC, 200_000 * worker_count)

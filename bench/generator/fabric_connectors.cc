@@ -33,11 +33,13 @@ class CoreConnector : public Connector,
 
  protected:
   std::unique_ptr<host::HostAgent> MakeAgent(const Fabric& fabric, uint32_t host_index,
-                                             DatagramSender& sender) {
-    const host::HostConfig config = {
+                                             DatagramSender& sender,
+                                             const wire::LinkSettings& link = {}) {
+    host::HostConfig config = {
         .id = static_cast<HostId>(host_index),
         .routers = fabric.routers,
         .host_keys = wire::DeriveNodeKeys(fabric.cluster_keys, wire::PeerKind::kHost, host_index)};
+    config.link = link;
     auto agent = std::make_unique<host::HostAgent>(config, Random::CreateFromEntropy(), sender,
                                                    *this, *this);
     for (uint32_t index = host_index * kVmsPerHost; GetHostIndex(index) == host_index; ++index) {
@@ -63,7 +65,8 @@ class WireHostsConnector final : public CoreConnector {
       Host& host = hosts_[index];
       host.output = queue.output;
       host.endpoint = {GetHostAddress(host_index), kHostPort};
-      host.agent = MakeAgent(fabric, host_index, host);
+      // A lane reads one queue, so its hosts can link to only one router worker.
+      host.agent = MakeAgent(fabric, host_index, host, {.max_full_mesh_worker_count = 0});
     }
   }
 
