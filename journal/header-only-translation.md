@@ -29,6 +29,9 @@ a copy or MAC of a payload that is already in the cache is cheap, and the cache 
 elsewhere. A network that limits datagrams carries far more packets ([scale.md](scale.md)), and one stub can stand
 for a 64 KB segment.
 
+On a quiet machine and within the limit on delay, stubs for replies made no measurable difference: 117k, 117k and 142k
+packets per CPU-second with them, and 163k, 116k and 84k without.
+
 ## What it forced
 
 - **A stub must return to the worker that has its payload.** Outbound frames already named their ingress. A reply
@@ -60,7 +63,8 @@ for a 64 KB segment.
 
 ## The limit on delay
 
-Saturated, the tier is about as cheap as the peer. But a rate counts only with a p99 delay under 1 ms, which ends
+Saturated, and counting only the busy part of the shards' core, the tier is about as cheap as the peer.
+But a rate counts only with a p99 delay under 1 ms, which ends
 at about half of the saturated rate. There the batches are small, and wakeups double the cost: one costs 25 to 40 us
 of CPU time in this virtual machine. Two runs each, at 200,000 packets/s beside compilers:
 
@@ -92,3 +96,10 @@ The router's kernel time alone is 80% of the target. It is one AF_XDP pass in co
 misses on buffers that another CPU allocated or freed. So no user-space router reaches 2x over veth. Zero-copy
 AF_XDP removes that allocation and both copies, and the router uses it where the driver has it, but we had no such
 NIC to measure.
+
+## Four router workers
+
+The full mesh first lowered this benchmark from 2.4x to 1.8x. `FindRemoteVm` in the profile showed why: the generator's
+hosts can hear only one worker, so three quarters of the replies were passed between workers. The benchmark now turns the
+mesh off, and gives 2.4x again. In that profile all four workers were 96 to 99% busy, the shards 45%, and the largest item,
+9%, was the kernel's unlock after waking other threads. Each worker has batches of its own for every shard.
