@@ -9,8 +9,8 @@ Sources: the repository etcd-io/etcd at v3.4.23, v3.5.0 and v3.6.5 (`embed/`, `v
 `apply.go`, `quota.go`), its changelogs, the list of consistency bugs in `tests/robustness/README.md`,
 excerpts of its issues 11826, 14997 and 20418, and "API guarantees" on etcd.io.
 
-`etcd_test` ran against 3.4.23 and 3.4.16. **3.5 and 3.6 were not run**: conda-forge had nothing
-after 3.4.16, and no Go module proxy was reachable for a build. The gateway of 3.6.5 is configured
+`etcd_test` ran against 3.4.23 and 3.4.16. **3.5 and 3.6 were not run**: no package of them
+was available, and they could not be built. The gateway of 3.6.5 is configured
 with the field names and omitted defaults that `etcd/messages.cc` expects.
 
 ### Finding 1: losing one member overloaded the others

@@ -54,6 +54,11 @@ After stubs and checkpoints were added, the audit had these gaps:
 | Six ports reused up to 0.7 s early, in three runs that `run_validity` also failed | The starved server read those FINs 1.2 to 1.9 s late. Datagrams through the same slices, which the kernel timestamps, took at most 43 ms | None: the runs are invalid |
 | None, although a port was reused while its flow's last FIN was still being retransmitted | A flow ended when its second FIN was sent | It ends when that FIN arrives. A record from before the gateway's fix then failed, and later ones pass |
 
+## After the last fix
+
+Ten runs with 140 s of faults each found no violation: seed 429225, which had shown the lost reply, and nine fresh ones.
+Seven of them had uplink devices. Together they recorded 280,000 flows and 3.1M messages.
+
 ## Power loss on separate machines
 
 Ten virtual machines at MTU 1,500 ran four shards, two routers with two workers each, three hosts, an upstream peer and three

@@ -57,7 +57,9 @@ With one router worker, 150,000 connections/s had a median delay of 2.6 to 8.7 m
 
 ## Result and what remains
 
-[docs/performance.md](../docs/performance.md) has the figures. Three more runs of the same code, on a VM whose virtual CPUs
+[docs/performance.md](../docs/performance.md) has the figures. One run on another VM, where the peer was a third slower, gave
+20.9x for `shard_small`, 2.1x for `shard_large` and 8.4x for `shard_new_flows`; three runs on a quiet VM did not reproduce it.
+Three more runs of the same code, on a VM whose virtual CPUs
 waited 46 to 243 s per run for their host, gave these rates per core within the limits:
 
 | Case | shardnat | Peer |
@@ -71,4 +73,5 @@ waited 46 to 243 s per run for their host, gave these rates per core within the 
 - Beyond saturation, a load of nothing but connections collapses: of 465,000 offered, 61,000 completed in one trial of 1 s
   and 377,000 in another. First packets wait up to 900 ms in order, and a worker that never sleeps leaves a NAPI thread on
   its CPU only one turn per 4 ms, so batches outgrow the cache.
-- The limit with four workers was not profiled. The router has four workers in both cases, so it may be part of that limit.
+- With four workers and 1M connections/s offered, the shards' workers were 82 to 98% busy and the router's four 90 to 96%, so
+  the router is part of that limit. Beyond it the largest functions are those that queue and remember refused packets.
