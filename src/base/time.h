@@ -31,4 +31,10 @@ constexpr double ToMilliseconds(Duration duration) {
   return std::chrono::duration<double, std::milli>(duration).count();
 }
 
+// The first multiple of `interval` after `time`, on a clock that is ahead by `phase`. Timers with
+// equal phases expire together, and so share wakeups and datagrams.
+constexpr Time GetNextMultiple(Time time, Duration interval, Duration phase = {}) {
+  return time + interval - (time.time_since_epoch() + phase) % interval;
+}
+
 }  // namespace shardnat

@@ -24,13 +24,6 @@ constexpr int kMaxCheckpointRecordsPerCall = 8;
 constexpr int kCommitDelaysPerCheckpoint = 4;
 constexpr Duration kMaxCheckpointPause = 1s;
 
-// The first multiple of `interval` after `time`, on a clock that is ahead by `phase`. With equal
-// phases a worker's slices run their timers in the same iteration, and their records share
-// datagrams and wakeups.
-Time GetNextMultiple(Time time, Duration interval, Duration phase = 0s) {
-  return time + interval - (time.time_since_epoch() + phase) % interval;
-}
-
 // Whether a replica that misses the change from `session`'s state to `state` can only keep the
 // session longer.
 bool IsTowardsClosing(const Session& session, FlowState state) {

@@ -331,8 +331,7 @@ bool Forwarder::TryForwardToVm(VmId vm, wire::RouterWorkerId ingress, const Fram
 
 bool Forwarder::TryPassToPeer(wire::Link* peer, const Frame& frame, int max_pass_count) {
   if (peer == nullptr || frame.pass_count >= max_pass_count) return false;
-  const MutableBytes body = peer->AppendFrame(frame.type, frame.body.size(), frame.pass_count + 1);
-  std::copy(frame.body.begin(), frame.body.end(), body.data());
+  peer->SendMessage(frame.type, frame.body, frame.pass_count + 1);
   counters_.Add(RouterCounter::kFramesToPeerRouters);
   return true;
 }

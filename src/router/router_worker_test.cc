@@ -158,15 +158,21 @@ TEST_F(RouterWorkerTest, UsesTheUplinkDeviceOfAPeerRouter) {
   }
 }
 
-TEST_F(SparseFabricTest, ShedsOnlyTheFloodToAnOverloadedShard) {
-  const Endpoint shard = GetEndpoint(PeerKind::kShard, 0);
+// The shard reports an overload before it is paused.
+void FloodPausedShard(wire::TestNetwork& network, upstream::UpstreamPeer& upstream, Endpoint shard,
+                      size_t packet_count) {
   network.SetInputState(shard, InputState::kBacklogged);
   network.RunFor(100ms);
   network.SetPaused(shard, true);
   const auto flood_packet = packet::BuildPacket(
       {.source = kTestServer, .destination = kTestPublic, .payload = std::string(1300, 'x')});
-  upstream->ReceiveFromInternet(network.GetTime(), std::vector<Bytes>(5'000, flood_packet));
+  upstream.ReceiveFromInternet(network.GetTime(), std::vector<Bytes>(packet_count, flood_packet));
   network.RunFor(1ms);
+}
+
+TEST_F(SparseFabricTest, ShedsOnlyTheFloodToAnOverloadedShard) {
+  const Endpoint shard = GetEndpoint(PeerKind::kShard, 0);
+  FloodPausedShard(network, *upstream, shard, 5'000);
   const uint64_t shed_count = GetRouterDropCount("shard_congested");
   EXPECT_GT(shed_count, 2'000);
   for (uint32_t offset = 1; offset <= 20; ++offset) {
@@ -180,13 +186,7 @@ TEST_F(SparseFabricTest, ShedsOnlyTheFloodToAnOverloadedShard) {
 TEST_F(RouterWorkerTest, ShedsOnlyTheFloodOfStubsToAnOverloadedShard) {
   constexpr uint32_t kOtherServerCount = 20;
   const Endpoint shard = GetEndpoint(PeerKind::kShard, 0);
-  network.SetInputState(shard, InputState::kBacklogged);
-  network.RunFor(100ms);
-  network.SetPaused(shard, true);
-  const auto flood_packet = packet::BuildPacket(
-      {.source = kTestServer, .destination = kTestPublic, .payload = std::string(1300, 'x')});
-  upstream->ReceiveFromInternet(network.GetTime(), std::vector<Bytes>(25'000, flood_packet));
-  network.RunFor(1ms);
+  FloodPausedShard(network, *upstream, shard, 25'000);
   const uint64_t shed_count = GetRouterDropCount("shard_congested");
   EXPECT_GT(shed_count, 2'000);
   const std::string payload(1300, 'y');

@@ -111,8 +111,7 @@ void HostedSlice::RelayFrame(wire::Link& owner, const wire::Frame& frame) {
     context_.drops.Add(ShardDrop::kRelayLimit);
     return;
   }
-  std::copy(frame.body.begin(), frame.body.end(),
-            owner.AppendFrame(frame.type, frame.body.size(), frame.pass_count + 1).begin());
+  owner.SendMessage(frame.type, frame.body, frame.pass_count + 1);
   context_.counters.Add(ShardCounter::kFramesRelayed);
 }
 

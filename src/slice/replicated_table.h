@@ -52,7 +52,7 @@ class ReplicatedTable : private nat::SessionTable::Delegate {
   void HandleSessionRemoved(Time now, nat::SessionId id, const nat::Session& session) override;
 
   nat::SessionTable sessions_;
-  RefusedPackets refused_packets_;  // Not in snapshots: a replay follows within a failover.
+  RefusedPackets refused_packets_;
   MapVersion version_floor_ = 0;
   replication::Log* log_ = nullptr;
   SessionObserver* observer_ = nullptr;

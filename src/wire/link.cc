@@ -158,8 +158,7 @@ Time Link::RunTimers() {
   }
   UpdateState();
   if (now >= next_heartbeat_time_) {
-    next_heartbeat_time_ = now + heartbeat_.interval -
-                           (now.time_since_epoch() + heartbeat_phase_) % heartbeat_.interval;
+    next_heartbeat_time_ = GetNextMultiple(now, heartbeat_.interval, heartbeat_phase_);
     RunHeartbeatTimer();
   }
   return std::min(next_heartbeat_time_, silence_check_time);

@@ -72,8 +72,8 @@ class Link {
     std::copy(payload.begin(), payload.end(), body.data() + Header::kWireSize);
     return body.subspan(Header::kWireSize);
   }
-  void SendMessage(FrameType type, Bytes body) {
-    std::copy(body.begin(), body.end(), AppendFrame(type, body.size()).data());
+  void SendMessage(FrameType type, Bytes body, uint8_t pass_count = 0) {
+    std::copy(body.begin(), body.end(), AppendFrame(type, body.size(), pass_count).data());
   }
   void ForwardFrame(const Frame& frame) { SendMessage(frame.type, frame.body); }
   // Makes the next flush start with this link if the outbound `packet`, of at least kMinPacketSize
