@@ -3,8 +3,8 @@
 #include "base/check.h"
 #include "base/status.h"
 #include "host/host_agent.h"
-#include "io/clock.h"
 #include "io/udp_socket.h"
+#include "os/clock.h"
 #include "upstream/upstream_peer.h"
 #include "xdp/udp_port.h"
 
@@ -79,7 +79,7 @@ class WireHostsConnector final : public CoreConnector {
   void ExchangePackets() override {
     queue_.output->FlushPackets();
     const std::span<const MutableBytes> packets = queue_.input->ReadPackets();
-    const Time now = io::ReadClock();
+    const Time now = os::ReadClock();
     for (const MutableBytes packet : packets) ReceiveDatagram(now, packet);
     RunTimers(now);
   }
@@ -133,12 +133,12 @@ class SocketConnector : public CoreConnector {
       : transport_(std::move(transport)) {}
 
   void ExchangePackets() override {
-    if (const Time now = io::ReadClock(); now >= flush_time_) {
+    if (const Time now = os::ReadClock(); now >= flush_time_) {
       GetCore().Poll(now, input_state_);
       flush_time_ = now + kFlushInterval;
     }
     input_state_ = batch_.ReadSocket(transport_->GetSockets()[0], SocketIndex::kPrimary);
-    GetCore().Receive(io::ReadClock(), batch_.GetDatagrams());
+    GetCore().Receive(os::ReadClock(), batch_.GetDatagrams());
   }
 
  protected:

@@ -6,8 +6,8 @@
 #include "base/check.h"
 #include "base/status.h"
 #include "bench/generator/wire_connectors.h"
-#include "io/clock.h"
-#include "io/scheduling.h"
+#include "os/clock.h"
+#include "os/scheduling.h"
 
 namespace shardnat::bench {
 namespace {
@@ -26,13 +26,13 @@ class Generator::SourceThread {
       : connector_(std::move(connector)),
         source_(side, population, lane, long_flow_count, *connector_) {
     connector_->SetReceiver([this](Ipv4Address vm_address, Bytes packet) {
-      source_.ReceivePacket(io::ReadClock(), vm_address, packet);
+      source_.ReceivePacket(os::ReadClock(), vm_address, packet);
     });
   }
 
   void StartThread(int cpu) {
     thread_ = std::jthread([this, cpu](const std::stop_token& stop_token) {
-      SHARDNAT_CHECK(io::PinThreadToCpu(cpu).ok());
+      SHARDNAT_CHECK(os::PinThreadToCpu(cpu).ok());
       while (!stop_token.stop_requested()) {
         RunUntilIdle();
         std::this_thread::sleep_for(kIdleSleep);
@@ -55,7 +55,7 @@ class Generator::SourceThread {
     const std::lock_guard lock(mutex_);
     Time now;
     do {
-      now = io::ReadClock();
+      now = os::ReadClock();
       source_.SendPackets(now);
       connector_->ExchangePackets();
     } while (now < source_.GetTrial().end_time + kDrainDuration);
@@ -113,13 +113,13 @@ absl::StatusOr<std::unique_ptr<Connector>> Generator::OpenConnector(
 
 TrialResult Generator::RunTrial(Trial load, Duration duration) {
   const auto thread_count = static_cast<double>(threads_.size());
-  load.start_time = io::ReadClock() + kStartDelay;
+  load.start_time = os::ReadClock() + kStartDelay;
   load.end_time = load.start_time + duration;
   load.data_rate /= thread_count;
   load.open_rate /= thread_count / 2;
   load.short_flow_rate /= thread_count / 2;
   for (const auto& thread : threads_) thread->StartTrial(load);
-  std::this_thread::sleep_for(load.end_time + kDrainDuration - io::ReadClock());
+  std::this_thread::sleep_for(load.end_time + kDrainDuration - os::ReadClock());
   TrialResult result;
   for (const auto& thread : threads_) result.AddResult(thread->GetResult());
   return result;

@@ -4,14 +4,14 @@
 
 #include <array>
 
-#include "io/system_error.h"
+#include "os/system_error.h"
 
 namespace shardnat::bench {
 namespace {
 
 constexpr io::MacAddress kGatewayMacAddress = {2, 0, 0, 0, 0, 1};
 
-absl::StatusOr<io::FileDescriptor> AttachRelay(const std::string& source,
+absl::StatusOr<os::FileDescriptor> AttachRelay(const std::string& source,
                                                const std::string& target) {
   const auto source_index = static_cast<int32_t>(if_nametoindex(source.c_str()));
   const auto target_index = static_cast<int32_t>(if_nametoindex(target.c_str()));
@@ -22,12 +22,12 @@ absl::StatusOr<io::FileDescriptor> AttachRelay(const std::string& source,
       {.code = BPF_JMP | BPF_CALL, .imm = BPF_FUNC_redirect},
       {.code = BPF_JMP | BPF_EXIT},
   }};
-  const io::FileDescriptor program(bpf_prog_load(
+  const os::FileDescriptor program(bpf_prog_load(
       BPF_PROG_TYPE_XDP, "relay", "", instructions.data(), instructions.size(), nullptr));
-  RETURN_IF_ERROR(io::CheckSystemCall(program.Get(), "cannot load the relay program"));
-  io::FileDescriptor attachment(bpf_link_create(program.Get(), source_index, BPF_XDP, nullptr));
+  RETURN_IF_ERROR(os::CheckSystemCall(program.Get(), "cannot load the relay program"));
+  os::FileDescriptor attachment(bpf_link_create(program.Get(), source_index, BPF_XDP, nullptr));
   RETURN_IF_ERROR(
-      io::CheckSystemCall(attachment.Get(), "cannot attach the relay program to {}", source));
+      os::CheckSystemCall(attachment.Get(), "cannot attach the relay program to {}", source));
   return attachment;
 }
 

@@ -32,7 +32,7 @@ class Wire {
 
   xdp::Interface input_;
   std::vector<std::unique_ptr<xdp::Port>> outputs_;
-  io::FileDescriptor relay_attachment_;
+  os::FileDescriptor relay_attachment_;
 };
 
 }  // namespace shardnat::bench

@@ -156,7 +156,7 @@ absl::StatusOr<Execution> ExecuteWorkload(const Workload& workload, Deployment& 
     return MakeFailedPrecondition("this part was ready {:.1f} s after the start time",
                                   -ToSeconds(delay));
   }
-  RunClock clock(io::ReadClock() + delay);
+  RunClock clock(os::ReadClock() + delay);
   const auto report_with_time = [&](const std::string& text) {
     options.report_progress(fmt::format("[{:5.1f} of {:.0f} s] {}", ToSeconds(clock.ReadTime()),
                                         ToSeconds(workload.phases.GetEnd()), text));

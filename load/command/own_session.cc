@@ -7,7 +7,7 @@
 #include <csignal>
 #include <cstdlib>
 
-#include "io/system_error.h"
+#include "os/system_error.h"
 
 namespace shardnat::load {
 namespace {
@@ -37,10 +37,10 @@ absl::Status ContinueInOwnSession() {
   const pid_t child = fork();
   if (child > 0) MirrorChild(child, signals);
   sigprocmask(SIG_SETMASK, &original_mask, nullptr);
-  RETURN_IF_ERROR(io::CheckSystemCall(child, "cannot fork"));
+  RETURN_IF_ERROR(os::CheckSystemCall(child, "cannot fork"));
   prctl(PR_SET_PDEATHSIG, SIGTERM);
   signal(SIGPIPE, SIG_IGN);  // A closed output must not prevent the removal of the cluster.
-  return io::CheckSystemCall(setsid(), "cannot create a session");
+  return os::CheckSystemCall(setsid(), "cannot create a session");
 }
 
 }  // namespace shardnat::load

@@ -11,7 +11,6 @@
 #include "base/status.h"
 #include "cluster/manifest.h"
 #include "config/document.h"
-#include "io/system_error.h"
 #include "load/checker/checker.h"
 #include "load/command/cpu_partition.h"
 #include "load/command/execution.h"
@@ -21,6 +20,7 @@
 #include "load/record/record_file.h"
 #include "os/deferred_interrupts.h"
 #include "os/file.h"
+#include "os/system_error.h"
 
 namespace shardnat::load {
 namespace {
@@ -41,7 +41,7 @@ void RaiseDescriptorLimit() {
 absl::StatusOr<path> CreateTemporaryDirectory() {
   std::string name = std::filesystem::temp_directory_path() / "shardnat-load-XXXXXX";
   RETURN_IF_ERROR(
-      io::CheckSystemCall(mkdtemp(name.data()) != nullptr ? 0 : -1, "cannot create {}", name));
+      os::CheckSystemCall(mkdtemp(name.data()) != nullptr ? 0 : -1, "cannot create {}", name));
   return path(name);
 }
 

@@ -2,9 +2,9 @@
 
 #include "base/random.h"
 #include "base/status.h"
-#include "io/clock.h"
-#include "io/network_namespace.h"
 #include "load/driver/thread_priority.h"
+#include "os/clock.h"
+#include "os/network_namespace.h"
 #include "packet/ip_header.h"
 
 namespace shardnat::load {
@@ -60,7 +60,7 @@ absl::Status LinkRelay::RestoreLinks() {
 
 absl::Status LinkRelay::OpenDevice(const cluster::Machine& machine) {
   if (devices_.contains(machine.address)) return absl::OkStatus();
-  return io::RunInNetworkNamespace(machine.network_namespace, [&] {
+  return os::RunInNetworkNamespace(machine.network_namespace, [&] {
     const std::string name =
         fmt::format("relay{:08x}", static_cast<uint32_t>(Random::CreateFromEntropy()()));
     ASSIGN_OR_RETURN(auto queue, io::TunDevice::Open(name, io::TunDevice::QueueMode::kSingle));
@@ -82,7 +82,7 @@ InputState LinkRelay::ReadDevice(io::TunDevice& queue) {
     loop_->RemoveInput(queue.GetDescriptor());  // The cluster has been destroyed.
     return InputState::kDrained;
   }
-  const Time now = io::ReadClock();
+  const Time now = os::ReadClock();
   for (const Bytes packet : batch->packets) {
     if (packet.size() >= packet::ipv4::kMinHeaderSize)
       delay_line_.PushPacket(now, impairment_, {packet.begin(), packet.end()});

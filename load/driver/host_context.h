@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <utility>
 
-#include "io/clock.h"
 #include "io/event_loop.h"
 #include "load/driver/fabric_access.h"
 #include "load/traffic/generator.h"
+#include "os/clock.h"
 #include "wire/link_status.h"
 
 namespace shardnat::load {
@@ -35,7 +35,7 @@ class HostStopwatch {
 
  private:
   bool SetRunning(bool is_running) {
-    const Time previous_time = std::exchange(switch_time_, io::ReadClock());
+    const Time previous_time = std::exchange(switch_time_, os::ReadClock());
     if (is_running_) elapsed_ += switch_time_ - previous_time;
     return std::exchange(is_running_, is_running);
   }

@@ -3,8 +3,8 @@
 #include <condition_variable>
 #include <mutex>
 
-#include "io/clock.h"
 #include "load/workload/run_time.h"
+#include "os/clock.h"
 
 namespace shardnat::load {
 
@@ -15,14 +15,14 @@ class RunClock {
   explicit RunClock(Time start) : start_(start) {}
 
   // Negative before the start.
-  Micros ReadTime() const { return ToRunTime(io::ReadClock()); }
+  Micros ReadTime() const { return ToRunTime(os::ReadClock()); }
   Micros ToRunTime(Time time) const { return std::chrono::floor<Micros>(time - start_); }
   Time ToMachineTime(Micros time) const { return start_ + time; }
 
   // Returns false, at once, if Stop() has been called.
   bool WaitUntil(Micros time) const {
     std::unique_lock lock(mutex_);
-    return !stopped_.wait_for(lock, ToMachineTime(time) - io::ReadClock(),
+    return !stopped_.wait_for(lock, ToMachineTime(time) - os::ReadClock(),
                               [this] { return is_stopped_; });
   }
   bool WaitFor(Micros duration) const { return WaitUntil(ReadTime() + duration); }

@@ -115,7 +115,7 @@ void SimulatedHost::Send(std::span<const DatagramTrain> trains) {
   for (const DatagramTrain& train : trains)
     sent_byte_counts_[train.destination] += train.bytes.size();
   if (link_faults_.empty()) return socket_.Send(trains);
-  const Time now = io::ReadClock();
+  const Time now = os::ReadClock();
   for (const DatagramTrain& train : trains) {
     for (size_t offset = 0; offset < train.bytes.size(); offset += train.segment_size) {
       const size_t size = std::min<size_t>(train.segment_size, train.bytes.size() - offset);
@@ -133,7 +133,7 @@ void SimulatedHost::WritePacket(VmId vm, Bytes packet) {
 InputState SimulatedHost::ReadSocket() {
   const HostStopwatch::Scope scope(context_.stopwatch, true);
   const InputState state = context_.receive_batch.ReadSocket(socket_, SocketIndex::kPrimary);
-  Receive(io::ReadClock(), context_.receive_batch.GetDatagrams());
+  Receive(os::ReadClock(), context_.receive_batch.GetDatagrams());
   return state;
 }
 
@@ -160,7 +160,7 @@ void SimulatedHost::ReleaseDelayedDatagrams(Time now) {
       socket_.Send({&train, 1});
     } else {
       const Datagram datagram{.source = delayed->router, .bytes = delayed->bytes};
-      agent_->Receive(io::ReadClock(), {&datagram, 1});
+      agent_->Receive(os::ReadClock(), {&datagram, 1});
     }
   }
 }

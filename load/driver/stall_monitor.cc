@@ -21,7 +21,7 @@ constexpr Micros kMinSampleInterval = 1ms;
 void StallMonitor::RecordIteration(Micros now) {
   if (previous_.time == kNoTime) {
     scheduler_statistics_ =
-        io::FileDescriptor(open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC));
+        os::FileDescriptor(open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC));
     previous_ = TakeSample(now);
   }
   if (now - previous_.time < kMinSampleInterval) return;

@@ -2,8 +2,8 @@
 
 #include <string>
 
-#include "io/file_descriptor.h"
 #include "load/workload/run_time.h"
+#include "os/file_descriptor.h"
 
 namespace shardnat::load {
 
@@ -26,7 +26,7 @@ class StallMonitor {
 
   Sample TakeSample(Micros now) const;
 
-  io::FileDescriptor scheduler_statistics_;
+  os::FileDescriptor scheduler_statistics_;
   Sample previous_{.time = kNoTime};
   Sample longest_begin_;
   Sample longest_end_;

@@ -6,14 +6,14 @@
 #include <algorithm>
 #include <cmath>
 
-#include "io/scheduling.h"
+#include "os/scheduling.h"
 
 namespace shardnat::load {
 
 // The default priority of the gateway's nodes.
 inline constexpr int kNodeNice = -10;
 
-inline void RaiseThreadPriority() { io::SetThreadNice(kNodeNice).IgnoreError(); }
+inline void RaiseThreadPriority() { os::SetThreadNice(kNodeNice).IgnoreError(); }
 
 // The threads of a session share its weight. This gives each of `thread_count` that of one node.
 inline void RaiseSessionPriority(int thread_count) {
@@ -21,7 +21,7 @@ inline void RaiseSessionPriority(int thread_count) {
   constexpr int kMinNice = -20;
   const auto step_count =
       static_cast<int>(std::log(thread_count) / std::log(kWeightRatioPerNiceStep));
-  io::SetSessionNice(getpid(), std::max(kMinNice, kNodeNice - step_count)).IgnoreError();
+  os::SetSessionNice(getpid(), std::max(kMinNice, kNodeNice - step_count)).IgnoreError();
 }
 
 }  // namespace shardnat::load

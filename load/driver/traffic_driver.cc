@@ -4,8 +4,8 @@
 #include <numeric>
 
 #include "base/status.h"
-#include "io/network_namespace.h"
 #include "load/driver/thread_priority.h"
+#include "os/network_namespace.h"
 
 namespace shardnat::load {
 namespace {
@@ -65,11 +65,11 @@ absl::StatusOr<std::unique_ptr<TrafficDriver>> TrafficDriver::Create(
     }
     return absl::OkStatus();
   };
-  RETURN_IF_ERROR(io::RunInNetworkNamespace(fabric.network_namespace, create_threads));
+  RETURN_IF_ERROR(os::RunInNetworkNamespace(fabric.network_namespace, create_threads));
   RaiseSessionPriority(thread_count);
   for (const auto& thread : driver->threads_) thread->Start();
   for (size_t index = 0; index < share.cpus.size(); ++index) {
-    const auto pin_thread = [&] { return io::PinThreadToCpu(share.cpus[index]); };
+    const auto pin_thread = [&] { return os::PinThreadToCpu(share.cpus[index]); };
     RETURN_IF_ERROR(driver->threads_[index]->CallOnThread(pin_thread));
   }
   return driver;

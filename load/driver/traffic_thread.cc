@@ -147,7 +147,7 @@ Time TrafficThread::Poll(Time now, InputState /*input_state*/) {
   resources_[second].cpu_seconds[ToNumber(Role::kHost)] += host_seconds;
   stall_monitor_.RecordIteration(run_time);
   ExchangeArrivals();
-  const Micros next_time = generator_.RunTimers(context_.ToRunTime(io::ReadClock()));
+  const Micros next_time = generator_.RunTimers(context_.ToRunTime(os::ReadClock()));
   return context_.run_start + std::min(next_time, context_.ToRunTime(now + kMaxPollInterval));
 }
 
@@ -160,7 +160,7 @@ void TrafficThread::SendFromVm(uint32_t vm, Bytes packet) {
 }
 
 void TrafficThread::SendFromServer(Bytes packet) {
-  upstreams_.front().peer->ReceiveFromInternet(io::ReadClock(), {&packet, 1});
+  upstreams_.front().peer->ReceiveFromInternet(os::ReadClock(), {&packet, 1});
   loop_->RequestPoll(upstreams_.front().core_id);
 }
 
@@ -174,7 +174,7 @@ void TrafficThread::ForwardArrival(const ServerArrival& arrival) {
 }
 
 void TrafficThread::WritePacket(Bytes packet) {
-  generator_.ReceiveAtServer(context_.ToRunTime(io::ReadClock()), packet);
+  generator_.ReceiveAtServer(context_.ToRunTime(os::ReadClock()), packet);
 }
 
 }  // namespace shardnat::load

@@ -7,7 +7,7 @@
 
 #include "absl/status/statusor.h"
 #include "base/address.h"
-#include "io/file_descriptor.h"
+#include "os/file_descriptor.h"
 
 namespace shardnat::admin {
 
@@ -19,7 +19,7 @@ absl::StatusOr<Address> ParseAddress(std::string_view text);
 
 // An alias of a socket's path that fits in sockaddr_un, however long the directory's path is.
 struct ShortSocketPath {
-  io::FileDescriptor directory;  // `path` is valid while this is open.
+  os::FileDescriptor directory;  // `path` is valid while this is open.
   std::string path;
 };
 

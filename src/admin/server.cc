@@ -8,8 +8,8 @@
 #include "admin/access_check.h"
 #include "admin/address.h"
 #include "admin/json.h"
-#include "io/system_error.h"
 #include "os/file.h"
+#include "os/system_error.h"
 
 namespace shardnat::admin {
 namespace {
@@ -116,7 +116,7 @@ class Server::Listener {
     if (std::filesystem::is_socket(path, error)) unlink(path.c_str());  // Left by a crash.
     http_->set_address_family(AF_UNIX);
     constexpr int kIgnoredPort = 1;
-    RETURN_IF_ERROR(io::CheckSystemCall(http_->bind_to_port(alias.path, kIgnoredPort) ? 0 : -1,
+    RETURN_IF_ERROR(os::CheckSystemCall(http_->bind_to_port(alias.path, kIgnoredPort) ? 0 : -1,
                                         "cannot listen on {}", path.native()));
     socket_path_ = path;
     StartThread();
@@ -132,7 +132,7 @@ class Server::Listener {
     } else if (http_->bind_to_port(host, endpoint.port)) {
       port = endpoint.port;
     }
-    RETURN_IF_ERROR(io::CheckSystemCall(port, "cannot listen on {}:{}", host, endpoint.port));
+    RETURN_IF_ERROR(os::CheckSystemCall(port, "cannot listen on {}:{}", host, endpoint.port));
     StartThread();
     return static_cast<uint16_t>(port);
   }

@@ -11,10 +11,10 @@
 #include "cluster/node_process.h"
 #include "cluster/prerequisites.h"
 #include "cluster/startup.h"
-#include "io/system_error.h"
 #include "operations/operator_config.h"
 #include "os/deferred_interrupts.h"
 #include "os/file.h"
+#include "os/system_error.h"
 
 namespace shardnat::cluster {
 namespace {
@@ -24,9 +24,9 @@ using std::filesystem::path;
 constexpr Duration kExitTimeout = 120s;
 
 // Serializes the changes to a cluster between threads and processes.
-absl::StatusOr<io::FileDescriptor> LockDirectory(const path& state_directory) {
-  ASSIGN_OR_RETURN(io::FileDescriptor lock, os::OpenFile(state_directory, O_RDONLY | O_DIRECTORY));
-  RETURN_IF_ERROR(io::CheckSystemCall(TEMP_FAILURE_RETRY(flock(lock.Get(), LOCK_EX)),
+absl::StatusOr<os::FileDescriptor> LockDirectory(const path& state_directory) {
+  ASSIGN_OR_RETURN(os::FileDescriptor lock, os::OpenFile(state_directory, O_RDONLY | O_DIRECTORY));
+  RETURN_IF_ERROR(os::CheckSystemCall(TEMP_FAILURE_RETRY(flock(lock.Get(), LOCK_EX)),
                                       "cannot lock {}", state_directory.native()));
   return lock;
 }
@@ -34,7 +34,7 @@ absl::StatusOr<io::FileDescriptor> LockDirectory(const path& state_directory) {
 // Saves the manifest even if `update` fails, so that whatever it created can be cleaned up.
 absl::Status UpdateManifest(const path& state_directory,
                             const std::function<absl::Status(Manifest&)>& update) {
-  ASSIGN_OR_RETURN(const io::FileDescriptor lock, LockDirectory(state_directory));
+  ASSIGN_OR_RETURN(const os::FileDescriptor lock, LockDirectory(state_directory));
   ASSIGN_OR_RETURN(Manifest manifest, LoadManifest(state_directory));
   absl::Status status = update(manifest);
   status.Update(SaveManifest(manifest));
@@ -111,7 +111,7 @@ absl::StatusOr<LocalCluster> LocalCluster::Create(const path& state_directory,
   RETURN_IF_ERROR(ValidateClusterOptions(options));
   RETURN_IF_ERROR(CheckPrerequisites());
   RETURN_IF_ERROR(os::CreateDirectories(state_directory));
-  ASSIGN_OR_RETURN(const io::FileDescriptor lock, LockDirectory(state_directory));
+  ASSIGN_OR_RETURN(const os::FileDescriptor lock, LockDirectory(state_directory));
   Manifest manifest = CreateManifest(state_directory, options);
   RETURN_IF_ERROR(ClearStateDirectory(manifest));
 
@@ -129,7 +129,7 @@ absl::StatusOr<LocalCluster> LocalCluster::Open(const path& state_directory) {
 }
 
 absl::Status LocalCluster::Destroy() const {
-  ASSIGN_OR_RETURN(const io::FileDescriptor lock, LockDirectory(state_directory_));
+  ASSIGN_OR_RETURN(const os::FileDescriptor lock, LockDirectory(state_directory_));
   ASSIGN_OR_RETURN(const Manifest manifest, GetManifest());
   return RemoveCluster(manifest);
 }

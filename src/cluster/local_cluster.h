@@ -33,7 +33,7 @@ class LocalCluster {
   absl::StatusOr<Manifest> GetManifest() const;
 
   // Adds a namespace on the underlay for a process of the caller's, or returns the existing one of
-  // that name. Use io::RunInNetworkNamespace() or os::Command to run in it.
+  // that name. Use os::RunInNetworkNamespace() or os::Command to run in it.
   absl::StatusOr<Machine> AddGuestMachine(std::string_view name) const;
 
   // Starts one more shard, which takes no traffic before ShardAction::kAdd.

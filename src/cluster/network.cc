@@ -6,8 +6,8 @@
 
 #include "base/status.h"
 #include "cluster/namespace_processes.h"
-#include "io/network_namespace.h"
 #include "os/file.h"
+#include "os/network_namespace.h"
 #include "os/parallel.h"
 
 namespace shardnat::cluster {
@@ -23,7 +23,7 @@ absl::Status RunIpCommands(const path& network_namespace, const std::string& com
 absl::Status DisableIpv6() {
   const path setting = "/proc/sys/net/ipv6/conf/default/disable_ipv6";
   if (!std::filesystem::exists(setting)) return absl::OkStatus();
-  ASSIGN_OR_RETURN(const io::FileDescriptor file, os::OpenFile(setting, O_WRONLY));
+  ASSIGN_OR_RETURN(const os::FileDescriptor file, os::OpenFile(setting, O_WRONLY));
   return os::WriteAll(file, "1", setting.native());
 }
 
@@ -33,7 +33,7 @@ absl::Status CreateNamespaces(std::span<const path> namespaces) {
     commands += fmt::format("netns add {}\n", file.filename().native());
   RETURN_IF_ERROR(RunIpCommands({}, commands));
   return os::RunInParallel(namespaces.size(), [&](size_t index) {
-    RETURN_IF_ERROR(io::RunInNetworkNamespace(namespaces[index], DisableIpv6));
+    RETURN_IF_ERROR(os::RunInNetworkNamespace(namespaces[index], DisableIpv6));
     return RunIpCommands(namespaces[index], "link set lo up\n");
   });
 }

@@ -7,8 +7,8 @@
 #include "base/status.h"
 #include "cluster/node_settings.h"
 #include "config/node_config.h"
-#include "io/scheduling.h"
 #include "os/polling.h"
+#include "os/scheduling.h"
 
 namespace shardnat::cluster {
 namespace {
@@ -69,7 +69,7 @@ absl::Status StartNodeProcess(const Manifest& manifest, Machine& machine,
                             machine.network_namespace};
   ASSIGN_OR_RETURN(machine.process, os::StartDaemon(command, manifest.GetLogPath(machine)));
   if (machine.kind == MachineKind::kEtcd) {
-    io::SetSessionNice(machine.process.pid, GetEtcdNice()).IgnoreError();  // Needs CAP_SYS_NICE.
+    os::SetSessionNice(machine.process.pid, GetEtcdNice()).IgnoreError();  // Needs CAP_SYS_NICE.
   }
   return absl::OkStatus();
 }

@@ -5,9 +5,9 @@
 
 #include <future>
 
-#include "io/system_error.h"
 #include "os/file.h"
 #include "os/process.h"
+#include "os/system_error.h"
 
 namespace shardnat::cluster {
 namespace {
@@ -20,7 +20,7 @@ absl::Status CheckProgram(const os::Command& command, std::string_view package) 
 }
 
 absl::Status CheckNamespacePermission() {
-  return io::CheckSystemCall(unshare(CLONE_NEWNET),
+  return os::CheckSystemCall(unshare(CLONE_NEWNET),
                              "a local cluster needs to create network namespaces, which takes "
                              "CAP_SYS_ADMIN and CAP_NET_ADMIN (in a container: --privileged)");
 }

@@ -1,4 +1,4 @@
-shardnat_add_library(flowlog DEPENDS shardnat::nat shardnat::os Threads::Threads
+shardnat_add_library(flowlog DEPENDS shardnat::io shardnat::nat shardnat::os Threads::Threads
                      TEST_DEPENDS shardnat::os_testing)
 if(BUILD_TESTING)
   add_subdirectory(benchmark)

@@ -6,7 +6,7 @@
 #include <bit>
 
 #include "base/status.h"
-#include "io/clock.h"
+#include "os/clock.h"
 
 namespace shardnat::flowlog {
 namespace {
@@ -112,7 +112,7 @@ size_t FlowLog::PrepareEntries(MutableBytes entries) {
 }
 
 void FlowLog::WriteEntries(MutableBytes entries, size_t binding_count) {
-  const Time now = io::ReadClock();
+  const Time now = os::ReadClock();
   if (now >= write_retry_time_) {
     const absl::Status status = directory_->AppendEntries(entries);
     ReportDiskStatus(status);

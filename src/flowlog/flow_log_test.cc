@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "io/clock.h"
+#include "os/clock.h"
 #include "os/testing/temporary_directory.h"
 
 namespace shardnat::flowlog {
@@ -14,7 +14,7 @@ using Verdict = Attribution::Verdict;
 constexpr Ipv4Prefix kPrefix{Ipv4Address::FromOctets(198, 18, 0, 0), 30};
 
 bool WaitUntil(absl::FunctionRef<bool()> condition) {
-  for (const Time deadline = io::ReadClock() + 15s; io::ReadClock() < deadline;) {
+  for (const Time deadline = os::ReadClock() + 15s; os::ReadClock() < deadline;) {
     if (condition()) return true;
     std::this_thread::sleep_for(10ms);
   }
@@ -30,11 +30,11 @@ class FlowLogTest : public ::testing::Test, public EventSink {
   }
   void ReportBinding(uint16_t port, EventKind kind = EventKind::kCreated, bool is_owner = true) {
     log_->GetSink(1)->ReportFlowEvent(
-        io::ReadClock(),
+        os::ReadClock(),
         {.kind = kind, .is_owner = is_owner, .public_endpoint = {kPrefix.base, port}});
   }
   void StopWithCoverage() {
-    log_->GetSink(1)->ReportCoverage(io::ReadClock() + 50s, {kPrefix, start_, start_});
+    log_->GetSink(1)->ReportCoverage(os::ReadClock() + 50s, {kPrefix, start_, start_});
     query_time_ = ReadWallClock() + 1s;
     log_.reset();
   }
@@ -44,7 +44,7 @@ class FlowLogTest : public ::testing::Test, public EventSink {
         .verdict;
   }
 
-  const Time start_ = io::ReadClock();
+  const Time start_ = os::ReadClock();
   WallTime query_time_;
   os::TemporaryDirectory directory_;
   std::vector<std::string> event_names_;

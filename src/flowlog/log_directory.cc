@@ -6,8 +6,8 @@
 
 #include <algorithm>
 
-#include "io/system_error.h"
 #include "os/file.h"
+#include "os/system_error.h"
 
 namespace shardnat::flowlog {
 namespace {
@@ -21,10 +21,10 @@ constexpr uint64_t kMinSegmentCount = 8;
 
 absl::StatusOr<LogDirectory> LogDirectory::Open(const Settings& settings) {
   RETURN_IF_ERROR(os::CreateDirectories(settings.directory));
-  ASSIGN_OR_RETURN(io::FileDescriptor lock,
+  ASSIGN_OR_RETURN(os::FileDescriptor lock,
                    os::OpenFile(settings.directory, O_RDONLY | O_DIRECTORY));
   RETURN_IF_ERROR(
-      io::CheckSystemCall(flock(lock.Get(), LOCK_EX | LOCK_NB),
+      os::CheckSystemCall(flock(lock.Get(), LOCK_EX | LOCK_NB),
                           "cannot lock flow_log.directory {}, which only one shard may use",
                           settings.directory.native()));
   ASSIGN_OR_RETURN(const std::vector<uint64_t> numbers, ListSegments(settings.directory));
@@ -33,7 +33,7 @@ absl::StatusOr<LogDirectory> LogDirectory::Open(const Settings& settings) {
   return directory;
 }
 
-LogDirectory::LogDirectory(const Settings& settings, io::FileDescriptor lock)
+LogDirectory::LogDirectory(const Settings& settings, os::FileDescriptor lock)
     : directory_(settings.directory),
       lock_(std::move(lock)),
       record_size_(GetRecordSize(settings.log_destinations)),
@@ -70,7 +70,7 @@ absl::Status LogDirectory::DeleteOldestSegments() {
   uint64_t max_closed_byte_count = guaranteed_byte_count_ - max_segment_byte_count_;
   if (min_free_percent_) {
     struct statvfs space {};
-    RETURN_IF_ERROR(io::CheckSystemCall(fstatvfs(lock_.Get(), &space),
+    RETURN_IF_ERROR(os::CheckSystemCall(fstatvfs(lock_.Get(), &space),
                                         "cannot read the free space of {}", directory_.native()));
     if (space.f_bavail * 100 >= space.f_blocks * *min_free_percent_) return absl::OkStatus();
     // Shrinks gradually, so that another program that fills the disk briefly erases little.

@@ -26,7 +26,7 @@ class LogDirectory {
     uint64_t byte_count;
   };
 
-  LogDirectory(const Settings& settings, io::FileDescriptor lock);
+  LogDirectory(const Settings& settings, os::FileDescriptor lock);
 
   // Makes room for one more segment.
   absl::Status DeleteOldestSegments();
@@ -34,7 +34,7 @@ class LogDirectory {
   void AddClosedSegment(uint64_t number);
 
   std::filesystem::path directory_;
-  io::FileDescriptor lock_;
+  os::FileDescriptor lock_;
   size_t record_size_;
   uint64_t guaranteed_byte_count_;
   std::optional<uint32_t> min_free_percent_;  // Empty if the size is fixed.

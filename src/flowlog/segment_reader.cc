@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <array>
 
-#include "io/system_error.h"
 #include "os/file.h"
+#include "os/system_error.h"
 
 namespace shardnat::flowlog {
 namespace {
@@ -14,15 +14,15 @@ namespace {
 constexpr size_t kEntriesPerRead = 4096;
 
 // Returns the number of bytes read, which is below the size of `buffer` at the end of the file.
-absl::StatusOr<size_t> ReadAtOffset(const io::FileDescriptor& file,
+absl::StatusOr<size_t> ReadAtOffset(const os::FileDescriptor& file,
                                     const std::filesystem::path& path, uint64_t offset,
                                     MutableBytes buffer) {
   const ssize_t size = pread(file.Get(), buffer.data(), buffer.size(), offset);
-  RETURN_IF_ERROR(io::CheckSystemCall(size, "cannot read {}", path.native()));
+  RETURN_IF_ERROR(os::CheckSystemCall(size, "cannot read {}", path.native()));
   return size;
 }
 
-absl::Status ReadExactly(const io::FileDescriptor& file, const std::filesystem::path& path,
+absl::Status ReadExactly(const os::FileDescriptor& file, const std::filesystem::path& path,
                          uint64_t offset, MutableBytes buffer) {
   ASSIGN_OR_RETURN(const size_t size, ReadAtOffset(file, path, offset, buffer));
   if (size == buffer.size()) return absl::OkStatus();

@@ -5,7 +5,7 @@
 #include "absl/functional/function_ref.h"
 #include "flowlog/record_codec.h"
 #include "flowlog/segment_format.h"
-#include "io/file_descriptor.h"
+#include "os/file_descriptor.h"
 
 namespace shardnat::flowlog {
 
@@ -30,8 +30,8 @@ class SegmentReader {
   absl::Status WalkChain(Endpoint key, absl::FunctionRef<void(const Record&)> visit) const;
 
   SegmentPaths paths_;
-  io::FileDescriptor entries_;
-  io::FileDescriptor index_;  // Invalid if there is no index.
+  os::FileDescriptor entries_;
+  os::FileDescriptor index_;  // Invalid if there is no index.
   size_t entry_size_ = kEntryNumberSize + kRecordSize;
   WallTimeRange time_range_;
 };

@@ -5,13 +5,13 @@
 #include <algorithm>
 #include <array>
 
-#include "io/system_error.h"
 #include "os/file.h"
+#include "os/system_error.h"
 
 namespace shardnat::flowlog {
 
 absl::StatusOr<SegmentWriter> SegmentWriter::Create(const SegmentPaths& paths, size_t record_size) {
-  ASSIGN_OR_RETURN(io::FileDescriptor file,
+  ASSIGN_OR_RETURN(os::FileDescriptor file,
                    os::OpenFile(paths.entries, O_WRONLY | O_CREAT | O_EXCL, os::kPrivateFileMode));
   unlink(paths.index.c_str());  // An index without its entries must not describe the new ones.
   std::array<uint8_t, kSegmentHeaderSize> header{};
@@ -45,7 +45,7 @@ absl::Status SegmentWriter::AppendEntries(MutableBytes entries) {
 
 absl::Status SegmentWriter::Finish() {
   RETURN_IF_ERROR(
-      io::CheckSystemCall(fdatasync(file_.Get()), "cannot sync {}", paths_.entries.native()));
+      os::CheckSystemCall(fdatasync(file_.Get()), "cannot sync {}", paths_.entries.native()));
   Store64(index_.data(), ToUnixMilliseconds(time_range_.first));
   Store64(&index_[sizeof(uint64_t)], ToUnixMilliseconds(time_range_.last));
   return os::WriteFileAtomically(paths_.index, AsStringView(index_), os::kPrivateFileMode);

@@ -4,7 +4,7 @@
 
 #include "flowlog/record_codec.h"
 #include "flowlog/segment_format.h"
-#include "io/file_descriptor.h"
+#include "os/file_descriptor.h"
 
 namespace shardnat::flowlog {
 
@@ -26,13 +26,13 @@ class SegmentWriter {
   }
 
  private:
-  SegmentWriter(SegmentPaths paths, io::FileDescriptor file, size_t record_size)
+  SegmentWriter(SegmentPaths paths, os::FileDescriptor file, size_t record_size)
       : paths_(std::move(paths)),
         file_(std::move(file)),
         entry_size_(kEntryNumberSize + record_size) {}
 
   SegmentPaths paths_;
-  io::FileDescriptor file_;
+  os::FileDescriptor file_;
   size_t entry_size_;
   uint32_t entry_count_ = 0;
   WallTimeRange time_range_;

@@ -1,2 +1,2 @@
-shardnat_add_library(io DEPENDS shardnat::base shardnat::packet absl::node_hash_map Threads::Threads
+shardnat_add_library(io DEPENDS shardnat::os shardnat::packet absl::node_hash_map
                      TEST_DEPENDS shardnat::os_testing)

@@ -9,8 +9,8 @@
 #include "absl/time/time.h"
 #include "base/check.h"
 #include "base/ids.h"
-#include "io/clock.h"
-#include "io/system_error.h"
+#include "os/clock.h"
+#include "os/system_error.h"
 
 namespace shardnat::io {
 namespace {
@@ -23,12 +23,12 @@ constexpr Duration kMaxSleep = 1h;
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<EventLoop>> EventLoop::Create() {
-  FileDescriptor epoll(epoll_create1(EPOLL_CLOEXEC));
-  RETURN_IF_ERROR(CheckSystemCall(epoll.Get(), "cannot create an epoll instance"));
-  FileDescriptor event_descriptor(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));
-  RETURN_IF_ERROR(CheckSystemCall(event_descriptor.Get(), "cannot create an eventfd"));
-  FileDescriptor timer(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC));
-  RETURN_IF_ERROR(CheckSystemCall(timer.Get(), "cannot create a timerfd"));
+  os::FileDescriptor epoll(epoll_create1(EPOLL_CLOEXEC));
+  RETURN_IF_ERROR(os::CheckSystemCall(epoll.Get(), "cannot create an epoll instance"));
+  os::FileDescriptor event_descriptor(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));
+  RETURN_IF_ERROR(os::CheckSystemCall(event_descriptor.Get(), "cannot create an eventfd"));
+  os::FileDescriptor timer(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC));
+  RETURN_IF_ERROR(os::CheckSystemCall(timer.Get(), "cannot create a timerfd"));
   std::unique_ptr<EventLoop> loop(
       new EventLoop(std::move(epoll), std::move(timer), std::move(event_descriptor)));
   // Edge-triggered, so that an expiry needs no read.
@@ -37,7 +37,8 @@ absl::StatusOr<std::unique_ptr<EventLoop>> EventLoop::Create() {
   return loop;
 }
 
-EventLoop::EventLoop(FileDescriptor epoll, FileDescriptor timer, FileDescriptor event_descriptor)
+EventLoop::EventLoop(os::FileDescriptor epoll, os::FileDescriptor timer,
+                     os::FileDescriptor event_descriptor)
     : epoll_(std::move(epoll)), timer_(std::move(timer)), mailbox_(std::move(event_descriptor)) {}
 
 EventLoop::CoreId EventLoop::AddCore(NodeCore& core) {
@@ -53,7 +54,7 @@ absl::Status EventLoop::AddTransport(CoreId core, const UdpTransport& transport)
     RETURN_IF_ERROR(AddInput(core, sockets[index].GetDescriptor(), [this, core, sockets, index] {
       const InputState state =
           receive_batch_.ReadSocket(sockets[index], static_cast<SocketIndex>(index));
-      cores_[ToNumber(core)].core->Receive(ReadClock(), receive_batch_.GetDatagrams());
+      cores_[ToNumber(core)].core->Receive(os::ReadClock(), receive_batch_.GetDatagrams());
       return index == 0 ? state : std::min(state, InputState::kPrimaryDrained);
     }));
   }
@@ -82,14 +83,14 @@ void EventLoop::Run() {
 
 void EventLoop::RunIteration(Time deadline) {
   const bool is_batching = batch_interval_ > 0ns;
-  if (is_batching) std::this_thread::sleep_for(next_batch_time_ - ReadClock());
-  Time readiness_time = ReadClock();
+  if (is_batching) std::this_thread::sleep_for(next_batch_time_ - os::ReadClock());
+  Time readiness_time = os::ReadClock();
   const Time wake_time = std::min({deadline, next_poll_time_, readiness_time + kMaxSleep});
   const bool may_sleep = wake_time > readiness_time;
   if (may_sleep) ArmTimer(readiness_time, wake_time);
   std::span<const epoll_event> events = CollectEvents(may_sleep);
   // A long sleep is indistinguishable from a stall after the kernel collected the events.
-  if (const Time now = ReadClock(); now - readiness_time > kReadinessLifetime / 2) {
+  if (const Time now = os::ReadClock(); now - readiness_time > kReadinessLifetime / 2) {
     readiness_time = now;
     events = CollectEvents(/*may_sleep=*/false);
   }
@@ -105,8 +106,8 @@ void EventLoop::Stop() {
 
 absl::Status EventLoop::WatchDescriptor(int descriptor, uint32_t events) {
   epoll_event event = {.events = events, .data = {.fd = descriptor}};
-  return CheckSystemCall(epoll_ctl(epoll_.Get(), EPOLL_CTL_ADD, descriptor, &event),
-                         "cannot add descriptor {} to the event loop", descriptor);
+  return os::CheckSystemCall(epoll_ctl(epoll_.Get(), EPOLL_CTL_ADD, descriptor, &event),
+                             "cannot add descriptor {} to the event loop", descriptor);
 }
 
 // A timeout for each sleep would program the CPU's timer twice, which is slow in a virtual machine.
@@ -142,13 +143,13 @@ void EventLoop::ReadInput(int descriptor) {
 }
 
 Time EventLoop::DrainInputs(Time readiness_time) {
-  const Time start_time = ReadClock();
+  const Time start_time = os::ReadClock();
   next_batch_time_ = start_time + batch_interval_;
   while (std::ranges::count(cores_, InputState::kDrained, &CoreState::input_state) !=
              std::ssize(cores_) &&
-         ReadClock() < start_time + batch_interval_ / 2) {
+         os::ReadClock() < start_time + batch_interval_ / 2) {
     for (CoreState& state : cores_) state.input_state = InputState::kDrained;
-    readiness_time = ReadClock();
+    readiness_time = os::ReadClock();
     for (const epoll_event& event : CollectEvents(/*may_sleep=*/false)) ReadInput(event.data.fd);
   }
   return readiness_time;
@@ -156,7 +157,7 @@ Time EventLoop::DrainInputs(Time readiness_time) {
 
 void EventLoop::PollCores(Time readiness_time) {
   next_poll_time_ = kNever;
-  Time now = ReadClock();
+  Time now = os::ReadClock();
   for (CoreState& state : cores_) {
     if (state.poll_time <= now) {
       if (now - readiness_time > kReadinessLifetime) state.input_state = InputState::kBacklogged;
@@ -166,7 +167,7 @@ void EventLoop::PollCores(Time readiness_time) {
       if (input_state != InputState::kDrained) state.poll_time = now;
       if (state.poll_time <= now) next_batch_time_ = now;
       // Poll() may have passed input and a later time to another core.
-      if (&state != &cores_.back()) now = ReadClock();
+      if (&state != &cores_.back()) now = os::ReadClock();
     }
     next_poll_time_ = std::min(next_poll_time_, state.poll_time);
   }

@@ -10,9 +10,9 @@
 #include "absl/container/node_hash_map.h"
 #include "absl/status/statusor.h"
 #include "base/node_core.h"
-#include "io/file_descriptor.h"
 #include "io/mailbox.h"
 #include "io/udp_socket.h"
+#include "os/file_descriptor.h"
 
 namespace shardnat::io {
 
@@ -69,7 +69,8 @@ class EventLoop {
     bool is_removed = false;  // The entry remains until its descriptor number is reused.
   };
 
-  EventLoop(FileDescriptor epoll, FileDescriptor timer, FileDescriptor event_descriptor);
+  EventLoop(os::FileDescriptor epoll, os::FileDescriptor timer,
+            os::FileDescriptor event_descriptor);
 
   absl::Status WatchDescriptor(int descriptor, uint32_t events = EPOLLIN);
   // Makes the timer expire after `now`, and no later than `wake_time`.
@@ -81,8 +82,8 @@ class EventLoop {
   Time DrainInputs(Time readiness_time);
   void PollCores(Time readiness_time);
 
-  FileDescriptor epoll_;
-  FileDescriptor timer_;
+  os::FileDescriptor epoll_;
+  os::FileDescriptor timer_;
   Time timer_expiry_time_ = Time::min();
   Mailbox mailbox_;
   ReceiveBatch receive_batch_;

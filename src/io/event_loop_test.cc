@@ -5,7 +5,7 @@
 
 #include <thread>
 
-#include "io/clock.h"
+#include "os/clock.h"
 
 namespace shardnat::io {
 namespace {
@@ -38,22 +38,22 @@ class EventLoopTest : public ::testing::Test {
   std::unique_ptr<EventLoop> loop_ = EventLoop::Create().value();
   RecordingCore core_;
   EventLoop::CoreId core_id_ = loop_->AddCore(core_);
-  FileDescriptor readable_{eventfd(1, EFD_CLOEXEC)};
+  os::FileDescriptor readable_{eventfd(1, EFD_CLOEXEC)};
 };
 
 TEST_F(EventLoopTest, SleepsWhileIdle) {
   RunUntilDrained();
   core_.poll_times.clear();
-  const Time deadline = ReadClock() + 20ms;
+  const Time deadline = os::ReadClock() + 20ms;
   loop_->RunIteration(deadline);
-  EXPECT_GE(ReadClock(), deadline);
+  EXPECT_GE(os::ReadClock(), deadline);
   EXPECT_TRUE(core_.poll_times.empty());
 }
 
 TEST_F(EventLoopTest, WakesForATimer) {
-  core_.timer = ReadClock() + 20ms;
+  core_.timer = os::ReadClock() + 20ms;
   RunUntilDrained();
-  const Time deadline = ReadClock() + 10s;
+  const Time deadline = os::ReadClock() + 10s;
   while (core_.poll_times.back() < core_.timer) loop_->RunIteration(deadline);
   EXPECT_LT(core_.poll_times.back(), deadline);
 }
@@ -83,9 +83,9 @@ TEST_F(EventLoopTest, StallAfterReadingIsNotReportedAsDrained) {
 TEST_F(EventLoopTest, BatchIntervalSpacesThePollsOfSteadyInput) {
   loop_->SetBatchInterval(5ms);
   ASSERT_TRUE(loop_->AddInput(core_id_, readable_.Get(), [] { return InputState::kDrained; }).ok());
-  const Time start_time = ReadClock();
+  const Time start_time = os::ReadClock();
   for (int batch = 0; batch <= 10; ++batch) RunUntilDrained();
-  EXPECT_GE(ReadClock() - start_time, 50ms);
+  EXPECT_GE(os::ReadClock() - start_time, 50ms);
 }
 
 TEST_F(EventLoopTest, BatchIsReadCompletelyBeforeThePoll) {

@@ -6,7 +6,7 @@
 #include <future>
 #include <memory>
 
-#include "io/clock.h"
+#include "os/clock.h"
 
 namespace shardnat::io {
 
@@ -67,7 +67,7 @@ void Mailbox::RunTask() {
     task = std::move(tasks_.front());
     tasks_.pop_front();
   }
-  task(ReadClock());
+  task(os::ReadClock());
 }
 
 }  // namespace shardnat::io

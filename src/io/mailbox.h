@@ -6,7 +6,7 @@
 
 #include "base/node_core.h"
 #include "base/status.h"
-#include "io/file_descriptor.h"
+#include "os/file_descriptor.h"
 
 namespace shardnat::io {
 
@@ -18,7 +18,7 @@ class Mailbox {
 
   static constexpr size_t kMaxTaskCount = 4096;
 
-  explicit Mailbox(FileDescriptor event_descriptor)
+  explicit Mailbox(os::FileDescriptor event_descriptor)
       : event_descriptor_(std::move(event_descriptor)) {}
 
   // Thread-safe. Fails if kMaxTaskCount tasks are waiting.
@@ -40,7 +40,7 @@ class Mailbox {
   void RunTask();
 
  private:
-  FileDescriptor event_descriptor_;
+  os::FileDescriptor event_descriptor_;
   std::mutex mutex_;
   std::deque<Task> tasks_;
 };

@@ -15,7 +15,7 @@
 #include "absl/strings/ascii.h"
 #include "absl/strings/str_split.h"
 #include "io/socket_address.h"
-#include "io/system_error.h"
+#include "os/system_error.h"
 
 namespace shardnat::io {
 namespace {
@@ -52,7 +52,7 @@ absl::Status ValidateInterfaceName(std::string_view name) {
 
 absl::StatusOr<std::set<Ipv4Address>> ListLocalAddresses() {
   ifaddrs* entries = nullptr;
-  RETURN_IF_ERROR(CheckSystemCall(getifaddrs(&entries), "cannot list the local addresses"));
+  RETURN_IF_ERROR(os::CheckSystemCall(getifaddrs(&entries), "cannot list the local addresses"));
   std::set<Ipv4Address> addresses;
   for (const ifaddrs* entry = entries; entry != nullptr; entry = entry->ifa_next) {
     if (entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != AF_INET) continue;
@@ -79,15 +79,16 @@ uint64_t ReadTransmitDropCount(const std::string& name) {
 
 absl::StatusOr<NetworkInterface> NetworkInterface::Open(const std::string& name) {
   RETURN_IF_ERROR(ValidateInterfaceName(name));
-  FileDescriptor descriptor(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  RETURN_IF_ERROR(CheckSystemCall(descriptor.Get(), "cannot create a socket for device {}", name));
+  os::FileDescriptor descriptor(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  RETURN_IF_ERROR(
+      os::CheckSystemCall(descriptor.Get(), "cannot create a socket for device {}", name));
   return NetworkInterface(std::move(descriptor), name);
 }
 
 absl::StatusOr<MacAddress> NetworkInterface::GetMacAddress() const {
   ifreq request{};
-  RETURN_IF_ERROR(CheckSystemCall(SendRequest(SIOCGIFHWADDR, request),
-                                  "cannot read the MAC address of device {}", name_));
+  RETURN_IF_ERROR(os::CheckSystemCall(SendRequest(SIOCGIFHWADDR, request),
+                                      "cannot read the MAC address of device {}", name_));
   if (request.ifr_hwaddr.sa_family != ARPHRD_ETHER) {
     return MakeInvalidArgument("device {} is not an Ethernet interface", name_);
   }
@@ -97,51 +98,52 @@ absl::StatusOr<MacAddress> NetworkInterface::GetMacAddress() const {
 absl::Status NetworkInterface::SetMtu(size_t mtu) {
   ifreq request{};
   request.ifr_mtu = static_cast<int>(mtu);
-  return CheckSystemCall(SendRequest(SIOCSIFMTU, request), "cannot set the MTU of device {} to {}",
-                         name_, mtu);
+  return os::CheckSystemCall(SendRequest(SIOCSIFMTU, request),
+                             "cannot set the MTU of device {} to {}", name_, mtu);
 }
 
 absl::Status NetworkInterface::SetTransmitQueueLength(int packet_count) {
   ifreq request{};
   request.ifr_qlen = packet_count;
-  return CheckSystemCall(SendRequest(SIOCSIFTXQLEN, request),
-                         "cannot set the queue length of device {} to {}", name_, packet_count);
+  return os::CheckSystemCall(SendRequest(SIOCSIFTXQLEN, request),
+                             "cannot set the queue length of device {} to {}", name_, packet_count);
 }
 
 absl::Status NetworkInterface::SetAddress(Ipv4Address address) {
   const std::string text = ToString(address);
   ifreq request{};
   request.ifr_addr = ToGenericAddress(address);
-  return CheckSystemCall(SendRequest(SIOCSIFADDR, request),
-                         "cannot set the address of device {} to {}", name_, text);
+  return os::CheckSystemCall(SendRequest(SIOCSIFADDR, request),
+                             "cannot set the address of device {} to {}", name_, text);
 }
 
 absl::Status NetworkInterface::SetLinkUp() {
   ifreq request{};
-  RETURN_IF_ERROR(CheckSystemCall(SendRequest(SIOCGIFFLAGS, request),
-                                  "cannot read the flags of device {}", name_));
+  RETURN_IF_ERROR(os::CheckSystemCall(SendRequest(SIOCGIFFLAGS, request),
+                                      "cannot read the flags of device {}", name_));
   request.ifr_flags |= IFF_UP;
-  return CheckSystemCall(SendRequest(SIOCSIFFLAGS, request), "cannot set device {} up", name_);
+  return os::CheckSystemCall(SendRequest(SIOCSIFFLAGS, request), "cannot set device {} up", name_);
 }
 
 absl::Status NetworkInterface::AddRoute(Ipv4Prefix prefix) {
   const std::string text = ToString(prefix);
   const int result = ChangeRoute(SIOCADDRT, prefix);
   if (result < 0 && errno == EEXIST) return absl::OkStatus();
-  return CheckSystemCall(result, "cannot add a route to {} through device {}", text, name_);
+  return os::CheckSystemCall(result, "cannot add a route to {} through device {}", text, name_);
 }
 
 absl::Status NetworkInterface::DeleteRoute(Ipv4Prefix prefix) {
   const std::string text = ToString(prefix);
   const int result = ChangeRoute(SIOCDELRT, prefix);
   if (result < 0 && errno == ESRCH) return absl::OkStatus();
-  return CheckSystemCall(result, "cannot delete the route to {} through device {}", text, name_);
+  return os::CheckSystemCall(result, "cannot delete the route to {} through device {}", text,
+                             name_);
 }
 
 absl::Status NetworkInterface::RefreshNeighbor(Ipv4Address address) const {
   ifreq index_request{};
-  RETURN_IF_ERROR(
-      CheckSystemCall(SendRequest(SIOCGIFINDEX, index_request), "cannot find device {}", name_));
+  RETURN_IF_ERROR(os::CheckSystemCall(SendRequest(SIOCGIFINDEX, index_request),
+                                      "cannot find device {}", name_));
   const struct {
     nlmsghdr header;
     ndmsg neighbor;
@@ -152,10 +154,10 @@ absl::Status NetworkInterface::RefreshNeighbor(Ipv4Address address) const {
       {.ndm_family = AF_INET, .ndm_ifindex = index_request.ifr_ifindex, .ndm_flags = NTF_USE},
       {RTA_LENGTH(sizeof(uint32_t)), NDA_DST},
       htonl(address.value)};
-  const FileDescriptor netlink(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE));
-  RETURN_IF_ERROR(CheckSystemCall(netlink.Get(), "cannot create a netlink socket"));
-  return CheckSystemCall(send(netlink.Get(), &request, sizeof(request), 0),
-                         "cannot refresh a neighbor of device {}", name_);
+  const os::FileDescriptor netlink(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE));
+  RETURN_IF_ERROR(os::CheckSystemCall(netlink.Get(), "cannot create a netlink socket"));
+  return os::CheckSystemCall(send(netlink.Get(), &request, sizeof(request), 0),
+                             "cannot refresh a neighbor of device {}", name_);
 }
 
 std::optional<Neighbor> NetworkInterface::FindNeighbor(Ipv4Address address) const {

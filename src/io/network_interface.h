@@ -10,7 +10,7 @@
 
 #include "absl/status/statusor.h"
 #include "base/address.h"
-#include "io/file_descriptor.h"
+#include "os/file_descriptor.h"
 
 namespace shardnat::io {
 
@@ -55,13 +55,13 @@ class NetworkInterface {
   std::optional<Neighbor> FindNeighbor(Ipv4Address address) const;
 
  private:
-  NetworkInterface(FileDescriptor socket, std::string name)
+  NetworkInterface(os::FileDescriptor socket, std::string name)
       : socket_(std::move(socket)), name_(std::move(name)) {}
 
   int SendRequest(uint32_t command, ifreq& request) const;
   int ChangeRoute(uint32_t command, Ipv4Prefix prefix);
 
-  FileDescriptor socket_;
+  os::FileDescriptor socket_;
   std::string name_;
 };
 

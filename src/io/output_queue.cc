@@ -4,7 +4,7 @@
 
 #include <utility>
 
-#include "io/clock.h"
+#include "os/clock.h"
 
 namespace shardnat::io {
 namespace {
@@ -34,7 +34,7 @@ void OutputQueue::StopThread() {
 
 void OutputQueue::DeferWrite(Bytes bytes, absl::AnyInvocable<void(Bytes)> write) {
   Batch& batch = batches_[submitted_count_ % kBatchCount];
-  if (batch.writes.empty()) batch.start_time = ReadClock();
+  if (batch.writes.empty()) batch.start_time = os::ReadClock();
   batch.bytes.insert(batch.bytes.end(), bytes.data(), bytes.data() + bytes.size());
   batch.writes.push_back({bytes.size(), std::move(write)});
   if (batch.bytes.size() >= kBatchByteCount || batch.writes.size() >= kBatchWriteCount) {
@@ -88,7 +88,7 @@ void OutputQueue::RunBatch(Batch& batch) {
   Bytes remaining = batch.bytes;
   for (auto& [size, write] : batch.writes) {
     // After a stall, a packet's public port may belong to another flow.
-    if (ReadClock() - batch.start_time > max_age_) {
+    if (os::ReadClock() - batch.start_time > max_age_) {
       ++stale_write_count_;
     } else {
       write(remaining.first(size));

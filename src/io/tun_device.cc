@@ -11,7 +11,7 @@
 
 #include "base/ids.h"
 #include "io/network_interface.h"
-#include "io/system_error.h"
+#include "os/system_error.h"
 
 namespace shardnat::io {
 namespace {
@@ -80,21 +80,21 @@ std::string_view GetName(TunCounter counter) {
 absl::StatusOr<std::unique_ptr<TunDevice>> TunDevice::Open(const std::string& name,
                                                            QueueMode queue_mode) {
   RETURN_IF_ERROR(ValidateInterfaceName(name));
-  FileDescriptor descriptor(open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC));
-  RETURN_IF_ERROR(CheckSystemCall(descriptor.Get(), "cannot open /dev/net/tun"));
+  os::FileDescriptor descriptor(open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC));
+  RETURN_IF_ERROR(os::CheckSystemCall(descriptor.Get(), "cannot open /dev/net/tun"));
   ifreq request{};
   name.copy(request.ifr_name, IFNAMSIZ - 1);
   request.ifr_flags = IFF_TUN | IFF_NO_PI | IFF_VNET_HDR;
   if (queue_mode == QueueMode::kMultiple) request.ifr_flags |= IFF_MULTI_QUEUE;
-  RETURN_IF_ERROR(CheckSystemCall(ioctl(descriptor.Get(), TUNSETIFF, &request),
-                                  "cannot open {} as a {}-queue TUN device", name,
-                                  queue_mode == QueueMode::kSingle ? "single" : "multi"));
+  RETURN_IF_ERROR(os::CheckSystemCall(ioctl(descriptor.Get(), TUNSETIFF, &request),
+                                      "cannot open {} as a {}-queue TUN device", name,
+                                      queue_mode == QueueMode::kSingle ? "single" : "multi"));
   // A persistent device keeps the header size that its previous user has set.
   const int header_size = sizeof(VirtioHeader);
-  RETURN_IF_ERROR(CheckSystemCall(ioctl(descriptor.Get(), TUNSETVNETHDRSZ, &header_size),
-                                  "cannot set the virtio header size of {}", name));
+  RETURN_IF_ERROR(os::CheckSystemCall(ioctl(descriptor.Get(), TUNSETVNETHDRSZ, &header_size),
+                                      "cannot set the virtio header size of {}", name));
   RETURN_IF_ERROR(
-      CheckSystemCall(EnableOffloads(descriptor.Get()), "cannot enable offloads on {}", name));
+      os::CheckSystemCall(EnableOffloads(descriptor.Get()), "cannot enable offloads on {}", name));
   return std::make_unique<TunDevice>(std::move(descriptor));
 }
 
@@ -105,8 +105,8 @@ bool TunDevice::IsPersistent() const {
 }
 
 absl::Status TunDevice::MakePersistent() {
-  return CheckSystemCall(ioctl(descriptor_.Get(), TUNSETPERSIST, 1),
-                         "cannot make a TUN device persistent");
+  return os::CheckSystemCall(ioctl(descriptor_.Get(), TUNSETPERSIST, 1),
+                             "cannot make a TUN device persistent");
 }
 
 absl::StatusOr<PacketBatch> TunDevice::ReadPackets() {

@@ -4,8 +4,8 @@
 #include <string>
 #include <string_view>
 
-#include "io/file_descriptor.h"
 #include "io/packet_device.h"
+#include "os/file_descriptor.h"
 #include "packet/coalescer.h"
 #include "packet/segmenter.h"
 
@@ -29,7 +29,7 @@ class TunDevice final : public PacketDevice {
   static absl::StatusOr<std::unique_ptr<TunDevice>> Open(const std::string& name,
                                                          QueueMode queue_mode);
 
-  explicit TunDevice(FileDescriptor descriptor) : descriptor_(std::move(descriptor)) {}
+  explicit TunDevice(os::FileDescriptor descriptor) : descriptor_(std::move(descriptor)) {}
 
   // A device that is not persistent disappears, with its routes, when its last queue is closed.
   bool IsPersistent() const;
@@ -53,7 +53,7 @@ class TunDevice final : public PacketDevice {
   void WriteOrDefer(Bytes packet, const packet::Offload& offload);
   void WriteToKernel(Bytes packet, const packet::Offload& offload);
 
-  FileDescriptor descriptor_;
+  os::FileDescriptor descriptor_;
   packet::Coalescer coalescer_;
   LargePacketHandler large_packet_handler_;
   OutputQueue* output_queue_ = nullptr;

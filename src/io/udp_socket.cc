@@ -8,7 +8,7 @@
 #include "base/check.h"
 #include "base/ids.h"
 #include "io/socket_address.h"
-#include "io/system_error.h"
+#include "os/system_error.h"
 
 namespace shardnat::io {
 namespace {
@@ -74,28 +74,29 @@ std::string_view GetName(SocketCounter counter) {
 
 absl::StatusOr<UdpSocket> UdpSocket::Open(Endpoint local, int buffer_bytes) {
   const std::string name = ToString(local);
-  FileDescriptor owner(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  os::FileDescriptor owner(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   const int descriptor = owner.Get();
-  RETURN_IF_ERROR(CheckSystemCall(descriptor, "cannot create a UDP socket for {}", name));
+  RETURN_IF_ERROR(os::CheckSystemCall(descriptor, "cannot create a UDP socket for {}", name));
   RETURN_IF_ERROR(
-      CheckSystemCall(SetOption(descriptor, SOL_UDP, UDP_GRO, 1), "cannot enable UDP_GRO"));
+      os::CheckSystemCall(SetOption(descriptor, SOL_UDP, UDP_GRO, 1), "cannot enable UDP_GRO"));
   // Sets DF and ignores path MTU updates, which unauthenticated ICMP errors could lower.
-  RETURN_IF_ERROR(CheckSystemCall(SetOption(descriptor, SOL_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE),
-                                  "cannot set IP_MTU_DISCOVER"));
   RETURN_IF_ERROR(
-      CheckSystemCall(SetBufferSize(descriptor, SO_RCVBUFFORCE, SO_RCVBUF, buffer_bytes),
-                      "cannot set SO_RCVBUF to {}", buffer_bytes));
+      os::CheckSystemCall(SetOption(descriptor, SOL_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE),
+                          "cannot set IP_MTU_DISCOVER"));
   RETURN_IF_ERROR(
-      CheckSystemCall(SetBufferSize(descriptor, SO_SNDBUFFORCE, SO_SNDBUF, buffer_bytes),
-                      "cannot set SO_SNDBUF to {}", buffer_bytes));
+      os::CheckSystemCall(SetBufferSize(descriptor, SO_RCVBUFFORCE, SO_RCVBUF, buffer_bytes),
+                          "cannot set SO_RCVBUF to {}", buffer_bytes));
+  RETURN_IF_ERROR(
+      os::CheckSystemCall(SetBufferSize(descriptor, SO_SNDBUFFORCE, SO_SNDBUF, buffer_bytes),
+                          "cannot set SO_SNDBUF to {}", buffer_bytes));
 
   sockaddr_in address = ToSocketAddress(local);
   socklen_t address_size = sizeof(address);
   auto* generic_address = reinterpret_cast<sockaddr*>(&address);
-  RETURN_IF_ERROR(CheckSystemCall(bind(descriptor, generic_address, address_size),
-                                  "cannot bind a UDP socket to {}", name));
-  RETURN_IF_ERROR(CheckSystemCall(getsockname(descriptor, generic_address, &address_size),
-                                  "cannot read the address of the socket bound to {}", name));
+  RETURN_IF_ERROR(os::CheckSystemCall(bind(descriptor, generic_address, address_size),
+                                      "cannot bind a UDP socket to {}", name));
+  RETURN_IF_ERROR(os::CheckSystemCall(getsockname(descriptor, generic_address, &address_size),
+                                      "cannot read the address of the socket bound to {}", name));
   return UdpSocket(std::move(owner), ToEndpoint(address));
 }
 

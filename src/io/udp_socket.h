@@ -12,7 +12,7 @@
 #include "absl/status/statusor.h"
 #include "base/counters.h"
 #include "base/node_core.h"
-#include "io/file_descriptor.h"
+#include "os/file_descriptor.h"
 
 namespace shardnat::io {
 
@@ -54,7 +54,7 @@ class UdpSocket {
   void AddDropCounters(CounterMap& total) const;
 
  private:
-  UdpSocket(FileDescriptor descriptor, Endpoint local)
+  UdpSocket(os::FileDescriptor descriptor, Endpoint local)
       : descriptor_(std::move(descriptor)), local_(local) {}
 
   // Returns how many of `headers` the kernel has accepted before the first error, which is in
@@ -63,7 +63,7 @@ class UdpSocket {
   void SendWithoutGso(const DatagramTrain& train);
   void CountSendError();
 
-  FileDescriptor descriptor_;
+  os::FileDescriptor descriptor_;
   Endpoint local_;
   size_t read_byte_limit_ = SIZE_MAX;
   Counters<SocketCounter> counters_;

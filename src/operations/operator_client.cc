@@ -4,8 +4,8 @@
 #include <future>
 
 #include "base/status.h"
-#include "io/clock.h"
-#include "io/network_namespace.h"
+#include "os/clock.h"
+#include "os/network_namespace.h"
 #include "os/parallel.h"
 
 namespace shardnat::operations {
@@ -37,7 +37,7 @@ absl::StatusOr<std::unique_ptr<OperatorClient>> OperatorClient::Open(
   }
   ASSIGN_OR_RETURN(OperatorConfig config, LoadOperatorConfig({path}));
   std::unique_ptr<OperatorClient> client(new OperatorClient(std::move(config)));
-  RETURN_IF_ERROR(io::RunInNetworkNamespace(client->config_.network_namespace, [&] {
+  RETURN_IF_ERROR(os::RunInNetworkNamespace(client->config_.network_namespace, [&] {
     ASSIGN_OR_RETURN(client->store_, etcd::Client::Create(client->config_.etcd));
     return absl::OkStatus();
   }));
@@ -100,7 +100,7 @@ NodeReplies OperatorClient::CallNodes(std::span<const std::string> names,
     }
     return absl::OkStatus();
   };
-  const absl::Status status = io::RunInNetworkNamespace(config_.network_namespace, [&] {
+  const absl::Status status = os::RunInNetworkNamespace(config_.network_namespace, [&] {
     return os::RunInParallel(names.size(), call_node, kMaxParallelCallCount);
   });
   NodeReplies replies;
@@ -119,7 +119,7 @@ NodeReplies OperatorClient::OmitRetiredShards(NodeReplies replies) {
 }
 
 ClusterStatus OperatorClient::GetStatus() {
-  const Time deadline = io::ReadClock() + kStatusTimeout;
+  const Time deadline = os::ReadClock() + kStatusTimeout;
   const auto query_nodes = [this](bool is_configured, Duration timeout) {
     std::vector<std::string> names;
     for (const auto& [name, address] : GetAddresses()) {
@@ -131,7 +131,7 @@ ClusterStatus OperatorClient::GetStatus() {
       std::async(std::launch::async, query_nodes, /*is_configured=*/true, kStatusTimeout);
   const absl::StatusOr<store::ClusterStatePointer> state = ReadState(kStatusTimeout);
   const Duration remaining =
-      std::chrono::floor<std::chrono::milliseconds>(deadline - io::ReadClock());
+      std::chrono::floor<std::chrono::milliseconds>(deadline - os::ReadClock());
   NodeReplies replies =
       query_nodes(/*is_configured=*/false, std::max(remaining, kMinStatusTimeout));
   replies.merge(configured_replies.get());

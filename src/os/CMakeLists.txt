@@ -1,4 +1,4 @@
-shardnat_add_library(os DEPENDS shardnat::io TEST_DEPENDS shardnat::os_testing)
+shardnat_add_library(os DEPENDS shardnat::base Threads::Threads TEST_DEPENDS shardnat::os_testing)
 if(BUILD_TESTING)
   add_subdirectory(testing)
 endif()

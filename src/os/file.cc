@@ -10,35 +10,33 @@
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/strip.h"
-#include "io/system_error.h"
+#include "os/system_error.h"
 
 namespace shardnat::os {
 namespace {
 
 // Makes the creation or renaming of `path` durable.
 absl::Status SyncParentDirectory(const std::filesystem::path& path) {
-  ASSIGN_OR_RETURN(const io::FileDescriptor directory,
+  ASSIGN_OR_RETURN(const FileDescriptor directory,
                    OpenFile(path.parent_path() / ".", O_RDONLY | O_DIRECTORY));
-  return io::CheckSystemCall(fsync(directory.Get()), "cannot sync the directory of {}",
-                             path.native());
+  return CheckSystemCall(fsync(directory.Get()), "cannot sync the directory of {}", path.native());
 }
 
 }  // namespace
 
-absl::StatusOr<io::FileDescriptor> OpenFile(const std::filesystem::path& path, int flags,
-                                            mode_t mode) {
-  io::FileDescriptor file(open(path.c_str(), flags | O_CLOEXEC, mode));
-  RETURN_IF_ERROR(io::CheckSystemCall(file.Get(), "cannot open {}", path.native()));
+absl::StatusOr<FileDescriptor> OpenFile(const std::filesystem::path& path, int flags, mode_t mode) {
+  FileDescriptor file(open(path.c_str(), flags | O_CLOEXEC, mode));
+  RETURN_IF_ERROR(CheckSystemCall(file.Get(), "cannot open {}", path.native()));
   return file;
 }
 
 absl::StatusOr<std::string> ReadFile(const std::filesystem::path& path, size_t max_byte_count) {
-  ASSIGN_OR_RETURN(const io::FileDescriptor file, OpenFile(path, O_RDONLY));
+  ASSIGN_OR_RETURN(const FileDescriptor file, OpenFile(path, O_RDONLY));
   std::string content;
   std::array<char, 16'384> buffer;
   while (content.size() <= max_byte_count) {
     const ssize_t byte_count = TEMP_FAILURE_RETRY(read(file.Get(), buffer.data(), buffer.size()));
-    RETURN_IF_ERROR(io::CheckSystemCall(byte_count, "cannot read {}", path.native()));
+    RETURN_IF_ERROR(CheckSystemCall(byte_count, "cannot read {}", path.native()));
     if (byte_count == 0) return content;
     content.append(buffer.data(), byte_count);
   }
@@ -50,7 +48,7 @@ absl::StatusOr<std::string> ReadSecretFile(const std::filesystem::path& path) {
   ASSIGN_OR_RETURN(const std::string content, ReadFile(path, kMaxSecretFileSize));
   struct stat information {};
   RETURN_IF_ERROR(
-      io::CheckSystemCall(stat(path.c_str(), &information), "cannot read {}", path.native()));
+      CheckSystemCall(stat(path.c_str(), &information), "cannot read {}", path.native()));
   if ((information.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
     return MakeFailedPrecondition("{0} holds a secret but has mode {1:04o}; run `chmod 600 {0}`",
                                   path.native(), information.st_mode & ALLPERMS);
@@ -58,12 +56,11 @@ absl::StatusOr<std::string> ReadSecretFile(const std::filesystem::path& path) {
   return std::string(absl::StripAsciiWhitespace(absl::StripPrefix(content, "\xEF\xBB\xBF")));
 }
 
-absl::Status WriteAll(const io::FileDescriptor& file, std::string_view content,
-                      std::string_view name) {
+absl::Status WriteAll(const FileDescriptor& file, std::string_view content, std::string_view name) {
   while (!content.empty()) {
     const ssize_t byte_count =
         TEMP_FAILURE_RETRY(write(file.Get(), content.data(), content.size()));
-    RETURN_IF_ERROR(io::CheckSystemCall(byte_count, "cannot write {}", name));
+    RETURN_IF_ERROR(CheckSystemCall(byte_count, "cannot write {}", name));
     content.remove_prefix(byte_count);
   }
   return absl::OkStatus();
@@ -72,11 +69,11 @@ absl::Status WriteAll(const io::FileDescriptor& file, std::string_view content,
 absl::Status WriteFileAtomically(const std::filesystem::path& path, std::string_view content,
                                  mode_t mode) {
   std::string temporary_path = path.native() + ".XXXXXX";
-  const io::FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
-  RETURN_IF_ERROR(io::CheckSystemCall(file.Get(), "cannot create {}", path.native()));
+  const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
+  RETURN_IF_ERROR(CheckSystemCall(file.Get(), "cannot create {}", path.native()));
   absl::Status status = WriteAll(file, content, path.native());
   const auto check_result = [&](int result) {
-    status = io::CheckSystemCall(result, "cannot write {}", path.native());
+    status = CheckSystemCall(result, "cannot write {}", path.native());
   };
   if (status.ok()) check_result(fchmod(file.Get(), mode));
   if (status.ok()) check_result(fsync(file.Get()));
@@ -93,7 +90,7 @@ absl::Status CreateDirectories(const std::filesystem::path& path) {
   return absl::ErrnoToStatus(error.value(), "cannot create the directory " + path.native());
 }
 
-std::filesystem::path GetDescriptorPath(const io::FileDescriptor& file) {
+std::filesystem::path GetDescriptorPath(const FileDescriptor& file) {
   return fmt::format("/proc/self/fd/{}", file.Get());
 }
 

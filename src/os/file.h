@@ -8,7 +8,7 @@
 #include <string_view>
 
 #include "absl/status/statusor.h"
-#include "io/file_descriptor.h"
+#include "os/file_descriptor.h"
 
 namespace shardnat::os {
 
@@ -16,8 +16,8 @@ inline constexpr mode_t kPrivateFileMode = 0600;
 inline constexpr mode_t kPublicFileMode = 0644;
 
 // open(2) with O_CLOEXEC.
-absl::StatusOr<io::FileDescriptor> OpenFile(const std::filesystem::path& path, int flags,
-                                            mode_t mode = kPublicFileMode);
+absl::StatusOr<FileDescriptor> OpenFile(const std::filesystem::path& path, int flags,
+                                        mode_t mode = kPublicFileMode);
 
 // Fails as soon as it has read more than `max_byte_count` bytes.
 absl::StatusOr<std::string> ReadFile(const std::filesystem::path& path,
@@ -28,8 +28,7 @@ absl::StatusOr<std::string> ReadFile(const std::filesystem::path& path,
 absl::StatusOr<std::string> ReadSecretFile(const std::filesystem::path& path);
 
 // Writes all of `content`. `name` appears in the error message.
-absl::Status WriteAll(const io::FileDescriptor& file, std::string_view content,
-                      std::string_view name);
+absl::Status WriteAll(const FileDescriptor& file, std::string_view content, std::string_view name);
 
 // Creates or replaces `path`. A reader sees the old or the new content, also after a power loss.
 absl::Status WriteFileAtomically(const std::filesystem::path& path, std::string_view content,
@@ -39,6 +38,6 @@ absl::Status WriteFileAtomically(const std::filesystem::path& path, std::string_
 absl::Status CreateDirectories(const std::filesystem::path& path);
 
 // The path under /proc/self/fd that refers to `file` while it is open.
-std::filesystem::path GetDescriptorPath(const io::FileDescriptor& file);
+std::filesystem::path GetDescriptorPath(const FileDescriptor& file);
 
 }  // namespace shardnat::os

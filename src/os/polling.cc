@@ -3,17 +3,17 @@
 #include <thread>
 
 #include "base/status.h"
-#include "io/clock.h"
+#include "os/clock.h"
 
 namespace shardnat::os {
 
 absl::Status RetryWhileUnavailable(Duration timeout, Duration interval,
                                    const std::function<absl::Status()>& attempt) {
-  const Time start = io::ReadClock();
+  const Time start = ReadClock();
   while (true) {
     absl::Status status = attempt();
     if (!absl::IsUnavailable(status)) return status;
-    if (io::ReadClock() - start >= timeout) {
+    if (ReadClock() - start >= timeout) {
       return MakeError(absl::StatusCode::kDeadlineExceeded, "timeout after {}: {}",
                        FormatDuration(timeout), std::string{status.message()});
     }

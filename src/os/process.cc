@@ -13,9 +13,9 @@
 #include "absl/strings/ascii.h"
 #include "absl/strings/str_split.h"
 #include "base/number.h"
-#include "io/network_namespace.h"
-#include "io/system_error.h"
 #include "os/file.h"
+#include "os/network_namespace.h"
+#include "os/system_error.h"
 
 namespace shardnat::os {
 namespace {
@@ -35,24 +35,24 @@ absl::StatusOr<ProcessStat> ReadProcessStat(pid_t pid) {
 }
 
 // Returns an invalid descriptor if the process no longer exists.
-io::FileDescriptor OpenProcess(ProcessIdentity process) {
-  io::FileDescriptor handle(static_cast<int>(syscall(SYS_pidfd_open, process.pid, 0)));
+FileDescriptor OpenProcess(ProcessIdentity process) {
+  FileDescriptor handle(static_cast<int>(syscall(SYS_pidfd_open, process.pid, 0)));
   const absl::StatusOr<ProcessStat> stat = ReadProcessStat(process.pid);
   if (!stat.ok() || stat->start_ticks != process.start_ticks) return {};
   return handle;
 }
 
-absl::StatusOr<io::FileDescriptor> CreateMemoryFile(std::string_view content) {
-  io::FileDescriptor file(memfd_create("shardnat", MFD_CLOEXEC));
-  RETURN_IF_ERROR(io::CheckSystemCall(file.Get(), "cannot create a memory file"));
+absl::StatusOr<FileDescriptor> CreateMemoryFile(std::string_view content) {
+  FileDescriptor file(memfd_create("shardnat", MFD_CLOEXEC));
+  RETURN_IF_ERROR(CheckSystemCall(file.Get(), "cannot create a memory file"));
   RETURN_IF_ERROR(WriteAll(file, content, "a memory file"));
   lseek(file.Get(), 0, SEEK_SET);
   return file;
 }
 
 // Uses posix_spawn because fork would stall every thread of a large caller on copy-on-write faults.
-absl::StatusOr<pid_t> SpawnProcess(const Command& command, const io::FileDescriptor& input,
-                                   const io::FileDescriptor& output) {
+absl::StatusOr<pid_t> SpawnProcess(const Command& command, const FileDescriptor& input,
+                                   const FileDescriptor& output) {
   std::vector<char*> arguments;
   arguments.reserve(command.arguments.size() + 1);
   for (const std::string& argument : command.arguments) {
@@ -78,7 +78,7 @@ absl::StatusOr<pid_t> SpawnProcess(const Command& command, const io::FileDescrip
                            POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
 
   pid_t pid = 0;
-  const absl::Status status = io::RunInNetworkNamespace(command.network_namespace, [&] {
+  const absl::Status status = RunInNetworkNamespace(command.network_namespace, [&] {
     const int error_number =
         posix_spawnp(&pid, arguments[0], &actions, &attributes, arguments.data(), environ);
     return absl::ErrnoToStatus(error_number, "cannot run " + command.arguments[0]);
@@ -92,12 +92,12 @@ absl::StatusOr<pid_t> SpawnProcess(const Command& command, const io::FileDescrip
 }  // namespace
 
 absl::StatusOr<std::string> RunCommand(const Command& command, std::string_view input) {
-  ASSIGN_OR_RETURN(const io::FileDescriptor input_file, CreateMemoryFile(input));
-  ASSIGN_OR_RETURN(const io::FileDescriptor output_file, CreateMemoryFile(""));
+  ASSIGN_OR_RETURN(const FileDescriptor input_file, CreateMemoryFile(input));
+  ASSIGN_OR_RETURN(const FileDescriptor output_file, CreateMemoryFile(""));
   ASSIGN_OR_RETURN(const pid_t pid, SpawnProcess(command, input_file, output_file));
   int wait_status = 0;
-  RETURN_IF_ERROR(io::CheckSystemCall(TEMP_FAILURE_RETRY(waitpid(pid, &wait_status, 0)),
-                                      "cannot wait for {}", command.arguments[0]));
+  RETURN_IF_ERROR(CheckSystemCall(TEMP_FAILURE_RETRY(waitpid(pid, &wait_status, 0)),
+                                  "cannot wait for {}", command.arguments[0]));
   ASSIGN_OR_RETURN(std::string output, ReadFile(GetDescriptorPath(output_file)));
   if (wait_status == 0) return output;
   absl::StripAsciiWhitespace(&output);
@@ -107,9 +107,8 @@ absl::StatusOr<std::string> RunCommand(const Command& command, std::string_view 
 
 absl::StatusOr<ProcessIdentity> StartDaemon(const Command& command,
                                             const std::filesystem::path& log_path) {
-  ASSIGN_OR_RETURN(const io::FileDescriptor input, OpenFile("/dev/null", O_RDONLY));
-  ASSIGN_OR_RETURN(const io::FileDescriptor output,
-                   OpenFile(log_path, O_WRONLY | O_CREAT | O_APPEND));
+  ASSIGN_OR_RETURN(const FileDescriptor input, OpenFile("/dev/null", O_RDONLY));
+  ASSIGN_OR_RETURN(const FileDescriptor output, OpenFile(log_path, O_WRONLY | O_CREAT | O_APPEND));
   ASSIGN_OR_RETURN(const pid_t pid, SpawnProcess(command, input, output));
   return GetProcessIdentity(pid);
 }
@@ -120,17 +119,16 @@ absl::StatusOr<ProcessIdentity> GetProcessIdentity(pid_t pid) {
 }
 
 absl::Status SendSignal(ProcessIdentity process, int signal_number) {
-  const io::FileDescriptor handle = OpenProcess(process);
+  const FileDescriptor handle = OpenProcess(process);
   if (!handle.IsValid()) {
     return MakeError(absl::StatusCode::kNotFound, "process {} has exited", process.pid);
   }
-  return io::CheckSystemCall(
-      syscall(SYS_pidfd_send_signal, handle.Get(), signal_number, nullptr, 0),
-      "cannot signal process {}", process.pid);
+  return CheckSystemCall(syscall(SYS_pidfd_send_signal, handle.Get(), signal_number, nullptr, 0),
+                         "cannot signal process {}", process.pid);
 }
 
 bool WaitForExit(ProcessIdentity process, Duration timeout) {
-  const io::FileDescriptor handle = OpenProcess(process);
+  const FileDescriptor handle = OpenProcess(process);
   if (!handle.IsValid()) return true;
   pollfd request{.fd = handle.Get(), .events = POLLIN};
   const int timeout_ms = static_cast<int>(ToMilliseconds(timeout));

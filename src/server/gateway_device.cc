@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "base/status.h"
-#include "io/network_namespace.h"
+#include "os/network_namespace.h"
 
 namespace shardnat::server {
 namespace {
@@ -15,7 +15,7 @@ constexpr int kQueuePacketCount = 8192;
 absl::StatusOr<GatewayDevice> GatewayDevice::Open(const config::DeviceLocation& location,
                                                   int queue_count, size_t mtu) {
   std::optional<GatewayDevice> device;
-  RETURN_IF_ERROR(io::RunInNetworkNamespace(location.network_namespace, [&] {
+  RETURN_IF_ERROR(os::RunInNetworkNamespace(location.network_namespace, [&] {
     ASSIGN_OR_RETURN(io::NetworkInterface interface, io::NetworkInterface::Open(location.name));
     device = GatewayDevice(location, std::move(interface));
     return device->OpenQueues(queue_count, mtu);
@@ -49,7 +49,7 @@ absl::Status GatewayDevice::SetRoutes(const std::set<Ipv4Prefix>& prefixes) {
 }
 
 absl::Status GatewayDevice::AddDropCounters(CounterMap& total) const {
-  return io::RunInNetworkNamespace(location_.network_namespace, [&] {
+  return os::RunInNetworkNamespace(location_.network_namespace, [&] {
     total["device_queue_full"] += io::ReadTransmitDropCount(location_.name);
     return absl::OkStatus();
   });

@@ -7,7 +7,7 @@
 #include <future>
 
 #include "base/status.h"
-#include "io/scheduling.h"
+#include "os/scheduling.h"
 
 namespace shardnat::server {
 
@@ -21,7 +21,7 @@ absl::StatusOr<std::unique_ptr<HeartbeatThread>> HeartbeatThread::Start(
   thread->thread_ = std::jthread([self = thread.get(), priority, promise = std::move(promise)](
                                      const std::stop_token& stop_token) mutable {
     pthread_setname_np(pthread_self(), "heartbeat");
-    promise.set_value(io::SetThreadRealtimePriority(priority));
+    promise.set_value(os::SetThreadRealtimePriority(priority));
     self->RunTicks(stop_token);
   });
   RETURN_IF_ERROR(result.get());

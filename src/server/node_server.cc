@@ -1,7 +1,7 @@
 #include "server/node_server.h"
 
-#include "io/clock.h"
-#include "io/scheduling.h"
+#include "os/clock.h"
+#include "os/scheduling.h"
 #include "server/signals.h"
 
 namespace shardnat::server {
@@ -25,8 +25,8 @@ NodeServer::NodeServer(config::Source source, const config::NodeSettings& settin
       event_log_(BlockSignalsAndOpenLog(settings.name)) {
   event_log_.SetMinimumSeverity(settings.log_level);
   // A service manager may forbid this, and its control group takes precedence anyway.
-  io::SetSessionNice(getpid(), settings.process.nice).IgnoreError();
-  if (const absl::Status status = io::SetThreadNice(settings.process.nice); !status.ok()) {
+  os::SetSessionNice(getpid(), settings.process.nice).IgnoreError();
+  if (const absl::Status status = os::SetThreadNice(settings.process.nice); !status.ok()) {
     event_log_.ReportEvent(
         {Event::Severity::kWarning, "priority_not_set",
          fmt::format("{}; without CAP_SYS_NICE a busy machine can delay heartbeats",
@@ -76,10 +76,10 @@ absl::Status NodeServer::Run() {
 absl::Status NodeServer::RunShutdown() {
   event_log_.ReportEvent({Event::Severity::kInfo, "stopping", "shutting down"});
   RETURN_IF_ERROR(BeginShutdown());
-  const Time start_time = io::ReadClock();
+  const Time start_time = os::ReadClock();
   while (true) {
     RunMaintenance();
-    const Duration elapsed = io::ReadClock() - start_time;
+    const Duration elapsed = os::ReadClock() - start_time;
     if (ContinueShutdown(elapsed)) return absl::OkStatus();
     if (elapsed >= settings_.process.shutdown_timeout) {
       return MakeError(absl::StatusCode::kDeadlineExceeded,
@@ -114,7 +114,7 @@ void NodeServer::ConfigureEdgeSocket(Worker& worker, SocketIndex socket,
                                      Duration max_packet_age) const {
   worker.SetEdgeSocket(socket);
   if (settings_.process.allows_output_threads && settings_.process.cpus.empty() &&
-      io::CountAllowedCpus() >= 2 * settings_.worker_count) {
+      os::CountAllowedCpus() >= 2 * settings_.worker_count) {
     worker.EnableOutputThread(max_packet_age);
   }
 }

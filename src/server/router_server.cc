@@ -2,7 +2,7 @@
 
 #include <systemd/sd-daemon.h>
 
-#include "io/network_namespace.h"
+#include "os/network_namespace.h"
 #include "wire/frame.h"
 
 namespace shardnat::server {
@@ -16,7 +16,7 @@ absl::StatusOr<std::set<Ipv4Address>> ListAddressesBehindUplink(
     const config::DeviceLocation& uplink) {
   std::set<Ipv4Address> addresses;
   if (uplink.name.empty()) return addresses;
-  RETURN_IF_ERROR(io::RunInNetworkNamespace(uplink.network_namespace, [&] {
+  RETURN_IF_ERROR(os::RunInNetworkNamespace(uplink.network_namespace, [&] {
     ASSIGN_OR_RETURN(addresses, io::ListLocalAddresses());
     return absl::OkStatus();
   }));

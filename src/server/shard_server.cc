@@ -1,6 +1,6 @@
 #include "server/shard_server.h"
 
-#include "io/clock.h"
+#include "os/clock.h"
 #include "server/signals.h"
 #include "store/actions.h"
 
@@ -111,7 +111,7 @@ absl::Status ShardServer::StartShardWorker(int index, const store::ClusterStateP
       GetConfig().core, incarnation_, index, Random::CreateFromEntropy(),
       shard::WorkerServices{worker.GetSender(), bridge, GetEventSink(), flow_log_->GetSink(index),
                             heartbeat_thread_ ? &heartbeat_thread_->GetHeartbeat() : nullptr});
-  core->HandleClusterState(io::ReadClock(), state);
+  core->HandleClusterState(os::ReadClock(), state);
   return StartWorker(index, std::move(core));
 }
 

@@ -1,7 +1,7 @@
 #include "server/vm_devices.h"
 
 #include "io/network_interface.h"
-#include "io/network_namespace.h"
+#include "os/network_namespace.h"
 
 namespace shardnat::server {
 namespace {
@@ -23,7 +23,7 @@ absl::Status ConfigureNewDevice(const config::VmConfig& vm, size_t mtu) {
 
 absl::StatusOr<VmDevice> OpenVmDevice(const config::VmConfig& vm, size_t mtu) {
   std::shared_ptr<io::TunDevice> device;
-  const absl::Status status = io::RunInNetworkNamespace(vm.device.network_namespace, [&] {
+  const absl::Status status = os::RunInNetworkNamespace(vm.device.network_namespace, [&] {
     ASSIGN_OR_RETURN(device,
                      io::TunDevice::Open(vm.device.name, io::TunDevice::QueueMode::kSingle));
     if (device->IsPersistent()) return absl::OkStatus();

@@ -4,8 +4,8 @@
 
 #include <future>
 
-#include "io/clock.h"
-#include "io/scheduling.h"
+#include "os/clock.h"
+#include "os/scheduling.h"
 
 namespace shardnat::server {
 
@@ -29,7 +29,7 @@ Worker::Worker(int index, std::unique_ptr<io::EventLoop> loop,
 absl::Status Worker::AddDevice(io::PacketDevice& device, DeviceHandler handler) {
   device.SetLargePacketHandler(
       [handler](std::span<const Bytes> earlier_packets, const packet::LargePacket& packet) {
-        const Time now = io::ReadClock();
+        const Time now = os::ReadClock();
         if (!earlier_packets.empty()) handler.receive_packets(now, earlier_packets);
         return handler.try_receive_large_packet(now, packet);
       });
@@ -41,7 +41,7 @@ absl::Status Worker::AddDevice(io::PacketDevice& device, DeviceHandler handler) 
           handler.report_failure(batch.status());
           return InputState::kDrained;
         }
-        handler.receive_packets(io::ReadClock(), batch->packets);
+        handler.receive_packets(os::ReadClock(), batch->packets);
         return std::min(batch->input_state, InputState::kPrimaryDrained);
       }));
   device.SetOutputQueue(output_queue_);
@@ -105,10 +105,10 @@ void Worker::Stop() {
 absl::Status Worker::ConfigureThread(const config::ProcessSettings& settings) const {
   pthread_setname_np(pthread_self(), fmt::format("worker-{}", index_).c_str());
   if (!settings.cpus.empty()) {
-    RETURN_IF_ERROR(io::PinThreadToCpu(settings.cpus[index_ % settings.cpus.size()]));
+    RETURN_IF_ERROR(os::PinThreadToCpu(settings.cpus[index_ % settings.cpus.size()]));
   }
   if (settings.realtime_priority == 0) return absl::OkStatus();
-  return io::SetThreadRealtimePriority(settings.realtime_priority);
+  return os::SetThreadRealtimePriority(settings.realtime_priority);
 }
 
 void Worker::Receive(Time now, std::span<const Datagram> datagrams) {

@@ -1,6 +1,6 @@
 #include "server/xdp_edges.h"
 
-#include "io/clock.h"
+#include "os/clock.h"
 
 namespace shardnat::server {
 namespace {
@@ -41,7 +41,7 @@ absl::StatusOr<DatagramSender*> XdpEdges::ConnectUnderlay(Worker& worker) {
                               kHostSocket, worker.GetSender());
   const auto read_datagrams = [&port, &udp_port](NodeCore& core) {
     const std::span<const Datagram> datagrams = udp_port.ReadDatagrams();
-    core.Receive(io::ReadClock(), datagrams);
+    core.Receive(os::ReadClock(), datagrams);
     return port.GetInputState();
   };
   RETURN_IF_ERROR(worker.AddDatagramInput(

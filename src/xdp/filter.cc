@@ -5,13 +5,13 @@
 #include <net/if.h>
 #include <netinet/in.h>
 
-#include "io/system_error.h"
+#include "os/system_error.h"
 #include "xdp/program.h"
 
 namespace shardnat::xdp {
 namespace {
 
-using io::CheckSystemCall;
+using os::CheckSystemCall;
 
 constexpr uint32_t kMaxQueueCount = 64;
 constexpr uint32_t kMaxDestinationCount = 65'536;
@@ -32,7 +32,7 @@ absl::StatusOr<Filter> Filter::CreateForDestinations() {
   Filter filter;
   RETURN_IF_ERROR(filter.CreateSocketMap());
   const bpf_map_create_opts options = {.sz = sizeof(options), .map_flags = BPF_F_NO_PREALLOC};
-  filter.destination_map_ = io::FileDescriptor(bpf_map_create(BPF_MAP_TYPE_LPM_TRIE, "destinations",
+  filter.destination_map_ = os::FileDescriptor(bpf_map_create(BPF_MAP_TYPE_LPM_TRIE, "destinations",
                                                               sizeof(DestinationKey), sizeof(bool),
                                                               kMaxDestinationCount, &options));
   RETURN_IF_ERROR(
@@ -68,19 +68,19 @@ absl::Status Filter::AttachTo(const std::string& interface) {
   const int index = static_cast<int>(if_nametoindex(interface.c_str()));
   // The kernel's generic mode runs after GRO, which may have merged datagrams.
   static const bpf_link_create_opts options = {.sz = sizeof(options), .flags = XDP_FLAGS_DRV_MODE};
-  attachment_ = io::FileDescriptor(bpf_link_create(program_.Get(), index, BPF_XDP, &options));
+  attachment_ = os::FileDescriptor(bpf_link_create(program_.Get(), index, BPF_XDP, &options));
   return CheckSystemCall(attachment_.Get(), "cannot attach an XDP program to {}", interface);
 }
 
 absl::Status Filter::CreateSocketMap() {
-  socket_map_ = io::FileDescriptor(bpf_map_create(BPF_MAP_TYPE_XSKMAP, "sockets", sizeof(int),
+  socket_map_ = os::FileDescriptor(bpf_map_create(BPF_MAP_TYPE_XSKMAP, "sockets", sizeof(int),
                                                   sizeof(int), kMaxQueueCount, nullptr));
   return CheckSystemCall(socket_map_.Get(),
                          "cannot create the XDP socket map, which needs CAP_BPF");
 }
 
 absl::Status Filter::LoadProgram(std::span<const bpf_insn> instructions) {
-  program_ = io::FileDescriptor(bpf_prog_load(BPF_PROG_TYPE_XDP, "shardnat", "",
+  program_ = os::FileDescriptor(bpf_prog_load(BPF_PROG_TYPE_XDP, "shardnat", "",
                                               instructions.data(), instructions.size(), nullptr));
   return CheckSystemCall(program_.Get(), "cannot load the XDP program");
 }

@@ -8,7 +8,7 @@
 
 #include "absl/status/statusor.h"
 #include "base/address.h"
-#include "io/file_descriptor.h"
+#include "os/file_descriptor.h"
 
 namespace shardnat::xdp {
 
@@ -33,10 +33,10 @@ class Filter {
   absl::Status CreateSocketMap();
   absl::Status LoadProgram(std::span<const bpf_insn> instructions);
 
-  io::FileDescriptor socket_map_;
-  io::FileDescriptor destination_map_;
-  io::FileDescriptor program_;
-  io::FileDescriptor attachment_;
+  os::FileDescriptor socket_map_;
+  os::FileDescriptor destination_map_;
+  os::FileDescriptor program_;
+  os::FileDescriptor attachment_;
   std::set<Ipv4Prefix> destinations_;
 };
 

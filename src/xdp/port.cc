@@ -9,14 +9,14 @@
 
 #include "base/check.h"
 #include "base/ids.h"
-#include "io/system_error.h"
 #include "os/polling.h"
+#include "os/system_error.h"
 #include "packet/headers.h"
 
 namespace shardnat::xdp {
 namespace {
 
-using io::CheckSystemCall;
+using os::CheckSystemCall;
 
 constexpr size_t kFrameSize = 2048;
 constexpr uint32_t kReceiveFrameCount = 1024;

@@ -20,7 +20,7 @@ class PortTest : public os::NetworkNamespaceFixture {
     RunCommand("ip link set remote up");
     port_ = Port::Open("local", 0).value();
     port_->SetNextHop(io::MacAddress{2, 0, 0, 0, 0, 2});
-    receiver_ = io::FileDescriptor(socket(AF_PACKET, SOCK_DGRAM, htons(ETH_P_IP)));
+    receiver_ = os::FileDescriptor(socket(AF_PACKET, SOCK_DGRAM, htons(ETH_P_IP)));
     const int buffer_bytes = 4 << 20;
     setsockopt(receiver_.Get(), SOL_SOCKET, SO_RCVBUFFORCE, &buffer_bytes, sizeof(buffer_bytes));
   }
@@ -46,7 +46,7 @@ class PortTest : public os::NetworkNamespaceFixture {
   }
 
   std::unique_ptr<Port> port_;
-  io::FileDescriptor receiver_;
+  os::FileDescriptor receiver_;
 };
 
 TEST_F(PortTest, OneFlushSendsMoreThanTheKernelsBatch) {

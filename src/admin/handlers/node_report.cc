@@ -2,7 +2,7 @@
 
 #include "admin/handlers/common_report.h"
 #include "admin/json.h"
-#include "io/clock.h"
+#include "os/clock.h"
 
 namespace shardnat::admin {
 namespace {
@@ -35,7 +35,7 @@ absl::StatusOr<json> BuildReport(server::RouterServer& node) {
                       {"owner", ToStringOrNull(route.owner)},
                       {"backup", ToStringOrNull(route.backup)},
                       {"next_hop", ToStringOrNull(route.next_hop)},
-                      {"next_hop_age_s", ToSeconds(io::ReadClock() - route.next_hop_change_time)}});
+                      {"next_hop_age_s", ToSeconds(os::ReadClock() - route.next_hop_change_time)}});
   }
   json blocked_destinations = json::array();
   for (const Ipv4Prefix prefix : workers.front().blocked_destinations) {

@@ -6,8 +6,8 @@
 #include "cli/table.h"
 #include "cluster/key_rotation.h"
 #include "cluster/local_cluster.h"
-#include "io/system_error.h"
 #include "operations/shard_actions.h"
+#include "os/system_error.h"
 
 namespace shardnat::cli {
 namespace {
@@ -154,7 +154,7 @@ void AddExecCommand(CLI::App& group) {
         std::vector<const char*> arguments = {"ip", "netns", "exec", name.c_str()};
         for (const std::string& argument : options->command) arguments.push_back(argument.c_str());
         arguments.push_back(nullptr);
-        return io::CheckSystemCall(execvp("ip", const_cast<char**>(arguments.data())),
+        return os::CheckSystemCall(execvp("ip", const_cast<char**>(arguments.data())),
                                    "cannot run ip");
       });
   exec.add_option("NAMESPACE", options->name, "vm-TENANT-HOST, internet, operator or a node")

@@ -6,8 +6,8 @@
 #include "base/status.h"
 #include "cli/commands/commands.h"
 #include "cli/table.h"
-#include "io/scheduling.h"
 #include "operations/reload.h"
+#include "os/scheduling.h"
 
 namespace shardnat::cli {
 namespace {
@@ -45,7 +45,7 @@ absl::Status RunNode(const config::Source& source) {
   ASSIGN_OR_RETURN(const std::unique_ptr<NodeServer> node, NodeServer::Start(source));
   // The admin threads inherit this, so that a large reply does not delay a worker on the same CPU.
   constexpr int kAdminNiceIncrement = 10;
-  RETURN_IF_ERROR(io::SetThreadNice(getpriority(PRIO_PROCESS, 0) + kAdminNiceIncrement));
+  RETURN_IF_ERROR(os::SetThreadNice(getpriority(PRIO_PROCESS, 0) + kAdminNiceIncrement));
   admin::Server admin_server;
   admin::AddHandlers(admin_server, *node);
   RETURN_IF_ERROR(admin_server.Start(GetAdminOptions(node->GetConfig().node)));

@@ -9,7 +9,7 @@
 #include "base/check.h"
 #include "base/random.h"
 #include "flowlog/flow_log.h"
-#include "io/clock.h"
+#include "os/clock.h"
 
 namespace shardnat::flowlog {
 namespace {
@@ -33,7 +33,7 @@ void WriteLog(const std::filesystem::path& directory) {
   const auto log = FlowLog::Start({.directory = directory}, ShardId{0}, 1, printer).value();
   nat::FlowEventSink& sink = *log->GetSink(0);
   Random random(1);
-  const Time start = io::ReadClock() - kEventCount / kEventsPerBatch * nat::kCoverageReportInterval;
+  const Time start = os::ReadClock() - kEventCount / kEventsPerBatch * nat::kCoverageReportInterval;
   Time now = start;
   for (uint64_t count = 0; count < kEventCount; count += kEventsPerBatch) {
     for (int index = 0; index < kEventsPerBatch; index += 2) {

@@ -8,7 +8,7 @@
 #include <string>
 
 #include "absl/strings/str_split.h"
-#include "io/file_descriptor.h"
+#include "os/file_descriptor.h"
 #include "os/process.h"
 
 namespace shardnat::os {
@@ -29,7 +29,7 @@ class NetworkNamespaceFixture : public ::testing::Test {
   }
 
  private:
-  io::FileDescriptor original_namespace_{open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC)};
+  FileDescriptor original_namespace_{open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC)};
 };
 
 }  // namespace shardnat::os

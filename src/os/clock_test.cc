@@ -1,4 +1,4 @@
-#include "io/clock.h"
+#include "os/clock.h"
 
 #include <fcntl.h>
 #include <gtest/gtest.h>
@@ -6,9 +6,9 @@
 
 #include <fstream>
 
-#include "io/file_descriptor.h"
+#include "os/file_descriptor.h"
 
-namespace shardnat::io {
+namespace shardnat::os {
 namespace {
 
 // A time namespace shifts CLOCK_BOOTTIME alone, as a suspension does. It applies to new children.
@@ -22,4 +22,4 @@ TEST(ClockTest, IncludesTheTimeOfASuspension) {
 }
 
 }  // namespace
-}  // namespace shardnat::io
+}  // namespace shardnat::os

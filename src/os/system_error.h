@@ -5,7 +5,7 @@
 
 #include "base/status.h"
 
-namespace shardnat::io {
+namespace shardnat::os {
 
 // Returns OK if `result` of a system call is not negative, and otherwise the error
 // "<formatted text>: <description of errno>". Evaluating `arguments` must not change errno.
@@ -18,4 +18,4 @@ absl::Status CheckSystemCall(int64_t result, fmt::format_string<Arguments...> fo
                              fmt::format(format, std::forward<Arguments>(arguments)...));
 }
 
-}  // namespace shardnat::io
+}  // namespace shardnat::os

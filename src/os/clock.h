@@ -4,7 +4,7 @@
 
 #include "base/time.h"
 
-namespace shardnat::io {
+namespace shardnat::os {
 
 // Unlike std::chrono::steady_clock, this clock advances while the machine is suspended, so that a
 // lease expires. Do not pass its readings to sleep_until() or wait_until().
@@ -14,4 +14,4 @@ inline Time ReadClock() {
   return Time(std::chrono::seconds(now.tv_sec) + Duration(now.tv_nsec));
 }
 
-}  // namespace shardnat::io
+}  // namespace shardnat::os

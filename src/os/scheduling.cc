@@ -1,14 +1,14 @@
-#include "io/scheduling.h"
+#include "os/scheduling.h"
 
 #include <fcntl.h>
 #include <sched.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
-#include "io/file_descriptor.h"
-#include "io/system_error.h"
+#include "os/file_descriptor.h"
+#include "os/system_error.h"
 
-namespace shardnat::io {
+namespace shardnat::os {
 
 absl::Status SetThreadNice(int nice) {
   return CheckSystemCall(setpriority(PRIO_PROCESS, gettid(), nice),
@@ -44,4 +44,4 @@ int CountAllowedCpus() {
   return sched_getaffinity(0, sizeof(cpus), &cpus) == 0 ? CPU_COUNT(&cpus) : 0;
 }
 
-}  // namespace shardnat::io
+}  // namespace shardnat::os

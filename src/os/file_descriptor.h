@@ -4,7 +4,7 @@
 
 #include <utility>
 
-namespace shardnat::io {
+namespace shardnat::os {
 
 // Owns a file descriptor. A negative value means none.
 class FileDescriptor {
@@ -28,4 +28,4 @@ class FileDescriptor {
   int descriptor_ = -1;
 };
 
-}  // namespace shardnat::io
+}  // namespace shardnat::os

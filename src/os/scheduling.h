@@ -4,7 +4,7 @@
 
 #include "absl/status/status.h"
 
-namespace shardnat::io {
+namespace shardnat::os {
 
 // A thread setting applies to the calling thread and to the threads that it creates later.
 
@@ -19,4 +19,4 @@ absl::Status PinThreadToCpu(int cpu);
 // Returns how many CPUs the calling thread may run on, or 0 if that is unknown.
 int CountAllowedCpus();
 
-}  // namespace shardnat::io
+}  // namespace shardnat::os

@@ -5,7 +5,7 @@
 
 #include "absl/status/status.h"
 
-namespace shardnat::io {
+namespace shardnat::os {
 
 // Runs `function` in the network namespace whose file is `path`, such as /run/netns/NAME, or in the
 // current namespace if `path` is empty. Sockets and devices that it opens stay in that namespace.
@@ -13,4 +13,4 @@ namespace shardnat::io {
 absl::Status RunInNetworkNamespace(const std::string& path,
                                    const std::function<absl::Status()>& function);
 
-}  // namespace shardnat::io
+}  // namespace shardnat::os

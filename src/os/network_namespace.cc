@@ -1,14 +1,14 @@
-#include "io/network_namespace.h"
+#include "os/network_namespace.h"
 
 #include <fcntl.h>
 #include <sched.h>
 
 #include <future>
 
-#include "io/file_descriptor.h"
-#include "io/system_error.h"
+#include "os/file_descriptor.h"
+#include "os/system_error.h"
 
-namespace shardnat::io {
+namespace shardnat::os {
 
 absl::Status RunInNetworkNamespace(const std::string& path,
                                    const std::function<absl::Status()>& function) {
@@ -25,4 +25,4 @@ absl::Status RunInNetworkNamespace(const std::string& path,
       .get();
 }
 
-}  // namespace shardnat::io
+}  // namespace shardnat::os
