@@ -11,12 +11,6 @@ namespace ipv4 = packet::ipv4;
 using wire::Frame;
 using wire::FrameType;
 
-// How much all router workers together queue at an overloaded shard worker before they drop a
-// flood. At kSevereCongestionFactor times as much they drop for every busy account. That is still
-// below the size of the shard's socket buffer, which would drop every tenant's packets alike.
-constexpr size_t kShardQueueByteCount = size_t{8} << 20;
-constexpr size_t kSevereCongestionFactor = 3;
-constexpr size_t kMinCongestionByteCount = size_t{128} << 10;
 // The first pass finds a router of the VM's host, whose own link to the host may be down.
 constexpr int kMaxPassCountToVm = 2;
 // The first pass may only find a router that can apply the fence.
@@ -24,19 +18,6 @@ constexpr int kMaxPassCountOfStub = 2;
 // A stub can wait for a route, for a takeover and for admission, each for up to `max_packet_age`.
 constexpr int kMaxQueueCountPerStub = 3;
 constexpr Duration kExpiryInterval = 100ms;
-// Fewer VMs stay in the CPU cache anyway.
-constexpr size_t kMinVmCountForPrefetch = 256;
-
-// A cheap guess for two kOutbound frames: equal sizes, addresses and ports.
-bool MayBeSegmentsOfOneStream(const Frame& first, const Frame& second) {
-  constexpr size_t kEndpointsSize = 12;
-  const Bytes packet = first.GetPayload<wire::OutboundHeader>();
-  const Bytes next_packet = second.GetPayload<wire::OutboundHeader>();
-  return packet.size() == next_packet.size() && packet.size() >= PayloadStore::kMinPacketSize &&
-         ipv4::GetProtocol(packet) == packet::Protocol::kTcp &&
-         std::memcmp(&packet[ipv4::kSourceOffset], &next_packet[ipv4::kSourceOffset],
-                     kEndpointsSize) == 0;
-}
 
 // Among frames of one type, identifies those that wait for the same next hop.
 uint64_t GetHoldDestination(const Frame& frame) {
@@ -64,77 +45,23 @@ Forwarder::Forwarder(const RouterConfig& config, wire::RouterWorkerId self, Rand
                      const ForwardingTables& tables, PacketSink* uplink_device,
                      Counters<RouterDrop>& drops)
     : self_(self),
-      congestion_byte_count_(
-          std::max(kMinCongestionByteCount,
-                   kShardQueueByteCount / wire::ListRouterWorkers(config.routers).size())),
       tables_(tables),
       uplink_device_(uplink_device),
-      has_large_packet_uplink_(uplink_device != nullptr && uplink_device->AcceptsLargePackets()),
+      device_accepts_large_packets_(uplink_device != nullptr &&
+                                    uplink_device->AcceptsLargePackets()),
       tunnel_mtu_(wire::GetTunnelMtu(config.link.underlay_mtu)),
       drops_(drops),
       held_frames_(config.hold_queue_bytes, config.link.max_packet_age),
       payloads_(self, random(), config.payload_store_bytes, tunnel_mtu_,
                 kMaxQueueCountPerStub * config.link.max_packet_age),
       large_payloads_(self, random(), config.payload_store_bytes, ipv4::kMaxPacketSize,
-                      kMaxQueueCountPerStub * config.link.max_packet_age) {}
-
-void Forwarder::ForwardBatch(Time now) {
-  ProcessBatch(now);
-  if (is_merging_) FinishMerging(now);
-}
-
-void Forwarder::ProcessBatch(Time now) {
-  const std::span<const BatchEntry> batch(batch_.data(), std::exchange(batch_size_, 0));
-  if (tables_.directory.GetLocalVmCount() >= kMinVmCountForPrefetch) PrefetchVms(batch);
-  for (size_t index = 0; index < batch.size(); ++index) {
-    const auto& [frame, host] = batch[index];
-    if (host != nullptr) {
-      const bool starts_run = index + 1 < batch.size() && batch[index + 1].host == host &&
-                              MayBeSegmentsOfOneStream(frame, batch[index + 1].frame);
-      ForwardFromHost(now, *host, frame, starts_run);
-    } else {
-      ForwardFrame(now, frame);
-    }
-  }
-}
-
-void Forwarder::PrefetchVms(std::span<const BatchEntry> batch) const {
-  for (const auto& [frame, host] : batch) {
-    if (host != nullptr) {
-      tables_.directory.PrefetchLocalVm(frame.GetHeader<wire::OutboundHeader>().vm);
-    } else if (frame.type == FrameType::kDelivery) {
-      tables_.directory.PrefetchLocalVm(frame.GetHeader<wire::DeliveryHeader>().vm);
-    }
-  }
-  for (const auto& [frame, host] : batch) {
-    if (frame.type != FrameType::kDelivery) continue;
-    const LocalVm* vm = tables_.directory.FindLocalVm(frame.GetHeader<wire::DeliveryHeader>().vm);
-    if (vm != nullptr) vm->host->PrefetchState();
-  }
-}
-
-void Forwarder::ForwardFromHost(Time now, const wire::Link& host, const Frame& frame,
-                                bool starts_run) {
-  auto header = frame.GetHeader<wire::OutboundHeader>();
-  const Bytes packet = frame.GetPayload<wire::OutboundHeader>();
-  const LocalVm* vm = tables_.directory.FindLocalVm(header.vm);
-  if (vm == nullptr || vm->host != &host) return drops_.Add(RouterDrop::kNotAttached);
-  if (header.tenant != vm->tenant || ipv4::GetSourceAddress(packet) != vm->inside_address) {
-    return drops_.Add(RouterDrop::kSpoofedSource);
-  }
-  if (tables_.destination_filter.IsBlocked(ipv4::GetDestinationAddress(packet))) {
-    return drops_.Add(RouterDrop::kBlockedDestination);
-  }
-  header.ingress = self_;
-  frame.SetHeader(header);
-  if ((starts_run || is_merging_) && TryMergeOutbound(now, frame, starts_run)) return;
-  if (!TryForwardOutbound(now, frame)) HoldFrame(now, frame);
-}
+                      kMaxQueueCountPerStub * config.link.max_packet_age),
+      congestion_(wire::ListRouterWorkers(config.routers).size()) {}
 
 wire::Link* Forwarder::FindDirectOwner(SliceId slice) const {
   const Route* route = tables_.routes.FindRoute(slice);
   const bool is_direct = route != nullptr && route->next_hop != nullptr && !route->IsPaused() &&
-                         ExpectsDirectReturn(*route) && !IsCongested(*route->next_hop);
+                         ExpectsDirectReturn(*route) && !congestion_.IsCongested(*route->next_hop);
   return is_direct ? route->next_hop : nullptr;
 }
 
@@ -190,7 +117,7 @@ void Forwarder::RetryHeldFrames(Time now) {
 }
 
 Time Forwarder::RunTimers(Time now) {
-  share_estimator_.AdvanceTime(now);
+  congestion_.AdvanceTime(now);
   if (now >= retry_time_) RetryHeldFrames(now);
   return retry_time_;
 }
@@ -218,7 +145,7 @@ bool Forwarder::TryForwardToSlice(Time now, SliceId slice, const Frame& frame) {
     return TryPassToPeer(tables_.peer_routers.SelectLink(ToNumber(slice)), frame);
   }
   if (route->IsPaused()) return false;
-  if (IsCongested(*route->next_hop) && ShouldShed(*route->next_hop, frame)) {
+  if (congestion_.ShouldShed(*route->next_hop, frame)) {
     return DropFrame(RouterDrop::kShardCongested);
   }
   SendToShard(now, *route, frame);
@@ -334,14 +261,6 @@ bool Forwarder::TryPassToPeer(wire::Link* peer, const Frame& frame, int max_pass
   peer->SendMessage(frame.type, frame.body, frame.pass_count + 1);
   counters_.Add(RouterCounter::kFramesToPeerRouters);
   return true;
-}
-
-bool Forwarder::ShouldShed(const wire::Link& congested_shard, const Frame& frame) {
-  if (!wire::HasPacket(frame.type)) return false;
-  const bool is_severe = congested_shard.GetUnacknowledgedByteCount() >
-                         kSevereCongestionFactor * congestion_byte_count_;
-  return share_estimator_.CountFrame(wire::GetAccount(frame)) >=
-         (is_severe ? Share::kAtLeastAverage : Share::kMajority);
 }
 
 bool Forwarder::DropFrame(RouterDrop reason) {

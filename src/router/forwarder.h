@@ -3,51 +3,33 @@
 #include <vector>
 
 #include "base/packet_sink.h"
-#include "packet/coalescer.h"
 #include "packet/large_packet.h"
-#include "router/destination_filter.h"
 #include "router/destination_queues.h"
+#include "router/forwarding_tables.h"
 #include "router/payload_store.h"
-#include "router/route_table.h"
-#include "router/share_estimator.h"
-#include "router/uplink_table.h"
-#include "router/vm_directory.h"
-#include "wire/router_links.h"
+#include "router/shard_congestion.h"
 
 namespace shardnat::router {
 
-// What a router worker's control plane maintains for its data plane.
-struct ForwardingTables {
-  RouteTable routes;
-  DestinationFilter destination_filter;
-  wire::RouterLinks peer_routers;
-  wire::LinkGroup peers_with_uplink{};
-  UplinkTable uplinks{};
-  VmDirectory directory{};
-  bool is_full_mesh = false;  // See wire::IsFullMesh().
-  bool is_shutting_down = false;
-};
-
-// The data plane of a router worker. A frame goes to its next hop if there is one, otherwise to a
-// peer router, and otherwise waits briefly. Every method may modify the frame's header.
+// Sends each frame to its next hop if there is one, otherwise to a peer router, and otherwise holds
+// it briefly. Every method may modify the frame's header.
 class Forwarder {
  public:
   // The pointer, which may be null, and the references must outlive the forwarder.
   Forwarder(const RouterConfig& config, wire::RouterWorkerId self, Random& random,
             const ForwardingTables& tables, PacketSink* uplink_device, Counters<RouterDrop>& drops);
 
-  // Adds a wire::IsForwarded() frame to the batch, whose table lookups overlap. `host` is the link
-  // on which a kOutbound frame has arrived from a host, and null for a trusted sender. Both must
-  // stay valid until ForwardBatch().
-  void AddToBatch(Time now, const wire::Frame& frame, const wire::Link* host) {
-    batch_[batch_size_++] = {frame, host};
-    if (batch_size_ == batch_.size()) ProcessBatch(now);
-  }
-  void ForwardBatch(Time now);
   // Takes `bytes` from the uplink device: all of the valid `packet`, or one of its fragments.
   void ForwardFromUplink(Time now, const packet::PacketView& packet, Bytes bytes);
   // Returns false if the caller has to pass the segments to ForwardFromUplink().
   bool TryForwardLargeFromUplink(Time now, const packet::LargePacket& packet);
+  // Returns false if the caller has to pass the segments to ForwardFrame().
+  bool TryForwardLargeOutbound(Time now, const wire::OutboundHeader& header,
+                               const packet::LargePacket& packet);
+  // Whether a translated large packet leaves whole. Any other next hop needs its segments.
+  bool HasLargePacketUplink() const {
+    return device_accepts_large_packets_ && !tables_.uplinks.HasLiveRoute();
+  }
   // Takes a trusted wire::IsForwarded() frame.
   void ForwardFrame(Time now, const wire::Frame& frame);
 
@@ -60,18 +42,6 @@ class Forwarder {
   const Counters<RouterCounter>& GetCounters() const { return counters_; }
 
  private:
-  static constexpr size_t kMaxBatchSize = 32;
-
-  struct BatchEntry {
-    wire::Frame frame;
-    const wire::Link* host = nullptr;
-  };
-
-  void ProcessBatch(Time now);
-  void PrefetchVms(std::span<const BatchEntry> batch) const;
-  // `starts_run` tells whether the next frame probably continues the same TCP stream.
-  void ForwardFromHost(Time now, const wire::Link& host, const wire::Frame& frame, bool starts_run);
-
   // Each Try method returns false if the frame has to wait, and true if it was sent or dropped.
   bool TryForward(Time now, const wire::Frame& frame);
   bool TryForwardToSlice(Time now, SliceId slice, const wire::Frame& frame);
@@ -102,39 +72,24 @@ class Forwarder {
   // In forwarder_large_packets.cc.
   template <typename Header>
   bool TrySendLargeStub(Time now, const Header& header, const packet::LargePacket& packet);
-  // Returns whether the coalescer has taken the checked kOutbound `frame`.
-  bool TryMergeOutbound(Time now, const wire::Frame& frame, bool starts_run);
-  void FinishMerging(Time now);
-  void ForwardMergedPacket(Time now, Bytes bytes, const packet::Offload& offload);
   // Takes a translated frame that has passed the fence.
   bool TryForwardLargeFrame(Time now, const wire::Frame& frame, uint16_t segment_size);
 
-  bool IsCongested(const wire::Link& shard) const {
-    return shard.IsPeerOverloaded() && shard.GetUnacknowledgedByteCount() > congestion_byte_count_;
-  }
-  bool ShouldShed(const wire::Link& congested_shard, const wire::Frame& frame);
   void HoldFrame(Time now, const wire::Frame& frame);
 
   const wire::RouterWorkerId self_;
-  const size_t congestion_byte_count_;
   const ForwardingTables& tables_;
   PacketSink* const uplink_device_;
-  const bool has_large_packet_uplink_;
+  const bool device_accepts_large_packets_;
   const size_t tunnel_mtu_;
   Counters<RouterDrop>& drops_;
   Counters<RouterCounter> counters_;
-  std::array<BatchEntry, kMaxBatchSize> batch_;
-  size_t batch_size_ = 0;
   DestinationQueues held_frames_;
   PayloadStore payloads_;
   PayloadStore large_payloads_;
-  // While `is_merging_`, the coalescer has packets that arrived with `merged_header_`.
-  bool is_merging_ = false;
-  wire::OutboundHeader merged_header_;
-  packet::Coalescer coalescer_;
   Time retry_time_ = kNever;
   std::vector<uint8_t> frame_body_;
-  ShareEstimator share_estimator_;
+  ShardCongestion congestion_;
 };
 
 template <typename Header>

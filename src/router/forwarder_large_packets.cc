@@ -1,9 +1,6 @@
 // The part of Forwarder that has one stub translated for many segments of a TCP stream.
 
-#include <functional>
-
 #include "router/forwarder.h"
-#include "wire/frame_builder.h"
 #include "wire/segment_frames.h"
 
 namespace shardnat::router {
@@ -15,6 +12,12 @@ using wire::FrameType;
 bool Forwarder::TryForwardLargeFromUplink(Time now, const LargePacket& packet) {
   const SliceId slice = tables_.routes.FindSlice(packet.view.GetDestinationAddress());
   return tables_.is_full_mesh && TrySendLargeStub(now, wire::InboundHeader{slice, self_}, packet);
+}
+
+bool Forwarder::TryForwardLargeOutbound(Time now, const wire::OutboundHeader& header,
+                                        const LargePacket& packet) {
+  // Without DF, the shard must give each segment an IP ID.
+  return packet.view.HasDontFragment() && TrySendLargeStub(now, header, packet);
 }
 
 template <typename Header>
@@ -29,36 +32,6 @@ bool Forwarder::TrySendLargeStub(Time now, const Header& header, const LargePack
   return true;
 }
 
-bool Forwarder::TryMergeOutbound(Time now, const Frame& frame, bool starts_run) {
-  constexpr size_t kHeaderSize = wire::OutboundHeader::kWireSize;
-  if (is_merging_ && std::memcmp(&merged_header_, frame.body.data(), kHeaderSize) != 0) {
-    FinishMerging(now);
-  }
-  if (!is_merging_) {
-    // Any other next hop needs the segments again.
-    if (!starts_run || !has_large_packet_uplink_ || tables_.uplinks.HasLiveRoute()) return false;
-    is_merging_ = true;
-    merged_header_ = frame.GetHeader<wire::OutboundHeader>();
-  }
-  coalescer_.AddPacket(frame.GetPayload<wire::OutboundHeader>(),
-                       std::bind_front(&Forwarder::ForwardMergedPacket, this, now));
-  return true;
-}
-
-void Forwarder::FinishMerging(Time now) {
-  is_merging_ = false;
-  coalescer_.Flush(std::bind_front(&Forwarder::ForwardMergedPacket, this, now));
-}
-
-void Forwarder::ForwardMergedPacket(Time now, Bytes bytes, const packet::Offload& offload) {
-  const std::optional<LargePacket> packet = packet::ParseLargePacket(bytes, offload);
-  if (!packet) return ForwardFrame(now, wire::BuildFrame(merged_header_, bytes, frame_body_));
-  // Without DF, the shard must give each segment an IP ID.
-  if (packet->view.HasDontFragment() && TrySendLargeStub(now, merged_header_, *packet)) return;
-  wire::ForEachSegmentFrame(merged_header_, *packet,
-                            [&](const Frame& frame) { ForwardFrame(now, frame); });
-}
-
 bool Forwarder::TryForwardLargeFrame(Time now, const Frame& frame, uint16_t segment_size) {
   const bool is_egress = frame.type == FrameType::kEgress;
   const MutableBytes bytes =
@@ -71,7 +44,7 @@ bool Forwarder::TryForwardLargeFrame(Time now, const Frame& frame, uint16_t segm
     is_forwarded = is_forwarded && TryForward(now, segment);
   };
   if (is_egress) {
-    if (has_large_packet_uplink_ && !tables_.uplinks.HasLiveRoute()) {
+    if (HasLargePacketUplink()) {
       uplink_device_->WriteLargePacket(bytes, segment_size);
       counters_.Add(RouterCounter::kPacketsToUplink, packet.CountSegments());
     } else {

@@ -41,6 +41,8 @@ enum class RouterDrop : uint8_t {
   kTruncatedPacket,
   kPayloadUnreachable,  // The router worker that has the payload of a stub does not answer.
   kPayloadReleased,     // A stub is a duplicate, or has returned too late.
+  kOverloadSyn,
+  kOverloadFlood,
   kCount,
 };
 std::string_view GetName(RouterDrop drop);

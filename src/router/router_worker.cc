@@ -15,12 +15,6 @@ bool MaySend(PeerKind sender, FrameType type) {
   return true;  // Shards and routers hold the cluster key.
 }
 
-// `frame` is a forwarded frame that a host or an upstream peer may send.
-Bytes GetEdgePacket(const wire::Frame& frame) {
-  return frame.type == FrameType::kOutbound ? frame.GetPayload<wire::OutboundHeader>()
-                                            : frame.GetPayload<wire::InboundHeader>();
-}
-
 MapVersion GetNodeMapVersion(const wire::Link& link) {
   return wire::DecodeStateHeader<wire::NodeState>(link.GetPeerState()).map_version;
 }
@@ -38,6 +32,7 @@ RouterWorker::RouterWorker(const RouterConfig& config, int worker_index, Random 
       device_gate_(links_, config.link),
       tables_{RouteTable(config, drops_), DestinationFilter(config), wire::RouterLinks(links_)},
       forwarder_(config, wire::ToRouterWorkerId(links_.GetSelf()), random, tables_, uplink, drops_),
+      ingress_(wire::ToRouterWorkerId(links_.GetSelf()), tables_, forwarder_, drops_),
       hosts_(config.cluster_keys, tables_.directory, drops_),
       directory_exchange_(tables_.directory),
       map_relay_(random.Fork()) {
@@ -46,24 +41,25 @@ RouterWorker::RouterWorker(const RouterConfig& config, int worker_index, Random 
 
 void RouterWorker::Receive(Time now, std::span<const Datagram> datagrams) {
   links_.Receive(now, datagrams);
-  forwarder_.ForwardBatch(now);
+  ingress_.ForwardBatch(now);
 }
 
 void RouterWorker::ReceiveFromUplink(Time now, std::span<const Bytes> packets) {
   device_gate_.AdmitPackets(
       now, packets,
       [&](const packet::PacketView& packet, Bytes bytes) {
-        forwarder_.ForwardFromUplink(now, packet, bytes);
+        ingress_.ForwardFromUplink(now, packet, bytes);
       },
       [&](Bytes error) { uplink_device_->WritePacket(error); });
 }
 
 bool RouterWorker::TryReceiveLargeFromUplink(Time now, const packet::LargePacket& packet) {
   return device_gate_.AdmitsSegments(now, packet) &&
-         forwarder_.TryForwardLargeFromUplink(now, packet);
+         ingress_.TryForwardLargeFromUplink(now, packet);
 }
 
 Time RouterWorker::Poll(Time now, InputState input_state) {
+  ingress_.RecordPoll(now, input_state);
   links_.RunTimers(now, input_state);
   if (now >= tables_.routes.GetDeadline()) {
     tables_.routes.RunTimers(now);
@@ -122,15 +118,12 @@ RouterStatus RouterWorker::GetStatus() const {
 }
 
 void RouterWorker::OnFrame(Time now, wire::Link& link, const wire::Frame& frame) {
-  const PeerKind sender = link.GetPeer().kind;
-  if (!MaySend(sender, frame.type)) {
+  if (!MaySend(link.GetPeer().kind, frame.type)) {
     drops_.Add(RouterDrop::kForbiddenFrame);
   } else if (!wire::IsForwarded(frame.type)) {
     HandleControlFrame(now, link, frame);
-  } else if (wire::IsEdge(sender) && packet::IsStub(GetEdgePacket(frame))) {
-    drops_.Add(RouterDrop::kTruncatedPacket);  // Its last bytes would be taken for a ticket.
   } else {
-    forwarder_.AddToBatch(now, frame, sender == PeerKind::kHost ? &link : nullptr);
+    ingress_.AddToBatch(now, link, frame);
   }
 }
 
@@ -146,7 +139,7 @@ void RouterWorker::OnLinkChange(Time now, wire::Link& link) {
     case PeerKind::kRouter:
       return HandlePeerRouterChange(now, link);
     case PeerKind::kHost:
-      forwarder_.ForwardBatch(now);  // These frames were sent under the previous attachments.
+      ingress_.ForwardBatch(now);  // These frames were sent under the previous attachments.
       return hosts_.HandleLinkChange(link);
     case PeerKind::kUpstream:
       return tables_.uplinks.HandleLinkChange(link);

@@ -10,6 +10,7 @@
 #include "router/directory_exchange.h"
 #include "router/forwarder.h"
 #include "router/host_registry.h"
+#include "router/ingress.h"
 #include "router/map_relay.h"
 #include "router/router_config.h"
 #include "router/router_status.h"
@@ -74,6 +75,7 @@ class RouterWorker final : public NodeCore, private wire::LinkHandler {
   wire::DeviceGate device_gate_;
   ForwardingTables tables_;
   Forwarder forwarder_;
+  Ingress ingress_;
   HostRegistry hosts_;
   DirectoryExchange directory_exchange_;
   MapRelay map_relay_;

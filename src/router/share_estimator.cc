@@ -1,5 +1,7 @@
 #include "router/share_estimator.h"
 
+#include <algorithm>
+
 #include "base/mix_bits.h"
 
 namespace shardnat::router {
@@ -15,7 +17,7 @@ constexpr uint32_t kMinSampleFrameCount = 512;
 
 Share ShareEstimator::CountFrame(uint64_t account) {
   if (total_frame_count_ == kDecayFrameCount) HalveCounts();
-  uint16_t& count = frame_counts_[MixBits(account) >> (64 - kIndexBitCount)];
+  uint16_t& count = frame_counts_[GetIndex(account)];
   if (count++ == 0) ++active_account_count_;
   if (++total_frame_count_ < kMinSampleFrameCount) return Share::kBelowAverage;
   if (count > total_frame_count_ / 2) return Share::kMajority;
@@ -23,9 +25,18 @@ Share ShareEstimator::CountFrame(uint64_t account) {
                                                              : Share::kBelowAverage;
 }
 
+double ShareEstimator::GetFraction(uint64_t account) const {
+  return static_cast<double>(frame_counts_[GetIndex(account)]) /
+         std::max(total_frame_count_, kMinSampleFrameCount);
+}
+
 void ShareEstimator::AdvanceTime(Time now) {
   for (; total_frame_count_ > 0 && now >= decay_time_; decay_time_ += kDecayInterval) HalveCounts();
   if (total_frame_count_ == 0) decay_time_ = now + kDecayInterval;
+}
+
+size_t ShareEstimator::GetIndex(uint64_t account) {
+  return MixBits(account) >> (64 - kIndexBitCount);
 }
 
 void ShareEstimator::HalveCounts() {

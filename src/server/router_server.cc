@@ -81,12 +81,12 @@ absl::StatusOr<config::NodeSettings> RouterServer::ApplyConfig(const config::Sou
   ASSIGN_OR_RETURN(const config::RouterConfig config, config::LoadRouterConfig(source));
   RETURN_IF_ERROR(config::ValidateReload(GetConfig().node, config.node));
   const std::lock_guard lock(config_mutex_);
-  RETURN_IF_ERROR(ReloadWorkers(config.core));
+  RETURN_IF_ERROR(ReloadWorkers(config.core, local_addresses_));
   return config.node;
 }
 
-absl::Status RouterServer::ReloadWorkers(const router::RouterConfig& config) {
-  ASSIGN_OR_RETURN(std::set<Ipv4Address> addresses, ListAddressesBehindUplink(GetConfig().uplink));
+absl::Status RouterServer::ReloadWorkers(const router::RouterConfig& config,
+                                         std::set<Ipv4Address> addresses) {
   RETURN_IF_ERROR(
       PostToWorkers([worker_config = BlockAddresses(config, addresses)](
                         router::RouterWorker& core, Time) { core.Reload(worker_config); }));
@@ -99,7 +99,7 @@ absl::Status RouterServer::UpdateBlockedAddresses() {
   ASSIGN_OR_RETURN(const std::set<Ipv4Address> addresses,
                    ListAddressesBehindUplink(GetConfig().uplink));
   const std::lock_guard lock(config_mutex_);
-  return addresses == local_addresses_ ? absl::OkStatus() : ReloadWorkers(core_config_);
+  return addresses == local_addresses_ ? absl::OkStatus() : ReloadWorkers(core_config_, addresses);
 }
 
 absl::Status RouterServer::AddDeviceDropCounters(CounterMap& total) const {

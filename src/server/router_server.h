@@ -30,7 +30,7 @@ class RouterServer final : public CoreServer<router::RouterWorker, config::Route
   absl::Status UpdateRoutes(const std::set<Ipv4Prefix>& prefixes);
   // Applies `config` to the workers, and blocks the machine's current addresses too. Requires
   // `config_mutex_`.
-  absl::Status ReloadWorkers(const router::RouterConfig& config);
+  absl::Status ReloadWorkers(const router::RouterConfig& config, std::set<Ipv4Address> addresses);
   absl::Status UpdateBlockedAddresses();
   absl::StatusOr<config::NodeSettings> ApplyConfig(const config::Source& source) override;
   absl::Status AddDeviceDropCounters(CounterMap& total) const override;
