@@ -39,3 +39,13 @@ only if one of its two numbers is within 32 KiB of the tracked value or both are
 Two more were found by reading. Stale segments reverted a RST, because that check preceded this test. And any
 SYN-ACK after a repeated SYN erased the tracker. Ignoring an unmatched one would be wrong too, since it may answer
 an earlier SYN, so the VM's next segment decides.
+
+## One rule for copies of a SYN
+
+Three predicates had grown from three simulator findings. Two asked whether a SYN is a copy: one compared 16 bits of its
+sequence number and allowed 16 MiB of data after it, and the other accepted any number up to 1 MiB behind the acknowledged
+data. The second took 1 in 4,096 new connections on a closed tuple for a copy, and missed the copies of longer connections,
+so only the first remains.
+
+The third, `HasTrackedSyn`, cannot be merged. It decides whether a SYN may skip the buddy's barrier, and a SYN that looks like a
+copy may still start a new connection. So it is true only once the tracker has recorded that possibility.

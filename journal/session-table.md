@@ -42,3 +42,9 @@ An earlier series separated the second row. A session's life took 2.99, 3.40 and
 - **Dropping a full table took 1 to 2 ms** on the worker. A retired table is now unmapped 512 KiB per poll.
 - What remains is mostly cache misses on random ports. The buddy applies log records one at a time,
   so only the misses within one record overlap.
+
+## Parts
+
+`SessionTable` also computed lifetimes across takeovers, scheduled checkpoints and fed the flow log.
+Those jobs are now `SessionLifetimes`, `CheckpointSchedule` and `FlowReporter`, held by value. The calls that each packet
+makes are inline. The table keeps what changes a session: the owner's log, packets and timers, and the replica's records.

@@ -61,7 +61,7 @@ struct alignas(kCacheLineSize) Session {
   }
   // Whether the outbound `packet` is a SYN that has not been tracked on this session before.
   bool MayBeRestartedBy(const packet::PacketView& packet) const {
-    return packet.IsInitialSyn() && !tcp_tracker.IsKnownSyn(packet);
+    return packet.IsInitialSyn() && !tcp_tracker.HasTrackedSyn(packet);
   }
   // Whether `packet` must not be tracked or translated before a renewal. See kOverdue.
   bool NeedsRenewalFor(const packet::PacketView& packet) const {

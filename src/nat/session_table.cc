@@ -10,8 +10,6 @@ namespace {
 
 // Expiry pauses at this backlog, which bounds the work of one commit or change of ownership.
 constexpr size_t kMaxUncommittedDeleteCount = 2048;
-constexpr SessionId kActiveReportBatchSize = 256;
-constexpr Duration kActiveReportBatchInterval = 10ms;
 
 }  // namespace
 
@@ -19,58 +17,44 @@ SessionTable::SessionTable(const Settings& settings, Ipv4Prefix prefix, Random r
                            Delegate& delegate, FlowEventSink* flow_events)
     : SessionStore(PortSpace(prefix, settings), random),
       delegate_(delegate),
-      flow_events_(flow_events),
       port_quarantine_(settings.port_quarantine),
-      timeout_policy_{settings.timeouts},
       clock_(now),
       allocator_(GetArena(), settings, GetPortSpace(), random),
       random_(std::move(random)),
       timers_(GetArena(), GetPortSpace().GetPortCount() + 1),
-      history_(GetArena().AllocateArray<SessionHistory>(GetPortSpace().GetPortCount() + 1)),
-      changed_ids_(GetArena(), GetPortSpace().GetPortCount() + 1),
-      next_active_report_time_(flow_events == nullptr ? kNever : now + kActiveReportInterval),
-      coverage_{prefix, now, kNever},
-      next_coverage_report_time_(flow_events == nullptr ? kNever : now) {}
+      lifetimes_(*this, GetArena(), settings.timeouts, clock_),
+      checkpoints_(GetArena(), GetPortSpace().GetPortCount() + 1, backlog_phase_),
+      flow_reporter_(*this, lifetimes_, flow_events, now) {}
 
 Time SessionTable::Poll(Time now, bool may_log) {
   const Tick tick = clock_.ToTick(now);
   Time deadline = RunQuarantineStep(now, tick);
   if (!is_owner_ || !may_log) {
-    has_checkpoint_backlog_ = true;
+    checkpoints_.RecordSkippedPoll();
     return std::max(deadline, now);
   }
   if (uncommitted_deletes_.size() < kMaxUncommittedDeleteCount) {
     deadline = std::min(deadline, RunExpiryStep(now, tick));
   }
-  deadline = std::min(deadline, RunCheckpointStep(now));
-  return std::max(deadline, now);
+  if (checkpoints_.GetDeadline() <= now) LogCheckpoints(now);
+  return std::max(std::min(deadline, checkpoints_.GetDeadline()), now);
 }
 
 void SessionTable::SetTimeoutPolicy(const TimeoutPolicy& policy) {
-  if (policy == timeout_policy_) return;
-  timeout_policy_ = policy;
-  timers_.FireAllEarly();
-}
-
-Duration SessionTable::GetAge(Time now, const Session& session) const {
-  return (clock_.ToTick(now) - history_[GetId(session)].creation_tick) * kTickDuration;
+  if (lifetimes_.SetTimeoutPolicy(policy)) timers_.FireAllEarly();
 }
 
 void SessionTable::StartOwning(Time now, Inheritance inheritance, Duration lease) {
   SHARDNAT_CHECK(!is_owner_);
   is_owner_ = true;
-  if (inheritance != Inheritance::kComplete) takeover_tick_ = clock_.ToTick(now) + 1;
-  if (inheritance == Inheritance::kLagging) {
-    lagging_takeover_tick_ = std::max(takeover_tick_, lagging_takeover_tick_ + 1);
-  }
-  checkpoint_log_index_ = 0;
-  lease_tick_count_ = ToTickCount(lease);
-  previous_lease_end_time_ = now + lease;
+  lifetimes_.StartOwning(now, inheritance, lease);
+  checkpoints_.StartNewLog();
   timers_.FireAllEarly();
   for (const UncommittedChange& change : std::exchange(uncommitted_creates_, {})) {
     const Session* session = GetSession(change.id);
     if (session != nullptr && session->status == SessionStatus::kUnconfirmed) {
-      uncommitted_creates_.push_back({LogRecord(DescribeSession(now, *session)), change.id});
+      uncommitted_creates_.push_back(
+          {LogRecord(lifetimes_.DescribeSession(now, *session)), change.id});
     }
   }
 }
@@ -89,7 +73,7 @@ void SessionTable::StopOwning() {
   for (const UncommittedChange& change : uncommitted_creates_) {
     Session& session = *GetSession(change.id);
     session.status = SessionStatus::kUnconfirmed;
-    timers_.SetTimer(change.id, GetExpiryTick(session));
+    timers_.SetTimer(change.id, lifetimes_.GetExpiryTick(session));
   }
 }
 
@@ -119,7 +103,7 @@ void SessionTable::Delete(Session& session) {
   SHARDNAT_CHECK(is_owner_ && session.status == SessionStatus::kLive);
   session.status = SessionStatus::kDeleting;
   timers_.CancelTimer(GetId(session));
-  changed_ids_.EraseId(GetId(session));
+  checkpoints_.RemoveSession(GetId(session));
   const DeleteRecord record{session.GetPublicEndpoint(), session.tenant,
                             session.GetRemoteEndpoint()};
   uncommitted_deletes_.push_back({LogRecord(record), GetId(session)});
@@ -127,7 +111,7 @@ void SessionTable::Delete(Session& session) {
 
 void SessionTable::HandleCommit(Time now, uint64_t commit_index) {
   SHARDNAT_CHECK(is_owner_);
-  if (checkpoint_log_index_ != 0 && checkpoint_log_index_ <= commit_index) CommitCheckpoints(now);
+  checkpoints_.HandleCommit(now, commit_index);
   while (!uncommitted_creates_.empty() && uncommitted_creates_.front().log_index <= commit_index) {
     Session& session = *GetSession(uncommitted_creates_.front().id);
     uncommitted_creates_.pop_front();
@@ -170,7 +154,7 @@ bool SessionTable::ConfirmByPacket(Session& session, const packet::PacketView& p
 void SessionTable::PrefetchSessions(std::span<const SessionId> ids) const {
   for (const SessionId id : ids) {
     PrefetchSession(id);
-    PrefetchRange(&history_[id], 1);
+    lifetimes_.PrefetchHistory(id);
     timers_.PrefetchTimer(id);
   }
 }
@@ -188,25 +172,22 @@ void SessionTable::PrefetchRemovals(std::span<const SessionId> ids) const {
 }
 
 Session& SessionTable::AddSession(Time now, const CreateRecord& record, SessionStatus status) {
-  const Tick tick = clock_.ToTick(now);
   const auto& [public_endpoint, flow, vm, router_hint] = record.binding;
   allocator_.BindPort(GetPortSpace().ToIndex(public_endpoint), flow.tenant);
-  Session& session =
-      InsertSession(Session{.vm = vm,
-                            .tenant = flow.tenant,
-                            .inside_address = flow.inside.address,
-                            .remote_address = flow.remote.address,
-                            .public_address = public_endpoint.address,
-                            .last_packet_tick = std::max(tick, lagging_takeover_tick_),
-                            .router_hint = router_hint,
-                            .tcp_tracker = TcpTracker(record.syn_sequence),
-                            .protocol = flow.protocol,
-                            .status = status,
-                            .inside_port = flow.inside.port,
-                            .remote_port = flow.remote.port,
-                            .public_port = public_endpoint.port});
-  history_[GetId(session)] = {.creation_tick = tick, .takeover_tick = 0};
-  timers_.SetTimer(GetId(session), GetExpiryTick(session));
+  Session& session = InsertSession(Session{.vm = vm,
+                                           .tenant = flow.tenant,
+                                           .inside_address = flow.inside.address,
+                                           .remote_address = flow.remote.address,
+                                           .public_address = public_endpoint.address,
+                                           .router_hint = router_hint,
+                                           .tcp_tracker = TcpTracker(record.syn_sequence),
+                                           .protocol = flow.protocol,
+                                           .status = status,
+                                           .inside_port = flow.inside.port,
+                                           .remote_port = flow.remote.port,
+                                           .public_port = public_endpoint.port});
+  lifetimes_.RecordCreation(now, session);
+  timers_.SetTimer(GetId(session), lifetimes_.GetExpiryTick(session));
   return session;
 }
 
@@ -217,51 +198,15 @@ void SessionTable::RemoveSession(Time now, Session& session) {
   allocator_.ReleasePort(clock_.ToTick(now), GetPortSpace().ToIndex(session.GetPublicEndpoint()),
                          session.GetFlow(), session.vm);
   timers_.CancelTimer(id);
-  changed_ids_.EraseId(id);
+  checkpoints_.RemoveSession(id);
   EraseSession(session);
   delegate_.HandleSessionRemoved(now, id, removed);
-}
-
-SessionRecord SessionTable::DescribeSession(Time now, const Session& session) const {
-  return {
-      .binding = {session.GetPublicEndpoint(), session.GetFlow(), session.vm, session.router_hint},
-      .progress = DescribeProgress(now, session),
-      .age = std::max<Tick>(ToTickCount(GetAge(now, session)), 1),
-      .takeover_age = GetMinimumAge(clock_.ToTick(now), GetTakeoverTick(session))};
 }
 
 SnapshotStartRecord SessionTable::DescribeSnapshotStart() const {
   const PortSpace& ports = GetPortSpace();
   return {ports.ToEndpoint(0).port, ports.ToEndpoint(ports.GetPortCount() - 1).port,
           GetSessionCount()};
-}
-
-void SessionTable::ReportFlowEvent(Time now, FlowEvent::Kind kind, const Session& session) {
-  if (flow_events_ == nullptr) return;
-  flow_events_->ReportFlowEvent(now, {kind, is_owner_, GetAge(now, session), session.GetFlow(),
-                                      session.vm, session.GetPublicEndpoint()});
-}
-
-void SessionTable::ReportActiveSessions(Time now) {
-  const SessionId end_id = std::min(next_active_report_id_ + kActiveReportBatchSize, GetIdLimit());
-  for (SessionId id = next_active_report_id_; id < end_id; ++id) {
-    const Session* session = GetSession(id);
-    if (session != nullptr && session->status == SessionStatus::kLive) {
-      ReportFlowEvent(now, FlowEvent::Kind::kActive, *session);
-    }
-  }
-  const bool is_finished = end_id == GetIdLimit();
-  next_active_report_id_ = is_finished ? 1 : end_id;
-  next_active_report_time_ =
-      now + (is_finished ? kActiveReportInterval : kActiveReportBatchInterval);
-}
-
-void SessionTable::ReportSynchronized(Time now) {
-  if (now >= next_active_report_time_) ReportActiveSessions(now);
-  if (now < next_coverage_report_time_) return;
-  coverage_.synchronized_start = std::min(coverage_.synchronized_start, now);
-  flow_events_->ReportCoverage(now, coverage_);
-  next_coverage_report_time_ = now + kCoverageReportInterval;
 }
 
 }  // namespace shardnat::nat

@@ -9,27 +9,17 @@
 #include "absl/container/inlined_vector.h"
 #include "absl/status/status.h"
 #include "base/random.h"
-#include "nat/flow_event.h"
-#include "nat/id_set.h"
+#include "nat/checkpoint_schedule.h"
+#include "nat/flow_reporter.h"
 #include "nat/port_allocator.h"
 #include "nat/records.h"
 #include "nat/session.h"
+#include "nat/session_lifetimes.h"
 #include "nat/session_store.h"
 #include "nat/settings.h"
 #include "nat/timer_array.h"
 
 namespace shardnat::nat {
-
-// A packet's effect on its session is logged within this time, unless the previous such checkpoints
-// are uncommitted or the slice exceeds its rate limit for them.
-inline constexpr Duration kCheckpointInterval = 5ms;
-
-// What a new owner's table may lack of the packets that earlier owners have translated.
-enum class Inheritance : uint8_t {
-  kComplete,  // Nothing, as after a handoff.
-  kRecent,    // Checkpoints, and Updates for which no packet waits.
-  kLagging,   // Also the Updates of handshakes and renewals.
-};
 
 // One replica of a slice's sessions and ports. As owner it logs each change through its delegate;
 // otherwise it applies the owner's records. Lookup and iteration are inherited from SessionStore.
@@ -69,7 +59,7 @@ class SessionTable : public SessionStore {
   void SetTimeoutPolicy(const TimeoutPolicy& policy);
   // Tells the flow log that this table holds every session of the slice. Call it on each poll in
   // which this replica is an owner with a lease or a synchronized buddy.
-  void ReportSynchronized(Time now);
+  void ReportSynchronized(Time now) { flow_reporter_.ReportSynchronized(now, is_owner_); }
 
   // Frees a bounded amount of memory, after which no other method may be called. Returns true if
   // so little remains that the destructor is quick.
@@ -83,9 +73,15 @@ class SessionTable : public SessionStore {
   std::vector<TenantId> ListTenants() const { return allocator_.ListTenants(); }
   // The sessions whose Create is not committed.
   uint32_t GetPendingCount() const { return is_owner_ ? uncommitted_creates_.size() : 0; }
-  Duration GetAge(Time now, const Session& session) const;
-  Duration GetIdleDuration(Time now, const Session& session) const;
-  Duration GetIdleTimeout(const Session& session) const;
+  Duration GetAge(Time now, const Session& session) const {
+    return lifetimes_.GetAge(now, session);
+  }
+  Duration GetIdleDuration(Time now, const Session& session) const {
+    return lifetimes_.GetIdleDuration(now, session);
+  }
+  Duration GetIdleTimeout(const Session& session) const {
+    return lifetimes_.GetIdleTimeout(session);
+  }
 
   // As buddy or learner.
 
@@ -136,9 +132,7 @@ class SessionTable : public SessionStore {
   // Logs a bounded number of checkpoints. Returns whether none remains.
   bool LogCheckpoints(Time now);
   // The time of the oldest packet whose checkpoint is about to be logged, or kNever.
-  Time GetOldestUnloggedPacketTime() const {
-    return changed_ids_.IsEmpty() || has_checkpoint_backlog_ ? kNever : checkpoint_interval_start_;
-  }
+  Time GetOldestUnloggedPacketTime() const { return checkpoints_.GetOldestUnloggedPacketTime(); }
 
  private:
   friend class SnapshotScan;
@@ -151,11 +145,6 @@ class SessionTable : public SessionStore {
     SessionId id;
   };
 
-  struct SessionHistory {
-    Tick creation_tick;
-    Tick takeover_tick;  // A lower bound of GetTakeoverTick(), and equal to it if overdue.
-  };
-
   void PrefetchSessions(std::span<const SessionId> ids) const;
   // Overlaps the cache misses of RemoveSession().
   void PrefetchRemovals(std::span<const SessionId> ids) const;
@@ -163,39 +152,18 @@ class SessionTable : public SessionStore {
   void RemoveSession(Time now, Session& session);
   void CommitCreate(Time now, Session& session);
   void CommitDeletes(Time now, uint64_t commit_index);
-  SessionRecord DescribeSession(Time now, const Session& session) const;
   SnapshotStartRecord DescribeSnapshotStart() const;
   uint64_t LogRecord(const auto& record) {
     std::array<uint8_t, kMaxEncodedRecordSize> buffer;
     return delegate_.AppendRecord({buffer.data(), EncodeRecord(record, buffer)});
   }
-  void ReportFlowEvent(Time now, FlowEvent::Kind kind, const Session& session);
-  void ReportActiveSessions(Time now);
+  void ReportFlowEvent(Time now, FlowEvent::Kind kind, const Session& session) {
+    flow_reporter_.ReportEvent(now, kind, session, is_owner_);
+  }
 
-  // Defined in session_table_lifetime.cc.
+  // Defined in session_table_tracking.cc.
   void ChangeFlowState(Time now, Session& session, FlowState state);
-  void SetFlowState(Session& session, FlowState state);
-  Time RunCheckpointStep(Time now);
-  void CommitCheckpoints(Time now);
-  void StartCheckpointInterval(Time now);
-  FlowProgress DescribeProgress(Time now, const Session& session) const;
-  // Whether a kLagging takeover has yet to be applied to `session`.
-  bool IsOutdated(const Session& session) const {
-    return session.last_packet_tick < lagging_takeover_tick_;
-  }
-  Tick GetLastPacketTick(const Session& session) const {
-    return std::max(session.last_packet_tick, lagging_takeover_tick_);
-  }
-  FlowState GetEffectiveState(const Session& session) const;
   void AdoptOutdatedSession(Time now, Session& session);
-  // The last takeover, by any replica, that may have lost a checkpoint of `session`.
-  Tick GetTakeoverTick(const Session& session) const;
-  // Until when the owner that lost that takeover may have translated packets of `session`.
-  Tick GetLastUnloggedPacketTick(const Session& session) const;
-  // Until then a deposed owner may translate with `session`, so its flow must keep its endpoint.
-  Tick GetDeposedLeaseEndTick(const Session& session) const;
-  // When `session` is deleted or becomes overdue.
-  Tick GetExpiryTick(const Session& session) const;
   // These two spread one tick's work over the tick, so that it delays no packet by much.
   Time RunExpiryStep(Time now, Tick tick);
   Time RunQuarantineStep(Time now, Tick tick);
@@ -205,7 +173,6 @@ class SessionTable : public SessionStore {
   absl::Status ValidatePublicEndpoint(Endpoint endpoint) const;
   // Returns the session that has `binding`, or null if it can be added.
   absl::StatusOr<Session*> FindByBinding(const Binding& binding) const;
-  void ApplyProgress(Time now, Session& session, const FlowProgress& progress);
   absl::Status ApplyEntry(Time now, const CreateRecord& record);
   absl::Status ApplyEntry(Time now, const SessionRecord& record);
   absl::Status ApplyEntry(Time now, const UpdateRecord& record);
@@ -215,9 +182,7 @@ class SessionTable : public SessionStore {
   absl::Status ApplyEntry(Time now, const SnapshotStartRecord& record);
 
   Delegate& delegate_;
-  FlowEventSink* flow_events_;
   Duration port_quarantine_;
-  TimeoutPolicy timeout_policy_;
   TickClock clock_;
   PortAllocator allocator_;
   Random random_;
@@ -225,30 +190,15 @@ class SessionTable : public SessionStore {
   TimerArray timers_;
   Time next_expiry_step_time_ = Time::min();
   Time next_quarantine_step_time_ = Time::min();
-  std::span<SessionHistory> history_;
-
-  IdSet changed_ids_;  // The sessions that need a checkpoint.
-  Time checkpoint_interval_start_;
   Duration backlog_phase_{random_.DrawBelow(kCheckpointInterval.count())};
-  uint64_t checkpoint_log_index_ = 0;  // 0 once the last checkpoints are committed.
-  Time checkpoint_log_time_;
-  Duration checkpoint_commit_delay_{};
-  bool has_checkpoint_backlog_ = false;  // Some of them changed before the current interval.
+  SessionLifetimes lifetimes_;
+  CheckpointSchedule checkpoints_;
+  FlowReporter flow_reporter_;
 
   bool is_owner_ = false;
-  // The tick after this replica's last takeover, and after its last one with Inheritance::kLagging.
-  Tick takeover_tick_ = 0;
-  Tick lagging_takeover_tick_ = 0;
-  Tick lease_tick_count_ = 0;
-  Time previous_lease_end_time_;
   // After StopOwning(), `uncommitted_creates_` lists the unconfirmed sessions.
   std::deque<UncommittedChange> uncommitted_creates_;
   std::deque<UncommittedChange> uncommitted_deletes_;
-
-  Time next_active_report_time_;
-  SessionId next_active_report_id_ = 1;
-  Coverage coverage_;
-  Time next_coverage_report_time_;
 };
 
 }  // namespace shardnat::nat

@@ -72,14 +72,6 @@ absl::StatusOr<Session*> SessionTable::FindByBinding(const Binding& binding) con
   return session;
 }
 
-void SessionTable::ApplyProgress(Time now, Session& session, const FlowProgress& progress) {
-  SetFlowState(session, progress.flow_state);
-  session.last_packet_tick =
-      std::max(clock_.SubtractAge(now, progress.last_packet_age), lagging_takeover_tick_);
-  session.tcp_tracker = progress.tcp_tracker;
-  session.tcp_tracker.MarkInherited();
-}
-
 absl::Status SessionTable::ApplyEntry(Time now, const CreateRecord& record) {
   ASSIGN_OR_RETURN(const Session* existing, FindByBinding(record.binding));
   if (existing != nullptr) {
@@ -99,16 +91,15 @@ absl::Status SessionTable::ApplyEntry(Time now, const SessionRecord& record) {
       existing != nullptr ? *existing : AddSession(now, {record.binding}, SessionStatus::kLive);
   session.status = SessionStatus::kLive;
   session.router_hint = record.binding.router_hint;
-  history_[GetId(session)] = {clock_.SubtractAge(now, record.age),
-                              clock_.SubtractAge(now, record.takeover_age)};
-  ApplyProgress(now, session, record.progress);
+  lifetimes_.ApplyHistory(now, session, record);
+  lifetimes_.ApplyProgress(now, session, record.progress);
   if (existing == nullptr) ReportFlowEvent(now, FlowEvent::Kind::kActive, session);
   return absl::OkStatus();
 }
 
 absl::Status SessionTable::ApplyEntry(Time now, const UpdateRecord& record) {
   if (Session* session = FindByPublicEndpoint(record.public_endpoint)) {
-    ApplyProgress(now, *session, record.progress);
+    lifetimes_.ApplyProgress(now, *session, record.progress);
   }
   return absl::OkStatus();
 }

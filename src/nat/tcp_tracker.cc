@@ -78,22 +78,13 @@ FlowState TcpTracker::TrackSegment(FlowState state, const PacketView& segment,
   return TrackAck(TrackData(state, segment, sender), segment.GetTcpAck(), peer);
 }
 
-bool TcpTracker::IsKnownSyn(const PacketView& syn) const {
+bool TcpTracker::HasTrackedSyn(const PacketView& syn) const {
   const uint32_t syn_end = syn.GetTcpSequence() + 1;
   return (HasFlag(kSequenceKnown, kVm) && syn_end == last_acked_[kVm]) ||
          (HasFlag(kRepeatedSyn) && static_cast<uint16_t>(syn_end) == syn_end_low_bits_);
 }
 
-bool TcpTracker::MayBeOriginalSyn(const PacketView& syn) const {
-  constexpr uint32_t kMaxDistance = 1 << 20;
-  return HasFlag(kSequenceKnown, kVm) && last_acked_[kVm] - syn.GetTcpSequence() <= kMaxDistance;
-}
-
-bool TcpTracker::IsStartedBy(const PacketView& syn) const {
-  return !HasFlag(kRepeatedSyn) && RepeatsLastSynBeforeData(syn);
-}
-
-bool TcpTracker::RepeatsLastSynBeforeData(const PacketView& syn) const {
+bool TcpTracker::IsCopyOfLastSyn(const PacketView& syn) const {
   const uint32_t syn_end = syn.GetTcpSequence() + 1;
   return static_cast<uint16_t>(syn_end) == syn_end_low_bits_ &&
          IsInRange(contiguous_end_[kVm], syn_end, syn_end + kLargeGap);
@@ -126,7 +117,7 @@ FlowState TcpTracker::TrackInitialSyn(FlowState state, const PacketView& segment
   if (HasFlag(kSequenceKnown, kVm) && syn_end == last_acked_[kVm]) return state;
   // An old duplicate, or the VM reuses the tuple after a close that was not seen. A SYN-ACK
   // decides.
-  const bool is_probably_copy = RepeatsLastSynBeforeData(segment);
+  const bool is_probably_copy = IsCopyOfLastSyn(segment);
   SetFlag(kRepeatedSyn);
   if (is_probably_copy) return state;  // A FIN that is forgotten would not be repeated.
   ClearFlag(kUnconfirmedFin, kVm);

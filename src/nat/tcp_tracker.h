@@ -44,12 +44,16 @@ class TcpTracker {
 
   // Returns the state that follows `state` after `segment`.
   FlowState TrackSegment(FlowState state, const packet::PacketView& segment, Direction direction);
-  // Whether the VM's `syn` repeats one that this tracker has seen.
-  bool IsKnownSyn(const packet::PacketView& syn) const;
-  // Whether `syn` has the sequence number with which the tracked connection started.
-  bool IsStartedBy(const packet::PacketView& syn) const;
-  // Whether the VM's `syn` is at most 1 MiB behind its acknowledged data, as a late copy is.
-  bool MayBeOriginalSyn(const packet::PacketView& syn) const;
+  // The one rule for copies: the VM's `syn` matches the last tracked SYN, and the VM's tracked data
+  // could follow it. A new connection can match too, so a match must not cost it more than a retry.
+  bool IsCopyOfLastSyn(const packet::PacketView& syn) const;
+  // Whether `syn` is such a copy, and no SYN has been tracked since the handshake.
+  bool IsStartedBy(const packet::PacketView& syn) const {
+    return !HasFlag(kRepeatedSyn) && IsCopyOfLastSyn(syn);
+  }
+  // Whether the tracker already reflects `syn`, even if that starts a new connection. This is false
+  // for the first copy that arrives after acknowledged data.
+  bool HasTrackedSyn(const packet::PacketView& syn) const;
 
   // An inherited tracker is a copy from another owner. It may have missed segments, and even the
   // start of another connection.
@@ -83,8 +87,6 @@ class TcpTracker {
   void ClearFlag(Flag flag, size_t sender = 0) { flags_ &= ~(flag << sender); }
 
   FlowState RestartTracking();
-  // Whether `syn` matches the last tracked SYN, and the VM's tracked data could follow it.
-  bool RepeatsLastSynBeforeData(const packet::PacketView& syn) const;
   FlowState TrackInitialSyn(FlowState state, const packet::PacketView& segment);
   FlowState TrackSynAck(FlowState state, const packet::PacketView& segment);
   FlowState TrackData(FlowState state, const packet::PacketView& segment, size_t sender);

@@ -51,6 +51,22 @@ TEST_F(TcpTrackerTest, OnlyMatchingSynAckEstablishes) {
   EXPECT_EQ(state_, kAnswered);
 }
 
+TEST_F(TcpTrackerTest, RecognizesACopyOfTheSynBeforeItHasTrackedThatCopy) {
+  const auto copy = packet::BuildPacket({.tcp_flags = kSyn, .sequence = kVmBase});
+  const auto other = packet::BuildPacket({.tcp_flags = kSyn, .sequence = kVmBase + 50});
+  CompleteHandshake();
+  SendFromVm(kAck, 1, 1, 100);
+  SendFromServer(kAck, 1, 101);
+  EXPECT_TRUE(tracker_.IsStartedBy(packet::ParsePacket(copy)));
+  EXPECT_FALSE(tracker_.HasTrackedSyn(packet::ParsePacket(copy)));
+  EXPECT_FALSE(tracker_.IsCopyOfLastSyn(packet::ParsePacket(other)));
+
+  SendFromVm(kSyn, 0);
+  EXPECT_TRUE(tracker_.IsCopyOfLastSyn(packet::ParsePacket(copy)));
+  EXPECT_FALSE(tracker_.IsStartedBy(packet::ParsePacket(copy)));
+  EXPECT_TRUE(tracker_.HasTrackedSyn(packet::ParsePacket(copy)));
+}
+
 TEST_F(TcpTrackerTest, FastOpenEstablishesWhetherOrNotDataIsAccepted) {
   for (const uint32_t ack : {1, 101}) {
     state_ = 0;

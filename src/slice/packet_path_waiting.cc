@@ -158,7 +158,7 @@ bool PacketPath::IsTimeoutARefusal(QueueKey key, const TransitPacket& packet) co
   if (key.cause == WaitCause::kReuseBarrier || key.cause == WaitCause::kRenewalCommit) return false;
   if (key.cause == WaitCause::kSessionCommit && packet.view.IsInitialSyn()) {
     const nat::Session& session = *sessions_.GetSession(key.id);
-    if (nat::IsClosed(session.flow_state) && session.tcp_tracker.MayBeOriginalSyn(packet.view)) {
+    if (nat::IsClosed(session.flow_state) && session.tcp_tracker.IsCopyOfLastSyn(packet.view)) {
       return false;
     }
   }

@@ -1,0 +1,52 @@
+#include "nat/flow_reporter.h"
+
+#include <algorithm>
+
+namespace shardnat::nat {
+namespace {
+
+constexpr SessionId kActiveReportBatchSize = 256;
+constexpr Duration kActiveReportBatchInterval = 10ms;
+
+}  // namespace
+
+FlowReporter::FlowReporter(const SessionStore& store, const SessionLifetimes& lifetimes,
+                           FlowEventSink* sink, Time now)
+    : store_(store),
+      lifetimes_(lifetimes),
+      sink_(sink),
+      next_active_report_time_(sink == nullptr ? kNever : now + kActiveReportInterval),
+      coverage_{store.GetPortSpace().GetPrefix(), now, kNever},
+      next_coverage_report_time_(sink == nullptr ? kNever : now) {}
+
+void FlowReporter::ReportEvent(Time now, FlowEvent::Kind kind, const Session& session,
+                               bool is_owner) {
+  if (sink_ == nullptr) return;
+  sink_->ReportFlowEvent(now, {kind, is_owner, lifetimes_.GetAge(now, session), session.GetFlow(),
+                               session.vm, session.GetPublicEndpoint()});
+}
+
+void FlowReporter::ReportSynchronized(Time now, bool is_owner) {
+  if (now >= next_active_report_time_) ReportActiveSessions(now, is_owner);
+  if (now < next_coverage_report_time_) return;
+  coverage_.synchronized_start = std::min(coverage_.synchronized_start, now);
+  sink_->ReportCoverage(now, coverage_);
+  next_coverage_report_time_ = now + kCoverageReportInterval;
+}
+
+void FlowReporter::ReportActiveSessions(Time now, bool is_owner) {
+  const SessionId end_id =
+      std::min(next_active_report_id_ + kActiveReportBatchSize, store_.GetIdLimit());
+  for (SessionId id = next_active_report_id_; id < end_id; ++id) {
+    const Session* session = store_.GetSession(id);
+    if (session != nullptr && session->status == SessionStatus::kLive) {
+      ReportEvent(now, FlowEvent::Kind::kActive, *session, is_owner);
+    }
+  }
+  const bool is_finished = end_id == store_.GetIdLimit();
+  next_active_report_id_ = is_finished ? 1 : end_id;
+  next_active_report_time_ =
+      now + (is_finished ? kActiveReportInterval : kActiveReportBatchInterval);
+}
+
+}  // namespace shardnat::nat

@@ -1,0 +1,127 @@
+#include "nat/session_lifetimes.h"
+
+namespace shardnat::nat {
+
+using packet::Protocol;
+
+SessionLifetimes::SessionLifetimes(const SessionStore& store, Arena& arena,
+                                   const IdleTimeouts& timeouts, TickClock clock)
+    : store_(store),
+      clock_(clock),
+      timeout_policy_{timeouts},
+      history_(arena.AllocateArray<History>(store.GetPortSpace().GetPortCount() + 1)) {}
+
+bool SessionLifetimes::SetTimeoutPolicy(const TimeoutPolicy& policy) {
+  if (policy == timeout_policy_) return false;
+  timeout_policy_ = policy;
+  return true;
+}
+
+void SessionLifetimes::StartOwning(Time now, Inheritance inheritance, Duration lease) {
+  if (inheritance != Inheritance::kComplete) takeover_tick_ = clock_.ToTick(now) + 1;
+  if (inheritance == Inheritance::kLagging) {
+    lagging_takeover_tick_ = std::max(takeover_tick_, lagging_takeover_tick_ + 1);
+  }
+  lease_tick_count_ = ToTickCount(lease);
+  previous_lease_end_time_ = now + lease;
+}
+
+void SessionLifetimes::RecordCreation(Time now, Session& session) {
+  const Tick tick = clock_.ToTick(now);
+  session.last_packet_tick = std::max(tick, lagging_takeover_tick_);
+  GetHistory(session) = {.creation_tick = tick, .takeover_tick = 0};
+}
+
+void SessionLifetimes::SetFlowState(Session& session, FlowState state) {
+  if ((state & kOverdue) != 0) GetHistory(session).takeover_tick = GetTakeoverTick(session);
+  session.flow_state = state;
+}
+
+FlowState SessionLifetimes::ApplyLaggingTakeover(Session& session) const {
+  const FlowState state = GetEffectiveState(session);
+  session.last_packet_tick = lagging_takeover_tick_;
+  session.tcp_tracker.MarkInherited();
+  return state;
+}
+
+Duration SessionLifetimes::GetAge(Time now, const Session& session) const {
+  return (clock_.ToTick(now) - GetHistory(session).creation_tick) * kTickDuration;
+}
+
+Duration SessionLifetimes::GetIdleDuration(Time now, const Session& session) const {
+  return std::max(now - clock_.ToTime(GetLastPacketTick(session)), Duration::zero());
+}
+
+Duration SessionLifetimes::GetIdleTimeout(const Session& session) const {
+  const auto entry = timeout_policy_.by_tenant.find(session.tenant);
+  const IdleTimeouts& timeouts =
+      entry == timeout_policy_.by_tenant.end() ? timeout_policy_.defaults : entry->second;
+  const bool is_answered = (GetEffectiveState(session) & kAnswered) != 0;
+  if (session.protocol == Protocol::kIcmp) return timeouts.icmp;
+  if (session.protocol == Protocol::kUdp) {
+    return is_answered ? std::min(timeouts.answered_dns, timeouts.udp) : timeouts.udp;
+  }
+  if (IsClosed(session.flow_state)) return timeouts.tcp_closed;
+  return is_answered ? timeouts.tcp_established : timeouts.tcp_opening;
+}
+
+Tick SessionLifetimes::GetExpiryTick(const Session& session) const {
+  Tick idle_start = GetLastPacketTick(session);
+  if ((session.flow_state & kOverdue) != 0) {
+    idle_start = std::max(idle_start, GetLastUnloggedPacketTick(session));
+  }
+  return GetDeadlineTick(idle_start, GetIdleTimeout(session));
+}
+
+Tick SessionLifetimes::GetOverdueExpiryTick(const Session& session) const {
+  return GetDeadlineTick(GetLastUnloggedPacketTick(session), GetIdleTimeout(session));
+}
+
+Tick SessionLifetimes::GetDeposedLeaseEndTick(const Session& session) const {
+  return GetTakeoverTick(session) + lease_tick_count_;
+}
+
+FlowProgress SessionLifetimes::DescribeProgress(Time now, const Session& session) const {
+  return {GetEffectiveState(session), GetMinimumAge(clock_.ToTick(now), GetLastPacketTick(session)),
+          session.tcp_tracker};
+}
+
+SessionRecord SessionLifetimes::DescribeSession(Time now, const Session& session) const {
+  return {
+      .binding = {session.GetPublicEndpoint(), session.GetFlow(), session.vm, session.router_hint},
+      .progress = DescribeProgress(now, session),
+      .age = std::max<Tick>(ToTickCount(GetAge(now, session)), 1),
+      .takeover_age = GetMinimumAge(clock_.ToTick(now), GetTakeoverTick(session))};
+}
+
+void SessionLifetimes::ApplyProgress(Time now, Session& session, const FlowProgress& progress) {
+  SetFlowState(session, progress.flow_state);
+  session.last_packet_tick =
+      std::max(clock_.SubtractAge(now, progress.last_packet_age), lagging_takeover_tick_);
+  session.tcp_tracker = progress.tcp_tracker;
+  session.tcp_tracker.MarkInherited();
+}
+
+void SessionLifetimes::ApplyHistory(Time now, const Session& session, const SessionRecord& record) {
+  GetHistory(session) = {clock_.SubtractAge(now, record.age),
+                         clock_.SubtractAge(now, record.takeover_age)};
+}
+
+FlowState SessionLifetimes::GetEffectiveState(const Session& session) const {
+  if (!IsOutdated(session)) return session.flow_state;
+  return (session.flow_state & ~(kOverdue | kRenewing)) |
+         (session.protocol == Protocol::kTcp ? kAnswered : 0);
+}
+
+Tick SessionLifetimes::GetTakeoverTick(const Session& session) const {
+  const History& history = GetHistory(session);
+  const bool is_affected =
+      history.creation_tick < takeover_tick_ && (GetEffectiveState(session) & kOverdue) == 0;
+  return std::max(history.takeover_tick, is_affected ? takeover_tick_ : 0);
+}
+
+Tick SessionLifetimes::GetLastUnloggedPacketTick(const Session& session) const {
+  return GetTakeoverTick(session) + (IsClosed(session.flow_state) ? 0 : lease_tick_count_);
+}
+
+}  // namespace shardnat::nat

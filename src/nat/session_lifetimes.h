@@ -1,0 +1,88 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <span>
+
+#include "nat/records.h"
+#include "nat/session_store.h"
+#include "nat/settings.h"
+
+namespace shardnat::nat {
+
+// What a new owner's table may lack of the packets that earlier owners have translated.
+enum class Inheritance : uint8_t {
+  kComplete,  // Nothing, as after a handoff.
+  kRecent,    // Checkpoints, and Updates for which no packet waits.
+  kLagging,   // Also the Updates of handshakes and renewals.
+};
+
+// Computes how long each session of one table lives, from its timeout, its last known packet and
+// the takeovers that may have lost a later one. It sets no timer and logs nothing.
+// journal/session-checkpoints.md explains the rules.
+class SessionLifetimes {
+ public:
+  // `store` must outlive this object.
+  SessionLifetimes(const SessionStore& store, Arena& arena, const IdleTimeouts& timeouts,
+                   TickClock clock);
+
+  // Returns whether `policy` differs from the previous one.
+  bool SetTimeoutPolicy(const TimeoutPolicy& policy);
+  // See SessionTable::StartOwning().
+  void StartOwning(Time now, Inheritance inheritance, Duration lease);
+  Time GetPreviousLeaseEndTime() const { return previous_lease_end_time_; }
+
+  void PrefetchHistory(SessionId id) const { PrefetchRange(&history_[id], 1); }
+  void RecordCreation(Time now, Session& session);
+  void SetFlowState(Session& session, FlowState state);
+  // Whether a kLagging takeover has yet to be applied to `session`.
+  bool IsOutdated(const Session& session) const {
+    return session.last_packet_tick < lagging_takeover_tick_;
+  }
+  // Applies that takeover to the outdated `session`, except for the flow state, which it returns.
+  FlowState ApplyLaggingTakeover(Session& session) const;
+
+  Duration GetAge(Time now, const Session& session) const;
+  Duration GetIdleDuration(Time now, const Session& session) const;
+  Duration GetIdleTimeout(const Session& session) const;
+  Tick GetLastPacketTick(const Session& session) const {
+    return std::max(session.last_packet_tick, lagging_takeover_tick_);
+  }
+  // When `session` is deleted or becomes overdue.
+  Tick GetExpiryTick(const Session& session) const;
+  // When the timeout ends of the last packet that a failed owner may not have logged.
+  Tick GetOverdueExpiryTick(const Session& session) const;
+  // Until then a deposed owner may translate with `session`, so its flow must keep its endpoint.
+  Tick GetDeposedLeaseEndTick(const Session& session) const;
+
+  // Conversions between this replica's ticks and the ages in records.
+  FlowProgress DescribeProgress(Time now, const Session& session) const;
+  SessionRecord DescribeSession(Time now, const Session& session) const;
+  void ApplyProgress(Time now, Session& session, const FlowProgress& progress);
+  void ApplyHistory(Time now, const Session& session, const SessionRecord& record);
+
+ private:
+  struct History {
+    Tick creation_tick;
+    Tick takeover_tick;  // A lower bound of GetTakeoverTick(), and equal to it if overdue.
+  };
+
+  History& GetHistory(const Session& session) const { return history_[store_.GetId(session)]; }
+  FlowState GetEffectiveState(const Session& session) const;
+  // The last takeover, by any replica, that may have lost a checkpoint of `session`.
+  Tick GetTakeoverTick(const Session& session) const;
+  // Until when the owner that lost that takeover may have translated packets of `session`.
+  Tick GetLastUnloggedPacketTick(const Session& session) const;
+
+  const SessionStore& store_;
+  TickClock clock_;
+  TimeoutPolicy timeout_policy_;
+  std::span<History> history_;
+  // The tick after this replica's last takeover, and after its last one with Inheritance::kLagging.
+  Tick takeover_tick_ = 0;
+  Tick lagging_takeover_tick_ = 0;
+  Tick lease_tick_count_ = 0;
+  Time previous_lease_end_time_;
+};
+
+}  // namespace shardnat::nat
