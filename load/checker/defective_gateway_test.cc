@@ -107,6 +107,33 @@ TEST_F(DefectiveGatewayTest, ShortOutageStallsOnlyAffectedFlows) {
   }
 }
 
+TEST_F(DefectiveGatewayTest, InternetDelayAtTheEndOfTheRunIsNoApplicationStall) {
+  workload_.destination_sets[0].round_trip_ms = {.location = 150};
+  workload_.flow_classes[0].exchange_interval = 100ms;
+  EXPECT_LE(RunAndCheck().at(kApplicationStallMs), 2);
+}
+
+TEST_F(DefectiveGatewayTest, ApplicationStallCountsFromEachSegmentsFirstTransmission) {
+  workload_.flow_classes.resize(1);
+  // Of each response, the first segment arrives after one timeout and the others after two.
+  defects_.filter_packet = [counts = std::map<FlowIndex, int>()](Micros, Side, uint32_t&,
+                                                                 MutableBytes packet) mutable {
+    if (packet.size() < 1000) return true;
+    const int count = ++counts[DecodePacket(packet).fields.tag.flow];
+    return count == 5 || count > 8;
+  };
+  EXPECT_NEAR(RunAndCheck().at(kApplicationStallMs), 220 + 440, 5);
+}
+
+TEST_F(DefectiveGatewayTest, ProbeWhoseCloseIsDelayedIntoTheAuditPassesIt) {
+  workload_.flow_classes.clear();
+  workload_.probes.lifetime_s = {.location = 41};  // Ends 1 s before the audit.
+  defects_.filter_packet = [](Micros now, Side, uint32_t&, MutableBytes) {
+    return !Interval{43s, 50s}.Contains(now);
+  };
+  EXPECT_EQ(RunAndCheck().at(kBrokenFlowCount), 0);
+}
+
 TEST_F(DefectiveGatewayTest, SlowFailoverIsALateRecovery) {
   AddCrash();
   defects_.failover_time = 3500ms;

@@ -53,7 +53,9 @@ void ProbeScript::SendSegment(Micros now, Flow& flow) {
   if (now - probe.next_send_time > worst_send_delay_.GetDuration()) {
     worst_send_delay_ = {probe.next_send_time, now};
   }
-  if (probe.is_close_requested && probe.last_received_index == probe.sent_count) {
+  // A close during the audit would end the repetition of a lost audit packet.
+  if (probe.is_close_requested && probe.last_received_index == probe.sent_count &&
+      now < context_.GetConfig().workload.phases.GetAuditStart()) {
     DetachFlow(now, probe);
     flow.phase = FlowPhase::kCloseRequested;
     tcp_.CloseIfIdle(now, flow);

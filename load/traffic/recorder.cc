@@ -147,10 +147,10 @@ void Recorder::RecordDataDelivery(Micros time, Flow& flow, Side sender) {
 }
 
 void Recorder::RecordFlowStop(Micros now, Flow& flow) {
-  // Data that is still outstanding has stalled until now.
-  for (const Side sender : {Side::kVm, Side::kServer}) {
-    RecordDataDelivery(std::min(now, flow.record.end), flow, sender);
-  }
+  // Data that is still outstanding has stalled until now. But the VM's data of the last round trip
+  // may have been delivered, and be crossing the simulated internet.
+  RecordDataDelivery(std::min(now - flow.server->round_trip, flow.record.end), flow, Side::kVm);
+  RecordDataDelivery(std::min(now, flow.record.end), flow, Side::kServer);
   if (!flow.record.IsAdmitted()) flow.record.end = now;
   if (std::exchange(flow.is_counted_open, false)) {
     --progress_.open_flow_counts[flow.record.public_address];

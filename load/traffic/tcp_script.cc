@@ -121,6 +121,9 @@ void TcpScript::SendNextSegment(Micros now, Flow& flow, Side sender) {
   stream.next_sequence += GetSequenceLength(segment);
   if (segment.kind != MessageKind::kSyn) {
     stream.undelivered_since = std::min(stream.undelivered_since, now);
+    if (stream.undelivered_since != now) {
+      later_transmission_times_[{flow.handle.index, sender, segment.index}] = now;
+    }
   }
   if (was_acknowledged) RestartRetransmitTimer(now, flow, sender);
   TransmitSegment(now, flow, segment);
@@ -172,14 +175,20 @@ void TcpScript::ProcessReliableSegment(Micros now, Flow& flow, const Message& me
   if (offset > 0) return;
 
   const Micros internet_delay = sender == Side::kVm ? flow.server->round_trip : 0s;
+  Micros first_transmission_time = stream.undelivered_since;
   context_.GetRecorder().RecordDataDelivery(now - internet_delay, flow, sender);
   stream.received_sequence = message.sequence;
   for (; (stream.reordered_mask & 1) != 0; stream.reordered_mask >>= 1) {
     const Message segment = GetSegment(flow, sender, stream.received_count++);
     stream.received_sequence += GetSequenceLength(segment);
     AcceptSegment(now, flow, segment);
+    if (stream.received_count == stream.sent_count) continue;
+    if (const auto entry =
+            later_transmission_times_.extract({flow.handle.index, sender, stream.received_count})) {
+      first_transmission_time = entry.mapped();
+    }
   }
-  if (stream.received_count < stream.sent_count) stream.undelivered_since = now;
+  if (stream.received_count < stream.sent_count) stream.undelivered_since = first_transmission_time;
 }
 
 void TcpScript::AcceptSegment(Micros now, Flow& flow, const Message& segment) {

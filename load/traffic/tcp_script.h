@@ -1,5 +1,8 @@
 #pragma once
 
+#include <tuple>
+
+#include "absl/container/flat_hash_map.h"
 #include "load/traffic/script_context.h"
 
 namespace shardnat::load {
@@ -36,6 +39,9 @@ class TcpScript {
   void CompleteHandshake(Micros now, Flow& flow, Side side);
 
   ScriptContext& context_;
+  // By flow, sender and segment index: the first transmission of each segment that was sent while
+  // older data was undelivered. Any other segment has the time of its predecessor.
+  absl::flat_hash_map<std::tuple<FlowIndex, Side, uint32_t>, Micros> later_transmission_times_;
 };
 
 }  // namespace shardnat::load
