@@ -1,6 +1,7 @@
 """The command line of scripts/bench."""
 
 import argparse
+import itertools
 import json
 import logging
 import os
@@ -9,23 +10,28 @@ import statistics
 import sys
 from collections.abc import Callable, Mapping
 from functools import partial
+from pathlib import Path
 from typing import Any
 
+from .buddy_layout import measure_buddy_layout
 from .cases import (Case, Figures, list_overhead_cases, list_peer_cases, list_scaling_cases,
                     measure_memory, measure_overload)
 from .failover import measure_peer_failover, measure_shardnat_failover
+from .peak_faults import measure_workload
 from .shardnat_gateway import ClusterOptions
 from .streams import measure_local_cluster_streams, measure_peer_streams, measure_shardnat_streams
 from .testbed import BenchmarkError
 
 Row = dict[str, Any]
 
+FAILURE_METRICS = ("failed_checks", "invalid_reasons")
+
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         prog="scripts/bench", description="Runs the benchmarks of docs/performance.md.")
     parser.add_argument("suite", choices=["peer", "scaling", "overhead", "streams", "failover",
-                                          "overload", "memory"])
+                                          "buddies", "overload", "memory"])
     parser.add_argument("--json", action="store_true", help="print JSON instead of a table")
     parser.add_argument("--case", action="append", help="run only this case of the suite")
     parser.add_argument("--runs", type=int, choices=range(1, 21), default=3, metavar="1..20",
@@ -37,7 +43,13 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE",
                         help="a setting for every shardnat node")
     parser.add_argument("--verbose", action="store_true", help="log every trial")
-    return parser.parse_args()
+    parser.add_argument("--workload", type=Path, metavar="FILE",
+                        help="for failover: this workload instead of one crash under light load; "
+                        "run N has seed N")
+    arguments = parser.parse_args()
+    if arguments.workload and not (arguments.suite == "failover" and arguments.workload.is_file()):
+        parser.error("--workload needs the suite failover and an existing file")
+    return arguments
 
 
 def format_number(value: float) -> str:
@@ -57,7 +69,7 @@ def run_alternately(name: str, sides: Mapping[str, Callable[[], Figures]],
 
 def summarize_metric(name: str, metric: str, runs: dict[str, list[Figures]]) -> Row:
     """Returns each side's median and single values, and the ratio if two sides have the metric."""
-    values = {side: [figures[metric] for figures in side_runs]
+    values = {side: [figures[metric] for figures in side_runs if metric in figures]
               for side, side_runs in runs.items() if metric in side_runs[0]}
     medians = {side: statistics.median(side_values) for side, side_values in values.items()}
     numerator, *others = medians.values()
@@ -87,10 +99,18 @@ def run_suite(arguments: argparse.Namespace) -> list[Row]:
                     "peer": measure_peer_streams, "local_cluster": measure_local_cluster_streams},
         "failover": {"shardnat": partial(measure_shardnat_failover, options),
                      "peer": measure_peer_failover},
+        "buddies": {side: partial(measure_buddy_layout,
+                                  [*arguments.set, f"failover.spread_buddies={value}"],
+                                  itertools.count(1))
+                    for side, value in (("spread", "true"), ("one_buddy", "false"))},
         "overload": {"shardnat": partial(measure_overload, options)},
         "memory": {"shardnat": partial(measure_memory, options)}}
-    runs = run_alternately(arguments.suite, sides_by_suite[arguments.suite], arguments.runs)
-    return [summarize_metric(metric, metric, runs) for metric in runs["shardnat"][0]]
+    sides = sides_by_suite[arguments.suite]
+    if arguments.workload:
+        sides = {"shardnat": partial(measure_workload, arguments.workload, arguments.set,
+                                     itertools.count(1))}
+    runs = run_alternately(arguments.suite, sides, arguments.runs)
+    return [summarize_metric(metric, metric, runs) for metric in next(iter(runs.values()))[0]]
 
 
 def print_table(rows: list[Row]) -> None:
@@ -119,6 +139,9 @@ def main() -> None:
         print(json.dumps({"cases": rows}))
     else:
         print_table(rows)
+    for row in rows:
+        if row["name"] in FAILURE_METRICS and any(map(any, row["runs"].values())):
+            sys.exit(f"scripts/bench: {row['name']} is not 0")
 
 
 if __name__ == "__main__":
