@@ -55,6 +55,8 @@ table, and two restarted replicas reset a slice whose real buddy was only paused
 | Wait after a detected loss | Not built. A replica that was cut off since before the backup detects nothing |
 | After a loss, wait until every shard has written back | Not built. One dead shard would end all failovers |
 
+[etcd-data-loss.md](etcd-data-loss.md) covers the case with no witness.
+
 The starting design lets any shard reset a slice. Only the restarted replicas do, since the condition
 implies that they are running.
 
@@ -85,3 +87,5 @@ while packets waited. The simulator reproduces it with 30,000 active sessions an
 | Flush after the swap | 106 ms, and a takeover |
 | Wait until the backlog is gone | Not built. At that round trip the backlog is permanent |
 | Send the backlog a window at a time while serving, and swap when it is empty or after 3 s | 18 ms |
+
+Those 3 s at first kept running when a handoff was abandoned, so the next one to the same buddy swapped with its whole backlog.

@@ -10,6 +10,11 @@ constexpr int kMaxWritesPerSecond = 40;
 void ReplicaChecker::ObserveStore(const store::ClusterState& state) {
   for (const auto& [id, record] : state.slices) {
     SliceState& slice = slices_[id];
+    if (is_repairing_store_ && record.generation == slice.record.generation &&
+        std::tie(record.owner, record.buddy) != std::tie(slice.record.owner, slice.record.buddy) &&
+        !IsKnownToAReplica(slice.record)) {
+      slice.record = {};
+    }
     if (record.epoch == slice.record.epoch && record.owner != slice.record.owner) {
       world_.ReportViolation(fmt::format("invariant: epoch {} of slice {} has two owners",
                                          record.epoch, ToNumber(id)));
@@ -20,6 +25,14 @@ void ReplicaChecker::ObserveStore(const store::ClusterState& state) {
     DetectLoss(slice);
     for (const Flow& flow : traffic_.flows()) CheckReplicasHoldFlow(record, flow);
   }
+}
+
+void ReplicaChecker::FinishStoreRepair(const store::ClusterState& state) {
+  is_repairing_store_ = false;
+  for (const auto& [id, record] : state.slices) {
+    if (!IsKnownToAReplica(slices_.at(id).record)) slices_.at(id).record = record;
+  }
+  CheckAllFlows();
 }
 
 void ReplicaChecker::ObserveCrash() {
@@ -52,6 +65,13 @@ std::vector<Node> ReplicaChecker::GetRunningReplicas(const store::SliceRecord& r
     replicas.push_back(Node::Shard(record.buddy->shard));
   }
   return replicas;
+}
+
+bool ReplicaChecker::IsKnownToAReplica(const store::SliceRecord& record) const {
+  return std::ranges::any_of(GetRunningReplicas(record), [&](Node shard) {
+    const auto status = cluster_.GetReplicaStatus(shard, record.id);
+    return status && status->record.generation >= record.generation;
+  });
 }
 
 bool ReplicaChecker::HoldsLastReplica(Node node) const {

@@ -20,6 +20,10 @@ class ReplicaChecker {
 
   void ObserveStore(const store::ClusterState& state);
   void ObserveCrash();
+  // Between these calls, the store may lose or replace a record that none of its replicas knows.
+  // The replicas of the record that takes its place must hold every live flow.
+  void StartStoreRepair() { is_repairing_store_ = true; }
+  void FinishStoreRepair(const store::ClusterState& state);
 
   void CheckFlow(const Flow& flow);
   void CheckAllFlows();
@@ -39,6 +43,7 @@ class ReplicaChecker {
   };
 
   std::vector<Node> GetRunningReplicas(const store::SliceRecord& record) const;
+  bool IsKnownToAReplica(const store::SliceRecord& record) const;
   void DetectFlapping(SliceState& slice);
   void DetectLoss(SliceState& slice);
   void CheckReplicasHoldFlow(const store::SliceRecord& record, const Flow& flow);
@@ -47,6 +52,7 @@ class ReplicaChecker {
   const Cluster& cluster_;
   Traffic& traffic_;
   std::map<SliceId, SliceState> slices_;
+  bool is_repairing_store_ = false;
 };
 
 }  // namespace shardnat::sim

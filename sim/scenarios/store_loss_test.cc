@@ -66,6 +66,68 @@ TEST_F(StoreLossTest, RoutersPreventTheResetOfASliceWithAPausedBuddy) {
   HealAndAuditFlows();
 }
 
+TEST_F(StoreLossTest, OwnerWithoutALeaseKeepsAReplacedBuddyFromTakingOver) {
+  sim_.CutLinks({kAllShards}, {kStore});
+  sim_.CutLinks({kShardA}, {kAllShards});
+  sim_.cluster().PauseNode(kShardD);
+  sim_.RunFor(30s);  // Longer than the lease plus the routers' retention of a version.
+  RestoreBackup();
+  sim_.CutLinks({kShardA}, {kAllShards, kStore});
+  sim_.cluster().ResumeNode(kShardB);
+  HealAndAuditFlows();
+}
+
+// Only A hears that D has replaced B, so no other shard can write that record back.
+TEST(UninformedBuddyTest, NoFlowDependsOnARecordThatOnlyTheOwnerKnows) {
+  OwnershipScenario sim;
+  sim.ConnectFlows(1);
+  const store::MemoryStore backup = sim.store().TakeBackup();
+  const uint64_t old_generation = sim.GetSlice(kSlice).generation;
+  const auto offers_new_record = [&](const Message& message) {
+    return std::ranges::any_of(ParseFrames(message.datagram), [&](const wire::Frame& frame) {
+      if (frame.type != wire::FrameType::kReplication) return false;
+      const replication::Message parsed = replication::ParseMessage(frame.body).value();
+      const auto* offer = std::get_if<replication::Offer>(&parsed);
+      return offer != nullptr && offer->record.generation > old_generation;
+    });
+  };
+  sim.network().DropMessages({.from = {kShardA}, .to = {kShardD}, .filter = offers_new_record});
+  sim.CutLinks({kShardB, kShardC, kShardD}, {kStore});
+  sim.CutLinks({kShardA}, {kShardB});
+  ASSERT_TRUE(sim.RunUntil([&] { return sim.GetBuddy(kSlice) == kShardD; }, 1s));
+  sim.ConnectFlow(sim.MakeFlowSpec(), 100ms);
+
+  sim.cluster().CrashNode(kShardA);
+  sim.store().RestoreBackup(backup);
+  sim.network().RemoveAllRules();
+  ASSERT_TRUE(sim.WaitUntilHealthy(20s));
+  sim.AuditAllFlows();
+}
+
+// Only C sees a swap before the store loses it. A then replaces B, which therefore lacks a flow.
+TEST(ForgottenSwapTest, LateWitnessDoesNotRestoreASwapThatNoReplicaSaw) {
+  for (const bool is_witness_recruited : {false, true}) {
+    OwnershipScenario sim;
+    sim.replica_checker().StartStoreRepair();
+    const store::MemoryStore backup = sim.store().TakeBackup();
+    sim.CutLinks({kShardA, kShardB, kShardD}, {kStore});
+    sim.ApplySwap();
+    sim.RunFor(1ms);
+    sim.store().RestoreBackup(backup);
+    sim.network().RemoveAllRules();
+    sim.CutLinks({kShardC}, {kStore});
+    sim.CutLinks({kShardA}, {kShardB});
+    ASSERT_TRUE(sim.WaitForRole(kShardD, replication::Role::kBuddy));
+    sim.ConnectFlows(1);
+    if (is_witness_recruited) sim.CutLinks({kShardA}, {kShardD});
+    sim.RunFor(1s);
+    sim.network().RemoveAllRules();
+    sim.RunFor(1s);
+    EXPECT_TRUE(sim.WaitUntilHealthy());
+    sim.AuditAllFlows();
+  }
+}
+
 TEST_F(StoreLossTest, ShardWithoutAReplicaRepairsTheRecord) {
   const store::SliceRecord record = sim_.GetSlice(kSlice);
   sim_.CutLinks({kShardA, kShardD}, {kStore});

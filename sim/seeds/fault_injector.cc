@@ -10,6 +10,7 @@ namespace {
 
 constexpr int kMaxKindCount = 8;
 constexpr Duration kRepairTimeout = 3s;
+constexpr Duration kLinkRecoveryTime = 1s;
 
 bool IsEdge(Node node) { return node.kind == Node::Kind::kHost || node == kUpstream; }
 
@@ -29,7 +30,8 @@ FaultInjector::FaultInjector(Simulation& simulation, const SeedPlan& plan)
   if (!plan.has_single_faults) {
     candidates.insert(candidates.end(),
                       {&FaultInjector::SplitCluster, &FaultInjector::DeposeUnawareOwner,
-                       &FaultInjector::HoldFrames, &FaultInjector::DisturbStore});
+                       &FaultInjector::HoldFrames, &FaultInjector::DisturbStore,
+                       &FaultInjector::ReplaceFailedStore});
   }
   for (int count = DrawInteger(random_, 2, kMaxKindCount); count > 0; --count) {
     injections_.push_back(DrawElement(random_, candidates));
@@ -158,6 +160,44 @@ std::optional<Fault> FaultInjector::RestoreStore() {
   }
   network_.RemoveRule(rule);
   return Fault{[] {}, Outage::kNone, Outage::kNone};
+}
+
+// The store fails during other faults, and the operator follows the procedure of
+// docs/operations.md. Routers may forget every version, and the shards reach the new store in any
+// order.
+std::optional<Fault> FaultInjector::ReplaceFailedStore() {
+  StoreService& store = simulation_.store();
+  // The checkers expect the operator's last changes to stay in force.
+  const Node witness = DrawShard();
+  if (simulation_.administrator().IsAddingShards() || !store.IsInSync(witness)) return std::nullopt;
+
+  const Selector store_traffic{{kAllShards}, {kStore}, /*both_ways=*/true};
+  network_.DropMessages(store_traffic);
+  simulation_.RunFor(DrawDuration(random_, 0s, 2 * plan_.options.shard.replication.lease));
+
+  network_.RemoveAllRules();
+  const Network::RuleId outage = network_.DropMessages(store_traffic);
+  const bool restarts_routers = DrawBool(random_, 0.5);
+  for (const Node node : cluster_.GetNodes()) {
+    cluster_.ResumeNode(node);
+    if (node.kind != Node::Kind::kRouter) continue;
+    if (restarts_routers) cluster_.CrashNode(node);
+    cluster_.StartNode(node);
+  }
+  simulation_.RunFor(kLinkRecoveryTime);
+
+  store.RestoreBackup(DrawElement(random_, backups_));
+  simulation_.replica_checker().StartStoreRepair();
+  ++simulation_.counters()["store_replacements"];
+  network_.RemoveRule(outage);
+  for (int index = 0; index < cluster_.GetShardCount(); ++index) {
+    const Selector shard_traffic{{Node::Shard(index)}, {kStore}, /*both_ways=*/true};
+    simulation_.ScheduleAfter(DrawDuration(random_, 0s, kLinkRecoveryTime),
+                              MakeRuleRemoval(network_.DropMessages(shard_traffic)));
+  }
+  simulation_.RunFor(2 * kLinkRecoveryTime);
+  simulation_.replica_checker().FinishStoreRepair(*store.state());
+  return Fault{[] {}};
 }
 
 std::optional<Fault> FaultInjector::SplitCluster() {

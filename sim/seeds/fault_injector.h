@@ -42,6 +42,7 @@ class FaultInjector {
   std::optional<Fault> DegradeNode();
   std::optional<Fault> DisturbStore();
   std::optional<Fault> RestoreStore();
+  std::optional<Fault> ReplaceFailedStore();
   std::optional<Fault> SplitCluster();
   std::optional<Fault> DeposeUnawareOwner();
   std::optional<Fault> HoldFrames();

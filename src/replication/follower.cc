@@ -25,7 +25,7 @@ Follower::Follower(Time now, Context& context, ReplicatedState& state, RecordCli
 
 void Follower::HandleOffer(Time now, store::ReplicaId sender, const Offer& offer) {
   const store::SliceRecord& record = records_.record();
-  if (IsNewer(record, offer.record)) return Send(sender.shard, RecordNotice{record});
+  if (records_.Supersedes(offer.record)) return Send(sender.shard, RecordNotice{record});
   if (sender != record.owner || offer.stream.epoch != record.epoch ||
       offer.stream < last_offered_stream_ ||
       offer.follower_incarnation != context_.self.incarnation) {
@@ -73,12 +73,7 @@ void Follower::HandleSegment(Time now, store::ReplicaId sender, const Segment& s
 
 void Follower::HandleRelease(store::ReplicaId sender, const Release& release) {
   if (release.stream != last_offered_stream_ || sender != last_offered_record_.owner) return;
-  if (!IsRecorded()) DiscardTable();
-}
-
-bool Follower::IsRecorded() const {
-  const store::SliceRecord& record = records_.record();
-  return !record.removed && (record.owner == context_.self || record.buddy == context_.self);
+  if (!records_.IsRecorded()) DiscardTable();
 }
 
 // The owner proposes a learner only on the condition that the store has the record last offered.
@@ -100,7 +95,7 @@ std::optional<Succession> Follower::Reconcile(Time now) {
   if (record.owner == context_.self && !record.removed) return FindSuccession(now);
   handoff_start_ = kNever;
   if (stream_ && stream_->id().epoch != record.epoch) stream_.reset();
-  if (!IsRecorded() && !MayBecomeRecorded()) DiscardTable();
+  if (!records_.IsRecorded() && !MayBecomeRecorded()) DiscardTable();
   return std::nullopt;
 }
 
@@ -175,7 +170,7 @@ bool Follower::IsTakeoverImminent(Time now) const {
 }
 
 Role Follower::GetRole() const {
-  if (has_table_ && IsRecorded()) return Role::kBuddy;
+  if (has_table_ && records_.IsRecorded()) return Role::kBuddy;
   return has_table_ || stream_ ? Role::kLearner : Role::kNone;
 }
 

@@ -37,7 +37,6 @@ class Follower {
   bool IsTakeoverImminent(Time now) const;
 
  private:
-  bool IsRecorded() const;
   bool MayBecomeRecorded() const;
   void DiscardTable();
   void Send(ShardId shard, const Message& message);

@@ -84,6 +84,8 @@ void OwnerLog::HandleReject(store::ReplicaId sender, const Reject& reject) {
 
 std::optional<Progress> OwnerLog::GetQuorumProgress() const {
   if (!buddy_ || !buddy_->GetProgress()) return std::nullopt;
+  // Either replica must be able to write the record back to a store that has lost it.
+  if (!IsRecordKnownTo(*buddy_)) return std::nullopt;
   Progress progress = *buddy_->GetProgress();
   // A proposed learner may be the recorded buddy already. It counts from the end of its snapshot,
   // because under load it would otherwise never catch up with the commit index.
@@ -138,7 +140,12 @@ void OwnerLog::DropLearner() {
 
 bool OwnerLog::CanProposeLearner() const {
   return learner_ && learner_->GetProgress() && learner_->GetProgress()->index >= commit_index_ &&
-         learner_->acked_generation() == record_.generation;
+         IsRecordKnownTo(*learner_);
+}
+
+bool OwnerLog::CanHandOff(Time now) const {
+  return GetProtection(now) == Protection::kProtected && GetQuorumProgress() &&
+         !buddy_->IsImpaired();
 }
 
 bool OwnerLog::AppendDeferredRecords(Time now) {

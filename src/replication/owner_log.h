@@ -47,6 +47,8 @@ class OwnerLog final : public Log {
   // Must precede the submission of replace_buddy. The learner then stays until the record changes.
   void MarkLearnerProposed() { is_learner_proposed_ = true; }
 
+  // Whether the buddy is synchronized and would be a good owner.
+  bool CanHandOff(Time now) const;
   // Appends the state's deferred records as fast as they are committed. Returns whether none
   // remains.
   bool AppendDeferredRecords(Time now);
@@ -66,6 +68,9 @@ class OwnerLog final : public Log {
 
  private:
   LogIndex AppendEntry(Bytes record);
+  bool IsRecordKnownTo(const OutgoingStream& stream) const {
+    return stream.acked_generation() == record_.generation;
+  }
   // What the acks of all replicas that the record names, or may come to name, prove together.
   std::optional<Progress> GetQuorumProgress() const;
   std::unique_ptr<OutgoingStream> OpenStream(Time now, store::ReplicaId follower,

@@ -61,22 +61,22 @@ void Reconfigurer::HandleNewBuddy(Time now) {
   ReportEvent(context_, Counter::kBuddyReplacement, Event::Severity::kInfo, record, detail);
   impaired_since_ = kNever;
   search_start_ = kNever;
-  preparation_deadline_ = kNever;
   HandleClusterChange();
 }
 
 Time Reconfigurer::Poll(Time now) {
   const Reason reason = AssessBuddy(now);
-  if (!log_.HasBuddy()) preparation_deadline_ = kNever;
   search_start_ = reason == Reason::kNone ? kNever : std::min(search_start_, now);
   const std::optional<store::ReplicaId> failback_target = selector_.FindFailbackTarget(now);
   const std::optional<store::ReplicaId> preferred_buddy =
       failback_target ? failback_target : selector_.FindBetterBuddy(now);
 
   if (log_.learner() != nullptr) DriveLearner(now, reason, preferred_buddy);
+  const bool should_hand_off = log_.learner() == nullptr && ShouldHandOff(now, failback_target);
+  if (!should_hand_off) preparation_deadline_ = kNever;
   if (log_.learner() != nullptr) return now + context_.settings.keepalive_interval;
 
-  if (ShouldHandOff(now, failback_target)) {
+  if (should_hand_off && log_.CanAdmit()) {
     DriveHandoff(now);
   } else if (preferred_buddy && preferred_buddy != records_.record().buddy) {
     log_.StartLearner(now, *preferred_buddy);
@@ -148,9 +148,7 @@ bool Reconfigurer::ShouldHandOff(Time now, std::optional<store::ReplicaId> failb
   // With an older view of the operator's intents than the previous owner's, it would hand back.
   const store::SliceRecord* watched =
       context_.environment.GetClusterState().slices.Find(records_.record().id);
-  return watched != nullptr && watched->epoch == records_.record().epoch &&
-         log_.GetProtection(now) == Protection::kProtected && log_.CanAdmit() &&
-         log_.buddy()->GetProgress() && !log_.buddy()->IsImpaired();
+  return watched != nullptr && watched->epoch == records_.record().epoch && log_.CanHandOff(now);
 }
 
 }  // namespace shardnat::replication

@@ -45,7 +45,7 @@ class Reconfigurer {
   bool must_leave_ = false;
   Time impaired_since_ = kNever;
   Time search_start_ = kNever;
-  Time preparation_deadline_ = kNever;  // Of a handoff to the current buddy.
+  Time preparation_deadline_ = kNever;  // Of the handoff in progress.
   Time last_impaired_replacement_time_ = Time::min();
   bool has_submitted_handoff_ = false;
 };

@@ -132,6 +132,18 @@ TEST_F(HandoffTest, OwnerWithAStaleWatchDoesNotHandTheSliceBack) {
   EXPECT_EQ(GetStoredRecord().epoch, 2);
 }
 
+TEST_F(HandoffTest, AbandonedHandoffDoesNotShortenTheNextPreparation) {
+  GetState(kShardA).DeferRecordsForever();
+  EvacuateShard(kShardA);
+  RunFor(1s);
+  SetIntent(kShardA, store::Membership::kActive);
+  RunFor(5s);
+  EvacuateShard(kShardA);
+  const auto has_swapped = [&] { return GetStoredRecord().epoch == 2; };
+  EXPECT_FALSE(RunUntil(2900ms, has_swapped));
+  EXPECT_TRUE(RunUntil(200ms, has_swapped));
+}
+
 TEST_F(HandoffTest, OwnerServesWhileTheStoreDoesNotAnswer) {
   SetIntent(kShardB, store::Membership::kDraining);
   SetIntent(kShardA, store::Membership::kDraining);

@@ -65,7 +65,7 @@ void RecordClient::HandleRead(const Request& request, const store::KeyValue& ent
     stored = *decoded;
     value = entry.value;
   }
-  if (!IsNewer(record_, stored)) {
+  if (!Supersedes(stored)) {
     Adopt(stored);
     stored_.value = value;  // Another software version may encode the same record differently.
     confirmation_time_ = std::max(confirmation_time_, request.submit_time);
@@ -76,6 +76,14 @@ void RecordClient::HandleRead(const Request& request, const store::KeyValue& ent
                 fmt::format("the store has lost the record and is back at generation {} of {}",
                             stored.generation, record_.generation));
   }
+}
+
+bool RecordClient::IsRecorded() const {
+  return !record_.removed && (record_.owner == context_.self || record_.buddy == context_.self);
+}
+
+bool RecordClient::Supersedes(const store::SliceRecord& other) const {
+  return IsRecorded() ? IsNewer(record_, other) : store::MayDescendFrom(record_, other);
 }
 
 Time RecordClient::Poll(Time now) {

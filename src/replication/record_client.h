@@ -42,6 +42,12 @@ class RecordClient {
   // Changes only the generation, after which no earlier write can apply.
   void SubmitForcedWrite(Time now);
 
+  // Whether record() names this replica as the owner or the buddy.
+  bool IsRecorded() const;
+  // Whether record() must replace `other`. If the two have forked, only a replica that may have
+  // acted on record() upholds it.
+  bool Supersedes(const store::SliceRecord& other) const;
+
   const store::SliceRecord& record() const { return record_; }
   // The store named the owner and epoch of record() at or after this time.
   Time confirmation_time() const { return confirmation_time_; }

@@ -117,10 +117,8 @@ Route Replica::GetRoute(Time now) const {
   if (owner_ ? awaits_first_lease || owner_->IsHandingOff() : GetRole() == Role::kBuddy) {
     return {Route::Kind::kBackup, record.epoch, record.generation};
   }
-  if (owner_) {
-    return owner_->CanAnnounce(now)
-               ? Route{Route::Kind::kOwner, owner_->epoch(), owner_->log().generation()}
-               : Route{};
+  if (owner_ && owner_->CanAnnounce(now)) {
+    return {Route::Kind::kOwner, owner_->epoch(), owner_->log().generation()};
   }
   return {Route::Kind::kObserver, record.epoch, record.generation};
 }

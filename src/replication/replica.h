@@ -24,13 +24,12 @@ enum class Disposition : uint8_t {
 // What the worker announces to the routers.
 struct Route {
   enum class Kind : uint8_t {
-    kNone,
-    kObserver,  // No route, but the replica needs the routers' reports.
+    kObserver,  // No route. The routers keep the record's version and send their reports.
     kBackup,
     kOwner,
   };
 
-  Kind kind = Kind::kNone;
+  Kind kind = Kind::kObserver;
   Epoch epoch = 0;
   uint64_t generation = 0;  // Of the newest known record of `epoch`.
 

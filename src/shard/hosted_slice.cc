@@ -181,12 +181,8 @@ void HostedSlice::AnnounceRoute() {
   const Route route = replica_.GetRoute(context_.now);
   if (std::exchange(announced_route_, route) == route) return;
   const store::SliceRecord& record = replica_.GetRecord();
-  if (route.kind == Route::Kind::kNone) {
-    context_.announcer.Withdraw(record.id);
-  } else {
-    context_.announcer.Announce({record.id, record.prefix, route.epoch, ToRouteRole(route.kind),
-                                 static_cast<uint32_t>(route.generation)});
-  }
+  context_.announcer.Announce({record.id, record.prefix, route.epoch, ToRouteRole(route.kind),
+                               static_cast<uint32_t>(route.generation)});
 }
 
 bool HostedSlice::CanBeDestroyed() const {

@@ -29,8 +29,9 @@ ShardRegistration SelectNewest(const ShardRegistration& stored, const ShardRegis
   return stored.incarnation >= known.incarnation ? stored : known;
 }
 
+// The replicas may never have heard of `known`, and have committed sessions under `stored`.
 SliceRecord SelectNewest(const SliceRecord& stored, const SliceRecord& known) {
-  return IsNewer(known, stored) ? known : stored;
+  return MayDescendFrom(known, stored) ? known : stored;
 }
 
 // A holder does not repeat a release that it has seen, so those of one map version accumulate.

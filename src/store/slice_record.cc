@@ -8,6 +8,10 @@ bool IsNewer(const SliceRecord& left, const SliceRecord& right) {
   return std::tie(left.epoch, left.generation) > std::tie(right.epoch, right.generation);
 }
 
+bool MayDescendFrom(const SliceRecord& left, const SliceRecord& right) {
+  return IsNewer(left, right) && left.generation > right.generation;
+}
+
 SliceRecord MakeResetRecord(SliceRecord record, ReplicaId owner) {
   ++record.generation;
   record.initial_epoch = ++record.epoch;

@@ -41,6 +41,10 @@ struct SliceRecord {
 // Whether `left` is a later record than `right` of the same slice, even across a store's restore.
 bool IsNewer(const SliceRecord& left, const SliceRecord& right);
 
+// Whether some sequence of writes leads from `right` to `left`. A newer record for which this is
+// false was lost by the store, which then accepted another write in its place.
+bool MayDescendFrom(const SliceRecord& left, const SliceRecord& right);
+
 // Returns the record that follows `record` when `owner` restarts the slice with no sessions.
 SliceRecord MakeResetRecord(SliceRecord record, ReplicaId owner);
 

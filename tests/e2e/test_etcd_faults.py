@@ -98,3 +98,26 @@ def test_etcd_that_lost_data_lowers_no_epoch_and_resets_no_slice(cluster, traffi
     cluster.crash_node("shard-2")
     cluster.wait_until_healthy(without=["shard-2"])
     traffic.audit_flows()
+
+
+def test_documented_replacement_of_etcd_keeps_the_flows_of_a_failed_shard(cluster, traffic):
+    traffic.open_flows(60)
+    # shard-1 misses its replacement as the buddy of shard-0, and so lacks the later flows.
+    cluster.run("cluster", "pause", "shard-1")
+    cluster.wait_until_healthy(without=["shard-1"])
+    flows = traffic.open_flows(120)
+    assert select_flows(cluster.get_status(), flows, owner="shard-0")
+    cluster.crash_node("etcd-0")
+    cluster.crash_node("shard-0")
+
+    def is_linked_to_all_routers():
+        problems = cluster.get_node_status("shard-1")["link_problems"]
+        return not any(problem["peer"].startswith("router") for problem in problems)
+
+    cluster.run("cluster", "resume", "shard-1")
+    wait_until(is_linked_to_all_routers, "shard-1 is linked to all routers")
+    shutil.rmtree(cluster.state_directory / "nodes/etcd-0/data")
+    cluster.start_node("etcd-0")
+    cluster.wait_until_healthy(without=["shard-0"])
+    traffic.open_flows(60)
+    traffic.audit_flows()

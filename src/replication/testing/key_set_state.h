@@ -34,7 +34,7 @@ class KeySetState final : public ReplicatedState {
   void StartOwning(Time now, Epoch epoch, OwnershipCause cause, Log& log) override;
   void HandleCommit(Time now, LogIndex commit_index) override;
   std::unique_ptr<SnapshotReader> StartSnapshot() override;
-  bool AppendDeferredRecords(Time /*now*/) override { return true; }
+  bool AppendDeferredRecords(Time /*now*/) override { return !has_deferred_records_; }
   void StopOwning(Time now) override;
   absl::Status ApplyRecord(Time now, Bytes record) override;
   void StartStaging(Time now) override;
@@ -44,6 +44,7 @@ class KeySetState final : public ReplicatedState {
   void Clear() override;
 
   void RejectNextRecord() { rejects_next_record_ = true; }
+  void DeferRecordsForever() { has_deferred_records_ = true; }
   // Returns the insertions that were committed since the last call.
   std::vector<Insertion> TakeCommittedInsertions() { return std::exchange(committed_, {}); }
 
@@ -61,6 +62,7 @@ class KeySetState final : public ReplicatedState {
   std::deque<Insertion> uncommitted_;
   std::vector<Insertion> committed_;
   bool rejects_next_record_ = false;
+  bool has_deferred_records_ = false;
 };
 
 }  // namespace shardnat::replication
