@@ -183,6 +183,15 @@ TEST_F(CheckersTest, LostFirstPacket) {
   ExpectViolation("P6: first packet");
 }
 
+TEST_F(CheckersTest, RefusalOfADeliveredPacketWhileAnotherFlowLosesOne) {
+  const Flow& admitted = AdmitFlow({kFirstVm}, kPublic);
+  const Flow& lost = traffic_.OpenFlow({kFirstVm});
+  deliveries_.CheckRefusalsPerFlow(std::array{lost.key});
+  EXPECT_THAT(world_.violations(), IsEmpty());
+  deliveries_.CheckRefusalsPerFlow(std::array{admitted.key});
+  ExpectViolation("P4");
+}
+
 TEST_F(CheckersTest, ExcuseForFirstPacketsDoesNotCoverEstablishedFlows) {
   const Flow& flow = AdmitFlow({kFirstVm, Protocol::kUdp}, kPublic);
   deliveries_.AddExcuse({DeliveryChecker::Scope::kFirstPackets});

@@ -136,8 +136,10 @@ void Cluster::StartShard(Node node, Machine& machine) {
     Worker& worker = *machine.workers[index];
     worker.Start(std::make_unique<shard::ShardWorker>(
         config, registration.incarnation, index, world_.random().Fork(),
-        shard::WorkerServices{worker, *machine.store_clients[index], worker,
-                              /*flow_events=*/nullptr, machine.process_heartbeat.get()}));
+        shard::WorkerServices{
+            worker, *machine.store_clients[index], worker,
+            /*flow_events=*/nullptr, machine.process_heartbeat.get(),
+            [this](const packet::FlowKey& flow) { refused_flows_.push_back(flow); }}));
   }
   const auto distribute_state = [this, node](const store::ClusterStatePointer& state) {
     for (int index = 0; index < options_.shard_worker_count; ++index) {

@@ -79,6 +79,8 @@ class Cluster final : public Gateway, private host::VmPacketSink, private Packet
   // "host.link.datagrams_sent". GetCounter() aborts if there is no such counter.
   CounterMap GetCounters(Node nodes) const;
   uint64_t GetCounter(Node nodes, const std::string& name) const;
+  // Has one element for each refusal that a shard has counted.
+  const std::vector<packet::FlowKey>& refused_flows() const { return refused_flows_; }
 
  private:
   struct Machine {
@@ -118,6 +120,7 @@ class Cluster final : public Gateway, private host::VmPacketSink, private Packet
   std::map<ShardId, Incarnation> incarnations_;
   std::map<VmId, wire::Attachment> attachments_;
   uint64_t vm_count_ = 0;
+  std::vector<packet::FlowKey> refused_flows_;
 };
 
 }  // namespace shardnat::sim

@@ -3,11 +3,16 @@
 #include <algorithm>
 
 namespace shardnat::sim {
+namespace {
+
+bool IsUndeliveredFirstPacket(const SentPacket& packet) {
+  return packet.can_open_session && packet.delivery_time == kNever;
+}
+
+}  // namespace
 
 uint64_t CountUndeliveredFirstPackets(const Traffic& traffic) {
-  return std::ranges::count_if(traffic.packets(), [](const SentPacket& packet) {
-    return packet.can_open_session && packet.delivery_time == kNever;
-  });
+  return std::ranges::count_if(traffic.packets(), IsUndeliveredFirstPacket);
 }
 
 uint64_t SumRefusals(const CounterMap& counters) {
@@ -25,6 +30,18 @@ void DeliveryChecker::CheckRefusalCount(const CounterMap& counters) {
   world_.ReportViolation(
       fmt::format("P4: the shards counted {} refusals, but only {} first packets were lost",
                   refusal_count, undelivered_count));
+}
+
+void DeliveryChecker::CheckRefusalsPerFlow(std::span<const packet::FlowKey> refused_flows) {
+  absl::flat_hash_map<packet::FlowKey, int> uncounted_losses;
+  for (const SentPacket& packet : traffic_.packets()) {
+    if (IsUndeliveredFirstPacket(packet)) ++uncounted_losses[packet.flow->key];
+  }
+  for (const packet::FlowKey& flow : refused_flows) {
+    if (--uncounted_losses[flow] >= 0) continue;
+    world_.ReportViolation(fmt::format(
+        "P4: the shards counted more refusals of {} than it lost first packets", ToString(flow)));
+  }
 }
 
 void DeliveryChecker::CheckDeliveries() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <span>
 #include <vector>
 
 #include "sim/traffic.h"
@@ -35,6 +36,8 @@ class DeliveryChecker {
   void CheckDeliveries();
   // Checks that the shards' `counters` have no more refusals than first packets were lost (P4).
   void CheckRefusalCount(const CounterMap& counters);
+  // The same for each flow key, so that the losses of other flows cannot hide an excess.
+  void CheckRefusalsPerFlow(std::span<const packet::FlowKey> refused_flows);
 
  private:
   bool IsExcused(const SentPacket& packet, bool is_first_packet) const;

@@ -54,6 +54,7 @@ class SeedRun {
     if (IsPassing() && plan_.expires_all_sessions) ExpireAllSessions();
     if (IsPassing()) CheckAdmission();
     deliveries_.CheckRefusalCount(simulation_.cluster().GetCounters(kAllShards));
+    deliveries_.CheckRefusalsPerFlow(simulation_.cluster().refused_flows());
     return {simulation_.violations(), CollectCounters()};
   }
 
@@ -229,6 +230,7 @@ class SeedRun {
     for (const auto& [name, value] : simulation_.counters()) counters["sim." + name] = value;
     counters["sim.flows"] = simulation_.traffic().flows().size();
     counters["sim.packets"] = simulation_.traffic().packets().size();
+    counters["sim.lost_first_packets"] = CountUndeliveredFirstPackets(simulation_.traffic());
     counters["sim.milliseconds"] = (simulation_.now() - Time()) / 1ms;
     return counters;
   }

@@ -173,7 +173,7 @@ wire::OutboundHeader HostAgent::MakeHeader(Time now, const wire::Attachment& att
   constexpr Duration kSendTick = 64ms;
   return {.vm = attachment.vm,
           .tenant = attachment.tenant,
-          .map_version = placement::GetVersion(map_client_.map()),
+          .map_version = std::max<MapVersion>(1, placement::GetVersion(map_client_.map())),
           .slice = SelectSlice(attachment, packet),
           .send_tick = static_cast<uint8_t>(now.time_since_epoch() / kSendTick)};
 }

@@ -108,6 +108,8 @@ class SessionTable : public SessionStore {
                       uint32_t syn_sequence = 0);
   // Whether Create() would refuse `flow`.
   PortRefusal CheckCreate(const packet::FlowKey& flow, VmId vm) const;
+  // Whether a session of `flow` may have been both created and removed within the last `period`.
+  bool MayHaveHadSession(const packet::FlowKey& flow, VmId vm, Duration period) const;
   // Logs the Delete of the live `session`. The commit removes it and quarantines its port.
   void Delete(Session& session);
   // Prepares the closed, live `session` for the next connection on its tuple. Deletes it, unless a

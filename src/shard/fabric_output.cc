@@ -20,8 +20,12 @@ void FabricOutput::SendToRouter(wire::RouterWorkerId preferred, const Header& he
 
 bool FabricOutput::HasLease(Time now) const { return replica_.HasLease(now); }
 
-bool FabricOutput::MayHaveBeenReplayed(Time arrival, wire::RouterWorkerId ingress) const {
-  return context_.replay_windows.Contains(arrival, ingress);
+wire::CopyStatus FabricOutput::GetCopyStatus(wire::FrameOrigin origin, Time arrival_time) const {
+  return context_.links.GetCopyStatus(origin, arrival_time);
+}
+
+void FabricOutput::ReportRefusal(const packet::FlowKey& flow) {
+  if (context_.observe_refusal) context_.observe_refusal(flow);
 }
 
 void FabricOutput::SendEgress(const wire::EgressHeader& header, wire::RouterWorkerId ingress,

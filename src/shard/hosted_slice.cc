@@ -111,6 +111,11 @@ void HostedSlice::RelayFrame(wire::Link& owner, const wire::Frame& frame) {
     context_.drops.Add(ShardDrop::kRelayLimit);
     return;
   }
+  // The owner could not tell that a frame from its ingress router has been on this shard.
+  if (frame.type == wire::FrameType::kOutbound &&
+      owner.GetPeer() == wire::ToPeerId(frame.GetHeader<wire::OutboundHeader>().ingress)) {
+    wire::MarkAsCopy(frame);
+  }
   owner.SendMessage(frame.type, frame.body, frame.pass_count + 1);
   context_.counters.Add(ShardCounter::kFramesRelayed);
 }

@@ -16,7 +16,7 @@ ShardWorker::ShardWorker(const ShardConfig& config, Incarnation incarnation, int
       tenant_exchange_(context_) {}
 
 void ShardWorker::Receive(Time now, std::span<const Datagram> datagrams) {
-  context_.SetTime(now);
+  context_.now = now;
   context_.links.Receive(now, datagrams);
   if (AdoptNewestTenants()) DistributeClusterChange();
   for (const auto& [id, slice] : slices_) slice->ProcessBatch();
@@ -29,8 +29,10 @@ void ShardWorker::OnFrame(Time /*now*/, wire::Link& link, const wire::Frame& fra
   } else if (destination == wire::kAnySlice) {
     HandleControlFrame(link, frame);
   } else if (HostedSlice* slice = FindDestination(destination)) {
-    const bool is_relayed = link.GetPeer().kind == PeerKind::kShard;
-    slice->AddToBatch({frame.type, is_relayed ? frame.pass_count : uint8_t{0}, frame.body});
+    if (link.GetPeer().kind == PeerKind::kShard) return slice->AddToBatch(frame);
+    const wire::FrameOrigin origin{link.replay_monitor().GetBundleNumber(),
+                                   wire::ToRouterWorkerId(link.GetPeer())};
+    slice->AddToBatch({.type = frame.type, .body = frame.body, .origin = origin});
   }
 }
 
@@ -63,8 +65,6 @@ void ShardWorker::HandleReplicationMessage(const wire::Link& link, Bytes message
 void ShardWorker::OnLinkChange(Time /*now*/, wire::Link& link) {
   if (link.GetPeer().kind != PeerKind::kRouter) return;
   context_.announcer.HandleLinkChange(link);
-  context_.replay_windows.RecordLinkState(context_.now, wire::ToRouterWorkerId(link.GetPeer()),
-                                          link.IsUp());
 }
 
 void ShardWorker::OnUnacknowledgedFrame(Time /*now*/, const wire::Frame& frame) {
@@ -80,7 +80,7 @@ HostedSlice* ShardWorker::FindDestination(SliceId id) {
 }
 
 void ShardWorker::HandleClusterState(Time now, store::ClusterStatePointer state) {
-  context_.SetTime(now);
+  context_.now = now;
   const bool have_slices_changed = !state->slices.SharesStorageWith(context_.cluster_state->slices);
   context_.cluster_state = std::move(state);
   tenant_exchange_.source().SetStoredTable(context_.cluster_state->tenants);
@@ -112,7 +112,7 @@ void ShardWorker::DistributeClusterChange() {
 
 void ShardWorker::HandleStoreResult(Time now, store::RequestId id,
                                     const store::TransactionResult& result) {
-  context_.SetTime(now);
+  context_.now = now;
   if (store_repairer_.HandleStoreResult(id)) return;
   for (const auto& [slice_id, slice] : slices_) {
     if (slice->replica().HandleStoreResult(now, id, result)) return;
@@ -153,7 +153,7 @@ void ShardWorker::Reload(const ShardConfig& config) {
 }
 
 Time ShardWorker::Poll(Time now, InputState input_state) {
-  context_.SetTime(now);
+  context_.now = now;
   context_.links.RunTimers(now, input_state);
 
   Time deadline = kNever;

@@ -7,6 +7,7 @@ WorkerContext::WorkerContext(const ShardConfig& shard_config, Incarnation incarn
                              wire::LinkHandler& link_handler)
     : config(shard_config),
       flow_events(services.flow_events),
+      observe_refusal(services.observe_refusal),
       links({wire::MakePeerId(config.id, worker_index), incarnation, config.cluster_keys,
              config.link, services.process_heartbeat},
             std::move(random), services.sender, services.events, link_handler),

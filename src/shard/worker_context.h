@@ -1,15 +1,19 @@
 #pragma once
 
+#include <functional>
+
 #include "nat/flow_event.h"
 #include "replication/environment.h"
 #include "shard/map_source.h"
 #include "shard/peer_links.h"
-#include "shard/replay_windows.h"
 #include "shard/shard_config.h"
 #include "shard/shard_status.h"
 #include "wire/route_announcer.h"
 
 namespace shardnat::shard {
+
+// Called with the flow of each refusal that a slice counts.
+using RefusalObserver = std::function<void(const packet::FlowKey&)>;
 
 // The driver's side of one worker. Each must outlive the worker.
 struct WorkerServices {
@@ -18,6 +22,7 @@ struct WorkerServices {
   EventSink& events;
   nat::FlowEventSink* flow_events = nullptr;            // Null for no flow log.
   wire::ProcessHeartbeat* process_heartbeat = nullptr;  // Null if the process has none.
+  RefusalObserver observe_refusal = nullptr;
 };
 
 // What the slices of one worker share.
@@ -31,16 +36,12 @@ struct WorkerContext final : replication::Environment {
   bool HasHealthyRouter() const override { return announcer.HasHealthyRouter(); }
   const store::ClusterState& GetClusterState() const override { return *cluster_state; }
 
-  // Must start each of the driver's calls.
-  void SetTime(Time time) {
-    now = time;
-    replay_windows.RecordActivity(time);
-  }
   // Returns null if `shard` is this shard or is not registered.
   wire::Link* UsePeerLink(SliceId slice, ShardId shard);
 
   ShardConfig config;
   nat::FlowEventSink* const flow_events;
+  const RefusalObserver observe_refusal;
   Time now{};  // Of the driver's current call.
   store::ClusterStatePointer cluster_state = std::make_shared<store::ClusterState>();
 
@@ -48,7 +49,6 @@ struct WorkerContext final : replication::Environment {
   wire::RouteAnnouncer announcer;
   PeerLinks peers;
   MapSource map_source;
-  ReplayWindows replay_windows{config.link.shard_heartbeat.GetTimeout()};
   replication::Context replicas;
 
   Counters<ShardCounter> counters;

@@ -49,7 +49,7 @@ void Admission::AdmitPacket(Time now, const TransitPacket& packet) {
   const Obstacle cause = obstacle.value_or(Obstacle{Refusal::kOverload, true});
   if (!cause.is_transient) return RefuseAfterBarrier(now, packet, cause.reason);
   if (!queues_.PushPacket(now, GetQueueKey(tenant), packet)) {
-    emitter_.RefusePacket(now, packet, cause.reason);
+    emitter_.AbandonPacket(now, packet, cause.reason, Drop::kWaitQueueFull);
     return;
   }
   waiting_tenants_.try_emplace(tenant);
@@ -58,7 +58,7 @@ void Admission::AdmitPacket(Time now, const TransitPacket& packet) {
 
 void Admission::CreateSession(Time now, const TransitPacket& packet) {
   if (!queues_.HasRoomFor(packet)) {
-    emitter_.RefusePacket(now, packet, Refusal::kBuddyUnreachable);
+    emitter_.AbandonPacket(now, packet, Refusal::kBuddyUnreachable, Drop::kWaitQueueFull);
     return;
   }
   const nat::Session* session =
@@ -76,7 +76,9 @@ void Admission::CreateSession(Time now, const TransitPacket& packet) {
 }
 
 void Admission::RefuseAfterBarrier(Time now, const TransitPacket& packet, Refusal reason) {
-  if (!queues_.HasRoomFor(packet)) return emitter_.RefusePacket(now, packet, reason);
+  if (!queues_.HasRoomFor(packet)) {
+    return emitter_.AbandonPacket(now, packet, reason, Drop::kWaitQueueFull);
+  }
   emitter_.RememberRefusal(now, packet);
   queues_.PushPacket(now, {WaitCause::kRefusalBarrier, ToNumber(reason)}, packet,
                      log_.AppendBarrier());
@@ -99,14 +101,20 @@ void Admission::FinishRefusal(Time now, TransitPacket& packet, Refusal reason) {
     emitter_.ForgetRefusal(packet);
     return processor_.ProcessPacket(now, packet);
   }
-  emitter_.CountRefusal(packet, reason);
+  // The lack of a session does not prove that no copy was admitted if that session can have ended.
+  if (context_.MayHaveCopy(packet) &&
+      sessions_.MayHaveHadSession(packet.GetFlow(), packet.header.vm, RefusedPackets::kRetention)) {
+    return context_.drops.Add(Drop::kPossiblyAdmitted);
+  }
+  context_.CountRefusal(packet.GetFlow(), reason);
   // Under a rate limit the sender's own retry can succeed.
   if (reason != Refusal::kRateLimit) emitter_.AnswerWithUnreachable(now, packet);
 }
 
 void Admission::RefuseExpiredPacket(Time now, const TransitPacket& packet) {
   const std::optional<Obstacle> obstacle = FindObstacle(now, packet.header.tenant);
-  emitter_.RefusePacket(now, packet, obstacle ? obstacle->reason : Refusal::kOverload);
+  emitter_.AbandonPacket(now, packet, obstacle ? obstacle->reason : Refusal::kOverload,
+                         Drop::kWaitTimeout);
 }
 
 bool Admission::RetryFrontPacket(Time now, TenantId tenant) {

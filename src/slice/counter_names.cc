@@ -20,7 +20,8 @@ std::string_view GetName(Drop drop) {
                                         "outbound_without_session", "inbound_without_session",
                                         "lookup_hop_limit",         "wait_timeout",
                                         "wait_queue_full",          "malformed_slice_message",
-                                        "already_refused",          "replayed_syn"};
+                                        "already_refused",          "replayed_syn",
+                                        "possibly_admitted"};
   static_assert(kNames.size() == ToNumber(Drop::kCount));
   return kNames[ToNumber(drop)];
 }

@@ -29,8 +29,9 @@ enum class Drop : uint8_t {
   kWaitTimeout,
   kWaitQueueFull,
   kMalformedSliceMessage,
-  kAlreadyRefused,  // A replayed copy of a refused packet.
-  kReplayedSyn,     // A replayed copy of the SYN of a connection that is past its handshake.
+  kAlreadyRefused,    // A replayed copy of a refused packet.
+  kReplayedSyn,       // A replayed copy of the SYN of a connection that is past its handshake.
+  kPossiblyAdmitted,  // It would be refused, but a copy may have had a session that has ended.
   kCount,
 };
 

@@ -73,14 +73,6 @@ void Emitter::ReturnPacket(const TransitPacket& packet) {
   });
 }
 
-void Emitter::RefusePacket(Time now, const TransitPacket& packet, Refusal reason) {
-  if (table_.refused_packets().ContainsCopyOf(packet)) {
-    return context_.drops.Add(Drop::kAlreadyRefused);
-  }
-  RememberRefusal(now, packet);
-  CountRefusal(packet, reason);
-}
-
 void Emitter::RememberRefusal(Time now, const TransitPacket& packet) {
   table_.RecordRefusal(now, DescribeRefusedPacket(packet, context_.map.get()));
 }
@@ -89,20 +81,18 @@ void Emitter::ForgetRefusal(const TransitPacket& packet) {
   table_.refused_packets().Erase(ComputeFingerprint(packet));
 }
 
-void Emitter::CountRefusal(const TransitPacket& packet, Refusal reason) {
-  context_.refusals.RecordRefusal(packet.GetFlow(), reason);
-}
-
 void Emitter::AnswerWithUnreachable(Time now, const TransitPacket& packet) {
   SendIcmpError(now, packet, packet::IcmpError::kHostUnreachable);
 }
 
 void Emitter::AbandonPacket(Time now, const TransitPacket& packet, Refusal refusal, Drop drop) {
-  if (packet.CanOpenSession()) {
-    RefusePacket(now, packet, refusal);
-  } else {
-    context_.drops.Add(drop);
+  if (!packet.CanOpenSession()) return context_.drops.Add(drop);
+  if (table_.refused_packets().ContainsCopyOf(packet)) {
+    return context_.drops.Add(Drop::kAlreadyRefused);
   }
+  if (context_.MayHaveCopy(packet)) return context_.drops.Add(drop);
+  RememberRefusal(now, packet);
+  context_.unverified_refusals.AddPacket(packet, refusal, drop);
 }
 
 void Emitter::AnswerWithReset(Time now, const TransitPacket& packet) {

@@ -25,15 +25,13 @@ class Emitter {
   // Gives `packet` back to the worker, for the next owner. Its lookup starts again there.
   void ReturnPacket(const TransitPacket& packet);
 
-  // Counts the refusal of a flow's first packet, once for all its copies, and sends nothing.
-  void RefusePacket(Time now, const TransitPacket& packet, Refusal reason);
-  // The two steps of RefusePacket(), for a refusal that waits for a commit in between.
+  // Makes this replica drop the copies of `packet`, and every later owner too after a commit.
   void RememberRefusal(Time now, const TransitPacket& packet);
-  void CountRefusal(const TransitPacket& packet, Refusal reason);
   // Reverts RememberRefusal() on this replica.
   void ForgetRefusal(const TransitPacket& packet);
   void AnswerWithUnreachable(Time now, const TransitPacket& packet);
-  // Discards a packet that cannot wait: as a refusal if it could open a session, or else as a drop.
+  // Discards a packet that cannot wait: as a refusal if it could open a session and has no copy, or
+  // else as a drop. Sends nothing.
   void AbandonPacket(Time now, const TransitPacket& packet, Refusal refusal, Drop drop);
   void AnswerWithReset(Time now, const TransitPacket& packet);
   void AnswerExpiredTtl(Time now, const TransitPacket& packet);

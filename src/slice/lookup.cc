@@ -55,7 +55,7 @@ LookupStep StartPass(SliceId slice, const placement::PlacementMap& map, MapVersi
 
   wire::LookupHeader header = packet.header;
   header.map_version = map.version();
-  header.flags = 0;
+  header.flags = packet.IsMarkedAsCopy() ? wire::LookupHeader::kCopyFlag : 0;
   if (home == slice) {
     if (is_repetition || packet.view.IsInitialSyn()) header.flags |= kNeedsConfirmation;
     if (!packet.IsRelayed()) header.flags |= kHostSentToHome;

@@ -129,6 +129,7 @@ bool PacketPath::DecodeFrame(Time now, const wire::Frame& frame, TransitPacket& 
   // The members are constructed in place, because copying a temporary stalls on store forwarding.
   Bytes bytes;
   packet.arrival_time = now;
+  packet.origin = frame.origin;
   packet.direction = nat::Direction::kOutbound;
   if (frame.type == wire::FrameType::kOutbound) {
     const auto header = frame.GetHeader<wire::OutboundHeader>();
@@ -212,7 +213,8 @@ void PacketPath::ProcessPacket(Time now, TransitPacket& packet) {
   }
 }
 
-void PacketPath::ProcessOutbound(Time now, TransitPacket& packet, nat::Session* session) {
+void PacketPath::ProcessOutbound(Time now, TransitPacket& packet, nat::Session* session,
+                                 bool follows_commit) {
   if (table_.refused_packets().ContainsCopyOf(packet)) {
     return context_.drops.Add(Drop::kAlreadyRefused);
   }
@@ -231,6 +233,7 @@ void PacketPath::ProcessOutbound(Time now, TransitPacket& packet, nat::Session* 
       sessions_.Delete(*session);
     } else if (session->IsReopenedBy(packet.view)) {
       sessions_.Reopen(now, *session);
+      follows_commit = false;
     }
   } else if (session->status == nat::SessionStatus::kUnconfirmed && !is_of_other_vm) {
     nat::SessionTable::ConfirmByPacket(*session, packet.view, packet.direction);
@@ -240,7 +243,7 @@ void PacketPath::ProcessOutbound(Time now, TransitPacket& packet, nat::Session* 
     return;
   }
   if (session->NeedsRenewalFor(packet.view)) return QueueForRenewal(now, packet, *session);
-  if (session->MayBeRestartedBy(packet.view)) {
+  if (!follows_commit && session->MayBeRestartedBy(packet.view)) {
     // The other replica may have seen the previous connection close, and would expire this one.
     QueuePacket(now, {WaitCause::kReuseBarrier}, packet, log_.AppendBarrier());
     return;

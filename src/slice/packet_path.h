@@ -50,7 +50,9 @@ class PacketPath final : private SessionObserver, private PacketProcessor {
   void HandleSliceMessage(Time now, const wire::Frame& frame);
   void HandleFragment(Time now, TransitPacket& packet);
   void ProcessPacket(Time now, TransitPacket& packet) override;
-  void ProcessOutbound(Time now, TransitPacket& packet, nat::Session* session);
+  // `session` is the flow's, or null. A SYN that `follows_commit` needs no further barrier.
+  void ProcessOutbound(Time now, TransitPacket& packet, nat::Session* session,
+                       bool follows_commit = false);
   void ProcessInbound(Time now, TransitPacket& packet);
   // Returns true if it has queued or dropped the inbound `packet`.
   bool DelayForHandshake(Time now, const TransitPacket& packet, const nat::Session& session);
@@ -70,8 +72,6 @@ class PacketPath final : private SessionObserver, private PacketProcessor {
   void EndFrontUpdateWait(Time now);
   void EndConfirmedUpdateWaits(Time now);
   void ReleaseBarriers(Time now, replication::LogIndex commit_index);
-  // Like ProcessPacket(), but a SYN needs no further barrier. `session` is its flow's, or null.
-  void ProcessAfterCommit(Time now, TransitPacket& packet, nat::Session* session);
   void ResetUnknownFlow(Time now, const TransitPacket& packet);
   // Without a lease every packet counts as expired.
   void DiscardExpiredPackets(Time now);

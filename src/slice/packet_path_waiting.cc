@@ -45,8 +45,10 @@ void PacketPath::HandleSessionConfirmed(Time now, nat::Session& session) {
     sessions_.Delete(session);
     return;
   }
-  queues_.PopAllPackets(key,
-                        [&](TransitPacket& packet) { ProcessAfterCommit(now, packet, &session); });
+  queues_.PopAllPackets(key, [&](TransitPacket& packet) {
+    if (!packet.IsOutbound()) return ProcessInbound(now, packet);
+    ProcessOutbound(now, packet, &session, /*follows_commit=*/true);
+  });
 }
 
 void PacketPath::HandleSessionRemoved(Time now, nat::SessionId id, TenantId tenant) {
@@ -100,7 +102,8 @@ void PacketPath::ReleaseBarriers(Time now, replication::LogIndex commit_index) {
         if (cause == WaitCause::kResetBarrier) {
           ResetUnknownFlow(now, packet);
         } else if (cause == WaitCause::kReuseBarrier) {
-          ProcessAfterCommit(now, packet, sessions_.FindByFlow(packet.GetFlow()));
+          ProcessOutbound(now, packet, sessions_.FindByFlow(packet.GetFlow()),
+                          /*follows_commit=*/true);
         } else {
           emitter_.RelayPacket(packet);
         }
@@ -118,15 +121,6 @@ void PacketPath::ResetUnknownFlow(Time now, const TransitPacket& packet) {
   } else {
     emitter_.AnswerWithReset(now, packet);
   }
-}
-
-void PacketPath::ProcessAfterCommit(Time now, TransitPacket& packet, nat::Session* session) {
-  if (!packet.IsOutbound() || !packet.view.IsInitialSyn()) return ProcessPacket(now, packet);
-  if (session != nullptr && session->status == nat::SessionStatus::kLive &&
-      !sessions_.IsReplayedSyn(now, *session, packet.view)) {
-    sessions_.TrackPacket(now, *session, packet.view, packet.direction);
-  }
-  ProcessOutbound(now, packet, session);
 }
 
 void PacketPath::EndConfirmedUpdateWaits(Time now) {
@@ -162,8 +156,7 @@ bool PacketPath::IsTimeoutARefusal(QueueKey key, const TransitPacket& packet) co
       return false;
     }
   }
-  // The result of a replayed copy is the one that the VM sees.
-  return !context_.output.MayHaveBeenReplayed(packet.arrival_time, packet.header.ingress);
+  return true;
 }
 
 void PacketPath::DiscardPacketsUpTo(Time now, Time last_start_time) {

@@ -5,6 +5,7 @@
 #include <optional>
 #include <utility>
 
+#include "absl/container/inlined_vector.h"
 #include "base/status.h"
 #include "nat/snapshot_scan.h"
 #include "wire/records.h"
@@ -88,6 +89,15 @@ absl::Status ReplicatedTable::ApplyRecord(Time now, Bytes bytes) {
   }
   version_floor_ = std::max(version_floor_, Load32(&bytes[1]));
   return absl::OkStatus();
+}
+
+void ReplicatedTable::PrefetchRecords(std::span<const Bytes> records) const {
+  absl::InlinedVector<Bytes, 128> session_records;
+  for (const Bytes record : records) {
+    if (!record.empty() && record.front() < nat::kRecordTypeLimit)
+      session_records.push_back(record);
+  }
+  sessions_.PrefetchRecords(session_records);
 }
 
 void ReplicatedTable::StartOwning(Time now, nat::Inheritance inheritance, Duration lease,

@@ -31,6 +31,7 @@ class ReplicatedTable : private nat::SessionTable::Delegate {
 
   // As buddy or learner. `bytes` are a log record or a snapshot chunk.
   absl::Status ApplyRecord(Time now, Bytes bytes);
+  void PrefetchRecords(std::span<const Bytes> records) const;
 
   // See nat::SessionTable::StartOwning(). `log` and `observer` must stay valid until StopOwning().
   void StartOwning(Time now, nat::Inheritance inheritance, Duration lease, replication::Log& log,

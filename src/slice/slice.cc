@@ -71,7 +71,7 @@ Time Slice::Poll(Time now, InputState input_state) {
   return std::min(
       {packet_path_ ? packet_path_->Poll(now, input_state) : table_->sessions().Poll(now),
        context_.outbound_reassembler.Poll(now), context_.inbound_reassembler.Poll(now),
-       ReleaseRetiredMemory(now)});
+       context_.unverified_refusals.Poll(now), ReleaseRetiredMemory(now)});
 }
 
 void Slice::SuspendExpiry(Time end) { table_->sessions().SuspendExpiry(end); }

@@ -72,7 +72,7 @@ class Slice final : public replication::ReplicatedState {
   void StopOwning(Time now) override;
   absl::Status ApplyRecord(Time now, Bytes record) override;
   void PrefetchRecords(std::span<const Bytes> records) const override {
-    (staging_table_ ? staging_table_ : table_)->sessions().PrefetchRecords(records);
+    (staging_table_ ? staging_table_ : table_)->PrefetchRecords(records);
   }
   void StartStaging(Time now) override;
   absl::Status ApplySnapshotChunk(Time now, Bytes chunk) override;

@@ -4,21 +4,26 @@
 
 #include "base/bytes.h"
 #include "base/time.h"
+#include "packet/flow_key.h"
 #include "placement/placement_map.h"
 #include "wire/frame.h"
+#include "wire/replay_monitor.h"
 
 namespace shardnat::slice {
 
-// The worker, as one slice sees it. It is called only while the slice is owned. No method may call
-// back into the slice or keep a reference to its arguments.
+// The worker, as one slice sees it. Unless stated otherwise, it is called only while the slice is
+// owned. No method may call back into the slice or keep a reference to its arguments.
 class SliceOutput {
  public:
   virtual ~SliceOutput() = default;
 
   // Whether the owner's lease is valid, so that packets which have waited may be translated.
   virtual bool HasLease(Time now) const = 0;
-  // Whether a router may have replayed a packet that arrived through `ingress` at `arrival`.
-  virtual bool MayHaveBeenReplayed(Time arrival, wire::RouterWorkerId ingress) const = 0;
+
+  // These two are called in every role. See wire::LinkSet::GetCopyStatus().
+  virtual wire::CopyStatus GetCopyStatus(wire::FrameOrigin origin, Time arrival_time) const = 0;
+  // The slice has counted a refused packet of `flow`.
+  virtual void ReportRefusal(const packet::FlowKey& /*flow*/) {}
 
   // Each sends one frame to a router. `ingress` is the router worker that the flow's VM uses, and
   // sending through it keeps the flow's packets in order.

@@ -15,6 +15,8 @@ using packet::tcp::kSyn;
 using replication::OwnershipCause;
 
 constexpr wire::OutboundHeader kOtherTenant{.vm = VmId{2}, .tenant = TenantId{2}};
+constexpr wire::OutboundHeader kReplayed{
+    .vm = kVm, .tenant = kTenant, .map_version = wire::OutboundHeader::kCopyMark};
 
 class SliceTest : public testing::Test {
  protected:
@@ -101,10 +103,49 @@ TEST_F(SliceTest, CommitWithoutLeaseTranslatesNothing) {
 TEST_F(SliceTest, TimeoutOfAReplayedPacketIsNotARefusal) {
   owner_.ReceiveFromVm(MakeSegment(kSyn));
   owner_.ReceiveFromVm(MakeDatagram());
-  owner_.may_have_been_replayed = true;
+  owner_.copy_status = wire::CopyStatus::kMayHaveCopy;
   owner_.RunFor(1s);
   EXPECT_EQ(owner_.GetRefusalCount(Refusal::kBuddyUnreachable), 0);
   EXPECT_EQ(owner_.slice.GetStatus().drops.Get(Drop::kWaitTimeout), 2);
+}
+
+TEST_F(SliceTest, TimeoutCountsOnceItsPacketIsKnownToHaveNoCopy) {
+  owner_.copy_status = wire::CopyStatus::kNotYetKnown;
+  owner_.ReceiveFromVm(MakeSegment(kSyn));
+  owner_.ReceiveFromVm(MakeDatagram(), kReplayed);
+  owner_.RunFor(1s);
+  EXPECT_EQ(owner_.GetRefusalCount(Refusal::kBuddyUnreachable), 0);
+  owner_.slice.StopOwning(owner_.now);
+  owner_.copy_status = wire::CopyStatus::kUnique;
+  owner_.RunFor();
+  EXPECT_EQ(owner_.GetRefusalCount(Refusal::kBuddyUnreachable), 1);
+  EXPECT_EQ(owner_.slice.GetStatus().drops.Get(Drop::kWaitTimeout), 1);
+}
+
+TEST_F(SliceTest, CopyIsNotRefusedAfterAnotherConnectionHasEndedItsSession) {
+  EstablishFlow();
+  owner_.ReceiveFromVm(MakeSegment(kRst));
+  TenantTable tenants;
+  tenants.Put({{.id = kTenant, .settings = {.session_cap = 0}}});
+  owner_.slice.SetTenants(tenants);
+  packet::PacketSpec next_syn = MakeSegment(kSyn);
+  next_syn.sequence = 1000;
+  owner_.ReceiveFromVm(next_syn);
+  owner_.CommitLog();  // The Delete.
+  owner_.ReceiveFromVm(MakeSegment(kSyn), kReplayed);
+  owner_.ReceiveFromVm(MakeDatagram(), kReplayed);
+  owner_.CommitLog();
+  EXPECT_EQ(owner_.GetRefusalCount(Refusal::kSessionCap), 2);
+  EXPECT_EQ(owner_.slice.GetStatus().drops.Get(Drop::kPossiblyAdmitted), 1);
+}
+
+TEST_F(SliceTest, CopyIsNotRefusedAfterTheLossOfBothReplicas) {
+  buddy_.StartOwning(OwnershipCause::kReset);
+  buddy_.ReceiveFromVm(MakeSegment(kSyn), kReplayed);
+  buddy_.ReceiveFromVm(MakeDatagram());
+  buddy_.CommitLog();
+  EXPECT_EQ(buddy_.GetRefusalCount(Refusal::kPortsExhausted), 1);
+  EXPECT_EQ(buddy_.slice.GetStatus().drops.Get(Drop::kPossiblyAdmitted), 1);
 }
 
 TEST_F(SliceTest, SynAckAndTheDataBehindItWaitForTheCommit) {

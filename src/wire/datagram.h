@@ -9,6 +9,7 @@
 #include "wire/gmac.h"
 #include "wire/keys.h"
 #include "wire/link_status.h"
+#include "wire/replay_monitor.h"
 
 namespace shardnat::wire {
 
@@ -35,7 +36,7 @@ struct BundleHeader {
   uint16_t link_index = 0;  // In the receiver's LinkSet.
   uint16_t frames_size = 0;
   uint8_t flags = 0;
-  uint8_t reserved = 0;
+  ReplayNotice replay_notice{};  // Only on a link with a shard at either end.
   // The low 32 bits of 64-bit counters. The full `counter` is the nonce of the tag.
   uint32_t counter = 0;
   uint32_t acknowledged_counter = 0;

@@ -52,10 +52,12 @@ inline constexpr SliceId kAnySlice{0xffff};
 struct OutboundHeader {
   static constexpr FrameType kType = FrameType::kOutbound;
   static constexpr size_t kWireSize = 21;
+  // The header has no spare bit, so MarkAsCopy() replaces `map_version`, which is only a hint.
+  static constexpr MapVersion kCopyMark = 0;
 
   VmId vm{};
   TenantId tenant{};
-  MapVersion map_version = 0;  // As the host claims; 0 if it has no map.
+  MapVersion map_version = 1;  // As the host claims; 1 if it has no map.
   SliceId slice{};
   RouterWorkerId ingress = kNoRouterWorker;  // Set by the router that the host sent to.
   // The low bits of the host's clock. They distinguish a retransmission from a replayed copy.
@@ -67,6 +69,7 @@ struct LookupHeader {
   static constexpr FrameType kType = FrameType::kLookup;
   static constexpr size_t kWireSize = 40;
   static constexpr size_t kMaxRouteLength = 8;
+  static constexpr uint8_t kCopyFlag = 0x80;  // See MarkAsCopy().
 
   VmId vm{};
   TenantId tenant{};
@@ -75,7 +78,7 @@ struct LookupHeader {
   RouterWorkerId ingress = kNoRouterWorker;
   std::array<SliceId, kMaxRouteLength> route{};  // The slices to visit after `slice`.
   uint8_t route_length = 0;                      // At most kMaxRouteLength in a received frame.
-  uint8_t flags = 0;                             // Defined by the slices.
+  uint8_t flags = 0;                             // kCopyFlag, and bits that the slices define.
   uint8_t hop_count = 0;                         // Maintained by the slices.
   uint8_t send_tick = 0;
 };
@@ -136,12 +139,19 @@ struct SliceMessageHeader {
   Topic topic = Topic::kQuota;
 };
 
+// The bundle in which a shard has received a frame from a router. See LinkSet::GetCopyStatus().
+struct FrameOrigin {
+  uint32_t bundle_number = 0;
+  RouterWorkerId router = kNoRouterWorker;  // kNoRouterWorker if the origin is unknown.
+};
+
 // A view of one frame. In a received frame, `body` is at least as long as the header of `type`,
 // plus kMinPacketSize if HasPacket(type).
 struct Frame {
   FrameType type = FrameType::kCount;
   uint8_t pass_count = 0;  // How often one router has passed the frame to another.
   MutableBytes body;
+  FrameOrigin origin{};  // Not sent.
 
   // Header::kType must equal `type` in these three methods.
   template <typename Header>
@@ -174,6 +184,21 @@ inline SliceId GetDestinationSlice(const Frame& frame) {
     default:
       return kAnySlice;
   }
+}
+
+// If `frame` has an outbound packet, marks it as one that may have a copy and returns true.
+inline bool MarkAsCopy(const Frame& frame) {
+  if (frame.type == FrameType::kOutbound) {
+    auto header = frame.GetHeader<OutboundHeader>();
+    header.map_version = OutboundHeader::kCopyMark;
+    frame.SetHeader(header);
+    return true;
+  }
+  if (frame.type != FrameType::kLookup) return false;
+  auto header = frame.GetHeader<LookupHeader>();
+  header.flags |= LookupHeader::kCopyFlag;
+  frame.SetHeader(header);
+  return true;
 }
 
 inline constexpr size_t kMinPacketSize = 20;       // An IPv4 header.

@@ -134,6 +134,7 @@ void Link::ForgetPeer() {
   replay_window_ = {};
   process_heartbeat_window_ = {};
   ack_tracker_ = {};
+  replay_monitor_.HandlePeerRestart(context_.now);
   const bool had_state = !GetPeerState().empty();
   state_exchange_.HandlePeerRestart();
   if (is_up_) {
@@ -219,6 +220,9 @@ void Link::UpdateState() {
   const bool is_degraded =
       is_up && (quality_.IsLossy() || quality_.IsSlow() || HasPeerFlag(BundleHeader::kDegraded));
   if (is_up == is_up_ && is_degraded == is_degraded_) return;
+  if (is_up_ && !is_up) {
+    replay_monitor_.HandleLinkFailure(context_.now, peer_.kind == PeerKind::kRouter);
+  }
   if (!is_up) SealBundle();  // Moves the queued frames to the replay ring.
   is_up_ = is_up;
   is_degraded_ = is_degraded;
@@ -247,10 +251,14 @@ void Link::ReportStateChange() {
 
 void Link::ReplayUnacknowledgedFrames() {
   const Time min_send_time = context_.now - context_.config.settings.max_packet_age;
+  bool has_outbound_packet = false;
   replay_ring_.Drain(min_send_time, [&](MutableBytes frames) {
     while (const std::optional<Frame> frame = TakeFrame(frames)) {
       if (!IsForwarded(frame->type)) continue;
       context_.counters.Add(LinkCounter::kFramesReplayed);
+      if (MarkAsCopy(*frame) && !std::exchange(has_outbound_packet, true)) {
+        replay_monitor_.RecordReplay(context_.now);
+      }
       context_.handler.OnUnacknowledgedFrame(context_.now, *frame);
     }
   });

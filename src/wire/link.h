@@ -45,6 +45,7 @@ class Link {
   // waited for its own timeout, which may be longer.
   Time GetPeerDetectionTime() const { return peer_detection_time_; }
   LinkStatus GetStatus() const;
+  const ReplayMonitor& replay_monitor() const { return replay_monitor_; }
 
   // Starts loading the members that sending and receiving use: those before `replay_ring_`.
   void PrefetchState() const {
@@ -129,6 +130,9 @@ class Link {
     if (const LinkKey* key = keys_.GetCurrent())
       PrefetchRange(key, offsetof(LinkKey, remote.sender));
   }
+  bool HasShardAtEitherEnd() const {
+    return peer_.kind == PeerKind::kShard || context_.config.self.kind == PeerKind::kShard;
+  }
   bool HasPeerFlag(uint8_t flag) const { return (peer_flags_ & flag) != 0; }
 
   LinkContext& context_;
@@ -159,6 +163,8 @@ class Link {
   LinkKeys keys_;
   ReplayWindow replay_window_;
   ReplayRing replay_ring_;
+  ReplayMonitor replay_monitor_{context_.replay_history,
+                                context_.config.self.kind == PeerKind::kShard};
   StateExchange state_exchange_;
 
   const HeartbeatSettings heartbeat_;

@@ -12,6 +12,7 @@
 #include "wire/link_settings.h"
 #include "wire/link_status.h"
 #include "wire/process_heartbeat.h"
+#include "wire/replay_monitor.h"
 #include "wire/worker_monitor.h"
 
 namespace shardnat::wire {
@@ -51,6 +52,7 @@ struct LinkContext {
   WorkerMonitor monitor{config.settings};
   Time now{};
   OutputProgress output_progress{};
+  ReplayHistory replay_history{};
   Counters<LinkCounter> counters{};
   Counters<LinkDrop> drops{};
   std::vector<Link*> links_to_flush{};

@@ -21,6 +21,9 @@ void Link::ReceiveBundle(const Datagram& datagram, const BundleHeader& header) {
     ack_tracker_.RecordGap(previous_highest + 1, context_.now, heartbeat_.interval,
                            context_.output_progress);
   }
+  if (HasShardAtEitherEnd()) {
+    replay_monitor_.RecordReceivedBundle(context_.now, *counter, ack, header.replay_notice);
+  }
   ++progress_.received_count;
   if (*counter > previous_highest) {
     // What an outage has lost says nothing about the link after it.
@@ -55,6 +58,7 @@ void Link::DeliverFrames(MutableBytes frames, uint64_t counter, bool is_stale) {
       }
       if (std::exchange(must_delay_ack, false)) {
         ack_tracker_.RecordBundle(counter, context_.now, context_.output_progress);
+        replay_monitor_.RecordRetainedFrame(context_.now, is_up_);
       }
     } else if (frame->type == FrameType::kStateChunk || frame->type == FrameType::kStateAck) {
       if (state_exchange_.HandleFrame(*frame)) context_.handler.OnLinkChange(context_.now, *this);

@@ -68,9 +68,12 @@ void Link::SealBundle() {
   const uint64_t counter = ++progress_.sent_counter;
   const uint64_t ack =
       ack_tracker_.ComputeAck(replay_window_.GetHighest(), context_.now, context_.output_progress);
+  const ReplayNotice notice =
+      HasShardAtEitherEnd() ? replay_monitor_.RecordSentBundle(counter, ack) : ReplayNotice();
   StoreUnaligned(open_bundle_, BundleHeader{.link_index = key.remote.link_index,
                                             .frames_size = static_cast<uint16_t>(frames.size()),
                                             .flags = GetLocalFlags(),
+                                            .replay_notice = notice,
                                             .counter = static_cast<uint32_t>(counter),
                                             .acknowledged_counter = static_cast<uint32_t>(ack)});
   if (bundle_has_forwarded_frame_ && peer_.kind == PeerKind::kShard && is_up_ &&

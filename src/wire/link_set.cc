@@ -28,6 +28,8 @@ constexpr size_t kMinLinkCountForPrefetch = 32;
 constexpr size_t kPrefetchBatchSize = 16;
 
 constexpr Duration kMaxAckDelay = 30ms;
+// For this long after a replay, its originals may still be passed from one shard to another.
+constexpr Duration kMaxOriginalDelay = 2500ms;
 constexpr Duration kRejectionEventInterval = 10s;
 
 bool IsValidPeer(PeerId peer) {
@@ -156,6 +158,20 @@ Time LinkSet::Flush(Time now, Time oldest_held_arrival) {
 bool LinkSet::IsDeviceInputStale(Time now) {
   AdvanceTime(now);
   return context_.monitor.IsDeviceInputStale(now);
+}
+
+CopyStatus LinkSet::GetCopyStatus(FrameOrigin origin, Time arrival_time) const {
+  const auto entry = links_by_peer_.find(ToPeerId(origin.router));
+  if (entry != links_by_peer_.end()) {
+    return entry->second->replay_monitor().GetCopyStatus(origin.bundle_number);
+  }
+  if (context_.replay_history.last_time >= arrival_time - kMaxOriginalDelay) {
+    return CopyStatus::kMayHaveCopy;
+  }
+  // No link replays a frame that it sent over `max_packet_age` ago.
+  return context_.now >= arrival_time + context_.config.settings.max_packet_age
+             ? CopyStatus::kUnique
+             : CopyStatus::kNotYetKnown;
 }
 
 LinkSetStatus LinkSet::GetStatus() const {

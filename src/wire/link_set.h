@@ -60,6 +60,11 @@ class LinkSet {
 
   // How many received packets were discarded because of their age.
   uint64_t GetStalePacketCount() const { return context_.drops.Get(LinkDrop::kStalePacket); }
+  // Whether an outbound packet that reached this shard at `arrival_time` and is not marked as a
+  // copy has one. `origin` must be unknown if the packet may have been on another link to a shard
+  // before.
+  CopyStatus GetCopyStatus(FrameOrigin origin, Time arrival_time) const;
+
   LinkSetStatus GetStatus() const;
 
  private:

@@ -59,6 +59,11 @@ constexpr RouterWorkerId ToRouterWorkerId(PeerId router) {
   return static_cast<RouterWorkerId>(router.node * kMaxWorkerCount + router.worker);
 }
 
+constexpr PeerId ToPeerId(RouterWorkerId router) {
+  return MakePeerId(static_cast<RouterId>(ToNumber(router) / kMaxWorkerCount),
+                    ToNumber(router) % kMaxWorkerCount);
+}
+
 constexpr bool AreOfOneRouter(RouterWorkerId first, RouterWorkerId second) {
   return ToNumber(first) / kMaxWorkerCount == ToNumber(second) / kMaxWorkerCount;
 }

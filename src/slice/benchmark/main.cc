@@ -97,8 +97,9 @@ class ReplicaPair : private SliceOutput, private quota::FakeLog {
     untranslated_flows_ = untranslated_flows_.subspan(1);
   }
   bool HasLease(Time) const override { return true; }
-  bool MayHaveBeenReplayed(Time /*arrival*/, wire::RouterWorkerId /*ingress*/) const override {
-    return false;
+  wire::CopyStatus GetCopyStatus(wire::FrameOrigin /*origin*/,
+                                 Time /*arrival_time*/) const override {
+    return wire::CopyStatus::kUnique;
   }
   void SendLookup(const wire::LookupHeader&, Bytes) override {}
   void SendRedirect(const wire::RedirectHeader&, wire::RouterWorkerId) override {}

@@ -62,7 +62,7 @@ class ScriptedReplica : private SliceOutput {
   Time now;
   quota::FakeLog log;
   bool has_lease = true;
-  bool may_have_been_replayed = false;
+  wire::CopyStatus copy_status = wire::CopyStatus::kUnique;
   Slice slice;
 
   // What the slice has sent.
@@ -80,8 +80,9 @@ class ScriptedReplica : private SliceOutput {
   void ReceiveFrame(const Header& header, Bytes payload);
 
   bool HasLease(Time /*now*/) const override { return has_lease; }
-  bool MayHaveBeenReplayed(Time /*arrival*/, wire::RouterWorkerId /*ingress*/) const override {
-    return may_have_been_replayed;
+  wire::CopyStatus GetCopyStatus(wire::FrameOrigin /*origin*/,
+                                 Time /*arrival_time*/) const override {
+    return copy_status;
   }
   void SendEgress(const wire::EgressHeader& header, wire::RouterWorkerId ingress,
                   Bytes packet) override;

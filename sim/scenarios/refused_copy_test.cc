@@ -1,0 +1,129 @@
+// No packet counts as refused if a copy of it reaches the server (P4). Each test makes a link
+// replay first packets that have also arrived, and gives the two copies different results.
+
+#include "sim/delivery_checker.h"
+#include "sim/scenarios/ownership_scenario.h"
+#include "wire/datagram.h"
+
+namespace shardnat::sim {
+namespace {
+
+using packet::Protocol;
+
+constexpr int kHostCount = 8;
+
+// Opens one flow on each host, and so through each router.
+void OpenFlows(OwnershipScenario& sim, Protocol protocol = Protocol::kUdp) {
+  for (int host = 0; host < kHostCount; ++host) {
+    sim.traffic().OpenFlow(sim.MakeFlowSpec(protocol, host));
+  }
+}
+
+void ExpectNoExcess(OwnershipScenario& sim) {
+  sim.RunFor(3s);
+  EXPECT_GT(sim.cluster().GetCounter(kAllRouters, "router.link.frames_replayed") +
+                sim.cluster().GetCounter(kAllShards, "shard.link.frames_replayed"),
+            0);
+  DeliveryChecker(sim, sim.traffic(), 0s).CheckRefusalsPerFlow(sim.cluster().refused_flows());
+}
+
+TEST(RefusedCopyTest, OwnerWithAFullQueueCrashesBeforeItsAck) {
+  Options options{.host_count = kHostCount};
+  options.shard.slice.max_waiting_bytes = 256 << 10;
+  OwnershipScenario sim(options);
+  sim.CutLinks({kShardA}, {kAllShards});
+  for (int count = 0; count < 300; ++count) {
+    OpenFlows(sim);
+    sim.RunFor(1ms);
+  }
+  EXPECT_GT(sim.cluster().refused_flows().size(), 1000);
+  sim.cluster().CrashNode(kShardA);
+  ExpectNoExcess(sim);
+  EXPECT_TRUE(sim.traffic().flows().back().is_established);
+}
+
+TEST(RefusedCopyTest, DeposedOwnerHasNotNoticedThatItsLinkFailed) {
+  OwnershipScenario sim({.router_count = 1, .host_count = kHostCount});
+  sim.CutLinks({kShardA}, {kAllShards, kStore});
+  const auto reports_silence = [](const Message& message) {
+    const auto header = LoadUnaligned<wire::BundleHeader>(message.datagram.data());
+    return (header.flags & wire::BundleHeader::kHearsPeer) == 0;
+  };
+  sim.network().DropMessages({.from = {kAllRouters}, .to = {kShardA}, .filter = reports_silence});
+  const auto cut = sim.network().DropMessages({.from = {kShardA}});
+  sim.RunFor(25ms);
+  OpenFlows(sim);
+  sim.RunFor(25ms);
+  sim.network().RemoveRule(cut);
+  ExpectNoExcess(sim);
+  EXPECT_EQ(CountUndeliveredFirstPackets(sim.traffic()), 0);
+}
+
+TEST(RefusedCopyTest, BuddyReplaysWhatItHasRelayedToAnIsolatedOwner) {
+  OwnershipScenario sim({.router_count = 3, .host_count = kHostCount});
+  sim.CutLinks({kShardA}, {Node::Router(0)});
+  sim.RunFor(5s);
+  sim.network().DropMessages({.from = {kShardA}});
+  sim.HoldWatch(kShardA);
+  OpenFlows(sim);
+  sim.RunFor(1ms);
+  sim.network().DropMessages({.to = {kShardA}});
+  ExpectNoExcess(sim);
+  EXPECT_EQ(CountUndeliveredFirstPackets(sim.traffic()), 0);
+}
+
+TEST(RefusedCopyTest, LookupIsReplayedBeforeTheHopOnWhichItTimesOut) {
+  OwnershipScenario sim({.shard_count = 6, .host_count = kHostCount, .map_delay = 1h});
+  std::vector<FlowSpec> specs = {sim.MakeFlowSpec(Protocol::kUdp)};
+  while (specs.size() < 50) {
+    FlowSpec spec = specs.back();
+    ++spec.remote.address.value;
+    specs.push_back(sim.PlaceOnSlice(spec, sim.kSlice));
+  }
+  sim.ConnectFlow(sim.MakeFlowSpec(Protocol::kTcp, 1));  // Keeps the drain from finishing.
+  ASSERT_TRUE(sim.administrator().DrainShard(kShardA).ok());
+  sim.RunFor(100ms);
+  const auto spec = std::ranges::find_if(specs, [&](const FlowSpec& candidate) {
+    const SliceId home = sim.GetHomeSlice(candidate);
+    return sim.GetOwner(home) > kShardB && sim.GetBuddy(home) > kShardB;
+  });
+  ASSERT_NE(spec, specs.end());
+  const Node home_owner = sim.GetOwner(sim.GetHomeSlice(*spec));
+
+  sim.CutLinks({home_owner}, {kAllShards});
+  const auto takeover = sim.HoldStoreWrites(kShardB);
+  const Flow& flow = sim.traffic().OpenFlow(*spec);
+  sim.RunFor(400us);
+  sim.cluster().CrashNode(kShardA);
+  sim.RunFor(200ms);
+  sim.CutLinks({home_owner}, {kAllRouters, kStore});
+  sim.RunFor(200ms);
+  sim.network().RemoveRule(takeover);
+  ExpectNoExcess(sim);
+  EXPECT_TRUE(flow.is_established);
+}
+
+TEST(RefusedCopyTest, CopyOfAnAdmittedPacketArrivesAfterItsSessionHasExpired) {
+  for (const Protocol protocol : {Protocol::kTcp, Protocol::kUdp}) {
+    SCOPED_TRACE(GetName(protocol));
+    Options options{.router_count = 3, .host_count = kHostCount};
+    options.shard.slice.nat.timeouts = {.tcp_closed = 300ms, .udp = 300ms};
+    OwnershipScenario sim(options);
+    // The owner receives the originals late. The buddy relays their copies at once.
+    const auto originals = sim.network().HoldMessages({.from = {Node::Router(0)}, .to = {kShardA}});
+    OpenFlows(sim, protocol);
+    sim.RunFor(150ms);
+    for (const Flow& flow : sim.traffic().flows()) {
+      ASSERT_TRUE(flow.is_established);
+      if (protocol == Protocol::kTcp) sim.traffic().ResetFlow(flow, Side::kVm);
+    }
+    sim.administrator().SetTenantSettings(TenantId{1}, {.session_cap = 0});
+    sim.RunFor(600ms);
+    ASSERT_EQ(sim.cluster().FindSlice(kShardA, sim.kSlice)->GetSessionCount(), 0);
+    sim.network().RemoveRule(originals);
+    ExpectNoExcess(sim);
+  }
+}
+
+}  // namespace
+}  // namespace shardnat::sim
