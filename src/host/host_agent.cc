@@ -108,6 +108,10 @@ bool HostAgent::TryReceiveLargeFromVm(Time now, VmId vm, const packet::LargePack
       !device_gate_.AdmitsSegments(now, packet)) {
     return false;
   }
+  if (!policer_.AdmitPackets(now, *router, vm, packet.CountSegments())) {
+    drops_.Add(HostDrop::kVmRateLimited, packet.CountSegments());
+    return true;
+  }
   PublishStateIfChanged();
   wire::SendSegments(*router, MakeHeader(now, attachment->second, packet.view), packet);
   counters_.Add(HostCounter::kPacketsToRouters, packet.CountSegments());
@@ -151,6 +155,7 @@ void HostAgent::OnFrame(Time /*now*/, wire::Link& /*link*/, const wire::Frame& f
 
 void HostAgent::OnLinkChange(Time now, wire::Link& link) {
   routers_.HandleLinkChange(link);
+  policer_.HandleLinkChange(link);
   const MapVersion version = GetOfferedMapVersion(link);
   if (version <= highest_offered_version_) return;
   highest_offered_version_ = version;
@@ -162,6 +167,9 @@ void HostAgent::SendPacket(Time now, const wire::Attachment& attachment,
                            const packet::PacketView& packet, Bytes bytes, wire::Link& router) {
   if (packet.GetSourceAddress() != attachment.inside_address) {
     return drops_.Add(HostDrop::kSpoofedSource);
+  }
+  if (!policer_.AdmitPackets(now, router, attachment.vm, /*packet_count=*/1)) {
+    return drops_.Add(HostDrop::kVmRateLimited);
   }
   router.SendFrame(MakeHeader(now, attachment, packet), bytes);
   counters_.Add(HostCounter::kPacketsToRouters);

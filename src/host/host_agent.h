@@ -10,6 +10,7 @@
 #include "base/random.h"
 #include "host/flow_cache.h"
 #include "host/host_status.h"
+#include "host/vm_policer.h"
 #include "packet/packet_view.h"
 #include "placement/map_transfer.h"
 #include "wire/attachment.h"
@@ -92,6 +93,7 @@ class HostAgent final : public NodeCore, private wire::LinkHandler {
   absl::btree_map<VmId, wire::Attachment> attachments_;
   bool has_unpublished_state_ = true;
   FlowCache flow_cache_;
+  VmPolicer policer_;
   wire::DeviceGate device_gate_;
 
   placement::MapClient map_client_{placement::MapDetail::kHomesOnly};

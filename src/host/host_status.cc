@@ -16,10 +16,7 @@ std::string_view GetName(HostCounter counter) {
 
 std::string_view GetName(HostDrop drop) {
   constexpr std::array kNames = {
-      "not_attached",
-      "spoofed_source",
-      "wrong_recipient",
-      "no_router",
+      "not_attached", "spoofed_source", "wrong_recipient", "no_router", "vm_rate_limited",
   };
   static_assert(kNames.size() == ToNumber(HostDrop::kCount));
   return kNames.at(ToNumber(drop));

@@ -17,6 +17,7 @@ enum class HostDrop : uint8_t {
   kSpoofedSource,
   kWrongRecipient,  // A delivery whose tenant or destination address is not the VM's.
   kNoRouter,
+  kVmRateLimited,
   kCount,
 };
 std::string_view GetName(HostDrop drop);

@@ -5,8 +5,8 @@
 namespace shardnat::io {
 namespace {
 
-constexpr Duration kMinBacklogToStartLimit = 500ms;
-constexpr Duration kMinBacklogToExtendLimit = 100ms;
+// A router first sheds selectively, which needs the full buffer.
+constexpr Duration kMinBacklog = 2s;
 constexpr Duration kLimitDuration = 1s;
 
 }  // namespace
@@ -14,8 +14,7 @@ constexpr Duration kLimitDuration = 1s;
 void StandingQueueLimiter::RecordPoll(Time now, InputState input_state) {
   backlogged_since_ =
       input_state == InputState::kDrained ? kNever : std::min(backlogged_since_, now);
-  const Duration min_backlog = is_limited_ ? kMinBacklogToExtendLimit : kMinBacklogToStartLimit;
-  if (backlogged_since_ <= now - min_backlog) limit_end_ = now + kLimitDuration;
+  if (backlogged_since_ <= now - kMinBacklog) limit_end_ = now + kLimitDuration;
   const bool needs_limit = now < limit_end_ && full_buffer_bytes_ > kLimitedBufferBytes;
   if (needs_limit == is_limited_) return;
   is_limited_ = needs_limit;

@@ -17,12 +17,11 @@ TEST(StandingQueueLimiterTest, ShrinksTheBufferOnlyDuringAPersistentBacklog) {
       limiter.RecordPoll(now, input_state);
     return socket.GetBufferBytes();
   };
-  EXPECT_EQ(get_size_after(400ms, InputState::kBacklogged), kFullBytes);
+  EXPECT_EQ(get_size_after(1900ms, InputState::kBacklogged), kFullBytes);
   EXPECT_EQ(get_size_after(10ms, InputState::kDrained), kFullBytes);
-  EXPECT_EQ(get_size_after(400ms, InputState::kBacklogged), kFullBytes);
+  EXPECT_EQ(get_size_after(1900ms, InputState::kBacklogged), kFullBytes);
   EXPECT_EQ(get_size_after(200ms, InputState::kBacklogged), kLimitedBytes);
-  EXPECT_EQ(get_size_after(800ms, InputState::kDrained), kLimitedBytes);
-  EXPECT_EQ(get_size_after(150ms, InputState::kBacklogged), kLimitedBytes);
+  EXPECT_EQ(get_size_after(5s, InputState::kBacklogged), kLimitedBytes);
   EXPECT_EQ(get_size_after(800ms, InputState::kDrained), kLimitedBytes);
   EXPECT_EQ(get_size_after(300ms, InputState::kDrained), kFullBytes);
 }

@@ -38,13 +38,16 @@ void HostRegistry::SetKeys(const wire::KeyRing& cluster_keys) {
   }
 }
 
-std::vector<wire::AttachmentVerdict> HostRegistry::MakeVerdicts(const wire::Link& link) const {
+std::vector<wire::AttachmentVerdict> HostRegistry::MakeVerdicts(const wire::Link& link,
+                                                                const VmRateLimits& limits) const {
   std::vector<wire::AttachmentVerdict> verdicts;
   const auto host = hosts_.find(link.GetPeer());
   if (host == hosts_.end()) return verdicts;
   for (const auto& [vm, claim] : host->second.claims) {
     const LocalVm* local = directory_.FindLocalVm(vm);
-    verdicts.push_back({vm, claim.attachment.signature, local != nullptr && local->host == &link});
+    const bool is_accepted = local != nullptr && local->host == &link;
+    verdicts.push_back(
+        {vm, claim.attachment.signature, is_accepted, is_accepted ? limits.GetLimit(vm) : 0});
   }
   return verdicts;
 }

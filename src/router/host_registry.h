@@ -5,6 +5,7 @@
 #include "absl/container/btree_map.h"
 #include "router/router_status.h"
 #include "router/vm_directory.h"
+#include "router/vm_rate_limits.h"
 #include "wire/attachment.h"
 #include "wire/published_state.h"
 
@@ -22,7 +23,8 @@ class HostRegistry {
   // Revokes the attachments that none of `cluster_keys` has signed.
   void SetKeys(const wire::KeyRing& cluster_keys);
 
-  std::vector<wire::AttachmentVerdict> MakeVerdicts(const wire::Link& link) const;
+  std::vector<wire::AttachmentVerdict> MakeVerdicts(const wire::Link& link,
+                                                    const VmRateLimits& limits) const;
 
  private:
   struct Claim {

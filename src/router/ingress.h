@@ -38,6 +38,7 @@ class Ingress {
   }
 
   void RecordPoll(Time now, InputState input_state) { shedder_.RecordPoll(now, input_state); }
+  VmRateLimits& GetVmLimits() { return shedder_.GetVmLimits(); }
 
  private:
   static constexpr size_t kMaxBatchSize = 32;

@@ -16,19 +16,24 @@ constexpr Duration kMinBacklogToActivate = 200ms;
 constexpr Duration kMinBacklogToShed = 10ms;
 constexpr Duration kActiveTime = 1s;
 
-// The rate of SYNs that is always admitted. If bulk transfers saturate the worker, refusing their
-// few SYNs would gain nothing.
+// The SYNs that are admitted during a backlog. If bulk transfers cause it, refusing their few SYNs
+// would gain nothing.
 constexpr int kPacketsPerSyn = 64;
-constexpr int kMaxSynCredit = 64 * kPacketsPerSyn;
+// Bulk transfers have slowed down before a backlog is this long.
+constexpr Duration kMinSevereBacklog = 600ms;
+constexpr int kPacketsPerSynIfSevere = 1024;
+constexpr int kMaxSynCredit = 4096;
 // Only for the tenants that send fewer SYNs than the average.
 constexpr int kReservedSynCredit = kMaxSynCredit / 2;
 
-constexpr Duration kMinBacklogToShedFlood = 400ms;
-constexpr double kMinFloodFraction = 0.25;
+constexpr Duration kMinBacklogToDrop = 400ms;
 // TCP slows down at the lowest odds, so only an unresponsive sender reaches the highest.
-constexpr double kMinFloodOdds = 1.0 / 4096;
+constexpr double kMinOdds = 1.0 / 4096;
+constexpr double kMaxBusyOdds = 1.0 / 64;
+constexpr double kMinOddsToLimitVms = 1.0 / 8;
 constexpr double kMaxFloodOdds = 32;
-constexpr std::chrono::duration<double> kOddsDoublingTime = 25ms;
+constexpr std::chrono::duration<double> kOddsDoublingTime = 20ms;
+constexpr double kMinFloodFraction = 0.25;
 
 }  // namespace
 
@@ -42,13 +47,17 @@ void OverloadShedder::RecordPoll(Time now, InputState input_state) {
       backlog_duration_ >= (IsActive() ? kMinBacklogToShed : kMinBacklogToActivate);
   if (is_overloaded) remaining_active_time_ = kActiveTime;
 
-  if (flood_odds_ > 0) {
+  if (drop_odds_ > 0) {
     const Duration growth_time = is_overloaded ? std::min(elapsed, kMaxIterationTime) : -elapsed;
-    flood_odds_ = std::min(flood_odds_ * std::exp2(growth_time / kOddsDoublingTime), kMaxFloodOdds);
-    if (flood_odds_ < kMinFloodOdds) flood_odds_ = flood_debt_ = 0;
-  } else if (backlog_duration_ >= kMinBacklogToShedFlood) {
-    flood_odds_ = kMinFloodOdds;
+    drop_odds_ = std::min(drop_odds_ * std::exp2(growth_time / kOddsDoublingTime), kMaxFloodOdds);
+    if (drop_odds_ < kMinOdds) drop_odds_ = 0;
+  } else if (backlog_duration_ >= kMinBacklogToDrop) {
+    drop_odds_ = kMinOdds;
   }
+
+  using enum VmRateLimits::Pressure;
+  const VmRateLimits::Pressure pressure = drop_odds_ >= kMinOddsToLimitVms ? kFlood : kBacklog;
+  vm_limits_.RecordPoll(now, is_overloaded ? pressure : kNone);
   if (!IsActive()) return;
   for (ShareEstimator* shares : {&syn_shares_, &account_shares_, &sender_shares_}) {
     shares->AdvanceTime(now);
@@ -57,43 +66,57 @@ void OverloadShedder::RecordPoll(Time now, InputState input_state) {
 
 std::optional<RouterDrop> OverloadShedder::CheckOutbound(const wire::OutboundHeader& header,
                                                          Bytes packet) {
+  const SenderClass sender_class = ClassifySender(ToNumber(header.tenant), ToNumber(header.vm));
+  vm_limits_.CountPacket(header.vm, sender_class == SenderClass::kFlooding);
   const packet::PacketView view = packet::ParsePacket(packet);
-  if (view.kind != packet::PacketKind::kTcp || !view.IsInitialSyn()) {
-    return CheckShare(ToNumber(header.tenant), ToNumber(header.vm), /*segment_count=*/1);
+  if (view.kind == packet::PacketKind::kTcp && view.IsInitialSyn()) {
+    if (AdmitSyn(header.tenant)) return std::nullopt;
+    return RouterDrop::kOverloadSyn;
   }
-  if (AdmitSyn(header.tenant)) return std::nullopt;
-  return RouterDrop::kOverloadSyn;
+  AddSynCredit(1);
+  if (ShouldDrop(sender_class)) return RouterDrop::kOverloadFlood;
+  return std::nullopt;
 }
 
 std::optional<RouterDrop> OverloadShedder::CheckInbound(Bytes packet, int segment_count) {
-  return CheckShare(packet::ipv4::GetSourceAddress(packet).value,
-                    packet::ipv4::GetAddressPair(packet), segment_count);
+  AddSynCredit(segment_count);
+  const SenderClass sender_class = ClassifySender(packet::ipv4::GetSourceAddress(packet).value,
+                                                  packet::ipv4::GetAddressPair(packet));
+  if (ShouldDrop(sender_class)) return RouterDrop::kOverloadFlood;
+  return std::nullopt;
+}
+
+OverloadShedder::SenderClass OverloadShedder::ClassifySender(uint64_t account, uint64_t sender) {
+  const bool is_busy = account_shares_.CountFrame(account) != Share::kBelowAverage;
+  const bool is_flooding = account_shares_.GetFraction(account) >= kMinFloodFraction;
+  if (!(is_busy || is_flooding) || sender_shares_.CountFrame(sender) == Share::kBelowAverage) {
+    return SenderClass::kQuiet;
+  }
+  return is_flooding ? SenderClass::kFlooding : SenderClass::kBusy;
+}
+
+bool OverloadShedder::ShouldDrop(SenderClass sender_class) {
+  if (sender_class == SenderClass::kQuiet) return false;
+  const bool is_flooding = sender_class == SenderClass::kFlooding;
+  const double odds = is_flooding ? drop_odds_ : std::min(drop_odds_, kMaxBusyOdds);
+  double& debt = is_flooding ? flood_debt_ : busy_debt_;
+  debt += odds / (1 + odds);
+  if (debt < 1) return false;
+  --debt;
+  return true;
+}
+
+void OverloadShedder::AddSynCredit(int packet_count) {
+  syn_credit_ = std::min(syn_credit_ + packet_count, kMaxSynCredit);
 }
 
 bool OverloadShedder::AdmitSyn(TenantId tenant) {
   const Share share = syn_shares_.CountFrame(ToNumber(tenant));
   if (backlog_duration_ < kMinBacklogToShed) return true;
-  if (syn_credit_ < kPacketsPerSyn + (share == Share::kBelowAverage ? 0 : kReservedSynCredit)) {
-    return false;
-  }
-  syn_credit_ -= kPacketsPerSyn;
+  const int cost = backlog_duration_ < kMinSevereBacklog ? kPacketsPerSyn : kPacketsPerSynIfSevere;
+  if (syn_credit_ < cost + (share == Share::kBelowAverage ? 0 : kReservedSynCredit)) return false;
+  syn_credit_ -= cost;
   return true;
-}
-
-std::optional<RouterDrop> OverloadShedder::CheckShare(uint64_t account, uint64_t sender,
-                                                      int segment_count) {
-  syn_credit_ = std::min(syn_credit_ + segment_count, kMaxSynCredit);
-  account_shares_.CountFrame(account);
-  if (account_shares_.GetFraction(account) < kMinFloodFraction ||
-      sender_shares_.CountFrame(sender) == Share::kBelowAverage) {
-    return std::nullopt;
-  }
-  if (flood_debt_ < 1) {
-    flood_debt_ += flood_odds_;
-    return std::nullopt;
-  }
-  --flood_debt_;
-  return RouterDrop::kOverloadFlood;
 }
 
 }  // namespace shardnat::router

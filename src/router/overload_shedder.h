@@ -5,6 +5,7 @@
 #include "base/node_core.h"
 #include "router/router_status.h"
 #include "router/share_estimator.h"
+#include "router/vm_rate_limits.h"
 #include "wire/frame.h"
 
 namespace shardnat::router {
@@ -13,32 +14,41 @@ namespace shardnat::router {
 // drop packets of all flows alike, and their retransmissions sustain the overload.
 //
 // It first limits SYNs, each of which would cause many more packets. If that does not end the
-// backlog, it drops a growing fraction of the packets of a flood. See journal/router-overload.md.
+// backlog, it drops a few packets of the busiest senders, which slows TCP. If that fails too, it
+// drops most of a flood, and has its VMs limited. See journal/router-overload.md.
 class OverloadShedder {
  public:
   void RecordPoll(Time now, InputState input_state);
 
   // Unless this is true, the methods below need not be called.
-  bool IsActive() const { return remaining_active_time_ > 0s; }
+  bool IsActive() const { return remaining_active_time_ > 0s || vm_limits_.HasLimits(); }
   // Each counts `packet`, of at least wire::kMinPacketSize bytes, and returns why to drop it, if at
   // all. `header` must have been checked against the VM's attachment.
   std::optional<RouterDrop> CheckOutbound(const wire::OutboundHeader& header, Bytes packet);
   std::optional<RouterDrop> CheckInbound(Bytes packet, int segment_count = 1);
 
+  VmRateLimits& GetVmLimits() { return vm_limits_; }
+
  private:
+  enum class SenderClass : uint8_t { kQuiet, kBusy, kFlooding };
+
+  // Counts a packet. `sender` identifies a part of `account`.
+  SenderClass ClassifySender(uint64_t account, uint64_t sender);
+  bool ShouldDrop(SenderClass sender_class);
+  void AddSynCredit(int packet_count);
   bool AdmitSyn(TenantId tenant);
-  // `sender` identifies a part of `account`.
-  std::optional<RouterDrop> CheckShare(uint64_t account, uint64_t sender, int segment_count);
 
   Time last_poll_time_;
   Duration backlog_duration_{};  // Without the time for which the worker did not run.
   Duration remaining_active_time_{};
-  int syn_credit_ = 0;     // In packets.
-  double flood_odds_ = 0;  // Dropped packets of a flood for each forwarded one.
-  double flood_debt_ = 0;  // Packets of a flood that are still to be dropped.
+  int syn_credit_ = 0;    // In packets.
+  double drop_odds_ = 0;  // Dropped packets of a flood for each forwarded one.
+  double busy_debt_ = 0;  // The sums of the drop probabilities since each class's last drop.
+  double flood_debt_ = 0;
   ShareEstimator syn_shares_;
   ShareEstimator account_shares_;
-  ShareEstimator sender_shares_;  // Within the accounts that flood.
+  ShareEstimator sender_shares_;  // Within the busy accounts.
+  VmRateLimits vm_limits_;
 };
 
 }  // namespace shardnat::router

@@ -222,6 +222,11 @@ void RouterWorker::PublishChangedStates(Time now) {
   for (const wire::PeerId peer : std::exchange(peers_to_update_, {})) PublishState(now, peer);
   for (const wire::PeerId peer : tables_.routes.TakeShardsToNotify()) PublishState(now, peer);
   for (const wire::PeerId peer : tables_.directory.TakeHostsToNotify()) PublishState(now, peer);
+  for (const VmId vm : ingress_.GetVmLimits().TakeChangedVms()) {
+    if (const LocalVm* local = tables_.directory.FindLocalVm(vm)) {
+      PublishState(now, local->host->GetPeer());
+    }
+  }
 }
 
 void RouterWorker::PublishState(Time now, wire::PeerId peer) {
@@ -231,7 +236,8 @@ void RouterWorker::PublishState(Time now, wire::PeerId peer) {
   if (peer.kind == PeerKind::kShard) {
     link.PublishState(wire::EncodeState(published_state_, tables_.routes.MakeReports(now, link)));
   } else if (peer.kind == PeerKind::kHost) {
-    link.PublishState(wire::EncodeState(published_state_, hosts_.MakeVerdicts(link)));
+    link.PublishState(
+        wire::EncodeState(published_state_, hosts_.MakeVerdicts(link, ingress_.GetVmLimits())));
   } else if (peer.kind == PeerKind::kUpstream) {
     link.PublishState(wire::EncodeRecord(published_state_));
   }

@@ -83,7 +83,9 @@ struct RouteReport {
 struct AttachmentVerdict {
   VmId vm{};
   Signature signature{};
-  uint64_t is_accepted = 0;
+  uint32_t is_accepted = 0;
+  // The packets/s to which the host is asked to limit an accepted VM; 0 for no limit.
+  uint32_t max_packet_rate = 0;
 };
 
 template <WireRecord Header, WireRecord Record>
