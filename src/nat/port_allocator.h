@@ -56,11 +56,6 @@ class PortAllocator {
       const packet::FlowKey& flow, VmId vm, Random& random,
       absl::FunctionRef<void(PortIndex)> prefetch = [](PortIndex) {}) const;
 
-  // Whether `flow` of `vm` is known to have released a port that is still in either quarantine.
-  bool HasReleasedPort(const packet::FlowKey& flow, VmId vm) const {
-    return FindOwnPort(flow, vm).has_value();
-  }
-
   void PrefetchState(PortIndex port) const { pool_.PrefetchState(port); }
   void PrefetchQuarantine(PortIndex port) const {
     PrefetchState(port);

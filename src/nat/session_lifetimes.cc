@@ -52,20 +52,10 @@ Duration SessionLifetimes::GetIdleDuration(Time now, const Session& session) con
   return std::max(now - clock_.ToTime(GetLastPacketTick(session)), Duration::zero());
 }
 
-const IdleTimeouts& SessionLifetimes::GetTimeouts(TenantId tenant) const {
-  const auto entry = timeout_policy_.by_tenant.find(tenant);
-  return entry == timeout_policy_.by_tenant.end() ? timeout_policy_.defaults : entry->second;
-}
-
-Duration SessionLifetimes::GetShortestTimeout(const packet::FlowKey& flow) const {
-  const IdleTimeouts& timeouts = GetTimeouts(flow.tenant);
-  if (flow.protocol == Protocol::kIcmp) return timeouts.icmp;
-  if (flow.protocol == Protocol::kUdp) return std::min(timeouts.answered_dns, timeouts.udp);
-  return std::min({timeouts.tcp_closed, timeouts.tcp_opening, timeouts.tcp_established});
-}
-
 Duration SessionLifetimes::GetIdleTimeout(const Session& session) const {
-  const IdleTimeouts& timeouts = GetTimeouts(session.tenant);
+  const auto entry = timeout_policy_.by_tenant.find(session.tenant);
+  const IdleTimeouts& timeouts =
+      entry == timeout_policy_.by_tenant.end() ? timeout_policy_.defaults : entry->second;
   const bool is_answered = (GetEffectiveState(session) & kAnswered) != 0;
   if (session.protocol == Protocol::kIcmp) return timeouts.icmp;
   if (session.protocol == Protocol::kUdp) {

@@ -45,8 +45,6 @@ class SessionLifetimes {
   Duration GetAge(Time now, const Session& session) const;
   Duration GetIdleDuration(Time now, const Session& session) const;
   Duration GetIdleTimeout(const Session& session) const;
-  // The shortest idle timeout that a session of `flow` has in any state.
-  Duration GetShortestTimeout(const packet::FlowKey& flow) const;
   Tick GetLastPacketTick(const Session& session) const {
     return std::max(session.last_packet_tick, lagging_takeover_tick_);
   }
@@ -70,7 +68,6 @@ class SessionLifetimes {
   };
 
   History& GetHistory(const Session& session) const { return history_[store_.GetId(session)]; }
-  const IdleTimeouts& GetTimeouts(TenantId tenant) const;
   FlowState GetEffectiveState(const Session& session) const;
   // The last takeover, by any replica, that may have lost a checkpoint of `session`.
   Tick GetTakeoverTick(const Session& session) const;

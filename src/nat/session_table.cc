@@ -94,12 +94,6 @@ SessionTable::CreateResult SessionTable::Create(Time now, const packet::FlowKey&
   return {&session};
 }
 
-bool SessionTable::MayHaveHadSession(const packet::FlowKey& flow, VmId vm, Duration period) const {
-  // A session ends by its timeout, by the reuse of its tuple, or by the loss of both replicas.
-  return lifetimes_.GetShortestTimeout(flow) < period || allocator_.HasReleasedPort(flow, vm) ||
-         allocator_.GetFullQuarantineDeadline();
-}
-
 PortRefusal SessionTable::CheckCreate(const packet::FlowKey& flow, VmId vm) const {
   Random probe_random(HashFlow(flow));
   return allocator_.ChoosePort(flow, vm, probe_random).refusal;

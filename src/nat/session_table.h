@@ -102,14 +102,13 @@ class SessionTable : public SessionStore {
   void StopOwning();
   // Quarantines every port of the empty table, after the loss of both replicas.
   void QuarantineAllPorts(Time now);
+  bool AreAllPortsQuarantined() const { return allocator_.GetFullQuarantineDeadline().has_value(); }
 
   // Adds a pending session for `flow`, which must have none in any status, and logs its Create.
   CreateResult Create(Time now, const packet::FlowKey& flow, VmId vm, uint32_t router_hint,
                       uint32_t syn_sequence = 0);
   // Whether Create() would refuse `flow`.
   PortRefusal CheckCreate(const packet::FlowKey& flow, VmId vm) const;
-  // Whether a session of `flow` may have been both created and removed within the last `period`.
-  bool MayHaveHadSession(const packet::FlowKey& flow, VmId vm, Duration period) const;
   // Logs the Delete of the live `session`. The commit removes it and quarantines its port.
   void Delete(Session& session);
   // Prepares the closed, live `session` for the next connection on its tuple. Deletes it, unless a

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "slice/lookup.h"
+
 namespace shardnat::slice {
 namespace {
 
@@ -101,9 +103,9 @@ void Admission::FinishRefusal(Time now, TransitPacket& packet, Refusal reason) {
     emitter_.ForgetRefusal(packet);
     return processor_.ProcessPacket(now, packet);
   }
-  // The lack of a session does not prove that no copy was admitted if that session can have ended.
-  if (context_.MayHaveCopy(packet) &&
-      sessions_.MayHaveHadSession(packet.GetFlow(), packet.header.vm, RefusedPackets::kRetention)) {
+  const bool may_have_had_session =
+      (packet.header.flags & kHasEndedSession) != 0 || sessions_.AreAllPortsQuarantined();
+  if (may_have_had_session && context_.MayHaveCopy(packet)) {
     return context_.drops.Add(Drop::kPossiblyAdmitted);
   }
   context_.CountRefusal(packet.GetFlow(), reason);

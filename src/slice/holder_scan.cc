@@ -45,6 +45,8 @@ void HolderScan::StartScan(Time now) {
 bool HolderScan::ScanSessions() {
   const nat::SessionStore& sessions = table_.sessions();
   const nat::SessionId end = std::min(next_session_id_ + kEntriesPerPoll, sessions.GetIdLimit());
+  // A session that ends during the scan can leave an entry there.
+  if (next_session_id_ < end) refusal_cursor_ = table_.refused_packets().StartReading();
   for (; next_session_id_ < end; ++next_session_id_) {
     const nat::Session* session = sessions.GetSession(next_session_id_);
     if (session == nullptr) continue;

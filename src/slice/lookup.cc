@@ -55,7 +55,8 @@ LookupStep StartPass(SliceId slice, const placement::PlacementMap& map, MapVersi
 
   wire::LookupHeader header = packet.header;
   header.map_version = map.version();
-  header.flags = packet.IsMarkedAsCopy() ? wire::LookupHeader::kCopyFlag : 0;
+  header.flags &= kHasEndedSession;
+  if (packet.IsMarkedAsCopy()) header.flags |= wire::LookupHeader::kCopyFlag;
   if (home == slice) {
     if (is_repetition || packet.view.IsInitialSyn()) header.flags |= kNeedsConfirmation;
     if (!packet.IsRelayed()) header.flags |= kHostSentToHome;

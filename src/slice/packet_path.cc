@@ -300,6 +300,9 @@ void PacketPath::ContinueLookup(Time now, TransitPacket& packet) {
     context_.output.RequestMap(local_version + 1);
   }
 
+  if (table_.refused_packets().ContainsEndedFlow(packet.GetFlow())) {
+    packet.header.flags |= kHasEndedSession;
+  }
   const LookupStep step = PlanLookupStep(context_.id, context_.map.get(), table_.GetVersionFloor(),
                                          holder_summaries_, packet);
   if (step.is_restart) context_.activity.Add(Activity::kLookupRestarted);

@@ -11,6 +11,15 @@ namespace {
 constexpr size_t kMaxEntryCount = 65'536;
 constexpr int kMaxErasuresPerCall = 1024;
 
+RefusedPacket MakeEntry(uint64_t fingerprint, const packet::FlowKey& flow,
+                        const placement::PlacementMap* map) {
+  RefusedPacket entry{fingerprint, ComputeFlowHash(flow)};
+  if (map != nullptr) {
+    entry.bucket = map->GetBucket(flow.tenant, flow.inside.address, flow.remote.address);
+  }
+  return entry;
+}
+
 }  // namespace
 
 uint64_t ComputeFingerprint(const TransitPacket& packet) {
@@ -29,14 +38,21 @@ uint64_t ComputeFingerprint(const TransitPacket& packet) {
   return hash;
 }
 
+uint64_t ComputeFingerprint(const packet::FlowKey& flow) {
+  uint64_t hash = MixBits(uint64_t{ToNumber(flow.tenant)} << 8 | ToNumber(flow.protocol));
+  for (const Endpoint endpoint : {flow.inside, flow.remote}) {
+    hash = MixBits(hash ^ (uint64_t{endpoint.address.value} << 16 | endpoint.port));
+  }
+  return hash;
+}
+
+RefusedPacket DescribeEndedFlow(const packet::FlowKey& flow, const placement::PlacementMap* map) {
+  return MakeEntry(ComputeFingerprint(flow), flow, map);
+}
+
 RefusedPacket DescribeRefusedPacket(const TransitPacket& packet,
                                     const placement::PlacementMap* map) {
-  const packet::FlowKey flow = packet.GetFlow();
-  RefusedPacket refused{ComputeFingerprint(packet), ComputeFlowHash(flow)};
-  if (map != nullptr) {
-    refused.bucket = map->GetBucket(flow.tenant, flow.inside.address, flow.remote.address);
-  }
-  return refused;
+  return MakeEntry(ComputeFingerprint(packet), packet.GetFlow(), map);
 }
 
 void RefusedPackets::Insert(Time now, const RefusedPacket& packet) {

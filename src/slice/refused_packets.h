@@ -23,12 +23,17 @@ struct RefusedPacket {
   placement::Bucket bucket = std::numeric_limits<placement::Bucket>::max();
 };
 
-// `map` may be null.
+// Stands for every packet of `flow`.
+uint64_t ComputeFingerprint(const packet::FlowKey& flow);
+
+// `map` may be null in both.
+RefusedPacket DescribeEndedFlow(const packet::FlowKey& flow, const placement::PlacementMap* map);
 RefusedPacket DescribeRefusedPacket(const TransitPacket& packet,
                                     const placement::PlacementMap* map);
 
 // The recently refused packets. A replay can present a packet again, and the copy must be neither
-// counted as a second refusal nor admitted.
+// counted as a second refusal nor admitted. It also has the flows whose sessions have ended so soon
+// that a copy of an admitted packet may remain, which must not count as refused either.
 class RefusedPackets {
  public:
   // A copy can wait up to 1 s each in a socket, a hold queue, a router and two wait queues.
@@ -49,6 +54,9 @@ class RefusedPackets {
   bool ContainsCopyOf(const TransitPacket& packet) const {
     return !fingerprints_.empty() && packet.CanOpenSession() &&
            fingerprints_.contains(ComputeFingerprint(packet));
+  }
+  bool ContainsEndedFlow(const packet::FlowKey& flow) const {
+    return !fingerprints_.empty() && fingerprints_.contains(ComputeFingerprint(flow));
   }
 
   // The cursor covers the current entries, and stays valid across every change.

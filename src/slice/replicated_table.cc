@@ -25,6 +25,9 @@ VersionFloorRecord EncodeVersionFloor(MapVersion version) {
 // The type is followed by any number of RefusedPacket values.
 constexpr uint8_t kRefusalRecordType = kVersionFloorRecordType + 1;
 
+// By this time after a packet's translation, it has been replayed or never will be.
+constexpr Duration kMaxTimeToReplay = 1s;
+
 // The chunks are the version floor, then the sessions, and then the refused packets. Those come
 // last because an owner without a buddy does not log them.
 class TableSnapshotReader : public replication::SnapshotReader {
@@ -69,9 +72,10 @@ class TableSnapshotReader : public replication::SnapshotReader {
 
 }  // namespace
 
-ReplicatedTable::ReplicatedTable(const nat::Settings& settings, Ipv4Prefix prefix, Random random,
-                                 Time now, nat::FlowEventSink* flow_events)
-    : sessions_(settings, prefix, std::move(random), now, *this, flow_events) {}
+ReplicatedTable::ReplicatedTable(const SliceContext& context, Random random, Time now,
+                                 nat::FlowEventSink* flow_events)
+    : context_(context),
+      sessions_(context.settings.nat, context.prefix, std::move(random), now, *this, flow_events) {}
 
 absl::Status ReplicatedTable::ApplyRecord(Time now, Bytes bytes) {
   if (!bytes.empty() && bytes.front() == kRefusalRecordType) {
@@ -122,7 +126,7 @@ void ReplicatedTable::RaiseVersionFloor(MapVersion version) {
 
 void ReplicatedTable::RecordRefusal(Time now, const RefusedPacket& packet) {
   refused_packets_.Insert(now, packet);
-  if (!log_->CanAdmit()) return;
+  if (log_ == nullptr || !log_->CanAdmit()) return;
   std::array<uint8_t, 1 + sizeof(RefusedPacket)> record{kRefusalRecordType};
   StoreUnaligned(&record[1], packet);
   log_->Append(record);
@@ -143,7 +147,18 @@ void ReplicatedTable::HandleSessionConfirmed(Time now, nat::Session& session) {
 
 void ReplicatedTable::HandleSessionRemoved(Time now, nat::SessionId id,
                                            const nat::Session& session) {
+  if (MayBeOutlivedByCopy(now, session)) {
+    RecordRefusal(now, DescribeEndedFlow(session.GetFlow(), context_.map.get()));
+  }
   if (observer_ != nullptr) observer_->HandleSessionRemoved(now, id, session.tenant);
+}
+
+bool ReplicatedTable::MayBeOutlivedByCopy(Time now, const nat::Session& session) const {
+  const Duration idle_duration = sessions_.GetIdleDuration(now, session);
+  if (idle_duration >= RefusedPackets::kRetention) return false;
+  return idle_duration < kMaxTimeToReplay ||
+         context_.output.GetCopyStatus({}, now - RefusedPackets::kRetention) ==
+             wire::CopyStatus::kMayHaveCopy;
 }
 
 }  // namespace shardnat::slice

@@ -5,6 +5,7 @@
 #include "nat/session_table.h"
 #include "replication/replicated_state.h"
 #include "slice/refused_packets.h"
+#include "slice/slice_context.h"
 
 namespace shardnat::slice {
 
@@ -20,7 +21,7 @@ class SessionObserver {
 // floor, which is the highest map version that any owner has acted on.
 class ReplicatedTable : private nat::SessionTable::Delegate {
  public:
-  ReplicatedTable(const nat::Settings& settings, Ipv4Prefix prefix, Random random, Time now,
+  ReplicatedTable(const SliceContext& context, Random random, Time now,
                   nat::FlowEventSink* flow_events);
 
   nat::SessionTable& sessions() { return sessions_; }
@@ -51,7 +52,10 @@ class ReplicatedTable : private nat::SessionTable::Delegate {
   uint64_t AppendRecord(Bytes record) override;
   void HandleSessionConfirmed(Time now, nat::Session& session) override;
   void HandleSessionRemoved(Time now, nat::SessionId id, const nat::Session& session) override;
+  // Whether a copy of a packet of the removed `session` may exist, or may yet be made.
+  bool MayBeOutlivedByCopy(Time now, const nat::Session& session) const;
 
+  const SliceContext& context_;
   nat::SessionTable sessions_;
   RefusedPackets refused_packets_;
   MapVersion version_floor_ = 0;

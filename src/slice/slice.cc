@@ -28,8 +28,7 @@ Slice::Slice(SliceId id, Ipv4Prefix prefix, const Settings& settings, Duration l
 Slice::~Slice() = default;
 
 std::unique_ptr<ReplicatedTable> Slice::CreateTable(Time now) {
-  return std::make_unique<ReplicatedTable>(context_.settings.nat, context_.prefix, random_.Fork(),
-                                           now, flow_events_);
+  return std::make_unique<ReplicatedTable>(context_, random_.Fork(), now, flow_events_);
 }
 
 void Slice::RetireTable(std::unique_ptr<ReplicatedTable> table) {
