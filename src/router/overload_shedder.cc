@@ -8,20 +8,25 @@
 namespace shardnat::router {
 namespace {
 
+using Seconds = std::chrono::duration<double>;
+
 // A longer time between two polls was a stall, which says nothing about the load.
 constexpr Duration kMaxIterationTime = 5ms;
 // The buffers absorb a shorter backlog, such as the one after a stall.
 constexpr Duration kMinBacklogToActivate = 200ms;
 // While the shedder is active, a shorter backlog suffices.
 constexpr Duration kMinBacklogToShed = 10ms;
-constexpr Duration kActiveTime = 1s;
 
-// The SYNs that are admitted during a backlog. If bulk transfers cause it, refusing their few SYNs
-// would gain nothing.
-constexpr int kPacketsPerSyn = 64;
+// The price of a SYN is the number of other packets for which one is admitted. It falls slowly,
+// because a connection causes most of its load long after its SYN.
+constexpr double kInitialSynPrice = 8;
+constexpr Seconds kSynPriceDoublingTime = 50ms;
+constexpr Seconds kSynPriceHalvingTime = 400ms;
+// If bulk transfers cause the backlog, refusing their few SYNs would gain nothing.
+constexpr double kMaxSynPrice = 64;
 // Bulk transfers have slowed down before a backlog is this long.
 constexpr Duration kMinSevereBacklog = 600ms;
-constexpr int kPacketsPerSynIfSevere = 1024;
+constexpr double kMaxSevereSynPrice = 1024;
 constexpr int kMaxSynCredit = 4096;
 // Only for the tenants that send fewer SYNs than the average.
 constexpr int kReservedSynCredit = kMaxSynCredit / 2;
@@ -32,27 +37,21 @@ constexpr double kMinOdds = 1.0 / 4096;
 constexpr double kMaxBusyOdds = 1.0 / 64;
 constexpr double kMinOddsToLimitVms = 1.0 / 8;
 constexpr double kMaxFloodOdds = 32;
-constexpr std::chrono::duration<double> kOddsDoublingTime = 20ms;
+constexpr Seconds kOddsDoublingTime = 20ms;
 constexpr double kMinFloodFraction = 0.25;
 
 }  // namespace
 
 void OverloadShedder::RecordPoll(Time now, InputState input_state) {
   const Duration elapsed = now - std::exchange(last_poll_time_, now);
-  backlog_duration_ = input_state == InputState::kDrained
-                          ? 0s
-                          : backlog_duration_ + std::min(elapsed, kMaxIterationTime);
-  remaining_active_time_ -= std::min(elapsed, remaining_active_time_);
+  const Duration run_time = std::min(elapsed, kMaxIterationTime);
+  backlog_duration_ = input_state == InputState::kDrained ? 0s : backlog_duration_ + run_time;
   const bool is_overloaded =
       backlog_duration_ >= (IsActive() ? kMinBacklogToShed : kMinBacklogToActivate);
-  if (is_overloaded) remaining_active_time_ = kActiveTime;
-
-  if (drop_odds_ > 0) {
-    const Duration growth_time = is_overloaded ? std::min(elapsed, kMaxIterationTime) : -elapsed;
-    drop_odds_ = std::min(drop_odds_ * std::exp2(growth_time / kOddsDoublingTime), kMaxFloodOdds);
-    if (drop_odds_ < kMinOdds) drop_odds_ = 0;
-  } else if (backlog_duration_ >= kMinBacklogToDrop) {
-    drop_odds_ = kMinOdds;
+  if (is_overloaded) {
+    IncreaseShedding(run_time);
+  } else if (IsActive()) {
+    DecreaseShedding(elapsed);
   }
 
   using enum VmRateLimits::Pressure;
@@ -86,6 +85,27 @@ std::optional<RouterDrop> OverloadShedder::CheckInbound(Bytes packet, int segmen
   return std::nullopt;
 }
 
+void OverloadShedder::IncreaseShedding(Duration duration) {
+  const double max_price =
+      backlog_duration_ < kMinSevereBacklog ? kMaxSynPrice : kMaxSevereSynPrice;
+  if (syn_price_ == 0) syn_credit_ = kMaxSynCredit;
+  if (syn_price_ < max_price) {
+    syn_price_ = std::clamp(syn_price_ * std::exp2(duration / kSynPriceDoublingTime),
+                            kInitialSynPrice, max_price);
+  }
+  if (drop_odds_ > 0 || backlog_duration_ >= kMinBacklogToDrop) {
+    drop_odds_ =
+        std::clamp(drop_odds_ * std::exp2(duration / kOddsDoublingTime), kMinOdds, kMaxFloodOdds);
+  }
+}
+
+void OverloadShedder::DecreaseShedding(Duration duration) {
+  syn_price_ *= std::exp2(-duration / kSynPriceHalvingTime);
+  if (syn_price_ < 1) syn_price_ = 0;
+  drop_odds_ *= std::exp2(-duration / kOddsDoublingTime);
+  if (drop_odds_ < kMinOdds) drop_odds_ = 0;
+}
+
 OverloadShedder::SenderClass OverloadShedder::ClassifySender(uint64_t account, uint64_t sender) {
   const bool is_busy = account_shares_.CountFrame(account) != Share::kBelowAverage;
   const bool is_flooding = account_shares_.GetFraction(account) >= kMinFloodFraction;
@@ -112,10 +132,10 @@ void OverloadShedder::AddSynCredit(int packet_count) {
 
 bool OverloadShedder::AdmitSyn(TenantId tenant) {
   const Share share = syn_shares_.CountFrame(ToNumber(tenant));
-  if (backlog_duration_ < kMinBacklogToShed) return true;
-  const int cost = backlog_duration_ < kMinSevereBacklog ? kPacketsPerSyn : kPacketsPerSynIfSevere;
-  if (syn_credit_ < cost + (share == Share::kBelowAverage ? 0 : kReservedSynCredit)) return false;
-  syn_credit_ -= cost;
+  if (syn_price_ == 0) return true;
+  const int price = static_cast<int>(syn_price_);
+  if (syn_credit_ < price + (share == Share::kBelowAverage ? 0 : kReservedSynCredit)) return false;
+  syn_credit_ -= price;
   return true;
 }
 

@@ -21,7 +21,7 @@ class OverloadShedder {
   void RecordPoll(Time now, InputState input_state);
 
   // Unless this is true, the methods below need not be called.
-  bool IsActive() const { return remaining_active_time_ > 0s || vm_limits_.HasLimits(); }
+  bool IsActive() const { return syn_price_ > 0 || vm_limits_.HasLimits(); }
   // Each counts `packet`, of at least wire::kMinPacketSize bytes, and returns why to drop it, if at
   // all. `header` must have been checked against the VM's attachment.
   std::optional<RouterDrop> CheckOutbound(const wire::OutboundHeader& header, Bytes packet);
@@ -32,6 +32,8 @@ class OverloadShedder {
  private:
   enum class SenderClass : uint8_t { kQuiet, kBusy, kFlooding };
 
+  void IncreaseShedding(Duration duration);
+  void DecreaseShedding(Duration duration);
   // Counts a packet. `sender` identifies a part of `account`.
   SenderClass ClassifySender(uint64_t account, uint64_t sender);
   bool ShouldDrop(SenderClass sender_class);
@@ -40,7 +42,7 @@ class OverloadShedder {
 
   Time last_poll_time_;
   Duration backlog_duration_{};  // Without the time for which the worker did not run.
-  Duration remaining_active_time_{};
+  double syn_price_ = 0;
   int syn_credit_ = 0;    // In packets.
   double drop_odds_ = 0;  // Dropped packets of a flood for each forwarded one.
   double busy_debt_ = 0;  // The sums of the drop probabilities since each class's last drop.

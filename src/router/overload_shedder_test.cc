@@ -61,18 +61,17 @@ TEST_F(OverloadShedderTest, DropsNothingAfterAStallOrInBriefBacklogs) {
 
 TEST_F(OverloadShedderTest, FirstDropsOnlyTheSynsOfBusyTenants) {
   senders_ = {{1, 1, tcp::kSyn, 50}, {1, 1, tcp::kAck, 256}, {2, 2, tcp::kSyn, 1}};
-  SendPackets(250ms, InputState::kBacklogged);
-  SendPackets(100ms, InputState::kBacklogged);
+  SendPackets(355ms, InputState::kBacklogged);
+  SendPackets(40ms, InputState::kBacklogged);
   EXPECT_NEAR(senders_[0].drop_fraction, 47.0 / 50, 0.01);
   EXPECT_EQ(senders_[1].drop_fraction, 0);
   EXPECT_EQ(senders_[2].drop_fraction, 0);
 
-  SendPackets(1ms, InputState::kDrained);
-  SendPackets(500ms, InputState::kDrained);
+  SendPackets(400ms, InputState::kDrained);
+  EXPECT_GT(senders_[0].drop_fraction, 0.8);
+  SendPackets(1200ms, InputState::kDrained);
+  SendPackets(850ms, InputState::kDrained);
   EXPECT_EQ(senders_[0].drop_fraction, 0);
-  SendPackets(50ms, InputState::kBacklogged);
-  EXPECT_GT(senders_[0].drop_fraction, 0.5);
-  SendPackets(1001ms, InputState::kDrained);
   EXPECT_FALSE(shedder_.IsActive());
 }
 
@@ -82,7 +81,8 @@ TEST_F(OverloadShedderTest, AdmitsSynsBesideBulkTransfersUnlessThoseIgnoreLoss) 
   senders_.push_back({9, 10, tcp::kAck, 1});
   SendPackets(590ms, InputState::kBacklogged);
   EXPECT_EQ(senders_[0].drop_fraction, 0);
-  SendPackets(5s, InputState::kBacklogged);
+  SendPackets(300ms, InputState::kBacklogged);
+  SendPackets(1s, InputState::kBacklogged);
   EXPECT_NEAR(senders_[0].drop_fraction, 0.9, 0.01);
   EXPECT_NEAR(senders_[2].drop_fraction, 1.0 / 65, 0.005);
   EXPECT_EQ(senders_.back().drop_fraction, 0);
@@ -103,7 +103,7 @@ TEST_F(OverloadShedderTest, DropsAndLimitsOnlyTheFloodingVm) {
   senders_[0].packets_per_ms = 2;
   SendPackets(1s, InputState::kDrained);
   EXPECT_NEAR(GetLimit(0), 2'400, 300);
-  SendPackets(2s, InputState::kDrained);
+  SendPackets(3100ms, InputState::kDrained);
   EXPECT_EQ(senders_[0].drop_fraction, 0);
   EXPECT_FALSE(shedder_.IsActive());
 }
