@@ -8,9 +8,6 @@
 namespace shardnat::sim {
 namespace {
 
-// From a host agent to its VM, and from the upstream peer to a server.
-constexpr Duration kDeviceDelay = 20us;
-
 Endpoint GetBaseEndpoint(Node node) {
   constexpr uint16_t kPort = 4700;
   const Ipv4Address first = Ipv4Address::FromOctets(172, 16 + ToNumber(node.kind), 0, 1);
@@ -132,14 +129,19 @@ void Cluster::StartShard(Node node, Machine& machine) {
     RunHeartbeatThread(node);
   }
 
+  const auto observe_refusal = [this, node](const packet::FlowKey& flow) {
+    refused_flows_.push_back(flow);
+    if (!world_.IsTracing(TraceLevel::kPackets)) return;
+    world_.WriteTrace(TraceLevel::kPackets, "{} counts a refusal of {} > {}", ToString(node),
+                      ToString(flow.inside), ToString(flow.remote));
+  };
   for (int index = 0; index < config.worker_count; ++index) {
     Worker& worker = *machine.workers[index];
     worker.Start(std::make_unique<shard::ShardWorker>(
         config, registration.incarnation, index, world_.random().Fork(),
-        shard::WorkerServices{
-            worker, *machine.store_clients[index], worker,
-            /*flow_events=*/nullptr, machine.process_heartbeat.get(),
-            [this](const packet::FlowKey& flow) { refused_flows_.push_back(flow); }}));
+        shard::WorkerServices{worker, *machine.store_clients[index], worker,
+                              /*flow_events=*/nullptr, machine.process_heartbeat.get(),
+                              observe_refusal}));
   }
   const auto distribute_state = [this, node](const store::ClusterStatePointer& state) {
     for (int index = 0; index < options_.shard_worker_count; ++index) {
@@ -175,10 +177,11 @@ void Cluster::StartRouter(Node node, Machine& machine) {
                                     .link = options_.shard.link,
                                     .fence_grace = options_.fence_grace};
   AbortOnError(router::ValidateRouterConfig(config));
+  PacketSink* uplink = options_.has_uplink_devices ? this : nullptr;
   for (int index = 0; index < options_.router_worker_count; ++index) {
     Worker& worker = *machine.workers[index];
     worker.Start(std::make_unique<router::RouterWorker>(config, index, world_.random().Fork(),
-                                                        worker, worker, nullptr));
+                                                        worker, worker, uplink));
   }
 }
 
@@ -286,27 +289,6 @@ void Cluster::DetachVm(const Vm& vm) {
 
 Node Cluster::GetHost(VmId vm) const {
   return Node::Host(static_cast<int>(attachments_.at(vm).host));
-}
-
-void Cluster::SendFromVm(VmId vm, packet::PacketBuffer packet) {
-  const Node host = GetHost(vm);
-  GetWorker(host).QueueDeviceInput([this, host, vm, packet = std::move(packet)](Time now) {
-    GetCore<host::HostAgent>(host).ReceiveFromVm(now, vm, std::array{Bytes(packet)});
-  });
-}
-
-void Cluster::SendFromInternet(packet::PacketBuffer packet) {
-  GetWorker(kUpstream).QueueDeviceInput([this, packet = std::move(packet)](Time now) {
-    GetCore<upstream::UpstreamPeer>(kUpstream).ReceiveFromInternet(now, std::array{Bytes(packet)});
-  });
-}
-
-// A device write is never postponed by a pause: no gateway could guard its very last instruction.
-void Cluster::ForwardPacket(std::optional<VmId> vm, Bytes packet) {
-  world_.ScheduleAfter(kDeviceDelay,
-                       [this, vm, copy = packet::PacketBuffer(packet.begin(), packet.end())] {
-                         handlers_.receive_packet(vm, copy);
-                       });
 }
 
 }  // namespace shardnat::sim

@@ -51,9 +51,14 @@ class Cluster final : public Gateway, private host::VmPacketSink, private Packet
   void MoveVm(const Vm& vm, Node host);
   void DetachVm(const Vm& vm);
 
-  // For packets that a test builds itself: see Traffic::TakeRawPackets().
+  // Defined in cluster_devices.cc. For packets that a test builds itself, see
+  // Traffic::TakeRawPackets().
   void SendFromVm(VmId vm, packet::PacketBuffer packet) override;
   void SendFromInternet(packet::PacketBuffer packet) override;
+  // These two send a TCP packet that stands for segments with `segment_size` bytes of payload. The
+  // second requires Options::has_uplink_devices.
+  void SendLargeFromVm(VmId vm, packet::PacketBuffer packet, uint16_t segment_size);
+  void SendLargeFromInternet(packet::PacketBuffer packet, uint16_t segment_size);
 
   // The core of a running node. Core is ShardWorker, RouterWorker, HostAgent or UpstreamPeer. Make
   // calls that change it from GetWorker().QueueInput().
@@ -107,6 +112,10 @@ class Cluster final : public Gateway, private host::VmPacketSink, private Packet
 
   void WritePacket(VmId vm, Bytes packet) override { ForwardPacket(vm, packet); }
   void WritePacket(Bytes packet) override { ForwardPacket(std::nullopt, packet); }
+  bool AcceptsLargePackets() const override { return options_.has_uplink_devices; }
+  void WriteLargePacket(MutableBytes packet, uint16_t segment_size) override;
+  // Runs `input` on the router worker whose uplink device gets `packet`.
+  void QueueUplinkInput(Bytes packet, std::function<void(Time, router::RouterWorker&)> input);
   void ForwardPacket(std::optional<VmId> vm, Bytes packet);
 
   World& world_;

@@ -22,6 +22,8 @@ struct Options {
   int router_worker_count = 1;
   int shards_per_failure_domain = 1;
   uint32_t bucket_count = 61;
+  // Each router has a device that takes 64 KB packets, and there is no upstream peer.
+  bool has_uplink_devices = false;
 
   // Its `link` applies to every node. The simulator fills in the ids, addresses and keys.
   shard::ShardConfig shard;
