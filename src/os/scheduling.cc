@@ -39,6 +39,16 @@ absl::Status PinThreadToCpu(int cpu) {
                          cpu);
 }
 
+absl::Status ExcludeThreadFromCpus(std::span<const int> cpus, int min_remaining_count) {
+  cpu_set_t allowed;
+  RETURN_IF_ERROR(CheckSystemCall(sched_getaffinity(0, sizeof(allowed), &allowed),
+                                  "cannot read the thread's CPU affinity"));
+  for (const int cpu : cpus) CPU_CLR(cpu, &allowed);
+  if (CPU_COUNT(&allowed) < min_remaining_count) return absl::OkStatus();
+  return CheckSystemCall(sched_setaffinity(0, sizeof(allowed), &allowed),
+                         "cannot set the thread's CPU affinity");
+}
+
 int CountAllowedCpus() {
   cpu_set_t cpus;
   return sched_getaffinity(0, sizeof(cpus), &cpus) == 0 ? CPU_COUNT(&cpus) : 0;

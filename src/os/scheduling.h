@@ -2,6 +2,8 @@
 
 #include <sys/types.h>
 
+#include <span>
+
 #include "absl/status/status.h"
 
 namespace shardnat::os {
@@ -16,6 +18,8 @@ absl::Status SetSessionNice(pid_t process, int nice);
 // Selects SCHED_RR with `priority` from 1 to 99. Needs CAP_SYS_NICE.
 absl::Status SetThreadRealtimePriority(int priority);
 absl::Status PinThreadToCpu(int cpu);
+// Removes `cpus` from the thread's affinity, unless fewer than `min_remaining_count` would remain.
+absl::Status ExcludeThreadFromCpus(std::span<const int> cpus, int min_remaining_count);
 // Returns how many CPUs the calling thread may run on, or 0 if that is unknown.
 int CountAllowedCpus();
 

@@ -24,6 +24,10 @@ NodeServer::NodeServer(config::Source source, const config::NodeSettings& settin
       settings_(settings),
       event_log_(BlockSignalsAndOpenLog(settings.name)) {
   event_log_.SetMinimumSeverity(settings.log_level);
+  // Every later thread inherits this. On a worker's CPU it would delay packets, and a stall of that
+  // one virtual CPU would silence both the worker and the heartbeat thread.
+  constexpr int kMinOtherCpuCount = 2;
+  os::ExcludeThreadFromCpus(settings.process.cpus, kMinOtherCpuCount).IgnoreError();
   // A service manager may forbid this, and its control group takes precedence anyway.
   os::SetSessionNice(getpid(), settings.process.nice).IgnoreError();
   if (const absl::Status status = os::SetThreadNice(settings.process.nice); !status.ok()) {
