@@ -15,7 +15,7 @@ from typing import Any
 
 from .buddy_layout import measure_buddy_layout
 from .cases import (Case, Figures, list_overhead_cases, list_peer_cases, list_scaling_cases,
-                    measure_memory, measure_overload)
+                    measure_connection_overload, measure_memory, measure_overload)
 from .failover import measure_peer_failover, measure_shardnat_failover
 from .peak_faults import measure_workload
 from .shardnat_gateway import ClusterOptions
@@ -31,7 +31,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         prog="scripts/bench", description="Runs the benchmarks of docs/performance.md.")
     parser.add_argument("suite", choices=["peer", "scaling", "overhead", "streams", "failover",
-                                          "buddies", "overload", "memory"])
+                                          "buddies", "overload", "flood", "memory"])
     parser.add_argument("--json", action="store_true", help="print JSON instead of a table")
     parser.add_argument("--case", action="append", help="run only this case of the suite")
     parser.add_argument("--runs", type=int, choices=range(1, 21), default=3, metavar="1..20",
@@ -104,6 +104,7 @@ def run_suite(arguments: argparse.Namespace) -> list[Row]:
                                   itertools.count(1))
                     for side, value in (("spread", "true"), ("one_buddy", "false"))},
         "overload": {"shardnat": partial(measure_overload, options)},
+        "flood": {"shardnat": partial(measure_connection_overload, options)},
         "memory": {"shardnat": partial(measure_memory, options)}}
     sides = sides_by_suite[arguments.suite]
     if arguments.workload:

@@ -142,6 +142,25 @@ def measure_overload(options: ClusterOptions) -> Figures:
                 "takeover_count": cluster.sum_epochs() - first_epoch_sum}
 
 
+def measure_connection_overload(options: ClusterOptions) -> Figures:
+    """Offers multiples of the highest connection rate, beside a light load on established flows."""
+    with open_testbed() as testbed:
+        rig = _start_shards_for_churn(testbed, options)
+        best_rate = find_saturation_rate(rig, CONNECTIONS, 200_000)
+        figures = {"best_per_second": best_rate}
+        for factor in (2, 3):
+            load = Load(seconds=4, data_rate=50_000, short_flow_rate=factor * best_rate,
+                        packet_size=64)
+            trial = rig.generator.run_trial(load)
+            best_count = best_rate * load.seconds
+            figures |= {
+                f"offered_at_{factor}x": trial.started_flow_count / best_count,
+                f"fraction_of_best_at_{factor}x": trial.completed_flow_count / best_count,
+                f"delivered_data_at_{factor}x": trial.received_data_count / trial.sent_data_count,
+                f"median_delay_ms_at_{factor}x": trial.median_delay_ms}
+        return figures
+
+
 def measure_memory(options: ClusterOptions) -> Figures:
     """Reads the peak resident size of a shard with its own sessions and its buddy's."""
     with open_testbed() as testbed:

@@ -9,8 +9,10 @@
 namespace shardnat::slice {
 namespace {
 
-constexpr int kMaxRetriesPerPoll = 64;
-constexpr int kMaxRetriesPerOverloadedPoll = 16;
+// In saturation the waiting tenants share a queue that lasts for a few polls and stays in the
+// cache.
+constexpr size_t kSaturatedQueueLength = 512;
+constexpr size_t kMinSaturatedQueueLengthPerTenant = 16;
 constexpr int kBacklogSpeedup = 2;
 // A retry may be this much ahead of or behind its schedule, so short waits are not paced.
 constexpr Duration kPacingTolerance = 10ms;
@@ -28,7 +30,8 @@ Admission::Admission(SliceContext& context, Epoch epoch, replication::Log& log,
       queues_(queues),
       emitter_(emitter),
       processor_(processor),
-      quotas_(context.id, epoch, context.settings.quota, log, *this) {}
+      quotas_(context.id, epoch, context.settings.quota, log, *this),
+      throttle_(context.settings.overload_threshold) {}
 
 std::optional<Admission::Obstacle> Admission::FindObstacle(Time now, TenantId tenant) const {
   const quota::Verdict verdict = quotas_.CheckNewFlow(now, tenant);
@@ -41,15 +44,27 @@ std::optional<Admission::Obstacle> Admission::FindObstacle(Time now, TenantId te
   return std::nullopt;
 }
 
+bool Admission::ShouldShed(TenantId tenant) const {
+  if (!throttle_.IsSaturated() || is_retrying_) return false;
+  const size_t count = queues_.GetCount(GetQueueKey(tenant));
+  return count >= kMinSaturatedQueueLengthPerTenant &&
+         count * waiting_tenants_.size() >= kSaturatedQueueLength;
+}
+
 void Admission::AdmitPacket(Time now, const TransitPacket& packet) {
   const TenantId tenant = packet.header.tenant;
+  if (ShouldShed(tenant)) return emitter_.ShedPacket(packet);
   const std::optional<Obstacle> obstacle = FindObstacle(now, tenant);
-  if (!obstacle && (is_retrying_ || (!is_overloaded_ && !waiting_tenants_.contains(tenant)))) {
+  if (!obstacle &&
+      (is_retrying_ || (!throttle_.IsActive() && !waiting_tenants_.contains(tenant)))) {
     CreateSession(now, packet);
     return;
   }
   const Obstacle cause = obstacle.value_or(Obstacle{Refusal::kOverload, true});
-  if (!cause.is_transient) return RefuseAfterBarrier(now, packet, cause.reason);
+  // Such a refusal costs half as much as a connection, so it is throttled too.
+  if (!cause.is_transient && (is_retrying_ || !throttle_.IsActive())) {
+    return RefuseAfterBarrier(now, packet, cause.reason);
+  }
   if (!queues_.PushPacket(now, GetQueueKey(tenant), packet)) {
     emitter_.AbandonPacket(now, packet, cause.reason, Drop::kWaitQueueFull);
     return;
@@ -142,7 +157,8 @@ bool Admission::RetryFrontPacket(Time now, TenantId tenant) {
 
 bool Admission::TakePacedTurn(Time now, const WaitingPacket& front) {
   PacingOrigin& origin = waiting_tenants_[front.packet.header.tenant];
-  if (origin.retry_time == kNever) origin = {front.start_time, now};
+  // Shedding leaves gaps between the start times, which must not become pauses.
+  if (origin.retry_time == kNever || throttle_.IsSaturated()) origin = {front.start_time, now};
   const Time due_time =
       origin.retry_time + (front.start_time - origin.start_time) / kBacklogSpeedup;
   if (due_time < now - kPacingTolerance) origin = {front.start_time, now};
@@ -153,11 +169,7 @@ bool Admission::TakePacedTurn(Time now, const WaitingPacket& front) {
 
 Time Admission::Poll(Time now, InputState input_state) {
   next_retry_time_ = kNever;
-  backlog_start_time_ =
-      input_state == InputState::kDrained ? kNever : std::min(backlog_start_time_, now);
-  is_overloaded_ = backlog_start_time_ <= now - context_.settings.overload_threshold;
-
-  int budget = is_overloaded_ ? kMaxRetriesPerOverloadedPoll : kMaxRetriesPerPoll;
+  int budget = throttle_.StartPoll(now, input_state);
   for (size_t untried_count = waiting_tenants_.size();
        untried_count > 0 && !waiting_tenants_.empty() && log_.CanAdmit();) {
     const auto next = waiting_tenants_.upper_bound(last_served_tenant_);
@@ -166,10 +178,11 @@ Time Admission::Poll(Time now, InputState input_state) {
       --untried_count;
       continue;
     }
-    if (--budget == 0) return now;
+    if (--budget == 0) break;
     untried_count = waiting_tenants_.size();
   }
-  return next_retry_time_;
+  throttle_.FinishPoll(now, /*is_budget_exhausted=*/budget == 0);
+  return budget == 0 ? now : next_retry_time_;
 }
 
 FlowTrace Admission::TraceNewFlow(Time now, const packet::FlowKey& flow) const {
@@ -211,7 +224,7 @@ uint32_t Admission::GetWaitingCount(TenantId tenant) const {
 }
 
 void Admission::RetryAdmission(Time now, TenantId tenant) {
-  int budget = kMaxRetriesPerPoll;
+  int budget = AdmissionThrottle::kMaxBudget;
   while (budget > 0 && RetryFrontPacket(now, tenant)) --budget;
 }
 

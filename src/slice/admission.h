@@ -6,6 +6,7 @@
 #include "base/node_core.h"
 #include "nat/session_table.h"
 #include "quota/quota_manager.h"
+#include "slice/admission_throttle.h"
 #include "slice/emitter.h"
 #include "slice/wait_queues.h"
 
@@ -55,6 +56,8 @@ class Admission : private quota::QuotaDelegate {
   };
 
   std::optional<Obstacle> FindObstacle(Time now, TenantId tenant) const;
+  // Whether the slice is saturated and `tenant` has its share of a short queue.
+  bool ShouldShed(TenantId tenant) const;
   void CreateSession(Time now, const TransitPacket& packet);
   // A deposed owner must not refuse a flow that its successor admits.
   void RefuseAfterBarrier(Time now, const TransitPacket& packet, Refusal reason);
@@ -83,8 +86,7 @@ class Admission : private quota::QuotaDelegate {
   Time next_retry_time_ = kNever;
   TenantId last_served_tenant_{};
   bool is_retrying_ = false;  // The packet in AdmitPacket() has had its turn in the queue.
-  Time backlog_start_time_ = kNever;
-  bool is_overloaded_ = false;
+  AdmissionThrottle throttle_;
 };
 
 }  // namespace shardnat::slice

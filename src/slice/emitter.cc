@@ -95,6 +95,11 @@ void Emitter::AbandonPacket(Time now, const TransitPacket& packet, Refusal refus
   context_.unverified_refusals.AddPacket(packet, refusal, drop);
 }
 
+void Emitter::ShedPacket(const TransitPacket& packet) {
+  if (packet.IsMarkedAsCopy()) return context_.drops.Add(Drop::kWaitQueueFull);
+  context_.unverified_refusals.AddPacket(packet, Refusal::kOverload, Drop::kWaitQueueFull);
+}
+
 void Emitter::AnswerWithReset(Time now, const TransitPacket& packet) {
   context_.drops.Add(Drop::kOutboundWithoutSession);
   packet::ResponseBuffer buffer;

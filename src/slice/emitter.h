@@ -33,6 +33,8 @@ class Emitter {
   // Discards a packet that cannot wait: as a refusal if it could open a session and has no copy, or
   // else as a drop. Sends nothing.
   void AbandonPacket(Time now, const TransitPacket& packet, Refusal refusal, Drop drop);
+  // Like AbandonPacket() for a first packet in overload, but much cheaper: no replica remembers it.
+  void ShedPacket(const TransitPacket& packet);
   void AnswerWithReset(Time now, const TransitPacket& packet);
   void AnswerExpiredTtl(Time now, const TransitPacket& packet);
 

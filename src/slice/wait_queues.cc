@@ -6,8 +6,12 @@
 namespace shardnat::slice {
 namespace {
 
-constexpr size_t kMaxSlotsPerQueue = 16;
-constexpr size_t kSpareQueueCount = 16;
+// In a table that a burst has left large, every new key is a cache miss.
+void ShrinkIfSparse(auto& table) {
+  constexpr size_t kMaxSlotsPerEntry = 16;
+  constexpr size_t kSpareEntryCount = 64;
+  if (table.capacity() > kMaxSlotsPerEntry * (table.size() + kSpareEntryCount)) table.rehash(0);
+}
 
 bool IsSynAwaitingAdmission(const WaitingPacket& waiting) {
   return waiting.key.cause == WaitCause::kAdmission && waiting.packet.view.IsInitialSyn();
@@ -44,14 +48,15 @@ bool WaitQueues::PushPacket(Time now, QueueKey key, const TransitPacket& packet,
   node.older = std::exchange(newest_, &node);
   (node.older == nullptr ? oldest_ : node.older->newer) = &node;
 
-  // In a table that a burst has left large, every new key is a cache miss.
-  if (queues_.capacity() > kMaxSlotsPerQueue * (queues_.size() + kSpareQueueCount))
-    queues_.rehash(0);
+  ShrinkIfSparse(queues_);
   Queue& queue = queues_[key];
   (queue.count == 0 ? queue.front : queue.back->next) = &node;
   queue.back = &node;
   ++queue.count;
-  if (IsSynAwaitingAdmission(node)) ++admission_syn_counts_[packet.GetFlow()];
+  if (IsSynAwaitingAdmission(node)) {
+    ShrinkIfSparse(admission_syn_counts_);
+    ++admission_syn_counts_[packet.GetFlow()];
+  }
   return true;
 }
 
