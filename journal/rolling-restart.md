@@ -38,7 +38,7 @@ That run was invalid by one probe, sent 24 ms late during the audit.
 their throughput fell to between 490,000 and 740,000 packets/s for 13 s, probably because of other work on the machine.
 That overload lasted 33 s, lost 13.8M packets and broke 13,113 flows. The generator repeats every unacknowledged
 segment and never slows its arrivals, so loss alone can sustain an overload. Routers need headroom: with 8 workers on the
-same CPUs, the run was valid and passed (`docs/failover.md`). They do not shed new flows before established ones, as
-shards do; that is the next thing to try.
+same CPUs, the run was valid and passed (`docs/failover.md`). They did not shed new flows before established ones;
+router-overload.md adds that, and delays the shrinking.
 
 **Not changed.** The queues of a TUN uplink hold 8,192 packets each, and were not tested under such an overload.

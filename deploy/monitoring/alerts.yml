@@ -36,6 +36,14 @@ groups:
         annotations:
           summary: "{{ $labels.node }} refuses new flows ({{ $labels.reason }})."
 
+      - alert: ShardnatRouterOverloaded
+        expr: |
+          sum by (node, reason)
+            (rate(shardnat_dropped_total{reason=~"router_overload_.*|vm_rate_limited"}[5m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} sheds a router's overload ({{ $labels.reason }})."
+
       - alert: ShardnatHostsStale
         expr: sum by (node) (shardnat_router_stale_hosts) > 0
         for: 2m

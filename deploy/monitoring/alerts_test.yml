@@ -124,3 +124,18 @@ tests:
           - exp_labels: {severity: warning, node: shard-0}
             exp_annotations:
               summary: shard-0 loses flow log records.
+
+  - interval: 1m
+    input_series:
+      - series: shardnat_dropped_total{node="router-0",reason="router_overload_syn"}
+        values: 0x9 5+5x20
+      - series: shardnat_dropped_total{node="router-0",reason="blocked_destination"}
+        values: 5+5x30
+    alert_rule_test:
+      - {alertname: ShardnatRouterOverloaded, eval_time: 9m, exp_alerts: []}
+      - alertname: ShardnatRouterOverloaded
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {severity: warning, node: router-0, reason: router_overload_syn}
+            exp_annotations:
+              summary: router-0 sheds a router's overload (router_overload_syn).

@@ -15,13 +15,13 @@ constexpr Duration kMaxIterationTime = 5ms;
 // The buffers absorb a shorter backlog, such as the one after a stall.
 constexpr Duration kMinBacklogToActivate = 200ms;
 // While the shedder is active, a shorter backlog suffices.
-constexpr Duration kMinBacklogToShed = 10ms;
+constexpr Duration kMinBacklogToShed = 20ms;
 
 // The price of a SYN is the number of other packets for which one is admitted. It falls slowly,
 // because a connection causes most of its load long after its SYN.
 constexpr double kInitialSynPrice = 8;
 constexpr Seconds kSynPriceDoublingTime = 50ms;
-constexpr Seconds kSynPriceHalvingTime = 400ms;
+constexpr Seconds kSynPriceHalvingTime = 150ms;
 // If bulk transfers cause the backlog, refusing their few SYNs would gain nothing.
 constexpr double kMaxSynPrice = 64;
 // Bulk transfers have slowed down before a backlog is this long.

@@ -67,10 +67,10 @@ TEST_F(OverloadShedderTest, FirstDropsOnlyTheSynsOfBusyTenants) {
   EXPECT_EQ(senders_[1].drop_fraction, 0);
   EXPECT_EQ(senders_[2].drop_fraction, 0);
 
-  SendPackets(400ms, InputState::kDrained);
+  SendPackets(150ms, InputState::kDrained);
   EXPECT_GT(senders_[0].drop_fraction, 0.8);
-  SendPackets(1200ms, InputState::kDrained);
-  SendPackets(850ms, InputState::kDrained);
+  SendPackets(450ms, InputState::kDrained);
+  SendPackets(310ms, InputState::kDrained);
   EXPECT_EQ(senders_[0].drop_fraction, 0);
   EXPECT_FALSE(shedder_.IsActive());
 }
@@ -103,7 +103,7 @@ TEST_F(OverloadShedderTest, DropsAndLimitsOnlyTheFloodingVm) {
   senders_[0].packets_per_ms = 2;
   SendPackets(1s, InputState::kDrained);
   EXPECT_NEAR(GetLimit(0), 2'400, 300);
-  SendPackets(3100ms, InputState::kDrained);
+  SendPackets(2s, InputState::kDrained);
   EXPECT_EQ(senders_[0].drop_fraction, 0);
   EXPECT_FALSE(shedder_.IsActive());
 }

@@ -1,0 +1,50 @@
+# Overloaded routers
+
+## Problem
+
+A rolling restart overloaded the routers for 33 s and broke 13,113 flows (rolling-restart.md). A full socket drops the
+packets of all flows alike. New connections kept arriving, and retransmissions kept the demand above the capacity
+after its cause had ended.
+
+`workloads/router-overload.toml` reproduces that with one router worker, which 120,000 packets/s keep about half busy:
+
+| Phase | Added load |
+|---|---|
+| Flood | 700,000 UDP packets/s from 8 VMs of one tenant |
+| Short connections | 42,000 connections/s of 14 packets each, from 40 tenants |
+| Busy connections | 10,000 connections/s that each send 15 packets/s for 6 s, from 300 tenants |
+
+On 0.2.0, the first phase alone broke 2,333 flows, and the second alone 133,652.
+
+## Options
+
+One run each, on a machine that was also compiling, so the router's speed varied by about a factor of 2. A cell has
+the longest stall of an established probe flow, in ms; lossy gaps merge into one stall. Changes are cumulative.
+
+| Change | Flood | Short | Busy | Broken flows |
+|---|---|---|---|---|
+| During a backlog, admit one SYN for 64 packets, and drop packets of a tenant that sends over a quarter | 1,370 | 9 | 8,763 | 1,178 |
+| Shrink the socket's buffer after 2 s instead of 0.5 s | 2,078 | 24 | 16,014 | 974 |
+| (Instead, never shrink it) | 1,923 | 14 | 26,596 | 5,794 |
+| Hosts limit flooding VMs; after 600 ms of backlog, admit one SYN for 1,024 packets | 109 | 288 | 2,316 | 1 |
+| Raise the SYN rate gradually after a backlog, doubling it in 400 ms | 250 | 100 | 2,144 | 0 |
+| (And ignore backlogs under 40 ms instead of 10) | 246 | 27 | 1,453 | 0 |
+| Double it in 150 ms, and ignore backlogs under 20 ms. Chosen. | 171 | 13 | 679 | 0 |
+
+- **Dropping a flood in the router gains little.** Receiving and authenticating the flood nearly saturated the worker.
+  In one quieter run that sufficed (105 ms), but only with the full buffer: 4 MiB hold about 10 ms of this flood.
+  The limit travels in spare bytes of the attachment verdict, which a 0.2.0 host reads as part of "accepted".
+- **One SYN for 64 packets is too many** if a connection has 90. But a stricter rule would refuse everybody's
+  connections whenever a few bulk transfers saturate a worker, and would gain nothing. So the router first drops up to
+  1.5% of the busiest senders' packets. TCP then slows down, and only a backlog that outlasts this stops admission.
+- **Admitting every SYN once the queue is empty overshoots.** The refused senders retry together, and their load
+  arrives hundreds of milliseconds later.
+- **Timestamps of queued packets** would measure the overload better than the duration of a backlog. Not built:
+  sockets have them, but TUN and AF_XDP do not.
+
+## Cost and limits
+
+- Admission that avoids backlogs also makes batches smaller. With short connections the router delivered 188,000
+  packets/s, against 239,000 to 354,000 with the first three variants.
+- A router cannot recognize a new UDP flow. Unresponsive traffic that is spread over many tenants, or that comes from the
+  internet faster than a worker can read it, still overflows the queues.
