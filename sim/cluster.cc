@@ -188,7 +188,9 @@ void Cluster::StartRouter(Node node, Machine& machine) {
 void Cluster::StartHost(Node node, Worker& worker) {
   const host::HostConfig config{
       .id = static_cast<HostId>(node.index),
-      .routers = routers_,
+      .routers = options_.has_single_homed_hosts
+                     ? std::vector{routers_[node.index % routers_.size()]}
+                     : routers_,
       .host_keys = wire::DeriveNodeKeys(cluster_keys_, wire::PeerKind::kHost, node.index),
       .link = options_.shard.link,
       .map_delay = options_.map_delay};

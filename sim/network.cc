@@ -50,12 +50,13 @@ struct Transit {
     delay += DrawDuration(random, impairment.delay, impairment.delay + impairment.jitter);
   }
 
-  void ApplyBottleneck(Time now, const Bottleneck& bottleneck, Time& queue_end_time) {
+  void ApplyBottleneck(Time now, const Bottleneck& bottleneck, int64_t byte_count,
+                       Time& queue_end_time) {
     const Duration wait_time = std::max(queue_end_time, now) - now;
     is_lost |= wait_time >= bottleneck.max_queue_length * bottleneck.service_time;
     if (is_lost) return;
     delay += wait_time;
-    queue_end_time = now + wait_time + bottleneck.service_time;
+    queue_end_time = now + wait_time + bottleneck.service_time + byte_count * bottleneck.byte_time;
   }
 };
 
@@ -151,7 +152,8 @@ void Network::SendMessage(const Message& message, Scheduler::Task delivery) {
     if (rule.holds_messages) holding_rule = &rule;
     transit.ApplyImpairment(world_.random(), rule.impairment);
     if (rule.bottleneck) {
-      transit.ApplyBottleneck(world_.now(), *rule.bottleneck, rule.queue_end_time);
+      transit.ApplyBottleneck(world_.now(), *rule.bottleneck, std::ssize(message.datagram),
+                              rule.queue_end_time);
     }
   }
   if (transit.is_lost) return;

@@ -43,8 +43,9 @@ struct Impairment {
 
 // A first-in, first-out queue that drops what arrives while it is full.
 struct Bottleneck {
-  Duration service_time{};  // For each message.
-  int max_queue_length = 0;
+  Duration service_time{};   // For each message.
+  int max_queue_length = 0;  // In units of `service_time`.
+  Duration byte_time{};      // Added to `service_time` for each byte of a datagram.
 };
 
 // Carries datagrams and store traffic between nodes, subject to rules that tests add and remove.

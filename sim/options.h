@@ -24,6 +24,7 @@ struct Options {
   uint32_t bucket_count = 61;
   // Each router has a device that takes 64 KB packets, and there is no upstream peer.
   bool has_uplink_devices = false;
+  bool has_single_homed_hosts = false;  // Host N knows only router N modulo `router_count`.
 
   // Its `link` applies to every node. The simulator fills in the ids, addresses and keys.
   shard::ShardConfig shard;

@@ -77,8 +77,16 @@ void SimulatedHost::AddLinkFault(size_t fault_id, const HostLinkFault& fault) {
   const auto busiest = std::max_element(
       sent_byte_counts_.begin(), sent_byte_counts_.end(),
       [](const auto& left, const auto& right) { return left.second < right.second; });
-  link_faults_[fault_id] = {fault,
-                            busiest != sent_byte_counts_.end() ? busiest->first : Endpoint()};
+  ActiveFault& active = link_faults_[fault_id] = {fault};
+  if (fault.routers.empty() && busiest != sent_byte_counts_.end()) {
+    active.router_workers.insert(busiest->first);
+  }
+  for (const wire::RouterWorkerAddress& worker : wire::ListRouterWorkers(context_.fabric.routers)) {
+    if (std::ranges::count(fault.routers, static_cast<int>(worker.peer.node)) == 0) continue;
+    active.router_workers.insert(
+        GetWorkerEndpoint(worker.base, worker.peer.worker,
+                          wire::GetSocketIndex(wire::PeerKind::kRouter, wire::PeerKind::kHost)));
+  }
 }
 
 void SimulatedHost::SendFromVm(uint32_t vm, Bytes packet) {
@@ -142,7 +150,7 @@ void SimulatedHost::ImpairDatagram(Time now, bool is_outbound, Endpoint router, 
   for (const auto& [id, active] : link_faults_) {
     const HostLinkFault& fault = active.fault;
     const bool applies = (is_outbound ? fault.is_outbound : fault.is_inbound) &&
-                         (fault.is_on_all_routers || router == active.router);
+                         active.router_workers.contains(router);
     if (applies && (worst == nullptr || fault.impairment.loss_fraction > worst->loss_fraction)) {
       worst = &fault.impairment;
     }

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "host/host_agent.h"
@@ -16,7 +17,7 @@ struct HostLinkFault {
   LinkImpairment impairment;
   bool is_outbound = false;
   bool is_inbound = false;
-  bool is_on_all_routers = false;  // Otherwise only on the one that carries most of its traffic.
+  std::vector<int> routers;  // Empty for the router worker that carries most of its traffic.
 };
 
 // A real host agent with its own socket, between simulated VMs and a layer that injects faults.
@@ -47,7 +48,7 @@ class SimulatedHost final : public NodeCore, private DatagramSender, private hos
  private:
   struct ActiveFault {
     HostLinkFault fault;
-    Endpoint router;
+    std::set<Endpoint> router_workers;
   };
   struct DelayedDatagram {
     bool is_outbound = false;

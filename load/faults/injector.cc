@@ -137,15 +137,15 @@ absl::Status Injector::ThrottleNodes() {
 absl::Status Injector::ImpairHostLinks() {
   const bool is_source = record_.target.role == Role::kHost;
   const NodeSet& hosts = is_source ? record_.target : record_.destination;
-  const Role peer_role = (is_source ? record_.destination : record_.target).role;
+  const NodeSet& peers = is_source ? record_.destination : record_.target;
   // Hosts exchange packets neither with each other nor with the control plane.
-  const bool has_link = peer_role == Role::kShard || peer_role == Role::kRouter;
-  const HostLinkFault fault{.impairment = event_.action == Action::kPartition
-                                              ? LinkImpairment{.loss_fraction = 1}
-                                              : event_.impairment,
-                            .is_outbound = has_link && (is_source || event_.is_bidirectional),
-                            .is_inbound = has_link && (!is_source || event_.is_bidirectional),
-                            .is_on_all_routers = peer_role == Role::kRouter};
+  const bool has_link = peers.role == Role::kShard || peers.role == Role::kRouter;
+  const HostLinkFault fault{
+      .impairment = event_.action == Action::kPartition ? LinkImpairment{.loss_fraction = 1}
+                                                        : event_.impairment,
+      .is_outbound = has_link && (is_source || event_.is_bidirectional),
+      .is_inbound = has_link && (!is_source || event_.is_bidirectional),
+      .routers = peers.role == Role::kRouter ? peers.indexes : std::vector<int>()};
   RETURN_IF_ERROR(context_.traffic.ApplyToHosts(hosts.indexes, [&](SimulatedHost& host) {
     host.AddLinkFault(event_.file_index, fault);
     return absl::OkStatus();

@@ -71,6 +71,8 @@ absl::StatusOr<NodeSet> SelectorResolver::ResolveBase(const Selector& selector,
       return NodeSet{Role::kShard, {shards_.begin(), shards_.end()}};
     case Selector::Base::kHosts:
       return SampleHosts(context_.workload.topology.host_count, selector.host_fraction, random);
+    case Selector::Base::kRouter:
+      return NodeSet{Role::kRouter, {selector.router}, true};
     case Selector::Base::kFabric:
       nodes.role = Role::kRouter;
       for (const wire::RouterAddress& router : context_.deployment.GetFabric().routers) {

@@ -112,6 +112,10 @@ absl::StatusOr<Role> GetBaseRole(const Selector& selector, const Topology& topol
       return MakeInvalidArgument("no earlier event defines the alias '{:.64}'", selector.alias);
     case Selector::Base::kHosts:
       return Role::kHost;
+    case Selector::Base::kRouter:
+      if (selector.router < topology.router_count) return Role::kRouter;
+      return MakeInvalidArgument("router:{} does not exist; the topology has {} routers",
+                                 selector.router, topology.router_count);
     case Selector::Base::kFabric:
       return Role::kRouter;
     case Selector::Base::kControlPlane:

@@ -23,6 +23,9 @@ std::optional<Selector> ParseBase(std::string_view text) {
   } else if (ConsumePrefix(text, "shard:")) {
     const int shard = ParseNumber<int>(text).value_or(-1);
     if (shard >= 0) return Selector{.base = Base::kShard, .shard = shard};
+  } else if (ConsumePrefix(text, "router:")) {
+    const int router = ParseNumber<int>(text).value_or(-1);
+    if (router >= 0) return Selector{.base = Base::kRouter, .router = router};
   } else if (ConsumePrefix(text, "hosts:")) {
     const double fraction = ParseNumber<double>(text).value_or(0);
     if (fraction > 0 && fraction <= 1) {
@@ -52,8 +55,8 @@ absl::StatusOr<Selector> ParseSelector(std::string_view text) {
   if (!selector) {
     return MakeInvalidArgument(
         "invalid selector \"{}\": expected shard:N, alias:NAME, busiest_shard, buddy_of:SELECTOR, "
-        "announcer_of:SELECTOR, machine_of:SELECTOR, all_shards, hosts:FRACTION, fabric or "
-        "control_plane",
+        "announcer_of:SELECTOR, machine_of:SELECTOR, all_shards, hosts:FRACTION, router:N, "
+        "fabric or control_plane",
         text);
   }
   selector->relations.assign(relations.rbegin(), relations.rend());

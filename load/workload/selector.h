@@ -20,6 +20,7 @@ struct Selector {
     kBusiestShard,
     kAllShards,
     kHosts,
+    kRouter,
     kFabric,
     kControlPlane,
   };
@@ -27,6 +28,7 @@ struct Selector {
 
   Base base = Base::kShard;
   int shard = 0;             // For Base::kShard.
+  int router = 0;            // For Base::kRouter.
   std::string alias;         // For Base::kAlias.
   double host_fraction = 0;  // For Base::kHosts.
   // Applied to the base in order, which is the reverse of their order in the text.

@@ -45,6 +45,7 @@ Options MakeSinglePortOptions(int shard_count) {
   Options options{.shard_count = shard_count};
   UseShortTimers(options);
   SetPortCount(options, 1);
+  options.shard.slice.nat.outage_extension = 0s;  // The port is reused as early as possible.
   return options;
 }
 

@@ -39,7 +39,8 @@ TEST(RefusedCopyTest, OwnerWithAFullQueueCrashesBeforeItsAck) {
   EXPECT_GT(sim.cluster().refused_flows().size(), 1000);
   sim.cluster().CrashNode(kShardA);
   ExpectNoExcess(sim);
-  EXPECT_TRUE(sim.traffic().flows().back().is_established);
+  // The new owner admits as many of the dropped packets as fit in its own queue.
+  EXPECT_GT(std::ranges::count(sim.traffic().flows(), true, &Flow::is_established), 300);
 }
 
 TEST(RefusedCopyTest, DeposedOwnerHasNotNoticedThatItsLinkFailed) {
@@ -108,6 +109,7 @@ TEST(RefusedCopyTest, CopyOfAnAdmittedPacketArrivesAfterItsSessionHasExpired) {
     SCOPED_TRACE(GetName(protocol));
     Options options{.router_count = 3, .host_count = kHostCount};
     options.shard.slice.nat.timeouts = {.tcp_closed = 300ms, .udp = 300ms};
+    options.shard.slice.nat.outage_extension = 0s;
     OwnershipScenario sim(options);
     // The owner receives the originals late. The buddy relays their copies at once.
     const auto originals = sim.network().HoldMessages({.from = {Node::Router(0)}, .to = {kShardA}});

@@ -60,6 +60,8 @@ SeedPlan DrawSeedPlan(uint64_t seed) {
   if (DrawBool(random, 0.4)) plan.session_cap = DrawElement(random, {1, 4, 12, 30});
   plan.expires_all_sessions = DrawBool(random, 0.3);
   if (!plan.expires_all_sessions) plan.options.shard.slice.nat.timeouts.tcp_established = 1h;
+  // Half of the seeds reuse ports as early as possible during their faults.
+  if (seed % 2 == 0) plan.options.shard.slice.nat.outage_extension = 0s;
   return plan;
 }
 

@@ -31,6 +31,7 @@ nat::Settings ReadNatSettings(TomlReader& reader) {
   settings.port_quarantine_same_remote =
       std::max(settings.port_quarantine_same_remote, settings.port_quarantine);
   reader.Read("timeouts.port_quarantine_same_remote", settings.port_quarantine_same_remote);
+  reader.Read("timeouts.outage_extension", settings.outage_extension);
   reader.Read("ports.first", settings.first_port);
   reader.Read("ports.last", settings.last_port);
   reader.Read("ports.fair_share_alpha", settings.fair_share_alpha);

@@ -33,6 +33,7 @@ constexpr Definition kNodeMetrics[] = {
     {"draining", "shard_draining", "1 if the shard is draining or drained."},
     {"drained", "shard_drained", "1 if the shard is drained and can be stopped."},
     {"has_uplink", "router_uplink_up", "1 if the router has a working uplink."},
+    {"impaired", "router_impaired", "1 if the router asks hosts and upstream to avoid it."},
     {"routed_slice_count", "router_routed_slices", "Slices whose owner the router reaches."},
     {"host_count", "router_hosts", "Hosts whose link to the router is up."},
     {"stale_host_count", "router_stale_hosts",

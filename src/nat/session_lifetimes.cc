@@ -5,10 +5,11 @@ namespace shardnat::nat {
 using packet::Protocol;
 
 SessionLifetimes::SessionLifetimes(const SessionStore& store, Arena& arena,
-                                   const IdleTimeouts& timeouts, TickClock clock)
+                                   const Settings& settings, TickClock clock)
     : store_(store),
       clock_(clock),
-      timeout_policy_{timeouts},
+      timeout_policy_{settings.timeouts},
+      outage_extension_(settings.outage_extension),
       history_(arena.AllocateArray<History>(store.GetPortSpace().GetPortCount() + 1)) {}
 
 bool SessionLifetimes::SetTimeoutPolicy(const TimeoutPolicy& policy) {
@@ -71,6 +72,16 @@ Tick SessionLifetimes::GetExpiryTick(const Session& session) const {
     idle_start = std::max(idle_start, GetLastUnloggedPacketTick(session));
   }
   return GetDeadlineTick(idle_start, GetIdleTimeout(session));
+}
+
+Tick SessionLifetimes::GetOutageExpiryTick(const Session& session) const {
+  // No lost packet can have kept a closed connection alive.
+  if (outages_ == nullptr || IsClosed(session.flow_state)) return 0;
+  const Time outage_time = outages_->GetLastOutageTime(session.router_hint);
+  const Time packet_time = clock_.ToTime(GetLastPacketTick(session));
+  if (outage_time <= packet_time) return 0;
+  const Time idle_start = std::min(outage_time, packet_time + outage_extension_);
+  return GetDeadlineTick(clock_.ToTick(idle_start), GetIdleTimeout(session));
 }
 
 Tick SessionLifetimes::GetOverdueExpiryTick(const Session& session) const {

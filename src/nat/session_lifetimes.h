@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <span>
 
+#include "nat/outage_history.h"
 #include "nat/records.h"
 #include "nat/session_store.h"
 #include "nat/settings.h"
@@ -18,16 +19,18 @@ enum class Inheritance : uint8_t {
 };
 
 // Computes how long each session of one table lives, from its timeout, its last known packet and
-// the takeovers that may have lost a later one. It sets no timer and logs nothing.
+// the takeovers and outages that may have lost a later one. It sets no timer and logs nothing.
 // journal/session-checkpoints.md explains the rules.
 class SessionLifetimes {
  public:
   // `store` must outlive this object.
-  SessionLifetimes(const SessionStore& store, Arena& arena, const IdleTimeouts& timeouts,
+  SessionLifetimes(const SessionStore& store, Arena& arena, const Settings& settings,
                    TickClock clock);
 
   // Returns whether `policy` differs from the previous one.
   bool SetTimeoutPolicy(const TimeoutPolicy& policy);
+  // `outages` must outlive this object.
+  void SetOutageHistory(const OutageHistory& outages) { outages_ = &outages; }
   // See SessionTable::StartOwning().
   void StartOwning(Time now, Inheritance inheritance, Duration lease);
   Time GetPreviousLeaseEndTime() const { return previous_lease_end_time_; }
@@ -50,6 +53,8 @@ class SessionLifetimes {
   }
   // When `session` is deleted or becomes overdue.
   Tick GetExpiryTick(const Session& session) const;
+  // When the timeout ends of the last packet that an outage may have lost, or 0.
+  Tick GetOutageExpiryTick(const Session& session) const;
   // When the timeout ends of the last packet that a failed owner may not have logged.
   Tick GetOverdueExpiryTick(const Session& session) const;
   // Until then a deposed owner may translate with `session`, so its flow must keep its endpoint.
@@ -77,6 +82,8 @@ class SessionLifetimes {
   const SessionStore& store_;
   TickClock clock_;
   TimeoutPolicy timeout_policy_;
+  Duration outage_extension_;
+  const OutageHistory* outages_ = nullptr;
   std::span<History> history_;
   // The tick after this replica's last takeover, and after its last one with Inheritance::kLagging.
   Tick takeover_tick_ = 0;

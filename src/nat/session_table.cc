@@ -22,7 +22,7 @@ SessionTable::SessionTable(const Settings& settings, Ipv4Prefix prefix, Random r
       allocator_(GetArena(), settings, GetPortSpace(), random),
       random_(std::move(random)),
       timers_(GetArena(), GetPortSpace().GetPortCount() + 1),
-      lifetimes_(*this, GetArena(), settings.timeouts, clock_),
+      lifetimes_(*this, GetArena(), settings, clock_),
       checkpoints_(GetArena(), GetPortSpace().GetPortCount() + 1, backlog_phase_),
       flow_reporter_(*this, lifetimes_, flow_events, now) {}
 

@@ -53,8 +53,8 @@ class SessionTable : public SessionStore {
   // Does a bounded amount of timer work and returns the time of the next call. Expiry and
   // checkpoints happen only as owner and if `may_log`.
   Time Poll(Time now, bool may_log = true);
-  // No session expires before `end`.
-  void SuspendExpiry(Time end) { next_expiry_step_time_ = std::max(next_expiry_step_time_, end); }
+  // `outages` delay the expiry of sessions, and must outlive the table.
+  void SetOutageHistory(const OutageHistory& outages) { lifetimes_.SetOutageHistory(outages); }
   // Applies to existing sessions too. Every timeout must be valid.
   void SetTimeoutPolicy(const TimeoutPolicy& policy);
   // Tells the flow log that this table holds every session of the slice. Call it on each poll in

@@ -136,7 +136,8 @@ Time SessionTable::RunQuarantineStep(Time now, Tick tick) {
 
 void SessionTable::ExpireIfIdle(Time now, Tick tick, Session& session) {
   if (lifetimes_.IsOutdated(session)) AdoptOutdatedSession(now, session);
-  const Tick expiry_tick = lifetimes_.GetExpiryTick(session);
+  const Tick expiry_tick =
+      std::max(lifetimes_.GetExpiryTick(session), lifetimes_.GetOutageExpiryTick(session));
   if (expiry_tick > tick || session.status != SessionStatus::kLive) {
     timers_.SetTimer(GetId(session), std::max(expiry_tick, tick + 1));
   } else if (lifetimes_.GetOverdueExpiryTick(session) > tick) {

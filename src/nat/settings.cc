@@ -35,6 +35,9 @@ absl::Status ValidateSettings(const Settings& settings) {
         FormatDuration(settings.port_quarantine_same_remote),
         FormatDuration(settings.port_quarantine));
   }
+  if (settings.outage_extension != 0s) {
+    RETURN_IF_ERROR(ValidateTimeout("outage_extension", settings.outage_extension));
+  }
   if (settings.first_port == 0 || settings.first_port > settings.last_port) {
     return MakeInvalidArgument("ports.first ({}) must be between 1 and ports.last ({})",
                                settings.first_port, settings.last_port);

@@ -38,6 +38,8 @@ struct Settings {
   Duration port_quarantine = 15s;
   // How long a freed port is withheld from other flows to a remote endpoint that it served.
   Duration port_quarantine_same_remote = 65s;
+  // Outages, however long or frequent, delay the expiry of a session by at most this. May be 0.
+  Duration outage_extension = 60s;
 
   // The ports of each public address, inclusive. They must be equal on all shards.
   uint16_t first_port = 1024;

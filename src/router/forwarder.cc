@@ -39,6 +39,11 @@ RouterDrop GetExpiryReason(FrameType type) {
   return type == FrameType::kEgress ? RouterDrop::kNoUplink : RouterDrop::kNoRoute;
 }
 
+// Whether `peer`, which may be null, is a better next hop than a link that is up but avoided.
+bool IsUsableDetour(const wire::Link* peer) {
+  return peer != nullptr && peer->GetHealth() == wire::LinkHealth::kHealthy;
+}
+
 }  // namespace
 
 Forwarder::Forwarder(const RouterConfig& config, wire::RouterWorkerId self, Random& random,
@@ -61,7 +66,8 @@ Forwarder::Forwarder(const RouterConfig& config, wire::RouterWorkerId self, Rand
 wire::Link* Forwarder::FindDirectOwner(SliceId slice) const {
   const Route* route = tables_.routes.FindRoute(slice);
   const bool is_direct = route != nullptr && route->next_hop != nullptr && !route->IsPaused() &&
-                         ExpectsDirectReturn(*route) && !congestion_.IsCongested(*route->next_hop);
+                         AcceptsStubs(*route) && !IsAvoided(*route->next_hop) &&
+                         !congestion_.IsCongested(*route->next_hop);
   return is_direct ? route->next_hop : nullptr;
 }
 
@@ -78,7 +84,7 @@ void Forwarder::SendToShard(Time now, const Route& route, const Frame& frame) {
     return header.ingress == self_ && bytes.size() >= PayloadStore::kMinPacketSize &&
            TrySendStub(now, *route.next_hop, header, packet::ParsePacket(bytes));
   };
-  if (ExpectsDirectReturn(route)) {
+  if (AcceptsStubs(route)) {
     if (frame.type == FrameType::kOutbound) {
       if (try_send_stub(frame.GetHeader<wire::OutboundHeader>())) return;
     } else if (frame.type == FrameType::kInbound && tables_.is_full_mesh) {
@@ -148,6 +154,10 @@ bool Forwarder::TryForwardToSlice(Time now, SliceId slice, const Frame& frame) {
   if (congestion_.ShouldShed(*route->next_hop, frame)) {
     return DropFrame(RouterDrop::kShardCongested);
   }
+  if (IsAvoided(*route->next_hop)) {
+    wire::Link* peer = tables_.peer_routers.SelectLink(ToNumber(slice));
+    if (IsUsableDetour(peer) && TryPassToPeer(peer, frame)) return true;
+  }
   SendToShard(now, *route, frame);
   return true;
 }
@@ -190,6 +200,10 @@ bool Forwarder::TryForwardEgress(Time now, const Frame& frame) {
   if (packet::IsStub(packet)) return TryForwardTranslatedStub(now, frame, packet);
 
   if (wire::Link* upstream = tables_.uplinks.SelectLink(ipv4::GetDestinationAddress(packet), key)) {
+    if (IsAvoided(*upstream)) {
+      wire::Link* peer = tables_.peers_with_uplink.SelectLink(key);
+      if (IsUsableDetour(peer) && TryPassToPeer(peer, frame)) return true;
+    }
     upstream->ForwardFrame(frame);
     upstream->PrioritizeIfFirstPacket(packet);
   } else if (uplink_device_ != nullptr) {
@@ -235,25 +249,36 @@ bool Forwarder::TryForwardTranslatedStub(Time now, const Frame& frame, Bytes stu
 
 bool Forwarder::TryForwardToVm(VmId vm, wire::RouterWorkerId ingress, const Frame& frame) {
   const LocalVm* local = tables_.directory.FindLocalVm(vm);
-  if (local != nullptr && local->host->IsUp()) {
-    local->host->ForwardFrame(frame);
-    counters_.Add(RouterCounter::kFramesToHosts);
-    return true;
+  if (local == nullptr || !local->host->IsUp()) {
+    return TryPassToPeer(SelectPeerOfVm(vm, ingress, local != nullptr), frame, kMaxPassCountToVm);
   }
+  if (IsAvoided(*local->host)) {
+    wire::Link* peer = SelectPeerOfVm(vm, ingress, /*is_local=*/true);
+    if (IsUsableDetour(peer) && TryPassToPeer(peer, frame, kMaxPassCountToVm)) return true;
+  }
+  local->host->ForwardFrame(frame);
+  counters_.Add(RouterCounter::kFramesToHosts);
+  return true;
+}
+
+wire::Link* Forwarder::SelectPeerOfVm(VmId vm, wire::RouterWorkerId ingress, bool is_local) const {
   const RemoteVm* remote = tables_.directory.FindRemoteVm(vm);
-  if (remote == nullptr) return false;
+  if (remote == nullptr) return nullptr;
   // The shard has avoided `ingress`, and it detects a router's failure sooner than this worker
   // does. The other workers of this router probably cannot reach the host either.
   wire::Link* peer = nullptr;
+  int best_rank = -1;
   for (const wire::RouterWorkerId router : remote->routers) {
     wire::Link* link = tables_.peer_routers.FindLiveLink(router);
     if (link == nullptr) continue;
+    const bool is_suspect =
+        wire::AreOfOneRouter(router, ingress) || (is_local && wire::AreOfOneRouter(router, self_));
+    const int rank = (is_suspect ? 0 : 2) + (IsUsableDetour(link) ? 1 : 0);
+    if (rank <= best_rank) continue;
     peer = link;
-    if (!wire::AreOfOneRouter(router, ingress) &&
-        (local == nullptr || !wire::AreOfOneRouter(router, self_)))
-      break;
+    best_rank = rank;
   }
-  return TryPassToPeer(peer, frame, kMaxPassCountToVm);
+  return peer;
 }
 
 bool Forwarder::TryPassToPeer(wire::Link* peer, const Frame& frame, int max_pass_count) {

@@ -52,11 +52,17 @@ class Forwarder {
   bool TryForwardTranslatedStub(Time now, const wire::Frame& frame, Bytes stub);
   bool TryForwardToVm(VmId vm, wire::RouterWorkerId ingress, const wire::Frame& frame);
   bool TryPassToPeer(wire::Link* peer, const wire::Frame& frame, int max_pass_count = 1);
+  // Returns null unless a live peer links to the host of `vm`. `is_local` if this worker does too.
+  wire::Link* SelectPeerOfVm(VmId vm, wire::RouterWorkerId ingress, bool is_local) const;
   bool DropFrame(RouterDrop reason);
 
-  // Whether the result of a frame for `route` can be expected back on the link that carries it.
-  bool ExpectsDirectReturn(const Route& route) const {
-    return route.next_hop == route.owner && !route.owner->IsDegraded() && !tables_.is_shutting_down;
+  // Whether the node at the other end of `next_hop` has a better link to another router.
+  static bool IsAvoided(const wire::Link& next_hop) {
+    return next_hop.HasPeerSignal(wire::LinkSignal::kAvoid);
+  }
+  // A degraded link takes stubs too. Whole packets would keep a congested link congested.
+  bool AcceptsStubs(const Route& route) const {
+    return route.next_hop == route.owner && !tables_.is_shutting_down;
   }
   // Returns null unless `slice` can take a stub at once.
   wire::Link* FindDirectOwner(SliceId slice) const;

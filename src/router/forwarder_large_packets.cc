@@ -54,7 +54,7 @@ bool Forwarder::TryForwardLargeFrame(Time now, const Frame& frame, uint16_t segm
   }
   const auto header = frame.GetHeader<wire::DeliveryHeader>();
   const LocalVm* vm = tables_.directory.FindLocalVm(header.vm);
-  if (vm != nullptr && vm->host->IsUp()) {
+  if (vm != nullptr && vm->host->IsUp() && !IsAvoided(*vm->host)) {
     wire::SendSegments(*vm->host, header, packet);
     counters_.Add(RouterCounter::kFramesToHosts, packet.CountSegments());
   } else {

@@ -66,6 +66,7 @@ struct AttachmentStatus {
 struct RouterStatus {
   bool is_ready = false;  // Has a route and is not shutting down.
   bool has_uplink = false;
+  bool is_impaired = false;  // See HealthReporter::IsImpaired().
   MapVersion map_version = 0;
   std::vector<RouteStatus> routes;  // Ordered by slice.
   bool is_full_mesh = false;        // If so, all workers count the same hosts and VMs.

@@ -35,7 +35,8 @@ RouterWorker::RouterWorker(const RouterConfig& config, int worker_index, Random 
       ingress_(wire::ToRouterWorkerId(links_.GetSelf()), tables_, forwarder_, drops_),
       hosts_(config.cluster_keys, tables_.directory, drops_),
       directory_exchange_(tables_.directory),
-      map_relay_(random.Fork()) {
+      map_relay_(random.Fork()),
+      health_reporter_(links_, live_links_, tables_.peer_routers, drops_, events) {
   SetRouters(config.routers);
 }
 
@@ -60,6 +61,7 @@ bool RouterWorker::TryReceiveLargeFromUplink(Time now, const packet::LargePacket
 
 Time RouterWorker::Poll(Time now, InputState input_state) {
   ingress_.RecordPoll(now, input_state);
+  const bool is_input_stale = links_.IsDeviceInputStale(now);
   links_.RunTimers(now, input_state);
   if (now >= tables_.routes.GetDeadline()) {
     tables_.routes.RunTimers(now);
@@ -69,6 +71,7 @@ Time RouterWorker::Poll(Time now, InputState input_state) {
                                   directory_exchange_.RunTimers(now), map_relay_.RunTimers(now),
                                   forwarder_.RunTimers(now)});
   PublishChangedStates(now);
+  health_reporter_.Poll(now, is_input_stale || ingress_.IsShedding());
   return std::min(deadline, links_.Flush(now));
 }
 
@@ -87,7 +90,7 @@ void RouterWorker::SetRouters(std::span<const wire::RouterAddress> routers) {
 
 std::vector<Ipv4Prefix> RouterWorker::GetRoutedPrefixes() const {
   std::vector<Ipv4Prefix> prefixes;
-  if (tables_.is_shutting_down) return prefixes;
+  if (tables_.is_shutting_down || health_reporter_.ShouldWithdrawRoutes()) return prefixes;
   for (const SliceId slice : tables_.routes.GetRoutedSlices()) {
     prefixes.push_back(*tables_.routes.FindRoute(slice)->prefix);
   }
@@ -99,6 +102,7 @@ RouterStatus RouterWorker::GetStatus() const {
   const wire::RouterState state = GetState();
   RouterStatus status{.is_ready = state.is_ready != 0,
                       .has_uplink = state.has_uplink != 0,
+                      .is_impaired = health_reporter_.IsImpaired(),
                       .map_version = state.map_version,
                       .routes = tables_.routes.GetStatus(),
                       .is_full_mesh = tables_.is_full_mesh,
@@ -131,6 +135,7 @@ void RouterWorker::OnLinkChange(Time now, wire::Link& link) {
   const wire::PeerId peer = link.GetPeer();
   live_links_.erase(peer);
   if (link.IsUp()) live_links_[peer] = &link;
+  health_reporter_.HandleLinkChange(link);
   peers_to_update_.push_back(peer);
   forwarder_.HandleTableChange();
   switch (peer.kind) {

@@ -9,6 +9,7 @@
 #include "base/random.h"
 #include "router/directory_exchange.h"
 #include "router/forwarder.h"
+#include "router/health_reporter.h"
 #include "router/host_registry.h"
 #include "router/ingress.h"
 #include "router/map_relay.h"
@@ -41,7 +42,8 @@ class RouterWorker final : public NodeCore, private wire::LinkHandler {
   // packet.
   void BeginShutdown() { tables_.is_shutting_down = true; }
 
-  // The prefixes to export upstream, ordered: those with a next hop. Empty after BeginShutdown().
+  // The prefixes to export upstream, ordered: those with a next hop. Empty after BeginShutdown(),
+  // and while HealthReporter::ShouldWithdrawRoutes().
   std::vector<Ipv4Prefix> GetRoutedPrefixes() const;
   RouterStatus GetStatus() const;
   const VmDirectory& GetVmDirectory() const { return tables_.directory; }
@@ -81,7 +83,8 @@ class RouterWorker final : public NodeCore, private wire::LinkHandler {
   MapRelay map_relay_;
   std::deque<DelayedAnnouncements> delayed_announcements_;
 
-  absl::btree_map<wire::PeerId, wire::Link*> live_links_;
+  HealthReporter::LiveLinks live_links_;
+  HealthReporter health_reporter_;
   std::vector<wire::PeerId> peers_to_update_;  // Those whose view of this worker may be outdated.
   wire::RouterState published_state_;
   uint64_t published_directory_sequence_ = 0;

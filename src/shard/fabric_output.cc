@@ -7,7 +7,7 @@ namespace shardnat::shard {
 template <typename Header>
 void FabricOutput::SendToRouter(wire::RouterWorkerId preferred, const Header& header,
                                 Bytes payload) {
-  if (wire::Link* link = context_.announcer.SelectLink(preferred)) {
+  if (wire::Link* link = context_.announcer.SelectLink(preferred, payload)) {
     link->SendFrame(header, payload);
     if constexpr (Header::kType == wire::FrameType::kEgress ||
                   Header::kType == wire::FrameType::kLookup) {

@@ -27,6 +27,7 @@ HostedSlice::HostedSlice(WorkerContext& context, const store::SliceRecord& recor
       slice_(record.id, record.prefix, context.config.slice, context.config.replication.lease,
              std::move(random), context.now, output_, context.flow_events),
       replica_(context.now, context.replicas, record, slice_) {
+  slice_.SetOutageHistory(context.outages);
   PassClusterStateToSlice();
 }
 
@@ -71,12 +72,14 @@ wire::Account HostedSlice::FindAccount(const wire::Frame& frame) const {
 void HostedSlice::ReturnFrame(const wire::Frame& frame) {
   if (!hold_queue_.ReturnFrame(context_.now, frame, FindAccount(frame))) {
     context_.drops.Add(ShardDrop::kHoldQueueFull);
+    context_.outages.RecordOutage(context_.now);
   }
 }
 
 void HostedSlice::HoldFrame(const wire::Frame& frame) {
   if (!hold_queue_.AppendFrame(context_.now, frame, FindAccount(frame))) {
     context_.drops.Add(ShardDrop::kHoldQueueFull);
+    context_.outages.RecordOutage(context_.now);
     return;
   }
   ++newly_held_count_;
@@ -127,6 +130,7 @@ Time HostedSlice::ReleaseHeldFrames() {
   while (hold_queue_.GetOldestArrival() <= now - max_age) {
     hold_queue_.RemoveOldestFrames(1);
     context_.drops.Add(ShardDrop::kHoldTimeout);
+    context_.outages.RecordOutage(now);
   }
 
   const size_t max_count = kReleaseBatchSize + std::exchange(newly_held_count_, 0);
@@ -151,16 +155,6 @@ Time HostedSlice::ReleaseHeldFrames() {
   return hold_queue_.IsEmpty() ? kNever : now;
 }
 
-void HostedSlice::DetectOutage() {
-  const Time now = context_.now;
-  const uint64_t stale_count = context_.links.GetStalePacketCount();
-  if (std::exchange(stale_packet_count_, stale_count) != stale_count ||
-      hold_queue_.GetOldestArrival() <= now - context_.config.link.max_packet_age ||
-      context_.announcer.SelectLink(wire::kNoRouterWorker) == nullptr) {
-    slice_.SuspendExpiry(outage_tracker_.RecordSymptom(now));
-  }
-}
-
 Time HostedSlice::Poll(InputState input_state) {
   const Time now = context_.now;
   const auto get_duties = [&] {
@@ -172,8 +166,6 @@ Time HostedSlice::Poll(InputState input_state) {
        FindOwnerLink() != nullptr)) {
     slice_.ReportSynchronized(now);
   }
-
-  DetectOutage();
 
   // The replica comes last, so that it sends the records of this iteration.
   const Time deadline =

@@ -4,7 +4,6 @@
 
 #include "replication/replica.h"
 #include "shard/fabric_output.h"
-#include "shard/outage_tracker.h"
 #include "shard/worker_context.h"
 #include "slice/slice.h"
 #include "wire/hold_queue.h"
@@ -51,7 +50,6 @@ class HostedSlice {
   wire::Account FindAccount(const wire::Frame& frame) const;
   void ReturnFrame(const wire::Frame& frame);
   Time ReleaseHeldFrames();
-  void DetectOutage();
 
   WorkerContext& context_;
   wire::HoldBuffer hold_buffer_;
@@ -62,8 +60,6 @@ class HostedSlice {
   replication::Route announced_route_;
   std::vector<wire::Frame> batch_;
   size_t newly_held_count_ = 0;  // Since the last Poll().
-  OutageTracker outage_tracker_{context_.config.link.max_packet_age};
-  uint64_t stale_packet_count_ = context_.links.GetStalePacketCount();  // At the last Poll().
 };
 
 }  // namespace shardnat::shard

@@ -155,6 +155,7 @@ void ShardWorker::Reload(const ShardConfig& config) {
 Time ShardWorker::Poll(Time now, InputState input_state) {
   context_.now = now;
   context_.links.RunTimers(now, input_state);
+  outage_detector_.Poll(now);
 
   Time deadline = kNever;
   Time oldest_held_arrival = kNever;

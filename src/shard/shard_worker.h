@@ -5,6 +5,7 @@
 #include "absl/container/btree_map.h"
 #include "base/node_core.h"
 #include "shard/hosted_slice.h"
+#include "shard/outage_detector.h"
 #include "shard/store_repairer.h"
 #include "shard/tenant_exchange.h"
 #include "shard/worker_context.h"
@@ -58,6 +59,7 @@ class ShardWorker final : public NodeCore, private wire::LinkHandler {
   const int worker_index_;
   Random random_;
   WorkerContext context_;
+  OutageDetector outage_detector_{context_.links, context_.announcer.routers(), context_.outages};
   StoreRepairer store_repairer_;
   TenantExchange tenant_exchange_;
   SliceTable slices_;

@@ -38,7 +38,7 @@ Time TenantExchange::Poll(const absl::btree_map<SliceId, std::unique_ptr<HostedS
 }
 
 void TenantExchange::SendThroughRouter(SliceId destination, SliceId source, Bytes message) {
-  if (wire::Link* router = context_.announcer.SelectLink(wire::kNoRouterWorker)) {
+  if (wire::Link* router = context_.announcer.SelectLink(source, destination)) {
     router->SendFrame(wire::SliceMessageHeader{destination, source, kTopic}, message);
   }
 }

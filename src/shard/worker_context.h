@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "nat/flow_event.h"
+#include "nat/outage_history.h"
 #include "replication/environment.h"
 #include "shard/map_source.h"
 #include "shard/peer_links.h"
@@ -49,6 +50,7 @@ struct WorkerContext final : replication::Environment {
   wire::RouteAnnouncer announcer;
   PeerLinks peers;
   MapSource map_source;
+  nat::OutageHistory outages;
   replication::Context replicas;
 
   Counters<ShardCounter> counters;

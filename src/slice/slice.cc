@@ -73,8 +73,6 @@ Time Slice::Poll(Time now, InputState input_state) {
        context_.unverified_refusals.Poll(now), ReleaseRetiredMemory(now)});
 }
 
-void Slice::SuspendExpiry(Time end) { table_->sessions().SuspendExpiry(end); }
-
 void Slice::ReportSynchronized(Time now) { table_->sessions().ReportSynchronized(now); }
 
 void Slice::HandleFrames(Time now, std::span<const wire::Frame> frames) {
@@ -148,6 +146,7 @@ FlowTrace Slice::TraceFlow(Time now, const packet::FlowKey& flow) const {
 
 void Slice::StartOwning(Time now, Epoch epoch, replication::OwnershipCause cause,
                         replication::Log& log) {
+  if (outages_ != nullptr) table_->sessions().SetOutageHistory(*outages_);
   packet_path_ = std::make_unique<PacketPath>(now, epoch, cause, context_, *table_, log);
   if (cause == replication::OwnershipCause::kReset) table_->sessions().QuarantineAllPorts(now);
   ApplyTenantPolicy();

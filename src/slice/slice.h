@@ -39,8 +39,8 @@ class Slice final : public replication::ReplicatedState {
   // Call it in each iteration, after the input and before the replica sends its log. Returns the
   // time of the next call.
   Time Poll(Time now, InputState input_state);
-  // No session of the current table expires before `end`.
-  void SuspendExpiry(Time end);
+  // Must precede StartOwning(). `outages` must outlive the slice.
+  void SetOutageHistory(const nat::OutageHistory& outages) { outages_ = &outages; }
   // See nat::SessionTable::ReportSynchronized().
   void ReportSynchronized(Time now);
 
@@ -89,6 +89,7 @@ class Slice final : public replication::ReplicatedState {
 
   Random random_;
   nat::FlowEventSink* flow_events_;
+  const nat::OutageHistory* outages_ = nullptr;
   SliceContext context_;
   TenantTable tenants_;
   Time last_poll_time_;

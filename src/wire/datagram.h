@@ -23,6 +23,17 @@ struct Rejection {
   DatagramType type = DatagramType::kRejection;
 };
 
+// The bits of BundleHeader::flags that the user of a link sets. Version 0.2.0 ignores them.
+enum class LinkSignal : uint8_t {
+  // To a router: the sender has a better link to another router. From a router: most of its shards
+  // say so, or have a degraded link to it.
+  kAvoid = 1 << 5,
+  // From a router to a shard: packets of any session may be lost before they reach the shard.
+  kPacketLoss = 1 << 6,
+  // The same, but only for the packets that hosts send to this router.
+  kHostPacketLoss = 1 << 7,
+};
+
 // Followed by frames, the tag of the header and the frames, and padding that is ignored.
 struct BundleHeader {
   static constexpr uint8_t kHearsPeer = 1 << 0;   // The sender receives this link's datagrams.

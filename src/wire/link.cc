@@ -142,6 +142,7 @@ void Link::ForgetPeer() {
   } else if (had_state) {
     context_.handler.OnLinkChange(context_.now, *this);
   }
+  damper_ = FlapDamper(context_.config.settings.max_packet_age);
 }
 
 Time Link::RunTimers() {
@@ -157,7 +158,9 @@ Time Link::RunTimers() {
       heartbeat_target_.reset();
     }
   }
+  is_held_down_ = damper_.IsHeldDown(now);
   UpdateState();
+  DetectPacketLoss();
   if (now >= next_heartbeat_time_) {
     next_heartbeat_time_ = GetNextMultiple(now, heartbeat_.interval, heartbeat_phase_);
     RunHeartbeatTimer();
@@ -215,11 +218,36 @@ bool Link::IsExpired() const {
          (!hears_peer_ && context_.now - last_receive_time_ > kSilentLinkLifetime);
 }
 
+void Link::DetectPacketLoss() {
+  // A host or upstream peer that is cut off keeps no copy of its packets.
+  const bool is_edge_cut_off = has_failed_ && !is_up_ && IsEdge(peer_.kind);
+  // The end that is not a router selects the link. While it avoids it, only heartbeats are lost.
+  const uint8_t selecting_end_flags =
+      context_.config.self.kind == PeerKind::kRouter ? peer_flags_ : signals_;
+  if ((quality_.HasLoss() || is_edge_cut_off) &&
+      (selecting_end_flags & ToNumber(LinkSignal::kAvoid)) == 0) {
+    context_.RecordPacketLoss(peer_.kind);
+  }
+}
+
+LinkHealth Link::ComputeHealth() const {
+  if (!is_up_) return LinkHealth::kDown;
+  if (is_degraded_) return LinkHealth::kDegraded;
+  if (HasPeerSignal(LinkSignal::kAvoid)) return LinkHealth::kAvoidedByPeer;
+  return is_held_down_ ? LinkHealth::kHeldDown : LinkHealth::kHealthy;
+}
+
 void Link::UpdateState() {
   const bool is_up = hears_peer_ && HasPeerFlag(BundleHeader::kHearsPeer);
   const bool is_degraded =
       is_up && (quality_.IsLossy() || quality_.IsSlow() || HasPeerFlag(BundleHeader::kDegraded));
-  if (is_up == is_up_ && is_degraded == is_degraded_) return;
+  if (is_up == is_up_ && is_degraded == is_degraded_) {
+    const LinkHealth health = ComputeHealth();
+    if (std::exchange(health_, health) != health) {
+      context_.handler.OnLinkChange(context_.now, *this);
+    }
+    return;
+  }
   if (is_up_ && !is_up) {
     replay_monitor_.HandleLinkFailure(context_.now, peer_.kind == PeerKind::kRouter);
   }
@@ -228,12 +256,29 @@ void Link::UpdateState() {
   is_degraded_ = is_degraded;
   rejecting_peer_version_.reset();
   ReportStateChange();
+  UpdateHoldDown();
+  health_ = ComputeHealth();
   context_.handler.OnLinkChange(context_.now, *this);
   if (is_up) {
     state_exchange_.Retransmit();
   } else {
     ReplayUnacknowledgedFrames();
   }
+}
+
+void Link::UpdateHoldDown() {
+  if (peer_.kind != PeerKind::kRouter) return;  // Only routers are interchangeable.
+  const Time now = context_.now;
+  if (!is_up_) {
+    damper_.RecordFailure(last_receive_time_);
+  } else if (is_degraded_) {
+    damper_.RecordDegradation(now);
+  } else if (const Duration hold_down = damper_.RecordRecovery(now); hold_down > 0s) {
+    context_.events.ReportEvent({Event::Severity::kInfo, "link_held_down",
+                                 fmt::format("other routers are preferred to {} for {}",
+                                             ToString(peer_), FormatDuration(hold_down))});
+  }
+  is_held_down_ = damper_.IsHeldDown(now);
 }
 
 void Link::ReportStateChange() {

@@ -9,6 +9,7 @@
 #include "base/ids.h"
 #include "base/prefetch.h"
 #include "base/time.h"
+#include "wire/flap_damper.h"
 #include "wire/frame.h"
 #include "wire/link_context.h"
 #include "wire/link_keys.h"
@@ -19,6 +20,15 @@
 #include "wire/state_exchange.h"
 
 namespace shardnat::wire {
+
+// Ordered from worst to best.
+enum class LinkHealth : uint8_t {
+  kDown,
+  kDegraded,
+  kAvoidedByPeer,  // The peer signals LinkSignal::kAvoid.
+  kHeldDown,       // See FlapDamper.
+  kHealthy,
+};
 
 // An authenticated, unreliable channel to one peer. Frames may be lost or reordered, but a link
 // never delivers one twice. Owned by a LinkSet.
@@ -37,6 +47,12 @@ class Link {
   bool IsUp() const { return is_up_; }
   // Whether the link loses or delays datagrams for a reason other than overload of either end.
   bool IsDegraded() const { return is_degraded_; }
+  LinkHealth GetHealth() const { return health_; }
+  // The signal is part of every bundle until it is changed.
+  void SetSignal(LinkSignal signal, bool is_set);
+  // As of the last bundle, also while the link is down.
+  bool HasPeerSignal(LinkSignal signal) const { return HasPeerFlag(ToNumber(signal)); }
+  Time GetLastReceiveTime() const { return last_receive_time_; }
   // Whether the peer has more input than it can read.
   bool IsPeerOverloaded() const { return HasPeerFlag(BundleHeader::kOverloaded); }
   // The approximate size of the frames retained for replay.
@@ -123,7 +139,10 @@ class Link {
   Time GetSilenceDeadline() const;
   Time DetectSilence();
   bool IsExpired() const;
+  void DetectPacketLoss();
+  LinkHealth ComputeHealth() const;
   void UpdateState();
+  void UpdateHoldDown();
   void ReportStateChange();
   void ReplayUnacknowledgedFrames();
   void PrefetchKey() const {
@@ -154,6 +173,9 @@ class Link {
   bool is_up_ = false;
   bool is_degraded_ = false;
   bool is_key_retired_ = false;
+  bool is_held_down_ = false;
+  LinkHealth health_ = LinkHealth::kDown;
+  uint8_t signals_ = 0;
   uint8_t peer_flags_ = 0;
   Time last_receive_time_;
   std::shared_ptr<ProcessHeartbeat::Target> heartbeat_target_;  // Null if this process has none.
@@ -170,6 +192,7 @@ class Link {
   const HeartbeatSettings heartbeat_;
   const Duration heartbeat_phase_;
   const uint64_t instance_;
+  FlapDamper damper_{context_.config.settings.max_packet_age};
   std::optional<uint64_t> peer_instance_;
   Incarnation peer_incarnation_ = 0;
   std::optional<uint8_t> rejecting_peer_version_;  // Set while the peer rejects handshakes.
@@ -193,7 +216,7 @@ class LinkHandler {
   // a handler can collect frames and process them as a batch after Receive() returns.
   virtual void OnFrame(Time now, Link& link, const Frame& frame) = 0;
 
-  // IsUp(), IsDegraded() or GetPeerState() has changed. A restart of the peer always shows as down,
+  // GetHealth() or GetPeerState() has changed. A restart of the peer always shows as down,
   // then up. A link is destroyed only while it is down and not requested by Connect().
   virtual void OnLinkChange(Time now, Link& link) = 0;
 

@@ -44,6 +44,8 @@ struct LinkContext {
     counters.Add(LinkCounter::kDatagramsSent);
   }
 
+  void RecordPacketLoss(PeerKind sender) { last_loss_times[ToNumber(sender)] = now; }
+
   LinkSetConfig config;
   Random random;
   DatagramSender& sender;
@@ -55,6 +57,8 @@ struct LinkContext {
   ReplayHistory replay_history{};
   Counters<LinkCounter> counters{};
   Counters<LinkDrop> drops{};
+  // By the PeerKind of the sender.
+  std::array<Time, 4> last_loss_times{Time::min(), Time::min(), Time::min(), Time::min()};
   std::vector<Link*> links_to_flush{};
   std::vector<std::unique_ptr<TrainBuffer>> free_buffers{};
   std::vector<uint8_t> dropped_frame{};  // What Link::AppendFrame() returns for a dropped frame.

@@ -8,15 +8,17 @@
 
 namespace shardnat::wire {
 
-// Spreads traffic over alternative next hops, using those of the highest rank. While the membership
-// is constant, a key changes its link only if that link's rank is no longer the highest.
+// Spreads traffic over the best of alternative next hops. While the membership is constant, a key
+// changes its link only if that link is no longer among the best.
 class LinkGroup {
  public:
-  // Must be called whenever a member's link changes. Links that are down are never selected; a
-  // preferred link ranks above all others, and then a healthy link above a degraded one.
-  void UpdateMember(Link& link, bool is_preferred = true);
+  // Must be called whenever a member's link changes. Links that are down are never selected. The
+  // others rank by `is_ready`, then by having GetRequiredHealth(), then by `is_preferred`.
+  void UpdateMember(Link& link, bool is_ready = true, bool is_preferred = true);
   void RemoveMember(PeerId peer);
   bool HasMembers() const { return !members_.empty(); }
+  // The health below which a link is avoided. Never LinkHealth::kDown.
+  LinkHealth GetRequiredHealth() const { return required_health_; }
 
   // Returns null if no link is up.
   Link* SelectLink(uint64_t key) const {
@@ -31,14 +33,19 @@ class LinkGroup {
   struct Member {
     PeerId peer;
     Link* link = nullptr;  // Valid only if `rank` is positive.
+    LinkHealth health = LinkHealth::kDown;
+    bool is_ready = false;
+    bool is_preferred = false;
     int rank = 0;
   };
 
+  LinkHealth ComputeRequiredHealth() const;
   void UpdateBestLinks();
 
   std::vector<Member> members_;  // Ordered by peer, so that all workers select alike.
   std::vector<Link*> best_links_;
   int best_rank_ = 0;
+  LinkHealth required_health_ = LinkHealth::kDegraded;
 };
 
 }  // namespace shardnat::wire

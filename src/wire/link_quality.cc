@@ -26,7 +26,9 @@ void LinkQuality::Symptom::RecordSample(bool is_present) {
 void LinkQuality::TakeSample(Time now, const LinkProgress& progress, bool is_up) {
   next_sample_time_ = now + max_packet_age_ / kSamplesPerPacketAge;
   SampleLoss(progress);
-  delay_.RecordSample(is_up && !was_overloaded_ &&
+  // A slow network delivers in bursts, and so causes brief overloads. Those explain no long delay.
+  const bool was_mostly_overloaded = std::exchange(overloaded_bundle_surplus_, 0) > 0;
+  delay_.RecordSample(is_up && !was_mostly_overloaded &&
                       progress.acknowledged_counter + 1 < checkpoints_[0].next_counter);
   was_overloaded_ = false;
 
@@ -50,8 +52,9 @@ void LinkQuality::SampleLoss(const LinkProgress& progress) {
   }
   // A lossy link is avoided, and then carries too few bundles to exceed the tolerated count.
   const uint64_t tolerated_count = loss_.is_active ? 0 : kToleratedLostCount;
-  loss_.RecordSample(!was_overloaded_ && lost_count > tolerated_count &&
-                     lost_count * 100 > expected_count * kToleratedLossPercent);
+  has_last_sample_loss_ =
+      lost_count > tolerated_count && lost_count * 100 > expected_count * kToleratedLossPercent;
+  loss_.RecordSample(!was_overloaded_ && has_last_sample_loss_);
   loss_period_count_ = 0;
   sampled_expected_count_ = progress.expected_count;
   sampled_received_count_ = progress.received_count;

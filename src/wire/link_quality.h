@@ -25,11 +25,16 @@ class LinkQuality {
   void Update(Time now, const LinkProgress& progress, bool is_up) {
     if (now >= next_sample_time_) TakeSample(now, progress, is_up);
   }
-  // Excludes the current sample from the loss and delay estimates.
-  void RecordOverload() { was_overloaded_ = true; }
+  // Must be called for each received bundle. `is_overloaded` tells whether either end is.
+  void RecordBundle(bool is_overloaded) {
+    was_overloaded_ |= is_overloaded;
+    overloaded_bundle_surplus_ += is_overloaded ? 1 : -1;
+  }
 
   // Whether the peer's bundles are persistently lost.
   bool IsLossy() const { return loss_.is_active; }
+  // Whether IsLossy(), or the last sample had such loss. Here overload is no excuse.
+  bool HasLoss() const { return loss_.is_active || has_last_sample_loss_; }
   // Whether acknowledgments persistently take over a quarter of max_packet_age.
   bool IsSlow() const { return delay_.is_active; }
   // Whether a bundle with this acknowledgment may be older than max_packet_age. A bundle is younger
@@ -62,6 +67,8 @@ class LinkQuality {
   Time next_sample_time_ = Time::min();
   uint64_t min_fresh_counter_ = 0;
   bool was_overloaded_ = false;
+  bool has_last_sample_loss_ = false;
+  int overloaded_bundle_surplus_ = 0;  // Over the other bundles of the current sample.
   Symptom loss_;
   Symptom delay_;
   Duration max_packet_age_;

@@ -31,7 +31,7 @@ void Link::ReceiveBundle(const Datagram& datagram, const BundleHeader& header) {
     peer_flags_ = header.flags;
   }
   quality_.Update(context_.now, progress_, is_up_);
-  if (IsPeerOverloaded() || context_.monitor.IsOverloaded(context_.now)) quality_.RecordOverload();
+  quality_.RecordBundle(IsPeerOverloaded() || context_.monitor.IsOverloaded(context_.now));
 
   last_receive_time_ = context_.now;
   if (!std::exchange(hears_peer_, true)) QueueHeartbeat();
@@ -54,6 +54,7 @@ void Link::DeliverFrames(MutableBytes frames, uint64_t counter, bool is_stale) {
     if (IsForwarded(frame->type)) {
       if (is_stale) {
         context_.drops.Add(LinkDrop::kStalePacket);
+        if (HasPacket(frame->type)) context_.RecordPacketLoss(peer_.kind);
         continue;
       }
       if (std::exchange(must_delay_ack, false)) {

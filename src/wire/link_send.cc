@@ -94,7 +94,13 @@ uint8_t Link::GetLocalFlags() const {
          (is_requested_ ? BundleHeader::kRequested : 0) |
          (quality_.IsLossy() || context_.monitor.IsStarved() ? BundleHeader::kDegraded : 0) |
          (context_.monitor.IsOverloaded(context_.now) ? BundleHeader::kOverloaded : 0) |
-         (is_key_retired_ ? BundleHeader::kKeyRetired : 0);
+         (is_key_retired_ ? BundleHeader::kKeyRetired : 0) | signals_;
+}
+
+void Link::SetSignal(LinkSignal signal, bool is_set) {
+  if (((signals_ & ToNumber(signal)) != 0) == is_set) return;
+  signals_ ^= ToNumber(signal);
+  QueueHeartbeat();
 }
 
 void Link::QueueHeartbeat() {

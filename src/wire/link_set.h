@@ -58,8 +58,9 @@ class LinkSet {
   // longer than kMaxPacketAge. Stale packets that arrive on links never reach the handler.
   bool IsDeviceInputStale(Time now);
 
-  // How many received packets were discarded because of their age.
-  uint64_t GetStalePacketCount() const { return context_.drops.Get(LinkDrop::kStalePacket); }
+  // When packets from a peer of kind `sender` were last discarded for their age, or were being lost
+  // on a link that is in use. Time::min() if never.
+  Time GetLastLossTime(PeerKind sender) const { return context_.last_loss_times[ToNumber(sender)]; }
   // Whether an outbound packet that reached this shard at `arrival_time` and is not marked as a
   // copy has one. `origin` must be unknown if the packet may have been on another link to a shard
   // before.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "packet/packet_view.h"
+
 namespace shardnat::wire {
 
 RouteAnnouncer::RouteAnnouncer(LinkSet& links, std::span<const RouterAddress> routers)
@@ -52,6 +54,13 @@ Link* RouteAnnouncer::FindRoutingLink(SliceId slice, Epoch epoch) const {
 bool RouteAnnouncer::HasHealthyRouter() const {
   return std::ranges::any_of(routers_.GetLinks(),
                              [](const Link* link) { return link->IsUp() && !link->IsDegraded(); });
+}
+
+Link* RouteAnnouncer::SelectAlternativeLink(RouterWorkerId ingress, Bytes packet) const {
+  if (packet.empty()) return routers_.SelectLink(ToNumber(ingress));
+  // Another router could only pass a stub to the one that has its payload.
+  Link* link = packet::IsStub(packet) ? routers_.FindLiveLink(ingress) : nullptr;
+  return link != nullptr ? link : routers_.SelectLink(packet::ipv4::GetAddressPair(packet));
 }
 
 void RouteAnnouncer::PublishState() {

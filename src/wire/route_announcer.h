@@ -55,11 +55,14 @@ class RouteAnnouncer {
   RecordVersion GetNewestVersion(SliceId slice) const { return GetSummary(slice).newest_version; }
   // Whether a link to a router is up and not degraded.
   bool HasHealthyRouter() const;
+  const RouterLinks& routers() const { return routers_; }
 
-  // Returns the link to `preferred` if it is healthy, otherwise another link chosen by the value of
-  // `preferred`, or null if none is up. Pass the flow's ingress for every frame of a flow.
-  Link* SelectLink(RouterWorkerId preferred) const {
-    return routers_.SelectPreferredLink(preferred);
+  // Returns the link for `packet`, which has arrived through `ingress`, or null if none is up. That
+  // is the link to `ingress` unless it is avoided. Its flows are then spread over the best links.
+  // `packet` is empty for a frame that has none.
+  Link* SelectLink(RouterWorkerId ingress, Bytes packet = {}) const {
+    Link* link = routers_.FindUsableLink(ingress);
+    return link != nullptr ? link : SelectAlternativeLink(ingress, packet);
   }
   // Returns the link for messages between two slices, or null if none is up. The pairs are spread
   // over the routers, because the messages of a new owner can congest a single link.
@@ -76,6 +79,7 @@ class RouteAnnouncer {
     absl::btree_map<Epoch, PeerId> routing_workers;  // One with a route to each epoch's owner.
   };
 
+  Link* SelectAlternativeLink(RouterWorkerId ingress, Bytes packet) const;
   void PublishState();
   void SummarizeReports();
   const Summary& GetSummary(SliceId slice) const;

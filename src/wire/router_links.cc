@@ -50,11 +50,16 @@ void RouterLinks::HandleLinkChange(Link& link) {
   const RouterWorkerId worker = ToRouterWorkerId(link.GetPeer());
   if (GetEntry(worker).link == nullptr) return;
   Entry& entry = entries_[ToNumber(worker)];
-  const bool is_ready = IsRouterReady(link);
-  entry.is_healthy = is_ready && !link.IsDegraded();
+  entry.health = link.GetHealth();
+  entry.is_ready = IsRouterReady(link);
   const PeerId self = link_set_.GetSelf();
   if (self.kind != PeerKind::kRouter || self.node != link.GetPeer().node) {
-    group_.UpdateMember(link, is_ready && entry.is_preferred);
+    group_.UpdateMember(link, entry.is_ready, entry.is_preferred);
+  }
+  if (self.kind == PeerKind::kRouter) return;
+  for (Link* router : links_) {
+    if (!router->IsUp()) continue;
+    router->SetSignal(LinkSignal::kAvoid, router->GetHealth() < group_.GetRequiredHealth());
   }
 }
 

@@ -11,7 +11,7 @@ namespace shardnat::wire {
 struct RouterWorkerAddress {
   PeerId peer;
   Endpoint base;
-  bool is_preferred = true;  // Otherwise it ranks as a router that is not ready.
+  bool is_preferred = true;  // Otherwise it is used only if it is better than all of those.
 };
 
 std::vector<RouterWorkerAddress> ListRouterWorkers(std::span<const RouterAddress> routers);
@@ -20,7 +20,8 @@ std::vector<RouterWorkerAddress> ListRouterWorkers(std::span<const RouterAddress
 // that receives it from the uplink can keep its payload.
 bool IsFullMesh(std::span<const RouterAddress> routers, const LinkSettings& settings);
 
-// The links from one worker to router workers, and the choice among them.
+// The links from one worker to router workers, and the choice among them. Unless the worker is
+// a router, it signals LinkSignal::kAvoid on the links that it avoids for their health.
 class RouterLinks {
  public:
   // `links` must outlive this object.
@@ -41,17 +42,19 @@ class RouterLinks {
   }
   // Selects by `key` among the best links to other nodes. Returns null if none is up.
   Link* SelectLink(uint64_t key) const { return group_.SelectLink(key); }
-  // Returns the link to `preferred` if it is healthy and its router is ready, else SelectLink().
-  Link* SelectPreferredLink(RouterWorkerId preferred) const {
-    const Entry entry = GetEntry(preferred);
-    return entry.is_healthy ? entry.link : SelectLink(ToNumber(preferred));
+  // Returns the link to `worker` if its router is ready and the link is not avoided, otherwise
+  // null.
+  Link* FindUsableLink(RouterWorkerId worker) const {
+    const Entry entry = GetEntry(worker);
+    return entry.is_ready && entry.health >= group_.GetRequiredHealth() ? entry.link : nullptr;
   }
   bool HasReadyRouter() const;
 
  private:
   struct Entry {
     Link* link = nullptr;
-    bool is_healthy = false;
+    LinkHealth health = LinkHealth::kDown;
+    bool is_ready = false;
     bool is_preferred = true;
   };
 

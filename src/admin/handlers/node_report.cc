@@ -50,6 +50,7 @@ absl::StatusOr<json> BuildReport(server::RouterServer& node) {
   report.update({{"map_version", GetMinimum(workers, &RouterStatus::map_version)},
                  {"route_propagation_s", ToSeconds(route_propagation)},
                  {"has_uplink", GetMinimum(workers, &RouterStatus::has_uplink)},
+                 {"impaired", std::ranges::any_of(workers, &RouterStatus::is_impaired)},
                  {"host_count", get_total(&RouterStatus::host_count)},
                  {"stale_host_count", get_total(&RouterStatus::stale_host_count)},
                  {"vm_count", get_total(&RouterStatus::attached_vm_count)},

@@ -1,0 +1,226 @@
+// A router, or some of its links, is slow or lossy but not dead.
+
+#include <set>
+
+#include "sim/scenarios/scenario.h"
+
+namespace shardnat::sim {
+namespace {
+
+constexpr Node kRouter = Node::Router(0);
+constexpr Duration kUdpTimeout = 5s;
+constexpr Duration kOutageExtension = nat::Settings().outage_extension;
+
+enum class Defect : uint8_t { kDelay, kJitter, kLoss, kRateLimit, kStalls };
+enum class Direction : uint8_t { kBoth, kFromRouter, kToRouter };
+
+Options MakeOptions(int router_count, bool is_full_mesh, bool has_single_homed_hosts = false) {
+  Options options{.shard_count = 5,
+                  .router_count = router_count,
+                  .host_count = 4,
+                  .has_single_homed_hosts = has_single_homed_hosts};
+  options.shard.link.max_full_mesh_worker_count = is_full_mesh ? router_count : 0;
+  options.shard.slice.nat.timeouts.udp = kUdpTimeout;
+  return options;
+}
+
+// Empty `peers` select every link of kRouter.
+Selector SelectLinks(const std::vector<Node>& peers, Direction direction = Direction::kBoth) {
+  if (direction == Direction::kToRouter) return {peers, {kRouter}};
+  return {{kRouter}, peers, direction == Direction::kBoth};
+}
+
+// The queue holds 600 ms.
+Bottleneck MakeBottleneck(int bytes_per_second) {
+  return {.service_time = 1us,
+          .max_queue_length = 600'000,
+          .byte_time = Duration(1s) / bytes_per_second};
+}
+
+class SlowRouterScenario : public Scenario {
+ public:
+  static constexpr Duration kSendInterval = 20ms;
+
+  // Opens four TCP flows from each VM.
+  explicit SlowRouterScenario(const Options& options) : Scenario(options) {
+    for (int index = 0; index < 4 * options.host_count * options.tenant_count; ++index) {
+      const Vm vm = GetVm(1 + index % options.tenant_count,
+                          index / options.tenant_count % options.host_count);
+      EXPECT_TRUE(ConnectFlow({.vm = vm, .remote = {GetServerAddress(index), 443}}).is_established);
+    }
+    RunFor(1s);
+  }
+
+  void InjectDefect(const Selector& links, Defect defect) {
+    switch (defect) {
+      case Defect::kDelay:
+        network().ImpairMessages(links, {.delay = 550ms});
+        break;
+      case Defect::kJitter:
+        network().ImpairMessages(links, {.delay = 300ms, .jitter = 250ms});
+        break;
+      case Defect::kLoss:
+        network().ImpairMessages(links, {.loss_probability = 0.3});
+        break;
+      case Defect::kRateLimit:  // Only heartbeats fit, so the links recover while they are avoided.
+        network().LimitRate(links, MakeBottleneck(40'000));
+        break;
+      case Defect::kStalls:
+        ReleasePeriodically(network().HoldMessages(links));
+        break;
+    }
+  }
+
+  // Sends on each flow in both directions. Returns the total length of the send intervals with a
+  // packet that was lost or took over 100 ms.
+  Duration MeasureDisruption(Duration duration) {
+    const size_t first_id = traffic().packets().size();
+    for (Duration elapsed{}; elapsed < duration; elapsed += kSendInterval) {
+      for (const Flow& flow : traffic().flows()) {
+        for (const Side side : {Side::kServer, Side::kVm}) traffic().SendPacket(flow, side, 600);
+      }
+      RunFor(kSendInterval);
+    }
+    std::set<Time> send_times;
+    for (size_t id = first_id; id < traffic().packets().size(); ++id) {
+      const SentPacket& packet = traffic().packets()[id];
+      if (packet.delivery_time > packet.send_time + 100ms) send_times.insert(packet.send_time);
+    }
+    return std::ssize(send_times) * kSendInterval;
+  }
+
+ private:
+  void ReleasePeriodically(Network::RuleId rule) {
+    ScheduleAfter(400ms, [this, rule] {
+      network().ReleaseHeldMessages(rule);
+      ReleasePeriodically(rule);
+    });
+  }
+};
+
+void ExpectRouterIsAvoided(const std::vector<Node>& peers) {
+  constexpr std::array kDirections = {Direction::kBoth, Direction::kFromRouter,
+                                      Direction::kToRouter};
+  const std::array topologies = {MakeOptions(2, true), MakeOptions(3, true), MakeOptions(3, false)};
+  for (const Defect defect : {Defect::kDelay, Defect::kJitter, Defect::kLoss, Defect::kStalls}) {
+    for (const Direction direction : kDirections) {
+      SCOPED_TRACE(fmt::format("defect {}, direction {}", ToNumber(defect), ToNumber(direction)));
+      SlowRouterScenario sim(
+          topologies.at((ToNumber(defect) + ToNumber(direction)) % topologies.size()));
+      sim.InjectDefect(SelectLinks(peers, direction), defect);
+      sim.MeasureDisruption(2s);
+      EXPECT_EQ(ToSeconds(sim.MeasureDisruption(2s)), 0);
+      EXPECT_EQ(sim.cluster().GetCounter(kAllShards, "shard.takeover"), 0);
+    }
+  }
+}
+
+TEST(SlowRouterTest, SlowMachineIsAvoided) { ExpectRouterIsAvoided({}); }
+TEST(SlowRouterTest, SlowPathsToAllShardsAreAvoided) { ExpectRouterIsAvoided({kAllShards}); }
+TEST(SlowRouterTest, HostsLeaveARouterThatIsFastOnlyForThem) {
+  ExpectRouterIsAvoided({kAllShards, kAllRouters});
+}
+TEST(SlowRouterTest, SlowPathsToAnOwnerAndItsBuddyAreAvoided) {
+  ExpectRouterIsAvoided({Node::Shard(0), Node::Shard(1)});
+}
+TEST(SlowRouterTest, SlowPathsToHostsAreAvoided) { ExpectRouterIsAvoided({kAllHosts}); }
+TEST(SlowRouterTest, SlowPathToTheUpstreamPeerIsAvoided) { ExpectRouterIsAvoided({kUpstream}); }
+
+TEST(SlowRouterTest, RouterWithTooLittleThroughputIsRetriedRarelyAndUsedOnceRepaired) {
+  SlowRouterScenario sim(MakeOptions(2, /*is_full_mesh=*/true));
+  sim.InjectDefect(SelectLinks({}), Defect::kRateLimit);
+  EXPECT_LT(ToSeconds(sim.MeasureDisruption(15s)), 3);
+  EXPECT_EQ(ToSeconds(sim.MeasureDisruption(20s)), 0);
+  sim.network().RemoveAllRules();
+  sim.RunFor(10s);
+  const uint64_t frame_count = sim.cluster().GetCounter(kRouter, "router.frames_to_shards");
+  EXPECT_EQ(ToSeconds(sim.MeasureDisruption(1s)), 0);
+  EXPECT_GT(sim.cluster().GetCounter(kRouter, "router.frames_to_shards"), frame_count + 1'000);
+}
+
+// Whole packets instead of stubs would keep the link saturated.
+TEST(SlowRouterTest, OnlyRouterOfAHostRecoversFromBriefCongestion) {
+  SlowRouterScenario sim(MakeOptions(2, /*is_full_mesh=*/true, /*has_single_homed_hosts=*/true));
+  sim.network().LimitRate(SelectLinks({kAllShards}), MakeBottleneck(450'000));
+  EXPECT_EQ(ToSeconds(sim.MeasureDisruption(1s)), 0);
+  const auto rule =
+      sim.network().ImpairMessages(SelectLinks({kAllShards, kAllRouters}), {.delay = 200ms});
+  sim.MeasureDisruption(2s);
+  sim.network().RemoveRule(rule);
+  sim.MeasureDisruption(4s);
+  EXPECT_EQ(ToSeconds(sim.MeasureDisruption(6s)), 0);
+}
+
+// Host 0 has only kRouter, and host 1 only another one.
+class SingleHomedScenario : public Scenario {
+ public:
+  SingleHomedScenario()
+      : Scenario(MakeOptions(2, /*is_full_mesh=*/false, /*has_single_homed_hosts=*/true)) {}
+
+  const Flow& ConnectUdpFlow(int host) {
+    return ConnectFlow({GetVm(1, host), packet::Protocol::kUdp});
+  }
+  bool HasSession(const Flow& flow) {
+    const SliceId slice = GetSlice(flow).id;
+    return std::ranges::any_of(cluster().ListSessions(GetOwner(slice), slice),
+                               [&](const auto& session) { return session.flow == flow.key; });
+  }
+};
+
+TEST(SlowRouterTest, BusySessionsOutliveAnyDefectOfTheirOnlyRouter) {
+  const std::vector<std::vector<Node>> peer_sets = {{}, {kAllShards, kAllRouters}, {kAllHosts}};
+  for (const std::vector<Node>& peers : peer_sets) {
+    for (const Impairment impairment :
+         {Impairment{.delay = 1100ms}, Impairment{.loss_probability = 0.6},
+          Impairment{.loss_probability = 1}}) {
+      SCOPED_TRACE(
+          fmt::format("{} kinds of peer, loss {}", peers.size(), impairment.loss_probability));
+      SingleHomedScenario sim;
+      std::vector<std::optional<Endpoint>> endpoints(10);
+      for (auto& endpoint : endpoints) endpoint = sim.ConnectUdpFlow(0).public_endpoint;
+      sim.network().ImpairMessages(SelectLinks(peers), impairment);
+      for (Duration elapsed{}; elapsed < 4 * kUdpTimeout; elapsed += 2s) {
+        for (const Flow& flow : sim.traffic().flows()) sim.traffic().SendPacket(flow, Side::kVm);
+        sim.RunFor(2s);
+      }
+      sim.network().RemoveAllRules();
+      sim.RunFor(2s);
+      for (const Flow& flow : sim.traffic().flows()) {
+        EXPECT_TRUE(sim.AuditFlow(flow));
+        ASSERT_EQ(flow.public_endpoint, endpoints[flow.index]);
+      }
+    }
+  }
+}
+
+TEST(SlowRouterTest, DeadRouterDelaysOnlyTheExpiryOfItsOpenSessionsAndNotForever) {
+  SingleHomedScenario sim;
+  const Flow& own_flow = sim.ConnectUdpFlow(0);
+  const Flow& other_flow = sim.ConnectUdpFlow(1);
+  const Flow& closed_flow = sim.ConnectFlow({sim.GetVm(1, 0)});
+  sim.traffic().CloseFlow(closed_flow, Side::kVm);
+  sim.RunFor(100ms);
+  sim.cluster().CrashNode(kRouter);
+  sim.RunFor(kUdpTimeout + 1s);
+  EXPECT_FALSE(sim.HasSession(other_flow));
+  sim.RunFor(5s);
+  EXPECT_FALSE(sim.HasSession(closed_flow));
+  sim.RunFor(kOutageExtension - 7s);
+  EXPECT_TRUE(sim.HasSession(own_flow));
+  sim.RunFor(2s);
+  EXPECT_FALSE(sim.HasSession(own_flow));
+}
+
+TEST(SlowRouterTest, PermanentLossNeitherKeepsIdleSessionsNorEndsTheProtection) {
+  SingleHomedScenario sim;
+  sim.network().ImpairMessages({{Node::Host(2)}, {kRouter}}, {.loss_probability = 0.5});
+  sim.RunFor(kOutageExtension + 10s);
+  const Flow& flow = sim.ConnectUdpFlow(0);
+  sim.RunFor(4 * kUdpTimeout);
+  EXPECT_TRUE(sim.HasSession(flow));
+  sim.RunFor(kOutageExtension - 3 * kUdpTimeout + 1s);
+  EXPECT_FALSE(sim.HasSession(flow));
+}
+
+}  // namespace
+}  // namespace shardnat::sim

@@ -1,0 +1,105 @@
+#include "router/health_reporter.h"
+
+#include <fmt/core.h>
+
+#include "wire/published_state.h"
+
+namespace shardnat::router {
+namespace {
+
+using wire::LinkHealth;
+using wire::LinkSignal;
+using wire::PeerKind;
+
+constexpr int kUpdatesPerPacketAge = 20;
+
+template <typename Visitor>
+void ForEachShardLink(const HealthReporter::LiveLinks& links, Visitor visit) {
+  static_assert(ToNumber(PeerKind::kShard) == 0, "The links to shards must come first");
+  for (const auto& [peer, link] : links) {
+    if (peer.kind != PeerKind::kShard) return;
+    visit(*link);
+  }
+}
+
+}  // namespace
+
+void HealthReporter::HandleLinkChange(wire::Link& link) {
+  if (link.IsUp()) SignalImpairment(link);
+  // Links that deliver in bursts can be down at every periodic update.
+  if (link.GetPeer().kind == PeerKind::kShard) next_update_time_ = Time::min();
+}
+
+void HealthReporter::SignalImpairment(wire::Link& link) const {
+  // A shard would return the signal, and the impairment would never end.
+  if (link.GetPeer().kind != PeerKind::kShard) link.SetSignal(LinkSignal::kAvoid, IsImpaired());
+}
+
+void HealthReporter::Poll(Time now, bool is_dropping_input) {
+  if (is_dropping_input) last_input_drop_time_ = now;
+  if (now < next_update_time_) return;
+  next_update_time_ = now + max_packet_age_ / kUpdatesPerPacketAge;
+  UpdateImpairment(now);
+  SignalPacketLoss(now);
+  // A withdrawal loses replies until it has propagated, so it is the last resort. The delay lets
+  // the other routers report a fault that they share.
+  should_withdraw_routes_ = impaired_since_ <= now - max_packet_age_ && !HasHealthyPeerLink() &&
+                            CanPeersCarryUplinkTraffic(now);
+}
+
+void HealthReporter::UpdateImpairment(Time now) {
+  int link_count = 0;
+  int unhealthy_count = 0;
+  ForEachShardLink(live_links_, [&](const wire::Link& shard) {
+    ++link_count;
+    if (shard.GetHealth() != LinkHealth::kHealthy) ++unhealthy_count;
+  });
+  const bool is_impaired = 2 * unhealthy_count > link_count;
+  if (link_count == 0 || is_impaired == IsImpaired()) return;
+  impaired_since_ = is_impaired ? now : kNever;
+  for (const auto& [peer, link] : live_links_) SignalImpairment(*link);
+  events_.ReportEvent({is_impaired ? Event::Severity::kWarning : Event::Severity::kInfo,
+                       is_impaired ? "router_impaired" : "router_recovered",
+                       fmt::format("{} of the {} links from {} to shards are degraded or avoided",
+                                   unhealthy_count, link_count, ToString(links_.GetSelf()))});
+}
+
+void HealthReporter::SignalPacketLoss(Time now) {
+  const uint64_t drop_count = drops_.Get(RouterDrop::kShardCongested);
+  if (std::exchange(congestion_drop_count_, drop_count) != drop_count) {
+    last_congestion_drop_time_ = now;
+  }
+  const auto is_recent = [&](Time time) { return now < time + max_packet_age_; };
+  const bool has_loss =
+      is_recent(std::max(last_input_drop_time_, links_.GetLastLossTime(PeerKind::kUpstream)));
+  ForEachShardLink(live_links_, [&](wire::Link& shard) {
+    const bool is_congested = shard.IsPeerOverloaded() && is_recent(last_congestion_drop_time_);
+    shard.SetSignal(LinkSignal::kPacketLoss, has_loss || is_congested);
+    shard.SetSignal(LinkSignal::kHostPacketLoss,
+                    is_recent(links_.GetLastLossTime(PeerKind::kHost)));
+  });
+}
+
+bool HealthReporter::HasHealthyPeerLink() const {
+  const wire::Link* peer = peer_routers_.SelectLink(0);
+  return peer != nullptr && peer->GetHealth() == LinkHealth::kHealthy;
+}
+
+bool HealthReporter::CanPeersCarryUplinkTraffic(Time now) const {
+  int peer_count = 0;
+  int available_count = 0;
+  for (const wire::Link* peer : peer_routers_.GetLinks()) {
+    if (peer->GetPeer().node == links_.GetSelf().node) continue;
+    ++peer_count;
+    const auto state = wire::DecodeStateHeader<wire::RouterState>(peer->GetPeerState());
+    // The links of a slow machine are often briefly down.
+    const bool is_alive = now < peer->GetLastReceiveTime() + 2 * max_packet_age_;
+    if (is_alive && state.is_ready != 0 && state.has_uplink != 0 &&
+        !peer->HasPeerSignal(LinkSignal::kAvoid)) {
+      ++available_count;
+    }
+  }
+  return available_count > 0 && 2 * available_count >= peer_count;
+}
+
+}  // namespace shardnat::router

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "absl/container/btree_map.h"
+#include "router/router_status.h"
+#include "wire/router_links.h"
+
+namespace shardnat::router {
+
+// Sets the wire::LinkSignal values of a router worker. They tell hosts, upstream peers and other
+// routers that its paths to the shards are slow, and tell shards that packets are being lost.
+// See journal/slow-routers.md.
+class HealthReporter {
+ public:
+  using LiveLinks = absl::btree_map<wire::PeerId, wire::Link*>;
+
+  // The references must outlive the reporter. `live_links` has the links that are up.
+  HealthReporter(const wire::LinkSet& links, const LiveLinks& live_links,
+                 const wire::RouterLinks& peer_routers, const Counters<RouterDrop>& drops,
+                 EventSink& events)
+      : links_(links),
+        live_links_(live_links),
+        peer_routers_(peer_routers),
+        drops_(drops),
+        events_(events) {}
+
+  // Must be called from LinkHandler::OnLinkChange().
+  void HandleLinkChange(wire::Link& link);
+  // `is_dropping_input` tells whether the worker or its queues may drop packets for any shard.
+  // Needs no timer, because the links' heartbeats cause frequent calls.
+  void Poll(Time now, bool is_dropping_input);
+
+  // Whether most shard workers avoid this worker or have a degraded link to it.
+  bool IsImpaired() const { return impaired_since_ != kNever; }
+  // Whether the uplink should send its packets to the other routers.
+  bool ShouldWithdrawRoutes() const { return should_withdraw_routes_; }
+
+ private:
+  void UpdateImpairment(Time now);
+  void SignalImpairment(wire::Link& link) const;
+  void SignalPacketLoss(Time now);
+  bool HasHealthyPeerLink() const;
+  bool CanPeersCarryUplinkTraffic(Time now) const;
+
+  const wire::LinkSet& links_;
+  const LiveLinks& live_links_;
+  const wire::RouterLinks& peer_routers_;
+  const Counters<RouterDrop>& drops_;
+  EventSink& events_;
+  const Duration max_packet_age_ = links_.GetSettings().max_packet_age;
+  Time next_update_time_ = Time::min();
+  Time impaired_since_ = kNever;
+  bool should_withdraw_routes_ = false;
+  Time last_input_drop_time_ = Time::min();
+  Time last_congestion_drop_time_ = Time::min();
+  uint64_t congestion_drop_count_ = 0;
+};
+
+}  // namespace shardnat::router

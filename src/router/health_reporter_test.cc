@@ -1,0 +1,77 @@
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "router/testing/test_fabric.h"
+
+namespace shardnat::router {
+namespace {
+
+using wire::PeerKind;
+
+class HealthReporterTest : public ::testing::Test, public TestFabric {
+ protected:
+  // Delays what `nodes` send.
+  void DelayNodes(const std::set<Endpoint>& nodes) {
+    network.SetFilter([nodes](wire::TestNetwork::Transmission& sent) {
+      if (std::ranges::count(nodes, sent.source.address, &Endpoint::address) != 0) {
+        sent.delay = 400ms;
+      }
+      return true;
+    });
+  }
+  int CountAnnouncingRouters() const {
+    return std::ranges::count_if(
+        routers, [](const auto& router) { return !router->GetRoutedPrefixes().empty(); });
+  }
+};
+
+TEST_F(HealthReporterTest, SlowRouterWithdrawsItsRoutesUntilTheHoldDownEnds) {
+  DelayNodes({GetEndpoint(PeerKind::kRouter, 0)});
+  network.RunFor(3s);
+  EXPECT_TRUE(routers[0]->GetStatus().is_impaired);
+  EXPECT_TRUE(routers[0]->GetRoutedPrefixes().empty());
+  DelayNodes({});
+  network.RunFor(4s);
+  EXPECT_EQ(CountAnnouncingRouters(), kRouterCount - 1);
+  network.RunFor(5s);
+  EXPECT_FALSE(routers[0]->GetStatus().is_impaired);
+  EXPECT_EQ(CountAnnouncingRouters(), kRouterCount);
+}
+
+TEST_F(HealthReporterTest, SlowShardsMakeNoRouterWithdrawItsRoutes) {
+  DelayNodes({GetEndpoint(PeerKind::kShard, 0), GetEndpoint(PeerKind::kShard, 1)});
+  network.RunFor(500ms);  // The links are down until the first delayed heartbeats arrive.
+  for (int step = 0; step < 300; ++step) {
+    if (step == 100) DelayNodes({});
+    network.RunFor(50ms);
+    ASSERT_EQ(CountAnnouncingRouters(), kRouterCount);
+  }
+}
+
+TEST_F(HealthReporterTest, ShardSpreadsTheFlowsOfASlowRouterOverAllOthers) {
+  DelayNodes({GetEndpoint(PeerKind::kRouter, 0)});
+  network.RunFor(2s);
+  const wire::RouterWorkerId ingress = wire::ToRouterWorkerId(wire::MakePeerId(RouterId{0}, 0));
+  std::array<int, kRouterCount> flow_counts{};
+  for (uint32_t index = 0; index < 200; ++index) {
+    const auto packet = packet::BuildPacket(
+        {.source = kTestPublic, .destination = {{kTestServer.address.value + index}, 443}});
+    ++flow_counts.at(shards[0]->announcer.SelectLink(ingress, packet)->GetPeer().node);
+  }
+  EXPECT_EQ(flow_counts[0], 0);
+  EXPECT_NEAR(flow_counts[1], flow_counts[2], 50);
+}
+
+TEST_F(HealthReporterTest, SignalsPacketLossWhileItShedsOverload) {
+  const wire::Link& link = *shards[0]->links.FindLink(wire::MakePeerId(RouterId{0}, 0));
+  for (const InputState state : {InputState::kBacklogged, InputState::kDrained}) {
+    network.SetInputState(GetEndpoint(PeerKind::kRouter, 0), state);
+    ExchangePackets(1s);
+    network.RunFor(state == InputState::kDrained ? 10s : 0s);
+    EXPECT_EQ(link.HasPeerSignal(wire::LinkSignal::kPacketLoss), state == InputState::kBacklogged);
+  }
+}
+
+}  // namespace
+}  // namespace shardnat::router
