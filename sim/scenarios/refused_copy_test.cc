@@ -104,6 +104,32 @@ TEST(RefusedCopyTest, LookupIsReplayedBeforeTheHopOnWhichItTimesOut) {
   EXPECT_TRUE(flow.is_established);
 }
 
+TEST(RefusedCopyTest, CopyOfARefusedPacketFindsASessionOnTheNextHome) {
+  OwnershipScenario sim({.router_count = 3, .host_count = kHostCount});
+  sim.ConnectFlow(sim.MakeFlowSpec());  // Keeps the slice on A while that drains.
+  std::vector<FlowSpec> specs;
+  for (int host = 0; host < kHostCount; ++host)
+    specs.push_back(sim.MakeFlowSpec(Protocol::kUdp, host));
+  sim.administrator().SetTenantSettings(TenantId{1}, {.session_cap = 0});
+  for (int host = 0; host < kHostCount; ++host) {
+    sim.cluster().GetCore<host::HostAgent>(Node::Host(host)).HoldMapUntil(kNever);
+  }
+  ASSERT_TRUE(sim.administrator().DrainShard(kShardA).ok());
+  sim.RunFor(100ms);
+
+  // The other slice refuses the copies. Then A's slice is the home again, and admits the flows.
+  const auto originals = sim.network().HoldMessages({.from = {Node::Router(0)}, .to = {kShardA}});
+  for (const FlowSpec& spec : specs) sim.traffic().OpenFlow(spec);
+  sim.RunFor(200ms);
+  ASSERT_EQ(sim.cluster().refused_flows().size(), kHostCount);
+  ASSERT_TRUE(sim.administrator().UndrainShard(kShardA).ok());
+  sim.administrator().SetTenantSettings(TenantId{1}, {});
+  sim.RunFor(100ms);
+  for (const Flow& flow : sim.traffic().flows()) ASSERT_TRUE(sim.ProbeFlow(flow, Side::kVm));
+  sim.network().RemoveRule(originals);
+  ExpectNoExcess(sim);
+}
+
 TEST(RefusedCopyTest, CopyOfAnAdmittedPacketArrivesAfterItsSessionHasExpired) {
   for (const Protocol protocol : {Protocol::kTcp, Protocol::kUdp}) {
     SCOPED_TRACE(GetName(protocol));

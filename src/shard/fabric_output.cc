@@ -45,8 +45,11 @@ void FabricOutput::SendRedirect(const wire::RedirectHeader& header, wire::Router
   SendToRouter(ingress, header, {});
 }
 
-void FabricOutput::SendSliceMessage(const wire::SliceMessageHeader& header, Bytes message) {
-  wire::Link* link = context_.announcer.SelectLink(header.source, header.slice);
+void FabricOutput::SendSliceMessage(const wire::SliceMessageHeader& header, Bytes message,
+                                    wire::RouterWorkerId ingress) {
+  wire::Link* link = ingress != wire::kNoRouterWorker
+                         ? context_.announcer.SelectLink(ingress)
+                         : context_.announcer.SelectLink(header.source, header.slice);
   if (link == nullptr) return context_.drops.Add(ShardDrop::kNoRouter);
   link->SendFrame(header, message);
 }

@@ -26,7 +26,8 @@ class FabricOutput final : public slice::SliceOutput {
   void SendDelivery(const wire::DeliveryHeader& header, Bytes packet) override;
   void SendLookup(const wire::LookupHeader& header, Bytes packet) override;
   void SendRedirect(const wire::RedirectHeader& header, wire::RouterWorkerId ingress) override;
-  void SendSliceMessage(const wire::SliceMessageHeader& header, Bytes message) override;
+  void SendSliceMessage(const wire::SliceMessageHeader& header, Bytes message,
+                        wire::RouterWorkerId ingress) override;
   void ReturnFrame(const wire::Frame& frame) override { return_frame_(frame); }
   void RequestMap(MapVersion version) override;
   void ReleaseBuckets(MapVersion version, std::span<const placement::Bucket> buckets) override;

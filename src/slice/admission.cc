@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "slice/lookup.h"
-
 namespace shardnat::slice {
 namespace {
 
@@ -35,11 +33,14 @@ Admission::Admission(SliceContext& context, Epoch epoch, replication::Log& log,
 
 std::optional<Admission::Obstacle> Admission::FindObstacle(Time now, TenantId tenant) const {
   const quota::Verdict verdict = quotas_.CheckNewFlow(now, tenant);
-  if (verdict == quota::Verdict::kRateExceeded) return Obstacle{Refusal::kRateLimit, false};
+  // A refusal waits like an admission until it can be logged.
+  const bool is_log_blocked = !log_.CanAdmit();
+  if (verdict == quota::Verdict::kRateExceeded)
+    return Obstacle{Refusal::kRateLimit, is_log_blocked};
   // Without a buddy the tenant's count includes sessions that are due to be deleted.
   if (!log_.HasBuddy()) return Obstacle{Refusal::kBuddyUnreachable, true};
-  if (verdict == quota::Verdict::kCapReached) return Obstacle{Refusal::kSessionCap, false};
-  if (!log_.CanAdmit()) return Obstacle{Refusal::kBuddyUnreachable, true};
+  if (verdict == quota::Verdict::kCapReached) return Obstacle{Refusal::kSessionCap, is_log_blocked};
+  if (is_log_blocked) return Obstacle{Refusal::kBuddyUnreachable, true};
   if (verdict == quota::Verdict::kNeedsGrant) return Obstacle{Refusal::kQuotaUnavailable, true};
   return std::nullopt;
 }
@@ -118,12 +119,7 @@ void Admission::FinishRefusal(Time now, TransitPacket& packet, Refusal reason) {
     emitter_.ForgetRefusal(packet);
     return processor_.ProcessPacket(now, packet);
   }
-  const bool may_have_had_session =
-      (packet.header.flags & kHasEndedSession) != 0 || sessions_.AreAllPortsQuarantined();
-  if (may_have_had_session && context_.MayHaveCopy(packet)) {
-    return context_.drops.Add(Drop::kPossiblyAdmitted);
-  }
-  context_.CountRefusal(packet.GetFlow(), reason);
+  if (!emitter_.TryCountCommittedRefusal(packet, reason)) return;
   // Under a rate limit the sender's own retry can succeed.
   if (reason != Refusal::kRateLimit) emitter_.AnswerWithUnreachable(now, packet);
 }
@@ -229,7 +225,8 @@ void Admission::RetryAdmission(Time now, TenantId tenant) {
 }
 
 void Admission::SendQuotaMessage(SliceId destination, Bytes message) {
-  context_.output.SendSliceMessage({.slice = destination, .source = context_.id}, message);
+  context_.output.SendSliceMessage({.slice = destination, .source = context_.id}, message,
+                                   wire::kNoRouterWorker);
 }
 
 void Admission::RequestMap(MapVersion version) { context_.output.RequestMap(version); }

@@ -5,6 +5,7 @@
 #include "packet/fragmenter.h"
 #include "slice/lookup.h"
 #include "wire/frame_builder.h"
+#include "wire/records.h"
 
 namespace shardnat::slice {
 namespace {
@@ -52,7 +53,24 @@ void Emitter::TranslateInbound(const TransitPacket& packet, const nat::Session& 
   context_.activity.Add(Activity::kInboundTranslated);
 }
 
+void Emitter::SendRefusalsToHome(const TransitPacket& packet) {
+  const wire::LookupHeader& header = packet.header;
+  const SliceId home =
+      header.route_length == 0 ? header.slice : header.route[header.route_length - 1];
+  if (home == context_.id) return;
+  std::vector<uint8_t> message;
+  for (const RefusedPacket& refused : table_.refused_packets().ListEntries(packet.GetFlow())) {
+    const Bytes record = wire::EncodeRecord(refused);
+    message.insert(message.end(), record.begin(), record.end());
+  }
+  if (message.empty()) return;
+  context_.output.SendSliceMessage(
+      {home, context_.id, wire::SliceMessageHeader::Topic::kRefusedPackets}, message,
+      header.ingress);
+}
+
 void Emitter::RelayPacket(const TransitPacket& packet) {
+  if (packet.CanOpenSession()) SendRefusalsToHome(packet);
   packet::ForEachFragment(packet.view, GetMtu(),
                           [&](Bytes bytes) { context_.output.SendLookup(packet.header, bytes); });
   context_.activity.Add(Activity::kLookupRelayed);
@@ -75,6 +93,17 @@ void Emitter::ReturnPacket(const TransitPacket& packet) {
 
 void Emitter::RememberRefusal(Time now, const TransitPacket& packet) {
   table_.RecordRefusal(now, DescribeRefusedPacket(packet, context_.map.get()));
+}
+
+bool Emitter::TryCountCommittedRefusal(const TransitPacket& packet, Refusal reason) {
+  const bool may_have_had_session = table_.refused_packets().ContainsEndedFlow(packet.GetFlow()) ||
+                                    table_.sessions().AreAllPortsQuarantined();
+  if (may_have_had_session && context_.MayHaveCopy(packet)) {
+    context_.drops.Add(Drop::kPossiblyAdmitted);
+    return false;
+  }
+  context_.CountRefusal(packet.GetFlow(), reason);
+  return true;
 }
 
 void Emitter::ForgetRefusal(const TransitPacket& packet) {

@@ -27,6 +27,8 @@ class Emitter {
 
   // Makes this replica drop the copies of `packet`, and every later owner too after a commit.
   void RememberRefusal(Time now, const TransitPacket& packet);
+  // Counts a drop instead, and returns false, if a copy of `packet` may have had a session.
+  bool TryCountCommittedRefusal(const TransitPacket& packet, Refusal reason);
   // Reverts RememberRefusal() on this replica.
   void ForgetRefusal(const TransitPacket& packet);
   void AnswerWithUnreachable(Time now, const TransitPacket& packet);
@@ -39,6 +41,8 @@ class Emitter {
   void AnswerExpiredTtl(Time now, const TransitPacket& packet);
 
  private:
+  // Once the home has a session for the flow of the relayed `packet`, copies no longer come here.
+  void SendRefusalsToHome(const TransitPacket& packet);
   void SendIcmpError(Time now, const TransitPacket& cause, packet::IcmpError error);
   // Sends `response`, which may be empty, back to the sender of `cause`.
   void SendResponse(Time now, const TransitPacket& cause, Bytes response, Activity activity);

@@ -81,7 +81,8 @@ Time HolderSummaries::Poll(Time now) {
       transfer.request_time = now + kRetransmissionInterval;
       context_.output.SendSliceMessage(
           {id, context_.id, wire::SliceMessageHeader::Topic::kSummaryRequest},
-          wire::EncodeRecord(SummaryRequest{transfer.id, transfer.offset, holder.min_version}));
+          wire::EncodeRecord(SummaryRequest{transfer.id, transfer.offset, holder.min_version}),
+          wire::kNoRouterWorker);
     }
     poll_time_ = std::min(poll_time_, transfer.request_time);
   }

@@ -55,8 +55,7 @@ LookupStep StartPass(SliceId slice, const placement::PlacementMap& map, MapVersi
 
   wire::LookupHeader header = packet.header;
   header.map_version = map.version();
-  header.flags &= kHasEndedSession;
-  if (packet.IsMarkedAsCopy()) header.flags |= wire::LookupHeader::kCopyFlag;
+  header.flags = packet.IsMarkedAsCopy() ? wire::LookupHeader::kCopyFlag : 0;
   if (home == slice) {
     if (is_repetition || packet.view.IsInitialSyn()) header.flags |= kNeedsConfirmation;
     if (!packet.IsRelayed()) header.flags |= kHostSentToHome;

@@ -24,7 +24,6 @@ namespace shardnat::slice {
 inline constexpr uint8_t kHasUnconfirmedMiss = 0x01;
 inline constexpr uint8_t kNeedsConfirmation = 0x02;
 inline constexpr uint8_t kHostSentToHome = 0x04;
-inline constexpr uint8_t kHasEndedSession = 0x08;  // See RefusedPackets::ContainsEndedFlow().
 
 enum class LookupAction : uint8_t {
   kRelay,              // At once.

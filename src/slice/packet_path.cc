@@ -6,6 +6,7 @@
 
 #include "packet/special_address.h"
 #include "slice/lookup.h"
+#include "wire/records.h"
 
 namespace shardnat::slice {
 namespace {
@@ -178,6 +179,11 @@ void PacketPath::HandleSliceMessage(Time now, const wire::Frame& frame) {
     is_valid = summary_source_.HandleRequest(header.source, message);
   } else if (header.topic == Topic::kSummaryPage) {
     is_valid = holder_summaries_.HandlePage(header.source, message);
+  } else if (header.topic == Topic::kRefusedPackets) {
+    for (const RefusedPacket& refused : wire::DecodeRecords<RefusedPacket>(message)) {
+      table_.RecordRefusal(now, refused);
+    }
+    is_valid = message.size() % sizeof(RefusedPacket) == 0;
   } else if (header.topic == Topic::kQuota) {
     // Under an older map than an earlier owner's, the slice could take a former ledger's grant.
     if (context_.map && !HasCurrentMap()) return;
@@ -300,9 +306,6 @@ void PacketPath::ContinueLookup(Time now, TransitPacket& packet) {
     context_.output.RequestMap(local_version + 1);
   }
 
-  if (table_.refused_packets().ContainsEndedFlow(packet.GetFlow())) {
-    packet.header.flags |= kHasEndedSession;
-  }
   const LookupStep step = PlanLookupStep(context_.id, context_.map.get(), table_.GetVersionFloor(),
                                          holder_summaries_, packet);
   if (step.is_restart) context_.activity.Add(Activity::kLookupRestarted);

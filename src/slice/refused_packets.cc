@@ -7,9 +7,10 @@
 namespace shardnat::slice {
 namespace {
 
-// Covers a failover of 200 ms at 300,000 refusals per second, in 3 MiB.
+// Covers a failover of 200 ms at 300,000 refusals per second, in 5 MiB.
 constexpr size_t kMaxEntryCount = 65'536;
 constexpr int kMaxErasuresPerCall = 1024;
+constexpr size_t kMaxListedEntryCount = 64;
 
 RefusedPacket MakeEntry(uint64_t fingerprint, const packet::FlowKey& flow,
                         const placement::PlacementMap* map) {
@@ -55,10 +56,24 @@ RefusedPacket DescribeRefusedPacket(const TransitPacket& packet,
   return MakeEntry(ComputeFingerprint(packet), packet.GetFlow(), map);
 }
 
-void RefusedPackets::Insert(Time now, const RefusedPacket& packet) {
-  if (!fingerprints_.insert(packet.fingerprint).second) return;
+bool RefusedPackets::Insert(Time now, const RefusedPacket& packet) {
+  if (!fingerprints_.insert(packet.fingerprint).second) return false;
   if (entries_.size() == kMaxEntryCount) EraseOldest();
-  entries_.push_back({packet, now});
+  const uint64_t number = erased_count_ + entries_.size() + 1;
+  entries_.push_back({packet, now, std::exchange(newest_numbers_[packet.flow_hash], number)});
+  return true;
+}
+
+std::vector<RefusedPacket> RefusedPackets::ListEntries(const packet::FlowKey& flow) const {
+  std::vector<RefusedPacket> packets;
+  const auto newest = newest_numbers_.find(ComputeFlowHash(flow));
+  uint64_t number = newest == newest_numbers_.end() ? 0 : newest->second;
+  for (size_t count = 0; count < kMaxListedEntryCount && number > erased_count_; ++count) {
+    const Entry& entry = entries_[number - 1 - erased_count_];
+    if (fingerprints_.contains(entry.packet.fingerprint)) packets.push_back(entry.packet);
+    number = entry.previous_number;
+  }
+  return packets;
 }
 
 void RefusedPackets::EraseExpired(Time now) {
@@ -79,8 +94,9 @@ const RefusedPacket* RefusedPackets::ReadNext(Cursor& cursor) const {
 
 void RefusedPackets::EraseOldest() {
   fingerprints_.erase(entries_.front().packet.fingerprint);
+  const auto newest = newest_numbers_.find(entries_.front().packet.flow_hash);
+  if (newest->second == ++erased_count_) newest_numbers_.erase(newest);
   entries_.pop_front();
-  ++erased_count_;
 }
 
 }  // namespace shardnat::slice

@@ -3,7 +3,9 @@
 #include <cstdint>
 #include <deque>
 #include <limits>
+#include <vector>
 
+#include "absl/container/flat_hash_map.h"
 #include "absl/container/flat_hash_set.h"
 #include "base/time.h"
 #include "placement/placement_map.h"
@@ -45,8 +47,8 @@ class RefusedPackets {
     uint64_t end_index = 0;
   };
 
-  // Beyond a bound, the oldest entry is forgotten.
-  void Insert(Time now, const RefusedPacket& packet);
+  // Returns false if `packet` is present. Beyond a bound, the oldest entry is forgotten.
+  bool Insert(Time now, const RefusedPacket& packet);
   void Erase(uint64_t fingerprint) { fingerprints_.erase(fingerprint); }
   // Forgets a bounded number of entries older than kRetention.
   void EraseExpired(Time now);
@@ -58,6 +60,8 @@ class RefusedPackets {
   bool ContainsEndedFlow(const packet::FlowKey& flow) const {
     return !fingerprints_.empty() && fingerprints_.contains(ComputeFingerprint(flow));
   }
+  // Returns the newest entries of `flow`, at most as many as fit in one slice message.
+  std::vector<RefusedPacket> ListEntries(const packet::FlowKey& flow) const;
 
   // The cursor covers the current entries, and stays valid across every change.
   Cursor StartReading() const { return {erased_count_, erased_count_ + entries_.size()}; }
@@ -68,11 +72,14 @@ class RefusedPackets {
   struct Entry {
     RefusedPacket packet;
     Time insertion_time;
+    uint64_t previous_number;  // Of the previous entry with this flow hash, or 0.
   };
 
   void EraseOldest();
 
   absl::flat_hash_set<uint64_t> fingerprints_;
+  absl::flat_hash_map<FlowHash, uint64_t>
+      newest_numbers_;         // An entry's number is its index plus 1.
   std::deque<Entry> entries_;  // Oldest first.
   uint64_t erased_count_ = 0;
 };

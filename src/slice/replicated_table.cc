@@ -125,8 +125,7 @@ void ReplicatedTable::RaiseVersionFloor(MapVersion version) {
 }
 
 void ReplicatedTable::RecordRefusal(Time now, const RefusedPacket& packet) {
-  refused_packets_.Insert(now, packet);
-  if (log_ == nullptr || !log_->CanAdmit()) return;
+  if (!refused_packets_.Insert(now, packet) || log_ == nullptr || !log_->CanAdmit()) return;
   std::array<uint8_t, 1 + sizeof(RefusedPacket)> record{kRefusalRecordType};
   StoreUnaligned(&record[1], packet);
   log_->Append(record);

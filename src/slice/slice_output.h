@@ -32,8 +32,10 @@ class SliceOutput {
   virtual void SendDelivery(const wire::DeliveryHeader& header, Bytes packet) = 0;
   virtual void SendLookup(const wire::LookupHeader& header, Bytes packet) = 0;
   virtual void SendRedirect(const wire::RedirectHeader& header, wire::RouterWorkerId ingress) = 0;
-  // The destination may be the sender itself.
-  virtual void SendSliceMessage(const wire::SliceMessageHeader& header, Bytes message) = 0;
+  // The destination may be the sender itself. `ingress` is kNoRouterWorker unless the message must
+  // precede a flow's next packet.
+  virtual void SendSliceMessage(const wire::SliceMessageHeader& header, Bytes message,
+                                wire::RouterWorkerId ingress) = 0;
 
   // Called from StopOwning() with each packet that was waiting, as an outbound or inbound frame for
   // the slice's next owner.

@@ -139,6 +139,21 @@ TEST_F(SliceTest, CopyIsNotRefusedAfterAnotherConnectionHasEndedItsSession) {
   EXPECT_EQ(owner_.slice.GetStatus().drops.Get(Drop::kPossiblyAdmitted), 1);
 }
 
+TEST_F(SliceTest, BuddyLearnsOfARefusalThatBeganWhileTheLogWasBlocked) {
+  TenantTable tenants;
+  tenants.Put({{.id = kTenant, .settings = {.session_cap = 0}}});
+  owner_.slice.SetTenants(tenants);
+  owner_.log.has_backlog = true;
+  owner_.ReceiveFromVm(MakeSegment(kSyn));
+  owner_.log.has_backlog = false;
+  owner_.RunFor();
+  owner_.CommitLog(&buddy_);
+  EXPECT_EQ(owner_.GetRefusalCount(Refusal::kSessionCap), 1);
+  buddy_.StartOwning(OwnershipCause::kTakeover);
+  buddy_.ReceiveFromVm(MakeSegment(kSyn), kReplayed);
+  EXPECT_EQ(buddy_.slice.GetStatus().drops.Get(Drop::kAlreadyRefused), 1);
+}
+
 TEST_F(SliceTest, CopyIsNotRefusedAfterTheLossOfBothReplicas) {
   buddy_.StartOwning(OwnershipCause::kReset);
   buddy_.ReceiveFromVm(MakeSegment(kSyn), kReplayed);

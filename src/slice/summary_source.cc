@@ -46,7 +46,8 @@ void SummarySource::AnswerOrDeferRequest(SliceId home, const SummaryRequest& req
     size += sizeof(FlowHash);
   }
   context_.output.SendSliceMessage(
-      {home, context_.id, wire::SliceMessageHeader::Topic::kSummaryPage}, {page.data(), size});
+      {home, context_.id, wire::SliceMessageHeader::Topic::kSummaryPage}, {page.data(), size},
+      wire::kNoRouterWorker);
 }
 
 }  // namespace shardnat::slice

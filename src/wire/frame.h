@@ -132,7 +132,13 @@ struct SliceMessageHeader {
   static constexpr FrameType kType = FrameType::kSliceMessage;
   static constexpr size_t kWireSize = 5;
 
-  enum class Topic : uint8_t { kQuota, kTenantRecords, kSummaryRequest, kSummaryPage };
+  enum class Topic : uint8_t {
+    kQuota,
+    kTenantRecords,
+    kSummaryRequest,
+    kSummaryPage,
+    kRefusedPackets
+  };
 
   SliceId slice{};  // The destination.
   SliceId source{};

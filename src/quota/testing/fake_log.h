@@ -15,7 +15,7 @@ struct FakeLog : replication::Log {
   replication::LogIndex AppendBarrier() override { return ++last_index; }
   replication::LogIndex GetCommitIndex() const override { return commit_index; }
   bool HasBuddy() const override { return has_buddy; }
-  bool CanAdmit() const override { return has_buddy; }
+  bool CanAdmit() const override { return has_buddy && !has_backlog; }
   Time GetConfirmationTime() const override { return confirmation_time; }
   Duration GetInheritedLag() const override { return inherited_lag; }
 
@@ -23,6 +23,7 @@ struct FakeLog : replication::Log {
   replication::LogIndex last_index = 0;
   replication::LogIndex commit_index = 0;
   bool has_buddy = true;
+  bool has_backlog = false;
   Time confirmation_time;
   Duration inherited_lag{};
 };

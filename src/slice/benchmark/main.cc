@@ -103,7 +103,7 @@ class ReplicaPair : private SliceOutput, private quota::FakeLog {
   }
   void SendLookup(const wire::LookupHeader&, Bytes) override {}
   void SendRedirect(const wire::RedirectHeader&, wire::RouterWorkerId) override {}
-  void SendSliceMessage(const wire::SliceMessageHeader&, Bytes) override {}
+  void SendSliceMessage(const wire::SliceMessageHeader&, Bytes, wire::RouterWorkerId) override {}
   void ReturnFrame(const wire::Frame&) override {}
   void RequestMap(MapVersion) override {}
   void ReleaseBuckets(MapVersion, std::span<const placement::Bucket>) override {}

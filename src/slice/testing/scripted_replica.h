@@ -89,7 +89,8 @@ class ScriptedReplica : private SliceOutput {
   void SendDelivery(const wire::DeliveryHeader& header, Bytes packet) override;
   void SendLookup(const wire::LookupHeader& header, Bytes packet) override;
   void SendRedirect(const wire::RedirectHeader& header, wire::RouterWorkerId ingress) override;
-  void SendSliceMessage(const wire::SliceMessageHeader& header, Bytes message) override {
+  void SendSliceMessage(const wire::SliceMessageHeader& header, Bytes message,
+                        wire::RouterWorkerId /*ingress*/) override {
     messages.push_back({header, {message.begin(), message.end()}});
   }
   void ReturnFrame(const wire::Frame& frame) override {
