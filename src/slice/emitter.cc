@@ -77,11 +77,12 @@ void Emitter::RelayPacket(const TransitPacket& packet) {
 }
 
 void Emitter::ReturnPacket(const TransitPacket& packet) {
-  const wire::OutboundHeader outbound_header{.vm = packet.header.vm,
-                                             .tenant = packet.header.tenant,
-                                             .slice = context_.id,
-                                             .ingress = packet.header.ingress,
-                                             .send_tick = packet.header.send_tick};
+  wire::OutboundHeader outbound_header{.vm = packet.header.vm,
+                                       .tenant = packet.header.tenant,
+                                       .slice = context_.id,
+                                       .ingress = packet.header.ingress,
+                                       .send_tick = packet.header.send_tick};
+  if (packet.IsMarkedAsCopy()) outbound_header.map_version = wire::OutboundHeader::kCopyMark;
   packet::ForEachFragment(packet.view, GetMtu(), [&](Bytes bytes) {
     if (packet.IsOutbound()) {
       ReturnFrame(outbound_header, bytes, context_.output);
