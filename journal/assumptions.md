@@ -10,7 +10,8 @@ Sources: the repository etcd-io/etcd at v3.4.23, v3.5.0 and v3.6.5 (`embed/`, `v
 excerpts of its issues 11826, 14997 and 20418, and "API guarantees" on etcd.io.
 
 `etcd_test` ran against 3.4.23 and 3.4.16. Later, `etcd_test` (16 tests) and `tests/e2e` (128) passed unchanged with 3.5.16
-from Debian 13, and `etcd_test` with 3.5.30 from Debian unstable. Both packages run on Debian 12 when unpacked with
+from Debian 13. So they did with 3.5.30 from Debian unstable, but for one test that found an undocumented drop reason.
+Both packages run on Debian 12 when unpacked with
 `dpkg -x` and put first on `PATH`. **3.6 was not run**: neither Debian nor conda-forge has it. The gateway of 3.6.5 is configured
 with the field names and omitted defaults that `etcd/messages.cc` expects.
 

@@ -138,7 +138,7 @@ router shed a packet as `shard_congested`, even after a false takeover of 8 slic
 - The edges have not crossed a real network at this size, and no host had a second router. Nor has a real full mesh
   of 2,000 hosts and 32 routers run.
 - One of run 5's false takeovers lost packets of another machine, sent within 20 ms of it. The cause is unknown.
-- A deposed owner gets a whole snapshot although it lacks only milliseconds of the log. So each false takeover
-  suspends admission, here for 2 to 5 s.
-- A machine that inherits both shards of another can refuse flows for longer than a connect retries.
+- Each false takeover suspended admission for 2 to 5 s, and a machine that inherited both shards of another refused flows for
+  longer than a connect retries. [admission-after-takeover.md](admission-after-takeover.md) removes the first and shortens the
+  second, but only the simulator has measured that.
 - A shard moves all traffic of an unhealthy router to a single other one.

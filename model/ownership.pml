@@ -34,6 +34,9 @@
 #define LEASE_NEEDS_LEARNER     12 /* A lease needs the same acks as a commit. */
 #define RESET_NEEDS_PROOF       13 /* Reset only when both replicas are known to be gone. */
 #define ONLY_OWNER_TRANSLATES   14
+#define REWIND_KEEPS_CREATE     15 /* A rewind keeps a Create that the next owner has applied... */
+#define REWIND_REVERTS_CREATE   16 /* ...and reverts one that it has not... */
+#define REWIND_REVERTS_DELETE   17 /* ...and likewise a Delete. */
 
 #ifndef OMITTED_RULE
 #define OMITTED_RULE 0
@@ -56,6 +59,7 @@ typedef Shard {
   byte flow;
   byte older_leases;     /* The set of shards whose lease began before this port's quarantine. */
   byte table_epoch;      /* The epoch of the log that filled the table. */
+  mtype rewound_port;    /* What a rewind makes of an UNCONFIRMED port; 0 if none is possible. */
 
   byte acks;             /* As owner: the set of shards that have acked the whole log. */
   byte learner = NOBODY;
@@ -174,7 +178,7 @@ inline log_delete(s) {
 
 /* Shard f applies the log of s, or installs its snapshot. */
 inline copy_table(s, f) {
-  shard[f].table_epoch = shard[s].view.epoch;
+  shard[f].table_epoch = shard[s].view.epoch; shard[f].rewound_port = 0;
   if
   :: shard[s].port == DELETING -> start_quarantine(f)
   :: else ->
@@ -194,6 +198,27 @@ inline replicate(s, f) {
   fi
 }
 
+/* Shard f is the next owner. Its ack bit tells whether it has applied the last record of s. */
+inline prepare_rewind(s, f) {
+  if
+  :: shard[f].table_epoch == shard[s].view.epoch && shard[s].port == CREATING ->
+     shard[s].rewound_port =
+       ((HAS_ACK(s, f) -> RULE(REWIND_KEEPS_CREATE) : !RULE(REWIND_REVERTS_CREATE)) ->
+        ACTIVE : QUARANTINED)
+  :: shard[f].table_epoch == shard[s].view.epoch && shard[s].port == DELETING ->
+     shard[s].rewound_port = (!HAS_ACK(s, f) && RULE(REWIND_REVERTS_DELETE) -> ACTIVE : QUARANTINED)
+  :: else
+  fi
+}
+
+inline rewind_table(s) {
+  if
+  :: shard[s].rewound_port == ACTIVE -> shard[s].port = ACTIVE
+  :: else -> start_quarantine(s)
+  fi;
+  shard[s].rewound_port = 0
+}
+
 /* ---- The slice record ---- */
 
 inline write_record() { record.revision++; proposed_buddy = NOBODY }
@@ -206,7 +231,7 @@ inline apply_swap() {
 
 /* Clears the state, so that spin does not distinguish between crashed shards' histories. */
 inline crash(s) {
-  shard[s].crashed = true; shard[s].table_epoch = 0; shard[s].acks = 0;
+  shard[s].crashed = true; shard[s].table_epoch = 0; shard[s].acks = 0; shard[s].rewound_port = 0;
   shard[s].view.revision = 0; shard[s].view.epoch = 0;
   shard[s].view.owner = NOBODY; shard[s].view.buddy = NOBODY;
   set_lease(s, false);
@@ -240,6 +265,10 @@ inline drop_learner(s) {
 }
 
 inline step_down(s) {
+  if
+  :: record.buddy == s -> prepare_rewind(s, record.owner)
+  :: else
+  fi;
   shard[s].acks = 0;
   set_lease(s, false);
   if
@@ -255,6 +284,7 @@ inline step_down(s) {
 }
 
 inline read_record(s) {
+  shard[s].rewound_port = 0;
   if
   :: IS_OWNER(s) && shard[s].view.epoch != record.epoch -> step_down(s)
   :: else
@@ -292,6 +322,7 @@ end:
   :: ACTION(IS_ACKED(ID) && (SELF.port == CREATING || SELF.port == UNCONFIRMED), SELF.port = ACTIVE)
   :: ACTION(IS_ACKED(ID) && SELF.port == DELETING, start_quarantine(ID))
   :: ACTION(IS_OWNER(ID) && SELF.port == QUARANTINED, end_quarantine(ID))
+  :: ACTION(SELF.rewound_port != 0 && IS_OWNER(SELF.view.owner), rewind_table(ID))
 
   /* Replacing the buddy. */
   :: ACTION(MAY_RECRUIT(0), SELF.learner = 0)

@@ -260,10 +260,11 @@ CounterMap SelectRarePaths(const CounterMap& counters) {
   for (const char* name :
        {"shard.takeover", "shard.handoff", "shard.slice_reset", "shard.buddy_replacement",
         "shard.lease_expiry", "shard.unknown_outcome", "shard.slice_record_repair",
-        "shard.lookup_restarted", "shard.lookup_repeated", "shard.refused.buddy_unreachable",
-        "shard.refused.session_cap", "shard.refused.ports_exhausted",
-        "router.dropped.fenced_packet", "router.link.frames_replayed", "sim.port_reuses",
-        "sim.store_writes_after_timeout", "sim.gateway_resets"}) {
+        "shard.table_rewind", "sim.store_replacements", "shard.lookup_restarted",
+        "shard.lookup_repeated", "shard.refused.buddy_unreachable", "shard.refused.session_cap",
+        "shard.refused.ports_exhausted", "router.dropped.fenced_packet",
+        "router.link.frames_replayed", "sim.port_reuses", "sim.store_writes_after_timeout",
+        "sim.gateway_resets"}) {
     rare_paths[name] = counters.contains(name) ? counters.at(name) : 0;
   }
   return rare_paths;

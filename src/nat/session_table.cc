@@ -50,6 +50,8 @@ void SessionTable::StartOwning(Time now, Inheritance inheritance, Duration lease
   lifetimes_.StartOwning(now, inheritance, lease);
   checkpoints_.StartNewLog();
   timers_.FireAllEarly();
+  std::ranges::copy(std::exchange(uncommitted_deletes_, {}),
+                    std::back_inserter(uncommitted_creates_));
   for (const UncommittedChange& change : std::exchange(uncommitted_creates_, {})) {
     const Session* session = GetSession(change.id);
     if (session != nullptr && session->status == SessionStatus::kUnconfirmed) {
@@ -67,13 +69,30 @@ void SessionTable::StopOwning() {
     const SessionStatus status = GetSession(change.id)->status;
     return status == SessionStatus::kLive || status == SessionStatus::kDeleting;
   });
-  uncommitted_creates_.insert(uncommitted_creates_.end(), uncommitted_deletes_.begin(),
-                              uncommitted_deletes_.end());
-  uncommitted_deletes_.clear();
-  for (const UncommittedChange& change : uncommitted_creates_) {
+  for (const auto* changes : {&uncommitted_creates_, &uncommitted_deletes_}) {
+    for (const UncommittedChange& change : *changes) {
+      Session& session = *GetSession(change.id);
+      session.status = SessionStatus::kUnconfirmed;
+      timers_.SetTimer(change.id, lifetimes_.GetExpiryTick(session));
+    }
+  }
+}
+
+void SessionTable::Rewind(Time now, uint64_t log_index) {
+  SHARDNAT_CHECK(!is_owner_);
+  for (const UncommittedChange& change : std::exchange(uncommitted_creates_, {})) {
     Session& session = *GetSession(change.id);
-    session.status = SessionStatus::kUnconfirmed;
-    timers_.SetTimer(change.id, lifetimes_.GetExpiryTick(session));
+    if (change.log_index > log_index) {
+      RemoveSession(now, session);
+    } else {
+      session.status = SessionStatus::kLive;
+      ReportFlowEvent(now, FlowEvent::Kind::kActive, session);
+    }
+  }
+  for (const UncommittedChange& change : std::exchange(uncommitted_deletes_, {})) {
+    Session& session = *GetSession(change.id);
+    session.status = SessionStatus::kLive;
+    if (change.log_index <= log_index) CommitDelete(now, session);
   }
 }
 
@@ -129,7 +148,7 @@ void SessionTable::CommitDeletes(Time now, uint64_t commit_index) {
   PrefetchRemovals(ids);
   for (const SessionId id : ids) {
     uncommitted_deletes_.pop_front();
-    RemoveSession(now, *GetSession(id));
+    CommitDelete(now, *GetSession(id));
   }
 }
 
@@ -191,10 +210,14 @@ Session& SessionTable::AddSession(Time now, const CreateRecord& record, SessionS
   return session;
 }
 
+void SessionTable::CommitDelete(Time now, Session& session) {
+  ReportFlowEvent(now, FlowEvent::Kind::kDeleted, session);
+  RemoveSession(now, session);
+}
+
 void SessionTable::RemoveSession(Time now, Session& session) {
   const SessionId id = GetId(session);
   const Session removed = session;
-  ReportFlowEvent(now, FlowEvent::Kind::kDeleted, session);
   allocator_.ReleasePort(clock_.ToTick(now), GetPortSpace().ToIndex(session.GetPublicEndpoint()),
                          session.GetFlow(), session.vm);
   timers_.CancelTimer(id);

@@ -89,6 +89,9 @@ class SessionTable : public SessionStore {
   absl::Status ApplyRecord(Time now, Bytes bytes);
   // Overlaps the cache misses of applying `records`, which may be invalid.
   void PrefetchRecords(std::span<const Bytes> records) const;
+  // Only directly after StopOwning(). Completes the uncommitted Creates and Deletes up to
+  // `log_index`, and reverts the later ones.
+  void Rewind(Time now, uint64_t log_index);
 
   // Logs each unconfirmed session, and is otherwise O(1). Unless `inheritance` is complete, a
   // session that is not overdue lives as if it had a packet at the end of the previous owner's
@@ -130,6 +133,8 @@ class SessionTable : public SessionStore {
   // inbound SYN-ACK should then wait for the commit of everything logged so far.
   void TrackPacket(Time now, Session& session, const packet::PacketView& packet,
                    Direction direction);
+  // Logs an Update with the current state of `session`.
+  void LogUpdate(Time now, const Session& session);
   // Logs a bounded number of checkpoints. Returns whether none remains.
   bool LogCheckpoints(Time now);
   // The time of the oldest packet whose checkpoint is about to be logged, or kNever.
@@ -150,6 +155,7 @@ class SessionTable : public SessionStore {
   // Overlaps the cache misses of RemoveSession().
   void PrefetchRemovals(std::span<const SessionId> ids) const;
   Session& AddSession(Time now, const CreateRecord& record, SessionStatus status);
+  void CommitDelete(Time now, Session& session);
   void RemoveSession(Time now, Session& session);
   void CommitCreate(Time now, Session& session);
   void CommitDeletes(Time now, uint64_t commit_index);
@@ -197,7 +203,7 @@ class SessionTable : public SessionStore {
   FlowReporter flow_reporter_;
 
   bool is_owner_ = false;
-  // After StopOwning(), `uncommitted_creates_` lists the unconfirmed sessions.
+  // After StopOwning(), these list the unconfirmed sessions.
   std::deque<UncommittedChange> uncommitted_creates_;
   std::deque<UncommittedChange> uncommitted_deletes_;
 };

@@ -111,7 +111,7 @@ absl::Status SessionTable::ApplyEntry(Time now, const DeleteRecord& record) {
     allocator_.AddNewestRelease({GetPortSpace().ToIndex(record.public_endpoint), record.tenant,
                                  record.remote, clock_.ToTick(now)});
   } else if (session->tenant == record.tenant && session->GetRemoteEndpoint() == record.remote) {
-    RemoveSession(now, *session);
+    CommitDelete(now, *session);
   } else {
     return MakeFailedPrecondition("the Delete of {} does not match its session, {}",
                                   ToString(record.public_endpoint), ToString(session->GetFlow()));

@@ -89,6 +89,10 @@ void SessionTable::ChangeFlowState(Time now, Session& session, FlowState state) 
   lifetimes_.SetFlowState(session, state);
   timers_.SetTimer(GetId(session), lifetimes_.GetExpiryTick(session));
   checkpoints_.RemoveSession(GetId(session));
+  LogUpdate(now, session);
+}
+
+void SessionTable::LogUpdate(Time now, const Session& session) {
   LogRecord(UpdateRecord{session.GetPublicEndpoint(), lifetimes_.DescribeProgress(now, session)});
 }
 

@@ -62,6 +62,7 @@ enum class Counter : uint8_t {
   kRecordRepair,
   kSnapshotStarted,
   kSnapshotInstalled,
+  kTableRewind,
   kRetransmission,
   kInvalidMessage,
   kCount,

@@ -13,14 +13,15 @@ constexpr int kHandoffWaitFactor = 2;
 }  // namespace
 
 Follower::Follower(Time now, Context& context, ReplicatedState& state, RecordClient& records,
-                   TableOrigin origin)
+                   FormerOwnership ownership)
     : context_(context),
       state_(state),
       records_(records),
       detector_(now, context, records),
-      origin_(origin),
+      origin_(ownership.origin),
+      former_tail_(std::move(ownership.tail)),
       first_epoch_(records.record().epoch),
-      has_table_(origin != TableOrigin::kNone),
+      has_table_(origin_ != TableOrigin::kNone),
       notice_timer_(context.settings) {}
 
 void Follower::HandleOffer(Time now, store::ReplicaId sender, const Offer& offer) {
@@ -36,7 +37,9 @@ void Follower::HandleOffer(Time now, store::ReplicaId sender, const Offer& offer
     last_offered_stream_ = offer.stream;
     stream_.reset();
     const bool can_continue = origin_ == TableOrigin::kHandedOff && record.epoch == first_epoch_;
-    if (can_continue || !offer.is_continuation) stream_.emplace(now, context_, state_, offer);
+    if (can_continue || !offer.is_continuation) {
+      stream_.emplace(now, context_, state_, offer, std::exchange(former_tail_, std::nullopt));
+    }
     origin_ = TableOrigin::kNone;
   }
   if (!stream_) return Send(sender.shard, Reject{offer.stream});
@@ -85,6 +88,7 @@ void Follower::DiscardTable() {
   stream_.reset();
   if (has_table_) state_.Clear();
   has_table_ = false;
+  former_tail_.reset();
   origin_ = TableOrigin::kNone;
   synchronized_time_ = Time::min();
 }
@@ -140,7 +144,8 @@ Succession Follower::TakeOver(Time now, std::string_view cause, Time start_time)
               fmt::format("{} {}; the swap took {:.1f} ms", ToString(record.buddy->shard), cause,
                           ToMilliseconds(now - start_time)));
   return {OwnershipCause::kTakeover,
-          synchronized_time_ == Time::min() ? Duration::max() : now - synchronized_time_};
+          synchronized_time_ == Time::min() ? Duration::max() : now - synchronized_time_,
+          stream_ ? stream_->GetPosition() : std::nullopt};
 }
 
 Time Follower::Poll(Time now) {

@@ -15,7 +15,7 @@ namespace shardnat::replication {
 class Follower {
  public:
   Follower(Time now, Context& context, ReplicatedState& state, RecordClient& records,
-           TableOrigin origin);
+           FormerOwnership ownership);
 
   // The caller has passed the records of these two messages to the RecordClient.
   void HandleOffer(Time now, store::ReplicaId sender, const Offer& offer);
@@ -51,6 +51,7 @@ class Follower {
 
   // Until the first stream of a later owner is accepted.
   TableOrigin origin_;
+  std::optional<StreamTail> former_tail_;
   const Epoch first_epoch_;
   bool has_table_;
   // The live table has every record that its owner had appended at this time.

@@ -8,7 +8,7 @@
 namespace shardnat::replication {
 
 IncomingStream::IncomingStream(Time now, Context& context, ReplicatedState& state,
-                               const Offer& offer)
+                               const Offer& offer, std::optional<StreamTail> former_tail)
     : context_(context),
       state_(state),
       slice_(offer.record.id),
@@ -17,6 +17,7 @@ IncomingStream::IncomingStream(Time now, Context& context, ReplicatedState& stat
       offered_generation_(offer.record.generation),
       is_staging_(!offer.is_continuation) {
   if (!is_staging_) return;
+  former_tail_ = std::move(former_tail);
   state_.StartStaging(now);
   ++context_.incoming_snapshot_count;
 }
@@ -61,6 +62,7 @@ absl::Status IncomingStream::ApplyNextSegment(Time now, Bytes items, Time echoed
     const std::optional<Item> item = TakeItem(items);
     if (!item) return MakeInvalidArgument("segment {} has a malformed item", next_sequence_);
     RETURN_IF_ERROR(ApplyItem(now, *item));
+    former_tail_.reset();
   }
   ++next_sequence_;
   synchronized_time_ = std::max(synchronized_time_, echoed_time);
@@ -69,6 +71,7 @@ absl::Status IncomingStream::ApplyNextSegment(Time now, Bytes items, Time echoed
 
 absl::Status IncomingStream::ApplyItem(Time now, const Item& item) {
   if (item.kind == ItemKind::kRecord) return state_.ApplyRecord(now, item.body);
+  if (item.kind == ItemKind::kRewind) return RewindTable(now, item.body);
   if (!is_staging_) {
     return MakeInvalidArgument("segment {} continues a finished snapshot", next_sequence_);
   }
@@ -80,15 +83,35 @@ absl::Status IncomingStream::ApplyItem(Time now, const Item& item) {
   return absl::OkStatus();
 }
 
+absl::Status IncomingStream::RewindTable(Time now, Bytes body) {
+  if (!former_tail_ || body.size() != sizeof(uint64_t)) {
+    return MakeInvalidArgument("segment {} has an unexpected rewind", next_sequence_);
+  }
+  const uint64_t sequence = Load64(body.data());
+  const uint64_t offset = sequence - former_tail_->acked_position.next_sequence;
+  if (offset >= former_tail_->log_indexes.size()) {
+    return MakeInvalidArgument("the rewind to segment {} is outside the sent window", sequence);
+  }
+  state_.Rewind(now, former_tail_->log_indexes[offset]);
+  context_.counters.Add(Counter::kTableRewind);
+  return absl::OkStatus();
+}
+
+std::optional<StreamPosition> IncomingStream::GetPosition() const {
+  return IsInstalled() ? std::optional(StreamPosition{id_, next_sequence_}) : std::nullopt;
+}
+
 Time IncomingStream::Flush(Time now) {
   if (now < next_ack_time_) return next_ack_time_;
   uint64_t buffered_mask = 0;
   for (const auto& [sequence, segment] : buffered_segments_) {
     buffered_mask |= uint64_t{1} << (sequence - next_sequence_);
   }
-  SendMessage(context_, slice_, owner_.shard,
-              Ack{id_, offered_generation_, next_sequence_, buffered_mask, highest_transmission_,
-                  now, context_.environment.HasHealthyRouter(), context_.incoming_snapshot_count});
+  SendMessage(
+      context_, slice_, owner_.shard,
+      Ack{id_, offered_generation_, next_sequence_, buffered_mask, highest_transmission_, now,
+          context_.environment.HasHealthyRouter(), context_.incoming_snapshot_count,
+          former_tail_ ? std::optional(former_tail_->acked_position.stream) : std::nullopt});
   // An owner that has abandoned the stream answers the repeated ack with a Release.
   next_ack_time_ = now + context_.settings.ack_timeout;
   return next_ack_time_;

@@ -3,7 +3,7 @@
 #include <map>
 #include <vector>
 
-#include "replication/messages.h"
+#include "replication/succession.h"
 
 namespace shardnat::replication {
 
@@ -11,7 +11,9 @@ namespace shardnat::replication {
 // A snapshot goes to the staging table, so the live table is intact until the snapshot is complete.
 class IncomingStream {
  public:
-  IncomingStream(Time now, Context& context, ReplicatedState& state, const Offer& offer);
+  // With `former_tail`, the live table is unchanged since this replica sent that stream as owner.
+  IncomingStream(Time now, Context& context, ReplicatedState& state, const Offer& offer,
+                 std::optional<StreamTail> former_tail);
   IncomingStream(const IncomingStream&) = delete;
   IncomingStream& operator=(const IncomingStream&) = delete;
   // Discards an incomplete snapshot.
@@ -30,6 +32,8 @@ class IncomingStream {
   store::ReplicaId owner() const { return owner_; }
   // Whether the live table is this stream's.
   bool IsInstalled() const { return !is_staging_; }
+  // Nothing unless IsInstalled().
+  std::optional<StreamPosition> GetPosition() const;
   // The stream has delivered every record that the owner had appended at this time.
   Time synchronized_time() const { return synchronized_time_; }
 
@@ -41,6 +45,7 @@ class IncomingStream {
 
   absl::Status ApplyNextSegment(Time now, Bytes items, Time echoed_time);
   absl::Status ApplyItem(Time now, const Item& item);
+  absl::Status RewindTable(Time now, Bytes body);
 
   Context& context_;
   ReplicatedState& state_;
@@ -50,6 +55,7 @@ class IncomingStream {
 
   uint64_t offered_generation_;
   bool is_staging_;
+  std::optional<StreamTail> former_tail_;  // Until the first item.
   uint64_t next_sequence_ = 0;
   uint64_t highest_transmission_ = 0;
   std::map<uint64_t, BufferedSegment> buffered_segments_;  // By sequence, within the window.

@@ -14,7 +14,7 @@ namespace shardnat::replication {
 namespace {
 
 // A message is the slice id, the index of the alternative, and these fields in network byte order.
-// A byte string or a record extends to the end of the message.
+// A byte string or a record extends to the end of the message, and an optional field is the last.
 constexpr size_t kHeaderSize = 3;
 
 auto TieFields(Offer& offer) {
@@ -27,7 +27,7 @@ auto TieFields(Segment& segment) {
 auto TieFields(Ack& ack) {
   return std::tie(ack.stream, ack.offered_generation, ack.next_sequence, ack.buffered_mask,
                   ack.highest_transmission, ack.send_time, ack.has_healthy_router,
-                  ack.snapshot_count);
+                  ack.snapshot_count, ack.rewindable_stream);
 }
 auto TieFields(Reject& reject) { return std::tie(reject.stream); }
 auto TieFields(Release& release) { return std::tie(release.stream); }
@@ -48,6 +48,9 @@ class FieldWriter {
   void Write(StreamId stream) {
     Write(stream.epoch);
     Write(stream.number);
+  }
+  void Write(std::optional<StreamId> stream) {
+    if (stream) Write(*stream);
   }
   void Write(const store::SliceRecord& record) {
     Write(static_cast<uint64_t>(record.revision));
@@ -90,6 +93,7 @@ class FieldReader {
     return true;
   }
   bool Read(StreamId& stream) { return Read(stream.epoch) && Read(stream.number); }
+  bool Read(std::optional<StreamId>& stream) { return bytes_.empty() || Read(stream.emplace()); }
   bool Read(store::SliceRecord& record) {
     uint64_t revision = 0;
     Bytes value;
@@ -142,7 +146,7 @@ void AppendItem(const Item& item, std::vector<uint8_t>& items) {
 }
 
 std::optional<Item> TakeItem(Bytes& items) {
-  if (items.size() < Item::kHeaderSize || items[0] > ToNumber(ItemKind::kSnapshotEnd)) {
+  if (items.size() < Item::kHeaderSize || items[0] > ToNumber(ItemKind::kRewind)) {
     return std::nullopt;
   }
   const size_t body_size = Load16(&items[1]);

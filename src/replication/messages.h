@@ -20,6 +20,12 @@ struct StreamId {
   auto operator<=>(const StreamId&) const = default;
 };
 
+// How far a follower has applied a stream.
+struct StreamPosition {
+  StreamId stream;
+  uint64_t next_sequence = 0;
+};
+
 // Owner to follower: opens a stream, or reports a change of the record on an open one.
 struct Offer {
   StreamId stream;
@@ -52,6 +58,9 @@ struct Ack {
   Time send_time;  // On the follower's clock.
   bool has_healthy_router = false;
   uint32_t snapshot_count = 0;  // That the follower's worker is receiving, for all of its slices.
+  // The follower sent this stream as the previous owner, and can take an ItemKind::kRewind for it.
+  // Version 0.2.0 neither sends nor reads this field.
+  std::optional<StreamId> rewindable_stream;
 };
 
 // Follower to owner: the follower cannot use the stream and needs a new one with a snapshot.
@@ -89,7 +98,14 @@ std::optional<SliceId> ParseSliceId(Bytes message);
 // The most segments that can be sent and not yet applied: the width of Ack::buffered_mask.
 inline constexpr size_t kWindowSegmentCount = 64;
 
-enum class ItemKind : uint8_t { kRecord, kSnapshotChunk, kSnapshotEnd };
+enum class ItemKind : uint8_t {
+  kRecord,
+  kSnapshotChunk,
+  kSnapshotEnd,
+  // Only as the first item. Its body is the 8-byte StreamPosition::next_sequence with which the
+  // sender took over from Ack::rewindable_stream. Every record of the sender's epoch follows.
+  kRewind,
+};
 
 struct Item {
   static constexpr size_t kHeaderSize = 3;

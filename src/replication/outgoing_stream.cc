@@ -7,15 +7,16 @@ namespace shardnat::replication {
 namespace {
 
 // For a slice without a buddy, whose new flows wait for the snapshot.
-constexpr SnapshotLimits kUrgentLimits{
-    .chunks_per_flush = 64, .window = 128, .window_per_millisecond = 24};
+constexpr SnapshotLimits kUrgentLimits{.chunks_per_flush = 64,
+                                       .window = 128,
+                                       .window_per_millisecond = 24,
+                                       .max_queueing_delay = 10ms};
 // At most 20 MB/s.
 constexpr SnapshotLimits kPacedLimits{.chunks_per_flush = 16, .window = 32, .chunk_interval = 64us};
 
-// The window of one snapshot grows between these two. The first chunks cost the follower most,
+// The window of one snapshot grows from this size. The first chunks cost the follower most,
 // because nearly every entry touches a new page of the staging table.
 constexpr size_t kInitialSnapshotWindow = 4;
-constexpr size_t kMaxSnapshotWindow = kWindowSegmentCount / 2;
 constexpr size_t kChunksPerWindowIncrement = 8;
 // About 10 MiB, the size of a large snapshot. A follower that is further behind starts again.
 constexpr size_t kMaxBacklogSegmentCount = 8192;
@@ -40,10 +41,17 @@ OutgoingStream::OutgoingStream(Time now, Context& context, ReplicatedState& stat
       offer_timer_(context.settings),
       keepalive_time_(now) {}
 
+void OutgoingStream::AllowRewind(StreamPosition position) {
+  rewound_stream_ = position.stream;
+  std::array<uint8_t, sizeof(position.next_sequence)> body;
+  Store64(body.data(), position.next_sequence);
+  sender_.QueueItem({ItemKind::kRewind, body});
+}
+
 void OutgoingStream::Append(LogIndex index, Bytes record) {
-  if (phase_ != Phase::kSnapshot && phase_ != Phase::kLog) return;
+  if (IsBroken() || (phase_ == Phase::kOffering && !rewound_stream_)) return;
   if (!record.empty()) sender_.QueueItem({ItemKind::kRecord, record});
-  if (phase_ == Phase::kLog) sender_.MarkIndex(index);
+  if (phase_ == Phase::kLog || rewound_stream_) sender_.MarkIndex(index);
   if (sender_.GetQueueLength() >= kMaxBacklogSegmentCount) phase_ = Phase::kBroken;
 }
 
@@ -52,12 +60,22 @@ void OutgoingStream::HandleAck(Time now, const Ack& ack) {
   acked_generation_ = std::max(acked_generation_.value_or(0), ack.offered_generation);
   has_healthy_router_ = ack.has_healthy_router;
   follower_snapshot_count_ = ack.snapshot_count;
-  if (phase_ == Phase::kOffering) {
-    phase_ = Phase::kSnapshot;
-    snapshot_ = state_.StartSnapshot();
-    ++context_.outgoing_snapshot_count;
-    context_.counters.Add(Counter::kSnapshotStarted);
+  if (phase_ == Phase::kOffering) StartSnapshot(ack);
+}
+
+void OutgoingStream::StartSnapshot(const Ack& first_ack) {
+  if (rewound_stream_ != first_ack.rewindable_stream) {
+    rewound_stream_.reset();
+    sender_.DiscardQueue();
   }
+  phase_ = Phase::kSnapshot;
+  snapshot_ = state_.StartSnapshot();
+  ++context_.outgoing_snapshot_count;
+  context_.counters.Add(Counter::kSnapshotStarted);
+}
+
+bool OutgoingStream::IsLiveTableFollowing() const {
+  return phase_ == Phase::kLog || (phase_ == Phase::kSnapshot && rewound_stream_);
 }
 
 Time OutgoingStream::Flush(Time now, const store::SliceRecord& record, LogIndex last_index,
@@ -71,9 +89,10 @@ Time OutgoingStream::Flush(Time now, const store::SliceRecord& record, LogIndex 
     }
     deadline = offer_timer_.deadline();
   }
+  if (phase_ == Phase::kOffering) return deadline;
   const SnapshotLimits& limits = is_urgent ? kUrgentLimits : kPacedLimits;
   if (now >= next_chunk_time_) QueueSnapshotChunks(now, last_index, limits);
-  if (phase_ == Phase::kLog) {
+  if (IsLiveTableFollowing()) {
     if (now >= keepalive_time_) {
       sender_.MarkIndex(last_index);
       keepalive_time_ = now + context_.settings.keepalive_interval;
@@ -95,8 +114,11 @@ void OutgoingStream::EndSnapshot() {
 bool OutgoingStream::CanQueueSnapshotChunk(const SnapshotLimits& limits) const {
   const auto transit_count = static_cast<size_t>(limits.window_per_millisecond *
                                                  ToMilliseconds(sender_.GetMinRoundTripTime()));
+  const size_t max_window = sender_.GetQueueingDelay() < limits.max_queueing_delay
+                                ? kWindowSegmentCount
+                                : kWindowSegmentCount / 2;
   const size_t window =
-      std::min({kMaxSnapshotWindow, GetShare(limits.window + transit_count, GetSharingCount()),
+      std::min({max_window, GetShare(limits.window + transit_count, GetSharingCount()),
                 kInitialSnapshotWindow + chunk_count_ / kChunksPerWindowIncrement});
   return phase_ == Phase::kSnapshot && sender_.queued_chunk_count() < window;
 }

@@ -23,8 +23,7 @@ Owner::Owner(Time now, Context& context, ReplicatedState& state, RecordClient& r
       state_(state),
       records_(records),
       epoch_(records.record().epoch),
-      log_(now, context, state, records.record(), succession.cause == OwnershipCause::kHandoff,
-           succession.inherited_lag),
+      log_(now, context, state, records.record(), succession),
       reconfigurer_(context, records, log_, history) {
   log_.AdvanceConfirmationTime(records.confirmation_time());
   state_.StartOwning(now, epoch_, succession.cause, log_);
@@ -46,7 +45,7 @@ void Owner::ApplyProgress(Time now) {
   if (HasLease(now) && log_.AdvanceCommitIndex()) state_.HandleCommit(now, log_.GetCommitIndex());
 }
 
-std::optional<TableOrigin> Owner::Reconcile(Time now) {
+std::optional<FormerOwnership> Owner::Reconcile(Time now) {
   const store::SliceRecord& record = records_.record();
   if (IsCurrent(record)) {
     if (record.buddy && (log_.buddy() == nullptr || log_.buddy()->follower() != record.buddy)) {
@@ -78,7 +77,7 @@ bool Owner::IsOwnHandoff(const store::SliceRecord& record) const {
          record.buddy == context_.self && !record.removed;
 }
 
-TableOrigin Owner::Stop(Time now, TableOrigin origin) {
+FormerOwnership Owner::Stop(Time now, TableOrigin origin) {
   const store::SliceRecord& record = records_.record();
   if (origin != TableOrigin::kHandedOff && !record.removed) {
     ReportEvent(context_, Counter::kDeposition, Event::Severity::kWarning, record,
@@ -86,9 +85,10 @@ TableOrigin Owner::Stop(Time now, TableOrigin origin) {
                             ToString(record.owner.shard), log_.GetUncommittedCount()));
   }
   if (origin == TableOrigin::kDeposed && !record.removed) context_.last_deposition_time = now;
+  FormerOwnership ownership{origin, log_.GetStreamTail(record.owner)};
   log_.Close();
   state_.StopOwning(now);
-  return origin;
+  return ownership;
 }
 
 Time Owner::Poll(Time now) {

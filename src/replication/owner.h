@@ -23,7 +23,7 @@ class Owner {
 
   // Acts on the newest record. If the ownership has ended, calls state.StopOwning() and returns
   // what the table now is; the owner must then be destroyed.
-  std::optional<TableOrigin> Reconcile(Time now);
+  std::optional<FormerOwnership> Reconcile(Time now);
 
   // Returns the time of the next call.
   Time Poll(Time now);
@@ -46,7 +46,7 @@ class Owner {
   Duration GetRenewalInterval(Time now) const;
   void ApplyProgress(Time now);
   Time MaintainLease(Time now);
-  TableOrigin Stop(Time now, TableOrigin origin);
+  FormerOwnership Stop(Time now, TableOrigin origin);
 
   Context& context_;
   ReplicatedState& state_;

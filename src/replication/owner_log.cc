@@ -16,9 +16,12 @@ constexpr size_t kMaxUncommittedDeferredBatchCount = 6;
 }  // namespace
 
 OwnerLog::OwnerLog(Time now, Context& context, ReplicatedState& state,
-                   const store::SliceRecord& record, bool is_continuation, Duration inherited_lag)
-    : context_(context), state_(state), inherited_lag_(inherited_lag), record_(record) {
-  if (record.buddy) buddy_ = OpenStream(now, *record.buddy, is_continuation);
+                   const store::SliceRecord& record, const Succession& succession)
+    : context_(context), state_(state), inherited_lag_(succession.inherited_lag), record_(record) {
+  if (record.buddy) {
+    buddy_ = OpenStream(now, *record.buddy, succession.cause == OwnershipCause::kHandoff);
+    if (succession.position) buddy_->AllowRewind(*succession.position);
+  }
   RefreshBuddyState(now);
 }
 
@@ -145,7 +148,7 @@ bool OwnerLog::CanProposeLearner() const {
 
 bool OwnerLog::CanHandOff(Time now) const {
   return GetProtection(now) == Protection::kProtected && GetQuorumProgress() &&
-         !buddy_->IsImpaired();
+         buddy_->IsInstalled() && !buddy_->IsImpaired();
 }
 
 bool OwnerLog::AppendDeferredRecords(Time now) {
@@ -161,6 +164,11 @@ void OwnerLog::Close() {
   is_closing_ = true;
   buddy_.reset();
   learner_.reset();
+}
+
+std::optional<StreamTail> OwnerLog::GetStreamTail(store::ReplicaId follower) const {
+  const OutgoingStream* stream = FindStream(follower);
+  return stream != nullptr ? std::optional(stream->GetTail()) : std::nullopt;
 }
 
 Protection OwnerLog::GetProtection(Time now) const {

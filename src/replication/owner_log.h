@@ -12,9 +12,8 @@ namespace shardnat::replication {
 // is committed.
 class OwnerLog final : public Log {
  public:
-  // With `is_continuation`, the buddy has just handed off this table and needs no snapshot.
   OwnerLog(Time now, Context& context, ReplicatedState& state, const store::SliceRecord& record,
-           bool is_continuation, Duration inherited_lag);
+           const Succession& succession);
 
   LogIndex Append(Bytes record) override;
   LogIndex AppendBarrier() override;
@@ -57,6 +56,8 @@ class OwnerLog final : public Log {
   // Ends the streams and their snapshots. Only the methods of Log may be called afterwards.
   void Close();
 
+  // Nothing if there is no stream to `follower`.
+  std::optional<StreamTail> GetStreamTail(store::ReplicaId follower) const;
   Protection GetProtection(Time now) const;
   uint64_t GetUncommittedCount() const { return last_index_ - commit_index_; }
   uint64_t generation() const { return record_.generation; }

@@ -88,6 +88,15 @@ TEST_F(OwnerLogTest, SharedWindowOfUrgentSnapshotsGrowsWithTheRoundTrip) {
   EXPECT_TRUE(RunUntil(1s, [&] { return GetStoredRecord().buddy->shard != ShardId{kShardB}; }));
 }
 
+TEST_F(OwnerLogTest, UrgentSnapshotFillsTheWholeWindowOfAPathWithoutAQueue) {
+  InsertKeys(kShardA, 60'000);
+  ASSERT_TRUE(CommitKey(kShardA, 1s));
+  SetMessageFilter([](int, int, const Message&) { return std::vector<Duration>{7ms}; });
+  CrashShard(kShardB);
+  // With half of the window, the 3,000 chunks would take 1.5 s.
+  EXPECT_TRUE(RunUntil(1200ms, [&] { return GetStoredRecord().buddy->shard != ShardId{kShardB}; }));
+}
+
 TEST_F(OwnerLogTest, LongBacklogStopsAdmissionUntilItIsAcked) {
   InsertKeys(kShardA, 10'000);
   EXPECT_FALSE(GetState(kShardA).log()->CanAdmit());
@@ -180,6 +189,18 @@ TEST_F(TwoShardLogTest, RestartedBuddyIgnoresOffersToItsPreviousIncarnation) {
   RunFor(2 * kStep);
   StartShard(kShardB);
   EXPECT_FALSE(RunUntil(1s, [&] { return GetState(kShardB).IsStaging(); }));
+}
+
+TEST_F(TwoShardLogTest, DeposedOwnerDoesNotRewindToAStreamThatItHasReplaced) {
+  CutFromOtherShards(kShardA);
+  InsertKeys(kShardA, 160'000);
+  RunFor(100ms);
+  ApplySwap();
+  RunFor(100ms);
+  GetFaults(kShardA) = {};
+  EXPECT_TRUE(CommitKey(kShardB, 200ms));
+  EXPECT_EQ(GetCount(Counter::kTableRewind) + GetCount(Counter::kInvalidMessage), 0);
+  EXPECT_EQ(GetState(kShardA).keys(), GetState(kShardB).keys());
 }
 
 TEST_F(TwoShardLogTest, ShortOutageNeedsNoSnapshot) {

@@ -12,7 +12,7 @@ bool NeedsReplica(const store::SliceRecord& record, ShardId shard) {
 Replica::Replica(Time now, Context& context, const store::SliceRecord& record,
                  ReplicatedState& state)
     : context_(context), state_(state), records_(context, record), history_(context.settings) {
-  follower_.emplace(now, context_, state_, records_, TableOrigin::kNone);
+  follower_.emplace(now, context_, state_, records_, FormerOwnership{});
 }
 
 void Replica::HandlePeerMessage(Time now, store::ReplicaId sender, Bytes message) {
@@ -73,10 +73,10 @@ void Replica::HandleClusterChange(Time now) {
 
 void Replica::Reconcile(Time now) {
   if (owner_) {
-    const std::optional<TableOrigin> origin = owner_->Reconcile(now);
-    if (!origin) return;
+    std::optional<FormerOwnership> ownership = owner_->Reconcile(now);
+    if (!ownership) return;
     owner_.reset();
-    follower_.emplace(now, context_, state_, records_, *origin);
+    follower_.emplace(now, context_, state_, records_, *std::move(ownership));
   }
   const std::optional<Succession> succession = follower_->Reconcile(now);
   if (!succession) return;

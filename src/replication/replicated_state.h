@@ -60,7 +60,7 @@ class Log {
 // The receiver gets every record appended since the scan began and every chunk, interleaved in the
 // order in which the owner produced them. So a chunk states the current value of what it covers and
 // overwrites it, and a record can refer to an entry that no chunk has covered yet. The scan covers
-// pending and unconfirmed sessions too.
+// pending and unconfirmed sessions too. After a Rewind(), the epoch's earlier records come first.
 class SnapshotReader {
  public:
   virtual ~SnapshotReader() = default;
@@ -111,13 +111,19 @@ class ReplicatedState {
 
   // As buddy or learner. After an error the replica asks the owner for a new snapshot.
 
-  // Applies `record` to the staging table if there is one, and otherwise to the live table.
+  // Applies `record` to the staging table if there is one, and to the live table if there is none
+  // or after Rewind().
   virtual absl::Status ApplyRecord(Time now, Bytes record) = 0;
   // A hint that these records or snapshot chunks are applied next.
   virtual void PrefetchRecords(std::span<const Bytes> /*records*/) const {}
 
   // Creates an empty staging table; there is none yet. The live table stays as it is.
   virtual void StartStaging(Time now) = 0;
+  // Gives the live table, which is unchanged since StopOwning(), the sessions that it had at
+  // `log_index` of that log. It then follows the next owner's records until the staging ends, and
+  // those are committed meanwhile. Other effects of later records may remain until the snapshot
+  // replaces the table, so a takeover before that has no bound on its inherited lag.
+  virtual void Rewind(Time now, LogIndex log_index) = 0;
   virtual absl::Status ApplySnapshotChunk(Time now, Bytes chunk) = 0;
   // Replaces the live table with the staging table.
   virtual void InstallStaging(Time now) = 0;

@@ -16,7 +16,7 @@ SegmentSender::SegmentSender(Context& context, SliceId slice, ShardId shard, Str
 void SegmentSender::QueueItem(const Item& item) {
   Entry& entry = GetUnsentEntry(Item::kHeaderSize + item.body.size());
   AppendItem(item, entry.items);
-  if (item.kind != ItemKind::kSnapshotChunk) return;
+  if (item.kind != ItemKind::kSnapshotChunk && item.kind != ItemKind::kSnapshotEnd) return;
   ++entry.chunk_count;
   ++queued_chunk_count_;
 }
@@ -69,6 +69,14 @@ void SegmentSender::RemoveAckedEntry(Time now) {
   ++first_sequence_;
   --sent_count_;
   last_advance_time_ = now;
+}
+
+StreamTail SegmentSender::GetTail() const {
+  StreamTail tail{{stream_, first_sequence_}, {progress_.value_or(Progress{}).index}};
+  for (size_t offset = 0; offset < sent_count_; ++offset) {
+    tail.log_indexes.push_back(queue_[offset].index.value_or(tail.log_indexes.back()));
+  }
+  return tail;
 }
 
 Time SegmentSender::Flush(Time now) {

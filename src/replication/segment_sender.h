@@ -1,11 +1,12 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <optional>
 #include <vector>
 
-#include "replication/messages.h"
 #include "replication/retransmission_timer.h"
+#include "replication/succession.h"
 
 namespace shardnat::replication {
 
@@ -22,6 +23,8 @@ class SegmentSender {
   SegmentSender(Context& context, SliceId slice, ShardId shard, StreamId stream);
 
   void QueueItem(const Item& item);
+  // Only before the first Flush() and the first snapshot chunk.
+  void DiscardQueue() { queue_.clear(); }
 
   // States that a follower that has applied everything queued so far holds the log up to `index`.
   // The ack of a segment that has not been sent yet, if necessary an empty one, reports it.
@@ -35,7 +38,8 @@ class SegmentSender {
 
   // Of the last marked segment that was acked.
   const std::optional<Progress>& progress() const { return progress_; }
-  // These count the segments and the snapshot chunks that are unsent or unacked.
+  StreamTail GetTail() const;
+  // These count the segments and the snapshot's chunks, with its end, that are unsent or unacked.
   size_t GetQueueLength() const { return queue_.size(); }
   size_t queued_chunk_count() const { return queued_chunk_count_; }
   // When the oldest unacked segment was first sent, or kNever.
@@ -43,6 +47,9 @@ class SegmentSender {
   Time last_advance_time() const { return last_advance_time_; }
   // 0 before the first sample.
   Duration GetMinRoundTripTime() const { return min_round_trip_time_.value_or(0s); }
+  Duration GetQueueingDelay() const {
+    return std::max<Duration>(round_trip_time_ - GetMinRoundTripTime(), 0s);
+  }
 
  private:
   struct Entry {

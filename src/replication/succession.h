@@ -2,7 +2,10 @@
 
 // What one role of a replica passes to the next.
 
-#include "replication/replicated_state.h"
+#include <optional>
+#include <vector>
+
+#include "replication/messages.h"
 
 namespace shardnat::replication {
 
@@ -10,6 +13,8 @@ namespace shardnat::replication {
 struct Succession {
   OwnershipCause cause = OwnershipCause::kCreation;
   Duration inherited_lag{};  // See Log::GetInheritedLag().
+  // After a takeover, of the stream that filled the table, unless a later one was staging.
+  std::optional<StreamPosition> position;
 };
 
 // The table with which a follower starts.
@@ -18,6 +23,19 @@ enum class TableOrigin : uint8_t {
   kDeposed,  // Its own as owner, which can differ from the next owner's in uncommitted records.
   kAbortedHandoff,  // The same, but the replica gave up the slice by its own swap.
   kHandedOff,       // Its own as owner, equal to the one with which the next owner starts.
+};
+
+// Relates the positions that a stream's follower can have reached to the owner's log.
+struct StreamTail {
+  StreamPosition acked_position;
+  // Element n is the index up to which a follower holds the log after n further segments.
+  std::vector<LogIndex> log_indexes;
+};
+
+// From owner to follower.
+struct FormerOwnership {
+  TableOrigin origin = TableOrigin::kNone;
+  std::optional<StreamTail> tail;  // Of the stream to the next owner.
 };
 
 }  // namespace shardnat::replication

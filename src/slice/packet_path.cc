@@ -251,6 +251,7 @@ void PacketPath::ProcessOutbound(Time now, TransitPacket& packet, nat::Session* 
   if (session->NeedsRenewalFor(packet.view)) return QueueForRenewal(now, packet, *session);
   if (!follows_commit && session->MayBeRestartedBy(packet.view)) {
     // The other replica may have seen the previous connection close, and would expire this one.
+    sessions_.LogUpdate(now, *session);
     QueuePacket(now, {WaitCause::kReuseBarrier}, packet, log_.AppendBarrier());
     return;
   }

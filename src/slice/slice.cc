@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/status.h"
 #include "slice/packet_path.h"
 #include "slice/session_query.h"
 
@@ -168,10 +169,19 @@ void Slice::StopOwning(Time now) {
 }
 
 absl::Status Slice::ApplyRecord(Time now, Bytes record) {
+  if (staging_table_ && is_rewound_) RETURN_IF_ERROR(table_->ApplyRecord(now, record));
   return (staging_table_ ? staging_table_ : table_)->ApplyRecord(now, record);
 }
 
-void Slice::StartStaging(Time now) { staging_table_ = CreateTable(now); }
+void Slice::StartStaging(Time now) {
+  staging_table_ = CreateTable(now);
+  is_rewound_ = false;
+}
+
+void Slice::Rewind(Time now, replication::LogIndex log_index) {
+  table_->sessions().Rewind(now, log_index);
+  is_rewound_ = true;
+}
 
 absl::Status Slice::ApplySnapshotChunk(Time now, Bytes chunk) {
   return staging_table_->ApplyRecord(now, chunk);

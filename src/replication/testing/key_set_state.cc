@@ -47,6 +47,7 @@ void KeySetState::Insert(Time now, Key key) {
 void KeySetState::StartOwning(Time now, Epoch epoch, OwnershipCause cause, Log& log) {
   SHARDNAT_CHECK(log_ == nullptr && !IsStaging() && epoch > last_ownership_.epoch);
   log_ = &log;
+  uncommitted_.clear();
   last_ownership_ = {epoch, cause, now};
 }
 
@@ -62,10 +63,7 @@ std::unique_ptr<SnapshotReader> KeySetState::StartSnapshot() {
   return std::make_unique<KeyReader>(keys_);
 }
 
-void KeySetState::StopOwning(Time /*now*/) {
-  log_ = nullptr;
-  uncommitted_.clear();
-}
+void KeySetState::StopOwning(Time /*now*/) { log_ = nullptr; }
 
 absl::Status KeySetState::ApplyRecord(Time /*now*/, Bytes record) {
   SHARDNAT_CHECK(log_ == nullptr && record.size() == kEntrySize);
@@ -73,13 +71,24 @@ absl::Status KeySetState::ApplyRecord(Time /*now*/, Bytes record) {
     return absl::DataLossError("rejected by the test");
   }
   // A second delivery of a record would be a fault of the stream.
-  SHARDNAT_CHECK((IsStaging() ? *staging_keys_ : keys_).insert(Load64(record.data())).second);
+  const Key key = Load64(record.data());
+  if (IsStaging()) SHARDNAT_CHECK(staging_keys_->insert(key).second);
+  if (!IsStaging() || is_rewound_) SHARDNAT_CHECK(keys_.insert(key).second);
   return absl::OkStatus();
 }
 
 void KeySetState::StartStaging(Time /*now*/) {
   SHARDNAT_CHECK(log_ == nullptr && !IsStaging());
   staging_keys_.emplace();
+  is_rewound_ = false;
+}
+
+void KeySetState::Rewind(Time /*now*/, LogIndex log_index) {
+  SHARDNAT_CHECK(IsStaging() && staging_keys_->empty());
+  for (const Insertion& insertion : uncommitted_) {
+    if (insertion.index > log_index) keys_.erase(insertion.key);
+  }
+  is_rewound_ = true;
 }
 
 absl::Status KeySetState::ApplySnapshotChunk(Time /*now*/, Bytes chunk) {

@@ -38,6 +38,7 @@ class KeySetState final : public ReplicatedState {
   void StopOwning(Time now) override;
   absl::Status ApplyRecord(Time now, Bytes record) override;
   void StartStaging(Time now) override;
+  void Rewind(Time now, LogIndex log_index) override;
   absl::Status ApplySnapshotChunk(Time now, Bytes chunk) override;
   void InstallStaging(Time now) override;
   void DiscardStaging() override;
@@ -57,6 +58,7 @@ class KeySetState final : public ReplicatedState {
  private:
   std::set<Key> keys_;
   std::optional<std::set<Key>> staging_keys_;
+  bool is_rewound_ = false;
   Log* log_ = nullptr;
   Ownership last_ownership_;
   std::deque<Insertion> uncommitted_;

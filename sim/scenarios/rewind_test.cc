@@ -1,0 +1,117 @@
+// A deposed owner that is still running rewinds its table, so its acks count during the snapshot.
+
+#include "sim/scenarios/ownership_scenario.h"
+
+namespace shardnat::sim {
+namespace {
+
+using packet::Protocol;
+using replication::ItemKind;
+using replication::Role;
+
+constexpr SliceId kSlice = OwnershipScenario::kSlice;
+constexpr Duration kUdpTimeout = 3s;
+
+Options MakeOptions() {
+  Options options{.shard_count = 2};
+  options.shard.slice.nat.timeouts.udp = kUdpTimeout;
+  options.shard.replication.hold_down = 20ms;
+  return options;
+}
+
+// A snapshot takes over 100 ms.
+class RewindTest : public testing::Test {
+ protected:
+  RewindTest() {
+    sim_.ConnectFlows(5000);
+    sim_.network().ImpairMessages({{kShardA}, {kShardB}, /*both_ways=*/true}, {.delay = 5ms});
+  }
+
+  uint64_t GetCountOfA(const std::string& name) {
+    return sim_.cluster().GetCounter(kShardA, "shard." + name);
+  }
+  bool IsSnapshotInstalled() { return GetCountOfA("snapshot_installed") > initial_snapshot_count_; }
+
+  std::string GetStateOnA(const Flow& flow) {
+    return std::string(sim_.cluster()
+                           .ListSessions(kShardA, kSlice, {.public_endpoint = flow.public_endpoint})
+                           .at(0)
+                           .state);
+  }
+
+  // Keeps A's next records uncommitted, whether B applies them or not.
+  Network::RuleId BlockCommits(bool are_records_applied) {
+    return sim_.network().DropMessages(
+        are_records_applied ? Selector{{kShardB}, {kShardA}}
+                            : SelectStreamItems(kShardA, kShardB, ItemKind::kRecord));
+  }
+
+  void DeposeAndRewind(Network::RuleId blocking_rule) {
+    sim_.RunFor(10ms);
+    sim_.ApplySwap();
+    ASSERT_TRUE(sim_.WaitForRole(kShardA, Role::kBuddy));
+    sim_.network().RemoveRule(blocking_rule);
+    ASSERT_TRUE(sim_.RunUntil([&] { return GetCountOfA("table_rewind") == 1; }, 100ms));
+    ASSERT_FALSE(IsSnapshotInstalled());
+    EXPECT_TRUE(sim_.replica_checker().AreReplicasEqual(kSlice));
+  }
+
+  void RewindOverCreate(bool is_applied) {
+    const Network::RuleId rule = BlockCommits(is_applied);
+    sim_.traffic().OpenFlow(sim_.MakeFlowSpec(Protocol::kUdp));
+    DeposeAndRewind(rule);
+  }
+
+  void RewindOverDelete(bool is_applied) {
+    const Flow& flow = sim_.ConnectFlow(sim_.MakeFlowSpec(Protocol::kUdp));
+    sim_.RunFor(kUdpTimeout - 100ms);
+    std::optional<Network::RuleId> rule;
+    if (!is_applied) rule = BlockCommits(is_applied);
+    ASSERT_TRUE(sim_.RunUntil([&] { return GetStateOnA(flow) == "deleting"; }, 1s));
+    DeposeAndRewind(rule ? *rule : BlockCommits(is_applied));
+  }
+
+  OwnershipScenario sim_{MakeOptions()};
+  const uint64_t initial_snapshot_count_ = GetCountOfA("snapshot_installed");
+};
+
+TEST_F(RewindTest, KeepsAnAppliedCreate) { RewindOverCreate(/*is_applied=*/true); }
+TEST_F(RewindTest, RevertsALostCreate) { RewindOverCreate(/*is_applied=*/false); }
+TEST_F(RewindTest, CompletesAnAppliedDelete) { RewindOverDelete(/*is_applied=*/true); }
+TEST_F(RewindTest, RevertsALostDelete) { RewindOverDelete(/*is_applied=*/false); }
+
+TEST_F(RewindTest, FlowAdmittedDuringTheSnapshotSurvivesTheNewOwnersCrash) {
+  sim_.cluster().PauseNode(kShardA);
+  ASSERT_TRUE(sim_.WaitForRole(kShardB, Role::kOwner));
+  sim_.cluster().ResumeNode(kShardA);
+  ASSERT_TRUE(sim_.ConnectFlow(sim_.MakeFlowSpec()).is_established);
+  sim_.cluster().CrashNode(kShardB);
+  ASSERT_TRUE(sim_.WaitForRole(kShardA, Role::kOwner));
+  EXPECT_FALSE(IsSnapshotInstalled());
+  sim_.AuditAllFlows();
+}
+
+TEST_F(RewindTest, ReusedTupleWaitsUntilTheRewoundTableHasForgottenTheClose) {
+  FlowSpec spec = sim_.MakeFlowSpec();
+  spec.inside_port = 40'000;
+  const Flow& first_flow = sim_.ConnectFlow(spec);
+  const Network::RuleId rule = BlockCommits(/*are_records_applied=*/false);
+  sim_.traffic().ResetFlow(first_flow, Side::kVm);
+  sim_.RunFor(50ms);  // A acks the RST, so no router replays it to B.
+  DeposeAndRewind(rule);
+  ASSERT_EQ(GetStateOnA(first_flow), "closed");
+
+  const Flow& second_flow = sim_.traffic().OpenFlow(spec);
+  ASSERT_TRUE(sim_.RunUntil([&] { return second_flow.server_receive_count > 0; }, 1s));
+  ASSERT_FALSE(IsSnapshotInstalled());
+  EXPECT_NE(GetStateOnA(second_flow), "closed");
+}
+
+TEST_F(RewindTest, HandoffWaitsForTheSnapshot) {
+  DeposeAndRewind(BlockCommits(/*are_records_applied=*/false));
+  ASSERT_TRUE(sim_.RunUntil([&] { return sim_.GetOwner(kSlice) == kShardA; }, 3s));
+  EXPECT_TRUE(IsSnapshotInstalled());
+}
+
+}  // namespace
+}  // namespace shardnat::sim
