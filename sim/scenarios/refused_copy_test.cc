@@ -109,7 +109,7 @@ TEST(RefusedCopyTest, CopyOfARefusedPacketFindsASessionOnTheNextHome) {
   sim.ConnectFlow(sim.MakeFlowSpec());  // Keeps the slice on A while that drains.
   std::vector<FlowSpec> specs;
   for (int host = 0; host < kHostCount; ++host)
-    specs.push_back(sim.MakeFlowSpec(Protocol::kUdp, host));
+    specs.push_back(sim.MakeFlowSpec(Protocol::kTcp, host));
   sim.administrator().SetTenantSettings(TenantId{1}, {.session_cap = 0});
   for (int host = 0; host < kHostCount; ++host) {
     sim.cluster().GetCore<host::HostAgent>(Node::Host(host)).HoldMapUntil(kNever);
@@ -117,12 +117,13 @@ TEST(RefusedCopyTest, CopyOfARefusedPacketFindsASessionOnTheNextHome) {
   ASSERT_TRUE(sim.administrator().DrainShard(kShardA).ok());
   sim.RunFor(100ms);
 
-  // The other slice refuses the copies. Then A's slice is the home again, and admits the flows.
+  // B refuses the copies. A SYN goes directly to its home, so the late originals bypass B.
   const auto originals = sim.network().HoldMessages({.from = {Node::Router(0)}, .to = {kShardA}});
   for (const FlowSpec& spec : specs) sim.traffic().OpenFlow(spec);
   sim.RunFor(200ms);
   ASSERT_EQ(sim.cluster().refused_flows().size(), kHostCount);
-  ASSERT_TRUE(sim.administrator().UndrainShard(kShardA).ok());
+  ASSERT_GT(sim.cluster().GetCounter(kShardB, "shard.refused.session_cap"), 0);
+  ASSERT_TRUE(sim.administrator().DrainShard(kShardB).ok());
   sim.administrator().SetTenantSettings(TenantId{1}, {});
   sim.RunFor(100ms);
   for (const Flow& flow : sim.traffic().flows()) ASSERT_TRUE(sim.ProbeFlow(flow, Side::kVm));
