@@ -104,6 +104,16 @@ TEST_F(HostAgentTest, MapDelayAppliesToEveryMapButTheFirst) {
   EXPECT_EQ(CountHostsWithMap(2), kHostCount);
 }
 
+TEST_F(HostAgentTest, RoutersOfferANewMapToFewHostsAtATime) {
+  shards[1]->OfferMap(2, kTestSlice);
+  for (int step = 0; step < 10; ++step) {
+    const auto previous_count = CountHostsWithMap(2);
+    network.RunFor(500us);
+    EXPECT_LE(CountHostsWithMap(2) - previous_count, 2);
+  }
+  EXPECT_EQ(CountHostsWithMap(2), kHostCount);
+}
+
 TEST_F(HostAgentTest, HoldsItsMapUntilTheGivenTime) {
   hosts[0]->HoldMapUntil(network.GetTime() + 1s);
   shards[1]->OfferMap(2, kTestSlice);

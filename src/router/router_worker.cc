@@ -8,6 +8,10 @@ namespace {
 using wire::FrameType;
 using wire::PeerKind;
 
+// Offering a new map to hundreds of hosts at once would delay packets and heartbeats.
+constexpr int kMapOffersPerInterval = 2;
+constexpr Duration kMapOfferInterval = 1ms;
+
 bool MaySend(PeerKind sender, FrameType type) {
   if (sender == PeerKind::kHost)
     return type == FrameType::kOutbound || type == FrameType::kMapRequest;
@@ -72,7 +76,8 @@ Time RouterWorker::Poll(Time now, InputState input_state) {
                                   forwarder_.RunTimers(now)});
   PublishChangedStates(now);
   health_reporter_.Poll(now, is_input_stale || ingress_.IsShedding());
-  return std::min(deadline, links_.Flush(now));
+  const Time offer_time = OfferMapToHosts(now);
+  return std::min({deadline, offer_time, links_.Flush(now)});
 }
 
 void RouterWorker::Reload(const RouterConfig& config) {
@@ -217,12 +222,22 @@ wire::RouterState RouterWorker::GetState() const {
 void RouterWorker::PublishChangedStates(Time now) {
   const wire::RouterState state = GetState();
   const uint64_t sequence = tables_.directory.GetLastSequence();
-  const bool has_state_changed = std::exchange(published_state_, state) != state;
+  const bool has_new_map =
+      std::exchange(published_state_.map_version, state.map_version) != state.map_version;
+  const bool has_other_change = std::exchange(published_state_, state) != state;
+  const bool has_state_changed = has_new_map || has_other_change;
   if (std::exchange(published_directory_sequence_, sequence) != sequence || has_state_changed) {
     tables_.peer_routers.PublishState(wire::EncodeState(state, std::vector{sequence}));
   }
   if (has_state_changed) {
-    for (const auto& [peer, link] : live_links_) PublishState(now, peer);
+    hosts_awaiting_offer_.clear();
+    for (const auto& [peer, link] : live_links_) {
+      if (has_other_change || peer.kind != PeerKind::kHost) {
+        PublishState(now, peer);
+      } else {
+        hosts_awaiting_offer_.push_back(peer);
+      }
+    }
   }
   for (const wire::PeerId peer : std::exchange(peers_to_update_, {})) PublishState(now, peer);
   for (const wire::PeerId peer : tables_.routes.TakeShardsToNotify()) PublishState(now, peer);
@@ -232,6 +247,17 @@ void RouterWorker::PublishChangedStates(Time now) {
       PublishState(now, local->host->GetPeer());
     }
   }
+}
+
+Time RouterWorker::OfferMapToHosts(Time now) {
+  if (hosts_awaiting_offer_.empty()) return kNever;
+  if (now < next_offer_time_) return next_offer_time_;
+  for (int count = 0; count < kMapOffersPerInterval && !hosts_awaiting_offer_.empty(); ++count) {
+    PublishState(now, hosts_awaiting_offer_.back());
+    hosts_awaiting_offer_.pop_back();
+  }
+  next_offer_time_ = now + kMapOfferInterval;
+  return next_offer_time_;
 }
 
 void RouterWorker::PublishState(Time now, wire::PeerId peer) {

@@ -68,6 +68,8 @@ class RouterWorker final : public NodeCore, private wire::LinkHandler {
   Time ApplyDueAnnouncements(Time now);
   wire::RouterState GetState() const;
   void PublishChangedStates(Time now);
+  // Returns the time of the next call.
+  Time OfferMapToHosts(Time now);
   void PublishState(Time now, wire::PeerId peer);
 
   const Duration route_delay_;
@@ -86,6 +88,8 @@ class RouterWorker final : public NodeCore, private wire::LinkHandler {
   HealthReporter::LiveLinks live_links_;
   HealthReporter health_reporter_;
   std::vector<wire::PeerId> peers_to_update_;  // Those whose view of this worker may be outdated.
+  std::vector<wire::PeerId> hosts_awaiting_offer_;  // Of the newest map version.
+  Time next_offer_time_;
   wire::RouterState published_state_;
   uint64_t published_directory_sequence_ = 0;
 };
