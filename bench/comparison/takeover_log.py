@@ -28,7 +28,7 @@ def measure_takeovers(run: Json, log_directory: Path) -> Figures:
     """Logs each fault of `run` that caused a takeover, and returns the maximum of each phase.
 
     Detection ends when most router workers have lost the shard, and the swap when the last of its
-    slices has a new owner. Of a repeated pause, only a takeover in the first second has phases.
+    slices has a new owner. The takeovers of a throttled shard are only counted.
     """
     start_time = datetime.fromisoformat(run["start_time"]).timestamp()
     takeover_times = _read_event_times(log_directory, "shard", "the swap took")
@@ -43,7 +43,7 @@ def measure_takeovers(run: Json, log_directory: Path) -> Figures:
         detections, swaps = (_select_times(times, fault_time, _MAX_TAKEOVER_TIME_S) for times in (
             _read_event_times(log_directory, "router", f"down: the link to {shard}/"),
             takeover_times))
-        if not detections or not swaps:
+        if not detections or not swaps or event["description"].startswith("throttle"):
             continue
         detection_time = statistics.median_high(detections)
         phases = {"detection_ms": 1000 * (detection_time - fault_time),

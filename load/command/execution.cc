@@ -119,11 +119,17 @@ absl::StatusOr<RunRecord> RunPhases(const RunContext& context, RunClock& clock,
                                     const std::set<int>& sampled_shards,
                                     const ExecutionOptions& options) {
   RETURN_IF_ERROR(context.traffic.StartTraffic(clock.ToMachineTime(0s)));
-  ProcessSupervisor processes(context);
+  ProcessSupervisor processes(context, context.deployment.GetProcesses());
+  std::map<Node, os::ProcessIdentity> hosts;
+  for (const auto& [host, process] : context.traffic.GetHostProcesses())
+    hosts[{Role::kHost, static_cast<int>(host)}] = process;
+  // Sampling thousands of processes must not delay the injection of a fault.
+  ProcessSupervisor host_processes(context, hosts);
   std::vector<std::future<RunRecord>> tasks;
   const auto start_task = [&](auto task) { tasks.push_back(std::async(std::launch::async, task)); };
   start_task([&] { return RunEvents(context, processes); });
   start_task([&] { return processes.SampleProcesses(); });
+  if (!hosts.empty()) start_task([&] { return host_processes.SampleProcesses(); });
   if (context.deployment.IsCoordinator()) start_task([&] { return SampleRoutes(context); });
   for (const int shard : sampled_shards)
     start_task([&, shard] { return SampleShard(context, shard); });

@@ -40,6 +40,7 @@ absl::Status DescribeWorkload(const Workload& file, const Variant& variant,
       {{"workload", workload.name},
        {"shard_count", workload.topology.shard_count},
        {"event_count", workload.events.size()},
+       {"measure_start_s", ToSeconds(workload.phases.GetMeasureInterval().begin)},
        {"duration_s", seconds},
        {"packets_per_s", packet_rate}},
       fmt::format("{}: {} shards, {} events, {} s for each seed, about {} packets/s", workload.name,
@@ -68,8 +69,19 @@ absl::Status ReportResults(const Summary& summary, const LoadOptions& options,
   return absl::OkStatus();
 }
 
+absl::Status ValidateForHostProcesses(const Workload& workload) {
+  for (const WorkloadEvent& event : workload.events) {
+    if (std::ranges::count(event.GetSelectors(), Selector::Base::kHosts, &Selector::base) != 0) {
+      return MakeInvalidArgument("events[{}]: with --host-processes, no event can select hosts",
+                                 event.file_index);
+    }
+  }
+  return absl::OkStatus();
+}
+
 absl::Status RunLoadCommand(const LoadOptions& options, const cli::Context& context) {
   ASSIGN_OR_RETURN(const Workload workload, LoadWorkload(options.workload));
+  if (options.has_host_processes) RETURN_IF_ERROR(ValidateForHostProcesses(workload));
   const std::vector<uint64_t> seeds = options.seed ? std::vector{*options.seed} : workload.seeds;
   Variant variant = options.variant;
   variant.seed = seeds.front();
@@ -108,6 +120,8 @@ void AddWorkloadOptions(CLI::App& command, LoadOptions& options) {
   command.add_option("--override", options.workload.overrides, "Change a key of the workload file")
       ->type_name("KEY=VALUE")
       ->allow_extra_args(false);
+  command.add_flag("--host-processes", options.has_host_processes,
+                   "Run each host agent as a process, with a TUN device for each VM");
   command.add_flag("--check", options.is_check_only, "Only validate the workload file");
   command.add_option("--report-dir", options.report_directory,
                      "Directory of the HTML and JSON reports and the logs [load-reports]");

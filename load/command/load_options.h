@@ -17,6 +17,7 @@ struct LoadOptions {
   Variant variant;  // Without the seed.
   bool is_full_size = false;
   bool is_check_only = false;
+  bool has_host_processes = false;
   std::filesystem::path report_directory = "load-reports";
 
   // For a run on one machine.

@@ -64,8 +64,9 @@ absl::StatusOr<Execution> ExecuteLocally(const Workload& workload, uint64_t seed
       .router_worker_count = options.router_worker_count.value_or(counts.per_router),
       .settings = options.node_settings};
   const int thread_count = options.generator_thread_count.value_or(counts.generator);
-  const TrafficShare share{.thread_counts = {thread_count},
-                           .cpus = cpus.ReserveGeneratorCpus(thread_count)};
+  TrafficShare share{.thread_counts = {thread_count},
+                     .cpus = cpus.ReserveGeneratorCpus(thread_count)};
+  if (options.has_host_processes) share.host_state_directory = state_directory;
   std::unique_ptr<Deployment> deployment;
   if (HasRunningCluster(state_directory)) {
     if (!options.node_settings.empty())
@@ -177,6 +178,8 @@ absl::Status RunPart(const Workload& workload, const Variant& variant, const Loa
   ASSIGN_OR_RETURN(
       const std::unique_ptr<Deployment> deployment,
       StartPartDeployment(run_workload, layout, options.part_index, context.state_directory));
+  if (options.has_host_processes)
+    execution_options.share.host_state_directory = context.state_directory;
   execution_options.share.routers = layout.parts[options.part_index].routers;
   ASSIGN_OR_RETURN(const Execution execution,
                    ExecuteWorkload(run_workload, *deployment, execution_options));

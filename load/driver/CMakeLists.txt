@@ -1,2 +1,3 @@
-shardnat_add_library(load_driver DEPENDS shardnat::host shardnat::io shardnat::load_traffic
-                     shardnat::os shardnat::upstream)
+pkg_check_modules(tomlplusplus REQUIRED IMPORTED_TARGET tomlplusplus)
+shardnat_add_library(load_driver DEPENDS shardnat::admin shardnat::host shardnat::io
+                     shardnat::load_traffic shardnat::os shardnat::upstream PkgConfig::tomlplusplus)

@@ -54,13 +54,26 @@ absl::StatusOr<std::unique_ptr<TrafficDriver>> TrafficDriver::Create(
       DivideHosts(driver->population_, all_counts);
   const int first_id = std::accumulate(earlier_counts.begin(), earlier_counts.end(), 0);
   const uint64_t first_vm_id = DrawFirstVmId();
+  if (const auto& directory = share.host_state_directory) {
+    const HostProcesses::Config config{driver->fabric_,
+                                       driver->population_,
+                                       first_vm_id,
+                                       workload.topology.map_propagation,
+                                       *directory / fmt::format("part-{}-hosts", share.part_index),
+                                       *directory / "logs"};
+    RETURN_IF_ERROR(
+        driver->StartHostProcesses(config, std::span(host_groups).subspan(first_id, thread_count)));
+  }
   const auto create_threads = [&] {
     for (int id = first_id; id < first_id + thread_count; ++id) {
       GeneratorConfig config{workload,       driver->population_,       driver->internet_,
                              seed,           static_cast<uint16_t>(id), host_groups[id],
                              public_prefixes};
-      ASSIGN_OR_RETURN(auto thread, TrafficThread::Create(std::move(config), driver->fabric_,
-                                                          first_vm_id, driver->threads_));
+      const VmNetwork* vm_network =
+          driver->host_processes_ ? driver->vm_networks_[id - first_id].get() : nullptr;
+      ASSIGN_OR_RETURN(auto thread,
+                       TrafficThread::Create(std::move(config), driver->fabric_, first_vm_id,
+                                             driver->threads_, vm_network));
       driver->threads_.push_back(std::move(thread));
     }
     return absl::OkStatus();
@@ -76,6 +89,7 @@ absl::StatusOr<std::unique_ptr<TrafficDriver>> TrafficDriver::Create(
 }
 
 absl::Status TrafficDriver::CheckReadiness() {
+  if (host_processes_) RETURN_IF_ERROR(host_processes_->CheckReadiness());
   return CallOnEachThread([](TrafficThread& thread) {
     if (thread.IsReady()) return absl::OkStatus();
     return absl::UnavailableError(
@@ -116,12 +130,34 @@ absl::Status TrafficDriver::ApplyToHosts(
   });
 }
 
+std::map<uint32_t, os::ProcessIdentity> TrafficDriver::GetHostProcesses() const {
+  if (!host_processes_) return {};
+  return host_processes_->GetProcesses();
+}
+
 RunRecord TrafficDriver::FinishRecord() {
   StopThreads();
   RunRecord record;
   for (const auto& thread : threads_) MergeRecord(thread->FinishRecord(), record);
   threads_.clear();
+  if (host_processes_) record.AddGatewayCounters("host", host_processes_->ReadDropCounters());
   return record;
+}
+
+absl::Status TrafficDriver::StartHostProcesses(HostProcesses::Config config,
+                                               std::span<const std::vector<uint32_t>> host_groups) {
+  for (const std::vector<uint32_t>& hosts : host_groups) {
+    std::vector<uint32_t> vms;
+    for (const uint32_t host : hosts)
+      std::ranges::copy(population_.hosts[host].vms, std::back_inserter(vms));
+    ASSIGN_OR_RETURN(vm_networks_.emplace_back(), VmNetwork::Create(vms));
+  }
+  HostProcesses& processes = host_processes_.emplace(std::move(config));
+  for (size_t group = 0; group < host_groups.size(); ++group) {
+    for (const uint32_t host : host_groups[group])
+      RETURN_IF_ERROR(processes.StartHost(host, *vm_networks_[group]));
+  }
+  return absl::OkStatus();
 }
 
 absl::Status TrafficDriver::CallOnEachThread(

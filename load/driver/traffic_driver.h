@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "load/driver/host_processes.h"
 #include "load/driver/traffic_thread.h"
 
 namespace shardnat::load {
@@ -17,6 +18,8 @@ struct TrafficShare {
   // Those that this part's traffic enters and leaves by. Empty for all.
   std::vector<RouterId> routers;
   std::vector<int> cpus;  // One for each thread of this part. Empty for no pinning.
+  // If set, each host agent is a process of its own, with its files under this directory.
+  std::optional<std::filesystem::path> host_state_directory;
 };
 
 // Runs this machine's share of a workload's traffic against a real fabric. The methods between
@@ -40,17 +43,25 @@ class TrafficDriver {
   absl::Status ApplyToHosts(std::span<const int> hosts,
                             const std::function<absl::Status(SimulatedHost&)>& action);
 
+  // By host index. Empty if the host agents run on the generators' threads.
+  std::map<uint32_t, os::ProcessIdentity> GetHostProcesses() const;
+
   RunRecord FinishRecord();
 
  private:
   explicit TrafficDriver(Population population) : population_(std::move(population)) {}
 
+  // Creates one VmNetwork for each of `host_groups`.
+  absl::Status StartHostProcesses(HostProcesses::Config config,
+                                  std::span<const std::vector<uint32_t>> host_groups);
   absl::Status CallOnEachThread(const std::function<absl::Status(TrafficThread&)>& task);
   void StopThreads();
 
   const Population population_;
   Internet internet_;
   FabricAccess fabric_;
+  std::vector<std::unique_ptr<VmNetwork>> vm_networks_;
+  std::optional<HostProcesses> host_processes_;
   TrafficThread::Group threads_;
 };
 

@@ -18,16 +18,13 @@ constexpr int kUpstreamBufferBytes = 32 << 20;
 absl::StatusOr<std::unique_ptr<TrafficThread>> TrafficThread::Create(GeneratorConfig config,
                                                                      const FabricAccess& fabric,
                                                                      uint64_t first_vm_id,
-                                                                     const Group& group) {
+                                                                     const Group& group,
+                                                                     const VmNetwork* vm_network) {
   ASSIGN_OR_RETURN(std::unique_ptr<io::EventLoop> loop, io::EventLoop::Create());
   std::unique_ptr<TrafficThread> thread(
       new TrafficThread(std::move(config), fabric, first_vm_id, group, std::move(loop)));
-  for (const uint32_t index : thread->config_.hosts) {
-    ASSIGN_OR_RETURN(io::UdpSocket socket, io::UdpSocket::Open({}));
-    thread->hosts_[index] =
-        std::make_unique<SimulatedHost>(thread->context_, index, std::move(socket));
-    RETURN_IF_ERROR(thread->hosts_[index]->StartAgent());
-  }
+  RETURN_IF_ERROR(vm_network != nullptr ? thread->ConnectVmNetwork(*vm_network)
+                                        : thread->AddSimulatedHosts());
   RETURN_IF_ERROR(thread->AddUpstreamPeer(fabric.routers));
   if (!fabric.other_routers.empty()) RETURN_IF_ERROR(thread->AddUpstreamPeer(fabric.other_routers));
   return thread;
@@ -39,13 +36,11 @@ TrafficThread::TrafficThread(GeneratorConfig config, const FabricAccess& fabric,
     : config_(std::move(config)),
       group_(group),
       loop_(std::move(loop)),
+      core_id_(loop_->AddCore(*this)),
       generator_(config_, *this),
       context_{fabric, config_, generator_, *loop_, first_vm_id},
       hosts_(config_.population.hosts.size()),
-      resources_(config_.workload.phases.GetEnd() / 1s + 1) {
-  // As the first core, so that the hosts and the upstream peer flush its packets at once.
-  loop_->AddCore(*this);
-}
+      resources_(config_.workload.phases.GetEnd() / 1s + 1) {}
 
 void TrafficThread::Start() {
   outgoing_arrivals_.resize(group_.size());
@@ -74,8 +69,7 @@ bool TrafficThread::IsReady() const {
     return status.is_ready && AreAllLinksUp(status.links);
   };
   return std::ranges::all_of(upstreams_, is_ready) &&
-         std::all_of(config_.hosts.begin(), config_.hosts.end(),
-                     [this](uint32_t index) { return hosts_[index]->IsReady(); });
+         std::ranges::all_of(hosts_, [](const auto& host) { return !host || host->IsReady(); });
 }
 
 RunRecord TrafficThread::FinishRecord() {
@@ -87,8 +81,10 @@ RunRecord TrafficThread::FinishRecord() {
     upstream.transport->AddDropCounters(socket_drops);
     record.AddGatewayCounters("upstream", upstream.peer->GetStatus().drops);
   }
-  for (const uint32_t index : config_.hosts)
-    hosts_[index]->AddDropCounters(socket_drops, host_drops);
+  for (const auto& host : hosts_) {
+    if (host) host->AddDropCounters(socket_drops, host_drops);
+  }
+  if (vm_network_ != nullptr) vm_network_->AddDropCounters(socket_drops);
   record.AddGatewayCounters("host", host_drops);
   for (const auto& [reason, count] : socket_drops) {
     if (count == 0) continue;
@@ -99,6 +95,24 @@ RunRecord TrafficThread::FinishRecord() {
     problem += "; " + stall_monitor_.DescribeLongestIteration();
   }
   return record;
+}
+
+absl::Status TrafficThread::AddSimulatedHosts() {
+  for (const uint32_t index : config_.hosts) {
+    ASSIGN_OR_RETURN(io::UdpSocket socket, io::UdpSocket::Open({}));
+    hosts_[index] = std::make_unique<SimulatedHost>(context_, index, std::move(socket));
+    RETURN_IF_ERROR(hosts_[index]->StartAgent());
+  }
+  return absl::OkStatus();
+}
+
+absl::Status TrafficThread::ConnectVmNetwork(const VmNetwork& network) {
+  vm_network_ = &network;
+  return loop_->AddInput(core_id_, network.GetDescriptor(), [this] {
+    return vm_network_->ReadPackets([this](uint32_t vm, Bytes packet) {
+      generator_.ReceiveAtVm(context_.ToRunTime(os::ReadClock()), vm, packet);
+    });
+  });
 }
 
 absl::Status TrafficThread::AddUpstreamPeer(const std::vector<wire::RouterAddress>& routers) {
@@ -152,10 +166,11 @@ Time TrafficThread::Poll(Time now, InputState /*input_state*/) {
 }
 
 bool TrafficThread::IsHostRunning(uint32_t vm) const {
-  return hosts_[config_.population.vms[vm].host]->IsRunning();
+  return vm_network_ != nullptr || hosts_[config_.population.vms[vm].host]->IsRunning();
 }
 
 void TrafficThread::SendFromVm(uint32_t vm, Bytes packet) {
+  if (vm_network_ != nullptr) return vm_network_->SendPacket(vm, packet);
   hosts_[config_.population.vms[vm].host]->SendFromVm(vm, packet);
 }
 

@@ -9,6 +9,7 @@
 
 #include "load/driver/simulated_host.h"
 #include "load/driver/stall_monitor.h"
+#include "load/driver/vm_network.h"
 #include "upstream/upstream_peer.h"
 
 namespace shardnat::load {
@@ -19,11 +20,13 @@ class TrafficThread final : private NodeCore, private PacketOutput, private Pack
   using Group = std::vector<std::unique_ptr<TrafficThread>>;
 
   // Opens the sockets in the current network namespace. `group` holds all threads of this part,
-  // with consecutive generator ids, by the time of Start().
+  // with consecutive generator ids, by the time of Start(). With a `vm_network`, the host agents
+  // run in other processes.
   static absl::StatusOr<std::unique_ptr<TrafficThread>> Create(GeneratorConfig config,
                                                                const FabricAccess& fabric,
                                                                uint64_t first_vm_id,
-                                                               const Group& group);
+                                                               const Group& group,
+                                                               const VmNetwork* vm_network);
   ~TrafficThread() override { Stop(); }
 
   void Start();
@@ -37,7 +40,7 @@ class TrafficThread final : private NodeCore, private PacketOutput, private Pack
   bool IsReady() const;
   void SetRunStart(Time time) { context_.run_start = time; }
   Generator& GetGenerator() { return generator_; }
-  // Returns nullptr for a host of another thread.
+  // Returns nullptr for a host of another thread or process.
   SimulatedHost* FindHost(uint32_t index) { return hosts_[index].get(); }
   RunRecord FinishRecord();
 
@@ -51,6 +54,8 @@ class TrafficThread final : private NodeCore, private PacketOutput, private Pack
   TrafficThread(GeneratorConfig config, const FabricAccess& fabric, uint64_t first_vm_id,
                 const Group& group, std::unique_ptr<io::EventLoop> loop);
 
+  absl::Status AddSimulatedHosts();
+  absl::Status ConnectVmNetwork(const VmNetwork& network);
   absl::Status AddUpstreamPeer(const std::vector<wire::RouterAddress>& routers);
   void ExchangeArrivals();
 
@@ -65,9 +70,12 @@ class TrafficThread final : private NodeCore, private PacketOutput, private Pack
   const GeneratorConfig config_;
   const Group& group_;
   std::unique_ptr<io::EventLoop> loop_;
+  // The first core, so that the hosts and the upstream peer flush its packets at once.
+  const io::EventLoop::CoreId core_id_;
   Generator generator_;
   HostContext context_;
   std::vector<std::unique_ptr<SimulatedHost>> hosts_;  // Indexed like Population::hosts.
+  const VmNetwork* vm_network_ = nullptr;              // If set, all of `hosts_` are null.
   std::vector<Upstream> upstreams_;                    // The servers send through the first.
   std::vector<ResourceSample> resources_;
   StallMonitor stall_monitor_;

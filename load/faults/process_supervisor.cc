@@ -28,8 +28,10 @@ uint64_t ReadResidentBytes(pid_t pid) {
 
 }  // namespace
 
-ProcessSupervisor::ProcessSupervisor(const RunContext& context) : context_(context) {
-  for (const auto& [node, identity] : context.deployment.GetProcesses()) {
+ProcessSupervisor::ProcessSupervisor(const RunContext& context,
+                                     const std::map<Node, os::ProcessIdentity>& processes)
+    : context_(context) {
+  for (const auto& [node, identity] : processes) {
     if (os::IsAlive(identity)) running_processes_[node] = {identity};
   }
 }

@@ -11,7 +11,8 @@ namespace shardnat::load {
 // that no event caused. It ignores nodes that another part controls. Thread-safe.
 class ProcessSupervisor {
  public:
-  explicit ProcessSupervisor(const RunContext& context);
+  ProcessSupervisor(const RunContext& context,
+                    const std::map<Node, os::ProcessIdentity>& processes);
 
   // Each does nothing if the node is already in the resulting state.
   absl::Status StartNode(Node node);

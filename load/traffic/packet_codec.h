@@ -20,6 +20,7 @@ inline constexpr size_t kTagSize = 16;
 inline constexpr uint8_t kTcpFin = 0x01;
 inline constexpr uint8_t kTcpSyn = 0x02;
 inline constexpr uint8_t kTcpRst = 0x04;
+inline constexpr uint8_t kTcpPush = 0x08;
 inline constexpr uint8_t kTcpAck = 0x10;
 
 constexpr size_t GetHeaderSize(bool is_udp) {

@@ -23,7 +23,8 @@ uint8_t GetTcpFlags(const Message& message) {
     case MessageKind::kRst:
       return kTcpRst | kTcpAck;
     default:
-      return kTcpAck;
+      // With PSH, a host agent's device does not merge segments.
+      return message.payload_size > 0 ? kTcpAck | kTcpPush : kTcpAck;
   }
 }
 

@@ -1,9 +1,11 @@
 """`shardnat load` on real processes."""
 
 import json
+import re
 import signal
 import subprocess
 import time
+import tomllib
 
 from harness.cluster import BINARY, REPOSITORY, run_command
 
@@ -79,6 +81,31 @@ def test_parts_run_separately_and_merge(start_cluster, tmp_path):
                                        cwd=tmp_path, check=False))
     assert metrics["refused_packet_count"] > 0
     assert metrics["route_change_count"] > 0
+
+
+def test_rehearsal_runs_a_process_for_each_host(tmp_path):
+    workload = write_workload(
+        tmp_path / "crash.toml",
+        "[[events]]\nat_s = 1\naction = 'crash'\ntarget = 'shard:0'\nsilent = true\n")
+    directory = tmp_path / "rehearsal"
+    result = run_command(REPOSITORY / "scripts/load-rehearsal", workload, directory,
+                         "--binary", BINARY, "--routers=3", "--threads=2", "--setup-time=15",
+                         "--override=phases.measure_s=3", check=False)
+    assert (directory / "crash.json").exists(), result.stderr
+    metrics = json.loads((directory / "crash.json").read_text())["metrics"]
+    assert metrics["session_count"] > 100
+    for name in ("broken_flow", "misdelivered_packet", "corrupted_packet", "unscripted_exit"):
+        assert metrics[f"{name}_count"] == 0
+    host_count = tomllib.loads(workload.read_text())["topology"]["host_count"]
+    assert re.search(f"^loaded +host +{host_count} ", result.stdout, re.MULTILINE)
+    assert run_command("pgrep", "-f", directory, check=False).stdout == ""
+
+
+def test_host_processes_cannot_be_targets_of_events(tmp_path):
+    result = run_command(BINARY, "load", REPOSITORY / "workloads/crashes.toml", "--host-processes",
+                         cwd=tmp_path, check=False)
+    assert result.returncode == 1
+    assert "no event can select hosts" in result.stderr
 
 
 def test_interrupt_removes_the_cluster(tmp_path, cleanup):

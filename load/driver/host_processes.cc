@@ -1,0 +1,123 @@
+#include "load/driver/host_processes.h"
+
+#include <fcntl.h>
+#include <toml++/toml.h>
+
+#include <csignal>
+#include <sstream>
+
+#include "admin/client.h"
+#include "base/status.h"
+#include "os/file.h"
+#include "wire/attachment.h"
+
+namespace shardnat::load {
+namespace {
+
+constexpr Duration kExitTimeout = 2min;
+
+HostId GetHostId(uint32_t host) { return HostId{kFirstSimulatedId + host}; }
+
+// Unlike os::WriteFileAtomically(), does not wait for the disk.
+absl::Status WritePrivateFile(const std::filesystem::path& path, std::string_view content) {
+  ASSIGN_OR_RETURN(const os::FileDescriptor file,
+                   os::OpenFile(path, O_WRONLY | O_CREAT | O_TRUNC, os::kPrivateFileMode));
+  return os::WriteAll(file, content, path.native());
+}
+
+absl::StatusOr<nlohmann::json> ReadReport(const std::filesystem::path& admin_socket) {
+  return admin::SendRequest(admin_socket, {}, {.path = "/v1/status"});
+}
+
+}  // namespace
+
+HostProcesses::~HostProcesses() {
+  for (const auto& [host, process] : processes_) os::SendSignal(process, SIGKILL).IgnoreError();
+  for (const auto& [host, process] : processes_) os::WaitForExit(process, kExitTimeout);
+  std::error_code ignored_error;
+  std::filesystem::remove_all(config_.directory, ignored_error);
+}
+
+absl::Status HostProcesses::StartHost(uint32_t host, const VmNetwork& network) {
+  RETURN_IF_ERROR(os::CreateDirectories(config_.directory));
+  RETURN_IF_ERROR(os::CreateDirectories(config_.log_directory));
+  const wire::KeyRing keys = wire::DeriveNodeKeys(config_.fabric.cluster_keys,
+                                                  wire::PeerKind::kHost, ToNumber(GetHostId(host)));
+  RETURN_IF_ERROR(WritePrivateFile(GetPath(host, "key"), wire::FormatKeyRing(keys)));
+  RETURN_IF_ERROR(WritePrivateFile(GetPath(host, "toml"), FormatConfig(host, network)));
+  const os::Command command{{std::filesystem::read_symlink("/proc/self/exe"), "host", "run",
+                             "--config", GetPath(host, "toml")},
+                            config_.fabric.network_namespace};
+  ASSIGN_OR_RETURN(processes_[host], os::StartDaemon(command, GetLogPath(host)));
+  unready_hosts_.insert(host);
+  return absl::OkStatus();
+}
+
+absl::Status HostProcesses::CheckReadiness() {
+  for (; !unready_hosts_.empty(); unready_hosts_.erase(unready_hosts_.begin())) {
+    const uint32_t host = *unready_hosts_.begin();
+    if (!os::IsAlive(processes_.at(host))) {
+      return MakeFailedPrecondition("a host agent has exited; see {}", GetLogPath(host).native());
+    }
+    const absl::StatusOr<nlohmann::json> report = ReadReport(GetPath(host, "sock"));
+    if (!report.ok() || !report->value("ready", false) || !report->at("link_problems").empty()) {
+      return absl::UnavailableError(ToString(GetHostId(host)) + " has not reached its routers");
+    }
+  }
+  return absl::OkStatus();
+}
+
+CounterMap HostProcesses::ReadDropCounters() const {
+  CounterMap drops;
+  for (const auto& [host, process] : processes_) {
+    const absl::StatusOr<nlohmann::json> report = ReadReport(GetPath(host, "sock"));
+    if (report.ok()) AddCounters(report->at("drops").get<CounterMap>(), drops);
+  }
+  return drops;
+}
+
+std::filesystem::path HostProcesses::GetPath(uint32_t host, std::string_view extension) const {
+  return config_.directory / fmt::format("{}.{}", ToString(GetHostId(host)), extension);
+}
+
+std::filesystem::path HostProcesses::GetLogPath(uint32_t host) const {
+  return config_.log_directory / GetPath(host, "log").filename();
+}
+
+std::string HostProcesses::FormatConfig(uint32_t host, const VmNetwork& network) const {
+  const FabricAccess& fabric = config_.fabric;
+  toml::array routers;
+  for (const wire::RouterAddress& router : fabric.routers) {
+    routers.push_back(toml::table{{"id", ToString(router.id)},
+                                  {"endpoint", ToString(router.endpoint)},
+                                  {"workers", router.worker_count}});
+  }
+  toml::array vms;
+  for (const uint32_t index : config_.population.hosts[host].vms) {
+    const Vm& vm = config_.population.vms[index];
+    const wire::Attachment attachment = wire::SignAttachment(
+        fabric.cluster_keys.back(),
+        {VmId{config_.first_vm_id + index}, GetTenantId(vm.tenant), vm.address, GetHostId(host)});
+    vms.push_back(toml::table{{"device", VmNetwork::GetDeviceName(index)},
+                              {"network_namespace", network.GetNamespacePath().native()},
+                              {"attachment", wire::FormatAttachment(attachment)}});
+  }
+  const wire::LinkSettings& link = fabric.link;
+  std::ostringstream text;
+  text << toml::table{
+      {"id", ToString(GetHostId(host))},
+      {"key_file", GetPath(host, "key").filename().native()},
+      {"admin", toml::table{{"socket", GetPath(host, "sock").filename().native()}}},
+      {"placement", toml::table{{"map_delay", FormatDuration(config_.map_delay)}}},
+      {"underlay", toml::table{{"mtu", static_cast<int64_t>(link.underlay_mtu)},
+                               {"max_full_mesh_workers", link.max_full_mesh_worker_count}}},
+      {"failover",
+       toml::table{{"host_heartbeat_interval", FormatDuration(link.host_heartbeat.interval)},
+                   {"host_heartbeat_misses", link.host_heartbeat.miss_count},
+                   {"max_packet_age", FormatDuration(link.max_packet_age)}}},
+      {"routers", std::move(routers)},
+      {"vms", std::move(vms)}};
+  return text.str();
+}
+
+}  // namespace shardnat::load
