@@ -12,9 +12,9 @@ namespace {
 
 // calloc() is not lazy enough: it clears recycled blocks of up to 32 MiB with memset().
 constexpr size_t kMinMappedByteCount = 64 << 10;
-// Populating this much takes about 1.5 ms.
 constexpr size_t kMaxPopulatedByteCount = 4 << 20;
-// A multiple of every page size.
+// Multiples of every page size. Each step takes about 0.1 ms.
+constexpr size_t kPopulationStepByteCount = 128 << 10;
 constexpr size_t kReleaseStepByteCount = 512 << 10;
 constexpr std::align_val_t kAlignment{kCacheLineSize};
 
@@ -37,12 +37,18 @@ void* Arena::AllocateBytes(size_t byte_count) {
   return data;
 }
 
-void Arena::PopulateRandomAccessArrays() {
-  for (const std::span<std::byte> array : unpopulated_arrays_) {
-    if (array.size() < kMinMappedByteCount || array.size() > kMaxPopulatedByteCount) continue;
-    madvise(array.data(), array.size(), MADV_POPULATE_WRITE);  // A failure only costs time.
-  }
-  unpopulated_arrays_.clear();
+void Arena::SchedulePopulation(std::span<std::byte> bytes) {
+  if (bytes.size() < kMinMappedByteCount || bytes.size() > kMaxPopulatedByteCount) return;
+  unpopulated_arrays_.push_back(bytes);
+}
+
+void Arena::PopulateMemoryStep() {
+  if (IsPopulated()) return;
+  std::span<std::byte>& bytes = unpopulated_arrays_.back();
+  const size_t size = std::min(bytes.size(), kPopulationStepByteCount);
+  madvise(bytes.data(), size, MADV_POPULATE_WRITE);  // A failure only costs time.
+  bytes = bytes.subspan(size);
+  if (bytes.empty()) unpopulated_arrays_.pop_back();
 }
 
 bool Arena::ReleaseMemoryStep() {

@@ -30,12 +30,15 @@ class Arena {
   template <typename Element>
   std::span<Element> AllocateRandomAccessArray(size_t element_count) {
     const std::span<Element> array = AllocateArray<Element>(element_count);
-    unpopulated_arrays_.push_back(std::as_writable_bytes(array));
+    SchedulePopulation(std::as_writable_bytes(array));
     return array;
   }
-  // Makes those arrays resident, except very large ones, for a fraction of the cost of their page
-  // faults. A repeated call does nothing.
-  void PopulateRandomAccessArrays();
+  // Leaves `bytes`, the start of an array, to PopulateMemoryStep(), unless they are very many.
+  void SchedulePopulation(std::span<std::byte> bytes);
+  // Makes a bounded part of the scheduled memory resident, for a fraction of the cost of its page
+  // faults.
+  void PopulateMemoryStep();
+  bool IsPopulated() const { return unpopulated_arrays_.empty(); }
 
   // Returns a bounded amount of memory to the kernel, after which no array may be used. Returns
   // true if so little remains that the destructor is quick.

@@ -28,18 +28,22 @@ TEST(ArenaTest, ReleasesALargeArrayInBoundedSteps) {
   EXPECT_EQ(CountMappedBytes(array), 0);
 }
 
-TEST(ArenaTest, PopulatesOnlyRandomAccessArraysOfModerateSize) {
+TEST(ArenaTest, PopulatesOnlyRandomAccessArraysOfModerateSizeInSteps) {
   Arena arena;
   const std::span<uint8_t> sequential = arena.AllocateArray<uint8_t>(1 << 20);
   const std::span<uint8_t> huge = arena.AllocateRandomAccessArray<uint8_t>(64 << 20);
   const std::span<uint8_t> moderate = arena.AllocateRandomAccessArray<uint8_t>(1 << 20);
   // A huge page could span two arrays.
   madvise(moderate.data(), moderate.size(), MADV_NOHUGEPAGE);
-  arena.PopulateRandomAccessArrays();
+  arena.PopulateMemoryStep();
   const auto is_resident = [](std::span<uint8_t> array) {
     unsigned char state = 0;
     return mincore(array.data(), 1, &state) == 0 && (state & 1) != 0;
   };
+  const std::span<uint8_t> second_half = moderate.subspan(moderate.size() / 2);
+  EXPECT_FALSE(is_resident(second_half));
+  while (!arena.IsPopulated()) arena.PopulateMemoryStep();
+  EXPECT_TRUE(is_resident(second_half));
   EXPECT_FALSE(is_resident(sequential));
   EXPECT_FALSE(is_resident(huge));
   EXPECT_TRUE(is_resident(moderate));

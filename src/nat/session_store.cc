@@ -23,6 +23,7 @@ void SessionStore::ReserveFlowIndex(uint32_t session_count) {
   chain_count_ =
       std::max(chain_count_, kChainsPerSession * std::min(session_count, ports_.GetPortCount()));
   chain_mask_ = std::bit_ceil(chain_count_) - 1;
+  arena_.SchedulePopulation(std::as_writable_bytes(chain_heads_.first(chain_count_)));
   for (SessionId id = 1; id < id_limit_; ++id) {
     if (GetSession(id) != nullptr) LinkSession(id);
   }

@@ -74,6 +74,7 @@ class SessionStore {
 
  protected:
   Arena& GetArena() { return arena_; }
+  const Arena& GetArena() const { return arena_; }
   SessionId GetIdByPort(PortIndex port) const { return ids_by_port_[port]; }
   void PrefetchIdByPort(PortIndex port) const { PrefetchRange(&ids_by_port_[port], 1); }
   void PrefetchChainOf(SessionId id) const { PrefetchChain(links_[id].hash_low_bits); }

@@ -61,6 +61,10 @@ class SessionTable : public SessionStore {
   // which this replica is an owner with a lease or a synchronized buddy.
   void ReportSynchronized(Time now) { flow_reporter_.ReportSynchronized(now, is_owner_); }
 
+  // In a table that is not populated, the first chunks of a snapshot stall the worker with two
+  // faults for each page. The start of a snapshot schedules more memory.
+  bool IsPopulated() const { return GetArena().IsPopulated(); }
+  void PopulateMemoryStep() { GetArena().PopulateMemoryStep(); }
   // Frees a bounded amount of memory, after which no other method may be called. Returns true if
   // so little remains that the destructor is quick.
   bool ReleaseMemoryStep() {

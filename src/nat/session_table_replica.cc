@@ -10,8 +10,6 @@ namespace shardnat::nat {
 
 absl::Status SessionTable::ApplyRecord(Time now, Bytes bytes) {
   SHARDNAT_CHECK(!is_owner_);
-  // Otherwise the first chunks of a snapshot stall the worker with two faults for each page.
-  GetArena().PopulateRandomAccessArrays();
   while (!bytes.empty()) {
     RETURN_IF_ERROR(DecodeRecord(bytes, [&](const auto& entry) { return ApplyEntry(now, entry); }));
   }

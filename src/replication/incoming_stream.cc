@@ -6,6 +6,11 @@
 #include "base/status.h"
 
 namespace shardnat::replication {
+namespace {
+
+constexpr int kPreparationTimeoutsPerAckTimeout = 8;
+
+}  // namespace
 
 IncomingStream::IncomingStream(Time now, Context& context, ReplicatedState& state,
                                const Offer& offer, std::optional<StreamTail> former_tail)
@@ -19,6 +24,10 @@ IncomingStream::IncomingStream(Time now, Context& context, ReplicatedState& stat
   if (!is_staging_) return;
   former_tail_ = std::move(former_tail);
   state_.StartStaging(now);
+  // With a rewind, the first ack also lets the owner admit flows.
+  if (!former_tail_) {
+    preparation_deadline_ = now + context.settings.ack_timeout / kPreparationTimeoutsPerAckTimeout;
+  }
   ++context_.incoming_snapshot_count;
 }
 
@@ -103,6 +112,9 @@ std::optional<StreamPosition> IncomingStream::GetPosition() const {
 
 Time IncomingStream::Flush(Time now) {
   if (now < next_ack_time_) return next_ack_time_;
+  if (now < preparation_deadline_ && is_staging_ && !state_.IsStagingReady())
+    return preparation_deadline_;
+  preparation_deadline_ = Time::min();
   uint64_t buffered_mask = 0;
   for (const auto& [sequence, segment] : buffered_segments_) {
     buffered_mask |= uint64_t{1} << (sequence - next_sequence_);

@@ -55,6 +55,8 @@ class IncomingStream {
 
   uint64_t offered_generation_;
   bool is_staging_;
+  // Until then the first ack, which starts the snapshot, waits for the staging table to be ready.
+  Time preparation_deadline_ = Time::min();
   std::optional<StreamTail> former_tail_;  // Until the first item.
   uint64_t next_sequence_ = 0;
   uint64_t highest_transmission_ = 0;

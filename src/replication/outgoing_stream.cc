@@ -11,8 +11,8 @@ constexpr SnapshotLimits kUrgentLimits{.chunks_per_flush = 64,
                                        .window = 128,
                                        .window_per_millisecond = 24,
                                        .max_queueing_delay = 10ms};
-// At most 20 MB/s.
-constexpr SnapshotLimits kPacedLimits{.chunks_per_flush = 16, .window = 32, .chunk_interval = 64us};
+// At most 20 MB/s, in bursts that delay the packets of either shard by about 0.1 ms.
+constexpr SnapshotLimits kPacedLimits{.chunks_per_flush = 4, .window = 32, .chunk_interval = 64us};
 
 // The window of one snapshot grows from this size. The first chunks cost the follower most,
 // because nearly every entry touches a new page of the staging table.

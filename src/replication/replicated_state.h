@@ -124,6 +124,8 @@ class ReplicatedState {
   // those are committed meanwhile. Other effects of later records may remain until the snapshot
   // replaces the table, so a takeover before that has no bound on its inherited lag.
   virtual void Rewind(Time now, LogIndex log_index) = 0;
+  // False while chunks would be slow to apply. The state then prepares the table in each iteration.
+  virtual bool IsStagingReady() const { return true; }
   virtual absl::Status ApplySnapshotChunk(Time now, Bytes chunk) = 0;
   // Replaces the live table with the staging table.
   virtual void InstallStaging(Time now) = 0;

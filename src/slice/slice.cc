@@ -42,6 +42,12 @@ Time Slice::ReleaseRetiredMemory(Time now) {
   return now;
 }
 
+Time Slice::PopulateStagingMemory(Time now) {
+  if (!staging_table_ || IsStagingReady()) return kNever;
+  staging_table_->sessions().PopulateMemoryStep();
+  return now;
+}
+
 void Slice::SetMap(const placement::MapPointer& map) {
   if (!map || map == context_.map || map->version() < placement::GetVersion(context_.map)) return;
   context_.map = map;
@@ -71,7 +77,8 @@ Time Slice::Poll(Time now, InputState input_state) {
   return std::min(
       {packet_path_ ? packet_path_->Poll(now, input_state) : table_->sessions().Poll(now),
        context_.outbound_reassembler.Poll(now), context_.inbound_reassembler.Poll(now),
-       context_.unverified_refusals.Poll(now), ReleaseRetiredMemory(now)});
+       context_.unverified_refusals.Poll(now), ReleaseRetiredMemory(now),
+       PopulateStagingMemory(now)});
 }
 
 void Slice::ReportSynchronized(Time now) { table_->sessions().ReportSynchronized(now); }

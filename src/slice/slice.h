@@ -76,6 +76,7 @@ class Slice final : public replication::ReplicatedState {
   }
   void StartStaging(Time now) override;
   void Rewind(Time now, replication::LogIndex log_index) override;
+  bool IsStagingReady() const override { return staging_table_->sessions().IsPopulated(); }
   absl::Status ApplySnapshotChunk(Time now, Bytes chunk) override;
   void InstallStaging(Time now) override;
   void DiscardStaging() override;
@@ -86,6 +87,7 @@ class Slice final : public replication::ReplicatedState {
   // Destroying a full table takes milliseconds, so Poll() frees a retired one in steps.
   void RetireTable(std::unique_ptr<ReplicatedTable> table);
   Time ReleaseRetiredMemory(Time now);
+  Time PopulateStagingMemory(Time now);
   void ApplyTenantPolicy();
 
   Random random_;
