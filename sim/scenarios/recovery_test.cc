@@ -202,6 +202,23 @@ TEST(RecoveryTest, ThrottledShardLosesItsRolesOnce) {
   }
 }
 
+TEST(RecoveryTest, PausesOfSuccessiveOwnersDoNotConcentrateTheSlices) {
+  constexpr int kShardCount = 8;
+  constexpr int kSlicesPerShard = 4;
+  OwnershipScenario sim({.shard_count = kShardCount, .slices_per_shard = kSlicesPerShard});
+  for (int paused = 0; paused < 4; ++paused) {
+    sim.cluster().PauseNode(Node::Shard(paused));
+    sim.RunFor(600ms);
+    sim.cluster().ResumeNode(Node::Shard(paused));
+    sim.RunFor(400ms);
+    // With one buddy for all slices of an owner, the last successor would have 20.
+    std::map<Node, int> slice_counts;
+    for (int index = 0; index < kShardCount * kSlicesPerShard; ++index) {
+      ASSERT_LE(++slice_counts[sim.GetOwner(static_cast<SliceId>(index))], 13) << paused;
+    }
+  }
+}
+
 TEST(RecoveryTest, FailureDomainOfEightShardsIsLostAtOnce) {
   for (const bool spread_buddies : {false, true}) {
     Options options{.shard_count = 24,

@@ -38,8 +38,10 @@ void BuddySelector::ListCandidates() {
   const store::ClusterState& state = context_.environment.GetClusterState();
   registrations_ = state.registrations;
   intents_ = state.intents;
-  const size_t rotation =
-      context_.settings.spread_buddies ? GetIndexInNativeShard(state, record_) : 0;
+  // If inherited slices had the owner's buddy, each further failure would move all of them again.
+  const bool is_spread =
+      context_.settings.spread_buddies || record_.native_shard != context_.self.shard;
+  const size_t rotation = is_spread ? GetIndexInNativeShard(state, record_) : 0;
   candidates_ = ListBuddyCandidates(state, context_.self.shard, rotation);
   native_replica_.reset();
   for (const Candidate& candidate : candidates_) {
