@@ -107,9 +107,10 @@ TEST(RefusedCopyTest, LookupIsReplayedBeforeTheHopOnWhichItTimesOut) {
 TEST(RefusedCopyTest, CopyOfARefusedPacketFindsASessionOnTheNextHome) {
   OwnershipScenario sim({.router_count = 3, .host_count = kHostCount});
   sim.ConnectFlow(sim.MakeFlowSpec());  // Keeps the slice on A while that drains.
-  std::vector<FlowSpec> specs;
-  for (int host = 0; host < kHostCount; ++host)
-    specs.push_back(sim.MakeFlowSpec(Protocol::kTcp, host));
+  std::vector<FlowSpec> specs(kHostCount);
+  for (int host = 0; host < kHostCount; ++host) {
+    specs[host] = sim.MakeFlowSpec(Protocol::kTcp, host);
+  }
   sim.administrator().SetTenantSettings(TenantId{1}, {.session_cap = 0});
   for (int host = 0; host < kHostCount; ++host) {
     sim.cluster().GetCore<host::HostAgent>(Node::Host(host)).HoldMapUntil(kNever);

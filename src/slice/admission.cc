@@ -70,7 +70,8 @@ void Admission::AdmitPacket(Time now, const TransitPacket& packet) {
     emitter_.AbandonPacket(now, packet, cause.reason, Drop::kWaitQueueFull);
     return;
   }
-  waiting_tenants_.try_emplace(tenant);
+  Backlog& backlog = waiting_tenants_[tenant];
+  if (obstacle || throttle_.IsActive()) backlog.cause = cause.reason;
   quotas_.RecordWaitingCountChange(tenant);
 }
 
@@ -126,7 +127,8 @@ void Admission::FinishRefusal(Time now, TransitPacket& packet, Refusal reason) {
 
 void Admission::RefuseExpiredPacket(Time now, const TransitPacket& packet) {
   const std::optional<Obstacle> obstacle = FindObstacle(now, packet.header.tenant);
-  emitter_.AbandonPacket(now, packet, obstacle ? obstacle->reason : Refusal::kOverload,
+  emitter_.AbandonPacket(now, packet,
+                         obstacle ? obstacle->reason : waiting_tenants_[packet.header.tenant].cause,
                          Drop::kWaitTimeout);
 }
 
@@ -152,12 +154,13 @@ bool Admission::RetryFrontPacket(Time now, TenantId tenant) {
 }
 
 bool Admission::TakePacedTurn(Time now, const WaitingPacket& front) {
-  PacingOrigin& origin = waiting_tenants_[front.packet.header.tenant];
+  Backlog& backlog = waiting_tenants_[front.packet.header.tenant];
+  const auto restart_schedule = [&] { backlog = {front.start_time, now, backlog.cause}; };
   // Shedding leaves gaps between the start times, which must not become pauses.
-  if (origin.retry_time == kNever || throttle_.IsSaturated()) origin = {front.start_time, now};
+  if (backlog.retry_time == kNever || throttle_.IsSaturated()) restart_schedule();
   const Time due_time =
-      origin.retry_time + (front.start_time - origin.start_time) / kBacklogSpeedup;
-  if (due_time < now - kPacingTolerance) origin = {front.start_time, now};
+      backlog.retry_time + (front.start_time - backlog.start_time) / kBacklogSpeedup;
+  if (due_time < now - kPacingTolerance) restart_schedule();
   if (due_time <= now + kPacingTolerance) return true;
   next_retry_time_ = std::min(next_retry_time_, due_time - kPacingTolerance);
   return false;

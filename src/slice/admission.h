@@ -49,10 +49,12 @@ class Admission : private quota::QuotaDelegate {
     bool is_transient;
   };
 
-  // The packet from which the schedule of a tenant's backlog is computed.
-  struct PacingOrigin {
+  struct Backlog {
+    // These two are of the packet from which the schedule of the retries is computed.
     Time start_time;
     Time retry_time = kNever;  // kNever before the first retry.
+    // Why a packet last had to wait. A packet can time out after that obstacle has gone.
+    Refusal cause = Refusal::kOverload;
   };
 
   std::optional<Obstacle> FindObstacle(Time now, TenantId tenant) const;
@@ -82,7 +84,7 @@ class Admission : private quota::QuotaDelegate {
   quota::QuotaManager quotas_;
 
   // Includes every tenant with a waiting packet.
-  absl::btree_map<TenantId, PacingOrigin> waiting_tenants_;
+  absl::btree_map<TenantId, Backlog> waiting_tenants_;
   Time next_retry_time_ = kNever;
   TenantId last_served_tenant_{};
   bool is_retrying_ = false;  // The packet in AdmitPacket() has had its turn in the queue.

@@ -183,6 +183,10 @@ LinkSetStatus LinkSet::GetStatus() const {
 }
 
 void LinkSet::AdvanceTime(Time now) {
+  // The notices of a replay during a stall have not been read yet.
+  if (now - context_.now > context_.config.settings.max_packet_age / 2) {
+    context_.replay_history.last_time = now;
+  }
   context_.now = now;
   context_.monitor.RecordActivity(now);
 }

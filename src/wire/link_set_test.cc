@@ -172,6 +172,16 @@ TEST_F(LinkSetTest, ReplaysOnlyUnacknowledgedFramesAfterTimeout) {
   EXPECT_THAT(router_->replayed_bodies, ElementsAre("first", "second"));
 }
 
+TEST_F(LinkSetTest, TimeInAStallDoesNotProveThatAPacketHasNoCopy) {
+  network_.RunFor(3s);
+  Time arrival_time = network_.GetTime();
+  network_.RunFor(1100ms);
+  EXPECT_EQ(shard_->links.GetCopyStatus({}, arrival_time), CopyStatus::kUnique);
+  arrival_time = network_.GetTime();
+  shard_->links.Receive(arrival_time + 1100ms, {});
+  EXPECT_EQ(shard_->links.GetCopyStatus({}, arrival_time), CopyStatus::kMayHaveCopy);
+}
+
 TEST_F(LinkSetTest, SendsATrainWithAFirstPacketFirst) {
   constexpr PeerId kOtherShard = MakePeerId(ShardId{2}, 0);
   TestPeer other_shard(network_, LinkSet::Config{kOtherShard, 1, {kTestKey}});
