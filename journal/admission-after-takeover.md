@@ -20,7 +20,11 @@ each case ran once. Nothing here was measured on a real slow network.
 | Crash | 20 ms, 300 | 3,114 to 1,824 | 1,159 to 513 | The window |
 | Crash | 10 ms, 100 | 2,146 to 2,146 | 646 to 645 | Nothing |
 
-## The quota reports were a wrong guess
+On one machine there was nothing to gain. Two real shards with a fifth of the arrivals of `peak.toml` were each paused for 100 ms.
+In three alternating runs of each version, the strict bounds held and two copies were back after 0.14 to 0.15 s. The stalls were 47 to 54 ms
+before, and 49 to 57 ms after.
+
+## The quota reports were probably a wrong guess
 
 With 64 shards and 2,722 capped tenants, a shard that took over 4 slices sent 47,000 quota messages with 4.6 MB, and received
 45,000 with 3.8 MB. They lasted 5 s: 1.9 MB went out in the first half second, and then 5 Mbit/s. No SYN was lost, and the longest wait,
