@@ -13,8 +13,8 @@ namespace {
 // calloc() is not lazy enough: it clears recycled blocks of up to 32 MiB with memset().
 constexpr size_t kMinMappedByteCount = 64 << 10;
 constexpr size_t kMaxPopulatedByteCount = 4 << 20;
-// Multiples of every page size. Each step takes about 0.1 ms.
-constexpr size_t kPopulationStepByteCount = 128 << 10;
+// Multiples of every page size. Each step takes at most about 0.1 ms.
+constexpr size_t kPopulationStepByteCount = 64 << 10;
 constexpr size_t kReleaseStepByteCount = 512 << 10;
 constexpr std::align_val_t kAlignment{kCacheLineSize};
 

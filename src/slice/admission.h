@@ -31,6 +31,8 @@ class Admission : private quota::QuotaDelegate {
 
   quota::QuotaManager& quotas() { return quotas_; }
 
+  // Whether the slice is saturated and `tenant` has its share of a short queue.
+  bool ShouldShed(TenantId tenant) const;
   // If it creates a session, `packet` waits in that session's kSessionCommit queue.
   void AdmitPacket(Time now, const TransitPacket& packet);
   // Refuses `packet`, which was removed from a kAdmission queue at its timeout.
@@ -58,8 +60,6 @@ class Admission : private quota::QuotaDelegate {
   };
 
   std::optional<Obstacle> FindObstacle(Time now, TenantId tenant) const;
-  // Whether the slice is saturated and `tenant` has its share of a short queue.
-  bool ShouldShed(TenantId tenant) const;
   void CreateSession(Time now, const TransitPacket& packet);
   // A deposed owner must not refuse a flow that its successor admits.
   void RefuseAfterBarrier(Time now, const TransitPacket& packet, Refusal reason);
