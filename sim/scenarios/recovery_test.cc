@@ -219,6 +219,20 @@ TEST(RecoveryTest, PausesOfSuccessiveOwnersDoNotConcentrateTheSlices) {
   }
 }
 
+TEST(RecoveryTest, BuddyInTheOwnersFailureDomainIsReplacedAsSoonAsAPartitionHeals) {
+  OwnershipScenario sim({.shard_count = 6, .shards_per_failure_domain = 2});
+  sim.ConnectFlows(10);
+  const auto cut = sim.CutLinks({kShardA}, {kShardC, kShardD, Node::Shard(4), Node::Shard(5)});
+  sim.RunFor(1s);
+  ASSERT_EQ(sim.GetBuddy(kSlice), kShardB);
+  sim.network().RemoveRule(cut);
+  sim.RunFor(500ms);
+  ASSERT_NE(sim.GetBuddy(kSlice), kShardB);
+  for (const Node shard : {kShardA, kShardB}) sim.cluster().CrashNode(shard);
+  sim.RunFor(1s);
+  sim.AuditAllFlows();
+}
+
 TEST(RecoveryTest, FailureDomainOfEightShardsIsLostAtOnce) {
   for (const bool spread_buddies : {false, true}) {
     Options options{.shard_count = 24,

@@ -78,7 +78,10 @@ std::vector<Candidate> ListBuddyCandidates(const store::ClusterState& state, Sha
 
   std::vector<Candidate> candidates;
   candidates.reserve(ring.size());
-  for (const RingEntry& entry : ring) candidates.push_back(entry.candidate);
+  for (const RingEntry& entry : ring) {
+    candidates.push_back(entry.candidate);
+    candidates.back().shares_failure_domain = !is_in_other_domain(entry);
+  }
   return candidates;
 }
 

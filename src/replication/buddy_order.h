@@ -19,6 +19,7 @@ Eligibility GetEligibility(const store::ClusterState& state, ShardId shard);
 struct Candidate {
   store::ReplicaId replica;  // The registered incarnation.
   Eligibility eligibility = Eligibility::kNone;
+  bool shares_failure_domain = false;  // With the owner.
 };
 
 // Returns the shards that can be the buddy of a slice of `owner`, best first: by eligibility, then

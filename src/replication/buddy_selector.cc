@@ -44,7 +44,9 @@ void BuddySelector::ListCandidates() {
   const size_t rotation = is_spread ? GetIndexInNativeShard(state, record_) : 0;
   candidates_ = ListBuddyCandidates(state, context_.self.shard, rotation);
   native_replica_.reset();
+  shards_in_own_domain_.clear();
   for (const Candidate& candidate : candidates_) {
+    if (candidate.shares_failure_domain) shards_in_own_domain_.insert(candidate.replica.shard);
     if (candidate.replica.shard == record_.native_shard &&
         candidate.eligibility == Eligibility::kFull) {
       native_replica_ = candidate.replica;
@@ -57,7 +59,7 @@ std::optional<store::ReplicaId> BuddySelector::FindReplacement(Time now, Time se
   const int64_t step = (now - search_start) / context_.settings.candidate_timeout;
   size_t remaining_count = size_t{1} << std::min(step, kMaxSearchStep);
   std::optional<store::ReplicaId> degraded_candidate;
-  for (const auto& [registered, eligibility] : candidates_) {
+  for (const auto& [registered, eligibility, shares_failure_domain] : candidates_) {
     if (eligibility < requirement.min_eligibility) break;
     if (history_.HasFailedAttemptSince(now - requirement.retry_delay, registered.shard)) continue;
     if (registered == record_.buddy) continue;
@@ -78,12 +80,24 @@ std::optional<store::ReplicaId> BuddySelector::FindFailbackTarget(Time now) {
 std::optional<store::ReplicaId> BuddySelector::FindBetterBuddy(Time now) {
   if (native_replica_ == record_.buddy) return std::nullopt;
   for (size_t rank = 0; rank < std::min(candidates_.size(), kMaxWatchedCandidateCount); ++rank) {
-    const auto& [replica, eligibility] = candidates_[rank];
+    const auto& [replica, eligibility, shares_failure_domain] = candidates_[rank];
     if (replica == record_.buddy || eligibility != Eligibility::kFull) break;
     // The native shard returns by failback.
     if (replica == native_replica_) continue;
     if (HasPassedHoldDown(now, replica)) return replica;
     if (rank == 0 && !history_.HasEverFailed(replica.shard) && IsHealthy(replica)) return replica;
+  }
+  return FindBuddyInOtherDomain();
+}
+
+std::optional<store::ReplicaId> BuddySelector::FindBuddyInOtherDomain() const {
+  if (!record_.buddy || !shards_in_own_domain_.contains(record_.buddy->shard)) return std::nullopt;
+  size_t remaining_count = kMaxWatchedCandidateCount;
+  for (const auto& [replica, eligibility, shares_failure_domain] : candidates_) {
+    if (shares_failure_domain || eligibility != Eligibility::kFull) break;
+    if (replica == native_replica_ || history_.HasEverFailed(replica.shard)) continue;
+    if (IsHealthy(replica)) return replica;
+    if (--remaining_count == 0) break;
   }
   return std::nullopt;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "replication/buddy_order.h"
@@ -33,11 +34,13 @@ class BuddySelector {
   // Returns the slice's native shard if it is active and past its hold-down.
   std::optional<store::ReplicaId> FindFailbackTarget(Time now);
   // Returns a candidate that ranks above the buddy and is past its hold-down. The first choice has
-  // no hold-down unless it has failed before.
+  // no hold-down unless it has failed before, and neither has a shard in another failure domain
+  // while the buddy is in the owner's.
   std::optional<store::ReplicaId> FindBetterBuddy(Time now);
 
  private:
   void ListCandidates();
+  std::optional<store::ReplicaId> FindBuddyInOtherDomain() const;
   bool IsHealthy(store::ReplicaId replica) const;
   bool HasPassedHoldDown(Time now, store::ReplicaId replica);
 
@@ -47,7 +50,8 @@ class BuddySelector {
 
   std::vector<Candidate> candidates_;
   std::optional<store::ReplicaId> native_replica_;
-  // The inputs from which the two members above were computed.
+  std::set<ShardId> shards_in_own_domain_;
+  // The inputs from which the three members above were computed.
   store::RecordTable<store::ShardRegistration> registrations_;
   store::RecordTable<store::ShardIntent> intents_;
 };
