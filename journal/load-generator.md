@@ -79,3 +79,28 @@ waited 30 s for the hypervisor, against under 2 s in the others.
 Two mistakes of the checker showed up as false stalls. Reordered probe segments counted as loss, so
 jitter of 5 ms merged into stalls of 120 to 170 ms. And the event table showed a stall beside every
 fault whose window contained it, which sent us looking for a 300 ms stall in the wrong fault.
+
+## Three more mistakes of the tool
+
+Each has a test in `defective_gateway_test.cc` that failed before the fix.
+
+- **`application_stall_ms` was 139 to 179 beside gaps of 50 ms.** The suspect was a packet that waits for a new buddy, which
+  takes about as long. In fact the server's script sees a packet one simulated round trip after the fabric delivered it, and
+  at the end of a run such packets counted as still undelivered. So the metric showed a long round trip. It is now 51.
+- **The same metric was too low under loss.** When the first segment of a burst arrived, the clock restarted for the others:
+  440 ms instead of 660 after two timeouts. That also weakened the rule of 15 s for a broken flow.
+- **Two probes failed the audit of an overloaded run.** Both had closed at 50.9 s, during the audit. A probe closes only when
+  no segment is outstanding, so the overload had postponed their close, and a closed flow did not repeat its unanswered
+  audit packet. No probe now closes during the audit.
+
+## A process for each host
+
+| Option | Result |
+|---|---|
+| A part for each host | Not built. Each part needs its own servers and an upstream peer on every router, so 2,000 would change the topology. |
+| The agent's core in a child process, behind a socket pair | Not built. It would omit the devices, threads and admin API, whose cost was the question. |
+| The real `shardnat host run`, with a namespace or a packet socket for each VM | Not built: 42,000 namespaces or descriptors. |
+| The same, with one namespace and one packet socket for each generator thread | Chosen. The interface index names the VM. |
+
+The devices have no address, so the kernel drops its copy of each packet. Data segments now have PSH, which keeps the agent
+from merging them. Every packet wakes a process, so one thread on a busy machine was saturated at 40,000 packets/s.
