@@ -2,13 +2,17 @@
 
 #include <algorithm>
 
+#include "absl/hash/hash.h"
 #include "base/mix_bits.h"
+#include "base/prefetch.h"
 
 namespace shardnat::slice {
 namespace {
 
-// Covers a failover of 200 ms at 300,000 refusals per second, in 5 MiB.
+// Covers a failover of 200 ms at 300,000 refusals per second, in 3.3 MiB.
 constexpr size_t kMaxEntryCount = 65'536;
+constexpr size_t kFingerprintChainCount = 2 * kMaxEntryCount;
+constexpr size_t kFlowChainCount = kMaxEntryCount;
 constexpr int kMaxErasuresPerCall = 1024;
 constexpr size_t kMaxListedEntryCount = 64;
 
@@ -56,22 +60,53 @@ RefusedPacket DescribeRefusedPacket(const TransitPacket& packet,
   return MakeEntry(ComputeFingerprint(packet), packet.GetFlow(), map);
 }
 
+RefusedPackets::RefusedPackets()
+    : fingerprint_heads_(arena_.AllocateArray<ChainLink>(kFingerprintChainCount)),
+      flow_heads_(arena_.AllocateArray<ChainLink>(kFlowChainCount)) {}
+
+// A tenant can choose fingerprints, so they are hashed again with the process's seed.
+RefusedPackets::ChainLink& RefusedPackets::GetFingerprintHead(uint64_t fingerprint) const {
+  return fingerprint_heads_[absl::Hash<uint64_t>()(fingerprint) % kFingerprintChainCount];
+}
+
+std::optional<size_t> RefusedPackets::FindOffset(uint64_t fingerprint) const {
+  size_t offset = GetOffset(GetFingerprintHead(fingerprint));
+  for (size_t limit = entries_.size(); offset < limit;) {
+    const Entry& entry = entries_[offset];
+    if (entry.packet.fingerprint == fingerprint) {
+      return entry.is_erased ? std::nullopt : std::optional(offset);
+    }
+    limit = std::exchange(offset, GetOffset(entry.next_by_fingerprint));
+  }
+  return std::nullopt;
+}
+
 bool RefusedPackets::Insert(Time now, const RefusedPacket& packet) {
-  if (!fingerprints_.insert(packet.fingerprint).second) return false;
+  ChainLink& flow_head = flow_heads_[packet.flow_hash % kFlowChainCount];
+  PrefetchRange(&flow_head, 1);
+  if (FindOffset(packet.fingerprint)) return false;
   if (entries_.size() == kMaxEntryCount) EraseOldest();
-  const uint64_t number = erased_count_ + entries_.size() + 1;
-  entries_.push_back({packet, now, std::exchange(newest_numbers_[packet.flow_hash], number)});
+  const auto link = static_cast<ChainLink>(erased_count_ + entries_.size() + 1);
+  entries_.push_back({packet, now, std::exchange(GetFingerprintHead(packet.fingerprint), link),
+                      std::exchange(flow_head, link)});
   return true;
+}
+
+void RefusedPackets::Erase(uint64_t fingerprint) {
+  if (const std::optional<size_t> offset = FindOffset(fingerprint))
+    entries_[*offset].is_erased = true;
 }
 
 std::vector<RefusedPacket> RefusedPackets::ListEntries(const packet::FlowKey& flow) const {
   std::vector<RefusedPacket> packets;
-  const auto newest = newest_numbers_.find(ComputeFlowHash(flow));
-  uint64_t number = newest == newest_numbers_.end() ? 0 : newest->second;
-  for (size_t count = 0; count < kMaxListedEntryCount && number > erased_count_; ++count) {
-    const Entry& entry = entries_[number - 1 - erased_count_];
-    if (fingerprints_.contains(entry.packet.fingerprint)) packets.push_back(entry.packet);
-    number = entry.previous_number;
+  if (entries_.empty()) return packets;
+  const FlowHash flow_hash = ComputeFlowHash(flow);
+  size_t offset = GetOffset(flow_heads_[flow_hash % kFlowChainCount]);
+  size_t limit = entries_.size();
+  for (size_t count = 0; count < kMaxListedEntryCount && offset < limit; ++count) {
+    const Entry& entry = entries_[offset];
+    if (entry.packet.flow_hash == flow_hash && !entry.is_erased) packets.push_back(entry.packet);
+    limit = std::exchange(offset, GetOffset(entry.next_by_flow));
   }
   return packets;
 }
@@ -86,16 +121,14 @@ void RefusedPackets::EraseExpired(Time now) {
 const RefusedPacket* RefusedPackets::ReadNext(Cursor& cursor) const {
   cursor.next_index = std::max(cursor.next_index, erased_count_);
   while (cursor.next_index < cursor.end_index) {
-    const RefusedPacket& packet = entries_[cursor.next_index++ - erased_count_].packet;
-    if (fingerprints_.contains(packet.fingerprint)) return &packet;
+    const Entry& entry = entries_[cursor.next_index++ - erased_count_];
+    if (!entry.is_erased) return &entry.packet;
   }
   return nullptr;
 }
 
 void RefusedPackets::EraseOldest() {
-  fingerprints_.erase(entries_.front().packet.fingerprint);
-  const auto newest = newest_numbers_.find(entries_.front().packet.flow_hash);
-  if (newest->second == ++erased_count_) newest_numbers_.erase(newest);
+  ++erased_count_;
   entries_.pop_front();
 }
 

@@ -3,11 +3,12 @@
 #include <cstdint>
 #include <deque>
 #include <limits>
+#include <optional>
+#include <span>
 #include <vector>
 
-#include "absl/container/flat_hash_map.h"
-#include "absl/container/flat_hash_set.h"
 #include "base/time.h"
+#include "nat/arena.h"
 #include "placement/placement_map.h"
 #include "slice/summary_messages.h"
 #include "slice/transit_packet.h"
@@ -47,18 +48,19 @@ class RefusedPackets {
     uint64_t end_index = 0;
   };
 
+  RefusedPackets();
+
   // Returns false if `packet` is present. Beyond a bound, the oldest entry is forgotten.
   bool Insert(Time now, const RefusedPacket& packet);
-  void Erase(uint64_t fingerprint) { fingerprints_.erase(fingerprint); }
+  void Erase(uint64_t fingerprint);
   // Forgets a bounded number of entries older than kRetention.
   void EraseExpired(Time now);
 
   bool ContainsCopyOf(const TransitPacket& packet) const {
-    return !fingerprints_.empty() && packet.CanOpenSession() &&
-           fingerprints_.contains(ComputeFingerprint(packet));
+    return !entries_.empty() && packet.CanOpenSession() && FindOffset(ComputeFingerprint(packet));
   }
   bool ContainsEndedFlow(const packet::FlowKey& flow) const {
-    return !fingerprints_.empty() && fingerprints_.contains(ComputeFingerprint(flow));
+    return !entries_.empty() && FindOffset(ComputeFingerprint(flow));
   }
   // Returns the newest entries of `flow`, at most as many as fit in one slice message.
   std::vector<RefusedPacket> ListEntries(const packet::FlowKey& flow) const;
@@ -69,17 +71,29 @@ class RefusedPackets {
   const RefusedPacket* ReadNext(Cursor& cursor) const;
 
  private:
+  // The low bits of an entry's index plus 1. Hash chains lead from newer to older entries and end
+  // at the first link to a forgotten one, so forgetting touches no chain and nothing is rehashed.
+  using ChainLink = uint32_t;
+
   struct Entry {
     RefusedPacket packet;
     Time insertion_time;
-    uint64_t previous_number;  // Of the previous entry with this flow hash, or 0.
+    ChainLink next_by_fingerprint;
+    ChainLink next_by_flow;
+    bool is_erased = false;
   };
 
+  // The position in `entries_`, which is out of range if the entry is forgotten.
+  size_t GetOffset(ChainLink link) const {
+    return static_cast<ChainLink>(link - 1 - erased_count_);
+  }
+  ChainLink& GetFingerprintHead(uint64_t fingerprint) const;
+  std::optional<size_t> FindOffset(uint64_t fingerprint) const;
   void EraseOldest();
 
-  absl::flat_hash_set<uint64_t> fingerprints_;
-  absl::flat_hash_map<FlowHash, uint64_t>
-      newest_numbers_;         // An entry's number is its index plus 1.
+  nat::Arena arena_;
+  std::span<ChainLink> fingerprint_heads_;
+  std::span<ChainLink> flow_heads_;
   std::deque<Entry> entries_;  // Oldest first.
   uint64_t erased_count_ = 0;
 };
