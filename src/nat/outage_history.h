@@ -1,34 +1,42 @@
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
+#include <deque>
 
 #include "absl/container/flat_hash_map.h"
 #include "base/time.h"
 
 namespace shardnat::nat {
 
-// When packets may last have been lost on their way to this worker. A session that seems idle may
-// have had a packet until then, so its idle timeout starts no earlier.
+// When packets may have been lost on their way to this worker, so that busy sessions seem idle.
 class OutageHistory {
  public:
+  // Each records one symptom, and ignores Time::min(). Symptoms at most 1 s apart form one outage.
+
   // Concerns every session.
-  void RecordOutage(Time time) { last_outage_time_ = std::max(last_outage_time_, time); }
+  void RecordOutage(Time time) { RecordSymptom(time, common_outages_); }
   // Concerns the sessions with this Session::router_hint.
-  void RecordRouterOutage(Time now, uint32_t router_hint) {
-    last_router_outage_times_[router_hint] = now;
+  void RecordRouterOutage(Time time, uint32_t router_hint) {
+    RecordSymptom(time, router_outages_[router_hint]);
   }
 
-  // Returns Time::min() if no outage has concerned the sessions with `router_hint`.
-  Time GetLastOutageTime(uint32_t router_hint) const {
-    const auto entry = last_router_outage_times_.find(router_hint);
-    return entry == last_router_outage_times_.end() ? last_outage_time_
-                                                    : std::max(last_outage_time_, entry->second);
-  }
+  // Returns when the idle timeout starts of a session whose last packet arrived at `packet_time`:
+  // later by twice the length of the outages since then, because senders back off, but not after
+  // the last of them.
+  Time GetIdleStart(Time packet_time, uint32_t router_hint) const;
 
  private:
-  Time last_outage_time_ = Time::min();
-  absl::flat_hash_map<uint32_t, Time> last_router_outage_times_;
+  struct Outage {
+    Time start;
+    Time end;
+  };
+  using Outages = std::deque<Outage>;  // Newest first.
+
+  static void RecordSymptom(Time time, Outages& outages);
+  static Time ComputeIdleStart(Time packet_time, const Outages& outages);
+
+  Outages common_outages_;
+  absl::flat_hash_map<uint32_t, Outages> router_outages_;
 };
 
 }  // namespace shardnat::nat

@@ -77,10 +77,9 @@ Tick SessionLifetimes::GetExpiryTick(const Session& session) const {
 Tick SessionLifetimes::GetOutageExpiryTick(const Session& session) const {
   // No lost packet can have kept a closed connection alive.
   if (outages_ == nullptr || IsClosed(session.flow_state)) return 0;
-  const Time outage_time = outages_->GetLastOutageTime(session.router_hint);
   const Time packet_time = clock_.ToTime(GetLastPacketTick(session));
-  if (outage_time <= packet_time) return 0;
-  const Time idle_start = std::min(outage_time, packet_time + outage_extension_);
+  const Time idle_start = std::min(outages_->GetIdleStart(packet_time, session.router_hint),
+                                   packet_time + outage_extension_);
   return GetDeadlineTick(clock_.ToTick(idle_start), GetIdleTimeout(session));
 }
 

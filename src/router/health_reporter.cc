@@ -41,9 +41,10 @@ void HealthReporter::Poll(Time now, bool is_dropping_input) {
   next_update_time_ = now + max_packet_age_ / kUpdatesPerPacketAge;
   UpdateImpairment(now);
   SignalPacketLoss(now);
+  UpdatePeerLinkState();
   // A withdrawal loses replies until it has propagated, so it is the last resort. The delay lets
   // the other routers report a fault that they share.
-  should_withdraw_routes_ = impaired_since_ <= now - max_packet_age_ && !HasHealthyPeerLink() &&
+  should_withdraw_routes_ = impaired_since_ <= now - max_packet_age_ && are_peer_links_slow_ &&
                             CanPeersCarryUplinkTraffic(now);
 }
 
@@ -54,8 +55,13 @@ void HealthReporter::UpdateImpairment(Time now) {
     ++link_count;
     if (shard.GetHealth() != LinkHealth::kHealthy) ++unhealthy_count;
   });
-  const bool is_impaired = 2 * unhealthy_count > link_count;
-  if (link_count == 0 || is_impaired == IsImpaired()) return;
+  // While every link is down, the state stays as it is.
+  if (link_count == 0 ? IsImpaired() : 2 * unhealthy_count > link_count) {
+    // Links that go up and down change the majority many times a second.
+    impairment_end_ = now + max_packet_age_;
+  }
+  const bool is_impaired = now < impairment_end_;
+  if (is_impaired == IsImpaired()) return;
   impaired_since_ = is_impaired ? now : kNever;
   for (const auto& [peer, link] : live_links_) SignalImpairment(*link);
   events_.ReportEvent({is_impaired ? Event::Severity::kWarning : Event::Severity::kInfo,
@@ -80,9 +86,11 @@ void HealthReporter::SignalPacketLoss(Time now) {
   });
 }
 
-bool HealthReporter::HasHealthyPeerLink() const {
-  const wire::Link* peer = peer_routers_.SelectLink(0);
-  return peer != nullptr && peer->GetHealth() == LinkHealth::kHealthy;
+void HealthReporter::UpdatePeerLinkState() {
+  const wire::Link* best_peer = peer_routers_.SelectLink(0);
+  if (best_peer == nullptr) return;
+  if (best_peer->IsDegraded()) are_peer_links_slow_ = true;
+  if (best_peer->GetHealth() == LinkHealth::kHealthy) are_peer_links_slow_ = false;
 }
 
 bool HealthReporter::CanPeersCarryUplinkTraffic(Time now) const {

@@ -29,7 +29,7 @@ class HealthReporter {
   // Needs no timer, because the links' heartbeats cause frequent calls.
   void Poll(Time now, bool is_dropping_input);
 
-  // Whether most shard workers avoid this worker or have a degraded link to it.
+  // Whether most shard workers avoid this worker or have a degraded link to it, or recently did.
   bool IsImpaired() const { return impaired_since_ != kNever; }
   // Whether the uplink should send its packets to the other routers.
   bool ShouldWithdrawRoutes() const { return should_withdraw_routes_; }
@@ -38,7 +38,7 @@ class HealthReporter {
   void UpdateImpairment(Time now);
   void SignalImpairment(wire::Link& link) const;
   void SignalPacketLoss(Time now);
-  bool HasHealthyPeerLink() const;
+  void UpdatePeerLinkState();
   bool CanPeersCarryUplinkTraffic(Time now) const;
 
   const wire::LinkSet& links_;
@@ -49,6 +49,8 @@ class HealthReporter {
   const Duration max_packet_age_ = links_.GetSettings().max_packet_age;
   Time next_update_time_ = Time::min();
   Time impaired_since_ = kNever;
+  Time impairment_end_ = Time::min();
+  bool are_peer_links_slow_ = false;  // Degraded, or held down since then.
   bool should_withdraw_routes_ = false;
   Time last_input_drop_time_ = Time::min();
   Time last_congestion_drop_time_ = Time::min();

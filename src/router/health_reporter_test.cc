@@ -49,6 +49,17 @@ TEST_F(HealthReporterTest, SlowShardsMakeNoRouterWithdrawItsRoutes) {
   }
 }
 
+TEST_F(HealthReporterTest, RouterThatWasCutOffAnnouncesItsRoutesDuringItsHoldDown) {
+  network.SetFilter([](wire::TestNetwork::Transmission& sent) {
+    return sent.destination.address != GetEndpoint(PeerKind::kRouter, 0).address;
+  });
+  network.RunFor(2s);
+  network.SetFilter(nullptr);
+  network.RunFor(3s);
+  EXPECT_TRUE(routers[0]->GetStatus().is_impaired);
+  EXPECT_EQ(CountAnnouncingRouters(), kRouterCount);
+}
+
 TEST_F(HealthReporterTest, ShardSpreadsTheFlowsOfASlowRouterOverAllOthers) {
   DelayNodes({GetEndpoint(PeerKind::kRouter, 0)});
   network.RunFor(2s);

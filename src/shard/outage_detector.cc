@@ -29,16 +29,9 @@ void OutageDetector::InspectRouter(Time now, const wire::Link& link) {
   const auto has_signal = [&](wire::LinkSignal signal) {
     return link.IsUp() && link.HasPeerSignal(signal);
   };
-  // Replies of any session pass through a router until the uplink notices its failure.
-  const bool has_just_failed = is_failing && used_routers_.contains(router);
-  if (has_just_failed || has_signal(wire::LinkSignal::kPacketLoss)) history_.RecordOutage(now);
+  if (has_signal(wire::LinkSignal::kPacketLoss)) history_.RecordOutage(now);
   if (is_failing || has_signal(wire::LinkSignal::kHostPacketLoss)) {
     history_.RecordRouterOutage(now, ToNumber(router));
-  }
-  if (!is_failing && routers_.FindUsableLink(router) != nullptr) {
-    used_routers_.insert(router);
-  } else {
-    used_routers_.erase(router);
   }
 }
 

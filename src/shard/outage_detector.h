@@ -2,7 +2,6 @@
 
 #include <optional>
 
-#include "absl/container/flat_hash_set.h"
 #include "nat/outage_history.h"
 #include "wire/router_links.h"
 
@@ -26,7 +25,6 @@ class OutageDetector {
   const wire::RouterLinks& routers_;
   nat::OutageHistory& history_;
   std::optional<Time> next_inspection_time_;
-  absl::flat_hash_set<wire::RouterWorkerId> used_routers_;  // As of the last inspection.
 };
 
 }  // namespace shardnat::shard

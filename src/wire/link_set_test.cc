@@ -316,6 +316,23 @@ TEST_F(LinkSetTest, DelayDegrades) {
   EXPECT_TRUE(GetLinkToShard().IsDegraded());
 }
 
+TEST_F(LinkSetTest, OnlyASustainedOverloadExcusesDelay) {
+  network_.SetInputState(kShardEndpoint, InputState::kBacklogged);
+  network_.SetFilter([](Transmission& sent) {
+    sent.delay = 150ms;
+    return true;
+  });
+  network_.RunFor(2s);
+  EXPECT_FALSE(GetLinkToShard().IsDegraded());
+  for (int burst = 0; burst < 10; ++burst) {
+    network_.SetInputState(kShardEndpoint, InputState::kDrained);
+    network_.RunFor(260ms);
+    network_.SetInputState(kShardEndpoint, InputState::kBacklogged);
+    network_.RunFor(20ms);
+  }
+  EXPECT_TRUE(GetLinkToShard().IsDegraded());
+}
+
 TEST_F(LinkSetTest, ThrottlingDegradesButOnePauseDoesNot) {
   PauseFor({kShardEndpoint}, 800ms);
   for (int step = 0; step < 100; ++step) {

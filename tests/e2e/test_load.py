@@ -44,6 +44,13 @@ def test_smoke_workload_keeps_the_promises(tmp_path):
     assert "add_shard shard-3" in (tmp_path / "load-reports/smoke.html").read_text()
 
 
+def test_router_with_slow_links_to_the_shards_is_avoided(tmp_path):
+    metrics = check_report(run_command(BINARY, "load", REPOSITORY / "workloads/slow-router.toml",
+                                       "--tier=strict", "--json", "--state-dir",
+                                       tmp_path / "cluster", cwd=tmp_path, check=False))
+    assert metrics["lost_packet_count"] < metrics["packets_per_s"] / 2
+
+
 def test_loss_of_both_replicas_on_a_running_cluster_fails_the_run(start_cluster, tmp_path):
     cluster = start_cluster(shards=3)
     workload = write_workload(tmp_path / "double.toml", "".join(
