@@ -39,6 +39,9 @@ the longest stall of an established probe flow, in ms; lossy gaps merge into one
   1.5% of the busiest senders' packets. TCP then slows down, and only a backlog that outlasts this stops admission.
 - **Admitting every SYN once the queue is empty overshoots.** The refused senders retry together, and their load
   arrives hundreds of milliseconds later.
+- **Wall-clock time overstates a backlog.** With 1,000 host processes on 18 shared CPUs, routers that forwarded under
+  4,000 packets/s each refused SYNs for 15 s after a map change, and 131 connects failed. They were preempted often, and
+  no queue overflowed. A backlog now counts for at most 20 µs for each packet read.
 - **Timestamps of queued packets** would measure the overload better than the duration of a backlog. Not built:
   sockets have them, but TUN and AF_XDP do not.
 

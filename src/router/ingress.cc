@@ -91,7 +91,7 @@ std::optional<RouterDrop> Ingress::CheckOutbound(const wire::Link& host,
   if (tables_.destination_filter.IsBlocked(ipv4::GetDestinationAddress(packet))) {
     return RouterDrop::kBlockedDestination;
   }
-  return shedder_.IsActive() ? shedder_.CheckOutbound(header, packet) : std::nullopt;
+  return shedder_.CheckOutbound(header, packet);
 }
 
 void Ingress::ForwardFromUpstream(Time now, const Frame& frame) {

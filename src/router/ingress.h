@@ -59,7 +59,6 @@ class Ingress {
   void ForwardFromUpstream(Time now, const wire::Frame& frame);
   // Returns whether `packet` was dropped.
   bool ShedInbound(Bytes packet, int segment_count = 1) {
-    if (!shedder_.IsActive()) return false;
     const std::optional<RouterDrop> reason = shedder_.CheckInbound(packet, segment_count);
     if (reason) drops_.Add(*reason);
     return reason.has_value();

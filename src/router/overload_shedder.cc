@@ -10,7 +10,8 @@ namespace {
 
 using Seconds = std::chrono::duration<double>;
 
-// A longer time between two polls was a stall, which says nothing about the load.
+// More time between two polls was a stall or control work, which shedding would not shorten.
+constexpr Duration kMaxTimePerPacket = 20us;
 constexpr Duration kMaxIterationTime = 5ms;
 // The buffers absorb a shorter backlog, such as the one after a stall.
 constexpr Duration kMinBacklogToActivate = 200ms;
@@ -44,7 +45,10 @@ constexpr double kMinFloodFraction = 0.25;
 
 void OverloadShedder::RecordPoll(Time now, InputState input_state) {
   const Duration elapsed = now - std::exchange(last_poll_time_, now);
-  const Duration run_time = std::min(elapsed, kMaxIterationTime);
+  packet_time_ = std::min(packet_time_ + std::exchange(packet_count_, 0) * kMaxTimePerPacket,
+                          kMaxIterationTime);
+  const Duration run_time = std::min(elapsed, packet_time_);
+  packet_time_ -= run_time;
   backlog_duration_ = input_state == InputState::kDrained ? 0s : backlog_duration_ + run_time;
   const bool is_overloaded =
       backlog_duration_ >= (IsActive() ? kMinBacklogToShed : kMinBacklogToActivate);
@@ -63,8 +67,8 @@ void OverloadShedder::RecordPoll(Time now, InputState input_state) {
   }
 }
 
-std::optional<RouterDrop> OverloadShedder::CheckOutbound(const wire::OutboundHeader& header,
-                                                         Bytes packet) {
+std::optional<RouterDrop> OverloadShedder::ShedOutbound(const wire::OutboundHeader& header,
+                                                        Bytes packet) {
   const SenderClass sender_class = ClassifySender(ToNumber(header.tenant), ToNumber(header.vm));
   vm_limits_.CountPacket(header.vm, sender_class == SenderClass::kFlooding);
   const packet::PacketView view = packet::ParsePacket(packet);
@@ -77,7 +81,7 @@ std::optional<RouterDrop> OverloadShedder::CheckOutbound(const wire::OutboundHea
   return std::nullopt;
 }
 
-std::optional<RouterDrop> OverloadShedder::CheckInbound(Bytes packet, int segment_count) {
+std::optional<RouterDrop> OverloadShedder::ShedInbound(Bytes packet, int segment_count) {
   AddSynCredit(segment_count);
   const SenderClass sender_class = ClassifySender(packet::ipv4::GetSourceAddress(packet).value,
                                                   packet::ipv4::GetAddressPair(packet));

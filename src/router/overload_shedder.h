@@ -20,18 +20,26 @@ class OverloadShedder {
  public:
   void RecordPoll(Time now, InputState input_state);
 
-  // Unless this is true, the methods below need not be called.
+  // Whether any packet may be dropped.
   bool IsActive() const { return syn_price_ > 0 || vm_limits_.HasLimits(); }
   // Each counts `packet`, of at least wire::kMinPacketSize bytes, and returns why to drop it, if at
   // all. `header` must have been checked against the VM's attachment.
-  std::optional<RouterDrop> CheckOutbound(const wire::OutboundHeader& header, Bytes packet);
-  std::optional<RouterDrop> CheckInbound(Bytes packet, int segment_count = 1);
+  std::optional<RouterDrop> CheckOutbound(const wire::OutboundHeader& header, Bytes packet) {
+    ++packet_count_;
+    return IsActive() ? ShedOutbound(header, packet) : std::nullopt;
+  }
+  std::optional<RouterDrop> CheckInbound(Bytes packet, int segment_count) {
+    packet_count_ += segment_count;
+    return IsActive() ? ShedInbound(packet, segment_count) : std::nullopt;
+  }
 
   VmRateLimits& GetVmLimits() { return vm_limits_; }
 
  private:
   enum class SenderClass : uint8_t { kQuiet, kBusy, kFlooding };
 
+  std::optional<RouterDrop> ShedOutbound(const wire::OutboundHeader& header, Bytes packet);
+  std::optional<RouterDrop> ShedInbound(Bytes packet, int segment_count);
   void IncreaseShedding(Duration duration);
   void DecreaseShedding(Duration duration);
   // Counts a packet. `sender` identifies a part of `account`.
@@ -41,7 +49,9 @@ class OverloadShedder {
   bool AdmitSyn(TenantId tenant);
 
   Time last_poll_time_;
-  Duration backlog_duration_{};  // Without the time for which the worker did not run.
+  int64_t packet_count_ = 0;     // Since the last poll.
+  Duration packet_time_{};       // How long the recent packets can still occupy the worker.
+  Duration backlog_duration_{};  // Only the time that packets can have taken.
   double syn_price_ = 0;
   int syn_credit_ = 0;    // In packets.
   double drop_odds_ = 0;  // Dropped packets of a flood for each forwarded one.

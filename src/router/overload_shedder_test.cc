@@ -26,7 +26,7 @@ class OverloadShedderTest : public ::testing::Test {
         const Sender& sender = senders_[index];
         const packet::PacketBuffer packet = packet::BuildPacket(
             {.source = kTestInside, .destination = kTestServer, .tcp_flags = sender.tcp_flags});
-        for (int count = 0; count < sender.packets_per_ms && shedder_.IsActive(); ++count) {
+        for (int count = 0; count < sender.packets_per_ms; ++count) {
           if (shedder_.CheckOutbound({VmId{sender.vm}, TenantId{sender.tenant}}, packet)) {
             ++drop_counts[index];
           }
@@ -57,6 +57,18 @@ TEST_F(OverloadShedderTest, DropsNothingAfterAStallOrInBriefBacklogs) {
     EXPECT_EQ(senders_[0].drop_fraction, 0);
     SendPackets(1ms, InputState::kDrained);
   }
+}
+
+TEST_F(OverloadShedderTest, IgnoresBacklogsThatPacketsHaveNotCaused) {
+  senders_ = {{1, 1, tcp::kSyn, 100}};
+  SendPackets(300ms, InputState::kBacklogged);
+  ASSERT_TRUE(shedder_.IsActive());
+  senders_[0].packets_per_ms = 3;
+  for (int round = 0; round < 5; ++round) {
+    SendPackets(1ms, InputState::kDrained);
+    SendPackets(300ms, InputState::kBacklogged);
+  }
+  EXPECT_EQ(senders_[0].drop_fraction, 0);
 }
 
 TEST_F(OverloadShedderTest, FirstDropsOnlyTheSynsOfBusyTenants) {
@@ -115,12 +127,12 @@ class OverloadedFabricTest : public ::testing::Test, public TestFabric {
       network.SetInputState(GetEndpoint(wire::PeerKind::kRouter, router), state);
     }
   }
-  // Sends 20,000 packets/s, and returns how many have reached the internet.
+  // Sends 50,000 packets/s, and returns how many have reached the internet.
   size_t FloodFromVm(Duration duration) {
     const auto packet = packet::BuildPacket({.source = kTestInside, .destination = kTestServer});
     internet.packets.clear();
     for (; duration > 0s; duration -= 1ms) {
-      hosts[0]->ReceiveFromVm(network.GetTime(), kTestVm, std::vector<Bytes>(20, packet));
+      hosts[0]->ReceiveFromVm(network.GetTime(), kTestVm, std::vector<Bytes>(50, packet));
       network.RunFor(1ms);
     }
     return internet.packets.size();
@@ -132,12 +144,12 @@ TEST_F(OverloadedFabricTest, HostLimitsAFloodingVmUntilTheOverloadEnds) {
   FloodFromVm(1500ms);
   const uint64_t drop_count = hosts[0]->GetStatus().drops.at("vm_rate_limited");
   FloodFromVm(100ms);
-  EXPECT_NEAR(hosts[0]->GetStatus().drops.at("vm_rate_limited") - drop_count, 1'900, 20);
+  EXPECT_NEAR(hosts[0]->GetStatus().drops.at("vm_rate_limited") - drop_count, 4'900, 20);
   EXPECT_EQ(hosts[0]->GetStatus().vms.at(0).state, host::AttachmentState::kAccepted);
 
   SetRouterInputState(InputState::kDrained);
-  FloodFromVm(4s);
-  EXPECT_EQ(FloodFromVm(100ms), 2'000);
+  FloodFromVm(4500ms);
+  EXPECT_EQ(FloodFromVm(100ms), 5'000);
 }
 
 TEST_F(OverloadedFabricTest, DropsOnlyTheFloodFromTheInternet) {
@@ -146,7 +158,7 @@ TEST_F(OverloadedFabricTest, DropsOnlyTheFloodFromTheInternet) {
   const auto packet = packet::BuildPacket({.source = kTestServer, .destination = kTestPublic});
   constexpr int kRoundCount = 2'000;
   for (int round = 0; round < kRoundCount; ++round) {
-    upstream->ReceiveFromInternet(network.GetTime(), std::vector<Bytes>(10, packet));
+    upstream->ReceiveFromInternet(network.GetTime(), std::vector<Bytes>(25, packet));
     SendFromInternet({.source = {{kOtherServer.address.value + round % 50}, 443},
                       .destination = kTestPublic,
                       .payload = "reply"});
