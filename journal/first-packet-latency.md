@@ -70,3 +70,26 @@ Three causes remain after placement changes, from a traced run with four changes
 - Until a summary arrives, flows visit the holder: 0.4% of them during the changes, with medians from 3.7 ms.
 - A shard that gets a new replica stops for 7 to 11 ms to populate its arrays, up to three times in a row. This is the
   suspected cause of the stalls of 32 to 48 ms that established flows saw with ten changes, against a target of 20 ms.
+
+## Long iterations
+
+A preloaded library logged each iteration over 1 ms, and `perf` samples were matched to those intervals. The workload was half of
+the peak on four pinned shards, with three adds, three drains and a crash.
+
+| Work in one iteration | Longest | Change |
+|---|---|---|
+| Populating the arrays of four staging tables | 9.2 ms, three in a row | 64 KiB per table and iteration |
+| Page faults in the flow index that a snapshot reserves | 7.7 ms | Populated in the same steps |
+| A paced snapshot's burst of 16 chunks | About 0.4 ms, estimated | 4 chunks |
+| Finding a slice's holders and held buckets in a new map | 0.6 ms per change on average | None |
+| A router encodes the map for its hosts | 2.3 ms | None |
+
+Steps alone would not help, because the first chunks touch a new page with nearly every entry. So the follower delays the ack that
+starts the snapshot until its table is populated, by at most 31 ms. It does not after a false takeover, when admission waits for that
+ack. A populating thread was rejected by reasoning: it holds the address space's lock, which the worker's `malloc` needs.
+
+With steps of 128 KiB, the longest iteration of any shard in one run was 3.0 ms, on a shard that received about twelve snapshots at
+once after the crash; hence the smaller step. Other flows stalled for at most 7 ms. The changes were not timed alone.
+
+The delay of first packets in that run had a p99 of 0.8 to 0.9 ms before the first change, 1.9 to 8.8 ms in the seconds with a change,
+and 1.2 to 2.0 ms between them. Long iterations filled under 1% of the shards' time, so the extra hops listed above remain the likely cause.

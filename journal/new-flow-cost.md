@@ -75,3 +75,34 @@ waited 46 to 243 s per run for their host, gave these rates per core within the 
   its CPU only one turn per 4 ms, so batches outgrow the cache.
 - With four workers and 1M connections/s offered, the shards' workers were 82 to 98% busy and the router's four 90 to 96%, so
   the router is part of that limit. Beyond it the largest functions are those that queue and remember refused packets.
+
+[A shard beyond saturation](shard-overload.md) has the cause of that collapse, and its fix.
+
+## Did 0.2.0 forward more slowly than 0.1.0?
+
+Its ratios to the peer were lower, but came from another day. Three alternating runs on one quiet machine, with the same rig and
+search for both, gave these packets/s per core. The newer side is commit 833a3ad.
+
+| Case | 0.1.0 | Newer |
+|---|---|---|
+| `shard_small`, within the limits | 2.47M, 2.37M, 2.57M | 2.80M, 2.80M, 1.92M |
+| Saturated | 4.77M, 4.42M, 3.80M | 4.90M, 4.89M, 4.96M |
+| `shard_large`, within the limits | 368k, 400k, 338k | 368k, 298k, 353k |
+| Saturated | 632k, 662k, 663k | 549k, 614k, 602k |
+
+Only the last row is a regression, of 9%. In a profile, checkpoints, which 0.1.0 did not have, explain about 3%; the rest was not
+found. The host matters more: on another VM, single trials of similar code met the limits at 3.0M, at 500k, and at 100,000
+connections/s per core.
+
+At 2M small packets/s the kernel takes 41% of the core and shardnat 27%. The only function above 3% is the batch lookup, at 7%.
+With large packets, 70% of its samples are on its prefetches, which points to TLB misses. Huge pages would remove those, but
+were rejected above for their stalls.
+
+## Remembered refusals
+
+For 7.5 s after a worker's start or a possible replay, a session that ends within 5 s of its last packet is [remembered](refusal-counts.md) on both replicas.
+With the 1 s timeout of `shard_new_flows` that is every session. Two hash tables indexed the entries. Inserting and erasing were
+then the largest cost of a shard, and growing the tables stopped it for 6 to 13 ms. Entries leave in order of age, so they are now
+chained from newer to older, and a chain ends at the first entry that has left. Nothing is erased from an index or rehashed.
+The gain in throughput is unknown, because the host was far busier in the second profile. I first took the cost for a permanent one:
+my trials had begun inside that period, as did the benchmark's, which now waits.

@@ -2,6 +2,7 @@
 
 import dataclasses
 import re
+import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
@@ -19,6 +20,8 @@ FLOW_COUNT = 200_000
 FLOW_COUNT_DURING_CHURN = 100_000
 SESSIONS_PER_SHARD = 187_500
 WARMUP_SECONDS = 2  # Until closed sessions expire as fast as new ones open.
+# A new worker assumes a recent replay, and so remembers each session that ends after only 1 s.
+STARTUP_SECONDS = 6
 PACKETS_PER_FLOW = 78
 PACKETS_PER_SHORT_FLOW = 0.54 * 6 + 0.46 * 2
 
@@ -71,7 +74,9 @@ def _start_shards_for_churn(testbed: Testbed, options: ClusterOptions) -> Rig:
     """Closed sessions expire during the search, as the peer's do. Quarantine needs more ports."""
     churn_options = dataclasses.replace(
         options, prefix_length=25, settings=["timeouts.tcp_closed=1s", *options.settings])
-    return _start_shards(testbed, churn_options, FLOW_COUNT_DURING_CHURN)
+    rig = _start_shards(testbed, churn_options, FLOW_COUNT_DURING_CHURN)
+    time.sleep(STARTUP_SECONDS)
+    return rig
 
 
 def _list_setups(options: ClusterOptions) -> dict[str, Setup]:
