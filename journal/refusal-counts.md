@@ -24,8 +24,8 @@ simulator did not compare the two. Once it did, 53 of 1,000 seeds failed, and so
 At first a copy was a packet with the same fingerprint that arrived within 900 ms of the first one's *arrival*. Measured from the
 refusal, a packet that timed out after 900 ms would have blocked its sender's identical retransmission at 1 s.
 
-An owner without a buddy cannot replicate fingerprints. It leaves out the timeouts of packets that may have been
-unacknowledged when their router's link failed or the worker stalled (`shard/replay_windows.h`), and counts all others.
+An owner without a buddy cannot replicate fingerprints. In 0.2.0 it left out the timeouts of packets that arrived
+shortly before their router's link failed or the worker stalled, and counted all others.
 
 ## Late copies
 
@@ -44,12 +44,68 @@ faults, and 1 with an excess in the total.
 Counting only packets that are not marked as replayed was considered. It can never count twice, but omits every refusal of
 the 50 ms in which a dead owner was still routed, under the most common fault.
 
+## Two rules instead of a patch for each seed
+
+0.2.0 still overcounted in about 1 seed of 10,000 in total, and in 3 of 3,000 for some flow. Only a replay duplicates a packet, so
+a refusal is safe to count in exactly two cases:
+
+1. **Its fingerprint is committed**, so every later copy is dropped, and no earlier copy had a session.
+2. **The packet has no copy.** This is the only option for a timeout or a full queue.
+
+0.2.0 guessed the second from its own link failures. `sim/scenarios/refused_copy_test.cc` has four cases in which the guess was
+wrong: a full queue counted at once, before the ack; the router's link failed and the shard's did not; the buddy replayed what it
+had relayed; and the replay was on an earlier hop of a lookup. Two more cases break the first rule. All six fail on the old code.
+
+| Option for the second rule | Result |
+|---|---|
+| Bound a copy's age, and count after that if still the owner | Not built. A deposed owner would omit seconds of refusals, and the existing test allows 120 ms. |
+| Count only unmarked copies | Not enough. The original is unmarked, and its copy can be admitted. |
+| A lagging successor drops marked copies | Not built. It loses first packets, and does not cover a timeout on a previous holder. |
+| Mark the copy, and tell the original's receiver of the replay | Chosen. No packet is delayed, only its count. See docs/protocol.md. |
+
+The outbound header has no spare bit. A mark of map version 2^32 - 1 would make a 0.2.0 shard pull a map that does not exist, so
+the mark is version 0. The notice takes the bundle's reserved byte. Two mixed clusters with the 0.2.0 binary kept all flows
+through restarts, a drain, pauses and a crash.
+
+The check for each flow is now permanent. Each row adds to the previous one:
+
+| Step | Seeds with an excess for some flow |
+|---|---|
+| 0.2.0's rules | 3 of 3,000 |
+| Marks and notices. A possible copy is not refused if a timeout is below 5 s | 1 of 20,000 |
+| Instead of that timeout test, remember the flows that ended early | 3 of 20,000 (a new etcd fault made the seeds 65% longer) |
+| A holder sends a flow's fingerprints ahead of its lookup. A refusal waits until the log accepts its record | 1 of 20,000 |
+| A long stall counts as a replay | 0 of 105,000 |
+
+- The timeout test was safe, but a bad trade: in 3,000 seeds it left 157,570 of a million committed refusals uncounted and without
+  an ICMP error. Remembering ended flows leaves 6,153 of two million.
+- The four failures in rows 2 and 3 had one cause. The old home refused a packet, the new home admitted a retransmission, and that
+  session translated the first packet's copy without asking the old home. Dropping marked copies on young sessions would have lost
+  packets of established UDP flows.
+- In the last failure a shard resumed after 1.1 s and took the elapsed time as proof, before it had read the notices.
+- Review, not a seed, found that a refusal behind a log backlog was counted although its fingerprint had not been logged.
+
+## Cost
+
+Marks and notices lowered the counted timeouts in 3,000 seeds from 44,500 to 35,300, with the same number of lost first packets.
+Most seeds have a fault every few hundred milliseconds. `RefusalCountTest` passes with its old lower bounds.
+
+`slice_benchmark` before and after, alternately on a quiet machine, with the other changes of that hour included:
+
+| | Before | After |
+|---|---|---|
+| Established packet | 80.9, 78.5, 77.8 ns | 82.2, 80.2, 80.6 ns |
+| Connection attempt | 1,359, 1,318, 1,296 ns | 1,461, 1,404, 1,407 ns |
+
+Some of those attempts are refused, and a profile shows 15% of the time in the fingerprints and their new index by flow.
+That benchmark missed a larger cost. With `tcp_closed` at 1 s, every ended session was remembered, and a shard saturated at about
+230,000 connections/s instead of 370,000.
+
 ## What remains
 
-The counters can be low after a failure: by the packets that waited on a crashed shard, and by up to 120 ms of packets
-that might have been replayed but were not.
+docs/guarantees.md lists the packets that the counters omit, and the bounds of the fingerprints' memory. Three gaps are known from
+reasoning, and no seed has shown them:
 
-When faults overlap they can be high. In the seed that fails in total, an owner without a buddy counted a timeout and was
-deposed, and its successor refused another copy. Such an owner must count, and can tell nobody.
-Another 20,000 seeds had that once more, and one other cause: the copy of an admitted SYN arrived after its connection had closed
-and expired. That needs a closed timeout below the life of a copy, such as the simulator's 300 ms.
+- For a relayed packet the proof rests on time. An original that is over 2.5 s behind its replay counts.
+- The message with a flow's fingerprints can be lost while its lookup arrives, and holds at most 64.
+- A host can send map version 0 itself. The timeouts of its own VMs then count as drops.
