@@ -28,6 +28,7 @@ because the owner renews its lease through its buddy.
 discards packets for their age, and then for as long again, at most 60 s in all. Restarting every idle
 timer instead would be exact, but a short outage every few minutes would then keep dead sessions
 forever. Overload alone does not count, or a tenant's flood could keep every port of a slice bound.
+A rule for each session has since [replaced this one](slow-routers.md#expiry).
 
 **The allocator avoids recently freed ports** (port-allocation.md). It drew uniformly, so a port could
 be reused as its quarantine ended, with 90% of the pool idle. This covers losses that a shard cannot see,

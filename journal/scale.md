@@ -95,6 +95,7 @@ their pair of slices. This was found after run 5.
 1.1 s later. Nodes discarded 22M packets for their age. The other 31 parts lost 355,000 packets, about as many as the
 shards refused. The early port reuses that the report lists are flows of that machine whose retransmissions never
 reached a shard, the limit that cpu-starvation.md describes. That machine's own logs were too large to collect.
+[slow-routers.md](slow-routers.md) reproduces this failure at a small size, and fixes it there.
 
 ## Three more runs, with slice messages spread
 
@@ -141,4 +142,3 @@ router shed a packet as `shard_congested`, even after a false takeover of 8 slic
 - Each false takeover suspended admission for 2 to 5 s, and a machine that inherited both shards of another refused flows for
   longer than a connect retries. [admission-after-takeover.md](admission-after-takeover.md) removes the first and shortens the
   second, but only the simulator has measured that.
-- A shard moves all traffic of an unhealthy router to a single other one.
