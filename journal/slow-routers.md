@@ -79,6 +79,10 @@ that was cut for 1 s kept a tenant's dead UDP sessions for another timeout, and 
 now twice the outage's length. The conflict remains for long outages: a shard cannot tell a dead session from one whose packets
 are lost, and both count against the cap. P2 has priority over P6.
 
+**Delaying answered DNS sessions was wrong too.** It raises their life from 10 s to up to 70 s. In the simulator, a tenant whose
+queries used half of its cap was refused 20 s after an unrelated host crashed. They are now exempt. The cost: a socket whose
+next query is lost for 10 s gets a new public port.
+
 Not built: releasing an extended session's quota and reacquiring it for its next packet; and reporting the affected VMs
 instead of their router.
 

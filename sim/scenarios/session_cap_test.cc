@@ -146,5 +146,20 @@ TEST(SessionCapTest, LedgerMovesWhenItsShardIsRemoved) {
   EXPECT_EQ(CountLiveFlows(sim), 50);
 }
 
+// The host's routers signal packet loss, which delays the expiry of other hosts' sessions too.
+TEST(SessionCapDuringOutageTest, AnsweredDnsQueriesDoNotFillTheCapWhileAnotherHostIsDown) {
+  constexpr Duration kQueryInterval = 500ms;  // About 21 sessions exist at a time.
+  Scenario sim({.host_count = 2});
+  const Vm vm = sim.GetVm();
+  sim.administrator().SetTenantSettings(vm.tenant, {.session_cap = 40});
+  sim.cluster().CrashNode(Node::Host(1));
+  for (int index = 0; index < 50; ++index) {
+    sim.RunFor(kQueryInterval);
+    const Flow& query = sim.ConnectFlow({vm, packet::Protocol::kUdp, {GetServerAddress(0), 53}});
+    ASSERT_EQ(query.refusal_count, 0) << "query " << index;
+    ASSERT_TRUE(sim.ProbeFlow(query, Side::kServer));
+  }
+}
+
 }  // namespace
 }  // namespace shardnat::sim

@@ -53,10 +53,13 @@ Duration SessionLifetimes::GetIdleDuration(Time now, const Session& session) con
   return std::max(now - clock_.ToTime(GetLastPacketTick(session)), Duration::zero());
 }
 
+const IdleTimeouts& SessionLifetimes::GetTimeouts(TenantId tenant) const {
+  const auto entry = timeout_policy_.by_tenant.find(tenant);
+  return entry == timeout_policy_.by_tenant.end() ? timeout_policy_.defaults : entry->second;
+}
+
 Duration SessionLifetimes::GetIdleTimeout(const Session& session) const {
-  const auto entry = timeout_policy_.by_tenant.find(session.tenant);
-  const IdleTimeouts& timeouts =
-      entry == timeout_policy_.by_tenant.end() ? timeout_policy_.defaults : entry->second;
+  const IdleTimeouts& timeouts = GetTimeouts(session.tenant);
   const bool is_answered = (GetEffectiveState(session) & kAnswered) != 0;
   if (session.protocol == Protocol::kIcmp) return timeouts.icmp;
   if (session.protocol == Protocol::kUdp) {
@@ -74,9 +77,14 @@ Tick SessionLifetimes::GetExpiryTick(const Session& session) const {
   return GetDeadlineTick(idle_start, GetIdleTimeout(session));
 }
 
+bool SessionLifetimes::IsFinished(const Session& session) const {
+  if (session.protocol != Protocol::kUdp) return IsClosed(session.flow_state);
+  return GetIdleTimeout(session) < GetTimeouts(session.tenant).udp;
+}
+
 Tick SessionLifetimes::GetOutageExpiryTick(const Session& session) const {
-  // No lost packet can have kept a closed connection alive.
-  if (outages_ == nullptr || IsClosed(session.flow_state)) return 0;
+  // Finished sessions expect no packet, and a delay would multiply their share of the tenant's cap.
+  if (outages_ == nullptr || IsFinished(session)) return 0;
   const Time packet_time = clock_.ToTime(GetLastPacketTick(session));
   const Time idle_start = std::min(outages_->GetIdleStart(packet_time, session.router_hint),
                                    packet_time + outage_extension_);

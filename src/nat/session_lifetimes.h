@@ -73,6 +73,9 @@ class SessionLifetimes {
   };
 
   History& GetHistory(const Session& session) const { return history_[store_.GetId(session)]; }
+  const IdleTimeouts& GetTimeouts(TenantId tenant) const;
+  // Whether `session` has the short timeout of a closed connection or an answered DNS query.
+  bool IsFinished(const Session& session) const;
   FlowState GetEffectiveState(const Session& session) const;
   // The last takeover, by any replica, that may have lost a checkpoint of `session`.
   Tick GetTakeoverTick(const Session& session) const;
