@@ -5,14 +5,14 @@
 namespace shardnat::nat {
 namespace {
 
-constexpr Duration kMaxSymptomGap = 1s;
+constexpr Duration kMaxGapWithinOutage = 1s;
 constexpr size_t kMaxOutageCount = 32;
 
 }  // namespace
 
-void OutageHistory::RecordSymptom(Time time, Outages& outages) {
+void OutageHistory::RecordLoss(Time time, Outages& outages) {
   if (time == Time::min()) return;
-  if (!outages.empty() && time <= outages.front().end + kMaxSymptomGap) {
+  if (!outages.empty() && time <= outages.front().end + kMaxGapWithinOutage) {
     outages.front().end = std::max(outages.front().end, time);
     return;
   }

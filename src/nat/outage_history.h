@@ -11,13 +11,14 @@ namespace shardnat::nat {
 // When packets may have been lost on their way to this worker, so that busy sessions seem idle.
 class OutageHistory {
  public:
-  // Each records one symptom, and ignores Time::min(). Symptoms at most 1 s apart form one outage.
+  // Each records a loss at `time`, unless that is Time::min(). Losses at most 1 s apart form one
+  // outage.
 
   // Concerns every session.
-  void RecordOutage(Time time) { RecordSymptom(time, common_outages_); }
+  void RecordOutage(Time time) { RecordLoss(time, common_outages_); }
   // Concerns the sessions with this Session::router_hint.
   void RecordRouterOutage(Time time, uint32_t router_hint) {
-    RecordSymptom(time, router_outages_[router_hint]);
+    RecordLoss(time, router_outages_[router_hint]);
   }
 
   // Returns when the idle timeout starts of a session whose last packet arrived at `packet_time`:
@@ -32,7 +33,7 @@ class OutageHistory {
   };
   using Outages = std::deque<Outage>;  // Newest first.
 
-  static void RecordSymptom(Time time, Outages& outages);
+  static void RecordLoss(Time time, Outages& outages);
   static Time ComputeIdleStart(Time packet_time, const Outages& outages);
 
   Outages common_outages_;

@@ -24,7 +24,7 @@ IncomingStream::IncomingStream(Time now, Context& context, ReplicatedState& stat
   if (!is_staging_) return;
   former_tail_ = std::move(former_tail);
   state_.StartStaging(now);
-  // With a rewind, the first ack also lets the owner admit flows.
+  // Before a rewind the first ack is not delayed, because new flows wait for it.
   if (!former_tail_) {
     preparation_deadline_ = now + context.settings.ack_timeout / kPreparationTimeoutsPerAckTimeout;
   }
@@ -112,8 +112,9 @@ std::optional<StreamPosition> IncomingStream::GetPosition() const {
 
 Time IncomingStream::Flush(Time now) {
   if (now < next_ack_time_) return next_ack_time_;
-  if (now < preparation_deadline_ && is_staging_ && !state_.IsStagingReady())
+  if (now < preparation_deadline_ && is_staging_ && !state_.IsStagingReady()) {
     return preparation_deadline_;
+  }
   preparation_deadline_ = Time::min();
   uint64_t buffered_mask = 0;
   for (const auto& [sequence, segment] : buffered_segments_) {

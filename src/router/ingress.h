@@ -60,7 +60,7 @@ class Ingress {
   // Returns whether `packet` was dropped.
   bool ShedInbound(Bytes packet, int segment_count = 1) {
     const std::optional<RouterDrop> reason = shedder_.CheckInbound(packet, segment_count);
-    if (reason) drops_.Add(*reason);
+    if (reason) drops_.Add(*reason, segment_count);
     return reason.has_value();
   }
 

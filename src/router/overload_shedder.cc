@@ -18,19 +18,19 @@ constexpr Duration kMinBacklogToActivate = 200ms;
 // While the shedder is active, a shorter backlog suffices.
 constexpr Duration kMinBacklogToShed = 20ms;
 
-// The price of a SYN is the number of other packets for which one is admitted. It falls slowly,
-// because a connection causes most of its load long after its SYN.
-constexpr double kInitialSynPrice = 8;
-constexpr Seconds kSynPriceDoublingTime = 50ms;
-constexpr Seconds kSynPriceHalvingTime = 150ms;
+// A SYN takes several tokens from a bucket, and any other packet adds one. That number falls
+// slowly, because a connection causes most of its load long after its SYN.
+constexpr double kInitialTokensPerSyn = 8;
+constexpr Seconds kTokensPerSynDoublingTime = 50ms;
+constexpr Seconds kTokensPerSynHalvingTime = 150ms;
 // If bulk transfers cause the backlog, refusing their few SYNs would gain nothing.
-constexpr double kMaxSynPrice = 64;
+constexpr double kMaxTokensPerSyn = 64;
 // Bulk transfers have slowed down before a backlog is this long.
 constexpr Duration kMinSevereBacklog = 600ms;
-constexpr double kMaxSevereSynPrice = 1024;
-constexpr int kMaxSynCredit = 4096;
+constexpr double kMaxSevereTokensPerSyn = 1024;
+constexpr int kMaxSynTokenCount = 4096;
 // Only for the tenants that send fewer SYNs than the average.
-constexpr int kReservedSynCredit = kMaxSynCredit / 2;
+constexpr int kReservedSynTokenCount = kMaxSynTokenCount / 2;
 
 constexpr Duration kMinBacklogToDrop = 400ms;
 // TCP slows down at the lowest odds, so only an unresponsive sender reaches the highest.
@@ -76,13 +76,13 @@ std::optional<RouterDrop> OverloadShedder::ShedOutbound(const wire::OutboundHead
     if (AdmitSyn(header.tenant)) return std::nullopt;
     return RouterDrop::kOverloadSyn;
   }
-  AddSynCredit(1);
+  AddSynTokens(1);
   if (ShouldDrop(sender_class)) return RouterDrop::kOverloadFlood;
   return std::nullopt;
 }
 
 std::optional<RouterDrop> OverloadShedder::ShedInbound(Bytes packet, int segment_count) {
-  AddSynCredit(segment_count);
+  AddSynTokens(segment_count);
   const SenderClass sender_class = ClassifySender(packet::ipv4::GetSourceAddress(packet).value,
                                                   packet::ipv4::GetAddressPair(packet));
   if (ShouldDrop(sender_class)) return RouterDrop::kOverloadFlood;
@@ -90,12 +90,12 @@ std::optional<RouterDrop> OverloadShedder::ShedInbound(Bytes packet, int segment
 }
 
 void OverloadShedder::IncreaseShedding(Duration duration) {
-  const double max_price =
-      backlog_duration_ < kMinSevereBacklog ? kMaxSynPrice : kMaxSevereSynPrice;
-  if (syn_price_ == 0) syn_credit_ = kMaxSynCredit;
-  if (syn_price_ < max_price) {
-    syn_price_ = std::clamp(syn_price_ * std::exp2(duration / kSynPriceDoublingTime),
-                            kInitialSynPrice, max_price);
+  const double max_tokens_per_syn =
+      backlog_duration_ < kMinSevereBacklog ? kMaxTokensPerSyn : kMaxSevereTokensPerSyn;
+  if (tokens_per_syn_ == 0) syn_token_count_ = kMaxSynTokenCount;
+  if (tokens_per_syn_ < max_tokens_per_syn) {
+    tokens_per_syn_ = std::clamp(tokens_per_syn_ * std::exp2(duration / kTokensPerSynDoublingTime),
+                                 kInitialTokensPerSyn, max_tokens_per_syn);
   }
   if (drop_odds_ > 0 || backlog_duration_ >= kMinBacklogToDrop) {
     drop_odds_ =
@@ -104,8 +104,8 @@ void OverloadShedder::IncreaseShedding(Duration duration) {
 }
 
 void OverloadShedder::DecreaseShedding(Duration duration) {
-  syn_price_ *= std::exp2(-duration / kSynPriceHalvingTime);
-  if (syn_price_ < 1) syn_price_ = 0;
+  tokens_per_syn_ *= std::exp2(-duration / kTokensPerSynHalvingTime);
+  if (tokens_per_syn_ < 1) tokens_per_syn_ = 0;
   drop_odds_ *= std::exp2(-duration / kOddsDoublingTime);
   if (drop_odds_ < kMinOdds) drop_odds_ = 0;
 }
@@ -123,23 +123,24 @@ bool OverloadShedder::ShouldDrop(SenderClass sender_class) {
   if (sender_class == SenderClass::kQuiet) return false;
   const bool is_flooding = sender_class == SenderClass::kFlooding;
   const double odds = is_flooding ? drop_odds_ : std::min(drop_odds_, kMaxBusyOdds);
-  double& debt = is_flooding ? flood_debt_ : busy_debt_;
-  debt += odds / (1 + odds);
-  if (debt < 1) return false;
-  --debt;
+  double& probability_sum = is_flooding ? flood_probability_sum_ : busy_probability_sum_;
+  probability_sum += odds / (1 + odds);
+  if (probability_sum < 1) return false;
+  --probability_sum;
   return true;
 }
 
-void OverloadShedder::AddSynCredit(int packet_count) {
-  syn_credit_ = std::min(syn_credit_ + packet_count, kMaxSynCredit);
+void OverloadShedder::AddSynTokens(int packet_count) {
+  syn_token_count_ = std::min(syn_token_count_ + packet_count, kMaxSynTokenCount);
 }
 
 bool OverloadShedder::AdmitSyn(TenantId tenant) {
   const Share share = syn_shares_.CountFrame(ToNumber(tenant));
-  if (syn_price_ == 0) return true;
-  const int price = static_cast<int>(syn_price_);
-  if (syn_credit_ < price + (share == Share::kBelowAverage ? 0 : kReservedSynCredit)) return false;
-  syn_credit_ -= price;
+  if (tokens_per_syn_ == 0) return true;
+  const int token_count = static_cast<int>(tokens_per_syn_);
+  if (syn_token_count_ < token_count + (share == Share::kBelowAverage ? 0 : kReservedSynTokenCount))
+    return false;
+  syn_token_count_ -= token_count;
   return true;
 }
 

@@ -21,7 +21,7 @@ class OverloadShedder {
   void RecordPoll(Time now, InputState input_state);
 
   // Whether any packet may be dropped.
-  bool IsActive() const { return syn_price_ > 0 || vm_limits_.HasLimits(); }
+  bool IsActive() const { return tokens_per_syn_ > 0 || vm_limits_.HasLimits(); }
   // Each counts `packet`, of at least wire::kMinPacketSize bytes, and returns why to drop it, if at
   // all. `header` must have been checked against the VM's attachment.
   std::optional<RouterDrop> CheckOutbound(const wire::OutboundHeader& header, Bytes packet) {
@@ -45,18 +45,19 @@ class OverloadShedder {
   // Counts a packet. `sender` identifies a part of `account`.
   SenderClass ClassifySender(uint64_t account, uint64_t sender);
   bool ShouldDrop(SenderClass sender_class);
-  void AddSynCredit(int packet_count);
+  void AddSynTokens(int packet_count);
   bool AdmitSyn(TenantId tenant);
 
   Time last_poll_time_;
   int64_t packet_count_ = 0;     // Since the last poll.
   Duration packet_time_{};       // How long the recent packets can still occupy the worker.
   Duration backlog_duration_{};  // Only the time that packets can have taken.
-  double syn_price_ = 0;
-  int syn_credit_ = 0;    // In packets.
+  double tokens_per_syn_ = 0;    // 0 while SYNs are not limited.
+  int syn_token_count_ = 0;
   double drop_odds_ = 0;  // Dropped packets of a flood for each forwarded one.
-  double busy_debt_ = 0;  // The sums of the drop probabilities since each class's last drop.
-  double flood_debt_ = 0;
+  // The sums of the drop probabilities since each class's last drop.
+  double busy_probability_sum_ = 0;
+  double flood_probability_sum_ = 0;
   ShareEstimator syn_shares_;
   ShareEstimator account_shares_;
   ShareEstimator sender_shares_;  // Within the busy accounts.

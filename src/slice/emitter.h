@@ -41,7 +41,8 @@ class Emitter {
   void AnswerExpiredTtl(Time now, const TransitPacket& packet);
 
  private:
-  // Once the home has a session for the flow of the relayed `packet`, copies no longer come here.
+  // Sends the recent refusals of the relayed `packet`'s flow. Its home must know them, because it
+  // stops relaying copies to this slice once it has a session for the flow.
   void SendRefusalsToHome(const TransitPacket& packet);
   void SendIcmpError(Time now, const TransitPacket& cause, packet::IcmpError error);
   // Sends `response`, which may be empty, back to the sender of `cause`.

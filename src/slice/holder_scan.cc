@@ -45,7 +45,7 @@ void HolderScan::StartScan(Time now) {
 bool HolderScan::ScanSessions() {
   const nat::SessionStore& sessions = table_.sessions();
   const nat::SessionId end = std::min(next_session_id_ + kEntriesPerPoll, sessions.GetIdLimit());
-  // A session that ends during the scan can leave an entry there.
+  // A session that ends during the scan can add its flow to the refused packets.
   if (next_session_id_ < end) refusal_cursor_ = table_.refused_packets().StartReading();
   for (; next_session_id_ < end; ++next_session_id_) {
     const nat::Session* session = sessions.GetSession(next_session_id_);

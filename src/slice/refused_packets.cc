@@ -86,15 +86,16 @@ bool RefusedPackets::Insert(Time now, const RefusedPacket& packet) {
   PrefetchRange(&flow_head, 1);
   if (FindOffset(packet.fingerprint)) return false;
   if (entries_.size() == kMaxEntryCount) EraseOldest();
-  const auto link = static_cast<ChainLink>(erased_count_ + entries_.size() + 1);
+  const auto link = static_cast<ChainLink>(first_index_ + entries_.size() + 1);
   entries_.push_back({packet, now, std::exchange(GetFingerprintHead(packet.fingerprint), link),
                       std::exchange(flow_head, link)});
   return true;
 }
 
 void RefusedPackets::Erase(uint64_t fingerprint) {
-  if (const std::optional<size_t> offset = FindOffset(fingerprint))
+  if (const std::optional<size_t> offset = FindOffset(fingerprint)) {
     entries_[*offset].is_erased = true;
+  }
 }
 
 std::vector<RefusedPacket> RefusedPackets::ListEntries(const packet::FlowKey& flow) const {
@@ -119,16 +120,16 @@ void RefusedPackets::EraseExpired(Time now) {
 }
 
 const RefusedPacket* RefusedPackets::ReadNext(Cursor& cursor) const {
-  cursor.next_index = std::max(cursor.next_index, erased_count_);
+  cursor.next_index = std::max(cursor.next_index, first_index_);
   while (cursor.next_index < cursor.end_index) {
-    const Entry& entry = entries_[cursor.next_index++ - erased_count_];
+    const Entry& entry = entries_[cursor.next_index++ - first_index_];
     if (!entry.is_erased) return &entry.packet;
   }
   return nullptr;
 }
 
 void RefusedPackets::EraseOldest() {
-  ++erased_count_;
+  ++first_index_;
   entries_.pop_front();
 }
 

@@ -66,7 +66,7 @@ class RefusedPackets {
   std::vector<RefusedPacket> ListEntries(const packet::FlowKey& flow) const;
 
   // The cursor covers the current entries, and stays valid across every change.
-  Cursor StartReading() const { return {erased_count_, erased_count_ + entries_.size()}; }
+  Cursor StartReading() const { return {first_index_, first_index_ + entries_.size()}; }
   // Returns null at the end.
   const RefusedPacket* ReadNext(Cursor& cursor) const;
 
@@ -84,9 +84,7 @@ class RefusedPackets {
   };
 
   // The position in `entries_`, which is out of range if the entry is forgotten.
-  size_t GetOffset(ChainLink link) const {
-    return static_cast<ChainLink>(link - 1 - erased_count_);
-  }
+  size_t GetOffset(ChainLink link) const { return static_cast<ChainLink>(link - 1 - first_index_); }
   ChainLink& GetFingerprintHead(uint64_t fingerprint) const;
   std::optional<size_t> FindOffset(uint64_t fingerprint) const;
   void EraseOldest();
@@ -95,7 +93,7 @@ class RefusedPackets {
   std::span<ChainLink> fingerprint_heads_;
   std::span<ChainLink> flow_heads_;
   std::deque<Entry> entries_;  // Oldest first.
-  uint64_t erased_count_ = 0;
+  uint64_t first_index_ = 0;   // The index of entries_.front().
 };
 
 }  // namespace shardnat::slice

@@ -98,8 +98,9 @@ absl::Status ReplicatedTable::ApplyRecord(Time now, Bytes bytes) {
 void ReplicatedTable::PrefetchRecords(std::span<const Bytes> records) const {
   absl::InlinedVector<Bytes, 128> session_records;
   for (const Bytes record : records) {
-    if (!record.empty() && record.front() < nat::kRecordTypeLimit)
+    if (!record.empty() && record.front() < nat::kRecordTypeLimit) {
       session_records.push_back(record);
+    }
   }
   sessions_.PrefetchRecords(session_records);
 }

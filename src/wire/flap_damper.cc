@@ -9,7 +9,7 @@ namespace {
 // In units of max_packet_age.
 constexpr int kFirstHoldDown = 5;
 constexpr int kMaxHoldDown = 300;
-constexpr int kRelapseWindow = 60;
+constexpr int kRecurrenceWindow = 60;
 constexpr int kRepeatedFailureWindow = 5;
 
 constexpr int kHoldDownGrowthFactor = 6;
@@ -18,9 +18,9 @@ constexpr int kHoldDownGrowthFactor = 6;
 
 void FlapDamper::RecordDegradation(Time now) {
   if (!IsHeldDown(now)) {
-    const bool is_relapse = now < hold_down_end_ + kRelapseWindow * unit_;
-    hold_down_ = is_relapse ? std::min(kHoldDownGrowthFactor * hold_down_, kMaxHoldDown * unit_)
-                            : kFirstHoldDown * unit_;
+    const bool is_recurrence = now < hold_down_end_ + kRecurrenceWindow * unit_;
+    hold_down_ = is_recurrence ? std::min(kHoldDownGrowthFactor * hold_down_, kMaxHoldDown * unit_)
+                               : kFirstHoldDown * unit_;
   }
   hold_down_end_ = kNever;
 }

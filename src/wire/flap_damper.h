@@ -6,8 +6,8 @@
 
 namespace shardnat::wire {
 
-// Computes the hold-down of a link that has been degraded or down. A link with too
-// little throughput recovers whenever its traffic leaves, so the hold-down grows with each relapse.
+// Computes the hold-down of a link that has been degraded or down. A link with too little
+// throughput recovers whenever its traffic leaves, so the hold-down grows with each recurrence.
 class FlapDamper {
  public:
   // Every duration is a multiple of `max_packet_age`.

@@ -5,7 +5,7 @@
 namespace shardnat::wire {
 namespace {
 
-TEST(FlapDamperTest, HoldDownGrowsWithEachRelapseAndResetsAfterAStablePeriod) {
+TEST(FlapDamperTest, HoldDownGrowsWithEachRecurrenceAndResetsAfterAStablePeriod) {
   FlapDamper damper(1s);
   Time now;
   for (const Duration expected : {5s, 30s, 180s, 300s, 300s}) {

@@ -33,7 +33,7 @@ class LinkQuality {
 
   // Whether the peer's bundles are persistently lost.
   bool IsLossy() const { return loss_.is_active; }
-  // Whether IsLossy(), or the last sample had such loss. Here overload is no excuse.
+  // Whether IsLossy(), or the last sample had such loss, even during an overload.
   bool HasLoss() const { return loss_.is_active || has_last_sample_loss_; }
   // Whether acknowledgments persistently take over a quarter of max_packet_age.
   bool IsSlow() const { return delay_.is_active; }
@@ -68,7 +68,8 @@ class LinkQuality {
   uint64_t min_fresh_counter_ = 0;
   bool was_overloaded_ = false;
   bool has_last_sample_loss_ = false;
-  int overloaded_bundle_surplus_ = 0;  // Over the other bundles of the current sample.
+  // In the current sample, the bundles received during an overload minus all others.
+  int overloaded_bundle_surplus_ = 0;
   Symptom loss_;
   Symptom delay_;
   Duration max_packet_age_;

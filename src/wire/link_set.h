@@ -55,7 +55,7 @@ class LinkSet {
   Time Flush(Time now, Time oldest_held_arrival = kNever);
 
   // Whether packets read from a device at `now` may have been queued during a stall of this worker
-  // longer than kMaxPacketAge. Stale packets that arrive on links never reach the handler.
+  // longer than max_packet_age. Stale packets that arrive on links never reach the handler.
   bool IsDeviceInputStale(Time now);
 
   // When packets from a peer of kind `sender` were last discarded for their age, or were being lost
