@@ -5,7 +5,7 @@ import resource
 
 import pytest
 
-from harness.cluster import Cluster
+from harness.cluster import BINARY, Cluster
 from harness.traffic import Traffic
 
 CLUSTERS = pytest.StashKey[list]()
@@ -41,11 +41,11 @@ def cleanup():
 
 @pytest.fixture
 def start_cluster(request, tmp_path, cleanup):
-    """A function that takes the parameters of Cluster.start() and returns a healthy cluster."""
+    """A function from `binary` and the parameters of Cluster.start() to a healthy cluster."""
     clusters = request.node.stash.setdefault(CLUSTERS, [])
 
-    def start(**options):
-        cluster = Cluster(tmp_path / f"cluster-{len(clusters)}")
+    def start(binary=BINARY, **options):
+        cluster = Cluster(tmp_path / f"cluster-{len(clusters)}", binary)
         clusters.append(cluster)
         cleanup.callback(cluster.stop)
         cluster.start(**options)

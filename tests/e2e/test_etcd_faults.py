@@ -1,6 +1,7 @@
 """Flows and ownership survive the failure of etcd and the loss of its data."""
 
 import json
+import os
 import shutil
 import time
 
@@ -121,3 +122,29 @@ def test_documented_replacement_of_etcd_keeps_the_flows_of_a_failed_shard(cluste
     cluster.wait_until_healthy(without=["shard-0"])
     traffic.open_flows(60)
     traffic.audit_flows()
+
+
+def test_old_member_that_returns_after_the_replacement_of_etcd_is_ignored(start_cluster,
+                                                                          start_traffic):
+    cluster = start_cluster(etcd_members=3)
+    traffic = start_traffic(cluster)
+    traffic.open_flows(60)
+    cluster.run("tenant", "set", 1, "--session-cap", 1000)
+    for member in ("etcd-0", "etcd-1", "etcd-2"):
+        cluster.crash_node(member)
+    for member in ("etcd-1", "etcd-2"):
+        shutil.rmtree(cluster.state_directory / f"nodes/{member}/data")
+        cluster.run("cluster", "start", member,
+                    env={**os.environ, "ETCD_INITIAL_CLUSTER_TOKEN": "replacement"})
+    # The status has a shard's prefix only if etcd has its registration.
+    wait_until(lambda: all(shard["prefix"] for shard in cluster.get_status()["shards"]),
+               "the shards have repaired etcd")
+
+    cluster.start_node("etcd-0")
+    log_file = cluster.state_directory / "logs/etcd-0.log"
+    wait_until(lambda: "cluster ID mismatch" in log_file.read_text(), "etcd-0 is rejected")
+    traffic.open_flows(60, interval_s=0.05, protocols=["udp"])
+    cluster.crash_node("shard-0")
+    cluster.wait_until_healthy(without=["shard-0"])
+    traffic.audit_flows()
+    assert cluster.run_json("tenant", "show", 1)["session_cap"] == 1000

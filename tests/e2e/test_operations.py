@@ -240,3 +240,12 @@ def test_events_show_a_takeover(cluster):
     result = cluster.run_json("events", "--limit=1000")
     assert (buddy, "takeover") in [(event["node"], event["name"]) for event in result["events"]]
     assert list(result["errors"]) == ["shard-0"]
+
+
+def test_status_shows_the_version_of_each_running_node(cluster):
+    version = cluster.run("--version").stdout.split()[1]
+    cluster.crash_node("host-1")
+    rows = [line.split() for line in cluster.run("status").stdout.splitlines()]
+    names = {row[0] for row in rows if version in row}
+    assert {"shard-0", "router-0", "host-0"} <= names and "host-1" not in names
+    assert cluster.get_node_status("router-0")["version"] == version

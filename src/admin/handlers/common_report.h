@@ -48,6 +48,7 @@ absl::StatusOr<nlohmann::json> BuildCommonReport(Node& node, const std::vector<S
   }
   return nlohmann::json{{"id", node.GetConfig().node.name},
                         {"pid", getpid()},
+                        {"version", SHARDNAT_VERSION},
                         {"protocol_version", wire::kProtocolVersion},
                         {"worker_count", workers.size()},
                         {"ready", GetMinimum(workers, &Status::is_ready)},

@@ -26,14 +26,19 @@ std::string FormatSummary(const ClusterStatus& status) {
                      status.slices.size(), session_count, status.map_version);
 }
 
+// Empty for a node that is down or runs a release before 0.3.0.
+std::string FormatVersion(const NodeStatus& node) {
+  return node.IsReachable() ? node.report.value("version", "") : "";
+}
+
 std::string FormatShards(const ClusterStatus& status) {
-  Table table(
-      {"SHARD", "STATE", "PID", "PREFIX", "DOMAIN", "OWNER OF", "BUDDY OF", "SESSIONS", "REFUSED"});
+  Table table({"SHARD", "STATE", "PID", "VERSION", "PREFIX", "DOMAIN", "OWNER OF", "BUDDY OF",
+               "SESSIONS", "REFUSED"});
   for (const operations::ShardStatus& shard : status.shards) {
     if (!shard.is_member && !shard.node.IsReachable()) continue;
     std::string state(shard.is_member ? GetName(shard.state) : "spare");
     if (shard.is_evacuating) state += shard.HoldsSlices() ? ", evacuating" : ", evacuated";
-    table.AddRow({shard.node.name, state, std::to_string(shard.node.pid),
+    table.AddRow({shard.node.name, state, std::to_string(shard.node.pid), FormatVersion(shard.node),
                   shard.prefix ? ToString(*shard.prefix) : "", shard.failure_domain,
                   std::to_string(shard.owned_slice_count), std::to_string(shard.buddy_slice_count),
                   std::to_string(shard.session_count), FormatNonzeroCounters(shard.refused)});
@@ -55,7 +60,7 @@ void AppendSlices(const ClusterStatus& status, bool show_all, std::vector<std::s
 }
 
 std::string FormatOtherNodes(const ClusterStatus& status) {
-  Table table({"NODE", "STATE", "PID", "MAP", "DROPS"});
+  Table table({"NODE", "STATE", "PID", "VERSION", "MAP", "DROPS"});
   const auto format_unless_zero = [](uint32_t value) {
     return value == 0 ? "" : std::to_string(value);
   };
@@ -63,7 +68,8 @@ std::string FormatOtherNodes(const ClusterStatus& status) {
     for (const NodeStatus& node : *group) {
       const char* state = node.IsReady() ? "ready" : "not ready";
       table.AddRow({node.name, node.IsReachable() ? state : "down", format_unless_zero(node.pid),
-                    format_unless_zero(node.GetMapVersion()), FormatNonzeroCounters(node.drops)});
+                    FormatVersion(node), format_unless_zero(node.GetMapVersion()),
+                    FormatNonzeroCounters(node.drops)});
     }
   }
   return table.Format();
