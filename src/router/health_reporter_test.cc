@@ -60,6 +60,13 @@ TEST_F(HealthReporterTest, RouterThatWasCutOffAnnouncesItsRoutesDuringItsHoldDow
   EXPECT_EQ(CountAnnouncingRouters(), kRouterCount);
 }
 
+TEST_F(HealthReporterTest, StoppedUpstreamPeerIsNoPacketLoss) {
+  network.SetCore(GetEndpoint(PeerKind::kUpstream, 0), nullptr);
+  network.RunFor(2s);
+  const wire::Link& link = *shards[0]->links.FindLink(wire::MakePeerId(RouterId{0}, 0));
+  EXPECT_FALSE(link.HasPeerSignal(wire::LinkSignal::kPacketLoss));
+}
+
 TEST_F(HealthReporterTest, ShardSpreadsTheFlowsOfASlowRouterOverAllOthers) {
   DelayNodes({GetEndpoint(PeerKind::kRouter, 0)});
   network.RunFor(2s);

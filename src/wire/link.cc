@@ -219,12 +219,12 @@ bool Link::IsExpired() const {
 }
 
 void Link::DetectPacketLoss() {
-  // A host or upstream peer that is cut off keeps no copy of its packets.
-  const bool is_edge_cut_off = has_failed_ && !is_up_ && IsEdge(peer_.kind);
+  // A host may have no other router. An upstream peer links to all of them.
+  const bool is_host_cut_off = has_failed_ && !is_up_ && peer_.kind == PeerKind::kHost;
   // The end that is not a router selects the link. While it avoids it, only heartbeats are lost.
   const uint8_t selecting_end_flags =
       context_.config.self.kind == PeerKind::kRouter ? peer_flags_ : signals_;
-  if ((quality_.HasLoss() || is_edge_cut_off) &&
+  if ((quality_.HasLoss() || is_host_cut_off) &&
       (selecting_end_flags & ToNumber(LinkSignal::kAvoid)) == 0) {
     context_.RecordPacketLoss(peer_.kind);
   }
