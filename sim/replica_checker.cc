@@ -30,7 +30,14 @@ void ReplicaChecker::ObserveStore(const store::ClusterState& state) {
 void ReplicaChecker::FinishStoreRepair(const store::ClusterState& state) {
   is_repairing_store_ = false;
   for (const auto& [id, record] : state.slices) {
-    if (!IsKnownToAReplica(slices_.at(id).record)) slices_.at(id).record = record;
+    store::SliceRecord& newest = slices_.at(id).record;
+    if (IsKnownToAReplica(newest)) continue;
+    // A stored record that is older than a survivor's could name only crashed replicas, and so
+    // excuse the loss of every flow.
+    for (const Node shard : GetRunningReplicas(std::exchange(newest, record))) {
+      const auto status = cluster_.GetReplicaStatus(shard, id);
+      if (status && status->record.generation > newest.generation) newest = status->record;
+    }
   }
   CheckAllFlows();
 }

@@ -134,6 +134,23 @@ TEST_F(DefectiveGatewayTest, ProbeWhoseCloseIsDelayedIntoTheAuditPassesIt) {
   EXPECT_EQ(RunAndCheck().at(kBrokenFlowCount), 0);
 }
 
+TEST_F(DefectiveGatewayTest, ProbeWhoseCloseIsDelayedIntoTheAuditCanFailIt) {
+  workload_.flow_classes.clear();
+  workload_.probes.lifetime_s = {.location = 41};
+  defects_.filter_packet = [](Micros now, Side, uint32_t&, MutableBytes) { return now < 43s; };
+  EXPECT_EQ(RunAndCheck().at(kBrokenFlowCount), workload_.probes.flow_count);
+}
+
+TEST_F(DefectiveGatewayTest, DataThatIsUndeliveredAtTheEndOfTheRunIsAnApplicationStall) {
+  workload_.destination_sets[0].round_trip_ms = {.location = 150};
+  workload_.flow_classes[0].exchange_interval = 100ms;
+  const Micros outage_start = workload_.phases.GetEnd() - 1s;
+  defects_.filter_packet = [=](Micros now, Side sender, uint32_t&, MutableBytes) {
+    return sender == Side::kServer || now < outage_start;
+  };
+  EXPECT_GE(RunAndCheck().at(kApplicationStallMs), 1000 - 150 - 100);
+}
+
 TEST_F(DefectiveGatewayTest, SlowFailoverIsALateRecovery) {
   AddCrash();
   defects_.failover_time = 3500ms;

@@ -24,6 +24,11 @@ TEST(StandingQueueLimiterTest, ShrinksTheBufferOnlyDuringAPersistentBacklog) {
   EXPECT_EQ(get_size_after(5s, InputState::kBacklogged), kLimitedBytes);
   EXPECT_EQ(get_size_after(800ms, InputState::kDrained), kLimitedBytes);
   EXPECT_EQ(get_size_after(300ms, InputState::kDrained), kFullBytes);
+
+  // A new, shorter backlog does not extend the limit.
+  EXPECT_EQ(get_size_after(2100ms, InputState::kBacklogged), kLimitedBytes);
+  EXPECT_EQ(get_size_after(10ms, InputState::kDrained), kLimitedBytes);
+  EXPECT_EQ(get_size_after(1100ms, InputState::kBacklogged), kFullBytes);
 }
 
 }  // namespace

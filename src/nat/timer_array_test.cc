@@ -22,6 +22,22 @@ TEST(TimerArrayTest, SpreadsAPassOverItsTickUnlessItIsLate) {
   EXPECT_EQ(fired_count, 400);
 }
 
+TEST(TimerArrayTest, PacesScatteredTimersAlsoIfItSamplesTheirCount) {
+  for (const uint32_t due_count : {400, 2000}) {
+    constexpr uint32_t kIdStride = 32;
+    Arena arena;
+    TimerArray timers(arena, due_count * kIdStride);
+    for (uint32_t index = 0; index < due_count; ++index) timers.SetTimer(index * kIdStride, 5);
+    size_t fired_count = 0;
+    const auto count_timers = [&](std::span<const uint32_t> ids) { fired_count += ids.size(); };
+    for (uint32_t tenths = 1; tenths <= 8; ++tenths) {
+      EXPECT_TRUE(timers.FireDueTimers(5, count_timers, tenths / 10.0));
+      EXPECT_GE(fired_count, due_count * tenths / 10);
+      EXPECT_LE(fired_count, due_count * tenths / 10 * 9 / 8 + 2);  // A block has 2 timers.
+    }
+  }
+}
+
 TEST(TimerArrayTest, FiresEachTimerAtItsDeadlineInBoundedSteps) {
   constexpr uint32_t kIdLimit = 20'000;
   Random random(1);

@@ -76,6 +76,13 @@ class Action(NamedTuple):
     host: Optional[int] = None
 
 
+class Coverage(NamedTuple):
+    """How often an episode reached a state that depends on timing."""
+    time: float
+    name: str
+    occurrence_count: int
+
+
 class OperatorFailure(NamedTuple):
     """A command failed, or the cluster did not become healthy."""
     time: float
@@ -110,8 +117,8 @@ class Session(NamedTuple):
     state: str
 
 
-Record = Union[Open, Send, Receive, SocketEvent, Exit, Action, OperatorFailure, Status, Whois,
-               Session]
+Record = Union[Open, Send, Receive, SocketEvent, Exit, Action, Coverage, OperatorFailure, Status,
+               Whois, Session]
 _RECORD_TYPES = {record_type.__name__: record_type for record_type in get_args(Record)}
 
 

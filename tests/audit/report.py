@@ -8,7 +8,7 @@ from audit.checks.registry import CHECKS
 from audit.checks.validity import count_audited_flows
 from audit.checks.violation import Violation
 from audit.history import History
-from audit.records import Action, Exit, Send, Whois
+from audit.records import Action, Coverage, Exit, Send, Whois
 
 _MAX_EXAMPLE_COUNT = 5
 
@@ -41,6 +41,9 @@ def _measure_coverage(history: History) -> dict[str, object]:
         "messages": len(history.list_records(Send)),
         "whois": dict(collections.Counter(row.result for row in history.list_records(Whois))),
     }
+    states = history.list_records(Coverage)
+    for name in sorted({row.name for row in states}):
+        coverage[name] = sum(row.occurrence_count for row in states if row.name == name)
     for protocol in ("udp", "tcp"):
         duration_s, offset_s = max(
             ((stall.duration_s, stall.start_time - history.plan.start_time) for stall in stalls

@@ -1,8 +1,6 @@
 """Episodes of failures. Each starts on a healthy cluster and restores every node and link."""
 
 import contextlib
-import shutil
-import tempfile
 import time
 
 from audit.faults.injector import Injector
@@ -10,34 +8,34 @@ from audit.plan import HOST_COUNT
 from audit.records import Effect
 
 _NODE_KINDS = ("shard", "router", "host", "etcd", "upstream")
-_MAX_FAILURE_S = 9.0  # Longer than the lease and the port quarantine together.
+MAX_FAILURE_S = 9.0  # Longer than the lease and the port quarantine together.
 
 
 def fail_shard(injector: Injector, effect: Effect = Effect.REFUSAL) -> None:
     """The routers' replay must deliver every packet, unless `effect` permits more."""
     with injector.fail_node(injector.choose_node("shard"), effect):
-        injector.sleep_randomly(_MAX_FAILURE_S)
+        injector.sleep_randomly(MAX_FAILURE_S)
 
 
 def crash_both_replicas_in_turn(injector: Injector) -> None:
     """The second replica crashes as soon as the status is healthy without the first."""
-    first, second = _choose_replicas(injector)
+    first, second = choose_replicas(injector)
     has_spare_shards = len(injector.list_shards("active")) >= 4
     with injector.fail_node(first, Effect.REFUSAL, ["crash"]):
         injector.wait_until_healthy()
         with injector.fail_node(second, Effect.REFUSAL, ["crash"]):
-            injector.sleep_randomly(_MAX_FAILURE_S if has_spare_shards else 1)
+            injector.sleep_randomly(MAX_FAILURE_S if has_spare_shards else 1)
 
 
 def fail_both_replicas(injector: Injector) -> None:
     """One replica is only paused, so no session may be lost."""
-    first, second = _choose_replicas(injector)
+    first, second = choose_replicas(injector)
     verbs = injector.random.sample([["pause"], ["pause", "crash"]], 2)
     with (injector.record_action("double_failure", f"{first},{second}", Effect.OUTAGE),
           injector.fail_node(first, Effect.LOSS, verbs[0])):
         injector.sleep_randomly(0)
         with injector.fail_node(second, Effect.LOSS, verbs[1]):
-            injector.sleep_randomly(_MAX_FAILURE_S)
+            injector.sleep_randomly(MAX_FAILURE_S)
 
 
 def isolate_shard_from_shards(injector: Injector) -> None:
@@ -46,7 +44,7 @@ def isolate_shard_from_shards(injector: Injector) -> None:
     others = [node for node in injector.list_running_nodes("shard") if node != shard]
     with injector.cut_links([shard], others):
         with injector.record_action("isolate", shard, Effect.REFUSAL):
-            time.sleep(injector.random.uniform(3, _MAX_FAILURE_S))
+            time.sleep(injector.random.uniform(3, MAX_FAILURE_S))
         if injector.random.random() < 0.5:
             with injector.fail_node(shard, Effect.LOSS, ["crash"]):
                 injector.sleep_randomly(2)
@@ -58,18 +56,18 @@ def cut_shard_links(injector: Injector) -> None:
     kinds = injector.random.choice([["router"], ["etcd"], list(_NODE_KINDS)])
     with injector.cut_links([shard], [node for node in injector.list_running_nodes(*kinds)
                                       if node != shard]):
-        injector.sleep_randomly(_MAX_FAILURE_S)
+        injector.sleep_randomly(MAX_FAILURE_S)
 
 
 def cut_one_link(injector: Injector) -> None:
     if injector.random.random() < 0.3:
-        first, second = _choose_replicas(injector)
+        first, second = choose_replicas(injector)
     else:
         first = injector.choose_node("router")
         peers = injector.list_running_nodes("shard", "router", "host", "upstream")
         second = injector.random.choice([peer for peer in peers if peer != first])
     with injector.cut_links([first], [second]):
-        injector.sleep_randomly(_MAX_FAILURE_S)
+        injector.sleep_randomly(MAX_FAILURE_S)
 
 
 def fail_router(injector: Injector) -> None:
@@ -81,11 +79,21 @@ def fail_router(injector: Injector) -> None:
             fail_shard(injector, Effect.LOSS)
 
 
+def throttle_router(injector: Injector) -> None:
+    """Its links to one kind of node, or to all, queue and lose packets until it is avoided."""
+    router = injector.choose_node("router")
+    kinds = injector.random.choice([["shard"], ["host"], list(_NODE_KINDS)])
+    peers = [node for node in injector.list_running_nodes(*kinds) if node != router]
+    rate_kbit_s = injector.random.choice([300, 1000, 3000, 10_000])
+    with injector.limit_rate(router, peers, rate_kbit_s, Effect.LOSS):
+        time.sleep(injector.random.uniform(3, MAX_FAILURE_S))
+
+
 def fail_host(injector: Injector) -> None:
     host = injector.random.randrange(HOST_COUNT)
     with (injector.record_action("host_outage", f"host-{host}", Effect.OUTAGE, host),
           injector.fail_node(f"host-{host}", Effect.NONE, ["crash", "pause", "stop"])):
-        injector.sleep_randomly(_MAX_FAILURE_S)
+        injector.sleep_randomly(MAX_FAILURE_S)
 
 
 def fail_upstream(injector: Injector) -> None:
@@ -94,39 +102,7 @@ def fail_upstream(injector: Injector) -> None:
         return
     with (injector.record_action("upstream_outage", "upstream-0", Effect.OUTAGE),
           injector.fail_node("upstream-0", Effect.NONE, ["pause"])):
-        injector.sleep_randomly(_MAX_FAILURE_S)
-
-
-def fail_etcd_member(injector: Injector) -> None:
-    """If a quorum remains, a shard fails too."""
-    members = injector.list_running_nodes("etcd")
-    with injector.fail_node(injector.random.choice(members), Effect.NONE):
-        if len(members) > 1:
-            fail_shard(injector, Effect.LOSS)
-        else:
-            injector.sleep_randomly(_MAX_FAILURE_S)
-
-
-def lose_etcd_data(injector: Injector) -> None:
-    """A lone member returns empty or with the records from before a takeover, as a shard fails."""
-    if injector.list_running_nodes("etcd") != ["etcd-0"]:
-        return
-    data_directory = injector.cluster.state_directory / "nodes/etcd-0/data"
-    with tempfile.TemporaryDirectory(dir=data_directory.parent) as backup_directory:
-        if injector.random.random() < 0.7:
-            with injector.fail_node("etcd-0", Effect.NONE, ["pause"]):
-                shutil.copytree(data_directory, backup_directory, dirs_exist_ok=True)
-        with injector.fail_node(injector.choose_node("shard"), Effect.REFUSAL):
-            injector.sleep_randomly(1)
-        injector.wait_until_healthy()
-        with (injector.record_action("etcd_data_loss", "etcd-0", Effect.OUTAGE),
-              contextlib.ExitStack() as shard_failure):
-            with injector.fail_node("etcd-0", Effect.NONE, ["crash"]):
-                shutil.rmtree(data_directory)
-                shutil.copytree(backup_directory, data_directory)
-                shard_failure.enter_context(
-                    injector.fail_node(injector.choose_node("shard"), Effect.LOSS))
-            injector.sleep_randomly(3)
+        injector.sleep_randomly(MAX_FAILURE_S)
 
 
 def split_cluster(injector: Injector) -> None:
@@ -136,7 +112,7 @@ def split_cluster(injector: Injector) -> None:
                 if node not in minority]
     with (injector.record_action("split", ",".join(minority), Effect.OUTAGE),
           injector.cut_links(minority, majority)):
-        time.sleep(injector.random.uniform(1, _MAX_FAILURE_S))
+        time.sleep(injector.random.uniform(1, MAX_FAILURE_S))
 
 
 def combine_failures(injector: Injector) -> None:
@@ -154,11 +130,11 @@ def combine_failures(injector: Injector) -> None:
             injector.sleep_randomly(1)
             if injector.random.random() < 0.6:
                 failures.enter_context(injector.fail_node(victim, Effect.LOSS, [verb]))
-        injector.sleep_randomly(_MAX_FAILURE_S)
+        injector.sleep_randomly(MAX_FAILURE_S)
         injector.cluster.heal_partitions()  # `cluster start` waits for the node to be ready.
 
 
-def _choose_replicas(injector: Injector) -> list[str]:
+def choose_replicas(injector: Injector) -> list[str]:
     """Returns the owner and buddy of a random slice, in random order."""
     row = injector.random.choice(injector.cluster.get_status()["slices"])
     return injector.random.sample([row["owner"], row["buddy"]], 2)

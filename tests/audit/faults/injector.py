@@ -6,10 +6,11 @@ import time
 from typing import Iterator, Optional, Sequence
 
 from audit.plan import Plan
-from audit.records import Action, Effect, Recorder
+from audit.records import Action, Coverage, Effect, Recorder
 from harness.cluster import Cluster
 
 _HEALTH_TIMEOUT_S = 20.0
+_QUEUE_DELAY_MS = 1200  # Of a full queue. The gateway discards packets that are older than 1 s.
 
 
 class Injector:
@@ -65,6 +66,25 @@ class Injector:
         yield
         with self.record_action("heal", "", effect):
             self.cluster.heal_partitions()
+
+    @contextlib.contextmanager
+    def limit_rate(self, source: str, destinations: Sequence[str], rate_kbit_s: int,
+                   effect: Effect) -> Iterator[None]:
+        """What `source` sends to `destinations` shares one queue, for the `with` block."""
+        commands = [
+            "qdisc add dev eth0 root handle 1: htb",
+            f"class add dev eth0 parent 1: classid 1:1 htb rate {rate_kbit_s}kbit quantum 1500",
+            f"qdisc add dev eth0 parent 1:1 bfifo limit {rate_kbit_s * _QUEUE_DELAY_MS // 8}",
+            *(f"filter add dev eth0 parent 1: protocol ip u32 match ip dst {node['address']} "
+              "flowid 1:1" for node in map(self.cluster.describe_node, destinations))]
+        with self.record_action("limit_rate", f"{source} {','.join(destinations)} {rate_kbit_s}",
+                                effect):
+            self.cluster.run_in(source, "tc", "-batch", "-", input="\n".join(commands))
+            yield
+            self.cluster.run_in(source, "tc", "qdisc", "delete", "dev", "eth0", "root")
+
+    def record_coverage(self, name: str, count: int) -> None:
+        self._recorder.write(Coverage(time.time(), name, count))
 
     def list_running_nodes(self, *kinds: str) -> list[str]:
         return [node["name"] for node in self.cluster.run_json("cluster", "list")["nodes"]

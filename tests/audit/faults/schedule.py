@@ -4,7 +4,7 @@ import subprocess
 import time
 from typing import Callable
 
-from audit.faults import changes, failures, interruptions
+from audit.faults import changes, etcd, failures, interruptions, rewind
 from audit.faults.injector import Injector
 from audit.plan import Plan
 from audit.records import OperatorFailure, Recorder
@@ -21,12 +21,15 @@ _EPISODE_WEIGHTS: dict[Callable[[Injector], None], int] = {
     failures.cut_shard_links: 3,
     failures.cut_one_link: 4,
     failures.fail_router: 3,
+    failures.throttle_router: 3,
     failures.fail_host: 2,
     failures.fail_upstream: 1,
-    failures.fail_etcd_member: 2,
-    failures.lose_etcd_data: 4,
     failures.split_cluster: 1,
     failures.combine_failures: 2,
+    rewind.crash_successor_after_brief_pause: 7,
+    etcd.fail_etcd_member: 2,
+    etcd.lose_etcd_data: 4,
+    etcd.replace_etcd: 2,
     changes.add_shard: 3,
     changes.drain_shard: 3,
     changes.undrain_shard: 2,
