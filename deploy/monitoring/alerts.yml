@@ -44,6 +44,13 @@ groups:
         annotations:
           summary: "{{ $labels.node }} sheds a router's overload ({{ $labels.reason }})."
 
+      - alert: ShardnatRouterImpaired
+        expr: max by (node) (shardnat_router_impaired) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Traffic avoids {{ $labels.node }}, because its links are slow or lossy."
+
       - alert: ShardnatHostsStale
         expr: sum by (node) (shardnat_router_stale_hosts) > 0
         for: 2m

@@ -139,3 +139,18 @@ tests:
           - exp_labels: {severity: warning, node: router-0, reason: router_overload_syn}
             exp_annotations:
               summary: router-0 sheds a router's overload (router_overload_syn).
+
+  - interval: 30s
+    input_series:
+      - series: shardnat_router_impaired{node="router-0"}
+        values: 0x5 1x20
+      - series: shardnat_router_impaired{node="router-1"}
+        values: 0 0 1 0x20
+    alert_rule_test:
+      - {alertname: ShardnatRouterImpaired, eval_time: 2m, exp_alerts: []}
+      - alertname: ShardnatRouterImpaired
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: warning, node: router-0}
+            exp_annotations:
+              summary: Traffic avoids router-0, because its links are slow or lossy.

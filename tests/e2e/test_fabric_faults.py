@@ -6,6 +6,7 @@ import time
 import pytest
 
 from harness.cluster import SERVER_ADDRESS
+from harness.waiting import wait_until
 
 # Longer than the detection time of every link, and than the age at which queued packets expire.
 FAULT_DURATION_S = 1.5
@@ -79,3 +80,15 @@ def test_vm_cannot_send_from_the_address_of_another_vm(cluster):
         sender.sendto(source_vm.encode(), server.getsockname())
     assert server.recv(100) == b"vm-1-0"
     assert cluster.get_node_status("host-0")["drops"]["spoofed_source"] == 1
+
+
+def test_status_warns_of_a_router_during_its_hold_down(cluster, traffic):
+    def has_warning():
+        return "router-0: impaired" in cluster.run("status").stdout
+
+    cluster.partition_nodes(["router-0"], [f"shard-{index}" for index in range(4)])
+    time.sleep(FAULT_DURATION_S)
+    cluster.heal_partitions()
+    wait_until(has_warning, "status warns of router-0")
+    wait_until(lambda: not has_warning(), "the hold-down has ended")
+    check_old_and_new_flows(traffic)

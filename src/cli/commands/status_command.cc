@@ -88,6 +88,10 @@ void AppendWarnings(const ClusterStatus& status, std::vector<std::string>& secti
   }
   for (const NodeStatus* node : status.GetNodes()) {
     if (!node->IsReachable()) continue;
+    if (node->report.value("impaired", false)) {
+      warnings.push_back(node->name +
+                         ": impaired: most of its links to shards are degraded or avoided");
+    }
     std::map<std::string, std::vector<std::string>> peers_by_state;
     for (const nlohmann::json& link : node->report.value("link_problems", nlohmann::json())) {
       if (!absent_nodes.contains(link.at("peer")))
