@@ -99,7 +99,7 @@ Most seeds have a fault every few hundred milliseconds. `RefusalCountTest` passe
 
 Some of those attempts are refused, and a profile shows 15% of the time in the fingerprints and their new index by flow.
 That benchmark missed a larger cost. With `tcp_closed` at 1 s, every ended session was remembered, and a shard saturated at about
-230,000 connections/s instead of 370,000.
+230,000 connections/s instead of 370,000. The two hash tables were then replaced by chains that need no erasure.
 
 ## What remains
 
