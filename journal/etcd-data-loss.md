@@ -53,3 +53,16 @@ and the three rules, 0 of 1,500 fail.
 
 With restores at arbitrary moments instead, 9 of 1,500 seeds still fail a check. They were not traced, and the checker's
 allowance does not apply to them.
+
+## The procedure against real etcd
+
+The first version of the replacement procedure had been tested with one member. A review found two gaps.
+
+- **It kept the cluster token.** Member and cluster ids derive from the peer URLs and the token, so etcd cannot tell the new
+  cluster from the old ([a report of this](https://github.com/etcd-io/etcd/issues/9630)). With 3.4.23, two of three members were
+  started empty, and the third returned later with its data. It joined, and answered linearizable reads at revision 94 while the
+  others answered at 39. No flow broke in that run, but a compare-and-swap could then have different results on different members.
+  With a new token the old member served nothing, and a takeover stalled flows for 89 ms.
+- **It left routers and hosts running during the restore of a backup.** They kept map version 4 while the shards had version 1, and
+  `status` was healthy with no warning. New flows still worked, since a host's map is only a hint, but nodes accept only higher
+  versions. The procedure now stops them, which costs nothing, because no shard runs at that time.

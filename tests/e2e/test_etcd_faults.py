@@ -11,11 +11,15 @@ from harness.traffic import select_flows
 from harness.waiting import wait_until
 
 
+def run_etcdctl(cluster, member, *arguments):
+    endpoint = f"http://{cluster.describe_node(member)['address']}:2379"
+    return cluster.run_in(member, "env", "NO_PROXY=*", "etcdctl", "--endpoints", endpoint,
+                          *arguments).stdout
+
+
 def find_etcd_leader(cluster, members):
     for member in members:
-        endpoint = f"http://{cluster.describe_node(member)['address']}:2379"
-        output = cluster.run_in(member, "env", "NO_PROXY=*", "etcdctl", "--endpoints", endpoint,
-                                "endpoint", "status", "--write-out=json").stdout
+        output = run_etcdctl(cluster, member, "endpoint", "status", "--write-out=json")
         status = json.loads(output)[0]["Status"]
         if status.get("leader") == status["header"]["member_id"]:
             return member
@@ -148,3 +152,34 @@ def test_old_member_that_returns_after_the_replacement_of_etcd_is_ignored(start_
     cluster.wait_until_healthy(without=["shard-0"])
     traffic.audit_flows()
     assert cluster.run_json("tenant", "show", 1)["session_cap"] == 1000
+
+
+def test_documented_restore_of_a_backup_gives_all_nodes_one_map(cluster, traffic, tmp_path):
+    run_etcdctl(cluster, "etcd-0", "snapshot", "save", tmp_path / "backup")
+    cluster.run("shard", "drain", "shard-2", "--wait")
+    added_shard = cluster.add_shard()
+
+    def list_nodes():
+        status = cluster.get_status()
+        return status["routers"] + status["hosts"] + status["shards"]
+
+    names = ["etcd-0", *(node["id"] for node in list_nodes())]
+    for name in names:
+        cluster.crash_node(name)
+    data_directory = cluster.state_directory / "nodes/etcd-0/data"
+    shutil.rmtree(data_directory)
+    peer_url = f"http://{cluster.describe_node('etcd-0')['address']}:2380"
+    run_etcdctl(cluster, "etcd-0", "snapshot", "restore", tmp_path / "backup", "--name=etcd-0",
+                f"--data-dir={data_directory}", f"--initial-cluster=etcd-0={peer_url}",
+                f"--initial-advertise-peer-urls={peer_url}", "--initial-cluster-token=restored")
+    for name in names:
+        cluster.start_node(name)
+    cluster.wait_until_healthy()
+    cluster.run("shard", "add", added_shard, "--wait")
+    wait_until(lambda: {node["map_version"] for node in list_nodes()} == {2},
+               "every node has the map that follows the backup's")
+    wait_until(lambda: not any(row["ports"]["quarantined"]
+                               for row in cluster.wait_until_healthy()["slices"]),
+               "the quarantine has ended")
+    traffic.open_flows(80)
+    traffic.audit_flows()

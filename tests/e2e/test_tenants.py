@@ -4,24 +4,9 @@ import socket
 import time
 
 from harness.cluster import SERVER_ADDRESS
+from harness.tenants import TENANT_2_VMS, open_admitted_flows, show_tenant
 from harness.traffic import find_slice
 from harness.waiting import wait_until
-
-TENANT_1_VMS = ("vm-1-0", "vm-1-1")
-TENANT_2_VMS = ("vm-2-0", "vm-2-1")
-
-
-def open_admitted_flows(traffic, count, **options):
-    """Opens TCP flows of tenant 1, and returns those that were not refused with an ICMP error."""
-    flows = traffic.open_flows(count, protocols=["tcp"], vms=TENANT_1_VMS, wait=False, **options)
-    wait_until(lambda: all(flow.is_established() or flow.error for flow in flows),
-               "each flow is established or refused", timeout_s=10)
-    traffic.close_flows([flow for flow in flows if not flow.is_established()])
-    return [flow for flow in flows if flow.is_established()]
-
-
-def show_tenant(cluster, tenant=1):
-    return cluster.run_json("tenant", "show", tenant)
 
 
 def format_endpoint(endpoint):

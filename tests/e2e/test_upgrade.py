@@ -10,10 +10,9 @@ from pathlib import Path
 import pytest
 
 from harness.cluster import BINARY, Cluster
+from harness.tenants import TENANT_1_VMS, TENANT_2_VMS, open_admitted_flows, show_tenant
 from harness.traffic import select_flows
 from harness.waiting import wait_until
-from test_flow_log import run_whois
-from test_tenants import TENANT_1_VMS, TENANT_2_VMS, open_admitted_flows, show_tenant
 
 PREVIOUS_BINARY = Path(os.environ.get("SHARDNAT_PREVIOUS_BINARY", ""))
 
@@ -43,7 +42,7 @@ def assert_no_message_was_invalid(cluster):
 @pytest.mark.parametrize("kinds", ["shards,routers,hosts", "routers,hosts,shards",
                                    "hosts,shards,routers"])
 def test_upgrade_and_rollback_keep_flows_and_stored_data(start_cluster, start_traffic, kinds):
-    cluster = start_cluster(binary=PREVIOUS_BINARY)
+    cluster = start_cluster(binary=PREVIOUS_BINARY, settings={"timeouts.tcp_closed": "1s"})
     previous, current = create_clients(cluster)
     traffic = start_traffic(cluster)
     cluster.run("tenant", "set", 1, "--session-cap", 5000)
@@ -63,7 +62,9 @@ def test_upgrade_and_rollback_keep_flows_and_stored_data(start_cluster, start_tr
                                 allow_loss=not name.startswith("shard"))
             traffic.reset_statistics()
             assert_no_message_was_invalid(cluster)
-        answer = run_whois(client, closed_flow.public_endpoint, bound_time)
+        endpoint = "{}:{}".format(*closed_flow.public_endpoint)
+        assert not client.run_json("session", "list", "--public", endpoint)["sessions"]
+        answer = client.run_json("session", "whois", endpoint, "--at", bound_time)
         assert answer["inside_port"] == closed_flow.inside_port
         assert show_tenant(client)["session_cap"] == 5000
     traffic.audit_flows()
