@@ -33,6 +33,33 @@ The slices are exposed to a second failure for equally long, and the expected lo
 spreading makes it four times as frequent and a quarter as large. One buddy stays the default. Spread the buddies if
 shards run above half of their capacity.
 
+## At the full peak
+
+`scripts/bench buddies` repeated this at 697,000 packets/s on an idle machine, with a CPU for each worker; `docs/failover.md` has
+the table. The busiest shard's packets rose by 102% with one buddy and by 28% with spread ones. The longer stalls of spread
+buddies did not recur, so they probably came from the shared CPUs. The ranges of the recovery time overlap: the new owner
+sends four snapshots in either layout.
+
+CPU time does not show the headroom. A worker was 89% busy before the crash, and carried twice the packets at 100%, in larger
+batches. With spread buddies it went from 90% to 96%.
+
+## Inherited slices
+
+With one buddy for each owner, the slices of a failed shard joined those of their new owner. `peak-pauses.toml` pauses four
+successive owners within one hold-down, and the takeovers moved 4, 8, 12 and 16 slices. New buddies took 225, 406 and 601 ms for
+the first three, and the run refused 2,125 first packets for lack of quota. Now a slice that is away from its native shard has
+a spread buddy. In the simulator the last successor owns at most 13 slices instead of 20.
+
+Starting one step further along the ring gave at most 10. It was not chosen, because it also changes the buddy of a shard with
+a single slice, which has nothing to spread.
+
+## A buddy in the same failure domain
+
+A rehearsal with 32 shards isolated one, and the partition healed 0.4 s sooner towards the other shard of its machine, which
+rightly became the buddy. The better candidates then had to pass a hold-down of 5 s. The machine crashed after 4.7 s, and four
+slices lost their sessions. The hold-down exists for shards that have failed, so it no longer applies to the others while the
+buddy is in the owner's domain.
+
 ## The order of candidates
 
 The order is a pure function of the membership, so owners need no coordination. Sorting shards by

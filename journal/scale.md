@@ -133,10 +133,29 @@ router shed a packet as `shard_congested`, even after a false takeover of 8 slic
   15th and 14th of 54.
 - **Idle threads that keep every vCPU running.** Steal time fell, but the longest gap rose from 17 to 100 ms.
 
+## A process for each host
+
+`scripts/load-rehearsal` runs the real topology on one machine, at a low rate. `docs/capacity.md` has the last run. The earlier ones:
+
+| Hosts, shards, routers; CPUs | Result |
+|---|---|
+| 250, 8, 16; shared | The one generator thread was saturated by the probes, which `--load-fraction` does not reduce. |
+| 1,000, 32, 8; 18 for all roles | At the add, routers stalled: 107 links went down and probes waited 221 ms. The routers then shed SYNs for 15 s although they were 37% busy (router-overload.md). |
+| The same, with 7 of the 18 for hosts and generator | Idle hosts took 4.8 of those, the generator starved, and 10,786 flows broke. Four slices also lost both replicas (buddy-layout.md). |
+| 2,000, 64, 16; 32 | The strict bounds held, with stalls up to 87 ms. But hosts lost their links 41,000 times: the routers had a longer heartbeat interval on their command line, which the tool did not pass to the hosts. It now does. |
+
+**A new map woke all hosts at once.** A router worker published the version to its 250 hosts in one iteration. It now offers it to
+two each millisecond. The later runs lost no shard's link at an add, but they also had separate CPUs for the routers, so the gain of
+the pacing alone is not known.
+
+**Idle cost is wakeups.** A host wakes about 35 times a second, and took 0.23% of a core among 250 hosts and 0.43% among 1,000,
+probably through colder caches. A shard's idle cost grows with the router workers: 6 to 7% of a core with 8, and 13% with 16,
+without batching. Traffic replaces those heartbeats, and fewer of them would weaken the detection within 40 ms, so they stay.
+
 ## Open
 
 - No valid run with more than 16 shards. That needs machines with dedicated cores.
-- The edges have not crossed a real network at this size, and no host had a second router. Nor has a real full mesh
+- The edges have not crossed a real network at this size, and at the full rate no host had a second router. Nor has a real full mesh
   of 2,000 hosts and 32 routers run.
 - One of run 5's false takeovers lost packets of another machine, sent within 20 ms of it. The cause is unknown.
 - Each false takeover suspended admission for 2 to 5 s, and a machine that inherited both shards of another refused flows for

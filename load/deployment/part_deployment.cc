@@ -20,6 +20,23 @@ absl::Status EndProcess(os::ProcessIdentity process, int signal_number) {
                    process.pid, FormatDuration(kExitTimeout));
 }
 
+// Hosts and upstream peers need the routers' link settings, also those on a router's command line.
+config::Source GetRouterConfigSource(const Layout& layout) {
+  constexpr std::string_view kSetOption = "--set=";
+  config::Source source{layout.router_config};
+  for (const LayoutPart& part : layout.parts) {
+    for (const LayoutNode& node : part.nodes) {
+      if (node.node.role != Role::kRouter) continue;
+      for (const std::string& argument : node.command) {
+        if (argument.starts_with(kSetOption))
+          source.overrides.push_back(argument.substr(kSetOption.size()));
+      }
+      return source;
+    }
+  }
+  return source;
+}
+
 class PartDeployment final : public Deployment {
  public:
   PartDeployment(const Workload& workload, const Layout& layout, size_t part_index,
@@ -43,8 +60,8 @@ class PartDeployment final : public Deployment {
     for (const auto& [node, process] : processes_) EndProcess(process, SIGKILL).IgnoreError();
   }
 
-  absl::Status StartNodes(const Topology& topology, const std::filesystem::path& router_config) {
-    ASSIGN_OR_RETURN(fabric_, LoadFabricAccess({router_config}));
+  absl::Status StartNodes(const Topology& topology, const config::Source& router_config) {
+    ASSIGN_OR_RETURN(fabric_, LoadFabricAccess(router_config));
     ASSIGN_OR_RETURN(operator_, operations::OperatorClient::Open(state_directory_));
     for (const auto& [node, entry] : nodes_) {
       const bool is_spare = node.role == Role::kShard && node.index >= topology.shard_count;
@@ -151,7 +168,7 @@ absl::StatusOr<std::unique_ptr<Deployment>> StartPartDeployment(
                                part_index, layout.parts.size());
   }
   auto deployment = std::make_unique<PartDeployment>(workload, layout, part_index, state_directory);
-  RETURN_IF_ERROR(deployment->StartNodes(workload.topology, layout.router_config));
+  RETURN_IF_ERROR(deployment->StartNodes(workload.topology, GetRouterConfigSource(layout)));
   return deployment;
 }
 
