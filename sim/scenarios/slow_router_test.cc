@@ -138,6 +138,19 @@ TEST(SlowRouterTest, RouterWithTooLittleThroughputIsRetriedRarelyAndUsedOnceRepa
   EXPECT_GT(sim.cluster().GetCounter(kRouter, "router.frames_to_shards"), frame_count + 1'000);
 }
 
+// As for a reply that has come through a detour, no peer router can take it.
+TEST(SlowRouterTest, StartingRouterHoldsRepliesUntilItHasEveryRoute) {
+  SlowRouterScenario sim(MakeOptions(1, /*is_full_mesh=*/true));
+  sim.cluster().CrashNode(kRouter);
+  sim.CutLinks({kRouter}, {Node::Shard(0), Node::Shard(1)});
+  sim.cluster().StartNode(kRouter);
+  sim.MeasureDisruption(460ms);
+  sim.network().RemoveAllRules();
+  sim.RunFor(1s);
+  EXPECT_EQ(sim.cluster().GetCounter(kRouter, "router.dropped.no_route"), 0);
+  EXPECT_GT(sim.cluster().GetCounter(kRouter, "router.frames_held"), 0);
+}
+
 // Whole packets instead of stubs would keep the link saturated.
 TEST(SlowRouterTest, OnlyRouterOfAHostRecoversFromBriefCongestion) {
   SlowRouterScenario sim(MakeOptions(2, /*is_full_mesh=*/true, /*has_single_homed_hosts=*/true));
@@ -211,11 +224,40 @@ TEST(SlowRouterTest, DeadRouterDelaysOnlyTheExpiryOfItsOpenSessionsAndNotForever
   EXPECT_FALSE(sim.HasSession(own_flow));
 }
 
+TEST(SlowRouterTest, WithTwoRoutersForEachHostOnlyTheLossOfTwoDelaysExpiry) {
+  const std::vector<std::vector<Node>> failures = {
+      {Node::Host(1)}, {kRouter}, {kRouter, Node::Router(1)}};
+  for (const std::vector<Node>& nodes : failures) {
+    Scenario sim(MakeOptions(3, /*is_full_mesh=*/true));
+    for (int index = 0; index < 8; ++index) {
+      sim.ConnectFlow(sim.PlaceOnSlice(
+          {sim.GetVm(1 + index % 2, index / 2), packet::Protocol::kUdp}, SliceId{0}));
+    }
+    for (const Node node : nodes) sim.cluster().CrashNode(node);
+    sim.RunFor(kUdpTimeout + 500ms);
+    EXPECT_EQ(sim.cluster().ListSessions(Node::Shard(0), SliceId{0}).empty(), nodes.size() == 1);
+  }
+}
+
+TEST(SlowRouterTest, OneLossyOrSilentHostDelaysNoExpiryOfOthers) {
+  for (const double loss_probability : {0.5, 1.0}) {
+    SingleHomedScenario sim;
+    sim.network().ImpairMessages({{Node::Host(2)}, {kRouter}}, {loss_probability});
+    const Flow& flow = sim.ConnectUdpFlow(0);
+    sim.RunFor(kUdpTimeout + 500ms);
+    EXPECT_FALSE(sim.HasSession(flow));
+  }
+}
+
 TEST(SlowRouterTest, PermanentLossNeitherKeepsIdleSessionsNorEndsTheProtection) {
   SingleHomedScenario sim;
-  sim.network().ImpairMessages({{Node::Host(2)}, {kRouter}}, {.loss_probability = 0.5});
+  sim.network().ImpairMessages({{kAllHosts}, {kRouter}}, {.loss_probability = 0.5});
   sim.RunFor(kOutageExtension + 10s);
   const Flow& flow = sim.ConnectUdpFlow(0);
+  for (int count = 0; count < 20 && !flow.is_established; ++count) {
+    sim.traffic().SendPacket(flow, Side::kVm);
+    sim.RunFor(100ms);
+  }
   sim.RunFor(4 * kUdpTimeout);
   EXPECT_TRUE(sim.HasSession(flow));
   sim.RunFor(kOutageExtension - 3 * kUdpTimeout + 1s);

@@ -79,6 +79,9 @@ absl::Status HostAgent::DetachVm(VmId vm) {
 
 void HostAgent::SetRouters(std::span<const wire::RouterAddress> routers) {
   routers_.SetWorkers(SelectRouterWorkers(id_, routers, links_.GetSettings()));
+  for (wire::Link* link : routers_.GetLinks()) {
+    link->SetSignal(wire::LinkSignal::kSingleHomed, routers.size() == 1);
+  }
 }
 
 void HostAgent::Receive(Time now, std::span<const Datagram> datagrams) {

@@ -39,9 +39,11 @@ RouterDrop GetExpiryReason(FrameType type) {
   return type == FrameType::kEgress ? RouterDrop::kNoUplink : RouterDrop::kNoRoute;
 }
 
-// Whether `peer`, which may be null, is a better next hop than a link that is up but avoided.
-bool IsUsableDetour(const wire::Link* peer) {
-  return peer != nullptr && peer->GetHealth() == wire::LinkHealth::kHealthy;
+// Whether `peer`, which may be null, is a better next hop than `avoided_link`, which is up.
+bool IsUsableDetour(const wire::Link* peer, const wire::Link& avoided_link) {
+  using wire::LinkHealth;
+  return peer != nullptr && peer->GetHealth() >= (avoided_link.IsDegraded() ? LinkHealth::kHeldDown
+                                                                            : LinkHealth::kHealthy);
 }
 
 }  // namespace
@@ -61,6 +63,7 @@ Forwarder::Forwarder(const RouterConfig& config, wire::RouterWorkerId self, Rand
                 kMaxQueueCountPerStub * config.link.max_packet_age),
       large_payloads_(self, random(), config.payload_store_bytes, ipv4::kMaxPacketSize,
                       kMaxQueueCountPerStub * config.link.max_packet_age),
+      max_packet_age_(config.link.max_packet_age),
       congestion_(wire::ListRouterWorkers(config.routers).size()) {}
 
 wire::Link* Forwarder::FindDirectOwner(SliceId slice) const {
@@ -124,6 +127,9 @@ void Forwarder::RetryHeldFrames(Time now) {
 
 Time Forwarder::RunTimers(Time now) {
   congestion_.AdvanceTime(now);
+  route_completion_time_ = tables_.routes.GetRoutedSlices().empty()
+                               ? kNever
+                               : std::min(route_completion_time_, now + max_packet_age_ / 2);
   if (now >= retry_time_) RetryHeldFrames(now);
   return retry_time_;
 }
@@ -156,7 +162,7 @@ bool Forwarder::TryForwardToSlice(Time now, SliceId slice, const Frame& frame) {
   }
   if (IsAvoided(*route->next_hop)) {
     wire::Link* peer = tables_.peer_routers.SelectLink(ToNumber(slice));
-    if (IsUsableDetour(peer) && TryPassToPeer(peer, frame)) return true;
+    if (IsUsableDetour(peer, *route->next_hop) && TryPassToPeer(peer, frame)) return true;
   }
   SendToShard(now, *route, frame);
   return true;
@@ -183,7 +189,7 @@ bool Forwarder::TryForwardInbound(Time now, const Frame& frame) {
   frame.SetHeader(wire::InboundHeader{slice, frame.GetHeader<wire::InboundHeader>().ingress});
   if (TryForwardToSlice(now, slice, frame)) return true;
   // Unless this worker has just started, an unknown address is unassigned, and waiting is useless.
-  const bool is_unassigned = slice == wire::kAnySlice && !tables_.routes.GetRoutedSlices().empty();
+  const bool is_unassigned = slice == wire::kAnySlice && now >= route_completion_time_;
   return is_unassigned && DropFrame(RouterDrop::kNoRoute);
 }
 
@@ -202,7 +208,7 @@ bool Forwarder::TryForwardEgress(Time now, const Frame& frame) {
   if (wire::Link* upstream = tables_.uplinks.SelectLink(ipv4::GetDestinationAddress(packet), key)) {
     if (IsAvoided(*upstream)) {
       wire::Link* peer = tables_.peers_with_uplink.SelectLink(key);
-      if (IsUsableDetour(peer) && TryPassToPeer(peer, frame)) return true;
+      if (IsUsableDetour(peer, *upstream) && TryPassToPeer(peer, frame)) return true;
     }
     upstream->ForwardFrame(frame);
     upstream->PrioritizeIfFirstPacket(packet);
@@ -254,7 +260,8 @@ bool Forwarder::TryForwardToVm(VmId vm, wire::RouterWorkerId ingress, const Fram
   }
   if (IsAvoided(*local->host)) {
     wire::Link* peer = SelectPeerOfVm(vm, ingress, /*is_local=*/true);
-    if (IsUsableDetour(peer) && TryPassToPeer(peer, frame, kMaxPassCountToVm)) return true;
+    if (IsUsableDetour(peer, *local->host) && TryPassToPeer(peer, frame, kMaxPassCountToVm))
+      return true;
   }
   local->host->ForwardFrame(frame);
   counters_.Add(RouterCounter::kFramesToHosts);
@@ -273,7 +280,8 @@ wire::Link* Forwarder::SelectPeerOfVm(VmId vm, wire::RouterWorkerId ingress, boo
     if (link == nullptr) continue;
     const bool is_suspect =
         wire::AreOfOneRouter(router, ingress) || (is_local && wire::AreOfOneRouter(router, self_));
-    const int rank = (is_suspect ? 0 : 2) + (IsUsableDetour(link) ? 1 : 0);
+    const int rank =
+        (is_suspect ? 0 : ToNumber(wire::LinkHealth::kHealthy)) + ToNumber(link->GetHealth());
     if (rank <= best_rank) continue;
     peer = link;
     best_rank = rank;

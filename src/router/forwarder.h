@@ -94,6 +94,9 @@ class Forwarder {
   PayloadStore payloads_;
   PayloadStore large_payloads_;
   Time retry_time_ = kNever;
+  const Duration max_packet_age_;
+  // The links to the shards come up at different times. Until then, routes may be missing.
+  Time route_completion_time_ = kNever;
   std::vector<uint8_t> frame_body_;
   ShardCongestion congestion_;
 };

@@ -26,8 +26,16 @@ void ForEachShardLink(const HealthReporter::LiveLinks& links, Visitor visit) {
 
 void HealthReporter::HandleLinkChange(wire::Link& link) {
   if (link.IsUp()) SignalImpairment(link);
+  const wire::PeerId peer = link.GetPeer();
+  hosts_.erase(peer);
+  single_homed_hosts_.erase(peer);
+  // A link loses its peer's state before it is destroyed.
+  if (peer.kind == PeerKind::kHost && !link.GetPeerState().empty()) {
+    hosts_[peer] = &link;
+    if (link.HasPeerSignal(LinkSignal::kSingleHomed)) single_homed_hosts_.insert(peer);
+  }
   // Links that deliver in bursts can be down at every periodic update.
-  if (link.GetPeer().kind == PeerKind::kShard) next_update_time_ = Time::min();
+  if (peer.kind == PeerKind::kShard) next_update_time_ = Time::min();
 }
 
 void HealthReporter::SignalImpairment(wire::Link& link) const {
@@ -35,8 +43,7 @@ void HealthReporter::SignalImpairment(wire::Link& link) const {
   if (link.GetPeer().kind != PeerKind::kShard) link.SetSignal(LinkSignal::kAvoid, IsImpaired());
 }
 
-void HealthReporter::Poll(Time now, bool is_dropping_input) {
-  if (is_dropping_input) last_input_drop_time_ = now;
+void HealthReporter::Poll(Time now) {
   if (now < next_update_time_) return;
   next_update_time_ = now + max_packet_age_ / kUpdatesPerPacketAge;
   UpdateImpairment(now);
@@ -70,19 +77,19 @@ void HealthReporter::UpdateImpairment(Time now) {
                                    unhealthy_count, link_count, ToString(links_.GetSelf()))});
 }
 
+bool HealthReporter::AreMostHostsLosingPackets() const {
+  const auto is_losing = [](const auto& host) { return host.second->IsLosingPackets(); };
+  return 2 * std::ranges::count_if(hosts_, is_losing) > std::ssize(hosts_);
+}
+
 void HealthReporter::SignalPacketLoss(Time now) {
-  const uint64_t drop_count = drops_.Get(RouterDrop::kShardCongested);
-  if (std::exchange(congestion_drop_count_, drop_count) != drop_count) {
-    last_congestion_drop_time_ = now;
-  }
-  const auto is_recent = [&](Time time) { return now < time + max_packet_age_; };
-  const bool has_loss =
-      is_recent(std::max(last_input_drop_time_, links_.GetLastLossTime(PeerKind::kUpstream)));
+  const auto has_recent_loss = [&](PeerKind sender) {
+    return now < links_.GetLastLossTime(sender) + max_packet_age_ / 4;
+  };
+  const bool has_host_loss = has_recent_loss(PeerKind::kHost) && AreMostHostsLosingPackets();
   ForEachShardLink(live_links_, [&](wire::Link& shard) {
-    const bool is_congested = shard.IsPeerOverloaded() && is_recent(last_congestion_drop_time_);
-    shard.SetSignal(LinkSignal::kPacketLoss, has_loss || is_congested);
-    shard.SetSignal(LinkSignal::kHostPacketLoss,
-                    is_recent(links_.GetLastLossTime(PeerKind::kHost)));
+    shard.SetSignal(LinkSignal::kPacketLoss, has_recent_loss(PeerKind::kUpstream));
+    shard.SetSignal(LinkSignal::kHostPacketLoss, has_host_loss);
   });
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "absl/container/btree_map.h"
-#include "router/router_status.h"
+#include "absl/container/btree_set.h"
 #include "wire/router_links.h"
 
 namespace shardnat::router {
@@ -15,28 +15,26 @@ class HealthReporter {
 
   // The references must outlive the reporter. `live_links` has the links that are up.
   HealthReporter(const wire::LinkSet& links, const LiveLinks& live_links,
-                 const wire::RouterLinks& peer_routers, const Counters<RouterDrop>& drops,
-                 EventSink& events)
-      : links_(links),
-        live_links_(live_links),
-        peer_routers_(peer_routers),
-        drops_(drops),
-        events_(events) {}
+                 const wire::RouterLinks& peer_routers, EventSink& events)
+      : links_(links), live_links_(live_links), peer_routers_(peer_routers), events_(events) {}
 
   // Must be called from LinkHandler::OnLinkChange().
   void HandleLinkChange(wire::Link& link);
-  // `is_dropping_input` tells whether the worker or its queues may drop packets for any shard.
   // Needs no timer, because the links' heartbeats cause frequent calls.
-  void Poll(Time now, bool is_dropping_input);
+  void Poll(Time now);
 
   // Whether most shard workers avoid this worker or have a degraded link to it, or recently did.
   bool IsImpaired() const { return impaired_since_ != kNever; }
   // Whether the uplink should send its packets to the other routers.
   bool ShouldWithdrawRoutes() const { return should_withdraw_routes_; }
+  // Whether most hosts have no other router. No single host can delay the expiry of others'
+  // sessions.
+  bool HasSingleHomedHosts() const { return 2 * single_homed_hosts_.size() > hosts_.size(); }
 
  private:
   void UpdateImpairment(Time now);
   void SignalImpairment(wire::Link& link) const;
+  bool AreMostHostsLosingPackets() const;
   void SignalPacketLoss(Time now);
   void UpdatePeerLinkState();
   bool CanPeersCarryUplinkTraffic(Time now) const;
@@ -44,17 +42,15 @@ class HealthReporter {
   const wire::LinkSet& links_;
   const LiveLinks& live_links_;
   const wire::RouterLinks& peer_routers_;
-  const Counters<RouterDrop>& drops_;
   EventSink& events_;
   const Duration max_packet_age_ = links_.GetSettings().max_packet_age;
+  absl::btree_map<wire::PeerId, const wire::Link*> hosts_;  // Also while their links are down.
+  absl::btree_set<wire::PeerId> single_homed_hosts_;
   Time next_update_time_ = Time::min();
   Time impaired_since_ = kNever;
   Time impairment_end_ = Time::min();
   bool are_peer_links_slow_ = false;  // Degraded, or held down since then.
   bool should_withdraw_routes_ = false;
-  Time last_input_drop_time_ = Time::min();
-  Time last_congestion_drop_time_ = Time::min();
-  uint64_t congestion_drop_count_ = 0;
 };
 
 }  // namespace shardnat::router

@@ -81,19 +81,5 @@ TEST_F(HealthReporterTest, ShardSpreadsTheFlowsOfASlowRouterOverAllOthers) {
   EXPECT_NEAR(flow_counts[1], flow_counts[2], 50);
 }
 
-TEST_F(HealthReporterTest, SignalsPacketLossWhileItShedsOverload) {
-  const wire::Link& link = *shards[0]->links.FindLink(wire::MakePeerId(RouterId{0}, 0));
-  const auto packet = packet::BuildPacket({.source = kTestServer, .destination = kTestPublic});
-  for (const InputState state : {InputState::kBacklogged, InputState::kDrained}) {
-    network.SetInputState(GetEndpoint(PeerKind::kRouter, 0), state);
-    for (int round = 0; round < 1'000; ++round) {
-      routers[0]->ReceiveFromUplink(network.GetTime(), std::vector<Bytes>(50, packet));
-      network.RunFor(1ms);
-    }
-    network.RunFor(state == InputState::kDrained ? 10s : 0s);
-    EXPECT_EQ(link.HasPeerSignal(wire::LinkSignal::kPacketLoss), state == InputState::kBacklogged);
-  }
-}
-
 }  // namespace
 }  // namespace shardnat::router

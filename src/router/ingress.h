@@ -39,7 +39,6 @@ class Ingress {
 
   void RecordPoll(Time now, InputState input_state) { shedder_.RecordPoll(now, input_state); }
   VmRateLimits& GetVmLimits() { return shedder_.GetVmLimits(); }
-  bool IsShedding() const { return shedder_.IsActive(); }
 
  private:
   static constexpr size_t kMaxBatchSize = 32;

@@ -40,7 +40,7 @@ RouterWorker::RouterWorker(const RouterConfig& config, int worker_index, Random 
       hosts_(config.cluster_keys, tables_.directory, drops_),
       directory_exchange_(tables_.directory),
       map_relay_(random.Fork()),
-      health_reporter_(links_, live_links_, tables_.peer_routers, drops_, events) {
+      health_reporter_(links_, live_links_, tables_.peer_routers, events) {
   SetRouters(config.routers);
 }
 
@@ -65,7 +65,6 @@ bool RouterWorker::TryReceiveLargeFromUplink(Time now, const packet::LargePacket
 
 Time RouterWorker::Poll(Time now, InputState input_state) {
   ingress_.RecordPoll(now, input_state);
-  const bool is_input_stale = links_.IsDeviceInputStale(now);
   links_.RunTimers(now, input_state);
   if (now >= tables_.routes.GetDeadline()) {
     tables_.routes.RunTimers(now);
@@ -75,7 +74,7 @@ Time RouterWorker::Poll(Time now, InputState input_state) {
                                   directory_exchange_.RunTimers(now), map_relay_.RunTimers(now),
                                   forwarder_.RunTimers(now)});
   PublishChangedStates(now);
-  health_reporter_.Poll(now, is_input_stale || ingress_.IsShedding());
+  health_reporter_.Poll(now);
   const Time offer_time = OfferMapToHosts(now);
   return std::min({deadline, offer_time, links_.Flush(now)});
 }
@@ -214,8 +213,10 @@ Time RouterWorker::ApplyDueAnnouncements(Time now) {
 }
 
 wire::RouterState RouterWorker::GetState() const {
+  const bool is_ready = !tables_.is_shutting_down && !tables_.routes.GetRoutedSlices().empty();
   return {.map_version = map_relay_.GetVersion(),
-          .is_ready = !tables_.is_shutting_down && !tables_.routes.GetRoutedSlices().empty(),
+          .is_ready = is_ready,
+          .has_single_homed_hosts = is_ready && health_reporter_.HasSingleHomedHosts(),
           .has_uplink = uplink_device_ != nullptr || tables_.uplinks.HasLiveRoute()};
 }
 

@@ -72,14 +72,12 @@ wire::Account HostedSlice::FindAccount(const wire::Frame& frame) const {
 void HostedSlice::ReturnFrame(const wire::Frame& frame) {
   if (!hold_queue_.ReturnFrame(context_.now, frame, FindAccount(frame))) {
     context_.drops.Add(ShardDrop::kHoldQueueFull);
-    context_.outages.RecordOutage(context_.now);
   }
 }
 
 void HostedSlice::HoldFrame(const wire::Frame& frame) {
   if (!hold_queue_.AppendFrame(context_.now, frame, FindAccount(frame))) {
     context_.drops.Add(ShardDrop::kHoldQueueFull);
-    context_.outages.RecordOutage(context_.now);
     return;
   }
   ++newly_held_count_;

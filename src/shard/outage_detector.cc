@@ -6,9 +6,20 @@ namespace shardnat::shard {
 namespace {
 
 // Hosts and the uplink leave a router that is not ready, as before its graceful shutdown.
-bool HasWithdrawn(const wire::Link& router) {
+bool IsFailing(const wire::Link& router) {
   const auto state = wire::DecodeRecord<wire::RouterState>(router.GetPeerState());
-  return state && state->is_ready == 0;
+  return router.GetHealth() <= wire::LinkHealth::kDegraded && (!state || state->is_ready != 0);
+}
+
+// If so, a host may have lost both of its routers.
+bool AreSeveralRoutersFailing(std::span<wire::Link* const> links) {
+  std::optional<uint32_t> failing_router;
+  for (const wire::Link* link : links) {
+    if (!IsFailing(*link)) continue;
+    if (failing_router && failing_router != link->GetPeer().node) return true;
+    failing_router = link->GetPeer().node;
+  }
+  return false;
 }
 
 }  // namespace
@@ -20,17 +31,20 @@ void OutageDetector::Poll(Time now) {
   if (now < *next_inspection_time_) return;
   next_inspection_time_ = now + links_.GetSettings().shard_heartbeat.interval;
   if (!routers_.HasReadyRouter()) history_.RecordOutage(now);
-  for (const wire::Link* link : routers_.GetLinks()) InspectRouter(now, *link);
+  const bool are_several_failing = AreSeveralRoutersFailing(routers_.GetLinks());
+  for (const wire::Link* link : routers_.GetLinks()) InspectRouter(now, *link, are_several_failing);
 }
 
-void OutageDetector::InspectRouter(Time now, const wire::Link& link) {
+void OutageDetector::InspectRouter(Time now, const wire::Link& link, bool are_several_failing) {
   const wire::RouterWorkerId router = wire::ToRouterWorkerId(link.GetPeer());
-  const bool is_failing = link.GetHealth() <= wire::LinkHealth::kDegraded && !HasWithdrawn(link);
+  const auto state = wire::DecodeStateHeader<wire::RouterState>(link.GetPeerState());
+  const bool isolates_hosts =
+      IsFailing(link) && (are_several_failing || state.has_single_homed_hosts != 0);
   const auto has_signal = [&](wire::LinkSignal signal) {
     return link.IsUp() && link.HasPeerSignal(signal);
   };
   if (has_signal(wire::LinkSignal::kPacketLoss)) history_.RecordOutage(now);
-  if (is_failing || has_signal(wire::LinkSignal::kHostPacketLoss)) {
+  if (isolates_hosts || has_signal(wire::LinkSignal::kHostPacketLoss)) {
     history_.RecordRouterOutage(now, ToNumber(router));
   }
 }

@@ -19,7 +19,7 @@ class OutageDetector {
   void Poll(Time now);
 
  private:
-  void InspectRouter(Time now, const wire::Link& link);
+  void InspectRouter(Time now, const wire::Link& link, bool are_several_failing);
 
   const wire::LinkSet& links_;
   const wire::RouterLinks& routers_;

@@ -30,8 +30,10 @@ enum class LinkSignal : uint8_t {
   kAvoid = 1 << 5,
   // From a router to a shard: packets of any session may be lost before they reach the shard.
   kPacketLoss = 1 << 6,
-  // The same, but only for the packets that hosts send to this router.
+  // From a router to a shard: it loses packets of most of its hosts.
   kHostPacketLoss = 1 << 7,
+  // From a host, which never signals kPacketLoss: its configuration lists no other router.
+  kSingleHomed = kPacketLoss,
 };
 
 // Followed by frames, the tag of the header and the frames, and padding that is ignored.

@@ -160,7 +160,7 @@ Time Link::RunTimers() {
   }
   is_held_down_ = damper_.IsHeldDown(now);
   UpdateState();
-  DetectPacketLoss();
+  if (IsLosingPackets()) context_.RecordPacketLoss(peer_.kind);
   if (now >= next_heartbeat_time_) {
     next_heartbeat_time_ = GetNextMultiple(now, heartbeat_.interval, heartbeat_phase_);
     RunHeartbeatTimer();
@@ -218,16 +218,15 @@ bool Link::IsExpired() const {
          (!hears_peer_ && context_.now - last_receive_time_ > kSilentLinkLifetime);
 }
 
-void Link::DetectPacketLoss() {
-  // A host may have no other router. An upstream peer links to all of them.
-  const bool is_host_cut_off = has_failed_ && !is_up_ && peer_.kind == PeerKind::kHost;
+bool Link::IsLosingPackets() const {
+  // Any other silent host has usually stopped, or uses its other router.
+  const bool is_host_cut_off = has_failed_ && !is_up_ && peer_.kind == PeerKind::kHost &&
+                               HasPeerSignal(LinkSignal::kSingleHomed);
   // The end that is not a router selects the link. While it avoids it, only heartbeats are lost.
   const uint8_t selecting_end_flags =
       context_.config.self.kind == PeerKind::kRouter ? peer_flags_ : signals_;
-  if ((quality_.HasLoss() || is_host_cut_off) &&
-      (selecting_end_flags & ToNumber(LinkSignal::kAvoid)) == 0) {
-    context_.RecordPacketLoss(peer_.kind);
-  }
+  return ((is_up_ && is_last_bundle_stale_) || quality_.HasLoss() || is_host_cut_off) &&
+         (selecting_end_flags & ToNumber(LinkSignal::kAvoid)) == 0;
 }
 
 LinkHealth Link::ComputeHealth() const {

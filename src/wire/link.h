@@ -52,6 +52,8 @@ class Link {
   void SetSignal(LinkSignal signal, bool is_set);
   // As of the last bundle, also while the link is down.
   bool HasPeerSignal(LinkSignal signal) const { return HasPeerFlag(ToNumber(signal)); }
+  // Whether the link is in use, and the peer's packets are lost or arrive stale.
+  bool IsLosingPackets() const;
   Time GetLastReceiveTime() const { return last_receive_time_; }
   // Whether the peer has more input than it can read.
   bool IsPeerOverloaded() const { return HasPeerFlag(BundleHeader::kOverloaded); }
@@ -139,7 +141,6 @@ class Link {
   Time GetSilenceDeadline() const;
   Time DetectSilence();
   bool IsExpired() const;
-  void DetectPacketLoss();
   LinkHealth ComputeHealth() const;
   void UpdateState();
   void UpdateHoldDown();
@@ -173,6 +174,7 @@ class Link {
   bool is_up_ = false;
   bool is_degraded_ = false;
   bool is_key_retired_ = false;
+  bool is_last_bundle_stale_ = false;
   bool is_held_down_ = false;
   LinkHealth health_ = LinkHealth::kDown;
   uint8_t signals_ = 0;

@@ -36,7 +36,8 @@ void Link::ReceiveBundle(const Datagram& datagram, const BundleHeader& header) {
   last_receive_time_ = context_.now;
   if (!std::exchange(hears_peer_, true)) QueueHeartbeat();
   UpdateState();
-  DeliverFrames(message.subspan(sizeof(BundleHeader)), *counter, quality_.IsStale(ack));
+  is_last_bundle_stale_ = quality_.IsStale(ack);
+  DeliverFrames(message.subspan(sizeof(BundleHeader)), *counter, is_last_bundle_stale_);
 }
 
 std::optional<uint64_t> Link::AuthenticateBundle(Endpoint source, Bytes message) {

@@ -30,7 +30,9 @@ struct NodeState {
 
 struct RouterState {
   MapVersion map_version = 0;
-  uint16_t is_ready = 0;  // Has a route and is not shutting down.
+  uint8_t is_ready = 0;  // Has a route and is not shutting down.
+  // Set only with `is_ready`, because version 0.2.0 reads both bytes as that field.
+  uint8_t has_single_homed_hosts = 0;
   uint16_t has_uplink = 0;
 
   bool operator==(const RouterState&) const = default;
