@@ -62,6 +62,8 @@ Corrections on the way:
   hold-down too. That cut the worst case with delay on the hosts' links from 1.7 to 0.8 s.
 - The router judged its links every 50 ms, and missed those that were up for 40 ms after each burst. Judging at each change
   then made the verdict flip 15 times in 0.5 s on real machines, so it now lasts at least 1 s.
+- The audit found that a held-down peer was no detour even for a degraded link (a stall of 4.1 s), and that a detour through a
+  starting router lost replies for slices that it had not yet learned. It now holds those for its first 0.5 s.
 - One overloaded bundle excused the delay of a whole sample, although bursts cause brief overloads. It now takes most of
   the bundles. This was found by reading, and has only a unit test.
 
@@ -77,11 +79,16 @@ sent through it, and the bound is on each session's delay, so the protection nev
 **Restarting the idle timers at the end of any outage was wrong.** It is exact for P2, but in the audit (seed 11) a host's link
 that was cut for 1 s kept a tenant's dead UDP sessions for another timeout, and the run had 389 refusals below the cap. The delay is
 now twice the outage's length. The conflict remains for long outages: a shard cannot tell a dead session from one whose packets
-are lost, and both count against the cap. P2 has priority over P6.
+are lost, and both count against the cap.
 
 **Delaying answered DNS sessions was wrong too.** It raises their life from 10 s to up to 70 s. In the simulator, a tenant whose
 queries used half of its cap was refused 20 s after an unrelated host crashed. They are now exempt. The cost: a socket whose
 next query is lost for 10 s gets a new public port.
+
+**Counting every loss was wrong.** The first version also counted one silent or lossy host, a stopped upstream peer, any failed
+router, and a router's shedding. In the audit, an unused upstream peer that had stopped kept nearly every session for 60 s, and a tenant with no
+live flow was refused for 40 s. With 2,000 hosts, some host is always down. Now only a loss that hits most hosts of a
+router counts. The cost: one host that is cut off, or a flooding VM, can still lose sessions, as in 0.2.0.
 
 Not built: releasing an extended session's quota and reacquiring it for its next packet; and reporting the affected VMs
 instead of their router.
