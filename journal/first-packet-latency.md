@@ -93,3 +93,15 @@ once after the crash; hence the smaller step. Other flows stalled for at most 7 
 
 The delay of first packets in that run had a p99 of 0.8 to 0.9 ms before the first change, 1.9 to 8.8 ms in the seconds with a change,
 and 1.2 to 2.0 ms between them. Long iterations filled under 1% of the shards' time, so the extra hops listed above remain the likely cause.
+
+At full peak with ten changes, three alternating runs on 32 CPUs, with shortened phases. The newer side, commit e2d80dd, also has
+every other change of 0.3.0, including those of the generator. Two runs of 0.2.0 were invalid by late probes.
+
+| ms | 0.2.0 | Newer |
+|---|---|---|
+| Longest stall of an established flow | 37, 39, 35 | 19, 17, 30 |
+| First packet, p99 | 3.7, 4.4, 2.6 | 5.5, 1.9, 2.8 |
+| First packet, p99.9 | 26, 26, 25 | 22, 20, 23 |
+
+So the stalls shrank, but p99 did not move beyond the noise. The stall of 30 ms was not traced. The next thing to try is the
+time until a summary arrives: every change restarts each holder's scan, and flows visit the holder meanwhile.
