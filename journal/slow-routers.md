@@ -64,6 +64,8 @@ Corrections on the way:
   then made the verdict flip 15 times in 0.5 s on real machines, so it now lasts at least 1 s.
 - The audit found that a held-down peer was no detour even for a degraded link (a stall of 4.1 s), and that a detour through a
   starting router lost replies for slices that it had not yet learned. It now holds those for its first 0.5 s.
+- Routes were withdrawn only once a link to a peer router was degraded. At 300 kbit/s those links mostly went up and down, so
+  that took 3 s, and one TCP connection exceeded the audit's stall limit (seed 3619039). A degraded link to a shard now suffices.
 - One overloaded bundle excused the delay of a whole sample, although bursts cause brief overloads. It now takes most of
   the bundles. This was found by reading, and has only a unit test.
 
@@ -114,7 +116,8 @@ The checker did not know of these faults, so it reported unexplained lost first 
 the second row to be bad for 0.2.0. Its jitter kept the links down most of the time, which that version handles.
 
 Those runs predate the proportional delay. Commit f0e152f repeated the last row in network namespaces with 1 Mbit/s: 135
-changed endpoints, 4 double bindings and 4 early reuses for 0.2.0, and none for it. Both runs had late probes.
+changed endpoints, 4 double bindings and 4 early reuses for 0.2.0, and none for it. Both runs had late probes. A valid run
+of e25ec1e, which counts only the losses of most hosts, also had none.
 
 ## Open
 

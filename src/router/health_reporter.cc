@@ -95,6 +95,9 @@ void HealthReporter::SignalPacketLoss(Time now) {
 
 void HealthReporter::UpdatePeerLinkState() {
   const wire::Link* best_peer = peer_routers_.SelectLink(0);
+  // The more frequent heartbeats of shards show a slow machine seconds sooner.
+  ForEachShardLink(live_links_,
+                   [&](const wire::Link& shard) { are_peer_links_slow_ |= shard.IsDegraded(); });
   if (best_peer == nullptr) return;
   if (best_peer->IsDegraded()) are_peer_links_slow_ = true;
   if (best_peer->GetHealth() == LinkHealth::kHealthy) are_peer_links_slow_ = false;

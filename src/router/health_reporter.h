@@ -49,7 +49,7 @@ class HealthReporter {
   Time next_update_time_ = Time::min();
   Time impaired_since_ = kNever;
   Time impairment_end_ = Time::min();
-  bool are_peer_links_slow_ = false;  // Degraded, or held down since then.
+  bool are_peer_links_slow_ = false;  // None has been healthy since a link was degraded.
   bool should_withdraw_routes_ = false;
 };
 
