@@ -33,9 +33,15 @@ TEST_F(UpstreamPeerTest, FragmentsPacketThatAllowsIt) {
   EXPECT_TRUE(internet.packets.empty());
 }
 
-TEST_F(UpstreamPeerTest, PacketForUnassignedAddressIsDroppedAtOnce) {
-  SendFromInternet({.source = router::kTestServer, .destination = *ParseEndpoint("198.18.9.9:80")});
+TEST_F(UpstreamPeerTest, PacketForUnassignedAddressWaitsOnlyWhileRoutersStart) {
+  const packet::PacketSpec spec{.source = router::kTestServer,
+                                .destination = *ParseEndpoint("198.18.9.9:80")};
+  SendFromInternet(spec);
+  EXPECT_EQ(GetRouterDropCount("no_route"), 0);
+  network.RunFor(1100ms);
   EXPECT_EQ(GetRouterDropCount("no_route"), 1);
+  SendFromInternet(spec);
+  EXPECT_EQ(GetRouterDropCount("no_route"), 2);
 }
 
 TEST_F(UpstreamPeerTest, FollowsANewRouterListWithoutLoss) {
