@@ -61,7 +61,9 @@ def _may_exceed_port_share(history: History, flow: Flow, charges: list[Charge]) 
     held_counts = collections.Counter(
         charge.prefix for charge in charges
         if charge.flow.opening.time <= time < charge.end_time + SAME_REMOTE_QUARANTINE_S)
-    status = [status for status in history.list_records(Status) if status.end_time <= time][-1]
+    # A slice reports no ports during a change of its owner.
+    status = [status for status in history.list_records(Status) if status.end_time <= time
+              and all(row["ports"] for prefix, row in status.slices.items() if prefix in homes)][-1]
     taken_counts = collections.Counter(
         history.find_slice(other.bindings[0].public_endpoint) for other in history.flows.values()
         if status.time <= other.opening.time <= time and other.bindings)

@@ -8,7 +8,7 @@ from typing import Iterator, NamedTuple, Optional
 from audit.flows import Flow
 from audit.history import History, Interval
 from audit.plan import LEASE_S, TCP_OPENING_TIMEOUT_S, UDP_TIMEOUT_S
-from audit.records import Status
+from audit.records import Action, Effect, Status
 
 _RELEASE_DELAY_S = 1.0  # From a session's timeout until its quota is available again.
 
@@ -22,21 +22,33 @@ class Charge(NamedTuple):
 
 def list_charges(history: History, tenant: int) -> Iterator[Charge]:
     restarts = _list_timer_restarts(history)
+    outages = [(action.time, action.end_time) for action in history.list_records(Action)
+               if _may_delay_expiry(action)]
     for flow in history.list_tenant_flows(tenant):
         if flow.is_refused_by_icmp:
             continue
         prefix = history.find_slice(flow.bindings[0].public_endpoint) if flow.bindings else None
-        end_time = _get_latest_end_time(flow, restarts[prefix])
+        end_time = _get_latest_end_time(flow, restarts[prefix], outages)
         if flow.opening.time < history.plan.expiry_time:
             end_time = min(end_time, history.plan.refill_time)
         yield Charge(flow, prefix, end_time)
 
 
-def _get_latest_end_time(flow: Flow, restarts: list[Interval]) -> float:
+def _may_delay_expiry(action: Action) -> bool:
+    """The failure of one host or router may not, but lasting loss on a link in use may."""
+    if action.target.startswith("router"):
+        return action.name == "limit_rate"
+    return action.effect == Effect.OUTAGE and action.host is None
+
+
+def _get_latest_end_time(flow: Flow, restarts: list[Interval], outages: list[Interval]) -> float:
     is_tcp = flow.kind.protocol == "tcp"
     timeout_s = (TCP_OPENING_TIMEOUT_S if is_tcp else UDP_TIMEOUT_S) + _RELEASE_DELAY_S
     last_time = max(flow.activity_times)
     end_time = last_time + timeout_s
+    for outage_start, outage_end in outages:
+        if outage_start < end_time < outage_end + timeout_s:
+            end_time = min(end_time + 2 * (outage_end - outage_start), outage_end + timeout_s)
     for earliest_time, latest_time in restarts:
         if is_tcp and earliest_time < last_time and flow.opening.time < latest_time:
             return math.inf  # A new owner may be unable to verify the close.

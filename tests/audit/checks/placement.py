@@ -61,10 +61,15 @@ def _may_miss_close(history: History, flow: Flow) -> bool:
     if is_in_any_interval(close_time, history.list_fault_windows(flow.opening.host, Effect.LOSS,
                                                                  Effect.OUTAGE)):
         return True
+    # A shard's saturated link to its buddy goes down, which isolates it too.
+    isolations = history.list_actions("isolate") + [
+        action for action in history.list_actions("limit_rate") if action.target.startswith("shard")
+        and any(event.name == "fin" and action.time < event.time < action.end_time
+                for event in flow.events)]
     return any(isolation.time < close_time and flow.opening.time < isolation.end_time
                and history.has_changed_owner(flow, isolation.time, isolation.end_time + LEASE_S)
                and any(isolation.time < time < isolation.end_time for time in flow.activity_times)
-               for isolation in history.list_actions("isolate"))
+               for isolation in isolations)
 
 
 def _may_continue_session(history: History, flow: Flow) -> bool:

@@ -10,6 +10,7 @@ from audit.records import Action, Coverage, Effect, Recorder
 from harness.cluster import Cluster
 
 _HEALTH_TIMEOUT_S = 20.0
+_LARGE_PACKET_MATCH = "match u16 0x400 0x400 at 2"  # IPv4's total length is 1,024 or more.
 _QUEUE_DELAY_MS = 1200  # Of a full queue. The gateway discards packets that are older than 1 s.
 
 
@@ -69,14 +70,15 @@ class Injector:
 
     @contextlib.contextmanager
     def limit_rate(self, source: str, destinations: Sequence[str], rate_kbit_s: int,
-                   effect: Effect) -> Iterator[None]:
+                   effect: Effect, spares_small_packets: bool = False) -> Iterator[None]:
         """What `source` sends to `destinations` shares one queue, for the `with` block."""
+        size_match = _LARGE_PACKET_MATCH if spares_small_packets else ""
         commands = [
             "qdisc add dev eth0 root handle 1: htb",
             f"class add dev eth0 parent 1: classid 1:1 htb rate {rate_kbit_s}kbit quantum 1500",
             f"qdisc add dev eth0 parent 1:1 bfifo limit {rate_kbit_s * _QUEUE_DELAY_MS // 8}",
             *(f"filter add dev eth0 parent 1: protocol ip u32 match ip dst {node['address']} "
-              "flowid 1:1" for node in map(self.cluster.describe_node, destinations))]
+              f"{size_match} flowid 1:1" for node in map(self.cluster.describe_node, destinations))]
         with self.record_action("limit_rate", f"{source} {','.join(destinations)} {rate_kbit_s}",
                                 effect):
             self.cluster.run_in(source, "tc", "-batch", "-", input="\n".join(commands))

@@ -9,6 +9,7 @@ from audit.faults.injector import Injector
 from audit.records import Effect
 
 _BUDDY_REPLACEMENT_S = 0.3
+_SNAPSHOT_RATES_KBIT_S = (200, 350, 500)
 
 
 def crash_successor_after_brief_pause(injector: Injector) -> None:
@@ -27,12 +28,13 @@ def crash_successor_after_brief_pause(injector: Injector) -> None:
             faults.enter_context(injector.cut_links([successor], others))
             time.sleep(_BUDDY_REPLACEMENT_S)
             faults.enter_context(injector.limit_rate(
-                successor, [owner], injector.random.choice([400, 600, 1000]), Effect.REFUSAL))
+                successor, [owner], injector.random.choice(_SNAPSHOT_RATES_KBIT_S), Effect.REFUSAL,
+                spares_small_packets=True))
         before = injector.cluster.get_node_status(owner)["counters"]
         _pause_shard(injector, owner, 0.04 + injector.random.uniform(0, max_delay_s))
-        time.sleep(injector.random.uniform(0, max_delay_s / 2))
+        time.sleep(injector.random.uniform(0.15 if is_snapshot_slow else 0, max_delay_s))
         injector.control_node("crash", successor, Effect.LOSS)
-        after = injector.cluster.get_node_status(owner)["counters"]
+    after = injector.cluster.get_node_status(owner)["counters"]
     rewind_count, snapshot_count = (after[name] - before[name]
                                     for name in ("table_rewind", "snapshot_installed"))
     injector.record_coverage("rewinds before the successor's crash", rewind_count)

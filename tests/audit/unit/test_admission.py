@@ -20,6 +20,16 @@ def test_cap_is_exact(run, flow_count, time, is_admitted, expected):
     assert run.list_failed_checks() == expected
 
 
+@pytest.mark.parametrize("host, delay_s, expected", [
+    (None, 4, []), (None, 6, ["new_flows"]), (1, 4, ["new_flows"])])
+def test_outage_of_all_hosts_may_delay_expiry_by_twice_its_length(run, host, delay_s, expected):
+    for _ in range(SESSION_CAP):
+        run.add_flow(0, tenant=CAPPED_TENANT)
+    run.add_action(5, 7, "outage", Effect.OUTAGE, host=host)
+    run.add_flow(UDP_TIMEOUT_S + delay_s, tenant=CAPPED_TENANT, is_admitted=False)
+    assert run.list_failed_checks() == expected
+
+
 @pytest.mark.parametrize("kind", ["udp_busy", "tcp_busy"])
 @pytest.mark.parametrize("time, expected", [(9, ["new_flows"]), (12.9, []), (13.1, ["new_flows"])])
 def test_new_flow_may_fail_only_within_3_s_of_a_crash(run, kind, time, expected):
@@ -41,6 +51,7 @@ def test_ports_may_be_refused_only_above_the_fair_share(run, held_count, free_co
     for _ in range(held_count):
         run.add_flow(0, tenant=2)
     run.add_status(1, ports={"free": free_count, "restricted": 0})
+    run.add_status(1.5, ports=None)
     run.add_event(run.add_flow(2, tenant=2, is_admitted=False), CLIENT, 2, "EHOSTUNREACH")
     run.add_status(PLAN.stop_time, refusal_count=1, reason="ports_exhausted")
     assert run.list_failed_checks() == expected
