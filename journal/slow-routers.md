@@ -124,3 +124,5 @@ of e25ec1e, which counts only the losses of most hosts, also had none.
 - Nothing was repeated with 64 shards, and the withdrawal of routes has not run against a BGP speaker.
 - Round trips under 250 ms, and loss under 2%, count as healthy.
 - Degraded routers are avoided however few remain, which can overload the rest.
+- The audit's seed 3619039 still fails its stall limit of 3 s while it limits a router's rate. With the earlier withdrawal, UDP
+  stalled for at most 1.5 s, but four TCP connections for up to 4.0 s, probably through their backoff. So that change shows no gain.
