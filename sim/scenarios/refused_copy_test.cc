@@ -28,6 +28,7 @@ void ExpectNoExcess(OwnershipScenario& sim) {
 }
 
 TEST(RefusedCopyTest, OwnerWithAFullQueueCrashesBeforeItsAck) {
+  constexpr int kUnackedFlowCount = 80 * kHostCount;  // Those of the last 80 ms.
   Options options{.host_count = kHostCount};
   options.shard.slice.max_waiting_bytes = 256 << 10;
   OwnershipScenario sim(options);
@@ -40,7 +41,9 @@ TEST(RefusedCopyTest, OwnerWithAFullQueueCrashesBeforeItsAck) {
   sim.cluster().CrashNode(kShardA);
   ExpectNoExcess(sim);
   // The new owner admits as many of the dropped packets as fit in its own queue.
-  EXPECT_GT(std::ranges::count(sim.traffic().flows(), true, &Flow::is_established), 300);
+  const auto& flows = sim.traffic().flows();
+  const auto first_unacked = flows.end() - kUnackedFlowCount;
+  EXPECT_GT(std::ranges::count(first_unacked, flows.end(), true, &Flow::is_established), 300);
 }
 
 TEST(RefusedCopyTest, DeposedOwnerHasNotNoticedThatItsLinkFailed) {

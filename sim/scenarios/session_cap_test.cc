@@ -146,19 +146,27 @@ TEST(SessionCapTest, LedgerMovesWhenItsShardIsRemoved) {
   EXPECT_EQ(CountLiveFlows(sim), 50);
 }
 
-// The host's routers signal packet loss, which delays the expiry of other hosts' sessions too.
-TEST(SessionCapDuringOutageTest, AnsweredDnsQueriesDoNotFillTheCapWhileAnotherHostIsDown) {
+// Routers that lose packets of most hosts delay the expiry of the other hosts' sessions too.
+TEST(SessionCapDuringOutageTest, AnsweredDnsQueriesDoNotFillTheCapWhileMostHostsLosePackets) {
   constexpr Duration kQueryInterval = 500ms;  // About 21 sessions exist at a time.
-  Scenario sim({.host_count = 2});
+  Options options{.host_count = 3};
+  options.shard.slice.nat.timeouts.udp = 15s;
+  Scenario sim(options);
   const Vm vm = sim.GetVm();
   sim.administrator().SetTenantSettings(vm.tenant, {.session_cap = 40});
-  sim.cluster().CrashNode(Node::Host(1));
+  const Flow& idle_flow = sim.ConnectFlow({vm, packet::Protocol::kUdp});
+  sim.network().ImpairMessages({{Node::Host(1), Node::Host(2)}, {kAllRouters}},
+                               {.loss_probability = 0.5});
   for (int index = 0; index < 50; ++index) {
     sim.RunFor(kQueryInterval);
     const Flow& query = sim.ConnectFlow({vm, packet::Protocol::kUdp, {GetServerAddress(0), 53}});
     ASSERT_EQ(query.refusal_count, 0) << "query " << index;
     ASSERT_TRUE(sim.ProbeFlow(query, Side::kServer));
   }
+  const SliceId slice = sim.GetSlice(idle_flow).id;
+  const auto delayed_sessions = sim.cluster().ListSessions(
+      sim.GetOwner(slice), slice, {.public_endpoint = idle_flow.public_endpoint});
+  EXPECT_EQ(delayed_sessions.size(), 1);
 }
 
 }  // namespace
