@@ -48,7 +48,8 @@ batches. With spread buddies it went from 90% to 96%.
 With one buddy for each owner, the slices of a failed shard joined those of their new owner. `peak-pauses.toml` pauses four
 successive owners within one hold-down, and the takeovers moved 4, 8, 12 and 16 slices. New buddies took 225, 406 and 601 ms for
 the first three, and the run refused 2,125 first packets for lack of quota. Now a slice that is away from its native shard has
-a spread buddy. In the simulator the last successor owns at most 13 slices instead of 20.
+a spread buddy. In the simulator the last successor owns at most 13 slices instead of 20. In a repetition at peak, which was
+invalid, no takeover moved more than 9.
 
 Starting one step further along the ring gave at most 10. It was not chosen, because it also changes the buddy of a shard with
 a single slice, which has nothing to spread.

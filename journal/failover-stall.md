@@ -81,6 +81,18 @@ is page faults in the empty tables, so the snapshot window now starts at 4 chunk
 faults since, other shards' worst gap was 16 ms. That change also exposed a fault: the window counted
 log records, so with a long round trip a busy log could starve the snapshot.
 
+## Repeated pauses at peak
+
+| Commit | vCPU time withheld | Result |
+|---|---|---|
+| 461d3c2 | 4 s in 197 s | Valid. Nothing broke. Slices accumulated on one shard (buddy-layout.md), and one gap was 300 ms. |
+| 32cf2cd | 1,316 s in 234 s | Invalid. 1.4M flows lost first packets, from before the first pause on, and the shards counted no refusal. 428 flows broke. |
+
+The 300 ms are the deliberate wait of a recently deposed buddy. It stays, because it is what keeps starved shards from flapping.
+
+In the second run the routers probably shed the SYNs, but their counters were not kept. The heavy loss began 2 s before the audit.
+Starvation is the likely cause; the run cannot exclude a regression after aa3130d, which lost nothing in six short runs at peak.
+
 ## Failed attempts
 
 The first two runs shared the machine with compilers and simulators, at load averages of 35 to 55.

@@ -135,7 +135,7 @@ router shed a packet as `shard_congested`, even after a false takeover of 8 slic
 
 ## A process for each host
 
-`scripts/load-rehearsal` runs the real topology on one machine, at a low rate. `docs/capacity.md` has the last run. The earlier ones:
+`scripts/load-rehearsal` runs the real topology on one machine, at a low rate. `docs/capacity.md` has the fourth run.
 
 | Hosts, shards, routers; CPUs | Result |
 |---|---|
@@ -143,9 +143,10 @@ router shed a packet as `shard_congested`, even after a false takeover of 8 slic
 | 1,000, 32, 8; 18 for all roles | At the add, routers stalled: 107 links went down and probes waited 221 ms. The routers then shed SYNs for 15 s although they were 37% busy (router-overload.md). |
 | The same, with 7 of the 18 for hosts and generator | Idle hosts took 4.8 of those, the generator starved, and 10,786 flows broke. Four slices also lost both replicas (buddy-layout.md). |
 | 2,000, 64, 16; 32 | The strict bounds held, with stalls up to 87 ms. But hosts lost their links 41,000 times: the routers had a longer heartbeat interval on their command line, which the tool did not pass to the hosts. It now does. |
+| The same, with default heartbeats | A part failed before the load began. Within 15 s, 8,800 links went down, etcd requests failed and 93 slices were taken over. The hypervisor withheld 192 s beside 370 s of CPU time. Not diagnosed further. |
 
 **A new map woke all hosts at once.** A router worker published the version to its 250 hosts in one iteration. It now offers it to
-two each millisecond. The later runs lost no shard's link at an add, but they also had separate CPUs for the routers, so the gain of
+two each millisecond. The third and fourth runs lost no shard's link at an add, but they also had separate CPUs for the routers, so the gain of
 the pacing alone is not known.
 
 **Idle cost is wakeups.** A host wakes about 35 times a second, and took 0.23% of a core among 250 hosts and 0.43% among 1,000,
