@@ -52,7 +52,13 @@ disappear during this fault only, and requires every live flow on the replicas o
 and the three rules, 0 of 1,500 fail.
 
 With restores at arbitrary moments instead, 9 of 1,500 seeds still fail a check. They were not traced, and the checker's
-allowance does not apply to them.
+allowance does not apply to them. Three later variants, which leave out steps of the procedure, show what such failures are:
+
+| Left out | Failing seeds | Traced |
+|---|---|---|
+| Step 2, but a current shard reaches etcd | 0 of 3,000 | |
+| Step 2 | 2 of 3,000 | One is the fork above: the current replica and its only router were partitioned from the others. In the other, etcd lost a write that no replica had seen. |
+| Steps 2 and 4 | 40 of 1,500 | In three of the four examined, the operator added a shard within 1 ms of the restore, and it got slice ids that were in use. The fourth remains unexplained. |
 
 ## The procedure against real etcd
 
