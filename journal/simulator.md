@@ -123,6 +123,13 @@ not excused in the checker, and `docs/guarantees.md` states the limit.
 One of the 40 mutations was no longer caught. It resolved a proposal by inventing a newer record, which reached the buddy.
 The buddy wrote it to etcd as a repair, and so supplied the very write that the mutation had removed. The invented record now stays local.
 
+## An overtaken SYN
+
+Seed 54356934 reported a lost packet of a live flow. A VM repeated its SYN 65 µs before the SYN-ACK arrived, and its next
+segments overtook that SYN. The shard dropped it as `replayed_syn`, as documented. Forwarding it untracked would be unsafe: if it
+began a new connection, that would run on a closed session and expire. So the check was wrong. It now accepts the loss of a
+SYN that was sent after the server had an earlier one, if the handshake completed, and only as often as shards counted that reason.
+
 ## The model's size
 
 | Model with 4 shards | States | Time |

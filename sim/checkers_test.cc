@@ -179,8 +179,24 @@ TEST_F(CheckersTest, LostFirstPacket) {
   traffic_.OpenFlow({kFirstVm});
   deliveries_.AddExcuse({.tenant = kSecondVm.tenant});
   world_.RunFor(1s);
-  deliveries_.CheckDeliveries();
+  deliveries_.CheckDeliveries(/*replayed_syn_count=*/1);
   ExpectViolation("P6: first packet");
+}
+
+TEST_F(CheckersTest, LostRepetitionOfAnAnsweredSynUnlessAShardHasCountedIt) {
+  const Flow& flow = traffic_.OpenFlow({kFirstVm});
+  DeliverToServer(kPublic);
+  const PacketBuffer syn_ack = last_packet_;
+  world_.RunFor(1ms);
+  traffic_.SendPacket(flow, Side::kVm);
+  last_packet_ = syn_ack;
+  DeliverToVm(flow.vm, flow.key.inside);
+  DeliverToServer(kPublic);
+  world_.RunFor(1s);
+  deliveries_.CheckDeliveries(/*replayed_syn_count=*/1);
+  EXPECT_THAT(world_.violations(), IsEmpty());
+  deliveries_.CheckDeliveries();
+  ExpectViolation("P1: packet");
 }
 
 TEST_F(CheckersTest, RefusalOfADeliveredPacketWhileAnotherFlowLosesOne) {

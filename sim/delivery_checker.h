@@ -32,8 +32,9 @@ class DeliveryChecker {
 
   void AddExcuse(const Excuse& excuse) { excuses_.push_back(excuse); }
 
-  // Checks the packets that were sent at least `max_delay` ago.
-  void CheckDeliveries();
+  // Checks the packets that were sent at least `max_delay` ago. Shards drop a repeated SYN that
+  // arrives after its connection's handshake, and have counted `replayed_syn_count` of those.
+  void CheckDeliveries(uint64_t replayed_syn_count = 0);
   // Checks that the shards' `counters` have no more refusals than first packets were lost (P4).
   void CheckRefusalCount(const CounterMap& counters);
   // The same for each flow key, so that the losses of other flows cannot hide an excess.

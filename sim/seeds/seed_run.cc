@@ -48,7 +48,8 @@ class SeedRun {
     if (IsPassing()) AuditFlows(Side::kServer);
     if (IsPassing()) AuditFlows(Side::kVm);
     if (plan_.has_single_faults) {
-      deliveries_.CheckDeliveries();
+      deliveries_.CheckDeliveries(
+          simulation_.cluster().GetCounter(kAllShards, "shard.dropped.replayed_syn"));
       operator_.CheckDrainsTookNoFlows(kMapPropagationDelay, last_outage_end_);
     }
     if (IsPassing() && plan_.expires_all_sessions) ExpireAllSessions();
