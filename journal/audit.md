@@ -54,14 +54,56 @@ After stubs and checkpoints were added, the audit had these gaps:
 | Six ports reused up to 0.7 s early, in three runs that `run_validity` also failed | The starved server read those FINs 1.2 to 1.9 s late. Datagrams through the same slices, which the kernel timestamps, took at most 43 ms | None: the runs are invalid |
 | None, although a port was reused while its flow's last FIN was still being retransmitted | A flow ended when its second FIN was sent | It ends when that FIN arrives. A record from before the gateway's fix then failed, and later ones pass |
 
-## After the last fix
+## The last check of 0.2.0
 
 Ten runs with 140 s of faults each found no violation: seed 429225, which had shown the lost reply, and nine fresh ones.
 Seven of them had uplink devices. Together they recorded 280,000 flows and 3.1M messages.
-
-## Power loss on separate machines
 
 Ten virtual machines at MTU 1,500 ran four shards, two routers with two workers each, three hosts, an upstream peer and three
 etcd members. In 130 s, power was cut from a shard together with an etcd member, a second shard, a draining shard and a router.
 One shard was also cut off one-way and one paused. The 26,510 flows showed no violation, and the longest stall, at the one-way cut, was 0.91 s.
 A host that lost power right after `vm attach` had returned still had the VM when its agent restarted.
+
+## Version 0.3.0
+
+Three episodes test its new claims: a successor's crash right after a brief pause, a rate limit on a router, and the replacement of etcd.
+The first 12 runs found these:
+
+| Observation | Outcome |
+|---|---|
+| A tenant with no live flow was refused at its cap for 40 s (P6). Routers took a stopped upstream peer for 60 s of packet loss, which delayed every expiry. By the code, one lost host did the same | Fixed: only losses that affect most hosts count |
+| A starting router lost replies for 30 ms. It had one shard's routes, and dropped the other addresses as unassigned. Apparently a held-down router was using it as a detour | Fixed: it holds them in its first second |
+| With uplink devices, a rate-limited router stalled TCP for 4.8 s, and UDP replies for 4.1 s | A held-down peer is now a detour for a degraded link. The TCP stall is documented |
+
+### Reaching a rewound table
+
+A table of 512 ports reaches a new buddy in 10 ms, so a plain pause rarely ends in a rewind. Each variant ran for 60 s, with mostly this
+episode, against a mutant whose rewound table ignores the log.
+
+| The successor is cut from other buddies, and its link to the old owner has | Rewinds with an unfinished snapshot, at least | Runs that caught the mutant |
+|---|---|---|
+| A rate limit on all datagrams | 13 of 27 | 0 of 2 |
+| A rate limit on datagrams of 1,024 bytes or more | 5 of 73 | 3 of 5 |
+
+The first variant looked better by its count. But its queue delayed heartbeats until the link went down, which also stops admission.
+
+### Changes to the checker after a failed run
+
+| Report | Cause | Change |
+|---|---|---|
+| Refusals below the cap, up to 9 s after a real outage | Expiry is now delayed by twice an outage's length | The check allows that after an outage of the whole cluster or a router's rate limit, up to one timeout after its end. Two records of the 40 s of refusals still fail |
+| Stalls over 3 s behind a rate-limited router | TCP's backoff | TCP may add it to the 3 s. A first change, which also allowed 2 s for detection, was rejected in review |
+| A closed connection stayed `half_closed` | Its first FIN reached an owner whose saturated buddy link was going down, and which then crashed | The documented exception for an isolated owner covers that FIN |
+| One refusal within the share of ports | A slice reports no ports during a handoff | The check uses the sample before |
+| A stall of 3.05 s after etcd's replacement | etcd needed 2 s to start | The outage lasts until etcd answers |
+
+### The check of commit b472ce8
+
+Fifteen fresh seeds had 140 s of faults each: 421,000 flows, 4.7M messages and 142 rewinds. Two had mostly brief pauses, and two mostly
+rate-limited routers. One was repeated, because its etcd episode had waited for a removed shard and aborted.
+
+Three runs failed `stalls`, 13 times in all, and no other check. Each was a TCP flow behind a rate-limited router, and the longest UDP stall was 2.85 s.
+The two earlier seeds with that fault failed again, with waits of up to 16 s. Replies were lost or late for 2 to 4 s, and in one case again 6 s later.
+Once all were for 1.5 s, while the other router was still held down after its own fault.
+
+Ten machines repeated the power loss above, for 2.5 core-hours. Their 32,029 flows showed no violation, and the longest stall was 0.86 s.

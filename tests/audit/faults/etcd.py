@@ -63,8 +63,8 @@ def replace_etcd(injector: Injector) -> None:
                 injector.control_node("crash", router, Effect.LOSS)
                 injector.control_node("start", router, Effect.NONE)
         injector.control_node("resume", outdated, Effect.LOSS)
-        wait_until(lambda: _are_shards_linked_to_routers(injector, crashed),
-                   f"every shard except {crashed} is linked to all routers")
+        wait_until(lambda: _are_shards_linked_to_routers(injector),
+                   "every running shard is linked to all routers")
         for member in members:
             injector.control_node("start", member, Effect.NONE)
         wait_until(lambda: not injector.cluster.get_status()["etcd_error"], "etcd answers")
@@ -72,7 +72,8 @@ def replace_etcd(injector: Injector) -> None:
     injector.control_node("start", crashed, Effect.NONE)
 
 
-def _are_shards_linked_to_routers(injector: Injector, stopped_shard: str) -> bool:
+def _are_shards_linked_to_routers(injector: Injector) -> bool:
+    running_shards = injector.list_running_nodes("shard")
     return all(row["state"] != "down"
                and not any(link["peer"].startswith("router") for link in row["link_problems"])
-               for row in injector.cluster.get_status()["shards"] if row["id"] != stopped_shard)
+               for row in injector.cluster.get_status()["shards"] if row["id"] in running_shards)

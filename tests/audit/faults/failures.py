@@ -9,7 +9,6 @@ from audit.records import Effect
 
 _NODE_KINDS = ("shard", "router", "host", "etcd", "upstream")
 MAX_FAILURE_S = 9.0  # Longer than the lease and the port quarantine together.
-_SLOW_LINK_DETECTION_S = 2.0  # From docs/protocol.md.
 
 
 def fail_shard(injector: Injector, effect: Effect = Effect.REFUSAL) -> None:
@@ -87,9 +86,9 @@ def throttle_router(injector: Injector) -> None:
     peers = [node for node in injector.list_running_nodes(*kinds) if node != router]
     rate_kbit_s = injector.random.choice([300, 1000, 3000, 10_000])
     with injector.limit_rate(router, peers, rate_kbit_s, Effect.LOSS):
-        with injector.record_action("slow_router_detection", router, Effect.OUTAGE):
-            time.sleep(_SLOW_LINK_DETECTION_S)
-        time.sleep(injector.random.uniform(1, MAX_FAILURE_S - _SLOW_LINK_DETECTION_S))
+        with injector.record_action("tcp_backoff", router, Effect.OUTAGE):
+            pass  # An outage of length 0 permits only the backoff.
+        time.sleep(injector.random.uniform(3, MAX_FAILURE_S))
 
 
 def fail_host(injector: Injector) -> None:
