@@ -42,8 +42,9 @@ the longest stall of an established probe flow, in ms; lossy gaps merge into one
 - **Wall-clock time overstates a backlog.** With 1,000 host processes on 18 shared CPUs, routers that forwarded under
   4,000 packets/s each refused SYNs for 15 s after a map change, and 131 connects failed. They were preempted often, and
   no queue overflowed. A backlog now counts for at most 20 µs for each packet read.
-- **Timestamps of queued packets** would measure the overload better than the duration of a backlog. Not built:
-  sockets have them, but TUN and AF_XDP do not.
+- **A long backlog need not be a long queue.** In a run of 20 faults at peak, routers shed 234 SYNs although no other
+  shard's flow waited over 32 ms, so admission took 2 s to recover. Shedding now starts after 200 ms only if the socket's
+  buffer is a quarter full, and otherwise after 1 s.
 
 ## Cost and limits
 

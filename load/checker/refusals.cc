@@ -45,13 +45,18 @@ struct CounterIncrease {
 
 CounterIncrease GetRefusalIncrease(const RunRecord& record, Interval interval) {
   CounterIncrease increase;
-  std::map<int, ShardSample> previous_samples;
-  for (const ShardSample& sample : record.shard_samples) {
-    const ShardSample previous = std::exchange(previous_samples[sample.shard], sample);
+  const auto add_sample = [&](auto& previous, const auto& sample) {
     const auto step = static_cast<double>(sample.refusal_count - previous.refusal_count);
     if (interval.Overlaps({previous.time, sample.time})) increase.maximum += step;
     if (previous.time >= interval.begin && sample.time <= interval.end) increase.minimum += step;
-  }
+    previous = sample;
+  };
+  std::map<int, ShardSample> previous_shard_samples;
+  for (const ShardSample& sample : record.shard_samples)
+    add_sample(previous_shard_samples[sample.shard], sample);
+  RouterSample previous_router_sample;
+  for (const RouterSample& sample : record.router_samples)
+    add_sample(previous_router_sample, sample);
   return increase;
 }
 
@@ -100,7 +105,7 @@ void CheckRefusalCounters(const ObservedRun& run, Interval interval, Verdict& ve
     return;
   verdict.CountViolation(Metric::kRefusalCounterViolationCount, [&] {
     return fmt::format(
-        "from {:.1f} s to {:.1f} s the shards counted {} refusals, but {} flows lost {} packets "
+        "from {:.1f} s to {:.1f} s the gateway counted {} refusals, but {} flows lost {} packets "
         "before admission, and a fault explains {} of those flows",
         ToSeconds(interval.begin), ToSeconds(interval.end), counted, flows.size(), packet_count,
         excused_flows.size());

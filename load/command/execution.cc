@@ -130,7 +130,10 @@ absl::StatusOr<RunRecord> RunPhases(const RunContext& context, RunClock& clock,
   start_task([&] { return RunEvents(context, processes); });
   start_task([&] { return processes.SampleProcesses(); });
   if (!hosts.empty()) start_task([&] { return host_processes.SampleProcesses(); });
-  if (context.deployment.IsCoordinator()) start_task([&] { return SampleRoutes(context); });
+  if (context.deployment.IsCoordinator()) {
+    start_task([&] { return SampleRoutes(context); });
+    start_task([&] { return SampleRouterRefusals(context); });
+  }
   for (const int shard : sampled_shards)
     start_task([&, shard] { return SampleShard(context, shard); });
 

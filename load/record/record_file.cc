@@ -34,7 +34,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunRecord, events, packet_counts, gateway_cou
 
 namespace {
 
-constexpr std::string_view kFormatLine = "shardnat load record, version 1\n";
+constexpr std::string_view kFormatLine = "shardnat load record, version 2\n";
 
 struct PartRecord {
   RunIdentity run;
@@ -51,6 +51,7 @@ void VisitTables(Record& record, const Visitor& visit) {
   visit(record.probe_gaps);
   visit(record.routes);
   visit(record.shard_samples);
+  visit(record.router_samples);
   visit(record.buckets);
   visit(record.resources);
 }

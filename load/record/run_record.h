@@ -131,6 +131,12 @@ struct ShardSample {
   uint64_t refusal_count = 0;
 };
 
+struct RouterSample {
+  Micros time{};
+  // The SYNs that all routers have shed since the start of the run.
+  uint64_t refusal_count = 0;
+};
+
 // A resolved selector.
 struct NodeSet {
   Role role = Role::kShard;
@@ -176,6 +182,7 @@ struct RunRecord {
   std::deque<ProbeGap> probe_gaps;
   std::deque<RouteRecord> routes;
   std::deque<ShardSample> shard_samples;
+  std::deque<RouterSample> router_samples;
   std::vector<TrafficBucket> buckets;     // One for each kBucketDuration.
   std::vector<ResourceSample> resources;  // One for each second.
   std::vector<EventRecord> events;        // One for each of Workload::events.

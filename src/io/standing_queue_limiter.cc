@@ -8,6 +8,9 @@ namespace {
 // A router first sheds selectively, which needs the full buffer.
 constexpr Duration kMinBacklog = 2s;
 constexpr Duration kLimitDuration = 1s;
+// Shorter backlogs are frequent, and cost no system call.
+constexpr Duration kMinBacklogToMeasure = 100ms;
+constexpr double kLongQueueUtilization = 0.25;
 
 }  // namespace
 
@@ -19,6 +22,11 @@ void StandingQueueLimiter::RecordPoll(Time now, InputState input_state) {
   if (needs_limit == is_limited_) return;
   is_limited_ = needs_limit;
   socket_.SetReceiveBufferBytes(is_limited_ ? kLimitedBufferBytes : full_buffer_bytes_);
+}
+
+bool StandingQueueLimiter::IsQueueLong(Time now) const {
+  return backlogged_since_ <= now - kMinBacklogToMeasure &&
+         socket_.ReadReceiveBufferUtilization() >= kLongQueueUtilization;
 }
 
 }  // namespace shardnat::io

@@ -18,6 +18,8 @@ class StandingQueueLimiter {
 
   // The reader calls it in each iteration.
   void RecordPoll(Time now, InputState input_state);
+  // Whether a lasting backlog has filled a quarter of the buffer.
+  bool IsQueueLong(Time now) const;
 
  private:
   const UdpSocket& socket_;

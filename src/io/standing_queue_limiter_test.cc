@@ -31,5 +31,22 @@ TEST(StandingQueueLimiterTest, ShrinksTheBufferOnlyDuringAPersistentBacklog) {
   EXPECT_EQ(get_size_after(1100ms, InputState::kBacklogged), kFullBytes);
 }
 
+TEST(StandingQueueLimiterTest, QueueIsLongOnlyIfItUsesMuchOfTheBuffer) {
+  const UdpSocket socket =
+      UdpSocket::Open({Ipv4Address::FromOctets(127, 0, 0, 1), 0}, 100'000).value();
+  StandingQueueLimiter limiter(socket);
+  const Time start_time{1000s};
+  limiter.RecordPoll(start_time, InputState::kBacklogged);
+  const std::vector<uint8_t> datagram(1'000);
+  const auto send_datagrams = [&](int count) {
+    for (; count > 0; --count)
+      socket.SendFromAnyThread({socket.GetLocalEndpoint(), SocketIndex::kPrimary, 1'000, datagram});
+  };
+  send_datagrams(5);
+  EXPECT_FALSE(limiter.IsQueueLong(start_time + 200ms));
+  send_datagrams(100);
+  EXPECT_TRUE(limiter.IsQueueLong(start_time + 200ms));
+}
+
 }  // namespace
 }  // namespace shardnat::io

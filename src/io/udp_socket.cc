@@ -32,6 +32,13 @@ int GetOption(int descriptor, int name) {
   return value;
 }
 
+std::array<uint32_t, SK_MEMINFO_VARS> ReadMemoryInfo(int descriptor) {
+  std::array<uint32_t, SK_MEMINFO_VARS> values{};
+  socklen_t size = sizeof(values);
+  getsockopt(descriptor, SOL_SOCKET, SO_MEMINFO, values.data(), &size);
+  return values;
+}
+
 int SetBufferSize(int descriptor, int privileged_option, int option, int byte_count) {
   if (SetOption(descriptor, SOL_SOCKET, privileged_option, byte_count) == 0) return 0;
   return SetOption(descriptor, SOL_SOCKET, option, byte_count);
@@ -107,6 +114,11 @@ int UdpSocket::GetBufferBytes() const {
          2;
 }
 
+double UdpSocket::ReadReceiveBufferUtilization() const {
+  const auto values = ReadMemoryInfo(descriptor_.Get());
+  return static_cast<double>(values[SK_MEMINFO_RMEM_ALLOC]) / values[SK_MEMINFO_RCVBUF];
+}
+
 void UdpSocket::SetReceiveBufferBytes(int buffer_bytes) const {
   SetBufferSize(descriptor_.Get(), SO_RCVBUFFORCE, SO_RCVBUF, buffer_bytes);
 }
@@ -172,10 +184,7 @@ void UdpSocket::CountSendError() {
 
 void UdpSocket::AddDropCounters(CounterMap& total) const {
   counters_.AddTo(total);
-  std::array<uint32_t, SK_MEMINFO_VARS> values{};
-  socklen_t size = sizeof(values);
-  getsockopt(descriptor_.Get(), SOL_SOCKET, SO_MEMINFO, values.data(), &size);
-  total["socket_receive_buffer_full"] += values[SK_MEMINFO_DROPS];
+  total["socket_receive_buffer_full"] += ReadMemoryInfo(descriptor_.Get())[SK_MEMINFO_DROPS];
 }
 
 // The payloads stay uninitialized, so that only the pages in use become resident.

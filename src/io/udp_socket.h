@@ -38,6 +38,8 @@ class UdpSocket {
 
   // The smaller of the two buffers that the kernel has granted, in the unit of `buffer_bytes`.
   int GetBufferBytes() const;
+  // The used fraction of the receive buffer.
+  double ReadReceiveBufferUtilization() const;
   // Datagrams that are already queued stay so.
   void SetReceiveBufferBytes(int buffer_bytes) const;
 

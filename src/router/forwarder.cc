@@ -258,7 +258,8 @@ bool Forwarder::TryForwardToVm(VmId vm, wire::RouterWorkerId ingress, const Fram
   if (local == nullptr || !local->host->IsUp()) {
     return TryPassToPeer(SelectPeerOfVm(vm, ingress, local != nullptr), frame, kMaxPassCountToVm);
   }
-  if (IsAvoided(*local->host)) {
+  // The host may notice a second later, because its queued bundles can still claim an overload.
+  if (IsAvoided(*local->host) || (local->host->IsDegraded() && frame.pass_count == 0)) {
     wire::Link* peer = SelectPeerOfVm(vm, ingress, /*is_local=*/true);
     if (IsUsableDetour(peer, *local->host) && TryPassToPeer(peer, frame, kMaxPassCountToVm))
       return true;

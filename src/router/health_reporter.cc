@@ -48,20 +48,30 @@ void HealthReporter::Poll(Time now) {
   next_update_time_ = now + max_packet_age_ / kUpdatesPerPacketAge;
   UpdateImpairment(now);
   SignalPacketLoss(now);
-  UpdatePeerLinkState();
+  UpdatePeerLinkState(now);
   // A withdrawal loses replies until it has propagated, so it is the last resort. The delay lets
-  // the other routers report a fault that they share.
-  should_withdraw_routes_ = impaired_since_ <= now - max_packet_age_ && are_peer_links_slow_ &&
-                            CanPeersCarryUplinkTraffic(now);
+  // the other routers report a fault that they share, which is unlikely while most shards have a
+  // better router.
+  const bool has_waited =
+      impaired_since_ <= now - max_packet_age_ || avoided_since_ <= now - max_packet_age_ / 4;
+  // Old hold-downs alone can make a working router impaired.
+  const bool may_start = has_waited && now < last_degradation_time_ + max_packet_age_;
+  should_withdraw_routes_ = IsImpaired() && (may_start || should_withdraw_routes_) &&
+                            are_peer_links_slow_ && CanPeersCarryUplinkTraffic(now);
 }
 
 void HealthReporter::UpdateImpairment(Time now) {
   int link_count = 0;
   int unhealthy_count = 0;
+  int avoided_count = 0;
   ForEachShardLink(live_links_, [&](const wire::Link& shard) {
     ++link_count;
     if (shard.GetHealth() != LinkHealth::kHealthy) ++unhealthy_count;
+    if (shard.HasPeerSignal(LinkSignal::kAvoid)) ++avoided_count;
   });
+  if (link_count != 0) {
+    avoided_since_ = 2 * avoided_count > link_count ? std::min(avoided_since_, now) : kNever;
+  }
   // While every link is down, the state stays as it is.
   if (link_count == 0 ? IsImpaired() : 2 * unhealthy_count > link_count) {
     // Links that go up and down change the majority many times a second.
@@ -93,14 +103,18 @@ void HealthReporter::SignalPacketLoss(Time now) {
   });
 }
 
-void HealthReporter::UpdatePeerLinkState() {
+void HealthReporter::UpdatePeerLinkState(Time now) {
   const wire::Link* best_peer = peer_routers_.SelectLink(0);
+  bool is_degraded = best_peer != nullptr && best_peer->IsDegraded();
   // The more frequent heartbeats of shards show a slow machine seconds sooner.
   ForEachShardLink(live_links_,
-                   [&](const wire::Link& shard) { are_peer_links_slow_ |= shard.IsDegraded(); });
-  if (best_peer == nullptr) return;
-  if (best_peer->IsDegraded()) are_peer_links_slow_ = true;
-  if (best_peer->GetHealth() == LinkHealth::kHealthy) are_peer_links_slow_ = false;
+                   [&](const wire::Link& shard) { is_degraded |= shard.IsDegraded(); });
+  if (is_degraded) {
+    are_peer_links_slow_ = true;
+    last_degradation_time_ = now;
+  }
+  if (best_peer != nullptr && best_peer->GetHealth() == LinkHealth::kHealthy)
+    are_peer_links_slow_ = false;
 }
 
 bool HealthReporter::CanPeersCarryUplinkTraffic(Time now) const {

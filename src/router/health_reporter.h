@@ -36,7 +36,7 @@ class HealthReporter {
   void SignalImpairment(wire::Link& link) const;
   bool AreMostHostsLosingPackets() const;
   void SignalPacketLoss(Time now);
-  void UpdatePeerLinkState();
+  void UpdatePeerLinkState(Time now);
   bool CanPeersCarryUplinkTraffic(Time now) const;
 
   const wire::LinkSet& links_;
@@ -47,6 +47,8 @@ class HealthReporter {
   absl::btree_map<wire::PeerId, const wire::Link*> hosts_;  // Also while their links are down.
   absl::btree_set<wire::PeerId> single_homed_hosts_;
   Time next_update_time_ = Time::min();
+  Time last_degradation_time_ = Time::min();  // Of a link to a shard, or the best to a router.
+  Time avoided_since_ = kNever;               // By most shards.
   Time impaired_since_ = kNever;
   Time impairment_end_ = Time::min();
   bool are_peer_links_slow_ = false;  // None has been healthy since a link was degraded.

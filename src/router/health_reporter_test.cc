@@ -39,6 +39,37 @@ TEST_F(HealthReporterTest, SlowRouterWithdrawsItsRoutesUntilTheHoldDownEnds) {
   EXPECT_EQ(CountAnnouncingRouters(), kRouterCount);
 }
 
+TEST_F(HealthReporterTest, RouterThatMostShardsAvoidWithdrawsItsRoutesEarly) {
+  DelayNodes({GetEndpoint(PeerKind::kRouter, 0)});
+  network.RunFor(1200ms);
+  EXPECT_EQ(CountAnnouncingRouters(), kRouterCount - 1);
+}
+
+TEST_F(HealthReporterTest, NoRouterStartsAWithdrawalAfterAllLinksHaveRecovered) {
+  for (const int router : {0, 1, 2, 0, 1, 0}) {
+    DelayNodes({GetEndpoint(PeerKind::kRouter, router)});
+    network.RunFor(3s);
+    DelayNodes({});
+    network.RunFor(7s);
+  }
+  for (int step = 0, previous_count = 0; step < 600; ++step) {
+    network.RunFor(100ms);
+    const int count = CountAnnouncingRouters();
+    ASSERT_GE(count, std::exchange(previous_count, count)) << "step " << step;
+  }
+}
+
+TEST_F(HealthReporterTest, RoutersThatAreAllSlowDoNotAllWithdrawTheirRoutes) {
+  DelayNodes({GetEndpoint(PeerKind::kRouter, 0), GetEndpoint(PeerKind::kRouter, 1),
+              GetEndpoint(PeerKind::kRouter, 2)});
+  network.RunFor(500ms);  // The links are down until the first delayed heartbeats arrive.
+  for (int step = 0; step < 300; ++step) {
+    if (step == 100) DelayNodes({});
+    network.RunFor(50ms);
+    ASSERT_GE(CountAnnouncingRouters(), kRouterCount - 1) << "step " << step;
+  }
+}
+
 TEST_F(HealthReporterTest, SlowShardsMakeNoRouterWithdrawItsRoutes) {
   DelayNodes({GetEndpoint(PeerKind::kShard, 0), GetEndpoint(PeerKind::kShard, 1)});
   network.RunFor(500ms);  // The links are down until the first delayed heartbeats arrive.

@@ -38,6 +38,7 @@ class Ingress {
   }
 
   void RecordPoll(Time now, InputState input_state) { shedder_.RecordPoll(now, input_state); }
+  void SetQueueLong(bool is_long) { shedder_.SetQueueLong(is_long); }
   VmRateLimits& GetVmLimits() { return shedder_.GetVmLimits(); }
 
  private:

@@ -15,6 +15,8 @@ constexpr Duration kMaxTimePerPacket = 20us;
 constexpr Duration kMaxIterationTime = 5ms;
 // The buffers absorb a shorter backlog, such as the one after a stall.
 constexpr Duration kMinBacklogToActivate = 200ms;
+// The queue of a worker that barely keeps up stays short. That of a device has an unknown length.
+constexpr Duration kMinBacklogWithoutLongQueue = 1s;
 // While the shedder is active, a shorter backlog suffices.
 constexpr Duration kMinBacklogToShed = 20ms;
 
@@ -50,9 +52,12 @@ void OverloadShedder::RecordPoll(Time now, InputState input_state) {
   const Duration run_time = std::min(elapsed, packet_time_);
   packet_time_ -= run_time;
   backlog_duration_ = input_state == InputState::kDrained ? 0s : backlog_duration_ + run_time;
+  const Duration activation_backlog =
+      is_queue_long_ ? kMinBacklogToActivate : kMinBacklogWithoutLongQueue;
   const bool is_overloaded =
-      backlog_duration_ >= (IsActive() ? kMinBacklogToShed : kMinBacklogToActivate);
+      backlog_duration_ >= (IsActive() ? kMinBacklogToShed : activation_backlog);
   if (is_overloaded) {
+    if (!IsActive()) backlog_duration_ = kMinBacklogToActivate;  // The later steps count from here.
     IncreaseShedding(run_time);
   } else if (IsActive()) {
     DecreaseShedding(elapsed);

@@ -18,6 +18,8 @@ namespace shardnat::router {
 // drops most of a flood, and has its VMs limited. See journal/router-overload.md.
 class OverloadShedder {
  public:
+  // Whether the driver knows that an input queue has used much of its buffer.
+  void SetQueueLong(bool is_long) { is_queue_long_ = is_long; }
   void RecordPoll(Time now, InputState input_state);
 
   // Whether any packet may be dropped.
@@ -48,6 +50,7 @@ class OverloadShedder {
   void AddSynTokens(int packet_count);
   bool AdmitSyn(TenantId tenant);
 
+  bool is_queue_long_ = false;
   Time last_poll_time_;
   int64_t packet_count_ = 0;     // Since the last poll.
   Duration packet_time_{};       // How long the recent packets can still occupy the worker.

@@ -19,6 +19,8 @@ struct Sender {
 
 class OverloadShedderTest : public ::testing::Test {
  protected:
+  OverloadShedderTest() { shedder_.SetQueueLong(true); }
+
   void SendPackets(Duration duration, InputState input_state) {
     std::vector<double> drop_counts(senders_.size());
     for (const Time end = now_ + duration; now_ < end; now_ += 1ms) {
@@ -57,6 +59,16 @@ TEST_F(OverloadShedderTest, DropsNothingAfterAStallOrInBriefBacklogs) {
     EXPECT_EQ(senders_[0].drop_fraction, 0);
     SendPackets(1ms, InputState::kDrained);
   }
+}
+
+TEST_F(OverloadShedderTest, WaitsOneSecondUnlessTheQueueIsLong) {
+  senders_ = {{1, 1, tcp::kSyn, 50}, {1, 1, tcp::kAck, 256}};
+  shedder_.SetQueueLong(false);
+  SendPackets(990ms, InputState::kBacklogged);
+  EXPECT_EQ(senders_[0].drop_fraction, 0);
+  SendPackets(190ms, InputState::kBacklogged);
+  EXPECT_GT(senders_[0].drop_fraction, 0.5);
+  EXPECT_EQ(senders_[1].drop_fraction, 0);
 }
 
 TEST_F(OverloadShedderTest, IgnoresBacklogsThatPacketsHaveNotCaused) {
@@ -125,6 +137,7 @@ class OverloadedFabricTest : public ::testing::Test, public TestFabric {
   void SetRouterInputState(InputState state) {
     for (int router = 0; router < kRouterCount; ++router) {
       network.SetInputState(GetEndpoint(wire::PeerKind::kRouter, router), state);
+      routers[router]->SetEdgeQueueLong(state != InputState::kDrained);
     }
   }
   // Sends 50,000 packets/s, and returns how many have reached the internet.

@@ -33,6 +33,8 @@ class RouterWorker final : public NodeCore, private wire::LinkHandler {
   void ReceiveFromUplink(Time now, std::span<const Bytes> packets);
   // An input call. Returns false if the caller has to pass the segments to ReceiveFromUplink().
   bool TryReceiveLargeFromUplink(Time now, const packet::LargePacket& packet);
+  // Tells whether the socket for hosts and upstream peers has used much of its buffer.
+  void SetEdgeQueueLong(bool is_long) { ingress_.SetQueueLong(is_long); }
   Time Poll(Time now, InputState input_state) override;
 
   // Applies `routers`, `cluster_keys` and `blocked_destinations` of a valid `config`. The other

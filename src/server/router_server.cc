@@ -52,6 +52,8 @@ absl::Status RouterServer::StartWorkers() {
     ASSIGN_OR_RETURN(Worker* const worker, AddWorker(kSocketsPerWorker));
     // Heartbeats to shards, on the primary socket, must not wait for a second thread.
     ConfigureEdgeSocket(*worker, SocketIndex::kSecondary, config.core.link.max_packet_age);
+    worker->ObserveEdgeQueue(
+        [this, index](bool is_long) { GetCore(index).SetEdgeQueueLong(is_long); });
     ASSIGN_OR_RETURN(DatagramSender* const sender, xdp_edges_.ConnectUnderlay(*worker));
     ASSIGN_OR_RETURN(PacketSink* const uplink, ConnectUplink(*worker));
     auto core = std::make_unique<router::RouterWorker>(

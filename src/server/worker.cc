@@ -117,6 +117,7 @@ void Worker::Receive(Time now, std::span<const Datagram> datagrams) {
 
 Time Worker::Poll(Time now, InputState input_state) {
   if (edge_queue_limiter_) edge_queue_limiter_->RecordPoll(now, input_state);
+  if (edge_queue_observer_) edge_queue_observer_(edge_queue_limiter_->IsQueueLong(now));
   const Time next_poll_time = core_->Poll(now, input_state);
   for (io::PacketDevice* device : devices_) device->FlushPackets();
   output_queue_.Flush(now);

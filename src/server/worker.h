@@ -53,6 +53,11 @@ class Worker final : private NodeCore {
 
   // Names the socket of the links between routers and hosts or upstream peers.
   void SetEdgeSocket(SocketIndex socket);
+  // Before Start(): passes io::StandingQueueLimiter::IsQueueLong() of that socket to `observer`
+  // before each poll.
+  void ObserveEdgeQueue(std::function<void(bool is_long)> observer) {
+    edge_queue_observer_ = std::move(observer);
+  }
   // Before Start(): lets a second thread write to the devices and the edge socket during bulk
   // traffic.
   void EnableOutputThread(Duration max_packet_age) { max_output_age_ = max_packet_age; }
@@ -77,6 +82,7 @@ class Worker final : private NodeCore {
   io::QueuedSender sender_{*transport_, output_queue_};
   std::optional<Duration> max_output_age_;  // Set if there is an output thread.
   std::optional<io::StandingQueueLimiter> edge_queue_limiter_;
+  std::function<void(bool is_long)> edge_queue_observer_;
   io::EventLoop::CoreId core_id_;
   NodeCore* core_ = nullptr;
   std::vector<io::PacketDevice*> devices_;
