@@ -42,8 +42,9 @@ RouterDrop GetExpiryReason(FrameType type) {
 // Whether `peer`, which may be null, is a better next hop than `avoided_link`, which is up.
 bool IsUsableDetour(const wire::Link* peer, const wire::Link& avoided_link) {
   using wire::LinkHealth;
-  return peer != nullptr && peer->GetHealth() >= (avoided_link.IsDegraded() ? LinkHealth::kHeldDown
-                                                                            : LinkHealth::kHealthy);
+  return peer != nullptr &&
+         peer->GetHealth() >=
+             (avoided_link.IsDegraded() ? LinkHealth::kAvoidedByPeer : LinkHealth::kHealthy);
 }
 
 }  // namespace

@@ -70,6 +70,22 @@ TEST_F(HealthReporterTest, RoutersThatAreAllSlowDoNotAllWithdrawTheirRoutes) {
   }
 }
 
+TEST_F(HealthReporterTest, ImpairedPeerIsADetourForADegradedLink) {
+  const Ipv4Address host = GetEndpoint(PeerKind::kHost, 0).address;
+  DelayNodes({GetEndpoint(PeerKind::kRouter, 1), GetEndpoint(PeerKind::kRouter, 2)});
+  network.RunFor(3s);
+  network.SetFilter([host](wire::TestNetwork::Transmission& sent) {
+    if (sent.source.address == GetEndpoint(PeerKind::kRouter, 0).address &&
+        sent.destination.address == host) {
+      sent.delay = 700ms;
+    }
+    return true;
+  });
+  network.RunFor(3s);
+  ASSERT_TRUE(routers[1]->GetStatus().is_impaired && routers[2]->GetStatus().is_impaired);
+  EXPECT_EQ(ExchangePackets(100ms).lost_count, 0);
+}
+
 TEST_F(HealthReporterTest, SlowShardsMakeNoRouterWithdrawItsRoutes) {
   DelayNodes({GetEndpoint(PeerKind::kShard, 0), GetEndpoint(PeerKind::kShard, 1)});
   network.RunFor(500ms);  // The links are down until the first delayed heartbeats arrive.
