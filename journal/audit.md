@@ -72,7 +72,7 @@ The first 12 runs found these:
 | Observation | Outcome |
 |---|---|
 | A tenant with no live flow was refused at its cap for 40 s (P6). Routers took a stopped upstream peer for 60 s of packet loss, which delayed every expiry. By the code, one lost host did the same | Fixed: only losses that affect most hosts count |
-| A starting router lost replies for 30 ms. It had one shard's routes, and dropped the other addresses as unassigned. Apparently a held-down router was using it as a detour | Fixed: it holds them in its first second |
+| A starting router lost replies for 30 ms. It had one shard's routes, and dropped the other addresses as unassigned. Apparently a held-down router was using it as a detour | Fixed: it holds them for its first 0.5 s |
 | With uplink devices, a rate-limited router stalled TCP for 4.8 s, and UDP replies for 4.1 s | A held-down peer is now a detour for a degraded link. The TCP stall is documented |
 
 ### Reaching a rewound table
@@ -107,3 +107,18 @@ The two earlier seeds with that fault failed again, with waits of up to 16 s. Re
 Once all were for 1.5 s, while the other router was still held down after its own fault.
 
 Ten machines repeated the power loss above, for 2.5 core-hours. Their 32,029 flows showed no violation, and the longest stall was 0.86 s.
+
+### Two more rounds
+
+| Commit | Fresh seeds that failed: default faults | Mostly brief pauses | Mostly rate limits | Earlier failed seeds that failed again |
+|---|---|---|---|---|
+| c426c64, which withdraws routes sooner | 0 of 10 | 0 of 1 | 2 of 2 | 2 of 5 |
+| c7485ff, the final code | 0 of 12 | 0 of 1 | 1 of 2 | 1 of 1 |
+
+All failures were stalls behind a rate-limited router. In seed 7860305, 96% of all replies were lost or late for as long as the limit lasted:
+the other router worked, but was impaired by old hold-downs and so was no detour. c7485ff fixes that. The seed went from 231
+violations to one TCP stall of 3.10 s, in a second period of loss. In seed 9325016 a flow's last datagram took 3.20 s; its path was not traced.
+Seeds 9065484, 6912653 and 3177359 failed on c426c64 with TCP stalls of up to 3.7 s beyond the backoff, and were not repeated.
+
+The final code's 15 fresh runs had 421,000 flows, 4.8M messages and 190 rewinds. Its run with power losses on ten machines had 31,920 flows
+and no violation, and took 2.7 core-hours. The longest stall, 1.15 s, followed the loss of a shard together with an etcd member.

@@ -66,6 +66,9 @@ Corrections on the way:
   starting router lost replies for slices that it had not yet learned. It now holds those for its first 0.5 s.
 - Routes were withdrawn only once a link to a peer router was degraded. At 300 kbit/s those links mostly went up and down, so
   that took 3 s, and one TCP connection exceeded the audit's stall limit (seed 3619039). A degraded link to a shard now suffices.
+- That alone showed no gain. The delay before a withdrawal is now 250 ms instead of 1 s if most shards avoid the router. With the
+  other changes of c426c64, three of five failed audit seeds then passed.
+- A peer that was only impaired by old hold-downs was no detour either, so 96% of replies were lost or late for as long as a limit lasted.
 - One overloaded bundle excused the delay of a whole sample, although bursts cause brief overloads. It now takes most of
   the bundles. This was found by reading, and has only a unit test.
 
@@ -124,5 +127,5 @@ of e25ec1e, which counts only the losses of most hosts, also had none.
 - Nothing was repeated with 64 shards, and the withdrawal of routes has not run against a BGP speaker.
 - Round trips under 250 ms, and loss under 2%, count as healthy.
 - Degraded routers are avoided however few remain, which can overload the rest.
-- The audit's seed 3619039 still fails its stall limit of 3 s while it limits a router's rate. With the earlier withdrawal, UDP
-  stalled for at most 1.5 s, but four TCP connections for up to 4.0 s, probably through their backoff. So that change shows no gain.
+- A rate-limited router still fails the [audit's](audit.md#two-more-rounds) stall limit of 3 s in rare cases, by 0.1 and 0.2 s on the final code.
+  With a limit towards the hosts, loss recurs 2 to 3 s after it has ended, which is sooner than any hold-down. The cause was not traced.
