@@ -87,11 +87,12 @@ log records, so with a long round trip a busy log could starve the snapshot.
 |---|---|---|
 | 461d3c2 | 4 s in 197 s | Valid. Nothing broke. Slices accumulated on one shard (buddy-layout.md), and one gap was 300 ms. |
 | 32cf2cd | 1,316 s in 234 s | Invalid. 1.4M flows lost first packets, from before the first pause on, and the shards counted no refusal. 428 flows broke. |
+| 401871b | 2 s in 197 s | Valid, and met every bound. The longest gap was 51 ms, and no SYN was shed. |
 
 The 300 ms are the deliberate wait of a recently deposed buddy. It stays, because it is what keeps starved shards from flapping.
 
 In the second run the routers probably shed the SYNs, but their counters were not kept. The heavy loss began 2 s before the audit.
-Starvation is the likely cause; the run cannot exclude a regression after aa3130d, which lost nothing in six short runs at peak.
+Starvation is the likely cause, since the third run has later code.
 
 ## Failed attempts
 

@@ -46,6 +46,37 @@ the longest stall of an established probe flow, in ms; lossy gaps merge into one
   shard's flow waited over 32 ms, so admission took 2 s to recover. Shedding now starts after 200 ms only if the socket's
   buffer is a quarter full, and otherwise after 1 s.
 
+## Against 0.2.0
+
+Each run had 8 CPUs of an otherwise idle 32-vCPU VM. Version 0.2.0 and 401871b ran side by side, with their CPUs swapped in the
+second pair. The three runs of 0f06f6d, which waits for a long queue, ran together on another VM. No run reused a port early.
+
+| Version | vCPU time withheld, s | Broken flows | Failed connects | Probe stall, s | TCP stall, s | Drops at the full socket |
+|---|---|---|---|---|---|---|
+| 0.2.0 | 0.5 | 68,067 | 226k | 43 | 60 | 6.2M |
+| 401871b | | 0 | 635k | 1.8 | 8.5 | 226k |
+| 0.2.0, invalid by a late probe | 24 | 79,239 | 252k | 49 | 60 | 6.5M |
+| 401871b, failed | | 1 | 654k | 3.8 | 16.6 | 336k |
+| 0.2.0 | 15 | 74,179 | 276k | 43 | 60 | 6.4M |
+| 401871b | | 0 | 691k | 1.9 | 4.1 | 292k |
+| 0f06f6d | 3 | 0 | 676k | 1.9 | 7.5 | 230k |
+| 0f06f6d | | 0 | 687k | 2.7 | 8.7 | 452k |
+| 0f06f6d | | 0 | 682k | 1.7 | 8.2 | 242k |
+
+The socket still overflows. 0f06f6d sheds no sooner than 401871b, so its passes do not show that the broken flow's cause is gone.
+
+At peak, one run each:
+
+| Workload | 401871b | 0f06f6d |
+|---|---|---|
+| The rolling restart that broke 13,113 flows | None broke; gap 149 ms; at least 95,671 SYNs shed | None broke; gap 130 ms; 29,377 refusals |
+| ... and its check of the refusal counters | Failed; the checker did not yet count the routers' drops | Failed: 323 more refusals than lost first packets |
+| 20 faults | 234 SYNs shed; admission after 2.0 s | None shed, although 676 s of vCPU time were withheld (invalid) |
+| `peak.toml`, with 485 s of vCPU time withheld (invalid) | None broke; 230,335 SYNs shed; 312,927 drops at full sockets | Not run |
+
+The last run also failed `max_lost_mapping_count`. That count includes a flow of the crashed shard whose last reply is lost
+for any reason, so the overflows could explain it, but the run's examples were not kept.
+
 ## Cost and limits
 
 - Admission that avoids backlogs also makes batches smaller. With short connections the router delivered 188,000
