@@ -157,23 +157,37 @@ TEST(CheckpointTest, HandoffToADistantBuddySendsTheBacklogBeforeItStalls) {
   EXPECT_LT(ToMilliseconds(sim.GetMaxPacketDelay(first_packet)), 40);
 }
 
-TEST(CheckpointTest, SynRelayedByAResumedOwnerDoesNotRevertAFin) {
-  using packet::tcp::kAck, packet::tcp::kFin, packet::tcp::kSyn;
+// Calls `send_syn_copy` between the two FINs of a session of `session_age`.
+void ExpectCloseDespiteSynCopy(Duration session_age,
+                               absl::FunctionRef<void(RawFlow&)> send_syn_copy) {
+  using packet::tcp::kAck, packet::tcp::kFin;
   OwnershipScenario sim(GetOptions());
   sim.cluster().PauseNode(kShardA);
   ASSERT_TRUE(sim.WaitForRole(kShardB, Role::kOwner));
   sim.cluster().ResumeNode(kShardA);
   sim.RunFor(500ms);
   RawFlow flow(sim, MakeFixedPortSpec(sim, Protocol::kTcp));
+  sim.RunFor(session_age);
   flow.ExchangePacket(Side::kVm, {.sequence = 1, .ack = 1, .payload = "data"});
   flow.ExchangePacket(Side::kServer, {.tcp_flags = kFin | kAck, .sequence = 1, .ack = 5});
   flow.ExchangePacket(Side::kVm, {.sequence = 5, .ack = 2});
   // The copy that waited in the paused owner's socket, for a session that the new owner created.
-  EXPECT_TRUE(flow.ExchangePacket(Side::kVm, {.tcp_flags = kSyn}).empty());
+  send_syn_copy(flow);
   flow.ExchangePacket(Side::kVm, {.tcp_flags = kFin | kAck, .sequence = 5, .ack = 2});
   flow.ExchangePacket(Side::kServer, {.sequence = 2, .ack = 6});
   sim.RunFor(3 * kClosedTimeout);
   EXPECT_EQ(CountSessions(sim), 0);
+}
+
+TEST(CheckpointTest, SynRelayedByAResumedOwnerDoesNotRevertAFin) {
+  ExpectCloseDespiteSynCopy(0s, [](RawFlow& flow) {
+    EXPECT_TRUE(flow.ExchangePacket(Side::kVm, {.tcp_flags = packet::tcp::kSyn}).empty());
+  });
+}
+
+TEST(CheckpointTest, SynCopyDoesNotRevertAFinOfAnOlderSession) {
+  ExpectCloseDespiteSynCopy(
+      3s, [](RawFlow& flow) { flow.ExchangePacket(Side::kVm, {.tcp_flags = packet::tcp::kSyn}); });
 }
 
 TEST(CheckpointTest, IdleSessionExpiresDespiteFrequentCrashes) {
@@ -227,26 +241,6 @@ TEST(CheckpointTest, ReplayedResetDoesNotCloseATupleWhoseReuseWasForgotten) {
   flow.ExchangePacket(Side::kVm, {.tcp_flags = kRst, .sequence = kOldSequence});
   sim.RunFor(2 * kClosedTimeout);
   EXPECT_TRUE(flow.IsTranslated(Side::kServer, {.sequence = 1, .ack = 1}));
-}
-
-TEST(CheckpointTest, SynCopyDoesNotRevertAFinOfAnOlderSession) {
-  using packet::tcp::kAck, packet::tcp::kFin, packet::tcp::kSyn;
-  OwnershipScenario sim(GetOptions());
-  sim.cluster().PauseNode(kShardA);
-  ASSERT_TRUE(sim.WaitForRole(kShardB, Role::kOwner));
-  sim.cluster().ResumeNode(kShardA);
-  sim.RunFor(500ms);
-  RawFlow flow(sim, MakeFixedPortSpec(sim, Protocol::kTcp));
-  sim.RunFor(3s);
-  flow.ExchangePacket(Side::kVm, {.sequence = 1, .ack = 1, .payload = "data"});
-  flow.ExchangePacket(Side::kServer, {.tcp_flags = kFin | kAck, .sequence = 1, .ack = 5});
-  flow.ExchangePacket(Side::kVm, {.sequence = 5, .ack = 2});
-  // The copy that waited in the paused owner's socket, for a session that the new owner created.
-  flow.ExchangePacket(Side::kVm, {.tcp_flags = kSyn});
-  flow.ExchangePacket(Side::kVm, {.tcp_flags = kFin | kAck, .sequence = 5, .ack = 2});
-  flow.ExchangePacket(Side::kServer, {.sequence = 2, .ack = 6});
-  sim.RunFor(3 * kClosedTimeout);
-  EXPECT_EQ(CountSessions(sim), 0);
 }
 
 }  // namespace
