@@ -12,6 +12,7 @@
 #include "base/check.h"
 #include "base/field_codec.h"
 #include "base/status.h"
+#include "nat/session.h"
 #include "nat/tcp_tracker.h"
 #include "nat/tick.h"
 #include "packet/flow_key.h"
@@ -28,10 +29,12 @@ struct Binding {
   Endpoint public_endpoint;
   packet::FlowKey flow;
   VmId vm{};
-  uint32_t router_hint = 0;
+  uint16_t router_hint = 0;
+  SliceId referrer = kNoReferrer;
 
   constexpr void VisitFields(auto visit) {
-    visit(public_endpoint, flow.tenant, flow.protocol, flow.inside, flow.remote, vm, router_hint);
+    visit(public_endpoint, flow.tenant, flow.protocol, flow.inside, flow.remote, vm, router_hint,
+          referrer);
   }
 };
 

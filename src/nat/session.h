@@ -16,6 +16,9 @@ namespace shardnat::nat {
 // A session's index in one table, from 1. Ids are dense, reused, and differ between replicas.
 using SessionId = uint32_t;
 
+// The Session::referrer of a session that its flow's home has created.
+inline constexpr SliceId kNoReferrer{0xffff};
+
 enum class SessionStatus : uint8_t {
   kFree,
   kPending,      // The Create is not committed. Outbound packets wait.
@@ -34,7 +37,8 @@ struct alignas(kCacheLineSize) Session {
   Ipv4Address public_address;
   Tick last_packet_tick = 0;
   // Opaque to the table. Replicas get the value that it has at the Create or at a snapshot.
-  uint32_t router_hint = 0;
+  uint16_t router_hint = 0;
+  SliceId referrer = kNoReferrer;  // The slice that had no port for the flow and sent it here.
   TcpTracker tcp_tracker;
   packet::Protocol protocol : 5 = packet::Protocol::kTcp;
   SessionStatus status : 3 = SessionStatus::kFree;

@@ -105,11 +105,11 @@ FlowProgress SessionLifetimes::DescribeProgress(Time now, const Session& session
 }
 
 SessionRecord SessionLifetimes::DescribeSession(Time now, const Session& session) const {
-  return {
-      .binding = {session.GetPublicEndpoint(), session.GetFlow(), session.vm, session.router_hint},
-      .progress = DescribeProgress(now, session),
-      .age = std::max<Tick>(ToTickCount(GetAge(now, session)), 1),
-      .takeover_age = GetMinimumAge(clock_.ToTick(now), GetTakeoverTick(session))};
+  return {.binding = {session.GetPublicEndpoint(), session.GetFlow(), session.vm,
+                      session.router_hint, session.referrer},
+          .progress = DescribeProgress(now, session),
+          .age = std::max<Tick>(ToTickCount(GetAge(now, session)), 1),
+          .takeover_age = GetMinimumAge(clock_.ToTick(now), GetTakeoverTick(session))};
 }
 
 void SessionLifetimes::ApplyProgress(Time now, Session& session, const FlowProgress& progress) {

@@ -10,6 +10,7 @@ namespace {
 
 // Expiry pauses at this backlog, which bounds the work of one commit or change of ownership.
 constexpr size_t kMaxUncommittedDeleteCount = 2048;
+constexpr int kMaxPortDrawCount = 16;
 
 }  // namespace
 
@@ -101,16 +102,22 @@ void SessionTable::QuarantineAllPorts(Time now) {
 }
 
 SessionTable::CreateResult SessionTable::Create(Time now, const packet::FlowKey& flow, VmId vm,
-                                                uint32_t router_hint, uint32_t syn_sequence) {
+                                                uint16_t router_hint, uint32_t syn_sequence,
+                                                SliceId referrer,
+                                                absl::FunctionRef<bool(Endpoint)> is_withheld) {
   SHARDNAT_CHECK(is_owner_ && FindByFlow(flow) == nullptr);
-  const PortAllocator::Choice choice =
-      allocator_.ChoosePort(flow, vm, random_, [this](PortIndex port) { PrefetchIdByPort(port); });
-  if (choice.refusal != PortRefusal::kNone) return {.refusal = choice.refusal};
-  const CreateRecord record{{GetPortSpace().ToEndpoint(choice.port), flow, vm, router_hint},
-                            syn_sequence};
-  Session& session = AddSession(now, record, SessionStatus::kPending);
-  uncommitted_creates_.push_back({LogRecord(record), GetId(session)});
-  return {&session};
+  for (int count = 0; count < kMaxPortDrawCount; ++count) {
+    const PortAllocator::Choice choice = allocator_.ChoosePort(
+        flow, vm, random_, [this](PortIndex port) { PrefetchIdByPort(port); });
+    if (choice.refusal != PortRefusal::kNone) return {.refusal = choice.refusal};
+    const Endpoint public_endpoint = GetPortSpace().ToEndpoint(choice.port);
+    if (is_withheld(public_endpoint)) continue;
+    const CreateRecord record{{public_endpoint, flow, vm, router_hint, referrer}, syn_sequence};
+    Session& session = AddSession(now, record, SessionStatus::kPending);
+    uncommitted_creates_.push_back({LogRecord(record), GetId(session)});
+    return {&session};
+  }
+  return {.refusal = PortRefusal::kExhausted};
 }
 
 PortRefusal SessionTable::CheckCreate(const packet::FlowKey& flow, VmId vm) const {
@@ -191,7 +198,7 @@ void SessionTable::PrefetchRemovals(std::span<const SessionId> ids) const {
 }
 
 Session& SessionTable::AddSession(Time now, const CreateRecord& record, SessionStatus status) {
-  const auto& [public_endpoint, flow, vm, router_hint] = record.binding;
+  const auto& [public_endpoint, flow, vm, router_hint, referrer] = record.binding;
   allocator_.BindPort(GetPortSpace().ToIndex(public_endpoint), flow.tenant);
   Session& session = InsertSession(Session{.vm = vm,
                                            .tenant = flow.tenant,
@@ -199,6 +206,7 @@ Session& SessionTable::AddSession(Time now, const CreateRecord& record, SessionS
                                            .remote_address = flow.remote.address,
                                            .public_address = public_endpoint.address,
                                            .router_hint = router_hint,
+                                           .referrer = referrer,
                                            .tcp_tracker = TcpTracker(record.syn_sequence),
                                            .protocol = flow.protocol,
                                            .status = status,

@@ -112,8 +112,11 @@ class SessionTable : public SessionStore {
   bool AreAllPortsQuarantined() const { return allocator_.GetFullQuarantineDeadline().has_value(); }
 
   // Adds a pending session for `flow`, which must have none in any status, and logs its Create.
-  CreateResult Create(Time now, const packet::FlowKey& flow, VmId vm, uint32_t router_hint,
-                      uint32_t syn_sequence = 0);
+  // It takes no public endpoint for which `is_withheld` returns true.
+  CreateResult Create(
+      Time now, const packet::FlowKey& flow, VmId vm, uint16_t router_hint,
+      uint32_t syn_sequence = 0, SliceId referrer = kNoReferrer,
+      absl::FunctionRef<bool(Endpoint)> is_withheld = [](Endpoint) { return false; });
   // Whether Create() would refuse `flow`.
   PortRefusal CheckCreate(const packet::FlowKey& flow, VmId vm) const;
   // Logs the Delete of the live `session`. The commit removes it and quarantines its port.
