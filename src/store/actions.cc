@@ -129,6 +129,25 @@ absl::StatusOr<Epoch> GetInitialEpoch(const ClusterState& state, Ipv4Prefix pref
   return epoch;
 }
 
+// Whether the last slice with some address in `prefix` may have left live flows.
+bool InheritsLostFlows(const ClusterState& state, Ipv4Prefix prefix) {
+  std::vector<Ipv4Prefix> lost_prefixes;
+  for (const auto& [id, slice] : state.slices) {
+    if (!slice.prefix.Overlaps(prefix)) continue;
+    std::erase_if(lost_prefixes, [later = slice.prefix](Ipv4Prefix lost) {
+      return later.Overlaps(lost) && later.length <= lost.length;
+    });
+    if (slice.inherits_lost_flows) lost_prefixes.push_back(slice.prefix);
+  }
+  return !lost_prefixes.empty();
+}
+
+absl::StatusOr<const SliceRecord*> FindSlice(const ClusterState& state, SliceId slice) {
+  const SliceRecord* record = state.slices.Find(slice);
+  if (record != nullptr && !record->removed) return record;
+  return MakeError(absl::StatusCode::kNotFound, "slice {} does not exist", ToNumber(slice));
+}
+
 }  // namespace
 
 absl::StatusOr<Transaction> PlanRegistration(const ClusterState& state,
@@ -183,6 +202,7 @@ absl::StatusOr<Transaction> PlanSliceCreation(const ClusterState& state, ShardId
       .initial_epoch = epoch};
   for (uint32_t index = 0; index < count; ++index) {
     record.id = static_cast<SliceId>(first_id + index);
+    record.inherits_lost_flows = InheritsLostFlows(state, record.prefix);
     AddCompareAndSwap(transaction, record, 0);
     record.prefix.base.value += record.prefix.GetAddressCount();
   }
@@ -266,6 +286,7 @@ absl::StatusOr<Transaction> PlanRemoval(const ClusterState& state, ShardId shard
   for (SliceRecord& slice : GetNativeSlices(state, shard)) {
     ++slice.generation;
     slice.removed = true;
+    slice.inherits_lost_flows = HoldsBuckets(state, slice.id) || MayHaveLostFlows(state, slice);
     AddCompareAndSwap(transaction, slice, slice.revision);
   }
   MapChange change(state);
@@ -276,16 +297,24 @@ absl::StatusOr<Transaction> PlanRemoval(const ClusterState& state, ShardId shard
 
 absl::StatusOr<Transaction> PlanSliceReset(const ClusterState& state, SliceId slice,
                                            ShardId new_owner) {
-  const SliceRecord* record = state.slices.Find(slice);
-  if (record == nullptr || record->removed) {
-    return MakeError(absl::StatusCode::kNotFound, "slice {} does not exist", ToNumber(slice));
-  }
+  ASSIGN_OR_RETURN(const SliceRecord* record, FindSlice(state, slice));
   ASSIGN_OR_RETURN(const ShardRegistration* registration, FindMember(state, new_owner));
   const ReplicaId owner{new_owner, registration->incarnation};
   Transaction transaction;
   // A replica that the record names is not gone: an earlier attempt has applied.
   if (record->owner == owner || record->buddy == owner) return transaction;
   AddCompareAndSwap(transaction, MakeResetRecord(*record, owner), record->revision);
+  return transaction;
+}
+
+absl::StatusOr<Transaction> PlanSliceReopening(const ClusterState& state, SliceId slice,
+                                               Epoch initial_epoch) {
+  ASSIGN_OR_RETURN(const SliceRecord* record, FindSlice(state, slice));
+  Transaction transaction;
+  UpdateIntent(state, record->native_shard, transaction, [&](ShardIntent& intent) {
+    Epoch& reopened_epoch = intent.reopened_epochs[slice];
+    reopened_epoch = std::max(reopened_epoch, initial_epoch);
+  });
   return transaction;
 }
 

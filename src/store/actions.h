@@ -45,6 +45,10 @@ absl::StatusOr<Transaction> PlanRemoval(const ClusterState& state, ShardId shard
 absl::StatusOr<Transaction> PlanSliceReset(const ClusterState& state, SliceId slice,
                                            ShardId new_owner);
 
+// The operator's statement that the flows which `slice` lost before `initial_epoch` have ended.
+absl::StatusOr<Transaction> PlanSliceReopening(const ClusterState& state, SliceId slice,
+                                               Epoch initial_epoch);
+
 // Replaces all of the tenant's overrides.
 Transaction PlanTenantSettings(const ClusterState& state, TenantId tenant,
                                const TenantSettings& settings);

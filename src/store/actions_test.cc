@@ -89,5 +89,17 @@ TEST_F(ActionsTest, ReusedPrefixGetsHigherEpoch) {
   EXPECT_EQ(GetNativeSlices(state(), ShardId{0}).at(0).initial_epoch, 3);
 }
 
+TEST_F(ActionsTest, ForcedRemovalLeavesLostFlowsUntilTheOperatorReopensTheSlice) {
+  EXPECT_FALSE(MayHaveLostFlows(state(), GetNativeSlices(state(), ShardId{0}).at(0)));
+  Apply(PlanRemoval(state(), ShardId{0}, /*discard_sessions=*/true));
+  AddShard(0);
+  const std::vector<SliceRecord> slices = GetNativeSlices(state(), ShardId{0});
+  EXPECT_TRUE(MayHaveLostFlows(state(), slices[0]));
+  Apply(PlanSliceReopening(state(), slices[0].id, slices[0].initial_epoch));
+  EXPECT_FALSE(MayHaveLostFlows(state(), slices[0]));
+  EXPECT_TRUE(MayHaveLostFlows(state(), slices[1]));
+  EXPECT_TRUE(MayHaveLostFlows(state(), MakeResetRecord(slices[0], slices[0].owner)));
+}
+
 }  // namespace
 }  // namespace shardnat::store

@@ -29,6 +29,14 @@ bool HoldsBuckets(const ClusterState& state, SliceId slice) {
   return entry != nullptr && (entry->weight > 0 || state.map->IsPreviousHolder(slice));
 }
 
+bool MayHaveLostFlows(const ClusterState& state, const SliceRecord& slice) {
+  if (slice.reset_count == 0 && !slice.inherits_lost_flows) return false;
+  const ShardIntent* intent = state.intents.Find(slice.native_shard);
+  if (intent == nullptr) return true;
+  const auto reopened = intent->reopened_epochs.find(slice.id);
+  return reopened == intent->reopened_epochs.end() || reopened->second < slice.initial_epoch;
+}
+
 bool HoldsReplicas(const ClusterState& state, ShardId shard) {
   return std::any_of(state.slices.begin(), state.slices.end(), [&](const auto& entry) {
     const SliceRecord& record = entry.second;

@@ -21,6 +21,10 @@ std::vector<SliceRecord> GetNativeSlices(const ClusterState& state, ShardId shar
 // session and can get none.
 bool HoldsBuckets(const ClusterState& state, SliceId slice);
 
+// Whether flows may have lost sessions on the addresses of `slice` before its initial epoch, and no
+// operator has declared them ended.
+bool MayHaveLostFlows(const ClusterState& state, const SliceRecord& slice);
+
 // Whether HoldsBuckets() is true for any native slice of the shard.
 bool IsPrefixInUse(const ClusterState& state, ShardId shard);
 

@@ -98,6 +98,7 @@ Transaction::Write EncodeRecord(const SliceRecord& record) {
   message.set_initial_epoch(record.initial_epoch);
   message.set_reset_count(record.reset_count);
   message.set_removed(record.removed);
+  message.set_inherits_lost_flows(record.inherits_lost_flows);
   return MakeWrite(GetSliceKey(record.id), message.SerializeAsString());
 }
 
@@ -112,6 +113,7 @@ absl::StatusOr<SliceRecord> DecodeSliceRecord(const KeyValue& entry) {
                      .initial_epoch = message.initial_epoch(),
                      .reset_count = message.reset_count(),
                      .removed = message.removed(),
+                     .inherits_lost_flows = message.inherits_lost_flows(),
                      .revision = entry.revision};
   if (message.has_buddy()) record.buddy = DecodeReplica(message.buddy());
   return record;
@@ -151,17 +153,26 @@ Transaction::Write EncodeRecord(const ShardIntent& record) {
   message.set_generation(record.generation);
   message.set_membership(static_cast<proto::Intent::Membership>(record.membership));
   message.set_evacuated_incarnation(record.evacuated_incarnation);
+  for (const auto& [slice, initial_epoch] : record.reopened_epochs) {
+    proto::Reopening& reopening = *message.add_reopenings();
+    reopening.set_slice(ToNumber(slice));
+    reopening.set_initial_epoch(initial_epoch);
+  }
   return MakeWrite(GetIntentKey(record.id), message.SerializeAsString());
 }
 
 absl::StatusOr<ShardIntent> DecodeShardIntent(const KeyValue& entry) {
   ASSIGN_OR_RETURN(const auto message, DecodeMessage<proto::Intent>(entry));
   if (!proto::Intent::Membership_IsValid(message.membership())) return MakeMalformedError(entry);
-  return ShardIntent{.id = static_cast<ShardId>(message.id()),
+  ShardIntent intent{.id = static_cast<ShardId>(message.id()),
                      .generation = message.generation(),
                      .membership = static_cast<Membership>(message.membership()),
                      .evacuated_incarnation = message.evacuated_incarnation(),
                      .revision = entry.revision};
+  for (const proto::Reopening& reopening : message.reopenings()) {
+    intent.reopened_epochs[static_cast<SliceId>(reopening.slice())] = reopening.initial_epoch();
+  }
+  return intent;
 }
 
 Transaction::Write EncodeRecord(const TenantRecord& record) {

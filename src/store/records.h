@@ -3,6 +3,7 @@
 // The store's records other than the slice record. In each, `revision` is that of the key and is
 // not part of the value, and `generation` increases with every write.
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -40,6 +41,8 @@ struct ShardIntent {
   Membership membership = Membership::kActive;
   // The incarnation that must hand over all its replicas; 0 for none.
   Incarnation evacuated_incarnation = 0;
+  // By native slice, the SliceRecord::initial_epoch whose lost flows an operator declared ended.
+  std::map<SliceId, Epoch> reopened_epochs;
 
   Revision revision = 0;
 

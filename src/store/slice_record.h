@@ -32,6 +32,8 @@ struct SliceRecord {
   Epoch initial_epoch = 0;
   uint32_t reset_count = 0;  // How often both replicas were lost.
   bool removed = false;      // The record remains so that a later slice gets a higher epoch.
+  // A removed slice with these addresses may have left live flows. On a removed slice, it did.
+  bool inherits_lost_flows = false;
 
   Revision revision = 0;  // Of the key; not part of the value.
 
