@@ -35,6 +35,7 @@ enum class FrameType : uint8_t {
   kDirectoryRequest,
   kDirectoryReply,
   kTenantRecords,
+  kStoreRelay,
   // Consumed by the link itself.
   kStateChunk,
   kStateAck,
@@ -137,7 +138,8 @@ struct SliceMessageHeader {
     kTenantRecords,
     kSummaryRequest,
     kSummaryPage,
-    kRefusedPackets
+    kRefusedPackets,
+    kReferral,
   };
 
   SliceId slice{};  // The destination.
