@@ -83,3 +83,11 @@ for any reason, so the overflows could explain it, but the run's examples were n
   packets/s, against 239,000 to 354,000 with the first three variants.
 - A router cannot recognize a new UDP flow. Unresponsive traffic that is spread over many tenants, or that comes from the
   internet faster than a worker can read it, still overflows the queues.
+
+## Exact counts
+
+The shares were first estimated in 1,024 hashed counters. Tenants 1 and 30 had the same counter, so tenant 30 lost 97% of its
+packets when tenant 1 flooded. A unit test with 2,000 quiet VMs beside one flood found 9 such victims. More counters or a keyed
+hash would only make victims rarer. The counts already halve whenever their sum reaches 16,384, so a hash table with one entry
+for each nonzero count is exact and has at most that many entries. The average is still taken over at most 1,024 senders: over
+all of them, a flood with random source addresses would put every sender of two packets above it.

@@ -74,7 +74,8 @@ void OverloadShedder::RecordPoll(Time now, InputState input_state) {
 
 std::optional<RouterDrop> OverloadShedder::ShedOutbound(const wire::OutboundHeader& header,
                                                         Bytes packet) {
-  const SenderClass sender_class = ClassifySender(ToNumber(header.tenant), ToNumber(header.vm));
+  const SenderClass sender_class =
+      ClassifySender({wire::GetAccount(header.tenant), ToNumber(header.vm)});
   vm_limits_.CountPacket(header.vm, sender_class == SenderClass::kFlooding);
   const packet::PacketView view = packet::ParsePacket(packet);
   if (view.kind == packet::PacketKind::kTcp && view.IsInitialSyn()) {
@@ -88,8 +89,9 @@ std::optional<RouterDrop> OverloadShedder::ShedOutbound(const wire::OutboundHead
 
 std::optional<RouterDrop> OverloadShedder::ShedInbound(Bytes packet, int segment_count) {
   AddSynTokens(segment_count);
-  const SenderClass sender_class = ClassifySender(packet::ipv4::GetSourceAddress(packet).value,
-                                                  packet::ipv4::GetAddressPair(packet));
+  const SenderClass sender_class =
+      ClassifySender({wire::GetAccount(packet::ipv4::GetSourceAddress(packet)),
+                      packet::ipv4::GetDestinationAddress(packet).value});
   if (ShouldDrop(sender_class)) return RouterDrop::kOverloadFlood;
   return std::nullopt;
 }
@@ -115,9 +117,9 @@ void OverloadShedder::DecreaseShedding(Duration duration) {
   if (drop_odds_ < kMinOdds) drop_odds_ = 0;
 }
 
-OverloadShedder::SenderClass OverloadShedder::ClassifySender(uint64_t account, uint64_t sender) {
-  const bool is_busy = account_shares_.CountFrame(account) != Share::kBelowAverage;
-  const bool is_flooding = account_shares_.GetFraction(account) >= kMinFloodFraction;
+OverloadShedder::SenderClass OverloadShedder::ClassifySender(ShareEstimator::Sender sender) {
+  const bool is_busy = account_shares_.CountFrame({sender.account}) != Share::kBelowAverage;
+  const bool is_flooding = account_shares_.GetFraction({sender.account}) >= kMinFloodFraction;
   if (!(is_busy || is_flooding) || sender_shares_.CountFrame(sender) == Share::kBelowAverage) {
     return SenderClass::kQuiet;
   }
@@ -140,7 +142,7 @@ void OverloadShedder::AddSynTokens(int packet_count) {
 }
 
 bool OverloadShedder::AdmitSyn(TenantId tenant) {
-  const Share share = syn_shares_.CountFrame(ToNumber(tenant));
+  const Share share = syn_shares_.CountFrame({wire::GetAccount(tenant)});
   if (tokens_per_syn_ == 0) return true;
   const int token_count = static_cast<int>(tokens_per_syn_);
   if (syn_token_count_ < token_count + (share == Share::kBelowAverage ? 0 : kReservedSynTokenCount))

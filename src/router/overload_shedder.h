@@ -44,8 +44,8 @@ class OverloadShedder {
   std::optional<RouterDrop> ShedInbound(Bytes packet, int segment_count);
   void IncreaseShedding(Duration duration);
   void DecreaseShedding(Duration duration);
-  // Counts a packet. `sender` identifies a part of `account`.
-  SenderClass ClassifySender(uint64_t account, uint64_t sender);
+  // Counts a packet of `sender` and of its whole account.
+  SenderClass ClassifySender(ShareEstimator::Sender sender);
   bool ShouldDrop(SenderClass sender_class);
   void AddSynTokens(int packet_count);
   bool AdmitSyn(TenantId tenant);

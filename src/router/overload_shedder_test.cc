@@ -132,6 +132,32 @@ TEST_F(OverloadShedderTest, DropsAndLimitsOnlyTheFloodingVm) {
   EXPECT_FALSE(shedder_.IsActive());
 }
 
+TEST_F(OverloadShedderTest, LimitsNoOtherTenantOrVmForAFlood) {
+  senders_ = {{1, 1, tcp::kAck, 3'000}};
+  for (uint32_t id = 2; id <= 1'000; ++id) {
+    senders_.push_back({id, id, tcp::kAck, 1});
+    senders_.push_back({1, 1'000 + id, tcp::kAck, 1});
+  }
+  SendPackets(700ms, InputState::kBacklogged);
+  SendPackets(300ms, InputState::kBacklogged);
+  EXPECT_GT(senders_[0].drop_fraction, 0.95);
+  for (size_t index = 1; index < senders_.size(); ++index) {
+    EXPECT_EQ(senders_[index].drop_fraction, 0) << "VM " << senders_[index].vm;
+  }
+}
+
+TEST_F(OverloadShedderTest, DropsNoOtherTenantsSynsForASynFlood) {
+  for (uint32_t tenant = 2; tenant <= 60; ++tenant) {
+    shedder_ = {};
+    shedder_.SetQueueLong(true);
+    senders_ = {{1, 1, tcp::kSyn, 50}, {1, 1, tcp::kAck, 256}, {tenant, tenant, tcp::kSyn, 1}};
+    SendPackets(355ms, InputState::kBacklogged);
+    SendPackets(40ms, InputState::kBacklogged);
+    EXPECT_GT(senders_[0].drop_fraction, 0.9);
+    EXPECT_EQ(senders_[2].drop_fraction, 0) << "tenant " << tenant;
+  }
+}
+
 class OverloadedFabricTest : public ::testing::Test, public TestFabric {
  protected:
   void SetRouterInputState(InputState state) {

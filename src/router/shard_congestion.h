@@ -22,7 +22,7 @@ class ShardCongestion {
     if (!IsCongested(shard) || !wire::HasPacket(frame.type)) return false;
     const bool is_severe =
         shard.GetUnacknowledgedByteCount() > kSevereCongestionFactor * congestion_byte_count_;
-    return shares_.CountFrame(wire::GetAccount(frame)) >=
+    return shares_.CountFrame({wire::GetAccount(frame)}) >=
            (is_severe ? Share::kAtLeastAverage : Share::kMajority);
   }
   // Call it at every poll.

@@ -2,32 +2,31 @@
 
 #include <algorithm>
 
-#include "base/mix_bits.h"
-
 namespace shardnat::router {
 namespace {
 
-// All counts are halved when their sum reaches this value, and after each interval.
-constexpr uint32_t kDecayFrameCount = 16'384;
 constexpr Duration kDecayInterval = 100ms;
 // Fewer frames do not tell a flood from a burst.
 constexpr uint32_t kMinSampleFrameCount = 512;
+// The average is taken over at most this many senders. Otherwise a flood with random source
+// addresses would put every sender of two frames above the average.
+constexpr size_t kMaxSenderCountInAverage = 1'024;
 
 }  // namespace
 
-Share ShareEstimator::CountFrame(uint64_t account) {
-  if (total_frame_count_ == kDecayFrameCount) HalveCounts();
-  uint16_t& count = frame_counts_[GetIndex(account)];
-  if (count++ == 0) ++active_account_count_;
+Share ShareEstimator::CountFrame(Sender sender) {
+  if (total_frame_count_ == kMaxFrameCount) HalveCounts();
+  const uint32_t count = ++frame_counts_[sender];
   if (++total_frame_count_ < kMinSampleFrameCount) return Share::kBelowAverage;
   if (count > total_frame_count_ / 2) return Share::kMajority;
-  return count * active_account_count_ >= total_frame_count_ ? Share::kAtLeastAverage
-                                                             : Share::kBelowAverage;
+  const size_t sender_count = std::min(GetSenderCount(), kMaxSenderCountInAverage);
+  return count * sender_count >= total_frame_count_ ? Share::kAtLeastAverage : Share::kBelowAverage;
 }
 
-double ShareEstimator::GetFraction(uint64_t account) const {
-  return static_cast<double>(frame_counts_[GetIndex(account)]) /
-         std::max(total_frame_count_, kMinSampleFrameCount);
+double ShareEstimator::GetFraction(Sender sender) const {
+  const auto entry = frame_counts_.find(sender);
+  if (entry == frame_counts_.end()) return 0;
+  return static_cast<double>(entry->second) / std::max(total_frame_count_, kMinSampleFrameCount);
 }
 
 void ShareEstimator::AdvanceTime(Time now) {
@@ -35,18 +34,13 @@ void ShareEstimator::AdvanceTime(Time now) {
   if (total_frame_count_ == 0) decay_time_ = now + kDecayInterval;
 }
 
-size_t ShareEstimator::GetIndex(uint64_t account) {
-  return MixBits(account) >> (64 - kIndexBitCount);
-}
-
 void ShareEstimator::HalveCounts() {
   total_frame_count_ = 0;
-  active_account_count_ = 0;
-  for (uint16_t& count : frame_counts_) {
+  for (auto& [sender, count] : frame_counts_) {
     count /= 2;
     total_frame_count_ += count;
-    active_account_count_ += count != 0 ? 1 : 0;
   }
+  absl::erase_if(frame_counts_, [](const auto& entry) { return entry.second == 0; });
 }
 
 }  // namespace shardnat::router

@@ -1,35 +1,48 @@
 #pragma once
 
-#include <array>
-#include <cstddef>
 #include <cstdint>
+#include <utility>
 
+#include "absl/container/flat_hash_map.h"
 #include "base/time.h"
+#include "wire/hold_queue.h"
 
 namespace shardnat::router {
 
 enum class Share : uint8_t { kBelowAverage, kAtLeastAverage, kMajority };
 
-// Estimates each account's share of the recent frames. Accounts are hashed into a fixed table.
+// Measures each sender's share of the recent frames. No two senders share a counter. Memory is
+// bounded, because the counts decay and a sender whose count reaches 0 is removed.
 class ShareEstimator {
  public:
-  // Counts one frame of `account`, and returns the account's share. Every share is kBelowAverage
-  // while all accounts together send under 2,500 frames/s.
-  Share CountFrame(uint64_t account);
-  // Returns the account's part of the recent frames, from 0 to 1.
-  double GetFraction(uint64_t account) const;
+  struct Sender {
+    wire::Account account = 0;
+    uint64_t part = 0;  // Such as a VM of a tenant. 0 if the whole account is measured.
+
+    bool operator==(const Sender&) const = default;
+    template <typename Hash>
+    friend Hash AbslHashValue(Hash hash, Sender sender) {
+      return Hash::combine(std::move(hash), sender.account, sender.part);
+    }
+  };
+
+  // All counts are halved when their sum reaches this value, which thus bounds GetSenderCount().
+  static constexpr uint32_t kMaxFrameCount = 16'384;
+
+  // Counts one frame of `sender`, and returns the sender's share. Every share is kBelowAverage
+  // while all senders together send under 2,500 frames/s.
+  Share CountFrame(Sender sender);
+  // Returns the sender's part of the recent frames, from 0 to 1.
+  double GetFraction(Sender sender) const;
+  size_t GetSenderCount() const { return frame_counts_.size(); }
   // Lets the counts decay. Call it at every poll; it needs no timer.
   void AdvanceTime(Time now);
 
  private:
-  static constexpr int kIndexBitCount = 10;
-
-  static size_t GetIndex(uint64_t account);
   void HalveCounts();
 
-  std::array<uint16_t, size_t{1} << kIndexBitCount> frame_counts_{};
+  absl::flat_hash_map<Sender, uint32_t> frame_counts_;  // Each is positive.
   uint32_t total_frame_count_ = 0;
-  uint32_t active_account_count_ = 0;
   Time decay_time_;
 };
 

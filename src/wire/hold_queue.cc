@@ -8,7 +8,6 @@
 namespace shardnat::wire {
 namespace {
 
-constexpr Account kFirstRemoteAccount = Account{1} << 32;
 // An empty buffer keeps its pooled memory unless it has held more than this.
 constexpr size_t kMaxRetainedByteCount = size_t{256} << 10;
 
@@ -23,8 +22,7 @@ Account GetAccount(const Frame& frame) {
     case FrameType::kDelivery:
       return GetAccount(frame.GetHeader<DeliveryHeader>().tenant);
     case FrameType::kInbound:
-      return kFirstRemoteAccount +
-             packet::ipv4::GetSourceAddress(frame.GetPayload<InboundHeader>()).value;
+      return GetAccount(packet::ipv4::GetSourceAddress(frame.GetPayload<InboundHeader>()));
     default:
       return kControlAccount;
   }

@@ -14,6 +14,7 @@ namespace shardnat::wire {
 using Account = uint64_t;
 
 constexpr Account GetAccount(TenantId tenant) { return ToNumber(tenant); }
+constexpr Account GetAccount(Ipv4Address remote) { return (Account{1} << 32) + remote.value; }
 // For all frames without a packet.
 inline constexpr Account kControlAccount = Account{2} << 32;
 // For all packets from the internet that are known to have no session.
