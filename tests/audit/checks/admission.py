@@ -2,7 +2,7 @@
 
 import bisect
 import collections
-from typing import Iterator, Optional
+from typing import Iterator
 
 from audit.checks.charges import Charge, list_charges
 from audit.checks.violation import Violation
@@ -10,10 +10,11 @@ from audit.flows import Flow
 from audit.history import History, is_in_any_interval
 from audit.plan import (CAPPED_TENANT, DEFAULT_TENANT, FAIR_SHARE_ALPHA, SAME_REMOTE_QUARANTINE_S,
                         SESSION_CAP, SHORT_TIMEOUT_TENANT)
-from audit.records import Action, Effect, Open, Status
+from audit.records import Action, Effect, Status
 
 _MIN_CAP_UTILIZATION = 0.95
 _ADMISSION_DELAY_S = 1.0  # A flow can lose its quota to one that was opened this much later.
+_REFUSAL_LAG_S = 0.5  # A refusal can be based on a count of free ports that is this old.
 
 
 def check_session_cap(history: History) -> Iterator[Violation]:
@@ -55,34 +56,28 @@ def _may_be_near_cap(flow: Flow, charges: list[Charge]) -> bool:
 
 
 def _may_exceed_port_share(history: History, flow: Flow, charges: list[Charge]) -> bool:
-    """Whether the tenant may hold FAIR_SHARE_ALPHA times the unrestricted ports of its slice."""
+    """Whether the tenant may hold FAIR_SHARE_ALPHA times the cluster's unrestricted free ports."""
     time = flow.opening.time
-    homes = _find_home_slices(history, flow)
-    held_counts = collections.Counter(
-        charge.prefix for charge in charges
-        if charge.flow.opening.time <= time < charge.end_time + SAME_REMOTE_QUARANTINE_S)
+    held_count = sum(
+        charge.prefix is not None
+        and charge.flow.opening.time <= time < charge.end_time + SAME_REMOTE_QUARANTINE_S
+        for charge in charges)
+    return held_count >= FAIR_SHARE_ALPHA * max(_count_free_ports(history, time), 1)
+
+
+def _count_free_ports(history: History, time: float) -> int:
+    """Returns a lower bound on the ports that a flow could get at `time`, from any slice."""
     # A slice reports no ports during a change of its owner.
-    status = [status for status in history.list_records(Status) if status.end_time <= time
-              and all(row["ports"] for prefix, row in status.slices.items() if prefix in homes)][-1]
+    status = [status for status in history.list_records(Status)
+              if status.end_time <= max(time - _REFUSAL_LAG_S, history.plan.start_time)
+              and all(row["ports"] for row in status.slices.values())][-1]
+    changing_shards = {action.target for action in history.list_records(Action)
+                       if action.name in ("add", "interrupted_add", "drain", "undrain")
+                       and action.time < time and status.time < action.end_time + _REFUSAL_LAG_S}
+    open_shards = {shard for shard, row in status.shards.items()
+                   if row["state"] == "active"} - changing_shards
     taken_counts = collections.Counter(
         history.find_slice(other.bindings[0].public_endpoint) for other in history.flows.values()
         if status.time <= other.opening.time <= time and other.bindings)
-    return any(held_counts[prefix] >= FAIR_SHARE_ALPHA * max(
-        row["ports"]["free"] - row["ports"]["restricted"] - taken_counts[prefix], 1)
-        for prefix, row in status.slices.items() if row["ports"] and prefix in homes)
-
-
-def _find_home_slices(history: History, flow: Flow) -> set[Optional[str]]:
-    """Returns the slices of the same address pair's flows under the same map, or else all."""
-    def get_placement_key(opening: Open) -> tuple[int, int, str, int]:
-        return (opening.tenant, opening.host, opening.server_address,
-                bisect.bisect(change_times, opening.time))
-
-    change_times = sorted(time for action in history.list_records(Action)
-                          if action.name in ("add", "interrupted_add", "drain", "undrain")
-                          for time in (action.time, action.end_time + _ADMISSION_DELAY_S))
-    key = get_placement_key(flow.opening)
-    return {history.find_slice(other.bindings[0].public_endpoint)
-            for other in history.list_tenant_flows(flow.opening.tenant)
-            if get_placement_key(other.opening) == key and other.bindings
-            } or set(history.native_shards)
+    return sum(max(row["ports"]["free"] - row["ports"]["restricted"] - taken_counts[prefix], 0)
+               for prefix, row in status.slices.items() if row["native_shard"] in open_shards)

@@ -3,6 +3,7 @@
 import math
 from typing import Iterator
 
+from audit.checks.charges import UNVERIFIED_CLOSE_DELAY_S
 from audit.checks.violation import Violation
 from audit.flows import Flow
 from audit.history import History, is_in_any_interval
@@ -50,13 +51,18 @@ def check_closed_sessions(history: History) -> Iterator[Violation]:
     last_flows = {flow.inside_tuple: flow for flow in history.flows.values()}
     for time, tenant, host, inside_port, server_address, state in history.list_records(Session):
         flow = last_flows[tenant, host, "tcp", inside_port, server_address]
-        if flow.close_time + _MAX_CLOSE_DELAY_S < time and not _may_miss_close(history, flow):
+        if (flow.close_time + _MAX_CLOSE_DELAY_S < time
+                and not _may_outlive_close(history, flow, time)):
             yield Violation(flow.close_time, f"its session is {state} "
                             f"{time - flow.close_time:.0f} s after the close", flow)
 
 
-def _may_miss_close(history: History, flow: Flow) -> bool:
-    """Whether the last segment may be lost, or reached an isolated owner that then failed."""
+def _may_outlive_close(history: History, flow: Flow, time: float) -> bool:
+    """Whether the session of the closed `flow` may still exist at `time`.
+
+    It may if the last segment was lost, and for a while if that reached an isolated owner that
+    then failed.
+    """
     close_time = flow.close_time
     if is_in_any_interval(close_time, history.list_fault_windows(flow.opening.host, Effect.LOSS,
                                                                  Effect.OUTAGE)):
@@ -67,8 +73,10 @@ def _may_miss_close(history: History, flow: Flow) -> bool:
         and any(event.name == "fin" and action.time < event.time < action.end_time
                 for event in flow.events)]
     return any(isolation.time < close_time and flow.opening.time < isolation.end_time
+               and time < max(close_time, isolation.end_time + LEASE_S) + UNVERIFIED_CLOSE_DELAY_S
                and history.has_changed_owner(flow, isolation.time, isolation.end_time + LEASE_S)
-               and any(isolation.time < time < isolation.end_time for time in flow.activity_times)
+               and any(isolation.time < activity_time < isolation.end_time
+                       for activity_time in flow.activity_times)
                for isolation in isolations)
 
 
@@ -80,7 +88,7 @@ def _may_continue_session(history: History, flow: Flow) -> bool:
         and is_in_any_interval(time, history.list_fault_windows(None, Effect.REFUSAL, Effect.LOSS,
                                                                 Effect.OUTAGE)))
     return any(earlier.inside_tuple == flow.inside_tuple and earlier.opening.time < time
-               and (follows_takeover or _may_miss_close(history, earlier))
+               and (follows_takeover or _may_outlive_close(history, earlier, time))
                for earlier in history.flows.values())
 
 

@@ -51,7 +51,36 @@ def test_ports_may_be_refused_only_above_the_fair_share(run, held_count, free_co
     for _ in range(held_count):
         run.add_flow(0, tenant=2)
     run.add_status(1, ports={"free": free_count, "restricted": 0})
-    run.add_status(1.5, ports=None)
+    run.add_status(1.2, ports=None)
     run.add_event(run.add_flow(2, tenant=2, is_admitted=False), CLIENT, 2, "EHOSTUNREACH")
     run.add_status(PLAN.stop_time, refusal_count=1, reason="ports_exhausted")
+    assert run.list_failed_checks() == expected
+
+
+def add_port_refusal(run, time):
+    run.add_event(run.add_flow(time, tenant=2, is_admitted=False), CLIENT, time, "EHOSTUNREACH")
+    run.add_status(PLAN.stop_time, refusal_count=1, reason="ports_exhausted", epoch=2)
+
+
+@pytest.mark.parametrize("time, expected", [(70, []), (90, ["new_flows"])])
+def test_connection_that_spans_a_failover_is_charged_for_a_minute(run, time, expected):
+    for _ in range(16):
+        run.add_event(run.add_flow(1, "tcp_client_abort", tenant=2), CLIENT, 12, "abort")
+    run.add_action(10, 10, "crash", Effect.REFUSAL)
+    for sample_time, epoch in ((9.9, 1), (10.1, 2), (time - 1, 2)):
+        run.add_status(sample_time, epoch=epoch, ports={"free": 2, "restricted": 0})
+    add_port_refusal(run, time)
+    assert [name for name in run.list_failed_checks() if name != "slice_records"] == expected
+
+
+@pytest.mark.parametrize("other_state, expected", [("active", ["new_flows"]), ("drained", [])])
+def test_free_ports_of_another_active_slice_forbid_a_refusal(run, other_state, expected):
+    for _ in range(16):
+        run.add_flow(0, tenant=2)
+    run.add_status(1, ports={"free": 2, "restricted": 0})
+    status = run.records[-1]
+    status.shards["shard-1"] = status.shards["shard-0"] | {"state": other_state}
+    status.slices["198.18.0.1/32"] = status.slices["198.18.0.0/32"] | {
+        "native_shard": "shard-1", "ports": {"free": 1, "restricted": 0}}
+    add_port_refusal(run, 2)
     assert run.list_failed_checks() == expected

@@ -40,8 +40,10 @@ def test_session_may_outlive_a_reset_only_if_that_may_be_lost(run, effect, expec
     assert run.list_failed_checks() == expected
 
 
-@pytest.mark.parametrize("fin_time, expected", [(9, ["closed_sessions"]), (10.5, [])])
-def test_only_a_fin_that_the_failed_owner_could_not_log_may_be_missed(run, fin_time, expected):
+@pytest.mark.parametrize("fin_time, list_time, expected", [
+    (9, 40, ["closed_sessions"]), (10.5, 79, []), (10.5, 81, ["closed_sessions"])])
+def test_fin_that_the_failed_owner_could_not_log_keeps_a_session_for_a_minute(
+        run, fin_time, list_time, expected):
     flow = run.add_flow(0, "tcp_server_half_closed")
     run.add_action(10, 11, "limit_rate", Effect.REFUSAL)
     run.add_message(flow, CLIENT, 10.5)
@@ -49,7 +51,7 @@ def test_only_a_fin_that_the_failed_owner_could_not_log_may_be_missed(run, fin_t
     for sender, receiver, time in ((SERVER, CLIENT, fin_time), (CLIENT, SERVER, 20)):
         run.add_event(flow, sender, time, "fin")
         run.add_event(flow, receiver, time + 0.01, "eof")
-    run.records.append(Session(PLAN.close_time, 1, 0, flow, "203.0.113.10", "half_closed"))
+    run.records.append(Session(list_time, 1, 0, flow, "203.0.113.10", "half_closed"))
     assert [name for name in run.list_failed_checks() if name != "slice_records"] == expected
 
 
