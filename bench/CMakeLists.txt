@@ -1,1 +1,2 @@
 add_subdirectory(generator)
+add_subdirectory(spinner)

@@ -45,3 +45,20 @@ short trials fell from 12 ms to 0.82 ms; at 800,000 it fell from 0.84 to 0.73 ms
 not the product's.
 
 The search for the saturated rate now takes steps of 15% instead of 40%, which also finds higher rates for both sides.
+
+## CPU time
+
+`/proc/stat` can count an interrupt on an idle CPU as idle time, which would favor whichever side works in interrupts.
+CPU time is now what a spinner on each measured CPU loses. On a quiet 4-vCPU VM, in cores:
+
+| Load | Reference | Spinner |
+|---|---|---|
+| None | 0 | 0.019 to 0.038 |
+| A thread that is busy for a part of each millisecond (its own CPU clock) | 0.11, 0.48, 0.86 | 0.14, 0.50, 0.87 |
+| 20,000 datagrams/s steered to an idle CPU by RPS (`/proc/stat`) | 0.02 to 0.08 in three runs, and 0.22 to 0.36 in three others | 0.18 to 0.26 in all six |
+
+The idle cost is timer ticks and the hypervisor. It is not subtracted, so a side with two measured CPUs pays it twice.
+
+`SCHED_IDLE` alone failed. With autogroups it ranks a thread only within its session, and a `SCHED_BATCH` thread, such as the
+NAPI threads that do all of the peer's work, then waited 3 to 7 ms at p99 for the spinner. No rate would have met the 1 ms limit.
+A normal thread did not show this. In a cgroup with `cpu.idle` the wait is 0.1 ms, which includes 0.05 ms of timer slack.

@@ -13,6 +13,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
+from .accounting import measure_accounting
 from .buddy_layout import measure_buddy_layout
 from .cases import (Case, Figures, list_overhead_cases, list_peer_cases, list_scaling_cases,
                     measure_connection_overload, measure_memory, measure_overload)
@@ -31,7 +32,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         prog="scripts/bench", description="Runs the benchmarks of docs/performance.md.")
     parser.add_argument("suite", choices=["peer", "scaling", "overhead", "streams", "failover",
-                                          "buddies", "overload", "flood", "memory"])
+                                          "buddies", "overload", "flood", "memory", "accounting"])
     parser.add_argument("--json", action="store_true", help="print JSON instead of a table")
     parser.add_argument("--case", action="append", help="run only this case of the suite")
     parser.add_argument("--runs", type=int, choices=range(1, 21), default=3, metavar="1..20",
@@ -105,7 +106,8 @@ def run_suite(arguments: argparse.Namespace) -> list[Row]:
                     for side, value in (("spread", "true"), ("one_buddy", "false"))},
         "overload": {"shardnat": partial(measure_overload, options)},
         "flood": {"shardnat": partial(measure_connection_overload, options)},
-        "memory": {"shardnat": partial(measure_memory, options)}}
+        "memory": {"shardnat": partial(measure_memory, options)},
+        "accounting": {"spinner": measure_accounting}}
     sides = sides_by_suite[arguments.suite]
     if arguments.workload:
         sides = {"shardnat": partial(measure_workload, arguments.workload, arguments.set,

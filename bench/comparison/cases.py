@@ -9,6 +9,7 @@ from functools import partial
 from pathlib import Path
 
 from . import linux_gateway
+from .cpu_meter import CpuMeter
 from .generator import Load
 from .overhead import measure_overhead
 from .rate_search import Rig, find_max_rate, find_saturation_rate, measure_rate
@@ -51,11 +52,12 @@ def _search(start_rig: RigFactory, unit: Load, first_rate: float) -> Figures:
     with open_testbed() as testbed:
         rig = start_rig(testbed)
         measure_rate(rig, unit, first_rate, WARMUP_SECONDS)
-        best = find_max_rate(rig, unit, first_rate)
+        best, count_per_cpu_second = find_max_rate(rig, CpuMeter(testbed, rig.measured_cpus), unit,
+                                                   first_rate)
         saturation_rate = find_saturation_rate(rig, unit, 1.3 * best.rate or first_rate)
         cpu_count = len(rig.measured_cpus)
         return {"per_core": best.rate / cpu_count,
-                "per_cpu_second": best.rate_per_cpu_second,
+                "per_cpu_second": count_per_cpu_second,
                 "p99_delay_ms": best.trial.p99_delay_ms,
                 "saturated_per_core": saturation_rate / cpu_count}
 

@@ -1,9 +1,7 @@
-"""Assigns CPUs, steers the kernel's receive processing to them, and reads their busy time."""
+"""Assigns CPUs, and steers the kernel's receive processing to them."""
 
 import os
-import time
 from collections.abc import Sequence
-from pathlib import Path
 
 from .testbed import NICE, BenchmarkError, Namespace, run_command
 
@@ -47,11 +45,3 @@ def steer_receive(namespace: Namespace, sender: Namespace, device: str, cpus: Se
         os.sched_setaffinity(thread_id, [cpu])
         os.sched_setscheduler(thread_id, os.SCHED_BATCH, os.sched_param(0))
         os.setpriority(os.PRIO_PROCESS, thread_id, NICE)
-
-
-def read_busy_seconds(cpus: Sequence[int]) -> float:
-    """Returns a counter of the time in which `cpus` were not idle, whatever they ran."""
-    names = {f"cpu{cpu}" for cpu in cpus}
-    rows = (line.split() for line in Path("/proc/stat").read_text().splitlines())
-    idle_ticks = sum(int(row[4]) + int(row[5]) for row in rows if row[0] in names)
-    return len(names) * time.monotonic() - idle_ticks / os.sysconf("SC_CLK_TCK")

@@ -4,7 +4,7 @@ import dataclasses
 import logging
 from dataclasses import dataclass
 
-from .cpus import read_busy_seconds
+from .cpu_meter import CpuMeter
 from .generator import Generator, Load, TrialResult
 
 MAX_LOSS_FRACTION = 0.001
@@ -31,7 +31,7 @@ class Rig:
 class Measurement:
     offered_rate: float
     rate: float
-    rate_per_cpu_second: float
+    count: int  # Of delivered packets, or of completed connections.
     trial: TrialResult
 
     @property
@@ -46,28 +46,36 @@ def measure_rate(rig: Rig, unit: Load, rate: float,
     """`unit` is the load at a rate of 1. Without data packets, a rate counts connections."""
     load = dataclasses.replace(unit, seconds=seconds, data_rate=unit.data_rate * rate,
                                short_flow_rate=unit.short_flow_rate * rate)
-    start_seconds = read_busy_seconds(rig.measured_cpus)
     trial = rig.generator.run_trial(load)
-    cpu_seconds = read_busy_seconds(rig.measured_cpus) - start_seconds
     count = trial.received_count if unit.data_rate else trial.completed_flow_count
-    logging.debug("offered %9.0f/s, delivered %9.0f/s, %9.0f per CPU-second, loss %7.3f%%, "
-                  "delay %.3f ms, p99 %.3f ms", rate, count / load.seconds, count / cpu_seconds,
-                  100 * trial.loss_fraction, trial.median_delay_ms, trial.p99_delay_ms)
-    return Measurement(rate, count / load.seconds, count / cpu_seconds, trial)
+    logging.debug("offered %9.0f/s, delivered %9.0f/s, loss %7.3f%%, delay %.3f ms, p99 %.3f ms",
+                  rate, count / load.seconds, 100 * trial.loss_fraction, trial.median_delay_ms,
+                  trial.p99_delay_ms)
+    return Measurement(rate, count / load.seconds, count, trial)
 
 
-def find_max_rate(rig: Rig, unit: Load, first_rate: float) -> Measurement:
-    """Returns the trial at the highest rate that was within the limits, or rates of 0."""
+def find_max_rate(rig: Rig, meter: CpuMeter, unit: Load,
+                  first_rate: float) -> tuple[Measurement, float]:
+    """Returns the trial at the highest rate within the limits, and its count per CPU-second.
+
+    Without such a trial, the rates are 0.
+    """
     best: Measurement | None = None
+    best_count_per_cpu_second = 0.0
     lowest_failed_rate = float("inf")
     rate = first_rate
     while best is None or lowest_failed_rate > SEARCH_PRECISION * best.offered_rate:
         if rate < first_rate / SEARCH_RANGE:
             logging.warning("no rate met the limits on loss and delay; is the machine busy?")
-            return Measurement(0, 0, 0, measure_rate(rig, unit, rate).trial)
-        attempts = (measure_rate(rig, unit, rate) for _ in range(ATTEMPTS_PER_RATE))
-        if passed := next((attempt for attempt in attempts if attempt.is_within_limits), None):
-            best = passed
+            return Measurement(0, 0, 0, measure_rate(rig, unit, rate).trial), 0
+        for _ in range(ATTEMPTS_PER_RATE):
+            start_seconds = meter.read_busy_seconds()
+            attempt = measure_rate(rig, unit, rate)
+            count_per_cpu_second = attempt.count / (meter.read_busy_seconds() - start_seconds)
+            logging.debug("%9.0f per CPU-second", count_per_cpu_second)
+            if attempt.is_within_limits:
+                best, best_count_per_cpu_second = attempt, count_per_cpu_second
+                break
         else:
             lowest_failed_rate = rate
         if best is None:
@@ -75,7 +83,7 @@ def find_max_rate(rig: Rig, unit: Load, first_rate: float) -> Measurement:
         else:
             rate = min(best.offered_rate * SEARCH_FACTOR,
                        (best.offered_rate * lowest_failed_rate) ** 0.5)
-    return best
+    return best, best_count_per_cpu_second
 
 
 def find_saturation_rate(rig: Rig, unit: Load, first_rate: float) -> float:

@@ -105,6 +105,9 @@ class Testbed:
         self.processes[name] = process
         return process
 
+    def add_cleanup(self, function: Callable[..., object], *arguments: object) -> None:
+        self._cleanup.callback(function, *arguments)
+
     def format_log_tails(self) -> str:
         return "".join(f"\n{path.stem}: {line}" for path in sorted(self.directory.glob("*.log"))
                        for line in path.read_text(errors="replace").splitlines()[-5:])
