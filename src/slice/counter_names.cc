@@ -37,7 +37,13 @@ std::string_view GetName(Activity activity) {
                                         "reset_sent",
                                         "icmp_error_sent",
                                         "response_suppressed",
-                                        "uncommitted_handshake_delivered"};
+                                        "uncommitted_handshake_delivered",
+                                        "keepalive_sent",
+                                        "keepalive_reset",
+                                        "flow_referred",
+                                        "referral_returned",
+                                        "referral_recovered",
+                                        "closure_waived"};
   static_assert(kNames.size() == ToNumber(Activity::kCount));
   return kNames[ToNumber(activity)];
 }

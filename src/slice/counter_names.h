@@ -48,6 +48,12 @@ enum class Activity : uint8_t {
   kIcmpErrorSent,
   kResponseSuppressed,  // By `max_responses_per_second`.
   kUncommittedHandshakeDelivered,
+  kKeepaliveSent,
+  kKeepaliveReset,     // A VM has answered with a RST, which is not translated.
+  kFlowReferred,       // To another slice, for lack of a port.
+  kReferralReturned,   // As target, without a session.
+  kReferralRecovered,  // After a reset.
+  kClosureWaived,      // Because every active slice was closed.
   kCount,
 };
 
