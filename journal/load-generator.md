@@ -104,3 +104,16 @@ Each has a test in `defective_gateway_test.cc` that failed before the fix.
 
 The devices have no address, so the kernel drops its copy of each packet. Data segments now have PSH, which keeps the agent
 from merging them. Every packet wakes a process, so one thread on a busy machine was saturated at 40,000 packets/s.
+
+## The slice of a failed connect
+
+Any fault used to excuse every failed connect for 15 s, so a gateway could refuse all new flows after a crash. An excuse
+should cover only the fault's slices, but a refused flow has no public address.
+
+| Option | Result |
+|---|---|
+| Compute the flow's bucket, or ask `trace` | Not built. The checker would believe the gateway, and `trace` fails during the faults that matter. |
+| Bound the failures by the failed shard's share of the flows | Not built. With Zipf traffic one address pair can exceed any share, and no flow could be named. |
+| Take the slices from admitted flows of the same VM and server under the same map | Chosen. It needs only the record. A pair with no admitted flow stays excused by any shard's fault. |
+
+A failed buddy excuses nothing while it can be replaced: a connect fails only after 7 s without one.

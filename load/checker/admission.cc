@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "load/checker/eligibility.h"
+#include "load/checker/fault_scope.h"
 #include "load/checker/predicates.h"
 
 namespace shardnat::load {
@@ -40,12 +41,15 @@ double SelectQuantile(std::vector<float>& values, double quantile) {
   return std::round(*position * kMicrosecondsPerMillisecond) / kMicrosecondsPerMillisecond;
 }
 
-bool IsExcusedByFault(const ObservedRun& run, const FlowRecord& flow) {
-  constexpr Micros kLastSynDelay = 7s;
-  const Interval transmissions{flow.start, std::min(flow.end, flow.start + kLastSynDelay) + 1us};
-  return std::any_of(run.GetFaults().begin(), run.GetFaults().end(), [&](const Fault& fault) {
-    return !fault.event->is_benign && fault.window.Overlaps(transmissions);
-  });
+void CountUnexcusedFailures(const ObservedRun& run, const std::vector<FlowIndex>& failed_flows,
+                            Verdict& verdict) {
+  const FaultScope fault_scope(run, failed_flows);
+  for (const FlowIndex index : failed_flows) {
+    const FlowRecord& flow = run.GetRecord().flows[index];
+    if (fault_scope.ExplainsFailure(flow)) continue;
+    verdict.CountViolation(Metric::kUnexcusedConnectFailureCount,
+                           [&] { return run.DescribeFlow(flow); });
+  }
 }
 
 void MeasureConnectSuccess(const ObservedRun& run, const std::vector<FlowCounts>& seconds,
@@ -148,16 +152,15 @@ void CheckAdmission(const ObservedRun& run, Verdict& verdict) {
   const std::vector<bool> is_eligible = FindEligibleFlows(run);
   std::vector<FlowCounts> seconds(verdict.timeline.size());
   std::vector<FlowCounts> buckets(GetBucketIndex(run.GetWorkload().phases.GetEnd()) + 1);
-  FlowIndex index = 0;
-  for (const FlowRecord& flow : run.GetRecord().flows) {
-    if (!is_eligible[index++]) continue;
+  std::vector<FlowIndex> failed_flows;
+  for (FlowIndex index = 0; index < is_eligible.size(); ++index) {
+    if (!is_eligible[index]) continue;
+    const FlowRecord& flow = run.GetRecord().flows[index];
     seconds[flow.start / 1s].AddFlow(flow);
     buckets[GetBucketIndex(flow.start)].AddFlow(flow);
-    if (flow.has_connect_failed && !IsExcusedByFault(run, flow)) {
-      verdict.CountViolation(Metric::kUnexcusedConnectFailureCount,
-                             [&] { return run.DescribeFlow(flow); });
-    }
+    if (flow.has_connect_failed) failed_flows.push_back(index);
   }
+  CountUnexcusedFailures(run, failed_flows, verdict);
   MeasureConnectSuccess(run, seconds, verdict);
   for (const Fault& fault : run.GetFaults()) {
     EventOutcome& outcome = verdict.events[fault.event_index];

@@ -10,8 +10,8 @@ namespace shardnat::load {
 namespace {
 
 // From `time` on, servers saw `flow` with the endpoint `key`. If the flow had already ended, the
-// sighting stands for a single packet.
-struct Sighting {
+// observation stands for a single packet.
+struct Observation {
   uint64_t key = 0;
   Micros time{};
   Micros flow_end{};
@@ -20,35 +20,43 @@ struct Sighting {
   bool IsLive() const { return time < flow_end; }
 };
 
-uint64_t GetEndpointKey(const FlowRecord& flow, Endpoint endpoint) {
-  return uint64_t{endpoint.address.value} << 17 | uint64_t{endpoint.port} << 1 | flow.is_udp;
+// All protocols share one port space.
+uint64_t GetEndpointKey(Endpoint endpoint) {
+  return uint64_t{endpoint.address.value} << 16 | endpoint.port;
 }
 
-std::vector<Sighting> CollectSightings(const RunRecord& record) {
-  std::vector<Sighting> sightings;
-  sightings.reserve(record.flows.size() + record.stray_packets.size());
+// A flow that reuses a whole inside tuple may continue the session of its predecessor.
+bool HaveSameInsideTuple(const FlowRecord& left, const FlowRecord& right) {
+  return left.vm == right.vm && left.inside_port == right.inside_port &&
+         left.is_udp == right.is_udp && left.GetServerEndpoint() == right.GetServerEndpoint();
+}
+
+std::vector<Observation> CollectObservations(const RunRecord& record) {
+  std::vector<Observation> observations;
+  observations.reserve(record.flows.size() + record.stray_packets.size());
   FlowIndex index = 0;
   for (const FlowRecord& flow : record.flows) {
     if (flow.IsAdmitted()) {
-      sightings.push_back(
-          {GetEndpointKey(flow, flow.GetPublicEndpoint()), flow.admit, flow.end, index});
+      observations.push_back(
+          {GetEndpointKey(flow.GetPublicEndpoint()), flow.admit, flow.end, index});
     }
     ++index;
   }
   for (const StrayPacket& packet : record.stray_packets) {
     const FlowRecord& flow = record.flows[packet.flow];
-    sightings.push_back(
-        {GetEndpointKey(flow, packet.public_endpoint), packet.time, flow.end, packet.flow});
+    observations.push_back(
+        {GetEndpointKey(packet.public_endpoint), packet.time, flow.end, packet.flow});
   }
-  std::sort(sightings.begin(), sightings.end(), [](const Sighting& left, const Sighting& right) {
-    return std::tie(left.key, left.time) < std::tie(right.key, right.time);
-  });
-  return sightings;
+  std::sort(observations.begin(), observations.end(),
+            [](const Observation& left, const Observation& right) {
+              return std::tie(left.key, left.time) < std::tie(right.key, right.time);
+            });
+  return observations;
 }
 
 // `earlier` is live, has the same endpoint as `later`, and is not after it.
-std::optional<Metric> FindConflict(const ObservedRun& run, const Sighting& earlier,
-                                   const Sighting& later) {
+std::optional<Metric> FindConflict(const ObservedRun& run, const Observation& earlier,
+                                   const Observation& later) {
   const Micros error = run.GetClockError();
   const bool is_earlier_live = later.time + error < earlier.flow_end;
   if (!later.IsLive()) {
@@ -66,26 +74,26 @@ void CheckBindings(const ObservedRun& run, Verdict& verdict) {
   const Micros min_reuse_delay = std::max<Micros>(
       0s, run.GetWorkload().timeouts.port_reuse_delay - kTransitMargin - run.GetClockError());
   std::set<std::tuple<Metric, FlowIndex, FlowIndex>> counted_pairs;
-  std::vector<Sighting> holders;  // The flows for which the current endpoint is still reserved.
-  for (const Sighting& sighting : CollectSightings(record)) {
-    std::erase_if(holders, [&](const Sighting& holder) {
-      return holder.key != sighting.key || sighting.time >= holder.flow_end + min_reuse_delay;
+  std::vector<Observation> holders;  // The flows for which the current endpoint is still reserved.
+  for (const Observation& observation : CollectObservations(record)) {
+    std::erase_if(holders, [&](const Observation& holder) {
+      return holder.key != observation.key || observation.time >= holder.flow_end + min_reuse_delay;
     });
     bool is_holder = false;
-    for (const Sighting& holder : holders) {
-      is_holder |= holder.flow == sighting.flow;
+    for (const Observation& holder : holders) {
+      is_holder |= holder.flow == observation.flow;
       const FlowRecord& earlier = record.flows[holder.flow];
-      const FlowRecord& later = record.flows[sighting.flow];
-      if (earlier.vm == later.vm && earlier.inside_port == later.inside_port) continue;
-      const std::optional<Metric> metric = FindConflict(run, holder, sighting);
-      const auto [first, second] = std::minmax(holder.flow, sighting.flow);
+      const FlowRecord& later = record.flows[observation.flow];
+      if (HaveSameInsideTuple(earlier, later)) continue;
+      const std::optional<Metric> metric = FindConflict(run, holder, observation);
+      const auto [first, second] = std::minmax(holder.flow, observation.flow);
       if (!metric || !counted_pairs.emplace(*metric, first, second).second) continue;
       verdict.CountViolation(*metric, [&] {
-        return fmt::format("at {:.3f} s: {}; and {}", ToSeconds(sighting.time),
+        return fmt::format("at {:.3f} s: {}; and {}", ToSeconds(observation.time),
                            run.DescribeFlow(earlier), run.DescribeFlow(later));
       });
     }
-    if (sighting.IsLive() && !is_holder) holders.push_back(sighting);
+    if (observation.IsLive() && !is_holder) holders.push_back(observation);
   }
 }
 

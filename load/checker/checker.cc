@@ -36,10 +36,6 @@ std::vector<EventOutcome> ListEvents(const ObservedRun& run) {
 }
 
 void CopyCounts(const RunRecord& record, Verdict& verdict) {
-  verdict.metrics[Metric::kMisdeliveredPacketCount] = record.packet_counts.misdelivered;
-  verdict.metrics[Metric::kCorruptedPacketCount] = record.packet_counts.corrupted;
-  verdict.metrics[Metric::kDuplicatePacketCount] = record.packet_counts.duplicate;
-  verdict.metrics[Metric::kInvalidPacketForwardedCount] = record.packet_counts.invalid_forwarded;
   verdict.InitializeMetrics({Metric::kUnscriptedExitCount, Metric::kFailedOperationCount});
   for (const std::string& text : record.unscripted_exits) {
     verdict.CountViolation(Metric::kUnscriptedExitCount, [&] { return text; });
@@ -48,6 +44,7 @@ void CopyCounts(const RunRecord& record, Verdict& verdict) {
     verdict.CountViolation(Metric::kFailedOperationCount, [&] { return text; });
   }
   verdict.gateway_counters = record.gateway_counters;
+  verdict.topology = record.topology;
 }
 
 }  // namespace
@@ -59,8 +56,8 @@ Verdict CheckRun(const Workload& workload, const RunRecord& record, Tier tier, M
       std::chrono::ceil<std::chrono::seconds>(workload.phases.GetEnd()).count());
   CopyCounts(record, verdict);
   for (const auto check :
-       {CheckFlowSurvival, CheckStalls, CheckBindings, CheckPlacement, CheckRefusals,
-        CheckSessionCaps, CheckAdmission, MeasureLoad, CheckValidity}) {
+       {CheckPacketDefects, CheckFlowSurvival, CheckStalls, CheckBindings, CheckPlacement,
+        CheckRefusals, CheckSessionCaps, CheckAdmission, MeasureLoad, CheckValidity}) {
     check(run, verdict);
   }
   return verdict;

@@ -22,6 +22,7 @@ Ipv4Address GetShardAddress(uint8_t shard) { return Ipv4Address::FromOctets(198,
 class CheckerTest : public testing::Test {
  protected:
   CheckerTest() {
+    record_.topology = {.shards = {0, 1}, .router_count = 1, .public_address_count = 2};
     for (const int shard : {0, 1, 2})
       record_.routes.push_back({0s, {GetShardAddress(shard)}, shard});
   }
@@ -89,20 +90,33 @@ TEST_F(CheckerTest, MappingOfAHalfOpenFlowMustSurviveACrash) {
   EXPECT_EQ(GetMetric(kLostMappingCount), 0);
 }
 
-TEST_F(CheckerTest, DoubleBindingNeedsOverlapOneProtocolAndTwoSockets) {
+TEST_F(CheckerTest, DoubleBindingNeedsAnOverlapBeyondTheClockError) {
   const FlowRecord& first = AddFlow(10s, 20s);
-  FlowRecord& second = AddFlow(19990ms, 30s);
-  second.public_port = first.public_port;
+  AddFlow(19990ms, 30s).public_port = first.public_port;
   EXPECT_EQ(GetMetric(kDoubleBindingCount), 1);
   EXPECT_EQ(GetMetric(kDoubleBindingCount, Tier::kTarget, 20ms), 0);
   EXPECT_EQ(GetMetric(kEarlyPortReuseCount, Tier::kTarget, 20ms), 1);
-  second.is_udp = true;
-  EXPECT_EQ(GetMetric(kDoubleBindingCount), 0);
-  second.is_udp = false;
-  second.inside_port = first.inside_port;
-  EXPECT_EQ(GetMetric(kDoubleBindingCount), 0);
-  second.vm = 1;
-  EXPECT_EQ(GetMetric(kDoubleBindingCount), 1);
+}
+
+TEST_F(CheckerTest, OnlyFlowsWithTheSameInsideTupleMayShareAnEndpoint) {
+  const FlowRecord& first = AddFlow(10s, 20s);
+  FlowRecord& second = AddFlow(10s, 20s);
+  const std::array<void (*)(FlowRecord&), 5> changes = {
+      [](FlowRecord& flow) { flow.is_udp = true; },
+      [](FlowRecord& flow) { ++flow.server_address.value; },
+      [](FlowRecord& flow) { ++flow.server_port; }, [](FlowRecord& flow) { ++flow.inside_port; },
+      [](FlowRecord& flow) { ++flow.vm; }};
+  for (const auto& [admit, metric] :
+       {std::pair{15s, kDoubleBindingCount}, {21s, kEarlyPortReuseCount}}) {
+    for (size_t index = 0; index < changes.size(); ++index) {
+      second = first;
+      second.start = second.admit = admit;
+      second.end = 30s;
+      EXPECT_EQ(GetMetric(metric), 0);
+      changes[index](second);
+      EXPECT_EQ(GetMetric(metric), 1) << GetName(metric) << ", change " << index;
+    }
+  }
 }
 
 TEST_F(CheckerTest, ReuseMustWaitForTheDelayAndForStalePackets) {
@@ -262,14 +276,110 @@ TEST_F(CheckerTest, BenignFaultExcusesNoConnectFailure) {
   EXPECT_EQ(GetMetric(kUnexcusedConnectFailureCount), 1);
 }
 
-TEST_F(CheckerTest, FairShareExcusesOnlyPermittedFlowsAtTheThreshold) {
-  // The threshold is 8/9 of the 64,512 ports of the slice.
-  for (int index = 0; index < 57'343; ++index) AddFlow(10s, 40s);
-  AddRefusedFlow(20s).allows_port_refusal = true;
-  AddRefusedFlow(20s);
-  EXPECT_EQ(GetMetric(kUnexcusedConnectFailureCount), 2);
-  AddFlow(10s, 40s);
-  EXPECT_EQ(GetMetric(kUnexcusedConnectFailureCount), 1);
+// Three shards, and a failed connect at 12 s whose address pair has used shard 1.
+class FailedConnectTest : public CheckerTest {
+ protected:
+  FailedConnectTest() {
+    record_.topology.shards = {0, 1, 2};
+    AddFlow(6s, 7s, 1);
+    AddRefusedFlow(12s);
+  }
+
+  bool IsExcused() const { return GetMetric(kUnexcusedConnectFailureCount) == 0; }
+};
+
+TEST_F(FailedConnectTest, CrashExcusesOnlyTheSlicesOfItsShard) {
+  AddEvent(Action::kCrash, {10s, 20s}, kShard0);
+  EXPECT_FALSE(IsExcused());
+  record_.events.back().target.indexes = {1};
+  record_.routes.push_back({10050ms, {GetShardAddress(1)}, 2});
+  EXPECT_TRUE(IsExcused());
+}
+
+TEST_F(FailedConnectTest, AnySliceOfTheAddressPairExcuses) {
+  AddEvent(Action::kPartition, {10s, 20s}, kShard0, kAllShards);
+  EXPECT_FALSE(IsExcused());
+  AddFlow(30s, 31s, 0);
+  EXPECT_TRUE(IsExcused());
+}
+
+TEST_F(FailedConnectTest, SliceIsUnknownWithoutAFlowOfThePairUnderTheSameMap) {
+  AddEvent(Action::kCrash, {10s, 20s}, kShard0);
+  record_.flows.front().vm = 1;
+  EXPECT_TRUE(IsExcused());
+  record_.flows.front().vm = 0;
+  AddEvent(Action::kDrain, {8s, 8s}, {Role::kShard, {1}, true});
+  EXPECT_TRUE(IsExcused());
+  AddFlow(30s, 31s, 2);
+  EXPECT_FALSE(IsExcused());
+}
+
+TEST_F(FailedConnectTest, HostFaultExcusesOnlyItsHostsAndRouterFaultAll) {
+  WorkloadEvent& event = AddEvent(Action::kRestartHosts, {10s, 20s}, {Role::kHost, {1}, true});
+  EXPECT_FALSE(IsExcused());
+  record_.events.back().target.indexes = {0};
+  EXPECT_TRUE(IsExcused());
+  event.action = Action::kCrash;
+  record_.events.back().target = {Role::kRouter, {1}, true};
+  EXPECT_TRUE(IsExcused());
+}
+
+TEST_F(FailedConnectTest, ControlPlaneFaultExcusesOnlyTogetherWithAShardFault) {
+  AddEvent(Action::kPause, {10s, 20s}, {Role::kControlPlane, {0}});
+  EXPECT_FALSE(IsExcused());
+  AddEvent(Action::kCrash, {11s, 20s}, kShard0);
+  EXPECT_TRUE(IsExcused());
+}
+
+TEST_F(FailedConnectTest, FaultThatLeavesNoBuddyExcusesEverySlice) {
+  AddEvent(Action::kCrash, {10s, 20s}, kShard0);
+  EXPECT_FALSE(IsExcused());
+  AddEvent(Action::kCrash, {11s, 20s}, {Role::kShard, {2}, true});
+  EXPECT_TRUE(IsExcused());
+}
+
+class PortRefusalTest : public CheckerTest {
+ protected:
+  PortRefusalTest() { AddRefusedFlow(20s).allows_port_refusal = true; }
+
+  void AddFlows(int count, uint8_t shard, uint32_t tenant = 0) {
+    for (int index = 0; index < count; ++index) {
+      FlowRecord& flow = AddFlow(10s, 40s, shard);
+      flow.tenant = tenant;
+      flow.public_port = kFirstPublicPort + used_port_counts_[shard]++;
+    }
+  }
+  bool IsExcused() const { return GetMetric(kUnexcusedConnectFailureCount) == 0; }
+
+  std::array<int, 3> used_port_counts_{};
+};
+
+TEST_F(PortRefusalTest, FairShareIsThatOfTheWholeCluster) {
+  AddFlows(kPortsPerPublicAddress, 0);
+  EXPECT_FALSE(IsExcused());
+  // The threshold is 8/9 of the 129,024 ports of the two active shards.
+  AddFlows(114'687 - kPortsPerPublicAddress, 1);
+  EXPECT_FALSE(IsExcused());
+  AddFlows(1, 1);
+  EXPECT_TRUE(IsExcused());
+  record_.flows.front().allows_port_refusal = false;
+  EXPECT_FALSE(IsExcused());
+}
+
+TEST_F(PortRefusalTest, SmallTenantIsExcusedOnlyByAFullCluster) {
+  AddFlows(kPortsPerPublicAddress, 0, 1);
+  AddFlows(kPortsPerPublicAddress - 1, 1, 1);
+  EXPECT_FALSE(IsExcused());
+  AddFlows(1, 1, 1);
+  EXPECT_TRUE(IsExcused());
+}
+
+TEST_F(PortRefusalTest, PortsOfAddedShardsAreFreeAndThoseOfDrainingShardsAreNot) {
+  AddFlows(kPortsPerPublicAddress, 0);
+  AddEvent(Action::kDrain, {15s, 15s}, {Role::kShard, {1}, true});
+  EXPECT_TRUE(IsExcused());
+  AddEvent(Action::kAddShard, {16s, 17s}, {Role::kShard, {2}, true});
+  EXPECT_FALSE(IsExcused());
 }
 
 TEST_F(CheckerTest, RedundancyRecoveryEndsWithTheFirstProtectedSample) {
@@ -287,6 +397,26 @@ TEST_F(CheckerTest, CostIsMeasuredInTheCostWindow) {
   EXPECT_EQ(GetMetric(kPacketsPerTotalCpuS), 1000);
   EXPECT_EQ(GetMetric(kShardMemoryBytesPerSession), 1000);
   EXPECT_EQ(GetMetric(kShardSessionImbalance), 1.5);
+}
+
+TEST_F(CheckerTest, LoadIsRelativeToTheObservedTopology) {
+  workload_.cost_window = {1s, 3s};
+  record_.topology = {.shards = {0, 1, 2, 5}, .public_address_count = 16};
+  for (const int shard : {0, 1}) AddFlow(1s, 9s, shard);
+  EXPECT_EQ(GetMetric(kShardSessionImbalance), 2);
+  EXPECT_DOUBLE_EQ(GetMetric(kTcpPortUtilization), 2.0 / 16 / kPortsPerPublicAddress);
+}
+
+TEST_F(CheckerTest, MisdeliveryNamesTheFlowOfAnotherGenerator) {
+  AddFlow(10s, 20s);
+  AddFlow(10s, 20s, 1).tenant = 7;
+  record_.generator_flows = {{0, 1, 4}, {1, 1, 5}};
+  record_.defective_packets = {{.time = 11s, .vm = 3, .tenant = 2, .has_tag = true, .generator = 5},
+                               {.time = 12s, .has_tag = true, .generator = 5, .generator_flow = 1}};
+  EXPECT_THAT(CheckRun(workload_, record_, Tier::kBrief).examples.at(kMisdeliveredPacketCount),
+              testing::ElementsAre(
+                  testing::MatchesRegex("at 11.000 s VM 3 of tenant 2 .*shard-1.* of tenant 7,.*"),
+                  testing::Not(HasSubstr("a packet of"))));
 }
 
 TEST_F(CheckerTest, RunIsInvalidIfTooLittleLoadIsOffered) {

@@ -1,5 +1,6 @@
 // The generator and the checker together must notice each kind of defect in a gateway.
 
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -11,16 +12,17 @@ namespace shardnat::load {
 namespace {
 
 using enum Metric;
+using testing::ElementsAre;
+using testing::MatchesRegex;
 
 class DefectiveGatewayTest : public testing::Test {
  protected:
   void AddCrash() { workload_.events.push_back({.action = Action::kCrash, .at = 10s}); }
 
   MetricValues RunAndCheck() {
-    const Verdict verdict =
-        CheckRun(workload_, RunAgainstModelGateway(workload_, defects_), Tier::kTarget);
-    EXPECT_THAT(verdict.invalid_reasons, testing::IsEmpty());
-    return verdict.metrics;
+    verdict_ = CheckRun(workload_, RunAgainstModelGateway(workload_, defects_), Tier::kTarget);
+    EXPECT_THAT(verdict_.invalid_reasons, testing::IsEmpty());
+    return verdict_.metrics;
   }
 
   // Applies `change` to the first packet that a server sends after 10 s.
@@ -36,6 +38,7 @@ class DefectiveGatewayTest : public testing::Test {
 
   Workload workload_ = CreateSmallWorkload();
   GatewayDefects defects_;
+  Verdict verdict_;
 };
 
 TEST_F(DefectiveGatewayTest, CorrectGatewayHasNoViolation) {
@@ -90,6 +93,33 @@ TEST_F(DefectiveGatewayTest, PortSharedBetweenDestinationsIsADoubleBinding) {
   const MetricValues metrics = RunAndCheck();
   EXPECT_GT(metrics.at(kDoubleBindingCount), 0);
   EXPECT_EQ(metrics.at(kBrokenFlowCount), 0);
+}
+
+TEST_F(DefectiveGatewayTest, PortSharedBetweenProtocolsIsADoubleBinding) {
+  defects_.has_ports_per_protocol = true;
+  EXPECT_GT(RunAndCheck().at(kDoubleBindingCount), 0);
+}
+
+TEST_F(DefectiveGatewayTest, PortSharedWithinAnInsideSocketIsADoubleBinding) {
+  defects_.shares_ports_within_socket = true;
+  EXPECT_GT(RunAndCheck().at(kDoubleBindingCount), 0);
+}
+
+TEST_F(DefectiveGatewayTest, CrashExcusesNoRefusalByAnotherShard) {
+  workload_.topology.shard_count = 3;  // So that a buddy remains for shard 1.
+  AddCrash();
+  defects_.refusal_interval = {15s, 25s};
+  // Shard 1 gets 125 connects/s, and those of the first 3 s have no SYN after the interval.
+  EXPECT_GT(RunAndCheck().at(kUnexcusedConnectFailureCount), 300);
+}
+
+TEST_F(DefectiveGatewayTest, CrashExcusesFailedConnectsOnItsOwnShard) {
+  workload_.topology.shard_count = 3;
+  AddCrash();
+  defects_.failover_time = 10s;
+  const MetricValues metrics = RunAndCheck();
+  EXPECT_LT(metrics.at(kConnectSuccessFractionPerS), 0.7);
+  EXPECT_EQ(metrics.at(kUnexcusedConnectFailureCount), 0);
 }
 
 TEST_F(DefectiveGatewayTest, ShortOutageStallsOnlyAffectedFlows) {
@@ -211,11 +241,19 @@ TEST_F(DefectiveGatewayTest, WrongTranslationIsCorruption) {
     std::copy_n(EncodePacket(fields, buffer).begin(), packet.size(), packet.begin());
   });
   EXPECT_EQ(RunAndCheck().at(kCorruptedPacketCount), 1);
+  EXPECT_THAT(verdict_.examples[kCorruptedPacketCount],
+              ElementsAre(MatchesRegex(".* received TCP [0-9.]+:444 > .* to [0-9.]+:443, .*")));
 }
 
 TEST_F(DefectiveGatewayTest, ReplyToAnotherVmIsMisdelivered) {
-  ChangeOneReply([](uint32_t& vm, MutableBytes) { vm ^= 1; });
+  std::string pattern;
+  ChangeOneReply([&pattern](uint32_t& vm, MutableBytes) {
+    pattern = fmt::format("at 10.* s VM {} of tenant .*, a packet of: TCP flow .*, VM {} port .*",
+                          vm ^ 1, vm);
+    vm ^= 1;
+  });
   EXPECT_EQ(RunAndCheck().at(kMisdeliveredPacketCount), 1);
+  EXPECT_THAT(verdict_.examples[kMisdeliveredPacketCount], ElementsAre(MatchesRegex(pattern)));
 }
 
 TEST_F(DefectiveGatewayTest, ForwardedInvalidPacketsAreCounted) {
@@ -225,6 +263,7 @@ TEST_F(DefectiveGatewayTest, ForwardedInvalidPacketsAreCounted) {
   EXPECT_EQ(RunAndCheck().at(kInvalidPacketForwardedCount), 0);
   defects_.adopts_unknown_flows = true;
   EXPECT_EQ(RunAndCheck().at(kInvalidPacketForwardedCount), 128);
+  EXPECT_EQ(verdict_.examples[kInvalidPacketForwardedCount].size(), kMaxExampleCount);
 }
 
 }  // namespace

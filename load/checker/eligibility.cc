@@ -10,8 +10,7 @@ namespace shardnat::load {
 namespace {
 
 constexpr Micros kReleaseMargin = 1s;
-constexpr double kPortRefusalUtilization = 0.85;
-// A tenant may take a port of a slice while it holds less than this multiple of the free ports.
+// A tenant gets a port while it holds less than this multiple of the cluster's free ports.
 constexpr double kFairShareAlpha = 8;
 
 // The longest time for which a correct gateway may count `flow` against its tenant.
@@ -59,52 +58,64 @@ void ExcuseCapRefusals(const ObservedRun& run, const CappedTenant& tenant,
   }
 }
 
-// The use of public ports, as far as `allow_port_refusal` depends on it.
+// Whether `shard` certainly took new flows throughout `interval`.
+bool TakesNewFlows(const ObservedRun& run, int shard, Interval interval) {
+  const auto has_event_before = [&](Action action, Micros Interval::*edge, Micros time) {
+    return std::ranges::any_of(run.FindEvents(action), [&](size_t index) {
+      const EventRecord& event = run.GetRecord().events[index];
+      return event.target.Contains(Role::kShard, shard) && event.interval.*edge < time;
+    });
+  };
+  const bool is_member =
+      std::ranges::binary_search(run.GetRecord().topology.shards, shard) ||
+      has_event_before(Action::kAddShard, &Interval::end, interval.begin - kReleaseMargin);
+  return is_member &&
+         !has_event_before(Action::kDrain, &Interval::begin, interval.end + run.GetClockError());
+}
+
+// Upper bounds on the public ports that `tenants` hold, and a lower bound on the free ones.
 class PortUse {
  public:
-  PortUse(const ObservedRun& run, const std::set<uint32_t>& tenants)
-      : port_count_(GetPublicPortCount(run.GetWorkload().topology)),
-        tcp_ports_(run.GetWorkload().phases) {
-    const Workload& workload = run.GetWorkload();
+  PortUse(const ObservedRun& run, const std::set<uint32_t>& tenants) {
+    const Phases& phases = run.GetWorkload().phases;
+    std::map<Ipv4Prefix, Occupancy> used_ports;
+    for (const RouteRecord& route : run.GetRecord().routes) {
+      used_ports.try_emplace(route.prefix, phases);
+    }
+    for (const uint32_t tenant : tenants) held_ports_.try_emplace(tenant, phases);
     for (const FlowRecord& flow : run.GetRecord().flows) {
       const std::optional<Ipv4Prefix> slice = run.GetRoutes().FindPrefix(flow.public_address);
       if (!flow.IsAdmitted() || !slice) continue;
-      if (!flow.is_udp) tcp_ports_.AddInterval(GetPortHoldInterval(flow, workload.timeouts));
       const Interval interval = GetChargeInterval(run, flow);
-      used_ports_.try_emplace(*slice, workload.phases).first->second.AddInterval(interval);
-      if (!tenants.contains(flow.tenant)) continue;
-      tenant_ports_[flow.tenant]
-          .try_emplace(*slice, workload.phases)
-          .first->second.AddInterval(interval);
+      used_ports.at(*slice).AddInterval(interval);
+      if (tenants.contains(flow.tenant)) held_ports_.at(flow.tenant).AddInterval(interval);
     }
-    tcp_ports_.SumIntervals();
-    for (auto& [slice, ports] : used_ports_) ports.SumIntervals();
-    for (auto& [tenant, slices] : tenant_ports_) {
-      for (auto& [slice, ports] : slices) ports.SumIntervals();
+    for (auto& [tenant, ports] : held_ports_) ports.SumIntervals();
+    free_counts_.resize(GetBucketIndex(phases.GetEnd()) + 1);
+    for (auto& [slice, ports] : used_ports) {
+      ports.SumIntervals();
+      AddFreePorts(run, slice, ports);
     }
   }
 
-  // An outside observer cannot tell which slice refused a flow, so any slice may excuse it.
-  bool ExcusesRefusal(uint32_t tenant, Micros time) const {
-    if (tcp_ports_.GetCount(time) > kPortRefusalUtilization * port_count_) return true;
-    const auto slices = tenant_ports_.find(tenant);
-    if (slices == tenant_ports_.end()) return false;
-    for (const auto& [slice, ports] : slices->second) {
-      const double free_count =
-          static_cast<double>(slice.GetAddressCount()) * kPortsPerPublicAddress -
-          used_ports_.at(slice).GetCount(time);
-      if (ports.GetCount(time) >= kFairShareAlpha * free_count) return true;
-    }
-    return false;
+  bool HasFairShare(uint32_t tenant, Micros time) const {
+    const size_t bucket = std::min(GetBucketIndex(time), free_counts_.size() - 1);
+    return held_ports_.at(tenant).GetCount(time) >= kFairShareAlpha * free_counts_[bucket];
   }
 
  private:
-  using SlicePorts = std::map<Ipv4Prefix, Occupancy>;
+  void AddFreePorts(const ObservedRun& run, Ipv4Prefix slice, const Occupancy& used_ports) {
+    const int native_shard = run.GetRoutes().GetOwner(slice.base, -kNoTime);
+    const double port_count = static_cast<double>(slice.GetAddressCount()) * kPortsPerPublicAddress;
+    for (size_t bucket = 0; bucket < free_counts_.size(); ++bucket) {
+      const Micros time = bucket * kBucketDuration;
+      if (!TakesNewFlows(run, native_shard, {time, time + kBucketDuration})) continue;
+      free_counts_[bucket] += std::max(0.0, port_count - used_ports.GetCount(time));
+    }
+  }
 
-  double port_count_;
-  Occupancy tcp_ports_;
-  SlicePorts used_ports_;
-  std::map<uint32_t, SlicePorts> tenant_ports_;
+  std::map<uint32_t, Occupancy> held_ports_;
+  std::vector<double> free_counts_;  // One for each kBucketDuration.
 };
 
 void ExcusePortRefusals(const ObservedRun& run, std::vector<bool>& is_eligible) {
@@ -119,7 +130,7 @@ void ExcusePortRefusals(const ObservedRun& run, std::vector<bool>& is_eligible) 
     const FlowRecord& flow = flows[index];
     if (!flow.allows_port_refusal) continue;
     for (const Micros time : GetRefusalTimes(flow)) {
-      if (port_use.ExcusesRefusal(flow.tenant, time)) is_eligible[index] = false;
+      if (port_use.HasFairShare(flow.tenant, time)) is_eligible[index] = false;
     }
   }
 }

@@ -53,7 +53,8 @@ void MeasureFlows(const ObservedRun& run, Interval window, Verdict& verdict) {
   for (size_t second = 0; second < verdict.timeline.size(); ++second) {
     verdict.timeline[second].live_flow_count = live_flows.GetCount(second * 1s);
   }
-  const double port_count = GetPublicPortCount(workload.topology);
+  const double port_count =
+      static_cast<double>(run.GetRecord().topology.public_address_count) * kPortsPerPublicAddress;
   verdict.metrics[Metric::kNewFlowsPerS] = new_count / ToSeconds(window.GetDuration());
   verdict.metrics[Metric::kSessionCount] = std::round(mean_live_count);
   verdict.metrics[Metric::kPrefillFlowCount] = prefill_count;
@@ -108,8 +109,7 @@ void MeasureImbalance(const ObservedRun& run, Micros time, Verdict& verdict) {
     total += count;
     maximum = std::max(maximum, count);
   }
-  const size_t shard_count =
-      std::max<size_t>(counts.size(), run.GetWorkload().topology.shard_count);
+  const size_t shard_count = std::max(counts.size(), run.GetRecord().topology.shards.size());
   if (total > 0) verdict.metrics[Metric::kShardSessionImbalance] = maximum * shard_count / total;
 }
 

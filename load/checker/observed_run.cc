@@ -128,7 +128,7 @@ std::string ObservedRun::DescribeFlow(const FlowRecord& flow) const {
   std::string text =
       fmt::format("{} flow of tenant {}, VM {} port {} on host {} to {}, started at {:.3f} s",
                   flow.is_udp ? "UDP" : "TCP", flow.tenant, flow.vm, flow.inside_port, flow.host,
-                  ToString(flow.server_address), ToSeconds(flow.start));
+                  ToString(flow.GetServerEndpoint()), ToSeconds(flow.start));
   if (flow.IsAdmitted()) {
     text += fmt::format(", live as {} from {:.3f} s (on shard-{}) to {:.3f} s",
                         ToString(flow.GetPublicEndpoint()), ToSeconds(flow.admit),

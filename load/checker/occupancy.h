@@ -35,10 +35,4 @@ inline Interval GetPortHoldInterval(const FlowRecord& flow, const Timeouts& time
   return {flow.admit, flow.end + linger + timeouts.port_reuse_delay};
 }
 
-// The ports of the shards that are active at the start.
-inline double GetPublicPortCount(const Topology& topology) {
-  return static_cast<double>(topology.shard_count) * topology.public_addresses_per_shard *
-         kPortsPerPublicAddress;
-}
-
 }  // namespace shardnat::load

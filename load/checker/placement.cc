@@ -72,8 +72,7 @@ struct ShardState {
 std::map<int, ShardState> GetActiveShards(const ObservedRun& run, Micros time) {
   const Workload& workload = run.GetWorkload();
   std::map<int, ShardState> shards;
-  for (int shard = 0; shard < workload.topology.shard_count; ++shard)
-    shards[shard].is_member = true;
+  for (const int shard : run.GetRecord().topology.shards) shards[shard].is_member = true;
   for (size_t index = 0; index < workload.events.size(); ++index) {
     const EventRecord& event = run.GetRecord().events[index];
     if (event.is_skipped || event.interval.begin > time || event.target.role != Role::kShard)
@@ -109,7 +108,11 @@ void MeasureAddedShardShare(const ObservedRun& run, Verdict& verdict) {
     const double ratio = state.new_flow_count * shards.size() / std::max(total_count, 1.0);
     double& minimum =
         verdict.metrics.try_emplace(Metric::kAddedShardShareRatio, ratio).first->second;
-    minimum = std::min(minimum, ratio);
+    if (ratio > minimum) continue;
+    minimum = ratio;
+    verdict.examples[Metric::kAddedShardShareRatio] = {
+        fmt::format("shard-{} admitted {} of the {} new flows of {} shards", shard,
+                    state.new_flow_count, total_count, shards.size())};
   }
 }
 

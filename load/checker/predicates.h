@@ -9,6 +9,9 @@
 
 namespace shardnat::load {
 
+// P0: misdelivered, corrupted, duplicated and invalid packets. Defined in packet_defects.cc.
+void CheckPacketDefects(const ObservedRun& run, Verdict& verdict);
+
 // P0 and P1: broken flows, lost mappings and late recovery. Defined in flow_survival.cc.
 void CheckFlowSurvival(const ObservedRun& run, Verdict& verdict);
 

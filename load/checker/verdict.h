@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/counters.h"
-#include "load/workload/workload.h"
+#include "load/record/run_record.h"
 
 namespace shardnat::load {
 
@@ -44,11 +44,11 @@ struct Verdict {
   std::vector<EventOutcome> events;          // One for each of Workload::events.
   std::vector<TimelinePoint> timeline;
   CounterMap gateway_counters;
+  ClusterTopology topology;
 
   // Increments `metric`. `describe` returns a string, and is called only if that is kept.
   template <typename Describe>
   void CountViolation(Metric metric, const Describe& describe) {
-    constexpr size_t kMaxExampleCount = 8;
     if (++metrics[metric] <= kMaxExampleCount) examples[metric].push_back(describe());
   }
 

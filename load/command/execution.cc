@@ -74,6 +74,18 @@ absl::StatusOr<std::vector<Ipv4Prefix>> PrepareGateway(const Workload& workload,
   return prefixes;
 }
 
+absl::Status ReadTopology(Deployment& deployment, ClusterTopology& topology) {
+  const operations::ClusterStatus status = deployment.GetOperator().GetStatus();
+  if (!status.store_error.empty()) return absl::UnavailableError(status.store_error);
+  topology.router_count = static_cast<int>(deployment.GetFabric().routers.size());
+  for (const operations::ShardStatus& shard : status.shards) {
+    if (!shard.is_member || shard.is_draining || !shard.prefix) continue;
+    topology.shards.push_back(ToNumber(shard.id));
+    topology.public_address_count += shard.prefix->GetAddressCount();
+  }
+  return absl::OkStatus();
+}
+
 // Each part samples its own shards, and the coordinator also those that no part controls.
 std::set<int> ListSampledShards(Deployment& deployment) {
   std::set<int> shards;
@@ -158,6 +170,10 @@ absl::StatusOr<Execution> ExecuteWorkload(const Workload& workload, Deployment& 
                                          options.share, prefixes));
   RETURN_IF_ERROR(WaitUntilReady(options, [&] { return traffic->CheckReadiness(); }));
   const std::set<int> sampled_shards = ListSampledShards(deployment);
+  ClusterTopology topology;
+  if (deployment.IsCoordinator()) {
+    RETURN_IF_ERROR(WaitUntilReady(options, [&] { return ReadTopology(deployment, topology); }));
+  }
 
   Execution execution{options.start_time.value_or(absl::Now() + absl::FromChrono(kStartDelay))};
   const Duration delay = absl::ToChronoNanoseconds(execution.start_time - absl::Now());
@@ -173,6 +189,7 @@ absl::StatusOr<Execution> ExecuteWorkload(const Workload& workload, Deployment& 
   report_with_time("ready");
   const RunContext context{workload, options.seed, clock, deployment, *traffic, report_with_time};
   ASSIGN_OR_RETURN(execution.record, RunPhases(context, clock, sampled_shards, options));
+  execution.record.topology = std::move(topology);
   return execution;
 }
 

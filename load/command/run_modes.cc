@@ -52,7 +52,8 @@ bool HasRunningCluster(const path& state_directory) {
                      [](const auto& machine) { return os::IsAlive(machine.process); });
 }
 
-absl::StatusOr<Execution> ExecuteLocally(const Workload& workload, uint64_t seed,
+// Adapts `workload` to a running cluster that has more shards than its topology.
+absl::StatusOr<Execution> ExecuteLocally(Workload& workload, uint64_t seed,
                                          const LoadOptions& options, const path& state_directory) {
   const os::DeferredInterrupts interrupts;
   RaiseDescriptorLimit();
@@ -73,6 +74,8 @@ absl::StatusOr<Execution> ExecuteLocally(const Workload& workload, uint64_t seed
       return MakeInvalidArgument("--set cannot change a running cluster");
     PrintProgress(fmt::format("seed {}: using the cluster in {}, with its own timeouts", seed,
                               state_directory.native()));
+    ASSIGN_OR_RETURN(const cluster::Manifest manifest, cluster::LoadManifest(state_directory));
+    SetShardCount(std::max(workload.topology.shard_count, manifest.options.shard_count), workload);
     ASSIGN_OR_RETURN(deployment, OpenLocalDeployment(workload, state_directory));
   } else {
     PrintProgress(fmt::format(

@@ -82,8 +82,7 @@ absl::Status Injector::ExecuteAction() {
                  ? ImpairHostLinks()
                  : ImpairNodeLinks();
     case Action::kAddShard:
-      RETURN_IF_ERROR(StartNodes(record_.target));
-      return StartShardAction(ShardAction::kAdd);
+      return AddShards();
     case Action::kDrain:
       return StartShardAction(ShardAction::kDrain);
     case Action::kStopWhenDrained:
@@ -108,6 +107,21 @@ absl::Status Injector::ExecuteAction() {
   }
   HoldEffect();
   return absl::OkStatus();
+}
+
+// The operator's command accepts a shard that is already a member, and then changes nothing.
+absl::Status Injector::AddShards() {
+  if (context_.deployment.IsCoordinator()) {
+    const operations::ClusterStatus status = context_.deployment.GetOperator().GetStatus();
+    for (const int index : record_.target.indexes) {
+      const operations::ShardStatus* shard = status.FindShard(static_cast<ShardId>(index));
+      if (shard != nullptr && shard->is_member) {
+        return MakeFailedPrecondition("shard-{} is already a member of the cluster", index);
+      }
+    }
+  }
+  RETURN_IF_ERROR(StartNodes(record_.target));
+  return StartShardAction(ShardAction::kAdd);
 }
 
 absl::Status Injector::CrashNodes() {

@@ -21,6 +21,7 @@ class Injector {
  private:
   // Each of these applies an action, calls HoldEffect() and reverts the action.
   absl::Status ExecuteAction();
+  absl::Status AddShards();
   absl::Status CrashNodes();
   absl::Status PauseNodes();
   absl::Status ThrottleNodes();

@@ -27,14 +27,13 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Interval, begin, end)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeSet, role, indexes, is_named)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EventRecord, is_skipped, interval, full_effect, target,
                                    destination, has_timed_out)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PacketCounts, misdelivered, corrupted, duplicate,
-                                   invalid_forwarded)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunRecord, events, packet_counts, gateway_counters,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterTopology, shards, router_count, public_address_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunRecord, events, defect_counts, topology, gateway_counters,
                                    unscripted_exits, failed_operations, harness_problems)
 
 namespace {
 
-constexpr std::string_view kFormatLine = "shardnat load record, version 2\n";
+constexpr std::string_view kFormatLine = "shardnat load record, version 3\n";
 
 struct PartRecord {
   RunIdentity run;
@@ -49,6 +48,8 @@ void VisitTables(Record& record, const Visitor& visit) {
   visit(record.stray_packets);
   visit(record.server_errors);
   visit(record.probe_gaps);
+  visit(record.defective_packets);
+  visit(record.generator_flows);
   visit(record.routes);
   visit(record.shard_samples);
   visit(record.router_samples);
@@ -140,8 +141,16 @@ absl::Status ValidateRecord(const RunRecord& record, const Workload& workload) {
     return Interval{0s, workload.phases.GetEnd()}.Contains(flow.start) &&
            flow.admit >= flow.start && flow.end >= flow.start && flow.end <= kNoTime;
   };
+  const auto is_within_flows = [&record](const GeneratorFlows& flows) {
+    return uint64_t{flows.flow} + flows.flow_count <= record.flows.size();
+  };
+  const auto has_valid_defect = [](const DefectivePacket& packet) {
+    return static_cast<size_t>(packet.defect) < kPacketDefectCount;
+  };
   if (record.events.size() == workload.events.size() && has_valid_flows(record.lost_packets) &&
       has_valid_flows(record.stray_packets) && has_valid_flows(record.probe_gaps) &&
+      std::ranges::all_of(record.generator_flows, is_within_flows) &&
+      std::ranges::all_of(record.defective_packets, has_valid_defect) &&
       std::all_of(record.flows.begin(), record.flows.end(), has_valid_times)) {
     return absl::OkStatus();
   }

@@ -21,12 +21,15 @@ class RecordFileTest : public testing::Test {
     const RunRecord record{
         .flows = {{.start = 1s, .vm = static_cast<uint32_t>(part), .is_udp = true}},
         .lost_packets = {{.time = 2s}},
+        .defective_packets = {{.generator = 1}},
+        .generator_flows = {{.flow_count = 1, .generator = static_cast<uint16_t>(part)}},
         .buckets = {{.delivered_packet_count = 3}},
         .events = {{false,
                     {10s + delay, 20s + delay},
                     {11s + delay, 19s + delay},
                     {Role::kShard, {part}, true}}},
-        .packet_counts = {.corrupted = 1}};
+        .defect_counts = {0, 1},
+        .topology = {.shards = part == 0 ? std::vector{0, 2} : std::vector<int>()}};
     ASSERT_TRUE(SaveRecord(paths_[part], run, part, record).ok());
   }
 
@@ -41,7 +44,10 @@ TEST_F(RecordFileTest, MergeRenumbersFlowsAndCombinesEvents) {
   const RunRecord record = LoadAndMergeRecords(paths_).value().record;
   EXPECT_EQ(record.flows.at(record.lost_packets.at(1).flow).vm, 1U);
   EXPECT_EQ(record.buckets.at(0).delivered_packet_count, 6U);
-  EXPECT_EQ(record.packet_counts.corrupted, 2U);
+  EXPECT_THAT(record.defect_counts, testing::ElementsAre(0, 2, 0, 0));
+  EXPECT_EQ(record.defective_packets.size(), 2U);
+  EXPECT_EQ(record.generator_flows.at(1).flow, 1U);
+  EXPECT_THAT(record.topology.shards, testing::ElementsAre(0, 2));
   const EventRecord& event = record.events.at(0);
   EXPECT_EQ(event.interval.GetDuration(), 10s + 5ms);
   EXPECT_EQ(event.full_effect.GetDuration(), 8s - 5ms);

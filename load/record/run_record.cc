@@ -101,6 +101,8 @@ void MergeRecord(RunRecord part, RunRecord& total) {
   AppendFlowRows(part.lost_packets, first_flow, total.lost_packets);
   AppendFlowRows(part.stray_packets, first_flow, total.stray_packets);
   AppendFlowRows(part.probe_gaps, first_flow, total.probe_gaps);
+  AppendFlowRows(part.generator_flows, first_flow, total.generator_flows);
+  AppendRows(part.defective_packets, total.defective_packets);
   AppendRows(part.server_errors, total.server_errors);
   AppendRows(part.routes, total.routes);
   AppendRows(part.shard_samples, total.shard_samples);
@@ -111,10 +113,10 @@ void MergeRecord(RunRecord part, RunRecord& total) {
   for (size_t index = 0; index < part.events.size(); ++index) {
     MergeEvent(part.events[index], total.events[index]);
   }
-  total.packet_counts.misdelivered += part.packet_counts.misdelivered;
-  total.packet_counts.corrupted += part.packet_counts.corrupted;
-  total.packet_counts.duplicate += part.packet_counts.duplicate;
-  total.packet_counts.invalid_forwarded += part.packet_counts.invalid_forwarded;
+  for (size_t defect = 0; defect < kPacketDefectCount; ++defect) {
+    total.defect_counts[defect] += part.defect_counts[defect];
+  }
+  if (!part.topology.shards.empty()) total.topology = part.topology;
   AddCounters(part.gateway_counters, total.gateway_counters);
   AppendRows(part.unscripted_exits, total.unscripted_exits);
   AppendRows(part.failed_operations, total.failed_operations);

@@ -34,6 +34,7 @@ struct FlowRecord {
   // The longest time from a first transmission to the delivery of its data; saturates.
   uint16_t application_stall_ms = 0;
   Ipv4Address server_address;
+  uint16_t server_port = 0;
   bool is_udp : 1 = false;
   bool is_inbound_probe : 1 = false;
   bool is_outbound_probe : 1 = false;
@@ -53,6 +54,7 @@ struct FlowRecord {
   bool IsLive(Micros time) const { return admit <= time && time < end; }
   bool IsProbe() const { return is_inbound_probe || is_outbound_probe; }
   Endpoint GetPublicEndpoint() const { return {public_address, public_port}; }
+  Endpoint GetServerEndpoint() const { return {server_address, server_port}; }
   Micros GetIdleTimeout(const Timeouts& timeouts) const {
     if (is_udp) return timeouts.udp_idle;
     return is_established ? timeouts.tcp_established_idle : timeouts.tcp_handshake_idle;
@@ -165,11 +167,42 @@ struct EventRecord {
 // For example "partition shard-1 <-> 8 shard nodes".
 std::string DescribeEvent(const WorkloadEvent& event, const EventRecord& record);
 
-struct PacketCounts {
-  uint64_t misdelivered = 0;
-  uint64_t corrupted = 0;
-  uint64_t duplicate = 0;
-  uint64_t invalid_forwarded = 0;
+// A report describes this many violations of each metric.
+inline constexpr size_t kMaxExampleCount = 8;
+
+enum class PacketDefect : uint8_t { kMisdelivered, kCorrupted, kDuplicate, kInvalidForwarded };
+inline constexpr size_t kPacketDefectCount = 4;
+
+inline constexpr uint32_t kNoVm = UINT32_MAX;
+
+// A packet as it reached a VM or a server.
+struct DefectivePacket {
+  Micros time{};
+  PacketDefect defect = PacketDefect::kMisdelivered;
+  uint32_t vm = kNoVm;  // The recipient; kNoVm for a server.
+  uint32_t tenant = 0;  // Of `vm`.
+  Endpoint source;
+  Endpoint destination;
+  bool is_udp = false;
+  // Whether the next two fields name the packet's own flow, which may be another generator's.
+  bool has_tag = false;
+  uint16_t generator = 0;
+  uint32_t generator_flow = 0;
+};
+
+// The flows of `generator` are `flow_count` consecutive rows of RunRecord::flows, from `flow` on.
+struct GeneratorFlows {
+  FlowIndex flow = 0;
+  uint32_t flow_count = 0;
+  uint16_t generator = 0;
+};
+
+// The cluster at the start of the run. If it was already running, it can differ from the
+// workload's topology.
+struct ClusterTopology {
+  std::vector<int> shards;  // Those that take new flows, ascending.
+  int router_count = 0;
+  uint64_t public_address_count = 0;  // Of `shards`.
 };
 
 // The tables that grow during a run are deques, because a vector's reallocation would stall the
@@ -180,13 +213,17 @@ struct RunRecord {
   std::deque<StrayPacket> stray_packets;
   std::deque<ServerError> server_errors;
   std::deque<ProbeGap> probe_gaps;
+  // The first kMaxExampleCount of each defect from each generator.
+  std::deque<DefectivePacket> defective_packets;
+  std::deque<GeneratorFlows> generator_flows;
   std::deque<RouteRecord> routes;
   std::deque<ShardSample> shard_samples;
   std::deque<RouterSample> router_samples;
-  std::vector<TrafficBucket> buckets;     // One for each kBucketDuration.
-  std::vector<ResourceSample> resources;  // One for each second.
-  std::vector<EventRecord> events;        // One for each of Workload::events.
-  PacketCounts packet_counts;
+  std::vector<TrafficBucket> buckets;                        // One for each kBucketDuration.
+  std::vector<ResourceSample> resources;                     // One for each second.
+  std::vector<EventRecord> events;                           // One for each of Workload::events.
+  std::array<uint64_t, kPacketDefectCount> defect_counts{};  // Indexed by PacketDefect.
+  ClusterTopology topology;
   CounterMap gateway_counters;  // The nodes' own refusal and drop counters, for diagnosis.
   std::vector<std::string> unscripted_exits;
   std::vector<std::string> failed_operations;  // Operator commands that the gateway refused.

@@ -41,6 +41,10 @@ json BuildRun(const RunResult& run) {
   const Verdict& verdict = run.verdict;
   json object = {{"seed", run.variant.seed},
                  {"start_time", run.start_time},
+                 {"topology",
+                  {{"shard_count", verdict.topology.shards.size()},
+                   {"router_count", verdict.topology.router_count},
+                   {"public_address_count", verdict.topology.public_address_count}}},
                  {"invalid_reasons", verdict.invalid_reasons},
                  {"metrics", BuildMetrics(verdict.metrics)},
                  {"examples", json::object()},

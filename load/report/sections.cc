@@ -29,10 +29,10 @@ std::string FormatHeadline(const Summary& summary) {
   std::vector<uint64_t> seeds;
   seeds.reserve(summary.runs.size());
   for (const RunResult& run : summary.runs) seeds.push_back(run.variant.seed);
-  std::string text =
-      fmt::format("{}, {} shards, {} tier, seed{} {}", summary.GetWorkload().name,
-                  summary.GetWorkload().topology.shard_count, kTierNames[ToNumber(variant.tier)],
-                  seeds.size() > 1 ? "s" : "", fmt::join(seeds, ", "));
+  std::string text = fmt::format("{}, {} shards, {} tier, seed{} {}", summary.GetWorkload().name,
+                                 summary.runs.front().verdict.topology.shards.size(),
+                                 kTierNames[ToNumber(variant.tier)], seeds.size() > 1 ? "s" : "",
+                                 fmt::join(seeds, ", "));
   if (variant.load_fraction < 1)
     text += fmt::format(", load reduced to {:.4g}%", variant.load_fraction * 100);
   if (!summary.IsValid()) return text + ": INVALID";

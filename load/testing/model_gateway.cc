@@ -75,6 +75,17 @@ class ModelGateway final : public PacketOutput {
            !Interval{crash_time_, crash_time_ + defects_.failover_time}.Contains(now);
   }
 
+  uint16_t AllocatePort(Ipv4Address address, const Packet& packet) {
+    const PacketFields& fields = packet.fields;
+    const Ipv4Address server = defects_.shares_ports ? fields.destination.address : Ipv4Address();
+    const bool is_udp_space = defects_.has_ports_per_protocol && fields.is_udp;
+    const auto port = static_cast<uint16_t>(kFirstPublicPort +
+                                            used_port_counts_[{address, server, is_udp_space}]++);
+    if (!defects_.shares_ports_within_socket) return port;
+    return ports_by_socket_.try_emplace({address, packet.vm, fields.is_udp, fields.source}, port)
+        .first->second;
+  }
+
   bool TranslateOutbound(Micros now, Packet& packet) {
     PacketFields& fields = packet.fields;
     const auto key = std::make_tuple(packet.vm, fields.is_udp, fields.source, fields.destination);
@@ -82,10 +93,10 @@ class ModelGateway final : public PacketOutput {
     if (entry == sessions_by_flow_.end() || IsLost(now, entry->second)) {
       if (!fields.is_udp && fields.tcp_flags != kTcpSyn && !defects_.adopts_unknown_flows)
         return false;
-      const Ipv4Address address = kPrefixes[fields.source.port % 2].base;
-      const Ipv4Address scope = defects_.shares_ports ? fields.destination.address : Ipv4Address();
-      const auto port =
-          static_cast<uint16_t>(kFirstPublicPort + used_port_counts_[{address, scope}]++);
+      const Ipv4Address address =
+          kPrefixes[(packet.vm + fields.destination.address.value) % kPrefixes.size()].base;
+      if (address == kPrefixes[1].base && defects_.refusal_interval.Contains(now)) return false;
+      const uint16_t port = AllocatePort(address, packet);
       entry = sessions_by_flow_
                   .insert_or_assign(key, Session{now, packet.vm, fields.source, {address, port}})
                   .first;
@@ -111,13 +122,18 @@ class ModelGateway final : public PacketOutput {
   RandomStream random_;
   std::map<std::tuple<uint32_t, bool, Endpoint, Endpoint>, Session> sessions_by_flow_;
   std::map<std::pair<Endpoint, Endpoint>, Session> sessions_by_reply_;
-  std::map<std::pair<Ipv4Address, Ipv4Address>, int> used_port_counts_;
+  std::map<std::tuple<Ipv4Address, Ipv4Address, bool>, int> used_port_counts_;
+  std::map<std::tuple<Ipv4Address, uint32_t, bool, Endpoint>, uint16_t> ports_by_socket_;
 };
 
 }  // namespace
 
 RunRecord RunAgainstModelGateway(const Workload& workload, const GatewayDefects& defects) {
   RunRecord record{.routes = {{0s, kPrefixes[0], 0}, {0s, kPrefixes[1], 1}}};
+  record.topology = {.router_count = 1, .public_address_count = kPrefixes.size()};
+  for (int shard = 0; shard < workload.topology.shard_count; ++shard) {
+    record.topology.shards.push_back(shard);
+  }
   Micros crash_time = kNoTime;
   for (const WorkloadEvent& event : workload.events) {
     const Interval interval = workload.GetInterval(event);

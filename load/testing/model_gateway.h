@@ -15,6 +15,12 @@ struct GatewayDefects {
   Micros failover_time{};
   // Ports are unique only for each server, as in NATs that share them between destinations.
   bool shares_ports = false;
+  // TCP and UDP have separate port spaces.
+  bool has_ports_per_protocol = false;
+  // The flows of one inside socket share a public endpoint, as in endpoint-independent mapping.
+  bool shares_ports_within_socket = false;
+  // The shard that does not crash drops the first packets of new flows in this interval.
+  Interval refusal_interval;
   // Any TCP segment creates a session, not only a SYN.
   bool adopts_unknown_flows = false;
   // No host agent runs in this interval. That is an injected fault, not a defect.

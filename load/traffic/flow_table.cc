@@ -3,10 +3,13 @@
 namespace shardnat::load {
 namespace {
 
-// All server addresses are in one /16, so their low 16 bits identify them.
+// All server addresses are in one /16, so their low 16 bits identify them. The ports of one address
+// are consecutive, so they differ modulo kMaxServerPortCount.
 uint64_t GetKey(const InsideTuple& tuple) {
-  return uint64_t{tuple.vm} << 33 | uint64_t{tuple.is_udp} << 32 |
-         (tuple.server_address.value & UINT16_MAX) << 16 | tuple.inside_port;
+  const uint64_t vm_and_server_port =
+      uint64_t{tuple.vm} * kMaxServerPortCount + tuple.server.port % kMaxServerPortCount;
+  return vm_and_server_port << 33 | uint64_t{tuple.is_udp} << 32 |
+         (tuple.server.address.value & UINT16_MAX) << 16 | tuple.inside_port;
 }
 
 }  // namespace
@@ -35,13 +38,14 @@ Flow& FlowTable::AddFlow(const InsideTuple& tuple) {
   return GetSlot(slot) = {.handle = {slot, next_index_++},
                           .record = {.vm = tuple.vm,
                                      .inside_port = tuple.inside_port,
-                                     .server_address = tuple.server_address,
+                                     .server_address = tuple.server.address,
+                                     .server_port = tuple.server.port,
                                      .is_udp = tuple.is_udp}};
 }
 
 void FlowTable::RemoveFlow(Flow& flow) {
   const FlowRecord& record = flow.record;
-  const InsideTuple tuple{record.vm, record.is_udp, record.server_address, record.inside_port};
+  const InsideTuple tuple{record.vm, record.is_udp, record.GetServerEndpoint(), record.inside_port};
   if (FindFlow(tuple) == &flow) GetTupleTable(GetKey(tuple)).erase(GetKey(tuple));
   free_slots_.push_back(flow.handle.slot);
   flow.handle.index = Flow::kFreeSlot;

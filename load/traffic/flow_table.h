@@ -12,11 +12,11 @@
 
 namespace shardnat::load {
 
-// The inside 5-tuple of a flow. A server has only one port.
+// The inside 5-tuple of a flow.
 struct InsideTuple {
   uint32_t vm = 0;
   bool is_udp = false;
-  Ipv4Address server_address;
+  Endpoint server;
   uint16_t inside_port = 0;
 };
 

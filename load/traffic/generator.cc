@@ -31,7 +31,7 @@ void Generator::ReceiveAtVm(Micros now, uint32_t vm, Bytes packet) {
   Recorder& recorder = context_.GetRecorder();
   const DecodedPacket decoded = DecodePacket(packet);
   if (decoded.kind == DecodedPacket::Kind::kCorrupted) {
-    ++recorder.GetRecord().packet_counts.corrupted;
+    recorder.RecordDefect(now, PacketDefect::kCorrupted, vm, decoded.fields);
   } else if (decoded.kind == DecodedPacket::Kind::kError) {
     ReceiveError(now, vm, decoded.fields);
   } else if (const auto delivery = recorder.RecordVmReception(now, vm, decoded.fields)) {
@@ -47,9 +47,9 @@ void Generator::ReceiveAtServer(Micros now, Bytes packet) {
   const DecodedPacket decoded = DecodePacket(packet);
   const PacketFields& fields = decoded.fields;
   if (fields.destination.address == config_.internet.sink_address) {
-    ++recorder.GetRecord().packet_counts.invalid_forwarded;
+    recorder.RecordDefect(now, PacketDefect::kInvalidForwarded, kNoVm, fields);
   } else if (decoded.kind == DecodedPacket::Kind::kCorrupted) {
-    ++recorder.GetRecord().packet_counts.corrupted;
+    recorder.RecordDefect(now, PacketDefect::kCorrupted, kNoVm, fields);
   } else if (decoded.kind == DecodedPacket::Kind::kError) {
     if (fields.destination.address == config_.internet.scanner_address) return;
     recorder.AppendRow(&RunRecord::server_errors,
@@ -117,7 +117,10 @@ RunRecord Generator::FinishRecord() {
   for (FlowSlot slot = 0; slot < flows.GetSlotCount(); ++slot) {
     if (Flow* flow = flows.FindFlowInSlot(slot)) recorder.SaveFlow(end, *flow);
   }
-  return std::move(recorder.GetRecord());
+  RunRecord& record = recorder.GetRecord();
+  record.generator_flows.push_back(
+      {.flow_count = static_cast<uint32_t>(record.flows.size()), .generator = config_.id});
+  return std::move(record);
 }
 
 void Generator::OpenFlow(Micros now, const FlowArrival& arrival) {
@@ -145,7 +148,7 @@ void Generator::OpenFlow(Micros now, const FlowArrival& arrival) {
 
 void Generator::ReceiveError(Micros now, uint32_t vm, const PacketFields& fields) {
   Flow* flow = context_.GetFlows().FindFlow(
-      InsideTuple{vm, fields.is_udp, fields.source.address, fields.destination.port});
+      InsideTuple{vm, fields.is_udp, fields.source, fields.destination.port});
   if (flow == nullptr) return;
   if (flow->record.is_established) {
     flow->record.has_received_error |= flow->record.IsLive(now);

@@ -153,6 +153,27 @@ TEST(GeneratorTest, PrefillAndScaledArrivalsHaveTheirRates) {
   EXPECT_EQ(counts[5], 0);
 }
 
+TEST(GeneratorTest, ServerWithSeveralPortsTakesMoreFlowsThanAVmHasPorts) {
+  constexpr int kFlowCount = 40'000;
+  Workload workload = CreateSmallWorkload();
+  workload.phases = {0s, 0s, 2s, 2s};
+  workload.probes.flow_count = 0;
+  workload.tenant_groups = {{"one VM", 1, 1}};
+  workload.destination_sets = {{.address_count = 1, .port = 8000, .port_count = 4}};
+  workload.flow_classes = {{.lifetime_s = {.location = 1000}}};
+  workload.events = {
+      {.action = Action::kOpenFlows, .duration = 1s, .flows_per_tenant = kFlowCount}};
+  std::set<std::pair<uint16_t, Endpoint>> tuples;
+  std::set<Endpoint> servers;
+  for (const FlowRecord& flow : RunAgainstModelGateway(workload).flows) {
+    if (flow.is_established) tuples.emplace(flow.inside_port, flow.GetServerEndpoint());
+    servers.insert(flow.GetServerEndpoint());
+  }
+  EXPECT_EQ(tuples.size(), kFlowCount);
+  ASSERT_EQ(servers.size(), 4U);
+  EXPECT_EQ(*servers.rbegin(), (Endpoint{servers.begin()->address, 8003}));
+}
+
 TEST(GeneratorTest, TuplesAreReusedOneToTwoSecondsAfterTheirClose) {
   Workload workload = CreateSmallWorkload();
   workload.flow_classes = {{.arrival_rate_per_s = 100, .tuple_reuse_fraction = 0.25}};

@@ -7,7 +7,6 @@ namespace {
 
 // A flow that opens this late in the following second still counts for its scheduled second.
 constexpr Micros kOpenDelayTolerance = 20ms;
-constexpr uint32_t kNoVm = UINT32_MAX;
 
 uint32_t HashRecipient(uint32_t vm, Endpoint endpoint) {
   const uint64_t endpoint_bits = uint64_t{endpoint.address.value} << 16 | endpoint.port;
@@ -106,9 +105,7 @@ void Recorder::SendMessage(Micros now, Flow& flow, const Message& message) {
 
 std::optional<Recorder::Delivery> Recorder::RecordVmReception(Micros now, uint32_t vm,
                                                               const PacketFields& fields) {
-  if (!CheckRecipient(fields.tag, HashRecipient(vm, {.port = fields.destination.port}))) {
-    return std::nullopt;
-  }
+  if (!CheckRecipient(now, vm, fields)) return std::nullopt;
   Transmission* transmission = FindTransmission(fields.tag);
   Flow* flow = transmission != nullptr ? flows_.FindFlow(transmission->flow) : nullptr;
   if (flow == nullptr) return std::nullopt;
@@ -117,7 +114,7 @@ std::optional<Recorder::Delivery> Recorder::RecordVmReception(Micros now, uint32
 
 std::optional<Recorder::Delivery> Recorder::RecordServerReception(const ServerArrival& arrival) {
   const PacketFields& fields = arrival.fields;
-  if (!CheckRecipient(fields.tag, HashRecipient(kNoVm, fields.destination))) return std::nullopt;
+  if (!CheckRecipient(arrival.time, kNoVm, fields)) return std::nullopt;
   const StrayPacket stray{arrival.time, fields.tag.flow, fields.source};
   Transmission* transmission = FindTransmission(fields.tag);
   Flow* flow = transmission != nullptr ? flows_.FindFlow(transmission->flow) : nullptr;
@@ -138,6 +135,22 @@ std::optional<Recorder::Delivery> Recorder::RecordServerReception(const ServerAr
     AppendRow(&RunRecord::stray_packets, stray);
   }
   return RecordDelivery(arrival.time, fields, fields.source, *flow, *transmission);
+}
+
+void Recorder::RecordDefect(Micros time, PacketDefect defect, uint32_t vm,
+                            const PacketFields& fields) {
+  if (++record_.defect_counts[ToNumber(defect)] > kMaxExampleCount) return;
+  record_.defective_packets.push_back(
+      {.time = time,
+       .defect = defect,
+       .vm = vm,
+       .tenant = vm == kNoVm ? 0 : config_.population.vms[vm].tenant,
+       .source = fields.source,
+       .destination = fields.destination,
+       .is_udp = fields.is_udp,
+       .has_tag = fields.tag != PacketTag{} && !fields.tag.is_invalid,
+       .generator = fields.tag.generator,
+       .generator_flow = fields.tag.flow});
 }
 
 void Recorder::RecordDataDelivery(Micros time, Flow& flow, Side sender) {
@@ -188,16 +201,19 @@ Endpoint Recorder::GetInsideEndpoint(const FlowRecord& flow) const {
   return {config_.population.vms[flow.vm].address, flow.inside_port};
 }
 
-bool Recorder::CheckRecipient(const PacketTag& tag, uint32_t recipient_hash) {
+bool Recorder::CheckRecipient(Micros time, uint32_t vm, const PacketFields& fields) {
+  const PacketTag& tag = fields.tag;
+  const uint32_t recipient_hash = HashRecipient(
+      vm, vm == kNoVm ? fields.destination : Endpoint{.port = fields.destination.port});
   if (tag.is_invalid) {
-    ++record_.packet_counts.invalid_forwarded;
+    RecordDefect(time, PacketDefect::kInvalidForwarded, vm, fields);
     return false;
   }
   if (tag.recipient_hash == recipient_hash && tag.generator == config_.id &&
       tag.flow < record_.flows.size()) {
     return true;
   }
-  if (!tag.is_after_flow_end) ++record_.packet_counts.misdelivered;
+  if (!tag.is_after_flow_end) RecordDefect(time, PacketDefect::kMisdelivered, vm, fields);
   return false;
 }
 
@@ -235,12 +251,13 @@ std::optional<Recorder::Delivery> Recorder::RecordDelivery(Micros time, const Pa
                                                            Endpoint vm_endpoint, Flow& flow,
                                                            Transmission& transmission) {
   const Message& message = transmission.message;
+  const uint32_t recipient_vm = message.sender == Side::kServer ? flow.record.vm : kNoVm;
   if (fields != BuildFields(flow, message, vm_endpoint, fields.tag)) {
-    ++record_.packet_counts.corrupted;
+    RecordDefect(time, PacketDefect::kCorrupted, recipient_vm, fields);
     return std::nullopt;
   }
   if (std::exchange(transmission.is_delivered, true)) {
-    ++record_.packet_counts.duplicate;
+    RecordDefect(time, PacketDefect::kDuplicate, recipient_vm, fields);
     return std::nullopt;
   }
   ++progress_.delivered_packet_count;

@@ -42,6 +42,9 @@ class Recorder {
   std::optional<Delivery> RecordVmReception(Micros now, uint32_t vm, const PacketFields& fields);
   std::optional<Delivery> RecordServerReception(const ServerArrival& arrival);
 
+  // `vm` is the recipient of the packet, or kNoVm for a server.
+  void RecordDefect(Micros time, PacketDefect defect, uint32_t vm, const PacketFields& fields);
+
   // The receiver now has the oldest outstanding data of `sender`.
   void RecordDataDelivery(Micros time, Flow& flow, Side sender);
   void RecordFlowStop(Micros now, Flow& flow);
@@ -79,7 +82,7 @@ class Recorder {
   Micros GetIdleTimeout(const FlowRecord& flow) const;
   void PostponeExpiry(Micros time, FlowRecord& flow) const;
   Endpoint GetInsideEndpoint(const FlowRecord& flow) const;
-  bool CheckRecipient(const PacketTag& tag, uint32_t recipient_hash);
+  bool CheckRecipient(Micros time, uint32_t vm, const PacketFields& fields);
   Transmission* FindTransmission(const PacketTag& tag);
   void AdmitFlow(const ServerArrival& arrival, Flow& flow);
   void ResetUnknownEndpoint(const PacketFields& received);

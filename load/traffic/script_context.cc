@@ -34,7 +34,7 @@ ScriptContext::ScriptContext(const GeneratorConfig& config, PacketOutput& output
 Flow* ScriptContext::CreateFlow(Micros now, Micros scheduled_time, const FlowClass& flow_class,
                                 uint32_t vm, const Server& server, RandomStream random,
                                 std::optional<uint16_t> inside_port) {
-  InsideTuple tuple{vm, flow_class.is_udp, server.endpoint.address};
+  InsideTuple tuple{vm, flow_class.is_udp, server.endpoint};
   if (!inside_port) inside_port = flows_.FindFreePort(tuple, random.DeriveStream(kInsidePort));
   recorder_.RecordScheduledFlow(scheduled_time, inside_port ? now : kNoTime);
   if (!inside_port) return nullptr;

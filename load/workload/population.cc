@@ -152,13 +152,18 @@ absl::StatusOr<Internet> CreateInternet(const Workload& workload, uint64_t seed,
                               .DeriveStream("destination_sets")
                               .DeriveStream(set.name)
                               .DeriveStream(part_index);
-    std::vector<Server> servers((set.address_count + part_count - 1) / part_count);
-    for (Server& server : servers) {
-      server = {{{next_address++}, static_cast<uint16_t>(set.port)},
-                FromMilliseconds(set.round_trip_ms.DrawValue(random))};
+    const size_t address_count = (set.address_count + part_count - 1) / part_count;
+    std::vector<Server> servers;
+    std::vector<double> weights;
+    for (const double weight : ComputeZipfWeights(address_count, set.zipf_exponent)) {
+      const Ipv4Address address{next_address++};
+      const Micros round_trip = FromMilliseconds(set.round_trip_ms.DrawValue(random));
+      for (int port = set.port; port < set.port + set.port_count; ++port) {
+        servers.push_back({{address, static_cast<uint16_t>(port)}, round_trip});
+        weights.push_back(weight / set.port_count);
+      }
     }
-    WeightedChoice choice(ComputeZipfWeights(servers.size(), set.zipf_exponent));
-    internet.sets.push_back({std::move(servers), std::move(choice)});
+    internet.sets.push_back({std::move(servers), WeightedChoice(weights)});
   }
   if (!internet.prefix.Contains({next_address - 1})) {
     return MakeInvalidArgument(

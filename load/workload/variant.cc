@@ -28,16 +28,8 @@ ScaleFactors InterpolateFactors(const ScaleFactors& full_size, double scale) {
           .address = std::lerp(1.0, full_size.address, fraction)};
 }
 
-void ScaleEvents(const ScaleFactors& factors, int original_shard_count, Workload& workload) {
-  const auto renumber_spare_shard = [&](Selector& selector) {
-    if (selector.shard >= original_shard_count) {
-      selector.shard += workload.topology.shard_count - original_shard_count;
-    }
-  };
+void ScaleEvents(const ScaleFactors& factors, Workload& workload) {
   for (WorkloadEvent& event : workload.events) {
-    if (event.target) renumber_spare_shard(*event.target);
-    if (event.destination) renumber_spare_shard(*event.destination);
-    for (Selector& selector : event.prefixes_of) renumber_spare_shard(selector);
     for (double& rate : event.invalid_packets_per_s) rate *= factors.load;
     if (event.action == Action::kSetSessionCap &&
         workload.tenant_groups[event.tenant_group].scales_session_cap) {
@@ -48,8 +40,7 @@ void ScaleEvents(const ScaleFactors& factors, int original_shard_count, Workload
 
 void ScaleWorkload(const ScaleFactors& factors, Workload& workload) {
   Topology& topology = workload.topology;
-  const int original_shard_count = topology.shard_count;
-  ScaleCount(topology.shard_count, factors.shard);
+  SetShardCount(static_cast<int>(std::llround(topology.shard_count * factors.shard)), workload);
   ScaleCount(topology.router_count, factors.shard);
   ScaleCount(workload.probes.flow_count, factors.shard);
   ScaleCount(topology.host_count, factors.host);
@@ -61,7 +52,7 @@ void ScaleWorkload(const ScaleFactors& factors, Workload& workload) {
     if (group.session_cap && group.scales_session_cap) ScaleCount(*group.session_cap, factors.load);
   }
   for (FlowClass& flow_class : workload.flow_classes) flow_class.arrival_rate_per_s *= factors.load;
-  ScaleEvents(factors, original_shard_count, workload);
+  ScaleEvents(factors, workload);
   for (auto& [metric, value] : workload.expected) {
     const bool is_utilization =
         metric == Metric::kTcpPortUtilization || metric == Metric::kUdpPortUtilization;
@@ -103,6 +94,18 @@ std::vector<Bound> SelectBounds(std::vector<Bound> bounds, Tier tier) {
 }
 
 }  // namespace
+
+void SetShardCount(int shard_count, Workload& workload) {
+  const int old_count = std::exchange(workload.topology.shard_count, shard_count);
+  const auto renumber_spare_shard = [&](Selector& selector) {
+    if (selector.shard >= old_count) selector.shard += shard_count - old_count;
+  };
+  for (WorkloadEvent& event : workload.events) {
+    if (event.target) renumber_spare_shard(*event.target);
+    if (event.destination) renumber_spare_shard(*event.destination);
+    for (Selector& selector : event.prefixes_of) renumber_spare_shard(selector);
+  }
+}
 
 absl::StatusOr<Workload> ApplyVariant(Workload workload, const Variant& variant) {
   if (!(variant.scale >= 1 && variant.scale <= workload.full_size.shard)) {

@@ -20,6 +20,9 @@ struct Variant {
   bool operator==(const Variant&) const = default;
 };
 
+// Raises the number of initial shards, and renumbers the spare shards to follow them.
+void SetShardCount(int shard_count, Workload& workload);
+
 // Returns `workload` at the variant's size, with only the events of its tier, in the order of their
 // start and with their jitter drawn, and with only the tightest of its tier's bounds on each
 // metric.

@@ -85,12 +85,15 @@ struct TenantGroup {
   bool scales_tenant_count = true;
 };
 
+inline constexpr int kMaxServerPortCount = 256;
+
 struct DestinationSet {
   std::string name;
   int address_count = 0;
   int port = 0;
   double zipf_exponent = 0;
   Distribution round_trip_ms;
+  int port_count = 1;  // Each address listens on this many ports, from `port` on.
 };
 
 // The packets that one side sends back to back in an exchange.

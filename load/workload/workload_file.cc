@@ -77,6 +77,8 @@ DestinationSet ReadDestinationSet(const TableReader& table) {
   table.ReadValue(table.Require("name"), set.name);
   table.ReadNumber(table.Require("address_count"), set.address_count, 1, kMaxAddressCount);
   table.ReadNumber(table.Require("port"), set.port, 1, UINT16_MAX);
+  table.ReadNumber("port_count", set.port_count, 1,
+                   std::min(kMaxServerPortCount, UINT16_MAX + 1 - set.port));
   table.ReadNumber("zipf_exponent", set.zipf_exponent, 0, kMaxZipfExponent);
   table.ReadDistribution("round_trip_ms", set.round_trip_ms);
   return set;

@@ -44,6 +44,25 @@ TEST(WorkloadFileTest, ShippedWorkloadsAreValidAndUseEveryAction) {
   EXPECT_EQ(actions.size(), kActionNames.size());
 }
 
+bool HasMaximum(const Workload& workload, Metric metric, Tier tier) {
+  return std::ranges::any_of(workload.bounds, [&](const Bound& bound) {
+    return bound.is_maximum && bound.metric == metric && bound.tier == tier;
+  });
+}
+
+TEST(WorkloadFileTest, ShippedWorkloadsBoundFirstPacketLossAndTargetEventStalls) {
+  for (const auto& entry : std::filesystem::directory_iterator("workloads")) {
+    SCOPED_TRACE(entry.path().native());
+    const Workload workload = LoadWorkload({entry.path()}).value();
+    for (const Tier tier : {Tier::kStrict, Tier::kTarget}) {
+      if (!HasMaximum(workload, Metric::kSteadyPacketLossFraction, tier)) continue;
+      EXPECT_TRUE(HasMaximum(workload, Metric::kSteadyFirstPacketLossFraction, tier));
+    }
+    if (std::ranges::count(workload.events, Tier::kTarget, &WorkloadEvent::tier) == 0) continue;
+    EXPECT_TRUE(HasMaximum(workload, Metric::kTargetEventStallMs, Tier::kTarget));
+  }
+}
+
 TEST(WorkloadFileTest, ErrorNamesTheInvalidKey) {
   const std::vector<std::pair<std::string, std::string>> cases = {
       {"topology.shard_cuont=3", "unknown key 'topology.shard_cuont'"},

@@ -51,6 +51,23 @@ def test_router_with_slow_links_to_the_shards_is_avoided(tmp_path):
     assert metrics["lost_packet_count"] < metrics["packets_per_s"] / 2
 
 
+def test_larger_running_cluster_is_reported_and_gets_a_new_shard(start_cluster, tmp_path):
+    cluster = start_cluster(shards=4, routers=3, addresses_per_shard=8)
+    # The workload has 3 shards, 2 routers and 4 addresses per shard. Its shard:3 is a spare.
+    workload = write_workload(tmp_path / "add.toml", "".join(
+        f"[[events]]\nat_s = 0\naction = 'add_shard'\ntarget = 'shard:{index}'\n"
+        for index in (3, 0)))
+    result = cluster.run("load", workload, "--tier=brief", "--override=phases.measure_s=3",
+                         "--json", cwd=tmp_path, check=False)
+    run = json.loads(result.stdout)["runs"][0]
+    assert [shard["state"] for shard in cluster.get_status()["shards"]] == 5 * ["active"]
+    assert run["topology"] == {"shard_count": 4, "router_count": 3, "public_address_count": 32}
+    assert run["events"][0]["description"] == "add_shard shard-4"
+    assert run["examples"]["failed_operation_count"] == [
+        "add_shard shard-0: shard-0 is already a member of the cluster"]
+    assert result.returncode == 1
+
+
 def test_loss_of_both_replicas_on_a_running_cluster_fails_the_run(start_cluster, tmp_path):
     cluster = start_cluster(shards=3)
     workload = write_workload(tmp_path / "double.toml", "".join(
