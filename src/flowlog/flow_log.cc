@@ -56,6 +56,8 @@ nat::FlowEventSink* FlowLog::GetSink(int worker_index) {
 FlowLogStatus FlowLog::GetStatus() const {
   FlowLogStatus status{written_count_, unwritten_count_, exported_count_, dropped_message_count_};
   for (const auto& queue : queues_) status.lost_record_count += queue->GetDroppedCount();
+  const std::lock_guard lock(mutex_);
+  status.disk_status = disk_status_;
   return status;
 }
 
@@ -76,7 +78,7 @@ void FlowLog::RunThread(const std::stop_token& stop_token) {
     const bool has_backlog = byte_count >= kBatchSize * kRecordSize;
     if (!is_stopping && !has_backlog) std::this_thread::sleep_for(kDrainInterval);
   }
-  if (directory_ && !is_disk_failing_) ReportDiskStatus(directory_->FinishSegment());
+  if (directory_ && disk_status_.ok()) ReportDiskStatus(directory_->FinishSegment());
 }
 
 size_t FlowLog::ProcessBatch(EventQueue& queue) {
@@ -141,8 +143,11 @@ void FlowLog::ExportRecords() {
 }
 
 void FlowLog::ReportDiskStatus(const absl::Status& status) {
-  if (is_disk_failing_ != status.ok()) return;
-  is_disk_failing_ = !status.ok();
+  if (disk_status_.ok() == status.ok()) return;
+  {
+    const std::lock_guard lock(mutex_);
+    disk_status_ = status;
+  }
   if (status.ok()) {
     events_.ReportEvent({Event::Severity::kInfo, "flow_log_recovered", "writes succeed again"});
   } else {

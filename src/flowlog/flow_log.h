@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <thread>
 #include <vector>
@@ -23,6 +24,7 @@ struct FlowLogStatus {
   uint64_t lost_record_count = 0;      // To a full queue or a failed write.
   uint64_t exported_record_count = 0;  // Passed to the IPFIX socket.
   uint64_t dropped_ipfix_message_count = 0;
+  absl::Status disk_status;  // Of the latest write.
 };
 
 // A shard's flow log. Its own thread takes the workers' events from queues, writes them to disk
@@ -67,6 +69,8 @@ class FlowLog {
   std::atomic<uint64_t> unwritten_count_ = 0;
   std::atomic<uint64_t> exported_count_ = 0;
   std::atomic<uint64_t> dropped_message_count_ = 0;
+  mutable std::mutex mutex_;
+  absl::Status disk_status_;  // Only `thread_` writes it, with `mutex_` held.
 
   // Only `thread_` uses these.
   std::optional<LogDirectory> directory_;
@@ -74,7 +78,6 @@ class FlowLog {
   IpfixEncoder ipfix_encoder_;
   Time last_write_loss_time_ = Time::min();
   Time write_retry_time_ = Time::min();
-  bool is_disk_failing_ = false;
   std::vector<BindingRecord> exported_records_;
 
   std::jthread thread_;  // Last, so that it is joined before the other members are destroyed.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/status.h"
+#include "operations/problem_detection.h"
 #include "store/queries.h"
 
 namespace shardnat::operations {
@@ -17,10 +18,15 @@ NodeStatus ParseNodeReply(const std::string& name, const absl::StatusOr<json>& r
   if (reply->at("id") != name) {
     return {.name = name, .error = "its address belongs to " + reply->at("id").get<std::string>()};
   }
+  std::vector<LinkProblem> link_problems;
+  for (const json& link : reply->value("link_problems", json::array())) {
+    link_problems.push_back({link.at("peer"), link.at("state")});
+  }
   return {.name = name,
           .pid = reply->at("pid"),
           .counters = reply->at("counters"),
           .drops = reply->at("drops"),
+          .link_problems = std::move(link_problems),
           .report = *reply};
 }
 
@@ -86,6 +92,13 @@ const json* FindReplicaReport(const ShardStatus& shard, const store::SliceRecord
   return nullptr;
 }
 
+double GetPortUtilization(const json& slice) {
+  const json ports = slice.value("ports", json::object());
+  const double total_count = ports.value("total", 0.0);
+  if (total_count == 0) return 0;
+  return 1 - (ports.value("free", 0.0) - ports.value("restricted", 0.0)) / total_count;
+}
+
 SliceStatus BuildSliceStatus(const store::SliceRecord& record, ShardMap& shards) {
   SliceStatus slice{.id = record.id,
                     .prefix = record.prefix,
@@ -106,6 +119,8 @@ SliceStatus BuildSliceStatus(const store::SliceRecord& record, ShardMap& shards)
   }
   slice.report = *report;
   slice.session_count = report->value("session_count", uint64_t{0});
+  slice.closed_seconds = report->value("closed_seconds", 0.0);
+  slice.port_utilization = GetPortUtilization(*report);
   owner.session_count += slice.session_count;
 
   const std::string protection = report->value("protection", "unknown");
@@ -162,15 +177,19 @@ absl::Status ClusterStatus::CheckHealth() const {
   return absl::UnavailableError(store_error.empty() ? "no shard has been added" : store_error);
 }
 
+bool ClusterStatus::HasSuccessors() const {
+  const auto is_successor = [](const ShardStatus& shard) {
+    return shard.state == ShardState::kActive && shard.is_member && !shard.is_evacuating;
+  };
+  return std::ranges::count_if(shards, is_successor) >= 2;
+}
+
 absl::Status ClusterStatus::CheckSafeToStop(const ShardStatus& shard) const {
   if (!shard.HoldsSlices()) return absl::OkStatus();
-  const auto successor_count = std::ranges::count_if(shards, [](const ShardStatus& other) {
-    return other.state == ShardState::kActive && other.is_member && !other.is_evacuating;
-  });
   return MakeError(absl::StatusCode::kUnavailable,
                    "not safe to stop: still holds slices, {} as owner and {} as buddy{}",
                    shard.owned_slice_count, shard.buddy_slice_count,
-                   successor_count < 2 ? "; waiting until two other shards are active" : "");
+                   HasSuccessors() ? "" : "; waiting until two other shards are active");
 }
 
 ClusterStatus BuildClusterStatus(const absl::StatusOr<store::ClusterStatePointer>& state,
@@ -207,7 +226,11 @@ ClusterStatus BuildClusterStatus(const absl::StatusOr<store::ClusterStatePointer
     shard.state = GetShardState(shard);
     status.shards.push_back(std::move(shard));
   }
+  for (auto* group : {&status.routers, &status.hosts, &status.upstreams}) {
+    std::ranges::sort(*group, NodeNameOrder(), &NodeStatus::name);
+  }
   status.is_healthy = status.CheckHealth().ok();
+  status.problems = DetectProblems(status);
   return status;
 }
 

@@ -11,6 +11,7 @@
 #include "base/address.h"
 #include "base/counters.h"
 #include "base/ids.h"
+#include "operations/problem.h"
 #include "store/cluster_state.h"
 
 namespace shardnat::operations {
@@ -18,12 +19,19 @@ namespace shardnat::operations {
 // Answers of the admin API, by node name.
 using NodeReplies = std::map<std::string, absl::StatusOr<nlohmann::json>>;
 
+// A link that is not up, as one of its ends sees it.
+struct LinkProblem {
+  std::string peer;
+  std::string state;
+};
+
 struct NodeStatus {
   std::string name;   // "shard-0", "router-1", "host-2".
   std::string error;  // Why the node did not answer; empty if it did.
   int pid = 0;
-  CounterMap counters;    // Summed over its workers, since the start of the process.
-  CounterMap drops;       // Likewise, by reason.
+  CounterMap counters;  // Summed over its workers, since the start of the process.
+  CounterMap drops;     // Likewise, by reason.
+  std::vector<LinkProblem> link_problems;
   nlohmann::json report;  // The node's whole answer to GET /v1/status; null without one.
 
   bool IsReachable() const { return error.empty(); }
@@ -65,7 +73,9 @@ struct SliceStatus {
   bool is_protected = false;  // Both replicas are alive and in sync.
   std::string problem;        // Why it is not routed or not protected.
   uint64_t session_count = 0;
-  nlohmann::json report;  // The owner's whole report of the slice; null without one.
+  double closed_seconds = 0;    // For which it still takes no new session after a reset.
+  double port_utilization = 0;  // The fraction that is bound or in either quarantine.
+  nlohmann::json report;        // The owner's whole report of the slice; null without one.
 };
 
 struct ClusterStatus {
@@ -77,12 +87,15 @@ struct ClusterStatus {
   std::vector<NodeStatus> routers;
   std::vector<NodeStatus> hosts;  // Those that the operator's configuration lists.
   std::vector<NodeStatus> upstreams;
+  std::vector<Problem> problems;  // Derived from the fields above, the most severe first.
 
   // Returns nullptr for an unknown shard.
   const ShardStatus* FindShard(ShardId id) const;
   std::vector<const NodeStatus*> GetNodes() const;
   // Returns kUnavailable with one of the causes if the cluster is not healthy.
   absl::Status CheckHealth() const;
+  // Whether enough shards are active to take both replicas of a leaving shard's slices.
+  bool HasSuccessors() const;
   // Returns kUnavailable with the cause if `shard` holds a slice. A drained or evacuated shard does
   // so again while a slice has no other candidate for its buddy.
   absl::Status CheckSafeToStop(const ShardStatus& shard) const;

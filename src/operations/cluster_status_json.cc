@@ -48,8 +48,17 @@ json ToJson(const SliceStatus& slice) {
                 {"routed", slice.is_routed},
                 {"protected", slice.is_protected},
                 {"problem", ToNullIfEmpty(slice.problem)},
+                {"port_utilization", slice.port_utilization},
                 {"session_count", slice.session_count}});
   return entry;
+}
+
+json ToJson(const Problem& problem) {
+  return {{"severity", GetName(problem.severity)},
+          {"kind", problem.kind},
+          {"nodes", problem.nodes},
+          {"slices", problem.slices},
+          {"message", problem.message}};
 }
 
 template <typename Item>
@@ -63,6 +72,8 @@ json ToJsonArray(const std::vector<Item>& items) {
 
 json ToJson(const ClusterStatus& status) {
   json result = {{"healthy", status.is_healthy},
+                 {"state", GetClusterState(status.problems)},
+                 {"problems", ToJsonArray(status.problems)},
                  {"map_version", status.map_version},
                  {"etcd_error", ToNullIfEmpty(status.store_error)},
                  {"shards", json::array()},

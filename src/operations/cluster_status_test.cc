@@ -9,7 +9,9 @@ namespace shardnat::operations {
 namespace {
 
 using nlohmann::json;
+using ::testing::ElementsAre;
 using ::testing::HasSubstr;
+using ::testing::IsEmpty;
 
 // One slice, with shard-0 as its owner and shard-1 as its buddy.
 class ClusterStatusTest : public testing::Test {
@@ -32,6 +34,25 @@ class ClusterStatusTest : public testing::Test {
     report["id"] = name;
     report["slices"][0]["role"] = role;
     replies_[name] = report;
+  }
+
+  json& AddReadyNode(const std::string& name) {
+    replies_[name] = json{{"id", name},
+                          {"pid", 8},
+                          {"counters", json::object()},
+                          {"drops", json::object()},
+                          {"ready", true},
+                          {"link_problems", json::array()}};
+    return *replies_[name];
+  }
+
+  // Returns "SEVERITY KIND" for each problem.
+  std::vector<std::string> ListProblems() const {
+    std::vector<std::string> entries;
+    for (const Problem& problem : BuildStatus().problems) {
+      entries.push_back(std::string(GetName(problem.severity)) + " " + problem.kind);
+    }
+    return entries;
   }
 
   ClusterStatus BuildStatus() const {
@@ -117,6 +138,102 @@ TEST_F(ClusterStatusTest, EvacuatedShardThatIsABuddyIsNotSafeToStop) {
   EXPECT_EQ(CheckShardAction(status, ShardAction::kEvacuate, ShardId{1}),
             absl::UnavailableError("not safe to stop: still holds slices, 0 as owner and 1 as "
                                    "buddy; waiting until two other shards are active"));
+}
+
+TEST_F(ClusterStatusTest, LossOfOneRouterIsAWarningAndOfAllIsCritical) {
+  AddReadyNode("router-0");
+  AddReadyNode("router-1");
+  EXPECT_THAT(ListProblems(), IsEmpty());
+  EXPECT_EQ(ToJson(BuildStatus())["state"], "healthy");
+  replies_["router-0"] = absl::UnavailableError("cannot connect");
+  EXPECT_THAT(ListProblems(), ElementsAre("warning router_down"));
+  (*replies_["router-1"])["has_uplink"] = false;
+  const json status = ToJson(BuildStatus());
+  EXPECT_EQ(status["problems"][0]["kind"], "no_egress");
+  EXPECT_EQ(status["state"], "critical");
+  EXPECT_EQ(status["healthy"], true);
+}
+
+TEST_F(ClusterStatusTest, ManyDeadHostsAreOneProblemWithoutTheirLinks) {
+  json& router = AddReadyNode("router-0");
+  for (int index = 0; index < 2000; ++index) {
+    const std::string host = "host-" + std::to_string(index);
+    replies_[host] = absl::UnavailableError("cannot\nconnect");
+    router["link_problems"].push_back({{"peer", host}, {"state", "down"}});
+  }
+  const std::vector<Problem> problems = BuildStatus().problems;
+  ASSERT_EQ(problems.size(), 1);
+  EXPECT_EQ(problems[0].nodes.size(), 2000);
+  EXPECT_EQ(
+      problems[0].message,
+      "host-0, host-1, host-2 and 1997 more: down (cannot connect); VMs there have no egress");
+}
+
+TEST_F(ClusterStatusTest, LinksAreGroupedByTheirCommonNodeAndMostSpecificState) {
+  json& router = AddReadyNode("router-0");
+  for (int index = 0; index < 2000; ++index) {
+    const std::string host = "host-" + std::to_string(index);
+    AddReadyNode(host)["link_problems"].push_back({{"peer", "router-0"}, {"state", "one_way"}});
+    router["link_problems"].push_back({{"peer", host}, {"state", "down"}});
+  }
+  const std::vector<Problem> problems = BuildStatus().problems;
+  ASSERT_EQ(problems.size(), 1);
+  EXPECT_EQ(problems[0].kind, "link_one_way");
+  EXPECT_THAT(problems[0].message, testing::StartsWith("router-0: "));
+  EXPECT_EQ(problems[0].nodes.size(), 2001);
+}
+
+TEST_F(ClusterStatusTest, UnrelatedLinksGiveABoundedListThatOmitsNoNode) {
+  for (int index = 0; index < 50; ++index) {
+    AddReadyNode("router-" + std::to_string(index))["link_problems"].push_back(
+        {{"peer", "host-" + std::to_string(index)}, {"state", "degraded"}});
+  }
+  const std::vector<Problem> problems = BuildStatus().problems;
+  ASSERT_EQ(problems.size(), 4);
+  EXPECT_THAT(problems[3].message, HasSubstr("47 more links"));
+  EXPECT_EQ(problems[3].nodes.size(), 94);
+}
+
+TEST_F(ClusterStatusTest, SliceProblemNamesTheSliceAndComesBeforeWarnings) {
+  replies_["shard-0"] = absl::UnavailableError("cannot connect");
+  EXPECT_THAT(ListProblems(), ElementsAre("critical slice_unavailable", "warning shard_down"));
+  EXPECT_THAT(BuildStatus().problems[0].slices, ElementsAre("198.18.0.0/30"));
+}
+
+TEST_F(ClusterStatusTest, ClosedSliceAndMissingUplinkAreWarningsWithTheirDetails) {
+  (*replies_["shard-0"])["slices"][0]["closed_seconds"] = 90.2;
+  AddReadyNode("router-0").update({{"has_uplink", false}, {"uplink_problem", "eth1 is down"}});
+  AddReadyNode("router-1").update({{"has_uplink", true}, {"uplink_problem", nullptr}});
+  ASSERT_THAT(ListProblems(), ElementsAre("warning router_no_uplink", "warning slice_closed"));
+  EXPECT_THAT(BuildStatus().problems[0].message, HasSubstr("router-0: no uplink (eth1 is down)"));
+  EXPECT_THAT(BuildStatus().problems[1].message, HasSubstr("90 s"));
+}
+
+TEST_F(ClusterStatusTest, RestrictedPortsCountAsUsed) {
+  json& ports = (*replies_["shard-0"])["slices"][0]["ports"];
+  ports = {{"total", 100}, {"free", 25}, {"restricted", 0}};
+  EXPECT_THAT(ListProblems(), IsEmpty());
+  ports["restricted"] = 10;
+  EXPECT_THAT(ListProblems(), ElementsAre("warning ports_low"));
+}
+
+TEST_F(ClusterStatusTest, ShardCutFromEtcdIsListedUnlessEtcdIsDown) {
+  replies_["shard-0"]->update({{"etcd_reachable", false}, {"etcd_relay", "shard-1"}});
+  replies_["shard-1"]->update({{"etcd_reachable", false}, {"etcd_relay", nullptr}});
+  EXPECT_THAT(ListProblems(),
+              ElementsAre("warning shard_etcd_relayed", "warning shard_etcd_unreachable"));
+  const auto problems = BuildClusterStatus(absl::UnavailableError("no quorum"), replies_).problems;
+  ASSERT_EQ(problems.size(), 1);
+  EXPECT_EQ(problems[0].kind, "etcd_down");
+}
+
+TEST_F(ClusterStatusTest, DrainIsAWarningOnlyIfItCannotFinish) {
+  state_->intents.Put({{.id = ShardId{0}, .membership = store::Membership::kDraining}});
+  EXPECT_THAT(ListProblems(), ElementsAre("warning drain_blocked"));
+  state_->intents.Put({{.id = ShardId{2}}});
+  AddReply("shard-2", "none");
+  EXPECT_THAT(ListProblems(), ElementsAre("info drain_in_progress"));
+  EXPECT_EQ(GetClusterState(BuildStatus().problems), "healthy");
 }
 
 }  // namespace

@@ -70,6 +70,10 @@ NodeAddresses OperatorClient::GetAddresses() {
 
 std::vector<std::string> OperatorClient::ListNodes(std::string_view prefix) {
   ReadState(kDiscoveryTimeout).IgnoreError();  // The configured nodes work without etcd.
+  return ListKnownNodes(prefix);
+}
+
+std::vector<std::string> OperatorClient::ListKnownNodes(std::string_view prefix) {
   std::vector<std::string> names;
   for (const auto& [name, address] : GetAddresses()) {
     if (name.starts_with(prefix)) names.push_back(name);

@@ -39,6 +39,8 @@ class OperatorClient {
 
   // The configured nodes and registered shards whose name starts with `prefix`, such as "shard-".
   std::vector<std::string> ListNodes(std::string_view prefix = "");
+  // Like ListNodes(), but from the latest read of etcd, so it does not block.
+  std::vector<std::string> ListKnownNodes(std::string_view prefix);
   // An error message starts with the node's name.
   absl::StatusOr<nlohmann::json> CallNode(const std::string& name, const admin::Request& request);
   // Calls the nodes in parallel.

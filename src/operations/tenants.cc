@@ -1,7 +1,6 @@
 #include "operations/tenants.h"
 
 #include <algorithm>
-#include <set>
 
 #include "base/status.h"
 #include "os/polling.h"
@@ -55,26 +54,32 @@ store::Transaction PlanSessionCap(const store::ClusterState& state,
 
 }  // namespace
 
-absl::StatusOr<TenantList> ListTenants(OperatorClient& client) {
-  ASSIGN_OR_RETURN(const store::ClusterStatePointer state, client.GetStore().ReadState());
+TenantList CollectTenantUsage(OperatorClient& client, std::span<const std::string> shards) {
   TenantList list;
-  for (const auto& [id, record] : state->tenants) list.tenants[id].settings = record.settings;
-
-  std::set<SliceId> reported_slices;
-  for (const auto& [name, reply] : client.CallNodes(
-           client.ListNodes("shard-"), {.path = "/v1/tenants", .timeout = kStatusTimeout})) {
+  for (const auto& [name, reply] :
+       client.CallNodes(shards, {.path = "/v1/tenants", .timeout = kStatusTimeout})) {
     if (!reply.ok()) continue;
-    reported_slices.merge(reply->at("slices").get<std::set<SliceId>>());
+    for (const json& slice : reply->at("slices"))
+      list.reporting_shards[slice.get<SliceId>()] = name;
     for (const json& tenant : reply->at("tenants")) {
       TenantUsage& usage = list.tenants[tenant.at("id").get<TenantId>()];
+      if (tenant.contains("session_cap"))
+        usage.settings.session_cap = tenant["session_cap"].get<uint64_t>();
       usage.session_count += tenant.at("session_count").get<uint64_t>();
       usage.quarantined_port_count += tenant.at("quarantined_port_count").get<uint64_t>();
       AddCounters(tenant.at("refused").get<CounterMap>(), usage.refused);
     }
   }
+  return list;
+}
+
+absl::StatusOr<TenantList> ListTenants(OperatorClient& client) {
+  ASSIGN_OR_RETURN(const store::ClusterStatePointer state, client.GetStore().ReadState());
+  TenantList list = CollectTenantUsage(client, client.ListNodes("shard-"));
+  for (const auto& [id, record] : state->tenants) list.tenants[id].settings = record.settings;
   if (!state->map) return list;
   for (const placement::SliceEntry& slice : state->map->slices()) {
-    if (!reported_slices.contains(slice.id)) {
+    if (!list.reporting_shards.contains(slice.id)) {
       list.unreachable_slices.push_back(ToString(slice.prefix));
     }
   }

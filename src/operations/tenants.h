@@ -23,7 +23,12 @@ struct TenantList {
   std::map<TenantId, TenantUsage> tenants;
   // The prefixes of the slices whose owner did not answer, so that their usage is missing.
   std::vector<std::string> unreachable_slices;
+  std::map<SliceId, std::string> reporting_shards;  // The source of each slice's usage.
 };
+
+// Asks only `shards`, so it works without etcd. Returns the tenants that have ports or refusals,
+// with no setting but the session cap, and no `unreachable_slices`.
+TenantList CollectTenantUsage(OperatorClient& client, std::span<const std::string> shards);
 
 // Fails if etcd does not answer.
 absl::StatusOr<TenantList> ListTenants(OperatorClient& client);

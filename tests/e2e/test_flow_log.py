@@ -77,6 +77,10 @@ def test_full_disk_loses_records_but_no_packet(start_cluster, start_traffic, tmp
     run_command("dd", "if=/dev/zero", f"of={disk / 'filler'}", check=False)
     traffic.open_flows(200)  # Their records exceed the last page of each log.
     wait_until(lambda: count_events("flow_log_failed") == 2, "both logs have failed")
+    check = cluster.run("status", "--check", check=False)
+    assert check.returncode == 1 and check.stdout.startswith("CRITICAL")
+    assert "shard-0, shard-1: cannot write the flow log" in check.stdout
+    assert "No space left on device" in check.stdout
     _, unlogged_public = send_datagram(cluster, "vm-2-1")
     unlogged_time = time.time()
     assert run_whois(cluster, unlogged_public, unlogged_time)["result"] == "unknown"
@@ -86,6 +90,7 @@ def test_full_disk_loses_records_but_no_packet(start_cluster, start_traffic, tmp
 
     (disk / "filler").unlink()
     wait_until(lambda: count_events("flow_log_recovered") == 2, "both logs have recovered")
+    assert cluster.get_status()["state"] != "critical"
     inside, public = send_datagram(cluster, "vm-1-0")
     assert get_subscriber(run_whois(cluster, public, time.time())) == (1, inside)
     assert run_whois(cluster, unlogged_public, unlogged_time)["result"] == "unknown"

@@ -73,6 +73,8 @@ absl::StatusOr<json> BuildReport(server::ShardServer& node) {
        {"draining", membership == store::Membership::kDraining},
        {"drained", IsDrained(state, id)},
        {"evacuating", IsEvacuating(state, id)},
+       {"flow_log_error",
+        flow_log.disk_status.ok() ? json() : json(std::string(flow_log.disk_status.message()))},
        {"refused", refusals},
        {"slices", std::move(slices)}});
   return report;

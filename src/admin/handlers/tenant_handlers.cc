@@ -34,12 +34,19 @@ absl::StatusOr<json> ListTenants(server::ShardServer& node) {
       status.refusals.AddTo(totals.refused);
     }
   }
+  store::ClusterStatePointer state;
+  RETURN_IF_ERROR(node.RunOnWorker(
+      0, [&](shard::ShardWorker& worker, Time) { state = worker.GetClusterState(); }));
   json tenants = json::array();
   for (const auto& [tenant, totals] : totals_by_tenant) {
     tenants.push_back({{"id", tenant},
                        {"session_count", totals.session_count},
                        {"quarantined_port_count", totals.quarantined_port_count},
                        {"refused", totals.refused}});
+    const store::TenantRecord* record = state ? state->tenants.Find(tenant) : nullptr;
+    if (record != nullptr && record->settings.session_cap) {
+      tenants.back()["session_cap"] = *record->settings.session_cap;
+    }
   }
   return json{{"slices", ids}, {"tenants", std::move(tenants)}};
 }

@@ -65,6 +65,10 @@ void AddFaultCommands(CLI::App& group) {
   AddNodeCommand(
       group, "crash", "Kill a node (SIGKILL); its peers get no ICMP error or RST", "stopped",
       [](const LocalCluster& local, std::string_view node) { return local.CrashNode(node); });
+  AddNodeCommand(group, "kill", "Kill only a node's process (SIGKILL); its kernel still answers",
+                 "stopped", [](const LocalCluster& local, std::string_view node) {
+                   return local.CrashNode(node, /*is_silent=*/false);
+                 });
   AddNodeCommand(group, "stop", "Shut a node down (SIGTERM) and wait for its exit", "stopped",
                  &LocalCluster::StopNode);
   AddNodeCommand(group, "pause", "Pause a node (SIGSTOP)", "paused", &LocalCluster::PauseNode);

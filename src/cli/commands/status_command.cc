@@ -2,6 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <functional>
+
+#include "absl/strings/ascii.h"
 #include "base/status.h"
 #include "cli/commands/commands.h"
 #include "cli/format.h"
@@ -14,6 +18,14 @@ namespace {
 using operations::ClusterStatus;
 using operations::NodeStatus;
 
+constexpr size_t kMaxListedHostCount = 16;
+
+struct StatusOptions {
+  bool is_check = false;
+  bool show_all_slices = false;
+  bool show_all_hosts = false;
+};
+
 std::string FormatSummary(const ClusterStatus& status) {
   uint64_t session_count = 0;
   size_t healthy_count = 0;
@@ -21,9 +33,15 @@ std::string FormatSummary(const ClusterStatus& status) {
     session_count += slice.session_count;
     healthy_count += slice.problem.empty() ? 1 : 0;
   }
-  return fmt::format("{}: {} of {} slices routed and protected, {} sessions, map version {}",
-                     status.is_healthy ? "Healthy" : "UNHEALTHY", healthy_count,
-                     status.slices.size(), session_count, status.map_version);
+  const std::string state = absl::AsciiStrToUpper(std::string(GetClusterState(status.problems)));
+  std::string text =
+      fmt::format("{}: {} of {} slices routed and protected, {} sessions, map version {}",
+                  state == "HEALTHY" ? "Healthy" : state, healthy_count, status.slices.size(),
+                  session_count, status.map_version);
+  for (const operations::Problem& problem : status.problems) {
+    text += fmt::format("\n  {:8}  {}", GetName(problem.severity), problem.message);
+  }
+  return text;
 }
 
 // Empty for a node that is down or runs a release before 0.3.0.
@@ -59,77 +77,61 @@ void AppendSlices(const ClusterStatus& status, bool show_all, std::vector<std::s
   if (has_rows) sections.push_back(table.Format());
 }
 
-std::string FormatOtherNodes(const ClusterStatus& status) {
+std::string FormatOtherNodes(const ClusterStatus& status, bool show_all_hosts) {
   Table table({"NODE", "STATE", "PID", "VERSION", "MAP", "DROPS"});
   const auto format_unless_zero = [](uint32_t value) {
     return value == 0 ? "" : std::to_string(value);
   };
-  for (const auto* group : {&status.routers, &status.hosts, &status.upstreams}) {
-    for (const NodeStatus& node : *group) {
-      const char* state = node.IsReady() ? "ready" : "not ready";
-      table.AddRow({node.name, node.IsReachable() ? state : "down", format_unless_zero(node.pid),
-                    FormatVersion(node), format_unless_zero(node.GetMapVersion()),
-                    FormatNonzeroCounters(node.drops)});
-    }
+  const auto add_row = [&](const NodeStatus& node) {
+    const char* state = node.IsReady() ? "ready" : "not ready";
+    table.AddRow({node.name, node.IsReachable() ? state : "down", format_unless_zero(node.pid),
+                  FormatVersion(node), format_unless_zero(node.GetMapVersion()),
+                  FormatNonzeroCounters(node.drops)});
+  };
+  std::vector<std::reference_wrapper<const NodeStatus>> hosts(status.hosts.begin(),
+                                                              status.hosts.end());
+  const bool omits_hosts = !show_all_hosts && hosts.size() > kMaxListedHostCount;
+  if (omits_hosts) {
+    std::ranges::stable_partition(hosts, [](const NodeStatus& host) { return !host.IsReady(); });
+    hosts.erase(hosts.begin() + kMaxListedHostCount, hosts.end());
   }
-  return table.Format();
+  std::ranges::for_each(status.routers, add_row);
+  std::ranges::for_each(hosts, add_row);
+  std::ranges::for_each(status.upstreams, add_row);
+  if (!omits_hosts) return table.Format();
+  return fmt::format("{}\n{} of {} hosts are ready; --hosts lists all.", table.Format(),
+                     std::ranges::count_if(status.hosts, &NodeStatus::IsReady),
+                     status.hosts.size());
 }
 
-void AppendWarnings(const ClusterStatus& status, std::vector<std::string>& sections) {
-  std::vector<std::string> warnings;
-  if (!status.store_error.empty()) warnings.push_back("etcd: " + status.store_error);
-  std::set<std::string> absent_nodes;
-  for (const operations::ShardStatus& shard : status.shards) {
-    if (shard.is_removed) absent_nodes.insert(shard.node.name);
-  }
-  for (const NodeStatus* node : status.GetNodes()) {
-    if (node->IsReachable() || !absent_nodes.insert(node->name).second) continue;
-    warnings.push_back(fmt::format("{}: {}", node->name, node->error));
-  }
-  for (const NodeStatus* node : status.GetNodes()) {
-    if (!node->IsReachable()) continue;
-    if (node->report.value("impaired", false)) {
-      warnings.push_back(node->name +
-                         ": impaired: most of its links to shards are degraded or avoided");
-    }
-    std::map<std::string, std::vector<std::string>> peers_by_state;
-    for (const nlohmann::json& link : node->report.value("link_problems", nlohmann::json())) {
-      if (!absent_nodes.contains(link.at("peer")))
-        peers_by_state[link.at("state")].push_back(link.at("peer"));
-    }
-    for (const auto& [state, peers] : peers_by_state) {
-      warnings.push_back(
-          fmt::format("{}: link to {}: {}", node->name, fmt::join(peers, ", "), state));
-    }
-  }
-  for (const operations::ShardStatus& shard : status.shards) {
-    if (!shard.node.IsReachable() || (!shard.is_draining && !shard.is_evacuating)) continue;
-    if (const absl::Status check = status.CheckSafeToStop(shard); !check.ok()) {
-      warnings.push_back(fmt::format("{}: {}", shard.node.name, std::string(check.message())));
-    }
-  }
-  if (!warnings.empty())
-    sections.push_back(fmt::format("Warnings:\n  {}", fmt::join(warnings, "\n  ")));
-}
-
-absl::Status RunStatus(const Context& context, bool show_all_slices) {
+absl::Status RunStatus(const Context& context, const StatusOptions& options) {
   ASSIGN_OR_RETURN(const auto client, operations::OperatorClient::Open(context.state_directory));
   const ClusterStatus status = client->GetStatus();
-  std::vector<std::string> sections = {FormatSummary(status), FormatShards(status)};
-  AppendSlices(status, show_all_slices, sections);
-  sections.push_back(FormatOtherNodes(status));
-  AppendWarnings(status, sections);
+  std::vector<std::string> sections = {FormatSummary(status)};
+  if (!options.is_check) {
+    sections.push_back(FormatShards(status));
+    AppendSlices(status, options.show_all_slices, sections);
+    sections.push_back(FormatOtherNodes(status, options.show_all_hosts));
+  }
   context.PrintResult(ToJson(status), fmt::format("{}", fmt::join(sections, "\n\n")));
-  return absl::OkStatus();
+  const std::string_view state = GetClusterState(status.problems);
+  if (!options.is_check || state == "healthy") return absl::OkStatus();
+  return MakeFailedPrecondition("the cluster's state is {}", state);
 }
 
 }  // namespace
 
 void AddStatusCommand(CLI::App& root) {
-  const auto show_all = std::make_shared<bool>(false);
-  AddCommand(root, "status", "Show the cluster's health, shards, slices and other nodes",
-             [show_all](const Context& context) { return RunStatus(context, *show_all); })
-      .add_flag("--slices", *show_all, "List all slices, not only those with a problem");
+  const auto options = std::make_shared<StatusOptions>();
+  CLI::App& command =
+      AddCommand(root, "status", "Show the cluster's problems, shards, slices and other nodes",
+                 [options](const Context& context) { return RunStatus(context, *options); });
+  command.add_flag("--check", options->is_check,
+                   "Show only the problems, and exit with 1 if one is a warning or critical");
+  command.add_flag("--slices", options->show_all_slices,
+                   "List all slices, not only those with a problem");
+  command.add_flag("--hosts", options->show_all_hosts,
+                   fmt::format("List all hosts, not only {}", kMaxListedHostCount));
 }
 
 }  // namespace shardnat::cli
