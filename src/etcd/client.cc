@@ -3,10 +3,12 @@
 #include <future>
 
 #include "base/status.h"
-#include "etcd/messages.h"
+#include "etcd/backoff.h"
+#include "etcd/listing.h"
 #include "etcd/preconnector.h"
 #include "etcd/watcher.h"
 #include "os/polling.h"
+#include "store/keys.h"
 
 namespace shardnat::etcd {
 namespace {
@@ -15,8 +17,10 @@ constexpr Duration kTransactionTimeout = 1s;
 // A takeover waits this long for a member that has failed together with the owner.
 constexpr Duration kFirstTransactionHedgeDelay = 50ms;
 constexpr Duration kRetryDelay = 20ms;
-// A healthy etcd 3.4 occasionally answers a listing with HTTP status 500 ("unexpected EOF").
+// A healthy etcd 3.4 occasionally answers with HTTP status 500 ("unexpected EOF").
 constexpr Duration kReadRetryDuration = 300ms;
+constexpr Duration kMaxRetryDelay = 500ms;
+constexpr Duration kWatchPollInterval = 2ms;
 constexpr Duration kFailureLogInterval = 10s;
 
 using Response = absl::StatusOr<HedgedCaller::Response>;
@@ -29,6 +33,27 @@ absl::StatusOr<store::TransactionResult> GetResult(const store::Transaction& tra
 
 Duration GetRemainingTime(Time deadline) {
   return std::max<Duration>(deadline - Time::clock::now(), kRetryDelay);
+}
+
+// Like os::RetryWhileUnavailable(), with a growing and random interval.
+absl::Status RetryWithBackoff(Duration timeout, const std::function<absl::Status()>& attempt) {
+  const Time deadline = Time::clock::now() + timeout;
+  Backoff backoff(kRetryDelay, kMaxRetryDelay);
+  bool is_retry = false;
+  return os::RetryWhileUnavailable(timeout, 0s, [&] {
+    if (std::exchange(is_retry, true)) {
+      std::this_thread::sleep_until(std::min(Time::clock::now() + backoff.DrawDelay(), deadline));
+    }
+    return attempt();
+  });
+}
+
+KeyRange GetKeyRange(ListingScope scope) {
+  KeyRange range = MakePrefixRange(store::kKeyPrefix);
+  const KeyRange tenants = MakePrefixRange(store::kTenantKeyPrefix);
+  if (scope == ListingScope::kWithTenants) range.end = tenants.end;
+  if (scope == ListingScope::kWithoutTenants) range.end = tenants.start;
+  return range;
 }
 
 }  // namespace
@@ -56,17 +81,37 @@ struct Client::Implementation {
   }
 
   // A listing is too expensive to hedge, so a hedged probe selects its member.
-  absl::StatusOr<EntryBatch> ListKeys(ListingScope scope, Time deadline) {
-    ASSIGN_OR_RETURN(const auto probe, CallAndWait(kRangePath, EncodeProbeRequest(), deadline));
-    const auto body = RunAndWait<absl::StatusOr<std::string>>([&](auto callback) {
-      loop->StartTransfer({.member_index = probe.member_index,
-                           .path = kRangePath,
-                           .body = EncodeListingRequest(scope),
-                           .timeout = GetRemainingTime(deadline),
-                           .on_completion = std::move(callback)});
+  absl::StatusOr<store::ClusterStatePointer> ListKeys(const std::vector<KeyRange>& ranges,
+                                                      Time first_page_deadline,
+                                                      store::ClusterStateBuilder& builder) {
+    ASSIGN_OR_RETURN(const auto probe,
+                     CallAndWait(kRangePath, EncodeProbeRequest(), first_page_deadline));
+    const auto on_page = [&](const KeyRange& range, std::span<const store::KeyValue> entries) {
+      builder.MergePage(range.start, range.end, entries);
+    };
+    const auto revision = RunAndWait<absl::StatusOr<store::Revision>>([&](auto callback) {
+      StartListing(*loop, {probe.member_index, ranges, GetRemainingTime(first_page_deadline),
+                           on_page, std::move(callback)});
     });
-    RETURN_IF_ERROR(body.status());
-    return DecodeRangeResponse(*body);
+    RETURN_IF_ERROR(revision.status());
+    return builder.ApplyChanges(*revision, {});
+  }
+
+  void SetStateCallback(StateCallback callback) {
+    if (std::exchange(state_callback, std::move(callback))) {
+      if (watcher.state()) state_callback(watcher.state());
+      return;
+    }
+    watcher.Start([this](const store::ClusterStatePointer& state) {
+      state_callback(state);
+      preconnector.HandleState(state);
+    });
+  }
+
+  absl::StatusOr<store::ClusterStatePointer> GetWatchedState(store::Revision revision) const {
+    if (watcher.state() && watcher.state()->revision >= revision) return watcher.state();
+    return absl::UnavailableError(watcher.error().ok() ? "still reading the records from etcd"
+                                                       : watcher.error().message());
   }
 
   // An etcd that has exceeded its quota serves reads and watches, and refuses every takeover.
@@ -80,6 +125,7 @@ struct Client::Implementation {
 
   EventSink* const events;
   Time next_log_time = Time::min();
+  StateCallback state_callback;
   std::unique_ptr<HttpLoop> loop;
   HedgedCaller caller{*loop};
   Watcher watcher{*loop, caller, events};
@@ -115,35 +161,44 @@ void Client::Submit(store::Transaction transaction, ResultCallback callback) {
 void Client::StartWatch(StateCallback callback) {
   Implementation* implementation = implementation_.get();
   implementation->loop->ScheduleTask(0s, [implementation, callback = std::move(callback)] {
-    implementation->watcher.Start(
-        [implementation, callback](const store::ClusterStatePointer& state) {
-          callback(state);
-          implementation->preconnector.HandleState(state);
-        });
+    implementation->SetStateCallback(callback);
   });
+}
+
+absl::StatusOr<store::ClusterStatePointer> Client::WaitForWatch(store::Revision revision,
+                                                                Duration timeout) {
+  absl::StatusOr<store::ClusterStatePointer> state;
+  RETURN_IF_ERROR(os::RetryWhileUnavailable(timeout, kWatchPollInterval, [&] {
+    state = implementation_->RunAndWait<decltype(state)>(
+        [&](auto callback) { callback(implementation_->GetWatchedState(revision)); });
+    return state.status();
+  }));
+  return state;
 }
 
 absl::StatusOr<store::ClusterStatePointer> Client::ReadState(Duration timeout, ListingScope scope) {
   const Time deadline = Time::clock::now() + timeout;
-  absl::StatusOr<EntryBatch> listing;
-  const auto list_keys = [&] {
-    listing = implementation_->ListKeys(scope, deadline);
-    return listing.status();
-  };
-  os::RetryWhileUnavailable(std::min(timeout, kReadRetryDuration), kRetryDelay, list_keys)
-      .IgnoreError();
-  RETURN_IF_ERROR(listing.status());
-  return store::ClusterStateBuilder().ApplyListing(listing->revision, listing->entries);
+  absl::StatusOr<store::ClusterStatePointer> state;
+  RetryWithBackoff(std::min(timeout, kReadRetryDuration), [&] {
+    store::ClusterStateBuilder builder;
+    state = implementation_->ListKeys({GetKeyRange(scope)}, deadline, builder);
+    return state.status();
+  }).IgnoreError();
+  return state;
 }
 
-absl::StatusOr<store::ClusterStatePointer> Client::ApplyChange(const Planner& planner,
-                                                               Duration timeout) {
+absl::StatusOr<store::ClusterStatePointer> Client::ApplyChange(
+    const Planner& planner, Duration timeout,
+    const std::optional<std::vector<std::string>>& extra_keys) {
   const Time deadline = Time::clock::now() + timeout;
+  std::vector<KeyRange> ranges = {
+      GetKeyRange(extra_keys ? ListingScope::kWithoutTenants : ListingScope::kAll)};
+  for (const std::string& key : extra_keys.value_or(std::vector<std::string>()))
+    ranges.push_back({key, key + '\0'});
   store::ClusterStatePointer state;
   const auto attempt_change = [&]() -> absl::Status {
-    ASSIGN_OR_RETURN(const auto listing, implementation_->ListKeys(ListingScope::kAll, deadline));
     store::ClusterStateBuilder builder;
-    state = builder.ApplyListing(listing.revision, listing.entries);
+    ASSIGN_OR_RETURN(state, implementation_->ListKeys(ranges, deadline, builder));
     if (!state->decode_errors.empty()) return absl::DataLossError(state->decode_errors.front());
     ASSIGN_OR_RETURN(const store::Transaction transaction, planner(*state));
     if (transaction.writes.empty()) return absl::OkStatus();
@@ -162,7 +217,7 @@ absl::StatusOr<store::ClusterStatePointer> Client::ApplyChange(const Planner& pl
     state = builder.ApplyChanges(result.revision, entries);
     return absl::OkStatus();
   };
-  RETURN_IF_ERROR(os::RetryWhileUnavailable(timeout, kRetryDelay, attempt_change));
+  RETURN_IF_ERROR(RetryWithBackoff(timeout, attempt_change));
   return state;
 }
 

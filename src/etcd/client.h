@@ -12,6 +12,10 @@
 
 namespace shardnat::etcd {
 
+// Each includes the cluster's own records: those whose keys sort before store::kTenantKeyPrefix.
+// The others can outnumber them a thousandfold.
+enum class ListingScope : uint8_t { kAll, kWithTenants, kWithoutTenants };
+
 // A client of etcd's v3 JSON gateway with one background thread. Methods are thread-safe. Callbacks
 // run on the background thread, must not block, and are not called after the destructor returns.
 class Client {
@@ -31,18 +35,25 @@ class Client {
   // kRejected may mean that an earlier attempt has applied.
   void Submit(store::Transaction transaction, ResultCallback callback);
 
-  // Calls `callback` with the first state and after every change, and reconnects as needed. Call it
-  // at most once.
+  // Follows all records, and reconnects as needed. Calls `callback` with the first or current state
+  // and after every change. A later call replaces the callback.
   void StartWatch(StateCallback callback);
 
-  // Blocks for a linearizable read of the state. Fails with kUnavailable.
+  // Blocks until the watch has reached `revision`, and returns its state.
+  absl::StatusOr<store::ClusterStatePointer> WaitForWatch(store::Revision revision,
+                                                          Duration timeout);
+
+  // Blocks for a linearizable read of the state. Fails with kUnavailable if a page of the listing
+  // takes longer than `timeout`.
   absl::StatusOr<store::ClusterStatePointer> ReadState(Duration timeout = 5s,
                                                        ListingScope scope = ListingScope::kAll);
 
   // Blocks while it reads the state, plans and submits, until the transaction applies or `planner`
-  // fails. Returns the state that it planned from, with the change applied.
-  absl::StatusOr<store::ClusterStatePointer> ApplyChange(const Planner& planner,
-                                                         Duration timeout = 10s);
+  // fails. With `extra_keys`, the state has only their records and ListingScope::kWithoutTenants.
+  // Returns the state that it planned from, with the change applied.
+  absl::StatusOr<store::ClusterStatePointer> ApplyChange(
+      const Planner& planner, Duration timeout = 10s,
+      const std::optional<std::vector<std::string>>& extra_keys = std::nullopt);
 
  private:
   struct Implementation;

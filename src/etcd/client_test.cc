@@ -10,10 +10,12 @@
 
 #include "absl/strings/match.h"
 #include "base/status.h"
+#include "etcd/listing.h"
 #include "os/polling.h"
 #include "os/process.h"
 #include "os/testing/temporary_directory.h"
 #include "store/actions.h"
+#include "store/keys.h"
 #include "store/testing/memory_store.h"
 
 namespace shardnat::etcd {
@@ -70,7 +72,8 @@ class ClientTest : public ::testing::Test {
     const auto plan = [&](const store::ClusterState& state) {
       return store::PlanTenantSettings(state, TenantId{1}, {.session_cap = cap});
     };
-    const auto state = client.ApplyChange(plan, kTimeout);
+    const auto state =
+        client.ApplyChange(plan, kTimeout, std::vector{store::GetTenantKey(TenantId{1})});
     ASSERT_TRUE(state.ok()) << state.status();
     EXPECT_EQ((*state)->tenants.Find(TenantId{1})->settings.session_cap, cap);
   }
@@ -250,6 +253,38 @@ TEST_F(LargeStoreTest, InterruptedWatchListsAgainAfterDataLoss) {
   StopServer();
   StartServer("second");
   EXPECT_TRUE(WaitUntil([](const auto& state) { return state.repairs.size() == 4000; }));
+}
+
+TEST_F(LargeStoreTest, ListingHasBoundedPagesAtOneRevision) {
+  HttpLoop loop({{GetUrl(12379)}});
+  std::vector<store::KeyValue> listed;
+  std::string covered_end(store::kKeyPrefix);
+  const auto on_page = [&](const KeyRange& range, std::span<const store::KeyValue> entries) {
+    EXPECT_EQ(range.start, std::exchange(covered_end, range.end));
+    EXPECT_LE(entries.size(), 1000);
+    listed.insert(listed.end(), entries.begin(), entries.end());
+    Write({.writes = {store::EncodeRecord(store::TenantRecord{TenantId{999}, 3}),
+                      store::EncodeRecord(store::TenantRecord{TenantId{9999}, 1})}});
+  };
+  std::promise<absl::StatusOr<store::Revision>> result;
+  const KeyRange range = MakePrefixRange(store::kKeyPrefix);
+  loop.ScheduleTask(0s, [&] {
+    StartListing(loop, {0, {range}, kTimeout, on_page, [&](const auto& revision) {
+                          result.set_value(revision);
+                        }});
+  });
+  const store::Revision revision = result.get_future().get().value();
+  EXPECT_EQ(covered_end, range.end);
+  EXPECT_EQ(listed.size(), 4000);
+  EXPECT_EQ(std::ranges::max(listed, {}, &store::KeyValue::revision).revision, revision);
+}
+
+TEST_F(LargeStoreTest, ChangeReadsOnlyTheTenantsThatItNames) {
+  const auto state = client_->ApplyChange([](const auto&) { return store::Transaction(); },
+                                          kTimeout, std::vector{store::GetTenantKey(TenantId{12})});
+  EXPECT_EQ(state.value()->registrations.size(), 2000);
+  EXPECT_EQ(state.value()->tenants.size(), 1);
+  EXPECT_NE(state.value()->tenants.Find(TenantId{12}), nullptr);
 }
 
 TEST_F(ClientTest, WatchThatFallsBehindTheStoreListsAgain) {

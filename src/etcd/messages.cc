@@ -35,10 +35,8 @@ store::KeyValue DecodeEntry(const json& entry) {
   return {GetBytes(entry, "key"), GetBytes(entry, "value"), GetRevision(entry, "mod_revision")};
 }
 
-json MakeKeyRange() {
-  std::string end(store::kKeyPrefix);
-  ++end.back();
-  return {{"key", EncodeBytes(store::kKeyPrefix)}, {"range_end", EncodeBytes(end)}};
+json EncodeRange(const KeyRange& range) {
+  return {{"key", EncodeBytes(range.start)}, {"range_end", EncodeBytes(range.end)}};
 }
 
 // Converts the exceptions of parsing `text` and of `decode` to a status.
@@ -54,6 +52,12 @@ absl::StatusOr<Result> DecodeJson(std::string_view text, const Decoder& decode) 
 }
 
 }  // namespace
+
+KeyRange MakePrefixRange(std::string_view prefix) {
+  KeyRange range{std::string(prefix), std::string(prefix)};
+  ++range.end.back();
+  return range;
+}
 
 std::string EncodeTransaction(const store::Transaction& transaction) {
   json message = json::object();
@@ -102,11 +106,10 @@ absl::StatusOr<store::TransactionResult> DecodeTransactionResponse(
   });
 }
 
-std::string EncodeListingRequest(ListingScope scope) {
-  json request = MakeKeyRange();
-  if (scope == ListingScope::kWithoutTenants) {
-    request["range_end"] = EncodeBytes(store::kTenantKeyPrefix);
-  }
+std::string EncodePageRequest(const KeyRange& range, size_t limit, store::Revision revision) {
+  json request = EncodeRange(range);
+  request["limit"] = std::to_string(limit);
+  request["revision"] = std::to_string(revision);
   return request.dump();
 }
 
@@ -121,7 +124,7 @@ absl::StatusOr<EntryBatch> DecodeRangeResponse(std::string_view response) {
 }
 
 std::string EncodeWatchRequest(store::Revision start_revision) {
-  json request = MakeKeyRange();
+  json request = EncodeRange(MakePrefixRange(store::kKeyPrefix));
   request["start_revision"] = std::to_string(start_revision);
   return json{{"create_request", request}}.dump();
 }

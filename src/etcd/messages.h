@@ -27,15 +27,20 @@ struct WatchEvent {
   bool operator==(const WatchEvent&) const = default;
 };
 
-// Tenants' records can outnumber all the others a hundredfold.
-enum class ListingScope : uint8_t { kAll, kWithoutTenants };
+// The keys from `start` up to but excluding `end`.
+struct KeyRange {
+  std::string start;
+  std::string end;
+};
+
+KeyRange MakePrefixRange(std::string_view prefix);
 
 std::string EncodeTransaction(const store::Transaction& transaction);
 absl::StatusOr<store::TransactionResult> DecodeTransactionResponse(
     std::string_view response, const std::vector<std::string>& read_keys);
 
-// A linearizable read of shardnat's keys.
-std::string EncodeListingRequest(ListingScope scope);
+// A linearizable read of the first `limit` keys of `range` at `revision`, or at the latest if 0.
+std::string EncodePageRequest(const KeyRange& range, size_t limit, store::Revision revision);
 // A linearizable read that returns only the revision.
 std::string EncodeProbeRequest();
 absl::StatusOr<EntryBatch> DecodeRangeResponse(std::string_view response);

@@ -1,12 +1,13 @@
 #include "etcd/watcher.h"
 
 #include "base/status.h"
+#include "etcd/listing.h"
+#include "store/keys.h"
 
 namespace shardnat::etcd {
 namespace {
 
-constexpr Duration kListingTimeout = 10s;
-constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kPageTimeout = 5s;
 constexpr Duration kProbeInterval = 1s;
 constexpr Duration kProbeTimeout = 1s;
 // The gateway needs about 13 us to list a key, so scheduled listings take a quarter of a core.
@@ -36,10 +37,7 @@ absl::Status Watcher::HandleSelection(const absl::StatusOr<HedgedCaller::Respons
   member_index_ = response->member_index;
   needs_listing_ |= revision < cursor_.revision();
   if (needs_listing_) {
-    HttpLoop::Request request{member_index_, kRangePath, EncodeListingRequest(ListingScope::kAll),
-                              kListingTimeout};
-    request.on_completion = [this](const auto& body) { RestartOnError(HandleListing(body)); };
-    loop_.StartTransfer(std::move(request));
+    ListKeys();
   } else {
     StartWatch(cursor_.PrepareResumption());
     ScheduleListing();  // The cursor compares only one write.
@@ -47,19 +45,37 @@ absl::Status Watcher::HandleSelection(const absl::StatusOr<HedgedCaller::Respons
   return absl::OkStatus();
 }
 
-absl::Status Watcher::HandleListing(const absl::StatusOr<std::string>& body) {
-  RETURN_IF_ERROR(body.status());
-  ASSIGN_OR_RETURN(const EntryBatch listing, DecodeRangeResponse(*body));
+void Watcher::ListKeys() {
+  newest_listed_entry_ = {};
+  const auto on_page = [this](const KeyRange& range, std::span<const store::KeyValue> entries) {
+    builder_.MergePage(range.start, range.end, entries);
+    for (const store::KeyValue& entry : entries) {
+      if (entry.revision > newest_listed_entry_.revision) newest_listed_entry_ = entry;
+    }
+  };
+  const auto on_completion = [this](const absl::StatusOr<store::Revision>& revision) {
+    RestartOnError(HandleListing(revision), listing_backoff_);
+  };
+  StartListing(
+      loop_,
+      {member_index_, {MakePrefixRange(store::kKeyPrefix)}, kPageTimeout, on_page, on_completion});
+}
+
+absl::Status Watcher::HandleListing(const absl::StatusOr<store::Revision>& revision) {
+  RETURN_IF_ERROR(revision.status());
   needs_listing_ = false;
+  listing_backoff_.Reset();
+  EntryBatch listing{*revision};
+  if (newest_listed_entry_.revision != 0) listing.entries = {newest_listed_entry_};
   cursor_ = WatchCursor(listing);
-  state_ = builder_.ApplyListing(listing.revision, listing.entries);
+  state_ = builder_.ApplyChanges(*revision, {});
   on_state_(state_);
-  StartWatch(listing.revision + 1);
+  StartWatch(*revision + 1);
   return absl::OkStatus();
 }
 
 void Watcher::StartWatch(store::Revision start_revision) {
-  if (std::exchange(has_logged_outage_, false) && events_ != nullptr) {
+  if (!std::exchange(error_, absl::OkStatus()).ok() && events_ != nullptr) {
     events_->ReportEvent({Event::Severity::kInfo, "etcd_watch_resumed", "etcd is reachable again"});
   }
   watch_error_ = absl::OkStatus();
@@ -95,6 +111,7 @@ void Watcher::ScheduleProbe(store::Revision previous_revision) {
     const absl::StatusOr<store::Revision> revision = DecodeRevision(body);
     RestartOnError(revision.status());
     if (!revision.ok()) return;
+    reconnection_backoff_.Reset();
     if (cursor_.revision() < previous_revision) ScheduleListing();
     ScheduleProbe(*revision);
   };
@@ -103,8 +120,7 @@ void Watcher::ScheduleProbe(store::Revision previous_revision) {
 
 void Watcher::ScheduleListing() {
   if (std::exchange(is_listing_scheduled_, true)) return;
-  const size_t key_count =
-      state_->registrations.size() * (state_->tenants.size() + state_->slices.size());
+  const size_t key_count = state_->registrations.size() * builder_.GetKeyCount();
   // The fixed part leaves etcd to the takeovers of a fault that has also interrupted the watch.
   const Duration delay = kListingDelayPerKey * (key_count / 2 + random_.DrawBelow(key_count + 1));
   loop_.ScheduleTask(delay, [this] {
@@ -120,15 +136,15 @@ void Watcher::StopWatch() {
   if (watch_) loop_.CancelTransfer(*std::exchange(watch_, std::nullopt));
 }
 
-void Watcher::RestartOnError(const absl::Status& status) {
+void Watcher::RestartOnError(const absl::Status& status, Backoff& backoff) {
   if (status.ok()) return;
-  if (!std::exchange(has_logged_outage_, true) && events_ != nullptr) {
+  if (std::exchange(error_, status).ok() && events_ != nullptr) {
     events_->ReportEvent(
         {Event::Severity::kWarning, "etcd_watch_interrupted", std::string(status.message())});
   }
   needs_listing_ |= !absl::IsUnavailable(status);
   StopWatch();
-  loop_.ScheduleTask(kRetryDelay, [this] { SelectMember(); });
+  loop_.ScheduleTask(backoff.DrawDelay(), [this] { SelectMember(); });
 }
 
 }  // namespace shardnat::etcd

@@ -2,6 +2,7 @@
 
 #include "base/node_core.h"
 #include "base/random.h"
+#include "etcd/backoff.h"
 #include "etcd/hedged_caller.h"
 #include "etcd/watch_cursor.h"
 #include "store/cluster_state_builder.h"
@@ -20,10 +21,16 @@ class Watcher {
 
   void Start(std::function<void(store::ClusterStatePointer)> on_state);
 
+  // Null before the first listing has completed.
+  const store::ClusterStatePointer& state() const { return state_; }
+  // The cause of the current interruption, if any.
+  const absl::Status& error() const { return error_; }
+
  private:
   void SelectMember();
   absl::Status HandleSelection(const absl::StatusOr<HedgedCaller::Response>& response);
-  absl::Status HandleListing(const absl::StatusOr<std::string>& body);
+  void ListKeys();
+  absl::Status HandleListing(const absl::StatusOr<store::Revision>& revision);
   void StartWatch(store::Revision start_revision);
   absl::Status HandleWatchLine(std::string_view line);
   // `previous_revision` is the store's revision in the previous probe of this watch, or 0.
@@ -32,7 +39,8 @@ class Watcher {
   void ScheduleListing();
   void StopWatch();
   // Does nothing if `status` is OK.
-  void RestartOnError(const absl::Status& status);
+  void RestartOnError(const absl::Status& status) { RestartOnError(status, reconnection_backoff_); }
+  void RestartOnError(const absl::Status& status, Backoff& backoff);
 
   HttpLoop& loop_;
   HedgedCaller& caller_;
@@ -41,13 +49,16 @@ class Watcher {
   Random random_ = Random::CreateFromEntropy();
   store::ClusterStateBuilder builder_;
   WatchCursor cursor_{EntryBatch{}};
+  store::KeyValue newest_listed_entry_;
   size_t member_index_ = 0;
   std::optional<HttpLoop::TransferId> watch_;
   absl::Status watch_error_;
   store::ClusterStatePointer state_;
   bool needs_listing_ = true;
   bool is_listing_scheduled_ = false;
-  bool has_logged_outage_ = false;
+  absl::Status error_;
+  Backoff reconnection_backoff_{100ms, 400ms};
+  Backoff listing_backoff_{100ms, 10s};
 };
 
 }  // namespace shardnat::etcd

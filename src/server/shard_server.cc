@@ -55,6 +55,7 @@ absl::Status ShardServer::StartWorkers() {
   ASSIGN_OR_RETURN(flow_log_, flowlog::FlowLog::Start(config.flow_log, config.core.id,
                                                       GetWorkerCount(), GetEventSink()));
   ASSIGN_OR_RETURN(etcd_, etcd::Client::Create(config.etcd, &GetEventSink()));
+  etcd_->StartWatch([](const store::ClusterStatePointer&) {});
   ASSIGN_OR_RETURN(const store::ClusterStatePointer state, RegisterIncarnation());
   if (config.has_process_heartbeat) StartHeartbeatThread();
   for (int index = 0; index < GetWorkerCount(); ++index)
@@ -86,9 +87,15 @@ absl::StatusOr<store::ClusterStatePointer> ShardServer::RegisterIncarnation() {
   const auto plan_registration = [&](const store::ClusterState& state) {
     return store::PlanRegistration(state, registration);
   };
+  const auto attempt_registration = [&]() -> absl::StatusOr<store::ClusterStatePointer> {
+    // The first listing can take seconds, and peers expect a registered shard to answer.
+    RETURN_IF_ERROR(etcd_->WaitForWatch(/*revision=*/0, kStoreTimeout).status());
+    ASSIGN_OR_RETURN(const auto registered, etcd_->ApplyChange(plan_registration, kStoreTimeout,
+                                                               std::vector<std::string>()));
+    return etcd_->WaitForWatch(registered->revision, kStoreTimeout);
+  };
   while (true) {
-    absl::StatusOr<store::ClusterStatePointer> state =
-        etcd_->ApplyChange(plan_registration, kStoreTimeout);
+    absl::StatusOr<store::ClusterStatePointer> state = attempt_registration();
     incarnation_ = registration.incarnation;
     if (state.ok() || IsPermanent(state.status())) return state;
     GetEventSink().ReportEvent(
@@ -159,7 +166,7 @@ absl::Status ShardServer::RequestEvacuation() {
     }
     return store::PlanEvacuation(state, id);
   };
-  return etcd_->ApplyChange(plan_evacuation, kStoreTimeout).status();
+  return etcd_->ApplyChange(plan_evacuation, kStoreTimeout, std::vector<std::string>()).status();
 }
 
 }  // namespace shardnat::server

@@ -32,17 +32,19 @@ bool IsNewer(const store::TenantRecord& record, const TenantSource::Table& table
 void TenantSource::SetStoredTable(const Table& stored) {
   if (stored.SharesStorageWith(stored_table_)) return;
   stored_table_ = stored;
-  table_ = stored;
   absl::erase_if(peer_records_, [&](const auto& entry) { return !IsNewer(entry.second, stored); });
   std::vector<store::TenantRecord> records;
   for (const auto& [id, record] : peer_records_) records.push_back(record);
-  PutRecords(records);
+  SetTable(stored, records);
 }
 
-void TenantSource::PutRecords(const std::vector<store::TenantRecord>& records) {
-  table_.Put(records);
-  generation_sum_ = 0;
-  for (const auto& [id, record] : table_) generation_sum_ += record.generation;
+void TenantSource::SetTable(Table table, const std::vector<store::TenantRecord>& overrides) {
+  table.Put(overrides);
+  table.VisitChangesSince(table_, [this](const auto* old_record, const auto* new_record) {
+    if (old_record != nullptr) generation_sum_ -= old_record->generation;
+    if (new_record != nullptr) generation_sum_ += new_record->generation;
+  });
+  table_ = std::move(table);
 }
 
 TenantSource::Message TenantSource::MakeRequest() const {
@@ -69,8 +71,8 @@ std::optional<TenantSource::Message> TenantSource::HandleMessage(Bytes message) 
 TenantSource::Message TenantSource::MakePage(TenantId first_id) const {
   MessageHeader header{.generation_sum = generation_sum_, .first_id = first_id, .is_page = 1};
   Message page(sizeof(header));
-  for (const auto& [id, record] : table_) {
-    if (id < first_id) continue;
+  for (auto entry = table_.FindLowerBound(first_id); entry != table_.end(); ++entry) {
+    const auto& [id, record] = *entry;
     const std::string value = store::EncodeRecord(record).value;
     if (page.size() + sizeof(RecordSize) + value.size() > kMaxPageSize) {
       header.next_id = id;
@@ -95,7 +97,7 @@ void TenantSource::MergeRecords(Bytes encoded_records) {
     newer_records.push_back(*record);
     peer_records_[record->id] = *record;
   }
-  if (!newer_records.empty()) PutRecords(newer_records);
+  if (!newer_records.empty()) SetTable(table_, newer_records);
 }
 
 }  // namespace shardnat::shard

@@ -30,7 +30,7 @@ class TenantSource {
  private:
   Message MakePage(TenantId first_id) const;
   void MergeRecords(Bytes encoded_records);
-  void PutRecords(const std::vector<store::TenantRecord>& records);
+  void SetTable(Table table, const std::vector<store::TenantRecord>& overrides);
 
   Table stored_table_;
   absl::btree_map<TenantId, store::TenantRecord> peer_records_;  // Newer than the stored ones.

@@ -48,17 +48,31 @@ ReleaseRecord SelectNewest(const ReleaseRecord& stored, const ReleaseRecord& kno
 
 ClusterStatePointer ClusterStateBuilder::ApplyListing(Revision revision,
                                                       std::span<const KeyValue> entries) {
+  MergePage("", "\xff", entries);
+  return ApplyChanges(revision, {});
+}
+
+void ClusterStateBuilder::MergePage(const std::string& start, const std::string& end,
+                                    std::span<const KeyValue> entries) {
   // A known key counts as missing unless a later entry overrides that.
   std::vector<KeyValue> changes;
-  changes.reserve(known_keys_.size() + entries.size());
-  for (const std::string& key : known_keys_) changes.push_back({key});
+  std::for_each(known_keys_.lower_bound(start), known_keys_.lower_bound(end),
+                [&](const std::string& key) { changes.push_back({key}); });
   changes.insert(changes.end(), entries.begin(), entries.end());
-  return ApplyChanges(revision, changes);
+  MergeEntries(changes);
 }
 
 ClusterStatePointer ClusterStateBuilder::ApplyChanges(Revision revision,
                                                       std::span<const KeyValue> entries) {
   state_.revision = revision;
+  MergeEntries(entries);
+  auto snapshot = std::make_shared<ClusterState>(state_);
+  for (const auto& [key, repair] : repairs_) snapshot->repairs.push_back(repair);
+  for (const auto& [key, error] : decode_errors_) snapshot->decode_errors.push_back(error);
+  return snapshot;
+}
+
+void ClusterStateBuilder::MergeEntries(std::span<const KeyValue> entries) {
   Entries latest;
   for (const KeyValue& entry : entries) {
     latest[entry.key] = &entry;
@@ -79,11 +93,6 @@ ClusterStatePointer ClusterStateBuilder::ApplyChanges(Revision revision,
   if (map_entry != latest.end() || !state_.releases.SharesStorageWith(previous_releases)) {
     ApplyReleases();
   }
-
-  auto snapshot = std::make_shared<ClusterState>(state_);
-  for (const auto& [key, repair] : repairs_) snapshot->repairs.push_back(repair);
-  for (const auto& [key, error] : decode_errors_) snapshot->decode_errors.push_back(error);
-  return snapshot;
 }
 
 template <typename Record>
@@ -112,7 +121,7 @@ void ClusterStateBuilder::MergeRecords(const Entries& entries, std::string_view 
       records.push_back(*stored);
     }
   });
-  table.Put(records);
+  table.Put(std::move(records));
 }
 
 template <typename Record>

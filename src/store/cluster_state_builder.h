@@ -15,8 +15,15 @@ class ClusterStateBuilder {
   // interrupted.
   ClusterStatePointer ApplyListing(Revision revision, std::span<const KeyValue> entries);
 
+  // Takes one page of a listing: all keys of the store in [`start`, `end`). After the last page,
+  // ApplyChanges() without entries returns the state.
+  void MergePage(const std::string& start, const std::string& end,
+                 std::span<const KeyValue> entries);
+
   // Takes the writes after the previous call up to `revision`, in order.
   ClusterStatePointer ApplyChanges(Revision revision, std::span<const KeyValue> entries);
+
+  size_t GetKeyCount() const { return known_keys_.size(); }
 
  private:
   // The last entry for each key.
@@ -24,6 +31,7 @@ class ClusterStateBuilder {
   template <typename Record>
   using Decoder = absl::StatusOr<Record> (*)(const KeyValue&);
 
+  void MergeEntries(std::span<const KeyValue> entries);
   // Returns nothing if the key is missing or its value is malformed.
   template <typename Record>
   std::optional<Record> DecodeEntry(const KeyValue& entry, Decoder<Record> decode);
