@@ -56,7 +56,11 @@ void QuotaManager::SetMap(MapVersion version, SliceCapacities slices) {
 }
 
 void QuotaManager::SetLimits(LimitsByTenant limits) {
-  pending_limits_ = std::move(limits);
+  if (pending_limits_) {
+    for (const auto& [id, new_limits] : limits) (*pending_limits_)[id] = new_limits;
+  } else {
+    pending_limits_ = std::move(limits);
+  }
   if (!IsAwaitingFirstBuddy()) ApplyPendingLimits();
 }
 
@@ -68,10 +72,12 @@ void QuotaManager::ApplyPendingLimits() {
   if (!pending_limits_) return;
   const LimitsByTenant limits = *std::exchange(pending_limits_, std::nullopt);
   ++term_;
-  const auto has_no_limit = [&](const auto& entry) { return !limits.contains(entry.first); };
-  absl::erase_if(tenants_, has_no_limit);
-  absl::erase_if(ledgers_, has_no_limit);
   for (auto [id, new_limits] : limits) {
+    if (new_limits == Limits{}) {
+      tenants_.erase(id);
+      ledgers_.erase(id);
+      continue;
+    }
     if (new_limits.session_cap > kMaxSessionCap) new_limits.session_cap = kMaxSessionCap;
     Tenant& tenant = tenants_[id];
     if (new_limits.session_cap != tenant.limits.session_cap) {

@@ -66,8 +66,8 @@ class QuotaManager {
 
   // `slices` are all slices that can hold a session under map `version`.
   void SetMap(MapVersion version, SliceCapacities slices);
-  // Takes time for each tenant. A new owner defers that until it has a buddy, so that it does not
-  // lengthen the stall of a takeover.
+  // Changes only the tenants in `limits`, and takes time for each. A new owner defers that until it
+  // has a buddy, so that it does not lengthen the stall of a takeover.
   void SetLimits(LimitsByTenant limits);
 
   Verdict CheckNewFlow(Time now, TenantId id) const;

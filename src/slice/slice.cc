@@ -56,19 +56,21 @@ void Slice::SetMap(const placement::MapPointer& map) {
 
 void Slice::SetTenants(const TenantTable& tenants) {
   if (tenants.SharesStorageWith(tenants_)) return;
-  tenants_ = tenants;
-  ApplyTenantPolicy();
+  const TenantTable old_tenants = std::exchange(tenants_, tenants);
+  if (!packet_path_) return;
+  TenantChanges changes = CompareTenants(old_tenants, tenants_);
+  if (changes.have_timeouts_changed) ApplyTimeoutPolicy();
+  packet_path_->admission().quotas().SetLimits(std::move(changes.limits));
 }
 
 void Slice::SetDefaultTimeouts(const nat::IdleTimeouts& timeouts) {
   context_.settings.nat.timeouts = timeouts;
-  ApplyTenantPolicy();
+  ApplyTimeoutPolicy();
 }
 
-void Slice::ApplyTenantPolicy() {
+void Slice::ApplyTimeoutPolicy() {
   if (!packet_path_) return;
   table_->sessions().SetTimeoutPolicy(BuildTimeoutPolicy(context_.settings.nat.timeouts, tenants_));
-  packet_path_->admission().quotas().SetLimits(CollectLimits(tenants_));
 }
 
 Time Slice::Poll(Time now, InputState input_state) {
@@ -157,7 +159,8 @@ void Slice::StartOwning(Time now, Epoch epoch, replication::OwnershipCause cause
   if (outages_ != nullptr) table_->sessions().SetOutageHistory(*outages_);
   packet_path_ = std::make_unique<PacketPath>(now, epoch, cause, context_, *table_, log);
   if (cause == replication::OwnershipCause::kReset) table_->sessions().QuarantineAllPorts(now);
-  ApplyTenantPolicy();
+  ApplyTimeoutPolicy();
+  packet_path_->admission().quotas().SetLimits(CompareTenants({}, tenants_).limits);
 }
 
 void Slice::HandleCommit(Time now, replication::LogIndex commit_index) {

@@ -88,7 +88,7 @@ class Slice final : public replication::ReplicatedState {
   void RetireTable(std::unique_ptr<ReplicatedTable> table);
   Time ReleaseRetiredMemory(Time now);
   Time PopulateStagingMemory(Time now);
-  void ApplyTenantPolicy();
+  void ApplyTimeoutPolicy();
 
   Random random_;
   nat::FlowEventSink* flow_events_;

@@ -25,13 +25,20 @@ nat::TimeoutPolicy BuildTimeoutPolicy(const nat::IdleTimeouts& defaults,
   return policy;
 }
 
-quota::LimitsByTenant CollectLimits(const TenantTable& tenants) {
-  quota::LimitsByTenant limits_by_tenant;
-  for (const auto& [id, record] : tenants) {
-    const quota::Limits limits{record.settings.session_cap, record.settings.new_flow_rate};
-    if (limits != quota::Limits{}) limits_by_tenant[id] = limits;
-  }
-  return limits_by_tenant;
+TenantChanges CompareTenants(const TenantTable& old_tenants, const TenantTable& tenants) {
+  TenantChanges changes;
+  tenants.VisitChangesSince(old_tenants, [&](const auto* old_record, const auto* new_record) {
+    const auto old_settings = old_record ? old_record->settings : store::TenantSettings{};
+    auto settings = new_record ? new_record->settings : store::TenantSettings{};
+    const quota::Limits limits{settings.session_cap, settings.new_flow_rate};
+    if (limits != quota::Limits{old_settings.session_cap, old_settings.new_flow_rate}) {
+      changes.limits[(new_record ? new_record : old_record)->id] = limits;
+    }
+    settings.session_cap = old_settings.session_cap;
+    settings.new_flow_rate = old_settings.new_flow_rate;
+    changes.have_timeouts_changed |= settings != old_settings;
+  });
+  return changes;
 }
 
 }  // namespace shardnat::slice

@@ -17,7 +17,11 @@ nat::IdleTimeouts ApplyTimeoutOverrides(nat::IdleTimeouts defaults,
 nat::TimeoutPolicy BuildTimeoutPolicy(const nat::IdleTimeouts& defaults,
                                       const TenantTable& tenants);
 
-// Omits the tenants that have no limit.
-quota::LimitsByTenant CollectLimits(const TenantTable& tenants);
+struct TenantChanges {
+  quota::LimitsByTenant limits;  // Only those that differ.
+  bool have_timeouts_changed = false;
+};
+
+TenantChanges CompareTenants(const TenantTable& old_tenants, const TenantTable& tenants);
 
 }  // namespace shardnat::slice
