@@ -1,5 +1,6 @@
 find_package(CURL REQUIRED)
-pkg_check_modules(httplib REQUIRED IMPORTED_TARGET GLOBAL cpp-httplib)
+find_package(Boost 1.74 CONFIG REQUIRED GLOBAL)
+find_package(OpenSSL REQUIRED GLOBAL)
 shardnat_add_library(admin DEPENDS shardnat::os CURL::libcurl nlohmann_json::nlohmann_json
-                     PkgConfig::httplib)
+                     Boost::headers OpenSSL::SSL)
 add_subdirectory(handlers)

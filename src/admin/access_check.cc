@@ -15,7 +15,7 @@ constexpr Ipv4Prefix kLoopbackPrefix{Ipv4Address::FromOctets(127, 0, 0, 0), 8};
 constexpr std::array<std::string_view, 3> kMonitoringPaths = {"/metrics", "/healthz", "/readyz"};
 
 // Stops a web page from reaching a loopback listener through a DNS name of its own.
-absl::Status CheckLoopbackHost(const AccessRequest& request) {
+absl::Status CheckLoopbackHost(const HttpRequest& request) {
   const std::string host = request.host.substr(0, request.host.rfind(':'));
   const absl::StatusOr<Ipv4Address> address = ParseIpv4Address(host);
   if (host == "localhost" || (address.ok() && kLoopbackPrefix.Contains(*address))) {
@@ -47,7 +47,7 @@ absl::StatusOr<AccessCheck> CreateTcpAccessCheck(const ServerOptions& options) {
     return MakeInvalidArgument("the monitoring token in {} must differ from the admin token",
                                options.monitoring_token_path.native());
   }
-  return AccessCheck([token, monitoring_token](const AccessRequest& request) {
+  return AccessCheck([token, monitoring_token](const HttpRequest& request) {
     if (IsAuthorized(request.authorization, token)) return absl::OkStatus();
     if (!IsAuthorized(request.authorization, monitoring_token)) {
       return absl::UnauthenticatedError("the admin token is missing or wrong");

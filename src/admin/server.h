@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "admin/http_listener.h"
 #include "base/address.h"
 
 namespace shardnat::admin {
@@ -23,6 +24,7 @@ struct ServerOptions {
   // With these two PEM files, `endpoint` serves TLS.
   std::filesystem::path certificate_path;
   std::filesystem::path key_path;
+  HttpLimits limits;
 
   bool UsesTls() const { return !certificate_path.empty() || !key_path.empty(); }
   // Whether clients send their token over a network without encryption.
@@ -58,10 +60,11 @@ class Server {
 
  private:
   struct Route;
-  class Listener;
+
+  absl::StatusOr<HttpContent> RouteRequest(const HttpRequest& request) const;
 
   std::vector<Route> routes_;
-  std::vector<std::unique_ptr<Listener>> listeners_;
+  std::vector<std::unique_ptr<HttpListener>> listeners_;
   uint16_t port_ = 0;
 };
 

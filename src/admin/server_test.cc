@@ -1,8 +1,11 @@
 #include "admin/server.h"
 
-#include <gtest/gtest.h>
-#include <httplib.h>
+#include <arpa/inet.h>
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+#include <sys/socket.h>
 
+#include "absl/strings/escaping.h"
 #include "admin/client.h"
 #include "admin/token.h"
 #include "os/file.h"
@@ -13,6 +16,42 @@ namespace {
 
 constexpr Ipv4Address kLoopback = Ipv4Address::FromOctets(127, 0, 0, 1);
 
+using ::testing::EndsWith;
+using ::testing::StartsWith;
+
+// Sends arbitrary bytes to a port on loopback.
+class RawClient {
+ public:
+  RawClient(uint16_t port, const std::string& request, const char* source = "127.0.0.1") {
+    const timeval timeout{.tv_sec = 60};
+    setsockopt(socket_.Get(), SOL_SOCKET, SO_RCVTIMEO, &timeout, sizeof(timeout));
+    sockaddr_in address{.sin_family = AF_INET, .sin_addr = {inet_addr(source)}};
+    EXPECT_EQ(bind(socket_.Get(), reinterpret_cast<sockaddr*>(&address), sizeof(address)), 0);
+    address = {AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
+    EXPECT_EQ(connect(socket_.Get(), reinterpret_cast<sockaddr*>(&address), sizeof(address)), 0);
+    Send(request);
+  }
+
+  void Send(const std::string& bytes) {
+    send(socket_.Get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  }
+
+  // Returns what arrives until the server closes the connection.
+  std::string ReadResponse() {
+    std::string response;
+    std::array<char, 4096> buffer;
+    ssize_t size = 0;
+    while ((size = read(socket_.Get(), buffer.data(), buffer.size())) > 0) {
+      response.append(buffer.data(), size);
+    }
+    EXPECT_TRUE(size == 0 || errno == ECONNRESET);
+    return response;
+  }
+
+ private:
+  os::FileDescriptor socket_{socket(AF_INET, SOCK_STREAM, 0)};
+};
+
 class ServerTest : public testing::Test {
  protected:
   ServerTest() {
@@ -21,6 +60,10 @@ class ServerTest : public testing::Test {
     server_.AddCallHandler("/double", [](const nlohmann::json& body) {
       return nlohmann::json(2 * body.at("number").get<int>());
     });
+  }
+
+  std::string Exchange(const std::string& request) {
+    return RawClient(server_.GetPort(), request).ReadResponse();
   }
 
   os::TemporaryDirectory directory_;
@@ -61,9 +104,9 @@ TEST_F(ServerTest, RequiresConfiguredToken) {
   for (const std::string& wrong_token : {std::string(), GenerateToken(), token.substr(1)}) {
     EXPECT_TRUE(absl::IsUnauthenticated(SendRequest(endpoint, {wrong_token}, {"/value"}).status()));
   }
-  httplib::Client browser("127.0.0.1", endpoint.port);
-  browser.set_basic_auth("anyone", token);
-  EXPECT_EQ(browser.Get("/value")->status, 200);
+  EXPECT_THAT(Exchange(fmt::format("GET /value HTTP/1.1\r\nAuthorization: Basic {}\r\n\r\n",
+                                   absl::Base64Escape("anyone:" + token))),
+              StartsWith("HTTP/1.1 200"));
 }
 
 TEST_F(ServerTest, RefusesMonitoringTokenThatEqualsAdminToken) {
@@ -77,10 +120,46 @@ TEST_F(ServerTest, RefusesMonitoringTokenThatEqualsAdminToken) {
 
 TEST_F(ServerTest, LoopbackWithoutTokenRefusesRequestsOfOtherOrigins) {
   ASSERT_TRUE(server_.Start({.endpoint = Endpoint{kLoopback}}).ok());
-  httplib::Client browser("127.0.0.1", server_.GetPort());
-  EXPECT_EQ(browser.Get("/value")->status, 200);
-  EXPECT_EQ(browser.Get("/value", {{"Host", "example.test:80"}})->status, 403);
-  EXPECT_EQ(browser.Post("/double", R"({"number": 1})", "text/plain")->status, 400);
+  EXPECT_THAT(Exchange("GET /value HTTP/1.1\r\nHost: 127.0.0.1:1\r\n\r\n"),
+              StartsWith("HTTP/1.1 200"));
+  EXPECT_THAT(Exchange("GET /value HTTP/1.1\r\nHost: example.test:80\r\n\r\n"),
+              StartsWith("HTTP/1.1 403"));
+  EXPECT_THAT(Exchange("POST /double HTTP/1.1\r\nHost: localhost\r\nContent-Type: text/plain\r\n"
+                       "Content-Length: 13\r\n\r\n{\"number\": 1}"),
+              StartsWith("HTTP/1.1 400"));
+}
+
+TEST_F(ServerTest, ServesHeadQueryStringsAndChunkedBodies) {
+  ASSERT_TRUE(server_.Start({.endpoint = Endpoint{kLoopback}}).ok());
+  EXPECT_THAT(Exchange("GET /value?a=b HTTP/1.0\r\nHost: localhost\r\n\r\n"),
+              EndsWith("\r\n\r\n7"));
+  EXPECT_THAT(Exchange("HEAD /value HTTP/1.1\r\nHost: localhost\r\n\r\n"),
+              EndsWith("Content-Length: 1\r\n\r\n"));
+  EXPECT_THAT(
+      Exchange("POST /double HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\n"
+               "Transfer-Encoding: chunked\r\n\r\n"
+               "a\r\n{\"number\":\r\n2\r\n4}\r\n0\r\n\r\n"),
+      EndsWith("\r\n\r\n8"));
+}
+
+TEST_F(ServerTest, ClosesAConnectionWithoutACompleteRequestAfterTheTimeout) {
+  ASSERT_TRUE(
+      server_.Start({.endpoint = Endpoint{kLoopback}, .limits = {.request_timeout = 20ms}}).ok());
+  EXPECT_EQ(Exchange(""), "");
+  EXPECT_EQ(Exchange("GET /value HTTP/1.1\r\nHost: loc"), "");
+  EXPECT_EQ(Exchange("POST /double HTTP/1.1\r\nHost: localhost\r\nContent-Length: 9\r\n\r\n{"), "");
+}
+
+TEST_F(ServerTest, ConnectionLimitEvictsOnlyTheAddressWithTheMostConnections) {
+  const HttpLimits limits{.connection_count = 4, .request_timeout = 1h};
+  ASSERT_TRUE(server_.Start({.endpoint = Endpoint{kLoopback}, .limits = limits}).ok());
+  RawClient client(server_.GetPort(), "GET /value HTTP/1.1\r\n");
+  std::vector<RawClient> slow_clients;
+  slow_clients.reserve(20);
+  while (slow_clients.size() < 20) slow_clients.emplace_back(server_.GetPort(), "G", "127.0.0.2");
+  for (size_t index = 0; index < 17; ++index) EXPECT_EQ(slow_clients[index].ReadResponse(), "");
+  client.Send("Host: localhost\r\n\r\n");
+  EXPECT_THAT(client.ReadResponse(), EndsWith("\r\n\r\n7"));
 }
 
 }  // namespace
