@@ -150,10 +150,10 @@ TEST_F(OverloadShedderTest, DropsNoOtherTenantsSynsForASynFlood) {
   for (uint32_t tenant = 2; tenant <= 60; ++tenant) {
     shedder_ = {};
     shedder_.SetQueueLong(true);
-    senders_ = {{1, 1, tcp::kSyn, 50}, {1, 1, tcp::kAck, 256}, {tenant, tenant, tcp::kSyn, 1}};
+    senders_ = {{1, 1, tcp::kAck, 256}, {1, 1, tcp::kSyn, 50}, {tenant, tenant, tcp::kSyn, 1}};
     SendPackets(355ms, InputState::kBacklogged);
     SendPackets(40ms, InputState::kBacklogged);
-    EXPECT_GT(senders_[0].drop_fraction, 0.9);
+    EXPECT_GT(senders_[1].drop_fraction, 0.9);
     EXPECT_EQ(senders_[2].drop_fraction, 0) << "tenant " << tenant;
   }
 }

@@ -29,8 +29,9 @@ TEST(ShareEstimatorTest, CountsExactlyAndInBoundedMemoryBesideAMillionSenders) {
     const ShareEstimator::Sender quiet = {wire::GetAccount(Ipv4Address{address})};
     ASSERT_EQ(estimator.GetFraction(quiet), 0);
     ASSERT_EQ(estimator.CountFrame(quiet), Share::kBelowAverage);
-    if (address > 100'000) ASSERT_EQ(estimator.CountFrame(quiet), Share::kBelowAverage);
     ASSERT_LE(estimator.GetSenderCount(), ShareEstimator::kMaxFrameCount);
+    if (address < 100'000) continue;  // Until the counts have reached their steady sum.
+    ASSERT_EQ(estimator.CountFrame(quiet), Share::kBelowAverage);
   }
   estimator.AdvanceTime(Time(10s));
   EXPECT_EQ(estimator.GetSenderCount(), 0);
