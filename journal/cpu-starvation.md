@@ -35,3 +35,11 @@ be reused as its quarantine ended, with 90% of the pool idle. This covers losses
 such as those between a host and its routers.
 
 Neither is a proof. A flow whose packets are all lost for longer than its timeout can still expire.
+
+## Sending while every next hop seems dead
+
+Real-time hogs that took the nodes' CPUs for 600 ms of each second broke over 300 flows. After 300 ms of silence a host had no
+live router and dropped everything as `no_router`, although the routers would have read those packets 300 ms later. Longer
+heartbeats would slow down every real failover. A queue in the host would duplicate the router's socket buffer. So a host, shard
+or upstream peer with no live link now uses the link that was up last, and a router passes a stub to the holder of its payload on
+a link that is down too. The receiver still discards what is older than `max_packet_age`. Routers already held other frames.

@@ -12,7 +12,7 @@ constexpr Duration kMaxBurstDuration = 10ms;
 void VmPolicer::HandleLinkChange(const wire::Link& router) {
   const wire::PeerId peer = router.GetPeer();
   absl::erase_if(limiters_, [peer](const auto& entry) { return entry.first.second == peer; });
-  if (!router.IsUp()) return;
+  // The limits also apply while the link is down, because it may still be used.
   for (const wire::AttachmentVerdict& verdict :
        wire::DecodeStateList<wire::RouterState, wire::AttachmentVerdict>(router.GetPeerState())) {
     if (verdict.max_packet_rate != 0)

@@ -57,6 +57,9 @@ void RouterLinks::HandleLinkChange(Link& link) {
     group_.UpdateMember(link, entry.is_ready, entry.is_preferred);
   }
   if (self.kind == PeerKind::kRouter) return;
+  if (const Link* live_link = group_.SelectLink(0)) {
+    last_live_worker_ = ToRouterWorkerId(live_link->GetPeer());
+  }
   for (Link* router : links_) {
     if (!router->IsUp()) continue;
     router->SetSignal(LinkSignal::kAvoid, router->GetHealth() < group_.GetRequiredHealth());

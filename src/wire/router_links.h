@@ -35,13 +35,20 @@ class RouterLinks {
   void PublishState(std::vector<uint8_t> state);
 
   std::span<Link* const> GetLinks() const { return links_; }
+  // Returns the link to `worker`, also if it is down, or null if `worker` is unknown.
+  Link* FindLink(RouterWorkerId worker) const { return GetEntry(worker).link; }
   // Returns the link to `worker` if it is up, otherwise null.
   Link* FindLiveLink(RouterWorkerId worker) const {
-    Link* link = GetEntry(worker).link;
+    Link* link = FindLink(worker);
     return link != nullptr && link->IsUp() ? link : nullptr;
   }
-  // Selects by `key` among the best links to other nodes. Returns null if none is up.
-  Link* SelectLink(uint64_t key) const { return group_.SelectLink(key); }
+  // Selects by `key` among the best links to other nodes. If none is up, returns the link that was
+  // up last, because its router may only be stalled. Returns null if there is no such link, and in
+  // a router, which holds the frame instead.
+  Link* SelectLink(uint64_t key) const {
+    Link* link = group_.SelectLink(key);
+    return link != nullptr ? link : FindLink(last_live_worker_);
+  }
   // Returns the link to `worker` if its router is ready and the link is not avoided, otherwise
   // null.
   Link* FindUsableLink(RouterWorkerId worker) const {
@@ -66,6 +73,7 @@ class RouterLinks {
   std::vector<Link*> links_;
   std::vector<Entry> entries_;  // By RouterWorkerId.
   LinkGroup group_;
+  RouterWorkerId last_live_worker_ = kNoRouterWorker;  // As of the last change of a link.
   std::vector<uint8_t> state_;
 };
 
