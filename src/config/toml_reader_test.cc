@@ -86,6 +86,14 @@ TEST_F(TomlReaderTest, ErrorsNameTheKeyAndTheCause) {
   EXPECT_THAT(GetError("", {"count"}), HasSubstr("KEY=VALUE"));
 }
 
+TEST_F(TomlReaderTest, DurationsMayStartWithDays) {
+  EXPECT_EQ(LoadExample("timeouts.idle = '5d'").value().timeout, 120h);
+  EXPECT_EQ(LoadExample("timeouts.idle = '1.5d30m'").value().timeout, 36h + 30min);
+  for (const std::string text : {"d", "1dd", "1d5", "1d-1h", "-1d", "1h1d", "1.2.3d"}) {
+    EXPECT_THAT(GetError("", {"timeouts.idle=" + text}), HasSubstr("is not a duration")) << text;
+  }
+}
+
 TEST_F(TomlReaderTest, RefusesOversizeInput) {
   std::string key = "a";
   for (int depth = 0; depth < 100'000; ++depth) key += ".a";
