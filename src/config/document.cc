@@ -6,27 +6,35 @@
 #include "absl/strings/str_split.h"
 #include "base/status.h"
 #include "os/file.h"
+#include "os/large_stack.h"
 
 namespace shardnat::config {
 namespace {
 
 constexpr size_t kMaxFileBytes = 1 << 20;
-// Bounds the depth of a dotted key, and so the parser's recursion.
 constexpr size_t kMaxLineBytes = 8192;
 constexpr size_t kMaxKeyBytes = 128;
 
-absl::StatusOr<toml::table> ParseToml(const std::string& text, const std::string& origin) {
+// toml++ limits the nesting of brackets, but not that of dotted keys, and builds and destroys a
+// table recursively. So `visit` gets the table on a stack with room for one level for each dot.
+absl::Status VisitToml(const std::string& text, const std::string& origin,
+                       const std::function<absl::Status(const toml::table&)>& visit) {
+  constexpr size_t kBaseStackBytes = 8 << 20;
+  constexpr size_t kStackBytesPerLevel = 1024;
   for (const absl::string_view line : absl::StrSplit(text, '\n')) {
     if (line.size() > kMaxLineBytes) {
       return MakeInvalidArgument("{}: a line is longer than {} bytes", origin, kMaxLineBytes);
     }
   }
-  try {
-    return toml::parse(text);
-  } catch (const toml::parse_error& error) {
-    return MakeInvalidArgument("{}: line {}: {}", origin, error.source().begin.line,
-                               error.description());
-  }
+  const size_t stack_bytes = kBaseStackBytes + kStackBytesPerLevel * std::ranges::count(text, '.');
+  return os::RunWithStackSize(stack_bytes, [&] {
+    try {
+      return visit(toml::parse(text));
+    } catch (const toml::parse_error& error) {
+      return MakeInvalidArgument("{}: line {}: {}", origin, error.source().begin.line,
+                                 error.description());
+    }
+  });
 }
 
 absl::StatusOr<std::string> FormatScalar(const std::string& key, const toml::node& node) {
@@ -42,6 +50,7 @@ absl::Status AddNode(const std::string& key, const toml::node& node, Document& d
   if (const toml::table* table = node.as_table()) {
     const std::string prefix = key.empty() ? "" : key + ".";
     for (const auto& [name, child] : *table) {
+      if (name.empty()) return MakeInvalidArgument("unknown key '{}\"\"'", prefix);
       RETURN_IF_ERROR(AddNode(prefix + std::string(name.str()), child, document));
     }
     return absl::OkStatus();
@@ -75,9 +84,10 @@ absl::Status ApplyOverride(const std::string& assignment, Document& document) {
   std::erase_if(document, [&](const auto& entry) { return entry.first.starts_with(key + "["); });
   if (text.find_first_of("\"'[") != 0)
     return AddNode(key, toml::value<std::string>(text), document);
-  ASSIGN_OR_RETURN(const toml::table table, ParseToml("value = " + text, "--set " + key));
-  if (table.size() != 1) return MakeInvalidArgument("--set {}: expected one value", key);
-  return AddNode(key, table.at("value"), document);
+  return VisitToml("value = " + text, "--set " + key, [&](const toml::table& table) {
+    if (table.size() != 1) return MakeInvalidArgument("--set {}: expected one value", key);
+    return AddNode(key, table.at("value"), document);
+  });
 }
 
 }  // namespace
@@ -86,8 +96,8 @@ absl::StatusOr<Document> LoadDocument(const Source& source) {
   Document document;
   if (!source.path.empty()) {
     ASSIGN_OR_RETURN(const std::string text, os::ReadFile(source.path, kMaxFileBytes));
-    ASSIGN_OR_RETURN(const toml::table table, ParseToml(text, source.path.string()));
-    RETURN_IF_ERROR(AddNode("", table, document));
+    const auto add_table = [&](const toml::table& table) { return AddNode("", table, document); };
+    RETURN_IF_ERROR(VisitToml(text, source.path.string(), add_table));
   }
   for (const std::string& assignment : source.overrides) {
     RETURN_IF_ERROR(ApplyOverride(assignment, document));
