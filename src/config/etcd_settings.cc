@@ -12,6 +12,9 @@ etcd::ClientConfig ReadEtcdSettings(TomlReader& reader) {
                                  .certificate_file = read_path("etcd.certificate_file"),
                                  .key_file = read_path("etcd.key_file")};
   reader.ReadArray(reader.Require("etcd.endpoints"), settings.endpoints);
+  if (reader.HasKey("etcd.endpoints")) {
+    reader.CheckStatus("etcd", etcd::ValidateClientConfig(settings));
+  }
   return settings;
 }
 

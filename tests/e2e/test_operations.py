@@ -194,7 +194,7 @@ def test_reload_is_atomic_and_keeps_sessions(cluster, traffic):
                "the shard has logged both failed reloads")
 
     config_file.write_text(original.replace("198.18.0.0/28", "198.18.9.0/28"))
-    assert cluster.run_json("shard", "check", "--config", config_file)["valid"]
+    assert cluster.run("shard", "check", "--config", config_file, check=False).returncode == 1
     result = cluster.run("shard", "reload", "--config", config_file, check=False)
     assert result.returncode == 1 and "needs a restart" in result.stderr
 

@@ -6,8 +6,10 @@
 #include "base/status.h"
 #include "cli/commands/commands.h"
 #include "cli/table.h"
+#include "config/start_checks.h"
 #include "operations/reload.h"
 #include "os/scheduling.h"
+#include "store/actions.h"
 
 namespace shardnat::cli {
 namespace {
@@ -22,10 +24,60 @@ admin::ServerOptions GetAdminOptions(const config::NodeSettings& node) {
 }
 
 template <auto LoadConfig>
-absl::StatusOr<config::NodeSettings> CheckConfig(const config::Source& source) {
-  ASSIGN_OR_RETURN(const auto config, LoadConfig(source));
+auto LoadValidConfig(const config::Source& source) -> decltype(LoadConfig(source)) {
+  ASSIGN_OR_RETURN(auto config, LoadConfig(source));
   RETURN_IF_ERROR(admin::ValidateServerOptions(GetAdminOptions(config.node)));
-  return config.node;
+  return config;
+}
+
+// Away from the shard's machine, only an operator.toml says how to reach the shard's etcd.
+absl::StatusOr<store::ClusterStatePointer> ReadClusterOfShard(const Context& context,
+                                                              const config::ShardConfig& config,
+                                                              bool is_own_machine) {
+  constexpr Duration kTimeout = 2s;
+  constexpr auto kScope = etcd::ListingScope::kWithoutTenants;
+  if (is_own_machine) {
+    ASSIGN_OR_RETURN(const auto store, etcd::Client::Create(config.etcd));
+    return store->ReadState(kTimeout, kScope);
+  }
+  const auto client = operations::OperatorClient::Open(context.state_directory);
+  if (!client.ok() ||
+      !std::ranges::is_permutation((*client)->GetConfig().etcd.endpoints, config.etcd.endpoints)) {
+    return absl::NotFoundError("--state-dir has no operator.toml with the same etcd.endpoints");
+  }
+  return (*client)->GetStore().ReadState(kTimeout, kScope);
+}
+
+template <auto LoadConfig>
+absl::Status CheckNode(const Context& context, const config::Source& source) {
+  ASSIGN_OR_RETURN(auto config, LoadValidConfig<LoadConfig>(source));
+  std::vector<std::string> skipped_checks;
+  const absl::Status locality = config::CheckLocalAddress("listen", config.node.listen);
+  if (locality.ok()) {
+    RETURN_IF_ERROR(config::CheckMachine(config));
+  } else {
+    skipped_checks.push_back(
+        fmt::format("whether it can start on its machine ({})", std::string(locality.message())));
+  }
+  if constexpr (std::is_same_v<decltype(config), config::ShardConfig>) {
+    // A shard waits for an unreachable etcd, so that is no reason to refuse its start.
+    if (const auto state = ReadClusterOfShard(context, config, locality.ok()); state.ok()) {
+      store::ShardRegistration registration{.id = config.core.id, .prefix = config.prefix};
+      RETURN_IF_ERROR(store::PlanRegistration(**state, registration).status());
+    } else {
+      skipped_checks.push_back(fmt::format("whether the prefix agrees with etcd ({})",
+                                           std::string(state.status().message())));
+    }
+  }
+  if (GetAdminOptions(config.node).ExposesToken()) {
+    fmt::print(stderr,
+               "warning: without admin.certificate_file, tokens cross the network unencrypted\n");
+  }
+  std::string text = fmt::format("The configuration of {} is valid.", config.node.name);
+  for (const std::string& check : skipped_checks) text += fmt::format("\nNot checked: {}.", check);
+  context.PrintResult(
+      {{"id", config.node.name}, {"valid", true}, {"skipped_checks", skipped_checks}}, text);
+  return absl::OkStatus();
 }
 
 template <auto LoadConfig>
@@ -58,22 +110,13 @@ void AddProcessCommands(CLI::App& group) {
   CLI::App& run =
       AddCommand(group, "run", "Run in the foreground; SIGHUP reloads, SIGTERM shuts down",
                  [source](const Context&) {
-                   RETURN_IF_ERROR(CheckConfig<LoadConfig>(*source).status());
+                   ASSIGN_OR_RETURN(const auto config, LoadValidConfig<LoadConfig>(*source));
+                   RETURN_IF_ERROR(config::CheckMachine(config));
                    return RunNode<NodeServer>(*source);
                  });
   CLI::App& check = AddCommand(
       group, "check", "Check a configuration without applying it",
-      [source](const Context& context) {
-        ASSIGN_OR_RETURN(const auto node, CheckConfig<LoadConfig>(*source));
-        if (GetAdminOptions(node).ExposesToken()) {
-          fmt::print(
-              stderr,
-              "warning: without admin.certificate_file, tokens cross the network unencrypted\n");
-        }
-        context.PrintResult({{"id", node.name}, {"valid", true}},
-                            fmt::format("The configuration of {} is valid.", node.name));
-        return absl::OkStatus();
-      });
+      [source](const Context& context) { return CheckNode<LoadConfig>(context, *source); });
   CLI::App& reload = AddCommand(
       group, "reload", "Reload the node that runs on this machine",
       [source](const Context& context) { return ReloadLocalNode<LoadConfig>(context, *source); });

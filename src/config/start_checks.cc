@@ -1,0 +1,100 @@
+#include "config/start_checks.h"
+
+#include <net/if.h>
+#include <sys/socket.h>
+
+#include "config/vm_changes.h"
+#include "io/socket_address.h"
+#include "os/file.h"
+#include "os/network_namespace.h"
+#include "os/parallel.h"
+#include "os/scheduling.h"
+#include "os/system_error.h"
+
+namespace shardnat::config {
+namespace {
+
+absl::Status AddKey(std::string_view key, const absl::Status& status) {
+  if (status.ok()) return status;
+  return MakeError(status.code(), "{}: {}", key, std::string(status.message()));
+}
+
+absl::Status CheckNamespace(std::string_view key, const DeviceLocation& device) {
+  return AddKey(key, os::RunInNetworkNamespace(device.network_namespace, absl::OkStatus));
+}
+
+// Requires that `path` is, or can become, a directory that this process may write.
+absl::Status CheckDirectory(std::string_view key, const std::filesystem::path& path) {
+  if (path.empty()) return absl::OkStatus();
+  std::error_code error;
+  std::filesystem::path ancestor = std::filesystem::absolute(path, error);
+  while (ancestor.has_relative_path() && !std::filesystem::exists(ancestor, error)) {
+    ancestor = ancestor.parent_path();
+  }
+  return os::CheckSystemCall(access((ancestor / ".").c_str(), W_OK), "{}: cannot write to {}", key,
+                             ancestor.native());
+}
+
+absl::Status CheckNode(const NodeSettings& node) {
+  RETURN_IF_ERROR(CheckLocalAddress("listen", node.listen));
+  if (node.admin.listen) RETURN_IF_ERROR(CheckLocalAddress("admin.listen", *node.admin.listen));
+  // A service manager creates the socket's directory only while the node runs.
+  RETURN_IF_ERROR(CheckDirectory("admin.socket", node.admin.socket.parent_path()));
+  const std::vector<int>& cpus = node.process.cpus;
+  const auto pin_thread = [&](size_t index) { return os::PinThreadToCpu(cpus[index]); };
+  const size_t used_cpu_count = std::min<size_t>(cpus.size(), node.worker_count);
+  return AddKey("process.cpus", os::RunInParallel(used_cpu_count, pin_thread));
+}
+
+}  // namespace
+
+absl::Status CheckLocalAddress(std::string_view key, Endpoint endpoint) {
+  const os::FileDescriptor probe(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  const sockaddr_in address = io::ToSocketAddress({endpoint.address, 0});
+  return os::CheckSystemCall(
+      bind(probe.Get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)),
+      "{}: {} is not an address of this machine", key, ToString(endpoint.address));
+}
+
+absl::Status CheckMachine(const ShardConfig& config) {
+  RETURN_IF_ERROR(CheckNode(config.node));
+  for (const auto& [key, path] : {std::pair("etcd.ca_file", config.etcd.ca_file),
+                                  std::pair("etcd.certificate_file", config.etcd.certificate_file),
+                                  std::pair("etcd.key_file", config.etcd.key_file)}) {
+    if (!path.empty()) RETURN_IF_ERROR(AddKey(key, os::ReadFile(path).status()));
+  }
+  return CheckDirectory("flow_log.directory", config.flow_log.directory);
+}
+
+absl::Status CheckMachine(const RouterConfig& config) {
+  RETURN_IF_ERROR(CheckNode(config.node));
+  for (const std::optional<XdpSettings>& xdp : {config.xdp_underlay, config.xdp_uplink}) {
+    if (xdp && if_nametoindex(xdp->interface.c_str()) == 0) {
+      return MakeFailedPrecondition("xdp: this machine has no interface {}", xdp->interface);
+    }
+  }
+  return CheckNamespace("uplink.network_namespace", config.uplink);
+}
+
+absl::Status CheckMachine(const HostConfig& config) {
+  RETURN_IF_ERROR(CheckNode(config.node));
+  ASSIGN_OR_RETURN(const VmChanges changes, VmChanges::Load(config.vm_changes_file));
+  const std::vector<VmConfig> vms = changes.ApplyTo(config.vms);
+  for (const VmConfig& vm : vms) {
+    // The agent starts without the device of a VM that only the saved changes name.
+    const auto has_same_id = [&](const VmConfig& configured) {
+      return configured.attachment.vm == vm.attachment.vm;
+    };
+    if (std::ranges::any_of(config.vms, has_same_id)) {
+      RETURN_IF_ERROR(CheckNamespace("vms.network_namespace", vm.device));
+    }
+  }
+  return ValidateVms(config.core.id, vms);
+}
+
+absl::Status CheckMachine(const UpstreamConfig& config) {
+  RETURN_IF_ERROR(CheckNode(config.node));
+  return CheckNamespace("network_namespace", config.device);
+}
+
+}  // namespace shardnat::config

@@ -1,0 +1,22 @@
+// Finds, without side effects, what would keep a node with a well-formed configuration from
+// starting on this machine.
+
+#pragma once
+
+#include "config/host_config.h"
+#include "config/router_config.h"
+#include "config/shard_config.h"
+#include "config/upstream_config.h"
+
+namespace shardnat::config {
+
+// Fails unless a socket can be bound to the address of `endpoint`, which is the value of `key`.
+absl::Status CheckLocalAddress(std::string_view key, Endpoint endpoint);
+
+// None of these needs a port, lock or device that a running copy of the node holds.
+absl::Status CheckMachine(const ShardConfig& config);
+absl::Status CheckMachine(const RouterConfig& config);
+absl::Status CheckMachine(const HostConfig& config);
+absl::Status CheckMachine(const UpstreamConfig& config);
+
+}  // namespace shardnat::config
