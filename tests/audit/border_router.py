@@ -44,6 +44,9 @@ def _connect_router(cluster: Cluster, router: str) -> None:
     for namespace, local, remote in ((router, address, gateway), ("internet", gateway, address)):
         cluster.run_in(namespace, "ip", "address", "add", local, "peer", remote, "dev", router)
         cluster.run_in(namespace, "ip", "link", "set", router, "up")
+        # A namespace inherits arp_ignore, with which Linux answers no ARP for these addresses.
+        cluster.run_in(namespace, "sysctl", "net.ipv4.conf.all.arp_ignore=0",
+                       f"net.ipv4.conf.{router}.arp_ignore=0")
         # As on a wire, every packet has a checksum, which its receiver verifies.
         cluster.run_in(namespace, "ethtool", "-K", router, "tx", "off", "rx", "off")
     cluster.run_in(router, "sysctl", "net.ipv4.ip_forward=1")
