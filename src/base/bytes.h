@@ -20,17 +20,28 @@ inline std::string_view AsStringView(Bytes bytes) {
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
 }
 
+// The compiler splits a BPF access of unknown alignment into single bytes, although the machine
+// code that the kernel generates from it needs no alignment.
+#ifdef __bpf__
+template <typename Value>
+inline constexpr size_t kAssumedAlignment = alignof(Value);
+#else
+template <typename Value>
+inline constexpr size_t kAssumedAlignment = 1;
+#endif
+
 // Unaligned access in the machine's byte order.
 template <typename Value>
 Value LoadUnaligned(const uint8_t* source) {
   Value value;
-  std::memcpy(&value, source, sizeof(value));
+  std::memcpy(&value, __builtin_assume_aligned(source, kAssumedAlignment<Value>), sizeof(value));
   return value;
 }
 
 template <typename Value>
 void StoreUnaligned(uint8_t* destination, const Value& value) {
-  std::memcpy(destination, &value, sizeof(value));
+  std::memcpy(__builtin_assume_aligned(destination, kAssumedAlignment<Value>), &value,
+              sizeof(value));
 }
 
 // Unaligned access in network byte order.

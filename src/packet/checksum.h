@@ -6,7 +6,7 @@
 #include <cstdint>
 
 #include "base/bytes.h"
-#include "packet/flow_key.h"
+#include "packet/flow_types.h"
 #include "packet/headers.h"
 
 namespace shardnat::packet {
@@ -23,16 +23,19 @@ uint16_t ComputeChecksum(Bytes bytes, uint64_t initial_sum = 0);
 // Copies `source` to `destination` and returns its one's complement sum, in one pass.
 uint16_t CopyAndSum(Bytes source, uint8_t* destination);
 
-// ComputeChecksum() of an IP header of at least 20 bytes.
-inline uint16_t ComputeIpChecksum(const uint8_t* ip_header) {
+// ComputeChecksum() of an IP header of `header_size` bytes, at least 20.
+inline uint16_t ComputeIpChecksum(const uint8_t* ip_header, size_t header_size) {
   const auto load_word = [&](size_t offset) -> uint64_t {
     return LoadUnaligned<uint32_t>(ip_header + offset);
   };
   uint64_t sum = load_word(0) + load_word(4) + load_word(8) + load_word(12) + load_word(16);
-  for (size_t offset = ipv4::kMinHeaderSize; offset < ipv4::GetHeaderSize(ip_header); offset += 4) {
+  for (size_t offset = ipv4::kMinHeaderSize; offset < header_size; offset += 4) {
     sum += load_word(offset);
   }
   return be16toh(static_cast<uint16_t>(~FoldSum(sum)));
+}
+inline uint16_t ComputeIpChecksum(const uint8_t* ip_header) {
+  return ComputeIpChecksum(ip_header, ipv4::GetHeaderSize(ip_header));
 }
 
 // Replaces 0, which in UDP means that there is no checksum, with its equivalent.

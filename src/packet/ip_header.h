@@ -2,9 +2,9 @@
 
 // Access to an IPv4 header without a PacketView. `packet` has at least kMinHeaderSize bytes.
 
-#include "base/address.h"
+#include "base/address_types.h"
 #include "base/bytes.h"
-#include "packet/flow_key.h"
+#include "packet/flow_types.h"
 #include "packet/headers.h"
 
 namespace shardnat::packet::ipv4 {
