@@ -56,6 +56,8 @@ absl::StatusOr<RouterConfig> LoadRouterConfig(const Source& source) {
   reader.Read("route_retention", core.route_retention);
   reader.Read("route_delay", core.route_delay);
   config.uplink = ReadDeviceLocation(reader, "uplink.");
+  reader.Read("uplink.interface", config.uplink_interface, ParseInterfaceName);
+  reader.Read("uplink.lookup_address", config.uplink_lookup_address, ParseIpv4Address);
   reader.Read("uplink.route_propagation", config.uplink_route_propagation);
   config.xdp_underlay = ReadXdpSettings(reader, "xdp.underlay");
   config.xdp_uplink = ReadXdpSettings(reader, "xdp.uplink");

@@ -18,7 +18,11 @@ struct RouterConfig {
   NodeSettings node;
   router::RouterConfig core;
   DeviceLocation uplink;  // The name is empty if the router has only upstream peers.
-  // From a slice's first announcement until upstream routes its prefix to the uplink device.
+  // The interface that the route to the internet must use. Empty if any will do.
+  std::string uplink_interface;
+  // The destination whose route stands for the internet. Only a default route covers the default.
+  Ipv4Address uplink_lookup_address = Ipv4Address::FromOctets(203, 0, 113, 1);
+  // From the export or withdrawal of a prefix until upstream has applied it.
   Duration uplink_route_propagation = 3s;
   std::optional<XdpSettings> xdp_underlay;
   std::optional<XdpSettings> xdp_uplink;

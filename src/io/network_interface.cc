@@ -14,6 +14,7 @@
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/str_split.h"
+#include "io/netlink_socket.h"
 #include "io/socket_address.h"
 #include "os/system_error.h"
 
@@ -85,6 +86,20 @@ absl::StatusOr<NetworkInterface> NetworkInterface::Open(const std::string& name)
   return NetworkInterface(std::move(descriptor), name);
 }
 
+absl::StatusOr<uint32_t> NetworkInterface::GetIndex() const {
+  ifreq request{};
+  RETURN_IF_ERROR(
+      os::CheckSystemCall(SendRequest(SIOCGIFINDEX, request), "cannot find device {}", name_));
+  return request.ifr_ifindex;
+}
+
+absl::StatusOr<bool> NetworkInterface::IsRunning() const {
+  ifreq request{};
+  RETURN_IF_ERROR(os::CheckSystemCall(SendRequest(SIOCGIFFLAGS, request),
+                                      "cannot read the flags of device {}", name_));
+  return (request.ifr_flags & IFF_RUNNING) != 0;
+}
+
 absl::StatusOr<MacAddress> NetworkInterface::GetMacAddress() const {
   ifreq request{};
   RETURN_IF_ERROR(os::CheckSystemCall(SendRequest(SIOCGIFHWADDR, request),
@@ -141,23 +156,13 @@ absl::Status NetworkInterface::DeleteRoute(Ipv4Prefix prefix) {
 }
 
 absl::Status NetworkInterface::RefreshNeighbor(Ipv4Address address) const {
-  ifreq index_request{};
-  RETURN_IF_ERROR(os::CheckSystemCall(SendRequest(SIOCGIFINDEX, index_request),
-                                      "cannot find device {}", name_));
-  const struct {
-    nlmsghdr header;
-    ndmsg neighbor;
-    rtattr attribute;
-    uint32_t address;
-  } request = {
-      {sizeof(request), RTM_NEWNEIGH, NLM_F_REQUEST | NLM_F_CREATE},
-      {.ndm_family = AF_INET, .ndm_ifindex = index_request.ifr_ifindex, .ndm_flags = NTF_USE},
-      {RTA_LENGTH(sizeof(uint32_t)), NDA_DST},
-      htonl(address.value)};
-  const os::FileDescriptor netlink(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE));
-  RETURN_IF_ERROR(os::CheckSystemCall(netlink.Get(), "cannot create a netlink socket"));
-  return os::CheckSystemCall(send(netlink.Get(), &request, sizeof(request), 0),
-                             "cannot refresh a neighbor of device {}", name_);
+  ASSIGN_OR_RETURN(const uint32_t index, GetIndex());
+  ASSIGN_OR_RETURN(NetlinkSocket netlink, NetlinkSocket::Open());
+  nlmsghdr* request = netlink.BeginRequest(
+      RTM_NEWNEIGH, NLM_F_CREATE,
+      ndmsg{.ndm_family = AF_INET, .ndm_ifindex = static_cast<int>(index), .ndm_flags = NTF_USE});
+  mnl_attr_put_u32(request, NDA_DST, htonl(address.value));
+  return netlink.SendRequest("cannot refresh a neighbor of device " + name_);
 }
 
 std::optional<Neighbor> NetworkInterface::FindNeighbor(Ipv4Address address) const {

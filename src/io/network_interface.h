@@ -38,6 +38,9 @@ class NetworkInterface {
  public:
   static absl::StatusOr<NetworkInterface> Open(const std::string& name);
 
+  absl::StatusOr<uint32_t> GetIndex() const;
+  // Whether the interface is up and has a carrier.
+  absl::StatusOr<bool> IsRunning() const;
   absl::StatusOr<MacAddress> GetMacAddress() const;
   absl::Status SetMtu(size_t mtu);
   absl::Status SetTransmitQueueLength(int packet_count);

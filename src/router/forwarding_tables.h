@@ -18,6 +18,7 @@ struct ForwardingTables {
   VmDirectory directory{};
   bool is_full_mesh = false;  // See wire::IsFullMesh().
   bool is_shutting_down = false;
+  bool is_uplink_device_usable = true;  // See RouterWorker::SetUplinkDeviceUsable().
 };
 
 }  // namespace shardnat::router

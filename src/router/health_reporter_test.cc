@@ -21,8 +21,9 @@ class HealthReporterTest : public ::testing::Test, public TestFabric {
     });
   }
   int CountAnnouncingRouters() const {
-    return std::ranges::count_if(
-        routers, [](const auto& router) { return !router->GetRoutedPrefixes().empty(); });
+    return std::ranges::count_if(routers, [](const auto& router) {
+      return router->ShouldExportRoutes() && !router->GetRoutedPrefixes().empty();
+    });
   }
 };
 
@@ -30,7 +31,7 @@ TEST_F(HealthReporterTest, SlowRouterWithdrawsItsRoutesUntilTheHoldDownEnds) {
   DelayNodes({GetEndpoint(PeerKind::kRouter, 0)});
   network.RunFor(3s);
   EXPECT_TRUE(routers[0]->GetStatus().is_impaired);
-  EXPECT_TRUE(routers[0]->GetRoutedPrefixes().empty());
+  EXPECT_FALSE(routers[0]->ShouldExportRoutes());
   DelayNodes({});
   network.RunFor(4s);
   EXPECT_EQ(CountAnnouncingRouters(), kRouterCount - 1);

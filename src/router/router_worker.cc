@@ -94,12 +94,17 @@ void RouterWorker::SetRouters(std::span<const wire::RouterAddress> routers) {
 
 std::vector<Ipv4Prefix> RouterWorker::GetRoutedPrefixes() const {
   std::vector<Ipv4Prefix> prefixes;
-  if (tables_.is_shutting_down || health_reporter_.ShouldWithdrawRoutes()) return prefixes;
   for (const SliceId slice : tables_.routes.GetRoutedSlices()) {
     prefixes.push_back(*tables_.routes.FindRoute(slice)->prefix);
   }
   std::ranges::sort(prefixes);
   return prefixes;
+}
+
+bool RouterWorker::ShouldExportRoutes() const {
+  if (tables_.is_shutting_down || health_reporter_.ShouldWithdrawRoutes()) return false;
+  // A kernel that forwards nothing to the internet may forward nothing from it either.
+  return tables_.is_uplink_device_usable || tables_.peers_with_uplink.SelectLink(0) == nullptr;
 }
 
 RouterStatus RouterWorker::GetStatus() const {
@@ -217,7 +222,8 @@ wire::RouterState RouterWorker::GetState() const {
   return {.map_version = map_relay_.GetVersion(),
           .is_ready = is_ready,
           .has_single_homed_hosts = is_ready && health_reporter_.HasSingleHomedHosts(),
-          .has_uplink = uplink_device_ != nullptr || tables_.uplinks.HasLiveRoute()};
+          .has_uplink = (uplink_device_ != nullptr && tables_.is_uplink_device_usable) ||
+                        tables_.uplinks.HasLiveRoute()};
 }
 
 void RouterWorker::PublishChangedStates(Time now) {

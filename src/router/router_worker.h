@@ -35,6 +35,9 @@ class RouterWorker final : public NodeCore, private wire::LinkHandler {
   bool TryReceiveLargeFromUplink(Time now, const packet::LargePacket& packet);
   // Tells whether the socket for hosts and upstream peers has used much of its buffer.
   void SetEdgeQueueLong(bool is_long) { ingress_.SetQueueLong(is_long); }
+  // Tells whether packets written to the uplink device reach the internet. If not, they are passed
+  // to a router that has an uplink, and written to the device only if there is none.
+  void SetUplinkDeviceUsable(bool is_usable) { tables_.is_uplink_device_usable = is_usable; }
   Time Poll(Time now, InputState input_state) override;
 
   // Applies `routers`, `cluster_keys` and `blocked_destinations` of a valid `config`. The other
@@ -44,9 +47,10 @@ class RouterWorker final : public NodeCore, private wire::LinkHandler {
   // packet.
   void BeginShutdown() { tables_.is_shutting_down = true; }
 
-  // The prefixes to export upstream, ordered: those with a next hop. Empty after BeginShutdown(),
-  // and while HealthReporter::ShouldWithdrawRoutes().
+  // The prefixes that have a next hop, ordered.
   std::vector<Ipv4Prefix> GetRoutedPrefixes() const;
+  // Whether upstream should send those prefixes' packets here. They are forwarded in any case.
+  bool ShouldExportRoutes() const;
   RouterStatus GetStatus() const;
   const VmDirectory& GetVmDirectory() const { return tables_.directory; }
 

@@ -137,7 +137,8 @@ TEST_F(RouterWorkerTest, GracefulShutdownLosesNoPacket) {
   for (int router = 0; router < kRouterCount; ++router) {
     routers[router]->BeginShutdown();
     EXPECT_EQ(ExchangePackets(50ms).lost_count, 0);
-    EXPECT_TRUE(routers[router]->GetRoutedPrefixes().empty());
+    EXPECT_FALSE(routers[router]->ShouldExportRoutes());
+    EXPECT_THAT(routers[router]->GetRoutedPrefixes(), ::testing::ElementsAre(kTestPrefix));
     StartRouter(router);
     EXPECT_EQ(ExchangePackets(800ms).lost_count, 0);
   }

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/status.h"
+#include "io/route_exporter.h"
 #include "os/network_namespace.h"
 
 namespace shardnat::server {
@@ -34,18 +35,12 @@ absl::Status GatewayDevice::OpenQueues(int queue_count, size_t mtu) {
   return interface_.SetLinkUp();
 }
 
-absl::Status GatewayDevice::SetRoutes(const std::set<Ipv4Prefix>& prefixes) {
-  for (const Ipv4Prefix prefix : prefixes) {
-    if (routes_.contains(prefix)) continue;
-    RETURN_IF_ERROR(interface_.AddRoute(prefix));
-    routes_.insert(prefix);
-  }
-  for (const Ipv4Prefix prefix : std::set(routes_)) {
-    if (prefixes.contains(prefix)) continue;
-    RETURN_IF_ERROR(interface_.DeleteRoute(prefix));
-    routes_.erase(prefix);
-  }
-  return absl::OkStatus();
+absl::Status GatewayDevice::SetRoutes(const std::set<Ipv4Prefix>& prefixes,
+                                      bool is_exported) const {
+  return os::RunInNetworkNamespace(location_.network_namespace, [&] {
+    ASSIGN_OR_RETURN(const io::RouteExporter exporter, io::RouteExporter::Open(location_.name));
+    return exporter.SetRoutes(prefixes, is_exported ? prefixes : std::set<Ipv4Prefix>());
+  });
 }
 
 absl::Status GatewayDevice::AddDropCounters(CounterMap& total) const {

@@ -20,8 +20,9 @@ class GatewayDevice {
 
   io::PacketDevice& GetQueue(int index) { return *queues_[index]; }
 
-  // Makes `prefixes` the kernel's routes into the device. Never touches the queues.
-  absl::Status SetRoutes(const std::set<Ipv4Prefix>& prefixes);
+  // Makes `prefixes` the kernel's routes into the device, and offers them to a routing daemon if
+  // `is_exported`. Never touches the queues.
+  absl::Status SetRoutes(const std::set<Ipv4Prefix>& prefixes, bool is_exported) const;
   // Adds "device_queue_full": the packets that the kernel could not queue. Thread-safe.
   absl::Status AddDropCounters(CounterMap& total) const;
 
@@ -34,7 +35,6 @@ class GatewayDevice {
   config::DeviceLocation location_;
   io::NetworkInterface interface_;
   std::vector<std::unique_ptr<io::TunDevice>> queues_;
-  std::set<Ipv4Prefix> routes_;
 };
 
 }  // namespace shardnat::server

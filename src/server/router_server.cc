@@ -3,13 +3,14 @@
 #include <systemd/sd-daemon.h>
 
 #include "os/network_namespace.h"
+#include "server/uplink_check.h"
 #include "wire/frame.h"
 
 namespace shardnat::server {
 namespace {
 
-// Exceeds what RouterWorker::BeginShutdown() needs, to let a route withdrawal propagate upstream.
-constexpr Duration kShutdownDelay = 1s;
+// Exceeds what RouterWorker::BeginShutdown() needs.
+constexpr Duration kMinShutdownDelay = 1s;
 
 // The kernel would deliver a tenant's packet for one of these addresses to local services.
 absl::StatusOr<std::set<Ipv4Address>> ListAddressesBehindUplink(
@@ -108,28 +109,55 @@ absl::Status RouterServer::AddDeviceDropCounters(CounterMap& total) const {
   return uplink_ ? uplink_->AddDropCounters(total) : absl::OkStatus();
 }
 
-absl::StatusOr<std::set<Ipv4Prefix>> RouterServer::ListRoutedPrefixes() {
-  std::set<Ipv4Prefix> prefixes;
+absl::StatusOr<RouterServer::Routes> RouterServer::CollectRoutes() {
+  Routes routes;
   for (int index = 0; index < GetWorkerCount(); ++index) {
-    std::vector<Ipv4Prefix> routed;
-    RETURN_IF_ERROR(RunOnWorker(
-        index, [&](router::RouterWorker& core, Time) { routed = core.GetRoutedPrefixes(); }));
-    prefixes.insert(routed.begin(), routed.end());
+    std::vector<Ipv4Prefix> prefixes;
+    RETURN_IF_ERROR(RunOnWorker(index, [&](router::RouterWorker& core, Time) {
+      prefixes = core.GetRoutedPrefixes();
+      routes.is_exported |= core.ShouldExportRoutes();
+    }));
+    routes.prefixes.insert(prefixes.begin(), prefixes.end());
   }
-  return prefixes;
+  return routes;
 }
 
-absl::Status RouterServer::UpdateRoutes(const std::set<Ipv4Prefix>& prefixes) {
+absl::Status RouterServer::UpdateRoutes(const Routes& routes) {
   if (!uplink_) return absl::OkStatus();
-  RETURN_IF_ERROR(uplink_->SetRoutes(prefixes));
-  return xdp_edges_.SetPublicPrefixes(prefixes);
+  absl::Status status = uplink_->SetRoutes(routes.prefixes, routes.is_exported);
+  status.Update(xdp_edges_.SetPublicPrefixes(routes.prefixes));
+  status.Update(UpdateUplinkStatus(routes.prefixes));
+  return status;
+}
+
+absl::Status RouterServer::UpdateUplinkStatus(const std::set<Ipv4Prefix>& prefixes) {
+  const config::RouterConfig& config = GetConfig();
+  const absl::Status status = os::RunInNetworkNamespace(config.uplink.network_namespace, [&] {
+    return CheckUplink(config,
+                       prefixes.empty() ? std::nullopt : std::optional(prefixes.begin()->base));
+  });
+  if (status == GetUplinkStatus()) return absl::OkStatus();
+  RETURN_IF_ERROR(PostToWorkers([is_usable = status.ok()](router::RouterWorker& core, Time) {
+    core.SetUplinkDeviceUsable(is_usable);
+  }));
+  GetEventSink().ReportEvent(
+      status.ok() ? Event{Event::Severity::kInfo, "uplink_up", "the uplink works again"}
+                  : Event{Event::Severity::kWarning, "uplink_down", std::string(status.message())});
+  const std::lock_guard lock(uplink_status_mutex_);
+  uplink_status_ = status;
+  return absl::OkStatus();
+}
+
+absl::Status RouterServer::GetUplinkStatus() const {
+  const std::lock_guard lock(uplink_status_mutex_);
+  return uplink_status_;
 }
 
 void RouterServer::RunMaintenance() {
-  const absl::StatusOr<std::set<Ipv4Prefix>> prefixes = ListRoutedPrefixes();
+  const absl::StatusOr<Routes> routes = CollectRoutes();
   // A stalled router would keep its routes and lose its share of the replies, so systemd ends it.
-  if (prefixes.ok()) sd_notify(/*unset_environment=*/0, "READY=1\nWATCHDOG=1");
-  absl::Status status = prefixes.ok() ? UpdateRoutes(*prefixes) : prefixes.status();
+  if (routes.ok()) sd_notify(/*unset_environment=*/0, "READY=1\nWATCHDOG=1");
+  absl::Status status = routes.ok() ? UpdateRoutes(*routes) : routes.status();
   status.Update(UpdateBlockedAddresses());
   status.Update(xdp_edges_.RefreshNextHops());
   if (!status.ok() && status != route_status_) {
@@ -144,7 +172,12 @@ absl::Status RouterServer::BeginShutdown() {
 }
 
 bool RouterServer::ContinueShutdown(Duration shutdown_duration) {
-  return shutdown_duration >= kShutdownDelay;
+  const config::RouterConfig& config = GetConfig();
+  // Upstream sends replies here until the withdrawal of the routes has reached it.
+  const Duration withdrawal_delay =
+      uplink_ ? std::min(config.uplink_route_propagation, config.node.process.shutdown_timeout)
+              : 0s;
+  return shutdown_duration >= std::max(kMinShutdownDelay, withdrawal_delay);
 }
 
 }  // namespace shardnat::server

@@ -16,7 +16,8 @@ absl::Status UpstreamServer::StartWorkers() {
   const config::UpstreamConfig& config = GetConfig();
   ASSIGN_OR_RETURN(device_, GatewayDevice::Open(config.device, config.node.worker_count,
                                                 wire::GetTunnelMtu(config.core.link.underlay_mtu)));
-  RETURN_IF_ERROR(device_->SetRoutes({config.routes.begin(), config.routes.end()}));
+  RETURN_IF_ERROR(
+      device_->SetRoutes({config.routes.begin(), config.routes.end()}, /*is_exported=*/true));
   upstream::UpstreamConfig core_config = config.core;
   for (int index = 0; index < config.node.worker_count; ++index) {
     ASSIGN_OR_RETURN(Worker* const worker, AddWorker(1));

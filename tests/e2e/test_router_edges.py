@@ -23,6 +23,9 @@ def connect_router(cluster, device, router_address, neighbor, neighbor_address):
                                      (neighbor, neighbor_address, router_address)):
         cluster.run_in(namespace, "ip", "address", "add", local, "peer", remote, "dev", device)
         cluster.run_in(namespace, "ip", "link", "set", device, "up")
+        # A namespace inherits arp_ignore, with which Linux answers no ARP for these addresses.
+        cluster.run_in(namespace, "sysctl", "net.ipv4.conf.all.arp_ignore=0",
+                       f"net.ipv4.conf.{device}.arp_ignore=0")
         # As on a wire, every packet must have its checksum.
         cluster.run_in(namespace, "ethtool", "-K", device, "tx", "off")
 

@@ -47,9 +47,15 @@ absl::StatusOr<json> BuildReport(server::RouterServer& node) {
   const config::RouterConfig& config = node.GetConfig();
   const Duration route_propagation =
       config.uplink.name.empty() ? 0s : config.uplink_route_propagation;
+  const bool has_uplink = std::ranges::all_of(workers, &RouterStatus::has_uplink);
+  json uplink_problem;
+  if (const absl::Status status = node.GetUplinkStatus(); !has_uplink && !status.ok()) {
+    uplink_problem = std::string(status.message());
+  }
   report.update({{"map_version", GetMinimum(workers, &RouterStatus::map_version)},
                  {"route_propagation_s", ToSeconds(route_propagation)},
-                 {"has_uplink", GetMinimum(workers, &RouterStatus::has_uplink)},
+                 {"has_uplink", has_uplink},
+                 {"uplink_problem", std::move(uplink_problem)},
                  {"impaired", std::ranges::any_of(workers, &RouterStatus::is_impaired)},
                  {"host_count", get_total(&RouterStatus::host_count)},
                  {"stale_host_count", get_total(&RouterStatus::stale_host_count)},

@@ -1,0 +1,82 @@
+#include "io/route_exporter.h"
+
+#include <arpa/inet.h>
+#include <linux/rtnetlink.h>
+
+#include "base/status.h"
+#include "io/network_interface.h"
+
+namespace shardnat::io {
+
+absl::StatusOr<RouteExporter> RouteExporter::Open(const std::string& device) {
+  ASSIGN_OR_RETURN(const NetworkInterface interface, NetworkInterface::Open(device));
+  ASSIGN_OR_RETURN(const uint32_t index, interface.GetIndex());
+  return RouteExporter(device, index);
+}
+
+absl::Status RouteExporter::SetRoutes(const std::set<Ipv4Prefix>& forwarded_prefixes,
+                                      const std::set<Ipv4Prefix>& exported_prefixes) const {
+  static_assert(RTPROT_KERNEL < RTPROT_STATIC, "A forwarding route must precede its export");
+  std::set<Route> routes;
+  for (const Ipv4Prefix prefix : forwarded_prefixes) routes.insert(MakeForwardingRoute(prefix));
+  for (const Ipv4Prefix prefix : exported_prefixes) routes.insert(MakeExportedRoute(prefix));
+  ASSIGN_OR_RETURN(NetlinkSocket netlink, NetlinkSocket::Open());
+  ASSIGN_OR_RETURN(const std::set<Route> installed_routes, ListRoutes(netlink));
+  for (const Route& route : routes) {
+    if (installed_routes.contains(route)) continue;
+    RETURN_IF_ERROR(ChangeRoute(netlink, RTM_NEWROUTE, route));
+  }
+  for (const Route& route : installed_routes) {
+    if (!routes.contains(route)) RETURN_IF_ERROR(ChangeRoute(netlink, RTM_DELROUTE, route));
+  }
+  return absl::OkStatus();
+}
+
+RouteExporter::Route RouteExporter::MakeForwardingRoute(Ipv4Prefix prefix) {
+  return {.protocol = RTPROT_KERNEL, .metric = 1, .prefix = prefix};
+}
+
+RouteExporter::Route RouteExporter::MakeExportedRoute(Ipv4Prefix prefix) {
+  return {.protocol = RTPROT_STATIC, .metric = 0, .prefix = prefix};
+}
+
+absl::StatusOr<std::set<RouteExporter::Route>> RouteExporter::ListRoutes(
+    NetlinkSocket& netlink) const {
+  nlmsghdr* request = netlink.BeginRequest(
+      RTM_GETROUTE, NLM_F_DUMP, rtmsg{.rtm_family = AF_INET, .rtm_table = RT_TABLE_MAIN});
+  mnl_attr_put_u32(request, RTA_OIF, device_index_);
+  std::set<Route> routes;
+  const auto add_route = [&](const nlmsghdr& reply) {
+    const auto& header = *static_cast<const rtmsg*>(mnl_nlmsg_get_payload(&reply));
+    const auto get_attribute = [&](uint16_t type) {
+      return FindUint32Attribute(reply, sizeof(header), type).value_or(0);
+    };
+    const Ipv4Prefix prefix = {{ntohl(get_attribute(RTA_DST))}, header.rtm_dst_len};
+    const Route route = {header.rtm_protocol, get_attribute(RTA_PRIORITY), prefix};
+    if (route == MakeForwardingRoute(prefix) || route == MakeExportedRoute(prefix)) {
+      routes.insert(route);
+    }
+  };
+  RETURN_IF_ERROR(netlink.SendRequest("cannot list the routes of device " + device_, add_route));
+  return routes;
+}
+
+absl::Status RouteExporter::ChangeRoute(NetlinkSocket& netlink, uint16_t request_type,
+                                        const Route& route) const {
+  const bool is_new = request_type == RTM_NEWROUTE;
+  nlmsghdr* request = netlink.BeginRequest(request_type, is_new ? NLM_F_CREATE : 0,
+                                           rtmsg{.rtm_family = AF_INET,
+                                                 .rtm_dst_len = route.prefix.length,
+                                                 .rtm_table = RT_TABLE_MAIN,
+                                                 .rtm_protocol = route.protocol,
+                                                 .rtm_scope = RT_SCOPE_LINK,
+                                                 .rtm_type = RTN_UNICAST});
+  mnl_attr_put_u32(request, RTA_DST, htonl(route.prefix.base.value));
+  mnl_attr_put_u32(request, RTA_OIF, device_index_);
+  mnl_attr_put_u32(request, RTA_PRIORITY, route.metric);
+  return netlink.SendRequest(fmt::format("cannot {} the route to {} through device {}",
+                                         is_new ? "add" : "delete", ToString(route.prefix),
+                                         device_));
+}
+
+}  // namespace shardnat::io
