@@ -12,6 +12,7 @@
 #include "sim/options.h"
 #include "sim/store_service.h"
 #include "sim/traffic.h"
+#include "sim/transit_checker.h"
 #include "sim/worker.h"
 
 namespace shardnat::sim {
@@ -28,6 +29,7 @@ class Cluster final : public Gateway, private host::VmPacketSink, private Packet
   Cluster(World& world, Network& network, StoreService& store, Options options, Handlers handlers);
 
   const Options& options() const { return options_; }
+  const TransitChecker& transit_checker() const { return transit_checker_; }
 
   // Each of these four does nothing if the node is already in the requested state. A node starts
   // with no state. A shard registers its new incarnation regardless of network rules.
@@ -123,6 +125,7 @@ class Cluster final : public Gateway, private host::VmPacketSink, private Packet
   StoreService& store_;
   Options options_;
   Handlers handlers_;
+  TransitChecker transit_checker_{world_, options_};
   wire::KeyRing cluster_keys_;
   std::vector<wire::RouterAddress> routers_;
   std::map<Node, Machine> machines_;

@@ -21,17 +21,20 @@ std::vector<packet::PacketBuffer> BuildSegments(const packet::LargePacket& large
 void Cluster::SendFromVm(VmId vm, packet::PacketBuffer packet) {
   const Node host = GetHost(vm);
   GetWorker(host).QueueDeviceInput([this, host, vm, packet = std::move(packet)](Time now) {
+    transit_checker_.RecordArrival(packet);
     GetCore<host::HostAgent>(host).ReceiveFromVm(now, vm, std::array{Bytes(packet)});
   });
 }
 
 void Cluster::SendFromInternet(packet::PacketBuffer packet) {
   if (options_.has_uplink_devices) {
-    return QueueUplinkInput(packet, [packet](Time now, router::RouterWorker& router) {
+    return QueueUplinkInput(packet, [this, packet](Time now, router::RouterWorker& router) {
+      transit_checker_.RecordArrival(packet);
       router.ReceiveFromUplink(now, std::array{Bytes(packet)});
     });
   }
   GetWorker(kUpstream).QueueDeviceInput([this, packet = std::move(packet)](Time now) {
+    transit_checker_.RecordArrival(packet);
     GetCore<upstream::UpstreamPeer>(kUpstream).ReceiveFromInternet(now, std::array{Bytes(packet)});
   });
 }
@@ -71,6 +74,7 @@ void Cluster::WriteLargePacket(MutableBytes packet, uint16_t segment_size) {
 
 // A device write is never postponed by a pause: no gateway could guard its very last instruction.
 void Cluster::ForwardPacket(std::optional<VmId> vm, Bytes packet) {
+  transit_checker_.CheckDeparture(packet);
   world_.ScheduleAfter(kDeviceDelay,
                        [this, vm, copy = packet::PacketBuffer(packet.begin(), packet.end())] {
                          handlers_.receive_packet(vm, copy);

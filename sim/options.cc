@@ -12,7 +12,8 @@ void UseShortTimers(Options& options) {
   wire::LinkSettings& link = options.shard.link;
   link.shard_heartbeat = {30ms, 3};
   link.host_heartbeat = {30ms, 4};
-  link.max_packet_age = 240ms;
+  link.max_packet_age = 480ms;
+  link.health_period = 240ms;
 
   replication::Settings& failover = options.shard.replication;
   failover.lease = 700ms;
@@ -40,6 +41,7 @@ void UseSlowHeartbeats(Options& options) {
   options.shard.link.shard_heartbeat = {1s, 3};
   options.shard.link.host_heartbeat = {1s, 3};
   options.shard.link.max_packet_age = 8s;
+  options.shard.link.health_period = 8s;
   options.shard.replication.keepalive_interval = 2s;
   options.shard.slice.nat.port_quarantine = 60s;
 }

@@ -114,7 +114,8 @@ std::string HostProcesses::FormatConfig(uint32_t host, const VmNetwork& network)
       {"failover",
        toml::table{{"host_heartbeat_interval", FormatDuration(link.host_heartbeat.interval)},
                    {"host_heartbeat_misses", link.host_heartbeat.miss_count},
-                   {"max_packet_age", FormatDuration(link.max_packet_age)}}},
+                   {"max_packet_age", FormatDuration(link.max_packet_age)},
+                   {"link_health_period", FormatDuration(link.health_period)}}},
       {"routers", std::move(routers)},
       {"vms", std::move(vms)}};
   return text.str();

@@ -94,7 +94,9 @@ TEST(FailoverTest, SlowBuddyLimitsAdmissionButNotEstablishedFlows) {
   constexpr Duration kStep = 40ms;
   constexpr int kFlowsPerStep = 250;      // 6,250 a second.
   constexpr size_t kBytesPerStep = 1400;  // Of records: some 500 flows a second.
-  OwnershipScenario sim({.shard_count = 2, .addresses_per_slice = 4});
+  Options options{.shard_count = 2, .addresses_per_slice = 4};
+  options.shard.link.max_packet_age = 2s;  // Covers a wait for admission and one for the commit.
+  OwnershipScenario sim(options);
   sim.administrator().SetTenantSettings(TenantId{1},
                                         {.session_cap = 1'000'000, .new_flow_rate = 1'000'000});
   const Flow& established = sim.ConnectFlow(sim.MakeFlowSpec());

@@ -4,6 +4,7 @@
 
 #include "sim/draw.h"
 #include "sim/frames.h"
+#include "sim/repeated_pauses.h"
 
 namespace shardnat::sim {
 namespace {
@@ -31,7 +32,7 @@ FaultInjector::FaultInjector(Simulation& simulation, const SeedPlan& plan)
     candidates.insert(candidates.end(),
                       {&FaultInjector::SplitCluster, &FaultInjector::DeposeUnawareOwner,
                        &FaultInjector::HoldFrames, &FaultInjector::DisturbStore,
-                       &FaultInjector::ReplaceFailedStore});
+                       &FaultInjector::ReplaceFailedStore, &FaultInjector::PauseShardsRepeatedly});
   }
   for (int count = DrawInteger(random_, 2, kMaxKindCount); count > 0; --count) {
     injections_.push_back(DrawElement(random_, candidates));
@@ -68,6 +69,13 @@ std::optional<Fault> FaultInjector::PauseNode() {
   const bool pauses_one_worker = DrawBool(random_, 0.3);
   cluster_.PauseNode(node, point, pauses_one_worker ? std::optional(0) : std::nullopt);
   return DescribeNodeFailure(node, [this, node] { cluster_.ResumeNode(node); });
+}
+
+// Each pause is detected, and each shard returns before its slices have settled elsewhere.
+std::optional<Fault> FaultInjector::PauseShardsRepeatedly() {
+  const Duration timeout = plan_.options.shard.link.shard_heartbeat.GetTimeout();
+  return Fault{StartRepeatedPauses(simulation_, timeout, 2 * timeout,
+                                   DrawDuration(random_, 1ms, timeout / 2))};
 }
 
 Fault FaultInjector::DescribeNodeFailure(Node node, std::function<void()> undo) const {

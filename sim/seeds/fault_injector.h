@@ -37,6 +37,7 @@ class FaultInjector {
 
   std::optional<Fault> CrashNode();
   std::optional<Fault> PauseNode();
+  std::optional<Fault> PauseShardsRepeatedly();
   std::optional<Fault> IsolateShard();
   std::optional<Fault> CutLink();
   std::optional<Fault> DegradeNode();

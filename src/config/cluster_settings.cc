@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "config/timing_rules.h"
 #include "wire/frame.h"
 
 namespace shardnat::config {
@@ -48,43 +49,17 @@ void ReadLinkSettings(TomlReader& reader, wire::LinkSettings& link) {
   reader.Read("failover.host_heartbeat_misses", link.host_heartbeat.miss_count);
   reader.Read("failover.replay_ring_bytes", link.replay_ring_bytes);
   reader.Read("failover.max_packet_age", link.max_packet_age);
-}
-
-// The last packet of a deposed owner must have left the fabric before its port is reused.
-absl::Status ValidateQuarantine(const ClusterSettings& settings) {
-  const Duration quarantine = settings.nat.port_quarantine;
-  const Duration lease = settings.replication.lease;
-  const Duration minimum = lease + settings.fence_grace + 2 * settings.link.max_packet_age;
-  if (quarantine > minimum) return absl::OkStatus();
-  return MakeInvalidArgument(
-      "{} must exceed {}, which is failover.lease ({}) + failover.fence_grace ({}) + 2 x "
-      "failover.max_packet_age ({}), or a port could be bound twice",
-      FormatDuration(quarantine), FormatDuration(minimum), FormatDuration(lease),
-      FormatDuration(settings.fence_grace), FormatDuration(settings.link.max_packet_age));
-}
-
-// Shrinks defaults so that they fit between a short lease and a short quarantine.
-void FitDefaultsToQuarantine(ClusterSettings& settings) {
-  constexpr Duration kMinFenceGrace = 25ms;
-  constexpr Duration kMinPacketAge = 200ms;
-  const Duration margin = settings.nat.port_quarantine - settings.replication.lease;
-  settings.fence_grace = std::clamp(margin / 10, kMinFenceGrace, settings.fence_grace);
-  settings.link.max_packet_age =
-      std::clamp(margin * 4 / 10, kMinPacketAge, settings.link.max_packet_age);
-  wire::HeartbeatSettings& heartbeat = settings.link.host_heartbeat;
-  const Duration interval = std::min(heartbeat.interval, settings.link.max_packet_age / 8);
-  heartbeat = {interval, static_cast<int>(heartbeat.GetTimeout() / interval)};
+  reader.Read("failover.link_health_period", link.health_period);
 }
 
 }  // namespace
 
 ClusterSettings ReadClusterSettings(TomlReader& reader) {
   ClusterSettings settings = {ReadNatSettings(reader), ReadReplicationSettings(reader)};
-  FitDefaultsToQuarantine(settings);
   reader.Read("failover.fence_grace", settings.fence_grace);
   ReadLinkSettings(reader, settings.link);
   settings.nat.tunnel_mtu = wire::GetTunnelMtu(settings.link.underlay_mtu);
-  reader.CheckStatus("timeouts.port_quarantine", ValidateQuarantine(settings));
+  reader.CheckStatus("timing", CheckTimingRules(settings));
   return settings;
 }
 

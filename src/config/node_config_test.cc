@@ -52,21 +52,44 @@ class NodeConfigTest : public ::testing::Test {
   std::filesystem::path key_file_ = directory_.GetPath() / "cluster.key";
 };
 
-TEST_F(NodeConfigTest, EveryKindAcceptsAShortLeaseAndQuarantine) {
+TEST_F(NodeConfigTest, ShortLeaseAndQuarantineChangeNoOtherTimer) {
   const Overrides overrides = {"failover.lease=1s", "timeouts.port_quarantine=2s",
                                "timeouts.udp=3s"};
   EXPECT_EQ(LoadShard(overrides).value().core.slice.nat.timeouts.udp, 3s);
-  EXPECT_EQ(LoadRouter(overrides).value().core.fence_grace, 100ms);
-  EXPECT_EQ(LoadHost(overrides).value().core.link.host_heartbeat.GetTimeout(), 300ms);
+  EXPECT_EQ(LoadRouter(overrides).value().core.fence_grace, 250ms);
+  EXPECT_EQ(LoadHost(overrides).value().core.link.host_heartbeat.interval, 100ms);
   const Source upstream =
       MakeSource({"id=upstream-0", "device=tun0", "destinations=0.0.0.0/0"}, overrides);
-  EXPECT_EQ(LoadUpstreamConfig(upstream).value().core.link.max_packet_age, 400ms);
+  EXPECT_EQ(LoadUpstreamConfig(upstream).value().core.link, wire::LinkSettings());
 }
 
 TEST_F(NodeConfigTest, RefusesAQuarantineThatADeposedOwnerCanOutlast) {
   EXPECT_THAT(LoadShard({"timeouts.port_quarantine=10s"}).status(), FailsWith("failover.lease"));
   EXPECT_THAT(LoadShard({"failover.lease=20s"}).status(), FailsWith("timeouts.port_quarantine"));
-  EXPECT_THAT(LoadRouter({"failover.max_packet_age=3s"}).status(), FailsWith("bound twice"));
+  EXPECT_THAT(LoadRouter({"failover.max_packet_age=5s"}).status(), FailsWith("bound twice"));
+}
+
+TEST_F(NodeConfigTest, EachTimingRuleNamesItsKeysAndValues) {
+  EXPECT_THAT(LoadHost({"failover.lease=14s"}).status(),
+              FailsWith("timeouts.port_quarantine (15s) must exceed 15.645s, which is 1.05 x "
+                        "(failover.lease (14s) + failover.max_packet_age (900ms))"));
+  EXPECT_THAT(LoadRouter({"failover.fence_grace=14s"}).status(),
+              FailsWith("failover.fence_grace (14s)"));
+  EXPECT_THAT(
+      LoadShard({"failover.lease=1s", "failover.max_packet_age=2s", "timeouts.port_quarantine=4s"})
+          .status(),
+      FailsWith("(failover.max_packet_age (2s) + failover.max_packet_age (2s))"));
+  EXPECT_THAT(LoadShard({"failover.max_packet_age=4s"}).status(),
+              FailsWith("failover.max_packet_age (4s) must be at most 3s"));
+  EXPECT_THAT(LoadShard({"failover.max_packet_age=60ms"}).status(),
+              FailsWith("(60ms) must exceed failover.shard_heartbeat_interval (15ms) x"));
+  EXPECT_THAT(LoadHost({"failover.host_heartbeat_interval=250ms"}).status(),
+              FailsWith("failover.link_health_period (1s) / 8"));
+}
+
+TEST_F(NodeConfigTest, PacketAgeChangesNoOtherTimer) {
+  EXPECT_EQ(LoadRouter({"failover.max_packet_age=2s"}).value().core.link,
+            wire::LinkSettings{.max_packet_age = 2s});
 }
 
 TEST_F(NodeConfigTest, FlowLogDefaultsToTheStateDirectoryOfTheService) {

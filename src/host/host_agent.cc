@@ -186,7 +186,9 @@ wire::OutboundHeader HostAgent::MakeHeader(Time now, const wire::Attachment& att
           .tenant = attachment.tenant,
           .map_version = std::max<MapVersion>(1, placement::GetVersion(map_client_.map())),
           .slice = SelectSlice(attachment, packet),
-          .send_tick = static_cast<uint8_t>(now.time_since_epoch() / kSendTick)};
+          .send_tick = static_cast<uint8_t>(now.time_since_epoch() / kSendTick),
+          .is_repeated_syn =
+              packet.IsInitialSyn() && syn_history_.RecordSyn(now, attachment.vm, packet)};
 }
 
 SliceId HostAgent::SelectSlice(const wire::Attachment& attachment,

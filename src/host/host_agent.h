@@ -10,6 +10,7 @@
 #include "base/random.h"
 #include "host/flow_cache.h"
 #include "host/host_status.h"
+#include "host/syn_history.h"
 #include "host/vm_policer.h"
 #include "packet/packet_view.h"
 #include "placement/map_transfer.h"
@@ -93,6 +94,7 @@ class HostAgent final : public NodeCore, private wire::LinkHandler {
   absl::btree_map<VmId, wire::Attachment> attachments_;
   bool has_unpublished_state_ = true;
   FlowCache flow_cache_;
+  SynHistory syn_history_;
   VmPolicer policer_;
   wire::DeviceGate device_gate_;
 

@@ -15,8 +15,8 @@ using wire::FrameType;
 constexpr int kMaxPassCountToVm = 2;
 // The first pass may only find a router that can apply the fence.
 constexpr int kMaxPassCountOfStub = 2;
-// A stub can wait for a route, for a takeover and for admission, each for up to `max_packet_age`.
-constexpr int kMaxQueueCountPerStub = 3;
+// How long after its first route a worker still expects others.
+constexpr Duration kRouteCompletionDelay = 500ms;
 constexpr Duration kExpiryInterval = 100ms;
 
 // Among frames of one type, identifies those that wait for the same next hop.
@@ -61,10 +61,9 @@ Forwarder::Forwarder(const RouterConfig& config, wire::RouterWorkerId self, Rand
       drops_(drops),
       held_frames_(config.hold_queue_bytes, config.link.max_packet_age),
       payloads_(self, random(), config.payload_store_bytes, tunnel_mtu_,
-                kMaxQueueCountPerStub * config.link.max_packet_age),
+                config.link.max_packet_age),
       large_payloads_(self, random(), config.payload_store_bytes, ipv4::kMaxPacketSize,
-                      kMaxQueueCountPerStub * config.link.max_packet_age),
-      max_packet_age_(config.link.max_packet_age),
+                      config.link.max_packet_age),
       congestion_(wire::ListRouterWorkers(config.routers).size()) {}
 
 wire::Link* Forwarder::FindDirectOwner(SliceId slice) const {
@@ -92,7 +91,7 @@ void Forwarder::SendToShard(Time now, const Route& route, const Frame& frame) {
     if (frame.type == FrameType::kOutbound) {
       if (try_send_stub(frame.GetHeader<wire::OutboundHeader>())) return;
     } else if (frame.type == FrameType::kInbound && tables_.is_full_mesh) {
-      const wire::InboundHeader header{wire::GetDestinationSlice(frame), self_};
+      const wire::InboundHeader header{wire::GetDestinationSlice(frame), self_, frame.history};
       frame.SetHeader(header);
       if (try_send_stub(header)) return;
     }
@@ -130,7 +129,7 @@ Time Forwarder::RunTimers(Time now) {
   congestion_.AdvanceTime(now);
   route_completion_time_ = tables_.routes.GetRoutedSlices().empty()
                                ? kNever
-                               : std::min(route_completion_time_, now + max_packet_age_ / 2);
+                               : std::min(route_completion_time_, now + kRouteCompletionDelay);
   if (now >= retry_time_) RetryHeldFrames(now);
   return retry_time_;
 }
@@ -293,7 +292,7 @@ wire::Link* Forwarder::SelectPeerOfVm(VmId vm, wire::RouterWorkerId ingress, boo
 
 bool Forwarder::TryPassToPeer(wire::Link* peer, const Frame& frame, int max_pass_count) {
   if (peer == nullptr || frame.pass_count >= max_pass_count) return false;
-  peer->SendMessage(frame.type, frame.body, frame.pass_count + 1);
+  peer->ForwardFrame(frame, frame.pass_count + 1);
   counters_.Add(RouterCounter::kFramesToPeerRouters);
   return true;
 }

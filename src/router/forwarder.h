@@ -57,9 +57,7 @@ class Forwarder {
   bool DropFrame(RouterDrop reason);
 
   // Whether the node at the other end of `next_hop` has a better link to another router.
-  static bool IsAvoided(const wire::Link& next_hop) {
-    return next_hop.HasPeerSignal(wire::LinkSignal::kAvoid);
-  }
+  static bool IsAvoided(const wire::Link& next_hop) { return next_hop.IsAvoidedByPeer(); }
   // A degraded link takes stubs too. Whole packets would keep a congested link congested.
   bool AcceptsStubs(const Route& route) const {
     return route.next_hop == route.owner && !tables_.is_shutting_down;
@@ -94,7 +92,6 @@ class Forwarder {
   PayloadStore payloads_;
   PayloadStore large_payloads_;
   Time retry_time_ = kNever;
-  const Duration max_packet_age_;
   // The links to the shards come up at different times. Until then, routes may be missing.
   Time route_completion_time_ = kNever;
   std::vector<uint8_t> frame_body_;

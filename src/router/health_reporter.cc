@@ -11,7 +11,7 @@ using wire::LinkHealth;
 using wire::LinkSignal;
 using wire::PeerKind;
 
-constexpr int kUpdatesPerPacketAge = 20;
+constexpr int kUpdatesPerHealthPeriod = 20;
 
 template <typename Visitor>
 void ForEachShardLink(const HealthReporter::LiveLinks& links, Visitor visit) {
@@ -45,7 +45,7 @@ void HealthReporter::SignalImpairment(wire::Link& link) const {
 
 void HealthReporter::Poll(Time now) {
   if (now < next_update_time_) return;
-  next_update_time_ = now + max_packet_age_ / kUpdatesPerPacketAge;
+  next_update_time_ = now + health_period_ / kUpdatesPerHealthPeriod;
   UpdateImpairment(now);
   SignalPacketLoss(now);
   UpdatePeerLinkState(now);
@@ -53,9 +53,9 @@ void HealthReporter::Poll(Time now) {
   // the other routers report a fault that they share, which is unlikely while most shards have a
   // better router.
   const bool has_waited =
-      impaired_since_ <= now - max_packet_age_ || avoided_since_ <= now - max_packet_age_ / 4;
+      impaired_since_ <= now - health_period_ || avoided_since_ <= now - health_period_ / 4;
   // Old hold-downs alone can make a working router impaired.
-  const bool may_start = has_waited && now < last_degradation_time_ + max_packet_age_;
+  const bool may_start = has_waited && now < last_degradation_time_ + health_period_;
   should_withdraw_routes_ = IsImpaired() && (may_start || should_withdraw_routes_) &&
                             are_peer_links_slow_ && CanPeersCarryUplinkTraffic(now);
 }
@@ -75,7 +75,7 @@ void HealthReporter::UpdateImpairment(Time now) {
   // While every link is down, the state stays as it is.
   if (link_count == 0 ? IsImpaired() : 2 * unhealthy_count > link_count) {
     // Links that go up and down change the majority many times a second.
-    impairment_end_ = now + max_packet_age_;
+    impairment_end_ = now + health_period_;
   }
   const bool is_impaired = now < impairment_end_;
   if (is_impaired == IsImpaired()) return;
@@ -94,7 +94,7 @@ bool HealthReporter::AreMostHostsLosingPackets() const {
 
 void HealthReporter::SignalPacketLoss(Time now) {
   const auto has_recent_loss = [&](PeerKind sender) {
-    return now < links_.GetLastLossTime(sender) + max_packet_age_ / 4;
+    return now < links_.GetLastLossTime(sender) + health_period_ / 4;
   };
   const bool has_host_loss = has_recent_loss(PeerKind::kHost) && AreMostHostsLosingPackets();
   ForEachShardLink(live_links_, [&](wire::Link& shard) {
@@ -125,7 +125,7 @@ bool HealthReporter::CanPeersCarryUplinkTraffic(Time now) const {
     ++peer_count;
     const auto state = wire::DecodeStateHeader<wire::RouterState>(peer->GetPeerState());
     // The links of a slow machine are often briefly down.
-    const bool is_alive = now < peer->GetLastReceiveTime() + 2 * max_packet_age_;
+    const bool is_alive = now < peer->GetLastReceiveTime() + 2 * health_period_;
     if (is_alive && state.is_ready != 0 && state.has_uplink != 0 &&
         !peer->HasPeerSignal(LinkSignal::kAvoid)) {
       ++available_count;

@@ -43,7 +43,7 @@ class HealthReporter {
   const LiveLinks& live_links_;
   const wire::RouterLinks& peer_routers_;
   EventSink& events_;
-  const Duration max_packet_age_ = links_.GetSettings().max_packet_age;
+  const Duration health_period_ = links_.GetSettings().health_period;
   absl::btree_map<wire::PeerId, const wire::Link*> hosts_;  // Also while their links are down.
   absl::btree_set<wire::PeerId> single_homed_hosts_;
   Time next_update_time_ = Time::min();

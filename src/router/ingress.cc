@@ -110,6 +110,8 @@ bool Ingress::TryMergeOutbound(Time now, const Frame& frame, bool starts_run) {
     is_merging_ = true;
     merged_header_ = frame.GetHeader<wire::OutboundHeader>();
   }
+  Time& first_arrival_time = merged_header_.history.first_arrival_time;
+  first_arrival_time = std::min(first_arrival_time, frame.history.first_arrival_time);
   coalescer_.AddPacket(frame.GetPayload<wire::OutboundHeader>(),
                        std::bind_front(&Ingress::ForwardMergedPacket, this, now));
   return true;

@@ -80,7 +80,8 @@ std::optional<RouterDrop> OverloadShedder::ShedOutbound(const wire::OutboundHead
   const packet::PacketView view = packet::ParsePacket(packet);
   if (view.kind == packet::PacketKind::kTcp && view.IsInitialSyn()) {
     if (AdmitSyn(header.tenant)) return std::nullopt;
-    return RouterDrop::kOverloadSyn;
+    return header.is_repeated_syn != 0 ? RouterDrop::kOverloadRepeatedSyn
+                                       : RouterDrop::kOverloadSyn;
   }
   AddSynTokens(1);
   if (ShouldDrop(sender_class)) return RouterDrop::kOverloadFlood;

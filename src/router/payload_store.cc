@@ -46,7 +46,9 @@ std::optional<wire::Frame> PayloadStore::RestorePayload(const wire::Frame& frame
   if (slot.serial == 0 || slot.serial != ticket.serial) return std::nullopt;
   uint8_t* const body = GetPayloadAddress(ticket.slot_index) - headers.size();
   std::copy(headers.begin(), headers.end(), body);
-  return wire::Frame{frame.type, 0, {body, headers.size() + slot.payload_size}};
+  return wire::Frame{.type = frame.type,
+                     .body = {body, headers.size() + slot.payload_size},
+                     .history = frame.history};
 }
 
 void PayloadStore::ReleasePayload(const wire::Frame& frame) {

@@ -41,7 +41,8 @@ enum class RouterDrop : uint8_t {
   kTruncatedPacket,
   kPayloadUnreachable,  // The router worker that has the payload of a stub does not answer.
   kPayloadReleased,     // A stub is a duplicate, or has returned too late.
-  kOverloadSyn,
+  kOverloadSyn,         // Counts refused connections.
+  kOverloadRepeatedSyn,
   kOverloadFlood,
   kCount,
 };

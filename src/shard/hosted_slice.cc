@@ -117,7 +117,7 @@ void HostedSlice::RelayFrame(wire::Link& owner, const wire::Frame& frame) {
       owner.GetPeer() == wire::ToPeerId(frame.GetHeader<wire::OutboundHeader>().ingress)) {
     wire::MarkAsCopy(frame);
   }
-  owner.SendMessage(frame.type, frame.body, frame.pass_count + 1);
+  owner.ForwardFrame(frame, frame.pass_count + 1);
   context_.counters.Add(ShardCounter::kFramesRelayed);
 }
 
@@ -125,23 +125,31 @@ Time HostedSlice::ReleaseHeldFrames() {
   if (hold_queue_.IsEmpty()) return kNever;
   const Time now = context_.now;
   const Duration max_age = context_.config.link.max_packet_age;
-  while (hold_queue_.GetOldestArrival() <= now - max_age) {
-    hold_queue_.RemoveOldestFrames(1);
+  const auto drop_if_expired = [&](const wire::Frame& frame) {
+    if (!frame.history.IsExpired(now, max_age)) return false;
     context_.drops.Add(ShardDrop::kHoldTimeout);
     context_.outages.RecordOutage(now);
+    return true;
+  };
+  while (!hold_queue_.IsEmpty() && drop_if_expired(hold_queue_.PeekOldestFrame())) {
+    hold_queue_.RemoveOldestFrames(1);
   }
 
   const size_t max_count = kReleaseBatchSize + std::exchange(newly_held_count_, 0);
   if (hold_queue_.IsEmpty()) return kNever;
   const Disposition disposition = GetDisposition();
-  if (disposition == Disposition::kHold) return hold_queue_.GetOldestArrival() + max_age;
+  if (disposition == Disposition::kHold) {
+    return hold_queue_.PeekOldestFrame().history.first_arrival_time + max_age;
+  }
 
   if (disposition == Disposition::kRelay && hold_queue_.PeekOldestFrame().pass_count > 0) {
     const Time relay_time =
         hold_queue_.GetOldestArrival() + context_.config.link.shard_heartbeat.interval / 2;
     if (now < relay_time) return relay_time;
   }
-  const std::vector<wire::Frame> frames = hold_queue_.PeekFrames(max_count);
+  std::vector<wire::Frame> frames = hold_queue_.PeekFrames(max_count);
+  const size_t released_count = frames.size();
+  std::erase_if(frames, drop_if_expired);
   if (disposition == Disposition::kTranslate) {
     AnnounceRoute();
     slice_.HandleFrames(now, frames);
@@ -149,7 +157,7 @@ Time HostedSlice::ReleaseHeldFrames() {
     wire::Link& owner = *FindRelayLink();
     for (const wire::Frame& frame : frames) RelayFrame(owner, frame);
   }
-  hold_queue_.RemoveOldestFrames(frames.size());
+  hold_queue_.RemoveOldestFrames(released_count);
   return hold_queue_.IsEmpty() ? kNever : now;
 }
 

@@ -27,7 +27,7 @@ bool AreSeveralRoutersFailing(std::span<wire::Link* const> links) {
 void OutageDetector::Poll(Time now) {
   history_.RecordOutage(links_.GetLastLossTime(wire::PeerKind::kRouter));
   // The links of a worker that has just started are down, but not because of an outage.
-  if (!next_inspection_time_) next_inspection_time_ = now + links_.GetSettings().max_packet_age / 4;
+  if (!next_inspection_time_) next_inspection_time_ = now + links_.GetSettings().health_period / 4;
   if (now < *next_inspection_time_) return;
   next_inspection_time_ = now + links_.GetSettings().shard_heartbeat.interval;
   if (!routers_.HasReadyRouter()) history_.RecordOutage(now);

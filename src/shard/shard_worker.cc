@@ -32,7 +32,8 @@ void ShardWorker::OnFrame(Time /*now*/, wire::Link& link, const wire::Frame& fra
     if (link.GetPeer().kind == PeerKind::kShard) return slice->AddToBatch(frame);
     const wire::FrameOrigin origin{link.replay_monitor().GetBundleNumber(),
                                    wire::ToRouterWorkerId(link.GetPeer())};
-    slice->AddToBatch({.type = frame.type, .body = frame.body, .origin = origin});
+    slice->AddToBatch(
+        {.type = frame.type, .body = frame.body, .origin = origin, .history = frame.history});
   }
 }
 

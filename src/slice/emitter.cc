@@ -22,8 +22,9 @@ void Emitter::TranslateOutbound(const TransitPacket& packet, const nat::Session&
   context_.translator.TranslateOutbound(packet.view, packet.GetMutableBytes(),
                                         session.GetPublicEndpoint());
   packet::ForEachFragment(packet.view, GetMtu(), [&](Bytes bytes) {
-    context_.output.SendEgress({.epoch = epoch_, .slice = context_.id}, packet.header.ingress,
-                               bytes);
+    context_.output.SendEgress(
+        {.epoch = epoch_, .slice = context_.id, .history = packet.header.history},
+        packet.header.ingress, bytes);
   });
   context_.activity.Add(Activity::kOutboundTranslated);
   if (!NeedsRedirect(packet)) return;
@@ -47,7 +48,8 @@ void Emitter::TranslateInbound(const TransitPacket& packet, const nat::Session& 
       .slice = context_.id,
       .ingress = packet.header.ingress != wire::kNoRouterWorker
                      ? packet.header.ingress
-                     : static_cast<wire::RouterWorkerId>(session.router_hint)};
+                     : static_cast<wire::RouterWorkerId>(session.router_hint),
+      .history = packet.header.history};
   packet::ForEachFragment(packet.view, GetMtu(),
                           [&](Bytes bytes) { context_.output.SendDelivery(header, bytes); });
   context_.activity.Add(Activity::kInboundTranslated);
@@ -81,13 +83,15 @@ void Emitter::ReturnPacket(const TransitPacket& packet) {
                                        .tenant = packet.header.tenant,
                                        .slice = context_.id,
                                        .ingress = packet.header.ingress,
-                                       .send_tick = packet.header.send_tick};
+                                       .send_tick = packet.header.send_tick,
+                                       .history = packet.header.history};
   if (packet.IsMarkedAsCopy()) outbound_header.map_version = wire::OutboundHeader::kCopyMark;
   packet::ForEachFragment(packet.view, GetMtu(), [&](Bytes bytes) {
     if (packet.IsOutbound()) {
       ReturnFrame(outbound_header, bytes, context_.output);
     } else {
-      ReturnFrame(wire::InboundHeader{context_.id, packet.header.ingress}, bytes, context_.output);
+      ReturnFrame(wire::InboundHeader{context_.id, packet.header.ingress, packet.header.history},
+                  bytes, context_.output);
     }
   });
 }

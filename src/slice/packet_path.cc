@@ -149,6 +149,7 @@ bool PacketPath::DecodeFrame(Time now, const wire::Frame& frame, TransitPacket& 
     HandleSliceMessage(now, frame);
     return false;
   }
+  packet.header.history = frame.history;
 
   new (&packet.view) packet::PacketView(packet::ParsePacketOrStub(bytes));
   if (!packet.view.IsValid()) {

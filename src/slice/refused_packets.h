@@ -39,7 +39,7 @@ RefusedPacket DescribeRefusedPacket(const TransitPacket& packet,
 // that a copy of an admitted packet may remain, which must not count as refused either.
 class RefusedPackets {
  public:
-  // A copy can wait up to 1 s each in a socket, a hold queue, a router and two wait queues.
+  // Exceeds the largest permitted `max_packet_age` and two waits of `first_packet_timeout`.
   static constexpr Duration kRetention = 5s;
 
   // A range of entries, numbered in the order of their insertion.

@@ -9,6 +9,7 @@
 #include "wire/gmac.h"
 #include "wire/keys.h"
 #include "wire/link_status.h"
+#include "wire/peer_clock.h"
 #include "wire/replay_monitor.h"
 
 namespace shardnat::wire {
@@ -23,7 +24,7 @@ struct Rejection {
   DatagramType type = DatagramType::kRejection;
 };
 
-// The bits of BundleHeader::flags that the user of a link sets. Version 0.2.0 ignores them.
+// The bits of BundleHeader::flags that the user of a link sets.
 enum class LinkSignal : uint8_t {
   // To a router: the sender has a better link to another router. From a router: most of its shards
   // say so, or have a degraded link to it.
@@ -43,6 +44,7 @@ struct BundleHeader {
   static constexpr uint8_t kDegraded = 1 << 2;    // The sender sees loss, or gets too little CPU.
   static constexpr uint8_t kOverloaded = 1 << 3;  // The sender has more input than it can read.
   static constexpr uint8_t kKeyRetired = 1 << 4;  // The sender needs a handshake with another key.
+  static constexpr int kCounterBitCount = 24;
 
   uint8_t version = kProtocolVersion;
   DatagramType type = DatagramType::kBundle;
@@ -50,16 +52,28 @@ struct BundleHeader {
   uint16_t frames_size = 0;
   uint8_t flags = 0;
   ReplayNotice replay_notice{};  // Only on a link with a shard at either end.
-  // The low 32 bits of 64-bit counters. The full `counter` is the nonce of the tag.
-  uint32_t counter = 0;
-  uint32_t acknowledged_counter = 0;
+  // The low bits of 64-bit counters. The full `counter` is the nonce of the tag.
+  uint64_t counter : kCounterBitCount = 0;
+  uint64_t acknowledged_counter : kCounterBitCount = 0;
+  // The low bits of a Timestamp that the receiver's clock had reached when the bundle was opened.
+  uint64_t open_timestamp : 16 = 0;
 };
 static_assert(sizeof(BundleHeader) + Gmac::kTagSize == kDatagramOverhead);
 
-// Returns the counter nearest to `reference` that has the given low bits.
-constexpr uint64_t ExpandCounter(uint32_t low_bits, uint64_t reference) {
-  return reference + static_cast<int32_t>(low_bits - static_cast<uint32_t>(reference));
+// Returns the counter nearest to `reference` that has the low kCounterBitCount bits of `low_bits`.
+constexpr uint64_t ExpandCounter(uint64_t low_bits, uint64_t reference) {
+  constexpr int kHighBitCount = 64 - BundleHeader::kCounterBitCount;
+  return reference +
+         (static_cast<int64_t>((low_bits - reference) << kHighBitCount) >> kHighBitCount);
 }
+
+// The sender's clock, for the receiver's PeerClock.
+struct TimestampHeader {
+  static constexpr FrameType kType = FrameType::kTimestamp;
+  static constexpr size_t kWireSize = 4;
+
+  Timestamp timestamp = 0;
+};
 
 // States that the sender's process runs. See ProcessHeartbeat.
 struct ProcessHeartbeatMessage {

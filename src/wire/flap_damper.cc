@@ -6,7 +6,7 @@
 namespace shardnat::wire {
 namespace {
 
-// In units of max_packet_age.
+// In units of health_period.
 constexpr int kFirstHoldDown = 5;
 constexpr int kMaxHoldDown = 300;
 constexpr int kRecurrenceWindow = 60;

@@ -10,8 +10,8 @@ namespace shardnat::wire {
 // throughput recovers whenever its traffic leaves, so the hold-down grows with each recurrence.
 class FlapDamper {
  public:
-  // Every duration is a multiple of `max_packet_age`.
-  explicit FlapDamper(Duration max_packet_age) : unit_(max_packet_age) {}
+  // Every duration is a multiple of `health_period`.
+  explicit FlapDamper(Duration health_period) : unit_(health_period) {}
 
   void RecordDegradation(Time now);
   // The link has gone down, and last worked at `time`. An isolated, brief failure causes no

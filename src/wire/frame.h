@@ -1,8 +1,10 @@
 #pragma once
 
 // The frames that datagrams bundle. A frame's body is a fixed header followed by a payload. The
-// wire form of a header is its first kWireSize bytes in memory, which contain no padding.
+// wire form of a header is its first kWireSize bytes in memory, which contain no padding. The
+// `history` of a header with a packet is that of its frame, and travels in the frame's prefix.
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <cstdint>
@@ -13,6 +15,7 @@
 #include "base/bytes.h"
 #include "base/ids.h"
 #include "wire/peer.h"
+#include "wire/transit_history.h"
 
 namespace shardnat::wire {
 
@@ -39,6 +42,7 @@ enum class FrameType : uint8_t {
   // Consumed by the link itself.
   kStateChunk,
   kStateAck,
+  kTimestamp,
   kCount,
 };
 
@@ -52,8 +56,8 @@ inline constexpr SliceId kAnySlice{0xffff};
 // attachment. If `slice` has no route, the router replaces it with a slice that has one.
 struct OutboundHeader {
   static constexpr FrameType kType = FrameType::kOutbound;
-  static constexpr size_t kWireSize = 21;
-  // The header has no spare bit, so MarkAsCopy() replaces `map_version`, which is only a hint.
+  static constexpr size_t kWireSize = 22;
+  // MarkAsCopy() replaces `map_version`, which is only a hint.
   static constexpr MapVersion kCopyMark = 0;
 
   VmId vm{};
@@ -63,6 +67,9 @@ struct OutboundHeader {
   RouterWorkerId ingress = kNoRouterWorker;  // Set by the router that the host sent to.
   // The low bits of the host's clock. They distinguish a retransmission from a replayed copy.
   uint8_t send_tick = 0;
+  // Not 0 if the host has sent this SYN before. Its connection may then have a session already.
+  uint8_t is_repeated_syn = 0;
+  TransitHistory history{};
 };
 
 // Slice to slice: an outbound packet in search of its session. Routers read only `slice`, `tenant`.
@@ -82,6 +89,7 @@ struct LookupHeader {
   uint8_t flags = 0;                             // kCopyFlag, and bits that the slices define.
   uint8_t hop_count = 0;                         // Maintained by the slices.
   uint8_t send_tick = 0;
+  TransitHistory history{};
 };
 
 // Uplink to slice. The router sets `slice` from the packet's destination address.
@@ -91,6 +99,7 @@ struct InboundHeader {
 
   SliceId slice = kAnySlice;
   RouterWorkerId ingress = kNoRouterWorker;  // Set by a router that asks for the delivery frame.
+  TransitHistory history{};
 };
 
 // Slice to uplink, subject to the epoch fence. The packet's source must be in the slice's prefix.
@@ -100,6 +109,7 @@ struct EgressHeader {
 
   Epoch epoch = 0;
   SliceId slice{};  // The sender.
+  TransitHistory history{};
 };
 
 // Slice to VM, subject to the epoch fence. The packet's destination must be the VM's address.
@@ -113,6 +123,7 @@ struct DeliveryHeader {
   SliceId slice{};  // The sender.
   // InboundHeader::ingress, or else the worker through which the VM last sent, if known.
   RouterWorkerId ingress = kNoRouterWorker;
+  TransitHistory history{};
 };
 
 // Slice to a VM's host: `slice` has the session of this flow. No payload.
@@ -147,6 +158,15 @@ struct SliceMessageHeader {
   Topic topic = Topic::kQuota;
 };
 
+template <typename Header>
+TransitHistory GetHistory(const Header& header) {
+  if constexpr (HasPacket(Header::kType)) {
+    return header.history;
+  } else {
+    return {};
+  }
+}
+
 // The bundle in which a shard has received a frame from a router. See LinkSet::GetCopyStatus().
 struct FrameOrigin {
   uint32_t bundle_number = 0;
@@ -160,12 +180,14 @@ struct Frame {
   uint8_t pass_count = 0;  // How often one router has passed the frame to another.
   MutableBytes body;
   FrameOrigin origin{};  // Not sent.
+  TransitHistory history{};
 
   // Header::kType must equal `type` in these three methods.
   template <typename Header>
   Header GetHeader() const {
     Header header;
     std::memcpy(static_cast<void*>(&header), body.data(), Header::kWireSize);
+    if constexpr (HasPacket(Header::kType)) header.history = history;
     return header;
   }
   template <typename Header>
@@ -212,20 +234,39 @@ inline bool MarkAsCopy(const Frame& frame) {
 inline constexpr size_t kMinPacketSize = 20;       // An IPv4 header.
 inline constexpr size_t kUnderlayHeaderSize = 28;  // IPv4 and UDP.
 inline constexpr size_t kDatagramOverhead = 28;    // The datagram header and authentication tag.
-inline constexpr size_t kFramePrefixSize = 4;      // Type, pass count and body size.
+inline constexpr size_t kFramePrefixSize = 4;
 
-// Writes the prefix of a frame at `destination` and returns the body that follows it.
-inline MutableBytes WriteFramePrefix(uint8_t* destination, FrameType type, uint8_t pass_count,
-                                     size_t body_size) {
-  destination[0] = ToNumber(type);
-  destination[1] = pass_count;
-  StoreUnaligned(destination + 2, static_cast<uint16_t>(body_size));
-  return {destination + kFramePrefixSize, body_size};
-}
+struct FramePrefix {
+  static constexpr int kMaxAge = 255;  // Stands for `max_packet_age` or more.
+
+  uint32_t type : 5;
+  uint32_t pass_count : 2;
+  uint32_t is_replayed : 1;
+  uint32_t age : 8;  // When the bundle was opened.
+  uint32_t body_size : 16;
+};
+static_assert(sizeof(FramePrefix) == kFramePrefixSize && ToNumber(FrameType::kCount) <= 32);
+
+// Converts between the first arrival times of one bundle's frames and FramePrefix::age.
+struct AgeScale {
+  static AgeScale Create(Time open_time, Duration max_packet_age) {
+    return {open_time, max_packet_age / FramePrefix::kMaxAge + 1ns};
+  }
+  // Rounds up.
+  uint8_t EncodeAge(Time first_arrival_time) const {
+    if (first_arrival_time >= open_time) return 0;
+    return std::min<int64_t>((open_time - first_arrival_time - 1ns) / unit + 1,
+                             FramePrefix::kMaxAge);
+  }
+  Time DecodeAge(int age) const { return open_time - age * unit; }
+
+  Time open_time{};  // On the local clock, and never later than the true time.
+  Duration unit{};
+};
 
 // Removes the first frame from `frames`. Returns nullopt and leaves `frames` unchanged if it is
 // empty or malformed.
-inline std::optional<Frame> TakeFrame(MutableBytes& frames) {
+inline std::optional<Frame> TakeFrame(MutableBytes& frames, const AgeScale& age_scale = {}) {
   static constexpr std::array<uint8_t, ToNumber(FrameType::kCount)> kMinBodySizes = {
       OutboundHeader::kWireSize + kMinPacketSize,
       LookupHeader::kWireSize + kMinPacketSize,
@@ -234,13 +275,17 @@ inline std::optional<Frame> TakeFrame(MutableBytes& frames) {
       DeliveryHeader::kWireSize + kMinPacketSize,
       RedirectHeader::kWireSize,
       SliceMessageHeader::kWireSize};
-  if (frames.size() < kFramePrefixSize || frames[0] >= kMinBodySizes.size()) return std::nullopt;
-  const size_t body_size = LoadUnaligned<uint16_t>(frames.data() + 2);
-  if (body_size < kMinBodySizes[frames[0]] || body_size > frames.size() - kFramePrefixSize) {
+  if (frames.size() < kFramePrefixSize) return std::nullopt;
+  const auto prefix = LoadUnaligned<FramePrefix>(frames.data());
+  const size_t body_size = prefix.body_size;
+  if (prefix.type >= kMinBodySizes.size() || body_size < kMinBodySizes[prefix.type] ||
+      body_size > frames.size() - kFramePrefixSize) {
     return std::nullopt;
   }
-  const Frame frame{static_cast<FrameType>(frames[0]), frames[1],
-                    frames.subspan(kFramePrefixSize, body_size)};
+  const Frame frame{.type = static_cast<FrameType>(prefix.type),
+                    .pass_count = static_cast<uint8_t>(prefix.pass_count),
+                    .body = frames.subspan(kFramePrefixSize, body_size),
+                    .history = {age_scale.DecodeAge(prefix.age), prefix.is_replayed != 0}};
   if (frame.type == FrameType::kLookup &&
       frame.GetHeader<LookupHeader>().route_length > LookupHeader::kMaxRouteLength) {
     return std::nullopt;

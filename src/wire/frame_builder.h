@@ -13,7 +13,7 @@ namespace shardnat::wire {
 template <typename Header>
 Frame AllocateFrame(const Header& header, size_t payload_size, std::vector<uint8_t>& body) {
   body.resize(Header::kWireSize + payload_size);
-  const Frame frame{.type = Header::kType, .body = body};
+  const Frame frame{.type = Header::kType, .body = body, .history = GetHistory(header)};
   frame.SetHeader(header);
   return frame;
 }

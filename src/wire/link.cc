@@ -35,7 +35,7 @@ Link::Link(LinkContext& context, uint16_t index, PeerId peer, Endpoint endpoint,
       socket_(GetSocketIndex(context.config.self.kind, peer.kind)),
       endpoint_(endpoint),
       last_receive_time_(context.now),
-      quality_(context.config.settings.max_packet_age),
+      quality_(context.config.settings.health_period),
       replay_ring_(context.config.settings.replay_ring_bytes),
       state_exchange_(*this, GetMaxBodySize(context.config.settings.underlay_mtu)),
       heartbeat_(SelectHeartbeat(context.config, peer)),
@@ -134,6 +134,7 @@ void Link::ForgetPeer() {
   replay_window_ = {};
   process_heartbeat_window_ = {};
   ack_tracker_ = {};
+  peer_clock_ = {};
   replay_monitor_.HandlePeerRestart(context_.now);
   const bool had_state = !GetPeerState().empty();
   state_exchange_.HandlePeerRestart();
@@ -142,7 +143,7 @@ void Link::ForgetPeer() {
   } else if (had_state) {
     context_.handler.OnLinkChange(context_.now, *this);
   }
-  damper_ = FlapDamper(context_.config.settings.max_packet_age);
+  damper_ = FlapDamper(context_.config.settings.health_period);
 }
 
 Time Link::RunTimers() {
@@ -232,7 +233,7 @@ bool Link::IsLosingPackets() const {
 LinkHealth Link::ComputeHealth() const {
   if (!is_up_) return LinkHealth::kDown;
   if (is_degraded_) return LinkHealth::kDegraded;
-  if (HasPeerSignal(LinkSignal::kAvoid)) return LinkHealth::kAvoidedByPeer;
+  if (IsAvoidedByPeer()) return LinkHealth::kAvoidedByPeer;
   return is_held_down_ ? LinkHealth::kHeldDown : LinkHealth::kHealthy;
 }
 
@@ -294,11 +295,20 @@ void Link::ReportStateChange() {
 }
 
 void Link::ReplayUnacknowledgedFrames() {
-  const Time min_send_time = context_.now - context_.config.settings.max_packet_age;
+  const Duration max_packet_age = context_.config.settings.max_packet_age;
   bool has_outbound_packet = false;
-  replay_ring_.Drain(min_send_time, [&](MutableBytes frames) {
-    while (const std::optional<Frame> frame = TakeFrame(frames)) {
+  replay_ring_.Drain([&](Time open_time, MutableBytes frames) {
+    const AgeScale age_scale = AgeScale::Create(open_time, max_packet_age);
+    while (std::optional<Frame> frame = TakeFrame(frames, age_scale)) {
       if (!IsForwarded(frame->type)) continue;
+      if (frame->history.IsExpired(context_.now, max_packet_age)) {
+        context_.drops.Add(LinkDrop::kStalePacket);
+        continue;
+      }
+      if (std::exchange(frame->history.is_replayed, true)) {
+        context_.drops.Add(LinkDrop::kReplayLimit);
+        continue;
+      }
       context_.counters.Add(LinkCounter::kFramesReplayed);
       if (MarkAsCopy(*frame) && !std::exchange(has_outbound_packet, true)) {
         replay_monitor_.RecordReplay(context_.now);

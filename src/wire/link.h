@@ -15,6 +15,7 @@
 #include "wire/link_keys.h"
 #include "wire/link_quality.h"
 #include "wire/peer.h"
+#include "wire/peer_clock.h"
 #include "wire/replay_ring.h"
 #include "wire/replay_window.h"
 #include "wire/state_exchange.h"
@@ -25,7 +26,7 @@ namespace shardnat::wire {
 enum class LinkHealth : uint8_t {
   kDown,
   kDegraded,
-  kAvoidedByPeer,  // The peer signals LinkSignal::kAvoid.
+  kAvoidedByPeer,  // See Link::IsAvoidedByPeer().
   kHeldDown,       // See FlapDamper.
   kHealthy,
 };
@@ -52,6 +53,9 @@ class Link {
   void SetSignal(LinkSignal signal, bool is_set);
   // As of the last bundle, also while the link is down.
   bool HasPeerSignal(LinkSignal signal) const { return HasPeerFlag(ToNumber(signal)); }
+  // Whether the peer signals LinkSignal::kAvoid, or may do so by now: since the link was down,
+  // every bundle has been late.
+  bool IsAvoidedByPeer() const { return HasPeerSignal(LinkSignal::kAvoid) || is_recovery_late_; }
   // Whether the link is in use, and the peer's packets are lost or arrive stale.
   bool IsLosingPackets() const;
   Time GetLastReceiveTime() const { return last_receive_time_; }
@@ -74,27 +78,35 @@ class Link {
   // Queues a frame until LinkSet::Flush() and returns its body for the caller to fill before the
   // next call on any link of the set. Works on a link that is down too. The frame is dropped and
   // counted if no handshake has completed or `body_size` exceeds GetMaxBodySize().
-  MutableBytes AppendFrame(FrameType type, size_t body_size, uint8_t pass_count = 0) {
+  MutableBytes AppendFrame(FrameType type, size_t body_size, TransitHistory history = {},
+                           uint8_t pass_count = 0) {
     const size_t frame_size = kFramePrefixSize + body_size;
     if (frame_size > bundle_capacity_ && !OpenBundle(frame_size)) return DropFrame(body_size);
     bundle_capacity_ -= frame_size;
     bundle_has_forwarded_frame_ |= IsForwarded(type);
-    return WriteFramePrefix(std::exchange(cursor_, cursor_ + frame_size), type, pass_count,
-                            body_size);
+    StoreUnaligned(cursor_, FramePrefix{ToNumber(type), pass_count, history.is_replayed,
+                                        age_scale_.EncodeAge(history.first_arrival_time),
+                                        static_cast<uint16_t>(body_size)});
+    return {std::exchange(cursor_, cursor_ + frame_size) + kFramePrefixSize, body_size};
   }
 
   // Returns the queued copy of `payload`, which the caller may modify as for AppendFrame().
   template <typename Header>
   MutableBytes SendFrame(const Header& header, Bytes payload = {}) {
-    const MutableBytes body = AppendFrame(Header::kType, Header::kWireSize + payload.size());
+    const MutableBytes body =
+        AppendFrame(Header::kType, Header::kWireSize + payload.size(), GetHistory(header));
     std::memcpy(body.data(), &header, Header::kWireSize);
     std::copy(payload.begin(), payload.end(), body.data() + Header::kWireSize);
     return body.subspan(Header::kWireSize);
   }
-  void SendMessage(FrameType type, Bytes body, uint8_t pass_count = 0) {
-    std::copy(body.begin(), body.end(), AppendFrame(type, body.size(), pass_count).data());
+  void SendMessage(FrameType type, Bytes body) {
+    std::ranges::copy(body, AppendFrame(type, body.size()).data());
   }
-  void ForwardFrame(const Frame& frame) { SendMessage(frame.type, frame.body); }
+  // `pass_count` is at most 3.
+  void ForwardFrame(const Frame& frame, uint8_t pass_count = 0) {
+    std::ranges::copy(frame.body,
+                      AppendFrame(frame.type, frame.body.size(), frame.history, pass_count).data());
+  }
   // Makes the next flush start with this link if the outbound `packet`, of at least kMinPacketSize
   // bytes, is a SYN or is not TCP. A first packet has the longest path, and its sender waits for
   // it.
@@ -123,7 +135,9 @@ class Link {
   // Receiving, in link_receive.cc.
   void ReceiveBundle(const Datagram& datagram, const BundleHeader& header);
   std::optional<uint64_t> AuthenticateBundle(Endpoint source, Bytes message);
-  void DeliverFrames(MutableBytes frames, uint64_t counter, bool is_stale);
+  // Returns a time on the local clock that is no later than the opening of the bundle.
+  Time GetOpenTime(const BundleHeader& header, uint64_t ack) const;
+  void DeliverFrames(MutableBytes frames, uint64_t counter, Time open_time);
 
   // Handshake, timers and state changes, in link.cc.
   HandshakeMessage MakeHandshakeMessage() const;
@@ -166,6 +180,8 @@ class Link {
   uint8_t* open_bundle_ = nullptr;
   uint8_t* cursor_ = nullptr;
   size_t bundle_capacity_ = 0;  // The bytes that remain for frames; 0 if no bundle is open.
+  AgeScale age_scale_;          // Of the open bundle.
+  Time next_timestamp_time_ = Time::min();
   bool bundle_has_forwarded_frame_ = false;
   bool has_first_packet_ = false;
 
@@ -175,6 +191,7 @@ class Link {
   bool is_degraded_ = false;
   bool is_key_retired_ = false;
   bool is_last_bundle_stale_ = false;
+  bool is_recovery_late_ = false;
   bool is_held_down_ = false;
   LinkHealth health_ = LinkHealth::kDown;
   uint8_t signals_ = 0;
@@ -182,6 +199,7 @@ class Link {
   Time last_receive_time_;
   std::shared_ptr<ProcessHeartbeat::Target> heartbeat_target_;  // Null if this process has none.
   LinkProgress progress_;
+  PeerClock peer_clock_;
   AckTracker ack_tracker_;
   LinkQuality quality_;
   LinkKeys keys_;
@@ -194,7 +212,7 @@ class Link {
   const HeartbeatSettings heartbeat_;
   const Duration heartbeat_phase_;
   const uint64_t instance_;
-  FlapDamper damper_{context_.config.settings.max_packet_age};
+  FlapDamper damper_{context_.config.settings.health_period};
   std::optional<uint64_t> peer_instance_;
   Incarnation peer_incarnation_ = 0;
   std::optional<uint8_t> rejecting_peer_version_;  // Set while the peer rejects handshakes.
@@ -223,8 +241,8 @@ class LinkHandler {
   virtual void OnLinkChange(Time now, Link& link) = 0;
 
   // The replay. A link to a shard retains each IsForwarded() frame until the shard acknowledges it.
-  // When the link goes down, this is called after OnLinkChange() for each retained frame, oldest
-  // first. `frame` is valid only during the call.
+  // When the link goes down, this is called after OnLinkChange() for each retained frame that is
+  // within the bounds of its TransitHistory, oldest first. `frame` is valid only during the call.
   virtual void OnUnacknowledgedFrame(Time /*now*/, const Frame& /*frame*/) {}
 };
 

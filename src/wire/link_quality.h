@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <cstdint>
 
 #include "base/time.h"
@@ -16,10 +15,10 @@ struct LinkProgress {
   uint64_t received_count = 0;
 };
 
-// Derives loss, delay and the age of received bundles from periodic samples of a LinkProgress.
+// Derives loss and delay from periodic samples of a LinkProgress.
 class LinkQuality {
  public:
-  explicit LinkQuality(Duration max_packet_age) : max_packet_age_(max_packet_age) {}
+  explicit LinkQuality(Duration health_period) : health_period_(health_period) {}
 
   // Must be called before the link sends or receives at a new time. Cheap between samples.
   void Update(Time now, const LinkProgress& progress, bool is_up) {
@@ -35,17 +34,18 @@ class LinkQuality {
   bool IsLossy() const { return loss_.is_active; }
   // Whether IsLossy(), or the last sample had such loss, even during an overload.
   bool HasLoss() const { return loss_.is_active || has_last_sample_loss_; }
-  // Whether acknowledgments persistently take over a quarter of max_packet_age.
+  // Whether acknowledgments persistently take over a quarter of health_period.
   bool IsSlow() const { return delay_.is_active; }
-  // Whether a bundle with this acknowledgment may be older than max_packet_age. A bundle is younger
-  // than the one that it acknowledges, so this needs no common clock and covers a stall of either
-  // end as well as a delay in the network.
-  bool IsStale(uint64_t acknowledged_counter) const {
-    return acknowledged_counter < min_fresh_counter_;
+  // Whether a bundle's `delay` is as long as that of a slow link's acknowledgments.
+  bool IsLate(Duration delay) const { return delay >= health_period_ / kSamplesPerHealthPeriod; }
+  // Whether a bundle with this acknowledgment may be so old that BundleHeader::open_timestamp has
+  // wrapped around. A bundle is younger than the one that it acknowledges.
+  bool IsAncient(uint64_t acknowledged_counter) const {
+    return acknowledged_counter < min_recent_counter_;
   }
 
  private:
-  static constexpr size_t kSamplesPerPacketAge = 4;
+  static constexpr size_t kSamplesPerHealthPeriod = 4;
 
   // A condition with hysteresis.
   struct Symptom {
@@ -65,18 +65,19 @@ class LinkQuality {
   void SampleLoss(const LinkProgress& progress);
 
   Time next_sample_time_ = Time::min();
-  uint64_t min_fresh_counter_ = 0;
+  uint64_t min_recent_counter_ = 0;
   bool was_overloaded_ = false;
   bool has_last_sample_loss_ = false;
   // In the current sample, the bundles received during an overload minus all others.
   int overloaded_bundle_surplus_ = 0;
   Symptom loss_;
   Symptom delay_;
-  Duration max_packet_age_;
+  Duration health_period_;
   size_t loss_period_count_ = 0;
   uint64_t sampled_expected_count_ = 0;
   uint64_t sampled_received_count_ = 0;
-  std::array<SendCheckpoint, kSamplesPerPacketAge + 1> checkpoints_{};  // Newest first.
+  uint64_t sampled_sent_counter_ = 0;
+  SendCheckpoint checkpoint_;
 };
 
 }  // namespace shardnat::wire

@@ -1,6 +1,7 @@
 // The part of Link that verifies received bundles and delivers their frames.
 
 #include "wire/link.h"
+#include "wire/records.h"
 
 namespace shardnat::wire {
 
@@ -35,9 +36,23 @@ void Link::ReceiveBundle(const Datagram& datagram, const BundleHeader& header) {
 
   last_receive_time_ = context_.now;
   if (!std::exchange(hears_peer_, true)) QueueHeartbeat();
+  const Time open_time = GetOpenTime(header, ack);
+  is_recovery_late_ =
+      (is_recovery_late_ || (!is_up_ && has_failed_)) && quality_.IsLate(context_.now - open_time);
   UpdateState();
-  is_last_bundle_stale_ = quality_.IsStale(ack);
-  DeliverFrames(message.subspan(sizeof(BundleHeader)), *counter, is_last_bundle_stale_);
+  is_last_bundle_stale_ = open_time <= context_.now - context_.config.settings.max_packet_age;
+  DeliverFrames(message.subspan(sizeof(BundleHeader)), *counter, open_time);
+}
+
+Time Link::GetOpenTime(const BundleHeader& header, uint64_t ack) const {
+  // A sender that has received nothing has no timestamp either.
+  if (ack == 0 || quality_.IsAncient(ack)) {
+    return context_.now - context_.config.settings.max_packet_age;
+  }
+  const auto elapsed_ms = static_cast<int16_t>(ToTimestamp(context_.now) - header.open_timestamp);
+  // It is negative only if this node's clock has stopped for a while.
+  return std::chrono::floor<std::chrono::milliseconds>(context_.now) -
+         std::max<int>(elapsed_ms, 0) * 1ms;
 }
 
 std::optional<uint64_t> Link::AuthenticateBundle(Endpoint source, Bytes message) {
@@ -49,11 +64,13 @@ std::optional<uint64_t> Link::AuthenticateBundle(Endpoint source, Bytes message)
   return keys_.VerifyBundle(message, replay_window_.GetHighest());
 }
 
-void Link::DeliverFrames(MutableBytes frames, uint64_t counter, bool is_stale) {
+void Link::DeliverFrames(MutableBytes frames, uint64_t counter, Time open_time) {
+  const Duration max_packet_age = context_.config.settings.max_packet_age;
+  const AgeScale age_scale = AgeScale::Create(open_time, max_packet_age);
   bool must_delay_ack = context_.config.self.kind == PeerKind::kShard;
-  while (const std::optional<Frame> frame = TakeFrame(frames)) {
+  while (const std::optional<Frame> frame = TakeFrame(frames, age_scale)) {
     if (IsForwarded(frame->type)) {
-      if (is_stale) {
+      if (frame->history.IsExpired(context_.now, max_packet_age)) {
         context_.drops.Add(LinkDrop::kStalePacket);
         if (HasPacket(frame->type)) context_.RecordPacketLoss(peer_.kind);
         continue;
@@ -64,6 +81,11 @@ void Link::DeliverFrames(MutableBytes frames, uint64_t counter, bool is_stale) {
       }
     } else if (frame->type == FrameType::kStateChunk || frame->type == FrameType::kStateAck) {
       if (state_exchange_.HandleFrame(*frame)) context_.handler.OnLinkChange(context_.now, *this);
+      continue;
+    } else if (frame->type == FrameType::kTimestamp) {
+      if (const auto timestamp = DecodeRecord<Timestamp>(frame->body)) {
+        peer_clock_.RecordTimestamp(context_.now, *timestamp);
+      }
       continue;
     }
     context_.handler.OnFrame(context_.now, *this, *frame);

@@ -42,6 +42,13 @@ bool Link::OpenBundle(size_t frame_size) {
   open_bundle_ = train_->data() + offset;
   cursor_ = open_bundle_ + sizeof(BundleHeader);
   bundle_capacity_ = segment_size - kDatagramOverhead;
+  age_scale_ = AgeScale::Create(context_.now, context_.config.settings.max_packet_age);
+  // The peer needs a timestamp before the link is up.
+  if ((!is_up_ || context_.now >= next_timestamp_time_) &&
+      frame_size + kFramePrefixSize + TimestampHeader::kWireSize <= bundle_capacity_) {
+    next_timestamp_time_ = context_.now + heartbeat_.interval / 2;
+    SendFrame(TimestampHeader{ToTimestamp(context_.now)});
+  }
   return true;
 }
 
@@ -70,14 +77,16 @@ void Link::SealBundle() {
       ack_tracker_.ComputeAck(replay_window_.GetHighest(), context_.now, context_.output_progress);
   const ReplayNotice notice =
       HasShardAtEitherEnd() ? replay_monitor_.RecordSentBundle(counter, ack) : ReplayNotice();
-  StoreUnaligned(open_bundle_, BundleHeader{.link_index = key.remote.link_index,
-                                            .frames_size = static_cast<uint16_t>(frames.size()),
-                                            .flags = GetLocalFlags(),
-                                            .replay_notice = notice,
-                                            .counter = static_cast<uint32_t>(counter),
-                                            .acknowledged_counter = static_cast<uint32_t>(ack)});
+  StoreUnaligned(open_bundle_,
+                 BundleHeader{.link_index = key.remote.link_index,
+                              .frames_size = static_cast<uint16_t>(frames.size()),
+                              .flags = GetLocalFlags(),
+                              .replay_notice = notice,
+                              .counter = counter,
+                              .acknowledged_counter = ack,
+                              .open_timestamp = peer_clock_.GetLowerBound(age_scale_.open_time)});
   if (bundle_has_forwarded_frame_ && peer_.kind == PeerKind::kShard && is_up_ &&
-      !replay_ring_.Append(counter, context_.now, frames)) {
+      !replay_ring_.Append(counter, age_scale_.open_time, frames)) {
     context_.counters.Add(LinkCounter::kReplayRingOverflows);
   }
   key.gmac.ComputeTag({counter, key.send_direction}, {open_bundle_, cursor_}, cursor_);

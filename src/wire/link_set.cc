@@ -28,8 +28,6 @@ constexpr size_t kMinLinkCountForPrefetch = 32;
 constexpr size_t kPrefetchBatchSize = 16;
 
 constexpr Duration kMaxAckDelay = 30ms;
-// For this long after a replay, its originals may still be passed from one shard to another.
-constexpr Duration kMaxOriginalDelay = 2500ms;
 constexpr Duration kRejectionEventInterval = 10s;
 
 bool IsValidPeer(PeerId peer) {
@@ -146,7 +144,7 @@ Time LinkSet::Flush(Time now, Time oldest_held_arrival) {
   ++context_.output_progress.flush_count;
   // The delay must stay well below that at which the peer considers the link slow.
   const Duration max_ack_delay =
-      std::min(kMaxAckDelay, context_.config.settings.max_packet_age / 16);
+      std::min(kMaxAckDelay, context_.config.settings.health_period / 16);
   context_.output_progress.oldest_held_arrival = std::max(oldest_held_arrival, now - max_ack_delay);
 
   Time deadline = timers_.empty() ? kNever : std::max(now, timers_.top().first);
@@ -165,13 +163,13 @@ CopyStatus LinkSet::GetCopyStatus(FrameOrigin origin, Time arrival_time) const {
   if (entry != links_by_peer_.end()) {
     return entry->second->replay_monitor().GetCopyStatus(origin.bundle_number);
   }
-  if (context_.replay_history.last_time >= arrival_time - kMaxOriginalDelay) {
+  // A packet and its copies exist for at most `max_packet_age`.
+  const Duration max_packet_age = context_.config.settings.max_packet_age;
+  if (context_.replay_history.last_time >= arrival_time - max_packet_age) {
     return CopyStatus::kMayHaveCopy;
   }
-  // No link replays a frame that it sent over `max_packet_age` ago.
-  return context_.now >= arrival_time + context_.config.settings.max_packet_age
-             ? CopyStatus::kUnique
-             : CopyStatus::kNotYetKnown;
+  return context_.now >= arrival_time + max_packet_age ? CopyStatus::kUnique
+                                                       : CopyStatus::kNotYetKnown;
 }
 
 LinkSetStatus LinkSet::GetStatus() const {

@@ -281,9 +281,9 @@ TEST_F(LinkSetTest, DiscardsFramesQueuedDuringLongStallOfEitherEnd) {
 }
 
 TEST_F(LinkSetTest, DeviceInputIsStaleFromLongStallUntilDrained) {
-  PauseFor({kRouterEndpoint}, 900ms);
+  PauseFor({kRouterEndpoint}, 800ms);
   EXPECT_FALSE(router_->links.IsDeviceInputStale(network_.GetTime()));
-  PauseFor({kRouterEndpoint}, 1100ms);
+  PauseFor({kRouterEndpoint}, 1000ms);
   EXPECT_TRUE(router_->links.IsDeviceInputStale(network_.GetTime()));
   network_.RunFor(10us);
   EXPECT_FALSE(router_->links.IsDeviceInputStale(network_.GetTime()));
@@ -406,7 +406,7 @@ TEST_F(LinkSetTest, MutualLinkLastsWhileEitherEndRequestsIt) {
 
 TEST(ExpandCounterTest, CrossesTheWraparoundInBothDirections) {
   EXPECT_EQ(ExpandCounter(2, 0xffff'fffe), 0x1'0000'0002);
-  EXPECT_EQ(ExpandCounter(0xffff'fffe, 0x1'0000'0002), 0xffff'fffe);
+  EXPECT_EQ(ExpandCounter(0xff'fffe, 0x1'0000'0002), 0xffff'fffe);
 }
 
 }  // namespace

@@ -8,18 +8,20 @@ namespace {
 constexpr size_t kMinUnderlayMtu = 1'380;  // Leaves VMs an MTU of 1,280.
 constexpr size_t kMaxUnderlayMtu = 65'535;
 constexpr int kMaxMissCount = 1'000;
-constexpr int kMinIntervalsPerPacketAge = 8;
+constexpr int kMinIntervalsPerHealthPeriod = 8;
 
 absl::Status ValidateHeartbeat(std::string_view name, const HeartbeatSettings& heartbeat,
-                               Duration max_packet_age) {
-  const Duration max_interval = max_packet_age / kMinIntervalsPerPacketAge;
+                               Duration health_period) {
+  const Duration max_interval = health_period / kMinIntervalsPerHealthPeriod;
   if (heartbeat.interval < 1ms || heartbeat.interval > max_interval) {
-    return MakeInvalidArgument("the {} interval is {}, expected 1ms to {} (max_packet_age / {})",
-                               name, FormatDuration(heartbeat.interval),
-                               FormatDuration(max_interval), kMinIntervalsPerPacketAge);
+    return MakeInvalidArgument(
+        "failover.{}_interval is {}, expected 1ms to {}, which is failover.link_health_period ({}) "
+        "/ {}",
+        name, FormatDuration(heartbeat.interval), FormatDuration(max_interval),
+        FormatDuration(health_period), kMinIntervalsPerHealthPeriod);
   }
   if (heartbeat.miss_count < 2 || heartbeat.miss_count > kMaxMissCount) {
-    return MakeInvalidArgument("the {} miss count is {}, expected 2 to {}", name,
+    return MakeInvalidArgument("failover.{}_misses is {}, expected 2 to {}", name,
                                heartbeat.miss_count, kMaxMissCount);
   }
   return absl::OkStatus();
@@ -33,8 +35,8 @@ absl::Status ValidateLinkSettings(const LinkSettings& settings) {
                                kMinUnderlayMtu, kMaxUnderlayMtu);
   }
   RETURN_IF_ERROR(
-      ValidateHeartbeat("shard_heartbeat", settings.shard_heartbeat, settings.max_packet_age));
-  return ValidateHeartbeat("host_heartbeat", settings.host_heartbeat, settings.max_packet_age);
+      ValidateHeartbeat("shard_heartbeat", settings.shard_heartbeat, settings.health_period));
+  return ValidateHeartbeat("host_heartbeat", settings.host_heartbeat, settings.health_period);
 }
 
 }  // namespace shardnat::wire

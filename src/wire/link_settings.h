@@ -22,9 +22,12 @@ struct LinkSettings {
   HeartbeatSettings shard_heartbeat{15ms, 4};   // For links with a shard at either end.
   HeartbeatSettings host_heartbeat{100ms, 3};   // For all other links.
   size_t replay_ring_bytes = size_t{32} << 20;  // The bound for each link to a shard.
-  // A packet that was queued for longer is discarded, because its port may belong to another flow
-  // by now. At least 8 heartbeat intervals, and far shorter than the port quarantine.
-  Duration max_packet_age = 1s;
+  // The bound on a packet's whole time in the gateway, after which its port may belong to another
+  // flow. The default is below TCP's initial retransmission timeout.
+  Duration max_packet_age = 900ms;
+  // The time scale on which links are found slow or lossy, held down and reported. At least 8
+  // heartbeat intervals.
+  Duration health_period = 1s;
   // See IsFullMesh(). A full mesh costs each router worker the heartbeats of every host, so raise
   // this only if the routers use AF_XDP (journal/header-only-translation.md).
   int max_full_mesh_worker_count = 8;

@@ -10,7 +10,7 @@
 namespace shardnat::wire {
 
 // The first byte of every datagram.
-inline constexpr uint8_t kProtocolVersion = 2;
+inline constexpr uint8_t kProtocolVersion = 3;
 
 enum class LinkState : uint8_t {
   kUp,
@@ -49,6 +49,7 @@ enum class LinkDrop : uint8_t {
   kUnexpectedPeer,
   kLinkLimit,
   kStalePacket,
+  kReplayLimit,
   kLinkNotEstablished,
   kOversizeFrame,
   kCount,

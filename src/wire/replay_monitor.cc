@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "wire/datagram.h"
-
 namespace shardnat::wire {
 
 ReplayNotice ReplayMonitor::RecordSentBundle(uint64_t counter, uint64_t ack) {
@@ -64,7 +62,7 @@ void ReplayMonitor::HandlePeerRestart(Time now) {
 }
 
 CopyStatus ReplayMonitor::GetCopyStatus(uint32_t bundle_number) const {
-  const uint64_t number = ExpandCounter(bundle_number, highest_number_);
+  const uint64_t number = highest_number_ - static_cast<uint32_t>(highest_number_ - bundle_number);
   for (const Range& range : suspect_ranges_) {
     if (number > range.after && number <= range.last) return CopyStatus::kMayHaveCopy;
   }

@@ -13,13 +13,13 @@ constexpr size_t kMaxFreeBlockCount = 32;
 
 struct EntryHeader {
   uint64_t counter;
-  Time send_time;
+  Time open_time;
   uint64_t size;
 };
 
 }  // namespace
 
-bool ReplayRing::Append(uint64_t counter, Time now, Bytes frames) {
+bool ReplayRing::Append(uint64_t counter, Time open_time, Bytes frames) {
   const size_t entry_size = sizeof(EntryHeader) + frames.size();
   const bool has_capacity = byte_count_ + entry_size <= max_byte_count_;
   while (!blocks_.empty() && byte_count_ + entry_size > max_byte_count_) RecycleOldestBlock();
@@ -28,7 +28,7 @@ bool ReplayRing::Append(uint64_t counter, Time now, Bytes frames) {
     blocks_.splice(blocks_.end(), free_blocks_, free_blocks_.begin());
   }
   Block& block = blocks_.back();
-  const EntryHeader header{counter, now, frames.size()};
+  const EntryHeader header{counter, open_time, frames.size()};
   for (const Bytes part : {EncodeRecord(header), frames}) {
     block.entries.insert(block.entries.end(), part.begin(), part.end());
   }
@@ -42,14 +42,14 @@ void ReplayRing::Acknowledge(uint64_t counter) {
   while (!blocks_.empty() && blocks_.front().last_counter <= counter) RecycleOldestBlock();
 }
 
-void ReplayRing::Drain(Time min_send_time, absl::FunctionRef<void(MutableBytes)> consume) {
+void ReplayRing::Drain(absl::FunctionRef<void(Time, MutableBytes)> consume) {
   std::list<Block> blocks = std::exchange(blocks_, {});
   byte_count_ = 0;
   for (Block& block : blocks) {
     MutableBytes entries = block.entries;
     while (const auto header = DecodeRecord<EntryHeader>(entries)) {
-      if (header->counter > acknowledged_counter_ && header->send_time >= min_send_time) {
-        consume(entries.subspan(sizeof(EntryHeader), header->size));
+      if (header->counter > acknowledged_counter_) {
+        consume(header->open_time, entries.subspan(sizeof(EntryHeader), header->size));
       }
       entries = entries.subspan(sizeof(EntryHeader) + header->size);
     }

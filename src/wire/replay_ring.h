@@ -17,12 +17,12 @@ class ReplayRing {
   explicit ReplayRing(size_t max_byte_count) : max_byte_count_(max_byte_count) {}
 
   // Counters must increase. Returns false if older bundles were discarded to stay within the bound.
-  bool Append(uint64_t counter, Time now, Bytes frames);
+  bool Append(uint64_t counter, Time open_time, Bytes frames);
   // Discards the bundles up to and including `counter`.
   void Acknowledge(uint64_t counter);
-  // Empties the ring, and passes each bundle sent at or after `min_send_time` to `consume`, oldest
-  // first. `consume` may call Append().
-  void Drain(Time min_send_time, absl::FunctionRef<void(MutableBytes frames)> consume);
+  // Empties the ring, and passes each bundle to `consume`, oldest first. `consume` may call
+  // Append().
+  void Drain(absl::FunctionRef<void(Time open_time, MutableBytes frames)> consume);
 
   // Includes the acknowledged part of the oldest block.
   size_t GetByteCount() const { return byte_count_; }

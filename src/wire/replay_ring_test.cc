@@ -6,9 +6,12 @@ namespace shardnat::wire {
 namespace {
 
 // Returns the first byte of each bundle.
-std::vector<int> DrainRing(ReplayRing& ring, Time min_send_time) {
+std::vector<int> DrainRing(ReplayRing& ring) {
   std::vector<int> values;
-  ring.Drain(min_send_time, [&](MutableBytes frames) { values.push_back(frames[0]); });
+  ring.Drain([&](Time open_time, MutableBytes frames) {
+    EXPECT_EQ(open_time, Time(frames[0] * 1s));
+    values.push_back(frames[0]);
+  });
   return values;
 }
 
@@ -16,13 +19,13 @@ bool AppendBundle(ReplayRing& ring, uint8_t counter) {
   return ring.Append(counter, Time(counter * 1s), std::vector<uint8_t>(1000, counter));
 }
 
-TEST(ReplayRingTest, SkipsAcknowledgedAndOldBundles) {
+TEST(ReplayRingTest, SkipsAcknowledgedBundles) {
   ReplayRing ring(1 << 20);
   for (uint8_t counter = 1; counter <= 100; ++counter) ASSERT_TRUE(AppendBundle(ring, counter));
   ring.Acknowledge(97);
-  EXPECT_THAT(DrainRing(ring, Time{}), ::testing::ElementsAre(98, 99, 100));
-  for (uint8_t counter = 101; counter <= 110; ++counter) AppendBundle(ring, counter);
-  EXPECT_THAT(DrainRing(ring, Time(109s)), ::testing::ElementsAre(109, 110));
+  EXPECT_THAT(DrainRing(ring), ::testing::ElementsAre(98, 99, 100));
+  for (uint8_t counter = 101; counter <= 102; ++counter) AppendBundle(ring, counter);
+  EXPECT_THAT(DrainRing(ring), ::testing::ElementsAre(101, 102));
 }
 
 TEST(ReplayRingTest, DiscardsTheOldestBundlesAtItsBound) {
@@ -33,7 +36,7 @@ TEST(ReplayRingTest, DiscardsTheOldestBundlesAtItsBound) {
     ASSERT_LE(ring.GetByteCount(), 100'000);
   }
   EXPECT_TRUE(has_overflowed);
-  const std::vector<int> values = DrainRing(ring, Time{});
+  const std::vector<int> values = DrainRing(ring);
   ASSERT_GT(values.size(), 60);
   EXPECT_EQ(values.front(), 251 - values.size());
 }

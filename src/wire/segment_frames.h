@@ -14,7 +14,9 @@ namespace shardnat::wire {
 template <typename Header>
 void SendSegments(Link& link, const Header& header, const packet::LargePacket& packet) {
   packet::WriteSegments(packet, [&](size_t size) {
-    const Frame frame{Header::kType, 0, link.AppendFrame(Header::kType, Header::kWireSize + size)};
+    const Frame frame{
+        .type = Header::kType,
+        .body = link.AppendFrame(Header::kType, Header::kWireSize + size, header.history)};
     frame.SetHeader(header);
     return frame.GetPayload<Header>();
   });

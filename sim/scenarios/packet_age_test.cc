@@ -1,0 +1,72 @@
+// The bounds on a packet's age and copies. TransitChecker reports each violation.
+
+#include "sim/repeated_pauses.h"
+#include "sim/scenarios/ownership_scenario.h"
+
+namespace shardnat::sim {
+namespace {
+
+constexpr Duration kMaxPacketAge = wire::LinkSettings().max_packet_age;
+
+TEST(PacketAgeTest, RepeatedPausesOfEveryShardMakeNoOldPacketAndFewCopies) {
+  for (const uint64_t seed : {1, 2, 3}) {
+    Scenario sim({.seed = seed, .max_clock_drift = 0.02});
+    for (uint32_t index = 0; index < 16; ++index) {
+      sim.ConnectFlow({sim.GetVm(), packet::Protocol::kUdp, {GetServerAddress(index), 443}});
+    }
+    const auto stop_pauses = StartRepeatedPauses(sim, 70ms, 110ms, 20ms);
+    for (const Time end = sim.now() + 10s; sim.now() < end; sim.RunFor(20ms)) {
+      for (const Flow& flow : sim.traffic().flows()) {
+        for (const Side side : {Side::kVm, Side::kServer}) sim.traffic().SendPacket(flow, side);
+      }
+    }
+    stop_pauses();
+    ASSERT_TRUE(sim.WaitUntilHealthy());
+    // Without a lookup, only a router and a relaying buddy retain the original.
+    EXPECT_GE(sim.cluster().transit_checker().GetMaxDepartureCount(), 2);
+    EXPECT_LE(sim.cluster().transit_checker().GetMaxDepartureCount(), 3);
+    for (const Flow& flow : sim.traffic().flows()) EXPECT_TRUE(sim.AuditFlow(flow));
+  }
+}
+
+// Returns whether a reply arrives that waits for `stall` in the router's socket and then as long in
+// the host's.
+bool IsDeliveredAfterTwoStalls(Duration stall) {
+  Options options{.router_count = 1, .host_count = 1, .max_clock_drift = 0.02};
+  options.shard.link.host_heartbeat.miss_count = 20;  // Keeps the stalled host's link up.
+  OwnershipScenario sim(options);
+  const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec(packet::Protocol::kUdp));
+  const Network::RuleId rule = sim.network().HoldMessages({{kUpstream}, {Node::Router(0)}});
+  sim.traffic().SendPacket(flow, Side::kServer);
+  sim.RunFor(stall);
+  sim.cluster().PauseNode(Node::Host(0));
+  sim.network().RemoveRule(rule);
+  sim.RunFor(stall);
+  sim.cluster().ResumeNode(Node::Host(0));
+  sim.RunFor(10ms);
+  return flow.vm_receive_count > 0;
+}
+
+TEST(PacketAgeTest, DelaysOfAllHopsCountOnceTowardsOneBound) {
+  EXPECT_TRUE(IsDeliveredAfterTwoStalls(kMaxPacketAge * 44 / 100));
+  EXPECT_FALSE(IsDeliveredAfterTwoStalls(kMaxPacketAge * 52 / 100));
+}
+
+TEST(PacketAgeTest, HoldOnTheBuddyCountsTowardsTheSameBound) {
+  OwnershipScenario sim({.router_count = 1});
+  const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec(packet::Protocol::kUdp));
+  const Network::RuleId takeover = sim.HoldStoreWrites(sim.GetBuddy(OwnershipScenario::kSlice));
+  const Network::RuleId uplink = sim.network().HoldMessages({{kUpstream}, {Node::Router(0)}});
+  sim.cluster().CrashNode(kShardA);
+  sim.traffic().SendPacket(flow, Side::kServer);
+  sim.RunFor(kMaxPacketAge * 6 / 10);
+  sim.network().RemoveRule(uplink);
+  sim.RunFor(kMaxPacketAge * 6 / 10);
+  sim.network().RemoveRule(takeover);
+  sim.RunFor(kMaxPacketAge);
+  EXPECT_EQ(flow.vm_receive_count, 0);
+  EXPECT_TRUE(sim.AuditFlow(flow));
+}
+
+}  // namespace
+}  // namespace shardnat::sim

@@ -1,0 +1,36 @@
+#include "sim/transit_checker.h"
+
+namespace shardnat::sim {
+
+TransitChecker::TransitChecker(World& world, const Options& options)
+    : world_(world),
+      max_age_(std::chrono::ceil<Duration>(options.shard.link.max_packet_age /
+                                           (1 - options.max_clock_drift))) {}
+
+void TransitChecker::RecordArrival(Bytes packet) {
+  const std::optional<PacketId> id = FindPacketTag(packet::ParsePacket(packet));
+  if (!id) return;
+  Transit& transit = transits_[*id];
+  transit.last_arrival_time = world_.now();
+  ++transit.arrival_count;
+}
+
+void TransitChecker::CheckDeparture(Bytes packet) {
+  const std::optional<PacketId> id = FindPacketTag(packet::ParsePacket(packet));
+  const auto entry = id ? transits_.find(*id) : transits_.end();
+  if (entry == transits_.end()) return;
+  Transit& transit = entry->second;
+  const Duration age = world_.now() - transit.last_arrival_time;
+  if (age > max_age_) {
+    world_.ReportViolation(fmt::format("age: packet {} left the gateway after {}; the bound is {}",
+                                       *id, FormatDuration(age), FormatDuration(max_age_)));
+  }
+  if (++transit.departure_count > kMaxCopyCount * transit.arrival_count) {
+    world_.ReportViolation(
+        fmt::format("copies: packet {} left the gateway {} times; the bound is {}", *id,
+                    transit.departure_count, kMaxCopyCount));
+  }
+  max_departure_count_ = std::max(max_departure_count_, transit.departure_count);
+}
+
+}  // namespace shardnat::sim
