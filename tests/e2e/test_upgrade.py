@@ -1,131 +1,114 @@
-"""A rolling upgrade from the previous release, and its rollback, keep every flow.
+"""This release opens everything that earlier ones stored, and restarts without losing a flow.
 
-SHARDNAT_PREVIOUS_BINARY must name the `shardnat` binary of that release.
+write_upgrade_fixtures.py writes a directory under releases/ from a release's binary. The keys there
+belong to a local cluster that no longer exists.
 """
 
-import os
-import time
-from pathlib import Path
+import gzip
+import json
+import shutil
+import signal
 
 import pytest
 
-from harness.cluster import BINARY, Cluster
-from harness.tenants import TENANT_1_VMS, TENANT_2_VMS, open_admitted_flows, show_tenant
-from harness.traffic import select_flows
+from harness import upgrade
+from harness.cluster import BINARY, run_command
+from harness.etcd import EtcdClient
+from harness.tenants import TENANT_2_VMS, open_admitted_flows
 from harness.waiting import wait_until
 
-PREVIOUS_BINARY = Path(os.environ.get("SHARDNAT_PREVIOUS_BINARY", ""))
-
-pytestmark = pytest.mark.skipif("SHARDNAT_PREVIOUS_BINARY" not in os.environ,
-                                reason="SHARDNAT_PREVIOUS_BINARY is not set")
+for_each_release = pytest.mark.parametrize(
+    "release", [upgrade.FIXTURE_DIRECTORY / "0.3.0"], ids=lambda path: path.name)
 
 
-def create_clients(cluster):
-    """Returns the cluster as seen through the command lines of the previous and this version."""
-    return [Cluster(cluster.state_directory, binary) for binary in (PREVIOUS_BINARY, BINARY)]
+def replace_stored_state(cluster, release):
+    """Every node other than etcd must be stopped."""
+    records = json.loads(gzip.decompress((release / "etcd.json.gz").read_bytes()))
+    assert {key.split("/")[2] for key in records} == {
+        "intents", "map", "registrations", "releases", "slices", "tenants"}
+    etcd = EtcdClient(cluster)
+    etcd.delete_all_records()
+    etcd.write_records({key: bytes.fromhex(value) for key, value in records.items()})
+
+    nodes_directory = cluster.state_directory / "nodes"
+    for directory in nodes_directory.glob("*/flow-log"):
+        shutil.rmtree(directory)
+    shutil.unpack_archive(release / "nodes.tar.gz", nodes_directory)
+    for path in nodes_directory.rglob("*.key"):
+        path.chmod(0o600)
+    for path in nodes_directory.glob("*/*-vms.toml"):
+        path.write_text(path.read_text().replace(upgrade.NAMESPACE_PLACEHOLDER,
+                                                 cluster.description["namespace_prefix"]))
 
 
-def restart_node(client, name):
-    """The node then runs the binary of `client`."""
-    client.stop_node(name)
-    client.start_node(name)
-    assert Path(f"/proc/{client.describe_node(name)['pid']}/exe").samefile(client.command[0])
-    wait_until(lambda: client.get_node_status(name).get("ready"), f"{name} is ready")
-    client.wait_until_healthy()
+@for_each_release
+def test_cluster_starts_on_the_stored_state_of_a_release(cluster, start_traffic, release):
+    expected = json.loads((release / "expected.json").read_text())
+    names = upgrade.list_running_nodes(cluster)
+    upgrade.stop_nodes_together(cluster, names, signal.SIGKILL)
+    replace_stored_state(cluster, release)
+    for name in sorted(names, key=lambda name: name.startswith("shard")):
+        cluster.start_node(name)
+    cluster.wait_until_healthy(timeout_s=60)
 
+    assert upgrade.describe_stored_state(cluster) == expected["state"]
+    assert len(expected["bindings"]) == 24
+    for binding in expected["bindings"]:
+        answer = cluster.run_json("session", "whois", binding["public"], "--at", binding["time"])
+        assert (answer["tenant"], answer["inside_port"]) == (2, binding["inside_port"])
 
-def assert_no_message_was_invalid(cluster):
-    for shard in cluster.get_status()["shards"]:
-        assert shard["counters"]["invalid_replication_message"] == 0
-
-
-@pytest.mark.parametrize("kinds", ["shards,routers,hosts", "routers,hosts,shards",
-                                   "hosts,shards,routers"])
-def test_upgrade_and_rollback_keep_flows_and_stored_data(start_cluster, start_traffic, kinds):
-    cluster = start_cluster(binary=PREVIOUS_BINARY, settings={"timeouts.tcp_closed": "1s"})
-    previous, current = create_clients(cluster)
+    # Every slice was lost, so each admits flows again after timeouts.port_quarantine.
     traffic = start_traffic(cluster)
-    cluster.run("tenant", "set", 1, "--session-cap", 5000)
-    traffic.open_flows(60, interval_s=0.05)
-    idle_flows = traffic.open_flows(100)
-    names = [node["id"] for kind in kinds.split(",") for node in cluster.get_status()[kind]]
 
-    for client in (current, previous):
-        [closed_flow] = traffic.open_flows(1, protocols=["tcp"])
-        bound_time = time.time()
-        traffic.close_flows([closed_flow])
-        for name in names:
-            restart_node(client, name)
-            traffic.open_flows(16)
-            # Only a shard's restart is promised to lose no packet.
-            traffic.audit_flows([flow for flow in traffic.flows if flow not in idle_flows],
-                                allow_loss=not name.startswith("shard"))
-            traffic.reset_statistics()
-            assert_no_message_was_invalid(cluster)
-        endpoint = "{}:{}".format(*closed_flow.public_endpoint)
-        assert not client.run_json("session", "list", "--public", endpoint)["sessions"]
-        answer = client.run_json("session", "whois", endpoint, "--at", bound_time)
-        assert answer["inside_port"] == closed_flow.inside_port
-        assert show_tenant(client)["session_cap"] == 5000
+    def are_flows_admitted():
+        flows = traffic.open_flows(60, protocols=["tcp"], vms=TENANT_2_VMS, wait=False)
+        wait_until(lambda: all(flow.is_established() or flow.error for flow in flows),
+                   "each flow is established or refused", timeout_s=60)
+        is_admitted = all(flow.is_established() for flow in flows)
+        traffic.close_flows(flows)
+        return is_admitted
+
+    wait_until(are_flows_admitted, "all new flows are admitted", timeout_s=60)
+    traffic.open_flows(100, vms=TENANT_2_VMS)
+    assert len(open_admitted_flows(traffic, 30)) == upgrade.TENANT_SETTINGS[1]["session_cap"]
+    traffic.audit_flows()
+    cluster.run("shard", "drain", "shard-3", "--wait", "--timeout=60s")
+    cluster.run("shard", "remove", "shard-3")
     traffic.audit_flows()
 
 
-@pytest.fixture(params=[("shard-0", "shard-2"), ("shard-1", "shard-3")], ids="+".join)
-def mixed_cluster(request, start_cluster):
-    """Half of the nodes are upgraded, so each slice has one replica of each version."""
-    cluster = start_cluster(binary=PREVIOUS_BINARY, map_delay="3s")
-    _, current = create_clients(cluster)
-    for name in (*request.param, "router-0", "host-1"):
-        restart_node(current, name)
-    for shard in request.param:
-        cluster.wait_for_failback(shard)
-    wait_until(lambda: all((row["owner"] in request.param) != (row["buddy"] in request.param)
-                           for row in cluster.wait_until_healthy()["slices"]),
-               "the replicas of each slice have different versions")
-    return cluster
+@for_each_release
+def test_example_configurations_of_a_release_are_valid(tmp_path, release):
+    shutil.copytree(release / "examples", tmp_path, dirs_exist_ok=True)
+    run_command(BINARY, "key", "generate", "cluster.key", cwd=tmp_path)
+    run_command(BINARY, "key", "derive", "--cluster-key=cluster.key", "--node=host-0", "host.key",
+                cwd=tmp_path)
+    for name in ("admin", "host-admin", "monitoring"):
+        run_command(BINARY, "key", "generate-token", f"{name}.token", cwd=tmp_path)
+    run_command("openssl", "req", "-x509", "-newkey", "ed25519", "-noenc", "-subj", "/CN=test",
+                "-keyout", "admin.key", "-out", "admin.crt", cwd=tmp_path)
+    # The examples name other machines, so the commands get a network namespace without a route.
+    command = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh",
+               BINARY, "--state-dir", tmp_path, "--json"]
+    for kind in ("shard", "router", "host"):
+        result = run_command(*command, kind, "check", "--config", tmp_path / f"{kind}.toml")
+        assert json.loads(result.stdout)["valid"]
+    status = json.loads(run_command(*command, "status").stdout)
+    assert [router["id"] for router in status["routers"]] == ["router-0", "router-1"]
 
 
-@pytest.mark.parametrize("fault,recovery,duration_s",
-                         [("crash", "start", 1), ("pause", "resume", 1), ("pause", "resume", 0.05)])
-def test_takeover_between_versions_loses_no_packet(mixed_cluster, start_traffic, fault, recovery,
-                                                   duration_s):
-    traffic = start_traffic(mixed_cluster)
-    flows = traffic.open_flows(60, interval_s=0.05) + traffic.open_flows(100)
-    assert select_flows(mixed_cluster.get_status(), flows, owner="shard-0")
-    mixed_cluster.run("cluster", fault, "shard-0")
-    traffic.open_flows(40, wait=False)
-    time.sleep(duration_s)
-    # A crashed shard restarts with the previous version.
-    mixed_cluster.run("cluster", recovery, "shard-0")
-    mixed_cluster.wait_for_failback("shard-0")
-    traffic.audit_flows(allow_loss=False)
-    assert_no_message_was_invalid(mixed_cluster)
-
-
-def test_cap_is_exact_through_placement_changes_by_both_versions(mixed_cluster, start_traffic):
-    traffic = start_traffic(mixed_cluster)
-    traffic.open_flows(60, interval_s=0.05, vms=TENANT_2_VMS)
-    for index, client in enumerate(create_clients(mixed_cluster)):
-        session_cap = 100 * (index + 1)
-        client.run("tenant", "set", 1, "--session-cap", session_cap)
-        assert len(open_admitted_flows(traffic, 40)) == 40
-        client.add_shard()
-        assert len(open_admitted_flows(traffic, 40)) == 40
-        client.run("shard", "drain", f"shard-{index}")
-        assert len(open_admitted_flows(traffic, 60)) == 20
-        traffic.open_flows(40, vms=TENANT_2_VMS)
-        tenant = show_tenant(client)
-        assert tenant["session_count"] == session_cap
-        sessions = client.run_json("session", "list", "--tenant", 1)["sessions"]
-        assert len(sessions) == sum(flow.vm in TENANT_1_VMS for flow in traffic.flows)
-        trace = client.run_json("trace", "--tenant", 1, "icmp", sessions[0]["inside"],
-                                sessions[0]["remote"])
-        assert trace["reason"] == "session_cap"
-        for command in (["status"], ["events"], ["reload"], ["vm", "list"], ["tenant", "list"]):
-            assert client.run(*command).stderr == ""
-
-    mixed_cluster.wait_until_healthy()
-    mixed_cluster.crash_node("shard-0")
-    mixed_cluster.wait_until_healthy(without=["shard-0"])
-    assert not open_admitted_flows(traffic, 20)
-    traffic.audit_flows(allow_loss=False)
+def test_rolling_restart_keeps_every_flow(cluster, traffic):
+    busy_flows = traffic.open_flows(60, interval_s=0.05)
+    traffic.open_flows(100)
+    for name in ("shard-0", "router-0", "shard-1", "host-0", "shard-2", "router-1", "shard-3"):
+        cluster.stop_node(name)
+        cluster.start_node(name)
+        wait_until(lambda: cluster.get_node_status(name).get("ready"), f"{name} is ready")
+        cluster.wait_until_healthy()
+        busy_flows = busy_flows + traffic.open_flows(16)
+        # Only a shard's restart is promised to lose no packet.
+        traffic.audit_flows(busy_flows, allow_loss=not name.startswith("shard"))
+        traffic.reset_statistics()
+    traffic.audit_flows()
+    for shard in cluster.get_status()["shards"]:
+        assert shard["counters"]["invalid_replication_message"] == 0

@@ -1,0 +1,45 @@
+"""Direct access to the records in a local cluster's etcd, through its JSON gateway."""
+
+import base64
+import http.client
+import json
+from typing import Mapping
+
+from harness.cluster import Cluster, Json
+
+_MAX_OPERATION_COUNT = 128
+
+
+def _encode(data: bytes) -> str:
+    return base64.b64encode(data).decode()
+
+
+class EtcdClient:
+    _KEY_RANGE = {"key": _encode(b"/shardnat/"), "range_end": _encode(b"/shardnat0")}
+
+    def __init__(self, cluster: Cluster) -> None:
+        self._cluster = cluster
+        self._address = cluster.describe_node("etcd-0")["address"]
+
+    def read_records(self) -> dict[str, bytes]:
+        return {base64.b64decode(entry["key"]).decode(): base64.b64decode(entry["value"])
+                for entry in self._post("range", self._KEY_RANGE)["kvs"]}
+
+    def write_records(self, records: Mapping[str, bytes]) -> None:
+        puts = [{"request_put": {"key": _encode(key.encode()), "value": _encode(value)}}
+                for key, value in records.items()]
+        for start in range(0, len(puts), _MAX_OPERATION_COUNT):
+            self._post("txn", {"success": puts[start:start + _MAX_OPERATION_COUNT]})
+
+    def delete_all_records(self) -> None:
+        self._post("deleterange", self._KEY_RANGE)
+
+    def _post(self, method: str, request: Json) -> Json:
+        with self._cluster.enter_namespace("operator"):
+            connection = http.client.HTTPConnection(self._address, 2379, timeout=60)
+            connection.request("POST", f"/v3/kv/{method}", json.dumps(request))
+        with connection.getresponse() as response:
+            body: Json = json.load(response)
+        connection.close()
+        assert response.status == 200, body
+        return body
