@@ -16,6 +16,12 @@ int64_t RoundUpToMilliseconds(Duration duration) {
 std::string DescribeHttpError(int64_t http_status, std::string_view body) {
   // etcd 3.4 disables the gateway by default when it is started with --config-file.
   if (http_status == 404) body = "the JSON gateway is disabled; set enable-grpc-gateway to true";
+  // The gateway connects to its own member, and presents the server certificate as a client's.
+  if (http_status == 503 && body.find("\"connection ") != std::string_view::npos) {
+    body =
+        "the JSON gateway cannot connect to its own member; with client-cert-auth, etcd's server "
+        "certificate needs the extended key usage clientAuth as well as serverAuth";
+  }
   return fmt::format("HTTP status {}: {:.200}", http_status, body.substr(0, body.find('\n')));
 }
 
