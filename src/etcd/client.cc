@@ -170,7 +170,7 @@ absl::StatusOr<store::ClusterStatePointer> Client::WaitForWatch(store::Revision 
   absl::StatusOr<store::ClusterStatePointer> state;
   RETURN_IF_ERROR(os::RetryWhileUnavailable(timeout, kWatchPollInterval, [&] {
     state = implementation_->RunAndWait<decltype(state)>(
-        [&](auto callback) { callback(implementation_->GetWatchedState(revision)); });
+        [&](const auto& callback) { callback(implementation_->GetWatchedState(revision)); });
     return state.status();
   }));
   return state;
@@ -188,13 +188,10 @@ absl::StatusOr<store::ClusterStatePointer> Client::ReadState(Duration timeout, L
 }
 
 absl::StatusOr<store::ClusterStatePointer> Client::ApplyChange(
-    const Planner& planner, Duration timeout,
-    const std::optional<std::vector<std::string>>& extra_keys) {
+    const Planner& planner, Duration timeout, const std::vector<std::string>& extra_keys) {
   const Time deadline = Time::clock::now() + timeout;
-  std::vector<KeyRange> ranges = {
-      GetKeyRange(extra_keys ? ListingScope::kWithoutTenants : ListingScope::kAll)};
-  for (const std::string& key : extra_keys.value_or(std::vector<std::string>()))
-    ranges.push_back({key, key + '\0'});
+  std::vector<KeyRange> ranges = {GetKeyRange(ListingScope::kWithoutTenants)};
+  for (const std::string& key : extra_keys) ranges.push_back({key, key + '\0'});
   store::ClusterStatePointer state;
   const auto attempt_change = [&]() -> absl::Status {
     store::ClusterStateBuilder builder;

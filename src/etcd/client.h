@@ -45,15 +45,15 @@ class Client {
 
   // Blocks for a linearizable read of the state. Fails with kUnavailable if a page of the listing
   // takes longer than `timeout`.
-  absl::StatusOr<store::ClusterStatePointer> ReadState(Duration timeout = 5s,
-                                                       ListingScope scope = ListingScope::kAll);
+  absl::StatusOr<store::ClusterStatePointer> ReadState(
+      Duration timeout = 5s, ListingScope scope = ListingScope::kWithoutTenants);
 
   // Blocks while it reads the state, plans and submits, until the transaction applies or `planner`
-  // fails. With `extra_keys`, the state has only their records and ListingScope::kWithoutTenants.
+  // fails. The state has only ListingScope::kWithoutTenants and the records of `extra_keys`.
   // Returns the state that it planned from, with the change applied.
   absl::StatusOr<store::ClusterStatePointer> ApplyChange(
       const Planner& planner, Duration timeout = 10s,
-      const std::optional<std::vector<std::string>>& extra_keys = std::nullopt);
+      const std::vector<std::string>& extra_keys = {});
 
  private:
   struct Implementation;

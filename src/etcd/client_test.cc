@@ -38,12 +38,14 @@ class ClientTest : public ::testing::Test {
   static std::string GetAddress() { return ToString(Ipv4Address{0x7f800000U | getpid()}); }
   static std::string GetUrl(int port) { return fmt::format("http://{}:{}", GetAddress(), port); }
 
-  void StartServer(const std::string& data_directory, const std::string& option = "--pre-vote") {
-    const os::Command command{
+  void StartServer(const std::string& data_directory,
+                   const std::vector<std::string>& options = {"--pre-vote"}) {
+    os::Command command{
         {"etcd", "--data-dir", directory_.GetPath() / data_directory, "--listen-client-urls",
          GetUrl(12379), "--advertise-client-urls", GetUrl(12379), "--listen-peer-urls",
          GetUrl(12380), "--initial-advertise-peer-urls", GetUrl(12380), "--initial-cluster",
-         "default=" + GetUrl(12380), "--heartbeat-interval=10", "--election-timeout=100", option}};
+         "default=" + GetUrl(12380), "--heartbeat-interval=10", "--election-timeout=100"}};
+    command.arguments.insert(command.arguments.end(), options.begin(), options.end());
     server_ = os::StartDaemon(command, directory_.GetPath() / "log").value();
   }
 
@@ -54,7 +56,7 @@ class ClientTest : public ::testing::Test {
 
   void RestartServer(const std::string& option) {
     StopServer();
-    StartServer("first", option);
+    StartServer("first", {option});
   }
 
   static std::string RunEtcdctl(std::vector<std::string> arguments) {
@@ -72,8 +74,7 @@ class ClientTest : public ::testing::Test {
     const auto plan = [&](const store::ClusterState& state) {
       return store::PlanTenantSettings(state, TenantId{1}, {.session_cap = cap});
     };
-    const auto state =
-        client.ApplyChange(plan, kTimeout, std::vector{store::GetTenantKey(TenantId{1})});
+    const auto state = client.ApplyChange(plan, kTimeout, {store::GetTenantKey(TenantId{1})});
     ASSERT_TRUE(state.ok()) << state.status();
     EXPECT_EQ((*state)->tenants.Find(TenantId{1})->settings.session_cap, cap);
   }
@@ -83,6 +84,15 @@ class ClientTest : public ::testing::Test {
     auto future = promise->get_future();
     client_->Submit(transaction, [promise](auto result) { promise->set_value(std::move(result)); });
     return future.get();
+  }
+
+  void WaitForReadError(const std::string& text) {
+    const auto check_error = [&] {
+      const absl::Status status = client_->ReadState().status();
+      return absl::StrContains(status.message(), text) ? absl::OkStatus()
+                                                       : absl::UnavailableError(status.ToString());
+    };
+    EXPECT_EQ(os::RetryWhileUnavailable(kTimeout, 10ms, check_error), absl::OkStatus());
   }
 
   void StartWatch() {
@@ -188,13 +198,29 @@ TEST_F(ClientTest, ExceededQuotaIsLoggedAndStillAllowsReads) {
 
 TEST_F(ClientTest, ErrorNamesTheDisabledGateway) {
   RestartServer("--enable-grpc-gateway=false");
-  const auto check_error = [&] {
-    const absl::Status status = client_->ReadState().status();
-    return absl::StrContains(status.message(), "enable-grpc-gateway")
-               ? absl::OkStatus()
-               : absl::UnavailableError(status.ToString());
-  };
-  EXPECT_EQ(os::RetryWhileUnavailable(kTimeout, 10ms, check_error), absl::OkStatus());
+  WaitForReadError("enable-grpc-gateway");
+}
+
+TEST_F(ClientTest, ErrorNamesTheKeyUsageThatTheGatewayNeeds) {
+  const std::string certificate = directory_.GetPath() / "server.crt";
+  const std::string key = directory_.GetPath() / "server.key";
+  ASSERT_TRUE(os::RunCommand({{"openssl", "req", "-x509", "-newkey", "ed25519", "-noenc", "-subj",
+                               "/CN=test", "-addext", "subjectAltName=IP:" + GetAddress(),
+                               "-keyout", key, "-out", certificate}})
+                  .ok());
+  const std::string restricted_certificate = directory_.GetPath() / "restricted.crt";
+  ASSERT_TRUE(
+      os::RunCommand({{"openssl", "req", "-x509", "-key", key, "-subj", "/CN=etcd", "-CA",
+                       certificate, "-CAkey", key, "-addext", "subjectAltName=IP:" + GetAddress(),
+                       "-addext", "extendedKeyUsage=serverAuth", "-out", restricted_certificate}})
+          .ok());
+  const std::string url = fmt::format("https://{}:12379", GetAddress());
+  StopServer();
+  StartServer("second", {"--listen-client-urls=" + url, "--advertise-client-urls=" + url,
+                         "--cert-file=" + restricted_certificate, "--key-file=" + key,
+                         "--trusted-ca-file=" + certificate, "--client-cert-auth"});
+  client_ = Client::Create({{url}, certificate, certificate, key}).value();
+  WaitForReadError("clientAuth");
 }
 
 // Watches so many records that no scheduled listing happens within kTimeout.
@@ -281,7 +307,7 @@ TEST_F(LargeStoreTest, ListingHasBoundedPagesAtOneRevision) {
 
 TEST_F(LargeStoreTest, ChangeReadsOnlyTheTenantsThatItNames) {
   const auto state = client_->ApplyChange([](const auto&) { return store::Transaction(); },
-                                          kTimeout, std::vector{store::GetTenantKey(TenantId{12})});
+                                          kTimeout, {store::GetTenantKey(TenantId{12})});
   EXPECT_EQ(state.value()->registrations.size(), 2000);
   EXPECT_EQ(state.value()->tenants.size(), 1);
   EXPECT_NE(state.value()->tenants.Find(TenantId{12}), nullptr);

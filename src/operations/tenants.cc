@@ -5,6 +5,7 @@
 #include "base/status.h"
 #include "os/polling.h"
 #include "store/actions.h"
+#include "store/keys.h"
 
 namespace shardnat::operations {
 namespace {
@@ -14,6 +15,8 @@ using nlohmann::json;
 constexpr size_t kMaxRankedCount = 10;
 constexpr size_t kTenantsPerTransaction = 100;  // etcd allows 128 operations.
 constexpr Duration kScanTimeout = 3s;
+constexpr Duration kStoreTimeout = 5s;
+constexpr Duration kChangeTimeout = 10s;
 constexpr Duration kPropagationTimeout = 2s;
 constexpr Duration kPropagationPollInterval = 10ms;
 
@@ -74,7 +77,8 @@ TenantList CollectTenantUsage(OperatorClient& client, std::span<const std::strin
 }
 
 absl::StatusOr<TenantList> ListTenants(OperatorClient& client) {
-  ASSIGN_OR_RETURN(const store::ClusterStatePointer state, client.GetStore().ReadState());
+  ASSIGN_OR_RETURN(const store::ClusterStatePointer state,
+                   client.GetStore().ReadState(kStoreTimeout, etcd::ListingScope::kWithTenants));
   TenantList list = CollectTenantUsage(client, client.ListNodes("shard-"));
   for (const auto& [id, record] : state->tenants) list.tenants[id].settings = record.settings;
   if (!state->map) return list;
@@ -124,7 +128,8 @@ absl::StatusOr<std::vector<std::string>> ChangeTenantSettings(
     change(settings);
     return store::PlanTenantSettings(state, tenant, settings);
   };
-  ASSIGN_OR_RETURN(const auto state, client.GetStore().ApplyChange(plan_change));
+  ASSIGN_OR_RETURN(const auto state, client.GetStore().ApplyChange(plan_change, kChangeTimeout,
+                                                                   {store::GetTenantKey(tenant)}));
   const store::TenantRecord* record = state->tenants.Find(tenant);
   const uint64_t generation = record == nullptr ? 0 : record->generation;
 
@@ -153,7 +158,9 @@ absl::Status SetSessionCap(OperatorClient& client, std::span<const TenantId> ten
     const auto plan = [&](const store::ClusterState& state) {
       return PlanSessionCap(state, batch, session_cap);
     };
-    RETURN_IF_ERROR(client.GetStore().ApplyChange(plan).status());
+    std::vector<std::string> keys;
+    for (const TenantId tenant : batch) keys.push_back(store::GetTenantKey(tenant));
+    RETURN_IF_ERROR(client.GetStore().ApplyChange(plan, kChangeTimeout, keys).status());
     tenants = tenants.subspan(batch.size());
   }
   return absl::OkStatus();

@@ -90,8 +90,7 @@ absl::StatusOr<store::ClusterStatePointer> ShardServer::RegisterIncarnation() {
   const auto attempt_registration = [&]() -> absl::StatusOr<store::ClusterStatePointer> {
     // The first listing can take seconds, and peers expect a registered shard to answer.
     RETURN_IF_ERROR(etcd_->WaitForWatch(/*revision=*/0, kStoreTimeout).status());
-    ASSIGN_OR_RETURN(const auto registered, etcd_->ApplyChange(plan_registration, kStoreTimeout,
-                                                               std::vector<std::string>()));
+    ASSIGN_OR_RETURN(const auto registered, etcd_->ApplyChange(plan_registration, kStoreTimeout));
     return etcd_->WaitForWatch(registered->revision, kStoreTimeout);
   };
   while (true) {
@@ -166,7 +165,7 @@ absl::Status ShardServer::RequestEvacuation() {
     }
     return store::PlanEvacuation(state, id);
   };
-  return etcd_->ApplyChange(plan_evacuation, kStoreTimeout, std::vector<std::string>()).status();
+  return etcd_->ApplyChange(plan_evacuation, kStoreTimeout).status();
 }
 
 }  // namespace shardnat::server
