@@ -8,6 +8,7 @@
 #include "store/record_table.h"
 #include "store/records.h"
 #include "store/slice_record.h"
+#include "store/vm_records.h"
 
 namespace shardnat::store {
 
@@ -22,6 +23,7 @@ struct ClusterState {
   RecordTable<SliceRecord> slices;  // Includes removed slices.
   RecordTable<TenantRecord> tenants;
   RecordTable<ReleaseRecord> releases;
+  VmTable vms;
 
   placement::MapPointer
       map;  // Without the released holdings. Null before the first shard is added.

@@ -34,6 +34,10 @@ SliceRecord SelectNewest(const SliceRecord& stored, const SliceRecord& known) {
   return MayDescendFrom(known, stored) ? known : stored;
 }
 
+VmPage SelectNewest(const VmPage& stored, const VmPage& known) {
+  return MergeVmPages(stored, known);
+}
+
 // A holder does not repeat a release that it has seen, so those of one map version accumulate.
 ReleaseRecord SelectNewest(const ReleaseRecord& stored, const ReleaseRecord& known) {
   if (stored.map_version != known.map_version) {
@@ -84,6 +88,7 @@ void ClusterStateBuilder::MergeEntries(std::span<const KeyValue> entries) {
   MergeRecords(latest, kRegistrationKeyPrefix, DecodeShardRegistration, state_.registrations);
   MergeRecords(latest, kIntentKeyPrefix, DecodeShardIntent, state_.intents);
   MergeRecords(latest, kTenantKeyPrefix, DecodeTenantRecord, state_.tenants);
+  MergeRecords(latest, kVmPageKeyPrefix, DecodeVmPage, state_.vms);
   MergeRecords(latest, kSliceKeyPrefix, DecodeSliceRecord, state_.slices);
 
   const RecordTable<ReleaseRecord> previous_releases = state_.releases;

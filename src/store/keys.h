@@ -13,8 +13,9 @@ inline constexpr std::string_view kRegistrationKeyPrefix = "/shardnat/registrati
 inline constexpr std::string_view kIntentKeyPrefix = "/shardnat/intents/";
 inline constexpr std::string_view kSliceKeyPrefix = "/shardnat/slices/";
 inline constexpr std::string_view kReleaseKeyPrefix = "/shardnat/releases/";
-// Must sort after every other key, so that one range can list everything else.
+// These two must sort last, so that one range can list everything else.
 inline constexpr std::string_view kTenantKeyPrefix = "/shardnat/tenants/";
+inline constexpr std::string_view kVmPageKeyPrefix = "/shardnat/vms/";
 
 template <typename Id>
 std::string MakeKey(std::string_view prefix, Id id) {

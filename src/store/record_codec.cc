@@ -1,4 +1,4 @@
-// The encoding of the records of records.h and slice_record.h.
+// The encoding of the records of records.h, slice_record.h and vm_records.h.
 
 #include "base/status.h"
 #include "placement/map_codec.h"
@@ -6,6 +6,7 @@
 #include "store/records.h"
 #include "store/records.pb.h"
 #include "store/slice_record.h"
+#include "store/vm_records.h"
 
 namespace shardnat::store {
 namespace {
@@ -213,6 +214,49 @@ absl::StatusOr<ReleaseRecord> DecodeReleaseRecord(const KeyValue& entry) {
                        .map_version = message.map_version(),
                        .buckets = {message.buckets().begin(), message.buckets().end()},
                        .revision = entry.revision};
+}
+
+Transaction::Write EncodeRecord(const VmPage& page) {
+  proto::VmPage message;
+  message.set_id(ToNumber(page.id));
+  message.set_forgotten_time_us(page.forgotten_time_us);
+  for (const VmRecord& record : *page.records) {
+    proto::Vm& vm = *message.add_vms();
+    vm.set_id(ToNumber(record.id));
+    vm.set_write_time_us(record.write_time_us);
+    vm.set_detached(record.is_detached);
+    vm.set_tenant(ToNumber(record.tenant));
+    vm.set_inside_address(record.inside_address.value);
+    vm.set_host(ToNumber(record.host));
+    vm.set_host_address(record.host_endpoint.address.value);
+    vm.set_host_port(record.host_endpoint.port);
+    vm.set_move_counter(record.move_counter);
+  }
+  return MakeWrite(GetVmPageKey(page.id), message.SerializeAsString());
+}
+
+absl::StatusOr<VmPage> DecodeVmPage(const KeyValue& entry) {
+  ASSIGN_OR_RETURN(const auto message, DecodeMessage<proto::VmPage>(entry));
+  const VmPageId page_id{message.id()};
+  if (entry.key != GetVmPageKey(page_id)) return MakeMalformedError(entry);
+  auto records = std::make_shared<VmPage::Records>();
+  records->reserve(message.vms_size());
+  for (const proto::Vm& vm : message.vms()) {
+    const VmId id{vm.id()};
+    if (GetVmPageId(id) != page_id || (!records->empty() && records->back().id >= id)) {
+      return MakeMalformedError(entry);
+    }
+    records->push_back(
+        {.id = id,
+         .write_time_us = vm.write_time_us(),
+         .is_detached = vm.detached(),
+         .tenant = TenantId{vm.tenant()},
+         .inside_address = {vm.inside_address()},
+         .host = HostId{vm.host()},
+         .host_endpoint = {{vm.host_address()}, static_cast<uint16_t>(vm.host_port())},
+         .move_counter = vm.move_counter()});
+  }
+  return VmPage{page_id, message.forgotten_time_us(), std::move(records), entry.revision};
 }
 
 Transaction::Write EncodeRecord(const placement::PlacementMap& map) {

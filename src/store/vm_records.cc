@@ -1,0 +1,100 @@
+#include "store/vm_records.h"
+
+#include <algorithm>
+
+#include "base/mix_bits.h"
+#include "store/keys.h"
+#include "store/records.h"
+
+namespace shardnat::store {
+namespace {
+
+// Of two writes at the same time, which only a loss of data allows, an attachment is the later.
+auto GetWriteOrder(const VmRecord& record) {
+  return std::tuple(record.write_time_us, !record.is_detached, record.move_counter, record.host);
+}
+
+// Sets `page.records` to `records` without the oldest detaches.
+void SetRecords(VmPage& page, VmPage::Records records) {
+  std::vector<uint64_t> detach_times_us;
+  for (const VmRecord& record : records) {
+    if (record.is_detached) detach_times_us.push_back(record.write_time_us);
+  }
+  if (detach_times_us.size() > kMaxDetachCountPerPage) {
+    std::ranges::sort(detach_times_us, std::greater());
+    page.forgotten_time_us =
+        std::max(page.forgotten_time_us, detach_times_us[kMaxDetachCountPerPage]);
+  }
+  std::erase_if(records, [&](const VmRecord& record) {
+    return record.is_detached && record.write_time_us <= page.forgotten_time_us;
+  });
+  std::ranges::sort(records, std::less(), &VmRecord::id);
+  page.records = std::make_shared<VmPage::Records>(std::move(records));
+}
+
+}  // namespace
+
+const VmRecord* VmPage::FindRecord(VmId vm) const {
+  const auto record = std::ranges::lower_bound(*records, vm, std::less(), &VmRecord::id);
+  return record != records->end() && record->id == vm ? &*record : nullptr;
+}
+
+bool VmPage::operator==(const VmPage& other) const {
+  return id == other.id && forgotten_time_us == other.forgotten_time_us &&
+         revision == other.revision && (records == other.records || *records == *other.records);
+}
+
+VmPageId GetVmPageId(VmId vm) {
+  return static_cast<VmPageId>((MixBits(ToNumber(vm)) >> 32) % kVmPageCount);
+}
+
+std::string GetVmPageKey(VmPageId id) { return MakeKey(kVmPageKeyPrefix, id); }
+
+const VmRecord* FindVmRecord(const VmTable& table, VmId vm) {
+  const VmPage* page = table.Find(GetVmPageId(vm));
+  return page == nullptr ? nullptr : page->FindRecord(vm);
+}
+
+VmPage MergeVmPages(const VmPage& first, const VmPage& second) {
+  VmPage::Records records;
+  const auto add_records = [&](const VmPage& page, const VmPage& other_page, bool wins_ties) {
+    for (const VmRecord& record : *page.records) {
+      const VmRecord* other = other_page.FindRecord(record.id);
+      // A page that has forgotten a later write once had this record, and has forgotten its detach.
+      const bool is_latest =
+          other == nullptr ? record.write_time_us > other_page.forgotten_time_us
+                           : GetWriteOrder(record) > GetWriteOrder(*other) ||
+                                 (wins_ties && GetWriteOrder(record) == GetWriteOrder(*other));
+      if (is_latest) records.push_back(record);
+    }
+  };
+  add_records(first, second, /*wins_ties=*/true);
+  add_records(second, first, /*wins_ties=*/false);
+  VmPage merged{first.id, std::max(first.forgotten_time_us, second.forgotten_time_us)};
+  SetRecords(merged, std::move(records));
+  return merged;
+}
+
+Transaction PlanVmRecord(const VmTable& table, VmRecord record) {
+  const VmPageId page_id = GetVmPageId(record.id);
+  const VmPage* stored_page = table.Find(page_id);
+  VmPage page = stored_page != nullptr ? *stored_page : VmPage{page_id};
+  Transaction transaction;
+  if (const VmRecord* current = page.FindRecord(record.id); current && !current->is_detached) {
+    VmRecord repetition = record;
+    repetition.write_time_us = current->write_time_us;
+    if (current->move_counter > record.move_counter || *current == repetition) return transaction;
+  }
+
+  VmPage::Records records;
+  for (const VmRecord& other : *page.records) {
+    record.write_time_us = std::max(record.write_time_us, other.write_time_us + 1);
+    if (other.id != record.id) records.push_back(other);
+  }
+  records.push_back(record);
+  SetRecords(page, std::move(records));
+  AddCompareAndSwap(transaction, page, page.revision);
+  return transaction;
+}
+
+}  // namespace shardnat::store

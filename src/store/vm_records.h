@@ -1,0 +1,74 @@
+#pragma once
+
+// The attachments and detaches of VMs. Keys are never deleted, so VMs share a fixed number of keys,
+// the pages, and each page forgets its oldest detaches. journal/vm-records.md explains the design.
+
+#include <memory>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "base/address.h"
+#include "base/ids.h"
+#include "store/record_table.h"
+#include "store/transaction.h"
+
+namespace shardnat::store {
+
+// These two and GetVmPageId() are part of the stored format.
+inline constexpr uint32_t kVmPageCount = 16'384;
+inline constexpr size_t kMaxDetachCountPerPage = 16;
+
+enum class VmPageId : uint32_t {};
+
+struct VmRecord {
+  VmId id{};
+  // Orders the writes of one page, also across a loss of data: the writer's Unix time in
+  // microseconds, raised above that of every earlier write.
+  uint64_t write_time_us = 0;
+  bool is_detached = false;
+  // The current attachment, or the last known one of a detached VM.
+  TenantId tenant{};
+  Ipv4Address inside_address;
+  HostId host{};
+  Endpoint host_endpoint;  // The host agent's `listen`.
+  uint32_t move_counter = 0;
+
+  bool operator==(const VmRecord&) const = default;
+};
+
+struct VmPage {
+  using Records = std::vector<VmRecord>;  // In the order of their ids.
+
+  VmPageId id{};
+  uint64_t forgotten_time_us = 0;  // The write time of the last detach that the page has forgotten.
+  std::shared_ptr<const Records> records = std::make_shared<Records>();  // Cheap to copy.
+
+  Revision revision = 0;
+
+  // Returns null if there is no such record.
+  const VmRecord* FindRecord(VmId vm) const;
+  bool operator==(const VmPage& other) const;
+};
+
+using VmTable = RecordTable<VmPage>;
+
+VmPageId GetVmPageId(VmId vm);
+std::string GetVmPageKey(VmPageId id);
+
+// Returns null if `vm` has no record: it is attached only by its host's configuration or by release
+// 0.3.0, or was detached long ago.
+const VmRecord* FindVmRecord(const VmTable& table, VmId vm);
+
+// Returns the latest record of each VM, without those that either page has forgotten. The result
+// does not depend on the order of the arguments, and has the revision 0.
+VmPage MergeVmPages(const VmPage& first, const VmPage& second);
+
+// Replaces the VM's record by `record`, whose `write_time_us` is the current time. Writes nothing
+// if the VM's current attachment has a greater move counter, or already equals the attachment.
+Transaction PlanVmRecord(const VmTable& table, VmRecord record);
+
+Transaction::Write EncodeRecord(const VmPage& page);
+// Fails if the value is malformed or has a newer format version.
+absl::StatusOr<VmPage> DecodeVmPage(const KeyValue& entry);
+
+}  // namespace shardnat::store
