@@ -26,7 +26,8 @@ absl::Status RotateClusterKey(const Manifest& manifest) {
   RETURN_IF_ERROR(DistributeKeys(manifest, *client));  // Fails before any change if a node is down.
   RETURN_IF_ERROR(operations::AppendNewKey(manifest.GetClusterKeyPath()));
   RETURN_IF_ERROR(DistributeKeys(manifest, *client));
-  RETURN_IF_ERROR(RefreshAttachments(*client).status());
+  operations::VmRecorder recorder(*client);
+  RETURN_IF_ERROR(RefreshAttachments(*client, recorder).status());
   RETURN_IF_ERROR(operations::RemoveOldKeys(manifest.GetClusterKeyPath()));
   return DistributeKeys(manifest, *client);
 }

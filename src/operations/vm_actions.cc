@@ -72,6 +72,20 @@ absl::Status SendAttachment(OperatorClient& client, const wire::Attachment& atta
                                    [&] { return CheckAcceptance(client, attachment); });
 }
 
+absl::Status RemoveFromHost(OperatorClient& client, const wire::Attachment& attachment) {
+  return client.CallNode(ToString(attachment.host), {"/v1/vms/detach", {{"vm", attachment.vm}}})
+      .status();
+}
+
+absl::Status CheckHostLacksVm(OperatorClient& client, const wire::Attachment& attachment) {
+  const std::string host = ToString(attachment.host);
+  const auto vms = ParseVms(client.CallNode(host, {"/v1/vms"}));
+  if (vms.ok() && !VmList{*vms}.FindVm(attachment.vm).ok()) return absl::OkStatus();
+  return MakeFailedPrecondition(
+      "VM {} may still be attached to {}, which did not answer; --force ends its sessions anyway",
+      ToNumber(attachment.vm), host);
+}
+
 }  // namespace
 
 absl::StatusOr<config::VmConfig> VmList::FindVm(VmId vm) const {
@@ -111,34 +125,79 @@ absl::StatusOr<wire::Attachment> IssueAttachment(const OperatorConfig& config,
   return wire::SignAttachment(keys.back(), attachment);
 }
 
+absl::Status AttachVm(OperatorClient& client, VmRecorder& recorder, const config::VmConfig& vm) {
+  wire::Attachment attachment = vm.attachment;
+  const std::optional<store::VmRecord> record = recorder.ReadRecord(attachment.vm);
+  if (record) attachment.move_counter = std::max(attachment.move_counter, record->move_counter);
+  ASSIGN_OR_RETURN(attachment, IssueAttachment(client.GetConfig(), attachment));
+  RETURN_IF_ERROR(os::RetryWhileUnavailable(kHostTimeout, kHostRetryInterval, [&] {
+    RETURN_IF_ERROR(client.CallNode(ToString(attachment.host), {"/v1/vms"}).status());
+    // A detach that has yet to take effect would end the VM's first sessions.
+    if (record && record->is_detached) recorder.RecordAttachment(attachment);
+    return SendAttachment(client, attachment, vm.device);
+  }));
+  recorder.RecordAttachment(attachment);
+  return absl::OkStatus();
+}
+
 absl::Status AttachVm(OperatorClient& client, const config::VmConfig& vm) {
-  ASSIGN_OR_RETURN(const auto attachment, IssueAttachment(client.GetConfig(), vm.attachment));
-  return os::RetryWhileUnavailable(kHostTimeout, kHostRetryInterval,
-                                   [&] { return SendAttachment(client, attachment, vm.device); });
+  VmRecorder recorder(client);
+  RETURN_IF_ERROR(AttachVm(client, recorder, vm));
+  return recorder.GetError();
 }
 
-absl::Status DetachVm(OperatorClient& client, const wire::Attachment& attachment) {
-  return client.CallNode(ToString(attachment.host), {"/v1/vms/detach", {{"vm", attachment.vm}}})
-      .status();
+absl::StatusOr<wire::Attachment> DetachVm(OperatorClient& client, VmId vm, bool force) {
+  const VmList list = ListVms(client);
+  const absl::StatusOr<config::VmConfig> found = list.FindVm(vm);
+  wire::Attachment attachment{vm};
+  if (found.ok()) {
+    attachment = found->attachment;
+    RETURN_IF_ERROR(RemoveFromHost(client, attachment));
+  }
+
+  VmRecorder recorder(client);
+  const std::optional<store::VmRecord> record = recorder.ReadRecord(vm);
+  if (record && (!found.ok() || record->move_counter > attachment.move_counter)) {
+    attachment = {vm, record->tenant, record->inside_address, record->host, record->move_counter};
+    if (!force && !record->is_detached) RETURN_IF_ERROR(CheckHostLacksVm(client, attachment));
+  }
+  const bool is_attached = found.ok() || (record && !record->is_detached);
+  if (!is_attached && !force && recorder.GetError().ok()) return found.status();
+  recorder.RecordDetach(attachment);
+  if (recorder.GetError().ok()) return attachment;
+  return MakeError(recorder.GetError().code(),
+                   "no reachable host has VM {0} now, but its sessions remain: {1}; run `shardnat "
+                   "vm detach {0} --force` once etcd is available",
+                   ToNumber(vm), std::string(recorder.GetError().message()));
 }
 
-absl::Status MoveVm(OperatorClient& client, const config::VmConfig& source,
+absl::Status MoveVm(OperatorClient& client, VmRecorder& recorder, const config::VmConfig& source,
                     const config::VmConfig& destination) {
   ASSIGN_OR_RETURN(auto attachment, IssueAttachment(client.GetConfig(), destination.attachment));
-  // Detaching comes first, because two agents on one machine cannot open the same device.
-  RETURN_IF_ERROR(DetachVm(client, source.attachment));
+  // Removal comes first, because two agents on one machine cannot open the same device.
+  RETURN_IF_ERROR(RemoveFromHost(client, source.attachment));
   const absl::Status status = SendAttachment(client, attachment, destination.device);
-  if (status.ok()) return absl::OkStatus();
-  DetachVm(client, attachment).IgnoreError();  // The destination may never have got the VM.
+  if (status.ok()) {
+    recorder.RecordAttachment(attachment);
+    return absl::OkStatus();
+  }
+  RemoveFromHost(client, attachment).IgnoreError();  // The destination may never have got the VM.
   attachment.host = source.attachment.host;
-  const bool is_restored = AttachVm(client, {attachment, source.device}).ok();
+  // The VM has no host now, so it must not wait for etcd.
+  const absl::StatusOr<wire::Attachment> restored = IssueAttachment(client.GetConfig(), attachment);
+  const bool is_restored =
+      restored.ok() && os::RetryWhileUnavailable(kHostTimeout, kHostRetryInterval, [&] {
+                         return SendAttachment(client, *restored, source.device);
+                       }).ok();
+  if (is_restored) recorder.RecordAttachment(*restored);
   return MakeError(status.code(), "{}; the VM {} {}", std::string{status.message()},
                    is_restored ? "stays on" : "is also detached from", ToString(attachment.host));
 }
 
-absl::StatusOr<size_t> RefreshAttachments(OperatorClient& client) {
+absl::StatusOr<size_t> RefreshAttachments(OperatorClient& client, VmRecorder& recorder) {
   ASSIGN_OR_RETURN(const wire::KeyRing keys, ReadClusterKeys(client.GetConfig()));
   const VmList list = ListVms(client);
+  const store::VmTable records = recorder.ReadTable();
   size_t refreshed_count = 0;
   for (const auto& [vm, state] : list.vms) {
     if (state == GetName(host::AttachmentState::kRejected)) continue;
@@ -149,6 +208,11 @@ absl::StatusOr<size_t> RefreshAttachments(OperatorClient& client) {
     }
     RETURN_IF_ERROR(
         SendAttachment(client, wire::SignAttachment(keys.back(), vm.attachment), vm.device));
+    const store::VmRecord* record = FindVmRecord(records, vm.attachment.vm);
+    if (record == nullptr || record->is_detached ||
+        record->move_counter < vm.attachment.move_counter) {
+      recorder.RecordAttachment(vm.attachment);
+    }
     ++refreshed_count;
   }
   if (list.unreachable_hosts.empty()) return refreshed_count;

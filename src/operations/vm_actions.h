@@ -7,6 +7,7 @@
 
 #include "config/host_config.h"
 #include "operations/operator_client.h"
+#include "operations/vm_recorder.h"
 
 namespace shardnat::operations {
 
@@ -34,14 +35,18 @@ absl::StatusOr<wire::Attachment> IssueAttachment(const OperatorConfig& config,
 
 // Issues the attachment, passes it to its host and waits until a router has accepted it.
 // Retries for 10 s while the host does not answer.
+absl::Status AttachVm(OperatorClient& client, VmRecorder& recorder, const config::VmConfig& vm);
+// Also fails if the attachment could not be recorded.
 absl::Status AttachVm(OperatorClient& client, const config::VmConfig& vm);
-absl::Status DetachVm(OperatorClient& client, const wire::Attachment& attachment);
+// Removes the VM from its host, ends its sessions and returns its last attachment. Without `force`
+// it ends no session of a VM that may still be attached to another host.
+absl::StatusOr<wire::Attachment> DetachVm(OperatorClient& client, VmId vm, bool force);
 // Attaches the VM at `source` again if `destination` fails.
-absl::Status MoveVm(OperatorClient& client, const config::VmConfig& source,
+absl::Status MoveVm(OperatorClient& client, VmRecorder& recorder, const config::VmConfig& source,
                     const config::VmConfig& destination);
 
-// Signs every attachment with the newest cluster key and returns their number. Fails if a host is
-// unreachable.
-absl::StatusOr<size_t> RefreshAttachments(OperatorClient& client);
+// Signs every attachment with the newest cluster key, records those that etcd lacks, and returns
+// the number of attachments. Fails if a host is unreachable.
+absl::StatusOr<size_t> RefreshAttachments(OperatorClient& client, VmRecorder& recorder);
 
 }  // namespace shardnat::operations

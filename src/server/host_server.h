@@ -25,6 +25,7 @@ class HostServer final : public CoreServer<host::HostAgent, config::HostConfig> 
   // where it saves the change for the next start.
   absl::Status AttachVm(const config::VmConfig& vm);
   absl::Status DetachVm(VmId vm);
+  Endpoint GetUnderlayEndpoint() const { return GetConfig().node.listen; }
   // Ordered by VM id.
   std::vector<config::VmConfig> ListVms();
 

@@ -47,6 +47,9 @@ void AddVmHandlers(Server& server, server::RouterServer& node) {
 
 void AddVmHandlers(Server& server, server::HostServer& node) {
   server.AddQueryHandler("/v1/vms", [&node] { return ListVms(node); });
+  server.AddQueryHandler("/v1/underlay", [&node]() -> absl::StatusOr<json> {
+    return json{{"listen", ToString(node.GetUnderlayEndpoint())}};
+  });
   server.AddCallHandler("/v1/vms/attach", [&node](const json& body) -> absl::StatusOr<json> {
     ASSIGN_OR_RETURN(const auto attachment,
                      wire::ParseAttachment(body.at("attachment").get<std::string>()));

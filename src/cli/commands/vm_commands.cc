@@ -13,9 +13,19 @@ namespace {
 
 using config::VmConfig;
 using operations::OperatorClient;
+using operations::VmRecorder;
 
-// The arguments are the options that the command line has set.
-using VmAction = absl::Status (*)(const Context&, OperatorClient&, const VmConfig& arguments);
+// The options that the command line has set.
+struct VmArguments : VmConfig {
+  bool force = false;
+};
+using VmAction = std::function<absl::Status(const Context&, OperatorClient&, const VmArguments&)>;
+
+void WarnIfUnrecorded(const VmRecorder& recorder) {
+  if (recorder.GetError().ok()) return;
+  fmt::print(stderr, "Not recorded in etcd: {}. Run `shardnat vm refresh` later.\n",
+             std::string(recorder.GetError().message()));
+}
 
 void PrintChange(const Context& context, const wire::Attachment& attachment, const char* change) {
   context.PrintResult(
@@ -50,15 +60,23 @@ absl::Status RunList(const Context& context, OperatorClient& client, const VmCon
 
 absl::Status RunAttach(const Context& context, OperatorClient& client, const VmConfig& arguments) {
   RETURN_IF_ERROR(ListVms(client).CheckConflicts(arguments.attachment));
-  RETURN_IF_ERROR(AttachVm(client, arguments));
+  VmRecorder recorder(client);
+  RETURN_IF_ERROR(AttachVm(client, recorder, arguments));
+  WarnIfUnrecorded(recorder);
   PrintChange(context, arguments.attachment, "is attached to");
   return absl::OkStatus();
 }
 
-absl::Status RunDetach(const Context& context, OperatorClient& client, const VmConfig& arguments) {
-  ASSIGN_OR_RETURN(const VmConfig vm, ListVms(client).FindVm(arguments.attachment.vm));
-  RETURN_IF_ERROR(DetachVm(client, vm.attachment));
-  PrintChange(context, vm.attachment, "is detached from");
+absl::Status RunDetach(const Context& context, OperatorClient& client,
+                       const VmArguments& arguments) {
+  ASSIGN_OR_RETURN(const wire::Attachment attachment,
+                   DetachVm(client, arguments.attachment.vm, arguments.force));
+  if (attachment.move_counter == 0) {  // Neither a host nor etcd knew the VM.
+    context.PrintResult({{"id", attachment.vm}, {"host", nullptr}},
+                        fmt::format("VM {} is detached.", ToNumber(attachment.vm)));
+  } else {
+    PrintChange(context, attachment, "is detached from");
+  }
   return absl::OkStatus();
 }
 
@@ -67,7 +85,9 @@ absl::Status RunMove(const Context& context, OperatorClient& client, const VmCon
   VmConfig destination = source;
   destination.attachment.host = arguments.attachment.host;
   if (!arguments.device.name.empty()) destination.device = arguments.device;
-  RETURN_IF_ERROR(MoveVm(client, source, destination));
+  VmRecorder recorder(client);
+  RETURN_IF_ERROR(MoveVm(client, recorder, source, destination));
+  WarnIfUnrecorded(recorder);
   PrintChange(context, destination.attachment, "has moved to");
   return absl::OkStatus();
 }
@@ -80,7 +100,9 @@ absl::Status RunSign(const Context& context, OperatorClient& client, const VmCon
 }
 
 absl::Status RunRefresh(const Context& context, OperatorClient& client, const VmConfig&) {
-  ASSIGN_OR_RETURN(const size_t count, RefreshAttachments(client));
+  VmRecorder recorder(client);
+  ASSIGN_OR_RETURN(const size_t count, RefreshAttachments(client, recorder));
+  WarnIfUnrecorded(recorder);
   context.PrintResult({{"vm_count", count}},
                       fmt::format("Signed {} attachments with the newest key.", count));
   return absl::OkStatus();
@@ -89,7 +111,8 @@ absl::Status RunRefresh(const Context& context, OperatorClient& client, const Vm
 // Builds one command from the options that it takes.
 class VmCommandBuilder {
  public:
-  VmCommandBuilder(CLI::App& group, const char* name, const char* description, VmAction action)
+  VmCommandBuilder(CLI::App& group, const char* name, const char* description,
+                   const VmAction& action)
       : command_(AddCommand(group, name, description, [action, vm = vm_](const Context& context) {
           ASSIGN_OR_RETURN(const auto client, OperatorClient::Open(context.state_directory));
           return action(context, *client, *vm);
@@ -130,8 +153,14 @@ class VmCommandBuilder {
     return *this;
   }
 
+  VmCommandBuilder& AddForce() {
+    command_.add_flag("--force", vm_->force,
+                      "End the VM's sessions even if no reachable host has it");
+    return *this;
+  }
+
  private:
-  const std::shared_ptr<VmConfig> vm_ = std::make_shared<VmConfig>();
+  const std::shared_ptr<VmArguments> vm_ = std::make_shared<VmArguments>();
   CLI::App& command_;
 };
 
@@ -139,7 +168,7 @@ class VmCommandBuilder {
 
 void AddVmCommands(CLI::App& root) {
   CLI::App& group = GetCommandGroup(root, "vm", "Attach, move and detach VMs");
-  const auto add_command = [&](const char* name, const char* description, VmAction action) {
+  const auto add_command = [&](const char* name, const char* description, const VmAction& action) {
     return VmCommandBuilder(group, name, description, action);
   };
   add_command("list", "List the attached VMs", RunList);
@@ -152,7 +181,7 @@ void AddVmCommands(CLI::App& root) {
       .AddId()
       .AddHost()
       .AddDevice(/*is_required=*/false);
-  add_command("detach", "Detach a VM", RunDetach).AddId();
+  add_command("detach", "Detach a VM and end its sessions", RunDetach).AddId().AddForce();
   add_command("sign", "Print an attachment for a host's configuration file", RunSign)
       .AddId()
       .AddHost()

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <optional>
+
+#include "operations/operator_client.h"
+#include "wire/attachment.h"
+
+namespace shardnat::operations {
+
+// Reads and writes the VMs' records in etcd for one command. A VM works without its record, so a
+// failure does not end the command: it is kept for GetError(), and later calls do nothing.
+class VmRecorder {
+ public:
+  explicit VmRecorder(OperatorClient& client) : client_(client) {}
+
+  std::optional<store::VmRecord> ReadRecord(VmId vm);
+  // The records of all VMs.
+  store::VmTable ReadTable();
+  // Asks the attachment's host for its underlay address.
+  void RecordAttachment(const wire::Attachment& attachment);
+  // Ends the VM's sessions, unless its record has a greater move counter than `attachment`.
+  void RecordDetach(const wire::Attachment& attachment);
+
+  const absl::Status& GetError() const { return error_; }
+
+ private:
+  absl::Status WriteAttachment(const wire::Attachment& attachment);
+  absl::Status WriteRecord(store::VmRecord record);
+
+  OperatorClient& client_;
+  absl::Status error_;
+};
+
+}  // namespace shardnat::operations
