@@ -28,6 +28,8 @@ void UseShortTimers(Options& options) {
   slice.release_scan_interval = 100ms;
   slice.nat.port_quarantine = 1600ms;
   slice.nat.port_quarantine_same_remote = 2500ms;
+  slice.nat.first_probe_delay = 200ms;
+  slice.nat.second_probe_delay = 1500ms;
   slice.nat.timeouts = {.tcp_established = 2s,
                         .tcp_opening = 800ms,
                         .tcp_closed = 300ms,

@@ -21,7 +21,7 @@ Simulation::Simulation(const Options& options)
                 [this] { replica_checker_.ObserveCrash(); }}),
       administrator_(*this, store_, cluster_),
       safety_checker_(*this, GetGuaranteedTimeouts(options)),
-      traffic_(*this, cluster_, safety_checker_, GetGuaranteedTimeouts(options).timeouts),
+      traffic_(*this, cluster_, safety_checker_, GetGuaranteedTimeouts(options)),
       replica_checker_(*this, cluster_, traffic_) {
   traffic_.SetAdmissionHandler([this](const Flow& flow) { replica_checker_.CheckFlow(flow); });
   for (int index = 0; index < options.router_count; ++index) {

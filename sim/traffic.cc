@@ -56,6 +56,7 @@ void Traffic::CloseFlow(const Flow& flow, Side side) {
 
 void Traffic::ResetFlow(const Flow& flow, Side side) {
   SendSegment(flow, side, tcp::kRst);
+  GetTcpEndpoint(flow, side).socket_end_time = world_.now();
   AbandonFlow(flow);
 }
 

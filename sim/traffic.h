@@ -6,6 +6,7 @@
 #include <map>
 #include <vector>
 
+#include "absl/container/flat_hash_set.h"
 #include "sim/flow.h"
 #include "sim/safety_checker.h"
 
@@ -39,12 +40,17 @@ class Gateway {
 };
 
 // The VMs' and servers' network stacks. They complete TCP's opening and closing handshakes, but
-// retransmit nothing and answer no data unless told to. Every observation goes to the checker.
+// retransmit nothing and answer no data unless told to. A VM answers the gateway's keepalives.
+// Every observation goes to the checker.
 class Traffic {
  public:
-  // `timeouts` are the gateway's, in true time.
-  Traffic(World& world, Gateway& gateway, SafetyChecker& checker, const nat::IdleTimeouts& timeouts)
-      : world_(world), gateway_(gateway), checker_(checker), timeouts_(timeouts) {}
+  // `settings` are the gateway's, in true time.
+  Traffic(World& world, Gateway& gateway, SafetyChecker& checker, const nat::Settings& settings)
+      : world_(world),
+        gateway_(gateway),
+        checker_(checker),
+        timeouts_(settings.timeouts),
+        time_wait_duration_(settings.second_probe_delay / 2) {}
 
   // Sends the flow's first packet. The reference stays valid and shows later observations.
   const Flow& OpenFlow(const FlowSpec& spec);
@@ -58,11 +64,17 @@ class Traffic {
   void ResetFlow(const Flow& flow, Side side);
   // Ends the checks of `flow` without telling the gateway, as when its VM is deleted.
   void AbandonFlow(const Flow& flow);
+  // Closes the socket of a flow whose server is silent, as when connect() times out.
+  void AbandonConnect(const Flow& flow);
   // Both replicas of `prefix` are lost, which ends its flows.
   void LoseFlows(Ipv4Prefix prefix);
 
   const std::deque<Flow>& flows() const { return flows_; }
   const std::deque<SentPacket>& packets() const { return packets_; }
+  // The TCP flows whose VM has closed its socket and whose RST or last ACK has passed the gateway,
+  // and abandoned connects. Leaves out those for which IsTupleReused().
+  std::vector<const Flow*> ListDeadFlows() const;
+  bool IsTupleReused(const Flow& flow) const;
   // Returns those that arrived since the last call.
   std::vector<RawPacket> TakeRawPackets() { return std::exchange(raw_packets_, {}); }
 
@@ -81,11 +93,13 @@ class Traffic {
     std::optional<uint32_t> expected_sequence;  // Empty before the peer's SYN.
     bool has_sent_fin = false;
     bool has_received_fin = false;
+    Time socket_end_time = kNever;  // In the future during TIME-WAIT.
   };
   struct Connection {
     std::array<TcpEndpoint, 2> endpoints;  // By Side.
     bool is_server_silent = false;
     bool answers_fin = false;
+    bool is_dead = false;
   };
   struct Loss {
     Ipv4Prefix prefix;
@@ -102,16 +116,22 @@ class Traffic {
   void AnswerSegment(const Flow& flow, Side receiver, const packet::PacketView& segment);
   void ObserveGatewayError(VmId vm, const packet::PacketView& error);
 
+  static bool IsKeepalive(const packet::PacketView& packet);
+  void UpdateSocket(const SentPacket& sent, const packet::PacketView& segment);
+  void AnswerKeepalive(VmId vm, const packet::PacketView& keepalive);
+
   World& world_;
   Gateway& gateway_;
   SafetyChecker& checker_;
   nat::IdleTimeouts timeouts_;
+  Duration time_wait_duration_;
   std::function<void(const Flow&)> admission_handler_;
 
   std::deque<Flow> flows_;
   std::deque<Connection> connections_;  // By Flow::index.
   std::deque<SentPacket> packets_;      // By PacketId.
   std::vector<RawPacket> raw_packets_;
+  absl::flat_hash_set<PacketId> keepalive_answer_ids_;
   std::vector<Loss> losses_;
   std::map<VmId, uint32_t> opened_flow_counts_;
   // The index of the latest flow of each socket. The keys' tenant is 0.

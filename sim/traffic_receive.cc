@@ -42,6 +42,7 @@ void Traffic::ReceivePacket(std::optional<VmId> vm, Bytes bytes) {
       (id && !IsIntact(packets_.at(*id), received, receiver))) {
     return world_.ReportViolation("P0: corrupted " + FormatPacket(received));
   }
+  if (!id && vm && IsKeepalive(received)) return AnswerKeepalive(*vm, received);
   if (!id) {
     raw_packets_.push_back({vm, {bytes.begin(), bytes.end()}});
     if (vm) ObserveGatewayError(*vm, received);
@@ -65,7 +66,9 @@ void Traffic::ReceivePacket(std::optional<VmId> vm, Bytes bytes) {
   sent.delivery_time = world_.now();
   --flow.undelivered_count;
   ++(vm ? flow.vm_receive_count : flow.server_receive_count);
-  if (flow.key.protocol == Protocol::kTcp) AnswerSegment(flow, receiver, received);
+  if (flow.key.protocol != Protocol::kTcp) return;
+  UpdateSocket(sent, received);
+  AnswerSegment(flow, receiver, received);
 }
 
 void Traffic::ObserveAtServer(const SentPacket& sent, Endpoint source) {
@@ -139,6 +142,7 @@ void Traffic::ObserveGatewayError(VmId vm, const packet::PacketView& error) {
       error.GetTcpSequence() == GetTcpEndpoint(flow, Side::kVm).expected_sequence) {
     checker_.CheckGatewayReset(flow);
     ++flow.gateway_reset_count;
+    GetTcpEndpoint(flow, Side::kVm).socket_end_time = world_.now();
     ++world_.counters()["gateway_resets"];
     AbandonFlow(flow);
   }

@@ -26,6 +26,7 @@ Options GetOptions() {
 Options GetShortLeaseOptions() {
   Options options = GetOptions();
   options.shard.replication.lease = kClosedTimeout;
+  options.shard.slice.nat.first_probe_delay = kClosedTimeout / 2;
   return options;
 }
 
@@ -61,14 +62,35 @@ void ExpectOnlyExactResetToClose(bool is_crash, Duration idle_duration) {
 }
 
 TEST(CheckpointTest, NewOwnerVerifiesAServersResetOfAnIdleFlow) {
-  for (const bool is_crash : {true, false}) {
-    for (const Duration idle_duration : {1ms, 4ms, 6ms, 1000ms}) {
-      ExpectOnlyExactResetToClose(is_crash, idle_duration);
-    }
+  ExpectOnlyExactResetToClose(/*is_crash=*/true, nat::kCheckpointDelay + 10ms);
+  for (const Duration idle_duration : {1ms, 4ms, 6ms, 1000ms}) {
+    ExpectOnlyExactResetToClose(/*is_crash=*/false, idle_duration);
   }
 }
 
-TEST(CheckpointTest, RouterReplaysASegmentWhoseCheckpointWasNotLogged) {
+TEST(CheckpointTest, OnlyAResetThatTheVmAcceptsEndsASessionWithALostCheckpoint) {
+  for (const Duration idle_duration : {1ms, 4ms, 6ms, 900ms}) {
+    OwnershipScenario sim(GetShortLeaseOptions());
+    const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec());
+    sim.traffic().SendPacket(flow, Side::kServer);
+    sim.RunFor(idle_duration);
+    sim.cluster().CrashNode(kShardA);
+    sim.RunFor(200ms);
+    for (const uint32_t sequence : {4U, 1U << 31}) {
+      sim.cluster().SendFromInternet(packet::BuildPacket({.source = flow.key.remote,
+                                                          .destination = *flow.public_endpoint,
+                                                          .tcp_flags = kRst,
+                                                          .sequence = sequence}));
+      sim.RunFor(2 * kClosedTimeout);
+      EXPECT_EQ(CountSessions(sim), 1);
+    }
+    sim.traffic().ResetFlow(flow, Side::kServer);
+    sim.RunFor(2 * kClosedTimeout);
+    EXPECT_EQ(CountSessions(sim), 0) << FormatDuration(idle_duration);
+  }
+}
+
+TEST(CheckpointTest, ResetAfterASegmentWhoseCheckpointWasLostEndsTheSession) {
   Options options = GetShortLeaseOptions();
   options.router_count = 1;
   OwnershipScenario sim(options);
@@ -87,8 +109,8 @@ TEST(CheckpointTest, RouterReplaysASegmentWhoseCheckpointWasNotLogged) {
   EXPECT_EQ(CountSessions(sim), 1);
 }
 
-TEST(CheckpointTest, RouterReplaysAResetWhoseCheckpointWasNotLogged) {
-  for (Duration delay = 0ms; delay <= 2 * nat::kCheckpointInterval; delay += 1ms) {
+TEST(CheckpointTest, ResetJustBeforeACrashEndsTheSession) {
+  for (Duration delay = 0ms; delay <= 10ms; delay += 1ms) {
     OwnershipScenario sim(GetShortLeaseOptions());
     const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec());
     sim.RunFor(100ms);
@@ -112,7 +134,7 @@ TEST(CheckpointTest, CheckpointsResumeSoonAfterABuddyOutage) {
   sim.RunFor(3s);
   const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec());
   sim.traffic().SendPacket(flow, Side::kServer);
-  sim.RunFor(300ms);
+  sim.RunFor(nat::kCheckpointDelay + 300ms);
   sim.cluster().CrashNode(kShardA);
   sim.RunFor(200ms);
   sim.traffic().ResetFlow(flow, Side::kServer);

@@ -34,11 +34,13 @@ void Workload::OpenBurst() {
 FlowSpec Workload::DrawFlowSpec() {
   const Options& options = simulation_.cluster().options();
   const int tenant = DrawInteger(random_, 1, options.tenant_count);
-  return {.vm = simulation_.GetVm(tenant, DrawInteger(random_, 0, options.host_count - 1)),
-          .protocol = DrawElement(random_, {Protocol::kTcp, Protocol::kTcp, Protocol::kTcp,
-                                            Protocol::kUdp, Protocol::kUdp, Protocol::kIcmp}),
-          .remote = {GetServerAddress(random_.DrawBelow(kServerCount)),
-                     DrawElement<uint16_t>(random_, {443, 443, 443, 53})}};
+  FlowSpec spec{.vm = simulation_.GetVm(tenant, DrawInteger(random_, 0, options.host_count - 1)),
+                .protocol = DrawElement(random_, {Protocol::kTcp, Protocol::kTcp, Protocol::kTcp,
+                                                  Protocol::kUdp, Protocol::kUdp, Protocol::kIcmp}),
+                .remote = {GetServerAddress(random_.DrawBelow(kServerCount)),
+                           DrawElement<uint16_t>(random_, {443, 443, 443, 53})}};
+  spec.is_server_silent = spec.protocol == Protocol::kTcp && DrawBool(random_, 0.05);
+  return spec;
 }
 
 void Workload::ScheduleWithin(Duration max_delay, Scheduler::Task task) {
@@ -86,6 +88,7 @@ void Workload::EndFlow(const Script& script) {
 
   if (script.end_time == kNever) --endless_flow_count_;
   const Flow& flow = *script.flow;
+  if (script.spec.is_server_silent) traffic_.AbandonConnect(flow);
   if (flow.key.protocol == Protocol::kTcp && flow.is_established && !flow.IsClosed()) {
     const Ending ending =
         DrawElement(random_, {Ending::kSilence, Ending::kHalfClose, Ending::kReset, Ending::kReset,

@@ -18,7 +18,7 @@ constexpr Duration kMaxPause = 1s;
 Time CheckpointSchedule::GetDeadline() const {
   if (changed_ids_.IsEmpty() || uncommitted_log_index_ != 0) return kNever;
   // The full batches of several slices together would delay packets.
-  return GetNextMultiple(interval_start_, kCheckpointInterval, has_backlog_ ? backlog_phase_ : 0s);
+  return GetNextMultiple(next_batch_time_, kCheckpointBatchInterval, batch_phase_);
 }
 
 bool CheckpointSchedule::LogCheckpoints(Time now, RecordWriter write_record) {
@@ -27,7 +27,7 @@ bool CheckpointSchedule::LogCheckpoints(Time now, RecordWriter write_record) {
     uncommitted_log_index_ = write_record(changed_ids_.TakeIds(id_buffer));
     last_log_time_ = now;
   }
-  StartInterval(now);
+  next_batch_time_ = now;
   return changed_ids_.IsEmpty();
 }
 
@@ -37,10 +37,9 @@ void CheckpointSchedule::HandleCommit(Time now, uint64_t commit_index) {
   const Duration delay = now - last_log_time_;
   // A single long delay comes from an outage, not from a slow buddy.
   const Duration repeated_delay = std::min(delay, std::exchange(last_commit_delay_, delay));
-  if (!has_backlog_) return;
   const Time next_time =
       std::min(last_log_time_ + kCommitDelaysPerCheckpoint * repeated_delay, now + kMaxPause);
-  interval_start_ = std::max(interval_start_, next_time - kCheckpointInterval);
+  next_batch_time_ = std::max(next_batch_time_, next_time - kCheckpointBatchInterval);
 }
 
 }  // namespace shardnat::nat

@@ -6,6 +6,7 @@
 #include "base/address.h"
 #include "base/ids.h"
 #include "nat/arena.h"
+#include "nat/dns_tracker.h"
 #include "nat/tcp_tracker.h"
 #include "nat/tick.h"
 #include "packet/flow_key.h"
@@ -39,7 +40,10 @@ struct alignas(kCacheLineSize) Session {
   // Opaque to the table. Replicas get the value that it has at the Create or at a snapshot.
   uint16_t router_hint = 0;
   SliceId referrer = kNoReferrer;  // The slice that had no port for the flow and sent it here.
-  TcpTracker tcp_tracker;
+  union {
+    TcpTracker tcp_tracker{};  // If `protocol` is kTcp.
+    DnsTracker dns_tracker;    // Otherwise. It is not replicated.
+  };
   packet::Protocol protocol : 5 = packet::Protocol::kTcp;
   SessionStatus status : 3 = SessionStatus::kFree;
   FlowState flow_state = 0;
@@ -52,6 +56,11 @@ struct alignas(kCacheLineSize) Session {
   Endpoint GetPublicEndpoint() const { return {public_address, public_port}; }
   packet::FlowKey GetFlow() const {
     return {tenant, protocol, GetInsideEndpoint(), GetRemoteEndpoint()};
+  }
+
+  // For a session that another owner may have tracked packets of.
+  void MarkInherited() {
+    protocol == packet::Protocol::kTcp ? tcp_tracker.MarkInherited() : dns_tracker.GiveUp();
   }
 
   // Whether the inbound, unfragmented `packet` belongs to this session.

@@ -41,7 +41,7 @@ void SessionLifetimes::SetFlowState(Session& session, FlowState state) {
 FlowState SessionLifetimes::ApplyLaggingTakeover(Session& session) const {
   const FlowState state = GetEffectiveState(session);
   session.last_packet_tick = lagging_takeover_tick_;
-  session.tcp_tracker.MarkInherited();
+  session.MarkInherited();
   return state;
 }
 
@@ -63,7 +63,9 @@ Duration SessionLifetimes::GetIdleTimeout(const Session& session) const {
   const bool is_answered = (GetEffectiveState(session) & kAnswered) != 0;
   if (session.protocol == Protocol::kIcmp) return timeouts.icmp;
   if (session.protocol == Protocol::kUdp) {
-    return is_answered ? std::min(timeouts.answered_dns, timeouts.udp) : timeouts.udp;
+    // A failed owner may have translated another query.
+    const bool is_finished = is_answered && !IsOlderThanTakeover(session);
+    return is_finished ? std::min(timeouts.answered_dns, timeouts.udp) : timeouts.udp;
   }
   if (IsClosed(session.flow_state)) return timeouts.tcp_closed;
   return is_answered ? timeouts.tcp_established : timeouts.tcp_opening;
@@ -101,7 +103,7 @@ Tick SessionLifetimes::GetDeposedLeaseEndTick(const Session& session) const {
 
 FlowProgress SessionLifetimes::DescribeProgress(Time now, const Session& session) const {
   return {GetEffectiveState(session), GetMinimumAge(clock_.ToTick(now), GetLastPacketTick(session)),
-          session.tcp_tracker};
+          session.protocol == Protocol::kTcp ? session.tcp_tracker : TcpTracker()};
 }
 
 SessionRecord SessionLifetimes::DescribeSession(Time now, const Session& session) const {
@@ -116,8 +118,8 @@ void SessionLifetimes::ApplyProgress(Time now, Session& session, const FlowProgr
   SetFlowState(session, progress.flow_state);
   session.last_packet_tick =
       std::max(clock_.SubtractAge(now, progress.last_packet_age), lagging_takeover_tick_);
-  session.tcp_tracker = progress.tcp_tracker;
-  session.tcp_tracker.MarkInherited();
+  if (session.protocol == Protocol::kTcp) session.tcp_tracker = progress.tcp_tracker;
+  session.MarkInherited();
 }
 
 void SessionLifetimes::ApplyHistory(Time now, const Session& session, const SessionRecord& record) {

@@ -45,6 +45,10 @@ class SessionLifetimes {
   // Applies that takeover to the outdated `session`, except for the flow state, which it returns.
   FlowState ApplyLaggingTakeover(Session& session) const;
 
+  // Whether an owner has failed during the life of `session`, so that packets may be untracked.
+  bool IsOlderThanTakeover(const Session& session) const {
+    return GetTakeoverTick(session) > GetHistory(session).creation_tick;
+  }
   Duration GetAge(Time now, const Session& session) const;
   Duration GetIdleDuration(Time now, const Session& session) const;
   Duration GetIdleTimeout(const Session& session) const;

@@ -1,6 +1,7 @@
 #include "nat/session_table.h"
 
 #include <algorithm>
+#include <memory>
 #include <utility>
 
 #include "base/check.h"
@@ -25,15 +26,18 @@ SessionTable::SessionTable(const Settings& settings, Ipv4Prefix prefix, Random r
       timers_(GetArena(), GetPortSpace().GetPortCount() + 1),
       lifetimes_(*this, GetArena(), settings, clock_),
       checkpoints_(GetArena(), GetPortSpace().GetPortCount() + 1, backlog_phase_),
+      probes_(*this, lifetimes_, GetArena(), settings),
+      vm_index_(*this, GetArena()),
       flow_reporter_(*this, lifetimes_, flow_events, now) {}
 
 Time SessionTable::Poll(Time now, bool may_log) {
   const Tick tick = clock_.ToTick(now);
   Time deadline = RunQuarantineStep(now, tick);
-  if (!is_owner_ || !may_log) {
-    checkpoints_.RecordSkippedPoll();
-    return std::max(deadline, now);
-  }
+  if (!is_owner_ || !may_log) return std::max(deadline, now);
+  const auto fire_timer = [&](SessionId id) {
+    if (GetSession(id)->status != SessionStatus::kDeleting) timers_.SetTimer(id, tick);
+  };
+  if (vm_index_.ContinueScans(fire_timer)) deadline = now;
   if (uncommitted_deletes_.size() < kMaxUncommittedDeleteCount) {
     deadline = std::min(deadline, RunExpiryStep(now, tick));
   }
@@ -50,6 +54,7 @@ void SessionTable::StartOwning(Time now, Inheritance inheritance, Duration lease
   is_owner_ = true;
   lifetimes_.StartOwning(now, inheritance, lease);
   checkpoints_.StartNewLog();
+  probes_.StartOwning(clock_.ToTick(now));
   timers_.FireAllEarly();
   std::ranges::copy(std::exchange(uncommitted_deletes_, {}),
                     std::back_inserter(uncommitted_creates_));
@@ -187,7 +192,10 @@ void SessionTable::PrefetchSessions(std::span<const SessionId> ids) const {
 
 void SessionTable::PrefetchRemovals(std::span<const SessionId> ids) const {
   PrefetchSessions(ids);
-  for (const SessionId id : ids) PrefetchChainOf(id);
+  for (const SessionId id : ids) {
+    PrefetchChainOf(id);
+    vm_index_.PrefetchLinks(id);
+  }
   for (const SessionId id : ids) {
     const Session* session = GetSession(id);
     if (session == nullptr) continue;
@@ -213,6 +221,8 @@ Session& SessionTable::AddSession(Time now, const CreateRecord& record, SessionS
                                            .inside_port = flow.inside.port,
                                            .remote_port = flow.remote.port,
                                            .public_port = public_endpoint.port});
+  if (flow.protocol != packet::Protocol::kTcp) std::construct_at(&session.dns_tracker);
+  vm_index_.InsertSession(session);
   lifetimes_.RecordCreation(now, session);
   timers_.SetTimer(GetId(session), lifetimes_.GetExpiryTick(session));
   return session;
@@ -230,6 +240,8 @@ void SessionTable::RemoveSession(Time now, Session& session) {
                          session.GetFlow(), session.vm);
   timers_.CancelTimer(id);
   checkpoints_.RemoveSession(id);
+  probes_.RemoveSession(id);
+  vm_index_.EraseSession(session);
   EraseSession(session);
   delegate_.HandleSessionRemoved(now, id, removed);
 }

@@ -10,14 +10,17 @@
 #include "absl/status/status.h"
 #include "base/random.h"
 #include "nat/checkpoint_schedule.h"
+#include "nat/detach_history.h"
 #include "nat/flow_reporter.h"
 #include "nat/port_allocator.h"
+#include "nat/probe_schedule.h"
 #include "nat/records.h"
 #include "nat/session.h"
 #include "nat/session_lifetimes.h"
 #include "nat/session_store.h"
 #include "nat/settings.h"
 #include "nat/timer_array.h"
+#include "nat/vm_index.h"
 
 namespace shardnat::nat {
 
@@ -39,6 +42,8 @@ class SessionTable : public SessionStore {
     virtual void HandleSessionRemoved(Time now, SessionId id, const Session& session) = 0;
   };
 
+  using ProbeSender = absl::FunctionRef<void(const Session&, TcpTracker::Probe)>;
+
   struct CreateResult {
     Session* session = nullptr;  // Null if refused.
     PortRefusal refusal = PortRefusal::kNone;
@@ -55,6 +60,8 @@ class SessionTable : public SessionStore {
   Time Poll(Time now, bool may_log = true);
   // `outages` delay the expiry of sessions, and must outlive the table.
   void SetOutageHistory(const OutageHistory& outages) { lifetimes_.SetOutageHistory(outages); }
+  // The sessions that `detaches` have ended expire. It must outlive the table.
+  void SetDetachHistory(const DetachHistory& detaches) { detaches_ = &detaches; }
   // Applies to existing sessions too. Every timeout must be valid.
   void SetTimeoutPolicy(const TimeoutPolicy& policy);
   // Tells the flow log that this table holds every session of the slice. Call it on each poll in
@@ -144,8 +151,13 @@ class SessionTable : public SessionStore {
   void LogUpdate(Time now, const Session& session);
   // Logs a bounded number of checkpoints. Returns whether none remains.
   bool LogCheckpoints(Time now);
-  // The time of the oldest packet whose checkpoint is about to be logged, or kNever.
-  Time GetOldestUnloggedPacketTime() const { return checkpoints_.GetOldestUnloggedPacketTime(); }
+  // No packet is held for its checkpoint.
+  static Time GetOldestUnloggedPacketTime() { return kNever; }
+  // Calls `send_probe` for a few connections that may have closed unnoticed. Call it after Poll().
+  // Returns the time of the next call.
+  Time SendProbes(Time now, ProbeSender send_probe);
+  // Call it when a detach of `vm` takes effect. A new owner checks all sessions by itself.
+  void HandleDetach(VmId vm) { vm_index_.QueueScan(vm); }
 
  private:
   friend class SnapshotScan;
@@ -176,6 +188,9 @@ class SessionTable : public SessionStore {
   }
 
   // Defined in session_table_tracking.cc.
+  void TrackSegment(Time now, Session& session, const packet::PacketView& segment,
+                    Direction direction);
+  void UpdateTimer(const Session& session);
   void ChangeFlowState(Time now, Session& session, FlowState state);
   void AdoptOutdatedSession(Time now, Session& session);
   // These two spread one tick's work over the tick, so that it delays no packet by much.
@@ -200,13 +215,16 @@ class SessionTable : public SessionStore {
   TickClock clock_;
   PortAllocator allocator_;
   Random random_;
-  // A timer is never later than its session's expiry. Packets do not move it.
+  // A timer is never later than its session's expiry or probe. Packets do not move it.
   TimerArray timers_;
   Time next_expiry_step_time_ = Time::min();
   Time next_quarantine_step_time_ = Time::min();
-  Duration backlog_phase_{random_.DrawBelow(kCheckpointInterval.count())};
+  Duration backlog_phase_{random_.DrawBelow(kCheckpointBatchInterval.count())};
   SessionLifetimes lifetimes_;
   CheckpointSchedule checkpoints_;
+  ProbeSchedule probes_;
+  VmIndex vm_index_;
+  const DetachHistory* detaches_ = nullptr;
   FlowReporter flow_reporter_;
 
   bool is_owner_ = false;

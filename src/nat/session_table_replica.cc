@@ -77,7 +77,7 @@ absl::Status SessionTable::ApplyEntry(Time now, const CreateRecord& record) {
                                   ToString(record.binding.public_endpoint));
   }
   Session& session = AddSession(now, record, SessionStatus::kLive);
-  session.tcp_tracker.MarkInherited();
+  session.MarkInherited();
   ReportFlowEvent(now, FlowEvent::Kind::kCreated, session);
   return absl::OkStatus();
 }

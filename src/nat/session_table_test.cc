@@ -44,9 +44,13 @@ class SessionTableTest : public ::testing::Test {
     TrackPacket(flow, Direction::kOutbound, kSyn);
     return flow;
   }
-  void TrackPacket(const FlowKey& flow, Direction direction, uint8_t tcp_flags = kAck) {
-    const auto bytes =
-        packet::BuildPacket({.protocol = flow.protocol, .tcp_flags = tcp_flags, .ack = 1});
+  void TrackPacket(const FlowKey& flow, Direction direction, uint8_t tcp_flags = kAck,
+                   uint32_t sequence = 0) {
+    const auto bytes = packet::BuildPacket({.protocol = flow.protocol,
+                                            .tcp_flags = tcp_flags,
+                                            .sequence = sequence,
+                                            .ack = 1,
+                                            .payload = flow.remote.port == 53 ? "id" : ""});
     owner_->table.TrackPacket(now_, *FindSession(flow), packet::ParsePacket(bytes), direction);
   }
   Session* FindSession(const FlowKey& flow) { return owner_->table.FindByFlow(flow); }
@@ -148,7 +152,7 @@ TEST_F(SessionTableTest, TakeoverRestartsTimersAfterLeaseExceptForClosedSessions
   AdvanceTime(290s);
   const FlowKey closed = OpenFlow();
   TrackPacket(closed, Direction::kInbound, kRst | kAck);
-  AdvanceTime(kCheckpointInterval);
+  ReplicateLog();
   CrashOwner(Inheritance::kRecent, kLease);
   ExpectExpiryAfter(closed, 10s);
   ExpectExpiryAfter(idle, 300s - kExpirySlack);
@@ -200,24 +204,28 @@ TEST_F(SessionTableTest, OnlyRenewalOrLaggingTakeoverExtendsAnOverdueSession) {
 TEST_F(SessionTableTest, OneCheckpointCoversThePacketsOfAnInterval) {
   const FlowKey flow = OpenFlow();
   TrackPacket(flow, Direction::kOutbound);
-  AdvanceTime(Time(100s) - now_);
-  for (int count = 0; count < 3; ++count) TrackPacket(flow, Direction::kOutbound);
-  EXPECT_EQ(owner_->table.GetOldestUnloggedPacketTime(), now_);
-  EXPECT_EQ(owner_->table.Poll(now_), now_ + kCheckpointInterval);
+  AdvanceTime(100s);
   const uint64_t log_index = owner_->last_log_index;
-  AdvanceTime(kCheckpointInterval);
+  for (int count = 0; count < 4; ++count) {
+    TrackPacket(flow, Direction::kOutbound);
+    EXPECT_EQ(owner_->last_log_index, log_index);
+    AdvanceTime(kCheckpointDelay / 4);
+  }
+  AdvanceTime(kCheckpointBatchInterval);
   EXPECT_EQ(owner_->last_log_index, log_index + 1);
-  EXPECT_EQ(owner_->table.GetOldestUnloggedPacketTime(), kNever);
   EXPECT_LT(buddy_->table.GetIdleDuration(now_, *buddy_->table.FindByFlow(flow)), 1s);
 }
 
-TEST_F(SessionTableTest, OnlyChangesThatShortenATimeoutWaitForACheckpoint) {
-  const FlowKey flow = OpenFlow(Protocol::kUdp, 53);
+TEST_F(SessionTableTest, OnlyChangesOfAConnectionsTimeoutAreLoggedAtOnce) {
+  const FlowKey flow = OpenFlow();
   const uint64_t log_index = owner_->last_log_index;
-  TrackPacket(flow, Direction::kInbound);
-  EXPECT_EQ(owner_->last_log_index, log_index);
-  TrackPacket(flow, Direction::kOutbound);
+  TrackPacket(flow, Direction::kInbound, kSyn | kAck);
   EXPECT_EQ(owner_->last_log_index, log_index + 1);
+  TrackPacket(flow, Direction::kInbound, packet::tcp::kFin | kAck, /*sequence=*/1);
+  EXPECT_EQ(GetStateName(*FindSession(flow)), "half_closed");
+  EXPECT_EQ(owner_->last_log_index, log_index + 1);
+  TrackPacket(flow, Direction::kInbound, kRst, /*sequence=*/2);
+  EXPECT_EQ(owner_->last_log_index, log_index + 2);
 }
 
 TEST_F(SessionTableTest, OpeningSessionBecomesEstablishedOnlyIfHandshakeMayBeUnlogged) {

@@ -10,21 +10,18 @@ namespace shardnat::nat {
 namespace {
 
 using packet::PacketKind;
-using packet::Protocol;
 
-constexpr uint16_t kDnsPort = 53;
 constexpr Duration kStepInterval = 1ms;
 // A slice whose expiries take more than this part of a tick runs them apart from other slices.
 constexpr double kMaxSharedStepFraction = 0.1;
 constexpr Duration kMaxReplayDelay = 2s;
 
-// Whether a replica that misses the change from `session`'s state to `state` can only keep the
-// session longer.
-bool IsTowardsClosing(const Session& session, FlowState state) {
+// Whether a TCP session's change from `old_state` to `state` is only a step of a close. It leaves
+// the timeout as it is, and a new owner that has missed it probes the connection.
+bool IsStepOfClose(FlowState old_state, FlowState state) {
   constexpr FlowState kUnackedFlags = kOutboundFinUnacked | kInboundFinUnacked;
-  const FlowState opening_flags = session.protocol == Protocol::kTcp ? kAnswered : 0;
-  return !IsClosed(session.flow_state) && (state & ~session.flow_state & opening_flags) == 0 &&
-         (session.flow_state & ~state & ~kUnackedFlags) == 0;
+  return !IsClosed(old_state) && !IsClosed(state) && (state & ~old_state & kAnswered) == 0 &&
+         (old_state & ~state & ~kUnackedFlags) == 0;
 }
 
 }  // namespace
@@ -34,30 +31,50 @@ void SessionTable::TrackPacket(Time now, Session& session, const packet::PacketV
   if (packet.kind == PacketKind::kIcmpError) return;  // RFC 5508 REQ-6.
   if (lifetimes_.IsOutdated(session)) AdoptOutdatedSession(now, session);
   session.last_packet_tick = std::max(clock_.ToTick(now), session.last_packet_tick);
-  FlowState state = session.flow_state;
-  if (packet.kind == PacketKind::kTcp) {
-    // Until the previous lease ends, a segment may be a replayed one of an earlier connection.
-    if (session.tcp_tracker.IsInherited() && now >= lifetimes_.GetPreviousLeaseEndTime()) {
-      state = session.tcp_tracker.VerifyConnection(state, packet, direction);
-    }
-    state = session.tcp_tracker.TrackSegment(state, packet, direction);
-  } else if (packet.kind == PacketKind::kUdp && session.remote_port == kDnsPort) {
-    state = direction == Direction::kInbound ? kAnswered : 0;
-  }
-  // Every SYN-ACK is logged, or a deposed owner could deliver that of the tuple's next connection.
-  const bool is_handshake = packet.HasTcpFlag(packet::tcp::kSyn) &&
-                            (direction == Direction::kInbound || (state & kAnswered) != 0);
-  const bool is_changed = state != session.flow_state;
-  // Routers replay a packet until its checkpoint is logged, unless there is a backlog.
-  if (is_handshake ||
-      (is_changed && (checkpoints_.HasBacklog() || !IsTowardsClosing(session, state)))) {
-    return ChangeFlowState(now, session, state);
-  }
-  if (is_changed) {
-    session.flow_state = state;
-    timers_.SetTimer(GetId(session), lifetimes_.GetExpiryTick(session));
+  if (packet.kind == PacketKind::kTcp) return TrackSegment(now, session, packet, direction);
+  if (packet.kind == PacketKind::kUdp && session.remote_port == packet::udp::kDnsPort) {
+    // A checkpoint suffices, because a takeover gives every DNS session the ordinary timeout.
+    session.flow_state = session.dns_tracker.TrackDatagram(session.flow_state, packet, direction);
+    UpdateTimer(session);
   }
   checkpoints_.AddSession(now, GetId(session));
+}
+
+void SessionTable::TrackSegment(Time now, Session& session, const packet::PacketView& segment,
+                                Direction direction) {
+  TcpTracker& tracker = session.tcp_tracker;
+  const bool is_ack_of_probe = direction == Direction::kOutbound && tracker.IsAckOfProbe(segment);
+  if (is_ack_of_probe) probes_.RecordAck(session);
+  FlowState state = session.flow_state;
+  // Until the previous lease ends, a segment may be a replayed one of an earlier connection.
+  if (tracker.IsInherited() && now >= lifetimes_.GetPreviousLeaseEndTime()) {
+    state = tracker.VerifyConnection(state, segment, direction);
+  }
+  state = tracker.TrackSegment(state, segment, direction);
+  if (segment.HasTcpFlag(packet::tcp::kFin) && lifetimes_.IsOlderThanTakeover(session)) {
+    tracker.MarkUnverifiedClose();  // A failed owner may have seen the other FIN.
+  }
+
+  // Every SYN-ACK is logged, or a deposed owner could deliver that of the tuple's next connection.
+  const bool is_handshake = segment.HasTcpFlag(packet::tcp::kSyn) &&
+                            (direction == Direction::kInbound || (state & kAnswered) != 0);
+  if (is_handshake || (state != session.flow_state && !IsStepOfClose(session.flow_state, state))) {
+    return ChangeFlowState(now, session, state);
+  }
+  session.flow_state = state;
+  if (is_ack_of_probe || tracker.HasUnverifiedClose()) UpdateTimer(session);
+  checkpoints_.AddSession(now, GetId(session));
+}
+
+Time SessionTable::SendProbes(Time now, ProbeSender send_probe) {
+  return probes_.SendProbes(now, clock_.ToTick(now), [&](Session& session) {
+    send_probe(session, session.tcp_tracker.StartProbe());
+  });
+}
+
+void SessionTable::UpdateTimer(const Session& session) {
+  timers_.SetTimer(GetId(session),
+                   std::min(lifetimes_.GetExpiryTick(session), probes_.GetProbeTick(session)));
 }
 
 bool SessionTable::IsReplayedSyn(Time now, const Session& session,
@@ -87,7 +104,7 @@ void SessionTable::FinishRenewal(Time now, Session& session) {
 
 void SessionTable::ChangeFlowState(Time now, Session& session, FlowState state) {
   lifetimes_.SetFlowState(session, state);
-  timers_.SetTimer(GetId(session), lifetimes_.GetExpiryTick(session));
+  UpdateTimer(session);
   checkpoints_.RemoveSession(GetId(session));
   LogUpdate(now, session);
 }
@@ -140,11 +157,16 @@ Time SessionTable::RunQuarantineStep(Time now, Tick tick) {
 
 void SessionTable::ExpireIfIdle(Time now, Tick tick, Session& session) {
   if (lifetimes_.IsOutdated(session)) AdoptOutdatedSession(now, session);
-  const Tick expiry_tick =
-      std::max(lifetimes_.GetExpiryTick(session), lifetimes_.GetOutageExpiryTick(session));
+  const bool is_detached =
+      detaches_ != nullptr &&
+      detaches_->HasEnded(now, session, clock_.ToTime(tick) - GetAge(now, session));
+  const Tick expiry_tick = is_detached ? tick
+                                       : std::max(lifetimes_.GetExpiryTick(session),
+                                                  lifetimes_.GetOutageExpiryTick(session));
   if (expiry_tick > tick || session.status != SessionStatus::kLive) {
-    timers_.SetTimer(GetId(session), std::max(expiry_tick, tick + 1));
-  } else if (lifetimes_.GetOverdueExpiryTick(session) > tick) {
+    const Tick probe_tick = probes_.QueueIfDue(tick, session);
+    timers_.SetTimer(GetId(session), std::max(std::min(expiry_tick, probe_tick), tick + 1));
+  } else if (!is_detached && lifetimes_.GetOverdueExpiryTick(session) > tick) {
     ChangeFlowState(now, session, session.flow_state | kOverdue);
   } else if (lifetimes_.GetDeposedLeaseEndTick(session) > tick) {
     timers_.SetTimer(GetId(session), lifetimes_.GetDeposedLeaseEndTick(session));

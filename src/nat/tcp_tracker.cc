@@ -51,11 +51,8 @@ FlowState TcpTracker::TrackSegment(FlowState state, const PacketView& segment,
                                    Direction direction) {
   const size_t sender = ToNumber(direction);
   const size_t peer = 1 - sender;
-  if (segment.HasTcpFlag(tcp::kRst)) {
-    if (!IsResetAcceptable(state, segment, sender)) return state;
-    for (const size_t side : {kVm, kRemote}) ClearFlag(kSentSinceReset, side);
-    return state | kReset;
-  }
+  if (segment.HasTcpFlag(tcp::kRst)) return TrackReset(state, segment, sender);
+  if (HasFlag(kProbed)) state = EndProbe(state, segment, sender);
   if (!segment.HasTcpFlag(tcp::kAck)) {
     return sender == kVm && segment.IsInitialSyn() ? TrackInitialSyn(state, segment) : state;
   }
@@ -98,6 +95,35 @@ FlowState TcpTracker::VerifyConnection(FlowState state, const PacketView& segmen
   }
   ClearFlag(kInherited);
   return IsOfOtherConnection(segment, kVm) ? RestartTracking() : state;
+}
+
+TcpTracker::Probe TcpTracker::StartProbe() {
+  SetFlag(kProbed);
+  // The probe acknowledges nothing that the remote endpoint has not, except for the VM's SYN.
+  return {.sequence = last_acked_[kRemote] - 1, .ack = last_acked_[kVm]};
+}
+
+FlowState TcpTracker::TrackReset(FlowState state, const PacketView& segment, size_t sender) {
+  if (sender == kVm && IsResetOfProbe(segment)) return state | kReset;
+  if (!IsResetAcceptable(state, segment, sender)) {
+    SetFlag(kUnverifiedClose);
+    return state;
+  }
+  ClearFlag(kProbed);
+  for (const size_t side : {kVm, kRemote}) ClearFlag(kSentSinceReset, side);
+  return state | kReset;
+}
+
+FlowState TcpTracker::EndProbe(FlowState state, const PacketView& segment, size_t sender) {
+  const bool is_ack_of_probe = sender == kVm && IsAckOfProbe(segment);
+  ClearFlag(kProbed);
+  if ((state & kReset) != 0) {
+    SetFlag(kUnverifiedClose);
+    return state & ~kReset;
+  }
+  if (!is_ack_of_probe) return state;
+  ClearFlag(kUnverifiedClose);
+  return VerifyConnection(state, segment, Direction::kOutbound);
 }
 
 FlowState TcpTracker::RestartTracking() {
@@ -153,7 +179,9 @@ FlowState TcpTracker::TrackAfterReset(FlowState state, const PacketView& segment
     return state;
   }
   SetFlag(kSentSinceReset, sender);
-  return HasFlag(kSentSinceReset, peer) ? state & ~kReset : state;
+  if (!HasFlag(kSentSinceReset, peer)) return state;
+  SetFlag(kUnverifiedClose);  // Both segments may have been in flight.
+  return state & ~kReset;
 }
 
 FlowState TcpTracker::TrackData(FlowState state, const PacketView& segment, size_t sender) {

@@ -12,7 +12,7 @@ enum class Direction : uint8_t { kOutbound, kInbound };
 // The part of a flow's state that selects its idle timeout. A set of the flags below.
 using FlowState = uint8_t;
 
-// TCP: the handshake has completed. DNS: the last packet was a response.
+// TCP: the handshake has completed. DNS: every query has had its response.
 inline constexpr FlowState kAnswered = 0x01;
 inline constexpr FlowState kOutboundFinished = 0x02;
 inline constexpr FlowState kInboundFinished = 0x04;
@@ -64,6 +64,27 @@ class TcpTracker {
   FlowState VerifyConnection(FlowState state, const packet::PacketView& segment,
                              Direction direction);
 
+  // The numbers of a keepalive to the VM. They need not be current: an open connection answers a
+  // segment outside its window with an ACK, and a closed one answers any segment with a RST.
+  struct Probe {
+    uint32_t sequence;
+    uint32_t ack;
+  };
+  Probe StartProbe();
+  // Whether the VM's `segment` answers a probe, which no other segment has followed. The RST closes
+  // the connection, but any later segment reverts that.
+  bool IsAckOfProbe(const packet::PacketView& segment) const {
+    return HasFlag(kProbed) && segment.HasTcpFlag(packet::tcp::kAck) &&
+           !segment.HasTcpFlag(packet::tcp::kRst);
+  }
+  bool IsResetOfProbe(const packet::PacketView& segment) const {
+    return segment.tcp_flags == packet::tcp::kRst && HasFlag(kProbed) &&
+           segment.GetTcpSequence() == last_acked_[static_cast<size_t>(Direction::kOutbound)];
+  }
+  // Whether a segment since the last acknowledged probe may have closed the connection unnoticed.
+  bool HasUnverifiedClose() const { return HasFlag(kUnverifiedClose); }
+  void MarkUnverifiedClose() { SetFlag(kUnverifiedClose); }
+
   constexpr void VisitFields(auto visit) {
     visit(contiguous_end_[0], contiguous_end_[1], last_acked_[0], last_acked_[1],
           fin_end_low_bits_[0], fin_end_low_bits_[1], syn_end_low_bits_, flags_);
@@ -80,6 +101,8 @@ class TcpTracker {
     kRepeatedSyn = 1 << 8,      // A SYN after the handshake, which may start a new connection.
     kUnmatchedSynAck = 1 << 9,  // A SYN-ACK followed the repeated SYN without acknowledging it.
     kInherited = 1 << 10,
+    kProbed = 1 << 11,
+    kUnverifiedClose = 1 << 12,
   };
 
   bool HasFlag(Flag flag, size_t sender = 0) const { return (flags_ & flag << sender) != 0; }
@@ -87,6 +110,8 @@ class TcpTracker {
   void ClearFlag(Flag flag, size_t sender = 0) { flags_ &= ~(flag << sender); }
 
   FlowState RestartTracking();
+  FlowState TrackReset(FlowState state, const packet::PacketView& segment, size_t sender);
+  FlowState EndProbe(FlowState state, const packet::PacketView& segment, size_t sender);
   FlowState TrackInitialSyn(FlowState state, const packet::PacketView& segment);
   FlowState TrackSynAck(FlowState state, const packet::PacketView& segment);
   FlowState TrackData(FlowState state, const packet::PacketView& segment, size_t sender);

@@ -64,6 +64,8 @@ namespace udp {
 inline constexpr size_t kHeaderSize = 8;
 inline constexpr size_t kLengthOffset = 4;
 inline constexpr size_t kChecksumOffset = 6;
+
+inline constexpr uint16_t kDnsPort = 53;
 }  // namespace udp
 
 namespace icmp {

@@ -17,24 +17,35 @@ MutableBytes FinishResponse(Protocol protocol, Ipv4Address source, Ipv4Address d
   return packet;
 }
 
+MutableBytes BuildTcpSegment(Endpoint source, Endpoint destination, uint8_t flags,
+                             uint32_t sequence, uint32_t ack, ResponseBuffer& buffer) {
+  uint8_t* header = &buffer[ipv4::kMinHeaderSize];
+  std::fill_n(header, tcp::kMinHeaderSize, 0);
+  Store16(header + kSourcePortOffset, source.port);
+  Store16(header + kDestinationPortOffset, destination.port);
+  Store32(header + tcp::kSequenceOffset, sequence);
+  Store32(header + tcp::kAckOffset, ack);
+  header[tcp::kHeaderSizeOffset] = tcp::kMinHeaderSize / 4 << 4;
+  header[tcp::kFlagsOffset] = flags;
+  return FinishResponse(Protocol::kTcp, source.address, destination.address, /*tos=*/0,
+                        tcp::kMinHeaderSize, buffer);
+}
+
 }  // namespace
 
 MutableBytes BuildTcpReset(const PacketView& cause, ResponseBuffer& buffer) {
   if (cause.kind != PacketKind::kTcp || cause.HasTcpFlag(tcp::kRst)) return {};
-  uint8_t* header = &buffer[ipv4::kMinHeaderSize];
-  std::fill_n(header, tcp::kMinHeaderSize, 0);
-  Store16(header + kSourcePortOffset, cause.flow_destination.port);
-  Store16(header + kDestinationPortOffset, cause.flow_source.port);
-  header[tcp::kHeaderSizeOffset] = tcp::kMinHeaderSize / 4 << 4;
   if (cause.HasTcpFlag(tcp::kAck)) {
-    Store32(header + tcp::kSequenceOffset, cause.GetTcpAck());
-    header[tcp::kFlagsOffset] = tcp::kRst;
-  } else {
-    Store32(header + tcp::kAckOffset, cause.GetTcpSequenceEnd());
-    header[tcp::kFlagsOffset] = tcp::kRst | tcp::kAck;
+    return BuildTcpSegment(cause.flow_destination, cause.flow_source, tcp::kRst, cause.GetTcpAck(),
+                           /*ack=*/0, buffer);
   }
-  return FinishResponse(Protocol::kTcp, cause.flow_destination.address, cause.flow_source.address,
-                        /*tos=*/0, tcp::kMinHeaderSize, buffer);
+  return BuildTcpSegment(cause.flow_destination, cause.flow_source, tcp::kRst | tcp::kAck,
+                         /*sequence=*/0, cause.GetTcpSequenceEnd(), buffer);
+}
+
+MutableBytes BuildTcpKeepalive(Endpoint source, Endpoint destination, uint32_t sequence,
+                               uint32_t ack, ResponseBuffer& buffer) {
+  return BuildTcpSegment(source, destination, tcp::kAck, sequence, ack, buffer);
 }
 
 MutableBytes BuildIcmpError(const PacketView& cause, IcmpError error, Ipv4Address source,

@@ -23,6 +23,11 @@ enum class IcmpError : uint16_t {
 // 3.10.7.1). Returns an empty span if `cause` is not TCP or is itself a RST.
 MutableBytes BuildTcpReset(const PacketView& cause, ResponseBuffer& buffer);
 
+// Builds in `buffer` an ACK without data or options. Its window is 0, so that it cannot enlarge the
+// real one.
+MutableBytes BuildTcpKeepalive(Endpoint source, Endpoint destination, uint32_t sequence,
+                               uint32_t ack, ResponseBuffer& buffer);
+
 // Builds in `buffer` an error from `source` to the sender of the valid packet `cause`.
 // It has the DSCP of `cause` (RFC 5508 section 7.7). `next_hop_mtu` is for kFragmentationNeeded.
 // Returns an empty span if `cause` must not be answered (RFC 1812 section 4.3.2.7): an ICMP error,

@@ -29,8 +29,12 @@ class PayloadStore {
 
   // Whether translation needs none of the payload of `packet`, and a stub is much smaller.
   bool IsEligible(const packet::PacketView& packet) const {
+    // A shard reads the ID of a DNS message.
+    const bool is_opaque_udp = packet.kind == packet::PacketKind::kUdp &&
+                               packet.flow_source.port != packet::udp::kDnsPort &&
+                               packet.flow_destination.port != packet::udp::kDnsPort;
     // An expired TTL is answered with an ICMP error, which should quote the payload.
-    return (packet.kind == packet::PacketKind::kTcp || packet.kind == packet::PacketKind::kUdp) &&
+    return (packet.kind == packet::PacketKind::kTcp || is_opaque_udp) &&
            packet.bytes.size() >= kMinPacketSize && packet.bytes.size() <= max_packet_size_ &&
            packet.GetTtl() > 1;
   }

@@ -134,6 +134,16 @@ void Emitter::ShedPacket(const TransitPacket& packet) {
   context_.unverified_refusals.AddPacket(packet, Refusal::kOverload, Drop::kWaitQueueFull);
 }
 
+void Emitter::SendKeepalive(const nat::Session& session, nat::TcpTracker::Probe probe) {
+  packet::ResponseBuffer buffer;
+  context_.output.SendDelivery(
+      {session.vm, session.tenant, epoch_, context_.id,
+       static_cast<wire::RouterWorkerId>(session.router_hint)},
+      packet::BuildTcpKeepalive(session.GetRemoteEndpoint(), session.GetInsideEndpoint(),
+                                probe.sequence, probe.ack, buffer));
+  context_.activity.Add(Activity::kKeepaliveSent);
+}
+
 void Emitter::AnswerWithReset(Time now, const TransitPacket& packet) {
   context_.drops.Add(Drop::kOutboundWithoutSession);
   packet::ResponseBuffer buffer;

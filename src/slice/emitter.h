@@ -37,6 +37,7 @@ class Emitter {
   void AbandonPacket(Time now, const TransitPacket& packet, Refusal refusal, Drop drop);
   // Like AbandonPacket() for a first packet in overload, but much cheaper: no replica remembers it.
   void ShedPacket(const TransitPacket& packet);
+  void SendKeepalive(const nat::Session& session, nat::TcpTracker::Probe probe);
   void AnswerWithReset(Time now, const TransitPacket& packet);
   void AnswerExpiredTtl(Time now, const TransitPacket& packet);
 

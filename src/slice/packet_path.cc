@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
 #include <new>
 
 #include "packet/special_address.h"
@@ -72,6 +73,8 @@ Time PacketPath::Poll(Time now, InputState input_state) {
   Time deadline = sessions_.Poll(now, /*may_log=*/has_lease && log_.HasBuddy());
   if (!has_lease) return deadline;
 
+  deadline = std::min(
+      deadline, sessions_.SendProbes(now, std::bind_front(&Emitter::SendKeepalive, &emitter_)));
   EndConfirmedUpdateWaits(now);
   deadline = std::min(deadline, admission_.Poll(now, input_state));
   if (HasCurrentMap()) {
@@ -257,7 +260,10 @@ void PacketPath::ProcessOutbound(Time now, TransitPacket& packet, nat::Session* 
     return;
   }
   session->router_hint = ToNumber(packet.header.ingress);
+  // The RST may come from a firewall in the VM, and would then close a live connection's server.
+  const bool is_reset_of_probe = session->tcp_tracker.IsResetOfProbe(packet.view);
   sessions_.TrackPacket(now, *session, packet.view, packet.direction);
+  if (is_reset_of_probe) return context_.activity.Add(Activity::kKeepaliveReset);
   emitter_.TranslateOutbound(packet, *session);
 }
 

@@ -51,8 +51,6 @@ TEST_F(SliceTest, FirstPacketsLeaveInOrderAfterTheCommit) {
   ASSERT_EQ(owner_.egress.size(), 2);
   EXPECT_EQ(AsStringView(owner_.egress[0].GetView().GetPayload()), "first");
   EXPECT_EQ(owner_.slice.GetSessionCount(), 1);
-  EXPECT_EQ(owner_.slice.GetOldestHeldArrival(), owner_.now);
-  owner_.RunFor(nat::kCheckpointInterval);
   EXPECT_EQ(owner_.slice.GetOldestHeldArrival(), kNever);
 }
 

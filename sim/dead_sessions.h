@@ -1,0 +1,11 @@
+#pragma once
+
+#include "sim/simulation.h"
+
+namespace shardnat::sim {
+
+// Waits until no owner has a session for the flows that Traffic::ListDeadFlows() returns now, and
+// reports a violation for each that remains after `timeout`. The cluster must be healthy.
+void ExpectDeadSessionsToEnd(Simulation& simulation, Duration timeout);
+
+}  // namespace shardnat::sim

@@ -1,0 +1,141 @@
+// The keepalives with which a new owner finds the connections that closed unnoticed.
+
+#include "sim/dead_sessions.h"
+#include "sim/scenarios/ownership_scenario.h"
+#include "sim/scenarios/raw_flow.h"
+
+namespace shardnat::sim {
+namespace {
+
+using packet::tcp::kRst;
+using replication::Role;
+
+constexpr SliceId kSlice = OwnershipScenario::kSlice;
+
+size_t CountSessions(Scenario& sim) {
+  return sim.cluster().FindSlice(sim.GetOwner(kSlice), kSlice)->GetSessionCount();
+}
+
+void TakeOver(OwnershipScenario& sim) {
+  sim.cluster().CrashNode(kShardA);
+  ASSERT_TRUE(sim.WaitForRole(kShardB, Role::kOwner));
+  ASSERT_TRUE(sim.WaitUntilHealthy());
+}
+
+// Closes four connections in different ways, and moves the sequence numbers of a fifth, while the
+// owner has no buddy.
+void CloseConnectionsUnnoticed(OwnershipScenario& sim) {
+  sim.ConnectFlows(5);
+  const auto& flows = sim.traffic().flows();
+  sim.CutLinks({kShardA}, {kAllShards});
+  for (int count = 0; count < 100; ++count) {
+    for (const Flow& flow : flows) {
+      for (const Side side : {Side::kVm, Side::kServer}) sim.traffic().SendPacket(flow, side, 1000);
+    }
+    sim.RunFor(100us);
+  }
+  sim.RunFor(5ms);
+  sim.traffic().CloseFlow(flows[0], Side::kVm);
+  sim.traffic().CloseFlow(flows[1], Side::kServer);
+  sim.traffic().ResetFlow(flows[2], Side::kVm);
+  sim.traffic().ResetFlow(flows[3], Side::kServer);
+  sim.RunFor(500ms);
+  ASSERT_EQ(sim.traffic().ListDeadFlows().size(), 4);
+}
+
+TEST(KeepaliveTest, ConnectionsThatClosedWithoutABuddyEndAndALiveOneStays) {
+  OwnershipScenario sim;
+  CloseConnectionsUnnoticed(sim);
+  TakeOver(sim);
+  ExpectDeadSessionsToEnd(sim, 20s);
+  sim.RunFor(5min);
+  EXPECT_EQ(CountSessions(sim), 1);
+  EXPECT_EQ(sim.counters()["keepalives"], 4 + 2);
+  sim.AuditAllFlows();
+}
+
+TEST(KeepaliveTest, OwnerAfterAHandoffContinuesTheProbes) {
+  OwnershipScenario sim;
+  CloseConnectionsUnnoticed(sim);
+  TakeOver(sim);
+  ASSERT_TRUE(sim.administrator().EvacuateShard(kShardB).ok());
+  ExpectDeadSessionsToEnd(sim, 20s);
+  EXPECT_NE(sim.GetOwner(kSlice), kShardB);
+}
+
+TEST(KeepaliveTest, UnansweredSynsEndAfterADelayedTakeover) {
+  OwnershipScenario sim;
+  FlowSpec spec = sim.MakeFlowSpec();
+  spec.is_server_silent = true;
+  const Flow& abandoned = sim.ConnectFlow(spec, 10ms);
+  const Flow& pending = sim.ConnectFlow(spec, 10ms);
+  sim.traffic().AbandonConnect(abandoned);
+  const Network::RuleId rule = sim.HoldStoreWrites(kShardB);
+  sim.cluster().CrashNode(kShardA);
+  sim.RunFor(400ms);
+  sim.network().RemoveRule(rule);
+  ASSERT_TRUE(sim.WaitUntilHealthy());
+  ExpectDeadSessionsToEnd(sim, 20s);
+
+  sim.RunFor(10min);  // A socket in SYN-SENT ignores a keepalive that acknowledges its SYN.
+  EXPECT_EQ(CountSessions(sim), 1);
+  sim.traffic().AbandonConnect(pending);
+  ExpectDeadSessionsToEnd(sim, 45s);
+}
+
+TEST(KeepaliveTest, CloseWhoseFirstFinTheFailedOwnerSawEnds) {
+  OwnershipScenario sim;
+  const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec());
+  sim.traffic().SendFin(flow, Side::kVm);
+  sim.RunFor(100ms);
+  TakeOver(sim);
+  sim.RunFor(5min);
+  sim.traffic().SendFin(flow, Side::kServer);
+  sim.RunFor(100ms);
+  ASSERT_EQ(sim.traffic().ListDeadFlows().size(), 1);
+  ExpectDeadSessionsToEnd(sim, 20s);
+}
+
+TEST(KeepaliveTest, ResetAfterLostDataEndsASessionWithoutATakeover) {
+  OwnershipScenario sim;
+  const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec());
+  sim.RunFor(100ms);
+  const Network::RuleId rule = sim.CutLinks({kAllHosts}, {kAllRouters});
+  sim.traffic().SendPacket(flow, Side::kVm);
+  sim.RunFor(2s);
+  sim.network().RemoveRule(rule);
+  sim.RunFor(2s);
+  sim.traffic().ResetFlow(flow, Side::kVm);
+  sim.RunFor(100ms);
+  ASSERT_EQ(flow.undelivered_count, 1);
+  ExpectDeadSessionsToEnd(sim, 20s);
+}
+
+TEST(KeepaliveTest, ResetOfAKeepaliveReachesNoServerAndAnyLaterSegmentCancelsIt) {
+  for (const Side sender : {Side::kVm, Side::kServer}) {
+    OwnershipScenario sim;
+    FlowSpec spec = sim.MakeFlowSpec();
+    spec.inside_port = 40'000;
+    RawFlow flow(sim, spec);
+    TakeOver(sim);
+    sim.RunFor(6s);
+    sim.traffic().TakeRawPackets();  // Replayed copies of the handshake.
+    EXPECT_TRUE(flow.ExchangePacket(Side::kVm, {.tcp_flags = kRst, .sequence = 1}).empty());
+    sim.RunFor(9s);
+    EXPECT_TRUE(flow.IsTranslated(sender, {.sequence = 1, .ack = 1}));
+    sim.RunFor(2min);  // The VM answers no further keepalive.
+    EXPECT_TRUE(flow.IsTranslated(Side::kServer, {.sequence = 1, .ack = 1}));
+  }
+}
+
+TEST(KeepaliveTest, HandoffAloneSendsNone) {
+  OwnershipScenario sim;
+  sim.ConnectFlows(5);
+  ASSERT_TRUE(sim.administrator().EvacuateShard(kShardA).ok());
+  sim.RunFor(20s);
+  EXPECT_EQ(sim.GetOwner(kSlice), kShardB);
+  EXPECT_EQ(sim.counters()["keepalives"], 0);
+}
+
+}  // namespace
+}  // namespace shardnat::sim

@@ -1,0 +1,82 @@
+#include "nat/probe_schedule.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "nat/testing/test_replica.h"
+
+namespace shardnat::nat {
+namespace {
+
+using ::testing::ElementsAre;
+
+class ProbeScheduleTest : public ::testing::Test {
+ protected:
+  // Makes `owner_` take over `count` established connections.
+  void TakeOverConnections(uint32_t count) {
+    TestReplica failed_owner({}, kPrefixLength);
+    failed_owner.table.StartOwning(now_);
+    for (uint32_t index = 0; index < count; ++index) {
+      const packet::FlowKey flow = MakeExampleFlow(index, /*tenant=*/1 + index % 8);
+      Session* session = failed_owner.table.Create(now_, flow, VmId{1}, 0).session;
+      ASSERT_NE(session, nullptr);
+      failed_owner.CommitLog(now_);
+      failed_owner.table.TrackPacket(now_, *session, packet::ParsePacket(ack_),
+                                     Direction::kOutbound);
+    }
+    failed_owner.SendRecords(now_, owner_);
+    owner_.table.StartOwning(now_ += 1s, Inheritance::kRecent, 10s);
+  }
+
+  // Returns the time of each probe from now. The VM acknowledges those from `first_ack_delay` on.
+  std::vector<Duration> CollectProbes(Duration duration, Duration first_ack_delay) {
+    std::vector<Duration> delays;
+    for (const Time start = now_; now_ < start + duration;) {
+      std::vector<SessionId> ids;
+      const Time poll_time = owner_.table.Poll(now_);
+      const Time probe_time = owner_.table.SendProbes(now_, [&](const Session& session, auto) {
+        delays.push_back(now_ - start);
+        if (delays.back() >= first_ack_delay) ids.push_back(owner_.table.GetId(session));
+      });
+      for (const SessionId id : ids) {
+        owner_.table.TrackPacket(now_, *owner_.table.GetSession(id), packet::ParsePacket(ack_),
+                                 Direction::kOutbound);
+      }
+      owner_.CommitLog(now_);
+      if (ids.empty()) now_ = std::min(poll_time, probe_time);
+    }
+    return delays;
+  }
+
+ private:
+  static constexpr uint8_t kPrefixLength = 30;
+
+  const packet::PacketBuffer ack_ = packet::BuildPacket({.sequence = 1, .ack = 1});
+  Time now_;
+  TestReplica owner_{{}, kPrefixLength};
+};
+
+TEST_F(ProbeScheduleTest, BacksOffWhileUnansweredAndProbesOnceMoreAfterTimeWait) {
+  TakeOverConnections(1);
+  std::vector<int64_t> seconds;
+  for (const Duration delay : CollectProbes(1h, 100s)) seconds.push_back(delay / 1s);
+  EXPECT_THAT(seconds, ElementsAre(5, 10, 20, 40, 70, 100, 230));
+}
+
+TEST_F(ProbeScheduleTest, SpreadsTheProbesOfAShardsSessionsEvenly) {
+  constexpr uint32_t kSessionCount = 190'000;
+  constexpr size_t kMaxProbesPerMillisecond = 50;
+  TakeOverConnections(kSessionCount);
+  const std::vector<Duration> delays = CollectProbes(60s, 0s);
+  ASSERT_EQ(delays.size(), kSessionCount);
+  EXPECT_LT(delays.back(), 26s);
+  for (size_t index = kMaxProbesPerMillisecond; index < delays.size(); ++index) {
+    ASSERT_GE(delays[index] - delays[index - kMaxProbesPerMillisecond], 1ms);
+  }
+  for (size_t index = 1'000; index < delays.size(); ++index) {
+    ASSERT_GE(delays[index] - delays[index - 1'000], 95ms);
+  }
+}
+
+}  // namespace
+}  // namespace shardnat::nat

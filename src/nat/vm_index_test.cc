@@ -1,0 +1,42 @@
+#include "nat/vm_index.h"
+
+#include <gtest/gtest.h>
+
+#include "nat/testing/test_replica.h"
+
+namespace shardnat::nat {
+namespace {
+
+TEST(VmIndexTest, DetachEndsOnlyItsVmsSessionsWhileOthersChange) {
+  constexpr uint32_t kSessionCount = 9'000;
+  constexpr uint32_t kVmCount = 3;
+  Time now;
+  DetachHistory detaches;
+  TestReplica owner({});
+  owner.table.SetDetachHistory(detaches);
+  owner.table.StartOwning(now);
+  for (uint32_t index = 0; index < kSessionCount; ++index) {
+    owner.table.Create(now, MakeExampleFlow(index), VmId{index % kVmCount}, 0);
+  }
+  owner.CommitLog(now);
+  owner.RunTimers(now += 1s);
+
+  detaches.RecordDetach(now, VmId{0});
+  detaches.Poll(now += DetachHistory::kDelay, [&](VmId vm) { owner.table.HandleDetach(vm); });
+  owner.table.Poll(now);
+  // The scan runs from the newest session, and has stopped among these.
+  for (uint32_t index = kSessionCount - 3'000; index < kSessionCount; ++index) {
+    Session* session = owner.table.FindByFlow(MakeExampleFlow(index));
+    if (session->status == SessionStatus::kLive) owner.table.Delete(*session);
+  }
+  for (int step = 0; step < 50; ++step) {
+    owner.CommitLog(now);
+    owner.RunTimers(now += 10ms);
+  }
+  for (uint32_t index = 0; index < kSessionCount - 3'000; ++index) {
+    ASSERT_EQ(owner.table.FindByFlow(MakeExampleFlow(index)) == nullptr, index % kVmCount == 0);
+  }
+}
+
+}  // namespace
+}  // namespace shardnat::nat
