@@ -109,3 +109,17 @@ reasoning, and no seed has shown them:
 - For a relayed packet the proof rests on time. An original that is over 2.5 s behind its replay counts.
 - The message with a flow's fingerprints can be lost while its lookup arrives, and holds at most 64.
 - A host can send map version 0 itself. The timeouts of its own VMs then count as drops.
+
+## Refusals by an overloaded router
+
+A rolling restart at peak with overloaded routers counted 29,377 refusals for 29,054 lost first packets. Routers counted every SYN that they
+shed. A VM also repeats the SYN of an admitted connection, if its server is silent or its SYN-ACK is late or lost, and overload makes that common.
+`RouterRefusalCountTest` reproduces it with one VM. The peak run was not repeated, so this is a cause of its excess and maybe not the only one.
+
+| Option | Result |
+|---|---|
+| The router remembers the SYNs that it passed | Not built. It would parse every packet outside overload too, and a retransmission can take another router |
+| The host marks a SYN that it has sent before | Chosen. `router_overload_syn` then counts connections, and repeats have their own reason |
+| The same with a Bloom filter | Not built. Its false positives would hide refusals in just the floods that cause shedding |
+
+A restarted host has forgotten its SYNs, so a few repeats can still count. A connection whose first SYN was lost elsewhere does not count.

@@ -129,3 +129,14 @@ of e25ec1e, which counts only the losses of most hosts, also had none.
 - Degraded routers are avoided however few remain, which can overload the rest.
 - A rate-limited router still fails the [audit's](audit.md#two-more-rounds) stall limit of 3 s in rare cases, by 0.1 and 0.2 s on the final code.
   With a limit towards the hosts, loss recurs 2 to 3 s after it has ended, which is sooner than any hold-down. The cause was not traced.
+
+## A link that comes up on late bundles
+
+`workloads/slow-router.toml` sometimes lost both packets of a new UDP flow with no refusal. `SuddenDelayTest` has the same fault with a new flow
+every 5 ms, and lost 1 to 4 first packets in 8 of its 10 seeds. In the traced seed all were sent 545 to 610 ms after the delay began.
+
+A sudden delay of 500 ms first looks like silence, so the router passes its frames to a peer. Then the first delayed bundles arrive. They were sent before the shard
+noticed anything, so they say that it hears the router and does not avoid it. For half a second the link was up and healthy, and what the router sent on it arrived too old.
+
+Bundles now carry their age (packet-age.md), so a link that has come up again counts as avoided until one bundle arrives within 250 ms. Keeping such a link
+down would cut off a slow router that is the only one. Calling it degraded would start a hold-down after every pause.
