@@ -20,6 +20,7 @@ find_package(spdlog REQUIRED)
 if(BUILD_TESTING)
   find_package(GTest REQUIRED)
 endif()
+include(cmake/bpf.cmake)
 include(cmake/library.cmake)
 
 file(GLOB module_files CONFIGURE_DEPENDS src/*/CMakeLists.txt */CMakeLists.txt)

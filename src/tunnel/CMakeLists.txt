@@ -1,0 +1,1 @@
+shardnat_add_library(tunnel DEPENDS shardnat::wire TEST_DEPENDS shardnat::packet_testing)

@@ -1,0 +1,69 @@
+#include "tunnel/datagram.h"
+
+namespace shardnat::tunnel {
+namespace {
+
+template <typename Header>
+const uint8_t* GetWireForm(const Header& header) {
+  return reinterpret_cast<const uint8_t*>(&header);
+}
+
+template <typename Header>
+void AppendDatagram(const Header& header, Bytes body, Buffer& buffer) {
+  buffer.insert(buffer.end(), GetWireForm(header), GetWireForm(header) + sizeof(header));
+  buffer.insert(buffer.end(), body.begin(), body.end());
+}
+
+bool HasPacket(Type type) { return type == Type::kOutbound || type == Type::kDelivery; }
+
+Mac ComputeMac(const Stamp& stamp, const MacKey& key, Bytes body) {
+  return HasPacket(stamp.type)
+             ? ComputePacketMac(key, stamp, body.data(), body.data() + body.size())
+             : ComputeMessageMac(key, stamp, body);
+}
+
+}  // namespace
+
+void AppendAttachedDatagram(Type type, AttachedHeader header, const MacKey& key, Bytes body,
+                            Buffer& buffer) {
+  header.hop.type = header.stamp.type = type;
+  header.mac = ComputeMac(header.stamp, key, body);
+  AppendDatagram(header, body, buffer);
+}
+
+bool IsAuthentic(const AttachedHeader& header, const MacKey& key, Bytes body) {
+  if (header.hop.type != header.stamp.type) return false;
+  if (HasPacket(header.stamp.type) && body.size() < packet::ipv4::kMinHeaderSize) return false;
+  return header.mac == ComputeMac(header.stamp, key, body);
+}
+
+void AppendInboundDatagram(HopHeader header, Bytes packet, Buffer& buffer) {
+  header.type = Type::kInbound;
+  AppendDatagram(header, packet, buffer);
+}
+
+void AppendSliceMessage(SliceMessageHeader header, const ClusterKey& key, Bytes message,
+                        Buffer& buffer) {
+  header.hop.type = Type::kSliceMessage;
+  header.hop.slice = header.destination;
+  header.key_id = key.id;
+  header.mac = ComputeSliceMessageMac(key.slice_message_key, header, message);
+  AppendDatagram(header, message, buffer);
+}
+
+bool IsAuthentic(const SliceMessageHeader& header, const ClusterKey& key, Bytes message) {
+  return header.hop.slice == header.destination &&
+         header.mac == ComputeSliceMessageMac(key.slice_message_key, header, message);
+}
+
+void AppendProbe(PathIndex path, Round round, KeyId key_id, const MacKey& key, Buffer& buffer) {
+  Probe probe{.hop = {.type = Type::kProbe}, .round = round, .path = path, .key_id = key_id};
+  probe.mac = ComputeProbeMac(key, GetWireForm(probe));
+  AppendDatagram(probe, {}, buffer);
+}
+
+bool IsAuthentic(const Probe& probe, const MacKey& key) {
+  return probe.hop.type == probe.type && probe.mac == ComputeProbeMac(key, GetWireForm(probe));
+}
+
+}  // namespace shardnat::tunnel

@@ -1,0 +1,157 @@
+#pragma once
+
+// The tunnel's datagrams: one packet or message in each, behind a fixed header, with no link state.
+// A struct's wire form is its memory, so integers are little-endian. BPF programs include this.
+
+#include <array>
+#include <bit>
+#include <cstddef>
+#include <cstdint>
+
+#include "base/address_types.h"
+#include "base/id_types.h"
+
+namespace shardnat::tunnel {
+
+static_assert(std::endian::native == std::endian::little);
+
+// The first byte of every datagram. It differs from that of the control links on the same ports.
+inline constexpr uint8_t kVersion = 0x81;
+
+enum class Type : uint8_t {
+  // To a slice, through the fabric.
+  kOutbound,      // AttachedHeader and a VM's packet.
+  kHostMessage,   // AttachedHeader and a message, such as a map request.
+  kInbound,       // HopHeader and a packet from the internet. Only routers send it.
+  kSliceMessage,  // SliceMessageHeader and a message or a relayed packet of another slice.
+  // From a shard to a host, directly.
+  kDelivery,      // AttachedHeader and a translated packet.
+  kShardMessage,  // AttachedHeader and a message, such as a redirect or a part of the map.
+  // To a next hop, and back.
+  kProbe,
+  kEcho,
+};
+
+constexpr bool IsAddressedToSlice(Type type) { return type <= Type::kSliceMessage; }
+
+// The destination of a datagram from a host that has no placement map.
+inline constexpr SliceId kAnySlice{0xffff};
+
+// A path leads from a sender that keeps copies to one of its next hops. The sender divides the
+// path's datagrams into rounds and ends each round with a probe. See tunnel/round_counters.h.
+enum class PathIndex : uint16_t {};
+inline constexpr PathIndex kNoPath{0xffff};  // The sender keeps no copy.
+using Round = uint32_t;
+inline constexpr uint8_t kPacketClassCount = 32;
+
+// Starts every datagram. It is not authenticated, because each hop rewrites it.
+struct HopHeader {
+  // The datagram is a replayed copy, so it is never replayed again.
+  static constexpr uint8_t kCopyFlag = 0x01;
+
+  uint8_t version = kVersion;
+  Type type = Type::kOutbound;
+  uint8_t flags = 0;
+  // Below kPacketClassCount. A sender spreads each round's datagrams over all classes.
+  uint8_t packet_class = 0;
+  SliceId slice = kAnySlice;  // The destination, or the source if the datagram is for a host.
+  PathIndex path = kNoPath;
+  Round round = 0;
+  uint32_t age_us = 0;  // The time that the datagram has spent in queues and replay buffers.
+};
+static_assert(sizeof(HopHeader) == 16);
+
+// Names one cluster key. See tunnel/keys.h.
+enum class KeyId : uint16_t {};
+
+// One placement of a VM. Together with the VM's inside address it determines the key of the VM's
+// datagrams, so a host can send only for its own VMs and a shard needs no directory to verify that.
+struct AttachmentId {
+  VmId vm{};
+  TenantId tenant{};
+  uint32_t move_counter = 0;  // Of two attachments of a VM, the greater counter supersedes.
+  Ipv4Address host_address;
+  uint16_t host_port = 0;
+  KeyId key_id{};
+
+  Endpoint GetHostEndpoint() const { return {host_address, host_port}; }
+  bool operator==(const AttachmentId&) const = default;
+};
+static_assert(sizeof(AttachmentId) == 24);
+
+// A clock reading in units of 2^26 ns, about 67 ms. It wraps after 9 years.
+using CoarseTime = uint32_t;
+inline constexpr int kCoarseTimeShift = 26;
+constexpr CoarseTime ToCoarseTime(uint64_t time_ns) { return time_ns >> kCoarseTimeShift; }
+
+// What the sender of an AttachedHeader says about itself.
+struct Stamp {
+  // On the sender's clock. It is compared only with other readings of that clock.
+  CoarseTime send_time = 0;
+  MapVersion map_version = 0;
+  Type type = Type::kOutbound;  // Authenticates HopHeader::type, and so the direction.
+  uint8_t reserved = 0;
+  ShardId shard{};                    // Only from a shard.
+  uint32_t incarnation_low_bits = 0;  // Only from a shard.
+};
+static_assert(sizeof(Stamp) == 16);
+
+using Mac = uint64_t;
+
+// Between a host and a shard. See ComputePacketMac() and ComputeMessageMac().
+struct AttachedHeader {
+  HopHeader hop;
+  AttachmentId attachment;
+  Stamp stamp;
+  Mac mac = 0;
+};
+static_assert(sizeof(AttachedHeader) == 64);
+
+// Between two slices. `mac` covers all that follows it.
+struct SliceMessageHeader {
+  HopHeader hop;
+  Mac mac = 0;
+  KeyId key_id{};
+  SliceId destination{};  // Authenticates HopHeader::slice.
+  CoarseTime send_time = 0;
+};
+static_assert(sizeof(SliceMessageHeader) == 32);
+
+// What a next hop has received of one round.
+struct RoundReport {
+  // Bit c is set if a datagram of class c was left to the next hop's worker.
+  uint32_t worker_class_mask = 0;
+  uint16_t datagram_count = 0;  // Modulo 2^16.
+  uint16_t reserved = 0;
+
+  bool operator==(const RoundReport&) const = default;
+};
+
+inline constexpr Round kReportedRoundCount = 8;
+
+// A probe, and the echo that replaces it in place. `mac` covers all that follows it.
+struct Probe {
+  HopHeader hop;  // Only `version` and `type` are used.
+  Mac mac = 0;
+  Round round = 0;  // The round that the probe ends.
+  PathIndex path = kNoPath;
+  KeyId key_id{};
+  Type type = Type::kProbe;
+  std::array<uint8_t, 3> reserved{};
+
+  // The remaining fields are 0 in a probe.
+
+  // The next hop's workers had finished every datagram that arrived this long before the probe.
+  uint32_t worker_lag_us = 0;
+  // Element i is for round `round` - i.
+  std::array<RoundReport, kReportedRoundCount> rounds{};
+};
+static_assert(sizeof(Probe) == 104);
+
+// The underlay's IPv4 and UDP headers and the longest header of a packet, including a lookup's.
+inline constexpr size_t kMaxOverhead = 100;
+
+// The source port of a flow's datagrams, which spreads flows over ECMP paths and receive queues.
+constexpr uint16_t GetSourcePort(uint32_t flow_hash) { return 0xc000 | (flow_hash & 0x3fff); }
+
+}  // namespace shardnat::tunnel

@@ -1,0 +1,96 @@
+#pragma once
+
+// The keys and MACs of the datagrams in tunnel/format.h. BPF programs include this.
+
+#include <algorithm>
+#include <cstddef>
+
+#include "packet/ip_header.h"
+#include "tunnel/format.h"
+#include "tunnel/siphash.h"
+
+namespace shardnat::tunnel {
+
+// The independent keys that one cluster key yields. See tunnel/keys.h.
+struct ClusterKey {
+  MacKey attachment_key;  // Only derives the keys of attachments.
+  MacKey slice_message_key;
+  MacKey probe_key;
+  KeyId id{};
+  bool is_valid = false;
+
+  bool operator==(const ClusterKey&) const = default;
+};
+
+// The key of all datagrams from and to one attachment.
+inline MacKey DeriveAttachmentKey(const MacKey& attachment_key, const AttachmentId& attachment,
+                                  Ipv4Address inside_address) {
+  SipHash<MacKey> hash(attachment_key);
+  hash.AddObject(attachment);
+  return hash.Finish(inside_address.value, sizeof(attachment) + sizeof(inside_address));
+}
+
+// How many bytes of the IPv4 packet at `ip_header` its MAC covers: the IP header and the fixed TCP
+// or UDP header, or the ICMP header and the endpoints that it may quote. The transport checksum
+// stands in for the payload. The result is a multiple of 4.
+inline size_t GetAuthenticatedSize(const uint8_t* ip_header) {
+  using packet::Protocol;
+  namespace ipv4 = packet::ipv4;
+  const auto protocol = Protocol{ip_header[ipv4::kProtocolOffset]};
+  size_t transport_size =
+      packet::icmp::kHeaderSize + ipv4::kMaxHeaderSize + packet::icmp::kMinQuotedTransportSize;
+  if (protocol == Protocol::kTcp) transport_size = packet::tcp::kMinHeaderSize;
+  if (protocol == Protocol::kUdp) transport_size = packet::udp::kHeaderSize;
+  const size_t total_size = Load16(ip_header + ipv4::kLengthOffset);
+  return std::min(total_size, ipv4::GetHeaderSize(ip_header) + transport_size) & ~size_t{3};
+}
+
+// The MAC of a kOutbound or kDelivery datagram whose packet starts at `ip_header`, has at least 20
+// bytes and ends before `end`. `key` covers the AttachmentId.
+inline Mac ComputePacketMac(const MacKey& key, const Stamp& stamp, const uint8_t* ip_header,
+                            const uint8_t* end) {
+  const size_t size = GetAuthenticatedSize(ip_header);
+  SipHash<Mac> hash(key);
+  hash.AddObject(stamp);
+  // The tests against `end` are also the bounds that the BPF verifier needs.
+  size_t offset = 0;
+  for (; offset + 8 <= size && ip_header + offset + 8 <= end; offset += 8) {
+    hash.AddWord(LoadUnaligned<uint64_t>(ip_header + offset));
+  }
+  const bool has_tail = offset < size && ip_header + offset + 4 <= end;
+  return hash.Finish(has_tail ? LoadUnaligned<uint32_t>(ip_header + offset) : 0,
+                     sizeof(stamp) + size);
+}
+
+// The MAC of a kHostMessage or kShardMessage datagram.
+inline Mac ComputeMessageMac(const MacKey& key, const Stamp& stamp, Bytes message) {
+  SipHash<Mac> hash(key);
+  hash.AddObject(stamp);
+  return hash.FinishWithBytes(message, sizeof(stamp));
+}
+
+inline Mac ComputeSliceMessageMac(const MacKey& key, const SliceMessageHeader& header,
+                                  Bytes message) {
+  SipHash<Mac> hash(key);
+  hash.AddWord(LoadUnaligned<uint64_t>(reinterpret_cast<const uint8_t*>(&header) +
+                                       offsetof(SliceMessageHeader, key_id)));
+  return hash.FinishWithBytes(message, sizeof(uint64_t));
+}
+
+// `probe` points to the wire form of a Probe.
+inline Mac ComputeProbeMac(const MacKey& key, const uint8_t* probe) {
+  constexpr size_t kFirstOffset = offsetof(Probe, round);
+  SipHash<Mac> hash(key);
+  for (size_t offset = kFirstOffset; offset < sizeof(Probe); offset += sizeof(uint64_t)) {
+    hash.AddWord(LoadUnaligned<uint64_t>(probe + offset));
+  }
+  return hash.Finish(0, sizeof(Probe) - kFirstOffset);
+}
+
+// Finishes the echo into which its sender has turned the wire form of a probe.
+inline void SignAsEcho(const MacKey& key, uint8_t* probe) {
+  probe[offsetof(HopHeader, type)] = probe[offsetof(Probe, type)] = ToNumber(Type::kEcho);
+  StoreUnaligned(probe + offsetof(Probe, mac), ComputeProbeMac(key, probe));
+}
+
+}  // namespace shardnat::tunnel

@@ -1,0 +1,189 @@
+#include "tunnel/next_hop_monitor.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+
+namespace shardnat::tunnel {
+
+NextHopMonitor::NextHopMonitor(const Settings& settings, Random random, Delegate& delegate)
+    : settings_(settings), random_(std::move(random)), delegate_(delegate) {
+  SHARDNAT_CHECK(settings.miss_count >= 1 &&
+                 std::cmp_less(settings.miss_count, kReportedRoundCount));
+}
+
+void NextHopMonitor::AddNextHop(Time now, NextHopId id) {
+  const auto round = static_cast<Round>(random_());
+  SHARDNAT_CHECK(next_hops_
+                     .emplace(id, NextHop{.current_round = round,
+                                          .round_start_time = now,
+                                          .echoed_round = round - 1})
+                     .second);
+  delegate_.StartRound(id, round);
+  // A next hop counts no datagram before its first probe.
+  EndRound(now, id, next_hops_.at(id));
+}
+
+void NextHopMonitor::RemoveNextHop(NextHopId id) {
+  NextHop& next_hop = next_hops_.at(id);
+  RecountLastRound(id, next_hop);
+  next_hop.rounds.push_back(
+      {.round = next_hop.current_round,
+       .start_time = next_hop.round_start_time,
+       .datagram_count = delegate_.CountDatagrams(id, next_hop.current_round)});
+  for (EndedRound& round : next_hop.rounds) ReplayRound(id, round);
+  next_hops_.erase(id);
+}
+
+void NextHopMonitor::HandleEcho(Time now, NextHopId id, const Probe& echo) {
+  NextHop& next_hop = next_hops_.at(id);
+  const Round advance = echo.round - next_hop.echoed_round;
+  if (advance == 0 || advance >= next_hop.current_round - next_hop.echoed_round ||
+      next_hop.rounds.empty() ||
+      echo.round - next_hop.rounds.front().round >= next_hop.rounds.size()) {
+    return;
+  }
+  next_hop.echoed_round = echo.round;
+  next_hop.has_echoed = true;
+  next_hop.miss_count = 0;
+  const size_t index = echo.round - next_hop.rounds.front().round;
+  const Time probe_time = next_hop.rounds[index].probe_time;
+  if (!next_hop.is_up) {
+    next_hop.round_trip = now - probe_time;
+    if (advance > 1 && next_hop.has_failed) next_hop.missing_echo_count = settings_.miss_count;
+    if (--next_hop.missing_echo_count == 0) SetState(id, next_hop, /*is_up=*/true);
+  }
+  next_hop.round_trip += (now - probe_time - next_hop.round_trip) / 8;
+
+  RecountLastRound(id, next_hop);
+  // The probe arrived after `probe_time`, so this errs towards a replay.
+  const Time finished_time =
+      echo.worker_lag_us == 0 ? kNever : probe_time - std::chrono::microseconds(echo.worker_lag_us);
+  for (size_t position = 0; position <= index; ++position) {
+    ResolveRound(now, id, echo, finished_time, next_hop.rounds[position]);
+  }
+  for (size_t count = 0; count <= index && next_hop.rounds.front().class_mask == 0; ++count) {
+    next_hop.rounds.pop_front();
+  }
+}
+
+void NextHopMonitor::ResolveRound(Time now, NextHopId id, const Probe& echo, Time finished_time,
+                                  EndedRound& round) {
+  const Round age = echo.round - round.round;
+  if (round.confirmation_time == kNever) {
+    const RoundReport report = age < kReportedRoundCount ? echo.rounds[age] : RoundReport();
+    // The network may have duplicated a datagram.
+    if (static_cast<int16_t>(report.datagram_count - round.datagram_count) >= 0) {
+      round.confirmation_time = now;
+      round.class_mask &= report.worker_class_mask;
+    } else if (std::cmp_greater_equal(age, settings_.miss_count)) {
+      ReplayRound(id, round);
+    }
+  }
+  if (round.confirmation_time != kNever && round.confirmation_time <= finished_time) {
+    round.class_mask = 0;
+  }
+}
+
+Time NextHopMonitor::Poll(Time now) {
+  if (now >= next_tick_time_) {
+    RunTick(now);
+  } else if (is_idle_) {
+    is_idle_ = std::ranges::none_of(next_hops_, [&](const auto& entry) {
+      return HasUnconfirmedDatagrams(entry.first, entry.second);
+    });
+  }
+  return is_idle_ ? std::max(next_idle_probe_time_, next_tick_time_) : next_tick_time_;
+}
+
+void NextHopMonitor::RunTick(Time now) {
+  // After a stall, the missed ticks are skipped, because a burst of them would shorten the timeout.
+  next_tick_time_ =
+      std::max(next_tick_time_ + settings_.probe_interval, now + settings_.probe_interval * 3 / 4);
+  const bool has_any_echoed =
+      std::ranges::any_of(next_hops_, [](const auto& entry) { return entry.second.has_echoed; });
+  bool needs_witnesses = false;
+  for (auto& [id, next_hop] : next_hops_) {
+    RecountLastRound(id, next_hop);
+    const bool is_silent = !std::exchange(next_hop.has_echoed, false) && IsOverdue(now, next_hop);
+    if (next_hop.is_up && is_silent) {
+      next_hop.miss_count += has_any_echoed;
+      if (next_hop.miss_count >= settings_.miss_count) SetState(id, next_hop, /*is_up=*/false);
+    }
+    needs_witnesses |= next_hop.is_up && is_silent;
+    while (!next_hop.rounds.empty() &&
+           next_hop.rounds.front().probe_time <= now - settings_.max_packet_age) {
+      next_hop.rounds.pop_front();
+    }
+  }
+
+  // With one next hop that is up, no other can testify, and only the idle probes continue.
+  needs_witnesses &=
+      std::ranges::count_if(next_hops_, [](const auto& entry) { return entry.second.is_up; }) > 1;
+  const bool is_idle_probe_due = now >= next_idle_probe_time_;
+  if (is_idle_probe_due) next_idle_probe_time_ = now + settings_.idle_probe_interval;
+  is_idle_ = true;
+  for (auto& [id, next_hop] : next_hops_) {
+    const bool is_busy =
+        HasUnconfirmedDatagrams(id, next_hop) || (needs_witnesses && next_hop.is_up);
+    if (is_busy || is_idle_probe_due) EndRound(now, id, next_hop);
+    is_idle_ &= !is_busy;
+    if (next_hop.is_up || !next_hop.has_failed) continue;
+    for (EndedRound& round : next_hop.rounds) ReplayRound(id, round);
+  }
+}
+
+void NextHopMonitor::EndRound(Time now, NextHopId id, NextHop& next_hop) {
+  const Round round = next_hop.current_round++;
+  delegate_.StartRound(id, next_hop.current_round);
+  next_hop.rounds.push_back({.round = round,
+                             .start_time = std::exchange(next_hop.round_start_time, now),
+                             .probe_time = now});
+  RecountLastRound(id, next_hop);
+  delegate_.SendProbe(id, round);
+}
+
+void NextHopMonitor::RecountLastRound(NextHopId id, NextHop& next_hop) {
+  if (next_hop.rounds.empty()) return;
+  EndedRound& round = next_hop.rounds.back();
+  round.datagram_count = delegate_.CountDatagrams(id, round.round);
+}
+
+void NextHopMonitor::ReplayRound(NextHopId id, EndedRound& round) {
+  if (!round.MayBeReplayed()) return;
+  delegate_.ReplayDatagrams(
+      {id, round.round, std::exchange(round.class_mask, 0), round.start_time});
+}
+
+void NextHopMonitor::SetState(NextHopId id, NextHop& next_hop, bool is_up) {
+  next_hop.is_up = is_up;
+  next_hop.has_failed |= !is_up;
+  next_hop.missing_echo_count = settings_.miss_count;
+  delegate_.HandleStateChange(id);
+}
+
+bool NextHopMonitor::IsOverdue(Time now, const NextHop& next_hop) {
+  if (next_hop.rounds.empty() || next_hop.echoed_round + 1 == next_hop.current_round) return false;
+  // The first unanswered probe may be so old that its round is forgotten.
+  const Round index = next_hop.echoed_round + 1 - next_hop.rounds.front().round;
+  return index >= next_hop.rounds.size() ||
+         now > next_hop.rounds[index].probe_time + next_hop.round_trip;
+}
+
+bool NextHopMonitor::HasUnconfirmedDatagrams(NextHopId id, const NextHop& next_hop) const {
+  return std::ranges::any_of(next_hop.rounds, &EndedRound::MayBeReplayed) ||
+         delegate_.CountDatagrams(id, next_hop.current_round) != 0;
+}
+
+Time NextHopMonitor::GetOldestUnconfirmedTime() const {
+  Time time = kNever;
+  for (const auto& [id, next_hop] : next_hops_) {
+    const auto round = std::ranges::find_if(next_hop.rounds, &EndedRound::MayBeReplayed);
+    time = std::min(time,
+                    round != next_hop.rounds.end() ? round->start_time : next_hop.round_start_time);
+  }
+  return time;
+}
+
+}  // namespace shardnat::tunnel

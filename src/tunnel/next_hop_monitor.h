@@ -1,0 +1,121 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "base/random.h"
+#include "base/time.h"
+#include "tunnel/format.h"
+
+namespace shardnat::tunnel {
+
+// The sending end of the paths from a router to shards, or from a host to routers. It probes each
+// next hop, decides which have failed, and says which copies to send again. It keeps no datagram.
+//
+// A next hop has failed when it is overdue while others answer. Elapsed time alone proves nothing,
+// because the sender's own stall looks the same. See journal/probes-and-replay.md.
+class NextHopMonitor {
+ public:
+  using NextHopId = uint32_t;
+
+  struct Settings {
+    Duration probe_interval = 1ms;  // While a next hop has unconfirmed datagrams.
+    Duration idle_probe_interval = 100ms;
+    // The intervals in which only others answer before a next hop is down. Also the echoes in a row
+    // that bring it up again, and the later rounds that may overtake a datagram. 1 to 7.
+    int miss_count = 5;
+    Duration max_packet_age = 1s;  // An older round is forgotten.
+  };
+
+  // The datagrams of one round whose class is in `class_mask`.
+  struct Replay {
+    NextHopId next_hop = 0;
+    Round round = 0;
+    uint32_t class_mask = 0;
+    Time start_time;  // None of them was sent earlier.
+
+    bool operator==(const Replay&) const = default;
+  };
+
+  // No method may call the monitor, except for its const methods.
+  class Delegate {
+   public:
+    virtual ~Delegate() = default;
+
+    // From now on, the datagrams for `next_hop` must carry `round`.
+    virtual void StartRound(NextHopId next_hop, Round round) = 0;
+    // How many datagrams have carried `round`, modulo 2^16. It is one of the last three rounds.
+    virtual uint16_t CountDatagrams(NextHopId next_hop, Round round) = 0;
+    virtual void SendProbe(NextHopId next_hop, Round round) = 0;
+    // IsUp() has changed. It precedes the replays, so that they can take the new route.
+    virtual void HandleStateChange(NextHopId next_hop) = 0;
+    // Called at most once for a round. A datagram that is itself a copy must not be sent again.
+    virtual void ReplayDatagrams(const Replay& replay) = 0;
+  };
+
+  NextHopMonitor(const Settings& settings, Random random, Delegate& delegate);
+
+  // The next hop is down until its first echo.
+  void AddNextHop(Time now, NextHopId id);
+  // Replays all that is unconfirmed. No more datagrams may be sent to the next hop.
+  void RemoveNextHop(NextHopId id);
+  bool IsUp(NextHopId id) const { return next_hops_.at(id).is_up; }
+
+  // `echo` must be authentic. Ignores one that answers no outstanding probe. Call it for all echoes
+  // that have arrived before each Poll().
+  void HandleEcho(Time now, NextHopId id, const Probe& echo);
+  // Returns the time of the next call. While IsIdle(), also call it after sending a datagram.
+  Time Poll(Time now);
+  bool IsIdle() const { return is_idle_; }
+  // No earlier datagram will be replayed.
+  Time GetOldestUnconfirmedTime() const;
+
+ private:
+  struct EndedRound {
+    Round round = 0;
+    Time start_time;
+    Time probe_time;
+    uint16_t datagram_count = 0;
+    // The classes that may need a replay: all, until the round has arrived in full, and then those
+    // that the next hop's worker has not finished.
+    uint32_t class_mask = ~uint32_t{0};
+    Time confirmation_time = kNever;  // When an echo showed that it has arrived in full.
+
+    bool MayBeReplayed() const { return datagram_count != 0 && class_mask != 0; }
+  };
+
+  struct NextHop {
+    Round current_round = 0;
+    Time round_start_time;
+    Round echoed_round = 0;
+    // Consecutive, up to the round before `current_round`. The first is unconfirmed or unanswered.
+    std::deque<EndedRound> rounds;
+    Duration round_trip{};
+    bool is_up = false;
+    bool has_failed = false;  // It has been up and then down.
+    bool has_echoed = false;  // Since the last tick.
+    int miss_count = 0;
+    int missing_echo_count = 1;  // Until it is up.
+  };
+
+  void RunTick(Time now);
+  void EndRound(Time now, NextHopId id, NextHop& next_hop);
+  // A CPU can still add to a round that has just ended.
+  void RecountLastRound(NextHopId id, NextHop& next_hop);
+  void ResolveRound(Time now, NextHopId id, const Probe& echo, Time finished_time,
+                    EndedRound& round);
+  void ReplayRound(NextHopId id, EndedRound& round);
+  void SetState(NextHopId id, NextHop& next_hop, bool is_up);
+  static bool IsOverdue(Time now, const NextHop& next_hop);
+  bool HasUnconfirmedDatagrams(NextHopId id, const NextHop& next_hop) const;
+
+  const Settings settings_;
+  Random random_;
+  Delegate& delegate_;
+  std::map<NextHopId, NextHop> next_hops_;
+  Time next_tick_time_ = Time::min();
+  Time next_idle_probe_time_ = Time::min();
+  bool is_idle_ = true;
+};
+
+}  // namespace shardnat::tunnel
