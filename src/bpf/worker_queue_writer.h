@@ -1,0 +1,62 @@
+#pragma once
+
+// Only for BPF programs: the sending end of bpf/worker_queue.h.
+
+#include "bpf/program_support.h"
+#include "bpf/worker_record.h"
+
+// Defines the array of the workers' queues.
+#define SHARDNAT_BPF_WORKER_QUEUES(name) \
+  SHARDNAT_BPF_MAP(name, BPF_MAP_TYPE_ARRAY_OF_MAPS, sizeof(uint32_t), sizeof(int), 0)
+
+namespace shardnat::bpf {
+
+// `fill(body)` writes up to kCapacity bytes and returns whether it has succeeded.
+template <uint64_t kCapacity, typename Filler>
+bool TryQueueRecord(void* queues, uint32_t worker_index, const RecordHeader& header, Filler fill) {
+  void* queue = FindValue<void>(queues, worker_index);
+  if (queue == nullptr) return false;
+  auto* record = CallHelper<BPF_FUNC_ringbuf_reserve, RecordHeader*>(
+      queue, sizeof(RecordHeader) + kCapacity, uint64_t{0});
+  if (record == nullptr) return false;
+  *record = header;
+  if (!fill(reinterpret_cast<uint8_t*>(record + 1))) {
+    CallHelper<BPF_FUNC_ringbuf_discard>(record, uint64_t{0});
+    return false;
+  }
+  CallHelper<BPF_FUNC_ringbuf_submit>(record, uint64_t{0});
+  return true;
+}
+
+// These two return false if the worker's queue is full.
+
+template <typename Event>
+bool TryQueueEvent(void* queues, uint32_t worker_index, uint64_t now_ns, const Event& event) {
+  const RecordHeader header{
+      .arrival_time_ns = now_ns, .size = sizeof(event), .type = RecordType::kEvent};
+  return TryQueueRecord<sizeof(event)>(queues, worker_index, header, [&](uint8_t* body) {
+    StoreUnaligned(body, event);
+    return true;
+  });
+}
+
+// Queues the bytes of `frame` from `offset` on, and sets `header.size`.
+inline bool TryQueueFrame(void* queues, uint32_t worker_index, RecordHeader header,
+                          const Frame& frame, uint64_t offset) {
+  const uint64_t size = frame.GetSize() - offset;
+  header.size = size;
+  // The size of a reservation must be a constant.
+  const auto try_queue = [&]<uint64_t kCapacity>() {
+    return TryQueueRecord<kCapacity>(queues, worker_index, header, [&](uint8_t* body) {
+      return frame.CopyBytes<kCapacity>(offset, size, body);
+    });
+  };
+  constexpr uint64_t kSmallSize = 160;  // A SYN in the tunnel.
+  constexpr uint64_t kUsualMtu = 1504;
+  constexpr uint64_t kPageSize = 4096;
+  if (size <= kSmallSize) return try_queue.template operator()<kSmallSize>();
+  if (size <= kUsualMtu) return try_queue.template operator()<kUsualMtu>();
+  return try_queue.template operator()<kPageSize>();
+}
+
+}  // namespace shardnat::bpf

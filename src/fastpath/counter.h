@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+namespace shardnat::fastpath {
+
+// The outcomes of a packet in the fast path. Each packet counts under exactly one.
+enum class Counter : uint8_t {
+  kOutboundTranslated,
+  kInboundTranslated,
+  kPassedToWorker,
+  kPassedToKernel,
+  kProbeAnswered,
+  // The rest are drops.
+  kMalformedDatagram,
+  kUnauthenticDatagram,
+  kStaleDatagram,
+  kUnsupportedPacket,
+  kUnsolicitedPacket,
+  kWorkerRateLimit,
+  kWorkerQueueFull,
+  kProbeIgnored,
+  kCount,
+};
+
+constexpr bool IsDrop(Counter counter) { return counter >= Counter::kMalformedDatagram; }
+
+std::string_view GetName(Counter counter);
+
+}  // namespace shardnat::fastpath

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+namespace shardnat::fastpath {
+
+// One worker's share of the indexes of a table. It reuses the last freed index first, so that the
+// entries in use stay dense.
+class IndexPool {
+ public:
+  IndexPool(uint32_t table_size, uint32_t worker_index, uint32_t worker_count)
+      : next_unused_(table_size / worker_count * worker_index),
+        limit_(next_unused_ + table_size / worker_count) {}
+
+  std::optional<uint32_t> TakeIndex() {
+    if (free_indexes_.empty()) {
+      return next_unused_ < limit_ ? std::optional(next_unused_++) : std::nullopt;
+    }
+    const uint32_t index = free_indexes_.back();
+    free_indexes_.pop_back();
+    return index;
+  }
+  void FreeIndex(uint32_t index) { free_indexes_.push_back(index); }
+
+ private:
+  uint32_t next_unused_;
+  uint32_t limit_;
+  std::vector<uint32_t> free_indexes_;
+};
+
+}  // namespace shardnat::fastpath

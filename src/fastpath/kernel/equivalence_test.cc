@@ -1,0 +1,286 @@
+// Sends the same seeded packets through the XDP program, the same header compiled natively, and the
+// worker's parser and translator, while the sessions change.
+
+#include <gtest/gtest.h>
+#include <linux/bpf.h>
+#include <linux/if_ether.h>
+
+#include "fastpath/kernel/testing/test_frames.h"
+#include "fastpath/native_fast_path.h"
+#include "fastpath/testing/test_worker.h"
+#include "nat/translator.h"
+#include "os/clock.h"
+#include "os/testing/network_namespace_fixture.h"
+#include "packet/rewrite.h"
+
+namespace shardnat::fastpath {
+namespace {
+
+using packet::PacketBuffer;
+using packet::Protocol;
+using tunnel::Buffer;
+namespace ipv4 = packet::ipv4;
+namespace tcp = packet::tcp;
+
+constexpr uint32_t kFlowCount = 24;
+constexpr tunnel::PathIndex kPath{9};
+
+struct Input {
+  Buffer bytes;
+  bool is_datagram = true;
+};
+
+struct Record {
+  bpf::RecordType type;
+  Buffer body;
+
+  bool operator==(const Record&) const = default;
+};
+
+Buffer CopyBytes(Bytes bytes) { return {bytes.begin(), bytes.end()}; }
+
+template <typename Value>
+Buffer CopyObject(const Value& value) {
+  return CopyBytes({reinterpret_cast<const uint8_t*>(&value), sizeof(value)});
+}
+
+class EquivalenceTest : public os::NetworkNamespaceFixture,
+                        public testing::WithParamInterface<int> {
+ protected:
+  void SetUp() override {
+    NetworkNamespaceFixture::SetUp();
+    if (IsSkipped()) return;
+    Random kernel_random(GetParam());
+    absl::StatusOr<KernelFastPath> path = LoadTestFastPath(config_, kernel_random);
+    ASSERT_TRUE(path.ok()) << path.status();
+    kernel_.emplace(*std::move(path));
+    workers_[0].emplace(kernel_->tables(), 0);
+    workers_[1].emplace(native_tables_, 0);
+  }
+
+  bool DrawChance(uint64_t denominator) { return random_.DrawBelow(denominator) == 0; }
+
+  static TestFlow GetFlow(uint32_t number) {
+    constexpr std::array kProtocols = {Protocol::kTcp, Protocol::kUdp, Protocol::kTcp,
+                                       Protocol::kIcmp};
+    return {number, kProtocols[number % kProtocols.size()], SliceId{0}, /*vm_count=*/10};
+  }
+
+  void ChangeTables() {
+    const uint32_t number = random_.DrawBelow(kFlowCount);
+    const auto mode = static_cast<SessionMode>(random_.DrawBelow(3));
+    const bool has_lease = !DrawChance(20);
+    const bool is_complete = !DrawChance(5);
+    const std::optional<SessionIndex> previous_index = indexes_[number];
+    for (std::optional<TestWorker>& worker : workers_) {
+      if (previous_index) worker->sessions.RemoveSession(*previous_index);
+      indexes_[number] = previous_index && mode == SessionMode::kPassToWorker
+                             ? std::nullopt
+                             : worker->AddSession(GetFlow(number), mode);
+      worker->slice.SetLeaseEnd(has_lease ? kNever : Time());
+      worker->slice.SetComplete(is_complete);
+    }
+  }
+
+  packet::PacketSpec DrawSpec() {
+    constexpr std::array<uint8_t, 6> kRareFlags = {
+        tcp::kSyn, tcp::kSyn | tcp::kAck, tcp::kFin | tcp::kAck,
+        tcp::kRst, tcp::kRst | tcp::kAck, 0xff};
+    packet::PacketSpec spec{
+        .tcp_flags = DrawChance(3) ? kRareFlags[random_.DrawBelow(kRareFlags.size())] : tcp::kAck,
+        .sequence = static_cast<uint32_t>(random_()),
+        .ack = static_cast<uint32_t>(random_()),
+        .payload =
+            std::string(random_.DrawBelow(DrawChance(4) ? 1461 : 10), static_cast<char>(random_())),
+        .ttl = static_cast<uint8_t>(DrawChance(10) ? random_.DrawBelow(3) : 64),
+        .tos = static_cast<uint8_t>(random_()),
+        .ip_id = static_cast<uint16_t>(random_()),
+        .dont_fragment = !DrawChance(3)};
+    if (DrawChance(20)) spec.ip_options = {1, 1, 1, 1};
+    if (DrawChance(2)) spec.tcp_options = {2, 4, static_cast<uint8_t>(random_.DrawBelow(8)), 0xb4};
+    if (DrawChance(10)) spec.tcp_options.insert(spec.tcp_options.begin(), 1);
+    return spec;
+  }
+
+  void CorruptHeaders(Buffer& bytes, size_t header_size) {
+    if (DrawChance(10))
+      bytes[random_.DrawBelow(std::min(bytes.size(), header_size))] ^= 1 << random_.DrawBelow(8);
+    if (DrawChance(30))
+      bytes.resize(std::max(ipv4::kMinHeaderSize, random_.DrawBelow(bytes.size())));
+    if (DrawChance(30)) bytes.resize(bytes.size() + 6);  // Ethernet padding.
+  }
+
+  Input DrawInput() {
+    Input input;
+    if (DrawChance(10)) {
+      tunnel::AppendProbe(kPath, ++round_, GetTestKey().id, GetTestKey().probe_key, input.bytes);
+      CorruptHeaders(input.bytes, sizeof(tunnel::Probe));
+      return input;
+    }
+    const TestFlow flow = GetFlow(random_.DrawBelow(kFlowCount));
+    const bool is_outbound = DrawChance(2);
+    PacketBuffer bytes =
+        is_outbound ? flow.BuildOutboundPacket(DrawSpec()) : flow.BuildInboundPacket(DrawSpec());
+    CorruptHeaders(bytes, ipv4::kMinHeaderSize + tcp::kMinHeaderSize);
+    if (DrawChance(2) && ipv4::GetHeaderSize(bytes.data()) == ipv4::kMinHeaderSize) {
+      packet::StoreIpChecksum(bytes.data());
+    }
+    if (!is_outbound && DrawChance(2)) return {bytes, /*is_datagram=*/false};
+    input.bytes = is_outbound ? flow.EncapsulateOutbound(bytes, round_ - random_.DrawBelow(20))
+                              : flow.EncapsulateInbound(bytes);
+    auto hop = *tunnel::ReadHeader<tunnel::HopHeader>(input.bytes);
+    hop.path = kPath;
+    hop.round = round_ + 1;
+    hop.packet_class = random_.DrawBelow(tunnel::kPacketClassCount);
+    StoreUnaligned(input.bytes.data(), hop);
+    CorruptHeaders(input.bytes, is_outbound ? sizeof(tunnel::AttachedHeader) : sizeof(hop));
+    return input;
+  }
+
+  // The kernel's clock affects its output only through the coarse time of a translated packet.
+  Time GetKernelTime(Time start_time) const {
+    for (const Session& session : kernel_->tables().GetTable<Session>()) {
+      start_time =
+          std::max(start_time,
+                   Time(Duration(int64_t{session.last_packet_time} << tunnel::kCoarseTimeShift)));
+    }
+    return start_time;
+  }
+
+  void ExpectEqualToWorker(Bytes original, PacketBuffer translated, Direction direction) {
+    PacketBuffer expected = CopyBytes(original);
+    const packet::PacketView view = packet::ParsePacket(original);
+    ASSERT_TRUE(view.kind == packet::PacketKind::kTcp || view.kind == packet::PacketKind::kUdp);
+    ASSERT_FALSE(nat::IsTtlExpired(view));
+    expected.resize(view.bytes.size());
+    const bool is_outbound = direction == Direction::kOutbound;
+    for (uint32_t number = 0; number < kFlowCount; ++number) {
+      const Binding binding = GetFlow(number).binding;
+      if (!indexes_[number] || binding.protocol != view.flow_protocol) continue;
+      const auto endpoints = std::pair(view.flow_source, view.flow_destination);
+      if (is_outbound &&
+          endpoints == std::pair(binding.GetInsideEndpoint(), binding.GetRemoteEndpoint())) {
+        worker_translator_.TranslateOutbound(view, expected, binding.GetPublicEndpoint());
+      } else if (!is_outbound &&
+                 endpoints == std::pair(binding.GetRemoteEndpoint(), binding.GetPublicEndpoint())) {
+        worker_translator_.TranslateInbound(view, expected, binding.GetInsideEndpoint());
+      }
+    }
+    if (is_outbound && !view.HasDontFragment()) {  // The two have separate counters here.
+      packet::ReplaceIpId(expected.data(), Load16(&translated[ipv4::kIdOffset]));
+    }
+    EXPECT_EQ(translated, expected);
+  }
+
+  static void ExpectDatagram(Bytes frame, Endpoint source, Endpoint destination, Bytes expected) {
+    const packet::PacketView view = packet::ParsePacket(frame.subspan(ETH_HLEN));
+    ASSERT_EQ(view.kind, packet::PacketKind::kUdp);
+    EXPECT_TRUE(packet::HasValidChecksums(view.bytes));
+    EXPECT_EQ(view.flow_source, source);
+    EXPECT_EQ(view.flow_destination, destination);
+    EXPECT_EQ(CopyBytes(view.GetPayload()), CopyBytes(expected));
+    EXPECT_EQ(Load16(&view.bytes[ipv4::kMinHeaderSize + packet::udp::kLengthOffset]),
+              view.GetTransportBytes().size());
+  }
+
+  // `output` is `input` after the native fast path has reached `verdict`.
+  void ExpectFrame(const ProgramResult& result, const Input& input, Bytes output,
+                   const Verdict& verdict) {
+    const bool is_outbound = verdict.outcome == Counter::kOutboundTranslated;
+    if (verdict.outcome == Counter::kProbeAnswered) {
+      ExpectDatagram(result.frame, kTestShardEndpoint, kTestRouterEndpoint,
+                     output.first(sizeof(tunnel::Probe)));
+    } else if (is_outbound || verdict.outcome == Counter::kInboundTranslated) {
+      const size_t offset = is_outbound ? sizeof(tunnel::AttachedHeader)
+                                        : input.is_datagram * sizeof(tunnel::HopHeader);
+      const PacketBuffer translated = CopyBytes(output.subspan(offset, verdict.packet_size));
+      ExpectEqualToWorker(Bytes(input.bytes).subspan(offset), translated,
+                          is_outbound ? Direction::kOutbound : Direction::kInbound);
+      if (is_outbound) {
+        EXPECT_EQ(CopyBytes(Bytes(result.frame).subspan(ETH_HLEN, translated.size())), translated);
+      } else {
+        Buffer delivery = CopyObject(verdict.delivery);
+        delivery.insert(delivery.end(), translated.begin(), translated.end());
+        ExpectDatagram(result.frame, {kTestShardEndpoint.address, verdict.source_port},
+                       verdict.delivery.attachment.GetHostEndpoint(), delivery);
+      }
+    } else {
+      EXPECT_EQ(result.action, verdict.outcome == Counter::kPassedToKernel ? XDP_PASS : XDP_DROP);
+      return;
+    }
+    EXPECT_EQ(result.action, XDP_TX);
+    EXPECT_EQ(CopyBytes(Bytes(result.frame).first(ETH_HLEN)),
+              (Buffer{2, 0, 0, 0, 0, 2, 2, 0, 0, 0, 0, 1, 0x08, 0x00}));
+  }
+
+  void ExpectRecords(const Input& input, const Verdict& verdict) {
+    std::vector<Record> expected;
+    if (verdict.has_event) expected.push_back({bpf::RecordType::kEvent, CopyObject(verdict.event)});
+    if (verdict.outcome == Counter::kPassedToWorker) {
+      expected.push_back(
+          {input.is_datagram ? bpf::RecordType::kDatagram : bpf::RecordType::kPlainPacket,
+           input.bytes});
+    }
+    std::vector<Record> records;
+    kernel_->GetQueue(0).ReadRecords(10, [&](const bpf::RecordHeader& header, Bytes body) {
+      records.push_back({header.type, CopyBytes(body)});
+    });
+    EXPECT_EQ(records, expected);
+  }
+
+  template <typename Entry>
+  void ExpectEqualTables() const {
+    EXPECT_TRUE(std::ranges::equal(std::as_bytes(kernel_->tables().GetTable<Entry>()),
+                                   std::as_bytes(native_tables_.GetTable<Entry>())));
+  }
+
+  void ComparePaths(const Input& input) {
+    const Time start_time = os::ReadClock();
+    const ProgramResult result = RunProgram(
+        *kernel_, input.is_datagram ? BuildTunnelFrame(input.bytes) : BuildPlainFrame(input.bytes));
+    Buffer output = input.bytes;
+    const Time now = GetKernelTime(start_time);
+    const Verdict verdict = input.is_datagram ? native_.ProcessDatagram(now, output)
+                                              : native_.ProcessPlainPacket(now, output);
+    SCOPED_TRACE(GetName(verdict.outcome));
+    EXPECT_EQ(kernel_->tables().ReadCounter(verdict.outcome),
+              native_tables_.ReadCounter(verdict.outcome));
+    ExpectFrame(result, input, output, verdict);
+    ExpectRecords(input, verdict);
+    ExpectEqualTables<Session>();
+  }
+
+  const Config config_{.session_capacity = kFlowCount,
+                       .vm_capacity = 10,
+                       .slice_capacity = 4,
+                       .worker_packet_rate = 1'000'000'000};
+  Random random_{static_cast<uint64_t>(GetParam())};
+  nat::Arena arena_;
+  const TableSet native_tables_ = TableSet::Allocate(config_, random_, arena_);
+  NativeFastPath native_{native_tables_, 0};
+  nat::Translator worker_translator_{nat::Settings(), random_};
+  std::optional<KernelFastPath> kernel_;
+  std::array<std::optional<TestWorker>, 2> workers_;
+  std::array<std::optional<SessionIndex>, kFlowCount> indexes_;
+  tunnel::Round round_ = random_();
+};
+
+TEST_P(EquivalenceTest, KernelAndWorkerProduceTheSameBytesAndSessionState) {
+  for (int step = 0; step < 20'000 && !HasFailure(); ++step) {
+    SCOPED_TRACE(step);
+    if (DrawChance(10)) ChangeTables();
+    ComparePaths(DrawInput());
+  }
+  for (const Counter outcome :
+       {Counter::kOutboundTranslated, Counter::kInboundTranslated, Counter::kPassedToWorker,
+        Counter::kPassedToKernel, Counter::kProbeAnswered, Counter::kMalformedDatagram,
+        Counter::kUnauthenticDatagram, Counter::kStaleDatagram, Counter::kUnsupportedPacket,
+        Counter::kUnsolicitedPacket}) {
+    EXPECT_GT(kernel_->tables().ReadCounter(outcome), 0) << GetName(outcome);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, EquivalenceTest, testing::Values(1, 2, 3));
+
+}  // namespace
+}  // namespace shardnat::fastpath

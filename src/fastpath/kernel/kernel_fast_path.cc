@@ -1,0 +1,83 @@
+#include "fastpath/kernel/kernel_fast_path.h"
+
+#include <bpf/bpf.h>
+
+#include "os/system_error.h"
+
+namespace shardnat::bpf {
+Bytes GetShardProgram();  // See CMakeLists.txt.
+}  // namespace shardnat::bpf
+
+namespace shardnat::fastpath {
+namespace {
+
+// The least recently used account beyond these gets a full bucket again.
+constexpr uint32_t kMaxAccountCount = 32'768;
+constexpr uint32_t kMaxNextHopCount = 32'768;
+
+template <typename Entry>
+constexpr const char* kMapName = nullptr;
+template <>
+constexpr const char* kMapName<ShardEntry> = "shard";
+template <>
+constexpr const char* kMapName<SliceEntry> = "slices";
+template <>
+constexpr const char* kMapName<Session> = "sessions";
+template <>
+constexpr const char* kMapName<VmEntry> = "vms";
+template <>
+constexpr const char* kMapName<Bucket> = "buckets";
+template <>
+constexpr const char* kMapName<CpuEntry> = "cpus";
+
+}  // namespace
+
+absl::StatusOr<KernelFastPath> KernelFastPath::Load(const Config& config, const Listener& listener,
+                                                    uint32_t queue_byte_count, Random& random) {
+  const uint32_t cpu_count = bpf::GetPossibleCpuCount();
+  if (cpu_count > kMaxCpuCount) {
+    return MakeFailedPrecondition(
+        "the machine can have {} CPUs, but XDP is supported on at most {}", cpu_count,
+        kMaxCpuCount);
+  }
+  KernelFastPath path;
+  for (uint32_t index = 0; index < config.worker_count; ++index) {
+    ASSIGN_OR_RETURN(path.queues_.emplace_back(), bpf::WorkerQueue::Create(queue_byte_count));
+  }
+  ASSIGN_OR_RETURN(path.object_, bpf::Object::Open(bpf::GetShardProgram()));
+  bpf::Object& object = *path.object_;
+  path.tables_.VisitTables([&]<typename Entry>(std::span<Entry>&) {
+    object.SetEntryCount(kMapName<Entry>, GetEntryCount<Entry>(config, cpu_count));
+  });
+  object.SetEntryCount("token_buckets", kMaxAccountCount);
+  object.SetEntryCount("next_hops", kMaxNextHopCount);
+  object.SetEntryCount("worker_queues", config.worker_count);
+  object.SetInnerMapTemplate("worker_queues", path.queues_.front()->GetDescriptor());
+  RETURN_IF_ERROR(object.Load());
+
+  absl::Status status;
+  path.tables_.VisitTables([&]<typename Entry>(std::span<Entry>& table) {
+    const absl::StatusOr<std::span<Entry>> mapping = object.MapArray<Entry>(kMapName<Entry>);
+    status.Update(mapping.status());
+    if (mapping.ok()) table = *mapping;
+  });
+  RETURN_IF_ERROR(status);
+  path.tables_.shard().settings = MakeSettings(config, random);
+  ASSIGN_OR_RETURN(const std::span<Listener> listeners, object.MapArray<Listener>("listener"));
+  listeners.front() = listener;
+  RETURN_IF_ERROR(path.ConnectQueues());
+  return path;
+}
+
+absl::Status KernelFastPath::ConnectQueues() const {
+  for (uint32_t index = 0; index < queues_.size(); ++index) {
+    const int descriptor = queues_[index]->GetDescriptor();
+    RETURN_IF_ERROR(
+        os::CheckSystemCall(bpf_map_update_elem(object_->GetMapDescriptor("worker_queues"), &index,
+                                                &descriptor, BPF_ANY),
+                            "cannot give the queue of worker {} to the XDP program", index));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace shardnat::fastpath

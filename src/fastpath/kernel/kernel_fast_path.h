@@ -1,0 +1,38 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "bpf/object.h"
+#include "bpf/worker_queue.h"
+#include "fastpath/kernel/listener.h"
+#include "fastpath/table_set.h"
+
+namespace shardnat::fastpath {
+
+// A shard's XDP program, with new, empty tables. The program runs on after this object or its
+// process has ended, until its leases end or another program replaces it.
+class KernelFastPath {
+ public:
+  // `config` must be valid. Each worker gets a queue of `queue_byte_count`, a power of two.
+  static absl::StatusOr<KernelFastPath> Load(const Config& config, const Listener& listener,
+                                             uint32_t queue_byte_count, Random& random);
+
+  const bpf::Object& object() const { return *object_; }
+  const TableSet& tables() const { return tables_; }
+  // Its events are SegmentEvents.
+  bpf::WorkerQueue& GetQueue(uint32_t worker_index) const { return *queues_[worker_index]; }
+  // A hash map from an Ipv4Address to a bpf::NextHop, for each host and bpf::kInternetDestination.
+  int GetNextHopMapDescriptor() const { return object_->GetMapDescriptor("next_hops"); }
+
+ private:
+  KernelFastPath() = default;
+
+  absl::Status ConnectQueues() const;
+
+  std::unique_ptr<bpf::Object> object_;
+  std::vector<std::unique_ptr<bpf::WorkerQueue>> queues_;
+  TableSet tables_;
+};
+
+}  // namespace shardnat::fastpath

@@ -1,0 +1,26 @@
+#include "fastpath/native_fast_path.h"
+
+#include "fastpath/translator.h"
+
+namespace shardnat::fastpath {
+
+NativeFastPath::NativeFastPath(const TableSet& tables, uint32_t cpu_index)
+    : tables_(tables), cpu_(tables.GetTable<CpuEntry>()[cpu_index]) {}
+
+Verdict NativeFastPath::ProcessDatagram(Time now, MutableBytes datagram) {
+  Verdict verdict;
+  Translator(*this, tables_.shard(), ToNanoseconds(now), verdict)
+      .ProcessDatagram(datagram.data(), datagram.data() + datagram.size(), cpu_);
+  CountOutcome(cpu_, verdict.outcome);
+  return verdict;
+}
+
+Verdict NativeFastPath::ProcessPlainPacket(Time now, MutableBytes packet) {
+  Verdict verdict;
+  Translator(*this, tables_.shard(), ToNanoseconds(now), verdict)
+      .ProcessPlainPacket(packet.data(), packet.data() + packet.size());
+  CountOutcome(cpu_, verdict.outcome);
+  return verdict;
+}
+
+}  // namespace shardnat::fastpath

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <algorithm>
+
+#include "fastpath/table_reader.h"
+
+namespace shardnat::fastpath {
+
+// Turns the untrusted probe between `datagram` and `end` into its echo. A shard with a stopped
+// worker does not answer, so that routers flip to the other replica.
+template <typename Memory>
+Counter AnswerProbe(Memory& memory, ShardEntry& shard, uint64_t now_ns, uint8_t* datagram,
+                    const uint8_t* end) {
+  using tunnel::Probe;
+  if (datagram + sizeof(Probe) > end) return Counter::kMalformedDatagram;
+  const auto round = LoadUnaligned<tunnel::Round>(datagram + offsetof(Probe, round));
+  const uint64_t path = LoadUnaligned<uint16_t>(datagram + offsetof(Probe, path));
+  tunnel::ClusterKey key;
+  if (tunnel::Type{datagram[offsetof(Probe, type)]} != tunnel::Type::kProbe ||
+      !TableReader(memory, shard)
+           .FindKey(LoadUnaligned<tunnel::KeyId>(datagram + offsetof(Probe, key_id)), key) ||
+      LoadUnaligned<tunnel::Mac>(datagram + offsetof(Probe, mac)) !=
+          tunnel::ComputeProbeMac(key.probe_key, datagram)) {
+    return Counter::kUnauthenticDatagram;
+  }
+  const uint64_t path_index = tunnel::HideValue(path);
+  if (path_index >= kMaxPathCount) return Counter::kMalformedDatagram;
+  tunnel::StoreShared(shard.probed_rounds[path_index], round);
+
+  uint64_t finished_time_ns = now_ns;
+#pragma GCC unroll 1
+  for (uint32_t index = 0; index < kMaxWorkerCount && index < shard.settings.worker_count;
+       ++index) {
+    const WorkerEntry& worker = shard.workers[index];
+    if (now_ns >= tunnel::LoadShared(worker.heartbeat_end_ns)) return Counter::kProbeIgnored;
+    finished_time_ns = std::min(finished_time_ns, tunnel::LoadShared(worker.finished_time_ns));
+  }
+  const uint64_t lag_us = (now_ns - finished_time_ns + 999) / 1000;
+
+  std::array<tunnel::RoundReport, tunnel::kReportedRoundCount> reports{};
+#pragma GCC unroll 1
+  for (uint32_t index = 0; index < kMaxCpuCount; ++index) {
+    const auto* cpu = memory.template GetEntry<CpuEntry>(index);
+    if (cpu == nullptr) break;
+    cpu->paths[path_index].AddToReports(round, reports);
+  }
+  StoreUnaligned<uint32_t>(datagram + offsetof(Probe, worker_lag_us),
+                           std::min<uint64_t>(lag_us, UINT32_MAX));
+  StoreUnaligned(datagram + offsetof(Probe, rounds), reports);
+  tunnel::SignAsEcho(key.probe_key, datagram);
+  return Counter::kProbeAnswered;
+}
+
+}  // namespace shardnat::fastpath

@@ -1,0 +1,76 @@
+#include "fastpath/session_writer.h"
+
+#include "base/check.h"
+#include "fastpath/index_writer.h"
+
+namespace shardnat::fastpath {
+namespace {
+
+std::pair<IndexKey, IndexKey> GetIndexKeys(const Settings& settings, const Binding& binding) {
+  return {IndexKey::ForFlow(settings, binding.tenant, binding.protocol, binding.GetInsideEndpoint(),
+                            binding.GetRemoteEndpoint()),
+          IndexKey::ForPublicEndpoint(settings, binding.GetPublicEndpoint())};
+}
+
+}  // namespace
+
+SessionWriter::SessionWriter(const TableSet& tables, uint32_t worker_index, VmWriter& vms)
+    : tables_(tables),
+      sessions_(tables.GetTable<Session>()),
+      indexes_(sessions_.size(), worker_index, tables.settings().worker_count),
+      vms_(vms) {}
+
+std::optional<SessionIndex> SessionWriter::AddSession(Binding binding, VmId vm, SessionMode mode) {
+  SHARDNAT_CHECK(binding.generation != 0 && packet::IsSupported(binding.protocol));
+  const auto [flow_key, endpoint_key] = GetIndexKeys(tables_.settings(), binding);
+  for (const IndexKey& key : {flow_key, endpoint_key}) {
+    __builtin_prefetch(tables_.GetEntry<Bucket>(key.bucket_index()), /*rw=*/1);
+  }
+  const std::optional<uint32_t> vm_index = vms_.AddReference(vm);
+  if (!vm_index) return std::nullopt;
+  const std::optional<SessionIndex> index = indexes_.TakeIndex();
+  if (!index) {
+    vms_.RemoveReference(*vm_index);
+    return std::nullopt;
+  }
+
+  Session& session = sessions_[*index];
+  session.last_packet_time = 0;
+  session.sequence_numbers = {};
+  session.mode = mode;
+  session.control_count = session.settled_control_count = 0;
+  binding.vm_index = *vm_index;
+  session.binding.Write(binding);
+  if (TryAddToIndex(tables_, endpoint_key, *index) && TryAddToIndex(tables_, flow_key, *index)) {
+    return index;
+  }
+  RemoveSession(*index);
+  return std::nullopt;
+}
+
+void SessionWriter::RemoveSession(SessionIndex index) {
+  const Binding binding = sessions_[index].binding.GetWritten();
+  SHARDNAT_CHECK(binding.generation != 0);
+  sessions_[index].binding.Write({});
+  const auto [flow_key, endpoint_key] = GetIndexKeys(tables_.settings(), binding);
+  RemoveFromIndex(tables_, flow_key, index);
+  RemoveFromIndex(tables_, endpoint_key, index);
+  vms_.RemoveReference(binding.vm_index);
+  indexes_.FreeIndex(index);
+}
+
+const Binding* SessionWriter::FindBinding(const SegmentEvent& event) const {
+  const Versioned<Binding>& binding = sessions_[event.session_index].binding;
+  return binding.IsUnchangedSince(event.session_version) ? &binding.GetWritten() : nullptr;
+}
+
+std::optional<Time> SessionWriter::GetLastPacketTime(SessionIndex index, Time now) const {
+  const CoarseTime time = tunnel::LoadShared(sessions_[index].last_packet_time);
+  if (time == 0) return std::nullopt;
+  const uint64_t now_ns = ToNanoseconds(now);
+  const auto age = static_cast<int32_t>(tunnel::ToCoarseTime(now_ns) - time);
+  return Time(
+      Duration(((now_ns >> tunnel::kCoarseTimeShift) - age + 1) << tunnel::kCoarseTimeShift));
+}
+
+}  // namespace shardnat::fastpath

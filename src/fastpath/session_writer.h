@@ -1,0 +1,48 @@
+#pragma once
+
+#include <optional>
+
+#include "fastpath/index_pool.h"
+#include "fastpath/table_set.h"
+#include "fastpath/vm_writer.h"
+
+namespace shardnat::fastpath {
+
+using SessionIndex = uint32_t;
+
+// One worker's sessions in the fast path. Every change takes effect at once, except for packets
+// that a CPU is already translating.
+class SessionWriter {
+ public:
+  // `vms` must outlive the writer.
+  SessionWriter(const TableSet& tables, uint32_t worker_index, VmWriter& vms);
+
+  // Ignores `binding.vm_index`. Returns nullopt if a table or a bucket of the index is full. The
+  // slice's table then is not complete, and the worker gets the session's packets.
+  std::optional<SessionIndex> AddSession(Binding binding, VmId vm, SessionMode mode);
+  void RemoveSession(SessionIndex index);
+  void SetMode(SessionIndex index, SessionMode mode) {
+    tunnel::StoreShared(sessions_[index].mode, mode);
+  }
+
+  // Returns null if the session of `event` has been removed.
+  const Binding* FindBinding(const SegmentEvent& event) const;
+  // Ends the events that FINs and RSTs up to `event` have started. Requires FindBinding(event).
+  void SettleEvents(const SegmentEvent& event) {
+    tunnel::StoreShared(sessions_[event.session_index].settled_control_count, event.control_count);
+  }
+
+  // Up to 68 ms after the last packet that the fast path has translated, or nullopt if none.
+  std::optional<Time> GetLastPacketTime(SessionIndex index, Time now) const;
+  SequenceNumbers GetSequenceNumbers(SessionIndex index, Direction sender) const {
+    return ReadSequenceNumbers(sessions_[index], sender);
+  }
+
+ private:
+  TableSet tables_;
+  std::span<Session> sessions_;
+  IndexPool indexes_;
+  VmWriter& vms_;
+};
+
+}  // namespace shardnat::fastpath

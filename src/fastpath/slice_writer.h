@@ -1,0 +1,33 @@
+#pragma once
+
+#include "base/address.h"
+#include "fastpath/table_set.h"
+
+namespace shardnat::fastpath {
+
+// The fast path's entry of one slice, for as long as this shard has a replica of it. It starts with
+// no table and no lease, so the worker gets all packets. Only the slice's worker uses it.
+class SliceWriter {
+ public:
+  // `id` must be below Config::slice_capacity.
+  SliceWriter(const TableSet& tables, SliceId id, Ipv4Prefix prefix);
+  ~SliceWriter();
+  SliceWriter(const SliceWriter&) = delete;
+  SliceWriter& operator=(const SliceWriter&) = delete;
+
+  // Returns a generation for the sessions of a new table. They are ignored until ActivateTable().
+  TableGeneration CreateGeneration();
+  // Replaces all sessions of the slice in one step.
+  void ActivateTable(TableGeneration generation, bool is_complete);
+  // See SliceEntry::is_complete.
+  void SetComplete(bool is_complete) { tunnel::StoreShared(entry_.is_complete, is_complete); }
+  void SetLeaseEnd(Time time) { tunnel::StoreShared(entry_.lease_end_ns, ToNanoseconds(time)); }
+  void SetIpIdParity(bool parity) { tunnel::StoreShared(entry_.ip_id_parity, parity); }
+
+ private:
+  TableSet tables_;
+  SliceId id_;
+  SliceEntry& entry_;
+};
+
+}  // namespace shardnat::fastpath

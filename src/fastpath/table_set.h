@@ -1,0 +1,81 @@
+#pragma once
+
+#include <span>
+#include <tuple>
+
+#include "absl/status/status.h"
+#include "base/random.h"
+#include "base/time.h"
+#include "fastpath/tables.h"
+#include "nat/arena.h"
+
+namespace shardnat::fastpath {
+
+struct Config {
+  ShardId shard{};
+  Incarnation incarnation = 0;
+  uint32_t worker_count = 1;
+  // Of both roles, divided equally among the workers. Packets of any further session go to its
+  // worker. Each takes 80 bytes.
+  uint32_t session_capacity = 1 << 20;
+  uint32_t vm_capacity = 1 << 18;    // Likewise.
+  uint32_t slice_capacity = 0xffff;  // Above the greatest slice id.
+  uint16_t tunnel_mtu = 1400;
+  Duration max_packet_age = 1s;
+  // The packets per second that one tenant may leave to the workers, and for how long it may save.
+  uint32_t worker_packet_rate = 100'000;
+  Duration worker_packet_burst = 100ms;
+};
+
+absl::Status ValidateConfig(const Config& config);
+uint32_t GetBucketCount(const Config& config);
+Settings MakeSettings(const Config& config, Random& random);
+
+constexpr uint64_t ToNanoseconds(Time time) {
+  return std::max<int64_t>(0, time.time_since_epoch().count());
+}
+
+// A view of a shard's tables, in the kernel's memory or in an arena. Copies share the tables.
+class TableSet {
+ public:
+  // Tables without XDP, with one CpuEntry for each worker. `config` must be valid.
+  static TableSet Allocate(const Config& config, Random& random, nat::Arena& arena);
+
+  // Calls `visit(std::span<Entry>& table)` for each table, so that it can provide the memory.
+  template <typename Visitor>
+  void VisitTables(Visitor visit) {
+    std::apply([&](auto&... tables) { (visit(tables), ...); }, tables_);
+  }
+
+  template <typename Entry>
+  std::span<Entry> GetTable() const {
+    return std::get<std::span<Entry>>(tables_);
+  }
+  template <typename Entry>
+  Entry* GetEntry(uint32_t index) const {
+    return index < GetTable<Entry>().size() ? &GetTable<Entry>()[index] : nullptr;
+  }
+  ShardEntry& shard() const { return GetTable<ShardEntry>().front(); }
+  const Settings& settings() const { return shard().settings; }
+
+  // The sum over all CPUs.
+  uint64_t ReadCounter(Counter counter) const;
+
+ private:
+  std::tuple<std::span<ShardEntry>, std::span<SliceEntry>, std::span<Session>, std::span<VmEntry>,
+             std::span<Bucket>, std::span<CpuEntry>>
+      tables_;
+};
+
+// The size of the table of Entry on a machine with `cpu_count` CPUs.
+template <typename Entry>
+uint32_t GetEntryCount(const Config& config, uint32_t cpu_count) {
+  if constexpr (std::is_same_v<Entry, SliceEntry>) return config.slice_capacity;
+  if constexpr (std::is_same_v<Entry, Session>) return config.session_capacity;
+  if constexpr (std::is_same_v<Entry, VmEntry>) return config.vm_capacity;
+  if constexpr (std::is_same_v<Entry, Bucket>) return GetBucketCount(config);
+  if constexpr (std::is_same_v<Entry, CpuEntry>) return cpu_count;
+  return 1;
+}
+
+}  // namespace shardnat::fastpath

@@ -1,0 +1,186 @@
+#pragma once
+
+// The memory that a shard's workers share with its fast path. Each table is an array that starts as
+// zero bytes. Workers write it through the writer classes. BPF programs include this.
+
+#include <array>
+#include <cstdint>
+
+#include "fastpath/counter.h"
+#include "packet/flow_types.h"
+#include "tunnel/mac.h"
+#include "tunnel/round_counters.h"
+#include "tunnel/shared_memory.h"
+
+namespace shardnat::fastpath {
+
+using tunnel::CoarseTime;
+using tunnel::Versioned;
+
+inline constexpr size_t kCacheLineSize = 64;
+inline constexpr uint32_t kMaxWorkerCount = 64;
+inline constexpr uint32_t kMaxCpuCount = 512;
+inline constexpr uint32_t kMaxPathCount = 256;  // A router's path index is its id.
+inline constexpr uint32_t kMaxKeyCount = 4;
+
+using packet::Direction;
+
+// Distinguishes the tables of one slice on this shard, such as the current one and a snapshot that
+// is arriving. 0 means none.
+using TableGeneration = uint16_t;
+
+// Indexed by SliceId.
+struct alignas(32) SliceEntry {
+  uint64_t lease_end_ns;  // On CLOCK_BOOTTIME. No packet is translated from then on.
+  Ipv4Address prefix_base;
+  uint32_t address_count;
+  TableGeneration generation;  // Sessions of other generations are ignored.
+  bool is_complete;      // Every session of `generation` is in the index, so a miss is unsolicited.
+  uint8_t ip_id_parity;  // 0 or 1, and different on the two replicas.
+  TableGeneration last_generation;  // Only for the worker.
+};
+
+// The part of a session that never changes.
+struct Binding {
+  TenantId tenant{};
+  Ipv4Address inside_address;
+  Ipv4Address remote_address;
+  Ipv4Address public_address;
+  uint16_t inside_port = 0;
+  uint16_t remote_port = 0;
+  uint16_t public_port = 0;
+  SliceId slice{};
+  uint32_t vm_index = 0;
+  TableGeneration generation = 0;  // 0 in an unused entry.
+  packet::Protocol protocol{};
+  uint8_t reserved = 0;
+
+  Endpoint GetInsideEndpoint() const { return {inside_address, inside_port}; }
+  Endpoint GetRemoteEndpoint() const { return {remote_address, remote_port}; }
+  Endpoint GetPublicEndpoint() const { return {public_address, public_port}; }
+};
+
+enum class SessionMode : uint8_t {
+  kPassToWorker,        // For a session that is not known to be committed.
+  kTranslateAndReport,  // Each packet makes a SegmentEvent. For a TCP handshake, or DNS.
+  kTranslate,           // Only a FIN or RST starts events. See Session::control_count.
+};
+
+// From a side's last TCP segment that had an ACK and no RST. They are not validated.
+struct SequenceNumbers {
+  uint32_t sequence_end = 0;
+  uint32_t ack = 0;
+
+  bool operator==(const SequenceNumbers&) const = default;
+};
+
+struct alignas(kCacheLineSize) Session {
+  Versioned<Binding> binding;
+  CoarseTime last_packet_time;               // On CLOCK_BOOTTIME.
+  std::array<uint64_t, 2> sequence_numbers;  // A SequenceNumbers for each sender's Direction.
+  SessionMode mode;
+  // The fast path increments the first for each FIN or RST, and reports every segment until the
+  // worker has copied it to the second. Neither waits for the other.
+  uint8_t control_count;
+  uint8_t settled_control_count;
+};
+static_assert(sizeof(Session) == kCacheLineSize);
+
+inline SequenceNumbers ReadSequenceNumbers(const Session& session, Direction sender) {
+  const uint64_t word = tunnel::LoadShared(session.sequence_numbers[ToNumber(sender)]);
+  return {static_cast<uint32_t>(word), static_cast<uint32_t>(word >> 32)};
+}
+
+inline void WriteSequenceNumbers(Session& session, Direction sender, SequenceNumbers numbers) {
+  tunnel::StoreShared(session.sequence_numbers[ToNumber(sender)],
+                      uint64_t{numbers.ack} << 32 | numbers.sequence_end);
+}
+
+// A packet that the fast path has translated, and that may change its session's state.
+struct SegmentEvent {
+  uint32_t session_index = 0;
+  uint32_t session_version = 0;  // Tells whether the entry still holds the same session.
+  uint32_t sequence = 0;         // For UDP, the first 4 bytes of the payload, if it has as many.
+  SequenceNumbers numbers;
+  std::array<SequenceNumbers, 2> previous_numbers;  // By the sender's Direction.
+  Direction direction{};
+  uint8_t tcp_flags = 0;
+  uint8_t control_count = 0;  // After this segment.
+  uint8_t reserved = 0;
+
+  bool operator==(const SegmentEvent&) const = default;
+};
+
+struct VmLocation {
+  tunnel::AttachmentId attachment;
+  tunnel::MacKey key;
+  Ipv4Address inside_address;
+  bool is_known = false;
+
+  bool operator==(const VmLocation&) const = default;
+};
+
+// Where the sessions of one VM deliver. A move changes this entry alone.
+struct alignas(kCacheLineSize) VmEntry {
+  Versioned<VmLocation> location;
+  // The latest send time that was seen, and in the high half the version of `location` then.
+  uint64_t latest_send_time;
+};
+static_assert(sizeof(VmEntry) == kCacheLineSize);
+
+// A part of the one hash index. See fastpath/index.h.
+struct alignas(kCacheLineSize) Bucket {
+  std::array<uint32_t, 16> entries;
+};
+
+struct alignas(kCacheLineSize) WorkerEntry {
+  // The worker has finished every packet that arrived before this time.
+  uint64_t finished_time_ns;
+  // Probes are not answered from this time on, so routers leave a worker that has stopped.
+  uint64_t heartbeat_end_ns;
+  uint64_t lost_event_count;  // Written by the fast path.
+};
+
+// Constant while the fast path runs.
+struct Settings {
+  std::array<uint64_t, 2> hash_key{};
+  uint64_t max_packet_age_ns = 0;
+  // The token bucket of each account: the time for one token, and for all that it holds.
+  uint64_t worker_packet_interval_ns = 0;
+  uint64_t worker_burst_ns = 0;
+  uint32_t bucket_count = 0;
+  uint32_t worker_count = 0;
+  uint32_t incarnation_low_bits = 0;
+  ShardId shard{};
+  uint16_t tunnel_mtu = 0;
+};
+
+// The table has one entry.
+struct ShardEntry {
+  Settings settings;
+  MapVersion map_version;
+  std::array<Versioned<tunnel::ClusterKey>, kMaxKeyCount> keys;
+  std::array<WorkerEntry, kMaxWorkerCount> workers;
+  std::array<tunnel::Round, kMaxPathCount> probed_rounds;
+  std::array<uint32_t, 1024> ip_id_counters;
+};
+
+// Indexed by CPU, or without XDP by worker. Only the fast path on that CPU writes it.
+struct alignas(kCacheLineSize) CpuEntry {
+  std::array<uint64_t, ToNumber(Counter::kCount)> counters;
+  std::array<tunnel::RoundCounters, kMaxPathCount> paths;
+};
+
+inline void CountOutcome(CpuEntry& cpu, Counter outcome) {
+  const uint64_t index = tunnel::HideValue(ToNumber(outcome));
+  if (index < cpu.counters.size())
+    tunnel::StoreShared(cpu.counters[index], cpu.counters[index] + 1);
+}
+
+// Whose token bucket admits a packet to a worker: a tenant's id, or one of these.
+enum class Account : uint64_t {
+  kUnattributedInbound = uint64_t{1} << 32,  // Such as fragments, which have no ports.
+  kMessages,                                 // Only the worker authenticates them.
+};
+
+}  // namespace shardnat::fastpath

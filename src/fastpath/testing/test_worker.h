@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+
+#include "fastpath/session_writer.h"
+#include "fastpath/slice_writer.h"
+#include "packet/testing/packet_builder.h"
+#include "tunnel/datagram.h"
+
+namespace shardnat::fastpath {
+
+// The same in every run.
+const tunnel::ClusterKey& GetTestKey();
+
+// A flow whose fields are all derived from its number, which is below 2^20.
+struct TestFlow {
+  // A slice has 16 addresses.
+  static Ipv4Prefix GetPrefix(SliceId slice);
+
+  TestFlow(uint32_t number, packet::Protocol protocol, SliceId slice = {},
+           uint32_t vm_count = 1000);
+
+  // These two set the protocol and the endpoints of `spec`.
+  packet::PacketBuffer BuildOutboundPacket(packet::PacketSpec spec = {}) const;
+  packet::PacketBuffer BuildInboundPacket(packet::PacketSpec spec = {}) const;
+  // The datagram that the VM's host sends for `packet`.
+  tunnel::Buffer EncapsulateOutbound(Bytes packet, CoarseTime send_time = 0) const;
+  // The datagram that a router sends for `packet`.
+  tunnel::Buffer EncapsulateInbound(Bytes packet) const;
+  VmLocation GetLocation() const;
+
+  tunnel::AttachmentId attachment;
+  Binding binding;
+};
+
+// The writers of one worker, which owns the slice with the worker's index as its id. The slice's
+// table is active and complete, and its lease and the worker's heartbeat never end.
+class TestWorker {
+ public:
+  TestWorker(const TableSet& tables, uint32_t worker_index);
+
+  // Also sets the location of the flow's VM.
+  std::optional<SessionIndex> AddSession(const TestFlow& flow,
+                                         SessionMode mode = SessionMode::kTranslate);
+  void SetLocation(VmId vm, const VmLocation& location);
+
+  std::map<VmId, VmLocation> locations;
+  VmWriter vms;
+  SessionWriter sessions;
+  SliceWriter slice;
+  TableGeneration generation;  // Of the sessions that AddSession() adds.
+};
+
+}  // namespace shardnat::fastpath

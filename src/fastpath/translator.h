@@ -1,0 +1,305 @@
+#pragma once
+
+// The fast path of a shard. This one header runs as the XDP program, in a worker without XDP, and
+// in the simulator. It translates the plain TCP and UDP packets of committed sessions, answers
+// probes, and decides which other packets a worker gets.
+
+#include "fastpath/ip_id.h"
+#include "fastpath/probe_responder.h"
+#include "fastpath/table_reader.h"
+#include "fastpath/token_bucket.h"
+#include "fastpath/verdict.h"
+
+namespace shardnat::fastpath {
+
+// Processes one packet. `Memory` is as for TableReader, and also has `GetTokenBucket(Account)`,
+// which returns a uint64_t* to a value that starts as 0, or null.
+template <typename Memory>
+class Translator {
+ public:
+  // `now_ns` is on CLOCK_BOOTTIME. The result is written to `verdict`, which must be new.
+  Translator(Memory& memory, ShardEntry& shard, uint64_t now_ns, Verdict& verdict)
+      : memory_(memory),
+        shard_(shard),
+        tables_(memory, shard),
+        now_ns_(now_ns),
+        verdict_(verdict) {}
+
+  // Takes the untrusted payload of a datagram for a tunnel port, and counts it on `cpu`.
+  void ProcessDatagram(uint8_t* datagram, const uint8_t* end, CpuEntry& cpu) {
+    if (datagram + 1 <= end && datagram[0] != tunnel::kVersion) {
+      verdict_.outcome = Counter::kPassedToKernel;  // The control links share the port.
+      return;
+    }
+    if (datagram + sizeof(tunnel::HopHeader) > end) return;
+    const auto hop = LoadUnaligned<tunnel::HopHeader>(datagram);
+    if (hop.type == tunnel::Type::kProbe) {
+      verdict_.outcome = AnswerProbe(memory_, shard_, now_ns_, datagram, end);
+      return;
+    }
+    verdict_.outcome = RouteDatagram(hop, datagram, end);
+    const uint64_t path = tunnel::HideValue(ToNumber(hop.path));
+    if (path < kMaxPathCount &&
+        tunnel::IsCurrentRound(hop.round, tunnel::LoadShared(shard_.probed_rounds[path]))) {
+      cpu.paths[path].CountDatagram(hop, verdict_.outcome == Counter::kPassedToWorker);
+    }
+  }
+
+  // Takes an untrusted IPv4 packet that has arrived outside the tunnel.
+  void ProcessPlainPacket(uint8_t* ip_header, const uint8_t* end) {
+    verdict_.outcome = Counter::kPassedToKernel;
+    if (ip_header + packet::ipv4::kMinHeaderSize > end) return;
+    slice_id_ = tables_.FindSlice({Load32(ip_header + packet::ipv4::kDestinationOffset)});
+    if (slice_id_ != tunnel::kAnySlice) verdict_.outcome = ProcessInbound(ip_header, end);
+  }
+
+ private:
+  using Protocol = packet::Protocol;
+
+  Counter RouteDatagram(const tunnel::HopHeader& hop, uint8_t* datagram, const uint8_t* end) {
+    if (uint64_t{hop.age_us} * 1000 > shard_.settings.max_packet_age_ns)
+      return Counter::kStaleDatagram;
+    slice_id_ = hop.slice;
+    if (hop.type == tunnel::Type::kOutbound) return ProcessOutbound(datagram, end);
+    if (hop.type == tunnel::Type::kInbound) return ProcessInbound(datagram + sizeof(hop), end);
+    return tunnel::IsAddressedToSlice(hop.type) ? PassToWorker(Account::kMessages)
+                                                : Counter::kMalformedDatagram;
+  }
+
+  Counter ProcessOutbound(uint8_t* datagram, const uint8_t* end) {
+    uint8_t* ip_header = datagram + sizeof(tunnel::AttachedHeader);
+    if (ip_header + packet::ipv4::kMinHeaderSize > end) return Counter::kMalformedDatagram;
+    // An outbound packet needs no delivery header, and the stack of a BPF program is small.
+    tunnel::AttachedHeader& header = verdict_.delivery;
+    header = LoadUnaligned<tunnel::AttachedHeader>(datagram);
+    const TenantId tenant = header.attachment.tenant;
+    packet_ = SummarizePacket(ip_header, end);
+    slice_ = tables_.ReadSlice(slice_id_, now_ns_);
+    if (packet_.shape == PacketShape::kTranslatable) {
+      tables_.FindSession(
+          IndexKey::ForFlow(shard_.settings, tenant, packet_.protocol, packet_.source,
+                            packet_.destination),
+          [&](const Binding& binding) {
+            return HasProtocolAndTable(binding) && binding.tenant == tenant &&
+                   binding.GetInsideEndpoint() == packet_.source &&
+                   binding.GetRemoteEndpoint() == packet_.destination;
+          },
+          match_);
+    }
+
+    // Any other attachment may be a move, a superseded host or another VM. The worker decides.
+    const bool is_known_sender =
+        match_.vm != nullptr && match_.location.attachment == header.attachment;
+    if (!is_known_sender && !DeriveKey(header.attachment, ip_header, match_.location.key)) {
+      return Counter::kUnauthenticDatagram;
+    }
+    if (header.stamp.type != tunnel::Type::kOutbound ||
+        header.mac != tunnel::ComputePacketMac(match_.location.key, header.stamp, ip_header, end)) {
+      return Counter::kUnauthenticDatagram;
+    }
+    if (!is_known_sender) return PassToWorker(tenant);
+    if (!RecordSendTime(header.stamp.send_time)) return Counter::kStaleDatagram;
+    if (!TryTranslate<Direction::kOutbound>(ip_header, end)) return PassToWorker(tenant);
+    if ((Load16(ip_header + packet::ipv4::kFragmentFieldOffset) & packet::ipv4::kDontFragment) ==
+        0) {
+      packet::ReplaceIpId(ip_header,
+                          AllocateIpId(shard_, match_.binding.public_address,
+                                       match_.binding.remote_address, slice_.ip_id_parity));
+    }
+    return Counter::kOutboundTranslated;
+  }
+
+  Counter ProcessInbound(uint8_t* ip_header, const uint8_t* end) {
+    packet_ = SummarizePacket(ip_header, end);
+    if (packet_.shape == PacketShape::kUnsupported) return Counter::kUnsupportedPacket;
+    if (packet_.shape == PacketShape::kUnknownFlow) {
+      return PassToWorker(Account::kUnattributedInbound);
+    }
+    slice_ = tables_.ReadSlice(slice_id_, now_ns_);
+    const IndexKey key = IndexKey::ForPublicEndpoint(shard_.settings, packet_.destination);
+    tables_.FindSession(
+        key,
+        [&](const Binding& binding) {
+          return HasProtocolAndTable(binding) &&
+                 binding.GetPublicEndpoint() == packet_.destination &&
+                 binding.GetRemoteEndpoint() == packet_.source;
+        },
+        match_);
+    if (match_.session == nullptr) {
+      return slice_.has_lease && slice_.is_complete && tables_.IsCurrent(slice_id_, slice_)
+                 ? Counter::kUnsolicitedPacket
+                 : PassToWorker(Account::kUnattributedInbound);
+    }
+    if (packet_.shape != PacketShape::kTranslatable || match_.vm == nullptr ||
+        packet_.size > shard_.settings.tunnel_mtu ||
+        !TryTranslate<Direction::kInbound>(ip_header, end)) {
+      return PassToWorker(match_.binding.tenant);
+    }
+    verdict_.source_port = tunnel::GetSourcePort(key.GetHash() >> 10);
+    WriteDeliveryHeader(ip_header, end);
+    return Counter::kInboundTranslated;
+  }
+
+  bool HasProtocolAndTable(const Binding& binding) const {
+    return binding.protocol == packet_.protocol && binding.slice == slice_id_ &&
+           binding.generation == slice_.generation;
+  }
+
+  bool DeriveKey(const tunnel::AttachmentId& attachment, const uint8_t* ip_header,
+                 tunnel::MacKey& key) const {
+    tunnel::ClusterKey cluster_key;
+    if (!tables_.FindKey(attachment.key_id, cluster_key)) return false;
+    key = tunnel::DeriveAttachmentKey(cluster_key.attachment_key, attachment,
+                                      {Load32(ip_header + packet::ipv4::kSourceOffset)});
+    return true;
+  }
+
+  // Returns false if the attachment has sent a datagram that is later by over the maximum age.
+  bool RecordSendTime(CoarseTime send_time) {
+    const uint64_t latest = tunnel::LoadShared(match_.vm->latest_send_time);
+    const auto advance = static_cast<int32_t>(send_time - static_cast<CoarseTime>(latest));
+    if (latest >> 32 != match_.location_version || advance > 0) {
+      tunnel::StoreShared(match_.vm->latest_send_time,
+                          uint64_t{match_.location_version} << 32 | send_time);
+      return true;
+    }
+    return -int64_t{advance} <= tunnel::ToCoarseTime(shard_.settings.max_packet_age_ns) + 1;
+  }
+
+  // Returns false, with the packet unchanged, if only the worker may translate it.
+  template <Direction kDirection>
+  bool TryTranslate(uint8_t* ip_header, const uint8_t* end) {
+    if (!slice_.has_lease || match_.mode == SessionMode::kPassToWorker) return false;
+    uint8_t* transport = ip_header + kTransportOffset;
+    if (packet_.protocol == Protocol::kTcp) {
+      if (transport + packet::tcp::kMinHeaderSize > end) return false;
+      if ((transport[packet::tcp::kFlagsOffset] & packet::tcp::kSyn) != 0 &&
+          (kDirection == Direction::kOutbound || !TryClampSynAck(transport, end))) {
+        return false;
+      }
+      TrackSegment(kDirection, transport);
+      RewriteHeaders<kDirection>(ip_header, Protocol::kTcp, packet::tcp::kMinHeaderSize);
+    } else {
+      if (transport + packet::udp::kHeaderSize > end) return false;
+      TrackDatagram(kDirection, transport + packet::udp::kHeaderSize, end);
+      RewriteHeaders<kDirection>(ip_header, Protocol::kUdp, packet::udp::kHeaderSize);
+    }
+    tunnel::StoreShared(match_.session->last_packet_time, tunnel::ToCoarseTime(now_ns_));
+    verdict_.packet_size = packet_.size;
+    SelectWorker();
+    return true;
+  }
+
+  // Only the SYN-ACK of a handshake that the worker expects, and only with the MSS as its first
+  // option, as all common stacks send it.
+  bool TryClampSynAck(uint8_t* tcp_header, const uint8_t* end) const {
+    namespace tcp = packet::tcp;
+    if (match_.mode != SessionMode::kTranslateAndReport ||
+        (tcp_header[tcp::kFlagsOffset] & tcp::kAck) == 0) {
+      return false;
+    }
+    if (tcp::GetHeaderSize(tcp_header) == tcp::kMinHeaderSize) return true;
+    const uint8_t* option = tcp_header + tcp::kMinHeaderSize;
+    if (option + packet::kMssOptionSize > end || option[0] != packet::kMssOption ||
+        option[1] != packet::kMssOptionSize) {
+      return false;
+    }
+    packet::ClampMssOption(tcp_header, tcp::kMinHeaderSize,
+                           shard_.settings.tunnel_mtu - kTransportOffset - tcp::kMinHeaderSize);
+    return true;
+  }
+
+  void TrackSegment(Direction direction, const uint8_t* tcp_header) {
+    namespace tcp = packet::tcp;
+    Session& session = *match_.session;
+    const uint8_t flags = tcp_header[tcp::kFlagsOffset];
+    const uint32_t sequence = Load32(tcp_header + tcp::kSequenceOffset);
+    const uint32_t length = packet_.size - kTransportOffset - tcp::GetHeaderSize(tcp_header) +
+                            (flags & tcp::kSyn) / tcp::kSyn + (flags & tcp::kFin) / tcp::kFin;
+    const SequenceNumbers numbers{sequence + length, Load32(tcp_header + tcp::kAckOffset)};
+    const bool is_control = (flags & (tcp::kFin | tcp::kRst)) != 0;
+    const uint8_t control_count = tunnel::LoadShared(session.control_count) + is_control;
+    if (is_control) tunnel::StoreShared(session.control_count, control_count);
+    if (is_control || match_.mode == SessionMode::kTranslateAndReport ||
+        control_count != tunnel::LoadShared(session.settled_control_count)) {
+      SegmentEvent& event = StartEvent(direction);
+      event.sequence = sequence;
+      event.numbers = numbers;
+      event.previous_numbers = {ReadSequenceNumbers(session, Direction::kOutbound),
+                                ReadSequenceNumbers(session, Direction::kInbound)};
+      event.tcp_flags = flags;
+      event.control_count = control_count;
+    }
+    if ((flags & (tcp::kAck | tcp::kRst)) == tcp::kAck) {
+      WriteSequenceNumbers(session, direction, numbers);
+    }
+  }
+
+  void TrackDatagram(Direction direction, const uint8_t* payload, const uint8_t* end) {
+    if (match_.mode != SessionMode::kTranslateAndReport) return;
+    SegmentEvent& event = StartEvent(direction);
+    constexpr size_t kMinSize = kTransportOffset + packet::udp::kHeaderSize + sizeof(uint32_t);
+    if (packet_.size >= kMinSize && payload + sizeof(uint32_t) <= end) {
+      event.sequence = Load32(payload);
+    }
+  }
+
+  SegmentEvent& StartEvent(Direction direction) {
+    verdict_.has_event = true;
+    verdict_.event.session_index = match_.session_index;
+    verdict_.event.session_version = match_.session_version;
+    verdict_.event.direction = direction;
+    return verdict_.event;
+  }
+
+  template <Direction kDirection>
+  void RewriteHeaders(uint8_t* ip_header, Protocol protocol, size_t transport_header_size) const {
+    constexpr bool kIsOutbound = kDirection == Direction::kOutbound;
+    const Binding& binding = match_.binding;
+    packet::DecrementTtl(
+        ip_header, packet::ReplaceEndpoint(
+                       ip_header, protocol, ip_header + kTransportOffset, transport_header_size,
+                       kIsOutbound ? packet::kSourceOffsets : packet::kDestinationOffsets,
+                       kIsOutbound ? binding.GetPublicEndpoint() : binding.GetInsideEndpoint()));
+  }
+
+  void WriteDeliveryHeader(const uint8_t* ip_header, const uint8_t* end) {
+    tunnel::AttachedHeader& header = verdict_.delivery;
+    header.hop.type = tunnel::Type::kDelivery;
+    header.hop.slice = slice_id_;
+    header.attachment = match_.location.attachment;
+    header.stamp = {.send_time = tunnel::ToCoarseTime(now_ns_),
+                    .map_version = tunnel::LoadShared(shard_.map_version),
+                    .type = tunnel::Type::kDelivery,
+                    .shard = shard_.settings.shard,
+                    .incarnation_low_bits = shard_.settings.incarnation_low_bits};
+    header.mac = tunnel::ComputePacketMac(match_.location.key, header.stamp, ip_header, end);
+  }
+
+  void SelectWorker() {
+    verdict_.worker_index = uint32_t{ToNumber(slice_id_)} % shard_.settings.worker_count;
+  }
+
+  Counter PassToWorker(TenantId tenant) { return PassToWorker(Account{ToNumber(tenant)}); }
+  Counter PassToWorker(Account account) {
+    SelectWorker();
+    uint64_t* bucket = memory_.GetTokenBucket(account);
+    const Settings& settings = shard_.settings;
+    return bucket == nullptr || TryTakeToken(*bucket, now_ns_, settings.worker_packet_interval_ns,
+                                             settings.worker_burst_ns)
+               ? Counter::kPassedToWorker
+               : Counter::kWorkerRateLimit;
+  }
+
+  Memory& memory_;
+  ShardEntry& shard_;
+  const TableReader<Memory> tables_;
+  const uint64_t now_ns_;
+  Verdict& verdict_;
+  SliceId slice_id_{};
+  SliceState slice_;
+  PacketSummary packet_;
+  SessionMatch match_;
+};
+
+}  // namespace shardnat::fastpath

@@ -1,0 +1,361 @@
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "fastpath/native_fast_path.h"
+#include "fastpath/shard_writer.h"
+#include "fastpath/testing/test_worker.h"
+#include "tunnel/keys.h"
+
+namespace shardnat::fastpath {
+namespace {
+
+using packet::PacketBuffer;
+using packet::PacketSpec;
+using packet::Protocol;
+using tunnel::Buffer;
+namespace tcp = packet::tcp;
+
+class TranslatorTest : public testing::Test {
+ protected:
+  Verdict Process(Buffer datagram) {
+    output_ = std::move(datagram);
+    return path_.ProcessDatagram(now_, output_);
+  }
+  Verdict SendOutbound(const TestFlow& flow, const PacketSpec& spec = {}, CoarseTime time = 0) {
+    return Process(flow.EncapsulateOutbound(flow.BuildOutboundPacket(spec), time));
+  }
+  Verdict SendInbound(const TestFlow& flow, const PacketSpec& spec = {}) {
+    return Process(flow.EncapsulateInbound(flow.BuildInboundPacket(spec)));
+  }
+  // The packet after a tunnel header of type Header in the last datagram.
+  template <typename Header>
+  PacketBuffer GetPacket() const {
+    return {output_.begin() + sizeof(Header), output_.end()};
+  }
+  void ExpectOutcomes(const TestFlow& flow, Counter outbound, Counter inbound) {
+    EXPECT_EQ(GetName(SendOutbound(flow).outcome), GetName(outbound));
+    EXPECT_EQ(GetName(SendInbound(flow).outcome), GetName(inbound));
+  }
+  void ExpectTranslated(const TestFlow& flow) {
+    ExpectOutcomes(flow, Counter::kOutboundTranslated, Counter::kInboundTranslated);
+  }
+  void ExpectPassedToWorker(const TestFlow& flow) {
+    ExpectOutcomes(flow, Counter::kPassedToWorker, Counter::kPassedToWorker);
+  }
+  void SendOnPath(Buffer datagram, tunnel::Round round, uint8_t packet_class,
+                  NativeFastPath& path) {
+    auto hop = *tunnel::ReadHeader<tunnel::HopHeader>(datagram);
+    hop.path = kPath;
+    hop.round = round;
+    hop.packet_class = packet_class;
+    StoreUnaligned(datagram.data(), hop);
+    path.ProcessDatagram(now_, datagram);
+  }
+  std::optional<tunnel::Probe> SendProbe(tunnel::Round round) {
+    Buffer probe;
+    tunnel::AppendProbe(kPath, round, GetTestKey().id, GetTestKey().probe_key, probe);
+    if (Process(probe).outcome != Counter::kProbeAnswered) return std::nullopt;
+    return tunnel::ReadHeader<tunnel::Probe>(output_);
+  }
+
+  static constexpr tunnel::PathIndex kPath{3};
+  static constexpr uint32_t kBurstSize = 100;
+  const Config config_{.worker_count = 2,
+                       .session_capacity = 200,
+                       .vm_capacity = 400,
+                       .slice_capacity = 8,
+                       .worker_packet_rate = 10 * kBurstSize};
+  Time now_{1000s};
+  Random random_{1};
+  nat::Arena arena_;
+  const TableSet tables_ = TableSet::Allocate(config_, random_, arena_);
+  TestWorker worker_{tables_, 0};
+  TestWorker other_worker_{tables_, 1};
+  NativeFastPath path_{tables_, 0};
+  const TestFlow flow_{1, Protocol::kTcp};
+  const SessionIndex index_ = *worker_.AddSession(flow_);
+  Buffer output_;
+};
+
+TEST_F(TranslatorTest, PacketsOfASessionAreTranslatedBothWays) {
+  const Binding& binding = flow_.binding;
+  EXPECT_EQ(SendOutbound(flow_, {.payload = "request"}).outcome, Counter::kOutboundTranslated);
+  EXPECT_EQ(GetPacket<tunnel::AttachedHeader>(),
+            packet::BuildPacket({.source = binding.GetPublicEndpoint(),
+                                 .destination = binding.GetRemoteEndpoint(),
+                                 .payload = "request",
+                                 .ttl = 63}));
+
+  RaiseMapVersion(tables_, 5);
+  RaiseMapVersion(tables_, 4);
+  const Verdict verdict = SendInbound(flow_, {.payload = "response"});
+  const PacketBuffer reply = GetPacket<tunnel::HopHeader>();
+  EXPECT_EQ(reply, packet::BuildPacket({.source = binding.GetRemoteEndpoint(),
+                                        .destination = binding.GetInsideEndpoint(),
+                                        .payload = "response",
+                                        .ttl = 63}));
+  EXPECT_EQ(verdict.packet_size, reply.size());
+  EXPECT_EQ(verdict.delivery.attachment, flow_.attachment);
+  EXPECT_EQ(verdict.delivery.stamp.map_version, 5);
+  EXPECT_TRUE(tunnel::IsAuthentic(verdict.delivery, flow_.GetLocation().key, reply));
+  EXPECT_FALSE(verdict.has_event);
+}
+
+TEST_F(TranslatorTest, PlainPacketIsTranslatedOnlyForASliceOfTheShard) {
+  PacketBuffer reply = flow_.BuildInboundPacket();
+  EXPECT_EQ(path_.ProcessPlainPacket(now_, reply).outcome, Counter::kInboundTranslated);
+  reply = TestFlow(1, Protocol::kTcp, SliceId{2}).BuildInboundPacket();
+  EXPECT_EQ(path_.ProcessPlainPacket(now_, reply).outcome, Counter::kPassedToKernel);
+}
+
+TEST_F(TranslatorTest, UncommittedSessionWaitsInTheWorker) {
+  const TestFlow flow(2, Protocol::kUdp, SliceId{1});
+  const SessionIndex index = *other_worker_.AddSession(flow, SessionMode::kPassToWorker);
+  ExpectPassedToWorker(flow);
+  EXPECT_EQ(SendInbound(flow).worker_index, 1);
+  EXPECT_EQ(GetPacket<tunnel::HopHeader>(), flow.BuildInboundPacket());
+  other_worker_.sessions.SetMode(index, SessionMode::kTranslate);
+  ExpectTranslated(flow);
+}
+
+TEST_F(TranslatorTest, NothingIsTranslatedOrDroppedAfterTheLease) {
+  worker_.slice.SetLeaseEnd(now_ + 1ns);
+  ExpectTranslated(flow_);
+  now_ += 1ns;
+  ExpectPassedToWorker(flow_);
+  ExpectPassedToWorker(TestFlow(2, Protocol::kTcp));
+}
+
+TEST_F(TranslatorTest, ReplyIsUnsolicitedOnlyIfTheTableIsComplete) {
+  worker_.sessions.RemoveSession(index_);
+  ExpectOutcomes(flow_, Counter::kPassedToWorker, Counter::kUnsolicitedPacket);
+  worker_.slice.SetComplete(false);
+  ExpectPassedToWorker(flow_);
+}
+
+TEST_F(TranslatorTest, EveryFieldOfTheFlowMustMatch) {
+  const auto expect_miss = [&](auto change, Counter inbound) {
+    TestFlow flow = flow_;
+    change(flow);
+    ExpectOutcomes(flow, Counter::kPassedToWorker, inbound);
+  };
+  expect_miss([](TestFlow& flow) { ++flow.binding.remote_port; }, Counter::kUnsolicitedPacket);
+  expect_miss([](TestFlow& flow) { ++flow.binding.remote_address.value; },
+              Counter::kUnsolicitedPacket);
+  expect_miss([](TestFlow& flow) { flow.binding.protocol = Protocol::kUdp; },
+              Counter::kUnsolicitedPacket);
+  expect_miss([](TestFlow& flow) { flow.binding.slice = SliceId{1}; }, Counter::kUnsolicitedPacket);
+  expect_miss([](TestFlow& flow) { flow.attachment.tenant = TenantId{99}; },
+              Counter::kInboundTranslated);
+  expect_miss([](TestFlow& flow) { flow.attachment.vm = VmId{99}; }, Counter::kInboundTranslated);
+  expect_miss([](TestFlow& flow) { ++flow.binding.inside_port; }, Counter::kInboundTranslated);
+}
+
+TEST_F(TranslatorTest, NewTableReplacesAllSessionsAtOnce) {
+  worker_.generation = worker_.slice.CreateGeneration();
+  const TestFlow next_flow(2, Protocol::kTcp);
+  worker_.AddSession(next_flow);
+  ExpectTranslated(flow_);
+  ExpectOutcomes(next_flow, Counter::kPassedToWorker, Counter::kUnsolicitedPacket);
+  worker_.slice.ActivateTable(worker_.generation, /*is_complete=*/true);
+  ExpectTranslated(next_flow);
+  ExpectOutcomes(flow_, Counter::kPassedToWorker, Counter::kUnsolicitedPacket);
+}
+
+TEST_F(TranslatorTest, HostCannotSendForAnotherAttachment) {
+  // A host has the key of its own attachment only.
+  TestFlow attacker = flow_;
+  ++attacker.attachment.host_address.value;
+  Buffer datagram = attacker.EncapsulateOutbound(flow_.BuildOutboundPacket());
+  StoreUnaligned(&datagram[offsetof(tunnel::AttachedHeader, attachment)], flow_.attachment);
+  EXPECT_EQ(Process(datagram).outcome, Counter::kUnauthenticDatagram);
+
+  TestFlow neighbor = flow_;
+  ++neighbor.binding.inside_address.value;
+  EXPECT_EQ(Process(flow_.EncapsulateOutbound(neighbor.BuildOutboundPacket())).outcome,
+            Counter::kUnauthenticDatagram);
+}
+
+TEST_F(TranslatorTest, MoveRedirectsRepliesAndLeavesThePreviousHostToTheWorker) {
+  TestFlow moved = flow_;
+  ++moved.attachment.move_counter;
+  ++moved.attachment.host_address.value;
+  EXPECT_EQ(SendOutbound(flow_, {}, /*time=*/1'000'000).outcome, Counter::kOutboundTranslated);
+  EXPECT_EQ(SendOutbound(moved).outcome, Counter::kPassedToWorker);
+  worker_.SetLocation(moved.attachment.vm, moved.GetLocation());
+  ExpectTranslated(moved);  // Although the new host's clock is behind.
+  EXPECT_EQ(SendInbound(flow_).delivery.attachment, moved.attachment);
+  EXPECT_EQ(SendOutbound(flow_).outcome, Counter::kPassedToWorker);
+  worker_.SetLocation(moved.attachment.vm, {});
+  ExpectPassedToWorker(moved);
+}
+
+TEST_F(TranslatorTest, RemovedKeyAuthenticatesNothingAndTheOthersStay) {
+  const std::array keys = {tunnel::DeriveClusterKey({2}), GetTestKey()};
+  const TestFlow new_flow(2, Protocol::kUdp);
+  SetClusterKeys(tables_, keys);
+  SetClusterKeys(tables_, std::span(keys).last(1));
+  EXPECT_EQ(SendOutbound(new_flow).outcome, Counter::kPassedToWorker);
+  SetClusterKeys(tables_, std::span(keys).first(1));
+  EXPECT_EQ(SendOutbound(new_flow).outcome, Counter::kUnauthenticDatagram);
+  EXPECT_FALSE(SendProbe(1));
+}
+
+TEST_F(TranslatorTest, CapturedDatagramIsStaleOnceItsVmHasSentALaterOne) {
+  constexpr CoarseTime kStart = UINT32_MAX - 5;  // The clock wraps.
+  const auto send_at = [&](Duration time) {
+    return SendOutbound(flow_, {}, kStart + tunnel::ToCoarseTime(time.count())).outcome;
+  };
+  EXPECT_EQ(send_at(0s), Counter::kOutboundTranslated);
+  EXPECT_EQ(send_at(config_.max_packet_age), Counter::kOutboundTranslated);
+  EXPECT_EQ(send_at(0s), Counter::kOutboundTranslated);
+  EXPECT_EQ(send_at(config_.max_packet_age + 200ms), Counter::kOutboundTranslated);
+  EXPECT_EQ(send_at(0s), Counter::kStaleDatagram);
+}
+
+TEST_F(TranslatorTest, DatagramAboveTheMaximumAgeIsDropped) {
+  Buffer datagram = flow_.EncapsulateInbound(flow_.BuildInboundPacket());
+  StoreUnaligned<uint32_t>(&datagram[offsetof(tunnel::HopHeader, age_us)], 1'000'001);
+  EXPECT_EQ(Process(datagram).outcome, Counter::kStaleDatagram);
+}
+
+TEST_F(TranslatorTest, FinReportsSegmentsUntilTheWorkerHasSettledIt) {
+  SendOutbound(flow_, {.sequence = 100, .ack = 500, .payload = "abc"});
+  SendInbound(flow_, {.sequence = 500, .ack = 103});
+  const Verdict fin =
+      SendOutbound(flow_, {.tcp_flags = tcp::kFin | tcp::kAck, .sequence = 103, .ack = 500});
+  ASSERT_TRUE(fin.has_event);
+  EXPECT_EQ(fin.outcome, Counter::kOutboundTranslated);
+  EXPECT_EQ(fin.event.numbers, (SequenceNumbers{104, 500}));
+  EXPECT_EQ(fin.event.previous_numbers, (std::array<SequenceNumbers, 2>{{{103, 500}, {500, 103}}}));
+  const Verdict ack = SendInbound(flow_, {.sequence = 500, .ack = 104});
+  ASSERT_TRUE(ack.has_event);
+
+  // A RST that passes before the worker has read those events is not settled with them.
+  const Verdict reset = SendInbound(flow_, {.tcp_flags = tcp::kRst, .sequence = 9999});
+  worker_.sessions.SettleEvents(ack.event);
+  EXPECT_TRUE(SendOutbound(flow_).has_event);
+  worker_.sessions.SettleEvents(reset.event);
+  EXPECT_FALSE(SendOutbound(flow_).has_event);
+  EXPECT_EQ(worker_.sessions.GetSequenceNumbers(index_, Direction::kInbound),
+            (SequenceNumbers{500, 104}));
+
+  EXPECT_EQ(worker_.sessions.FindBinding(fin.event)->public_port, flow_.binding.public_port);
+  worker_.sessions.RemoveSession(index_);
+  ASSERT_EQ(worker_.AddSession(flow_), index_);
+  EXPECT_EQ(worker_.sessions.FindBinding(fin.event), nullptr);
+}
+
+TEST_F(TranslatorTest, OnlyAnExpectedSynAckIsTranslated) {
+  const PacketSpec syn_ack{.tcp_flags = tcp::kSyn | tcp::kAck, .tcp_options = {2, 4, 0x05, 0xb4}};
+  EXPECT_EQ(SendInbound(flow_, syn_ack).outcome, Counter::kPassedToWorker);
+  worker_.sessions.SetMode(index_, SessionMode::kTranslateAndReport);
+  EXPECT_EQ(SendOutbound(flow_, {.tcp_flags = tcp::kSyn}).outcome, Counter::kPassedToWorker);
+  EXPECT_TRUE(SendInbound(flow_, syn_ack).has_event);
+  EXPECT_EQ(Load16(&output_[output_.size() - 2]), 1360);
+  EXPECT_TRUE(packet::HasValidChecksums(GetPacket<tunnel::HopHeader>()));
+}
+
+TEST_F(TranslatorTest, LastPacketTimeIsNeverEarly) {
+  EXPECT_EQ(worker_.sessions.GetLastPacketTime(index_, now_), std::nullopt);
+  SendInbound(flow_);
+  const Time time = *worker_.sessions.GetLastPacketTime(index_, now_ + 100h);
+  EXPECT_GE(time, now_);
+  EXPECT_LT(time, now_ + 68ms);
+}
+
+TEST_F(TranslatorTest, ReplicasUseDisjointIpIds) {
+  std::set<uint16_t> ids;
+  for (const bool parity : {false, true}) {
+    worker_.slice.SetIpIdParity(parity);
+    for (int count = 0; count < 1 << 15; ++count) {
+      SendOutbound(flow_, {.dont_fragment = false});
+      ids.insert(Load16(&output_[sizeof(tunnel::AttachedHeader) + packet::ipv4::kIdOffset]));
+    }
+  }
+  EXPECT_EQ(ids.size(), 1 << 16);
+}
+
+TEST_F(TranslatorTest, FloodUsesOnlyItsOwnTenantsTokens) {
+  const TestFlow flood(2, Protocol::kUdp);
+  const auto count_admitted = [&](const TestFlow& flow) {
+    uint32_t count = 0;
+    for (int index = 0; index < 1000; ++index) {
+      count += SendOutbound(flow).outcome == Counter::kPassedToWorker;
+    }
+    return count;
+  };
+  EXPECT_EQ(count_admitted(flood), kBurstSize);
+  EXPECT_EQ(count_admitted(TestFlow(3, Protocol::kUdp)), kBurstSize);
+  now_ += 10ms;
+  EXPECT_EQ(count_admitted(flood), 10);
+  const TestFlow established(2, Protocol::kTcp);
+  worker_.AddSession(established);
+  ExpectTranslated(established);
+}
+
+TEST_F(TranslatorTest, IcmpErrorReachesTheWorkerOnlyIfItQuotesASession) {
+  const auto send_error = [&](Endpoint quoted_source) {
+    const PacketBuffer quote = packet::BuildPacket(
+        {.source = quoted_source, .destination = flow_.binding.GetRemoteEndpoint()});
+    return Process(flow_.EncapsulateInbound(
+                       packet::BuildPacket({.protocol = Protocol::kIcmp,
+                                            .source = {Ipv4Address::FromOctets(192, 0, 2, 1)},
+                                            .destination = quoted_source,
+                                            .icmp_type = packet::icmp::kDestinationUnreachable,
+                                            .payload = std::string(AsStringView(quote))})))
+        .outcome;
+  };
+  EXPECT_EQ(send_error(flow_.binding.GetPublicEndpoint()), Counter::kPassedToWorker);
+  EXPECT_EQ(send_error({flow_.binding.public_address, 9}), Counter::kUnsolicitedPacket);
+}
+
+TEST_F(TranslatorTest, FullTableRefusesASessionAndReusesFreedEntries) {
+  for (uint32_t number = 2; number <= config_.session_capacity / 2; ++number) {
+    ASSERT_TRUE(worker_.AddSession(TestFlow(number, Protocol::kUdp)));
+  }
+  const TestFlow last_flow(1000, Protocol::kUdp);
+  EXPECT_FALSE(worker_.AddSession(last_flow));
+  EXPECT_TRUE(other_worker_.AddSession(TestFlow(1, Protocol::kUdp, SliceId{1})));
+  worker_.sessions.RemoveSession(index_);
+  EXPECT_TRUE(worker_.AddSession(last_flow));
+  ExpectTranslated(last_flow);
+}
+
+TEST_F(TranslatorTest, EchoSumsTheRoundsOfAllCpus) {
+  constexpr tunnel::Round kRound = UINT32_MAX;
+  NativeFastPath other_cpu(tables_, 1);
+  const Buffer translated = flow_.EncapsulateInbound(flow_.BuildInboundPacket());
+  const Buffer first_packet =
+      flow_.EncapsulateOutbound(flow_.BuildOutboundPacket({.tcp_flags = tcp::kSyn}));
+  ASSERT_TRUE(SendProbe(kRound - 1));
+  SendOnPath(translated, kRound, 0, path_);
+  SendOnPath(first_packet, kRound, 5, other_cpu);
+  SendOnPath(translated, kRound + 1, 1, path_);          // It overtakes the probe.
+  SendOnPath(translated, kRound + (1 << 20), 1, path_);  // From someone who guesses the round.
+  std::optional<tunnel::Probe> echo = SendProbe(kRound);
+  ASSERT_TRUE(echo);
+  EXPECT_TRUE(tunnel::IsAuthentic(*echo, GetTestKey().probe_key));
+  EXPECT_EQ(echo->rounds[0], (tunnel::RoundReport{1 << 5, 2}));
+  EXPECT_EQ(Process(output_).outcome, Counter::kMalformedDatagram);  // An echo is not answered.
+
+  SendOnPath(translated, kRound, 2, other_cpu);  // The probe has overtaken it.
+  echo = SendProbe(kRound + 1);
+  EXPECT_EQ(echo->rounds[0], (tunnel::RoundReport{0, 1}));
+  EXPECT_EQ(echo->rounds[1], (tunnel::RoundReport{1 << 5, 3}));
+  EXPECT_EQ(SendProbe(kRound + 16)->rounds[0], tunnel::RoundReport());
+}
+
+TEST_F(TranslatorTest, EchoReportsTheSlowestWorkerUntilItsHeartbeatEnds) {
+  EXPECT_EQ(SendProbe(1)->worker_lag_us, 0);
+  ReportWorkerProgress(tables_, 1, now_ - 3ms, now_ + 100ms);
+  now_ += 99ms;
+  EXPECT_EQ(SendProbe(2)->worker_lag_us, 102'000);
+  now_ += 1ms;
+  EXPECT_FALSE(SendProbe(3));
+  ExpectTranslated(flow_);
+}
+
+}  // namespace
+}  // namespace shardnat::fastpath

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <cstdint>
+
+#include "fastpath/tables.h"
+
+namespace shardnat::fastpath {
+
+// What the caller of the fast path must do with a packet.
+struct Verdict {
+  // kOutboundTranslated: send the packet, without its tunnel header, to the internet.
+  // kInboundTranslated: send `delivery`, followed by the packet, to the attachment's host.
+  // kPassedToWorker: give the unchanged input to the worker `worker_index`.
+  // kPassedToKernel: the packet is not for a slice of this shard.
+  // kProbeAnswered: return the datagram to its sender.
+  Counter outcome = Counter::kMalformedDatagram;
+  uint8_t worker_index = 0;
+  bool has_event = false;    // The worker `worker_index` must get `event`.
+  uint16_t packet_size = 0;  // Of a translated packet, without any padding after it.
+  uint16_t source_port = 0;  // For the delivery's datagram.
+  tunnel::AttachedHeader delivery;
+  SegmentEvent event;
+};
+
+}  // namespace shardnat::fastpath

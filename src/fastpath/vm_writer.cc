@@ -1,0 +1,50 @@
+#include "fastpath/vm_writer.h"
+
+#include "base/check.h"
+
+namespace shardnat::fastpath {
+
+VmWriter::VmWriter(const TableSet& tables, uint32_t worker_index, Locator locate_vm)
+    : entries_(tables.GetTable<VmEntry>()),
+      indexes_(entries_.size(), worker_index, tables.settings().worker_count),
+      locate_vm_(std::move(locate_vm)) {}
+
+std::optional<uint32_t> VmWriter::AddReference(VmId vm) {
+  auto usage = usages_.find(vm);
+  if (usage == usages_.end()) {
+    const std::optional<uint32_t> index = indexes_.TakeIndex();
+    if (!index) return std::nullopt;
+    usage = usages_.emplace(vm, Usage{.index = *index}).first;
+    WriteLocation(vm, *index);
+  }
+  ++usage->second.reference_count;
+  return usage->second.index;
+}
+
+void VmWriter::RemoveReference(uint32_t vm_index) {
+  const auto usage = usages_.find(entries_[vm_index].location.GetWritten().attachment.vm);
+  SHARDNAT_CHECK(usage != usages_.end() && usage->second.index == vm_index);
+  if (--usage->second.reference_count > 0) return;
+  indexes_.FreeIndex(vm_index);
+  usages_.erase(usage);
+}
+
+void VmWriter::RefreshVm(VmId vm) {
+  if (const auto usage = usages_.find(vm); usage != usages_.end()) {
+    WriteLocation(vm, usage->second.index);
+  }
+}
+
+void VmWriter::RefreshAllVms() {
+  for (const auto& [vm, usage] : usages_) WriteLocation(vm, usage.index);
+}
+
+void VmWriter::WriteLocation(VmId vm, uint32_t index) {
+  VmLocation location = locate_vm_(vm);
+  SHARDNAT_CHECK(!location.is_known || location.attachment.vm == vm);
+  location.attachment.vm = vm;
+  // A write would make the fast path forget the attachment's latest send time.
+  if (location != entries_[index].location.GetWritten()) entries_[index].location.Write(location);
+}
+
+}  // namespace shardnat::fastpath
