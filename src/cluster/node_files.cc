@@ -67,6 +67,7 @@ toml::table MakeNodeTable(const Manifest& manifest, const Machine& machine) {
                    {"monitoring_token_file", manifest.GetMonitoringTokenPath().native()}}}};
   if (machine.kind == MachineKind::kRouter) {
     table.insert("blocked_destinations", toml::array{ToString(kUnderlayPrefix)});
+    table.insert("block_private_destinations", false);
     return table;
   }
   table.insert("listen", ToString(machine.GetFabricEndpoint()));

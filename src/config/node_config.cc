@@ -11,9 +11,16 @@
 namespace shardnat::config {
 namespace {
 
-constexpr std::array kReloadableKeyPrefixes = {
-    "blocked_destinations", "key_file",      "log.",         "routers", "timeouts.answered_dns",
-    "timeouts.icmp",        "timeouts.tcp_", "timeouts.udp", "vms"};
+constexpr std::array kReloadableKeyPrefixes = {"block_private_destinations",
+                                               "blocked_destinations",
+                                               "key_file",
+                                               "log.",
+                                               "routers",
+                                               "timeouts.answered_dns",
+                                               "timeouts.icmp",
+                                               "timeouts.tcp_",
+                                               "timeouts.udp",
+                                               "vms"};
 
 absl::StatusOr<Event::Severity> ParseLogLevel(std::string_view text) {
   if (text == "info") return Event::Severity::kInfo;

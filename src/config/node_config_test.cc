@@ -106,16 +106,20 @@ TEST_F(NodeConfigTest, FailureDomainDefaultsToTheListenAddress) {
   EXPECT_EQ(LoadShard({"failure_domain=''"}).value().failure_domain, "");
 }
 
-TEST_F(NodeConfigTest, BlockedDestinationsDefaultToThePrivatePrefixes) {
+TEST_F(NodeConfigTest, PrivatePrefixesAreBlockedUnlessExplicitlyAllowed) {
   const auto list_prefixes = [&](const Overrides& overrides) {
     const RouterConfig config = LoadRouter(overrides).value();
     std::string text;
     for (const Ipv4Prefix prefix : config.core.blocked_destinations) text += ToString(prefix) + " ";
     return text;
   };
-  EXPECT_EQ(list_prefixes({}), "10.0.0.0/8 100.64.0.0/10 172.16.0.0/12 192.168.0.0/16 ");
-  EXPECT_EQ(list_prefixes({"blocked_destinations=10.1.0.0/24"}), "10.1.0.0/24 ");
-  EXPECT_EQ(list_prefixes({"blocked_destinations=[]"}), "");
+  const std::string private_prefixes = "10.0.0.0/8 100.64.0.0/10 172.16.0.0/12 192.168.0.0/16 ";
+  EXPECT_EQ(list_prefixes({}), private_prefixes);
+  EXPECT_EQ(list_prefixes({"blocked_destinations=[]"}), private_prefixes);
+  EXPECT_EQ(list_prefixes({"blocked_destinations=192.0.2.0/24"}),
+            "192.0.2.0/24 " + private_prefixes);
+  EXPECT_EQ(list_prefixes({"blocked_destinations=10.1.0.0/24", "block_private_destinations=false"}),
+            "10.1.0.0/24 ");
 }
 
 TEST_F(NodeConfigTest, RefusesAKeyFileThatOthersCanRead) {

@@ -1,6 +1,8 @@
 #include "config/router_config.h"
 
+#include <algorithm>
 #include <array>
+#include <iterator>
 
 #include "config/cluster_settings.h"
 
@@ -49,8 +51,12 @@ absl::StatusOr<RouterConfig> LoadRouterConfig(const Source& source) {
   const ClusterSettings cluster = ReadClusterSettings(reader);
   core.link = cluster.link;
   core.fence_grace = cluster.fence_grace;
-  core.blocked_destinations.assign(kPrivatePrefixes.begin(), kPrivatePrefixes.end());
   reader.ReadArray("blocked_destinations", core.blocked_destinations, ParseIpv4Prefix);
+  bool blocks_private_destinations = true;
+  reader.Read("block_private_destinations", blocks_private_destinations);
+  if (blocks_private_destinations) {
+    std::ranges::copy(kPrivatePrefixes, std::back_inserter(core.blocked_destinations));
+  }
   reader.Read("hold_queue_bytes", core.hold_queue_bytes);
   reader.Read("payload_store_bytes", core.payload_store_bytes);
   reader.Read("route_retention", core.route_retention);
