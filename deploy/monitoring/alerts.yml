@@ -24,6 +24,13 @@ groups:
         annotations:
           summary: "Slice {{ $labels.slice }} has one copy of its sessions and refuses new flows."
 
+      - alert: ShardnatEtcdUnreachable
+        expr: max by (node) (shardnat_shard_etcd_reachable) == 0
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} cannot reach etcd."
+
       - alert: ShardnatPortsNearlyExhausted
         expr: max by (slice) (shardnat_slice_port_utilization_ratio) >= 0.8
         labels: {severity: warning}

@@ -47,6 +47,19 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: shardnat_shard_etcd_reachable{node="shard-1"}
+        values: 1x4 0 1x3 0x20
+    alert_rule_test:
+      - {alertname: ShardnatEtcdUnreachable, eval_time: 5m, exp_alerts: []}
+      - alertname: ShardnatEtcdUnreachable
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: warning, node: shard-1}
+            exp_annotations:
+              summary: shard-1 cannot reach etcd.
+
+  - interval: 1m
+    input_series:
       - series: shardnat_slice_port_utilization_ratio{node="shard-0",slice="198.18.0.0/30"}
         values: 0.79x9 0.8x20
     alert_rule_test:

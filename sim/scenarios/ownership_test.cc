@@ -123,7 +123,7 @@ TEST(OwnershipTest, NewOwnerDoesNotAckTheOldEpoch) {
       sim.network().HoldMessages(SelectStreamItems(kShardA, kShardB, ItemKind::kRecord));
   const Flow& flow = sim.traffic().OpenFlow(sim.MakeFlowSpec());
   ASSERT_TRUE(sim.WaitForMatch(records));
-  sim.CutLinks({kShardA}, {kStore});
+  sim.IsolateFromStore({kShardA});
   sim.CutLinks({kShardB}, {kAllRouters});
   const auto cut = sim.CutLinks({kShardA}, {kShardB});
   sim.ApplySwap();
@@ -216,7 +216,7 @@ TEST(OwnershipTest, AcksOfAReplacedBuddyDoNotKeepAnIsolatedOwnerGoing) {
   OwnershipScenario sim(MakeSinglePortOptions(4));
   const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec(Protocol::kUdp));
   const auto proposal = DelayProposal(sim);
-  sim.network().DropMessages({.from = {kStore}, .to = {kShardA, kShardB}});
+  sim.IsolateFromStore({kShardA, kShardB});
   sim.network().RemoveRule(proposal);
   ASSERT_TRUE(sim.WaitForRole(kShardC, Role::kBuddy));
   ExpectOldOwnerStopsBeforePortReuse(sim, flow, {kShardA, kShardB}, {kShardC, kShardD});

@@ -3,6 +3,7 @@
 #include <cstdlib>
 
 #include "base/number.h"
+#include "shard/store_relay_message.h"
 
 namespace shardnat::sim {
 namespace {
@@ -12,6 +13,13 @@ Options ApplyTraceVariable(Options options) {
     options.trace_level = static_cast<TraceLevel>(ParseNumber<uint8_t>(level).value());
   }
   return options;
+}
+
+bool IsRelayedWrite(const wire::Frame& frame) {
+  if (frame.type != wire::FrameType::kStoreRelay) return false;
+  const shard::StoreRelayMessage message = shard::ParseStoreRelayMessage(frame.body).value();
+  const auto* transaction = std::get_if<store::Transaction>(&message.body);
+  return transaction != nullptr && !transaction->writes.empty();
 }
 
 }  // namespace
@@ -29,16 +37,25 @@ Network::RuleId Scenario::CutLinks(std::vector<Node> first, std::vector<Node> se
       {.from = std::move(first), .to = std::move(second), .both_ways = true});
 }
 
+Network::RuleId Scenario::IsolateFromStore(std::vector<Node> shards) {
+  const auto is_store_traffic = [](const Message& message) {
+    return message.channel != Channel::kDatagram ||
+           ContainsFrame(message.datagram, wire::FrameType::kStoreRelay);
+  };
+  return network().DropMessages(
+      {.from = std::move(shards), .both_ways = true, .filter = is_store_traffic});
+}
+
 Network::RuleId Scenario::HoldWatch(Node shard) {
   return network().HoldMessages({.to = {shard}, .channel = Channel::kWatch});
 }
 
 Network::RuleId Scenario::HoldStoreWrites(Node shard) {
-  const auto has_writes = [](const Message& request) {
-    return !request.transaction->writes.empty();
+  const auto has_writes = [](const Message& message) {
+    if (message.channel == Channel::kStoreRequest) return !message.transaction->writes.empty();
+    return std::ranges::any_of(ParseFrames(message.datagram), IsRelayedWrite);
   };
-  return network().HoldMessages(
-      {.from = {shard}, .channel = Channel::kStoreRequest, .filter = has_writes});
+  return network().HoldMessages({.from = {shard}, .filter = has_writes});
 }
 
 Network::RuleId Scenario::HoldFrames(Node from, Node to, wire::FrameType type) {

@@ -20,8 +20,10 @@ class Scenario : public Simulation {
 
   // Each returns a rule for Network::RemoveRule().
   Network::RuleId CutLinks(std::vector<Node> first, std::vector<Node> second);  // Both ways.
+  // Unlike CutLinks(shards, {kStore}), also drops what `shards` relay through other shards.
+  Network::RuleId IsolateFromStore(std::vector<Node> shards);
   Network::RuleId HoldWatch(Node shard);
-  // Requests without writes, such as lease renewals, still pass.
+  // Also the relayed ones. Requests without writes, such as lease renewals, still pass.
   Network::RuleId HoldStoreWrites(Node shard);
   // Holds whole datagrams, with whatever else they bundle.
   Network::RuleId HoldFrames(Node from, Node to, wire::FrameType type);

@@ -21,7 +21,7 @@ class StoreLossTest : public testing::Test {
   // Only B reaches the restored store.
   void RestoreBackup() {
     sim_.network().RemoveAllRules();
-    sim_.CutLinks({kShardC, kShardD}, {kStore});
+    sim_.IsolateFromStore({kShardC, kShardD});
     sim_.store().RestoreBackup(backup_);
   }
 
@@ -92,7 +92,7 @@ TEST(UninformedBuddyTest, NoFlowDependsOnARecordThatOnlyTheOwnerKnows) {
     });
   };
   sim.network().DropMessages({.from = {kShardA}, .to = {kShardD}, .filter = offers_new_record});
-  sim.CutLinks({kShardB, kShardC, kShardD}, {kStore});
+  sim.IsolateFromStore({kShardB, kShardC, kShardD});
   sim.CutLinks({kShardA}, {kShardB});
   ASSERT_TRUE(sim.RunUntil([&] { return sim.GetBuddy(kSlice) == kShardD; }, 1s));
   sim.ConnectFlow(sim.MakeFlowSpec(), 100ms);
@@ -110,12 +110,12 @@ TEST(ForgottenSwapTest, LateWitnessDoesNotRestoreASwapThatNoReplicaSaw) {
     OwnershipScenario sim;
     sim.replica_checker().StartStoreRepair();
     const store::MemoryStore backup = sim.store().TakeBackup();
-    sim.CutLinks({kShardA, kShardB, kShardD}, {kStore});
+    sim.IsolateFromStore({kShardA, kShardB, kShardD});
     sim.ApplySwap();
     sim.RunFor(1ms);
     sim.store().RestoreBackup(backup);
     sim.network().RemoveAllRules();
-    sim.CutLinks({kShardC}, {kStore});
+    sim.IsolateFromStore({kShardC});
     sim.CutLinks({kShardA}, {kShardB});
     ASSERT_TRUE(sim.WaitForRole(kShardD, replication::Role::kBuddy));
     sim.ConnectFlows(1);
@@ -130,7 +130,7 @@ TEST(ForgottenSwapTest, LateWitnessDoesNotRestoreASwapThatNoReplicaSaw) {
 
 TEST_F(StoreLossTest, ShardWithoutAReplicaRepairsTheRecord) {
   const store::SliceRecord record = sim_.GetSlice(kSlice);
-  sim_.CutLinks({kShardA, kShardD}, {kStore});
+  sim_.IsolateFromStore({kShardA, kShardD});
   sim_.store().RestoreBackup(backup_);
   sim_.RunFor(10ms);
   EXPECT_EQ(sim_.GetSlice(kSlice).buddy, record.buddy);

@@ -159,9 +159,12 @@ std::optional<Fault> FaultInjector::RestoreStore() {
     return std::nullopt;
   }
 
-  const Network::RuleId rule = network_.DropMessages(
-      {.channel = Channel::kStoreRequest,
-       .filter = [&](const Message& request) { return outdated_nodes.contains(request.from); }});
+  const auto is_outdated_request = [&](const Message& message) {
+    return outdated_nodes.contains(message.from) &&
+           (message.channel == Channel::kStoreRequest ||
+            ContainsFrame(message.datagram, wire::FrameType::kStoreRelay));
+  };
+  const Network::RuleId rule = network_.DropMessages({.filter = is_outdated_request});
   store.RestoreBackup(DrawElement(random_, backups_));
   if (!simulation_.RunUntil([&] { return store.IsInSync(witness); }, kRepairTimeout)) {
     simulation_.ReportViolation("liveness: expected the repair of the restored store");

@@ -3,6 +3,7 @@
 #include "sim/delivery_checker.h"
 #include "sim/draw.h"
 #include "sim/seeds/fault_injector.h"
+#include "sim/seeds/lasting_faults.h"
 #include "sim/seeds/random_operator.h"
 #include "sim/seeds/workload.h"
 
@@ -56,6 +57,7 @@ class SeedRun {
     if (IsPassing()) CheckAdmission();
     deliveries_.CheckRefusalCount(simulation_.cluster().GetCounters(kAllShards));
     deliveries_.CheckRefusalsPerFlow(simulation_.cluster().refused_flows());
+    if (IsPassing()) InjectLastingFaults();
     return {simulation_.violations(), CollectCounters()};
   }
 
@@ -221,6 +223,12 @@ class SeedRun {
                    "the capped tenant to reach its cap (P6)");
   }
 
+  void InjectLastingFaults() {
+    const uint64_t choice = random_.DrawBelow(4);
+    if (choice == 0) CheckFailureAfterStoreCut(simulation_, operator_);
+    if (choice == 1) CheckOwnersSettleUnderCutLinks(simulation_);
+  }
+
   bool HadDoubleLoss() { return simulation_.counters()["double_losses"] > 0; }
 
   CounterMap CollectCounters() {
@@ -258,14 +266,27 @@ SeedResult RunSeed(uint64_t seed, TraceLevel trace_level, std::ostream& trace_ou
 
 CounterMap SelectRarePaths(const CounterMap& counters) {
   CounterMap rare_paths;
-  for (const char* name :
-       {"shard.takeover", "shard.handoff", "shard.slice_reset", "shard.buddy_replacement",
-        "shard.lease_expiry", "shard.unknown_outcome", "shard.slice_record_repair",
-        "shard.table_rewind", "sim.store_replacements", "shard.lookup_restarted",
-        "shard.lookup_repeated", "shard.refused.buddy_unreachable", "shard.refused.session_cap",
-        "shard.refused.ports_exhausted", "router.dropped.fenced_packet",
-        "router.link.frames_replayed", "sim.port_reuses", "sim.store_writes_after_timeout",
-        "sim.gateway_resets"}) {
+  for (const char* name : {"shard.takeover",
+                           "shard.handoff",
+                           "shard.slice_reset",
+                           "shard.buddy_replacement",
+                           "shard.lease_expiry",
+                           "shard.unknown_outcome",
+                           "shard.slice_record_repair",
+                           "shard.table_rewind",
+                           "sim.store_replacements",
+                           "shard.lookup_restarted",
+                           "shard.lookup_repeated",
+                           "shard.refused.buddy_unreachable",
+                           "shard.refused.session_cap",
+                           "shard.refused.ports_exhausted",
+                           "router.dropped.fenced_packet",
+                           "router.link.frames_replayed",
+                           "sim.port_reuses",
+                           "sim.store_writes_after_timeout",
+                           "sim.gateway_resets",
+                           "sim.failures_after_store_cut",
+                           "sim.lasting_link_cuts"}) {
     rare_paths[name] = counters.contains(name) ? counters.at(name) : 0;
   }
   return rare_paths;

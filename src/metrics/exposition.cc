@@ -30,6 +30,7 @@ constexpr Definition kNodeMetrics[] = {
     {"refused", "refused_packets_total", "First packets of new flows that were refused.", "reason"},
     {"link_problem_counts", "peers_with_link_problems",
      "Peer nodes with a link that is not healthy.", "state"},
+    {"etcd_reachable", "shard_etcd_reachable", "1 if etcd answers the shard's own requests."},
     {"draining", "shard_draining", "1 if the shard is draining or drained."},
     {"drained", "shard_drained", "1 if the shard is drained and can be stopped."},
     {"has_uplink", "router_uplink_up", "1 if the router has a working uplink."},

@@ -62,12 +62,15 @@ std::optional<store::ReplicaId> BuddySelector::FindReplacement(Time now, Time se
   for (const auto& [registered, eligibility, shares_failure_domain] : candidates_) {
     if (eligibility < requirement.min_eligibility) break;
     if (history_.HasFailedAttemptSince(now - requirement.retry_delay, registered.shard)) continue;
-    if (registered == record_.buddy) continue;
-    if (remaining_count-- == 0) return std::nullopt;
+    const bool is_buddy_shard = record_.buddy && record_.buddy->shard == registered.shard;
+    if (!is_buddy_shard && remaining_count-- == 0) return std::nullopt;
     const PeerLink link = context_.environment.GetPeerLink(record_.id, registered.shard);
-    if (!link.is_up || link.incarnation != registered.incarnation) continue;
-    if (!link.is_degraded) return registered;
-    if (!degraded_candidate && requirement.allows_degraded_link) degraded_candidate = registered;
+    // A worker that is cut from the store sees a restart only on the link.
+    const store::ReplicaId replica{registered.shard, link.incarnation};
+    if (!link.is_up || replica < registered || (is_buddy_shard && replica <= *record_.buddy))
+      continue;
+    if (!link.is_degraded) return replica;
+    if (!degraded_candidate && requirement.allows_degraded_link) degraded_candidate = replica;
   }
   return step > 0 ? degraded_candidate : std::nullopt;
 }

@@ -27,10 +27,15 @@ struct PeerLink {
 // What the reachable routers report about one slice.
 struct RouteReport {
   bool is_owner_lost = false;  // Most of them have lost the owner of the given epoch.
-  bool is_routed = false;      // One of them has a live owner at the highest epoch.
+  // So have most of all routers, reachable or not. No other shard can then get the opposite report.
+  bool is_owner_lost_by_majority = false;
+  bool is_routed = false;  // One of them has a live owner at the highest epoch.
   // The epoch and generation of the latest record that one of them has seen announced.
   std::pair<Epoch, uint64_t> newest_version;
 };
+
+// To how many of the routers a worker has a healthy link. Greater is better.
+enum class RouterReach : uint8_t { kNone, kMinority, kAtLeastHalf };
 
 // No method may call back into a replica.
 class Environment {
@@ -45,7 +50,7 @@ class Environment {
   virtual PeerLink GetPeerLink(SliceId slice, ShardId shard) = 0;
 
   virtual RouteReport GetRouteReport(SliceId slice, Epoch epoch) const = 0;
-  virtual bool HasHealthyRouter() const = 0;
+  virtual RouterReach GetRouterReach() const = 0;
 
   // The worker's latest view of the store. Replicas keep no reference to it.
   virtual const store::ClusterState& GetClusterState() const = 0;

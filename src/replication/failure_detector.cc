@@ -5,16 +5,26 @@
 namespace shardnat::replication {
 
 FailureDetector::FailureDetector(Time now, Context& context, RecordClient& records)
-    : context_(context), records_(records), epoch_(records.record().epoch), epoch_start_(now) {}
+    : context_(context),
+      records_(records),
+      epoch_(records.record().epoch),
+      epoch_start_(now),
+      generation_(records.record().generation),
+      generation_start_(now) {}
 
-Time FailureDetector::Poll(Time now, bool is_buddy) {
+Time FailureDetector::Poll(Time now, bool is_buddy, bool has_stream) {
   if (epoch_ != records_.record().epoch) {
     epoch_ = records_.record().epoch;
     epoch_start_ = now;
     owner_lost_since_ = kNever;
     unserved_since_ = kNever;
+    has_contact_ = false;
   }
-  return is_buddy ? PollTakeover(now) : PollReset(now);
+  if (generation_ != records_.record().generation) {
+    generation_ = records_.record().generation;
+    generation_start_ = now;
+  }
+  return is_buddy ? PollTakeover(now, has_stream) : PollReset(now);
 }
 
 bool FailureDetector::HasRestarted(store::ReplicaId replica) const {
@@ -29,16 +39,25 @@ bool FailureDetector::AreBothReplicasLost() const {
          (!record.buddy || HasRestarted(*record.buddy));
 }
 
-Time FailureDetector::PollTakeover(Time now) {
+Time FailureDetector::PollTakeover(Time now, bool has_stream) {
   const store::SliceRecord& record = records_.record();
   const PeerLink link = context_.environment.GetPeerLink(record.id, record.owner.shard);
   const RouteReport routes = context_.environment.GetRouteReport(record.id, record.epoch);
   const bool has_restarted =
       link.incarnation > record.owner.incarnation || HasRestarted(record.owner);
+  has_contact_ |= has_stream && link.is_up;
   if (!has_restarted) {
     owner_lost_since_ = routes.is_owner_lost ? std::min(owner_lost_since_, now) : kNever;
     if (!routes.is_owner_lost) return kNever;
-    const Time takeover_time = GetTakeoverTime(link.is_up);
+    Time takeover_time = GetTakeoverTime(link.is_up);
+    // The other routers may tell the owner the same of this replica. So a second witness must have
+    // lost the owner too: this replica, or the store if the two have never been in contact.
+    if (!routes.is_owner_lost_by_majority) {
+      if (has_contact_ && link.is_up) return kNever;
+      if (!has_contact_) {
+        takeover_time = std::max(takeover_time, generation_start_ + kLivenessProofTimeout);
+      }
+    }
     if (now < takeover_time) return takeover_time;
   }
   if (!records_.CanWrite(now)) return kNever;
@@ -65,7 +84,8 @@ Time FailureDetector::PollReset(Time now) {
   const store::SliceRecord& record = records_.record();
   const RouteReport routes = context_.environment.GetRouteReport(record.id, record.epoch);
   // An old backup can name two lost replicas while two others serve the slice.
-  if (!AreBothReplicasLost() || routes.is_routed || !context_.environment.HasHealthyRouter()) {
+  if (!AreBothReplicasLost() || routes.is_routed ||
+      context_.environment.GetRouterReach() == RouterReach::kNone) {
     unserved_since_ = kNever;
     return kNever;
   }

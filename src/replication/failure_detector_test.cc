@@ -45,7 +45,7 @@ TEST_F(TakeoverTest, CutLinkToTheBuddyCausesNoTakeover) {
 }
 
 TEST_F(TakeoverTest, BuddyRelaysButDoesNotTranslateWithoutASwap) {
-  GetFaults(kShardA).is_cut_from_routers = true;
+  GetFaults(kShardA) = {.is_cut_from_routers = true, .is_cut_from_store = true};
   GetFaults(kShardB).is_cut_from_store = true;
   RunFor(1s);
   EXPECT_EQ(FindReplica(kShardB)->GetDisposition(now()), Disposition::kRelay);

@@ -22,6 +22,8 @@ Follower::Follower(Time now, Context& context, ReplicatedState& state, RecordCli
       former_tail_(std::move(ownership.tail)),
       first_epoch_(records.record().epoch),
       has_table_(origin_ != TableOrigin::kNone),
+      // The next owner appends nothing before it has the Resignation.
+      synchronized_time_(origin_ == TableOrigin::kHandedOff ? now : Time::min()),
       notice_timer_(context.settings) {}
 
 void Follower::HandleOffer(Time now, store::ReplicaId sender, const Offer& offer) {
@@ -63,7 +65,7 @@ void Follower::HandleSegment(Time now, store::ReplicaId sender, const Segment& s
   const absl::Status status = stream_->HandleSegment(now, segment);
   if (stream_->IsInstalled()) {
     has_table_ = true;
-    synchronized_time_ = stream_->synchronized_time();
+    synchronized_time_ = std::max(synchronized_time_, stream_->synchronized_time());
   }
   if (!status.ok()) {
     ReportEvent(
@@ -132,8 +134,8 @@ Succession Follower::StartEmpty() {
   if (record.epoch == 1) return {OwnershipCause::kCreation};
   if (record.reset_count > 0) {
     ReportEvent(context_, Counter::kReset, Event::Severity::kError, record,
-                "both replicas were lost; the slice restarts with no sessions and with every port "
-                "in quarantine");
+                "both replicas were lost; the slice restarts with no sessions, and its new flows "
+                "use other slices");
   }
   return {OwnershipCause::kReset};
 }
@@ -150,7 +152,8 @@ Succession Follower::TakeOver(Time now, std::string_view cause, Time start_time)
 
 Time Follower::Poll(Time now) {
   const store::SliceRecord& record = records_.record();
-  Time deadline = detector_.Poll(now, has_table_ && record.buddy == context_.self);
+  Time deadline =
+      detector_.Poll(now, has_table_ && record.buddy == context_.self, stream_.has_value());
   if (stream_) deadline = std::min(deadline, stream_->Flush(now));
 
   // The two replicas of a swap tell each other, because either may be cut off from the store.

@@ -55,7 +55,7 @@ class Follower {
   const Epoch first_epoch_;
   bool has_table_;
   // The live table has every record that its owner had appended at this time.
-  Time synchronized_time_ = Time::min();
+  Time synchronized_time_;
 
   std::optional<IncomingStream> stream_;
   StreamId last_offered_stream_;

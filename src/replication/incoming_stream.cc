@@ -123,7 +123,7 @@ Time IncomingStream::Flush(Time now) {
   SendMessage(
       context_, slice_, owner_.shard,
       Ack{id_, offered_generation_, next_sequence_, buffered_mask, highest_transmission_, now,
-          context_.environment.HasHealthyRouter(), context_.incoming_snapshot_count,
+          context_.environment.GetRouterReach(), context_.incoming_snapshot_count,
           former_tail_ ? std::optional(former_tail_->acked_position.stream) : std::nullopt});
   // An owner that has abandoned the stream answers the repeated ack with a Release.
   next_ack_time_ = now + context_.settings.ack_timeout;

@@ -26,8 +26,8 @@ auto TieFields(Segment& segment) {
 }
 auto TieFields(Ack& ack) {
   return std::tie(ack.stream, ack.offered_generation, ack.next_sequence, ack.buffered_mask,
-                  ack.highest_transmission, ack.send_time, ack.has_healthy_router,
-                  ack.snapshot_count, ack.rewindable_stream);
+                  ack.highest_transmission, ack.send_time, ack.router_reach, ack.snapshot_count,
+                  ack.rewindable_stream);
 }
 auto TieFields(Reject& reject) { return std::tie(reject.stream); }
 auto TieFields(Release& release) { return std::tie(release.stream); }
@@ -44,6 +44,7 @@ class FieldWriter {
     uint8_t* cursor = ReserveBytes(sizeof(Number));
     WriteField(cursor, number);
   }
+  void Write(RouterReach reach) { Write(ToNumber(reach)); }
   void Write(Time time) { Write(static_cast<uint64_t>(time.time_since_epoch().count())); }
   void Write(StreamId stream) {
     Write(stream.epoch);
@@ -85,6 +86,12 @@ class FieldReader {
     ReadField(cursor, number);
     bytes_ = bytes_.subspan(sizeof(Number));
     return true;
+  }
+  bool Read(RouterReach& reach) {
+    uint8_t number = 0;
+    if (!Read(number)) return false;
+    reach = RouterReach{number};
+    return reach <= RouterReach::kAtLeastHalf;
   }
   bool Read(Time& time) {
     uint64_t count = 0;

@@ -56,10 +56,9 @@ struct Ack {
   uint64_t buffered_mask = 0;  // Bit n: segment next_sequence + n has arrived.
   uint64_t highest_transmission = 0;
   Time send_time;  // On the follower's clock.
-  bool has_healthy_router = false;
+  RouterReach router_reach = RouterReach::kNone;
   uint32_t snapshot_count = 0;  // That the follower's worker is receiving, for all of its slices.
   // The follower sent this stream as the previous owner, and can take an ItemKind::kRewind for it.
-  // Version 0.2.0 neither sends nor reads this field.
   std::optional<StreamId> rewindable_stream;
 };
 

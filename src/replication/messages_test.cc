@@ -28,7 +28,7 @@ TEST(MessagesTest, ParsesTheWireFormat) {
   EXPECT_EQ(ack.buffered_mask, 6);
   EXPECT_EQ(ack.highest_transmission, 265);
   EXPECT_EQ(ack.send_time, Time(8ns));
-  EXPECT_TRUE(ack.has_healthy_router);
+  EXPECT_EQ(ack.router_reach, RouterReach::kMinority);
   EXPECT_EQ(ack.snapshot_count, 2);
   EXPECT_EQ(ack.rewindable_stream, std::nullopt);
 }

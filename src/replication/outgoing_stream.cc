@@ -58,7 +58,7 @@ void OutgoingStream::Append(LogIndex index, Bytes record) {
 void OutgoingStream::HandleAck(Time now, const Ack& ack) {
   if (!sender_.HandleAck(now, ack)) return;
   acked_generation_ = std::max(acked_generation_.value_or(0), ack.offered_generation);
-  has_healthy_router_ = ack.has_healthy_router;
+  router_reach_ = ack.router_reach;
   follower_snapshot_count_ = ack.snapshot_count;
   if (phase_ == Phase::kOffering) StartSnapshot(ack);
 }
@@ -164,7 +164,7 @@ Protection OutgoingStream::GetProtection(Time now) const {
 
 bool OutgoingStream::IsImpaired() const {
   return context_.environment.GetPeerLink(slice_, follower_.shard).is_degraded ||
-         (!has_healthy_router_ && context_.environment.HasHealthyRouter());
+         router_reach_ < context_.environment.GetRouterReach();
 }
 
 }  // namespace shardnat::replication

@@ -56,12 +56,14 @@ class OutgoingStream {
   StreamTail GetTail() const { return sender_.GetTail(); }
   // Whether the follower has rejected the stream or fallen too far behind for it.
   bool IsBroken() const { return phase_ == Phase::kBroken; }
-  // Whether the follower would be a bad owner, because of its link or its lack of routers.
+  // Whether the follower would be a bad owner, because of its link or because it reaches fewer
+  // routers than this worker.
   bool IsImpaired() const;
 
   store::ReplicaId follower() const { return follower_; }
   StreamId id() const { return id_; }
   Time start_time() const { return start_time_; }
+  RouterReach router_reach() const { return router_reach_; }  // The follower's.
   // See Ack::offered_generation. Nothing before the first ack.
   std::optional<uint64_t> acked_generation() const { return acked_generation_; }
 
@@ -95,7 +97,7 @@ class OutgoingStream {
   size_t chunk_count_ = 0;
   uint32_t follower_snapshot_count_ = 0;
   std::optional<uint64_t> acked_generation_;
-  bool has_healthy_router_ = true;
+  RouterReach router_reach_ = RouterReach::kAtLeastHalf;
 };
 
 }  // namespace shardnat::replication

@@ -187,6 +187,11 @@ TEST_F(TwoShardLogTest, RestartedBuddyIgnoresOffersToItsPreviousIncarnation) {
   GetState(kShardB).RejectNextRecord();
   InsertKey(kShardA);
   RunFor(2 * kStep);
+  const Incarnation previous_incarnation = GetReplicaId(kShardB).incarnation;
+  DropMessages([&](int, int, const Message& message) {
+    const auto* offer = std::get_if<Offer>(&message);
+    return offer != nullptr && offer->follower_incarnation != previous_incarnation;
+  });
   StartShard(kShardB);
   EXPECT_FALSE(RunUntil(1s, [&] { return GetState(kShardB).IsStaging(); }));
 }

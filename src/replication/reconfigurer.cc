@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "replication/events.h"
+#include "replication/failure_detector.h"
 #include "store/queries.h"
 
 namespace shardnat::replication {
@@ -10,6 +11,7 @@ namespace {
 
 // The state may defer records faster than the buddy acks them.
 constexpr Duration kMaxHandoffPreparationTime = 3s;
+constexpr Duration kLivenessProofInterval = kLivenessProofTimeout / 3;
 
 bool IsFailure(Protection protection) {
   return protection != Protection::kProtected && protection != Protection::kBuddySynchronizing;
@@ -65,6 +67,10 @@ void Reconfigurer::HandleNewBuddy(Time now) {
 }
 
 Time Reconfigurer::Poll(Time now) {
+  const bool is_routerless = context_.environment.GetRouterReach() == RouterReach::kNone &&
+                             log_.HasBuddy() && log_.buddy()->router_reach() != RouterReach::kNone;
+  routerless_since_ = is_routerless ? std::min(routerless_since_, now) : kNever;
+  ProveLivenessInStore(now);
   const Reason reason = AssessBuddy(now);
   search_start_ = reason == Reason::kNone ? kNever : std::min(search_start_, now);
   const std::optional<store::ReplicaId> failback_target = selector_.FindFailbackTarget(now);
@@ -141,7 +147,22 @@ void Reconfigurer::DriveHandoff(Time now) {
   records_.SubmitSwap(now);
 }
 
+void Reconfigurer::ProveLivenessInStore(Time now) {
+  if (log_.buddy() == nullptr || log_.buddy()->acked_generation() ||
+      context_.environment.GetRouterReach() == RouterReach::kNone) {
+    liveness_proof_time_ = kNever;
+    return;
+  }
+  const Time next_time = now + kLivenessProofInterval;
+  liveness_proof_time_ = std::min(liveness_proof_time_, next_time);
+  if (now < liveness_proof_time_ || log_.is_learner_proposed() || !records_.CanWrite(now)) return;
+  liveness_proof_time_ = next_time;
+  records_.SubmitForcedWrite(now);
+}
+
 bool Reconfigurer::ShouldHandOff(Time now, std::optional<store::ReplicaId> failback_target) const {
+  // If most routers are up, the buddy has taken over by then.
+  if (routerless_since_ <= now - context_.settings.announcement_grace) return log_.CanHandOff(now);
   const bool is_failback = failback_target && failback_target == records_.record().buddy;
   const bool is_leaving = must_leave_ && buddy_eligibility_ > own_eligibility_;
   if (!is_failback && !is_leaving) return false;

@@ -9,7 +9,8 @@
 namespace shardnat::replication {
 
 // An owner's changes to its slice record: replaces a buddy that has failed, is leaving or is not
-// the best choice, and starts the handoff for a failback, an evacuation or the end of a drain.
+// the best choice, and starts the handoff for a failback, an evacuation, the end of a drain or the
+// loss of all routers.
 class Reconfigurer {
  public:
   Reconfigurer(Context& context, RecordClient& records, OwnerLog& log, PeerHistory& history);
@@ -33,6 +34,7 @@ class Reconfigurer {
   void DriveLearner(Time now, Reason reason, std::optional<store::ReplicaId> preferred_buddy);
   bool ShouldHandOff(Time now, std::optional<store::ReplicaId> failback_target) const;
   void DriveHandoff(Time now);
+  void ProveLivenessInStore(Time now);
 
   Context& context_;
   RecordClient& records_;
@@ -44,6 +46,8 @@ class Reconfigurer {
   Eligibility buddy_eligibility_ = Eligibility::kFull;
   bool must_leave_ = false;
   Time impaired_since_ = kNever;
+  Time routerless_since_ = kNever;  // While the buddy has a router and this worker has none.
+  Time liveness_proof_time_ = kNever;
   Time search_start_ = kNever;
   Time preparation_deadline_ = kNever;  // Of the handoff in progress.
   Time last_impaired_replacement_time_ = Time::min();

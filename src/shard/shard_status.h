@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -35,10 +36,17 @@ struct HostedSliceStatus {
   bool is_routed = false;  // A router forwards the slice directly to its owner.
 };
 
+// How a worker reaches the store, judged by its latest requests.
+struct StoreAccess {
+  bool is_direct = true;
+  std::optional<ShardId> relay_shard;  // Nothing if `is_direct`, or if no peer has answered either.
+};
+
 // One worker's status. The counters cover the worker's lifetime, including slices that have left.
 struct ShardStatus {
   MapVersion map_version = 0;
   bool has_healthy_router = false;
+  StoreAccess store_access;
   std::vector<HostedSliceStatus> slices;  // In any role, ordered by id.
   CounterMap refusals;                    // By slice::Refusal.
   CounterMap drops;                       // By ShardDrop, and those of slice::SliceStatus.

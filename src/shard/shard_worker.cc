@@ -11,7 +11,8 @@ ShardWorker::ShardWorker(const ShardConfig& config, Incarnation incarnation, int
                          Random random, const WorkerServices& services)
     : worker_index_(worker_index),
       random_(std::move(random)),
-      context_(config, incarnation, worker_index, random_.Fork(), services, *this),
+      context_(config, incarnation, worker_index, random_.Fork(), services, *this,
+               std::bind_front(&ShardWorker::PassStoreResultToReplica, this)),
       store_repairer_(services.store, random_.Fork()),
       tenant_exchange_(context_) {}
 
@@ -41,6 +42,10 @@ void ShardWorker::HandleControlFrame(wire::Link& link, const wire::Frame& frame)
   const bool is_from_shard = link.GetPeer().kind == PeerKind::kShard;
   if (frame.type == FrameType::kReplication && is_from_shard) {
     HandleReplicationMessage(link, frame.body);
+  } else if (frame.type == FrameType::kStoreRelay && is_from_shard) {
+    if (!context_.store_relay.HandleMessage(link, frame.body)) {
+      context_.replicas.counters.Add(replication::Counter::kInvalidMessage);
+    }
   } else if (frame.type == FrameType::kMapRequest) {
     context_.map_source.HandleRequest(link, frame.body);
   } else if (frame.type != FrameType::kMapChunk || !is_from_shard) {
@@ -114,9 +119,13 @@ void ShardWorker::DistributeClusterChange() {
 void ShardWorker::HandleStoreResult(Time now, store::RequestId id,
                                     const store::TransactionResult& result) {
   context_.now = now;
-  if (store_repairer_.HandleStoreResult(id)) return;
+  if (!store_repairer_.HandleStoreResult(id)) context_.store_relay.HandleStoreResult(id, result);
+}
+
+void ShardWorker::PassStoreResultToReplica(store::RequestId id,
+                                           const store::TransactionResult& result) {
   for (const auto& [slice_id, slice] : slices_) {
-    if (slice->replica().HandleStoreResult(now, id, result)) return;
+    if (slice->replica().HandleStoreResult(context_.now, id, result)) return;
   }
 }
 
@@ -174,6 +183,7 @@ Time ShardWorker::Poll(Time now, InputState input_state) {
   if (worker_index_ == 0) {
     deadline = std::min(deadline, store_repairer_.Poll(now, state, settings.store_retry_interval));
   }
+  deadline = std::min(deadline, context_.store_relay.Poll(now, state));
   context_.peers.CloseIdleLinks(now - settings.lease);
   return std::min(deadline, context_.links.Flush(now, oldest_held_arrival));
 }
@@ -181,7 +191,8 @@ Time ShardWorker::Poll(Time now, InputState input_state) {
 ShardStatus ShardWorker::GetStatus(Time now) const {
   ShardStatus status = removed_slice_counters_;
   status.map_version = placement::GetVersion(GetMap());
-  status.has_healthy_router = context_.HasHealthyRouter();
+  status.has_healthy_router = context_.announcer.GetHealthyLinkCount() > 0;
+  status.store_access = context_.store_relay.access();
   status.links = context_.links.GetStatus();
   // Every reason is listed, also on a worker that has had no slice.
   Counters<slice::Refusal>().AddTo(status.refusals);

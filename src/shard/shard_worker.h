@@ -45,6 +45,7 @@ class ShardWorker final : public NodeCore, private wire::LinkHandler {
   void OnUnacknowledgedFrame(Time now, const wire::Frame& frame) override;
 
   void HandleControlFrame(wire::Link& link, const wire::Frame& frame);
+  void PassStoreResultToReplica(store::RequestId id, const store::TransactionResult& result);
   void HandleReplicationMessage(const wire::Link& link, Bytes message);
   // Returns whether the tenants of the cluster state had to be replaced.
   bool AdoptNewestTenants();

@@ -4,7 +4,8 @@ namespace shardnat::shard {
 
 WorkerContext::WorkerContext(const ShardConfig& shard_config, Incarnation incarnation,
                              int worker_index, Random random, const WorkerServices& services,
-                             wire::LinkHandler& link_handler)
+                             wire::LinkHandler& link_handler,
+                             StoreRelay::ResultHandler handle_store_result)
     : config(shard_config),
       flow_events(services.flow_events),
       observe_refusal(services.observe_refusal),
@@ -13,9 +14,10 @@ WorkerContext::WorkerContext(const ShardConfig& shard_config, Incarnation incarn
             std::move(random), services.sender, services.events, link_handler),
       announcer(links, config.routers),
       peers(links),
+      store_relay({config.id, incarnation}, worker_index, services.store, links, peers,
+                  std::move(handle_store_result)),
       map_source(config.id, peers, config.link.shard_heartbeat.GetTimeout() / 2),
-      replicas{
-          {config.id, incarnation}, config.replication, *this, services.store, services.events} {}
+      replicas{{config.id, incarnation}, config.replication, *this, store_relay, services.events} {}
 
 wire::Link* WorkerContext::UsePeerLink(SliceId slice, ShardId shard) {
   return shard == config.id ? nullptr : peers.UseLink(now, *cluster_state, shard, slice);
@@ -40,8 +42,17 @@ replication::PeerLink WorkerContext::GetPeerLink(SliceId slice, ShardId shard) {
 replication::RouteReport WorkerContext::GetRouteReport(SliceId slice, Epoch epoch) const {
   const wire::RecordVersion newest = announcer.GetNewestVersion(slice);
   return {.is_owner_lost = announcer.IsOwnerLost(slice, epoch),
+          .is_owner_lost_by_majority = announcer.IsOwnerLostByMajority(slice, epoch),
           .is_routed = announcer.IsRouted(slice, announcer.GetHighestEpoch(slice)),
           .newest_version = {newest.epoch, newest.generation}};
+}
+
+replication::RouterReach WorkerContext::GetRouterReach() const {
+  using replication::RouterReach;
+  const size_t healthy_count = announcer.GetHealthyLinkCount();
+  if (healthy_count == 0) return RouterReach::kNone;
+  return 2 * healthy_count < announcer.routers().GetLinks().size() ? RouterReach::kMinority
+                                                                   : RouterReach::kAtLeastHalf;
 }
 
 }  // namespace shardnat::shard

@@ -9,6 +9,7 @@
 #include "shard/peer_links.h"
 #include "shard/shard_config.h"
 #include "shard/shard_status.h"
+#include "shard/store_relay.h"
 #include "wire/route_announcer.h"
 
 namespace shardnat::shard {
@@ -29,12 +30,13 @@ struct WorkerServices {
 // What the slices of one worker share.
 struct WorkerContext final : replication::Environment {
   WorkerContext(const ShardConfig& shard_config, Incarnation incarnation, int worker_index,
-                Random random, const WorkerServices& services, wire::LinkHandler& link_handler);
+                Random random, const WorkerServices& services, wire::LinkHandler& link_handler,
+                StoreRelay::ResultHandler handle_store_result);
 
   void SendToPeer(SliceId slice, ShardId shard, Bytes message) override;
   replication::PeerLink GetPeerLink(SliceId slice, ShardId shard) override;
   replication::RouteReport GetRouteReport(SliceId slice, Epoch epoch) const override;
-  bool HasHealthyRouter() const override { return announcer.HasHealthyRouter(); }
+  replication::RouterReach GetRouterReach() const override;
   const store::ClusterState& GetClusterState() const override { return *cluster_state; }
 
   // Returns null if `shard` is this shard or is not registered.
@@ -49,6 +51,7 @@ struct WorkerContext final : replication::Environment {
   wire::LinkSet links;
   wire::RouteAnnouncer announcer;
   PeerLinks peers;
+  StoreRelay store_relay;
   MapSource map_source;
   nat::OutageHistory outages;
   replication::Context replicas;

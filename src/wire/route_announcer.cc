@@ -42,6 +42,11 @@ bool RouteAnnouncer::IsOwnerLost(SliceId slice, Epoch epoch) const {
   return 2 * std::ranges::count(GetSummary(slice).lost_epochs, epoch) > std::ssize(reports_);
 }
 
+bool RouteAnnouncer::IsOwnerLostByMajority(SliceId slice, Epoch epoch) const {
+  return 2 * std::ranges::count(GetSummary(slice).lost_epochs, epoch) >
+         std::ssize(routers_.GetLinks());
+}
+
 bool RouteAnnouncer::IsRouted(SliceId slice, Epoch epoch) const {
   return GetSummary(slice).routing_workers.contains(epoch);
 }
@@ -51,9 +56,9 @@ Link* RouteAnnouncer::FindRoutingLink(SliceId slice, Epoch epoch) const {
   return routers_.FindLiveLink(ToRouterWorkerId(GetSummary(slice).routing_workers.at(epoch)));
 }
 
-bool RouteAnnouncer::HasHealthyRouter() const {
-  return std::ranges::any_of(routers_.GetLinks(),
-                             [](const Link* link) { return link->IsUp() && !link->IsDegraded(); });
+size_t RouteAnnouncer::GetHealthyLinkCount() const {
+  return std::ranges::count_if(
+      routers_.GetLinks(), [](const Link* link) { return link->IsUp() && !link->IsDegraded(); });
 }
 
 Link* RouteAnnouncer::SelectAlternativeLink(RouterWorkerId ingress, Bytes packet) const {

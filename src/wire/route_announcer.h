@@ -45,6 +45,8 @@ class RouteAnnouncer {
   // has restarted or withdrawn, or is degraded while the backup is not. Routers report only on
   // slices that this worker announces.
   bool IsOwnerLost(SliceId slice, Epoch epoch) const;
+  // Whether most of all router workers, reachable or not, report that.
+  bool IsOwnerLostByMajority(SliceId slice, Epoch epoch) const;
   // Whether a reachable router worker forwards `slice` directly to its owner at `epoch`.
   bool IsRouted(SliceId slice, Epoch epoch) const;
   // Returns the link to such a router worker, or null.
@@ -53,8 +55,8 @@ class RouteAnnouncer {
   Epoch GetHighestEpoch(SliceId slice) const { return GetSummary(slice).highest_epoch; }
   // The latest record of `slice` that a reachable router worker has seen announced.
   RecordVersion GetNewestVersion(SliceId slice) const { return GetSummary(slice).newest_version; }
-  // Whether a link to a router is up and not degraded.
-  bool HasHealthyRouter() const;
+  // The links to router workers that are up and not degraded.
+  size_t GetHealthyLinkCount() const;
   const RouterLinks& routers() const { return routers_; }
 
   // Returns the link for `packet`, which has arrived through `ingress`, or null if none is up. That

@@ -7,6 +7,7 @@ import time
 
 import pytest
 
+from harness.admin import read_admin_token, send_admin_request
 from harness.traffic import select_flows
 from harness.waiting import wait_until
 
@@ -48,6 +49,29 @@ def test_shard_and_etcd_leader_that_fail_together_stall_under_3_s(start_cluster,
     traffic.open_flows(80)
     traffic.audit_flows()
     print(f"longest gap: {traffic.get_max_gap_s(probes):.3f} s")
+
+
+@pytest.mark.parametrize("cut_role", ["owner", "buddy"])
+def test_flows_survive_the_crash_of_the_partner_of_a_shard_cut_from_etcd(cluster, traffic,
+                                                                         cut_role):
+    probes = traffic.open_flows(80, interval_s=0.05, protocols=["udp"])
+    first = cluster.get_status()["slices"][0]
+    assert select_flows(cluster.get_status(), probes, owner=first["owner"])
+    cut_shard = first[cut_role]
+    partner = first["buddy" if cut_role == "owner" else "owner"]
+
+    cluster.partition_nodes([cut_shard], ["etcd-0"])
+    # The buddy's case does not wait, and so covers a cut that its shard has not noticed yet.
+    if cut_role == "owner":
+        sample = f'shardnat_shard_etcd_reachable{{node="{cut_shard}"}} 0'
+        token = read_admin_token(cluster)
+        wait_until(lambda: sample in send_admin_request(cluster, cut_shard, "/metrics", token)[1],
+                   "the metric shows the cut")
+    cluster.crash_node(partner)
+    cluster.wait_until_healthy(without=[partner], timeout_s=10)
+    traffic.open_flows(80)
+    traffic.audit_flows()
+    assert traffic.get_max_gap_s(probes) < 3
 
 
 def test_old_and_new_flows_work_while_etcd_is_down_for_a_minute(cluster, traffic):

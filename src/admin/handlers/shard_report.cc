@@ -73,6 +73,8 @@ absl::StatusOr<json> BuildReport(server::ShardServer& node) {
        {"draining", membership == store::Membership::kDraining},
        {"drained", IsDrained(state, id)},
        {"evacuating", IsEvacuating(state, id)},
+       {"etcd_reachable", workers.front().store_access.is_direct},
+       {"etcd_relay", ToStringOrNull(workers.front().store_access.relay_shard)},
        {"flow_log_error",
         flow_log.disk_status.ok() ? json() : json(std::string(flow_log.disk_status.message()))},
        {"refused", refusals},

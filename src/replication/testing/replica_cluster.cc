@@ -48,12 +48,16 @@ class ReplicaCluster::Process final : public Environment, public store::StoreCli
   RouteReport GetRouteReport(SliceId /*slice*/, Epoch epoch) const override {
     if (faults_.is_cut_from_routers) return {};
     const bool is_routed = cluster_.last_announcement_time_ > cluster_.now_ - kDetectionTime;
-    return {.is_owner_lost = !is_routed || cluster_.routed_epoch_ != epoch,
+    const bool is_owner_lost = !is_routed || cluster_.routed_epoch_ != epoch;
+    return {.is_owner_lost = is_owner_lost,
+            .is_owner_lost_by_majority = is_owner_lost,
             .is_routed = is_routed,
             .newest_version = cluster_.announced_version_};
   }
 
-  bool HasHealthyRouter() const override { return !faults_.is_cut_from_routers; }
+  RouterReach GetRouterReach() const override {
+    return faults_.is_cut_from_routers ? RouterReach::kNone : RouterReach::kAtLeastHalf;
+  }
   const store::ClusterState& GetClusterState() const override { return *cluster_state_; }
   void ReportEvent(Event /*event*/) override {}
 
