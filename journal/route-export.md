@@ -32,3 +32,22 @@ slow upstream may be. Waiting until no reply arrives would never end behind a st
 
 A management default route would still satisfy the lookup, hence `uplink.interface`. The verdict only chooses among routers. If no
 router has an uplink, each keeps its routes exported and writes to its own device, so a wrong verdict costs nothing but a warning.
+
+## Measured
+
+The longest gap of 32 UDP flows with a message every 50 ms, with BIRD 2.0.12 and the guide's files, on a 32-vCPU VM whose load
+average was over 100. Changes of routes in any namespace of that machine sometimes waited for about a second.
+
+| Fault of one router | Gap in each run, s |
+|---|---|
+| The border router ends the BGP session | 0.16, 0.20 |
+| The uplink interface goes down | 0.26, 0.53 |
+| The uplink goes silent, which BFD detects | 0.52, 0.61 |
+| `ip_forward=0` | 0.38, 0.52, 1.42 |
+| The TUN device goes down | 1.10, 1.29, 1.80 |
+
+The last is the slowest, probably because the kernel sends no notification for the routes of a downed device, so that BIRD needs
+its next scan. After an outage of over 1.4 s, TCP's backoff makes the gap 3.3 s, so the tests bound the outage with the UDP flows.
+
+A fault of the test network first looked like one of the product: removing one port from a Linux bridge changed the bridge's MAC
+address, which ended the other router's BFD session too.

@@ -213,6 +213,10 @@ bool Forwarder::TryForwardEgress(Time now, const Frame& frame) {
     upstream->ForwardFrame(frame);
     upstream->PrioritizeIfFirstPacket(packet);
   } else if (uplink_device_ != nullptr) {
+    if (!tables_.is_uplink_device_usable &&
+        TryPassToPeer(tables_.peers_with_uplink.SelectLink(key), frame)) {
+      return true;
+    }
     uplink_device_->WritePacket(packet);
   } else {
     return TryPassToPeer(tables_.peers_with_uplink.SelectLink(key), frame) ||
@@ -239,7 +243,7 @@ bool Forwarder::TryForwardTranslatedStub(Time now, const Frame& frame, Bytes stu
   const wire::RouterWorkerId holder = PayloadStore::GetTicket(frame).router;
   if (holder != self_) {
     // A stub does not wait, because it would delay every frame for its destination.
-    return TryPassToPeer(tables_.peer_routers.FindLiveLink(holder), frame, kMaxPassCountOfStub) ||
+    return TryPassToPeer(tables_.peer_routers.FindLink(holder), frame, kMaxPassCountOfStub) ||
            DropFrame(RouterDrop::kPayloadUnreachable);
   }
   const bool is_large = IsLarge(stub);

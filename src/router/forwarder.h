@@ -28,7 +28,8 @@ class Forwarder {
                                const packet::LargePacket& packet);
   // Whether a translated large packet leaves whole. Any other next hop needs its segments.
   bool HasLargePacketUplink() const {
-    return device_accepts_large_packets_ && !tables_.uplinks.HasLiveRoute();
+    return device_accepts_large_packets_ && tables_.is_uplink_device_usable &&
+           !tables_.uplinks.HasLiveRoute();
   }
   // Takes a trusted wire::IsForwarded() frame.
   void ForwardFrame(Time now, const wire::Frame& frame);
