@@ -58,6 +58,7 @@ ClusterSettings ReadClusterSettings(TomlReader& reader) {
   ClusterSettings settings = {ReadNatSettings(reader), ReadReplicationSettings(reader)};
   reader.Read("failover.fence_grace", settings.fence_grace);
   ReadLinkSettings(reader, settings.link);
+  settings.data_path = ReadDataPathSettings(reader);
   settings.nat.tunnel_mtu = wire::GetTunnelMtu(settings.link.underlay_mtu);
   reader.CheckStatus("timing", CheckTimingRules(settings));
   return settings;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "config/data_path.h"
 #include "config/toml_reader.h"
 #include "nat/settings.h"
 #include "replication/settings.h"
@@ -15,6 +16,7 @@ struct ClusterSettings {
   replication::Settings replication;
   wire::LinkSettings link;
   Duration fence_grace = router::RouterConfig().fence_grace;
+  DataPathSettings data_path;
 };
 
 ClusterSettings ReadClusterSettings(TomlReader& reader);

@@ -4,8 +4,9 @@
 
 namespace shardnat::fastpath {
 
-NativeFastPath::NativeFastPath(const TableSet& tables, uint32_t cpu_index)
-    : tables_(tables), cpu_(tables.GetTable<CpuEntry>()[cpu_index]) {}
+NativeFastPath::NativeFastPath(const TableSet& tables, uint32_t worker_index)
+    : tables_(tables),
+      cpu_(tables.GetTable<CpuEntry>().last(tables.settings().worker_count)[worker_index]) {}
 
 Verdict NativeFastPath::ProcessDatagram(Time now, MutableBytes datagram) {
   Verdict verdict;

@@ -10,8 +10,8 @@ namespace shardnat::fastpath {
 // Runs the Translator outside the kernel, on one thread, and counts each outcome.
 class NativeFastPath {
  public:
-  // Nothing else may write the CpuEntry `cpu_index`.
-  NativeFastPath(const TableSet& tables, uint32_t cpu_index);
+  // A worker has at most one.
+  NativeFastPath(const TableSet& tables, uint32_t worker_index);
 
   // See the methods of Translator. They change the bytes in place.
   Verdict ProcessDatagram(Time now, MutableBytes datagram);

@@ -39,7 +39,7 @@ Counter AnswerProbe(Memory& memory, ShardEntry& shard, uint64_t now_ns, uint8_t*
 
   std::array<tunnel::RoundReport, tunnel::kReportedRoundCount> reports{};
 #pragma GCC unroll 1
-  for (uint32_t index = 0; index < kMaxCpuCount; ++index) {
+  for (uint32_t index = 0; index < kMaxCpuCount + kMaxWorkerCount; ++index) {
     const auto* cpu = memory.template GetEntry<CpuEntry>(index);
     if (cpu == nullptr) break;
     cpu->paths[path_index].AddToReports(round, reports);

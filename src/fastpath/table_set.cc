@@ -45,7 +45,7 @@ Settings MakeSettings(const Config& config, Random& random) {
 TableSet TableSet::Allocate(const Config& config, Random& random, nat::Arena& arena) {
   TableSet tables;
   tables.VisitTables([&]<typename Entry>(std::span<Entry>& table) {
-    table = arena.AllocateArray<Entry>(GetEntryCount<Entry>(config, config.worker_count));
+    table = arena.AllocateArray<Entry>(GetEntryCount<Entry>(config, /*cpu_count=*/0));
   });
   tables.shard().settings = MakeSettings(config, random);
   return tables;

@@ -38,7 +38,7 @@ constexpr uint64_t ToNanoseconds(Time time) {
 // A view of a shard's tables, in the kernel's memory or in an arena. Copies share the tables.
 class TableSet {
  public:
-  // Tables without XDP, with one CpuEntry for each worker. `config` must be valid.
+  // Tables without XDP. `config` must be valid.
   static TableSet Allocate(const Config& config, Random& random, nat::Arena& arena);
 
   // Calls `visit(std::span<Entry>& table)` for each table, so that it can provide the memory.
@@ -67,14 +67,14 @@ class TableSet {
       tables_;
 };
 
-// The size of the table of Entry on a machine with `cpu_count` CPUs.
+// The size of the table of Entry if an XDP program runs on `cpu_count` CPUs.
 template <typename Entry>
 uint32_t GetEntryCount(const Config& config, uint32_t cpu_count) {
   if constexpr (std::is_same_v<Entry, SliceEntry>) return config.slice_capacity;
   if constexpr (std::is_same_v<Entry, Session>) return config.session_capacity;
   if constexpr (std::is_same_v<Entry, VmEntry>) return config.vm_capacity;
   if constexpr (std::is_same_v<Entry, Bucket>) return GetBucketCount(config);
-  if constexpr (std::is_same_v<Entry, CpuEntry>) return cpu_count;
+  if constexpr (std::is_same_v<Entry, CpuEntry>) return cpu_count + config.worker_count;
   return 1;
 }
 

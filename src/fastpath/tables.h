@@ -165,7 +165,7 @@ struct ShardEntry {
   std::array<uint32_t, 1024> ip_id_counters;
 };
 
-// Indexed by CPU, or without XDP by worker. Only the fast path on that CPU writes it.
+// One for each CPU of the XDP program, and then one for each worker. Only that one writes it.
 struct alignas(kCacheLineSize) CpuEntry {
   std::array<uint64_t, ToNumber(Counter::kCount)> counters;
   std::array<tunnel::RoundCounters, kMaxPathCount> paths;

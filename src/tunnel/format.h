@@ -84,13 +84,31 @@ using CoarseTime = uint32_t;
 inline constexpr int kCoarseTimeShift = 26;
 constexpr CoarseTime ToCoarseTime(uint64_t time_ns) { return time_ns >> kCoarseTimeShift; }
 
-// What the sender of an AttachedHeader says about itself.
+// What follows the header.
+enum class MessageType : uint8_t {
+  kPacket,
+  kRepeatedSyn,  // An outbound SYN that the host has sent before, so it may have a session.
+  // In a kHostMessage.
+  kHello,       // Empty. It asks whether the attachment is current, and for the map's version.
+  kMapRequest,  // See placement/map_transfer.h.
+  // In a kShardMessage.
+  kAccepted,    // Empty. These two answer kHello.
+  kSuperseded,  // The VM has been detached or has moved on.
+  kMapChunk,
+  kRedirect,  // A wire::RedirectHeader.
+  // In a kSliceMessage.
+  kLookup,      // A wire::LookupHeader and a packet.
+  kSliceTopic,  // A wire::SliceMessageHeader and its payload.
+  kAttachment,  // An AttachmentId and an inside address that the store may not have yet.
+};
+
+// What the sender of an AttachedHeader says about itself and the body.
 struct Stamp {
   // On the sender's clock. It is compared only with other readings of that clock.
   CoarseTime send_time = 0;
   MapVersion map_version = 0;
   Type type = Type::kOutbound;  // Authenticates HopHeader::type, and so the direction.
-  uint8_t reserved = 0;
+  MessageType message_type = MessageType::kPacket;
   ShardId shard{};                    // Only from a shard.
   uint32_t incarnation_low_bits = 0;  // Only from a shard.
 };
@@ -113,7 +131,8 @@ struct SliceMessageHeader {
   Mac mac = 0;
   KeyId key_id{};
   SliceId destination{};  // Authenticates HopHeader::slice.
-  CoarseTime send_time = 0;
+  MessageType message_type = MessageType::kPacket;
+  std::array<uint8_t, 3> reserved{};
 };
 static_assert(sizeof(SliceMessageHeader) == 32);
 
