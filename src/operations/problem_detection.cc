@@ -55,7 +55,7 @@ struct NodeRule {
 
 constexpr auto kNodeRules = std::to_array<NodeRule>({
     {"host_down", "host-", kCritical, CheckDown, "down", "VMs there have no egress"},
-    {"shard_down", "shard-", kWarning, CheckDown, "down", "the cluster has fewer shards to use"},
+    {"shard_down", "shard-", kWarning, CheckDown, "down", "slices depend on other shards"},
     {"router_down", "router-", kWarning, CheckDown, "down", "traffic depends on other routers"},
     {"upstream_down", "upstream-", kWarning, CheckDown, "down", "no traffic passes there"},
     {"host_not_ready", "host-", kCritical, CheckNotReady,
@@ -116,8 +116,7 @@ void DetectNodeProblems(const ClusterStatus& status, Problems& problems) {
 void DetectStoreProblems(const ClusterStatus& status, Problems& problems) {
   if (!status.store_error.empty()) {
     problems.push_back({.kind = "etcd_down",
-                        .message = fmt::format("etcd: no answer ({}); without it no slice can fail "
-                                               "over, and no shard can start",
+                        .message = fmt::format("etcd: no answer, so no slice can fail over ({})",
                                                status.store_error)});
   }
   if (!status.slices.empty()) return;

@@ -92,7 +92,8 @@ std::string FormatOtherNodes(const ClusterStatus& status, bool show_all_hosts) {
                                                               status.hosts.end());
   const bool omits_hosts = !show_all_hosts && hosts.size() > kMaxListedHostCount;
   if (omits_hosts) {
-    std::ranges::stable_partition(hosts, [](const NodeStatus& host) { return !host.IsReady(); });
+    std::stable_partition(hosts.begin(), hosts.end(),
+                          [](const NodeStatus& host) { return !host.IsReady(); });
     hosts.erase(hosts.begin() + kMaxListedHostCount, hosts.end());
   }
   std::ranges::for_each(status.routers, add_row);
