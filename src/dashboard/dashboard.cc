@@ -1,12 +1,14 @@
 #include "dashboard/dashboard.h"
 
-#include <algorithm>
 #include <future>
 #include <mutex>
+#include <thread>
 
+#include "absl/time/clock.h"
 #include "dashboard/assets.h"
+#include "dashboard/overview_builder.h"
 #include "operations/recent_events.h"
-#include "operations/tenants.h"
+#include "os/clock.h"
 
 namespace shardnat::dashboard {
 namespace {
@@ -14,63 +16,64 @@ namespace {
 using nlohmann::json;
 using operations::OperatorClient;
 
-constexpr size_t kRowCount = 10;
-constexpr Duration kCacheLifetime = 500ms;
+constexpr Duration kSampleInterval = 1s;
 
-json GetTopTenants(OperatorClient& client) {
-  std::vector<json> rows;
-  for (const auto& [tenant, usage] :
-       ListTenants(client).value_or(operations::TenantList{}).tenants) {
-    rows.push_back(
-        {{"id", tenant},
-         {"session_count", usage.session_count},
-         {"session_cap", usage.settings.session_cap ? json(*usage.settings.session_cap) : json()},
-         {"refused", usage.refused}});
-  }
-  std::ranges::stable_sort(rows, std::greater(),
-                           [](const json& row) { return row["session_count"].get<uint64_t>(); });
-  rows.resize(std::min(rows.size(), kRowCount));
-  return rows;
+// The queries run in parallel, because a silent node delays each by its timeout. Only the status
+// involves etcd.
+Sample TakeSample(OperatorClient& client) {
+  Sample sample{.time = os::ReadClock(), .calendar_time = absl::Now()};
+  const std::vector<std::string> shards = client.ListKnownNodes("shard-");
+  auto tenants = std::async(std::launch::async, [&] { return CollectTenantUsage(client, shards); });
+  auto events =
+      std::async(std::launch::async, [&] { return GetRecentEvents(client, shards, SIZE_MAX); });
+  sample.status = client.GetStatus();
+  sample.tenants = tenants.get();
+  sample.events = events.get().events;
+  return sample;
 }
 
-// Newest first.
-json GetOwnerChanges(OperatorClient& client) {
-  std::vector<json> events = GetRecentEvents(client, client.ListNodes("shard-"), SIZE_MAX).events;
-  std::erase_if(events, [](const json& event) {
-    const json& name = event["name"];
-    return name != "takeover" && name != "handoff" && name != "slice_reset";
-  });
-  std::ranges::reverse(events);
-  events.resize(std::min(events.size(), kRowCount));
-  return events;
-}
-
-// Keeps the load on the nodes independent of the number of viewers.
-class OverviewCache {
+// Queries the cluster on its own thread, so that no request waits for a node, and the load on the
+// nodes is independent of the number of viewers.
+class Sampler {
  public:
-  explicit OverviewCache(OperatorClient& client) : client_(client) {}
+  explicit Sampler(OperatorClient& client) : client_(client) {
+    UpdateOverview();
+    thread_ = std::jthread([this](const std::stop_token& stop_token) {
+      while (!stop_token.stop_requested()) {
+        std::this_thread::sleep_for(attempt_time_ + kSampleInterval - os::ReadClock());
+        UpdateOverview();
+      }
+    });
+  }
 
-  json GetOverview() {
+  absl::StatusOr<json> GetOverview() const {
     const std::lock_guard lock(mutex_);
-    if (const Time sample_time = Time::clock::now(); sample_time >= expiry_time_) {
-      // In parallel, because a silent node delays each query by its timeout.
-      auto tenants = std::async(std::launch::async, GetTopTenants, std::ref(client_));
-      auto changes = std::async(std::launch::async, GetOwnerChanges, std::ref(client_));
-      overview_ = ToJson(client_.GetStatus());
-      overview_["sample_time_s"] = ToSeconds(sample_time.time_since_epoch());
-      for (json& router : overview_["routers"]) router.erase("routes");
-      overview_["tenants"] = tenants.get();
-      overview_["owner_changes"] = changes.get();
-      expiry_time_ = Time::clock::now() + kCacheLifetime;
-    }
-    return overview_;
+    absl::StatusOr<json> overview = overview_;
+    if (overview.ok()) (*overview)["sample_age_s"] = ToSeconds(os::ReadClock() - sample_time_);
+    return overview;
   }
 
  private:
+  void UpdateOverview() {
+    attempt_time_ = os::ReadClock();
+    absl::StatusOr<json> overview;
+    try {
+      overview = builder_.AddSample(TakeSample(client_));
+    } catch (const json::exception& error) {
+      overview = absl::InternalError(std::string("a node's reply is malformed: ") + error.what());
+    }
+    const std::lock_guard lock(mutex_);
+    overview_ = std::move(overview);
+    sample_time_ = attempt_time_;
+  }
+
   OperatorClient& client_;
-  std::mutex mutex_;
-  json overview_;
-  Time expiry_time_{};
+  OverviewBuilder builder_;
+  Time attempt_time_;
+  mutable std::mutex mutex_;
+  absl::StatusOr<json> overview_;  // Guarded by mutex_.
+  Time sample_time_;               // Guarded by mutex_.
+  std::jthread thread_;  // Last, so that it is joined before the other members are destroyed.
 };
 
 }  // namespace
@@ -79,10 +82,9 @@ void AddDashboardHandlers(admin::Server& server, OperatorClient& client) {
   server.AddTextHandler("/", "text/html; charset=utf-8", [] { return std::string(kHtml); });
   server.AddTextHandler("/dashboard.css", "text/css", [] { return std::string(kStyleSheet); });
   server.AddTextHandler("/dashboard.js", "text/javascript", [] { return std::string(kScript); });
-  server.AddQueryHandler(
-      "/overview", [cache = std::make_shared<OverviewCache>(client)]() -> absl::StatusOr<json> {
-        return cache->GetOverview();
-      });
+  server.AddQueryHandler("/overview", [sampler = std::make_shared<Sampler>(client)] {
+    return sampler->GetOverview();
+  });
 }
 
 }  // namespace shardnat::dashboard

@@ -1,4 +1,4 @@
-"""Times `status`, `session whois` or `session list` at full size. Needs root."""
+"""Times `status` and the dashboard, `session whois` or `session list` at full size. Needs root."""
 
 import argparse
 import contextlib
@@ -10,6 +10,7 @@ import time
 from pathlib import Path
 
 from harness.cluster import BINARY, REPOSITORY, Cluster, run_command
+from harness.dashboard import open_page
 from harness.waiting import wait_until
 
 RUN_COUNT = 3
@@ -30,6 +31,18 @@ def measure_status(cluster: Cluster) -> None:
     cluster.pause_node("shard-7")
     for _ in range(RUN_COUNT):
         time_command(cluster, "one of them paused", "status")
+    with open_page(cluster) as page:
+        page.wait_for_text("#failed-nodes", "shard-7 down")
+        for _ in range(RUN_COUNT):
+            cluster.pause_node("shard-20")
+            start_time = time.monotonic()
+            page.wait_for_text("#failed-nodes", "shard-20 down")
+            print(f"the page shows a second pause after {time.monotonic() - start_time:.2f} s")
+            cluster.resume_node("shard-20")
+            wait_until(lambda: "shard-20" not in page.get_text("#failed-nodes"), "it is up again")
+        print("requests for a sample, in ms:", page.browser.execute_script(
+            "return performance.getEntriesByName(location.href + 'overview')"
+            ".map(entry => Math.round(entry.duration))"))
 
 
 def evict_from_page_cache(directory: Path) -> None:

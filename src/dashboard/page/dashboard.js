@@ -1,14 +1,17 @@
 'use strict';
 
-const REFRESH_INTERVAL_MS = 1000;
+const REFRESH_INTERVAL_MS = 500;
 const REQUEST_TIMEOUT_MS = 15000;
+// A sample is normally at most 2.5 s old: its interval, a silent node's timeout, and one refresh.
+const MAX_SAMPLE_AGE_S = 4;
 const MAX_DETAILED_SHARD_COUNT = 12;
-const MAX_PROBLEM_COUNT = 6;
-const PORT_WARNING_FRACTION = 0.8;
+const MAX_FAILED_NODE_COUNT = 6;
+const RECENT_REFUSAL_AGE_S = 60;
+const SVG_NAMESPACE = 'http://www.w3.org/2000/svg';
 
-// The highest session count seen during each shard's current drain, by shard id.
-const drainStartCounts = new Map();
-let previousSample = null;
+let latestOverview = null;
+let sampleTimeMs = Date.now();  // On the browser's clock, which may differ from the server's.
+let requestError = null;
 
 // Strings among `children` become text nodes, so no value is ever parsed as markup.
 function createElement(tag, className, ...children) {
@@ -18,6 +21,9 @@ function createElement(tag, className, ...children) {
   return element;
 }
 
+// `state` is a class that sets a color, or false for the default color.
+const createText = (tag, state, text) => createElement(tag, state ? `colored ${state}` : '', text);
+
 function createTable(headings, rows, emptyText) {
   if (rows.length === 0) return createElement('p', 'secondary', emptyText);
   const createRow = (tag, cells) =>
@@ -26,181 +32,270 @@ function createTable(headings, rows, emptyText) {
       'table', '', createRow('th', headings), ...rows.map((row) => createRow('td', row)));
 }
 
-// Leaves unchanged content alone, which preserves a text selection or an open tooltip.
-function setChildren(id, children) {
-  const parent = document.getElementById(id);
-  if (parent.children.length !== children.length) {
+// Changes only the nodes that differ, which preserves a text selection or an open tooltip.
+function updateChildren(parent, children) {
+  if (parent.childNodes.length !== children.length) {
     parent.replaceChildren(...children);
     return;
   }
   children.forEach((child, index) => {
-    if (!child.isEqualNode(parent.children[index])) parent.children[index].replaceWith(child);
+    const current = parent.childNodes[index];
+    if (child.cloneNode().isEqualNode(current.cloneNode())) {
+      updateChildren(current, [...child.childNodes]);
+    } else {
+      current.replaceWith(child);
+    }
   });
 }
 
+const setChildren = (id, children) => updateChildren(document.getElementById(id), children);
+const setText = (id, text) => setChildren(id, [document.createTextNode(text)]);
+
 const sumValues = (values) => values.reduce((total, value) => total + value, 0);
-const countSessions = (slices) => sumValues(slices.map((slice) => slice.session_count));
-const formatCount = (count) => Math.round(count).toLocaleString('en-US');
+const formatNumber = (number) => Math.round(number).toLocaleString('en-US');
+const formatCount = (count, noun) => `${formatNumber(count)} ${noun}${count === 1 ? '' : 's'}`;
 const formatPercent = (fraction) => `${(100 * fraction).toFixed(1)}%`;
+
+function formatDuration(seconds) {
+  if (seconds < 120) return `${Math.floor(seconds)} s`;
+  return seconds < 7200 ? `${Math.floor(seconds / 60)} min` : `${Math.floor(seconds / 3600)} h`;
+}
 
 function formatRefusals(refused) {
   return Object.entries(refused).filter(([, count]) => count > 0)
-      .map(([reason, count]) => `${formatCount(count)} ${reason}`).join(', ');
+      .map(([reason, count]) => `${formatNumber(count)} ${reason}`).join(', ');
 }
 
-function getPortUtilization({ports}) {
-  return ports ? 1 - (ports.free - ports.restricted) / ports.total : 0;
+// Maps each name in the problems' `field`, "nodes" or "slices", to its highest severity.
+function mapSeverities(problems, field) {
+  return new Map([...problems].reverse().flatMap(
+      (problem) => problem[field].map((name) => [name, problem.severity])));
 }
 
-function createBar(fraction, className) {
+function renderProblems({problems, failed_nodes: failedNodes}) {
+  const labels = failedNodes.slice(0, MAX_FAILED_NODE_COUNT).map(({id, state}) => `${id} ${state}`);
+  if (failedNodes.length > labels.length) {
+    labels.push(`and ${formatNumber(failedNodes.length - labels.length)} more`);
+  }
+  setChildren('failed-nodes', labels.map((label) => createElement('span', 'badge down', label)));
+  setChildren('problems', problems.map((problem) => {
+    const message = createElement('span', 'message', problem.message);
+    message.title = [...problem.nodes, ...problem.slices].join(' ');
+    const item = createElement('li', problem.severity,
+        createText('b', problem.severity, problem.severity), message,
+        createElement('span', 'secondary', `for ${formatDuration(problem.duration_s)}`));
+    item.dataset.kind = problem.kind;
+    return item;
+  }));
+}
+
+// The vertical axis starts at 0.
+function createSparkline(values) {
+  const chart = document.createElementNS(SVG_NAMESPACE, 'svg');
+  chart.setAttribute('viewBox', `0 0 ${Math.max(1, values.length - 1)} 1`);
+  chart.setAttribute('preserveAspectRatio', 'none');
+  const maximum = Math.max(1, ...values);
+  const line = chart.appendChild(document.createElementNS(SVG_NAMESPACE, 'polyline'));
+  line.setAttribute(
+      'points', values.map((value, index) => `${index},${1 - value / maximum}`).join(' '));
+  return chart;
+}
+
+function renderTraffic({traffic}) {
+  const labels =
+      {sessions: 'Sessions', new_flows: 'New flows/s', packets: 'Packets/s', refusals: 'Refused/s'};
+  setChildren('traffic', Object.entries(labels).map(([name, label]) => {
+    const values = traffic[name];
+    const isWarning = name === 'refusals' && values.at(-1) > 0;
+    const text = values.length > 0 ? formatNumber(values.at(-1)) : '–';
+    const tile = createElement('div', `panel ${isWarning ? 'warning' : 'info'}`,
+        createElement('dt', 'secondary', label),
+        createElement('dd', '', createText('span', isWarning && 'warning', text),
+            createSparkline(values)));
+    tile.title = `Peak in ${values.length} s: ${formatNumber(Math.max(0, ...values))}`;
+    return tile;
+  }));
+}
+
+function renderTotals(overview) {
+  const {slices, shards} = overview;
+  const countReady = (items, isReady) =>
+    ({ready: items.filter(isReady).length, total: items.length});
+  const shares = {
+    'Slices protected': countReady(slices, (slice) => slice.protected),
+    'Shards ready': countReady(shards, (shard) => shard.ready),
+    'Routers ready': overview.routers,
+    'Hosts ready': overview.hosts,
+    'Upstreams ready': overview.upstreams,
+  };
+  const totals = [
+    ...Object.entries(shares).filter(([, {total}]) => total > 0).map(([label, {ready, total}]) =>
+      [label, `${formatNumber(ready)} / ${formatNumber(total)}`, ready < total && 'critical']),
+    ['Fullest slice', formatPercent(Math.max(0, ...slices.map((slice) => slice.port_utilization)))],
+    ['Map version', overview.map_version],
+  ];
+  setChildren('totals', totals.map(([label, value, state]) => createElement(
+      'div', '', createElement('dt', 'secondary', label), createText('dd', state, value))));
+}
+
+function createBar(fraction, state) {
   const fill = createElement('div', '');
   fill.style.width = formatPercent(fraction);
-  return createElement('div', `bar ${className}`, fill);
+  return createElement('div', `bar ${state}`, fill);
 }
 
 function createPortBar(slice) {
-  const fraction = getPortUtilization(slice);
-  const level = fraction >= PORT_WARNING_FRACTION ? 'warning' : 'ok';
-  const bar = createBar(fraction, slice.problem ? 'error' : level);
-  bar.title = `${slice.prefix}: ${formatPercent(fraction)} of ports in use`;
+  const bar = createBar(slice.port_utilization, slice.severity ?? 'healthy');
+  bar.title = `${slice.prefix}: ${formatPercent(slice.port_utilization)} of ports in use`;
   return bar;
 }
 
 function createSliceTable(slices) {
   const rows = slices.map((slice) => [
-    slice.prefix,
-    createElement('span', slice.owner === slice.native_shard ? '' : 'warning', slice.owner),
-    createElement('span', slice.protected ? '' : 'error', slice.buddy ?? 'none'),
-    formatCount(slice.session_count),
+    createText('span', slice.severity, slice.prefix),
+    createText('span', slice.owner !== slice.native_shard && 'warning', slice.owner),
+    createText('span', !slice.protected && 'critical', slice.buddy ?? 'none'),
+    formatNumber(slice.session_count),
     createElement('div', 'bars', createPortBar(slice),
-        createElement('span', '', formatPercent(getPortUtilization(slice)))),
+        createElement('span', '', formatPercent(slice.port_utilization))),
   ]);
-  return createTable(['Slice', 'Owner', 'Buddy', 'Sessions', 'Port use'], rows, 'No slices.');
+  return createTable(['Slice', 'Owner', 'Buddy', 'Sessions', 'Ports'], rows, 'No slices.');
 }
 
+const listShards = (slices, role) =>
+  [...new Set(slices.map((slice) => slice[role] ?? 'none'))].join(', ');
+
 function createSliceSummary(shard, slices) {
-  const listShards = (role) => [...new Set(slices.map((slice) => slice[role] ?? 'none'))].join(', ');
-  const owners = listShards('owner');
+  const owners = listShards(slices, 'owner');
   return createElement('div', '',
-      owners === shard.id ? '' : createElement('p', 'warning', `served by ${owners}`),
-      createElement('p', '', `buddy ${listShards('buddy')}`),
+      owners === shard.id ? '' : createText('p', 'warning', `served by ${owners}`),
       createElement('div', 'bars', ...slices.map(createPortBar)));
 }
 
-function createDrainProgress(shard, slices) {
-  if (shard.state !== 'draining') {
-    drainStartCounts.delete(shard.id);
-    return '';
-  }
-  const remainingCount = countSessions(slices);
-  const startCount = Math.max(drainStartCounts.get(shard.id) ?? 1, remainingCount);
-  drainStartCounts.set(shard.id, startCount);
-  return createElement('p', 'bars info', createBar(1 - remainingCount / startCount, 'info'),
-      `${formatCount(remainingCount)} sessions left`);
+function getShardState(shard) {
+  if (shard.state !== 'active' || !shard.evacuating) return shard.state;
+  return shard.safe_to_stop ? 'evacuated' : 'evacuating';
 }
 
-function createShardCard(shard, slices, isCompact) {
-  const details = [shard.prefix, `${formatCount(shard.session_count)} sessions`,
-    shard.failure_domain && `domain ${shard.failure_domain}`, shard.evacuating && 'evacuating'];
-  const refusals = formatRefusals(shard.refused);
-  const card = createElement('article', 'panel',
+function createProgress({progress, safe_to_stop: isSafeToStop}, state, severity) {
+  if (state === 'active' || state === 'down') return '';
+  const verdict = isSafeToStop ? 'safe to stop' : 'not safe to stop';
+  if (!progress) return createText('p', state, verdict);
+  const remaining = [formatCount(progress.replica_count, 'replica')];
+  if (state === 'draining') remaining.unshift(formatCount(progress.session_count, 'session'));
+  return createElement('div', 'progress', createBar(progress.fraction, severity ?? state),
+      createText('p', severity ?? state, `${remaining.join(' and ')} left: ${verdict}`));
+}
+
+function createShardCard(shard, slices, severity, isCompact) {
+  const state = getShardState(shard);
+  const sessionCount = sumValues(slices.map((slice) => slice.session_count));
+  const domain = shard.failure_domain && `domain ${shard.failure_domain}`;
+  const details = [shard.prefix, formatCount(sessionCount, 'session'), domain].filter(Boolean);
+  const refusals = isCompact ? '' : formatRefusals(shard.refused);
+  const card = createElement('article', `panel ${state === 'down' ? state : severity ?? state}`,
       createElement('header', '', createElement('h3', '', shard.id),
-          createElement('span', `badge ${shard.state}`, shard.state)),
-      createElement('p', 'secondary', details.filter(Boolean).join(' · ')),
+          createElement('span', `badge ${state}`, state)),
+      createElement('p', 'secondary',
+          isCompact ? formatCount(sessionCount, 'session') : details.join(' · ')),
       isCompact ? createSliceSummary(shard, slices) : createSliceTable(slices),
-      createDrainProgress(shard, slices),
-      refusals && createElement('p', 'warning', `refused: ${refusals}`));
+      createProgress(shard, state, severity),
+      refusals && createElement('p', 'secondary', `refused: ${refusals}`));
   card.id = shard.id;
+  if (isCompact) card.title = [...details, `buddy ${listShards(slices, 'buddy')}`].join('\n');
   return card;
 }
 
-// The increase per second of the shards' `counterNames` since the previous sample.
-function formatRate(overview, counterNames) {
-  const elapsedSeconds = overview.sample_time_s - previousSample?.sample_time_s;
-  if (!(elapsedSeconds > 0)) return '–';
-  const getCount = (shard) => sumValues(counterNames.map((name) => shard.counters[name] ?? 0));
-  const increases = overview.shards.map((shard) => {
-    const previous = previousSample.shards.find(({id}) => id === shard.id);
-    const isSameProcess = shard.counters && previous?.incarnation === shard.incarnation;
-    return isSameProcess ? getCount(shard) - getCount(previous) : 0;
+function renderShards({shards, slices, problems}) {
+  const sliceSeverities = mapSeverities(problems, 'slices');
+  const nodeSeverities = mapSeverities(problems, 'nodes');
+  const isCompact = shards.length > MAX_DETAILED_SHARD_COUNT;
+  document.getElementById('shards').classList.toggle('compact', isCompact);
+  setChildren('shards', shards.map((shard) => {
+    const nativeSlices = slices.filter((slice) => slice.native_shard === shard.id)
+        .map((slice) => ({...slice, severity: sliceSeverities.get(slice.prefix)}));
+    return createShardCard(shard, nativeSlices, nodeSeverities.get(shard.id), isCompact);
+  }));
+}
+
+function renderTenants({tenants}) {
+  const rows = tenants.rows.map((tenant) => {
+    const age = tenant.refusal_age_s;
+    const suffix = age === null ? '' : ` (${age < 2 ? 'now' : `${formatDuration(age)} ago`})`;
+    const state = age !== null && age < RECENT_REFUSAL_AGE_S && 'warning';
+    return [createText('span', state, tenant.id), formatNumber(tenant.session_count),
+      tenant.session_cap === null ? 'none' : formatNumber(tenant.session_cap),
+      createText('span', state, (formatRefusals(tenant.refused) || '0') + suffix)];
   });
-  return formatCount(sumValues(increases) / elapsedSeconds);
+  const children =
+      [createTable(['Tenant', 'Sessions', 'Cap', 'Refused'], rows, 'No shard reports a session.')];
+  if (tenants.unlisted_refused_count > 0) {
+    children.push(createElement('p', 'secondary',
+        `${formatCount(tenants.unlisted_refused_count, 'more tenant')} had refusals; ` +
+        'see shardnat tenant list.'));
+  }
+  setChildren('tenants', children);
 }
 
-function renderTotals(overview) {
-  const {slices, shards, routers} = overview;
-  const formatShare = (items, predicate) => `${items.filter(predicate).length} / ${items.length}`;
-  const isUp = (node) => node.state !== 'down';
-  const totals = {
-    'Sessions': formatCount(countSessions(slices)),
-    'New flows/s': formatRate(overview, ['session_created']),
-    'Packets/s': formatRate(overview, ['inbound_translated', 'outbound_translated']),
-    'Fullest slice': formatPercent(Math.max(0, ...slices.map(getPortUtilization))),
-    'Slices protected': formatShare(slices, (slice) => slice.protected),
-    'Shards up': formatShare(shards, isUp),
-    'Routers up': formatShare(routers, isUp),
-    'Map version': overview.map_version,
-  };
-  setChildren('totals', Object.entries(totals).map(([name, value]) => createElement(
-      'div', 'panel', createElement('dt', 'secondary', name), createElement('dd', '', value))));
-}
-
-function listProblems(overview) {
-  return [
-    ...(overview.etcd_error ? [overview.etcd_error] : []),
-    ...overview.routers.filter((router) => router.error).map(({id}) => `${id} does not answer`),
-    ...overview.slices.filter((slice) => slice.problem)
-        .map((slice) => `Slice ${slice.prefix}: ${slice.problem}`),
-  ];
-}
-
-function renderHealth(state, problems) {
-  const badge = document.getElementById('health');
-  badge.className = `badge ${state === 'healthy' ? 'ok' : 'error'}`;
-  if (badge.textContent !== state) badge.textContent = state;
-  document.title = `shardnat: ${state}`;
-  document.querySelector('main').classList.toggle('stale', state === 'disconnected');
-  const lines = problems.slice(0, MAX_PROBLEM_COUNT);
-  if (problems.length > lines.length) lines.push(`and ${problems.length - lines.length} more`);
-  setChildren('problems', lines.map((line) => createElement('li', '', line)));
+function renderEvents(id, events) {
+  const rows = events.map((event) => createElement('p', 'event',
+      createElement('span', 'secondary',
+          `${event.time.slice(5, 10)} ${event.time.slice(11, 19)} UTC`),
+      createText('span', event.severity, event.message),
+      createElement('span', '', `${event.name}: ${formatCount(event.slice_count, 'slice')} ` +
+          `to ${event.nodes.join(', ')}`)));
+  setChildren(id, rows.length > 0 ? rows : [createElement('p', 'secondary', 'None reported.')]);
 }
 
 function renderOverview(overview) {
-  renderHealth(overview.healthy ? 'healthy' : 'unhealthy', listProblems(overview));
+  renderProblems(overview);
+  renderTraffic(overview);
   renderTotals(overview);
+  renderShards(overview);
+  renderTenants(overview);
+  renderEvents('failovers', overview.failovers);
+  renderEvents('handoffs', overview.handoffs);
+  setText('sample-time', `sampled at ${overview.sample_time.slice(11, 19)} UTC`);
+}
 
-  const isCompact = overview.shards.length > MAX_DETAILED_SHARD_COUNT;
-  document.getElementById('shards').classList.toggle('compact', isCompact);
-  setChildren('shards', overview.shards.map((shard) => createShardCard(
-      shard, overview.slices.filter((slice) => slice.native_shard === shard.id), isCompact)));
+// Runs on its own timer too, because a request to a server that hangs does not fail.
+function renderState() {
+  const ageSeconds = (Date.now() - sampleTimeMs) / 1000;
+  const isStale = requestError !== null || ageSeconds > MAX_SAMPLE_AGE_S;
+  const staleState = requestError === null ? 'stale' : 'disconnected';
+  const state = isStale ? staleState : latestOverview?.state ?? 'loading';
+  document.body.classList.toggle('is-stale', isStale);
+  document.getElementById('stale-notice').hidden = !isStale;
+  setText('stale-notice', [
+    latestOverview ? `This sample is ${formatDuration(ageSeconds)} old.` : 'There is no sample.',
+    requestError ?? 'The dashboard server is not delivering a newer one.'].join(' '));
 
-  const tenantRows = overview.tenants.map((tenant) => [
-    tenant.id, formatCount(tenant.session_count),
-    tenant.session_cap === null ? 'none' : formatCount(tenant.session_cap),
-    formatRefusals(tenant.refused) || '0']);
-  setChildren('tenants', [createTable(['Tenant', 'Sessions', 'Cap', 'Refused'], tenantRows,
-      overview.etcd_error ? 'Unknown while etcd does not answer.' : 'No tenant has a session.')]);
-
-  const eventRows = overview.owner_changes.map((event) => [
-    `${event.time.slice(5, 10)} ${event.time.slice(11, 19)}`, event.node,
-    createElement('span', event.severity, event.name), event.message]);
-  setChildren('owner-changes', [createTable(['Time (UTC)', 'Shard', 'Event', 'Details'], eventRows,
-      'No running shard has reported one.')]);
-
-  document.getElementById('update-time').textContent =
-      `updated ${new Date().toISOString().slice(11, 19)} UTC`;
-  previousSample = overview;
+  const badge = document.getElementById('health');
+  if (badge.textContent === state) return;
+  badge.className = `badge ${state}`;
+  badge.textContent = state;
+  document.title = `shardnat: ${state}`;
+  const color = getComputedStyle(badge).backgroundColor;
+  document.getElementById('icon').href = 'data:image/svg+xml,' + encodeURIComponent(
+      `<svg xmlns="${SVG_NAMESPACE}" viewBox="-1 -1 2 2"><circle r=".8" fill="${color}"/></svg>`);
 }
 
 async function refreshPage() {
+  const requestTimeMs = Date.now();
   try {
     const response = await fetch('overview', {signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS)});
-    if (!response.ok) throw new Error(`HTTP status ${response.status}`);
-    renderOverview(await response.json());
+    const body = await response.json();
+    if (!response.ok) throw new Error(body.error);
+    if (body.sample_time !== latestOverview?.sample_time) renderOverview(body);
+    latestOverview = body;
+    sampleTimeMs = requestTimeMs - 1000 * body.sample_age_s;
+    requestError = null;
   } catch (error) {
-    renderHealth('disconnected', [`The page could not be updated: ${error.message}`]);
+    requestError = `The request to the dashboard server failed: ${error.message}`;
   }
+  renderState();
   setTimeout(refreshPage, REFRESH_INTERVAL_MS);
 }
 
+setInterval(renderState, REFRESH_INTERVAL_MS);
 refreshPage();

@@ -1,0 +1,110 @@
+#include "dashboard/overview_builder.h"
+
+#include <algorithm>
+
+#include "base/calendar_time.h"
+
+namespace shardnat::dashboard {
+namespace {
+
+using nlohmann::json;
+using operations::NodeStatus;
+
+// The nodes' reports are many times as large as the fields that the page shows.
+void KeepFields(json& objects, std::initializer_list<const char*> keys) {
+  for (json& object : objects) {
+    json reduced;
+    for (const char* key : keys) reduced[key] = std::move(object[key]);
+    object = std::move(reduced);
+  }
+}
+
+json CountReadyNodes(const std::vector<NodeStatus>& nodes) {
+  return {{"ready", std::ranges::count_if(nodes, &NodeStatus::IsReady)}, {"total", nodes.size()}};
+}
+
+json ListFailedNodes(const operations::ClusterStatus& status) {
+  json nodes = json::array();
+  if (!status.store_error.empty()) nodes.push_back({{"id", "etcd"}, {"state", "down"}});
+  for (const NodeStatus* node : status.GetNodes()) {
+    if (node->IsReady()) continue;
+    nodes.push_back({{"id", node->name}, {"state", node->IsReachable() ? "not ready" : "down"}});
+  }
+  return nodes;
+}
+
+double GetCompletedFraction(uint64_t remaining_count, uint64_t peak_count) {
+  if (peak_count == 0) return 1;
+  return 1 - static_cast<double>(remaining_count) / static_cast<double>(peak_count);
+}
+
+}  // namespace
+
+json OverviewBuilder::AddSample(const Sample& sample) {
+  const operations::ClusterStatus& status = sample.status;
+  json overview = ToJson(status);
+  KeepFields(overview["shards"], {"id", "state", "ready", "evacuating", "safe_to_stop", "prefix",
+                                  "failure_domain", "refused"});
+  KeepFields(overview["slices"], {"prefix", "native_shard", "owner", "buddy", "protected",
+                                  "problem", "session_count", "port_utilization"});
+  for (json& shard : overview["shards"]) {
+    const ShardId id = ParseShardId(shard["id"].get<std::string>()).value();
+    shard["progress"] = UpdateProgress(status, *status.FindShard(id));
+  }
+  AddProblemDurations(sample.time, overview["problems"]);
+  overview.update({{"sample_time", FormatCalendarTime(sample.calendar_time)},
+                   {"failed_nodes", ListFailedNodes(status)},
+                   {"routers", CountReadyNodes(status.routers)},
+                   {"hosts", CountReadyNodes(status.hosts)},
+                   {"upstreams", CountReadyNodes(status.upstreams)},
+                   {"traffic", traffic_.AddSample(sample)},
+                   {"tenants", tenants_.AddSample(sample)},
+                   {"failovers", failovers_.AddSample(sample)},
+                   {"handoffs", handoffs_.AddSample(sample)}});
+  return overview;
+}
+
+void OverviewBuilder::AddProblemDurations(Time now, json& problems) {
+  decltype(problem_start_times_) start_times;
+  for (json& problem : problems) {
+    std::vector<std::string> nodes = problem["nodes"];
+    if (nodes.empty()) nodes.emplace_back();
+    Time earliest = now;
+    for (const std::string& node : nodes) {
+      const auto& entry =
+          *problem_start_times_.try_emplace({problem["kind"].get<std::string>(), node}, now).first;
+      start_times.insert(entry);
+      earliest = std::min(earliest, entry.second);
+    }
+    problem["duration_s"] = ToSeconds(now - earliest);
+  }
+  problem_start_times_ = std::move(start_times);
+}
+
+json OverviewBuilder::UpdateProgress(const operations::ClusterStatus& status,
+                                     const operations::ShardStatus& shard) {
+  if (shard.is_drained || (!shard.is_draining && !(shard.is_evacuating && shard.HoldsSlices()))) {
+    peak_work_.erase(shard.id);
+    return nullptr;
+  }
+  RemainingWork work{.replica_count = shard.owned_slice_count + shard.buddy_slice_count};
+  for (const operations::SliceStatus& slice : status.slices) {
+    if (shard.is_draining && slice.native_shard == shard.id) {
+      work.session_count += slice.session_count;
+    }
+  }
+  RemainingWork& peak = peak_work_[shard.id];
+  peak.session_count = std::max(peak.session_count, work.session_count);
+  peak.replica_count = std::max(peak.replica_count, work.replica_count);
+  // A drain has two steps of equal weight: its sessions end, and then its replicas move.
+  double fraction =
+      work.session_count > 0 ? 0 : GetCompletedFraction(work.replica_count, peak.replica_count);
+  if (shard.is_draining) {
+    fraction = (fraction + GetCompletedFraction(work.session_count, peak.session_count)) / 2;
+  }
+  return {{"fraction", fraction},
+          {"session_count", work.session_count},
+          {"replica_count", work.replica_count}};
+}
+
+}  // namespace shardnat::dashboard

@@ -1,0 +1,103 @@
+#include "dashboard/overview_builder.h"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+namespace shardnat::dashboard {
+namespace {
+
+using nlohmann::json;
+
+class OverviewBuilderTest : public testing::Test {
+ protected:
+  OverviewBuilderTest() {
+    sample_.status.shards.push_back(
+        {.is_member = true, .node = {.name = "shard-0", .report = {{"incarnation", 1}}}});
+  }
+
+  json AddSample() {
+    sample_.time += 2s;
+    return builder_.AddSample(sample_);
+  }
+
+  void AddEvent(int minute, const char* name, int slice) {
+    sample_.events.push_back(
+        {{"time", fmt::format("2025-01-31T12:{:02}:00.{:03}Z", minute, slice)},
+         {"node", "shard-0"},
+         {"severity", "info"},
+         {"name", name},
+         {"message", fmt::format("slice 198.18.0.{}/30 epoch 2: shard-1 left", 4 * slice)}});
+  }
+
+  Sample sample_;
+  OverviewBuilder builder_;
+};
+
+TEST_F(OverviewBuilderTest, RateIgnoresTheCountersOfAnotherIncarnation) {
+  operations::NodeStatus& node = sample_.status.shards[0].node;
+  node.counters["session_created"] = 1000;
+  EXPECT_EQ(AddSample()["traffic"]["new_flows"], json::array());
+  node.counters["session_created"] = 1010;
+  AddSample();
+  node.report["incarnation"] = 2;
+  node.counters["session_created"] = 5000;
+  EXPECT_EQ(AddSample()["traffic"]["new_flows"], json({5, 0}));
+}
+
+TEST_F(OverviewBuilderTest, FailoverOutlastsHandoffsAndTheShardsOwnList) {
+  for (int slice = 0; slice < 4; ++slice) AddEvent(0, "takeover", slice);
+  AddSample();
+  AddSample();
+  sample_.events.clear();
+  for (int minute = 1; minute < 50; ++minute) AddEvent(minute, "handoff", 0);
+  const json overview = AddSample();
+  ASSERT_EQ(overview["failovers"].size(), 1);
+  EXPECT_EQ(overview["failovers"][0]["slice_count"], 4);
+  EXPECT_EQ(overview["failovers"][0]["message"], "shard-1 left");
+  ASSERT_EQ(overview["handoffs"].size(), EventHistory::kMaxRowCount);
+  EXPECT_EQ(overview["handoffs"][0]["time"], "2025-01-31T12:49:00.000Z");
+}
+
+TEST_F(OverviewBuilderTest, LatestRefusalOutranksLargerEarlierOnes) {
+  auto& tenants = sample_.tenants.tenants;
+  for (uint32_t id = 1; id <= 30; ++id) {
+    tenants[TenantId{id}] = {.session_count = 100 - id, .refused = {{"session_cap", 100 - id}}};
+  }
+  sample_.tenants.reporting_shards[SliceId{0}] = "shard-0";
+  AddSample();
+  ++tenants[TenantId{30}].refused["session_cap"];
+  const json ranking = AddSample()["tenants"];
+  EXPECT_EQ(ranking["rows"][0]["id"], 30);
+  EXPECT_EQ(ranking["rows"][0]["refusal_age_s"], 0);
+  EXPECT_EQ(ranking["rows"].size(), 11);
+  EXPECT_EQ(ranking["unlisted_refused_count"], 19);
+
+  // The counts that a new owner has from earlier are no new refusals.
+  sample_.tenants.reporting_shards[SliceId{0}] = "shard-1";
+  ++tenants[TenantId{29}].refused["session_cap"];
+  EXPECT_EQ(AddSample()["tenants"]["rows"][0]["id"], 30);
+}
+
+TEST_F(OverviewBuilderTest, DrainIsHalfDoneWhenOnlyItsSessionsHaveEnded) {
+  sample_.status.shards[0].is_draining = true;
+  sample_.status.shards[0].owned_slice_count = 1;
+  sample_.status.slices.push_back({.session_count = 100'000});
+  EXPECT_EQ(AddSample()["shards"][0]["progress"]["fraction"], 0);
+  sample_.status.slices[0].session_count = 0;
+  EXPECT_EQ(AddSample()["shards"][0]["progress"]["fraction"], 0.5);
+}
+
+TEST_F(OverviewBuilderTest, ProblemLastsFromItsFirstNodeAndRestartsAfterItsEnd) {
+  auto& problems = sample_.status.problems;
+  problems = {{.kind = "host_down", .nodes = {"host-1"}}};
+  AddSample();
+  problems[0].nodes.insert("host-0");
+  EXPECT_EQ(AddSample()["problems"][0]["duration_s"], 2);
+  problems[0].nodes = {"host-2"};
+  AddSample();
+  problems[0].nodes = {"host-1"};
+  EXPECT_EQ(AddSample()["problems"][0]["duration_s"], 0);
+}
+
+}  // namespace
+}  // namespace shardnat::dashboard

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <map>
+#include <nlohmann/json.hpp>
+#include <optional>
+
+#include "dashboard/sample.h"
+
+namespace shardnat::dashboard {
+
+// Selects the tenants that the page shows.
+class TenantRanking {
+ public:
+  static constexpr size_t kMaxRowCount = 10;  // Of the refused tenants, and of the largest.
+
+  // Returns "rows" and "unlisted_refused_count". The most recently refused tenants come first, then
+  // those of the largest that are not among them. A row's "refusal_age_s" is null until a refusal
+  // has happened between two samples.
+  nlohmann::json AddSample(const Sample& sample);
+
+ private:
+  struct Refusals {
+    uint64_t count = 0;
+    std::optional<Time> last_time;
+  };
+
+  void UpdateRefusals(const Sample& sample);
+
+  std::map<TenantId, Refusals> refusals_;  // Only of the tenants that have some.
+  std::map<SliceId, std::string> reporting_shards_;
+};
+
+}  // namespace shardnat::dashboard

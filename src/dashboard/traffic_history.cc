@@ -1,0 +1,45 @@
+#include "dashboard/traffic_history.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace shardnat::dashboard {
+namespace {
+
+CounterMap GetCounts(const operations::ShardStatus& shard) {
+  CounterMap counters = shard.node.counters;
+  uint64_t refusal_count = 0;
+  for (const auto& [reason, count] : shard.refused) refusal_count += count;
+  return {{"new_flows", counters["session_created"]},
+          {"packets", counters["inbound_translated"] + counters["outbound_translated"]},
+          {"refusals", refusal_count}};
+}
+
+}  // namespace
+
+nlohmann::json TrafficHistory::AddSample(const Sample& sample) {
+  std::map<std::string, double> values = {{"sessions", 0}};
+  for (const operations::ShardStatus& shard : sample.status.shards) {
+    values["sessions"] += static_cast<double>(shard.session_count);
+    if (!shard.node.IsReachable()) continue;
+    const ShardCounts current{sample.time, shard.node.report.value("incarnation", uint64_t{0}),
+                              GetCounts(shard)};
+    const ShardCounts previous = std::exchange(previous_counts_[shard.id], current);
+    if (previous.counts.empty() || previous.incarnation != current.incarnation) continue;
+    for (const auto& [name, count] : current.counts) {
+      const uint64_t increase = count - std::min(count, previous.counts.at(name));
+      values[name] += static_cast<double>(increase) / ToSeconds(current.time - previous.time);
+    }
+  }
+  const bool is_first_sample = series_.empty();
+  for (const char* name : {"sessions", "new_flows", "packets", "refusals"}) {
+    std::deque<uint64_t>& series = series_[name];
+    if (is_first_sample && !values.contains(name)) continue;
+    if (series.size() == kMaxSampleCount) series.pop_front();
+    series.push_back(std::llround(values[name]));
+  }
+  return series_;
+}
+
+}  // namespace shardnat::dashboard
