@@ -159,7 +159,9 @@ def test_reset_restores_a_slice_only_after_both_replicas_are_lost(start_cluster,
     assert result.returncode == 1 and "has the slice's sessions" in result.stderr
 
     replicas = [first["owner"], first["buddy"]]
-    cluster.partition_nodes(replicas, ["etcd-0"])  # Neither can replace the other in between.
+    # Neither can replace the other in between.
+    others = [row["id"] for row in cluster.get_status()["shards"] if row["id"] not in replicas]
+    cluster.partition_nodes(replicas, ["etcd-0", *others])
     for shard in replicas:
         cluster.crash_node(shard)
     assert "--both-replicas-lost" in cluster.run("slice", "reset", first["prefix"],

@@ -115,7 +115,7 @@ def test_loss_of_both_replicas_resets_only_their_slices(start_cluster, start_tra
     traffic.close_flows(select_flows(status, flows, owner="shard-0"))
 
     # Without etcd, the second shard cannot save the slices in the time between the two crashes.
-    cluster.partition_nodes(lost_shards, ["etcd-0"])
+    cluster.partition_nodes(lost_shards, ["etcd-0", "shard-2", "shard-3"])
     for shard in lost_shards:
         cluster.crash_node(shard)
     time.sleep(4)
