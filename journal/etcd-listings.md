@@ -31,3 +31,9 @@ Time and memory are linear. I expected paging to shorten the other writes too. O
 A change copied the whole tenant table, and each worker and owned slice then went through all tenants. Tables are now chunks of
 256 to 511 records that snapshots share, and a consumer asks for the difference from its previous snapshot, which skips shared
 chunks. A change of a timeout still rebuilds a slice's timeout policy from all records.
+
+## A new owner with many limits
+
+The end-to-end test of the listings, with 20,000 capped tenants on three shards, once stayed unhealthy for 30 s. A new owner
+applied all limits in one call, missed its heartbeats and was replaced, and so was the next. With the load average near 150,
+one start caused 88 takeovers in 0.3.0, and 63 and 55 with paging. Applying 256 limits in each poll left none in a run beside the last.

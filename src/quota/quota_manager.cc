@@ -11,6 +11,7 @@ namespace {
 // These bound the duration of one Poll().
 constexpr int kMaxReportsPerPoll = 512;
 constexpr int kMaxLedgersPerPoll = 16;
+constexpr size_t kMaxLimitChangesPerPoll = 256;
 
 // The average number of paced entries per retransmission interval, for any number of tenants.
 constexpr size_t kPacedEntriesPerInterval = 25;
@@ -70,7 +71,11 @@ bool QuotaManager::IsAwaitingFirstBuddy() const {
 
 void QuotaManager::ApplyPendingLimits() {
   if (!pending_limits_) return;
-  const LimitsByTenant limits = *std::exchange(pending_limits_, std::nullopt);
+  LimitsByTenant limits;
+  while (limits.size() < kMaxLimitChangesPerPoll && !pending_limits_->empty()) {
+    limits.insert(pending_limits_->extract(pending_limits_->begin()));
+  }
+  if (pending_limits_->empty()) pending_limits_.reset();
   ++term_;
   for (auto [id, new_limits] : limits) {
     if (new_limits == Limits{}) {

@@ -322,6 +322,25 @@ TEST(QuotaManagerTest, CapHoldsUnderRandomFaultsAndIsReachedAfterwards) {
   }
 }
 
+TEST(QuotaManagerTest, ManyLimitsTakeSeveralPollsAndAdmitNothingMeanwhile) {
+  constexpr TenantId kLastTenant{5000};
+  LimitsByTenant limits;
+  for (uint32_t id = 1; id <= ToNumber(kLastTenant); ++id) {
+    limits[TenantId{id}] = {.session_cap = 0};
+  }
+  std::vector<Envelope> network;
+  Owner owner(SliceId{1}, 2, network);
+  owner.manager.SetMap(1, MakeCapacities(2));
+  owner.manager.SetLimits(limits);
+  int poll_count = 0;
+  for (; poll_count < 100; ++poll_count) {
+    if (owner.manager.CheckNewFlow(Time(), kLastTenant) != Verdict::kNeedsGrant) break;
+    EXPECT_EQ(owner.manager.Poll(Time()), Time());
+  }
+  EXPECT_GT(poll_count, 10);
+  EXPECT_EQ(owner.manager.CheckNewFlow(Time(), kLastTenant), Verdict::kCapReached);
+}
+
 TEST(QuotaManagerTest, TrafficOfAnUnansweredOwnerIsBoundedAtFullScale) {
   LimitsByTenant limits;
   for (uint32_t id = 1; id <= 2720; ++id) limits[TenantId{id}] = {.session_cap = 1'000'000};

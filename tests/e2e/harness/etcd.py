@@ -3,7 +3,7 @@
 import base64
 import http.client
 import json
-from typing import Mapping
+from typing import Mapping, Optional
 
 from harness.cluster import Cluster, Json
 
@@ -34,12 +34,21 @@ class EtcdClient:
     def delete_all_records(self) -> None:
         self._post("deleterange", self._KEY_RANGE)
 
+    def read_metric(self, name: str) -> float:
+        """`name` includes the labels, if any."""
+        lines = self._send_request("GET", "/metrics").decode().splitlines()
+        return next(float(line.split()[-1]) for line in lines if line.startswith(name + " "))
+
     def _post(self, method: str, request: Json) -> Json:
+        body: Json = json.loads(self._send_request("POST", f"/v3/kv/{method}", json.dumps(request)))
+        return body
+
+    def _send_request(self, method: str, path: str, body: Optional[str] = None) -> bytes:
         with self._cluster.enter_namespace("operator"):
             connection = http.client.HTTPConnection(self._address, 2379, timeout=60)
-            connection.request("POST", f"/v3/kv/{method}", json.dumps(request))
+            connection.request(method, path, body)
         with connection.getresponse() as response:
-            body: Json = json.load(response)
+            content = response.read()
         connection.close()
-        assert response.status == 200, body
-        return body
+        assert response.status == 200, content
+        return content
