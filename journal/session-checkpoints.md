@@ -1,5 +1,7 @@
 # Replicating sequence numbers and idle times
 
+[Keepalives](connection-probes.md) have since replaced the 5 ms deadline and its tie to the router's replay.
+
 ## Problem
 
 The log carried only a session's state flags. That caused three wrong answers after a change of owner:
