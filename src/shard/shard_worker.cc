@@ -91,6 +91,7 @@ void ShardWorker::HandleClusterState(Time now, store::ClusterStatePointer state)
   context_.cluster_state = std::move(state);
   tenant_exchange_.source().SetStoredTable(context_.cluster_state->tenants);
   AdoptNewestTenants();
+  context_.vms.SetTable(now, context_.cluster_state->vms);
   context_.map_source.SetStoredMap(context_.cluster_state->map);
   DistributeClusterChange();
   if (!have_slices_changed) return;

@@ -10,6 +10,7 @@
 #include "shard/shard_config.h"
 #include "shard/shard_status.h"
 #include "shard/store_relay.h"
+#include "shard/vm_attachments.h"
 #include "wire/route_announcer.h"
 
 namespace shardnat::shard {
@@ -54,6 +55,7 @@ struct WorkerContext final : replication::Environment {
   StoreRelay store_relay;
   MapSource map_source;
   nat::OutageHistory outages;
+  VmAttachments vms;
   replication::Context replicas;
 
   Counters<ShardCounter> counters;
