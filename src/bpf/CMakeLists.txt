@@ -1,2 +1,3 @@
 pkg_check_modules(bpf REQUIRED IMPORTED_TARGET libbpf)
-shardnat_add_library(bpf DEPENDS shardnat::os shardnat::tunnel PkgConfig::bpf)
+shardnat_add_library(bpf DEPENDS shardnat::io shardnat::os shardnat::tunnel PkgConfig::bpf
+                     TEST_DEPENDS shardnat::os_testing)

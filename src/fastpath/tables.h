@@ -165,6 +165,15 @@ struct ShardEntry {
   std::array<uint32_t, 1024> ip_id_counters;
 };
 
+// The stamp of a delivery.
+inline tunnel::Stamp MakeStamp(const ShardEntry& shard, uint64_t now_ns) {
+  return {.send_time = tunnel::ToCoarseTime(now_ns),
+          .map_version = tunnel::LoadShared(shard.map_version),
+          .type = tunnel::Type::kDelivery,
+          .shard = shard.settings.shard,
+          .incarnation_low_bits = shard.settings.incarnation_low_bits};
+}
+
 // One for each CPU of the XDP program, and then one for each worker. Only that one writes it.
 struct alignas(kCacheLineSize) CpuEntry {
   std::array<uint64_t, ToNumber(Counter::kCount)> counters;

@@ -268,11 +268,7 @@ class Translator {
     header.hop.type = tunnel::Type::kDelivery;
     header.hop.slice = slice_id_;
     header.attachment = match_.location.attachment;
-    header.stamp = {.send_time = tunnel::ToCoarseTime(now_ns_),
-                    .map_version = tunnel::LoadShared(shard_.map_version),
-                    .type = tunnel::Type::kDelivery,
-                    .shard = shard_.settings.shard,
-                    .incarnation_low_bits = shard_.settings.incarnation_low_bits};
+    header.stamp = MakeStamp(shard_, now_ns_);
     header.mac = tunnel::ComputePacketMac(match_.location.key, header.stamp, ip_header, end);
   }
 

@@ -67,6 +67,19 @@ absl::StatusOr<std::set<Ipv4Address>> ListLocalAddresses() {
   return addresses;
 }
 
+absl::StatusOr<std::string> FindInterfaceOfAddress(Ipv4Address address) {
+  ifaddrs* list = nullptr;
+  RETURN_IF_ERROR(os::CheckSystemCall(getifaddrs(&list), "cannot list the network interfaces"));
+  const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> owner(list, freeifaddrs);
+  for (const ifaddrs* entry = list; entry != nullptr; entry = entry->ifa_next) {
+    if (entry->ifa_addr != nullptr && entry->ifa_addr->sa_family == AF_INET &&
+        ToIpv4Address(*entry->ifa_addr) == address) {
+      return entry->ifa_name;
+    }
+  }
+  return MakeFailedPrecondition("no network interface has the address {}", ToString(address));
+}
+
 // Netlink has the same counter, but would wait for every reconfiguration of the machine's network.
 uint64_t ReadTransmitDropCount(const std::string& name) {
   constexpr size_t kTransmitDropColumn = 12;

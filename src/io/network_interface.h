@@ -28,6 +28,9 @@ absl::Status ValidateInterfaceName(std::string_view name);
 // its interfaces, and the broadcast addresses of their subnets.
 absl::StatusOr<std::set<Ipv4Address>> ListLocalAddresses();
 
+// Returns the name of the interface of the current network namespace that has `address`.
+absl::StatusOr<std::string> FindInterfaceOfAddress(Ipv4Address address);
+
 // Returns the packets that the interface `name` of the current network namespace has dropped
 // instead of sending them, or 0 if it does not exist.
 uint64_t ReadTransmitDropCount(const std::string& name);

@@ -88,7 +88,7 @@ constexpr CoarseTime ToCoarseTime(uint64_t time_ns) { return time_ns >> kCoarseT
 enum class MessageType : uint8_t {
   kPacket,
   kRepeatedSyn,  // An outbound SYN that the host has sent before, so it may have a session.
-  // In a kHostMessage.
+  // In a kHostMessage, after the VM's inside address in network byte order, which its key needs.
   kHello,       // Empty. It asks whether the attachment is current, and for the map's version.
   kMapRequest,  // See placement/map_transfer.h.
   // In a kShardMessage.

@@ -1,0 +1,47 @@
+#include "bpf/next_hop_table.h"
+
+#include <bpf/bpf.h>
+#include <gtest/gtest.h>
+
+#include "os/testing/network_namespace_fixture.h"
+
+namespace shardnat::bpf {
+namespace {
+
+using NextHopTableTest = os::NetworkNamespaceFixture;
+
+TEST_F(NextHopTableTest, EntriesFollowTheKernelsRoutesAndNeighbors) {
+  RunCommand("ip link add uplink address 02:00:00:00:00:01 up type veth peer name other");
+  RunCommand("ip link set other up");
+  RunCommand("ip address add 10.0.0.1/24 dev uplink");
+  RunCommand("ip address add 10.0.1.1/24 dev other");
+  RunCommand("ip neighbor add 10.0.0.2 lladdr 02:00:00:00:00:02 dev uplink");
+  RunCommand("ip neighbor add 10.0.0.3 lladdr 02:00:00:00:00:03 dev uplink");
+  RunCommand("ip neighbor add 10.0.1.4 lladdr 02:00:00:00:00:04 dev other");
+  const os::FileDescriptor map(bpf_map_create(BPF_MAP_TYPE_HASH, "next_hops", sizeof(Ipv4Address),
+                                              sizeof(NextHop), 8, nullptr));
+  NextHopTable table(map.Get(), {"uplink"}, Ipv4Address::FromOctets(203, 0, 113, 1));
+  // Returns the last byte of the neighbor's MAC address, or 0 if there is no entry.
+  const auto find_neighbor = [&](Ipv4Address destination) {
+    table.AddDestination(destination);
+    EXPECT_EQ(table.Refresh(), absl::OkStatus());
+    NextHop next_hop;
+    if (bpf_map_lookup_elem(map.Get(), &destination, &next_hop) == 0) {
+      EXPECT_EQ(next_hop.source_mac.back(), 1);
+    }
+    return next_hop.destination_mac.back();
+  };
+
+  EXPECT_EQ(find_neighbor(Ipv4Address::FromOctets(10, 0, 0, 3)), 3);
+  EXPECT_EQ(find_neighbor(Ipv4Address::FromOctets(10, 0, 1, 4)), 0);
+  EXPECT_EQ(find_neighbor(kInternetDestination), 0);
+  RunCommand("ip route add default via 10.0.0.2");
+  EXPECT_EQ(find_neighbor(kInternetDestination), 2);
+  RunCommand("ip route replace default via 10.0.0.3");
+  EXPECT_EQ(find_neighbor(kInternetDestination), 3);
+  RunCommand("ip route delete default");
+  EXPECT_EQ(find_neighbor(kInternetDestination), 0);
+}
+
+}  // namespace
+}  // namespace shardnat::bpf

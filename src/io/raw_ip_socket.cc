@@ -1,0 +1,59 @@
+#include "io/raw_ip_socket.h"
+
+#include <sys/socket.h>
+
+#include <array>
+
+#include "io/socket_address.h"
+#include "os/system_error.h"
+#include "packet/ip_header.h"
+
+namespace shardnat::io {
+namespace {
+
+constexpr size_t kBatchSize = 64;
+
+}  // namespace
+
+absl::StatusOr<RawIpSocket> RawIpSocket::Open(int buffer_bytes) {
+  os::FileDescriptor descriptor(
+      socket(AF_INET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, IPPROTO_RAW));
+  RETURN_IF_ERROR(os::CheckSystemCall(descriptor.Get(),
+                                      "cannot create a raw IP socket, which needs CAP_NET_RAW"));
+  RETURN_IF_ERROR(os::CheckSystemCall(
+      setsockopt(descriptor.Get(), SOL_SOCKET, SO_SNDBUFFORCE, &buffer_bytes, sizeof(buffer_bytes)),
+      "cannot set the raw IP socket's buffer to {} bytes, which needs CAP_NET_ADMIN",
+      buffer_bytes));
+  return RawIpSocket(std::move(descriptor));
+}
+
+void RawIpSocket::WritePacket(Bytes packet) {
+  bytes_.insert(bytes_.end(), packet.begin(), packet.end());
+  sizes_.push_back(packet.size());
+  if (sizes_.size() == kBatchSize) FlushPackets();
+}
+
+void RawIpSocket::FlushPackets() {
+  std::array<sockaddr_in, kBatchSize> destinations;
+  std::array<iovec, kBatchSize> vectors;
+  std::array<mmsghdr, kBatchSize> messages;
+  MutableBytes remaining = bytes_;
+  for (size_t index = 0; index < sizes_.size(); ++index) {
+    destinations[index] = ToSocketAddress({packet::ipv4::GetDestinationAddress(remaining)});
+    vectors[index] = {remaining.data(), sizes_[index]};
+    messages[index] = {{.msg_name = &destinations[index],
+                        .msg_namelen = sizeof(sockaddr_in),
+                        .msg_iov = &vectors[index],
+                        .msg_iovlen = 1}};
+    remaining = remaining.subspan(sizes_[index]);
+  }
+  for (size_t index = 0; index < sizes_.size();) {
+    const int sent_count = sendmmsg(socket_.Get(), &messages[index], sizes_.size() - index, 0);
+    drop_count_ += sent_count <= 0;
+    index += std::max(sent_count, 1);
+  }
+  bytes_.clear();
+  sizes_.clear();
+}
+
+}  // namespace shardnat::io
