@@ -8,6 +8,7 @@ constexpr int kMaxWritesPerSecond = 40;
 }  // namespace
 
 void ReplicaChecker::ObserveStore(const store::ClusterState& state) {
+  lost_flow_checker_.ObserveStore(state);
   for (const auto& [id, record] : state.slices) {
     SliceState& slice = slices_[id];
     if (is_repairing_store_ && record.generation == slice.record.generation &&
@@ -62,6 +63,7 @@ void ReplicaChecker::DetectLoss(SliceState& slice) {
   world_.WriteTrace(TraceLevel::kEvents, "both replicas of slice {} are lost",
                     ToNumber(slice.record.id));
   ++world_.counters()["double_losses"];
+  lost_flow_checker_.RecordLoss(slice.record, traffic_.flows());
   traffic_.LoseFlows(slice.record.prefix);
 }
 
@@ -89,6 +91,7 @@ bool ReplicaChecker::HoldsLastReplica(Node node) const {
 }
 
 void ReplicaChecker::CheckFlow(const Flow& flow) {
+  lost_flow_checker_.CheckFlow(flow);
   for (const auto& [id, slice] : slices_) CheckReplicasHoldFlow(slice.record, flow);
 }
 

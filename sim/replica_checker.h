@@ -3,6 +3,7 @@
 #include <map>
 
 #include "sim/cluster.h"
+#include "sim/lost_flow_checker.h"
 #include "sim/traffic.h"
 
 namespace shardnat::sim {
@@ -12,7 +13,7 @@ namespace shardnat::sim {
 //   - Both replicas in a slice record hold the session of every live flow (P1, P4).
 //   - No flow has sessions on two slices.
 //   - The store never accepts two different owners for one epoch, and no record flaps.
-// It also tells `traffic` when both replicas of a slice are gone.
+// It also tells `traffic` when both replicas of a slice are gone, and runs a LostFlowChecker.
 class ReplicaChecker {
  public:
   ReplicaChecker(World& world, const Cluster& cluster, Traffic& traffic)
@@ -51,6 +52,7 @@ class ReplicaChecker {
   World& world_;
   const Cluster& cluster_;
   Traffic& traffic_;
+  LostFlowChecker lost_flow_checker_{world_};
   std::map<SliceId, SliceState> slices_;
   bool is_repairing_store_ = false;
 };

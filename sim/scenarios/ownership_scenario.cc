@@ -1,5 +1,7 @@
 #include "sim/scenarios/ownership_scenario.h"
 
+#include "placement/maglev.h"
+
 namespace shardnat::sim {
 namespace {
 
@@ -18,7 +20,19 @@ bool ContainsItem(Bytes body, replication::ItemKind kind) {
 
 }  // namespace
 
-OwnershipScenario::OwnershipScenario(const Options& options) : Scenario(options) { RunFor(1s); }
+OwnershipScenario::OwnershipScenario(const Options& options) : Scenario(options) {
+  // With a single port, a new flow must wait for that port, so no other slice may be active.
+  if (options.shard.slice.nat.first_port == options.shard.slice.nat.last_port) {
+    const store::ClusterStatePointer state = store().state();
+    std::vector<placement::SliceEntry> slices = state->map->contents().slices;
+    for (placement::SliceEntry& slice : slices) slice.weight = slice.id == kSlice ? 1 : 0;
+    store::Transaction transaction;
+    store::AddCompareAndSwap(transaction, *placement::CreateNextMap(*state->map, slices).value(),
+                             state->map_revision);
+    store().ExecuteTransaction(transaction);
+  }
+  RunFor(1s);
+}
 
 FlowSpec OwnershipScenario::MakeFlowSpec(packet::Protocol protocol, int host) const {
   return PlaceOnSlice({GetVm(1, host), protocol}, kSlice);

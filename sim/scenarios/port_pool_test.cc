@@ -17,10 +17,10 @@ Options GetSmallPoolOptions() {
   return options;
 }
 
-// Attaches a VM of `tenant` whose flows to the default server have kSlice as their home.
-Vm AttachVmOnSlice(Scenario& sim, int tenant) {
+// Attaches a VM of `tenant` whose flows to the default server have `home` as their home.
+Vm AttachVmOnSlice(Scenario& sim, int tenant, SliceId home = kSlice) {
   Vm vm{.tenant = static_cast<TenantId>(tenant), .address = Ipv4Address::FromOctets(10, 9, 0, 1)};
-  while (sim.GetHomeSlice({vm}) != kSlice) ++vm.address.value;
+  while (sim.GetHomeSlice({vm}) != home) ++vm.address.value;
   vm = sim.cluster().AttachVm(vm.tenant, vm.address, Node::Host(0));
   sim.RunFor(50ms);
   return vm;
@@ -30,11 +30,14 @@ nat::PortUsage GetPortUsage(Scenario& sim, SliceId slice) {
   return sim.cluster().FindSlice(sim.GetOwner(slice), slice)->GetStatus().ports;
 }
 
+// Fills every slice, kSlice first.
 void FillPool(Scenario& sim) {
-  for (int tenant = 1; tenant <= kPortCount; ++tenant) {
-    ASSERT_TRUE(sim.ConnectFlow({AttachVmOnSlice(sim, tenant)}).is_established);
+  for (uint16_t index = 0; index < sim.cluster().GetShardCount(); ++index) {
+    for (int tenant = 1; tenant <= kPortCount; ++tenant) {
+      ASSERT_TRUE(sim.ConnectFlow({AttachVmOnSlice(sim, tenant, SliceId{index})}).is_established);
+    }
+    ASSERT_EQ(GetPortUsage(sim, SliceId{index}).free_count, 0);
   }
-  ASSERT_EQ(GetPortUsage(sim, kSlice).free_count, 0);
 }
 
 TEST(PortPoolTest, LastPortIsReusedTowardsItsServerOnlyAfterTheQuarantine) {
@@ -105,7 +108,7 @@ TEST(PortPoolTest, FullPoolRefusesNewFlowsAndKeepsOldOnesAcrossACrash) {
   EXPECT_EQ(sim.cluster().GetCounter(kAllShards, "shard.refused.ports_exhausted"), 2 * kPortCount);
 }
 
-TEST(PortPoolTest, UsageAddsUpAndPassesTheAlertThresholdBeforeTheFirstRefusal) {
+TEST(PortPoolTest, UsageAddsUpAndPassesTheAlertThresholdBeforeTheFirstOverflow) {
   constexpr uint32_t kLargePortCount = 200;
   constexpr double kAlertThreshold = 0.8;
   Options options;
@@ -120,13 +123,18 @@ TEST(PortPoolTest, UsageAddsUpAndPassesTheAlertThresholdBeforeTheFirstRefusal) {
     ASSERT_EQ(ports.bound_count + ports.quarantined_count, opened_count);
     ASSERT_EQ(ports.free_count, kLargePortCount - opened_count);
     const Flow& flow = sim.ConnectFlow(spec);
-    if (!flow.is_established) break;
+    ASSERT_TRUE(flow.is_established);
+    if (sim.GetSlice(flow).id != kSlice) break;
     if (opened_count % 2 == 0) sim.traffic().CloseFlow(flow, Side::kVm);
     sim.RunFor(10ms);
   }
   EXPECT_GT(ports.quarantined_count, 0);
   EXPECT_GT(kLargePortCount - ports.free_count, kAlertThreshold * kLargePortCount);
-  EXPECT_EQ(GetPortUsage(sim, SliceId{1}).free_count, kLargePortCount);
+  uint32_t other_free_count = 0;
+  for (const SliceId slice : {SliceId{1}, SliceId{2}, SliceId{3}}) {
+    other_free_count += GetPortUsage(sim, slice).free_count;
+  }
+  EXPECT_EQ(other_free_count, 3 * kLargePortCount - 1);
 }
 
 }  // namespace

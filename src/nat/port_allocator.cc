@@ -49,7 +49,7 @@ PortAllocator::Choice PortAllocator::ChoosePort(const packet::FlowKey& flow, VmI
   const TenantUsage usage = GetTenantUsage(flow.tenant);
   const uint64_t held_count = usage.bound_count + usage.quarantined_count;
   const uint32_t free_count = GetUsage().free_count;
-  const bool is_within_share = held_count < alpha_ * free_count;
+  const bool is_within_share = usage.IsWithinShare(alpha_, free_count);
   // A quarantined port already counts against the tenant's share.
   if (own_port && (is_within_share || pool_.GetState(*own_port) == PortState::kQuarantined)) {
     return {*own_port};

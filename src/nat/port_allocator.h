@@ -36,6 +36,10 @@ struct TenantUsage {
   uint32_t quarantined_count = 0;
   uint32_t restricted_count = 0;
 
+  // Whether the tenant may take one of a slice's `free_count` ports.
+  bool IsWithinShare(uint64_t alpha, uint32_t free_count) const {
+    return uint64_t{bound_count} + quarantined_count < alpha * free_count;
+  }
   bool operator==(const TenantUsage&) const = default;
 };
 

@@ -37,6 +37,18 @@ absl::StatusOr<TracedSlice> FindTracedSlice(const ClusterStatus& cluster,
   return traced;
 }
 
+// The slices outside `route_ids` whose owners have answered. A referral can lead to any of them.
+std::vector<TracedSlice> ListOtherSlices(const ClusterStatus& cluster, const NodeReplies& replies,
+                                         const std::vector<SliceId>& route_ids) {
+  std::vector<TracedSlice> slices;
+  for (const SliceStatus& status : cluster.slices) {
+    if (std::ranges::find(route_ids, status.id) != route_ids.end()) continue;
+    absl::StatusOr<TracedSlice> traced = FindTracedSlice(cluster, replies, status.id);
+    if (traced.ok() && !traced->trace.is_null()) slices.push_back(*std::move(traced));
+  }
+  return slices;
+}
+
 json DescribeResult(const SliceStatus& slice, const char* result, const json& reason,
                     const std::string& explanation) {
   return {{"slice", ToString(slice.prefix)},
@@ -54,8 +66,21 @@ json DescribeRefusal(const SliceStatus& slice, slice::Refusal reason,
 }
 
 absl::StatusOr<json> PredictAdmission(OperatorClient& client, TenantId tenant,
-                                      const TracedSlice& home) {
-  if (!home.trace.at("refusal").is_null()) {
+                                      const TracedSlice& home,
+                                      const std::vector<TracedSlice>& other_slices) {
+  std::string explanation = "its first packet would create a session";
+  if (home.trace.at("refusal") == json(GetName(slice::Refusal::kPortsExhausted))) {
+    const std::string shortage = home.trace.at("explanation");
+    const auto has_port = [](const TracedSlice& other) {
+      return other.trace.at("refusal").is_null();
+    };
+    if (std::ranges::none_of(other_slices, has_port)) {
+      return DescribeRefusal(home.status, slice::Refusal::kPortsExhausted,
+                             shortage + "; no other slice would admit the flow either");
+    }
+    explanation +=
+        fmt::format(" on another slice, because its home has no port for it ({})", shortage);
+  } else if (!home.trace.at("refusal").is_null()) {
     return DescribeResult(home.status, "refused", home.trace.at("refusal"),
                           home.trace.at("explanation"));
   }
@@ -68,8 +93,7 @@ absl::StatusOr<json> PredictAdmission(OperatorClient& client, TenantId tenant,
                                          usage.session_count, *usage.settings.session_cap));
     }
   }
-  return DescribeResult(home.status, "admitted", nullptr,
-                        "its first packet would create a session");
+  return DescribeResult(home.status, "admitted", nullptr, explanation);
 }
 
 // Returns nothing if no reachable router blocks `address`.
@@ -129,7 +153,8 @@ void ApplyAttachmentCheck(const NodeReplies& routers, const packet::FlowKey& flo
 // `route` lists the previous holders and then the home.
 absl::StatusOr<json> EvaluateRoute(OperatorClient& client, const ClusterStatus& cluster,
                                    const packet::FlowKey& flow,
-                                   const std::vector<TracedSlice>& route) {
+                                   const std::vector<TracedSlice>& route,
+                                   const std::vector<TracedSlice>& other_slices) {
   const TracedSlice& home = route.back();
   if (packet::IsSpecialPurposeAddress(flow.remote.address)) {
     return DescribeResult(home.status, "dropped", GetName(slice::Drop::kForbiddenDestination),
@@ -138,11 +163,13 @@ absl::StatusOr<json> EvaluateRoute(OperatorClient& client, const ClusterStatus& 
   if (const auto explanation = DescribeBlockingRouter(cluster, flow.remote.address)) {
     return DescribeResult(home.status, "dropped", "blocked_destination", *explanation);
   }
-  for (const auto& [status, trace] : route) {
-    if (trace.is_null() || trace.at("session").is_null()) continue;
-    json result = DescribeResult(status, "mapped", nullptr, "the flow has a session");
-    result["session"] = trace.at("session");
-    return result;
+  for (const std::vector<TracedSlice>* slices : {&route, &other_slices}) {
+    for (const auto& [status, trace] : *slices) {
+      if (trace.is_null() || trace.at("session").is_null()) continue;
+      json result = DescribeResult(status, "mapped", nullptr, "the flow has a session");
+      result["session"] = trace.at("session");
+      return result;
+    }
   }
   for (const auto& [status, trace] : route) {
     if (trace.is_null())
@@ -153,7 +180,7 @@ absl::StatusOr<json> EvaluateRoute(OperatorClient& client, const ClusterStatus& 
       return DescribeRefusal(status, slice::Refusal::kBuddyUnreachable, trace.at("explanation"));
     }
   }
-  return PredictAdmission(client, flow.tenant, home);
+  return PredictAdmission(client, flow.tenant, home, other_slices);
 }
 
 }  // namespace
@@ -182,7 +209,8 @@ absl::StatusOr<json> TraceFlow(OperatorClient& client, const packet::FlowKey& fl
     ASSIGN_OR_RETURN(route.emplace_back(), FindTracedSlice(cluster, replies, id));
     prefixes.push_back(ToString(route.back().status.prefix));
   }
-  ASSIGN_OR_RETURN(json result, EvaluateRoute(client, cluster, flow, route));
+  ASSIGN_OR_RETURN(json result, EvaluateRoute(client, cluster, flow, route,
+                                              ListOtherSlices(cluster, replies, ids)));
   if (result.at("result") != "dropped") {
     const json source = {{"tenant", flow.tenant}, {"address", ToString(flow.inside.address)}};
     ApplyAttachmentCheck(

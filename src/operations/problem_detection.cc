@@ -199,7 +199,8 @@ void DetectSliceProblems(const ClusterStatus& status, Problems& problems) {
   AddSliceProblem(
       status, kWarning, "slice_closed",
       [](const SliceStatus& slice) { return slice.closed_seconds > 0; },
-      fmt::format("sessions were lost in a reset, so new flows use other slices for {:.0f} s more",
+      fmt::format("sessions were lost in a reset, so new flows use other slices for {:.0f} s more, "
+                  "or until `shardnat slice reopen`",
                   closed_seconds),
       problems);
   AddSliceProblem(

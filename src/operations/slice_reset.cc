@@ -4,6 +4,7 @@
 
 #include "base/status.h"
 #include "store/actions.h"
+#include "store/queries.h"
 
 namespace shardnat::operations {
 namespace {
@@ -32,6 +33,11 @@ absl::Status CheckReplicaIsGone(const ClusterStatus& status, store::ReplicaId re
       "{} is running and has the slice's sessions, which a reset would lose", shard->node.name);
 }
 
+absl::Status MakeUnknownSliceError(Ipv4Prefix prefix) {
+  return MakeInvalidArgument("no slice has the prefix {}; see `shardnat status --slices`",
+                             ToString(prefix));
+}
+
 }  // namespace
 
 absl::StatusOr<ShardId> ResetSlice(OperatorClient& client, Ipv4Prefix prefix) {
@@ -41,10 +47,7 @@ absl::StatusOr<ShardId> ResetSlice(OperatorClient& client, Ipv4Prefix prefix) {
                                   [&](const SliceStatus& entry) { return entry.prefix == prefix; });
   const store::SliceRecord* record =
       slice == status.slices.end() ? nullptr : checked->slices.Find(slice->id);
-  if (record == nullptr) {
-    return MakeInvalidArgument("no slice has the prefix {}; see `shardnat status --slices`",
-                               ToString(prefix));
-  }
+  if (record == nullptr) return MakeUnknownSliceError(prefix);
   RETURN_IF_ERROR(CheckReplicaIsGone(status, record->owner));
   if (record->buddy.has_value()) RETURN_IF_ERROR(CheckReplicaIsGone(status, *record->buddy));
   ASSIGN_OR_RETURN(const ShardId owner, ChooseOwner(status, *slice));
@@ -59,6 +62,21 @@ absl::StatusOr<ShardId> ResetSlice(OperatorClient& client, Ipv4Prefix prefix) {
   };
   RETURN_IF_ERROR(client.GetStore().ApplyChange(plan).status());
   return owner;
+}
+
+absl::Status ReopenSlice(OperatorClient& client, Ipv4Prefix prefix) {
+  ASSIGN_OR_RETURN(const store::ClusterStatePointer checked, client.GetStore().ReadState());
+  for (const auto& entry : checked->slices) {
+    const store::SliceRecord& record = entry.second;
+    if (record.removed || record.prefix != prefix) continue;
+    if (!store::MayHaveLostFlows(*checked, record)) return absl::OkStatus();
+    // Names the reset that was checked, so that a retry cannot reopen the slice after another one.
+    const auto plan = [&](const ClusterState& state) {
+      return PlanSliceReopening(state, record.id, record.initial_epoch);
+    };
+    return client.GetStore().ApplyChange(plan).status();
+  }
+  return MakeUnknownSliceError(prefix);
 }
 
 }  // namespace shardnat::operations

@@ -8,4 +8,7 @@ namespace shardnat::operations {
 // answers.
 absl::StatusOr<ShardId> ResetSlice(OperatorClient& client, Ipv4Prefix prefix);
 
+// Ends the slice's closure after a reset, if it has one.
+absl::Status ReopenSlice(OperatorClient& client, Ipv4Prefix prefix);
+
 }  // namespace shardnat::operations

@@ -84,6 +84,10 @@ Bucket PlacementMap::GetBucket(TenantId tenant, Ipv4Address inside_address,
   return uint64_t{Load32(hash.data())} * bucket_count() >> 32;
 }
 
+bool PlacementMap::IsHome(SliceId slice) const {
+  return std::ranges::find(contents_.homes, slice) != contents_.homes.end();
+}
+
 HolderList PlacementMap::GetPreviousHolders(Bucket bucket) const {
   HolderList holders;
   const std::span<const Holding> holdings = contents_.holdings;

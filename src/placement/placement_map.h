@@ -61,6 +61,8 @@ class PlacementMap {
 
   Bucket GetBucket(TenantId tenant, Ipv4Address inside_address, Ipv4Address remote_address) const;
   SliceId GetHome(Bucket bucket) const { return contents_.homes[bucket]; }
+  // Whether `slice` is the home of any bucket. Linear in the number of buckets.
+  bool IsHome(SliceId slice) const;
   // Sorted by id.
   HolderList GetPreviousHolders(Bucket bucket) const;
   // The sorted buckets of which `slice` is a previous holder. Linear in the number of holdings.

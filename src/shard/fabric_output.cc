@@ -1,6 +1,7 @@
 #include "shard/fabric_output.h"
 
 #include "store/actions.h"
+#include "store/queries.h"
 
 namespace shardnat::shard {
 
@@ -19,6 +20,10 @@ void FabricOutput::SendToRouter(wire::RouterWorkerId preferred, const Header& he
 }
 
 bool FabricOutput::HasLease(Time now) const { return replica_.HasLease(now); }
+
+bool FabricOutput::MayHaveLostFlows() const {
+  return store::MayHaveLostFlows(*context_.cluster_state, replica_.GetRecord());
+}
 
 wire::CopyStatus FabricOutput::GetCopyStatus(wire::FrameOrigin origin, Time arrival_time) const {
   return context_.links.GetCopyStatus(origin, arrival_time);

@@ -19,6 +19,7 @@ class FabricOutput final : public slice::SliceOutput {
       : context_(context), replica_(replica), return_frame_(std::move(return_frame)) {}
 
   bool HasLease(Time now) const override;
+  bool MayHaveLostFlows() const override;
   wire::CopyStatus GetCopyStatus(wire::FrameOrigin origin, Time arrival_time) const override;
   void ReportRefusal(const packet::FlowKey& flow) override;
   void SendEgress(const wire::EgressHeader& header, wire::RouterWorkerId ingress,

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "slice/overflow.h"
+
 namespace shardnat::slice {
 namespace {
 
@@ -20,11 +22,12 @@ QueueKey GetQueueKey(TenantId tenant) { return {WaitCause::kAdmission, ToNumber(
 }  // namespace
 
 Admission::Admission(SliceContext& context, Epoch epoch, replication::Log& log,
-                     nat::SessionTable& sessions, WaitQueues& queues, Emitter& emitter,
+                     ReplicatedTable& table, WaitQueues& queues, Emitter& emitter,
                      PacketProcessor& processor)
     : context_(context),
       log_(log),
-      sessions_(sessions),
+      sessions_(table.sessions()),
+      closure_(table.closure()),
       queues_(queues),
       emitter_(emitter),
       processor_(processor),
@@ -80,18 +83,24 @@ void Admission::CreateSession(Time now, const TransitPacket& packet) {
     emitter_.AbandonPacket(now, packet, Refusal::kBuddyUnreachable, Drop::kWaitQueueFull);
     return;
   }
-  const nat::Session* session =
-      sessions_
-          .Create(now, packet.GetFlow(), packet.header.vm, ToNumber(packet.header.ingress),
-                  packet.view.IsInitialSyn() ? packet.view.GetTcpSequence() : 0)
-          .session;
+  const nat::Session* session = BindPort(now, packet);
   if (session == nullptr) {
-    RefuseAfterBarrier(now, packet, Refusal::kPortsExhausted);
+    if (!processor_.TryReferPacket(now, packet))
+      RefuseAfterBarrier(now, packet, Refusal::kPortsExhausted);
     return;
   }
   queues_.PushPacket(now, {WaitCause::kSessionCommit, sessions_.GetId(*session)}, packet);
   quotas_.RecordNewSession(now, session->tenant);
   context_.activity.Add(Activity::kSessionCreated);
+}
+
+const nat::Session* Admission::BindPort(Time now, const TransitPacket& packet) {
+  if (closure_.IsClosed()) return nullptr;
+  return sessions_
+      .Create(now, packet.GetFlow(), packet.header.vm, ToNumber(packet.header.ingress),
+              packet.view.IsInitialSyn() ? packet.view.GetTcpSequence() : 0, GetReferrer(packet),
+              [&](Endpoint endpoint) { return closure_.IsWithheld(now, endpoint); })
+      .session;
 }
 
 void Admission::RefuseAfterBarrier(Time now, const TransitPacket& packet, Refusal reason) {
@@ -116,7 +125,7 @@ void Admission::HandleCommit(Time now, replication::LogIndex commit_index) {
 
 void Admission::FinishRefusal(Time now, TransitPacket& packet, Refusal reason) {
   // A later packet of the flow may have been admitted meanwhile.
-  if (sessions_.FindByFlow(packet.GetFlow()) != nullptr) {
+  if (sessions_.FindByFlow(packet.GetFlow()) != nullptr || processor_.MayHaveMoved(packet)) {
     emitter_.ForgetRefusal(packet);
     return processor_.ProcessPacket(now, packet);
   }
@@ -196,6 +205,11 @@ FlowTrace Admission::TraceNewFlow(Time now, const packet::FlowKey& flow) const {
       return {.refusal = reason, .explanation = "no buddy is acknowledging the slice's log"};
     default:
       break;
+  }
+  if (closure_.IsClosed() || (context_.map && !context_.map->IsHome(context_.id))) {
+    return {.refusal = Refusal::kPortsExhausted,
+            .explanation = closure_.IsClosed() ? "the slice is closed after a reset"
+                                               : "the slice is the home of no bucket"};
   }
   const nat::PortRefusal port_refusal = sessions_.CheckCreate(flow, VmId{});
   if (port_refusal == nat::PortRefusal::kNone) {

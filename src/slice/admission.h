@@ -18,6 +18,10 @@ class PacketProcessor {
  public:
   virtual ~PacketProcessor() = default;
   virtual void ProcessPacket(Time now, TransitPacket& packet) = 0;
+  // Sends `packet`, for which this slice has no port, to another slice. False if none has a port.
+  virtual bool TryReferPacket(Time now, const TransitPacket& packet) = 0;
+  // See Overflow::MayHaveMoved().
+  virtual bool MayHaveMoved(const TransitPacket& packet) const = 0;
 };
 
 // Creates, delays or refuses the sessions of flows that are known to have none. While the buddy, a
@@ -26,7 +30,7 @@ class PacketProcessor {
 // soon sends more packets, and admitting all at once would overflow the network's queues.
 class Admission : private quota::QuotaDelegate {
  public:
-  Admission(SliceContext& context, Epoch epoch, replication::Log& log, nat::SessionTable& sessions,
+  Admission(SliceContext& context, Epoch epoch, replication::Log& log, ReplicatedTable& table,
             WaitQueues& queues, Emitter& emitter, PacketProcessor& processor);
 
   quota::QuotaManager& quotas() { return quotas_; }
@@ -61,6 +65,8 @@ class Admission : private quota::QuotaDelegate {
 
   std::optional<Obstacle> FindObstacle(Time now, TenantId tenant) const;
   void CreateSession(Time now, const TransitPacket& packet);
+  // Returns null if this slice has no port for `packet`.
+  const nat::Session* BindPort(Time now, const TransitPacket& packet);
   // A deposed owner must not refuse a flow that its successor admits.
   void RefuseAfterBarrier(Time now, const TransitPacket& packet, Refusal reason);
   void FinishRefusal(Time now, TransitPacket& packet, Refusal reason);
@@ -78,6 +84,7 @@ class Admission : private quota::QuotaDelegate {
   SliceContext& context_;
   replication::Log& log_;
   nat::SessionTable& sessions_;
+  const Closure& closure_;
   WaitQueues& queues_;
   Emitter& emitter_;
   PacketProcessor& processor_;

@@ -17,7 +17,8 @@ Time HolderScan::Poll(Time now) {
   if (version_ != context_.map->version() || (phase_ == Phase::kIdle && now >= next_scan_time_)) {
     StartScan(now);
   }
-  if (phase_ == Phase::kScanning && ScanSessions() && ScanRefusals()) FinishScan();
+  if (phase_ == Phase::kScanning && ScanSessions() && ScanReferrals() && ScanRefusals())
+    FinishScan();
   if (phase_ == Phase::kAwaitingBarrier && log_.GetCommitIndex() >= barrier_) PublishResults(now);
   if (phase_ == Phase::kScanning) return now;
   return phase_ == Phase::kIdle ? std::max(now, next_scan_time_) : kNever;
@@ -37,6 +38,8 @@ void HolderScan::StartScan(Time now) {
   phase_ = Phase::kScanning;
   next_scan_time_ = now + context_.settings.release_scan_interval;
   next_session_id_ = 0;
+  has_referred_session_ = false;
+  referral_cursor_.reset();
   refusal_cursor_ = table_.refused_packets().StartReading();
   is_bucket_occupied_.assign(context_.map->bucket_count(), false);
   if (now >= next_summary_time_) hashes_.emplace();
@@ -50,11 +53,16 @@ bool HolderScan::ScanSessions() {
   for (; next_session_id_ < end; ++next_session_id_) {
     const nat::Session* session = sessions.GetSession(next_session_id_);
     if (session == nullptr) continue;
-    RecordFlow(
-        context_.map->GetBucket(session->tenant, session->inside_address, session->remote_address),
-        ComputeFlowHash(session->GetFlow()));
+    has_referred_session_ |= session->referrer != nat::kNoReferrer;
+    RecordFlow(session->GetFlow());
   }
   return end == sessions.GetIdLimit();
+}
+
+bool HolderScan::ScanReferrals() {
+  return table_.referrals().Scan(
+      referral_cursor_, kEntriesPerPoll,
+      [this](const packet::FlowKey& flow, const Referral& /*referral*/) { RecordFlow(flow); });
 }
 
 bool HolderScan::ScanRefusals() {
@@ -75,7 +83,15 @@ void HolderScan::RecordFlow(placement::Bucket bucket, FlowHash hash) {
   if (home != context_.id) (*hashes_)[home].push_back(hash);
 }
 
+void HolderScan::RecordFlow(const packet::FlowKey& flow) {
+  RecordFlow(context_.map->GetBucket(flow.tenant, flow.inside.address, flow.remote.address),
+             ComputeFlowHash(flow));
+}
+
 void HolderScan::FinishScan() {
+  if (has_referred_session_ && !context_.map->IsHome(context_.id)) {
+    is_bucket_occupied_[candidates_.front()] = true;
+  }
   std::erase_if(candidates_, [&](placement::Bucket bucket) { return is_bucket_occupied_[bucket]; });
   if (candidates_.empty() && !hashes_) {
     phase_ = Phase::kIdle;

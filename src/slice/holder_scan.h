@@ -13,7 +13,9 @@ namespace shardnat::slice {
 // Finds the flows in the buckets of which the slice is a previous holder. After a barrier, it
 // publishes their summaries and releases the empty buckets. A slice creates no session in such a
 // bucket while the map version stays the same, so an incremental scan is exact and the packet path
-// keeps no counts. A recently refused flow counts too, so that a copy of its packet comes here.
+// keeps no counts. A recently refused flow counts too, so that a copy of its packet comes here, and
+// so does a referral. A slice that is the home of no bucket keeps one bucket while it has sessions
+// of other slices' referrals, so that its drain waits for them.
 class HolderScan {
  public:
   HolderScan(SliceContext& context, const ReplicatedTable& table, replication::Log& log,
@@ -30,8 +32,10 @@ class HolderScan {
   void StartScan(Time now);
   // Each visits a bounded number of entries, and returns whether it has visited the last one.
   bool ScanSessions();
+  bool ScanReferrals();
   bool ScanRefusals();
   void RecordFlow(placement::Bucket bucket, FlowHash hash);
+  void RecordFlow(const packet::FlowKey& flow);
   void FinishScan();
   void PublishResults(Time now);
 
@@ -45,6 +49,8 @@ class HolderScan {
   Time next_scan_time_ = kNever;
   Time next_summary_time_ = kNever;
   nat::SessionId next_session_id_ = 0;
+  bool has_referred_session_ = false;
+  ReferralTable::Cursor referral_cursor_;
   RefusedPackets::Cursor refusal_cursor_;
   std::vector<placement::Bucket> candidates_;
   std::vector<bool> is_bucket_occupied_;

@@ -5,8 +5,6 @@
 namespace shardnat::slice {
 namespace {
 
-// Enough for several restarts of a full route, each with a repetition.
-constexpr uint8_t kMaxHopCount = 100;
 static_assert(wire::LookupHeader::kMaxRouteLength >= placement::kMaxPreviousHolderCount);
 
 bool CanCauseReset(const packet::PacketView& view) {
@@ -94,7 +92,7 @@ LookupStep PlanLookupStep(SliceId slice, const placement::PlacementMap* map,
   if (is_start) {
     LookupStep step =
         StartPass(slice, *map, version_floor, summaries, packet, /*is_repetition=*/false);
-    step.is_restart = is_restart;
+    step.is_restart = is_restart && header.map_version != 0;
     return step;
   }
 

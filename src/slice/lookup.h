@@ -24,6 +24,14 @@ namespace shardnat::slice {
 inline constexpr uint8_t kHasUnconfirmedMiss = 0x01;
 inline constexpr uint8_t kNeedsConfirmation = 0x02;
 inline constexpr uint8_t kHostSentToHome = 0x04;
+// These four are for a packet between a referrer and its target. See referral.h.
+inline constexpr uint8_t kIsReferred = 0x08;
+inline constexpr uint8_t kMayCreateSession = 0x10;
+inline constexpr uint8_t kIsReturned = 0x20;  // The target has revoked the referral.
+inline constexpr uint8_t kTargetHasNoPort = 0x40;
+
+// Enough for several restarts of a full route, each with a repetition.
+inline constexpr uint8_t kMaxHopCount = 100;
 
 enum class LookupAction : uint8_t {
   kRelay,              // At once.

@@ -36,11 +36,16 @@ PacketPath::PacketPath(Time now, Epoch epoch, replication::OwnershipCause cause,
       log_(log),
       queues_(context.settings.max_waiting_bytes),
       emitter_(context, table, epoch),
-      admission_(context, epoch, log, sessions_, queues_, emitter_, *this),
+      admission_(context, epoch, log, table, queues_, emitter_, *this),
       summary_source_(context, epoch),
       holder_scan_(context, table, log, summary_source_),
-      holder_summaries_(context) {
+      holder_summaries_(context),
+      overflow_(context, epoch, table, log) {
   table.StartOwning(now, GetInheritance(cause, log, context.settings), context.lease, log, *this);
+  if (cause == replication::OwnershipCause::kReset) {
+    table.closure().Close(now, epoch, log);
+    table.referrals().SetComplete(false, log);
+  }
   HandleMapChange();
 }
 
@@ -48,6 +53,7 @@ void PacketPath::HandleMapChange() {
   RaiseVersionFloor(placement::GetVersion(context_.map));
   if (!context_.map) return;
   holder_summaries_.HandleMapChange();
+  overflow_.HandleMapChange();
   quota::SliceCapacities slices;
   for (const placement::SliceEntry& entry : context_.map->slices()) {
     slices[entry.id] = entry.prefix.GetAddressCount() * kMaxPortsPerAddress;
@@ -78,9 +84,13 @@ Time PacketPath::Poll(Time now, InputState input_state) {
   EndConfirmedUpdateWaits(now);
   deadline = std::min(deadline, admission_.Poll(now, input_state));
   if (HasCurrentMap()) {
-    deadline = std::min(deadline, ResumeMapWaiters(now));
+    deadline = std::min(deadline, ResumeWaiters(now, WaitCause::kMap));
     deadline = std::min(deadline, admission_.quotas().Poll(now));
-    deadline = std::min(deadline, holder_scan_.Poll(now));
+    deadline = std::min(deadline, overflow_.Poll(now));
+    if (table_.referrals().IsComplete()) {
+      deadline = std::min(deadline, ResumeWaiters(now, WaitCause::kReferralRecovery));
+      deadline = std::min(deadline, holder_scan_.Poll(now));
+    }
     deadline = std::min(deadline, holder_summaries_.Poll(now));
   }
   if (const WaitingPacket* oldest = queues_.GetOldest()) {
@@ -188,6 +198,8 @@ void PacketPath::HandleSliceMessage(Time now, const wire::Frame& frame) {
       table_.RecordRefusal(now, refused);
     }
     is_valid = message.size() % sizeof(RefusedPacket) == 0;
+  } else if (header.topic == Topic::kReferral) {
+    is_valid = overflow_.HandleMessage(now, header.source, message);
   } else if (header.topic == Topic::kQuota) {
     // Under an older map than an earlier owner's, the slice could take a former ledger's grant.
     if (context_.map && !HasCurrentMap()) return;
@@ -270,6 +282,9 @@ void PacketPath::ProcessOutbound(Time now, TransitPacket& packet, nat::Session* 
 void PacketPath::ProcessInbound(Time now, TransitPacket& packet) {
   nat::Session* session = sessions_.FindByReply(packet.view);
   if (session == nullptr) {
+    if (sessions_.GetPortSpace().Contains(packet.view.flow_destination)) {
+      table_.closure().RecordUnmatchedPacket(now, packet.view, log_);
+    }
     context_.drops.Add(Drop::kInboundWithoutSession);
     return;
   }
@@ -318,8 +333,25 @@ void PacketPath::ContinueLookup(Time now, TransitPacket& packet) {
     return emitter_.ShedPacket(packet);
   }
 
+  if (const std::optional<LookupStep> step = overflow_.PlanReferralStep(packet)) {
+    return TakeLookupStep(now, packet, *step);
+  }
   const LookupStep step = PlanLookupStep(context_.id, context_.map.get(), table_.GetVersionFloor(),
                                          holder_summaries_, packet);
+  // Any other step relies on the absence of a referral, which a reset may have lost.
+  if (!table_.referrals().IsComplete() && step.action != LookupAction::kRelay) {
+    return QueuePacket(now, {WaitCause::kReferralRecovery}, packet);
+  }
+  TakeLookupStep(now, packet, step);
+}
+
+bool PacketPath::TryReferPacket(Time now, const TransitPacket& packet) {
+  const std::optional<LookupStep> step = overflow_.PlanStepWithoutPort(now, packet);
+  if (step) TakeLookupStep(now, packet, *step);
+  return step.has_value();
+}
+
+void PacketPath::TakeLookupStep(Time now, const TransitPacket& packet, const LookupStep& step) {
   if (step.is_restart) context_.activity.Add(Activity::kLookupRestarted);
   if (step.is_repetition) context_.activity.Add(Activity::kLookupRepeated);
   TransitPacket relayed{

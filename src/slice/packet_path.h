@@ -8,6 +8,7 @@
 #include "slice/emitter.h"
 #include "slice/holder_scan.h"
 #include "slice/holder_summaries.h"
+#include "slice/overflow.h"
 #include "slice/replicated_table.h"
 #include "slice/wait_queues.h"
 
@@ -57,6 +58,11 @@ class PacketPath final : private SessionObserver, private PacketProcessor {
   // Returns true if it has queued or dropped the inbound `packet`.
   bool DelayForHandshake(Time now, const TransitPacket& packet, const nat::Session& session);
   void ContinueLookup(Time now, TransitPacket& packet);
+  void TakeLookupStep(Time now, const TransitPacket& packet, const LookupStep& step);
+  bool TryReferPacket(Time now, const TransitPacket& packet) override;
+  bool MayHaveMoved(const TransitPacket& packet) const override {
+    return overflow_.MayHaveMoved(packet);
+  }
   void RaiseVersionFloor(MapVersion version);
   bool HasCurrentMap() const;
 
@@ -77,8 +83,8 @@ class PacketPath final : private SessionObserver, private PacketProcessor {
   void DiscardExpiredPackets(Time now);
   void DiscardPacketsUpTo(Time now, Time last_start_time);
   bool IsTimeoutARefusal(QueueKey key, const TransitPacket& packet) const;
-  // Returns the time of its next call.
-  Time ResumeMapWaiters(Time now);
+  // Processes some packets of the only queue of `cause` again. Returns the time of its next call.
+  Time ResumeWaiters(Time now, WaitCause cause);
 
   SliceContext& context_;
   ReplicatedTable& table_;
@@ -90,6 +96,7 @@ class PacketPath final : private SessionObserver, private PacketProcessor {
   SummarySource summary_source_;
   HolderScan holder_scan_;
   HolderSummaries holder_summaries_;
+  Overflow overflow_;
 
   std::deque<UpdateWait> update_waits_;
   // Pending sessions whose first packet was refused. They are deleted unless a retry arrives.

@@ -8,7 +8,7 @@
 namespace shardnat::slice {
 namespace {
 
-constexpr int kMaxMapWaitersPerPoll = 512;
+constexpr int kMaxResumedPacketsPerPoll = 512;
 
 // Not for kAdmission, whose reason varies.
 Refusal GetRefusalReason(WaitCause cause) {
@@ -37,6 +37,7 @@ void PacketPath::HandleCommit(Time now, replication::LogIndex commit_index) {
   sessions_.HandleCommit(now, commit_index);
   ReleaseBarriers(now, commit_index);
   admission_.HandleCommit(now, commit_index);
+  overflow_.HandleCommit(commit_index);
 }
 
 void PacketPath::HandleSessionConfirmed(Time now, nat::Session& session) {
@@ -115,6 +116,7 @@ void PacketPath::ReleaseBarriers(Time now, replication::LogIndex commit_index) {
 void PacketPath::ResetUnknownFlow(Time now, const TransitPacket& packet) {
   // A late segment of a closed connection must not cause a RST for a new one on the same tuple.
   const bool may_be_reopened = sessions_.FindByFlow(packet.GetFlow()) != nullptr ||
+                               MayHaveMoved(packet) ||
                                queues_.HasSynAwaitingAdmission(packet.GetFlow());
   if (may_be_reopened) {
     context_.drops.Add(Drop::kOutboundWithoutSession);
@@ -133,9 +135,9 @@ void PacketPath::EndConfirmedUpdateWaits(Time now) {
   }
 }
 
-Time PacketPath::ResumeMapWaiters(Time now) {
-  const QueueKey key{WaitCause::kMap};
-  for (int count = 0; count < kMaxMapWaitersPerPoll; ++count) {
+Time PacketPath::ResumeWaiters(Time now, WaitCause cause) {
+  const QueueKey key{cause};
+  for (int count = 0; count < kMaxResumedPacketsPerPoll; ++count) {
     if (queues_.GetCount(key) == 0) return kNever;
     queues_.PopPacket(key, [&](TransitPacket& packet) { ProcessPacket(now, packet); });
   }

@@ -8,12 +8,12 @@
 #include "absl/container/inlined_vector.h"
 #include "base/status.h"
 #include "nat/snapshot_scan.h"
+#include "slice/log_records.h"
 #include "wire/records.h"
 
 namespace shardnat::slice {
 namespace {
 
-constexpr uint8_t kVersionFloorRecordType = nat::kRecordTypeLimit;
 using VersionFloorRecord = std::array<uint8_t, 1 + sizeof(MapVersion)>;
 
 VersionFloorRecord EncodeVersionFloor(MapVersion version) {
@@ -22,18 +22,17 @@ VersionFloorRecord EncodeVersionFloor(MapVersion version) {
   return record;
 }
 
-// The type is followed by any number of RefusedPacket values.
-constexpr uint8_t kRefusalRecordType = kVersionFloorRecordType + 1;
-
 // By this time after a packet's translation, it has been replayed or never will be.
 constexpr Duration kMaxTimeToReplay = 1s;
 
-// The chunks are the version floor, then the sessions, and then the refused packets. Those come
-// last because an owner without a buddy does not log them.
+// The chunks are the version floor, the closure, the referrals, the sessions, and then the refused
+// packets. Those come last because an owner without a buddy does not log them.
 class TableSnapshotReader : public replication::SnapshotReader {
  public:
   explicit TableSnapshotReader(const ReplicatedTable& table)
       : unread_version_floor_(table.GetVersionFloor()),
+        closure_reader_(table.closure().StartSnapshot()),
+        referral_reader_(table.referrals().StartSnapshot()),
         scan_(table.sessions()),
         refused_packets_(table.refused_packets()) {}
 
@@ -41,6 +40,8 @@ class TableSnapshotReader : public replication::SnapshotReader {
 
   size_t ReadChunk(Time now, MutableBytes chunk) override {
     if (!unread_version_floor_) {
+      if (!closure_reader_->IsFinished()) return closure_reader_->ReadChunk(now, chunk);
+      if (!referral_reader_->IsFinished()) return referral_reader_->ReadChunk(now, chunk);
       return scan_.IsFinished() ? ReadRefusals(chunk) : scan_.ReadChunk(now, chunk);
     }
     const VersionFloorRecord record = EncodeVersionFloor(*unread_version_floor_);
@@ -64,6 +65,8 @@ class TableSnapshotReader : public replication::SnapshotReader {
   }
 
   std::optional<MapVersion> unread_version_floor_;
+  std::unique_ptr<replication::SnapshotReader> closure_reader_;
+  std::unique_ptr<replication::SnapshotReader> referral_reader_;
   nat::SnapshotScan scan_;
   const RefusedPackets& refused_packets_;
   std::optional<RefusedPackets::Cursor> refusal_cursor_;
@@ -78,13 +81,16 @@ ReplicatedTable::ReplicatedTable(const SliceContext& context, Random random, Tim
       sessions_(context.settings.nat, context.prefix, std::move(random), now, *this, flow_events) {}
 
 absl::Status ReplicatedTable::ApplyRecord(Time now, Bytes bytes) {
-  if (!bytes.empty() && bytes.front() == kRefusalRecordType) {
+  const uint8_t type = bytes.empty() ? 0 : bytes.front();
+  if (type == kReferralRecordType) return referrals_.ApplyRecord(bytes);
+  if (type == kClosureRecordType) return closure_.ApplyRecord(now, bytes);
+  if (type == kRefusalRecordType) {
     for (const RefusedPacket& refused : wire::DecodeRecords<RefusedPacket>(bytes.subspan(1))) {
       refused_packets_.Insert(now, refused);
     }
     return absl::OkStatus();
   }
-  if (bytes.empty() || bytes.front() != kVersionFloorRecordType) {
+  if (type != kVersionFloorRecordType) {
     return sessions_.ApplyRecord(now, bytes);
   }
   if (bytes.size() != sizeof(VersionFloorRecord)) {

@@ -4,6 +4,8 @@
 
 #include "nat/session_table.h"
 #include "replication/replicated_state.h"
+#include "slice/closure.h"
+#include "slice/referral_table.h"
 #include "slice/refused_packets.h"
 #include "slice/slice_context.h"
 
@@ -17,8 +19,9 @@ class SessionObserver {
   virtual void HandleSessionRemoved(Time now, nat::SessionId id, TenantId tenant) = 0;
 };
 
-// Everything that a slice's log replicates: the session table, the recent refusals, and the version
-// floor, which is the highest map version that any owner has acted on.
+// Everything that a slice's log replicates: the session table, the referrals, the closure, the
+// recent refusals, and the version floor, which is the highest map version that any owner has acted
+// on.
 class ReplicatedTable : private nat::SessionTable::Delegate {
  public:
   ReplicatedTable(const SliceContext& context, Random random, Time now,
@@ -26,6 +29,10 @@ class ReplicatedTable : private nat::SessionTable::Delegate {
 
   nat::SessionTable& sessions() { return sessions_; }
   const nat::SessionTable& sessions() const { return sessions_; }
+  ReferralTable& referrals() { return referrals_; }
+  const ReferralTable& referrals() const { return referrals_; }
+  Closure& closure() { return closure_; }
+  const Closure& closure() const { return closure_; }
   const RefusedPackets& refused_packets() const { return refused_packets_; }
   RefusedPackets& refused_packets() { return refused_packets_; }
   MapVersion GetVersionFloor() const { return version_floor_; }
@@ -57,6 +64,8 @@ class ReplicatedTable : private nat::SessionTable::Delegate {
 
   const SliceContext& context_;
   nat::SessionTable sessions_;
+  ReferralTable referrals_;
+  Closure closure_{context_};
   RefusedPackets refused_packets_;
   MapVersion version_floor_ = 0;
   replication::Log* log_ = nullptr;

@@ -70,12 +70,15 @@ void Slice::SetDefaultTimeouts(const nat::IdleTimeouts& timeouts) {
 
 void Slice::ApplyTimeoutPolicy() {
   if (!packet_path_) return;
-  table_->sessions().SetTimeoutPolicy(BuildTimeoutPolicy(context_.settings.nat.timeouts, tenants_));
+  const nat::TimeoutPolicy policy = BuildTimeoutPolicy(context_.settings.nat.timeouts, tenants_);
+  table_->sessions().SetTimeoutPolicy(policy);
+  context_.longest_timeouts = GetLongestTimeouts(policy);
 }
 
 Time Slice::Poll(Time now, InputState input_state) {
   last_poll_time_ = now;
   table_->refused_packets().EraseExpired(now);
+  table_->closure().EraseExpired(now);
   return std::min(
       {packet_path_ ? packet_path_->Poll(now, input_state) : table_->sessions().Poll(now),
        context_.outbound_reassembler.Poll(now), context_.inbound_reassembler.Poll(now),
@@ -100,10 +103,16 @@ Time Slice::GetOldestHeldArrival() const {
 uint32_t Slice::GetSessionCount() const { return table_->sessions().GetSessionCount(); }
 
 SliceStatus Slice::GetStatus() const {
+  const bool is_closed =
+      packet_path_ && table_->closure().IsClosed() && context_.output.MayHaveLostFlows();
   return {.session_count = GetSessionCount(),
           .pending_session_count = table_->sessions().GetPendingCount(),
           .waiting_packet_count = packet_path_ ? packet_path_->queues().GetTotalCount() : 0,
           .ports = table_->sessions().GetPortUsage(),
+          .referral_count = table_->referrals().GetCount(),
+          .closed_duration =
+              is_closed ? std::max<Duration>(table_->closure().GetEndTime() - last_poll_time_, 1ms)
+                        : 0s,
           .refusals = context_.refusals.GetTotals(),
           .drops = context_.drops,
           .outbound_fragment_drops = context_.outbound_reassembler.GetDropCounters(),
@@ -150,6 +159,12 @@ FlowTrace Slice::TraceFlow(Time now, const packet::FlowKey& flow) const {
     return {.refusal = Refusal::kMapUnavailable,
             .explanation = fmt::format("the slice has map version {} and waits for version {}",
                                        version, table_->GetVersionFloor())};
+  }
+  if (!table_->referrals().IsComplete()) {
+    return {.refusal = Refusal::kBuddyUnreachable,
+            .explanation =
+                "the slice was reset, and waits until every other slice has a buddy and has listed "
+                "the sessions that it referred there"};
   }
   return packet_path_->admission().TraceNewFlow(now, flow);
 }

@@ -34,7 +34,8 @@ struct SliceContext {
   packet::Reassembler outbound_reassembler;
   packet::Reassembler inbound_reassembler;
 
-  placement::MapPointer map;  // Null until the first map arrives.
+  placement::MapPointer map;           // Null until the first map arrives.
+  nat::IdleTimeouts longest_timeouts;  // Over all tenants. Current only while the slice is owned.
 
   RefusalStatistics refusals;
   UnverifiedRefusals unverified_refusals{*this};

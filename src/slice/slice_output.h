@@ -20,6 +20,9 @@ class SliceOutput {
   // Whether the owner's lease is valid, so that packets which have waited may be translated.
   virtual bool HasLease(Time now) const = 0;
 
+  // See store::MayHaveLostFlows(). A closure lasts only while this is true.
+  virtual bool MayHaveLostFlows() const { return true; }
+
   // These two are called in every role. See wire::LinkSet::GetCopyStatus().
   virtual wire::CopyStatus GetCopyStatus(wire::FrameOrigin origin, Time arrival_time) const = 0;
   // The slice has counted a refused packet of `flow`.

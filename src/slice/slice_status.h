@@ -21,6 +21,8 @@ struct SliceStatus {
   uint32_t pending_session_count = 0;
   size_t waiting_packet_count = 0;
   nat::PortUsage ports;
+  size_t referral_count = 0;   // The slice's flows whose sessions are on other slices.
+  Duration closed_duration{};  // How long the owner will still create no session, after a reset.
   // Not CounterMaps, because the worker builds this while packets wait.
   Counters<Refusal> refusals;
   Counters<Drop> drops;

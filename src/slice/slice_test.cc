@@ -5,6 +5,7 @@
 
 #include "nat/session_table.h"
 #include "slice/testing/scripted_replica.h"
+#include "slice/testing/single_slice_map.h"
 
 namespace shardnat::slice {
 namespace {
@@ -153,7 +154,9 @@ TEST_F(SliceTest, BuddyLearnsOfARefusalThatBeganWhileTheLogWasBlocked) {
 }
 
 TEST_F(SliceTest, CopyIsNotRefusedAfterTheLossOfBothReplicas) {
+  buddy_.slice.SetMap(MakeSingleSliceMap());
   buddy_.StartOwning(OwnershipCause::kReset);
+  buddy_.RunFor();
   buddy_.ReceiveFromVm(MakeSegment(kSyn), kReplayed);
   buddy_.ReceiveFromVm(MakeDatagram());
   buddy_.CommitLog();

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "slice/testing/scripted_replica.h"
+#include "slice/testing/single_slice_map.h"
 
 namespace shardnat::slice {
 namespace {
@@ -15,7 +16,10 @@ constexpr TenantId kOtherTenant{2};
 
 class TenantIsolationTest : public testing::Test {
  protected:
-  TenantIsolationTest() { owner_.StartOwning(); }
+  TenantIsolationTest() {
+    owner_.slice.SetMap(MakeSingleSliceMap());
+    owner_.StartOwning();
+  }
 
   // Returns whether the connection was admitted.
   bool ConnectFlow(TenantId tenant, Endpoint inside, bool closes_at_once) {

@@ -1,5 +1,7 @@
 #include "slice/tenant_policy.h"
 
+#include <algorithm>
+
 namespace shardnat::slice {
 
 nat::IdleTimeouts ApplyTimeoutOverrides(nat::IdleTimeouts defaults,
@@ -23,6 +25,18 @@ nat::TimeoutPolicy BuildTimeoutPolicy(const nat::IdleTimeouts& defaults,
     }
   }
   return policy;
+}
+
+nat::IdleTimeouts GetLongestTimeouts(const nat::TimeoutPolicy& policy) {
+  using nat::IdleTimeouts;
+  IdleTimeouts longest = policy.defaults;
+  for (const auto& [tenant, timeouts] : policy.by_tenant) {
+    for (const auto member : {&IdleTimeouts::tcp_established, &IdleTimeouts::tcp_opening,
+                              &IdleTimeouts::tcp_closed, &IdleTimeouts::udp, &IdleTimeouts::icmp}) {
+      longest.*member = std::max(longest.*member, timeouts.*member);
+    }
+  }
+  return longest;
 }
 
 TenantChanges CompareTenants(const TenantTable& old_tenants, const TenantTable& tenants) {

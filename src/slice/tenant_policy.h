@@ -17,6 +17,9 @@ nat::IdleTimeouts ApplyTimeoutOverrides(nat::IdleTimeouts defaults,
 nat::TimeoutPolicy BuildTimeoutPolicy(const nat::IdleTimeouts& defaults,
                                       const TenantTable& tenants);
 
+// Returns the maximum of each timeout over all tenants.
+nat::IdleTimeouts GetLongestTimeouts(const nat::TimeoutPolicy& policy);
+
 struct TenantChanges {
   quota::LimitsByTenant limits;  // Only those that differ.
   bool have_timeouts_changed = false;

@@ -18,6 +18,7 @@ enum class WaitCause : uint32_t {
   kRenewalCommit,    // One queue for each session that was overdue.
   kAdmission,        // One queue for each tenant.
   kMap,
+  kReferralRecovery,
   kRelayBarrier,
   kResetBarrier,
   kRefusalBarrier,  // One queue for each reason.

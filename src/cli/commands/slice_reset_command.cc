@@ -6,13 +6,45 @@
 
 namespace shardnat::cli {
 
+namespace {
+
 using operations::OperatorClient;
 
+struct Options {
+  Ipv4Prefix prefix;
+  bool is_confirmed = false;
+};
+
+void AddPrefixOption(CLI::App& command, Options& options) {
+  AddParsedOption(command, "PREFIX", options.prefix, ParseIpv4Prefix, "The slice's prefix")
+      ->required();
+}
+
+void AddReopenCommand(CLI::App& group) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& command = AddCommand(
+      group, "reopen", "Let a reset slice use its ports before its lost flows have timed out",
+      [options](const Context& context) {
+        const std::string prefix = ToString(options->prefix);
+        if (!options->is_confirmed) {
+          return MakeFailedPrecondition(
+              "a lost flow that is still live would share its port on {} with a new flow, which "
+              "could get its replies; pass --lost-flows-ended if none is",
+              prefix);
+        }
+        ASSIGN_OR_RETURN(const auto client, OperatorClient::Open(context.state_directory));
+        RETURN_IF_ERROR(ReopenSlice(*client, options->prefix));
+        context.PrintResult({{"prefix", prefix}}, fmt::format("{} is open to new flows.", prefix));
+        return absl::OkStatus();
+      });
+  AddPrefixOption(command, *options);
+  command.add_flag("--lost-flows-ended", options->is_confirmed,
+                   "Confirm that no lost flow is live");
+}
+
+}  // namespace
+
 void AddSliceResetCommand(CLI::App& root) {
-  struct Options {
-    Ipv4Prefix prefix;
-    bool is_confirmed = false;
-  };
   const auto options = std::make_shared<Options>();
   CLI::App& group = GetCommandGroup(root, "slice", "Recover a slice");
   CLI::App& command = AddCommand(
@@ -27,15 +59,15 @@ void AddSliceResetCommand(CLI::App& root) {
         }
         ASSIGN_OR_RETURN(const auto client, OperatorClient::Open(context.state_directory));
         ASSIGN_OR_RETURN(const ShardId owner, ResetSlice(*client, options->prefix));
-        context.PrintResult(
-            {{"prefix", prefix}, {"owner", ToString(owner)}},
-            fmt::format("{} restarts on {} and admits flows after the port quarantine.", prefix,
-                        ToString(owner)));
+        context.PrintResult({{"prefix", prefix}, {"owner", ToString(owner)}},
+                            fmt::format("{} restarts on {}. Its new flows use other slices until "
+                                        "its lost flows have timed out.",
+                                        prefix, ToString(owner)));
         return absl::OkStatus();
       });
-  AddParsedOption(command, "PREFIX", options->prefix, ParseIpv4Prefix, "The slice's prefix")
-      ->required();
+  AddPrefixOption(command, *options);
   command.add_flag("--both-replicas-lost", options->is_confirmed, "Confirm that both are stopped");
+  AddReopenCommand(group);
 }
 
 }  // namespace shardnat::cli

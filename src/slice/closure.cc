@@ -1,0 +1,129 @@
+#include "slice/closure.h"
+
+#include <algorithm>
+
+#include "slice/log_records.h"
+#include "slice/ordered_scan.h"
+
+namespace shardnat::slice {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr int kMaxPortsPerChunk = 48;
+constexpr int kExpiryCandidatesPerCall = 16;
+// A port is withheld 1/4 longer than necessary, so that few of its packets need a log record.
+constexpr int kSlackDivisor = 4;
+
+void AddWithheldPort(Endpoint endpoint, Duration remaining, proto::ClosureRecord& record) {
+  proto::ClosureRecord::WithheldPort& port = *record.add_withheld_ports();
+  port.set_address(endpoint.address.value);
+  port.set_port(endpoint.port);
+  port.set_remaining_ms(std::chrono::ceil<milliseconds>(remaining).count());
+}
+
+// Bounded, so that no value in a record overflows a time.
+Duration DecodeDuration(uint64_t duration_ms) {
+  return milliseconds(std::min<uint64_t>(duration_ms, 4 * nat::kMaxTimeout / 1ms));
+}
+
+}  // namespace
+
+class Closure::Reader : public replication::SnapshotReader {
+ public:
+  explicit Reader(const Closure& closure) : closure_(closure) {}
+
+  bool IsFinished() const override { return is_finished_; }
+
+  size_t ReadChunk(Time now, MutableBytes chunk) override {
+    proto::ClosureRecord record = closure_.DescribeState(now);
+    is_finished_ = ScanMap(closure_.release_times_, cursor_, kMaxPortsPerChunk,
+                           [&](Endpoint endpoint, Time release_time) {
+                             if (release_time > now)
+                               AddWithheldPort(endpoint, release_time - now, record);
+                           });
+    return WriteRecord(kClosureRecordType, record, chunk);
+  }
+
+ private:
+  const Closure& closure_;
+  std::optional<Endpoint> cursor_;
+  bool is_finished_ = false;
+};
+
+Duration Closure::GetReuseDelay(Duration idle_timeout) const {
+  return idle_timeout + context_.settings.nat.port_quarantine_same_remote;
+}
+
+Time Closure::GetEndTime() const {
+  const nat::IdleTimeouts& longest = context_.longest_timeouts;
+  return start_time_ + GetReuseDelay(std::max({longest.tcp_established, longest.tcp_opening,
+                                               longest.tcp_closed, longest.udp, longest.icmp}));
+}
+
+bool Closure::IsWithheld(Time now, Endpoint public_endpoint) const {
+  if (release_times_.empty()) return false;
+  const auto found = release_times_.find(public_endpoint);
+  return found != release_times_.end() && now < found->second;
+}
+
+void Closure::Close(Time now, Epoch reset_epoch, replication::Log& log) {
+  reset_epoch_ = reset_epoch;
+  start_time_ = now;
+  LogRecord(kClosureRecordType, DescribeState(now), log);
+}
+
+void Closure::RecordUnmatchedPacket(Time now, const packet::PacketView& packet,
+                                    replication::Log& log) {
+  const Endpoint endpoint = packet.flow_destination;
+  if (!IsClosed() && !IsWithheld(now, endpoint)) return;
+  // Other packets are scans and backscatter, or answer a packet that the gateway no longer sends.
+  const bool is_segment = packet.kind == packet::PacketKind::kTcp &&
+                          !packet.HasTcpFlag(packet::tcp::kSyn) &&
+                          !packet.HasTcpFlag(packet::tcp::kRst);
+  if (!is_segment && packet.kind != packet::PacketKind::kUdp) return;
+  const nat::IdleTimeouts& longest = context_.longest_timeouts;
+  const Duration delay = GetReuseDelay(is_segment ? longest.tcp_established : longest.udp);
+  Time& release_time = release_times_.try_emplace(endpoint, now).first->second;
+  if (release_time >= now + delay) return;
+  release_time = now + delay + delay / kSlackDivisor;
+  proto::ClosureRecord record;
+  AddWithheldPort(endpoint, release_time - now, record);
+  LogRecord(kClosureRecordType, record, log);
+}
+
+void Closure::EraseExpired(Time now) {
+  if (release_times_.empty()) return;
+  auto entry = release_times_.lower_bound(next_expiry_candidate_);
+  for (int count = 0; count < kExpiryCandidatesPerCall && entry != release_times_.end(); ++count) {
+    entry = entry->second <= now ? release_times_.erase(entry) : std::next(entry);
+  }
+  next_expiry_candidate_ = entry == release_times_.end() ? Endpoint() : entry->first;
+}
+
+proto::ClosureRecord Closure::DescribeState(Time now) const {
+  proto::ClosureRecord record;
+  record.set_reset_epoch(reset_epoch_);
+  if (IsClosed()) record.set_age_ms((now - start_time_) / 1ms);
+  return record;
+}
+
+absl::Status Closure::ApplyRecord(Time now, Bytes bytes) {
+  proto::ClosureRecord record;
+  RETURN_IF_ERROR(ParseRecord(bytes, record));
+  if (record.has_reset_epoch()) {
+    reset_epoch_ = record.reset_epoch();
+    start_time_ = now - DecodeDuration(record.age_ms());
+  }
+  for (const proto::ClosureRecord::WithheldPort& port : record.withheld_ports()) {
+    release_times_[{{port.address()}, static_cast<uint16_t>(port.port())}] =
+        now + DecodeDuration(port.remaining_ms());
+  }
+  return absl::OkStatus();
+}
+
+std::unique_ptr<replication::SnapshotReader> Closure::StartSnapshot() const {
+  return std::make_unique<Reader>(*this);
+}
+
+}  // namespace shardnat::slice

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <memory>
+
+#include "absl/container/btree_map.h"
+#include "absl/status/status.h"
+#include "packet/packet_view.h"
+#include "replication/replicated_state.h"
+#include "slice/overflow.pb.h"
+#include "slice/slice_context.h"
+
+namespace shardnat::slice {
+
+// Keeps the ports of the flows that a reset has lost from other flows. The slice is closed to new
+// sessions until an idle flow would have expired. A port to which packets keep arriving is withheld
+// for longer, until it too has been idle. The methods that take a `log` are the owner's.
+class Closure {
+ public:
+  explicit Closure(const SliceContext& context) : context_(context) {}
+
+  bool IsClosed() const { return reset_epoch_ != 0; }
+  // Identifies the closure. 0 if the slice is open.
+  Epoch GetResetEpoch() const { return reset_epoch_; }
+  // Of a closed slice, under the timeouts that are now in force.
+  Time GetEndTime() const;
+  bool IsWithheld(Time now, Endpoint public_endpoint) const;
+
+  void Close(Time now, Epoch reset_epoch, replication::Log& log);
+  void Open(Time now, replication::Log& log) { Close(now, /*reset_epoch=*/0, log); }
+  // The inbound `packet` is addressed to a port of the slice that has no session.
+  void RecordUnmatchedPacket(Time now, const packet::PacketView& packet, replication::Log& log);
+  // In every role. Forgets a bounded number of ports that are no longer withheld.
+  void EraseExpired(Time now);
+
+  // `bytes` are a log record or a snapshot chunk of kClosureRecordType.
+  absl::Status ApplyRecord(Time now, Bytes bytes);
+  std::unique_ptr<replication::SnapshotReader> StartSnapshot() const;
+
+ private:
+  class Reader;
+
+  // From the last packet of a lost flow with `idle_timeout` until its port may be reused.
+  Duration GetReuseDelay(Duration idle_timeout) const;
+  proto::ClosureRecord DescribeState(Time now) const;
+
+  const SliceContext& context_;
+  Epoch reset_epoch_ = 0;
+  Time start_time_;
+  absl::btree_map<Endpoint, Time> release_times_;  // Of the withheld ports.
+  Endpoint next_expiry_candidate_;
+};
+
+}  // namespace shardnat::slice

@@ -1,0 +1,230 @@
+#include "slice/overflow.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace shardnat::slice {
+namespace {
+
+// Each target that returns a packet adds two hops.
+constexpr uint8_t kMaxHopCountForNewReferral = kMaxHopCount - 2;
+// With the default fair share, a tenant is first refused when 1/9 of the ports are free.
+constexpr uint64_t kShortageDivisor = 6;
+
+bool HasFlag(const TransitPacket& packet, uint8_t flag) {
+  return packet.IsRelayed() && (packet.header.flags & flag) != 0;
+}
+
+uint8_t GetCopyFlag(const TransitPacket& packet) {
+  return packet.IsMarkedAsCopy() ? wire::LookupHeader::kCopyFlag : 0;
+}
+
+}  // namespace
+
+SliceId GetReferrer(const TransitPacket& packet) {
+  return HasFlag(packet, kIsReferred) ? GetReferralSender(packet.header).slice : nat::kNoReferrer;
+}
+
+Overflow::Overflow(SliceContext& context, Epoch epoch, ReplicatedTable& table,
+                   replication::Log& log)
+    : context_(context),
+      table_(table),
+      referrals_(table.referrals()),
+      log_(log),
+      directory_(context),
+      sweep_(context, referrals_, log),
+      recovery_(context, epoch),
+      target_(context, epoch, table, log),
+      last_id_{epoch} {}
+
+void Overflow::HandleMapChange() {
+  directory_.HandleMapChange();
+  is_home_ = context_.map->IsHome(context_.id);
+}
+
+bool Overflow::HasCurrentMap() const {
+  return context_.map && context_.map->version() >= table_.GetVersionFloor();
+}
+
+ReferralId Overflow::TakeNextId() {
+  ++last_id_.sequence;
+  return last_id_;
+}
+
+std::optional<LookupStep> Overflow::PlanReferralStep(TransitPacket& packet) {
+  if (HasFlag(packet, kIsReferred)) return PlanTargetStep(packet);
+  if (HasFlag(packet, kIsReturned)) HandleReturnedPacket(packet);
+  const ReferralTable::Entry* entry = referrals_.Find(packet.GetFlow());
+  if (entry == nullptr) return std::nullopt;
+  if (HasCurrentMap() && context_.map->FindSlice(entry->referral.slice) == nullptr) {
+    referrals_.Remove(packet.GetFlow(), Referral(entry->referral), log_);
+    return std::nullopt;
+  }
+  return FollowReferral(packet, *entry);
+}
+
+std::optional<LookupStep> Overflow::PlanStepWithoutPort(Time now, const TransitPacket& packet) {
+  if (HasFlag(packet, kIsReferred)) return RevokeAndReturn(packet, kTargetHasNoPort);
+  const packet::FlowKey flow = packet.GetFlow();
+  SHARDNAT_CHECK(referrals_.IsComplete() && referrals_.Find(flow) == nullptr);
+  directory_.RecordDemand(now, flow.tenant);
+  const std::optional<SliceId> target = directory_.ChooseTarget(now, flow);
+  if (!target || packet.header.hop_count >= kMaxHopCountForNewReferral) return std::nullopt;
+  context_.activity.Add(Activity::kFlowReferred);
+  return FollowReferral(packet, referrals_.Add(flow, {*target, TakeNextId()}, log_));
+}
+
+bool Overflow::MayHaveMoved(const TransitPacket& packet) const {
+  return HasFlag(packet, kIsReferred) ? referrals_.IsRevoked(GetReferralSender(packet.header))
+                                      : referrals_.Find(packet.GetFlow()) != nullptr;
+}
+
+LookupStep Overflow::FollowReferral(const TransitPacket& packet,
+                                    const ReferralTable::Entry& entry) const {
+  if (packet.header.hop_count >= kMaxHopCount) return {LookupAction::kDropAtHopLimit};
+  // The buddy may lack a referral that an earlier owner made, so that one only finds a session.
+  const bool is_own = entry.referral.id.epoch == last_id_.epoch && entry.log_index != 0;
+  const bool is_uncommitted = is_own && entry.log_index > log_.GetCommitIndex();
+  LookupStep step{is_uncommitted ? LookupAction::kRelayAfterBarrier : LookupAction::kRelay,
+                  packet.header};
+  step.next_header.map_version = table_.GetVersionFloor();
+  SetReferralRoute(entry.referral.slice,
+                   kIsReferred | (is_own ? kMayCreateSession : 0) | GetCopyFlag(packet),
+                   {context_.id, entry.referral.id}, step.next_header);
+  return step;
+}
+
+LookupStep Overflow::PlanTargetStep(const TransitPacket& packet) {
+  // The session is that of another VM with the same address.
+  if (table_.sessions().FindByFlow(packet.GetFlow()) != nullptr) {
+    return {LookupAction::kDropWithoutSession};
+  }
+  if (!packet.CanOpenSession() || !HasFlag(packet, kMayCreateSession) || MayHaveMoved(packet)) {
+    return RevokeAndReturn(packet, /*flags=*/0);
+  }
+  if (!HasCurrentMap()) return {LookupAction::kWaitForMap};
+  if (!AcceptsReferrals()) return RevokeAndReturn(packet, kTargetHasNoPort);
+  return {LookupAction::kAdmit};
+}
+
+LookupStep Overflow::RevokeAndReturn(const TransitPacket& packet, uint8_t flags) {
+  const Referral referral = GetReferralSender(packet.header);
+  referrals_.Revoke(referral, log_);
+  context_.activity.Add(Activity::kReferralReturned);
+  LookupStep step{LookupAction::kRelayAfterBarrier, packet.header};
+  // No map has version 0, so the referrer starts the lookup again.
+  step.next_header.map_version = 0;
+  SetReferralRoute(referral.slice, kIsReturned | flags | GetCopyFlag(packet),
+                   {context_.id, referral.id}, step.next_header);
+  return step;
+}
+
+void Overflow::HandleReturnedPacket(TransitPacket& packet) {
+  const Referral referral = GetReferralSender(packet.header);
+  referrals_.Remove(packet.GetFlow(), referral, log_);
+  if (HasFlag(packet, kTargetHasNoPort)) {
+    directory_.RecordShortage(referral.slice, packet.GetFlow());
+  }
+  packet.header.flags = GetCopyFlag(packet);
+}
+
+bool Overflow::HandleMessage(Time now, SliceId source, Bytes bytes) {
+  using Message = proto::OverflowMessage;
+  Message message;
+  if (!message.ParseFromArray(bytes.data(), bytes.size())) return false;
+  switch (message.body_case()) {
+    case Message::kPortQuery:
+      AnswerPortQuery(source, message.port_query());
+      return true;
+    case Message::kPortReport:
+      HandlePortReport(now, source, message.port_report());
+      return true;
+    case Message::kReferralsToCheck:
+      target_.CheckReferrals(source, message.referrals_to_check());
+      return true;
+    case Message::kRevokedReferrals:
+      sweep_.HandleRevocations(source, message.revoked_referrals());
+      return true;
+    case Message::kRecoveryRequest:
+      target_.AnswerRecoveryRequest(source, message.recovery_request());
+      return true;
+    case Message::kRecoveryPage:
+      HandleRecoveryPage(source, message.recovery_page());
+      return true;
+    case Message::BODY_NOT_SET:
+      break;
+  }
+  return false;
+}
+
+void Overflow::HandleRecoveryPage(SliceId source, const proto::RecoveryPage& page) {
+  if (referrals_.IsComplete() || !recovery_.AcceptPage(source, page)) return;
+  // The reset has also lost the version floor, and a newer map may have more slices to ask.
+  table_.RaiseVersionFloor(page.version_floor());
+  if (!HasCurrentMap()) context_.output.RequestMap(table_.GetVersionFloor());
+  for (const proto::Flow& flow : page.flows()) {
+    referrals_.Add(DecodeFlow(flow), {source, TakeNextId()}, log_);
+    context_.activity.Add(Activity::kReferralRecovered);
+  }
+}
+
+void Overflow::AnswerPortQuery(SliceId source, const proto::PortQuery& query) {
+  proto::OverflowMessage message;
+  proto::PortReport& report = *message.mutable_port_report();
+  const nat::SessionTable& sessions = table_.sessions();
+  report.set_free_port_count(AcceptsReferrals() ? sessions.GetPortUsage().free_count : 0);
+  report.set_has_buddy(log_.HasBuddy());
+  for (const uint32_t tenant : query.tenants()) {
+    const nat::TenantUsage usage = sessions.GetTenantUsage(static_cast<TenantId>(tenant));
+    if (!usage.IsWithinShare(context_.settings.nat.fair_share_alpha, report.free_port_count())) {
+      report.add_tenants_over_share(tenant);
+    }
+  }
+  if (context_.output.MayHaveLostFlows()) report.set_reset_epoch(table_.closure().GetResetEpoch());
+  if (const auto waived = waived_reset_epochs_.find(source); waived != waived_reset_epochs_.end()) {
+    report.set_waived_reset_epoch(waived->second);
+  }
+  SendOverflowMessage(context_, source, message);
+}
+
+void Overflow::HandlePortReport(Time now, SliceId source, const proto::PortReport& report) {
+  directory_.HandleReport(now, source, report);
+  Closure& closure = table_.closure();
+  if (!closure.IsClosed()) return;
+  if (report.waived_reset_epoch() != closure.GetResetEpoch()) {
+    // With every active slice closed, no flow could start anywhere.
+    if (!is_home_ || !HasCurrentMap()) return;
+    auto closures = directory_.ListClosuresIfAllClosed(now);
+    if (!closures) return;
+    waived_reset_epochs_ = std::move(*closures);
+  }
+  closure.Open(now, log_);
+  context_.activity.Add(Activity::kClosureWaived);
+}
+
+Time Overflow::PollClosure(Time now) {
+  Closure& closure = table_.closure();
+  if (!closure.IsClosed()) return kNever;
+  if (now < closure.GetEndTime() && context_.output.MayHaveLostFlows()) return closure.GetEndTime();
+  closure.Open(now, log_);
+  return kNever;
+}
+
+Time Overflow::Poll(Time now) {
+  Time deadline = PollClosure(now);
+  if (!referrals_.IsComplete()) {
+    // A new slice on used addresses starts like a reset one, but has never referred a flow.
+    const bool is_new =
+        context_.map->FindSlice(context_.id) == nullptr && !context_.output.MayHaveLostFlows();
+    const Time recovery_deadline = is_new ? kNever : recovery_.Poll(now);
+    if (recovery_deadline == kNever) referrals_.SetComplete(true, log_);
+    deadline = std::min(deadline, recovery_deadline);
+  }
+  const nat::PortUsage ports = table_.sessions().GetPortUsage();
+  const bool is_short =
+      table_.closure().IsClosed() ||
+      kShortageDivisor * (ports.free_count - ports.restricted_count) < ports.total_count;
+  return std::min({deadline, directory_.Poll(now, is_short), sweep_.Poll(now, last_id_)});
+}
+
+}  // namespace shardnat::slice

@@ -1,0 +1,73 @@
+#include "slice/referral_target.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace shardnat::slice {
+namespace {
+
+constexpr size_t kMaxWaitingAnswerCount = 1024;
+constexpr nat::SessionId kMaxSessionIdsPerPage = 2048;
+
+}  // namespace
+
+bool ReferralTarget::CanAnswer() const {
+  return log_.HasBuddy() && answers_.size() < kMaxWaitingAnswerCount;
+}
+
+void ReferralTarget::CheckReferrals(SliceId referrer, const proto::ReferralList& list) {
+  if (!CanAnswer() || list.referrals_size() > kMaxReferralsPerMessage) return;
+  proto::OverflowMessage answer;
+  ReferralId last_id;
+  for (const proto::Referral& referral : list.referrals()) {
+    const packet::FlowKey flow = DecodeFlow(referral.flow());
+    // A copy of a recently refused packet must still come here.
+    if (table_.sessions().FindByFlow(flow) != nullptr ||
+        !table_.refused_packets().ListEntries(flow).empty()) {
+      continue;
+    }
+    *answer.mutable_revoked_referrals()->add_referrals() = referral;
+    last_id = std::max(last_id, DecodeReferral(referral).id);
+  }
+  if (!answer.has_revoked_referrals()) return;
+  table_.referrals().Revoke({referrer, last_id}, log_);
+  SendAfterBarrier(referrer, std::move(answer));
+}
+
+void ReferralTarget::AnswerRecoveryRequest(SliceId referrer,
+                                           const proto::RecoveryRequest& request) {
+  if (!CanAnswer()) return;
+  table_.referrals().Revoke({referrer, {request.referrer_epoch(), /*sequence=*/0}}, log_);
+  proto::OverflowMessage answer;
+  proto::RecoveryPage& page = *answer.mutable_recovery_page();
+  *page.mutable_request() = request;
+  page.set_version_floor(table_.GetVersionFloor());
+
+  const nat::SessionStore& sessions = table_.sessions();
+  // Another owner's sessions had other ids.
+  nat::SessionId id = request.cursor().epoch() == epoch_ ? request.cursor().session_id() : 0;
+  const nat::SessionId end = std::min(id + kMaxSessionIdsPerPage, sessions.GetIdLimit());
+  for (; id < end && page.flows_size() < 2 * kMaxReferralsPerMessage; ++id) {
+    const nat::Session* session = sessions.GetSession(id);
+    if (session != nullptr && session->referrer == referrer) {
+      EncodeFlow(session->GetFlow(), *page.add_flows());
+    }
+  }
+  if (id < sessions.GetIdLimit()) {
+    page.mutable_next_cursor()->set_epoch(epoch_);
+    page.mutable_next_cursor()->set_session_id(id);
+  }
+  SendAfterBarrier(referrer, std::move(answer));
+}
+
+void ReferralTarget::SendAfterBarrier(SliceId destination, proto::OverflowMessage message) {
+  answers_.push_back({log_.AppendBarrier(), destination, std::move(message)});
+}
+
+void ReferralTarget::HandleCommit(replication::LogIndex commit_index) {
+  for (; !answers_.empty() && answers_.front().barrier <= commit_index; answers_.pop_front()) {
+    SendOverflowMessage(context_, answers_.front().destination, answers_.front().message);
+  }
+}
+
+}  // namespace shardnat::slice
