@@ -69,7 +69,7 @@ def test_port_alert_fires_before_first_refusal(start_cluster, start_traffic, tmp
     assert wait_until(list_firing_alerts, "an alert fires") == {"ShardnatPortsNearlyExhausted"}
     assert not any(any(shard["refused"].values()) for shard in cluster.get_status()["shards"])
 
-    open_flows(35, wait=False)
+    open_flows(635, wait=False)  # More than the share of all four slices.
     wait_until(lambda: "ShardnatFlowsRefused" in list_firing_alerts(), "the refusal alert fires")
 
 

@@ -172,6 +172,7 @@ def test_reset_restores_a_slice_only_after_both_replicas_are_lost(start_cluster,
     status = cluster.wait_until_healthy(without=replicas)
     assert status["slices"][0]["reset_count"] == 1
 
+    cluster.run("slice", "reopen", first["prefix"], "--lost-flows-ended")
     wait_until(lambda: not any(row["ports"]["quarantined"]
                                for row in cluster.wait_until_healthy()["slices"]),
                "the quarantine has ended")

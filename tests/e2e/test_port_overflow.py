@@ -74,7 +74,9 @@ def test_reset_slice_reuses_no_port_until_the_operator_reopens_it(start_cluster,
     lost_flows = select_flows(status, open_flows(1, PORT_COUNT + 10), prefix=home["prefix"])
     traffic.close_flows(lost_flows)
     replicas = [home["owner"], home["buddy"]]
-    cluster.partition_nodes(replicas, ["etcd-0"])  # Neither can replace the other in between.
+    # Neither can replace the other in between.
+    others = [row["id"] for row in status["shards"] if row["id"] not in replicas]
+    cluster.partition_nodes(replicas, ["etcd-0", *others])
     for shard in replicas:
         cluster.crash_node(shard)
     cluster.heal_partitions()

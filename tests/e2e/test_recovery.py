@@ -131,6 +131,8 @@ def test_loss_of_both_replicas_resets_only_their_slices(start_cluster, start_tra
             assert cluster.run("slice", "reset", prefix, check=False).returncode == 1
             cluster.run("slice", "reset", prefix, "--both-replicas-lost")
     cluster.wait_until_healthy()
-    time.sleep(6)  # Every port of a reset slice starts in quarantine.
-    assert select_flows(status, traffic.open_flows(120), native_shard="shard-0")
+    assert not select_flows(status, traffic.open_flows(120), native_shard="shard-0")
+    closed_prefixes = [row["prefix"] for row in cluster.get_status()["slices"]
+                       if row["closed_seconds"]]
+    assert closed_prefixes == lost_prefixes
     traffic.audit_flows()
