@@ -1,5 +1,6 @@
 #include "sim/seeds/seed_run.h"
 
+#include "sim/dead_sessions.h"
 #include "sim/delivery_checker.h"
 #include "sim/draw.h"
 #include "sim/seeds/fault_injector.h"
@@ -17,6 +18,7 @@ constexpr Duration kMaxPacketDelay = 500ms;
 constexpr Duration kMaxOutage = 700ms;
 constexpr Duration kMapPropagationDelay = 100ms;
 constexpr Duration kRecoveryTimeout = 10s;
+constexpr Duration kMaxDeadSessionLifetime = 4s;
 
 constexpr Duration kInvariantCheckInterval = 150ms;
 constexpr Duration kPollInterval = 50ms;
@@ -53,6 +55,8 @@ class SeedRun {
           simulation_.cluster().GetCounter(kAllShards, "shard.dropped.replayed_syn"));
       operator_.CheckDrainsTookNoFlows(kMapPropagationDelay, last_outage_end_);
     }
+    if (IsPassing()) CheckDeadSessions();
+    if (IsPassing()) ExpectDeadSessionsToEnd(simulation_, kMaxDeadSessionLifetime);
     if (IsPassing() && plan_.expires_all_sessions) ExpireAllSessions();
     if (IsPassing()) CheckAdmission();
     deliveries_.CheckRefusalCount(simulation_.cluster().GetCounters(kAllShards));
@@ -115,7 +119,9 @@ class SeedRun {
 
   void StartOverlappingFault() {
     if (const std::optional<Fault> fault = injector_.InjectFault()) {
-      simulation_.ScheduleAfter(DrawFaultDuration(), fault->undo);
+      const Duration duration = DrawFaultDuration();
+      simulation_.ScheduleAfter(duration, fault->undo);
+      last_undo_time_ = std::max(last_undo_time_, simulation_.now() + duration);
     }
     if (DrawBool(random_, 0.4)) return RunUntilNextStoreWrite();
     simulation_.RunFor(
@@ -173,6 +179,12 @@ class SeedRun {
     for (const Flow* flow : RetransmitUntilDone(flows, side, is_done)) {
       simulation_.ReportViolation(fmt::format("P0: {} failed the final audit", ToString(*flow)));
     }
+  }
+
+  void CheckDeadSessions() {
+    // Repeated pauses continue after HealCluster(), until they are undone.
+    const Duration fault_duration = std::max(last_undo_time_ - simulation_.now(), Duration::zero());
+    ExpectDeadSessionsToEnd(simulation_, fault_duration + kMaxDeadSessionLifetime);
   }
 
   bool AreAllPortsFree() {
@@ -252,6 +264,7 @@ class SeedRun {
   FaultInjector injector_;
   Workload workload_;
   Time last_outage_end_;
+  Time last_undo_time_;
 };
 
 }  // namespace
