@@ -1,20 +1,10 @@
 #include "config/router_config.h"
 
-#include <algorithm>
-#include <array>
-#include <iterator>
-
 #include "config/cluster_settings.h"
+#include "config/destination_settings.h"
 
 namespace shardnat::config {
 namespace {
-
-// RFC 1918 and RFC 6598. The underlay, etcd and the admin APIs are normally in one of these.
-constexpr std::array<Ipv4Prefix, 4> kPrivatePrefixes = {
-    {{Ipv4Address::FromOctets(10, 0, 0, 0), 8},
-     {Ipv4Address::FromOctets(100, 64, 0, 0), 10},
-     {Ipv4Address::FromOctets(172, 16, 0, 0), 12},
-     {Ipv4Address::FromOctets(192, 168, 0, 0), 16}}};
 
 std::optional<XdpSettings> ReadXdpSettings(TomlReader& reader, const std::string& table) {
   const std::string interface_key = table + ".interface";
@@ -51,12 +41,7 @@ absl::StatusOr<RouterConfig> LoadRouterConfig(const Source& source) {
   const ClusterSettings cluster = ReadClusterSettings(reader);
   core.link = cluster.link;
   core.fence_grace = cluster.fence_grace;
-  reader.ReadArray("blocked_destinations", core.blocked_destinations, ParseIpv4Prefix);
-  bool blocks_private_destinations = true;
-  reader.Read("block_private_destinations", blocks_private_destinations);
-  if (blocks_private_destinations) {
-    std::ranges::copy(kPrivatePrefixes, std::back_inserter(core.blocked_destinations));
-  }
+  core.blocked_destinations = ReadBlockedDestinations(reader);
   reader.Read("hold_queue_bytes", core.hold_queue_bytes);
   reader.Read("payload_store_bytes", core.payload_store_bytes);
   reader.Read("route_retention", core.route_retention);

@@ -3,6 +3,7 @@
 #include <cstdlib>
 
 #include "config/cluster_settings.h"
+#include "config/destination_settings.h"
 #include "config/etcd_settings.h"
 #include "packet/special_address.h"
 
@@ -61,6 +62,14 @@ absl::StatusOr<ShardConfig> LoadShardConfig(const Source& source) {
   core.link = cluster.link;
   core.replication = cluster.replication;
   core.slice.nat = cluster.nat;
+  config.data_path = cluster.data_path;
+  if (config.data_path.is_routed) {
+    core.blocked_destinations = ReadBlockedDestinations(reader);
+    core.blocked_destinations.push_back({config.node.listen.address});
+    for (const wire::RouterAddress& router : core.routers) {
+      core.blocked_destinations.push_back({router.endpoint.address});
+    }
+  }
   config.etcd = ReadEtcdSettings(reader);
   config.flow_log = ReadFlowLogSettings(reader);
   core.cluster_keys = ReadKeys(reader);

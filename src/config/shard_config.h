@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "config/data_path.h"
 #include "config/node_config.h"
 #include "etcd/client.h"
 #include "flowlog/settings.h"
@@ -13,6 +14,7 @@ namespace shardnat::config {
 struct ShardConfig {
   NodeSettings node;
   shard::ShardConfig core;
+  DataPathSettings data_path;
   Ipv4Prefix prefix;
   std::string failure_domain;
   bool has_process_heartbeat = true;  // See wire::ProcessHeartbeat.

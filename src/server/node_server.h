@@ -92,6 +92,9 @@ class CoreServer : public NodeServer {
     return GetWorker(index).Start(*cores_[index], config_.node.process);
   }
 
+  // After StopWorkers().
+  void DestroyCores() { cores_.clear(); }
+
   // Only for the thread of worker `index`.
   Core& GetCore(int index) { return *cores_[index]; }
 

@@ -54,9 +54,13 @@ absl::Status ShardServer::StartWorkers() {
   }
   ASSIGN_OR_RETURN(flow_log_, flowlog::FlowLog::Start(config.flow_log, config.core.id,
                                                       GetWorkerCount(), GetEventSink()));
+  if (config.data_path.is_routed) {
+    ASSIGN_OR_RETURN(fast_path_, ShardFastPath::Load(config));
+  }
   ASSIGN_OR_RETURN(etcd_, etcd::Client::Create(config.etcd, &GetEventSink()));
   etcd_->StartWatch([](const store::ClusterStatePointer&) {});
   ASSIGN_OR_RETURN(const store::ClusterStatePointer state, RegisterIncarnation());
+  if (fast_path_) RETURN_IF_ERROR(fast_path_->Start(incarnation_));
   if (config.has_process_heartbeat) StartHeartbeatThread();
   for (int index = 0; index < GetWorkerCount(); ++index)
     RETURN_IF_ERROR(StartShardWorker(index, state));
@@ -113,10 +117,13 @@ absl::Status ShardServer::StartShardWorker(int index, const store::ClusterStateP
       }};
   Worker& worker = GetWorker(index);
   StoreBridge& bridge = bridges_.emplace_back(*etcd_, worker.GetMailbox(), handler);
-  auto core = std::make_unique<shard::ShardWorker>(
-      GetConfig().core, incarnation_, index, Random::CreateFromEntropy(),
-      shard::WorkerServices{worker.GetSender(), bridge, GetEventSink(), flow_log_->GetSink(index),
-                            heartbeat_thread_ ? &heartbeat_thread_->GetHeartbeat() : nullptr});
+  shard::WorkerServices services{worker.GetSender(), bridge, GetEventSink(),
+                                 flow_log_->GetSink(index),
+                                 heartbeat_thread_ ? &heartbeat_thread_->GetHeartbeat() : nullptr};
+  if (fast_path_) services.routed = fast_path_->GetServices(index);
+  auto core = std::make_unique<shard::ShardWorker>(GetConfig().core, incarnation_, index,
+                                                   Random::CreateFromEntropy(), services);
+  if (fast_path_) RETURN_IF_ERROR(fast_path_->ConnectWorker(worker, *core));
   core->HandleClusterState(os::ReadClock(), state);
   return StartWorker(index, std::move(core));
 }
@@ -127,6 +134,14 @@ absl::StatusOr<config::NodeSettings> ShardServer::ApplyConfig(const config::Sour
   RETURN_IF_ERROR(
       PostToWorkers([config](shard::ShardWorker& core, Time) { core.Reload(config.core); }));
   return config.node;
+}
+
+void ShardServer::RunMaintenance() {
+  const absl::Status status = fast_path_ ? fast_path_->RefreshNextHops() : absl::OkStatus();
+  if (!status.ok()) {
+    GetEventSink().ReportEvent(
+        {Event::Severity::kWarning, "cannot_resolve_next_hops", std::string(status.message())});
+  }
 }
 
 bool ShardServer::ContinueShutdown(Duration /*shutdown_duration*/) {

@@ -7,6 +7,7 @@
 #include "flowlog/flow_log.h"
 #include "server/heartbeat_thread.h"
 #include "server/node_server.h"
+#include "server/shard_fast_path.h"
 #include "server/store_bridge.h"
 #include "shard/shard_worker.h"
 
@@ -18,7 +19,10 @@ class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardCon
  public:
   // Blocks until etcd has registered the new incarnation, or until SIGTERM.
   static absl::StatusOr<std::unique_ptr<ShardServer>> Start(const config::Source& source);
-  ~ShardServer() override { StopWorkers(); }
+  ~ShardServer() override {
+    StopWorkers();
+    DestroyCores();  // They write to the fast path's tables.
+  }
 
   Incarnation GetIncarnation() const { return incarnation_; }
   const flowlog::FlowLog& GetFlowLog() const { return *flow_log_; }
@@ -31,12 +35,14 @@ class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardCon
   absl::StatusOr<store::ClusterStatePointer> RegisterIncarnation();
   absl::Status StartShardWorker(int index, const store::ClusterStatePointer& state);
   absl::StatusOr<config::NodeSettings> ApplyConfig(const config::Source& source) override;
+  void RunMaintenance() override;
   bool ContinueShutdown(Duration shutdown_duration) override;
   // Also true if a worker does not answer.
   bool HasSlice(bool (*predicate)(const shard::HostedSliceStatus&));
   absl::Status RequestEvacuation();
 
   std::unique_ptr<flowlog::FlowLog> flow_log_;
+  std::unique_ptr<ShardFastPath> fast_path_;           // Null unless the data path is routed.
   std::unique_ptr<HeartbeatThread> heartbeat_thread_;  // May be null.
   std::deque<StoreBridge> bridges_;
   std::unique_ptr<etcd::Client> etcd_;  // After `bridges_`, which its callbacks use.

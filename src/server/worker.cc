@@ -67,6 +67,7 @@ void Worker::AddDropCounters(CounterMap& total) {
   output_queue_.WaitUntilEmpty();
   output_queue_.AddDropCounters(total);
   for (const DatagramInput& input : datagram_inputs_) input.add_drop_counters(total);
+  for (const Output& output : outputs_) output.add_drop_counters(total);
   transport_->AddDropCounters(total);
   AddCounters(removed_device_drops_, total);
   for (const io::PacketDevice* device : devices_) device->AddDropCounters(total);
@@ -120,6 +121,7 @@ Time Worker::Poll(Time now, InputState input_state) {
   if (edge_queue_observer_) edge_queue_observer_(edge_queue_limiter_->IsQueueLong(now));
   const Time next_poll_time = core_->Poll(now, input_state);
   for (io::PacketDevice* device : devices_) device->FlushPackets();
+  for (const Output& output : outputs_) output.flush();
   output_queue_.Flush(now);
   return next_poll_time;
 }

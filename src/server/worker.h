@@ -33,6 +33,12 @@ class Worker final : private NodeCore {
     std::function<void(CounterMap& total)> add_drop_counters;
   };
 
+  // A destination of packets other than the worker's sockets and devices.
+  struct Output {
+    std::function<void()> flush;  // After each poll.
+    std::function<void(CounterMap& total)> add_drop_counters;
+  };
+
   // Binds one socket to each of `endpoints`, in the order of SocketIndex.
   static absl::StatusOr<std::unique_ptr<Worker>> Create(int index,
                                                         const std::vector<Endpoint>& endpoints,
@@ -49,6 +55,7 @@ class Worker final : private NodeCore {
   absl::Status AddDevice(io::PacketDevice& device, DeviceHandler handler);
   void RemoveDevice(io::PacketDevice& device);
   absl::Status AddDatagramInput(const DatagramInput& input);
+  void AddOutput(Output output) { outputs_.push_back(std::move(output)); }
   void AddDropCounters(CounterMap& total);
 
   // Names the socket of the links between routers and hosts or upstream peers.
@@ -87,6 +94,7 @@ class Worker final : private NodeCore {
   NodeCore* core_ = nullptr;
   std::vector<io::PacketDevice*> devices_;
   std::vector<DatagramInput> datagram_inputs_;
+  std::vector<Output> outputs_;
   CounterMap removed_device_drops_;
   std::thread thread_;
 };

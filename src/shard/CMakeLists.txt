@@ -1,2 +1,2 @@
-shardnat_add_library(shard DEPENDS shardnat::placement shardnat::replication shardnat::slice
+shardnat_add_library(shard DEPENDS shardnat::fastpath shardnat::placement shardnat::replication shardnat::slice
                                    shardnat::store shardnat::wire)

@@ -8,6 +8,7 @@ namespace shardnat::shard {
 template <typename Header>
 void FabricOutput::SendToRouter(wire::RouterWorkerId preferred, const Header& header,
                                 Bytes payload) {
+  if (context_.routed) return context_.routed->output().SendFrame(context_.now, header, payload);
   if (wire::Link* link = context_.announcer.SelectLink(preferred, payload)) {
     link->SendFrame(header, payload);
     if constexpr (Header::kType == wire::FrameType::kEgress ||
@@ -52,6 +53,7 @@ void FabricOutput::SendRedirect(const wire::RedirectHeader& header, wire::Router
 
 void FabricOutput::SendSliceMessage(const wire::SliceMessageHeader& header, Bytes message,
                                     wire::RouterWorkerId ingress) {
+  if (context_.routed) return context_.routed->output().SendFrame(context_.now, header, message);
   wire::Link* link = ingress != wire::kNoRouterWorker
                          ? context_.announcer.SelectLink(ingress)
                          : context_.announcer.SelectLink(header.source, header.slice);

@@ -88,6 +88,7 @@ void HostedSlice::HoldFrame(const wire::Frame& frame) {
 Disposition HostedSlice::GetDisposition() {
   const Disposition disposition = replica_.GetDisposition(context_.now);
   if (disposition == Disposition::kHold) return disposition;
+  if (context_.routed && disposition == Disposition::kTranslate) return disposition;
   const wire::Link* next_hop = disposition == Disposition::kRelay
                                    ? FindRelayLink()
                                    : context_.announcer.SelectLink(wire::kNoRouterWorker);
@@ -102,7 +103,7 @@ wire::Link* HostedSlice::FindOwnerLink() {
 }
 
 wire::Link* HostedSlice::FindRelayLink() {
-  if (wire::Link* link = FindOwnerLink()) return link;
+  if (wire::Link* link = FindOwnerLink(); link != nullptr || context_.routed) return link;
   const store::SliceRecord& record = replica_.GetRecord();
   return context_.announcer.FindRoutingLink(record.id, record.epoch);
 }
@@ -186,6 +187,11 @@ void HostedSlice::AnnounceRoute() {
   const store::SliceRecord& record = replica_.GetRecord();
   context_.announcer.Announce({record.id, record.prefix, route.epoch, ToRouteRole(route.kind),
                                static_cast<uint32_t>(route.generation)});
+}
+
+Time HostedSlice::GetOldestHeldArrival() const {
+  return std::min(slice_.GetOldestHeldArrival(),
+                  hold_queue_.IsEmpty() ? kNever : hold_queue_.GetOldestArrival());
 }
 
 bool HostedSlice::CanBeDestroyed() const {

@@ -36,6 +36,8 @@ class HostedSlice {
   // Returns the time of the next call.
   Time Poll(InputState input_state);
 
+  // Of the oldest packet that waits in the slice or for a change of role, or kNever.
+  Time GetOldestHeldArrival() const;
   bool CanBeDestroyed() const;
   HostedSliceStatus GetStatus(Time now) const;
 

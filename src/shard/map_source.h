@@ -18,6 +18,9 @@ class MapSource {
   void SetStoredMap(const placement::MapPointer& map);
   void RequireVersion(Time now, MapVersion version);
 
+  void AnswerRequest(Bytes request, absl::FunctionRef<void(Bytes chunk)> send_chunk) {
+    server_.HandleRequest(request, send_chunk);
+  }
   void HandleRequest(wire::Link& link, Bytes request);
   // Returns whether `chunk` completed a newer map.
   bool HandleChunk(Time now, Bytes chunk);

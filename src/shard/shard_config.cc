@@ -1,6 +1,7 @@
 #include "shard/shard_config.h"
 
 #include "base/status.h"
+#include "tunnel/keys.h"
 
 namespace shardnat::shard {
 
@@ -11,6 +12,7 @@ absl::Status ValidateShardConfig(const ShardConfig& config) {
   }
   RETURN_IF_ERROR(wire::ValidateRouters(config.routers));
   RETURN_IF_ERROR(wire::ValidateKeyRing(config.cluster_keys));
+  RETURN_IF_ERROR(tunnel::DeriveClusterKeys(config.cluster_keys).status());
   RETURN_IF_ERROR(wire::ValidateLinkSettings(config.link));
   RETURN_IF_ERROR(replication::ValidateSettings(config.replication));
   return slice::ValidateSettings(config.slice);

@@ -14,11 +14,46 @@ ShardWorker::ShardWorker(const ShardConfig& config, Incarnation incarnation, int
       context_(config, incarnation, worker_index, random_.Fork(), services, *this,
                std::bind_front(&ShardWorker::PassStoreResultToReplica, this)),
       store_repairer_(services.store, random_.Fork()),
-      tenant_exchange_(context_) {}
+      tenant_exchange_(context_) {
+  if (services.routed) {
+    context_.routed.emplace(context_.config, worker_index, *services.routed, context_.announcer,
+                            context_.map_source, services.sender,
+                            static_cast<RoutedPath::Handler&>(*this));
+  }
+}
 
 void ShardWorker::Receive(Time now, std::span<const Datagram> datagrams) {
   context_.now = now;
+  if (context_.routed) {
+    link_datagrams_.clear();
+    for (const Datagram& datagram : datagrams) {
+      if (!datagram.bytes.empty() && datagram.bytes.front() == tunnel::kVersion) {
+        context_.routed->ReceiveDatagram(now, datagram);
+      } else {
+        link_datagrams_.push_back(datagram);
+      }
+    }
+    datagrams = link_datagrams_;
+  }
   context_.links.Receive(now, datagrams);
+  ProcessReceivedFrames();
+}
+
+void ShardWorker::ReceiveFromFastPath(Time now, absl::FunctionRef<void(Time, RoutedPath&)> read) {
+  context_.now = now;
+  read(now, *context_.routed);
+  ProcessReceivedFrames();
+}
+
+void ShardWorker::HandleRoutedFrame(const wire::Frame& frame) {
+  if (TenantExchange::IsRecipientOf(frame)) {
+    tenant_exchange_.HandleSliceMessage(frame);
+  } else if (HostedSlice* slice = FindDestination(wire::GetDestinationSlice(frame))) {
+    slice->AddToBatch(frame);
+  }
+}
+
+void ShardWorker::ProcessReceivedFrames() {
   if (AdoptNewestTenants()) DistributeClusterChange();
   for (const auto& [id, slice] : slices_) slice->ProcessBatch();
 }
@@ -89,6 +124,7 @@ void ShardWorker::HandleClusterState(Time now, store::ClusterStatePointer state)
   context_.now = now;
   const bool have_slices_changed = !state->slices.SharesStorageWith(context_.cluster_state->slices);
   context_.cluster_state = std::move(state);
+  if (context_.routed) context_.routed->SetVmRecords(context_.cluster_state->vms);
   tenant_exchange_.source().SetStoredTable(context_.cluster_state->tenants);
   AdoptNewestTenants();
   context_.vms.SetTable(now, context_.cluster_state->vms);
@@ -157,6 +193,9 @@ ShardWorker::SliceTable::iterator ShardWorker::RemoveSlice(SliceTable::iterator 
 void ShardWorker::Reload(const ShardConfig& config) {
   context_.links.SetKeys(config.cluster_keys);
   context_.announcer.SetRouters(config.routers);
+  context_.config.routers = config.routers;
+  context_.config.cluster_keys = config.cluster_keys;
+  if (context_.routed) context_.routed->ReloadKeys();
   context_.config.slice.nat.timeouts = config.slice.nat.timeouts;
   for (const auto& [id, slice] : slices_) {
     slice->slice().SetDefaultTimeouts(config.slice.nat.timeouts);
@@ -185,6 +224,12 @@ Time ShardWorker::Poll(Time now, InputState input_state) {
     deadline = std::min(deadline, store_repairer_.Poll(now, state, settings.store_retry_interval));
   }
   deadline = std::min(deadline, context_.store_relay.Poll(now, state));
+  if (context_.routed) {
+    Time oldest_arrival = kNever;
+    for (const auto& [id, slice] : slices_)
+      oldest_arrival = std::min(oldest_arrival, slice->GetOldestHeldArrival());
+    deadline = std::min(deadline, context_.routed->Poll(now, input_state, oldest_arrival));
+  }
   context_.peers.CloseIdleLinks(now - settings.lease);
   return std::min(deadline, context_.links.Flush(now, oldest_held_arrival));
 }
@@ -199,6 +244,7 @@ ShardStatus ShardWorker::GetStatus(Time now) const {
   Counters<slice::Refusal>().AddTo(status.refusals);
   context_.drops.AddTo(status.drops);
   context_.counters.AddTo(status.counters);
+  if (context_.routed) context_.routed->AddCounters(status.counters, status.drops);
   context_.replicas.counters.AddTo(status.counters);
   for (const auto& [id, slice] : slices_) {
     AddSliceCounters(status.slices.emplace_back(slice->GetStatus(now)).slice, status);

@@ -14,7 +14,7 @@ namespace shardnat::shard {
 
 // One worker thread of a shard. It keeps a HostedSlice for each slice in which it has a role, and
 // dispatches frames, store results and cluster changes to them.
-class ShardWorker final : public NodeCore, private wire::LinkHandler {
+class ShardWorker final : public NodeCore, private wire::LinkHandler, private RoutedPath::Handler {
  public:
   using SliceTable = absl::btree_map<SliceId, std::unique_ptr<HostedSlice>>;
 
@@ -24,6 +24,9 @@ class ShardWorker final : public NodeCore, private wire::LinkHandler {
 
   // Input calls.
   void Receive(Time now, std::span<const Datagram> datagrams) override;
+  // Only on the routed data path. `read` passes what the kernel has left to this worker to the
+  // path.
+  void ReceiveFromFastPath(Time now, absl::FunctionRef<void(Time now, RoutedPath& path)> read);
   void HandleClusterState(Time now, store::ClusterStatePointer state);
   void HandleStoreResult(Time now, store::RequestId id, const store::TransactionResult& result);
   // Applies the routers, keys and idle timeouts of a valid `config`. The rest needs a restart.
@@ -43,7 +46,9 @@ class ShardWorker final : public NodeCore, private wire::LinkHandler {
   void OnFrame(Time now, wire::Link& link, const wire::Frame& frame) override;
   void OnLinkChange(Time now, wire::Link& link) override;
   void OnUnacknowledgedFrame(Time now, const wire::Frame& frame) override;
+  void HandleRoutedFrame(const wire::Frame& frame) override;
 
+  void ProcessReceivedFrames();
   void HandleControlFrame(wire::Link& link, const wire::Frame& frame);
   void PassStoreResultToReplica(store::RequestId id, const store::TransactionResult& result);
   void HandleReplicationMessage(const wire::Link& link, Bytes message);
@@ -64,6 +69,7 @@ class ShardWorker final : public NodeCore, private wire::LinkHandler {
   StoreRepairer store_repairer_;
   TenantExchange tenant_exchange_;
   SliceTable slices_;
+  std::vector<Datagram> link_datagrams_;
   std::vector<HostedSlice*> slices_by_id_;  // Spares each frame a search of `slices_`.
   absl::btree_map<SliceId, store::SliceRecord> removed_slice_records_;
   ShardStatus removed_slice_counters_;

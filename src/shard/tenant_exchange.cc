@@ -7,10 +7,12 @@
 namespace shardnat::shard {
 
 void TenantExchange::HandleFrame(wire::Link& link, const wire::Frame& frame) {
-  if (frame.type == wire::FrameType::kTenantRecords) {
-    if (const auto reply = source_.HandleMessage(frame.body)) link.SendMessage(frame.type, *reply);
-  } else if (const auto reply =
-                 source_.HandleMessage(frame.GetPayload<wire::SliceMessageHeader>())) {
+  if (frame.type != wire::FrameType::kTenantRecords) return HandleSliceMessage(frame);
+  if (const auto reply = source_.HandleMessage(frame.body)) link.SendMessage(frame.type, *reply);
+}
+
+void TenantExchange::HandleSliceMessage(const wire::Frame& frame) {
+  if (const auto reply = source_.HandleMessage(frame.GetPayload<wire::SliceMessageHeader>())) {
     const auto header = frame.GetHeader<wire::SliceMessageHeader>();
     SendThroughRouter(header.source, header.slice, *reply);
   }
@@ -38,7 +40,10 @@ Time TenantExchange::Poll(const absl::btree_map<SliceId, std::unique_ptr<HostedS
 }
 
 void TenantExchange::SendThroughRouter(SliceId destination, SliceId source, Bytes message) {
-  if (wire::Link* router = context_.announcer.SelectLink(source, destination)) {
+  if (context_.routed) {
+    context_.routed->output().SendFrame(
+        context_.now, wire::SliceMessageHeader{destination, source, kTopic}, message);
+  } else if (wire::Link* router = context_.announcer.SelectLink(source, destination)) {
     router->SendFrame(wire::SliceMessageHeader{destination, source, kTopic}, message);
   }
 }

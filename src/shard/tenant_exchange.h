@@ -24,6 +24,7 @@ class TenantExchange {
             frame.GetHeader<wire::SliceMessageHeader>().topic == kTopic);
   }
   void HandleFrame(wire::Link& link, const wire::Frame& frame);
+  void HandleSliceMessage(const wire::Frame& frame);
 
   // Returns the time of the next call.
   Time Poll(const absl::btree_map<SliceId, std::unique_ptr<HostedSlice>>& slices);

@@ -7,6 +7,7 @@
 #include "replication/environment.h"
 #include "shard/map_source.h"
 #include "shard/peer_links.h"
+#include "shard/routed_path.h"
 #include "shard/shard_config.h"
 #include "shard/shard_status.h"
 #include "shard/store_relay.h"
@@ -26,6 +27,7 @@ struct WorkerServices {
   nat::FlowEventSink* flow_events = nullptr;            // Null for no flow log.
   wire::ProcessHeartbeat* process_heartbeat = nullptr;  // Null if the process has none.
   RefusalObserver observe_refusal = nullptr;
+  std::optional<RoutedServices> routed = std::nullopt;  // Selects the routed data path.
 };
 
 // What the slices of one worker share.
@@ -57,6 +59,7 @@ struct WorkerContext final : replication::Environment {
   nat::OutageHistory outages;
   VmAttachments vms;
   replication::Context replicas;
+  std::optional<RoutedPath> routed;
 
   Counters<ShardCounter> counters;
   Counters<ShardDrop> drops;

@@ -1,0 +1,103 @@
+#include "server/shard_fast_path.h"
+
+#include "config/router_config.h"
+#include "io/network_interface.h"
+#include "os/clock.h"
+#include "packet/ip_header.h"
+
+namespace shardnat::server {
+namespace {
+
+// About 87,000 first packets.
+constexpr uint32_t kQueueByteCount = 16 << 20;
+constexpr size_t kMaxRecordsPerRead = 256;
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<ShardFastPath>> ShardFastPath::Load(
+    const config::ShardConfig& config) {
+  const fastpath::Config table_config{
+      .shard = config.core.id,
+      .worker_count = static_cast<uint32_t>(config.core.worker_count),
+      .tunnel_mtu = config.core.slice.nat.tunnel_mtu,
+      .max_packet_age = config.core.link.max_packet_age};
+  RETURN_IF_ERROR(fastpath::ValidateConfig(table_config));
+  std::unique_ptr<ShardFastPath> path(new ShardFastPath);
+  for (int index = 0; index < config.core.worker_count; ++index) {
+    ASSIGN_OR_RETURN(io::RawIpSocket uplink,
+                     io::RawIpSocket::Open(config.node.socket_buffer_bytes));
+    path->uplinks_.push_back(std::move(uplink));
+  }
+  if (config.data_path.uses_xdp) {
+    RETURN_IF_ERROR(path->LoadProgram(config, table_config));
+  } else {
+    path->tables_ = fastpath::TableSet::Allocate(table_config, path->random_, path->arena_);
+  }
+  return path;
+}
+
+absl::Status ShardFastPath::LoadProgram(const config::ShardConfig& config,
+                                        const fastpath::Config& table_config) {
+  const Endpoint listen = config.node.listen;
+  address_ = listen.address;
+  ASSIGN_OR_RETURN(interface_name_, io::FindInterfaceOfAddress(listen.address));
+  const fastpath::Listener listener{
+      .address = listen.address,
+      .first_port = listen.port,
+      .port_count = static_cast<uint16_t>(kSocketsPerWorker * config.core.worker_count)};
+  ASSIGN_OR_RETURN(
+      kernel_, fastpath::KernelFastPath::Load(table_config, listener, kQueueByteCount, random_));
+  tables_ = kernel_->tables();
+  next_hops_.emplace(kernel_->GetNextHopMapDescriptor(), std::set{interface_name_},
+                     config::RouterConfig().uplink_lookup_address);
+  return next_hops_->Refresh();
+}
+
+absl::Status ShardFastPath::Start(Incarnation incarnation) {
+  tables_.shard().settings.incarnation_low_bits = static_cast<uint32_t>(incarnation);
+  return kernel_ ? kernel_->object().AttachTo(interface_name_) : absl::OkStatus();
+}
+
+absl::Status ShardFastPath::ConnectWorker(Worker& worker, shard::ShardWorker& core) {
+  const int index = worker.GetIndex();
+  io::RawIpSocket& uplink = uplinks_[index];
+  worker.AddOutput({[&uplink] { uplink.FlushPackets(); },
+                    [&uplink](CounterMap& total) { uplink.AddDropCounters(total); }});
+  if (!kernel_) return absl::OkStatus();
+  return worker.AddDatagramInput(
+      {.descriptor = kernel_->GetQueue(index).GetDescriptor(),
+       .read_datagrams = [this, index, &core](NodeCore&) { return ReadQueue(index, core); },
+       .add_drop_counters = [](CounterMap&) {}});
+}
+
+InputState ShardFastPath::ReadQueue(int worker_index, shard::ShardWorker& core) {
+  size_t count = 0;
+  core.ReceiveFromFastPath(os::ReadClock(), [&](Time now, shard::RoutedPath& path) {
+    count = kernel_->GetQueue(worker_index)
+                .ReadRecords(kMaxRecordsPerRead, [&](const bpf::RecordHeader& header, Bytes body) {
+                  const Time arrival_time = std::min(now, Time(Duration(header.arrival_time_ns)));
+                  switch (header.type) {
+                    case bpf::RecordType::kDatagram:
+                      return path.HandleDatagram(now, arrival_time, body);
+                    case bpf::RecordType::kPlainPacket:
+                      return path.HandlePlainPacket(arrival_time, body);
+                    case bpf::RecordType::kEvent:
+                      return;  // The tables have no session, so the program makes no event.
+                    case bpf::RecordType::kUnroutedPacket:
+                      return SendUnroutedPacket(now, arrival_time, body, path);
+                  }
+                });
+  });
+  return count < kMaxRecordsPerRead ? InputState::kDrained : InputState::kBacklogged;
+}
+
+void ShardFastPath::SendUnroutedPacket(Time now, Time arrival_time, Bytes packet,
+                                       shard::RoutedPath& path) {
+  // Only a delivery has the shard's own source address.
+  if (packet::ipv4::GetSourceAddress(packet) == address_) {
+    next_hops_->AddDestination(packet::ipv4::GetDestinationAddress(packet));
+  }
+  path.output().SendFrame(now, wire::EgressHeader{.history = {arrival_time}}, packet);
+}
+
+}  // namespace shardnat::server

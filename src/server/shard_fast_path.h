@@ -1,0 +1,48 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+
+#include "bpf/next_hop_table.h"
+#include "config/shard_config.h"
+#include "fastpath/kernel/kernel_fast_path.h"
+#include "io/raw_ip_socket.h"
+#include "server/worker.h"
+#include "shard/shard_worker.h"
+
+namespace shardnat::server {
+
+// What a shard's process adds for the routed data path: the fast path's tables, its XDP program
+// unless that is off, and each worker's uplink socket.
+class ShardFastPath {
+ public:
+  // Leaves the interface alone, so that a previous process's program keeps translating.
+  static absl::StatusOr<std::unique_ptr<ShardFastPath>> Load(const config::ShardConfig& config);
+
+  // Replaces the interface's program.
+  absl::Status Start(Incarnation incarnation);
+  shard::RoutedServices GetServices(int worker_index) { return {tables_, &uplinks_[worker_index]}; }
+  // Before the worker starts. `core` must have this object's services.
+  absl::Status ConnectWorker(Worker& worker, shard::ShardWorker& core);
+  // Call it periodically, on one thread.
+  absl::Status RefreshNextHops() { return next_hops_ ? next_hops_->Refresh() : absl::OkStatus(); }
+
+ private:
+  ShardFastPath() = default;
+
+  absl::Status LoadProgram(const config::ShardConfig& config, const fastpath::Config& table_config);
+  InputState ReadQueue(int worker_index, shard::ShardWorker& core);
+  void SendUnroutedPacket(Time now, Time arrival_time, Bytes packet, shard::RoutedPath& path);
+
+  Random random_ = Random::CreateFromEntropy();
+  nat::Arena arena_;  // Has the tables without XDP.
+  Ipv4Address address_;
+  std::string interface_name_;
+  std::optional<fastpath::KernelFastPath> kernel_;
+  std::optional<bpf::NextHopTable> next_hops_;
+  fastpath::TableSet tables_;
+  std::deque<io::RawIpSocket> uplinks_;
+};
+
+}  // namespace shardnat::server

@@ -1,0 +1,144 @@
+#include "shard/routed_input.h"
+
+#include "packet/ip_header.h"
+#include "tunnel/keys.h"
+#include "wire/frame_builder.h"
+#include "wire/records.h"
+
+namespace shardnat::shard {
+
+using tunnel::AttachedHeader;
+using tunnel::MessageType;
+using tunnel::Type;
+namespace ipv4 = packet::ipv4;
+
+std::optional<wire::Frame> RoutedInput::DecodeDatagram(Time now, Time arrival_time,
+                                                       Bytes datagram) {
+  const auto hop = tunnel::ReadHeader<tunnel::HopHeader>(datagram);
+  if (!hop) return Drop(RoutedDrop::kMalformedDatagram);
+  const wire::TransitHistory history{arrival_time - std::chrono::microseconds(hop->age_us),
+                                     (hop->flags & tunnel::HopHeader::kCopyFlag) != 0};
+  if (history.IsExpired(now, config_.link.max_packet_age)) return Drop(RoutedDrop::kStalePacket);
+  if (hop->type == Type::kOutbound) return DecodeOutbound(datagram, history);
+  if (hop->type == Type::kSliceMessage) return DecodeSliceMessage(datagram, history);
+  if (hop->type == Type::kHostMessage) {
+    AnswerHostMessage(now, datagram);
+    return std::nullopt;
+  }
+  const Bytes packet = datagram.subspan(sizeof(*hop));
+  if (hop->type != Type::kInbound || packet.size() < ipv4::kMinHeaderSize) {
+    return Drop(RoutedDrop::kMalformedDatagram);
+  }
+  return wire::BuildFrame(wire::InboundHeader{.slice = hop->slice, .history = history}, packet,
+                          AllocateBody());
+}
+
+wire::Frame RoutedInput::DecodePlainPacket(Time arrival_time, SliceId slice, Bytes packet) {
+  return wire::BuildFrame(wire::InboundHeader{.slice = slice, .history = {arrival_time}}, packet,
+                          AllocateBody());
+}
+
+std::optional<wire::Frame> RoutedInput::DecodeOutbound(Bytes datagram,
+                                                       const wire::TransitHistory& history) {
+  const auto header = tunnel::ReadHeader<AttachedHeader>(datagram);
+  const Bytes packet = datagram.subspan(std::min(datagram.size(), sizeof(AttachedHeader)));
+  if (!header || packet.size() < ipv4::kMinHeaderSize ||
+      packet.size() < ipv4::GetTotalSize(packet)) {
+    return Drop(RoutedDrop::kMalformedDatagram);
+  }
+  const auto sender = Authenticate(*header, ipv4::GetSourceAddress(packet), packet);
+  if (!sender) return std::nullopt;
+  if (!vms_.Observe(*sender)) return Drop(RoutedDrop::kSupersededAttachment);
+  if (IsBlocked(ipv4::GetDestinationAddress(packet))) return Drop(RoutedDrop::kBlockedDestination);
+  const wire::Frame frame = wire::BuildFrame(
+      wire::OutboundHeader{
+          .vm = header->attachment.vm,
+          .tenant = header->attachment.tenant,
+          .map_version = std::max<MapVersion>(1, header->stamp.map_version),
+          .slice = header->hop.slice,
+          .send_tick = static_cast<uint8_t>(header->stamp.send_time),
+          .is_repeated_syn = header->stamp.message_type == MessageType::kRepeatedSyn,
+          .history = history},
+      packet, AllocateBody());
+  if (history.is_replayed) wire::MarkAsCopy(frame);
+  return frame;
+}
+
+std::optional<wire::Frame> RoutedInput::DecodeSliceMessage(Bytes datagram,
+                                                           const wire::TransitHistory& history) {
+  const auto header = tunnel::ReadHeader<tunnel::SliceMessageHeader>(datagram);
+  if (!header) return Drop(RoutedDrop::kMalformedDatagram);
+  const Bytes message = datagram.subspan(sizeof(*header));
+  const tunnel::ClusterKey* key = tunnel::FindClusterKey(vms_.keys(), header->key_id);
+  if (key == nullptr || !tunnel::IsAuthentic(*header, *key, message)) {
+    return Drop(RoutedDrop::kUnauthenticDatagram);
+  }
+  if (header->message_type == MessageType::kAttachment) {
+    const auto notice = wire::DecodeRecord<AttachmentMessage>(message);
+    if (!notice) return Drop(RoutedDrop::kMalformedDatagram);
+    const fastpath::VmLocation vm = vms_.MakeLocation(notice->attachment, notice->inside_address);
+    if (vm.is_known) vms_.Observe(vm);
+    return std::nullopt;
+  }
+
+  const bool is_lookup = header->message_type == MessageType::kLookup;
+  if (message.size() < (is_lookup ? wire::LookupHeader::kWireSize + ipv4::kMinHeaderSize
+                                  : wire::SliceMessageHeader::kWireSize)) {
+    return Drop(RoutedDrop::kMalformedDatagram);
+  }
+  std::vector<uint8_t>& body = AllocateBody();
+  body.assign(message.begin(), message.end());
+  const wire::Frame frame{
+      .type = is_lookup ? wire::FrameType::kLookup : wire::FrameType::kSliceMessage,
+      .body = body,
+      .history = history};
+  if (is_lookup &&
+      frame.GetHeader<wire::LookupHeader>().route_length > wire::LookupHeader::kMaxRouteLength) {
+    return Drop(RoutedDrop::kMalformedDatagram);
+  }
+  if (history.is_replayed) wire::MarkAsCopy(frame);
+  return frame;
+}
+
+void RoutedInput::AnswerHostMessage(Time now, Bytes datagram) {
+  const auto header = tunnel::ReadHeader<AttachedHeader>(datagram);
+  const Bytes body = datagram.subspan(std::min(datagram.size(), sizeof(AttachedHeader)));
+  if (!header || body.size() < sizeof(Ipv4Address))
+    return drops_.Add(RoutedDrop::kMalformedDatagram);
+  const auto sender = Authenticate(*header, {Load32(body.data())}, body);
+  if (!sender) return;
+  const bool is_current = vms_.Observe(*sender);
+  if (header->stamp.message_type == MessageType::kMapRequest) {
+    maps_.AnswerRequest(body.subspan(sizeof(Ipv4Address)), [&](Bytes chunk) {
+      output_.SendToHost(now, *sender, MessageType::kMapChunk, chunk);
+    });
+  } else {
+    output_.SendToHost(now, *sender, is_current ? MessageType::kAccepted : MessageType::kSuperseded,
+                       {});
+  }
+}
+
+std::optional<fastpath::VmLocation> RoutedInput::Authenticate(const AttachedHeader& header,
+                                                              Ipv4Address inside_address,
+                                                              Bytes body) {
+  const fastpath::VmLocation sender = vms_.MakeLocation(header.attachment, inside_address);
+  if (sender.is_known && tunnel::IsAuthentic(header, sender.key, body)) return sender;
+  return Drop(RoutedDrop::kUnauthenticDatagram);
+}
+
+bool RoutedInput::IsBlocked(Ipv4Address destination) const {
+  return std::ranges::any_of(config_.blocked_destinations,
+                             [&](Ipv4Prefix prefix) { return prefix.Contains(destination); });
+}
+
+std::vector<uint8_t>& RoutedInput::AllocateBody() {
+  if (used_body_count_ == bodies_.size()) bodies_.emplace_back();
+  return bodies_[used_body_count_++];
+}
+
+std::nullopt_t RoutedInput::Drop(RoutedDrop reason) {
+  drops_.Add(reason);
+  return std::nullopt;
+}
+
+}  // namespace shardnat::shard

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <deque>
+
+#include "shard/map_source.h"
+#include "shard/routed_output.h"
+
+namespace shardnat::shard {
+
+// Authenticates the datagrams that the fast path leaves to one worker, answers hosts' messages, and
+// turns the rest into frames for the slices.
+class RoutedInput {
+ public:
+  // The references must outlive the object.
+  RoutedInput(const ShardConfig& config, VmDirectory& vms, MapSource& maps, RoutedOutput& output,
+              Counters<RoutedDrop>& drops)
+      : config_(config), vms_(vms), maps_(maps), output_(output), drops_(drops) {}
+
+  // `datagram` is untrusted, and has arrived at this machine at `arrival_time`. The frame stays
+  // valid until ReleaseFrames().
+  std::optional<wire::Frame> DecodeDatagram(Time now, Time arrival_time, Bytes datagram);
+  // For a packet to a public address that has arrived outside the tunnel.
+  wire::Frame DecodePlainPacket(Time arrival_time, SliceId slice, Bytes packet);
+  void ReleaseFrames() { used_body_count_ = 0; }
+
+ private:
+  std::optional<wire::Frame> DecodeOutbound(Bytes datagram, const wire::TransitHistory& history);
+  std::optional<wire::Frame> DecodeSliceMessage(Bytes datagram,
+                                                const wire::TransitHistory& history);
+  void AnswerHostMessage(Time now, Bytes datagram);
+  // Returns nullopt, and counts the drop, unless `body` follows `header` in an authentic datagram.
+  std::optional<fastpath::VmLocation> Authenticate(const tunnel::AttachedHeader& header,
+                                                   Ipv4Address inside_address, Bytes body);
+  bool IsBlocked(Ipv4Address destination) const;
+  std::vector<uint8_t>& AllocateBody();
+  std::nullopt_t Drop(RoutedDrop reason);
+
+  const ShardConfig& config_;
+  VmDirectory& vms_;
+  MapSource& maps_;
+  RoutedOutput& output_;
+  Counters<RoutedDrop>& drops_;
+  std::deque<std::vector<uint8_t>> bodies_;
+  size_t used_body_count_ = 0;
+};
+
+}  // namespace shardnat::shard

@@ -1,0 +1,66 @@
+#pragma once
+
+#include "base/counters.h"
+#include "base/packet_sink.h"
+#include "fastpath/table_set.h"
+#include "shard/routed_drop.h"
+#include "shard/shard_config.h"
+#include "shard/vm_directory.h"
+#include "tunnel/datagram_batch.h"
+#include "wire/route_announcer.h"
+
+namespace shardnat::shard {
+
+// What one worker sends on the routed data path: plain packets to the internet, datagrams straight
+// to hosts, and datagrams for other slices through a router.
+class RoutedOutput {
+ public:
+  // The references must outlive the object.
+  RoutedOutput(const ShardConfig& config, const fastpath::TableSet& tables, const VmDirectory& vms,
+               const wire::RouteAnnouncer& announcer, PacketSink& uplink,
+               Counters<RoutedDrop>& drops)
+      : config_(config),
+        tables_(tables),
+        vms_(vms),
+        announcer_(announcer),
+        uplink_(uplink),
+        drops_(drops) {}
+
+  // One for each kind of a slice's output.
+  void SendFrame(Time now, const wire::EgressHeader& header, Bytes packet);
+  void SendFrame(Time now, const wire::DeliveryHeader& header, Bytes packet);
+  void SendFrame(Time now, const wire::LookupHeader& header, Bytes packet);
+  void SendFrame(Time now, const wire::RedirectHeader& header, Bytes empty);
+  void SendFrame(Time now, const wire::SliceMessageHeader& header, Bytes message);
+
+  void SendToHost(Time now, const fastpath::VmLocation& vm, tunnel::MessageType type, Bytes body,
+                  const tunnel::HopHeader& hop = {});
+  // `header` and `body` are what the fast path has made of a datagram.
+  void SendFinishedDatagram(Endpoint destination, Bytes header, Bytes body = {});
+
+  void Flush(DatagramSender& sender) { batch_.Flush(sender); }
+
+ private:
+  // Counts a drop if it returns true.
+  bool DropIfExpired(Time now, const wire::TransitHistory& history);
+  // Datagrams for one slice stay in order.
+  void SendToSlice(const tunnel::HopHeader& hop, tunnel::MessageType type, Bytes message);
+
+  const ShardConfig& config_;
+  const fastpath::TableSet tables_;
+  const VmDirectory& vms_;
+  const wire::RouteAnnouncer& announcer_;
+  PacketSink& uplink_;
+  Counters<RoutedDrop>& drops_;
+  tunnel::DatagramBatch batch_;
+  std::vector<uint8_t> frame_body_;
+};
+
+// The body of a MessageType::kAttachment.
+struct AttachmentMessage {
+  tunnel::AttachmentId attachment;
+  Ipv4Address inside_address;
+  uint32_t reserved = 0;
+};
+
+}  // namespace shardnat::shard

@@ -1,0 +1,98 @@
+#include "shard/routed_path.h"
+
+#include "base/check.h"
+#include "fastpath/shard_writer.h"
+#include "fastpath/table_reader.h"
+#include "tunnel/keys.h"
+#include "wire/records.h"
+
+namespace shardnat::shard {
+namespace {
+
+using fastpath::Counter;
+
+// For how long the fast path answers probes without its worker. First packets wait that long for a
+// worker that has crashed, and established flows never wait.
+constexpr Duration kHeartbeatTimeout = 60ms;
+
+}  // namespace
+
+RoutedPath::RoutedPath(const ShardConfig& config, int worker_index, const RoutedServices& services,
+                       const wire::RouteAnnouncer& announcer, MapSource& maps,
+                       DatagramSender& sender, Handler& handler)
+    : config_(config),
+      worker_index_(worker_index),
+      tables_(services.tables),
+      uplink_(*services.uplink),
+      maps_(maps),
+      sender_(sender),
+      handler_(handler),
+      vm_writer_(tables_, worker_index, [this](VmId vm) { return vms_.Locate(vm); }),
+      sessions_(tables_, worker_index, vm_writer_),
+      native_path_(tables_, worker_index),
+      output_(config, tables_, vms_, announcer, uplink_, drops_),
+      input_(config, vms_, maps, output_, drops_) {
+  ReloadKeys();
+}
+
+void RoutedPath::ReloadKeys() {
+  absl::StatusOr<std::vector<tunnel::ClusterKey>> keys =
+      tunnel::DeriveClusterKeys(config_.cluster_keys);
+  SHARDNAT_CHECK(keys.ok());  // See ValidateShardConfig().
+  if (worker_index_ == 0) fastpath::SetClusterKeys(tables_, *keys);
+  vms_.SetKeys(*std::move(keys));
+  vm_writer_.RefreshAllVms();
+}
+
+void RoutedPath::ReceiveDatagram(Time now, const Datagram& datagram) {
+  const fastpath::Verdict verdict = native_path_.ProcessDatagram(now, datagram.bytes);
+  const Bytes bytes = datagram.bytes;
+  if (verdict.outcome == Counter::kOutboundTranslated) {
+    uplink_.WritePacket(bytes.subspan(sizeof(tunnel::AttachedHeader), verdict.packet_size));
+  } else if (verdict.outcome == Counter::kInboundTranslated) {
+    output_.SendFinishedDatagram(verdict.delivery.attachment.GetHostEndpoint(),
+                                 wire::EncodeRecord(verdict.delivery),
+                                 bytes.subspan(sizeof(tunnel::HopHeader), verdict.packet_size));
+  } else if (verdict.outcome == Counter::kProbeAnswered) {
+    output_.SendFinishedDatagram(datagram.source, bytes.first(sizeof(tunnel::Probe)));
+  } else if (verdict.outcome == Counter::kPassedToWorker) {
+    HandleDatagram(now, now, bytes);
+  }
+}
+
+void RoutedPath::HandleDatagram(Time now, Time arrival_time, Bytes datagram) {
+  last_arrival_time_ = arrival_time;
+  if (const std::optional<wire::Frame> frame = input_.DecodeDatagram(now, arrival_time, datagram)) {
+    handler_.HandleRoutedFrame(*frame);
+  }
+}
+
+void RoutedPath::HandlePlainPacket(Time arrival_time, Bytes packet) {
+  last_arrival_time_ = arrival_time;
+  const SliceId slice = fastpath::TableReader(tables_, tables_.shard())
+                            .FindSlice(packet::ipv4::GetDestinationAddress(packet));
+  handler_.HandleRoutedFrame(input_.DecodePlainPacket(arrival_time, slice, packet));
+}
+
+Time RoutedPath::Poll(Time now, InputState input_state, Time oldest_held_arrival) {
+  fastpath::RaiseMapVersion(tables_, placement::GetVersion(maps_.map()));
+  output_.Flush(sender_);
+  input_.ReleaseFrames();
+  // The driver flushes the uplink after this call, so only the previous iteration has finished.
+  fastpath::ReportWorkerProgress(tables_, worker_index_, finished_time_, now + kHeartbeatTimeout);
+  finished_time_ =
+      std::min(oldest_held_arrival, input_state == InputState::kDrained ? now : last_arrival_time_);
+  return now + kHeartbeatTimeout / 4;
+}
+
+void RoutedPath::AddCounters(CounterMap& counters, CounterMap& drops) const {
+  drops_.AddTo(drops);
+  if (worker_index_ != 0) return;
+  for (uint8_t index = 0; index < ToNumber(Counter::kCount); ++index) {
+    const Counter counter{index};
+    (IsDrop(counter) ? drops : counters)[std::string(GetName(counter))] +=
+        tables_.ReadCounter(counter);
+  }
+}
+
+}  // namespace shardnat::shard

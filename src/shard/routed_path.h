@@ -1,0 +1,71 @@
+#pragma once
+
+#include "fastpath/native_fast_path.h"
+#include "fastpath/session_writer.h"
+#include "shard/routed_input.h"
+
+namespace shardnat::shard {
+
+// The driver's side of the routed data path. Each must outlive the worker.
+struct RoutedServices {
+  fastpath::TableSet tables;     // Shared by all workers of the shard.
+  PacketSink* uplink = nullptr;  // Sends any IPv4 packet as the machine's routes direct it.
+};
+
+// One worker's end of the routed data path: its part of the fast path's tables, and its input and
+// output.
+class RoutedPath {
+ public:
+  class Handler {
+   public:
+    virtual ~Handler() = default;
+    // `frame` stays valid until the next Poll().
+    virtual void HandleRoutedFrame(const wire::Frame& frame) = 0;
+  };
+
+  // The references must outlive the object.
+  RoutedPath(const ShardConfig& config, int worker_index, const RoutedServices& services,
+             const wire::RouteAnnouncer& announcer, MapSource& maps, DatagramSender& sender,
+             Handler& handler);
+
+  // Call it after `config.cluster_keys` has changed.
+  void ReloadKeys();
+  void SetVmRecords(const store::VmTable& records) { vms_.SetRecords(records); }
+
+  // Runs the fast path on a tunnel datagram from the worker's socket, which no XDP program has
+  // seen.
+  void ReceiveDatagram(Time now, const Datagram& datagram);
+  // These two take what the fast path has left to this worker.
+  void HandleDatagram(Time now, Time arrival_time, Bytes datagram);
+  void HandlePlainPacket(Time arrival_time, Bytes packet);
+
+  // Ends an iteration, and returns the time of the next. The worker holds no packet that arrived
+  // before `oldest_held_arrival`.
+  Time Poll(Time now, InputState input_state, Time oldest_held_arrival);
+
+  const fastpath::TableSet& tables() const { return tables_; }
+  fastpath::SessionWriter& sessions() { return sessions_; }
+  RoutedOutput& output() { return output_; }
+  // Worker 0 also reports the fast path's.
+  void AddCounters(CounterMap& counters, CounterMap& drops) const;
+
+ private:
+  const ShardConfig& config_;
+  const int worker_index_;
+  const fastpath::TableSet tables_;
+  PacketSink& uplink_;
+  MapSource& maps_;
+  DatagramSender& sender_;
+  Handler& handler_;
+  Counters<RoutedDrop> drops_;
+  VmDirectory vms_{[this](VmId vm) { vm_writer_.RefreshVm(vm); }};
+  fastpath::VmWriter vm_writer_;
+  fastpath::SessionWriter sessions_;
+  fastpath::NativeFastPath native_path_;
+  RoutedOutput output_;
+  RoutedInput input_;
+  Time last_arrival_time_ = Time::min();
+  Time finished_time_ = Time::min();  // As of the last Poll().
+};
+
+}  // namespace shardnat::shard
