@@ -103,6 +103,7 @@ void ReplicaChecker::CheckAllFlows() {
 
 void ReplicaChecker::CheckReplicasHoldFlow(const store::SliceRecord& record, const Flow& flow) {
   if (!flow.IsLive(world_.now()) || !record.prefix.Contains(flow.public_endpoint->address)) return;
+  CheckNoLeaseCoversAnotherFlow(record.id, flow);
   for (const Node shard : GetRunningReplicas(record)) {
     const auto sessions =
         cluster_.ListSessions(shard, record.id, {.public_endpoint = flow.public_endpoint});
@@ -110,6 +111,24 @@ void ReplicaChecker::CheckReplicasHoldFlow(const store::SliceRecord& record, con
     world_.ReportViolation(fmt::format(
         "P1: {}, a recorded replica of slice {}, lacks the translated session {} of {}",
         ToString(shard), ToNumber(record.id), ToString(*flow.public_endpoint), ToString(flow)));
+  }
+}
+
+// Also covers deposed owners and replaced buddies, whether or not a packet can reach them.
+void ReplicaChecker::CheckNoLeaseCoversAnotherFlow(SliceId slice, const Flow& flow) {
+  for (int index = 0; index < cluster_.GetShardCount(); ++index) {
+    const Node shard = Node::Shard(index);
+    for (const slice::SessionInfo& session :
+         cluster_.ListSessions(shard, slice, {.public_endpoint = flow.public_endpoint})) {
+      if (session.state == "pending" || session.state == "deleting" ||
+          session.state == "unconfirmed" || (session.flow == flow.key && session.vm == flow.vm) ||
+          !cluster_.GetReplicaStatus(shard, slice)->may_translate) {
+        continue;
+      }
+      world_.ReportViolation(fmt::format(
+          "P2: {} may translate {} for {}, but it is the endpoint of {}", ToString(shard),
+          ToString(session.public_endpoint), ToString(session.flow), ToString(flow)));
+    }
   }
 }
 

@@ -11,6 +11,8 @@ namespace shardnat::sim {
 // Checks the invariants behind the promises by reading the shards' tables, which finds a defect
 // even if no crash follows to expose it:
 //   - Both replicas in a slice record hold the session of every live flow (P1, P4).
+//   - No replica with a lease, in any role, may translate a live flow's endpoint for another flow
+//   (P2).
 //   - No flow has sessions on two slices.
 //   - The store never accepts two different owners for one epoch, and no record flaps.
 // It also tells `traffic` when both replicas of a slice are gone, and runs a LostFlowChecker.
@@ -47,6 +49,7 @@ class ReplicaChecker {
   bool IsKnownToAReplica(const store::SliceRecord& record) const;
   void DetectFlapping(SliceState& slice);
   void DetectLoss(SliceState& slice);
+  void CheckNoLeaseCoversAnotherFlow(SliceId slice, const Flow& flow);
   void CheckReplicasHoldFlow(const store::SliceRecord& record, const Flow& flow);
 
   World& world_;

@@ -81,6 +81,71 @@ TEST(OwnershipTest, FirstPacketWaitsForLearnerAndOldBuddyWhileTheOutcomeIsUnknow
   ExpectNoAdmissionWithoutAckOf(sim, kShardB);
 }
 
+// BUDDY_WAITS_FOR_COMMIT. Only B gets the first flow's Create, and C gives its port to the second.
+TEST(OwnershipTest, ReplacedBuddyMayNotTranslateASessionThatWasNeverCommitted) {
+  Options options;
+  SetPortCount(options, 1);
+  OwnershipScenario sim(options);
+  const auto proposal = DelayProposal(sim);
+  sim.network().DropMessages(SelectStreamItems(kShardA, kShardC, ItemKind::kRecord));
+  sim.ConnectFlow(sim.MakeFlowSpec(), 50ms);
+  sim.CutLinks({kShardB}, {kAllShards, kAllRouters, kStore});
+  sim.cluster().CrashNode(kShardA);
+  sim.network().RemoveRule(proposal);
+  ASSERT_TRUE(sim.WaitForRole(kShardC, Role::kOwner));
+
+  const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec(Protocol::kTcp, 1));
+  ASSERT_TRUE(flow.is_established);
+  EXPECT_TRUE(sim.cluster().GetReplicaStatus(kShardB, kSlice)->may_translate);
+  const auto sessions = sim.cluster().ListSessions(kShardB, kSlice);
+  ASSERT_EQ(sessions.size(), 1);
+  EXPECT_EQ(sessions.front().public_endpoint, flow.public_endpoint);
+  EXPECT_EQ(sessions.front().state, "pending");
+}
+
+TEST(OwnershipTest, BuddyMayTranslateASessionByTheTimeThatItsReplyArrives) {
+  OwnershipScenario sim;
+  ASSERT_TRUE(sim.ConnectFlow(sim.MakeFlowSpec(Protocol::kUdp)).is_established);
+  EXPECT_TRUE(sim.cluster().GetReplicaStatus(kShardB, kSlice)->may_translate);
+  EXPECT_EQ(sim.cluster().ListSessions(kShardB, kSlice).at(0).state, "active");
+}
+
+TEST(OwnershipTest, ReplacedBuddyStopsBeforeThePortOfItsSessionIsReused) {
+  OwnershipScenario sim(MakeSinglePortOptions(4));
+  const Flow& old_flow = sim.ConnectFlow(sim.MakeFlowSpec(Protocol::kUdp));
+  sim.CutLinks({kShardB}, {kAllShards, kAllRouters, kStore});
+  ASSERT_TRUE(sim.RunUntil(
+      [&] {
+        const slice::SliceStatus status = sim.cluster().FindSlice(kShardA, kSlice)->GetStatus();
+        return status.session_count + status.ports.quarantined_count == 0;
+      },
+      10s));
+  FlowSpec spec = sim.MakeFlowSpec(Protocol::kTcp, 1);
+  ++spec.remote.port;  // The quarantine towards the same server is longer.
+  EXPECT_EQ(sim.ConnectFlow(spec).public_endpoint, old_flow.public_endpoint);
+  EXPECT_EQ(sim.cluster().ListSessions(kShardB, kSlice).size(), 1);
+  EXPECT_FALSE(sim.cluster().GetReplicaStatus(kShardB, kSlice)->may_translate);
+}
+
+TEST(OwnershipTest, ReusedTupleKeepsTheEndpointThatAReplacedBuddyMayTranslateItTo) {
+  for (const Duration delay_before_reuse : {100ms, 3000ms}) {
+    Options options;
+    options.shard.slice.buddy_translates = true;
+    options.shard.slice.nat.timeouts.tcp_closed = 1s;
+    OwnershipScenario sim(options);
+    FlowSpec spec = sim.MakeFlowSpec();
+    spec.inside_port = 40'000;
+    const Flow& first_flow = sim.ConnectFlow(spec);
+    sim.CutLinks({kShardB}, {kAllShards, kAllRouters, kStore});
+    ASSERT_TRUE(sim.WaitForRole(kShardD, Role::kBuddy));
+    sim.RunFor(10ms);
+    sim.traffic().ResetFlow(first_flow, Side::kVm);
+    sim.RunFor(delay_before_reuse);
+    EXPECT_EQ(sim.ConnectFlow(spec).public_endpoint, first_flow.public_endpoint);
+    EXPECT_TRUE(sim.cluster().GetReplicaStatus(kShardB, kSlice)->may_translate);
+  }
+}
+
 // no_catch_up
 TEST(OwnershipTest, LearnerBecomesBuddyOnlyWithTheCommittedLog) {
   OwnershipScenario sim;

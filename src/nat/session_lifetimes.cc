@@ -27,6 +27,12 @@ void SessionLifetimes::StartOwning(Time now, Inheritance inheritance, Duration l
   previous_lease_end_time_ = now + lease;
 }
 
+void SessionLifetimes::SetStaleLease(Time replacement_time, Time end_time) {
+  const bool exists = end_time != Time::min();
+  buddy_replacement_tick_ = exists ? clock_.ToTick(replacement_time) : 0;
+  stale_lease_end_tick_ = exists ? clock_.ToTick(end_time) + 1 : 0;
+}
+
 void SessionLifetimes::RecordCreation(Time now, Session& session) {
   const Tick tick = clock_.ToTick(now);
   session.last_packet_tick = std::max(tick, lagging_takeover_tick_);
@@ -98,7 +104,10 @@ Tick SessionLifetimes::GetOverdueExpiryTick(const Session& session) const {
 }
 
 Tick SessionLifetimes::GetDeposedLeaseEndTick(const Session& session) const {
-  return GetTakeoverTick(session) + lease_tick_count_;
+  const bool is_held_by_replaced_buddy =
+      GetHistory(session).creation_tick <= buddy_replacement_tick_;
+  return std::max(GetTakeoverTick(session) + lease_tick_count_,
+                  is_held_by_replaced_buddy ? stale_lease_end_tick_ : 0);
 }
 
 FlowProgress SessionLifetimes::DescribeProgress(Time now, const Session& session) const {

@@ -33,6 +33,8 @@ class SessionLifetimes {
   void SetOutageHistory(const OutageHistory& outages) { outages_ = &outages; }
   // See SessionTable::StartOwning().
   void StartOwning(Time now, Inheritance inheritance, Duration lease);
+  // See SessionTable::SetStaleLease().
+  void SetStaleLease(Time replacement_time, Time end_time);
   Time GetPreviousLeaseEndTime() const { return previous_lease_end_time_; }
 
   void PrefetchHistory(SessionId id) const { PrefetchRange(&history_[id], 1); }
@@ -61,7 +63,8 @@ class SessionLifetimes {
   Tick GetOutageExpiryTick(const Session& session) const;
   // When the timeout ends of the last packet that a failed owner may not have logged.
   Tick GetOverdueExpiryTick(const Session& session) const;
-  // Until then a deposed owner may translate with `session`, so its flow must keep its endpoint.
+  // Until then a deposed owner or a replaced buddy may translate with `session`, so its flow must
+  // keep its endpoint.
   Tick GetDeposedLeaseEndTick(const Session& session) const;
 
   // Conversions between this replica's ticks and the ages in records.
@@ -96,6 +99,9 @@ class SessionLifetimes {
   Tick takeover_tick_ = 0;
   Tick lagging_takeover_tick_ = 0;
   Tick lease_tick_count_ = 0;
+  // Both are 0 unless a replaced buddy may have a lease.
+  Tick buddy_replacement_tick_ = 0;
+  Tick stale_lease_end_tick_ = 0;
   Time previous_lease_end_time_;
 };
 

@@ -51,6 +51,7 @@ void SessionTable::SetTimeoutPolicy(const TimeoutPolicy& policy) {
 
 void SessionTable::StartOwning(Time now, Inheritance inheritance, Duration lease) {
   SHARDNAT_CHECK(!is_owner_);
+  CommitAppliedRecords(UINT64_MAX);
   is_owner_ = true;
   lifetimes_.StartOwning(now, inheritance, lease);
   checkpoints_.StartNewLog();

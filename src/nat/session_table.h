@@ -96,8 +96,12 @@ class SessionTable : public SessionStore {
 
   // As buddy or learner.
 
-  // Applies a log record or a snapshot chunk, in the order in which the owner produced them.
-  absl::Status ApplyRecord(Time now, Bytes bytes);
+  // Applies a log record or a snapshot chunk, in the order in which the owner produced them. A
+  // session that it adds is pending until the commit of `position`, or live at once if that is 0.
+  absl::Status ApplyRecord(Time now, Bytes bytes, uint64_t position = 0);
+  // Makes the sessions live that the records up to `position` have added. StartOwning() does so for
+  // all, because the previous owner has those too.
+  void CommitAppliedRecords(uint64_t position);
   // Overlaps the cache misses of applying `records`, which may be invalid.
   void PrefetchRecords(std::span<const Bytes> records) const;
   // Only directly after StopOwning(). Completes the uncommitted Creates and Deletes up to
@@ -129,8 +133,15 @@ class SessionTable : public SessionStore {
   // Logs the Delete of the live `session`. The commit removes it and quarantines its port.
   void Delete(Session& session);
   // Prepares the closed, live `session` for the next connection on its tuple. Deletes it, unless a
-  // deposed owner could still translate that connection: then the session becomes an opening one.
+  // deposed owner or a replaced buddy could still translate that connection: then the session
+  // becomes an opening one.
   void Reopen(Time now, Session& session);
+  // Until `end_time` a replaced buddy may translate the sessions that existed at
+  // `replacement_time`,
+  // so they are not deleted. Both are Time::min() if there is no such buddy.
+  void SetStaleLease(Time replacement_time, Time end_time) {
+    lifetimes_.SetStaleLease(replacement_time, end_time);
+  }
   void HandleCommit(Time now, uint64_t commit_index);
 
   // Makes the unconfirmed `session` live and returns true if `packet` proves that it was in use.
@@ -202,6 +213,7 @@ class SessionTable : public SessionStore {
   absl::Status ValidatePublicEndpoint(Endpoint endpoint) const;
   // Returns the session that has `binding`, or null if it can be added.
   absl::StatusOr<Session*> FindByBinding(const Binding& binding) const;
+  void AwaitAppliedCommit(Session& session);
   absl::Status ApplyEntry(Time now, const CreateRecord& record);
   absl::Status ApplyEntry(Time now, const SessionRecord& record);
   absl::Status ApplyEntry(Time now, const UpdateRecord& record);
@@ -231,6 +243,9 @@ class SessionTable : public SessionStore {
   // After StopOwning(), these list the unconfirmed sessions.
   std::deque<UncommittedChange> uncommitted_creates_;
   std::deque<UncommittedChange> uncommitted_deletes_;
+  // The pending sessions of a follower. Their `log_index` is the position of their record.
+  std::deque<UncommittedChange> applied_creates_;
+  uint64_t apply_position_ = 0;  // Of the current ApplyRecord().
 };
 
 }  // namespace shardnat::nat

@@ -8,12 +8,26 @@
 
 namespace shardnat::nat {
 
-absl::Status SessionTable::ApplyRecord(Time now, Bytes bytes) {
+absl::Status SessionTable::ApplyRecord(Time now, Bytes bytes, uint64_t position) {
   SHARDNAT_CHECK(!is_owner_);
+  apply_position_ = position;
   while (!bytes.empty()) {
     RETURN_IF_ERROR(DecodeRecord(bytes, [&](const auto& entry) { return ApplyEntry(now, entry); }));
   }
   return absl::OkStatus();
+}
+
+void SessionTable::CommitAppliedRecords(uint64_t position) {
+  while (!applied_creates_.empty() && applied_creates_.front().log_index <= position) {
+    GetSession(applied_creates_.front().id)->status = SessionStatus::kLive;
+    applied_creates_.pop_front();
+  }
+}
+
+void SessionTable::AwaitAppliedCommit(Session& session) {
+  if (apply_position_ == 0) return;
+  session.status = SessionStatus::kPending;
+  applied_creates_.push_back({apply_position_, GetId(session)});
 }
 
 void SessionTable::PrefetchRecords(std::span<const Bytes> records) const {
@@ -78,6 +92,7 @@ absl::Status SessionTable::ApplyEntry(Time now, const CreateRecord& record) {
   }
   Session& session = AddSession(now, record, SessionStatus::kLive);
   session.MarkInherited();
+  AwaitAppliedCommit(session);
   ReportFlowEvent(now, FlowEvent::Kind::kCreated, session);
   return absl::OkStatus();
 }
@@ -87,7 +102,10 @@ absl::Status SessionTable::ApplyEntry(Time now, const SessionRecord& record) {
   ASSIGN_OR_RETURN(Session* const existing, FindByBinding(record.binding));
   Session& session =
       existing != nullptr ? *existing : AddSession(now, {record.binding}, SessionStatus::kLive);
-  session.status = SessionStatus::kLive;
+  if (existing == nullptr || session.status == SessionStatus::kUnconfirmed) {
+    session.status = SessionStatus::kLive;
+    AwaitAppliedCommit(session);
+  }
   session.router_hint = record.binding.router_hint;
   lifetimes_.ApplyHistory(now, session, record);
   lifetimes_.ApplyProgress(now, session, record.progress);
@@ -109,6 +127,10 @@ absl::Status SessionTable::ApplyEntry(Time now, const DeleteRecord& record) {
     allocator_.AddNewestRelease({GetPortSpace().ToIndex(record.public_endpoint), record.tenant,
                                  record.remote, clock_.ToTick(now)});
   } else if (session->tenant == record.tenant && session->GetRemoteEndpoint() == record.remote) {
+    if (session->status == SessionStatus::kPending) {  // The commit notice is late.
+      std::erase_if(applied_creates_,
+                    [&](const auto& change) { return change.id == GetId(*session); });
+    }
     CommitDelete(now, *session);
   } else {
     return MakeFailedPrecondition("the Delete of {} does not match its session, {}",

@@ -322,5 +322,26 @@ TEST_F(SessionTableTest, BuddyReportsSnapshotLogAndHourlyEvents) {
   EXPECT_THAT(recorder.coverage_starts, ElementsAre(start, start));
 }
 
+TEST_F(SessionTableTest, AppliedSessionIsPendingUntilItsCommitOrATakeover) {
+  std::vector<FlowKey> flows;
+  for (uint64_t position = 1; position <= 3; ++position) {
+    flows.push_back(MakeExampleFlow(position));
+    owner_->table.Create(now_, flows.back(), VmId{1}, 0);
+    ASSERT_TRUE(buddy_->table.ApplyRecord(now_, owner_->unsent_records.back(), position).ok());
+  }
+  const auto get_status = [&](int index) { return buddy_->table.FindByFlow(flows[index])->status; };
+  buddy_->table.CommitAppliedRecords(1);
+  EXPECT_EQ(get_status(0), SessionStatus::kLive);
+  EXPECT_EQ(get_status(1), SessionStatus::kPending);
+
+  owner_->CommitLog(now_);
+  owner_->table.Delete(*FindSession(flows[1]));
+  ASSERT_TRUE(buddy_->table.ApplyRecord(now_, owner_->unsent_records.back(), 4).ok());
+  EXPECT_EQ(buddy_->table.FindByFlow(flows[1]), nullptr);
+  EXPECT_EQ(get_status(2), SessionStatus::kPending);
+  buddy_->table.StartOwning(now_, Inheritance::kRecent);
+  EXPECT_EQ(get_status(2), SessionStatus::kLive);
+}
+
 }  // namespace
 }  // namespace shardnat::nat

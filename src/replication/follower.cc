@@ -22,7 +22,9 @@ Follower::Follower(Time now, Context& context, ReplicatedState& state, RecordCli
       former_tail_(std::move(ownership.tail)),
       first_epoch_(records.record().epoch),
       has_table_(origin_ != TableOrigin::kNone),
-      // The next owner appends nothing before it has the Resignation.
+      lease_end_time_(ownership.lease_end_time),
+      stale_lease_end_time_(ownership.stale_lease_end_time),
+      // The next owner appends nothing before it has the StepDown.
       synchronized_time_(origin_ == TableOrigin::kHandedOff ? now : Time::min()),
       notice_timer_(context.settings) {}
 
@@ -48,10 +50,10 @@ void Follower::HandleOffer(Time now, store::ReplicaId sender, const Offer& offer
   stream_->HandleOffer(offer);
 }
 
-void Follower::HandleResignation(store::ReplicaId sender, const Resignation& resignation) {
+void Follower::HandleStepDown(store::ReplicaId sender, const StepDown& step_down) {
   const store::SliceRecord& record = records_.record();
-  if (resignation.record.epoch == record.epoch && sender == record.buddy) {
-    resignation_ = resignation;
+  if (step_down.record.epoch == record.epoch && sender == record.buddy) {
+    step_down_ = step_down;
   }
 }
 
@@ -63,6 +65,7 @@ void Follower::HandleSegment(Time now, store::ReplicaId sender, const Segment& s
     return;
   }
   const absl::Status status = stream_->HandleSegment(now, segment);
+  lease_end_time_ = stream_->GetLeaseEndTime(lease_end_time_);
   if (stream_->IsInstalled()) {
     has_table_ = true;
     synchronized_time_ = std::max(synchronized_time_, stream_->synchronized_time());
@@ -74,6 +77,12 @@ void Follower::HandleSegment(Time now, store::ReplicaId sender, const Segment& s
     stream_.reset();
     Send(sender.shard, Reject{segment.stream});
   }
+}
+
+void Follower::HandleCommitNotice(Time now, store::ReplicaId sender, const CommitNotice& notice) {
+  if (!stream_ || stream_->id() != notice.stream || stream_->owner() != sender) return;
+  stream_->HandleCommitNotice(now, notice);
+  lease_end_time_ = stream_->GetLeaseEndTime(lease_end_time_);
 }
 
 void Follower::HandleRelease(store::ReplicaId sender, const Release& release) {
@@ -88,39 +97,47 @@ bool Follower::MayBecomeRecorded() const {
 
 void Follower::DiscardTable() {
   stream_.reset();
-  if (has_table_) state_.Clear();
+  lease_end_time_ = Time::min();
+  if (has_table_) {
+    state_.Clear();
+    const store::SliceRecord& record = records_.record();
+    if (!records_.IsRecorded()) Send(record.owner.shard, LeaseReturn{record});
+  }
   has_table_ = false;
   former_tail_.reset();
   origin_ = TableOrigin::kNone;
   synchronized_time_ = Time::min();
 }
 
-std::optional<Succession> Follower::Reconcile(Time now) {
+std::optional<Promotion> Follower::Reconcile(Time now) {
   const store::SliceRecord& record = records_.record();
   if (record.epoch != first_epoch_) origin_ = TableOrigin::kNone;
-  if (record.owner == context_.self && !record.removed) return FindSuccession(now);
+  if (record.owner == context_.self && !record.removed) return FindPromotion(now);
   handoff_start_ = kNever;
   if (stream_ && stream_->id().epoch != record.epoch) stream_.reset();
   if (!records_.IsRecorded() && !MayBecomeRecorded()) DiscardTable();
   return std::nullopt;
 }
 
-std::optional<Succession> Follower::FindSuccession(Time now) {
+std::optional<Promotion> Follower::FindPromotion(Time now) {
   const store::SliceRecord& record = records_.record();
   if (record.epoch == record.initial_epoch) return StartEmpty();
   if (!has_table_ || !record.buddy) return std::nullopt;
 
   handoff_start_ = std::min(handoff_start_, now);
-  const bool has_resigned = resignation_ && resignation_->record.epoch == record.epoch;
-  if (has_resigned && resignation_->is_log_complete) {
+  const bool has_stepped_down = step_down_ && step_down_->record.epoch == record.epoch;
+  if (has_stepped_down && step_down_->is_log_complete) {
     ReportEvent(context_, Counter::kHandoff, Event::Severity::kInfo, record,
                 fmt::format("{} has handed the slice over", ToString(record.buddy->shard)));
-    return Succession{OwnershipCause::kHandoff};
+    Promotion promotion{.cause = OwnershipCause::kHandoff, .lease_end_time = lease_end_time_};
+    const Duration stale_lease = std::min(step_down_->stale_lease, context_.settings.lease);
+    if (stale_lease > 0s) promotion.stale_lease = {now, now + stale_lease};
+    return promotion;
   }
   const FailureDetector::Attempt& attempt = detector_.last_takeover_attempt();
   if (attempt.generation == record.generation)
     return TakeOver(now, attempt.cause, attempt.start_time);
-  if (has_resigned ||
+  if (has_stepped_down ||
       now >= handoff_start_ + kHandoffWaitFactor * context_.settings.handoff_timeout ||
       !context_.environment.GetPeerLink(record.id, record.buddy->shard).is_up) {
     return TakeOver(now, "did not finish its handoff", handoff_start_);
@@ -128,7 +145,7 @@ std::optional<Succession> Follower::FindSuccession(Time now) {
   return std::nullopt;
 }
 
-Succession Follower::StartEmpty() {
+Promotion Follower::StartEmpty() {
   const store::SliceRecord& record = records_.record();
   DiscardTable();
   if (record.epoch == 1) return {OwnershipCause::kCreation};
@@ -140,14 +157,16 @@ Succession Follower::StartEmpty() {
   return {OwnershipCause::kReset};
 }
 
-Succession Follower::TakeOver(Time now, std::string_view cause, Time start_time) {
+Promotion Follower::TakeOver(Time now, std::string_view cause, Time start_time) {
   const store::SliceRecord& record = records_.record();
   ReportEvent(context_, Counter::kTakeover, Event::Severity::kWarning, record,
               fmt::format("{} {}; the swap took {:.1f} ms", ToString(record.buddy->shard), cause,
                           ToMilliseconds(now - start_time)));
-  return {OwnershipCause::kTakeover,
-          synchronized_time_ == Time::min() ? Duration::max() : now - synchronized_time_,
-          stream_ ? stream_->GetPosition() : std::nullopt};
+  return {.cause = OwnershipCause::kTakeover,
+          .inherited_lag =
+              synchronized_time_ == Time::min() ? Duration::max() : now - synchronized_time_,
+          .position = stream_ ? stream_->GetPosition() : std::nullopt,
+          .lease_end_time = lease_end_time_};
 }
 
 Time Follower::Poll(Time now) {
@@ -164,7 +183,8 @@ Time Follower::Poll(Time now) {
   }
   if (origin_ != TableOrigin::kNone) {
     if (notice_timer_.ConsumeExpiry(now)) {
-      Send(record.owner.shard, Resignation{origin_ == TableOrigin::kHandedOff, record});
+      Send(record.owner.shard, StepDown{origin_ == TableOrigin::kHandedOff,
+                                        std::max(stale_lease_end_time_, now) - now, record});
     }
     return std::min(deadline, notice_timer_.deadline());
   }

@@ -6,7 +6,7 @@
 #include "replication/incoming_stream.h"
 #include "replication/replica_status.h"
 #include "replication/retransmission_timer.h"
-#include "replication/succession.h"
+#include "replication/role_change.h"
 
 namespace shardnat::replication {
 
@@ -19,20 +19,22 @@ class Follower {
 
   // The caller has passed the records of these two messages to the RecordClient.
   void HandleOffer(Time now, store::ReplicaId sender, const Offer& offer);
-  void HandleResignation(store::ReplicaId sender, const Resignation& resignation);
+  void HandleStepDown(store::ReplicaId sender, const StepDown& step_down);
 
   void HandleSegment(Time now, store::ReplicaId sender, const Segment& segment);
+  void HandleCommitNotice(Time now, store::ReplicaId sender, const CommitNotice& notice);
   void HandleRelease(store::ReplicaId sender, const Release& release);
 
   // Acts on the newest record. If it returns a value, the caller must destroy the follower, which
   // ends its acks, and only then act as the owner.
-  std::optional<Succession> Reconcile(Time now);
+  std::optional<Promotion> Reconcile(Time now);
 
   // Returns the time of the next call.
   Time Poll(Time now);
 
   // kBuddy also while the follower waits for the end of a handoff to it.
   Role GetRole() const;
+  Time lease_end_time() const { return lease_end_time_; }
   // Whether a takeover was submitted so recently that its outcome is worth waiting for.
   bool IsTakeoverImminent(Time now) const;
 
@@ -40,9 +42,9 @@ class Follower {
   bool MayBecomeRecorded() const;
   void DiscardTable();
   void Send(ShardId shard, const Message& message);
-  std::optional<Succession> FindSuccession(Time now);
-  Succession StartEmpty();
-  Succession TakeOver(Time now, std::string_view cause, Time start_time);
+  std::optional<Promotion> FindPromotion(Time now);
+  Promotion StartEmpty();
+  Promotion TakeOver(Time now, std::string_view cause, Time start_time);
 
   Context& context_;
   ReplicatedState& state_;
@@ -54,6 +56,8 @@ class Follower {
   std::optional<StreamTail> former_tail_;
   const Epoch first_epoch_;
   bool has_table_;
+  Time lease_end_time_;
+  const Time stale_lease_end_time_;  // Of its time as owner.
   // The live table has every record that its owner had appended at this time.
   Time synchronized_time_;
 
@@ -63,7 +67,7 @@ class Follower {
 
   // Since when the record names this replica as the owner, by a swap that it did not submit.
   Time handoff_start_ = kNever;
-  std::optional<Resignation> resignation_;
+  std::optional<StepDown> step_down_;
   RetransmissionTimer notice_timer_;
 };
 

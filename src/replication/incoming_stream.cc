@@ -74,12 +74,13 @@ absl::Status IncomingStream::ApplyNextSegment(Time now, Bytes items, Time echoed
     former_tail_.reset();
   }
   ++next_sequence_;
+  StartDueGrant();
   synchronized_time_ = std::max(synchronized_time_, echoed_time);
   return absl::OkStatus();
 }
 
 absl::Status IncomingStream::ApplyItem(Time now, const Item& item) {
-  if (item.kind == ItemKind::kRecord) return state_.ApplyRecord(now, item.body);
+  if (item.kind == ItemKind::kRecord) return state_.ApplyRecord(now, item.body, next_sequence_ + 1);
   if (item.kind == ItemKind::kRewind) return RewindTable(now, item.body);
   if (!is_staging_) {
     return MakeInvalidArgument("segment {} continues a finished snapshot", next_sequence_);
@@ -87,6 +88,7 @@ absl::Status IncomingStream::ApplyItem(Time now, const Item& item) {
   if (item.kind == ItemKind::kSnapshotChunk) return state_.ApplySnapshotChunk(now, item.body);
   state_.InstallStaging(now);
   is_staging_ = false;
+  snapshot_end_position_ = next_sequence_ + 1;
   --context_.incoming_snapshot_count;
   context_.counters.Add(Counter::kSnapshotInstalled);
   return absl::OkStatus();
@@ -104,6 +106,32 @@ absl::Status IncomingStream::RewindTable(Time now, Bytes body) {
   state_.Rewind(now, former_tail_->log_indexes[offset]);
   context_.counters.Add(Counter::kTableRewind);
   return absl::OkStatus();
+}
+
+void IncomingStream::HandleCommitNotice(Time now, const CommitNotice& notice) {
+  if (notice.committed_sequence > next_sequence_ || notice.request_time > now) return;
+  if (notice.committed_sequence > committed_sequence_) {
+    committed_sequence_ = notice.committed_sequence;
+    state_.HandleAppliedCommit(now, committed_sequence_);
+  }
+  // Behind a backlog, each later grant would replace the waiting one before it starts.
+  if (notice.lease <= 0s || waiting_grant_) return;
+  const Duration lease = std::min(notice.lease, context_.settings.lease);
+  waiting_grant_ = {notice.grant_sequence, notice.request_time + lease};
+  StartDueGrant();
+}
+
+void IncomingStream::StartDueGrant() {
+  if (!waiting_grant_ || next_sequence_ < waiting_grant_->sequence) return;
+  granted_end_time_ = std::max(granted_end_time_, waiting_grant_->end_time);
+  waiting_grant_.reset();
+}
+
+// The owner grants a lease only once the live table follows this stream, or in log order behind the
+// item that makes it follow. A snapshot does not say which of its sessions are committed.
+Time IncomingStream::GetLeaseEndTime(Time previous_end_time) const {
+  if (committed_sequence_ < snapshot_end_position_) return Time::min();
+  return std::max(previous_end_time, granted_end_time_);
 }
 
 std::optional<StreamPosition> IncomingStream::GetPosition() const {

@@ -3,7 +3,7 @@
 #include <map>
 #include <vector>
 
-#include "replication/succession.h"
+#include "replication/role_change.h"
 
 namespace shardnat::replication {
 
@@ -25,6 +25,9 @@ class IncomingStream {
   // After an error the stream is unusable.
   absl::Status HandleSegment(Time now, const Segment& segment);
 
+  // Ignores a notice that refers to a future ack or commits a segment that was not applied.
+  void HandleCommitNotice(Time now, const CommitNotice& notice);
+
   // Acks what has arrived since the last call. Returns the time of the next call.
   Time Flush(Time now);
 
@@ -34,6 +37,8 @@ class IncomingStream {
   bool IsInstalled() const { return !is_staging_; }
   // Nothing unless IsInstalled().
   std::optional<StreamPosition> GetPosition() const;
+  // Returns the end of the replica's lease, which was `previous_end_time` before the last input.
+  Time GetLeaseEndTime(Time previous_end_time) const;
   // The stream has delivered every record that the owner had appended at this time.
   Time synchronized_time() const { return synchronized_time_; }
 
@@ -43,6 +48,12 @@ class IncomingStream {
     Time echoed_time;
   };
 
+  struct Grant {
+    uint64_t sequence = 0;  // See CommitNotice::grant_sequence.
+    Time end_time;
+  };
+
+  void StartDueGrant();
   absl::Status ApplyNextSegment(Time now, Bytes items, Time echoed_time);
   absl::Status ApplyItem(Time now, const Item& item);
   absl::Status RewindTable(Time now, Bytes body);
@@ -62,6 +73,10 @@ class IncomingStream {
   uint64_t highest_transmission_ = 0;
   std::map<uint64_t, BufferedSegment> buffered_segments_;  // By sequence, within the window.
   Time synchronized_time_ = Time::min();
+  uint64_t committed_sequence_ = 0;
+  RecordPosition snapshot_end_position_ = 0;
+  std::optional<Grant> waiting_grant_;
+  Time granted_end_time_ = Time::min();
   Time next_ack_time_ = Time::min();
 };
 

@@ -29,11 +29,16 @@ auto TieFields(Ack& ack) {
                   ack.highest_transmission, ack.send_time, ack.router_reach, ack.snapshot_count,
                   ack.rewindable_stream);
 }
+auto TieFields(CommitNotice& notice) {
+  return std::tie(notice.stream, notice.committed_sequence, notice.grant_sequence,
+                  notice.request_time, notice.lease);
+}
+auto TieFields(LeaseReturn& lease_return) { return std::tie(lease_return.record); }
 auto TieFields(Reject& reject) { return std::tie(reject.stream); }
 auto TieFields(Release& release) { return std::tie(release.stream); }
 auto TieFields(RecordNotice& notice) { return std::tie(notice.record); }
-auto TieFields(Resignation& resignation) {
-  return std::tie(resignation.is_log_complete, resignation.record);
+auto TieFields(StepDown& step_down) {
+  return std::tie(step_down.is_log_complete, step_down.stale_lease, step_down.record);
 }
 
 class FieldWriter {
@@ -45,7 +50,8 @@ class FieldWriter {
     WriteField(cursor, number);
   }
   void Write(RouterReach reach) { Write(ToNumber(reach)); }
-  void Write(Time time) { Write(static_cast<uint64_t>(time.time_since_epoch().count())); }
+  void Write(Duration duration) { Write(static_cast<uint64_t>(duration.count())); }
+  void Write(Time time) { Write(time.time_since_epoch()); }
   void Write(StreamId stream) {
     Write(stream.epoch);
     Write(stream.number);
@@ -93,10 +99,16 @@ class FieldReader {
     reach = RouterReach{number};
     return reach <= RouterReach::kAtLeastHalf;
   }
-  bool Read(Time& time) {
+  bool Read(Duration& duration) {
     uint64_t count = 0;
     if (!Read(count)) return false;
-    time = Time(Duration(static_cast<Duration::rep>(count)));
+    duration = Duration(static_cast<Duration::rep>(count));
+    return true;
+  }
+  bool Read(Time& time) {
+    Duration since_epoch{};
+    if (!Read(since_epoch)) return false;
+    time = Time(since_epoch);
     return true;
   }
   bool Read(StreamId& stream) { return Read(stream.epoch) && Read(stream.number); }

@@ -62,6 +62,22 @@ struct Ack {
   std::optional<StreamId> rewindable_stream;
 };
 
+// Owner to follower: reports commits at once, and answers the request for a lease that each Ack is.
+struct CommitNotice {
+  StreamId stream;
+  uint64_t committed_sequence = 0;  // The earlier segments are committed.
+  // The follower may translate until `request_time` + `lease`, once it has applied the segments
+  // before `grant_sequence`. Those hold everything that the owner has logged so far.
+  uint64_t grant_sequence = 0;
+  Time request_time;  // An Ack::send_time.
+  Duration lease{};   // 0 for a learner.
+};
+
+// Replaced buddy to owner: it has discarded its table under `record`, and so ended its lease.
+struct LeaseReturn {
+  store::SliceRecord record;
+};
+
 // Follower to owner: the follower cannot use the stream and needs a new one with a snapshot.
 struct Reject {
   StreamId stream;
@@ -78,13 +94,15 @@ struct RecordNotice {
 };
 
 // Previous owner to next owner: the previous owner has stopped.
-struct Resignation {
+struct StepDown {
   bool is_log_complete = false;  // The next owner has acked every record of the previous epoch.
+  Duration stale_lease{};        // What remains of the sender's StaleLease.
   store::SliceRecord record;
 };
 
 // The order of the alternatives is part of the wire format.
-using Message = std::variant<Offer, Segment, Ack, Reject, Release, RecordNotice, Resignation>;
+using Message = std::variant<Offer, Segment, Ack, Reject, Release, RecordNotice, StepDown,
+                             CommitNotice, LeaseReturn>;
 
 void SendMessage(Context& context, SliceId slice, ShardId shard, const Message& message);
 

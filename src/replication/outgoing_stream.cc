@@ -96,11 +96,20 @@ Time OutgoingStream::Flush(Time now, const store::SliceRecord& record, LogIndex 
     if (now >= keepalive_time_) {
       sender_.MarkIndex(last_index);
       keepalive_time_ = now + context_.settings.keepalive_interval;
+      is_grant_current_ = false;
     }
     deadline = std::min(deadline, keepalive_time_);
   }
   deadline = std::min(deadline, sender_.Flush(now));
   return CanQueueSnapshotChunk(limits) ? std::min(deadline, next_chunk_time_) : deadline;
+}
+
+void OutgoingStream::AnnounceCommit(LogIndex commit_index, Duration lease) {
+  if (!IsLiveTableFollowing()) return;
+  const bool has_new_commit = sender_.AdvanceCommittedSequence(commit_index);
+  if (!has_new_commit && (is_grant_current_ || lease == 0s)) return;
+  sender_.SendCommitNotice(lease);
+  is_grant_current_ = lease > 0s;
 }
 
 size_t OutgoingStream::GetSharingCount() const {

@@ -46,6 +46,10 @@ class OutgoingStream {
   // Unless `is_urgent`, the snapshot is paced. Returns the time of the next call.
   Time Flush(Time now, const store::SliceRecord& record, LogIndex last_index, bool is_urgent);
 
+  // Follows each Flush(). Tells the follower of new commits at once, and renews its lease with each
+  // keepalive. `lease` is 0 unless the record names the follower as the buddy.
+  void AnnounceCommit(LogIndex commit_index, Duration lease);
+
   // kProtected if the follower holds the table and acks in time.
   Protection GetProtection(Time now) const;
 
@@ -93,6 +97,7 @@ class OutgoingStream {
   std::unique_ptr<SnapshotReader> snapshot_;
   RetransmissionTimer offer_timer_;
   Time keepalive_time_;
+  bool is_grant_current_ = false;  // A lease was granted since the last keepalive.
   Time next_chunk_time_ = Time::min();
   size_t chunk_count_ = 0;
   uint32_t follower_snapshot_count_ = 0;

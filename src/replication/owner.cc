@@ -18,15 +18,17 @@ constexpr Duration kRecentRecordAge = 1s;
 }  // namespace
 
 Owner::Owner(Time now, Context& context, ReplicatedState& state, RecordClient& records,
-             PeerHistory& history, const Succession& succession)
+             PeerHistory& history, const Promotion& promotion)
     : context_(context),
       state_(state),
       records_(records),
       epoch_(records.record().epoch),
-      log_(now, context, state, records.record(), succession),
+      inherited_lease_end_time_(promotion.lease_end_time),
+      log_(now, context, state, records.record(), promotion),
       reconfigurer_(context, records, log_, history) {
   log_.AdvanceConfirmationTime(records.confirmation_time());
-  state_.StartOwning(now, epoch_, succession.cause, log_);
+  state_.StartOwning(now, epoch_, promotion.cause, log_);
+  state_.SetStaleLease(log_.GetStaleLease());
 }
 
 void Owner::HandleAck(Time now, store::ReplicaId sender, const Ack& ack) {
@@ -57,7 +59,7 @@ std::optional<FormerOwnership> Owner::Reconcile(Time now) {
   }
   if (!IsOwnHandoff(record)) return Stop(now, TableOrigin::kDeposed);
 
-  // The buddy acks this epoch until it gets the Resignation, as if neither knew of the swap yet.
+  // The buddy acks this epoch until it gets the StepDown, as if neither knew of the swap yet.
   log_.StartClosing();
   log_.AppendDeferredRecords(now);
   handoff_deadline_ = std::min(handoff_deadline_, now + context_.settings.handoff_timeout);
@@ -85,7 +87,8 @@ FormerOwnership Owner::Stop(Time now, TableOrigin origin) {
                             ToString(record.owner.shard), log_.GetUncommittedCount()));
   }
   if (origin == TableOrigin::kDeposed && !record.removed) context_.last_deposition_time = now;
-  FormerOwnership ownership{origin, log_.GetStreamTail(record.owner)};
+  FormerOwnership ownership{origin, log_.GetStreamTail(record.owner), GetTranslationEndTime(),
+                            log_.GetStaleLease().end_time};
   log_.Close();
   state_.StopOwning(now);
   return ownership;
@@ -94,12 +97,19 @@ FormerOwnership Owner::Stop(Time now, TableOrigin origin) {
 Time Owner::Poll(Time now) {
   Time deadline = handoff_deadline_;
   if (!IsHandingOff()) deadline = std::min(reconfigurer_.Poll(now), MaintainLease(now));
-  return std::min(deadline, log_.Flush(now));
+  return std::min(deadline, log_.Flush(now, GetBuddyLease(now)));
 }
 
 Time Owner::GetLeaseEndTime() const {
   const Duration lease = context_.settings.lease;
   return log_.GetConfirmationTime() + (lease - lease / kClockDriftDivisor);
+}
+
+// The buddy measures it from an earlier time, but possibly on a slower clock.
+Duration Owner::GetBuddyLease(Time now) const {
+  if (!HasLease(now)) return 0s;
+  const Duration remaining = GetLeaseEndTime() - now;
+  return remaining - remaining / kClockDriftDivisor;
 }
 
 Time Owner::GetWithdrawalTime() const {

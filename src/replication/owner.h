@@ -1,8 +1,10 @@
 #pragma once
 
+#include <algorithm>
+
 #include "replication/owner_log.h"
 #include "replication/reconfigurer.h"
-#include "replication/succession.h"
+#include "replication/role_change.h"
 
 namespace shardnat::replication {
 
@@ -11,12 +13,15 @@ class Owner {
  public:
   // The record of `records` names this replica as the owner. Calls state.StartOwning().
   Owner(Time now, Context& context, ReplicatedState& state, RecordClient& records,
-        PeerHistory& history, const Succession& succession);
+        PeerHistory& history, const Promotion& promotion);
   Owner(const Owner&) = delete;
   Owner& operator=(const Owner&) = delete;
 
   void HandleAck(Time now, store::ReplicaId sender, const Ack& ack);
   void HandleReject(store::ReplicaId sender, const Reject& reject);
+  void HandleLeaseReturn(store::ReplicaId sender, const LeaseReturn& lease_return) {
+    log_.HandleLeaseReturn(sender, lease_return);
+  }
   // A later owner is already acting, so a handoff cannot be completed.
   void AbortHandoff() { handoff_deadline_ = Time::min(); }
   void HandleClusterChange() { reconfigurer_.HandleClusterChange(); }
@@ -29,6 +34,10 @@ class Owner {
   Time Poll(Time now);
 
   bool HasLease(Time now) const { return now < GetLeaseEndTime(); }
+  // Also counts the lease that the replica had as buddy.
+  Time GetTranslationEndTime() const {
+    return std::max(GetLeaseEndTime(), inherited_lease_end_time_);
+  }
   // The record already names the next owner, and the log is being flushed.
   bool IsHandingOff() const { return handoff_deadline_ != kNever; }
   bool CanTranslate(Time now) const { return HasLease(now) && !IsHandingOff(); }
@@ -43,6 +52,7 @@ class Owner {
   bool IsOwnHandoff(const store::SliceRecord& record) const;
   Time GetLeaseEndTime() const;
   Time GetWithdrawalTime() const;
+  Duration GetBuddyLease(Time now) const;
   Duration GetRenewalInterval(Time now) const;
   void ApplyProgress(Time now);
   Time MaintainLease(Time now);
@@ -52,6 +62,7 @@ class Owner {
   ReplicatedState& state_;
   RecordClient& records_;
   const Epoch epoch_;
+  const Time inherited_lease_end_time_;
   OwnerLog log_;
   Reconfigurer reconfigurer_;
 

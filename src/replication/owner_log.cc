@@ -16,11 +16,15 @@ constexpr size_t kMaxUncommittedDeferredBatchCount = 6;
 }  // namespace
 
 OwnerLog::OwnerLog(Time now, Context& context, ReplicatedState& state,
-                   const store::SliceRecord& record, const Succession& succession)
-    : context_(context), state_(state), inherited_lag_(succession.inherited_lag), record_(record) {
+                   const store::SliceRecord& record, const Promotion& promotion)
+    : context_(context),
+      state_(state),
+      inherited_lag_(promotion.inherited_lag),
+      record_(record),
+      replaced_buddies_(promotion.stale_lease) {
   if (record.buddy) {
-    buddy_ = OpenStream(now, *record.buddy, succession.cause == OwnershipCause::kHandoff);
-    if (succession.position) buddy_->AllowRewind(*succession.position);
+    buddy_ = OpenStream(now, *record.buddy, promotion.cause == OwnershipCause::kHandoff);
+    if (promotion.position) buddy_->AllowRewind(*promotion.position);
   }
   RefreshBuddyState(now);
 }
@@ -57,6 +61,11 @@ LogIndex OwnerLog::AppendEntry(Bytes record) {
 void OwnerLog::HandleRecord(Time now, const store::SliceRecord& record) {
   if (record.generation != record_.generation) is_learner_proposed_ = false;
   if (record.buddy != record_.buddy) {
+    if (record_.buddy) {
+      replaced_buddies_.AddBuddy(*record_.buddy, record.generation,
+                                 {now, now + context_.settings.lease});
+      state_.SetStaleLease(GetStaleLease());
+    }
     is_learner_proposed_ = false;
     if (learner_ && record.buddy == learner_->follower()) {
       buddy_ = std::move(learner_);
@@ -83,6 +92,11 @@ void OwnerLog::HandleAck(Time now, store::ReplicaId sender, const Ack& ack) {
 void OwnerLog::HandleReject(store::ReplicaId sender, const Reject& reject) {
   OutgoingStream* stream = FindStream(sender);
   if (stream != nullptr && stream->id() == reject.stream) stream->HandleReject();
+}
+
+void OwnerLog::HandleLeaseReturn(store::ReplicaId sender, const LeaseReturn& lease_return) {
+  replaced_buddies_.HandleLeaseReturn(sender, lease_return.record.generation);
+  state_.SetStaleLease(GetStaleLease());
 }
 
 std::optional<Progress> OwnerLog::GetQuorumProgress() const {
@@ -112,7 +126,7 @@ bool OwnerLog::AdvanceCommitIndex() {
   return true;
 }
 
-Time OwnerLog::Flush(Time now) {
+Time OwnerLog::Flush(Time now, Duration buddy_lease) {
   if (std::exchange(flushed_index_, last_index_) != last_index_) last_append_time_ = now;
   SampleCommitIndex(now);
   Time deadline = kNever;
@@ -126,6 +140,7 @@ Time OwnerLog::Flush(Time now) {
     if (stream == nullptr) continue;
     deadline =
         std::min(deadline, stream->Flush(now, record_, last_index_, /*is_urgent=*/!has_buddy_));
+    stream->AnnounceCommit(commit_index_, stream == buddy_.get() ? buddy_lease : 0s);
   }
   return deadline;
 }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "replication/outgoing_stream.h"
+#include "replication/replaced_buddies.h"
 
 namespace shardnat::replication {
 
@@ -13,7 +14,7 @@ namespace shardnat::replication {
 class OwnerLog final : public Log {
  public:
   OwnerLog(Time now, Context& context, ReplicatedState& state, const store::SliceRecord& record,
-           const Succession& succession);
+           const Promotion& promotion);
 
   LogIndex Append(Bytes record) override;
   LogIndex AppendBarrier() override;
@@ -27,14 +28,15 @@ class OwnerLog final : public Log {
   void HandleRecord(Time now, const store::SliceRecord& record);
   void HandleAck(Time now, store::ReplicaId sender, const Ack& ack);
   void HandleReject(store::ReplicaId sender, const Reject& reject);
+  void HandleLeaseReturn(store::ReplicaId sender, const LeaseReturn& lease_return);
 
   // Raises the confirmation time to what the acks prove, or to `store_confirmation_time`.
   void AdvanceConfirmationTime(Time store_confirmation_time);
   // Raises the commit index to what the acks prove. Returns whether it rose.
   bool AdvanceCommitIndex();
 
-  // Returns the time of the next call.
-  Time Flush(Time now);
+  // Grants `buddy_lease` to the buddy. Returns the time of the next call.
+  Time Flush(Time now, Duration buddy_lease);
 
   // There must be no learner, and `replica` must not be the buddy.
   void StartLearner(Time now, store::ReplicaId replica);
@@ -60,6 +62,7 @@ class OwnerLog final : public Log {
   std::optional<StreamTail> GetStreamTail(store::ReplicaId follower) const;
   Protection GetProtection(Time now) const;
   uint64_t GetUncommittedCount() const { return last_index_ - commit_index_; }
+  StaleLease GetStaleLease() const { return replaced_buddies_.GetStaleLease(); }
   uint64_t generation() const { return record_.generation; }
   Time last_append_time() const { return last_append_time_; }
   // Each may be null.
@@ -84,6 +87,7 @@ class OwnerLog final : public Log {
   ReplicatedState& state_;
   const Duration inherited_lag_;
   store::SliceRecord record_;
+  ReplacedBuddies replaced_buddies_;
 
   std::unique_ptr<OutgoingStream> buddy_;
   std::unique_ptr<OutgoingStream> learner_;

@@ -52,10 +52,20 @@ void Replica::Handle(Time now, store::ReplicaId /*sender*/, const RecordNotice& 
   Reconcile(now);
 }
 
-void Replica::Handle(Time now, store::ReplicaId sender, const Resignation& resignation) {
-  records_.Learn(resignation.record);
-  if (follower_) follower_->HandleResignation(sender, resignation);
+void Replica::Handle(Time now, store::ReplicaId sender, const StepDown& step_down) {
+  records_.Learn(step_down.record);
+  if (follower_) follower_->HandleStepDown(sender, step_down);
   Reconcile(now);
+}
+
+void Replica::Handle(Time now, store::ReplicaId sender, const CommitNotice& notice) {
+  if (follower_) follower_->HandleCommitNotice(now, sender, notice);
+}
+
+void Replica::Handle(Time now, store::ReplicaId sender, const LeaseReturn& lease_return) {
+  records_.Learn(lease_return.record);
+  Reconcile(now);
+  if (owner_) owner_->HandleLeaseReturn(sender, lease_return);
 }
 
 bool Replica::HandleStoreResult(Time now, store::RequestId id,
@@ -78,13 +88,13 @@ void Replica::Reconcile(Time now) {
     owner_.reset();
     follower_.emplace(now, context_, state_, records_, *std::move(ownership));
   }
-  const std::optional<Succession> succession = follower_->Reconcile(now);
-  if (!succession) return;
+  const std::optional<Promotion> promotion = follower_->Reconcile(now);
+  if (!promotion) return;
   follower_.reset();
-  if (succession->cause == OwnershipCause::kTakeover) {
+  if (promotion->cause == OwnershipCause::kTakeover) {
     history_.RecordFailure(now, GetRecord().buddy->shard);
   }
-  owner_.emplace(now, context_, state_, records_, history_, *succession);
+  owner_.emplace(now, context_, state_, records_, history_, *promotion);
 }
 
 Time Replica::Poll(Time now) {
@@ -136,7 +146,8 @@ bool Replica::CanBeDestroyed(Time now) const {
 }
 
 ReplicaStatus Replica::GetStatus(Time now) const {
-  ReplicaStatus status{.record = GetRecord(), .role = GetRole()};
+  ReplicaStatus status{
+      .record = GetRecord(), .role = GetRole(), .may_translate = now < GetTranslationEndTime()};
   if (owner_) {
     const OwnerLog& log = owner_->log();
     status.protection = log.GetProtection(now);

@@ -69,6 +69,12 @@ class Replica {
   Disposition GetDisposition(Time now) const;
   // Whether the state may emit packets. Also true while a handoff commits the last records.
   bool HasLease(Time now) const { return owner_ && owner_->HasLease(now); }
+  // Until then this replica, as owner or buddy, may translate the committed sessions of its live
+  // table. Any other call can move it, also backwards. The data path must have the new value before
+  // it sees that call's changes to the table, and before the call's messages are sent.
+  Time GetTranslationEndTime() const {
+    return owner_ ? owner_->GetTranslationEndTime() : follower_->lease_end_time();
+  }
   Route GetRoute(Time now) const;
   Role GetRole() const;
   // The newest record that this replica knows, from the store or from a peer.
@@ -84,7 +90,9 @@ class Replica {
   void Handle(Time now, store::ReplicaId sender, const Reject& reject);
   void Handle(Time now, store::ReplicaId sender, const Release& release);
   void Handle(Time now, store::ReplicaId sender, const RecordNotice& notice);
-  void Handle(Time now, store::ReplicaId sender, const Resignation& resignation);
+  void Handle(Time now, store::ReplicaId sender, const StepDown& step_down);
+  void Handle(Time now, store::ReplicaId sender, const CommitNotice& notice);
+  void Handle(Time now, store::ReplicaId sender, const LeaseReturn& lease_return);
 
   // Changes the role if the newest record requires it.
   void Reconcile(Time now);

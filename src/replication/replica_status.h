@@ -30,6 +30,7 @@ std::string_view GetName(Protection protection);
 struct ReplicaStatus {
   store::SliceRecord record;
   Role role = Role::kNone;
+  bool may_translate = false;  // See Replica::GetTranslationEndTime().
   Protection protection = Protection::kNotOwner;
 
   // As owner.

@@ -16,6 +16,16 @@ namespace shardnat::replication {
 // A position in the log of one epoch, from 1. It is local to the owner and never sent.
 using LogIndex = uint64_t;
 
+// Orders the records that a follower applies from one stream, from 1. Several can share a position.
+// 0 stands for a record that is known to be committed.
+using RecordPosition = uint64_t;
+
+// The lease of a replaced buddy, which follows the log no more and so misses every later Delete.
+struct StaleLease {
+  Time replacement_time = Time::min();  // It holds no session that was created later.
+  Time end_time = Time::min();
+};
+
 // The largest log record or snapshot chunk, in bytes.
 inline constexpr size_t kMaxRecordSize = 1280;
 
@@ -94,6 +104,12 @@ class ReplicatedState {
   // The commit index has risen to `commit_index`. May append.
   virtual void HandleCommit(Time now, LogIndex commit_index) = 0;
 
+  // Follows StartOwning(), and precedes any commit that lacks a replaced buddy's ack. `lease`
+  // covers the buddies that this owner, or those that handed the slice to it, have replaced, except
+  // those that have returned their lease. A lease from before a takeover ends with the deposed
+  // owner's.
+  virtual void SetStaleLease(StaleLease lease) = 0;
+
   // At most two readers exist at once, and none outlives the ownership.
   virtual std::unique_ptr<SnapshotReader> StartSnapshot() = 0;
 
@@ -112,8 +128,14 @@ class ReplicatedState {
   // As buddy or learner. After an error the replica asks the owner for a new snapshot.
 
   // Applies `record` to the staging table if there is one, and to the live table if there is none
-  // or after Rewind().
-  virtual absl::Status ApplyRecord(Time now, Bytes record) = 0;
+  // or after Rewind(). A session that it creates must not be translated before the commit of
+  // `position`, or before StartOwning().
+  virtual absl::Status ApplyRecord(Time now, Bytes record, RecordPosition position) = 0;
+  // The records up to `position` are committed, in the tables that ApplyRecord() now applies to.
+  // Sessions need no such call if they come from a snapshot chunk, are completed by Rewind(), or
+  // were committed when this replica was the owner: the replica has no lease while one of those is
+  // uncommitted.
+  virtual void HandleAppliedCommit(Time now, RecordPosition position) = 0;
   // A hint that these records or snapshot chunks are applied next.
   virtual void PrefetchRecords(std::span<const Bytes> /*records*/) const {}
 

@@ -54,6 +54,9 @@ bool SegmentSender::HandleAck(Time now, const Ack& ack) {
 void SegmentSender::RemoveAckedEntry(Time now) {
   Entry& entry = queue_.front();
   if (entry.index) progress_ = Progress{*entry.index, entry.first_send_time};
+  if (entry.index && !entry.items.empty()) {
+    uncommitted_marks_.push_back({*entry.index, first_sequence_ + 1});
+  }
   if (!entry.is_retransmitted && !entry.is_buffered) {
     const Duration sample = now - entry.first_send_time;
     min_round_trip_time_ = std::min(sample, min_round_trip_time_.value_or(sample));
@@ -69,6 +72,22 @@ void SegmentSender::RemoveAckedEntry(Time now) {
   ++first_sequence_;
   --sent_count_;
   last_advance_time_ = now;
+}
+
+bool SegmentSender::AdvanceCommittedSequence(LogIndex commit_index) {
+  const uint64_t previous_sequence = committed_sequence_;
+  while (!uncommitted_marks_.empty() && uncommitted_marks_.front().index <= commit_index) {
+    committed_sequence_ = uncommitted_marks_.front().next_sequence;
+    uncommitted_marks_.pop_front();
+  }
+  return committed_sequence_ != previous_sequence;
+}
+
+void SegmentSender::SendCommitNotice(Duration lease) {
+  if (follower_time_ == Time::min()) return;
+  SendMessage(context_, slice_, shard_,
+              CommitNotice{stream_, committed_sequence_, first_sequence_ + queue_.size(),
+                           follower_time_, lease});
 }
 
 StreamTail SegmentSender::GetTail() const {

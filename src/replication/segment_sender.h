@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "replication/retransmission_timer.h"
-#include "replication/succession.h"
+#include "replication/role_change.h"
 
 namespace shardnat::replication {
 
@@ -36,6 +36,12 @@ class SegmentSender {
   // Sends what is new or lost. Returns the time of the next retransmission.
   Time Flush(Time now);
 
+  // Raises the committed sequence to what `commit_index` covers. Returns whether it rose.
+  bool AdvanceCommittedSequence(LogIndex commit_index);
+  // Grants `lease` from the follower's latest ack, behind everything that is queued. Does nothing
+  // before the first ack.
+  void SendCommitNotice(Duration lease);
+
   // Of the last marked segment that was acked.
   const std::optional<Progress>& progress() const { return progress_; }
   StreamTail GetTail() const;
@@ -63,6 +69,11 @@ class SegmentSender {
     bool is_buffered = false;  // The follower has it, but lacks an earlier one.
   };
 
+  struct AckedMark {
+    LogIndex index = 0;
+    uint64_t next_sequence = 0;
+  };
+
   Entry& GetUnsentEntry(size_t required_size);
   void Transmit(size_t offset);
   void Retransmit(size_t offset);
@@ -86,6 +97,8 @@ class SegmentSender {
   std::optional<Duration> min_round_trip_time_;
   RetransmissionTimer timer_;
   std::optional<Progress> progress_;
+  std::deque<AckedMark> uncommitted_marks_;  // Of the acked segments that had items.
+  uint64_t committed_sequence_ = 0;
 };
 
 }  // namespace shardnat::replication

@@ -80,7 +80,8 @@ ReplicatedTable::ReplicatedTable(const SliceContext& context, Random random, Tim
     : context_(context),
       sessions_(context.settings.nat, context.prefix, std::move(random), now, *this, flow_events) {}
 
-absl::Status ReplicatedTable::ApplyRecord(Time now, Bytes bytes) {
+absl::Status ReplicatedTable::ApplyRecord(Time now, Bytes bytes,
+                                          replication::RecordPosition position) {
   const uint8_t type = bytes.empty() ? 0 : bytes.front();
   if (type == kReferralRecordType) return referrals_.ApplyRecord(bytes);
   if (type == kClosureRecordType) return closure_.ApplyRecord(now, bytes);
@@ -91,7 +92,7 @@ absl::Status ReplicatedTable::ApplyRecord(Time now, Bytes bytes) {
     return absl::OkStatus();
   }
   if (type != kVersionFloorRecordType) {
-    return sessions_.ApplyRecord(now, bytes);
+    return sessions_.ApplyRecord(now, bytes, position);
   }
   if (bytes.size() != sizeof(VersionFloorRecord)) {
     return MakeInvalidArgument("version floor record has {} bytes, expected {}", bytes.size(),

@@ -37,8 +37,8 @@ class ReplicatedTable : private nat::SessionTable::Delegate {
   RefusedPackets& refused_packets() { return refused_packets_; }
   MapVersion GetVersionFloor() const { return version_floor_; }
 
-  // As buddy or learner. `bytes` are a log record or a snapshot chunk.
-  absl::Status ApplyRecord(Time now, Bytes bytes);
+  // As buddy or learner. `bytes` are a log record, or a snapshot chunk with `position` 0.
+  absl::Status ApplyRecord(Time now, Bytes bytes, replication::RecordPosition position);
   void PrefetchRecords(std::span<const Bytes> records) const;
 
   // See nat::SessionTable::StartOwning(). `log` and `observer` must stay valid until StopOwning().

@@ -193,9 +193,14 @@ void Slice::StopOwning(Time now) {
   packet_path_.reset();
 }
 
-absl::Status Slice::ApplyRecord(Time now, Bytes record) {
-  if (staging_table_ && is_rewound_) RETURN_IF_ERROR(table_->ApplyRecord(now, record));
-  return (staging_table_ ? staging_table_ : table_)->ApplyRecord(now, record);
+absl::Status Slice::ApplyRecord(Time now, Bytes record, replication::RecordPosition position) {
+  if (staging_table_ && is_rewound_) RETURN_IF_ERROR(table_->ApplyRecord(now, record, position));
+  return (staging_table_ ? staging_table_ : table_)->ApplyRecord(now, record, position);
+}
+
+void Slice::HandleAppliedCommit(Time /*now*/, replication::RecordPosition position) {
+  if (staging_table_ && is_rewound_) table_->sessions().CommitAppliedRecords(position);
+  (staging_table_ ? staging_table_ : table_)->sessions().CommitAppliedRecords(position);
 }
 
 void Slice::StartStaging(Time now) {
@@ -209,7 +214,7 @@ void Slice::Rewind(Time now, replication::LogIndex log_index) {
 }
 
 absl::Status Slice::ApplySnapshotChunk(Time now, Bytes chunk) {
-  return staging_table_->ApplyRecord(now, chunk);
+  return staging_table_->ApplyRecord(now, chunk, /*position=*/0);
 }
 
 void Slice::InstallStaging(Time /*now*/) {

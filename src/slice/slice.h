@@ -67,10 +67,15 @@ class Slice final : public replication::ReplicatedState {
   void StartOwning(Time now, Epoch epoch, replication::OwnershipCause cause,
                    replication::Log& log) override;
   void HandleCommit(Time now, replication::LogIndex commit_index) override;
+  void SetStaleLease(replication::StaleLease lease) override {
+    if (!context_.settings.buddy_translates) return;
+    table_->sessions().SetStaleLease(lease.replacement_time, lease.end_time);
+  }
   std::unique_ptr<replication::SnapshotReader> StartSnapshot() override;
   bool AppendDeferredRecords(Time now) override;
   void StopOwning(Time now) override;
-  absl::Status ApplyRecord(Time now, Bytes record) override;
+  absl::Status ApplyRecord(Time now, Bytes record, replication::RecordPosition position) override;
+  void HandleAppliedCommit(Time now, replication::RecordPosition position) override;
   void PrefetchRecords(std::span<const Bytes> records) const override {
     (staging_table_ ? staging_table_ : table_)->PrefetchRecords(records);
   }

@@ -48,6 +48,7 @@ void KeySetState::StartOwning(Time now, Epoch epoch, OwnershipCause cause, Log& 
   SHARDNAT_CHECK(log_ == nullptr && !IsStaging() && epoch > last_ownership_.epoch);
   log_ = &log;
   uncommitted_.clear();
+  applied_positions_.clear();
   last_ownership_ = {epoch, cause, now};
 }
 
@@ -65,7 +66,7 @@ std::unique_ptr<SnapshotReader> KeySetState::StartSnapshot() {
 
 void KeySetState::StopOwning(Time /*now*/) { log_ = nullptr; }
 
-absl::Status KeySetState::ApplyRecord(Time /*now*/, Bytes record) {
+absl::Status KeySetState::ApplyRecord(Time /*now*/, Bytes record, RecordPosition position) {
   SHARDNAT_CHECK(log_ == nullptr && record.size() == kEntrySize);
   if (std::exchange(rejects_next_record_, false)) {
     return absl::DataLossError("rejected by the test");
@@ -73,8 +74,15 @@ absl::Status KeySetState::ApplyRecord(Time /*now*/, Bytes record) {
   // A second delivery of a record would be a fault of the stream.
   const Key key = Load64(record.data());
   if (IsStaging()) SHARDNAT_CHECK(staging_keys_->insert(key).second);
-  if (!IsStaging() || is_rewound_) SHARDNAT_CHECK(keys_.insert(key).second);
+  if (IsStaging() && !is_rewound_) return absl::OkStatus();
+  SHARDNAT_CHECK(keys_.insert(key).second);
+  applied_positions_[key] = position;
   return absl::OkStatus();
+}
+
+void KeySetState::HandleAppliedCommit(Time /*now*/, RecordPosition position) {
+  if (IsStaging() && !is_rewound_) return;
+  std::erase_if(applied_positions_, [&](const auto& entry) { return entry.second <= position; });
 }
 
 void KeySetState::StartStaging(Time /*now*/) {
@@ -100,6 +108,7 @@ absl::Status KeySetState::ApplySnapshotChunk(Time /*now*/, Bytes chunk) {
 
 void KeySetState::InstallStaging(Time /*now*/) {
   keys_ = std::move(staging_keys_.value());
+  applied_positions_.clear();
   staging_keys_.reset();
 }
 

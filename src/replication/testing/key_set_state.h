@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
 #include <set>
 #include <utility>
@@ -33,10 +34,12 @@ class KeySetState final : public ReplicatedState {
 
   void StartOwning(Time now, Epoch epoch, OwnershipCause cause, Log& log) override;
   void HandleCommit(Time now, LogIndex commit_index) override;
+  void SetStaleLease(StaleLease lease) override { stale_lease_ = lease; }
   std::unique_ptr<SnapshotReader> StartSnapshot() override;
   bool AppendDeferredRecords(Time /*now*/) override { return !has_deferred_records_; }
   void StopOwning(Time now) override;
-  absl::Status ApplyRecord(Time now, Bytes record) override;
+  absl::Status ApplyRecord(Time now, Bytes record, RecordPosition position) override;
+  void HandleAppliedCommit(Time now, RecordPosition position) override;
   void StartStaging(Time now) override;
   void Rewind(Time now, LogIndex log_index) override;
   absl::Status ApplySnapshotChunk(Time now, Bytes chunk) override;
@@ -50,17 +53,22 @@ class KeySetState final : public ReplicatedState {
   std::vector<Insertion> TakeCommittedInsertions() { return std::exchange(committed_, {}); }
 
   const std::set<Key>& keys() const { return keys_; }
+  // Whether a follower with a lease would use `key`.
+  bool IsUsable(Key key) const { return keys_.contains(key) && !applied_positions_.contains(key); }
   bool IsStaging() const { return staging_keys_.has_value(); }
   // Null unless this is the owner's state.
   Log* log() const { return log_; }
+  StaleLease stale_lease() const { return stale_lease_; }
   const Ownership& last_ownership() const { return last_ownership_; }
 
  private:
   std::set<Key> keys_;
   std::optional<std::set<Key>> staging_keys_;
+  std::map<Key, RecordPosition> applied_positions_;  // Of the live table's uncommitted records.
   bool is_rewound_ = false;
   Log* log_ = nullptr;
   Ownership last_ownership_;
+  StaleLease stale_lease_;
   std::deque<Insertion> uncommitted_;
   std::vector<Insertion> committed_;
   bool rejects_next_record_ = false;

@@ -111,6 +111,7 @@ class ReplicaCluster::Process final : public Environment, public store::StoreCli
   std::optional<Replica> replica;
   std::vector<Contact> contacts;
   size_t checked_key_count = 0;
+  bool was_owner = false;
 
  private:
   struct Envelope {
@@ -279,6 +280,7 @@ void ReplicaCluster::Step() {
   UpdateRoutes();
   if (::testing::Test::HasFailure()) return;
   CheckOwners();
+  CheckLeases();
   CheckRecordedReplicas();
 }
 
@@ -323,6 +325,21 @@ void ReplicaCluster::CheckOwners() {
       committed_keys_.insert(insertion.key);
       unchecked_keys_.push_back(insertion.key);
     }
+  }
+}
+
+void ReplicaCluster::CheckLeases() {
+  for (int shard = 0; shard < shard_count_; ++shard) {
+    const Replica* replica = FindReplica(shard);
+    if (replica == nullptr) continue;
+    const Time end_time = replica->GetTranslationEndTime();
+    // An ack can renew the lease in the step in which the owner steps down.
+    const bool is_owner = replica->GetRole() == Role::kOwner;
+    if (std::exchange(processes_[shard]->was_owner, is_owner) || is_owner) {
+      owner_lease_end_time_ = std::max(owner_lease_end_time_, end_time);
+    }
+    EXPECT_LE(end_time, owner_lease_end_time_)
+        << "the lease of shard " << shard << " outlasts the owner's";
   }
 }
 

@@ -17,7 +17,8 @@ namespace shardnat::replication {
 // Every step fails the current test unless:
 // - each running replica that the stored record names holds every committed key;
 // - no key is committed that was inserted after a later owner had started;
-// - no owner translates for longer than the lease after a later owner has started.
+// - no owner translates for longer than the lease after a later owner has started;
+// - no follower's lease outlasts every lease that an owner has had.
 class ReplicaCluster {
  public:
   static constexpr SliceId kSlice{0};
@@ -95,6 +96,7 @@ class ReplicaCluster {
   void UpdateLinks();
   void UpdateRoutes();
   void CheckOwners();
+  void CheckLeases();
   void CheckRecordedReplicas();
 
   const Settings settings_;
@@ -118,6 +120,7 @@ class ReplicaCluster {
   store::SliceRecord checked_record_;
   store::Revision checked_revision_ = 0;
   std::map<Epoch, Time> epoch_start_times_;
+  Time owner_lease_end_time_ = Time::min();
 };
 
 }  // namespace shardnat::replication

@@ -85,7 +85,7 @@ class ReplicaPair : private SliceOutput, private quota::FakeLog {
   }
 
   replication::LogIndex Append(Bytes record) override {
-    SHARDNAT_CHECK(buddy_.ApplyRecord(now_, record).ok());
+    SHARDNAT_CHECK(buddy_.ApplyRecord(now_, record, /*position=*/0).ok());
     return ++last_index;
   }
   void SendEgress(const wire::EgressHeader&, wire::RouterWorkerId, Bytes bytes) override {

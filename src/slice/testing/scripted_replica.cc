@@ -59,7 +59,8 @@ void ScriptedReplica::StartOwning(replication::OwnershipCause cause) {
 
 void ScriptedReplica::CommitLog(ScriptedReplica* buddy) {
   for (const std::vector<uint8_t>& record : std::exchange(log.unsent_records, {})) {
-    if (buddy != nullptr) SHARDNAT_CHECK(buddy->slice.ApplyRecord(buddy->now, record).ok());
+    if (buddy != nullptr)
+      SHARDNAT_CHECK(buddy->slice.ApplyRecord(buddy->now, record, /*position=*/0).ok());
   }
   log.commit_index = log.last_index;
   slice.HandleCommit(now, log.commit_index);

@@ -10,11 +10,13 @@
 namespace shardnat::replication {
 
 // From follower to owner.
-struct Succession {
+struct Promotion {
   OwnershipCause cause = OwnershipCause::kCreation;
   Duration inherited_lag{};  // See Log::GetInheritedLag().
   // After a takeover, of the stream that filled the table, unless a later one was staging.
   std::optional<StreamPosition> position;
+  StaleLease stale_lease;             // After a handoff, the previous owner's.
+  Time lease_end_time = Time::min();  // Of the lease that the replica had as follower.
 };
 
 // The table with which a follower starts.
@@ -35,7 +37,9 @@ struct StreamTail {
 // From owner to follower.
 struct FormerOwnership {
   TableOrigin origin = TableOrigin::kNone;
-  std::optional<StreamTail> tail;  // Of the stream to the next owner.
+  std::optional<StreamTail> tail;     // Of the stream to the next owner.
+  Time lease_end_time = Time::min();  // It stays valid, as it would for an owner that knew nothing.
+  Time stale_lease_end_time = Time::min();
 };
 
 }  // namespace shardnat::replication
