@@ -4,7 +4,7 @@
  * Checked after every step:
  *   1. Both replicas in the slice record hold every session that has translated a packet, until
  *      the latest owner deletes it.
- *   2. No two shards can translate the port for different flows.
+ *   2. No two shards, owners or buddies, can translate the port for different flows.
  *
  * Each action below is atomic and may happen whenever its guard holds, or never. That covers
  * pauses, partitions, lost messages and false alarms. A restarted process holds nothing, so it is
@@ -33,27 +33,39 @@
 #define TRANSLATE_NEEDS_LEASE   11
 #define LEASE_NEEDS_LEARNER     12 /* A lease needs the same acks as a commit. */
 #define RESET_NEEDS_PROOF       13 /* Reset only when both replicas are known to be gone. */
-#define ONLY_OWNER_TRANSLATES   14
+#define BUDDY_WAITS_FOR_COMMIT  14 /* A buddy translates only what it knows to be committed. */
 #define REWIND_KEEPS_CREATE     15 /* A rewind keeps a Create that the next owner has applied... */
 #define REWIND_REVERTS_CREATE   16 /* ...and reverts one that it has not... */
 #define REWIND_REVERTS_DELETE   17 /* ...and likewise a Delete. */
+#define GRANT_IN_LOG_ORDER      18 /* A buddy's lease starts once it has the log up to the grant... */
+#define GRANT_ENDS_WITH_LEASE   19 /* ...never outlasts the owner's... */
+#define STORE_GRANTS_NOTHING    20 /* ...and is not renewed by a read of etcd. */
 
 #ifndef OMITTED_RULE
 #define OMITTED_RULE 0
 #endif
 #define RULE(name) (OMITTED_RULE != name)
 
+/* With -DSWAP_REVISION=n the owner changes only at revision n. That removes behaviors, so it only
+ * serves to find a known violation sooner. */
+#ifdef SWAP_REVISION
+#define MAY_SWAP (record.revision == SWAP_REVISION)
+#else
+#define MAY_SWAP true
+#endif
+
 #define NOBODY SHARD_COUNT
 #define BIT(s) (1 << (s))
 
-mtype = { FREE, CREATING, ACTIVE, DELETING, UNCONFIRMED, QUARANTINED };
+/* APPLIED: a follower has the Create, and has not learned of its commit. */
+mtype = { FREE, CREATING, APPLIED, ACTIVE, DELETING, UNCONFIRMED, QUARANTINED };
 
 typedef Record { byte revision; byte epoch = 1; byte owner = 0; byte buddy = 1 };
 
 typedef Shard {
   Record view;           /* The slice record as this shard last read it. */
   bool crashed;
-  bool has_lease;
+  bool has_lease;        /* Its own as owner, or a granted one. It outlives the role. */
 
   mtype port = FREE;     /* The session table. */
   byte flow;
@@ -76,7 +88,7 @@ byte translated_flows;
 byte ended_flows;
 byte serving_epoch = 1; /* The highest epoch that its owner has read. */
 
-hidden byte i, j;
+hidden byte i, j, peer, is_new;
 
 #define IS_OWNER(s) (!shard[s].crashed && shard[s].view.owner == s)
 #define IS_GONE(s)  (s >= SHARD_COUNT || shard[s].crashed)
@@ -92,12 +104,11 @@ hidden byte i, j;
   ((HAS_ACK(s, shard[s].view.buddy) || (shard[s].replacing && !RULE(COMMIT_NEEDS_OLD_BUDDY))) && \
    (HAS_ACK(s, shard[s].learner) || !shard[s].replacing || !RULE(COMMIT_NEEDS_LEARNER)))
 
-#define IS_SERVING(s)                                                                       \
-  ((IS_OWNER(s) && (shard[s].has_lease || !RULE(TRANSLATE_NEEDS_LEASE))) ||                 \
-   (!shard[s].crashed && shard[s].view.buddy == s && !RULE(ONLY_OWNER_TRANSLATES)))
+#define IS_SERVING(s) (shard[s].has_lease || (IS_OWNER(s) && !RULE(TRANSLATE_NEEDS_LEASE)))
 #define TRANSLATES(s)                                                                       \
   (IS_SERVING(s) && (shard[s].port == ACTIVE ||                                             \
                      (shard[s].port == CREATING && !RULE(WAIT_FOR_COMMIT)) ||               \
+                     (shard[s].port == APPLIED && !RULE(BUDDY_WAITS_FOR_COMMIT)) ||         \
                      (shard[s].port == UNCONFIRMED && !RULE(CONFIRM_AFTER_TAKEOVER))))
 
 #define HOLDS_LIVE_FLOWS(s) \
@@ -115,7 +126,7 @@ inline check_invariants() {
   assert(HOLDS_LIVE_FLOWS(record.owner) && HOLDS_LIVE_FLOWS(record.buddy))
 }
 
-#define ACTION(guard, effect) d_step { guard -> effect; renew_leases(); check_invariants() }
+#define ACTION(guard, effect) d_step { guard -> effect; renew_leases(); inform_buddies(); check_invariants() }
 
 /* ---- The lease ---- */
 
@@ -135,6 +146,48 @@ inline renew_leases() {
     :: else
     fi
   }
+}
+
+/* The lease of f now lasts as long as that of s, so it is older only than what both precede. */
+inline grant_lease(s, f) {
+  shard[f].has_lease = true;
+  for (j : 0 .. SHARD_COUNT - 1) {
+    if
+    :: shard[j].older_leases & BIT(s) -> shard[j].older_leases = shard[j].older_leases | is_new << f
+    :: else -> shard[j].older_leases = shard[j].older_leases & ~BIT(f)
+    fi
+  }
+}
+
+/* Likewise, the worst case is that grants and commits reach a buddy at once. A grant that arrives
+ * later ends no later, because it runs from the buddy's request. */
+inline inform_buddies() {
+  for (i : 0 .. SHARD_COUNT - 1) {
+    peer = shard[i].view.buddy;
+    if
+    :: IS_OWNER(i) && FOLLOWS(peer, i) && shard[peer].table_epoch == shard[i].view.epoch ->
+       if
+       :: shard[peer].port == APPLIED && shard[i].port == ACTIVE &&
+          shard[peer].flow == shard[i].flow -> shard[peer].port = ACTIVE
+       :: else
+       fi;
+       if
+       :: !HAS_ACK(i, peer) && RULE(GRANT_IN_LOG_ORDER)
+       :: else ->
+          if
+          :: !RULE(GRANT_ENDS_WITH_LEASE) -> set_lease(peer, true)
+          :: RULE(GRANT_ENDS_WITH_LEASE) && shard[i].has_lease ->
+             is_new = !shard[peer].has_lease; grant_lease(i, peer)
+          :: else
+          fi
+       fi
+    :: else
+    fi
+  }
+  if
+  :: !RULE(STORE_GRANTS_NOTHING) && !IS_GONE(record.buddy) -> set_lease(record.buddy, true)
+  :: else
+  fi
 }
 
 /* ---- The session table ---- */
@@ -182,7 +235,8 @@ inline copy_table(s, f) {
   if
   :: shard[s].port == DELETING -> start_quarantine(f)
   :: else ->
-     shard[f].port = (shard[s].flow != 0 -> ACTIVE : shard[s].port);
+     shard[f].port =
+       (shard[s].port == CREATING || shard[s].port == UNCONFIRMED -> APPLIED : shard[s].port);
      shard[f].flow = shard[s].flow;
      shard[f].older_leases = shard[s].older_leases
   fi
@@ -270,7 +324,6 @@ inline step_down(s) {
   :: else
   fi;
   shard[s].acks = 0;
-  set_lease(s, false);
   if
   :: !RULE(KEEP_TABLE) ||
      (shard[s].port == CREATING && !RULE(KEEP_UNACKED_CREATE)) ||
@@ -292,6 +345,8 @@ inline read_record(s) {
   shard[s].view.revision = record.revision; shard[s].view.epoch = record.epoch;
   shard[s].view.owner = record.owner; shard[s].view.buddy = record.buddy;
   serving_epoch = (IS_OWNER(s) -> record.epoch : serving_epoch);
+  /* The other replica has it too: as the previous owner, it logged it. */
+  shard[s].port = (IS_OWNER(s) && shard[s].port == APPLIED -> ACTIVE : shard[s].port);
   drop_learner(s)
 }
 
@@ -299,7 +354,7 @@ active proctype Etcd() {
 end:
   do
   /* A takeover or a handoff, at any moment and for no reason. */
-  :: ACTION(IS_WRITABLE && record.buddy != NOBODY, apply_swap())
+  :: ACTION(IS_WRITABLE && MAY_SWAP && record.buddy != NOBODY, apply_swap())
   :: ACTION(IS_WRITABLE && proposed_buddy != NOBODY, record.buddy = proposed_buddy; write_record())
   /* The write that an owner forces after a timeout, which overtakes its proposal. */
   :: ACTION(IS_WRITABLE && proposed_buddy != NOBODY, write_record())
@@ -337,6 +392,7 @@ end:
   /* Learning of a change, and recovering from the loss of both replicas. */
   :: ACTION(SELF.view.revision < record.revision && (IS_OWNER(ID) || record.owner == ID),
             read_record(ID))
-  :: ACTION(IS_WRITABLE && ID == 2 && record.owner < 2 && record.buddy < 2, apply_reset(ID))
+  :: ACTION(IS_WRITABLE && MAY_SWAP && ID == 2 && record.owner < 2 && record.buddy < 2,
+            apply_reset(ID))
   od
 }
