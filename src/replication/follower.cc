@@ -91,8 +91,11 @@ void Follower::HandleRelease(store::ReplicaId sender, const Release& release) {
 }
 
 // The owner proposes a learner only on the condition that the store has the record last offered.
+// After a write that changes no replica, it offers that record or releases the stream.
 bool Follower::MayBecomeRecorded() const {
-  return !IsNewer(records_.record(), last_offered_record_);
+  const store::SliceRecord& record = records_.record();
+  return !IsNewer(record, last_offered_record_) ||
+         (stream_ && !record.removed && record.buddy == last_offered_record_.buddy);
 }
 
 void Follower::DiscardTable() {

@@ -200,5 +200,18 @@ TEST_F(HandoffTest, RemovedSliceLeavesNoReplica) {
   }
 }
 
+using SlowSnapshotTest = ReplicaFixture<3>;
+
+TEST_F(SlowSnapshotTest, LearnerKeepsItsSnapshotWhileTheOwnerRewritesTheRecord) {
+  InsertKeys(kShardA, 60'000);
+  RunFor(1s);
+  SetMessageFilter([](int, int, const Message&) { return std::vector<Duration>{30ms}; });
+  CrashShard(kShardA);
+  const uint64_t generation = GetStoredRecord().generation;
+  ASSERT_TRUE(RunUntilProtected(kShardB, kShardC, 20s));
+  EXPECT_GE(GetStoredRecord().generation, generation + 4);  // The swap, rewrites, the replacement.
+  EXPECT_EQ(GetContext(kShardB).counters.Get(Counter::kSnapshotStarted), 1);
+}
+
 }  // namespace
 }  // namespace shardnat::replication
