@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "absl/strings/match.h"
 #include "base/status.h"
 
 namespace shardnat::cluster {
@@ -23,6 +24,14 @@ absl::Status CheckRange(std::string_view name, int value, int minimum, int maxim
 }
 
 }  // namespace
+
+bool ClusterOptions::IsRouted() const {
+  bool is_routed = false;
+  for (const std::string& setting : settings) {
+    if (setting.starts_with("data_path=")) is_routed = absl::StrContains(setting, "routed");
+  }
+  return is_routed;
+}
 
 absl::Status ValidateClusterOptions(const ClusterOptions& options) {
   if (options.shard_count == 1) {

@@ -13,6 +13,7 @@ namespace shardnat::cluster {
 inline constexpr Ipv4Prefix kUnderlayPrefix{Ipv4Address::FromOctets(100, 64, 0, 0), 16};
 inline constexpr Ipv4Prefix kPublicPrefix{Ipv4Address::FromOctets(198, 18, 0, 0), 16};
 inline constexpr Ipv4Prefix kServerPrefix{Ipv4Address::FromOctets(203, 0, 113, 0), 24};
+inline constexpr Ipv4Address kFirstServerAddress{kServerPrefix.base.value + 1};
 
 struct ClusterOptions {
   int shard_count = 4;
@@ -31,6 +32,9 @@ struct ClusterOptions {
   std::vector<std::string> settings;
   // At creation, `settings` may also name this many shards that will be started later.
   int spare_shard_count = 0;
+
+  // Whether `settings` select the routed data path for all nodes.
+  bool IsRouted() const;
 };
 
 absl::Status ValidateClusterOptions(const ClusterOptions& options);

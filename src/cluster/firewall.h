@@ -26,13 +26,14 @@ struct Link {
   PortRange destination_ports;
 };
 
-// Drops the packets of `links` at their destinations, so that a sender sees no error.
+// Drops the packets of `links` on the bridge or at their destinations, so that a sender sees no
+// error.
 absl::Status InstallCut(const Manifest& manifest, CutId cut, std::span<const Link> links);
 // `cut` must be in manifest.cuts.
 absl::Status RemoveCut(const Manifest& manifest, CutId cut);
 
 // Drops every packet to and from `machine`.
-absl::Status IsolateMachine(const Machine& machine);
-absl::Status EndIsolation(const Machine& machine);
+absl::Status IsolateMachine(const Manifest& manifest, const Machine& machine);
+absl::Status EndIsolation(const Manifest& manifest, const Machine& machine);
 
 }  // namespace shardnat::cluster

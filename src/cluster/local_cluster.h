@@ -39,7 +39,8 @@ class LocalCluster {
   // Starts one more shard, which takes no traffic before ShardAction::kAdd.
   absl::StatusOr<ShardId> StartSpareShard() const;
 
-  // SIGKILL. If `is_silent`, the machine sends and receives nothing until StartNode().
+  // SIGKILL. If `is_silent`, the whole machine is lost: its other processes and its XDP program
+  // end too, and it sends and receives nothing until StartNode().
   absl::Status CrashNode(std::string_view name, bool is_silent = true) const;
   // SIGTERM; returns once the process has exited.
   absl::Status StopNode(std::string_view name) const;
@@ -48,7 +49,7 @@ class LocalCluster {
   // Starts a node that is not running. `settings` ("KEY=VALUE") apply to this run only.
   absl::Status StartNode(std::string_view name, std::span<const std::string> settings = {}) const;
 
-  // Drops the packets of `links` in the receiver's kernel. Cuts add up, and may overlap.
+  // Drops the packets of `links` in the kernel. Cuts add up, and may overlap.
   absl::StatusOr<CutId> CutLinks(std::span<const Link> links) const;
   absl::Status RestoreLinks(CutId cut) const;
   absl::Status RestoreAllLinks() const;

@@ -36,16 +36,19 @@ void ReadManifestFields(const nlohmann::json& json, Manifest& manifest) {
   json.at("cuts").get_to(manifest.cuts);
   json.at("next_cut_number").get_to(manifest.next_cut_number);
   for (const nlohmann::json& entry : json.at("machines")) {
-    manifest.AddMachine(entry.at("kind"), entry.at("name").get<std::string>()).process = {
-        entry.at("pid"), entry.at("start_ticks")};
+    Machine& machine = manifest.AddMachine(entry.at("kind"), entry.at("name").get<std::string>());
+    machine.process = {entry.at("pid"), entry.at("start_ticks")};
+    machine.routing_daemon = {entry.value("bird_pid", 0),
+                              entry.value("bird_start_ticks", uint64_t{0})};
   }
 }
 
 // Returns text such as "etcd-0, shard-0 to shard-3".
 std::string DescribeNodes(const Manifest& manifest) {
   std::vector<std::string> ranges;
-  for (const MachineKind kind : {MachineKind::kShard, MachineKind::kHost, MachineKind::kRouter,
-                                 MachineKind::kEtcd, MachineKind::kUpstream}) {
+  for (const MachineKind kind :
+       {MachineKind::kShard, MachineKind::kHost, MachineKind::kRouter, MachineKind::kEtcd,
+        MachineKind::kUpstream, MachineKind::kBorder}) {
     const std::vector<Machine> machines = manifest.GetMachines(kind);
     if (machines.empty()) continue;
     ranges.push_back(machines.front().name);
@@ -58,8 +61,13 @@ std::string DescribeNodes(const Manifest& manifest) {
 
 std::string_view GetName(MachineKind kind) {
   constexpr std::array kNames = {"operator", "etcd",     "router", "shard",
-                                 "host",     "upstream", "guest"};
+                                 "host",     "upstream", "guest",  "border"};
   return kNames.at(ToNumber(kind));
+}
+
+std::string Machine::GetMacAddress() const {
+  const uint32_t number = GetUnderlayNumber();
+  return fmt::format("02:00:00:00:{:02x}:{:02x}", number >> 8, number & 0xff);
 }
 
 Machine& Manifest::AddMachine(MachineKind kind, std::string_view name) {
@@ -135,7 +143,8 @@ Manifest CreateManifest(const std::filesystem::path& state_directory,
   add_machines(MachineKind::kRouter, options.router_count);
   add_machines(MachineKind::kShard, options.shard_count);
   add_machines(MachineKind::kHost, options.host_count);
-  add_machines(MachineKind::kUpstream, options.host_count > 0 ? 1 : 0);
+  add_machines(options.IsRouted() ? MachineKind::kBorder : MachineKind::kUpstream,
+               options.host_count > 0 ? 1 : 0);
   return manifest;
 }
 
@@ -177,7 +186,9 @@ absl::Status SaveManifest(const Manifest& manifest) {
     json["machines"].push_back({{"name", machine.name},
                                 {"kind", machine.kind},
                                 {"pid", machine.process.pid},
-                                {"start_ticks", machine.process.start_ticks}});
+                                {"start_ticks", machine.process.start_ticks},
+                                {"bird_pid", machine.routing_daemon.pid},
+                                {"bird_start_ticks", machine.routing_daemon.start_ticks}});
   }
   return os::WriteFileAtomically(GetManifestPath(manifest.state_directory),
                                  admin::FormatJson(json, 2));

@@ -19,7 +19,7 @@ inline constexpr uint16_t kFabricPort = 7400;  // The base UDP port of every nod
 inline constexpr uint16_t kAdminPort = 7399;
 inline constexpr uint16_t kEtcdClientPort = 2379;
 inline constexpr uint16_t kEtcdPeerPort = 2380;
-// The namespace of the servers. Its only device is a TUN device of the upstream peer.
+// The namespace of the servers. Its only device leads to the upstream peer or the border router.
 inline constexpr std::string_view kInternetName = "internet";
 
 enum class MachineKind : uint8_t {
@@ -30,6 +30,7 @@ enum class MachineKind : uint8_t {
   kHost,
   kUpstream,  // Connects the namespace `internet` to the routers.
   kGuest,     // Runs no process of the cluster's.
+  kBorder,    // Takes the place of kUpstream on the routed data path. Its node is BIRD.
 };
 std::string_view GetName(MachineKind kind);
 
@@ -41,14 +42,20 @@ struct Machine {
   Ipv4Address address;
   std::filesystem::path network_namespace;  // Its underlay device is eth0.
   os::ProcessIdentity process;              // The latest run of its node.
+  os::ProcessIdentity routing_daemon;       // The latest run of BIRD on a router.
 
+  uint32_t GetUnderlayNumber() const { return address.value - kUnderlayPrefix.base.value; }
+  std::string GetMacAddress() const;
   Endpoint GetFabricEndpoint() const { return {address, kFabricPort}; }
   std::string GetUrl(uint16_t port) const { return "http://" + ToString(Endpoint{address, port}); }
   bool HasDerivedKeys() const {
     return kind == MachineKind::kHost || kind == MachineKind::kUpstream;
   }
   bool RunsNode() const { return kind != MachineKind::kOperator && kind != MachineKind::kGuest; }
-  bool RunsShardnat() const { return RunsNode() && kind != MachineKind::kEtcd; }
+  bool RunsShardnat() const {
+    return RunsNode() && kind != MachineKind::kEtcd && kind != MachineKind::kBorder;
+  }
+  bool CanRunXdp() const { return kind == MachineKind::kShard || kind == MachineKind::kRouter; }
 };
 
 // A network namespace whose only device is a TUN device of a host agent.
@@ -78,6 +85,7 @@ struct Manifest {
   absl::StatusOr<Machine> FindMachine(std::string_view name) const;
   std::vector<Machine> GetMachines(MachineKind kind) const;
   std::vector<Vm> GetVms() const;
+  bool HasBorderRouter() const { return !GetMachines(MachineKind::kBorder).empty(); }
 
   std::vector<std::filesystem::path> GetNamespaces() const;
   std::filesystem::path GetNamespacePath(std::string_view name) const;

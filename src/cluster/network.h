@@ -1,7 +1,8 @@
 #pragma once
 
 // The namespaces of a local cluster and the underlay between them: one macvlan device per machine,
-// in bridge mode, on a parent device in the operator's namespace.
+// in bridge mode, on a parent device in the operator's namespace. The routed data path has the
+// underlay of bridge.h instead.
 
 #include "absl/status/status.h"
 #include "cluster/manifest.h"
@@ -13,9 +14,12 @@ absl::Status CreateNetwork(const Manifest& manifest);
 // Adds the last machine of `manifest` to the network of the others.
 absl::Status ConnectLastMachine(const Manifest& manifest);
 
-// Gives an address to the upstream peer's device, which must exist. dnsmasq closes connections that
+// Gives an address to the device of `internet`, which must exist. dnsmasq closes connections that
 // arrive on a device without one.
 absl::Status ConfigureInternetDevice(const Manifest& manifest);
+
+// Kills the machine's processes, and removes the XDP program and the routes that outlive them.
+absl::Status ResetMachine(const Machine& machine);
 
 // Kills the processes in the namespaces, except for the caller, and removes the namespaces. Also
 // works on a network that exists only in part.

@@ -68,6 +68,9 @@ toml::table MakeNodeTable(const Manifest& manifest, const Machine& machine) {
   if (machine.kind == MachineKind::kRouter) {
     table.insert("blocked_destinations", toml::array{ToString(kUnderlayPrefix)});
     table.insert("block_private_destinations", false);
+    if (manifest.HasBorderRouter()) {
+      table.insert("uplink", toml::table{{"device", "shardnat0"}, {"route_propagation", "500ms"}});
+    }
     return table;
   }
   table.insert("listen", ToString(machine.GetFabricEndpoint()));

@@ -5,6 +5,7 @@
 #include "absl/strings/ascii.h"
 #include "admin/client.h"
 #include "base/status.h"
+#include "cluster/border_router.h"
 #include "cluster/node_settings.h"
 #include "config/node_config.h"
 #include "os/polling.h"
@@ -63,6 +64,14 @@ std::vector<std::string> GetNodeArguments(const Manifest& manifest, const Machin
 
 absl::Status StartNodeProcess(const Manifest& manifest, Machine& machine,
                               std::span<const std::string> settings) {
+  if (machine.kind == MachineKind::kBorder) {
+    ASSIGN_OR_RETURN(machine.process, StartBird(manifest, machine));
+    return absl::OkStatus();
+  }
+  if (machine.kind == MachineKind::kRouter && manifest.HasBorderRouter() &&
+      !os::IsAlive(machine.routing_daemon)) {
+    ASSIGN_OR_RETURN(machine.routing_daemon, StartBird(manifest, machine));
+  }
   const os::Command command{machine.kind == MachineKind::kEtcd
                                 ? GetEtcdArguments(manifest, machine)
                                 : GetNodeArguments(manifest, machine, settings),
@@ -84,7 +93,7 @@ absl::Status CheckNodeIsAlive(const Manifest& manifest, const Machine& machine) 
 }
 
 absl::Status WaitForNodeStart(const Manifest& manifest, const Machine& machine) {
-  if (machine.kind == MachineKind::kEtcd) return absl::OkStatus();
+  if (!machine.RunsShardnat()) return absl::OkStatus();
   const absl::Status status = os::RetryWhileUnavailable(kStartTimeout, kPollInterval, [&] {
     RETURN_IF_ERROR(CheckNodeIsAlive(manifest, machine));
     return admin::SendRequest(manifest.GetAdminSocketPath(machine), {}, {"/v1/status"}).status();

@@ -9,7 +9,7 @@
 namespace shardnat::cluster {
 
 // Starts the node of `machine` and stores its identity in machine.process. `settings` follow those
-// of the cluster.
+// of the cluster. Also starts the BIRD of a router, unless it is running.
 absl::Status StartNodeProcess(const Manifest& manifest, Machine& machine,
                               std::span<const std::string> settings = {});
 
@@ -17,7 +17,7 @@ absl::Status StartNodeProcess(const Manifest& manifest, Machine& machine,
 absl::Status CheckNodeIsAlive(const Manifest& manifest, const Machine& machine);
 
 // Waits a few seconds for the node's admin API, and fails only if the node exits: a shard does not
-// answer before it has reached etcd, which may be down. Returns at once for etcd itself.
+// answer before it has reached etcd, which may be down. Returns at once for etcd and BIRD.
 absl::Status WaitForNodeStart(const Manifest& manifest, const Machine& machine);
 
 }  // namespace shardnat::cluster

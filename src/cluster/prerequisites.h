@@ -1,6 +1,7 @@
 #pragma once
 
 #include "absl/status/status.h"
+#include "cluster/cluster_options.h"
 
 namespace shardnat::cluster {
 
@@ -8,6 +9,6 @@ namespace shardnat::cluster {
 absl::Status CheckUserIsRoot();
 
 // Returns an error that says what this machine or user lacks to run a local cluster.
-absl::Status CheckPrerequisites();
+absl::Status CheckPrerequisites(const ClusterOptions& options);
 
 }  // namespace shardnat::cluster

@@ -1,6 +1,7 @@
 #include "cluster/startup.h"
 
 #include "base/status.h"
+#include "cluster/border_router.h"
 #include "cluster/network.h"
 #include "cluster/node_files.h"
 #include "cluster/node_process.h"
@@ -47,13 +48,15 @@ absl::Status CheckNodesHaveStarted(const ClusterStatus& status) {
   return absl::OkStatus();
 }
 
-absl::Status CheckReadiness(const ClusterStatus& status) {
+absl::Status CheckReadiness(const Manifest& manifest, const ClusterStatus& status) {
   RETURN_IF_ERROR(status.CheckHealth());
   RETURN_IF_ERROR(operations::CheckMapPropagation(status));
   for (const operations::NodeStatus* node : status.GetNodes()) {
     if (!node->IsReady()) return absl::UnavailableError(node->name + " is not ready");
   }
+  std::vector<Ipv4Prefix> prefixes;
   for (const operations::SliceStatus& slice : status.slices) {
+    prefixes.push_back(slice.prefix);
     if (slice.owner != slice.native_shard || !slice.report.at("learner").is_null()) {
       return absl::UnavailableError(ToString(slice.prefix) + " is changing its replicas");
     }
@@ -63,7 +66,7 @@ absl::Status CheckReadiness(const ClusterStatus& status) {
       return absl::UnavailableError(router.name + " lacks routes");
     }
   }
-  return absl::OkStatus();
+  return CheckBorderRoutes(manifest, prefixes);
 }
 
 absl::Status AttachVms(const Manifest& manifest, operations::OperatorClient& client) {
@@ -89,7 +92,7 @@ absl::Status StartCluster(Manifest& manifest, const std::function<bool()>& is_ca
   RETURN_IF_ERROR(SaveManifest(manifest));
 
   ASSIGN_OR_RETURN(const auto client, operations::OperatorClient::Open(manifest.state_directory));
-  const auto wait_until = [&](absl::Status (*check_status)(const ClusterStatus&)) {
+  const auto wait_until = [&](const auto& check_status) {
     return os::RetryWhileUnavailable(kStepTimeout, kPollInterval, [&] {
       if (is_cancelled()) return absl::CancelledError("interrupted");
       for (const Machine& machine : manifest.machines) {
@@ -101,7 +104,7 @@ absl::Status StartCluster(Manifest& manifest, const std::function<bool()>& is_ca
   RETURN_IF_ERROR(wait_until(CheckNodesHaveStarted));
   RETURN_IF_ERROR(AddShards(*client, shards));
   RETURN_IF_ERROR(AttachVms(manifest, *client));
-  RETURN_IF_ERROR(wait_until(CheckReadiness));
+  RETURN_IF_ERROR(wait_until(std::bind_front(CheckReadiness, std::cref(manifest))));
   return ConfigureInternetDevice(manifest);
 }
 

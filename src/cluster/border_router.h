@@ -1,0 +1,22 @@
+#pragma once
+
+// The machine between the underlay and the namespace `internet`. It is the shards' default gateway,
+// and learns the public prefixes from the routers by BGP, as in docs/deployment.md.
+
+#include <span>
+
+#include "absl/status/statusor.h"
+#include "cluster/manifest.h"
+
+namespace shardnat::cluster {
+
+// Links `border` to `internet`, and makes it and the routers forward.
+absl::Status ConnectBorderRouter(const Manifest& manifest, const Machine& border);
+
+// Writes the configuration of BIRD on `machine`, a router or the border router, and starts it.
+absl::StatusOr<os::ProcessIdentity> StartBird(const Manifest& manifest, const Machine& machine);
+
+// Returns kUnavailable unless the border router, if any, spreads `prefixes` over all routers.
+absl::Status CheckBorderRoutes(const Manifest& manifest, std::span<const Ipv4Prefix> prefixes);
+
+}  // namespace shardnat::cluster
