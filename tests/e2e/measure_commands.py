@@ -32,14 +32,14 @@ def measure_status(cluster: Cluster) -> None:
     for _ in range(RUN_COUNT):
         time_command(cluster, "one of them paused", "status")
     with open_page(cluster) as page:
-        page.wait_for_text("#failed-nodes", "shard-7 down")
+        page.wait_for_text("#summary", "shard-7 down")
         for _ in range(RUN_COUNT):
             cluster.pause_node("shard-20")
             start_time = time.monotonic()
-            page.wait_for_text("#failed-nodes", "shard-20 down")
+            page.wait_for_text("#summary", "shard-20 down")
             print(f"the page shows a second pause after {time.monotonic() - start_time:.2f} s")
             cluster.resume_node("shard-20")
-            wait_until(lambda: "shard-20" not in page.get_text("#failed-nodes"), "it is up again")
+            wait_until(lambda: "shard-20" not in page.get_text("#summary"), "it is up again")
         print("requests for a sample, in ms:", page.browser.execute_script(
             "return performance.getEntriesByName(location.href + 'overview')"
             ".map(entry => Math.round(entry.duration))"))
