@@ -59,7 +59,7 @@ constexpr auto kNodeRules = std::to_array<NodeRule>({
     {"router_down", "router-", kWarning, CheckDown, "down", "traffic depends on other routers"},
     {"upstream_down", "upstream-", kWarning, CheckDown, "down", "no traffic passes there"},
     {"host_not_ready", "host-", kCritical, CheckNotReady,
-     "no ready router, no map or an unconfirmed attachment", "VMs there have no egress"},
+     "no ready router, no map or an unconfirmed attachment", "VMs there may have no egress"},
     {"shard_not_ready", "shard-", kWarning, CheckNotReady, "no working link to a router",
      "slices cannot be served there"},
     {"router_not_ready", "router-", kWarning, CheckNotReady,
@@ -135,7 +135,7 @@ void DetectMissingEgress(const ClusterStatus& status, Problems& problems) {
   if (status.routers.empty() || std::ranges::any_of(status.routers, has_egress)) return;
   Problem problem{.severity = kCritical, .kind = "no_egress"};
   for (const NodeStatus& router : status.routers) problem.nodes.insert(router.name);
-  problem.message = fmt::format("No packet can pass: no router ({}) is ready and has an uplink",
+  problem.message = fmt::format("{}: none is ready and has an uplink, so all traffic may stop",
                                 FormatNodeNames(problem.nodes));
   problems.push_back(std::move(problem));
 }
