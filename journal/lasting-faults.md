@@ -38,6 +38,9 @@ after 500 ms, which is also how a data path without routers must treat a dead up
 For the second cycle, a growing delay between takeovers is simpler. But it never ends the flapping, and after an hour it delays the
 takeover from a real crash by an hour. A deposed owner cannot tell that crash from the partition; only etcd can.
 
+The rewrites at first broke large slices. A learner took any newer record for its dismissal, so a snapshot that needed over a second never
+finished. The seeds have small tables and passed; a load run with 300,000 connections showed it. A learner now stays while the buddy is unchanged.
+
 ## Why no session expired
 
 A takeover by a buddy whose table may lag restarts every idle timer, and a deposed owner lags until its new snapshot is complete.

@@ -1,5 +1,6 @@
 #include "sim/seeds/lasting_faults.h"
 
+#include "replication/failure_detector.h"
 #include "sim/draw.h"
 #include "store/queries.h"
 
@@ -73,9 +74,11 @@ void CheckOwnersSettleUnderCutLinks(Simulation& simulation) {
     if (DrawBool(random, store_probability)) CutLink(simulation, random, shard, kStore);
   }
 
-  // Longer than the slowest cycle of a takeover and a failback.
+  // Longer than the slowest takeover, and than the slowest cycle of a takeover and a failback.
   const replication::Settings& settings = cluster.options().shard.replication;
-  const Duration period = settings.max_hold_down + settings.lease + settings.announcement_grace;
+  const Duration period =
+      std::max(settings.max_hold_down + settings.lease, replication::kLivenessProofTimeout) +
+      settings.announcement_grace;
   simulation.RunFor(period);
   const uint64_t takeover_count = cluster.GetCounter(kAllShards, "shard.takeover");
   const store::ClusterStatePointer settled_state = simulation.store().state();
