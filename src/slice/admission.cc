@@ -153,10 +153,14 @@ bool Admission::RetryFrontPacket(Time now, TenantId tenant) {
     quotas_.RecordWaitingCountChange(tenant);
     return false;
   }
-  if (!TakePacedTurn(now, *front)) return false;
+  // In a queue that lasts as long as its packets, only the newest have time left for a commit.
+  const bool is_front_near_timeout =
+      front->packet.header.history.IsExpired(now, context_.settings.first_packet_timeout * 7 / 8);
+  const QueueEnd end = !obstacle && is_front_near_timeout ? QueueEnd::kBack : QueueEnd::kFront;
+  if (end == QueueEnd::kFront && !TakePacedTurn(now, *front)) return false;
   is_retrying_ = true;
-  queues_.PopPacket(front->key,
-                    [&](TransitPacket& packet) { processor_.ProcessPacket(now, packet); });
+  queues_.PopPacket(
+      front->key, [&](TransitPacket& packet) { processor_.ProcessPacket(now, packet); }, end);
   is_retrying_ = false;
   quotas_.RecordWaitingCountChange(tenant);
   return true;

@@ -9,6 +9,8 @@ namespace shardnat::slice {
 namespace {
 
 constexpr int kMaxResumedPacketsPerPoll = 512;
+// For the links from the shard to the uplink, with the rounding of their ages.
+constexpr Duration kLastLinksAllowance = 20ms;
 
 // Not for kAdmission, whose reason varies.
 Refusal GetRefusalReason(WaitCause cause) {
@@ -48,6 +50,12 @@ void PacketPath::HandleSessionConfirmed(Time now, nat::Session& session) {
   }
   queues_.PopAllPackets(key, [&](TransitPacket& packet) {
     if (!packet.IsOutbound()) return ProcessInbound(now, packet);
+    // If it expired on one of its last links, nothing would count it as refused.
+    const Duration max_age = context_.settings.first_packet_timeout - kLastLinksAllowance;
+    if (packet.CanOpenSession() && packet.header.history.IsExpired(now, max_age) &&
+        IsTimeoutARefusal(key, packet)) {
+      return emitter_.AbandonPacket(now, packet, Refusal::kBuddyUnreachable, Drop::kWaitTimeout);
+    }
     ProcessOutbound(now, packet, &session, /*follows_commit=*/true);
   });
 }

@@ -51,7 +51,7 @@ bool WaitQueues::PushPacket(Time now, QueueKey key, const TransitPacket& packet,
   ShrinkIfSparse(queues_);
   Queue& queue = queues_[key];
   (queue.count == 0 ? queue.front : queue.back->next) = &node;
-  queue.back = &node;
+  node.previous = std::exchange(queue.back, &node);
   ++queue.count;
   if (IsSynAwaitingAdmission(node)) {
     ShrinkIfSparse(admission_syn_counts_);
@@ -70,12 +70,18 @@ const WaitingPacket* WaitQueues::GetFront(QueueKey key) const {
   return found == queues_.end() ? nullptr : found->second.front;
 }
 
-WaitQueues::Node& WaitQueues::UnlinkFront(QueueKey key) {
+WaitQueues::Node& WaitQueues::UnlinkNode(QueueKey key, QueueEnd end) {
   const auto found = queues_.find(key);
   SHARDNAT_CHECK(found != queues_.end());
   Queue& queue = found->second;
-  Node& node = *std::exchange(queue.front, queue.front->next);
-  PrefetchNode(queue.front);
+  Node& node = end == QueueEnd::kFront ? *queue.front : *queue.back;
+  if (&node == queue.front) {
+    queue.front = node.next;
+    PrefetchNode(queue.front);
+  } else {
+    queue.back = node.previous;
+    queue.back->next = nullptr;
+  }
   if (--queue.count == 0) queues_.erase(found);
   DischargeNode(node);
   return node;

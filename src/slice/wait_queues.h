@@ -36,6 +36,8 @@ struct QueueKey {
   }
 };
 
+enum class QueueEnd : uint8_t { kFront, kBack };
+
 struct WaitingPacket {
   TransitPacket packet;
   QueueKey key;
@@ -63,11 +65,11 @@ class WaitQueues {
   const WaitingPacket* GetFront(QueueKey key) const;
   const WaitingPacket* GetOldest() const { return oldest_; }
 
-  // Removes the front of the non-empty queue `key` and calls `handle(TransitPacket&)`, which may
+  // Removes one end of the non-empty queue `key` and calls `handle(TransitPacket&)`, which may
   // modify any queue.
   template <typename Handler>
-  void PopPacket(QueueKey key, Handler handle) {
-    Node& node = UnlinkFront(key);
+  void PopPacket(QueueKey key, Handler handle, QueueEnd end = QueueEnd::kFront) {
+    Node& node = UnlinkNode(key, end);
     handle(node.packet);
     FreeNode(node);
   }
@@ -87,7 +89,8 @@ class WaitQueues {
 
   struct Node : WaitingPacket {
     absl::InlinedVector<uint8_t, kInlineByteCount> bytes;
-    Node* next = nullptr;  // In its queue, or in the free list.
+    Node* next = nullptr;      // In its queue, or in the free list.
+    Node* previous = nullptr;  // In its queue, unless it is the front.
     Node* older = nullptr;
     Node* newer = nullptr;
   };
@@ -100,7 +103,7 @@ class WaitQueues {
   static size_t GetChargedSize(const TransitPacket& packet) {
     return sizeof(Node) + packet.view.bytes.size();
   }
-  Node& UnlinkFront(QueueKey key);
+  Node& UnlinkNode(QueueKey key, QueueEnd end);
   Node* UnlinkQueue(QueueKey key);
   // Removes `node` from the age list and from the accounting.
   void DischargeNode(Node& node);
