@@ -140,3 +140,12 @@ noticed anything, so they say that it hears the router and does not avoid it. Fo
 
 Bundles now carry their age (packet-age.md), so a link that has come up again counts as avoided until one bundle arrives within 250 ms. Keeping such a link
 down would cut off a slow router that is the only one. Calling it degraded would start a hold-down after every pause.
+
+That was not enough: on a starved machine the load test still failed in 2 of 10 runs. In the one I traced, a shard had stalled for 60 ms. Its link to the fast router was then
+down for a moment, and the slow router was the only one up. With such stalls added to the scenario, three more paths to the slow router appeared:
+
+| Path | Lost first packets in a seed | Rule |
+|---|---|---|
+| The stalled shard sent its output there | 22 to 26, with the last row | A link whose bundles have expired counts as down |
+| The fast router, after its own stall, passed its frames there | 40 to 66 | A router's brief hold after losing an owner also applies if it has no backup |
+| The buddy relayed through it, because it still reported the owner | 24 to 26 | No relay over a degraded link |

@@ -6,28 +6,60 @@
 namespace shardnat::sim {
 namespace {
 
+class SuddenDelayScenario : public Scenario {
+ public:
+  explicit SuddenDelayScenario(uint64_t seed)
+      : Scenario({.seed = seed, .shard_count = 3, .host_count = 4}) {
+    RunFor(1s);
+    OpenFlows(200ms);
+  }
+
+  Network::RuleId DelayLinks() {
+    return network().ImpairMessages({{Node::Router(0)}, {kAllShards}, /*both_ways=*/true},
+                                    {.delay = 500ms, .jitter = 200ms});
+  }
+
+  // Each UDP flow sends a small packet and one that becomes a stub.
+  void OpenFlows(Duration duration) {
+    for (const Time end = now() + duration; now() < end; RunFor(5ms)) {
+      const auto index = static_cast<int>(traffic().flows().size());
+      const Flow& flow = traffic().OpenFlow({GetVm(1 + index % 2, index / 2 % 4),
+                                             packet::Protocol::kUdp,
+                                             {GetServerAddress(index), 443}});
+      traffic().SendPacket(flow, Side::kVm, /*payload_size=*/600);
+    }
+  }
+};
+
 TEST(SuddenDelayTest, SlowLinksBetweenOneRouterAndTheShardsLoseNoFirstPacket) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
-    Scenario sim({.seed = seed, .shard_count = 3, .host_count = 4});
-    sim.RunFor(1s);
-    uint32_t flow_count = 0;
-    const auto open_flows = [&](Duration duration) {
-      for (const Time end = sim.now() + duration; sim.now() < end; sim.RunFor(5ms), ++flow_count) {
-        const Flow& flow =
-            sim.traffic().OpenFlow({sim.GetVm(1 + flow_count % 2, flow_count / 2 % 4),
-                                    packet::Protocol::kUdp,
-                                    {GetServerAddress(flow_count), 443}});
-        sim.traffic().SendPacket(flow, Side::kVm, /*payload_size=*/600);
-      }
-    };
-    open_flows(200ms);
-    const Network::RuleId rule = sim.network().ImpairMessages(
-        {{Node::Router(0)}, {kAllShards}, /*both_ways=*/true}, {.delay = 500ms, .jitter = 200ms});
-    open_flows(5s);
+    SuddenDelayScenario sim(seed);
+    const Network::RuleId rule = sim.DelayLinks();
+    sim.OpenFlows(5s);
     sim.network().RemoveRule(rule);
-    open_flows(2s);
+    sim.OpenFlows(2s);
     sim.RunFor(2s);
     EXPECT_EQ(CountUndeliveredFirstPackets(sim.traffic()), 0) << "seed " << seed;
+  }
+}
+
+// After a stall, a node finds its fast links down for a moment, and only its slow links up.
+TEST(SuddenDelayTest, BriefStallOfAnyNodeMovesNoPacketToTheSlowLinks) {
+  for (const Node node : {Node::Shard(0), Node::Router(0), Node::Router(1)}) {
+    for (uint64_t seed = 1; seed <= 3; ++seed) {
+      SuddenDelayScenario sim(seed);
+      sim.DelayLinks();
+      for (const Duration stall : {50ms, 80ms, 160ms}) {
+        sim.OpenFlows(3s);
+        sim.cluster().PauseNode(node);
+        sim.OpenFlows(stall);
+        sim.cluster().ResumeNode(node);
+      }
+      sim.OpenFlows(1s);
+      sim.RunFor(2s);
+      EXPECT_EQ(CountUndeliveredFirstPackets(sim.traffic()), 0)
+          << ToString(node) << ", seed " << seed;
+    }
   }
 }
 

@@ -153,10 +153,10 @@ bool Forwarder::TryForward(Time now, const Frame& frame) {
 
 bool Forwarder::TryForwardToSlice(Time now, SliceId slice, const Frame& frame) {
   const Route* route = tables_.routes.FindRoute(slice);
+  if (route != nullptr && route->IsPaused()) return false;
   if (route == nullptr || route->next_hop == nullptr) {
     return TryPassToPeer(tables_.peer_routers.SelectLink(ToNumber(slice)), frame);
   }
-  if (route->IsPaused()) return false;
   if (congestion_.ShouldShed(*route->next_hop, frame)) {
     return DropFrame(RouterDrop::kShardCongested);
   }

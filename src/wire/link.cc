@@ -231,7 +231,8 @@ bool Link::IsLosingPackets() const {
 }
 
 LinkHealth Link::ComputeHealth() const {
-  if (!is_up_) return LinkHealth::kDown;
+  // Packets would expire on a link whose bundles do, so waiting for another link is better.
+  if (!is_up_ || is_last_bundle_stale_) return LinkHealth::kDown;
   if (is_degraded_) return LinkHealth::kDegraded;
   if (IsAvoidedByPeer()) return LinkHealth::kAvoidedByPeer;
   return is_held_down_ ? LinkHealth::kHeldDown : LinkHealth::kHealthy;

@@ -39,8 +39,8 @@ void Link::ReceiveBundle(const Datagram& datagram, const BundleHeader& header) {
   const Time open_time = GetOpenTime(header, ack);
   is_recovery_late_ =
       (is_recovery_late_ || (!is_up_ && has_failed_)) && quality_.IsLate(context_.now - open_time);
-  UpdateState();
   is_last_bundle_stale_ = open_time <= context_.now - context_.config.settings.max_packet_age;
+  UpdateState();
   DeliverFrames(message.subspan(sizeof(BundleHeader)), *counter, open_time);
 }
 

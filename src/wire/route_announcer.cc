@@ -53,7 +53,9 @@ bool RouteAnnouncer::IsRouted(SliceId slice, Epoch epoch) const {
 
 Link* RouteAnnouncer::FindRoutingLink(SliceId slice, Epoch epoch) const {
   if (!IsRouted(slice, epoch)) return nullptr;
-  return routers_.FindLiveLink(ToRouterWorkerId(GetSummary(slice).routing_workers.at(epoch)));
+  Link* link = routers_.FindLiveLink(ToRouterWorkerId(GetSummary(slice).routing_workers.at(epoch)));
+  // A slow router still reports an owner that the others have lost, and packets would expire there.
+  return link != nullptr && link->GetHealth() > LinkHealth::kDegraded ? link : nullptr;
 }
 
 size_t RouteAnnouncer::GetHealthyLinkCount() const {

@@ -62,7 +62,8 @@ void RouterLinks::HandleLinkChange(Link& link) {
   }
   for (Link* router : links_) {
     if (!router->IsUp()) continue;
-    router->SetSignal(LinkSignal::kAvoid, router->GetHealth() < group_.GetRequiredHealth());
+    router->SetSignal(LinkSignal::kAvoid, group_.SelectLink(0) != nullptr &&
+                                              router->GetHealth() < group_.GetRequiredHealth());
   }
 }
 
