@@ -32,7 +32,8 @@ because a stateful firewall in the VM may reject others.
   The first design consumed that ACK and marked the session as verified, which would have kept every connection that the VM
   had closed. Probing again every 30 s would have kept the socket in TIME-WAIT for ever. The ACK is therefore translated like any packet.
   Only one side is in TIME-WAIT, so the server answers with a RST, at exactly the number that the ACK has just taught the tracker.
-  A second probe 130 s later covers a server that stays silent.
+  A second probe 130 s later covers a server that stays silent. An audit found that case after simultaneous closes, which leave both sides in TIME-WAIT:
+  two sessions remained after 85 s, because each of ten further owners probed them and so restarted both timers. No harmless segment tells TIME-WAIT from an open connection.
 - **The VM's RST is not translated.** A NAT inside the VM, such as Docker's, can hand a segment that it finds invalid to the VM's own stack, which has no such socket.
   That RST could have the number that the server accepts. It only starts the closed timeout, and any later segment cancels that.
 - **An ordinary packet verifies nothing.** The failed owner may have seen the first FIN, and the new one the second FIN and the last ACK.

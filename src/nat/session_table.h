@@ -162,8 +162,6 @@ class SessionTable : public SessionStore {
   void LogUpdate(Time now, const Session& session);
   // Logs a bounded number of checkpoints. Returns whether none remains.
   bool LogCheckpoints(Time now);
-  // No packet is held for its checkpoint.
-  static Time GetOldestUnloggedPacketTime() { return kNever; }
   // Calls `send_probe` for a few connections that may have closed unnoticed. Call it after Poll().
   // Returns the time of the next call.
   Time SendProbes(Time now, ProbeSender send_probe);

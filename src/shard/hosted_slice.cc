@@ -28,6 +28,7 @@ HostedSlice::HostedSlice(WorkerContext& context, const store::SliceRecord& recor
              std::move(random), context.now, output_, context.flow_events),
       replica_(context.now, context.replicas, record, slice_) {
   slice_.SetOutageHistory(context.outages);
+  slice_.SetDetachHistory(context.vms.detaches());
   PassClusterStateToSlice();
 }
 

@@ -207,7 +207,9 @@ Time ShardWorker::Poll(Time now, InputState input_state) {
   context_.links.RunTimers(now, input_state);
   outage_detector_.Poll(now);
 
-  Time deadline = kNever;
+  Time deadline = context_.vms.detaches().Poll(now, [&](VmId vm) {
+    for (const auto& [id, slice] : slices_) slice->slice().HandleDetach(vm);
+  });
   Time oldest_held_arrival = kNever;
   for (auto entry = slices_.begin(); entry != slices_.end();) {
     HostedSlice& slice = *entry->second;

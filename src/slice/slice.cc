@@ -86,6 +86,10 @@ Time Slice::Poll(Time now, InputState input_state) {
        PopulateStagingMemory(now)});
 }
 
+void Slice::HandleDetach(VmId vm) {
+  if (packet_path_) table_->sessions().HandleDetach(vm);
+}
+
 void Slice::ReportSynchronized(Time now) { table_->sessions().ReportSynchronized(now); }
 
 void Slice::HandleFrames(Time now, std::span<const wire::Frame> frames) {
@@ -96,8 +100,7 @@ void Slice::HandleFrames(Time now, std::span<const wire::Frame> frames) {
 Time Slice::GetOldestHeldArrival() const {
   if (!packet_path_) return kNever;
   const WaitingPacket* oldest = packet_path_->queues().GetOldest();
-  return std::min(oldest == nullptr ? kNever : oldest->start_time,
-                  table_->sessions().GetOldestUnloggedPacketTime());
+  return oldest == nullptr ? kNever : oldest->start_time;
 }
 
 uint32_t Slice::GetSessionCount() const { return table_->sessions().GetSessionCount(); }
@@ -172,6 +175,7 @@ FlowTrace Slice::TraceFlow(Time now, const packet::FlowKey& flow) const {
 void Slice::StartOwning(Time now, Epoch epoch, replication::OwnershipCause cause,
                         replication::Log& log) {
   if (outages_ != nullptr) table_->sessions().SetOutageHistory(*outages_);
+  if (detaches_ != nullptr) table_->sessions().SetDetachHistory(*detaches_);
   packet_path_ = std::make_unique<PacketPath>(now, epoch, cause, context_, *table_, log);
   if (cause == replication::OwnershipCause::kReset) table_->sessions().QuarantineAllPorts(now);
   ApplyTimeoutPolicy();

@@ -41,6 +41,9 @@ class Slice final : public replication::ReplicatedState {
   Time Poll(Time now, InputState input_state);
   // Must precede StartOwning(). `outages` must outlive the slice.
   void SetOutageHistory(const nat::OutageHistory& outages) { outages_ = &outages; }
+  void SetDetachHistory(const nat::DetachHistory& detaches) { detaches_ = &detaches; }  // Likewise.
+  // See nat::SessionTable::HandleDetach().
+  void HandleDetach(VmId vm);
   // See nat::SessionTable::ReportSynchronized().
   void ReportSynchronized(Time now);
 
@@ -48,7 +51,7 @@ class Slice final : public replication::ReplicatedState {
   // may modify their bytes. Larger batches cost less per frame.
   void HandleFrames(Time now, std::span<const wire::Frame> frames);
 
-  // The arrival of the oldest packet that waits or whose checkpoint is not logged yet, or kNever.
+  // The arrival of the oldest packet that waits, or kNever.
   Time GetOldestHeldArrival() const;
 
   // Queries, in every role.
@@ -98,6 +101,7 @@ class Slice final : public replication::ReplicatedState {
   Random random_;
   nat::FlowEventSink* flow_events_;
   const nat::OutageHistory* outages_ = nullptr;
+  const nat::DetachHistory* detaches_ = nullptr;
   SliceContext context_;
   TenantTable tenants_;
   Time last_poll_time_;

@@ -10,7 +10,7 @@ from harness.waiting import wait_until
 
 VM = "vm-1-0"
 SERVER_PORT = 7000
-CLOSED_PORT = 7001
+SILENT_PORT = 7001
 SHORT_TIMERS = {"failover.lease": "3s", "timeouts.tcp_closed": "1s"}
 
 
@@ -55,8 +55,9 @@ def test_connections_that_a_takeover_missed_end_only_if_they_are_closed(start_cl
     listener = cluster.create_socket("internet")
     listener.bind((SERVER_ADDRESS, SERVER_PORT))
     listener.listen()
-    cluster.run_in("internet", "nft", "add table ip test; add chain ip test input { type filter "
-                   f"hook input priority 0; }}; add rule ip test input tcp dport {CLOSED_PORT} drop")
+    cluster.run_in("internet", "nft", "add table ip test;",
+                   "add chain ip test input { type filter hook input priority 0; };",
+                   f"add rule ip test input tcp dport {SILENT_PORT} drop")
 
     def connect():
         client = cluster.create_socket(VM)
@@ -71,7 +72,7 @@ def test_connections_that_a_takeover_missed_end_only_if_they_are_closed(start_cl
     unanswered = cluster.create_socket(VM)
     unanswered.settimeout(0.2)
     with contextlib.suppress(TimeoutError):
-        unanswered.connect((SERVER_ADDRESS, CLOSED_PORT))
+        unanswered.connect((SERVER_ADDRESS, SILENT_PORT))
     unanswered.close()
     assert len(list_sessions(cluster)) == len(closed) + len(live) + 1
 
