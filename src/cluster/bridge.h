@@ -1,7 +1,7 @@
 #pragma once
 
 // An underlay that carries XDP: a bridge in the operator's namespace, and a veth pair from it to
-// each machine's eth0. See journal/local-cluster.md.
+// each machine's eth0. See journal/routed-local-cluster.md.
 
 #include <span>
 #include <string>

@@ -1,0 +1,48 @@
+# The local cluster of the routed data path
+
+**Problem.** The [first local cluster](local-cluster.md) cannot test the routed data path. macvlan has no
+native XDP. Its faults are nftables hooks inside a machine, which see neither the input nor the output of an
+XDP program, so a "crashed" shard would go on translating and answering probes. And shards now send plain
+IP, which needs a real gateway and real routes back to the routers.
+
+## Underlay
+
+Each machine has one veth pair to a bridge in the operator's namespace. The first cluster measured this as
+about 20% slower than macvlan, so the linked data path keeps macvlan.
+
+| Setting, for shards and routers | Without it |
+|---|---|
+| GRO on the bridge port, set once both ends are up | The port has no NAPI, and discards `XDP_TX` and redirected frames |
+| No transmit offloads on the port | The program gets partial checksums |
+| No transmit offloads on `eth0` | A socket's packets take the backlog queue and XDP frames the ring, so a probe can overtake the packets that it confirms |
+| A pfifo on the port | The 256-entry ring overflows in bursts |
+
+Four TCP streams from a host to a machine with an XDP program, 2 s each, alternately, at a load average of
+about 80 on 32 cores:
+
+| | Retransmissions | Gbit/s |
+|---|---|---|
+| **pfifo of 10,000** (chosen) | 176, 185, 143 | 0.88, 1.48, 0.95 |
+| No queue | 16,936, 11,095, 15,638 | 0.96, 0.93, 0.98 |
+
+The bridge has static entries and does not flood, so no machine sees another's packets.
+
+A router has one interface here, although the deployment guide gives it a second one for the uplink. That halves
+the devices and lets one rule cut any pair of machines. The cost: this cluster does not test redirects between interfaces.
+
+## Border router
+
+`border-0` runs BIRD with the guide's BFD timers, and forwards between the underlay and `internet`. ECMP hashes
+ports, so the replies of one server use all routers. The public aggregate is a blackhole, because an ICMP error during a
+withdrawal would end connections. BIRD waits at most 2 s after an error, not the guide's 30, so that repeated faults do not slow a test.
+
+BIRD cannot connect sooner than about 1 s after its start, so it starts with the nodes.
+
+## Faults
+
+- Cuts are nftables tables of the bridge family. They match ports, not addresses, because a translated packet
+  does not carry its shard's address.
+- A crash first drops everything on the machine's port, in one transaction, and then kills its processes and
+  removes its XDP program and BIRD's routes. The first cluster begins with SIGSTOP. That would not stop the program, and
+  would turn each crash into a pause followed by a crash. Setting the port down would be a loss of carrier.
+- Sockets that the killed processes leave in the kernel survive, and are cut off until they time out or the machine starts.
