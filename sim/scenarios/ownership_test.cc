@@ -136,10 +136,11 @@ TEST(OwnershipTest, ReusedTupleKeepsTheEndpointThatAReplacedBuddyMayTranslateItT
     FlowSpec spec = sim.MakeFlowSpec();
     spec.inside_port = 40'000;
     const Flow& first_flow = sim.ConnectFlow(spec);
+    ASSERT_TRUE(sim.administrator().DrainShard(kShardA).ok());  // A new session would move.
     sim.CutLinks({kShardB}, {kAllShards, kAllRouters, kStore});
     ASSERT_TRUE(sim.WaitForRole(kShardD, Role::kBuddy));
-    sim.RunFor(10ms);
-    sim.traffic().ResetFlow(first_flow, Side::kVm);
+    sim.RunFor(1s);
+    sim.traffic().CloseFlow(first_flow, Side::kServer);
     sim.RunFor(delay_before_reuse);
     EXPECT_EQ(sim.ConnectFlow(spec).public_endpoint, first_flow.public_endpoint);
     EXPECT_TRUE(sim.cluster().GetReplicaStatus(kShardB, kSlice)->may_translate);
