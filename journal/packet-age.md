@@ -34,6 +34,9 @@ those that allow no loss in a crash or pause, so the count became one bit. Timin
 The bound is not two deliveries. Each link on which the original goes to a shard retains it. My first check allowed 5, and 8 of 400 seeds
 exceeded that: in the one I traced, a lookup had crossed one link five times before that link failed. The check now allows 19, and the scenario without lookups 3.
 
+One seed in 1,450 still exceeded that. A buddy with an outdated report relayed a frame through a router that sent it back, about 150 times, and the router
+retained each round. A router now gives the replay mark to a relayed or passed frame that it sends to a backup. The circulation itself ends with the next report, or at the age limit.
+
 ## First packets behind a slow buddy
 
 A first packet could wait 900 ms for admission and then 900 ms for its commit. Under one bound, a queue that is always full admits only packets

@@ -149,3 +149,5 @@ down for a moment, and the slow router was the only one up. With such stalls add
 | The stalled shard sent its output there | 22 to 26, with the last row | A link whose bundles have expired counts as down |
 | The fast router, after its own stall, passed its frames there | 40 to 66 | A router's brief hold after losing an owner also applies if it has no backup |
 | The buddy relayed through it, because it still reported the owner | 24 to 26 | No relay over a degraded link |
+
+The load test then passed 12 of 12 runs on the same machine.

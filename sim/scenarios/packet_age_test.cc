@@ -29,6 +29,26 @@ TEST(PacketAgeTest, RepeatedPausesOfEveryShardMakeNoOldPacketAndFewCopies) {
   }
 }
 
+// The buddy relays through the router, whose report of the lost owner it has not received.
+TEST(PacketAgeTest, FrameThatCirculatesBetweenRouterAndBuddyMakesFewCopies) {
+  OwnershipScenario sim({.router_count = 1});
+  const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec(packet::Protocol::kUdp));
+  sim.HoldStoreWrites(kShardB);
+  sim.HoldFrames(Node::Router(0), kShardB, wire::FrameType::kStateChunk);
+  sim.cluster().CrashNode(kShardA);
+  sim.RunFor(150ms);
+  sim.traffic().SendPacket(flow, Side::kServer);
+  sim.RunFor(10ms);
+  ASSERT_GT(sim.cluster().GetCounter(kShardB, "shard.frames_relayed"), 10);
+  sim.cluster().PauseNode(kShardB);
+  sim.RunFor(100ms);
+  sim.network().RemoveAllRules();
+  sim.cluster().ResumeNode(kShardB);
+  sim.RunFor(1s);
+  EXPECT_EQ(flow.vm_receive_count, 1);
+  EXPECT_LE(sim.cluster().transit_checker().GetMaxDepartureCount(), 3);
+}
+
 // Returns whether a reply arrives that waits for `stall` in the router's socket and then as long in
 // the host's.
 bool IsDeliveredAfterTwoStalls(Duration stall) {

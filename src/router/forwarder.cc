@@ -96,7 +96,10 @@ void Forwarder::SendToShard(Time now, const Route& route, const Frame& frame) {
       if (try_send_stub(header)) return;
     }
   }
-  route.next_hop->ForwardFrame(frame);
+  // A backup with an outdated report relays the frame back here, and each round would leave a copy.
+  Frame forwarded = frame;
+  forwarded.history.is_replayed |= frame.pass_count > 0 && route.next_hop != route.owner;
+  route.next_hop->ForwardFrame(forwarded);
 }
 
 void Forwarder::ForwardFromUplink(Time now, const packet::PacketView& packet, Bytes bytes) {
