@@ -2,6 +2,7 @@
 
 #include "config/cluster_settings.h"
 #include "config/destination_settings.h"
+#include "config/fabric_keys.h"
 
 namespace shardnat::config {
 namespace {
@@ -30,6 +31,21 @@ absl::Status ValidateXdpUplink(const RouterConfig& config) {
   return absl::OkStatus();
 }
 
+absl::Status ValidateRoutedRouter(const RouterConfig& config) {
+  if (config.node.worker_count != 1) {
+    return MakeInvalidArgument(
+        "routers.workers is {}, expected 1: XDP forwards on every receive queue",
+        config.node.worker_count);
+  }
+  if (config.xdp_underlay || config.xdp_uplink) {
+    return MakeInvalidArgument("xdp.underlay and xdp.uplink do not apply to the routed data path");
+  }
+  if (config.data_path.uses_xdp && !config.uplink.network_namespace.empty()) {
+    return MakeInvalidArgument("uplink.network_namespace needs fast_path.xdp = false");
+  }
+  return fabric::ValidateSettings(config.fabric);
+}
+
 }  // namespace
 
 absl::StatusOr<RouterConfig> LoadRouterConfig(const Source& source) {
@@ -53,6 +69,13 @@ absl::StatusOr<RouterConfig> LoadRouterConfig(const Source& source) {
   config.xdp_underlay = ReadXdpSettings(reader, "xdp.underlay");
   config.xdp_uplink = ReadXdpSettings(reader, "xdp.uplink");
   core.cluster_keys = ReadKeys(reader);
+  config.data_path = cluster.data_path;
+  config.fabric = {.id = core.id,
+                   .cluster_keys = core.cluster_keys,
+                   .link = core.link,
+                   .route_retention = core.route_retention,
+                   .hold_queue_bytes = core.hold_queue_bytes};
+  ReadFabricKeys(reader, config.fabric);
   RETURN_IF_ERROR(reader.Finish());
   RETURN_IF_ERROR(router::ValidateRouterConfig(core));
   RETURN_IF_ERROR(ValidateXdpUplink(config));
@@ -63,6 +86,7 @@ absl::StatusOr<RouterConfig> LoadRouterConfig(const Source& source) {
     config.node.listen = router.endpoint;
     config.node.worker_count = router.worker_count;
   }
+  if (config.data_path.is_routed) RETURN_IF_ERROR(ValidateRoutedRouter(config));
   return config;
 }
 

@@ -1,6 +1,8 @@
 #pragma once
 
+#include "config/data_path.h"
 #include "config/node_config.h"
+#include "fabric/settings.h"
 #include "router/router_config.h"
 
 namespace shardnat::config {
@@ -17,7 +19,9 @@ struct XdpSettings {
 struct RouterConfig {
   NodeSettings node;
   router::RouterConfig core;
-  DeviceLocation uplink;  // The name is empty if the router has only upstream peers.
+  DataPathSettings data_path;
+  fabric::Settings fabric;  // Only for the routed data path.
+  DeviceLocation uplink;    // The name is empty if the router has only upstream peers.
   // The interface that the route to the internet must use. Empty if any will do.
   std::string uplink_interface;
   // The destination whose route stands for the internet. Only a default route covers the default.

@@ -46,6 +46,8 @@ void AddHandlers(Server& server, server::RouterServer& node) {
   AddVmHandlers(server, node);
 }
 
+void AddHandlers(Server& server, server::FabricServer& node) { AddCommonHandlers(server, node); }
+
 void AddHandlers(Server& server, server::HostServer& node) {
   AddCommonHandlers(server, node);
   AddVmHandlers(server, node);

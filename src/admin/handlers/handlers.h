@@ -3,6 +3,7 @@
 // The admin API of each kind of node. See docs/admin-api.md.
 
 #include "admin/server.h"
+#include "server/fabric_server.h"
 #include "server/host_server.h"
 #include "server/router_server.h"
 #include "server/shard_server.h"
@@ -13,6 +14,7 @@ namespace shardnat::admin {
 // Adds all handlers of `node`, which must outlive `server`.
 void AddHandlers(Server& server, server::ShardServer& node);
 void AddHandlers(Server& server, server::RouterServer& node);
+void AddHandlers(Server& server, server::FabricServer& node);
 void AddHandlers(Server& server, server::HostServer& node);
 void AddHandlers(Server& server, server::UpstreamServer& node);
 

@@ -112,6 +112,9 @@ void AddProcessCommands(CLI::App& group) {
                  [source](const Context&) {
                    ASSIGN_OR_RETURN(const auto config, LoadValidConfig<LoadConfig>(*source));
                    RETURN_IF_ERROR(config::CheckMachine(config));
+                   if constexpr (std::is_same_v<NodeServer, server::RouterServer>) {
+                     if (config.data_path.is_routed) return RunNode<server::FabricServer>(*source);
+                   }
                    return RunNode<NodeServer>(*source);
                  });
   CLI::App& check = AddCommand(

@@ -1,0 +1,191 @@
+#pragma once
+
+// The data path of a router. This one header runs as the XDP program, in the worker and in the
+// simulator. It reads only a datagram's HopHeader, or a packet's IP header and ports.
+
+#include "base/mix_bits.h"
+#include "fabric/tables.h"
+#include "packet/ip_header.h"
+
+namespace shardnat::fabric {
+
+struct Verdict {
+  Outcome outcome = Outcome::kMalformedDatagram;
+  bool wakes_worker = false;  // The caller must make the worker poll.
+  // To forward a packet, send `hop` and the body along `route`. The body is what follows the
+  // HopHeader of a datagram, or a plain packet without its padding.
+  uint16_t body_size = 0;
+  uint16_t source_port = 0;
+  Route route;
+  tunnel::HopHeader hop;
+};
+
+// Chooses the next hop of one packet, and changes no table. `verdict` must be new.
+class RouteFinder {
+ public:
+  RouteFinder(const RouterEntry& router, Verdict& verdict) : router_(router), verdict_(verdict) {}
+
+  // Takes an untrusted UDP payload of `size` bytes, which padding may follow up to `end`.
+  void RouteDatagram(Endpoint source, const uint8_t* datagram, uint64_t size, const uint8_t* end) {
+    using tunnel::Type;
+    if (datagram + sizeof(tunnel::HopHeader) > end || size < sizeof(tunnel::HopHeader) ||
+        size > static_cast<uint64_t>(end - datagram)) {
+      return;
+    }
+    const auto hop = LoadUnaligned<tunnel::HopHeader>(datagram);
+    if (hop.version != tunnel::kVersion) return;
+    if (hop.type == Type::kEcho) verdict_.outcome = Outcome::kPassedToKernel;
+    if (!tunnel::IsAddressedToSlice(hop.type) || hop.type == Type::kInbound) return;
+    verdict_.body_size = size - sizeof(hop);
+    RouteToSlice(hop, uint64_t{source.address.value} << 16 | source.port);
+  }
+
+  // Takes an untrusted IPv4 packet that has arrived outside the tunnel.
+  void RoutePlainPacket(const uint8_t* ip_header, const uint8_t* end) {
+    namespace ipv4 = packet::ipv4;
+    verdict_.outcome = Outcome::kPassedToKernel;
+    if (ip_header + ipv4::kMinHeaderSize > end) return;
+    const SliceId slice = FindSlice({Load32(ip_header + ipv4::kDestinationOffset)});
+    if (slice == tunnel::kAnySlice) return;
+    verdict_.body_size = Load16(ip_header + ipv4::kLengthOffset);
+    if (verdict_.body_size < ipv4::kMinHeaderSize || verdict_.body_size > end - ip_header) {
+      verdict_.outcome = Outcome::kMalformedPacket;
+      return;
+    }
+    RouteToSlice({.type = tunnel::Type::kInbound, .slice = slice}, GetFlowKey(ip_header, end));
+    if (verdict_.body_size > router_.settings.tunnel_mtu) {
+      verdict_.outcome = Outcome::kPassedToWorker;
+    }
+  }
+
+  // `flow_key` is equal for all datagrams of a flow. Leaves Verdict::body_size to the caller.
+  void RouteToSlice(const tunnel::HopHeader& hop, uint64_t flow_key) {
+    using tunnel::Type;
+    if (hop.age_us > router_.settings.max_age_us) {
+      verdict_.outcome = Outcome::kStalePacket;
+      return;
+    }
+    const auto hash = static_cast<uint32_t>(MixBits(flow_key) >> 32);
+    verdict_.source_port = tunnel::GetSourcePort(hash);
+    verdict_.hop = {.type = hop.type,
+                    .flags = static_cast<uint8_t>(hop.flags & tunnel::HopHeader::kCopyFlag),
+                    .slice = hop.slice,
+                    .age_us = hop.age_us};
+    verdict_.route = GetRoute(hop.slice);
+    // Any slice can answer a message, but only a slice's replicas have its sessions.
+    if (!verdict_.route.HasNextHop() &&
+        (hop.type == Type::kHostMessage || (hop.type == Type::kOutbound && IsAbsent(hop.slice)))) {
+      SelectFallbackSlice(hash);
+    }
+    verdict_.outcome = verdict_.route.HasNextHop() ? Outcome::kForwarded : Outcome::kPassedToWorker;
+  }
+
+ private:
+  Route GetRoute(SliceId slice) const {
+    return LoadWord<Route>(router_.routes[tunnel::HideValue(ToNumber(slice)) % kSliceIdCount]);
+  }
+
+  bool IsAbsent(SliceId slice) const {
+    return slice == tunnel::kAnySlice ||
+           (!verdict_.route.IsKnown() && tunnel::LoadShared(router_.has_all_routes) != 0);
+  }
+
+  void SelectFallbackSlice(uint32_t hash) {
+    const uint32_t count = tunnel::LoadShared(router_.fallback_slice_count);
+    if (count == 0) return;
+    const SliceId slice = tunnel::LoadShared(
+        router_.fallback_slices[tunnel::HideValue(hash % count) % kPrefixCapacity]);
+    verdict_.route = GetRoute(slice);
+    if (verdict_.route.HasNextHop()) verdict_.hop.slice = slice;
+  }
+
+  // A binary search without branches, which would multiply the BPF verifier's paths.
+  SliceId FindSlice(Ipv4Address address) const {
+    uint64_t index = 0;  // The number of entries with a greater base.
+    for (uint64_t step = kPrefixCapacity / 2; step != 0; step /= 2) {
+      const uint64_t base = GetPrefix(index + step - 1).base.value;
+      index += step & static_cast<int64_t>(tunnel::HideValue(address.value - base)) >> 63;
+    }
+    const PrefixEntry entry = GetPrefix(index);
+    return entry.Contains(address) ? entry.slice : tunnel::kAnySlice;
+  }
+
+  PrefixEntry GetPrefix(uint64_t index) const {
+    return LoadWord<PrefixEntry>(router_.prefixes[tunnel::HideValue(index) % kPrefixCapacity]);
+  }
+
+  static uint64_t GetFlowKey(const uint8_t* ip_header, const uint8_t* end) {
+    namespace ipv4 = packet::ipv4;
+    const auto addresses = LoadUnaligned<uint64_t>(ip_header + ipv4::kSourceOffset);
+    const auto protocol = packet::Protocol{ip_header[ipv4::kProtocolOffset]};
+    const uint8_t* ports = ip_header + ipv4::kMinHeaderSize;
+    if (ports + sizeof(uint32_t) > end || ip_header[0] != ipv4::kVersionWithoutOptions ||
+        (protocol != packet::Protocol::kTcp && protocol != packet::Protocol::kUdp) ||
+        (Load16(ip_header + ipv4::kFragmentFieldOffset) &
+         (ipv4::kMoreFragments | ipv4::kFragmentOffsetMask)) != 0) {
+      return addresses;
+    }
+    return MixBits(addresses) ^ LoadUnaligned<uint32_t>(ports);
+  }
+
+  const RouterEntry& router_;
+  Verdict& verdict_;
+};
+
+// Prepares the replay of what one CPU forwards. `Memory` has `CopyChunk* GetChunk(uint32_t index)`,
+// and `bool CopyBody(size, destination)` for the body of the current datagram.
+template <typename Memory>
+class SendRecorder {
+ public:
+  SendRecorder(Memory& memory, RouterEntry& router, CpuEntry& cpu, uint32_t cpu_index)
+      : memory_(memory), router_(router), cpu_(cpu), cpu_index_(cpu_index) {}
+
+  // Adds the datagram of a kForwarded verdict to its path's round, and keeps a copy. A datagram
+  // that is itself a copy is never replayed, so it belongs to no round.
+  void RecordDatagram(uint64_t now_ns, Verdict& verdict) {
+    if ((verdict.hop.flags & tunnel::HopHeader::kCopyFlag) != 0) return;
+    const uint64_t next_hop = tunnel::HideValue(verdict.route.next_hop) % kMaxNextHopCount;
+    verdict.hop.path = router_.settings.path;
+    verdict.hop.round = tunnel::LoadShared(router_.rounds[next_hop]);
+    const uint32_t count = cpu_.sent_counters[next_hop].AddDatagram(verdict.hop.round);
+    verdict.hop.packet_class = (count + cpu_index_) % tunnel::kPacketClassCount;
+    AppendCopy({now_ns, verdict.hop, verdict.route.next_hop, verdict.body_size});
+    // The exchange is also a memory barrier: either it sees the flag, or the worker sees `count`.
+    if (count == 1) verdict.wakes_worker = __sync_lock_test_and_set(&router_.needs_wakeup, 0) != 0;
+  }
+
+ private:
+  void AppendCopy(const CopyHeader& header) {
+    CopyChunk* chunk = GetChunk(cpu_.chunk_number);
+    if (chunk == nullptr) return;
+    uint64_t offset = chunk->used_byte_count;
+    if (offset > CopyChunk::kMaxOffset || offset + header.GetRecordSize() > CopyChunk::kCapacity) {
+      chunk = GetChunk(cpu_.chunk_number + 1);
+      if (chunk == nullptr) return;
+      offset = 0;
+      tunnel::StoreShared(chunk->number, cpu_.chunk_number + 1);
+      tunnel::StoreShared(chunk->used_byte_count, 0);
+      tunnel::StoreShared(cpu_.chunk_number, cpu_.chunk_number + 1);
+    }
+    tunnel::StoreShared(chunk->last_send_time_ns, header.send_time_ns);
+    tunnel::PreventReordering();
+    offset = tunnel::HideValue(offset);
+    if (offset > CopyChunk::kMaxOffset) return;
+    uint8_t* record = chunk->records.data() + offset;
+    StoreUnaligned(record, header);
+    if (header.body_size == 0 || memory_.CopyBody(header.body_size, record + sizeof(header))) {
+      tunnel::StoreShared(chunk->used_byte_count, offset + header.GetRecordSize());
+    }
+  }
+
+  CopyChunk* GetChunk(uint64_t number) const {
+    return memory_.GetChunk(GetChunkIndex(router_.settings, cpu_index_, number));
+  }
+
+  Memory& memory_;
+  RouterEntry& router_;
+  CpuEntry& cpu_;
+  const uint32_t cpu_index_;
+};
+
+}  // namespace shardnat::fabric

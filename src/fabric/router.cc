@@ -1,0 +1,165 @@
+#include "fabric/router.h"
+
+#include <algorithm>
+
+namespace shardnat::fabric {
+namespace {
+
+constexpr Time kAtOnce = Time::min();
+
+}  // namespace
+
+Router::Router(const Settings& settings, const TableSet& tables, Random random,
+               DatagramSender& sender, EventSink& events, PacketSink* uplink)
+    : uplink_(uplink),
+      sender_(sender),
+      links_({.self = wire::MakePeerId(settings.id, 0),
+              .keys = settings.cluster_keys,
+              .settings = settings.link},
+             random.Fork(), sender, events, *this),
+      device_gate_(links_, settings.link),
+      next_hops_(settings, tables, random.Fork(), output_, events),
+      routes_(settings, tables, next_hops_),
+      packet_path_(settings, tables, routes_, output_) {}
+
+void Router::Receive(Time now, std::span<const Datagram> datagrams) {
+  link_datagrams_.clear();
+  for (const Datagram& datagram : datagrams) {
+    const auto hop = tunnel::ReadHeader<tunnel::HopHeader>(datagram.bytes);
+    if (hop && hop->type == tunnel::Type::kEcho) {
+      if (!next_hops_.HandleEcho(now, datagram)) ++drops_["authentication_failed"];
+    } else if (datagram.socket == SocketIndex::kPrimary) {
+      link_datagrams_.push_back(datagram);
+    } else if (links_.IsDeviceInputStale(now)) {
+      ++drops_["stale_packet"];
+    } else {
+      packet_path_.ForwardDatagram(now, now, datagram.source, datagram.bytes);
+    }
+  }
+  links_.Receive(now, link_datagrams_);
+}
+
+void Router::ReceivePlainPackets(Time now, Time arrival_time, std::span<const Bytes> packets) {
+  device_gate_.AdmitPackets(
+      now, packets,
+      [&](const packet::PacketView&, Bytes bytes) {
+        packet_path_.ForwardPlainPacket(now, arrival_time, bytes);
+      },
+      [&](Bytes error) {
+        if (uplink_ != nullptr) uplink_->WritePacket(error);
+      });
+}
+
+Time Router::Poll(Time now, InputState input_state) {
+  links_.RunTimers(now, input_state);
+  const Time probe_time = next_hops_.Poll(now);
+  if (next_hops_.TakeStateChange() || now >= route_update_time_) UpdateRoutes(now);
+  packet_path_.QueueCopies(next_hops_.TakeReplays());
+  const Time queue_time = packet_path_.Poll(now);
+  output_.Flush(sender_);
+  return std::min({probe_time, queue_time, route_update_time_, links_.Flush(now)});
+}
+
+void Router::SetKeys(const wire::KeyRing& keys) {
+  links_.SetKeys(keys);
+  next_hops_.SetKeys(keys);
+}
+
+void Router::BeginShutdown() {
+  is_shutting_down_ = true;
+  route_update_time_ = kAtOnce;
+}
+
+std::vector<NextHopStatus> Router::GetNextHops() const {
+  std::vector<NextHopStatus> next_hops;
+  for (const auto& [index, next_hop] : next_hops_.GetNextHops()) {
+    next_hops.push_back({next_hop.identity, next_hops_.IsUp(index)});
+  }
+  return next_hops;
+}
+
+RouterStatus Router::GetStatus() const {
+  const wire::RouterState state = GetState();
+  RouterStatus status{.is_ready = state.is_ready != 0,
+                      .routes = routes_.GetStatus(),
+                      .next_hops = GetNextHops(),
+                      .counters = {{"probes_sent", next_hops_.GetProbeCount()},
+                                   {"next_hop_failures", next_hops_.GetFailureCount()}},
+                      .drops = drops_,
+                      .links = links_.GetStatus()};
+  for (const auto& [peer, link] : shard_links_) {
+    status.map_version =
+        std::max(status.map_version,
+                 wire::DecodeStateHeader<wire::NodeState>(link->GetPeerState()).map_version);
+  }
+  packet_path_.AddCounters(status.counters, status.drops);
+  device_gate_.AddDropsTo(status.drops);
+  return status;
+}
+
+void Router::OnFrame(Time /*now*/, wire::Link& /*link*/, const wire::Frame& /*frame*/) {
+  ++drops_["forbidden_frame"];
+}
+
+void Router::OnLinkChange(Time now, wire::Link& link) {
+  const wire::PeerId peer = link.GetPeer();
+  if (peer.kind != wire::PeerKind::kShard) return;
+  const wire::LinkStatus status = link.GetStatus();
+  route_update_time_ = kAtOnce;
+  shard_links_.erase(peer);
+  if (!link.IsUp()) {
+    // A stall of this worker makes a link one-way too, and then the link recovers at once.
+    const bool is_one_way = status.state == wire::LinkState::kOneWay;
+    return routes_.HandleLinkLoss(
+        now, peer, is_one_way ? now + links_.GetSettings().shard_heartbeat.interval : now);
+  }
+  const Endpoint endpoint = status.endpoint;
+  const std::optional<NextHopIndex> next_hop = FindOrAddNextHop(
+      now,
+      {static_cast<ShardId>(peer.node),
+       link.GetPeerIncarnation(),
+       {endpoint.address, static_cast<uint16_t>(endpoint.port - peer.worker * kSocketsPerWorker)}});
+  route_update_time_ = kAtOnce;
+  if (!next_hop) {
+    ++drops_["link_limit"];
+    return;
+  }
+  shard_links_[peer] = &link;
+  drops_["malformed_message"] += routes_.SetAnnouncements(
+      now, peer, {endpoint.address, endpoint.port, *next_hop},
+      wire::DecodeStateList<wire::NodeState, wire::AnnouncementRecord>(link.GetPeerState()));
+}
+
+std::optional<NextHopIndex> Router::FindOrAddNextHop(Time now, const NextHopIdentity& identity) {
+  bool is_replacement = false;
+  for (const auto& [index, next_hop] : next_hops_.GetNextHops()) {
+    if (next_hop.identity == identity) return index;
+    if (next_hop.identity.shard == identity.shard ||
+        next_hop.identity.endpoint == identity.endpoint) {
+      routes_.RemoveAnnouncers(index);
+      is_replacement = true;
+    }
+  }
+  if (is_replacement) UpdateRoutes(now);
+  return next_hops_.AddNextHop(now, identity);
+}
+
+void Router::UpdateRoutes(Time now) {
+  route_update_time_ = routes_.Update(now);
+  const auto& next_hops = next_hops_.GetNextHops();
+  for (auto entry = next_hops.begin(); entry != next_hops.end();) {
+    const NextHopIndex index = (entry++)->first;
+    if (!routes_.HasAnnouncer(index)) next_hops_.RemoveNextHop(index);
+  }
+  packet_path_.HandleRouteChange();
+  const wire::RouterState state = GetState();
+  for (const auto& [peer, link] : shard_links_) {
+    link->PublishState(wire::EncodeState(state, routes_.GetReports(peer)));
+  }
+}
+
+wire::RouterState Router::GetState() const {
+  return {.is_ready = !is_shutting_down_ && !routes_.GetRoutedPrefixes().empty()};
+}
+
+}  // namespace shardnat::fabric

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "absl/container/btree_map.h"
+#include "base/packet_sink.h"
+#include "fabric/packet_path.h"
+#include "wire/device_gate.h"
+#include "wire/link_set.h"
+
+namespace shardnat::fabric {
+
+struct NextHopStatus {
+  NextHopIdentity identity;
+  bool is_up = false;  // By its echoes.
+};
+
+struct RouterStatus {
+  bool is_ready = false;       // Has a route and is not shutting down.
+  MapVersion map_version = 0;  // The newest that a shard with a link uses.
+  std::vector<RouteStatus> routes;
+  std::vector<NextHopStatus> next_hops;
+  CounterMap counters;
+  CounterMap drops;
+  wire::LinkSetStatus links;
+};
+
+// The one worker of a router. It learns routes from the shards' control links, probes the shards,
+// and replays what they have not confirmed. An XDP program may forward from the same tables.
+class Router final : public NodeCore, private wire::LinkHandler {
+ public:
+  // `settings` must be valid, and `tables` new. `uplink` gets the ICMP errors for the internet, and
+  // may be null. It must outlive the router, as must the tables' memory, `sender` and `events`.
+  Router(const Settings& settings, const TableSet& tables, Random random, DatagramSender& sender,
+         EventSink& events, PacketSink* uplink);
+
+  // The input calls. The bytes are untrusted.
+  void Receive(Time now, std::span<const Datagram> datagrams) override;
+  // A packet over the tunnel MTU is fragmented, or gets an ICMP error if it forbids that.
+  void ReceivePlainPackets(Time now, Time arrival_time, std::span<const Bytes> packets);
+  // For a datagram that the XDP program has passed to the worker.
+  void ReceivePassedDatagram(Time now, Time arrival_time, Endpoint source, Bytes datagram) {
+    packet_path_.ForwardDatagram(now, arrival_time, source, datagram);
+  }
+  // Also call it when Verdict::wakes_worker is set.
+  Time Poll(Time now, InputState input_state) override;
+
+  // `keys` must be valid.
+  void SetKeys(const wire::KeyRing& keys);
+  // Tells the shards, and keeps forwarding.
+  void BeginShutdown();
+  bool IsShuttingDown() const { return is_shutting_down_; }
+
+  std::vector<Ipv4Prefix> GetRoutedPrefixes() const { return routes_.GetRoutedPrefixes(); }
+  std::vector<NextHopStatus> GetNextHops() const;
+  RouterStatus GetStatus() const;
+
+ private:
+  void OnFrame(Time now, wire::Link& link, const wire::Frame& frame) override;
+  void OnLinkChange(Time now, wire::Link& link) override;
+
+  // Replaces any earlier run of the shard, and any other shard at its endpoint.
+  std::optional<NextHopIndex> FindOrAddNextHop(Time now, const NextHopIdentity& identity);
+  void UpdateRoutes(Time now);
+  wire::RouterState GetState() const;
+
+  PacketSink* const uplink_;
+  tunnel::DatagramBatch output_;
+  DatagramSender& sender_;
+  wire::LinkSet links_;
+  wire::DeviceGate device_gate_;
+  NextHopSet next_hops_;
+  RouteTable routes_;
+  PacketPath packet_path_;
+  absl::btree_map<wire::PeerId, wire::Link*> shard_links_;  // Those that are up.
+  std::vector<Datagram> link_datagrams_;                    // Of one Receive().
+  Time route_update_time_ = kNever;
+  bool is_shutting_down_ = false;
+  CounterMap drops_ = {{"authentication_failed", 0},
+                       {"forbidden_frame", 0},
+                       {"link_limit", 0},
+                       {"malformed_message", 0},
+                       {"stale_packet", 0}};
+};
+
+}  // namespace shardnat::fabric

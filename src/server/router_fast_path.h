@@ -1,0 +1,43 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "bpf/next_hop_table.h"
+#include "config/router_config.h"
+#include "fabric/kernel/kernel_forwarder.h"
+#include "fabric/router.h"
+#include "server/worker.h"
+
+namespace shardnat::server {
+
+// The tables of a routed router, and its XDP program unless that is turned off.
+class RouterFastPath {
+ public:
+  static absl::StatusOr<std::unique_ptr<RouterFastPath>> Load(const config::RouterConfig& config);
+
+  const fabric::TableSet& tables() const { return tables_; }
+
+  // Before the worker starts: passes the program's exceptions and wakeups to `core`.
+  absl::Status ConnectWorker(Worker& worker, fabric::Router& core);
+  // Replaces the program of any earlier process.
+  absl::Status AttachProgram() const;
+  // Call it periodically with the addresses of the shards.
+  absl::Status RefreshNextHops(const std::set<Ipv4Address>& addresses);
+
+ private:
+  RouterFastPath() = default;
+
+  absl::Status LoadProgram(const config::RouterConfig& config, const std::string& underlay_name);
+  InputState ReadQueue(fabric::Router& core) const;
+
+  std::set<std::string> interface_names_;
+  nat::Arena arena_;
+  std::optional<fabric::KernelForwarder> kernel_;
+  std::optional<bpf::NextHopTable> next_hops_;
+  fabric::TableSet tables_;
+};
+
+}  // namespace shardnat::server
