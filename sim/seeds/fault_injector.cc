@@ -1,10 +1,12 @@
 #include "sim/seeds/fault_injector.h"
 
+#include <array>
 #include <set>
 
 #include "sim/draw.h"
 #include "sim/frames.h"
 #include "sim/repeated_pauses.h"
+#include "store/queries.h"
 
 namespace shardnat::sim {
 namespace {
@@ -37,6 +39,7 @@ FaultInjector::FaultInjector(Simulation& simulation, const SeedPlan& plan)
   for (int count = DrawInteger(random_, 2, kMaxKindCount); count > 0; --count) {
     injections_.push_back(DrawElement(random_, candidates));
   }
+  if (plan.allows_double_loss) injections_.push_back(&FaultInjector::CrashBothReplicas);
 }
 
 std::optional<Fault> FaultInjector::InjectFault() {
@@ -59,6 +62,18 @@ std::optional<Fault> FaultInjector::CrashNode() {
   Fault fault = DescribeNodeFailure(node, [this, node] { cluster_.StartNode(node); });
   if (node.kind == Node::Kind::kShard) fault.crashed_shard = node;
   return fault;
+}
+
+std::optional<Fault> FaultInjector::CrashBothReplicas() {
+  const Node shard = DrawShard();
+  const auto slices = store::GetNativeSlices(*simulation_.store().state(), shard.ToShardId());
+  if (slices.empty() || !slices.front().buddy) return std::nullopt;
+  const std::array replicas = {Node::Shard(slices.front().owner.shard),
+                               Node::Shard(slices.front().buddy->shard)};
+  for (const Node replica : replicas) cluster_.CrashNode(replica);
+  return Fault{[this, replicas] {
+    for (const Node replica : replicas) cluster_.StartNode(replica);
+  }};
 }
 
 std::optional<Fault> FaultInjector::PauseNode() {

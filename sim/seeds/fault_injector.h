@@ -36,6 +36,7 @@ class FaultInjector {
   using Injection = std::optional<Fault> (FaultInjector::*)();
 
   std::optional<Fault> CrashNode();
+  std::optional<Fault> CrashBothReplicas();
   std::optional<Fault> PauseNode();
   std::optional<Fault> PauseShardsRepeatedly();
   std::optional<Fault> IsolateShard();

@@ -23,6 +23,7 @@ constexpr Duration kMaxDeadSessionLifetime = 4s;
 constexpr Duration kInvariantCheckInterval = 150ms;
 constexpr Duration kPollInterval = 50ms;
 constexpr int kMaxTransmissionCount = 20;
+constexpr size_t kServerCount = 20;
 
 class SeedRun {
  public:
@@ -193,7 +194,9 @@ class SeedRun {
         const slice::Slice* slice = simulation_.cluster().FindSlice(Node::Shard(index), id);
         if (slice == nullptr) continue;
         const slice::SliceStatus status = slice->GetStatus();
-        if (status.session_count + status.ports.quarantined_count > 0) return false;
+        if (status.session_count + status.ports.quarantined_count + status.referral_count > 0 ||
+            status.closed_duration > 0s)
+          return false;
       }
     }
     return true;
@@ -205,33 +208,41 @@ class SeedRun {
     simulation_.RunFor(kMaxPacketDelay);
     ExpectProgress(simulation_.RunUntil([&] { return AreAllPortsFree(); }, 2 * kRecoveryTimeout,
                                         kPollInterval),
-                   "every session and quarantine to end on every replica");
+                   "every session, referral, quarantine and closure to end on every replica");
     ExpectProgress(simulation_.RunUntil([&] { return operator_.AreDrainsFinished(); },
                                         kRecoveryTimeout, kPollInterval),
                    "every drain to finish");
   }
 
-  // Returns how many of `flow_count` new flows of `tenant` become established.
-  size_t ConnectFlows(int tenant, size_t flow_count) {
+  // Returns how many of `flow_count` new flows from one VM of `tenant` become established.
+  size_t ConnectFlows(int tenant, size_t flow_count, size_t server_count) {
     std::vector<const Flow*> flows;
     flows.reserve(flow_count);
     for (size_t index = 0; index < flow_count; ++index) {
       flows.push_back(&simulation_.traffic().OpenFlow(
-          {.vm = simulation_.GetVm(tenant), .remote = {GetServerAddress(index), 22}}));
+          {.vm = simulation_.GetVm(tenant),
+           .remote = {GetServerAddress(index % server_count), 22}}));
     }
     const auto is_done = [](const Flow& flow) { return flow.is_established; };
     return flow_count - RetransmitUntilDone(flows, Side::kVm, is_done).size();
   }
 
   void CheckAdmission() {
-    if (!plan_.expires_all_sessions && (plan_.has_scarce_ports || HadDoubleLoss())) return;
-    const size_t flow_count = plan_.has_scarce_ports ? 2 : 20;
-    ExpectProgress(ConnectFlows(ToNumber(kUnlimitedTenant), flow_count) == flow_count,
+    if (!plan_.expires_all_sessions && plan_.has_scarce_ports) return;
+    const nat::Settings& nat = plan_.options.shard.slice.nat;
+    // After the loss of every slice, new flows wait for the port quarantine.
+    if (HadDoubleLoss()) simulation_.RunFor(nat.port_quarantine + kMaxOutage);
+    // With scarce ports, the flows towards one server exceed the ports of their home.
+    const size_t slice_port_count =
+        plan_.options.addresses_per_slice * (nat.last_port - nat.first_port + 1);
+    const size_t flow_count = plan_.has_scarce_ports ? slice_port_count + 1 : kServerCount;
+    ExpectProgress(ConnectFlows(ToNumber(kUnlimitedTenant), flow_count,
+                                plan_.has_scarce_ports ? 1 : kServerCount) == flow_count,
                    "every new flow to succeed (P6)");
     const std::optional<uint64_t> cap = operator_.session_cap();
     if (!cap || !plan_.expires_all_sessions || plan_.has_scarce_ports) return;
     simulation_.safety_checker().ExpectSessionCap(kCappedTenant, *cap);
-    ExpectProgress(ConnectFlows(ToNumber(kCappedTenant), *cap + 2) >= *cap,
+    ExpectProgress(ConnectFlows(ToNumber(kCappedTenant), *cap + 2, *cap + 2) >= *cap,
                    "the capped tenant to reach its cap (P6)");
   }
 
@@ -295,6 +306,10 @@ CounterMap SelectRarePaths(const CounterMap& counters) {
                            "shard.refused.ports_exhausted",
                            "router.dropped.fenced_packet",
                            "router.link.frames_replayed",
+                           "shard.flow_referred",
+                           "shard.referral_returned",
+                           "shard.referral_recovered",
+                           "sim.lost_flows",
                            "sim.port_reuses",
                            "sim.store_writes_after_timeout",
                            "sim.gateway_resets",
