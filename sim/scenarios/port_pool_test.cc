@@ -32,11 +32,12 @@ nat::PortUsage GetPortUsage(Scenario& sim, SliceId slice) {
 
 // Fills every slice, kSlice first.
 void FillPool(Scenario& sim) {
-  for (uint16_t index = 0; index < sim.cluster().GetShardCount(); ++index) {
+  for (int index = 0; index < sim.cluster().GetShardCount(); ++index) {
+    const auto slice = static_cast<SliceId>(index);
     for (int tenant = 1; tenant <= kPortCount; ++tenant) {
-      ASSERT_TRUE(sim.ConnectFlow({AttachVmOnSlice(sim, tenant, SliceId{index})}).is_established);
+      ASSERT_TRUE(sim.ConnectFlow({AttachVmOnSlice(sim, tenant, slice)}).is_established);
     }
-    ASSERT_EQ(GetPortUsage(sim, SliceId{index}).free_count, 0);
+    ASSERT_EQ(GetPortUsage(sim, slice).free_count, 0);
   }
 }
 
