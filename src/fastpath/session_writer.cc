@@ -66,11 +66,7 @@ const Binding* SessionWriter::FindBinding(const SegmentEvent& event) const {
 
 std::optional<Time> SessionWriter::GetLastPacketTime(SessionIndex index, Time now) const {
   const CoarseTime time = tunnel::LoadShared(sessions_[index].last_packet_time);
-  if (time == 0) return std::nullopt;
-  const uint64_t now_ns = ToNanoseconds(now);
-  const auto age = static_cast<int32_t>(tunnel::ToCoarseTime(now_ns) - time);
-  return Time(
-      Duration(((now_ns >> tunnel::kCoarseTimeShift) - age + 1) << tunnel::kCoarseTimeShift));
+  return ToLatestTime(time, now);
 }
 
 }  // namespace shardnat::fastpath

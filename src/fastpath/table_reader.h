@@ -50,6 +50,14 @@ class TableReader {
     return slice != nullptr && tunnel::LoadShared(slice->generation) == state.generation;
   }
 
+  // The store is rare, so the CPUs keep sharing the entry's cache line.
+  void RecordPacket(SliceId id, CoarseTime time) const {
+    auto* slice = GetEntry<SliceEntry>(ToNumber(id));
+    if (slice != nullptr && tunnel::LoadShared(slice->last_packet_time) != time) {
+      tunnel::StoreShared(slice->last_packet_time, time);
+    }
+  }
+
   // Returns tunnel::kAnySlice if no slice of this shard has `address`.
   SliceId FindSlice(Ipv4Address address) const {
     SliceId result = tunnel::kAnySlice;

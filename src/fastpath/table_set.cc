@@ -42,6 +42,14 @@ Settings MakeSettings(const Config& config, Random& random) {
           .tunnel_mtu = config.tunnel_mtu};
 }
 
+std::optional<Time> ToLatestTime(CoarseTime time, Time now) {
+  if (time == 0) return std::nullopt;
+  const uint64_t now_ns = ToNanoseconds(now);
+  const auto age = static_cast<int32_t>(tunnel::ToCoarseTime(now_ns) - time);
+  return Time(
+      Duration(((now_ns >> tunnel::kCoarseTimeShift) - age + 1) << tunnel::kCoarseTimeShift));
+}
+
 TableSet TableSet::Allocate(const Config& config, Random& random, nat::Arena& arena) {
   TableSet tables;
   tables.VisitTables([&]<typename Entry>(std::span<Entry>& table) {

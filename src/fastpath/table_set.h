@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <tuple>
 
@@ -34,6 +35,9 @@ Settings MakeSettings(const Config& config, Random& random);
 constexpr uint64_t ToNanoseconds(Time time) {
   return std::max<int64_t>(0, time.time_since_epoch().count());
 }
+
+// The end of the interval `time`, which is near `now`, or nullopt if `time` has never been set.
+std::optional<Time> ToLatestTime(CoarseTime time, Time now);
 
 // A view of a shard's tables, in the kernel's memory or in an arena. Copies share the tables.
 class TableSet {

@@ -185,6 +185,7 @@ class Translator {
       RewriteHeaders<kDirection>(ip_header, Protocol::kUdp, packet::udp::kHeaderSize);
     }
     tunnel::StoreShared(match_.session->last_packet_time, tunnel::ToCoarseTime(now_ns_));
+    tables_.RecordPacket(slice_id_, tunnel::ToCoarseTime(now_ns_));
     verdict_.packet_size = packet_.size;
     SelectWorker();
     return true;

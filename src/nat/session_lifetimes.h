@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 #include <span>
+#include <utility>
 
 #include "nat/outage_history.h"
 #include "nat/records.h"
@@ -35,6 +37,14 @@ class SessionLifetimes {
   void StartOwning(Time now, Inheritance inheritance, Duration lease);
   // See SessionTable::SetStaleLease().
   void SetStaleLease(Time replacement_time, Time end_time);
+  // See the methods of SessionTable. The first returns whether it has changed anything.
+  bool RecordUnseenPackets(Time time) {
+    const Tick tick = clock_.ToTick(time) + 1;
+    return std::exchange(takeover_tick_, std::max(takeover_tick_, tick)) < tick;
+  }
+  std::optional<Time> GetUnseenPacketsTime() const {
+    return takeover_tick_ == 0 ? std::nullopt : std::optional(clock_.ToTime(takeover_tick_ - 1));
+  }
   Time GetPreviousLeaseEndTime() const { return previous_lease_end_time_; }
 
   void PrefetchHistory(SessionId id) const { PrefetchRange(&history_[id], 1); }

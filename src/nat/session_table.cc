@@ -93,13 +93,14 @@ void SessionTable::Rewind(Time now, uint64_t log_index) {
       RemoveSession(now, session);
     } else {
       session.status = SessionStatus::kLive;
+      MirrorSession(session);
       ReportFlowEvent(now, FlowEvent::Kind::kActive, session);
     }
   }
   for (const UncommittedChange& change : std::exchange(uncommitted_deletes_, {})) {
     Session& session = *GetSession(change.id);
     session.status = SessionStatus::kLive;
-    if (change.log_index <= log_index) CommitDelete(now, session);
+    change.log_index <= log_index ? CommitDelete(now, session) : MirrorSession(session);
   }
 }
 
@@ -120,6 +121,7 @@ SessionTable::CreateResult SessionTable::Create(Time now, const packet::FlowKey&
     if (is_withheld(public_endpoint)) continue;
     const CreateRecord record{{public_endpoint, flow, vm, router_hint, referrer}, syn_sequence};
     Session& session = AddSession(now, record, SessionStatus::kPending);
+    MirrorSession(session);
     uncommitted_creates_.push_back({LogRecord(record), GetId(session)});
     return {&session};
   }
@@ -134,6 +136,7 @@ PortRefusal SessionTable::CheckCreate(const packet::FlowKey& flow, VmId vm) cons
 void SessionTable::Delete(Session& session) {
   SHARDNAT_CHECK(is_owner_ && session.status == SessionStatus::kLive);
   session.status = SessionStatus::kDeleting;
+  MirrorSession(session);
   timers_.CancelTimer(GetId(session));
   checkpoints_.RemoveSession(GetId(session));
   const DeleteRecord record{session.GetPublicEndpoint(), session.tenant,
@@ -169,6 +172,7 @@ void SessionTable::CommitCreate(Time now, Session& session) {
   if (session.status == SessionStatus::kDeleting) return;
   const bool is_new = session.status == SessionStatus::kPending;
   session.status = SessionStatus::kLive;
+  MirrorSession(session);
   ReportFlowEvent(now, is_new ? FlowEvent::Kind::kCreated : FlowEvent::Kind::kActive, session);
   delegate_.HandleSessionConfirmed(now, session);
 }
@@ -239,6 +243,7 @@ void SessionTable::RemoveSession(Time now, Session& session) {
   const Session removed = session;
   allocator_.ReleasePort(clock_.ToTick(now), GetPortSpace().ToIndex(session.GetPublicEndpoint()),
                          session.GetFlow(), session.vm);
+  if (mirror_ != nullptr) mirror_->RemoveSession(id);
   timers_.CancelTimer(id);
   checkpoints_.RemoveSession(id);
   probes_.RemoveSession(id);

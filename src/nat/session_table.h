@@ -17,6 +17,7 @@
 #include "nat/records.h"
 #include "nat/session.h"
 #include "nat/session_lifetimes.h"
+#include "nat/session_mirror.h"
 #include "nat/session_store.h"
 #include "nat/settings.h"
 #include "nat/timer_array.h"
@@ -62,6 +63,12 @@ class SessionTable : public SessionStore {
   void SetOutageHistory(const OutageHistory& outages) { lifetimes_.SetOutageHistory(outages); }
   // The sessions that `detaches` have ended expire. It must outlive the table.
   void SetDetachHistory(const DetachHistory& detaches) { detaches_ = &detaches; }
+  // Only while the table is empty. `mirror` must outlive the table's last change.
+  void SetMirror(SessionMirror& mirror) { mirror_ = &mirror; }
+  // Packets up to `time` may have been translated without this table learning of them. Its sessions
+  // then live, and are probed, as after a takeover at that time.
+  void RecordUnseenPackets(Time time);
+  std::optional<Time> GetUnseenPacketsTime() const { return lifetimes_.GetUnseenPacketsTime(); }
   // Applies to existing sessions too. Every timeout must be valid.
   void SetTimeoutPolicy(const TimeoutPolicy& policy);
   // Tells the flow log that this table holds every session of the slice. Call it on each poll in
@@ -158,6 +165,11 @@ class SessionTable : public SessionStore {
   // inbound SYN-ACK should then wait for the commit of everything logged so far.
   void TrackPacket(Time now, Session& session, const packet::PacketView& packet,
                    Direction direction);
+  // The buddy has translated a packet of `session` at `packet_time`, and a FIN or RST if
+  // `has_close`.
+  void TrackBuddyActivity(Time now, Session& session, Time packet_time, bool has_close);
+  // The buddy's packets up to `time` have been tracked. No session expires for later idleness.
+  void SetBuddyActivityTime(Time time) { buddy_activity_time_ = time; }
   // Logs an Update with the current state of `session`.
   void LogUpdate(Time now, const Session& session);
   // Logs a bounded number of checkpoints. Returns whether none remains.
@@ -207,6 +219,14 @@ class SessionTable : public SessionStore {
   Time RunQuarantineStep(Time now, Tick tick);
   void ExpireIfIdle(Time now, Tick tick, Session& session);
 
+  void MirrorSession(const Session& session) {
+    if (mirror_ != nullptr) mirror_->UpdateSession(GetId(session), session);
+  }
+  // Defined in session_table_mirroring.cc.
+  void PullMirroredActivity(Time now, Session& session);
+  // Returns whether the packet is later than the last known one.
+  bool RecordUntrackedPacket(Time now, Session& session, Time packet_time);
+
   // Defined in session_table_replica.cc.
   absl::Status ValidatePublicEndpoint(Endpoint endpoint) const;
   // Returns the session that has `binding`, or null if it can be added.
@@ -236,6 +256,9 @@ class SessionTable : public SessionStore {
   VmIndex vm_index_;
   const DetachHistory* detaches_ = nullptr;
   FlowReporter flow_reporter_;
+
+  SessionMirror* mirror_ = nullptr;
+  Time buddy_activity_time_ = kNever;
 
   bool is_owner_ = false;
   // After StopOwning(), these list the unconfirmed sessions.

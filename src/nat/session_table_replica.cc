@@ -19,7 +19,9 @@ absl::Status SessionTable::ApplyRecord(Time now, Bytes bytes, uint64_t position)
 
 void SessionTable::CommitAppliedRecords(uint64_t position) {
   while (!applied_creates_.empty() && applied_creates_.front().log_index <= position) {
-    GetSession(applied_creates_.front().id)->status = SessionStatus::kLive;
+    Session& session = *GetSession(applied_creates_.front().id);
+    session.status = SessionStatus::kLive;
+    MirrorSession(session);
     applied_creates_.pop_front();
   }
 }
@@ -93,6 +95,7 @@ absl::Status SessionTable::ApplyEntry(Time now, const CreateRecord& record) {
   Session& session = AddSession(now, record, SessionStatus::kLive);
   session.MarkInherited();
   AwaitAppliedCommit(session);
+  MirrorSession(session);
   ReportFlowEvent(now, FlowEvent::Kind::kCreated, session);
   return absl::OkStatus();
 }
@@ -109,6 +112,7 @@ absl::Status SessionTable::ApplyEntry(Time now, const SessionRecord& record) {
   session.router_hint = record.binding.router_hint;
   lifetimes_.ApplyHistory(now, session, record);
   lifetimes_.ApplyProgress(now, session, record.progress);
+  MirrorSession(session);
   if (existing == nullptr) ReportFlowEvent(now, FlowEvent::Kind::kActive, session);
   return absl::OkStatus();
 }
@@ -116,6 +120,7 @@ absl::Status SessionTable::ApplyEntry(Time now, const SessionRecord& record) {
 absl::Status SessionTable::ApplyEntry(Time now, const UpdateRecord& record) {
   if (Session* session = FindByPublicEndpoint(record.public_endpoint)) {
     lifetimes_.ApplyProgress(now, *session, record.progress);
+    MirrorSession(*session);
   }
   return absl::OkStatus();
 }

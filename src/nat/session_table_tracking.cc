@@ -62,13 +62,16 @@ void SessionTable::TrackSegment(Time now, Session& session, const packet::Packet
     return ChangeFlowState(now, session, state);
   }
   session.flow_state = state;
+  MirrorSession(session);
   if (is_ack_of_probe || tracker.HasUnverifiedClose()) UpdateTimer(session);
   checkpoints_.AddSession(now, GetId(session));
 }
 
 Time SessionTable::SendProbes(Time now, ProbeSender send_probe) {
   return probes_.SendProbes(now, clock_.ToTick(now), [&](Session& session) {
-    send_probe(session, session.tcp_tracker.StartProbe());
+    const TcpTracker::Probe probe = session.tcp_tracker.StartProbe();
+    MirrorSession(session);
+    send_probe(session, probe);
   });
 }
 
@@ -104,6 +107,7 @@ void SessionTable::FinishRenewal(Time now, Session& session) {
 
 void SessionTable::ChangeFlowState(Time now, Session& session, FlowState state) {
   lifetimes_.SetFlowState(session, state);
+  MirrorSession(session);
   UpdateTimer(session);
   checkpoints_.RemoveSession(GetId(session));
   LogUpdate(now, session);
@@ -156,6 +160,7 @@ Time SessionTable::RunQuarantineStep(Time now, Tick tick) {
 }
 
 void SessionTable::ExpireIfIdle(Time now, Tick tick, Session& session) {
+  PullMirroredActivity(now, session);
   if (lifetimes_.IsOutdated(session)) AdoptOutdatedSession(now, session);
   const bool is_detached =
       detaches_ != nullptr &&
@@ -163,7 +168,9 @@ void SessionTable::ExpireIfIdle(Time now, Tick tick, Session& session) {
   const Tick expiry_tick = is_detached ? tick
                                        : std::max(lifetimes_.GetExpiryTick(session),
                                                   lifetimes_.GetOutageExpiryTick(session));
-  if (expiry_tick > tick || session.status != SessionStatus::kLive) {
+  const bool is_buddy_activity_unknown =
+      !is_detached && buddy_activity_time_ < clock_.ToTime(expiry_tick);
+  if (expiry_tick > tick || session.status != SessionStatus::kLive || is_buddy_activity_unknown) {
     const Tick probe_tick = probes_.QueueIfDue(tick, session);
     timers_.SetTimer(GetId(session), std::max(std::min(expiry_tick, probe_tick), tick + 1));
   } else if (!is_detached && lifetimes_.GetOverdueExpiryTick(session) > tick) {

@@ -97,6 +97,30 @@ FlowState TcpTracker::VerifyConnection(FlowState state, const PacketView& segmen
   return IsOfOtherConnection(segment, kVm) ? RestartTracking() : state;
 }
 
+void TcpTracker::CatchUp(const LastSegments& segments) {
+  if (!segments.vm) return;
+  const auto is_news = [&](size_t sender, uint32_t number, uint32_t tracked) {
+    return !HasFlag(kSequenceKnown, sender) || !IsInRange(number, tracked - kLargeGap, tracked);
+  };
+  const auto [vm_end, vm_ack] = *segments.vm;
+  if (is_news(kVm, vm_end, contiguous_end_[kVm])) {
+    if (!HasFlag(kSequenceKnown, kVm) || !IsNear(vm_end, last_acked_[kVm], kLargeGap)) {
+      LearnSequence(kVm, vm_end - kLargeGap);
+    }
+    contiguous_end_[kVm] = vm_end;
+  }
+  if (segments.remote_ack &&
+      IsInRange(*segments.remote_ack, last_acked_[kVm], contiguous_end_[kVm])) {
+    last_acked_[kVm] = *segments.remote_ack;
+    SetFlag(kAcked, kVm);
+  }
+  if (is_news(kRemote, vm_ack, contiguous_end_[kRemote])) LearnSequence(kRemote, vm_ack);
+  if (IsInRange(vm_ack, last_acked_[kRemote], contiguous_end_[kRemote])) {
+    last_acked_[kRemote] = vm_ack;
+    SetFlag(kAcked, kRemote);
+  }
+}
+
 TcpTracker::Probe TcpTracker::StartProbe() {
   SetFlag(kProbed);
   // The probe acknowledges nothing that the remote endpoint has not, except for the VM's SYN.

@@ -2,12 +2,13 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 
 #include "packet/packet_view.h"
 
 namespace shardnat::nat {
 
-enum class Direction : uint8_t { kOutbound, kInbound };
+using packet::Direction;
 
 // The part of a flow's state that selects its idle timeout. A set of the flags below.
 using FlowState = uint8_t;
@@ -71,6 +72,7 @@ class TcpTracker {
     uint32_t ack;
   };
   Probe StartProbe();
+  bool IsProbed() const { return HasFlag(kProbed); }
   // Whether the VM's `segment` answers a probe, which no other segment has followed. The RST closes
   // the connection, but any later segment reverts that.
   bool IsAckOfProbe(const packet::PacketView& segment) const {
@@ -84,6 +86,23 @@ class TcpTracker {
   // Whether a segment since the last acknowledged probe may have closed the connection unnoticed.
   bool HasUnverifiedClose() const { return HasFlag(kUnverifiedClose); }
   void MarkUnverifiedClose() { SetFlag(kUnverifiedClose); }
+
+  // The last segments that have passed without this tracker seeing them. Anyone can spoof the
+  // remote endpoint's, so its sequence number is left out.
+  struct LastSegments {
+    struct Numbers {
+      uint32_t sequence_end;
+      uint32_t ack;
+    };
+    std::optional<Numbers> vm;
+    std::optional<uint32_t> remote_ack;
+  };
+  // Ignores numbers that are shortly behind the tracked ones.
+  void CatchUp(const LastSegments& segments);
+  // Whether a FIN has been seen, but not its acknowledgment.
+  bool HasUnconfirmedFin() const {
+    return HasFlag(kUnconfirmedFin, 0) || HasFlag(kUnconfirmedFin, 1);
+  }
 
   constexpr void VisitFields(auto visit) {
     visit(contiguous_end_[0], contiguous_end_[1], last_acked_[0], last_acked_[1],

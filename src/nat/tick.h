@@ -39,6 +39,8 @@ class TickClock {
   // The ticks of all clocks begin together, so that the tables of a worker share their wakeups.
   explicit TickClock(Time origin) : origin_(origin - origin.time_since_epoch() % kTickDuration) {}
 
+  Time GetOrigin() const { return origin_; }
+  // `time` must not precede GetOrigin().
   Tick ToTick(Time time) const {
     return kOriginTick + static_cast<Tick>((time - origin_) / kTickDuration);
   }

@@ -81,6 +81,7 @@ void Translator::TranslateInbound(const PacketView& packet, MutableBytes bytes,
 
 // One of several counters plus a secret offset for the address pair (RFC 7739 section 5.3).
 uint16_t Translator::AllocateIpId(Ipv4Address public_address, Ipv4Address remote_address) {
+  if (ip_id_source_) return ip_id_source_(public_address, remote_address);
   const uint64_t hash = hasher_.HashFlow({.inside = {public_address}, .remote = {remote_address}});
   return ++ip_id_counters_[hash % kIpIdCounterCount] + (hash >> 48);
 }

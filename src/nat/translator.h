@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
 
 #include "base/random.h"
 #include "nat/flow_hasher.h"
@@ -20,7 +21,13 @@ inline bool IsTtlExpired(const packet::PacketView& packet) { return packet.GetTt
 // memory of `packet.bytes` or a copy of it. The flow fields of `packet` are not updated.
 class Translator {
  public:
+  using IpIdSource =
+      std::function<uint16_t(Ipv4Address public_address, Ipv4Address remote_address)>;
+
   Translator(const Settings& settings, Random& random);
+
+  // Replaces the translator's own counters, so that it can share those of a fast path.
+  void SetIpIdSource(IpIdSource source) { ip_id_source_ = std::move(source); }
 
   // Also assigns a new IP ID to a packet that was or may be fragmented, because the IDs of two VMs
   // can collide behind one public address.
@@ -35,6 +42,7 @@ class Translator {
   uint16_t AllocateIpId(Ipv4Address public_address, Ipv4Address remote_address);
 
   uint16_t max_segment_size_;
+  IpIdSource ip_id_source_;
   FlowHasher hasher_;
   std::array<uint16_t, kIpIdCounterCount> ip_id_counters_{};
 };

@@ -82,7 +82,7 @@ InputState ShardFastPath::ReadQueue(int worker_index, shard::ShardWorker& core) 
                     case bpf::RecordType::kPlainPacket:
                       return path.HandlePlainPacket(arrival_time, body);
                     case bpf::RecordType::kEvent:
-                      return;  // The tables have no session, so the program makes no event.
+                      return path.HandleEvent(LoadUnaligned<fastpath::SegmentEvent>(body.data()));
                     case bpf::RecordType::kUnroutedPacket:
                       return SendUnroutedPacket(now, arrival_time, body, path);
                   }

@@ -24,8 +24,12 @@ HostedSlice::HostedSlice(WorkerContext& context, const store::SliceRecord& recor
     : context_(context),
       hold_buffer_(context.config.hold_queue_bytes),
       output_(context, replica_, [this](const wire::Frame& frame) { ReturnFrame(frame); }),
+      fast_slice_(context.routed ? std::make_unique<slice::FastSlice>(context.routed->tables(),
+                                                                      context.routed->sessions(),
+                                                                      record.id, record.prefix)
+                                 : nullptr),
       slice_(record.id, record.prefix, context.config.slice, context.config.replication.lease,
-             std::move(random), context.now, output_, context.flow_events),
+             std::move(random), context.now, output_, context.flow_events, fast_slice_.get()),
       replica_(context.now, context.replicas, record, slice_) {
   slice_.SetOutageHistory(context.outages);
   slice_.SetDetachHistory(context.vms.detaches());
@@ -35,6 +39,25 @@ HostedSlice::HostedSlice(WorkerContext& context, const store::SliceRecord& recor
 void HostedSlice::HandleClusterChange() {
   PassClusterStateToSlice();
   replica_.HandleClusterChange(context_.now);
+  PublishLease();
+}
+
+void HostedSlice::PublishLease() {
+  if (!fast_slice_) return;
+  const store::SliceRecord& record = replica_.GetRecord();
+  const ShardId greatest = std::max(record.owner.shard, record.buddy.value_or(record.owner).shard);
+  fast_slice_->SetLease(replica_.GetTranslationEndTime(), context_.config.id == greatest);
+}
+
+Time HostedSlice::PollFastSlice() {
+  if (!fast_slice_) return kNever;
+  PublishLease();
+  const store::SliceRecord& record = replica_.GetRecord();
+  return fast_slice_->Poll(context_.now, record.buddy, [&](Bytes message) {
+    if (wire::Link* link = context_.UsePeerLink(record.id, record.buddy->shard)) {
+      link->SendMessage(wire::FrameType::kActivity, message);
+    }
+  });
 }
 
 void HostedSlice::PassClusterStateToSlice() {
@@ -176,8 +199,8 @@ Time HostedSlice::Poll(InputState input_state) {
   }
 
   // The replica comes last, so that it sends the records of this iteration.
-  const Time deadline =
-      std::min({ReleaseHeldFrames(), slice_.Poll(now, input_state), replica_.Poll(now)});
+  const Time deadline = std::min(
+      {ReleaseHeldFrames(), slice_.Poll(now, input_state), replica_.Poll(now), PollFastSlice()});
   AnnounceRoute();
   return get_duties() == std::pair(role, disposition) ? deadline : now;
 }

@@ -5,6 +5,7 @@
 #include "replication/replica.h"
 #include "shard/fabric_output.h"
 #include "shard/worker_context.h"
+#include "slice/fast_slice.h"
 #include "slice/slice.h"
 #include "wire/hold_queue.h"
 
@@ -22,6 +23,12 @@ class HostedSlice {
   const slice::Slice& slice() const { return slice_; }
   replication::Replica& replica() { return replica_; }
   const replication::Replica& replica() const { return replica_; }
+
+  slice::FastSlice* fast_slice() {
+    return fast_slice_.get();
+  }  // Null unless the data path is routed.
+  // Must follow each call that changes replica().
+  void PublishLease();
 
   // `frame` must stay valid until ProcessBatch(). Its pass_count is the number of shards that have
   // relayed it.
@@ -52,11 +59,13 @@ class HostedSlice {
   wire::Account FindAccount(const wire::Frame& frame) const;
   void ReturnFrame(const wire::Frame& frame);
   Time ReleaseHeldFrames();
+  Time PollFastSlice();
 
   WorkerContext& context_;
   wire::HoldBuffer hold_buffer_;
   wire::HoldQueue hold_queue_{hold_buffer_};
   FabricOutput output_;
+  std::unique_ptr<slice::FastSlice> fast_slice_;
   slice::Slice slice_;
   replication::Replica replica_;
   replication::Route announced_route_;

@@ -46,6 +46,8 @@ void RoutedPath::ReloadKeys() {
 
 void RoutedPath::ReceiveDatagram(Time now, const Datagram& datagram) {
   const fastpath::Verdict verdict = native_path_.ProcessDatagram(now, datagram.bytes);
+  // A router sends a slice's datagrams to its worker, and only that worker may read the entries.
+  if (verdict.has_event && verdict.worker_index == worker_index_) HandleEvent(verdict.event);
   const Bytes bytes = datagram.bytes;
   if (verdict.outcome == Counter::kOutboundTranslated) {
     uplink_.WritePacket(bytes.subspan(sizeof(tunnel::AttachedHeader), verdict.packet_size));
@@ -74,7 +76,16 @@ void RoutedPath::HandlePlainPacket(Time arrival_time, Bytes packet) {
   handler_.HandleRoutedFrame(input_.DecodePlainPacket(arrival_time, slice, packet));
 }
 
+void RoutedPath::HandleEvent(const fastpath::SegmentEvent& event) {
+  if (const fastpath::Binding* binding = sessions_.FindBinding(event)) {
+    handler_.HandleSegmentEvent(*binding, event);
+  }
+}
+
 Time RoutedPath::Poll(Time now, InputState input_state, Time oldest_held_arrival) {
+  const uint64_t lost_count =
+      tunnel::LoadShared(tables_.shard().workers[worker_index_].lost_event_count);
+  if (std::exchange(lost_event_count_, lost_count) != lost_count) handler_.HandleLostEvents();
   fastpath::RaiseMapVersion(tables_, placement::GetVersion(maps_.map()));
   output_.Flush(sender_);
   input_.ReleaseFrames();

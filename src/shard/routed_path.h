@@ -21,6 +21,10 @@ class RoutedPath {
     virtual ~Handler() = default;
     // `frame` stays valid until the next Poll().
     virtual void HandleRoutedFrame(const wire::Frame& frame) = 0;
+    // `binding` is that of the event's session.
+    virtual void HandleSegmentEvent(const fastpath::Binding& binding,
+                                    const fastpath::SegmentEvent& event) = 0;
+    virtual void HandleLostEvents() = 0;
   };
 
   // The references must outlive the object.
@@ -35,9 +39,10 @@ class RoutedPath {
   // Runs the fast path on a tunnel datagram from the worker's socket, which no XDP program has
   // seen.
   void ReceiveDatagram(Time now, const Datagram& datagram);
-  // These two take what the fast path has left to this worker.
+  // These three take what the fast path has left to this worker.
   void HandleDatagram(Time now, Time arrival_time, Bytes datagram);
   void HandlePlainPacket(Time arrival_time, Bytes packet);
+  void HandleEvent(const fastpath::SegmentEvent& event);
 
   // Ends an iteration, and returns the time of the next. The worker holds no packet that arrived
   // before `oldest_held_arrival`.
@@ -64,6 +69,7 @@ class RoutedPath {
   fastpath::NativeFastPath native_path_;
   RoutedOutput output_;
   RoutedInput input_;
+  uint64_t lost_event_count_ = 0;
   Time last_arrival_time_ = Time::min();
   Time finished_time_ = Time::min();  // As of the last Poll().
 };

@@ -53,6 +53,27 @@ void ShardWorker::HandleRoutedFrame(const wire::Frame& frame) {
   }
 }
 
+void ShardWorker::HandleSegmentEvent(const fastpath::Binding& binding,
+                                     const fastpath::SegmentEvent& event) {
+  slices_by_id_[ToNumber(binding.slice)]->fast_slice()->HandleEvent(context_.now, binding, event);
+}
+
+void ShardWorker::HandleLostEvents() {
+  for (const auto& [id, slice] : slices_) slice->fast_slice()->HandleLostEvents(context_.now);
+}
+
+void ShardWorker::HandleActivityMessage(wire::Link& link, Bytes message) {
+  const auto slice =
+      slices_.find(slice::FastSlice::ParseSliceId(message).value_or(wire::kAnySlice));
+  if (slice == slices_.end()) return;
+  const store::ReplicaId sender{static_cast<ShardId>(link.GetPeer().node),
+                                link.GetPeerIncarnation()};
+  const auto reply = [&](Bytes bytes) { link.SendMessage(FrameType::kActivity, bytes); };
+  if (!slice->second->fast_slice()->HandleMessage(context_.now, sender, message, reply)) {
+    context_.replicas.counters.Add(replication::Counter::kInvalidMessage);
+  }
+}
+
 void ShardWorker::ProcessReceivedFrames() {
   if (AdoptNewestTenants()) DistributeClusterChange();
   for (const auto& [id, slice] : slices_) slice->ProcessBatch();
@@ -77,6 +98,8 @@ void ShardWorker::HandleControlFrame(wire::Link& link, const wire::Frame& frame)
   const bool is_from_shard = link.GetPeer().kind == PeerKind::kShard;
   if (frame.type == FrameType::kReplication && is_from_shard) {
     HandleReplicationMessage(link, frame.body);
+  } else if (frame.type == FrameType::kActivity && is_from_shard && context_.routed) {
+    HandleActivityMessage(link, frame.body);
   } else if (frame.type == FrameType::kStoreRelay && is_from_shard) {
     if (!context_.store_relay.HandleMessage(link, frame.body)) {
       context_.replicas.counters.Add(replication::Counter::kInvalidMessage);
@@ -100,6 +123,7 @@ void ShardWorker::HandleReplicationMessage(const wire::Link& link, Bytes message
     const store::ReplicaId sender{static_cast<ShardId>(link.GetPeer().node),
                                   link.GetPeerIncarnation()};
     slice->replica().HandlePeerMessage(context_.now, sender, message);
+    slice->PublishLease();
   }
 }
 
@@ -162,7 +186,7 @@ void ShardWorker::HandleStoreResult(Time now, store::RequestId id,
 void ShardWorker::PassStoreResultToReplica(store::RequestId id,
                                            const store::TransactionResult& result) {
   for (const auto& [slice_id, slice] : slices_) {
-    if (slice->replica().HandleStoreResult(context_.now, id, result)) return;
+    if (slice->replica().HandleStoreResult(context_.now, id, result)) return slice->PublishLease();
   }
 }
 

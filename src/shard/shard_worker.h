@@ -47,10 +47,14 @@ class ShardWorker final : public NodeCore, private wire::LinkHandler, private Ro
   void OnLinkChange(Time now, wire::Link& link) override;
   void OnUnacknowledgedFrame(Time now, const wire::Frame& frame) override;
   void HandleRoutedFrame(const wire::Frame& frame) override;
+  void HandleSegmentEvent(const fastpath::Binding& binding,
+                          const fastpath::SegmentEvent& event) override;
+  void HandleLostEvents() override;
 
   void ProcessReceivedFrames();
   void HandleControlFrame(wire::Link& link, const wire::Frame& frame);
   void PassStoreResultToReplica(store::RequestId id, const store::TransactionResult& result);
+  void HandleActivityMessage(wire::Link& link, Bytes message);
   void HandleReplicationMessage(const wire::Link& link, Bytes message);
   // Returns whether the tenants of the cluster state had to be replaced.
   bool AdoptNewestTenants();

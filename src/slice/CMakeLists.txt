@@ -1,6 +1,6 @@
 shardnat_add_library(slice
-  DEPENDS shardnat::nat shardnat::placement shardnat::quota shardnat::replication shardnat::store
+  DEPENDS shardnat::fastpath shardnat::nat shardnat::placement shardnat::quota shardnat::replication shardnat::store
           shardnat::wire
-  TEST_DEPENDS shardnat::slice_testing)
+  TEST_DEPENDS shardnat::fastpath_testing shardnat::slice_testing)
 add_subdirectory(testing)
 add_subdirectory(benchmark)

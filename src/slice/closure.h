@@ -23,6 +23,7 @@ class Closure {
   Epoch GetResetEpoch() const { return reset_epoch_; }
   // Of a closed slice, under the timeouts that are now in force.
   Time GetEndTime() const;
+  bool IsWithholdingPorts() const { return IsClosed() || !release_times_.empty(); }
   bool IsWithheld(Time now, Endpoint public_endpoint) const;
 
   void Close(Time now, Epoch reset_epoch, replication::Log& log);

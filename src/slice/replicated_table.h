@@ -5,6 +5,7 @@
 #include "nat/session_table.h"
 #include "replication/replicated_state.h"
 #include "slice/closure.h"
+#include "slice/fast_table.h"
 #include "slice/referral_table.h"
 #include "slice/refused_packets.h"
 #include "slice/slice_context.h"
@@ -29,6 +30,16 @@ class ReplicatedTable : private nat::SessionTable::Delegate {
 
   nat::SessionTable& sessions() { return sessions_; }
   const nat::SessionTable& sessions() const { return sessions_; }
+  // Only while the table is empty.
+  void SetFastTable(std::unique_ptr<FastTable> fast_table) {
+    fast_table_ = std::move(fast_table);
+    sessions_.SetMirror(*fast_table_);
+  }
+  FastTable* fast_table() const { return fast_table_.get(); }  // Null without a fast path.
+  // As nat::SessionTable::ReleaseMemoryStep(), for a table that is no longer the slice's.
+  bool ReleaseMemoryStep() {
+    return (!fast_table_ || fast_table_->RemoveSomeSessions()) && sessions_.ReleaseMemoryStep();
+  }
   ReferralTable& referrals() { return referrals_; }
   const ReferralTable& referrals() const { return referrals_; }
   Closure& closure() { return closure_; }
@@ -63,6 +74,7 @@ class ReplicatedTable : private nat::SessionTable::Delegate {
   bool MayBeOutlivedByCopy(Time now, const nat::Session& session) const;
 
   const SliceContext& context_;
+  std::unique_ptr<FastTable> fast_table_;
   nat::SessionTable sessions_;
   ReferralTable referrals_;
   Closure closure_{context_};

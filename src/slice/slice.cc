@@ -6,15 +6,17 @@
 #include <utility>
 
 #include "base/status.h"
+#include "slice/fast_slice.h"
 #include "slice/packet_path.h"
 #include "slice/session_query.h"
 
 namespace shardnat::slice {
 
 Slice::Slice(SliceId id, Ipv4Prefix prefix, const Settings& settings, Duration lease, Random random,
-             Time now, SliceOutput& output, nat::FlowEventSink* flow_events)
+             Time now, SliceOutput& output, nat::FlowEventSink* flow_events, FastSlice* fast_slice)
     : random_(std::move(random)),
       flow_events_(flow_events),
+      fast_slice_(fast_slice),
       context_{.id = id,
                .prefix = prefix,
                .settings = settings,
@@ -24,21 +26,38 @@ Slice::Slice(SliceId id, Ipv4Prefix prefix, const Settings& settings, Duration l
                .outbound_reassembler = packet::Reassembler(settings.reassembly),
                .inbound_reassembler = packet::Reassembler(settings.reassembly)},
       last_poll_time_(now),
-      table_(CreateTable(now)) {}
+      table_(CreateTable(now)) {
+  PrepareChange(/*is_owner=*/false);
+  if (fast_slice == nullptr) return;
+  context_.settings.buddy_translates = true;
+  context_.translator.SetIpIdSource(std::bind_front(&FastSlice::AllocateIpId, fast_slice));
+}
 
 Slice::~Slice() = default;
 
 std::unique_ptr<ReplicatedTable> Slice::CreateTable(Time now) {
-  return std::make_unique<ReplicatedTable>(context_, random_.Fork(), now, flow_events_);
+  auto table = std::make_unique<ReplicatedTable>(context_, random_.Fork(), now, flow_events_);
+  if (fast_slice_ != nullptr) table->SetFastTable(fast_slice_->CreateTable());
+  return table;
+}
+
+void Slice::ReplaceTable(std::unique_ptr<ReplicatedTable> table) {
+  std::swap(table_, table);
+  PrepareChange(/*is_owner=*/false);
+  RetireTable(std::move(table));
+}
+
+void Slice::PrepareChange(bool is_owner) {
+  if (fast_slice_ != nullptr) fast_slice_->PrepareChange(*table_, is_owner);
 }
 
 void Slice::RetireTable(std::unique_ptr<ReplicatedTable> table) {
-  if (!table->sessions().ReleaseMemoryStep()) retired_tables_.push_back(std::move(table));
+  if (!table->ReleaseMemoryStep()) retired_tables_.push_back(std::move(table));
 }
 
 Time Slice::ReleaseRetiredMemory(Time now) {
   if (retired_tables_.empty()) return kNever;
-  if (retired_tables_.back()->sessions().ReleaseMemoryStep()) retired_tables_.pop_back();
+  if (retired_tables_.back()->ReleaseMemoryStep()) retired_tables_.pop_back();
   return now;
 }
 
@@ -174,6 +193,7 @@ FlowTrace Slice::TraceFlow(Time now, const packet::FlowKey& flow) const {
 
 void Slice::StartOwning(Time now, Epoch epoch, replication::OwnershipCause cause,
                         replication::Log& log) {
+  PrepareChange(/*is_owner=*/true);
   if (outages_ != nullptr) table_->sessions().SetOutageHistory(*outages_);
   if (detaches_ != nullptr) table_->sessions().SetDetachHistory(*detaches_);
   packet_path_ = std::make_unique<PacketPath>(now, epoch, cause, context_, *table_, log);
@@ -193,6 +213,7 @@ std::unique_ptr<replication::SnapshotReader> Slice::StartSnapshot() {
 bool Slice::AppendDeferredRecords(Time now) { return table_->sessions().LogCheckpoints(now); }
 
 void Slice::StopOwning(Time now) {
+  PrepareChange(/*is_owner=*/false);
   packet_path_->StopOwning(now);
   packet_path_.reset();
 }
@@ -213,6 +234,7 @@ void Slice::StartStaging(Time now) {
 }
 
 void Slice::Rewind(Time now, replication::LogIndex log_index) {
+  PrepareChange(/*is_owner=*/false);
   table_->sessions().Rewind(now, log_index);
   is_rewound_ = true;
 }
@@ -221,12 +243,10 @@ absl::Status Slice::ApplySnapshotChunk(Time now, Bytes chunk) {
   return staging_table_->ApplyRecord(now, chunk, /*position=*/0);
 }
 
-void Slice::InstallStaging(Time /*now*/) {
-  RetireTable(std::exchange(table_, std::move(staging_table_)));
-}
+void Slice::InstallStaging(Time /*now*/) { ReplaceTable(std::move(staging_table_)); }
 
 void Slice::DiscardStaging() { RetireTable(std::move(staging_table_)); }
 
-void Slice::Clear() { RetireTable(std::exchange(table_, CreateTable(last_poll_time_))); }
+void Slice::Clear() { ReplaceTable(CreateTable(last_poll_time_)); }
 
 }  // namespace shardnat::slice

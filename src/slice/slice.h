@@ -16,16 +16,18 @@
 
 namespace shardnat::slice {
 
+class FastSlice;
 class PacketPath;
 
 // One replica of a slice: its sessions in every role, and its packet path while it is the owner.
 // A replication::Replica changes the role through the ReplicatedState interface.
 class Slice final : public replication::ReplicatedState {
  public:
-  // `settings` must be valid, and `lease` is the duration of an owner's lease. `output` and
-  // `flow_events`, which may be null, must outlive the slice.
+  // `settings` must be valid, and `lease` is the duration of an owner's lease. `output`, and
+  // `flow_events` and `fast_slice`, which may be null, must outlive the slice.
   Slice(SliceId id, Ipv4Prefix prefix, const Settings& settings, Duration lease, Random random,
-        Time now, SliceOutput& output, nat::FlowEventSink* flow_events);
+        Time now, SliceOutput& output, nat::FlowEventSink* flow_events,
+        FastSlice* fast_slice = nullptr);
   ~Slice() override;
 
   // In every role. The first two are cheap if nothing has changed.
@@ -94,12 +96,15 @@ class Slice final : public replication::ReplicatedState {
   std::unique_ptr<ReplicatedTable> CreateTable(Time now);
   // Destroying a full table takes milliseconds, so Poll() frees a retired one in steps.
   void RetireTable(std::unique_ptr<ReplicatedTable> table);
+  void ReplaceTable(std::unique_ptr<ReplicatedTable> table);
+  void PrepareChange(bool is_owner);
   Time ReleaseRetiredMemory(Time now);
   Time PopulateStagingMemory(Time now);
   void ApplyTimeoutPolicy();
 
   Random random_;
   nat::FlowEventSink* flow_events_;
+  FastSlice* fast_slice_;
   const nat::OutageHistory* outages_ = nullptr;
   const nat::DetachHistory* detaches_ = nullptr;
   SliceContext context_;

@@ -39,6 +39,7 @@ enum class FrameType : uint8_t {
   kDirectoryReply,
   kTenantRecords,
   kStoreRelay,
+  kActivity,
   // Consumed by the link itself.
   kStateChunk,
   kStateAck,

@@ -12,11 +12,11 @@ namespace {
 constexpr placement::Bucket kBucketCount = 3;
 constexpr Duration kLease = 10s;
 
+}  // namespace
+
 Ipv4Prefix GetPrefix(SliceId id) {
   return {Ipv4Address::FromOctets(198, 18, 0, 4 * ToNumber(id)), 30};
 }
-
-}  // namespace
 
 placement::MapPointer MakeUniformMap(MapVersion version, SliceId home,
                                      const std::vector<SliceId>& sorted_holders) {
@@ -47,8 +47,9 @@ packet::PacketSpec MakeDatagram(std::string payload) {
           .payload = std::move(payload)};
 }
 
-ScriptedReplica::ScriptedReplica(SliceId id, const Settings& settings)
-    : slice(id, GetPrefix(id), settings, kLease, Random(ToNumber(id)), now, *this, nullptr),
+ScriptedReplica::ScriptedReplica(SliceId id, const Settings& settings, FastSlice* fast_slice)
+    : slice(id, GetPrefix(id), settings, kLease, Random(ToNumber(id)), now, *this, nullptr,
+            fast_slice),
       id_(id) {
   slice.SetMap(MakeUniformMap(1, kSliceA));
 }

@@ -17,6 +17,8 @@ inline constexpr VmId kVm{1};
 inline constexpr Endpoint kInside{Ipv4Address::FromOctets(10, 0, 0, 2), 40'000};
 inline constexpr Endpoint kRemote{Ipv4Address::FromOctets(203, 0, 113, 1), 443};
 
+Ipv4Prefix GetPrefix(SliceId slice);
+
 // A map of the slices A, B and C in which every bucket has the same home and previous holders.
 placement::MapPointer MakeUniformMap(MapVersion version, SliceId home,
                                      const std::vector<SliceId>& sorted_holders = {});
@@ -39,7 +41,8 @@ class ScriptedReplica : private SliceOutput {
   };
 
   // Starts as a buddy, with map version 1, in which A is the home.
-  explicit ScriptedReplica(SliceId id, const Settings& settings = {});
+  explicit ScriptedReplica(SliceId id, const Settings& settings = {},
+                           FastSlice* fast_slice = nullptr);
 
   void StartOwning(replication::OwnershipCause cause = replication::OwnershipCause::kCreation);
   // Commits the log, after applying its new records to `buddy` if that is not null.

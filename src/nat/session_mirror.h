@@ -1,0 +1,29 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "base/time.h"
+#include "nat/session.h"
+
+namespace shardnat::nat {
+
+// What the fast path has recorded about the packets that it has translated for one session.
+struct MirroredActivity {
+  Time last_packet_time;  // Never earlier than the true time.
+  TcpTracker::LastSegments last_segments;
+};
+
+// A table's sessions in the fast path, which translates packets without showing them to the table.
+class SessionMirror {
+ public:
+  virtual ~SessionMirror() = default;
+
+  // Called when `session` is new, and after each change of its status, flow state or probe.
+  virtual void UpdateSession(SessionId id, const Session& session) = 0;
+  virtual void RemoveSession(SessionId id) = 0;
+  // Returns nullopt if the fast path has translated no packet of the session.
+  virtual std::optional<MirroredActivity> ReadActivity(Time now, SessionId id) const = 0;
+};
+
+}  // namespace shardnat::nat

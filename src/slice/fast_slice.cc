@@ -1,0 +1,87 @@
+#include "slice/fast_slice.h"
+
+#include "fastpath/ip_id.h"
+#include "slice/replicated_table.h"
+#include "slice/segment_event.h"
+#include "wire/records.h"
+
+namespace shardnat::slice {
+namespace {
+
+struct MessageHeader {
+  SliceId slice{};
+  uint16_t is_report = 0;
+};
+
+}  // namespace
+
+void FastSlice::PrepareChange(ReplicatedTable& table, bool is_owner) {
+  slice_writer_.SetLeaseEnd(Time::min());
+  if (std::exchange(table_, &table) != &table) table.fast_table()->Activate();
+  activity_puller_.reset();
+  if (is_owner) activity_puller_.emplace(table.sessions());
+}
+
+uint16_t FastSlice::AllocateIpId(Ipv4Address public_address, Ipv4Address remote_address) const {
+  return fastpath::AllocateIpId(tables_.shard(), public_address, remote_address, ip_id_parity_);
+}
+
+void FastSlice::SetLease(Time end_time, bool ip_id_parity) {
+  ip_id_parity_ = ip_id_parity;
+  slice_writer_.SetIpIdParity(ip_id_parity);
+  table_->fast_table()->PublishCompleteness(table_->closure().IsWithholdingPorts());
+  slice_writer_.SetLeaseEnd(end_time);
+}
+
+void FastSlice::HandleEvent(Time now, const fastpath::Binding& binding,
+                            const fastpath::SegmentEvent& event) {
+  if (binding.generation != table_->fast_table()->generation()) return;
+  nat::SessionTable& sessions = table_->sessions();
+  nat::Session* session = sessions.FindByPublicEndpoint(binding.GetPublicEndpoint());
+  SHARDNAT_CHECK(session != nullptr);
+  // A buddy's activity report makes the owner ask the VM. So does this mark, after a handoff.
+  if (!activity_puller_ && binding.protocol == packet::Protocol::kTcp)
+    session->tcp_tracker.MarkUnverifiedClose();
+  if (!activity_puller_ || TrackSegmentEvent(now, event, *session, sessions))
+    session_writer_.SettleEvents(event);
+}
+
+void FastSlice::HandleLostEvents(Time now) { table_->sessions().RecordUnseenPackets(now); }
+
+bool FastSlice::HandleMessage(Time now, store::ReplicaId sender, Bytes message,
+                              MessageSender reply) {
+  const auto header = wire::DecodeRecord<MessageHeader>(message);
+  if (!header) return false;
+  const Bytes body = message.subspan(sizeof(*header));
+  if (header->is_report != 0)
+    return !activity_puller_ || activity_puller_->HandleReport(now, sender, body);
+  const auto request = wire::DecodeRecord<ActivityRequest>(body);
+  if (!request) return false;
+  reply(BuildMessage(
+      /*is_report=*/true,
+      AnswerActivityRequest(now, *request, table_->sessions(), *table_->fast_table(),
+                            slice_writer_.GetLastPacketTime(now).value_or(Time::min()))));
+  return true;
+}
+
+Time FastSlice::Poll(Time now, std::optional<store::ReplicaId> buddy, MessageSender send_to_buddy) {
+  if (!activity_puller_ || !buddy) return kNever;
+  if (const std::optional<ActivityRequest> request = activity_puller_->TakeRequest(now, *buddy)) {
+    send_to_buddy(BuildMessage(/*is_report=*/false, wire::EncodeRecord(*request)));
+  }
+  return activity_puller_->GetDeadline();
+}
+
+std::optional<SliceId> FastSlice::ParseSliceId(Bytes message) {
+  const auto header = wire::DecodeRecord<MessageHeader>(message);
+  return header ? std::optional(header->slice) : std::nullopt;
+}
+
+std::vector<uint8_t> FastSlice::BuildMessage(bool is_report, Bytes body) const {
+  std::vector<uint8_t> message(sizeof(MessageHeader));
+  StoreUnaligned(message.data(), MessageHeader{id_, is_report});
+  message.insert(message.end(), body.begin(), body.end());
+  return message;
+}
+
+}  // namespace shardnat::slice

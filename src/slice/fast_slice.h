@@ -1,0 +1,64 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "absl/functional/function_ref.h"
+#include "slice/activity_exchange.h"
+
+namespace shardnat::slice {
+
+class ReplicatedTable;
+
+// One replica's presence in the fast path: its lease, the choice of its table, and what the table
+// must learn of the packets that either replica's fast path translates.
+class FastSlice {
+ public:
+  using MessageSender = absl::FunctionRef<void(Bytes message)>;
+
+  // `session_writer` must outlive the object.
+  FastSlice(const fastpath::TableSet& tables, fastpath::SessionWriter& session_writer, SliceId id,
+            Ipv4Prefix prefix)
+      : tables_(tables),
+        session_writer_(session_writer),
+        id_(id),
+        slice_writer_(tables, id, prefix) {}
+
+  // For the Slice.
+
+  std::unique_ptr<FastTable> CreateTable() {
+    return std::make_unique<FastTable>(id_, slice_writer_, session_writer_);
+  }
+  // Must precede any change of the role, and any replacement or rewind of the table. Nothing is
+  // translated until the next SetLease(). `table` must stay valid until the next call.
+  void PrepareChange(ReplicatedTable& table, bool is_owner);
+  uint16_t AllocateIpId(Ipv4Address public_address, Ipv4Address remote_address) const;
+
+  // For the worker.
+
+  // See replication::Replica::GetTranslationEndTime(). The replicas' `ip_id_parity` must differ.
+  void SetLease(Time end_time, bool ip_id_parity);
+  void HandleEvent(Time now, const fastpath::Binding& binding, const fastpath::SegmentEvent& event);
+  // The worker's queue has overflowed, so any connection may have closed unnoticed.
+  void HandleLostEvents(Time now);
+  // `message` is from another replica. Returns false if it is malformed.
+  bool HandleMessage(Time now, store::ReplicaId sender, Bytes message, MessageSender reply);
+  // `buddy` is that of the slice's record. Returns the time of the next call.
+  Time Poll(Time now, std::optional<store::ReplicaId> buddy, MessageSender send_to_buddy);
+
+  // Returns nullopt if `message` is too short.
+  static std::optional<SliceId> ParseSliceId(Bytes message);
+
+ private:
+  std::vector<uint8_t> BuildMessage(bool is_report, Bytes body) const;
+
+  const fastpath::TableSet tables_;
+  fastpath::SessionWriter& session_writer_;
+  const SliceId id_;
+  fastpath::SliceWriter slice_writer_;
+  ReplicatedTable* table_ = nullptr;
+  std::optional<ActivityPuller> activity_puller_;  // Only as owner.
+  bool ip_id_parity_ = false;
+};
+
+}  // namespace shardnat::slice

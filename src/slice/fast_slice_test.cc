@@ -1,0 +1,267 @@
+#include "slice/fast_slice.h"
+
+#include <gtest/gtest.h>
+
+#include "fastpath/native_fast_path.h"
+#include "fastpath/shard_writer.h"
+#include "fastpath/testing/test_worker.h"
+#include "slice/testing/scripted_replica.h"
+
+namespace shardnat::slice {
+namespace {
+
+using fastpath::Counter;
+using packet::Direction;
+using packet::PacketSpec;
+namespace tcp = packet::tcp;
+
+constexpr store::ReplicaId kOwnerId{ShardId{0}, 1};
+constexpr store::ReplicaId kBuddyId{ShardId{1}, 1};
+constexpr uint8_t kFinAck = tcp::kFin | tcp::kAck;
+const nat::IdleTimeouts kTimeouts;
+
+// A replica of slice A on a shard of its own, with the native fast path.
+struct Shard {
+  explicit Shard(uint32_t session_capacity = 16)
+      : tables(fastpath::TableSet::Allocate(
+            {.session_capacity = session_capacity, .vm_capacity = 4, .slice_capacity = 1}, random,
+            arena)) {
+    fastpath::SetClusterKeys(tables, {&fastpath::GetTestKey(), 1});
+  }
+
+  static fastpath::TestFlow GetVm() {
+    fastpath::TestFlow flow(0, packet::Protocol::kTcp);
+    flow.attachment.vm = kVm;
+    flow.attachment.tenant = kTenant;
+    flow.binding.inside_address = kInside.address;
+    return flow;
+  }
+
+  // Returns what the fast path makes of the packet, and passes its event to the worker.
+  Counter Offer(PacketSpec spec, Direction direction, Endpoint public_endpoint) {
+    fast_slice.SetLease(kNever, /*ip_id_parity=*/false);
+    const bool is_outbound = direction == Direction::kOutbound;
+    if (!is_outbound) spec.source = std::exchange(spec.destination, public_endpoint);
+    const packet::PacketBuffer bytes = packet::BuildPacket(spec);
+    tunnel::Buffer datagram =
+        is_outbound ? GetVm().EncapsulateOutbound(bytes) : GetVm().EncapsulateInbound(bytes);
+    const fastpath::Verdict verdict = path.ProcessDatagram(replica.now, datagram);
+    event_count += verdict.has_event;
+    if (verdict.has_event)
+      fast_slice.HandleEvent(replica.now, *sessions.FindBinding(verdict.event), verdict.event);
+    return verdict.outcome;
+  }
+
+  Random random{1};
+  nat::Arena arena;
+  fastpath::TableSet tables;
+  fastpath::VmWriter vms{tables, 0, [](VmId /*vm*/) { return GetVm().GetLocation(); }};
+  fastpath::SessionWriter sessions{tables, 0, vms};
+  fastpath::NativeFastPath path{tables, 0};
+  FastSlice fast_slice{tables, sessions, kSliceA, GetPrefix(kSliceA)};
+  ScriptedReplica replica{kSliceA, {}, &fast_slice};
+  int event_count = 0;
+};
+
+class FastSliceTest : public testing::Test {
+ protected:
+  FastSliceTest() {
+    owner_->replica.now = buddy_->replica.now = Time(1000s);
+    owner_->replica.StartOwning();
+    RunFor(0s);
+  }
+
+  // Exchanges the log and the activity every 100 ms.
+  void RunFor(Duration duration, bool is_buddy_answering = true) {
+    const Time end = owner_->replica.now + duration;
+    for (Duration step = 0s; owner_->replica.now + step <= end; step = 100ms) {
+      for (Shard* shard : {owner_, buddy_}) shard->replica.RunFor(step);
+      const Time now = owner_->replica.now;
+      const auto ask_buddy = [&](Bytes request) {
+        if (!is_buddy_answering) return;
+        EXPECT_TRUE(buddy_->fast_slice.HandleMessage(now, kOwnerId, request, [&](Bytes report) {
+          EXPECT_TRUE(
+              owner_->fast_slice.HandleMessage(now, buddy_id_, report, [](Bytes) { FAIL(); }));
+        }));
+      };
+      while (owner_->fast_slice.Poll(now, buddy_id_, ask_buddy) <= now) {
+      }
+      owner_->replica.CommitLog(&buddy_->replica);
+    }
+  }
+
+  void OpenFlow(const PacketSpec& first_packet) {
+    owner_->replica.ReceiveFromVm(first_packet);
+    RunFor(0s);
+    public_endpoint_ = owner_->replica.egress.back().GetView().flow_source;
+  }
+  // Each side's next sequence number is then 1.
+  void Connect() {
+    OpenFlow(MakeSegment(tcp::kSyn));
+    EXPECT_EQ(SendFromServer(*owner_, tcp::kSyn | tcp::kAck, 0, 1), Counter::kPassedToWorker);
+    owner_->replica.ReceiveReply(tcp::kSyn | tcp::kAck);
+    RunFor(0s);
+    owner_->replica.deliveries.clear();
+  }
+
+  static PacketSpec MakeNumberedSegment(uint8_t flags, uint32_t sequence, uint32_t ack) {
+    return {.source = kInside,
+            .destination = kRemote,
+            .tcp_flags = flags,
+            .sequence = sequence,
+            .ack = ack};
+  }
+  Counter SendFromVm(Shard& shard, uint8_t flags, uint32_t sequence, uint32_t ack) {
+    return shard.Offer(MakeNumberedSegment(flags, sequence, ack), Direction::kOutbound,
+                       public_endpoint_);
+  }
+  Counter SendFromServer(Shard& shard, uint8_t flags, uint32_t sequence, uint32_t ack) {
+    return shard.Offer(MakeNumberedSegment(flags, sequence, ack), Direction::kInbound,
+                       public_endpoint_);
+  }
+  Counter SendReply(Shard& shard) {
+    return shard.Offer(MakeDatagram(), Direction::kInbound, public_endpoint_);
+  }
+  bool HasSession() const { return owner_->replica.slice.GetSessionCount() != 0; }
+  void ExpectExpiryAfter(Duration timeout) {
+    RunFor(timeout - 100ms);
+    EXPECT_TRUE(HasSession());
+    RunFor(600ms);
+    EXPECT_FALSE(HasSession());
+  }
+
+  std::array<Shard, 2> shards_;
+  Shard* owner_ = &shards_[0];
+  Shard* buddy_ = &shards_[1];
+  store::ReplicaId buddy_id_ = kBuddyId;
+  Endpoint public_endpoint_;
+};
+
+TEST_F(FastSliceTest, NeitherReplicaTranslatesBeforeTheCommit) {
+  owner_->replica.ReceiveFromVm(MakeDatagram());
+  for (const auto& record : std::exchange(owner_->replica.log.unsent_records, {})) {
+    ASSERT_TRUE(
+        buddy_->replica.slice.ApplyRecord(buddy_->replica.now, record, /*position=*/1).ok());
+  }
+  for (Shard& shard : shards_) {
+    EXPECT_EQ(shard.Offer(MakeDatagram(), Direction::kOutbound, {}), Counter::kPassedToWorker);
+  }
+  RunFor(0s);
+  public_endpoint_ = owner_->replica.egress.back().GetView().flow_source;
+  EXPECT_EQ(SendReply(*owner_), Counter::kInboundTranslated);
+  EXPECT_EQ(SendReply(*buddy_), Counter::kPassedToWorker);
+  buddy_->replica.slice.HandleAppliedCommit(buddy_->replica.now, 1);
+  EXPECT_EQ(SendReply(*buddy_), Counter::kInboundTranslated);
+}
+
+TEST_F(FastSliceTest, PacketsOnEitherReplicaKeepASessionAlive) {
+  OpenFlow(MakeDatagram());
+  for (Shard* shard : {owner_, buddy_, buddy_, owner_, buddy_}) {
+    RunFor(kTimeouts.udp - 1s);
+    EXPECT_EQ(SendReply(*shard), Counter::kInboundTranslated);
+  }
+  ExpectExpiryAfter(kTimeouts.udp);
+  for (Shard& shard : shards_) EXPECT_EQ(SendReply(shard), Counter::kUnsolicitedPacket);
+}
+
+TEST_F(FastSliceTest, NoSessionExpiresWhileTheBuddysActivityIsUnknown) {
+  OpenFlow(MakeDatagram());
+  RunFor(2 * kTimeouts.udp, /*is_buddy_answering=*/false);
+  EXPECT_TRUE(HasSession());
+  RunFor(500ms);
+  EXPECT_FALSE(HasSession());
+}
+
+TEST_F(FastSliceTest, LossOfTheBuddyExtendsEveryDeadline) {
+  OpenFlow(MakeDatagram());
+  RunFor(kTimeouts.udp - 1s);
+  buddy_id_.shard = ShardId{2};
+  RunFor(kTimeouts.udp);
+  EXPECT_TRUE(HasSession());
+  RunFor(11s);
+  EXPECT_FALSE(HasSession());
+}
+
+TEST_F(FastSliceTest, HandoffCarriesThePreviousOwnersActivity) {
+  OpenFlow(MakeDatagram());
+  RunFor(kTimeouts.udp - 1s);
+  SendReply(*owner_);
+  owner_->replica.slice.StopOwning(owner_->replica.now);
+  std::swap(owner_, buddy_);
+  owner_->replica.StartOwning(replication::OwnershipCause::kHandoff);
+  ExpectExpiryAfter(kTimeouts.udp);
+}
+
+TEST_F(FastSliceTest, CloseIsVerifiedAfterGigabytesThatTheWorkerHasNotSeen) {
+  Connect();
+  constexpr uint32_t kVmNext = 3'000'000'000;
+  constexpr uint32_t kServerNext = 50'000'000;
+  EXPECT_EQ(SendFromVm(*owner_, tcp::kAck, kVmNext, kServerNext), Counter::kOutboundTranslated);
+  EXPECT_EQ(SendFromServer(*owner_, tcp::kAck, kServerNext, kVmNext), Counter::kInboundTranslated);
+  EXPECT_EQ(owner_->event_count, 0);
+  SendFromVm(*owner_, kFinAck, kVmNext, kServerNext);
+  SendFromServer(*owner_, tcp::kAck, kServerNext, kVmNext + 1);
+  SendFromServer(*owner_, tcp::kAck, kServerNext + 100'000, kVmNext + 1);  // Half-closed.
+  SendFromVm(*owner_, tcp::kAck, kVmNext + 1, kServerNext + 100'000);
+  EXPECT_EQ(owner_->event_count, 2);
+  SendFromServer(*owner_, kFinAck, kServerNext + 101'000, kVmNext + 1);
+  EXPECT_EQ(SendFromVm(*owner_, tcp::kAck, kVmNext + 1, kServerNext + 101'001),
+            Counter::kOutboundTranslated);
+  ExpectExpiryAfter(kTimeouts.tcp_closed);
+}
+
+TEST_F(FastSliceTest, OnlyAResetAtTheVmsAcknowledgmentClosesAConnection) {
+  Connect();
+  SendFromVm(*owner_, tcp::kAck, 100'000, 200'000);
+  SendFromServer(*owner_, tcp::kAck, 200'500, 100'000);  // Spoofed, like the RST.
+  SendFromServer(*owner_, tcp::kRst, 200'500, 0);
+  RunFor(2s);
+  EXPECT_EQ(SendFromVm(*owner_, tcp::kAck, 100'000, 200'000), Counter::kOutboundTranslated);
+  SendFromServer(*owner_, tcp::kRst, 200'000, 0);
+  ExpectExpiryAfter(kTimeouts.tcp_closed);
+}
+
+TEST_F(FastSliceTest, CloseOnTheBuddyMakesTheOwnerAskTheVmThroughItsWorker) {
+  Connect();
+  RunFor(60s);
+  EXPECT_TRUE(owner_->replica.deliveries.empty());
+  EXPECT_EQ(SendFromServer(*buddy_, tcp::kRst, 1, 0), Counter::kInboundTranslated);
+  RunFor(10s);
+  ASSERT_FALSE(owner_->replica.deliveries.empty());
+  const uint32_t sequence = owner_->replica.deliveries.back().GetView().GetTcpAck();
+  EXPECT_EQ(SendFromVm(*owner_, tcp::kRst, sequence, 0), Counter::kPassedToWorker);
+  owner_->replica.ReceiveFromVm(MakeNumberedSegment(tcp::kRst, sequence, 0));
+  ExpectExpiryAfter(kTimeouts.tcp_closed);
+}
+
+TEST_F(FastSliceTest, AnsweredDnsQueryHasTheShortTimeout) {
+  PacketSpec query = MakeDatagram("ID query");
+  query.destination.port = 53;
+  OpenFlow(query);
+  EXPECT_EQ(owner_->Offer(query, Direction::kInbound, public_endpoint_),
+            Counter::kInboundTranslated);
+  ExpectExpiryAfter(kTimeouts.answered_dns);
+}
+
+TEST_F(FastSliceTest, SnapshotTranslatesOnceItIsInstalled) {
+  OpenFlow(MakeDatagram());
+  Shard learner;
+  learner.replica.now = owner_->replica.now;
+  EXPECT_EQ(SendReply(learner), Counter::kUnsolicitedPacket);
+  learner.replica.InstallSnapshot(owner_->replica);
+  EXPECT_EQ(SendReply(learner), Counter::kInboundTranslated);
+  learner.replica.slice.Clear();
+  EXPECT_EQ(SendReply(learner), Counter::kUnsolicitedPacket);
+}
+
+TEST_F(FastSliceTest, SessionBeyondTheCapacityIsLeftToTheWorker) {
+  Shard small_buddy(/*session_capacity=*/1);
+  small_buddy.replica.now = owner_->replica.now;
+  buddy_ = &small_buddy;
+  OpenFlow(MakeSegment(tcp::kSyn));
+  OpenFlow(MakeDatagram());
+  EXPECT_EQ(SendReply(small_buddy), Counter::kPassedToWorker);
+}
+
+}  // namespace
+}  // namespace shardnat::slice

@@ -1,0 +1,98 @@
+#include "slice/fast_table.h"
+
+namespace shardnat::slice {
+namespace {
+
+using fastpath::SessionMode;
+
+// The worker keeps every packet that may have to wait for the log, or must not be translated: those
+// of a handshake, of a renewal, after a close, and in answer to a keepalive.
+SessionMode SelectMode(const nat::Session& session) {
+  if (session.status != nat::SessionStatus::kLive ||
+      (session.flow_state & (nat::kOverdue | nat::kRenewing)) != 0) {
+    return SessionMode::kPassToWorker;
+  }
+  if (session.protocol != packet::Protocol::kTcp) {
+    return session.remote_port == packet::udp::kDnsPort ? SessionMode::kTranslateAndReport
+                                                        : SessionMode::kTranslate;
+  }
+  const bool is_open =
+      (session.flow_state & nat::kAnswered) != 0 && !nat::IsClosed(session.flow_state);
+  return is_open && !session.tcp_tracker.IsProbed() ? SessionMode::kTranslate
+                                                    : SessionMode::kPassToWorker;
+}
+
+}  // namespace
+
+FastTable::FastTable(SliceId slice, fastpath::SliceWriter& slice_writer,
+                     fastpath::SessionWriter& session_writer)
+    : slice_(slice),
+      slice_writer_(slice_writer),
+      session_writer_(session_writer),
+      generation_(slice_writer.CreateGeneration()) {}
+
+FastTable::~FastTable() {
+  while (!RemoveSomeSessions()) {
+  }
+}
+
+bool FastTable::RemoveSomeSessions() {
+  constexpr int kStepSize = 512;
+  for (int count = 0; count < kStepSize && !indexes_.empty(); ++count) {
+    RemoveSession(indexes_.size() - 1);
+    indexes_.pop_back();
+  }
+  return indexes_.empty();
+}
+
+void FastTable::UpdateSession(nat::SessionId id, const nat::Session& session) {
+  if (IsInstalled(id)) return session_writer_.SetMode(indexes_[id], SelectMode(session));
+  if (id >= indexes_.size()) indexes_.resize(id + 1, kUnused);
+  RemoveSession(id);
+  const fastpath::Binding binding{.tenant = session.tenant,
+                                  .inside_address = session.inside_address,
+                                  .remote_address = session.remote_address,
+                                  .public_address = session.public_address,
+                                  .inside_port = session.inside_port,
+                                  .remote_port = session.remote_port,
+                                  .public_port = session.public_port,
+                                  .slice = slice_,
+                                  .generation = generation_,
+                                  .protocol = session.protocol};
+  indexes_[id] =
+      session_writer_.AddSession(binding, session.vm, SelectMode(session)).value_or(kMissing);
+  if (indexes_[id] != kMissing) return;
+  ++missing_count_;
+  slice_writer_.SetComplete(false);
+}
+
+void FastTable::RemoveSession(nat::SessionId id) {
+  if (IsInstalled(id)) session_writer_.RemoveSession(indexes_[id]);
+  if (id < indexes_.size()) missing_count_ -= std::exchange(indexes_[id], kUnused) == kMissing;
+}
+
+std::optional<nat::MirroredActivity> FastTable::ReadActivity(Time now, nat::SessionId id) const {
+  if (!IsInstalled(id)) return std::nullopt;
+  const fastpath::SessionIndex index = indexes_[id];
+  const std::optional<Time> time = session_writer_.GetLastPacketTime(index, now);
+  if (!time) return std::nullopt;
+  return nat::MirroredActivity{
+      std::min(*time, now),
+      ToLastSegments({session_writer_.GetSequenceNumbers(index, packet::Direction::kOutbound),
+                      session_writer_.GetSequenceNumbers(index, packet::Direction::kInbound)})};
+}
+
+bool FastTable::HasTranslatedClose(nat::SessionId id) const {
+  return IsInstalled(id) && session_writer_.HasTranslatedClose(indexes_[id]);
+}
+
+nat::TcpTracker::LastSegments ToLastSegments(
+    const std::array<fastpath::SequenceNumbers, 2>& numbers) {
+  const auto& [vm, remote] = numbers;
+  nat::TcpTracker::LastSegments segments;
+  if (vm != fastpath::SequenceNumbers()) segments.vm = {{vm.sequence_end, vm.ack}};
+  if (remote != fastpath::SequenceNumbers()) segments.remote_ack = remote.ack;
+  return segments;
+}
+
+}  // namespace shardnat::slice
