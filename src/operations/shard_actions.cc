@@ -117,6 +117,15 @@ absl::Status CheckDrain(const ClusterStatus& status, const ShardStatus& shard) {
   if (const auto sessions = DescribeSessions(status, shard.id)) {
     return MakeError(kUnavailable, "{} remain", *sessions);
   }
+  uint64_t referral_count = 0;
+  for (const SliceStatus& slice : status.slices) {
+    if (slice.native_shard != shard.id || slice.report.is_null()) continue;
+    referral_count += slice.report.value("referral_count", uint64_t{0});
+  }
+  if (referral_count > 0) {
+    return MakeError(kUnavailable, "{} flows that it referred to other slices remain",
+                     referral_count);
+  }
   RETURN_IF_ERROR(status.CheckSafeToStop(shard));
   return absl::UnavailableError("its slices still hold buckets");
 }

@@ -97,3 +97,24 @@ def test_reset_slice_reuses_no_port_until_the_operator_reopens_it(start_cluster,
     wait_until(lambda: get_closed_seconds() == 0, "the slice is open")
     flows = open_flows(2, 10)
     assert select_flows(status, flows, prefix=home["prefix"]) == flows
+
+
+def test_drain_waits_for_referred_flows_and_says_so(start_cluster, start_traffic):
+    cluster = start_cluster(shards=3, hosts=1, addresses_per_shard=1,
+                            settings=SMALL_POOL | {"timeouts.tcp_closed": "1s"})
+    traffic = start_traffic(cluster)
+    status = cluster.get_status()
+    home = status["slices"][0]
+    flows = traffic.open_flows(PORT_COUNT, protocols=["tcp"], vms=["vm-1-0"],
+                               server_address=find_server(cluster, 1, home["prefix"]))
+    traffic.close_flows(select_flows(status, flows, prefix=home["prefix"]))
+    wait_until(lambda: cluster.get_status()["slices"][0]["session_count"] == 0,
+               "the home's own sessions have ended")
+
+    result = cluster.run("shard", "drain", home["owner"], "--wait", "--timeout=2s", check=False)
+    assert result.returncode == 1
+    assert f"{len(traffic.flows)} flows that it referred" in result.stderr
+    restart_host(cluster)
+    traffic.audit_flows()
+    traffic.close_flows(traffic.flows)
+    cluster.run("shard", "drain", home["owner"], "--wait", "--timeout=30s")
