@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace shardnat::replication {
+namespace {
+
+// Once the owner is back, a swap that applies later than this is more likely the owner's handoff.
+constexpr Duration kAttemptLifetime = 2s;
+
+}  // namespace
 
 FailureDetector::FailureDetector(Time now, Context& context, RecordClient& records)
     : context_(context),
@@ -48,7 +54,10 @@ Time FailureDetector::PollTakeover(Time now, bool has_stream) {
   has_contact_ |= has_stream && link.is_up;
   if (!has_restarted) {
     owner_lost_since_ = routes.is_owner_lost ? std::min(owner_lost_since_, now) : kNever;
-    if (!routes.is_owner_lost) return kNever;
+    if (!routes.is_owner_lost) {
+      if (now >= last_takeover_attempt_.start_time + kAttemptLifetime) last_takeover_attempt_ = {};
+      return kNever;
+    }
     Time takeover_time = GetTakeoverTime(link.is_up);
     // The other routers may tell the owner the same of this replica. So a second witness must have
     // lost the owner too: this replica, or the store if the two have never been in contact.

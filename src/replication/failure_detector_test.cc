@@ -104,6 +104,18 @@ TEST_F(TakeoverTest, RecentlyDeposedBuddyTakesOverFromACrashedOwner) {
   EXPECT_TRUE(RunUntil(kDetectionTime + 250ms + 3 * kStep, [&] { return IsTranslating(kShardA); }));
 }
 
+TEST_F(TakeoverTest, HandoffLongAfterALostSwapIsNoTakeover) {
+  GetFaults(kShardA).is_cut_from_routers = true;
+  GetFaults(kShardB).is_cut_from_store = true;
+  ASSERT_TRUE(RunUntil(200ms, [&] { return !delayed_writes().empty(); }));
+  GetFaults(kShardA) = {};
+  RunFor(3s);
+  GetFaults(kShardB) = {};
+  SetIntent(kShardA, store::Membership::kActive, /*is_evacuating=*/true);
+  ASSERT_TRUE(RunUntil(1s, [&] { return IsTranslating(kShardB); }));
+  EXPECT_EQ(GetState(kShardB).last_ownership().cause, OwnershipCause::kHandoff);
+}
+
 using LeaseTest = ReplicaFixture<3>;
 
 TEST_F(LeaseTest, AcksRenewItWithoutTheStore) {
