@@ -5,15 +5,17 @@ namespace {
 
 constexpr int kPollCount = 50;
 
-absl::flat_hash_set<std::pair<VmId, packet::FlowKey>> ListSessionFlows(Simulation& simulation) {
-  absl::flat_hash_set<std::pair<VmId, packet::FlowKey>> flows;
+using SessionStates = absl::flat_hash_map<std::pair<VmId, packet::FlowKey>, std::string_view>;
+
+SessionStates ListSessionStates(Simulation& simulation) {
+  SessionStates states;
   for (const auto& [id, record] : simulation.store().state()->slices) {
     const Node owner = Node::Shard(record.owner.shard);
     for (const slice::SessionInfo& session : simulation.cluster().ListSessions(owner, id)) {
-      flows.emplace(session.vm, session.flow);
+      states[{session.vm, session.flow}] = session.state;
     }
   }
-  return flows;
+  return states;
 }
 
 }  // namespace
@@ -21,18 +23,19 @@ absl::flat_hash_set<std::pair<VmId, packet::FlowKey>> ListSessionFlows(Simulatio
 void ExpectDeadSessionsToEnd(Simulation& simulation, Duration timeout) {
   std::vector<const Flow*> flows = simulation.traffic().ListDeadFlows();
   simulation.counters()["dead_flows"] += flows.size();
+  SessionStates states;
   const auto have_all_ended = [&] {
-    const auto session_flows = ListSessionFlows(simulation);
+    states = ListSessionStates(simulation);
     std::erase_if(flows, [&](const Flow* flow) {
-      return !session_flows.contains({flow->vm, flow->key}) ||
-             simulation.traffic().IsTupleReused(*flow);
+      return !states.contains({flow->vm, flow->key}) || simulation.traffic().IsTupleReused(*flow);
     });
     return flows.empty();
   };
   if (simulation.RunUntil(have_all_ended, timeout, timeout / kPollCount)) return;
   for (const Flow* flow : flows) {
-    simulation.ReportViolation(fmt::format("liveness: the dead {} still has a session after {}",
-                                           ToString(*flow), FormatDuration(timeout)));
+    simulation.ReportViolation(
+        fmt::format("liveness: the dead {} still has a session after {}, which is {}",
+                    ToString(*flow), FormatDuration(timeout), states.at({flow->vm, flow->key})));
   }
 }
 

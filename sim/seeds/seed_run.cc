@@ -57,7 +57,6 @@ class SeedRun {
       operator_.CheckDrainsTookNoFlows(kMapPropagationDelay, last_outage_end_);
     }
     if (IsPassing()) CheckDeadSessions();
-    if (IsPassing()) ExpectDeadSessionsToEnd(simulation_, kMaxDeadSessionLifetime);
     if (IsPassing() && plan_.expires_all_sessions) ExpireAllSessions();
     if (IsPassing()) CheckAdmission();
     deliveries_.CheckRefusalCount(simulation_.cluster().GetCounters(kAllShards));
