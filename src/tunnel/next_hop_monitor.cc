@@ -91,7 +91,7 @@ Time NextHopMonitor::Poll(Time now) {
     RunTick(now);
   } else if (is_idle_) {
     is_idle_ = std::ranges::none_of(next_hops_, [&](const auto& entry) {
-      return HasUnconfirmedDatagrams(entry.first, entry.second);
+      return entry.second.IsRecovering() || HasUnconfirmedDatagrams(entry.first, entry.second);
     });
   }
   return is_idle_ ? std::max(next_idle_probe_time_, next_tick_time_) : next_tick_time_;
@@ -106,7 +106,7 @@ void NextHopMonitor::RunTick(Time now) {
   bool needs_witnesses = false;
   for (auto& [id, next_hop] : next_hops_) {
     RecountLastRound(id, next_hop);
-    const bool is_silent = !std::exchange(next_hop.has_echoed, false) && IsOverdue(now, next_hop);
+    const bool is_silent = !next_hop.has_echoed && IsOverdue(now, next_hop);
     if (next_hop.is_up && is_silent) {
       next_hop.miss_count += has_any_echoed;
       if (next_hop.miss_count >= settings_.miss_count) SetState(id, next_hop, /*is_up=*/false);
@@ -125,8 +125,9 @@ void NextHopMonitor::RunTick(Time now) {
   if (is_idle_probe_due) next_idle_probe_time_ = now + settings_.idle_probe_interval;
   is_idle_ = true;
   for (auto& [id, next_hop] : next_hops_) {
-    const bool is_busy =
-        HasUnconfirmedDatagrams(id, next_hop) || (needs_witnesses && next_hop.is_up);
+    const bool is_busy = next_hop.IsRecovering() || HasUnconfirmedDatagrams(id, next_hop) ||
+                         (needs_witnesses && next_hop.is_up);
+    next_hop.has_echoed = false;
     if (is_busy || is_idle_probe_due) EndRound(now, id, next_hop);
     is_idle_ &= !is_busy;
     if (next_hop.is_up || !next_hop.has_failed) continue;

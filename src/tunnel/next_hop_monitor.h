@@ -64,7 +64,8 @@ class NextHopMonitor {
   // `echo` must be authentic. Ignores one that answers no outstanding probe. Call it for all echoes
   // that have arrived before each Poll().
   void HandleEcho(Time now, NextHopId id, const Probe& echo);
-  // Returns the time of the next call. While IsIdle(), also call it after sending a datagram.
+  // Returns the time of the next call. While IsIdle(), also call it after sending a datagram and
+  // after an echo.
   Time Poll(Time now);
   bool IsIdle() const { return is_idle_; }
   // No earlier datagram will be replayed.
@@ -85,6 +86,9 @@ class NextHopMonitor {
   };
 
   struct NextHop {
+    // Its next probe follows each echo, so that a false alarm does not last for idle intervals.
+    bool IsRecovering() const { return !is_up && has_echoed; }
+
     Round current_round = 0;
     Time round_start_time;
     Round echoed_round = 0;

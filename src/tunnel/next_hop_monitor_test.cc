@@ -55,8 +55,9 @@ class NextHopMonitorTest : public testing::Test, private NextHopMonitor::Delegat
         Transmit(datagrams_.size() - 1, id, /*is_copy=*/false);
       }
       if (is_sender_stalled) continue;
+      const bool has_input = is_sending || !echoes_.empty();
       for (const auto& [id, echo] : std::exchange(echoes_, {})) monitor_.HandleEcho(now_, id, echo);
-      if (now_ >= deadline_ || (is_sending && monitor_.IsIdle())) deadline_ = monitor_.Poll(now_);
+      if (now_ >= deadline_ || (has_input && monitor_.IsIdle())) deadline_ = monitor_.Poll(now_);
     }
   }
 
@@ -178,6 +179,18 @@ TEST_F(NextHopMonitorTest, FailureOfAnIdleNextHopIsFoundAsQuickly) {
   ExpectEachFinishedOnce();
   EXPECT_LT(max_delay_, 9ms);
   EXPECT_TRUE(monitor_.IsIdle());
+}
+
+TEST_F(NextHopMonitorTest, IdleNextHopIsUpSoonAfterItsFirstEcho) {
+  for (const Duration one_way_delay : {100us, 300us, 2000us}) {
+    receivers_[kOwner].one_way_delay = one_way_delay;
+    receivers_[kOwner].is_reachable = false;
+    RunFor(250ms);
+    EXPECT_FALSE(monitor_.IsUp(kOwner));
+    receivers_[kOwner].is_reachable = true;
+    RunFor(130ms);
+    EXPECT_TRUE(monitor_.IsUp(kOwner));
+  }
 }
 
 TEST_F(NextHopMonitorTest, OutageShorterThanTheTimeoutIsRepaired) {
