@@ -1,0 +1,466 @@
+// Runs a router against shards that have the real fast path and control link, and no sessions.
+
+#include "fabric/router.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "fastpath/native_fast_path.h"
+#include "fastpath/shard_writer.h"
+#include "packet/testing/packet_builder.h"
+#include "tunnel/keys.h"
+#include "wire/route_announcer.h"
+#include "wire/testing/test_peer.h"
+
+namespace shardnat::fabric {
+namespace {
+
+using testing::Each;
+using testing::IsEmpty;
+using testing::SizeIs;
+using tunnel::HopHeader;
+using tunnel::Type;
+using wire::RouteRole;
+
+constexpr RouterId kRouter{7};
+constexpr Endpoint kRouterEndpoint = wire::GetTestEndpoint(wire::MakePeerId(kRouter, 0));
+constexpr Endpoint kHostEndpoint{Ipv4Address::FromOctets(192, 168, 2, 1), 7000};
+constexpr SliceId kSlice{3};
+constexpr Ipv4Prefix kPrefix{Ipv4Address::FromOctets(198, 18, 0, 4), 30};
+
+struct Arrival {
+  HopHeader hop;
+  tunnel::Buffer body;
+  Time time;
+
+  bool IsCopy() const { return (hop.flags & HopHeader::kCopyFlag) != 0; }
+};
+
+class TestShard : public wire::TestPeer {
+ public:
+  TestShard(wire::TestNetwork& network, uint16_t id, Incarnation incarnation = 1)
+      : TestPeer(network, {wire::MakePeerId(ShardId{id}, 0), incarnation, {wire::kTestKey}}),
+        endpoint(wire::GetTestEndpoint(links.GetSelf())),
+        announcer(links, std::vector<wire::RouterAddress>{{kRouter, kRouterEndpoint}}),
+        sender_(network.GetSender(endpoint)) {
+    const tunnel::ClusterKey key = tunnel::DeriveClusterKey(wire::kTestKey);
+    fastpath::SetClusterKeys(tables_, {&key, 1});
+    fastpath::ReportWorkerProgress(tables_, 0, kNever, kNever);
+  }
+
+  void Announce(RouteRole role, Epoch epoch = 1, uint32_t generation = 0) {
+    announcer.Announce({kSlice, kPrefix, epoch, role, generation});
+  }
+  // The kernel answers probes for `heartbeat_timeout`, and the worker does nothing more.
+  void StopWorker(Time now, Duration heartbeat_timeout) {
+    is_worker_running_ = false;
+    fastpath::ReportWorkerProgress(tables_, 0, now, now + heartbeat_timeout);
+  }
+  void SetAnsweringProbes(bool is_answering) {
+    fastpath::ReportWorkerProgress(tables_, 0, kNever, is_answering ? kNever : Time());
+  }
+
+  void Receive(Time now, std::span<const Datagram> datagrams) override {
+    for (const Datagram& datagram : datagrams) {
+      const fastpath::Counter outcome = fast_path_.ProcessDatagram(now, datagram.bytes).outcome;
+      if (outcome == fastpath::Counter::kProbeAnswered) {
+        const DatagramTrain echo{datagram.source, datagram.socket, sizeof(tunnel::Probe),
+                                 datagram.bytes};
+        sender_.Send({&echo, 1});
+      } else if (outcome == fastpath::Counter::kPassedToKernel) {
+        if (is_worker_running_) TestPeer::Receive(now, {&datagram, 1});
+      } else if (outcome != fastpath::Counter::kProbeIgnored &&
+                 (is_worker_running_ || outcome != fastpath::Counter::kPassedToWorker)) {
+        arrivals.push_back({*tunnel::ReadHeader<HopHeader>(datagram.bytes),
+                            {datagram.bytes.begin() + sizeof(HopHeader), datagram.bytes.end()},
+                            now});
+      }
+    }
+  }
+  Time Poll(Time now, InputState input_state) override {
+    return is_worker_running_ ? TestPeer::Poll(now, input_state) : kNever;
+  }
+  void OnLinkChange(Time /*now*/, wire::Link& link) override { announcer.HandleLinkChange(link); }
+
+  const Endpoint endpoint;
+  wire::RouteAnnouncer announcer;
+  // What the fast path or the worker has finished.
+  std::vector<Arrival> arrivals;
+
+ private:
+  DatagramSender& sender_;
+  Random random_{1};
+  nat::Arena arena_;
+  const fastpath::TableSet tables_ = fastpath::TableSet::Allocate(
+      {.session_capacity = 16, .vm_capacity = 16, .slice_capacity = 16}, random_, arena_);
+  fastpath::NativeFastPath fast_path_{tables_, 0};
+  bool is_worker_running_ = true;
+};
+
+class RouterTest : public testing::Test, private PacketSink {
+ protected:
+  RouterTest() {
+    StartRouter();
+    owner_->Announce(RouteRole::kOwner);
+    buddy_->Announce(RouteRole::kBackup);
+    network_.RunFor(1s);
+  }
+
+  void StartRouter() {
+    router_.emplace(settings_, TableSet::Allocate(settings_, arena_), Random(++start_count_),
+                    network_.GetSender(kRouterEndpoint), network_, static_cast<PacketSink*>(this));
+    network_.SetCore(kRouterEndpoint, &*router_);
+  }
+
+  // The body is a serial number. The shards' fast path leaves a kSliceMessage to the worker, and
+  // finishes a kOutbound itself.
+  void SendDatagram(HopHeader hop = {.slice = kSlice}) {
+    tunnel::Buffer datagram(sizeof(hop) + sizeof(uint32_t));
+    StoreUnaligned(datagram.data(), hop);
+    StoreUnaligned<uint32_t>(&datagram[sizeof(hop)], send_times_.size());
+    send_times_.push_back(network_.GetTime());
+    InjectDatagram(datagram);
+  }
+  void InjectDatagram(const tunnel::Buffer& datagram, Endpoint source = kHostEndpoint) {
+    network_.InjectDatagram(
+        {source, GetWorkerEndpoint(kRouterEndpoint, 0, SocketIndex::kSecondary), datagram});
+  }
+  void SendFor(Duration duration, HopHeader hop = {.slice = kSlice}) {
+    for (const Time end = network_.GetTime() + duration; network_.GetTime() < end;) {
+      SendDatagram(hop);
+      network_.RunFor(100us);
+    }
+  }
+  packet::PacketBuffer SendReply(packet::PacketSpec spec, Ipv4Address address = kPrefix.base) {
+    spec.source = {Ipv4Address::FromOctets(203, 0, 113, 9), 443};
+    spec.destination = {address, 5000};
+    const packet::PacketBuffer packet = packet::BuildPacket(spec);
+    const Bytes bytes = packet;
+    router_->ReceivePlainPackets(network_.GetTime(), network_.GetTime(), {&bytes, 1});
+    network_.RunFor(1ms);
+    return packet;
+  }
+
+  void Isolate(const TestShard& shard) {
+    network_.CutOneWay(kRouterEndpoint, shard.endpoint);
+    network_.CutOneWay(shard.endpoint, kRouterEndpoint);
+  }
+
+  // Expects that each datagram has arrived, with at most one copy. Returns the duplicates.
+  int ExpectNoLoss(Duration max_delay) {
+    network_.RunFor(1ms);
+    std::vector<int> counts(send_times_.size());
+    std::vector<int> copy_counts(send_times_.size());
+    std::vector<Duration> delays(send_times_.size(), Duration::max());
+    for (const TestShard* shard : {&*owner_, &*buddy_}) {
+      for (const Arrival& arrival : shard->arrivals) {
+        const auto number = LoadUnaligned<uint32_t>(arrival.body.data());
+        ++counts.at(number);
+        copy_counts[number] += arrival.IsCopy();
+        const Duration delay = arrival.time - send_times_[number];
+        delays[number] = std::min(delays[number], delay);
+        // Only the two transmissions are not part of the age.
+        EXPECT_NEAR(arrival.hop.age_us, (delay - 100us) / 1us, 3);
+      }
+    }
+    EXPECT_EQ(std::ranges::count(counts, 0), 0);
+    EXPECT_LE(std::ranges::max(copy_counts), 1);
+    EXPECT_LE(ToMilliseconds(std::ranges::max(delays)), ToMilliseconds(max_delay));
+    return std::ranges::count(counts, 2);
+  }
+
+  std::optional<ShardId> GetNextHop() const { return router_->GetStatus().routes.at(0).next_hop; }
+  uint64_t GetCounter(const std::string& name) const {
+    return router_->GetStatus().counters.at(name);
+  }
+  uint64_t GetDropCount(const std::string& name) const {
+    return router_->GetStatus().drops.at(name);
+  }
+
+  Settings settings_{.id = kRouter, .cluster_keys = {wire::kTestKey}};
+  wire::TestNetwork network_;
+  nat::Arena arena_;
+  std::optional<Router> router_;
+  std::optional<TestShard> owner_{std::in_place, network_, 0};
+  std::optional<TestShard> buddy_{std::in_place, network_, 1};
+  std::vector<Time> send_times_;
+  std::vector<packet::PacketBuffer> uplink_packets_;
+
+ private:
+  void WritePacket(Bytes packet) override {
+    uplink_packets_.emplace_back(packet.begin(), packet.end());
+  }
+
+  uint64_t start_count_ = 0;
+};
+
+TEST_F(RouterTest, HealthyOwnerGetsEachDatagramOnce) {
+  SendFor(100ms);
+  SendFor(100ms, {.type = Type::kSliceMessage, .slice = kSlice});
+  network_.RunFor(50ms);
+  EXPECT_EQ(ExpectNoLoss(200us), 0);
+  EXPECT_THAT(buddy_->arrivals, IsEmpty());
+  EXPECT_TRUE(owner_->announcer.IsRouted(kSlice, 1));
+  EXPECT_FALSE(buddy_->announcer.IsOwnerLost(kSlice, 1));
+}
+
+TEST_F(RouterTest, IdleRouterProbesTenTimesASecond) {
+  SendFor(10ms);
+  network_.RunFor(100ms);
+  const uint64_t probe_count = GetCounter("probes_sent");
+  network_.RunFor(1s);
+  EXPECT_EQ(GetCounter("probes_sent") - probe_count, 20);
+}
+
+TEST_F(RouterTest, LossOfTheOwnersMachineLosesNothing) {
+  SendFor(20ms);
+  Isolate(*owner_);
+  SendFor(20ms);
+  EXPECT_EQ(GetNextHop(), ShardId{1});
+  EXPECT_FALSE(buddy_->announcer.IsOwnerLost(kSlice, 1));
+  SendFor(700ms);
+  EXPECT_LE(ExpectNoLoss(9ms), 20);
+  EXPECT_TRUE(buddy_->announcer.IsOwnerLost(kSlice, 1));
+  EXPECT_THAT(router_->GetNextHops(), SizeIs(1));
+}
+
+TEST_F(RouterTest, SingleDatagramForALostOwnerIsReplayed) {
+  network_.RunFor(30ms);
+  Isolate(*owner_);
+  SendDatagram();
+  network_.RunFor(20ms);
+  ExpectNoLoss(9ms);
+}
+
+TEST_F(RouterTest, BriefOutageIsRepairedWithoutAFlip) {
+  SendFor(20ms);
+  Isolate(*owner_);
+  SendFor(2ms);
+  network_.HealCuts();
+  SendFor(20ms);
+  ExpectNoLoss(9ms);
+  EXPECT_EQ(GetCounter("next_hop_failures"), 0);
+}
+
+TEST_F(RouterTest, FalseAlarmCausesNoTakeover) {
+  Isolate(*owner_);
+  SendFor(15ms);
+  EXPECT_EQ(GetNextHop(), ShardId{1});
+  network_.HealCuts();
+  for (int step = 0; step < 100; ++step) {
+    network_.RunFor(10ms);
+    ASSERT_FALSE(buddy_->announcer.IsOwnerLost(kSlice, 1));
+    if (step == 11) {
+      EXPECT_EQ(GetNextHop(), ShardId{0});
+    }
+  }
+}
+
+TEST_F(RouterTest, OwnerThatLongIgnoresProbesIsReportedLost) {
+  owner_->SetAnsweringProbes(false);
+  network_.RunFor(400ms);
+  EXPECT_FALSE(buddy_->announcer.IsOwnerLost(kSlice, 1));
+  network_.RunFor(300ms);
+  EXPECT_TRUE(buddy_->announcer.IsOwnerLost(kSlice, 1));
+}
+
+TEST_F(RouterTest, WhatDiesWithTheWorkerIsReplayed) {
+  SendFor(10ms);
+  owner_->StopWorker(network_.GetTime(), /*heartbeat_timeout=*/30ms);
+  for (int count = 0; count < 50; ++count) {
+    SendDatagram({.type = Type::kSliceMessage, .slice = kSlice});
+    SendFor(1ms);
+  }
+  // Only the rounds of the last 6 ms are replayed whole.
+  EXPECT_LE(ExpectNoLoss(40ms), 80);
+}
+
+TEST_F(RouterTest, NewIncarnationIsANewPath) {
+  buddy_->announcer.Withdraw(kSlice);
+  owner_->StopWorker(network_.GetTime(), /*heartbeat_timeout=*/1s);
+  SendFor(5ms, {.type = Type::kSliceMessage, .slice = kSlice});
+  owner_.emplace(network_, 0, /*incarnation=*/2);
+  owner_->SetAnsweringProbes(false);
+  network_.RunFor(10ms);
+  owner_->SetAnsweringProbes(true);
+  owner_->Announce(RouteRole::kOwner, 2);
+  network_.RunFor(200ms);
+  EXPECT_EQ(ExpectNoLoss(200ms), 0);
+  EXPECT_THAT(router_->GetNextHops(), SizeIs(2));
+}
+
+TEST_F(RouterTest, CopyWaitsForAUsableNextHopUntilItIsTooOld) {
+  TestShard witness(network_, 2);
+  network_.RunFor(100ms);
+  Isolate(*owner_);
+  Isolate(*buddy_);
+  SendDatagram();
+  network_.RunFor(600ms);
+  SendDatagram();
+  network_.RunFor(400ms);
+  EXPECT_EQ(GetDropCount("stale_packet"), 1);
+  network_.HealCuts();
+  network_.RunFor(400ms);
+  ASSERT_EQ(owner_->arrivals.size() + buddy_->arrivals.size(), 1);
+  const Arrival& arrival = (owner_->arrivals.empty() ? buddy_ : owner_)->arrivals.front();
+  EXPECT_EQ(LoadUnaligned<uint32_t>(arrival.body.data()), 1);
+  EXPECT_GE(arrival.hop.age_us, 400'000);
+}
+
+TEST_F(RouterTest, CopyIsNeverReplayed) {
+  Isolate(*owner_);
+  SendDatagram({.flags = HopHeader::kCopyFlag, .slice = kSlice});
+  SendDatagram();
+  network_.RunFor(1s);
+  ASSERT_THAT(buddy_->arrivals, SizeIs(1));
+  EXPECT_EQ(LoadUnaligned<uint32_t>(buddy_->arrivals[0].body.data()), 1);
+  EXPECT_EQ(buddy_->arrivals[0].hop.path, tunnel::kNoPath);
+}
+
+TEST_F(RouterTest, ForwardsWhileAllReplicasSeemDead) {
+  TestShard witness(network_, 2);
+  owner_->SetAnsweringProbes(false);
+  buddy_->SetAnsweringProbes(false);
+  network_.RunFor(1s);
+  SendFor(10ms);
+  network_.RunFor(1ms);
+  EXPECT_THAT(owner_->arrivals, SizeIs(send_times_.size()));
+  EXPECT_FALSE(buddy_->announcer.IsOwnerLost(kSlice, 1));
+}
+
+TEST_F(RouterTest, RoutesRankByVersionThenRole) {
+  buddy_->Announce(RouteRole::kBackup, 1, /*generation=*/1);
+  network_.RunFor(5ms);
+  EXPECT_EQ(GetNextHop(), ShardId{1});
+  owner_->Announce(RouteRole::kOwner, 1, /*generation=*/1);
+  network_.RunFor(5ms);
+  EXPECT_EQ(GetNextHop(), ShardId{0});
+  buddy_->Announce(RouteRole::kObserver, 1, /*generation=*/2);
+  network_.RunFor(5ms);
+  EXPECT_EQ(GetNextHop(), ShardId{0});
+  EXPECT_EQ(owner_->announcer.GetNewestVersion(kSlice), (wire::RecordVersion{1, 2}));
+}
+
+TEST_F(RouterTest, DeposedOwnerGetsNothing) {
+  buddy_->Announce(RouteRole::kOwner, 2);
+  network_.RunFor(5ms);
+  EXPECT_EQ(owner_->announcer.GetHighestEpoch(kSlice), 2);
+  Isolate(*buddy_);
+  SendFor(10ms);
+  network_.RunFor(1s);
+  SendFor(10ms);
+  EXPECT_THAT(owner_->arrivals, IsEmpty());
+  // etcd may have lost epoch 2.
+  network_.RunFor(settings_.route_retention);
+  EXPECT_EQ(GetNextHop(), ShardId{0});
+}
+
+TEST_F(RouterTest, OwnStallBlamesNobody) {
+  SendFor(10ms);
+  network_.SetPaused(kRouterEndpoint, true);
+  network_.RunFor(200ms);
+  network_.SetPaused(kRouterEndpoint, false);
+  for (int step = 0; step < 300; ++step) {
+    SendFor(1ms);
+    ASSERT_FALSE(buddy_->announcer.IsOwnerLost(kSlice, 1));
+  }
+  ExpectNoLoss(1ms);
+  EXPECT_EQ(GetCounter("next_hop_failures"), 0);
+}
+
+TEST_F(RouterTest, RestartedRouterHoldsDatagramsForSlicesThatItHasNotHeardOf) {
+  TestShard other(network_, 2);
+  other.announcer.Announce({SliceId{9}, {Ipv4Address::FromOctets(198, 18, 1, 0), 30}, 1});
+  Isolate(*owner_);
+  Isolate(*buddy_);
+  StartRouter();
+  SendFor(100ms);
+  EXPECT_TRUE(router_->GetStatus().is_ready);
+  network_.HealCuts();
+  network_.RunFor(300ms);
+  EXPECT_THAT(other.arrivals, IsEmpty());
+  ExpectNoLoss(400ms);
+}
+
+TEST_F(RouterTest, HostsDatagramForAnUnknownSliceGoesToARoutedSlice) {
+  SendDatagram({.slice = tunnel::kAnySlice});
+  SendDatagram({.slice = SliceId{99}});
+  SendDatagram({.type = Type::kHostMessage, .slice = SliceId{99}});
+  SendDatagram({.type = Type::kSliceMessage, .slice = SliceId{99}});
+  network_.RunFor(1s);
+  EXPECT_THAT(owner_->arrivals, SizeIs(3));
+  for (const Arrival& arrival : owner_->arrivals) EXPECT_EQ(arrival.hop.slice, kSlice);
+  EXPECT_EQ(GetDropCount("no_route"), 1);
+}
+
+TEST_F(RouterTest, HoldQueueIsBounded) {
+  settings_.hold_queue_bytes = 1000;
+  StartRouter();
+  SendFor(10ms, {.type = Type::kSliceMessage, .slice = SliceId{99}});
+  EXPECT_LE(GetCounter("frames_held"), 1000 / sizeof(HeldDatagram));
+  EXPECT_EQ(GetCounter("frames_held") + GetDropCount("hold_queue_full"), send_times_.size());
+}
+
+TEST_F(RouterTest, ReplyIsWrappedForTheSliceOfItsPrefix) {
+  const packet::PacketBuffer packet = SendReply({}, {kPrefix.base.value + 3});
+  SendReply({}, {kPrefix.base.value + 4});
+  SendReply({}, {kPrefix.base.value - 1});
+  ASSERT_THAT(owner_->arrivals, SizeIs(1));
+  EXPECT_EQ(owner_->arrivals[0].hop.type, Type::kInbound);
+  EXPECT_EQ(owner_->arrivals[0].hop.slice, kSlice);
+  EXPECT_EQ(owner_->arrivals[0].body, packet);
+  EXPECT_EQ(GetDropCount("no_route"), 2);
+}
+
+TEST_F(RouterTest, NewSliceTakesOverPartOfARemovedSlicesPrefix) {
+  owner_->announcer.Withdraw(kSlice);
+  buddy_->announcer.Withdraw(kSlice);
+  buddy_->announcer.Announce({SliceId{1}, {{kPrefix.base.value + 2}, 31}, 1});
+  network_.RunFor(5ms);
+  SendReply({}, {kPrefix.base.value + 3});
+  ASSERT_THAT(buddy_->arrivals, SizeIs(1));
+  EXPECT_EQ(buddy_->arrivals[0].hop.slice, SliceId{1});
+}
+
+TEST_F(RouterTest, OversizeReplyIsFragmentedOrRefused) {
+  SendReply({.payload = std::string(1360, 'x')});
+  EXPECT_THAT(owner_->arrivals, SizeIs(1));
+  SendReply({.payload = std::string(1361, 'x'), .dont_fragment = false});
+  EXPECT_THAT(owner_->arrivals, SizeIs(3));
+  EXPECT_THAT(owner_->arrivals, Each(testing::Field(&Arrival::body, SizeIs(testing::Le(1400)))));
+  SendReply({.payload = std::string(1361, 'x')});
+  EXPECT_THAT(owner_->arrivals, SizeIs(3));
+  ASSERT_THAT(uplink_packets_, SizeIs(1));
+  EXPECT_EQ(Load16(&uplink_packets_[0][20]), 0x0304);
+  EXPECT_EQ(Load16(&uplink_packets_[0][26]), 1400);
+}
+
+TEST_F(RouterTest, InvalidDatagramsAreDroppedAndCounted) {
+  for (const Type type : {Type::kInbound, Type::kDelivery, Type::kShardMessage, Type{200}}) {
+    SendDatagram({.type = type, .slice = kSlice});
+  }
+  SendDatagram({.version = 3, .slice = kSlice});
+  InjectDatagram({tunnel::kVersion});
+  InjectDatagram({});
+  SendDatagram({.slice = kSlice, .age_us = 900'001});
+  SendDatagram({.type = Type::kEcho});
+  network_.RunFor(5ms);
+  EXPECT_THAT(owner_->arrivals, IsEmpty());
+  EXPECT_EQ(GetDropCount("malformed_datagram"), 7);
+  EXPECT_EQ(GetDropCount("stale_packet"), 1);
+  EXPECT_EQ(GetDropCount("authentication_failed"), 1);
+}
+
+TEST_F(RouterTest, AlteredEchoConfirmsNothing) {
+  network_.SetFilter([&](wire::TestNetwork::Transmission& transmission) {
+    if (transmission.source == owner_->endpoint && transmission.bytes[0] == tunnel::kVersion) {
+      transmission.bytes.back() ^= 1;
+    }
+    return true;
+  });
+  SendFor(20ms);
+  EXPECT_EQ(GetNextHop(), ShardId{1});
+}
+
+}  // namespace
+}  // namespace shardnat::fabric
