@@ -128,6 +128,21 @@ TEST(KeepaliveTest, ResetOfAKeepaliveReachesNoServerAndAnyLaterSegmentCancelsIt)
   }
 }
 
+TEST(KeepaliveTest, StaleSynAndAckDoNotKeepAClosedConnection) {
+  OwnershipScenario sim;
+  const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec());
+  sim.traffic().CloseFlow(flow, Side::kServer);
+  sim.RunFor(100ms);
+  for (const uint8_t flags : {packet::tcp::kSyn, packet::tcp::kAck}) {
+    sim.cluster().SendFromVm(flow.vm, packet::BuildPacket({.source = flow.key.inside,
+                                                           .destination = flow.key.remote,
+                                                           .tcp_flags = flags}));
+    sim.RunFor(100ms);
+  }
+  ASSERT_EQ(sim.traffic().ListDeadFlows().size(), 1);
+  ExpectDeadSessionsToEnd(sim, 20s);
+}
+
 TEST(KeepaliveTest, HandoffAloneSendsNone) {
   OwnershipScenario sim;
   sim.ConnectFlows(5);

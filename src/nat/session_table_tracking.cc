@@ -54,6 +54,9 @@ void SessionTable::TrackSegment(Time now, Session& session, const packet::Packet
   if (segment.HasTcpFlag(packet::tcp::kFin) && lifetimes_.IsOlderThanTakeover(session)) {
     tracker.MarkUnverifiedClose();  // A failed owner may have seen the other FIN.
   }
+  if (direction == Direction::kOutbound && (state & ~session.flow_state & kAnswered) != 0) {
+    tracker.MarkUnverifiedClose();  // This may be a connection's last ACK, after a stale SYN.
+  }
 
   // Every SYN-ACK is logged, or a deposed owner could deliver that of the tuple's next connection.
   const bool is_handshake = segment.HasTcpFlag(packet::tcp::kSyn) &&
