@@ -4,6 +4,7 @@
 #include <set>
 
 #include "config/cluster_settings.h"
+#include "config/vm_limits.h"
 
 namespace shardnat::config {
 
@@ -15,18 +16,27 @@ absl::StatusOr<HostConfig> LoadHostConfig(const Source& source) {
   config.node.name = ToString(core.id);
   config.node.listen = ReadListenEndpoint(reader, 1);
   core.routers = ReadRouters(reader);
-  core.link = ReadClusterSettings(reader).link;
+  const ClusterSettings cluster = ReadClusterSettings(reader);
+  core.link = cluster.link;
+  config.data_path = cluster.data_path;
+  core.vm_limits = ReadVmLimits(reader);
   reader.Read("placement.map_delay", core.map_delay);
   reader.Read("placement.flow_cache_capacity", core.flow_cache_capacity);
   std::filesystem::path state_directory;
   reader.Read("state_directory", state_directory);
   if (!state_directory.empty()) {
     config.vm_changes_file = state_directory / (config.node.name + "-vms.toml");
+    config.send_clock_file = state_directory / (config.node.name + "-clock");
   }
   for (const std::string& prefix : reader.ListTables("vms"))
     config.vms.push_back(ReadVm(reader, prefix));
   core.host_keys = ReadKeys(reader);
   RETURN_IF_ERROR(reader.Finish());
+  if (config.data_path.is_routed && !tunnel::IsTunnelEndpoint(config.node.listen)) {
+    return MakeInvalidArgument(
+        "listen is {}, expected the address and the port to which shards send deliveries",
+        ToString(config.node.listen));
+  }
   RETURN_IF_ERROR(host::ValidateHostConfig(core));
   RETURN_IF_ERROR(ValidateVms(core.id, config.vms));
   return config;
@@ -35,7 +45,7 @@ absl::StatusOr<HostConfig> LoadHostConfig(const Source& source) {
 VmConfig ReadVm(TomlReader& reader, const std::string& key_prefix) {
   reader.Require(key_prefix + "device");
   VmConfig vm = {.device = ReadDeviceLocation(reader, key_prefix)};
-  reader.Read(reader.Require(key_prefix + "attachment"), vm.attachment, wire::ParseAttachment);
+  reader.Read(reader.Require(key_prefix + "attachment"), vm.attachment, tunnel::ParseToken);
   return vm;
 }
 

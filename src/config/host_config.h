@@ -4,14 +4,15 @@
 #include <string>
 #include <vector>
 
+#include "config/data_path.h"
 #include "config/node_config.h"
-#include "host/host_agent.h"
-#include "wire/attachment.h"
+#include "host/agent.h"
+#include "tunnel/attachment_token.h"
 
 namespace shardnat::config {
 
 struct VmConfig {
-  wire::Attachment attachment;
+  tunnel::AttachmentToken attachment;
   DeviceLocation device;
 
   bool operator==(const VmConfig&) const = default;
@@ -21,7 +22,10 @@ struct HostConfig {
   NodeSettings node;
   host::HostConfig core;
   std::vector<VmConfig> vms;
-  std::filesystem::path vm_changes_file;  // In `state_directory`; empty without one.
+  DataPathSettings data_path;
+  // In `state_directory`; empty without one.
+  std::filesystem::path vm_changes_file;
+  std::filesystem::path send_clock_file;
 };
 
 // Reads and validates the configuration and the key file. Has no side effects.

@@ -154,8 +154,8 @@ TEST_F(NodeConfigTest, ReloadRefusesKeysThatNeedARestart) {
 }
 
 TEST(ValidateVmsTest, RefusesForeignAndConflictingVms) {
-  const VmConfig first = {{.vm = VmId{1}}, {"tun0"}};
-  const VmConfig second = {{.vm = VmId{2}}, {"tun0"}};
+  const VmConfig first = {{{.vm = VmId{1}}}, {"tun0"}};
+  const VmConfig second = {{{.vm = VmId{2}}}, {"tun0"}};
   EXPECT_THAT(ValidateVms(HostId{1}, {first}), FailsWith("is for host-0"));
   EXPECT_THAT(ValidateVms(HostId{0}, {first, first}), FailsWith("listed twice"));
   EXPECT_THAT(ValidateVms(HostId{0}, {first, second}), FailsWith("both use device tun0"));

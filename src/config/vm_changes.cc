@@ -39,7 +39,7 @@ absl::StatusOr<VmChanges> VmChanges::Load(const std::filesystem::path& path) {
 absl::Status VmChanges::Save(const std::filesystem::path& path) const {
   toml::array tables;
   for (const auto& [id, change] : changes_) {
-    tables.push_back(toml::table{{"attachment", wire::FormatAttachment(change.vm.attachment)},
+    tables.push_back(toml::table{{"attachment", tunnel::FormatToken(change.vm.attachment)},
                                  {"device", change.vm.device.name},
                                  {"network_namespace", change.vm.device.network_namespace.string()},
                                  {"detached", change.is_detached}});

@@ -12,10 +12,10 @@ using ::testing::ElementsAre;
 using ::testing::IsEmpty;
 
 VmConfig MakeVm(uint64_t id, uint32_t move_counter = 0) {
-  return {{.vm = VmId{id},
-           .tenant = TenantId{1},
-           .inside_address = {0x0a000002},
-           .move_counter = move_counter},
+  return {{{.vm = VmId{id},
+            .tenant = TenantId{1},
+            .inside_address = {0x0a000002},
+            .move_counter = move_counter}},
           {"eth0", fmt::format("/run/netns/vm '{}\"", id)}};
 }
 

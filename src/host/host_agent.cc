@@ -29,50 +29,30 @@ void ApplyVerdicts(const wire::Link& router, std::vector<VmStatus>& vms) {
 
 }  // namespace
 
-absl::Status ValidateHostConfig(const HostConfig& config) {
-  if (config.flow_cache_capacity < 2) {
-    return MakeInvalidArgument("flow_cache_capacity is {}, expected at least 2",
-                               config.flow_cache_capacity);
-  }
-  RETURN_IF_ERROR(wire::ValidateRouters(config.routers));
-  RETURN_IF_ERROR(wire::ValidateKeyRing(config.host_keys));
-  return wire::ValidateLinkSettings(config.link);
-}
-
 HostAgent::HostAgent(const HostConfig& config, Random random, DatagramSender& sender,
                      EventSink& events, VmPacketSink& vm_sink)
     : id_(config.id),
-      map_delay_(config.map_delay),
       random_(std::move(random)),
       vm_sink_(vm_sink),
       links_({.self = wire::MakePeerId(id_), .keys = config.host_keys, .settings = config.link},
              random_.Fork(), sender, events, *this),
       routers_(links_),
-      flow_cache_(config.flow_cache_capacity),
+      maps_(config.map_delay),
+      slices_(maps_, config.flow_cache_capacity),
       device_gate_(links_, config.link, wire::DeviceGate::ErrorRate::kUnlimited) {
-  SetRouters(config.routers);
+  HostAgent::SetRouters(config.routers);
 }
 
 absl::Status HostAgent::AttachVm(const wire::Attachment& attachment) {
-  if (attachment.host != id_) {
-    return MakeInvalidArgument("the attachment of VM {} is for {}, but this host is {}",
-                               ToNumber(attachment.vm), ToString(attachment.host), ToString(id_));
-  }
-  if (attachments_.size() >= wire::kMaxAttachmentsPerHost &&
-      !attachments_.contains(attachment.vm)) {
-    return MakeFailedPrecondition("{} already has the maximum of {} VMs", ToString(id_),
-                                  wire::kMaxAttachmentsPerHost);
-  }
+  RETURN_IF_ERROR(CheckAttachment(
+      id_, attachment, attachments_.size() + (attachments_.contains(attachment.vm) ? 0 : 1)));
   attachments_[attachment.vm] = attachment;
   has_unpublished_state_ = true;
   return absl::OkStatus();
 }
 
 absl::Status HostAgent::DetachVm(VmId vm) {
-  if (attachments_.erase(vm) == 0) {
-    return MakeError(absl::StatusCode::kNotFound, "VM {} is not attached to {}", ToNumber(vm),
-                     ToString(id_));
-  }
+  if (attachments_.erase(vm) == 0) return MakeNotAttachedError(id_, vm);
   has_unpublished_state_ = true;
   return absl::OkStatus();
 }
@@ -123,15 +103,15 @@ bool HostAgent::TryReceiveLargeFromVm(Time now, VmId vm, const packet::LargePack
 
 Time HostAgent::Poll(Time now, InputState input_state) {
   links_.RunTimers(now, input_state);
-  flow_cache_.EvictIdleEntries(now);
+  slices_.EvictIdleFlows(now);
   PublishStateIfChanged();
   const Time map_deadline = PullMap(now);
   return std::min(links_.Flush(now), map_deadline);
 }
 
 HostStatus HostAgent::GetStatus() const {
-  HostStatus status{.map_version = placement::GetVersion(map_client_.map()),
-                    .cached_flow_count = flow_cache_.GetSize(),
+  HostStatus status{.map_version = maps_.GetVersion(),
+                    .cached_flow_count = slices_.GetCachedFlowCount(),
                     .links = links_.GetStatus()};
   for (const auto& [vm, attachment] : attachments_) status.vms.push_back({attachment});
   for (const wire::Link* router : routers_.GetLinks()) {
@@ -152,18 +132,14 @@ void HostAgent::OnFrame(Time /*now*/, wire::Link& /*link*/, const wire::Frame& f
   } else if (frame.type == wire::FrameType::kRedirect) {
     HandleRedirect(frame.GetHeader<wire::RedirectHeader>());
   } else if (frame.type == wire::FrameType::kMapChunk) {
-    has_unpublished_state_ |= map_client_.HandleChunk(frame.body);
+    has_unpublished_state_ |= maps_.HandleChunk(frame.body);
   }
 }
 
 void HostAgent::OnLinkChange(Time now, wire::Link& link) {
   routers_.HandleLinkChange(link);
   policer_.HandleLinkChange(link);
-  const MapVersion version = GetOfferedMapVersion(link);
-  if (version <= highest_offered_version_) return;
-  highest_offered_version_ = version;
-  if (map_client_.map() == nullptr) return map_client_.RequireVersion(version);
-  scheduled_fetches_[now + Duration(random_.DrawBelow(map_delay_.count() + 1))] = version;
+  maps_.HandleOffer(now, GetOfferedMapVersion(link), random_);
 }
 
 void HostAgent::SendPacket(Time now, const wire::Attachment& attachment,
@@ -184,31 +160,11 @@ wire::OutboundHeader HostAgent::MakeHeader(Time now, const wire::Attachment& att
   constexpr Duration kSendTick = 64ms;
   return {.vm = attachment.vm,
           .tenant = attachment.tenant,
-          .map_version = std::max<MapVersion>(1, placement::GetVersion(map_client_.map())),
-          .slice = SelectSlice(attachment, packet),
+          .map_version = std::max<MapVersion>(1, maps_.GetVersion()),
+          .slice = slices_.SelectSlice(attachment.tenant, packet),
           .send_tick = static_cast<uint8_t>(now.time_since_epoch() / kSendTick),
           .is_repeated_syn =
               packet.IsInitialSyn() && syn_history_.RecordSyn(now, attachment.vm, packet)};
-}
-
-SliceId HostAgent::SelectSlice(const wire::Attachment& attachment,
-                               const packet::PacketView& packet) {
-  const packet::FlowKey flow = packet.GetOutboundFlow(attachment.tenant);
-  // All fragments of a datagram must meet on one slice, and only the first has ports.
-  if (flow_cache_.GetSize() != 0 && packet.kind != packet::PacketKind::kFragment) {
-    if (packet.IsInitialSyn()) {
-      flow_cache_.Erase(flow);
-    } else if (const std::optional<SliceId> slice = flow_cache_.FindSlice(flow)) {
-      return *slice;
-    }
-  }
-  return GetHomeSlice(flow);
-}
-
-SliceId HostAgent::GetHomeSlice(const packet::FlowKey& flow) const {
-  const placement::MapPointer& map = map_client_.map();
-  if (map == nullptr) return wire::kAnySlice;
-  return map->GetHome(map->GetBucket(flow.tenant, flow.inside.address, flow.remote.address));
 }
 
 void HostAgent::DeliverPacket(const wire::Frame& frame) {
@@ -229,38 +185,22 @@ void HostAgent::HandleRedirect(const wire::RedirectHeader& redirect) {
   const auto attachment = attachments_.find(redirect.vm);
   if (attachment == attachments_.end()) return;
   counters_.Add(HostCounter::kRedirects);
-  const packet::FlowKey flow{attachment->second.tenant,
-                             static_cast<packet::Protocol>(redirect.protocol),
-                             {attachment->second.inside_address, redirect.inside_port},
-                             {redirect.remote_address, redirect.remote_port}};
-  if (redirect.slice == GetHomeSlice(flow)) {
-    flow_cache_.Erase(flow);
-  } else {
-    flow_cache_.Insert(flow, redirect.slice);
-  }
+  slices_.HandleRedirect(attachment->second, redirect);
 }
 
 void HostAgent::PublishStateIfChanged() {
   if (!std::exchange(has_unpublished_state_, false)) return;
   std::vector<wire::Attachment> records;
   for (const auto& [vm, attachment] : attachments_) records.push_back(attachment);
-  const wire::NodeState state{placement::GetVersion(map_client_.map())};
+  const wire::NodeState state{maps_.GetVersion()};
   routers_.PublishState(wire::EncodeState(state, records));
 }
 
 Time HostAgent::PullMap(Time now) {
-  const auto get_fetch_time = [&] {
-    return scheduled_fetches_.empty() ? kNever
-                                      : std::max(scheduled_fetches_.begin()->first, map_hold_end_);
-  };
-  while (get_fetch_time() <= now) {
-    map_client_.RequireVersion(scheduled_fetches_.begin()->second);
-    scheduled_fetches_.erase(scheduled_fetches_.begin());
-  }
-  if (const std::optional<std::string> request = map_client_.TakeRequest(now)) {
+  if (const std::optional<std::string> request = maps_.TakeRequest(now)) {
     std::vector<wire::Link*> servers;
     for (wire::Link* router : routers_.GetLinks()) {
-      if (GetOfferedMapVersion(*router) > placement::GetVersion(map_client_.map())) {
+      if (GetOfferedMapVersion(*router) > maps_.GetVersion()) {
         servers.push_back(router);
       }
     }
@@ -269,7 +209,7 @@ Time HostAgent::PullMap(Time now) {
                                                               AsBytes(*request));
     }
   }
-  return std::min(get_fetch_time(), map_client_.GetDeadline());
+  return maps_.GetDeadline();
 }
 
 }  // namespace shardnat::host

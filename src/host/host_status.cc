@@ -22,11 +22,22 @@ std::string_view GetName(HostDrop drop) {
   return kNames.at(ToNumber(drop));
 }
 
+std::string_view GetName(RoutedHostDrop drop) {
+  constexpr std::array kNames = {
+      "not_attached",        "spoofed_source",        "wrong_recipient",    "vm_rate_limited",
+      "stale_device_packet", "malformed_packet",      "unsupported_packet", "packet_too_big",
+      "malformed_datagram",  "authentication_failed", "stale_packet",
+  };
+  static_assert(kNames.size() == ToNumber(RoutedHostDrop::kCount));
+  return kNames.at(ToNumber(drop));
+}
+
 std::string_view GetName(AttachmentState state) {
   constexpr std::array kNames = {
       "pending",
       "accepted",
       "rejected",
+      "needs_refresh",
   };
   return kNames.at(ToNumber(state));
 }

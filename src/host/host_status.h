@@ -22,10 +22,29 @@ enum class HostDrop : uint8_t {
 };
 std::string_view GetName(HostDrop drop);
 
+// The drops of the routed data path.
+enum class RoutedHostDrop : uint8_t {
+  kNotAttached,  // Or the attachment is rejected or needs a refresh.
+  kSpoofedSource,
+  kWrongRecipient,  // A datagram for another attachment of the VM, or for another address.
+  kVmRateLimited,
+  kStaleDevicePacket,
+  kMalformedPacket,
+  kUnsupportedPacket,
+  kPacketTooBig,
+  kMalformedDatagram,
+  kAuthenticationFailed,
+  kStalePacket,
+  kCount,
+};
+std::string_view GetName(RoutedHostDrop drop);
+
+// Routers answer on the linked data path, and shards on the routed one.
 enum class AttachmentState : uint8_t {
-  kPending,   // No reachable router has answered yet.
-  kAccepted,  // By a reachable router.
-  kRejected,  // The signature is invalid, or the VM has moved to another host.
+  kPending,  // No answer yet.
+  kAccepted,
+  kRejected,      // The signature is invalid, or the VM has moved to another host.
+  kNeedsRefresh,  // The routed path has no tunnel key for it.
 };
 std::string_view GetName(AttachmentState state);
 

@@ -20,7 +20,7 @@ absl::StatusOr<std::vector<AttachedVm>> ParseVms(const absl::StatusOr<nlohmann::
   RETURN_IF_ERROR(reply.status());
   std::vector<AttachedVm> vms;
   for (const nlohmann::json& entry : *reply) {
-    ASSIGN_OR_RETURN(const auto attachment, wire::ParseAttachment(entry.value("attachment", "")));
+    ASSIGN_OR_RETURN(const auto attachment, tunnel::ParseToken(entry.value("attachment", "")));
     vms.push_back({{attachment, {entry.value("device", ""), entry.value("network_namespace", "")}},
                    entry.value("state", "")});
   }
@@ -53,18 +53,25 @@ absl::Status CheckAcceptance(OperatorClient& client, const wire::Attachment& att
     if (vm.state == GetName(host::AttachmentState::kAccepted)) return absl::OkStatus();
     if (vm.state == GetName(host::AttachmentState::kRejected)) {
       return MakeFailedPrecondition(
-          "the routers rejected VM {}: they lack the key that signed it, or know a newer "
+          "the gateway rejected VM {}: it lacks the key that signed it, or knows a newer "
           "attachment",
           ToNumber(attachment.vm));
     }
+    if (vm.state == GetName(host::AttachmentState::kNeedsRefresh)) {
+      return MakeFailedPrecondition(
+          "the key_file of {} lacks the key that is derived from the newest cluster key, so it "
+          "cannot use the attachment of VM {}",
+          host, ToNumber(attachment.vm));
+    }
   }
-  return MakeError(absl::StatusCode::kUnavailable, "{} has VM {}, but no router has accepted it",
-                   host, ToNumber(attachment.vm));
+  return MakeError(absl::StatusCode::kUnavailable,
+                   "{} has VM {}, but the gateway has not accepted it", host,
+                   ToNumber(attachment.vm));
 }
 
-absl::Status SendAttachment(OperatorClient& client, const wire::Attachment& attachment,
+absl::Status SendAttachment(OperatorClient& client, const tunnel::AttachmentToken& attachment,
                             const config::DeviceLocation& device) {
-  const nlohmann::json body = {{"attachment", wire::FormatAttachment(attachment)},
+  const nlohmann::json body = {{"attachment", tunnel::FormatToken(attachment)},
                                {"device", device.name},
                                {"network_namespace", device.network_namespace}};
   RETURN_IF_ERROR(client.CallNode(ToString(attachment.host), {"/v1/vms/attach", body}).status());
@@ -117,26 +124,36 @@ VmList ListVms(OperatorClient& client) {
   return list;
 }
 
-absl::StatusOr<wire::Attachment> IssueAttachment(const OperatorConfig& config,
-                                                 wire::Attachment attachment) {
+absl::StatusOr<Endpoint> FetchHostEndpoint(OperatorClient& client, HostId host) {
+  ASSIGN_OR_RETURN(const nlohmann::json reply, client.CallNode(ToString(host), {"/v1/underlay"}));
+  return ParseEndpoint(reply.value("listen", ""));
+}
+
+absl::StatusOr<tunnel::AttachmentToken> IssueAttachment(const OperatorConfig& config,
+                                                        wire::Attachment attachment,
+                                                        Endpoint host_endpoint) {
   attachment.move_counter =
       std::max(attachment.move_counter + 1, static_cast<uint32_t>(std::time(nullptr)));
   ASSIGN_OR_RETURN(const wire::KeyRing keys, ReadClusterKeys(config));
-  return wire::SignAttachment(keys.back(), attachment);
+  return tunnel::IssueToken(keys.back(), attachment, host_endpoint);
 }
 
 absl::Status AttachVm(OperatorClient& client, VmRecorder& recorder, const config::VmConfig& vm) {
-  wire::Attachment attachment = vm.attachment;
-  const std::optional<store::VmRecord> record = recorder.ReadRecord(attachment.vm);
-  if (record) attachment.move_counter = std::max(attachment.move_counter, record->move_counter);
-  ASSIGN_OR_RETURN(attachment, IssueAttachment(client.GetConfig(), attachment));
+  RETURN_IF_ERROR(ReadClusterKeys(client.GetConfig()).status());
+  tunnel::AttachmentToken token = vm.attachment;
+  const std::optional<store::VmRecord> record = recorder.ReadRecord(token.vm);
+  if (record) token.move_counter = std::max(token.move_counter, record->move_counter);
+  Endpoint endpoint;
   RETURN_IF_ERROR(os::RetryWhileUnavailable(kHostTimeout, kHostRetryInterval, [&] {
-    RETURN_IF_ERROR(client.CallNode(ToString(attachment.host), {"/v1/vms"}).status());
-    // A detach that has yet to take effect would end the VM's first sessions.
-    if (record && record->is_detached) recorder.RecordAttachment(attachment);
-    return SendAttachment(client, attachment, vm.device);
+    ASSIGN_OR_RETURN(endpoint, FetchHostEndpoint(client, token.host));
+    return absl::OkStatus();
   }));
-  recorder.RecordAttachment(attachment);
+  ASSIGN_OR_RETURN(token, IssueAttachment(client.GetConfig(), token, endpoint));
+  // A detach that has yet to take effect would end the VM's first sessions.
+  if (record && record->is_detached) recorder.RecordAttachment(token);
+  RETURN_IF_ERROR(os::RetryWhileUnavailable(
+      kHostTimeout, kHostRetryInterval, [&] { return SendAttachment(client, token, vm.device); }));
+  recorder.RecordAttachment(token);
   return absl::OkStatus();
 }
 
@@ -173,7 +190,15 @@ absl::StatusOr<wire::Attachment> DetachVm(OperatorClient& client, VmId vm, bool 
 
 absl::Status MoveVm(OperatorClient& client, VmRecorder& recorder, const config::VmConfig& source,
                     const config::VmConfig& destination) {
-  ASSIGN_OR_RETURN(auto attachment, IssueAttachment(client.GetConfig(), destination.attachment));
+  ASSIGN_OR_RETURN(const Endpoint source_endpoint,
+                   FetchHostEndpoint(client, source.attachment.host));
+  const absl::StatusOr<Endpoint> endpoint = FetchHostEndpoint(client, destination.attachment.host);
+  if (!endpoint.ok()) {
+    return MakeError(endpoint.status().code(), "{}; the VM stays on {}",
+                     std::string{endpoint.status().message()}, ToString(source.attachment.host));
+  }
+  ASSIGN_OR_RETURN(auto attachment,
+                   IssueAttachment(client.GetConfig(), destination.attachment, *endpoint));
   // Removal comes first, because two agents on one machine cannot open the same device.
   RETURN_IF_ERROR(RemoveFromHost(client, source.attachment));
   const absl::Status status = SendAttachment(client, attachment, destination.device);
@@ -184,7 +209,7 @@ absl::Status MoveVm(OperatorClient& client, VmRecorder& recorder, const config::
   RemoveFromHost(client, attachment).IgnoreError();  // The destination may never have got the VM.
   attachment.host = source.attachment.host;
   // The VM has no host now, so it must not wait for etcd.
-  const absl::StatusOr<wire::Attachment> restored = IssueAttachment(client.GetConfig(), attachment);
+  const auto restored = IssueAttachment(client.GetConfig(), attachment, source_endpoint);
   const bool is_restored =
       restored.ok() && os::RetryWhileUnavailable(kHostTimeout, kHostRetryInterval, [&] {
                          return SendAttachment(client, *restored, source.device);
@@ -206,13 +231,13 @@ absl::StatusOr<size_t> RefreshAttachments(OperatorClient& client, VmRecorder& re
       return MakeFailedPrecondition("no key in cluster_key_file signed the attachment of VM {}",
                                     ToNumber(vm.attachment.vm));
     }
-    RETURN_IF_ERROR(
-        SendAttachment(client, wire::SignAttachment(keys.back(), vm.attachment), vm.device));
-    const store::VmRecord* record = FindVmRecord(records, vm.attachment.vm);
-    if (record == nullptr || record->is_detached ||
-        record->move_counter < vm.attachment.move_counter) {
-      recorder.RecordAttachment(vm.attachment);
-    }
+    ASSIGN_OR_RETURN(const Endpoint endpoint, FetchHostEndpoint(client, vm.attachment.host));
+    const tunnel::AttachmentToken token = tunnel::IssueToken(keys.back(), vm.attachment, endpoint);
+    RETURN_IF_ERROR(SendAttachment(client, token, vm.device));
+    const store::VmRecord* record = FindVmRecord(records, token.vm);
+    store::VmRecord expected_record = MakeVmRecord(token);
+    if (record != nullptr) expected_record.write_time_us = record->write_time_us;
+    if (record == nullptr || *record != expected_record) recorder.RecordAttachment(token);
     ++refreshed_count;
   }
   if (list.unreachable_hosts.empty()) return refreshed_count;

@@ -28,12 +28,16 @@ struct VmList {
 // Asks the hosts that the operator's configuration lists.
 VmList ListVms(OperatorClient& client);
 
-// Signs with the newest cluster key. Raises the move counter to at least the Unix time in seconds,
-// so that the result also supersedes an attachment that is on an unreachable host.
-absl::StatusOr<wire::Attachment> IssueAttachment(const OperatorConfig& config,
-                                                 wire::Attachment attachment);
+// Returns the `listen` of the running host agent.
+absl::StatusOr<Endpoint> FetchHostEndpoint(OperatorClient& client, HostId host);
 
-// Issues the attachment, passes it to its host and waits until a router has accepted it.
+// Uses the newest cluster key. Raises the move counter to at least the Unix time in seconds, so
+// that the result also supersedes an attachment that is on an unreachable host.
+absl::StatusOr<tunnel::AttachmentToken> IssueAttachment(const OperatorConfig& config,
+                                                        wire::Attachment attachment,
+                                                        Endpoint host_endpoint);
+
+// Issues the attachment, passes it to its host and waits until the gateway has accepted it.
 // Retries for 10 s while the host does not answer.
 absl::Status AttachVm(OperatorClient& client, VmRecorder& recorder, const config::VmConfig& vm);
 // Also fails if the attachment could not be recorded.
@@ -45,8 +49,8 @@ absl::StatusOr<wire::Attachment> DetachVm(OperatorClient& client, VmId vm, bool 
 absl::Status MoveVm(OperatorClient& client, VmRecorder& recorder, const config::VmConfig& source,
                     const config::VmConfig& destination);
 
-// Signs every attachment with the newest cluster key, records those that etcd lacks, and returns
-// the number of attachments. Fails if a host is unreachable.
+// Issues every attachment again with the newest cluster key, updates its record in etcd, and
+// returns the number of attachments. Fails if a host is unreachable.
 absl::StatusOr<size_t> RefreshAttachments(OperatorClient& client, VmRecorder& recorder);
 
 }  // namespace shardnat::operations

@@ -8,18 +8,20 @@ namespace {
 
 constexpr Duration kStoreTimeout = 5s;
 
-store::VmRecord MakeRecord(const wire::Attachment& attachment) {
-  return {.id = attachment.vm,
-          .write_time_us = static_cast<uint64_t>(absl::ToUnixMicros(absl::Now())),
-          .tenant = attachment.tenant,
-          .inside_address = attachment.inside_address,
-          .host = attachment.host,
-          .move_counter = attachment.move_counter};
-}
-
 std::vector<std::string> GetKeys(VmId vm) { return {GetVmPageKey(store::GetVmPageId(vm))}; }
 
 }  // namespace
+
+store::VmRecord MakeVmRecord(const tunnel::AttachmentToken& token) {
+  const tunnel::WrappedKeys keys = token.keys.value_or(tunnel::WrappedKeys{});
+  return {.id = token.vm,
+          .tenant = token.tenant,
+          .inside_address = token.inside_address,
+          .host = token.host,
+          .host_endpoint = keys.host_endpoint,
+          .move_counter = token.move_counter,
+          .key_id = ToNumber(keys.key_id)};
+}
 
 std::optional<store::VmRecord> VmRecorder::ReadRecord(VmId vm) {
   if (!error_.ok()) return std::nullopt;
@@ -37,25 +39,18 @@ store::VmTable VmRecorder::ReadTable() {
   return state.ok() ? (*state)->vms : store::VmTable();
 }
 
-void VmRecorder::RecordAttachment(const wire::Attachment& attachment) {
-  if (error_.ok()) error_ = WriteAttachment(attachment);
+void VmRecorder::RecordAttachment(const tunnel::AttachmentToken& token) {
+  if (error_.ok()) error_ = WriteRecord(MakeVmRecord(token));
 }
 
 void VmRecorder::RecordDetach(const wire::Attachment& attachment) {
-  store::VmRecord record = MakeRecord(attachment);
+  store::VmRecord record = MakeVmRecord({attachment});
   record.is_detached = true;
   if (error_.ok()) error_ = WriteRecord(record);
 }
 
-absl::Status VmRecorder::WriteAttachment(const wire::Attachment& attachment) {
-  store::VmRecord record = MakeRecord(attachment);
-  ASSIGN_OR_RETURN(const nlohmann::json reply,
-                   client_.CallNode(ToString(attachment.host), {"/v1/underlay"}));
-  ASSIGN_OR_RETURN(record.host_endpoint, ParseEndpoint(reply.value("listen", "")));
-  return WriteRecord(record);
-}
-
 absl::Status VmRecorder::WriteRecord(store::VmRecord record) {
+  record.write_time_us = absl::ToUnixMicros(absl::Now());
   const auto plan = [&](const store::ClusterState& state) {
     return PlanVmRecord(state.vms, record);
   };

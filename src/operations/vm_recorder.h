@@ -3,9 +3,12 @@
 #include <optional>
 
 #include "operations/operator_client.h"
-#include "wire/attachment.h"
+#include "tunnel/attachment_token.h"
 
 namespace shardnat::operations {
+
+// The record of `token`, without a write time.
+store::VmRecord MakeVmRecord(const tunnel::AttachmentToken& token);
 
 // Reads and writes the VMs' records in etcd for one command. A VM works without its record, so a
 // failure does not end the command: it is kept for GetError(), and later calls do nothing.
@@ -16,15 +19,13 @@ class VmRecorder {
   std::optional<store::VmRecord> ReadRecord(VmId vm);
   // The records of all VMs.
   store::VmTable ReadTable();
-  // Asks the attachment's host for its underlay address.
-  void RecordAttachment(const wire::Attachment& attachment);
+  void RecordAttachment(const tunnel::AttachmentToken& token);
   // Ends the VM's sessions, unless its record has a greater move counter than `attachment`.
   void RecordDetach(const wire::Attachment& attachment);
 
   const absl::Status& GetError() const { return error_; }
 
  private:
-  absl::Status WriteAttachment(const wire::Attachment& attachment);
   absl::Status WriteRecord(store::VmRecord record);
 
   OperatorClient& client_;

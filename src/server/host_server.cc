@@ -1,6 +1,11 @@
 #include "server/host_server.h"
 
 #include <algorithm>
+#include <chrono>
+
+#include "host/host_agent.h"
+#include "host/routed_agent.h"
+#include "os/clock.h"
 
 namespace shardnat::server {
 namespace {
@@ -33,13 +38,34 @@ absl::Status HostServer::StartAgent() {
   ASSIGN_OR_RETURN(Worker* const worker, AddWorker(1));
   ConfigureEdgeSocket(*worker, SocketIndex::kPrimary, config.core.link.max_packet_age);
   switch_.emplace(*worker, GetEventSink());
-  auto agent = std::make_unique<host::HostAgent>(config.core, Random::CreateFromEntropy(),
-                                                 worker->GetSender(), GetEventSink(), *switch_);
+  std::unique_ptr<host::Agent> agent = MakeAgent(worker->GetSender(), *switch_);
   // The agent's first message to its routers must already name every VM.
   ASSIGN_OR_RETURN(devices_,
                    OpenDevices(changes_.ApplyTo(config.vms), FindChangedVms({}, config.vms)));
   RETURN_IF_ERROR(switch_->SetVms(devices_, *agent));
   return StartWorker(0, std::move(agent));
+}
+
+std::unique_ptr<host::Agent> HostServer::MakeAgent(DatagramSender& sender, VmSwitch& vm_switch) {
+  const config::HostConfig& config = GetConfig();
+  if (!config.data_path.is_routed) {
+    return std::make_unique<host::HostAgent>(config.core, Random::CreateFromEntropy(), sender,
+                                             GetEventSink(), vm_switch);
+  }
+  const SendClock& clock = send_clock_.emplace(config.send_clock_file, os::ReadClock(),
+                                               std::chrono::system_clock::now().time_since_epoch());
+  RunMaintenance();
+  return std::make_unique<host::RoutedAgent>(
+      config.core, host::HostEnvironment{config.node.listen, clock.GetOffset()},
+      Random::CreateFromEntropy(), sender, GetEventSink(), vm_switch);
+}
+
+void HostServer::RunMaintenance() {
+  if (!send_clock_) return;
+  if (const absl::Status status = send_clock_->SaveIfDue(os::ReadClock()); !status.ok()) {
+    GetEventSink().ReportEvent(
+        {Event::Severity::kWarning, "send_clock_not_saved", std::string(status.message())});
+  }
 }
 
 absl::Status HostServer::AttachVm(const config::VmConfig& vm) {
@@ -68,7 +94,7 @@ absl::StatusOr<config::NodeSettings> HostServer::ApplyConfig(const config::Sourc
   RETURN_IF_ERROR(
       ApplyVms(changes_.ApplyTo(config.vms), FindChangedVms(configured_vms_, config.vms)));
   configured_vms_ = config.vms;
-  RETURN_IF_ERROR(PostToWorkers([config](host::HostAgent& agent, Time) {
+  RETURN_IF_ERROR(PostToWorkers([config](host::Agent& agent, Time) {
     agent.SetKeys(config.core.host_keys);
     agent.SetRouters(config.core.routers);
   }));
@@ -103,7 +129,7 @@ absl::Status HostServer::ApplyVms(const std::vector<config::VmConfig>& vms,
                                   const std::set<VmId>& required_vms) {
   ASSIGN_OR_RETURN(VmDeviceMap devices, OpenDevices(vms, required_vms));
   absl::Status status;
-  RETURN_IF_ERROR(RunOnWorker(0, [&](host::HostAgent& agent, Time) {
+  RETURN_IF_ERROR(RunOnWorker(0, [&](host::Agent& agent, Time) {
     status = switch_->SetVms(devices, agent);
     if (!status.ok()) status.Update(switch_->SetVms(devices_, agent));
   }));

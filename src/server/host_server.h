@@ -8,15 +8,16 @@
 
 #include "config/host_config.h"
 #include "config/vm_changes.h"
-#include "host/host_agent.h"
+#include "host/agent.h"
 #include "server/node_server.h"
+#include "server/send_clock.h"
 #include "server/vm_devices.h"
 
 namespace shardnat::server {
 
 // Runs a host agent with one TUN device for each VM. It never deletes a device, so a VM keeps its
 // address, routes and connections through a restart of the agent or a move to another host.
-class HostServer final : public CoreServer<host::HostAgent, config::HostConfig> {
+class HostServer final : public CoreServer<host::Agent, config::HostConfig> {
  public:
   static absl::StatusOr<std::unique_ptr<HostServer>> Start(const config::Source& source);
   ~HostServer() override { StopWorkers(); }
@@ -33,6 +34,8 @@ class HostServer final : public CoreServer<host::HostAgent, config::HostConfig> 
   using CoreServer::CoreServer;
 
   absl::Status StartAgent();
+  std::unique_ptr<host::Agent> MakeAgent(DatagramSender& sender, VmSwitch& vm_switch);
+  void RunMaintenance() override;
   absl::StatusOr<config::NodeSettings> ApplyConfig(const config::Source& source) override;
 
   // These need `mutex_`. Only a VM in `required_vms` fails the call if its device cannot be
@@ -44,6 +47,7 @@ class HostServer final : public CoreServer<host::HostAgent, config::HostConfig> 
   absl::Status CommitChanges(const config::VmChanges& changes, const std::set<VmId>& required_vms);
 
   std::optional<VmSwitch> switch_;
+  std::optional<SendClock> send_clock_;  // Only on the routed data path.
   std::mutex mutex_;
   std::vector<config::VmConfig> configured_vms_;
   config::VmChanges changes_;

@@ -43,7 +43,7 @@ VmLocation VmDirectory::LocateInStore(VmId vm) const {
   const store::VmRecord* record = store::FindVmRecord(records_, vm);
   if (record == nullptr || record->is_detached) return {};
   return MakeLocation({vm, record->tenant, record->move_counter, record->host_endpoint.address,
-                       record->host_endpoint.port, keys_.front().id},
+                       record->host_endpoint.port, tunnel::KeyId{record->key_id}},
                       record->inside_address);
 }
 

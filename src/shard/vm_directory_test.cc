@@ -25,7 +25,8 @@ class VmDirectoryTest : public testing::Test {
                                  .tenant = TenantId{1},
                                  .inside_address = kInsideAddress,
                                  .host_endpoint = {{move_counter}, 7000},
-                                 .move_counter = move_counter};
+                                 .move_counter = move_counter,
+                                 .key_id = ToNumber(key_.id)};
     records_.Put({{.id = store::GetVmPageId(kVm),
                    .records = std::make_shared<store::VmPage::Records>(1, record)}});
     directory_.SetRecords(records_);
@@ -61,6 +62,12 @@ TEST_F(VmDirectoryTest, GreaterMoveCounterWinsFromEitherSource) {
   WriteRecord(4);
   EXPECT_EQ(directory_.Locate(kVm), GetLocation(4));
   EXPECT_FALSE(directory_.IsAheadOfStore(kVm));
+}
+
+TEST_F(VmDirectoryTest, RecordNamesItsKeyDuringRotation) {
+  directory_.SetKeys({tunnel::DeriveClusterKey({2}), key_});
+  WriteRecord(1);
+  EXPECT_EQ(directory_.Locate(kVm), GetLocation(1));
 }
 
 TEST_F(VmDirectoryTest, RemovedKeyLeavesNoLocation) {

@@ -32,6 +32,7 @@ struct VmRecord {
   HostId host{};
   Endpoint host_endpoint;  // The host agent's `listen`.
   uint32_t move_counter = 0;
+  uint16_t key_id = 0;  // The tunnel::KeyId of the cluster key that issued the attachment.
 
   bool operator==(const VmRecord&) const = default;
 };

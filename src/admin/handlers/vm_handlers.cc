@@ -6,15 +6,18 @@ namespace {
 using nlohmann::json;
 
 absl::StatusOr<json> ListVms(server::HostServer& node) {
-  std::map<VmId, config::DeviceLocation> devices;
-  for (const config::VmConfig& vm : node.ListVms()) devices[vm.attachment.vm] = vm.device;
+  std::map<VmId, config::VmConfig> configs;
+  for (const config::VmConfig& vm : node.ListVms()) configs[vm.attachment.vm] = vm;
   host::HostStatus status;
   RETURN_IF_ERROR(
-      node.RunOnWorker(0, [&](host::HostAgent& agent, Time) { status = agent.GetStatus(); }));
+      node.RunOnWorker(0, [&](host::Agent& agent, Time) { status = agent.GetStatus(); }));
   json vms = json::array();
   for (const auto& [attachment, state] : status.vms) {
-    const config::DeviceLocation& device = devices[attachment.vm];
-    vms.push_back({{"attachment", wire::FormatAttachment(attachment)},
+    const auto& [token, device] = configs[attachment.vm];
+    // They differ if the VM was attached between the two queries.
+    const bool is_current = attachment == static_cast<const wire::Attachment&>(token);
+    vms.push_back({{"attachment",
+                    tunnel::FormatToken(is_current ? token : tunnel::AttachmentToken{attachment})},
                    {"state", GetName(state)},
                    {"device", device.name},
                    {"network_namespace", device.network_namespace}});
@@ -52,7 +55,7 @@ void AddVmHandlers(Server& server, server::HostServer& node) {
   });
   server.AddCallHandler("/v1/vms/attach", [&node](const json& body) -> absl::StatusOr<json> {
     ASSIGN_OR_RETURN(const auto attachment,
-                     wire::ParseAttachment(body.at("attachment").get<std::string>()));
+                     tunnel::ParseToken(body.at("attachment").get<std::string>()));
     RETURN_IF_ERROR(
         node.AttachVm({attachment, {body.at("device"), body.value("network_namespace", "")}}));
     return json::object();

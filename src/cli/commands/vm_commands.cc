@@ -18,6 +18,7 @@ using operations::VmRecorder;
 // The options that the command line has set.
 struct VmArguments : VmConfig {
   bool force = false;
+  Endpoint host_endpoint;
 };
 using VmAction = std::function<absl::Status(const Context&, OperatorClient&, const VmArguments&)>;
 
@@ -52,6 +53,12 @@ absl::Status RunList(const Context& context, OperatorClient& client, const VmCon
   }
   context.PrintResult({{"vms", vms}, {"unreachable_hosts", list.unreachable_hosts}},
                       table.Format());
+  if (const auto count = std::ranges::count(list.vms, GetName(host::AttachmentState::kNeedsRefresh),
+                                            &operations::AttachedVm::state)) {
+    fmt::print(stderr,
+               "{} VMs have no usable tunnel key and cannot send. Run `shardnat vm refresh`.\n",
+               count);
+  }
   if (!list.unreachable_hosts.empty()) {
     fmt::print(stderr, "No answer from {}.\n", fmt::join(list.unreachable_hosts, ", "));
   }
@@ -92,9 +99,16 @@ absl::Status RunMove(const Context& context, OperatorClient& client, const VmCon
   return absl::OkStatus();
 }
 
-absl::Status RunSign(const Context& context, OperatorClient& client, const VmConfig& arguments) {
-  ASSIGN_OR_RETURN(const auto issued, IssueAttachment(client.GetConfig(), arguments.attachment));
-  const std::string text = wire::FormatAttachment(issued);
+absl::Status RunSign(const Context& context, OperatorClient& client, const VmArguments& arguments) {
+  absl::StatusOr<Endpoint> endpoint = arguments.host_endpoint;
+  if (*endpoint == Endpoint{}) endpoint = FetchHostEndpoint(client, arguments.attachment.host);
+  ASSIGN_OR_RETURN(const auto issued, IssueAttachment(client.GetConfig(), arguments.attachment,
+                                                      endpoint.value_or(Endpoint{})));
+  if (!endpoint.ok()) {
+    fmt::print(stderr, "The attachment has no tunnel key: {}. Give --listen to include one.\n",
+               std::string(endpoint.status().message()));
+  }
+  const std::string text = tunnel::FormatToken(issued);
   context.PrintResult({{"attachment", text}}, text);
   return absl::OkStatus();
 }
@@ -153,6 +167,12 @@ class VmCommandBuilder {
     return *this;
   }
 
+  VmCommandBuilder& AddHostEndpoint() {
+    AddParsedOption(command_, "--listen", vm_->host_endpoint, ParseEndpoint,
+                    "The host agent's listen address; by default the running agent is asked");
+    return *this;
+  }
+
   VmCommandBuilder& AddForce() {
     command_.add_flag("--force", vm_->force,
                       "End the VM's sessions even if no reachable host has it");
@@ -185,7 +205,8 @@ void AddVmCommands(CLI::App& root) {
   add_command("sign", "Print an attachment for a host's configuration file", RunSign)
       .AddId()
       .AddHost()
-      .AddAddress();
+      .AddAddress()
+      .AddHostEndpoint();
   add_command("refresh", "Sign all attachments with the newest cluster key", RunRefresh);
 }
 

@@ -1,0 +1,91 @@
+#include "host/attachment_table.h"
+
+#include "base/status.h"
+
+namespace shardnat::host {
+
+const tunnel::AttachmentKeys* AttachedVm::FindKeys(const tunnel::AttachmentId& id) const {
+  if (keys && keys->id == id) return &*keys;
+  return previous_keys && previous_keys->id == id ? &*previous_keys : nullptr;
+}
+
+AttachmentTable::AttachmentTable(const HostConfig& config, Endpoint endpoint, EventSink& events)
+    : id_(config.id),
+      endpoint_(endpoint),
+      limits_(config.vm_limits),
+      events_(events),
+      host_keys_(config.host_keys) {}
+
+absl::Status AttachmentTable::AttachVm(const tunnel::AttachmentToken& token) {
+  RETURN_IF_ERROR(CheckAttachment(id_, token, vms_.size() + (vms_.contains(token.vm) ? 0 : 1)));
+  const auto [entry, is_new] = vms_.emplace(token.vm, AttachedVm{.limiter = VmLimiter(limits_)});
+  AttachedVm& vm = entry->second;
+  if (!is_new && vm.token == token) return absl::OkStatus();
+  if (vm.token.tenant != token.tenant || vm.token.inside_address != token.inside_address) {
+    vm.previous_token = {};
+  } else if (vm.keys) {
+    vm.previous_token = vm.token;
+  }
+  vm.token = token;
+  vm.state = AttachmentState::kPending;
+  UnwrapKeys(vm);
+  return absl::OkStatus();
+}
+
+absl::Status AttachmentTable::DetachVm(VmId vm) {
+  return vms_.erase(vm) == 0 ? MakeNotAttachedError(id_, vm) : absl::OkStatus();
+}
+
+void AttachmentTable::SetHostKeys(wire::KeyRing host_keys) {
+  if (host_keys == host_keys_) return;
+  host_keys_ = std::move(host_keys);
+  for (auto& [id, vm] : vms_) {
+    if (vm.state != AttachmentState::kRejected) UnwrapKeys(vm);
+  }
+}
+
+void AttachmentTable::RecordVerdict(const tunnel::AttachmentId& id, bool is_accepted) {
+  AttachedVm* vm = FindVm(id.vm);
+  if (vm == nullptr || !vm->keys || vm->keys->id != id) return;
+  // A rejection is final: a shard that accepts the attachment later has yet to see the newer one.
+  vm->state = is_accepted ? AttachmentState::kAccepted : AttachmentState::kRejected;
+  if (!is_accepted) vm->keys = vm->previous_keys = std::nullopt;
+}
+
+AttachedVm* AttachmentTable::FindVm(VmId vm) {
+  const auto entry = vms_.find(vm);
+  return entry == vms_.end() ? nullptr : &entry->second;
+}
+
+const AttachedVm* AttachmentTable::FindNextVmWithKeys(VmId vm) const {
+  auto entry = vms_.upper_bound(vm);
+  for (size_t count = 0; count < vms_.size(); ++count, ++entry) {
+    if (entry == vms_.end()) entry = vms_.begin();
+    if (entry->second.keys) return &entry->second;
+  }
+  return nullptr;
+}
+
+void AttachmentTable::UnwrapKeys(AttachedVm& vm) {
+  vm.previous_keys = tunnel::UnwrapKeys(vm.previous_token, host_keys_);
+  vm.keys = tunnel::UnwrapKeys(vm.token, host_keys_);
+  if (vm.keys && vm.keys->id.GetHostEndpoint() == endpoint_) {
+    if (vm.state == AttachmentState::kNeedsRefresh) vm.state = AttachmentState::kPending;
+    return;
+  }
+  std::string cause = "has no tunnel key";
+  if (vm.keys) {
+    cause = fmt::format("is for {}, but listen is {}", ToString(vm.keys->id.GetHostEndpoint()),
+                        ToString(endpoint_));
+  } else if (vm.token.keys) {
+    cause = "was issued with a key that is not in key_file";
+  }
+  vm.keys.reset();
+  vm.state = AttachmentState::kNeedsRefresh;
+  events_.ReportEvent({Event::Severity::kError, "vm_needs_refresh",
+                       fmt::format("the attachment of VM {} {}, so its packets are dropped; run "
+                                   "`shardnat vm refresh`",
+                                   ToNumber(vm.token.vm), cause)});
+}
+
+}  // namespace shardnat::host

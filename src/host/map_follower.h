@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+
+#include "base/random.h"
+#include "placement/map_transfer.h"
+
+namespace shardnat::host {
+
+// Keeps a host's placement map up to date.
+class MapFollower {
+ public:
+  // See HostConfig::map_delay.
+  explicit MapFollower(Duration max_delay) : max_delay_(max_delay) {}
+
+  // Null until the first map is complete.
+  const placement::MapPointer& map() const { return client_.map(); }
+  MapVersion GetVersion() const { return placement::GetVersion(client_.map()); }
+
+  // Schedules a fetch if a server has a `version` that no server has offered before.
+  void HandleOffer(Time now, MapVersion version, Random& random);
+  // Starts no fetch of a newer map before `time`.
+  void HoldUntil(Time time) { hold_end_ = time; }
+  // Returns whether `chunk` completed a newer map.
+  bool HandleChunk(Bytes chunk) { return client_.HandleChunk(chunk); }
+
+  // Returns the request to send to a server, if one is due.
+  std::optional<std::string> TakeRequest(Time now);
+  // The time of the next call of TakeRequest().
+  Time GetDeadline() const { return std::min(GetFetchTime(), client_.GetDeadline()); }
+
+ private:
+  Time GetFetchTime() const;
+
+  const Duration max_delay_;
+  placement::MapClient client_{placement::MapDetail::kHomesOnly};
+  MapVersion highest_offered_version_ = 0;
+  std::map<Time, MapVersion> scheduled_fetches_;
+  Time hold_end_ = Time::min();
+};
+
+}  // namespace shardnat::host

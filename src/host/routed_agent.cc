@@ -1,0 +1,249 @@
+#include "host/routed_agent.h"
+
+#include <algorithm>
+
+#include "base/mix_bits.h"
+#include "base/status.h"
+#include "packet/fragmenter.h"
+#include "packet/responses.h"
+
+namespace shardnat::host {
+namespace {
+
+using packet::PacketView;
+using tunnel::AttachedHeader;
+using tunnel::MessageType;
+using tunnel::Type;
+using Drop = RoutedHostDrop;
+namespace ipv4 = packet::ipv4;
+
+constexpr Duration kHelloRetryInterval = 100ms;
+constexpr size_t kMaxHelloCountPerInterval = 256;
+// An idle host learns of a new map from the answer.
+constexpr Duration kPeriodicHelloInterval = 1s;
+
+// All fragments of a datagram have one hash.
+uint64_t HashFlow(uint64_t seed, VmId vm, const PacketView& packet) {
+  const uint64_t hash = MixBits(seed + ToNumber(vm)) + ToNumber(packet.flow_protocol);
+  const uint64_t ports = packet.kind == packet::PacketKind::kFragment
+                             ? 0
+                             : packet.flow_source.port * 0x10000U + packet.flow_destination.port;
+  return MixBits(MixBits(hash) ^ (ports << 32 | packet.flow_destination.address.value));
+}
+
+}  // namespace
+
+RoutedAgent::RoutedAgent(const HostConfig& config, const HostEnvironment& environment,
+                         Random random, DatagramSender& sender, EventSink& events,
+                         VmPacketSink& vm_sink)
+    : send_clock_offset_(environment.send_clock_offset),
+      max_packet_age_(config.link.max_packet_age),
+      tunnel_mtu_(config.link.underlay_mtu - tunnel::kMaxOverhead),
+      random_(std::move(random)),
+      flow_hash_seed_(random_.DrawBelow(UINT64_MAX)),
+      vm_sink_(vm_sink),
+      attachments_(config, environment.listen, events),
+      paths_(sender),
+      maps_(config.map_delay),
+      slices_(maps_, config.flow_cache_capacity),
+      stall_detector_(max_packet_age_) {
+  paths_.SetRouters(config.routers);
+}
+
+absl::Status RoutedAgent::AttachVm(const tunnel::AttachmentToken& token) {
+  next_hello_time_ = Time::min();
+  return attachments_.AttachVm(token);
+}
+
+void RoutedAgent::ReceiveFromVm(Time now, VmId vm, std::span<const Bytes> packets) {
+  if (stall_detector_.IsInputStale(now)) {
+    return drops_.Add(Drop::kStaleDevicePacket, packets.size());
+  }
+  AttachedVm* sender = attachments_.FindVm(vm);
+  if (sender == nullptr || !sender->keys) return drops_.Add(Drop::kNotAttached, packets.size());
+  for (const Bytes bytes : packets) {
+    const PacketView packet = packet::ParsePacket(bytes);
+    if (!packet.IsValid() || (packet.bytes.size() > tunnel_mtu_ && packet.HasDontFragment())) {
+      RejectPacket(vm, packet);
+      continue;
+    }
+    SendPacket(now, *sender, packet, (packet.bytes.size() + tunnel_mtu_ - 1) / tunnel_mtu_,
+               [&](const auto& send) { packet::ForEachFragment(packet, tunnel_mtu_, send); });
+  }
+}
+
+bool RoutedAgent::TryReceiveLargeFromVm(Time now, VmId vm, const packet::LargePacket& packet) {
+  AttachedVm* sender = attachments_.FindVm(vm);
+  if (stall_detector_.IsInputStale(now) || sender == nullptr || !sender->keys ||
+      packet.view.GetHeadersSize() + packet.segment_size > tunnel_mtu_) {
+    return false;
+  }
+  SendPacket(now, *sender, packet.view, packet.CountSegments(), [&](const auto& send) {
+    // A segment is complete, and can get its MAC, once the next one is allocated.
+    segment_.clear();
+    packet::WriteSegments(packet, [&](size_t size) {
+      if (!segment_.empty()) send(segment_);
+      segment_.resize(size);
+      return MutableBytes(segment_);
+    });
+    if (!segment_.empty()) send(segment_);
+  });
+  return true;
+}
+
+template <typename Splitter>
+void RoutedAgent::SendPacket(Time now, AttachedVm& vm, const PacketView& packet,
+                             size_t segment_count, Splitter split) {
+  if (packet.GetSourceAddress() != vm.token.inside_address) {
+    return drops_.Add(Drop::kSpoofedSource, segment_count);
+  }
+  const uint64_t flow_hash = HashFlow(flow_hash_seed_, vm.token.vm, packet);
+  if (!vm.limiter.AdmitPacket(now, packet, flow_hash, segment_count)) {
+    return drops_.Add(Drop::kVmRateLimited, segment_count);
+  }
+  const tunnel::AttachmentKeys& keys = vm.keys.value();
+  AttachedHeader header = MakeHeader(now, keys);
+  header.hop.slice = slices_.SelectSlice(vm.token.tenant, packet);
+  if (packet.IsInitialSyn() && syn_history_.RecordSyn(now, vm.token.vm, packet)) {
+    header.stamp.message_type = MessageType::kRepeatedSyn;
+  }
+  split([&](Bytes part) {
+    paths_.SendDatagram(flow_hash, Type::kOutbound, header, keys.tunnel_key, part);
+    counters_.Add(HostCounter::kPacketsToRouters);
+  });
+}
+
+void RoutedAgent::RejectPacket(VmId vm, const PacketView& packet) {
+  if (packet.kind == packet::PacketKind::kMalformed) return drops_.Add(Drop::kMalformedPacket);
+  if (!packet.IsValid()) return drops_.Add(Drop::kUnsupportedPacket);
+  drops_.Add(Drop::kPacketTooBig);
+  // The errors have no rate limit, because each returns only to the VM that caused it.
+  packet::ResponseBuffer buffer;
+  const Bytes error = packet::BuildIcmpError(packet, packet::IcmpError::kFragmentationNeeded,
+                                             packet.GetDestinationAddress(), buffer, tunnel_mtu_);
+  if (!error.empty()) vm_sink_.WritePacket(vm, error);
+}
+
+AttachedHeader RoutedAgent::MakeHeader(Time now, const tunnel::AttachmentKeys& keys) const {
+  const Duration send_time = now.time_since_epoch() + send_clock_offset_;
+  return {.attachment = keys.id,
+          .stamp = {.send_time = tunnel::ToCoarseTime(send_time.count()),
+                    .map_version = maps_.GetVersion()}};
+}
+
+void RoutedAgent::SendMessage(Time now, const AttachedVm* vm, MessageType type, Bytes message) {
+  if (vm == nullptr || !vm->keys) return;
+  std::vector<uint8_t> body(sizeof(Ipv4Address) + message.size());
+  Store32(body.data(), vm->token.inside_address.value);
+  std::ranges::copy(message, body.begin() + sizeof(Ipv4Address));
+  AttachedHeader header = MakeHeader(now, *vm->keys);
+  header.stamp.message_type = type;
+  paths_.SendDatagram(random_.DrawBelow(UINT64_MAX), Type::kHostMessage, header,
+                      vm->keys->tunnel_key, body);
+}
+
+void RoutedAgent::SendHellos(Time now) {
+  next_hello_time_ = now + kHelloRetryInterval;
+  const std::map<VmId, AttachedVm>& vms = attachments_.vms();
+  auto entry = vms.upper_bound(last_pending_vm_);
+  for (size_t index = 0, hello_count = 0;
+       index < vms.size() && hello_count < kMaxHelloCountPerInterval; ++index, ++entry) {
+    if (entry == vms.end()) entry = vms.begin();
+    if (entry->second.state != AttachmentState::kPending) continue;
+    SendMessage(now, &entry->second, MessageType::kHello);
+    last_pending_vm_ = entry->first;
+    ++hello_count;
+  }
+  if (now < next_periodic_hello_time_ && maps_.map() != nullptr) return;
+  next_periodic_hello_time_ = now + kPeriodicHelloInterval;
+  if (const AttachedVm* vm = attachments_.FindNextVmWithKeys(last_periodic_vm_)) {
+    last_periodic_vm_ = vm->token.vm;
+    SendMessage(now, vm, MessageType::kHello);
+  }
+}
+
+void RoutedAgent::Receive(Time now, std::span<const Datagram> datagrams) {
+  if (stall_detector_.IsInputStale(now)) return drops_.Add(Drop::kStalePacket, datagrams.size());
+  for (const Datagram& datagram : datagrams) ReceiveDatagram(now, datagram.bytes);
+}
+
+void RoutedAgent::ReceiveDatagram(Time now, Bytes datagram) {
+  const auto header = tunnel::ReadHeader<AttachedHeader>(datagram);
+  if (!header || (header->hop.type != Type::kDelivery && header->hop.type != Type::kShardMessage)) {
+    return drops_.Add(Drop::kMalformedDatagram);
+  }
+  const Bytes body = datagram.subspan(sizeof(AttachedHeader));
+  const AttachedVm* vm = attachments_.FindVm(header->attachment.vm);
+  if (vm == nullptr) return drops_.Add(Drop::kNotAttached);
+  const tunnel::AttachmentKeys* keys = vm->FindKeys(header->attachment);
+  if (keys == nullptr) return drops_.Add(Drop::kWrongRecipient);
+  if (!tunnel::IsAuthentic(*header, keys->tunnel_key, body)) {
+    return drops_.Add(Drop::kAuthenticationFailed);
+  }
+  if (delivery_clocks_.RecordAndGetMinAge(now, header->stamp) +
+          std::chrono::microseconds(header->hop.age_us) >
+      max_packet_age_) {
+    return drops_.Add(Drop::kStalePacket);
+  }
+  maps_.HandleOffer(now, header->stamp.map_version, random_);
+  if (header->hop.type == Type::kDelivery) {
+    DeliverPacket(*vm, body);
+  } else {
+    HandleMessage(*vm, *header, body);
+  }
+}
+
+void RoutedAgent::DeliverPacket(const AttachedVm& vm, Bytes packet) {
+  if (packet.size() != ipv4::GetTotalSize(packet)) return drops_.Add(Drop::kMalformedDatagram);
+  if (ipv4::GetDestinationAddress(packet) != vm.token.inside_address) {
+    return drops_.Add(Drop::kWrongRecipient);
+  }
+  counters_.Add(HostCounter::kPacketsToVms);
+  vm_sink_.WritePacket(vm.token.vm, packet);
+}
+
+void RoutedAgent::HandleMessage(const AttachedVm& vm, const AttachedHeader& header, Bytes message) {
+  const MessageType type = header.stamp.message_type;
+  if (type == MessageType::kAccepted || type == MessageType::kSuperseded) {
+    attachments_.RecordVerdict(header.attachment, type == MessageType::kAccepted);
+  } else if (type == MessageType::kMapChunk) {
+    maps_.HandleChunk(message);
+  } else if (type == MessageType::kRedirect && message.size() == wire::RedirectHeader::kWireSize) {
+    wire::RedirectHeader redirect;
+    std::memcpy(static_cast<void*>(&redirect), message.data(), message.size());
+    counters_.Add(HostCounter::kRedirects);
+    slices_.HandleRedirect(vm.token, redirect);
+  } else {
+    drops_.Add(Drop::kMalformedDatagram);
+  }
+}
+
+Time RoutedAgent::Poll(Time now, InputState input_state) {
+  slices_.EvictIdleFlows(now);
+  if (now >= next_hello_time_) SendHellos(now);
+  if (const std::optional<std::string> request = maps_.TakeRequest(now)) {
+    SendMessage(now, attachments_.FindNextVmWithKeys(last_periodic_vm_), MessageType::kMapRequest,
+                AsBytes(*request));
+  }
+  paths_.Flush();
+  if (stall_detector_.RecordPoll(now, input_state)) return now;
+  return std::min({next_hello_time_, maps_.GetDeadline(), now + max_packet_age_ / 4});
+}
+
+HostStatus RoutedAgent::GetStatus() const {
+  // A host without a usable attachment has no key with which to ask for the map.
+  HostStatus status{
+      .is_ready = maps_.map() != nullptr || attachments_.FindNextVmWithKeys({}) == nullptr,
+      .map_version = maps_.GetVersion(),
+      .cached_flow_count = slices_.GetCachedFlowCount()};
+  for (const auto& [id, vm] : attachments_.vms()) {
+    status.vms.push_back({vm.token, vm.state});
+    status.is_ready &=
+        vm.state == AttachmentState::kAccepted || vm.state == AttachmentState::kRejected;
+  }
+  counters_.AddTo(status.counters);
+  drops_.AddTo(status.drops);
+  return status;
+}
+
+}  // namespace shardnat::host

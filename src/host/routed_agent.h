@@ -1,0 +1,85 @@
+#pragma once
+
+#include <vector>
+
+#include "host/agent.h"
+#include "host/attachment_table.h"
+#include "host/delivery_clocks.h"
+#include "host/router_paths.h"
+#include "host/slice_selector.h"
+#include "host/stall_detector.h"
+#include "host/syn_history.h"
+
+namespace shardnat::host {
+
+// What a RoutedAgent needs to know about its process.
+struct HostEnvironment {
+  Endpoint listen;
+  // Added to `now`, it gives the send clock, which must not go back across a restart of the agent:
+  // a shard drops a datagram that is much older than the attachment's latest.
+  Duration send_clock_offset{};
+};
+
+// The agent of the routed data path. It sends each packet in one datagram to a slice, through a
+// router, and takes deliveries straight from shards. See journal/routed-host-agent.md.
+class RoutedAgent final : public Agent {
+ public:
+  // `config` must be valid. The references must outlive the agent.
+  RoutedAgent(const HostConfig& config, const HostEnvironment& environment, Random random,
+              DatagramSender& sender, EventSink& events, VmPacketSink& vm_sink);
+
+  absl::Status AttachVm(const tunnel::AttachmentToken& token) override;
+  absl::Status DetachVm(VmId vm) override { return attachments_.DetachVm(vm); }
+  void SetKeys(wire::KeyRing host_keys) override { attachments_.SetHostKeys(std::move(host_keys)); }
+  void SetRouters(std::span<const wire::RouterAddress> routers) override {
+    paths_.SetRouters(routers);
+  }
+
+  void Receive(Time now, std::span<const Datagram> datagrams) override;
+  void ReceiveFromVm(Time now, VmId vm, std::span<const Bytes> packets) override;
+  bool TryReceiveLargeFromVm(Time now, VmId vm, const packet::LargePacket& packet) override;
+  Time Poll(Time now, InputState input_state) override;
+
+  HostStatus GetStatus() const override;
+
+ private:
+  // Sends `packet`, which makes `segment_count` datagrams. `split(send)` calls `send(Bytes)` with
+  // each part. `vm` has keys.
+  template <typename Splitter>
+  void SendPacket(Time now, AttachedVm& vm, const packet::PacketView& packet, size_t segment_count,
+                  Splitter split);
+  void RejectPacket(VmId vm, const packet::PacketView& packet);
+  tunnel::AttachedHeader MakeHeader(Time now, const tunnel::AttachmentKeys& keys) const;
+  // Does nothing if `vm` is null or has no keys.
+  void SendMessage(Time now, const AttachedVm* vm, tunnel::MessageType type, Bytes message = {});
+  void SendHellos(Time now);
+
+  void ReceiveDatagram(Time now, Bytes datagram);
+  void DeliverPacket(const AttachedVm& vm, Bytes packet);
+  void HandleMessage(const AttachedVm& vm, const tunnel::AttachedHeader& header, Bytes message);
+
+  const Duration send_clock_offset_;
+  const Duration max_packet_age_;
+  const size_t tunnel_mtu_;
+  Random random_;
+  const uint64_t flow_hash_seed_;
+  VmPacketSink& vm_sink_;
+  AttachmentTable attachments_;
+  RouterPaths paths_;
+  MapFollower maps_;
+  SliceSelector slices_;
+  SynHistory syn_history_;
+  DeliveryClocks delivery_clocks_;
+  StallDetector stall_detector_;
+  std::vector<uint8_t> segment_;
+
+  Time next_hello_time_ = Time::min();
+  Time next_periodic_hello_time_ = Time::min();
+  VmId last_pending_vm_{};  // The cursors of the two kinds of hello.
+  VmId last_periodic_vm_{};
+
+  Counters<HostCounter> counters_;
+  Counters<RoutedHostDrop> drops_;
+};
+
+}  // namespace shardnat::host

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "absl/container/flat_hash_set.h"
+#include "base/rate_limiter.h"
+#include "host/agent.h"
+
+namespace shardnat::host {
+
+// Enforces VmLimits for one VM. A first packet is an initial SYN, or a UDP packet or echo request
+// of a flow that has not been admitted recently. So a flood of new flows spares the VM's others.
+class VmLimiter {
+ public:
+  explicit VmLimiter(const VmLimits& limits)
+      : packets_(limits.packet_rate), first_packets_(limits.first_packet_rate) {}
+
+  // Returns whether the VM may send `packet`, whose flow has `flow_hash`, as `segment_count`
+  // packets, and if so charges them.
+  bool AdmitPacket(Time now, const packet::PacketView& packet, uint64_t flow_hash,
+                   uint32_t segment_count);
+
+ private:
+  // A flow is remembered for this long, or until this many others have followed it.
+  static constexpr Duration kMinRetention = 30s;
+  static constexpr size_t kMinFlowCount = 200'000;
+
+  bool AdmitConnectionlessFlow(Time now, uint64_t flow_hash);
+
+  RateLimiter packets_;
+  RateLimiter first_packets_;
+  absl::flat_hash_set<uint64_t> current_flows_;
+  absl::flat_hash_set<uint64_t> previous_flows_;
+  Time rotation_time_ = Time::min();
+};
+
+}  // namespace shardnat::host

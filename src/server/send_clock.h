@@ -1,0 +1,29 @@
+#pragma once
+
+#include <filesystem>
+
+#include "absl/status/statusor.h"
+#include "base/time.h"
+
+namespace shardnat::server {
+
+// Sets a host's send clock (see host::HostEnvironment) from the calendar time, so that it needs no
+// state. A file guards against a calendar that is set back between two runs.
+class SendClock {
+ public:
+  static constexpr Duration kSaveInterval = 10s;
+
+  // `unix_time` is the calendar time at `now`. `path` may be empty, missing or damaged.
+  SendClock(std::filesystem::path path, Time now, Duration unix_time);
+
+  Duration GetOffset() const { return offset_; }
+  // Must be called before the first datagram is sent, and then several times in kSaveInterval.
+  absl::Status SaveIfDue(Time now);
+
+ private:
+  std::filesystem::path path_;
+  Duration offset_;
+  Time next_save_time_ = Time::min();
+};
+
+}  // namespace shardnat::server
