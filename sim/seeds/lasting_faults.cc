@@ -20,6 +20,16 @@ void CutLink(Simulation& simulation, Random& random, Node first, Node second) {
   simulation.network().DropMessages({{first}, {second}, /*both_ways=*/DrawBool(random, 0.6)});
 }
 
+bool HasDrainMovedSlice(Simulation& simulation, const store::ClusterState& earlier_state) {
+  return std::any_of(earlier_state.slices.begin(), earlier_state.slices.end(),
+                     [&](const auto& entry) {
+                       const store::SliceRecord& record = entry.second;
+                       return store::GetMembership(earlier_state, record.owner.shard) ==
+                                  store::Membership::kDraining &&
+                              simulation.GetSlice(record.id).epoch > record.epoch;
+                     });
+}
+
 }  // namespace
 
 void CheckFailureAfterStoreCut(Simulation& simulation, RandomOperator& random_operator) {
@@ -84,7 +94,12 @@ void CheckOwnersSettleUnderCutLinks(Simulation& simulation) {
   const store::ClusterStatePointer settled_state = simulation.store().state();
   simulation.RunFor(period);
   ++simulation.counters()["lasting_link_cuts"];
-  if (cluster.GetCounter(kAllShards, "shard.takeover") != takeover_count) {
+  // Random loss can degrade a link at any time, and a drain can end on a shard that is then
+  // deposed.
+  const bool are_conditions_constant = cluster.options().network.loss_probability == 0 &&
+                                       !HasDrainMovedSlice(simulation, *settled_state);
+  if (are_conditions_constant &&
+      cluster.GetCounter(kAllShards, "shard.takeover") != takeover_count) {
     simulation.ReportViolation(
         fmt::format("flapping: a takeover over {} after the last fault", FormatDuration(period)));
   }
