@@ -12,6 +12,7 @@ namespace shardnat::fabric {
 struct Verdict {
   Outcome outcome = Outcome::kMalformedDatagram;
   bool wakes_worker = false;  // The caller must make the worker poll.
+  bool is_probe = false;      // The caller must get the outcome from AnswerHostProbe().
   // To forward a packet, send `hop` and the body along `route`. The body is what follows the
   // HopHeader of a datagram, or a plain packet without its padding.
   uint16_t body_size = 0;
@@ -35,6 +36,7 @@ class RouteFinder {
     const auto hop = LoadUnaligned<tunnel::HopHeader>(datagram);
     if (hop.version != tunnel::kVersion) return;
     if (hop.type == Type::kEcho) verdict_.outcome = Outcome::kPassedToKernel;
+    verdict_.is_probe = hop.type == Type::kProbe;
     if (!tunnel::IsAddressedToSlice(hop.type) || hop.type == Type::kInbound) return;
     verdict_.body_size = size - sizeof(hop);
     RouteToSlice(hop, uint64_t{source.address.value} << 16 | source.port);

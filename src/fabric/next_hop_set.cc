@@ -21,6 +21,7 @@ NextHopSet::NextHopSet(const Settings& settings, const TableSet& tables, Random 
 
 void NextHopSet::SetKeys(const wire::KeyRing& keys) {
   keys_ = tunnel::DeriveClusterKeys(keys).value();
+  tables_.SetKeys(keys_);
 }
 
 std::optional<NextHopIndex> NextHopSet::AddNextHop(Time now, const NextHopIdentity& identity) {

@@ -10,12 +10,15 @@ enum class Outcome : uint8_t {
   kForwarded,
   kPassedToWorker,  // It is too large, or has no next hop yet.
   kPassedToKernel,  // It is an echo, or not for a slice.
+  kProbeAnswered,
   // The rest are drops.
   kMalformedDatagram,
   kMalformedPacket,
   kStalePacket,
   kDatagramFromUplink,
   kWorkerQueueFull,
+  kUnauthenticProbe,
+  kProbeIgnored,
   kCount,
 };
 

@@ -5,6 +5,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "base/check.h"
 #include "fabric/copy_reader.h"
+#include "fabric/host_paths.h"
 #include "fabric/native_recorder.h"
 
 namespace shardnat::fabric {
@@ -24,7 +25,23 @@ void PacketPath::ForwardDatagram(Time now, Time arrival_time, Endpoint source, B
   RouteFinder(*tables_.router, verdict)
       .RouteDatagram(source, datagram.data(), datagram.size(), datagram.data() + datagram.size());
   if (verdict.outcome == Outcome::kPassedToKernel) return Count(Outcome::kMalformedDatagram);
+  if (verdict.is_probe) return AnswerProbe(now, source, datagram);
+  if (!IsDrop(verdict.outcome)) {
+    CountHostDatagram(*tables_.router, tables_.cpus.back(),
+                      *tunnel::ReadHeader<tunnel::HopHeader>(datagram));
+  }
   ApplyVerdict(now, arrival_time, verdict, datagram.last(verdict.body_size));
+}
+
+void PacketPath::AnswerProbe(Time now, Endpoint source, Bytes probe) {
+  tunnel::Buffer echo(probe.begin(), probe.end());
+  const Outcome outcome = AnswerHostProbe(tables_, *tables_.router, now.time_since_epoch().count(),
+                                          echo.data(), echo.data() + echo.size());
+  Count(outcome);
+  if (outcome != Outcome::kProbeAnswered) return;
+  output_.AddDatagram(source, SocketIndex::kSecondary, [&](tunnel::Buffer& buffer) {
+    buffer.insert(buffer.end(), echo.begin(), echo.begin() + sizeof(tunnel::Probe));
+  });
 }
 
 void PacketPath::ForwardPlainPacket(Time now, Time arrival_time, Bytes packet) {

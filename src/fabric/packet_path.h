@@ -32,6 +32,7 @@ class PacketPath {
 
  private:
   void ApplyVerdict(Time now, Time arrival_time, Verdict& verdict, Bytes body);
+  void AnswerProbe(Time now, Endpoint source, Bytes probe);
   void SendDatagram(Time now, Verdict& verdict, Bytes body);
   bool TrySendHeldDatagram(Time now, const HeldDatagram& datagram);
   bool TrySendCopy(Time now, const HeldDatagram& copy);

@@ -118,6 +118,7 @@ Time RouteTable::Update(Time now) {
   WritePrefixes();
   if (first_link_time_ != kNever && HasPassed(now, first_link_time_ + kLinkSetupTime)) {
     tunnel::StoreShared(tables_.router->has_all_routes, 1);
+    is_usable_ = !reachable_slices.empty();
   }
   return deadline_;
 }

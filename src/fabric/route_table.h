@@ -45,6 +45,8 @@ class RouteTable {
   std::optional<Route> FindReplayRoute(SliceId slice, NextHopIndex previous_next_hop) const;
   // The answers to the announcements of `peer`, ordered by slice.
   std::vector<wire::RouteReport> GetReports(wire::PeerId peer) const;
+  // Whether every running shard has had the time to announce, and a next hop answers probes.
+  bool IsUsable() const { return is_usable_; }
   // Of the slices that have a next hop, ordered by slice.
   std::vector<Ipv4Prefix> GetRoutedPrefixes() const;
   std::vector<RouteStatus> GetStatus() const;
@@ -102,6 +104,7 @@ class RouteTable {
   absl::btree_map<SliceId, Slice> slices_;
   Time first_link_time_ = kNever;
   Time deadline_ = kNever;
+  bool is_usable_ = false;
 };
 
 }  // namespace shardnat::fabric

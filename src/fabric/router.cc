@@ -6,12 +6,15 @@ namespace shardnat::fabric {
 namespace {
 
 constexpr Time kAtOnce = Time::min();
+// Hosts leave a router whose worker has not run for this long. It exceeds the idle probe interval.
+constexpr Duration kWorkerTimeout = 250ms;
 
 }  // namespace
 
 Router::Router(const Settings& settings, const TableSet& tables, Random random,
                DatagramSender& sender, EventSink& events, PacketSink* uplink)
-    : uplink_(uplink),
+    : tables_(tables),
+      uplink_(uplink),
       sender_(sender),
       links_({.self = wire::MakePeerId(settings.id, 0),
               .keys = settings.cluster_keys,
@@ -56,6 +59,8 @@ Time Router::Poll(Time now, InputState input_state) {
   if (next_hops_.TakeStateChange() || now >= route_update_time_) UpdateRoutes(now);
   packet_path_.QueueCopies(next_hops_.TakeReplays());
   const Time queue_time = packet_path_.Poll(now);
+  tunnel::StoreShared(tables_.router->readiness_end_ns,
+                      IsReady() ? (now + kWorkerTimeout).time_since_epoch().count() : 0);
   output_.Flush(sender_);
   return std::min({probe_time, queue_time, route_update_time_, links_.Flush(now)});
 }
@@ -79,8 +84,7 @@ std::vector<NextHopStatus> Router::GetNextHops() const {
 }
 
 RouterStatus Router::GetStatus() const {
-  const wire::RouterState state = GetState();
-  RouterStatus status{.is_ready = state.is_ready != 0,
+  RouterStatus status{.is_ready = IsReady(),
                       .routes = routes_.GetStatus(),
                       .next_hops = GetNextHops(),
                       .counters = {{"probes_sent", next_hops_.GetProbeCount()},
@@ -152,14 +156,10 @@ void Router::UpdateRoutes(Time now) {
     if (!routes_.HasAnnouncer(index)) next_hops_.RemoveNextHop(index);
   }
   packet_path_.HandleRouteChange();
-  const wire::RouterState state = GetState();
+  const wire::RouterState state{.is_ready = !is_shutting_down_ && !GetRoutedPrefixes().empty()};
   for (const auto& [peer, link] : shard_links_) {
     link->PublishState(wire::EncodeState(state, routes_.GetReports(peer)));
   }
-}
-
-wire::RouterState Router::GetState() const {
-  return {.is_ready = !is_shutting_down_ && !routes_.GetRoutedPrefixes().empty()};
 }
 
 }  // namespace shardnat::fabric

@@ -17,7 +17,7 @@ struct NextHopStatus {
 };
 
 struct RouterStatus {
-  bool is_ready = false;       // Has a route and is not shutting down.
+  bool is_ready = false;       // Reaches a slice and is not shutting down.
   MapVersion map_version = 0;  // The newest that a shard with a link uses.
   std::vector<RouteStatus> routes;
   std::vector<NextHopStatus> next_hops;
@@ -48,7 +48,7 @@ class Router final : public NodeCore, private wire::LinkHandler {
 
   // `keys` must be valid.
   void SetKeys(const wire::KeyRing& keys);
-  // Tells the shards, and keeps forwarding.
+  // Stops answering hosts' probes, and keeps forwarding.
   void BeginShutdown();
   bool IsShuttingDown() const { return is_shutting_down_; }
 
@@ -63,8 +63,9 @@ class Router final : public NodeCore, private wire::LinkHandler {
   // Replaces any earlier run of the shard, and any other shard at its endpoint.
   std::optional<NextHopIndex> FindOrAddNextHop(Time now, const NextHopIdentity& identity);
   void UpdateRoutes(Time now);
-  wire::RouterState GetState() const;
+  bool IsReady() const { return !is_shutting_down_ && routes_.IsUsable(); }
 
+  const TableSet tables_;
   PacketSink* const uplink_;
   tunnel::DatagramBatch output_;
   DatagramSender& sender_;

@@ -8,6 +8,7 @@
 #include "fastpath/native_fast_path.h"
 #include "fastpath/shard_writer.h"
 #include "packet/testing/packet_builder.h"
+#include "tunnel/host_probe_key.h"
 #include "tunnel/keys.h"
 #include "wire/route_announcer.h"
 #include "wire/testing/test_peer.h"
@@ -375,7 +376,8 @@ TEST_F(RouterTest, RestartedRouterHoldsDatagramsForSlicesThatItHasNotHeardOf) {
   Isolate(*buddy_);
   StartRouter();
   SendFor(100ms);
-  EXPECT_TRUE(router_->GetStatus().is_ready);
+  EXPECT_EQ(router_->GetRoutedPrefixes().size(), 1);
+  EXPECT_FALSE(router_->GetStatus().is_ready);
   network_.HealCuts();
   network_.RunFor(300ms);
   EXPECT_THAT(other.arrivals, IsEmpty());
@@ -460,6 +462,70 @@ TEST_F(RouterTest, AlteredEchoConfirmsNothing) {
   });
   SendFor(20ms);
   EXPECT_EQ(GetNextHop(), ShardId{1});
+}
+
+class HostProbeTest : public RouterTest {
+ protected:
+  static constexpr tunnel::PathIndex kPath{12};
+
+  // Returns the authentic echo, if there is one.
+  std::optional<tunnel::Probe> SendProbe(tunnel::Round round, tunnel::PathIndex path = kPath,
+                                         const wire::Key& cluster_key = wire::kTestKey) {
+    const tunnel::ClusterKey derived = tunnel::DeriveClusterKey(cluster_key);
+    const tunnel::MacKey key = tunnel::DeriveHostProbeKey(derived.probe_key, kPath);
+    std::optional<tunnel::Probe> echo;
+    network_.SetFilter([&](const wire::TestNetwork::Transmission& transmission) {
+      if (transmission.destination == kHostEndpoint) {
+        echo = tunnel::ReadHeader<tunnel::Probe>(transmission.bytes);
+        EXPECT_TRUE(echo && echo->type == Type::kEcho && tunnel::IsAuthentic(*echo, key));
+      }
+      return true;
+    });
+    tunnel::Buffer probe;
+    tunnel::AppendProbe(path, round, derived.id, key, probe);
+    InjectDatagram(probe);
+    network_.RunFor(1ms);
+    network_.SetFilter(nullptr);
+    return echo;
+  }
+};
+
+TEST_F(HostProbeTest, EchoCountsTheHostsDatagrams) {
+  ASSERT_TRUE(SendProbe(50'000));
+  SendFor(500us, {.slice = kSlice, .path = kPath, .round = 50'001});
+  SendFor(200us, {.slice = kSlice, .path = kPath, .round = 50'002});
+  SendFor(200us, {.slice = kSlice, .path = tunnel::PathIndex{13}, .round = 50'002});
+  const std::optional<tunnel::Probe> echo = SendProbe(50'002);
+  ASSERT_TRUE(echo);
+  EXPECT_EQ(echo->rounds[0].datagram_count, 2);
+  EXPECT_EQ(echo->rounds[1].datagram_count, 5);
+}
+
+TEST_F(HostProbeTest, HostCannotProbeForAnother) {
+  EXPECT_FALSE(SendProbe(1, tunnel::PathIndex{13}));
+  EXPECT_EQ(GetDropCount("authentication_failed"), 1);
+}
+
+TEST_F(HostProbeTest, FollowsAKeyRotation) {
+  EXPECT_FALSE(SendProbe(1, kPath, wire::kOtherTestKey));
+  router_->SetKeys({wire::kTestKey, wire::kOtherTestKey});
+  EXPECT_TRUE(SendProbe(2, kPath, wire::kOtherTestKey));
+  EXPECT_TRUE(SendProbe(3));
+  router_->SetKeys({wire::kOtherTestKey});
+  EXPECT_FALSE(SendProbe(4));
+}
+
+TEST_F(HostProbeTest, RouterThatIsCutOffOrShuttingDownIsSilent) {
+  Isolate(*owner_);
+  Isolate(*buddy_);
+  network_.RunFor(100ms);
+  EXPECT_FALSE(SendProbe(1));
+  network_.HealCuts();
+  network_.RunFor(500ms);
+  EXPECT_TRUE(SendProbe(2));
+  router_->BeginShutdown();
+  network_.RunFor(1ms);
+  EXPECT_FALSE(SendProbe(3));
 }
 
 }  // namespace

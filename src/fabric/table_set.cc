@@ -58,6 +58,21 @@ void TableSet::SetFallbackSlices(std::span<const SliceId> slices) const {
   StoreIfChanged(router->fallback_slice_count, count);
 }
 
+void TableSet::SetKeys(std::span<const tunnel::ClusterKey> keys) const {
+  using Entry = tunnel::Versioned<ProbeKey>;
+  std::vector<ProbeKey> missing_keys;
+  for (const tunnel::ClusterKey& key : keys) missing_keys.push_back({key.probe_key, key.id, true});
+  for (Entry& entry : router->probe_keys) {
+    if (std::erase(missing_keys, entry.GetWritten()) == 0) entry.Write({});
+  }
+  for (Entry& entry : router->probe_keys) {
+    if (entry.GetWritten().is_valid || missing_keys.empty()) continue;
+    entry.Write(missing_keys.back());
+    missing_keys.pop_back();
+  }
+  SHARDNAT_CHECK(missing_keys.empty());
+}
+
 void TableSet::RequestWakeup() const { std::atomic_ref(router->needs_wakeup).exchange(1); }
 
 uint32_t TableSet::CountDatagrams(NextHopIndex next_hop, tunnel::Round round) const {

@@ -24,11 +24,14 @@ struct TableSet {
   static TableSet Allocate(const Settings& settings, nat::Arena& arena, uint32_t cpu_count = 0);
 
   uint32_t GetWorkerCpuIndex() const { return cpus.size() - 1; }
+  CpuEntry* GetCpu(uint32_t index) const { return index < cpus.size() ? &cpus[index] : nullptr; }
 
   void SetRoute(SliceId slice, Route route) const;
   // `prefixes` are disjoint and ascending. Of both lists, what exceeds the capacity is left out.
   void SetPrefixes(std::span<const SlicePrefix> prefixes) const;
   void SetFallbackSlices(std::span<const SliceId> slices) const;
+  // A key that stays is valid throughout.
+  void SetKeys(std::span<const tunnel::ClusterKey> keys) const;
 
   // Makes the next datagram that starts a round wake the worker. Count the datagrams after it.
   void RequestWakeup() const;

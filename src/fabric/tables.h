@@ -1,14 +1,15 @@
 #pragma once
 
 // The memory that a router's worker shares with the forwarder. Zero bytes are its initial state.
-// Whatever changes under a reader is one word. BPF programs include this.
+// Whatever changes under a reader is one word, or has a version. BPF programs include this.
 
 #include <array>
 #include <bit>
 #include <cstdint>
 
 #include "fabric/outcome.h"
-#include "tunnel/format.h"
+#include "tunnel/mac.h"
+#include "tunnel/round_counters.h"
 #include "tunnel/shared_memory.h"
 
 namespace shardnat::fabric {
@@ -18,6 +19,9 @@ using NextHopIndex = uint16_t;
 inline constexpr uint32_t kMaxNextHopCount = 1024;
 inline constexpr uint32_t kPrefixCapacity = 16'384;  // The last entry stays unused.
 inline constexpr uint32_t kSliceIdCount = 0x10000;
+inline constexpr uint32_t kMaxHostPathCount = 4096;  // A host with a greater id gets no echo.
+inline constexpr uint32_t kMaxCpuCount = 512;
+inline constexpr uint32_t kMaxKeyCount = 4;
 
 struct alignas(uint64_t) Route {
   // The slice is known, but its datagrams must wait for a next hop.
@@ -55,11 +59,23 @@ struct ForwarderSettings {
   uint16_t tunnel_mtu = 0;
 };
 
+// The part of a tunnel::ClusterKey that the forwarder needs.
+struct ProbeKey {
+  tunnel::MacKey key;
+  tunnel::KeyId id{};
+  bool is_valid = false;
+
+  bool operator==(const ProbeKey&) const = default;
+};
+
 struct alignas(64) RouterEntry {
   ForwarderSettings settings;
   uint32_t fallback_slice_count = 0;
   // 0 while the router may not have heard every shard yet, so that an unknown slice may exist.
   uint32_t has_all_routes = 0;
+  std::array<tunnel::Versioned<ProbeKey>, kMaxKeyCount> probe_keys;
+  // Hosts' probes are answered until then. The worker extends it while the router is ready.
+  alignas(64) uint64_t readiness_end_ns = 0;
   // Set by the worker while it sends no probes, and cleared by the datagram that wakes it.
   alignas(64) uint64_t needs_wakeup = 0;
   alignas(64) std::array<tunnel::Round, kMaxNextHopCount> rounds;
@@ -69,6 +85,7 @@ struct alignas(64) RouterEntry {
   std::array<uint64_t, kPrefixCapacity> prefixes;
   // The slices that get the datagrams of hosts that know no better destination.
   std::array<SliceId, kPrefixCapacity> fallback_slices;
+  std::array<tunnel::Round, kMaxHostPathCount> probed_rounds;  // Of each host's last probe.
 };
 
 // How many datagrams one CPU has sent to one next hop, in each of the last rounds.
@@ -96,6 +113,7 @@ struct alignas(64) CpuEntry {
   uint64_t chunk_number = 0;  // Of the chunk that gets the next copy. It only increases.
   std::array<uint64_t, ToNumber(Outcome::kCount)> outcome_counts;
   alignas(64) std::array<SentCounters, kMaxNextHopCount> sent_counters;
+  std::array<tunnel::RoundCounters, kMaxHostPathCount> host_paths;
 };
 
 inline void CountOutcome(CpuEntry& cpu, Outcome outcome) {

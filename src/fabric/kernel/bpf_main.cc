@@ -3,6 +3,7 @@
 #include "bpf/underlay.h"
 #include "bpf/worker_queue_writer.h"
 #include "fabric/forwarder.h"
+#include "fabric/host_paths.h"
 #include "fabric/kernel/listener.h"
 
 namespace fabric = shardnat::fabric;
@@ -35,13 +36,18 @@ class FrameProcessor {
     if (!bpf::IsIpv4(frame_.GetBegin(), frame_.GetEnd())) return XDP_PASS;
     FindRoute();
     int action = verdict_.outcome == Outcome::kPassedToKernel ? XDP_PASS : XDP_DROP;
-    if (verdict_.outcome == Outcome::kForwarded) action = ForwardFrame(cpu, cpu_index);
-    if (verdict_.outcome == Outcome::kPassedToWorker) QueueFrame();
+    if (verdict_.is_probe) {
+      action = AnswerProbe();
+    } else {
+      if (verdict_.outcome == Outcome::kForwarded) action = ForwardFrame(cpu, cpu_index);
+      if (verdict_.outcome == Outcome::kPassedToWorker) QueueFrame();
+    }
     CountOutcome(cpu, verdict_.outcome);
     return action;
   }
 
-  // For the SendRecorder.
+  // For the SendRecorder and AnswerHostProbe().
+  static CpuEntry* GetCpu(uint32_t index) { return bpf::FindValue<CpuEntry>(&cpus, index); }
   static CopyChunk* GetChunk(uint32_t index) { return bpf::FindValue<CopyChunk>(&chunks, index); }
   bool CopyBody(uint64_t size, uint8_t* destination) const {
     return frame_.CopyBytes<CopyChunk::kMaxXdpBodySize>(kBodyOffset, size, destination);
@@ -65,6 +71,15 @@ class FrameProcessor {
                          end);
   }
 
+  int AnswerProbe() {
+    uint8_t* begin = frame_.GetBegin();
+    verdict_.outcome =
+        AnswerHostProbe(*this, router_, now_ns_, begin + kDatagramOffset, frame_.GetEnd());
+    if (verdict_.outcome != Outcome::kProbeAnswered) return XDP_DROP;
+    return bpf::ReturnToSender(frame_.GetBegin(), frame_.GetEnd(), source_, listener_.endpoint,
+                               sizeof(tunnel::Probe));
+  }
+
   int ForwardFrame(CpuEntry& cpu, uint32_t cpu_index) {
     const auto* next_hop = bpf::FindValue<bpf::NextHop>(&next_hops, verdict_.route.address);
     // The worker's socket can resolve the neighbor, and needs no room in front of the packet.
@@ -77,6 +92,9 @@ class FrameProcessor {
     if (verdict_.wakes_worker) bpf::TryQueueEvent(&worker_queues, 0, now_ns_, WakeupEvent());
     uint8_t* begin = frame_.GetBegin();
     if (begin + kBodyOffset > frame_.GetEnd()) return XDP_ABORTED;
+    if (is_datagram_) {
+      CountHostDatagram(router_, cpu, LoadUnaligned<tunnel::HopHeader>(begin + kDatagramOffset));
+    }
     bpf::WriteUdpHeaders(begin, {listener_.endpoint.address, verdict_.source_port},
                          {verdict_.route.address, verdict_.route.port},
                          sizeof(tunnel::HopHeader) + verdict_.body_size);

@@ -23,6 +23,11 @@ absl::StatusOr<KernelForwarder> KernelForwarder::Load(const Settings& settings,
                                                       const Listener& listener) {
   const ForwarderSettings forwarder_settings = MakeForwarderSettings(settings);
   const uint32_t cpu_count = bpf::GetPossibleCpuCount() + 1;  // With the worker.
+  if (cpu_count - 1 > kMaxCpuCount) {
+    return MakeFailedPrecondition(
+        "the machine can have {} CPUs, but XDP is supported on at most {}", cpu_count - 1,
+        kMaxCpuCount);
+  }
   KernelForwarder forwarder;
   ASSIGN_OR_RETURN(forwarder.queue_, bpf::WorkerQueue::Create(kQueueByteCount));
   ASSIGN_OR_RETURN(forwarder.object_, bpf::Object::Open(bpf::GetRouterProgram()));

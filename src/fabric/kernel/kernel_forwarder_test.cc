@@ -12,11 +12,14 @@
 #include "base/check.h"
 #include "bpf/next_hop.h"
 #include "fabric/copy_reader.h"
+#include "fabric/host_paths.h"
 #include "fabric/native_recorder.h"
 #include "os/scheduling.h"
 #include "os/testing/network_namespace_fixture.h"
 #include "packet/testing/packet_builder.h"
 #include "tunnel/datagram.h"
+#include "tunnel/host_probe_key.h"
+#include "tunnel/keys.h"
 
 namespace shardnat::fabric {
 namespace {
@@ -198,6 +201,11 @@ class EquivalenceTest : public KernelForwarderTest, public testing::WithParamInt
       frame = BuildTunnelFrame(datagram);
       finder.RouteDatagram(kHostEndpoint, datagram.data(), datagram.size(),
                            datagram.data() + datagram.size());
+      if (verdict.is_probe) {
+        Buffer copy = frame;
+        verdict.outcome =
+            AnswerHostProbe(tables, *tables.router, 0, &copy[offset], copy.data() + copy.size());
+      }
     } else {
       const auto [packet, slice] = DrawPlainPacket();
       frame = BuildFrame(packet);
@@ -296,6 +304,29 @@ TEST_F(KernelForwarderTest, SeveralCpusCountAndCopyEveryDatagram) {
     ASSERT_TRUE(numbers.insert(number).second);
   }
   EXPECT_EQ(numbers.size(), kDatagramCount);
+}
+
+TEST_F(KernelForwarderTest, AnswersAHostsProbeWhileTheWorkerRuns) {
+  constexpr tunnel::PathIndex kPath{4095};
+  const tunnel::ClusterKey cluster_key = tunnel::DeriveClusterKey({1});
+  const tunnel::MacKey key = tunnel::DeriveHostProbeKey(cluster_key.probe_key, kPath);
+  kernel_->tables().SetKeys({&cluster_key, 1});
+  Buffer probe;
+  tunnel::AppendProbe(kPath, 9000, cluster_key.id, key, probe);
+  EXPECT_EQ(RunProgram(BuildTunnelFrame(probe)).action, XDP_DROP);
+
+  kernel_->tables().router->readiness_end_ns = UINT64_MAX;
+  for (int count = 0; count < 3; ++count) {
+    RunProgram(
+        BuildTunnelFrame(BuildDatagram({.slice = SliceId{1}, .path = kPath, .round = 9000}, {})));
+  }
+  const Result result = RunProgram(BuildTunnelFrame(probe));
+  ASSERT_EQ(result.action, XDP_TX);
+  EXPECT_EQ(packet::ipv4::GetDestinationAddress(Bytes(result.frame).subspan(ETH_HLEN)),
+            kHostEndpoint.address);
+  const auto echo = tunnel::ReadHeader<tunnel::Probe>(Bytes(result.frame).subspan(kDatagramOffset));
+  ASSERT_TRUE(echo && echo->type == Type::kEcho && tunnel::IsAuthentic(*echo, key));
+  EXPECT_EQ(echo->rounds[0].datagram_count, 3);
 }
 
 TEST_F(KernelForwarderTest, UnresolvedNeighborLeavesTheDatagramToTheWorker) {
