@@ -72,13 +72,15 @@ uint16_t NextHopSet::CountDatagrams(NextHopId index, tunnel::Round round) {
 }
 
 void NextHopSet::SendProbe(NextHopId index, tunnel::Round round) {
-  ++probe_count_;
-  // The echo returns to the primary socket, where it waits behind no forwarded datagram.
-  output_.AddDatagram(next_hops_.at(index).identity.endpoint, SocketIndex::kPrimary,
-                      [&](tunnel::Buffer& buffer) {
-                        tunnel::AppendProbe(tables_.router->settings.path, round, keys_.front().id,
-                                            keys_.front().probe_key, buffer);
-                      });
+  // During a rotation the shard may have any one of the keys. The monitor ignores a second echo.
+  for (const tunnel::ClusterKey& key : keys_) {
+    ++probe_count_;
+    // The echo returns to the primary socket, where it waits behind no forwarded datagram.
+    output_.AddDatagram(
+        next_hops_.at(index).identity.endpoint, SocketIndex::kPrimary, [&](tunnel::Buffer& buffer) {
+          tunnel::AppendProbe(tables_.router->settings.path, round, key.id, key.probe_key, buffer);
+        });
+  }
 }
 
 void NextHopSet::HandleStateChange(NextHopId index) {

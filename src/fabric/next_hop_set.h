@@ -35,7 +35,7 @@ class NextHopSet final : private tunnel::NextHopMonitor::Delegate {
   NextHopSet(const Settings& settings, const TableSet& tables, Random random,
              tunnel::DatagramBatch& output, EventSink& events);
 
-  // `keys` must be valid. Probes use the first, and hosts' probes may use any.
+  // `keys` must be valid.
   void SetKeys(const wire::KeyRing& keys);
 
   const std::map<NextHopIndex, NextHop>& GetNextHops() const { return next_hops_; }

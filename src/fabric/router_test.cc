@@ -44,11 +44,14 @@ class TestShard : public wire::TestPeer {
         endpoint(wire::GetTestEndpoint(links.GetSelf())),
         announcer(links, std::vector<wire::RouterAddress>{{kRouter, kRouterEndpoint}}),
         sender_(network.GetSender(endpoint)) {
-    const tunnel::ClusterKey key = tunnel::DeriveClusterKey(wire::kTestKey);
-    fastpath::SetClusterKeys(tables_, {&key, 1});
+    SetKeys({wire::kTestKey});
     fastpath::ReportWorkerProgress(tables_, 0, kNever, kNever);
   }
 
+  void SetKeys(const wire::KeyRing& keys) {
+    links.SetKeys(keys);
+    fastpath::SetClusterKeys(tables_, *tunnel::DeriveClusterKeys(keys));
+  }
   void Announce(RouteRole role, Epoch epoch = 1, uint32_t generation = 0) {
     announcer.Announce({kSlice, kPrefix, epoch, role, generation});
   }
@@ -70,7 +73,7 @@ class TestShard : public wire::TestPeer {
         sender_.Send({&echo, 1});
       } else if (outcome == fastpath::Counter::kPassedToKernel) {
         if (is_worker_running_) TestPeer::Receive(now, {&datagram, 1});
-      } else if (outcome != fastpath::Counter::kProbeIgnored &&
+      } else if (Type{datagram.bytes[1]} != Type::kProbe &&
                  (is_worker_running_ || outcome != fastpath::Counter::kPassedToWorker)) {
         arrivals.push_back({*tunnel::ReadHeader<HopHeader>(datagram.bytes),
                             {datagram.bytes.begin() + sizeof(HopHeader), datagram.bytes.end()},
@@ -462,6 +465,20 @@ TEST_F(RouterTest, AlteredEchoConfirmsNothing) {
   });
   SendFor(20ms);
   EXPECT_EQ(GetNextHop(), ShardId{1});
+}
+
+TEST_F(RouterTest, KeyRotationInAnyOrderFlipsNoRoute) {
+  for (const wire::KeyRing& keys :
+       {wire::KeyRing{wire::kTestKey, wire::kOtherTestKey}, wire::KeyRing{wire::kOtherTestKey}}) {
+    owner_->SetKeys(keys);
+    SendFor(50ms);
+    router_->SetKeys(keys);
+    SendFor(50ms);
+    buddy_->SetKeys(keys);
+    SendFor(50ms);
+  }
+  EXPECT_EQ(ExpectNoLoss(200us), 0);
+  EXPECT_EQ(GetCounter("next_hop_failures"), 0);
 }
 
 class HostProbeTest : public RouterTest {
