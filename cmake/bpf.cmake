@@ -24,6 +24,10 @@ function(shardnat_add_bpf_program library function)
     DEPENDS "${source}"
     DEPFILE "${object}.d")
 
+  # Never built. It gives clang-tidy a compile command for the source.
+  add_library(${library}_program OBJECT EXCLUDE_FROM_ALL "${source}")
+  target_include_directories(${library}_program PRIVATE "${PROJECT_SOURCE_DIR}/src")
+
   set(wrapper "${CMAKE_CURRENT_BINARY_DIR}/program.cc")
   add_custom_command(
     OUTPUT "${wrapper}"

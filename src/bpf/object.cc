@@ -33,7 +33,7 @@ absl::Status CheckLibraryCall(Call call, std::string_view description) {
   constexpr size_t kMaxWarningSize = 2000;
   libbpf_set_print(CollectWarning);
   warnings.clear();
-  const absl::Status status = CheckSystemCall(call(), "{}", description);
+  absl::Status status = CheckSystemCall(call(), "{}", description);
   if (status.ok() || warnings.empty()) return status;
   warnings.erase(0, warnings.size() - std::min(warnings.size(), kMaxWarningSize));
   warnings.pop_back();

@@ -9,8 +9,9 @@ namespace shardnat::fastpath {
 // section 5.3). Its lowest bit is `parity`, so that the two replicas never use the same ID.
 inline uint16_t AllocateIpId(ShardEntry& shard, Ipv4Address public_address,
                              Ipv4Address remote_address, uint8_t parity) {
-  const uint32_t hash =
-      IndexKey::ForFlow(shard.settings, {}, {}, {public_address}, {remote_address}).GetHash();
+  const uint32_t hash = IndexKey::ForFlow(shard.settings, {}, packet::Protocol::kIcmp,
+                                          {public_address}, {remote_address})
+                            .GetHash();
   uint32_t& counter = shard.ip_id_counters[(hash >> 6) % shard.ip_id_counters.size()];
   return (__sync_fetch_and_add(&counter, 1) + (hash >> 16)) << 1 | parity;
 }

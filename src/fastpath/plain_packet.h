@@ -24,7 +24,7 @@ enum class PacketShape : uint8_t {
 struct PacketSummary {
   Endpoint source;
   Endpoint destination;
-  packet::Protocol protocol{};
+  packet::Protocol protocol = packet::Protocol::kTcp;
   PacketShape shape = PacketShape::kUnknownFlow;
   uint16_t size = 0;  // As the IP header states it.
 };

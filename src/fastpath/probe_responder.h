@@ -23,9 +23,8 @@ Counter AnswerProbe(Memory& memory, ShardEntry& shard, uint64_t now_ns, uint8_t*
           tunnel::ComputeProbeMac(key.probe_key, datagram)) {
     return Counter::kUnauthenticDatagram;
   }
-  const uint64_t path_index = tunnel::HideValue(path);
-  if (path_index >= kMaxPathCount) return Counter::kMalformedDatagram;
-  tunnel::StoreShared(shard.probed_rounds[path_index], round);
+  if (path >= kMaxPathCount) return Counter::kMalformedDatagram;
+  tunnel::StoreShared(tunnel::GetElement(shard.probed_rounds, path), round);
 
   uint64_t finished_time_ns = now_ns;
 #pragma GCC unroll 1
@@ -42,7 +41,7 @@ Counter AnswerProbe(Memory& memory, ShardEntry& shard, uint64_t now_ns, uint8_t*
   for (uint32_t index = 0; index < kMaxCpuCount + kMaxWorkerCount; ++index) {
     const auto* cpu = memory.template GetEntry<CpuEntry>(index);
     if (cpu == nullptr) break;
-    cpu->paths[path_index].AddToReports(round, reports);
+    tunnel::GetElement(cpu->paths, path).AddToReports(round, reports);
   }
   StoreUnaligned<uint32_t>(datagram + offsetof(Probe, worker_lag_us),
                            std::min<uint64_t>(lag_us, UINT32_MAX));

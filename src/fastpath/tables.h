@@ -4,6 +4,7 @@
 // zero bytes. Workers write it through the writer classes. BPF programs include this.
 
 #include <array>
+#include <bit>
 #include <cstdint>
 
 #include "fastpath/counter.h"
@@ -53,7 +54,7 @@ struct Binding {
   SliceId slice{};
   uint32_t vm_index = 0;
   TableGeneration generation = 0;  // 0 in an unused entry.
-  packet::Protocol protocol{};
+  packet::Protocol protocol = packet::Protocol::kTcp;
   uint8_t reserved = 0;
 
   Endpoint GetInsideEndpoint() const { return {inside_address, inside_port}; }
@@ -177,14 +178,13 @@ inline tunnel::Stamp MakeStamp(const ShardEntry& shard, uint64_t now_ns) {
 
 // One for each CPU of the XDP program, and then one for each worker. Only that one writes it.
 struct alignas(kCacheLineSize) CpuEntry {
-  std::array<uint64_t, ToNumber(Counter::kCount)> counters;
+  std::array<uint64_t, std::bit_ceil(size_t{ToNumber(Counter::kCount)})> counters;
   std::array<tunnel::RoundCounters, kMaxPathCount> paths;
 };
 
 inline void CountOutcome(CpuEntry& cpu, Counter outcome) {
-  const uint64_t index = tunnel::HideValue(ToNumber(outcome));
-  if (index < cpu.counters.size())
-    tunnel::StoreShared(cpu.counters[index], cpu.counters[index] + 1);
+  uint64_t& counter = tunnel::GetElement(cpu.counters, ToNumber(outcome));
+  tunnel::StoreShared(counter, counter + 1);
 }
 
 // Whose token bucket admits a packet to a worker: a tenant's id, or one of these.

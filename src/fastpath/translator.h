@@ -38,10 +38,12 @@ class Translator {
       return;
     }
     verdict_.outcome = RouteDatagram(hop, datagram, end);
-    const uint64_t path = tunnel::HideValue(ToNumber(hop.path));
+    const uint64_t path = ToNumber(hop.path);
     if (path < kMaxPathCount &&
-        tunnel::IsCurrentRound(hop.round, tunnel::LoadShared(shard_.probed_rounds[path]))) {
-      cpu.paths[path].CountDatagram(hop, verdict_.outcome == Counter::kPassedToWorker);
+        tunnel::IsCurrentRound(
+            hop.round, tunnel::LoadShared(tunnel::GetElement(shard_.probed_rounds, path)))) {
+      tunnel::GetElement(cpu.paths, path)
+          .CountDatagram(hop, verdict_.outcome == Counter::kPassedToWorker);
     }
   }
 

@@ -7,6 +7,7 @@
 
 #include "packet/ip_header.h"
 #include "tunnel/format.h"
+#include "tunnel/shared_memory.h"
 #include "tunnel/siphash.h"
 
 namespace shardnat::tunnel {
@@ -30,6 +31,11 @@ inline MacKey DeriveAttachmentKey(const MacKey& attachment_key, const Attachment
   return hash.Finish(inside_address.value, sizeof(attachment) + sizeof(inside_address));
 }
 
+// The headers of an ICMP error.
+inline constexpr size_t kMaxAuthenticatedSize = 2 * packet::ipv4::kMaxHeaderSize +
+                                                packet::icmp::kHeaderSize +
+                                                packet::icmp::kMinQuotedTransportSize;
+
 // How many bytes of the IPv4 packet at `ip_header` its MAC covers: the IP header and the fixed TCP
 // or UDP header, or the ICMP header and the endpoints that it may quote. The transport checksum
 // stands in for the payload. The result is a multiple of 4.
@@ -37,8 +43,7 @@ inline size_t GetAuthenticatedSize(const uint8_t* ip_header) {
   using packet::Protocol;
   namespace ipv4 = packet::ipv4;
   const auto protocol = Protocol{ip_header[ipv4::kProtocolOffset]};
-  size_t transport_size =
-      packet::icmp::kHeaderSize + ipv4::kMaxHeaderSize + packet::icmp::kMinQuotedTransportSize;
+  size_t transport_size = kMaxAuthenticatedSize - ipv4::kMaxHeaderSize;
   if (protocol == Protocol::kTcp) transport_size = packet::tcp::kMinHeaderSize;
   if (protocol == Protocol::kUdp) transport_size = packet::udp::kHeaderSize;
   const size_t total_size = Load16(ip_header + ipv4::kLengthOffset);
@@ -49,12 +54,14 @@ inline size_t GetAuthenticatedSize(const uint8_t* ip_header) {
 // bytes and ends before `end`. `key` covers the AttachmentId.
 inline Mac ComputePacketMac(const MacKey& key, const Stamp& stamp, const uint8_t* ip_header,
                             const uint8_t* end) {
-  const size_t size = GetAuthenticatedSize(ip_header);
+  const size_t size = HideValue(GetAuthenticatedSize(ip_header));
   SipHash<Mac> hash(key);
   hash.AddObject(stamp);
-  // The tests against `end` are also the bounds that the BPF verifier needs.
+  // The BPF verifier needs the constant bound.
   size_t offset = 0;
-  for (; offset + 8 <= size && ip_header + offset + 8 <= end; offset += 8) {
+#pragma GCC unroll 1
+  for (; offset < kMaxAuthenticatedSize; offset += 8) {
+    if (offset + 8 > size || ip_header + offset + 8 > end) break;
     hash.AddWord(LoadUnaligned<uint64_t>(ip_header + offset));
   }
   const bool has_tail = offset < size && ip_header + offset + 4 <= end;

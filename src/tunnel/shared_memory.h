@@ -5,6 +5,7 @@
 // BPF in Linux 6.1 has no acquire or release instructions. These functions stop only the compiler
 // from reordering, and rely on x86-64 to keep loads in order with loads, and stores with stores.
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <type_traits>
@@ -24,6 +25,15 @@ inline void PreventReordering() { asm volatile("" ::: "memory"); }
 inline uint64_t HideValue(uint64_t value) {
   asm("" : "+r"(value));
   return value;
+}
+
+// Returns the element of the power-of-two `array` at `index`, which must be in range. The verifier
+// of Linux 6.1 forgets a comparison once the compiler has spilled its operand, but not a mask.
+template <typename Array>
+auto& GetElement(Array& array, uint64_t index) {
+  constexpr uint64_t kSize = std::tuple_size_v<std::remove_const_t<Array>>;
+  static_assert((kSize & (kSize - 1)) == 0);
+  return array[HideValue(index) % kSize];
 }
 
 // An atomic load of an aligned integer or enum, before any later load.

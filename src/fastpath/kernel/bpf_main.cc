@@ -103,10 +103,9 @@ class FrameProcessor {
 
   // An established connection must not wait for a stopped worker, so the packet leaves anyway.
   void ReportEvent() {
-    const uint64_t index = tunnel::HideValue(verdict_.worker_index);
-    if (index < kMaxWorkerCount &&
-        !bpf::TryQueueEvent(&worker_queues, index, now_ns_, verdict_.event)) {
-      __sync_fetch_and_add(&shard_.workers[index].lost_event_count, 1);
+    if (!bpf::TryQueueEvent(&worker_queues, verdict_.worker_index, now_ns_, verdict_.event)) {
+      __sync_fetch_and_add(
+          &tunnel::GetElement(shard_.workers, verdict_.worker_index).lost_event_count, 1);
     }
   }
 
