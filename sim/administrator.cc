@@ -68,6 +68,7 @@ void Administrator::RecordAttachment(const Vm& vm, Node host) {
 void Administrator::RecordDetach(const Vm& vm) { WriteVmRecord(vm, {.is_detached = true}); }
 
 void Administrator::WriteVmRecord(const Vm& vm, store::VmRecord record) {
+  if (cluster_.options().is_routed) return;
   const store::VmRecord* previous = FindVmRecord(store_.state()->vms, vm.id);
   record.id = vm.id;
   record.write_time_us = (world_.now() - Time()) / 1us + 1;

@@ -24,7 +24,8 @@ class Administrator {
   absl::Status EvacuateShard(Node shard);
   absl::Status RemoveShard(Node shard);
   absl::Status ResetSlice(SliceId slice, Node new_owner);
-  // These two write only the VM's record. See Cluster::MoveVm() and Cluster::DetachVm().
+  // These two write only the VM's record. On the routed data path they do nothing, because
+  // Cluster::MoveVm() and Cluster::DetachVm() write it.
   void RecordAttachment(const Vm& vm, Node host);
   void RecordDetach(const Vm& vm);
   // See also SafetyChecker::ExpectSessionCap().

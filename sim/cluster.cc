@@ -1,6 +1,8 @@
 #include "sim/cluster.h"
 
 #include "base/check.h"
+#include "fabric/router.h"
+#include "host/routed_agent.h"
 #include "sim/draw.h"
 #include "store/actions.h"
 #include "upstream/upstream_peer.h"
@@ -8,19 +10,9 @@
 namespace shardnat::sim {
 namespace {
 
-Endpoint GetBaseEndpoint(Node node) {
-  constexpr uint16_t kPort = 4700;
-  const Ipv4Address first = Ipv4Address::FromOctets(172, 16 + ToNumber(node.kind), 0, 1);
-  return {{first.value + node.index}, kPort};
-}
-
 int GetWorkerCount(const Options& options, Node node) {
   if (node.kind == Node::Kind::kShard) return options.shard_worker_count;
   return node.kind == Node::Kind::kRouter ? options.router_worker_count : 1;
-}
-
-void AbortOnError(const absl::Status& status) {
-  if (!status.ok()) AbortOnFailedCheck(status.ToString().c_str(), __FILE__, __LINE__);
 }
 
 class WorkerStoreClient final : public store::StoreClient {
@@ -49,6 +41,16 @@ class WorkerStoreClient final : public store::StoreClient {
 
 }  // namespace
 
+Endpoint GetBaseEndpoint(Node node) {
+  constexpr uint16_t kPort = 4700;
+  const Ipv4Address first = Ipv4Address::FromOctets(172, 16 + ToNumber(node.kind), 0, 1);
+  return {{first.value + node.index}, kPort};
+}
+
+void AbortOnError(const absl::Status& status) {
+  if (!status.ok()) AbortOnFailedCheck(status.ToString().c_str(), __FILE__, __LINE__);
+}
+
 Cluster::Cluster(World& world, Network& network, StoreService& store, Options options,
                  Handlers handlers)
     : world_(world),
@@ -57,6 +59,7 @@ Cluster::Cluster(World& world, Network& network, StoreService& store, Options op
       options_(std::move(options)),
       handlers_(std::move(handlers)),
       cluster_keys_{wire::GenerateKey(world.random())} {
+  SHARDNAT_CHECK(!options_.is_routed || options_.router_worker_count == 1);
   for (int index = 0; index < options_.router_count; ++index) {
     routers_.push_back({static_cast<RouterId>(index), GetBaseEndpoint(Node::Router(index)),
                         options_.router_worker_count});
@@ -82,11 +85,12 @@ void Cluster::StartNode(Node node) {
   if (IsRunning(node)) return;
   world_.WriteTrace(TraceLevel::kEvents, "start {}", ToString(node));
   Machine& machine = GetOrCreateMachine(node);
+  ReplaceKernel(machine, nullptr);
   switch (node.kind) {
     case Node::Kind::kShard:
       return StartShard(node, machine);
     case Node::Kind::kRouter:
-      return StartRouter(node, machine);
+      return options_.is_routed ? StartRoutedRouter(node, machine) : StartRouter(node, machine);
     case Node::Kind::kHost:
       return StartHost(node, *machine.workers.front());
     default:
@@ -135,13 +139,15 @@ void Cluster::StartShard(Node node, Machine& machine) {
     world_.WriteTrace(TraceLevel::kPackets, "{} counts a refusal of {} > {}", ToString(node),
                       ToString(flow.inside), ToString(flow.remote));
   };
+  std::optional<shard::RoutedServices> routed;
+  if (options_.is_routed) routed = StartShardKernel(machine, registration.incarnation);
   for (int index = 0; index < config.worker_count; ++index) {
     Worker& worker = *machine.workers[index];
     worker.Start(std::make_unique<shard::ShardWorker>(
         config, registration.incarnation, index, world_.random().Fork(),
         shard::WorkerServices{worker, *machine.store_clients[index], worker,
                               /*flow_events=*/nullptr, machine.process_heartbeat.get(),
-                              observe_refusal}));
+                              observe_refusal, routed}));
   }
   const auto distribute_state = [this, node](const store::ClusterStatePointer& state) {
     for (int index = 0; index < options_.shard_worker_count; ++index) {
@@ -196,8 +202,14 @@ void Cluster::StartHost(Node node, Worker& worker) {
       .map_delay = options_.map_delay};
   AbortOnError(host::ValidateHostConfig(config));
   host::VmPacketSink& sink = *this;
-  worker.Start(
-      std::make_unique<host::HostAgent>(config, world_.random().Fork(), worker, worker, sink));
+  if (options_.is_routed) {
+    worker.Start(std::make_unique<host::RoutedAgent>(config,
+                                                     host::HostEnvironment{GetBaseEndpoint(node)},
+                                                     world_.random().Fork(), worker, worker, sink));
+  } else {
+    worker.Start(
+        std::make_unique<host::HostAgent>(config, world_.random().Fork(), worker, worker, sink));
+  }
   for (const auto& [vm, attachment] : attachments_) {
     if (attachment.host == config.id) SubmitAttachment(attachment);
   }
@@ -216,11 +228,23 @@ void Cluster::StartUpstream(Worker& worker) {
 }
 
 void Cluster::CrashNode(Node node) {
-  if (!IsRunning(node)) return;
+  if (!machines_.contains(node)) return;
+  KillProcess(node);
+  if (machines_.at(node).killed_cores.empty()) return;
   world_.WriteTrace(TraceLevel::kEvents, "crash {}", ToString(node));
+  ReplaceKernel(machines_.at(node), nullptr);
+}
+
+void Cluster::KillProcess(Node node) {
+  if (!IsRunning(node)) return;
+  world_.WriteTrace(TraceLevel::kEvents, "the process of {} ends", ToString(node));
   Machine& machine = machines_.at(node);
   AddCounters(ReadCounters(node), machine.counters_before_crashes);
-  for (const auto& worker : machine.workers) worker->Stop();
+  if (const auto* router = dynamic_cast<fabric::Router*>(GetWorker(node).core())) {
+    machine.last_prefixes = router->GetRoutedPrefixes();
+  }
+  machine.stop_time = world_.now();
+  for (const auto& worker : machine.workers) machine.killed_cores.push_back(worker->Stop());
   store_.StopWatch(node);
   handlers_.observe_crash();
 }
@@ -267,26 +291,33 @@ void Cluster::MoveVm(const Vm& vm, Node host) {
   uint32_t move_counter = 0;
   if (attachments_.contains(vm.id)) {
     move_counter = attachments_.at(vm.id).move_counter + 1;
-    DetachVm(vm);
+    RemoveFromHost(vm.id);
   }
-  attachments_[vm.id] = wire::SignAttachment(
+  attachments_[vm.id] = tunnel::IssueToken(
       cluster_keys_.front(),
-      {vm.id, vm.tenant, vm.address, static_cast<HostId>(host.index), move_counter});
+      {vm.id, vm.tenant, vm.address, static_cast<HostId>(host.index), move_counter},
+      GetBaseEndpoint(host));
+  if (options_.is_routed) WriteVmRecord(attachments_[vm.id], /*is_detached=*/false);
   if (IsRunning(host)) SubmitAttachment(attachments_[vm.id]);
 }
 
-void Cluster::SubmitAttachment(const wire::Attachment& attachment) {
+void Cluster::SubmitAttachment(const tunnel::AttachmentToken& attachment) {
   const Node host = GetHost(attachment.vm);
   GetWorker(host).QueueInput([this, host, attachment](Time) {
-    AbortOnError(GetCore<host::HostAgent>(host).AttachVm(attachment));
+    AbortOnError(GetCore<host::Agent>(host).AttachVm(attachment));
   });
 }
 
 void Cluster::DetachVm(const Vm& vm) {
-  const Node host = GetHost(vm.id);
+  if (options_.is_routed) WriteVmRecord(attachments_.at(vm.id), /*is_detached=*/true);
+  RemoveFromHost(vm.id);
+}
+
+void Cluster::RemoveFromHost(VmId vm) {
+  const Node host = GetHost(vm);
   GetWorker(host).QueueInput(
-      [this, host, vm](Time) { AbortOnError(GetCore<host::HostAgent>(host).DetachVm(vm.id)); });
-  attachments_.erase(vm.id);
+      [this, host, vm](Time) { AbortOnError(GetCore<host::Agent>(host).DetachVm(vm)); });
+  attachments_.erase(vm);
 }
 
 Node Cluster::GetHost(VmId vm) const {

@@ -9,6 +9,7 @@
 #include "host/host_agent.h"
 #include "router/router_worker.h"
 #include "shard/shard_worker.h"
+#include "sim/kernel.h"
 #include "sim/options.h"
 #include "sim/store_service.h"
 #include "sim/traffic.h"
@@ -16,6 +17,10 @@
 #include "sim/worker.h"
 
 namespace shardnat::sim {
+
+// The address of the node's first socket.
+Endpoint GetBaseEndpoint(Node node);
+void AbortOnError(const absl::Status& status);
 
 // The simulated processes, and the VMs that are attached to them.
 class Cluster final : public Gateway, private host::VmPacketSink, private PacketSink {
@@ -31,10 +36,13 @@ class Cluster final : public Gateway, private host::VmPacketSink, private Packet
   const Options& options() const { return options_; }
   const TransitChecker& transit_checker() const { return transit_checker_; }
 
-  // Each of these four does nothing if the node is already in the requested state. A node starts
+  // Each of these five does nothing if the node is already in the requested state. A node starts
   // with no state. A shard registers its new incarnation regardless of network rules.
   void StartNode(Node node);
+  // The loss of the machine.
   void CrashNode(Node node);
+  // Unlike CrashNode(), leaves the node's XDP program running until the next start.
+  void KillProcess(Node node);
   void PauseNode(Node node, PausePoint point = PausePoint::kBetweenIterations,
                  std::optional<int> worker_index = std::nullopt);
   void ResumeNode(Node node);
@@ -49,6 +57,7 @@ class Cluster final : public Gateway, private host::VmPacketSink, private Packet
   bool IsRunning(const store::ReplicaId& replica) const;
   bool IsResponsive(Node node) const;  // Running and not paused.
 
+  // On the routed data path these three also write the VM's record, as the operator's commands do.
   Vm AttachVm(TenantId tenant, Ipv4Address address, Node host);
   void MoveVm(const Vm& vm, Node host);
   void DetachVm(const Vm& vm);
@@ -62,8 +71,8 @@ class Cluster final : public Gateway, private host::VmPacketSink, private Packet
   void SendLargeFromVm(VmId vm, packet::PacketBuffer packet, uint16_t segment_size);
   void SendLargeFromInternet(packet::PacketBuffer packet, uint16_t segment_size);
 
-  // The core of a running node. Core is ShardWorker, RouterWorker, HostAgent or UpstreamPeer. Make
-  // calls that change it from GetWorker().QueueInput().
+  // The core of a running node. Core is its class or a base of that. Make calls
+  // that change it from GetWorker().QueueInput().
   template <typename Core>
   Core& GetCore(Node node, int worker_index = 0) const {
     return dynamic_cast<Core&>(*GetWorker(node, worker_index).core());
@@ -91,10 +100,16 @@ class Cluster final : public Gateway, private host::VmPacketSink, private Packet
 
  private:
   struct Machine {
+    std::unique_ptr<Kernel> kernel;  // Only on the routed data path. It owns the cores' tables.
     std::unique_ptr<wire::ProcessHeartbeat> process_heartbeat;
     std::vector<std::unique_ptr<store::StoreClient>> store_clients;
     std::vector<std::unique_ptr<Worker>> workers;
+    // A killed process runs no destructor, so its tables stay as they are.
+    std::vector<std::unique_ptr<NodeCore>> killed_cores;
     CounterMap counters_before_crashes;
+    // Of a router: what it announced to the internet when it last stopped.
+    std::vector<Ipv4Prefix> last_prefixes;
+    Time stop_time = Time::min();
   };
 
   Machine& GetOrCreateMachine(Node node);
@@ -104,8 +119,17 @@ class Cluster final : public Gateway, private host::VmPacketSink, private Packet
   void StartRouter(Node node, Machine& machine);
   void StartHost(Node node, Worker& worker);
   void StartUpstream(Worker& worker);
-  void SubmitAttachment(const wire::Attachment& attachment);
+  void SubmitAttachment(const tunnel::AttachmentToken& attachment);
+  void RemoveFromHost(VmId vm);
   Node GetHost(VmId vm) const;
+
+  // Defined in cluster_routed.cc.
+  void ReplaceKernel(Machine& machine, std::unique_ptr<Kernel> kernel);
+  shard::RoutedServices StartShardKernel(Machine& machine, Incarnation incarnation);
+  void StartRoutedRouter(Node node, Machine& machine);
+  void WriteVmRecord(const tunnel::AttachmentToken& token, bool is_detached);
+  bool AnnouncesAddress(Node router, Ipv4Address address) const;
+  void RouteFromInternet(packet::PacketBuffer packet);
 
   Worker& GetSliceWorker(Node shard, SliceId slice) const;
   const shard::HostedSlice* FindHostedSlice(Node shard, SliceId slice) const;
@@ -130,7 +154,7 @@ class Cluster final : public Gateway, private host::VmPacketSink, private Packet
   std::vector<wire::RouterAddress> routers_;
   std::map<Node, Machine> machines_;
   std::map<ShardId, Incarnation> incarnations_;
-  std::map<VmId, wire::Attachment> attachments_;
+  std::map<VmId, tunnel::AttachmentToken> attachments_;
   uint64_t vm_count_ = 0;
   std::vector<packet::FlowKey> refused_flows_;
 };

@@ -1,5 +1,6 @@
 // The read-only queries of Cluster.
 
+#include "fabric/router.h"
 #include "sim/cluster.h"
 #include "upstream/upstream_peer.h"
 
@@ -18,12 +19,18 @@ void AddStatusCounters(const std::string& role, const Status& status, CounterMap
   AddWithPrefix(role + ".link.dropped.", status.links.drops, total);
 }
 
-bool RoutesToEveryOwner(const router::RouterStatus& status, const store::ClusterState& state) {
+bool RoutesTo(const router::RouteStatus& route, ShardId owner) { return route.owner == owner; }
+bool RoutesTo(const fabric::RouteStatus& route, ShardId owner) {
+  return route.owner == owner && route.next_hop == owner;
+}
+
+template <typename RouterStatus>
+bool RoutesToEveryOwner(const RouterStatus& status, const store::ClusterState& state) {
   return std::all_of(state.slices.begin(), state.slices.end(), [&](const auto& entry) {
     const store::SliceRecord& record = entry.second;
     return record.removed ||
            std::any_of(status.routes.begin(), status.routes.end(), [&](const auto& route) {
-             return route.slice == record.id && route.owner == record.owner.shard;
+             return route.slice == record.id && RoutesTo(route, record.owner.shard);
            });
   });
 }
@@ -88,11 +95,14 @@ bool Cluster::IsProtected(SliceId slice) const {
 bool Cluster::IsReady(Node node, int worker_index) const {
   switch (node.kind) {
     case Node::Kind::kRouter: {
+      if (options_.is_routed) {
+        return RoutesToEveryOwner(GetCore<fabric::Router>(node).GetStatus(), *store_.state());
+      }
       const auto status = GetCore<router::RouterWorker>(node, worker_index).GetStatus();
       return status.has_uplink && RoutesToEveryOwner(status, *store_.state());
     }
     case Node::Kind::kHost:
-      return GetCore<host::HostAgent>(node).GetStatus().is_ready;
+      return GetCore<host::Agent>(node).GetStatus().is_ready;
     case Node::Kind::kUpstream:
       return GetCore<upstream::UpstreamPeer>(node).GetStatus().is_ready;
     default:
@@ -124,7 +134,9 @@ CounterMap Cluster::ReadCounters(Node node) const {
       AddWithPrefix("shard.refused.", status.refusals, total);
     } else if (const auto* router = dynamic_cast<router::RouterWorker*>(core)) {
       AddStatusCounters("router", router->GetStatus(), total);
-    } else if (const auto* host = dynamic_cast<host::HostAgent*>(core)) {
+    } else if (const auto* routed_router = dynamic_cast<fabric::Router*>(core)) {
+      AddStatusCounters("router", routed_router->GetStatus(), total);
+    } else if (const auto* host = dynamic_cast<host::Agent*>(core)) {
       AddStatusCounters("host", host->GetStatus(), total);
     } else if (const auto* upstream = dynamic_cast<upstream::UpstreamPeer*>(core)) {
       AddStatusCounters("upstream", upstream->GetStatus(), total);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "sim/packet_tag.h"
+#include "tunnel/datagram.h"
 #include "wire/datagram.h"
 
 namespace shardnat::sim {
@@ -27,24 +28,6 @@ std::string FormatPacketFrame(std::string_view name, const wire::Frame& frame) {
     text += fmt::format(" flags {} route length {}", header.flags, header.route_length);
   }
   return text + " " + FormatPacket(packet::ParsePacketOrStub(frame.GetPayload<Header>()));
-}
-
-}  // namespace
-
-std::vector<wire::Frame> ParseFrames(MutableBytes datagram) {
-  if (datagram.size() < sizeof(wire::BundleHeader)) return {};
-  const auto header = LoadUnaligned<wire::BundleHeader>(datagram.data());
-  if (header.type != wire::DatagramType::kBundle) return {};
-  MutableBytes remaining = datagram.subspan(sizeof(header), header.frames_size);
-  std::vector<wire::Frame> frames;
-  while (const auto frame = wire::TakeFrame(remaining)) frames.push_back(*frame);
-  return frames;
-}
-
-bool ContainsFrame(MutableBytes datagram, wire::FrameType type) {
-  const std::vector<wire::Frame> frames = ParseFrames(datagram);
-  return std::any_of(frames.begin(), frames.end(),
-                     [&](const wire::Frame& frame) { return frame.type == type; });
 }
 
 std::string FormatFrame(const wire::Frame& frame) {
@@ -71,6 +54,81 @@ std::string FormatFrame(const wire::Frame& frame) {
     default:
       return fmt::format("control type {} {}", ToNumber(frame.type), FormatBytes(frame.body));
   }
+}
+
+std::string FormatTunnelBody(tunnel::Type type, MutableBytes datagram) {
+  using tunnel::Type;
+  if (type == Type::kInbound) {
+    return "inbound " +
+           FormatPacket(packet::ParsePacket(datagram.subspan(sizeof(tunnel::HopHeader))));
+  }
+  if (type == Type::kSliceMessage) {
+    return FormatFrame({.type = GetTunnelContent(datagram).value(),
+                        .body = datagram.subspan(sizeof(tunnel::SliceMessageHeader))});
+  }
+  const tunnel::Stamp stamp = tunnel::ReadHeader<tunnel::AttachedHeader>(datagram).value().stamp;
+  const Bytes body = datagram.subspan(sizeof(tunnel::AttachedHeader));
+  if (type == Type::kHostMessage || type == Type::kShardMessage) {
+    return fmt::format("message type {} {}", ToNumber(stamp.message_type), FormatBytes(body));
+  }
+  return fmt::format("{} v{} {}", type == Type::kOutbound ? "outbound" : "delivery",
+                     stamp.map_version, FormatPacket(packet::ParsePacket(body)));
+}
+
+}  // namespace
+
+std::vector<wire::Frame> ParseFrames(MutableBytes datagram) {
+  if (datagram.size() < sizeof(wire::BundleHeader)) return {};
+  const auto header = LoadUnaligned<wire::BundleHeader>(datagram.data());
+  if (header.version == tunnel::kVersion || header.type != wire::DatagramType::kBundle) return {};
+  MutableBytes remaining = datagram.subspan(sizeof(header), header.frames_size);
+  std::vector<wire::Frame> frames;
+  while (const auto frame = wire::TakeFrame(remaining)) frames.push_back(*frame);
+  return frames;
+}
+
+std::optional<wire::FrameType> GetTunnelContent(Bytes datagram) {
+  using tunnel::MessageType;
+  using tunnel::Type;
+  using wire::FrameType;
+  const auto hop = tunnel::ReadHeader<tunnel::HopHeader>(datagram);
+  if (!hop || hop->type >= Type::kProbe) return std::nullopt;
+  if (hop->type == Type::kOutbound) return FrameType::kOutbound;
+  if (hop->type == Type::kInbound) return FrameType::kInbound;
+  if (hop->type == Type::kDelivery) return FrameType::kDelivery;
+  if (hop->type == Type::kSliceMessage) {
+    const auto header = tunnel::ReadHeader<tunnel::SliceMessageHeader>(datagram).value();
+    return header.message_type == MessageType::kLookup ? FrameType::kLookup
+                                                       : FrameType::kSliceMessage;
+  }
+  switch (tunnel::ReadHeader<tunnel::AttachedHeader>(datagram).value().stamp.message_type) {
+    case MessageType::kMapRequest:
+      return FrameType::kMapRequest;
+    case MessageType::kMapChunk:
+      return FrameType::kMapChunk;
+    case MessageType::kRedirect:
+      return FrameType::kRedirect;
+    default:
+      return std::nullopt;
+  }
+}
+
+bool ContainsFrame(MutableBytes datagram, wire::FrameType type) {
+  if (GetTunnelContent(datagram) == type) return true;
+  const std::vector<wire::Frame> frames = ParseFrames(datagram);
+  return std::any_of(frames.begin(), frames.end(),
+                     [&](const wire::Frame& frame) { return frame.type == type; });
+}
+
+std::vector<std::string> FormatDatagram(MutableBytes datagram) {
+  std::vector<std::string> lines;
+  for (const wire::Frame& frame : ParseFrames(datagram)) lines.push_back(FormatFrame(frame));
+  const auto hop = tunnel::ReadHeader<tunnel::HopHeader>(datagram);
+  if (hop && hop->type < tunnel::Type::kProbe) {
+    lines.push_back(fmt::format("slice {} flags {} age {} us {}", ToNumber(hop->slice), hop->flags,
+                                hop->age_us, FormatTunnelBody(hop->type, datagram)));
+  }
+  return lines;
 }
 
 }  // namespace shardnat::sim

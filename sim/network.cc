@@ -130,9 +130,9 @@ void Network::SendDatagram(Node from, Endpoint source, Endpoint destination, Byt
   const Socket* socket = entry->second.get();
   Buffer buffer(datagram.begin(), datagram.end());
   if (world_.IsTracing(TraceLevel::kFrames)) {
-    for (const wire::Frame& frame : ParseFrames(buffer)) {
+    for (const std::string& line : FormatDatagram(buffer)) {
       world_.WriteTrace(TraceLevel::kFrames, "    {} -> {}: {}", ToString(from),
-                        ToString(socket->node), FormatFrame(frame));
+                        ToString(socket->node), line);
     }
   }
   // Moving `buffer` into the task leaves its bytes where `message` points.

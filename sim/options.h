@@ -26,6 +26,13 @@ struct Options {
   bool has_uplink_devices = false;
   bool has_single_homed_hosts = false;  // Host N knows only router N modulo `router_count`.
 
+  // The routed data path. A router then has one worker and an uplink, and there is no upstream
+  // peer.
+  bool is_routed = false;
+  bool uses_xdp = true;
+  size_t kernel_queue_length = 16'384;  // From an XDP program to each worker.
+  uint32_t fast_path_session_capacity = 4096;
+
   // Its `link` applies to every node. The simulator fills in the ids, addresses and keys.
   shard::ShardConfig shard;
   bool has_process_heartbeat = true;

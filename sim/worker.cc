@@ -5,6 +5,7 @@
 #include "absl/container/inlined_vector.h"
 #include "base/check.h"
 #include "sim/frames.h"
+#include "sim/kernel.h"
 
 namespace shardnat::sim {
 namespace {
@@ -28,10 +29,11 @@ Worker::Worker(World& world, Network& network, Node node, int worker_index, Endp
       worker_index_(worker_index),
       base_endpoint_(base_endpoint) {
   for (const SocketIndex socket : {SocketIndex::kPrimary, SocketIndex::kSecondary}) {
-    network.BindSocket(node, GetWorkerEndpoint(base_endpoint, worker_index, socket),
-                       [this, socket](Endpoint source, Network::Buffer bytes) {
-                         QueueDatagram(socket, {source, std::move(bytes)});
-                       });
+    const Endpoint endpoint = GetWorkerEndpoint(base_endpoint, worker_index, socket);
+    network.BindSocket(node, endpoint, [=, this](Endpoint source, Network::Buffer bytes) {
+      if (kernel_ != nullptr && kernel_->TakeDatagram(source, endpoint, bytes)) return;
+      QueueDatagram(socket, {source, std::move(bytes)});
+    });
   }
 }
 
@@ -50,8 +52,7 @@ void Worker::Start(std::unique_ptr<NodeCore> core) {
   ScheduleIteration(world_.now());
 }
 
-void Worker::Stop() {
-  core_.reset();
+std::unique_ptr<NodeCore> Worker::Stop() {
   ++run_number_;
   for (auto& queue : socket_queues_) queue.clear();
   inputs_.clear();
@@ -59,6 +60,7 @@ void Worker::Stop() {
   postponed_poll_.reset();
   requested_pause_.reset();
   is_paused_ = false;
+  return std::move(core_);
 }
 
 void Worker::Pause(PausePoint point) {
@@ -160,7 +162,7 @@ bool Worker::HasInput() const {
 bool Worker::HasSubstantialInput() {
   for (auto& queue : socket_queues_) {
     for (QueuedDatagram& datagram : queue) {
-      if (!ParseFrames(datagram.bytes).empty()) return true;
+      if (!ParseFrames(datagram.bytes).empty() || GetTunnelContent(datagram.bytes)) return true;
     }
   }
   return !inputs_.empty();

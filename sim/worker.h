@@ -10,6 +10,8 @@
 
 namespace shardnat::sim {
 
+class Kernel;
+
 // Where in its event loop a paused worker stops. The last two take effect in its next iteration
 // that has more than heartbeats to process, and after kMaxPauseDelay in any iteration.
 enum class PausePoint : uint8_t {
@@ -33,8 +35,11 @@ class Worker final : public DatagramSender, public EventSink {
   Time ReadClock() const;
 
   void Start(std::unique_ptr<NodeCore> core);
-  // Destroys the core, and all input and output that is queued.
-  void Stop();
+  // Discards all input and output that is queued, and returns the core.
+  std::unique_ptr<NodeCore> Stop();
+  // `kernel` gets each datagram before the sockets do, also while the worker is stopped. It may be
+  // null.
+  void SetKernel(Kernel* kernel) { kernel_ = kernel; }
   void Pause(PausePoint point);
   void Resume();
 
@@ -77,6 +82,7 @@ class Worker final : public DatagramSender, public EventSink {
   Duration clock_offset_{};
   double clock_drift_ = 0;
 
+  Kernel* kernel_ = nullptr;
   std::unique_ptr<NodeCore> core_;
   uint64_t run_number_ = 0;
   std::array<std::deque<QueuedDatagram>, kSocketsPerWorker> socket_queues_;

@@ -8,7 +8,11 @@
 namespace shardnat::sim {
 namespace {
 
-Options ApplyTraceVariable(Options options) {
+Options ApplyEnvironment(Options options) {
+  if (std::getenv("SHARDNAT_SIM_ROUTED") != nullptr) {
+    options.is_routed = true;
+    options.router_worker_count = 1;
+  }
   if (const char* level = std::getenv("SHARDNAT_SIM_TRACE")) {
     options.trace_level = static_cast<TraceLevel>(ParseNumber<uint8_t>(level).value());
   }
@@ -24,7 +28,7 @@ bool IsRelayedWrite(const wire::Frame& frame) {
 
 }  // namespace
 
-Scenario::Scenario(const Options& options) : Simulation(ApplyTraceVariable(options)) {}
+Scenario::Scenario(const Options& options) : Simulation(ApplyEnvironment(options)) {}
 
 Scenario::~Scenario() {
   replica_checker().CheckAllFlows();

@@ -58,7 +58,7 @@ std::optional<Fault> FaultInjector::CrashNode() {
     cluster_.ResumeNode(node);
     return std::nullopt;
   }
-  cluster_.CrashNode(node);
+  StopNode(node);
   Fault fault = DescribeNodeFailure(node, [this, node] { cluster_.StartNode(node); });
   if (node.kind == Node::Kind::kShard) fault.crashed_shard = node;
   return fault;
@@ -70,7 +70,7 @@ std::optional<Fault> FaultInjector::CrashBothReplicas() {
   if (slices.empty() || !slices.front().buddy) return std::nullopt;
   const std::array replicas = {Node::Shard(slices.front().owner.shard),
                                Node::Shard(slices.front().buddy->shard)};
-  for (const Node replica : replicas) cluster_.CrashNode(replica);
+  for (const Node replica : replicas) StopNode(replica);
   return Fault{[this, replicas] {
     for (const Node replica : replicas) cluster_.StartNode(replica);
   }};
@@ -91,6 +91,12 @@ std::optional<Fault> FaultInjector::PauseShardsRepeatedly() {
   const Duration timeout = plan_.options.shard.link.shard_heartbeat.GetTimeout();
   return Fault{StartRepeatedPauses(simulation_, timeout, 2 * timeout,
                                    DrawDuration(random_, 1ms, timeout / 2))};
+}
+
+void FaultInjector::StopNode(Node node) {
+  if (!plan_.options.is_routed || DrawBool(random_, 0.5)) return cluster_.CrashNode(node);
+  ++simulation_.counters()["killed_processes"];
+  cluster_.KillProcess(node);
 }
 
 Fault FaultInjector::DescribeNodeFailure(Node node, std::function<void()> undo) const {

@@ -43,9 +43,18 @@ Options DrawOptions(Random& random, bool has_single_faults) {
   return options;
 }
 
+void DrawRoutedOptions(Random& random, SeedPlan& plan) {
+  Options& options = plan.options;
+  options.is_routed = true;
+  options.router_worker_count = 1;
+  options.uses_xdp = DrawBool(random, 0.75);
+  if (DrawBool(random, 0.1)) options.fast_path_session_capacity = 16;
+  if (!plan.has_single_faults && DrawBool(random, 0.2)) options.kernel_queue_length = 8;
+}
+
 }  // namespace
 
-SeedPlan DrawSeedPlan(uint64_t seed) {
+SeedPlan DrawSeedPlan(uint64_t seed, bool is_routed) {
   Random random(seed);
   SeedPlan plan;
   plan.has_single_faults = DrawBool(random, 0.3);
@@ -62,6 +71,7 @@ SeedPlan DrawSeedPlan(uint64_t seed) {
   if (!plan.expires_all_sessions) plan.options.shard.slice.nat.timeouts.tcp_established = 1h;
   // Half of the seeds reuse ports as early as possible during their faults.
   if (seed % 2 == 0) plan.options.shard.slice.nat.outage_extension = 0s;
+  if (is_routed) DrawRoutedOptions(random, plan);
   return plan;
 }
 
@@ -70,12 +80,13 @@ std::string ToString(const SeedPlan& plan) {
   const nat::Settings& nat = options.shard.slice.nat;
   return fmt::format(
       "{} {} faults; {} shards with {} workers and {} slices; {} routers with {} workers; {} ports "
-      "per address; session cap {}; TCP timeout {}; clock drift {}",
+      "per address; session cap {}; TCP timeout {}; clock drift {}{}",
       plan.fault_count, plan.has_single_faults ? "single" : "overlapping", options.shard_count,
       options.shard_worker_count, options.slices_per_shard, options.router_count,
       options.router_worker_count, nat.last_port - nat.first_port + 1,
       plan.session_cap ? std::to_string(*plan.session_cap) : "none",
-      FormatDuration(nat.timeouts.tcp_established), options.max_clock_drift);
+      FormatDuration(nat.timeouts.tcp_established), options.max_clock_drift,
+      options.is_routed ? fmt::format("; routed, XDP {}", options.uses_xdp ? "on" : "off") : "");
 }
 
 }  // namespace shardnat::sim

@@ -1,0 +1,88 @@
+#include "sim/shard_kernel.h"
+
+#include "wire/records.h"
+
+namespace shardnat::sim {
+namespace {
+
+using fastpath::Counter;
+
+fastpath::Config MakeTableConfig(const Options& options, Node shard, Incarnation incarnation) {
+  return {.shard = shard.ToShardId(),
+          .incarnation = incarnation,
+          .worker_count = static_cast<uint32_t>(options.shard_worker_count),
+          .session_capacity = options.fast_path_session_capacity,
+          .vm_capacity = 256,
+          .slice_capacity = 1024,
+          .tunnel_mtu = options.shard.slice.nat.tunnel_mtu,
+          .max_packet_age = options.shard.link.max_packet_age};
+}
+
+}  // namespace
+
+ShardKernel::ShardKernel(const Options& options, Incarnation incarnation, Random random,
+                         std::span<const std::unique_ptr<Worker>> workers, Network& network,
+                         PacketSink& uplink)
+    : first_worker_(*workers.front()),
+      network_(network),
+      uplink_(uplink),
+      tables_(fastpath::TableSet::Allocate(
+          MakeTableConfig(options, first_worker_.node(), incarnation), random, arena_)) {
+  for (const auto& worker : workers) {
+    queues_.emplace_back(*worker, options.kernel_queue_length,
+                         std::bind_front(&PassRecords, std::ref(*worker)));
+  }
+}
+
+bool ShardKernel::TakeDatagram(Endpoint source, Endpoint destination, Network::Buffer& datagram) {
+  const Time now = first_worker_.ReadClock();
+  const fastpath::Verdict verdict = program_.ProcessDatagram(now, datagram);
+  KernelQueue<Record>& queue = queues_.at(verdict.worker_index);
+  if (verdict.has_event && !queue.TryPush({now, verdict.event})) {
+    ++tables_.shard().workers.at(verdict.worker_index).lost_event_count;
+  }
+  const Bytes bytes = datagram;
+  switch (verdict.outcome) {
+    case Counter::kOutboundTranslated:
+      uplink_.WritePacket(bytes.subspan(sizeof(tunnel::AttachedHeader), verdict.packet_size));
+      break;
+    case Counter::kInboundTranslated:
+      SendDelivery(destination.address, verdict,
+                   bytes.subspan(sizeof(tunnel::HopHeader), verdict.packet_size));
+      break;
+    case Counter::kProbeAnswered:
+      network_.SendDatagram(first_worker_.node(), destination, source,
+                            bytes.first(sizeof(tunnel::Probe)));
+      break;
+    case Counter::kPassedToWorker:
+      if (queue.TryPush({now, std::move(datagram)})) break;
+      CountOutcome(tables_.GetTable<fastpath::CpuEntry>().front(), Counter::kWorkerQueueFull);
+      break;
+    default:
+      break;
+  }
+  return verdict.outcome != Counter::kPassedToKernel;
+}
+
+void ShardKernel::SendDelivery(Ipv4Address source, const fastpath::Verdict& verdict, Bytes packet) {
+  const Bytes header = wire::EncodeRecord(verdict.delivery);
+  Network::Buffer datagram(header.begin(), header.end());
+  datagram.insert(datagram.end(), packet.begin(), packet.end());
+  network_.SendDatagram(first_worker_.node(), {source, verdict.source_port},
+                        verdict.delivery.attachment.GetHostEndpoint(), datagram);
+}
+
+void ShardKernel::PassRecords(Worker& worker, Time now, std::span<const Record> records) {
+  auto& core = dynamic_cast<shard::ShardWorker&>(*worker.core());
+  core.ReceiveFromFastPath(now, [&](Time, shard::RoutedPath& path) {
+    for (const Record& record : records) {
+      if (const auto* event = std::get_if<fastpath::SegmentEvent>(&record.body)) {
+        path.HandleEvent(*event);
+      } else {
+        path.HandleDatagram(now, record.arrival_time, std::get<Network::Buffer>(record.body));
+      }
+    }
+  });
+}
+
+}  // namespace shardnat::sim

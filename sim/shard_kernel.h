@@ -1,0 +1,42 @@
+#pragma once
+
+#include <memory>
+#include <variant>
+
+#include "shard/shard_worker.h"
+#include "sim/kernel.h"
+#include "sim/options.h"
+
+namespace shardnat::sim {
+
+// The tables of one run of a routed shard, and the XDP program that translates from them.
+class ShardKernel final : public Kernel {
+ public:
+  // `workers` are the shard's. The references must outlive the kernel.
+  ShardKernel(const Options& options, Incarnation incarnation, Random random,
+              std::span<const std::unique_ptr<Worker>> workers, Network& network,
+              PacketSink& uplink);
+
+  shard::RoutedServices GetServices() const { return {tables_, &uplink_}; }
+  bool TakeDatagram(Endpoint source, Endpoint destination, Network::Buffer& datagram) override;
+
+ private:
+  struct Record {
+    Time arrival_time;
+    std::variant<Network::Buffer, fastpath::SegmentEvent> body;
+  };
+
+  static void PassRecords(Worker& worker, Time now, std::span<const Record> records);
+  void SendDelivery(Ipv4Address source, const fastpath::Verdict& verdict, Bytes packet);
+
+  const Worker& first_worker_;  // All workers have the machine's clock.
+  Network& network_;
+  PacketSink& uplink_;
+  nat::Arena arena_;
+  const fastpath::TableSet tables_;
+  // It shares the counters of worker 0, which is safe on one thread.
+  fastpath::NativeFastPath program_{tables_, 0};
+  std::deque<KernelQueue<Record>> queues_;  // By worker index.
+};
+
+}  // namespace shardnat::sim
