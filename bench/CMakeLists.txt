@@ -1,2 +1,3 @@
 add_subdirectory(generator)
 add_subdirectory(spinner)
+add_subdirectory(switch)

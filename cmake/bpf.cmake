@@ -18,6 +18,7 @@ function(shardnat_add_bpf_program library function)
     COMMAND "${BPF_COMPILER}" -target bpf -mcpu=v3 -std=c++20 -O2 -g -Wall -Wextra -Werror
             -fno-exceptions -fno-rtti -fno-strict-aliasing -mllvm -inline-threshold=100000
             -D__x86_64__ -D_GNU_SOURCE -nostdlibinc ${system_directories} "-I${PROJECT_SOURCE_DIR}/src"
+            "-I${PROJECT_SOURCE_DIR}"
             "-ffile-prefix-map=${PROJECT_SOURCE_DIR}/=" -MD -MF "${object}.d" -c "${source}" -o
             "${object}"
     COMMAND "${BPF_OBJCOPY}" --strip-debug --remove-section=.linker-options "${object}"
@@ -26,7 +27,8 @@ function(shardnat_add_bpf_program library function)
 
   # Never built. It gives clang-tidy a compile command for the source.
   add_library(${library}_program OBJECT EXCLUDE_FROM_ALL "${source}")
-  target_include_directories(${library}_program PRIVATE "${PROJECT_SOURCE_DIR}/src")
+  target_include_directories(${library}_program PRIVATE "${PROJECT_SOURCE_DIR}/src"
+                                                        "${PROJECT_SOURCE_DIR}")
 
   set(wrapper "${CMAKE_CURRENT_BINARY_DIR}/program.cc")
   add_custom_command(

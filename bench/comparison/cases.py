@@ -13,6 +13,7 @@ from .cpu_meter import CpuMeter
 from .generator import Load
 from .overhead import measure_overhead
 from .rate_search import Rig, find_max_rate, find_saturation_rate, measure_rate
+from .routed_gateway import start_routed_tier_rig
 from .shardnat_gateway import Cluster, ClusterOptions, start_shard_rig, start_tier_rig
 from .testbed import Testbed, open_testbed
 
@@ -84,7 +85,8 @@ def _start_shards_for_churn(testbed: Testbed, options: ClusterOptions) -> Rig:
 def _list_setups(options: ClusterOptions) -> dict[str, Setup]:
     """Returns shardnat's side of each case of the peer suite."""
     start_shards = partial(_start_shards, options=options)
-    start_tier = partial(start_tier_rig, options=options, flow_count=FLOW_COUNT)
+    start_tier = partial(start_routed_tier_rig if options.is_routed else start_tier_rig,
+                         options=options, flow_count=FLOW_COUNT)
     start_churn = partial(_start_shards_for_churn, options=options)
     return {"shard_small": (start_shards, SMALL_PACKETS, 4_000_000),
             "shard_large": (start_shards, LARGE_PACKETS, 800_000),

@@ -36,7 +36,8 @@ class Measurement:
 
     @property
     def is_within_limits(self) -> bool:
-        return (self.trial.loss_fraction < MAX_LOSS_FRACTION
+        # Replayed packets can arrive twice, which makes the loss negative.
+        return (abs(self.trial.loss_fraction) < MAX_LOSS_FRACTION
                 and self.trial.p99_delay_ms < MAX_P99_DELAY_MS
                 and self.rate >= MIN_DELIVERED_FRACTION * self.offered_rate)
 

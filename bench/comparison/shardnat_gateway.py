@@ -17,7 +17,6 @@ from .testbed import BINARY_DIRECTORY, Namespace, Testbed, connect_namespaces, w
 SHARDNAT = BINARY_DIRECTORY / "shardnat"
 PORT = 7000
 ROUTER_ADDRESS = addresses.GATEWAY_ADDRESSES["inside"]
-ETCD_URL = f"http://{ROUTER_ADDRESS}:2379"
 UPLINK_SETTINGS = ["uplink.device=uplink"]
 XDP_SETTINGS = ["xdp.underlay.interface=inside", "xdp.uplink.interface=outside",
                 f"xdp.underlay.gateway={addresses.NEIGHBOR_ADDRESSES['inside']}",
@@ -33,13 +32,19 @@ class ClusterOptions:
     has_flow_log: bool = True
     settings: list[str] = field(default_factory=list)  # KEY=VALUE for every node.
 
+    @property
+    def is_routed(self) -> bool:
+        return "data_path=routed" in self.settings
 
-def _get_shard_address(index: int) -> str:
+
+def get_shard_address(index: int) -> str:
     return f"10.0.0.{index + 1}"
 
 
 class Cluster:
     """Each node has its own namespace, and a veth pair to every other."""
+
+    router_address = ROUTER_ADDRESS
 
     def __init__(self, testbed: Testbed, options: ClusterOptions,
                  has_switches: bool = False) -> None:
@@ -49,31 +54,35 @@ class Cluster:
         self.router = testbed.add_namespace("router-0")
         self.shards = {f"shard-{index}": testbed.add_namespace(f"shard-{index}")
                        for index in range(options.shard_count)}
-        numbered_shards = list(enumerate(self.shards.values()))
         self.switches: list[Namespace] = []
-        for index, shard in numbered_shards:
-            if has_switches:
-                self.switches.append(self._connect_through_switch(index, shard))
-            else:
-                connect_namespaces(self.router, ROUTER_ADDRESS, shard, _get_shard_address(index),
-                                   f"shard-{index}", options.shard_worker_count)
-        for (index, shard), (other_index, other) in itertools.combinations(numbered_shards, 2):
-            connect_namespaces(shard, _get_shard_address(index), other,
-                               _get_shard_address(other_index), f"log-{index}-{other_index}")
+        self._connect_nodes(has_switches)
+        self._etcd_url = f"http://{self.router_address}:2379"
 
         key_file = testbed.directory / "cluster.key"
         key_file.touch(mode=0o600)
         key_file.write_text(f"v1:{secrets.token_hex(32)}\n")
         (testbed.directory / "operator.toml").write_text(
-            f"cluster_key_file = '{key_file}'\netcd.endpoints = ['{ETCD_URL}']\n" + "".join(
+            f"cluster_key_file = '{key_file}'\netcd.endpoints = ['{self._etcd_url}']\n" + "".join(
                 f"[[nodes]]\nid = '{name}'\nadmin = '{testbed.directory / name}.socket'\n"
                 for name in ["router-0", *self.shards]))
         self.fabric_settings = [f"key_file={key_file}"]
 
+    def _connect_nodes(self, has_switches: bool) -> None:
+        numbered_shards = list(enumerate(self.shards.values()))
+        for index, shard in numbered_shards:
+            if has_switches:
+                self.switches.append(self._connect_through_switch(index, shard))
+            else:
+                connect_namespaces(self.router, ROUTER_ADDRESS, shard, get_shard_address(index),
+                                   f"shard-{index}", self.options.shard_worker_count)
+        for (index, shard), (other_index, other) in itertools.combinations(numbered_shards, 2):
+            connect_namespaces(shard, get_shard_address(index), other,
+                               get_shard_address(other_index), f"log-{index}-{other_index}")
+
     def _connect_through_switch(self, index: int, shard: Namespace) -> Namespace:
         switch = self._testbed.add_namespace(f"switch-{index}")
         switch.set_sysctls({"net.ipv4.ip_forward": 1})
-        switch_address, shard_address = f"10.0.1.{index + 1}", _get_shard_address(index)
+        switch_address, shard_address = f"10.0.1.{index + 1}", get_shard_address(index)
         connect_namespaces(self.router, ROUTER_ADDRESS, switch, switch_address, f"switch-{index}")
         connect_namespaces(switch, switch_address, shard, shard_address, f"shard-{index}",
                            self.options.shard_worker_count)
@@ -86,15 +95,16 @@ class Cluster:
         """Starts a worker on each CPU, or one unpinned for none, and waits for health."""
         self.fabric_settings.append(
             f"routers=[{{id = 'router-0', workers = {len(router_cpus) or 1}, "
-            f"endpoint = '{ROUTER_ADDRESS}:{PORT}'}}]")
+            f"endpoint = '{self.router_address}:{PORT}'}}]")
         self._testbed.start_process("etcd", self.router, [
             "etcd", "--data-dir", self._testbed.directory / "etcd",
-            "--listen-client-urls", ETCD_URL, "--advertise-client-urls", ETCD_URL])
+            "--listen-client-urls", self._etcd_url, "--advertise-client-urls", self._etcd_url])
         self.start_node("router-0", self.router, router_cpus, router_settings)
         prefixes = addresses.PUBLIC_PREFIX.subnets(new_prefix=self.options.prefix_length)
         for index, (name, namespace) in enumerate(self.shards.items()):
-            settings = [f"listen={_get_shard_address(index)}:{PORT}", f"prefix={next(prefixes)}",
-                        f"workers={len(shard_cpus[index]) or 1}", f"etcd.endpoints={ETCD_URL}"]
+            settings = [f"listen={get_shard_address(index)}:{PORT}", f"prefix={next(prefixes)}",
+                        f"workers={len(shard_cpus[index]) or 1}",
+                        f"etcd.endpoints={self._etcd_url}"]
             if self.options.has_flow_log:
                 settings.append(f"flow_log.directory={self._testbed.directory / name}")
             self.start_node(name, namespace, shard_cpus[index], settings)

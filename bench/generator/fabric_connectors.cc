@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/status.h"
 #include "host/host_agent.h"
+#include "host/routed_agent.h"
 #include "io/udp_socket.h"
 #include "os/clock.h"
 #include "upstream/upstream_peer.h"
@@ -32,22 +33,29 @@ class CoreConnector : public Connector,
   void WritePacket(Bytes packet) override { DeliverPacket({}, packet); }
 
  protected:
-  std::unique_ptr<host::HostAgent> MakeAgent(const Fabric& fabric, uint32_t host_index,
-                                             DatagramSender& sender,
-                                             const wire::LinkSettings& link = {}) {
+  std::unique_ptr<host::Agent> MakeAgent(const Fabric& fabric, uint32_t host_index,
+                                         DatagramSender& sender,
+                                         const wire::LinkSettings& link = {}) {
     host::HostConfig config = {
         .id = static_cast<HostId>(host_index),
         .routers = fabric.routers,
         .host_keys = wire::DeriveNodeKeys(fabric.cluster_keys, wire::PeerKind::kHost, host_index)};
     config.link = link;
-    auto agent = std::make_unique<host::HostAgent>(config, Random::CreateFromEntropy(), sender,
-                                                   *this, *this);
+    const Endpoint listen{GetHostAddress(host_index), kHostPort};
+    std::unique_ptr<host::Agent> agent;
+    if (fabric.is_routed) {
+      agent = std::make_unique<host::RoutedAgent>(
+          config, host::HostEnvironment{listen}, Random::CreateFromEntropy(), sender, *this, *this);
+    } else {
+      agent = std::make_unique<host::HostAgent>(config, Random::CreateFromEntropy(), sender, *this,
+                                                *this);
+    }
     for (uint32_t index = host_index * kVmsPerHost; GetHostIndex(index) == host_index; ++index) {
       const wire::Attachment attachment = {
           GetVmId(index), static_cast<TenantId>(1 + index / kVmsPerHost % kTenantCount),
           GetVmAddress(index), config.id};
       SHARDNAT_CHECK(
-          agent->AttachVm(wire::SignAttachment(fabric.cluster_keys[0], attachment)).ok());
+          agent->AttachVm(tunnel::IssueToken(fabric.cluster_keys[0], attachment, listen)).ok());
     }
     return agent;
   }
@@ -93,7 +101,7 @@ class WireHostsConnector final : public CoreConnector {
 
     xdp::Port* output = nullptr;
     Endpoint endpoint;
-    std::unique_ptr<host::HostAgent> agent;
+    std::unique_ptr<host::Agent> agent;
     Time poll_time;
   };
 
@@ -165,7 +173,7 @@ class HostConnector final : public SocketConnector {
  private:
   NodeCore& GetCore() override { return *agent_; }
 
-  std::unique_ptr<host::HostAgent> agent_;
+  std::unique_ptr<host::Agent> agent_;
 };
 
 class UpstreamConnector final : public SocketConnector {

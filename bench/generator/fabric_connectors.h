@@ -15,6 +15,7 @@ namespace shardnat::bench {
 struct Fabric {
   std::vector<wire::RouterAddress> routers;
   wire::KeyRing cluster_keys;
+  bool is_routed = false;
 };
 
 // The hosts of `lane`, each with its own address on the wire. Every packet leaves in its own

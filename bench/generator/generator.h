@@ -12,6 +12,7 @@ namespace shardnat::bench {
 enum class Attachment : uint8_t {
   kVxlan,    // A Linux gateway: VXLAN inside and plain IP outside.
   kWire,     // shardnat: many hosts inside and plain IP outside.
+  kRouted,   // The same on the routed data path.
   kSockets,  // shardnat: one host and one upstream peer per lane.
 };
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "packet/packet_view.h"
+
 namespace shardnat::bench {
 namespace {
 
@@ -115,6 +117,11 @@ void TrafficSource::SendProbe(Time now, const FlowState& state, Step step, size_
 }
 
 void TrafficSource::ReceivePacket(Time now, Ipv4Address vm_address, Bytes packet) {
+  // After a takeover the gateway sends keepalives, which may stay unanswered.
+  if (side_ == Side::kInside && packet.size() == kTcpHeadersSize &&
+      packet::ParsePacket(packet).tcp_flags == packet::tcp::kAck) {
+    return;
+  }
   const std::optional<Probe> probe = ParseProbe(packet, now);
   if (!probe) {
     ++result_.wrong_packet_count;
