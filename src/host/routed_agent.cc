@@ -40,15 +40,13 @@ RoutedAgent::RoutedAgent(const HostConfig& config, const HostEnvironment& enviro
       max_packet_age_(config.link.max_packet_age),
       tunnel_mtu_(config.link.underlay_mtu - tunnel::kMaxOverhead),
       random_(std::move(random)),
-      flow_hash_seed_(random_.DrawBelow(UINT64_MAX)),
+      flow_hash_seed_(random_()),
       vm_sink_(vm_sink),
       attachments_(config, environment.listen, events),
-      paths_(sender),
+      paths_(config, random_.Fork(), sender),
       maps_(config.map_delay),
       slices_(maps_, config.flow_cache_capacity),
-      stall_detector_(max_packet_age_) {
-  paths_.SetRouters(config.routers);
-}
+      stall_detector_(max_packet_age_) {}
 
 absl::Status RoutedAgent::AttachVm(const tunnel::AttachmentToken& token) {
   next_hello_time_ = Time::min();
@@ -108,7 +106,7 @@ void RoutedAgent::SendPacket(Time now, AttachedVm& vm, const PacketView& packet,
     header.stamp.message_type = MessageType::kRepeatedSyn;
   }
   split([&](Bytes part) {
-    paths_.SendDatagram(flow_hash, Type::kOutbound, header, keys.tunnel_key, part);
+    paths_.SendDatagram(now, flow_hash, Type::kOutbound, header, keys.tunnel_key, part);
     counters_.Add(HostCounter::kPacketsToRouters);
   });
 }
@@ -138,8 +136,7 @@ void RoutedAgent::SendMessage(Time now, const AttachedVm* vm, MessageType type, 
   std::ranges::copy(message, body.begin() + sizeof(Ipv4Address));
   AttachedHeader header = MakeHeader(now, *vm->keys);
   header.stamp.message_type = type;
-  paths_.SendDatagram(random_.DrawBelow(UINT64_MAX), Type::kHostMessage, header,
-                      vm->keys->tunnel_key, body);
+  paths_.SendDatagram(now, random_(), Type::kHostMessage, header, vm->keys->tunnel_key, body);
 }
 
 void RoutedAgent::SendHellos(Time now) {
@@ -159,6 +156,9 @@ void RoutedAgent::SendHellos(Time now) {
   if (const AttachedVm* vm = attachments_.FindNextVmWithKeys(last_periodic_vm_)) {
     last_periodic_vm_ = vm->token.vm;
     SendMessage(now, vm, MessageType::kHello);
+    if (!paths_.HasProbeKey() && vm->keys) paths_.SetProbeKey(*vm->keys);
+  } else {
+    paths_.ClearProbeKeys();
   }
 }
 
@@ -169,6 +169,11 @@ void RoutedAgent::Receive(Time now, std::span<const Datagram> datagrams) {
 
 void RoutedAgent::ReceiveDatagram(Time now, Bytes datagram) {
   const auto header = tunnel::ReadHeader<AttachedHeader>(datagram);
+  if (header && header->hop.type == Type::kEcho) {
+    const auto echo = tunnel::ReadHeader<tunnel::Probe>(datagram);
+    if (!echo || !paths_.HandleEcho(now, *echo)) drops_.Add(Drop::kAuthenticationFailed);
+    return;
+  }
   if (!header || (header->hop.type != Type::kDelivery && header->hop.type != Type::kShardMessage)) {
     return drops_.Add(Drop::kMalformedDatagram);
   }
@@ -206,6 +211,7 @@ void RoutedAgent::HandleMessage(const AttachedVm& vm, const AttachedHeader& head
   const MessageType type = header.stamp.message_type;
   if (type == MessageType::kAccepted || type == MessageType::kSuperseded) {
     attachments_.RecordVerdict(header.attachment, type == MessageType::kAccepted);
+    if (vm.state == AttachmentState::kAccepted && vm.keys) paths_.SetProbeKey(*vm.keys);
   } else if (type == MessageType::kMapChunk) {
     maps_.HandleChunk(message);
   } else if (type == MessageType::kRedirect && message.size() == wire::RedirectHeader::kWireSize) {
@@ -225,9 +231,9 @@ Time RoutedAgent::Poll(Time now, InputState input_state) {
     SendMessage(now, attachments_.FindNextVmWithKeys(last_periodic_vm_), MessageType::kMapRequest,
                 AsBytes(*request));
   }
-  paths_.Flush();
+  const Time probe_time = paths_.Poll(now);
   if (stall_detector_.RecordPoll(now, input_state)) return now;
-  return std::min({next_hello_time_, maps_.GetDeadline(), now + max_packet_age_ / 4});
+  return std::min({probe_time, next_hello_time_, maps_.GetDeadline(), now + max_packet_age_ / 4});
 }
 
 HostStatus RoutedAgent::GetStatus() const {
@@ -235,7 +241,8 @@ HostStatus RoutedAgent::GetStatus() const {
   HostStatus status{
       .is_ready = maps_.map() != nullptr || attachments_.FindNextVmWithKeys({}) == nullptr,
       .map_version = maps_.GetVersion(),
-      .cached_flow_count = slices_.GetCachedFlowCount()};
+      .cached_flow_count = slices_.GetCachedFlowCount(),
+      .links = paths_.GetStatus()};
   for (const auto& [id, vm] : attachments_.vms()) {
     status.vms.push_back({vm.token, vm.state});
     status.is_ready &=

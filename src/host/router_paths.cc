@@ -3,23 +3,177 @@
 #include <algorithm>
 
 #include "base/mix_bits.h"
+#include "tunnel/host_probe_key.h"
 
 namespace shardnat::host {
+namespace {
 
-void RouterPaths::SetRouters(std::span<const wire::RouterAddress> routers) {
-  routers_.assign(routers.begin(), routers.end());
+using tunnel::Buffer;
+using tunnel::HopHeader;
+using wire::LinkCounter;
+
+// Probes grow as hosts x routers, so they are much slower than a router's.
+constexpr Duration kProbeInterval = 20ms;
+constexpr Duration kIdleProbeInterval = 250ms;
+constexpr int kMissCount = 4;
+// Only for the status, which also has to show the silence of all routers.
+constexpr Duration kMaxReportedSilence = kMissCount * kIdleProbeInterval;
+
+}  // namespace
+
+RouterPaths::RouterPaths(const HostConfig& config, Random random, DatagramSender& sender)
+    : path_(tunnel::GetHostPath(config.id)),
+      max_packet_age_(config.link.max_packet_age),
+      max_copy_byte_count_(config.link.replay_ring_bytes),
+      sender_(sender),
+      monitor_({kProbeInterval, kIdleProbeInterval, kMissCount, max_packet_age_}, std::move(random),
+               *this) {
+  SetRouters(config.routers);
 }
 
-void RouterPaths::SendDatagram(uint64_t flow_hash, tunnel::Type type,
-                               const tunnel::AttachedHeader& header, const tunnel::MacKey& key,
+void RouterPaths::SetRouters(std::span<const wire::RouterAddress> routers) {
+  for (auto& [id, router] : routers_) router.is_listed = false;
+  for (const wire::RouterAddress& address : routers) {
+    Router& router = routers_[ToNumber(address.id)];
+    router.endpoint = GetWorkerEndpoint(address.endpoint, 0, SocketIndex::kSecondary);
+    router.is_listed = true;
+  }
+}
+
+void RouterPaths::SetProbeKey(const tunnel::AttachmentKeys& keys) {
+  if (path_ == tunnel::kNoPath || (probe_keys_[0] && probe_keys_[0]->key == keys.probe_key)) return;
+  probe_keys_[1] = std::exchange(probe_keys_[0], ProbeKey{keys.id.key_id, keys.probe_key});
+}
+
+RouterPaths::Router& RouterPaths::SelectRouter(uint64_t flow_hash) {
+  // Rendezvous hashing: a change of one router moves no flow between the others.
+  return std::ranges::max_element(routers_, {},
+                                  [flow_hash](const auto& entry) {
+                                    return std::tuple(entry.second.is_listed, entry.second.is_up,
+                                                      MixBits(flow_hash + entry.first));
+                                  })
+      ->second;
+}
+
+void RouterPaths::SendDatagram(Time now, uint64_t flow_hash, tunnel::Type type,
+                               tunnel::AttachedHeader header, const tunnel::MacKey& key,
                                Bytes body) {
-  const auto router = std::ranges::max_element(routers_, {}, [&](const wire::RouterAddress& entry) {
-    return MixBits(flow_hash + ToNumber(entry.id));
+  Router& router = SelectRouter(flow_hash);
+  // The agent repeats its messages itself.
+  const bool keeps_copy = router.is_up && type == tunnel::Type::kOutbound;
+  if (keeps_copy) {
+    header.hop.path = path_;
+    header.hop.round = router.round;
+    ++router.GetDatagramCount(router.round);
+  }
+  batch_.AddDatagram(router.endpoint, SocketIndex::kPrimary, [&](Buffer& buffer) {
+    const size_t offset = buffer.size();
+    tunnel::AppendAttachedDatagram(type, header, key, body, buffer);
+    if (!keeps_copy) return;
+    counters_.Add(
+        LinkCounter::kReplayRingOverflows,
+        router.copies.AddCopy({now, flow_hash, router.round}, Bytes(buffer).subspan(offset),
+                              max_copy_byte_count_ / routers_.size()));
   });
-  batch_.AddDatagram(GetWorkerEndpoint(router->endpoint, 0, SocketIndex::kSecondary),
-                     SocketIndex::kPrimary, [&](tunnel::Buffer& buffer) {
-                       tunnel::AppendAttachedDatagram(type, header, key, body, buffer);
-                     });
+  counters_.Add(LinkCounter::kDatagramsSent);
+}
+
+bool RouterPaths::HandleEcho(Time now, const tunnel::Probe& echo) {
+  const bool is_authentic = std::ranges::any_of(probe_keys_, [&](const auto& key) {
+    return key && key->id == echo.key_id && tunnel::IsAuthentic(echo, key->key);
+  });
+  if (!is_authentic) return false;
+  now_ = now;
+  // Each router's rounds start at a random number, so the round names the router. The source
+  // address would not be authenticated.
+  const auto max_round_lag = static_cast<tunnel::Round>(max_packet_age_ / kProbeInterval) + 1;
+  for (auto& [id, router] : routers_) {
+    if (!router.is_monitored || router.round - 1 - echo.round > max_round_lag) continue;
+    router.last_echo_time = now;
+    monitor_.HandleEcho(now, id, echo);
+  }
+  return true;
+}
+
+Time RouterPaths::Poll(Time now) {
+  now_ = now;
+  for (auto& [id, router] : routers_) {
+    if (router.is_listed && probe_keys_[0] && !std::exchange(router.is_monitored, true)) {
+      monitor_.AddNextHop(now, id);
+    } else if (!router.is_listed && router.is_monitored) {
+      router.is_up = false;
+      monitor_.RemoveNextHop(id);
+    }
+  }
+  std::erase_if(routers_, [](const auto& entry) { return !entry.second.is_listed; });
+  const Time deadline = monitor_.Poll(now);
+  for (auto& [id, router] : routers_) {
+    if (router.is_monitored)
+      router.copies.DiscardCopiesBefore(monitor_.GetOldestUnconfirmedTime(id));
+  }
+  batch_.Flush(sender_);
+  return deadline;
+}
+
+wire::LinkSetStatus RouterPaths::GetStatus() const {
+  wire::LinkSetStatus status;
+  counters_.AddTo(status.counters);
+  // Routers answer only the hosts whose id fits their table, and only probes that have a key.
+  const bool expects_echoes =
+      probe_keys_[0] && std::ranges::any_of(routers_, [](const auto& entry) {
+        return entry.second.last_echo_time != Time::min();
+      });
+  if (!expects_echoes) return status;
+  for (const auto& [id, router] : routers_) {
+    const bool is_up = router.is_up && router.last_echo_time > now_ - kMaxReportedSilence;
+    status.links.push_back({wire::MakePeerId(static_cast<RouterId>(id), 0), router.endpoint,
+                            is_up ? wire::LinkState::kUp : wire::LinkState::kDown});
+  }
+  return status;
+}
+
+void RouterPaths::StartRound(NextHopId next_hop, tunnel::Round round) {
+  Router& router = routers_.at(next_hop);
+  router.round = round;
+  router.GetDatagramCount(round) = 0;
+}
+
+uint16_t RouterPaths::CountDatagrams(NextHopId next_hop, tunnel::Round round) {
+  return routers_.at(next_hop).GetDatagramCount(round);
+}
+
+void RouterPaths::SendProbe(NextHopId next_hop, tunnel::Round round) {
+  const std::optional<ProbeKey>& key = probe_keys_[0];
+  if (!key) return;
+  batch_.AddDatagram(routers_.at(next_hop).endpoint, SocketIndex::kPrimary, [&](Buffer& buffer) {
+    tunnel::AppendProbe(path_, round, key->id, key->key, buffer);
+  });
+}
+
+void RouterPaths::HandleStateChange(NextHopId next_hop) {
+  Router& router = routers_.at(next_hop);
+  router.is_up = monitor_.IsUp(next_hop);
+  if (!router.is_up) counters_.Add(LinkCounter::kLinkFailures);
+}
+
+void RouterPaths::ReplayDatagrams(const tunnel::NextHopMonitor::Replay& replay) {
+  const Router& router = routers_.at(replay.next_hop);
+  // A live router has dropped a part of the round, most likely from overload. A copy of the whole
+  // round would add to that.
+  if (router.is_up) return;
+  router.copies.VisitRound(replay.round, [&](const CopyStore::Header& copy, Bytes datagram) {
+    const Duration age = now_ - copy.send_time;
+    if (age > max_packet_age_) return;
+    const HopHeader hop{.flags = HopHeader::kCopyFlag,
+                        .slice = LoadUnaligned<HopHeader>(datagram.data()).slice,
+                        .age_us = static_cast<uint32_t>(age / 1us)};
+    batch_.AddDatagram(SelectRouter(copy.flow_hash).endpoint, SocketIndex::kPrimary,
+                       [&](Buffer& buffer) {
+                         buffer.insert(buffer.end(), datagram.begin(), datagram.end());
+                         StoreUnaligned(&buffer[buffer.size() - datagram.size()], hop);
+                       });
+    counters_.Add(LinkCounter::kFramesReplayed);
+  });
 }
 
 }  // namespace shardnat::host

@@ -1,31 +1,82 @@
 #pragma once
 
+#include <array>
+#include <map>
 #include <span>
-#include <vector>
 
+#include "host/agent.h"
+#include "host/copy_store.h"
 #include "tunnel/datagram_batch.h"
-#include "wire/peer.h"
+#include "tunnel/next_hop_monitor.h"
 
 namespace shardnat::host {
 
-// Sends a host's datagrams through its routers.
-class RouterPaths {
+// Sends a host's datagrams through its routers. It probes them, avoids one that has failed, and
+// sends that one's unconfirmed packets again through the others. If none is up it uses them all.
+class RouterPaths final : private tunnel::NextHopMonitor::Delegate {
  public:
-  // `sender` must outlive the object.
-  explicit RouterPaths(DatagramSender& sender) : sender_(sender) {}
+  // `config` must be valid, and `sender` must outlive the object.
+  RouterPaths(const HostConfig& config, Random random, DatagramSender& sender);
 
   // `routers` is not empty.
   void SetRouters(std::span<const wire::RouterAddress> routers);
+  // Any attachment has a probe key. Routers are sure to know only that of an accepted one.
+  bool HasProbeKey() const { return probe_keys_[0].has_value(); }
+  void SetProbeKey(const tunnel::AttachmentKeys& keys);
+  void ClearProbeKeys() { probe_keys_ = {}; }
 
   // Datagrams with one `flow_hash` take one router. See tunnel::AppendAttachedDatagram().
-  void SendDatagram(uint64_t flow_hash, tunnel::Type type, const tunnel::AttachedHeader& header,
+  void SendDatagram(Time now, uint64_t flow_hash, tunnel::Type type, tunnel::AttachedHeader header,
                     const tunnel::MacKey& key, Bytes body);
-  void Flush() { batch_.Flush(sender_); }
+  // Returns whether the untrusted `echo` is authentic.
+  bool HandleEcho(Time now, const tunnel::Probe& echo);
+  // Sends all output. Returns the time of the next call.
+  Time Poll(Time now);
+
+  wire::LinkSetStatus GetStatus() const;
 
  private:
+  using NextHopId = tunnel::NextHopMonitor::NextHopId;
+
+  struct Router {
+    Endpoint endpoint;
+    bool is_listed = true;  // Otherwise it is being removed.
+    bool is_monitored = false;
+    bool is_up = false;
+    Time last_echo_time = Time::min();
+    tunnel::Round round = 0;
+    std::array<uint16_t, 4> datagram_counts{};  // Of the last rounds, by their low bits.
+    CopyStore copies;
+
+    uint16_t& GetDatagramCount(tunnel::Round recent_round) {
+      return datagram_counts[recent_round % datagram_counts.size()];
+    }
+  };
+
+  struct ProbeKey {
+    tunnel::KeyId id{};
+    tunnel::MacKey key;
+  };
+
+  Router& SelectRouter(uint64_t flow_hash);
+
+  void StartRound(NextHopId next_hop, tunnel::Round round) override;
+  uint16_t CountDatagrams(NextHopId next_hop, tunnel::Round round) override;
+  void SendProbe(NextHopId next_hop, tunnel::Round round) override;
+  void HandleStateChange(NextHopId next_hop) override;
+  void ReplayDatagrams(const tunnel::NextHopMonitor::Replay& replay) override;
+
+  const tunnel::PathIndex path_;
+  const Duration max_packet_age_;
+  const size_t max_copy_byte_count_;  // For all routers together.
   DatagramSender& sender_;
-  std::vector<wire::RouterAddress> routers_;
+  tunnel::NextHopMonitor monitor_;
+  std::map<NextHopId, Router> routers_;
+  // The current key, and the one before it for the echoes that are under way.
+  std::array<std::optional<ProbeKey>, 2> probe_keys_;
   tunnel::DatagramBatch batch_;
+  Time now_ = Time::min();  // Of the latest call that has a time.
+  Counters<wire::LinkCounter> counters_;
 };
 
 }  // namespace shardnat::host

@@ -1,28 +1,31 @@
 #include "server/send_clock.h"
 
-#include <string>
+#include <algorithm>
+#include <sstream>
 
-#include "base/number.h"
 #include "base/status.h"
 #include "os/file.h"
 
 namespace shardnat::server {
 
 SendClock::SendClock(std::filesystem::path path, Time now, Duration unix_time)
-    : path_(std::move(path)) {
-  const absl::StatusOr<std::string> text = os::ReadFile(path_);
-  const std::chrono::seconds saved_time(text.ok() ? ParseNumber<uint32_t>(*text).value_or(0) : 0);
-  // The last run's clock passed `saved_time` by less than the margin. The margin is added only if
-  // the calendar is behind, so that the clock does not otherwise depend on the file.
-  const Duration start_time = unix_time >= saved_time ? unix_time : saved_time + 2 * kSaveInterval;
-  offset_ = start_time - now.time_since_epoch();
+    : path_(std::move(path)), offset_(unix_time - now.time_since_epoch()) {
+  std::istringstream text(os::ReadFile(path_).value_or(""));
+  int64_t offset_ns = 0;
+  int64_t save_time_ns = 0;
+  if (!(text >> offset_ns >> save_time_ns)) return;
+  // A lower `now` means a reboot. Until then the clock ran for less than the margin after the save.
+  const Duration regression = Time(Duration(save_time_ns)) - now;
+  const Duration correction = regression > 0s ? regression + 2 * kSaveInterval : 0s;
+  offset_ = std::max(offset_, Duration(offset_ns) + correction);
 }
 
 absl::Status SendClock::SaveIfDue(Time now) {
   if (path_.empty() || now < next_save_time_) return absl::OkStatus();
   next_save_time_ = now + kSaveInterval;
   RETURN_IF_ERROR(os::CreateDirectories(path_.parent_path()));
-  return os::WriteFileAtomically(path_, std::to_string((now.time_since_epoch() + offset_) / 1s));
+  return os::WriteFileAtomically(
+      path_, fmt::format("{} {}\n", offset_.count(), now.time_since_epoch().count()));
 }
 
 }  // namespace shardnat::server

@@ -177,14 +177,10 @@ bool NextHopMonitor::HasUnconfirmedDatagrams(NextHopId id, const NextHop& next_h
          delegate_.CountDatagrams(id, next_hop.current_round) != 0;
 }
 
-Time NextHopMonitor::GetOldestUnconfirmedTime() const {
-  Time time = kNever;
-  for (const auto& [id, next_hop] : next_hops_) {
-    const auto round = std::ranges::find_if(next_hop.rounds, &EndedRound::MayBeReplayed);
-    time = std::min(time,
-                    round != next_hop.rounds.end() ? round->start_time : next_hop.round_start_time);
-  }
-  return time;
+Time NextHopMonitor::GetOldestUnconfirmedTime(NextHopId id) const {
+  const NextHop& next_hop = next_hops_.at(id);
+  const auto round = std::ranges::find_if(next_hop.rounds, &EndedRound::MayBeReplayed);
+  return round != next_hop.rounds.end() ? round->start_time : next_hop.round_start_time;
 }
 
 }  // namespace shardnat::tunnel

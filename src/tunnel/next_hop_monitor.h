@@ -68,8 +68,8 @@ class NextHopMonitor {
   // after an echo.
   Time Poll(Time now);
   bool IsIdle() const { return is_idle_; }
-  // No earlier datagram will be replayed.
-  Time GetOldestUnconfirmedTime() const;
+  // No earlier datagram to `id` will be replayed.
+  Time GetOldestUnconfirmedTime(NextHopId id) const;
 
  private:
   struct EndedRound {

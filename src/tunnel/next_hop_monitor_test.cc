@@ -156,7 +156,7 @@ TEST_F(NextHopMonitorTest, HealthyPathMakesNoDuplicateAndIdlesAgain) {
   probe_count_ = 0;
   RunFor(1s);
   EXPECT_EQ(probe_count_, 20);
-  EXPECT_GT(monitor_.GetOldestUnconfirmedTime(), now_ - 101ms);
+  EXPECT_GT(monitor_.GetOldestUnconfirmedTime(0), now_ - 101ms);
 }
 
 TEST_F(NextHopMonitorTest, FailureAtAnyPhaseLosesNothingAndDelaysUnder9Ms) {

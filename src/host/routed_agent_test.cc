@@ -1,0 +1,472 @@
+#include "host/routed_agent.h"
+
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "fastpath/native_fast_path.h"
+#include "fastpath/shard_writer.h"
+#include "fastpath/testing/test_worker.h"
+#include "placement/maglev.h"
+#include "placement/testing/maps.h"
+#include "tunnel/host_probe_key.h"
+#include "tunnel/keys.h"
+#include "tunnel/round_counters.h"
+#include "wire/records.h"
+
+namespace shardnat::host {
+namespace {
+
+using fastpath::Counter;
+using fastpath::TestFlow;
+using packet::PacketBuffer;
+using packet::Protocol;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using tunnel::AttachedHeader;
+using tunnel::Buffer;
+using tunnel::MessageType;
+using tunnel::Type;
+
+constexpr wire::Key kClusterKey{1};  // That of fastpath::GetTestKey().
+constexpr wire::Key kNewClusterKey{2};
+constexpr HostId kHost{5};
+
+// An agent between the shard's real fast path and stand-ins for two routers and a shard's worker.
+class RoutedAgentTest : public testing::Test, DatagramSender, EventSink, VmPacketSink {
+ protected:
+  struct Router {
+    bool is_alive = true;
+    tunnel::RoundCounters counters{};
+    std::vector<Buffer> packets;  // The kOutbound datagrams that it has forwarded.
+  };
+
+  RoutedAgentTest() {
+    for (uint32_t index = 0; index < routers_.size(); ++index) {
+      config_.routers.push_back({static_cast<RouterId>(index), {{index}, 7000}});
+    }
+    worker_.AddSession(flow_);
+    SetMap(*placement::CreateFirstMap(placement::MakeSlices(1), {}));
+    StartAgent();
+  }
+
+  void StartAgent() {
+    agent_.emplace(config_, environment_, Random(1), static_cast<DatagramSender&>(*this),
+                   static_cast<EventSink&>(*this), static_cast<VmPacketSink&>(*this));
+    Attach(IssueToken(flow_));
+  }
+  void Attach(const tunnel::AttachmentToken& token) {
+    ASSERT_TRUE(agent_->AttachVm(token).ok());
+    RunFor(20ms);
+  }
+  tunnel::AttachmentToken IssueToken(const TestFlow& flow, const wire::Key& key = kClusterKey,
+                                     HostId host = kHost) const {
+    return tunnel::IssueToken(key,
+                              {flow.attachment.vm, flow.attachment.tenant,
+                               flow.binding.inside_address, host, flow.attachment.move_counter},
+                              flow.attachment.GetHostEndpoint());
+  }
+  void SetMap(const placement::MapPointer& map) {
+    map_ = map;
+    map_server_.SetMap(map);
+  }
+
+  void RunFor(Duration duration) {
+    for (const Time end = now_ + duration; now_ < end; now_ += 1ms) {
+      for (Buffer& datagram : std::exchange(replies_, {})) Deliver(std::move(datagram));
+      agent_->Poll(now_, InputState::kDrained);
+    }
+  }
+  void Deliver(Buffer datagram) { agent_->Receive(now_, {{Datagram{.bytes = datagram}}}); }
+  void SendFromVm(const PacketBuffer& packet, int count = 1) {
+    agent_->ReceiveFromVm(now_, flow_.attachment.vm, std::vector<Bytes>(count, packet));
+    agent_->Poll(now_, InputState::kDrained);
+  }
+  PacketBuffer BuildPacketFromPort(uint16_t port, Protocol protocol = Protocol::kUdp) const {
+    return packet::BuildPacket({.protocol = protocol,
+                                .source = {flow_.binding.inside_address, port},
+                                .destination = flow_.binding.GetRemoteEndpoint(),
+                                .tcp_flags = packet::tcp::kSyn});
+  }
+  std::vector<Buffer> TakePackets() {
+    std::vector<Buffer> packets;
+    for (Router& router : routers_) {
+      for (Buffer& datagram : std::exchange(router.packets, {})) packets.push_back(datagram);
+    }
+    return packets;
+  }
+  std::vector<Counter> TranslatePackets() {
+    std::vector<Counter> outcomes;
+    for (Buffer& datagram : TakePackets()) {
+      outcomes.push_back(shard_.ProcessDatagram(now_, datagram).outcome);
+    }
+    return outcomes;
+  }
+  // What the fast path sends for a reply of `flow_`.
+  Buffer MakeDelivery() {
+    Buffer inbound = flow_.EncapsulateInbound(flow_.BuildInboundPacket({.payload = "reply"}));
+    const fastpath::Verdict verdict = shard_.ProcessDatagram(now_, inbound);
+    EXPECT_EQ(verdict.outcome, Counter::kInboundTranslated);
+    const Bytes header = wire::EncodeRecord(verdict.delivery);
+    Buffer delivery(header.begin(), header.end());
+    delivery.insert(delivery.end(), inbound.begin() + sizeof(tunnel::HopHeader), inbound.end());
+    return delivery;
+  }
+  bool IsDelivered(const Buffer& delivery) {
+    vm_packets_.clear();
+    Deliver(delivery);
+    return !vm_packets_.empty();
+  }
+  void SendShardMessage(const tunnel::AttachmentId& id, MessageType type, Bytes message = {}) {
+    const AttachedHeader header{.attachment = id,
+                                .stamp = {tunnel::ToCoarseTime(fastpath::ToNanoseconds(now_)),
+                                          map_->version(),
+                                          {},
+                                          type,
+                                          ShardId{1}}};
+    const tunnel::MacKey key = tunnel::DeriveAttachmentKey(
+        tunnel::FindClusterKey(cluster_keys_, id.key_id)->attachment_key, id,
+        flow_.binding.inside_address);
+    tunnel::AppendAttachedDatagram(Type::kShardMessage, header, key, message,
+                                   replies_.emplace_back());
+  }
+  uint64_t GetDropCount(const std::string& reason) { return agent_->GetStatus().drops.at(reason); }
+  AttachmentState GetState() { return agent_->GetStatus().vms.at(0).state; }
+
+  Time now_{1000s};
+  const TestFlow flow_{2, Protocol::kTcp};
+  Random random_{1};
+  nat::Arena arena_;
+  const fastpath::TableSet tables_ = fastpath::TableSet::Allocate(
+      {.session_capacity = 100, .vm_capacity = 100, .slice_capacity = 8}, random_, arena_);
+  fastpath::TestWorker worker_{tables_, 0};
+  fastpath::NativeFastPath shard_{tables_, 0};
+  const std::vector<tunnel::ClusterKey> cluster_keys_ =
+      *tunnel::DeriveClusterKeys({kClusterKey, kNewClusterKey});
+  placement::MapPointer map_;
+  placement::MapServer map_server_;
+  MessageType hello_answer_ = MessageType::kAccepted;
+  std::array<Router, 2> routers_;
+  std::vector<Buffer> replies_;
+  size_t train_count_ = 0;
+  std::vector<PacketBuffer> vm_packets_;
+  std::string last_event_;
+  HostConfig config_{.id = kHost,
+                     .host_keys = wire::DeriveNodeKeys({kClusterKey, kNewClusterKey},
+                                                       wire::PeerKind::kHost, ToNumber(kHost))};
+  HostEnvironment environment_{flow_.attachment.GetHostEndpoint()};
+  std::optional<RoutedAgent> agent_;
+
+ private:
+  void Send(std::span<const DatagramTrain> trains) override {
+    for (const DatagramTrain& train : trains) {
+      ++train_count_;
+      EXPECT_EQ(train.destination.port, 7001);
+      Router& router = routers_.at(train.destination.address.value);
+      for (Bytes rest = train.bytes; router.is_alive && !rest.empty();) {
+        const Bytes datagram = rest.first(std::min<size_t>(rest.size(), train.segment_size));
+        rest = rest.subspan(datagram.size());
+        HandleDatagram(router, datagram);
+      }
+    }
+  }
+  void HandleDatagram(Router& router, Bytes datagram) {
+    const AttachedHeader header = tunnel::ReadHeader<AttachedHeader>(datagram).value();
+    if (header.hop.type == Type::kProbe) {
+      AnswerProbe(router, tunnel::ReadHeader<tunnel::Probe>(datagram).value());
+    } else if (header.hop.type == Type::kOutbound) {
+      if (header.hop.path != tunnel::kNoPath) router.counters.CountDatagram(header.hop, false);
+      router.packets.emplace_back(datagram.begin(), datagram.end());
+    } else if (header.stamp.message_type == MessageType::kHello) {
+      SendShardMessage(header.attachment, hello_answer_);
+    } else {
+      map_server_.HandleRequest(
+          datagram.subspan(sizeof(header) + sizeof(Ipv4Address)),
+          [&](Bytes chunk) { SendShardMessage(header.attachment, MessageType::kMapChunk, chunk); });
+    }
+  }
+  void AnswerProbe(const Router& router, tunnel::Probe probe) {
+    const tunnel::MacKey key = tunnel::DeriveHostProbeKey(
+        tunnel::FindClusterKey(cluster_keys_, probe.key_id)->probe_key, probe.path);
+    ASSERT_TRUE(tunnel::IsAuthentic(probe, key));
+    router.counters.AddToReports(probe.round, probe.rounds);
+    Buffer& echo = replies_.emplace_back(sizeof(probe));
+    StoreUnaligned(echo.data(), probe);
+    tunnel::SignAsEcho(key, echo.data());
+  }
+  void ReportEvent(Event event) override { last_event_ = event.message; }
+  void WritePacket(VmId /*vm*/, Bytes packet) override {
+    vm_packets_.emplace_back(packet.begin(), packet.end());
+  }
+};
+
+TEST_F(RoutedAgentTest, FastPathTranslatesBothDirections) {
+  EXPECT_TRUE(agent_->GetStatus().is_ready);
+  SendFromVm(flow_.BuildOutboundPacket());
+  EXPECT_THAT(TranslatePackets(), ElementsAre(Counter::kOutboundTranslated));
+  ASSERT_TRUE(IsDelivered(MakeDelivery()));
+  EXPECT_EQ(packet::ParsePacket(vm_packets_[0]).flow_destination,
+            flow_.binding.GetInsideEndpoint());
+}
+
+TEST_F(RoutedAgentTest, LargePacketLeavesAsOneTrainOfAuthenticSegments) {
+  const PacketBuffer large = flow_.BuildOutboundPacket({.payload = std::string(13'000, 'x')});
+  train_count_ = 0;
+  EXPECT_FALSE(
+      agent_->TryReceiveLargeFromVm(now_, flow_.attachment.vm, {packet::ParsePacket(large), 1361}));
+  EXPECT_TRUE(
+      agent_->TryReceiveLargeFromVm(now_, flow_.attachment.vm, {packet::ParsePacket(large), 1360}));
+  agent_->Poll(now_, InputState::kDrained);
+  EXPECT_EQ(train_count_, 1);
+  EXPECT_EQ(TranslatePackets(), std::vector(10, Counter::kOutboundTranslated));
+}
+
+TEST_F(RoutedAgentTest, OversizePacketIsFragmentedOrRefused) {
+  const std::string payload(1400, 'x');
+  SendFromVm(flow_.BuildOutboundPacket({.payload = payload, .dont_fragment = false}));
+  EXPECT_EQ(TranslatePackets(), std::vector(2, Counter::kPassedToWorker));
+  SendFromVm(flow_.BuildOutboundPacket({.payload = payload}));
+  EXPECT_TRUE(TakePackets().empty());
+  EXPECT_EQ(packet::ParsePacket(vm_packets_.at(0)).kind, packet::PacketKind::kIcmpError);
+}
+
+TEST_F(RoutedAgentTest, DropsSpoofedSourceAndMarksRepeatedSyn) {
+  SendFromVm(flow_.BuildInboundPacket());
+  EXPECT_EQ(GetDropCount("spoofed_source"), 1);
+  SendFromVm(BuildPacketFromPort(1, Protocol::kTcp), 2);
+  std::vector<MessageType> types;
+  for (const Buffer& datagram : TakePackets()) {
+    types.push_back(LoadUnaligned<AttachedHeader>(datagram.data()).stamp.message_type);
+  }
+  EXPECT_THAT(types, ElementsAre(MessageType::kPacket, MessageType::kRepeatedSyn));
+}
+
+TEST_F(RoutedAgentTest, HostCannotSendForAnotherHostsVm) {
+  const TestFlow other(3, Protocol::kTcp);
+  worker_.AddSession(other);
+  // With the other host's token, as commands print it.
+  tunnel::AttachmentToken token = IssueToken(other, kClusterKey, HostId{6});
+  EXPECT_THAT(agent_->AttachVm(token).ToString(), HasSubstr("is for host-6"));
+  token.host = kHost;
+  EXPECT_FALSE(tunnel::UnwrapKeys(token, config_.host_keys));
+  // With the key of its own VM, under either attachment or a mixture.
+  const tunnel::AttachmentKeys own =
+      tunnel::UnwrapKeys(IssueToken(flow_), config_.host_keys).value();
+  tunnel::AttachmentId mixture = own.id;
+  mixture.vm = other.attachment.vm;
+  mixture.tenant = other.attachment.tenant;
+  const TestFlow neighbor(9, Protocol::kTcp);  // Another address of the same tenant.
+  for (const auto& [id, flow] :
+       {std::pair(other.attachment, &other), {mixture, &other}, {own.id, &neighbor}}) {
+    Buffer datagram;
+    tunnel::AppendAttachedDatagram(Type::kOutbound, {.hop = {.slice = {}}, .attachment = id},
+                                   own.tunnel_key, flow->BuildOutboundPacket(), datagram);
+    EXPECT_EQ(shard_.ProcessDatagram(now_, datagram).outcome, Counter::kUnauthenticDatagram);
+  }
+}
+
+TEST_F(RoutedAgentTest, ChangedTruncatedOrReflectedDatagramIsNotDelivered) {
+  const Buffer delivery = MakeDelivery();
+  for (size_t index = 0; index < delivery.size(); ++index) {
+    EXPECT_FALSE(IsDelivered({delivery.begin(), delivery.begin() + index})) << index;
+    if (index < sizeof(tunnel::HopHeader) || index >= sizeof(AttachedHeader) + 40) continue;
+    Buffer changed = delivery;
+    changed[index] ^= 1;
+    EXPECT_FALSE(IsDelivered(changed)) << index;
+  }
+  SendFromVm(flow_.BuildOutboundPacket());
+  Buffer reflected = TakePackets().at(0);
+  reflected[offsetof(tunnel::HopHeader, type)] = ToNumber(Type::kDelivery);
+  EXPECT_FALSE(IsDelivered(reflected));
+  Buffer misaddressed;
+  tunnel::AppendAttachedDatagram(Type::kDelivery, LoadUnaligned<AttachedHeader>(delivery.data()),
+                                 flow_.GetLocation().key, flow_.BuildInboundPacket(), misaddressed);
+  EXPECT_FALSE(IsDelivered(misaddressed));
+  EXPECT_TRUE(IsDelivered(delivery));
+}
+
+TEST_F(RoutedAgentTest, CapturedDeliveryExpiresWhetherTheShardSendsIdlesOrReboots) {
+  const Buffer late = MakeDelivery();
+  RunFor(500ms);
+  const Buffer captured = MakeDelivery();
+  EXPECT_TRUE(IsDelivered(captured));
+  EXPECT_TRUE(IsDelivered(late));
+  RunFor(600ms);
+  EXPECT_FALSE(IsDelivered(late));
+  RunFor(400ms);
+  EXPECT_FALSE(IsDelivered(captured));
+
+  ++tables_.shard().settings.incarnation_low_bits;
+  const Time host_time = std::exchange(now_, Time(1s));
+  const Buffer after_reboot = MakeDelivery();
+  now_ = host_time;
+  EXPECT_TRUE(IsDelivered(after_reboot));
+  EXPECT_FALSE(IsDelivered(captured));
+}
+
+TEST_F(RoutedAgentTest, InputThatWaitedThroughALongStallIsDropped) {
+  const Buffer delivery = MakeDelivery();
+  now_ += 2s;
+  EXPECT_FALSE(IsDelivered(delivery));
+  SendFromVm(flow_.BuildOutboundPacket());
+  EXPECT_EQ(GetDropCount("stale_device_packet"), 1);
+  RunFor(1ms);
+  SendFromVm(flow_.BuildOutboundPacket());
+  EXPECT_THAT(TranslatePackets(), ElementsAre(Counter::kOutboundTranslated));
+}
+
+TEST_F(RoutedAgentTest, SendClockContinuesAfterAReboot) {
+  SendFromVm(flow_.BuildOutboundPacket());
+  EXPECT_THAT(TranslatePackets(), ElementsAre(Counter::kOutboundTranslated));
+  for (const auto& [offset, outcome] :
+       {std::pair(0s, Counter::kStaleDatagram), {1000s, Counter::kOutboundTranslated}}) {
+    now_ = Time(1s);
+    replies_.clear();
+    environment_.send_clock_offset = offset;
+    StartAgent();
+    SendFromVm(flow_.BuildOutboundPacket());
+    EXPECT_THAT(TranslatePackets(), ElementsAre(outcome));
+  }
+}
+
+TEST_F(RoutedAgentTest, PreviousKeyIsAcceptedUntilItIsRemoved) {
+  Attach(IssueToken(flow_, kNewClusterKey));
+  EXPECT_EQ(GetState(), AttachmentState::kAccepted);
+  EXPECT_TRUE(IsDelivered(MakeDelivery()));
+  SendFromVm(flow_.BuildOutboundPacket());
+  EXPECT_EQ(LoadUnaligned<AttachedHeader>(TakePackets().at(0).data()).attachment.key_id,
+            cluster_keys_[1].id);
+  agent_->SetKeys({config_.host_keys[1]});
+  EXPECT_FALSE(IsDelivered(MakeDelivery()));
+  EXPECT_EQ(GetState(), AttachmentState::kAccepted);
+}
+
+TEST_F(RoutedAgentTest, UnusableTokenNeedsARefreshAndNamesTheCause) {
+  const wire::Attachment attachment = IssueToken(flow_);
+  for (const auto& [token, cause] :
+       {std::pair(tunnel::AttachmentToken{attachment}, "has no tunnel key"),
+        {IssueToken(flow_, wire::Key{3}), "not in key_file"},
+        {tunnel::IssueToken(kClusterKey, attachment, {{1}, 1}), "is for 0.0.0.1:1"}}) {
+    Attach(token);
+    EXPECT_EQ(GetState(), AttachmentState::kNeedsRefresh);
+    EXPECT_FALSE(agent_->GetStatus().is_ready);
+    EXPECT_THAT(last_event_, testing::AllOf(HasSubstr(cause), HasSubstr("shardnat vm refresh")));
+    SendFromVm(flow_.BuildOutboundPacket());
+    EXPECT_TRUE(TakePackets().empty());
+  }
+  Attach(IssueToken(flow_));
+  EXPECT_EQ(GetState(), AttachmentState::kAccepted);
+}
+
+TEST_F(RoutedAgentTest, SupersededAttachmentStaysRejected) {
+  hello_answer_ = MessageType::kSuperseded;
+  RunFor(1100ms);
+  SendShardMessage(flow_.attachment, MessageType::kAccepted);
+  RunFor(1ms);
+  EXPECT_EQ(GetState(), AttachmentState::kRejected);
+  SendFromVm(flow_.BuildOutboundPacket());
+  EXPECT_TRUE(TakePackets().empty());
+}
+
+TEST_F(RoutedAgentTest, IdleHostFollowsTheMapAndRedirects) {
+  SetMap(*placement::CreateNextMap(*map_, placement::MakeSlices(2)));
+  RunFor(1100ms);
+  EXPECT_EQ(agent_->GetStatus().map_version, 2);
+  const fastpath::Binding& binding = flow_.binding;
+  const wire::RedirectHeader redirect{flow_.attachment.vm, binding.remote_address,
+                                      binding.inside_port, binding.remote_port,
+                                      SliceId{7},          ToNumber(binding.protocol)};
+  SendShardMessage(flow_.attachment, MessageType::kRedirect,
+                   {reinterpret_cast<const uint8_t*>(&redirect), wire::RedirectHeader::kWireSize});
+  RunFor(1ms);
+  SendFromVm(flow_.BuildOutboundPacket());
+  EXPECT_EQ(LoadUnaligned<AttachedHeader>(TakePackets().at(0).data()).hop.slice, SliceId{7});
+}
+
+TEST_F(RoutedAgentTest, FloodOfFirstPacketsSparesTheVmsOtherFlows) {
+  config_.vm_limits = {.packet_rate = 1000, .first_packet_rate = 100};
+  StartAgent();
+  for (uint16_t port = 1; port <= 300; ++port) {
+    SendFromVm(BuildPacketFromPort(port, port % 2 == 0 ? Protocol::kTcp : Protocol::kUdp));
+  }
+  EXPECT_EQ(TakePackets().size(), 100);
+  SendFromVm(BuildPacketFromPort(1), 400);
+  SendFromVm(flow_.BuildOutboundPacket(), 600);
+  EXPECT_EQ(TakePackets().size(), 900);
+  EXPECT_EQ(GetDropCount("vm_rate_limited"), 300);
+  RunFor(100ms);
+  SendFromVm(flow_.BuildOutboundPacket(), 600);
+  EXPECT_EQ(TakePackets().size(), 100);
+}
+
+TEST_F(RoutedAgentTest, FlowsSpreadOverRoutersAndEachKeepsOne) {
+  for (uint16_t port = 1; port <= 100; ++port) {
+    SendFromVm(BuildPacketFromPort(port));
+    RunFor(10ms);
+    SendFromVm(BuildPacketFromPort(port));
+    EXPECT_EQ(routers_[0].packets.size() % 2, 0);
+  }
+  RunFor(1s);
+  EXPECT_THAT(routers_[0].packets.size(), testing::AllOf(testing::Gt(60), testing::Lt(140)));
+  EXPECT_EQ(TakePackets().size(), 200);
+}
+
+TEST_F(RoutedAgentTest, LossOrRemovalOfARouterLosesNoPacket) {
+  for (const bool is_removed : {false, true}) {
+    for (uint16_t port = 1; port <= 400; ++port) {
+      if (port == 100) routers_[0].is_alive = false;
+      if (port == 130 && is_removed) agent_->SetRouters(std::span(config_.routers).last(1));
+      SendFromVm(BuildPacketFromPort(port));
+      RunFor(1ms);
+    }
+    std::set<uint16_t> ports;
+    const std::vector<Buffer> packets = TakePackets();
+    for (Buffer datagram : packets) {
+      EXPECT_LT(LoadUnaligned<tunnel::HopHeader>(datagram.data()).age_us, 150'000);
+      EXPECT_EQ(shard_.ProcessDatagram(now_, datagram).outcome, Counter::kPassedToWorker);
+      ports.insert(
+          packet::ParsePacket(Bytes(datagram).subspan(sizeof(AttachedHeader))).flow_source.port);
+    }
+    EXPECT_EQ(ports.size(), 400);
+    EXPECT_LE(packets.size(), 420);  // Only the last round before the failure is duplicated.
+    if (is_removed) break;
+    EXPECT_EQ(agent_->GetStatus().links.links.at(0).state, wire::LinkState::kDown);
+    routers_[0].is_alive = true;
+    RunFor(500ms);
+    EXPECT_EQ(agent_->GetStatus().links.links.at(0).state, wire::LinkState::kUp);
+  }
+}
+
+TEST_F(RoutedAgentTest, SendsEvenIfNoRouterHasAnswered) {
+  for (Router& router : routers_) router.is_alive = false;
+  StartAgent();
+  RunFor(2s);
+  EXPECT_EQ(GetState(), AttachmentState::kPending);
+  for (Router& router : routers_) router.is_alive = true;
+  SendFromVm(flow_.BuildOutboundPacket());
+  EXPECT_EQ(TakePackets().size(), 1);
+  RunFor(200ms);
+  EXPECT_TRUE(agent_->GetStatus().is_ready);
+}
+
+TEST(CopyStoreTest, KeepsTheNewestCopiesWithinItsBound) {
+  constexpr size_t kMaxByteCount = 1 << 20;
+  CopyStore store;
+  size_t discarded_count = 0;
+  for (uint32_t index = 0; index < 3000; ++index) {
+    discarded_count += store.AddCopy({Time(index * 1ms), index}, Buffer(1000), kMaxByteCount);
+  }
+  const auto list_hashes = [&] {
+    std::vector<uint64_t> hashes;
+    store.VisitRound(0, [&](const auto& header, Bytes) { hashes.push_back(header.flow_hash); });
+    return hashes;
+  };
+  EXPECT_EQ(list_hashes().front(), discarded_count);
+  EXPECT_EQ(list_hashes().size(), 3000 - discarded_count);
+  EXPECT_THAT(list_hashes().size(), testing::AllOf(testing::Gt(900), testing::Lt(1049)));
+  store.DiscardCopiesBefore(Time(2500ms));
+  EXPECT_THAT(list_hashes().front(), testing::AllOf(testing::Gt(2300), testing::Le(2500)));
+}
+
+}  // namespace
+}  // namespace shardnat::host

@@ -1,0 +1,44 @@
+#include "server/send_clock.h"
+
+#include <gtest/gtest.h>
+
+#include "os/file.h"
+#include "os/testing/temporary_directory.h"
+
+namespace shardnat::server {
+namespace {
+
+constexpr Duration kUnixTime = 1'800'000'000s;
+
+class SendClockTest : public testing::Test {
+ protected:
+  // Returns the first reading of a new run after a reboot.
+  Duration ReadAfterReboot(Duration unix_time) const {
+    return SendClock(path_, Time(5s), unix_time).GetOffset() + 5s;
+  }
+
+  os::TemporaryDirectory directory_;
+  const std::filesystem::path path_ = directory_.GetPath() / "state/clock";
+};
+
+TEST_F(SendClockTest, NeverGoesBackWhateverTheCalendarSays) {
+  SendClock clock(path_, Time(1000s), kUnixTime);
+  ASSERT_TRUE(clock.SaveIfDue(Time(1000s)).ok());
+  ASSERT_TRUE(clock.SaveIfDue(Time(1009s)).ok());
+  for (const Duration error : std::initializer_list<Duration>{0s, -5s, -15s, -24h}) {
+    EXPECT_GE(ReadAfterReboot(kUnixTime + 9s + error), kUnixTime + 9s);
+    // Without a reboot, the clock neither goes back nor gains on the calendar.
+    EXPECT_EQ(SendClock(path_, Time(1009s), kUnixTime + 9s + error).GetOffset(), clock.GetOffset());
+  }
+}
+
+TEST_F(SendClockTest, FollowsTheCalendarWithoutAUsableFile) {
+  EXPECT_EQ(ReadAfterReboot(kUnixTime), kUnixTime);
+  ASSERT_TRUE(SendClock(path_, Time(0s), kUnixTime).SaveIfDue(Time(0s)).ok());
+  EXPECT_EQ(ReadAfterReboot(kUnixTime + 1h), kUnixTime + 1h);
+  ASSERT_TRUE(os::WriteFileAtomically(path_, "damaged").ok());
+  EXPECT_EQ(ReadAfterReboot(kUnixTime), kUnixTime);
+}
+
+}  // namespace
+}  // namespace shardnat::server
