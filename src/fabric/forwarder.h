@@ -84,7 +84,7 @@ class RouteFinder {
 
  private:
   Route GetRoute(SliceId slice) const {
-    return LoadWord<Route>(router_.routes[tunnel::HideValue(ToNumber(slice)) % kSliceIdCount]);
+    return LoadWord<Route>(tunnel::GetElement(router_.routes, ToNumber(slice)));
   }
 
   bool IsAbsent(SliceId slice) const {
@@ -95,8 +95,8 @@ class RouteFinder {
   void SelectFallbackSlice(uint32_t hash) {
     const uint32_t count = tunnel::LoadShared(router_.fallback_slice_count);
     if (count == 0) return;
-    const SliceId slice = tunnel::LoadShared(
-        router_.fallback_slices[tunnel::HideValue(hash % count) % kPrefixCapacity]);
+    const SliceId slice =
+        tunnel::LoadShared(tunnel::GetElement(router_.fallback_slices, hash % count));
     verdict_.route = GetRoute(slice);
     if (verdict_.route.HasNextHop()) verdict_.hop.slice = slice;
   }
@@ -113,7 +113,7 @@ class RouteFinder {
   }
 
   PrefixEntry GetPrefix(uint64_t index) const {
-    return LoadWord<PrefixEntry>(router_.prefixes[tunnel::HideValue(index) % kPrefixCapacity]);
+    return LoadWord<PrefixEntry>(tunnel::GetElement(router_.prefixes, index));
   }
 
   static uint64_t GetFlowKey(const uint8_t* ip_header, const uint8_t* end) {
@@ -146,12 +146,13 @@ class SendRecorder {
   // that is itself a copy is never replayed, so it belongs to no round.
   void RecordDatagram(uint64_t now_ns, Verdict& verdict) {
     if ((verdict.hop.flags & tunnel::HopHeader::kCopyFlag) != 0) return;
-    const uint64_t next_hop = tunnel::HideValue(verdict.route.next_hop) % kMaxNextHopCount;
+    const NextHopIndex next_hop = verdict.route.next_hop;
     verdict.hop.path = router_.settings.path;
-    verdict.hop.round = tunnel::LoadShared(router_.rounds[next_hop]);
-    const uint32_t count = cpu_.sent_counters[next_hop].AddDatagram(verdict.hop.round);
+    verdict.hop.round = tunnel::LoadShared(tunnel::GetElement(router_.rounds, next_hop));
+    const uint32_t count =
+        tunnel::GetElement(cpu_.sent_counters, next_hop).AddDatagram(verdict.hop.round);
     verdict.hop.packet_class = (count + cpu_index_) % tunnel::kPacketClassCount;
-    AppendCopy({now_ns, verdict.hop, verdict.route.next_hop, verdict.body_size});
+    AppendCopy({now_ns, verdict.hop, next_hop, verdict.body_size});
     // The exchange is also a memory barrier: either it sees the flag, or the worker sees `count`.
     if (count == 1) verdict.wakes_worker = __sync_lock_test_and_set(&router_.needs_wakeup, 0) != 0;
   }

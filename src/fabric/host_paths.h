@@ -11,10 +11,11 @@ namespace shardnat::fabric {
 // Confirms to its host a datagram that the router has forwarded, or will forward.
 inline void CountHostDatagram(const RouterEntry& router, CpuEntry& cpu,
                               const tunnel::HopHeader& hop) {
-  const uint64_t path = tunnel::HideValue(ToNumber(hop.path));
+  const uint64_t path = ToNumber(hop.path);
   if (path < kMaxHostPathCount &&
-      tunnel::IsCurrentRound(hop.round, tunnel::LoadShared(router.probed_rounds[path]))) {
-    cpu.host_paths[path].CountDatagram(hop, /*is_left_to_worker=*/false);
+      tunnel::IsCurrentRound(hop.round,
+                             tunnel::LoadShared(tunnel::GetElement(router.probed_rounds, path)))) {
+    tunnel::GetElement(cpu.host_paths, path).CountDatagram(hop, /*is_left_to_worker=*/false);
   }
 }
 
@@ -45,10 +46,10 @@ Outcome AnswerHostProbe(Memory& memory, RouterEntry& router, uint64_t now_ns, ui
       tunnel::ComputeProbeMac(key, datagram)) {
     return Outcome::kUnauthenticProbe;
   }
-  const uint64_t path_index = tunnel::HideValue(ToNumber(path));
+  const uint64_t path_index = ToNumber(path);
   if (path_index >= kMaxHostPathCount) return Outcome::kProbeIgnored;
   const auto round = LoadUnaligned<tunnel::Round>(datagram + offsetof(Probe, round));
-  tunnel::StoreShared(router.probed_rounds[path_index], round);
+  tunnel::StoreShared(tunnel::GetElement(router.probed_rounds, path_index), round);
   if (now_ns >= tunnel::LoadShared(router.readiness_end_ns)) return Outcome::kProbeIgnored;
 
   std::array<tunnel::RoundReport, tunnel::kReportedRoundCount> reports{};
@@ -56,7 +57,7 @@ Outcome AnswerHostProbe(Memory& memory, RouterEntry& router, uint64_t now_ns, ui
   for (uint32_t index = 0; index <= kMaxCpuCount; ++index) {
     const CpuEntry* cpu = memory.GetCpu(index);
     if (cpu == nullptr) break;
-    cpu->host_paths[path_index].AddToReports(round, reports);
+    tunnel::GetElement(cpu->host_paths, path_index).AddToReports(round, reports);
   }
   StoreUnaligned<uint32_t>(datagram + offsetof(Probe, worker_lag_us), 0);
   StoreUnaligned(datagram + offsetof(Probe, rounds), reports);

@@ -111,15 +111,14 @@ class SentCounters {
 // Only its CPU writes it. The last entry is the worker's.
 struct alignas(64) CpuEntry {
   uint64_t chunk_number = 0;  // Of the chunk that gets the next copy. It only increases.
-  std::array<uint64_t, ToNumber(Outcome::kCount)> outcome_counts;
+  std::array<uint64_t, std::bit_ceil(size_t{ToNumber(Outcome::kCount)})> outcome_counts;
   alignas(64) std::array<SentCounters, kMaxNextHopCount> sent_counters;
   std::array<tunnel::RoundCounters, kMaxHostPathCount> host_paths;
 };
 
 inline void CountOutcome(CpuEntry& cpu, Outcome outcome) {
-  const uint64_t index = tunnel::HideValue(ToNumber(outcome));
-  if (index >= cpu.outcome_counts.size()) return;
-  tunnel::StoreShared(cpu.outcome_counts[index], cpu.outcome_counts[index] + 1);
+  uint64_t& count = tunnel::GetElement(cpu.outcome_counts, ToNumber(outcome));
+  tunnel::StoreShared(count, count + 1);
 }
 
 // Precedes the body of a copy, which is all that follows a datagram's HopHeader.
