@@ -8,6 +8,8 @@ namespace {
 constexpr Time kAtOnce = Time::min();
 // Hosts leave a router whose worker has not run for this long. It exceeds the idle probe interval.
 constexpr Duration kWorkerTimeout = 250ms;
+// The XDP program outlives its worker by this long, in which hosts and BGP leave the router.
+constexpr Duration kProgramTimeout = 10s;
 
 }  // namespace
 
@@ -59,6 +61,8 @@ Time Router::Poll(Time now, InputState input_state) {
   if (next_hops_.TakeStateChange() || now >= route_update_time_) UpdateRoutes(now);
   packet_path_.QueueCopies(next_hops_.TakeReplays());
   const Time queue_time = packet_path_.Poll(now);
+  tunnel::StoreShared(tables_.router->forwarding_end_ns,
+                      (now + kProgramTimeout).time_since_epoch().count());
   tunnel::StoreShared(tables_.router->readiness_end_ns,
                       IsReady() ? (now + kWorkerTimeout).time_since_epoch().count() : 0);
   output_.Flush(sender_);

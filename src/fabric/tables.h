@@ -74,8 +74,10 @@ struct alignas(64) RouterEntry {
   // 0 while the router may not have heard every shard yet, so that an unknown slice may exist.
   uint32_t has_all_routes = 0;
   std::array<tunnel::Versioned<ProbeKey>, kMaxKeyCount> probe_keys;
+  // The XDP program passes every frame to the kernel from then on. The worker keeps extending it.
+  alignas(64) uint64_t forwarding_end_ns = 0;
   // Hosts' probes are answered until then. The worker extends it while the router is ready.
-  alignas(64) uint64_t readiness_end_ns = 0;
+  uint64_t readiness_end_ns = 0;
   // Set by the worker while it sends no probes, and cleared by the datagram that wakes it.
   alignas(64) uint64_t needs_wakeup = 0;
   alignas(64) std::array<tunnel::Round, kMaxNextHopCount> rounds;

@@ -13,25 +13,23 @@ constexpr size_t kMaxRecordsPerRead = 256;
 absl::StatusOr<std::unique_ptr<RouterFastPath>> RouterFastPath::Load(
     const config::RouterConfig& config) {
   std::unique_ptr<RouterFastPath> path(new RouterFastPath);
-  const absl::StatusOr<std::string> underlay_name =
-      io::FindInterfaceOfAddress(config.node.listen.address);
-  if (underlay_name.ok()) path->interface_names_.insert(*underlay_name);
-  if (!config.uplink_interface.empty()) path->interface_names_.insert(config.uplink_interface);
   if (config.data_path.uses_xdp) {
-    RETURN_IF_ERROR(underlay_name.status());
-    RETURN_IF_ERROR(path->LoadProgram(config, *underlay_name));
+    RETURN_IF_ERROR(path->LoadProgram(config));
   } else {
     path->tables_ = fabric::TableSet::Allocate(config.fabric, path->arena_);
   }
   return path;
 }
 
-absl::Status RouterFastPath::LoadProgram(const config::RouterConfig& config,
-                                         const std::string& underlay_name) {
+absl::Status RouterFastPath::LoadProgram(const config::RouterConfig& config) {
+  ASSIGN_OR_RETURN(const std::string underlay_name,
+                   io::FindInterfaceOfAddress(config.node.listen.address));
+  interface_names_ = {underlay_name};
   fabric::Listener listener{GetWorkerEndpoint(config.node.listen, 0, SocketIndex::kSecondary)};
   if (!config.uplink_interface.empty() && config.uplink_interface != underlay_name) {
     ASSIGN_OR_RETURN(const auto uplink, io::NetworkInterface::Open(config.uplink_interface));
     ASSIGN_OR_RETURN(listener.uplink_index, uplink.GetIndex());
+    interface_names_.insert(config.uplink_interface);
   }
   ASSIGN_OR_RETURN(kernel_, fabric::KernelForwarder::Load(config.fabric, listener));
   tables_ = kernel_->tables();
@@ -50,7 +48,7 @@ absl::Status RouterFastPath::ConnectWorker(Worker& worker, fabric::Router& core)
 
 absl::Status RouterFastPath::AttachProgram() const {
   for (const std::string& name : interface_names_) {
-    RETURN_IF_ERROR(kernel_ ? kernel_->object().AttachTo(name) : fabric::DetachForwarder(name));
+    RETURN_IF_ERROR(kernel_->object().AttachTo(name));
   }
   return absl::OkStatus();
 }

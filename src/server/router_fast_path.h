@@ -30,10 +30,10 @@ class RouterFastPath {
  private:
   RouterFastPath() = default;
 
-  absl::Status LoadProgram(const config::RouterConfig& config, const std::string& underlay_name);
+  absl::Status LoadProgram(const config::RouterConfig& config);
   InputState ReadQueue(fabric::Router& core) const;
 
-  std::set<std::string> interface_names_;
+  std::set<std::string> interface_names_;  // Those that get the program.
   nat::Arena arena_;
   std::optional<fabric::KernelForwarder> kernel_;
   std::optional<bpf::NextHopTable> next_hops_;

@@ -33,7 +33,10 @@ class FrameProcessor {
 
   // Returns the XDP action.
   int ProcessFrame(CpuEntry& cpu, uint32_t cpu_index) {
-    if (!bpf::IsIpv4(frame_.GetBegin(), frame_.GetEnd())) return XDP_PASS;
+    if (now_ns_ >= tunnel::LoadShared(router_.forwarding_end_ns) ||
+        !bpf::IsIpv4(frame_.GetBegin(), frame_.GetEnd())) {
+      return XDP_PASS;
+    }
     FindRoute();
     int action = verdict_.outcome == Outcome::kPassedToKernel ? XDP_PASS : XDP_DROP;
     if (verdict_.is_probe) {

@@ -1,9 +1,6 @@
 #include "fabric/kernel/kernel_forwarder.h"
 
 #include <bpf/bpf.h>
-#include <bpf/libbpf.h>
-#include <linux/if_link.h>
-#include <net/if.h>
 
 #include "base/status.h"
 #include "os/system_error.h"
@@ -52,24 +49,6 @@ absl::StatusOr<KernelForwarder> KernelForwarder::Load(const Settings& settings,
                                               &worker_index, &queue_descriptor, BPF_ANY),
                           "cannot give the worker's queue to the XDP program"));
   return forwarder;
-}
-
-absl::Status DetachForwarder(const std::string& interface_name) {
-  const int index = static_cast<int>(if_nametoindex(interface_name.c_str()));
-  uint32_t program_id = 0;
-  if (bpf_xdp_query_id(index, XDP_FLAGS_DRV_MODE, &program_id) != 0 || program_id == 0) {
-    return absl::OkStatus();
-  }
-  const os::FileDescriptor program(bpf_prog_get_fd_by_id(program_id));
-  bpf_prog_info info{};
-  uint32_t info_size = sizeof(info);
-  if (bpf_obj_get_info_by_fd(program.Get(), &info, &info_size) != 0 ||
-      std::string_view(info.name) != "shardnat_router") {
-    return absl::OkStatus();
-  }
-  return os::CheckSystemCall(bpf_xdp_detach(index, XDP_FLAGS_DRV_MODE, nullptr),
-                             "cannot remove an earlier router's XDP program from {}",
-                             interface_name);
 }
 
 }  // namespace shardnat::fabric

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <string>
 
 #include "bpf/object.h"
 #include "bpf/worker_queue.h"
@@ -11,7 +10,8 @@
 namespace shardnat::fabric {
 
 // A router's XDP program, with new, empty tables. After this object or its process has ended, the
-// program forwards along the last routes until another program replaces it.
+// program forwards along the last routes until RouterEntry::forwarding_end_ns, and then does
+// nothing.
 class KernelForwarder {
  public:
   // `settings` must be valid.
@@ -31,8 +31,5 @@ class KernelForwarder {
   std::unique_ptr<bpf::WorkerQueue> queue_;
   TableSet tables_;
 };
-
-// Removes a router's program from the interface, and leaves any other program alone.
-absl::Status DetachForwarder(const std::string& interface_name);
 
 }  // namespace shardnat::fabric

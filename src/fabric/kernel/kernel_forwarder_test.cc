@@ -14,6 +14,7 @@
 #include "fabric/copy_reader.h"
 #include "fabric/host_paths.h"
 #include "fabric/native_recorder.h"
+#include "os/clock.h"
 #include "os/scheduling.h"
 #include "os/testing/network_namespace_fixture.h"
 #include "packet/testing/packet_builder.h"
@@ -78,6 +79,7 @@ void FillTables(const TableSet& tables) {
   tables.SetPrefixes(prefixes);
   tables.SetFallbackSlices(std::vector{SliceId{1}, SliceId{2}, SliceId{3}});
   tables.router->has_all_routes = 1;
+  tables.router->forwarding_end_ns = UINT64_MAX;
 }
 
 class KernelForwarderTest : public os::NetworkNamespaceFixture {
@@ -343,6 +345,13 @@ TEST_F(KernelForwarderTest, OtherPortsBelongToTheKernel) {
             XDP_PASS);
 }
 
+TEST_F(KernelForwarderTest, ProgramWithoutAWorkerLeavesAllToTheKernel) {
+  const Buffer frame = BuildTunnelFrame(BuildDatagram({.slice = SliceId{0}}, {}));
+  EXPECT_EQ(RunProgram(frame).action, XDP_TX);
+  kernel_->tables().router->forwarding_end_ns = os::ReadClock().time_since_epoch().count();
+  EXPECT_EQ(RunProgram(frame).action, XDP_PASS);
+}
+
 TEST_F(KernelForwarderTest, UplinkCarriesNoTunnel) {
   LoadProgram({kRouterEndpoint, kLoopbackIndex});
   EXPECT_EQ(RunProgram(BuildTunnelFrame(BuildDatagram({.slice = SliceId{0}}, {}))).action,
@@ -350,18 +359,6 @@ TEST_F(KernelForwarderTest, UplinkCarriesNoTunnel) {
   EXPECT_EQ(kernel_->tables().CountOutcomes(Outcome::kDatagramFromUplink), 1);
   const PacketBuffer reply = packet::BuildPacket({.destination = {kFirstPublicAddress, 80}});
   EXPECT_EQ(RunProgram(BuildFrame(reply)).action, XDP_TX);
-}
-
-TEST_F(KernelForwarderTest, DetachingRemovesTheProgram) {
-  RunCommand("ip link add left type veth peer name right");
-  const auto has_program = [] {
-    return os::RunCommand({.arguments = {"ip", "link", "show", "left"}})->find("xdp") !=
-           std::string::npos;
-  };
-  ASSERT_EQ(kernel_->object().AttachTo("left"), absl::OkStatus());
-  EXPECT_TRUE(has_program());
-  EXPECT_EQ(DetachForwarder("left"), absl::OkStatus());
-  EXPECT_FALSE(has_program());
 }
 
 }  // namespace
