@@ -76,7 +76,8 @@ void HostedSlice::ProcessBatch() {
     for (const wire::Frame& frame : batch_) {
       // A shard that relays a frame here believes that this replica is the owner, and this replica
       // may be about to learn the same.
-      if (owner != nullptr && frame.pass_count == 0) {
+      const bool is_fabric_copy = context_.routed && frame.history.is_replayed;
+      if (owner != nullptr && frame.pass_count == 0 && !is_fabric_copy) {
         RelayFrame(*owner, frame);
       } else {
         HoldFrame(frame);
@@ -163,16 +164,21 @@ Time HostedSlice::ReleaseHeldFrames() {
   const size_t max_count = kReleaseBatchSize + std::exchange(newly_held_count_, 0);
   if (hold_queue_.IsEmpty()) return kNever;
   const Disposition disposition = GetDisposition();
-  if (disposition == Disposition::kHold) {
-    return hold_queue_.PeekOldestFrame().history.first_arrival_time + max_age;
-  }
+  const Time expiry_time = hold_queue_.PeekOldestFrame().history.first_arrival_time + max_age;
+  if (disposition == Disposition::kHold) return expiry_time;
 
   if (disposition == Disposition::kRelay && hold_queue_.PeekOldestFrame().pass_count > 0) {
     const Time relay_time =
         hold_queue_.GetOldestArrival() + context_.config.link.shard_heartbeat.interval / 2;
     if (now < relay_time) return relay_time;
   }
-  std::vector<wire::Frame> frames = hold_queue_.PeekFrames(max_count);
+  // A router replays to the buddy long before the link to a dead owner goes down, and a copy is not
+  // replayed again. So a copy waits until the owner has run after its arrival, or for a takeover.
+  const Time latest_copy_arrival = context_.routed && disposition == Disposition::kRelay
+                                       ? FindRelayLink()->GetPeerActivityTime()
+                                       : kNever;
+  std::vector<wire::Frame> frames = hold_queue_.PeekFrames(max_count, latest_copy_arrival);
+  if (frames.empty()) return expiry_time;
   const size_t released_count = frames.size();
   std::erase_if(frames, drop_if_expired);
   if (disposition == Disposition::kTranslate) {

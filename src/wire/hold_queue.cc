@@ -58,10 +58,14 @@ bool HoldQueue::InsertFrame(EntryList::iterator position, Time arrival, const Fr
   return true;
 }
 
-std::vector<Frame> HoldQueue::PeekFrames(size_t max_count) const {
-  std::vector<Frame> frames(std::min(max_count, entries_.size()));
-  auto entry = entries_.begin();
-  for (Frame& frame : frames) frame = (entry++)->frame;
+std::vector<Frame> HoldQueue::PeekFrames(size_t max_count, Time latest_copy_arrival) const {
+  std::vector<Frame> frames;
+  frames.reserve(std::min(max_count, entries_.size()));
+  for (const Entry& entry : entries_) {
+    if (frames.size() == max_count) break;
+    if (entry.frame.history.is_replayed && entry.arrival > latest_copy_arrival) break;
+    frames.push_back(entry.frame);
+  }
   return frames;
 }
 

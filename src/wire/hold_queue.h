@@ -68,8 +68,9 @@ class HoldQueue {
 
   // A view is valid until its frame is removed. The queue must not be empty.
   Frame PeekOldestFrame() const { return entries_.front().frame; }
-  // Returns views of up to `max_count` of the oldest frames.
-  std::vector<Frame> PeekFrames(size_t max_count) const;
+  // Returns views of up to `max_count` of the oldest frames. They end before the first replayed
+  // frame that arrived after `latest_copy_arrival`.
+  std::vector<Frame> PeekFrames(size_t max_count, Time latest_copy_arrival = kNever) const;
   void RemoveOldestFrames(size_t count);
 
  private:

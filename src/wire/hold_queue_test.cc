@@ -55,6 +55,17 @@ TEST_F(HoldQueueTest, ReturnedFramesPrecedeAppendedOnesAndKeepTheirOrder) {
   EXPECT_EQ(queue_.GetOldestArrival(), kStart);
 }
 
+TEST_F(HoldQueueTest, PeekEndsBeforeARecentCopy) {
+  for (const char label : {'a', 'b', 'c', 'd'}) {
+    Frame frame = MakeFrame(label);
+    frame.history.is_replayed = label == 'a' || label == 'c';
+    ASSERT_TRUE(queue_.AppendFrame(kStart + (label - 'a') * 1ms, frame, kAccount));
+  }
+  EXPECT_EQ(queue_.PeekFrames(4, kStart - 1ms).size(), 0);
+  EXPECT_EQ(queue_.PeekFrames(4, kStart).size(), 2);
+  EXPECT_EQ(queue_.PeekFrames(4, kStart + 2ms).size(), 4);
+}
+
 TEST_F(HoldQueueTest, EachAccountGetsHalfOfTheFreeBytes) {
   EXPECT_NEAR(FillQueue(1), 475, 25);
   EXPECT_FALSE(queue_.ReturnFrame(kStart, MakeFrame('x'), 1));

@@ -59,6 +59,8 @@ class Link {
   // Whether the link is in use, and the peer's packets are lost or arrive stale.
   bool IsLosingPackets() const;
   Time GetLastReceiveTime() const { return last_receive_time_; }
+  // The peer's worker has run at or after this time, however long its bundles were queued.
+  Time GetPeerActivityTime() const { return peer_activity_time_; }
   // Whether the peer has more input than it can read.
   bool IsPeerOverloaded() const { return HasPeerFlag(BundleHeader::kOverloaded); }
   // The approximate size of the frames retained for replay.
@@ -197,6 +199,7 @@ class Link {
   uint8_t signals_ = 0;
   uint8_t peer_flags_ = 0;
   Time last_receive_time_;
+  Time peer_activity_time_ = Time::min();
   std::shared_ptr<ProcessHeartbeat::Target> heartbeat_target_;  // Null if this process has none.
   LinkProgress progress_;
   PeerClock peer_clock_;

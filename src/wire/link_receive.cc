@@ -37,6 +37,7 @@ void Link::ReceiveBundle(const Datagram& datagram, const BundleHeader& header) {
   last_receive_time_ = context_.now;
   if (!std::exchange(hears_peer_, true)) QueueHeartbeat();
   const Time open_time = GetOpenTime(header, ack);
+  peer_activity_time_ = std::max(peer_activity_time_, open_time);
   is_recovery_late_ =
       (is_recovery_late_ || (!is_up_ && has_failed_)) && quality_.IsLate(context_.now - open_time);
   is_last_bundle_stale_ = open_time <= context_.now - context_.config.settings.max_packet_age;
