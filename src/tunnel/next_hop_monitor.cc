@@ -61,7 +61,9 @@ void NextHopMonitor::HandleEcho(Time now, NextHopId id, const Probe& echo) {
   const Time finished_time =
       echo.worker_lag_us == 0 ? kNever : probe_time - std::chrono::microseconds(echo.worker_lag_us);
   for (size_t position = 0; position <= index; ++position) {
-    ResolveRound(now, id, echo, finished_time, next_hop.rounds[position]);
+    EndedRound& round = next_hop.rounds[position];
+    round.borders_outage |= advance > 1 && index - position < advance;
+    ResolveRound(now, id, echo, finished_time, round);
   }
   for (size_t count = 0; count <= index && next_hop.rounds.front().class_mask == 0; ++count) {
     next_hop.rounds.pop_front();
@@ -74,10 +76,13 @@ void NextHopMonitor::ResolveRound(Time now, NextHopId id, const Probe& echo, Tim
   if (round.confirmation_time == kNever) {
     const RoundReport report = age < kReportedRoundCount ? echo.rounds[age] : RoundReport();
     // The network may have duplicated a datagram.
-    if (static_cast<int16_t>(report.datagram_count - round.datagram_count) >= 0) {
+    const bool is_complete =
+        static_cast<int16_t>(report.datagram_count - round.datagram_count) >= 0;
+    const bool is_final = std::cmp_greater_equal(age, settings_.miss_count);
+    if (is_complete || (is_final && !round.borders_outage)) {
       round.confirmation_time = now;
       round.class_mask &= report.worker_class_mask;
-    } else if (std::cmp_greater_equal(age, settings_.miss_count)) {
+    } else if (is_final) {
       ReplayRound(id, round);
     }
   }

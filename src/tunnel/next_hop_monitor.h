@@ -81,6 +81,9 @@ class NextHopMonitor {
     // that the next hop's worker has not finished.
     uint32_t class_mask = ~uint32_t{0};
     Time confirmation_time = kNever;  // When an echo showed that it has arrived in full.
+    // The probe before or after it had no echo. Otherwise a loss is congestion, which a replay of
+    // the whole round would feed.
+    bool borders_outage = false;
 
     bool MayBeReplayed() const { return datagram_count != 0 && class_mask != 0; }
   };

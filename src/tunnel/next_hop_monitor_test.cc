@@ -79,6 +79,7 @@ class NextHopMonitorTest : public testing::Test, private NextHopMonitor::Delegat
   std::vector<Datagram> datagrams_;
   size_t worker_period_ =
       0;  // If not 0, each datagram with an index that it divides needs the worker.
+  size_t loss_period_ = 0;     // Likewise for a datagram that is lost.
   Duration datagram_delay_{};  // More than probes have.
   Duration max_delay_{};
   int probe_count_ = 0;
@@ -95,6 +96,7 @@ class NextHopMonitorTest : public testing::Test, private NextHopMonitor::Delegat
     network_.emplace(now_ + receivers_[id].one_way_delay + datagram_delay_, [=, this] {
       Receiver& receiver = receivers_[id];
       if (!receiver.is_reachable) return;
+      if (!is_copy && loss_period_ != 0 && index % loss_period_ == 0) return;
       Datagram& datagram = datagrams_[index];
       const bool needs_worker = worker_period_ != 0 && index % worker_period_ == 0;
       if (!is_copy) receiver.counters.CountDatagram(datagram.hop, needs_worker);
@@ -202,6 +204,14 @@ TEST_F(NextHopMonitorTest, OutageShorterThanTheTimeoutIsRepaired) {
   ExpectNoLoss(/*max_duplicate_count=*/20);
   EXPECT_EQ(state_change_count_, 0);
   EXPECT_LT(max_delay_, 9ms);
+}
+
+TEST_F(NextHopMonitorTest, LossBetweenAnsweredProbesIsLeftToTheEndpoints) {
+  loss_period_ = 25;
+  RunFor(100ms, /*is_sending=*/true);
+  RunFor(50ms);
+  EXPECT_EQ(CountDatagramsFinished(0), datagrams_.size() / loss_period_);
+  EXPECT_EQ(CountDatagramsFinished(2), 0);
 }
 
 TEST_F(NextHopMonitorTest, ProbesThatOvertakeDatagramsCauseNoReplay) {
