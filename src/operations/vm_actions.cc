@@ -232,9 +232,16 @@ absl::StatusOr<size_t> RefreshAttachments(OperatorClient& client, VmRecorder& re
                                     ToNumber(vm.attachment.vm));
     }
     ASSIGN_OR_RETURN(const Endpoint endpoint, FetchHostEndpoint(client, vm.attachment.host));
-    const tunnel::AttachmentToken token = tunnel::IssueToken(keys.back(), vm.attachment, endpoint);
+    const store::VmRecord* record = FindVmRecord(records, vm.attachment.vm);
+    wire::Attachment attachment = vm.attachment;
+    // A new endpoint is a move, which a captured datagram from the old one must not undo. The
+    // counter must not reach that of a later attachment to another host.
+    if (vm.attachment.keys && vm.attachment.keys->host_endpoint != endpoint &&
+        (record == nullptr || record->move_counter <= attachment.move_counter)) {
+      ++attachment.move_counter;
+    }
+    const tunnel::AttachmentToken token = tunnel::IssueToken(keys.back(), attachment, endpoint);
     RETURN_IF_ERROR(SendAttachment(client, token, vm.device));
-    const store::VmRecord* record = FindVmRecord(records, token.vm);
     store::VmRecord expected_record = MakeVmRecord(token);
     if (record != nullptr) expected_record.write_time_us = record->write_time_us;
     if (record == nullptr || *record != expected_record) recorder.RecordAttachment(token);

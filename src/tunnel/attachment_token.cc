@@ -87,7 +87,7 @@ std::optional<AttachmentKeys> UnwrapKeys(const AttachmentToken& token,
 }
 
 std::string FormatToken(const AttachmentToken& token) {
-  const std::string text = wire::FormatAttachment(token);
+  std::string text = wire::FormatAttachment(token);
   if (!token.keys) return text;
   return fmt::format("v2{}:{}:{}:{}", text.substr(text.find(':')),
                      ToString(token.keys->host_endpoint), ToNumber(token.keys->key_id),

@@ -34,6 +34,25 @@ def test_attachments_without_tunnel_keys_work_after_a_refresh(cluster, traffic):
     traffic.audit_flows(flows)
 
 
+def test_changed_listen_port_is_a_move_after_a_refresh(cluster, traffic):
+    def read_move_counters():
+        text = (cluster.state_directory / "nodes/host-0/host-0-vms.toml").read_text()
+        return [int(token.split(":")[5]) for token in re.findall(r"v2:[\w.:]+", text)]
+
+    flows = traffic.open_flows(40)
+    old_counters = read_move_counters()
+    cluster.stop_node("host-0")
+    path = cluster.state_directory / "nodes/host-0/config.toml"
+    path.write_text(re.sub(r"(?m)^(listen = .[\d.]+):\d+", r"\1:7900", path.read_text(), count=1))
+    cluster.start_node("host-0")
+    wait_until(lambda: ("host-0", "needs_refresh") in list_vm_states(cluster),
+               "host-0 lists its VMs")
+
+    cluster.run("vm", "refresh")
+    assert read_move_counters() == [counter + 1 for counter in old_counters] != []
+    traffic.audit_flows(flows)
+
+
 def test_key_rotation_loses_no_packet_and_idle_flows_follow_a_move(cluster, traffic):
     idle_flows = traffic.open_flows(60)
     busy_flows = traffic.open_flows(40, interval_s=0.01)
