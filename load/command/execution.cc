@@ -4,8 +4,10 @@
 
 #include <future>
 
+#include "absl/cleanup/cleanup.h"
 #include "absl/time/clock.h"
 #include "base/status.h"
+#include "load/command/vm_records.h"
 #include "load/faults/event_runner.h"
 #include "load/faults/injector.h"
 #include "load/faults/status_sampler.h"
@@ -168,6 +170,15 @@ absl::StatusOr<Execution> ExecuteWorkload(const Workload& workload, Deployment& 
   ASSIGN_OR_RETURN(const std::unique_ptr<TrafficDriver> traffic,
                    TrafficDriver::Create(workload, options.seed, deployment.GetFabric(),
                                          options.share, prefixes));
+  std::vector<tunnel::AttachmentToken> attachments;
+  if (deployment.GetFabric().is_routed) {
+    ASSIGN_OR_RETURN(attachments, traffic->ListAttachments());
+  }
+  // The workload may end with etcd unavailable.
+  const absl::Cleanup detach_vms = [&] {
+    RecordDetaches(deployment.GetOperator(), attachments).IgnoreError();
+  };
+  RETURN_IF_ERROR(RecordAttachments(deployment.GetOperator(), attachments));
   RETURN_IF_ERROR(WaitUntilReady(options, [&] { return traffic->CheckReadiness(); }));
   const std::set<int> sampled_shards = ListSampledShards(deployment);
   ClusterTopology topology;

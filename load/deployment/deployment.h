@@ -51,6 +51,12 @@ class Deployment {
   virtual bool ShareMachine(Node first, Node second) const = 0;
   // The latest process of each controlled node that has been started.
   virtual std::map<Node, os::ProcessIdentity> GetProcesses() const = 0;
+  // The kernel threads that receive for the controlled nodes, and so run their XDP programs.
+  virtual std::map<Node, pid_t> GetReceiveThreads() const { return {}; }
+  // The source of a shard's deliveries. Returns nullopt if they pass through routers.
+  virtual std::optional<Ipv4Address> FindDeliveryAddress(Node /*shard*/) const {
+    return std::nullopt;
+  }
 
   // These three take only controlled nodes. StartNode() also starts a spare shard.
   virtual absl::Status StartNode(Node node) = 0;

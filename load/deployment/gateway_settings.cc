@@ -30,7 +30,10 @@ std::vector<std::string> GetGatewaySettings(const Workload& workload, Role role)
 
 absl::StatusOr<FabricAccess> LoadFabricAccess(const config::Source& router_config) {
   ASSIGN_OR_RETURN(const config::RouterConfig config, config::LoadRouterConfig(router_config));
-  return FabricAccess{config.core.routers, config.core.cluster_keys, config.core.link};
+  return FabricAccess{.routers = config.core.routers,
+                      .cluster_keys = config.core.cluster_keys,
+                      .link = config.core.link,
+                      .is_routed = config.data_path.is_routed};
 }
 
 }  // namespace shardnat::load

@@ -1,5 +1,6 @@
 #include "load/deployment/local_deployment.h"
 
+#include <algorithm>
 #include <cstdio>
 #include <mutex>
 
@@ -8,6 +9,7 @@
 #include "cluster/node_settings.h"
 #include "load/deployment/gateway_settings.h"
 #include "load/deployment/link_relay.h"
+#include "load/deployment/receive_thread.h"
 
 namespace shardnat::load {
 namespace {
@@ -48,7 +50,15 @@ class LocalDeployment final : public Deployment {
     ASSIGN_OR_RETURN(const cluster::Machine guest, cluster_.AddGuestMachine(kGuestName));
     fabric_.network_namespace = guest.network_namespace;
     ASSIGN_OR_RETURN(operator_, operations::OperatorClient::Open(manifest.state_directory));
-    return absl::OkStatus();
+    if (!fabric_.is_routed) return absl::OkStatus();
+    if (!manifest.HasBorderRouter()) {
+      return MakeInvalidArgument("data_path=routed must be set for all nodes, without a scope");
+    }
+    const cluster::Machine border = manifest.GetMachines(MachineKind::kBorder).front();
+    fabric_.host_address = guest.address;
+    fabric_.border_namespace = border.network_namespace;
+    border_name_ = border.name;
+    return StartReceiveThreads();
   }
 
   const FabricAccess& GetFabric() const override { return fabric_; }
@@ -70,10 +80,23 @@ class LocalDeployment final : public Deployment {
     return processes;
   }
 
+  std::map<Node, pid_t> GetReceiveThreads() const override {
+    const std::lock_guard lock(receive_thread_mutex_);
+    return receive_threads_;
+  }
+
+  std::optional<Ipv4Address> FindDeliveryAddress(Node shard) const override {
+    const absl::StatusOr<cluster::Manifest> manifest = cluster_.GetManifest();
+    if (!fabric_.is_routed || !manifest.ok()) return std::nullopt;
+    const absl::StatusOr<cluster::Machine> machine = manifest->FindMachine(shard.GetName());
+    return machine.ok() ? std::optional(machine->address) : std::nullopt;
+  }
+
   absl::Status StartNode(Node node) override {
     // The cluster numbers its spare shards in the order of their start.
     std::unique_lock lock(spare_shard_mutex_);
     while (!GetProcesses().contains(node)) RETURN_IF_ERROR(cluster_.StartSpareShard().status());
+    if (fabric_.is_routed) RETURN_IF_ERROR(StartReceiveThreads());
     lock.unlock();
     return os::IsAlive(GetProcesses()[node]) ? absl::OkStatus()
                                              : cluster_.StartNode(node.GetName());
@@ -89,6 +112,7 @@ class LocalDeployment final : public Deployment {
     std::vector<cluster::Link> named_links;
     for (const NodeLink& link : links)
       named_links.push_back({link.source.GetName(), link.destination.GetName()});
+    if (fabric_.is_routed) AddOutputLinks(links, named_links);
     ASSIGN_OR_RETURN(const cluster::CutId cut, cluster_.CutLinks(named_links));
     return RevertAction([this, cut] { return cluster_.RestoreLinks(cut); });
   }
@@ -99,6 +123,13 @@ class LocalDeployment final : public Deployment {
     ASSIGN_OR_RETURN(const cluster::Manifest manifest, cluster_.GetManifest());
     std::vector<LinkRelay::Link> relayed_links;
     for (const NodeLink& link : links) {
+      const bool has_router =
+          link.source.role == Role::kRouter || link.destination.role == Role::kRouter;
+      if (fabric_.is_routed && has_router) {
+        return MakeError(absl::StatusCode::kUnimplemented,
+                         "degrade_link between routers and other nodes is not supported on the "
+                         "routed data path, because XDP bypasses the relay");
+      }
       LinkRelay::Link& relayed_link = relayed_links.emplace_back();
       ASSIGN_OR_RETURN(relayed_link.source, manifest.FindMachine(link.source.GetName()));
       ASSIGN_OR_RETURN(relayed_link.destination, manifest.FindMachine(link.destination.GetName()));
@@ -113,12 +144,40 @@ class LocalDeployment final : public Deployment {
     for (int index = 0; index < count; ++index) nodes_.push_back({role, index});
   }
 
+  // For the shards and routers that have a machine, but no such thread yet.
+  absl::Status StartReceiveThreads() {
+    ASSIGN_OR_RETURN(const cluster::Manifest manifest, cluster_.GetManifest());
+    for (const Node node : nodes_) {
+      const absl::StatusOr<cluster::Machine> machine = manifest.FindMachine(node.GetName());
+      if (!machine.ok() || !machine->CanRunXdp() || GetReceiveThreads().contains(node)) continue;
+      ASSIGN_OR_RETURN(const pid_t thread, StartReceiveThread(manifest, *machine));
+      const std::lock_guard lock(receive_thread_mutex_);
+      receive_threads_[node] = thread;
+    }
+    return absl::OkStatus();
+  }
+
+  // A cut from a shard to the whole fabric covers its public traffic, which bypasses the routers.
+  void AddOutputLinks(std::span<const NodeLink> links,
+                      std::vector<cluster::Link>& named_links) const {
+    std::map<Node, size_t> cut_router_counts;
+    for (const auto& [source, destination] : links) {
+      if (source.role != Role::kShard || destination.role != Role::kRouter) continue;
+      if (++cut_router_counts[source] != fabric_.routers.size()) continue;
+      named_links.push_back({source.GetName(), border_name_});
+      named_links.push_back({source.GetName(), std::string(kGuestName)});
+    }
+  }
+
   const cluster::LocalCluster cluster_;
   const bool owns_cluster_;
   std::vector<Node> nodes_;
   FabricAccess fabric_;
   std::unique_ptr<operations::OperatorClient> operator_;
+  std::string border_name_;
   std::mutex spare_shard_mutex_;
+  mutable std::mutex receive_thread_mutex_;
+  std::map<Node, pid_t> receive_threads_;  // Guarded by receive_thread_mutex_.
 };
 
 absl::StatusOr<std::unique_ptr<Deployment>> ConnectToCluster(

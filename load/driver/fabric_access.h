@@ -27,6 +27,11 @@ struct FabricAccess {
   // Routers that get no traffic, but must reach the servers in case a shard diverts packets to
   // them.
   std::vector<wire::RouterAddress> other_routers;
+
+  bool is_routed = false;
+  // Only for the routed data path.
+  Ipv4Address host_address;  // Of `network_namespace`.
+  std::string border_namespace;
 };
 
 }  // namespace shardnat::load

@@ -57,6 +57,17 @@ inline bool AreAllLinksUp(const wire::LinkSetStatus& status) {
   });
 }
 
+// Repeats `read_batch` while input remains, up to a bound. A thread's iteration can take longer
+// than the arrival of one batch, because a datagram of the routed data path has only one packet.
+template <typename BatchReader>
+InputState ReadBatches(BatchReader read_batch) {
+  constexpr int kMaxBatchCount = 16;
+  for (int count = 0; count < kMaxBatchCount; ++count) {
+    if (read_batch() == InputState::kDrained) return InputState::kDrained;
+  }
+  return InputState::kBacklogged;
+}
+
 // What the simulated hosts of one thread share.
 struct HostContext {
   const FabricAccess& fabric;

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/status.h"
+#include "host/routed_agent.h"
+#include "tunnel/datagram.h"
 
 namespace shardnat::load {
 namespace {
@@ -18,7 +20,17 @@ SimulatedHost::SimulatedHost(HostContext& context, uint32_t index, io::UdpSocket
       socket_(std::move(socket)),
       core_id_(context.loop.AddCore(*this)),
       delay_line_(
-          RandomStream(context.config.seed).DeriveStream("host_links").DeriveStream(index)) {}
+          RandomStream(context.config.seed).DeriveStream("host_links").DeriveStream(index)) {
+  const Population& population = context.config.population;
+  for (const uint32_t vm_index : population.hosts[index].vms) {
+    const Vm& vm = population.vms[vm_index];
+    attachments_.push_back(
+        tunnel::IssueToken(context.fabric.cluster_keys.back(),
+                           {VmId{context.first_vm_id + vm_index}, GetTenantId(vm.tenant),
+                            vm.address, HostId{kFirstSimulatedId + index}},
+                           socket_.GetLocalEndpoint()));
+  }
+}
 
 bool SimulatedHost::IsReady() const {
   if (agent_ == nullptr) return false;
@@ -33,7 +45,6 @@ void SimulatedHost::AddDropCounters(CounterMap& socket_drops, CounterMap& agent_
 
 absl::Status SimulatedHost::StartAgent() {
   const FabricAccess& fabric = context_.fabric;
-  const Population& population = context_.config.population;
   const HostId id{kFirstSimulatedId + index_};
   const host::HostConfig config{
       .id = id,
@@ -42,16 +53,19 @@ absl::Status SimulatedHost::StartAgent() {
       .link = fabric.link,
       .map_delay = context_.config.workload.topology.map_propagation};
   RETURN_IF_ERROR(host::ValidateHostConfig(config));
-  agent_ = std::make_unique<host::HostAgent>(config, Random::CreateFromEntropy(),
-                                             static_cast<DatagramSender&>(*this), context_.events,
-                                             static_cast<host::VmPacketSink&>(*this));
-  agent_->HoldMapUntil(map_hold_end_);
-  for (const uint32_t index : population.hosts[index_].vms) {
-    const Vm& vm = population.vms[index];
-    RETURN_IF_ERROR(agent_->AttachVm(wire::SignAttachment(
-        fabric.cluster_keys.back(),
-        {VmId{context_.first_vm_id + index}, GetTenantId(vm.tenant), vm.address, id})));
+  DatagramSender& sender = *this;
+  host::VmPacketSink& vm_sink = *this;
+  if (fabric.is_routed) {
+    agent_ = std::make_unique<host::RoutedAgent>(
+        config, host::HostEnvironment{socket_.GetLocalEndpoint()}, Random::CreateFromEntropy(),
+        sender, context_.events, vm_sink);
+  } else {
+    agent_ = std::make_unique<host::HostAgent>(config, Random::CreateFromEntropy(), sender,
+                                               context_.events, vm_sink);
   }
+  HoldMapUntil(map_hold_end_);
+  for (const tunnel::AttachmentToken& token : attachments_)
+    RETURN_IF_ERROR(agent_->AttachVm(token));
   context_.loop.RequestPoll(core_id_);
   return SetPaused(false);
 }
@@ -65,12 +79,15 @@ absl::Status SimulatedHost::SetPaused(bool is_paused) {
   has_resumed_ = true;
   for (const QueuedPacket& packet : std::exchange(queued_packets_, {}))
     SendFromVm(packet.vm, packet.bytes);
-  return context_.loop.AddInput(core_id_, socket_.GetDescriptor(), [this] { return ReadSocket(); });
+  return context_.loop.AddInput(core_id_, socket_.GetDescriptor(), [this] {
+    return context_.fabric.is_routed ? ReadBatches([this] { return ReadSocket(); }) : ReadSocket();
+  });
 }
 
 void SimulatedHost::HoldMapUntil(Time time) {
   map_hold_end_ = std::max(map_hold_end_, time);
-  if (agent_ != nullptr) agent_->HoldMapUntil(map_hold_end_);
+  if (auto* agent = dynamic_cast<host::HostAgent*>(agent_.get()))
+    agent->HoldMapUntil(map_hold_end_);
 }
 
 void SimulatedHost::AddLinkFault(size_t fault_id, const HostLinkFault& fault) {
@@ -89,6 +106,12 @@ void SimulatedHost::AddLinkFault(size_t fault_id, const HostLinkFault& fault) {
   }
 }
 
+bool SimulatedHost::ActiveFault::AppliesTo(bool is_outbound, Endpoint peer) const {
+  if (is_outbound) return fault.is_outbound && router_workers.contains(peer);
+  return fault.is_inbound && (fault.has_all_shards || router_workers.contains(peer) ||
+                              fault.shard_addresses.contains(peer.address));
+}
+
 void SimulatedHost::SendFromVm(uint32_t vm, Bytes packet) {
   if (agent_ == nullptr) return;
   if (is_paused_) {
@@ -104,9 +127,22 @@ void SimulatedHost::SendFromVm(uint32_t vm, Bytes packet) {
 
 void SimulatedHost::Receive(Time now, std::span<const Datagram> datagrams) {
   if (agent_ == nullptr) return;
-  if (link_faults_.empty()) return agent_->Receive(now, datagrams);
-  for (const Datagram& datagram : datagrams)
-    ImpairDatagram(now, false, datagram.source, datagram.bytes);
+  if (link_faults_.empty() && now >= map_hold_end_) return agent_->Receive(now, datagrams);
+  for (const Datagram& datagram : datagrams) {
+    if (IsHeldMapChunk(now, datagram.bytes)) continue;
+    if (link_faults_.empty()) {
+      agent_->Receive(now, {&datagram, 1});
+    } else {
+      ImpairDatagram(now, false, datagram.source, datagram.bytes);
+    }
+  }
+}
+
+bool SimulatedHost::IsHeldMapChunk(Time now, Bytes datagram) const {
+  if (!context_.fabric.is_routed || now >= map_hold_end_) return false;
+  const auto header = tunnel::ReadHeader<tunnel::AttachedHeader>(datagram);
+  return header && header->hop.type == tunnel::Type::kShardMessage &&
+         header->stamp.message_type == tunnel::MessageType::kMapChunk;
 }
 
 Time SimulatedHost::Poll(Time /*now*/, InputState input_state) {
@@ -145,29 +181,28 @@ InputState SimulatedHost::ReadSocket() {
   return state;
 }
 
-void SimulatedHost::ImpairDatagram(Time now, bool is_outbound, Endpoint router, Bytes bytes) {
+void SimulatedHost::ImpairDatagram(Time now, bool is_outbound, Endpoint peer, Bytes bytes) {
   const LinkImpairment* worst = nullptr;
   for (const auto& [id, active] : link_faults_) {
     const HostLinkFault& fault = active.fault;
-    const bool applies = (is_outbound ? fault.is_outbound : fault.is_inbound) &&
-                         active.router_workers.contains(router);
-    if (applies && (worst == nullptr || fault.impairment.loss_fraction > worst->loss_fraction)) {
+    if (active.AppliesTo(is_outbound, peer) &&
+        (worst == nullptr || fault.impairment.loss_fraction > worst->loss_fraction)) {
       worst = &fault.impairment;
     }
   }
   delay_line_.PushPacket(now, worst != nullptr ? *worst : LinkImpairment(),
-                         {is_outbound, router, {bytes.begin(), bytes.end()}});
+                         {is_outbound, peer, {bytes.begin(), bytes.end()}});
 }
 
 void SimulatedHost::ReleaseDelayedDatagrams(Time now) {
   while (std::optional<DelayedDatagram> delayed = delay_line_.PopDuePacket(now)) {
     if (delayed->is_outbound) {
-      const DatagramTrain train{.destination = delayed->router,
+      const DatagramTrain train{.destination = delayed->peer,
                                 .segment_size = static_cast<uint16_t>(delayed->bytes.size()),
                                 .bytes = delayed->bytes};
       socket_.Send({&train, 1});
     } else {
-      const Datagram datagram{.source = delayed->router, .bytes = delayed->bytes};
+      const Datagram datagram{.source = delayed->peer, .bytes = delayed->bytes};
       agent_->Receive(os::ReadClock(), {&datagram, 1});
     }
   }

@@ -18,6 +18,9 @@ struct HostLinkFault {
   bool is_outbound = false;
   bool is_inbound = false;
   std::vector<int> routers;  // Empty for the router worker that carries most of its traffic.
+  // On the routed data path, shards deliver directly. These select the deliveries to impair.
+  bool has_all_shards = false;
+  std::set<Ipv4Address> shard_addresses;
 };
 
 // A real host agent with its own socket, between simulated VMs and a layer that injects faults.
@@ -30,6 +33,9 @@ class SimulatedHost final : public NodeCore, private DatagramSender, private hos
   bool IsReady() const;
   // Adds the drops in the socket, which are the harness's fault, and those of the agent.
   void AddDropCounters(CounterMap& socket_drops, CounterMap& agent_drops) const;
+
+  // Those of the host's VMs. They stay valid across restarts of the agent.
+  const std::vector<tunnel::AttachmentToken>& GetAttachments() const { return attachments_; }
 
   // Starts a new agent with no state but its attachments.
   absl::Status StartAgent();
@@ -49,10 +55,12 @@ class SimulatedHost final : public NodeCore, private DatagramSender, private hos
   struct ActiveFault {
     HostLinkFault fault;
     std::set<Endpoint> router_workers;
+
+    bool AppliesTo(bool is_outbound, Endpoint peer) const;
   };
   struct DelayedDatagram {
     bool is_outbound = false;
-    Endpoint router;
+    Endpoint peer;
     std::vector<uint8_t> bytes;
   };
   struct QueuedPacket {
@@ -64,15 +72,17 @@ class SimulatedHost final : public NodeCore, private DatagramSender, private hos
   void WritePacket(VmId vm, Bytes packet) override;
 
   InputState ReadSocket();
+  bool IsHeldMapChunk(Time now, Bytes datagram) const;
   // Passes the datagram through the delay line, under the fault of its link if there is one.
-  void ImpairDatagram(Time now, bool is_outbound, Endpoint router, Bytes bytes);
+  void ImpairDatagram(Time now, bool is_outbound, Endpoint peer, Bytes bytes);
   void ReleaseDelayedDatagrams(Time now);
 
   HostContext& context_;
   const uint32_t index_;
   io::UdpSocket socket_;
   const io::EventLoop::CoreId core_id_;
-  std::unique_ptr<host::HostAgent> agent_;
+  std::vector<tunnel::AttachmentToken> attachments_;
+  std::unique_ptr<host::Agent> agent_;
   bool is_paused_ = true;
   bool has_resumed_ = false;  // Since the last Poll().
   Time map_hold_end_;

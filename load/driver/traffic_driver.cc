@@ -64,6 +64,11 @@ absl::StatusOr<std::unique_ptr<TrafficDriver>> TrafficDriver::Create(
     RETURN_IF_ERROR(
         driver->StartHostProcesses(config, std::span(host_groups).subspan(first_id, thread_count)));
   }
+  std::optional<ServerDevice>& server_device = driver->server_device_;
+  if (fabric.is_routed) {
+    ASSIGN_OR_RETURN(server_device, ServerDevice::Create(fabric.border_namespace,
+                                                         driver->internet_.prefix, thread_count));
+  }
   const auto create_threads = [&] {
     for (int id = first_id; id < first_id + thread_count; ++id) {
       GeneratorConfig config{workload,       driver->population_,       driver->internet_,
@@ -71,9 +76,11 @@ absl::StatusOr<std::unique_ptr<TrafficDriver>> TrafficDriver::Create(
                              public_prefixes};
       const VmNetwork* vm_network =
           driver->host_processes_ ? driver->vm_networks_[id - first_id].get() : nullptr;
+      io::PacketDevice* server_queue =
+          server_device ? &server_device->GetQueue(id - first_id) : nullptr;
       ASSIGN_OR_RETURN(auto thread,
                        TrafficThread::Create(std::move(config), driver->fabric_, first_vm_id,
-                                             driver->threads_, vm_network));
+                                             driver->threads_, vm_network, server_queue));
       driver->threads_.push_back(std::move(thread));
     }
     return absl::OkStatus();
@@ -86,6 +93,17 @@ absl::StatusOr<std::unique_ptr<TrafficDriver>> TrafficDriver::Create(
     RETURN_IF_ERROR(driver->threads_[index]->CallOnThread(pin_thread));
   }
   return driver;
+}
+
+absl::StatusOr<std::vector<tunnel::AttachmentToken>> TrafficDriver::ListAttachments() {
+  std::vector<int> hosts(population_.hosts.size());
+  std::iota(hosts.begin(), hosts.end(), 0);
+  std::vector<tunnel::AttachmentToken> tokens;
+  RETURN_IF_ERROR(ApplyToHosts(hosts, [&](const SimulatedHost& host) {
+    std::ranges::copy(host.GetAttachments(), std::back_inserter(tokens));
+    return absl::OkStatus();
+  }));
+  return tokens;
 }
 
 absl::Status TrafficDriver::CheckReadiness() {
@@ -140,6 +158,9 @@ RunRecord TrafficDriver::FinishRecord() {
   RunRecord record;
   for (const auto& thread : threads_) MergeRecord(thread->FinishRecord(), record);
   threads_.clear();
+  if (const uint64_t count = server_device_ ? server_device_->ReadDropCount().value_or(0) : 0) {
+    record.harness_problems.push_back(fmt::format("the servers' device dropped {} packets", count));
+  }
   if (host_processes_) record.AddGatewayCounters("host", host_processes_->ReadDropCounters());
   return record;
 }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "load/driver/host_processes.h"
+#include "load/driver/server_device.h"
 #include "load/driver/traffic_thread.h"
 
 namespace shardnat::load {
@@ -33,6 +34,8 @@ class TrafficDriver {
       const TrafficShare& share, const std::vector<Ipv4Prefix>& public_prefixes);
   ~TrafficDriver() { StopThreads(); }
 
+  // Those of the VMs whose host agents run on this process's threads.
+  absl::StatusOr<std::vector<tunnel::AttachmentToken>> ListAttachments();
   // Returns kUnavailable until every host and upstream peer is connected.
   absl::Status CheckReadiness();
   absl::Status StartTraffic(Time run_start);
@@ -62,6 +65,7 @@ class TrafficDriver {
   FabricAccess fabric_;
   std::vector<std::unique_ptr<VmNetwork>> vm_networks_;
   std::optional<HostProcesses> host_processes_;
+  std::optional<ServerDevice> server_device_;  // Only on the routed data path.
   TrafficThread::Group threads_;
 };
 

@@ -15,16 +15,18 @@ constexpr int kUpstreamBufferBytes = 32 << 20;
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<TrafficThread>> TrafficThread::Create(GeneratorConfig config,
-                                                                     const FabricAccess& fabric,
-                                                                     uint64_t first_vm_id,
-                                                                     const Group& group,
-                                                                     const VmNetwork* vm_network) {
+absl::StatusOr<std::unique_ptr<TrafficThread>> TrafficThread::Create(
+    GeneratorConfig config, const FabricAccess& fabric, uint64_t first_vm_id, const Group& group,
+    const VmNetwork* vm_network, io::PacketDevice* server_queue) {
   ASSIGN_OR_RETURN(std::unique_ptr<io::EventLoop> loop, io::EventLoop::Create());
   std::unique_ptr<TrafficThread> thread(
       new TrafficThread(std::move(config), fabric, first_vm_id, group, std::move(loop)));
   RETURN_IF_ERROR(vm_network != nullptr ? thread->ConnectVmNetwork(*vm_network)
                                         : thread->AddSimulatedHosts());
+  if (server_queue != nullptr) {
+    RETURN_IF_ERROR(thread->ConnectServerQueue(*server_queue));
+    return thread;
+  }
   RETURN_IF_ERROR(thread->AddUpstreamPeer(fabric.routers));
   if (!fabric.other_routers.empty()) RETURN_IF_ERROR(thread->AddUpstreamPeer(fabric.other_routers));
   return thread;
@@ -85,6 +87,7 @@ RunRecord TrafficThread::FinishRecord() {
     if (host) host->AddDropCounters(socket_drops, host_drops);
   }
   if (vm_network_ != nullptr) vm_network_->AddDropCounters(socket_drops);
+  if (server_queue_ != nullptr) server_queue_->AddDropCounters(socket_drops);
   record.AddGatewayCounters("host", host_drops);
   for (const auto& [reason, count] : socket_drops) {
     if (count == 0) continue;
@@ -99,7 +102,7 @@ RunRecord TrafficThread::FinishRecord() {
 
 absl::Status TrafficThread::AddSimulatedHosts() {
   for (const uint32_t index : config_.hosts) {
-    ASSIGN_OR_RETURN(io::UdpSocket socket, io::UdpSocket::Open({}));
+    ASSIGN_OR_RETURN(io::UdpSocket socket, io::UdpSocket::Open({context_.fabric.host_address}));
     hosts_[index] = std::make_unique<SimulatedHost>(context_, index, std::move(socket));
     RETURN_IF_ERROR(hosts_[index]->StartAgent());
   }
@@ -134,6 +137,22 @@ absl::Status TrafficThread::AddUpstreamPeer(const std::vector<wire::RouterAddres
   return loop_->AddTransport(added.core_id, *added.transport);
 }
 
+absl::Status TrafficThread::ConnectServerQueue(io::PacketDevice& queue) {
+  server_queue_ = &queue;
+  return loop_->AddInput(core_id_, queue.GetDescriptor(),
+                         [this] { return ReadBatches([this] { return ReadServerQueue(); }); });
+}
+
+InputState TrafficThread::ReadServerQueue() {
+  const absl::StatusOr<io::PacketBatch> batch = server_queue_->ReadPackets();
+  if (!batch.ok()) {
+    loop_->RemoveInput(server_queue_->GetDescriptor());  // The cluster has been destroyed.
+    return InputState::kDrained;
+  }
+  for (const Bytes packet : batch->packets) WritePacket(packet);
+  return batch->input_state;
+}
+
 void TrafficThread::ExchangeArrivals() {
   for (size_t index = 0; index < group_.size(); ++index) {
     std::vector<ServerArrival>& arrivals = outgoing_arrivals_[index];
@@ -162,6 +181,7 @@ Time TrafficThread::Poll(Time now, InputState /*input_state*/) {
   stall_monitor_.RecordIteration(run_time);
   ExchangeArrivals();
   const Micros next_time = generator_.RunTimers(context_.ToRunTime(os::ReadClock()));
+  if (server_queue_ != nullptr) server_queue_->FlushPackets();
   return context_.run_start + std::min(next_time, context_.ToRunTime(now + kMaxPollInterval));
 }
 
@@ -175,6 +195,10 @@ void TrafficThread::SendFromVm(uint32_t vm, Bytes packet) {
 }
 
 void TrafficThread::SendFromServer(Bytes packet) {
+  if (server_queue_ != nullptr) {
+    server_queue_->WritePacket(packet);
+    return loop_->RequestPoll(core_id_);
+  }
   upstreams_.front().peer->ReceiveFromInternet(os::ReadClock(), {&packet, 1});
   loop_->RequestPoll(upstreams_.front().core_id);
 }

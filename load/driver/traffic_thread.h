@@ -7,6 +7,7 @@
 #include <thread>
 #include <vector>
 
+#include "io/packet_device.h"
 #include "load/driver/simulated_host.h"
 #include "load/driver/stall_monitor.h"
 #include "load/driver/vm_network.h"
@@ -14,19 +15,17 @@
 
 namespace shardnat::load {
 
-// One thread that runs a generator, the hosts of its VMs and an upstream peer.
+// One thread that runs a generator, the hosts of its VMs and its servers' link to the gateway.
 class TrafficThread final : private NodeCore, private PacketOutput, private PacketSink {
  public:
   using Group = std::vector<std::unique_ptr<TrafficThread>>;
 
   // Opens the sockets in the current network namespace. `group` holds all threads of this part,
   // with consecutive generator ids, by the time of Start(). With a `vm_network`, the host agents
-  // run in other processes.
-  static absl::StatusOr<std::unique_ptr<TrafficThread>> Create(GeneratorConfig config,
-                                                               const FabricAccess& fabric,
-                                                               uint64_t first_vm_id,
-                                                               const Group& group,
-                                                               const VmNetwork* vm_network);
+  // run in other processes. With a `server_queue`, the servers need no upstream peer.
+  static absl::StatusOr<std::unique_ptr<TrafficThread>> Create(
+      GeneratorConfig config, const FabricAccess& fabric, uint64_t first_vm_id, const Group& group,
+      const VmNetwork* vm_network, io::PacketDevice* server_queue);
   ~TrafficThread() override { Stop(); }
 
   void Start();
@@ -57,6 +56,8 @@ class TrafficThread final : private NodeCore, private PacketOutput, private Pack
   absl::Status AddSimulatedHosts();
   absl::Status ConnectVmNetwork(const VmNetwork& network);
   absl::Status AddUpstreamPeer(const std::vector<wire::RouterAddress>& routers);
+  absl::Status ConnectServerQueue(io::PacketDevice& queue);
+  InputState ReadServerQueue();
   void ExchangeArrivals();
 
   void Receive(Time, std::span<const Datagram>) override {}
@@ -77,6 +78,7 @@ class TrafficThread final : private NodeCore, private PacketOutput, private Pack
   std::vector<std::unique_ptr<SimulatedHost>> hosts_;  // Indexed like Population::hosts.
   const VmNetwork* vm_network_ = nullptr;              // If set, all of `hosts_` are null.
   std::vector<Upstream> upstreams_;                    // The servers send through the first.
+  io::PacketDevice* server_queue_ = nullptr;           // If set, `upstreams_` is empty.
   std::vector<ResourceSample> resources_;
   StallMonitor stall_monitor_;
   std::vector<std::vector<ServerArrival>> outgoing_arrivals_;  // Indexed like group_.

@@ -154,12 +154,19 @@ absl::Status Injector::ImpairHostLinks() {
   const NodeSet& peers = is_source ? record_.destination : record_.target;
   // Hosts exchange packets neither with each other nor with the control plane.
   const bool has_link = peers.role == Role::kShard || peers.role == Role::kRouter;
-  const HostLinkFault fault{
-      .impairment = event_.action == Action::kPartition ? LinkImpairment{.loss_fraction = 1}
-                                                        : event_.impairment,
-      .is_outbound = has_link && (is_source || event_.is_bidirectional),
-      .is_inbound = has_link && (!is_source || event_.is_bidirectional),
-      .routers = peers.role == Role::kRouter ? peers.indexes : std::vector<int>()};
+  HostLinkFault fault{.impairment = event_.action == Action::kPartition
+                                        ? LinkImpairment{.loss_fraction = 1}
+                                        : event_.impairment,
+                      .is_outbound = has_link && (is_source || event_.is_bidirectional),
+                      .is_inbound = has_link && (!is_source || event_.is_bidirectional),
+                      .routers = peers.role == Role::kRouter ? peers.indexes : std::vector<int>()};
+  const Deployment& deployment = context_.deployment;
+  fault.has_all_shards = deployment.GetFabric().is_routed && !peers.is_named;
+  for (const int index : peers.role == Role::kShard ? peers.indexes : std::vector<int>()) {
+    if (const auto address = deployment.FindDeliveryAddress({Role::kShard, index})) {
+      fault.shard_addresses.insert(*address);
+    }
+  }
   RETURN_IF_ERROR(context_.traffic.ApplyToHosts(hosts.indexes, [&](SimulatedHost& host) {
     host.AddLinkFault(event_.file_index, fault);
     return absl::OkStatus();
@@ -282,8 +289,11 @@ absl::Status Injector::KillNodes(const NodeSet& nodes) {
       return absl::OkStatus();
     });
   }
-  // Stopping all of them first makes the crash simultaneous.
-  for (const int index : nodes.indexes) processes_.SetPaused({nodes.role, index}, true);
+  // Stopping all of them first makes the crash simultaneous. It would not stop an XDP program, and
+  // so would turn the loss of a machine into a pause and a later loss.
+  if (!context_.deployment.GetFabric().is_routed) {
+    for (const int index : nodes.indexes) processes_.SetPaused({nodes.role, index}, true);
+  }
   return os::RunInParallel(nodes.indexes.size(), [&](size_t position) {
     return processes_.CrashNode({nodes.role, nodes.indexes[position]}, event_.is_silent);
   });

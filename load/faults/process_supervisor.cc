@@ -96,7 +96,17 @@ ResourceSample ProcessSupervisor::TakeSample(std::vector<std::string>& unscripte
     if (node.role == Role::kShard)
       sample.shard_resident_bytes += ReadResidentBytes(process.identity.pid);
   }
+  AddReceiveCpuTimes(sample);
   return sample;
+}
+
+void ProcessSupervisor::AddReceiveCpuTimes(ResourceSample& sample) {
+  for (const auto& [node, thread] : context_.deployment.GetReceiveThreads()) {
+    Duration& previous_time = receive_cpu_times_[node];
+    const Duration cpu_time = ReadCpuTime(thread).value_or(previous_time);
+    sample.cpu_seconds[ToNumber(node.role)] +=
+        ToSeconds(cpu_time - std::exchange(previous_time, cpu_time));
+  }
 }
 
 }  // namespace shardnat::load

@@ -17,7 +17,7 @@ inline constexpr Ipv4Address kFirstServerAddress{kServerPrefix.base.value + 1};
 
 struct ClusterOptions {
   int shard_count = 4;
-  int host_count = 2;  // With 0, there are no VMs and no `internet` namespace either.
+  int host_count = 2;  // With 0, there are no VMs, and no servers in `internet`.
   int router_count = 2;
   int tenant_count = 2;
   int etcd_member_count = 1;     // 1, 3 or 5.

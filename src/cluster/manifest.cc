@@ -115,7 +115,7 @@ std::vector<std::filesystem::path> Manifest::GetNamespaces() const {
   std::vector<std::filesystem::path> paths;
   for (const Vm& vm : GetVms()) paths.push_back(vm.network_namespace);
   for (const Machine& machine : machines) paths.push_back(machine.network_namespace);
-  if (options.host_count > 0) paths.push_back(GetNamespacePath(kInternetName));
+  if (options.host_count > 0 || HasBorderRouter()) paths.push_back(GetNamespacePath(kInternetName));
   return paths;
 }
 
@@ -144,7 +144,7 @@ Manifest CreateManifest(const std::filesystem::path& state_directory,
   add_machines(MachineKind::kShard, options.shard_count);
   add_machines(MachineKind::kHost, options.host_count);
   add_machines(options.IsRouted() ? MachineKind::kBorder : MachineKind::kUpstream,
-               options.host_count > 0 ? 1 : 0);
+               options.IsRouted() || options.host_count > 0 ? 1 : 0);
   return manifest;
 }
 

@@ -1,0 +1,44 @@
+#include "load/driver/server_device.h"
+
+#include "base/status.h"
+#include "io/network_interface.h"
+#include "os/network_namespace.h"
+
+namespace shardnat::load {
+namespace {
+
+constexpr const char* kDeviceName = "servers";
+// Holds the replay of a whole shard's traffic after a failover.
+constexpr int kQueuePacketCount = 16'384;
+
+}  // namespace
+
+absl::StatusOr<ServerDevice> ServerDevice::Create(const std::string& border_namespace,
+                                                  Ipv4Prefix server_prefix, int queue_count) {
+  ServerDevice device(border_namespace);
+  RETURN_IF_ERROR(os::RunInNetworkNamespace(border_namespace, [&] {
+    if (if_nametoindex(kDeviceName) != 0) {
+      return MakeFailedPrecondition("another run of `shardnat load` is using this cluster");
+    }
+    for (int index = 0; index < queue_count; ++index) {
+      ASSIGN_OR_RETURN(device.queues_.emplace_back(),
+                       io::TunDevice::Open(kDeviceName, io::TunDevice::QueueMode::kMultiple));
+    }
+    ASSIGN_OR_RETURN(io::NetworkInterface interface, io::NetworkInterface::Open(kDeviceName));
+    RETURN_IF_ERROR(interface.SetTransmitQueueLength(kQueuePacketCount));
+    RETURN_IF_ERROR(interface.SetLinkUp());
+    return interface.AddRoute(server_prefix);
+  }));
+  return device;
+}
+
+absl::StatusOr<uint64_t> ServerDevice::ReadDropCount() const {
+  uint64_t drop_count = 0;
+  RETURN_IF_ERROR(os::RunInNetworkNamespace(border_namespace_, [&] {
+    drop_count = io::ReadTransmitDropCount(kDeviceName);
+    return absl::OkStatus();
+  }));
+  return drop_count;
+}
+
+}  // namespace shardnat::load
