@@ -13,7 +13,8 @@ SHARDNAT_XDP_PROGRAM bench_switch(xdp_md* context) {
   const auto* table = bpf::FindValue<SwitchRoutes>(&routes, uint32_t{0});
   if (table == nullptr || !bpf::IsIpv4(begin, frame.GetEnd())) return XDP_PASS;
   const uint32_t destination = Load32(begin + bpf::kIpOffset + packet::ipv4::kDestinationOffset);
-  for (const SwitchRoute& route : *table) {
+  for (size_t index = 0; index < table->size(); ++index) {
+    const SwitchRoute& route = tunnel::GetElement(*table, index);
     if (destination - route.base.value >= route.address_count) continue;
     // The addresses of every veth pair in bench/comparison/addresses.py.
     return bpf::SendToNextHop(frame,
