@@ -32,6 +32,7 @@ struct Datagram {
   Endpoint source;
   SocketIndex socket = SocketIndex::kPrimary;
   MutableBytes bytes;
+  Duration wait_time{};  // In the socket's queue. 0 if the driver does not measure it.
 };
 
 // Consecutive UDP payloads for one destination, laid out as UDP GSO takes them: each has

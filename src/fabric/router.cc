@@ -38,7 +38,7 @@ void Router::Receive(Time now, std::span<const Datagram> datagrams) {
     } else if (links_.IsDeviceInputStale(now)) {
       ++drops_["stale_packet"];
     } else {
-      packet_path_.ForwardDatagram(now, now, datagram.source, datagram.bytes);
+      packet_path_.ForwardDatagram(now, now - datagram.wait_time, datagram.source, datagram.bytes);
     }
   }
   links_.Receive(now, link_datagrams_);

@@ -63,6 +63,7 @@ class Translator {
       return Counter::kStaleDatagram;
     slice_id_ = hop.slice;
     if (hop.type == tunnel::Type::kOutbound) return ProcessOutbound(datagram, end);
+    verdict_.delivery.hop.age_us = hop.age_us;
     if (hop.type == tunnel::Type::kInbound) return ProcessInbound(datagram + sizeof(hop), end);
     return tunnel::IsAddressedToSlice(hop.type) ? PassToWorker(Account::kMessages)
                                                 : Counter::kMalformedDatagram;

@@ -164,7 +164,10 @@ void RoutedAgent::SendHellos(Time now) {
 
 void RoutedAgent::Receive(Time now, std::span<const Datagram> datagrams) {
   if (stall_detector_.IsInputStale(now)) return drops_.Add(Drop::kStalePacket, datagrams.size());
-  for (const Datagram& datagram : datagrams) ReceiveDatagram(now, datagram.bytes);
+  for (const Datagram& datagram : datagrams) {
+    tunnel::AddWaitTimeToAge(datagram);
+    ReceiveDatagram(now, datagram.bytes);
+  }
 }
 
 void RoutedAgent::ReceiveDatagram(Time now, Bytes datagram) {

@@ -4,6 +4,7 @@
 #include <netinet/udp.h>
 
 #include <algorithm>
+#include <optional>
 
 #include "base/check.h"
 #include "base/ids.h"
@@ -63,11 +64,24 @@ msghdr BuildHeader(const DatagramTrain& train, OutgoingMessage& message) {
   return header;
 }
 
-// Returns the size of the datagrams that GRO coalesced into `message`.
-size_t GetSegmentSize(const mmsghdr& message) {
-  const cmsghdr* control = CMSG_FIRSTHDR(&message.msg_hdr);
-  if (control == nullptr) return message.msg_len;
-  return LoadUnaligned<int>(CMSG_DATA(control));
+template <typename Value>
+std::optional<Value> FindControlValue(msghdr& header, int level, int type) {
+  for (cmsghdr* control = CMSG_FIRSTHDR(&header); control != nullptr;
+       control = CMSG_NXTHDR(&header, control)) {
+    if (control->cmsg_level == level && control->cmsg_type == type) {
+      return LoadUnaligned<Value>(CMSG_DATA(control));
+    }
+  }
+  return std::nullopt;
+}
+
+// The kernel's timestamps are on CLOCK_REALTIME, so a step of that clock can falsify one batch.
+Duration GetWaitTime(msghdr& header) {
+  const auto arrival = FindControlValue<timespec>(header, SOL_SOCKET, SCM_TIMESTAMPNS);
+  if (!arrival) return {};
+  return std::max<Duration>(std::chrono::system_clock::now().time_since_epoch() -
+                                std::chrono::seconds(arrival->tv_sec) - Duration(arrival->tv_nsec),
+                            {});
 }
 
 }  // namespace
@@ -121,6 +135,10 @@ double UdpSocket::ReadReceiveBufferUtilization() const {
 
 void UdpSocket::SetReceiveBufferBytes(int buffer_bytes) const {
   SetBufferSize(descriptor_.Get(), SO_RCVBUFFORCE, SO_RCVBUF, buffer_bytes);
+}
+
+void UdpSocket::MeasureWaitTimes() const {
+  SHARDNAT_CHECK(SetOption(descriptor_.Get(), SOL_SOCKET, SO_TIMESTAMPNS, 1) == 0);
 }
 
 void UdpSocket::Send(std::span<const DatagramTrain> trains) {
@@ -222,11 +240,15 @@ InputState ReceiveBatch::ReadSocket(const UdpSocket& socket, SocketIndex socket_
 
 void ReceiveBatch::AddDatagrams(size_t index, SocketIndex socket_index) {
   const Endpoint source = ToEndpoint(messages_[index].source);
-  const size_t segment_size = GetSegmentSize(headers_[index]);
+  msghdr& header = headers_[index].msg_hdr;
+  // The size of the datagrams that GRO has coalesced.
+  const size_t segment_size =
+      FindControlValue<int>(header, SOL_UDP, UDP_GRO).value_or(headers_[index].msg_len);
+  const Duration wait_time = GetWaitTime(header);
   MutableBytes remaining(messages_[index].payload.data(), headers_[index].msg_len);
   while (!remaining.empty()) {
     const size_t size = std::min(segment_size, remaining.size());
-    datagrams_.push_back({source, socket_index, remaining.first(size)});
+    datagrams_.push_back({source, socket_index, remaining.first(size), wait_time});
     remaining = remaining.subspan(size);
   }
   ResetHeader(index);

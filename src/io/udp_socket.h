@@ -43,6 +43,10 @@ class UdpSocket {
   // Datagrams that are already queued stay so.
   void SetReceiveBufferBytes(int buffer_bytes) const;
 
+  // Makes a ReceiveBatch set Datagram::wait_time. The kernel then reads its clock for each packet
+  // that the machine receives.
+  void MeasureWaitTimes() const;
+
   // Bounds one ReceiveBatch. At least 64 KiB.
   void SetReadByteLimit(size_t limit) { read_byte_limit_ = limit; }
   size_t GetReadByteLimit() const { return read_byte_limit_; }
@@ -86,7 +90,8 @@ class ReceiveBatch {
   struct Message {
     sockaddr_in source;
     iovec vector;
-    alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(int))> control;
+    alignas(cmsghdr)
+        std::array<uint8_t, CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec))> control;
     std::array<uint8_t, 65'536> payload;
   };
 
@@ -111,6 +116,10 @@ class UdpTransport final : public DatagramSender {
 
   void SetReadByteLimit(SocketIndex socket, size_t limit) {
     sockets_.at(static_cast<size_t>(socket)).SetReadByteLimit(limit);
+  }
+
+  void MeasureWaitTimes() const {
+    for (const UdpSocket& socket : sockets_) socket.MeasureWaitTimes();
   }
 
   // Indexed by SocketIndex.

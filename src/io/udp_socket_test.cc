@@ -5,6 +5,8 @@
 #include <poll.h>
 #include <sys/ioctl.h>
 
+#include <thread>
+
 #include "io/tun_device.h"
 #include "os/testing/network_namespace_fixture.h"
 
@@ -36,6 +38,27 @@ TEST(UdpSocketTest, TrainArrivesAsItsDatagramsFromTheChosenSocket) {
   transport->Send({&train, 1});
   EXPECT_THAT(ReceivePayloads(receiver, transport->GetSockets()[1].GetLocalEndpoint(), 3),
               ::testing::ElementsAre("aaa", "bbb", "c"));
+}
+
+TEST(UdpSocketTest, EachDatagramOfATrainHasItsWaitTime) {
+  const UdpSocket receiver = UdpSocket::Open(kLoopback).value();
+  receiver.MeasureWaitTimes();
+  UdpSocket sender = UdpSocket::Open(kLoopback).value();
+  const DatagramTrain train = {receiver.GetLocalEndpoint(), SocketIndex::kPrimary, 3,
+                               AsBytes("aaabbbc")};
+  ReceiveBatch batch;
+  // The kernel starts its timestamps asynchronously.
+  for (int count = 0; count < 500; ++count) {
+    sender.Send({&train, 1});
+    std::this_thread::sleep_for(10ms);
+    batch.ReadSocket(receiver, SocketIndex::kPrimary);
+    ASSERT_EQ(batch.GetDatagrams().size(), 3);
+    if (batch.GetDatagrams().front().wait_time >= 10ms) break;
+  }
+  for (const Datagram& datagram : batch.GetDatagrams()) {
+    EXPECT_GE(datagram.wait_time, 10ms);
+    EXPECT_LT(datagram.wait_time, 1min);
+  }
 }
 
 TEST(UdpSocketTest, FailedTrainIsCountedAndDoesNotAffectOthers) {

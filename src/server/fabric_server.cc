@@ -18,6 +18,7 @@ absl::Status FabricServer::StartRouter() {
   const config::RouterConfig& config = GetConfig();
   // The sockets come first, so that a second process cannot replace the running router's program.
   ASSIGN_OR_RETURN(Worker* const worker, AddWorker(kSocketsPerWorker));
+  if (!config.data_path.uses_xdp) worker->GetTransport().MeasureWaitTimes();
   ASSIGN_OR_RETURN(fast_path_, RouterFastPath::Load(config));
   const fabric::TableSet& tables = fast_path_->tables();
   if (!config.uplink.name.empty()) {

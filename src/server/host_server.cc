@@ -37,6 +37,7 @@ absl::Status HostServer::StartAgent() {
   configured_vms_ = config.vms;
   ASSIGN_OR_RETURN(Worker* const worker, AddWorker(1));
   ConfigureEdgeSocket(*worker, SocketIndex::kPrimary, config.core.link.max_packet_age);
+  if (config.data_path.is_routed) worker->GetTransport().MeasureWaitTimes();
   switch_.emplace(*worker, GetEventSink());
   std::unique_ptr<host::Agent> agent = MakeAgent(worker->GetSender(), *switch_);
   // The agent's first message to its routers must already name every VM.

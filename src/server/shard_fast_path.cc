@@ -63,7 +63,10 @@ absl::Status ShardFastPath::ConnectWorker(Worker& worker, shard::ShardWorker& co
   io::RawIpSocket& uplink = uplinks_[index];
   worker.AddOutput({[&uplink] { uplink.FlushPackets(); },
                     [&uplink](CounterMap& total) { uplink.AddDropCounters(total); }});
-  if (!kernel_) return absl::OkStatus();
+  if (!kernel_) {
+    worker.GetTransport().MeasureWaitTimes();
+    return absl::OkStatus();
+  }
   return worker.AddDatagramInput(
       {.descriptor = kernel_->GetQueue(index).GetDescriptor(),
        .read_datagrams = [this, index, &core](NodeCore&) { return ReadQueue(index, core); },

@@ -45,6 +45,7 @@ void RoutedPath::ReloadKeys() {
 }
 
 void RoutedPath::ReceiveDatagram(Time now, const Datagram& datagram) {
+  tunnel::AddWaitTimeToAge(datagram);
   const fastpath::Verdict verdict = native_path_.ProcessDatagram(now, datagram.bytes);
   // A router sends a slice's datagrams to its worker, and only that worker may read the entries.
   if (verdict.has_event && verdict.worker_index == worker_index_) HandleEvent(verdict.event);

@@ -24,6 +24,14 @@ Mac ComputeMac(const Stamp& stamp, const MacKey& key, Bytes body) {
 
 }  // namespace
 
+void AddWaitTimeToAge(const Datagram& datagram) {
+  std::optional<HopHeader> hop = ReadHeader<HopHeader>(datagram.bytes);
+  if (!hop) return;
+  const int64_t wait_us = std::chrono::ceil<std::chrono::microseconds>(datagram.wait_time).count();
+  hop->age_us = std::min<int64_t>(hop->age_us + wait_us, UINT32_MAX);
+  StoreUnaligned(datagram.bytes.data(), *hop);
+}
+
 void AppendAttachedDatagram(Type type, AttachedHeader header, const MacKey& key, Bytes body,
                             Buffer& buffer) {
   header.hop.type = header.stamp.type = type;

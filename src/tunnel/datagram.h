@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/node_core.h"
 #include "tunnel/mac.h"
 
 namespace shardnat::tunnel {
@@ -19,6 +20,9 @@ std::optional<Header> ReadHeader(Bytes datagram) {
   if (datagram.size() < sizeof(Header) || datagram[0] != kVersion) return std::nullopt;
   return LoadUnaligned<Header>(datagram.data());
 }
+
+// Adds Datagram::wait_time to HopHeader::age_us, if the untrusted `datagram` has that header.
+void AddWaitTimeToAge(const Datagram& datagram);
 
 // `type` is kOutbound or kDelivery with a valid IPv4 packet as `body`, or kHostMessage or
 // kShardMessage with any `body`.
