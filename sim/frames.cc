@@ -113,6 +113,17 @@ std::optional<wire::FrameType> GetTunnelContent(Bytes datagram) {
   }
 }
 
+Bytes GetTunneledPacket(MutableBytes datagram) {
+  using wire::FrameType;
+  const std::optional<FrameType> type = GetTunnelContent(datagram);
+  if (type == FrameType::kInbound) return datagram.subspan(sizeof(tunnel::HopHeader));
+  if (type == FrameType::kOutbound || type == FrameType::kDelivery) {
+    return datagram.subspan(sizeof(tunnel::AttachedHeader));
+  }
+  if (type != FrameType::kLookup) return {};
+  return datagram.subspan(sizeof(tunnel::SliceMessageHeader) + wire::LookupHeader::kWireSize);
+}
+
 bool ContainsFrame(MutableBytes datagram, wire::FrameType type) {
   if (GetTunnelContent(datagram) == type) return true;
   const std::vector<wire::Frame> frames = ParseFrames(datagram);

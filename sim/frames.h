@@ -17,6 +17,9 @@ std::vector<wire::Frame> ParseFrames(MutableBytes datagram);
 // echo, a host's hello and its answer, and a datagram of a link.
 std::optional<wire::FrameType> GetTunnelContent(Bytes datagram);
 
+// Returns no bytes unless `datagram` is a tunnel datagram with a packet.
+Bytes GetTunneledPacket(MutableBytes datagram);
+
 // Also tests GetTunnelContent().
 bool ContainsFrame(MutableBytes datagram, wire::FrameType type);
 

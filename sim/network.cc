@@ -124,7 +124,8 @@ void Network::BindSocket(Node node, Endpoint endpoint, Receiver receiver) {
   sockets_.emplace(endpoint, std::make_unique<Socket>(Socket{node, std::move(receiver)}));
 }
 
-void Network::SendDatagram(Node from, Endpoint source, Endpoint destination, Bytes datagram) {
+void Network::SendDatagram(Node from, Endpoint source, Endpoint destination, Bytes datagram,
+                           Duration send_delay) {
   const auto entry = sockets_.find(destination);
   if (entry == sockets_.end()) return;
   const Socket* socket = entry->second.get();
@@ -137,7 +138,9 @@ void Network::SendDatagram(Node from, Endpoint source, Endpoint destination, Byt
   }
   // Moving `buffer` into the task leaves its bytes where `message` points.
   const Message message{.from = from, .to = socket->node, .datagram = buffer};
-  SendMessage(message, [socket, source, buffer = std::move(buffer)]() mutable {
+  SendMessage(message, [this, socket, source, send_time = world_.now() - send_delay,
+                        buffer = std::move(buffer)]() mutable {
+    if (arrival_observer_) arrival_observer_(buffer, world_.now() - send_time);
     socket->receiver(source, std::move(buffer));
   });
 }

@@ -54,6 +54,7 @@ class Network {
   enum class RuleId : uint64_t {};
   using Buffer = std::vector<uint8_t>;
   using Receiver = std::function<void(Endpoint source, Buffer datagram)>;
+  using ArrivalObserver = std::function<void(MutableBytes datagram, Duration delay)>;
 
   // `baseline` applies to every message.
   Network(World& world, const Impairment& baseline) : world_(world), baseline_(baseline) {}
@@ -77,9 +78,15 @@ class Network {
   // How many messages the rule has selected.
   uint64_t GetMatchCount(RuleId id) const { return rules_.at(id).match_count; }
 
+  Impairment& baseline() { return baseline_; }
+
   // For the simulated machines.
   void BindSocket(Node node, Endpoint endpoint, Receiver receiver);
-  void SendDatagram(Node from, Endpoint source, Endpoint destination, Bytes datagram);
+  // `send_delay` is the time since the sender read its input, which only a pause prolongs.
+  void SendDatagram(Node from, Endpoint source, Endpoint destination, Bytes datagram,
+                    Duration send_delay = 0s);
+  // `observer` gets each datagram on arrival, with its delay including `send_delay`.
+  void SetArrivalObserver(ArrivalObserver observer) { arrival_observer_ = std::move(observer); }
   // Runs `delivery` when `message` arrives, if it does.
   void SendMessage(const Message& message, Scheduler::Task delivery);
 
@@ -102,6 +109,7 @@ class Network {
 
   World& world_;
   Impairment baseline_;
+  ArrivalObserver arrival_observer_;
   std::map<RuleId, Rule> rules_;
   uint64_t next_rule_number_ = 0;
   absl::flat_hash_map<Endpoint, std::unique_ptr<Socket>> sockets_;

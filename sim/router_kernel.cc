@@ -1,5 +1,6 @@
 #include "sim/router_kernel.h"
 
+#include "fabric/host_paths.h"
 #include "fabric/native_recorder.h"
 
 namespace shardnat::sim {
@@ -21,20 +22,40 @@ RouterKernel::RouterKernel(const Options& options, const fabric::Settings& setti
              std::bind_front(&RouterKernel::PassRecords, this)) {}
 
 bool RouterKernel::TakeDatagram(Endpoint source, Endpoint destination, Network::Buffer& datagram) {
-  if (destination != endpoint_) return false;
+  if (destination != endpoint_ || HasExpired()) return false;
   fabric::Verdict verdict;
   fabric::RouteFinder(*tables_.router, verdict)
       .RouteDatagram(source, datagram.data(), datagram.size(), datagram.data() + datagram.size());
+  if (verdict.is_probe) {
+    const Outcome outcome =
+        AnswerHostProbe(tables_, *tables_.router, worker_.ReadClock().time_since_epoch().count(),
+                        datagram.data(), datagram.data() + datagram.size());
+    CountOutcome(tables_.cpus[kCpuIndex], outcome);
+    if (outcome == Outcome::kProbeAnswered) {
+      network_.SendDatagram(worker_.node(), endpoint_, source, datagram);
+    }
+    return true;
+  }
+  if (verdict.outcome == Outcome::kForwarded) {
+    CountHostDatagram(*tables_.router, tables_.cpus[kCpuIndex],
+                      LoadUnaligned<tunnel::HopHeader>(datagram.data()));
+  }
   return ApplyVerdict(verdict, Record::Type::kDatagram, source, datagram,
                       Bytes(datagram).last(verdict.body_size));
 }
 
 bool RouterKernel::TakePlainPacket(Bytes packet) {
+  if (HasExpired()) return false;
   fabric::Verdict verdict;
   fabric::RouteFinder(*tables_.router, verdict)
       .RoutePlainPacket(packet.data(), packet.data() + packet.size());
   return ApplyVerdict(verdict, Record::Type::kPlainPacket, {}, packet,
                       packet.first(std::min<size_t>(verdict.body_size, packet.size())));
+}
+
+bool RouterKernel::HasExpired() const {
+  return std::cmp_greater_equal(worker_.ReadClock().time_since_epoch().count(),
+                                tables_.router->forwarding_end_ns);
 }
 
 bool RouterKernel::ApplyVerdict(fabric::Verdict& verdict, Record::Type type, Endpoint source,

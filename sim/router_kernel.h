@@ -28,6 +28,7 @@ class RouterKernel final : public Kernel {
     Network::Buffer bytes;
   };
 
+  bool HasExpired() const;
   // Returns false for Outcome::kPassedToKernel. `body` is the part of `input` to forward.
   bool ApplyVerdict(fabric::Verdict& verdict, Record::Type type, Endpoint source, Bytes input,
                     Bytes body);

@@ -15,12 +15,18 @@ void TransitChecker::RecordArrival(Bytes packet) {
   ++transit.arrival_count;
 }
 
+void TransitChecker::ExcuseDelay(Bytes packet, Duration delay) {
+  if (const auto id = FindPacketTag(packet::ParsePacket(packet)); id && transits_.contains(*id)) {
+    transits_.at(*id).excused_delay += delay;
+  }
+}
+
 void TransitChecker::CheckDeparture(Bytes packet) {
   const std::optional<PacketId> id = FindPacketTag(packet::ParsePacket(packet));
   const auto entry = id ? transits_.find(*id) : transits_.end();
   if (entry == transits_.end()) return;
   Transit& transit = entry->second;
-  const Duration age = world_.now() - transit.last_arrival_time;
+  const Duration age = world_.now() - transit.last_arrival_time - transit.excused_delay;
   if (age > max_age_) {
     world_.ReportViolation(fmt::format("age: packet {} left the gateway after {}; the bound is {}",
                                        *id, FormatDuration(age), FormatDuration(max_age_)));

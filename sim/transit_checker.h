@@ -19,6 +19,8 @@ class TransitChecker {
 
   // A node has read `packet` from a device.
   void RecordArrival(Bytes packet);
+  // `delay` does not count towards the age of `packet`.
+  void ExcuseDelay(Bytes packet, Duration delay);
   // A node writes `packet` to a device.
   void CheckDeparture(Bytes packet);
 
@@ -28,6 +30,7 @@ class TransitChecker {
  private:
   struct Transit {
     Time last_arrival_time;
+    Duration excused_delay{};
     int arrival_count = 0;  // A test may send one packet repeatedly.
     int departure_count = 0;
   };

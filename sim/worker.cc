@@ -32,7 +32,7 @@ Worker::Worker(World& world, Network& network, Node node, int worker_index, Endp
     const Endpoint endpoint = GetWorkerEndpoint(base_endpoint, worker_index, socket);
     network.BindSocket(node, endpoint, [=, this](Endpoint source, Network::Buffer bytes) {
       if (kernel_ != nullptr && kernel_->TakeDatagram(source, endpoint, bytes)) return;
-      QueueDatagram(socket, {source, std::move(bytes)});
+      QueueDatagram(socket, {source, std::move(bytes), ReadClock()});
     });
   }
 }
@@ -115,12 +115,13 @@ void Worker::Send(std::span<const DatagramTrain> trains) {
       const Bytes datagram = rest.first(std::min<size_t>(rest.size(), train.segment_size));
       rest = rest.subspan(datagram.size());
       if (!is_paused_) {
-        network_.SendDatagram(node_, source, train.destination, datagram);
+        network_.SendDatagram(node_, source, train.destination, datagram,
+                              world_.now() - input_time_);
         continue;
       }
       EmitOutput([this, source, destination = train.destination,
                   copy = Network::Buffer(datagram.begin(), datagram.end())] {
-        network_.SendDatagram(node_, source, destination, copy);
+        network_.SendDatagram(node_, source, destination, copy, world_.now() - input_time_);
       });
     }
   }
@@ -146,6 +147,7 @@ void Worker::HandleTimer() {
 
   const std::optional<PausePoint> pause_point = TakeDuePause();
   is_paused_ = pause_point.has_value();
+  input_time_ = world_.now();
   const InputState input_state = ReadInput();
   if (pause_point == PausePoint::kAfterClockRead) {
     postponed_poll_ = input_state;
@@ -192,7 +194,7 @@ void Worker::ReadSocket(Time now, SocketIndex socket) {
   if (queue.empty()) return;
   absl::InlinedVector<Datagram, kMaxBatchSize> batch;
   for (auto entry = queue.begin(); entry != queue.end() && batch.size() < kMaxBatchSize; ++entry) {
-    batch.push_back({entry->source, socket, entry->bytes});
+    batch.push_back({entry->source, socket, entry->bytes, now - entry->arrival_time});
   }
   core_->Receive(now, batch);
   for (size_t count = 0; count < batch.size(); ++count) queue.pop_front();

@@ -62,6 +62,7 @@ class Worker final : public DatagramSender, public EventSink {
   struct QueuedDatagram {
     Endpoint source;
     Network::Buffer bytes;
+    Time arrival_time;
   };
 
   void QueueDatagram(SocketIndex socket, QueuedDatagram datagram);
@@ -96,6 +97,7 @@ class Worker final : public DatagramSender, public EventSink {
   std::optional<PausePoint> requested_pause_;
   Time pause_request_time_;
   std::optional<InputState> postponed_poll_;
+  Time input_time_;  // The true time at which the last iteration read its input.
   std::vector<Scheduler::Task> unsent_outputs_;
 };
 

@@ -1,0 +1,146 @@
+// On the routed data path, the failure of a shard loses no packet and fails no connect.
+
+#include "sim/scenarios/scenario.h"
+
+namespace shardnat::sim {
+namespace {
+
+using packet::Protocol;
+
+constexpr SliceId kSlice{0};
+constexpr Duration kSendInterval = 1ms;
+constexpr Duration kMaxStall = 10ms;
+constexpr Duration kMaxConnectDelay = 500ms;
+
+enum class Failure : uint8_t { kMachineLoss, kProcessCrash, kProcessPause };
+using Parameters = std::tuple<Failure, bool /*uses_xdp*/>;
+
+class RoutedFailoverTest : public testing::TestWithParam<Parameters> {
+ protected:
+  RoutedFailoverTest() {
+    for (int host = 0; host < 2; ++host) {
+      for (const Protocol protocol : {Protocol::kTcp, Protocol::kUdp}) {
+        FlowSpec spec{sim_.GetVm(1, host), protocol, {GetServerAddress(100 * flows_.size()), 443}};
+        flows_.push_back(&sim_.ConnectFlow(sim_.PlaceOnSlice(spec, kSlice)));
+      }
+    }
+    SendTraffic(20ms, /*opens_flows=*/false);
+  }
+
+  void FailShard(Node shard) {
+    switch (std::get<Failure>(GetParam())) {
+      case Failure::kMachineLoss:
+        return sim_.cluster().CrashNode(shard);
+      case Failure::kProcessCrash:
+        return sim_.cluster().KillProcess(shard);
+      case Failure::kProcessPause:
+        return sim_.cluster().PauseNode(shard);
+    }
+  }
+  void RestoreShard(Node shard) {
+    sim_.cluster().ResumeNode(shard);
+    sim_.cluster().StartNode(shard);
+  }
+
+  // Nothing is ever retransmitted.
+  void SendTraffic(Duration duration, bool opens_flows, Duration interval = kSendInterval) {
+    for (const Time end = sim_.now() + duration; sim_.now() < end; sim_.RunFor(interval)) {
+      for (const Flow* flow : flows_) {
+        for (const Side side : {Side::kVm, Side::kServer}) sim_.traffic().SendPacket(*flow, side);
+      }
+      if (opens_flows) sim_.traffic().OpenFlow(sim_.PlaceOnSlice({sim_.GetVm()}, kSlice));
+    }
+  }
+
+  void ExpectNoLoss() {
+    sim_.RunFor(kMaxConnectDelay);
+    Duration stall{};
+    Duration connect_delay{};
+    int lost_count = 0;
+    for (const SentPacket& packet : sim_.traffic().packets()) {
+      if (packet.delivery_time == kNever) {
+        if (++lost_count > 1) continue;
+        ADD_FAILURE() << "packet " << packet.id << ", sent at " << FormatTime(packet.send_time)
+                      << ", is the first that was lost";
+        continue;
+      }
+      Duration& longest = packet.flow->index < flows_.size() ? stall : connect_delay;
+      longest = std::max(longest, packet.delivery_time - packet.send_time);
+    }
+    EXPECT_EQ(lost_count, 0);
+    EXPECT_LE(stall, kMaxStall) << FormatDuration(stall);
+    EXPECT_LE(connect_delay, kMaxConnectDelay) << FormatDuration(connect_delay);
+    EXPECT_TRUE(std::ranges::all_of(sim_.traffic().flows(), &Flow::is_established));
+    // The original and one copy.
+    EXPECT_LE(sim_.cluster().transit_checker().GetMaxDepartureCount(), 2);
+    RecordProperty("stall", FormatDuration(stall));
+    RecordProperty("connect_delay", FormatDuration(connect_delay));
+  }
+
+  Scenario sim_{{.is_routed = true, .uses_xdp = std::get<bool>(GetParam())}};
+  std::vector<const Flow*> flows_;
+};
+
+std::string NameParameters(const testing::TestParamInfo<Parameters>& info) {
+  constexpr std::array kNames = {"MachineLoss", "ProcessCrash", "ProcessPause"};
+  return std::string(kNames.at(ToNumber(std::get<Failure>(info.param)))) +
+         (std::get<bool>(info.param) ? "WithXdp" : "WithoutXdp");
+}
+
+INSTANTIATE_TEST_SUITE_P(Failures, RoutedFailoverTest,
+                         testing::Combine(testing::Values(Failure::kMachineLoss,
+                                                          Failure::kProcessCrash,
+                                                          Failure::kProcessPause),
+                                          testing::Bool()),
+                         NameParameters);
+
+TEST_P(RoutedFailoverTest, FailureOfTheOwnerLosesNoPacketAndFailsNoConnect) {
+  const Node owner = sim_.GetOwner(kSlice);
+  SendTraffic(20ms, /*opens_flows=*/true);
+  FailShard(owner);
+  SendTraffic(500ms, /*opens_flows=*/true);
+  EXPECT_NE(sim_.GetOwner(kSlice), owner);
+  ExpectNoLoss();
+}
+
+TEST_P(RoutedFailoverTest, FailureOfTheBuddyLosesNoPacketAndFailsNoConnect) {
+  const Node buddy = sim_.GetBuddy(kSlice);
+  SendTraffic(20ms, /*opens_flows=*/true);
+  FailShard(buddy);
+  SendTraffic(500ms, /*opens_flows=*/true);
+  EXPECT_NE(sim_.GetBuddy(kSlice), buddy);
+  ExpectNoLoss();
+}
+
+TEST_P(RoutedFailoverTest, ReturnOfTheOwnerAndTheFailbackLoseNoPacket) {
+  const Node owner = sim_.GetOwner(kSlice);
+  FailShard(owner);
+  SendTraffic(300ms, /*opens_flows=*/true);
+  RestoreShard(owner);
+  SendTraffic(7s, /*opens_flows=*/true, 5ms);
+  EXPECT_EQ(sim_.GetOwner(kSlice), owner);
+  ExpectNoLoss();
+}
+
+TEST_P(RoutedFailoverTest, EstablishedFlowsOutliveTheOwnerForTheLeaseWhileEtcdIsDown) {
+  const Node owner = sim_.GetOwner(kSlice);
+  sim_.CutLinks({kAllShards}, {kStore});
+  SendTraffic(1s, /*opens_flows=*/false, 5ms);
+  FailShard(owner);
+  // The owner and the buddy each give up a twentieth for clock drift. The grant is renewed every 50
+  // ms.
+  SendTraffic(sim_.cluster().options().shard.replication.lease * 9 / 10 - 50ms,
+              /*opens_flows=*/false, 5ms);
+  EXPECT_EQ(sim_.GetOwner(kSlice), owner);
+  ExpectNoLoss();
+  sim_.RunFor(1s);
+  for (const Side side : {Side::kVm, Side::kServer}) {
+    EXPECT_FALSE(sim_.ProbeFlow(*flows_.front(), side)) << "after the end of the lease";
+  }
+  sim_.network().RemoveAllRules();
+  ASSERT_TRUE(sim_.WaitUntilHealthy());
+  for (const Flow* flow : flows_) EXPECT_TRUE(sim_.AuditFlow(*flow));
+}
+
+}  // namespace
+}  // namespace shardnat::sim
