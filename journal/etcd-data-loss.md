@@ -72,3 +72,14 @@ The first version of the replacement procedure had been tested with one member. 
 - **It left routers and hosts running during the restore of a backup.** They kept map version 4 while the shards had version 1, and
   `status` was healthy with no warning. New flows still worked, since a host's map is only a hint, but nodes accept only higher
   versions. The procedure now stops them, which costs nothing, because no shard runs at that time.
+
+## A backup from a history that an earlier restore ended
+
+One seed reported two owners of one epoch. A restore had lost a reset that no shard had seen, another shard had reset the
+slice to the same epoch, and a second restore brought the first record back. Its owner never acted on it, and the current owner overwrote it.
+The checker had allowed the write to disappear, and then took its return for a second acceptance. It now judges a version when it first appears, and
+also checks that no two shards with a buddy act as the owner of one epoch.
+
+The same steps with a lost *swap* are not harmless. The record that returns has the higher epoch, so every shard adopts it, although it names
+a replica whose table is old. In a scripted run that replica had discarded its table, and the former owner took the slice back after 0.3 to 0.6 s
+with all flows; nothing guarantees that. A replica that the record names cannot tell it from a real swap, so the guarantees exclude such a backup.

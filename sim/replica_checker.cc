@@ -16,7 +16,11 @@ void ReplicaChecker::ObserveStore(const store::ClusterState& state) {
         !IsKnownToAReplica(slice.record)) {
       slice.record = {};
     }
-    if (record.epoch == slice.record.epoch && record.owner != slice.record.owner) {
+    // A later restore can bring back a write that an earlier one has lost.
+    const bool is_first_seen =
+        slice.seen_versions.emplace(record.epoch, record.generation, record.owner).second;
+    if (record.epoch == slice.record.epoch && record.owner != slice.record.owner &&
+        (is_first_seen || IsNewer(record, slice.record))) {
       world_.ReportViolation(fmt::format("invariant: epoch {} of slice {} has two owners",
                                          record.epoch, ToNumber(id)));
     }
@@ -95,7 +99,26 @@ void ReplicaChecker::CheckFlow(const Flow& flow) {
   for (const auto& [id, slice] : slices_) CheckReplicasHoldFlow(slice.record, flow);
 }
 
+void ReplicaChecker::CheckOwnersAreUnique() {
+  for (const auto& [id, slice] : slices_) {
+    std::set<Epoch> epochs;
+    for (int index = 0; index < cluster_.GetShardCount(); ++index) {
+      const auto status = cluster_.GetReplicaStatus(Node::Shard(index), id);
+      // The previous owner keeps its role in a handoff, when it already has the next record.
+      if (!status || status->role != replication::Role::kOwner || !status->record.buddy ||
+          status->record.owner.shard != Node::Shard(index).ToShardId() ||
+          epochs.insert(status->record.epoch).second) {
+        continue;
+      }
+      world_.ReportViolation(
+          fmt::format("invariant: two shards with a buddy act as the owner of epoch {} of slice {}",
+                      status->record.epoch, ToNumber(id)));
+    }
+  }
+}
+
 void ReplicaChecker::CheckAllFlows() {
+  CheckOwnersAreUnique();
   for (const Flow& flow : traffic_.flows()) {
     if (flow.IsLive(world_.now())) CheckFlow(flow);
   }

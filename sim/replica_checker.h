@@ -1,6 +1,8 @@
 #pragma once
 
 #include <map>
+#include <set>
+#include <tuple>
 
 #include "sim/cluster.h"
 #include "sim/lost_flow_checker.h"
@@ -15,6 +17,7 @@ namespace shardnat::sim {
 //   (P2).
 //   - No flow has sessions on two slices.
 //   - The store never accepts two different owners for one epoch, and no record flaps.
+//   - No two shards can commit as the owner of one epoch.
 // It also tells `traffic` when both replicas of a slice are gone, and runs a LostFlowChecker.
 class ReplicaChecker {
  public:
@@ -40,6 +43,7 @@ class ReplicaChecker {
  private:
   struct SliceState {
     store::SliceRecord record;  // The newest, which a restored store may lack.
+    std::set<std::tuple<Epoch, uint64_t, store::ReplicaId>> seen_versions;  // With their owners.
     bool is_lost = false;
     Time write_count_start;
     int write_count = 0;
@@ -49,6 +53,7 @@ class ReplicaChecker {
   bool IsKnownToAReplica(const store::SliceRecord& record) const;
   void DetectFlapping(SliceState& slice);
   void DetectLoss(SliceState& slice);
+  void CheckOwnersAreUnique();
   void CheckNoLeaseCoversAnotherFlow(SliceId slice, const Flow& flow);
   void CheckReplicasHoldFlow(const store::SliceRecord& record, const Flow& flow);
 

@@ -136,5 +136,31 @@ TEST_F(StoreLossTest, ShardWithoutAReplicaRepairsTheRecord) {
   EXPECT_EQ(sim_.GetSlice(kSlice).buddy, record.buddy);
 }
 
+// The first restore loses a reset that no shard has seen, so another shard gets the same epoch.
+TEST(RepeatedRestoreTest, BackupWithALostResetLeavesTheSliceWithItsOwner) {
+  OwnershipScenario sim({.shard_count = 5});
+  sim.IsolateFromStore({kAllShards});
+  sim.cluster().CrashNode(kShardA);
+  sim.cluster().CrashNode(kShardB);
+  const store::MemoryStore backup_before_reset = sim.store().TakeBackup();
+  ASSERT_TRUE(sim.administrator().ResetSlice(kSlice, kShardC).ok());
+  const store::MemoryStore backup_after_reset = sim.store().TakeBackup();
+  sim.replica_checker().StartStoreRepair();
+  sim.store().RestoreBackup(backup_before_reset);
+  sim.replica_checker().FinishStoreRepair(*sim.store().state());
+  ASSERT_TRUE(sim.administrator().ResetSlice(kSlice, kShardD).ok());
+  sim.network().RemoveAllRules();
+  ASSERT_TRUE(sim.WaitUntilHealthy());
+  sim.ConnectFlows(20);
+
+  const Epoch epoch = sim.GetSlice(kSlice).epoch;
+  sim.store().RestoreBackup(backup_after_reset);
+  ASSERT_EQ(sim.GetSlice(kSlice).epoch, epoch);
+  ASSERT_EQ(sim.GetOwner(kSlice), kShardC);
+  sim.RunFor(1s);
+  EXPECT_EQ(sim.GetOwner(kSlice), kShardD);
+  sim.AuditAllFlows();
+}
+
 }  // namespace
 }  // namespace shardnat::sim
