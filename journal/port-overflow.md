@@ -68,6 +68,15 @@ that gets such packets is withheld separately. Extending the whole closure would
 If every active slice is closed, all reopen. The slice that notices names the others' reset epochs in its reports. A flag that
 said "reopened after a total loss" would also have excused the next single reset, when other slices do have ports.
 
+## Two limits that stay
+
+- **A forced removal of a home** leaves its referred sessions without a referral. Their flows get a RST once their hosts ask the new home, like the flows
+  that had a port on the removed slice, and the sessions expire. Recovering them would make every new home ask every slice before it admits a flow.
+- **A reset slice waits for every other slice**, so after the loss of several slices it admits nothing until the last one is reset. It does not need the
+  failed shards. Admitting sooner would give a referred flow a second endpoint or a RST, if its target is only paused.
+
+Both need the loss of both replicas or `--force`, which the promises exclude. `OverflowTest` has a scenario for each.
+
 ## Measured
 
 `shardnat load --tier strict`, each with 76% of all ports in use and a crash during the flood. The runs marked "busy" shared their

@@ -119,6 +119,20 @@ TEST(LastingFaultTest, SliceLeavesAnOwnerThatIsCutFromTheOnlyRunningRouter) {
   sim.AuditAllFlows();
 }
 
+// No other shard can be the buddy.
+TEST(LastingFaultTest, DrainHandsNoSliceToABuddyWithoutRouters) {
+  OwnershipScenario sim;
+  sim.CutLinks({kShardB}, {kAllRouters});
+  const Network::RuleId rule = sim.CutLinks({kShardA}, {kShardC, kShardD});
+  sim.RunFor(1s);
+  ASSERT_TRUE(sim.administrator().DrainShard(kShardA).ok());
+  sim.RunFor(20s);
+  EXPECT_EQ(sim.GetSlice(kSlice).epoch, 1);
+  sim.network().RemoveRule(rule);
+  EXPECT_TRUE(sim.RunUntil([&] { return sim.GetOwner(kSlice) != kShardA; }, 10s));
+  EXPECT_NE(sim.GetOwner(kSlice), kShardB);
+}
+
 TEST(LastingFaultTest, IdleSessionsExpireThroughRepeatedTakeoversAndFailbacks) {
   Options options;
   options.shard.slice.nat.timeouts.tcp_established = 5s;

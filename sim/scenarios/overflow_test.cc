@@ -192,6 +192,46 @@ TEST(OverflowTest, ResetHomeConcludesNothingUntilTheTargetHasAnswered) {
   EXPECT_TRUE(sim.ProbeFlow(flow, Side::kVm));
 }
 
+TEST(OverflowTest, ResetSlicesAdmitFlowsWithoutTheirShardsOnceTheLastOneIsReset) {
+  OverflowScenario sim(GetOptions(/*shard_count=*/5));
+  for (const int index : {0, 1, 2}) sim.cluster().CrashNode(Node::Shard(index));
+  ASSERT_TRUE(sim.administrator().ResetSlice(kHome, Node::Shard(3)).ok());
+  sim.RunFor(1s);
+  EXPECT_FALSE(sim.ConnectFlow(sim.MakeSpec()).is_established);
+  EXPECT_FALSE(sim.cluster().IsHealthy());
+  ASSERT_TRUE(sim.administrator().ResetSlice(SliceId{1}, Node::Shard(4)).ok());
+  ASSERT_TRUE(sim.WaitUntilHealthy());
+  sim.RunFor(200ms);
+  for (const SliceId home : {kHome, SliceId{1}}) {
+    sim.ConnectFlows(sim.MakeSpec(1, Protocol::kTcp, home), 5);
+  }
+}
+
+TEST(OverflowTest, ForcedRemovalOfTheHomeResetsAReferredFlowAndItsSessionExpires) {
+  OverflowScenario sim;
+  const FlowSpec spec = sim.MakeSpec();
+  const auto flows = sim.ConnectFlows(spec, 4 * kShare);
+  for (const auto& [id, record] : sim.store().state()->slices) {
+    sim.traffic().LoseFlows(record.prefix);
+  }
+  sim.store().ExecuteTransaction(*store::PlanRemoval(
+      *sim.store().state(), sim.GetSlice(kHome).native_shard, /*discard_sessions=*/true));
+  sim.cluster().CrashNode(Node::Shard(0));
+  sim.AuditThroughHomes({});
+
+  // The new home finds its own sessions without a referral.
+  const SliceId target{static_cast<uint16_t>(sim.GetHomeSlice(spec) == SliceId{1} ? 2 : 1)};
+  const Flow& flow = **std::ranges::find_if(flows, [&](const Flow* candidate) {
+    return sim.GetSlice(target).prefix.Contains(candidate->public_endpoint->address);
+  });
+  sim.traffic().SendPacket(flow, Side::kVm);
+  sim.RunFor(100ms);
+  EXPECT_EQ(flow.gateway_reset_count, 1);
+  EXPECT_EQ(sim.GetStatus(target).session_count, kShare);
+  EXPECT_TRUE(
+      sim.RunUntil([&] { return sim.GetStatus(target).session_count == 0; }, 3 * kIdleTimeout));
+}
+
 TEST(OverflowTest, ResetOfTheTargetEndsTheFlowAndItsReferral) {
   OverflowScenario sim;
   const Flow& flow = sim.ConnectReferredFlow();
