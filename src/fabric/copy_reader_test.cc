@@ -69,6 +69,7 @@ TEST_F(CopyReaderTest, OverwrittenRingYieldsTheNewestCopiesAndSaysSo) {
 TEST_F(CopyReaderTest, ConcurrentWritersNeverYieldATornCopy) {
   std::atomic<uint32_t> next_number = 0;
   std::vector<std::jthread> writers;
+  writers.reserve(kCpuCount);
   for (uint32_t cpu_index = 0; cpu_index < kCpuCount; ++cpu_index) {
     writers.emplace_back([&, cpu_index](const std::stop_token& token) {
       while (!token.stop_requested()) Record(cpu_index, next_number++);

@@ -288,6 +288,7 @@ TEST_F(KernelForwarderTest, SeveralCpusCountAndCopyEveryDatagram) {
   kernel_->tables().RequestWakeup();
   {
     std::vector<std::jthread> threads;
+    threads.reserve(kThreadCount);
     for (uint32_t first = 0; first < kThreadCount; ++first) {
       threads.emplace_back([&, first] {
         for (uint32_t number = first; number < kDatagramCount; number += kThreadCount) {
