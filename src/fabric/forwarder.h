@@ -74,9 +74,10 @@ class RouteFinder {
                     .slice = hop.slice,
                     .age_us = hop.age_us};
     verdict_.route = GetRoute(hop.slice);
-    // Any slice can answer a message, but only a slice's replicas have its sessions.
+    // Any slice can answer a host's message.
     if (!verdict_.route.HasNextHop() &&
-        (hop.type == Type::kHostMessage || (hop.type == Type::kOutbound && IsAbsent(hop.slice)))) {
+        (hop.type == Type::kHostMessage ||
+         (hop.type == Type::kOutbound && MayUseFallback(hop.slice)))) {
       SelectFallbackSlice(hash);
     }
     verdict_.outcome = verdict_.route.HasNextHop() ? Outcome::kForwarded : Outcome::kPassedToWorker;
@@ -87,9 +88,9 @@ class RouteFinder {
     return LoadWord<Route>(tunnel::GetElement(router_.routes, ToNumber(slice)));
   }
 
-  bool IsAbsent(SliceId slice) const {
-    return slice == tunnel::kAnySlice ||
-           (!verdict_.route.IsKnown() && tunnel::LoadShared(router_.has_all_routes) != 0);
+  // A host's map may name a slice that has been removed, and any slice can look up the session.
+  bool MayUseFallback(SliceId slice) const {
+    return slice == tunnel::kAnySlice || tunnel::LoadShared(router_.has_all_routes) != 0;
   }
 
   void SelectFallbackSlice(uint32_t hash) {

@@ -398,6 +398,17 @@ TEST_F(RouterTest, HostsDatagramForAnUnknownSliceGoesToARoutedSlice) {
   EXPECT_EQ(GetDropCount("no_route"), 1);
 }
 
+TEST_F(RouterTest, HostsDatagramForARemovedSliceGoesToARoutedSlice) {
+  owner_->announcer.Withdraw(kSlice);
+  buddy_->announcer.Withdraw(kSlice);
+  buddy_->announcer.Announce({SliceId{9}, {Ipv4Address::FromOctets(198, 18, 1, 0), 30}, 1});
+  network_.RunFor(5ms);
+  SendDatagram();
+  network_.RunFor(5ms);
+  ASSERT_THAT(buddy_->arrivals, SizeIs(1));
+  EXPECT_EQ(buddy_->arrivals[0].hop.slice, SliceId{9});
+}
+
 TEST_F(RouterTest, HoldQueueIsBounded) {
   settings_.hold_queue_bytes = 1000;
   StartRouter();
