@@ -1,5 +1,9 @@
 """Kernel sockets through the routed data path, with XDP and without."""
 
+import contextlib
+import os
+import signal
+import socket
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -85,3 +89,31 @@ def test_shard_fault_loses_no_packet_and_fails_no_connect(cluster, traffic, faul
     traffic.open_flows(24)
     cluster.wait_until_healthy()
     traffic.audit_flows(allow_loss=False)
+
+
+def test_resumed_shard_sends_no_old_packet(cluster):
+    server = cluster.create_socket("internet", socket.SOCK_DGRAM)
+    server.bind(("", 0))
+    clients = [cluster.create_socket("vm-1-0", socket.SOCK_DGRAM) for _ in range(48)]
+
+    def exchange_messages(message):
+        for index, client in enumerate(clients):  # The server's address selects the slice.
+            client.sendto(message, (f"203.0.113.{index}", server.getsockname()[1]))
+        sources = set()
+        while len(sources) < len(clients):
+            sources.add(server.recvfrom(100)[1])
+
+    exchange_messages(b"before the pause")
+    clients += [cluster.create_socket("vm-1-0", socket.SOCK_DGRAM) for _ in range(48)]
+    # The routers must still use the shard, and `cluster pause` returns too late for that.
+    os.kill(cluster.describe_node(VICTIM)["pid"], signal.SIGSTOP)
+    exchange_messages(b"during the pause")
+    time.sleep(1.5)  # Longer than failover.max_packet_age.
+    server.setblocking(False)
+    with contextlib.suppress(BlockingIOError):
+        while server.recv(100):
+            pass
+    cluster.resume_node(VICTIM)
+    server.settimeout(1)
+    with pytest.raises(TimeoutError):
+        server.recv(100)
