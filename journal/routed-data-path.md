@@ -8,6 +8,7 @@ node selects it, and `fast_path.xdp = false` leaves all packets to the workers. 
 |---|---|
 | When a buddy may translate | [buddy-lease.md](buddy-lease.md) |
 | The translator and its tables | [fast-path.md](fast-path.md) |
+| The router | [thin-router.md](thin-router.md) |
 | Failure detection and replay | [probes-and-replay.md](probes-and-replay.md) |
 | Keys, clocks and limits of a host | [routed-host-agent.md](routed-host-agent.md) |
 | Test beds | [routed-local-cluster.md](routed-local-cluster.md), [routed-simulation.md](routed-simulation.md) |

@@ -85,8 +85,9 @@ def _start_shards_for_churn(testbed: Testbed, options: ClusterOptions) -> Rig:
 def _list_setups(options: ClusterOptions) -> dict[str, Setup]:
     """Returns shardnat's side of each case of the peer suite."""
     start_shards = partial(_start_shards, options=options)
-    start_tier = partial(start_routed_tier_rig if options.is_routed else start_tier_rig,
-                         options=options, flow_count=FLOW_COUNT)
+    start_tier = (partial(start_routed_tier_rig, options=options, flow_count=FLOW_COUNT)
+                  if options.is_routed
+                  else partial(start_tier_rig, options=options, flow_count=FLOW_COUNT))
     start_churn = partial(_start_shards_for_churn, options=options)
     return {"shard_small": (start_shards, SMALL_PACKETS, 4_000_000),
             "shard_large": (start_shards, LARGE_PACKETS, 800_000),
