@@ -49,3 +49,17 @@ owner also counted as lagging without bound until the second keepalive, although
 It now counts as synchronized at the handoff.
 
 An owner that reaches no other shard still ends no session, because a Delete needs a commit. Its idle sessions end as soon as it has a buddy.
+
+## Late takeovers in the random seeds
+
+The seeds expect no takeover once the cut links have been constant for a while. That check failed in two ways.
+
+- A handoff was counted as a takeover, because it wrote the generation that a lost swap of the buddy would have written. The buddy now forgets that attempt.
+- Owner and buddy had both lost every router, so neither could serve. When the owner's drain ended, the former buddy became the owner, recruited a shard
+  that had routers, and was deposed by it. All four traced seeds were like that, and the takeover is what restored the slice.
+
+The first response skipped the check in every seed with random loss or a drain that moved a slice. That would have hidden any flapping of other slices in
+those seeds. Now the end of a drain restarts the wait, and a lossy seed ends its loss and is checked afterwards.
+
+An owner does not look for a third shard when neither replica has a router. It cannot tell that from an outage of all routers without starting a learner
+on each candidate, and every slice would do so during such an outage. That is a failure of both replicas, and the slice stalls until one has a router again.

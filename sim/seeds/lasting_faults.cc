@@ -1,5 +1,7 @@
 #include "sim/seeds/lasting_faults.h"
 
+#include <utility>
+
 #include "replication/failure_detector.h"
 #include "sim/draw.h"
 #include "store/queries.h"
@@ -8,6 +10,7 @@ namespace shardnat::sim {
 namespace {
 
 constexpr Duration kMaxStall = 3s;  // Of P1.
+constexpr Duration kPollInterval = 20ms;
 
 Node DrawShard(Simulation& simulation, Random& random) {
   return Node::Shard(DrawInteger(random, 0, simulation.cluster().GetShardCount() - 1));
@@ -20,15 +23,54 @@ void CutLink(Simulation& simulation, Random& random, Node first, Node second) {
   simulation.network().DropMessages({{first}, {second}, /*both_ways=*/DrawBool(random, 0.6)});
 }
 
-bool HasDrainMovedSlice(Simulation& simulation, const store::ClusterState& earlier_state) {
-  return std::any_of(earlier_state.slices.begin(), earlier_state.slices.end(),
-                     [&](const auto& entry) {
-                       const store::SliceRecord& record = entry.second;
-                       return store::GetMembership(earlier_state, record.owner.shard) ==
-                                  store::Membership::kDraining &&
-                              simulation.GetSlice(record.id).epoch > record.epoch;
-                     });
-}
+// Reports a takeover that happens over `period` after the last change of the conditions. They
+// change throughout random loss, which can take a link down at any time. They also change when a
+// slice's drain ends: its next owner may find a buddy that has more routers than either former
+// replica.
+class TakeoverMonitor {
+ public:
+  TakeoverMonitor(Simulation& simulation, Duration period)
+      : simulation_(simulation), period_(period) {}
+
+  // Returns early once the conditions have been constant for two periods.
+  bool RunUntilSettled(Duration timeout) {
+    return simulation_.RunUntil([this] { return Poll(); }, timeout, kPollInterval);
+  }
+
+ private:
+  bool Poll() {
+    const Time now = simulation_.now();
+    const int holder_count = CountBucketHolders();
+    if (std::exchange(holder_count_, holder_count) != holder_count ||
+        simulation_.network().baseline().loss_probability > 0) {
+      change_time_ = now;
+    }
+    const uint64_t takeover_count = CountTakeovers();
+    if (std::exchange(takeover_count_, takeover_count) != takeover_count &&
+        now > change_time_ + period_) {
+      simulation_.ReportViolation(fmt::format("flapping: a takeover over {} after the last fault",
+                                              FormatDuration(period_)));
+    }
+    return now >= change_time_ + 2 * period_;
+  }
+
+  int CountBucketHolders() const {
+    const store::ClusterState& state = *simulation_.store().state();
+    int count = 0;
+    for (const auto& [id, record] : state.slices) count += store::HoldsBuckets(state, id) ? 1 : 0;
+    return count;
+  }
+
+  uint64_t CountTakeovers() const {
+    return simulation_.cluster().GetCounter(kAllShards, "shard.takeover");
+  }
+
+  Simulation& simulation_;
+  const Duration period_;
+  Time change_time_ = simulation_.now();
+  int holder_count_ = CountBucketHolders();
+  uint64_t takeover_count_ = CountTakeovers();
+};
 
 }  // namespace
 
@@ -89,25 +131,21 @@ void CheckOwnersSettleUnderCutLinks(Simulation& simulation) {
   const Duration period =
       std::max(settings.max_hold_down + settings.lease, replication::kLivenessProofTimeout) +
       settings.announcement_grace;
-  simulation.RunFor(period);
-  const uint64_t takeover_count = cluster.GetCounter(kAllShards, "shard.takeover");
+  TakeoverMonitor monitor(simulation, period);
+  monitor.RunUntilSettled(period);
   const store::ClusterStatePointer settled_state = simulation.store().state();
-  simulation.RunFor(period);
+  monitor.RunUntilSettled(period);
   ++simulation.counters()["lasting_link_cuts"];
-  // Random loss can degrade a link at any time, and a drain can end on a shard that is then
-  // deposed.
-  const bool are_conditions_constant = cluster.options().network.loss_probability == 0 &&
-                                       !HasDrainMovedSlice(simulation, *settled_state);
-  if (are_conditions_constant &&
-      cluster.GetCounter(kAllShards, "shard.takeover") != takeover_count) {
-    simulation.ReportViolation(
-        fmt::format("flapping: a takeover over {} after the last fault", FormatDuration(period)));
-  }
   for (const auto& [id, record] : settled_state->slices) {
     // One handoff may be a late failback, and one the end of a drain.
     if (simulation.GetSlice(id).epoch <= record.epoch + 2) continue;
     simulation.ReportViolation(
         fmt::format("flapping: slice {} keeps changing its owner", ToNumber(id)));
+  }
+  simulation.network().baseline().loss_probability = 0;
+  // Each drain's end can add two periods.
+  if (!monitor.RunUntilSettled(2 * period * (settled_state->slices.size() + 2))) {
+    simulation.ReportViolation("flapping: the set of slices that hold buckets keeps changing");
   }
 }
 
