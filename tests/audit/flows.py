@@ -2,6 +2,7 @@
 
 import dataclasses
 import functools
+import ipaddress
 import math
 from typing import NamedTuple, Optional
 
@@ -31,6 +32,21 @@ class Binding(NamedTuple):
     public_endpoint: str
 
 
+class Loss(NamedTuple):
+    """The sessions that existed between the two times have ended: on `prefix`, or else all."""
+    start_time: float
+    end_time: float
+    prefix: Optional[ipaddress.IPv4Network]
+
+    def truncate_binding(self, binding: Binding) -> Binding:
+        address = binding.public_endpoint.partition(":")[0]
+        if binding.start_time > self.end_time or (
+                self.prefix and address and ipaddress.IPv4Address(address) not in self.prefix):
+            return binding
+        return binding._replace(
+            end_time=min(binding.end_time, max(binding.start_time, self.start_time)))
+
+
 class Flow:
     """Add all sends, then all other records, and only then read the properties."""
 
@@ -38,6 +54,7 @@ class Flow:
         self.opening = opening
         self.kind = FLOW_KINDS[opening.kind]
         self.events: list[SocketEvent] = []
+        self.losses: list[Loss] = []
         # By sending side, indexed by sequence number.
         self.transmissions: dict[str, list[Transmission]] = {side: [] for side in SIDES}
         self._plan = plan
@@ -101,7 +118,12 @@ class Flow:
 
     @functools.cached_property
     def bindings(self) -> list[Binding]:
-        """Sorted by start time.
+        """The reservations, until their sessions were lost."""
+        return [_truncate_binding(binding, self.losses) for binding in self.reservations]
+
+    @functools.cached_property
+    def reservations(self) -> list[Binding]:
+        """When no other flow may have the endpoint, even if its slice is lost. Sorted by time.
 
         The gateway translated each delivered message between its send and receive times. So the
         binding lasts at least from the receive time to the send time plus the idle timeout.
@@ -117,14 +139,18 @@ class Flow:
                 start_time, end_time = previous.start_time, max(previous.end_time, end_time)
             if start_time < end_time:
                 merged.append(Binding(start_time, end_time, delivery.public_endpoint))
-        return sorted(binding for merged in by_endpoint.values() for binding in merged)
+        detaches = [loss for loss in self.losses if loss.prefix is None]
+        return sorted(_truncate_binding(binding, detaches)
+                      for merged in by_endpoint.values() for binding in merged)
 
     @functools.cached_property
     def _live_intervals(self) -> list[tuple[float, float]]:
         """The bindings, and the time after a handshake, whose public endpoint is not recorded."""
-        handshakes = [(event.time, self._get_earliest_end_time(self.opening.time))
+        public_endpoint = self.bindings[0].public_endpoint if self.bindings else ""
+        end_time = self._get_earliest_end_time(self.opening.time)
+        handshakes = [_truncate_binding(Binding(event.time, end_time, public_endpoint), self.losses)
                       for event in self.events if event.name.startswith("connected")]
-        return handshakes + [(binding.start_time, binding.end_time) for binding in self.bindings]
+        return [(binding.start_time, binding.end_time) for binding in handshakes + self.bindings]
 
     def _get_earliest_end_time(self, send_time: float) -> float:
         """Returns until when a delivered packet that was sent at `send_time` keeps it live."""
@@ -134,3 +160,9 @@ class Flow:
         if send_time < plan.expiry_time:
             end_time = min(end_time, plan.expiry_time)
         return min(end_time, self.close_time) - plan.clock_error_s
+
+
+def _truncate_binding(binding: Binding, losses: list[Loss]) -> Binding:
+    for loss in losses:
+        binding = loss.truncate_binding(binding)
+    return binding

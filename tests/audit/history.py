@@ -6,13 +6,14 @@ import ipaddress
 import itertools
 from typing import Iterable, Optional, TypeVar, cast
 
-from audit.flows import Flow
+from audit.flows import Flow, Loss
 from audit.plan import Plan
 from audit.records import Action, Effect, Open, Receive, Record, Send, SocketEvent, Status
 
 RECOVERY_LIMIT_S = 3.0
 # A fault can drop a packet that was sent earlier and is still queued in the gateway.
 _TRANSIT_S = 0.25
+_DETACH_DELAY_S = 1.0  # From the command until the sessions end.
 
 RecordType = TypeVar("RecordType", bound=Record)
 Interval = tuple[float, float]
@@ -33,6 +34,7 @@ class History:
         for event in self.list_records(SocketEvent):
             if event.flow_id in self.flows:
                 self.flows[event.flow_id].events.append(event)
+        self._add_losses()
 
     def list_records(self, record_type: type[RecordType]) -> list[RecordType]:
         """Sorted by time."""
@@ -61,6 +63,22 @@ class History:
                    for before, after in itertools.pairwise(self.list_records(Status))
                    if start_time < after.end_time and before.time < end_time
                    and prefix in before.slices and prefix in after.slices)
+
+    def list_lost_prefixes(self) -> list[tuple[Action, str]]:
+        return [(action, prefix) for action in self.list_actions("replica_loss")
+                for prefix in action.target.split(",") if prefix]
+
+    def _add_losses(self) -> None:
+        slice_losses = [Loss(action.time - _TRANSIT_S, action.end_time + _TRANSIT_S,
+                             ipaddress.IPv4Network(prefix))
+                        for action, prefix in self.list_lost_prefixes()]
+        detaches = self.list_actions("detach")
+        for flow in self.flows.values():
+            vm = f"vm-{flow.opening.tenant}-{flow.opening.host}"
+            # A flow that starts while the VM is being attached again is not lost.
+            flow.losses = slice_losses + [
+                Loss(action.time - _TRANSIT_S, action.time + _DETACH_DELAY_S, None)
+                for action in detaches if action.target == vm]
 
     @functools.cached_property
     def native_shards(self) -> dict[Optional[str], str]:

@@ -11,7 +11,7 @@ from pathlib import Path
 from audit.border_router import UPLINK_DEVICE, run_border_router
 from audit.faults.schedule import inject_faults
 from audit.history import History
-from audit.plan import HOST_COUNT, NODE_SETTINGS, TENANTS, Plan, write_plan
+from audit.plan import FIRST_PORT, HOST_COUNT, NODE_SETTINGS, TENANTS, Plan, write_plan
 from audit.records import Recorder, Whois, read_records
 from harness.cluster import Cluster
 
@@ -58,6 +58,8 @@ def _start_cluster(cluster: Cluster, seed: int, resources: contextlib.ExitStack)
     has_uplink_devices = generator.random() < 0.6
     if has_uplink_devices:
         settings["router:uplink.device"] = UPLINK_DEVICE
+    # With the smaller counts the whole cluster is nearly full, and many flows are referred.
+    settings["ports.last"] = str(FIRST_PORT + generator.choice([512, 512, 192, 128]) - 1)
     print(f"topology: {options | settings}")
     cluster.start(NODE_SETTINGS | settings, hosts=HOST_COUNT, tenants=len(TENANTS),
                   addresses_per_shard=4, **options)

@@ -11,7 +11,7 @@ _SAMPLE_INTERVAL_S = 0.25
 _VM_IDS_PER_TENANT = 1000
 _SHARD_FIELDS = ("state", "pid", "refused")
 _SLICE_FIELDS = ("native_shard", "owner", "buddy", "epoch", "problem", "session_count",
-                 "reset_count", "ports")
+                 "reset_count", "ports", "closed_seconds", "referral_count")
 
 
 def observe_cluster(cluster: Cluster, plan: Plan, recorder: Recorder) -> None:

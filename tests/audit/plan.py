@@ -16,6 +16,7 @@ FLOODING_TENANT = 4
 TENANTS = (DEFAULT_TENANT, SHORT_TIMEOUT_TENANT, CAPPED_TENANT, FLOODING_TENANT)
 SESSION_CAP = 60
 FAIR_SHARE_ALPHA = 8
+FIRST_PORT = 2000
 
 UDP_TIMEOUT_S = 12
 DEFAULT_TCP_TIMEOUT_S = 7440
@@ -36,8 +37,7 @@ NODE_SETTINGS = {
     "failover.lease": f"{LEASE_S}s",
     "failover.hold_down": "2s",
     "failover.max_hold_down": "8s",
-    "ports.first": "2000",
-    "ports.last": "2511",
+    "ports.first": str(FIRST_PORT),
     "ports.fair_share_alpha": str(FAIR_SHARE_ALPHA),
 }
 

@@ -8,7 +8,7 @@ from audit.checks.registry import CHECKS
 from audit.checks.validity import count_audited_flows
 from audit.checks.violation import Violation
 from audit.history import History
-from audit.records import Action, Coverage, Exit, Send, Whois
+from audit.records import Action, Coverage, Exit, Send, Status, Whois
 
 _MAX_EXAMPLE_COUNT = 5
 
@@ -38,6 +38,9 @@ def _measure_coverage(history: History) -> dict[str, object]:
             flow.opening.tenant for flow in history.flows.values() if flow.has_lost_first_packet)),
         "flows in the final audit": count_audited_flows(history),
         "flows on a reused port": len({reuse.flow for reuse in list_reuses(history)}),
+        "most referrals at once": max(
+            (sum(row.get("referral_count") or 0 for row in status.slices.values())
+             for status in history.list_records(Status)), default=0),
         "messages": len(history.list_records(Send)),
         "whois": dict(collections.Counter(row.result for row in history.list_records(Whois))),
     }

@@ -80,4 +80,5 @@ def _count_free_ports(history: History, time: float) -> int:
         history.find_slice(other.bindings[0].public_endpoint) for other in history.flows.values()
         if status.time <= other.opening.time <= time and other.bindings)
     return sum(max(row["ports"]["free"] - row["ports"]["restricted"] - taken_counts[prefix], 0)
-               for prefix, row in status.slices.items() if row["native_shard"] in open_shards)
+               for prefix, row in status.slices.items()
+               if row["native_shard"] in open_shards and not row.get("closed_seconds"))

@@ -54,8 +54,11 @@ def check_payloads(history: History) -> Iterator[Violation]:
 def check_recipients(history: History) -> Iterator[Violation]:
     for receive in history.list_records(Receive):
         flow = history.flows[receive.message_flow_id]
-        if (receive.flow_id != receive.message_flow_id
-                and flow.is_live(flow.get_transmission(receive).send_time)):
+        if receive.flow_id == receive.message_flow_id:
+            continue
+        send_time = flow.get_transmission(receive).send_time
+        if flow.is_live(send_time) or any(start_time <= send_time < end_time
+                                          for start_time, end_time, _ in flow.reservations):
             yield Violation(receive.time, f"a message reached flow {receive.flow_id}", flow)
 
 

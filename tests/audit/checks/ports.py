@@ -21,7 +21,8 @@ class Reuse(NamedTuple):
 def list_reuses(history: History) -> Iterator[Reuse]:
     """Yields every pair of bindings of one endpoint to different tuples, of any protocols."""
     users: dict[str, list[tuple[Binding, Flow]]] = collections.defaultdict(list)
-    bindings = [(binding, flow) for flow in history.flows.values() for binding in flow.bindings]
+    bindings = [(binding, flow) for flow in history.flows.values()
+                for binding in flow.reservations]
     for binding, flow in sorted(bindings, key=lambda pair: pair[0]):
         for earlier, earlier_flow in users[binding.public_endpoint]:
             if earlier_flow.inside_tuple != flow.inside_tuple:

@@ -47,9 +47,9 @@ def check_refusal_counters(history: History) -> Iterator[Violation]:
 
 
 def check_slice_records(history: History) -> Iterator[Violation]:
-    """No episode destroys both replicas, so no slice may be reset. Epochs never decrease."""
+    """Only a slice that has lost both replicas may be reset. Epochs never decrease."""
     epochs: dict[str, int] = {}
-    reset_prefixes = set()
+    reset_prefixes = {prefix for _, prefix in history.list_lost_prefixes()}
     for status in history.list_records(Status):
         for prefix, row in status.slices.items() if status.is_healthy else ():
             if row["epoch"] < epochs.get(prefix, 0):

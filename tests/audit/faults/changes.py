@@ -3,7 +3,7 @@
 from audit.faults.injector import Injector
 from audit.records import Effect
 
-_MIN_ACTIVE_SHARD_COUNT = 3
+MIN_ACTIVE_SHARD_COUNT = 3
 MAX_SHARD_COUNT = 7
 
 
@@ -20,7 +20,7 @@ def add_shard(injector: Injector) -> None:
 
 def drain_shard(injector: Injector) -> None:
     shards = injector.list_shards("active")
-    if len(shards) > _MIN_ACTIVE_SHARD_COUNT:
+    if len(shards) > MIN_ACTIVE_SHARD_COUNT:
         injector.change_shard("drain", injector.random.choice(shards))
 
 

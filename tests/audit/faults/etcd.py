@@ -3,9 +3,11 @@
 import contextlib
 import shutil
 import tempfile
+import time
 
 from audit.faults.failures import MAX_FAILURE_S, choose_replicas, fail_shard
 from audit.faults.injector import Injector
+from audit.plan import LEASE_S
 from audit.records import Effect
 from harness.waiting import wait_until
 
@@ -18,6 +20,16 @@ def fail_etcd_member(injector: Injector) -> None:
             fail_shard(injector, Effect.LOSS)
         else:
             injector.sleep_randomly(MAX_FAILURE_S)
+
+
+def fail_partner_of_shard_without_etcd(injector: Injector) -> None:
+    """The cut outlasts the lease and must have no effect, so the failure is a single one."""
+    shard, partner = choose_replicas(injector)
+    with injector.cut_links([shard], injector.list_running_nodes("etcd"), Effect.NONE):
+        time.sleep(injector.random.uniform(LEASE_S, 3 * LEASE_S))
+        injector.wait_until_healthy()
+        with injector.fail_node(partner, Effect.REFUSAL):
+            time.sleep(injector.random.uniform(LEASE_S, 3 * LEASE_S))
 
 
 def lose_etcd_data(injector: Injector) -> None:

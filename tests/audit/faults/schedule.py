@@ -4,7 +4,7 @@ import subprocess
 import time
 from typing import Callable
 
-from audit.faults import changes, etcd, failures, interruptions, rewind
+from audit.faults import changes, etcd, failures, interruptions, losses, rewind
 from audit.faults.injector import Injector
 from audit.plan import Plan
 from audit.records import OperatorFailure, Recorder
@@ -28,8 +28,11 @@ _EPISODE_WEIGHTS: dict[Callable[[Injector], None], int] = {
     failures.combine_failures: 2,
     rewind.crash_successor_after_brief_pause: 7,
     etcd.fail_etcd_member: 2,
+    etcd.fail_partner_of_shard_without_etcd: 4,
     etcd.lose_etcd_data: 4,
     etcd.replace_etcd: 2,
+    losses.lose_both_replicas: 3,
+    losses.detach_vm: 3,
     changes.add_shard: 3,
     changes.drain_shard: 3,
     changes.undrain_shard: 2,
