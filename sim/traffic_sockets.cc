@@ -79,7 +79,10 @@ void Traffic::AnswerKeepalive(VmId vm, const packet::PacketView& keepalive) {
   if (endpoint.socket_end_time <= now ||
       (is_syn_sent && keepalive.GetTcpAck() != endpoint.initial_sequence + 1)) {
     // The RST gives up the session of a pending connect, until the next SYN.
-    if (is_syn_sent) flow.expiry_time = std::min(flow.expiry_time, now);
+    if (is_syn_sent) {
+      flow.expiry_time = std::min(flow.expiry_time, now);
+      flow.keepalive_reset_time = now;
+    }
     gateway_.SendFromVm(vm, packet::BuildPacket({.source = key.inside,
                                                  .destination = key.remote,
                                                  .tcp_flags = tcp::kRst,
