@@ -31,11 +31,15 @@ A replayed frame is marked and never replayed again. I expected that a single cr
 to the dead owner before it has noticed the crash, and I first reserved two bits. With one replay every scenario and 400 seeds pass, including
 those that allow no loss in a crash or pause, so the count became one bit. Timing that differs from the simulator's can still lose such a copy. It counts as `replay_limit`.
 
+An audit then lost five datagrams in one crash, because two routers detected it over 100 ms apart. The buddy got the first router's copies before it expected a takeover,
+and relayed them towards the dead owner. A copy now waits for a sign that the owner is running. Through a router I first waited for a whole heartbeat timeout, which
+delayed a handoff across a cut link for 109 ms, over its bound of 100 ms. Two intervals fit. A running router that hears the owner's last heartbeat over 55 ms late can still lose a copy.
+
 The bound is not two deliveries. Each link on which the original goes to a shard retains it. My first check allowed 5, and 8 of 400 seeds
 exceeded that: in the one I traced, a lookup had crossed one link five times before that link failed. The check now allows 19, and the scenario without lookups 3.
 
 One seed in 1,450 still exceeded that. A buddy with an outdated report relayed a frame through a router that sent it back, about 150 times, and the router
-retained each round. A router now gives the replay mark to a relayed or passed frame that it sends to a backup. The circulation itself ends with the next report, or at the age limit.
+retained each round. A router now gives the replay mark to a relayed or passed frame that it sends to a backup. The mark also makes the buddy wait before the next round.
 
 ## First packets behind a slow buddy
 

@@ -30,7 +30,7 @@ TEST(PacketAgeTest, RepeatedPausesOfEveryShardMakeNoOldPacketAndFewCopies) {
 }
 
 // The buddy relays through the router, whose report of the lost owner it has not received.
-TEST(PacketAgeTest, FrameThatCirculatesBetweenRouterAndBuddyMakesFewCopies) {
+TEST(PacketAgeTest, FrameThatReturnsFromTheRouterWaitsAndMakesFewCopies) {
   OwnershipScenario sim({.router_count = 1});
   const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec(packet::Protocol::kUdp));
   sim.HoldStoreWrites(kShardB);
@@ -39,7 +39,7 @@ TEST(PacketAgeTest, FrameThatCirculatesBetweenRouterAndBuddyMakesFewCopies) {
   sim.RunFor(150ms);
   sim.traffic().SendPacket(flow, Side::kServer);
   sim.RunFor(10ms);
-  ASSERT_GT(sim.cluster().GetCounter(kShardB, "shard.frames_relayed"), 10);
+  ASSERT_EQ(sim.cluster().GetCounter(kShardB, "shard.frames_relayed"), 1);
   sim.cluster().PauseNode(kShardB);
   sim.RunFor(100ms);
   sim.network().RemoveAllRules();
@@ -47,6 +47,31 @@ TEST(PacketAgeTest, FrameThatCirculatesBetweenRouterAndBuddyMakesFewCopies) {
   sim.RunFor(1s);
   EXPECT_EQ(flow.vm_receive_count, 1);
   EXPECT_LE(sim.cluster().transit_checker().GetMaxDepartureCount(), 3);
+}
+
+// The owner's last heartbeat reaches the second router late, so the buddy gets the first router's
+// copy before it expects a takeover.
+TEST(PacketAgeTest, CrashThatNodesDetectAtDifferentTimesLosesNoCopy) {
+  for (const bool is_buddy_late : {false, true}) {
+    OwnershipScenario sim({.has_process_heartbeat = false});
+    for (int count = 0; count < 16; ++count) {
+      sim.ConnectFlow(sim.MakeFlowSpec(packet::Protocol::kUdp, count % 2));
+    }
+    std::vector late_nodes{Node::Router(1)};
+    if (is_buddy_late) late_nodes.push_back(kShardB);
+    for (int step = 0; step < 8; ++step) {
+      sim.network().ImpairMessages({{kShardA}, late_nodes}, {.delay = 5ms});
+      sim.RunFor(15ms);
+    }
+    sim.cluster().CrashNode(kShardA);
+    for (const Flow& flow : sim.traffic().flows()) {
+      for (const Side side : {Side::kVm, Side::kServer}) sim.traffic().SendPacket(flow, side);
+    }
+    sim.RunFor(1s);
+    for (const Flow& flow : sim.traffic().flows()) {
+      EXPECT_EQ(flow.undelivered_count, 0) << ToString(flow) << ", " << is_buddy_late;
+    }
+  }
 }
 
 // Returns whether a reply arrives that waits for `stall` in the router's socket and then as long in

@@ -76,8 +76,7 @@ void HostedSlice::ProcessBatch() {
     for (const wire::Frame& frame : batch_) {
       // A shard that relays a frame here believes that this replica is the owner, and this replica
       // may be about to learn the same.
-      const bool is_fabric_copy = context_.routed && frame.history.is_replayed;
-      if (owner != nullptr && frame.pass_count == 0 && !is_fabric_copy) {
+      if (owner != nullptr && frame.pass_count == 0 && !frame.history.is_replayed) {
         RelayFrame(*owner, frame);
       } else {
         HoldFrame(frame);
@@ -133,6 +132,14 @@ wire::Link* HostedSlice::FindRelayLink() {
   return context_.announcer.FindRoutingLink(record.id, record.epoch);
 }
 
+Time HostedSlice::GetOwnerActivityTime() {
+  if (const wire::Link* owner = FindOwnerLink()) return owner->GetPeerActivityTime();
+  // The owner has been silent here for a whole timeout. If it is dead, a running router notices
+  // that at most this much later.
+  const Duration lag = 2 * context_.config.link.shard_heartbeat.interval;
+  return std::max(FindRelayLink()->GetPeerActivityTime(), Time::min() + lag) - lag;
+}
+
 void HostedSlice::RelayFrame(wire::Link& owner, const wire::Frame& frame) {
   if (frame.pass_count >= kMaxRelayCount) {
     context_.drops.Add(ShardDrop::kRelayLimit);
@@ -172,11 +179,10 @@ Time HostedSlice::ReleaseHeldFrames() {
         hold_queue_.GetOldestArrival() + context_.config.link.shard_heartbeat.interval / 2;
     if (now < relay_time) return relay_time;
   }
-  // A router replays to the buddy long before the link to a dead owner goes down, and a copy is not
+  // A router can replay to the buddy before other links to a dead owner go down, and a copy is not
   // replayed again. So a copy waits until the owner has run after its arrival, or for a takeover.
-  const Time latest_copy_arrival = context_.routed && disposition == Disposition::kRelay
-                                       ? FindRelayLink()->GetPeerActivityTime()
-                                       : kNever;
+  const Time latest_copy_arrival =
+      disposition == Disposition::kRelay ? GetOwnerActivityTime() : kNever;
   std::vector<wire::Frame> frames = hold_queue_.PeekFrames(max_count, latest_copy_arrival);
   if (frames.empty()) return expiry_time;
   const size_t released_count = frames.size();

@@ -55,6 +55,8 @@ class HostedSlice {
   wire::Link* FindOwnerLink();  // Null unless it is up.
   // Returns the link to the owner, or else to a router that reaches it, or null.
   wire::Link* FindRelayLink();
+  // The owner has run at or after this time, as far as the relay link shows.
+  Time GetOwnerActivityTime();
   void RelayFrame(wire::Link& owner, const wire::Frame& frame);
   wire::Account FindAccount(const wire::Frame& frame) const;
   void ReturnFrame(const wire::Frame& frame);
