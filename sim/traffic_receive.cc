@@ -105,6 +105,7 @@ void Traffic::RefreshFlow(Flow& flow, const SentPacket& sent) const {
   // A flow that was idle for its timeout has ended, even if a later packet still finds its session.
   if (!sent.can_open_session && sent.send_time >= flow.expiry_time) return;
   if (sent.sender == Side::kVm && sent.send_time < flow.keepalive_reset_time) return;
+  if (keepalive_answer_ids_.contains(sent.id)) return;
   flow.expiry_time = std::max(flow.expiry_time, sent.send_time + GetIdleTimeout(flow, timeouts_));
 }
 

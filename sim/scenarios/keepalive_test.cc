@@ -44,14 +44,21 @@ void CloseConnectionsUnnoticed(OwnershipScenario& sim) {
 }
 
 TEST(KeepaliveTest, ConnectionsThatClosedWithoutABuddyEndAndALiveOneStays) {
-  OwnershipScenario sim;
-  CloseConnectionsUnnoticed(sim);
-  TakeOver(sim);
-  ExpectDeadSessionsToEnd(sim, 20s);
-  sim.RunFor(5min);
-  EXPECT_EQ(CountSessions(sim), 1);
-  EXPECT_EQ(sim.counters()["keepalives"], 4 + 2);
-  sim.AuditAllFlows();
+  // Unless it restarts, the host agent answers for the two connections that had FINs.
+  for (const bool does_agent_restart : {true, false}) {
+    OwnershipScenario sim;
+    CloseConnectionsUnnoticed(sim);
+    if (does_agent_restart) {
+      sim.cluster().CrashNode(Node::Host(0));
+      sim.cluster().StartNode(Node::Host(0));
+    }
+    TakeOver(sim);
+    ExpectDeadSessionsToEnd(sim, 20s);
+    sim.RunFor(5min);
+    EXPECT_EQ(CountSessions(sim), 1);
+    EXPECT_EQ(sim.counters()["keepalives"], (does_agent_restart ? 4 : 2) + 2);
+    sim.AuditAllFlows();
+  }
 }
 
 TEST(KeepaliveTest, OwnerAfterAHandoffContinuesTheProbes) {

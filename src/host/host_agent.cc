@@ -47,6 +47,7 @@ absl::Status HostAgent::AttachVm(const wire::Attachment& attachment) {
   RETURN_IF_ERROR(CheckAttachment(
       id_, attachment, attachments_.size() + (attachments_.contains(attachment.vm) ? 0 : 1)));
   attachments_[attachment.vm] = attachment;
+  probe_responder_.HandleAttachment(attachment.vm);
   has_unpublished_state_ = true;
   return absl::OkStatus();
 }
@@ -91,6 +92,7 @@ bool HostAgent::TryReceiveLargeFromVm(Time now, VmId vm, const packet::LargePack
       !device_gate_.AdmitsSegments(now, packet)) {
     return false;
   }
+  probe_responder_.TrackVmPacket(now, vm, packet.view);
   if (!policer_.AdmitPackets(now, *router, vm, packet.CountSegments())) {
     drops_.Add(HostDrop::kVmRateLimited, packet.CountSegments());
     return true;
@@ -126,9 +128,9 @@ HostStatus HostAgent::GetStatus() const {
   return status;
 }
 
-void HostAgent::OnFrame(Time /*now*/, wire::Link& /*link*/, const wire::Frame& frame) {
+void HostAgent::OnFrame(Time now, wire::Link& /*link*/, const wire::Frame& frame) {
   if (frame.type == wire::FrameType::kDelivery) {
-    DeliverPacket(frame);
+    DeliverPacket(now, frame);
   } else if (frame.type == wire::FrameType::kRedirect) {
     HandleRedirect(frame.GetHeader<wire::RedirectHeader>());
   } else if (frame.type == wire::FrameType::kMapChunk) {
@@ -147,6 +149,7 @@ void HostAgent::SendPacket(Time now, const wire::Attachment& attachment,
   if (packet.GetSourceAddress() != attachment.inside_address) {
     return drops_.Add(HostDrop::kSpoofedSource);
   }
+  probe_responder_.TrackVmPacket(now, attachment.vm, packet);
   if (!policer_.AdmitPackets(now, router, attachment.vm, /*packet_count=*/1)) {
     return drops_.Add(HostDrop::kVmRateLimited);
   }
@@ -167,7 +170,7 @@ wire::OutboundHeader HostAgent::MakeHeader(Time now, const wire::Attachment& att
               packet.IsInitialSyn() && syn_history_.RecordSyn(now, attachment.vm, packet)};
 }
 
-void HostAgent::DeliverPacket(const wire::Frame& frame) {
+void HostAgent::DeliverPacket(Time now, const wire::Frame& frame) {
   const auto header = frame.GetHeader<wire::DeliveryHeader>();
   const Bytes packet = frame.GetPayload<wire::DeliveryHeader>();
   const auto attachment = attachments_.find(header.vm);
@@ -177,6 +180,9 @@ void HostAgent::DeliverPacket(const wire::Frame& frame) {
       destination != attachment->second.inside_address) {
     return drops_.Add(HostDrop::kWrongRecipient);
   }
+  packet::ResponseBuffer buffer;
+  const Bytes answer = probe_responder_.AnswerDelivery(now, header.vm, packet, buffer);
+  if (!answer.empty()) return ReceiveFromVm(now, header.vm, {&answer, 1});
   counters_.Add(HostCounter::kPacketsToVms);
   vm_sink_.WritePacket(header.vm, packet);
 }

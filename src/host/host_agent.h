@@ -8,6 +8,7 @@
 #include "base/node_core.h"
 #include "base/random.h"
 #include "host/agent.h"
+#include "host/probe_responder.h"
 #include "host/slice_selector.h"
 #include "host/syn_history.h"
 #include "host/vm_policer.h"
@@ -51,7 +52,7 @@ class HostAgent final : public Agent, private wire::LinkHandler {
                   Bytes bytes, wire::Link& router);
   wire::OutboundHeader MakeHeader(Time now, const wire::Attachment& attachment,
                                   const packet::PacketView& packet);
-  void DeliverPacket(const wire::Frame& frame);
+  void DeliverPacket(Time now, const wire::Frame& frame);
   void HandleRedirect(const wire::RedirectHeader& redirect);
   void PublishStateIfChanged();
   // Returns the time of the next call.
@@ -67,6 +68,7 @@ class HostAgent final : public Agent, private wire::LinkHandler {
   MapFollower maps_;
   SliceSelector slices_;
   SynHistory syn_history_;
+  ProbeResponder probe_responder_;
   VmPolicer policer_;
   wire::DeviceGate device_gate_;
 

@@ -50,6 +50,7 @@ RoutedAgent::RoutedAgent(const HostConfig& config, const HostEnvironment& enviro
 
 absl::Status RoutedAgent::AttachVm(const tunnel::AttachmentToken& token) {
   next_hello_time_ = Time::min();
+  probe_responder_.HandleAttachment(token.vm);
   return attachments_.AttachVm(token);
 }
 
@@ -95,6 +96,7 @@ void RoutedAgent::SendPacket(Time now, AttachedVm& vm, const PacketView& packet,
   if (packet.GetSourceAddress() != vm.token.inside_address) {
     return drops_.Add(Drop::kSpoofedSource, segment_count);
   }
+  probe_responder_.TrackVmPacket(now, vm.token.vm, packet);
   const uint64_t flow_hash = HashFlow(flow_hash_seed_, vm.token.vm, packet);
   if (!vm.limiter.AdmitPacket(now, packet, flow_hash, segment_count)) {
     return drops_.Add(Drop::kVmRateLimited, segment_count);
@@ -195,17 +197,20 @@ void RoutedAgent::ReceiveDatagram(Time now, Bytes datagram) {
   }
   maps_.HandleOffer(now, header->stamp.map_version, random_);
   if (header->hop.type == Type::kDelivery) {
-    DeliverPacket(*vm, body);
+    DeliverPacket(now, *vm, body);
   } else {
     HandleMessage(*vm, *header, body);
   }
 }
 
-void RoutedAgent::DeliverPacket(const AttachedVm& vm, Bytes packet) {
+void RoutedAgent::DeliverPacket(Time now, const AttachedVm& vm, Bytes packet) {
   if (packet.size() != ipv4::GetTotalSize(packet)) return drops_.Add(Drop::kMalformedDatagram);
   if (ipv4::GetDestinationAddress(packet) != vm.token.inside_address) {
     return drops_.Add(Drop::kWrongRecipient);
   }
+  packet::ResponseBuffer buffer;
+  const Bytes answer = probe_responder_.AnswerDelivery(now, vm.token.vm, packet, buffer);
+  if (!answer.empty()) return ReceiveFromVm(now, vm.token.vm, {&answer, 1});
   counters_.Add(HostCounter::kPacketsToVms);
   vm_sink_.WritePacket(vm.token.vm, packet);
 }

@@ -5,6 +5,7 @@
 #include "host/agent.h"
 #include "host/attachment_table.h"
 #include "host/delivery_clocks.h"
+#include "host/probe_responder.h"
 #include "host/router_paths.h"
 #include "host/slice_selector.h"
 #include "host/stall_detector.h"
@@ -55,7 +56,7 @@ class RoutedAgent final : public Agent {
   void SendHellos(Time now);
 
   void ReceiveDatagram(Time now, Bytes datagram);
-  void DeliverPacket(const AttachedVm& vm, Bytes packet);
+  void DeliverPacket(Time now, const AttachedVm& vm, Bytes packet);
   void HandleMessage(const AttachedVm& vm, const tunnel::AttachedHeader& header, Bytes message);
 
   const Duration send_clock_offset_;
@@ -69,6 +70,7 @@ class RoutedAgent final : public Agent {
   MapFollower maps_;
   SliceSelector slices_;
   SynHistory syn_history_;
+  ProbeResponder probe_responder_;
   DeliveryClocks delivery_clocks_;
   StallDetector stall_detector_;
   std::vector<uint8_t> segment_;

@@ -1,14 +1,11 @@
 #include "nat/probe_schedule.h"
 
 #include <algorithm>
-#include <array>
 
 namespace shardnat::nat {
 namespace {
 
-constexpr Duration kStepInterval = 5ms;
-constexpr size_t kMinProbesPerStep = 4;
-constexpr size_t kMaxProbesPerStep = 1024;
+constexpr Duration kMaxAnswerDelay = 1s;
 // The interval between unanswered probes doubles, up to this many times `first_probe_delay`.
 constexpr Tick kMaxBackoffFactor = 6;
 
@@ -20,17 +17,38 @@ ProbeSchedule::ProbeSchedule(const SessionStore& store, const SessionLifetimes& 
       lifetimes_(lifetimes),
       first_delay_tick_count_(ToTickCount(settings.first_probe_delay)),
       second_delay_tick_count_(ToTickCount(settings.second_probe_delay)),
-      ack_counts_(arena.AllocateArray<uint8_t>(store.GetPortSpace().GetPortCount() + 1)),
-      due_ids_(arena, store.GetPortSpace().GetPortCount() + 1) {}
+      states_(arena.AllocateArray<State>(store.GetPortSpace().GetPortCount() + 1)),
+      queue_(store, arena) {}
 
-void ProbeSchedule::StartOwning(Tick tick) {
-  ownership_start_tick_ = tick;
-  std::ranges::fill(ack_counts_.first(store_.GetIdLimit()), 0);
+void ProbeSchedule::StartOwning(Tick tick) { ownership_start_tick_ = tick; }
+
+void ProbeSchedule::RemoveSession(SessionId id) {
+  queue_.EraseSession(id);
+  states_[id] = {};
 }
 
-void ProbeSchedule::RecordAck(const Session& session) {
-  uint8_t& ack_count = ack_counts_[store_.GetId(session)];
-  ack_count = ack_count == 0 || session.tcp_tracker.HasUnverifiedClose() ? 1 : 2;
+bool ProbeSchedule::IsAnswer(Tick tick, const Session& session,
+                             const packet::PacketView& segment) const {
+  return segment.tcp_flags == packet::tcp::kAck && session.tcp_tracker.IsProbed() &&
+         segment.GetTcpSequenceEnd() == segment.GetTcpSequence() && HasRecentProbe(tick, session);
+}
+
+bool ProbeSchedule::IsResetOfRecentProbe(Tick tick, const Session& session,
+                                         const packet::PacketView& segment) const {
+  return segment.tcp_flags == packet::tcp::kRst && HasRecentProbe(tick, session) &&
+         segment.GetTcpSequence() == GetState(session).probe_ack;
+}
+
+void ProbeSchedule::RecordAck(Tick tick, const Session& session) {
+  const bool is_first = GetAckCount(session) == 0 || session.tcp_tracker.HasUnverifiedClose();
+  State& state = GetState(session);
+  state.ack_count = is_first ? 1 : 2;
+  state.ack_tick = tick;
+}
+
+uint8_t ProbeSchedule::GetAckCount(const Session& session) const {
+  const State& state = GetState(session);
+  return state.ack_tick > ownership_start_tick_ ? state.ack_count : 0;
 }
 
 Tick ProbeSchedule::GetProbeTick(const Session& session) const {
@@ -38,36 +56,33 @@ Tick ProbeSchedule::GetProbeTick(const Session& session) const {
       IsClosed(session.flow_state)) {
     return kNeverTick;
   }
-  const Tick idle_start = GetIdleStartTick(session);
-  if (session.tcp_tracker.HasUnverifiedClose()) return idle_start + first_delay_tick_count_;
-  if (!lifetimes_.IsOlderThanTakeover(session)) return kNeverTick;
-  const uint8_t ack_count = ack_counts_[store_.GetId(session)];
-  if (ack_count == 0) return idle_start + first_delay_tick_count_;
-  return ack_count == 1 ? idle_start + second_delay_tick_count_ : kNeverTick;
+  const Tick idle_start = std::max(session.last_packet_tick, ownership_start_tick_);
+  const uint8_t ack_count = GetAckCount(session);
+  if (session.tcp_tracker.HasUnverifiedClose() ||
+      (ack_count == 0 && lifetimes_.IsOlderThanTakeover(session))) {
+    return idle_start + first_delay_tick_count_;
+  }
+  if (ack_count != 1) return kNeverTick;
+  return std::max(idle_start, GetState(session).ack_tick) + second_delay_tick_count_;
 }
 
 Tick ProbeSchedule::QueueIfDue(Tick tick, const Session& session) {
   const Tick probe_tick = GetProbeTick(session);
   if (probe_tick > tick) return probe_tick;
-  due_ids_.InsertId(store_.GetId(session));
+  queue_.InsertSession(session);
   return tick + std::min(first_delay_tick_count_ + (tick - probe_tick),
                          kMaxBackoffFactor * first_delay_tick_count_);
 }
 
-Time ProbeSchedule::SendProbes(Time now, Tick tick, absl::FunctionRef<void(Session&)> send_probe) {
-  if (!due_ids_.IsEmpty() && now >= next_step_time_) {
-    next_step_time_ = GetNextMultiple(now, kStepInterval);
-    const size_t count = store_.GetIdLimit() / (kSpreadDuration / kStepInterval) + 1;
-    std::array<SessionId, kMaxProbesPerStep> buffer;
-    for (const SessionId id : due_ids_.TakeIds(
-             std::span(buffer).first(std::clamp(count, kMinProbesPerStep, kMaxProbesPerStep)))) {
-      Session& session = *store_.GetSession(id);
-      if (session.status == SessionStatus::kLive && GetProbeTick(session) <= tick) {
-        send_probe(session);
-      }
-    }
-  }
-  return due_ids_.IsEmpty() ? kNever : next_step_time_;
+Time ProbeSchedule::SendProbes(Time now, Tick tick,
+                               absl::FunctionRef<void(Session&, TcpTracker::Probe)> send_probe) {
+  return queue_.TakeSessions(now, [&](Session& session) {
+    if (GetProbeTick(session) > tick) return;
+    const TcpTracker::Probe probe = session.tcp_tracker.StartProbe();
+    GetState(session).answer_deadline = GetDeadlineTick(tick, kMaxAnswerDelay);
+    GetState(session).probe_ack = probe.ack;
+    send_probe(session, probe);
+  });
 }
 
 }  // namespace shardnat::nat

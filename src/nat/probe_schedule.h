@@ -4,7 +4,7 @@
 #include <span>
 
 #include "absl/functional/function_ref.h"
-#include "nat/id_set.h"
+#include "nat/paced_queue.h"
 #include "nat/session_lifetimes.h"
 
 namespace shardnat::nat {
@@ -14,38 +14,50 @@ namespace shardnat::nat {
 // Its state is local to one ownership. journal/connection-probes.md explains the rules.
 class ProbeSchedule {
  public:
-  // Sessions that are due together are probed within this time, at an even rate.
-  static constexpr Duration kSpreadDuration = 20s;
-
   // `store` and `lifetimes` must outlive this object.
   ProbeSchedule(const SessionStore& store, const SessionLifetimes& lifetimes, Arena& arena,
                 const Settings& settings);
 
   void StartOwning(Tick tick);
-  void RemoveSession(SessionId id) { due_ids_.EraseId(id); }
+  void RemoveSession(SessionId id);
+  bool HasRecentProbe(Tick tick, const Session& session) const {
+    return tick < GetState(session).answer_deadline;
+  }
+  // Whether the VM's `segment` is merely an ACK that a recent probe has caused.
+  bool IsAnswer(Tick tick, const Session& session, const packet::PacketView& segment) const;
+  // Whether the VM's `segment` is the RST that a recent probe causes, whatever has followed that.
+  bool IsResetOfRecentProbe(Tick tick, const Session& session,
+                            const packet::PacketView& segment) const;
   // Call it before the tracker of `session` sees the VM's ACK of a probe.
-  void RecordAck(const Session& session);
+  void RecordAck(Tick tick, const Session& session);
 
   // When `session` is due for a probe if it stays idle, or kNeverTick.
   Tick GetProbeTick(const Session& session) const;
   // Queues a probe if `session` is due. Returns the tick of the next call, or kNeverTick.
   Tick QueueIfDue(Tick tick, const Session& session);
   // Passes a few of the queued sessions to `send_probe`. Returns the time of the next call.
-  Time SendProbes(Time now, Tick tick, absl::FunctionRef<void(Session&)> send_probe);
+  Time SendProbes(Time now, Tick tick,
+                  absl::FunctionRef<void(Session&, TcpTracker::Probe)> send_probe);
 
  private:
-  Tick GetIdleStartTick(const Session& session) const {
-    return std::max(session.last_packet_tick, ownership_start_tick_);
-  }
+  struct State {
+    Tick answer_deadline;  // These two are of the last probe.
+    uint32_t probe_ack;
+    Tick ack_tick;      // Of the last ACK of a probe.
+    uint8_t ack_count;  // At most 2.
+  };
+
+  State& GetState(const Session& session) const { return states_[store_.GetId(session)]; }
+  // Of this ownership.
+  uint8_t GetAckCount(const Session& session) const;
 
   const SessionStore& store_;
   const SessionLifetimes& lifetimes_;
   const Tick first_delay_tick_count_;
   const Tick second_delay_tick_count_;
   Tick ownership_start_tick_ = 0;
-  std::span<uint8_t> ack_counts_;  // By session: the probes that its VM has acknowledged.
-  IdSet due_ids_;
-  Time next_step_time_;
+  std::span<State> states_;
+  PacedQueue queue_;
 };
 
 }  // namespace shardnat::nat

@@ -21,7 +21,7 @@ namespace shardnat::nat {
 
 // The type bytes from this value up are free for other records in the same log.
 inline constexpr uint8_t kRecordTypeLimit = 64;
-inline constexpr size_t kMaxEncodedRecordSize = 73;
+inline constexpr size_t kMaxEncodedRecordSize = 74;
 
 // Each record's VisitFields() lists its fields in wire order, for both encoding and decoding.
 
@@ -43,9 +43,10 @@ struct FlowProgress {
   FlowState flow_state = 0;
   Tick last_packet_age = 0;
   TcpTracker tcp_tracker;
+  uint8_t query_count = 0;  // See ReachabilityChecks.
 
   constexpr void VisitFields(auto visit) {
-    visit(flow_state, last_packet_age);
+    visit(flow_state, last_packet_age, query_count);
     tcp_tracker.VisitFields(visit);
   }
 };

@@ -64,6 +64,8 @@ class SessionLifetimes {
   Duration GetAge(Time now, const Session& session) const;
   Duration GetIdleDuration(Time now, const Session& session) const;
   Duration GetIdleTimeout(const Session& session) const;
+  // Whether `session` has the short timeout of a closed connection or an answered DNS query.
+  bool IsFinished(const Session& session) const;
   Tick GetLastPacketTick(const Session& session) const {
     return std::max(session.last_packet_tick, lagging_takeover_tick_);
   }
@@ -91,8 +93,6 @@ class SessionLifetimes {
 
   History& GetHistory(const Session& session) const { return history_[store_.GetId(session)]; }
   const IdleTimeouts& GetTimeouts(TenantId tenant) const;
-  // Whether `session` has the short timeout of a closed connection or an answered DNS query.
-  bool IsFinished(const Session& session) const;
   FlowState GetEffectiveState(const Session& session) const;
   // The last takeover, by any replica, that may have lost a checkpoint of `session`.
   Tick GetTakeoverTick(const Session& session) const;

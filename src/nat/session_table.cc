@@ -27,6 +27,7 @@ SessionTable::SessionTable(const Settings& settings, Ipv4Prefix prefix, Random r
       lifetimes_(*this, GetArena(), settings, clock_),
       checkpoints_(GetArena(), GetPortSpace().GetPortCount() + 1, backlog_phase_),
       probes_(*this, lifetimes_, GetArena(), settings),
+      reachability_(*this, lifetimes_, GetArena()),
       vm_index_(*this, GetArena()),
       flow_reporter_(*this, lifetimes_, flow_events, now) {}
 
@@ -121,6 +122,10 @@ SessionTable::CreateResult SessionTable::Create(Time now, const packet::FlowKey&
     if (is_withheld(public_endpoint)) continue;
     const CreateRecord record{{public_endpoint, flow, vm, router_hint, referrer}, syn_sequence};
     Session& session = AddSession(now, record, SessionStatus::kPending);
+    // On the previous connection's port, stale copies of its handshake can establish the session.
+    if (choice.is_own_port && flow.protocol == packet::Protocol::kTcp) {
+      session.tcp_tracker.MarkUnverifiedClose();
+    }
     MirrorSession(session);
     uncommitted_creates_.push_back({LogRecord(record), GetId(session)});
     return {&session};
@@ -229,7 +234,8 @@ Session& SessionTable::AddSession(Time now, const CreateRecord& record, SessionS
   if (flow.protocol != packet::Protocol::kTcp) std::construct_at(&session.dns_tracker);
   vm_index_.InsertSession(session);
   lifetimes_.RecordCreation(now, session);
-  timers_.SetTimer(GetId(session), lifetimes_.GetExpiryTick(session));
+  reachability_.RecordContact(clock_.ToTick(now), session);
+  UpdateTimer(session);
   return session;
 }
 
@@ -247,6 +253,7 @@ void SessionTable::RemoveSession(Time now, Session& session) {
   timers_.CancelTimer(id);
   checkpoints_.RemoveSession(id);
   probes_.RemoveSession(id);
+  reachability_.RemoveSession(id);
   vm_index_.EraseSession(session);
   EraseSession(session);
   delegate_.HandleSessionRemoved(now, id, removed);

@@ -14,6 +14,7 @@
 #include "nat/flow_reporter.h"
 #include "nat/port_allocator.h"
 #include "nat/probe_schedule.h"
+#include "nat/reachability_checks.h"
 #include "nat/records.h"
 #include "nat/session.h"
 #include "nat/session_lifetimes.h"
@@ -177,6 +178,15 @@ class SessionTable : public SessionStore {
   // Calls `send_probe` for a few connections that may have closed unnoticed. Call it after Poll().
   // Returns the time of the next call.
   Time SendProbes(Time now, ProbeSender send_probe);
+  // Whether the outbound `packet` only answers such a probe, and so refreshes nothing.
+  bool IsProbeAnswer(Time now, const Session& session, const packet::PacketView& packet) const {
+    return probes_.IsAnswer(clock_.ToTick(now), session, packet);
+  }
+  // Returns true if the outbound `packet` is the RST of such a probe. Neither track nor translate
+  // it then: it may come from a firewall in the VM, and would close a live connection's server.
+  bool TryConsumeProbeReset(Time now, Session& session, const packet::PacketView& packet);
+  // Like SendProbes(), for sessions whose VM may be gone. Pass the answers to TrackPacket().
+  Time SendReachabilityQueries(Time now, absl::FunctionRef<void(const Session&)> send_query);
   // Call it when a detach of `vm` takes effect. A new owner checks all sessions by itself.
   void HandleDetach(VmId vm) { vm_index_.QueueScan(vm); }
 
@@ -212,6 +222,7 @@ class SessionTable : public SessionStore {
   void TrackSegment(Time now, Session& session, const packet::PacketView& segment,
                     Direction direction);
   void UpdateTimer(const Session& session);
+  UpdateRecord DescribeUpdate(Time now, const Session& session) const;
   void ChangeFlowState(Time now, Session& session, FlowState state);
   void AdoptOutdatedSession(Time now, Session& session);
   // These two spread one tick's work over the tick, so that it delays no packet by much.
@@ -245,7 +256,7 @@ class SessionTable : public SessionStore {
   TickClock clock_;
   PortAllocator allocator_;
   Random random_;
-  // A timer is never later than its session's expiry or probe. Packets do not move it.
+  // A timer is never later than its session's expiry, probe or check. Packets do not move it.
   TimerArray timers_;
   Time next_expiry_step_time_ = Time::min();
   Time next_quarantine_step_time_ = Time::min();
@@ -253,6 +264,7 @@ class SessionTable : public SessionStore {
   SessionLifetimes lifetimes_;
   CheckpointSchedule checkpoints_;
   ProbeSchedule probes_;
+  ReachabilityChecks reachability_;
   VmIndex vm_index_;
   const DetachHistory* detaches_ = nullptr;
   FlowReporter flow_reporter_;

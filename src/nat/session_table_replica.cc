@@ -120,6 +120,7 @@ absl::Status SessionTable::ApplyEntry(Time now, const SessionRecord& record) {
 absl::Status SessionTable::ApplyEntry(Time now, const UpdateRecord& record) {
   if (Session* session = FindByPublicEndpoint(record.public_endpoint)) {
     lifetimes_.ApplyProgress(now, *session, record.progress);
+    reachability_.ApplyQueryCount(clock_.ToTick(now), *session, record.progress.query_count);
     MirrorSession(*session);
   }
   return absl::OkStatus();

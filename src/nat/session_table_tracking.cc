@@ -28,9 +28,17 @@ bool IsStepOfClose(FlowState old_state, FlowState state) {
 
 void SessionTable::TrackPacket(Time now, Session& session, const packet::PacketView& packet,
                                Direction direction) {
+  const Tick tick = clock_.ToTick(now);
+  const bool is_outbound = direction == Direction::kOutbound;
+  if (is_outbound) {
+    if (reachability_.GetQueryCount(session) != 0) checkpoints_.AddSession(now, GetId(session));
+    reachability_.RecordContact(tick, session);
+  }
   if (packet.kind == PacketKind::kIcmpError) return;  // RFC 5508 REQ-6.
   if (lifetimes_.IsOutdated(session)) AdoptOutdatedSession(now, session);
-  session.last_packet_tick = std::max(clock_.ToTick(now), session.last_packet_tick);
+  if (!is_outbound || !probes_.IsAnswer(tick, session, packet)) {
+    session.last_packet_tick = std::max(tick, session.last_packet_tick);
+  }
   if (packet.kind == PacketKind::kTcp) return TrackSegment(now, session, packet, direction);
   if (packet.kind == PacketKind::kUdp && session.remote_port == packet::udp::kDnsPort) {
     // A checkpoint suffices, because a takeover gives every DNS session the ordinary timeout.
@@ -44,19 +52,25 @@ void SessionTable::TrackSegment(Time now, Session& session, const packet::Packet
                                 Direction direction) {
   TcpTracker& tracker = session.tcp_tracker;
   const bool is_ack_of_probe = direction == Direction::kOutbound && tracker.IsAckOfProbe(segment);
-  if (is_ack_of_probe) probes_.RecordAck(session);
+  if (is_ack_of_probe) probes_.RecordAck(clock_.ToTick(now), session);
+  const bool crosses_probe = !is_ack_of_probe && tracker.IsAnswerPending() &&
+                             probes_.HasRecentProbe(clock_.ToTick(now), session);
   FlowState state = session.flow_state;
   // Until the previous lease ends, a segment may be a replayed one of an earlier connection.
   if (tracker.IsInherited() && now >= lifetimes_.GetPreviousLeaseEndTime()) {
     state = tracker.VerifyConnection(state, segment, direction);
   }
   state = tracker.TrackSegment(state, segment, direction);
-  if (segment.HasTcpFlag(packet::tcp::kFin) && lifetimes_.IsOlderThanTakeover(session)) {
-    tracker.MarkUnverifiedClose();  // A failed owner may have seen the other FIN.
-  }
-  if (direction == Direction::kOutbound && (state & ~session.flow_state & kAnswered) != 0) {
-    tracker.MarkUnverifiedClose();  // This may be a connection's last ACK, after a stale SYN.
-  }
+  tracker.SetCrossedProbe(crosses_probe);
+  // A failed owner may have seen the other FIN, or stale copies of the handshake may have erased
+  // it.
+  const bool is_fin = segment.HasTcpFlag(packet::tcp::kFin);
+  // Such copies also establish a closed connection again: with an ACK alone, or with the SYN-ACK.
+  const bool may_be_stale_handshake =
+      direction == Direction::kOutbound
+          ? (state & ~session.flow_state & kAnswered) != 0
+          : segment.HasTcpFlag(packet::tcp::kSyn) && (session.flow_state & kAnswered) != 0;
+  if ((is_fin && !IsClosed(state)) || may_be_stale_handshake) tracker.MarkUnverifiedClose();
 
   // Every SYN-ACK is logged, or a deposed owner could deliver that of the tuple's next connection.
   const bool is_handshake = segment.HasTcpFlag(packet::tcp::kSyn) &&
@@ -71,16 +85,44 @@ void SessionTable::TrackSegment(Time now, Session& session, const packet::Packet
 }
 
 Time SessionTable::SendProbes(Time now, ProbeSender send_probe) {
-  return probes_.SendProbes(now, clock_.ToTick(now), [&](Session& session) {
-    const TcpTracker::Probe probe = session.tcp_tracker.StartProbe();
-    MirrorSession(session);
-    send_probe(session, probe);
+  return probes_.SendProbes(now, clock_.ToTick(now),
+                            [&](Session& session, TcpTracker::Probe probe) {
+                              MirrorSession(session);
+                              send_probe(session, probe);
+                            });
+}
+
+bool SessionTable::TryConsumeProbeReset(Time now, Session& session,
+                                        const packet::PacketView& packet) {
+  if (session.tcp_tracker.IsResetOfProbe(packet)) {
+    TrackPacket(now, session, packet, Direction::kOutbound);
+    return true;
+  }
+  if (!probes_.IsResetOfRecentProbe(clock_.ToTick(now), session, packet)) return false;
+  // Another segment has crossed the probe, so only the next probe can tell.
+  session.tcp_tracker.MarkUnverifiedClose();
+  UpdateTimer(session);
+  return true;
+}
+
+Time SessionTable::SendReachabilityQueries(Time now,
+                                           absl::FunctionRef<void(const Session&)> send_query) {
+  return reachability_.SendQueries(now, clock_.ToTick(now), [&](const Session& session) {
+    checkpoints_.AddSession(now, GetId(session));
+    send_query(session);
   });
 }
 
 void SessionTable::UpdateTimer(const Session& session) {
   timers_.SetTimer(GetId(session),
-                   std::min(lifetimes_.GetExpiryTick(session), probes_.GetProbeTick(session)));
+                   std::min({lifetimes_.GetExpiryTick(session), probes_.GetProbeTick(session),
+                             reachability_.GetCheckTick(session)}));
+}
+
+UpdateRecord SessionTable::DescribeUpdate(Time now, const Session& session) const {
+  UpdateRecord record{session.GetPublicEndpoint(), lifetimes_.DescribeProgress(now, session)};
+  record.progress.query_count = reachability_.GetQueryCount(session);
+  return record;
 }
 
 bool SessionTable::IsReplayedSyn(Time now, const Session& session,
@@ -94,6 +136,7 @@ void SessionTable::Reopen(Time now, Session& session) {
   if (clock_.ToTick(now) >= lifetimes_.GetDeposedLeaseEndTick(session)) return Delete(session);
   session.last_packet_tick = std::max(clock_.ToTick(now), lifetimes_.GetLastPacketTick(session));
   session.tcp_tracker = TcpTracker();
+  session.tcp_tracker.MarkUnverifiedClose();  // The SYN may be a stale copy.
   ChangeFlowState(now, session, 0);
 }
 
@@ -117,7 +160,7 @@ void SessionTable::ChangeFlowState(Time now, Session& session, FlowState state) 
 }
 
 void SessionTable::LogUpdate(Time now, const Session& session) {
-  LogRecord(UpdateRecord{session.GetPublicEndpoint(), lifetimes_.DescribeProgress(now, session)});
+  LogRecord(DescribeUpdate(now, session));
 }
 
 bool SessionTable::LogCheckpoints(Time now) {
@@ -126,10 +169,7 @@ bool SessionTable::LogCheckpoints(Time now) {
     for (const SessionId id : ids) PrefetchSession(id);
     size_t size = 0;
     for (const SessionId id : ids) {
-      const Session& session = *GetSession(id);
-      size += EncodeRecord(
-          UpdateRecord{session.GetPublicEndpoint(), lifetimes_.DescribeProgress(now, session)},
-          MutableBytes(bytes).subspan(size));
+      size += EncodeRecord(DescribeUpdate(now, *GetSession(id)), MutableBytes(bytes).subspan(size));
     }
     return delegate_.AppendRecord({bytes.data(), size});
   });
@@ -165,18 +205,20 @@ Time SessionTable::RunQuarantineStep(Time now, Tick tick) {
 void SessionTable::ExpireIfIdle(Time now, Tick tick, Session& session) {
   PullMirroredActivity(now, session);
   if (lifetimes_.IsOutdated(session)) AdoptOutdatedSession(now, session);
-  const bool is_detached =
-      detaches_ != nullptr &&
-      detaches_->HasEnded(now, session, clock_.ToTime(tick) - GetAge(now, session));
-  const Tick expiry_tick = is_detached ? tick
-                                       : std::max(lifetimes_.GetExpiryTick(session),
-                                                  lifetimes_.GetOutageExpiryTick(session));
+  const bool is_vm_gone =
+      reachability_.IsUnreachable(tick, session) ||
+      (detaches_ != nullptr &&
+       detaches_->HasEnded(now, session, clock_.ToTime(tick) - GetAge(now, session)));
+  const Tick expiry_tick = is_vm_gone ? tick
+                                      : std::max(lifetimes_.GetExpiryTick(session),
+                                                 lifetimes_.GetOutageExpiryTick(session));
   const bool is_buddy_activity_unknown =
-      !is_detached && buddy_activity_time_ < clock_.ToTime(expiry_tick);
+      !is_vm_gone && buddy_activity_time_ < clock_.ToTime(expiry_tick);
   if (expiry_tick > tick || session.status != SessionStatus::kLive || is_buddy_activity_unknown) {
-    const Tick probe_tick = probes_.QueueIfDue(tick, session);
-    timers_.SetTimer(GetId(session), std::max(std::min(expiry_tick, probe_tick), tick + 1));
-  } else if (!is_detached && lifetimes_.GetOverdueExpiryTick(session) > tick) {
+    const Tick next_tick = std::min(
+        {expiry_tick, probes_.QueueIfDue(tick, session), reachability_.QueueIfDue(tick, session)});
+    timers_.SetTimer(GetId(session), std::max(next_tick, tick + 1));
+  } else if (!is_vm_gone && lifetimes_.GetOverdueExpiryTick(session) > tick) {
     ChangeFlowState(now, session, session.flow_state | kOverdue);
   } else if (lifetimes_.GetDeposedLeaseEndTick(session) > tick) {
     timers_.SetTimer(GetId(session), lifetimes_.GetDeposedLeaseEndTick(session));

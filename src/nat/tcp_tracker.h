@@ -73,6 +73,11 @@ class TcpTracker {
   };
   Probe StartProbe();
   bool IsProbed() const { return HasFlag(kProbed); }
+  // Whether a probe's RST may still arrive, even if another segment has crossed the probe.
+  bool IsAnswerPending() const { return HasFlag(kProbed) || HasFlag(kCrossedProbe); }
+  void SetCrossedProbe(bool is_crossed) {
+    is_crossed ? SetFlag(kCrossedProbe) : ClearFlag(kCrossedProbe);
+  }
   // Whether the VM's `segment` answers a probe, which no other segment has followed. The RST closes
   // the connection, but any later segment reverts that.
   bool IsAckOfProbe(const packet::PacketView& segment) const {
@@ -122,6 +127,7 @@ class TcpTracker {
     kInherited = 1 << 10,
     kProbed = 1 << 11,
     kUnverifiedClose = 1 << 12,
+    kCrossedProbe = 1 << 13,
   };
 
   bool HasFlag(Flag flag, size_t sender = 0) const { return (flags_ & flag << sender) != 0; }

@@ -8,6 +8,9 @@
 namespace shardnat::packet {
 namespace {
 
+constexpr size_t kUrgentPointerOffset = 18;
+constexpr uint16_t kKeepaliveMarker = 0x4b41;
+
 // Adds the IP header and both checksums to the `transport_size` bytes that follow it in `buffer`.
 MutableBytes FinishResponse(Protocol protocol, Ipv4Address source, Ipv4Address destination,
                             uint8_t tos, size_t transport_size, ResponseBuffer& buffer) {
@@ -18,7 +21,8 @@ MutableBytes FinishResponse(Protocol protocol, Ipv4Address source, Ipv4Address d
 }
 
 MutableBytes BuildTcpSegment(Endpoint source, Endpoint destination, uint8_t flags,
-                             uint32_t sequence, uint32_t ack, ResponseBuffer& buffer) {
+                             uint32_t sequence, uint32_t ack, ResponseBuffer& buffer,
+                             uint16_t urgent_pointer = 0) {
   uint8_t* header = &buffer[ipv4::kMinHeaderSize];
   std::fill_n(header, tcp::kMinHeaderSize, 0);
   Store16(header + kSourcePortOffset, source.port);
@@ -27,6 +31,7 @@ MutableBytes BuildTcpSegment(Endpoint source, Endpoint destination, uint8_t flag
   Store32(header + tcp::kAckOffset, ack);
   header[tcp::kHeaderSizeOffset] = tcp::kMinHeaderSize / 4 << 4;
   header[tcp::kFlagsOffset] = flags;
+  Store16(header + kUrgentPointerOffset, urgent_pointer);
   return FinishResponse(Protocol::kTcp, source.address, destination.address, /*tos=*/0,
                         tcp::kMinHeaderSize, buffer);
 }
@@ -45,7 +50,37 @@ MutableBytes BuildTcpReset(const PacketView& cause, ResponseBuffer& buffer) {
 
 MutableBytes BuildTcpKeepalive(Endpoint source, Endpoint destination, uint32_t sequence,
                                uint32_t ack, ResponseBuffer& buffer) {
-  return BuildTcpSegment(source, destination, tcp::kAck, sequence, ack, buffer);
+  return BuildTcpSegment(source, destination, tcp::kAck, sequence, ack, buffer, kKeepaliveMarker);
+}
+
+bool IsTcpKeepalive(const PacketView& packet) {
+  return packet.tcp_flags == tcp::kAck &&
+         packet.GetTransportBytes().size() == tcp::kMinHeaderSize &&
+         Load16(&packet.GetTransportBytes()[kUrgentPointerOffset]) == kKeepaliveMarker;
+}
+
+MutableBytes BuildReachabilityMessage(IcmpError message, const FlowKey& flow,
+                                      ResponseBuffer& buffer) {
+  constexpr size_t kQuoteSize = ipv4::kMinHeaderSize + icmp::kMinQuotedTransportSize;
+  const bool is_query = message == IcmpError::kReachabilityQuery;
+  const Endpoint source = is_query ? flow.remote : flow.inside;
+  const Endpoint destination = is_query ? flow.inside : flow.remote;
+  uint8_t* header = &buffer[ipv4::kMinHeaderSize];
+  std::fill_n(header, icmp::kHeaderSize + kQuoteSize, 0);
+  Store16(header, ToNumber(message));
+
+  const MutableBytes quote(header + icmp::kHeaderSize, kQuoteSize);
+  ipv4::WriteHeader(quote, flow.protocol, destination.address, source.address, /*tos=*/0);
+  uint8_t* transport = &quote[ipv4::kMinHeaderSize];
+  if (flow.protocol == Protocol::kIcmp) {
+    transport[0] = is_query ? icmp::kEchoRequest : icmp::kEchoReply;
+    Store16(transport + icmp::kIdentifierOffset, flow.inside.port);
+  } else {
+    Store16(transport + kSourcePortOffset, destination.port);
+    Store16(transport + kDestinationPortOffset, source.port);
+  }
+  return FinishResponse(Protocol::kIcmp, source.address, destination.address, /*tos=*/0,
+                        icmp::kHeaderSize + kQuoteSize, buffer);
 }
 
 MutableBytes BuildIcmpError(const PacketView& cause, IcmpError error, Ipv4Address source,

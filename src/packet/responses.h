@@ -16,6 +16,9 @@ using ResponseBuffer = std::array<uint8_t, 576>;
 enum class IcmpError : uint16_t {
   kHostUnreachable = 0x0301,  // The refusal for a quota or for ports (RFC 6888 REQ-11).
   kFragmentationNeeded = 0x0304,
+  // Unassigned codes, which only a slice and a host agent exchange.
+  kReachabilityQuery = 0x03fe,
+  kReachabilityAnswer = 0x03ff,
   kTtlExceeded = 0x0b00,
 };
 
@@ -27,6 +30,18 @@ MutableBytes BuildTcpReset(const PacketView& cause, ResponseBuffer& buffer);
 // real one.
 MutableBytes BuildTcpKeepalive(Endpoint source, Endpoint destination, uint32_t sequence,
                                uint32_t ack, ResponseBuffer& buffer);
+// Whether `packet` is from BuildTcpKeepalive(), which marks it in the unused urgent pointer.
+bool IsTcpKeepalive(const PacketView& packet);
+
+// Builds in `buffer` a kReachabilityQuery for the VM of `flow`, or its host's kReachabilityAnswer.
+// As ICMP errors they find the flow's session on any slice, bypass the fast path and refresh
+// nothing.
+MutableBytes BuildReachabilityMessage(IcmpError message, const FlowKey& flow,
+                                      ResponseBuffer& buffer);
+inline bool IsIcmpError(const PacketView& packet, IcmpError error) {
+  return packet.kind == PacketKind::kIcmpError &&
+         Load16(packet.GetTransportBytes().data()) == ToNumber(error);
+}
 
 // Builds in `buffer` an error from `source` to the sender of the valid packet `cause`.
 // It has the DSCP of `cause` (RFC 5508 section 7.7). `next_hop_mtu` is for kFragmentationNeeded.

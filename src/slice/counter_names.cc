@@ -40,6 +40,8 @@ std::string_view GetName(Activity activity) {
                                         "uncommitted_handshake_delivered",
                                         "keepalive_sent",
                                         "keepalive_reset",
+                                        "reachability_query_sent",
+                                        "reachability_query_answered",
                                         "flow_referred",
                                         "referral_returned",
                                         "referral_recovered",

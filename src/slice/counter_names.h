@@ -49,7 +49,9 @@ enum class Activity : uint8_t {
   kResponseSuppressed,  // By `max_responses_per_second`.
   kUncommittedHandshakeDelivered,
   kKeepaliveSent,
-  kKeepaliveReset,     // A VM has answered with a RST, which is not translated.
+  kKeepaliveReset,  // A VM has answered with a RST, which is not translated.
+  kReachabilityQuerySent,
+  kReachabilityQueryAnswered,
   kFlowReferred,       // To another slice, for lack of a port.
   kReferralReturned,   // As target, without a session.
   kReferralRecovered,  // After a reset.

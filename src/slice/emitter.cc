@@ -136,12 +136,23 @@ void Emitter::ShedPacket(const TransitPacket& packet) {
 
 void Emitter::SendKeepalive(const nat::Session& session, nat::TcpTracker::Probe probe) {
   packet::ResponseBuffer buffer;
-  context_.output.SendDelivery(
-      {session.vm, session.tenant, epoch_, context_.id,
-       static_cast<wire::RouterWorkerId>(session.router_hint)},
-      packet::BuildTcpKeepalive(session.GetRemoteEndpoint(), session.GetInsideEndpoint(),
-                                probe.sequence, probe.ack, buffer));
+  SendToVm(session,
+           packet::BuildTcpKeepalive(session.GetRemoteEndpoint(), session.GetInsideEndpoint(),
+                                     probe.sequence, probe.ack, buffer));
   context_.activity.Add(Activity::kKeepaliveSent);
+}
+
+void Emitter::SendReachabilityQuery(const nat::Session& session) {
+  packet::ResponseBuffer buffer;
+  SendToVm(session, packet::BuildReachabilityMessage(packet::IcmpError::kReachabilityQuery,
+                                                     session.GetFlow(), buffer));
+  context_.activity.Add(Activity::kReachabilityQuerySent);
+}
+
+void Emitter::SendToVm(const nat::Session& session, Bytes packet) {
+  context_.output.SendDelivery({session.vm, session.tenant, epoch_, context_.id,
+                                static_cast<wire::RouterWorkerId>(session.router_hint)},
+                               packet);
 }
 
 void Emitter::AnswerWithReset(Time now, const TransitPacket& packet) {

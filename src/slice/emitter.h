@@ -38,6 +38,7 @@ class Emitter {
   // Like AbandonPacket() for a first packet in overload, but much cheaper: no replica remembers it.
   void ShedPacket(const TransitPacket& packet);
   void SendKeepalive(const nat::Session& session, nat::TcpTracker::Probe probe);
+  void SendReachabilityQuery(const nat::Session& session);
   void AnswerWithReset(Time now, const TransitPacket& packet);
   void AnswerExpiredTtl(Time now, const TransitPacket& packet);
 
@@ -45,6 +46,7 @@ class Emitter {
   // Sends the recent refusals of the relayed `packet`'s flow. Its home must know them, because it
   // stops relaying copies to this slice once it has a session for the flow.
   void SendRefusalsToHome(const TransitPacket& packet);
+  void SendToVm(const nat::Session& session, Bytes packet);
   void SendIcmpError(Time now, const TransitPacket& cause, packet::IcmpError error);
   // Sends `response`, which may be empty, back to the sender of `cause`.
   void SendResponse(Time now, const TransitPacket& cause, Bytes response, Activity activity);

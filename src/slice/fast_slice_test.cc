@@ -76,6 +76,7 @@ class FastSliceTest : public testing::Test {
     const Time end = owner_->replica.now + duration;
     for (Duration step = 0s; owner_->replica.now + step <= end; step = 100ms) {
       for (Shard* shard : {owner_, buddy_}) shard->replica.RunFor(step);
+      owner_->replica.AnswerReachabilityQueries();
       const Time now = owner_->replica.now;
       const auto ask_buddy = [&](Bytes request) {
         if (!is_buddy_answering) return;

@@ -18,8 +18,8 @@ SessionMode SelectMode(const nat::Session& session) {
   }
   const bool is_open =
       (session.flow_state & nat::kAnswered) != 0 && !nat::IsClosed(session.flow_state);
-  return is_open && !session.tcp_tracker.IsProbed() ? SessionMode::kTranslate
-                                                    : SessionMode::kPassToWorker;
+  return is_open && !session.tcp_tracker.IsAnswerPending() ? SessionMode::kTranslate
+                                                           : SessionMode::kPassToWorker;
 }
 
 }  // namespace

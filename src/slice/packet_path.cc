@@ -81,6 +81,9 @@ Time PacketPath::Poll(Time now, InputState input_state) {
 
   deadline = std::min(
       deadline, sessions_.SendProbes(now, std::bind_front(&Emitter::SendKeepalive, &emitter_)));
+  deadline =
+      std::min(deadline, sessions_.SendReachabilityQueries(
+                             now, std::bind_front(&Emitter::SendReachabilityQuery, &emitter_)));
   EndConfirmedUpdateWaits(now);
   deadline = std::min(deadline, admission_.Poll(now, input_state));
   if (HasCurrentMap()) {
@@ -264,7 +267,10 @@ void PacketPath::ProcessOutbound(Time now, TransitPacket& packet, nat::Session* 
     QueueForSession(now, packet, *session);
     return;
   }
-  if (session->NeedsRenewalFor(packet.view)) return QueueForRenewal(now, packet, *session);
+  if (session->NeedsRenewalFor(packet.view) &&
+      !sessions_.IsProbeAnswer(now, *session, packet.view)) {
+    return QueueForRenewal(now, packet, *session);
+  }
   if (!follows_commit && session->MayBeRestartedBy(packet.view)) {
     // The other replica may have seen the previous connection close, and would expire this one.
     sessions_.LogUpdate(now, *session);
@@ -272,10 +278,13 @@ void PacketPath::ProcessOutbound(Time now, TransitPacket& packet, nat::Session* 
     return;
   }
   session->router_hint = ToNumber(packet.header.ingress);
-  // The RST may come from a firewall in the VM, and would then close a live connection's server.
-  const bool is_reset_of_probe = session->tcp_tracker.IsResetOfProbe(packet.view);
+  if (sessions_.TryConsumeProbeReset(now, *session, packet.view)) {
+    return context_.activity.Add(Activity::kKeepaliveReset);
+  }
   sessions_.TrackPacket(now, *session, packet.view, packet.direction);
-  if (is_reset_of_probe) return context_.activity.Add(Activity::kKeepaliveReset);
+  if (packet::IsIcmpError(packet.view, packet::IcmpError::kReachabilityAnswer)) {
+    return context_.activity.Add(Activity::kReachabilityQueryAnswered);
+  }
   emitter_.TranslateOutbound(packet, *session);
 }
 

@@ -105,11 +105,6 @@ class Flow:
         return not self.bindings and self.get_event_time("EHOSTUNREACH", CLIENT) < math.inf
 
     @property
-    def has_simultaneous_close(self) -> bool:
-        return all(self.get_event_time("fin", side) < self.get_event_time("eof", side) < math.inf
-                   for side in SIDES)
-
-    @property
     def activity_times(self) -> list[float]:
         """When either side may have sent a packet."""
         return ([self.opening.time] + [event.time for event in self.events]

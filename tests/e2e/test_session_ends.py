@@ -104,6 +104,55 @@ def test_connections_that_a_takeover_missed_end_only_if_they_are_closed(start_cl
     wait_until(lambda: len(list_sessions(cluster)) == 2, "the half-closed session ends", 20)
 
 
+def test_simultaneous_close_that_a_takeover_missed_ends(start_cluster):
+    cluster = start_cluster(shards=3, settings=SHORT_TIMERS)
+    listener = cluster.create_socket("internet")
+    listener.bind((SERVER_ADDRESS, SERVER_PORT))
+    listener.listen()
+    client = cluster.create_socket(VM)
+    client.connect((SERVER_ADDRESS, SERVER_PORT))
+    server = listener.accept()[0]
+    owner, _ = get_replicas(cluster)
+    others = [shard["id"] for shard in cluster.get_status()["shards"] if shard["id"] != owner]
+    cluster.partition_nodes([owner], others)
+
+    # The server closes before it has received the client's FIN.
+    cluster.run_in("internet", "nft", "add table ip test;",
+                   "add chain ip test input { type filter hook input priority 0; };",
+                   f"add rule ip test input tcp dport {SERVER_PORT} drop")
+    client.close()
+    server.close()
+    cluster.run_in("internet", "nft", "delete table ip test")
+    wait_until(lambda: all("TIME-WAIT" in cluster.run_in(namespace, "ss", "-tan").stdout
+                           for namespace in (VM, "internet")), "both ends are in TIME-WAIT", 10)
+    assert get_replicas(cluster)[0] == owner
+    cluster.crash_node(owner)
+    cluster.wait_until_healthy(without=[owner])
+    assert len(list_sessions(cluster)) == 1
+    wait_until(lambda: not list_sessions(cluster), "the session ends", 20)
+
+
+def test_replies_keep_only_the_session_of_a_reachable_vm(start_cluster):
+    cluster = start_cluster(shards=2, settings={"timeouts.udp": "3s"})
+    server = cluster.create_socket("internet", socket.SOCK_DGRAM)
+    server.bind((SERVER_ADDRESS, SERVER_PORT))
+    clients = [cluster.create_socket(vm, socket.SOCK_DGRAM) for vm in (VM, "vm-1-1")]
+    public_endpoints = []
+    for client in clients:
+        client.connect((SERVER_ADDRESS, SERVER_PORT))
+        client.send(b"subscribe")
+        public_endpoints.append(server.recvfrom(100)[1])
+
+    cluster.crash_node("host-1")
+    for index in range(40):
+        for public_endpoint in public_endpoints:
+            server.sendto(bytes([index]), public_endpoint)
+        assert clients[0].recv(100) == bytes([index])
+        time.sleep(0.2)
+    assert [session["inside"] for session in list_sessions(cluster)] == [
+        "{}:{}".format(*clients[0].getsockname())]
+
+
 def test_dns_session_stays_while_a_response_is_outstanding(start_cluster):
     cluster = start_cluster(shards=2, settings={"timeouts.answered_dns": "1s"})
     server = cluster.create_socket("internet", socket.SOCK_DGRAM)

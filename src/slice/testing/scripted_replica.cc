@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "packet/responses.h"
 #include "wire/frame_builder.h"
 
 namespace shardnat::slice {
@@ -94,6 +95,22 @@ void ScriptedReplica::ReceiveFrame(const Header& header, Bytes payload) {
 void ScriptedReplica::ReceiveFromVm(const packet::PacketSpec& spec, wire::OutboundHeader header) {
   header.slice = id_;
   ReceiveFrame(header, packet::BuildPacket(spec));
+}
+
+void ScriptedReplica::AnswerReachabilityQueries() {
+  for (packet::StoredPacket& delivery : std::exchange(deliveries, {})) {
+    const packet::PacketView query = delivery.GetView();
+    if (!packet::IsIcmpError(query, packet::IcmpError::kReachabilityQuery)) {
+      deliveries.push_back(std::move(delivery));
+      continue;
+    }
+    packet::ResponseBuffer buffer;
+    ReceiveFrame(
+        wire::OutboundHeader{.vm = kVm, .tenant = kTenant, .slice = id_},
+        packet::BuildReachabilityMessage(
+            packet::IcmpError::kReachabilityAnswer,
+            {kTenant, query.flow_protocol, query.flow_destination, query.flow_source}, buffer));
+  }
 }
 
 void ScriptedReplica::ReceiveReply(uint8_t tcp_flags) {

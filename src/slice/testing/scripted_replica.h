@@ -53,6 +53,8 @@ class ScriptedReplica : private SliceOutput {
 
   void ReceiveFromVm(const packet::PacketSpec& spec,
                      wire::OutboundHeader header = {.vm = kVm, .tenant = kTenant});
+  // Removes the reachability queries from `deliveries`, and answers them as the host of kVm does.
+  void AnswerReachabilityQueries();
   // Receives a segment that answers the last packet in `egress`.
   void ReceiveReply(uint8_t tcp_flags);
   // Takes the oldest of `sender.lookups`, which must be addressed to this slice.

@@ -12,8 +12,6 @@ from audit.records import Action, Effect, Session, Status
 
 _MAP_PROPAGATION_S = 1.0
 _MAX_CLOSE_DELAY_S = 2 * TCP_OPENING_TIMEOUT_S + LEASE_S
-# Both sides are in TIME-WAIT, which a keepalive cannot tell from an open connection.
-_SIMULTANEOUS_CLOSE_DELAY_S = 170.0
 # With 7 shards, this many flows all miss one shard with a probability below 1e-6.
 _MIN_SAMPLE_SIZE = 400
 
@@ -74,11 +72,8 @@ def _may_outlive_close(history: History, flow: Flow, time: float) -> bool:
         action for action in history.list_actions("limit_rate") if action.target.startswith("shard")
         and any(event.name == "fin" and action.time < event.time < action.end_time
                 for event in flow.events)]
-    may_be_in_time_wait = flow.has_simultaneous_close and history.has_changed_owner(
-        flow, time - _SIMULTANEOUS_CLOSE_DELAY_S, time)
     return any(isolation.time < close_time and flow.opening.time < isolation.end_time
-               and (may_be_in_time_wait or time < max(close_time, isolation.end_time + LEASE_S)
-                    + UNVERIFIED_CLOSE_DELAY_S)
+               and time < max(close_time, isolation.end_time + LEASE_S) + UNVERIFIED_CLOSE_DELAY_S
                and history.has_changed_owner(flow, isolation.time, isolation.end_time + LEASE_S)
                and any(isolation.time < activity_time < isolation.end_time
                        for activity_time in flow.activity_times)

@@ -1,7 +1,7 @@
 import pytest
 
 from audit.flow_kinds import CLIENT, SERVER
-from audit.records import Effect, Open, Session, Status
+from audit.records import Effect, Open, Session
 from audit.unit.builder import PLAN
 
 
@@ -67,21 +67,3 @@ def test_added_shard_must_get_flows(run, shard, expected):
 def test_unfinished_drain_or_leaked_session_fails(run, fields):
     run.add_status(PLAN.refill_time - 0.5, **fields)
     assert run.list_failed_checks() == ["session_expiry"]
-
-
-@pytest.mark.parametrize("fault, list_time, expected", [
-    ("isolate", 180, []), ("isolate", 182, ["closed_sessions"]),
-    ("crash", 40, ["closed_sessions"])])
-def test_simultaneous_close_without_a_buddy_keeps_a_session_until_the_second_keepalive(
-        run, fault, list_time, expected):
-    flow = run.add_flow(0, "tcp_silent")
-    run.add_action(10, 11, fault, Effect.REFUSAL)
-    for time, epoch in ((10.9, 1), (11.1, 2), (PLAN.refill_time - 2, 2)):
-        run.add_status(time, epoch=epoch)
-    run.records = [row for row in run.records
-                   if not isinstance(row, Status) or row.time != PLAN.refill_time - 1]
-    for side in (CLIENT, SERVER):
-        run.add_event(flow, side, 10.5, "fin")
-        run.add_event(flow, side, 10.51, "eof")
-    run.records.append(Session(list_time, 1, 0, flow, "203.0.113.10", "established"))
-    assert run.list_failed_checks() == expected

@@ -1,0 +1,181 @@
+// Sessions that outlive their flows because of stale copies, TIME-WAIT or undeliverable replies.
+
+#include "sim/scenarios/ownership_scenario.h"
+#include "sim/scenarios/raw_flow.h"
+
+namespace shardnat::sim {
+namespace {
+
+using packet::Protocol;
+using packet::tcp::kAck;
+using packet::tcp::kFin;
+using packet::tcp::kRst;
+using packet::tcp::kSyn;
+
+constexpr Duration kTimeout = 16s;
+
+Options UseOneTimeout() {
+  Options options;
+  nat::IdleTimeouts& timeouts = options.shard.slice.nat.timeouts;
+  timeouts.tcp_established = timeouts.udp = timeouts.icmp = kTimeout;
+  return options;
+}
+
+class DeadSessionScenario : public OwnershipScenario {
+ public:
+  using OwnershipScenario::OwnershipScenario;
+
+  size_t CountSessions() {
+    return cluster().FindSlice(GetOwner(kSlice), kSlice)->GetSessionCount();
+  }
+  void ConnectFlowOfEachProtocol() {
+    for (const Protocol protocol : {Protocol::kTcp, Protocol::kUdp, Protocol::kIcmp}) {
+      ConnectFlow(MakeFlowSpec(protocol));
+    }
+  }
+  void SendReplies(Duration duration) {
+    for (const Time end = now() + duration; now() < end; RunFor(500ms)) {
+      for (const Flow& flow : traffic().flows()) traffic().SendPacket(flow, Side::kServer);
+    }
+  }
+  void AbandonFlows() {
+    for (const Flow& flow : traffic().flows()) traffic().AbandonFlow(flow);
+  }
+  void CrashAndRestartOwner() {
+    const Node owner = GetOwner(kSlice);
+    cluster().CrashNode(owner);
+    RunFor(1s);
+    cluster().StartNode(owner);
+    ASSERT_TRUE(WaitUntilHealthy());
+  }
+};
+
+TEST(DeadSessionTest, NoStaleCopiesKeepAClosedConnection) {
+  const std::vector<std::pair<Side, packet::PacketSpec>> segments = {
+      {Side::kVm, {.tcp_flags = kSyn}},
+      {Side::kServer, {.tcp_flags = kSyn | kAck, .ack = 1}},
+      {Side::kVm, {.sequence = 1, .ack = 1}},
+      {Side::kVm, {.tcp_flags = kFin | kAck, .sequence = 1, .ack = 1}},
+      {Side::kServer, {.tcp_flags = kFin | kAck, .sequence = 1, .ack = 2}},
+      {Side::kVm, {.sequence = 2, .ack = 2}}};
+  constexpr size_t kHandshakeSize = 3;
+  // Every subset of the first `sent_count` segments is repeated before the others follow.
+  for (size_t sent_count = kHandshakeSize; sent_count <= segments.size(); ++sent_count) {
+    for (uint32_t subset = 1; subset < 1U << sent_count; subset += 2) {
+      Options options;
+      options.shard.slice.nat.timeouts.tcp_opening = 10s;
+      DeadSessionScenario sim(options);
+      FlowSpec spec = sim.MakeFlowSpec();
+      spec.inside_port = 40'000;
+      RawFlow flow(sim, spec);
+      const auto send = [&](size_t index) {
+        flow.ExchangePacket(segments[index].first, segments[index].second);
+      };
+      sim.RunFor(2500ms);
+      for (size_t index = kHandshakeSize; index < sent_count; ++index) send(index);
+      for (size_t index = 0; index < sent_count; ++index) {
+        if ((subset >> index & 1) != 0) send(index);
+      }
+      for (size_t index = sent_count; index < segments.size(); ++index) send(index);
+
+      for (const Time end = sim.now() + 20s; sim.now() < end && sim.CountSessions() != 0;) {
+        const uint64_t keepalive_count = sim.counters()["keepalives"];
+        sim.RunFor(500ms);
+        if (sim.counters()["keepalives"] == keepalive_count) continue;
+        for (const uint32_t keepalive_ack : {1, 2}) {
+          flow.ExchangePacket(Side::kVm, {.tcp_flags = kRst, .sequence = keepalive_ack});
+        }
+      }
+      EXPECT_EQ(sim.CountSessions(), 0) << "sent_count " << sent_count << ", subset " << subset;
+    }
+  }
+}
+
+TEST(DeadSessionTest, ResetOfAKeepaliveThatASegmentHasCrossedReachesNoServer) {
+  DeadSessionScenario sim;
+  FlowSpec spec = sim.MakeFlowSpec();
+  spec.inside_port = 40'000;
+  RawFlow flow(sim, spec);
+  sim.cluster().CrashNode(kShardA);
+  ASSERT_TRUE(sim.RunUntil([&] { return sim.counters()["keepalives"] != 0; }, 10s, 10ms));
+  flow.ExchangePacket(Side::kServer, {.sequence = 1, .ack = 1});
+  EXPECT_TRUE(flow.ExchangePacket(Side::kVm, {.tcp_flags = kRst, .sequence = 1}).empty());
+  sim.RunFor(1min);
+  EXPECT_EQ(sim.CountSessions(), 1);
+}
+
+TEST(DeadSessionTest, SimultaneousCloseOnAnIsolatedOwnerEnds) {
+  DeadSessionScenario sim;
+  const Flow& closed = sim.ConnectFlow(sim.MakeFlowSpec());
+  const Flow& half_closed = sim.ConnectFlow(sim.MakeFlowSpec());
+  sim.CutLinks({kShardA}, {kAllShards});
+  sim.RunFor(100ms);
+  for (const Side side : {Side::kVm, Side::kServer}) sim.traffic().SendFin(closed, side);
+  sim.traffic().SendFin(half_closed, Side::kVm);
+  sim.RunFor(400ms);
+  sim.cluster().CrashNode(kShardA);
+  sim.RunFor(20s);
+  EXPECT_EQ(sim.CountSessions(), 1);
+  sim.RunFor(5min);
+  EXPECT_EQ(sim.CountSessions(), 1);
+}
+
+TEST(DeadSessionTest, KeepalivesOfRepeatedOwnersDoNotKeepAnAbandonedConnection) {
+  DeadSessionScenario sim(UseOneTimeout());
+  sim.ConnectFlow(sim.MakeFlowSpec());
+  sim.AbandonFlows();
+  // The last takeover before the session is overdue grants one lease and one more timeout.
+  for (const Time end = sim.now() + 2 * kTimeout + 12s; sim.now() < end; sim.RunFor(7s)) {
+    sim.CrashAndRestartOwner();
+  }
+  sim.RunFor(10s);
+  EXPECT_GT(sim.counters()["keepalives"], 1);
+  EXPECT_EQ(sim.CountSessions(), 0);
+}
+
+TEST(DeadSessionTest, UndeliverableRepliesKeepNoSession) {
+  for (const bool is_host_dead : {false, true}) {
+    DeadSessionScenario sim(UseOneTimeout());
+    sim.ConnectFlowOfEachProtocol();
+    sim.AbandonFlows();
+    is_host_dead ? sim.cluster().CrashNode(Node::Host(0)) : sim.cluster().DetachVm(sim.GetVm());
+    sim.SendReplies(kTimeout);
+    EXPECT_EQ(sim.CountSessions(), 3);
+    sim.SendReplies(kTimeout * 5 / 8);
+    EXPECT_EQ(sim.CountSessions(), 0);
+  }
+}
+
+TEST(DeadSessionTest, UndeliverableRepliesKeepNoSessionThroughRepeatedTakeovers) {
+  DeadSessionScenario sim(UseOneTimeout());
+  sim.ConnectFlowOfEachProtocol();
+  sim.AbandonFlows();
+  sim.cluster().DetachVm(sim.GetVm());
+  for (int count = 0; count < 3; ++count) {
+    sim.SendReplies(8s);
+    sim.CrashAndRestartOwner();
+  }
+  sim.SendReplies(12s);  // After a takeover no session ends for one lease.
+  EXPECT_EQ(sim.CountSessions(), 0);
+}
+
+TEST(DeadSessionTest, InboundOnlyFlowsSurviveAnAgentsRestartAMoveAndATakeover) {
+  DeadSessionScenario sim(UseOneTimeout());
+  sim.ConnectFlowOfEachProtocol();
+  sim.SendReplies(3 * kTimeout);
+  sim.cluster().CrashNode(Node::Host(0));
+  sim.SendReplies(kTimeout - 2s);
+  sim.cluster().StartNode(Node::Host(0));
+  sim.SendReplies(2 * kTimeout);
+  sim.cluster().MoveVm(sim.GetVm(), Node::Host(1));
+  sim.administrator().RecordAttachment(sim.GetVm(), Node::Host(1));
+  sim.SendReplies(2 * kTimeout);
+  sim.cluster().CrashNode(kShardA);
+  sim.SendReplies(2 * kTimeout);
+  EXPECT_EQ(sim.CountSessions(), 3);
+  EXPECT_TRUE(sim.traffic().TakeRawPackets().empty());
+  sim.AuditAllFlows();
+}
+
+}  // namespace
+}  // namespace shardnat::sim

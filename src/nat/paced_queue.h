@@ -1,0 +1,30 @@
+#pragma once
+
+#include "absl/functional/function_ref.h"
+#include "nat/id_set.h"
+#include "nat/session_store.h"
+
+namespace shardnat::nat {
+
+// Sessions for which an owner has to send a packet, at an even rate.
+class PacedQueue {
+ public:
+  // A queue that has all of the table's sessions takes this long.
+  static constexpr Duration kSpreadDuration = 20s;
+
+  // `store` must outlive the queue.
+  PacedQueue(const SessionStore& store, Arena& arena)
+      : store_(store), ids_(arena, store.GetPortSpace().GetPortCount() + 1) {}
+
+  void InsertSession(const Session& session) { ids_.InsertId(store_.GetId(session)); }
+  void EraseSession(SessionId id) { ids_.EraseId(id); }
+  // Removes a few sessions and passes the live ones to `visit`. Returns the time of the next call.
+  Time TakeSessions(Time now, absl::FunctionRef<void(Session&)> visit);
+
+ private:
+  const SessionStore& store_;
+  IdSet ids_;
+  Time next_step_time_;
+};
+
+}  // namespace shardnat::nat

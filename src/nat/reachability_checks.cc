@@ -1,0 +1,72 @@
+#include "nat/reachability_checks.h"
+
+#include <algorithm>
+
+namespace shardnat::nat {
+namespace {
+
+constexpr int kRetriesPerTimeout = 16;
+// The last two queries follow the first by at least the idle timeout.
+constexpr uint8_t kMaxQueryCount = kRetriesPerTimeout + 2;
+
+}  // namespace
+
+ReachabilityChecks::ReachabilityChecks(const SessionStore& store, const SessionLifetimes& lifetimes,
+                                       Arena& arena)
+    : store_(store),
+      lifetimes_(lifetimes),
+      states_(arena.AllocateArray<State>(store.GetPortSpace().GetPortCount() + 1)),
+      queue_(store, arena) {}
+
+void ReachabilityChecks::ApplyQueryCount(Tick tick, const Session& session, uint8_t query_count) {
+  State& state = GetState(session);
+  if (query_count > state.query_count) state.tick = tick;
+  // The owner may fail before it has logged an answer, so its successor repeats the last two.
+  state.query_count = std::min<uint8_t>(query_count, kRetriesPerTimeout);
+}
+
+Tick ReachabilityChecks::QueueIfDue(Tick tick, const Session& session) {
+  if (IsDue(tick, session)) {
+    queue_.InsertSession(session);
+    return tick + GetRetryInterval(session);
+  }
+  const Tick check_tick = GetCheckTick(session);
+  return check_tick > tick ? check_tick : tick + GetCheckInterval(session);
+}
+
+Time ReachabilityChecks::SendQueries(Time now, Tick tick,
+                                     absl::FunctionRef<void(const Session&)> send_query) {
+  return queue_.TakeSessions(now, [&](const Session& session) {
+    if (!IsDue(tick, session)) return;
+    State& state = GetState(session);
+    state = {tick, std::min<uint8_t>(state.query_count + 1, kMaxQueryCount)};
+    send_query(session);
+  });
+}
+
+bool ReachabilityChecks::IsUnreachable(Tick tick, const Session& session) const {
+  return GetQueryCount(session) == kMaxQueryCount && IsDue(tick, session);
+}
+
+Tick ReachabilityChecks::GetRetryInterval(const Session& session) const {
+  return ToTickCount(lifetimes_.GetIdleTimeout(session)) / kRetriesPerTimeout + 1;
+}
+
+Tick ReachabilityChecks::GetCheckInterval(const Session& session) const {
+  if (GetQueryCount(session) != 0) return GetRetryInterval(session);
+  // Most sessions are finished ones, and nearly all of those expire before this check.
+  const Tick timeout = ToTickCount(lifetimes_.GetIdleTimeout(session));
+  return lifetimes_.IsFinished(session) ? 2 * timeout : timeout / 4 + 1;
+}
+
+bool ReachabilityChecks::IsDue(Tick tick, const Session& session) const {
+  const State& state = GetState(session);
+  if (state.query_count == 0) {
+    return session.last_packet_tick > state.tick + 2 * GetRetryInterval(session);
+  }
+  // An outage since the last packet would lose the queries too, and delays the expiry by itself.
+  return tick >= GetCheckTick(session) &&
+         lifetimes_.GetOutageExpiryTick(session) <= lifetimes_.GetExpiryTick(session);
+}
+
+}  // namespace shardnat::nat
