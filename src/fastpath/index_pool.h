@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <vector>
 
 namespace shardnat::fastpath {
@@ -11,7 +12,8 @@ namespace shardnat::fastpath {
 class IndexPool {
  public:
   IndexPool(uint32_t table_size, uint32_t worker_index, uint32_t worker_count)
-      : next_unused_(table_size / worker_count * worker_index),
+      : first_(table_size / worker_count * worker_index),
+        next_unused_(first_),
         limit_(next_unused_ + table_size / worker_count) {}
 
   std::optional<uint32_t> TakeIndex() {
@@ -23,8 +25,14 @@ class IndexPool {
     return index;
   }
   void FreeIndex(uint32_t index) { free_indexes_.push_back(index); }
+  // The part of `table` that has ever been taken.
+  template <typename Entry>
+  std::span<Entry> GetUsedEntries(std::span<Entry> table) const {
+    return table.subspan(first_, next_unused_ - first_);
+  }
 
  private:
+  uint32_t first_;
   uint32_t next_unused_;
   uint32_t limit_;
   std::vector<uint32_t> free_indexes_;

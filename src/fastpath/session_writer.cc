@@ -20,7 +20,15 @@ SessionWriter::SessionWriter(const TableSet& tables, uint32_t worker_index, VmWr
       indexes_(sessions_.size(), worker_index, tables.settings().worker_count),
       vms_(vms) {}
 
-std::optional<SessionIndex> SessionWriter::AddSession(Binding binding, VmId vm, SessionMode mode) {
+std::optional<SessionIndex> SessionWriter::AddSession(const Binding& binding, VmId vm,
+                                                      SessionMode mode) {
+  const std::optional<SessionIndex> index = TryAddSession(binding, vm, mode);
+  has_overflowed_ |= !index;
+  return index;
+}
+
+std::optional<SessionIndex> SessionWriter::TryAddSession(Binding binding, VmId vm,
+                                                         SessionMode mode) {
   SHARDNAT_CHECK(binding.generation != 0 && packet::IsSupported(binding.protocol));
   const auto [flow_key, endpoint_key] = GetIndexKeys(tables_.settings(), binding);
   for (const IndexKey& key : {flow_key, endpoint_key}) {
@@ -37,7 +45,8 @@ std::optional<SessionIndex> SessionWriter::AddSession(Binding binding, VmId vm, 
   Session& session = sessions_[*index];
   session.last_packet_time = 0;
   session.sequence_numbers = {};
-  session.mode = mode;
+  session.is_blocked = is_blocked_(binding.remote_address);
+  SetMode(*index, mode);
   session.control_count = session.settled_control_count = 0;
   binding.vm_index = *vm_index;
   session.binding.Write(binding);
@@ -57,6 +66,17 @@ void SessionWriter::RemoveSession(SessionIndex index) {
   RemoveFromIndex(tables_, endpoint_key, index);
   vms_.RemoveReference(binding.vm_index);
   indexes_.FreeIndex(index);
+}
+
+void SessionWriter::SetDestinationFilter(std::function<bool(Ipv4Address)> is_blocked) {
+  is_blocked_ = std::move(is_blocked);
+  for (Session& session : indexes_.GetUsedEntries(sessions_)) {
+    const Binding& binding = session.binding.GetWritten();
+    if (binding.generation == 0 || session.is_blocked == is_blocked_(binding.remote_address))
+      continue;
+    session.is_blocked = !session.is_blocked;
+    PublishMode(session);
+  }
 }
 
 const Binding* SessionWriter::FindBinding(const SegmentEvent& event) const {

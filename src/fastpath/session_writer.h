@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "fastpath/index_pool.h"
@@ -19,11 +20,17 @@ class SessionWriter {
 
   // Ignores `binding.vm_index`. Returns nullopt if a table or a bucket of the index is full. The
   // slice's table then is not complete, and the worker gets the session's packets.
-  std::optional<SessionIndex> AddSession(Binding binding, VmId vm, SessionMode mode);
+  std::optional<SessionIndex> AddSession(const Binding& binding, VmId vm, SessionMode mode);
   void RemoveSession(SessionIndex index);
   void SetMode(SessionIndex index, SessionMode mode) {
-    tunnel::StoreShared(sessions_[index].mode, mode);
+    sessions_[index].requested_mode = mode;
+    PublishMode(sessions_[index]);
   }
+  // Leaves to the worker every present and future session whose remote address `is_blocked`. Visits
+  // all sessions. Call it again whenever a result of `is_blocked` has changed.
+  void SetDestinationFilter(std::function<bool(Ipv4Address)> is_blocked);
+  // Whether AddSession() has ever failed.
+  bool HasOverflowed() const { return has_overflowed_; }
 
   // Returns null if the session of `event` has been removed.
   const Binding* FindBinding(const SegmentEvent& event) const;
@@ -43,10 +50,19 @@ class SessionWriter {
   }
 
  private:
+  static void PublishMode(Session& session) {
+    tunnel::StoreShared(session.mode,
+                        session.is_blocked ? SessionMode::kPassToWorker : session.requested_mode);
+  }
+
+  std::optional<SessionIndex> TryAddSession(Binding binding, VmId vm, SessionMode mode);
+
   TableSet tables_;
   std::span<Session> sessions_;
   IndexPool indexes_;
   VmWriter& vms_;
+  std::function<bool(Ipv4Address)> is_blocked_ = [](Ipv4Address) { return false; };
+  bool has_overflowed_ = false;
 };
 
 }  // namespace shardnat::fastpath

@@ -85,6 +85,9 @@ struct alignas(kCacheLineSize) Session {
   // worker has copied it to the second. Neither waits for the other.
   uint8_t control_count;
   uint8_t settled_control_count;
+  // Only for the worker. `mode` is `requested_mode` unless the remote address is blocked.
+  SessionMode requested_mode;
+  bool is_blocked;
 };
 static_assert(sizeof(Session) == kCacheLineSize);
 

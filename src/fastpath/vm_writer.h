@@ -20,6 +20,7 @@ class VmWriter {
   // Returns the index of the VM's entry, or nullopt if the table is full.
   std::optional<uint32_t> AddReference(VmId vm);
   void RemoveReference(uint32_t vm_index);
+  bool HasReference(VmId vm) const { return usages_.contains(vm); }
 
   // These ask the locator again: after a move or a detach, and after a change of keys.
   void RefreshVm(VmId vm);

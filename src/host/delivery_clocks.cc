@@ -5,18 +5,15 @@
 namespace shardnat::host {
 
 Duration DeliveryClocks::RecordAndGetMinAge(Time now, const tunnel::Stamp& stamp) {
-  constexpr Duration kTick(int64_t{1} << tunnel::kCoarseTimeShift);
-  auto& clocks = clocks_[stamp.shard];
-  auto* clock = std::ranges::find(clocks, stamp.incarnation_low_bits, &Clock::incarnation_low_bits);
-  if (clock != clocks.end()) {
-    const auto lag = static_cast<int32_t>(clock->latest_send_time - stamp.send_time);
-    if (lag >= 0) return std::max(now - clock->first_arrival_time + (lag - 1) * kTick, Duration{});
-  } else if (clocks.size() < kMaxIncarnationCount) {
-    clock = &clocks.emplace_back();
-  } else {
-    clock = std::ranges::min_element(clocks, {}, &Clock::first_arrival_time);
+  auto& incarnations = clocks_[stamp.shard];
+  auto* found =
+      std::ranges::find(incarnations, stamp.incarnation_low_bits, &Entry::incarnation_low_bits);
+  if (found != incarnations.end()) return found->clock.RecordAndGetMinAge(now, stamp.send_time);
+  if (incarnations.size() == kMaxIncarnationCount) {
+    incarnations.erase(std::ranges::min_element(
+        incarnations, {}, [](const Entry& entry) { return entry.clock.GetAdvanceTime(); }));
   }
-  *clock = {stamp.incarnation_low_bits, stamp.send_time, now};
+  incarnations.push_back({stamp.incarnation_low_bits, {now, stamp.send_time}});
   return {};
 }
 

@@ -3,13 +3,11 @@
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/inlined_vector.h"
 #include "base/time.h"
-#include "tunnel/format.h"
+#include "tunnel/peer_clock.h"
 
 namespace shardnat::host {
 
-// Bounds the age of shards' datagrams from below, by comparing each shard's clock only with itself:
-// a datagram was sent before the first one with a later send time arrived. So a captured datagram
-// is useless after the maximum age, whether its shard goes on sending, is idle or has restarted.
+// The clock of each shard's recent incarnations, so that a restart revives no captured datagram.
 class DeliveryClocks {
  public:
   // Takes the stamp of an authentic datagram that has arrived at `now`.
@@ -19,13 +17,12 @@ class DeliveryClocks {
   static constexpr size_t kMaxIncarnationCount = 16;
 
   // A shard's clock can restart with its process.
-  struct Clock {
+  struct Entry {
     uint32_t incarnation_low_bits = 0;
-    tunnel::CoarseTime latest_send_time = 0;
-    Time first_arrival_time;  // Of a datagram with `latest_send_time`.
+    tunnel::PeerClock clock;
   };
 
-  absl::flat_hash_map<ShardId, absl::InlinedVector<Clock, 1>> clocks_;
+  absl::flat_hash_map<ShardId, absl::InlinedVector<Entry, 1>> clocks_;
 };
 
 }  // namespace shardnat::host

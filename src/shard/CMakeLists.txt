@@ -1,2 +1,3 @@
 shardnat_add_library(shard DEPENDS shardnat::fastpath shardnat::placement shardnat::replication shardnat::slice
-                                   shardnat::store shardnat::wire)
+                                   shardnat::store shardnat::wire
+                     TEST_DEPENDS shardnat::fastpath_testing)

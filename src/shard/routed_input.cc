@@ -6,11 +6,18 @@
 #include "wire/records.h"
 
 namespace shardnat::shard {
+namespace {
 
 using tunnel::AttachedHeader;
 using tunnel::MessageType;
 using tunnel::Type;
 namespace ipv4 = packet::ipv4;
+
+bool IsTruncated(Bytes packet) {
+  return packet.size() < ipv4::kMinHeaderSize || packet.size() < ipv4::GetTotalSize(packet);
+}
+
+}  // namespace
 
 std::optional<wire::Frame> RoutedInput::DecodeDatagram(Time now, Time arrival_time,
                                                        Bytes datagram) {
@@ -19,37 +26,42 @@ std::optional<wire::Frame> RoutedInput::DecodeDatagram(Time now, Time arrival_ti
   const wire::TransitHistory history{arrival_time - std::chrono::microseconds(hop->age_us),
                                      (hop->flags & tunnel::HopHeader::kCopyFlag) != 0};
   if (history.IsExpired(now, config_.link.max_packet_age)) return Drop(RoutedDrop::kStalePacket);
-  if (hop->type == Type::kOutbound) return DecodeOutbound(datagram, history);
+  if (hop->type == Type::kOutbound) return DecodeOutbound(arrival_time, datagram, history);
   if (hop->type == Type::kSliceMessage) return DecodeSliceMessage(datagram, history);
   if (hop->type == Type::kHostMessage) {
     AnswerHostMessage(now, datagram);
     return std::nullopt;
   }
-  const Bytes packet = datagram.subspan(sizeof(*hop));
-  if (hop->type != Type::kInbound || packet.size() < ipv4::kMinHeaderSize) {
-    return Drop(RoutedDrop::kMalformedDatagram);
-  }
-  return wire::BuildFrame(wire::InboundHeader{.slice = hop->slice, .history = history}, packet,
-                          AllocateBody());
+  if (hop->type != Type::kInbound) return Drop(RoutedDrop::kMalformedDatagram);
+  return DecodeInbound({.slice = hop->slice, .history = history}, datagram.subspan(sizeof(*hop)));
 }
 
-wire::Frame RoutedInput::DecodePlainPacket(Time arrival_time, SliceId slice, Bytes packet) {
-  return wire::BuildFrame(wire::InboundHeader{.slice = slice, .history = {arrival_time}}, packet,
-                          AllocateBody());
+std::optional<wire::Frame> RoutedInput::DecodePlainPacket(Time arrival_time, SliceId slice,
+                                                          Bytes packet) {
+  return DecodeInbound({.slice = slice, .history = {arrival_time}}, packet);
 }
 
-std::optional<wire::Frame> RoutedInput::DecodeOutbound(Bytes datagram,
+std::optional<wire::Frame> RoutedInput::DecodeInbound(const wire::InboundHeader& header,
+                                                      Bytes packet) {
+  if (IsTruncated(packet)) return Drop(RoutedDrop::kMalformedDatagram);
+  return wire::BuildFrame(header, packet, AllocateBody());
+}
+
+std::optional<wire::Frame> RoutedInput::DecodeOutbound(Time arrival_time, Bytes datagram,
                                                        const wire::TransitHistory& history) {
   const auto header = tunnel::ReadHeader<AttachedHeader>(datagram);
   const Bytes packet = datagram.subspan(std::min(datagram.size(), sizeof(AttachedHeader)));
-  if (!header || packet.size() < ipv4::kMinHeaderSize ||
-      packet.size() < ipv4::GetTotalSize(packet)) {
-    return Drop(RoutedDrop::kMalformedDatagram);
-  }
+  if (!header || IsTruncated(packet)) return Drop(RoutedDrop::kMalformedDatagram);
   const auto sender = Authenticate(*header, ipv4::GetSourceAddress(packet), packet);
   if (!sender) return std::nullopt;
   if (!vms_.Observe(*sender)) return Drop(RoutedDrop::kSupersededAttachment);
-  if (IsBlocked(ipv4::GetDestinationAddress(packet))) return Drop(RoutedDrop::kBlockedDestination);
+  if (vms_.RecordAndGetMinAge(arrival_time, header->attachment, header->stamp.send_time) >
+      config_.link.max_packet_age) {
+    return Drop(RoutedDrop::kStalePacket);
+  }
+  if (filter_.IsBlocked(ipv4::GetDestinationAddress(packet))) {
+    return Drop(RoutedDrop::kBlockedDestination);
+  }
   const wire::Frame frame = wire::BuildFrame(
       wire::OutboundHeader{
           .vm = header->attachment.vm,
@@ -96,6 +108,11 @@ std::optional<wire::Frame> RoutedInput::DecodeSliceMessage(Bytes datagram,
       frame.GetHeader<wire::LookupHeader>().route_length > wire::LookupHeader::kMaxRouteLength) {
     return Drop(RoutedDrop::kMalformedDatagram);
   }
+  // The relaying shard may block less.
+  if (is_lookup &&
+      filter_.IsBlocked(ipv4::GetDestinationAddress(frame.GetPayload<wire::LookupHeader>()))) {
+    return Drop(RoutedDrop::kBlockedDestination);
+  }
   if (history.is_replayed) wire::MarkAsCopy(frame);
   return frame;
 }
@@ -108,6 +125,7 @@ void RoutedInput::AnswerHostMessage(Time now, Bytes datagram) {
   const auto sender = Authenticate(*header, {Load32(body.data())}, body);
   if (!sender) return;
   const bool is_current = vms_.Observe(*sender);
+  if (is_current) vms_.RecordAndGetMinAge(now, header->attachment, header->stamp.send_time);
   if (header->stamp.message_type == MessageType::kMapRequest) {
     maps_.AnswerRequest(body.subspan(sizeof(Ipv4Address)), [&](Bytes chunk) {
       output_.SendToHost(now, *sender, MessageType::kMapChunk, chunk);
@@ -124,11 +142,6 @@ std::optional<fastpath::VmLocation> RoutedInput::Authenticate(const AttachedHead
   const fastpath::VmLocation sender = vms_.MakeLocation(header.attachment, inside_address);
   if (sender.is_known && tunnel::IsAuthentic(header, sender.key, body)) return sender;
   return Drop(RoutedDrop::kUnauthenticDatagram);
-}
-
-bool RoutedInput::IsBlocked(Ipv4Address destination) const {
-  return std::ranges::any_of(config_.blocked_destinations,
-                             [&](Ipv4Prefix prefix) { return prefix.Contains(destination); });
 }
 
 std::vector<uint8_t>& RoutedInput::AllocateBody() {

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "shard/destination_filter.h"
 #include "shard/map_source.h"
 #include "shard/routed_output.h"
 
@@ -12,30 +13,32 @@ namespace shardnat::shard {
 class RoutedInput {
  public:
   // The references must outlive the object.
-  RoutedInput(const ShardConfig& config, VmDirectory& vms, MapSource& maps, RoutedOutput& output,
-              Counters<RoutedDrop>& drops)
-      : config_(config), vms_(vms), maps_(maps), output_(output), drops_(drops) {}
+  RoutedInput(const ShardConfig& config, const DestinationFilter& filter, VmDirectory& vms,
+              MapSource& maps, RoutedOutput& output, Counters<RoutedDrop>& drops)
+      : config_(config), filter_(filter), vms_(vms), maps_(maps), output_(output), drops_(drops) {}
 
   // `datagram` is untrusted, and has arrived at this machine at `arrival_time`. The frame stays
   // valid until ReleaseFrames().
   std::optional<wire::Frame> DecodeDatagram(Time now, Time arrival_time, Bytes datagram);
   // For a packet to a public address that has arrived outside the tunnel.
-  wire::Frame DecodePlainPacket(Time arrival_time, SliceId slice, Bytes packet);
+  std::optional<wire::Frame> DecodePlainPacket(Time arrival_time, SliceId slice, Bytes packet);
   void ReleaseFrames() { used_body_count_ = 0; }
 
  private:
-  std::optional<wire::Frame> DecodeOutbound(Bytes datagram, const wire::TransitHistory& history);
+  std::optional<wire::Frame> DecodeInbound(const wire::InboundHeader& header, Bytes packet);
+  std::optional<wire::Frame> DecodeOutbound(Time arrival_time, Bytes datagram,
+                                            const wire::TransitHistory& history);
   std::optional<wire::Frame> DecodeSliceMessage(Bytes datagram,
                                                 const wire::TransitHistory& history);
   void AnswerHostMessage(Time now, Bytes datagram);
   // Returns nullopt, and counts the drop, unless `body` follows `header` in an authentic datagram.
   std::optional<fastpath::VmLocation> Authenticate(const tunnel::AttachedHeader& header,
                                                    Ipv4Address inside_address, Bytes body);
-  bool IsBlocked(Ipv4Address destination) const;
   std::vector<uint8_t>& AllocateBody();
   std::nullopt_t Drop(RoutedDrop reason);
 
   const ShardConfig& config_;
+  const DestinationFilter& filter_;
   VmDirectory& vms_;
   MapSource& maps_;
   RoutedOutput& output_;

@@ -14,6 +14,8 @@ using fastpath::Counter;
 // For how long the fast path answers probes without its worker. First packets wait that long for a
 // worker that has crashed, and established flows never wait.
 constexpr Duration kHeartbeatTimeout = 60ms;
+// A VM without a record or a session is remembered for one to two of these.
+constexpr Duration kVmSweepInterval = 600s;
 
 }  // namespace
 
@@ -31,17 +33,31 @@ RoutedPath::RoutedPath(const ShardConfig& config, int worker_index, const Routed
       sessions_(tables_, worker_index, vm_writer_),
       native_path_(tables_, worker_index),
       output_(config, tables_, vms_, announcer, uplink_, drops_),
-      input_(config, vms_, maps, output_, drops_) {
-  ReloadKeys();
+      input_(config, filter_, vms_, maps, output_, drops_) {
+  Reload();
 }
 
-void RoutedPath::ReloadKeys() {
+void RoutedPath::Reload() {
   absl::StatusOr<std::vector<tunnel::ClusterKey>> keys =
       tunnel::DeriveClusterKeys(config_.cluster_keys);
   SHARDNAT_CHECK(keys.ok());  // See ValidateShardConfig().
   if (worker_index_ == 0) fastpath::SetClusterKeys(tables_, *keys);
   vms_.SetKeys(*std::move(keys));
   vm_writer_.RefreshAllVms();
+  filter_.SetPrefixes(config_.blocked_destinations);
+}
+
+void RoutedPath::HandleClusterState(const store::ClusterState& state) {
+  vms_.SetRecords(state.vms);
+  for (const auto& [id, shard] : state.registrations)
+    filter_.AddNodeAddress(shard.endpoint.address);
+}
+
+void RoutedPath::HandleVmChange(VmId vm) {
+  vm_writer_.RefreshVm(vm);
+  if (const fastpath::VmLocation location = vms_.Locate(vm); location.is_known) {
+    filter_.AddNodeAddress(location.attachment.host_address);
+  }
 }
 
 void RoutedPath::ReceiveDatagram(Time now, const Datagram& datagram) {
@@ -74,7 +90,9 @@ void RoutedPath::HandlePlainPacket(Time arrival_time, Bytes packet) {
   last_arrival_time_ = arrival_time;
   const SliceId slice = fastpath::TableReader(tables_, tables_.shard())
                             .FindSlice(packet::ipv4::GetDestinationAddress(packet));
-  handler_.HandleRoutedFrame(input_.DecodePlainPacket(arrival_time, slice, packet));
+  if (const auto frame = input_.DecodePlainPacket(arrival_time, slice, packet)) {
+    handler_.HandleRoutedFrame(*frame);
+  }
 }
 
 void RoutedPath::HandleEvent(const fastpath::SegmentEvent& event) {
@@ -83,10 +101,23 @@ void RoutedPath::HandleEvent(const fastpath::SegmentEvent& event) {
   }
 }
 
+void RoutedPath::RunMaintenance(Time now) {
+  if (filter_.TakeChange()) {
+    sessions_.SetDestinationFilter(
+        [this](Ipv4Address address) { return filter_.IsBlocked(address); });
+  }
+  if (now < next_vm_sweep_time_) return;
+  next_vm_sweep_time_ = now + kVmSweepInterval;
+  // A session for which the fast path had no room holds no reference to its VM.
+  vms_.ForgetUnusedVms(
+      [&](VmId vm) { return sessions_.HasOverflowed() || vm_writer_.HasReference(vm); });
+}
+
 Time RoutedPath::Poll(Time now, InputState input_state, Time oldest_held_arrival) {
   const uint64_t lost_count =
       tunnel::LoadShared(tables_.shard().workers[worker_index_].lost_event_count);
   if (std::exchange(lost_event_count_, lost_count) != lost_count) handler_.HandleLostEvents();
+  RunMaintenance(now);
   fastpath::RaiseMapVersion(tables_, placement::GetVersion(maps_.map()));
   output_.Flush(sender_);
   input_.ReleaseFrames();

@@ -3,6 +3,7 @@
 #include "fastpath/native_fast_path.h"
 #include "fastpath/session_writer.h"
 #include "shard/routed_input.h"
+#include "store/cluster_state.h"
 
 namespace shardnat::shard {
 
@@ -32,9 +33,9 @@ class RoutedPath {
              const wire::RouteAnnouncer& announcer, MapSource& maps, DatagramSender& sender,
              Handler& handler);
 
-  // Call it after `config.cluster_keys` has changed.
-  void ReloadKeys();
-  void SetVmRecords(const store::VmTable& records) { vms_.SetRecords(records); }
+  // Call it after `config.cluster_keys` or `config.blocked_destinations` has changed.
+  void Reload();
+  void HandleClusterState(const store::ClusterState& state);
 
   // Runs the fast path on a tunnel datagram from the worker's socket, which no XDP program has
   // seen.
@@ -55,6 +56,9 @@ class RoutedPath {
   void AddCounters(CounterMap& counters, CounterMap& drops) const;
 
  private:
+  void HandleVmChange(VmId vm);
+  void RunMaintenance(Time now);
+
   const ShardConfig& config_;
   const int worker_index_;
   const fastpath::TableSet tables_;
@@ -63,13 +67,15 @@ class RoutedPath {
   DatagramSender& sender_;
   Handler& handler_;
   Counters<RoutedDrop> drops_;
-  VmDirectory vms_{[this](VmId vm) { vm_writer_.RefreshVm(vm); }};
+  DestinationFilter filter_;
+  VmDirectory vms_{[this](VmId vm) { HandleVmChange(vm); }};
   fastpath::VmWriter vm_writer_;
   fastpath::SessionWriter sessions_;
   fastpath::NativeFastPath native_path_;
   RoutedOutput output_;
   RoutedInput input_;
   uint64_t lost_event_count_ = 0;
+  Time next_vm_sweep_time_ = Time::min();
   Time last_arrival_time_ = Time::min();
   Time finished_time_ = Time::min();  // As of the last Poll().
 };

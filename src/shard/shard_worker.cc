@@ -148,7 +148,7 @@ void ShardWorker::HandleClusterState(Time now, store::ClusterStatePointer state)
   context_.now = now;
   const bool have_slices_changed = !state->slices.SharesStorageWith(context_.cluster_state->slices);
   context_.cluster_state = std::move(state);
-  if (context_.routed) context_.routed->SetVmRecords(context_.cluster_state->vms);
+  if (context_.routed) context_.routed->HandleClusterState(*context_.cluster_state);
   tenant_exchange_.source().SetStoredTable(context_.cluster_state->tenants);
   AdoptNewestTenants();
   context_.vms.SetTable(now, context_.cluster_state->vms);
@@ -219,7 +219,8 @@ void ShardWorker::Reload(const ShardConfig& config) {
   context_.announcer.SetRouters(config.routers);
   context_.config.routers = config.routers;
   context_.config.cluster_keys = config.cluster_keys;
-  if (context_.routed) context_.routed->ReloadKeys();
+  context_.config.blocked_destinations = config.blocked_destinations;
+  if (context_.routed) context_.routed->Reload();
   context_.config.slice.nat.timeouts = config.slice.nat.timeouts;
   for (const auto& [id, slice] : slices_) {
     slice->slice().SetDefaultTimeouts(config.slice.nat.timeouts);

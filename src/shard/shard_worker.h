@@ -29,12 +29,13 @@ class ShardWorker final : public NodeCore, private wire::LinkHandler, private Ro
   void ReceiveFromFastPath(Time now, absl::FunctionRef<void(Time now, RoutedPath& path)> read);
   void HandleClusterState(Time now, store::ClusterStatePointer state);
   void HandleStoreResult(Time now, store::RequestId id, const store::TransactionResult& result);
-  // Applies the routers, keys and idle timeouts of a valid `config`. The rest needs a restart.
+  // Applies the routers, keys, blocked destinations and idle timeouts of a valid `config`.
   void Reload(const ShardConfig& config);
 
   Time Poll(Time now, InputState input_state) override;
 
   ShardStatus GetStatus(Time now) const;
+  const ShardConfig& GetConfig() const { return context_.config; }
   // Its tenants include the records that peers have supplied.
   const store::ClusterStatePointer& GetClusterState() const { return context_.cluster_state; }
   // May be newer than the map of GetClusterState(). Null before the first map.

@@ -14,15 +14,24 @@ void VmDirectory::SetRecords(const store::VmTable& records) {
     if (page == nullptr) return;
     for (const store::VmRecord& record : *page->records) {
       const store::VmRecord* old = old_page != nullptr ? old_page->FindRecord(record.id) : nullptr;
-      if (old != nullptr && *old == record) continue;
-      const auto observed = observed_.find(record.id);
-      if (observed != observed_.end() &&
-          observed->second.attachment.move_counter <= record.move_counter) {
-        observed_.erase(observed);
-      }
-      handle_change_(record.id);
+      if (old == nullptr || *old != record) HandleRecordChange(record.id, &record);
+    }
+    if (old_page == nullptr) return;
+    // A stale worker can skip the record of a detach.
+    for (const store::VmRecord& old : *old_page->records) {
+      if (page->FindRecord(old.id) == nullptr) HandleRecordChange(old.id, nullptr);
     }
   });
+}
+
+void VmDirectory::HandleRecordChange(VmId vm, const store::VmRecord* record) {
+  const auto observed = observed_.find(vm);
+  if (record != nullptr && observed != observed_.end() &&
+      observed->second.location.attachment.move_counter <= record->move_counter) {
+    observed_.erase(observed);
+  }
+  if ((record == nullptr || record->is_detached) && !observed_.contains(vm)) clocks_.erase(vm);
+  handle_change_(vm);
 }
 
 VmLocation VmDirectory::MakeLocation(const tunnel::AttachmentId& attachment,
@@ -36,7 +45,8 @@ VmLocation VmDirectory::MakeLocation(const tunnel::AttachmentId& attachment,
 VmLocation VmDirectory::Locate(VmId vm) const {
   const auto observed = observed_.find(vm);
   if (observed == observed_.end()) return LocateInStore(vm);
-  return MakeLocation(observed->second.attachment, observed->second.inside_address);
+  const VmLocation& location = observed->second.location;
+  return MakeLocation(location.attachment, location.inside_address);
 }
 
 VmLocation VmDirectory::LocateInStore(VmId vm) const {
@@ -50,8 +60,18 @@ VmLocation VmDirectory::LocateInStore(VmId vm) const {
 bool VmDirectory::Observe(const VmLocation& sender) {
   const VmId vm = sender.attachment.vm;
   const VmLocation current = Locate(vm);
-  if (current == sender) return true;
+  if (current == sender) {
+    if (const auto observed = observed_.find(vm); observed != observed_.end()) {
+      observed->second.is_recent = true;
+    }
+    return true;
+  }
   const store::VmRecord* record = store::FindVmRecord(records_, vm);
+  // A detach ends the attachment that it names. The next one gets a greater move counter.
+  if (record != nullptr && record->is_detached &&
+      sender.attachment.move_counter == record->move_counter) {
+    return false;
+  }
   if (sender.attachment.move_counter <
       std::max(current.attachment.move_counter, record != nullptr ? record->move_counter : 0)) {
     return false;
@@ -59,10 +79,31 @@ bool VmDirectory::Observe(const VmLocation& sender) {
   if (sender == LocateInStore(vm)) {
     observed_.erase(vm);
   } else {
-    observed_[vm] = sender;
+    observed_[vm] = {sender};
   }
   handle_change_(vm);
   return true;
+}
+
+Duration VmDirectory::RecordAndGetMinAge(Time arrival_time, const tunnel::AttachmentId& sender,
+                                         tunnel::CoarseTime send_time) {
+  const HostClock first{sender.GetHostEndpoint(), {arrival_time, send_time}};
+  HostClock& entry = clocks_.try_emplace(sender.vm, first).first->second;
+  if (entry.host != first.host) entry = first;
+  return entry.clock.RecordAndGetMinAge(arrival_time, send_time);
+}
+
+void VmDirectory::ForgetUnusedVms(absl::FunctionRef<bool(VmId)> may_have_sessions) {
+  for (auto next = observed_.begin(); next != observed_.end();) {
+    const auto entry = next++;
+    const VmId vm = entry->first;
+    if (std::exchange(entry->second.is_recent, false) ||
+        store::FindVmRecord(records_, vm) != nullptr || may_have_sessions(vm)) {
+      continue;
+    }
+    clocks_.erase(vm);
+    observed_.erase(entry);
+  }
 }
 
 }  // namespace shardnat::shard

@@ -4,8 +4,10 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
+#include "absl/functional/function_ref.h"
 #include "fastpath/tables.h"
 #include "store/vm_records.h"
+#include "tunnel/peer_clock.h"
 
 namespace shardnat::shard {
 
@@ -30,16 +32,36 @@ class VmDirectory {
   // Whether the VM's location is one that the store lacks, so that other shards may not have it.
   bool IsAheadOfStore(VmId vm) const { return observed_.contains(vm); }
 
-  // Takes the sender of an authentic datagram. Returns false if another attachment supersedes it.
+  // Takes the sender of an authentic datagram. Returns false if another attachment or a detach
+  // supersedes it.
   bool Observe(const fastpath::VmLocation& sender);
+  // For a datagram of a `sender` that Observe() has accepted. See tunnel::PeerClock.
+  Duration RecordAndGetMinAge(Time arrival_time, const tunnel::AttachmentId& sender,
+                              tunnel::CoarseTime send_time);
+
+  // Forgets each VM that has no record and has not been observed since the previous call, unless it
+  // `may_have_sessions`. Does not call the handler.
+  void ForgetUnusedVms(absl::FunctionRef<bool(VmId)> may_have_sessions);
 
  private:
+  struct Observation {
+    fastpath::VmLocation location;
+    bool is_recent = true;
+  };
+  struct HostClock {
+    Endpoint host;
+    tunnel::PeerClock clock;
+  };
+
   fastpath::VmLocation LocateInStore(VmId vm) const;
+  // `record` is null if the store has forgotten the VM.
+  void HandleRecordChange(VmId vm, const store::VmRecord* record);
 
   ChangeHandler handle_change_;
   std::vector<tunnel::ClusterKey> keys_;
   store::VmTable records_;
-  absl::flat_hash_map<VmId, fastpath::VmLocation> observed_;
+  absl::flat_hash_map<VmId, Observation> observed_;
+  absl::flat_hash_map<VmId, HostClock> clocks_;  // Only of VMs that are attached or observed.
 };
 
 }  // namespace shardnat::shard

@@ -1,0 +1,132 @@
+#include "shard/routed_path.h"
+
+#include <gtest/gtest.h>
+
+#include "shard/testing/test_routed_path.h"
+
+namespace shardnat::shard {
+namespace {
+
+using fastpath::TestFlow;
+using packet::Protocol;
+
+class RoutedPathTest : public testing::Test {
+ protected:
+  // With the current time of the host's clock.
+  tunnel::Buffer BuildOutbound(const TestFlow& flow) const {
+    return flow.EncapsulateOutbound(flow.BuildOutboundPacket(),
+                                    tunnel::ToCoarseTime(fastpath::ToNanoseconds(worker_.now)));
+  }
+  // Whether the fast path has translated the datagram, or a slice has received it.
+  bool IsAccepted(const tunnel::Buffer& datagram) {
+    worker_.ReceiveDatagram(datagram);
+    return !worker_.uplink_packets.empty() || !worker_.frames.empty();
+  }
+  bool IsTranslated(const TestFlow& flow) {
+    worker_.ReceiveDatagram(BuildOutbound(flow));
+    return !worker_.uplink_packets.empty();
+  }
+  bool IsReplyDelivered(const TestFlow& flow) {
+    worker_.ReceiveDatagram(flow.EncapsulateInbound(flow.BuildInboundPacket()));
+    return !worker_.sent_datagrams.empty();
+  }
+  void SetBlockedDestinations(std::vector<Ipv4Prefix> prefixes) {
+    worker_.config.blocked_destinations = std::move(prefixes);
+    worker_.path.Reload();
+    worker_.RunFor(1ms);
+  }
+
+  TestRoutedPath worker_;
+  TestFlow flow_{0, Protocol::kUdp};
+  TestFlow other_flow_{1, Protocol::kUdp};
+};
+
+TEST_F(RoutedPathTest, ReloadBlocksAndUnblocksExistingSessions) {
+  for (const TestFlow& flow : {flow_, other_flow_}) {
+    worker_.WriteVmRecord(flow);
+    worker_.AddSession(flow);
+    EXPECT_TRUE(IsTranslated(flow));
+  }
+  SetBlockedDestinations({{flow_.binding.remote_address}});
+  EXPECT_FALSE(IsAccepted(BuildOutbound(flow_)));
+  EXPECT_EQ(worker_.CountDrops("blocked_destination"), 1);
+  EXPECT_TRUE(IsTranslated(other_flow_));
+  SetBlockedDestinations({});
+  EXPECT_TRUE(IsTranslated(flow_));
+}
+
+TEST_F(RoutedPathTest, ReplicatedSessionToBlockedDestinationIsNotTranslated) {
+  SetBlockedDestinations({{flow_.binding.remote_address}});
+  worker_.WriteVmRecord(flow_);
+  worker_.AddSession(flow_);
+  EXPECT_FALSE(IsAccepted(BuildOutbound(flow_)));
+}
+
+TEST_F(RoutedPathTest, AddressesOfShardsAreBlocked) {
+  worker_.WriteVmRecord(flow_);
+  worker_.AddSession(flow_);
+  EXPECT_TRUE(IsTranslated(flow_));
+  worker_.state.registrations.Put({{.id = ShardId{3}, .endpoint = {flow_.binding.remote_address}}});
+  worker_.path.HandleClusterState(worker_.state);
+  worker_.RunFor(1ms);
+  EXPECT_FALSE(IsAccepted(BuildOutbound(flow_)));
+}
+
+TEST_F(RoutedPathTest, AddressesOfHostsAreBlocked) {
+  flow_.binding.remote_address = other_flow_.attachment.host_address;
+  EXPECT_TRUE(IsAccepted(BuildOutbound(flow_)));
+  worker_.WriteVmRecord(other_flow_);
+  EXPECT_FALSE(IsAccepted(BuildOutbound(flow_)));
+
+  TestFlow flow_without_record(2, Protocol::kUdp);
+  flow_without_record.binding.remote_address = flow_without_record.attachment.host_address;
+  EXPECT_FALSE(IsAccepted(BuildOutbound(flow_without_record)));
+}
+
+TEST_F(RoutedPathTest, CapturedFirstPacketGoesStaleAlsoIfItsVmIsSilent) {
+  worker_.WriteVmRecord(flow_);
+  const tunnel::Buffer captured = BuildOutbound(flow_);
+  EXPECT_TRUE(IsAccepted(captured));
+  worker_.RunFor(worker_.config.link.max_packet_age);
+  EXPECT_TRUE(IsAccepted(captured));
+  worker_.RunFor(100ms);
+  EXPECT_FALSE(IsAccepted(captured));
+  EXPECT_EQ(worker_.CountDrops("stale_packet"), 1);
+  EXPECT_TRUE(IsAccepted(BuildOutbound(flow_)));
+}
+
+TEST_F(RoutedPathTest, NewHostOfVmHasItsOwnClock) {
+  EXPECT_TRUE(IsAccepted(BuildOutbound(flow_)));
+  ++flow_.attachment.move_counter;
+  ++flow_.attachment.host_address.value;
+  EXPECT_TRUE(IsAccepted(flow_.EncapsulateOutbound(flow_.BuildOutboundPacket(), 1)));
+}
+
+TEST_F(RoutedPathTest, DetachedVmCannotSendUntilItIsAttachedAgain) {
+  worker_.WriteVmRecord(flow_, /*is_detached=*/true);
+  EXPECT_FALSE(IsAccepted(BuildOutbound(flow_)));
+  EXPECT_EQ(worker_.CountDrops("superseded_attachment"), 1);
+  ++flow_.attachment.move_counter;
+  EXPECT_TRUE(IsAccepted(BuildOutbound(flow_)));
+}
+
+TEST_F(RoutedPathTest, SilentVmWithoutRecordIsForgottenUnlessItHasSessions) {
+  for (const TestFlow& flow : {flow_, other_flow_}) EXPECT_TRUE(IsAccepted(BuildOutbound(flow)));
+  worker_.AddSession(flow_);
+  for (int minute = 0; minute < 60; ++minute) worker_.RunFor(60s);
+  worker_.AddSession(other_flow_);
+  EXPECT_TRUE(IsReplyDelivered(flow_));
+  EXPECT_FALSE(IsReplyDelivered(other_flow_));
+}
+
+// The slices would take it for a stub of the linked data path.
+TEST_F(RoutedPathTest, TruncatedInboundPacketIsDropped) {
+  tunnel::Buffer datagram = flow_.EncapsulateInbound(flow_.BuildInboundPacket());
+  EXPECT_TRUE(IsAccepted(datagram));
+  Store16(&datagram[sizeof(tunnel::HopHeader) + packet::ipv4::kLengthOffset], 1000);
+  EXPECT_FALSE(IsAccepted(datagram));
+  EXPECT_EQ(worker_.CountDrops("malformed_datagram"), 1);
+}
+
+}  // namespace
+}  // namespace shardnat::shard

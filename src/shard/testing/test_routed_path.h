@@ -1,0 +1,117 @@
+#pragma once
+
+#include <vector>
+
+#include "fastpath/slice_writer.h"
+#include "fastpath/testing/test_worker.h"
+#include "shard/routed_path.h"
+#include "wire/testing/test_peer.h"
+
+namespace shardnat::shard {
+
+// One worker's RoutedPath without XDP. Slice 0 has a lease and an active table, and the frames for
+// the slices are only collected.
+class TestRoutedPath final : private RoutedPath::Handler,
+                             private wire::LinkHandler,
+                             private DatagramSender,
+                             private EventSink,
+                             private PacketSink {
+ public:
+  TestRoutedPath() {
+    slice_.ActivateTable(generation_, /*is_complete=*/false);
+    slice_.SetLeaseEnd(kNever);
+    path.Poll(now, InputState::kDrained, kNever);
+  }
+
+  fastpath::SessionIndex AddSession(
+      const fastpath::TestFlow& flow,
+      fastpath::SessionMode mode = fastpath::SessionMode::kTranslate) {
+    fastpath::Binding binding = flow.binding;
+    binding.generation = generation_;
+    return path.sessions().AddSession(binding, flow.attachment.vm, mode).value();
+  }
+
+  // Replaces the page of the VM.
+  void WriteVmRecord(const fastpath::TestFlow& flow, bool is_detached = false) {
+    const tunnel::AttachmentId& id = flow.attachment;
+    const store::VmRecord record{.id = id.vm,
+                                 .is_detached = is_detached,
+                                 .tenant = id.tenant,
+                                 .inside_address = flow.binding.inside_address,
+                                 .host_endpoint = id.GetHostEndpoint(),
+                                 .move_counter = id.move_counter,
+                                 .key_id = ToNumber(id.key_id)};
+    state.vms.Put({{.id = store::GetVmPageId(id.vm),
+                    .records = std::make_shared<store::VmPage::Records>(1, record)}});
+    path.HandleClusterState(state);
+  }
+
+  // One iteration of the worker. It replaces the three lists of output.
+  void ReceiveDatagram(tunnel::Buffer datagram) {
+    frames.clear();
+    uplink_packets.clear();
+    sent_datagrams.clear();
+    path.ReceiveDatagram(now, {.bytes = datagram});
+    RunFor(0s);
+  }
+  void RunFor(Duration duration) {
+    now += duration;
+    path.Poll(now, InputState::kDrained, kNever);
+  }
+
+  uint64_t CountDrops(const std::string& reason) const {
+    CounterMap counters;
+    CounterMap drops;
+    path.AddCounters(counters, drops);
+    return drops[reason];
+  }
+
+  Time now{1000s};
+  ShardConfig config{.cluster_keys = {wire::kTestKey}};
+  store::ClusterState state;
+  std::vector<std::pair<wire::FrameType, tunnel::Buffer>> frames;
+  std::vector<tunnel::Buffer> uplink_packets;
+  std::vector<std::pair<Endpoint, tunnel::Buffer>> sent_datagrams;  // With their destinations.
+
+ private:
+  void HandleRoutedFrame(const wire::Frame& frame) override {
+    frames.emplace_back(frame.type, tunnel::Buffer(frame.body.begin(), frame.body.end()));
+  }
+  void HandleSegmentEvent(const fastpath::Binding& /*binding*/,
+                          const fastpath::SegmentEvent& event) override {
+    path.sessions().SettleEvents(event);
+  }
+  void HandleLostEvents() override {}
+  void OnFrame(Time /*now*/, wire::Link& /*link*/, const wire::Frame& /*frame*/) override {}
+  void OnLinkChange(Time /*now*/, wire::Link& /*link*/) override {}
+  void ReportEvent(Event /*event*/) override {}
+  void WritePacket(Bytes packet) override {
+    uplink_packets.emplace_back(packet.begin(), packet.end());
+  }
+  void Send(std::span<const DatagramTrain> trains) override {
+    for (const DatagramTrain& train : trains) {
+      sent_datagrams.emplace_back(train.destination,
+                                  tunnel::Buffer(train.bytes.begin(), train.bytes.end()));
+    }
+  }
+
+  Random random_{1};
+  nat::Arena arena_;
+  const fastpath::TableSet tables_ = fastpath::TableSet::Allocate(
+      {.session_capacity = 16, .vm_capacity = 16, .slice_capacity = 2}, random_, arena_);
+  fastpath::SliceWriter slice_{tables_, SliceId{0}, fastpath::TestFlow::GetPrefix(SliceId{0})};
+  const fastpath::TableGeneration generation_ = slice_.CreateGeneration();
+  wire::LinkSet links_{{wire::MakePeerId(config.id, 0), 1, config.cluster_keys},
+                       random_.Fork(),
+                       *this,
+                       *this,
+                       *this};
+  wire::RouteAnnouncer announcer_{links_, {}};
+  PeerLinks peers_{links_};
+  MapSource maps_{config.id, peers_, 1s};
+
+ public:
+  RoutedPath path{config, 0, {tables_, this}, announcer_, maps_, *this, *this};
+};
+
+}  // namespace shardnat::shard
