@@ -10,6 +10,6 @@ foreach(source IN LISTS fuzzer_sources)
   else()
     add_library(${name} OBJECT ${source})
   endif()
-  target_link_libraries(${name} PRIVATE shardnat::nat_testing shardnat::placement shardnat::quota
-                                        shardnat::replication shardnat::router_testing)
+  target_link_libraries(${name} PRIVATE shardnat::fastpath_testing shardnat::nat_testing
+                                        shardnat::router_testing shardnat::shard)
 endforeach()
