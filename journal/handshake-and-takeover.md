@@ -15,6 +15,11 @@ commit does not come.
 This departs from the starting design, in which a SYN-ACK goes at once when there is no buddy. The cost is up to about
 500 ms for the handshakes in flight when a slice loses its buddy and finds no other.
 
+That wait counts towards the packet's age. One seed lost a SYN-ACK when a shard was isolated during a handoff: 90 ms of failure detection, the scaled wait of
+300 ms and 100 ms until the next read of etcd exceeded the scaled age of 480 ms. The default timers had room. The wait cannot start earlier, because the next
+owner measures its lag from the Update. So the owner now reads as often as its store client allows, every 50 ms, and the cost is at most about 450 ms.
+A read timed for each SYN-ACK would have the same worst case, because of that limit. `InterruptedHandoffTest` failed at 7 of 18 timings with the scaled timers.
+
 The simulator found a related gap in idle timers. A deposed owner can keep translating, and so refreshing, a flow
 until its lease ends. A new owner therefore restarts the timers at the end of that lease. At first it did so only
 after a takeover, and a handoff 40 ms after a takeover expired a flow early. Then every new owner did, until

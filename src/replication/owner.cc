@@ -122,7 +122,7 @@ Duration Owner::GetRenewalInterval(Time now) const {
   const Duration interval = settings.lease / kLeaseRenewalDivisor;
   const bool is_record_waiting = !log_.HasBuddy() && log_.GetUncommittedCount() > 0 &&
                                  now < log_.last_append_time() + kRecentRecordAge;
-  return is_record_waiting ? std::min(interval, 2 * settings.store_retry_interval) : interval;
+  return is_record_waiting ? std::min(interval, settings.store_retry_interval) : interval;
 }
 
 Time Owner::MaintainLease(Time now) {

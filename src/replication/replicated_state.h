@@ -57,7 +57,7 @@ class Log {
   virtual bool CanAdmit() const = 0;
 
   // No later owner had acted at this time. While a recent record waits for a buddy, reads of the
-  // store advance it about every 100 ms.
+  // store advance it about every 50 ms.
   virtual Time GetConfirmationTime() const = 0;
 
   // At the start of this epoch, the table held every record that earlier owners had appended more

@@ -1,0 +1,44 @@
+// One shard of a handoff is cut from all other shards before the handoff completes.
+
+#include "sim/scenarios/ownership_scenario.h"
+
+namespace shardnat::sim {
+namespace {
+
+constexpr SliceId kSlice = OwnershipScenario::kSlice;
+
+struct InterruptedHandoff {
+  std::string name;
+  Node isolated_shard;
+  bool has_short_timers = false;
+};
+
+class InterruptedHandoffTest : public testing::TestWithParam<InterruptedHandoff> {};
+
+// The SYN-ACK waits for the failure detection. An isolated owner then holds it until the store has
+// confirmed the epoch, and both waits count towards its age.
+TEST_P(InterruptedHandoffTest, SynAckInFlightArrives) {
+  for (Duration offset = 0us; offset <= 400us; offset += 50us) {
+    SCOPED_TRACE(FormatDuration(offset));
+    Options options;
+    if (GetParam().has_short_timers) UseShortTimers(options);
+    OwnershipScenario sim(options);
+    const Flow& flow = sim.traffic().OpenFlow(sim.MakeFlowSpec());
+    ASSERT_TRUE(sim.RunUntil([&] { return flow.public_endpoint.has_value(); }, 100ms, 10us));
+    ASSERT_TRUE(sim.administrator().EvacuateShard(kShardA).ok());
+    sim.RunFor(offset);
+    sim.CutLinks({GetParam().isolated_shard}, {kAllShards});
+    EXPECT_TRUE(sim.RunUntil([&] { return flow.is_established; }, 1s));
+    EXPECT_GT(sim.GetSlice(kSlice).epoch, 1);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(, InterruptedHandoffTest,
+                         testing::Values(InterruptedHandoff{"Owner", kShardA, false},
+                                         InterruptedHandoff{"Buddy", kShardB, false},
+                                         InterruptedHandoff{"OwnerShortTimers", kShardA, true},
+                                         InterruptedHandoff{"BuddyShortTimers", kShardB, true}),
+                         [](const auto& test) { return test.param.name; });
+
+}  // namespace
+}  // namespace shardnat::sim
