@@ -6,7 +6,9 @@
 
 #include "admin/json.h"
 #include "base/status.h"
+#include "host/host_status.h"
 #include "operations/tenants.h"
+#include "operations/vm_actions.h"
 #include "packet/special_address.h"
 #include "slice/counter_names.h"
 
@@ -96,27 +98,40 @@ absl::StatusOr<json> PredictAdmission(OperatorClient& client, TenantId tenant,
   return DescribeResult(home.status, "admitted", nullptr, explanation);
 }
 
-// Returns nothing if no reachable router blocks `address`.
-std::optional<std::string> DescribeBlockingRouter(const ClusterStatus& cluster,
-                                                  Ipv4Address address) {
-  for (const NodeStatus& router : cluster.routers) {
-    if (!router.IsReachable()) continue;
+// Returns nothing if no reachable node blocks `address`.
+std::optional<std::string> DescribeBlockingNode(const ClusterStatus& cluster, Ipv4Address address) {
+  for (const NodeStatus* node : cluster.GetNodes()) {
+    if (!node->IsReachable()) continue;
     for (const std::string& text :
-         router.report.value("blocked_destinations", std::vector<std::string>())) {
+         node->report.value("blocked_destinations", std::vector<std::string>())) {
       const absl::StatusOr<Ipv4Prefix> prefix = ParseIpv4Prefix(text);
       if (prefix.ok() && prefix->Contains(address)) {
-        return fmt::format("{} blocks {}", router.name, text);
+        return fmt::format("{} blocks {}", node->name, text);
       }
     }
   }
   return std::nullopt;
 }
 
-// Replaces the outcome in `result` unless a router accepts packets from the flow's inside address.
-// Does nothing if operator.toml lists no router.
-void ApplyAttachmentCheck(const NodeReplies& routers, const packet::FlowKey& flow, json& result) {
-  if (routers.empty()) return;
-  const json* unreachable_vm = nullptr;
+// Why the packets of a flow's inside address do not reach a shard.
+struct AttachmentProblem {
+  json reason;  // Null if it is not certain that they do not.
+  std::string explanation;
+};
+
+AttachmentProblem DescribeMissingVm(const packet::FlowKey& flow) {
+  return {"not_attached", fmt::format("no VM of tenant {} is attached with the address {}",
+                                      ToNumber(flow.tenant), ToString(flow.inside.address))};
+}
+
+// For the linked data path. Returns nothing if operator.toml lists no router.
+std::optional<AttachmentProblem> CheckVmAtRouters(OperatorClient& client,
+                                                  const packet::FlowKey& flow) {
+  const json source = {{"tenant", flow.tenant}, {"address", ToString(flow.inside.address)}};
+  const NodeReplies routers =
+      client.CallNodes(client.ListNodes("router-"), {"/v1/vms/find", source, kStatusTimeout});
+  if (routers.empty()) return std::nullopt;
+  AttachmentProblem problem = DescribeMissingVm(flow);
   std::vector<std::string> silent_routers;
   for (const auto& [name, reply] : routers) {
     if (!reply.ok()) {
@@ -124,30 +139,72 @@ void ApplyAttachmentCheck(const NodeReplies& routers, const packet::FlowKey& flo
       continue;
     }
     for (const json& vm : *reply) {
-      if (vm.at("host_up").get<bool>()) return;
-      unreachable_vm = &vm;
+      if (vm.at("host_up").get<bool>()) return std::nullopt;
+      problem = {"vm_unreachable",
+                 fmt::format("VM {} is on {}, which has no link to a router", vm.at("vm").dump(),
+                             vm.at("host").get<std::string>())};
     }
   }
-  json reason = "not_attached";
-  std::string explanation = fmt::format("no VM of tenant {} is attached with the address {}",
-                                        ToNumber(flow.tenant), ToString(flow.inside.address));
-  if (unreachable_vm != nullptr) {
-    reason = "vm_unreachable";
-    explanation =
-        fmt::format("VM {} is on {}, which has no link to a router",
-                    unreachable_vm->at("vm").dump(), unreachable_vm->at("host").get<std::string>());
-  }
   if (!silent_routers.empty()) {
-    reason = nullptr;
-    explanation += fmt::format(", but {} did not answer", fmt::join(silent_routers, ", "));
+    problem.reason = nullptr;
+    problem.explanation += fmt::format(", but {} did not answer", fmt::join(silent_routers, ", "));
   }
+  return problem;
+}
+
+// For the routed data path, whose routers know no VM. Only a host knows a VM without a record.
+std::optional<AttachmentProblem> CheckVmAtHosts(OperatorClient& client,
+                                                const ClusterStatus& cluster,
+                                                const packet::FlowKey& flow) {
+  const auto is_source = [&](const auto& vm) {
+    return vm.tenant == flow.tenant && vm.inside_address == flow.inside.address;
+  };
+  const VmList list = ListVms(client, kStatusTimeout);
+  std::optional<AttachmentProblem> problem;
+  for (const auto& [vm, state] : list.vms) {
+    if (!is_source(vm.attachment)) continue;
+    if (state == GetName(host::AttachmentState::kAccepted)) return std::nullopt;
+    problem = {"not_attached",
+               fmt::format("the state of VM {} on {} is {}", ToNumber(vm.attachment.vm),
+                           ToString(vm.attachment.host), state)};
+  }
+  const store::VmTable records =
+      cluster.store_error.empty() ? VmRecorder(client).ReadTable() : store::VmTable();
+  for (const auto& [page_id, page] : records) {
+    for (const store::VmRecord& record : *page.records) {
+      if (record.is_detached || !is_source(record)) continue;
+      const std::string host = ToString(record.host);
+      if (std::ranges::count(cluster.hosts, host, &NodeStatus::name) == 0) return std::nullopt;
+      if (std::ranges::count(list.unreachable_hosts, host) == 0) continue;
+      return AttachmentProblem{"vm_unreachable", fmt::format("VM {} is on {}, which did not answer",
+                                                             ToNumber(record.id), host)};
+    }
+  }
+  if (problem || cluster.hosts.empty()) return problem;
+  problem = DescribeMissingVm(flow);
+  if (!list.unreachable_hosts.empty()) {
+    problem->reason = nullptr;
+    problem->explanation +=
+        fmt::format(", but {} did not answer", fmt::join(list.unreachable_hosts, ", "));
+  }
+  return problem;
+}
+
+// Replaces the outcome in `result` unless packets from the flow's inside address reach a shard.
+void ApplyAttachmentCheck(OperatorClient& client, const ClusterStatus& cluster,
+                          const packet::FlowKey& flow, json& result) {
+  const bool is_routed = std::ranges::any_of(cluster.shards, [](const ShardStatus& shard) {
+    return shard.node.report.contains("blocked_destinations");
+  });
+  auto problem = is_routed ? CheckVmAtHosts(client, cluster, flow) : CheckVmAtRouters(client, flow);
+  if (!problem) return;
   if (result.at("result") == "refused") {
-    explanation += fmt::format("; the shard would also refuse the flow ({})",
-                               result.at("reason").get<std::string>());
+    problem->explanation += fmt::format("; the shard would also refuse the flow ({})",
+                                        result.at("reason").get<std::string>());
   }
-  result.update({{"result", reason.is_null() ? "unknown" : "dropped"},
-                 {"reason", reason},
-                 {"explanation", explanation}});
+  result.update({{"result", problem->reason.is_null() ? "unknown" : "dropped"},
+                 {"reason", problem->reason},
+                 {"explanation", problem->explanation}});
 }
 
 // `route` lists the previous holders and then the home.
@@ -160,7 +217,7 @@ absl::StatusOr<json> EvaluateRoute(OperatorClient& client, const ClusterStatus& 
     return DescribeResult(home.status, "dropped", GetName(slice::Drop::kForbiddenDestination),
                           "the remote address is a special-purpose address");
   }
-  if (const auto explanation = DescribeBlockingRouter(cluster, flow.remote.address)) {
+  if (const auto explanation = DescribeBlockingNode(cluster, flow.remote.address)) {
     return DescribeResult(home.status, "dropped", "blocked_destination", *explanation);
   }
   for (const std::vector<TracedSlice>* slices : {&route, &other_slices}) {
@@ -211,12 +268,7 @@ absl::StatusOr<json> TraceFlow(OperatorClient& client, const packet::FlowKey& fl
   }
   ASSIGN_OR_RETURN(json result, EvaluateRoute(client, cluster, flow, route,
                                               ListOtherSlices(cluster, replies, ids)));
-  if (result.at("result") != "dropped") {
-    const json source = {{"tenant", flow.tenant}, {"address", ToString(flow.inside.address)}};
-    ApplyAttachmentCheck(
-        client.CallNodes(client.ListNodes("router-"), {"/v1/vms/find", source, kStatusTimeout}),
-        flow, result);
-  }
+  if (result.at("result") != "dropped") ApplyAttachmentCheck(client, cluster, flow, result);
   result.update({{"map_version", newest->at("map_version")},
                  {"bucket", newest->at("bucket")},
                  {"home", prefixes.back()},

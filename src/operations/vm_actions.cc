@@ -112,9 +112,10 @@ absl::Status VmList::CheckConflicts(const wire::Attachment& attachment) const {
   return absl::OkStatus();
 }
 
-VmList ListVms(OperatorClient& client) {
+VmList ListVms(OperatorClient& client, Duration timeout) {
   VmList list;
-  for (const auto& [host, reply] : client.CallNodes(client.ListNodes("host-"), {"/v1/vms"})) {
+  for (const auto& [host, reply] :
+       client.CallNodes(client.ListNodes("host-"), {.path = "/v1/vms", .timeout = timeout})) {
     if (const auto vms = ParseVms(reply); vms.ok()) {
       list.vms.insert(list.vms.end(), vms->begin(), vms->end());
     } else {

@@ -26,7 +26,7 @@ struct VmList {
 };
 
 // Asks the hosts that the operator's configuration lists.
-VmList ListVms(OperatorClient& client);
+VmList ListVms(OperatorClient& client, Duration timeout = admin::Request().timeout);
 
 // Returns the `listen` of the running host agent.
 absl::StatusOr<Endpoint> FetchHostEndpoint(OperatorClient& client, HostId host);

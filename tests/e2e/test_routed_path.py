@@ -7,6 +7,7 @@ import socket
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -39,9 +40,19 @@ def open_flows_until(traffic, stop_event):
 
 
 def count_syn_retransmissions(cluster, namespace):
-    """Includes those of SYN-ACKs."""
     output = cluster.run_in(namespace, "nstat", "-asz", "TcpExtTCPSynRetrans").stdout
     return int(output.split()[-2])
+
+
+def stop_idle_process(pid):
+    """Returns before the routers notice, unlike `cluster pause`, but once all threads have stopped.
+
+    No process can take back a packet that it was about to send when it stopped.
+    """
+    os.kill(pid, signal.SIGSTOP)
+    while any(path.read_text().rpartition(") ")[2][0] != "T"
+              for path in Path(f"/proc/{pid}/task").glob("*/stat")):
+        time.sleep(0.001)
 
 
 def test_clients_reach_servers(cluster, traffic, uses_xdp, tmp_path):
@@ -81,8 +92,9 @@ def test_shard_fault_loses_no_packet_and_fails_no_connect(cluster, traffic, faul
     cluster.wait_until_healthy(without=[VICTIM])
     # The audit also fails if the first datagram of a new UDP flow was lost.
     traffic.audit_flows(allow_loss=False)
-    for namespace in ("internet", *cluster.get_vm_names()):
-        assert count_syn_retransmissions(cluster, namespace) == 0
+    # A lost SYN-ACK counts here too. A server's own count includes its answers to replayed SYNs.
+    for vm in cluster.get_vm_names():
+        assert count_syn_retransmissions(cluster, vm) == 0
     assert select_flows(status, connects.result(), owner=VICTIM)
 
     cluster.run("cluster", recovery, VICTIM)
@@ -105,8 +117,7 @@ def test_resumed_shard_sends_no_old_packet(cluster):
 
     exchange_messages(b"before the pause")
     clients += [cluster.create_socket("vm-1-0", socket.SOCK_DGRAM) for _ in range(48)]
-    # The routers must still use the shard, and `cluster pause` returns too late for that.
-    os.kill(cluster.describe_node(VICTIM)["pid"], signal.SIGSTOP)
+    stop_idle_process(cluster.describe_node(VICTIM)["pid"])
     exchange_messages(b"during the pause")
     time.sleep(1.5)  # Longer than failover.max_packet_age.
     server.setblocking(False)
@@ -117,3 +128,21 @@ def test_resumed_shard_sends_no_old_packet(cluster):
     server.settimeout(1)
     with pytest.raises(TimeoutError):
         server.recv(100)
+
+
+@pytest.mark.parametrize("uses_xdp", [True])
+def test_trace_names_blocked_destinations_and_missing_vms(cluster):
+    def trace_flow(tenant=1, inside_address="10.0.0.2", remote_address=SERVER_ADDRESS):
+        trace = cluster.run_json("trace", "--tenant", tenant, "icmp", inside_address,
+                                 remote_address)
+        return trace["result"], trace["reason"]
+
+    etcd_address = cluster.describe_node("etcd-0")["address"]
+    assert trace_flow() == ("admitted", None)
+    assert trace_flow(remote_address=etcd_address) == ("dropped", "blocked_destination")
+    assert trace_flow(tenant=9) == trace_flow(inside_address="10.9.9.9") == (
+        "dropped", "not_attached")
+    cluster.crash_node("host-0")
+    assert trace_flow() == ("dropped", "vm_unreachable")
+    assert trace_flow(inside_address="10.0.0.3") == ("admitted", None)
+    assert trace_flow(tenant=9) == ("unknown", None)

@@ -48,9 +48,11 @@ json BuildSliceReport(const shard::HostedSliceStatus& hosted) {
 
 absl::StatusOr<json> BuildReport(server::ShardServer& node) {
   std::vector<WorkerStatus> workers;
+  std::vector<Ipv4Prefix> blocked_destinations;
   for (int index = 0; index < node.GetWorkerCount(); ++index) {
     RETURN_IF_ERROR(node.RunOnWorker(index, [&](shard::ShardWorker& core, Time now) {
       workers.push_back({core.GetStatus(now), false, core.GetClusterState()});
+      blocked_destinations = core.GetConfig().blocked_destinations;
     }));
     workers.back().is_ready = workers.back().has_healthy_router;
   }
@@ -82,6 +84,10 @@ absl::StatusOr<json> BuildReport(server::ShardServer& node) {
         flow_log.disk_status.ok() ? json() : json(std::string(flow_log.disk_status.message()))},
        {"refused", refusals},
        {"slices", std::move(slices)}});
+  // Only a shard of the routed data path has any, and it always blocks its own address.
+  for (const Ipv4Prefix prefix : blocked_destinations) {
+    report["blocked_destinations"].push_back(ToString(prefix));
+  }
   return report;
 }
 
