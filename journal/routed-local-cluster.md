@@ -60,7 +60,10 @@ BIRD cannot connect sooner than about 1 s after its start, so it starts with the
   test of this could not fail: all its flows had one server address, and so one slice.
 - **Packets for a removed slice.** The router held them for `route_retention`, so a host with an old map lost first packets. As on the
   linked path, they now go to any slice that has a route.
-- **A wrong check.** A server's `TCPSynRetrans` also counts its answer to a replayed SYN, so only the VMs' counts show a loss.
+- **An echo that came too early.** Without XDP, a worker sent its echo before the packets that it had translated in the same
+  iteration, so a kill between the two lost a confirmed packet: once in about 15 runs of that case. Such packets now count as left to the worker, and only
+  its progress confirms them. Sending the echo last would not cover a shard's other workers.
+- **Wrong checks.** SIGSTOP takes effect after `kill` returns, so a worker could stop with a packet in its output buffer. A server's `TCPSynRetrans` also counts its answer to a replayed SYN, so only the VMs' counts show a loss.
 
 One run each, with 48 UDP flows that send every 20 ms, and XDP:
 

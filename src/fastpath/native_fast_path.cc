@@ -8,10 +8,11 @@ NativeFastPath::NativeFastPath(const TableSet& tables, uint32_t worker_index)
     : tables_(tables),
       cpu_(tables.GetTable<CpuEntry>().last(tables.settings().worker_count)[worker_index]) {}
 
-Verdict NativeFastPath::ProcessDatagram(Time now, MutableBytes datagram) {
+Verdict NativeFastPath::ProcessDatagram(Time now, MutableBytes datagram, bool is_output_buffered) {
   Verdict verdict;
   Translator(*this, tables_.shard(), ToNanoseconds(now), verdict)
-      .ProcessDatagram(datagram.data(), datagram.data() + datagram.size(), cpu_);
+      .ProcessDatagram(datagram.data(), datagram.data() + datagram.size(), cpu_,
+                       is_output_buffered);
   CountOutcome(cpu_, verdict.outcome);
   return verdict;
 }

@@ -14,7 +14,7 @@ class NativeFastPath {
   NativeFastPath(const TableSet& tables, uint32_t worker_index);
 
   // See the methods of Translator. They change the bytes in place.
-  Verdict ProcessDatagram(Time now, MutableBytes datagram);
+  Verdict ProcessDatagram(Time now, MutableBytes datagram, bool is_output_buffered = false);
   Verdict ProcessPlainPacket(Time now, MutableBytes packet);
 
   // For the Translator.

@@ -25,8 +25,10 @@ class Translator {
         now_ns_(now_ns),
         verdict_(verdict) {}
 
-  // Takes the untrusted payload of a datagram for a tunnel port, and counts it on `cpu`.
-  void ProcessDatagram(uint8_t* datagram, const uint8_t* end, CpuEntry& cpu) {
+  // Takes the untrusted payload of a datagram for a tunnel port, and counts it on `cpu`. If
+  // `is_output_buffered`, a translated packet is lost with its worker until that reports progress.
+  void ProcessDatagram(uint8_t* datagram, const uint8_t* end, CpuEntry& cpu,
+                       bool is_output_buffered = false) {
     if (datagram + 1 <= end && datagram[0] != tunnel::kVersion) {
       verdict_.outcome = Counter::kPassedToKernel;  // The control links share the port.
       return;
@@ -43,7 +45,7 @@ class Translator {
         tunnel::IsCurrentRound(
             hop.round, tunnel::LoadShared(tunnel::GetElement(shard_.probed_rounds, path)))) {
       tunnel::GetElement(cpu.paths, path)
-          .CountDatagram(hop, verdict_.outcome == Counter::kPassedToWorker);
+          .CountDatagram(hop, is_output_buffered || verdict_.outcome == Counter::kPassedToWorker);
     }
   }
 

@@ -62,7 +62,9 @@ void RoutedPath::HandleVmChange(VmId vm) {
 
 void RoutedPath::ReceiveDatagram(Time now, const Datagram& datagram) {
   tunnel::AddWaitTimeToAge(datagram);
-  const fastpath::Verdict verdict = native_path_.ProcessDatagram(now, datagram.bytes);
+  const fastpath::Verdict verdict =
+      native_path_.ProcessDatagram(now, datagram.bytes, /*is_output_buffered=*/true);
+  last_arrival_time_ = now;
   // A router sends a slice's datagrams to its worker, and only that worker may read the entries.
   if (verdict.has_event && verdict.worker_index == worker_index_) HandleEvent(verdict.event);
   const Bytes bytes = datagram.bytes;

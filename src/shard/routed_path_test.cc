@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 
 #include "shard/testing/test_routed_path.h"
+#include "tunnel/datagram.h"
+#include "tunnel/keys.h"
 
 namespace shardnat::shard {
 namespace {
@@ -40,6 +42,31 @@ class RoutedPathTest : public testing::Test {
   TestFlow flow_{0, Protocol::kUdp};
   TestFlow other_flow_{1, Protocol::kUdp};
 };
+
+// The echo may leave before the translated packet, which a crash of the process would then lose.
+TEST_F(RoutedPathTest, EchoLeavesAPacketThatTheWorkerTranslatesToItsProgress) {
+  constexpr tunnel::PathIndex kPath{1};
+  const tunnel::ClusterKey key = tunnel::DeriveClusterKeys(worker_.config.cluster_keys)->front();
+  const auto send_probe = [&](tunnel::Round round) {
+    tunnel::Buffer probe;
+    tunnel::AppendProbe(kPath, round, key.id, key.probe_key, probe);
+    worker_.ReceiveDatagram(probe);
+    return tunnel::ReadHeader<tunnel::Probe>(worker_.sent_datagrams.at(0).second).value();
+  };
+  worker_.WriteVmRecord(flow_);
+  worker_.AddSession(flow_);
+  send_probe(7);
+  tunnel::Buffer datagram = BuildOutbound(flow_);
+  auto hop = LoadUnaligned<tunnel::HopHeader>(datagram.data());
+  hop.path = kPath;
+  hop.round = 8;
+  StoreUnaligned(datagram.data(), hop);
+  worker_.ReceiveDatagram(datagram);
+  ASSERT_EQ(worker_.uplink_packets.size(), 1);
+  const tunnel::RoundReport report = send_probe(8).rounds[0];
+  EXPECT_EQ(report.datagram_count, 1);
+  EXPECT_EQ(report.worker_class_mask, 1);
+}
 
 TEST_F(RoutedPathTest, ReloadBlocksAndUnblocksExistingSessions) {
   for (const TestFlow& flow : {flow_, other_flow_}) {
