@@ -2,6 +2,7 @@
 
 #include <systemd/sd-daemon.h>
 
+#include "os/clock.h"
 #include "os/network_namespace.h"
 #include "server/uplink_check.h"
 #include "wire/frame.h"
@@ -125,6 +126,11 @@ absl::StatusOr<RouterServer::Routes> RouterServer::CollectRoutes() {
 absl::Status RouterServer::UpdateRoutes(const Routes& routes) {
   if (!uplink_) return absl::OkStatus();
   absl::Status status = uplink_->SetRoutes(routes.prefixes, routes.is_exported);
+  if (routes.is_exported && !routes.prefixes.empty()) {
+    export_start_time_ = std::min(export_start_time_.load(), os::ReadClock());
+  } else {
+    export_start_time_ = kNever;
+  }
   status.Update(xdp_edges_.SetPublicPrefixes(routes.prefixes));
   status.Update(UpdateUplinkStatus(routes.prefixes));
   return status;
@@ -151,6 +157,11 @@ absl::Status RouterServer::UpdateUplinkStatus(const std::set<Ipv4Prefix>& prefix
 absl::Status RouterServer::GetUplinkStatus() const {
   const std::lock_guard lock(uplink_status_mutex_);
   return uplink_status_;
+}
+
+Duration RouterServer::GetExportDuration() const {
+  const Time now = os::ReadClock();
+  return now - std::min(now, export_start_time_.load());
 }
 
 void RouterServer::RunMaintenance() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -22,6 +23,8 @@ class RouterServer final : public CoreServer<router::RouterWorker, config::Route
 
   // Returns why packets written to the uplink device do not reach the internet, or OK. Thread-safe.
   absl::Status GetUplinkStatus() const;
+  // For how long the routes have been offered to the routing daemon without interruption.
+  Duration GetExportDuration() const;
 
  private:
   struct Routes {
@@ -54,6 +57,7 @@ class RouterServer final : public CoreServer<router::RouterWorker, config::Route
   std::mutex config_mutex_;  // Guards the next two members once the workers run.
   router::RouterConfig core_config_;
   std::set<Ipv4Address> local_addresses_;
+  std::atomic<Time> export_start_time_ = kNever;
   absl::Status route_status_;  // Of the last update, so that an error is logged once.
   mutable std::mutex uplink_status_mutex_;
   absl::Status uplink_status_;  // Only the main thread writes it.

@@ -54,6 +54,7 @@ absl::StatusOr<json> BuildReport(server::RouterServer& node) {
   }
   report.update({{"map_version", GetMinimum(workers, &RouterStatus::map_version)},
                  {"route_propagation_s", ToSeconds(route_propagation)},
+                 {"routes_pending", node.GetExportDuration() < route_propagation},
                  {"has_uplink", has_uplink},
                  {"uplink_problem", std::move(uplink_problem)},
                  {"impaired", std::ranges::any_of(workers, &RouterStatus::is_impaired)},
