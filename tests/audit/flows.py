@@ -146,6 +146,10 @@ class Flow:
     @functools.cached_property
     def _live_intervals(self) -> list[tuple[float, float]]:
         """The bindings, and the time after a handshake, whose public endpoint is not recorded."""
+        # A refusal closes the client's socket, although a later datagram may then be admitted.
+        if (self.kind.protocol == "udp" and self.bindings
+                and self.get_event_time("EHOSTUNREACH", CLIENT) < self.bindings[0].start_time):
+            return []
         public_endpoint = self.bindings[0].public_endpoint if self.bindings else ""
         end_time = self._get_earliest_end_time(self.opening.time)
         handshakes = [_truncate_binding(Binding(event.time, end_time, public_endpoint), self.losses)

@@ -68,3 +68,12 @@ def test_one_lost_datagram_fails_unless_loss_is_permitted(run, effect):
     run.add_action(0, 2, "evacuate", effect)
     run.add_message(run.add_flow(0), SERVER, 1, None)
     assert run.list_failed_checks() == ["packet_loss"]
+
+
+@pytest.mark.parametrize("error_time, expected", [(10.5, False), (11.5, True)])
+def test_replies_may_be_lost_only_if_the_refusal_precedes_the_admission(run, error_time, expected):
+    flow = run.add_flow(10, is_admitted=False)
+    run.add_message(flow, CLIENT, 10.2, delay_s=0.8)
+    run.add_event(flow, CLIENT, error_time, "EHOSTUNREACH")
+    run.add_message(flow, SERVER, 12, delay_s=None)
+    assert ("packet_loss" in run.list_failed_checks()) == expected
