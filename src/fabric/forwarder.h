@@ -107,7 +107,8 @@ class RouteFinder {
     uint64_t index = 0;  // The number of entries with a greater base.
     for (uint64_t step = kPrefixCapacity / 2; step != 0; step /= 2) {
       const uint64_t base = GetPrefix(index + step - 1).base.value;
-      index += step & static_cast<int64_t>(tunnel::HideValue(address.value - base)) >> 63;
+      // Linux 6.18 treats the AND of a constant with a sign mask as a branch too.
+      index += step * tunnel::HideValue(tunnel::HideValue(address.value - base) >> 63);
     }
     const PrefixEntry entry = GetPrefix(index);
     return entry.Contains(address) ? entry.slice : tunnel::kAnySlice;
