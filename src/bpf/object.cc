@@ -1,5 +1,6 @@
 #include "bpf/object.h"
 
+#include <bpf/bpf.h>
 #include <bpf/libbpf.h>
 #include <linux/if_link.h>
 #include <net/if.h>
@@ -8,6 +9,7 @@
 #include <cstdio>
 
 #include "base/check.h"
+#include "os/file_descriptor.h"
 #include "os/system_error.h"
 
 namespace shardnat::bpf {
@@ -38,6 +40,12 @@ absl::Status CheckLibraryCall(Call call, std::string_view description) {
   warnings.erase(0, warnings.size() - std::min(warnings.size(), kMaxWarningSize));
   warnings.pop_back();
   return MakeError(status.code(), "{}\n{}", std::string(status.message()), warnings);
+}
+
+absl::StatusOr<int> FindInterfaceIndex(const std::string& interface_name) {
+  const int index = static_cast<int>(if_nametoindex(interface_name.c_str()));
+  RETURN_IF_ERROR(CheckSystemCall(index - 1, "cannot find the interface {}", interface_name));
+  return index;
 }
 
 }  // namespace
@@ -95,14 +103,32 @@ absl::StatusOr<MutableBytes> Object::MapBytes(const char* map_name) {
 }
 
 absl::Status Object::AttachTo(const std::string& interface_name) const {
-  const int index = static_cast<int>(if_nametoindex(interface_name.c_str()));
-  RETURN_IF_ERROR(CheckSystemCall(index - 1, "cannot find the interface {}", interface_name));
+  ASSIGN_OR_RETURN(const int index, FindInterfaceIndex(interface_name));
   // The kernel's generic mode runs after GRO, which may have merged packets.
   return CheckLibraryCall(
       [&] { return bpf_xdp_attach(index, GetProgramDescriptor(), XDP_FLAGS_DRV_MODE, nullptr); },
       fmt::format("cannot attach the XDP program to {}, which needs a driver with XDP and an MTU "
                   "of at most about 3,500",
                   interface_name));
+}
+
+absl::Status DetachProgram(const std::string& interface_name, std::string_view program_name) {
+  ASSIGN_OR_RETURN(const int index, FindInterfaceIndex(interface_name));
+  uint32_t id = 0;
+  RETURN_IF_ERROR(CheckSystemCall(bpf_xdp_query_id(index, XDP_FLAGS_DRV_MODE, &id),
+                                  "cannot query the XDP program of {}", interface_name));
+  if (id == 0) return absl::OkStatus();
+  const os::FileDescriptor program(bpf_prog_get_fd_by_id(id));
+  bpf_prog_info info{};
+  uint32_t info_size = sizeof(info);
+  RETURN_IF_ERROR(CheckSystemCall(
+      program.Get() < 0 ? -1 : bpf_obj_get_info_by_fd(program.Get(), &info, &info_size),
+      "cannot identify the XDP program of {0} without CAP_SYS_ADMIN; if `ip link show {0}` names "
+      "{1}, run `ip link set {0} xdp off`",
+      interface_name, program_name));
+  if (program_name != info.name) return absl::OkStatus();
+  return CheckSystemCall(bpf_xdp_detach(index, XDP_FLAGS_DRV_MODE, nullptr),
+                         "cannot detach the XDP program from {}", interface_name);
 }
 
 uint32_t GetPossibleCpuCount() {

@@ -3,6 +3,7 @@
 #include <memory>
 #include <span>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "absl/status/statusor.h"
@@ -55,6 +56,10 @@ class Object {
   bpf_object* object_;
   std::vector<MutableBytes> mappings_;
 };
+
+// Undoes Object::AttachTo() of any process if the interface's program is called `program_name`.
+// Reading a program's name needs CAP_SYS_ADMIN.
+absl::Status DetachProgram(const std::string& interface_name, std::string_view program_name);
 
 // The number of indexes that GetCpuIndex() can return in a program.
 uint32_t GetPossibleCpuCount();

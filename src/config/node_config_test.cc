@@ -133,6 +133,19 @@ TEST_F(NodeConfigTest, RefusesUnusableShardAddresses) {
   EXPECT_THAT(LoadShard({"prefix=198.18.0.0/16"}).status(), FailsWith("too large"));
 }
 
+TEST_F(NodeConfigTest, ReadsAndValidatesFastPathKeys) {
+  const absl::StatusOr<ShardConfig> config =
+      LoadShard({"data_path=routed", "fast_path.session_capacity=5000", "fast_path.vm_capacity=70",
+                 "fast_path.worker_packet_rate=900", "fast_path.worker_packet_burst=2s"});
+  ASSERT_EQ(config.status(), absl::OkStatus());
+  EXPECT_EQ(config->fast_path.session_capacity, 5000);
+  EXPECT_EQ(config->fast_path.vm_capacity, 70);
+  EXPECT_EQ(config->fast_path.worker_packet_rate, 900);
+  EXPECT_EQ(config->fast_path.worker_packet_burst, 2s);
+  EXPECT_THAT(LoadShard({"data_path=routed", "fast_path.worker_packet_rate=0"}).status(),
+              FailsWith("admits no packet"));
+}
+
 TEST_F(NodeConfigTest, RefusesIncompleteXdpSettings) {
   EXPECT_THAT(LoadRouter({"xdp.underlay.interface=eth0"}).status(),
               FailsWith("xdp.underlay.gateway"));

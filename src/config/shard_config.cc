@@ -5,6 +5,7 @@
 #include "config/cluster_settings.h"
 #include "config/destination_settings.h"
 #include "config/etcd_settings.h"
+#include "config/fast_path_keys.h"
 #include "packet/special_address.h"
 
 namespace shardnat::config {
@@ -64,6 +65,11 @@ absl::StatusOr<ShardConfig> LoadShardConfig(const Source& source) {
   core.slice.nat = cluster.nat;
   config.data_path = cluster.data_path;
   if (config.data_path.is_routed) {
+    config.fast_path = {.shard = core.id,
+                        .worker_count = static_cast<uint32_t>(core.worker_count),
+                        .tunnel_mtu = core.slice.nat.tunnel_mtu,
+                        .max_packet_age = core.link.max_packet_age};
+    ReadFastPathKeys(reader, config.fast_path);
     core.blocked_destinations = ReadBlockedDestinations(reader);
     core.blocked_destinations.push_back({config.node.listen.address});
     for (const wire::RouterAddress& router : core.routers) {

@@ -5,6 +5,7 @@
 #include "config/data_path.h"
 #include "config/node_config.h"
 #include "etcd/client.h"
+#include "fastpath/table_set.h"
 #include "flowlog/settings.h"
 #include "shard/shard_config.h"
 #include "wire/process_heartbeat.h"
@@ -15,6 +16,7 @@ struct ShardConfig {
   NodeSettings node;
   shard::ShardConfig core;
   DataPathSettings data_path;
+  fastpath::Config fast_path;  // Only for the routed data path.
   Ipv4Prefix prefix;
   std::string failure_domain;
   bool has_process_heartbeat = true;  // See wire::ProcessHeartbeat.

@@ -16,12 +16,6 @@ constexpr size_t kMaxRecordsPerRead = 256;
 
 absl::StatusOr<std::unique_ptr<ShardFastPath>> ShardFastPath::Load(
     const config::ShardConfig& config) {
-  const fastpath::Config table_config{
-      .shard = config.core.id,
-      .worker_count = static_cast<uint32_t>(config.core.worker_count),
-      .tunnel_mtu = config.core.slice.nat.tunnel_mtu,
-      .max_packet_age = config.core.link.max_packet_age};
-  RETURN_IF_ERROR(fastpath::ValidateConfig(table_config));
   std::unique_ptr<ShardFastPath> path(new ShardFastPath);
   for (int index = 0; index < config.core.worker_count; ++index) {
     ASSIGN_OR_RETURN(io::RawIpSocket uplink,
@@ -29,15 +23,14 @@ absl::StatusOr<std::unique_ptr<ShardFastPath>> ShardFastPath::Load(
     path->uplinks_.push_back(std::move(uplink));
   }
   if (config.data_path.uses_xdp) {
-    RETURN_IF_ERROR(path->LoadProgram(config, table_config));
+    RETURN_IF_ERROR(path->LoadProgram(config));
   } else {
-    path->tables_ = fastpath::TableSet::Allocate(table_config, path->random_, path->arena_);
+    path->tables_ = fastpath::TableSet::Allocate(config.fast_path, path->random_, path->arena_);
   }
   return path;
 }
 
-absl::Status ShardFastPath::LoadProgram(const config::ShardConfig& config,
-                                        const fastpath::Config& table_config) {
+absl::Status ShardFastPath::LoadProgram(const config::ShardConfig& config) {
   const Endpoint listen = config.node.listen;
   address_ = listen.address;
   ASSIGN_OR_RETURN(interface_name_, io::FindInterfaceOfAddress(listen.address));
@@ -45,8 +38,8 @@ absl::Status ShardFastPath::LoadProgram(const config::ShardConfig& config,
       .address = listen.address,
       .first_port = listen.port,
       .port_count = static_cast<uint16_t>(kSocketsPerWorker * config.core.worker_count)};
-  ASSIGN_OR_RETURN(
-      kernel_, fastpath::KernelFastPath::Load(table_config, listener, kQueueByteCount, random_));
+  ASSIGN_OR_RETURN(kernel_, fastpath::KernelFastPath::Load(config.fast_path, listener,
+                                                           kQueueByteCount, random_));
   tables_ = kernel_->tables();
   next_hops_.emplace(kernel_->GetNextHopMapDescriptor(), std::set{interface_name_},
                      config::RouterConfig().uplink_lookup_address);

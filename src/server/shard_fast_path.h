@@ -31,7 +31,7 @@ class ShardFastPath {
  private:
   ShardFastPath() = default;
 
-  absl::Status LoadProgram(const config::ShardConfig& config, const fastpath::Config& table_config);
+  absl::Status LoadProgram(const config::ShardConfig& config);
   InputState ReadQueue(int worker_index, shard::ShardWorker& core);
   void SendUnroutedPacket(Time now, Time arrival_time, Bytes packet, shard::RoutedPath& path);
 

@@ -1,5 +1,6 @@
 #include "server/shard_server.h"
 
+#include "io/network_interface.h"
 #include "os/clock.h"
 #include "server/signals.h"
 #include "store/actions.h"
@@ -37,10 +38,28 @@ bool MayHoldOnlyCopy(const shard::HostedSliceStatus& status) {
          status.replica.protection != replication::Protection::kProtected;
 }
 
+// A routed shard sends tenants' packets through its own kernel, which would deliver those for any
+// of the machine's addresses to a local socket.
+absl::StatusOr<config::ShardConfig> LoadConfig(const config::Source& source) {
+  ASSIGN_OR_RETURN(config::ShardConfig config, config::LoadShardConfig(source));
+  if (!config.data_path.is_routed) return config;
+  ASSIGN_OR_RETURN(const std::set<Ipv4Address> addresses, io::ListLocalAddresses());
+  for (const Ipv4Address address : addresses) config.core.blocked_destinations.push_back({address});
+  return config;
+}
+
+// The program of an earlier process would take every tunnel datagram.
+absl::Status DetachEarlierProgram(Ipv4Address listen_address) {
+  const absl::StatusOr<std::string> interface_name = io::FindInterfaceOfAddress(listen_address);
+  // An address such as 127.0.0.2 has no interface, and so no program.
+  return interface_name.ok() ? fastpath::KernelFastPath::DetachFrom(*interface_name)
+                             : absl::OkStatus();
+}
+
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<ShardServer>> ShardServer::Start(const config::Source& source) {
-  ASSIGN_OR_RETURN(const config::ShardConfig config, config::LoadShardConfig(source));
+  ASSIGN_OR_RETURN(const config::ShardConfig config, LoadConfig(source));
   std::unique_ptr<ShardServer> server(new ShardServer(source, config));
   RETURN_IF_ERROR(server->StartWorkers());
   return server;
@@ -61,6 +80,13 @@ absl::Status ShardServer::StartWorkers() {
   etcd_->StartWatch([](const store::ClusterStatePointer&) {});
   ASSIGN_OR_RETURN(const store::ClusterStatePointer state, RegisterIncarnation());
   if (fast_path_) RETURN_IF_ERROR(fast_path_->Start(incarnation_));
+  if (!config.data_path.is_routed || !config.data_path.uses_xdp) {
+    if (const absl::Status status = DetachEarlierProgram(config.node.listen.address);
+        !status.ok()) {
+      GetEventSink().ReportEvent(
+          {Event::Severity::kWarning, "xdp_program_remains", std::string(status.message())});
+    }
+  }
   if (config.has_process_heartbeat) StartHeartbeatThread();
   for (int index = 0; index < GetWorkerCount(); ++index)
     RETURN_IF_ERROR(StartShardWorker(index, state));
@@ -129,7 +155,7 @@ absl::Status ShardServer::StartShardWorker(int index, const store::ClusterStateP
 }
 
 absl::StatusOr<config::NodeSettings> ShardServer::ApplyConfig(const config::Source& source) {
-  ASSIGN_OR_RETURN(const config::ShardConfig config, config::LoadShardConfig(source));
+  ASSIGN_OR_RETURN(const config::ShardConfig config, LoadConfig(source));
   RETURN_IF_ERROR(config::ValidateReload(GetConfig().node, config.node));
   RETURN_IF_ERROR(
       PostToWorkers([config](shard::ShardWorker& core, Time) { core.Reload(config.core); }));
