@@ -125,6 +125,7 @@ void RunStep(FuzzInput& input, TestRoutedPath& worker) {
       return worker.RunFor(0s);
     default:
       Buffer datagram = TakeDatagram(input, flow);
+      if (datagram.empty()) return;  // ShardWorker gives it to the links.
       // The HopHeader is not authenticated.
       for (size_t offset = 0; offset < std::min(datagram.size(), sizeof(tunnel::HopHeader));
            ++offset) {
