@@ -11,6 +11,7 @@ node selects it, and `fast_path.xdp = false` leaves all packets to the workers. 
 | The router | [thin-router.md](thin-router.md) |
 | Failure detection and replay | [probes-and-replay.md](probes-and-replay.md) |
 | Keys, clocks and limits of a host | [routed-host-agent.md](routed-host-agent.md) |
+| Blocked destinations, captured datagrams and detaches | [routed-input-checks.md](routed-input-checks.md) |
 | Test beds | [routed-local-cluster.md](routed-local-cluster.md), [routed-simulation.md](routed-simulation.md) |
 
 ## The tunnel
