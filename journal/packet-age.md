@@ -35,6 +35,9 @@ An audit then lost five datagrams in one crash, because two routers detected it 
 and relayed them towards the dead owner. A copy now waits for a sign that the owner is running. Through a router I first waited for a whole heartbeat timeout, which
 delayed a handoff across a cut link for 109 ms, over its bound of 100 ms. Two intervals fit. A running router that hears the owner's last heartbeat over 55 ms late can still lose a copy.
 
+A seed then lost a copy whose lookup went on to another worker of the crashed shard, 14 ms before the router declared that link down too. A router now holds
+a copy whose next hop has missed a heartbeat. A second replay would also have covered this, but would multiply the bound below.
+
 The bound is not two deliveries. Each link on which the original goes to a shard retains it. My first check allowed 5, and 8 of 400 seeds
 exceeded that: in the one I traced, a lookup had crossed one link five times before that link failed. The check now allows 19, and the scenario without lookups 3.
 

@@ -74,6 +74,30 @@ TEST(PacketAgeTest, CrashThatNodesDetectAtDifferentTimesLosesNoCopy) {
   }
 }
 
+// The copies' lookups go to a previous holder whose link the router has not yet declared down, as
+// they can between the workers of one crashed shard.
+TEST(PacketAgeTest, CopyIsNotSentToAShardThatHasFallenSilent) {
+  OwnershipScenario sim;
+  for (int count = 0; count < 16; ++count) {
+    sim.ConnectFlow(
+        sim.PlaceOnSlice({sim.GetVm(1 + count % 2, count / 2 % 2),
+                          packet::Protocol::kUdp,
+                          {GetServerAddress(count), static_cast<uint16_t>(1000 + count)}},
+                         SliceId{2}));
+  }
+  ASSERT_TRUE(sim.administrator().DrainShard(kShardC).ok());
+  sim.RunFor(1s);
+  sim.cluster().CrashNode(kShardA);
+  for (const Flow& flow : sim.traffic().flows()) sim.traffic().SendPacket(flow, Side::kVm);
+  sim.RunFor(20ms);
+  sim.cluster().CrashNode(kShardC);
+  sim.RunFor(1s);
+  ASSERT_GT(sim.cluster().GetCounter(kAllRouters, "router.link.frames_replayed"), 0);
+  for (const Flow& flow : sim.traffic().flows()) {
+    EXPECT_EQ(flow.undelivered_count, 0) << ToString(flow);
+  }
+}
+
 // Returns whether a reply arrives that waits for `stall` in the router's socket and then as long in
 // the host's.
 bool IsDeliveredAfterTwoStalls(Duration stall) {

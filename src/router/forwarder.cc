@@ -58,6 +58,7 @@ Forwarder::Forwarder(const RouterConfig& config, wire::RouterWorkerId self, Rand
       device_accepts_large_packets_(uplink_device != nullptr &&
                                     uplink_device->AcceptsLargePackets()),
       tunnel_mtu_(wire::GetTunnelMtu(config.link.underlay_mtu)),
+      max_heartbeat_gap_(config.link.shard_heartbeat.interval * 3 / 2),
       drops_(drops),
       held_frames_(config.hold_queue_bytes, config.link.max_packet_age),
       payloads_(self, random(), config.payload_store_bytes, tunnel_mtu_,
@@ -159,6 +160,11 @@ bool Forwarder::TryForwardToSlice(Time now, SliceId slice, const Frame& frame) {
   if (route != nullptr && route->IsPaused()) return false;
   if (route == nullptr || route->next_hop == nullptr) {
     return TryPassToPeer(tables_.peer_routers.SelectLink(ToNumber(slice)), frame);
+  }
+  // A copy is not replayed again, and links that fail together do not go down at the same moment.
+  if (frame.history.is_replayed &&
+      route->next_hop->GetLastReceiveTime() < now - max_heartbeat_gap_) {
+    return false;
   }
   if (congestion_.ShouldShed(*route->next_hop, frame)) {
     return DropFrame(RouterDrop::kShardCongested);

@@ -87,6 +87,7 @@ class Forwarder {
   PacketSink* const uplink_device_;
   const bool device_accepts_large_packets_;
   const size_t tunnel_mtu_;
+  const Duration max_heartbeat_gap_;  // A running shard sends at least this often.
   Counters<RouterDrop>& drops_;
   Counters<RouterCounter> counters_;
   DestinationQueues held_frames_;
