@@ -65,6 +65,9 @@ than 1/6 of its ports are unrestricted, before the first tenant is refused at 1/
 A reset slice is closed for the longest idle timeout. A lost UDP flow whose server keeps sending never becomes idle, so each port
 that gets such packets is withheld separately. Extending the whole closure would let any scanner keep a slice closed for ever.
 
+The allocator counts withheld ports as free. A seed found a VM that was refused while its slice had a whole free address, because every draw was on its
+preferred address, whose remaining ports were withheld. After 16 such draws the search now moves on to the other addresses.
+
 If every active slice is closed, all reopen. The slice that notices names the others' reset epochs in its reports. A flag that
 said "reopened after a total loss" would also have excused the next single reset, when other slices do have ports.
 

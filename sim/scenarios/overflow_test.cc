@@ -288,6 +288,21 @@ TEST(ClosureTest, PortOfALostFlowIsWithheldWhileItsServerKeepsSending) {
   }
 }
 
+TEST(ClosureTest, AddressWhosePortsAreAllWithheldDoesNotBlockTheOthers) {
+  Options options = GetOptions();
+  options.addresses_per_slice = 2;
+  OverflowScenario sim(options);
+  const FlowSpec spec = sim.MakeSpec(1, Protocol::kUdp);
+  const auto lost_flows = sim.ConnectFlows(spec, kPortCount);
+  sim.LoseSlice(kHome);
+  for (int round = 0; round < 3; ++round) {
+    for (const Flow* flow : lost_flows) sim.traffic().SendPacket(*flow, Side::kServer);
+    sim.RunFor(kIdleTimeout / 2);
+  }
+  ASSERT_FALSE(sim.IsClosed(kHome));
+  for (const Flow* flow : sim.ConnectFlows(spec, 20)) EXPECT_EQ(sim.GetSlice(*flow).id, kHome);
+}
+
 TEST(ClosureTest, OperatorReopensTheSliceUntilItsNextReset) {
   OverflowScenario sim;
   sim.ConnectFlows(sim.MakeSpec(), kShare);

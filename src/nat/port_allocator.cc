@@ -38,9 +38,10 @@ PortAllocator::PortAllocator(Arena& arena, const Settings& settings, const PortS
 
 PortAllocator::Choice PortAllocator::ChoosePort(const packet::FlowKey& flow, VmId vm,
                                                 Random& random,
-                                                absl::FunctionRef<void(PortIndex)> prefetch) const {
+                                                absl::FunctionRef<void(PortIndex)> prefetch,
+                                                uint32_t address_offset) const {
   const uint32_t address_count = ports_.GetAddressCount();
-  const uint32_t preferred_index = HashAddressPair(flow) & (address_count - 1);
+  const uint32_t preferred_index = (HashAddressPair(flow) + address_offset) & (address_count - 1);
   const PortIndex guess = pool_.GuessPort(preferred_index, random);
   PrefetchState(guess);
   prefetch(guess);

@@ -56,10 +56,12 @@ class PortAllocator {
 
   // Returns the port that `flow` of `vm` recently released, or else a random eligible port, on the
   // same address for all flows between two hosts while that address has one. Changes nothing.
-  // Calls `prefetch` with the likely result before its own cache misses.
+  // Calls `prefetch` with the likely result before its own cache misses. The search starts
+  // `address_offset` addresses after the preferred one.
   Choice ChoosePort(
       const packet::FlowKey& flow, VmId vm, Random& random,
-      absl::FunctionRef<void(PortIndex)> prefetch = [](PortIndex) {}) const;
+      absl::FunctionRef<void(PortIndex)> prefetch = [](PortIndex) {},
+      uint32_t address_offset = 0) const;
 
   void PrefetchState(PortIndex port) const { pool_.PrefetchState(port); }
   void PrefetchQuarantine(PortIndex port) const {

@@ -11,7 +11,9 @@ namespace {
 
 // Expiry pauses at this backlog, which bounds the work of one commit or change of ownership.
 constexpr size_t kMaxUncommittedDeleteCount = 2048;
-constexpr int kMaxPortDrawCount = 16;
+// The allocator counts withheld ports as free, so later draws move on to the other addresses.
+constexpr int kPreferredAddressDrawCount = 16;
+constexpr int kMaxPortDrawCount = 32;
 
 }  // namespace
 
@@ -116,7 +118,8 @@ SessionTable::CreateResult SessionTable::Create(Time now, const packet::FlowKey&
   SHARDNAT_CHECK(is_owner_ && FindByFlow(flow) == nullptr);
   for (int count = 0; count < kMaxPortDrawCount; ++count) {
     const PortAllocator::Choice choice = allocator_.ChoosePort(
-        flow, vm, random_, [this](PortIndex port) { PrefetchIdByPort(port); });
+        flow, vm, random_, [this](PortIndex port) { PrefetchIdByPort(port); },
+        /*address_offset=*/std::max(0, count + 1 - kPreferredAddressDrawCount));
     if (choice.refusal != PortRefusal::kNone) return {.refusal = choice.refusal};
     const Endpoint public_endpoint = GetPortSpace().ToEndpoint(choice.port);
     if (is_withheld(public_endpoint)) continue;
