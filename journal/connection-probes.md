@@ -32,17 +32,40 @@ because a stateful firewall in the VM may reject others.
   The first design consumed that ACK and marked the session as verified, which would have kept every connection that the VM
   had closed. Probing again every 30 s would have kept the socket in TIME-WAIT for ever. The ACK is therefore translated like any packet.
   Only one side is in TIME-WAIT, so the server answers with a RST, at exactly the number that the ACK has just taught the tracker.
-  A second probe 130 s later covers a server that stays silent. An audit found that case after simultaneous closes, which leave both sides in TIME-WAIT:
-  two sessions remained after 85 s, because each of ten further owners probed them and so restarted both timers. No harmless segment tells TIME-WAIT from an open connection.
+  A second probe 130 s later covers a server that stays silent. A simultaneous close needs more: see below.
 - **The VM's RST is not translated.** A NAT inside the VM, such as Docker's, can hand a segment that it finds invalid to the VM's own stack, which has no such socket.
   That RST could have the number that the server accepts. It only starts the closed timeout, and any later segment cancels that.
+  A segment that crossed the probe used to let the RST through, so the owner now recognizes it for 1 s, and keeps the session out of the fast path meanwhile.
 - **An ordinary packet verifies nothing.** The failed owner may have seen the first FIN, and the new one the second FIN and the last ACK.
-  So a session waits for its probe however active it has been, and each FIN on a session that is older than a takeover asks for another.
+  So a session waits for its probe however active it has been, and each FIN that leaves it open asks for another.
+- **Stale copies can repeat a handshake.** A tuple's next session gets its previous port, so a late SYN with its SYN-ACK or its ACK establishes a closed connection
+  again, and the same pair erases a tracked FIN. Random seeds found one order in about 7,000 runs. Trying every subset of a connection's six segments found 20 more
+  after the first fix, so every connection on a reused tuple is probed.
 - **A socket in SYN-SENT** ignores a probe that acknowledges its SYN, so the session stays until the connect has failed. Probes that get no answer repeat after 5, 10, 20 and then every 30 s.
 - **The probes' state is not replicated.** Every new owner, after a handoff too, probes the sessions that are older than some takeover. That costs
   two segments for each such connection, and saves a record type.
 
-The price is that an acknowledged probe is a packet of the flow, and restarts its idle timer.
+An acknowledged probe at first restarted the idle timer, so repeated changes of owner kept an abandoned connection for ever. Now a bare ACK within 1 s of a probe
+neither refreshes nor renews the session.
+
+## Simultaneous close
+
+Both sides are then in TIME-WAIT, so nobody sends a RST. An audit found two such sessions after 85 s, and a test with kernel sockets reproduced it.
+The table comes from reading `tcp_timewait_state_process` in Linux and `tcp_twcheck` in FreeBSD and from recalling RFC 9293. Its probes were not tried, and we have no Windows guest.
+
+| Option | Why not |
+|---|---|
+| Wait until TIME-WAIT has ended | It lasts 60 s on Linux, where any segment with an ACK restarts it, and longer on Windows. With the closed timeout that exceeds a minute. |
+| A segment without flags | Linux answers it only in TIME-WAIT, but FreeBSD ignores it there. The answer repeats nothing of the probe, so a duplicate of an earlier ACK would end a live connection. |
+| A SYN above the window | It ends TIME-WAIT on FreeBSD. On Linux it does so only if the port has a listener. |
+| A RST | Whatever ends TIME-WAIT also ends an open connection. |
+| Log each FIN at once | An owner without a buddy cannot. |
+| **The host agent remembers the close** | |
+
+The earlier conclusion that nothing can tell TIME-WAIT from an open connection considered only the two endpoints. The host agent sees both FINs and both ACKs,
+outlives the owner, and does not depend on the guest's stack. It answers the keepalive with the RST that the VM would send later. The keepalive has a marker in its
+urgent pointer, so no segment of a server is taken for one. The agent looks up only segments that have a SYN, a FIN or no data, and keeps at most 200,000 closes.
+Losing that state ends no connection: the second probe applies, 145 s after the last change of owner.
 
 ## Pacing
 

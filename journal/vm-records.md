@@ -35,7 +35,4 @@ Every error of this rule keeps a session too long, and `vm detach --force` repea
 A scan of a shard's 190,000 sessions for each detach does not fit 100 detaches a second. Each slice links its sessions into lists by a hash of the VM's id, for 8 bytes
 a session. A detach walks one list in bounded steps and fires those sessions' timers, and the expiry code checks the detach. A new owner fires every timer anyway, so a change of owner needs nothing more.
 
-## Not done
-
-Replies for a VM that has no detach record still refresh their sessions, for example when its host is dead. Only routers know that today, and a notice from
-router to shard would be discarded together with them. `vm detach --force` ends such sessions.
+A VM that is gone without a detach record is found by [queries to its host](vm-reachability.md).

@@ -1,0 +1,36 @@
+# Replies that reach no VM
+
+## Problem
+
+A UDP server that kept sending refreshed its session for ever after the VM's host had died, or had removed the VM without a [detach record](vm-records.md).
+But a flow with only inbound data must live while its VM does, and an agent's restart or a move must end nothing.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not |
+|---|---|
+| Only outbound packets refresh | It ends flows with only inbound data. |
+| A router reports failed deliveries | On the routed data path no router sees a delivery. |
+| A host reports an unknown VM | A dead host reports nothing. |
+| An etcd lease for each host | An outage of etcd would end flows, and a VM from a configuration file has no record. |
+| Heartbeats from each host to each shard | That is the mesh of hosts and shards that the tunnel avoids. |
+| Ping the VM | Its firewall may drop that. |
+| **The owner queries the host, for each session** | |
+
+## Rules
+
+The query is an ICMP error about the flow, with an unassigned code, and so is the host's answer. That needed no new message on either data path. A delivery follows
+the VM's moves, an outbound ICMP error finds its session through the lookup, the kernel passes it to the worker, and it refreshes nothing.
+
+The session's timer fires four times in each idle timeout T. A query is due if the session has a packet more than T/8 after the last contact, which is any
+outbound packet that the worker has seen. The fast path records no direction, so its busy sessions are queried too: 190,000 UDP sessions would need about
+2,500 queries a second (computed). They are paced like keepalives.
+
+Unanswered queries repeat every T/16, and the 18th ends the session. A deadline from the last answer would be shorter, but it could end a session less than T after
+a reply that was delivered. Queries are counted, not timed, so an owner without a lease or a buddy concludes nothing. Checkpoints carry the count,
+or frequent changes of owner would keep the session. A successor sends at least two queries of its own, since its predecessor may not have logged an answer.
+A snapshot does not carry the count, so a new buddy learns it from the next query's checkpoint.
+
+With T = 16 s, `DeadSessionTest` finds the sessions present 16 s after the host's death, and gone after 26 s.
