@@ -159,6 +159,15 @@ TEST(DeadSessionTest, UndeliverableRepliesKeepNoSessionThroughRepeatedTakeovers)
   EXPECT_EQ(sim.CountSessions(), 0);
 }
 
+TEST(DeadSessionTest, HostsAnswerDoesNotDependOnTheFlowsHome) {
+  DeadSessionScenario sim(UseOneTimeout());
+  sim.ConnectFlow(sim.MakeFlowSpec(Protocol::kUdp));
+  ASSERT_TRUE(sim.administrator().DrainShard(kShardA).ok());
+  sim.SendReplies(2 * kTimeout);
+  EXPECT_EQ(sim.CountSessions(), 1);
+  EXPECT_EQ(sim.cluster().GetCounter(kAllShards, "shard.lookup_relayed"), 0);
+}
+
 TEST(DeadSessionTest, InboundOnlyFlowsSurviveAnAgentsRestartAMoveAndATakeover) {
   DeadSessionScenario sim(UseOneTimeout());
   sim.ConnectFlowOfEachProtocol();

@@ -8,7 +8,8 @@ Bytes ProbeResponder::AnswerDelivery(Time now, VmId vm, Bytes delivery,
   if (packet::IsIcmpError(packet, packet::IcmpError::kReachabilityQuery)) {
     return packet::BuildReachabilityMessage(
         packet::IcmpError::kReachabilityAnswer,
-        {TenantId{}, packet.flow_protocol, packet.flow_destination, packet.flow_source}, buffer);
+        {TenantId{}, packet.flow_protocol, packet.flow_destination, packet.flow_source},
+        packet::GetQueryingSlice(packet), buffer);
   }
   if (!packet::IsTcpKeepalive(packet)) {
     closes_.TrackPacket(now, vm, packet, packet::Direction::kInbound);

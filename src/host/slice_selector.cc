@@ -1,5 +1,6 @@
 #include "host/slice_selector.h"
 
+#include "packet/responses.h"
 #include "tunnel/format.h"
 
 namespace shardnat::host {
@@ -7,6 +8,10 @@ namespace shardnat::host {
 static_assert(tunnel::kAnySlice == wire::kAnySlice);
 
 SliceId SliceSelector::SelectSlice(TenantId tenant, const packet::PacketView& packet) {
+  // The flow's home may be down while the slice that holds its session delivers replies.
+  if (packet::IsIcmpError(packet, packet::IcmpError::kReachabilityAnswer)) {
+    return packet::GetQueryingSlice(packet);
+  }
   const packet::FlowKey flow = packet.GetOutboundFlow(tenant);
   // All fragments of a datagram must meet on one slice, and only the first has ports.
   if (cache_.GetSize() != 0 && packet.kind != packet::PacketKind::kFragment) {

@@ -59,7 +59,7 @@ bool IsTcpKeepalive(const PacketView& packet) {
          Load16(&packet.GetTransportBytes()[kUrgentPointerOffset]) == kKeepaliveMarker;
 }
 
-MutableBytes BuildReachabilityMessage(IcmpError message, const FlowKey& flow,
+MutableBytes BuildReachabilityMessage(IcmpError message, const FlowKey& flow, SliceId slice,
                                       ResponseBuffer& buffer) {
   constexpr size_t kQuoteSize = ipv4::kMinHeaderSize + icmp::kMinQuotedTransportSize;
   const bool is_query = message == IcmpError::kReachabilityQuery;
@@ -68,6 +68,7 @@ MutableBytes BuildReachabilityMessage(IcmpError message, const FlowKey& flow,
   uint8_t* header = &buffer[ipv4::kMinHeaderSize];
   std::fill_n(header, icmp::kHeaderSize + kQuoteSize, 0);
   Store16(header, ToNumber(message));
+  Store16(header + icmp::kMtuOffset, ToNumber(slice));
 
   const MutableBytes quote(header + icmp::kHeaderSize, kQuoteSize);
   ipv4::WriteHeader(quote, flow.protocol, destination.address, source.address, /*tos=*/0);

@@ -34,10 +34,14 @@ MutableBytes BuildTcpKeepalive(Endpoint source, Endpoint destination, uint32_t s
 bool IsTcpKeepalive(const PacketView& packet);
 
 // Builds in `buffer` a kReachabilityQuery for the VM of `flow`, or its host's kReachabilityAnswer.
-// As ICMP errors they find the flow's session on any slice, bypass the fast path and refresh
+// As ICMP errors they name the flow, bypass the fast path and refresh
 // nothing.
-MutableBytes BuildReachabilityMessage(IcmpError message, const FlowKey& flow,
+MutableBytes BuildReachabilityMessage(IcmpError message, const FlowKey& flow, SliceId slice,
                                       ResponseBuffer& buffer);
+// The slice that has sent the query.
+inline SliceId GetQueryingSlice(const PacketView& message) {
+  return SliceId{Load16(&message.GetTransportBytes()[icmp::kMtuOffset])};
+}
 inline bool IsIcmpError(const PacketView& packet, IcmpError error) {
   return packet.kind == PacketKind::kIcmpError &&
          Load16(packet.GetTransportBytes().data()) == ToNumber(error);

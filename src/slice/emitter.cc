@@ -145,7 +145,7 @@ void Emitter::SendKeepalive(const nat::Session& session, nat::TcpTracker::Probe 
 void Emitter::SendReachabilityQuery(const nat::Session& session) {
   packet::ResponseBuffer buffer;
   SendToVm(session, packet::BuildReachabilityMessage(packet::IcmpError::kReachabilityQuery,
-                                                     session.GetFlow(), buffer));
+                                                     session.GetFlow(), context_.id, buffer));
   context_.activity.Add(Activity::kReachabilityQuerySent);
 }
 

@@ -105,11 +105,11 @@ void ScriptedReplica::AnswerReachabilityQueries() {
       continue;
     }
     packet::ResponseBuffer buffer;
-    ReceiveFrame(
-        wire::OutboundHeader{.vm = kVm, .tenant = kTenant, .slice = id_},
-        packet::BuildReachabilityMessage(
-            packet::IcmpError::kReachabilityAnswer,
-            {kTenant, query.flow_protocol, query.flow_destination, query.flow_source}, buffer));
+    ReceiveFrame(wire::OutboundHeader{.vm = kVm, .tenant = kTenant, .slice = id_},
+                 packet::BuildReachabilityMessage(
+                     packet::IcmpError::kReachabilityAnswer,
+                     {kTenant, query.flow_protocol, query.flow_destination, query.flow_source}, id_,
+                     buffer));
   }
 }
 
