@@ -23,7 +23,8 @@ Only the last was built.
 
 The query is an ICMP error about the flow, with an unassigned code, and so is the host's answer. That needed no new message on either data path. A delivery follows
 the VM's moves, the kernel passes an ICMP error to the worker, and it refreshes nothing. The answer first took the ordinary lookup, and random seeds then ended
-live flows whose home slice was down while replies still arrived. It now goes straight to the slice that the query names.
+live flows whose home slice was down while replies still arrived. It now goes straight to the slice that the query names, through each of the host's routers
+(on the routed data path, through one). If nothing from a host reaches the slice for a whole idle timeout, the host counts as dead even though replies reach it.
 
 The session's timer fires four times in each idle timeout T. A query is due if the session has a packet more than T/8 after the last contact, which is any
 outbound packet that the worker has seen. The fast path records no direction, so its busy sessions are queried too: 190,000 UDP sessions would need about

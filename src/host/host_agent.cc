@@ -182,7 +182,14 @@ void HostAgent::DeliverPacket(Time now, const wire::Frame& frame) {
   }
   packet::ResponseBuffer buffer;
   const Bytes answer = probe_responder_.AnswerDelivery(now, header.vm, packet, buffer);
-  if (!answer.empty()) return ReceiveFromVm(now, header.vm, {&answer, 1});
+  if (!answer.empty()) {
+    // The VM's own router may have no path to the slice, although replies arrive.
+    for (wire::Link* router : routers_.GetLinks()) {
+      if (!router->IsUp()) continue;
+      SendPacket(now, attachment->second, packet::ParsePacket(answer), answer, *router);
+    }
+    return;
+  }
   counters_.Add(HostCounter::kPacketsToVms);
   vm_sink_.WritePacket(header.vm, packet);
 }
