@@ -17,6 +17,8 @@ ended the owner's lease after 9 s.
 - Peers are the first eight candidates for buddy. With all shards as peers, an outage of etcd would open a full mesh of links.
 - A peer that has no etcd itself refuses at once. One attempt is outstanding at a time, so a slow etcd gets about twice the requests.
 - An idle shard made no request, and so could not know. Its first worker now reads one key each second.
+- "Safe to send twice" was wrong across a restore of etcd. In one seed a buddy relayed its old swap after it had seen its own replacement, and the restored
+  store accepted it. A shard now relays only the reads of a transaction whose record its watch has superseded.
 - The watch is not relayed. The first version therefore could not recruit a shard that had restarted during the cut: the
   registered incarnation was old. The search for a buddy now takes the incarnation from the link. Drains, evacuations and failbacks
   that need the cut shard's view wait, and `status` says so.

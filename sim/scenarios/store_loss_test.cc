@@ -162,5 +162,36 @@ TEST(RepeatedRestoreTest, BackupWithALostResetLeavesTheSliceWithItsOwner) {
   sim.AuditAllFlows();
 }
 
+// B's swap is still unanswered when A has replaced B, and the backup satisfies its condition.
+TEST(RelayedWriteTest, SupersededSwapIsNotSentToARestoredStore) {
+  OwnershipScenario sim({.store_timeout = 2s});
+  Network& network = sim.network();
+  const store::MemoryStore backup = sim.store().TakeBackup();
+  const Network::RuleId direct_writes = network.DropMessages(
+      {.from = {kShardB}, .channel = Channel::kStoreRequest, .filter = [](const Message& request) {
+         return !request.transaction->writes.empty();
+       }});
+  const Network::RuleId relays =
+      network.DropMessages({.from = {kShardB}, .filter = [](const Message& message) {
+                              return ContainsFrame(message.datagram, wire::FrameType::kStoreRelay);
+                            }});
+  const Network::RuleId router_cut = sim.CutLinks({kShardA}, {kAllRouters});
+  ASSERT_TRUE(sim.WaitForMatch(direct_writes));
+  network.RemoveRule(router_cut);
+  sim.CutLinks({kShardA}, {kShardB});
+  ASSERT_TRUE(sim.WaitForRole(kShardD, replication::Role::kBuddy));
+  sim.RunFor(100ms);
+  sim.ConnectFlows(1);
+
+  sim.HoldWatch(kAllShards);
+  sim.store().RestoreBackup(backup);
+  network.RemoveRule(relays);
+  sim.RunFor(1s);
+  EXPECT_EQ(sim.GetOwner(kSlice), kShardA);
+  network.RemoveAllRules();
+  ASSERT_TRUE(sim.WaitUntilHealthy());
+  sim.AuditAllFlows();
+}
+
 }  // namespace
 }  // namespace shardnat::sim

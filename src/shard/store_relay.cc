@@ -20,6 +20,15 @@ constexpr size_t kMaxPeerCount = 8;
 constexpr size_t kMaxPeerRequestCount = 256;
 constexpr SliceId kSliceOfWorkerZero{0};
 
+// Whether `write` is a slice record whose generation `state` shows to be taken by another record.
+bool IsSuperseded(const store::Transaction::Write& write, const store::ClusterState& state) {
+  if (!write.key.starts_with(store::kSliceKeyPrefix)) return false;
+  const auto record = store::DecodeSliceRecord({write.key, write.value});
+  const store::SliceRecord* known = record.ok() ? state.slices.Find(record->id) : nullptr;
+  return known != nullptr && known->generation >= record->generation &&
+         store::EncodeRecord(*known).value != write.value;
+}
+
 }  // namespace
 
 StoreRelay::StoreRelay(store::ReplicaId self, int worker_index, store::StoreClient& store,
@@ -137,12 +146,26 @@ Time StoreRelay::DriveAttempt(Time now, const store::ClusterState& state, Reques
   wire::Link* link = peers_.UseLink(now, state, attempt.shard, kSliceOfWorkerZero);
   const bool is_up = link != nullptr && link->IsUp();
   if (is_up && !attempt.is_sent) {
+    DropSupersededWrites(state, request);
     link->SendMessage(wire::FrameType::kStoreRelay, AsBytes(request.message));
     attempt = {attempt.shard, now + kAnswerTimeout, /*is_sent=*/true};
   }
   if (now < attempt.deadline && (is_up || !attempt.is_sent)) return attempt.deadline;
   FailAttempt(request);
   return std::max(now, *request.next_attempt_time);
+}
+
+// Their conditions have failed for good, unless the store is restored from a backup. They would
+// then apply, although this shard knows better. The reads still answer the request.
+void StoreRelay::DropSupersededWrites(const store::ClusterState& state, Request& request) {
+  StoreRelayMessage message = ParseStoreRelayMessage(AsBytes(request.message)).value();
+  auto& transaction = std::get<store::Transaction>(message.body);
+  if (std::ranges::none_of(transaction.writes,
+                           [&](const auto& write) { return IsSuperseded(write, state); })) {
+    return;
+  }
+  transaction = {.reads = std::move(transaction.reads)};
+  request.message = EncodeStoreRelayMessage(message);
 }
 
 // The first candidates for buddy are in other failure domains, and their links are often open.

@@ -65,6 +65,7 @@ class StoreRelay final : public store::StoreClient {
   // Starts, continues or abandons the attempt of `request`. Returns the time of the next call.
   Time DriveAttempt(Time now, const store::ClusterState& state, Request& request);
   std::optional<ShardId> SelectPeer(const store::ClusterState& state) const;
+  static void DropSupersededWrites(const store::ClusterState& state, Request& request);
   void FailAttempt(Request& request);
 
   const store::ReplicaId self_;
