@@ -1,6 +1,7 @@
 """The thread that plays both endpoints of every flow, on kernel sockets."""
 
 import collections
+import errno
 import functools
 import heapq
 import select
@@ -18,6 +19,16 @@ _FIRST_INSIDE_PORT = 10_000  # Below the kernel's ephemeral ports.
 _UDP_RETRY_INTERVAL_S = 1.0  # As for a SYN.
 _POLL_TIMEOUT_S = 0.002
 _SOCKET_TYPES = {"tcp": socket.SOCK_STREAM, "udp": socket.SOCK_DGRAM}
+
+
+def _send_reply(server_socket: socket.socket, message: bytes, endpoint: Endpoint) -> None:
+    """Repeats once, because a lookup that races with the kernel's replacement of a route fails."""
+    try:
+        server_socket.sendto(message, endpoint)
+    except OSError as error:
+        if error.errno != errno.ENETUNREACH:
+            raise
+        server_socket.sendto(message, endpoint)
 
 
 class Network(Protocol):
@@ -86,7 +97,7 @@ class FlowDriver:
         try:
             if from_server:
                 assert flow.server_socket is not None and flow.public_endpoint is not None
-                flow.server_socket.sendto(message, flow.public_endpoint)
+                _send_reply(flow.server_socket, message, flow.public_endpoint)
             else:
                 flow.vm_socket.send(message)
         except OSError as error:
