@@ -91,3 +91,17 @@ packets when tenant 1 flooded. A unit test with 2,000 quiet VMs beside one flood
 hash would only make victims rarer. The counts already halve whenever their sum reaches 16,384, so a hash table with one entry
 for each nonzero count is exact and has at most that many entries. The average is still taken over at most 1,024 senders: over
 all of them, a flood with random source addresses would put every sender of two packets above it.
+
+`router-overload.toml` on four 8-vCPU VMs, each of which ran both versions. Each version had one valid run.
+
+| | 0.3.0 | ad285a7 |
+|---|---|---|
+| Broken flows | 0, 0, 0, 0 | 4, 0, 2, 0 |
+| Longest stall of a modelled TCP flow, s | 8.6, 8.2, 14.7, 12.9 | 16.3, 10.0, 16.3, 8.0 |
+| Longest stall of a probe flow, s | 4.1, 3.7, 3.6, 2.0 | 2.1, 5.0, 4.3, 2.4 |
+| Failed connects | 649k, 511k, 612k, 537k | 686k, 551k, 622k, 590k |
+| Runs that fail the check of the refusal counters, which this workload does not bound | 0 | 4 |
+
+A broken flow here is one whose retransmissions were all lost for 15 s. Exact counts put the drops on fewer senders, which could
+explain the longer tail; that was not tested. The counters are 3% to 5% below the flows that lost a first packet. The likely rest
+is first SYNs that a full socket dropped, which 0.3.0 hid by counting every repeated SYN as a refusal.
