@@ -4,7 +4,6 @@
 #include "fabric/router.h"
 #include "host/routed_agent.h"
 #include "sim/draw.h"
-#include "sim/routed_exclusions.h"
 #include "store/actions.h"
 #include "upstream/upstream_peer.h"
 
@@ -61,7 +60,6 @@ Cluster::Cluster(World& world, Network& network, StoreService& store, Options op
       handlers_(std::move(handlers)),
       cluster_keys_{wire::GenerateKey(world.random())} {
   SHARDNAT_CHECK(!options_.is_routed || options_.router_worker_count == 1);
-  if (options_.is_routed) ExcuseTunnelDelays(network_, transit_checker_);
   for (int index = 0; index < options_.router_count; ++index) {
     routers_.push_back({static_cast<RouterId>(index), GetBaseEndpoint(Node::Router(index)),
                         options_.router_worker_count});

@@ -34,7 +34,7 @@ class Cluster final : public Gateway, private host::VmPacketSink, private Packet
   Cluster(World& world, Network& network, StoreService& store, Options options, Handlers handlers);
 
   const Options& options() const { return options_; }
-  const TransitChecker& transit_checker() const { return transit_checker_; }
+  TransitChecker& transit_checker() { return transit_checker_; }
 
   // Each of these five does nothing if the node is already in the requested state. A node starts
   // with no state. A shard registers its new incarnation regardless of network rules.

@@ -33,7 +33,7 @@ uint64_t SumRefusals(const CounterMap& counters) {
 void DeliveryChecker::CheckRefusalCount(const CounterMap& counters) {
   const uint64_t refusal_count = SumRefusals(counters);
   const uint64_t undelivered_count = CountUndeliveredFirstPackets(traffic_);
-  if (refusal_count <= undelivered_count) return;
+  if (refusal_count <= undelivered_count + excused_refusals_.size()) return;
   world_.ReportViolation(
       fmt::format("P4: the shards counted {} refusals, but only {} first packets were lost",
                   refusal_count, undelivered_count));
@@ -44,6 +44,7 @@ void DeliveryChecker::CheckRefusalsPerFlow(std::span<const packet::FlowKey> refu
   for (const SentPacket& packet : traffic_.packets()) {
     if (IsUndeliveredFirstPacket(packet)) ++uncounted_losses[packet.flow->key];
   }
+  for (const packet::FlowKey& flow : excused_refusals_) ++uncounted_losses[flow];
   for (const packet::FlowKey& flow : refused_flows) {
     if (--uncounted_losses[flow] >= 0) continue;
     world_.ReportViolation(fmt::format(

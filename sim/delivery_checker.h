@@ -31,6 +31,8 @@ class DeliveryChecker {
       : world_(world), traffic_(traffic), max_delay_(max_delay) {}
 
   void AddExcuse(const Excuse& excuse) { excuses_.push_back(excuse); }
+  // The shards may count one more refusal of `flow` than it loses packets.
+  void ExcuseRefusal(const packet::FlowKey& flow) { excused_refusals_.push_back(flow); }
 
   // Checks the packets that were sent at least `max_delay` ago. Shards drop a repeated SYN that
   // arrives after its connection's handshake, and have counted `replayed_syn_count` of those.
@@ -47,6 +49,7 @@ class DeliveryChecker {
   const Traffic& traffic_;
   Duration max_delay_;
   std::vector<Excuse> excuses_;
+  std::vector<packet::FlowKey> excused_refusals_;
 };
 
 }  // namespace shardnat::sim

@@ -29,7 +29,9 @@ class KernelQueue {
         reader_(std::move(reader)) {}
 
   bool TryPush(Record record) {
-    if (records_.size() >= capacity_) return false;
+    // A simulated worker needs no CPU time, so only one that does not run lets the queue fill.
+    const bool is_reading = worker_.run_number() == run_number_ && !worker_.IsPaused();
+    if (!is_reading && records_.size() >= capacity_) return false;
     records_.push_back(std::move(record));
     if (records_.size() == 1) ScheduleRead();
     return true;

@@ -140,7 +140,7 @@ void Network::SendDatagram(Node from, Endpoint source, Endpoint destination, Byt
   const Message message{.from = from, .to = socket->node, .datagram = buffer};
   SendMessage(message, [this, socket, source, send_time = world_.now() - send_delay,
                         buffer = std::move(buffer)]() mutable {
-    if (arrival_observer_) arrival_observer_(buffer, world_.now() - send_time);
+    if (arrival_observer_) arrival_observer_(socket->node, buffer, world_.now() - send_time);
     socket->receiver(source, std::move(buffer));
   });
 }

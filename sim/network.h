@@ -54,7 +54,7 @@ class Network {
   enum class RuleId : uint64_t {};
   using Buffer = std::vector<uint8_t>;
   using Receiver = std::function<void(Endpoint source, Buffer datagram)>;
-  using ArrivalObserver = std::function<void(MutableBytes datagram, Duration delay)>;
+  using ArrivalObserver = std::function<void(Node node, MutableBytes datagram, Duration delay)>;
 
   // `baseline` applies to every message.
   Network(World& world, const Impairment& baseline) : world_(world), baseline_(baseline) {}

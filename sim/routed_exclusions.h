@@ -1,23 +1,39 @@
 #pragma once
 
-// All that the checks excuse only on the routed data path. journal/routed-simulation.md has a
-// failing seed for each.
+#include <vector>
 
-#include "sim/frames.h"
-#include "sim/network.h"
-#include "sim/transit_checker.h"
+#include "absl/container/flat_hash_set.h"
+#include "sim/cluster.h"
 
 namespace shardnat::sim {
 
-// The tunnel has no link state and the nodes share no clock, so nothing measures the time on the
-// network, or a pause of the sender between its clock reading and its send. A packet's age counts
-// only its time in the nodes' queues and sockets.
-inline void ExcuseTunnelDelays(Network& network, TransitChecker& checker) {
-  network.SetArrivalObserver([&checker](MutableBytes datagram, Duration delay) {
-    if (const Bytes packet = GetTunneledPacket(datagram); !packet.empty()) {
-      checker.ExcuseDelay(packet, delay);
-    }
-  });
-}
+// All that the checks excuse only on the routed data path. On the linked path it excuses nothing.
+// journal/routed-simulation.md has a failing seed for each exclusion.
+class RoutedExclusions {
+ public:
+  // The references must outlive the object.
+  RoutedExclusions(World& world, Network& network, Cluster& cluster, Traffic& traffic);
+
+  // Has one element for each refusal that the shards may count without a lost packet.
+  const std::vector<packet::FlowKey>& excess_refusals() const { return excess_refusals_; }
+
+  // A defect: the routing daemon of a paused router keeps attracting the internet's packets.
+  // Without XDP none is forwarded, and with XDP none of a slice that leaves both of its replicas.
+  bool DoesPauseLosePackets(Node node) const {
+    return cluster_.options().is_routed && kAllRouters.Includes(node);
+  }
+
+ private:
+  void ObserveArrival(Node node, MutableBytes datagram, Duration delay);
+  void ExcuseDuplicate(const SentPacket& sent, Node node, Bytes datagram);
+  void ExcuseCopyOfRefusedDatagram(const SentPacket& sent, const tunnel::HopHeader& hop);
+  void ExcuseRevivalOnBuddy(const SentPacket& sent, Node shard, SliceId slice);
+
+  World& world_;
+  Cluster& cluster_;
+  Traffic& traffic_;
+  absl::flat_hash_set<std::string> arrived_datagrams_;  // Each starts with the name of its node.
+  std::vector<packet::FlowKey> excess_refusals_;
+};
 
 }  // namespace shardnat::sim

@@ -15,10 +15,12 @@ void TransitChecker::RecordArrival(Bytes packet) {
   ++transit.arrival_count;
 }
 
-void TransitChecker::ExcuseDelay(Bytes packet, Duration delay) {
-  if (const auto id = FindPacketTag(packet::ParsePacket(packet)); id && transits_.contains(*id)) {
-    transits_.at(*id).excused_delay += delay;
-  }
+void TransitChecker::ExcuseDelay(PacketId id, Duration delay) {
+  if (transits_.contains(id)) transits_.at(id).excused_delay += delay;
+}
+
+void TransitChecker::ExcuseDuplicate(PacketId id) {
+  if (transits_.contains(id)) ++transits_.at(id).arrival_count;
 }
 
 void TransitChecker::CheckDeparture(Bytes packet) {

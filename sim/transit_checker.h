@@ -19,8 +19,10 @@ class TransitChecker {
 
   // A node has read `packet` from a device.
   void RecordArrival(Bytes packet);
-  // `delay` does not count towards the age of `packet`.
-  void ExcuseDelay(Bytes packet, Duration delay);
+  // For RoutedExclusions. `delay` does not count towards the packet's age, and a duplicate has its
+  // own bound on copies.
+  void ExcuseDelay(PacketId id, Duration delay);
+  void ExcuseDuplicate(PacketId id);
   // A node writes `packet` to a device.
   void CheckDeparture(Bytes packet);
 

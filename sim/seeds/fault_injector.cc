@@ -83,7 +83,9 @@ std::optional<Fault> FaultInjector::PauseNode() {
       {PausePoint::kBetweenIterations, PausePoint::kAfterClockRead, PausePoint::kBeforeSend});
   const bool pauses_one_worker = DrawBool(random_, 0.3);
   cluster_.PauseNode(node, point, pauses_one_worker ? std::optional(0) : std::nullopt);
-  return DescribeNodeFailure(node, [this, node] { cluster_.ResumeNode(node); });
+  const auto undo = [this, node] { cluster_.ResumeNode(node); };
+  if (simulation_.exclusions().DoesPauseLosePackets(node)) return Fault{undo};
+  return DescribeNodeFailure(node, undo);
 }
 
 // Each pause is detected, and each shard returns before its slices have settled elsewhere.

@@ -59,6 +59,9 @@ class SeedRun {
     if (IsPassing()) CheckDeadSessions();
     if (IsPassing() && plan_.expires_all_sessions) ExpireAllSessions();
     if (IsPassing()) CheckAdmission();
+    for (const packet::FlowKey& flow : simulation_.exclusions().excess_refusals()) {
+      deliveries_.ExcuseRefusal(flow);
+    }
     deliveries_.CheckRefusalCount(simulation_.cluster().GetCounters(kAllShards));
     deliveries_.CheckRefusalsPerFlow(simulation_.cluster().refused_flows());
     if (IsPassing()) InjectLastingFaults();
