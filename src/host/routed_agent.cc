@@ -168,11 +168,11 @@ void RoutedAgent::Receive(Time now, std::span<const Datagram> datagrams) {
   if (stall_detector_.IsInputStale(now)) return drops_.Add(Drop::kStalePacket, datagrams.size());
   for (const Datagram& datagram : datagrams) {
     tunnel::AddWaitTimeToAge(datagram);
-    ReceiveDatagram(now, datagram.bytes);
+    ReceiveDatagram(now, now - datagram.wait_time, datagram.bytes);
   }
 }
 
-void RoutedAgent::ReceiveDatagram(Time now, Bytes datagram) {
+void RoutedAgent::ReceiveDatagram(Time now, Time arrival_time, Bytes datagram) {
   const auto header = tunnel::ReadHeader<AttachedHeader>(datagram);
   if (header && header->hop.type == Type::kEcho) {
     const auto echo = tunnel::ReadHeader<tunnel::Probe>(datagram);
@@ -190,7 +190,7 @@ void RoutedAgent::ReceiveDatagram(Time now, Bytes datagram) {
   if (!tunnel::IsAuthentic(*header, keys->tunnel_key, body)) {
     return drops_.Add(Drop::kAuthenticationFailed);
   }
-  if (delivery_clocks_.RecordAndGetMinAge(now, header->stamp) +
+  if (delivery_clocks_.RecordAndGetMinAge(arrival_time, header->stamp) +
           std::chrono::microseconds(header->hop.age_us) >
       max_packet_age_) {
     return drops_.Add(Drop::kStalePacket);

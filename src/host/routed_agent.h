@@ -55,7 +55,7 @@ class RoutedAgent final : public Agent {
   void SendMessage(Time now, const AttachedVm* vm, tunnel::MessageType type, Bytes message = {});
   void SendHellos(Time now);
 
-  void ReceiveDatagram(Time now, Bytes datagram);
+  void ReceiveDatagram(Time now, Time arrival_time, Bytes datagram);
   void DeliverPacket(Time now, const AttachedVm& vm, Bytes packet);
   void HandleMessage(const AttachedVm& vm, const tunnel::AttachedHeader& header, Bytes message);
 
