@@ -1,5 +1,7 @@
 #include "sim/routed_exclusions.h"
 
+#include "fabric/router.h"
+#include "packet/responses.h"
 #include "sim/frames.h"
 #include "tunnel/datagram.h"
 
@@ -14,7 +16,14 @@ RoutedExclusions::RoutedExclusions(World& world, Network& network, Cluster& clus
 
 void RoutedExclusions::ObserveArrival(Node node, MutableBytes datagram, Duration delay) {
   const Bytes packet = GetTunneledPacket(datagram);
-  const auto id = packet.empty() ? std::nullopt : FindPacketTag(packet::ParsePacket(packet));
+  if (packet.empty()) return;
+  const packet::PacketView view = packet::ParsePacket(packet);
+  const auto hop = tunnel::ReadHeader<tunnel::HopHeader>(datagram).value();
+  if (kAllRouters.Includes(node) &&
+      packet::IsIcmpError(view, packet::IcmpError::kReachabilityAnswer)) {
+    ExcuseUnroutedAnswer(view, node, hop.slice);
+  }
+  const std::optional<PacketId> id = FindPacketTag(view);
   if (!id) return;
   const SentPacket& sent = traffic_.packets().at(*id);
   // The tunnel has no link state and the nodes share no clock, so nothing measures the time on the
@@ -26,9 +35,27 @@ void RoutedExclusions::ObserveArrival(Node node, MutableBytes datagram, Duration
       sent.flow->key.protocol != packet::Protocol::kUdp) {
     return;
   }
-  const auto hop = tunnel::ReadHeader<tunnel::HopHeader>(datagram).value();
   ExcuseCopyOfRefusedDatagram(sent, hop);
   ExcuseRevivalOnBuddy(sent, node, hop.slice);
+}
+
+// A defect: a router that reaches neither replica of a slice drops its packets, and hosts and
+// shards keep choosing that router. After one idle timeout of that, the owner concludes that the VM
+// is gone.
+void RoutedExclusions::ExcuseUnroutedAnswer(const packet::PacketView& answer, Node router,
+                                            SliceId slice) {
+  if (!cluster_.IsRunning(router)) return;
+  const auto has_next_hop = [&](const fabric::RouteStatus& route) {
+    return route.slice == slice && route.next_hop;
+  };
+  if (std::ranges::any_of(cluster_.GetCore<fabric::Router>(router).GetStatus().routes,
+                          has_next_hop))
+    return;
+  for (const Flow& flow : traffic_.flows()) {
+    if (flow.key.inside == answer.flow_source && flow.key.remote == answer.flow_destination) {
+      traffic_.AbandonFlow(flow);
+    }
+  }
 }
 
 // Without link state, no node can tell the network's duplicate from a packet of its own.

@@ -25,6 +25,7 @@ class RoutedExclusions {
 
  private:
   void ObserveArrival(Node node, MutableBytes datagram, Duration delay);
+  void ExcuseUnroutedAnswer(const packet::PacketView& answer, Node router, SliceId slice);
   void ExcuseDuplicate(const SentPacket& sent, Node node, Bytes datagram);
   void ExcuseCopyOfRefusedDatagram(const SentPacket& sent, const tunnel::HopHeader& hop);
   void ExcuseRevivalOnBuddy(const SentPacket& sent, Node shard, SliceId slice);

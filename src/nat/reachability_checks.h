@@ -22,6 +22,7 @@ class ReachabilityChecks {
 
   // The number of queries since the last contact, which replicas copy from the owner.
   uint8_t GetQueryCount(const Session& session) const { return GetState(session).query_count; }
+  bool HasMissedQuery(const Session& session) const { return GetQueryCount(session) > 1; }
   void ApplyQueryCount(Tick tick, const Session& session, uint8_t query_count);
 
   // The latest tick for the first call of QueueIfDue().

@@ -231,7 +231,8 @@ class SessionTable : public SessionStore {
   void ExpireIfIdle(Time now, Tick tick, Session& session);
 
   void MirrorSession(const Session& session) {
-    if (mirror_ != nullptr) mirror_->UpdateSession(GetId(session), session);
+    if (mirror_ != nullptr)
+      mirror_->UpdateSession(GetId(session), session, reachability_.HasMissedQuery(session));
   }
   // Defined in session_table_mirroring.cc.
   void PullMirroredActivity(Time now, Session& session);

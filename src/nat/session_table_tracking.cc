@@ -32,7 +32,9 @@ void SessionTable::TrackPacket(Time now, Session& session, const packet::PacketV
   const bool is_outbound = direction == Direction::kOutbound;
   if (is_outbound) {
     if (reachability_.GetQueryCount(session) != 0) checkpoints_.AddSession(now, GetId(session));
+    const bool has_missed_query = reachability_.HasMissedQuery(session);
     reachability_.RecordContact(tick, session);
+    if (has_missed_query) MirrorSession(session);
   }
   if (packet.kind == PacketKind::kIcmpError) return;  // RFC 5508 REQ-6.
   if (lifetimes_.IsOutdated(session)) AdoptOutdatedSession(now, session);
@@ -109,6 +111,7 @@ Time SessionTable::SendReachabilityQueries(Time now,
                                            absl::FunctionRef<void(const Session&)> send_query) {
   return reachability_.SendQueries(now, clock_.ToTick(now), [&](const Session& session) {
     checkpoints_.AddSession(now, GetId(session));
+    MirrorSession(session);
     send_query(session);
   });
 }

@@ -45,8 +45,9 @@ bool FastTable::RemoveSomeSessions() {
   return indexes_.empty();
 }
 
-void FastTable::UpdateSession(nat::SessionId id, const nat::Session& session) {
-  if (IsInstalled(id)) return session_writer_.SetMode(indexes_[id], SelectMode(session));
+void FastTable::UpdateSession(nat::SessionId id, const nat::Session& session, bool is_vm_silent) {
+  const SessionMode mode = is_vm_silent ? SessionMode::kPassToWorker : SelectMode(session);
+  if (IsInstalled(id)) return session_writer_.SetMode(indexes_[id], mode);
   if (id >= indexes_.size()) indexes_.resize(id + 1, kUnused);
   RemoveSession(id);
   const fastpath::Binding binding{.tenant = session.tenant,
@@ -59,8 +60,7 @@ void FastTable::UpdateSession(nat::SessionId id, const nat::Session& session) {
                                   .slice = slice_,
                                   .generation = generation_,
                                   .protocol = session.protocol};
-  indexes_[id] =
-      session_writer_.AddSession(binding, session.vm, SelectMode(session)).value_or(kMissing);
+  indexes_[id] = session_writer_.AddSession(binding, session.vm, mode).value_or(kMissing);
   if (indexes_[id] != kMissing) return;
   ++missing_count_;
   slice_writer_.SetComplete(false);

@@ -27,7 +27,7 @@ class FastTable final : public nat::SessionMirror {
   // For a table that is no longer the slice's. Returns true once no session remains.
   bool RemoveSomeSessions();
 
-  void UpdateSession(nat::SessionId id, const nat::Session& session) override;
+  void UpdateSession(nat::SessionId id, const nat::Session& session, bool is_vm_silent) override;
   void RemoveSession(nat::SessionId id) override;
   std::optional<nat::MirroredActivity> ReadActivity(Time now, nat::SessionId id) const override;
   // Whether the fast path has translated a FIN or RST of the session.
