@@ -1,6 +1,7 @@
 // On the routed data path, the failure of a shard loses no packet and fails no connect.
 
 #include "sim/scenarios/scenario.h"
+#include "tunnel/format.h"
 
 namespace shardnat::sim {
 namespace {
@@ -24,6 +25,7 @@ class RoutedFailoverTest : public testing::TestWithParam<Parameters> {
         flows_.push_back(&sim_.ConnectFlow(sim_.PlaceOnSlice(spec, kSlice)));
       }
     }
+    sim_.RunFor(1s);  // A shard reports no progress in its first `max_packet_age`.
     SendTraffic(20ms, /*opens_flows=*/false);
   }
 
@@ -122,15 +124,30 @@ TEST_P(RoutedFailoverTest, ReturnOfTheOwnerAndTheFailbackLoseNoPacket) {
   ExpectNoLoss();
 }
 
+TEST_P(RoutedFailoverTest, RestartThatTheRoutersNoticeLateFailsNoConnect) {
+  const Node owner = sim_.GetOwner(kSlice);
+  sim_.cluster().PauseNode(owner);
+  SendTraffic(3ms, /*opens_flows=*/true);
+  const auto is_of_link = [](const Message& message) {
+    return message.datagram.front() != tunnel::kVersion;
+  };
+  sim_.network().ImpairMessages({.from = {owner}, .to = {kAllRouters}, .filter = is_of_link},
+                                {.delay = 20ms});
+  FailShard(owner);
+  RestoreShard(owner);
+  ExpectNoLoss();
+}
+
 TEST_P(RoutedFailoverTest, EstablishedFlowsOutliveTheOwnerForTheLeaseWhileEtcdIsDown) {
   const Node owner = sim_.GetOwner(kSlice);
   sim_.CutLinks({kAllShards}, {kStore});
   SendTraffic(1s, /*opens_flows=*/false, 5ms);
   FailShard(owner);
-  // The owner and the buddy each give up a twentieth for clock drift. The grant is renewed every 50
-  // ms.
-  SendTraffic(sim_.cluster().options().shard.replication.lease * 9 / 10 - 50ms,
-              /*opens_flows=*/false, 5ms);
+  // The owner and the buddy each give up a twentieth for clock drift. The owner's confirmation, the
+  // buddy's request and the last grant can each be one keepalive interval old.
+  const replication::Settings& settings = sim_.cluster().options().shard.replication;
+  SendTraffic(settings.lease * 9 / 10 - 3 * settings.keepalive_interval, /*opens_flows=*/false,
+              5ms);
   EXPECT_EQ(sim_.GetOwner(kSlice), owner);
   ExpectNoLoss();
   sim_.RunFor(1s);

@@ -125,6 +125,9 @@ Time RoutedPath::Poll(Time now, InputState input_state, Time oldest_held_arrival
   input_.ReleaseFrames();
   // The driver flushes the uplink after this call, so only the previous iteration has finished.
   fastpath::ReportWorkerProgress(tables_, worker_index_, finished_time_, now + kHeartbeatTimeout);
+  // Until a router has noticed a restart, it would take this progress for the previous process's.
+  start_time_ = std::min(start_time_, now);
+  if (now < start_time_ + config_.link.max_packet_age) return now + kHeartbeatTimeout / 4;
   finished_time_ =
       std::min(oldest_held_arrival, input_state == InputState::kDrained ? now : last_arrival_time_);
   return now + kHeartbeatTimeout / 4;

@@ -76,6 +76,7 @@ class RoutedPath {
   RoutedInput input_;
   uint64_t lost_event_count_ = 0;
   Time next_vm_sweep_time_ = Time::min();
+  Time start_time_ = kNever;
   Time last_arrival_time_ = Time::min();
   Time finished_time_ = Time::min();  // As of the last Poll().
 };
