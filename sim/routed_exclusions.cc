@@ -7,9 +7,9 @@
 
 namespace shardnat::sim {
 
-RoutedExclusions::RoutedExclusions(World& world, Network& network, Cluster& cluster,
-                                   Traffic& traffic)
-    : world_(world), cluster_(cluster), traffic_(traffic) {
+RoutedExclusions::RoutedExclusions(World& world, Network& network, const StoreService& store,
+                                   Cluster& cluster, Traffic& traffic)
+    : world_(world), store_(store), cluster_(cluster), traffic_(traffic) {
   if (!cluster.options().is_routed) return;
   network.SetArrivalObserver(std::bind_front(&RoutedExclusions::ObserveArrival, this));
 }
@@ -45,8 +45,11 @@ void RoutedExclusions::ObserveArrival(Node node, MutableBytes datagram, Duration
 void RoutedExclusions::ExcuseUnroutedAnswer(const packet::PacketView& answer, Node router,
                                             SliceId slice) {
   if (!cluster_.IsRunning(router)) return;
+  const store::SliceRecord* record = store_.state()->slices.Find(slice);
   const auto has_next_hop = [&](const fabric::RouteStatus& route) {
-    return route.slice == slice && route.next_hop;
+    return route.slice == slice && record != nullptr &&
+           (route.next_hop == record->owner.shard ||
+            (record->buddy && route.next_hop == record->buddy->shard));
   };
   if (std::ranges::any_of(cluster_.GetCore<fabric::Router>(router).GetStatus().routes,
                           has_next_hop))

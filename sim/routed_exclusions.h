@@ -12,7 +12,8 @@ namespace shardnat::sim {
 class RoutedExclusions {
  public:
   // The references must outlive the object.
-  RoutedExclusions(World& world, Network& network, Cluster& cluster, Traffic& traffic);
+  RoutedExclusions(World& world, Network& network, const StoreService& store, Cluster& cluster,
+                   Traffic& traffic);
 
   // Has one element for each refusal that the shards may count without a lost packet.
   const std::vector<packet::FlowKey>& excess_refusals() const { return excess_refusals_; }
@@ -31,6 +32,7 @@ class RoutedExclusions {
   void ExcuseRevivalOnBuddy(const SentPacket& sent, Node shard, SliceId slice);
 
   World& world_;
+  const StoreService& store_;
   Cluster& cluster_;
   Traffic& traffic_;
   absl::flat_hash_set<std::string> arrived_datagrams_;  // Each starts with the name of its node.
