@@ -51,6 +51,10 @@ Of the first 200 seeds 38 failed, 34 of them on a packet's age.
 
 ## Not excused and not fixed
 
+With those exclusions, 1 of seeds 1 to 1,200 fails. In seed 949 the network holds a shard's outbound datagrams while probes pass. The VM's
+packets and its host's answers do not arrive for an idle timeout, so the owner ends a session whose replies still reach the VM.
+Seed 538 once left a dead connection's session established. It passed after unrelated changes, and I have not found the cause.
+
 A shard does not learn of a router's replay, so a first packet that times out may count as refused although its copy is admitted.
 
 CI runs the scenario suites that pass whole on this path. About 65 cases of the other suites fail. Many assert a mechanism of the linked
