@@ -64,3 +64,5 @@ used 7.8 CPUs, the NAPI threads 8.5 and the workers 6.2. So there is no figure f
   the keys nor the bound on CPUs was the cause. It loads since the binary search multiplies by a bit, where it used a sign mask.
   The shard's program needs 607,000 instructions there.
 - On a machine whose CPUs are shared, `crashes.toml` and `partitions.toml` overflowed the servers' device with the default thread count.
+  With `--threads 6`, seed 1 of `crashes.toml` was still invalid there, because of late probes. It broke no flow, but lost 3,453 packets before
+  the hosts' restart and failed the bound on the refusal counters. At 30% of its load it lost none before that restart.
