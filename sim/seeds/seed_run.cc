@@ -249,6 +249,12 @@ class SeedRun {
   }
 
   void InjectLastingFaults() {
+    // These checks require that no other fault is active, and repeated pauses outlast
+    // HealCluster().
+    if (last_undo_time_ > simulation_.now()) {
+      simulation_.RunFor(last_undo_time_ - simulation_.now());
+      HealCluster();
+    }
     const uint64_t choice = random_.DrawBelow(4);
     if (choice == 0) CheckFailureAfterStoreCut(simulation_, operator_);
     if (choice == 1) CheckOwnersSettleUnderCutLinks(simulation_);
