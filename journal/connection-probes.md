@@ -46,7 +46,7 @@ because a stateful firewall in the VM may reject others.
   two segments for each such connection, and saves a record type.
 
 An acknowledged probe at first restarted the idle timer, so repeated changes of owner kept an abandoned connection for ever. Now a bare ACK within 1 s of a probe
-neither refreshes nor renews the session.
+neither refreshes nor renews the session, unless it is the first ACK that the tracker sees from the VM: that one completes a handshake.
 
 ## Simultaneous close
 

@@ -29,7 +29,7 @@ void ProbeSchedule::RemoveSession(SessionId id) {
 
 bool ProbeSchedule::IsAnswer(Tick tick, const Session& session,
                              const packet::PacketView& segment) const {
-  return segment.tcp_flags == packet::tcp::kAck && session.tcp_tracker.IsProbed() &&
+  return segment.tcp_flags == packet::tcp::kAck && session.tcp_tracker.ExpectsAckOfProbe() &&
          segment.GetTcpSequenceEnd() == segment.GetTcpSequence() && HasRecentProbe(tick, session);
 }
 

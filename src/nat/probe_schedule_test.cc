@@ -63,6 +63,25 @@ TEST_F(ProbeScheduleTest, BacksOffWhileUnansweredAndProbesOnceMoreAfterTimeWait)
   EXPECT_THAT(seconds, ElementsAre(5, 10, 20, 40, 70, 100, 230));
 }
 
+TEST(ProbeAnswerTest, AckThatCompletesTheHandshakeIsNoAnswer) {
+  namespace tcp = packet::tcp;
+  TcpTracker tracker;
+  FlowState state = 0;
+  const auto track_segment = [&](Direction direction, const packet::PacketBuffer& segment) {
+    state = tracker.TrackSegment(state, packet::ParsePacket(segment), direction);
+  };
+  track_segment(Direction::kOutbound, packet::BuildPacket({.tcp_flags = tcp::kSyn, .sequence = 0}));
+  track_segment(
+      Direction::kInbound,
+      packet::BuildPacket({.tcp_flags = tcp::kSyn | tcp::kAck, .sequence = 100, .ack = 1}));
+  tracker.StartProbe();
+  EXPECT_FALSE(tracker.ExpectsAckOfProbe());
+
+  track_segment(Direction::kOutbound, packet::BuildPacket({.sequence = 1, .ack = 101}));
+  tracker.StartProbe();
+  EXPECT_TRUE(tracker.ExpectsAckOfProbe());
+}
+
 TEST_F(ProbeScheduleTest, SpreadsTheProbesOfAShardsSessionsEvenly) {
   constexpr uint32_t kSessionCount = 190'000;
   constexpr size_t kMaxProbesPerMillisecond = 50;

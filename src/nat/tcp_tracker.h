@@ -72,7 +72,10 @@ class TcpTracker {
     uint32_t ack;
   };
   Probe StartProbe();
-  bool IsProbed() const { return HasFlag(kProbed); }
+  // Whether the VM's next bare ACK would answer a probe. Its first ACK completes the handshake.
+  bool ExpectsAckOfProbe() const {
+    return HasFlag(kProbed) && HasFlag(kAcked, static_cast<size_t>(Direction::kInbound));
+  }
   // Whether a probe's RST may still arrive, even if another segment has crossed the probe.
   bool IsAnswerPending() const { return HasFlag(kProbed) || HasFlag(kCrossedProbe); }
   void SetCrossedProbe(bool is_crossed) {
