@@ -114,11 +114,11 @@ def test_routers_keep_sending_when_all_uplinks_seem_down(cluster, border, traffi
 
 def test_stopping_router_withdraws_its_routes_and_loses_nothing(cluster, border, traffic):
     for router in BOTH_ROUTERS:
-        cluster.stop_node(router)
-        cluster.start_node(router)
         # As docs/operations.md says. The border router has replaced the upstream peer.
         wait_until(lambda: [problem["kind"] for problem in cluster.get_status()["problems"]]
-                   == ["upstream_down"], f"status lists no problem after {router} has restarted")
+                   == ["upstream_down"], f"status lists no problem before {router} restarts")
+        cluster.stop_node(router)
+        cluster.start_node(router)
     traffic.audit_flows(allow_loss=False)
 
 
