@@ -30,9 +30,9 @@ The session's timer fires four times in each idle timeout T. A query is due if t
 outbound packet that the worker has seen. The fast path records no direction, so its busy sessions are queried too: 190,000 UDP sessions would need about
 2,500 queries a second (computed). They are paced like keepalives.
 
-Unanswered queries repeat every T/16, and the 18th ends the session. A deadline from the last answer would be shorter, but it could end a session less than T after
-a reply that was delivered. Queries are counted, not timed, so an owner without a lease or a buddy concludes nothing. Checkpoints carry the count,
-or frequent changes of owner would keep the session. A successor sends at least two queries of its own, since its predecessor may not have logged an answer.
-A snapshot does not carry the count, so a new buddy learns it from the next query's checkpoint.
+Unanswered queries repeat every T/16. From the 16th on, replies are dropped, so they refresh nothing and the session expires like any idle one.
+The first version ended the session at once. Two of 10,000 seeds then freed the port of a live flow: the host's packets were lost one way while replies
+still reached the VM. Queries are counted, not timed, so an owner without a lease or a buddy concludes nothing. Checkpoints carry the count,
+or frequent changes of owner would keep the session. A snapshot does not carry it, so a new buddy learns it from the next query's checkpoint.
 
-With T = 16 s, `DeadSessionTest` finds the sessions present 16 s after the host's death, and gone after 26 s.
+With T = 16 s, `DeadSessionTest` finds the sessions present 32 s after the host's death, and gone after 42 s.

@@ -139,7 +139,8 @@ TEST(DeadSessionTest, UndeliverableRepliesKeepNoSession) {
     sim.ConnectFlowOfEachProtocol();
     sim.AbandonFlows();
     is_host_dead ? sim.cluster().CrashNode(Node::Host(0)) : sim.cluster().DetachVm(sim.GetVm());
-    sim.SendReplies(kTimeout);
+    // Replies are sent on for a timeout and may arrive, so the port must stay bound for another.
+    sim.SendReplies(2 * kTimeout);
     EXPECT_EQ(sim.CountSessions(), 3);
     sim.SendReplies(kTimeout * 5 / 8);
     EXPECT_EQ(sim.CountSessions(), 0);
@@ -155,7 +156,7 @@ TEST(DeadSessionTest, UndeliverableRepliesKeepNoSessionThroughRepeatedTakeovers)
     sim.SendReplies(8s);
     sim.CrashAndRestartOwner();
   }
-  sim.SendReplies(12s);  // After a takeover no session ends for one lease.
+  sim.SendReplies(kTimeout + 12s);  // A takeover extends each deadline by a lease.
   EXPECT_EQ(sim.CountSessions(), 0);
 }
 

@@ -6,8 +6,7 @@ namespace shardnat::nat {
 namespace {
 
 constexpr int kRetriesPerTimeout = 16;
-// The last two queries follow the first by at least the idle timeout.
-constexpr uint8_t kMaxQueryCount = kRetriesPerTimeout + 2;
+constexpr uint8_t kMaxQueryCount = kRetriesPerTimeout;
 
 }  // namespace
 
@@ -21,8 +20,7 @@ ReachabilityChecks::ReachabilityChecks(const SessionStore& store, const SessionL
 void ReachabilityChecks::ApplyQueryCount(Tick tick, const Session& session, uint8_t query_count) {
   State& state = GetState(session);
   if (query_count > state.query_count) state.tick = tick;
-  // The owner may fail before it has logged an answer, so its successor repeats the last two.
-  state.query_count = std::min<uint8_t>(query_count, kRetriesPerTimeout);
+  state.query_count = std::min(query_count, kMaxQueryCount);
 }
 
 Tick ReachabilityChecks::QueueIfDue(Tick tick, const Session& session) {
@@ -44,8 +42,8 @@ Time ReachabilityChecks::SendQueries(Time now, Tick tick,
   });
 }
 
-bool ReachabilityChecks::IsUnreachable(Tick tick, const Session& session) const {
-  return GetQueryCount(session) == kMaxQueryCount && IsDue(tick, session);
+bool ReachabilityChecks::IsUnreachable(const Session& session) const {
+  return GetQueryCount(session) == kMaxQueryCount;
 }
 
 Tick ReachabilityChecks::GetRetryInterval(const Session& session) const {

@@ -33,8 +33,8 @@ class ReachabilityChecks {
   Tick QueueIfDue(Tick tick, const Session& session);
   // Passes a few of the queued sessions to `send_query`. Returns the time of the next call.
   Time SendQueries(Time now, Tick tick, absl::FunctionRef<void(const Session&)> send_query);
-  // Whether queries have had no answer for longer than the idle timeout of `session`.
-  bool IsUnreachable(Tick tick, const Session& session) const;
+  // Whether queries have had no answer for about the idle timeout of `session`.
+  bool IsUnreachable(const Session& session) const;
 
  private:
   struct State {

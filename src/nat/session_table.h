@@ -182,6 +182,10 @@ class SessionTable : public SessionStore {
   bool IsProbeAnswer(Time now, const Session& session, const packet::PacketView& packet) const {
     return probes_.IsAnswer(clock_.ToTick(now), session, packet);
   }
+  // If so, replies must be dropped, so that the session expires only after its endpoints' timeout.
+  bool IsVmUnreachable(const Session& session) const {
+    return reachability_.IsUnreachable(session);
+  }
   // Returns true if the outbound `packet` is the RST of such a probe. Neither track nor translate
   // it then: it may come from a firewall in the VM, and would close a live connection's server.
   bool TryConsumeProbeReset(Time now, Session& session, const packet::PacketView& packet);

@@ -209,9 +209,8 @@ void SessionTable::ExpireIfIdle(Time now, Tick tick, Session& session) {
   PullMirroredActivity(now, session);
   if (lifetimes_.IsOutdated(session)) AdoptOutdatedSession(now, session);
   const bool is_vm_gone =
-      reachability_.IsUnreachable(tick, session) ||
-      (detaches_ != nullptr &&
-       detaches_->HasEnded(now, session, clock_.ToTime(tick) - GetAge(now, session)));
+      detaches_ != nullptr &&
+      detaches_->HasEnded(now, session, clock_.ToTime(tick) - GetAge(now, session));
   const Tick expiry_tick = is_vm_gone ? tick
                                       : std::max(lifetimes_.GetExpiryTick(session),
                                                  lifetimes_.GetOutageExpiryTick(session));

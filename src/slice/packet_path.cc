@@ -303,7 +303,7 @@ void PacketPath::ProcessInbound(Time now, TransitPacket& packet) {
   }
   if (session->status == nat::SessionStatus::kUnconfirmed) {
     QueueForSession(now, packet, *session);
-  } else if (session->status != nat::SessionStatus::kLive) {
+  } else if (session->status != nat::SessionStatus::kLive || sessions_.IsVmUnreachable(*session)) {
     context_.drops.Add(Drop::kInboundWithoutSession);
   } else if (nat::IsTtlExpired(packet.view)) {
     emitter_.AnswerExpiredTtl(now, packet);

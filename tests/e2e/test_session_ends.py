@@ -144,7 +144,7 @@ def test_replies_keep_only_the_session_of_a_reachable_vm(start_cluster):
         public_endpoints.append(server.recvfrom(100)[1])
 
     cluster.crash_node("host-1")
-    for index in range(40):
+    for index in range(50):
         for public_endpoint in public_endpoints:
             server.sendto(bytes([index]), public_endpoint)
         assert clients[0].recv(100) == bytes([index])
