@@ -21,6 +21,7 @@ PacketPath::PacketPath(const Settings& settings, const TableSet& tables, const R
       copies_(settings.hold_queue_bytes, settings.link.max_packet_age) {}
 
 void PacketPath::ForwardDatagram(Time now, Time arrival_time, Endpoint source, Bytes datagram) {
+  if (datagram.empty()) return Count(Outcome::kMalformedDatagram);  // Its address may be null.
   Verdict verdict;
   RouteFinder(*tables_.router, verdict)
       .RouteDatagram(source, datagram.data(), datagram.size(), datagram.data() + datagram.size());
