@@ -123,3 +123,6 @@ shed. A VM also repeats the SYN of an admitted connection, if its server is sile
 | The same with a Bloom filter | Not built. Its false positives would hide refusals in just the floods that cause shedding |
 
 A restarted host has forgotten its SYNs, so a few repeats can still count. A connection whose first SYN was lost elsewhere does not count.
+
+The rolling restart was then run on 8-vCPU VMs at 28% to 42% of its load, with all four routers confined to one CPU for 25 s. All runs were invalid, and lost millions of packets.
+No run counted more refusals than lost packets. Two of three counted too few, as did one run of 0.3.0, because full sockets dropped first packets.

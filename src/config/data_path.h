@@ -6,8 +6,7 @@ namespace shardnat::config {
 
 // Selects one of the two data paths while both exist. It must be equal on all nodes.
 struct DataPathSettings {
-  // `data_path = "routed"`. It is off because that path lacks the output path's check and the
-  // simulator's coverage. See journal/routed-data-path.md.
+  // `data_path = "routed"`. It is off because journal/routed-data-path.md lists open defects.
   bool is_routed = false;
   // `fast_path.xdp`. Without it the routed path's workers handle every packet.
   bool uses_xdp = true;
