@@ -104,7 +104,7 @@ Time RouteTable::Update(Time now) {
       routed_slices.push_back(id);
       if (best->has_link && next_hops_.IsUp(best->route.next_hop)) reachable_slices.push_back(id);
     } else {
-      tables_.SetRoute(id, slice.prefix ? Route::WithoutNextHop() : Route());
+      tables_.SetRoute(id, Route());
     }
     UpdateNewestVersion(now, slice);
     UpdateLossReports(now, slice);

@@ -24,10 +24,6 @@ inline constexpr uint32_t kMaxCpuCount = 512;
 inline constexpr uint32_t kMaxKeyCount = 4;
 
 struct alignas(uint64_t) Route {
-  // The slice is known, but its datagrams must wait for a next hop.
-  static constexpr Route WithoutNextHop() { return {.next_hop = kMaxNextHopCount}; }
-
-  bool IsKnown() const { return std::bit_cast<uint64_t>(*this) != 0; }
   bool HasNextHop() const { return port != 0; }
 
   Ipv4Address address;  // With `port`, the shard worker that serves the slice.

@@ -72,7 +72,7 @@ void FillTables(const TableSet& tables) {
   for (uint16_t slice = 0; slice < kSliceCount; ++slice) {
     const NextHopIndex shard = slice % kShardCount;
     tables.SetRoute(SliceId{slice}, slice % 7 == 6
-                                        ? Route::WithoutNextHop()
+                                        ? Route()
                                         : Route{{kFirstShardAddress.value + shard}, 7000, shard});
     prefixes.push_back({GetPrefix(slice), SliceId{slice}});
   }
