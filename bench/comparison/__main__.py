@@ -39,7 +39,6 @@ def parse_arguments() -> argparse.Namespace:
                         help="alternating runs of each side (default: 3)")
     parser.add_argument("--shards", type=int, choices=range(2, 17), default=2, metavar="2..16",
                         help="the number of shards (default: 2)")
-    parser.add_argument("--no-xdp", action="store_true", help="use sockets and TUN in the router")
     parser.add_argument("--no-flow-log", action="store_true", help="write no flow log")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE",
                         help="a setting for every shardnat node")
@@ -89,8 +88,8 @@ def run_cases(cases: list[Case], names: list[str] | None, run_count: int) -> lis
 
 
 def run_suite(arguments: argparse.Namespace) -> list[Row]:
-    options = ClusterOptions(shard_count=arguments.shards, uses_xdp=not arguments.no_xdp,
-                             has_flow_log=not arguments.no_flow_log, settings=arguments.set)
+    options = ClusterOptions(shard_count=arguments.shards, has_flow_log=not arguments.no_flow_log,
+                             settings=arguments.set)
     case_lists = {"peer": list_peer_cases, "scaling": list_scaling_cases,
                   "overhead": list_overhead_cases}
     if arguments.suite in case_lists:

@@ -13,9 +13,9 @@ from .cpu_meter import CpuMeter
 from .generator import Load
 from .overhead import measure_overhead
 from .rate_search import Rig, find_max_rate, find_saturation_rate, measure_rate
-from .routed_gateway import start_routed_tier_rig
-from .shardnat_gateway import Cluster, ClusterOptions, start_shard_rig, start_tier_rig
+from .shardnat_gateway import ClusterOptions, sum_epochs
 from .testbed import Testbed, open_testbed
+from .tier_rig import start_tier_rig
 
 FLOW_COUNT = 200_000
 # The kernel's limit of 262,144 tracked connections must leave room for the closed ones.
@@ -27,7 +27,6 @@ STARTUP_SECONDS = 6
 PACKETS_PER_FLOW = 78
 PACKETS_PER_SHORT_FLOW = 0.54 * 6 + 0.46 * 2
 
-SMALL_PACKETS = Load(data_rate=1, packet_size=64)
 LARGE_PACKETS = Load(data_rate=1, packet_size=1400)
 CONNECTIONS = Load(short_flow_rate=1)
 MIXED_TRAFFIC = Load(data_rate=1 - PACKETS_PER_SHORT_FLOW / PACKETS_PER_FLOW,
@@ -68,31 +67,21 @@ def _saturate(start_rig: RigFactory, unit: Load, first_rate: float) -> Figures:
         return {"saturated_per_second": find_saturation_rate(start_rig(testbed), unit, first_rate)}
 
 
-def _start_shards(testbed: Testbed, options: ClusterOptions, flow_count: int = FLOW_COUNT) -> Rig:
-    cluster = Cluster(testbed, options, has_switches=True)
-    return start_shard_rig(testbed, cluster, flow_count, lane_count=4)
-
-
-def _start_shards_for_churn(testbed: Testbed, options: ClusterOptions) -> Rig:
+def _start_tier_for_churn(testbed: Testbed, options: ClusterOptions) -> Rig:
     """Closed sessions expire during the search, as the peer's do. Quarantine needs more ports."""
     churn_options = dataclasses.replace(
         options, prefix_length=25, settings=["timeouts.tcp_closed=1s", *options.settings])
-    rig = _start_shards(testbed, churn_options, FLOW_COUNT_DURING_CHURN)
+    rig = start_tier_rig(testbed, churn_options, FLOW_COUNT_DURING_CHURN)
     time.sleep(STARTUP_SECONDS)
     return rig
 
 
 def _list_setups(options: ClusterOptions) -> dict[str, Setup]:
     """Returns shardnat's side of each case of the peer suite."""
-    start_shards = partial(_start_shards, options=options)
-    start_tier = (partial(start_routed_tier_rig, options=options, flow_count=FLOW_COUNT)
-                  if options.is_routed
-                  else partial(start_tier_rig, options=options, flow_count=FLOW_COUNT))
-    start_churn = partial(_start_shards_for_churn, options=options)
-    return {"shard_small": (start_shards, SMALL_PACKETS, 4_000_000),
-            "shard_large": (start_shards, LARGE_PACKETS, 800_000),
-            "shard_new_flows": (start_churn, CONNECTIONS, 100_000),
-            "tier_mixed": (start_tier, MIXED_TRAFFIC, 200_000)}
+    return {"tier_mixed": (partial(start_tier_rig, options=options, flow_count=FLOW_COUNT),
+                           MIXED_TRAFFIC, 200_000),
+            "tier_new_flows": (partial(_start_tier_for_churn, options=options),
+                               CONNECTIONS, 20_000)}
 
 
 def list_peer_cases(options: ClusterOptions) -> list[Case]:
@@ -104,10 +93,8 @@ def list_peer_cases(options: ClusterOptions) -> list[Case]:
 
     start_peer = partial(linux_gateway.start_rig, flow_count=FLOW_COUNT)
     start_peer_churn = partial(start_peer, flow_count=FLOW_COUNT_DURING_CHURN, is_replicated=True)
-    return [make_case("shard_small", "per_core", start_peer, 140_000),
-            make_case("shard_large", "per_core", start_peer, 130_000),
-            make_case("shard_new_flows", "per_core", start_peer_churn, 15_000),
-            make_case("tier_mixed", "per_cpu_second", start_peer, 130_000)]
+    return [make_case("tier_mixed", "per_cpu_second", start_peer, 130_000),
+            make_case("tier_new_flows", "per_cpu_second", start_peer_churn, 15_000)]
 
 
 def list_overhead_cases(options: ClusterOptions) -> list[Case]:
@@ -118,44 +105,33 @@ def list_overhead_cases(options: ClusterOptions) -> list[Case]:
 
 
 def list_scaling_cases(options: ClusterOptions) -> list[Case]:
-    def measure_shards(worker_count: int) -> Figures:
-        start_rig = partial(_start_shards_for_churn,
-                            options=dataclasses.replace(options, shard_worker_count=worker_count))
-        return _saturate(start_rig, CONNECTIONS, 100_000 * worker_count)
+    def measure_queues(queue_count: int) -> Figures:
+        start_rig = partial(start_tier_rig, flow_count=FLOW_COUNT,
+                            options=dataclasses.replace(options, shard_worker_count=queue_count))
+        return _saturate(start_rig, MIXED_TRAFFIC, 200_000 * queue_count)
 
-    def measure_router(worker_count: int) -> Figures:
-        # As in a large cluster, each of the generator's hosts links to one worker.
-        router_options = dataclasses.replace(options, shard_count=4, settings=[
-            "underlay.max_full_mesh_workers=0", *options.settings])
-        start_rig = partial(start_tier_rig, options=router_options,
-                            flow_count=FLOW_COUNT, router_worker_count=worker_count,
-                            measures_shards=False)
-        return _saturate(start_rig, MIXED_TRAFFIC, 200_000 * worker_count)
-
-    return [Case(name, "saturated_per_second",
-                 {"four_workers": partial(measure, 4), "one_worker": partial(measure, 1)})
-            for name, measure in (("shard", measure_shards), ("router", measure_router))]
+    return [Case("tier", "saturated_per_second", {"four_queues": partial(measure_queues, 4),
+                                                  "one_queue": partial(measure_queues, 1)})]
 
 
 def measure_overload(options: ClusterOptions) -> Figures:
     """Offers the shards twice the highest rate that they carry."""
     with open_testbed() as testbed:
-        cluster = Cluster(testbed, options, has_switches=True)
-        rig = start_shard_rig(testbed, cluster, FLOW_COUNT, lane_count=8)
+        rig = start_tier_rig(testbed, options, FLOW_COUNT)
         best_rate = find_saturation_rate(rig, MIXED_TRAFFIC, 500_000)
-        first_epoch_sum = cluster.sum_epochs()
+        first_epoch_sum = sum_epochs(testbed)
         overload = measure_rate(rig, MIXED_TRAFFIC, 2 * best_rate, seconds=5)
         trial = overload.trial
         return {"best_per_second": best_rate, "fraction_of_best": overload.rate / best_rate,
                 "delivered_data_fraction": trial.received_data_count / trial.sent_data_count,
                 "completed_flow_fraction": trial.completed_flow_count / trial.started_flow_count,
-                "takeover_count": cluster.sum_epochs() - first_epoch_sum}
+                "takeover_count": sum_epochs(testbed) - first_epoch_sum}
 
 
 def measure_connection_overload(options: ClusterOptions) -> Figures:
     """Offers multiples of the highest connection rate, beside a light load on established flows."""
     with open_testbed() as testbed:
-        rig = _start_shards_for_churn(testbed, options)
+        rig = _start_tier_for_churn(testbed, options)
         best_rate = find_saturation_rate(rig, CONNECTIONS, 200_000)
         figures = {"best_per_second": best_rate}
         for factor in (2, 3):
@@ -174,7 +150,7 @@ def measure_connection_overload(options: ClusterOptions) -> Figures:
 def measure_memory(options: ClusterOptions) -> Figures:
     """Reads the peak resident size of a shard with its own sessions and its buddy's."""
     with open_testbed() as testbed:
-        rig = _start_shards(testbed, options, SESSIONS_PER_SHARD * options.shard_count)
+        rig = start_tier_rig(testbed, options, SESSIONS_PER_SHARD * options.shard_count)
         measure_rate(rig, LARGE_PACKETS, 200_000)
         status = Path(f"/proc/{testbed.processes['shard-0'].pid}/status").read_text()
         return {"peak_resident_mib": int(re.findall(r"VmHWM:\s+(\d+)", status)[0]) / 1024}

@@ -9,18 +9,13 @@ from ipaddress import IPv4Address
 from typing import Any
 
 from . import addresses
-from .cpus import UNMEASURED_POLL_INTERVAL_US, CpuAllocator, steer_receive
-from .generator import Generator, connect_edge, connect_wires
-from .rate_search import Rig
-from .testbed import BINARY_DIRECTORY, Namespace, Testbed, connect_namespaces, wait_until
+from .testbed import (BINARY_DIRECTORY, Namespace, Testbed, connect_namespaces, run_command,
+                      wait_until)
 
 SHARDNAT = BINARY_DIRECTORY / "shardnat"
 PORT = 7000
 ROUTER_ADDRESS = addresses.GATEWAY_ADDRESSES["inside"]
 UPLINK_SETTINGS = ["uplink.device=uplink"]
-XDP_SETTINGS = ["xdp.underlay.interface=inside", "xdp.uplink.interface=outside",
-                f"xdp.underlay.gateway={addresses.NEIGHBOR_ADDRESSES['inside']}",
-                f"xdp.uplink.gateway={addresses.NEIGHBOR_ADDRESSES['outside']}"]
 
 
 @dataclass(frozen=True)
@@ -28,17 +23,18 @@ class ClusterOptions:
     shard_count: int = 2
     shard_worker_count: int = 1
     prefix_length: int = 28
-    uses_xdp: bool = True
     has_flow_log: bool = True
     settings: list[str] = field(default_factory=list)  # KEY=VALUE for every node.
-
-    @property
-    def is_routed(self) -> bool:
-        return "data_path=routed" in self.settings
 
 
 def get_shard_address(index: int) -> str:
     return f"10.0.0.{index + 1}"
+
+
+def sum_epochs(testbed: Testbed) -> int:
+    status = run_command("nsenter", "--net", f"--target={testbed.processes['etcd'].pid}",
+                         SHARDNAT, "status", "--json", "--state-dir", testbed.directory)
+    return sum(entry["epoch"] for entry in json.loads(status)["slices"])
 
 
 class Cluster:
@@ -46,16 +42,13 @@ class Cluster:
 
     router_address = ROUTER_ADDRESS
 
-    def __init__(self, testbed: Testbed, options: ClusterOptions,
-                 has_switches: bool = False) -> None:
-        """With `has_switches`, a forwarding namespace lies between each shard and the router."""
+    def __init__(self, testbed: Testbed, options: ClusterOptions) -> None:
         self._testbed = testbed
         self.options = options
         self.router = testbed.add_namespace("router-0")
         self.shards = {f"shard-{index}": testbed.add_namespace(f"shard-{index}")
                        for index in range(options.shard_count)}
-        self.switches: list[Namespace] = []
-        self._connect_nodes(has_switches)
+        self._connect_nodes()
         self._etcd_url = f"http://{self.router_address}:2379"
 
         key_file = testbed.directory / "cluster.key"
@@ -67,28 +60,14 @@ class Cluster:
                 for name in ["router-0", *self.shards]))
         self.fabric_settings = [f"key_file={key_file}"]
 
-    def _connect_nodes(self, has_switches: bool) -> None:
+    def _connect_nodes(self) -> None:
         numbered_shards = list(enumerate(self.shards.values()))
         for index, shard in numbered_shards:
-            if has_switches:
-                self.switches.append(self._connect_through_switch(index, shard))
-            else:
-                connect_namespaces(self.router, ROUTER_ADDRESS, shard, get_shard_address(index),
-                                   f"shard-{index}", self.options.shard_worker_count)
+            connect_namespaces(self.router, ROUTER_ADDRESS, shard, get_shard_address(index),
+                               f"shard-{index}", self.options.shard_worker_count)
         for (index, shard), (other_index, other) in itertools.combinations(numbered_shards, 2):
             connect_namespaces(shard, get_shard_address(index), other,
                                get_shard_address(other_index), f"log-{index}-{other_index}")
-
-    def _connect_through_switch(self, index: int, shard: Namespace) -> Namespace:
-        switch = self._testbed.add_namespace(f"switch-{index}")
-        switch.set_sysctls({"net.ipv4.ip_forward": 1})
-        switch_address, shard_address = f"10.0.1.{index + 1}", get_shard_address(index)
-        connect_namespaces(self.router, ROUTER_ADDRESS, switch, switch_address, f"switch-{index}")
-        connect_namespaces(switch, switch_address, shard, shard_address, f"shard-{index}",
-                           self.options.shard_worker_count)
-        self.router.run_ip_commands([f"route add {shard_address} via {switch_address}"])
-        shard.run_ip_commands([f"route add {ROUTER_ADDRESS} via {switch_address}"])
-        return switch
 
     def start_nodes(self, router_cpus: list[int], shard_cpus: list[list[int]],
                     router_settings: Sequence[str] = ()) -> None:
@@ -132,46 +111,6 @@ class Cluster:
             f"key_file={key_file}",
             f"vms=[{{attachment = '{token}', device = 'eth0', network_namespace = '{vm.path}'}}]"])
 
-    def sum_epochs(self) -> int:
-        return sum(entry["epoch"] for entry in self.run_command("status")["slices"])
-
     def run_command(self, *arguments: object) -> Any:
         return json.loads(self.router.run(SHARDNAT, *arguments, "--json",
                                           "--state-dir", self._testbed.directory))
-
-
-def start_tier_rig(testbed: Testbed, options: ClusterOptions, flow_count: int,
-                   router_worker_count: int = 1, measures_shards: bool = True) -> Rig:
-    """Serves many hosts and plain IP. Measured shards share one CPU; others get one each."""
-    allocator = CpuAllocator()
-    router_cpus = allocator.take_cpus(router_worker_count)
-    shared_cpus = allocator.take_cpus(1) if measures_shards else []
-    cluster = Cluster(testbed, options)
-    edge = testbed.add_namespace("edge")
-    connect_wires(cluster.router, router_cpus, edge, allocator, options.uses_xdp)
-    cluster.start_nodes(router_cpus,
-                        [shared_cpus or allocator.take_cpus(1) for _ in cluster.shards],
-                        UPLINK_SETTINGS + (XDP_SETTINGS if options.uses_xdp else []))
-    generator = Generator(testbed, edge, allocator.take_cpus(2 * router_worker_count), flow_count,
-                          ["attachment=wire", *cluster.fabric_settings])
-    return Rig(generator, router_cpus + shared_cpus)
-
-
-def start_shard_rig(testbed: Testbed, cluster: Cluster, flow_count: int, lane_count: int) -> Rig:
-    """Measures the shards of a `cluster` with switches. The router has a CPU for each lane."""
-    allocator = CpuAllocator()
-    worker_count = cluster.options.shard_worker_count
-    shard_cpus = [allocator.take_cpus(worker_count) for _ in cluster.shards]
-    edge = testbed.add_namespace("edge")
-    connect_edge(cluster.router, edge, "inside")
-    for (device, shard), switch, cpus in zip(cluster.shards.items(), cluster.switches, shard_cpus,
-                                             strict=True):
-        steer_receive(shard, switch, device, cpus)
-        # As for the peer, the next hop polls, so the sender does not pay for waking its CPU.
-        steer_receive(switch, shard, device, allocator.take_cpus(1) * worker_count,
-                      UNMEASURED_POLL_INTERVAL_US)
-    # The shards get whole packets, as the peer does.
-    cluster.start_nodes(allocator.take_cpus(lane_count), shard_cpus, ["payload_store_bytes=0"])
-    generator = Generator(testbed, edge, allocator.take_cpus(2 * lane_count), flow_count,
-                          ["attachment=sockets", *cluster.fabric_settings])
-    return Rig(generator, sorted(set(itertools.chain(*shard_cpus))))

@@ -18,7 +18,7 @@ constexpr Duration kIdleSleep = 100us;
 
 }  // namespace
 
-// Polls without sleeping during a trial. Between trials it only keeps the links alive.
+// Polls without sleeping during a trial. Between trials it only runs the host agents' timers.
 class Generator::SourceThread {
  public:
   SourceThread(Side side, const Population& population, uint32_t lane, uint32_t long_flow_count,
@@ -79,12 +79,9 @@ absl::StatusOr<std::unique_ptr<Generator>> Generator::Start(const GeneratorSetti
                                settings.long_flow_count);
   }
   std::unique_ptr<Generator> generator(new Generator());
-  const bool uses_sockets = settings.attachment == Attachment::kSockets;
-  if (!uses_sockets) {
-    ASSIGN_OR_RETURN(generator->inside_, Wire::Open("inside", lane_count, kHostPrefix));
-    ASSIGN_OR_RETURN(generator->outside_, Wire::Open("outside", lane_count, kServerPrefix));
-  }
-  const Population population(lane_count, uses_sockets ? lane_count : settings.host_count);
+  ASSIGN_OR_RETURN(generator->inside_, Wire::Open("inside", lane_count, kHostPrefix));
+  ASSIGN_OR_RETURN(generator->outside_, Wire::Open("outside", lane_count, kServerPrefix));
+  const Population population(lane_count, settings.host_count);
   for (uint32_t lane = 0; lane < lane_count; ++lane) {
     for (const Side side : {Side::kInside, Side::kOutside}) {
       ASSIGN_OR_RETURN(auto connector, generator->OpenConnector(settings, population, side, lane));
@@ -100,15 +97,11 @@ absl::StatusOr<std::unique_ptr<Generator>> Generator::Start(const GeneratorSetti
 
 absl::StatusOr<std::unique_ptr<Connector>> Generator::OpenConnector(
     const GeneratorSettings& settings, const Population& population, Side side, uint32_t lane) {
-  if (settings.attachment == Attachment::kSockets) {
-    return side == Side::kInside ? OpenHostConnector(settings.fabric, lane)
-                                 : OpenUpstreamConnector(settings.fabric, lane);
-  }
   if (side == Side::kOutside) return MakePlainConnector(outside_->GetQueue(lane));
   if (settings.attachment == Attachment::kVxlan) {
     return MakeVxlanConnector(inside_->GetQueue(lane), settings.vxlan_endpoint);
   }
-  return MakeWireHostsConnector(settings.fabric, population, lane, inside_->GetQueue(lane));
+  return MakeHostsConnector(settings.fabric, population, lane, inside_->GetQueue(lane));
 }
 
 TrialResult Generator::RunTrial(Trial load, Duration duration) {

@@ -4,25 +4,23 @@
 #include <optional>
 #include <vector>
 
-#include "bench/generator/fabric_connectors.h"
+#include "bench/generator/hosts_connector.h"
 #include "bench/generator/traffic_source.h"
 
 namespace shardnat::bench {
 
 enum class Attachment : uint8_t {
-  kVxlan,    // A Linux gateway: VXLAN inside and plain IP outside.
-  kWire,     // shardnat: many hosts inside and plain IP outside.
-  kRouted,   // The same on the routed data path.
-  kSockets,  // shardnat: one host and one upstream peer per lane.
+  kVxlan,   // A Linux gateway: VXLAN inside and plain IP outside.
+  kTunnel,  // shardnat: its own tunnel inside and plain IP outside.
 };
 
 struct GeneratorSettings {
-  Attachment attachment = Attachment::kWire;
+  Attachment attachment = Attachment::kTunnel;
   std::vector<int> cpus;  // Two per lane: for the inside and the outside.
   uint32_t host_count = 0;
   uint32_t long_flow_count = 0;
   Endpoint vxlan_endpoint;  // Only for kVxlan.
-  Fabric fabric;            // Only for the others.
+  Fabric fabric;            // Only for kTunnel.
 };
 
 // Runs one thread for each side of each lane, on the interfaces "inside" and "outside".

@@ -13,10 +13,8 @@ namespace {
 
 absl::StatusOr<Attachment> ParseAttachment(std::string_view text) {
   if (text == "vxlan") return Attachment::kVxlan;
-  if (text == "wire") return Attachment::kWire;
-  if (text == "routed") return Attachment::kRouted;
-  if (text == "sockets") return Attachment::kSockets;
-  return MakeInvalidArgument("expected vxlan, wire, routed or sockets, but got '{}'", text);
+  if (text == "tunnel") return Attachment::kTunnel;
+  return MakeInvalidArgument("expected vxlan or tunnel, but got '{}'", text);
 }
 
 absl::StatusOr<GeneratorSettings> LoadSettings(const config::Source& source) {
@@ -29,8 +27,7 @@ absl::StatusOr<GeneratorSettings> LoadSettings(const config::Source& source) {
   if (settings.attachment == Attachment::kVxlan) {
     reader.Read(reader.Require("vxlan_endpoint"), settings.vxlan_endpoint, ParseEndpoint);
   } else {
-    settings.fabric = {config::ReadRouters(reader), config::ReadKeys(reader),
-                       settings.attachment == Attachment::kRouted};
+    settings.fabric = {config::ReadRouters(reader), config::ReadKeys(reader)};
   }
   RETURN_IF_ERROR(reader.Finish());
   return settings;

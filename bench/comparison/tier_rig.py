@@ -1,4 +1,4 @@
-"""The product on the routed data path: a router and its shards around one switch."""
+"""The product: a router and its shards around one switch."""
 
 from . import addresses
 from .cpus import (MEASURED_POLL_INTERVAL_US, UNMEASURED_POLL_INTERVAL_US, CpuAllocator,
@@ -11,12 +11,12 @@ from .testbed import BINARY_DIRECTORY, Testbed, connect_namespaces
 SWITCH_ADDRESS = "10.0.1.1"
 
 
-class RoutedCluster(Cluster):
+class SwitchedCluster(Cluster):
     """Each node has one interface, which leads to the switch and is named after the node."""
 
     router_address = "10.0.0.100"
 
-    def _connect_nodes(self, has_switches: bool) -> None:
+    def _connect_nodes(self) -> None:
         self.switch = self._testbed.add_namespace("switch")
         self.nodes = {"router-0": self.router, **self.shards}
         self.node_addresses = dict(zip(self.nodes, [
@@ -28,11 +28,11 @@ class RoutedCluster(Cluster):
             node.run("ethtool", "-K", name, "tx", "off")
 
 
-def start_routed_tier_rig(testbed: Testbed, options: ClusterOptions, flow_count: int) -> Rig:
+def start_tier_rig(testbed: Testbed, options: ClusterOptions, flow_count: int) -> Rig:
     """The router has one CPU and the shards share another, each with its receive processing."""
     allocator = CpuAllocator()
     router_cpus, shard_cpus = allocator.take_cpus(1), allocator.take_cpus(1)
-    cluster = RoutedCluster(testbed, options)
+    cluster = SwitchedCluster(testbed, options)
     edge = testbed.add_namespace("edge")
     connect_wires(cluster.switch, allocator.take_cpus(1), edge, allocator, gateway_uses_xdp=True)
     for name, node in cluster.nodes.items():
@@ -46,5 +46,5 @@ def start_routed_tier_rig(testbed: Testbed, options: ClusterOptions, flow_count:
         *(f"{name}={address}/32" for name, address in cluster.node_addresses.items()))
     cluster.start_nodes(router_cpus, [shard_cpus for _ in cluster.shards])
     generator = Generator(testbed, edge, allocator.take_cpus(2), flow_count,
-                          ["attachment=routed", *cluster.fabric_settings])
+                          ["attachment=tunnel", *cluster.fabric_settings])
     return Rig(generator, router_cpus + shard_cpus)

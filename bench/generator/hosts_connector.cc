@@ -1,0 +1,121 @@
+#include "bench/generator/hosts_connector.h"
+
+#include "base/check.h"
+#include "host/routed_agent.h"
+#include "os/clock.h"
+#include "xdp/udp_port.h"
+
+namespace shardnat::bench {
+namespace {
+
+constexpr uint16_t kHostPort = 7000;
+constexpr Duration kTimerScanInterval = 5ms;
+
+VmId GetVmId(uint32_t vm_index) { return static_cast<VmId>(vm_index + 1); }
+
+class HostsConnector final : public Connector, public EventSink, public host::VmPacketSink {
+ public:
+  HostsConnector(const Fabric& fabric, const Population& population, uint32_t lane, WireQueue queue)
+      : queue_(queue),
+        lane_count_(population.GetLaneCount()),
+        hosts_(population.GetHostCount() / lane_count_) {
+    for (size_t index = 0; index < hosts_.size(); ++index) {
+      const uint32_t host_index = index * lane_count_ + lane;
+      Host& host = hosts_[index];
+      host.output = queue.output;
+      host.endpoint = {GetHostAddress(host_index), kHostPort};
+      host.agent = MakeAgent(fabric, host_index, host);
+    }
+  }
+
+  void SendPacket(Time now, uint32_t vm_index, Bytes packet) override {
+    Host& host = hosts_[GetHostIndex(vm_index) / lane_count_];
+    host.agent->ReceiveFromVm(now, GetVmId(vm_index), {&packet, 1});
+    host.PollAgent(now);
+  }
+
+  void ExchangePackets() override {
+    queue_.output->FlushPackets();
+    const std::span<const MutableBytes> packets = queue_.input->ReadPackets();
+    const Time now = os::ReadClock();
+    for (const MutableBytes packet : packets) ReceiveDatagram(now, packet);
+    RunTimers(now);
+  }
+
+  // Whatever an agent could report also shows as loss.
+  void ReportEvent(Event /*event*/) override {}
+  void WritePacket(VmId vm, Bytes packet) override {
+    DeliverPacket(GetVmAddress(ToNumber(vm) - 1), packet);
+  }
+
+ private:
+  struct Host final : DatagramSender {
+    void Send(std::span<const DatagramTrain> trains) override {
+      for (const DatagramTrain& train : trains) xdp::AppendTrain(*output, endpoint, train);
+    }
+    void PollAgent(Time now) { poll_time = agent->Poll(now, InputState::kDrained); }
+
+    xdp::Port* output = nullptr;
+    Endpoint endpoint;
+    std::unique_ptr<host::RoutedAgent> agent;
+    Time poll_time;
+  };
+
+  std::unique_ptr<host::RoutedAgent> MakeAgent(const Fabric& fabric, uint32_t host_index,
+                                               Host& host) {
+    const host::HostConfig config = {
+        .id = static_cast<HostId>(host_index),
+        .routers = fabric.routers,
+        .host_keys = wire::DeriveNodeKeys(fabric.cluster_keys, wire::PeerKind::kHost, host_index)};
+    auto agent =
+        std::make_unique<host::RoutedAgent>(config, host::HostEnvironment{host.endpoint},
+                                            Random::CreateFromEntropy(), host, *this, *this);
+    for (uint32_t index = host_index * kVmsPerHost; GetHostIndex(index) == host_index; ++index) {
+      const wire::Attachment attachment = {
+          GetVmId(index), static_cast<TenantId>(1 + index / kVmsPerHost % kTenantCount),
+          GetVmAddress(index), config.id};
+      SHARDNAT_CHECK(
+          agent->AttachVm(tunnel::IssueToken(fabric.cluster_keys[0], attachment, host.endpoint))
+              .ok());
+    }
+    return agent;
+  }
+
+  void ReceiveDatagram(Time now, MutableBytes packet) {
+    const std::optional<xdp::UdpPacket> udp = xdp::ParseUdpPacket(packet);
+    if (!udp) return DeliverPacket({}, packet);
+    Host& host =
+        hosts_.at((udp->destination.address.value - GetHostAddress(0).value) / lane_count_);
+    const Datagram datagram = {.source = udp->source, .bytes = udp->payload};
+    host.agent->Receive(now, {&datagram, 1});
+    host.PollAgent(now);
+  }
+
+  // Visits the hosts in turn at a steady pace, so that their heartbeats do not form bursts.
+  void RunTimers(Time now) {
+    if (scan_time_ == Time()) {
+      for (size_t index = 0; index < hosts_.size(); ++index)
+        hosts_[index].poll_time = now + index * 1ms;
+    }
+    scan_time_ = std::max(scan_time_, now - kTimerScanInterval);
+    for (; scan_time_ < now; scan_time_ += kTimerScanInterval / hosts_.size()) {
+      scan_index_ = (scan_index_ + 1) % hosts_.size();
+      if (hosts_[scan_index_].poll_time <= now) hosts_[scan_index_].PollAgent(now);
+    }
+  }
+
+  WireQueue queue_;
+  uint32_t lane_count_;
+  std::vector<Host> hosts_;
+  size_t scan_index_ = 0;
+  Time scan_time_;
+};
+
+}  // namespace
+
+std::unique_ptr<Connector> MakeHostsConnector(const Fabric& fabric, const Population& population,
+                                              uint32_t lane, WireQueue queue) {
+  return std::make_unique<HostsConnector>(fabric, population, lane, queue);
+}
+
+}  // namespace shardnat::bench

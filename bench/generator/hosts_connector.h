@@ -1,0 +1,22 @@
+#pragma once
+
+#include <memory>
+
+#include "bench/generator/connector.h"
+#include "bench/generator/population.h"
+#include "bench/generator/wire.h"
+#include "wire/keys.h"
+
+namespace shardnat::bench {
+
+struct Fabric {
+  std::vector<wire::RouterAddress> routers;
+  wire::KeyRing cluster_keys;
+};
+
+// Runs the product's host agents for `lane`, each with its own address on the wire. Every packet
+// leaves in its own datagram, as it does from a host agent that keeps up with its VMs.
+std::unique_ptr<Connector> MakeHostsConnector(const Fabric& fabric, const Population& population,
+                                              uint32_t lane, WireQueue queue);
+
+}  // namespace shardnat::bench
