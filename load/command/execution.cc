@@ -170,10 +170,8 @@ absl::StatusOr<Execution> ExecuteWorkload(const Workload& workload, Deployment& 
   ASSIGN_OR_RETURN(const std::unique_ptr<TrafficDriver> traffic,
                    TrafficDriver::Create(workload, options.seed, deployment.GetFabric(),
                                          options.share, prefixes));
-  std::vector<tunnel::AttachmentToken> attachments;
-  if (deployment.GetFabric().is_routed) {
-    ASSIGN_OR_RETURN(attachments, traffic->ListAttachments());
-  }
+  ASSIGN_OR_RETURN(const std::vector<tunnel::AttachmentToken> attachments,
+                   traffic->ListAttachments());
   // The workload may end with etcd unavailable.
   const absl::Cleanup detach_vms = [&] {
     RecordDetaches(deployment.GetOperator(), attachments).IgnoreError();

@@ -52,17 +52,6 @@ bool HasRunningCluster(const path& state_directory) {
                      [](const auto& machine) { return os::IsAlive(machine.process); });
 }
 
-// Rejects what the harness cannot do on the routed data path.
-absl::Status ValidateForRoutedPath(const Workload& workload, const LoadOptions& options) {
-  if (options.has_host_processes) {
-    return MakeInvalidArgument("--host-processes is not supported on the routed data path");
-  }
-  if (workload.topology.route_propagation > 0s) {
-    return MakeInvalidArgument("topology.route_propagation_ms must be 0 on the routed data path");
-  }
-  return absl::OkStatus();
-}
-
 // Adapts `workload` to a running cluster that has more shards than its topology.
 absl::StatusOr<Execution> ExecuteLocally(Workload& workload, uint64_t seed,
                                          const LoadOptions& options, const path& state_directory) {
@@ -73,12 +62,8 @@ absl::StatusOr<Execution> ExecuteLocally(Workload& workload, uint64_t seed,
   cluster::ClusterOptions cluster_options{
       .etcd_member_count = options.etcd_member_count,
       .shard_worker_count = options.shard_worker_count.value_or(counts.per_shard),
-      .router_worker_count = options.router_worker_count.value_or(counts.per_router),
+      .router_worker_count = options.router_worker_count.value_or(1),
       .settings = options.node_settings};
-  if (cluster_options.IsRouted()) {
-    RETURN_IF_ERROR(ValidateForRoutedPath(workload, options));
-    cluster_options.router_worker_count = options.router_worker_count.value_or(1);
-  }
   const int thread_count = options.generator_thread_count.value_or(counts.generator);
   TrafficShare share{.thread_counts = {thread_count},
                      .cpus = cpus.ReserveGeneratorCpus(thread_count)};
@@ -90,7 +75,6 @@ absl::StatusOr<Execution> ExecuteLocally(Workload& workload, uint64_t seed,
     PrintProgress(fmt::format("seed {}: using the cluster in {}, with its own timeouts", seed,
                               state_directory.native()));
     ASSIGN_OR_RETURN(const cluster::Manifest manifest, cluster::LoadManifest(state_directory));
-    if (manifest.options.IsRouted()) RETURN_IF_ERROR(ValidateForRoutedPath(workload, options));
     SetShardCount(std::max(workload.topology.shard_count, manifest.options.shard_count), workload);
     ASSIGN_OR_RETURN(deployment, OpenLocalDeployment(workload, state_directory));
   } else {
@@ -197,9 +181,6 @@ absl::Status RunPart(const Workload& workload, const Variant& variant, const Loa
   ASSIGN_OR_RETURN(
       const std::unique_ptr<Deployment> deployment,
       StartPartDeployment(run_workload, layout, options.part_index, context.state_directory));
-  if (deployment->GetFabric().is_routed) {
-    return MakeInvalidArgument("--layout is not supported on the routed data path");
-  }
   if (options.has_host_processes)
     execution_options.share.host_state_directory = context.state_directory;
   execution_options.share.routers = layout.parts[options.part_index].routers;

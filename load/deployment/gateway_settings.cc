@@ -5,7 +5,7 @@
 
 namespace shardnat::load {
 
-std::vector<std::string> GetGatewaySettings(const Workload& workload, Role role) {
+std::vector<std::string> GetGatewaySettings(const Workload& workload) {
   const Timeouts& timeouts = workload.timeouts;
   std::vector<std::string> settings;
   const auto add_setting = [&](std::string_view key, Duration value) {
@@ -24,7 +24,6 @@ std::vector<std::string> GetGatewaySettings(const Workload& workload, Role role)
   if (max_packet_age < wire::LinkSettings().max_packet_age) {
     add_setting("failover.max_packet_age", max_packet_age);
   }
-  if (role == Role::kRouter) add_setting("route_delay", workload.topology.route_propagation);
   return settings;
 }
 
@@ -32,8 +31,7 @@ absl::StatusOr<FabricAccess> LoadFabricAccess(const config::Source& router_confi
   ASSIGN_OR_RETURN(const config::RouterConfig config, config::LoadRouterConfig(router_config));
   return FabricAccess{.routers = config.core.routers,
                       .cluster_keys = config.core.cluster_keys,
-                      .link = config.core.link,
-                      .is_routed = config.data_path.is_routed};
+                      .link = config.core.link};
 }
 
 }  // namespace shardnat::load

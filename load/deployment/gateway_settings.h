@@ -11,7 +11,7 @@
 namespace shardnat::load {
 
 // The settings ("KEY=VALUE") with which a shard or a router runs `workload`.
-std::vector<std::string> GetGatewaySettings(const Workload& workload, Role role);
+std::vector<std::string> GetGatewaySettings(const Workload& workload);
 
 // Reads the routers, keys and link settings from the configuration of any router.
 absl::StatusOr<FabricAccess> LoadFabricAccess(const config::Source& router_config);

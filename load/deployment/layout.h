@@ -21,7 +21,7 @@ struct LayoutNode {
 struct LayoutPart {
   Ipv4Address address;
   int thread_count = 0;
-  std::vector<RouterId> routers;  // Those that its hosts and upstream peers use. Empty for all.
+  std::vector<RouterId> routers;  // Those that its hosts use. Empty for all.
   std::vector<LayoutNode> nodes;
 };
 

@@ -50,10 +50,6 @@ class LocalDeployment final : public Deployment {
     ASSIGN_OR_RETURN(const cluster::Machine guest, cluster_.AddGuestMachine(kGuestName));
     fabric_.network_namespace = guest.network_namespace;
     ASSIGN_OR_RETURN(operator_, operations::OperatorClient::Open(manifest.state_directory));
-    if (!fabric_.is_routed) return absl::OkStatus();
-    if (!manifest.HasBorderRouter()) {
-      return MakeInvalidArgument("data_path=routed must be set for all nodes, without a scope");
-    }
     const cluster::Machine border = manifest.GetMachines(MachineKind::kBorder).front();
     fabric_.host_address = guest.address;
     fabric_.border_namespace = border.network_namespace;
@@ -87,7 +83,7 @@ class LocalDeployment final : public Deployment {
 
   std::optional<Ipv4Address> FindDeliveryAddress(Node shard) const override {
     const absl::StatusOr<cluster::Manifest> manifest = cluster_.GetManifest();
-    if (!fabric_.is_routed || !manifest.ok()) return std::nullopt;
+    if (!manifest.ok()) return std::nullopt;
     const absl::StatusOr<cluster::Machine> machine = manifest->FindMachine(shard.GetName());
     return machine.ok() ? std::optional(machine->address) : std::nullopt;
   }
@@ -96,7 +92,7 @@ class LocalDeployment final : public Deployment {
     // The cluster numbers its spare shards in the order of their start.
     std::unique_lock lock(spare_shard_mutex_);
     while (!GetProcesses().contains(node)) RETURN_IF_ERROR(cluster_.StartSpareShard().status());
-    if (fabric_.is_routed) RETURN_IF_ERROR(StartReceiveThreads());
+    RETURN_IF_ERROR(StartReceiveThreads());
     lock.unlock();
     return os::IsAlive(GetProcesses()[node]) ? absl::OkStatus()
                                              : cluster_.StartNode(node.GetName());
@@ -112,7 +108,7 @@ class LocalDeployment final : public Deployment {
     std::vector<cluster::Link> named_links;
     for (const NodeLink& link : links)
       named_links.push_back({link.source.GetName(), link.destination.GetName()});
-    if (fabric_.is_routed) AddOutputLinks(links, named_links);
+    AddOutputLinks(links, named_links);
     ASSIGN_OR_RETURN(const cluster::CutId cut, cluster_.CutLinks(named_links));
     return RevertAction([this, cut] { return cluster_.RestoreLinks(cut); });
   }
@@ -125,7 +121,7 @@ class LocalDeployment final : public Deployment {
     for (const NodeLink& link : links) {
       const bool has_router =
           link.source.role == Role::kRouter || link.destination.role == Role::kRouter;
-      if (fabric_.is_routed && has_router) {
+      if (has_router) {
         return MakeError(absl::StatusCode::kUnimplemented,
                          "degrade_link between routers and other nodes is not supported on the "
                          "routed data path, because XDP bypasses the relay");
@@ -199,8 +195,8 @@ absl::StatusOr<std::unique_ptr<Deployment>> CreateLocalDeployment(
   options.router_count = workload.topology.router_count;
   options.addresses_per_shard = workload.topology.public_addresses_per_shard;
   options.host_count = 0;
-  // A router's settings include a shard's, and the cluster gives each node the keys that it knows.
-  const std::vector<std::string> settings = GetGatewaySettings(workload, Role::kRouter);
+  // The cluster gives each node the keys that it knows.
+  const std::vector<std::string> settings = GetGatewaySettings(workload);
   options.settings.insert(options.settings.begin(), settings.begin(), settings.end());
   return ConnectToCluster(workload, cluster::LocalCluster::Create(state_directory, options), true);
 }

@@ -20,7 +20,7 @@ absl::Status EndProcess(os::ProcessIdentity process, int signal_number) {
                    process.pid, FormatDuration(kExitTimeout));
 }
 
-// Hosts and upstream peers need the routers' link settings, also those on a router's command line.
+// Hosts need the routers' link settings, also those on a router's command line.
 config::Source GetRouterConfigSource(const Layout& layout) {
   constexpr std::string_view kSetOption = "--set=";
   config::Source source{layout.router_config};
@@ -45,7 +45,7 @@ class PartDeployment final : public Deployment {
     for (size_t index = 0; index < layout.parts.size(); ++index) {
       for (LayoutNode node : layout.parts[index].nodes) {
         if (node.node.role != Role::kControlPlane) {
-          for (const std::string& setting : GetGatewaySettings(workload, node.node.role)) {
+          for (const std::string& setting : GetGatewaySettings(workload)) {
             node.command.push_back("--set=" + setting);
           }
         }

@@ -1,3 +1,3 @@
 pkg_check_modules(tomlplusplus REQUIRED IMPORTED_TARGET tomlplusplus)
 shardnat_add_library(load_driver DEPENDS shardnat::admin shardnat::host shardnat::io
-                     shardnat::load_traffic shardnat::os shardnat::upstream PkgConfig::tomlplusplus)
+                     shardnat::load_traffic shardnat::os PkgConfig::tomlplusplus)

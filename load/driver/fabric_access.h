@@ -10,7 +10,7 @@
 
 namespace shardnat::load {
 
-// The simulated tenants, hosts and upstream peers are numbered from here, so that they do not
+// The simulated tenants and hosts are numbered from here, so that they do not
 // collide with the real ones of a running cluster.
 inline constexpr uint32_t kFirstSimulatedId = 1'000'000;
 
@@ -18,19 +18,13 @@ inline TenantId GetTenantId(uint32_t tenant_index) {
   return TenantId{kFirstSimulatedId + tenant_index};
 }
 
-// What the simulated hosts and upstream peers need to join a cluster's fabric.
+// What the simulated hosts and servers need to join a cluster's fabric.
 struct FabricAccess {
   std::vector<wire::RouterAddress> routers;
   wire::KeyRing cluster_keys;
   wire::LinkSettings link;
   std::string network_namespace;  // In which to open their sockets; empty for the caller's.
-  // Routers that get no traffic, but must reach the servers in case a shard diverts packets to
-  // them.
-  std::vector<wire::RouterAddress> other_routers;
-
-  bool is_routed = false;
-  // Only for the routed data path.
-  Ipv4Address host_address;  // Of `network_namespace`.
+  Ipv4Address host_address;       // Of `network_namespace`.
   std::string border_namespace;
 };
 

@@ -58,7 +58,7 @@ inline bool AreAllLinksUp(const wire::LinkSetStatus& status) {
 }
 
 // Repeats `read_batch` while input remains, up to a bound. A thread's iteration can take longer
-// than the arrival of one batch, because a datagram of the routed data path has only one packet.
+// than the arrival of one batch, because a datagram has only one packet.
 template <typename BatchReader>
 InputState ReadBatches(BatchReader read_batch) {
   constexpr int kMaxBatchCount = 16;

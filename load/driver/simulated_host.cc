@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/status.h"
-#include "host/routed_agent.h"
 #include "tunnel/datagram.h"
 
 namespace shardnat::load {
@@ -55,15 +54,9 @@ absl::Status SimulatedHost::StartAgent() {
   RETURN_IF_ERROR(host::ValidateHostConfig(config));
   DatagramSender& sender = *this;
   host::VmPacketSink& vm_sink = *this;
-  if (fabric.is_routed) {
-    agent_ = std::make_unique<host::RoutedAgent>(
-        config, host::HostEnvironment{socket_.GetLocalEndpoint()}, Random::CreateFromEntropy(),
-        sender, context_.events, vm_sink);
-  } else {
-    agent_ = std::make_unique<host::HostAgent>(config, Random::CreateFromEntropy(), sender,
-                                               context_.events, vm_sink);
-  }
-  HoldMapUntil(map_hold_end_);
+  agent_ = std::make_unique<host::RoutedAgent>(
+      config, host::HostEnvironment{socket_.GetLocalEndpoint()}, Random::CreateFromEntropy(),
+      sender, context_.events, vm_sink);
   for (const tunnel::AttachmentToken& token : attachments_)
     RETURN_IF_ERROR(agent_->AttachVm(token));
   context_.loop.RequestPoll(core_id_);
@@ -79,15 +72,8 @@ absl::Status SimulatedHost::SetPaused(bool is_paused) {
   has_resumed_ = true;
   for (const QueuedPacket& packet : std::exchange(queued_packets_, {}))
     SendFromVm(packet.vm, packet.bytes);
-  return context_.loop.AddInput(core_id_, socket_.GetDescriptor(), [this] {
-    return context_.fabric.is_routed ? ReadBatches([this] { return ReadSocket(); }) : ReadSocket();
-  });
-}
-
-void SimulatedHost::HoldMapUntil(Time time) {
-  map_hold_end_ = std::max(map_hold_end_, time);
-  if (auto* agent = dynamic_cast<host::HostAgent*>(agent_.get()))
-    agent->HoldMapUntil(map_hold_end_);
+  return context_.loop.AddInput(core_id_, socket_.GetDescriptor(),
+                                [this] { return ReadBatches([this] { return ReadSocket(); }); });
 }
 
 void SimulatedHost::AddLinkFault(size_t fault_id, const HostLinkFault& fault) {
@@ -96,19 +82,18 @@ void SimulatedHost::AddLinkFault(size_t fault_id, const HostLinkFault& fault) {
       [](const auto& left, const auto& right) { return left.second < right.second; });
   ActiveFault& active = link_faults_[fault_id] = {fault};
   if (fault.routers.empty() && busiest != sent_byte_counts_.end()) {
-    active.router_workers.insert(busiest->first);
+    active.router_addresses.insert(busiest->first.address);
   }
-  for (const wire::RouterWorkerAddress& worker : wire::ListRouterWorkers(context_.fabric.routers)) {
-    if (std::ranges::count(fault.routers, static_cast<int>(worker.peer.node)) == 0) continue;
-    active.router_workers.insert(
-        GetWorkerEndpoint(worker.base, worker.peer.worker,
-                          wire::GetSocketIndex(wire::PeerKind::kRouter, wire::PeerKind::kHost)));
+  for (const wire::RouterAddress& router : context_.fabric.routers) {
+    if (std::ranges::count(fault.routers, ToNumber(router.id)) != 0) {
+      active.router_addresses.insert(router.endpoint.address);
+    }
   }
 }
 
 bool SimulatedHost::ActiveFault::AppliesTo(bool is_outbound, Endpoint peer) const {
-  if (is_outbound) return fault.is_outbound && router_workers.contains(peer);
-  return fault.is_inbound && (fault.has_all_shards || router_workers.contains(peer) ||
+  if (is_outbound) return fault.is_outbound && router_addresses.contains(peer.address);
+  return fault.is_inbound && (fault.has_all_shards || router_addresses.contains(peer.address) ||
                               fault.shard_addresses.contains(peer.address));
 }
 
@@ -139,7 +124,7 @@ void SimulatedHost::Receive(Time now, std::span<const Datagram> datagrams) {
 }
 
 bool SimulatedHost::IsHeldMapChunk(Time now, Bytes datagram) const {
-  if (!context_.fabric.is_routed || now >= map_hold_end_) return false;
+  if (now >= map_hold_end_) return false;
   const auto header = tunnel::ReadHeader<tunnel::AttachedHeader>(datagram);
   return header && header->hop.type == tunnel::Type::kShardMessage &&
          header->stamp.message_type == tunnel::MessageType::kMapChunk;

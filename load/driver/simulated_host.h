@@ -1,12 +1,13 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <memory>
 #include <optional>
 #include <set>
 #include <vector>
 
-#include "host/host_agent.h"
+#include "host/routed_agent.h"
 #include "load/driver/delay_line.h"
 #include "load/driver/host_context.h"
 
@@ -17,8 +18,8 @@ struct HostLinkFault {
   LinkImpairment impairment;
   bool is_outbound = false;
   bool is_inbound = false;
-  std::vector<int> routers;  // Empty for the router worker that carries most of its traffic.
-  // On the routed data path, shards deliver directly. These select the deliveries to impair.
+  std::vector<int> routers;  // Empty for the router that carries most of its traffic.
+  // Shards deliver directly. These select the deliveries to impair.
   bool has_all_shards = false;
   std::set<Ipv4Address> shard_addresses;
 };
@@ -42,7 +43,7 @@ class SimulatedHost final : public NodeCore, private DatagramSender, private hos
   void StopAgent() { agent_.reset(); }
   // A paused agent reads neither its socket nor its VMs' packets.
   absl::Status SetPaused(bool is_paused);
-  void HoldMapUntil(Time time);
+  void HoldMapUntil(Time time) { map_hold_end_ = std::max(map_hold_end_, time); }
   void AddLinkFault(size_t fault_id, const HostLinkFault& fault);
   void RemoveLinkFault(size_t fault_id) { link_faults_.erase(fault_id); }
 
@@ -54,7 +55,7 @@ class SimulatedHost final : public NodeCore, private DatagramSender, private hos
  private:
   struct ActiveFault {
     HostLinkFault fault;
-    std::set<Endpoint> router_workers;
+    std::set<Ipv4Address> router_addresses;
 
     bool AppliesTo(bool is_outbound, Endpoint peer) const;
   };
@@ -82,7 +83,7 @@ class SimulatedHost final : public NodeCore, private DatagramSender, private hos
   io::UdpSocket socket_;
   const io::EventLoop::CoreId core_id_;
   std::vector<tunnel::AttachmentToken> attachments_;
-  std::unique_ptr<host::Agent> agent_;
+  std::unique_ptr<host::RoutedAgent> agent_;
   bool is_paused_ = true;
   bool has_resumed_ = false;  // Since the last Poll().
   Time map_hold_end_;

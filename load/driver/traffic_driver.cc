@@ -25,10 +25,9 @@ absl::StatusOr<FabricAccess> SelectRouters(FabricAccess fabric, std::span<const 
           "this part's routers include {}, which router_config does not list", ToString(id));
     }
   }
-  for (const wire::RouterAddress& router : std::exchange(fabric.routers, {})) {
-    const bool is_selected = std::ranges::count(ids, router.id) != 0;
-    (is_selected ? fabric.routers : fabric.other_routers).push_back(router);
-  }
+  std::erase_if(fabric.routers, [ids](const wire::RouterAddress& router) {
+    return std::ranges::count(ids, router.id) == 0;
+  });
   return fabric;
 }
 
@@ -65,10 +64,8 @@ absl::StatusOr<std::unique_ptr<TrafficDriver>> TrafficDriver::Create(
         driver->StartHostProcesses(config, std::span(host_groups).subspan(first_id, thread_count)));
   }
   std::optional<ServerDevice>& server_device = driver->server_device_;
-  if (fabric.is_routed) {
-    ASSIGN_OR_RETURN(server_device, ServerDevice::Create(fabric.border_namespace,
-                                                         driver->internet_.prefix, thread_count));
-  }
+  ASSIGN_OR_RETURN(server_device, ServerDevice::Create(fabric.border_namespace,
+                                                       driver->internet_.prefix, thread_count));
   const auto create_threads = [&] {
     for (int id = first_id; id < first_id + thread_count; ++id) {
       GeneratorConfig config{workload,       driver->population_,       driver->internet_,
@@ -76,11 +73,9 @@ absl::StatusOr<std::unique_ptr<TrafficDriver>> TrafficDriver::Create(
                              public_prefixes};
       const VmNetwork* vm_network =
           driver->host_processes_ ? driver->vm_networks_[id - first_id].get() : nullptr;
-      io::PacketDevice* server_queue =
-          server_device ? &server_device->GetQueue(id - first_id) : nullptr;
-      ASSIGN_OR_RETURN(auto thread,
-                       TrafficThread::Create(std::move(config), driver->fabric_, first_vm_id,
-                                             driver->threads_, vm_network, server_queue));
+      ASSIGN_OR_RETURN(auto thread, TrafficThread::Create(std::move(config), driver->fabric_,
+                                                          first_vm_id, driver->threads_, vm_network,
+                                                          server_device->GetQueue(id - first_id)));
       driver->threads_.push_back(std::move(thread));
     }
     return absl::OkStatus();
@@ -110,8 +105,7 @@ absl::Status TrafficDriver::CheckReadiness() {
   if (host_processes_) RETURN_IF_ERROR(host_processes_->CheckReadiness());
   return CallOnEachThread([](TrafficThread& thread) {
     if (thread.IsReady()) return absl::OkStatus();
-    return absl::UnavailableError(
-        "the simulated hosts and upstream peers have not reached every router");
+    return absl::UnavailableError("the simulated hosts have not reached every router");
   });
 }
 

@@ -27,7 +27,7 @@ struct TrafficShare {
 // StartTraffic() and FinishRecord() are thread-safe.
 class TrafficDriver {
  public:
-  // Connects the hosts and upstream peers, which send no packet yet. `workload` must
+  // Connects the hosts and servers, which send no packet yet. `workload` must
   // outlive the driver.
   static absl::StatusOr<std::unique_ptr<TrafficDriver>> Create(
       const Workload& workload, uint64_t seed, const FabricAccess& fabric,
@@ -36,7 +36,7 @@ class TrafficDriver {
 
   // Those of the VMs whose host agents run on this process's threads.
   absl::StatusOr<std::vector<tunnel::AttachmentToken>> ListAttachments();
-  // Returns kUnavailable until every host and upstream peer is connected.
+  // Returns kUnavailable until every host is connected.
   absl::Status CheckReadiness();
   absl::Status StartTraffic(Time run_start);
 
@@ -65,7 +65,7 @@ class TrafficDriver {
   FabricAccess fabric_;
   std::vector<std::unique_ptr<VmNetwork>> vm_networks_;
   std::optional<HostProcesses> host_processes_;
-  std::optional<ServerDevice> server_device_;  // Only on the routed data path.
+  std::optional<ServerDevice> server_device_;
   TrafficThread::Group threads_;
 };
 

@@ -10,25 +10,18 @@ namespace {
 
 // Arrivals wait at most this long for the thread of their flow. They keep their time of reception.
 constexpr Duration kMaxPollInterval = 1ms;
-// Holds the replay of a whole shard's traffic after a failover.
-constexpr int kUpstreamBufferBytes = 32 << 20;
 
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<TrafficThread>> TrafficThread::Create(
     GeneratorConfig config, const FabricAccess& fabric, uint64_t first_vm_id, const Group& group,
-    const VmNetwork* vm_network, io::PacketDevice* server_queue) {
+    const VmNetwork* vm_network, io::PacketDevice& server_queue) {
   ASSIGN_OR_RETURN(std::unique_ptr<io::EventLoop> loop, io::EventLoop::Create());
   std::unique_ptr<TrafficThread> thread(
       new TrafficThread(std::move(config), fabric, first_vm_id, group, std::move(loop)));
   RETURN_IF_ERROR(vm_network != nullptr ? thread->ConnectVmNetwork(*vm_network)
                                         : thread->AddSimulatedHosts());
-  if (server_queue != nullptr) {
-    RETURN_IF_ERROR(thread->ConnectServerQueue(*server_queue));
-    return thread;
-  }
-  RETURN_IF_ERROR(thread->AddUpstreamPeer(fabric.routers));
-  if (!fabric.other_routers.empty()) RETURN_IF_ERROR(thread->AddUpstreamPeer(fabric.other_routers));
+  RETURN_IF_ERROR(thread->ConnectServerQueue(server_queue));
   return thread;
 }
 
@@ -66,12 +59,7 @@ absl::Status TrafficThread::CallOnThread(const std::function<absl::Status()>& ta
 }
 
 bool TrafficThread::IsReady() const {
-  const auto is_ready = [](const Upstream& upstream) {
-    const upstream::UpstreamStatus status = upstream.peer->GetStatus();
-    return status.is_ready && AreAllLinksUp(status.links);
-  };
-  return std::ranges::all_of(upstreams_, is_ready) &&
-         std::ranges::all_of(hosts_, [](const auto& host) { return !host || host->IsReady(); });
+  return std::ranges::all_of(hosts_, [](const auto& host) { return !host || host->IsReady(); });
 }
 
 RunRecord TrafficThread::FinishRecord() {
@@ -79,15 +67,11 @@ RunRecord TrafficThread::FinishRecord() {
   record.resources = std::move(resources_);
   CounterMap socket_drops;
   CounterMap host_drops;
-  for (const Upstream& upstream : upstreams_) {
-    upstream.transport->AddDropCounters(socket_drops);
-    record.AddGatewayCounters("upstream", upstream.peer->GetStatus().drops);
-  }
   for (const auto& host : hosts_) {
     if (host) host->AddDropCounters(socket_drops, host_drops);
   }
   if (vm_network_ != nullptr) vm_network_->AddDropCounters(socket_drops);
-  if (server_queue_ != nullptr) server_queue_->AddDropCounters(socket_drops);
+  server_queue_->AddDropCounters(socket_drops);
   record.AddGatewayCounters("host", host_drops);
   for (const auto& [reason, count] : socket_drops) {
     if (count == 0) continue;
@@ -118,25 +102,6 @@ absl::Status TrafficThread::ConnectVmNetwork(const VmNetwork& network) {
   });
 }
 
-absl::Status TrafficThread::AddUpstreamPeer(const std::vector<wire::RouterAddress>& routers) {
-  const FabricAccess& fabric = context_.fabric;
-  const uint32_t id = kFirstSimulatedId + config_.id;
-  const upstream::UpstreamConfig config{
-      .id = id,
-      .routers = routers,
-      .upstream_keys = wire::DeriveNodeKeys(fabric.cluster_keys, wire::PeerKind::kUpstream, id),
-      .link = fabric.link,
-      .prefixes = {config_.internet.prefix}};
-  RETURN_IF_ERROR(upstream::ValidateUpstreamConfig(config));
-  Upstream& added = upstreams_.emplace_back();
-  ASSIGN_OR_RETURN(added.transport, io::UdpTransport::Open({Endpoint()}, kUpstreamBufferBytes));
-  added.peer = std::make_unique<upstream::UpstreamPeer>(config, Random::CreateFromEntropy(),
-                                                        *added.transport, context_.events,
-                                                        static_cast<PacketSink&>(*this));
-  added.core_id = loop_->AddCore(*added.peer);
-  return loop_->AddTransport(added.core_id, *added.transport);
-}
-
 absl::Status TrafficThread::ConnectServerQueue(io::PacketDevice& queue) {
   server_queue_ = &queue;
   return loop_->AddInput(core_id_, queue.GetDescriptor(),
@@ -149,7 +114,8 @@ InputState TrafficThread::ReadServerQueue() {
     loop_->RemoveInput(server_queue_->GetDescriptor());  // The cluster has been destroyed.
     return InputState::kDrained;
   }
-  for (const Bytes packet : batch->packets) WritePacket(packet);
+  for (const Bytes packet : batch->packets)
+    generator_.ReceiveAtServer(context_.ToRunTime(os::ReadClock()), packet);
   return batch->input_state;
 }
 
@@ -181,7 +147,7 @@ Time TrafficThread::Poll(Time now, InputState /*input_state*/) {
   stall_monitor_.RecordIteration(run_time);
   ExchangeArrivals();
   const Micros next_time = generator_.RunTimers(context_.ToRunTime(os::ReadClock()));
-  if (server_queue_ != nullptr) server_queue_->FlushPackets();
+  server_queue_->FlushPackets();
   return context_.run_start + std::min(next_time, context_.ToRunTime(now + kMaxPollInterval));
 }
 
@@ -195,12 +161,8 @@ void TrafficThread::SendFromVm(uint32_t vm, Bytes packet) {
 }
 
 void TrafficThread::SendFromServer(Bytes packet) {
-  if (server_queue_ != nullptr) {
-    server_queue_->WritePacket(packet);
-    return loop_->RequestPoll(core_id_);
-  }
-  upstreams_.front().peer->ReceiveFromInternet(os::ReadClock(), {&packet, 1});
-  loop_->RequestPoll(upstreams_.front().core_id);
+  server_queue_->WritePacket(packet);
+  loop_->RequestPoll(core_id_);
 }
 
 void TrafficThread::ForwardArrival(const ServerArrival& arrival) {
@@ -210,10 +172,6 @@ void TrafficThread::ForwardArrival(const ServerArrival& arrival) {
   } else {
     generator_.AcceptArrival(arrival);  // Counts the packet of another part as misdelivered.
   }
-}
-
-void TrafficThread::WritePacket(Bytes packet) {
-  generator_.ReceiveAtServer(context_.ToRunTime(os::ReadClock()), packet);
 }
 
 }  // namespace shardnat::load

@@ -11,21 +11,20 @@
 #include "load/driver/simulated_host.h"
 #include "load/driver/stall_monitor.h"
 #include "load/driver/vm_network.h"
-#include "upstream/upstream_peer.h"
 
 namespace shardnat::load {
 
 // One thread that runs a generator, the hosts of its VMs and its servers' link to the gateway.
-class TrafficThread final : private NodeCore, private PacketOutput, private PacketSink {
+class TrafficThread final : private NodeCore, private PacketOutput {
  public:
   using Group = std::vector<std::unique_ptr<TrafficThread>>;
 
   // Opens the sockets in the current network namespace. `group` holds all threads of this part,
   // with consecutive generator ids, by the time of Start(). With a `vm_network`, the host agents
-  // run in other processes. With a `server_queue`, the servers need no upstream peer.
+  // run in other processes.
   static absl::StatusOr<std::unique_ptr<TrafficThread>> Create(
       GeneratorConfig config, const FabricAccess& fabric, uint64_t first_vm_id, const Group& group,
-      const VmNetwork* vm_network, io::PacketDevice* server_queue);
+      const VmNetwork* vm_network, io::PacketDevice& server_queue);
   ~TrafficThread() override { Stop(); }
 
   void Start();
@@ -44,18 +43,11 @@ class TrafficThread final : private NodeCore, private PacketOutput, private Pack
   RunRecord FinishRecord();
 
  private:
-  struct Upstream {
-    std::unique_ptr<io::UdpTransport> transport;
-    std::unique_ptr<upstream::UpstreamPeer> peer;
-    io::EventLoop::CoreId core_id{};
-  };
-
   TrafficThread(GeneratorConfig config, const FabricAccess& fabric, uint64_t first_vm_id,
                 const Group& group, std::unique_ptr<io::EventLoop> loop);
 
   absl::Status AddSimulatedHosts();
   absl::Status ConnectVmNetwork(const VmNetwork& network);
-  absl::Status AddUpstreamPeer(const std::vector<wire::RouterAddress>& routers);
   absl::Status ConnectServerQueue(io::PacketDevice& queue);
   InputState ReadServerQueue();
   void ExchangeArrivals();
@@ -66,19 +58,17 @@ class TrafficThread final : private NodeCore, private PacketOutput, private Pack
   void SendFromVm(uint32_t vm, Bytes packet) override;
   void SendFromServer(Bytes packet) override;
   void ForwardArrival(const ServerArrival& arrival) override;
-  void WritePacket(Bytes packet) override;
 
   const GeneratorConfig config_;
   const Group& group_;
   std::unique_ptr<io::EventLoop> loop_;
-  // The first core, so that the hosts and the upstream peer flush its packets at once.
+  // The first core, so that the hosts flush its packets at once.
   const io::EventLoop::CoreId core_id_;
   Generator generator_;
   HostContext context_;
   std::vector<std::unique_ptr<SimulatedHost>> hosts_;  // Indexed like Population::hosts.
   const VmNetwork* vm_network_ = nullptr;              // If set, all of `hosts_` are null.
-  std::vector<Upstream> upstreams_;                    // The servers send through the first.
-  io::PacketDevice* server_queue_ = nullptr;           // If set, `upstreams_` is empty.
+  io::PacketDevice* server_queue_ = nullptr;
   std::vector<ResourceSample> resources_;
   StallMonitor stall_monitor_;
   std::vector<std::vector<ServerArrival>> outgoing_arrivals_;  // Indexed like group_.

@@ -161,7 +161,7 @@ absl::Status Injector::ImpairHostLinks() {
                       .is_inbound = has_link && (!is_source || event_.is_bidirectional),
                       .routers = peers.role == Role::kRouter ? peers.indexes : std::vector<int>()};
   const Deployment& deployment = context_.deployment;
-  fault.has_all_shards = deployment.GetFabric().is_routed && !peers.is_named;
+  fault.has_all_shards = !peers.is_named;
   for (const int index : peers.role == Role::kShard ? peers.indexes : std::vector<int>()) {
     if (const auto address = deployment.FindDeliveryAddress({Role::kShard, index})) {
       fault.shard_addresses.insert(*address);
@@ -288,11 +288,6 @@ absl::Status Injector::KillNodes(const NodeSet& nodes) {
       host.StopAgent();
       return absl::OkStatus();
     });
-  }
-  // Stopping all of them first makes the crash simultaneous. It would not stop an XDP program, and
-  // so would turn the loss of a machine into a pause and a later loss.
-  if (!context_.deployment.GetFabric().is_routed) {
-    for (const int index : nodes.indexes) processes_.SetPaused({nodes.role, index}, true);
   }
   return os::RunInParallel(nodes.indexes.size(), [&](size_t position) {
     return processes_.CrashNode({nodes.role, nodes.indexes[position]}, event_.is_silent);
