@@ -8,7 +8,7 @@
  *
  * Each action below is atomic and may happen whenever its guard holds, or never. That covers
  * pauses, partitions, lost messages and false alarms. A restarted process holds nothing, so it is
- * modeled as another shard. Routers and their epoch fence are left out: the lease alone must do.
+ * modeled as another shard. Routers are left out: the lease alone must do.
  *
  * RULE(name) marks each rule of the protocol. With -DOMITTED_RULE=name the model runs without that
  * rule, and spin must then find a violation.
@@ -34,12 +34,9 @@
 #define LEASE_NEEDS_LEARNER     12 /* A lease needs the same acks as a commit. */
 #define RESET_NEEDS_PROOF       13 /* Reset only when both replicas are known to be gone. */
 #define BUDDY_WAITS_FOR_COMMIT  14 /* A buddy translates only what it knows to be committed. */
-#define REWIND_KEEPS_CREATE     15 /* A rewind keeps a Create that the next owner has applied... */
-#define REWIND_REVERTS_CREATE   16 /* ...and reverts one that it has not... */
-#define REWIND_REVERTS_DELETE   17 /* ...and likewise a Delete. */
-#define GRANT_IN_LOG_ORDER      18 /* A buddy's lease starts once it has the log up to the grant... */
-#define GRANT_ENDS_WITH_LEASE   19 /* ...never outlasts the owner's... */
-#define STORE_GRANTS_NOTHING    20 /* ...and is not renewed by a read of etcd. */
+#define GRANT_IN_LOG_ORDER      15 /* A buddy's lease starts once it has the log up to the grant... */
+#define GRANT_ENDS_WITH_LEASE   16 /* ...never outlasts the owner's... */
+#define STORE_GRANTS_NOTHING    17 /* ...and is not renewed by a read of etcd. */
 
 #ifndef OMITTED_RULE
 #define OMITTED_RULE 0
@@ -71,7 +68,6 @@ typedef Shard {
   byte flow;
   byte older_leases;     /* The set of shards whose lease began before this port's quarantine. */
   byte table_epoch;      /* The epoch of the log that filled the table. */
-  mtype rewound_port;    /* What a rewind makes of an UNCONFIRMED port; 0 if none is possible. */
 
   byte acks;             /* As owner: the set of shards that have acked the whole log. */
   byte learner = NOBODY;
@@ -231,7 +227,7 @@ inline log_delete(s) {
 
 /* Shard f applies the log of s, or installs its snapshot. */
 inline copy_table(s, f) {
-  shard[f].table_epoch = shard[s].view.epoch; shard[f].rewound_port = 0;
+  shard[f].table_epoch = shard[s].view.epoch;
   if
   :: shard[s].port == DELETING -> start_quarantine(f)
   :: else ->
@@ -252,27 +248,6 @@ inline replicate(s, f) {
   fi
 }
 
-/* Shard f is the next owner. Its ack bit tells whether it has applied the last record of s. */
-inline prepare_rewind(s, f) {
-  if
-  :: shard[f].table_epoch == shard[s].view.epoch && shard[s].port == CREATING ->
-     shard[s].rewound_port =
-       ((HAS_ACK(s, f) -> RULE(REWIND_KEEPS_CREATE) : !RULE(REWIND_REVERTS_CREATE)) ->
-        ACTIVE : QUARANTINED)
-  :: shard[f].table_epoch == shard[s].view.epoch && shard[s].port == DELETING ->
-     shard[s].rewound_port = (!HAS_ACK(s, f) && RULE(REWIND_REVERTS_DELETE) -> ACTIVE : QUARANTINED)
-  :: else
-  fi
-}
-
-inline rewind_table(s) {
-  if
-  :: shard[s].rewound_port == ACTIVE -> shard[s].port = ACTIVE
-  :: else -> start_quarantine(s)
-  fi;
-  shard[s].rewound_port = 0
-}
-
 /* ---- The slice record ---- */
 
 inline write_record() { record.revision++; proposed_buddy = NOBODY }
@@ -285,7 +260,7 @@ inline apply_swap() {
 
 /* Clears the state, so that spin does not distinguish between crashed shards' histories. */
 inline crash(s) {
-  shard[s].crashed = true; shard[s].table_epoch = 0; shard[s].acks = 0; shard[s].rewound_port = 0;
+  shard[s].crashed = true; shard[s].table_epoch = 0; shard[s].acks = 0;
   shard[s].view.revision = 0; shard[s].view.epoch = 0;
   shard[s].view.owner = NOBODY; shard[s].view.buddy = NOBODY;
   set_lease(s, false);
@@ -319,10 +294,6 @@ inline drop_learner(s) {
 }
 
 inline step_down(s) {
-  if
-  :: record.buddy == s -> prepare_rewind(s, record.owner)
-  :: else
-  fi;
   shard[s].acks = 0;
   if
   :: !RULE(KEEP_TABLE) ||
@@ -337,7 +308,6 @@ inline step_down(s) {
 }
 
 inline read_record(s) {
-  shard[s].rewound_port = 0;
   if
   :: IS_OWNER(s) && shard[s].view.epoch != record.epoch -> step_down(s)
   :: else
@@ -377,7 +347,6 @@ end:
   :: ACTION(IS_ACKED(ID) && (SELF.port == CREATING || SELF.port == UNCONFIRMED), SELF.port = ACTIVE)
   :: ACTION(IS_ACKED(ID) && SELF.port == DELETING, start_quarantine(ID))
   :: ACTION(IS_OWNER(ID) && SELF.port == QUARANTINED, end_quarantine(ID))
-  :: ACTION(SELF.rewound_port != 0 && IS_OWNER(SELF.view.owner), rewind_table(ID))
 
   /* Replacing the buddy. */
   :: ACTION(MAY_RECRUIT(0), SELF.learner = 0)

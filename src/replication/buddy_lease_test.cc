@@ -129,7 +129,7 @@ TEST_F(BuddyLeaseTest, BothReplicasMayTranslateThroughoutAHandoff) {
   }));
 }
 
-TEST_F(BuddyLeaseTest, RewoundBuddyUsesTheCommitsOfTheNextOwnerDuringItsSnapshot) {
+TEST_F(BuddyLeaseTest, DeposedOwnerUsesTheCommitsOfTheNextOwner) {
   CrashShard(kShardC);
   CrashShard(kShardD);
   InsertKeys(kShardA, 50'000);
@@ -138,7 +138,6 @@ TEST_F(BuddyLeaseTest, RewoundBuddyUsesTheCommitsOfTheNextOwnerDuringItsSnapshot
   ASSERT_TRUE(RunUntilProtected(kShardB, kShardA));
   const KeySetState::Key key = InsertKey(kShardB);
   EXPECT_TRUE(RunUntil(10ms, [&] { return MayUseKey(kShardA, key); }));
-  EXPECT_TRUE(GetState(kShardA).IsStaging());
 }
 
 TEST_F(BuddyLeaseTest, StaleLeaseCoversASilentReplacedBuddyAcrossAHandoff) {

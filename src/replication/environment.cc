@@ -16,7 +16,6 @@ std::string_view GetName(Counter counter) {
       "slice_record_repair",
       "snapshot_started",
       "snapshot_installed",
-      "table_rewind",
       "log_retransmission",
       "invalid_replication_message",
   });

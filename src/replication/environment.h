@@ -67,7 +67,6 @@ enum class Counter : uint8_t {
   kRecordRepair,
   kSnapshotStarted,
   kSnapshotInstalled,
-  kTableRewind,
   kRetransmission,
   kInvalidMessage,
   kCount,

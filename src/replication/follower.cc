@@ -13,13 +13,12 @@ constexpr int kHandoffWaitFactor = 2;
 }  // namespace
 
 Follower::Follower(Time now, Context& context, ReplicatedState& state, RecordClient& records,
-                   FormerOwnership ownership)
+                   const FormerOwnership& ownership)
     : context_(context),
       state_(state),
       records_(records),
       detector_(now, context, records),
       origin_(ownership.origin),
-      former_tail_(std::move(ownership.tail)),
       first_epoch_(records.record().epoch),
       has_table_(origin_ != TableOrigin::kNone),
       lease_end_time_(ownership.lease_end_time),
@@ -41,9 +40,7 @@ void Follower::HandleOffer(Time now, store::ReplicaId sender, const Offer& offer
     last_offered_stream_ = offer.stream;
     stream_.reset();
     const bool can_continue = origin_ == TableOrigin::kHandedOff && record.epoch == first_epoch_;
-    if (can_continue || !offer.is_continuation) {
-      stream_.emplace(now, context_, state_, offer, std::exchange(former_tail_, std::nullopt));
-    }
+    if (can_continue || !offer.is_continuation) stream_.emplace(now, context_, state_, offer);
     origin_ = TableOrigin::kNone;
   }
   if (!stream_) return Send(sender.shard, Reject{offer.stream});
@@ -107,7 +104,6 @@ void Follower::DiscardTable() {
     if (!records_.IsRecorded()) Send(record.owner.shard, LeaseReturn{record});
   }
   has_table_ = false;
-  former_tail_.reset();
   origin_ = TableOrigin::kNone;
   synchronized_time_ = Time::min();
 }
@@ -168,7 +164,6 @@ Promotion Follower::TakeOver(Time now, std::string_view cause, Time start_time) 
   return {.cause = OwnershipCause::kTakeover,
           .inherited_lag =
               synchronized_time_ == Time::min() ? Duration::max() : now - synchronized_time_,
-          .position = stream_ ? stream_->GetPosition() : std::nullopt,
           .lease_end_time = lease_end_time_};
 }
 

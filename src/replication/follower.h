@@ -15,7 +15,7 @@ namespace shardnat::replication {
 class Follower {
  public:
   Follower(Time now, Context& context, ReplicatedState& state, RecordClient& records,
-           FormerOwnership ownership);
+           const FormerOwnership& ownership);
 
   // The caller has passed the records of these two messages to the RecordClient.
   void HandleOffer(Time now, store::ReplicaId sender, const Offer& offer);
@@ -53,7 +53,6 @@ class Follower {
 
   // Until the first stream of a later owner is accepted.
   TableOrigin origin_;
-  std::optional<StreamTail> former_tail_;
   const Epoch first_epoch_;
   bool has_table_;
   Time lease_end_time_;

@@ -13,7 +13,7 @@ constexpr int kPreparationTimeoutsPerAckTimeout = 8;
 }  // namespace
 
 IncomingStream::IncomingStream(Time now, Context& context, ReplicatedState& state,
-                               const Offer& offer, std::optional<StreamTail> former_tail)
+                               const Offer& offer)
     : context_(context),
       state_(state),
       slice_(offer.record.id),
@@ -22,12 +22,8 @@ IncomingStream::IncomingStream(Time now, Context& context, ReplicatedState& stat
       offered_generation_(offer.record.generation),
       is_staging_(!offer.is_continuation) {
   if (!is_staging_) return;
-  former_tail_ = std::move(former_tail);
   state_.StartStaging(now);
-  // Before a rewind the first ack is not delayed, because new flows wait for it.
-  if (!former_tail_) {
-    preparation_deadline_ = now + context.settings.ack_timeout / kPreparationTimeoutsPerAckTimeout;
-  }
+  preparation_deadline_ = now + context.settings.ack_timeout / kPreparationTimeoutsPerAckTimeout;
   ++context_.incoming_snapshot_count;
 }
 
@@ -71,7 +67,6 @@ absl::Status IncomingStream::ApplyNextSegment(Time now, Bytes items, Time echoed
     const std::optional<Item> item = TakeItem(items);
     if (!item) return MakeInvalidArgument("segment {} has a malformed item", next_sequence_);
     RETURN_IF_ERROR(ApplyItem(now, *item));
-    former_tail_.reset();
   }
   ++next_sequence_;
   StartDueGrant();
@@ -81,7 +76,6 @@ absl::Status IncomingStream::ApplyNextSegment(Time now, Bytes items, Time echoed
 
 absl::Status IncomingStream::ApplyItem(Time now, const Item& item) {
   if (item.kind == ItemKind::kRecord) return state_.ApplyRecord(now, item.body, next_sequence_ + 1);
-  if (item.kind == ItemKind::kRewind) return RewindTable(now, item.body);
   if (!is_staging_) {
     return MakeInvalidArgument("segment {} continues a finished snapshot", next_sequence_);
   }
@@ -91,20 +85,6 @@ absl::Status IncomingStream::ApplyItem(Time now, const Item& item) {
   snapshot_end_position_ = next_sequence_ + 1;
   --context_.incoming_snapshot_count;
   context_.counters.Add(Counter::kSnapshotInstalled);
-  return absl::OkStatus();
-}
-
-absl::Status IncomingStream::RewindTable(Time now, Bytes body) {
-  if (!former_tail_ || body.size() != sizeof(uint64_t)) {
-    return MakeInvalidArgument("segment {} has an unexpected rewind", next_sequence_);
-  }
-  const uint64_t sequence = Load64(body.data());
-  const uint64_t offset = sequence - former_tail_->acked_position.next_sequence;
-  if (offset >= former_tail_->log_indexes.size()) {
-    return MakeInvalidArgument("the rewind to segment {} is outside the sent window", sequence);
-  }
-  state_.Rewind(now, former_tail_->log_indexes[offset]);
-  context_.counters.Add(Counter::kTableRewind);
   return absl::OkStatus();
 }
 
@@ -134,10 +114,6 @@ Time IncomingStream::GetLeaseEndTime(Time previous_end_time) const {
   return std::max(previous_end_time, granted_end_time_);
 }
 
-std::optional<StreamPosition> IncomingStream::GetPosition() const {
-  return IsInstalled() ? std::optional(StreamPosition{id_, next_sequence_}) : std::nullopt;
-}
-
 Time IncomingStream::Flush(Time now) {
   if (now < next_ack_time_) return next_ack_time_;
   if (now < preparation_deadline_ && is_staging_ && !state_.IsStagingReady()) {
@@ -148,11 +124,9 @@ Time IncomingStream::Flush(Time now) {
   for (const auto& [sequence, segment] : buffered_segments_) {
     buffered_mask |= uint64_t{1} << (sequence - next_sequence_);
   }
-  SendMessage(
-      context_, slice_, owner_.shard,
-      Ack{id_, offered_generation_, next_sequence_, buffered_mask, highest_transmission_, now,
-          context_.environment.GetRouterReach(), context_.incoming_snapshot_count,
-          former_tail_ ? std::optional(former_tail_->acked_position.stream) : std::nullopt});
+  SendMessage(context_, slice_, owner_.shard,
+              Ack{id_, offered_generation_, next_sequence_, buffered_mask, highest_transmission_,
+                  now, context_.environment.GetRouterReach(), context_.incoming_snapshot_count});
   // An owner that has abandoned the stream answers the repeated ack with a Release.
   next_ack_time_ = now + context_.settings.ack_timeout;
   return next_ack_time_;

@@ -3,7 +3,7 @@
 #include <map>
 #include <vector>
 
-#include "replication/role_change.h"
+#include "replication/messages.h"
 
 namespace shardnat::replication {
 
@@ -11,9 +11,7 @@ namespace shardnat::replication {
 // A snapshot goes to the staging table, so the live table is intact until the snapshot is complete.
 class IncomingStream {
  public:
-  // With `former_tail`, the live table is unchanged since this replica sent that stream as owner.
-  IncomingStream(Time now, Context& context, ReplicatedState& state, const Offer& offer,
-                 std::optional<StreamTail> former_tail);
+  IncomingStream(Time now, Context& context, ReplicatedState& state, const Offer& offer);
   IncomingStream(const IncomingStream&) = delete;
   IncomingStream& operator=(const IncomingStream&) = delete;
   // Discards an incomplete snapshot.
@@ -35,8 +33,6 @@ class IncomingStream {
   store::ReplicaId owner() const { return owner_; }
   // Whether the live table is this stream's.
   bool IsInstalled() const { return !is_staging_; }
-  // Nothing unless IsInstalled().
-  std::optional<StreamPosition> GetPosition() const;
   // Returns the end of the replica's lease, which was `previous_end_time` before the last input.
   Time GetLeaseEndTime(Time previous_end_time) const;
   // The stream has delivered every record that the owner had appended at this time.
@@ -56,7 +52,6 @@ class IncomingStream {
   void StartDueGrant();
   absl::Status ApplyNextSegment(Time now, Bytes items, Time echoed_time);
   absl::Status ApplyItem(Time now, const Item& item);
-  absl::Status RewindTable(Time now, Bytes body);
 
   Context& context_;
   ReplicatedState& state_;
@@ -68,7 +63,6 @@ class IncomingStream {
   bool is_staging_;
   // Until then the first ack, which starts the snapshot, waits for the staging table to be ready.
   Time preparation_deadline_ = Time::min();
-  std::optional<StreamTail> former_tail_;  // Until the first item.
   uint64_t next_sequence_ = 0;
   uint64_t highest_transmission_ = 0;
   std::map<uint64_t, BufferedSegment> buffered_segments_;  // By sequence, within the window.

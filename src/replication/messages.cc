@@ -14,7 +14,7 @@ namespace shardnat::replication {
 namespace {
 
 // A message is the slice id, the index of the alternative, and these fields in network byte order.
-// A byte string or a record extends to the end of the message, and an optional field is the last.
+// A byte string or a record extends to the end of the message.
 constexpr size_t kHeaderSize = 3;
 
 auto TieFields(Offer& offer) {
@@ -26,8 +26,7 @@ auto TieFields(Segment& segment) {
 }
 auto TieFields(Ack& ack) {
   return std::tie(ack.stream, ack.offered_generation, ack.next_sequence, ack.buffered_mask,
-                  ack.highest_transmission, ack.send_time, ack.router_reach, ack.snapshot_count,
-                  ack.rewindable_stream);
+                  ack.highest_transmission, ack.send_time, ack.router_reach, ack.snapshot_count);
 }
 auto TieFields(CommitNotice& notice) {
   return std::tie(notice.stream, notice.committed_sequence, notice.grant_sequence,
@@ -55,9 +54,6 @@ class FieldWriter {
   void Write(StreamId stream) {
     Write(stream.epoch);
     Write(stream.number);
-  }
-  void Write(std::optional<StreamId> stream) {
-    if (stream) Write(*stream);
   }
   void Write(const store::SliceRecord& record) {
     Write(static_cast<uint64_t>(record.revision));
@@ -112,7 +108,6 @@ class FieldReader {
     return true;
   }
   bool Read(StreamId& stream) { return Read(stream.epoch) && Read(stream.number); }
-  bool Read(std::optional<StreamId>& stream) { return bytes_.empty() || Read(stream.emplace()); }
   bool Read(store::SliceRecord& record) {
     uint64_t revision = 0;
     Bytes value;
@@ -165,7 +160,7 @@ void AppendItem(const Item& item, std::vector<uint8_t>& items) {
 }
 
 std::optional<Item> TakeItem(Bytes& items) {
-  if (items.size() < Item::kHeaderSize || items[0] > ToNumber(ItemKind::kRewind)) {
+  if (items.size() < Item::kHeaderSize || items[0] > ToNumber(ItemKind::kSnapshotEnd)) {
     return std::nullopt;
   }
   const size_t body_size = Load16(&items[1]);

@@ -20,12 +20,6 @@ struct StreamId {
   auto operator<=>(const StreamId&) const = default;
 };
 
-// How far a follower has applied a stream.
-struct StreamPosition {
-  StreamId stream;
-  uint64_t next_sequence = 0;
-};
-
 // Owner to follower: opens a stream, or reports a change of the record on an open one.
 struct Offer {
   StreamId stream;
@@ -58,8 +52,6 @@ struct Ack {
   Time send_time;  // On the follower's clock.
   RouterReach router_reach = RouterReach::kNone;
   uint32_t snapshot_count = 0;  // That the follower's worker is receiving, for all of its slices.
-  // The follower sent this stream as the previous owner, and can take an ItemKind::kRewind for it.
-  std::optional<StreamId> rewindable_stream;
 };
 
 // Owner to follower: reports commits at once, and answers the request for a lease that each Ack is.
@@ -115,14 +107,7 @@ std::optional<SliceId> ParseSliceId(Bytes message);
 // The most segments that can be sent and not yet applied: the width of Ack::buffered_mask.
 inline constexpr size_t kWindowSegmentCount = 64;
 
-enum class ItemKind : uint8_t {
-  kRecord,
-  kSnapshotChunk,
-  kSnapshotEnd,
-  // Only as the first item. Its body is the 8-byte StreamPosition::next_sequence with which the
-  // sender took over from Ack::rewindable_stream. Every record of the sender's epoch follows.
-  kRewind,
-};
+enum class ItemKind : uint8_t { kRecord, kSnapshotChunk, kSnapshotEnd };
 
 struct Item {
   static constexpr size_t kHeaderSize = 3;

@@ -30,13 +30,6 @@ TEST(MessagesTest, ParsesTheWireFormat) {
   EXPECT_EQ(ack.send_time, Time(8ns));
   EXPECT_EQ(ack.router_reach, RouterReach::kMinority);
   EXPECT_EQ(ack.snapshot_count, 2);
-  EXPECT_EQ(ack.rewindable_stream, std::nullopt);
-}
-
-TEST(MessagesTest, ParsesTheOptionalFieldOfAnAck) {
-  std::vector<uint8_t> bytes(std::begin(kAck), std::end(kAck));
-  for (const uint8_t byte : {0, 0, 0, 2, 0, 0, 0, 1}) bytes.push_back(byte);
-  EXPECT_EQ(std::get<Ack>(ParseMessage(bytes).value()).rewindable_stream, (StreamId{2, 1}));
 }
 
 TEST(MessagesTest, RejectsEveryTruncation) {

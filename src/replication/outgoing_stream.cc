@@ -41,17 +41,10 @@ OutgoingStream::OutgoingStream(Time now, Context& context, ReplicatedState& stat
       offer_timer_(context.settings),
       keepalive_time_(now) {}
 
-void OutgoingStream::AllowRewind(StreamPosition position) {
-  rewound_stream_ = position.stream;
-  std::array<uint8_t, sizeof(position.next_sequence)> body;
-  Store64(body.data(), position.next_sequence);
-  sender_.QueueItem({ItemKind::kRewind, body});
-}
-
 void OutgoingStream::Append(LogIndex index, Bytes record) {
-  if (IsBroken() || (phase_ == Phase::kOffering && !rewound_stream_)) return;
+  if (IsBroken() || phase_ == Phase::kOffering) return;
   if (!record.empty()) sender_.QueueItem({ItemKind::kRecord, record});
-  if (phase_ == Phase::kLog || rewound_stream_) sender_.MarkIndex(index);
+  if (phase_ == Phase::kLog) sender_.MarkIndex(index);
   if (sender_.GetQueueLength() >= kMaxBacklogSegmentCount) phase_ = Phase::kBroken;
 }
 
@@ -60,22 +53,14 @@ void OutgoingStream::HandleAck(Time now, const Ack& ack) {
   acked_generation_ = std::max(acked_generation_.value_or(0), ack.offered_generation);
   router_reach_ = ack.router_reach;
   follower_snapshot_count_ = ack.snapshot_count;
-  if (phase_ == Phase::kOffering) StartSnapshot(ack);
+  if (phase_ == Phase::kOffering) StartSnapshot();
 }
 
-void OutgoingStream::StartSnapshot(const Ack& first_ack) {
-  if (rewound_stream_ != first_ack.rewindable_stream) {
-    rewound_stream_.reset();
-    sender_.DiscardQueue();
-  }
+void OutgoingStream::StartSnapshot() {
   phase_ = Phase::kSnapshot;
   snapshot_ = state_.StartSnapshot();
   ++context_.outgoing_snapshot_count;
   context_.counters.Add(Counter::kSnapshotStarted);
-}
-
-bool OutgoingStream::IsLiveTableFollowing() const {
-  return phase_ == Phase::kLog || (phase_ == Phase::kSnapshot && rewound_stream_);
 }
 
 Time OutgoingStream::Flush(Time now, const store::SliceRecord& record, LogIndex last_index,
@@ -92,7 +77,7 @@ Time OutgoingStream::Flush(Time now, const store::SliceRecord& record, LogIndex 
   if (phase_ == Phase::kOffering) return deadline;
   const SnapshotLimits& limits = is_urgent ? kUrgentLimits : kPacedLimits;
   if (now >= next_chunk_time_) QueueSnapshotChunks(now, last_index, limits);
-  if (IsLiveTableFollowing()) {
+  if (phase_ == Phase::kLog) {
     if (now >= keepalive_time_) {
       sender_.MarkIndex(last_index);
       keepalive_time_ = now + context_.settings.keepalive_interval;
@@ -105,7 +90,7 @@ Time OutgoingStream::Flush(Time now, const store::SliceRecord& record, LogIndex 
 }
 
 void OutgoingStream::AnnounceCommit(LogIndex commit_index, Duration lease) {
-  if (!IsLiveTableFollowing()) return;
+  if (phase_ != Phase::kLog) return;
   const bool has_new_commit = sender_.AdvanceCommittedSequence(commit_index);
   if (!has_new_commit && (is_grant_current_ || lease == 0s)) return;
   sender_.SendCommitNotice(lease);

@@ -22,8 +22,6 @@ struct SnapshotLimits {
 };
 
 // The owner's end of a stream: an offer, then a snapshot interleaved with the log, then the log.
-// A follower that rewinds its own table holds the log from the start, so its acks count during the
-// snapshot too.
 class OutgoingStream {
  public:
   // A continuation has no snapshot, and must be opened while the log is empty.
@@ -32,9 +30,6 @@ class OutgoingStream {
   OutgoingStream(const OutgoingStream&) = delete;
   OutgoingStream& operator=(const OutgoingStream&) = delete;
   ~OutgoingStream() { EndSnapshot(); }
-
-  // Lets the follower rewind to `position` if it sent that stream. The log must be empty.
-  void AllowRewind(StreamPosition position);
 
   // An empty `record` is a barrier.
   void Append(LogIndex index, Bytes record);
@@ -53,11 +48,8 @@ class OutgoingStream {
   // kProtected if the follower holds the table and acks in time.
   Protection GetProtection(Time now) const;
 
-  // Whether the follower's table is an exact copy, which a rewound one is not.
-  bool IsInstalled() const { return phase_ == Phase::kLog && sender_.queued_chunk_count() == 0; }
-  // Nothing until the follower has installed the snapshot or rewound its table.
+  // Nothing until the follower has installed the snapshot.
   const std::optional<Progress>& GetProgress() const { return sender_.progress(); }
-  StreamTail GetTail() const { return sender_.GetTail(); }
   // Whether the follower has rejected the stream or fallen too far behind for it.
   bool IsBroken() const { return phase_ == Phase::kBroken; }
   // Whether the follower would be a bad owner, because of its link or because it reaches fewer
@@ -77,8 +69,7 @@ class OutgoingStream {
   // The number of snapshots that share the bounds of this worker or of the follower's.
   size_t GetSharingCount() const;
   bool CanQueueSnapshotChunk(const SnapshotLimits& limits) const;
-  bool IsLiveTableFollowing() const;
-  void StartSnapshot(const Ack& first_ack);
+  void StartSnapshot();
   void EndSnapshot();
   void QueueSnapshotChunks(Time now, LogIndex last_index, const SnapshotLimits& limits);
   bool IsAckOverdue(Time now) const;
@@ -92,7 +83,6 @@ class OutgoingStream {
   const Time start_time_;
 
   Phase phase_;
-  std::optional<StreamId> rewound_stream_;  // In kOffering, the follower has yet to agree.
   SegmentSender sender_;
   std::unique_ptr<SnapshotReader> snapshot_;
   RetransmissionTimer offer_timer_;

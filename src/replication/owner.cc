@@ -87,8 +87,7 @@ FormerOwnership Owner::Stop(Time now, TableOrigin origin) {
                             ToString(record.owner.shard), log_.GetUncommittedCount()));
   }
   if (origin == TableOrigin::kDeposed && !record.removed) context_.last_deposition_time = now;
-  FormerOwnership ownership{origin, log_.GetStreamTail(record.owner), GetTranslationEndTime(),
-                            log_.GetStaleLease().end_time};
+  const FormerOwnership ownership{origin, GetTranslationEndTime(), log_.GetStaleLease().end_time};
   log_.Close();
   state_.StopOwning(now);
   return ownership;

@@ -24,7 +24,6 @@ OwnerLog::OwnerLog(Time now, Context& context, ReplicatedState& state,
       replaced_buddies_(promotion.stale_lease) {
   if (record.buddy) {
     buddy_ = OpenStream(now, *record.buddy, promotion.cause == OwnershipCause::kHandoff);
-    if (promotion.position) buddy_->AllowRewind(*promotion.position);
   }
   RefreshBuddyState(now);
 }
@@ -163,7 +162,7 @@ bool OwnerLog::CanProposeLearner() const {
 
 bool OwnerLog::CanHandOff(Time now) const {
   return GetProtection(now) == Protection::kProtected && GetQuorumProgress() &&
-         buddy_->IsInstalled() && !buddy_->IsImpaired();
+         !buddy_->IsImpaired();
 }
 
 bool OwnerLog::AppendDeferredRecords(Time now) {
@@ -179,11 +178,6 @@ void OwnerLog::Close() {
   is_closing_ = true;
   buddy_.reset();
   learner_.reset();
-}
-
-std::optional<StreamTail> OwnerLog::GetStreamTail(store::ReplicaId follower) const {
-  const OutgoingStream* stream = FindStream(follower);
-  return stream != nullptr ? std::optional(stream->GetTail()) : std::nullopt;
 }
 
 Protection OwnerLog::GetProtection(Time now) const {

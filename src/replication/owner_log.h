@@ -6,6 +6,7 @@
 
 #include "replication/outgoing_stream.h"
 #include "replication/replaced_buddies.h"
+#include "replication/role_change.h"
 
 namespace shardnat::replication {
 
@@ -58,8 +59,6 @@ class OwnerLog final : public Log {
   // Ends the streams and their snapshots. Only the methods of Log may be called afterwards.
   void Close();
 
-  // Nothing if there is no stream to `follower`.
-  std::optional<StreamTail> GetStreamTail(store::ReplicaId follower) const;
   Protection GetProtection(Time now) const;
   uint64_t GetUncommittedCount() const { return last_index_ - commit_index_; }
   StaleLease GetStaleLease() const { return replaced_buddies_.GetStaleLease(); }

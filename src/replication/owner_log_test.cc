@@ -196,7 +196,7 @@ TEST_F(TwoShardLogTest, RestartedBuddyIgnoresOffersToItsPreviousIncarnation) {
   EXPECT_FALSE(RunUntil(1s, [&] { return GetState(kShardB).IsStaging(); }));
 }
 
-TEST_F(TwoShardLogTest, DeposedOwnerDoesNotRewindToAStreamThatItHasReplaced) {
+TEST_F(TwoShardLogTest, DeposedOwnerDiscardsItsUncommittedRecords) {
   CutFromOtherShards(kShardA);
   InsertKeys(kShardA, 160'000);
   RunFor(100ms);
@@ -204,7 +204,7 @@ TEST_F(TwoShardLogTest, DeposedOwnerDoesNotRewindToAStreamThatItHasReplaced) {
   RunFor(100ms);
   GetFaults(kShardA) = {};
   EXPECT_TRUE(CommitKey(kShardB, 200ms));
-  EXPECT_EQ(GetCount(Counter::kTableRewind) + GetCount(Counter::kInvalidMessage), 0);
+  EXPECT_EQ(GetCount(Counter::kInvalidMessage), 0);
   EXPECT_EQ(GetState(kShardA).keys(), GetState(kShardB).keys());
 }
 

@@ -83,10 +83,10 @@ void Replica::HandleClusterChange(Time now) {
 
 void Replica::Reconcile(Time now) {
   if (owner_) {
-    std::optional<FormerOwnership> ownership = owner_->Reconcile(now);
+    const std::optional<FormerOwnership> ownership = owner_->Reconcile(now);
     if (!ownership) return;
     owner_.reset();
-    follower_.emplace(now, context_, state_, records_, *std::move(ownership));
+    follower_.emplace(now, context_, state_, records_, *ownership);
   }
   const std::optional<Promotion> promotion = follower_->Reconcile(now);
   if (!promotion) return;

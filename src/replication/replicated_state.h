@@ -70,7 +70,7 @@ class Log {
 // The receiver gets every record appended since the scan began and every chunk, interleaved in the
 // order in which the owner produced them. So a chunk states the current value of what it covers and
 // overwrites it, and a record can refer to an entry that no chunk has covered yet. The scan covers
-// pending and unconfirmed sessions too. After a Rewind(), the epoch's earlier records come first.
+// pending and unconfirmed sessions too.
 class SnapshotReader {
  public:
   virtual ~SnapshotReader() = default;
@@ -127,25 +127,19 @@ class ReplicatedState {
 
   // As buddy or learner. After an error the replica asks the owner for a new snapshot.
 
-  // Applies `record` to the staging table if there is one, and to the live table if there is none
-  // or after Rewind(). A session that it creates must not be translated before the commit of
-  // `position`, or before StartOwning().
+  // Applies `record` to the staging table if there is one, and otherwise to the live table. A
+  // session that it creates must not be translated before the commit of `position`, or before
+  // StartOwning().
   virtual absl::Status ApplyRecord(Time now, Bytes record, RecordPosition position) = 0;
   // The records up to `position` are committed, in the tables that ApplyRecord() now applies to.
-  // Sessions need no such call if they come from a snapshot chunk, are completed by Rewind(), or
-  // were committed when this replica was the owner: the replica has no lease while one of those is
-  // uncommitted.
+  // Sessions need no such call if they come from a snapshot chunk or were committed when this
+  // replica was the owner: the replica has no lease while one of those is uncommitted.
   virtual void HandleAppliedCommit(Time now, RecordPosition position) = 0;
   // A hint that these records or snapshot chunks are applied next.
   virtual void PrefetchRecords(std::span<const Bytes> /*records*/) const {}
 
   // Creates an empty staging table; there is none yet. The live table stays as it is.
   virtual void StartStaging(Time now) = 0;
-  // Gives the live table, which is unchanged since StopOwning(), the sessions that it had at
-  // `log_index` of that log. It then follows the next owner's records until the staging ends, and
-  // those are committed meanwhile. Other effects of later records may remain until the snapshot
-  // replaces the table, so a takeover before that has no bound on its inherited lag.
-  virtual void Rewind(Time now, LogIndex log_index) = 0;
   // False while chunks would be slow to apply. The state then prepares the table in each iteration.
   virtual bool IsStagingReady() const { return true; }
   virtual absl::Status ApplySnapshotChunk(Time now, Bytes chunk) = 0;

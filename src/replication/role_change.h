@@ -2,19 +2,14 @@
 
 // What one role of a replica passes to the next.
 
-#include <optional>
-#include <vector>
-
-#include "replication/messages.h"
+#include "replication/replicated_state.h"
 
 namespace shardnat::replication {
 
 // From follower to owner.
 struct Promotion {
   OwnershipCause cause = OwnershipCause::kCreation;
-  Duration inherited_lag{};  // See Log::GetInheritedLag().
-  // After a takeover, of the stream that filled the table, unless a later one was staging.
-  std::optional<StreamPosition> position;
+  Duration inherited_lag{};           // See Log::GetInheritedLag().
   StaleLease stale_lease;             // After a handoff, the previous owner's.
   Time lease_end_time = Time::min();  // Of the lease that the replica had as follower.
 };
@@ -27,17 +22,9 @@ enum class TableOrigin : uint8_t {
   kHandedOff,       // Its own as owner, equal to the one with which the next owner starts.
 };
 
-// Relates the positions that a stream's follower can have reached to the owner's log.
-struct StreamTail {
-  StreamPosition acked_position;
-  // Element n is the index up to which a follower holds the log after n further segments.
-  std::vector<LogIndex> log_indexes;
-};
-
 // From owner to follower.
 struct FormerOwnership {
   TableOrigin origin = TableOrigin::kNone;
-  std::optional<StreamTail> tail;     // Of the stream to the next owner.
   Time lease_end_time = Time::min();  // It stays valid, as it would for an owner that knew nothing.
   Time stale_lease_end_time = Time::min();
 };

@@ -90,14 +90,6 @@ void SegmentSender::SendCommitNotice(Duration lease) {
                            follower_time_, lease});
 }
 
-StreamTail SegmentSender::GetTail() const {
-  StreamTail tail{{stream_, first_sequence_}, {progress_.value_or(Progress{}).index}};
-  for (size_t offset = 0; offset < sent_count_; ++offset) {
-    tail.log_indexes.push_back(queue_[offset].index.value_or(tail.log_indexes.back()));
-  }
-  return tail;
-}
-
 Time SegmentSender::Flush(Time now) {
   // Fast retransmission: a segment is lost if one that was transmitted later has arrived.
   for (size_t offset = 0; offset < sent_count_; ++offset) {

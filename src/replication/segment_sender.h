@@ -5,8 +5,8 @@
 #include <optional>
 #include <vector>
 
+#include "replication/messages.h"
 #include "replication/retransmission_timer.h"
-#include "replication/role_change.h"
 
 namespace shardnat::replication {
 
@@ -23,8 +23,6 @@ class SegmentSender {
   SegmentSender(Context& context, SliceId slice, ShardId shard, StreamId stream);
 
   void QueueItem(const Item& item);
-  // Only before the first Flush() and the first snapshot chunk.
-  void DiscardQueue() { queue_.clear(); }
 
   // States that a follower that has applied everything queued so far holds the log up to `index`.
   // The ack of a segment that has not been sent yet, if necessary an empty one, reports it.
@@ -44,7 +42,6 @@ class SegmentSender {
 
   // Of the last marked segment that was acked.
   const std::optional<Progress>& progress() const { return progress_; }
-  StreamTail GetTail() const;
   // These count the segments and the snapshot's chunks, with its end, that are unsent or unacked.
   size_t GetQueueLength() const { return queue_.size(); }
   size_t queued_chunk_count() const { return queued_chunk_count_; }

@@ -219,25 +219,14 @@ void Slice::StopOwning(Time now) {
 }
 
 absl::Status Slice::ApplyRecord(Time now, Bytes record, replication::RecordPosition position) {
-  if (staging_table_ && is_rewound_) RETURN_IF_ERROR(table_->ApplyRecord(now, record, position));
   return (staging_table_ ? staging_table_ : table_)->ApplyRecord(now, record, position);
 }
 
 void Slice::HandleAppliedCommit(Time /*now*/, replication::RecordPosition position) {
-  if (staging_table_ && is_rewound_) table_->sessions().CommitAppliedRecords(position);
   (staging_table_ ? staging_table_ : table_)->sessions().CommitAppliedRecords(position);
 }
 
-void Slice::StartStaging(Time now) {
-  staging_table_ = CreateTable(now);
-  is_rewound_ = false;
-}
-
-void Slice::Rewind(Time now, replication::LogIndex log_index) {
-  PrepareChange(/*is_owner=*/false);
-  table_->sessions().Rewind(now, log_index);
-  is_rewound_ = true;
-}
+void Slice::StartStaging(Time now) { staging_table_ = CreateTable(now); }
 
 absl::Status Slice::ApplySnapshotChunk(Time now, Bytes chunk) {
   return staging_table_->ApplyRecord(now, chunk, /*position=*/0);

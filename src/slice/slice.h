@@ -85,7 +85,6 @@ class Slice final : public replication::ReplicatedState {
     (staging_table_ ? staging_table_ : table_)->PrefetchRecords(records);
   }
   void StartStaging(Time now) override;
-  void Rewind(Time now, replication::LogIndex log_index) override;
   bool IsStagingReady() const override { return staging_table_->sessions().IsPopulated(); }
   absl::Status ApplySnapshotChunk(Time now, Bytes chunk) override;
   void InstallStaging(Time now) override;
@@ -112,7 +111,6 @@ class Slice final : public replication::ReplicatedState {
   Time last_poll_time_;
   std::unique_ptr<ReplicatedTable> table_;
   std::unique_ptr<ReplicatedTable> staging_table_;  // Null unless a snapshot is arriving.
-  bool is_rewound_ = false;  // Since the staging began, so `table_` takes records too.
   std::vector<std::unique_ptr<ReplicatedTable>> retired_tables_;
   std::unique_ptr<PacketPath> packet_path_;  // Null unless this replica is the owner.
 };

@@ -74,29 +74,20 @@ absl::Status KeySetState::ApplyRecord(Time /*now*/, Bytes record, RecordPosition
   // A second delivery of a record would be a fault of the stream.
   const Key key = Load64(record.data());
   if (IsStaging()) SHARDNAT_CHECK(staging_keys_->insert(key).second);
-  if (IsStaging() && !is_rewound_) return absl::OkStatus();
+  if (IsStaging()) return absl::OkStatus();
   SHARDNAT_CHECK(keys_.insert(key).second);
   applied_positions_[key] = position;
   return absl::OkStatus();
 }
 
 void KeySetState::HandleAppliedCommit(Time /*now*/, RecordPosition position) {
-  if (IsStaging() && !is_rewound_) return;
+  if (IsStaging()) return;
   std::erase_if(applied_positions_, [&](const auto& entry) { return entry.second <= position; });
 }
 
 void KeySetState::StartStaging(Time /*now*/) {
   SHARDNAT_CHECK(log_ == nullptr && !IsStaging());
   staging_keys_.emplace();
-  is_rewound_ = false;
-}
-
-void KeySetState::Rewind(Time /*now*/, LogIndex log_index) {
-  SHARDNAT_CHECK(IsStaging() && staging_keys_->empty());
-  for (const Insertion& insertion : uncommitted_) {
-    if (insertion.index > log_index) keys_.erase(insertion.key);
-  }
-  is_rewound_ = true;
 }
 
 absl::Status KeySetState::ApplySnapshotChunk(Time /*now*/, Bytes chunk) {

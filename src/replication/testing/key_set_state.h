@@ -41,7 +41,6 @@ class KeySetState final : public ReplicatedState {
   absl::Status ApplyRecord(Time now, Bytes record, RecordPosition position) override;
   void HandleAppliedCommit(Time now, RecordPosition position) override;
   void StartStaging(Time now) override;
-  void Rewind(Time now, LogIndex log_index) override;
   absl::Status ApplySnapshotChunk(Time now, Bytes chunk) override;
   void InstallStaging(Time now) override;
   void DiscardStaging() override;
@@ -65,7 +64,6 @@ class KeySetState final : public ReplicatedState {
   std::set<Key> keys_;
   std::optional<std::set<Key>> staging_keys_;
   std::map<Key, RecordPosition> applied_positions_;  // Of the live table's uncommitted records.
-  bool is_rewound_ = false;
   Log* log_ = nullptr;
   Ownership last_ownership_;
   StaleLease stale_lease_;

@@ -4,7 +4,7 @@ import subprocess
 import time
 from typing import Callable
 
-from audit.faults import changes, etcd, failures, interruptions, losses, rewind
+from audit.faults import changes, deposition, etcd, failures, interruptions, losses
 from audit.faults.injector import Injector
 from audit.plan import Plan
 from audit.records import OperatorFailure, Recorder
@@ -26,7 +26,7 @@ _EPISODE_WEIGHTS: dict[Callable[[Injector], None], int] = {
     failures.fail_upstream: 1,
     failures.split_cluster: 1,
     failures.combine_failures: 2,
-    rewind.crash_successor_after_brief_pause: 7,
+    deposition.crash_successor_after_brief_pause: 7,
     etcd.fail_etcd_member: 2,
     etcd.fail_partner_of_shard_without_etcd: 4,
     etcd.lose_etcd_data: 4,

@@ -35,11 +35,11 @@ def crash_successor_after_brief_pause(injector: Injector) -> None:
         time.sleep(injector.random.uniform(0.15 if is_snapshot_slow else 0, max_delay_s))
         injector.control_node("crash", successor, Effect.LOSS)
     after = injector.cluster.get_node_status(owner)["counters"]
-    rewind_count, snapshot_count = (after[name] - before[name]
-                                    for name in ("table_rewind", "snapshot_installed"))
-    injector.record_coverage("rewinds before the successor's crash", rewind_count)
-    injector.record_coverage("rewinds with an unfinished snapshot, at least",
-                             max(0, rewind_count - snapshot_count))
+    deposition_count, snapshot_count = (after[name] - before[name]
+                                        for name in ("deposition", "snapshot_installed"))
+    injector.record_coverage("depositions before the successor's crash", deposition_count)
+    injector.record_coverage("depositions with an unfinished snapshot, at least",
+                             max(0, deposition_count - snapshot_count))
     injector.sleep_randomly(2)
     injector.control_node("start", successor, Effect.NONE)
 

@@ -1,4 +1,4 @@
-// A deposed owner that is still running rewinds its table, so its acks count during the snapshot.
+// A deposed owner that is still running gets its successor's table before its acks count.
 
 #include "sim/scenarios/ownership_scenario.h"
 
@@ -20,9 +20,9 @@ Options MakeOptions() {
 }
 
 // A snapshot takes over 100 ms.
-class RewindTest : public testing::Test {
+class DeposedOwnerTest : public testing::Test {
  protected:
-  RewindTest() {
+  DeposedOwnerTest() {
     sim_.ConnectFlows(5000);
     sim_.network().ImpairMessages({{kShardA}, {kShardB}, /*both_ways=*/true}, {.delay = 5ms});
   }
@@ -46,69 +46,75 @@ class RewindTest : public testing::Test {
                             : SelectStreamItems(kShardA, kShardB, ItemKind::kRecord));
   }
 
-  void DeposeAndRewind(Network::RuleId blocking_rule) {
+  void DeposeOwner(Network::RuleId blocking_rule) {
     sim_.RunFor(10ms);
     sim_.ApplySwap();
     ASSERT_TRUE(sim_.WaitForRole(kShardA, Role::kBuddy));
     sim_.network().RemoveRule(blocking_rule);
-    ASSERT_TRUE(sim_.RunUntil([&] { return GetCountOfA("table_rewind") == 1; }, 100ms));
-    ASSERT_FALSE(IsSnapshotInstalled());
+  }
+
+  void DeposeAndSynchronize(Network::RuleId blocking_rule) {
+    DeposeOwner(blocking_rule);
+    const auto is_protected = [&] {
+      return sim_.cluster().GetReplicaStatus(kShardB, kSlice)->protection ==
+             replication::Protection::kProtected;
+    };
+    ASSERT_TRUE(sim_.RunUntil(is_protected, 500ms));
+    sim_.RunFor(10ms);  // A first packet that has waited for the buddy is now admitted.
     EXPECT_TRUE(sim_.replica_checker().AreReplicasEqual(kSlice));
   }
 
-  void RewindOverCreate(bool is_applied) {
+  void DeposeDuringCreate(bool is_applied) {
     const Network::RuleId rule = BlockCommits(is_applied);
     sim_.traffic().OpenFlow(sim_.MakeFlowSpec(Protocol::kUdp));
-    DeposeAndRewind(rule);
+    DeposeAndSynchronize(rule);
   }
 
-  void RewindOverDelete(bool is_applied) {
+  void DeposeDuringDelete(bool is_applied) {
     const Flow& flow = sim_.ConnectFlow(sim_.MakeFlowSpec(Protocol::kUdp));
     sim_.RunFor(kUdpTimeout - 100ms);
     std::optional<Network::RuleId> rule;
     if (!is_applied) rule = BlockCommits(is_applied);
     ASSERT_TRUE(sim_.RunUntil([&] { return GetStateOnA(flow) == "deleting"; }, 1s));
-    DeposeAndRewind(rule ? *rule : BlockCommits(is_applied));
+    DeposeAndSynchronize(rule ? *rule : BlockCommits(is_applied));
   }
 
   OwnershipScenario sim_{MakeOptions()};
   const uint64_t initial_snapshot_count_ = GetCountOfA("snapshot_installed");
 };
 
-TEST_F(RewindTest, KeepsAnAppliedCreate) { RewindOverCreate(/*is_applied=*/true); }
-TEST_F(RewindTest, RevertsALostCreate) { RewindOverCreate(/*is_applied=*/false); }
-TEST_F(RewindTest, CompletesAnAppliedDelete) { RewindOverDelete(/*is_applied=*/true); }
-TEST_F(RewindTest, RevertsALostDelete) { RewindOverDelete(/*is_applied=*/false); }
+TEST_F(DeposedOwnerTest, KeepsAnAppliedCreate) { DeposeDuringCreate(/*is_applied=*/true); }
+TEST_F(DeposedOwnerTest, RevertsALostCreate) { DeposeDuringCreate(/*is_applied=*/false); }
+TEST_F(DeposedOwnerTest, CompletesAnAppliedDelete) { DeposeDuringDelete(/*is_applied=*/true); }
+TEST_F(DeposedOwnerTest, RevertsALostDelete) { DeposeDuringDelete(/*is_applied=*/false); }
 
-TEST_F(RewindTest, FlowAdmittedDuringTheSnapshotSurvivesTheNewOwnersCrash) {
+TEST_F(DeposedOwnerTest, FirstFlowOfTheNewOwnerSurvivesItsCrash) {
   sim_.cluster().PauseNode(kShardA);
   ASSERT_TRUE(sim_.WaitForRole(kShardB, Role::kOwner));
   sim_.cluster().ResumeNode(kShardA);
   ASSERT_TRUE(sim_.ConnectFlow(sim_.MakeFlowSpec()).is_established);
   sim_.cluster().CrashNode(kShardB);
   ASSERT_TRUE(sim_.WaitForRole(kShardA, Role::kOwner));
-  EXPECT_FALSE(IsSnapshotInstalled());
   sim_.AuditAllFlows();
 }
 
-TEST_F(RewindTest, ReusedTupleWaitsUntilTheRewoundTableHasForgottenTheClose) {
+TEST_F(DeposedOwnerTest, ReusedTupleWaitsUntilTheDeposedOwnerHasForgottenTheClose) {
   FlowSpec spec = sim_.MakeFlowSpec();
   spec.inside_port = 40'000;
   const Flow& first_flow = sim_.ConnectFlow(spec);
   const Network::RuleId rule = BlockCommits(/*are_records_applied=*/false);
   sim_.traffic().ResetFlow(first_flow, Side::kVm);
   sim_.RunFor(50ms);  // A acks the RST, so no router replays it to B.
-  DeposeAndRewind(rule);
+  DeposeOwner(rule);
   ASSERT_EQ(GetStateOnA(first_flow), "closed");
 
   const Flow& second_flow = sim_.traffic().OpenFlow(spec);
   ASSERT_TRUE(sim_.RunUntil([&] { return second_flow.server_receive_count > 0; }, 1s));
-  ASSERT_FALSE(IsSnapshotInstalled());
   EXPECT_NE(GetStateOnA(second_flow), "closed");
 }
 
-TEST_F(RewindTest, HandoffWaitsForTheSnapshot) {
-  DeposeAndRewind(BlockCommits(/*are_records_applied=*/false));
+TEST_F(DeposedOwnerTest, HandoffWaitsForTheSnapshot) {
+  DeposeOwner(BlockCommits(/*are_records_applied=*/false));
   ASSERT_TRUE(sim_.RunUntil([&] { return sim_.GetOwner(kSlice) == kShardA; }, 3s));
   EXPECT_TRUE(IsSnapshotInstalled());
 }
