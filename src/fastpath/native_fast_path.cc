@@ -11,8 +11,9 @@ NativeFastPath::NativeFastPath(const TableSet& tables, uint32_t worker_index)
 Verdict NativeFastPath::ProcessDatagram(Time now, MutableBytes datagram, bool is_output_buffered) {
   Verdict verdict;
   Translator(*this, tables_.shard(), ToNanoseconds(now), verdict)
-      .ProcessDatagram(datagram.data(), datagram.data() + datagram.size(), cpu_,
-                       is_output_buffered);
+      .ProcessDatagram(datagram.data(), datagram.data() + datagram.size());
+  CountDatagram(tables_.shard(), cpu_, verdict.hop,
+                is_output_buffered || verdict.outcome == Counter::kPassedToWorker);
   CountOutcome(cpu_, verdict.outcome);
   return verdict;
 }

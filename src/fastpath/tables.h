@@ -127,7 +127,10 @@ struct VmLocation {
 
 // Where the sessions of one VM deliver. A move changes this entry alone.
 struct alignas(kCacheLineSize) VmEntry {
-  Versioned<VmLocation> location;
+  [[no_unique_address]] Versioned<VmLocation> location;  // The flags use its padding.
+  bool
+      has_delivery;  // Set by the fast path, and cleared by the worker, which then probes the host.
+  bool is_relayed;   // The host is reached through another shard, so the worker delivers.
   // The latest send time that was seen, and in the high half the version of `location` then.
   uint64_t latest_send_time;
 };
@@ -190,10 +193,24 @@ inline void CountOutcome(CpuEntry& cpu, Counter outcome) {
   tunnel::StoreShared(counter, counter + 1);
 }
 
+// Counts a datagram for the echoes on its path. If `is_left_to_worker`, it is lost with its worker
+// until that reports progress.
+inline void CountDatagram(const ShardEntry& shard, CpuEntry& cpu, const tunnel::HopHeader& hop,
+                          bool is_left_to_worker) {
+  const uint64_t path = ToNumber(hop.path);
+  if (path < kMaxPathCount &&
+      tunnel::IsCurrentRound(hop.round,
+                             tunnel::LoadShared(tunnel::GetElement(shard.probed_rounds, path)))) {
+    tunnel::GetElement(cpu.paths, path).CountDatagram(hop, is_left_to_worker);
+  }
+}
+
 // Whose token bucket admits a packet to a worker: a tenant's id, or one of these.
 enum class Account : uint64_t {
   kUnattributedInbound = uint64_t{1} << 32,  // Such as fragments, which have no ports.
-  kMessages,                                 // Only the worker authenticates them.
+  kRelayedInbound,                           // See VmEntry::is_relayed.
+  // Plus a tunnel::Type, for the datagrams that only the worker authenticates.
+  kFirstUnauthenticated,
 };
 
 }  // namespace shardnat::fastpath

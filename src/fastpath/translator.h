@@ -25,10 +25,8 @@ class Translator {
         now_ns_(now_ns),
         verdict_(verdict) {}
 
-  // Takes the untrusted payload of a datagram for a tunnel port, and counts it on `cpu`. If
-  // `is_output_buffered`, a translated packet is lost with its worker until that reports progress.
-  void ProcessDatagram(uint8_t* datagram, const uint8_t* end, CpuEntry& cpu,
-                       bool is_output_buffered = false) {
+  // Takes the untrusted payload of a datagram for a tunnel port.
+  void ProcessDatagram(uint8_t* datagram, const uint8_t* end) {
     if (datagram + 1 <= end && datagram[0] != tunnel::kVersion) {
       verdict_.outcome = Counter::kPassedToKernel;  // The control links share the port.
       return;
@@ -39,14 +37,8 @@ class Translator {
       verdict_.outcome = AnswerProbe(memory_, shard_, now_ns_, datagram, end);
       return;
     }
+    verdict_.hop = hop;
     verdict_.outcome = RouteDatagram(hop, datagram, end);
-    const uint64_t path = ToNumber(hop.path);
-    if (path < kMaxPathCount &&
-        tunnel::IsCurrentRound(
-            hop.round, tunnel::LoadShared(tunnel::GetElement(shard_.probed_rounds, path)))) {
-      tunnel::GetElement(cpu.paths, path)
-          .CountDatagram(hop, is_output_buffered || verdict_.outcome == Counter::kPassedToWorker);
-    }
   }
 
   // Takes an untrusted IPv4 packet that has arrived outside the tunnel.
@@ -67,8 +59,8 @@ class Translator {
     if (hop.type == tunnel::Type::kOutbound) return ProcessOutbound(datagram, end);
     verdict_.delivery.hop.age_us = hop.age_us;
     if (hop.type == tunnel::Type::kInbound) return ProcessInbound(datagram + sizeof(hop), end);
-    return tunnel::IsAddressedToSlice(hop.type) ? PassToWorker(Account::kMessages)
-                                                : Counter::kMalformedDatagram;
+    if (hop.type >= tunnel::Type::kProbe) return Counter::kMalformedDatagram;
+    return PassToWorker(Account{ToNumber(Account::kFirstUnauthenticated) + ToNumber(hop.type)});
   }
 
   Counter ProcessOutbound(uint8_t* datagram, const uint8_t* end) {
@@ -135,11 +127,17 @@ class Translator {
                  ? Counter::kUnsolicitedPacket
                  : PassToWorker(Account::kUnattributedInbound);
     }
+    if (match_.vm != nullptr && tunnel::LoadShared(match_.vm->is_relayed)) {
+      return PassToWorker(Account::kRelayedInbound);
+    }
     if (packet_.shape != PacketShape::kTranslatable || match_.vm == nullptr ||
         packet_.size > shard_.settings.tunnel_mtu ||
         !TryTranslate<Direction::kInbound>(ip_header, end)) {
       return PassToWorker(match_.binding.tenant);
     }
+    // The store is rare, so the CPUs keep sharing the entry's cache line.
+    bool& has_delivery = match_.vm->has_delivery;
+    if (!tunnel::LoadShared(has_delivery)) tunnel::StoreShared(has_delivery, true);
     verdict_.source_port = tunnel::GetSourcePort(key.GetHash() >> 10);
     WriteDeliveryHeader(ip_header, end);
     return Counter::kInboundTranslated;

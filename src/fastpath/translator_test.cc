@@ -102,6 +102,31 @@ TEST_F(TranslatorTest, PacketsOfASessionAreTranslatedBothWays) {
   EXPECT_FALSE(verdict.has_event);
 }
 
+TEST_F(TranslatorTest, ScanReportsAVmOnceAfterDeliveriesAndNeverWithout) {
+  const auto scan_entries = [&] {
+    std::vector<tunnel::AttachmentId> attachments;
+    for (int step = 0; step < 8; ++step) {
+      now_ += VmWriter::kScanPeriod / 4;
+      worker_.vms.ScanEntries(now_, [&](const auto& id) { attachments.push_back(id); });
+    }
+    return attachments;
+  };
+  SendOutbound(flow_);
+  EXPECT_TRUE(scan_entries().empty());
+  SendInbound(flow_);
+  SendInbound(flow_);
+  EXPECT_EQ(scan_entries(), std::vector{flow_.attachment});
+}
+
+TEST_F(TranslatorTest, OnlyInboundPacketsOfARelayedHostGoToTheWorker) {
+  worker_.vms.SetRelayed(flow_.attachment.GetHostEndpoint(), true);
+  worker_.vms.ScanEntries(now_, [](const auto&) {});
+  ExpectOutcomes(flow_, Counter::kOutboundTranslated, Counter::kPassedToWorker);
+  worker_.vms.SetRelayed(flow_.attachment.GetHostEndpoint(), false);
+  worker_.vms.ScanEntries(now_ + VmWriter::kScanPeriod, [](const auto&) {});
+  ExpectTranslated(flow_);
+}
+
 TEST_F(TranslatorTest, PlainPacketIsTranslatedOnlyForASliceOfTheShard) {
   PacketBuffer reply = flow_.BuildInboundPacket();
   EXPECT_EQ(path_.ProcessPlainPacket(now_, reply).outcome, Counter::kInboundTranslated);

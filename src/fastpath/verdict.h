@@ -18,6 +18,7 @@ struct Verdict {
   bool has_event = false;    // The worker `worker_index` must get `event`.
   uint16_t packet_size = 0;  // Of a translated packet, without any padding after it.
   uint16_t source_port = 0;  // For the delivery's datagram.
+  tunnel::HopHeader hop;     // Of the input, for CountDatagram().
   tunnel::AttachedHeader delivery;
   SegmentEvent event;
 };

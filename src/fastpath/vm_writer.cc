@@ -39,12 +39,44 @@ void VmWriter::RefreshAllVms() {
   for (const auto& [vm, usage] : usages_) WriteLocation(vm, usage.index);
 }
 
+void VmWriter::SetRelayed(Endpoint host, bool is_relayed) {
+  if (is_relayed) {
+    relayed_hosts_.insert(host);
+  } else {
+    relayed_hosts_.erase(host);
+  }
+}
+
+void VmWriter::ScanEntries(Time now,
+                           absl::FunctionRef<void(const tunnel::AttachmentId&)> handle_delivery) {
+  const std::span<VmEntry> entries = indexes_.GetUsedEntries(entries_);
+  const Duration elapsed = std::min(now - scan_start_time_, kScanPeriod);
+  for (const size_t end = std::ssize(entries) * elapsed / kScanPeriod; scan_index_ < end;) {
+    VmEntry& entry = entries[scan_index_++];
+    WriteRelayFlag(entry);
+    if (!tunnel::LoadShared(entry.has_delivery)) continue;
+    tunnel::StoreShared(entry.has_delivery, false);
+    handle_delivery(entry.location.GetWritten().attachment);
+  }
+  if (elapsed < kScanPeriod) return;
+  scan_index_ = 0;
+  scan_start_time_ = now;
+}
+
+void VmWriter::WriteRelayFlag(VmEntry& entry) const {
+  const bool is_relayed =
+      !relayed_hosts_.empty() &&
+      relayed_hosts_.contains(entry.location.GetWritten().attachment.GetHostEndpoint());
+  if (entry.is_relayed != is_relayed) tunnel::StoreShared(entry.is_relayed, is_relayed);
+}
+
 void VmWriter::WriteLocation(VmId vm, uint32_t index) {
   VmLocation location = locate_vm_(vm);
   SHARDNAT_CHECK(!location.is_known || location.attachment.vm == vm);
   location.attachment.vm = vm;
   // A write would make the fast path forget the attachment's latest send time.
   if (location != entries_[index].location.GetWritten()) entries_[index].location.Write(location);
+  WriteRelayFlag(entries_[index]);
 }
 
 }  // namespace shardnat::fastpath

@@ -4,6 +4,8 @@
 #include <optional>
 
 #include "absl/container/flat_hash_map.h"
+#include "absl/container/flat_hash_set.h"
+#include "absl/functional/function_ref.h"
 #include "fastpath/index_pool.h"
 #include "fastpath/table_set.h"
 
@@ -26,6 +28,13 @@ class VmWriter {
   void RefreshVm(VmId vm);
   void RefreshAllVms();
 
+  // Takes effect for each VM of `host` when ScanEntries() reaches it. See VmEntry::is_relayed.
+  void SetRelayed(Endpoint host, bool is_relayed);
+  // Visits a part of the entries, so that each is visited once in kScanPeriod. Calls
+  // `handle_delivery` for each VM to which the fast path has delivered since its previous visit.
+  static constexpr Duration kScanPeriod = 100ms;
+  void ScanEntries(Time now, absl::FunctionRef<void(const tunnel::AttachmentId&)> handle_delivery);
+
  private:
   struct Usage {
     uint32_t index = 0;
@@ -33,11 +42,15 @@ class VmWriter {
   };
 
   void WriteLocation(VmId vm, uint32_t index);
+  void WriteRelayFlag(VmEntry& entry) const;
 
   std::span<VmEntry> entries_;
   IndexPool indexes_;
   Locator locate_vm_;
   absl::flat_hash_map<VmId, Usage> usages_;
+  absl::flat_hash_set<Endpoint> relayed_hosts_;
+  size_t scan_index_ = 0;
+  Time scan_start_time_{};
 };
 
 }  // namespace shardnat::fastpath

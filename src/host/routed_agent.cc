@@ -31,6 +31,13 @@ uint64_t HashFlow(uint64_t seed, VmId vm, const PacketView& packet) {
   return MixBits(MixBits(hash) ^ (ports << 32 | packet.flow_destination.address.value));
 }
 
+std::vector<uint8_t> BuildMessageBody(const AttachedVm& vm, Bytes message) {
+  std::vector<uint8_t> body(sizeof(Ipv4Address) + message.size());
+  Store32(body.data(), vm.token.inside_address.value);
+  std::ranges::copy(message, body.begin() + sizeof(Ipv4Address));
+  return body;
+}
+
 }  // namespace
 
 RoutedAgent::RoutedAgent(const HostConfig& config, const HostEnvironment& environment,
@@ -41,6 +48,7 @@ RoutedAgent::RoutedAgent(const HostConfig& config, const HostEnvironment& enviro
       tunnel_mtu_(config.link.underlay_mtu - tunnel::kMaxOverhead),
       random_(std::move(random)),
       flow_hash_seed_(random_()),
+      sender_(sender),
       vm_sink_(vm_sink),
       attachments_(config, environment.listen, events),
       paths_(config, random_.Fork(), sender),
@@ -133,12 +141,22 @@ AttachedHeader RoutedAgent::MakeHeader(Time now, const tunnel::AttachmentKeys& k
 
 void RoutedAgent::SendMessage(Time now, const AttachedVm* vm, MessageType type, Bytes message) {
   if (vm == nullptr || !vm->keys) return;
-  std::vector<uint8_t> body(sizeof(Ipv4Address) + message.size());
-  Store32(body.data(), vm->token.inside_address.value);
-  std::ranges::copy(message, body.begin() + sizeof(Ipv4Address));
   AttachedHeader header = MakeHeader(now, *vm->keys);
   header.stamp.message_type = type;
-  paths_.SendDatagram(now, random_(), Type::kHostMessage, header, vm->keys->tunnel_key, body);
+  paths_.SendDatagram(now, random_(), Type::kHostMessage, header, vm->keys->tunnel_key,
+                      BuildMessageBody(*vm, message));
+}
+
+void RoutedAgent::AnswerPathProbe(Time now, Endpoint sender, const AttachedVm& vm,
+                                  const AttachedHeader& probe, Bytes message) {
+  const tunnel::AttachmentKeys& keys = *vm.FindKeys(probe.attachment);
+  AttachedHeader header = MakeHeader(now, keys);
+  header.hop.slice = probe.hop.slice;  // Selects the worker that has sent the probe.
+  header.stamp.message_type = MessageType::kPathEcho;
+  echoes_.AddDatagram(sender, SocketIndex::kPrimary, [&](tunnel::Buffer& buffer) {
+    tunnel::AppendAttachedDatagram(Type::kHostMessage, header, keys.tunnel_key,
+                                   BuildMessageBody(vm, message), buffer);
+  });
 }
 
 void RoutedAgent::SendHellos(Time now) {
@@ -168,11 +186,11 @@ void RoutedAgent::Receive(Time now, std::span<const Datagram> datagrams) {
   if (stall_detector_.IsInputStale(now)) return drops_.Add(Drop::kStalePacket, datagrams.size());
   for (const Datagram& datagram : datagrams) {
     tunnel::AddWaitTimeToAge(datagram);
-    ReceiveDatagram(now, now - datagram.wait_time, datagram.bytes);
+    ReceiveDatagram(now, now - datagram.wait_time, datagram.source, datagram.bytes);
   }
 }
 
-void RoutedAgent::ReceiveDatagram(Time now, Time arrival_time, Bytes datagram) {
+void RoutedAgent::ReceiveDatagram(Time now, Time arrival_time, Endpoint source, Bytes datagram) {
   const auto header = tunnel::ReadHeader<AttachedHeader>(datagram);
   if (header && header->hop.type == Type::kEcho) {
     const auto echo = tunnel::ReadHeader<tunnel::Probe>(datagram);
@@ -198,6 +216,8 @@ void RoutedAgent::ReceiveDatagram(Time now, Time arrival_time, Bytes datagram) {
   maps_.HandleOffer(now, header->stamp.map_version, random_);
   if (header->hop.type == Type::kDelivery) {
     DeliverPacket(now, *vm, body);
+  } else if (header->stamp.message_type == MessageType::kPathProbe) {
+    AnswerPathProbe(now, source, *vm, *header, body);
   } else {
     HandleMessage(*vm, *header, body);
   }
@@ -239,6 +259,7 @@ Time RoutedAgent::Poll(Time now, InputState input_state) {
     SendMessage(now, attachments_.FindNextVmWithKeys(last_periodic_vm_), MessageType::kMapRequest,
                 AsBytes(*request));
   }
+  echoes_.Flush(sender_);
   const Time probe_time = paths_.Poll(now);
   if (stall_detector_.RecordPoll(now, input_state)) return now;
   return std::min({probe_time, next_hello_time_, maps_.GetDeadline(), now + max_packet_age_ / 4});

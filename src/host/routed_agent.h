@@ -10,6 +10,7 @@
 #include "host/slice_selector.h"
 #include "host/stall_detector.h"
 #include "host/syn_history.h"
+#include "tunnel/datagram_batch.h"
 
 namespace shardnat::host {
 
@@ -53,9 +54,11 @@ class RoutedAgent final : public Agent {
   tunnel::AttachedHeader MakeHeader(Time now, const tunnel::AttachmentKeys& keys) const;
   // Does nothing if `vm` is null or has no keys.
   void SendMessage(Time now, const AttachedVm* vm, tunnel::MessageType type, Bytes message = {});
+  void AnswerPathProbe(Time now, Endpoint sender, const AttachedVm& vm,
+                       const tunnel::AttachedHeader& probe, Bytes message);
   void SendHellos(Time now);
 
-  void ReceiveDatagram(Time now, Time arrival_time, Bytes datagram);
+  void ReceiveDatagram(Time now, Time arrival_time, Endpoint source, Bytes datagram);
   void DeliverPacket(Time now, const AttachedVm& vm, Bytes packet);
   void HandleMessage(const AttachedVm& vm, const tunnel::AttachedHeader& header, Bytes message);
 
@@ -64,6 +67,7 @@ class RoutedAgent final : public Agent {
   const size_t tunnel_mtu_;
   Random random_;
   const uint64_t flow_hash_seed_;
+  DatagramSender& sender_;
   VmPacketSink& vm_sink_;
   AttachmentTable attachments_;
   RouterPaths paths_;
@@ -74,6 +78,7 @@ class RoutedAgent final : public Agent {
   DeliveryClocks delivery_clocks_;
   StallDetector stall_detector_;
   std::vector<uint8_t> segment_;
+  tunnel::DatagramBatch echoes_;
 
   Time next_hello_time_ = Time::min();
   Time next_periodic_hello_time_ = Time::min();

@@ -24,7 +24,7 @@ enum class Type : uint8_t {
   kHostMessage,   // AttachedHeader and a message, such as a map request.
   kInbound,       // HopHeader and a packet from the internet. Only routers send it.
   kSliceMessage,  // SliceMessageHeader and a message or a relayed packet of another slice.
-  // From a shard to a host, directly.
+  // From a shard to a host, directly or through another shard. See shard/host_relay.h.
   kDelivery,      // AttachedHeader and a translated packet.
   kShardMessage,  // AttachedHeader and a message, such as a redirect or a part of the map.
   // To a next hop, and back.
@@ -91,11 +91,13 @@ enum class MessageType : uint8_t {
   // In a kHostMessage, after the VM's inside address in network byte order, which its key needs.
   kHello,       // Empty. It asks whether the attachment is current, and for the map's version.
   kMapRequest,  // See placement/map_transfer.h.
+  kPathEcho,    // The body of a kPathProbe. It goes to the probe's sender, not to a slice.
   // In a kShardMessage.
   kAccepted,    // Empty. These two answer kHello.
   kSuperseded,  // The VM has been detached or has moved on.
   kMapChunk,
-  kRedirect,  // A wire::RedirectHeader.
+  kPathProbe,  // Opaque to the host. See shard/host_monitor.h.
+  kRedirect,   // A wire::RedirectHeader.
   // In a kSliceMessage.
   kLookup,      // A wire::LookupHeader and a packet.
   kSliceTopic,  // A wire::SliceMessageHeader and its payload.

@@ -69,12 +69,13 @@ class FrameProcessor {
     is_datagram_ =
         bpf::ReadUdpEndpoints(begin, end, source_, destination_) && listener_.Accepts(destination_);
     if (is_datagram_) {
-      translator.ProcessDatagram(begin + kDatagramOffset, end, cpu);
+      translator.ProcessDatagram(begin + kDatagramOffset, end);
     } else {
       translator.ProcessPlainPacket(begin + kIpOffset, end);
     }
     if (verdict_.has_event) ReportEvent();
     const int action = ApplyVerdict();
+    CountDatagram(shard_, cpu, verdict_.hop, is_left_to_worker_);
     CountOutcome(cpu, verdict_.outcome);
     return action;
   }
@@ -133,6 +134,7 @@ class FrameProcessor {
                                    .source_address = source_.address,
                                    .source_port = source_.port,
                                    .type = type};
+    is_left_to_worker_ = true;
     if (!bpf::TryQueueFrame(&worker_queues, verdict_.worker_index, header, frame_, offset)) {
       verdict_.outcome = Counter::kWorkerQueueFull;
     }
@@ -145,6 +147,7 @@ class FrameProcessor {
   const uint64_t now_ns_ = bpf::ReadClockNs();
   Verdict& verdict_;
   bool is_datagram_ = false;
+  bool is_left_to_worker_ = false;  // Also a translated packet that has no next hop.
   Endpoint source_;
   Endpoint destination_;
 };
