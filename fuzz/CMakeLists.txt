@@ -11,5 +11,6 @@ foreach(source IN LISTS fuzzer_sources)
     add_library(${name} OBJECT ${source})
   endif()
   target_link_libraries(${name} PRIVATE shardnat::fastpath_testing shardnat::nat_testing
-                                        shardnat::router_testing shardnat::shard)
+                                        shardnat::packet_testing shardnat::wire_testing
+                                        shardnat::shard)
 endforeach()

@@ -61,23 +61,6 @@ absl::Status Administrator::ResetSlice(SliceId slice, Node new_owner) {
                      store::PlanSliceReset(*store_.state(), slice, new_owner.ToShardId()));
 }
 
-void Administrator::RecordAttachment(const Vm& vm, Node host) {
-  WriteVmRecord(vm, {.host = static_cast<HostId>(host.index)});
-}
-
-void Administrator::RecordDetach(const Vm& vm) { WriteVmRecord(vm, {.is_detached = true}); }
-
-void Administrator::WriteVmRecord(const Vm& vm, store::VmRecord record) {
-  if (cluster_.options().is_routed) return;
-  const store::VmRecord* previous = FindVmRecord(store_.state()->vms, vm.id);
-  record.id = vm.id;
-  record.write_time_us = (world_.now() - Time()) / 1us + 1;
-  record.tenant = vm.tenant;
-  record.inside_address = vm.address;
-  record.move_counter = previous != nullptr ? previous->move_counter + 1 : 0;
-  store_.ExecuteTransaction(PlanVmRecord(store_.state()->vms, record));
-}
-
 void Administrator::SetTenantSettings(TenantId tenant, const store::TenantSettings& settings) {
   world_.WriteTrace(TraceLevel::kEvents, "operator: set tenant {}, cap {}", ToNumber(tenant),
                     settings.session_cap ? std::to_string(*settings.session_cap) : "default");

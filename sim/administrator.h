@@ -24,17 +24,12 @@ class Administrator {
   absl::Status EvacuateShard(Node shard);
   absl::Status RemoveShard(Node shard);
   absl::Status ResetSlice(SliceId slice, Node new_owner);
-  // These two write only the VM's record. On the routed data path they do nothing, because
-  // Cluster::MoveVm() and Cluster::DetachVm() write it.
-  void RecordAttachment(const Vm& vm, Node host);
-  void RecordDetach(const Vm& vm);
   // See also SafetyChecker::ExpectSessionCap().
   void SetTenantSettings(TenantId tenant, const store::TenantSettings& settings);
 
  private:
   absl::Status ExecutePlan(std::string_view command, Node shard,
                            const absl::StatusOr<store::Transaction>& plan);
-  void WriteVmRecord(const Vm& vm, store::VmRecord record);
   void PlaceWhenProtected(const std::vector<ShardId>& shards);
 
   World& world_;

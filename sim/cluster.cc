@@ -5,14 +5,12 @@
 #include "host/routed_agent.h"
 #include "sim/draw.h"
 #include "store/actions.h"
-#include "upstream/upstream_peer.h"
 
 namespace shardnat::sim {
 namespace {
 
 int GetWorkerCount(const Options& options, Node node) {
-  if (node.kind == Node::Kind::kShard) return options.shard_worker_count;
-  return node.kind == Node::Kind::kRouter ? options.router_worker_count : 1;
+  return node.kind == Node::Kind::kShard ? options.shard_worker_count : 1;
 }
 
 class WorkerStoreClient final : public store::StoreClient {
@@ -59,10 +57,8 @@ Cluster::Cluster(World& world, Network& network, StoreService& store, Options op
       options_(std::move(options)),
       handlers_(std::move(handlers)),
       cluster_keys_{wire::GenerateKey(world.random())} {
-  SHARDNAT_CHECK(!options_.is_routed || options_.router_worker_count == 1);
   for (int index = 0; index < options_.router_count; ++index) {
-    routers_.push_back({static_cast<RouterId>(index), GetBaseEndpoint(Node::Router(index)),
-                        options_.router_worker_count});
+    routers_.push_back({static_cast<RouterId>(index), GetBaseEndpoint(Node::Router(index))});
   }
 }
 
@@ -90,12 +86,10 @@ void Cluster::StartNode(Node node) {
     case Node::Kind::kShard:
       return StartShard(node, machine);
     case Node::Kind::kRouter:
-      return options_.is_routed ? StartRoutedRouter(node, machine) : StartRouter(node, machine);
-    case Node::Kind::kHost:
-      return StartHost(node, *machine.workers.front());
+      return StartRouter(node, machine);
     default:
-      SHARDNAT_CHECK(node == kUpstream);
-      return StartUpstream(*machine.workers.front());
+      SHARDNAT_CHECK(node.kind == Node::Kind::kHost);
+      return StartHost(node, *machine.workers.front());
   }
 }
 
@@ -139,8 +133,7 @@ void Cluster::StartShard(Node node, Machine& machine) {
     world_.WriteTrace(TraceLevel::kPackets, "{} counts a refusal of {} > {}", ToString(node),
                       ToString(flow.inside), ToString(flow.remote));
   };
-  std::optional<shard::RoutedServices> routed;
-  if (options_.is_routed) routed = StartShardKernel(machine, registration.incarnation);
+  const shard::RoutedServices routed = StartShardKernel(machine, registration.incarnation);
   for (int index = 0; index < config.worker_count; ++index) {
     Worker& worker = *machine.workers[index];
     worker.Start(std::make_unique<shard::ShardWorker>(
@@ -176,21 +169,6 @@ void Cluster::RunHeartbeatThread(Node node) {
                        [=, this] { RunHeartbeatThread(node); });
 }
 
-void Cluster::StartRouter(Node node, Machine& machine) {
-  const router::RouterConfig config{.id = static_cast<RouterId>(node.index),
-                                    .routers = routers_,
-                                    .cluster_keys = cluster_keys_,
-                                    .link = options_.shard.link,
-                                    .fence_grace = options_.fence_grace};
-  AbortOnError(router::ValidateRouterConfig(config));
-  PacketSink* uplink = options_.has_uplink_devices ? this : nullptr;
-  for (int index = 0; index < options_.router_worker_count; ++index) {
-    Worker& worker = *machine.workers[index];
-    worker.Start(std::make_unique<router::RouterWorker>(config, index, world_.random().Fork(),
-                                                        worker, worker, uplink));
-  }
-}
-
 void Cluster::StartHost(Node node, Worker& worker) {
   const host::HostConfig config{
       .id = static_cast<HostId>(node.index),
@@ -202,29 +180,12 @@ void Cluster::StartHost(Node node, Worker& worker) {
       .map_delay = options_.map_delay};
   AbortOnError(host::ValidateHostConfig(config));
   host::VmPacketSink& sink = *this;
-  if (options_.is_routed) {
-    worker.Start(std::make_unique<host::RoutedAgent>(config,
-                                                     host::HostEnvironment{GetBaseEndpoint(node)},
-                                                     world_.random().Fork(), worker, worker, sink));
-  } else {
-    worker.Start(
-        std::make_unique<host::HostAgent>(config, world_.random().Fork(), worker, worker, sink));
-  }
+  worker.Start(std::make_unique<host::RoutedAgent>(config,
+                                                   host::HostEnvironment{GetBaseEndpoint(node)},
+                                                   world_.random().Fork(), worker, worker, sink));
   for (const auto& [vm, attachment] : attachments_) {
     if (attachment.host == config.id) SubmitAttachment(attachment);
   }
-}
-
-void Cluster::StartUpstream(Worker& worker) {
-  const upstream::UpstreamConfig config{
-      .routers = routers_,
-      .upstream_keys = wire::DeriveNodeKeys(cluster_keys_, wire::PeerKind::kUpstream, 0),
-      .link = options_.shard.link,
-      .prefixes = {Ipv4Prefix{.length = 0}}};
-  AbortOnError(upstream::ValidateUpstreamConfig(config));
-  PacketSink& sink = *this;
-  worker.Start(std::make_unique<upstream::UpstreamPeer>(config, world_.random().Fork(), worker,
-                                                        worker, sink));
 }
 
 void Cluster::CrashNode(Node node) {
@@ -297,7 +258,7 @@ void Cluster::MoveVm(const Vm& vm, Node host) {
       cluster_keys_.front(),
       {vm.id, vm.tenant, vm.address, static_cast<HostId>(host.index), move_counter},
       GetBaseEndpoint(host));
-  if (options_.is_routed) WriteVmRecord(attachments_[vm.id], /*is_detached=*/false);
+  WriteVmRecord(attachments_[vm.id], /*is_detached=*/false);
   if (IsRunning(host)) SubmitAttachment(attachments_[vm.id]);
 }
 
@@ -309,7 +270,7 @@ void Cluster::SubmitAttachment(const tunnel::AttachmentToken& attachment) {
 }
 
 void Cluster::DetachVm(const Vm& vm) {
-  if (options_.is_routed) WriteVmRecord(attachments_.at(vm.id), /*is_detached=*/true);
+  WriteVmRecord(attachments_.at(vm.id), /*is_detached=*/true);
   RemoveFromHost(vm.id);
 }
 

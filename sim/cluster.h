@@ -6,8 +6,7 @@
 #include <optional>
 #include <vector>
 
-#include "host/host_agent.h"
-#include "router/router_worker.h"
+#include "host/agent.h"
 #include "shard/shard_worker.h"
 #include "sim/kernel.h"
 #include "sim/options.h"
@@ -57,7 +56,7 @@ class Cluster final : public Gateway, private host::VmPacketSink, private Packet
   bool IsRunning(const store::ReplicaId& replica) const;
   bool IsResponsive(Node node) const;  // Running and not paused.
 
-  // On the routed data path these three also write the VM's record, as the operator's commands do.
+  // These three also write the VM's record, as the operator's commands do.
   Vm AttachVm(TenantId tenant, Ipv4Address address, Node host);
   void MoveVm(const Vm& vm, Node host);
   void DetachVm(const Vm& vm);
@@ -66,8 +65,7 @@ class Cluster final : public Gateway, private host::VmPacketSink, private Packet
   // Traffic::TakeRawPackets().
   void SendFromVm(VmId vm, packet::PacketBuffer packet) override;
   void SendFromInternet(packet::PacketBuffer packet) override;
-  // These two send a TCP packet that stands for segments with `segment_size` bytes of payload. The
-  // second requires Options::has_uplink_devices.
+  // These two send a TCP packet that stands for segments with `segment_size` bytes of payload.
   void SendLargeFromVm(VmId vm, packet::PacketBuffer packet, uint16_t segment_size);
   void SendLargeFromInternet(packet::PacketBuffer packet, uint16_t segment_size);
 
@@ -100,7 +98,7 @@ class Cluster final : public Gateway, private host::VmPacketSink, private Packet
 
  private:
   struct Machine {
-    std::unique_ptr<Kernel> kernel;  // Only on the routed data path. It owns the cores' tables.
+    std::unique_ptr<Kernel> kernel;  // It owns the cores' tables.
     std::unique_ptr<wire::ProcessHeartbeat> process_heartbeat;
     std::vector<std::unique_ptr<store::StoreClient>> store_clients;
     std::vector<std::unique_ptr<Worker>> workers;
@@ -116,32 +114,25 @@ class Cluster final : public Gateway, private host::VmPacketSink, private Packet
   shard::ShardConfig MakeShardConfig(Node node) const;
   void StartShard(Node node, Machine& machine);
   void RunHeartbeatThread(Node node);
-  void StartRouter(Node node, Machine& machine);
   void StartHost(Node node, Worker& worker);
-  void StartUpstream(Worker& worker);
   void SubmitAttachment(const tunnel::AttachmentToken& attachment);
   void RemoveFromHost(VmId vm);
   Node GetHost(VmId vm) const;
 
-  // Defined in cluster_routed.cc.
+  // Defined in cluster_fabric.cc.
   void ReplaceKernel(Machine& machine, std::unique_ptr<Kernel> kernel);
   shard::RoutedServices StartShardKernel(Machine& machine, Incarnation incarnation);
-  void StartRoutedRouter(Node node, Machine& machine);
+  void StartRouter(Node node, Machine& machine);
   void WriteVmRecord(const tunnel::AttachmentToken& token, bool is_detached);
   bool AnnouncesAddress(Node router, Ipv4Address address) const;
-  void RouteFromInternet(packet::PacketBuffer packet);
 
   Worker& GetSliceWorker(Node shard, SliceId slice) const;
   const shard::HostedSlice* FindHostedSlice(Node shard, SliceId slice) const;
-  bool IsReady(Node node, int worker_index) const;
+  bool IsReady(Node node) const;
   CounterMap ReadCounters(Node node) const;
 
   void WritePacket(VmId vm, Bytes packet) override { ForwardPacket(vm, packet); }
   void WritePacket(Bytes packet) override { ForwardPacket(std::nullopt, packet); }
-  bool AcceptsLargePackets() const override { return options_.has_uplink_devices; }
-  void WriteLargePacket(MutableBytes packet, uint16_t segment_size) override;
-  // Runs `input` on the router worker whose uplink device gets `packet`.
-  void QueueUplinkInput(Bytes packet, std::function<void(Time, router::RouterWorker&)> input);
   void ForwardPacket(std::optional<VmId> vm, Bytes packet);
 
   World& world_;

@@ -2,7 +2,6 @@
 
 #include "fabric/router.h"
 #include "sim/cluster.h"
-#include "upstream/upstream_peer.h"
 
 namespace shardnat::sim {
 namespace {
@@ -19,13 +18,11 @@ void AddStatusCounters(const std::string& role, const Status& status, CounterMap
   AddWithPrefix(role + ".link.dropped.", status.links.drops, total);
 }
 
-bool RoutesTo(const router::RouteStatus& route, ShardId owner) { return route.owner == owner; }
 bool RoutesTo(const fabric::RouteStatus& route, ShardId owner) {
   return route.owner == owner && route.next_hop == owner;
 }
 
-template <typename RouterStatus>
-bool RoutesToEveryOwner(const RouterStatus& status, const store::ClusterState& state) {
+bool RoutesToEveryOwner(const fabric::RouterStatus& status, const store::ClusterState& state) {
   return std::all_of(state.slices.begin(), state.slices.end(), [&](const auto& entry) {
     const store::SliceRecord& record = entry.second;
     return record.removed ||
@@ -92,22 +89,11 @@ bool Cluster::IsProtected(SliceId slice) const {
          status->protection == replication::Protection::kProtected;
 }
 
-bool Cluster::IsReady(Node node, int worker_index) const {
-  switch (node.kind) {
-    case Node::Kind::kRouter: {
-      if (options_.is_routed) {
-        return RoutesToEveryOwner(GetCore<fabric::Router>(node).GetStatus(), *store_.state());
-      }
-      const auto status = GetCore<router::RouterWorker>(node, worker_index).GetStatus();
-      return status.has_uplink && RoutesToEveryOwner(status, *store_.state());
-    }
-    case Node::Kind::kHost:
-      return GetCore<host::Agent>(node).GetStatus().is_ready;
-    case Node::Kind::kUpstream:
-      return GetCore<upstream::UpstreamPeer>(node).GetStatus().is_ready;
-    default:
-      return true;
+bool Cluster::IsReady(Node node) const {
+  if (node.kind == Node::Kind::kRouter) {
+    return RoutesToEveryOwner(GetCore<fabric::Router>(node).GetStatus(), *store_.state());
   }
+  return node.kind != Node::Kind::kHost || GetCore<host::Agent>(node).GetStatus().is_ready;
 }
 
 bool Cluster::IsHealthy() const {
@@ -117,9 +103,7 @@ bool Cluster::IsHealthy() const {
     if (!IsProtected(slice.id)) return false;
   }
   for (const auto& [node, machine] : machines_) {
-    for (int index = 0; index < std::ssize(machine.workers); ++index) {
-      if (IsResponsive(node) && !IsReady(node, index)) return false;
-    }
+    if (IsResponsive(node) && !IsReady(node)) return false;
   }
   return true;
 }
@@ -132,14 +116,10 @@ CounterMap Cluster::ReadCounters(Node node) const {
       const shard::ShardStatus status = shard->GetStatus(worker->ReadClock());
       AddStatusCounters("shard", status, total);
       AddWithPrefix("shard.refused.", status.refusals, total);
-    } else if (const auto* router = dynamic_cast<router::RouterWorker*>(core)) {
+    } else if (const auto* router = dynamic_cast<fabric::Router*>(core)) {
       AddStatusCounters("router", router->GetStatus(), total);
-    } else if (const auto* routed_router = dynamic_cast<fabric::Router*>(core)) {
-      AddStatusCounters("router", routed_router->GetStatus(), total);
     } else if (const auto* host = dynamic_cast<host::Agent*>(core)) {
       AddStatusCounters("host", host->GetStatus(), total);
-    } else if (const auto* upstream = dynamic_cast<upstream::UpstreamPeer*>(core)) {
-      AddStatusCounters("upstream", upstream->GetStatus(), total);
     }
   }
   return total;

@@ -6,7 +6,6 @@ namespace shardnat::sim {
 
 void UseShortTimers(Options& options) {
   options.has_process_heartbeat = false;
-  options.fence_grace = 100ms;
   options.store_timeout = 100ms;
 
   wire::LinkSettings& link = options.shard.link;

@@ -19,16 +19,10 @@ struct Options {
   int slices_per_shard = 1;  // A power of two, as is `addresses_per_slice`.
   int addresses_per_slice = 1;
   int shard_worker_count = 1;
-  int router_worker_count = 1;
   int shards_per_failure_domain = 1;
   uint32_t bucket_count = 61;
-  // Each router has a device that takes 64 KB packets, and there is no upstream peer.
-  bool has_uplink_devices = false;
   bool has_single_homed_hosts = false;  // Host N knows only router N modulo `router_count`.
 
-  // The routed data path. A router then has one worker and an uplink, and there is no upstream
-  // peer.
-  bool is_routed = false;
   bool uses_xdp = true;
   size_t kernel_queue_length = 16'384;  // From an XDP program to each worker.
   uint32_t fast_path_session_capacity = 4096;
@@ -37,7 +31,6 @@ struct Options {
   shard::ShardConfig shard;
   bool has_process_heartbeat = true;
   Duration map_delay = 0s;
-  Duration fence_grace = 250ms;
   Duration store_timeout = 500ms;
 
   Impairment network{.delay = 100us};

@@ -10,7 +10,6 @@ namespace shardnat::sim {
 RoutedExclusions::RoutedExclusions(World& world, Network& network, const StoreService& store,
                                    Cluster& cluster, Traffic& traffic)
     : world_(world), store_(store), cluster_(cluster), traffic_(traffic) {
-  if (!cluster.options().is_routed) return;
   network.SetArrivalObserver(std::bind_front(&RoutedExclusions::ObserveArrival, this));
 }
 

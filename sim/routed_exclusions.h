@@ -20,9 +20,7 @@ class RoutedExclusions {
 
   // A defect: the routing daemon of a paused router keeps attracting the internet's packets.
   // Without XDP none is forwarded, and with XDP none of a slice that leaves both of its replicas.
-  bool DoesPauseLosePackets(Node node) const {
-    return cluster_.options().is_routed && kAllRouters.Includes(node);
-  }
+  bool DoesPauseLosePackets(Node node) const { return kAllRouters.Includes(node); }
 
  private:
   void ObserveArrival(Node node, MutableBytes datagram, Duration delay);

@@ -27,7 +27,6 @@ Simulation::Simulation(const Options& options)
   for (int index = 0; index < options.router_count; ++index) {
     cluster_.StartNode(Node::Router(index));
   }
-  if (!options.has_uplink_devices && !options.is_routed) cluster_.StartNode(kUpstream);
   administrator_.AddShards(options.shard_count);
   for (int host = 0; host < options.host_count; ++host) cluster_.StartNode(Node::Host(host));
   for (int host = 0; host < options.host_count; ++host) {

@@ -23,8 +23,7 @@ std::vector<std::string> CpuPartition::ReserveWorkerCpus(const Topology& topolog
   // For etcd, the flow logs, the admin API and fault injection.
   constexpr int kMinOtherCpuCount = 3;
   const int shard_count = topology.shard_count + topology.spare_shard_count;
-  const int worker_count = shard_count * options.shard_worker_count +
-                           topology.router_count * options.router_worker_count;
+  const int worker_count = shard_count * options.shard_worker_count + topology.router_count;
   if (worker_count > CPU_COUNT(&free_cpus_)) return {};
 
   std::vector<std::string> settings;
@@ -34,7 +33,7 @@ std::vector<std::string> CpuPartition::ReserveWorkerCpus(const Topology& topolog
                                      fmt::join(TakeFreeCpus(workers_per_node), ",")));
     }
   };
-  pin_nodes("router", topology.router_count, options.router_worker_count);
+  pin_nodes("router", topology.router_count, 1);
   pin_nodes("shard", shard_count, options.shard_worker_count);
   if (CPU_COUNT(&free_cpus_) >= kMinOtherCpuCount) {
     sched_setaffinity(0, sizeof(free_cpus_), &free_cpus_);

@@ -132,9 +132,6 @@ void AddLocalOptions(CLI::App& command, LoadOptions& options) {
   cli::AddParsedOption(command, "--threads", options.generator_thread_count, ParseThreadCount,
                        "Threads that generate load [by load]")
       ->type_name("N");
-  cli::AddParsedOption(command, "--router-workers", options.router_worker_count, ParseThreadCount,
-                       "Threads of each router [by load]")
-      ->type_name("N");
   cli::AddParsedOption(command, "--shard-workers", options.shard_worker_count, ParseThreadCount,
                        "Threads of each shard [by load]")
       ->type_name("N");
@@ -162,8 +159,7 @@ void AddPartOptions(CLI::App& command, LoadOptions& options) {
           ->excludes(layout);
   for (const char* name : {"--seed", "--tier", "--scale", "--full-size", "--load-fraction"})
     merge->excludes(name);
-  for (const char* name :
-       {"--threads", "--router-workers", "--shard-workers", "--etcd-members", "--set"}) {
+  for (const char* name : {"--threads", "--shard-workers", "--etcd-members", "--set"}) {
     layout->excludes(name);
   }
   cli::AddParsedOption(command, "--clock-error", options.clock_error, ParseDuration,

@@ -22,7 +22,6 @@ struct LoadOptions {
 
   // For a run on one machine.
   std::optional<int> generator_thread_count;
-  std::optional<int> router_worker_count;
   std::optional<int> shard_worker_count;
   int etcd_member_count = 1;
   std::vector<std::string> node_settings;

@@ -62,7 +62,6 @@ absl::StatusOr<Execution> ExecuteLocally(Workload& workload, uint64_t seed,
   cluster::ClusterOptions cluster_options{
       .etcd_member_count = options.etcd_member_count,
       .shard_worker_count = options.shard_worker_count.value_or(counts.per_shard),
-      .router_worker_count = options.router_worker_count.value_or(1),
       .settings = options.node_settings};
   const int thread_count = options.generator_thread_count.value_or(counts.generator);
   TrafficShare share{.thread_counts = {thread_count},
@@ -79,9 +78,8 @@ absl::StatusOr<Execution> ExecuteLocally(Workload& workload, uint64_t seed,
     ASSIGN_OR_RETURN(deployment, OpenLocalDeployment(workload, state_directory));
   } else {
     PrintProgress(fmt::format(
-        "seed {}: starting a cluster in {}; threads: {} per shard, {} per router, {} for the load",
-        seed, state_directory.native(), cluster_options.shard_worker_count,
-        cluster_options.router_worker_count, thread_count));
+        "seed {}: starting a cluster in {}; threads: {} per shard, {} for the load", seed,
+        state_directory.native(), cluster_options.shard_worker_count, thread_count));
     const auto sets_cpus = [](const std::string& setting) {
       return absl::StrContains(setting, "process.cpus");
     };

@@ -29,9 +29,9 @@ std::vector<std::string> GetGatewaySettings(const Workload& workload) {
 
 absl::StatusOr<FabricAccess> LoadFabricAccess(const config::Source& router_config) {
   ASSIGN_OR_RETURN(const config::RouterConfig config, config::LoadRouterConfig(router_config));
-  return FabricAccess{.routers = config.core.routers,
-                      .cluster_keys = config.core.cluster_keys,
-                      .link = config.core.link};
+  return FabricAccess{.routers = config.routers,
+                      .cluster_keys = config.fabric.cluster_keys,
+                      .link = config.fabric.link};
 }
 
 }  // namespace shardnat::load

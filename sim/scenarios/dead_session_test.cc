@@ -178,7 +178,6 @@ TEST(DeadSessionTest, InboundOnlyFlowsSurviveAnAgentsRestartAMoveAndATakeover) {
   sim.cluster().StartNode(Node::Host(0));
   sim.SendReplies(2 * kTimeout);
   sim.cluster().MoveVm(sim.GetVm(), Node::Host(1));
-  sim.administrator().RecordAttachment(sim.GetVm(), Node::Host(1));
   sim.SendReplies(2 * kTimeout);
   sim.cluster().CrashNode(kShardA);
   sim.SendReplies(2 * kTimeout);

@@ -11,7 +11,6 @@ using packet::Protocol;
 class DetachScenario : public OwnershipScenario {
  public:
   explicit DetachScenario(const Options& options = {}) : OwnershipScenario(options) {
-    administrator().RecordAttachment(GetVm(), Node::Host(0));
     for (const Protocol protocol : {Protocol::kTcp, Protocol::kUdp, Protocol::kIcmp}) {
       flows_.push_back(&ConnectFlow(MakeFlowSpec(protocol)));
     }
@@ -20,7 +19,6 @@ class DetachScenario : public OwnershipScenario {
 
   void DetachVm() {
     cluster().DetachVm(GetVm());
-    administrator().RecordDetach(GetVm());
     for (const Flow* flow : flows_) traffic().AbandonFlow(*flow);
   }
   void SendReplies(Duration duration) {
@@ -67,7 +65,6 @@ TEST(DetachTest, NewOwnerEndsTheSessionsIfTheOldOneMissedTheDetach) {
 TEST(DetachTest, RecordedMoveEndsNoSession) {
   DetachScenario sim;
   sim.cluster().MoveVm(sim.GetVm(), Node::Host(1));
-  sim.administrator().RecordAttachment(sim.GetVm(), Node::Host(1));
   sim.RunFor(3s);
   sim.AuditAllFlows();
 }
@@ -93,7 +90,6 @@ TEST(DetachTest, ShardThatCatchesUpKeepsTheSessionsOfTheNextAttachment) {
   sim.DetachVm();
   sim.RunFor(2s);
   sim.cluster().MoveVm(sim.GetVm(), Node::Host(0));
-  sim.administrator().RecordAttachment(sim.GetVm(), Node::Host(0));
   sim.RunFor(100ms);
   ASSERT_TRUE(sim.ConnectFlow(sim.MakeFlowSpec()).is_established);
   sim.network().RemoveRule(rule);
@@ -106,7 +102,6 @@ TEST(DetachTest, AttachmentToAnotherTenantEndsOnlyTheOldTenantsSessions) {
   sim.DetachVm();
   const Vm vm{sim.GetVm().id, TenantId{2}, Ipv4Address::FromOctets(10, 9, 9, 9)};
   sim.cluster().MoveVm(vm, Node::Host(0));
-  sim.administrator().RecordAttachment(vm, Node::Host(0));
   sim.RunFor(100ms);
   ASSERT_TRUE(sim.ConnectFlow(sim.PlaceOnSlice({vm}, sim.kSlice)).is_established);
   sim.RunFor(2s);

@@ -16,7 +16,7 @@ class FabricScenario : public Scenario {
   };
 
   // Opens one flow on kSlice from each VM.
-  explicit FabricScenario(const Options& options = {.router_worker_count = 2}) : Scenario(options) {
+  explicit FabricScenario(const Options& options = {}) : Scenario(options) {
     for (int host = 0; host < options.host_count; ++host) {
       for (int tenant = 1; tenant <= options.tenant_count; ++tenant) {
         EXPECT_TRUE(ConnectFlow(PlaceOnSlice({GetVm(tenant, host)}, kSlice)).is_established);
@@ -143,7 +143,7 @@ TEST(FabricTest, OneCutLinkIsBypassedWithoutATakeover) {
                                   Selector{{node}, {router}, true}}) {
         SCOPED_TRACE(ToString(cut.from[0]) + (cut.both_ways ? " <-> " : " -> ") +
                      ToString(cut.to[0]));
-        FabricScenario sim({.router_count = 3, .router_worker_count = 2});
+        FabricScenario sim({.router_count = 3});
         sim.network().DropMessages(cut);
         EXPECT_EQ(sim.MeasureAfter(310ms).lost_count, 0);
         sim.network().RemoveAllRules();

@@ -111,7 +111,7 @@ class LargePacketTest : public testing::TestWithParam<Change> {
     }
   }
 
-  OwnershipScenario sim_{{.host_count = kStreamCount, .has_uplink_devices = true}};
+  OwnershipScenario sim_{{.host_count = kStreamCount}};
   std::vector<Connection> connections_;
 };
 

@@ -115,9 +115,7 @@ TEST(RefusedCopyTest, CopyOfARefusedPacketFindsASessionOnTheNextHome) {
     specs[host] = sim.MakeFlowSpec(Protocol::kTcp, host);
   }
   sim.administrator().SetTenantSettings(TenantId{1}, {.session_cap = 0});
-  for (int host = 0; host < kHostCount; ++host) {
-    sim.cluster().GetCore<host::HostAgent>(Node::Host(host)).HoldMapUntil(kNever);
-  }
+  sim.HoldFrames(kAllShards, kAllHosts, wire::FrameType::kMapChunk);
   ASSERT_TRUE(sim.administrator().DrainShard(kShardA).ok());
   sim.RunFor(100ms);
 

@@ -11,7 +11,7 @@ class RoutedAgeTest : public testing::TestWithParam<bool> {
   // Whether a reply arrives that waits for all shards and then for its host. Each pause lasts the
   // given percentage of the maximum age.
   static bool IsDeliveredAfterPauses(int shard_percentage, int host_percentage) {
-    Scenario sim({.is_routed = true, .uses_xdp = GetParam()});
+    Scenario sim({.uses_xdp = GetParam()});
     const Duration max_age = sim.cluster().options().shard.link.max_packet_age;
     // The fast path leaves ICMP to the worker.
     const Flow& flow = sim.ConnectFlow({sim.GetVm(), packet::Protocol::kIcmp});

@@ -79,7 +79,7 @@ class RoutedFailoverTest : public testing::TestWithParam<Parameters> {
     RecordProperty("connect_delay", FormatDuration(connect_delay));
   }
 
-  Scenario sim_{{.is_routed = true, .uses_xdp = std::get<bool>(GetParam())}};
+  Scenario sim_{{.uses_xdp = std::get<bool>(GetParam())}};
   std::vector<const Flow*> flows_;
 };
 

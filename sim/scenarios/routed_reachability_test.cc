@@ -4,7 +4,7 @@ namespace shardnat::sim {
 namespace {
 
 TEST(RoutedReachabilityTest, PacketsOfAVmKeepItsSessionWhileItsHostGetsNoQuery) {
-  Options options{.is_routed = true};
+  Options options;
   UseShortTimers(options);
   Scenario sim(options);
   const Flow& flow = sim.ConnectFlow({sim.GetVm(), packet::Protocol::kUdp});

@@ -15,8 +15,6 @@ constexpr int kMaxKindCount = 8;
 constexpr Duration kRepairTimeout = 3s;
 constexpr Duration kLinkRecoveryTime = 1s;
 
-bool IsEdge(Node node) { return node.kind == Node::Kind::kHost || node == kUpstream; }
-
 }  // namespace
 
 FaultInjector::FaultInjector(Simulation& simulation, const SeedPlan& plan)
@@ -96,7 +94,7 @@ std::optional<Fault> FaultInjector::PauseShardsRepeatedly() {
 }
 
 void FaultInjector::StopNode(Node node) {
-  if (!plan_.options.is_routed || DrawBool(random_, 0.5)) return cluster_.CrashNode(node);
+  if (DrawBool(random_, 0.5)) return cluster_.CrashNode(node);
   ++simulation_.counters()["killed_processes"];
   cluster_.KillProcess(node);
 }
@@ -240,7 +238,7 @@ std::optional<Fault> FaultInjector::SplitCluster() {
   std::vector<Node> nodes = cluster_.GetNodes();
   nodes.push_back(kStore);
   for (const Node node : nodes) {
-    sides.at(DrawBool(random_, IsEdge(node) ? 0.7 : 0.1) ? 2 : random_.DrawBelow(2))
+    sides.at(DrawBool(random_, kAllHosts.Includes(node) ? 0.7 : 0.1) ? 2 : random_.DrawBelow(2))
         .push_back(node);
   }
   if (sides[0].empty() || sides[1].empty()) return std::nullopt;
@@ -252,7 +250,8 @@ std::optional<Fault> FaultInjector::DeposeUnawareOwner() {
   const std::vector<Node> isolated = {DrawShard(), DrawRouter()};
   std::vector<Node> others = {kStore};
   for (const Node node : cluster_.GetNodes()) {
-    if (!IsEdge(node) && node != isolated[0] && node != isolated[1]) others.push_back(node);
+    if (!kAllHosts.Includes(node) && node != isolated[0] && node != isolated[1])
+      others.push_back(node);
   }
   return Fault{MakeRuleRemoval(network_.DropMessages({isolated, others, /*both_ways=*/true}))};
 }

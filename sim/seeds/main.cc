@@ -21,7 +21,6 @@ struct Arguments {
   uint64_t first_seed = 1;
   uint64_t seed_count = 1;
   size_t job_count = std::thread::hardware_concurrency();
-  std::string data_path = "linked";
   int trace_level = 0;
   bool prints_all_counters = false;
 };
@@ -38,14 +37,12 @@ void ReportCrashedSeed(int /*signal*/) {
 }
 
 int RunSeeds(const Arguments& arguments) {
-  const bool is_routed = arguments.data_path == "routed";
   std::mutex mutex;
   CounterMap counters;
   uint64_t failure_count = 0;
   const auto run_seed = [&](size_t index) {
     current_seed = arguments.first_seed + index;
-    const SeedResult result =
-        RunSeed(current_seed, is_routed, static_cast<TraceLevel>(arguments.trace_level));
+    const SeedResult result = RunSeed(current_seed, static_cast<TraceLevel>(arguments.trace_level));
     const std::lock_guard lock(mutex);
     AddCounters(result.counters, counters);
     if (!result.violations.empty()) {
@@ -56,7 +53,7 @@ int RunSeeds(const Arguments& arguments) {
   };
   os::RunInParallel(arguments.seed_count, run_seed, arguments.job_count).IgnoreError();
 
-  const CounterMap rare_paths = SelectRarePaths(counters, is_routed);
+  const CounterMap rare_paths = SelectRarePaths(counters);
   for (const auto& [name, value] : arguments.prints_all_counters ? counters : rare_paths) {
     if (value > 0) fmt::print("{:>14} {}\n", value, name);
   }
@@ -84,8 +81,6 @@ int main(int argc, char** argv) {
   app.add_option("--trace", arguments.trace_level, "Print events (1), packets (2) or frames (3)")
       ->check(CLI::Range(1, 3))
       ->excludes(count_option);
-  app.add_option("--data-path", arguments.data_path, "The data path of every node")
-      ->check(CLI::IsMember({"linked", "routed"}));
   app.add_flag("--all-counters", arguments.prints_all_counters, "Print every nonzero counter");
   CLI11_PARSE(app, argc, argv);
 

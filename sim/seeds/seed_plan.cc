@@ -11,7 +11,6 @@ void VaryTimers(Random& random, Options& options) {
   if (DrawBool(random, 0.85)) return;
   // The product's failure detection, with a lease and quarantines that suit it.
   options.has_process_heartbeat = Options().has_process_heartbeat;
-  options.fence_grace = Options().fence_grace;
   options.store_timeout = Options().store_timeout;
   options.shard.link = {};
   options.shard.replication = {.lease = 2s, .hold_down = 500ms, .max_hold_down = 2s};
@@ -29,8 +28,6 @@ Options DrawOptions(Random& random, bool has_single_faults) {
   options.slices_per_shard = DrawElement(random, {1, 1, 1, 2});
   options.addresses_per_slice = DrawElement(random, {1, 1, 2});
   options.shard_worker_count = DrawInteger(random, 1, options.slices_per_shard);
-  options.router_worker_count = DrawBool(random, 0.1) ? 2 : 1;
-  options.shard.link.max_full_mesh_worker_count = DrawElement(random, {0, 8});
   options.shards_per_failure_domain = DrawElement(random, {1, 1, 2});
   options.bucket_count = DrawElement(random, {17, 31});
   options.shard.replication.spread_buddies = DrawBool(random, 0.3);
@@ -43,10 +40,8 @@ Options DrawOptions(Random& random, bool has_single_faults) {
   return options;
 }
 
-void DrawRoutedOptions(Random& random, SeedPlan& plan) {
+void DrawFastPathOptions(Random& random, SeedPlan& plan) {
   Options& options = plan.options;
-  options.is_routed = true;
-  options.router_worker_count = 1;
   options.uses_xdp = DrawBool(random, 0.75);
   if (DrawBool(random, 0.1)) options.fast_path_session_capacity = 16;
   if (!plan.has_single_faults && DrawBool(random, 0.2)) options.kernel_queue_length = 8;
@@ -54,7 +49,7 @@ void DrawRoutedOptions(Random& random, SeedPlan& plan) {
 
 }  // namespace
 
-SeedPlan DrawSeedPlan(uint64_t seed, bool is_routed) {
+SeedPlan DrawSeedPlan(uint64_t seed) {
   Random random(seed);
   SeedPlan plan;
   plan.has_single_faults = DrawBool(random, 0.3);
@@ -71,7 +66,7 @@ SeedPlan DrawSeedPlan(uint64_t seed, bool is_routed) {
   if (!plan.expires_all_sessions) plan.options.shard.slice.nat.timeouts.tcp_established = 1h;
   // Half of the seeds reuse ports as early as possible during their faults.
   if (seed % 2 == 0) plan.options.shard.slice.nat.outage_extension = 0s;
-  if (is_routed) DrawRoutedOptions(random, plan);
+  DrawFastPathOptions(random, plan);
   return plan;
 }
 
@@ -79,14 +74,14 @@ std::string ToString(const SeedPlan& plan) {
   const Options& options = plan.options;
   const nat::Settings& nat = options.shard.slice.nat;
   return fmt::format(
-      "{} {} faults; {} shards with {} workers and {} slices; {} routers with {} workers; {} ports "
-      "per address; session cap {}; TCP timeout {}; clock drift {}{}",
+      "{} {} faults; {} shards with {} workers and {} slices; {} routers; {} ports "
+      "per address; session cap {}; TCP timeout {}; clock drift {}; XDP {}",
       plan.fault_count, plan.has_single_faults ? "single" : "overlapping", options.shard_count,
       options.shard_worker_count, options.slices_per_shard, options.router_count,
-      options.router_worker_count, nat.last_port - nat.first_port + 1,
+      nat.last_port - nat.first_port + 1,
       plan.session_cap ? std::to_string(*plan.session_cap) : "none",
       FormatDuration(nat.timeouts.tcp_established), options.max_clock_drift,
-      options.is_routed ? fmt::format("; routed, XDP {}", options.uses_xdp ? "on" : "off") : "");
+      options.uses_xdp ? "on" : "off");
 }
 
 }  // namespace shardnat::sim

@@ -26,7 +26,7 @@ struct SeedPlan {
   Duration mean_flow_interval{};
 };
 
-SeedPlan DrawSeedPlan(uint64_t seed, bool is_routed);
+SeedPlan DrawSeedPlan(uint64_t seed);
 std::string ToString(const SeedPlan& plan);
 
 }  // namespace shardnat::sim

@@ -264,7 +264,7 @@ class SeedRun {
 
   CounterMap CollectCounters() {
     CounterMap counters;
-    for (const Node nodes : {kAllShards, kAllRouters, kAllHosts, kUpstream}) {
+    for (const Node nodes : {kAllShards, kAllRouters, kAllHosts}) {
       AddCounters(simulation_.cluster().GetCounters(nodes), counters);
     }
     for (const auto& [name, value] : simulation_.counters()) counters["sim." + name] = value;
@@ -288,45 +288,42 @@ class SeedRun {
 
 }  // namespace
 
-SeedResult RunSeed(uint64_t seed, bool is_routed, TraceLevel trace_level,
-                   std::ostream& trace_output) {
-  SeedPlan plan = DrawSeedPlan(seed, is_routed);
+SeedResult RunSeed(uint64_t seed, TraceLevel trace_level, std::ostream& trace_output) {
+  SeedPlan plan = DrawSeedPlan(seed);
   plan.options.trace_level = trace_level;
   plan.options.trace_output = &trace_output;
   if (trace_level != TraceLevel::kNone) trace_output << ToString(plan) << '\n';
   return SeedRun(plan).Run();
 }
 
-CounterMap SelectRarePaths(const CounterMap& counters, bool is_routed) {
-  std::vector<std::string> names = {"shard.takeover",
-                                    "shard.handoff",
-                                    "shard.slice_reset",
-                                    "shard.buddy_replacement",
-                                    "shard.lease_expiry",
-                                    "shard.unknown_outcome",
-                                    "shard.slice_record_repair",
-                                    "shard.table_rewind",
-                                    "sim.store_replacements",
-                                    "shard.lookup_restarted",
-                                    "shard.lookup_repeated",
-                                    "shard.refused.buddy_unreachable",
-                                    "shard.refused.session_cap",
-                                    "shard.refused.ports_exhausted",
-                                    "shard.flow_referred",
-                                    "shard.referral_returned",
-                                    "shard.referral_recovered",
-                                    "sim.lost_flows",
-                                    "sim.port_reuses",
-                                    "sim.store_writes_after_timeout",
-                                    "sim.gateway_resets",
-                                    "sim.failures_after_store_cut",
-                                    "sim.lasting_link_cuts"};
-  if (is_routed) {
-    names.insert(names.end(), {"router.frames_replayed", "router.next_hop_failures",
-                               "shard.dropped.worker_queue_full", "sim.killed_processes"});
-  } else {
-    names.insert(names.end(), {"router.dropped.fenced_packet", "router.link.frames_replayed"});
-  }
+CounterMap SelectRarePaths(const CounterMap& counters) {
+  const std::vector<std::string> names = {"shard.takeover",
+                                          "shard.handoff",
+                                          "shard.slice_reset",
+                                          "shard.buddy_replacement",
+                                          "shard.lease_expiry",
+                                          "shard.unknown_outcome",
+                                          "shard.slice_record_repair",
+                                          "shard.table_rewind",
+                                          "sim.store_replacements",
+                                          "shard.lookup_restarted",
+                                          "shard.lookup_repeated",
+                                          "shard.refused.buddy_unreachable",
+                                          "shard.refused.session_cap",
+                                          "shard.refused.ports_exhausted",
+                                          "shard.flow_referred",
+                                          "shard.referral_returned",
+                                          "shard.referral_recovered",
+                                          "sim.lost_flows",
+                                          "sim.port_reuses",
+                                          "sim.store_writes_after_timeout",
+                                          "sim.gateway_resets",
+                                          "sim.failures_after_store_cut",
+                                          "sim.lasting_link_cuts",
+                                          "sim.killed_processes",
+                                          "router.frames_replayed",
+                                          "router.next_hop_failures",
+                                          "shard.dropped.worker_queue_full"};
   CounterMap rare_paths;
   for (const std::string& name : names) {
     rare_paths[name] = counters.contains(name) ? counters.at(name) : 0;

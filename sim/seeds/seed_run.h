@@ -14,12 +14,11 @@ struct SeedResult {
 };
 
 // Runs a random cluster, workload and sequence of faults, then heals everything and checks that the
-// cluster recovers. The result and the trace depend only on `seed`, `is_routed` and the source
-// code.
-SeedResult RunSeed(uint64_t seed, bool is_routed, TraceLevel trace_level = TraceLevel::kNone,
+// cluster recovers. The result and the trace depend only on `seed` and the source code.
+SeedResult RunSeed(uint64_t seed, TraceLevel trace_level = TraceLevel::kNone,
                    std::ostream& trace_output = std::cout);
 
 // Returns the entries of `counters` for the rare paths that a set of seeds must reach.
-CounterMap SelectRarePaths(const CounterMap& counters, bool is_routed);
+CounterMap SelectRarePaths(const CounterMap& counters);
 
 }  // namespace shardnat::sim

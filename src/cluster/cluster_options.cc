@@ -2,7 +2,6 @@
 
 #include <bit>
 
-#include "absl/strings/match.h"
 #include "base/status.h"
 
 namespace shardnat::cluster {
@@ -25,14 +24,6 @@ absl::Status CheckRange(std::string_view name, int value, int minimum, int maxim
 
 }  // namespace
 
-bool ClusterOptions::IsRouted() const {
-  bool is_routed = false;
-  for (const std::string& setting : settings) {
-    if (setting.starts_with("data_path=")) is_routed = absl::StrContains(setting, "routed");
-  }
-  return is_routed;
-}
-
 absl::Status ValidateClusterOptions(const ClusterOptions& options) {
   if (options.shard_count == 1) {
     return MakeInvalidArgument("a cluster needs at least 2 shards, because each needs a buddy");
@@ -46,8 +37,6 @@ absl::Status ValidateClusterOptions(const ClusterOptions& options) {
                              kMaxAddressesPerShard));
   RETURN_IF_ERROR(
       CheckRange("the shard worker count", options.shard_worker_count, 1, kMaxWorkerCount));
-  RETURN_IF_ERROR(
-      CheckRange("the router worker count", options.router_worker_count, 1, kMaxWorkerCount));
   RETURN_IF_ERROR(
       CheckRange("the failure domain count", options.failure_domain_count, 0, kMaxShardCount));
   RETURN_IF_ERROR(

@@ -23,7 +23,6 @@ struct ClusterOptions {
   int etcd_member_count = 1;     // 1, 3 or 5.
   int addresses_per_shard = 16;  // A power of two.
   int shard_worker_count = 1;
-  int router_worker_count = 1;
   int failure_domain_count = 0;  // Shard N is in domain N modulo this; 0 gives each its own.
   int underlay_mtu = 1500;
   Duration map_delay = 0s;
@@ -32,9 +31,6 @@ struct ClusterOptions {
   std::vector<std::string> settings;
   // At creation, `settings` may also name this many shards that will be started later.
   int spare_shard_count = 0;
-
-  // Whether `settings` select the routed data path for all nodes.
-  bool IsRouted() const;
 };
 
 absl::Status ValidateClusterOptions(const ClusterOptions& options);

@@ -1,11 +1,7 @@
 #include "cluster/firewall.h"
 
-#include <iterator>
-#include <map>
-
 #include "base/status.h"
 #include "cluster/bridge.h"
-#include "os/parallel.h"
 
 namespace shardnat::cluster {
 namespace {
@@ -16,36 +12,20 @@ std::string GetIsolationTable(const Machine& machine) {
 
 std::string GetCutTable(CutId cut) { return fmt::format("shardnat_cut_{}", ToNumber(cut)); }
 
-// Where a table of rules is installed.
-struct TableLocation {
-  std::filesystem::path network_namespace;
-  std::string_view family = "ip";
-};
-
-// A machine's own hooks see neither the input nor the output of its XDP program.
-TableLocation GetBridgeLocation(const Manifest& manifest) {
-  return {manifest.GetOperatorNamespace(), "bridge"};
+// The rules are on the bridge, because a machine's own hooks see nothing of its XDP program.
+absl::Status RunNft(const Manifest& manifest, const std::string& script) {
+  return os::RunCommand({{"nft", "-f", "-"}, manifest.GetOperatorNamespace()}, script).status();
 }
 
-absl::Status RunNft(const TableLocation& location, const std::string& script) {
-  return os::RunCommand({{"nft", "-f", "-"}, location.network_namespace}, script).status();
-}
-
-std::string FormatChain(std::string_view hook, std::string_view rules) {
-  constexpr int kRawPriority = -300;  // The bridge family has no name for it.
-  return fmt::format("chain {0} {{\ntype filter hook {0} priority {1}\n{2}}}\n", hook, kRawPriority,
-                     rules);
-}
-
-absl::Status AddTable(const TableLocation& location, std::string_view name,
-                      std::string_view chains) {
-  return RunNft(location, fmt::format("table {} {} {{\n{}}}\n", location.family, name, chains));
+absl::Status AddTable(const Manifest& manifest, std::string_view name, std::string_view rules) {
+  return RunNft(manifest, fmt::format("table bridge {} {{\nchain forward {{\n"
+                                      "type filter hook forward priority 0\n{}}}\n}}\n",
+                                      name, rules));
 }
 
 // Adding the table first makes the deletion succeed whether or not it existed.
-absl::Status DeleteTable(const TableLocation& location, std::string_view name) {
-  return RunNft(location,
-                fmt::format("add table {0} {1}\ndelete table {0} {1}\n", location.family, name));
+absl::Status DeleteTable(const Manifest& manifest, std::string_view name) {
+  return RunNft(manifest, fmt::format("add table bridge {0}\ndelete table bridge {0}\n", name));
 }
 
 std::string FormatPortMatch(std::string_view field, PortRange ports) {
@@ -59,8 +39,10 @@ std::string FormatDropRule(std::string_view match, const Link& link) {
                      FormatPortMatch("dport", link.destination_ports));
 }
 
+}  // namespace
+
 // Matches bridge ports, because a plain packet does not have the address of the machine.
-absl::Status InstallBridgeCut(const Manifest& manifest, CutId cut, std::span<const Link> links) {
+absl::Status InstallCut(const Manifest& manifest, CutId cut, std::span<const Link> links) {
   std::string rules;
   for (const Link& link : links) {
     ASSIGN_OR_RETURN(const Machine source, manifest.FindMachine(link.source));
@@ -68,51 +50,20 @@ absl::Status InstallBridgeCut(const Manifest& manifest, CutId cut, std::span<con
     rules += FormatDropRule(
         fmt::format("iif {} oif {}", GetBridgePort(source), GetBridgePort(destination)), link);
   }
-  return AddTable(GetBridgeLocation(manifest), GetCutTable(cut), FormatChain("forward", rules));
-}
-
-}  // namespace
-
-absl::Status InstallCut(const Manifest& manifest, CutId cut, std::span<const Link> links) {
-  if (manifest.options.IsRouted()) return InstallBridgeCut(manifest, cut, links);
-  std::map<std::string, std::string> rules_by_destination;
-  for (const Link& link : links) {
-    ASSIGN_OR_RETURN(const Machine source, manifest.FindMachine(link.source));
-    rules_by_destination[link.destination] +=
-        FormatDropRule("ip saddr " + ToString(source.address), link);
-  }
-  return os::RunInParallel(rules_by_destination.size(), [&](size_t index) {
-    const auto& [name, rules] = *std::next(rules_by_destination.begin(), index);
-    ASSIGN_OR_RETURN(const Machine machine, manifest.FindMachine(name));
-    return AddTable({machine.network_namespace}, GetCutTable(cut),
-                    FormatChain("prerouting", rules));
-  });
+  return AddTable(manifest, GetCutTable(cut), rules);
 }
 
 absl::Status RemoveCut(const Manifest& manifest, CutId cut) {
-  if (manifest.options.IsRouted())
-    return DeleteTable(GetBridgeLocation(manifest), GetCutTable(cut));
-  const std::set<std::string>& names = manifest.cuts.at(cut);
-  return os::RunInParallel(names.size(), [&](size_t index) {
-    ASSIGN_OR_RETURN(const Machine machine, manifest.FindMachine(*std::next(names.begin(), index)));
-    return DeleteTable({machine.network_namespace}, GetCutTable(cut));
-  });
+  return DeleteTable(manifest, GetCutTable(cut));
 }
 
 absl::Status IsolateMachine(const Manifest& manifest, const Machine& machine) {
-  if (manifest.options.IsRouted()) {
-    const std::string rules = fmt::format("iif {0} drop\noif {0} drop\n", GetBridgePort(machine));
-    return AddTable(GetBridgeLocation(manifest), GetIsolationTable(machine),
-                    FormatChain("forward", rules));
-  }
-  return AddTable({machine.network_namespace}, GetIsolationTable(machine),
-                  FormatChain("prerouting", "drop\n") + FormatChain("output", "drop\n"));
+  return AddTable(manifest, GetIsolationTable(machine),
+                  fmt::format("iif {0} drop\noif {0} drop\n", GetBridgePort(machine)));
 }
 
 absl::Status EndIsolation(const Manifest& manifest, const Machine& machine) {
-  return DeleteTable(manifest.options.IsRouted() ? GetBridgeLocation(manifest)
-                                                 : TableLocation{machine.network_namespace},
-                     GetIsolationTable(machine));
+  return DeleteTable(manifest, GetIsolationTable(machine));
 }
 
 }  // namespace shardnat::cluster

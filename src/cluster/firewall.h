@@ -26,8 +26,7 @@ struct Link {
   PortRange destination_ports;
 };
 
-// Drops the packets of `links` on the bridge or at their destinations, so that a sender sees no
-// error.
+// Drops the packets of `links` on the bridge, so that a sender sees no error.
 absl::Status InstallCut(const Manifest& manifest, CutId cut, std::span<const Link> links);
 // `cut` must be in manifest.cuts.
 absl::Status RemoveCut(const Manifest& manifest, CutId cut);

@@ -109,7 +109,7 @@ absl::Status WaitForNodeExit(const Machine& machine) {
 absl::StatusOr<LocalCluster> LocalCluster::Create(const path& state_directory,
                                                   const ClusterOptions& options) {
   RETURN_IF_ERROR(ValidateClusterOptions(options));
-  RETURN_IF_ERROR(CheckPrerequisites(options));
+  RETURN_IF_ERROR(CheckPrerequisites());
   RETURN_IF_ERROR(os::CreateDirectories(state_directory));
   ASSIGN_OR_RETURN(const os::FileDescriptor lock, LockDirectory(state_directory));
   Manifest manifest = CreateManifest(state_directory, options);
@@ -167,10 +167,8 @@ absl::StatusOr<ShardId> LocalCluster::StartSpareShard() const {
 
 absl::Status LocalCluster::CrashNode(std::string_view name, bool is_silent) const {
   ASSIGN_OR_RETURN(const Manifest manifest, GetManifest());
-  // Stopping the process first makes the fault begin at one instant, not when nft has finished. It
-  // would not stop an XDP program, so then signal 0 only checks that the node is running.
-  const int first_signal = manifest.options.IsRouted() ? 0 : SIGSTOP;
-  ASSIGN_OR_RETURN(const Machine machine, SignalNode(state_directory_, name, first_signal));
+  // Signal 0 only checks that the node is running.
+  ASSIGN_OR_RETURN(const Machine machine, SignalNode(state_directory_, name, 0));
   if (is_silent) RETURN_IF_ERROR(IsolateMachine(manifest, machine));
   RETURN_IF_ERROR(os::SendSignal(machine.process, SIGKILL));
   RETURN_IF_ERROR(WaitForNodeExit(machine));

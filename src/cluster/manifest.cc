@@ -21,8 +21,8 @@ namespace shardnat::cluster {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterOptions, shard_count, host_count, router_count,
                                    tenant_count, etcd_member_count, addresses_per_shard,
-                                   shard_worker_count, router_worker_count, failure_domain_count,
-                                   underlay_mtu, map_delay, settings)
+                                   shard_worker_count, failure_domain_count, underlay_mtu,
+                                   map_delay, settings)
 
 namespace {
 
@@ -46,9 +46,8 @@ void ReadManifestFields(const nlohmann::json& json, Manifest& manifest) {
 // Returns text such as "etcd-0, shard-0 to shard-3".
 std::string DescribeNodes(const Manifest& manifest) {
   std::vector<std::string> ranges;
-  for (const MachineKind kind :
-       {MachineKind::kShard, MachineKind::kHost, MachineKind::kRouter, MachineKind::kEtcd,
-        MachineKind::kUpstream, MachineKind::kBorder}) {
+  for (const MachineKind kind : {MachineKind::kShard, MachineKind::kHost, MachineKind::kRouter,
+                                 MachineKind::kEtcd, MachineKind::kBorder}) {
     const std::vector<Machine> machines = manifest.GetMachines(kind);
     if (machines.empty()) continue;
     ranges.push_back(machines.front().name);
@@ -60,8 +59,7 @@ std::string DescribeNodes(const Manifest& manifest) {
 }  // namespace
 
 std::string_view GetName(MachineKind kind) {
-  constexpr std::array kNames = {"operator", "etcd",     "router", "shard",
-                                 "host",     "upstream", "guest",  "border"};
+  constexpr std::array kNames = {"operator", "etcd", "router", "shard", "host", "border", "guest"};
   return kNames.at(ToNumber(kind));
 }
 
@@ -115,7 +113,7 @@ std::vector<std::filesystem::path> Manifest::GetNamespaces() const {
   std::vector<std::filesystem::path> paths;
   for (const Vm& vm : GetVms()) paths.push_back(vm.network_namespace);
   for (const Machine& machine : machines) paths.push_back(machine.network_namespace);
-  if (options.host_count > 0 || HasBorderRouter()) paths.push_back(GetNamespacePath(kInternetName));
+  paths.push_back(GetNamespacePath(kInternetName));
   return paths;
 }
 
@@ -143,8 +141,7 @@ Manifest CreateManifest(const std::filesystem::path& state_directory,
   add_machines(MachineKind::kRouter, options.router_count);
   add_machines(MachineKind::kShard, options.shard_count);
   add_machines(MachineKind::kHost, options.host_count);
-  add_machines(options.IsRouted() ? MachineKind::kBorder : MachineKind::kUpstream,
-               options.IsRouted() || options.host_count > 0 ? 1 : 0);
+  manifest.AddMachine(MachineKind::kBorder);
   return manifest;
 }
 

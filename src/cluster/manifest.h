@@ -19,24 +19,23 @@ inline constexpr uint16_t kFabricPort = 7400;  // The base UDP port of every nod
 inline constexpr uint16_t kAdminPort = 7399;
 inline constexpr uint16_t kEtcdClientPort = 2379;
 inline constexpr uint16_t kEtcdPeerPort = 2380;
-// The namespace of the servers. Its only device leads to the upstream peer or the border router.
+// The namespace of the servers. Its only device leads to the border router.
 inline constexpr std::string_view kInternetName = "internet";
 
 enum class MachineKind : uint8_t {
-  kOperator,  // "operator": holds the underlay's parent device; commands reach etcd from here.
+  kOperator,  // "operator": holds the underlay's bridge; commands reach etcd from here.
   kEtcd,
   kRouter,
   kShard,
   kHost,
-  kUpstream,  // Connects the namespace `internet` to the routers.
-  kGuest,     // Runs no process of the cluster's.
-  kBorder,    // Takes the place of kUpstream on the routed data path. Its node is BIRD.
+  kBorder,  // Connects the namespace `internet` to the underlay. Its node is BIRD.
+  kGuest,   // Runs no process of the cluster's.
 };
 std::string_view GetName(MachineKind kind);
 
 // A network namespace on the underlay, and the node in it.
 struct Machine {
-  std::string name;  // "shard-0", "etcd-2", "upstream-0".
+  std::string name;  // "shard-0", "etcd-2", "border-0".
   MachineKind kind = MachineKind::kGuest;
   int index = 0;  // The number in the name.
   Ipv4Address address;
@@ -48,9 +47,7 @@ struct Machine {
   std::string GetMacAddress() const;
   Endpoint GetFabricEndpoint() const { return {address, kFabricPort}; }
   std::string GetUrl(uint16_t port) const { return "http://" + ToString(Endpoint{address, port}); }
-  bool HasDerivedKeys() const {
-    return kind == MachineKind::kHost || kind == MachineKind::kUpstream;
-  }
+  bool HasDerivedKeys() const { return kind == MachineKind::kHost; }
   bool RunsNode() const { return kind != MachineKind::kOperator && kind != MachineKind::kGuest; }
   bool RunsShardnat() const {
     return RunsNode() && kind != MachineKind::kEtcd && kind != MachineKind::kBorder;
@@ -85,7 +82,6 @@ struct Manifest {
   absl::StatusOr<Machine> FindMachine(std::string_view name) const;
   std::vector<Machine> GetMachines(MachineKind kind) const;
   std::vector<Vm> GetVms() const;
-  bool HasBorderRouter() const { return !GetMachines(MachineKind::kBorder).empty(); }
 
   std::vector<std::filesystem::path> GetNamespaces() const;
   std::filesystem::path GetNamespacePath(std::string_view name) const;

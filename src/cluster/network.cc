@@ -26,25 +26,6 @@ absl::Status CreateNamespaces(std::span<const path> namespaces) {
   });
 }
 
-absl::Status CreateMacvlanParent(const Manifest& manifest) {
-  return RunIpCommands(
-      manifest.GetOperatorNamespace(),
-      fmt::format("link add underlay mtu {0} type veth peer name underlay-peer mtu {0}\n"
-                  "link set underlay-peer arp off up\nlink set underlay arp off up\n",
-                  manifest.options.underlay_mtu));
-}
-
-absl::Status AddMacvlanDevices(const Manifest& manifest, std::span<const Machine> machines) {
-  std::string commands;
-  // In reverse, because the name eth0 is taken in the parent's namespace once the operator has it.
-  for (size_t index = machines.size(); index-- > 0;) {
-    commands += fmt::format(
-        "link add link underlay name eth0 netns {} address {} type macvlan mode bridge\n",
-        machines[index].network_namespace.filename().native(), machines[index].GetMacAddress());
-  }
-  return RunIpCommands(manifest.GetOperatorNamespace(), commands);
-}
-
 // With static neighbors, no ARP delays a first packet or turns a silent fault into an error.
 std::string FormatNeighborCommand(const Machine& neighbor) {
   return fmt::format("neighbor replace {} lladdr {} dev eth0 nud permanent\n",
@@ -54,8 +35,7 @@ std::string FormatNeighborCommand(const Machine& neighbor) {
 // Connects the machines from `first_new_index` on to each other and to the earlier ones.
 absl::Status ConnectMachines(const Manifest& manifest, size_t first_new_index) {
   const std::vector<Machine>& machines = manifest.machines;
-  const auto add_devices = manifest.options.IsRouted() ? AddBridgePorts : AddMacvlanDevices;
-  RETURN_IF_ERROR(add_devices(manifest, std::span(machines).subspan(first_new_index)));
+  RETURN_IF_ERROR(AddBridgePorts(manifest, std::span(machines).subspan(first_new_index)));
   const std::vector<Machine> borders = manifest.GetMachines(MachineKind::kBorder);
   return os::RunInParallel(machines.size(), [&](size_t index) {
     const bool is_new = index >= first_new_index;
@@ -63,7 +43,7 @@ absl::Status ConnectMachines(const Manifest& manifest, size_t first_new_index) {
     if (is_new) {
       commands = fmt::format("address add {}/{} dev eth0\nlink set eth0 up\n",
                              ToString(machines[index].address), kUnderlayPrefix.length);
-      if (machines[index].kind == MachineKind::kShard && !borders.empty()) {
+      if (machines[index].kind == MachineKind::kShard) {
         commands += fmt::format("route add default via {}\n", ToString(borders[0].address));
       }
     }
@@ -91,8 +71,7 @@ absl::Status AddServerAddresses(const Manifest& manifest) {
 
 absl::Status CreateNetwork(const Manifest& manifest) {
   RETURN_IF_ERROR(CreateNamespaces(manifest.GetNamespaces()));
-  RETURN_IF_ERROR(manifest.options.IsRouted() ? CreateBridge(manifest)
-                                              : CreateMacvlanParent(manifest));
+  RETURN_IF_ERROR(CreateBridge(manifest));
   if (manifest.options.host_count > 0) RETURN_IF_ERROR(AddServerAddresses(manifest));
   RETURN_IF_ERROR(ConnectMachines(manifest, 0));
   for (const Machine& border : manifest.GetMachines(MachineKind::kBorder)) {

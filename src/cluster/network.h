@@ -1,8 +1,6 @@
 #pragma once
 
-// The namespaces of a local cluster and the underlay between them: one macvlan device per machine,
-// in bridge mode, on a parent device in the operator's namespace. The routed data path has the
-// underlay of bridge.h instead.
+// The namespaces of a local cluster and the underlay between them, which bridge.h describes.
 
 #include "absl/status/status.h"
 #include "cluster/manifest.h"

@@ -29,9 +29,8 @@ toml::table MakeEtcdTable(const Manifest& manifest) {
 toml::array MakeRouterArray(const Manifest& manifest) {
   toml::array routers;
   for (const Machine& router : manifest.GetMachines(MachineKind::kRouter)) {
-    routers.push_back(toml::table{{"id", router.name},
-                                  {"endpoint", ToString(router.GetFabricEndpoint())},
-                                  {"workers", manifest.options.router_worker_count}});
+    routers.push_back(
+        toml::table{{"id", router.name}, {"endpoint", ToString(router.GetFabricEndpoint())}});
   }
   return routers;
 }
@@ -47,13 +46,6 @@ void AddShardSettings(const Manifest& manifest, const Machine& machine, toml::ta
   table.insert("flow_log", toml::table{{"directory", "flow-log"}});
 }
 
-void AddUpstreamSettings(const Manifest& manifest, toml::table& table) {
-  table.insert("device", "eth0");
-  table.insert("network_namespace", manifest.GetNamespacePath(kInternetName).native());
-  table.insert("destinations", toml::array{"0.0.0.0/0"});
-  table.insert("routes", toml::array{ToString(kPublicPrefix)});
-}
-
 toml::table MakeNodeTable(const Manifest& manifest, const Machine& machine) {
   toml::table table{
       {"id", machine.name},
@@ -66,11 +58,7 @@ toml::table MakeNodeTable(const Manifest& manifest, const Machine& machine) {
                    {"token_file", manifest.GetAdminTokenPath().native()},
                    {"monitoring_token_file", manifest.GetMonitoringTokenPath().native()}}}};
   if (machine.kind == MachineKind::kRouter) {
-    table.insert("blocked_destinations", toml::array{ToString(kUnderlayPrefix)});
-    table.insert("block_private_destinations", false);
-    if (manifest.HasBorderRouter()) {
-      table.insert("uplink", toml::table{{"device", "shardnat0"}, {"route_propagation", "500ms"}});
-    }
+    table.insert("uplink", toml::table{{"device", "shardnat0"}, {"route_propagation", "500ms"}});
     return table;
   }
   table.insert("listen", ToString(machine.GetFabricEndpoint()));
@@ -80,7 +68,6 @@ toml::table MakeNodeTable(const Manifest& manifest, const Machine& machine) {
     table.insert("placement",
                  toml::table{{"map_delay", FormatDuration(manifest.options.map_delay)}});
   }
-  if (machine.kind == MachineKind::kUpstream) AddUpstreamSettings(manifest, table);
   return table;
 }
 

@@ -7,7 +7,7 @@
 
 namespace shardnat::cluster {
 
-// Derives the keys of a host or upstream peer from the cluster's. Does nothing for other machines.
+// Derives the keys of a host from the cluster's. Does nothing for other machines.
 absl::Status WriteNodeKeys(const Manifest& manifest, const Machine& machine);
 
 // Creates the directory, keys and configuration of a node that runs shardnat.

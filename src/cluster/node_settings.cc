@@ -4,7 +4,6 @@
 #include "config/host_config.h"
 #include "config/router_config.h"
 #include "config/shard_config.h"
-#include "config/upstream_config.h"
 
 namespace shardnat::cluster {
 namespace {
@@ -28,8 +27,7 @@ ScopedSetting SplitScope(const std::string& setting) {
 absl::Status CheckConfig(MachineKind kind, const config::Source& source) {
   if (kind == MachineKind::kShard) return config::LoadShardConfig(source).status();
   if (kind == MachineKind::kRouter) return config::LoadRouterConfig(source).status();
-  if (kind == MachineKind::kHost) return config::LoadHostConfig(source).status();
-  return config::LoadUpstreamConfig(source).status();
+  return config::LoadHostConfig(source).status();
 }
 
 absl::Status CheckKeyIsKnown(const Manifest& manifest, const Machine& machine,

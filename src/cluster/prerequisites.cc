@@ -33,7 +33,7 @@ absl::Status CheckUserIsRoot() {
       "a local cluster needs root, for its network namespaces and TUN devices; use sudo");
 }
 
-absl::Status CheckPrerequisites(const ClusterOptions& options) {
+absl::Status CheckPrerequisites() {
   RETURN_IF_ERROR(CheckUserIsRoot());
   RETURN_IF_ERROR(std::async(std::launch::async, CheckNamespacePermission).get());
   if (const absl::Status status = os::OpenFile("/dev/net/tun", O_RDWR).status(); !status.ok()) {
@@ -42,10 +42,8 @@ absl::Status CheckPrerequisites(const ClusterOptions& options) {
   }
   RETURN_IF_ERROR(CheckProgram({{"ip", "-Version"}}, "iproute2"));
   RETURN_IF_ERROR(CheckProgram({{"nft", "--version"}}, "nftables"));
-  if (options.IsRouted()) {
-    RETURN_IF_ERROR(CheckProgram({{"bird", "--version"}}, "bird2"));
-    RETURN_IF_ERROR(CheckProgram({{"ethtool", "--version"}}, "ethtool"));
-  }
+  RETURN_IF_ERROR(CheckProgram({{"bird", "--version"}}, "bird2"));
+  RETURN_IF_ERROR(CheckProgram({{"ethtool", "--version"}}, "ethtool"));
   return CheckProgram({{"etcd", "--version"}}, "etcd-server");
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "absl/status/status.h"
-#include "cluster/cluster_options.h"
 
 namespace shardnat::cluster {
 
@@ -9,6 +8,6 @@ namespace shardnat::cluster {
 absl::Status CheckUserIsRoot();
 
 // Returns an error that says what this machine or user lacks to run a local cluster.
-absl::Status CheckPrerequisites(const ClusterOptions& options);
+absl::Status CheckPrerequisites();
 
 }  // namespace shardnat::cluster

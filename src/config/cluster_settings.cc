@@ -56,9 +56,8 @@ void ReadLinkSettings(TomlReader& reader, wire::LinkSettings& link) {
 
 ClusterSettings ReadClusterSettings(TomlReader& reader) {
   ClusterSettings settings = {ReadNatSettings(reader), ReadReplicationSettings(reader)};
-  reader.Read("failover.fence_grace", settings.fence_grace);
   ReadLinkSettings(reader, settings.link);
-  settings.data_path = ReadDataPathSettings(reader);
+  reader.Read("fast_path.xdp", settings.uses_xdp);
   settings.nat.tunnel_mtu = wire::GetTunnelMtu(settings.link.underlay_mtu);
   reader.CheckStatus("timing", CheckTimingRules(settings));
   return settings;

@@ -1,10 +1,9 @@
 #pragma once
 
-#include "config/data_path.h"
 #include "config/toml_reader.h"
 #include "nat/settings.h"
 #include "replication/settings.h"
-#include "router/router_config.h"
+#include "wire/link_settings.h"
 
 namespace shardnat::config {
 
@@ -15,8 +14,7 @@ struct ClusterSettings {
   nat::Settings nat;
   replication::Settings replication;
   wire::LinkSettings link;
-  Duration fence_grace = router::RouterConfig().fence_grace;
-  DataPathSettings data_path;
+  bool uses_xdp = true;  // Without it the workers handle every packet. Nodes may differ in it.
 };
 
 ClusterSettings ReadClusterSettings(TomlReader& reader);

@@ -4,7 +4,6 @@
 #include <set>
 
 #include "config/cluster_settings.h"
-#include "config/vm_limits.h"
 
 namespace shardnat::config {
 
@@ -18,8 +17,8 @@ absl::StatusOr<HostConfig> LoadHostConfig(const Source& source) {
   core.routers = ReadRouters(reader);
   const ClusterSettings cluster = ReadClusterSettings(reader);
   core.link = cluster.link;
-  config.data_path = cluster.data_path;
-  core.vm_limits = ReadVmLimits(reader);
+  reader.Read("vm_limits.packet_rate", core.vm_limits.packet_rate);
+  reader.Read("vm_limits.first_packet_rate", core.vm_limits.first_packet_rate);
   reader.Read("placement.map_delay", core.map_delay);
   reader.Read("placement.flow_cache_capacity", core.flow_cache_capacity);
   std::filesystem::path state_directory;
@@ -32,7 +31,7 @@ absl::StatusOr<HostConfig> LoadHostConfig(const Source& source) {
     config.vms.push_back(ReadVm(reader, prefix));
   core.host_keys = ReadKeys(reader);
   RETURN_IF_ERROR(reader.Finish());
-  if (config.data_path.is_routed && !tunnel::IsTunnelEndpoint(config.node.listen)) {
+  if (!tunnel::IsTunnelEndpoint(config.node.listen)) {
     return MakeInvalidArgument(
         "listen is {}, expected the address and the port to which shards send deliveries",
         ToString(config.node.listen));

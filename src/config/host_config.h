@@ -4,7 +4,6 @@
 #include <string>
 #include <vector>
 
-#include "config/data_path.h"
 #include "config/node_config.h"
 #include "host/agent.h"
 #include "tunnel/attachment_token.h"
@@ -22,7 +21,6 @@ struct HostConfig {
   NodeSettings node;
   host::HostConfig core;
   std::vector<VmConfig> vms;
-  DataPathSettings data_path;
   // In `state_directory`; empty without one.
   std::filesystem::path vm_changes_file;
   std::filesystem::path send_clock_file;

@@ -106,8 +106,6 @@ std::vector<wire::RouterAddress> ReadRouters(TomlReader& reader) {
     wire::RouterAddress& router = routers.emplace_back();
     reader.Read(reader.Require(prefix + "id"), router.id, ParseRouterId);
     reader.Read(reader.Require(prefix + "endpoint"), router.endpoint, ParseEndpoint);
-    reader.Read(prefix + "workers", router.worker_count,
-                MakeNumberParser(1, wire::kMaxWorkerCount));
   }
   return routers;
 }

@@ -5,7 +5,6 @@
 #include "config/host_config.h"
 #include "config/router_config.h"
 #include "config/shard_config.h"
-#include "config/upstream_config.h"
 #include "os/file.h"
 #include "os/testing/temporary_directory.h"
 
@@ -32,7 +31,7 @@ class NodeConfigTest : public ::testing::Test {
 
   Source MakeSource(Overrides settings, const Overrides& overrides) const {
     settings.push_back("key_file=" + key_file_.string());
-    settings.push_back("routers=[{id = 'router-0', endpoint = '10.0.0.1:7000', workers = 2}]");
+    settings.push_back("routers=[{id = 'router-0', endpoint = '10.0.0.1:7000'}]");
     settings.insert(settings.end(), overrides.begin(), overrides.end());
     return {.overrides = settings};
   }
@@ -45,7 +44,7 @@ class NodeConfigTest : public ::testing::Test {
     return LoadRouterConfig(MakeSource({"id=router-0"}, overrides));
   }
   absl::StatusOr<HostConfig> LoadHost(const Overrides& overrides = {}) const {
-    return LoadHostConfig(MakeSource({"id=host-0"}, overrides));
+    return LoadHostConfig(MakeSource({"id=host-0", "listen=10.0.0.3:7000"}, overrides));
   }
 
   os::TemporaryDirectory directory_;
@@ -56,11 +55,8 @@ TEST_F(NodeConfigTest, ShortLeaseAndQuarantineChangeNoOtherTimer) {
   const Overrides overrides = {"failover.lease=1s", "timeouts.port_quarantine=2s",
                                "timeouts.udp=3s"};
   EXPECT_EQ(LoadShard(overrides).value().core.slice.nat.timeouts.udp, 3s);
-  EXPECT_EQ(LoadRouter(overrides).value().core.fence_grace, 250ms);
+  EXPECT_EQ(LoadRouter(overrides).value().fabric.link, wire::LinkSettings());
   EXPECT_EQ(LoadHost(overrides).value().core.link.host_heartbeat.interval, 100ms);
-  const Source upstream =
-      MakeSource({"id=upstream-0", "device=tun0", "destinations=0.0.0.0/0"}, overrides);
-  EXPECT_EQ(LoadUpstreamConfig(upstream).value().core.link, wire::LinkSettings());
 }
 
 TEST_F(NodeConfigTest, RefusesAQuarantineThatADeposedOwnerCanOutlast) {
@@ -73,8 +69,6 @@ TEST_F(NodeConfigTest, EachTimingRuleNamesItsKeysAndValues) {
   EXPECT_THAT(LoadHost({"failover.lease=14s"}).status(),
               FailsWith("timeouts.port_quarantine (15s) must exceed 15.645s, which is 1.05 x "
                         "(failover.lease (14s) + failover.max_packet_age (900ms))"));
-  EXPECT_THAT(LoadRouter({"failover.fence_grace=14s"}).status(),
-              FailsWith("failover.fence_grace (14s)"));
   EXPECT_THAT(
       LoadShard({"failover.lease=1s", "failover.max_packet_age=2s", "timeouts.port_quarantine=4s"})
           .status(),
@@ -88,7 +82,7 @@ TEST_F(NodeConfigTest, EachTimingRuleNamesItsKeysAndValues) {
 }
 
 TEST_F(NodeConfigTest, PacketAgeChangesNoOtherTimer) {
-  EXPECT_EQ(LoadRouter({"failover.max_packet_age=2s"}).value().core.link,
+  EXPECT_EQ(LoadRouter({"failover.max_packet_age=2s"}).value().fabric.link,
             wire::LinkSettings{.max_packet_age = 2s});
 }
 
@@ -108,18 +102,18 @@ TEST_F(NodeConfigTest, FailureDomainDefaultsToTheListenAddress) {
 
 TEST_F(NodeConfigTest, PrivatePrefixesAreBlockedUnlessExplicitlyAllowed) {
   const auto list_prefixes = [&](const Overrides& overrides) {
-    const RouterConfig config = LoadRouter(overrides).value();
+    const ShardConfig config = LoadShard(overrides).value();
     std::string text;
     for (const Ipv4Prefix prefix : config.core.blocked_destinations) text += ToString(prefix) + " ";
     return text;
   };
-  const std::string private_prefixes = "10.0.0.0/8 100.64.0.0/10 172.16.0.0/12 192.168.0.0/16 ";
-  EXPECT_EQ(list_prefixes({}), private_prefixes);
-  EXPECT_EQ(list_prefixes({"blocked_destinations=[]"}), private_prefixes);
-  EXPECT_EQ(list_prefixes({"blocked_destinations=192.0.2.0/24"}),
-            "192.0.2.0/24 " + private_prefixes);
+  const std::string nodes = "10.0.0.2/32 10.0.0.1/32 ";
+  const std::string defaults = "10.0.0.0/8 100.64.0.0/10 172.16.0.0/12 192.168.0.0/16 " + nodes;
+  EXPECT_EQ(list_prefixes({}), defaults);
+  EXPECT_EQ(list_prefixes({"blocked_destinations=[]"}), defaults);
+  EXPECT_EQ(list_prefixes({"blocked_destinations=192.0.2.0/24"}), "192.0.2.0/24 " + defaults);
   EXPECT_EQ(list_prefixes({"blocked_destinations=10.1.0.0/24", "block_private_destinations=false"}),
-            "10.1.0.0/24 ");
+            "10.1.0.0/24 " + nodes);
 }
 
 TEST_F(NodeConfigTest, RefusesAKeyFileThatOthersCanRead) {
@@ -135,35 +129,35 @@ TEST_F(NodeConfigTest, RefusesUnusableShardAddresses) {
 
 TEST_F(NodeConfigTest, ReadsAndValidatesFastPathKeys) {
   const absl::StatusOr<ShardConfig> config =
-      LoadShard({"data_path=routed", "fast_path.session_capacity=5000", "fast_path.vm_capacity=70",
+      LoadShard({"fast_path.session_capacity=5000", "fast_path.vm_capacity=70",
                  "fast_path.worker_packet_rate=900", "fast_path.worker_packet_burst=2s"});
   ASSERT_EQ(config.status(), absl::OkStatus());
   EXPECT_EQ(config->fast_path.session_capacity, 5000);
   EXPECT_EQ(config->fast_path.vm_capacity, 70);
   EXPECT_EQ(config->fast_path.worker_packet_rate, 900);
   EXPECT_EQ(config->fast_path.worker_packet_burst, 2s);
-  EXPECT_THAT(LoadShard({"data_path=routed", "fast_path.worker_packet_rate=0"}).status(),
+  EXPECT_THAT(LoadShard({"fast_path.worker_packet_rate=0"}).status(),
               FailsWith("admits no packet"));
 }
 
-TEST_F(NodeConfigTest, RefusesIncompleteXdpSettings) {
-  EXPECT_THAT(LoadRouter({"xdp.underlay.interface=eth0"}).status(),
-              FailsWith("xdp.underlay.gateway"));
-  EXPECT_THAT(LoadRouter({"xdp.uplink.interface=eth0", "xdp.uplink.gateway=10.0.0.9"}).status(),
-              FailsWith("uplink.device"));
+// Shards enforce the list, so a router that accepted it would leave the destinations reachable.
+TEST_F(NodeConfigTest, RouterRefusesBlockedDestinations) {
+  EXPECT_THAT(LoadRouter({"blocked_destinations=192.0.2.0/24"}).status(),
+              FailsWith("blocked_destinations"));
 }
 
 TEST_F(NodeConfigTest, ReloadRefusesKeysThatNeedARestart) {
   const NodeSettings shard = LoadShard().value().node;
   EXPECT_TRUE(
-      ValidateReload(shard, LoadShard({"timeouts.udp=5s", "routers[0].workers=1"}).value().node)
+      ValidateReload(
+          shard, LoadShard({"timeouts.udp=5s", "routers[0].endpoint=10.0.0.9:7000"}).value().node)
           .ok());
   EXPECT_THAT(ValidateReload(shard, LoadShard({"failover.lease=5s"}).value().node),
               FailsWith("failover.lease"));
   EXPECT_THAT(ValidateReload(LoadShard({"workers=2"}).value().node, shard), FailsWith("workers"));
-  EXPECT_THAT(
-      ValidateReload(LoadRouter().value().node, LoadRouter({"routers[0].workers=1"}).value().node),
-      FailsWith("router-0"));
+  EXPECT_THAT(ValidateReload(LoadRouter().value().node,
+                             LoadRouter({"routers[0].endpoint=10.0.0.9:7000"}).value().node),
+              FailsWith("router-0"));
 }
 
 TEST(ValidateVmsTest, RefusesForeignAndConflictingVms) {

@@ -1,11 +1,10 @@
 #include "config/shard_config.h"
 
+#include <array>
 #include <cstdlib>
 
 #include "config/cluster_settings.h"
-#include "config/destination_settings.h"
 #include "config/etcd_settings.h"
-#include "config/fast_path_keys.h"
 #include "packet/special_address.h"
 
 namespace shardnat::config {
@@ -15,6 +14,13 @@ namespace {
 constexpr int kMinPrefixLength = nat::kMinSlicePrefixLength - 2;
 // Leaves time to replace a hung worker within the promised 3 s.
 constexpr Duration kMaxWorkerTimeout = 2s;
+
+// RFC 1918 and RFC 6598. The underlay, etcd and the admin APIs are normally in one of these.
+constexpr std::array<Ipv4Prefix, 4> kPrivatePrefixes = {
+    {{Ipv4Address::FromOctets(10, 0, 0, 0), 8},
+     {Ipv4Address::FromOctets(100, 64, 0, 0), 10},
+     {Ipv4Address::FromOctets(172, 16, 0, 0), 12},
+     {Ipv4Address::FromOctets(192, 168, 0, 0), 16}}};
 
 absl::StatusOr<Ipv4Prefix> ParsePublicPrefix(std::string_view text) {
   ASSIGN_OR_RETURN(const Ipv4Prefix prefix, ParseIpv4Prefix(text));
@@ -41,6 +47,35 @@ flowlog::Settings ReadFlowLogSettings(TomlReader& reader) {
   return settings;
 }
 
+// The result includes the addresses of the shard and of the routers in `config`.
+std::vector<Ipv4Prefix> ReadBlockedDestinations(TomlReader& reader, const ShardConfig& config) {
+  std::vector<Ipv4Prefix> prefixes;
+  reader.ReadArray("blocked_destinations", prefixes, ParseIpv4Prefix);
+  bool blocks_private_destinations = true;
+  reader.Read("block_private_destinations", blocks_private_destinations);
+  if (blocks_private_destinations) {
+    prefixes.insert(prefixes.end(), kPrivatePrefixes.begin(), kPrivatePrefixes.end());
+  }
+  prefixes.push_back({config.node.listen.address});
+  for (const wire::RouterAddress& router : config.core.routers) {
+    prefixes.push_back({router.endpoint.address});
+  }
+  return prefixes;
+}
+
+fastpath::Config ReadFastPathConfig(TomlReader& reader, const shard::ShardConfig& core) {
+  fastpath::Config config = {.shard = core.id,
+                             .worker_count = static_cast<uint32_t>(core.worker_count),
+                             .tunnel_mtu = core.slice.nat.tunnel_mtu,
+                             .max_packet_age = core.link.max_packet_age};
+  reader.Read("fast_path.session_capacity", config.session_capacity);
+  reader.Read("fast_path.vm_capacity", config.vm_capacity);
+  reader.Read("fast_path.worker_packet_rate", config.worker_packet_rate);
+  reader.Read("fast_path.worker_packet_burst", config.worker_packet_burst);
+  reader.CheckStatus("fast_path", fastpath::ValidateConfig(config));
+  return config;
+}
+
 }  // namespace
 
 absl::StatusOr<ShardConfig> LoadShardConfig(const Source& source) {
@@ -63,19 +98,9 @@ absl::StatusOr<ShardConfig> LoadShardConfig(const Source& source) {
   core.link = cluster.link;
   core.replication = cluster.replication;
   core.slice.nat = cluster.nat;
-  config.data_path = cluster.data_path;
-  if (config.data_path.is_routed) {
-    config.fast_path = {.shard = core.id,
-                        .worker_count = static_cast<uint32_t>(core.worker_count),
-                        .tunnel_mtu = core.slice.nat.tunnel_mtu,
-                        .max_packet_age = core.link.max_packet_age};
-    ReadFastPathKeys(reader, config.fast_path);
-    core.blocked_destinations = ReadBlockedDestinations(reader);
-    core.blocked_destinations.push_back({config.node.listen.address});
-    for (const wire::RouterAddress& router : core.routers) {
-      core.blocked_destinations.push_back({router.endpoint.address});
-    }
-  }
+  config.uses_xdp = cluster.uses_xdp;
+  config.fast_path = ReadFastPathConfig(reader, core);
+  core.blocked_destinations = ReadBlockedDestinations(reader, config);
   config.etcd = ReadEtcdSettings(reader);
   config.flow_log = ReadFlowLogSettings(reader);
   core.cluster_keys = ReadKeys(reader);

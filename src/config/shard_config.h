@@ -2,7 +2,6 @@
 
 #include <string>
 
-#include "config/data_path.h"
 #include "config/node_config.h"
 #include "etcd/client.h"
 #include "fastpath/table_set.h"
@@ -15,8 +14,8 @@ namespace shardnat::config {
 struct ShardConfig {
   NodeSettings node;
   shard::ShardConfig core;
-  DataPathSettings data_path;
-  fastpath::Config fast_path;  // Only for the routed data path.
+  bool uses_xdp = true;
+  fastpath::Config fast_path;
   Ipv4Prefix prefix;
   std::string failure_domain;
   bool has_process_heartbeat = true;  // See wire::ProcessHeartbeat.

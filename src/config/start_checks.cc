@@ -1,6 +1,5 @@
 #include "config/start_checks.h"
 
-#include <net/if.h>
 #include <sys/socket.h>
 
 #include "config/vm_changes.h"
@@ -68,11 +67,6 @@ absl::Status CheckMachine(const ShardConfig& config) {
 
 absl::Status CheckMachine(const RouterConfig& config) {
   RETURN_IF_ERROR(CheckNode(config.node));
-  for (const std::optional<XdpSettings>& xdp : {config.xdp_underlay, config.xdp_uplink}) {
-    if (xdp && if_nametoindex(xdp->interface.c_str()) == 0) {
-      return MakeFailedPrecondition("xdp: this machine has no interface {}", xdp->interface);
-    }
-  }
   return CheckNamespace("uplink.network_namespace", config.uplink);
 }
 
@@ -90,11 +84,6 @@ absl::Status CheckMachine(const HostConfig& config) {
     }
   }
   return ValidateVms(config.core.id, vms);
-}
-
-absl::Status CheckMachine(const UpstreamConfig& config) {
-  RETURN_IF_ERROR(CheckNode(config.node));
-  return CheckNamespace("network_namespace", config.device);
 }
 
 }  // namespace shardnat::config

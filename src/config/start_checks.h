@@ -6,7 +6,6 @@
 #include "config/host_config.h"
 #include "config/router_config.h"
 #include "config/shard_config.h"
-#include "config/upstream_config.h"
 
 namespace shardnat::config {
 
@@ -17,6 +16,5 @@ absl::Status CheckLocalAddress(std::string_view key, Endpoint endpoint);
 absl::Status CheckMachine(const ShardConfig& config);
 absl::Status CheckMachine(const RouterConfig& config);
 absl::Status CheckMachine(const HostConfig& config);
-absl::Status CheckMachine(const UpstreamConfig& config);
 
 }  // namespace shardnat::config

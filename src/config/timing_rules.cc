@@ -53,11 +53,8 @@ absl::Status CheckPacketAge(const wire::LinkSettings& link) {
 }  // namespace
 
 absl::Status CheckTimingRules(const ClusterSettings& settings) {
-  constexpr std::string_view kDoubleBinding = "a port could be bound twice";
   RETURN_IF_ERROR(CheckQuarantineCovers(settings, "failover.lease", settings.replication.lease,
-                                        kDoubleBinding));
-  RETURN_IF_ERROR(CheckQuarantineCovers(settings, "failover.fence_grace", settings.fence_grace,
-                                        kDoubleBinding));
+                                        "a port could be bound twice"));
   // A reply may have been queued in a device for as long before its first arrival.
   RETURN_IF_ERROR(CheckQuarantineCovers(settings, "failover.max_packet_age",
                                         settings.link.max_packet_age,

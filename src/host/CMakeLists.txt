@@ -1,2 +1,3 @@
 shardnat_add_library(host DEPENDS shardnat::placement shardnat::tunnel shardnat::wire
-                     TEST_DEPENDS shardnat::fastpath_testing shardnat::router_testing)
+                     TEST_DEPENDS shardnat::fastpath_testing shardnat::packet_testing
+                                  shardnat::wire_testing)

@@ -28,11 +28,11 @@ wire::Key GenerateRandomKey() {
 
 absl::StatusOr<wire::PeerId> ParseEdgeNode(std::string_view name) {
   const uint32_t number = ParseNumber<uint32_t>(name.substr(name.find('-') + 1)).value_or(0);
-  for (const wire::PeerKind kind : {wire::PeerKind::kHost, wire::PeerKind::kUpstream}) {
-    if (const wire::PeerId peer{kind, number}; wire::GetNodeName(peer) == name) return peer;
+  if (const wire::PeerId peer{wire::PeerKind::kHost, number}; wire::GetNodeName(peer) == name) {
+    return peer;
   }
   return MakeInvalidArgument(
-      "expected host-N or upstream-N, but got '{}'; shards and routers use the cluster key", name);
+      "expected host-N, but got '{}'; shards and routers use the cluster key", name);
 }
 
 }  // namespace

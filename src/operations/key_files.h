@@ -14,7 +14,7 @@ namespace shardnat::operations {
 absl::Status GenerateClusterKeyFile(const std::filesystem::path& path);
 absl::Status GenerateTokenFile(const std::filesystem::path& path);
 
-// Writes the keys of a host or upstream peer, such as "host-3", one for each cluster key.
+// Writes the keys of a host, such as "host-3", one for each cluster key.
 absl::Status DeriveNodeKeyFile(const std::filesystem::path& cluster_key_path, std::string_view node,
                                const std::filesystem::path& output_path);
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <chrono>
 
-#include "host/host_agent.h"
 #include "host/routed_agent.h"
 #include "os/clock.h"
 
@@ -37,7 +36,7 @@ absl::Status HostServer::StartAgent() {
   configured_vms_ = config.vms;
   ASSIGN_OR_RETURN(Worker* const worker, AddWorker(1));
   ConfigureEdgeSocket(*worker, SocketIndex::kPrimary, config.core.link.max_packet_age);
-  if (config.data_path.is_routed) worker->GetTransport().MeasureWaitTimes();
+  worker->GetTransport().MeasureWaitTimes();
   switch_.emplace(*worker, GetEventSink());
   std::unique_ptr<host::Agent> agent = MakeAgent(worker->GetSender(), *switch_);
   // The agent's first message to its routers must already name every VM.
@@ -49,10 +48,6 @@ absl::Status HostServer::StartAgent() {
 
 std::unique_ptr<host::Agent> HostServer::MakeAgent(DatagramSender& sender, VmSwitch& vm_switch) {
   const config::HostConfig& config = GetConfig();
-  if (!config.data_path.is_routed) {
-    return std::make_unique<host::HostAgent>(config.core, Random::CreateFromEntropy(), sender,
-                                             GetEventSink(), vm_switch);
-  }
   const SendClock& clock = send_clock_.emplace(config.send_clock_file, os::ReadClock(),
                                                std::chrono::system_clock::now().time_since_epoch());
   RunMaintenance();

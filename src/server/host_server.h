@@ -47,7 +47,7 @@ class HostServer final : public CoreServer<host::Agent, config::HostConfig> {
   absl::Status CommitChanges(const config::VmChanges& changes, const std::set<VmId>& required_vms);
 
   std::optional<VmSwitch> switch_;
-  std::optional<SendClock> send_clock_;  // Only on the routed data path.
+  std::optional<SendClock> send_clock_;
   std::mutex mutex_;
   std::vector<config::VmConfig> configured_vms_;
   config::VmChanges changes_;

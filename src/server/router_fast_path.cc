@@ -13,7 +13,7 @@ constexpr size_t kMaxRecordsPerRead = 256;
 absl::StatusOr<std::unique_ptr<RouterFastPath>> RouterFastPath::Load(
     const config::RouterConfig& config) {
   std::unique_ptr<RouterFastPath> path(new RouterFastPath);
-  if (config.data_path.uses_xdp) {
+  if (config.uses_xdp) {
     RETURN_IF_ERROR(path->LoadProgram(config));
   } else {
     path->tables_ = fabric::TableSet::Allocate(config.fabric, path->arena_);

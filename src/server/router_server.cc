@@ -2,156 +2,98 @@
 
 #include <systemd/sd-daemon.h>
 
-#include "os/clock.h"
 #include "os/network_namespace.h"
 #include "server/uplink_check.h"
-#include "wire/frame.h"
 
 namespace shardnat::server {
-namespace {
-
-// Exceeds what RouterWorker::BeginShutdown() needs.
-constexpr Duration kMinShutdownDelay = 1s;
-
-// The kernel would deliver a tenant's packet for one of these addresses to local services.
-absl::StatusOr<std::set<Ipv4Address>> ListAddressesBehindUplink(
-    const config::DeviceLocation& uplink) {
-  std::set<Ipv4Address> addresses;
-  if (uplink.name.empty()) return addresses;
-  RETURN_IF_ERROR(os::RunInNetworkNamespace(uplink.network_namespace, [&] {
-    ASSIGN_OR_RETURN(addresses, io::ListLocalAddresses());
-    return absl::OkStatus();
-  }));
-  return addresses;
-}
-
-router::RouterConfig BlockAddresses(router::RouterConfig config,
-                                    const std::set<Ipv4Address>& addresses) {
-  for (const Ipv4Address address : addresses) config.blocked_destinations.push_back({address});
-  return config;
-}
-
-}  // namespace
 
 absl::StatusOr<std::unique_ptr<RouterServer>> RouterServer::Start(const config::Source& source) {
   ASSIGN_OR_RETURN(const config::RouterConfig config, config::LoadRouterConfig(source));
   std::unique_ptr<RouterServer> server(new RouterServer(source, config));
-  RETURN_IF_ERROR(server->StartWorkers());
+  RETURN_IF_ERROR(server->StartRouter());
   return server;
 }
 
-absl::Status RouterServer::StartWorkers() {
+absl::Status RouterServer::StartRouter() {
   const config::RouterConfig& config = GetConfig();
+  // The sockets come first, so that a second process cannot replace the running router's program.
+  ASSIGN_OR_RETURN(Worker* const worker, AddWorker(kSocketsPerWorker));
+  if (!config.uses_xdp) worker->GetTransport().MeasureWaitTimes();
+  ASSIGN_OR_RETURN(fast_path_, RouterFastPath::Load(config));
+  const fabric::TableSet& tables = fast_path_->tables();
   if (!config.uplink.name.empty()) {
-    ASSIGN_OR_RETURN(uplink_,
-                     GatewayDevice::Open(config.uplink, config.node.worker_count,
-                                         wire::GetTunnelMtu(config.core.link.underlay_mtu)));
+    ASSIGN_OR_RETURN(uplink_, GatewayDevice::Open(config.uplink, /*queue_count=*/1,
+                                                  tables.router->settings.tunnel_mtu));
+    RETURN_IF_ERROR(worker->AddDevice(
+        uplink_->GetQueue(0), {[this](Time now, std::span<const Bytes> packets) {
+                                 GetCore(0).ReceivePlainPackets(now, now, packets);
+                               },
+                               [](Time, const packet::LargePacket&) { return false; },
+                               [this](const absl::Status& error) { ReportFatalError(error); }}));
   }
-  RETURN_IF_ERROR(xdp_edges_.Open(config));
-  core_config_ = config.core;
-  ASSIGN_OR_RETURN(local_addresses_, ListAddressesBehindUplink(config.uplink));
-  for (int index = 0; index < config.node.worker_count; ++index) {
-    ASSIGN_OR_RETURN(Worker* const worker, AddWorker(kSocketsPerWorker));
-    // Heartbeats to shards, on the primary socket, must not wait for a second thread.
-    ConfigureEdgeSocket(*worker, SocketIndex::kSecondary, config.core.link.max_packet_age);
-    worker->ObserveEdgeQueue(
-        [this, index](bool is_long) { GetCore(index).SetEdgeQueueLong(is_long); });
-    ASSIGN_OR_RETURN(DatagramSender* const sender, xdp_edges_.ConnectUnderlay(*worker));
-    ASSIGN_OR_RETURN(PacketSink* const uplink, ConnectUplink(*worker));
-    auto core = std::make_unique<router::RouterWorker>(
-        BlockAddresses(core_config_, local_addresses_), index, Random::CreateFromEntropy(), *sender,
-        GetEventSink(), uplink);
-    RETURN_IF_ERROR(StartWorker(index, std::move(core)));
-  }
-  return absl::OkStatus();
-}
-
-absl::StatusOr<PacketSink*> RouterServer::ConnectUplink(Worker& worker) {
-  if (!uplink_) return nullptr;
-  const int index = worker.GetIndex();
-  const Worker::DeviceHandler handler = {
-      [this, index](Time now, std::span<const Bytes> packets) {
-        GetCore(index).ReceiveFromUplink(now, packets);
-      },
-      [this, index](Time now, const packet::LargePacket& packet) {
-        return GetCore(index).TryReceiveLargeFromUplink(now, packet);
-      },
-      [this](const absl::Status& error) { ReportFatalError(error); }};
-  RETURN_IF_ERROR(worker.AddDevice(uplink_->GetQueue(index), handler));
-  return xdp_edges_.ConnectUplink(worker, uplink_->GetQueue(index), handler);
+  auto core = std::make_unique<fabric::Router>(config.fabric, tables, Random::CreateFromEntropy(),
+                                               worker->GetSender(), GetEventSink(),
+                                               uplink_ ? &uplink_->GetQueue(0) : nullptr);
+  RETURN_IF_ERROR(fast_path_->ConnectWorker(*worker, *core));
+  RETURN_IF_ERROR(StartWorker(0, std::move(core)));
+  return fast_path_->AttachProgram();
 }
 
 absl::StatusOr<config::NodeSettings> RouterServer::ApplyConfig(const config::Source& source) {
   ASSIGN_OR_RETURN(const config::RouterConfig config, config::LoadRouterConfig(source));
   RETURN_IF_ERROR(config::ValidateReload(GetConfig().node, config.node));
-  const std::lock_guard lock(config_mutex_);
-  RETURN_IF_ERROR(ReloadWorkers(config.core, local_addresses_));
+  RETURN_IF_ERROR(PostToWorkers(
+      [keys = config.fabric.cluster_keys](fabric::Router& core, Time) { core.SetKeys(keys); }));
   return config.node;
-}
-
-absl::Status RouterServer::ReloadWorkers(const router::RouterConfig& config,
-                                         std::set<Ipv4Address> addresses) {
-  RETURN_IF_ERROR(
-      PostToWorkers([worker_config = BlockAddresses(config, addresses)](
-                        router::RouterWorker& core, Time) { core.Reload(worker_config); }));
-  core_config_ = config;
-  local_addresses_ = std::move(addresses);
-  return absl::OkStatus();
-}
-
-absl::Status RouterServer::UpdateBlockedAddresses() {
-  ASSIGN_OR_RETURN(const std::set<Ipv4Address> addresses,
-                   ListAddressesBehindUplink(GetConfig().uplink));
-  const std::lock_guard lock(config_mutex_);
-  return addresses == local_addresses_ ? absl::OkStatus() : ReloadWorkers(core_config_, addresses);
 }
 
 absl::Status RouterServer::AddDeviceDropCounters(CounterMap& total) const {
   return uplink_ ? uplink_->AddDropCounters(total) : absl::OkStatus();
 }
 
-absl::StatusOr<RouterServer::Routes> RouterServer::CollectRoutes() {
-  Routes routes;
-  for (int index = 0; index < GetWorkerCount(); ++index) {
-    std::vector<Ipv4Prefix> prefixes;
-    RETURN_IF_ERROR(RunOnWorker(index, [&](router::RouterWorker& core, Time) {
-      prefixes = core.GetRoutedPrefixes();
-      routes.is_exported |= core.ShouldExportRoutes();
-    }));
-    routes.prefixes.insert(prefixes.begin(), prefixes.end());
+void RouterServer::RunMaintenance() {
+  const absl::Status status = UpdateKernelTables();
+  if (!status.ok() && status != update_status_) {
+    GetEventSink().ReportEvent(
+        {Event::Severity::kError, "route_update_failed", std::string(status.message())});
   }
-  return routes;
+  update_status_ = status;
 }
 
-absl::Status RouterServer::UpdateRoutes(const Routes& routes) {
-  if (!uplink_) return absl::OkStatus();
-  absl::Status status = uplink_->SetRoutes(routes.prefixes, routes.is_exported);
-  if (routes.is_exported && !routes.prefixes.empty()) {
-    export_start_time_ = std::min(export_start_time_.load(), os::ReadClock());
-  } else {
-    export_start_time_ = kNever;
-  }
-  status.Update(xdp_edges_.SetPublicPrefixes(routes.prefixes));
-  status.Update(UpdateUplinkStatus(routes.prefixes));
+absl::Status RouterServer::UpdateKernelTables() {
+  std::set<Ipv4Prefix> prefixes;
+  std::set<Ipv4Address> shard_addresses;
+  bool is_shutting_down = false;
+  RETURN_IF_ERROR(RunOnWorker(0, [&](fabric::Router& core, Time) {
+    for (const Ipv4Prefix prefix : core.GetRoutedPrefixes()) prefixes.insert(prefix);
+    for (const fabric::NextHopStatus& next_hop : core.GetNextHops()) {
+      shard_addresses.insert(next_hop.identity.endpoint.address);
+    }
+    is_shutting_down = core.IsShuttingDown();
+  }));
+  // A stalled router would flip no route, so systemd ends it.
+  sd_notify(/*unset_environment=*/0, "READY=1\nWATCHDOG=1");
+  absl::Status status = fast_path_->RefreshNextHops(shard_addresses);
+  if (!uplink_) return status;
+  // Only without XDP do the replies depend on the kernel's forwarding.
+  const bool can_forward = GetConfig().uses_xdp || GetUplinkStatus().ok();
+  status.Update(uplink_->SetRoutes(prefixes, /*is_exported=*/can_forward && !is_shutting_down));
+  UpdateUplinkStatus(prefixes);
   return status;
 }
 
-absl::Status RouterServer::UpdateUplinkStatus(const std::set<Ipv4Prefix>& prefixes) {
+void RouterServer::UpdateUplinkStatus(const std::set<Ipv4Prefix>& prefixes) {
   const config::RouterConfig& config = GetConfig();
   const absl::Status status = os::RunInNetworkNamespace(config.uplink.network_namespace, [&] {
     return CheckUplink(config,
                        prefixes.empty() ? std::nullopt : std::optional(prefixes.begin()->base));
   });
-  if (status == GetUplinkStatus()) return absl::OkStatus();
-  RETURN_IF_ERROR(PostToWorkers([is_usable = status.ok()](router::RouterWorker& core, Time) {
-    core.SetUplinkDeviceUsable(is_usable);
-  }));
+  if (status == GetUplinkStatus()) return;
   GetEventSink().ReportEvent(
       status.ok() ? Event{Event::Severity::kInfo, "uplink_up", "the uplink works again"}
                   : Event{Event::Severity::kWarning, "uplink_down", std::string(status.message())});
   const std::lock_guard lock(uplink_status_mutex_);
   uplink_status_ = status;
-  return absl::OkStatus();
 }
 
 absl::Status RouterServer::GetUplinkStatus() const {
@@ -159,30 +101,12 @@ absl::Status RouterServer::GetUplinkStatus() const {
   return uplink_status_;
 }
 
-Duration RouterServer::GetExportDuration() const {
-  const Time now = os::ReadClock();
-  return now - std::min(now, export_start_time_.load());
-}
-
-void RouterServer::RunMaintenance() {
-  const absl::StatusOr<Routes> routes = CollectRoutes();
-  // A stalled router would keep its routes and lose its share of the replies, so systemd ends it.
-  if (routes.ok()) sd_notify(/*unset_environment=*/0, "READY=1\nWATCHDOG=1");
-  absl::Status status = routes.ok() ? UpdateRoutes(*routes) : routes.status();
-  status.Update(UpdateBlockedAddresses());
-  status.Update(xdp_edges_.RefreshNextHops());
-  if (!status.ok() && status != route_status_) {
-    GetEventSink().ReportEvent(
-        {Event::Severity::kError, "route_update_failed", std::string(status.message())});
-  }
-  route_status_ = status;
-}
-
 absl::Status RouterServer::BeginShutdown() {
-  return PostToWorkers([](router::RouterWorker& core, Time) { core.BeginShutdown(); });
+  return PostToWorkers([](fabric::Router& core, Time) { core.BeginShutdown(); });
 }
 
 bool RouterServer::ContinueShutdown(Duration shutdown_duration) {
+  constexpr Duration kMinShutdownDelay = 1s;
   const config::RouterConfig& config = GetConfig();
   // Upstream sends replies here until the withdrawal of the routes has reached it.
   const Duration withdrawal_delay =

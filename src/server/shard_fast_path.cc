@@ -22,7 +22,7 @@ absl::StatusOr<std::unique_ptr<ShardFastPath>> ShardFastPath::Load(
                      io::RawIpSocket::Open(config.node.socket_buffer_bytes));
     path->uplinks_.push_back(std::move(uplink));
   }
-  if (config.data_path.uses_xdp) {
+  if (config.uses_xdp) {
     RETURN_IF_ERROR(path->LoadProgram(config));
   } else {
     path->tables_ = fastpath::TableSet::Allocate(config.fast_path, path->random_, path->arena_);

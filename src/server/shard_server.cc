@@ -38,11 +38,10 @@ bool MayHoldOnlyCopy(const shard::HostedSliceStatus& status) {
          status.replica.protection != replication::Protection::kProtected;
 }
 
-// A routed shard sends tenants' packets through its own kernel, which would deliver those for any
+// A shard sends tenants' packets through its own kernel, which would deliver those for any
 // of the machine's addresses to a local socket.
 absl::StatusOr<config::ShardConfig> LoadConfig(const config::Source& source) {
   ASSIGN_OR_RETURN(config::ShardConfig config, config::LoadShardConfig(source));
-  if (!config.data_path.is_routed) return config;
   ASSIGN_OR_RETURN(const std::set<Ipv4Address> addresses, io::ListLocalAddresses());
   for (const Ipv4Address address : addresses) config.core.blocked_destinations.push_back({address});
   return config;
@@ -73,14 +72,12 @@ absl::Status ShardServer::StartWorkers() {
   }
   ASSIGN_OR_RETURN(flow_log_, flowlog::FlowLog::Start(config.flow_log, config.core.id,
                                                       GetWorkerCount(), GetEventSink()));
-  if (config.data_path.is_routed) {
-    ASSIGN_OR_RETURN(fast_path_, ShardFastPath::Load(config));
-  }
+  ASSIGN_OR_RETURN(fast_path_, ShardFastPath::Load(config));
   ASSIGN_OR_RETURN(etcd_, etcd::Client::Create(config.etcd, &GetEventSink()));
   etcd_->StartWatch([](const store::ClusterStatePointer&) {});
   ASSIGN_OR_RETURN(const store::ClusterStatePointer state, RegisterIncarnation());
-  if (fast_path_) RETURN_IF_ERROR(fast_path_->Start(incarnation_));
-  if (!config.data_path.is_routed || !config.data_path.uses_xdp) {
+  RETURN_IF_ERROR(fast_path_->Start(incarnation_));
+  if (!config.uses_xdp) {
     if (const absl::Status status = DetachEarlierProgram(config.node.listen.address);
         !status.ok()) {
       GetEventSink().ReportEvent(
@@ -146,10 +143,10 @@ absl::Status ShardServer::StartShardWorker(int index, const store::ClusterStateP
   shard::WorkerServices services{worker.GetSender(), bridge, GetEventSink(),
                                  flow_log_->GetSink(index),
                                  heartbeat_thread_ ? &heartbeat_thread_->GetHeartbeat() : nullptr};
-  if (fast_path_) services.routed = fast_path_->GetServices(index);
+  services.routed = fast_path_->GetServices(index);
   auto core = std::make_unique<shard::ShardWorker>(GetConfig().core, incarnation_, index,
                                                    Random::CreateFromEntropy(), services);
-  if (fast_path_) RETURN_IF_ERROR(fast_path_->ConnectWorker(worker, *core));
+  RETURN_IF_ERROR(fast_path_->ConnectWorker(worker, *core));
   core->HandleClusterState(os::ReadClock(), state);
   return StartWorker(index, std::move(core));
 }
@@ -163,7 +160,7 @@ absl::StatusOr<config::NodeSettings> ShardServer::ApplyConfig(const config::Sour
 }
 
 void ShardServer::RunMaintenance() {
-  const absl::Status status = fast_path_ ? fast_path_->RefreshNextHops() : absl::OkStatus();
+  const absl::Status status = fast_path_->RefreshNextHops();
   if (!status.ok()) {
     GetEventSink().ReportEvent(
         {Event::Severity::kWarning, "cannot_resolve_next_hops", std::string(status.message())});

@@ -42,7 +42,7 @@ class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardCon
   absl::Status RequestEvacuation();
 
   std::unique_ptr<flowlog::FlowLog> flow_log_;
-  std::unique_ptr<ShardFastPath> fast_path_;           // Null unless the data path is routed.
+  std::unique_ptr<ShardFastPath> fast_path_;
   std::unique_ptr<HeartbeatThread> heartbeat_thread_;  // May be null.
   std::deque<StoreBridge> bridges_;
   std::unique_ptr<etcd::Client> etcd_;  // After `bridges_`, which its callbacks use.

@@ -41,18 +41,11 @@ void AddHandlers(Server& server, server::ShardServer& node) {
   AddTenantHandlers(server, node);
 }
 
-void AddHandlers(Server& server, server::RouterServer& node) {
-  AddCommonHandlers(server, node);
-  AddVmHandlers(server, node);
-}
-
-void AddHandlers(Server& server, server::FabricServer& node) { AddCommonHandlers(server, node); }
+void AddHandlers(Server& server, server::RouterServer& node) { AddCommonHandlers(server, node); }
 
 void AddHandlers(Server& server, server::HostServer& node) {
   AddCommonHandlers(server, node);
   AddVmHandlers(server, node);
 }
-
-void AddHandlers(Server& server, server::UpstreamServer& node) { AddCommonHandlers(server, node); }
 
 }  // namespace shardnat::admin

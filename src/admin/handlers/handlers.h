@@ -3,25 +3,20 @@
 // The admin API of each kind of node. See docs/admin-api.md.
 
 #include "admin/server.h"
-#include "server/fabric_server.h"
 #include "server/host_server.h"
 #include "server/router_server.h"
 #include "server/shard_server.h"
-#include "server/upstream_server.h"
 
 namespace shardnat::admin {
 
 // Adds all handlers of `node`, which must outlive `server`.
 void AddHandlers(Server& server, server::ShardServer& node);
 void AddHandlers(Server& server, server::RouterServer& node);
-void AddHandlers(Server& server, server::FabricServer& node);
 void AddHandlers(Server& server, server::HostServer& node);
-void AddHandlers(Server& server, server::UpstreamServer& node);
 
 // Each of these is defined in the file of its topic.
 void AddEventHandler(Server& server, server::NodeServer& node);
 void AddVmHandlers(Server& server, server::HostServer& node);
-void AddVmHandlers(Server& server, server::RouterServer& node);
 void AddWhoisHandler(Server& server, server::ShardServer& node);
 void AddSessionHandlers(Server& server, server::ShardServer& node);
 void AddTenantHandlers(Server& server, server::ShardServer& node);

@@ -2,19 +2,15 @@
 
 #include <nlohmann/json.hpp>
 
-#include "server/fabric_server.h"
 #include "server/host_server.h"
 #include "server/router_server.h"
 #include "server/shard_server.h"
-#include "server/upstream_server.h"
 
 namespace shardnat::admin {
 
 // The answer to GET /v1/status: the merged status of the node's workers.
 absl::StatusOr<nlohmann::json> BuildReport(server::ShardServer& node);
 absl::StatusOr<nlohmann::json> BuildReport(server::RouterServer& node);
-absl::StatusOr<nlohmann::json> BuildReport(server::FabricServer& node);
 absl::StatusOr<nlohmann::json> BuildReport(server::HostServer& node);
-absl::StatusOr<nlohmann::json> BuildReport(server::UpstreamServer& node);
 
 }  // namespace shardnat::admin

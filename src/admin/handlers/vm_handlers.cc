@@ -25,28 +25,7 @@ absl::StatusOr<json> ListVms(server::HostServer& node) {
   return vms;
 }
 
-absl::StatusOr<json> FindVms(server::RouterServer& node, const json& body) {
-  const auto tenant = body.at("tenant").get<TenantId>();
-  ASSIGN_OR_RETURN(const Ipv4Address address,
-                   ParseIpv4Address(body.at("address").get<std::string>()));
-  json vms = json::array();
-  for (int index = 0; index < node.GetWorkerCount(); ++index) {
-    std::vector<router::AttachmentStatus> attachments;
-    RETURN_IF_ERROR(node.RunOnWorker(index, [&](router::RouterWorker& worker, Time) {
-      attachments = worker.GetVmDirectory().ListAttachments(tenant, address);
-    }));
-    for (const auto& [vm, host, is_host_up] : attachments) {
-      vms.push_back({{"vm", vm}, {"host", ToString(host)}, {"host_up", is_host_up}});
-    }
-  }
-  return vms;
-}
-
 }  // namespace
-
-void AddVmHandlers(Server& server, server::RouterServer& node) {
-  server.AddCallHandler("/v1/vms/find", [&node](const json& body) { return FindVms(node, body); });
-}
 
 void AddVmHandlers(Server& server, server::HostServer& node) {
   server.AddQueryHandler("/v1/vms", [&node] { return ListVms(node); });

@@ -125,7 +125,6 @@ void AddUpCommand(CLI::App& group) {
   add_number("--addresses-per-shard", options->addresses_per_shard, "Public addresses of a shard");
   add_number("--etcd-members", options->etcd_member_count, "Number of etcd members: 1, 3 or 5");
   add_number("--shard-workers", options->shard_worker_count, "Worker threads of a shard");
-  add_number("--router-workers", options->router_worker_count, "Worker threads of a router");
   add_number("--failure-domains", options->failure_domain_count,
              "Number of failure domains; 0 for one per shard");
   add_number("--mtu", options->underlay_mtu, "MTU of the underlay");

@@ -36,7 +36,7 @@ void AddKeyCommands(CLI::App& root) {
     std::string node;
   };
   const auto options = std::make_shared<DeriveOptions>();
-  CLI::App& derive = AddFileCommand(group, "derive", "Derive the keys of a host or upstream peer",
+  CLI::App& derive = AddFileCommand(group, "derive", "Derive the keys of a host",
                                     [options](const std::filesystem::path& output_path) {
                                       return operations::DeriveNodeKeyFile(
                                           options->cluster_key_file, options->node, output_path);

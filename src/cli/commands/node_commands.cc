@@ -112,9 +112,6 @@ void AddProcessCommands(CLI::App& group) {
                  [source](const Context&) {
                    ASSIGN_OR_RETURN(const auto config, LoadValidConfig<LoadConfig>(*source));
                    RETURN_IF_ERROR(config::CheckMachine(config));
-                   if constexpr (std::is_same_v<NodeServer, server::RouterServer>) {
-                     if (config.data_path.is_routed) return RunNode<server::FabricServer>(*source);
-                   }
                    return RunNode<NodeServer>(*source);
                  });
   CLI::App& check = AddCommand(
@@ -157,8 +154,6 @@ void AddNodeCommands(CLI::App& root) {
       GetCommandGroup(root, "router", "Run a router"));
   AddProcessCommands<server::HostServer, config::LoadHostConfig>(
       GetCommandGroup(root, "host", "Run a host agent"));
-  AddProcessCommands<server::UpstreamServer, config::LoadUpstreamConfig>(
-      GetCommandGroup(root, "upstream", "Run an upstream peer"));
 
   const auto names = std::make_shared<std::vector<std::string>>();
   AddCommand(root, "reload", "Make nodes read their configuration and keys again",

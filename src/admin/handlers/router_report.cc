@@ -7,7 +7,7 @@ namespace shardnat::admin {
 
 using nlohmann::json;
 
-absl::StatusOr<json> BuildReport(server::FabricServer& node) {
+absl::StatusOr<json> BuildReport(server::RouterServer& node) {
   std::vector<fabric::RouterStatus> workers;
   RETURN_IF_ERROR(node.RunOnWorker(
       0, [&](fabric::Router& core, Time) { workers.push_back(core.GetStatus()); }));
@@ -37,7 +37,7 @@ absl::StatusOr<json> BuildReport(server::FabricServer& node) {
        {"route_propagation_s", has_device ? ToSeconds(config.uplink_route_propagation) : 0.0},
        {"has_uplink", uplink_status.ok()},
        {"uplink_problem", uplink_status.ok() ? json() : json(std::string(uplink_status.message()))},
-       {"xdp", config.data_path.uses_xdp},
+       {"xdp", config.uses_xdp},
        {"routed_slice_count", routed_slice_count},
        {"routes", std::move(routes)},
        {"next_hops", std::move(next_hops)}});

@@ -1,4 +1,4 @@
-// The members of Cluster that only the routed data path needs.
+// The members of Cluster that run the XDP programs and route the internet's packets.
 
 #include "base/mix_bits.h"
 #include "sim/cluster.h"
@@ -30,7 +30,7 @@ shard::RoutedServices Cluster::StartShardKernel(Machine& machine, Incarnation in
   return services;
 }
 
-void Cluster::StartRoutedRouter(Node node, Machine& machine) {
+void Cluster::StartRouter(Node node, Machine& machine) {
   const fabric::Settings settings{.id = static_cast<RouterId>(node.index),
                                   .cluster_keys = cluster_keys_,
                                   .link = options_.shard.link};
@@ -70,7 +70,7 @@ bool Cluster::AnnouncesAddress(Node router, Ipv4Address address) const {
          std::ranges::any_of(GetCore<fabric::Router>(router).GetRoutedPrefixes(), contains_address);
 }
 
-void Cluster::RouteFromInternet(packet::PacketBuffer packet) {
+void Cluster::SendFromInternet(packet::PacketBuffer packet) {
   std::vector<Node> routers;
   for (int index = 0; index < options_.router_count; ++index) {
     if (AnnouncesAddress(Node::Router(index), packet::ipv4::GetDestinationAddress(packet))) {

@@ -1,0 +1,20 @@
+#include "admin/handlers/common_report.h"
+#include "admin/handlers/node_report.h"
+
+namespace shardnat::admin {
+
+using nlohmann::json;
+
+absl::StatusOr<json> BuildReport(server::HostServer& node) {
+  std::vector<host::HostStatus> workers;
+  RETURN_IF_ERROR(
+      node.RunOnWorker(0, [&](host::Agent& core, Time) { workers.push_back(core.GetStatus()); }));
+  ASSIGN_OR_RETURN(json report, BuildCommonReport(node, workers));
+  const host::HostStatus& agent = workers.front();
+  report.update({{"map_version", agent.map_version},
+                 {"cached_flow_count", agent.cached_flow_count},
+                 {"vm_count", agent.vms.size()}});
+  return report;
+}
+
+}  // namespace shardnat::admin
