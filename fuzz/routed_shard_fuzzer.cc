@@ -1,17 +1,17 @@
-// Feeds a shard worker's fast path and RoutedInput arbitrary datagrams, and changed packets of its
+// Feeds a shard worker's fast path and PacketInput arbitrary datagrams, and changed packets of its
 // sessions with valid MACs, while the sessions' modes, VM records and blocked destinations change.
 
 #include "base/check.h"
 #include "fuzz/fuzz_input.h"
 #include "packet/packet_view.h"
-#include "shard/testing/test_routed_path.h"
+#include "shard/testing/test_data_path.h"
 
 namespace shardnat::fuzz {
 namespace {
 
 using fastpath::TestFlow;
 using packet::Protocol;
-using shard::TestRoutedPath;
+using shard::TestDataPath;
 using tunnel::Buffer;
 using tunnel::Type;
 namespace ipv4 = packet::ipv4;
@@ -83,7 +83,7 @@ Buffer TakeDatagram(FuzzInput& input, const TestFlow& flow) {
 }
 
 // Whatever the fast path has translated must be a valid packet of `flow` or of another session.
-void CheckTranslations(const TestRoutedPath& worker, const TestFlow& flow) {
+void CheckTranslations(const TestDataPath& worker, const TestFlow& flow) {
   for (const Buffer& bytes : worker.uplink_packets) {
     const packet::PacketView packet = packet::ParsePacket(bytes);
     SHARDNAT_CHECK(packet.IsValid() && packet.flow_protocol == flow.binding.protocol &&
@@ -107,7 +107,7 @@ void CheckTranslations(const TestRoutedPath& worker, const TestFlow& flow) {
   }
 }
 
-void RunStep(FuzzInput& input, TestRoutedPath& worker) {
+void RunStep(FuzzInput& input, TestDataPath& worker) {
   const auto index = input.TakeNumber<uint8_t>() % GetFlows().size();
   TestFlow flow = GetFlows()[index];
   switch (input.TakeNumber<uint8_t>() % 16) {
@@ -140,7 +140,7 @@ void RunStep(FuzzInput& input, TestRoutedPath& worker) {
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   FuzzInput input({data, size});
-  TestRoutedPath worker;
+  TestDataPath worker;
   for (const TestFlow& flow : GetFlows()) {
     worker.WriteVmRecord(flow);
     worker.AddSession(flow);

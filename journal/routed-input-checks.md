@@ -1,7 +1,7 @@
 # What a routed shard accepts from a host
 
 A review of the routed data path found that a shard trusted an authentic datagram too far. Each case below has a test in
-`src/shard/routed_path_test.cc` that failed first.
+`src/shard/data_path_test.cc` that failed first.
 
 ## Blocked destinations
 

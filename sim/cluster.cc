@@ -133,14 +133,14 @@ void Cluster::StartShard(Node node, Machine& machine) {
     world_.WriteTrace(TraceLevel::kPackets, "{} counts a refusal of {} > {}", ToString(node),
                       ToString(flow.inside), ToString(flow.remote));
   };
-  const shard::RoutedServices routed = StartShardKernel(machine, registration.incarnation);
+  const shard::DataPathServices data_path = StartShardKernel(machine, registration.incarnation);
   for (int index = 0; index < config.worker_count; ++index) {
     Worker& worker = *machine.workers[index];
     worker.Start(std::make_unique<shard::ShardWorker>(
         config, registration.incarnation, index, world_.random().Fork(),
-        shard::WorkerServices{worker, *machine.store_clients[index], worker,
+        shard::WorkerServices{worker, *machine.store_clients[index], worker, data_path,
                               /*flow_events=*/nullptr, machine.process_heartbeat.get(),
-                              observe_refusal, routed}));
+                              observe_refusal}));
   }
   const auto distribute_state = [this, node](const store::ClusterStatePointer& state) {
     for (int index = 0; index < options_.shard_worker_count; ++index) {

@@ -121,7 +121,7 @@ class Cluster final : public Gateway, private host::VmPacketSink, private Packet
 
   // Defined in cluster_fabric.cc.
   void ReplaceKernel(Machine& machine, std::unique_ptr<Kernel> kernel);
-  shard::RoutedServices StartShardKernel(Machine& machine, Incarnation incarnation);
+  shard::DataPathServices StartShardKernel(Machine& machine, Incarnation incarnation);
   void StartRouter(Node node, Machine& machine);
   void WriteVmRecord(const tunnel::AttachmentToken& token, bool is_detached);
   bool AnnouncesAddress(Node router, Ipv4Address address) const;

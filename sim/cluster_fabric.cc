@@ -21,11 +21,11 @@ void Cluster::ReplaceKernel(Machine& machine, std::unique_ptr<Kernel> kernel) {
   }
 }
 
-shard::RoutedServices Cluster::StartShardKernel(Machine& machine, Incarnation incarnation) {
+shard::DataPathServices Cluster::StartShardKernel(Machine& machine, Incarnation incarnation) {
   PacketSink& uplink = *this;
   auto kernel = std::make_unique<ShardKernel>(options_, incarnation, world_.random().Fork(),
                                               machine.workers, network_, uplink);
-  const shard::RoutedServices services = kernel->GetServices();
+  const shard::DataPathServices services = kernel->GetServices();
   ReplaceKernel(machine, std::move(kernel));
   return services;
 }

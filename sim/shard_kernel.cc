@@ -74,7 +74,7 @@ void ShardKernel::SendDelivery(Ipv4Address source, const fastpath::Verdict& verd
 
 void ShardKernel::PassRecords(Worker& worker, Time now, std::span<const Record> records) {
   auto& core = dynamic_cast<shard::ShardWorker&>(*worker.core());
-  core.ReceiveFromFastPath(now, [&](Time, shard::RoutedPath& path) {
+  core.ReceiveFromFastPath(now, [&](Time, shard::DataPath& path) {
     for (const Record& record : records) {
       if (const auto* event = std::get_if<fastpath::SegmentEvent>(&record.body)) {
         path.HandleEvent(*event);

@@ -17,7 +17,7 @@ class ShardKernel final : public Kernel {
               std::span<const std::unique_ptr<Worker>> workers, Network& network,
               PacketSink& uplink);
 
-  shard::RoutedServices GetServices() const { return {tables_, &uplink_}; }
+  shard::DataPathServices GetServices() const { return {tables_, &uplink_}; }
   bool TakeDatagram(Endpoint source, Endpoint destination, Network::Buffer& datagram) override;
 
  private:

@@ -68,7 +68,7 @@ absl::Status ShardFastPath::ConnectWorker(Worker& worker, shard::ShardWorker& co
 
 InputState ShardFastPath::ReadQueue(int worker_index, shard::ShardWorker& core) {
   size_t count = 0;
-  core.ReceiveFromFastPath(os::ReadClock(), [&](Time now, shard::RoutedPath& path) {
+  core.ReceiveFromFastPath(os::ReadClock(), [&](Time now, shard::DataPath& path) {
     count = kernel_->GetQueue(worker_index)
                 .ReadRecords(kMaxRecordsPerRead, [&](const bpf::RecordHeader& header, Bytes body) {
                   const Time arrival_time = std::min(now, Time(Duration(header.arrival_time_ns)));
@@ -88,7 +88,7 @@ InputState ShardFastPath::ReadQueue(int worker_index, shard::ShardWorker& core) 
 }
 
 void ShardFastPath::SendUnroutedPacket(Time now, Time arrival_time, Bytes packet,
-                                       shard::RoutedPath& path) {
+                                       shard::DataPath& path) {
   // Only a delivery has the shard's own source address.
   if (packet::ipv4::GetSourceAddress(packet) == address_) {
     next_hops_->AddDestination(packet::ipv4::GetDestinationAddress(packet));

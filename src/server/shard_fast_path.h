@@ -22,7 +22,9 @@ class ShardFastPath {
 
   // Replaces the interface's program.
   absl::Status Start(Incarnation incarnation);
-  shard::RoutedServices GetServices(int worker_index) { return {tables_, &uplinks_[worker_index]}; }
+  shard::DataPathServices GetServices(int worker_index) {
+    return {tables_, &uplinks_[worker_index]};
+  }
   // Before the worker starts. `core` must have this object's services.
   absl::Status ConnectWorker(Worker& worker, shard::ShardWorker& core);
   // Call it periodically, on one thread.
@@ -33,7 +35,7 @@ class ShardFastPath {
 
   absl::Status LoadProgram(const config::ShardConfig& config);
   InputState ReadQueue(int worker_index, shard::ShardWorker& core);
-  void SendUnroutedPacket(Time now, Time arrival_time, Bytes packet, shard::RoutedPath& path);
+  void SendUnroutedPacket(Time now, Time arrival_time, Bytes packet, shard::DataPath& path);
 
   Random random_ = Random::CreateFromEntropy();
   nat::Arena arena_;  // Has the tables without XDP.

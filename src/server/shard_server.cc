@@ -140,10 +140,12 @@ absl::Status ShardServer::StartShardWorker(int index, const store::ClusterStateP
       }};
   Worker& worker = GetWorker(index);
   StoreBridge& bridge = bridges_.emplace_back(*etcd_, worker.GetMailbox(), handler);
-  shard::WorkerServices services{worker.GetSender(), bridge, GetEventSink(),
+  shard::WorkerServices services{worker.GetSender(),
+                                 bridge,
+                                 GetEventSink(),
+                                 fast_path_->GetServices(index),
                                  flow_log_->GetSink(index),
                                  heartbeat_thread_ ? &heartbeat_thread_->GetHeartbeat() : nullptr};
-  services.routed = fast_path_->GetServices(index);
   auto core = std::make_unique<shard::ShardWorker>(GetConfig().core, incarnation_, index,
                                                    Random::CreateFromEntropy(), services);
   RETURN_IF_ERROR(fast_path_->ConnectWorker(worker, *core));

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "store/actions.h"
+#include "store/queries.h"
+
 namespace shardnat::shard {
 namespace {
 
@@ -23,17 +26,62 @@ wire::RouteRole ToRouteRole(Route::Kind kind) {
 HostedSlice::HostedSlice(WorkerContext& context, const store::SliceRecord& record, Random random)
     : context_(context),
       hold_buffer_(context.config.hold_queue_bytes),
-      output_(context, replica_, [this](const wire::Frame& frame) { ReturnFrame(frame); }),
-      fast_slice_(context.routed ? std::make_unique<slice::FastSlice>(context.routed->tables(),
-                                                                      context.routed->sessions(),
-                                                                      record.id, record.prefix)
-                                 : nullptr),
+      fast_slice_(context.data_path.tables(), context.data_path.sessions(), record.id,
+                  record.prefix),
       slice_(record.id, record.prefix, context.config.slice, context.config.replication.lease,
-             std::move(random), context.now, output_, context.flow_events, fast_slice_.get()),
+             std::move(random), context.now, *this, context.flow_events, &fast_slice_),
       replica_(context.now, context.replicas, record, slice_) {
   slice_.SetOutageHistory(context.outages);
-  slice_.SetDetachHistory(context.vms.detaches());
+  slice_.SetDetachHistory(context.data_path.detaches());
   PassClusterStateToSlice();
+}
+
+bool HostedSlice::HasLease(Time now) const { return replica_.HasLease(now); }
+
+bool HostedSlice::MayHaveLostFlows() const {
+  return store::MayHaveLostFlows(*context_.cluster_state, replica_.GetRecord());
+}
+
+wire::CopyStatus HostedSlice::GetCopyStatus(wire::FrameOrigin origin, Time arrival_time) const {
+  return context_.links.GetCopyStatus(origin, arrival_time);
+}
+
+void HostedSlice::ReportRefusal(const packet::FlowKey& flow) {
+  if (context_.observe_refusal) context_.observe_refusal(flow);
+}
+
+void HostedSlice::SendEgress(const wire::EgressHeader& header, wire::RouterWorkerId /*ingress*/,
+                             Bytes packet) {
+  context_.data_path.output().SendFrame(context_.now, header, packet);
+}
+
+void HostedSlice::SendDelivery(const wire::DeliveryHeader& header, Bytes packet) {
+  context_.data_path.output().SendFrame(context_.now, header, packet);
+}
+
+void HostedSlice::SendLookup(const wire::LookupHeader& header, Bytes packet) {
+  context_.data_path.output().SendFrame(context_.now, header, packet);
+}
+
+void HostedSlice::SendRedirect(const wire::RedirectHeader& header,
+                               wire::RouterWorkerId /*ingress*/) {
+  context_.data_path.output().SendFrame(context_.now, header, {});
+}
+
+void HostedSlice::SendSliceMessage(const wire::SliceMessageHeader& header, Bytes message,
+                                   wire::RouterWorkerId /*ingress*/) {
+  context_.data_path.output().SendFrame(context_.now, header, message);
+}
+
+void HostedSlice::RequestMap(MapVersion version) {
+  context_.map_source.RequireVersion(context_.now, version);
+}
+
+void HostedSlice::ReleaseBuckets(MapVersion version, std::span<const placement::Bucket> buckets) {
+  // The result does not matter: the slice repeats the call until the map shows the release.
+  if (placement::GetVersion(context_.cluster_state->map) != version) return;
+  context_.replicas.store.Submit(
+      store::PlanRelease(*context_.cluster_state, replica_.GetRecord().id, buckets));
 }
 
 void HostedSlice::HandleClusterChange() {
@@ -43,17 +91,15 @@ void HostedSlice::HandleClusterChange() {
 }
 
 void HostedSlice::PublishLease() {
-  if (!fast_slice_) return;
   const store::SliceRecord& record = replica_.GetRecord();
   const ShardId greatest = std::max(record.owner.shard, record.buddy.value_or(record.owner).shard);
-  fast_slice_->SetLease(replica_.GetTranslationEndTime(), context_.config.id == greatest);
+  fast_slice_.SetLease(replica_.GetTranslationEndTime(), context_.config.id == greatest);
 }
 
 Time HostedSlice::PollFastSlice() {
-  if (!fast_slice_) return kNever;
   PublishLease();
   const store::SliceRecord& record = replica_.GetRecord();
-  return fast_slice_->Poll(context_.now, record.buddy, [&](Bytes message) {
+  return fast_slice_.Poll(context_.now, record.buddy, [&](Bytes message) {
     if (wire::Link* link = context_.UsePeerLink(record.id, record.buddy->shard)) {
       link->SendMessage(wire::FrameType::kActivity, message);
     }
@@ -72,7 +118,7 @@ void HostedSlice::ProcessBatch() {
     AnnounceRoute();
     slice_.HandleFrames(context_.now, batch_);
   } else {
-    wire::Link* owner = disposition == Disposition::kRelay ? FindRelayLink() : nullptr;
+    wire::Link* owner = disposition == Disposition::kRelay ? FindOwnerLink() : nullptr;
     for (const wire::Frame& frame : batch_) {
       // A shard that relays a frame here believes that this replica is the owner, and this replica
       // may be about to learn the same.
@@ -108,15 +154,11 @@ void HostedSlice::HoldFrame(const wire::Frame& frame) {
   context_.counters.Add(ShardCounter::kFramesHeld);
 }
 
-// The replica's disposition, or kHold if there is no link on which to send the result.
+// The replica's disposition, or kHold if there is no link on which to relay.
 Disposition HostedSlice::GetDisposition() {
   const Disposition disposition = replica_.GetDisposition(context_.now);
-  if (disposition == Disposition::kHold) return disposition;
-  if (context_.routed && disposition == Disposition::kTranslate) return disposition;
-  const wire::Link* next_hop = disposition == Disposition::kRelay
-                                   ? FindRelayLink()
-                                   : context_.announcer.SelectLink(wire::kNoRouterWorker);
-  return next_hop != nullptr && next_hop->IsUp() ? disposition : Disposition::kHold;
+  return disposition == Disposition::kRelay && FindOwnerLink() == nullptr ? Disposition::kHold
+                                                                          : disposition;
 }
 
 wire::Link* HostedSlice::FindOwnerLink() {
@@ -126,29 +168,10 @@ wire::Link* HostedSlice::FindOwnerLink() {
   return is_up && link->GetPeerIncarnation() == record.owner.incarnation ? link : nullptr;
 }
 
-wire::Link* HostedSlice::FindRelayLink() {
-  if (wire::Link* link = FindOwnerLink(); link != nullptr || context_.routed) return link;
-  const store::SliceRecord& record = replica_.GetRecord();
-  return context_.announcer.FindRoutingLink(record.id, record.epoch);
-}
-
-Time HostedSlice::GetOwnerActivityTime() {
-  if (const wire::Link* owner = FindOwnerLink()) return owner->GetPeerActivityTime();
-  // The owner has been silent here for a whole timeout. If it is dead, a running router notices
-  // that at most this much later.
-  const Duration lag = 2 * context_.config.link.shard_heartbeat.interval;
-  return std::max(FindRelayLink()->GetPeerActivityTime(), Time::min() + lag) - lag;
-}
-
 void HostedSlice::RelayFrame(wire::Link& owner, const wire::Frame& frame) {
   if (frame.pass_count >= kMaxRelayCount) {
     context_.drops.Add(ShardDrop::kRelayLimit);
     return;
-  }
-  // The owner could not tell that a frame from its ingress router has been on this shard.
-  if (frame.type == wire::FrameType::kOutbound &&
-      owner.GetPeer() == wire::ToPeerId(frame.GetHeader<wire::OutboundHeader>().ingress)) {
-    wire::MarkAsCopy(frame);
   }
   owner.ForwardFrame(frame, frame.pass_count + 1);
   context_.counters.Add(ShardCounter::kFramesRelayed);
@@ -182,7 +205,7 @@ Time HostedSlice::ReleaseHeldFrames() {
   // A router can replay to the buddy before other links to a dead owner go down, and a copy is not
   // replayed again. So a copy waits until the owner has run after its arrival, or for a takeover.
   const Time latest_copy_arrival =
-      disposition == Disposition::kRelay ? GetOwnerActivityTime() : kNever;
+      disposition == Disposition::kRelay ? FindOwnerLink()->GetPeerActivityTime() : kNever;
   std::vector<wire::Frame> frames = hold_queue_.PeekFrames(max_count, latest_copy_arrival);
   if (frames.empty()) return expiry_time;
   const size_t released_count = frames.size();
@@ -191,7 +214,7 @@ Time HostedSlice::ReleaseHeldFrames() {
     AnnounceRoute();
     slice_.HandleFrames(now, frames);
   } else {
-    wire::Link& owner = *FindRelayLink();
+    wire::Link& owner = *FindOwnerLink();
     for (const wire::Frame& frame : frames) RelayFrame(owner, frame);
   }
   hold_queue_.RemoveOldestFrames(released_count);

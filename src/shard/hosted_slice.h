@@ -3,7 +3,6 @@
 #include <vector>
 
 #include "replication/replica.h"
-#include "shard/fabric_output.h"
 #include "shard/worker_context.h"
 #include "slice/fast_slice.h"
 #include "slice/slice.h"
@@ -13,7 +12,7 @@ namespace shardnat::shard {
 
 // One slice on one worker. It announces the replica's route, and translates, relays or holds the
 // slice's frames as the replica's role requires, without changing their order.
-class HostedSlice {
+class HostedSlice final : private slice::SliceOutput {
  public:
   HostedSlice(WorkerContext& context, const store::SliceRecord& record, Random random);
   HostedSlice(const HostedSlice&) = delete;
@@ -24,9 +23,7 @@ class HostedSlice {
   replication::Replica& replica() { return replica_; }
   const replication::Replica& replica() const { return replica_; }
 
-  slice::FastSlice* fast_slice() {
-    return fast_slice_.get();
-  }  // Null unless the data path is routed.
+  slice::FastSlice& fast_slice() { return fast_slice_; }
   // Must follow each call that changes replica().
   void PublishLease();
 
@@ -49,25 +46,34 @@ class HostedSlice {
   HostedSliceStatus GetStatus(Time now) const;
 
  private:
+  bool HasLease(Time now) const override;
+  bool MayHaveLostFlows() const override;
+  wire::CopyStatus GetCopyStatus(wire::FrameOrigin origin, Time arrival_time) const override;
+  void ReportRefusal(const packet::FlowKey& flow) override;
+  void SendEgress(const wire::EgressHeader& header, wire::RouterWorkerId /*ingress*/,
+                  Bytes packet) override;
+  void SendDelivery(const wire::DeliveryHeader& header, Bytes packet) override;
+  void SendLookup(const wire::LookupHeader& header, Bytes packet) override;
+  void SendRedirect(const wire::RedirectHeader& header, wire::RouterWorkerId /*ingress*/) override;
+  void SendSliceMessage(const wire::SliceMessageHeader& header, Bytes message,
+                        wire::RouterWorkerId /*ingress*/) override;
+  void RequestMap(MapVersion version) override;
+  void ReleaseBuckets(MapVersion version, std::span<const placement::Bucket> buckets) override;
+  void ReturnFrame(const wire::Frame& frame) override;
+
   void PassClusterStateToSlice();
   void AnnounceRoute();
   replication::Disposition GetDisposition();
   wire::Link* FindOwnerLink();  // Null unless it is up.
-  // Returns the link to the owner, or else to a router that reaches it, or null.
-  wire::Link* FindRelayLink();
-  // The owner has run at or after this time, as far as the relay link shows.
-  Time GetOwnerActivityTime();
   void RelayFrame(wire::Link& owner, const wire::Frame& frame);
   wire::Account FindAccount(const wire::Frame& frame) const;
-  void ReturnFrame(const wire::Frame& frame);
   Time ReleaseHeldFrames();
   Time PollFastSlice();
 
   WorkerContext& context_;
   wire::HoldBuffer hold_buffer_;
   wire::HoldQueue hold_queue_{hold_buffer_};
-  FabricOutput output_;
-  std::unique_ptr<slice::FastSlice> fast_slice_;
+  slice::FastSlice fast_slice_;
   slice::Slice slice_;
   replication::Replica replica_;
   replication::Route announced_route_;

@@ -15,7 +15,7 @@ struct ShardConfig {
   int worker_count = 1;
   std::vector<wire::RouterAddress> routers;
   wire::KeyRing cluster_keys;
-  std::vector<Ipv4Prefix> blocked_destinations;  // Only for the routed data path.
+  std::vector<Ipv4Prefix> blocked_destinations;
 
   wire::LinkSettings link;
   replication::Settings replication;

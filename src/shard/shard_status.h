@@ -26,6 +26,12 @@ enum class ShardDrop : uint8_t {
   kHoldTimeout,
   kRelayLimit,
   kNoRouter,
+  kMalformedDatagram,
+  kUnauthenticDatagram,
+  kSupersededAttachment,
+  kBlockedDestination,
+  kStalePacket,
+  kUnknownVm,
   kCount,
 };
 std::string_view GetName(ShardDrop drop);

@@ -11,41 +11,32 @@ ShardWorker::ShardWorker(const ShardConfig& config, Incarnation incarnation, int
                          Random random, const WorkerServices& services)
     : worker_index_(worker_index),
       random_(std::move(random)),
-      context_(config, incarnation, worker_index, random_.Fork(), services, *this,
+      context_(config, incarnation, worker_index, random_.Fork(), services, *this, *this,
                std::bind_front(&ShardWorker::PassStoreResultToReplica, this)),
       store_repairer_(services.store, random_.Fork()),
-      tenant_exchange_(context_) {
-  if (services.routed) {
-    context_.routed.emplace(context_.config, worker_index, *services.routed, context_.announcer,
-                            context_.map_source, services.sender,
-                            static_cast<RoutedPath::Handler&>(*this));
-  }
-}
+      tenant_exchange_(context_) {}
 
 void ShardWorker::Receive(Time now, std::span<const Datagram> datagrams) {
   context_.now = now;
-  if (context_.routed) {
-    link_datagrams_.clear();
-    for (const Datagram& datagram : datagrams) {
-      if (!datagram.bytes.empty() && datagram.bytes.front() == tunnel::kVersion) {
-        context_.routed->ReceiveDatagram(now, datagram);
-      } else {
-        link_datagrams_.push_back(datagram);
-      }
+  link_datagrams_.clear();
+  for (const Datagram& datagram : datagrams) {
+    if (!datagram.bytes.empty() && datagram.bytes.front() == tunnel::kVersion) {
+      context_.data_path.ReceiveDatagram(now, datagram);
+    } else {
+      link_datagrams_.push_back(datagram);
     }
-    datagrams = link_datagrams_;
   }
-  context_.links.Receive(now, datagrams);
+  context_.links.Receive(now, link_datagrams_);
   ProcessReceivedFrames();
 }
 
-void ShardWorker::ReceiveFromFastPath(Time now, absl::FunctionRef<void(Time, RoutedPath&)> read) {
+void ShardWorker::ReceiveFromFastPath(Time now, absl::FunctionRef<void(Time, DataPath&)> read) {
   context_.now = now;
-  read(now, *context_.routed);
+  read(now, context_.data_path);
   ProcessReceivedFrames();
 }
 
-void ShardWorker::HandleRoutedFrame(const wire::Frame& frame) {
+void ShardWorker::HandleFrame(const wire::Frame& frame) {
   if (TenantExchange::IsRecipientOf(frame)) {
     tenant_exchange_.HandleSliceMessage(frame);
   } else if (HostedSlice* slice = FindDestination(wire::GetDestinationSlice(frame))) {
@@ -55,11 +46,11 @@ void ShardWorker::HandleRoutedFrame(const wire::Frame& frame) {
 
 void ShardWorker::HandleSegmentEvent(const fastpath::Binding& binding,
                                      const fastpath::SegmentEvent& event) {
-  slices_by_id_[ToNumber(binding.slice)]->fast_slice()->HandleEvent(context_.now, binding, event);
+  slices_by_id_[ToNumber(binding.slice)]->fast_slice().HandleEvent(context_.now, binding, event);
 }
 
 void ShardWorker::HandleLostEvents() {
-  for (const auto& [id, slice] : slices_) slice->fast_slice()->HandleLostEvents(context_.now);
+  for (const auto& [id, slice] : slices_) slice->fast_slice().HandleLostEvents(context_.now);
 }
 
 void ShardWorker::HandleActivityMessage(wire::Link& link, Bytes message) {
@@ -69,7 +60,7 @@ void ShardWorker::HandleActivityMessage(wire::Link& link, Bytes message) {
   const store::ReplicaId sender{static_cast<ShardId>(link.GetPeer().node),
                                 link.GetPeerIncarnation()};
   const auto reply = [&](Bytes bytes) { link.SendMessage(FrameType::kActivity, bytes); };
-  if (!slice->second->fast_slice()->HandleMessage(context_.now, sender, message, reply)) {
+  if (!slice->second->fast_slice().HandleMessage(context_.now, sender, message, reply)) {
     context_.replicas.counters.Add(replication::Counter::kInvalidMessage);
   }
 }
@@ -86,11 +77,7 @@ void ShardWorker::OnFrame(Time /*now*/, wire::Link& link, const wire::Frame& fra
   } else if (destination == wire::kAnySlice) {
     HandleControlFrame(link, frame);
   } else if (HostedSlice* slice = FindDestination(destination)) {
-    if (link.GetPeer().kind == PeerKind::kShard) return slice->AddToBatch(frame);
-    const wire::FrameOrigin origin{link.replay_monitor().GetBundleNumber(),
-                                   wire::ToRouterWorkerId(link.GetPeer())};
-    slice->AddToBatch(
-        {.type = frame.type, .body = frame.body, .origin = origin, .history = frame.history});
+    slice->AddToBatch(frame);
   }
 }
 
@@ -98,7 +85,7 @@ void ShardWorker::HandleControlFrame(wire::Link& link, const wire::Frame& frame)
   const bool is_from_shard = link.GetPeer().kind == PeerKind::kShard;
   if (frame.type == FrameType::kReplication && is_from_shard) {
     HandleReplicationMessage(link, frame.body);
-  } else if (frame.type == FrameType::kActivity && is_from_shard && context_.routed) {
+  } else if (frame.type == FrameType::kActivity && is_from_shard) {
     HandleActivityMessage(link, frame.body);
   } else if (frame.type == FrameType::kStoreRelay && is_from_shard) {
     if (!context_.store_relay.HandleMessage(link, frame.body)) {
@@ -148,10 +135,9 @@ void ShardWorker::HandleClusterState(Time now, store::ClusterStatePointer state)
   context_.now = now;
   const bool have_slices_changed = !state->slices.SharesStorageWith(context_.cluster_state->slices);
   context_.cluster_state = std::move(state);
-  if (context_.routed) context_.routed->HandleClusterState(*context_.cluster_state);
+  context_.data_path.HandleClusterState(now, *context_.cluster_state);
   tenant_exchange_.source().SetStoredTable(context_.cluster_state->tenants);
   AdoptNewestTenants();
-  context_.vms.SetTable(now, context_.cluster_state->vms);
   context_.map_source.SetStoredMap(context_.cluster_state->map);
   DistributeClusterChange();
   if (!have_slices_changed) return;
@@ -220,7 +206,7 @@ void ShardWorker::Reload(const ShardConfig& config) {
   context_.config.routers = config.routers;
   context_.config.cluster_keys = config.cluster_keys;
   context_.config.blocked_destinations = config.blocked_destinations;
-  if (context_.routed) context_.routed->Reload();
+  context_.data_path.Reload();
   context_.config.slice.nat.timeouts = config.slice.nat.timeouts;
   for (const auto& [id, slice] : slices_) {
     slice->slice().SetDefaultTimeouts(config.slice.nat.timeouts);
@@ -232,14 +218,16 @@ Time ShardWorker::Poll(Time now, InputState input_state) {
   context_.links.RunTimers(now, input_state);
   outage_detector_.Poll(now);
 
-  Time deadline = context_.vms.detaches().Poll(now, [&](VmId vm) {
+  Time deadline = context_.data_path.detaches().Poll(now, [&](VmId vm) {
     for (const auto& [id, slice] : slices_) slice->slice().HandleDetach(vm);
   });
   Time oldest_held_arrival = kNever;
+  Time oldest_waiting_arrival = kNever;
   for (auto entry = slices_.begin(); entry != slices_.end();) {
     HostedSlice& slice = *entry->second;
     deadline = std::min(deadline, slice.Poll(input_state));
-    oldest_held_arrival = std::min(oldest_held_arrival, slice.slice().GetOldestHeldArrival());
+    oldest_held_arrival = std::min(oldest_held_arrival, slice.GetOldestHeldArrival());
+    oldest_waiting_arrival = std::min(oldest_waiting_arrival, slice.slice().GetOldestHeldArrival());
     entry = slice.CanBeDestroyed() ? RemoveSlice(entry) : std::next(entry);
   }
 
@@ -251,14 +239,9 @@ Time ShardWorker::Poll(Time now, InputState input_state) {
     deadline = std::min(deadline, store_repairer_.Poll(now, state, settings.store_retry_interval));
   }
   deadline = std::min(deadline, context_.store_relay.Poll(now, state));
-  if (context_.routed) {
-    Time oldest_arrival = kNever;
-    for (const auto& [id, slice] : slices_)
-      oldest_arrival = std::min(oldest_arrival, slice->GetOldestHeldArrival());
-    deadline = std::min(deadline, context_.routed->Poll(now, input_state, oldest_arrival));
-  }
+  deadline = std::min(deadline, context_.data_path.Poll(now, input_state, oldest_held_arrival));
   context_.peers.CloseIdleLinks(now - settings.lease);
-  return std::min(deadline, context_.links.Flush(now, oldest_held_arrival));
+  return std::min(deadline, context_.links.Flush(now, oldest_waiting_arrival));
 }
 
 ShardStatus ShardWorker::GetStatus(Time now) const {
@@ -271,7 +254,7 @@ ShardStatus ShardWorker::GetStatus(Time now) const {
   Counters<slice::Refusal>().AddTo(status.refusals);
   context_.drops.AddTo(status.drops);
   context_.counters.AddTo(status.counters);
-  if (context_.routed) context_.routed->AddCounters(status.counters, status.drops);
+  context_.data_path.AddCounters(status.counters, status.drops);
   context_.replicas.counters.AddTo(status.counters);
   for (const auto& [id, slice] : slices_) {
     AddSliceCounters(status.slices.emplace_back(slice->GetStatus(now)).slice, status);

@@ -14,7 +14,7 @@ namespace shardnat::shard {
 
 // One worker thread of a shard. It keeps a HostedSlice for each slice in which it has a role, and
 // dispatches frames, store results and cluster changes to them.
-class ShardWorker final : public NodeCore, private wire::LinkHandler, private RoutedPath::Handler {
+class ShardWorker final : public NodeCore, private wire::LinkHandler, private DataPath::Handler {
  public:
   using SliceTable = absl::btree_map<SliceId, std::unique_ptr<HostedSlice>>;
 
@@ -24,9 +24,8 @@ class ShardWorker final : public NodeCore, private wire::LinkHandler, private Ro
 
   // Input calls.
   void Receive(Time now, std::span<const Datagram> datagrams) override;
-  // Only on the routed data path. `read` passes what the kernel has left to this worker to the
-  // path.
-  void ReceiveFromFastPath(Time now, absl::FunctionRef<void(Time now, RoutedPath& path)> read);
+  // `read` passes what the kernel has left to this worker to `path`.
+  void ReceiveFromFastPath(Time now, absl::FunctionRef<void(Time now, DataPath& path)> read);
   void HandleClusterState(Time now, store::ClusterStatePointer state);
   void HandleStoreResult(Time now, store::RequestId id, const store::TransactionResult& result);
   // Applies the routers, keys, blocked destinations and idle timeouts of a valid `config`.
@@ -47,7 +46,7 @@ class ShardWorker final : public NodeCore, private wire::LinkHandler, private Ro
   void OnFrame(Time now, wire::Link& link, const wire::Frame& frame) override;
   void OnLinkChange(Time now, wire::Link& link) override;
   void OnUnacknowledgedFrame(Time now, const wire::Frame& frame) override;
-  void HandleRoutedFrame(const wire::Frame& frame) override;
+  void HandleFrame(const wire::Frame& frame) override;
   void HandleSegmentEvent(const fastpath::Binding& binding,
                           const fastpath::SegmentEvent& event) override;
   void HandleLostEvents() override;

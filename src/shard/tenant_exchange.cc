@@ -40,12 +40,8 @@ Time TenantExchange::Poll(const absl::btree_map<SliceId, std::unique_ptr<HostedS
 }
 
 void TenantExchange::SendThroughRouter(SliceId destination, SliceId source, Bytes message) {
-  if (context_.routed) {
-    context_.routed->output().SendFrame(
-        context_.now, wire::SliceMessageHeader{destination, source, kTopic}, message);
-  } else if (wire::Link* router = context_.announcer.SelectLink(source, destination)) {
-    router->SendFrame(wire::SliceMessageHeader{destination, source, kTopic}, message);
-  }
+  context_.data_path.output().SendFrame(
+      context_.now, wire::SliceMessageHeader{destination, source, kTopic}, message);
 }
 
 }  // namespace shardnat::shard

@@ -1,27 +1,48 @@
 #include "shard/vm_directory.h"
 
+#include "base/check.h"
 #include "tunnel/keys.h"
 
 namespace shardnat::shard {
 
 using fastpath::VmLocation;
+using store::VmPage;
+using store::VmRecord;
 
-void VmDirectory::SetRecords(const store::VmTable& records) {
+void VmDirectory::SetRecords(Time now, const store::VmTable& records) {
+  const bool had_records = std::exchange(has_records_, true);
   if (records.SharesStorageWith(records_)) return;
+  const auto apply_change = [&](VmId vm, const VmRecord* old_record, const VmRecord* record) {
+    if (had_records) UpdateDetaches(now, old_record, record);
+    HandleRecordChange(vm, record);
+  };
   const store::VmTable old_records = std::exchange(records_, records);
-  records.VisitChangesSince(old_records, [&](const store::VmPage* old_page,
-                                             const store::VmPage* page) {
-    if (page == nullptr) return;
-    for (const store::VmRecord& record : *page->records) {
-      const store::VmRecord* old = old_page != nullptr ? old_page->FindRecord(record.id) : nullptr;
-      if (old == nullptr || *old != record) HandleRecordChange(record.id, &record);
+  records.VisitChangesSince(old_records, [&](const VmPage* old_page, const VmPage* page) {
+    SHARDNAT_CHECK(page != nullptr);  // A ClusterState never loses a key.
+    for (const VmRecord& record : *page->records) {
+      const VmRecord* old = old_page != nullptr ? old_page->FindRecord(record.id) : nullptr;
+      if (old == nullptr || *old != record) apply_change(record.id, old, &record);
     }
     if (old_page == nullptr) return;
-    // A stale worker can skip the record of a detach.
-    for (const store::VmRecord& old : *old_page->records) {
-      if (page->FindRecord(old.id) == nullptr) HandleRecordChange(old.id, nullptr);
+    for (const VmRecord& old : *old_page->records) {
+      if (page->FindRecord(old.id) == nullptr) apply_change(old.id, &old, nullptr);
     }
   });
+}
+
+void VmDirectory::UpdateDetaches(Time now, const VmRecord* old_record, const VmRecord* record) {
+  // A stale worker can skip the record of a detach.
+  if (old_record != nullptr && !old_record->is_detached &&
+      (record == nullptr || record->tenant != old_record->tenant ||
+       record->inside_address != old_record->inside_address)) {
+    detaches_.RecordDetach(now, old_record->id);
+  }
+  if (record == nullptr) return;
+  if (record->is_detached) {
+    detaches_.RecordDetach(now, record->id);
+  } else {
+    detaches_.RecordAttachment(record->id, record->tenant, record->inside_address);
+  }
 }
 
 void VmDirectory::HandleRecordChange(VmId vm, const store::VmRecord* record) {

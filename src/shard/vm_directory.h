@@ -6,6 +6,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "absl/functional/function_ref.h"
 #include "fastpath/tables.h"
+#include "nat/detach_history.h"
 #include "store/vm_records.h"
 #include "tunnel/peer_clock.h"
 
@@ -23,7 +24,10 @@ class VmDirectory {
   // May change any location, without a call of the handler.
   void SetKeys(std::vector<tunnel::ClusterKey> keys) { keys_ = std::move(keys); }
   const std::vector<tunnel::ClusterKey>& keys() const { return keys_; }
-  void SetRecords(const store::VmTable& records);
+  // Costs only the pages that have changed. detaches() omits those of the first table: they are of
+  // unknown age, and the VM may since have been attached without a record.
+  void SetRecords(Time now, const store::VmTable& records);
+  nat::DetachHistory& detaches() { return detaches_; }
 
   // Not `is_known` unless the attachment's cluster key is one of keys().
   fastpath::VmLocation MakeLocation(const tunnel::AttachmentId& attachment,
@@ -54,12 +58,15 @@ class VmDirectory {
   };
 
   fastpath::VmLocation LocateInStore(VmId vm) const;
-  // `record` is null if the store has forgotten the VM.
+  // `old_record` is null for a new VM, and `record` is null if the store has forgotten the VM.
+  void UpdateDetaches(Time now, const store::VmRecord* old_record, const store::VmRecord* record);
   void HandleRecordChange(VmId vm, const store::VmRecord* record);
 
   ChangeHandler handle_change_;
   std::vector<tunnel::ClusterKey> keys_;
   store::VmTable records_;
+  bool has_records_ = false;
+  nat::DetachHistory detaches_;
   absl::flat_hash_map<VmId, Observation> observed_;
   absl::flat_hash_map<VmId, HostClock> clocks_;  // Only of VMs that are attached or observed.
 };

@@ -29,7 +29,7 @@ class VmDirectoryTest : public testing::Test {
                                  .key_id = ToNumber(key_.id)};
     records_.Put({{.id = store::GetVmPageId(kVm),
                    .records = std::make_shared<store::VmPage::Records>(1, record)}});
-    directory_.SetRecords(records_);
+    directory_.SetRecords(Time(), records_);
   }
 
   const tunnel::ClusterKey key_ = tunnel::DeriveClusterKey({1});

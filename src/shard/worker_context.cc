@@ -4,7 +4,7 @@ namespace shardnat::shard {
 
 WorkerContext::WorkerContext(const ShardConfig& shard_config, Incarnation incarnation,
                              int worker_index, Random random, const WorkerServices& services,
-                             wire::LinkHandler& link_handler,
+                             wire::LinkHandler& link_handler, DataPath::Handler& data_path_handler,
                              StoreRelay::ResultHandler handle_store_result)
     : config(shard_config),
       flow_events(services.flow_events),
@@ -17,7 +17,9 @@ WorkerContext::WorkerContext(const ShardConfig& shard_config, Incarnation incarn
       store_relay({config.id, incarnation}, worker_index, services.store, links, peers,
                   std::move(handle_store_result)),
       map_source(config.id, peers, config.link.shard_heartbeat.GetTimeout() / 2),
-      replicas{{config.id, incarnation}, config.replication, *this, store_relay, services.events} {}
+      replicas{{config.id, incarnation}, config.replication, *this, store_relay, services.events},
+      data_path(config, worker_index, services.data_path, announcer, map_source, services.sender,
+                data_path_handler) {}
 
 wire::Link* WorkerContext::UsePeerLink(SliceId slice, ShardId shard) {
   return shard == config.id ? nullptr : peers.UseLink(now, *cluster_state, shard, slice);

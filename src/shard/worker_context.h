@@ -5,13 +5,12 @@
 #include "nat/flow_event.h"
 #include "nat/outage_history.h"
 #include "replication/environment.h"
+#include "shard/data_path.h"
 #include "shard/map_source.h"
 #include "shard/peer_links.h"
-#include "shard/routed_path.h"
 #include "shard/shard_config.h"
 #include "shard/shard_status.h"
 #include "shard/store_relay.h"
-#include "shard/vm_attachments.h"
 #include "wire/route_announcer.h"
 
 namespace shardnat::shard {
@@ -24,16 +23,17 @@ struct WorkerServices {
   DatagramSender& sender;
   store::StoreClient& store;
   EventSink& events;
+  DataPathServices data_path;
   nat::FlowEventSink* flow_events = nullptr;            // Null for no flow log.
   wire::ProcessHeartbeat* process_heartbeat = nullptr;  // Null if the process has none.
   RefusalObserver observe_refusal = nullptr;
-  std::optional<RoutedServices> routed = std::nullopt;  // Selects the routed data path.
 };
 
 // What the slices of one worker share.
 struct WorkerContext final : replication::Environment {
   WorkerContext(const ShardConfig& shard_config, Incarnation incarnation, int worker_index,
                 Random random, const WorkerServices& services, wire::LinkHandler& link_handler,
+                DataPath::Handler& data_path_handler,
                 StoreRelay::ResultHandler handle_store_result);
 
   void SendToPeer(SliceId slice, ShardId shard, Bytes message) override;
@@ -57,9 +57,8 @@ struct WorkerContext final : replication::Environment {
   StoreRelay store_relay;
   MapSource map_source;
   nat::OutageHistory outages;
-  VmAttachments vms;
   replication::Context replicas;
-  std::optional<RoutedPath> routed;
+  DataPath data_path;
 
   Counters<ShardCounter> counters;
   Counters<ShardDrop> drops;

@@ -1,4 +1,4 @@
-#include "shard/routed_output.h"
+#include "shard/packet_output.h"
 
 #include "base/check.h"
 #include "packet/ip_header.h"
@@ -20,28 +20,28 @@ tunnel::HopHeader MakeHopHeader(Time now, SliceId slice, const wire::TransitHist
 
 }  // namespace
 
-bool RoutedOutput::DropIfExpired(Time now, const wire::TransitHistory& history) {
+bool PacketOutput::DropIfExpired(Time now, const wire::TransitHistory& history) {
   if (!history.IsExpired(now, config_.link.max_packet_age)) return false;
-  drops_.Add(RoutedDrop::kStalePacket);
+  drops_.Add(ShardDrop::kStalePacket);
   return true;
 }
 
-void RoutedOutput::SendFrame(Time now, const wire::EgressHeader& header, Bytes packet) {
+void PacketOutput::SendFrame(Time now, const wire::EgressHeader& header, Bytes packet) {
   if (!DropIfExpired(now, header.history)) uplink_.WritePacket(packet);
 }
 
-void RoutedOutput::SendFrame(Time now, const wire::DeliveryHeader& header, Bytes packet) {
+void PacketOutput::SendFrame(Time now, const wire::DeliveryHeader& header, Bytes packet) {
   if (DropIfExpired(now, header.history)) return;
   const fastpath::VmLocation vm = vms_.Locate(header.vm);
   if (!vm.is_known || vm.attachment.tenant != header.tenant ||
       vm.inside_address != packet::ipv4::GetDestinationAddress(packet)) {
-    return drops_.Add(RoutedDrop::kUnknownVm);
+    return drops_.Add(ShardDrop::kUnknownVm);
   }
   SendToHost(now, vm, MessageType::kPacket, packet,
              MakeHopHeader(now, header.slice, header.history));
 }
 
-void RoutedOutput::SendFrame(Time now, const wire::LookupHeader& header, Bytes packet) {
+void PacketOutput::SendFrame(Time now, const wire::LookupHeader& header, Bytes packet) {
   if (DropIfExpired(now, header.history)) return;
   if (vms_.IsAheadOfStore(header.vm)) {
     const fastpath::VmLocation vm = vms_.Locate(header.vm);
@@ -52,18 +52,18 @@ void RoutedOutput::SendFrame(Time now, const wire::LookupHeader& header, Bytes p
               wire::BuildFrame(header, packet, frame_body_).body);
 }
 
-void RoutedOutput::SendFrame(Time now, const wire::RedirectHeader& header, Bytes empty) {
+void PacketOutput::SendFrame(Time now, const wire::RedirectHeader& header, Bytes empty) {
   const fastpath::VmLocation vm = vms_.Locate(header.vm);
-  if (!vm.is_known) return drops_.Add(RoutedDrop::kUnknownVm);
+  if (!vm.is_known) return drops_.Add(ShardDrop::kUnknownVm);
   SendToHost(now, vm, MessageType::kRedirect, wire::BuildFrame(header, empty, frame_body_).body);
 }
 
-void RoutedOutput::SendFrame(Time /*now*/, const wire::SliceMessageHeader& header, Bytes message) {
+void PacketOutput::SendFrame(Time /*now*/, const wire::SliceMessageHeader& header, Bytes message) {
   SendToSlice({.slice = header.slice}, MessageType::kSliceTopic,
               wire::BuildFrame(header, message, frame_body_).body);
 }
 
-void RoutedOutput::SendToHost(Time now, const fastpath::VmLocation& vm, MessageType type,
+void PacketOutput::SendToHost(Time now, const fastpath::VmLocation& vm, MessageType type,
                               Bytes body, const tunnel::HopHeader& hop) {
   tunnel::AttachedHeader header{hop, vm.attachment,
                                 fastpath::MakeStamp(tables_.shard(), fastpath::ToNanoseconds(now))};
@@ -76,16 +76,16 @@ void RoutedOutput::SendToHost(Time now, const fastpath::VmLocation& vm, MessageT
       });
 }
 
-void RoutedOutput::SendFinishedDatagram(Endpoint destination, Bytes header, Bytes body) {
+void PacketOutput::SendFinishedDatagram(Endpoint destination, Bytes header, Bytes body) {
   batch_.AddDatagram(destination, SocketIndex::kPrimary, [&](tunnel::Buffer& buffer) {
     buffer.insert(buffer.end(), header.begin(), header.end());
     buffer.insert(buffer.end(), body.begin(), body.end());
   });
 }
 
-void RoutedOutput::SendToSlice(const tunnel::HopHeader& hop, MessageType type, Bytes message) {
+void PacketOutput::SendToSlice(const tunnel::HopHeader& hop, MessageType type, Bytes message) {
   const wire::Link* link = announcer_.SelectLink(SliceId{ToNumber(config_.id)}, hop.slice);
-  if (link == nullptr) return drops_.Add(RoutedDrop::kNoRouter);
+  if (link == nullptr) return drops_.Add(ShardDrop::kNoRouter);
   const auto router = std::ranges::find(
       config_.routers, static_cast<RouterId>(link->GetPeer().node), &wire::RouterAddress::id);
   SHARDNAT_CHECK(router != config_.routers.end());

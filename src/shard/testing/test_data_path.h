@@ -4,20 +4,20 @@
 
 #include "fastpath/slice_writer.h"
 #include "fastpath/testing/test_worker.h"
-#include "shard/routed_path.h"
+#include "shard/data_path.h"
 #include "wire/testing/test_peer.h"
 
 namespace shardnat::shard {
 
-// One worker's RoutedPath without XDP. Slice 0 has a lease and an active table, and the frames for
+// One worker's DataPath without XDP. Slice 0 has a lease and an active table, and the frames for
 // the slices are only collected.
-class TestRoutedPath final : private RoutedPath::Handler,
-                             private wire::LinkHandler,
-                             private DatagramSender,
-                             private EventSink,
-                             private PacketSink {
+class TestDataPath final : private DataPath::Handler,
+                           private wire::LinkHandler,
+                           private DatagramSender,
+                           private EventSink,
+                           private PacketSink {
  public:
-  TestRoutedPath() {
+  TestDataPath() {
     slice_.ActivateTable(generation_, /*is_complete=*/false);
     slice_.SetLeaseEnd(kNever);
     path.Poll(now, InputState::kDrained, kNever);
@@ -43,7 +43,7 @@ class TestRoutedPath final : private RoutedPath::Handler,
                                  .key_id = ToNumber(id.key_id)};
     state.vms.Put({{.id = store::GetVmPageId(id.vm),
                     .records = std::make_shared<store::VmPage::Records>(1, record)}});
-    path.HandleClusterState(state);
+    path.HandleClusterState(now, state);
   }
 
   // One iteration of the worker. It replaces the three lists of output.
@@ -74,7 +74,7 @@ class TestRoutedPath final : private RoutedPath::Handler,
   std::vector<std::pair<Endpoint, tunnel::Buffer>> sent_datagrams;  // With their destinations.
 
  private:
-  void HandleRoutedFrame(const wire::Frame& frame) override {
+  void HandleFrame(const wire::Frame& frame) override {
     frames.emplace_back(frame.type, tunnel::Buffer(frame.body.begin(), frame.body.end()));
   }
   void HandleSegmentEvent(const fastpath::Binding& /*binding*/,
@@ -111,7 +111,7 @@ class TestRoutedPath final : private RoutedPath::Handler,
   MapSource maps_{config.id, peers_, 1s};
 
  public:
-  RoutedPath path{config, 0, {tables_, this}, announcer_, maps_, *this, *this};
+  DataPath path{config, 0, {tables_, this}, announcer_, maps_, *this, *this};
 };
 
 }  // namespace shardnat::shard

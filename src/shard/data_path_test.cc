@@ -1,8 +1,8 @@
-#include "shard/routed_path.h"
+#include "shard/data_path.h"
 
 #include <gtest/gtest.h>
 
-#include "shard/testing/test_routed_path.h"
+#include "shard/testing/test_data_path.h"
 #include "tunnel/datagram.h"
 #include "tunnel/keys.h"
 
@@ -12,7 +12,7 @@ namespace {
 using fastpath::TestFlow;
 using packet::Protocol;
 
-class RoutedPathTest : public testing::Test {
+class DataPathTest : public testing::Test {
  protected:
   // With the current time of the host's clock.
   tunnel::Buffer BuildOutbound(const TestFlow& flow) const {
@@ -38,13 +38,13 @@ class RoutedPathTest : public testing::Test {
     worker_.RunFor(1ms);
   }
 
-  TestRoutedPath worker_;
+  TestDataPath worker_;
   TestFlow flow_{0, Protocol::kUdp};
   TestFlow other_flow_{1, Protocol::kUdp};
 };
 
 // The echo may leave before the translated packet, which a crash of the process would then lose.
-TEST_F(RoutedPathTest, EchoLeavesAPacketThatTheWorkerTranslatesToItsProgress) {
+TEST_F(DataPathTest, EchoLeavesAPacketThatTheWorkerTranslatesToItsProgress) {
   constexpr tunnel::PathIndex kPath{1};
   const tunnel::ClusterKey key = tunnel::DeriveClusterKeys(worker_.config.cluster_keys)->front();
   const auto send_probe = [&](tunnel::Round round) {
@@ -68,7 +68,7 @@ TEST_F(RoutedPathTest, EchoLeavesAPacketThatTheWorkerTranslatesToItsProgress) {
   EXPECT_EQ(report.worker_class_mask, 1);
 }
 
-TEST_F(RoutedPathTest, ReloadBlocksAndUnblocksExistingSessions) {
+TEST_F(DataPathTest, ReloadBlocksAndUnblocksExistingSessions) {
   for (const TestFlow& flow : {flow_, other_flow_}) {
     worker_.WriteVmRecord(flow);
     worker_.AddSession(flow);
@@ -82,24 +82,24 @@ TEST_F(RoutedPathTest, ReloadBlocksAndUnblocksExistingSessions) {
   EXPECT_TRUE(IsTranslated(flow_));
 }
 
-TEST_F(RoutedPathTest, ReplicatedSessionToBlockedDestinationIsNotTranslated) {
+TEST_F(DataPathTest, ReplicatedSessionToBlockedDestinationIsNotTranslated) {
   SetBlockedDestinations({{flow_.binding.remote_address}});
   worker_.WriteVmRecord(flow_);
   worker_.AddSession(flow_);
   EXPECT_FALSE(IsAccepted(BuildOutbound(flow_)));
 }
 
-TEST_F(RoutedPathTest, AddressesOfShardsAreBlocked) {
+TEST_F(DataPathTest, AddressesOfShardsAreBlocked) {
   worker_.WriteVmRecord(flow_);
   worker_.AddSession(flow_);
   EXPECT_TRUE(IsTranslated(flow_));
   worker_.state.registrations.Put({{.id = ShardId{3}, .endpoint = {flow_.binding.remote_address}}});
-  worker_.path.HandleClusterState(worker_.state);
+  worker_.path.HandleClusterState(worker_.now, worker_.state);
   worker_.RunFor(1ms);
   EXPECT_FALSE(IsAccepted(BuildOutbound(flow_)));
 }
 
-TEST_F(RoutedPathTest, AddressesOfHostsAreBlocked) {
+TEST_F(DataPathTest, AddressesOfHostsAreBlocked) {
   flow_.binding.remote_address = other_flow_.attachment.host_address;
   EXPECT_TRUE(IsAccepted(BuildOutbound(flow_)));
   worker_.WriteVmRecord(other_flow_);
@@ -110,7 +110,7 @@ TEST_F(RoutedPathTest, AddressesOfHostsAreBlocked) {
   EXPECT_FALSE(IsAccepted(BuildOutbound(flow_without_record)));
 }
 
-TEST_F(RoutedPathTest, CapturedFirstPacketGoesStaleAlsoIfItsVmIsSilent) {
+TEST_F(DataPathTest, CapturedFirstPacketGoesStaleAlsoIfItsVmIsSilent) {
   worker_.WriteVmRecord(flow_);
   const tunnel::Buffer captured = BuildOutbound(flow_);
   EXPECT_TRUE(IsAccepted(captured));
@@ -122,14 +122,14 @@ TEST_F(RoutedPathTest, CapturedFirstPacketGoesStaleAlsoIfItsVmIsSilent) {
   EXPECT_TRUE(IsAccepted(BuildOutbound(flow_)));
 }
 
-TEST_F(RoutedPathTest, NewHostOfVmHasItsOwnClock) {
+TEST_F(DataPathTest, NewHostOfVmHasItsOwnClock) {
   EXPECT_TRUE(IsAccepted(BuildOutbound(flow_)));
   ++flow_.attachment.move_counter;
   ++flow_.attachment.host_address.value;
   EXPECT_TRUE(IsAccepted(flow_.EncapsulateOutbound(flow_.BuildOutboundPacket(), 1)));
 }
 
-TEST_F(RoutedPathTest, DetachedVmCannotSendUntilItIsAttachedAgain) {
+TEST_F(DataPathTest, DetachedVmCannotSendUntilItIsAttachedAgain) {
   worker_.WriteVmRecord(flow_, /*is_detached=*/true);
   EXPECT_FALSE(IsAccepted(BuildOutbound(flow_)));
   EXPECT_EQ(worker_.CountDrops("superseded_attachment"), 1);
@@ -137,7 +137,7 @@ TEST_F(RoutedPathTest, DetachedVmCannotSendUntilItIsAttachedAgain) {
   EXPECT_TRUE(IsAccepted(BuildOutbound(flow_)));
 }
 
-TEST_F(RoutedPathTest, SilentVmWithoutRecordIsForgottenUnlessItHasSessions) {
+TEST_F(DataPathTest, SilentVmWithoutRecordIsForgottenUnlessItHasSessions) {
   for (const TestFlow& flow : {flow_, other_flow_}) EXPECT_TRUE(IsAccepted(BuildOutbound(flow)));
   worker_.AddSession(flow_);
   for (int minute = 0; minute < 60; ++minute) worker_.RunFor(60s);
@@ -146,8 +146,7 @@ TEST_F(RoutedPathTest, SilentVmWithoutRecordIsForgottenUnlessItHasSessions) {
   EXPECT_FALSE(IsReplyDelivered(other_flow_));
 }
 
-// The slices would take it for a stub of the linked data path.
-TEST_F(RoutedPathTest, TruncatedInboundPacketIsDropped) {
+TEST_F(DataPathTest, TruncatedInboundPacketIsDropped) {
   tunnel::Buffer datagram = flow_.EncapsulateInbound(flow_.BuildInboundPacket());
   EXPECT_TRUE(IsAccepted(datagram));
   Store16(&datagram[sizeof(tunnel::HopHeader) + packet::ipv4::kLengthOffset], 1000);

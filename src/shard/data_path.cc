@@ -1,4 +1,4 @@
-#include "shard/routed_path.h"
+#include "shard/data_path.h"
 
 #include "base/check.h"
 #include "fastpath/shard_writer.h"
@@ -19,9 +19,9 @@ constexpr Duration kVmSweepInterval = 600s;
 
 }  // namespace
 
-RoutedPath::RoutedPath(const ShardConfig& config, int worker_index, const RoutedServices& services,
-                       const wire::RouteAnnouncer& announcer, MapSource& maps,
-                       DatagramSender& sender, Handler& handler)
+DataPath::DataPath(const ShardConfig& config, int worker_index, const DataPathServices& services,
+                   const wire::RouteAnnouncer& announcer, MapSource& maps, DatagramSender& sender,
+                   Handler& handler)
     : config_(config),
       worker_index_(worker_index),
       tables_(services.tables),
@@ -37,7 +37,7 @@ RoutedPath::RoutedPath(const ShardConfig& config, int worker_index, const Routed
   Reload();
 }
 
-void RoutedPath::Reload() {
+void DataPath::Reload() {
   absl::StatusOr<std::vector<tunnel::ClusterKey>> keys =
       tunnel::DeriveClusterKeys(config_.cluster_keys);
   SHARDNAT_CHECK(keys.ok());  // See ValidateShardConfig().
@@ -47,20 +47,20 @@ void RoutedPath::Reload() {
   filter_.SetPrefixes(config_.blocked_destinations);
 }
 
-void RoutedPath::HandleClusterState(const store::ClusterState& state) {
-  vms_.SetRecords(state.vms);
+void DataPath::HandleClusterState(Time now, const store::ClusterState& state) {
+  vms_.SetRecords(now, state.vms);
   for (const auto& [id, shard] : state.registrations)
     filter_.AddNodeAddress(shard.endpoint.address);
 }
 
-void RoutedPath::HandleVmChange(VmId vm) {
+void DataPath::HandleVmChange(VmId vm) {
   vm_writer_.RefreshVm(vm);
   if (const fastpath::VmLocation location = vms_.Locate(vm); location.is_known) {
     filter_.AddNodeAddress(location.attachment.host_address);
   }
 }
 
-void RoutedPath::ReceiveDatagram(Time now, const Datagram& datagram) {
+void DataPath::ReceiveDatagram(Time now, const Datagram& datagram) {
   tunnel::AddWaitTimeToAge(datagram);
   const fastpath::Verdict verdict =
       native_path_.ProcessDatagram(now, datagram.bytes, /*is_output_buffered=*/true);
@@ -81,29 +81,29 @@ void RoutedPath::ReceiveDatagram(Time now, const Datagram& datagram) {
   }
 }
 
-void RoutedPath::HandleDatagram(Time now, Time arrival_time, Bytes datagram) {
+void DataPath::HandleDatagram(Time now, Time arrival_time, Bytes datagram) {
   last_arrival_time_ = arrival_time;
   if (const std::optional<wire::Frame> frame = input_.DecodeDatagram(now, arrival_time, datagram)) {
-    handler_.HandleRoutedFrame(*frame);
+    handler_.HandleFrame(*frame);
   }
 }
 
-void RoutedPath::HandlePlainPacket(Time arrival_time, Bytes packet) {
+void DataPath::HandlePlainPacket(Time arrival_time, Bytes packet) {
   last_arrival_time_ = arrival_time;
   const SliceId slice = fastpath::TableReader(tables_, tables_.shard())
                             .FindSlice(packet::ipv4::GetDestinationAddress(packet));
   if (const auto frame = input_.DecodePlainPacket(arrival_time, slice, packet)) {
-    handler_.HandleRoutedFrame(*frame);
+    handler_.HandleFrame(*frame);
   }
 }
 
-void RoutedPath::HandleEvent(const fastpath::SegmentEvent& event) {
+void DataPath::HandleEvent(const fastpath::SegmentEvent& event) {
   if (const fastpath::Binding* binding = sessions_.FindBinding(event)) {
     handler_.HandleSegmentEvent(*binding, event);
   }
 }
 
-void RoutedPath::RunMaintenance(Time now) {
+void DataPath::RunMaintenance(Time now) {
   if (filter_.TakeChange()) {
     sessions_.SetDestinationFilter(
         [this](Ipv4Address address) { return filter_.IsBlocked(address); });
@@ -115,7 +115,7 @@ void RoutedPath::RunMaintenance(Time now) {
       [&](VmId vm) { return sessions_.HasOverflowed() || vm_writer_.HasReference(vm); });
 }
 
-Time RoutedPath::Poll(Time now, InputState input_state, Time oldest_held_arrival) {
+Time DataPath::Poll(Time now, InputState input_state, Time oldest_held_arrival) {
   const uint64_t lost_count =
       tunnel::LoadShared(tables_.shard().workers[worker_index_].lost_event_count);
   if (std::exchange(lost_event_count_, lost_count) != lost_count) handler_.HandleLostEvents();
@@ -133,7 +133,7 @@ Time RoutedPath::Poll(Time now, InputState input_state, Time oldest_held_arrival
   return now + kHeartbeatTimeout / 4;
 }
 
-void RoutedPath::AddCounters(CounterMap& counters, CounterMap& drops) const {
+void DataPath::AddCounters(CounterMap& counters, CounterMap& drops) const {
   drops_.AddTo(drops);
   if (worker_index_ != 0) return;
   for (uint8_t index = 0; index < ToNumber(Counter::kCount); ++index) {

@@ -2,26 +2,26 @@
 
 #include "fastpath/native_fast_path.h"
 #include "fastpath/session_writer.h"
-#include "shard/routed_input.h"
+#include "shard/packet_input.h"
 #include "store/cluster_state.h"
 
 namespace shardnat::shard {
 
-// The driver's side of the routed data path. Each must outlive the worker.
-struct RoutedServices {
+// The driver's side of the data path. Each must outlive the worker.
+struct DataPathServices {
   fastpath::TableSet tables;     // Shared by all workers of the shard.
   PacketSink* uplink = nullptr;  // Sends any IPv4 packet as the machine's routes direct it.
 };
 
-// One worker's end of the routed data path: its part of the fast path's tables, and its input and
+// One worker's end of the data path: its part of the fast path's tables, and its input and
 // output.
-class RoutedPath {
+class DataPath {
  public:
   class Handler {
    public:
     virtual ~Handler() = default;
     // `frame` stays valid until the next Poll().
-    virtual void HandleRoutedFrame(const wire::Frame& frame) = 0;
+    virtual void HandleFrame(const wire::Frame& frame) = 0;
     // `binding` is that of the event's session.
     virtual void HandleSegmentEvent(const fastpath::Binding& binding,
                                     const fastpath::SegmentEvent& event) = 0;
@@ -29,13 +29,13 @@ class RoutedPath {
   };
 
   // The references must outlive the object.
-  RoutedPath(const ShardConfig& config, int worker_index, const RoutedServices& services,
-             const wire::RouteAnnouncer& announcer, MapSource& maps, DatagramSender& sender,
-             Handler& handler);
+  DataPath(const ShardConfig& config, int worker_index, const DataPathServices& services,
+           const wire::RouteAnnouncer& announcer, MapSource& maps, DatagramSender& sender,
+           Handler& handler);
 
   // Call it after `config.cluster_keys` or `config.blocked_destinations` has changed.
   void Reload();
-  void HandleClusterState(const store::ClusterState& state);
+  void HandleClusterState(Time now, const store::ClusterState& state);
 
   // Runs the fast path on a tunnel datagram from the worker's socket, which no XDP program has
   // seen.
@@ -51,7 +51,8 @@ class RoutedPath {
 
   const fastpath::TableSet& tables() const { return tables_; }
   fastpath::SessionWriter& sessions() { return sessions_; }
-  RoutedOutput& output() { return output_; }
+  nat::DetachHistory& detaches() { return vms_.detaches(); }
+  PacketOutput& output() { return output_; }
   // Worker 0 also reports the fast path's.
   void AddCounters(CounterMap& counters, CounterMap& drops) const;
 
@@ -66,14 +67,14 @@ class RoutedPath {
   MapSource& maps_;
   DatagramSender& sender_;
   Handler& handler_;
-  Counters<RoutedDrop> drops_;
+  Counters<ShardDrop> drops_;
   DestinationFilter filter_;
   VmDirectory vms_{[this](VmId vm) { HandleVmChange(vm); }};
   fastpath::VmWriter vm_writer_;
   fastpath::SessionWriter sessions_;
   fastpath::NativeFastPath native_path_;
-  RoutedOutput output_;
-  RoutedInput input_;
+  PacketOutput output_;
+  PacketInput input_;
   uint64_t lost_event_count_ = 0;
   Time next_vm_sweep_time_ = Time::min();
   Time start_time_ = kNever;

@@ -4,17 +4,17 @@
 
 #include "shard/destination_filter.h"
 #include "shard/map_source.h"
-#include "shard/routed_output.h"
+#include "shard/packet_output.h"
 
 namespace shardnat::shard {
 
 // Authenticates the datagrams that the fast path leaves to one worker, answers hosts' messages, and
 // turns the rest into frames for the slices.
-class RoutedInput {
+class PacketInput {
  public:
   // The references must outlive the object.
-  RoutedInput(const ShardConfig& config, const DestinationFilter& filter, VmDirectory& vms,
-              MapSource& maps, RoutedOutput& output, Counters<RoutedDrop>& drops)
+  PacketInput(const ShardConfig& config, const DestinationFilter& filter, VmDirectory& vms,
+              MapSource& maps, PacketOutput& output, Counters<ShardDrop>& drops)
       : config_(config), filter_(filter), vms_(vms), maps_(maps), output_(output), drops_(drops) {}
 
   // `datagram` is untrusted, and has arrived at this machine at `arrival_time`. The frame stays
@@ -35,14 +35,14 @@ class RoutedInput {
   std::optional<fastpath::VmLocation> Authenticate(const tunnel::AttachedHeader& header,
                                                    Ipv4Address inside_address, Bytes body);
   std::vector<uint8_t>& AllocateBody();
-  std::nullopt_t Drop(RoutedDrop reason);
+  std::nullopt_t Drop(ShardDrop reason);
 
   const ShardConfig& config_;
   const DestinationFilter& filter_;
   VmDirectory& vms_;
   MapSource& maps_;
-  RoutedOutput& output_;
-  Counters<RoutedDrop>& drops_;
+  PacketOutput& output_;
+  Counters<ShardDrop>& drops_;
   std::deque<std::vector<uint8_t>> bodies_;
   size_t used_body_count_ = 0;
 };

@@ -3,22 +3,22 @@
 #include "base/counters.h"
 #include "base/packet_sink.h"
 #include "fastpath/table_set.h"
-#include "shard/routed_drop.h"
 #include "shard/shard_config.h"
+#include "shard/shard_status.h"
 #include "shard/vm_directory.h"
 #include "tunnel/datagram_batch.h"
 #include "wire/route_announcer.h"
 
 namespace shardnat::shard {
 
-// What one worker sends on the routed data path: plain packets to the internet, datagrams straight
+// What one worker sends: plain packets to the internet, datagrams straight
 // to hosts, and datagrams for other slices through a router.
-class RoutedOutput {
+class PacketOutput {
  public:
   // The references must outlive the object.
-  RoutedOutput(const ShardConfig& config, const fastpath::TableSet& tables, const VmDirectory& vms,
+  PacketOutput(const ShardConfig& config, const fastpath::TableSet& tables, const VmDirectory& vms,
                const wire::RouteAnnouncer& announcer, PacketSink& uplink,
-               Counters<RoutedDrop>& drops)
+               Counters<ShardDrop>& drops)
       : config_(config),
         tables_(tables),
         vms_(vms),
@@ -51,7 +51,7 @@ class RoutedOutput {
   const VmDirectory& vms_;
   const wire::RouteAnnouncer& announcer_;
   PacketSink& uplink_;
-  Counters<RoutedDrop>& drops_;
+  Counters<ShardDrop>& drops_;
   tunnel::DatagramBatch batch_;
   std::vector<uint8_t> frame_body_;
 };
