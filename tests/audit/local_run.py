@@ -8,7 +8,6 @@ import sys
 import time
 from pathlib import Path
 
-from audit.border_router import UPLINK_DEVICE, run_border_router
 from audit.faults.schedule import inject_faults
 from audit.history import History
 from audit.plan import FIRST_PORT, HOST_COUNT, NODE_SETTINGS, TENANTS, Plan, write_plan
@@ -26,7 +25,7 @@ def record_local_run(seed: int, duration_s: float, directory: Path) -> None:
     cluster = Cluster(directory / "cluster")
     with contextlib.ExitStack() as resources:
         resources.callback(cluster.stop)
-        _start_cluster(cluster, seed, resources)
+        _start_cluster(cluster, seed)
         plan = Plan(seed, time.time() + _STARTUP_S, duration_s)
         write_plan(plan, directory)
         processes = _spawn_processes(cluster, directory)
@@ -39,32 +38,24 @@ def record_local_run(seed: int, duration_s: float, directory: Path) -> None:
         _record_whois_answers(cluster, History(plan, read_records(directory)), directory)
 
 
-def _start_cluster(cluster: Cluster, seed: int, resources: contextlib.ExitStack) -> None:
+def _start_cluster(cluster: Cluster, seed: int) -> None:
     generator = random.Random(f"topology {seed}")
     options = {
         "shards": generator.choice([3, 4, 4, 5]),
         "routers": generator.choice([2, 2, 3]),
         "etcd_members": generator.choice([1, 3]),
         "shard_workers": generator.choice([1, 1, 2]),
-        "router_workers": generator.choice([1, 2, 2, 3]),
         "map_delay": generator.choice(["0s", "10s", "10s"]),
     }
     settings = {
         "failover.spread_buddies": generator.choice(["false", "false", "true"]),
-        "failover.process_heartbeat": generator.choice(["false", "true", "true", "true"]),
-        "underlay.max_full_mesh_workers": generator.choice(["0", "9", "9"]),
-        "router:payload_store_bytes": generator.choice(["300000", "33554432", "33554432"]),
+        "fast_path.xdp": generator.choice(["false", "true", "true", "true"]),
     }
-    has_uplink_devices = generator.random() < 0.6
-    if has_uplink_devices:
-        settings["router:uplink.device"] = UPLINK_DEVICE
     # With the smaller counts the whole cluster is nearly full, and many flows are referred.
     settings["ports.last"] = str(FIRST_PORT + generator.choice([512, 512, 192, 128]) - 1)
     print(f"topology: {options | settings}")
     cluster.start(NODE_SETTINGS | settings, hosts=HOST_COUNT, tenants=len(TENANTS),
                   addresses_per_shard=4, **options)
-    if has_uplink_devices:
-        resources.enter_context(run_border_router(cluster))
 
 
 def _spawn_processes(cluster: Cluster, directory: Path) -> list[subprocess.Popen[str]]:

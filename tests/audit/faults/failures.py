@@ -7,7 +7,7 @@ from audit.faults.injector import Injector
 from audit.plan import HOST_COUNT
 from audit.records import Effect
 
-_NODE_KINDS = ("shard", "router", "host", "etcd", "upstream")
+_NODE_KINDS = ("shard", "router", "host", "etcd", "border")
 MAX_FAILURE_S = 9.0  # Longer than the lease and the port quarantine together.
 
 
@@ -51,9 +51,9 @@ def isolate_shard_from_shards(injector: Injector) -> None:
 
 
 def cut_shard_links(injector: Injector) -> None:
-    """Cuts a shard from all routers, from etcd, or from every node."""
+    """Cuts a shard from all nodes of one kind, or from every node."""
     shard = injector.choose_node("shard")
-    kinds = injector.random.choice([["router"], ["etcd"], list(_NODE_KINDS)])
+    kinds = injector.random.choice([["router"], ["etcd"], ["host"], ["border"], list(_NODE_KINDS)])
     with injector.cut_links([shard], [node for node in injector.list_running_nodes(*kinds)
                                       if node != shard]):
         injector.sleep_randomly(MAX_FAILURE_S)
@@ -63,8 +63,8 @@ def cut_one_link(injector: Injector) -> None:
     if injector.random.random() < 0.3:
         first, second = choose_replicas(injector)
     else:
-        first = injector.choose_node("router")
-        peers = injector.list_running_nodes("shard", "router", "host", "upstream")
+        first = injector.choose_node(injector.random.choice(["router", "shard"]))
+        peers = injector.list_running_nodes("shard", "router", "host", "border")
         second = injector.random.choice([peer for peer in peers if peer != first])
     with injector.cut_links([first], [second]):
         injector.sleep_randomly(MAX_FAILURE_S)
@@ -73,7 +73,7 @@ def cut_one_link(injector: Injector) -> None:
 def fail_router(injector: Injector) -> None:
     """A shard may fail meanwhile."""
     with injector.fail_node(injector.choose_node("router"), Effect.LOSS,
-                            ["crash", "pause", "stop"]):
+                            ["crash", "kill", "pause", "stop"]):
         injector.sleep_randomly(5)
         if injector.random.random() < 0.4:
             fail_shard(injector, Effect.LOSS)
@@ -98,17 +98,14 @@ def fail_host(injector: Injector) -> None:
         injector.sleep_randomly(MAX_FAILURE_S)
 
 
-def fail_upstream(injector: Injector) -> None:
-    """Only pauses it, because its device is the servers' only route."""
-    if not injector.list_running_nodes("upstream"):
-        return
-    with (injector.record_action("upstream_outage", "upstream-0", Effect.OUTAGE),
-          injector.fail_node("upstream-0", Effect.NONE, ["pause"])):
+def cut_internet(injector: Injector) -> None:
+    with (injector.record_action("internet_outage", "border-0", Effect.OUTAGE),
+          injector.cut_links(["border-0"], injector.list_running_nodes("router", "shard"))):
         injector.sleep_randomly(MAX_FAILURE_S)
 
 
 def split_cluster(injector: Injector) -> None:
-    """A shard and a router keep only the hosts and the uplink, so no epoch fence stops them."""
+    """A shard and a router keep only the hosts and the uplink, so only the lease stops them."""
     minority = [injector.choose_node("shard"), injector.choose_node("router")]
     majority = [node for node in injector.list_running_nodes("shard", "router", "etcd")
                 if node not in minority]
@@ -120,7 +117,7 @@ def split_cluster(injector: Injector) -> None:
 def combine_failures(injector: Injector) -> None:
     """Overlapping cuts and pauses of any nodes, and at most one crash: only safety is promised."""
     nodes = injector.list_running_nodes(*_NODE_KINDS)
-    victims = injector.random.sample([node for node in nodes if node != "upstream-0"], 3)
+    victims = injector.random.sample([node for node in nodes if node != "border-0"], 3)
     verbs = ["crash", "pause", "pause"]
     with (injector.record_action("combined_failures", "", Effect.OUTAGE),
           contextlib.ExitStack() as failures):

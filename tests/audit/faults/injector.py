@@ -45,7 +45,7 @@ class Injector:
 
     @contextlib.contextmanager
     def fail_node(self, node: str, effect: Effect,
-                  verbs: Sequence[str] = ("crash", "pause")) -> Iterator[None]:
+                  verbs: Sequence[str] = ("crash", "kill", "pause")) -> Iterator[None]:
         """Keeps `node` down for the `with` block, by one of `verbs`."""
         verb = self.random.choice(verbs)
         self.control_node(verb, node, effect)

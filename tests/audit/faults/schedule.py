@@ -23,7 +23,7 @@ _EPISODE_WEIGHTS: dict[Callable[[Injector], None], int] = {
     failures.fail_router: 3,
     failures.throttle_router: 3,
     failures.fail_host: 2,
-    failures.fail_upstream: 1,
+    failures.cut_internet: 1,
     failures.split_cluster: 1,
     failures.combine_failures: 2,
     deposition.crash_successor_after_brief_pause: 7,

@@ -14,6 +14,7 @@ from harness.waiting import wait_until
 REPOSITORY = Path(__file__).resolve().parents[3]
 BINARY = Path(os.environ.get("SHARDNAT_BINARY", REPOSITORY / "build/release/bin/shardnat"))
 SERVER_ADDRESS = "203.0.113.10"
+XDP_OPTIONS = ["--set=fast_path.xdp=false"] if "SHARDNAT_TEST_WITHOUT_XDP" in os.environ else []
 
 Json = dict[str, Any]
 Result = subprocess.CompletedProcess[str]
@@ -40,7 +41,7 @@ class Cluster:
     def start(self, settings: Optional[Mapping[str, object]] = None, **options: object) -> None:
         """Runs `cluster up`. For example, map_delay="10s" stands for --map-delay=10s."""
         self.description = self.run_json(
-            "cluster", "up",
+            "cluster", "up", *XDP_OPTIONS,
             *(f"--{name.replace('_', '-')}={value}" for name, value in options.items()),
             *(f"--set={key}={value}" for key, value in (settings or {}).items()))
 
