@@ -51,7 +51,7 @@ class ContainerNetwork:
              "--console=passive", "--resolv-conf=off", "--volatile=overlay",
              f"--directory={_IMAGE}", f"--machine={namespace}", f"--hostname={name}",
              "--bind-ro=/dev/null:/etc/hostname", "--system-call-filter=bpf",
-             "--capability=CAP_NET_ADMIN,CAP_BPF,CAP_IPC_LOCK",
+             "--capability=CAP_NET_ADMIN,CAP_BPF,CAP_PERFMON",
              f"--network-namespace-path=/run/netns/{namespace}"],
             env={**os.environ, **_NSPAWN_ENVIRONMENT},
             stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL))
@@ -89,11 +89,13 @@ class ContainerNetwork:
         if bridge not in self._bridges:
             self._bridges.add(bridge)
             run_command("ip", "-n", self._switch, "link", "add", bridge, "up", "type", "bridge")
-        queues = ["numrxqueues", 2, "numtxqueues", 2]  # AF_XDP needs one per router worker.
-        run_command("ip", "-n", self._switch, "link", "add", f"to-{address}", "master", bridge,
-                    "up", *queues, "type", "veth",
-                    "peer", "name", device, *queues, "netns", namespace)
+        port = f"to-{address}"
+        run_command("ip", "-n", self._switch, "link", "add", port, "master", bridge, "up",
+                    "type", "veth", "peer", "name", device, "netns", namespace)
         run_command("ip", "-n", namespace, "address", "add", f"{address}/24", "dev", device)
         run_command("ip", "-n", namespace, "link", "set", device, "up")
-        # Unlike a real network card, a veth device would pass incomplete checksums to AF_XDP.
+        # As on a wire, packets are segmented and have checksums. Without GRO, a veth device
+        # discards its peer's XDP frames.
         run_command("ip", "netns", "exec", namespace, "ethtool", "--offload", device, "tx", "off")
+        run_command("ip", "netns", "exec", self._switch, "ethtool", "--offload", port,
+                    "tx", "off", "gro", "on")

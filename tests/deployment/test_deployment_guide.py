@@ -22,7 +22,7 @@ BLOCKS = re.findall(r"^```sh\n# On: (.*?)\n(.*?)^```", GUIDE, re.MULTILINE | re.
 ADDRESSES = {
     "operator": {"eth0": "10.1.0.5"},
     **{f"etcd-{n}": {"eth0": f"10.1.0.1{n}"} for n in range(3)},
-    **{f"shard-{n}": {"eth0": f"10.1.0.2{n}"} for n in range(3)},
+    **{f"shard-{n}": {"eth0": f"10.1.0.2{n}", "eth1": f"192.0.2.2{n}"} for n in range(3)},
     **{f"router-{n}": {"eth0": f"10.1.0.3{n}", "eth1": f"192.0.2.3{n}"} for n in range(2)},
     "host-0": {"eth0": "10.1.0.40"},
     "upstream": {"eth1": "192.0.2.1"},
@@ -75,10 +75,6 @@ def grant_privileges(machine, unit, setting):
 
 
 def check_optional_privileges(machines):
-    for name in ("router-0", "router-1"):
-        with open(machines[name].root / "etc/shardnat/router.toml", "a") as config:
-            config.write('[xdp.uplink]\ninterface = "eth1"\ngateway = "192.0.2.1"\n')
-        grant_privileges(machines[name], "shardnat-router", "xdp.*")
     grant_privileges(machines["host-0"], "shardnat-host", "network_namespace")
     wait_until(lambda: is_settled(machines["operator"]), "the nodes run with the new settings")
     machines["host-0"].run_script("ip netns add vm2")
@@ -120,7 +116,8 @@ def print_diagnostics(machines):
 def test_installed_package_runs_local_cluster(cleanup):
     machine = ContainerNetwork(cleanup).start_container("laptop", {})
     machine.run_script(f"""
-        apt-get install --yes --no-install-recommends /root/shardnat_*.deb etcd-server iputils-ping
+        apt-get install --yes --no-install-recommends /root/shardnat_*.deb \\
+          bird2 etcd-server ethtool iputils-ping
         test -s /usr/share/man/man1/shardnat.1
         test -z "$(systemd-analyze verify --man=no shardnat-{{shard,router,host}}.service 2>&1)"
         shardnat cluster up
