@@ -184,6 +184,8 @@ absl::StatusOr<Execution> ExecuteWorkload(const Workload& workload, Deployment& 
     RETURN_IF_ERROR(WaitUntilReady(options, [&] { return ReadTopology(deployment, topology); }));
   }
 
+  ASSIGN_OR_RETURN(CounterMap initial_kernel_drops, deployment.ReadKernelDrops());
+
   Execution execution{options.start_time.value_or(absl::Now() + absl::FromChrono(kStartDelay))};
   const Duration delay = absl::ToChronoNanoseconds(execution.start_time - absl::Now());
   if (delay < 0s) {
@@ -199,6 +201,9 @@ absl::StatusOr<Execution> ExecuteWorkload(const Workload& workload, Deployment& 
   const RunContext context{workload, options.seed, clock, deployment, *traffic, report_with_time};
   ASSIGN_OR_RETURN(execution.record, RunPhases(context, clock, sampled_shards, options));
   execution.record.topology = std::move(topology);
+  ASSIGN_OR_RETURN(CounterMap kernel_drops, deployment.ReadKernelDrops());
+  for (auto& [name, count] : kernel_drops) count -= std::min(count, initial_kernel_drops[name]);
+  execution.record.AddGatewayCounters("kernel", kernel_drops);
   return execution;
 }
 

@@ -57,6 +57,8 @@ class Deployment {
   virtual std::optional<Ipv4Address> FindDeliveryAddress(Node /*shard*/) const {
     return std::nullopt;
   }
+  // The kernel's drop counters on the controlled machines. See kernel_drops.h.
+  virtual absl::StatusOr<CounterMap> ReadKernelDrops() const = 0;
 
   // These three take only controlled nodes. StartNode() also starts a spare shard.
   virtual absl::Status StartNode(Node node) = 0;

@@ -8,6 +8,7 @@
 #include "cluster/local_cluster.h"
 #include "cluster/node_settings.h"
 #include "load/deployment/gateway_settings.h"
+#include "load/deployment/kernel_drops.h"
 #include "load/deployment/link_relay.h"
 #include "load/deployment/receive_thread.h"
 
@@ -86,6 +87,17 @@ class LocalDeployment final : public Deployment {
     if (!manifest.ok()) return std::nullopt;
     const absl::StatusOr<cluster::Machine> machine = manifest->FindMachine(shard.GetName());
     return machine.ok() ? std::optional(machine->address) : std::nullopt;
+  }
+
+  absl::StatusOr<CounterMap> ReadKernelDrops() const override {
+    ASSIGN_OR_RETURN(const cluster::Manifest manifest, cluster_.GetManifest());
+    CounterMap total;
+    for (const cluster::Machine& machine : manifest.machines) {
+      ASSIGN_OR_RETURN(const CounterMap drops, ReadNamespaceDrops(machine.network_namespace));
+      for (const auto& [name, count] : drops) total[machine.name + "." + name] = count;
+    }
+    ASSIGN_OR_RETURN(total["backlog"], ReadBacklogDropCount());
+    return total;
   }
 
   absl::Status StartNode(Node node) override {

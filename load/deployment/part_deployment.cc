@@ -6,6 +6,7 @@
 
 #include "base/status.h"
 #include "load/deployment/gateway_settings.h"
+#include "load/deployment/kernel_drops.h"
 
 namespace shardnat::load {
 namespace {
@@ -89,6 +90,15 @@ class PartDeployment final : public Deployment {
   std::map<Node, os::ProcessIdentity> GetProcesses() const override {
     const std::lock_guard lock(mutex_);
     return processes_;
+  }
+
+  absl::StatusOr<CounterMap> ReadKernelDrops() const override {
+    ASSIGN_OR_RETURN(CounterMap drops, ReadNamespaceDrops({}));
+    ASSIGN_OR_RETURN(drops["backlog"], ReadBacklogDropCount());
+    CounterMap total;
+    for (const auto& [name, count] : drops)
+      total[fmt::format("part-{}.{}", part_index_, name)] = count;
+    return total;
   }
 
   absl::Status StartNode(Node node) override {
