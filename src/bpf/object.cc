@@ -80,6 +80,10 @@ void Object::SetInnerMapTemplate(const char* map_name, int descriptor) {
   SHARDNAT_CHECK(bpf_map__set_inner_map_fd(GetMap(map_name), descriptor) == 0);
 }
 
+void Object::ReuseMap(const char* map_name, int descriptor) {
+  SHARDNAT_CHECK(bpf_map__reuse_fd(GetMap(map_name), descriptor) == 0);
+}
+
 absl::Status Object::Load() {
   return CheckLibraryCall(
       [&] { return bpf_object__load(object_); },
@@ -88,8 +92,10 @@ absl::Status Object::Load() {
 
 int Object::GetMapDescriptor(const char* map_name) const { return bpf_map__fd(GetMap(map_name)); }
 
-int Object::GetProgramDescriptor() const {
-  return bpf_program__fd(bpf_object__next_program(object_, nullptr));
+int Object::GetProgramDescriptor(const char* program_name) const {
+  return bpf_program__fd(program_name == nullptr
+                             ? bpf_object__next_program(object_, nullptr)
+                             : bpf_object__find_program_by_name(object_, program_name));
 }
 
 absl::StatusOr<MutableBytes> Object::MapBytes(const char* map_name) {

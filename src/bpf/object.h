@@ -14,7 +14,7 @@ struct bpf_object;
 
 namespace shardnat::bpf {
 
-// One XDP program and its maps. Every name must be one that the object file defines.
+// The programs and maps of one object file. Every name must be one that the object file defines.
 class Object {
  public:
   // `object_file` is the result of shardnat_add_bpf_program().
@@ -27,13 +27,16 @@ class Object {
   void SetEntryCount(const char* map_name, uint32_t entry_count);
   // For a map of maps. `descriptor` is that of a map like its elements.
   void SetInnerMapTemplate(const char* map_name, int descriptor);
+  // Uses the existing map of `descriptor` instead of creating one.
+  void ReuseMap(const char* map_name, int descriptor);
 
   // Creates the maps and loads the program, which needs CAP_BPF, CAP_NET_ADMIN and CAP_PERFMON.
   absl::Status Load();
 
   // After Load().
   int GetMapDescriptor(const char* map_name) const;
-  int GetProgramDescriptor() const;
+  // Without a name, that of the first program.
+  int GetProgramDescriptor(const char* program_name = nullptr) const;
   // The memory of a SHARDNAT_BPF_ARRAY, until this object is destroyed.
   template <typename Entry>
   absl::StatusOr<std::span<Entry>> MapArray(const char* map_name) {

@@ -98,6 +98,12 @@ absl::StatusOr<Machine> SignalNode(const path& state_directory, std::string_view
   return machine;
 }
 
+absl::Status SetIsolated(const Manifest& manifest, const Machine& machine, bool is_isolated) {
+  ASSIGN_OR_RETURN(const UnderlaySwitch underlay, UnderlaySwitch::Open(manifest));
+  underlay.SetIsolated(machine, is_isolated);
+  return absl::OkStatus();
+}
+
 absl::Status WaitForNodeExit(const Machine& machine) {
   if (os::WaitForExit(machine.process, kExitTimeout)) return absl::OkStatus();
   return MakeError(absl::StatusCode::kDeadlineExceeded, "{} has not exited after {}", machine.name,
@@ -169,7 +175,7 @@ absl::Status LocalCluster::CrashNode(std::string_view name, bool is_silent) cons
   ASSIGN_OR_RETURN(const Manifest manifest, GetManifest());
   // Signal 0 only checks that the node is running.
   ASSIGN_OR_RETURN(const Machine machine, SignalNode(state_directory_, name, 0));
-  if (is_silent) RETURN_IF_ERROR(IsolateMachine(manifest, machine));
+  if (is_silent) RETURN_IF_ERROR(SetIsolated(manifest, machine, true));
   RETURN_IF_ERROR(os::SendSignal(machine.process, SIGKILL));
   RETURN_IF_ERROR(WaitForNodeExit(machine));
   return is_silent ? ResetMachine(machine) : absl::OkStatus();
@@ -199,7 +205,7 @@ absl::Status LocalCluster::StartNode(std::string_view name,
       return MakeFailedPrecondition("{} is already running, as process {}", name,
                                     machine.process.pid);
     }
-    RETURN_IF_ERROR(EndIsolation(manifest, machine));
+    RETURN_IF_ERROR(SetIsolated(manifest, machine, false));
     return StartNodeProcess(manifest, machine, settings);
   }));
   ASSIGN_OR_RETURN(const Manifest manifest, GetManifest());
@@ -210,34 +216,19 @@ absl::Status LocalCluster::StartNode(std::string_view name,
 absl::StatusOr<CutId> LocalCluster::CutLinks(std::span<const Link> links) const {
   CutId cut{};
   RETURN_IF_ERROR(UpdateManifest(state_directory_, [&](Manifest& manifest) {
-    std::set<std::string> destinations;
-    for (const Link& link : links) {
-      RETURN_IF_ERROR(manifest.FindMachine(link.source).status());
-      RETURN_IF_ERROR(manifest.FindMachine(link.destination).status());
-      if (link.source == link.destination) {
-        return MakeInvalidArgument("{} is on both sides of the partition", link.source);
-      }
-      destinations.insert(link.destination);
-    }
+    ASSIGN_OR_RETURN(const UnderlaySwitch underlay, UnderlaySwitch::Open(manifest));
     cut = CutId{manifest.next_cut_number++};
-    manifest.cuts[cut] = std::move(destinations);
-    return InstallCut(manifest, cut, links);
+    return underlay.AddCut(cut, links);
   }));
   return cut;
 }
 
 absl::Status LocalCluster::RestoreLinks(CutId cut) const {
   return UpdateManifest(state_directory_, [&](Manifest& manifest) {
-    if (manifest.cuts.contains(cut)) RETURN_IF_ERROR(RemoveCut(manifest, cut));
-    manifest.cuts.erase(cut);
+    ASSIGN_OR_RETURN(const UnderlaySwitch underlay, UnderlaySwitch::Open(manifest));
+    underlay.RemoveCut(cut);
     return absl::OkStatus();
   });
-}
-
-absl::Status LocalCluster::RestoreAllLinks() const {
-  ASSIGN_OR_RETURN(const Manifest manifest, GetManifest());
-  for (const auto& [cut, machines] : manifest.cuts) RETURN_IF_ERROR(RestoreLinks(cut));
-  return absl::OkStatus();
 }
 
 }  // namespace shardnat::cluster

@@ -10,8 +10,8 @@
 #include "base/address.h"
 #include "base/ids.h"
 #include "cluster/cluster_options.h"
-#include "cluster/firewall.h"
 #include "cluster/manifest.h"
+#include "cluster/underlay_switch.h"
 
 namespace shardnat::cluster {
 
@@ -52,7 +52,7 @@ class LocalCluster {
   // Drops the packets of `links` in the kernel. Cuts add up, and may overlap.
   absl::StatusOr<CutId> CutLinks(std::span<const Link> links) const;
   absl::Status RestoreLinks(CutId cut) const;
-  absl::Status RestoreAllLinks() const;
+  absl::Status RestoreAllLinks() const { return RestoreLinks(kAllCuts); }
 
  private:
   explicit LocalCluster(std::filesystem::path state_directory)

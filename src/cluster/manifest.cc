@@ -33,7 +33,6 @@ constexpr uint64_t kVmIdsPerTenant = 1000;
 void ReadManifestFields(const nlohmann::json& json, Manifest& manifest) {
   json.at("namespace_prefix").get_to(manifest.namespace_prefix);
   json.at("options").get_to(manifest.options);
-  json.at("cuts").get_to(manifest.cuts);
   json.at("next_cut_number").get_to(manifest.next_cut_number);
   for (const nlohmann::json& entry : json.at("machines")) {
     Machine& machine = manifest.AddMachine(entry.at("kind"), entry.at("name").get<std::string>());
@@ -177,7 +176,6 @@ absl::Status SaveManifest(const Manifest& manifest) {
   nlohmann::json json = {{"format_version", kFormatVersion},
                          {"namespace_prefix", manifest.namespace_prefix},
                          {"options", manifest.options},
-                         {"cuts", manifest.cuts},
                          {"next_cut_number", manifest.next_cut_number}};
   for (const Machine& machine : manifest.machines) {
     json["machines"].push_back({{"name", machine.name},

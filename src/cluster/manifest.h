@@ -2,8 +2,6 @@
 
 #include <cstdint>
 #include <filesystem>
-#include <map>
-#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -23,7 +21,7 @@ inline constexpr uint16_t kEtcdPeerPort = 2380;
 inline constexpr std::string_view kInternetName = "internet";
 
 enum class MachineKind : uint8_t {
-  kOperator,  // "operator": holds the underlay's bridge; commands reach etcd from here.
+  kOperator,  // "operator": holds the underlay's switch; commands reach etcd from here.
   kEtcd,
   kRouter,
   kShard,
@@ -65,15 +63,12 @@ struct Vm {
   std::filesystem::path network_namespace;
 };
 
-enum class CutId : uint32_t {};
-
 // The description of a local cluster, as stored in its state directory.
 struct Manifest {
   std::filesystem::path state_directory;  // Absolute.
   std::string namespace_prefix;           // Unique to this cluster.
   ClusterOptions options;
   std::vector<Machine> machines;
-  std::map<CutId, std::set<std::string>> cuts;  // The machines that hold each cut's rules.
   uint32_t next_cut_number = 1;
 
   // Appends a machine with the next index and address. Only guests need a `name`.

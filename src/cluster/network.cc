@@ -4,9 +4,9 @@
 
 #include "base/status.h"
 #include "cluster/border_router.h"
-#include "cluster/bridge.h"
 #include "cluster/namespace_processes.h"
 #include "cluster/network_commands.h"
+#include "cluster/underlay_switch.h"
 #include "os/parallel.h"
 
 namespace shardnat::cluster {
@@ -35,14 +35,15 @@ std::string FormatNeighborCommand(const Machine& neighbor) {
 // Connects the machines from `first_new_index` on to each other and to the earlier ones.
 absl::Status ConnectMachines(const Manifest& manifest, size_t first_new_index) {
   const std::vector<Machine>& machines = manifest.machines;
-  RETURN_IF_ERROR(AddBridgePorts(manifest, std::span(machines).subspan(first_new_index)));
+  ASSIGN_OR_RETURN(const UnderlaySwitch underlay, UnderlaySwitch::Open(manifest));
   const std::vector<Machine> borders = manifest.GetMachines(MachineKind::kBorder);
   return os::RunInParallel(machines.size(), [&](size_t index) {
     const bool is_new = index >= first_new_index;
     std::string commands;
     if (is_new) {
-      commands = fmt::format("address add {}/{} dev eth0\nlink set eth0 up\n",
-                             ToString(machines[index].address), kUnderlayPrefix.length);
+      RETURN_IF_ERROR(underlay.ConnectMachine(machines[index]));
+      commands = fmt::format("address add {}/{} dev eth0\n", ToString(machines[index].address),
+                             kUnderlayPrefix.length);
       if (machines[index].kind == MachineKind::kShard) {
         commands += fmt::format("route add default via {}\n", ToString(borders[0].address));
       }
@@ -71,7 +72,6 @@ absl::Status AddServerAddresses(const Manifest& manifest) {
 
 absl::Status CreateNetwork(const Manifest& manifest) {
   RETURN_IF_ERROR(CreateNamespaces(manifest.GetNamespaces()));
-  RETURN_IF_ERROR(CreateBridge(manifest));
   if (manifest.options.host_count > 0) RETURN_IF_ERROR(AddServerAddresses(manifest));
   RETURN_IF_ERROR(ConnectMachines(manifest, 0));
   for (const Machine& border : manifest.GetMachines(MachineKind::kBorder)) {

@@ -1,6 +1,6 @@
 #pragma once
 
-// The namespaces of a local cluster and the underlay between them, which bridge.h describes.
+// The namespaces of a local cluster and the underlay between them, an UnderlaySwitch.
 
 #include "absl/status/status.h"
 #include "cluster/manifest.h"

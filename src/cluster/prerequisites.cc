@@ -41,7 +41,6 @@ absl::Status CheckPrerequisites() {
                                   std::string{status.message()});
   }
   RETURN_IF_ERROR(CheckProgram({{"ip", "-Version"}}, "iproute2"));
-  RETURN_IF_ERROR(CheckProgram({{"nft", "--version"}}, "nftables"));
   RETURN_IF_ERROR(CheckProgram({{"bird", "--version"}}, "bird2"));
   RETURN_IF_ERROR(CheckProgram({{"ethtool", "--version"}}, "ethtool"));
   return CheckProgram({{"etcd", "--version"}}, "etcd-server");
