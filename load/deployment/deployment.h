@@ -51,12 +51,8 @@ class Deployment {
   virtual bool ShareMachine(Node first, Node second) const = 0;
   // The latest process of each controlled node that has been started.
   virtual std::map<Node, os::ProcessIdentity> GetProcesses() const = 0;
-  // The kernel threads that receive for the controlled nodes, and so run their XDP programs.
-  virtual std::map<Node, pid_t> GetReceiveThreads() const { return {}; }
-  // The source of a shard's deliveries. Returns nullopt if they pass through routers.
-  virtual std::optional<Ipv4Address> FindDeliveryAddress(Node /*shard*/) const {
-    return std::nullopt;
-  }
+  // The source of a shard's deliveries. Returns nullopt for a shard that has no machine.
+  virtual std::optional<Ipv4Address> FindDeliveryAddress(Node shard) const = 0;
   // The kernel's drop counters on the controlled machines. See kernel_drops.h.
   virtual absl::StatusOr<CounterMap> ReadKernelDrops() const = 0;
 

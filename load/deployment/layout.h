@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/firewall.h"
+#include "cluster/switch_table.h"
 #include "load/deployment/deployment.h"
 
 namespace shardnat::load {

@@ -10,7 +10,6 @@
 #include "load/deployment/gateway_settings.h"
 #include "load/deployment/kernel_drops.h"
 #include "load/deployment/link_relay.h"
-#include "load/deployment/receive_thread.h"
 
 namespace shardnat::load {
 namespace {
@@ -26,6 +25,7 @@ class LocalDeployment final : public Deployment {
 
   ~LocalDeployment() override {
     operator_.reset();
+    announcement_relays_.clear();
     if (!owns_cluster_) return;
     if (const absl::Status status = cluster_.Destroy(); !status.ok()) {
       fmt::print(stderr, "shardnat: cannot remove the cluster: {}\n",
@@ -55,7 +55,8 @@ class LocalDeployment final : public Deployment {
     fabric_.host_address = guest.address;
     fabric_.border_namespace = border.network_namespace;
     border_name_ = border.name;
-    return StartReceiveThreads();
+    route_propagation_ = topology.route_propagation;
+    return DelayAnnouncements(manifest);
   }
 
   const FabricAccess& GetFabric() const override { return fabric_; }
@@ -75,11 +76,6 @@ class LocalDeployment final : public Deployment {
       }
     }
     return processes;
-  }
-
-  std::map<Node, pid_t> GetReceiveThreads() const override {
-    const std::lock_guard lock(receive_thread_mutex_);
-    return receive_threads_;
   }
 
   std::optional<Ipv4Address> FindDeliveryAddress(Node shard) const override {
@@ -104,7 +100,8 @@ class LocalDeployment final : public Deployment {
     // The cluster numbers its spare shards in the order of their start.
     std::unique_lock lock(spare_shard_mutex_);
     while (!GetProcesses().contains(node)) RETURN_IF_ERROR(cluster_.StartSpareShard().status());
-    RETURN_IF_ERROR(StartReceiveThreads());
+    ASSIGN_OR_RETURN(const cluster::Manifest manifest, cluster_.GetManifest());
+    RETURN_IF_ERROR(DelayAnnouncements(manifest));
     lock.unlock();
     return os::IsAlive(GetProcesses()[node]) ? absl::OkStatus()
                                              : cluster_.StartNode(node.GetName());
@@ -117,33 +114,15 @@ class LocalDeployment final : public Deployment {
   absl::Status StopNode(Node node) override { return cluster_.StopNode(node.GetName()); }
 
   absl::StatusOr<RevertAction> CutLinks(std::span<const NodeLink> links) override {
-    std::vector<cluster::Link> named_links;
-    for (const NodeLink& link : links)
-      named_links.push_back({link.source.GetName(), link.destination.GetName()});
-    AddOutputLinks(links, named_links);
-    ASSIGN_OR_RETURN(const cluster::CutId cut, cluster_.CutLinks(named_links));
+    ASSIGN_OR_RETURN(const cluster::CutId cut, cluster_.CutLinks(ListMachineLinks(links)));
     return RevertAction([this, cut] { return cluster_.RestoreLinks(cut); });
   }
 
   absl::StatusOr<RevertAction> ImpairLinks(std::span<const NodeLink> links,
                                            const LinkImpairment& impairment,
                                            RandomStream random) override {
-    ASSIGN_OR_RETURN(const cluster::Manifest manifest, cluster_.GetManifest());
-    std::vector<LinkRelay::Link> relayed_links;
-    for (const NodeLink& link : links) {
-      const bool has_router =
-          link.source.role == Role::kRouter || link.destination.role == Role::kRouter;
-      if (has_router) {
-        return MakeError(absl::StatusCode::kUnimplemented,
-                         "degrade_link between routers and other nodes is not supported on the "
-                         "routed data path, because XDP bypasses the relay");
-      }
-      LinkRelay::Link& relayed_link = relayed_links.emplace_back();
-      ASSIGN_OR_RETURN(relayed_link.source, manifest.FindMachine(link.source.GetName()));
-      ASSIGN_OR_RETURN(relayed_link.destination, manifest.FindMachine(link.destination.GetName()));
-    }
     ASSIGN_OR_RETURN(const std::shared_ptr<LinkRelay> relay,
-                     LinkRelay::Start(relayed_links, impairment, random));
+                     LinkRelay::Start(cluster_, ListMachineLinks(links), impairment, random));
     return RevertAction([relay] { return relay->RestoreLinks(); });
   }
 
@@ -152,29 +131,39 @@ class LocalDeployment final : public Deployment {
     for (int index = 0; index < count; ++index) nodes_.push_back({role, index});
   }
 
-  // For the shards and routers that have a machine, but no such thread yet.
-  absl::Status StartReceiveThreads() {
-    ASSIGN_OR_RETURN(const cluster::Manifest manifest, cluster_.GetManifest());
-    for (const Node node : nodes_) {
-      const absl::StatusOr<cluster::Machine> machine = manifest.FindMachine(node.GetName());
-      if (!machine.ok() || !machine->CanRunXdp() || GetReceiveThreads().contains(node)) continue;
-      ASSIGN_OR_RETURN(const pid_t thread, StartReceiveThread(manifest, *machine));
-      const std::lock_guard lock(receive_thread_mutex_);
-      receive_threads_[node] = thread;
+  // Delays the control links to the routers, of each shard that has no relay yet. The tunnel's
+  // datagrams and the echoes leave from other ports.
+  absl::Status DelayAnnouncements(const cluster::Manifest& manifest) {
+    if (route_propagation_ == 0s) return absl::OkStatus();
+    for (const cluster::Machine& shard : manifest.GetMachines(MachineKind::kShard)) {
+      std::unique_ptr<LinkRelay>& relay = announcement_relays_[shard.name];
+      if (relay != nullptr) continue;
+      std::vector<cluster::Link> links;
+      for (int worker = 0; worker < manifest.options.shard_worker_count; ++worker) {
+        const uint16_t port =
+            GetWorkerEndpoint(shard.GetFabricEndpoint(), worker, SocketIndex::kPrimary).port;
+        for (const cluster::Machine& router : manifest.GetMachines(MachineKind::kRouter)) {
+          links.push_back({shard.name, router.name, {port, port}});
+        }
+      }
+      ASSIGN_OR_RETURN(
+          relay, LinkRelay::Start(cluster_, links, {.delay = route_propagation_}, RandomStream()));
     }
     return absl::OkStatus();
   }
 
-  // A cut from a shard to the whole fabric covers its public traffic, which bypasses the routers.
-  void AddOutputLinks(std::span<const NodeLink> links,
-                      std::vector<cluster::Link>& named_links) const {
-    std::map<Node, size_t> cut_router_counts;
+  // A fault from a shard to the whole fabric covers its public traffic, which bypasses the routers.
+  std::vector<cluster::Link> ListMachineLinks(std::span<const NodeLink> links) const {
+    std::vector<cluster::Link> machine_links;
+    std::map<Node, size_t> router_counts;
     for (const auto& [source, destination] : links) {
+      machine_links.push_back({source.GetName(), destination.GetName()});
       if (source.role != Role::kShard || destination.role != Role::kRouter) continue;
-      if (++cut_router_counts[source] != fabric_.routers.size()) continue;
-      named_links.push_back({source.GetName(), border_name_});
-      named_links.push_back({source.GetName(), std::string(kGuestName)});
+      if (++router_counts[source] != fabric_.routers.size()) continue;
+      machine_links.push_back({source.GetName(), border_name_});
+      machine_links.push_back({source.GetName(), std::string(kGuestName)});
     }
+    return machine_links;
   }
 
   const cluster::LocalCluster cluster_;
@@ -183,9 +172,10 @@ class LocalDeployment final : public Deployment {
   FabricAccess fabric_;
   std::unique_ptr<operations::OperatorClient> operator_;
   std::string border_name_;
+  Micros route_propagation_{};
   std::mutex spare_shard_mutex_;
-  mutable std::mutex receive_thread_mutex_;
-  std::map<Node, pid_t> receive_threads_;  // Guarded by receive_thread_mutex_.
+  // By the shard's name. Guarded by spare_shard_mutex_.
+  std::map<std::string, std::unique_ptr<LinkRelay>> announcement_relays_;
 };
 
 absl::StatusOr<std::unique_ptr<Deployment>> ConnectToCluster(

@@ -21,6 +21,17 @@ absl::Status EndProcess(os::ProcessIdentity process, int signal_number) {
                    process.pid, FormatDuration(kExitTimeout));
 }
 
+absl::Status RunNft(const std::string& script) {
+  return os::RunCommand({{"nft", "-f", "-"}}, script).status();
+}
+
+// Neither a signal nor the firewall stops an XDP program.
+absl::Status CheckNoXdpProgram(std::string_view fault) {
+  ASSIGN_OR_RETURN(const std::string devices, os::RunCommand({{"ip", "link", "show"}}));
+  if (devices.find("prog/xdp") == std::string::npos) return absl::OkStatus();
+  return MakeFailedPrecondition("with --layout, {} needs nodes with fast_path.xdp = false", fault);
+}
+
 // Hosts need the routers' link settings, also those on a router's command line.
 config::Source GetRouterConfigSource(const Layout& layout) {
   constexpr std::string_view kSetOption = "--set=";
@@ -50,9 +61,7 @@ class PartDeployment final : public Deployment {
             node.command.push_back("--set=" + setting);
           }
         }
-        nodes_[node.node] = {node, index};
-        firewall_view_.machines.push_back(
-            {.name = node.node.GetName(), .address = layout.parts[index].address});
+        nodes_[node.node] = {node, index, layout.parts[index].address};
       }
     }
   }
@@ -92,6 +101,11 @@ class PartDeployment final : public Deployment {
     return processes_;
   }
 
+  std::optional<Ipv4Address> FindDeliveryAddress(Node shard) const override {
+    const auto entry = nodes_.find(shard);
+    return entry == nodes_.end() ? std::nullopt : std::optional(entry->second.address);
+  }
+
   absl::StatusOr<CounterMap> ReadKernelDrops() const override {
     ASSIGN_OR_RETURN(CounterMap drops, ReadNamespaceDrops({}));
     ASSIGN_OR_RETURN(drops["backlog"], ReadBacklogDropCount());
@@ -113,25 +127,31 @@ class PartDeployment final : public Deployment {
 
   // A silently crashed process stays stopped until its restart, so that its sockets stay open.
   absl::Status CrashNode(Node node, bool is_silent) override {
+    if (is_silent) RETURN_IF_ERROR(CheckNoXdpProgram("a silent crash"));
     return os::SendSignal(GetProcesses()[node], is_silent ? SIGSTOP : SIGKILL);
   }
 
   absl::Status StopNode(Node node) override { return EndProcess(GetProcesses()[node], SIGTERM); }
 
   absl::StatusOr<RevertAction> CutLinks(std::span<const NodeLink> links) override {
-    // Parts may share a machine, and so a firewall.
-    const auto cut = static_cast<cluster::CutId>(part_index_ << 16 | ++cut_count_);
-    cluster::Manifest view = firewall_view_;
-    std::set<std::string>& destinations = view.cuts[cut];
-    std::vector<cluster::Link> own_links;
+    std::string rules;
     for (const auto& [source, destination] : links) {
       if (!ControlsNode(destination)) continue;
-      own_links.push_back({source.GetName(), destination.GetName(), GetPorts(source, destination),
-                           GetPorts(destination, source)});
-      destinations.insert(destination.GetName());
+      const cluster::PortRange source_ports = GetPorts(source, destination);
+      const cluster::PortRange destination_ports = GetPorts(destination, source);
+      rules += fmt::format(
+          "ip saddr {} th sport >= {} th sport <= {} th dport >= {} th dport <= {} drop\n",
+          ToString(nodes_.at(source).address), source_ports.first, source_ports.last,
+          destination_ports.first, destination_ports.last);
     }
-    RETURN_IF_ERROR(cluster::InstallCut(view, cut, own_links));
-    return RevertAction([view, cut] { return cluster::RemoveCut(view, cut); });
+    if (rules.empty()) return RevertAction(absl::OkStatus);
+    RETURN_IF_ERROR(CheckNoXdpProgram("a partition"));
+    // Parts may share a machine, and so a firewall.
+    const std::string table = fmt::format("table ip shardnat_cut_{}_{}", part_index_, ++cut_count_);
+    RETURN_IF_ERROR(RunNft(
+        fmt::format("{} {{\nchain cut {{\ntype filter hook prerouting priority raw\n{}}}\n}}\n",
+                    table, rules)));
+    return RevertAction([table] { return RunNft(fmt::format("delete {}\n", table)); });
   }
 
   absl::StatusOr<RevertAction> ImpairLinks(std::span<const NodeLink>, const LinkImpairment&,
@@ -143,6 +163,7 @@ class PartDeployment final : public Deployment {
   struct NodeEntry {
     LayoutNode layout;
     size_t part_index = 0;
+    Ipv4Address address;
   };
 
   std::optional<size_t> FindPart(Node node) const {
@@ -159,8 +180,6 @@ class PartDeployment final : public Deployment {
   const size_t part_index_;
   const std::filesystem::path state_directory_;
   std::map<Node, NodeEntry> nodes_;
-  // Every node as a machine in the current network namespace, for the functions of the firewall.
-  cluster::Manifest firewall_view_;
   FabricAccess fabric_;
   std::unique_ptr<operations::OperatorClient> operator_;
   std::atomic<uint32_t> cut_count_ = 0;

@@ -1,32 +1,12 @@
 #include "load/faults/process_supervisor.h"
 
-#include <unistd.h>
-
+#include <algorithm>
 #include <csignal>
-#include <ctime>
-#include <fstream>
 
 #include "base/status.h"
+#include "load/faults/process_usage.h"
 
 namespace shardnat::load {
-namespace {
-
-std::optional<Duration> ReadCpuTime(pid_t pid) {
-  clockid_t clock = 0;
-  timespec time{};
-  if (clock_getcpuclockid(pid, &clock) != 0 || clock_gettime(clock, &time) != 0)
-    return std::nullopt;
-  return time.tv_sec * 1s + time.tv_nsec * 1ns;
-}
-
-uint64_t ReadResidentBytes(pid_t pid) {
-  uint64_t total_page_count = 0;
-  uint64_t resident_page_count = 0;
-  std::ifstream(fmt::format("/proc/{}/statm", pid)) >> total_page_count >> resident_page_count;
-  return resident_page_count * getpagesize();
-}
-
-}  // namespace
 
 ProcessSupervisor::ProcessSupervisor(const RunContext& context,
                                      const std::map<Node, os::ProcessIdentity>& processes)
@@ -66,6 +46,7 @@ void ProcessSupervisor::SetPaused(Node node, bool is_paused) {
 
 RunRecord ProcessSupervisor::SampleProcesses() {
   RunRecord record;
+  const os::FileDescriptor bpf_timing = EnableBpfTiming();
   context_.clock.WaitUntil(0s);
   TakeSample(record.unscripted_exits);
   while (context_.clock.WaitUntil((record.resources.size() + 1) * 1s)) {
@@ -90,23 +71,15 @@ ResourceSample ProcessSupervisor::TakeSample(std::vector<std::string>& unscripte
   });
   ResourceSample sample;
   for (auto& [node, process] : running_processes_) {
-    const Duration cpu_time = ReadCpuTime(process.identity.pid).value_or(process.cpu_time);
+    const pid_t pid = process.identity.pid;
+    const bool runs_xdp = node.role == Role::kShard || node.role == Role::kRouter;
+    const Duration cpu_time = std::max(
+        process.cpu_time, ReadCpuTime(pid).value_or(0s) + (runs_xdp ? ReadBpfRunTime(pid) : 0s));
     sample.cpu_seconds[ToNumber(node.role)] +=
         ToSeconds(cpu_time - std::exchange(process.cpu_time, cpu_time));
-    if (node.role == Role::kShard)
-      sample.shard_resident_bytes += ReadResidentBytes(process.identity.pid);
+    if (node.role == Role::kShard) sample.shard_resident_bytes += ReadResidentBytes(pid);
   }
-  AddReceiveCpuTimes(sample);
   return sample;
-}
-
-void ProcessSupervisor::AddReceiveCpuTimes(ResourceSample& sample) {
-  for (const auto& [node, thread] : context_.deployment.GetReceiveThreads()) {
-    Duration& previous_time = receive_cpu_times_[node];
-    const Duration cpu_time = ReadCpuTime(thread).value_or(previous_time);
-    sample.cpu_seconds[ToNumber(node.role)] +=
-        ToSeconds(cpu_time - std::exchange(previous_time, cpu_time));
-  }
 }
 
 }  // namespace shardnat::load

@@ -32,13 +32,11 @@ class ProcessSupervisor {
 
   // Stops observing `node`. Returns whether it was running.
   bool ReleaseNode(Node node);
-  void AddReceiveCpuTimes(ResourceSample& sample);
   ResourceSample TakeSample(std::vector<std::string>& unscripted_exits);
 
   const RunContext& context_;
   std::mutex mutex_;
-  std::map<Node, Process> running_processes_;   // Guarded by mutex_.
-  std::map<Node, Duration> receive_cpu_times_;  // Of the receive threads, at the last sample.
+  std::map<Node, Process> running_processes_;  // Guarded by mutex_.
 };
 
 }  // namespace shardnat::load

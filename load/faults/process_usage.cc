@@ -1,0 +1,48 @@
+#include "load/faults/process_usage.h"
+
+#include <bpf/bpf.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <ctime>
+#include <filesystem>
+#include <fstream>
+#include <string>
+
+namespace shardnat::load {
+
+os::FileDescriptor EnableBpfTiming() {
+  return os::FileDescriptor(bpf_enable_stats(BPF_STATS_RUN_TIME));
+}
+
+std::optional<Duration> ReadCpuTime(pid_t pid) {
+  clockid_t clock = 0;
+  timespec time{};
+  if (clock_getcpuclockid(pid, &clock) != 0 || clock_gettime(clock, &time) != 0)
+    return std::nullopt;
+  return time.tv_sec * 1s + time.tv_nsec * 1ns;
+}
+
+Duration ReadBpfRunTime(pid_t pid) {
+  Duration total{};
+  std::error_code error;  // The process may exit at any time.
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fdinfo", pid), error);
+       entry != end(entry); entry.increment(error)) {
+    std::ifstream file(entry->path());
+    int64_t time_ns = 0;
+    for (std::string word; file >> word;) {
+      if (word == "run_time_ns:") file >> time_ns;
+    }
+    total += time_ns * 1ns;
+  }
+  return total;
+}
+
+uint64_t ReadResidentBytes(pid_t pid) {
+  uint64_t total_page_count = 0;
+  uint64_t resident_page_count = 0;
+  std::ifstream(fmt::format("/proc/{}/statm", pid)) >> total_page_count >> resident_page_count;
+  return resident_page_count * getpagesize();
+}
+
+}  // namespace shardnat::load
