@@ -19,7 +19,7 @@ void UseShortTimers(Options& options) {
   failover.hold_down = 300ms;
   failover.max_hold_down = 1200ms;
   failover.keepalive_interval = 100ms;
-  failover.announcement_grace = 300ms;
+  failover.relay_period = 300ms;
   failover.reset_delay = 500ms;
 
   slice::Settings& slice = options.shard.slice;

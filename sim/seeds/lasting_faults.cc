@@ -130,7 +130,7 @@ void CheckOwnersSettleUnderCutLinks(Simulation& simulation) {
   const replication::Settings& settings = cluster.options().shard.replication;
   const Duration period =
       std::max(settings.max_hold_down + settings.lease, replication::kLivenessProofTimeout) +
-      settings.announcement_grace;
+      settings.relay_period;
   TakeoverMonitor monitor(simulation, period);
   monitor.RunUntilSettled(period);
   const store::ClusterStatePointer settled_state = simulation.store().state();

@@ -3,7 +3,6 @@
 // What a replica needs from the shard worker that drives it.
 
 #include <string_view>
-#include <utility>
 
 #include "base/bytes.h"
 #include "base/counters.h"
@@ -24,18 +23,9 @@ struct PeerLink {
   Incarnation incarnation = 0;  // Of the last handshake; 0 before the first.
 };
 
-// What the reachable routers report about one slice.
-struct RouteReport {
-  bool is_owner_lost = false;  // Most of them have lost the owner of the given epoch.
-  // So have most of all routers, reachable or not. No other shard can then get the opposite report.
-  bool is_owner_lost_by_majority = false;
-  bool is_routed = false;  // One of them has a live owner at the highest epoch.
-  // The epoch and generation of the latest record that one of them has seen announced.
-  std::pair<Epoch, uint64_t> newest_version;
-};
-
-// To how many of the routers a worker has a healthy link. Greater is better.
-enum class RouterReach : uint8_t { kNone, kMinority, kAtLeastHalf };
+// How well a worker could serve a slice, by its paths to the fabric, the internet and the hosts.
+// Greater is better. A slice leaves an owner whose health is below its buddy's.
+enum class Health : uint8_t { kUnusable, kImpaired, kHealthy };
 
 // No method may call back into a replica.
 class Environment {
@@ -49,8 +39,7 @@ class Environment {
   // once neither has been called for it for Settings::lease.
   virtual PeerLink GetPeerLink(SliceId slice, ShardId shard) = 0;
 
-  virtual RouteReport GetRouteReport(SliceId slice, Epoch epoch) const = 0;
-  virtual RouterReach GetRouterReach() const = 0;
+  virtual Health GetHealth() const = 0;
 
   // The worker's latest view of the store. Replicas keep no reference to it.
   virtual const store::ClusterState& GetClusterState() const = 0;
@@ -78,6 +67,7 @@ std::string_view GetName(Counter counter);
 struct Context {
   store::ReplicaId self;
   const Settings settings;
+  const Duration heartbeat_interval;  // Of the links between shards.
   Environment& environment;
   store::StoreClient& store;
   EventSink& events;

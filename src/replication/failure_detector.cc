@@ -7,30 +7,40 @@ namespace {
 
 // Once the owner is back, a swap that applies later than this is more likely the owner's handoff.
 constexpr Duration kAttemptLifetime = 2s;
+constexpr int kQueriesPerHeartbeat = 3;
+// Links that fail together time out up to one heartbeat interval apart. After this many, witnesses
+// have lost a dead owner too, and a running one has submitted its first rewrite of the record.
+constexpr int kHeartbeatsBeforeTakeover = 2;
 
 }  // namespace
 
-FailureDetector::FailureDetector(Time now, Context& context, RecordClient& records)
-    : context_(context),
-      records_(records),
-      epoch_(records.record().epoch),
-      epoch_start_(now),
-      generation_(records.record().generation),
-      generation_start_(now) {}
+FailureDetector::FailureDetector(Context& context, RecordClient& records, bool has_contact)
+    : context_(context), records_(records), record_(records.record()), has_contact_(has_contact) {}
 
-Time FailureDetector::Poll(Time now, bool is_buddy, bool has_stream) {
-  if (epoch_ != records_.record().epoch) {
-    epoch_ = records_.record().epoch;
-    epoch_start_ = now;
-    owner_lost_since_ = kNever;
-    unserved_since_ = kNever;
-    has_contact_ = false;
+void FailureDetector::HandleWitnessReport(Time now, ShardId sender, const WitnessReport& report) {
+  if (suspicion_ && suspicion_->witnesses) suspicion_->witnesses->HandleReport(now, sender, report);
+}
+
+Time FailureDetector::Poll(Time now, Role role) {
+  if (record_ != records_.record()) HandleRecordChange();
+  if (role != Role::kNone && !has_contact_) {
+    has_contact_ = context_.environment.GetPeerLink(record_.id, record_.owner.shard).is_up;
   }
-  if (generation_ != records_.record().generation) {
-    generation_ = records_.record().generation;
-    generation_start_ = now;
+  if (role == Role::kBuddy && record_.buddy == context_.self) {
+    PollTakeover(now);
+  } else {
+    PollReset(now);
   }
-  return is_buddy ? PollTakeover(now, has_stream) : PollReset(now);
+  return suspicion_ ? suspicion_->next_query_time : kNever;
+}
+
+void FailureDetector::HandleRecordChange() {
+  const store::SliceRecord previous = std::exchange(record_, records_.record());
+  // Any shard writes the same version back to a store that has lost it.
+  if (record_.epoch == previous.epoch && record_.generation == previous.generation) return;
+  suspicion_.reset();
+  // The write that names a new buddy can apply after the owner's failure, and proves nothing.
+  if (record_.epoch != previous.epoch || record_.buddy == previous.buddy) has_contact_ = false;
 }
 
 bool FailureDetector::HasRestarted(store::ReplicaId replica) const {
@@ -40,69 +50,91 @@ bool FailureDetector::HasRestarted(store::ReplicaId replica) const {
 }
 
 bool FailureDetector::AreBothReplicasLost() const {
-  const store::SliceRecord& record = records_.record();
-  return !record.removed && HasRestarted(record.owner) &&
-         (!record.buddy || HasRestarted(*record.buddy));
+  return !record_.removed && HasRestarted(record_.owner) &&
+         (!record_.buddy || HasRestarted(*record_.buddy));
 }
 
-Time FailureDetector::PollTakeover(Time now, bool has_stream) {
-  const store::SliceRecord& record = records_.record();
-  const PeerLink link = context_.environment.GetPeerLink(record.id, record.owner.shard);
-  const RouteReport routes = context_.environment.GetRouteReport(record.id, record.epoch);
-  const bool has_restarted =
-      link.incarnation > record.owner.incarnation || HasRestarted(record.owner);
-  has_contact_ |= has_stream && link.is_up;
-  if (!has_restarted) {
-    owner_lost_since_ = routes.is_owner_lost ? std::min(owner_lost_since_, now) : kNever;
-    if (!routes.is_owner_lost) {
-      if (now >= last_takeover_attempt_.start_time + kAttemptLifetime) last_takeover_attempt_ = {};
-      return kNever;
-    }
-    Time takeover_time = GetTakeoverTime(link.is_up);
-    // The other routers may tell the owner the same of this replica. So a second witness must have
-    // lost the owner too: this replica, or the store if the two have never been in contact.
-    if (!routes.is_owner_lost_by_majority) {
-      if (has_contact_ && link.is_up) return kNever;
-      if (!has_contact_) {
-        takeover_time = std::max(takeover_time, generation_start_ + kLivenessProofTimeout);
-      }
-    }
-    if (now < takeover_time) return takeover_time;
+std::optional<WitnessSet::Summary> FailureDetector::QueryWitnesses(
+    Time now, Duration query_delay, std::optional<ShardId> excluded_shard) {
+  const Duration interval = context_.heartbeat_interval / kQueriesPerHeartbeat;
+  const bool is_new = !suspicion_;
+  if (is_new) suspicion_.emplace(Suspicion{now});
+  auto& [next_query_time, duration, witnesses] = *suspicion_;
+  if (now >= next_query_time) {
+    next_query_time = now + interval;
+    if (!is_new) duration += interval;
+    if (!witnesses && duration >= query_delay) witnesses.emplace(context_, record_, excluded_shard);
+    if (witnesses) witnesses->SendQueries();
   }
-  if (!records_.CanWrite(now)) return kNever;
-  if (last_takeover_attempt_.generation != record.generation + 1) {
-    last_takeover_attempt_ = {record.generation + 1, now,
-                              has_restarted ? "has restarted" : "was lost by the routers"};
+  if (!witnesses) return std::nullopt;
+  const WitnessSet::Summary summary = witnesses->Summarize(now);
+  if (summary.is_record_outdated || summary.is_report_pending) return std::nullopt;
+  return summary;
+}
+
+// If no witness answers, this worker may be the one that is cut off, or all shards may be stalled.
+// A takeover would not restore admission either, because the witnesses are the candidates for
+// buddy.
+Duration FailureDetector::GetQueryDuration(const WitnessSet::Summary& witnesses) const {
+  const Duration duration = kHeartbeatsBeforeTakeover * context_.heartbeat_interval;
+  return witnesses.AreAllSilent() ? std::max(duration, context_.settings.ack_timeout) : duration;
+}
+
+bool FailureDetector::ShouldReplaceRestartedOwner(Time now) {
+  const auto witnesses = QueryWitnesses(now, /*query_delay=*/0s, record_.owner.shard);
+  if (!witnesses) return false;
+  return witnesses->report_count == witnesses->witness_count ||
+         suspicion_->duration >= GetQueryDuration(*witnesses);
+}
+
+bool FailureDetector::ShouldReplaceSilentOwner(Time now, bool is_link_up) {
+  const Duration query_delay = has_contact_ && !is_link_up ? 0s : kLivenessProofTimeout;
+  const auto witnesses = QueryWitnesses(now, query_delay, record_.owner.shard);
+  if (!witnesses) return false;
+  const Duration duration = suspicion_->duration;
+  // An owner that is heard but cannot write the record would stop at the end of its lease.
+  if (witnesses->is_owner_heard && duration < kLivenessProofTimeout) return false;
+  // This worker could neither serve the slice nor hand it to a third shard.
+  if (witnesses->report_count == 0 && context_.environment.GetHealth() == Health::kUnusable) {
+    return false;
+  }
+  // Without this delay, overloaded shards would take slices from each other forever.
+  if (now < context_.last_deposition_time + context_.settings.hold_down &&
+      duration < context_.settings.ack_timeout) {
+    return false;
+  }
+  return duration >= query_delay + GetQueryDuration(*witnesses);
+}
+
+void FailureDetector::PollTakeover(Time now) {
+  const PeerLink link = context_.environment.GetPeerLink(record_.id, record_.owner.shard);
+  const bool has_restarted =
+      link.incarnation > record_.owner.incarnation || HasRestarted(record_.owner);
+  // A worker can run without acting as the owner, for example if a restored record names it.
+  const bool is_acting = now < last_owner_message_time_ + context_.settings.lease / 2;
+  if (link.is_up && is_acting && !has_restarted) {
+    suspicion_.reset();
+    if (now >= last_takeover_attempt_.start_time + kAttemptLifetime) last_takeover_attempt_ = {};
+    return;
+  }
+  const bool is_due =
+      has_restarted ? ShouldReplaceRestartedOwner(now) : ShouldReplaceSilentOwner(now, link.is_up);
+  if (!is_due || !records_.CanWrite(now)) return;
+  if (last_takeover_attempt_.generation != record_.generation + 1) {
+    last_takeover_attempt_ = {record_.generation + 1, now,
+                              has_restarted ? "has restarted" : "is silent"};
   }
   records_.SubmitSwap(now);
-  return kNever;
 }
 
-Time FailureDetector::GetTakeoverTime(bool is_owner_reachable) const {
-  const Settings& settings = context_.settings;
-  // A worker that has just failed itself would be no better an owner, and its reports may date from
-  // before that failure. Without the delay, overloaded shards take slices from each other forever.
-  if (owner_lost_since_ < context_.last_deposition_time + settings.hold_down) {
-    // An owner that is silent towards its buddy too is less likely to be merely overloaded.
-    return owner_lost_since_ + settings.announcement_grace / (is_owner_reachable ? 1 : 2);
-  }
-  return is_owner_reachable ? epoch_start_ + settings.announcement_grace : owner_lost_since_;
-}
-
-Time FailureDetector::PollReset(Time now) {
-  const store::SliceRecord& record = records_.record();
-  const RouteReport routes = context_.environment.GetRouteReport(record.id, record.epoch);
+void FailureDetector::PollReset(Time now) {
+  if (!AreBothReplicasLost()) return suspicion_.reset();
   // An old backup can name two lost replicas while two others serve the slice.
-  if (!AreBothReplicasLost() || routes.is_routed ||
-      context_.environment.GetRouterReach() == RouterReach::kNone) {
-    unserved_since_ = kNever;
-    return kNever;
+  const auto witnesses = QueryWitnesses(now, /*query_delay=*/0s, /*excluded_shard=*/std::nullopt);
+  if (!witnesses || witnesses->AreAllSilent()) return;
+  if (suspicion_->duration >= context_.settings.reset_delay && records_.CanWrite(now)) {
+    records_.SubmitReset(now);
   }
-  unserved_since_ = std::min(unserved_since_, now);
-  const Time reset_time = unserved_since_ + context_.settings.reset_delay;
-  if (now < reset_time) return reset_time;
-  if (records_.CanWrite(now)) records_.SubmitReset(now);
-  return kNever;
 }
 
 }  // namespace shardnat::replication

@@ -1,18 +1,20 @@
 #pragma once
 
+#include <optional>
 #include <string_view>
 
 #include "replication/record_client.h"
+#include "replication/replica_status.h"
+#include "replication/witness.h"
 
 namespace shardnat::replication {
 
-// For how long the record must be unchanged before a buddy that has never heard from the owner
-// takes over on the reports of a minority of the routers. That owner rewrites the record more
-// often.
-inline constexpr Duration kLivenessProofTimeout = 3s;
+// An owner without a link to its buddy proves that it runs by rewriting the record. The buddy takes
+// over once the record has been unchanged for this long.
+inline constexpr Duration kLivenessProofTimeout = 2s;
 
 // A follower's changes to the slice record: the takeover from a failed owner, and the reset after
-// the loss of both replicas.
+// the loss of both replicas. See journal/takeover-witnesses.md.
 class FailureDetector {
  public:
   struct Attempt {
@@ -21,32 +23,48 @@ class FailureDetector {
     std::string_view cause;
   };
 
-  FailureDetector(Time now, Context& context, RecordClient& records);
+  // `has_contact`: this replica has just handed the slice to its owner.
+  FailureDetector(Context& context, RecordClient& records, bool has_contact);
 
-  // `is_buddy`: the record names this replica as the buddy, and it has its table.
-  // `has_stream`: the record's owner has opened a stream to it. Returns the time of the next call.
-  Time Poll(Time now, bool is_buddy, bool has_stream);
+  // The owner's replica has sent a message of its stream.
+  void HandleOwnerMessage(Time now) { last_owner_message_time_ = now; }
+  void HandleWitnessReport(Time now, ShardId sender, const WitnessReport& report);
+
+  // `role` is the follower's. Returns the time of the next call.
+  Time Poll(Time now, Role role);
 
   const Attempt& last_takeover_attempt() const { return last_takeover_attempt_; }
 
  private:
+  // A failure that seems to have lasted for `duration`, under one version of the record.
+  struct Suspicion {
+    Time next_query_time;
+    Duration duration{};  // Leaves out the stalls of this worker, which others may have shared.
+    std::optional<WitnessSet> witnesses;
+  };
+
+  void HandleRecordChange();
   // Whether the store shows newer incarnations of both recorded replicas.
   bool AreBothReplicasLost() const;
   bool HasRestarted(store::ReplicaId replica) const;
-  Time PollTakeover(Time now, bool has_stream);
-  Time GetTakeoverTime(bool is_owner_reachable) const;
-  Time PollReset(Time now);
+  // Starts or continues the suspicion. Queries the witnesses once it has lasted for `query_delay`.
+  // Returns nothing before that, and while a reachable witness may know a later record.
+  std::optional<WitnessSet::Summary> QueryWitnesses(Time now, Duration query_delay,
+                                                    std::optional<ShardId> excluded_shard);
+  bool ShouldReplaceRestartedOwner(Time now);
+  bool ShouldReplaceSilentOwner(Time now, bool is_link_up);
+  Duration GetQueryDuration(const WitnessSet::Summary& witnesses) const;
+  void PollTakeover(Time now);
+  void PollReset(Time now);
 
   Context& context_;
   RecordClient& records_;
 
-  Epoch epoch_;
-  Time epoch_start_;  // When this replica learned of `epoch_`.
-  uint64_t generation_;
-  Time generation_start_;     // Likewise.
-  bool has_contact_ = false;  // Whether the owner of `epoch_` has ever reached this replica.
-  Time owner_lost_since_ = kNever;
-  Time unserved_since_ = kNever;
+  store::SliceRecord record_;  // As of the last Poll().
+  // Whether the link to the owner has been up in this epoch, after the owner's last rewrite.
+  bool has_contact_;
+  Time last_owner_message_time_ = Time::min();
+  std::optional<Suspicion> suspicion_;
   Attempt last_takeover_attempt_;
 };
 

@@ -6,15 +6,16 @@ namespace shardnat::replication {
 namespace {
 
 using TakeoverTest = ReplicaFixture<4>;
+using TwoShardTakeoverTest = ReplicaFixture<2>;
 
 TEST_F(TakeoverTest, BuddyTakesOverFromACrashedOwnerAndGetsANewBuddy) {
   SetLoad(true);
   RunFor(100ms);
   CrashShard(kShardA);
-  ASSERT_TRUE(RunUntil(kDetectionTime + 2 * kStep, [&] { return IsTranslating(kShardB); }));
+  ASSERT_TRUE(RunUntil(kTakeoverTime + 2 * kStep, [&] { return IsTranslating(kShardB); }));
   EXPECT_EQ(GetState(kShardB).last_ownership().cause, OwnershipCause::kTakeover);
   EXPECT_FALSE(GetState(kShardB).log()->CanAdmit());
-  EXPECT_LT(GetState(kShardB).log()->GetInheritedLag(), 70ms);
+  EXPECT_LT(GetState(kShardB).log()->GetInheritedLag(), kTakeoverTime + 10ms);
   EXPECT_TRUE(RunUntilProtected(kShardB, kShardC, 20ms));
 }
 
@@ -25,13 +26,13 @@ TEST_F(TakeoverTest, InheritedLagIncludesThePauseOfTheBuddy) {
   RunFor(2s);
   CrashShard(kShardA);
   GetFaults(kShardB) = {};
-  ASSERT_TRUE(RunUntil(1s, [&] { return IsTranslating(kShardB); }));
+  ASSERT_TRUE(RunUntil(kLivenessProofTimeout + 1s, [&] { return IsTranslating(kShardB); }));
   EXPECT_GT(GetState(kShardB).log()->GetInheritedLag(), 2s);
 }
 
 TEST_F(TakeoverTest, RestartOfTheOwnerNeedsNoDetectionTime) {
   StartShard(kShardA);
-  EXPECT_TRUE(RunUntil(3 * kStep, [&] { return IsTranslating(kShardB); }));
+  EXPECT_TRUE(RunUntil(5 * kStep, [&] { return IsTranslating(kShardB); }));
   EXPECT_EQ(GetState(kShardA).last_ownership().epoch, 0);
 }
 
@@ -45,7 +46,7 @@ TEST_F(TakeoverTest, CutLinkToTheBuddyCausesNoTakeover) {
 }
 
 TEST_F(TakeoverTest, BuddyRelaysButDoesNotTranslateWithoutASwap) {
-  GetFaults(kShardA) = {.is_cut_from_routers = true, .is_cut_from_store = true};
+  GetFaults(kShardA) = {.health = Health::kUnusable, .is_cut_from_store = true};
   GetFaults(kShardB).is_cut_from_store = true;
   RunFor(1s);
   EXPECT_EQ(FindReplica(kShardB)->GetDisposition(now()), Disposition::kRelay);
@@ -57,10 +58,11 @@ TEST_F(TakeoverTest, BuddyRelaysButDoesNotTranslateWithoutASwap) {
 }
 
 TEST_F(TakeoverTest, BuddyAcksUntilItKnowsThatItsSwapApplied) {
-  GetFaults(kShardA) = {.is_cut_from_routers = true, .is_cut_from_store = true};
+  GetFaults(kShardA) = {.is_paused = true, .is_cut_from_store = true};
   GetFaults(kShardB).loses_store_replies = true;
   ASSERT_TRUE(RunUntil(1s, [&] { return GetCount(Counter::kUnknownOutcome) > 0; }));
   ASSERT_EQ(GetStoredRecord().epoch, 2);
+  GetFaults(kShardA).is_paused = false;
   EXPECT_TRUE(CommitKey(kShardA));
 
   DropMessages([](int, int receiver, const Message& message) {
@@ -83,9 +85,7 @@ TEST_F(TakeoverTest, DeposedOwnerKeepsItsTableUntilItsResyncHasFinished) {
   EXPECT_EQ(GetState(kShardA).log()->GetInheritedLag(), Duration::max());
 }
 
-TEST_F(TakeoverTest, ShardsThatPauseInTurnDoNotKeepSwapping) {
-  CrashShard(kShardC);
-  CrashShard(kShardD);
+TEST_F(TwoShardTakeoverTest, ShardsThatPauseInTurnDoNotKeepSwapping) {
   for (int count = 0; count < 10; ++count) {
     GetFaults(count % 2).is_paused = true;
     RunFor(200ms);
@@ -105,7 +105,7 @@ TEST_F(TakeoverTest, RecentlyDeposedBuddyTakesOverFromACrashedOwner) {
 }
 
 TEST_F(TakeoverTest, HandoffLongAfterALostSwapIsNoTakeover) {
-  GetFaults(kShardA).is_cut_from_routers = true;
+  GetFaults(kShardA).is_paused = true;
   GetFaults(kShardB).is_cut_from_store = true;
   ASSERT_TRUE(RunUntil(200ms, [&] { return !delayed_writes().empty(); }));
   GetFaults(kShardA) = {};
@@ -114,6 +114,61 @@ TEST_F(TakeoverTest, HandoffLongAfterALostSwapIsNoTakeover) {
   SetIntent(kShardA, store::Membership::kActive, /*is_evacuating=*/true);
   ASSERT_TRUE(RunUntil(1s, [&] { return IsTranslating(kShardB); }));
   EXPECT_EQ(GetState(kShardB).last_ownership().cause, OwnershipCause::kHandoff);
+}
+
+TEST_F(TakeoverTest, WitnessThatHearsTheOwnerDelaysTheTakeover) {
+  GetFaults(kShardA) = {.is_cut_from_store = true, .unreachable_shards = {kShardB}};
+  EXPECT_FALSE(RunUntil(kLivenessProofTimeout, [&] { return IsTranslating(kShardB); }));
+  EXPECT_TRUE(RunUntilProtected(kShardB, kShardC, 100ms));
+}
+
+TEST_F(TakeoverTest, OwnerCutFromEveryShardKeepsTheSliceUntilItIsUnusable) {
+  CutFromOtherShards(kShardA);
+  EXPECT_FALSE(RunUntil(20s, [&] { return IsTranslating(kShardB); }));
+  GetFaults(kShardA).health = Health::kUnusable;
+  EXPECT_TRUE(RunUntilProtected(kShardB, kShardC, kLivenessProofTimeout + 100ms));
+}
+
+TEST_F(TakeoverTest, UnusableOwnerThatIsCutFromItsBuddyHandsOverToAnotherShard) {
+  GetFaults(kShardA) = {.health = Health::kUnusable, .unreachable_shards = {kShardB}};
+  EXPECT_TRUE(RunUntil(500ms, [&] { return IsTranslating(kShardD); }));
+  EXPECT_EQ(GetCount(Counter::kTakeover), 0);
+}
+
+TEST_F(TakeoverTest, OutageThatAllShardsNoticeInTurnMovesNoRole) {
+  const store::SliceRecord record = GetStoredRecord();
+  for (const Health health : {Health::kUnusable, Health::kHealthy}) {
+    for (const int shard : {kShardA, kShardB, kShardC, kShardD}) {
+      GetFaults(shard).health = health;
+      RunFor(200ms);
+    }
+  }
+  EXPECT_EQ(GetStoredRecord(), record);
+}
+
+TEST_F(TwoShardTakeoverTest, CrashedOwnerIsReplacedWithoutAWitness) {
+  CrashShard(kShardA);
+  EXPECT_TRUE(RunUntil(kTakeoverTime + 2 * kStep, [&] { return IsTranslating(kShardB); }));
+}
+
+TEST_F(TwoShardTakeoverTest, CutLinkCausesATakeoverOnlyFromAnUnusableOwner) {
+  CutFromOtherShards(kShardA);
+  EXPECT_FALSE(RunUntil(20s, [&] { return IsTranslating(kShardB); }));
+  GetFaults(kShardA) = {};
+  ASSERT_TRUE(RunUntilProtected(kShardA, kShardB));
+  GetFaults(kShardA) = {.health = Health::kUnusable, .unreachable_shards = {kShardB}};
+  EXPECT_TRUE(RunUntil(kTakeoverTime + 2 * kStep, [&] { return IsTranslating(kShardB); }));
+}
+
+TEST_F(TwoShardTakeoverTest, StallOfTheBuddyDoesNotCountAsSilenceOfTheOwner) {
+  GetFaults(kShardA).is_paused = true;
+  RunFor(kDetectionTime + 5ms);
+  GetFaults(kShardB).is_paused = true;
+  RunFor(5s);
+  GetFaults(kShardB) = {};
+  RunFor(10ms);
+  GetFaults(kShardA) = {};
+  EXPECT_FALSE(RunUntil(5s, [&] { return IsTranslating(kShardB); }));
 }
 
 using LeaseTest = ReplicaFixture<3>;
@@ -131,13 +186,34 @@ TEST_F(LeaseTest, StoreRenewsItWithoutABuddy) {
   EXPECT_FALSE(GetState(kShardA).log()->CanAdmit());
 }
 
-TEST_F(LeaseTest, OwnerWithdrawsBeforeItEnds) {
+TEST_F(LeaseTest, IsolatedOwnerWithdrawsItsRouteWhenItEnds) {
   CutFromOtherShards(kShardA);
   GetFaults(kShardB).unreachable_shards = {kShardA};
   GetFaults(kShardA).is_cut_from_store = true;
   ASSERT_TRUE(RunUntil(kSettings.lease, [&] { return !IsTranslating(kShardA); }));
   EXPECT_TRUE(IsTranslating(kShardB));
   EXPECT_EQ(GetCount(Counter::kLeaseExpiry), 1);
+  EXPECT_EQ(FindReplica(kShardA)->GetRoute(now()), std::nullopt);
+}
+
+TEST_F(LeaseTest, ReplacedBuddyRanksLastAndWithdrawsItsRouteWhenItEnds) {
+  CutFromOtherShards(kShardB);
+  GetFaults(kShardB).is_cut_from_store = true;
+  RunFor(1s);
+  const auto get_route = [&](int shard) { return FindReplica(shard)->GetRoute(now()); };
+  EXPECT_LT(get_route(kShardB).value().generation, get_route(kShardC).value().generation);
+  RunFor(kSettings.lease);
+  EXPECT_EQ(get_route(kShardB), std::nullopt);
+}
+
+TEST_F(LeaseTest, BuddyThatLearnsOfAWriteFirstDoesNotOutrankTheOwner) {
+  CutFromOtherShards(kShardA);
+  GetFaults(kShardA).loses_store_replies = true;
+  RunFor(1s);
+  const Replica& buddy = *FindReplica(kShardB);
+  const Route owner_route = FindReplica(kShardA)->GetRoute(now()).value();
+  ASSERT_GT(buddy.GetRecord().generation, owner_route.generation);
+  EXPECT_EQ(buddy.GetRoute(now()), (Route{owner_route.epoch, owner_route.generation}));
 }
 
 TEST_F(LeaseTest, AckThatWaitedThroughAPauseCommitsNothing) {

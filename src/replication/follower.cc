@@ -17,7 +17,9 @@ Follower::Follower(Time now, Context& context, ReplicatedState& state, RecordCli
     : context_(context),
       state_(state),
       records_(records),
-      detector_(now, context, records),
+      detector_(context, records,
+                ownership.origin == TableOrigin::kHandedOff ||
+                    ownership.origin == TableOrigin::kAbortedHandoff),
       origin_(ownership.origin),
       first_epoch_(records.record().epoch),
       has_table_(origin_ != TableOrigin::kNone),
@@ -35,6 +37,7 @@ void Follower::HandleOffer(Time now, store::ReplicaId sender, const Offer& offer
       offer.follower_incarnation != context_.self.incarnation) {
     return;
   }
+  detector_.HandleOwnerMessage(now);
   last_offered_record_ = offer.record;
   if (offer.stream > last_offered_stream_) {
     last_offered_stream_ = offer.stream;
@@ -61,6 +64,7 @@ void Follower::HandleSegment(Time now, store::ReplicaId sender, const Segment& s
     if (segment.stream == last_offered_stream_) Send(sender.shard, Reject{segment.stream});
     return;
   }
+  detector_.HandleOwnerMessage(now);
   const absl::Status status = stream_->HandleSegment(now, segment);
   lease_end_time_ = stream_->GetLeaseEndTime(lease_end_time_);
   if (stream_->IsInstalled()) {
@@ -78,6 +82,7 @@ void Follower::HandleSegment(Time now, store::ReplicaId sender, const Segment& s
 
 void Follower::HandleCommitNotice(Time now, store::ReplicaId sender, const CommitNotice& notice) {
   if (!stream_ || stream_->id() != notice.stream || stream_->owner() != sender) return;
+  detector_.HandleOwnerMessage(now);
   stream_->HandleCommitNotice(now, notice);
   lease_end_time_ = stream_->GetLeaseEndTime(lease_end_time_);
 }
@@ -169,8 +174,7 @@ Promotion Follower::TakeOver(Time now, std::string_view cause, Time start_time) 
 
 Time Follower::Poll(Time now) {
   const store::SliceRecord& record = records_.record();
-  Time deadline =
-      detector_.Poll(now, has_table_ && record.buddy == context_.self, stream_.has_value());
+  Time deadline = detector_.Poll(now, GetRole());
   if (stream_) deadline = std::min(deadline, stream_->Flush(now));
 
   // The two replicas of a swap tell each other, because either may be cut off from the store.
@@ -189,10 +193,9 @@ Time Follower::Poll(Time now) {
   return deadline;
 }
 
-bool Follower::IsTakeoverImminent(Time now) const {
-  const FailureDetector::Attempt& attempt = detector_.last_takeover_attempt();
-  return attempt.generation > records_.record().generation &&
-         now < attempt.start_time + context_.settings.handoff_timeout;
+uint64_t Follower::GetOfferedGeneration() const {
+  return last_offered_record_.epoch == records_.record().epoch ? last_offered_record_.generation
+                                                               : 0;
 }
 
 Role Follower::GetRole() const {

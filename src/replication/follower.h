@@ -24,6 +24,9 @@ class Follower {
   void HandleSegment(Time now, store::ReplicaId sender, const Segment& segment);
   void HandleCommitNotice(Time now, store::ReplicaId sender, const CommitNotice& notice);
   void HandleRelease(store::ReplicaId sender, const Release& release);
+  void HandleWitnessReport(Time now, store::ReplicaId sender, const WitnessReport& report) {
+    detector_.HandleWitnessReport(now, sender.shard, report);
+  }
 
   // Acts on the newest record. If it returns a value, the caller must destroy the follower, which
   // ends its acks, and only then act as the owner.
@@ -35,8 +38,8 @@ class Follower {
   // kBuddy also while the follower waits for the end of a handoff to it.
   Role GetRole() const;
   Time lease_end_time() const { return lease_end_time_; }
-  // Whether a takeover was submitted so recently that its outcome is worth waiting for.
-  bool IsTakeoverImminent(Time now) const;
+  // Of the latest record that the current owner has offered, or 0.
+  uint64_t GetOfferedGeneration() const;
 
  private:
   bool MayBecomeRecorded() const;

@@ -115,7 +115,8 @@ Time IncomingStream::GetLeaseEndTime(Time previous_end_time) const {
 }
 
 Time IncomingStream::Flush(Time now) {
-  if (now < next_ack_time_) return next_ack_time_;
+  const Health health = context_.environment.GetHealth();
+  if (now < next_ack_time_ && health == acked_health_) return next_ack_time_;
   if (now < preparation_deadline_ && is_staging_ && !state_.IsStagingReady()) {
     return preparation_deadline_;
   }
@@ -126,7 +127,8 @@ Time IncomingStream::Flush(Time now) {
   }
   SendMessage(context_, slice_, owner_.shard,
               Ack{id_, offered_generation_, next_sequence_, buffered_mask, highest_transmission_,
-                  now, context_.environment.GetRouterReach(), context_.incoming_snapshot_count});
+                  now, health, context_.incoming_snapshot_count});
+  acked_health_ = health;
   // An owner that has abandoned the stream answers the repeated ack with a Release.
   next_ack_time_ = now + context_.settings.ack_timeout;
   return next_ack_time_;

@@ -72,6 +72,7 @@ class IncomingStream {
   std::optional<Grant> waiting_grant_;
   Time granted_end_time_ = Time::min();
   Time next_ack_time_ = Time::min();
+  Health acked_health_ = Health::kHealthy;
 };
 
 }  // namespace shardnat::replication

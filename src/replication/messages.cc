@@ -26,7 +26,7 @@ auto TieFields(Segment& segment) {
 }
 auto TieFields(Ack& ack) {
   return std::tie(ack.stream, ack.offered_generation, ack.next_sequence, ack.buffered_mask,
-                  ack.highest_transmission, ack.send_time, ack.router_reach, ack.snapshot_count);
+                  ack.highest_transmission, ack.send_time, ack.health, ack.snapshot_count);
 }
 auto TieFields(CommitNotice& notice) {
   return std::tie(notice.stream, notice.committed_sequence, notice.grant_sequence,
@@ -39,6 +39,10 @@ auto TieFields(RecordNotice& notice) { return std::tie(notice.record); }
 auto TieFields(StepDown& step_down) {
   return std::tie(step_down.is_log_complete, step_down.stale_lease, step_down.record);
 }
+auto TieFields(WitnessQuery& query) { return std::tie(query.generation, query.owner); }
+auto TieFields(WitnessReport& report) {
+  return std::tie(report.generation, report.hears_owner, report.knows_later_record);
+}
 
 class FieldWriter {
  public:
@@ -48,12 +52,16 @@ class FieldWriter {
     uint8_t* cursor = ReserveBytes(sizeof(Number));
     WriteField(cursor, number);
   }
-  void Write(RouterReach reach) { Write(ToNumber(reach)); }
+  void Write(Health health) { Write(ToNumber(health)); }
   void Write(Duration duration) { Write(static_cast<uint64_t>(duration.count())); }
   void Write(Time time) { Write(time.time_since_epoch()); }
   void Write(StreamId stream) {
     Write(stream.epoch);
     Write(stream.number);
+  }
+  void Write(store::ReplicaId replica) {
+    Write(ToNumber(replica.shard));
+    Write(replica.incarnation);
   }
   void Write(const store::SliceRecord& record) {
     Write(static_cast<uint64_t>(record.revision));
@@ -89,11 +97,11 @@ class FieldReader {
     bytes_ = bytes_.subspan(sizeof(Number));
     return true;
   }
-  bool Read(RouterReach& reach) {
+  bool Read(Health& health) {
     uint8_t number = 0;
     if (!Read(number)) return false;
-    reach = RouterReach{number};
-    return reach <= RouterReach::kAtLeastHalf;
+    health = Health{number};
+    return health <= Health::kHealthy;
   }
   bool Read(Duration& duration) {
     uint64_t count = 0;
@@ -108,6 +116,12 @@ class FieldReader {
     return true;
   }
   bool Read(StreamId& stream) { return Read(stream.epoch) && Read(stream.number); }
+  bool Read(store::ReplicaId& replica) {
+    std::underlying_type_t<ShardId> number = 0;
+    if (!Read(number)) return false;
+    replica.shard = ShardId{number};
+    return Read(replica.incarnation);
+  }
   bool Read(store::SliceRecord& record) {
     uint64_t revision = 0;
     Bytes value;
@@ -127,13 +141,18 @@ class FieldReader {
 
 }  // namespace
 
-void SendMessage(Context& context, SliceId slice, ShardId shard, const Message& message) {
+void EncodeMessage(SliceId slice, const Message& message, absl::FunctionRef<void(Bytes)> send) {
   FieldWriter writer;
   writer.Write(ToNumber(slice));
   writer.Write(static_cast<uint8_t>(message.index()));
   const auto write_fields = [&](const auto&... fields) { (writer.Write(fields), ...); };
   std::visit([&](auto body) { std::apply(write_fields, TieFields(body)); }, message);
-  context.environment.SendToPeer(slice, shard, writer.GetBytes());
+  send(writer.GetBytes());
+}
+
+void SendMessage(Context& context, SliceId slice, ShardId shard, const Message& message) {
+  EncodeMessage(slice, message,
+                [&](Bytes bytes) { context.environment.SendToPeer(slice, shard, bytes); });
 }
 
 std::optional<SliceId> ParseSliceId(Bytes message) {
@@ -150,6 +169,14 @@ std::optional<Message> ParseMessage(Bytes bytes) {
   std::optional<Message> message = MakeAlternative<Message>(bytes[sizeof(SliceId)]);
   if (message && !std::visit(read_body, *message)) message.reset();
   return message;
+}
+
+std::optional<WitnessQuery> ParseWitnessQuery(Bytes bytes) {
+  if (bytes.size() < kHeaderSize || bytes[sizeof(SliceId)] != Message(WitnessQuery{}).index()) {
+    return std::nullopt;
+  }
+  const std::optional<Message> message = ParseMessage(bytes);
+  return message ? std::optional(std::get<WitnessQuery>(*message)) : std::nullopt;
 }
 
 void AppendItem(const Item& item, std::vector<uint8_t>& items) {

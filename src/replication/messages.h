@@ -6,6 +6,7 @@
 #include <variant>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "replication/environment.h"
 #include "replication/replicated_state.h"
 
@@ -50,7 +51,7 @@ struct Ack {
   uint64_t buffered_mask = 0;  // Bit n: segment next_sequence + n has arrived.
   uint64_t highest_transmission = 0;
   Time send_time;  // On the follower's clock.
-  RouterReach router_reach = RouterReach::kNone;
+  Health health = Health::kUnusable;
   uint32_t snapshot_count = 0;  // That the follower's worker is receiving, for all of its slices.
 };
 
@@ -92,14 +93,30 @@ struct StepDown {
   store::SliceRecord record;
 };
 
+// To any shard, before a takeover or a reset under the record of `generation`.
+struct WitnessQuery {
+  uint64_t generation = 0;
+  store::ReplicaId owner;
+};
+
+struct WitnessReport {
+  uint64_t generation = 0;  // Of the query.
+  bool hears_owner = false;
+  bool knows_later_record = false;
+};
+
 // The order of the alternatives is part of the wire format.
 using Message = std::variant<Offer, Segment, Ack, Reject, Release, RecordNotice, StepDown,
-                             CommitNotice, LeaseReturn>;
+                             CommitNotice, LeaseReturn, WitnessQuery, WitnessReport>;
 
+// The bytes are valid only during the call of `send`.
+void EncodeMessage(SliceId slice, const Message& message, absl::FunctionRef<void(Bytes)> send);
 void SendMessage(Context& context, SliceId slice, ShardId shard, const Message& message);
 
 // The result refers to `bytes`. Returns nothing if they are malformed.
 std::optional<Message> ParseMessage(Bytes bytes);
+// Returns nothing for any other message. The worker answers a query without a Replica.
+std::optional<WitnessQuery> ParseWitnessQuery(Bytes bytes);
 
 // The slice whose Replica takes `message`, or nothing if it is truncated.
 std::optional<SliceId> ParseSliceId(Bytes message);

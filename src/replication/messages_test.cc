@@ -14,7 +14,7 @@ constexpr uint8_t kAck[] = {
     0, 0, 0, 0, 0, 0, 0, 6,     // Buffered mask.
     0, 0, 0, 0, 0, 0, 1, 9,     // Highest transmission.
     0, 0, 0, 0, 0, 0, 0, 8,     // Send time.
-    1,                          // Has a healthy router.
+    1,                          // Health.
     0, 0, 0, 2,                 // Snapshot count.
 };
 // clang-format on
@@ -28,7 +28,7 @@ TEST(MessagesTest, ParsesTheWireFormat) {
   EXPECT_EQ(ack.buffered_mask, 6);
   EXPECT_EQ(ack.highest_transmission, 265);
   EXPECT_EQ(ack.send_time, Time(8ns));
-  EXPECT_EQ(ack.router_reach, RouterReach::kMinority);
+  EXPECT_EQ(ack.health, Health::kImpaired);
   EXPECT_EQ(ack.snapshot_count, 2);
 }
 

@@ -51,7 +51,8 @@ void OutgoingStream::Append(LogIndex index, Bytes record) {
 void OutgoingStream::HandleAck(Time now, const Ack& ack) {
   if (!sender_.HandleAck(now, ack)) return;
   acked_generation_ = std::max(acked_generation_.value_or(0), ack.offered_generation);
-  router_reach_ = ack.router_reach;
+  health_ = ack.health;
+  last_ack_time_ = now;
   follower_snapshot_count_ = ack.snapshot_count;
   if (phase_ == Phase::kOffering) StartSnapshot();
 }
@@ -158,7 +159,7 @@ Protection OutgoingStream::GetProtection(Time now) const {
 
 bool OutgoingStream::IsImpaired() const {
   return context_.environment.GetPeerLink(slice_, follower_.shard).is_degraded ||
-         router_reach_ < context_.environment.GetRouterReach();
+         health_ < context_.environment.GetHealth();
 }
 
 }  // namespace shardnat::replication

@@ -52,14 +52,15 @@ class OutgoingStream {
   const std::optional<Progress>& GetProgress() const { return sender_.progress(); }
   // Whether the follower has rejected the stream or fallen too far behind for it.
   bool IsBroken() const { return phase_ == Phase::kBroken; }
-  // Whether the follower would be a bad owner, because of its link or because it reaches fewer
-  // routers than this worker.
+  // Whether the follower would be a bad owner, because of its link or because its health is
+  // below this worker's.
   bool IsImpaired() const;
 
   store::ReplicaId follower() const { return follower_; }
   StreamId id() const { return id_; }
   Time start_time() const { return start_time_; }
-  RouterReach router_reach() const { return router_reach_; }  // The follower's.
+  Health health() const { return health_; }  // The follower's, as of last_ack_time().
+  Time last_ack_time() const { return last_ack_time_; }
   // See Ack::offered_generation. Nothing before the first ack.
   std::optional<uint64_t> acked_generation() const { return acked_generation_; }
 
@@ -92,7 +93,8 @@ class OutgoingStream {
   size_t chunk_count_ = 0;
   uint32_t follower_snapshot_count_ = 0;
   std::optional<uint64_t> acked_generation_;
-  RouterReach router_reach_ = RouterReach::kAtLeastHalf;
+  Time last_ack_time_ = Time::min();
+  Health health_ = Health::kHealthy;
 };
 
 }  // namespace shardnat::replication

@@ -7,9 +7,8 @@
 namespace shardnat::replication {
 namespace {
 
-// Without acks, the owner reads the store after 1/4 of the lease and withdraws 1/10 before its end.
+// Without acks, the owner reads the store after 1/4 of the lease.
 constexpr int kLeaseRenewalDivisor = 4;
-constexpr int kWithdrawalMarginDivisor = 10;
 // The owner stops 1/20 early, because the next owner measures the lease on another clock.
 constexpr int kClockDriftDivisor = 20;
 // No packet waits longer for a record. See Log::GetConfirmationTime().
@@ -111,11 +110,6 @@ Duration Owner::GetBuddyLease(Time now) const {
   return remaining - remaining / kClockDriftDivisor;
 }
 
-Time Owner::GetWithdrawalTime() const {
-  const Duration lease = context_.settings.lease;
-  return log_.GetConfirmationTime() + (lease - lease / kWithdrawalMarginDivisor);
-}
-
 Duration Owner::GetRenewalInterval(Time now) const {
   const Settings& settings = context_.settings;
   const Duration interval = settings.lease / kLeaseRenewalDivisor;
@@ -135,7 +129,7 @@ Time Owner::MaintainLease(Time now) {
   const Time lease_start = log_.GetConfirmationTime();
   const Time renewal_time = lease_start + GetRenewalInterval(now);
   if (now >= renewal_time) records_.RequestRead();
-  for (const Time time : {renewal_time, GetWithdrawalTime(), GetLeaseEndTime()}) {
+  for (const Time time : {renewal_time, GetLeaseEndTime()}) {
     if (time > now) return time;
   }
   return kNever;

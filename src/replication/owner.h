@@ -41,8 +41,6 @@ class Owner {
   // The record already names the next owner, and the log is being flushed.
   bool IsHandingOff() const { return handoff_deadline_ != kNever; }
   bool CanTranslate(Time now) const { return HasLease(now) && !IsHandingOff(); }
-  // False shortly before the lease ends, so that routers move the route while packets still pass.
-  bool CanAnnounce(Time now) const { return now < GetWithdrawalTime(); }
 
   Epoch epoch() const { return epoch_; }
   const OwnerLog& log() const { return log_; }
@@ -51,7 +49,6 @@ class Owner {
   bool IsCurrent(const store::SliceRecord& record) const;
   bool IsOwnHandoff(const store::SliceRecord& record) const;
   Time GetLeaseEndTime() const;
-  Time GetWithdrawalTime() const;
   Duration GetBuddyLease(Time now) const;
   Duration GetRenewalInterval(Time now) const;
   void ApplyProgress(Time now);

@@ -157,7 +157,7 @@ TEST_F(OwnerLogTest, OldBuddyAloneDoesNotRenewTheLease) {
   GetFaults(kShardB).is_cut_from_store = true;
   GetFaults(kShardC).unreachable_shards = {kShardA, kShardB};
   store().Execute(delayed_writes().front());
-  GetFaults(kShardA).is_cut_from_routers = true;
+  GetFaults(kShardA).unreachable_shards = {kShardD};
   ASSERT_TRUE(RunUntilProtected(kShardC, kShardD));
   RunFor(kSettings.lease);
   EXPECT_EQ(FindReplica(kShardA)->GetRole(), Role::kOwner);

@@ -12,6 +12,9 @@ namespace {
 // The state may defer records faster than the buddy acks them.
 constexpr Duration kMaxHandoffPreparationTime = 3s;
 constexpr Duration kLivenessProofInterval = kLivenessProofTimeout / 3;
+// For how long one replica must be worse than the other before it loses its role. Shards notice the
+// start and the end of an outage that they share at different times.
+constexpr Duration kImpairmentTimeout = 300ms;
 
 bool IsFailure(Protection protection) {
   return protection != Protection::kProtected && protection != Protection::kBuddySynchronizing;
@@ -67,10 +70,31 @@ void Reconfigurer::HandleNewBuddy(Time now) {
 }
 
 Time Reconfigurer::Poll(Time now) {
-  const bool is_routerless = context_.environment.GetRouterReach() == RouterReach::kNone &&
-                             log_.HasBuddy() && log_.buddy()->router_reach() != RouterReach::kNone;
-  routerless_since_ = is_routerless ? std::min(routerless_since_, now) : kNever;
-  ProveLivenessInStore(now);
+  if (!ShouldYieldToBuddy(now)) {
+    const Time deadline = ReconfigureReplicas(now);
+    return std::min(deadline, ProveLivenessInStore(now));
+  }
+  // Packets are being lost, and the log may never be flushed, so the handoff is not prepared.
+  SubmitHandoff(now);
+  return now + context_.settings.keepalive_interval;
+}
+
+bool Reconfigurer::IsBuddyLinkUp() const {
+  const store::SliceRecord& record = records_.record();
+  return record.buddy && context_.environment.GetPeerLink(record.id, record.buddy->shard).is_up;
+}
+
+bool Reconfigurer::ShouldYieldToBuddy(Time now) {
+  const OutgoingStream* buddy = log_.buddy();
+  const bool is_unhealthy = buddy != nullptr && buddy->acked_generation() &&
+                            context_.environment.GetHealth() < buddy->health();
+  unhealthy_since_ = is_unhealthy ? std::min(unhealthy_since_, now) : kNever;
+  // The buddy's health must be recent, because it may have failed in the same way since.
+  return is_unhealthy && buddy->last_ack_time() >= unhealthy_since_ + kImpairmentTimeout &&
+         IsBuddyLinkUp() && log_.GetProtection(now) != Protection::kBuddyRestarted;
+}
+
+Time Reconfigurer::ReconfigureReplicas(Time now) {
   const Reason reason = AssessBuddy(now);
   search_start_ = reason == Reason::kNone ? kNever : std::min(search_start_, now);
   const std::optional<store::ReplicaId> failback_target = selector_.FindFailbackTarget(now);
@@ -105,7 +129,7 @@ Reconfigurer::Reason Reconfigurer::AssessBuddy(Time now) {
   if (buddy_eligibility_ != Eligibility::kFull) return Reason::kLeaving;
   // If one buddy after another is impaired, the cause is congestion, to which a snapshot adds.
   if (now < last_impaired_replacement_time_ + context_.settings.hold_down) return Reason::kNone;
-  return impaired_since_ <= now - context_.settings.ack_timeout ? Reason::kImpaired : Reason::kNone;
+  return impaired_since_ <= now - kImpairmentTimeout ? Reason::kImpaired : Reason::kNone;
 }
 
 BuddySelector::Requirement Reconfigurer::GetRequirement(Reason reason) const {
@@ -142,27 +166,37 @@ void Reconfigurer::DriveLearner(Time now, Reason reason,
 void Reconfigurer::DriveHandoff(Time now) {
   preparation_deadline_ = std::min(preparation_deadline_, now + kMaxHandoffPreparationTime);
   if (now < preparation_deadline_ && !log_.AppendDeferredRecords(now)) return;
+  SubmitHandoff(now);
+}
+
+void Reconfigurer::SubmitHandoff(Time now) {
   if (!records_.CanWrite(now)) return;
   has_submitted_handoff_ = true;
   records_.SubmitSwap(now);
 }
 
-void Reconfigurer::ProveLivenessInStore(Time now) {
-  if (log_.buddy() == nullptr || log_.buddy()->acked_generation() ||
-      context_.environment.GetRouterReach() == RouterReach::kNone) {
-    liveness_proof_time_ = kNever;
-    return;
+// The buddy cannot tell an owner that is cut from every shard from a dead one, except by the store.
+// The first rewrite precedes the buddy's swap, whose condition it falsifies.
+Time Reconfigurer::ProveLivenessInStore(Time now) {
+  if (log_.buddy() == nullptr || IsBuddyLinkUp() ||
+      context_.environment.GetHealth() == Health::kUnusable) {
+    buddy_lost_since_ = kNever;
+    return kNever;
   }
-  const Time next_time = now + kLivenessProofInterval;
-  liveness_proof_time_ = std::min(liveness_proof_time_, next_time);
-  if (now < liveness_proof_time_ || log_.is_learner_proposed() || !records_.CanWrite(now)) return;
-  liveness_proof_time_ = next_time;
-  records_.SubmitForcedWrite(now);
+  buddy_lost_since_ = std::min(buddy_lost_since_, now);
+  // An owner that has found a learner is heard by a witness, which delays the swap.
+  const bool is_urgent = last_liveness_proof_time_ < buddy_lost_since_ && log_.learner() == nullptr;
+  const Time due_time = std::max(buddy_lost_since_, last_liveness_proof_time_) +
+                        (is_urgent ? context_.heartbeat_interval / 3 : kLivenessProofInterval);
+  if (now < due_time) return due_time;
+  if (!log_.is_learner_proposed() && records_.CanWrite(now)) {
+    last_liveness_proof_time_ = now;
+    records_.SubmitForcedWrite(now);
+  }
+  return kNever;
 }
 
 bool Reconfigurer::ShouldHandOff(Time now, std::optional<store::ReplicaId> failback_target) const {
-  // If most routers are up, the buddy has taken over by then.
-  if (routerless_since_ <= now - context_.settings.announcement_grace) return log_.CanHandOff(now);
   const bool is_failback = failback_target && failback_target == records_.record().buddy;
   const bool is_leaving = must_leave_ && buddy_eligibility_ > own_eligibility_;
   if (!is_failback && !is_leaving) return false;

@@ -9,8 +9,8 @@
 namespace shardnat::replication {
 
 // An owner's changes to its slice record: replaces a buddy that has failed, is leaving or is not
-// the best choice, and starts the handoff for a failback, an evacuation, the end of a drain or the
-// loss of all routers.
+// the best choice, and starts the handoff for a failback, an evacuation, the end of a drain or a
+// buddy with better Health.
 class Reconfigurer {
  public:
   Reconfigurer(Context& context, RecordClient& records, OwnerLog& log, PeerHistory& history);
@@ -33,8 +33,13 @@ class Reconfigurer {
   BuddySelector::Requirement GetRequirement(Reason reason) const;
   void DriveLearner(Time now, Reason reason, std::optional<store::ReplicaId> preferred_buddy);
   bool ShouldHandOff(Time now, std::optional<store::ReplicaId> failback_target) const;
+  bool ShouldYieldToBuddy(Time now);
   void DriveHandoff(Time now);
-  void ProveLivenessInStore(Time now);
+  void SubmitHandoff(Time now);
+  bool IsBuddyLinkUp() const;
+  // These two return the time of the next call.
+  Time ProveLivenessInStore(Time now);
+  Time ReconfigureReplicas(Time now);
 
   Context& context_;
   RecordClient& records_;
@@ -46,8 +51,9 @@ class Reconfigurer {
   Eligibility buddy_eligibility_ = Eligibility::kFull;
   bool must_leave_ = false;
   Time impaired_since_ = kNever;
-  Time routerless_since_ = kNever;  // While the buddy has a router and this worker has none.
-  Time liveness_proof_time_ = kNever;
+  Time unhealthy_since_ = kNever;  // While this worker's health is below the buddy's.
+  Time buddy_lost_since_ = kNever;
+  Time last_liveness_proof_time_ = Time::min();
   Time search_start_ = kNever;
   Time preparation_deadline_ = kNever;  // Of the handoff in progress.
   Time last_impaired_replacement_time_ = Time::min();

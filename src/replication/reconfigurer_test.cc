@@ -43,8 +43,8 @@ TEST_F(BuddyReplacementTest, DegradedOwnerKeepsItsBuddy) {
   EXPECT_TRUE(RunUntilProtected(kShardA, kShardD));
 }
 
-TEST_F(BuddyReplacementTest, BuddyWithoutRoutersIsReplacedAndDoesNotReturn) {
-  GetFaults(kShardB).is_cut_from_routers = true;
+TEST_F(BuddyReplacementTest, UnusableBuddyIsReplacedAndDoesNotReturn) {
+  GetFaults(kShardB).health = Health::kUnusable;
   EXPECT_TRUE(RunUntilProtected(kShardA, kShardD));
   EXPECT_FALSE(RunUntilProtected(kShardA, kShardB, 20s));
 }
@@ -179,7 +179,7 @@ TEST_F(HandoffTest, HoldDownDoublesWithEachFailureAndIsForgotten) {
 }
 
 TEST_F(HandoffTest, RepeatedPausesCauseOneTakeover) {
-  for (Duration pause = 55ms; pause < 75ms; pause += kStep) {
+  for (Duration pause = kTakeoverTime - 5ms; pause < kTakeoverTime + 15ms; pause += kStep) {
     GetFaults(kShardA).is_paused = true;
     RunFor(pause);
     GetFaults(kShardA) = {};

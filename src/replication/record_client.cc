@@ -105,9 +105,7 @@ void RecordClient::RequestRead() {
 }
 
 bool RecordClient::CanWrite(Time now) const {
-  return !needs_repair_ && now >= GetNextSubmitTime(write_) &&
-         context_.environment.GetRouteReport(record_.id, record_.epoch).newest_version <=
-             std::pair(record_.epoch, record_.generation);
+  return !needs_repair_ && now >= GetNextSubmitTime(write_);
 }
 
 void RecordClient::SubmitSwap(Time now) { SubmitSuccessor(now, MakeSwappedRecord(record_)); }

@@ -30,7 +30,6 @@ class RecordClient {
   // Asks for a linearizable read, unless one is outstanding.
   void RequestRead();
 
-  // False while the routers know a later record, which a restored store may have lost.
   bool CanWrite(Time now) const;
 
   // The transitions. Each requires CanWrite() and applies only if the store holds record(). The

@@ -68,6 +68,14 @@ void Replica::Handle(Time now, store::ReplicaId sender, const LeaseReturn& lease
   if (owner_) owner_->HandleLeaseReturn(sender, lease_return);
 }
 
+void Replica::Handle(Time /*now*/, store::ReplicaId /*sender*/, const WitnessQuery& /*query*/) {
+  context_.counters.Add(Counter::kInvalidMessage);
+}
+
+void Replica::Handle(Time now, store::ReplicaId sender, const WitnessReport& report) {
+  if (follower_) follower_->HandleWitnessReport(now, sender, report);
+}
+
 bool Replica::HandleStoreResult(Time now, store::RequestId id,
                                 const store::TransactionResult& result) {
   if (!records_.HandleResult(id, result)) return false;
@@ -101,9 +109,10 @@ Time Replica::Poll(Time now) {
   Reconcile(now);
   Time deadline = owner_ ? owner_->Poll(now) : follower_->Poll(now);
   deadline = std::min(deadline, records_.Poll(now));
+  if (now < GetTranslationEndTime()) deadline = std::min(deadline, GetTranslationEndTime());
   idle_since_ = IsIdle() ? std::min(idle_since_, now) : kNever;
   if (idle_since_ != kNever && !CanBeDestroyed(now)) {
-    deadline = std::min(deadline, idle_since_ + context_.settings.announcement_grace);
+    deadline = std::min(deadline, idle_since_ + context_.settings.relay_period);
   }
   return std::max(deadline, now);
 }
@@ -111,26 +120,19 @@ Time Replica::Poll(Time now) {
 Disposition Replica::GetDisposition(Time now) const {
   if (owner_) return owner_->CanTranslate(now) ? Disposition::kTranslate : Disposition::kHold;
   const store::SliceRecord& record = GetRecord();
-  if (record.removed || record.owner.shard == context_.self.shard ||
-      follower_->IsTakeoverImminent(now)) {
+  if (record.removed || record.owner.shard == context_.self.shard) {
     return Disposition::kHold;
   }
   return Disposition::kRelay;
 }
 
-Route Replica::GetRoute(Time now) const {
-  const store::SliceRecord& record = GetRecord();
-  // An owner that learned of the swap from the watch is about to get its lease. If it withdrew
-  // meanwhile, routers would send all the frames that they hold through their peers.
-  const bool awaits_first_lease = owner_ && owner_->log().GetConfirmationTime() == Time::min();
-  // In a handoff, this announcement lets routers detect a failure of the next owner.
-  if (owner_ ? awaits_first_lease || owner_->IsHandingOff() : GetRole() == Role::kBuddy) {
-    return {Route::Kind::kBackup, record.epoch, record.generation};
-  }
-  if (owner_ && owner_->CanAnnounce(now)) {
-    return {Route::Kind::kOwner, owner_->epoch(), owner_->log().generation()};
-  }
-  return {Route::Kind::kObserver, record.epoch, record.generation};
+std::optional<Route> Replica::GetRoute(Time now) const {
+  if (now >= GetTranslationEndTime() || !records_.IsRecorded()) return std::nullopt;
+  const Epoch epoch = GetRecord().epoch;
+  // The buddy can learn of a write before the owner, and must not outrank it meanwhile.
+  if (follower_) return Route{epoch, follower_->GetOfferedGeneration()};
+  if (owner_->IsHandingOff()) return Route{epoch};
+  return Route{epoch, owner_->log().generation(), /*is_owner=*/true};
 }
 
 Role Replica::GetRole() const { return owner_ ? Role::kOwner : follower_->GetRole(); }
@@ -142,7 +144,7 @@ bool Replica::IsIdle() const {
 }
 
 bool Replica::CanBeDestroyed(Time now) const {
-  return IsIdle() && idle_since_ <= now - context_.settings.announcement_grace;
+  return IsIdle() && idle_since_ <= now - context_.settings.relay_period;
 }
 
 ReplicaStatus Replica::GetStatus(Time now) const {

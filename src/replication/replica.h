@@ -21,17 +21,11 @@ enum class Disposition : uint8_t {
   kRelay,
 };
 
-// What the worker announces to the routers.
+// What the worker announces to the fabric. Routes rank by these fields, in this order.
 struct Route {
-  enum class Kind : uint8_t {
-    kObserver,  // No route. The routers keep the record's version and send their reports.
-    kBackup,
-    kOwner,
-  };
-
-  Kind kind = Kind::kObserver;
   Epoch epoch = 0;
-  uint64_t generation = 0;  // Of the newest known record of `epoch`.
+  uint64_t generation = 0;  // Of a record of `epoch` that the owner knows, or 0.
+  bool is_owner = false;
 
   bool operator==(const Route&) const = default;
 };
@@ -53,7 +47,7 @@ class Replica {
   Replica(const Replica&) = delete;
   Replica& operator=(const Replica&) = delete;
 
-  // `sender` is the authenticated peer of the link.
+  // `sender` is the authenticated peer of the link. `message` is not a WitnessQuery.
   void HandlePeerMessage(Time now, store::ReplicaId sender, Bytes message);
 
   // Returns false, and does nothing, if this replica did not submit request `id`.
@@ -75,7 +69,8 @@ class Replica {
   Time GetTranslationEndTime() const {
     return owner_ ? owner_->GetTranslationEndTime() : follower_->lease_end_time();
   }
-  Route GetRoute(Time now) const;
+  // Nothing unless the record names this replica and it has a lease.
+  std::optional<Route> GetRoute(Time now) const;
   Role GetRole() const;
   // The newest record that this replica knows, from the store or from a peer.
   const store::SliceRecord& GetRecord() const;
@@ -93,6 +88,8 @@ class Replica {
   void Handle(Time now, store::ReplicaId sender, const StepDown& step_down);
   void Handle(Time now, store::ReplicaId sender, const CommitNotice& notice);
   void Handle(Time now, store::ReplicaId sender, const LeaseReturn& lease_return);
+  void Handle(Time now, store::ReplicaId sender, const WitnessQuery& query);
+  void Handle(Time now, store::ReplicaId sender, const WitnessReport& report);
 
   // Changes the role if the newest record requires it.
   void Reconcile(Time now);

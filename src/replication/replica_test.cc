@@ -14,7 +14,7 @@ constexpr Settings kSettings{.lease = 400ms,
                              .hold_down = 100ms,
                              .max_hold_down = 200ms,
                              .ack_timeout = 100ms,
-                             .announcement_grace = 50ms,
+                             .relay_period = 50ms,
                              .reset_delay = 100ms};
 
 void ApplyDelayedWrite(ReplicaCluster& cluster, Random& random) {
@@ -31,7 +31,7 @@ void InjectFault(ReplicaCluster& cluster, int shard_count, Random& random) {
       [&] { cluster.StartShard(shard); },
       [&] { faults.is_paused = true; },
       [&] { faults.is_degraded = true; },
-      [&] { faults.is_cut_from_routers = true; },
+      [&] { faults.health = Health::kUnusable; },
       [&] { faults.is_cut_from_store = true; },
       [&] { faults.loses_store_replies = true; },
       [&] { faults.unreachable_shards.insert(static_cast<int>(random.DrawBelow(shard_count))); },

@@ -24,7 +24,7 @@ absl::Status ValidateSettings(const Settings& settings) {
       {"ack_timeout", settings.ack_timeout},
       {"candidate_timeout", settings.candidate_timeout},
       {"handoff_timeout", settings.handoff_timeout},
-      {"announcement_grace", settings.announcement_grace},
+      {"relay_period", settings.relay_period},
       {"store_retry_interval", settings.store_retry_interval},
       {"reset_delay", settings.reset_delay},
   };

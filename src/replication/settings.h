@@ -26,17 +26,15 @@ struct Settings {
   // The bounds of the retransmission timeout, which follows the round-trip time.
   Duration min_retransmission_timeout = 2ms;
   Duration max_retransmission_timeout = 50ms;
-  // A buddy or learner that leaves a segment unacked for this long is replaced.
+  // A buddy or learner that leaves a segment unacked for this long is replaced. A takeover waits
+  // as long if no witness answers, or if the buddy's worker was deposed within `hold_down`.
   Duration ack_timeout = 250ms;
   // How long the link to a candidate for buddy may take to come up before others are tried too.
   Duration candidate_timeout = 40ms;
   // How long the owner in a handoff waits for its log to be committed.
   Duration handoff_timeout = 100ms;
-  // How long a new owner that answers its buddy has to announce its route before the buddy believes
-  // routers that report it lost. A former replica keeps relaying for as long, and a shard that was
-  // deposed within `hold_down` waits as long before a takeover, or half as long if the owner is
-  // silent.
-  Duration announcement_grace = 500ms;
+  // How long a former replica keeps relaying, while the fabric learns the new routes.
+  Duration relay_period = 500ms;
   // The least time between two attempts at a store request.
   Duration store_retry_interval = 50ms;
   // How long live replicas have to repair a record from an old backup before the slice is reset.

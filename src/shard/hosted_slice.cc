@@ -16,11 +16,6 @@ constexpr uint8_t kMaxRelayCount = 3;
 // By how many frames one Poll() shortens the hold queue at most.
 constexpr size_t kReleaseBatchSize = 1024;
 
-wire::RouteRole ToRouteRole(Route::Kind kind) {
-  if (kind == Route::Kind::kOwner) return wire::RouteRole::kOwner;
-  return kind == Route::Kind::kBackup ? wire::RouteRole::kBackup : wire::RouteRole::kObserver;
-}
-
 }  // namespace
 
 HostedSlice::HostedSlice(WorkerContext& context, const store::SliceRecord& record, Random random)
@@ -241,11 +236,13 @@ Time HostedSlice::Poll(InputState input_state) {
 }
 
 void HostedSlice::AnnounceRoute() {
-  const Route route = replica_.GetRoute(context_.now);
+  const std::optional<Route> route = replica_.GetRoute(context_.now);
   if (std::exchange(announced_route_, route) == route) return;
   const store::SliceRecord& record = replica_.GetRecord();
-  context_.announcer.Announce({record.id, record.prefix, route.epoch, ToRouteRole(route.kind),
-                               static_cast<uint32_t>(route.generation)});
+  if (!route) return context_.announcer.Withdraw(record.id);
+  context_.announcer.Announce({record.id, record.prefix, route->epoch,
+                               route->is_owner ? wire::RouteRole::kOwner : wire::RouteRole::kBackup,
+                               static_cast<uint32_t>(route->generation)});
 }
 
 Time HostedSlice::GetOldestHeldArrival() const {
@@ -258,9 +255,8 @@ bool HostedSlice::CanBeDestroyed() const {
 }
 
 HostedSliceStatus HostedSlice::GetStatus(Time now) const {
-  const store::SliceRecord& record = replica_.GetRecord();
   return {replica_.GetStatus(now), slice_.GetStatus(),
-          context_.announcer.IsRouted(record.id, record.epoch)};
+          announced_route_ && context_.announcer.routers().HasReadyRouter()};
 }
 
 }  // namespace shardnat::shard

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "replication/replica.h"
@@ -76,7 +77,7 @@ class HostedSlice final : private slice::SliceOutput {
   slice::FastSlice fast_slice_;
   slice::Slice slice_;
   replication::Replica replica_;
-  replication::Route announced_route_;
+  std::optional<replication::Route> announced_route_;
   std::vector<wire::Frame> batch_;
   size_t newly_held_count_ = 0;  // Since the last Poll().
 };

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "replication/witness.h"
+
 namespace shardnat::shard {
 
 using wire::FrameType;
@@ -101,8 +103,11 @@ void ShardWorker::HandleControlFrame(wire::Link& link, const wire::Frame& frame)
   }
 }
 
-void ShardWorker::HandleReplicationMessage(const wire::Link& link, Bytes message) {
+void ShardWorker::HandleReplicationMessage(wire::Link& link, Bytes message) {
   const SliceId id = replication::ParseSliceId(message).value_or(wire::kAnySlice);
+  if (const auto query = replication::ParseWitnessQuery(message)) {
+    return AnswerWitnessQuery(link, id, *query);
+  }
   if (!slices_.contains(id)) {
     if (const store::SliceRecord* record = FindNewestRecord(id)) AddSlice(*record);
   }
@@ -112,6 +117,16 @@ void ShardWorker::HandleReplicationMessage(const wire::Link& link, Bytes message
     slice->replica().HandlePeerMessage(context_.now, sender, message);
     slice->PublishLease();
   }
+}
+
+void ShardWorker::AnswerWitnessQuery(wire::Link& link, SliceId id,
+                                     const replication::WitnessQuery& query) {
+  const auto slice = slices_.find(id);
+  const store::SliceRecord* record =
+      slice != slices_.end() ? &slice->second->replica().GetRecord() : FindNewestRecord(id);
+  replication::EncodeMessage(
+      id, replication::AnswerWitnessQuery(context_, id, query, record ? record->generation : 0),
+      [&](Bytes report) { link.SendMessage(FrameType::kReplication, report); });
 }
 
 void ShardWorker::OnLinkChange(Time /*now*/, wire::Link& link) {

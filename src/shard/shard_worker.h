@@ -55,7 +55,8 @@ class ShardWorker final : public NodeCore, private wire::LinkHandler, private Da
   void HandleControlFrame(wire::Link& link, const wire::Frame& frame);
   void PassStoreResultToReplica(store::RequestId id, const store::TransactionResult& result);
   void HandleActivityMessage(wire::Link& link, Bytes message);
-  void HandleReplicationMessage(const wire::Link& link, Bytes message);
+  void HandleReplicationMessage(wire::Link& link, Bytes message);
+  void AnswerWitnessQuery(wire::Link& link, SliceId id, const replication::WitnessQuery& query);
   // Returns whether the tenants of the cluster state had to be replaced.
   bool AdoptNewestTenants();
   void DistributeClusterChange();

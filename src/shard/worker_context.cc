@@ -17,7 +17,12 @@ WorkerContext::WorkerContext(const ShardConfig& shard_config, Incarnation incarn
       store_relay({config.id, incarnation}, worker_index, services.store, links, peers,
                   std::move(handle_store_result)),
       map_source(config.id, peers, config.link.shard_heartbeat.GetTimeout() / 2),
-      replicas{{config.id, incarnation}, config.replication, *this, store_relay, services.events},
+      replicas{{config.id, incarnation},
+               config.replication,
+               config.link.shard_heartbeat.interval,
+               *this,
+               store_relay,
+               services.events},
       data_path(config, worker_index, services.data_path, announcer, map_source, services.sender,
                 data_path_handler) {}
 
@@ -41,20 +46,11 @@ replication::PeerLink WorkerContext::GetPeerLink(SliceId slice, ShardId shard) {
           .incarnation = link->GetPeerIncarnation()};
 }
 
-replication::RouteReport WorkerContext::GetRouteReport(SliceId slice, Epoch epoch) const {
-  const wire::RecordVersion newest = announcer.GetNewestVersion(slice);
-  return {.is_owner_lost = announcer.IsOwnerLost(slice, epoch),
-          .is_owner_lost_by_majority = announcer.IsOwnerLostByMajority(slice, epoch),
-          .is_routed = announcer.IsRouted(slice, announcer.GetHighestEpoch(slice)),
-          .newest_version = {newest.epoch, newest.generation}};
-}
-
-replication::RouterReach WorkerContext::GetRouterReach() const {
-  using replication::RouterReach;
+replication::Health WorkerContext::GetHealth() const {
+  using replication::Health;
   const size_t healthy_count = announcer.GetHealthyLinkCount();
-  if (healthy_count == 0) return RouterReach::kNone;
-  return 2 * healthy_count < announcer.routers().GetLinks().size() ? RouterReach::kMinority
-                                                                   : RouterReach::kAtLeastHalf;
+  if (healthy_count == 0 || links.IsWorkerStarved()) return Health::kUnusable;
+  return 2 * healthy_count < config.routers.size() ? Health::kImpaired : Health::kHealthy;
 }
 
 }  // namespace shardnat::shard

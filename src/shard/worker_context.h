@@ -38,8 +38,7 @@ struct WorkerContext final : replication::Environment {
 
   void SendToPeer(SliceId slice, ShardId shard, Bytes message) override;
   replication::PeerLink GetPeerLink(SliceId slice, ShardId shard) override;
-  replication::RouteReport GetRouteReport(SliceId slice, Epoch epoch) const override;
-  replication::RouterReach GetRouterReach() const override;
+  replication::Health GetHealth() const override;
   const store::ClusterState& GetClusterState() const override { return *cluster_state; }
 
   // Returns null if `shard` is this shard or is not registered.

@@ -66,6 +66,8 @@ class LinkSet {
   // before.
   CopyStatus GetCopyStatus(FrameOrigin origin, Time arrival_time) const;
 
+  bool IsWorkerStarved() const { return context_.monitor.IsStarved(); }
+
   LinkSetStatus GetStatus() const;
 
  private:

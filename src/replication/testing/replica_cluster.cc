@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "replication/witness.h"
 #include "store/cluster_state_builder.h"
 #include "store/keys.h"
 
@@ -18,7 +19,7 @@ class ReplicaCluster::Process final : public Environment, public store::StoreCli
   };
 
   Process(ReplicaCluster& cluster, store::ReplicaId id)
-      : context{id, cluster.settings_, *this, *this, *this},
+      : context{id, cluster.settings_, kHeartbeatInterval, *this, *this, *this},
         contacts(cluster.shard_count_),
         cluster_(cluster),
         index_(ToNumber(id.shard)),
@@ -45,19 +46,7 @@ class ReplicaCluster::Process final : public Environment, public store::StoreCli
             .incarnation = contact.incarnation};
   }
 
-  RouteReport GetRouteReport(SliceId /*slice*/, Epoch epoch) const override {
-    if (faults_.is_cut_from_routers) return {};
-    const bool is_routed = cluster_.last_announcement_time_ > cluster_.now_ - kDetectionTime;
-    const bool is_owner_lost = !is_routed || cluster_.routed_epoch_ != epoch;
-    return {.is_owner_lost = is_owner_lost,
-            .is_owner_lost_by_majority = is_owner_lost,
-            .is_routed = is_routed,
-            .newest_version = cluster_.announced_version_};
-  }
-
-  RouterReach GetRouterReach() const override {
-    return faults_.is_cut_from_routers ? RouterReach::kNone : RouterReach::kAtLeastHalf;
-  }
+  Health GetHealth() const override { return faults_.health; }
   const store::ClusterState& GetClusterState() const override { return *cluster_state_; }
   void ReportEvent(Event /*event*/) override {}
 
@@ -90,9 +79,15 @@ class ReplicaCluster::Process final : public Environment, public store::StoreCli
     }
     while (!inbox_.empty() && inbox_.begin()->first <= now) {
       const Envelope envelope = std::move(inbox_.extract(inbox_.begin()).mapped());
-      if (const store::SliceRecord* record = cluster_state_->slices.Find(kSlice)) {
-        CreateReplica(now, *record);
+      const store::SliceRecord* record = cluster_state_->slices.Find(kSlice);
+      if (const std::optional<WitnessQuery> query = ParseWitnessQuery(envelope.bytes)) {
+        const uint64_t generation = std::max(record != nullptr ? record->generation : 0,
+                                             replica ? replica->GetRecord().generation : 0);
+        SendMessage(context, kSlice, envelope.sender.shard,
+                    AnswerWitnessQuery(*this, kSlice, *query, generation));
+        continue;
       }
+      if (record != nullptr) CreateReplica(now, *record);
       if (replica) replica->HandlePeerMessage(now, envelope.sender, envelope.bytes);
     }
     if (!replica) return;
@@ -277,7 +272,6 @@ void ReplicaCluster::Step() {
   for (int shard = 0; shard < shard_count_; ++shard) {
     if (IsActive(shard)) processes_[shard]->RunIteration(now_);
   }
-  UpdateRoutes();
   if (::testing::Test::HasFailure()) return;
   CheckOwners();
   CheckLeases();
@@ -291,18 +285,6 @@ void ReplicaCluster::UpdateLinks() {
           processes_[peer]->CanReach(shard)) {
         processes_[shard]->contacts[peer] = {now_, GetReplicaId(peer).incarnation};
       }
-    }
-  }
-}
-
-void ReplicaCluster::UpdateRoutes() {
-  for (int shard = 0; shard < shard_count_; ++shard) {
-    if (!IsActive(shard) || faults_[shard].is_cut_from_routers || !FindReplica(shard)) continue;
-    const Route route = FindReplica(shard)->GetRoute(now_);
-    announced_version_ = std::max(announced_version_, std::pair(route.epoch, route.generation));
-    if (route.kind == Route::Kind::kOwner && route.epoch >= routed_epoch_) {
-      routed_epoch_ = route.epoch;
-      last_announcement_time_ = now_;
     }
   }
 }

@@ -11,8 +11,8 @@
 
 namespace shardnat::replication {
 
-// The replicas of one slice, whose native shard is shard 0, with models of the links, the routers
-// and the store. Time advances in steps of 1 ms, which is also the latency of every message.
+// The replicas of one slice, whose native shard is shard 0, with models of the links and
+// the store. Time advances in steps of 1 ms, which is also the latency of every message.
 //
 // Every step fails the current test unless:
 // - each running replica that the stored record names holds every committed key;
@@ -23,7 +23,9 @@ class ReplicaCluster {
  public:
   static constexpr SliceId kSlice{0};
   static constexpr Duration kStep = 1ms;
-  static constexpr Duration kDetectionTime = 60ms;
+  static constexpr Duration kHeartbeatInterval = 15ms;
+  static constexpr Duration kDetectionTime = 4 * kHeartbeatInterval;
+  static constexpr Duration kTakeoverTime = kDetectionTime + 2 * kHeartbeatInterval;
   static constexpr Duration kStoreTimeout = 100ms;
 
   // The conditions of one shard, which a test may change at any time.
@@ -31,7 +33,7 @@ class ReplicaCluster {
     bool is_paused = false;
     bool is_degraded = false;
     bool has_other_version = false;
-    bool is_cut_from_routers = false;
+    Health health = Health::kHealthy;
     // Its requests time out and go to delayed_writes(), and its watch stops.
     bool is_cut_from_store = false;
     // Its requests apply, but time out, and its watch stops.
@@ -94,7 +96,6 @@ class ReplicaCluster {
   bool IsActive(int shard) const;
   void Step();
   void UpdateLinks();
-  void UpdateRoutes();
   void CheckOwners();
   void CheckLeases();
   void CheckRecordedReplicas();
@@ -110,10 +111,6 @@ class ReplicaCluster {
   std::vector<store::Transaction> delayed_writes_;
   MessageFilter filter_;
   bool has_load_ = false;
-
-  Epoch routed_epoch_ = 0;
-  std::pair<Epoch, uint64_t> announced_version_;
-  Time last_announcement_time_ = now_;
 
   std::set<KeySetState::Key> committed_keys_;
   std::vector<KeySetState::Key> unchecked_keys_;

@@ -22,7 +22,7 @@ class ReplicaFixture : public ::testing::Test, public ReplicaCluster {
   void SetUp() override {
     ASSERT_TRUE(RunUntilProtected(kShardA, kShardB));
     InsertKeys(kShardA, 10);
-    RunFor(kSettings.announcement_grace);
+    RunFor(kSettings.relay_period);
   }
 
   // Inserts a key at `shard`, and returns whether it is committed within `timeout`.

@@ -1,0 +1,59 @@
+#include "replication/witness.h"
+
+#include <algorithm>
+
+#include "replication/buddy_order.h"
+
+namespace shardnat::replication {
+namespace {
+
+// Bounds the links that the failure of one shard opens.
+constexpr size_t kMaxWitnessCount = 8;
+
+}  // namespace
+
+WitnessReport AnswerWitnessQuery(Environment& environment, SliceId slice, const WitnessQuery& query,
+                                 uint64_t known_generation) {
+  const PeerLink link = environment.GetPeerLink(slice, query.owner.shard);
+  return {.generation = query.generation,
+          .hears_owner = link.is_up && link.incarnation == query.owner.incarnation,
+          .knows_later_record = known_generation > query.generation};
+}
+
+WitnessSet::WitnessSet(Context& context, const store::SliceRecord& record,
+                       std::optional<ShardId> excluded_shard)
+    : context_(context), slice_(record.id), query_{record.generation, record.owner} {
+  for (const Candidate& candidate : ListBuddyCandidates(context.environment.GetClusterState(),
+                                                        context.self.shard, /*rotation=*/0)) {
+    if (witnesses_.size() == kMaxWitnessCount) break;
+    if (candidate.replica.shard != excluded_shard) witnesses_.push_back({candidate.replica.shard});
+  }
+}
+
+void WitnessSet::SendQueries() {
+  for (const Witness& witness : witnesses_) SendMessage(context_, slice_, witness.shard, query_);
+}
+
+void WitnessSet::HandleReport(Time now, ShardId sender, const WitnessReport& report) {
+  const auto witness = std::ranges::find(witnesses_, sender, &Witness::shard);
+  if (witness == witnesses_.end() || report.generation != query_.generation) return;
+  witness->report = report;
+  witness->expiry_time = now + context_.settings.lease;
+}
+
+WitnessSet::Summary WitnessSet::Summarize(Time now) const {
+  Summary summary{.witness_count = witnesses_.size()};
+  for (const Witness& witness : witnesses_) {
+    if (now < witness.expiry_time) {
+      ++summary.report_count;
+      summary.is_owner_heard |= witness.report.hears_owner;
+      summary.is_record_outdated |= witness.report.knows_later_record;
+    } else {
+      const PeerLink link = context_.environment.GetPeerLink(slice_, witness.shard);
+      summary.is_report_pending |= link.is_up && !link.is_degraded;
+    }
+  }
+  return summary;
+}
+
+}  // namespace shardnat::replication
