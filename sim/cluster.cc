@@ -2,7 +2,7 @@
 
 #include "base/check.h"
 #include "fabric/router.h"
-#include "host/routed_agent.h"
+#include "host/host_agent.h"
 #include "sim/draw.h"
 #include "store/actions.h"
 
@@ -180,9 +180,9 @@ void Cluster::StartHost(Node node, Worker& worker) {
       .map_delay = options_.map_delay};
   AbortOnError(host::ValidateHostConfig(config));
   host::VmPacketSink& sink = *this;
-  worker.Start(std::make_unique<host::RoutedAgent>(config,
-                                                   host::HostEnvironment{GetBaseEndpoint(node)},
-                                                   world_.random().Fork(), worker, worker, sink));
+  worker.Start(std::make_unique<host::HostAgent>(config,
+                                                 host::HostEnvironment{GetBaseEndpoint(node)},
+                                                 world_.random().Fork(), worker, worker, sink));
   for (const auto& [vm, attachment] : attachments_) {
     if (attachment.host == config.id) SubmitAttachment(attachment);
   }
@@ -265,7 +265,7 @@ void Cluster::MoveVm(const Vm& vm, Node host) {
 void Cluster::SubmitAttachment(const tunnel::AttachmentToken& attachment) {
   const Node host = GetHost(attachment.vm);
   GetWorker(host).QueueInput([this, host, attachment](Time) {
-    AbortOnError(GetCore<host::Agent>(host).AttachVm(attachment));
+    AbortOnError(GetCore<host::HostAgent>(host).AttachVm(attachment));
   });
 }
 
@@ -277,7 +277,7 @@ void Cluster::DetachVm(const Vm& vm) {
 void Cluster::RemoveFromHost(VmId vm) {
   const Node host = GetHost(vm);
   GetWorker(host).QueueInput(
-      [this, host, vm](Time) { AbortOnError(GetCore<host::Agent>(host).DetachVm(vm)); });
+      [this, host, vm](Time) { AbortOnError(GetCore<host::HostAgent>(host).DetachVm(vm)); });
   attachments_.erase(vm);
 }
 

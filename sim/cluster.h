@@ -6,7 +6,7 @@
 #include <optional>
 #include <vector>
 
-#include "host/agent.h"
+#include "host/host_agent.h"
 #include "shard/shard_worker.h"
 #include "sim/kernel.h"
 #include "sim/options.h"

@@ -21,14 +21,14 @@ void Cluster::SendFromVm(VmId vm, packet::PacketBuffer packet) {
   const Node host = GetHost(vm);
   GetWorker(host).QueueDeviceInput([this, host, vm, packet = std::move(packet)](Time now) {
     transit_checker_.RecordArrival(packet);
-    GetCore<host::Agent>(host).ReceiveFromVm(now, vm, std::array{Bytes(packet)});
+    GetCore<host::HostAgent>(host).ReceiveFromVm(now, vm, std::array{Bytes(packet)});
   });
 }
 
 void Cluster::SendLargeFromVm(VmId vm, packet::PacketBuffer packet, uint16_t segment_size) {
   const Node host = GetHost(vm);
   GetWorker(host).QueueDeviceInput([=, this, packet = std::move(packet)](Time now) {
-    auto& agent = GetCore<host::Agent>(host);
+    auto& agent = GetCore<host::HostAgent>(host);
     const packet::LargePacket large{packet::ParsePacket(packet), segment_size};
     if (agent.TryReceiveLargeFromVm(now, vm, large)) return;
     for (const Bytes segment : BuildSegments(large)) agent.ReceiveFromVm(now, vm, {&segment, 1});

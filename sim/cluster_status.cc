@@ -93,7 +93,7 @@ bool Cluster::IsReady(Node node) const {
   if (node.kind == Node::Kind::kRouter) {
     return RoutesToEveryOwner(GetCore<fabric::Router>(node).GetStatus(), *store_.state());
   }
-  return node.kind != Node::Kind::kHost || GetCore<host::Agent>(node).GetStatus().is_ready;
+  return node.kind != Node::Kind::kHost || GetCore<host::HostAgent>(node).GetStatus().is_ready;
 }
 
 bool Cluster::IsHealthy() const {
@@ -118,7 +118,7 @@ CounterMap Cluster::ReadCounters(Node node) const {
       AddWithPrefix("shard.refused.", status.refusals, total);
     } else if (const auto* router = dynamic_cast<fabric::Router*>(core)) {
       AddStatusCounters("router", router->GetStatus(), total);
-    } else if (const auto* host = dynamic_cast<host::Agent*>(core)) {
+    } else if (const auto* host = dynamic_cast<host::HostAgent*>(core)) {
       AddStatusCounters("host", host->GetStatus(), total);
     }
   }

@@ -1,7 +1,7 @@
 #include "bench/generator/hosts_connector.h"
 
 #include "base/check.h"
-#include "host/routed_agent.h"
+#include "host/host_agent.h"
 #include "os/clock.h"
 #include "xdp/udp_port.h"
 
@@ -57,19 +57,18 @@ class HostsConnector final : public Connector, public EventSink, public host::Vm
 
     xdp::Port* output = nullptr;
     Endpoint endpoint;
-    std::unique_ptr<host::RoutedAgent> agent;
+    std::unique_ptr<host::HostAgent> agent;
     Time poll_time;
   };
 
-  std::unique_ptr<host::RoutedAgent> MakeAgent(const Fabric& fabric, uint32_t host_index,
-                                               Host& host) {
+  std::unique_ptr<host::HostAgent> MakeAgent(const Fabric& fabric, uint32_t host_index,
+                                             Host& host) {
     const host::HostConfig config = {
         .id = static_cast<HostId>(host_index),
         .routers = fabric.routers,
         .host_keys = wire::DeriveNodeKeys(fabric.cluster_keys, wire::PeerKind::kHost, host_index)};
-    auto agent =
-        std::make_unique<host::RoutedAgent>(config, host::HostEnvironment{host.endpoint},
-                                            Random::CreateFromEntropy(), host, *this, *this);
+    auto agent = std::make_unique<host::HostAgent>(config, host::HostEnvironment{host.endpoint},
+                                                   Random::CreateFromEntropy(), host, *this, *this);
     for (uint32_t index = host_index * kVmsPerHost; GetHostIndex(index) == host_index; ++index) {
       const wire::Attachment attachment = {
           GetVmId(index), static_cast<TenantId>(1 + index / kVmsPerHost % kTenantCount),

@@ -54,7 +54,7 @@ absl::Status SimulatedHost::StartAgent() {
   RETURN_IF_ERROR(host::ValidateHostConfig(config));
   DatagramSender& sender = *this;
   host::VmPacketSink& vm_sink = *this;
-  agent_ = std::make_unique<host::RoutedAgent>(
+  agent_ = std::make_unique<host::HostAgent>(
       config, host::HostEnvironment{socket_.GetLocalEndpoint()}, Random::CreateFromEntropy(),
       sender, context_.events, vm_sink);
   for (const tunnel::AttachmentToken& token : attachments_)

@@ -7,7 +7,7 @@
 #include <set>
 #include <vector>
 
-#include "host/routed_agent.h"
+#include "host/host_agent.h"
 #include "load/driver/delay_line.h"
 #include "load/driver/host_context.h"
 
@@ -83,7 +83,7 @@ class SimulatedHost final : public NodeCore, private DatagramSender, private hos
   io::UdpSocket socket_;
   const io::EventLoop::CoreId core_id_;
   std::vector<tunnel::AttachmentToken> attachments_;
-  std::unique_ptr<host::RoutedAgent> agent_;
+  std::unique_ptr<host::HostAgent> agent_;
   bool is_paused_ = true;
   bool has_resumed_ = false;  // Since the last Poll().
   Time map_hold_end_;

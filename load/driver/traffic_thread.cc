@@ -15,7 +15,7 @@ constexpr Duration kMaxPollInterval = 1ms;
 
 absl::StatusOr<std::unique_ptr<TrafficThread>> TrafficThread::Create(
     GeneratorConfig config, const FabricAccess& fabric, uint64_t first_vm_id, const Group& group,
-    const VmNetwork* vm_network, io::PacketDevice& server_queue) {
+    const VmNetwork* vm_network, io::TunDevice& server_queue) {
   ASSIGN_OR_RETURN(std::unique_ptr<io::EventLoop> loop, io::EventLoop::Create());
   std::unique_ptr<TrafficThread> thread(
       new TrafficThread(std::move(config), fabric, first_vm_id, group, std::move(loop)));
@@ -102,7 +102,7 @@ absl::Status TrafficThread::ConnectVmNetwork(const VmNetwork& network) {
   });
 }
 
-absl::Status TrafficThread::ConnectServerQueue(io::PacketDevice& queue) {
+absl::Status TrafficThread::ConnectServerQueue(io::TunDevice& queue) {
   server_queue_ = &queue;
   return loop_->AddInput(core_id_, queue.GetDescriptor(),
                          [this] { return ReadBatches([this] { return ReadServerQueue(); }); });

@@ -7,7 +7,7 @@
 #include <thread>
 #include <vector>
 
-#include "io/packet_device.h"
+#include "io/tun_device.h"
 #include "load/driver/simulated_host.h"
 #include "load/driver/stall_monitor.h"
 #include "load/driver/vm_network.h"
@@ -24,7 +24,7 @@ class TrafficThread final : private NodeCore, private PacketOutput {
   // run in other processes.
   static absl::StatusOr<std::unique_ptr<TrafficThread>> Create(
       GeneratorConfig config, const FabricAccess& fabric, uint64_t first_vm_id, const Group& group,
-      const VmNetwork* vm_network, io::PacketDevice& server_queue);
+      const VmNetwork* vm_network, io::TunDevice& server_queue);
   ~TrafficThread() override { Stop(); }
 
   void Start();
@@ -48,7 +48,7 @@ class TrafficThread final : private NodeCore, private PacketOutput {
 
   absl::Status AddSimulatedHosts();
   absl::Status ConnectVmNetwork(const VmNetwork& network);
-  absl::Status ConnectServerQueue(io::PacketDevice& queue);
+  absl::Status ConnectServerQueue(io::TunDevice& queue);
   InputState ReadServerQueue();
   void ExchangeArrivals();
 
@@ -68,7 +68,7 @@ class TrafficThread final : private NodeCore, private PacketOutput {
   HostContext context_;
   std::vector<std::unique_ptr<SimulatedHost>> hosts_;  // Indexed like Population::hosts.
   const VmNetwork* vm_network_ = nullptr;              // If set, all of `hosts_` are null.
-  io::PacketDevice* server_queue_ = nullptr;
+  io::TunDevice* server_queue_ = nullptr;
   std::vector<ResourceSample> resources_;
   StallMonitor stall_monitor_;
   std::vector<std::vector<ServerArrival>> outgoing_arrivals_;  // Indexed like group_.

@@ -58,7 +58,7 @@ CounterMap MeasurePhase(Simulation& simulation, std::string_view goal,
 
 bool HasEveryHostTheMap(Simulation& simulation) {
   for (int index = 0; index < simulation.cluster().options().host_count; ++index) {
-    const auto& host = simulation.cluster().GetCore<host::Agent>(Node::Host(index));
+    const auto& host = simulation.cluster().GetCore<host::HostAgent>(Node::Host(index));
     if (host.GetStatus().map_version != simulation.store().state()->map->version()) return false;
   }
   return true;

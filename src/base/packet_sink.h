@@ -11,11 +11,6 @@ class PacketSink {
   // Writes, queues a copy of, or drops `packet` without blocking. The driver flushes what is queued
   // after each NodeCore::Poll().
   virtual void WritePacket(Bytes packet) = 0;
-
-  virtual bool AcceptsLargePackets() const { return false; }
-  // Requires AcceptsLargePackets(). Like WritePacket() for each segment of the TCP `packet`, whose
-  // checksum field it ignores and may overwrite.
-  virtual void WriteLargePacket(MutableBytes /*packet*/, uint16_t /*segment_size*/) {}
 };
 
 }  // namespace shardnat

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "config/node_config.h"
-#include "host/agent.h"
+#include "host/host_config.h"
 #include "tunnel/attachment_token.h"
 
 namespace shardnat::config {

@@ -69,7 +69,6 @@ NodeSettings ReadNodeSettings(TomlReader& reader) {
   reader.Read("process.realtime_priority", node.process.realtime_priority, MakeNumberParser(0, 99));
   reader.ReadArray("process.cpus", node.process.cpus, MakeNumberParser(0, CPU_SETSIZE - 1));
   reader.Read("process.batch_interval", node.process.batch_interval, ParseBatchInterval);
-  reader.Read("process.output_threads", node.process.allows_output_threads);
   reader.Read("process.shutdown_timeout", node.process.shutdown_timeout);
   reader.Read("log.level", node.log_level, ParseLogLevel);
   return node;

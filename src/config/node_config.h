@@ -35,10 +35,6 @@ struct ProcessSettings {
   // hop then adds half of it as delay. Turn it on if the underlay limits datagrams per second. See
   // journal/scale.md.
   Duration batch_interval{};
-  // Allows an io::OutputQueue thread for each unpinned worker, which made one inbound TCP stream up
-  // to 80% faster. Off by default, because it costs 40% more CPU and gains nothing on some
-  // machines. Turn it on if one stream saturates a worker. See journal/single-stream.md.
-  bool allows_output_threads = false;
   Duration shutdown_timeout = 30s;
 };
 

@@ -17,7 +17,14 @@ AttachmentTable::AttachmentTable(const HostConfig& config, Endpoint endpoint, Ev
       host_keys_(config.host_keys) {}
 
 absl::Status AttachmentTable::AttachVm(const tunnel::AttachmentToken& token) {
-  RETURN_IF_ERROR(CheckAttachment(id_, token, vms_.size() + (vms_.contains(token.vm) ? 0 : 1)));
+  if (token.host != id_) {
+    return MakeInvalidArgument("the attachment of VM {} is for {}, but this host is {}",
+                               ToNumber(token.vm), ToString(token.host), ToString(id_));
+  }
+  if (vms_.size() == kMaxVmCount && !vms_.contains(token.vm)) {
+    return MakeFailedPrecondition("{} already has the maximum of {} VMs", ToString(id_),
+                                  kMaxVmCount);
+  }
   const auto [entry, is_new] = vms_.emplace(token.vm, AttachedVm{.limiter = VmLimiter(limits_)});
   AttachedVm& vm = entry->second;
   if (!is_new && vm.token == token) return absl::OkStatus();
@@ -33,7 +40,9 @@ absl::Status AttachmentTable::AttachVm(const tunnel::AttachmentToken& token) {
 }
 
 absl::Status AttachmentTable::DetachVm(VmId vm) {
-  return vms_.erase(vm) == 0 ? MakeNotAttachedError(id_, vm) : absl::OkStatus();
+  if (vms_.erase(vm) != 0) return absl::OkStatus();
+  return MakeError(absl::StatusCode::kNotFound, "VM {} is not attached to {}", ToNumber(vm),
+                   ToString(id_));
 }
 
 void AttachmentTable::SetHostKeys(wire::KeyRing host_keys) {

@@ -4,8 +4,11 @@
 #include <optional>
 #include <vector>
 
-#include "host/agent.h"
+#include "base/node_core.h"
+#include "host/host_config.h"
+#include "host/host_status.h"
 #include "host/vm_limiter.h"
+#include "tunnel/attachment_token.h"
 
 namespace shardnat::host {
 
@@ -22,7 +25,7 @@ struct AttachedVm {
   const tunnel::AttachmentKeys* FindKeys(const tunnel::AttachmentId& id) const;
 };
 
-// The VMs of a host on the routed data path, with their keys and states.
+// The VMs of a host, with their keys and states.
 class AttachmentTable {
  public:
   // `endpoint` is the one on which the host listens. `events` must outlive the table.
@@ -41,6 +44,8 @@ class AttachmentTable {
   const std::map<VmId, AttachedVm>& vms() const { return vms_; }
 
  private:
+  static constexpr size_t kMaxVmCount = 16'384;
+
   void UnwrapKeys(AttachedVm& vm);
 
   const HostId id_;

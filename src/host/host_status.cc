@@ -16,19 +16,11 @@ std::string_view GetName(HostCounter counter) {
 
 std::string_view GetName(HostDrop drop) {
   constexpr std::array kNames = {
-      "not_attached", "spoofed_source", "wrong_recipient", "no_router", "vm_rate_limited",
-  };
-  static_assert(kNames.size() == ToNumber(HostDrop::kCount));
-  return kNames.at(ToNumber(drop));
-}
-
-std::string_view GetName(RoutedHostDrop drop) {
-  constexpr std::array kNames = {
       "not_attached",        "spoofed_source",        "wrong_recipient",    "vm_rate_limited",
       "stale_device_packet", "malformed_packet",      "unsupported_packet", "packet_too_big",
       "malformed_datagram",  "authentication_failed", "stale_packet",
   };
-  static_assert(kNames.size() == ToNumber(RoutedHostDrop::kCount));
+  static_assert(kNames.size() == ToNumber(HostDrop::kCount));
   return kNames.at(ToNumber(drop));
 }
 

@@ -4,8 +4,10 @@
 #include <map>
 #include <span>
 
-#include "host/agent.h"
 #include "host/copy_store.h"
+#include "host/host_config.h"
+#include "host/host_status.h"
+#include "tunnel/attachment_token.h"
 #include "tunnel/datagram_batch.h"
 #include "tunnel/next_hop_monitor.h"
 

@@ -2,7 +2,8 @@
 
 #include "absl/container/flat_hash_set.h"
 #include "base/rate_limiter.h"
-#include "host/agent.h"
+#include "host/host_config.h"
+#include "packet/packet_view.h"
 
 namespace shardnat::host {
 

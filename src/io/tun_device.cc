@@ -116,7 +116,7 @@ absl::StatusOr<PacketBatch> TunDevice::ReadPackets() {
   segmenter.Clear();
   size_t byte_count = 0;
   for (size_t read_count = 0;
-       read_count < kMaxReadCount && byte_count < kEdgeReadByteLimit && segmenter.HasRoom();
+       read_count < kMaxReadCount && byte_count < kReadByteLimit && segmenter.HasRoom();
        ++read_count) {
     const ssize_t size = read(descriptor_.Get(), buffer.data(), buffer.size());
     if (size < 0 && errno == EAGAIN)
@@ -144,24 +144,11 @@ bool TunDevice::HandleMessage(Bytes message, packet::Segmenter& batch) const {
 }
 
 void TunDevice::WritePacket(Bytes packet) {
-  coalescer_.AddPacket(packet, std::bind_front(&TunDevice::WriteOrDefer, this));
-}
-
-void TunDevice::WriteLargePacket(MutableBytes packet, uint16_t segment_size) {
-  FlushPackets();
-  WriteOrDefer(packet, packet::PrepareTcpOffload(packet, segment_size));
+  coalescer_.AddPacket(packet, std::bind_front(&TunDevice::WriteToKernel, this));
 }
 
 void TunDevice::FlushPackets() {
-  coalescer_.Flush(std::bind_front(&TunDevice::WriteOrDefer, this));
-}
-
-void TunDevice::WriteOrDefer(Bytes packet, const Offload& offload) {
-  if (output_queue_ != nullptr) output_queue_->CountWrite(packet.size());
-  if (output_queue_ == nullptr || !output_queue_->IsDeferring()) {
-    return WriteToKernel(packet, offload);
-  }
-  output_queue_->DeferWrite(packet, [this, offload](Bytes copy) { WriteToKernel(copy, offload); });
+  coalescer_.Flush(std::bind_front(&TunDevice::WriteToKernel, this));
 }
 
 void TunDevice::WriteToKernel(Bytes packet, const Offload& offload) {

@@ -1,12 +1,18 @@
 #pragma once
 
+#include <functional>
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 
-#include "io/packet_device.h"
+#include "absl/status/statusor.h"
+#include "base/counters.h"
+#include "base/node_core.h"
+#include "base/packet_sink.h"
 #include "os/file_descriptor.h"
 #include "packet/coalescer.h"
+#include "packet/large_packet.h"
 #include "packet/segmenter.h"
 
 namespace shardnat::io {
@@ -18,11 +24,25 @@ enum class TunCounter : uint8_t {
 };
 std::string_view GetName(TunCounter counter);
 
+// How much a host agent reads from a device or its socket before it flushes its output. With much
+// more, a TCP window travels as one batch, and the nodes of its path work in turn.
+inline constexpr size_t kReadByteLimit = 512 << 10;
+
+struct PacketBatch {
+  std::span<const Bytes> packets;
+  InputState input_state = InputState::kDrained;
+};
+
 // One queue of a TUN device. It exchanges up to 64 KB of a stream with the kernel in one system
 // call, and segments or coalesces it, unless its user handles large packets.
-class TunDevice final : public PacketDevice {
+class TunDevice final : public PacketSink {
  public:
   enum class QueueMode : uint8_t { kSingle, kMultiple };
+
+  // Consumes the packets that were read before `packet`. Returns whether it has consumed `packet`
+  // too; otherwise its segments join the batch.
+  using LargePacketHandler = std::function<bool(std::span<const Bytes> earlier_packets,
+                                                const packet::LargePacket& packet)>;
 
   // Opens a queue of the device `name` in the current network namespace, and creates the device if
   // it is missing. `queue_mode` must match that of an existing device.
@@ -35,28 +55,28 @@ class TunDevice final : public PacketDevice {
   bool IsPersistent() const;
   absl::Status MakePersistent();
 
-  int GetDescriptor() const override { return descriptor_.Get(); }
-  absl::StatusOr<PacketBatch> ReadPackets() override;
-  void SetLargePacketHandler(const LargePacketHandler& handler) override {
-    large_packet_handler_ = handler;
+  // Readable while packets are waiting.
+  int GetDescriptor() const { return descriptor_.Get(); }
+  // Reads a bounded batch without blocking. It is valid until the thread's next read from any
+  // device. An error is permanent, such as the deletion of the device.
+  absl::StatusOr<PacketBatch> ReadPackets();
+  void SetLargePacketHandler(LargePacketHandler handler) {
+    large_packet_handler_ = std::move(handler);
   }
+
   void WritePacket(Bytes packet) override;
-  bool AcceptsLargePackets() const override { return true; }
-  void WriteLargePacket(MutableBytes packet, uint16_t segment_size) override;
-  void FlushPackets() override;
-  void SetOutputQueue(OutputQueue& queue) override { output_queue_ = &queue; }
-  void AddDropCounters(CounterMap& total) const override { counters_.AddTo(total); }
+  // Writes what WritePacket() has queued.
+  void FlushPackets();
+  void AddDropCounters(CounterMap& total) const { counters_.AddTo(total); }
 
  private:
   // Returns false if `message`, a virtio header and a packet, is invalid.
   bool HandleMessage(Bytes message, packet::Segmenter& batch) const;
-  void WriteOrDefer(Bytes packet, const packet::Offload& offload);
   void WriteToKernel(Bytes packet, const packet::Offload& offload);
 
   os::FileDescriptor descriptor_;
   packet::Coalescer coalescer_;
   LargePacketHandler large_packet_handler_;
-  OutputQueue* output_queue_ = nullptr;
   Counters<TunCounter> counters_;
 };
 

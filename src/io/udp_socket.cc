@@ -128,15 +128,6 @@ int UdpSocket::GetBufferBytes() const {
          2;
 }
 
-double UdpSocket::ReadReceiveBufferUtilization() const {
-  const auto values = ReadMemoryInfo(descriptor_.Get());
-  return static_cast<double>(values[SK_MEMINFO_RMEM_ALLOC]) / values[SK_MEMINFO_RCVBUF];
-}
-
-void UdpSocket::SetReceiveBufferBytes(int buffer_bytes) const {
-  SetBufferSize(descriptor_.Get(), SO_RCVBUFFORCE, SO_RCVBUF, buffer_bytes);
-}
-
 void UdpSocket::MeasureWaitTimes() const {
   SHARDNAT_CHECK(SetOption(descriptor_.Get(), SOL_SOCKET, SO_TIMESTAMPNS, 1) == 0);
 }

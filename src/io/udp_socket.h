@@ -38,10 +38,6 @@ class UdpSocket {
 
   // The smaller of the two buffers that the kernel has granted, in the unit of `buffer_bytes`.
   int GetBufferBytes() const;
-  // The used fraction of the receive buffer.
-  double ReadReceiveBufferUtilization() const;
-  // Datagrams that are already queued stay so.
-  void SetReceiveBufferBytes(int buffer_bytes) const;
 
   // Makes a ReceiveBatch set Datagram::wait_time. The kernel then reads its clock for each packet
   // that the machine receives.

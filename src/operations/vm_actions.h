@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "config/host_config.h"
+#include "host/host_status.h"
 #include "operations/operator_client.h"
 #include "operations/vm_recorder.h"
 

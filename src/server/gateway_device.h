@@ -18,7 +18,7 @@ class GatewayDevice {
   static absl::StatusOr<GatewayDevice> Open(const config::DeviceLocation& location, int queue_count,
                                             size_t mtu);
 
-  io::PacketDevice& GetQueue(int index) { return *queues_[index]; }
+  io::TunDevice& GetQueue(int index) { return *queues_[index]; }
 
   // Makes `prefixes` the kernel's routes into the device, and offers them to a routing daemon if
   // `is_exported`. Never touches the queues.

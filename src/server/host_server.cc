@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <chrono>
 
-#include "host/routed_agent.h"
 #include "os/clock.h"
 
 namespace shardnat::server {
@@ -35,10 +34,10 @@ absl::Status HostServer::StartAgent() {
   ASSIGN_OR_RETURN(changes_, config::VmChanges::Load(config.vm_changes_file));
   configured_vms_ = config.vms;
   ASSIGN_OR_RETURN(Worker* const worker, AddWorker(1));
-  ConfigureEdgeSocket(*worker, SocketIndex::kPrimary, config.core.link.max_packet_age);
+  worker->GetTransport().SetReadByteLimit(SocketIndex::kPrimary, io::kReadByteLimit);
   worker->GetTransport().MeasureWaitTimes();
   switch_.emplace(*worker, GetEventSink());
-  std::unique_ptr<host::Agent> agent = MakeAgent(worker->GetSender(), *switch_);
+  std::unique_ptr<host::HostAgent> agent = MakeAgent(worker->GetSender(), *switch_);
   // The agent's first message to its routers must already name every VM.
   ASSIGN_OR_RETURN(devices_,
                    OpenDevices(changes_.ApplyTo(config.vms), FindChangedVms({}, config.vms)));
@@ -46,12 +45,13 @@ absl::Status HostServer::StartAgent() {
   return StartWorker(0, std::move(agent));
 }
 
-std::unique_ptr<host::Agent> HostServer::MakeAgent(DatagramSender& sender, VmSwitch& vm_switch) {
+std::unique_ptr<host::HostAgent> HostServer::MakeAgent(DatagramSender& sender,
+                                                       VmSwitch& vm_switch) {
   const config::HostConfig& config = GetConfig();
   const SendClock& clock = send_clock_.emplace(config.send_clock_file, os::ReadClock(),
                                                std::chrono::system_clock::now().time_since_epoch());
   RunMaintenance();
-  return std::make_unique<host::RoutedAgent>(
+  return std::make_unique<host::HostAgent>(
       config.core, host::HostEnvironment{config.node.listen, clock.GetOffset()},
       Random::CreateFromEntropy(), sender, GetEventSink(), vm_switch);
 }
@@ -90,7 +90,7 @@ absl::StatusOr<config::NodeSettings> HostServer::ApplyConfig(const config::Sourc
   RETURN_IF_ERROR(
       ApplyVms(changes_.ApplyTo(config.vms), FindChangedVms(configured_vms_, config.vms)));
   configured_vms_ = config.vms;
-  RETURN_IF_ERROR(PostToWorkers([config](host::Agent& agent, Time) {
+  RETURN_IF_ERROR(PostToWorkers([config](host::HostAgent& agent, Time) {
     agent.SetKeys(config.core.host_keys);
     agent.SetRouters(config.core.routers);
   }));
@@ -125,7 +125,7 @@ absl::Status HostServer::ApplyVms(const std::vector<config::VmConfig>& vms,
                                   const std::set<VmId>& required_vms) {
   ASSIGN_OR_RETURN(VmDeviceMap devices, OpenDevices(vms, required_vms));
   absl::Status status;
-  RETURN_IF_ERROR(RunOnWorker(0, [&](host::Agent& agent, Time) {
+  RETURN_IF_ERROR(RunOnWorker(0, [&](host::HostAgent& agent, Time) {
     status = switch_->SetVms(devices, agent);
     if (!status.ok()) status.Update(switch_->SetVms(devices_, agent));
   }));

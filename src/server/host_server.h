@@ -8,7 +8,7 @@
 
 #include "config/host_config.h"
 #include "config/vm_changes.h"
-#include "host/agent.h"
+#include "host/host_agent.h"
 #include "server/node_server.h"
 #include "server/send_clock.h"
 #include "server/vm_devices.h"
@@ -17,7 +17,7 @@ namespace shardnat::server {
 
 // Runs a host agent with one TUN device for each VM. It never deletes a device, so a VM keeps its
 // address, routes and connections through a restart of the agent or a move to another host.
-class HostServer final : public CoreServer<host::Agent, config::HostConfig> {
+class HostServer final : public CoreServer<host::HostAgent, config::HostConfig> {
  public:
   static absl::StatusOr<std::unique_ptr<HostServer>> Start(const config::Source& source);
   ~HostServer() override { StopWorkers(); }
@@ -34,7 +34,7 @@ class HostServer final : public CoreServer<host::Agent, config::HostConfig> {
   using CoreServer::CoreServer;
 
   absl::Status StartAgent();
-  std::unique_ptr<host::Agent> MakeAgent(DatagramSender& sender, VmSwitch& vm_switch);
+  std::unique_ptr<host::HostAgent> MakeAgent(DatagramSender& sender, VmSwitch& vm_switch);
   void RunMaintenance() override;
   absl::StatusOr<config::NodeSettings> ApplyConfig(const config::Source& source) override;
 

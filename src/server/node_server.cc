@@ -114,15 +114,6 @@ absl::StatusOr<Worker*> NodeServer::AddWorker(int socket_count) {
   return workers_.emplace_back(std::move(worker)).get();
 }
 
-void NodeServer::ConfigureEdgeSocket(Worker& worker, SocketIndex socket,
-                                     Duration max_packet_age) const {
-  worker.SetEdgeSocket(socket);
-  if (settings_.process.allows_output_threads && settings_.process.cpus.empty() &&
-      os::CountAllowedCpus() >= 2 * settings_.worker_count) {
-    worker.EnableOutputThread(max_packet_age);
-  }
-}
-
 absl::Status NodeServer::CallWorker(int index, const io::Mailbox::Task& task) {
   return GetWorker(index).GetMailbox().Call(task, kWorkerCallTimeout);
 }

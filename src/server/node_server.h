@@ -35,8 +35,6 @@ class NodeServer {
 
   // Adds a worker with the first `socket_count` sockets of its index.
   absl::StatusOr<Worker*> AddWorker(int socket_count);
-  // Also enables the output thread if the settings allow it and there is a CPU for it.
-  void ConfigureEdgeSocket(Worker& worker, SocketIndex socket, Duration max_packet_age) const;
   Worker& GetWorker(int index) { return *workers_.at(index); }
   absl::Status CallWorker(int index, const io::Mailbox::Task& task);
   // A derived class's destructor must call it before anything that the workers use is destroyed.

@@ -36,7 +36,7 @@ absl::StatusOr<VmDevice> OpenVmDevice(const config::VmConfig& vm, size_t mtu) {
                    std::string(status.message()));
 }
 
-absl::Status VmSwitch::SetVms(const VmDeviceMap& vms, host::Agent& agent) {
+absl::Status VmSwitch::SetVms(const VmDeviceMap& vms, host::HostAgent& agent) {
   for (auto old_vm = vms_.begin(); old_vm != vms_.end();) {
     const auto new_vm = vms.find(old_vm->first);
     if (new_vm != vms.end() && new_vm->second.device == old_vm->second.device) {
@@ -58,7 +58,7 @@ absl::Status VmSwitch::SetVms(const VmDeviceMap& vms, host::Agent& agent) {
   return absl::OkStatus();
 }
 
-absl::Status VmSwitch::ConnectDevice(VmId id, io::TunDevice& device, host::Agent& agent) {
+absl::Status VmSwitch::ConnectDevice(VmId id, io::TunDevice& device, host::HostAgent& agent) {
   const auto receive_packets = [id, &agent](Time now, std::span<const Bytes> packets) {
     agent.ReceiveFromVm(now, id, packets);
   };

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "config/host_config.h"
-#include "host/agent.h"
+#include "host/host_agent.h"
 #include "io/tun_device.h"
 #include "server/worker.h"
 
@@ -27,12 +27,12 @@ class VmSwitch final : public host::VmPacketSink {
   VmSwitch(Worker& worker, EventSink& events) : worker_(worker), events_(events) {}
 
   // Makes `vms` the attached set. After an error, only some of the changes have been made.
-  absl::Status SetVms(const VmDeviceMap& vms, host::Agent& agent);
+  absl::Status SetVms(const VmDeviceMap& vms, host::HostAgent& agent);
 
   void WritePacket(VmId vm, Bytes packet) override;
 
  private:
-  absl::Status ConnectDevice(VmId id, io::TunDevice& device, host::Agent& agent);
+  absl::Status ConnectDevice(VmId id, io::TunDevice& device, host::HostAgent& agent);
 
   Worker& worker_;
   EventSink& events_;

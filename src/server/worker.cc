@@ -26,7 +26,7 @@ Worker::Worker(int index, std::unique_ptr<io::EventLoop> loop,
       transport_(std::move(transport)),
       core_id_(loop_->AddCore(*this)) {}
 
-absl::Status Worker::AddDevice(io::PacketDevice& device, DeviceHandler handler) {
+absl::Status Worker::AddDevice(io::TunDevice& device, DeviceHandler handler) {
   device.SetLargePacketHandler(
       [handler](std::span<const Bytes> earlier_packets, const packet::LargePacket& packet) {
         const Time now = os::ReadClock();
@@ -44,14 +44,12 @@ absl::Status Worker::AddDevice(io::PacketDevice& device, DeviceHandler handler) 
         handler.receive_packets(os::ReadClock(), batch->packets);
         return std::min(batch->input_state, InputState::kPrimaryDrained);
       }));
-  device.SetOutputQueue(output_queue_);
   devices_.push_back(&device);
   return absl::OkStatus();
 }
 
-void Worker::RemoveDevice(io::PacketDevice& device) {
+void Worker::RemoveDevice(io::TunDevice& device) {
   loop_->RemoveInput(device.GetDescriptor());
-  output_queue_.WaitUntilEmpty();
   device.AddDropCounters(removed_device_drops_);
   std::erase(devices_, &device);
 }
@@ -64,19 +62,11 @@ absl::Status Worker::AddDatagramInput(const DatagramInput& input) {
 }
 
 void Worker::AddDropCounters(CounterMap& total) {
-  output_queue_.WaitUntilEmpty();
-  output_queue_.AddDropCounters(total);
   for (const DatagramInput& input : datagram_inputs_) input.add_drop_counters(total);
   for (const Output& output : outputs_) output.add_drop_counters(total);
   transport_->AddDropCounters(total);
   AddCounters(removed_device_drops_, total);
-  for (const io::PacketDevice* device : devices_) device->AddDropCounters(total);
-}
-
-void Worker::SetEdgeSocket(SocketIndex socket) {
-  transport_->SetReadByteLimit(socket, io::kEdgeReadByteLimit);
-  sender_.SetQueuedSocket(socket);
-  edge_queue_limiter_.emplace(transport_->GetSockets()[ToNumber(socket)]);
+  for (const io::TunDevice* device : devices_) device->AddDropCounters(total);
 }
 
 absl::Status Worker::Start(NodeCore& core, const config::ProcessSettings& settings) {
@@ -87,12 +77,7 @@ absl::Status Worker::Start(NodeCore& core, const config::ProcessSettings& settin
   thread_ = std::thread([this, &settings, promise = std::move(promise)]() mutable {
     const absl::Status status = ConfigureThread(settings);
     promise.set_value(status);
-    if (!status.ok()) return;
-    // The output thread inherits this thread's priority.
-    if (max_output_age_)
-      output_queue_.StartThread(fmt::format("output-{}", index_), *max_output_age_);
-    loop_->Run();
-    output_queue_.StopThread();
+    if (status.ok()) loop_->Run();
   });
   return result.get();
 }
@@ -117,12 +102,9 @@ void Worker::Receive(Time now, std::span<const Datagram> datagrams) {
 }
 
 Time Worker::Poll(Time now, InputState input_state) {
-  if (edge_queue_limiter_) edge_queue_limiter_->RecordPoll(now, input_state);
-  if (edge_queue_observer_) edge_queue_observer_(edge_queue_limiter_->IsQueueLong(now));
   const Time next_poll_time = core_->Poll(now, input_state);
-  for (io::PacketDevice* device : devices_) device->FlushPackets();
+  for (io::TunDevice* device : devices_) device->FlushPackets();
   for (const Output& output : outputs_) output.flush();
-  output_queue_.Flush(now);
   return next_poll_time;
 }
 

@@ -2,15 +2,12 @@
 
 #include <functional>
 #include <memory>
-#include <optional>
 #include <thread>
 #include <vector>
 
 #include "config/node_config.h"
 #include "io/event_loop.h"
-#include "io/packet_device.h"
-#include "io/queued_sender.h"
-#include "io/standing_queue_limiter.h"
+#include "io/tun_device.h"
 
 namespace shardnat::server {
 
@@ -46,28 +43,17 @@ class Worker final : private NodeCore {
   ~Worker() override { Stop(); }
 
   int GetIndex() const { return index_; }
-  const io::UdpTransport& GetTransport() const { return *transport_; }
-  DatagramSender& GetSender() { return sender_; }
+  io::UdpTransport& GetTransport() { return *transport_; }
+  DatagramSender& GetSender() { return *transport_; }
   int GetSocketBufferBytes() const { return transport_->GetSockets().front().GetBufferBytes(); }
   io::Mailbox& GetMailbox() { return loop_->GetMailbox(); }
 
   // Reads `device`, and flushes it after each poll. It must stay valid until its removal or Stop().
-  absl::Status AddDevice(io::PacketDevice& device, DeviceHandler handler);
-  void RemoveDevice(io::PacketDevice& device);
+  absl::Status AddDevice(io::TunDevice& device, DeviceHandler handler);
+  void RemoveDevice(io::TunDevice& device);
   absl::Status AddDatagramInput(const DatagramInput& input);
   void AddOutput(Output output) { outputs_.push_back(std::move(output)); }
   void AddDropCounters(CounterMap& total);
-
-  // Names the socket of the links between routers and hosts or upstream peers.
-  void SetEdgeSocket(SocketIndex socket);
-  // Before Start(): passes io::StandingQueueLimiter::IsQueueLong() of that socket to `observer`
-  // before each poll.
-  void ObserveEdgeQueue(std::function<void(bool is_long)> observer) {
-    edge_queue_observer_ = std::move(observer);
-  }
-  // Before Start(): lets a second thread write to the devices and the edge socket during bulk
-  // traffic.
-  void EnableOutputThread(Duration max_packet_age) { max_output_age_ = max_packet_age; }
 
   // `core` must stay valid until Stop().
   absl::Status Start(NodeCore& core, const config::ProcessSettings& settings);
@@ -85,14 +71,9 @@ class Worker final : private NodeCore {
   int index_;
   std::unique_ptr<io::EventLoop> loop_;
   std::unique_ptr<io::UdpTransport> transport_;
-  io::OutputQueue output_queue_;
-  io::QueuedSender sender_{*transport_, output_queue_};
-  std::optional<Duration> max_output_age_;  // Set if there is an output thread.
-  std::optional<io::StandingQueueLimiter> edge_queue_limiter_;
-  std::function<void(bool is_long)> edge_queue_observer_;
   io::EventLoop::CoreId core_id_;
   NodeCore* core_ = nullptr;
-  std::vector<io::PacketDevice*> devices_;
+  std::vector<io::TunDevice*> devices_;
   std::vector<DatagramInput> datagram_inputs_;
   std::vector<Output> outputs_;
   CounterMap removed_device_drops_;

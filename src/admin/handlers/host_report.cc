@@ -7,8 +7,8 @@ using nlohmann::json;
 
 absl::StatusOr<json> BuildReport(server::HostServer& node) {
   std::vector<host::HostStatus> workers;
-  RETURN_IF_ERROR(
-      node.RunOnWorker(0, [&](host::Agent& core, Time) { workers.push_back(core.GetStatus()); }));
+  RETURN_IF_ERROR(node.RunOnWorker(
+      0, [&](host::HostAgent& core, Time) { workers.push_back(core.GetStatus()); }));
   ASSIGN_OR_RETURN(json report, BuildCommonReport(node, workers));
   const host::HostStatus& agent = workers.front();
   report.update({{"map_version", agent.map_version},

@@ -10,7 +10,7 @@ absl::StatusOr<json> ListVms(server::HostServer& node) {
   for (const config::VmConfig& vm : node.ListVms()) configs[vm.attachment.vm] = vm;
   host::HostStatus status;
   RETURN_IF_ERROR(
-      node.RunOnWorker(0, [&](host::Agent& agent, Time) { status = agent.GetStatus(); }));
+      node.RunOnWorker(0, [&](host::HostAgent& agent, Time) { status = agent.GetStatus(); }));
   json vms = json::array();
   for (const auto& [attachment, state] : status.vms) {
     const auto& [token, device] = configs[attachment.vm];

@@ -1,11 +1,10 @@
-#include "host/agent.h"
+#include "host/host_config.h"
 
 #include "base/status.h"
 
 namespace shardnat::host {
 namespace {
 
-constexpr size_t kMaxVmCount = 16'384;
 constexpr uint32_t kMaxRate = 1'000'000'000;
 
 }  // namespace
@@ -25,23 +24,6 @@ absl::Status ValidateHostConfig(const HostConfig& config) {
   RETURN_IF_ERROR(wire::ValidateRouters(config.routers));
   RETURN_IF_ERROR(wire::ValidateKeyRing(config.host_keys));
   return wire::ValidateLinkSettings(config.link);
-}
-
-absl::Status CheckAttachment(HostId host, const wire::Attachment& attachment, size_t new_vm_count) {
-  if (attachment.host != host) {
-    return MakeInvalidArgument("the attachment of VM {} is for {}, but this host is {}",
-                               ToNumber(attachment.vm), ToString(attachment.host), ToString(host));
-  }
-  if (new_vm_count > kMaxVmCount) {
-    return MakeFailedPrecondition("{} already has the maximum of {} VMs", ToString(host),
-                                  kMaxVmCount);
-  }
-  return absl::OkStatus();
-}
-
-absl::Status MakeNotAttachedError(HostId host, VmId vm) {
-  return MakeError(absl::StatusCode::kNotFound, "VM {} is not attached to {}", ToNumber(vm),
-                   ToString(host));
 }
 
 }  // namespace shardnat::host

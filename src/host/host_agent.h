@@ -2,7 +2,6 @@
 
 #include <vector>
 
-#include "host/agent.h"
 #include "host/attachment_table.h"
 #include "host/delivery_clocks.h"
 #include "host/probe_responder.h"
@@ -10,11 +9,12 @@
 #include "host/slice_selector.h"
 #include "host/stall_detector.h"
 #include "host/syn_history.h"
+#include "packet/large_packet.h"
 #include "tunnel/datagram_batch.h"
 
 namespace shardnat::host {
 
-// What a RoutedAgent needs to know about its process.
+// What a HostAgent needs to know about its process.
 struct HostEnvironment {
   Endpoint listen;
   // Added to `now`, it gives the send clock, which must not go back across a restart of the agent:
@@ -22,27 +22,37 @@ struct HostEnvironment {
   Duration send_clock_offset{};
 };
 
-// The agent of the routed data path. It sends each packet in one datagram to a slice, through a
-// router, and takes deliveries straight from shards. See journal/routed-host-agent.md.
-class RoutedAgent final : public Agent {
+// The output side of the VMs' devices.
+class VmPacketSink {
+ public:
+  virtual ~VmPacketSink() = default;
+  // Writes, queues a copy of, or drops `packet` without blocking. May call ReceiveFromVm().
+  virtual void WritePacket(VmId vm, Bytes packet) = 0;
+};
+
+// Sends each packet of a host's VMs in one datagram to a slice, through a router, and takes
+// deliveries straight from shards. See journal/routed-host-agent.md.
+class HostAgent final : public NodeCore {
  public:
   // `config` must be valid. The references must outlive the agent.
-  RoutedAgent(const HostConfig& config, const HostEnvironment& environment, Random random,
-              DatagramSender& sender, EventSink& events, VmPacketSink& vm_sink);
+  HostAgent(const HostConfig& config, const HostEnvironment& environment, Random random,
+            DatagramSender& sender, EventSink& events, VmPacketSink& vm_sink);
 
-  absl::Status AttachVm(const tunnel::AttachmentToken& token) override;
-  absl::Status DetachVm(VmId vm) override { return attachments_.DetachVm(vm); }
-  void SetKeys(wire::KeyRing host_keys) override { attachments_.SetHostKeys(std::move(host_keys)); }
-  void SetRouters(std::span<const wire::RouterAddress> routers) override {
-    paths_.SetRouters(routers);
-  }
+  // Adds a VM, or replaces its attachment. Whether the shards accept it is in VmStatus::state.
+  absl::Status AttachVm(const tunnel::AttachmentToken& token);
+  absl::Status DetachVm(VmId vm) { return attachments_.DetachVm(vm); }
+  void SetKeys(wire::KeyRing host_keys) { attachments_.SetHostKeys(std::move(host_keys)); }
+  void SetRouters(std::span<const wire::RouterAddress> routers) { paths_.SetRouters(routers); }
 
   void Receive(Time now, std::span<const Datagram> datagrams) override;
-  void ReceiveFromVm(Time now, VmId vm, std::span<const Bytes> packets) override;
-  bool TryReceiveLargeFromVm(Time now, VmId vm, const packet::LargePacket& packet) override;
+  // An input call with IPv4 packets from the device of `vm`. A packet over the tunnel MTU is
+  // fragmented, or answered with an ICMP error if it forbids that.
+  void ReceiveFromVm(Time now, VmId vm, std::span<const Bytes> packets);
+  // An input call. Returns false if the caller has to pass the segments to ReceiveFromVm().
+  bool TryReceiveLargeFromVm(Time now, VmId vm, const packet::LargePacket& packet);
   Time Poll(Time now, InputState input_state) override;
 
-  HostStatus GetStatus() const override;
+  HostStatus GetStatus() const;
 
  private:
   // Sends `packet`, which makes `segment_count` datagrams. `split(send)` calls `send(Bytes)` with
@@ -86,7 +96,7 @@ class RoutedAgent final : public Agent {
   VmId last_periodic_vm_{};
 
   Counters<HostCounter> counters_;
-  Counters<RoutedHostDrop> drops_;
+  Counters<HostDrop> drops_;
 };
 
 }  // namespace shardnat::host

@@ -1,4 +1,4 @@
-#include "host/routed_agent.h"
+#include "host/host_agent.h"
 
 #include <gmock/gmock.h>
 
@@ -33,7 +33,7 @@ constexpr wire::Key kNewClusterKey{2};
 constexpr HostId kHost{5};
 
 // An agent between the shard's real fast path and stand-ins for two routers and a shard's worker.
-class RoutedAgentTest : public testing::Test, DatagramSender, EventSink, VmPacketSink {
+class HostAgentTest : public testing::Test, DatagramSender, EventSink, VmPacketSink {
  protected:
   struct Router {
     bool is_alive = true;
@@ -41,7 +41,7 @@ class RoutedAgentTest : public testing::Test, DatagramSender, EventSink, VmPacke
     std::vector<Buffer> packets;  // The kOutbound datagrams that it has forwarded.
   };
 
-  RoutedAgentTest() {
+  HostAgentTest() {
     for (uint32_t index = 0; index < routers_.size(); ++index) {
       config_.routers.push_back({static_cast<RouterId>(index), {{index}, 7000}});
     }
@@ -82,11 +82,12 @@ class RoutedAgentTest : public testing::Test, DatagramSender, EventSink, VmPacke
     agent_->ReceiveFromVm(now_, flow_.attachment.vm, std::vector<Bytes>(count, packet));
     agent_->Poll(now_, InputState::kDrained);
   }
-  PacketBuffer BuildPacketFromPort(uint16_t port, Protocol protocol = Protocol::kUdp) const {
+  PacketBuffer BuildPacketFromPort(uint16_t port, Protocol protocol = Protocol::kUdp,
+                                   uint8_t tcp_flags = packet::tcp::kSyn) const {
     return packet::BuildPacket({.protocol = protocol,
                                 .source = {flow_.binding.inside_address, port},
                                 .destination = flow_.binding.GetRemoteEndpoint(),
-                                .tcp_flags = packet::tcp::kSyn});
+                                .tcp_flags = tcp_flags});
   }
   std::vector<Buffer> TakePackets() {
     std::vector<Buffer> packets;
@@ -155,7 +156,7 @@ class RoutedAgentTest : public testing::Test, DatagramSender, EventSink, VmPacke
                      .host_keys = wire::DeriveNodeKeys({kClusterKey, kNewClusterKey},
                                                        wire::PeerKind::kHost, ToNumber(kHost))};
   HostEnvironment environment_{flow_.attachment.GetHostEndpoint()};
-  std::optional<RoutedAgent> agent_;
+  std::optional<HostAgent> agent_;
 
  private:
   void Send(std::span<const DatagramTrain> trains) override {
@@ -200,7 +201,7 @@ class RoutedAgentTest : public testing::Test, DatagramSender, EventSink, VmPacke
   }
 };
 
-TEST_F(RoutedAgentTest, FastPathTranslatesBothDirections) {
+TEST_F(HostAgentTest, FastPathTranslatesBothDirections) {
   EXPECT_TRUE(agent_->GetStatus().is_ready);
   SendFromVm(flow_.BuildOutboundPacket());
   EXPECT_THAT(TranslatePackets(), ElementsAre(Counter::kOutboundTranslated));
@@ -209,7 +210,7 @@ TEST_F(RoutedAgentTest, FastPathTranslatesBothDirections) {
             flow_.binding.GetInsideEndpoint());
 }
 
-TEST_F(RoutedAgentTest, LargePacketLeavesAsOneTrainOfAuthenticSegments) {
+TEST_F(HostAgentTest, LargePacketLeavesAsOneTrainOfAuthenticSegments) {
   const PacketBuffer large = flow_.BuildOutboundPacket({.payload = std::string(13'000, 'x')});
   train_count_ = 0;
   EXPECT_FALSE(
@@ -221,7 +222,7 @@ TEST_F(RoutedAgentTest, LargePacketLeavesAsOneTrainOfAuthenticSegments) {
   EXPECT_EQ(TranslatePackets(), std::vector(10, Counter::kOutboundTranslated));
 }
 
-TEST_F(RoutedAgentTest, OversizePacketIsFragmentedOrRefused) {
+TEST_F(HostAgentTest, OversizePacketIsFragmentedOrRefused) {
   const std::string payload(1400, 'x');
   SendFromVm(flow_.BuildOutboundPacket({.payload = payload, .dont_fragment = false}));
   EXPECT_EQ(TranslatePackets(), std::vector(2, Counter::kPassedToWorker));
@@ -230,7 +231,7 @@ TEST_F(RoutedAgentTest, OversizePacketIsFragmentedOrRefused) {
   EXPECT_EQ(packet::ParsePacket(vm_packets_.at(0)).kind, packet::PacketKind::kIcmpError);
 }
 
-TEST_F(RoutedAgentTest, DropsSpoofedSourceAndMarksRepeatedSyn) {
+TEST_F(HostAgentTest, DropsSpoofedSourceAndMarksRepeatedSyn) {
   SendFromVm(flow_.BuildInboundPacket());
   EXPECT_EQ(GetDropCount("spoofed_source"), 1);
   SendFromVm(BuildPacketFromPort(1, Protocol::kTcp), 2);
@@ -241,7 +242,7 @@ TEST_F(RoutedAgentTest, DropsSpoofedSourceAndMarksRepeatedSyn) {
   EXPECT_THAT(types, ElementsAre(MessageType::kPacket, MessageType::kRepeatedSyn));
 }
 
-TEST_F(RoutedAgentTest, HostCannotSendForAnotherHostsVm) {
+TEST_F(HostAgentTest, HostCannotSendForAnotherHostsVm) {
   const TestFlow other(3, Protocol::kTcp);
   worker_.AddSession(other);
   // With the other host's token, as commands print it.
@@ -265,7 +266,7 @@ TEST_F(RoutedAgentTest, HostCannotSendForAnotherHostsVm) {
   }
 }
 
-TEST_F(RoutedAgentTest, ChangedTruncatedOrReflectedDatagramIsNotDelivered) {
+TEST_F(HostAgentTest, ChangedTruncatedOrReflectedDatagramIsNotDelivered) {
   const Buffer delivery = MakeDelivery();
   for (size_t index = 0; index < delivery.size(); ++index) {
     EXPECT_FALSE(IsDelivered({delivery.begin(), delivery.begin() + index})) << index;
@@ -285,7 +286,7 @@ TEST_F(RoutedAgentTest, ChangedTruncatedOrReflectedDatagramIsNotDelivered) {
   EXPECT_TRUE(IsDelivered(delivery));
 }
 
-TEST_F(RoutedAgentTest, CapturedDeliveryExpiresWhetherTheShardSendsIdlesOrReboots) {
+TEST_F(HostAgentTest, CapturedDeliveryExpiresWhetherTheShardSendsIdlesOrReboots) {
   const Buffer late = MakeDelivery();
   RunFor(500ms);
   const Buffer captured = MakeDelivery();
@@ -304,7 +305,7 @@ TEST_F(RoutedAgentTest, CapturedDeliveryExpiresWhetherTheShardSendsIdlesOrReboot
   EXPECT_FALSE(IsDelivered(captured));
 }
 
-TEST_F(RoutedAgentTest, InputThatWaitedThroughALongStallIsDropped) {
+TEST_F(HostAgentTest, InputThatWaitedThroughALongStallIsDropped) {
   const Buffer delivery = MakeDelivery();
   now_ += 2s;
   EXPECT_FALSE(IsDelivered(delivery));
@@ -315,7 +316,7 @@ TEST_F(RoutedAgentTest, InputThatWaitedThroughALongStallIsDropped) {
   EXPECT_THAT(TranslatePackets(), ElementsAre(Counter::kOutboundTranslated));
 }
 
-TEST_F(RoutedAgentTest, SendClockContinuesAfterAReboot) {
+TEST_F(HostAgentTest, SendClockContinuesAfterAReboot) {
   SendFromVm(flow_.BuildOutboundPacket());
   EXPECT_THAT(TranslatePackets(), ElementsAre(Counter::kOutboundTranslated));
   for (const auto& [offset, outcome] :
@@ -329,7 +330,7 @@ TEST_F(RoutedAgentTest, SendClockContinuesAfterAReboot) {
   }
 }
 
-TEST_F(RoutedAgentTest, PreviousKeyIsAcceptedUntilItIsRemoved) {
+TEST_F(HostAgentTest, PreviousKeyIsAcceptedUntilItIsRemoved) {
   Attach(IssueToken(flow_, kNewClusterKey));
   EXPECT_EQ(GetState(), AttachmentState::kAccepted);
   EXPECT_TRUE(IsDelivered(MakeDelivery()));
@@ -341,7 +342,7 @@ TEST_F(RoutedAgentTest, PreviousKeyIsAcceptedUntilItIsRemoved) {
   EXPECT_EQ(GetState(), AttachmentState::kAccepted);
 }
 
-TEST_F(RoutedAgentTest, UnusableTokenNeedsARefreshAndNamesTheCause) {
+TEST_F(HostAgentTest, UnusableTokenNeedsARefreshAndNamesTheCause) {
   const wire::Attachment attachment = IssueToken(flow_);
   for (const auto& [token, cause] :
        {std::pair(tunnel::AttachmentToken{attachment}, "has no tunnel key"),
@@ -358,7 +359,7 @@ TEST_F(RoutedAgentTest, UnusableTokenNeedsARefreshAndNamesTheCause) {
   EXPECT_EQ(GetState(), AttachmentState::kAccepted);
 }
 
-TEST_F(RoutedAgentTest, SupersededAttachmentStaysRejected) {
+TEST_F(HostAgentTest, SupersededAttachmentStaysRejected) {
   hello_answer_ = MessageType::kSuperseded;
   RunFor(1100ms);
   SendShardMessage(flow_.attachment, MessageType::kAccepted);
@@ -368,7 +369,7 @@ TEST_F(RoutedAgentTest, SupersededAttachmentStaysRejected) {
   EXPECT_TRUE(TakePackets().empty());
 }
 
-TEST_F(RoutedAgentTest, IdleHostFollowsTheMapAndRedirects) {
+TEST_F(HostAgentTest, IdleHostFollowsTheMapAndRedirects) {
   SetMap(*placement::CreateNextMap(*map_, placement::MakeSlices(2)));
   RunFor(1100ms);
   EXPECT_EQ(agent_->GetStatus().map_version, 2);
@@ -381,9 +382,45 @@ TEST_F(RoutedAgentTest, IdleHostFollowsTheMapAndRedirects) {
   RunFor(1ms);
   SendFromVm(flow_.BuildOutboundPacket());
   EXPECT_EQ(LoadUnaligned<AttachedHeader>(TakePackets().at(0).data()).hop.slice, SliceId{7});
+
+  // The redirect applies to one flow, and only until its next SYN.
+  for (const auto& [port, flags] : {std::pair<uint16_t, uint8_t>(1, packet::tcp::kAck),
+                                    {binding.inside_port, packet::tcp::kSyn},
+                                    {binding.inside_port, packet::tcp::kAck}}) {
+    SendFromVm(BuildPacketFromPort(port, Protocol::kTcp, flags));
+    EXPECT_LT(LoadUnaligned<AttachedHeader>(TakePackets().at(0).data()).hop.slice, SliceId{2});
+  }
 }
 
-TEST_F(RoutedAgentTest, FloodOfFirstPacketsSparesTheVmsOtherFlows) {
+TEST_F(HostAgentTest, MapDelayAppliesToEveryMapButTheFirst) {
+  config_.map_delay = 100s;
+  StartAgent();
+  EXPECT_EQ(agent_->GetStatus().map_version, 1);
+  SetMap(*placement::CreateNextMap(*map_, placement::MakeSlices(2)));
+  RunFor(2s);
+  EXPECT_EQ(agent_->GetStatus().map_version, 1);
+  RunFor(99'010ms);
+  EXPECT_EQ(agent_->GetStatus().map_version, 2);
+}
+
+TEST_F(HostAgentTest, FloodOfOversizePacketsDoesNotSuppressPathMtuDiscovery) {
+  SendFromVm(flow_.BuildOutboundPacket({.payload = std::string(1460, 'x')}), 20'000);
+  EXPECT_EQ(vm_packets_.size(), 20'000);
+}
+
+TEST_F(HostAgentTest, DeliversOnlyToAnAttachedVmOfTheSameTenant) {
+  const Buffer delivery = MakeDelivery();
+  TestFlow other = flow_;
+  other.attachment.tenant = TenantId{99};
+  Attach(IssueToken(other));
+  EXPECT_FALSE(IsDelivered(delivery));
+  EXPECT_EQ(GetDropCount("wrong_recipient"), 1);
+  EXPECT_TRUE(agent_->DetachVm(flow_.attachment.vm).ok());
+  EXPECT_FALSE(IsDelivered(delivery));
+  EXPECT_TRUE(absl::IsNotFound(agent_->DetachVm(flow_.attachment.vm)));
+}
+
+TEST_F(HostAgentTest, FloodOfFirstPacketsSparesTheVmsOtherFlows) {
   config_.vm_limits = {.packet_rate = 1000, .first_packet_rate = 100};
   StartAgent();
   for (uint16_t port = 1; port <= 300; ++port) {
@@ -399,7 +436,7 @@ TEST_F(RoutedAgentTest, FloodOfFirstPacketsSparesTheVmsOtherFlows) {
   EXPECT_EQ(TakePackets().size(), 100);
 }
 
-TEST_F(RoutedAgentTest, FlowsSpreadOverRoutersAndEachKeepsOne) {
+TEST_F(HostAgentTest, FlowsSpreadOverRoutersAndEachKeepsOne) {
   for (uint16_t port = 1; port <= 100; ++port) {
     SendFromVm(BuildPacketFromPort(port));
     RunFor(10ms);
@@ -411,7 +448,7 @@ TEST_F(RoutedAgentTest, FlowsSpreadOverRoutersAndEachKeepsOne) {
   EXPECT_EQ(TakePackets().size(), 200);
 }
 
-TEST_F(RoutedAgentTest, LossOrRemovalOfARouterLosesNoPacket) {
+TEST_F(HostAgentTest, LossOrRemovalOfARouterLosesNoPacket) {
   for (const bool is_removed : {false, true}) {
     for (uint16_t port = 1; port <= 400; ++port) {
       if (port == 100) routers_[0].is_alive = false;
@@ -437,7 +474,7 @@ TEST_F(RoutedAgentTest, LossOrRemovalOfARouterLosesNoPacket) {
   }
 }
 
-TEST_F(RoutedAgentTest, SendsEvenIfNoRouterHasAnswered) {
+TEST_F(HostAgentTest, SendsEvenIfNoRouterHasAnswered) {
   for (Router& router : routers_) router.is_alive = false;
   StartAgent();
   RunFor(2s);

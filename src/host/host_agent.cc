@@ -1,4 +1,4 @@
-#include "host/routed_agent.h"
+#include "host/host_agent.h"
 
 #include <algorithm>
 
@@ -14,7 +14,7 @@ using packet::PacketView;
 using tunnel::AttachedHeader;
 using tunnel::MessageType;
 using tunnel::Type;
-using Drop = RoutedHostDrop;
+using Drop = HostDrop;
 namespace ipv4 = packet::ipv4;
 
 constexpr Duration kHelloRetryInterval = 100ms;
@@ -40,9 +40,8 @@ std::vector<uint8_t> BuildMessageBody(const AttachedVm& vm, Bytes message) {
 
 }  // namespace
 
-RoutedAgent::RoutedAgent(const HostConfig& config, const HostEnvironment& environment,
-                         Random random, DatagramSender& sender, EventSink& events,
-                         VmPacketSink& vm_sink)
+HostAgent::HostAgent(const HostConfig& config, const HostEnvironment& environment, Random random,
+                     DatagramSender& sender, EventSink& events, VmPacketSink& vm_sink)
     : send_clock_offset_(environment.send_clock_offset),
       max_packet_age_(config.link.max_packet_age),
       tunnel_mtu_(config.link.underlay_mtu - tunnel::kMaxOverhead),
@@ -56,13 +55,13 @@ RoutedAgent::RoutedAgent(const HostConfig& config, const HostEnvironment& enviro
       slices_(maps_, config.flow_cache_capacity),
       stall_detector_(max_packet_age_) {}
 
-absl::Status RoutedAgent::AttachVm(const tunnel::AttachmentToken& token) {
+absl::Status HostAgent::AttachVm(const tunnel::AttachmentToken& token) {
   next_hello_time_ = Time::min();
   probe_responder_.HandleAttachment(token.vm);
   return attachments_.AttachVm(token);
 }
 
-void RoutedAgent::ReceiveFromVm(Time now, VmId vm, std::span<const Bytes> packets) {
+void HostAgent::ReceiveFromVm(Time now, VmId vm, std::span<const Bytes> packets) {
   if (stall_detector_.IsInputStale(now)) {
     return drops_.Add(Drop::kStaleDevicePacket, packets.size());
   }
@@ -79,7 +78,7 @@ void RoutedAgent::ReceiveFromVm(Time now, VmId vm, std::span<const Bytes> packet
   }
 }
 
-bool RoutedAgent::TryReceiveLargeFromVm(Time now, VmId vm, const packet::LargePacket& packet) {
+bool HostAgent::TryReceiveLargeFromVm(Time now, VmId vm, const packet::LargePacket& packet) {
   AttachedVm* sender = attachments_.FindVm(vm);
   if (stall_detector_.IsInputStale(now) || sender == nullptr || !sender->keys ||
       packet.view.GetHeadersSize() + packet.segment_size > tunnel_mtu_) {
@@ -99,8 +98,8 @@ bool RoutedAgent::TryReceiveLargeFromVm(Time now, VmId vm, const packet::LargePa
 }
 
 template <typename Splitter>
-void RoutedAgent::SendPacket(Time now, AttachedVm& vm, const PacketView& packet,
-                             size_t segment_count, Splitter split) {
+void HostAgent::SendPacket(Time now, AttachedVm& vm, const PacketView& packet, size_t segment_count,
+                           Splitter split) {
   if (packet.GetSourceAddress() != vm.token.inside_address) {
     return drops_.Add(Drop::kSpoofedSource, segment_count);
   }
@@ -121,7 +120,7 @@ void RoutedAgent::SendPacket(Time now, AttachedVm& vm, const PacketView& packet,
   });
 }
 
-void RoutedAgent::RejectPacket(VmId vm, const PacketView& packet) {
+void HostAgent::RejectPacket(VmId vm, const PacketView& packet) {
   if (packet.kind == packet::PacketKind::kMalformed) return drops_.Add(Drop::kMalformedPacket);
   if (!packet.IsValid()) return drops_.Add(Drop::kUnsupportedPacket);
   drops_.Add(Drop::kPacketTooBig);
@@ -132,14 +131,14 @@ void RoutedAgent::RejectPacket(VmId vm, const PacketView& packet) {
   if (!error.empty()) vm_sink_.WritePacket(vm, error);
 }
 
-AttachedHeader RoutedAgent::MakeHeader(Time now, const tunnel::AttachmentKeys& keys) const {
+AttachedHeader HostAgent::MakeHeader(Time now, const tunnel::AttachmentKeys& keys) const {
   const Duration send_time = now.time_since_epoch() + send_clock_offset_;
   return {.attachment = keys.id,
           .stamp = {.send_time = tunnel::ToCoarseTime(send_time.count()),
                     .map_version = maps_.GetVersion()}};
 }
 
-void RoutedAgent::SendMessage(Time now, const AttachedVm* vm, MessageType type, Bytes message) {
+void HostAgent::SendMessage(Time now, const AttachedVm* vm, MessageType type, Bytes message) {
   if (vm == nullptr || !vm->keys) return;
   AttachedHeader header = MakeHeader(now, *vm->keys);
   header.stamp.message_type = type;
@@ -147,8 +146,8 @@ void RoutedAgent::SendMessage(Time now, const AttachedVm* vm, MessageType type, 
                       BuildMessageBody(*vm, message));
 }
 
-void RoutedAgent::AnswerPathProbe(Time now, Endpoint sender, const AttachedVm& vm,
-                                  const AttachedHeader& probe, Bytes message) {
+void HostAgent::AnswerPathProbe(Time now, Endpoint sender, const AttachedVm& vm,
+                                const AttachedHeader& probe, Bytes message) {
   const tunnel::AttachmentKeys& keys = *vm.FindKeys(probe.attachment);
   AttachedHeader header = MakeHeader(now, keys);
   header.hop.slice = probe.hop.slice;  // Selects the worker that has sent the probe.
@@ -159,7 +158,7 @@ void RoutedAgent::AnswerPathProbe(Time now, Endpoint sender, const AttachedVm& v
   });
 }
 
-void RoutedAgent::SendHellos(Time now) {
+void HostAgent::SendHellos(Time now) {
   next_hello_time_ = now + kHelloRetryInterval;
   const std::map<VmId, AttachedVm>& vms = attachments_.vms();
   auto entry = vms.upper_bound(last_pending_vm_);
@@ -182,7 +181,7 @@ void RoutedAgent::SendHellos(Time now) {
   }
 }
 
-void RoutedAgent::Receive(Time now, std::span<const Datagram> datagrams) {
+void HostAgent::Receive(Time now, std::span<const Datagram> datagrams) {
   if (stall_detector_.IsInputStale(now)) return drops_.Add(Drop::kStalePacket, datagrams.size());
   for (const Datagram& datagram : datagrams) {
     tunnel::AddWaitTimeToAge(datagram);
@@ -190,7 +189,7 @@ void RoutedAgent::Receive(Time now, std::span<const Datagram> datagrams) {
   }
 }
 
-void RoutedAgent::ReceiveDatagram(Time now, Time arrival_time, Endpoint source, Bytes datagram) {
+void HostAgent::ReceiveDatagram(Time now, Time arrival_time, Endpoint source, Bytes datagram) {
   const auto header = tunnel::ReadHeader<AttachedHeader>(datagram);
   if (header && header->hop.type == Type::kEcho) {
     const auto echo = tunnel::ReadHeader<tunnel::Probe>(datagram);
@@ -223,7 +222,7 @@ void RoutedAgent::ReceiveDatagram(Time now, Time arrival_time, Endpoint source, 
   }
 }
 
-void RoutedAgent::DeliverPacket(Time now, const AttachedVm& vm, Bytes packet) {
+void HostAgent::DeliverPacket(Time now, const AttachedVm& vm, Bytes packet) {
   if (packet.size() != ipv4::GetTotalSize(packet)) return drops_.Add(Drop::kMalformedDatagram);
   if (ipv4::GetDestinationAddress(packet) != vm.token.inside_address) {
     return drops_.Add(Drop::kWrongRecipient);
@@ -235,7 +234,7 @@ void RoutedAgent::DeliverPacket(Time now, const AttachedVm& vm, Bytes packet) {
   vm_sink_.WritePacket(vm.token.vm, packet);
 }
 
-void RoutedAgent::HandleMessage(const AttachedVm& vm, const AttachedHeader& header, Bytes message) {
+void HostAgent::HandleMessage(const AttachedVm& vm, const AttachedHeader& header, Bytes message) {
   const MessageType type = header.stamp.message_type;
   if (type == MessageType::kAccepted || type == MessageType::kSuperseded) {
     attachments_.RecordVerdict(header.attachment, type == MessageType::kAccepted);
@@ -252,7 +251,7 @@ void RoutedAgent::HandleMessage(const AttachedVm& vm, const AttachedHeader& head
   }
 }
 
-Time RoutedAgent::Poll(Time now, InputState input_state) {
+Time HostAgent::Poll(Time now, InputState input_state) {
   slices_.EvictIdleFlows(now);
   if (now >= next_hello_time_) SendHellos(now);
   if (const std::optional<std::string> request = maps_.TakeRequest(now)) {
@@ -265,7 +264,7 @@ Time RoutedAgent::Poll(Time now, InputState input_state) {
   return std::min({probe_time, next_hello_time_, maps_.GetDeadline(), now + max_packet_age_ / 4});
 }
 
-HostStatus RoutedAgent::GetStatus() const {
+HostStatus HostAgent::GetStatus() const {
   // A host without a usable attachment has no key with which to ask for the map.
   HostStatus status{
       .is_ready = maps_.map() != nullptr || attachments_.FindNextVmWithKeys({}) == nullptr,

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <vector>
+
+#include "absl/status/status.h"
+#include "base/ids.h"
+#include "wire/keys.h"
+#include "wire/link_settings.h"
+#include "wire/peer.h"
+
+namespace shardnat::host {
+
+// For each VM. A VM may send one second's worth in a burst.
+struct VmLimits {
+  uint32_t packet_rate = 4'000'000;
+  uint32_t first_packet_rate = 50'000;  // Of packets that may open a session.
+};
+
+struct HostConfig {
+  HostId id{};
+  std::vector<wire::RouterAddress> routers;
+  wire::KeyRing host_keys;  // See wire::DeriveNodeKeys().
+  wire::LinkSettings link;
+  // Each map but the first is fetched after a random delay of up to this duration.
+  Duration map_delay = 0s;
+  // The bound on cached flows. Only flows whose session is not on their home slice are cached.
+  size_t flow_cache_capacity = 262'144;
+  VmLimits vm_limits;
+};
+
+absl::Status ValidateHostConfig(const HostConfig& config);
+
+}  // namespace shardnat::host
