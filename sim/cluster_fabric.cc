@@ -22,9 +22,10 @@ void Cluster::ReplaceKernel(Machine& machine, std::unique_ptr<Kernel> kernel) {
 }
 
 shard::DataPathServices Cluster::StartShardKernel(Machine& machine, Incarnation incarnation) {
-  PacketSink& uplink = *this;
+  PacketSink& internet = *this;
   auto kernel = std::make_unique<ShardKernel>(options_, incarnation, world_.random().Fork(),
-                                              machine.workers, network_, uplink);
+                                              machine.workers, network_, internet);
+  StartUplinkProber(world_, network_, machine.workers);
   const shard::DataPathServices services = kernel->GetServices();
   ReplaceKernel(machine, std::move(kernel));
   return services;

@@ -145,6 +145,17 @@ void Network::SendDatagram(Node from, Endpoint source, Endpoint destination, Byt
   });
 }
 
+bool Network::IsLostAtBorder(Node from, Node to) {
+  return std::ranges::any_of(rules_, [&](const auto& entry) {
+    const Selector& selector = entry.second.selector;
+    const bool names_border =
+        std::ranges::count(selector.from, kUpstream) + std::ranges::count(selector.to, kUpstream) >
+        0;
+    return names_border && SelectsMessage(selector, {.from = from, .to = to}) &&
+           DrawBool(world_.random(), entry.second.impairment.loss_probability);
+  });
+}
+
 void Network::SendMessage(const Message& message, Scheduler::Task delivery) {
   Transit transit;
   transit.ApplyImpairment(world_.random(), baseline_);

@@ -87,6 +87,9 @@ class Network {
                     Duration send_delay = 0s);
   // `observer` gets each datagram on arrival, with its delay including `send_delay`.
   void SetArrivalObserver(ArrivalObserver observer) { arrival_observer_ = std::move(observer); }
+  // For a plain packet between a node and kUpstream, the border router. Only the loss of a rule
+  // that names kUpstream applies, because nothing beyond the gateway may delay a packet for long.
+  bool IsLostAtBorder(Node from, Node to);
   // Runs `delivery` when `message` arrives, if it does.
   void SendMessage(const Message& message, Scheduler::Task delivery);
 

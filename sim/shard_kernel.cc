@@ -22,10 +22,10 @@ fastpath::Config MakeTableConfig(const Options& options, Node shard, Incarnation
 
 ShardKernel::ShardKernel(const Options& options, Incarnation incarnation, Random random,
                          std::span<const std::unique_ptr<Worker>> workers, Network& network,
-                         PacketSink& uplink)
+                         PacketSink& internet)
     : first_worker_(*workers.front()),
       network_(network),
-      uplink_(uplink),
+      uplink_(first_worker_.node(), network, internet),
       tables_(fastpath::TableSet::Allocate(
           MakeTableConfig(options, first_worker_.node(), incarnation), random, arena_)) {
   for (const auto& worker : workers) {

@@ -6,18 +6,19 @@
 #include "shard/shard_worker.h"
 #include "sim/kernel.h"
 #include "sim/options.h"
+#include "sim/uplink.h"
 
 namespace shardnat::sim {
 
-// The tables of one run of a routed shard, and the XDP program that translates from them.
+// The tables of one run of a shard, and the XDP program that translates from them.
 class ShardKernel final : public Kernel {
  public:
   // `workers` are the shard's. The references must outlive the kernel.
   ShardKernel(const Options& options, Incarnation incarnation, Random random,
               std::span<const std::unique_ptr<Worker>> workers, Network& network,
-              PacketSink& uplink);
+              PacketSink& internet);
 
-  shard::DataPathServices GetServices() const { return {tables_, &uplink_}; }
+  shard::DataPathServices GetServices() { return {tables_, &uplink_}; }
   bool TakeDatagram(Endpoint source, Endpoint destination, Network::Buffer& datagram) override;
 
  private:
@@ -31,7 +32,7 @@ class ShardKernel final : public Kernel {
 
   const Worker& first_worker_;  // All workers have the machine's clock.
   Network& network_;
-  PacketSink& uplink_;
+  Uplink uplink_;
   nat::Arena arena_;
   const fastpath::TableSet tables_;
   // It shares the counters of worker 0, which is safe on one thread.

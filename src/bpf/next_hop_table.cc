@@ -1,8 +1,6 @@
 #include "bpf/next_hop_table.h"
 
-#include <arpa/inet.h>
 #include <bpf/bpf.h>
-#include <linux/rtnetlink.h>
 
 #include "io/network_interface.h"
 #include "os/system_error.h"
@@ -31,6 +29,7 @@ absl::Status NextHopTable::Refresh() {
         next_hop ? bpf_map_update_elem(map_descriptor_, &destination, &*next_hop, BPF_ANY)
                  : bpf_map_delete_elem(map_descriptor_, &destination),
         "cannot change the XDP program's next hop of {}", ToString(destination)));
+    has_outdated_entries_ |= entry.has_value();
     entry = next_hop;
   }
   return absl::OkStatus();
@@ -44,7 +43,10 @@ std::vector<Ipv4Address> NextHopTable::SelectDestinations() {
   }
   destinations.insert(kInternetDestination);
   auto entry = entries_.upper_bound(cursor_);
-  for (size_t count = 0; count < std::min(entries_.size(), kMaxRecheckCount); ++count, ++entry) {
+  const size_t recheck_count = std::exchange(has_outdated_entries_, false)
+                                   ? entries_.size()
+                                   : std::min(entries_.size(), kMaxRecheckCount);
+  for (size_t count = 0; count < recheck_count; ++count, ++entry) {
     if (entry == entries_.end()) entry = entries_.begin();
     cursor_ = entry->first;
     destinations.insert(cursor_);
@@ -56,36 +58,26 @@ std::optional<NextHop> NextHopTable::ResolveDestination(io::NetlinkSocket& netli
                                                         Ipv4Address destination,
                                                         NeighborCache& cache) const {
   const Ipv4Address address = destination == kInternetDestination ? internet_address_ : destination;
-  mnl_attr_put_u32(
-      netlink.BeginRequest(RTM_GETROUTE, 0, rtmsg{.rtm_family = AF_INET, .rtm_dst_len = 32}),
-      RTA_DST, htonl(address.value));
-  std::pair<uint32_t, Ipv4Address> route;
-  const absl::Status status = netlink.SendRequest("no route", [&](const nlmsghdr& reply) {
-    const auto gateway = io::FindUint32Attribute(reply, sizeof(rtmsg), RTA_GATEWAY);
-    route = {io::FindUint32Attribute(reply, sizeof(rtmsg), RTA_OIF).value_or(0),
-             gateway ? Ipv4Address{ntohl(*gateway)} : address};
-  });
-  if (!status.ok()) return std::nullopt;
-  const auto [entry, is_new] = cache.try_emplace(route);
-  if (is_new) entry->second = ResolveNeighbor(route.first, route.second);
+  const absl::StatusOr<io::Route> route = io::FindRoute(netlink, address);
+  if (!route.ok()) return std::nullopt;
+  const Ipv4Address neighbor = route->gateway.value_or(address);
+  const auto [entry, is_new] = cache.try_emplace({route->interface_index, neighbor});
+  if (is_new) entry->second = ResolveNeighbor(*route, neighbor);
   return entry->second;
 }
 
-std::optional<NextHop> NextHopTable::ResolveNeighbor(uint32_t interface_index,
+std::optional<NextHop> NextHopTable::ResolveNeighbor(const io::Route& route,
                                                      Ipv4Address neighbor) const {
-  std::array<char, IF_NAMESIZE> name{};
-  if (if_indextoname(interface_index, name.data()) == nullptr ||
-      !interface_names_.contains(name.data())) {
-    return std::nullopt;
-  }
-  const absl::StatusOr<io::NetworkInterface> interface = io::NetworkInterface::Open(name.data());
+  const std::string name = route.GetInterfaceName();
+  if (!interface_names_.contains(name)) return std::nullopt;
+  const absl::StatusOr<io::NetworkInterface> interface = io::NetworkInterface::Open(name);
   if (!interface.ok()) return std::nullopt;
   const std::optional<io::Neighbor> entry = interface->FindNeighbor(neighbor);
   // The kernel sees none of the program's packets, so it would let a dynamic entry expire.
   if (!entry || !entry->is_static) interface->RefreshNeighbor(neighbor).IgnoreError();
   const absl::StatusOr<io::MacAddress> source = interface->GetMacAddress();
   if (!entry || !source.ok()) return std::nullopt;
-  return NextHop{entry->address, *source, interface_index};
+  return NextHop{entry->address, *source, route.interface_index};
 }
 
 }  // namespace shardnat::bpf

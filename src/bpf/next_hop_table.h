@@ -9,7 +9,7 @@
 
 #include "absl/status/status.h"
 #include "bpf/next_hop.h"
-#include "io/netlink_socket.h"
+#include "io/route_lookup.h"
 
 namespace shardnat::bpf {
 
@@ -28,6 +28,7 @@ class NextHopTable {
   // Any thread may call it. The entry follows a later Refresh().
   void AddDestination(Ipv4Address destination);
   // Resolves kInternetDestination, new destinations, and a bounded number of the others in turn.
+  // After an entry has changed, the next call resolves all, because many can share its gateway.
   // Call it periodically, on one thread in the interfaces' network namespace.
   absl::Status Refresh();
 
@@ -37,7 +38,7 @@ class NextHopTable {
   std::vector<Ipv4Address> SelectDestinations();
   std::optional<NextHop> ResolveDestination(io::NetlinkSocket& netlink, Ipv4Address destination,
                                             NeighborCache& cache) const;
-  std::optional<NextHop> ResolveNeighbor(uint32_t interface_index, Ipv4Address neighbor) const;
+  std::optional<NextHop> ResolveNeighbor(const io::Route& route, Ipv4Address neighbor) const;
 
   const int map_descriptor_;
   const std::set<std::string> interface_names_;
@@ -46,6 +47,7 @@ class NextHopTable {
   std::set<Ipv4Address> new_destinations_;  // Guarded by `mutex_`.
   std::map<Ipv4Address, std::optional<NextHop>> entries_;
   Ipv4Address cursor_;
+  bool has_outdated_entries_ = false;
 };
 
 }  // namespace shardnat::bpf

@@ -101,6 +101,7 @@ absl::StatusOr<ShardConfig> LoadShardConfig(const Source& source) {
   config.uses_xdp = cluster.uses_xdp;
   config.fast_path = ReadFastPathConfig(reader, core);
   core.blocked_destinations = ReadBlockedDestinations(reader, config);
+  config.uplink = ReadUplinkSettings(reader);
   config.etcd = ReadEtcdSettings(reader);
   config.flow_log = ReadFlowLogSettings(reader);
   core.cluster_keys = ReadKeys(reader);

@@ -3,6 +3,7 @@
 #include <string>
 
 #include "config/node_config.h"
+#include "config/uplink_settings.h"
 #include "etcd/client.h"
 #include "fastpath/table_set.h"
 #include "flowlog/settings.h"
@@ -16,6 +17,7 @@ struct ShardConfig {
   shard::ShardConfig core;
   bool uses_xdp = true;
   fastpath::Config fast_path;
+  UplinkSettings uplink;
   Ipv4Prefix prefix;
   std::string failure_domain;
   bool has_process_heartbeat = true;  // See wire::ProcessHeartbeat.

@@ -16,6 +16,7 @@ enum class Counter : uint8_t {
   kMalformedDatagram,
   kUnauthenticDatagram,
   kStaleDatagram,
+  kDatagramFromUplink,
   kUnsupportedPacket,
   kUnsolicitedPacket,
   kWorkerRateLimit,

@@ -1,6 +1,5 @@
 #include "server/shard_fast_path.h"
 
-#include "config/router_config.h"
 #include "io/network_interface.h"
 #include "os/clock.h"
 #include "packet/ip_header.h"
@@ -33,22 +32,31 @@ absl::StatusOr<std::unique_ptr<ShardFastPath>> ShardFastPath::Load(
 absl::Status ShardFastPath::LoadProgram(const config::ShardConfig& config) {
   const Endpoint listen = config.node.listen;
   address_ = listen.address;
-  ASSIGN_OR_RETURN(interface_name_, io::FindInterfaceOfAddress(listen.address));
-  const fastpath::Listener listener{
+  ASSIGN_OR_RETURN(const std::string underlay_name, io::FindInterfaceOfAddress(listen.address));
+  interface_names_ = {underlay_name};
+  fastpath::Listener listener{
       .address = listen.address,
       .first_port = listen.port,
       .port_count = static_cast<uint16_t>(kSocketsPerWorker * config.core.worker_count)};
+  // Many drivers send redirected frames only while they have a program.
+  if (!config.uplink.interface.empty() && interface_names_.insert(config.uplink.interface).second) {
+    ASSIGN_OR_RETURN(const auto uplink, io::NetworkInterface::Open(config.uplink.interface));
+    ASSIGN_OR_RETURN(listener.uplink_index, uplink.GetIndex());
+  }
   ASSIGN_OR_RETURN(kernel_, fastpath::KernelFastPath::Load(config.fast_path, listener,
                                                            kQueueByteCount, random_));
   tables_ = kernel_->tables();
-  next_hops_.emplace(kernel_->GetNextHopMapDescriptor(), std::set{interface_name_},
-                     config::RouterConfig().uplink_lookup_address);
+  next_hops_.emplace(kernel_->GetNextHopMapDescriptor(), interface_names_,
+                     config.uplink.lookup_address);
   return next_hops_->Refresh();
 }
 
 absl::Status ShardFastPath::Start(Incarnation incarnation) {
   tables_.shard().settings.incarnation_low_bits = static_cast<uint32_t>(incarnation);
-  return kernel_ ? kernel_->object().AttachTo(interface_name_) : absl::OkStatus();
+  for (const std::string& name : interface_names_) {
+    RETURN_IF_ERROR(kernel_->object().AttachTo(name));
+  }
+  return absl::OkStatus();
 }
 
 absl::Status ShardFastPath::ConnectWorker(Worker& worker, shard::ShardWorker& core) {

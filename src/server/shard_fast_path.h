@@ -13,14 +13,14 @@
 
 namespace shardnat::server {
 
-// What a shard's process adds for the routed data path: the fast path's tables, its XDP program
-// unless that is off, and each worker's uplink socket.
+// A shard's fast path: its tables, its XDP program unless that is off, and each worker's uplink
+// socket.
 class ShardFastPath {
  public:
   // Leaves the interface alone, so that a previous process's program keeps translating.
   static absl::StatusOr<std::unique_ptr<ShardFastPath>> Load(const config::ShardConfig& config);
 
-  // Replaces the interface's program.
+  // Replaces the interfaces' program.
   absl::Status Start(Incarnation incarnation);
   shard::DataPathServices GetServices(int worker_index) {
     return {tables_, &uplinks_[worker_index]};
@@ -40,7 +40,7 @@ class ShardFastPath {
   Random random_ = Random::CreateFromEntropy();
   nat::Arena arena_;  // Has the tables without XDP.
   Ipv4Address address_;
-  std::string interface_name_;
+  std::set<std::string> interface_names_;
   std::optional<fastpath::KernelFastPath> kernel_;
   std::optional<bpf::NextHopTable> next_hops_;
   fastpath::TableSet tables_;

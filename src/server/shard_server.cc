@@ -3,6 +3,7 @@
 #include "io/network_interface.h"
 #include "os/clock.h"
 #include "server/signals.h"
+#include "server/uplink_prober.h"
 #include "store/actions.h"
 
 namespace shardnat::server {
@@ -90,7 +91,20 @@ absl::Status ShardServer::StartWorkers() {
   etcd_->StartWatch([this](const store::ClusterStatePointer& new_state) {
     for (StoreBridge& bridge : bridges_) bridge.PublishState(new_state);
   });
+  ASSIGN_OR_RETURN(
+      uplink_prober_,
+      StartUplinkProber(config.uplink, std::bind_front(&ShardServer::HandleUplinkChange, this)));
   return absl::OkStatus();
+}
+
+void ShardServer::HandleUplinkChange(const absl::Status& status) {
+  GetEventSink().ReportEvent(
+      status.ok() ? Event{Event::Severity::kInfo, "uplink_up", "the uplink works again"}
+                  : Event{Event::Severity::kWarning, "uplink_down", std::string(status.message())});
+  for (int index = 0; index < GetWorkerCount(); ++index) {
+    GetWorker(index).GetMailbox().PostWithoutLimit(
+        [this, index, status](Time) { GetCore(index).SetUplinkStatus(status); });
+  }
 }
 
 void ShardServer::StartHeartbeatThread() {

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <memory>
+#include <thread>
 
 #include "config/shard_config.h"
 #include "flowlog/flow_log.h"
@@ -20,6 +21,7 @@ class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardCon
   // Blocks until etcd has registered the new incarnation, or until SIGTERM.
   static absl::StatusOr<std::unique_ptr<ShardServer>> Start(const config::Source& source);
   ~ShardServer() override {
+    uplink_prober_ = {};
     StopWorkers();
     DestroyCores();  // They write to the fast path's tables.
   }
@@ -35,6 +37,7 @@ class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardCon
   absl::StatusOr<store::ClusterStatePointer> RegisterIncarnation();
   absl::Status StartShardWorker(int index, const store::ClusterStatePointer& state);
   absl::StatusOr<config::NodeSettings> ApplyConfig(const config::Source& source) override;
+  void HandleUplinkChange(const absl::Status& status);
   void RunMaintenance() override;
   bool ContinueShutdown(Duration shutdown_duration) override;
   // Also true if a worker does not answer.
@@ -46,6 +49,7 @@ class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardCon
   std::unique_ptr<HeartbeatThread> heartbeat_thread_;  // May be null.
   std::deque<StoreBridge> bridges_;
   std::unique_ptr<etcd::Client> etcd_;  // After `bridges_`, which its callbacks use.
+  std::jthread uplink_prober_;
   Incarnation incarnation_ = 0;
   absl::Status evacuation_status_ = absl::UnavailableError("not requested");
 };

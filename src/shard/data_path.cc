@@ -21,7 +21,7 @@ constexpr Duration kVmSweepInterval = 600s;
 
 DataPath::DataPath(const ShardConfig& config, int worker_index, const DataPathServices& services,
                    const wire::RouteAnnouncer& announcer, MapSource& maps, DatagramSender& sender,
-                   Handler& handler)
+                   EventSink& events, Handler& handler)
     : config_(config),
       worker_index_(worker_index),
       tables_(services.tables),
@@ -32,8 +32,9 @@ DataPath::DataPath(const ShardConfig& config, int worker_index, const DataPathSe
       vm_writer_(tables_, worker_index, [this](VmId vm) { return vms_.Locate(vm); }),
       sessions_(tables_, worker_index, vm_writer_),
       native_path_(tables_, worker_index),
-      output_(config, tables_, vms_, announcer, uplink_, drops_),
-      input_(config, filter_, vms_, maps, output_, drops_) {
+      hosts_(tables_, worker_index, vms_, vm_writer_, batch_, events),
+      output_(config, vms_, announcer, uplink_, hosts_, batch_, drops_),
+      input_(config, filter_, vms_, maps, hosts_, drops_) {
   Reload();
 }
 
@@ -48,6 +49,7 @@ void DataPath::Reload() {
 }
 
 void DataPath::HandleClusterState(Time now, const store::ClusterState& state) {
+  now_ = now;
   vms_.SetRecords(now, state.vms);
   for (const auto& [id, shard] : state.registrations)
     filter_.AddNodeAddress(shard.endpoint.address);
@@ -57,6 +59,7 @@ void DataPath::HandleVmChange(VmId vm) {
   vm_writer_.RefreshVm(vm);
   if (const fastpath::VmLocation location = vms_.Locate(vm); location.is_known) {
     filter_.AddNodeAddress(location.attachment.host_address);
+    hosts_.monitor().AddHost(now_, location.attachment);
   }
 }
 
@@ -116,12 +119,14 @@ void DataPath::RunMaintenance(Time now) {
 }
 
 Time DataPath::Poll(Time now, InputState input_state, Time oldest_held_arrival) {
+  now_ = now;
   const uint64_t lost_count =
       tunnel::LoadShared(tables_.shard().workers[worker_index_].lost_event_count);
   if (std::exchange(lost_event_count_, lost_count) != lost_count) handler_.HandleLostEvents();
   RunMaintenance(now);
   fastpath::RaiseMapVersion(tables_, placement::GetVersion(maps_.map()));
-  output_.Flush(sender_);
+  hosts_.Poll(now);
+  batch_.Flush(sender_);
   input_.ReleaseFrames();
   // The driver flushes the uplink after this call, so only the previous iteration has finished.
   fastpath::ReportWorkerProgress(tables_, worker_index_, finished_time_, now + kHeartbeatTimeout);
@@ -133,12 +138,20 @@ Time DataPath::Poll(Time now, InputState input_state, Time oldest_held_arrival) 
   return now + kHeartbeatTimeout / 4;
 }
 
-void DataPath::AddCounters(CounterMap& counters, CounterMap& drops) const {
-  drops_.AddTo(drops);
+replication::Health DataPath::GetOutputHealth() const {
+  using replication::Health;
+  if (!uplink_status_.ok()) return Health::kUnusable;
+  return hosts_.monitor().AreMostHostsRelayed(now_) ? Health::kImpaired : Health::kHealthy;
+}
+
+void DataPath::AddToStatus(ShardStatus& status) const {
+  status.uplink = uplink_status_;
+  status.silent_hosts = hosts_.monitor().ListSilentHosts();
+  drops_.AddTo(status.drops);
   if (worker_index_ != 0) return;
   for (uint8_t index = 0; index < ToNumber(Counter::kCount); ++index) {
     const Counter counter{index};
-    (IsDrop(counter) ? drops : counters)[std::string(GetName(counter))] +=
+    (IsDrop(counter) ? status.drops : status.counters)[std::string(GetName(counter))] +=
         tables_.ReadCounter(counter);
   }
 }

@@ -2,6 +2,7 @@
 
 #include "fastpath/native_fast_path.h"
 #include "fastpath/session_writer.h"
+#include "replication/environment.h"
 #include "shard/packet_input.h"
 #include "store/cluster_state.h"
 
@@ -31,11 +32,12 @@ class DataPath {
   // The references must outlive the object.
   DataPath(const ShardConfig& config, int worker_index, const DataPathServices& services,
            const wire::RouteAnnouncer& announcer, MapSource& maps, DatagramSender& sender,
-           Handler& handler);
+           EventSink& events, Handler& handler);
 
   // Call it after `config.cluster_keys` or `config.blocked_destinations` has changed.
   void Reload();
   void HandleClusterState(Time now, const store::ClusterState& state);
+  void SetUplinkStatus(absl::Status status) { uplink_status_ = std::move(status); }
 
   // Runs the fast path on a tunnel datagram from the worker's socket, which no XDP program has
   // seen.
@@ -53,8 +55,10 @@ class DataPath {
   fastpath::SessionWriter& sessions() { return sessions_; }
   nat::DetachHistory& detaches() { return vms_.detaches(); }
   PacketOutput& output() { return output_; }
-  // Worker 0 also reports the fast path's.
-  void AddCounters(CounterMap& counters, CounterMap& drops) const;
+  // Of the paths to the internet and to the hosts.
+  replication::Health GetOutputHealth() const;
+  // Worker 0 also reports the fast path's counters.
+  void AddToStatus(ShardStatus& status) const;
 
  private:
   void HandleVmChange(VmId vm);
@@ -73,8 +77,12 @@ class DataPath {
   fastpath::VmWriter vm_writer_;
   fastpath::SessionWriter sessions_;
   fastpath::NativeFastPath native_path_;
+  tunnel::DatagramBatch batch_;
+  HostOutput hosts_;
   PacketOutput output_;
   PacketInput input_;
+  absl::Status uplink_status_;
+  Time now_{};  // Of the last Poll() or cluster state.
   uint64_t lost_event_count_ = 0;
   Time next_vm_sweep_time_ = Time::min();
   Time start_time_ = kNever;

@@ -32,6 +32,10 @@ std::optional<wire::Frame> PacketInput::DecodeDatagram(Time now, Time arrival_ti
     AnswerHostMessage(now, datagram);
     return std::nullopt;
   }
+  if (hop->type == Type::kDelivery || hop->type == Type::kShardMessage) {
+    RelayToHost(now - arrival_time, datagram);
+    return std::nullopt;
+  }
   if (hop->type != Type::kInbound) return Drop(ShardDrop::kMalformedDatagram);
   return DecodeInbound({.slice = hop->slice, .history = history}, datagram.subspan(sizeof(*hop)));
 }
@@ -124,16 +128,29 @@ void PacketInput::AnswerHostMessage(Time now, Bytes datagram) {
     return drops_.Add(ShardDrop::kMalformedDatagram);
   const auto sender = Authenticate(*header, {Load32(body.data())}, body);
   if (!sender) return;
+  if (header->stamp.message_type == MessageType::kPathEcho) {
+    return hosts_.HandleEcho(now, *header, body);
+  }
   const bool is_current = vms_.Observe(*sender);
   if (is_current) vms_.RecordAndGetMinAge(now, header->attachment, header->stamp.send_time);
   if (header->stamp.message_type == MessageType::kMapRequest) {
     maps_.AnswerRequest(body.subspan(sizeof(Ipv4Address)), [&](Bytes chunk) {
-      output_.SendToHost(now, *sender, MessageType::kMapChunk, chunk);
+      hosts_.SendToHost(now, *sender, MessageType::kMapChunk, chunk);
     });
   } else {
-    output_.SendToHost(now, *sender, is_current ? MessageType::kAccepted : MessageType::kSuperseded,
-                       {});
+    hosts_.SendToHost(now, *sender, is_current ? MessageType::kAccepted : MessageType::kSuperseded,
+                      {});
   }
+}
+
+void PacketInput::RelayToHost(Duration wait_time, Bytes datagram) {
+  constexpr size_t kOverhead = sizeof(AttachedHeader) + sizeof(Ipv4Address);  // See HostOutput.
+  auto header = tunnel::ReadHeader<AttachedHeader>(datagram);
+  if (!header || datagram.size() < kOverhead) return drops_.Add(ShardDrop::kMalformedDatagram);
+  const Bytes body = datagram.subspan(sizeof(AttachedHeader), datagram.size() - kOverhead);
+  if (!Authenticate(*header, LoadUnaligned<Ipv4Address>(body.data() + body.size()), body)) return;
+  header->hop.age_us += std::chrono::ceil<std::chrono::microseconds>(wait_time).count();
+  hosts_.RelayToHost(*header, body);
 }
 
 std::optional<fastpath::VmLocation> PacketInput::Authenticate(const AttachedHeader& header,

@@ -14,8 +14,8 @@ class PacketInput {
  public:
   // The references must outlive the object.
   PacketInput(const ShardConfig& config, const DestinationFilter& filter, VmDirectory& vms,
-              MapSource& maps, PacketOutput& output, Counters<ShardDrop>& drops)
-      : config_(config), filter_(filter), vms_(vms), maps_(maps), output_(output), drops_(drops) {}
+              MapSource& maps, HostOutput& hosts, Counters<ShardDrop>& drops)
+      : config_(config), filter_(filter), vms_(vms), maps_(maps), hosts_(hosts), drops_(drops) {}
 
   // `datagram` is untrusted, and has arrived at this machine at `arrival_time`. The frame stays
   // valid until ReleaseFrames().
@@ -31,6 +31,7 @@ class PacketInput {
   std::optional<wire::Frame> DecodeSliceMessage(Bytes datagram,
                                                 const wire::TransitHistory& history);
   void AnswerHostMessage(Time now, Bytes datagram);
+  void RelayToHost(Duration wait_time, Bytes datagram);
   // Returns nullopt, and counts the drop, unless `body` follows `header` in an authentic datagram.
   std::optional<fastpath::VmLocation> Authenticate(const tunnel::AttachedHeader& header,
                                                    Ipv4Address inside_address, Bytes body);
@@ -41,7 +42,7 @@ class PacketInput {
   const DestinationFilter& filter_;
   VmDirectory& vms_;
   MapSource& maps_;
-  PacketOutput& output_;
+  HostOutput& hosts_;
   Counters<ShardDrop>& drops_;
   std::deque<std::vector<uint8_t>> bodies_;
   size_t used_body_count_ = 0;

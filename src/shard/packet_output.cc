@@ -37,8 +37,8 @@ void PacketOutput::SendFrame(Time now, const wire::DeliveryHeader& header, Bytes
       vm.inside_address != packet::ipv4::GetDestinationAddress(packet)) {
     return drops_.Add(ShardDrop::kUnknownVm);
   }
-  SendToHost(now, vm, MessageType::kPacket, packet,
-             MakeHopHeader(now, header.slice, header.history));
+  hosts_.SendToHost(now, vm, MessageType::kPacket, packet,
+                    MakeHopHeader(now, header.slice, header.history));
 }
 
 void PacketOutput::SendFrame(Time now, const wire::LookupHeader& header, Bytes packet) {
@@ -55,25 +55,13 @@ void PacketOutput::SendFrame(Time now, const wire::LookupHeader& header, Bytes p
 void PacketOutput::SendFrame(Time now, const wire::RedirectHeader& header, Bytes empty) {
   const fastpath::VmLocation vm = vms_.Locate(header.vm);
   if (!vm.is_known) return drops_.Add(ShardDrop::kUnknownVm);
-  SendToHost(now, vm, MessageType::kRedirect, wire::BuildFrame(header, empty, frame_body_).body);
+  hosts_.SendToHost(now, vm, MessageType::kRedirect,
+                    wire::BuildFrame(header, empty, frame_body_).body);
 }
 
 void PacketOutput::SendFrame(Time /*now*/, const wire::SliceMessageHeader& header, Bytes message) {
   SendToSlice({.slice = header.slice}, MessageType::kSliceTopic,
               wire::BuildFrame(header, message, frame_body_).body);
-}
-
-void PacketOutput::SendToHost(Time now, const fastpath::VmLocation& vm, MessageType type,
-                              Bytes body, const tunnel::HopHeader& hop) {
-  tunnel::AttachedHeader header{hop, vm.attachment,
-                                fastpath::MakeStamp(tables_.shard(), fastpath::ToNanoseconds(now))};
-  header.stamp.message_type = type;
-  batch_.AddDatagram(
-      vm.attachment.GetHostEndpoint(), SocketIndex::kPrimary, [&](tunnel::Buffer& buffer) {
-        tunnel::AppendAttachedDatagram(
-            type == MessageType::kPacket ? tunnel::Type::kDelivery : tunnel::Type::kShardMessage,
-            header, vm.key, body, buffer);
-      });
 }
 
 void PacketOutput::SendFinishedDatagram(Endpoint destination, Bytes header, Bytes body) {

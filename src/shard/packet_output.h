@@ -2,7 +2,7 @@
 
 #include "base/counters.h"
 #include "base/packet_sink.h"
-#include "fastpath/table_set.h"
+#include "shard/host_output.h"
 #include "shard/shard_config.h"
 #include "shard/shard_status.h"
 #include "shard/vm_directory.h"
@@ -11,19 +11,20 @@
 
 namespace shardnat::shard {
 
-// What one worker sends: plain packets to the internet, datagrams straight
-// to hosts, and datagrams for other slices through a router.
+// What one worker sends: plain packets to the internet, datagrams to hosts, and datagrams for other
+// slices through a router.
 class PacketOutput {
  public:
   // The references must outlive the object.
-  PacketOutput(const ShardConfig& config, const fastpath::TableSet& tables, const VmDirectory& vms,
-               const wire::RouteAnnouncer& announcer, PacketSink& uplink,
-               Counters<ShardDrop>& drops)
+  PacketOutput(const ShardConfig& config, const VmDirectory& vms,
+               const wire::RouteAnnouncer& announcer, PacketSink& uplink, HostOutput& hosts,
+               tunnel::DatagramBatch& batch, Counters<ShardDrop>& drops)
       : config_(config),
-        tables_(tables),
         vms_(vms),
         announcer_(announcer),
         uplink_(uplink),
+        hosts_(hosts),
+        batch_(batch),
         drops_(drops) {}
 
   // One for each kind of a slice's output.
@@ -33,12 +34,8 @@ class PacketOutput {
   void SendFrame(Time now, const wire::RedirectHeader& header, Bytes empty);
   void SendFrame(Time now, const wire::SliceMessageHeader& header, Bytes message);
 
-  void SendToHost(Time now, const fastpath::VmLocation& vm, tunnel::MessageType type, Bytes body,
-                  const tunnel::HopHeader& hop = {});
   // `header` and `body` are what the fast path has made of a datagram.
   void SendFinishedDatagram(Endpoint destination, Bytes header, Bytes body = {});
-
-  void Flush(DatagramSender& sender) { batch_.Flush(sender); }
 
  private:
   // Counts a drop if it returns true.
@@ -47,12 +44,12 @@ class PacketOutput {
   void SendToSlice(const tunnel::HopHeader& hop, tunnel::MessageType type, Bytes message);
 
   const ShardConfig& config_;
-  const fastpath::TableSet tables_;
   const VmDirectory& vms_;
   const wire::RouteAnnouncer& announcer_;
   PacketSink& uplink_;
+  HostOutput& hosts_;
+  tunnel::DatagramBatch& batch_;
   Counters<ShardDrop>& drops_;
-  tunnel::DatagramBatch batch_;
   std::vector<uint8_t> frame_body_;
 };
 

@@ -4,8 +4,10 @@
 #include <string_view>
 #include <vector>
 
+#include "absl/status/status.h"
 #include "base/counters.h"
 #include "replication/replica_status.h"
+#include "shard/host_monitor.h"
 #include "slice/slice_status.h"
 #include "wire/link_status.h"
 
@@ -52,6 +54,8 @@ struct StoreAccess {
 struct ShardStatus {
   MapVersion map_version = 0;
   bool has_healthy_router = false;
+  absl::Status uplink;
+  std::vector<SilentHost> silent_hosts;
   StoreAccess store_access;
   std::vector<HostedSliceStatus> slices;  // In any role, ordered by id.
   CounterMap refusals;                    // By slice::Refusal.

@@ -269,7 +269,7 @@ ShardStatus ShardWorker::GetStatus(Time now) const {
   Counters<slice::Refusal>().AddTo(status.refusals);
   context_.drops.AddTo(status.drops);
   context_.counters.AddTo(status.counters);
-  context_.data_path.AddCounters(status.counters, status.drops);
+  context_.data_path.AddToStatus(status);
   context_.replicas.counters.AddTo(status.counters);
   for (const auto& [id, slice] : slices_) {
     AddSliceCounters(status.slices.emplace_back(slice->GetStatus(now)).slice, status);

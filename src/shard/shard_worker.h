@@ -30,6 +30,8 @@ class ShardWorker final : public NodeCore, private wire::LinkHandler, private Da
   void HandleStoreResult(Time now, store::RequestId id, const store::TransactionResult& result);
   // Applies the routers, keys, blocked destinations and idle timeouts of a valid `config`.
   void Reload(const ShardConfig& config);
+  // Takes each new status of the shard's UplinkMonitor.
+  void SetUplinkStatus(const absl::Status& status) { context_.data_path.SetUplinkStatus(status); }
 
   Time Poll(Time now, InputState input_state) override;
 

@@ -24,7 +24,7 @@ WorkerContext::WorkerContext(const ShardConfig& shard_config, Incarnation incarn
                store_relay,
                services.events},
       data_path(config, worker_index, services.data_path, announcer, map_source, services.sender,
-                data_path_handler) {}
+                services.events, data_path_handler) {}
 
 wire::Link* WorkerContext::UsePeerLink(SliceId slice, ShardId shard) {
   return shard == config.id ? nullptr : peers.UseLink(now, *cluster_state, shard, slice);
@@ -50,7 +50,8 @@ replication::Health WorkerContext::GetHealth() const {
   using replication::Health;
   const size_t healthy_count = announcer.GetHealthyLinkCount();
   if (healthy_count == 0 || links.IsWorkerStarved()) return Health::kUnusable;
-  return 2 * healthy_count < config.routers.size() ? Health::kImpaired : Health::kHealthy;
+  return std::min(data_path.GetOutputHealth(),
+                  2 * healthy_count < config.routers.size() ? Health::kImpaired : Health::kHealthy);
 }
 
 }  // namespace shardnat::shard

@@ -24,7 +24,7 @@ enum class Type : uint8_t {
   kHostMessage,   // AttachedHeader and a message, such as a map request.
   kInbound,       // HopHeader and a packet from the internet. Only routers send it.
   kSliceMessage,  // SliceMessageHeader and a message or a relayed packet of another slice.
-  // From a shard to a host, directly or through another shard. See shard/host_relay.h.
+  // From a shard to a host, directly or through another shard. See shard/host_output.h.
   kDelivery,      // AttachedHeader and a translated packet.
   kShardMessage,  // AttachedHeader and a message, such as a redirect or a part of the map.
   // To a next hop, and back.

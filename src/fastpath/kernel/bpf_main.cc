@@ -68,7 +68,9 @@ class FrameProcessor {
     Translator translator(memory, shard_, now_ns_, verdict_);
     is_datagram_ =
         bpf::ReadUdpEndpoints(begin, end, source_, destination_) && listener_.Accepts(destination_);
-    if (is_datagram_) {
+    if (is_datagram_ && frame_.GetInterfaceIndex() == listener_.uplink_index) {
+      verdict_.outcome = Counter::kDatagramFromUplink;
+    } else if (is_datagram_) {
       translator.ProcessDatagram(begin + kDatagramOffset, end);
     } else {
       translator.ProcessPlainPacket(begin + kIpOffset, end);

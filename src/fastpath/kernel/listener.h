@@ -14,6 +14,8 @@ struct alignas(uint64_t) Listener {
   uint32_t slice_address_count = 0;
   uint16_t first_port = 0;
   uint16_t port_count = 0;
+  // The interface that faces only the internet, and so carries no tunnel; 0 if there is none.
+  uint32_t uplink_index = 0;
 
   bool Accepts(Endpoint destination) const {
     return (destination.address == address ||

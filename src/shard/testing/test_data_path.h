@@ -60,10 +60,9 @@ class TestDataPath final : private DataPath::Handler,
   }
 
   uint64_t CountDrops(const std::string& reason) const {
-    CounterMap counters;
-    CounterMap drops;
-    path.AddCounters(counters, drops);
-    return drops[reason];
+    ShardStatus status;
+    path.AddToStatus(status);
+    return status.drops[reason];
   }
 
   Time now{1000s};
@@ -111,7 +110,7 @@ class TestDataPath final : private DataPath::Handler,
   MapSource maps_{config.id, peers_, 1s};
 
  public:
-  DataPath path{config, 0, {tables_, this}, announcer_, maps_, *this, *this};
+  DataPath path{config, 0, {tables_, this}, announcer_, maps_, *this, *this, *this};
 };
 
 }  // namespace shardnat::shard

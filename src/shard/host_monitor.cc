@@ -1,0 +1,141 @@
+#include "shard/host_monitor.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace shardnat::shard {
+namespace {
+
+// The probe intervals grow with the number of hosts. The greatest one for a host with deliveries
+// bounds the time for which its packets are lost.
+constexpr Duration kActiveIntervalPerHost = 500us;
+constexpr Duration kMinActiveInterval = 200ms;
+constexpr Duration kMaxActiveInterval = 1s;
+constexpr Duration kIdleIntervalPerHost = 250ms;
+
+constexpr Duration kRetryInterval = 100ms;
+// After this many unanswered probes, each further one also goes through kCandidateCount relays.
+constexpr int kSearchThreshold = 2;
+constexpr int kCandidateCount = 2;
+// After this many, the host counts as dead.
+constexpr int kDeadThreshold = 8;
+
+// Random loss can make a host relayed for one or two probe intervals.
+constexpr Duration kMinMajorityDuration = 1s;
+
+}  // namespace
+
+HostMonitor::Host& HostMonitor::FindOrAddHost(Time now, const tunnel::AttachmentId& attachment) {
+  const auto [entry, is_new] = hosts_.try_emplace(attachment.GetHostEndpoint());
+  if (is_new) {
+    entry->second = {.probed_vm = attachment.vm, .last_probe_time = now, .last_candidate = self_};
+    ScheduleProbe(entry->first, entry->second);
+    UpdateMajority(now);
+  }
+  return entry->second;
+}
+
+std::optional<ShardId> HostMonitor::RecordDelivery(Time now,
+                                                   const tunnel::AttachmentId& attachment) {
+  Host& host = FindOrAddHost(now, attachment);
+  const auto get_turn = [&](VmId vm) { return std::pair(vm <= host.probed_vm, vm); };
+  if (!host.next_vm) {
+    host.next_vm = attachment.vm;
+    ScheduleProbe(attachment.GetHostEndpoint(), host);
+  } else if (get_turn(attachment.vm) < get_turn(*host.next_vm)) {
+    host.next_vm = attachment.vm;
+  }
+  return host.relay;
+}
+
+void HostMonitor::HandleEcho(Time now, Endpoint endpoint, std::optional<ShardId> relay) {
+  const auto entry = hosts_.find(endpoint);
+  if (entry == hosts_.end()) return;
+  Host& host = entry->second;
+  if (relay && relay != host.relay && host.unanswered_count <= kSearchThreshold) return;
+  host.unanswered_count = 0;
+  SelectPath(now, endpoint, relay, /*is_dead=*/false);
+  ScheduleProbe(endpoint, host);
+}
+
+void HostMonitor::Poll(Time now) {
+  while (!schedule_.empty() && schedule_.begin()->first <= now) {
+    ProbeHost(now, schedule_.begin()->second);
+  }
+  SHARDNAT_CHECK(schedule_.size() == hosts_.size());
+}
+
+void HostMonitor::ProbeHost(Time now, Endpoint endpoint) {
+  Host& host = hosts_.at(endpoint);
+  const std::optional<VmId> delivered_vm = std::exchange(host.next_vm, std::nullopt);
+  host.probed_vm = delivered_vm.value_or(host.probed_vm);
+  host.last_probe_time = now;
+  if (handler_.SendProbe(now, endpoint, host.probed_vm, std::nullopt)) {
+    ++host.unanswered_count;
+  } else if (!delivered_vm) {
+    // The next delivery adds the host again.
+    SelectPath(now, endpoint, std::nullopt, /*is_dead=*/false);
+    schedule_.erase({host.next_probe_time, endpoint});
+    hosts_.erase(endpoint);
+    return UpdateMajority(now);
+  }
+  if (host.unanswered_count > kDeadThreshold) {
+    host.unanswered_count = kDeadThreshold;
+    SelectPath(now, endpoint, std::nullopt, /*is_dead=*/true);
+  }
+  if (host.relay) handler_.SendProbe(now, endpoint, host.probed_vm, host.relay);
+  for (int index = 0; index < kCandidateCount && host.unanswered_count > kSearchThreshold;
+       ++index) {
+    const std::optional<ShardId> candidate = handler_.FindNextRelay(host.last_candidate);
+    if (!candidate) break;
+    host.last_candidate = *candidate;
+    handler_.SendProbe(now, endpoint, host.probed_vm, candidate);
+  }
+  ScheduleProbe(endpoint, host);
+}
+
+void HostMonitor::SelectPath(Time now, Endpoint endpoint, std::optional<ShardId> relay,
+                             bool is_dead) {
+  Host& host = hosts_.at(endpoint);
+  relayed_count_ += int{relay.has_value()} - int{host.relay.has_value()};
+  dead_count_ += int{is_dead} - int{host.is_dead};
+  host.is_dead = is_dead;
+  UpdateMajority(now);
+  if (std::exchange(host.relay, relay) != relay) handler_.HandleRelayChange(endpoint, relay);
+}
+
+void HostMonitor::UpdateMajority(Time now) {
+  SHARDNAT_CHECK(relayed_count_ + dead_count_ <= hosts_.size());
+  const bool is_mostly_relayed = 2 * relayed_count_ > hosts_.size() - dead_count_;
+  mostly_relayed_since_ = is_mostly_relayed ? std::min(mostly_relayed_since_, now) : kNever;
+}
+
+bool HostMonitor::AreMostHostsRelayed(Time now) const {
+  return mostly_relayed_since_ <= now - kMinMajorityDuration;
+}
+
+void HostMonitor::ScheduleProbe(Endpoint endpoint, Host& host) {
+  const int64_t host_count = std::ssize(hosts_);
+  Duration interval = std::max(host_count * kIdleIntervalPerHost, kMaxActiveInterval);
+  if (host.unanswered_count > 0 && !host.is_dead) {
+    interval = kRetryInterval;
+  } else if (host.next_vm || host.relay) {
+    interval =
+        std::clamp(host_count * kActiveIntervalPerHost, kMinActiveInterval, kMaxActiveInterval);
+  }
+  schedule_.erase({host.next_probe_time, endpoint});
+  host.next_probe_time = host.last_probe_time + interval;
+  schedule_.emplace(host.next_probe_time, endpoint);
+}
+
+std::vector<SilentHost> HostMonitor::ListSilentHosts() const {
+  std::vector<SilentHost> silent_hosts;
+  for (const auto& [endpoint, host] : hosts_) {
+    if (host.relay || host.is_dead) silent_hosts.push_back({endpoint, host.relay});
+  }
+  std::ranges::sort(silent_hosts);
+  return silent_hosts;
+}
+
+}  // namespace shardnat::shard

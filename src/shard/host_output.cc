@@ -1,0 +1,143 @@
+#include "shard/host_output.h"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+#include "wire/records.h"
+
+namespace shardnat::shard {
+namespace {
+
+using tunnel::AttachedHeader;
+using tunnel::HopHeader;
+using tunnel::MessageType;
+
+// The body of a MessageType::kPathProbe. The time and the incarnation make a captured echo useless.
+struct PathProbe {
+  uint64_t send_time_ns = 0;
+  uint32_t incarnation_low_bits = 0;
+  ShardId origin{};
+  ShardId relay{};  // `origin` on the direct path.
+};
+
+void AppendBytes(Bytes bytes, tunnel::Buffer& buffer) {
+  buffer.insert(buffer.end(), bytes.begin(), bytes.end());
+}
+
+}  // namespace
+
+HostOutput::HostOutput(const fastpath::TableSet& tables, int worker_index, const VmDirectory& vms,
+                       fastpath::VmWriter& vm_writer, tunnel::DatagramBatch& batch,
+                       EventSink& events)
+    : shard_(tables.shard()),
+      worker_index_(worker_index),
+      vms_(vms),
+      vm_writer_(vm_writer),
+      batch_(batch),
+      events_(events),
+      monitor_(shard_.settings.shard, *this) {}
+
+void HostOutput::HandleClusterState(const store::ClusterState& state) {
+  registrations_ = state.registrations;
+  intents_ = state.intents;
+}
+
+void HostOutput::SendToHost(Time now, const fastpath::VmLocation& vm, MessageType type, Bytes body,
+                            const HopHeader& hop) {
+  SendOnPath(now, vm, type, body, hop, monitor_.RecordDelivery(now, vm.attachment));
+}
+
+void HostOutput::SendOnPath(Time now, const fastpath::VmLocation& vm, MessageType type, Bytes body,
+                            const HopHeader& hop, std::optional<ShardId> relay) {
+  AttachedHeader header{hop, vm.attachment, MakeStamp(shard_, fastpath::ToNanoseconds(now))};
+  header.stamp.message_type = type;
+  const std::optional<Endpoint> relay_endpoint =
+      relay ? FindShardEndpoint(*relay, hop) : std::nullopt;
+  const auto append_datagram = [&](tunnel::Buffer& buffer) {
+    tunnel::AppendAttachedDatagram(
+        type == MessageType::kPacket ? tunnel::Type::kDelivery : tunnel::Type::kShardMessage,
+        header, vm.key, body, buffer);
+    if (relay_endpoint) AppendBytes(wire::EncodeRecord(vm.inside_address), buffer);
+  };
+  batch_.AddDatagram(relay_endpoint.value_or(vm.attachment.GetHostEndpoint()),
+                     SocketIndex::kPrimary, append_datagram);
+}
+
+void HostOutput::RelayToHost(const AttachedHeader& header, Bytes body) {
+  ForwardDatagram(header.attachment.GetHostEndpoint(), header, body);
+}
+
+void HostOutput::HandleEcho(Time now, AttachedHeader header, Bytes body) {
+  const auto probe = wire::DecodeRecord<PathProbe>(body.subspan(sizeof(Ipv4Address)));
+  if (!probe) return;
+  const fastpath::Settings& settings = shard_.settings;
+  if (probe->origin != settings.shard) {
+    // Only once, because an outdated registration can name this shard's own address.
+    const std::optional<Endpoint> origin = FindShardEndpoint(probe->origin, header.hop);
+    const bool is_copy = std::exchange(header.hop.flags, HopHeader::kCopyFlag) != 0;
+    if (origin && !is_copy) ForwardDatagram(*origin, header, body);
+  } else if (probe->incarnation_low_bits == settings.incarnation_low_bits &&
+             fastpath::ToNanoseconds(now) - probe->send_time_ns <= settings.max_packet_age_ns) {
+    monitor_.HandleEcho(now, header.attachment.GetHostEndpoint(),
+                        probe->relay == probe->origin ? std::nullopt : std::optional(probe->relay));
+  }
+}
+
+void HostOutput::Poll(Time now) {
+  vm_writer_.ScanEntries(now, [&](const tunnel::AttachmentId& attachment) {
+    monitor_.RecordDelivery(now, attachment);
+  });
+  monitor_.Poll(now);
+}
+
+bool HostOutput::SendProbe(Time now, Endpoint host, VmId vm, std::optional<ShardId> relay) {
+  const fastpath::VmLocation location = vms_.Locate(vm);
+  if (!location.is_known || location.attachment.GetHostEndpoint() != host) return false;
+  const fastpath::Settings& settings = shard_.settings;
+  const PathProbe probe{fastpath::ToNanoseconds(now), settings.incarnation_low_bits, settings.shard,
+                        relay.value_or(settings.shard)};
+  // The echo keeps the slice, which only selects the worker.
+  SendOnPath(now, location, MessageType::kPathProbe, wire::EncodeRecord(probe),
+             {.slice = static_cast<SliceId>(worker_index_)}, relay);
+  return true;
+}
+
+std::optional<ShardId> HostOutput::FindNextRelay(ShardId previous) const {
+  auto entry = intents_.FindLowerBound(static_cast<ShardId>(ToNumber(previous) + 1));
+  for (size_t count = 0; count < intents_.size(); ++count, ++entry) {
+    if (entry == intents_.end()) entry = intents_.begin();
+    const auto& [id, intent] = *entry;
+    if (id != shard_.settings.shard && intent.membership != store::Membership::kRemoved) return id;
+  }
+  return std::nullopt;
+}
+
+void HostOutput::HandleRelayChange(Endpoint host, std::optional<ShardId> relay) {
+  vm_writer_.SetRelayed(host, relay.has_value());
+  // One event for each host could flood the log.
+  const bool has_relayed_hosts = monitor_.relayed_count() > 0;
+  if (std::exchange(has_relayed_hosts_, has_relayed_hosts) == has_relayed_hosts) return;
+  events_.ReportEvent(relay ? Event{Event::Severity::kWarning, "host_relay_started",
+                                    fmt::format("the host at {} answers only through {}",
+                                                ToString(host), ToString(*relay))}
+                            : Event{Event::Severity::kInfo, "host_relay_ended",
+                                    "no host is reached through another shard"});
+}
+
+std::optional<Endpoint> HostOutput::FindShardEndpoint(ShardId shard, const HopHeader& hop) const {
+  const store::ShardRegistration* registration = registrations_.Find(shard);
+  if (registration == nullptr) return std::nullopt;
+  return GetWorkerEndpoint(registration->endpoint,
+                           GetWorkerIndex(hop.slice, registration->worker_count),
+                           SocketIndex::kPrimary);
+}
+
+void HostOutput::ForwardDatagram(Endpoint destination, const AttachedHeader& header, Bytes body) {
+  batch_.AddDatagram(destination, SocketIndex::kPrimary, [&](tunnel::Buffer& buffer) {
+    AppendBytes(wire::EncodeRecord(header), buffer);
+    AppendBytes(body, buffer);
+  });
+}
+
+}  // namespace shardnat::shard
