@@ -38,8 +38,6 @@ def test_configuration_keys_match_the_reference():
     keys = set(re.findall(r'reader\.Read(?:Array)?\((?:reader\.Require\()?"(.+?)"', source))
     keys |= set(re.findall(r'read_path\("(.+?)"', source))
     keys |= {f"[[{name}]]" for name in re.findall(r'ListTables\(.*?"(\w+)"', source)}
-    keys |= {f"{table}.{name}" for table in re.findall(r'ReadXdpSettings\(reader, "(.+)"', source)
-             for name in ("interface", "gateway")}
     keys |= {prefix + name for prefix in re.findall(r'ReadDeviceLocation\(reader, "(.*)"', source)
              for name in ("device", "network_namespace")}
     assert list_table_entries(read_files("docs/configuration.md")) == keys

@@ -13,6 +13,8 @@ from harness.downloads import compute_checksum
 from harness.waiting import wait_until
 
 VM = "vm-1-0"
+BORDER_ADDRESS = "192.0.2.1"
+INTERNET_ADDRESS = "203.0.113.1"
 HOP_ADDRESS = "198.51.100.2"
 DISTANT_ADDRESS = "198.51.100.6"
 NO_OUTPUT = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
@@ -66,12 +68,12 @@ def test_traceroute_shows_gateway_and_each_hop(cluster, distant_server, method):
     output = cluster.run_in(VM, "traceroute", "-n", "-q1", "-m8", f"--module={method}",
                             "--wait=5", DISTANT_ADDRESS).stdout
     hops = [line.split()[1] for line in output.splitlines()[1:]]
-    assert "*" not in hops and hops[2:] == [HOP_ADDRESS, DISTANT_ADDRESS], output
+    assert hops[1:] == [BORDER_ADDRESS, INTERNET_ADDRESS, HOP_ADDRESS, DISTANT_ADDRESS], output
     assert hops[0].startswith("198.18."), output
 
 
 def test_tracepath_discovers_path_mtu(cluster, distant_server):
-    assert "pmtu 1280 hops 4" in cluster.run_in(VM, "tracepath", "-n", DISTANT_ADDRESS).stdout
+    assert "pmtu 1280 hops 5" in cluster.run_in(VM, "tracepath", "-n", DISTANT_ADDRESS).stdout
 
 
 def test_passive_ftp_downloads_and_uploads_over_small_hop(cluster, distant_server, original):

@@ -6,10 +6,13 @@ import stat
 from pathlib import Path
 
 from harness.admin import read_admin_token, send_admin_request
-from harness.cluster import BINARY, run_command
+from harness.cluster import BINARY, SERVER_ADDRESS, run_command
 from harness.waiting import wait_until
 
 SECRET_PATTERN = re.compile("[0-9a-f]{64}")
+ETH_P_ALL = 3
+TUNNEL_FIELD_OFFSETS = {"vm": 16, "tenant": 24, "move_counter": 28, "host_address": 32,
+                        "inside_port": 85}
 
 
 def list_secret_files(cluster):
@@ -106,13 +109,40 @@ def test_key_rotation_loses_no_packet_and_reveals_no_secret(cluster, traffic):
 def test_host_with_key_of_another_host_is_dropped_and_counted(cluster):
     other_key = Path(cluster.describe_node("host-1")["config_file"]).with_name("node.key")
     cluster.stop_node("host-0")
-    assert cluster.get_node_status("router-0")["drops"]["authentication_failed"] == 0
     cluster.run("cluster", "start", "host-0", f"--set=key_file={other_key}")
 
     assert cluster.run_in("vm-1-0", "ping", "-nc1", "-W2", "203.0.113.1", check=False).returncode
-    assert cluster.get_node_status("router-0")["drops"]["authentication_failed"] > 0
+    assert cluster.get_node_status("host-0")["drops"]["not_attached"] > 0
     assert send_admin_request(cluster, "host-0", "/readyz", read_admin_token(cluster))[0] == 503
     cluster.run_in("vm-1-1", "ping", "-nc1", "203.0.113.1")
+
+
+def test_tunnel_datagram_with_a_changed_field_is_dropped_and_counted(cluster):
+    def count_drops():
+        shards = cluster.get_status()["shards"]
+        return sum(shard["drops"]["unauthentic_datagram"] for shard in shards)
+
+    server = cluster.create_socket("internet", socket.SOCK_DGRAM)
+    server.bind((SERVER_ADDRESS, 4100))
+    with cluster.enter_namespace("host-0"):
+        capture = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(ETH_P_ALL))
+    with capture:
+        capture.settimeout(10)
+        client = cluster.create_socket("vm-1-0", socket.SOCK_DGRAM)
+        client.sendto(b"captured", server.getsockname())
+        assert server.recv(100) == b"captured"
+        while not (packet := capture.recv(2000)).endswith(b"captured"):
+            pass
+    router = (socket.inet_ntoa(packet[16:20]), int.from_bytes(packet[22:24], "big"))
+    sender = cluster.create_socket("host-0", socket.SOCK_DGRAM)
+    assert count_drops() == 0
+
+    for offset in TUNNEL_FIELD_OFFSETS.values():
+        datagram = bytearray(packet[28:])
+        datagram[offset] ^= 3
+        sender.sendto(datagram, router)
+    wait_until(lambda: count_drops() >= len(TUNNEL_FIELD_OFFSETS), "each datagram is counted")
+    assert sum(shard["session_count"] for shard in cluster.get_status()["shards"]) == 1
 
 
 def test_duplicate_of_a_control_datagram_is_dropped_and_counted(cluster):

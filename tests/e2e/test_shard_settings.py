@@ -1,4 +1,4 @@
-"""Changes to the configuration of a routed shard that has an XDP program."""
+"""Changes to the configuration of a shard that has an XDP program."""
 
 import select
 import socket
@@ -14,7 +14,8 @@ SERVER = (SERVER_ADDRESS, 4100)
 
 @pytest.fixture
 def cluster(start_cluster):
-    return start_cluster(shards=len(SHARDS), hosts=1, tenants=1, settings={"data_path": "routed"})
+    return start_cluster(shards=len(SHARDS), hosts=1, tenants=1,
+                         settings={"fast_path.xdp": "true"})
 
 
 def edit_config(cluster, node, edit):
@@ -52,7 +53,6 @@ def test_restart_without_xdp_removes_the_previous_program(cluster):
 
     cluster.run("cluster", "kill", "shard-0")
     assert has_program()
-    edit_config(cluster, "shard-0", lambda text: text + "\n[fast_path]\nxdp = false\n")
-    cluster.start_node("shard-0")
+    cluster.run("cluster", "start", "shard-0", "--set=fast_path.xdp=false")
     assert not has_program()
     cluster.wait_until_healthy()
