@@ -51,6 +51,7 @@ void DataPath::Reload() {
 void DataPath::HandleClusterState(Time now, const store::ClusterState& state) {
   now_ = now;
   vms_.SetRecords(now, state.vms);
+  hosts_.HandleClusterState(state);
   for (const auto& [id, shard] : state.registrations)
     filter_.AddNodeAddress(shard.endpoint.address);
 }
@@ -146,7 +147,7 @@ replication::Health DataPath::GetOutputHealth() const {
 
 void DataPath::AddToStatus(ShardStatus& status) const {
   status.uplink = uplink_status_;
-  status.silent_hosts = hosts_.monitor().ListSilentHosts();
+  status.silent_hosts = hosts_.monitor().ListSilentHosts(now_);
   drops_.AddTo(status.drops);
   if (worker_index_ != 0) return;
   for (uint8_t index = 0; index < ToNumber(Counter::kCount); ++index) {
@@ -154,6 +155,9 @@ void DataPath::AddToStatus(ShardStatus& status) const {
     (IsDrop(counter) ? status.drops : status.counters)[std::string(GetName(counter))] +=
         tables_.ReadCounter(counter);
   }
+  // The totals, to which the slices add their own packets.
+  status.counters["outbound_translated"] += tables_.ReadCounter(Counter::kOutboundTranslated);
+  status.counters["inbound_translated"] += tables_.ReadCounter(Counter::kInboundTranslated);
 }
 
 }  // namespace shardnat::shard

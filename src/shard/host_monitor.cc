@@ -129,10 +129,11 @@ void HostMonitor::ScheduleProbe(Endpoint endpoint, Host& host) {
   schedule_.emplace(host.next_probe_time, endpoint);
 }
 
-std::vector<SilentHost> HostMonitor::ListSilentHosts() const {
+std::vector<SilentHost> HostMonitor::ListSilentHosts(Time now) const {
   std::vector<SilentHost> silent_hosts;
   for (const auto& [endpoint, host] : hosts_) {
-    if (host.relay || host.is_dead) silent_hosts.push_back({endpoint, host.relay});
+    const bool is_recent = now <= host.last_probe_time + kMaxActiveInterval + kRetryInterval;
+    if (host.relay || (host.is_dead && is_recent)) silent_hosts.push_back({endpoint, host.relay});
   }
   std::ranges::sort(silent_hosts);
   return silent_hosts;

@@ -50,8 +50,8 @@ class HostMonitor {
   size_t relayed_count() const { return relayed_count_; }
   // Of the hosts that answer on some path, so a dead host counts against no shard.
   bool AreMostHostsRelayed(Time now) const;
-  // Ordered by endpoint.
-  std::vector<SilentHost> ListSilentHosts() const;
+  // Ordered by endpoint. It omits a dead host without a recent probe, which may have returned.
+  std::vector<SilentHost> ListSilentHosts(Time now) const;
 
  private:
   struct Host {

@@ -74,7 +74,7 @@ TEST_F(HostMonitorTest, OneOfTwentyThousandHostsIsRelayedWithinOneAndAHalfSecond
 
   is_answered_ = [](auto...) { return true; };
   RunFor(1100ms);
-  EXPECT_TRUE(monitor_.ListSilentHosts().empty());
+  EXPECT_TRUE(monitor_.ListSilentHosts(now_).empty());
 }
 
 TEST_F(HostMonitorTest, FailedRelayIsReplaced) {
@@ -90,7 +90,7 @@ TEST_F(HostMonitorTest, OnlyLiveHostsCountTowardsTheMajority) {
   AddHosts(4);
   is_answered_ = [](uint32_t host, VmId, Relay) { return host == 0; };
   RunFor(5s);
-  EXPECT_EQ(monitor_.ListSilentHosts().size(), 3);
+  EXPECT_EQ(monitor_.ListSilentHosts(now_).size(), 3);
   EXPECT_FALSE(monitor_.AreMostHostsRelayed(now_));
 
   is_answered_ = [](uint32_t host, VmId, Relay relay) { return host == 0 && relay; };
