@@ -40,7 +40,8 @@ inline constexpr SliceId kAnySlice{0xffff};
 // A path leads from a sender that keeps copies to one of its next hops. The sender divides the
 // path's datagrams into rounds and ends each round with a probe. See tunnel/round_counters.h.
 enum class PathIndex : uint16_t {};
-inline constexpr PathIndex kNoPath{0xffff};  // The sender keeps no copy.
+inline constexpr PathIndex kFirstRouterPath{0xfe00};  // The paths of hosts are below it.
+inline constexpr PathIndex kNoPath{0xffff};           // The sender keeps no copy.
 using Round = uint32_t;
 inline constexpr uint8_t kPacketClassCount = 32;
 
@@ -48,6 +49,8 @@ inline constexpr uint8_t kPacketClassCount = 32;
 struct HopHeader {
   // The datagram is a replayed copy, so it is never replayed again.
   static constexpr uint8_t kCopyFlag = 0x01;
+  // A router has passed the datagram to another router, which must not pass it on to a third.
+  static constexpr uint8_t kDetourFlag = 0x80;
 
   uint8_t version = kVersion;
   Type type = Type::kOutbound;
@@ -158,10 +161,13 @@ struct Probe {
   PathIndex path = kNoPath;
   KeyId key_id{};
   Type type = Type::kProbe;
-  std::array<uint8_t, 3> reserved{};
 
   // The remaining fields are 0 in a probe.
 
+  // Only from a router: whether it lacks a healthy route to some slice, and how many slices it
+  // reaches without a detour. It reports none while it starts or stops.
+  uint8_t is_impaired = 0;
+  uint16_t route_count = 0;
   // The next hop's workers had finished every datagram that arrived this long before the probe.
   uint32_t worker_lag_us = 0;
   // Element i is for round `round` - i.
