@@ -61,8 +61,7 @@ void RunInput(FuzzInput input) {
   constexpr packet::ReassemblerSettings kSettings{
       .timeout = 500ms, .max_bytes_per_account = 2500, .max_total_bytes = 4000};
   packet::Reassembler reassembler(kSettings);
-  Random random(1);
-  nat::Translator translator({}, random);
+  nat::Translator translator({}, [](Ipv4Address, Ipv4Address) { return 1; });
   nat::TcpTracker tracker;
   nat::FlowState state = 0;
   for (Time now; !input.IsEmpty(); now += input.TakeNumber<uint8_t>() * 1ms) {

@@ -13,20 +13,21 @@ void RunInput(FuzzInput input) {
   Time now;
   while (!input.IsEmpty()) {
     const std::vector<uint8_t> record = input.TakeBytes();
-    replica.table.PrefetchRecords(std::array{Bytes(record)});
-    replica.table.ApplyRecord(now, record).IgnoreError();
+    replica.applier().PrefetchRecords(std::array{Bytes(record)});
+    replica.applier().ApplyRecord(now, record).IgnoreError();
     replica.RunTimers(now += input.TakeNumber<uint8_t>() * 500ms);
   }
-  replica.table.StartOwning(now, nat::Inheritance::kLagging);
+  replica.StartOwning(now, nat::Inheritance::kLagging);
   nat::TestReplica learner(kSettings);
   replica.SendSnapshot(now, learner);
-  SHARDNAT_CHECK(learner.table.GetSessionCount() == replica.table.GetSessionCount());
-  for (int step = 0; step < 2; ++step) {
+  SHARDNAT_CHECK(learner.table().GetSessionCount() == replica.table().GetSessionCount());
+  // The announcements of the expiries, the Deletes, and the ends of the quarantines.
+  for (int step = 0; step < 3; ++step) {
     replica.RunTimers(now += nat::kMaxTimeout);
     replica.CommitLog(now);
   }
-  SHARDNAT_CHECK(replica.table.GetPortUsage().free_count == kSettings.last_port);
-  SHARDNAT_CHECK(replica.table.ListTenants().empty());
+  SHARDNAT_CHECK(replica.table().ports().GetUsage().free_count == kSettings.last_port);
+  SHARDNAT_CHECK(replica.table().ports().ListTenants().empty());
 }
 
 }  // namespace

@@ -130,7 +130,6 @@ TEST(OwnershipTest, ReplacedBuddyStopsBeforeThePortOfItsSessionIsReused) {
 TEST(OwnershipTest, ReusedTupleKeepsTheEndpointThatAReplacedBuddyMayTranslateItTo) {
   for (const Duration delay_before_reuse : {100ms, 3000ms}) {
     Options options;
-    options.shard.slice.buddy_translates = true;
     options.shard.slice.nat.timeouts.tcp_closed = 1s;
     OwnershipScenario sim(options);
     FlowSpec spec = sim.MakeFlowSpec();

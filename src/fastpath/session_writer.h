@@ -41,10 +41,6 @@ class SessionWriter {
 
   // Up to 68 ms after the last packet that the fast path has translated, or nullopt if none.
   std::optional<Time> GetLastPacketTime(SessionIndex index, Time now) const;
-  // Whether the fast path has translated a FIN or RST, unless their count has just wrapped.
-  bool HasTranslatedClose(SessionIndex index) const {
-    return tunnel::LoadShared(sessions_[index].control_count) != 0;
-  }
   SequenceNumbers GetSequenceNumbers(SessionIndex index, Direction sender) const {
     return ReadSequenceNumbers(sessions_[index], sender);
   }

@@ -20,7 +20,7 @@ inline constexpr Duration kCheckpointBatchInterval = 5ms;
 // explains the design.
 class CheckpointSchedule {
  public:
-  static constexpr size_t kMaxIdsPerRecord = 34;
+  static constexpr size_t kMaxIdsPerRecord = 33;
   // Logs one record with the checkpoints of the sessions, and returns its log index.
   using RecordWriter = absl::FunctionRef<uint64_t(std::span<const SessionId>)>;
 
@@ -39,7 +39,7 @@ class CheckpointSchedule {
 
   // Logs a bounded number of checkpoints. Returns whether none remains.
   bool LogCheckpoints(Time now, RecordWriter write_record);
-  void HandleCommit(Time now, uint64_t commit_index);
+  void HandleCommit(uint64_t commit_index);
   // Forgets the uncommitted checkpoints of an earlier epoch's log.
   void StartNewLog() { uncommitted_log_index_ = 0; }
 
@@ -48,8 +48,6 @@ class CheckpointSchedule {
   Duration batch_phase_;
   Time next_batch_time_;
   uint64_t uncommitted_log_index_ = 0;  // 0 once the last checkpoints are committed.
-  Time last_log_time_;
-  Duration last_commit_delay_{};
 };
 
 }  // namespace shardnat::nat

@@ -15,35 +15,33 @@ class ProbeScheduleTest : public ::testing::Test {
   // Makes `owner_` take over `count` established connections.
   void TakeOverConnections(uint32_t count) {
     TestReplica failed_owner({}, kPrefixLength);
-    failed_owner.table.StartOwning(now_);
+    failed_owner.StartOwning(now_);
     for (uint32_t index = 0; index < count; ++index) {
       const packet::FlowKey flow = MakeExampleFlow(index, /*tenant=*/1 + index % 8);
-      Session* session = failed_owner.table.Create(now_, flow, VmId{1}, 0).session;
+      Session* session = failed_owner.logger().Create(now_, flow, VmId{1}).session;
       ASSERT_NE(session, nullptr);
       failed_owner.CommitLog(now_);
-      failed_owner.table.TrackPacket(now_, *session, packet::ParsePacket(ack_),
-                                     Direction::kOutbound);
+      failed_owner.tracker().TrackPacket(now_, *session, packet::ParsePacket(ack_),
+                                         Direction::kOutbound);
     }
     failed_owner.SendRecords(now_, owner_);
-    owner_.table.StartOwning(now_ += 1s, Inheritance::kRecent, 10s);
+    owner_.StartOwning(now_ += 1s, Inheritance::kRecent, 10s);
   }
 
   // Returns the time of each probe from now. The VM acknowledges those from `first_ack_delay` on.
   std::vector<Duration> CollectProbes(Duration duration, Duration first_ack_delay) {
     std::vector<Duration> delays;
     for (const Time start = now_; now_ < start + duration;) {
-      std::vector<SessionId> ids;
-      const Time poll_time = owner_.table.Poll(now_);
-      const Time probe_time = owner_.table.SendProbes(now_, [&](const Session& session, auto) {
-        delays.push_back(now_ - start);
-        if (delays.back() >= first_ack_delay) ids.push_back(owner_.table.GetId(session));
-      });
+      const Time poll_time = owner_.Poll(now_);
+      const std::vector<SessionId> ids = std::exchange(owner_.keepalive_ids, {});
       for (const SessionId id : ids) {
-        owner_.table.TrackPacket(now_, *owner_.table.GetSession(id), packet::ParsePacket(ack_),
-                                 Direction::kOutbound);
+        delays.push_back(now_ - start);
+        if (delays.back() < first_ack_delay) continue;
+        owner_.tracker().TrackPacket(now_, *owner_.table().GetSession(id),
+                                     packet::ParsePacket(ack_), Direction::kOutbound);
       }
       owner_.CommitLog(now_);
-      if (ids.empty()) now_ = std::min(poll_time, probe_time);
+      if (ids.empty()) now_ = poll_time;
     }
     return delays;
   }

@@ -29,12 +29,10 @@ struct Binding {
   Endpoint public_endpoint;
   packet::FlowKey flow;
   VmId vm{};
-  uint16_t router_hint = 0;
   SliceId referrer = kNoReferrer;
 
   constexpr void VisitFields(auto visit) {
-    visit(public_endpoint, flow.tenant, flow.protocol, flow.inside, flow.remote, vm, router_hint,
-          referrer);
+    visit(public_endpoint, flow.tenant, flow.protocol, flow.inside, flow.remote, vm, referrer);
   }
 };
 
@@ -44,9 +42,10 @@ struct FlowProgress {
   Tick last_packet_age = 0;
   TcpTracker tcp_tracker;
   uint8_t query_count = 0;  // See ReachabilityChecks.
+  uint8_t is_expiring = 0;
 
   constexpr void VisitFields(auto visit) {
-    visit(flow_state, last_packet_age, query_count);
+    visit(flow_state, last_packet_age, query_count, is_expiring);
     tcp_tracker.VisitFields(visit);
   }
 };

@@ -28,7 +28,7 @@ enum class SessionStatus : uint8_t {
   kUnconfirmed,  // It was pending or deleting when this replica lost ownership.
 };
 
-// Binds one flow to one public endpoint. Only the table modifies it, except for `router_hint`.
+// Binds one flow to one public endpoint.
 // The flow's fields are stored separately so that a session fills exactly one cache line.
 struct alignas(kCacheLineSize) Session {
   VmId vm{};
@@ -37,8 +37,9 @@ struct alignas(kCacheLineSize) Session {
   Ipv4Address remote_address;
   Ipv4Address public_address;
   Tick last_packet_tick = 0;
-  // Opaque to the table. Replicas get the value that it has at the Create or at a snapshot.
-  uint16_t router_hint = 0;
+  // The owner is about to delete the session, so the fast paths of both replicas leave its packets
+  // to the owner's worker. Such a packet clears the flag.
+  bool is_expiring = false;
   SliceId referrer = kNoReferrer;  // The slice that had no port for the flow and sent it here.
   union {
     TcpTracker tcp_tracker{};  // If `protocol` is kTcp.

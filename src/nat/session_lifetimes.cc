@@ -36,7 +36,7 @@ void SessionLifetimes::SetStaleLease(Time replacement_time, Time end_time) {
 void SessionLifetimes::RecordCreation(Time now, Session& session) {
   const Tick tick = clock_.ToTick(now);
   session.last_packet_tick = std::max(tick, lagging_takeover_tick_);
-  GetHistory(session) = {.creation_tick = tick, .takeover_tick = 0};
+  GetHistory(session) = {.creation_tick = tick, .takeover_tick = 0, .host_outage_tick = 0};
 }
 
 void SessionLifetimes::SetFlowState(Session& session, FlowState state) {
@@ -90,13 +90,19 @@ bool SessionLifetimes::IsFinished(const Session& session) const {
   return GetIdleTimeout(session) < GetTimeouts(session.tenant).udp;
 }
 
+void SessionLifetimes::RecordHostOutage(const Session& session, Duration delay) {
+  Tick& tick = GetHistory(session).host_outage_tick;
+  tick =
+      std::max(tick, GetLastPacketTick(session) + ToTickCount(std::min(delay, outage_extension_)));
+}
+
 Tick SessionLifetimes::GetOutageExpiryTick(const Session& session) const {
-  // Finished sessions expect no packet, and a delay would multiply their share of the tenant's cap.
-  if (outages_ == nullptr || IsFinished(session)) return 0;
-  const Time packet_time = clock_.ToTime(GetLastPacketTick(session));
-  const Time idle_start = std::min(outages_->GetIdleStart(packet_time, session.router_hint),
-                                   packet_time + outage_extension_);
-  return GetDeadlineTick(clock_.ToTick(idle_start), GetIdleTimeout(session));
+  if (!CanOutageDelayExpiry(session)) return 0;
+  const Tick packet_tick = GetLastPacketTick(session);
+  const Duration delay = outages_ == nullptr ? 0s : outages_->GetDelay(clock_.ToTime(packet_tick));
+  const Tick idle_start = packet_tick + std::min(delay, outage_extension_) / kTickDuration;
+  return GetDeadlineTick(std::max(idle_start, GetHistory(session).host_outage_tick),
+                         GetIdleTimeout(session));
 }
 
 Tick SessionLifetimes::GetOverdueExpiryTick(const Session& session) const {
@@ -104,7 +110,9 @@ Tick SessionLifetimes::GetOverdueExpiryTick(const Session& session) const {
 }
 
 Tick SessionLifetimes::GetDeposedLeaseEndTick(const Session& session) const {
+  // A lease that was granted before the session became overdue ends before the session does.
   const bool is_held_by_replaced_buddy =
+      (session.flow_state & kOverdue) == 0 &&
       GetHistory(session).creation_tick <= buddy_replacement_tick_;
   return std::max(GetTakeoverTick(session) + lease_tick_count_,
                   is_held_by_replaced_buddy ? stale_lease_end_tick_ : 0);
@@ -112,12 +120,12 @@ Tick SessionLifetimes::GetDeposedLeaseEndTick(const Session& session) const {
 
 FlowProgress SessionLifetimes::DescribeProgress(Time now, const Session& session) const {
   return {GetEffectiveState(session), GetMinimumAge(clock_.ToTick(now), GetLastPacketTick(session)),
-          session.protocol == Protocol::kTcp ? session.tcp_tracker : TcpTracker()};
+          session.protocol == Protocol::kTcp ? session.tcp_tracker : TcpTracker(),
+          /*query_count=*/0, session.is_expiring};
 }
 
 SessionRecord SessionLifetimes::DescribeSession(Time now, const Session& session) const {
-  return {.binding = {session.GetPublicEndpoint(), session.GetFlow(), session.vm,
-                      session.router_hint, session.referrer},
+  return {.binding = {session.GetPublicEndpoint(), session.GetFlow(), session.vm, session.referrer},
           .progress = DescribeProgress(now, session),
           .age = std::max<Tick>(ToTickCount(GetAge(now, session)), 1),
           .takeover_age = GetMinimumAge(clock_.ToTick(now), GetTakeoverTick(session))};
@@ -125,6 +133,7 @@ SessionRecord SessionLifetimes::DescribeSession(Time now, const Session& session
 
 void SessionLifetimes::ApplyProgress(Time now, Session& session, const FlowProgress& progress) {
   SetFlowState(session, progress.flow_state);
+  session.is_expiring = progress.is_expiring != 0;
   session.last_packet_tick =
       std::max(clock_.SubtractAge(now, progress.last_packet_age), lagging_takeover_tick_);
   if (session.protocol == Protocol::kTcp) session.tcp_tracker = progress.tcp_tracker;
@@ -133,7 +142,7 @@ void SessionLifetimes::ApplyProgress(Time now, Session& session, const FlowProgr
 
 void SessionLifetimes::ApplyHistory(Time now, const Session& session, const SessionRecord& record) {
   GetHistory(session) = {clock_.SubtractAge(now, record.age),
-                         clock_.SubtractAge(now, record.takeover_age)};
+                         clock_.SubtractAge(now, record.takeover_age), /*host_outage_tick=*/0};
 }
 
 FlowState SessionLifetimes::GetEffectiveState(const Session& session) const {

@@ -6,7 +6,7 @@
 #include <span>
 #include <utility>
 
-#include "nat/outage_history.h"
+#include "base/outage_history.h"
 #include "nat/records.h"
 #include "nat/session_store.h"
 #include "nat/settings.h"
@@ -31,13 +31,14 @@ class SessionLifetimes {
 
   // Returns whether `policy` differs from the previous one.
   bool SetTimeoutPolicy(const TimeoutPolicy& policy);
-  // `outages` must outlive this object.
+  // `outages` are those of this worker, and must outlive this object.
   void SetOutageHistory(const OutageHistory& outages) { outages_ = &outages; }
-  // See SessionTable::StartOwning().
+  // See SessionReplica::StartOwning().
   void StartOwning(Time now, Inheritance inheritance, Duration lease);
-  // See SessionTable::SetStaleLease().
+  // Until `end_time` a replaced buddy may translate the sessions that existed at
+  // `replacement_time`, so they are not deleted. Both are Time::min() if there is no such buddy.
   void SetStaleLease(Time replacement_time, Time end_time);
-  // See the methods of SessionTable. The first returns whether it has changed anything.
+  // See SessionExpiry::RecordUnseenPackets(). Returns whether it has changed anything.
   bool RecordUnseenPackets(Time time) {
     const Tick tick = clock_.ToTick(time) + 1;
     return std::exchange(takeover_tick_, std::max(takeover_tick_, tick)) < tick;
@@ -71,6 +72,12 @@ class SessionLifetimes {
   }
   // When `session` is deleted or becomes overdue.
   Tick GetExpiryTick(const Session& session) const;
+  // Finished sessions expect no packet, and a delay would multiply their share of the tenant's cap.
+  bool CanOutageDelayExpiry(const Session& session) const {
+    return outage_extension_ > 0s && !IsFinished(session);
+  }
+  // The outages of the session's host postpone the start of its idle timeout by `delay`.
+  void RecordHostOutage(const Session& session, Duration delay);
   // When the timeout ends of the last packet that an outage may have lost, or 0.
   Tick GetOutageExpiryTick(const Session& session) const;
   // When the timeout ends of the last packet that a failed owner may not have logged.
@@ -88,7 +95,8 @@ class SessionLifetimes {
  private:
   struct History {
     Tick creation_tick;
-    Tick takeover_tick;  // A lower bound of GetTakeoverTick(), and equal to it if overdue.
+    Tick takeover_tick;     // A lower bound of GetTakeoverTick(), and equal to it if overdue.
+    Tick host_outage_tick;  // The start of the idle timeout, if it is after the last packet.
   };
 
   History& GetHistory(const Session& session) const { return history_[store_.GetId(session)]; }

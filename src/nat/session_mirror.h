@@ -19,8 +19,9 @@ class SessionMirror {
  public:
   virtual ~SessionMirror() = default;
 
-  // Called when `session` is new, and after each change of its status, flow state or probe.
-  // If `is_vm_silent`, the table must see every packet, because any one from the VM is a contact.
+  // Called when `session` is new, and after each change of its status, flow state, expiry notice or
+  // probe. If `is_vm_silent`, the table must see every packet, because any one from the VM is a
+  // contact.
   virtual void UpdateSession(SessionId id, const Session& session, bool is_vm_silent) = 0;
   virtual void RemoveSession(SessionId id) = 0;
   // Returns nullopt if the fast path has translated no packet of the session.

@@ -72,7 +72,6 @@ class SessionStore {
   SessionId GetId(const Session& session) const { return &session - &sessions_[0]; }
   const PortSpace& GetPortSpace() const { return ports_; }
 
- protected:
   Arena& GetArena() { return arena_; }
   const Arena& GetArena() const { return arena_; }
   SessionId GetIdByPort(PortIndex port) const { return ids_by_port_[port]; }

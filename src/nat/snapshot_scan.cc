@@ -9,12 +9,12 @@ constexpr int kMaxEntriesPerChunk = 1024;
 
 }  // namespace
 
-SnapshotScan::SnapshotScan(const SessionTable& table)
-    : table_(table),
-      release_end_(table.allocator_.GetQuarantineQueue().GetEnd()),
-      session_id_end_(table.GetIdLimit()) {
-  for (const SessionTable::UncommittedChange& change : table.uncommitted_deletes_) {
-    const Session& session = *table.GetSession(change.id);
+SnapshotScan::SnapshotScan(const SessionReplica& replica)
+    : table_(replica.table()),
+      release_end_(table_.ports().GetQuarantineQueue().GetEnd()),
+      session_id_end_(table_.GetIdLimit()) {
+  for (const SessionLogger::UncommittedChange& change : replica.logger().uncommitted_deletes()) {
+    const Session& session = *table_.GetSession(change.id);
     uncommitted_releases_.push_back(
         {session.GetPublicEndpoint(), session.tenant, session.GetRemoteEndpoint()});
   }
@@ -36,14 +36,14 @@ std::optional<Record> SnapshotScan::ReadEntry(Time now) {
     phase_ = Phase::kFullQuarantine;
     return table_.DescribeSnapshotStart();
   }
-  if (phase_ == Phase::kFullQuarantine) return ReadFullQuarantine(table_.clock_.ToTick(now));
-  if (phase_ == Phase::kReleases) return ReadRelease(table_.clock_.ToTick(now));
+  if (phase_ == Phase::kFullQuarantine) return ReadFullQuarantine(table_.clock().ToTick(now));
+  if (phase_ == Phase::kReleases) return ReadRelease(table_.clock().ToTick(now));
   return ReadSession(now);
 }
 
 std::optional<Record> SnapshotScan::ReadFullQuarantine(Tick now) {
   phase_ = Phase::kReleases;
-  const Tick deadline = table_.allocator_.GetFullQuarantineDeadline().value_or(0);
+  const Tick deadline = table_.ports().GetFullQuarantineDeadline().value_or(0);
   if (deadline <= now) return std::nullopt;
   return FullQuarantineRecord{deadline - now};
 }
@@ -54,7 +54,7 @@ std::optional<Record> SnapshotScan::ReadRelease(Tick now) {
     uncommitted_releases_.pop_back();
     return record;
   }
-  const QuarantineQueue& queue = table_.allocator_.GetQuarantineQueue();
+  const QuarantineQueue& queue = table_.ports().GetQuarantineQueue();
   if (release_end_ <= queue.GetBegin()) {
     phase_ = Phase::kSessions;
     return std::nullopt;
@@ -68,7 +68,7 @@ std::optional<Record> SnapshotScan::ReadSession(Time now) {
   if (--session_id_end_ == 0) phase_ = Phase::kFinished;
   const Session* session = table_.GetSession(session_id_end_);
   if (session == nullptr || session->status == SessionStatus::kDeleting) return std::nullopt;
-  return table_.lifetimes_.DescribeSession(now, *session);
+  return table_.lifetimes().DescribeSession(now, *session);
 }
 
 }  // namespace shardnat::nat

@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "nat/session_table.h"
+#include "nat/session_replica.h"
 
 namespace shardnat::nat {
 
@@ -14,8 +14,8 @@ namespace shardnat::nat {
 // quarantine ends earlier on the receiver than the settings require.
 class SnapshotScan {
  public:
-  // `table` must outlive the scan.
-  explicit SnapshotScan(const SessionTable& table);
+  // `replica` must outlive the scan.
+  explicit SnapshotScan(const SessionReplica& replica);
 
   bool IsFinished() const { return phase_ == Phase::kFinished; }
 

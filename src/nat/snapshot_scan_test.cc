@@ -22,13 +22,13 @@ constexpr uint8_t kPrefixLength = 31;
 // learner, and repeats. It checks each allocation against an exact history of the releases.
 class SnapshotModel : public FlowEventSink {
  public:
-  explicit SnapshotModel(uint64_t seed) : random_(seed) { owner_->table.StartOwning(now_); }
+  explicit SnapshotModel(uint64_t seed) : random_(seed) { owner_->StartOwning(now_); }
 
   void TransferOwnership() {
     for (int count = 0; count < 40; ++count) RunOperation();
     owner_->unsent_records.clear();
     std::unique_ptr<TestReplica> learner = MakeReplica();
-    for (SnapshotScan scan(owner_->table); !scan.IsFinished();) {
+    for (SnapshotScan scan(*owner_); !scan.IsFinished();) {
       while (random_.DrawBelow(3) != 0) RunOperation();
       owner_->AppendChunk(now_, scan, kMaxEncodedRecordSize + random_.DrawBelow(60));
       if (random_.DrawBelow(2) == 0) owner_->SendRecords(now_, *learner);
@@ -36,9 +36,9 @@ class SnapshotModel : public FlowEventSink {
     }
     owner_->SendRecords(now_, *learner);
     owner_->CommitLog(now_);
-    ASSERT_EQ(ListSessions(learner->table), ListSessions(owner_->table));
+    ASSERT_EQ(ListSessions(learner->table()), ListSessions(owner_->table()));
     owner_ = std::move(learner);
-    owner_->table.StartOwning(now_, static_cast<Inheritance>(random_.DrawBelow(3)));
+    owner_->StartOwning(now_, static_cast<Inheritance>(random_.DrawBelow(3)));
   }
 
   void ExpectEmptyAfterTimeouts() {
@@ -46,9 +46,9 @@ class SnapshotModel : public FlowEventSink {
       owner_->RunTimers(now_ += 30s);
       owner_->CommitLog(now_);
     }
-    const PortUsage usage = owner_->table.GetPortUsage();
+    const PortUsage usage = owner_->table().ports().GetUsage();
     EXPECT_EQ(usage.free_count - usage.restricted_count, usage.total_count);
-    EXPECT_TRUE(owner_->table.ListTenants().empty());
+    EXPECT_TRUE(owner_->table().ports().ListTenants().empty());
     EXPECT_GT(deleted_count_, usage.total_count);
   }
 
@@ -68,7 +68,7 @@ class SnapshotModel : public FlowEventSink {
       EXPECT_EQ(table.FindByFlow(session->GetFlow()), session);
       EXPECT_EQ(table.FindByPublicEndpoint(session->GetPublicEndpoint()), session);
       sessions[session->GetPublicEndpoint()] = {session->GetFlow(),
-                                                table.GetIdleTimeout(*session) / 1s};
+                                                table.lifetimes().GetIdleTimeout(*session) / 1s};
     }
     return sessions;
   }
@@ -78,14 +78,13 @@ class SnapshotModel : public FlowEventSink {
   }
 
   void RunOperation() {
-    SessionTable& table = owner_->table;
     const uint64_t choice = random_.DrawBelow(40);
     if (choice < 22) {
       CreateOrChangeSession();
     } else if (choice < 28) {
-      table.HandleCommit(now_, random_.DrawBelow(2) == 0
-                                   ? owner_->last_log_index
-                                   : random_.DrawBelow(owner_->last_log_index + 1));
+      owner_->logger().HandleCommit(now_, random_.DrawBelow(2) == 0
+                                              ? owner_->last_log_index
+                                              : random_.DrawBelow(owner_->last_log_index + 1));
     } else {
       now_ += random_.DrawBelow(800) * 1ms;
       RecordBindings();
@@ -95,22 +94,21 @@ class SnapshotModel : public FlowEventSink {
   }
 
   void RecordBindings() {
-    for (const auto& [endpoint, session] : ListSessions(owner_->table))
+    for (const auto& [endpoint, session] : ListSessions(owner_->table()))
       last_bound_times_[endpoint][session.first] = now_;
   }
 
   void CreateOrChangeSession() {
-    SessionTable& table = owner_->table;
     const uint64_t number = random_.DrawBelow(36);
     const FlowKey flow =
         MakeExampleFlow(number, number % 2, {.port = static_cast<uint16_t>(number % 3)});
-    if (Session* session = table.FindByFlow(flow)) {
+    if (Session* session = owner_->table().FindByFlow(flow)) {
       if (session->status != SessionStatus::kLive) return;
-      if (random_.DrawBelow(2) == 0) return table.Delete(*session);
-      return table.TrackPacket(now_, *session, packet::ParsePacket(packet::BuildPacket({})),
-                               Direction::kOutbound);
+      if (random_.DrawBelow(2) == 0) return owner_->logger().Delete(*session);
+      return owner_->tracker().TrackPacket(
+          now_, *session, packet::ParsePacket(packet::BuildPacket({})), Direction::kOutbound);
     }
-    const Session* session = table.Create(now_, flow, VmId{1}, 0).session;
+    const Session* session = owner_->logger().Create(now_, flow, VmId{1}).session;
     if (session == nullptr) return;
     for (const auto& [other, time] : last_bound_times_[session->GetPublicEndpoint()]) {
       if (other == flow) continue;

@@ -97,8 +97,9 @@ FlowState TcpTracker::VerifyConnection(FlowState state, const PacketView& segmen
   return IsOfOtherConnection(segment, kVm) ? RestartTracking() : state;
 }
 
-void TcpTracker::CatchUp(const LastSegments& segments) {
+void TcpTracker::CatchUp(const LastSegments& segments, bool may_jump) {
   if (!segments.vm) return;
+  if (!may_jump && !IsNear(segments.vm->sequence_end, contiguous_end_[kVm], kLargeGap)) return;
   const auto is_news = [&](size_t sender, uint32_t number, uint32_t tracked) {
     return !HasFlag(kSequenceKnown, sender) || !IsInRange(number, tracked - kLargeGap, tracked);
   };

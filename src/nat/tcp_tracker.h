@@ -105,8 +105,9 @@ class TcpTracker {
     std::optional<Numbers> vm;
     std::optional<uint32_t> remote_ack;
   };
-  // Ignores numbers that are shortly behind the tracked ones.
-  void CatchUp(const LastSegments& segments);
+  // Ignores numbers that are shortly behind the tracked ones. Unless it `may_jump`, it also ignores
+  // those that are so distant that they may belong to another connection.
+  void CatchUp(const LastSegments& segments, bool may_jump = true);
   // Whether a FIN has been seen, but not its acknowledgment.
   bool HasUnconfirmedFin() const {
     return HasFlag(kUnconfirmedFin, 0) || HasFlag(kUnconfirmedFin, 1);

@@ -12,6 +12,8 @@ namespace shardnat::nat {
 using Tick = uint32_t;
 
 inline constexpr Duration kTickDuration = 100ms;
+// Work that is due in one tick is done in steps at this interval.
+inline constexpr Duration kTickStepInterval = 1ms;
 inline constexpr Tick kNeverTick = std::numeric_limits<Tick>::max();
 
 // Rounds up.

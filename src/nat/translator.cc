@@ -60,9 +60,9 @@ inline void TranslatePacket(const PacketView& packet, MutableBytes bytes, Endpoi
 
 }  // namespace
 
-Translator::Translator(const Settings& settings, Random& random)
+Translator::Translator(const Settings& settings, IpIdSource allocate_ip_id)
     : max_segment_size_(settings.tunnel_mtu - ipv4::kMinHeaderSize - tcp::kMinHeaderSize),
-      hasher_(random) {}
+      allocate_ip_id_(std::move(allocate_ip_id)) {}
 
 void Translator::TranslateOutbound(const PacketView& packet, MutableBytes bytes,
                                    Endpoint public_endpoint) {
@@ -70,20 +70,13 @@ void Translator::TranslateOutbound(const PacketView& packet, MutableBytes bytes,
                   max_segment_size_);
   if (packet.HasDontFragment() && packet.fragment_size == 0) return;
   packet::ReplaceIpId(bytes.data(),
-                      AllocateIpId(public_endpoint.address, packet.flow_destination.address));
+                      allocate_ip_id_(public_endpoint.address, packet.flow_destination.address));
 }
 
 void Translator::TranslateInbound(const PacketView& packet, MutableBytes bytes,
                                   Endpoint inside_endpoint) const {
   TranslatePacket(packet, bytes, kDestinationOffsets, kSourceOffsets, inside_endpoint,
                   max_segment_size_);
-}
-
-// One of several counters plus a secret offset for the address pair (RFC 7739 section 5.3).
-uint16_t Translator::AllocateIpId(Ipv4Address public_address, Ipv4Address remote_address) {
-  if (ip_id_source_) return ip_id_source_(public_address, remote_address);
-  const uint64_t hash = hasher_.HashFlow({.inside = {public_address}, .remote = {remote_address}});
-  return ++ip_id_counters_[hash % kIpIdCounterCount] + (hash >> 48);
 }
 
 }  // namespace shardnat::nat

@@ -1,11 +1,8 @@
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <functional>
 
-#include "base/random.h"
-#include "nat/flow_hasher.h"
 #include "nat/settings.h"
 #include "packet/packet_view.h"
 
@@ -21,13 +18,11 @@ inline bool IsTtlExpired(const packet::PacketView& packet) { return packet.GetTt
 // memory of `packet.bytes` or a copy of it. The flow fields of `packet` are not updated.
 class Translator {
  public:
+  // The fast path's counters, so that the two never assign the same ID.
   using IpIdSource =
       std::function<uint16_t(Ipv4Address public_address, Ipv4Address remote_address)>;
 
-  Translator(const Settings& settings, Random& random);
-
-  // Replaces the translator's own counters, so that it can share those of a fast path.
-  void SetIpIdSource(IpIdSource source) { ip_id_source_ = std::move(source); }
+  Translator(const Settings& settings, IpIdSource allocate_ip_id);
 
   // Also assigns a new IP ID to a packet that was or may be fragmented, because the IDs of two VMs
   // can collide behind one public address.
@@ -37,14 +32,8 @@ class Translator {
                         Endpoint inside_endpoint) const;
 
  private:
-  static constexpr size_t kIpIdCounterCount = 1024;
-
-  uint16_t AllocateIpId(Ipv4Address public_address, Ipv4Address remote_address);
-
   uint16_t max_segment_size_;
-  IpIdSource ip_id_source_;
-  FlowHasher hasher_;
-  std::array<uint16_t, kIpIdCounterCount> ip_id_counters_{};
+  IpIdSource allocate_ip_id_;
 };
 
 }  // namespace shardnat::nat

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "base/random.h"
 #include "packet/checksum.h"
 #include "packet/testing/example_endpoints.h"
 #include "packet/testing/packet_builder.h"
@@ -56,7 +57,8 @@ class TranslatorTest : public ::testing::Test {
   }
 
   Random random_{1};
-  Translator translator_{Settings{}, random_};
+  uint16_t next_ip_id_ = 0;
+  Translator translator_{Settings{}, [this](Ipv4Address, Ipv4Address) { return next_ip_id_++; }};
 };
 
 // An echo's checksums 0 and 0xffff are equivalent, and the translator always writes the latter.

@@ -13,28 +13,28 @@ TEST(VmIndexTest, DetachEndsOnlyItsVmsSessionsWhileOthersChange) {
   Time now;
   DetachHistory detaches;
   TestReplica owner({});
-  owner.table.SetDetachHistory(detaches);
-  owner.table.StartOwning(now);
+  owner.expiry().SetDetachHistory(detaches);
+  owner.StartOwning(now);
   for (uint32_t index = 0; index < kSessionCount; ++index) {
-    owner.table.Create(now, MakeExampleFlow(index), VmId{index % kVmCount}, 0);
+    owner.logger().Create(now, MakeExampleFlow(index), VmId{index % kVmCount});
   }
   owner.CommitLog(now);
   owner.RunTimers(now += 1s);
 
   detaches.RecordDetach(now, VmId{0});
-  detaches.Poll(now += DetachHistory::kDelay, [&](VmId vm) { owner.table.HandleDetach(vm); });
-  owner.table.Poll(now);
+  detaches.Poll(now += DetachHistory::kDelay, [&](VmId vm) { owner.expiry().HandleDetach(vm); });
+  owner.Poll(now);
   // The scan runs from the newest session, and has stopped among these.
   for (uint32_t index = kSessionCount - 3'000; index < kSessionCount; ++index) {
-    Session* session = owner.table.FindByFlow(MakeExampleFlow(index));
-    if (session->status == SessionStatus::kLive) owner.table.Delete(*session);
+    Session* session = owner.table().FindByFlow(MakeExampleFlow(index));
+    if (session->status == SessionStatus::kLive) owner.logger().Delete(*session);
   }
   for (int step = 0; step < 50; ++step) {
     owner.CommitLog(now);
     owner.RunTimers(now += 10ms);
   }
   for (uint32_t index = 0; index < kSessionCount - 3'000; ++index) {
-    ASSERT_EQ(owner.table.FindByFlow(MakeExampleFlow(index)) == nullptr, index % kVmCount == 0);
+    ASSERT_EQ(owner.table().FindByFlow(MakeExampleFlow(index)) == nullptr, index % kVmCount == 0);
   }
 }
 

@@ -8,6 +8,10 @@
 namespace shardnat::packet {
 namespace {
 
+// In a reachability message, a duration in milliseconds follows the quote.
+constexpr size_t kQuoteSize = ipv4::kMinHeaderSize + icmp::kMinQuotedTransportSize;
+constexpr size_t kDurationOffset = icmp::kHeaderSize + kQuoteSize;
+
 constexpr size_t kUrgentPointerOffset = 18;
 constexpr uint16_t kKeepaliveMarker = 0x4b41;
 
@@ -60,8 +64,7 @@ bool IsTcpKeepalive(const PacketView& packet) {
 }
 
 MutableBytes BuildReachabilityMessage(IcmpError message, const FlowKey& flow, SliceId slice,
-                                      ResponseBuffer& buffer) {
-  constexpr size_t kQuoteSize = ipv4::kMinHeaderSize + icmp::kMinQuotedTransportSize;
+                                      ResponseBuffer& buffer, Duration duration) {
   const bool is_query = message == IcmpError::kReachabilityQuery;
   const Endpoint source = is_query ? flow.remote : flow.inside;
   const Endpoint destination = is_query ? flow.inside : flow.remote;
@@ -80,8 +83,15 @@ MutableBytes BuildReachabilityMessage(IcmpError message, const FlowKey& flow, Sl
     Store16(transport + kSourcePortOffset, destination.port);
     Store16(transport + kDestinationPortOffset, source.port);
   }
+  Store32(header + kDurationOffset, std::min<int64_t>(duration / 1ms, UINT32_MAX));
   return FinishResponse(Protocol::kIcmp, source.address, destination.address, /*tos=*/0,
-                        icmp::kHeaderSize + kQuoteSize, buffer);
+                        kDurationOffset + sizeof(uint32_t), buffer);
+}
+
+Duration GetReachabilityDuration(const PacketView& message) {
+  const Bytes bytes = message.GetTransportBytes();
+  if (bytes.size() < kDurationOffset + sizeof(uint32_t)) return 0s;
+  return Load32(&bytes[kDurationOffset]) * 1ms;
 }
 
 MutableBytes BuildIcmpError(const PacketView& cause, IcmpError error, Ipv4Address source,

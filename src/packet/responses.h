@@ -5,6 +5,7 @@
 #include <array>
 #include <cstdint>
 
+#include "base/time.h"
 #include "packet/packet_view.h"
 
 namespace shardnat::packet {
@@ -35,9 +36,11 @@ bool IsTcpKeepalive(const PacketView& packet);
 
 // Builds in `buffer` a kReachabilityQuery for the VM of `flow`, or its host's kReachabilityAnswer.
 // As ICMP errors they name the flow, bypass the fast path and refresh
-// nothing.
+// nothing. The `duration` of a query is the idle time of a session that is about to expire, and
+// that of its answer is the delay that the host's outages call for. Otherwise it is 0.
 MutableBytes BuildReachabilityMessage(IcmpError message, const FlowKey& flow, SliceId slice,
-                                      ResponseBuffer& buffer);
+                                      ResponseBuffer& buffer, Duration duration = 0s);
+Duration GetReachabilityDuration(const PacketView& message);
 // The slice that has sent the query.
 inline SliceId GetQueryingSlice(const PacketView& message) {
   return SliceId{Load16(&message.GetTransportBytes()[icmp::kMtuOffset])};

@@ -36,7 +36,6 @@ void OutageDetector::Poll(Time now) {
 }
 
 void OutageDetector::InspectRouter(Time now, const wire::Link& link, bool are_several_failing) {
-  const wire::RouterWorkerId router = wire::ToRouterWorkerId(link.GetPeer());
   const auto state = wire::DecodeStateHeader<wire::RouterState>(link.GetPeerState());
   const bool isolates_hosts =
       IsFailing(link) && (are_several_failing || state.has_single_homed_hosts != 0);
@@ -45,7 +44,7 @@ void OutageDetector::InspectRouter(Time now, const wire::Link& link, bool are_se
   };
   if (has_signal(wire::LinkSignal::kPacketLoss)) history_.RecordOutage(now);
   if (isolates_hosts || has_signal(wire::LinkSignal::kHostPacketLoss)) {
-    history_.RecordRouterOutage(now, ToNumber(router));
+    history_.RecordOutage(now);
   }
 }
 

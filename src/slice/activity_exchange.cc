@@ -1,54 +1,64 @@
 #include "slice/activity_exchange.h"
 
+#include <algorithm>
+#include <utility>
+
 #include "wire/records.h"
 
 namespace shardnat::slice {
 namespace {
 
-constexpr Duration kCycleInterval = 100ms;  // Also the timeout of a request.
+constexpr Duration kCycleInterval = nat::kTickDuration;  // Also the timeout of a request.
 // A CPU of the buddy reads the clock shortly before it records a packet.
 constexpr Duration kCycleOverlap = 20ms;
-constexpr size_t kMaxEntryCount = 100;
+constexpr size_t kMaxEntryCount = 42;
 constexpr nat::SessionId kMaxScanCount = 4096;
 
+// Its times are on the buddy's clock.
 struct ReportHeader {
   ActivityRequest request;
-  int64_t time_ns = 0;  // On the buddy's clock.
-  // See nat::SessionTable::GetUnseenPacketsTime(). A handoff does not carry it otherwise.
-  int64_t unseen_packets_age_ns = 0;
-  nat::SessionId next_cursor = 0;  // 0 after the last page.
-  uint32_t generation = 0;
+  int64_t time_ns = 0;
+  int64_t unseen_packets_time_ns = 0;  // See nat::SessionExpiry::RecordUnseenPackets(). May be 0.
+  nat::SessionId next_cursor = 0;      // 0 after the last page.
+  fastpath::TableGeneration generation = 0;
+  uint16_t is_retired = 0;
 };
 
 struct ReportEntry {
   Ipv4Address public_address;
   uint16_t public_port = 0;
-  uint16_t has_close = 0;
+  uint16_t has_missed_event = 0;
   uint32_t age_ms = 0;
+  std::array<fastpath::SequenceNumbers, 2> numbers;
 };
 
 }  // namespace
 
 std::vector<uint8_t> AnswerActivityRequest(Time now, const ActivityRequest& request,
-                                           const nat::SessionTable& sessions,
-                                           const FastTable& fast_table, Time last_packet_time) {
+                                           const ActivitySource& source) {
+  const auto& [sessions, fast_table, last_packet_time, is_retired] = source;
   const Time since{Duration(request.since_ns)};
+  const bool is_idle = std::max(last_packet_time, fast_table.GetLastMissedEventTime()) < since;
   std::vector<ReportEntry> entries;
-  nat::SessionId id = last_packet_time < since ? sessions.GetIdLimit() : request.cursor;
+  nat::SessionId id = is_idle ? sessions.GetIdLimit() : request.cursor;
   const nat::SessionId limit =
       std::min<uint64_t>(sessions.GetIdLimit(), uint64_t{id} + kMaxScanCount);
   for (; id < limit && entries.size() < kMaxEntryCount; ++id) {
     const std::optional<nat::MirroredActivity> activity = fast_table.ReadActivity(now, id);
-    if (!activity || activity->last_packet_time < since) continue;
+    const bool has_missed_event = fast_table.HasMissedEventSince(since, id);
+    if (!activity || (activity->last_packet_time < since && !has_missed_event)) continue;
     const nat::Session& session = *sessions.GetSession(id);
-    entries.push_back({session.public_address, session.public_port,
-                       fast_table.HasTranslatedClose(id),
-                       static_cast<uint32_t>((now - activity->last_packet_time) / 1ms)});
+    entries.push_back({session.public_address, session.public_port, has_missed_event,
+                       static_cast<uint32_t>((now - activity->last_packet_time) / 1ms),
+                       fast_table.GetSequenceNumbers(id)});
   }
-  const std::optional<Time> unseen_time = sessions.GetUnseenPacketsTime();
-  const ReportHeader header{request, now.time_since_epoch().count(),
-                            unseen_time ? (now - *unseen_time).count() : -1,
-                            id < sessions.GetIdLimit() ? id : 0, fast_table.generation()};
+  const Time unseen_time = sessions.lifetimes().GetUnseenPacketsTime().value_or(Time());
+  const ReportHeader header{request,
+                            now.time_since_epoch().count(),
+                            unseen_time.time_since_epoch().count(),
+                            id < sessions.GetIdLimit() ? id : 0,
+                            fast_table.generation(),
+                            is_retired};
   std::vector<uint8_t> report;
   for (const Bytes part : {wire::EncodeRecord(header), wire::EncodeRecords(entries)}) {
     report.insert(report.end(), part.begin(), part.end());
@@ -56,15 +66,13 @@ std::vector<uint8_t> AnswerActivityRequest(Time now, const ActivityRequest& requ
   return report;
 }
 
-ActivityPuller::ActivityPuller(nat::SessionTable& sessions) : sessions_(sessions) {
-  sessions_.SetBuddyActivityTime(Time::min());
-}
-
 std::optional<ActivityRequest> ActivityPuller::TakeRequest(Time now, store::ReplicaId buddy) {
-  if (buddy_ && buddy_ != buddy) Restart(now);
-  buddy_ = buddy;
+  if (source_ && source_ != buddy) replacement_time_ = std::min(replacement_time_, now);
+  if (replacement_time_ <= now - kLastReportTimeout) AbandonLastReport();
+  if (!source_) source_ = buddy;
   if (now < request_time_) return std::nullopt;
-  if (!std::exchange(is_in_cycle_, true)) {
+  if (!cycle_) {
+    cycle_ = Cycle{.commit_index = sessions_.logger().GetCommitIndex()};
     request_.cycle_time_ns = now.time_since_epoch().count();
     request_.cursor = 0;
   }
@@ -75,48 +83,73 @@ std::optional<ActivityRequest> ActivityPuller::TakeRequest(Time now, store::Repl
 bool ActivityPuller::HandleReport(Time now, store::ReplicaId sender, Bytes report) {
   const auto header = wire::DecodeRecord<ReportHeader>(report);
   if (!header) return false;
-  if (sender != buddy_ || !is_in_cycle_ ||
-      header->request.cycle_time_ns != request_.cycle_time_ns ||
+  if (sender != source_ || !cycle_ || header->request.cycle_time_ns != request_.cycle_time_ns ||
       header->request.cursor != request_.cursor) {
     return true;
   }
-  if (generation_ && generation_ != header->generation) {
-    Restart(now);
+  if (request_.generation != 0 && request_.generation != header->generation) {
+    sessions_.expiry().RecordUnseenPackets(now);
+    ForgetSource();
     return true;
   }
-  // A handoff's time travels once. Each later transit would make it look a little newer.
-  if (!generation_ && header->unseen_packets_age_ns >= 0) {
-    sessions_.RecordUnseenPackets(now - Duration(header->unseen_packets_age_ns));
+  request_.generation = header->generation;
+  const int64_t unseen_ns = header->unseen_packets_time_ns;
+  if (std::exchange(unseen_packets_time_ns_, unseen_ns) != unseen_ns) {
+    sessions_.expiry().RecordUnseenPackets(now - Duration(header->time_ns - unseen_ns));
   }
-  generation_ = header->generation;
-  for (const ReportEntry& entry :
-       wire::DecodeRecords<ReportEntry>(report.subspan(sizeof(*header)))) {
-    if (nat::Session* session =
-            sessions_.FindByPublicEndpoint({entry.public_address, entry.public_port})) {
-      sessions_.TrackBuddyActivity(now, *session, now - entry.age_ms * 1ms, entry.has_close != 0);
-    }
-  }
+  ApplyEntries(now, report.subspan(sizeof(*header)));
 
-  if (request_.cursor == 0) next_since_ns_ = header->time_ns - kCycleOverlap.count();
+  if (request_.cursor == 0) {
+    cycle_->source_time_ns = header->time_ns;
+    cycle_->is_source_retired = header->is_retired != 0;
+  }
   request_.cursor = header->next_cursor;
   request_time_ = now;
-  if (header->next_cursor != 0) return true;
-  const Time cycle_time{Duration(request_.cycle_time_ns)};
-  sessions_.SetBuddyActivityTime(cycle_time);
-  request_.since_ns = next_since_ns_;
-  is_in_cycle_ = false;
-  // A buddy that translates many sessions spends a quarter of its time on reports at most.
-  request_time_ = cycle_time +
-                  std::clamp<Duration>(4 * (now - cycle_time), kCycleInterval, 10 * kCycleInterval);
+  if (header->next_cursor == 0) FinishCycle(now);
   return true;
 }
 
-void ActivityPuller::Restart(Time now) {
-  sessions_.RecordUnseenPackets(now);
-  generation_.reset();
+void ActivityPuller::ApplyEntries(Time now, Bytes entries) {
+  for (const ReportEntry& entry : wire::DecodeRecords<ReportEntry>(entries)) {
+    nat::Session* session =
+        sessions_.table().FindByPublicEndpoint({entry.public_address, entry.public_port});
+    if (session == nullptr || session->status != nat::SessionStatus::kLive) continue;
+    sessions_.tracker().TrackActivity(now, *session,
+                                      {now - entry.age_ms * 1ms, ToLastSegments(entry.numbers)});
+    if (entry.has_missed_event != 0) sessions_.tracker().TrackMissedEvent(now, *session);
+  }
+}
+
+void ActivityPuller::FinishCycle(Time now) {
+  const Cycle cycle = *std::exchange(cycle_, std::nullopt);
+  const bool is_replaced = replacement_time_ != kNever;
+  if (cycle.is_source_retired) {
+    const fastpath::TableGeneration generation = request_.generation;
+    ForgetSource();
+    if (!is_replaced) request_.finished_generation = generation;
+    return;
+  }
+  const Time cycle_time{Duration(request_.cycle_time_ns)};
+  if (!is_replaced) sessions_.expiry().RecordBuddyReport(cycle_time, cycle.commit_index);
+  request_.since_ns = cycle.source_time_ns - kCycleOverlap.count();
+  // A buddy that translates many sessions spends a quarter of its time on reports at most.
+  request_time_ = cycle_time +
+                  std::clamp<Duration>(4 * (now - cycle_time), kCycleInterval, 10 * kCycleInterval);
+}
+
+void ActivityPuller::AbandonLastReport() {
+  if (replacement_time_ == kNever) return;
+  sessions_.expiry().RecordUnseenPackets(replacement_time_);
+  ForgetSource();
+}
+
+void ActivityPuller::ForgetSource() {
+  source_.reset();
+  replacement_time_ = kNever;
+  unseen_packets_time_ns_ = 0;
   request_ = {};
-  is_in_cycle_ = false;
-  request_time_ = now;
+  request_time_ = Time::min();
+  cycle_.reset();
 }
 
 }  // namespace shardnat::slice

@@ -27,6 +27,7 @@ Admission::Admission(SliceContext& context, Epoch epoch, replication::Log& log,
     : context_(context),
       log_(log),
       sessions_(table.sessions()),
+      logger_(table.nat().logger()),
       closure_(table.closure()),
       queues_(queues),
       emitter_(emitter),
@@ -96,8 +97,8 @@ void Admission::CreateSession(Time now, const TransitPacket& packet) {
 
 const nat::Session* Admission::BindPort(Time now, const TransitPacket& packet) {
   if (closure_.IsClosed()) return nullptr;
-  return sessions_
-      .Create(now, packet.GetFlow(), packet.header.vm, ToNumber(packet.header.ingress),
+  return logger_
+      .Create(now, packet.GetFlow(), packet.header.vm,
               packet.view.IsInitialSyn() ? packet.view.GetTcpSequence() : 0, GetReferrer(packet),
               [&](Endpoint endpoint) { return closure_.IsWithheld(now, endpoint); })
       .session;
@@ -215,12 +216,12 @@ FlowTrace Admission::TraceNewFlow(Time now, const packet::FlowKey& flow) const {
             .explanation = closure_.IsClosed() ? "the slice is closed after a reset"
                                                : "the slice is the home of no bucket"};
   }
-  const nat::PortRefusal port_refusal = sessions_.CheckCreate(flow, VmId{});
+  const nat::PortRefusal port_refusal = logger_.CheckCreate(flow, VmId{});
   if (port_refusal == nat::PortRefusal::kNone) {
     return {.needs_grant = reason == Refusal::kQuotaUnavailable};
   }
-  const nat::PortUsage ports = sessions_.GetPortUsage();
-  const nat::TenantUsage usage = sessions_.GetTenantUsage(flow.tenant);
+  const nat::PortUsage ports = sessions_.ports().GetUsage();
+  const nat::TenantUsage usage = sessions_.ports().GetTenantUsage(flow.tenant);
   return {.refusal = Refusal::kPortsExhausted,
           .explanation = fmt::format(
               "{}: {} of the slice's {} ports are free, and the tenant has {} bound and {} "
@@ -232,7 +233,7 @@ FlowTrace Admission::TraceNewFlow(Time now, const packet::FlowKey& flow) const {
 }
 
 uint32_t Admission::GetSessionCount(TenantId tenant) const {
-  return sessions_.GetTenantUsage(tenant).bound_count;
+  return sessions_.ports().GetTenantUsage(tenant).bound_count;
 }
 
 uint32_t Admission::GetWaitingCount(TenantId tenant) const {

@@ -84,6 +84,7 @@ class Admission : private quota::QuotaDelegate {
   SliceContext& context_;
   replication::Log& log_;
   nat::SessionTable& sessions_;
+  nat::SessionLogger& logger_;
   const Closure& closure_;
   WaitQueues& queues_;
   Emitter& emitter_;

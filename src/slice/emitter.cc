@@ -41,15 +41,12 @@ void Emitter::TranslateOutbound(const TransitPacket& packet, const nat::Session&
 void Emitter::TranslateInbound(const TransitPacket& packet, const nat::Session& session) {
   context_.translator.TranslateInbound(packet.view, packet.GetMutableBytes(),
                                        session.GetInsideEndpoint());
-  const wire::DeliveryHeader header{
-      .vm = session.vm,
-      .tenant = session.tenant,
-      .epoch = epoch_,
-      .slice = context_.id,
-      .ingress = packet.header.ingress != wire::kNoRouterWorker
-                     ? packet.header.ingress
-                     : static_cast<wire::RouterWorkerId>(session.router_hint),
-      .history = packet.header.history};
+  const wire::DeliveryHeader header{.vm = session.vm,
+                                    .tenant = session.tenant,
+                                    .epoch = epoch_,
+                                    .slice = context_.id,
+                                    .ingress = packet.header.ingress,
+                                    .history = packet.header.history};
   packet::ForEachFragment(packet.view, GetMtu(),
                           [&](Bytes bytes) { context_.output.SendDelivery(header, bytes); });
   context_.activity.Add(Activity::kInboundTranslated);
@@ -142,17 +139,16 @@ void Emitter::SendKeepalive(const nat::Session& session, nat::TcpTracker::Probe 
   context_.activity.Add(Activity::kKeepaliveSent);
 }
 
-void Emitter::SendReachabilityQuery(const nat::Session& session) {
+void Emitter::SendReachabilityQuery(const nat::Session& session, Duration idle_duration) {
   packet::ResponseBuffer buffer;
-  SendToVm(session, packet::BuildReachabilityMessage(packet::IcmpError::kReachabilityQuery,
-                                                     session.GetFlow(), context_.id, buffer));
+  SendToVm(session,
+           packet::BuildReachabilityMessage(packet::IcmpError::kReachabilityQuery,
+                                            session.GetFlow(), context_.id, buffer, idle_duration));
   context_.activity.Add(Activity::kReachabilityQuerySent);
 }
 
 void Emitter::SendToVm(const nat::Session& session, Bytes packet) {
-  context_.output.SendDelivery({session.vm, session.tenant, epoch_, context_.id,
-                                static_cast<wire::RouterWorkerId>(session.router_hint)},
-                               packet);
+  context_.output.SendDelivery({session.vm, session.tenant, epoch_, context_.id}, packet);
 }
 
 void Emitter::AnswerWithReset(Time now, const TransitPacket& packet) {

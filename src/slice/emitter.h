@@ -11,7 +11,7 @@
 namespace shardnat::slice {
 
 // Carries out and counts the final action on each packet during one epoch of ownership.
-class Emitter {
+class Emitter final : public nat::VmProber {
  public:
   Emitter(SliceContext& context, ReplicatedTable& table, Epoch epoch)
       : context_(context), table_(table), epoch_(epoch) {}
@@ -37,8 +37,8 @@ class Emitter {
   void AbandonPacket(Time now, const TransitPacket& packet, Refusal refusal, Drop drop);
   // Like AbandonPacket() for a first packet in overload, but much cheaper: no replica remembers it.
   void ShedPacket(const TransitPacket& packet);
-  void SendKeepalive(const nat::Session& session, nat::TcpTracker::Probe probe);
-  void SendReachabilityQuery(const nat::Session& session);
+  void SendKeepalive(const nat::Session& session, nat::TcpTracker::Probe probe) override;
+  void SendReachabilityQuery(const nat::Session& session, Duration idle_duration) override;
   void AnswerWithReset(Time now, const TransitPacket& packet);
   void AnswerExpiredTtl(Time now, const TransitPacket& packet);
 

@@ -8,6 +8,8 @@
 namespace shardnat::slice {
 namespace {
 
+constexpr Duration kRefusalCheckInterval = 1s;
+
 struct MessageHeader {
   SliceId slice{};
   uint16_t is_report = 0;
@@ -17,9 +19,10 @@ struct MessageHeader {
 
 void FastSlice::PrepareChange(ReplicatedTable& table, bool is_owner) {
   slice_writer_.SetLeaseEnd(Time::min());
-  if (std::exchange(table_, &table) != &table) table.fast_table()->Activate();
+  if (std::exchange(table_, &table) != &table) table.fast_table().Activate();
+  if (activity_puller_) activity_puller_->AbandonLastReport();
   activity_puller_.reset();
-  if (is_owner) activity_puller_.emplace(table.sessions());
+  if (is_owner) activity_puller_.emplace(table.nat());
 }
 
 uint16_t FastSlice::AllocateIpId(Ipv4Address public_address, Ipv4Address remote_address) const {
@@ -29,24 +32,23 @@ uint16_t FastSlice::AllocateIpId(Ipv4Address public_address, Ipv4Address remote_
 void FastSlice::SetLease(Time end_time, bool ip_id_parity) {
   ip_id_parity_ = ip_id_parity;
   slice_writer_.SetIpIdParity(ip_id_parity);
-  table_->fast_table()->PublishCompleteness(table_->closure().IsWithholdingPorts());
+  table_->fast_table().PublishCompleteness(table_->closure().IsWithholdingPorts());
   slice_writer_.SetLeaseEnd(end_time);
 }
 
 void FastSlice::HandleEvent(Time now, const fastpath::Binding& binding,
                             const fastpath::SegmentEvent& event) {
-  if (binding.generation != table_->fast_table()->generation()) return;
+  if (binding.generation != table_->fast_table().generation()) return;
   nat::SessionTable& sessions = table_->sessions();
   nat::Session* session = sessions.FindByPublicEndpoint(binding.GetPublicEndpoint());
   SHARDNAT_CHECK(session != nullptr);
-  // A buddy's activity report makes the owner ask the VM. So does this mark, after a handoff.
-  if (!activity_puller_ && binding.protocol == packet::Protocol::kTcp)
-    session->tcp_tracker.MarkUnverifiedClose();
-  if (!activity_puller_ || TrackSegmentEvent(now, event, *session, sessions))
+  if (!activity_puller_) table_->fast_table().RecordMissedEvent(now, sessions.GetId(*session));
+  if (!activity_puller_ || TrackSegmentEvent(now, event, *session, table_->nat().tracker())) {
     session_writer_.SettleEvents(event);
+  }
 }
 
-void FastSlice::HandleLostEvents(Time now) { table_->sessions().RecordUnseenPackets(now); }
+void FastSlice::HandleLostEvents(Time now) { table_->nat().expiry().RecordUnseenPackets(now); }
 
 bool FastSlice::HandleMessage(Time now, store::ReplicaId sender, Bytes message,
                               MessageSender reply) {
@@ -57,17 +59,42 @@ bool FastSlice::HandleMessage(Time now, store::ReplicaId sender, Bytes message,
     return !activity_puller_ || activity_puller_->HandleReport(now, sender, body);
   const auto request = wire::DecodeRecord<ActivityRequest>(body);
   if (!request) return false;
-  reply(BuildMessage(
-      /*is_report=*/true,
-      AnswerActivityRequest(now, *request, table_->sessions(), *table_->fast_table(),
-                            slice_writer_.GetLastPacketTime(now).value_or(Time::min()))));
+  reply(BuildMessage(/*is_report=*/true, AnswerRequest(now, *request)));
   return true;
 }
 
-Time FastSlice::Poll(Time now, std::optional<store::ReplicaId> buddy, MessageSender send_to_buddy) {
-  if (!activity_puller_ || !buddy) return kNever;
+std::vector<uint8_t> FastSlice::AnswerRequest(Time now, const ActivityRequest& request) const {
+  bool is_retired = false;
+  if (previous_table_ != nullptr) {
+    const fastpath::TableGeneration generation = previous_table_->fast_table().generation();
+    is_retired = request.generation == 0 ? request.finished_generation != generation
+                                         : request.generation == generation;
+  }
+  const ReplicatedTable& table = is_retired ? *previous_table_ : *table_;
+  return AnswerActivityRequest(
+      now, request,
+      {table.sessions(), table.fast_table(),
+       slice_writer_.GetLastPacketTime(now).value_or(Time::min()), is_retired});
+}
+
+void FastSlice::RecheckSessionsWithRefusals(Time now) {
+  if (now < next_refusal_check_time_) return;
+  next_refusal_check_time_ = now + kRefusalCheckInterval;
+  nat::SessionTable& sessions = table_->sessions();
+  for (const nat::SessionId id : table_->fast_table().TakeSessionsWithRefusals()) {
+    if (const nat::Session* session = sessions.GetSession(id)) sessions.MirrorSession(*session);
+  }
+}
+
+Time FastSlice::Poll(Time now, std::optional<store::ReplicaId> buddy, MessageSender send_request) {
+  RecheckSessionsWithRefusals(now);
+  if (!activity_puller_) return kNever;
+  for (const auto& [id, time] : table_->fast_table().TakeMissedEvents()) {
+    table_->nat().tracker().TrackMissedEvent(now, *table_->sessions().GetSession(id));
+  }
+  if (!buddy) return kNever;
   if (const std::optional<ActivityRequest> request = activity_puller_->TakeRequest(now, *buddy)) {
-    send_to_buddy(BuildMessage(/*is_report=*/false, wire::EncodeRecord(*request)));
+    send_request(BuildMessage(/*is_report=*/false, wire::EncodeRecord(*request)));
   }
   return activity_puller_->GetDeadline();
 }

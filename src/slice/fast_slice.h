@@ -26,12 +26,14 @@ class FastSlice {
 
   // For the Slice.
 
-  std::unique_ptr<FastTable> CreateTable() {
-    return std::make_unique<FastTable>(id_, slice_writer_, session_writer_);
+  std::unique_ptr<FastTable> CreateTable(const RefusedPackets& refused_packets) {
+    return std::make_unique<FastTable>(id_, slice_writer_, session_writer_, refused_packets);
   }
-  // Must precede any change of the role, and any replacement or rewind of the table. Nothing is
+  // Must precede any change of the role, and any replacement of the table. Nothing is
   // translated until the next SetLease(). `table` must stay valid until the next call.
   void PrepareChange(ReplicatedTable& table, bool is_owner);
+  // `table` was the slice's before the current one, and can still report its activity. May be null.
+  void SetPreviousTable(const ReplicatedTable* table) { previous_table_ = table; }
   uint16_t AllocateIpId(Ipv4Address public_address, Ipv4Address remote_address) const;
 
   // For the worker.
@@ -44,12 +46,16 @@ class FastSlice {
   // `message` is from another replica. Returns false if it is malformed.
   bool HandleMessage(Time now, store::ReplicaId sender, Bytes message, MessageSender reply);
   // `buddy` is that of the slice's record. Returns the time of the next call.
-  Time Poll(Time now, std::optional<store::ReplicaId> buddy, MessageSender send_to_buddy);
+  Time Poll(Time now, std::optional<store::ReplicaId> buddy, MessageSender send_request);
+  // Only during `send_request`: the buddy, or the previous one until it has made its last report.
+  ShardId GetRequestDestination() const { return activity_puller_.value().source().shard; }
 
   // Returns nullopt if `message` is too short.
   static std::optional<SliceId> ParseSliceId(Bytes message);
 
  private:
+  std::vector<uint8_t> AnswerRequest(Time now, const ActivityRequest& request) const;
+  void RecheckSessionsWithRefusals(Time now);
   std::vector<uint8_t> BuildMessage(bool is_report, Bytes body) const;
 
   const fastpath::TableSet tables_;
@@ -57,7 +63,9 @@ class FastSlice {
   const SliceId id_;
   fastpath::SliceWriter slice_writer_;
   ReplicatedTable* table_ = nullptr;
+  const ReplicatedTable* previous_table_ = nullptr;
   std::optional<ActivityPuller> activity_puller_;  // Only as owner.
+  Time next_refusal_check_time_ = Time::min();
   bool ip_id_parity_ = false;
 };
 

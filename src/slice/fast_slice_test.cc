@@ -22,11 +22,10 @@ const nat::IdleTimeouts kTimeouts;
 
 // A replica of slice A on a shard of its own, with the native fast path.
 struct Shard {
-  explicit Shard(uint32_t session_capacity = 16)
-      : tables(fastpath::TableSet::Allocate(
-            {.session_capacity = session_capacity, .vm_capacity = 4, .slice_capacity = 1}, random,
-            arena)) {
-    fastpath::SetClusterKeys(tables, {&fastpath::GetTestKey(), 1});
+  explicit Shard(uint32_t session_capacity = 16) : replica(kSliceA, {}, session_capacity) {
+    replica.has_idle_buddy = false;
+    replica.vm_location = GetVm().GetLocation();
+    fastpath::SetClusterKeys(replica.tables, {&fastpath::GetTestKey(), 1});
   }
 
   static fastpath::TestFlow GetVm() {
@@ -48,18 +47,14 @@ struct Shard {
     const fastpath::Verdict verdict = path.ProcessDatagram(replica.now, datagram);
     event_count += verdict.has_event;
     if (verdict.has_event)
-      fast_slice.HandleEvent(replica.now, *sessions.FindBinding(verdict.event), verdict.event);
+      fast_slice.HandleEvent(replica.now, *replica.session_writer.FindBinding(verdict.event),
+                             verdict.event);
     return verdict.outcome;
   }
 
-  Random random{1};
-  nat::Arena arena;
-  fastpath::TableSet tables;
-  fastpath::VmWriter vms{tables, 0, [](VmId /*vm*/) { return GetVm().GetLocation(); }};
-  fastpath::SessionWriter sessions{tables, 0, vms};
-  fastpath::NativeFastPath path{tables, 0};
-  FastSlice fast_slice{tables, sessions, kSliceA, GetPrefix(kSliceA)};
-  ScriptedReplica replica{kSliceA, {}, &fast_slice};
+  ScriptedReplica replica;
+  FastSlice& fast_slice = replica.fast_slice;
+  fastpath::NativeFastPath path{replica.tables, 0};
   int event_count = 0;
 };
 

@@ -6,9 +6,9 @@ namespace {
 using fastpath::SessionMode;
 
 // The worker keeps every packet that may have to wait for the log, or must not be translated: those
-// of a handshake, of a renewal, after a close, and in answer to a keepalive.
+// of a handshake, of a renewal, before an expiry, after a close, and in answer to a keepalive.
 SessionMode SelectMode(const nat::Session& session) {
-  if (session.status != nat::SessionStatus::kLive ||
+  if (session.status != nat::SessionStatus::kLive || session.is_expiring ||
       (session.flow_state & (nat::kOverdue | nat::kRenewing)) != 0) {
     return SessionMode::kPassToWorker;
   }
@@ -25,10 +25,11 @@ SessionMode SelectMode(const nat::Session& session) {
 }  // namespace
 
 FastTable::FastTable(SliceId slice, fastpath::SliceWriter& slice_writer,
-                     fastpath::SessionWriter& session_writer)
+                     fastpath::SessionWriter& session_writer, const RefusedPackets& refused_packets)
     : slice_(slice),
       slice_writer_(slice_writer),
       session_writer_(session_writer),
+      refused_packets_(refused_packets),
       generation_(slice_writer.CreateGeneration()) {}
 
 FastTable::~FastTable() {
@@ -46,7 +47,12 @@ bool FastTable::RemoveSomeSessions() {
 }
 
 void FastTable::UpdateSession(nat::SessionId id, const nat::Session& session, bool is_vm_silent) {
-  const SessionMode mode = is_vm_silent ? SessionMode::kPassToWorker : SelectMode(session);
+  SessionMode mode = is_vm_silent ? SessionMode::kPassToWorker : SelectMode(session);
+  if (session.protocol == packet::Protocol::kUdp &&
+      !refused_packets_.ListEntries(session.GetFlow()).empty()) {
+    mode = SessionMode::kPassToWorker;
+    ids_with_refusals_.insert(id);
+  }
   if (IsInstalled(id)) return session_writer_.SetMode(indexes_[id], mode);
   if (id >= indexes_.size()) indexes_.resize(id + 1, kUnused);
   RemoveSession(id);
@@ -67,23 +73,26 @@ void FastTable::UpdateSession(nat::SessionId id, const nat::Session& session, bo
 }
 
 void FastTable::RemoveSession(nat::SessionId id) {
+  missed_event_times_.erase(id);
   if (IsInstalled(id)) session_writer_.RemoveSession(indexes_[id]);
   if (id < indexes_.size()) missing_count_ -= std::exchange(indexes_[id], kUnused) == kMissing;
 }
 
 std::optional<nat::MirroredActivity> FastTable::ReadActivity(Time now, nat::SessionId id) const {
   if (!IsInstalled(id)) return std::nullopt;
-  const fastpath::SessionIndex index = indexes_[id];
-  const std::optional<Time> time = session_writer_.GetLastPacketTime(index, now);
+  const std::optional<Time> time = session_writer_.GetLastPacketTime(indexes_[id], now);
   if (!time) return std::nullopt;
-  return nat::MirroredActivity{
-      std::min(*time, now),
-      ToLastSegments({session_writer_.GetSequenceNumbers(index, packet::Direction::kOutbound),
-                      session_writer_.GetSequenceNumbers(index, packet::Direction::kInbound)})};
+  return nat::MirroredActivity{std::min(*time, now), ToLastSegments(GetSequenceNumbers(id))};
 }
 
-bool FastTable::HasTranslatedClose(nat::SessionId id) const {
-  return IsInstalled(id) && session_writer_.HasTranslatedClose(indexes_[id]);
+std::array<fastpath::SequenceNumbers, 2> FastTable::GetSequenceNumbers(nat::SessionId id) const {
+  return {session_writer_.GetSequenceNumbers(indexes_[id], packet::Direction::kOutbound),
+          session_writer_.GetSequenceNumbers(indexes_[id], packet::Direction::kInbound)};
+}
+
+bool FastTable::HasMissedEventSince(Time time, nat::SessionId id) const {
+  const auto entry = missed_event_times_.find(id);
+  return entry != missed_event_times_.end() && entry->second >= time;
 }
 
 nat::TcpTracker::LastSegments ToLastSegments(

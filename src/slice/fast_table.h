@@ -1,19 +1,23 @@
 #pragma once
 
+#include <utility>
 #include <vector>
 
+#include "absl/container/btree_map.h"
+#include "absl/container/btree_set.h"
 #include "fastpath/session_writer.h"
 #include "fastpath/slice_writer.h"
 #include "nat/session_mirror.h"
+#include "slice/refused_packets.h"
 
 namespace shardnat::slice {
 
 // The fast path's copy of one session table. It translates nothing before Activate().
 class FastTable final : public nat::SessionMirror {
  public:
-  // Both writers must outlive the table.
+  // The references must outlive the table.
   FastTable(SliceId slice, fastpath::SliceWriter& slice_writer,
-            fastpath::SessionWriter& session_writer);
+            fastpath::SessionWriter& session_writer, const RefusedPackets& refused_packets);
   ~FastTable() override;
 
   fastpath::TableGeneration generation() const { return generation_; }
@@ -30,8 +34,25 @@ class FastTable final : public nat::SessionMirror {
   void UpdateSession(nat::SessionId id, const nat::Session& session, bool is_vm_silent) override;
   void RemoveSession(nat::SessionId id) override;
   std::optional<nat::MirroredActivity> ReadActivity(Time now, nat::SessionId id) const override;
-  // Whether the fast path has translated a FIN or RST of the session.
-  bool HasTranslatedClose(nat::SessionId id) const;
+  // By the sender's Direction. Only for a session with activity.
+  std::array<fastpath::SequenceNumbers, 2> GetSequenceNumbers(nat::SessionId id) const;
+
+  // The fast path has translated a FIN, RST or DNS message while this replica was not the owner.
+  void RecordMissedEvent(Time now, nat::SessionId id) {
+    missed_event_times_[id] = last_missed_event_time_ = now;
+  }
+  bool HasMissedEventSince(Time time, nat::SessionId id) const;
+  Time GetLastMissedEventTime() const { return last_missed_event_time_; }
+  // Returns the time of the last missed event of each session that has had one, and forgets them.
+  absl::btree_map<nat::SessionId, Time> TakeMissedEvents() {
+    return std::exchange(missed_event_times_, {});
+  }
+
+  // Only the worker can recognize the copy of a refused datagram, so it gets all packets of a flow
+  // with recent refusals. Returns and forgets those sessions, which need another UpdateSession().
+  absl::btree_set<nat::SessionId> TakeSessionsWithRefusals() {
+    return std::exchange(ids_with_refusals_, {});
+  }
 
  private:
   // The values of `indexes_` that are not a fastpath::SessionIndex.
@@ -45,9 +66,13 @@ class FastTable final : public nat::SessionMirror {
   const SliceId slice_;
   fastpath::SliceWriter& slice_writer_;
   fastpath::SessionWriter& session_writer_;
+  const RefusedPackets& refused_packets_;
   const fastpath::TableGeneration generation_;
   std::vector<uint32_t> indexes_;  // By nat::SessionId.
   uint32_t missing_count_ = 0;
+  absl::btree_map<nat::SessionId, Time> missed_event_times_;
+  Time last_missed_event_time_ = Time::min();
+  absl::btree_set<nat::SessionId> ids_with_refusals_;
 };
 
 nat::TcpTracker::LastSegments ToLastSegments(

@@ -137,10 +137,7 @@ TEST_F(LookupTest, HolderKeepsABucketUntilItsLastSessionEnds) {
   a_.CommitLog();
   EXPECT_EQ(a_.released_buckets.size(), version_2_->bucket_count() - 1);
 
-  for (const Duration duration : {61s, 2s}) {
-    a_.RunFor(duration);
-    a_.CommitLog();
-  }
+  a_.RunAndCommit(63s);
   EXPECT_EQ(a_.released_buckets.size(), version_2_->bucket_count());
 }
 

@@ -172,10 +172,10 @@ void Overflow::AnswerPortQuery(SliceId source, const proto::PortQuery& query) {
   proto::OverflowMessage message;
   proto::PortReport& report = *message.mutable_port_report();
   const nat::SessionTable& sessions = table_.sessions();
-  report.set_free_port_count(AcceptsReferrals() ? sessions.GetPortUsage().free_count : 0);
+  report.set_free_port_count(AcceptsReferrals() ? sessions.ports().GetUsage().free_count : 0);
   report.set_has_buddy(log_.HasBuddy());
   for (const uint32_t tenant : query.tenants()) {
-    const nat::TenantUsage usage = sessions.GetTenantUsage(static_cast<TenantId>(tenant));
+    const nat::TenantUsage usage = sessions.ports().GetTenantUsage(static_cast<TenantId>(tenant));
     if (!usage.IsWithinShare(context_.settings.nat.fair_share_alpha, report.free_port_count())) {
       report.add_tenants_over_share(tenant);
     }
@@ -220,7 +220,7 @@ Time Overflow::Poll(Time now) {
     if (recovery_deadline == kNever) referrals_.SetComplete(true, log_);
     deadline = std::min(deadline, recovery_deadline);
   }
-  const nat::PortUsage ports = table_.sessions().GetPortUsage();
+  const nat::PortUsage ports = table_.sessions().ports().GetUsage();
   const bool is_short =
       table_.closure().IsClosed() ||
       kShortageDivisor * (ports.free_count - ports.restricted_count) < ports.total_count;

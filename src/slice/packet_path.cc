@@ -33,6 +33,8 @@ PacketPath::PacketPath(Time now, Epoch epoch, replication::OwnershipCause cause,
     : context_(context),
       table_(table),
       sessions_(table.sessions()),
+      logger_(table.nat().logger()),
+      tracker_(table.nat().tracker()),
       log_(log),
       queues_(context.settings.max_waiting_bytes),
       emitter_(context, table, epoch),
@@ -74,16 +76,16 @@ bool PacketPath::HasCurrentMap() const {
 
 Time PacketPath::Poll(Time now, InputState input_state) {
   DiscardExpiredPackets(now);
-  const bool has_lease = context_.output.HasLease(now);
-  // An owner without a buddy may have been deposed, and then no longer sees its sessions' packets.
-  Time deadline = sessions_.Poll(now, /*may_log=*/has_lease && log_.HasBuddy());
-  if (!has_lease) return deadline;
+  Time deadline = sessions_.EndDueQuarantines(now);
+  if (!context_.output.HasLease(now)) return deadline;
 
-  deadline = std::min(
-      deadline, sessions_.SendProbes(now, std::bind_front(&Emitter::SendKeepalive, &emitter_)));
-  deadline =
-      std::min(deadline, sessions_.SendReachabilityQueries(
-                             now, std::bind_front(&Emitter::SendReachabilityQuery, &emitter_)));
+  nat::SessionExpiry& expiry = table_.nat().expiry();
+  // An owner without a buddy may have been deposed, and then no longer sees its sessions' packets.
+  if (log_.HasBuddy()) {
+    deadline = std::min(deadline, expiry.RunTimers(now, emitter_));
+    deadline = std::min(deadline, logger_.Poll(now));
+  }
+  deadline = std::min(deadline, expiry.SendProbes(now, emitter_));
   EndConfirmedUpdateWaits(now);
   deadline = std::min(deadline, admission_.Poll(now, input_state));
   if (HasCurrentMap()) {
@@ -250,38 +252,37 @@ void PacketPath::ProcessOutbound(Time now, TransitPacket& packet, nat::Session* 
     return;
   }
   if (packet.view.IsInitialSyn() && !is_of_other_vm &&
-      sessions_.IsReplayedSyn(now, *session, packet.view)) {
+      tracker_.IsReplayedSyn(now, *session, packet.view)) {
     return context_.drops.Add(Drop::kReplayedSyn);
   }
   if (session->status == nat::SessionStatus::kLive) {
     if (is_of_other_vm) {
-      sessions_.Delete(*session);
+      logger_.Delete(*session);
     } else if (session->IsReopenedBy(packet.view)) {
-      sessions_.Reopen(now, *session);
+      tracker_.Reopen(now, *session);
       follows_commit = false;
     }
   } else if (session->status == nat::SessionStatus::kUnconfirmed && !is_of_other_vm) {
-    nat::SessionTable::ConfirmByPacket(*session, packet.view, packet.direction);
+    nat::PacketTracker::ConfirmByPacket(*session, packet.view, packet.direction);
   }
   if (session->status != nat::SessionStatus::kLive) {
     QueueForSession(now, packet, *session);
     return;
   }
   if (session->NeedsRenewalFor(packet.view) &&
-      !sessions_.IsProbeAnswer(now, *session, packet.view)) {
+      !tracker_.IsProbeAnswer(now, *session, packet.view)) {
     return QueueForRenewal(now, packet, *session);
   }
   if (!follows_commit && session->MayBeRestartedBy(packet.view)) {
     // The other replica may have seen the previous connection close, and would expire this one.
-    sessions_.LogUpdate(now, *session);
+    logger_.LogUpdate(now, *session);
     QueuePacket(now, {WaitCause::kReuseBarrier}, packet, log_.AppendBarrier());
     return;
   }
-  session->router_hint = ToNumber(packet.header.ingress);
-  if (sessions_.TryConsumeProbeReset(now, *session, packet.view)) {
+  if (tracker_.TryConsumeProbeReset(now, *session, packet.view)) {
     return context_.activity.Add(Activity::kKeepaliveReset);
   }
-  sessions_.TrackPacket(now, *session, packet.view, packet.direction);
+  tracker_.TrackPacket(now, *session, packet.view, packet.direction);
   if (packet::IsIcmpError(packet.view, packet::IcmpError::kReachabilityAnswer)) {
     return context_.activity.Add(Activity::kReachabilityQueryAnswered);
   }
@@ -299,18 +300,18 @@ void PacketPath::ProcessInbound(Time now, TransitPacket& packet) {
   }
   packet.header.tenant = session->tenant;
   if (session->status == nat::SessionStatus::kUnconfirmed) {
-    nat::SessionTable::ConfirmByPacket(*session, packet.view, packet.direction);
+    nat::PacketTracker::ConfirmByPacket(*session, packet.view, packet.direction);
   }
   if (session->status == nat::SessionStatus::kUnconfirmed) {
     QueueForSession(now, packet, *session);
-  } else if (session->status != nat::SessionStatus::kLive || sessions_.IsVmUnreachable(*session)) {
+  } else if (session->status != nat::SessionStatus::kLive || tracker_.IsVmUnreachable(*session)) {
     context_.drops.Add(Drop::kInboundWithoutSession);
   } else if (nat::IsTtlExpired(packet.view)) {
     emitter_.AnswerExpiredTtl(now, packet);
   } else if (session->NeedsRenewalFor(packet.view)) {
     QueueForRenewal(now, packet, *session);
   } else {
-    sessions_.TrackPacket(now, *session, packet.view, packet.direction);
+    tracker_.TrackPacket(now, *session, packet.view, packet.direction);
     if (!DelayForHandshake(now, packet, *session)) emitter_.TranslateInbound(packet, *session);
   }
 }

@@ -89,6 +89,8 @@ class PacketPath final : private SessionObserver, private PacketProcessor {
   SliceContext& context_;
   ReplicatedTable& table_;
   nat::SessionTable& sessions_;
+  nat::SessionLogger& logger_;
+  nat::PacketTracker& tracker_;
   replication::Log& log_;
   WaitQueues queues_;
   Emitter emitter_;

@@ -36,7 +36,7 @@ void PacketPath::HandleCommit(Time now, replication::LogIndex commit_index) {
   while (!update_waits_.empty() && update_waits_.front().log_index <= commit_index) {
     EndFrontUpdateWait(now);
   }
-  sessions_.HandleCommit(now, commit_index);
+  logger_.HandleCommit(now, commit_index);
   ReleaseBarriers(now, commit_index);
   admission_.HandleCommit(now, commit_index);
   overflow_.HandleCommit(commit_index);
@@ -45,7 +45,7 @@ void PacketPath::HandleCommit(Time now, replication::LogIndex commit_index) {
 void PacketPath::HandleSessionConfirmed(Time now, nat::Session& session) {
   const QueueKey key{WaitCause::kSessionCommit, sessions_.GetId(session)};
   if (refused_session_ids_.erase(key.id) > 0 && queues_.GetCount(key) == 0) {
-    sessions_.Delete(session);
+    logger_.Delete(session);
     return;
   }
   queues_.PopAllPackets(key, [&](TransitPacket& packet) {
@@ -78,7 +78,7 @@ void PacketPath::QueueForUpdate(Time now, QueueKey key, const TransitPacket& pac
 
 void PacketPath::QueueForRenewal(Time now, const TransitPacket& packet, nat::Session& session) {
   const QueueKey key{WaitCause::kRenewalCommit, sessions_.GetId(session)};
-  if (queues_.GetCount(key) == 0) sessions_.StartRenewal(now, session);
+  if (queues_.GetCount(key) == 0) tracker_.StartRenewal(now, session);
   QueueForUpdate(now, key, packet);
 }
 
@@ -87,7 +87,7 @@ void PacketPath::EndFrontUpdateWait(Time now) {
   update_waits_.pop_front();
   if (key.cause == WaitCause::kRenewalCommit) {
     nat::Session* session = sessions_.GetSession(key.id);
-    if (session != nullptr && queues_.GetCount(key) > 0) sessions_.FinishRenewal(now, *session);
+    if (session != nullptr && queues_.GetCount(key) > 0) tracker_.FinishRenewal(now, *session);
     queues_.PopAllPackets(key, [&](TransitPacket& packet) { ProcessPacket(now, packet); });
     return;
   }

@@ -33,7 +33,7 @@ class TableSnapshotReader : public replication::SnapshotReader {
       : unread_version_floor_(table.GetVersionFloor()),
         closure_reader_(table.closure().StartSnapshot()),
         referral_reader_(table.referrals().StartSnapshot()),
-        scan_(table.sessions()),
+        scan_(table.nat()),
         refused_packets_(table.refused_packets()) {}
 
   bool IsFinished() const override { return is_finished_; }
@@ -76,9 +76,11 @@ class TableSnapshotReader : public replication::SnapshotReader {
 }  // namespace
 
 ReplicatedTable::ReplicatedTable(const SliceContext& context, Random random, Time now,
-                                 nat::FlowEventSink* flow_events)
+                                 nat::FlowEventSink* flow_events, FastSlice& fast_slice)
     : context_(context),
-      sessions_(context.settings.nat, context.prefix, std::move(random), now, *this, flow_events) {}
+      fast_table_(fast_slice.CreateTable(refused_packets_)),
+      nat_(context.settings.nat, context.prefix, std::move(random), now, *this, *fast_table_,
+           flow_events) {}
 
 absl::Status ReplicatedTable::ApplyRecord(Time now, Bytes bytes,
                                           replication::RecordPosition position) {
@@ -92,7 +94,7 @@ absl::Status ReplicatedTable::ApplyRecord(Time now, Bytes bytes,
     return absl::OkStatus();
   }
   if (type != kVersionFloorRecordType) {
-    return sessions_.ApplyRecord(now, bytes, position);
+    return nat_.applier().ApplyRecord(now, bytes, position);
   }
   if (bytes.size() != sizeof(VersionFloorRecord)) {
     return MakeInvalidArgument("version floor record has {} bytes, expected {}", bytes.size(),
@@ -109,7 +111,7 @@ void ReplicatedTable::PrefetchRecords(std::span<const Bytes> records) const {
       session_records.push_back(record);
     }
   }
-  sessions_.PrefetchRecords(session_records);
+  nat_.applier().PrefetchRecords(session_records);
 }
 
 void ReplicatedTable::StartOwning(Time now, nat::Inheritance inheritance, Duration lease,
@@ -117,11 +119,11 @@ void ReplicatedTable::StartOwning(Time now, nat::Inheritance inheritance, Durati
   log_ = &log;
   observer_ = &observer;
   last_record_index_ = 0;
-  sessions_.StartOwning(now, inheritance, lease);
+  nat_.StartOwning(now, inheritance, lease);
 }
 
 void ReplicatedTable::StopOwning() {
-  sessions_.StopOwning();
+  nat_.StopOwning();
   log_ = nullptr;
   observer_ = nullptr;
 }
@@ -161,7 +163,7 @@ void ReplicatedTable::HandleSessionRemoved(Time now, nat::SessionId id,
 }
 
 bool ReplicatedTable::MayBeOutlivedByCopy(Time now, const nat::Session& session) const {
-  const Duration idle_duration = sessions_.GetIdleDuration(now, session);
+  const Duration idle_duration = sessions().lifetimes().GetIdleDuration(now, session);
   if (idle_duration >= RefusedPackets::kRetention) return false;
   return idle_duration < kMaxTimeToReplay ||
          context_.output.GetCopyStatus({}, now - RefusedPackets::kRetention) ==

@@ -2,10 +2,10 @@
 
 #include <memory>
 
-#include "nat/session_table.h"
+#include "nat/session_replica.h"
 #include "replication/replicated_state.h"
 #include "slice/closure.h"
-#include "slice/fast_table.h"
+#include "slice/fast_slice.h"
 #include "slice/referral_table.h"
 #include "slice/refused_packets.h"
 #include "slice/slice_context.h"
@@ -23,22 +23,19 @@ class SessionObserver {
 // Everything that a slice's log replicates: the session table, the referrals, the closure, the
 // recent refusals, and the version floor, which is the highest map version that any owner has acted
 // on.
-class ReplicatedTable : private nat::SessionTable::Delegate {
+class ReplicatedTable : private nat::SessionDelegate {
  public:
   ReplicatedTable(const SliceContext& context, Random random, Time now,
-                  nat::FlowEventSink* flow_events);
+                  nat::FlowEventSink* flow_events, FastSlice& fast_slice);
 
-  nat::SessionTable& sessions() { return sessions_; }
-  const nat::SessionTable& sessions() const { return sessions_; }
-  // Only while the table is empty.
-  void SetFastTable(std::unique_ptr<FastTable> fast_table) {
-    fast_table_ = std::move(fast_table);
-    sessions_.SetMirror(*fast_table_);
-  }
-  FastTable* fast_table() const { return fast_table_.get(); }  // Null without a fast path.
+  nat::SessionReplica& nat() { return nat_; }
+  const nat::SessionReplica& nat() const { return nat_; }
+  nat::SessionTable& sessions() { return nat_.table(); }
+  const nat::SessionTable& sessions() const { return nat_.table(); }
+  FastTable& fast_table() const { return *fast_table_; }
   // As nat::SessionTable::ReleaseMemoryStep(), for a table that is no longer the slice's.
   bool ReleaseMemoryStep() {
-    return (!fast_table_ || fast_table_->RemoveSomeSessions()) && sessions_.ReleaseMemoryStep();
+    return fast_table_->RemoveSomeSessions() && sessions().ReleaseMemoryStep();
   }
   ReferralTable& referrals() { return referrals_; }
   const ReferralTable& referrals() const { return referrals_; }
@@ -52,7 +49,8 @@ class ReplicatedTable : private nat::SessionTable::Delegate {
   absl::Status ApplyRecord(Time now, Bytes bytes, replication::RecordPosition position);
   void PrefetchRecords(std::span<const Bytes> records) const;
 
-  // See nat::SessionTable::StartOwning(). `log` and `observer` must stay valid until StopOwning().
+  // See nat::SessionReplica::StartOwning(). `log` and `observer` must stay valid until
+  // StopOwning().
   void StartOwning(Time now, nat::Inheritance inheritance, Duration lease, replication::Log& log,
                    SessionObserver& observer);
 
@@ -74,11 +72,11 @@ class ReplicatedTable : private nat::SessionTable::Delegate {
   bool MayBeOutlivedByCopy(Time now, const nat::Session& session) const;
 
   const SliceContext& context_;
+  RefusedPackets refused_packets_;
   std::unique_ptr<FastTable> fast_table_;
-  nat::SessionTable sessions_;
+  nat::SessionReplica nat_;
   ReferralTable referrals_;
   Closure closure_{context_};
-  RefusedPackets refused_packets_;
   MapVersion version_floor_ = 0;
   replication::Log* log_ = nullptr;
   SessionObserver* observer_ = nullptr;

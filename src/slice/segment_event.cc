@@ -35,13 +35,13 @@ packet::PacketView RebuildPacket(const fastpath::SegmentEvent& event, packet::Pr
 }  // namespace
 
 bool TrackSegmentEvent(Time now, const fastpath::SegmentEvent& event, nat::Session& session,
-                       nat::SessionTable& sessions) {
+                       nat::PacketTracker& tracker) {
   if (session.status != nat::SessionStatus::kLive) return true;
   const bool is_tcp = session.protocol == packet::Protocol::kTcp;
-  if (is_tcp) session.tcp_tracker.CatchUp(ToLastSegments(event.previous_numbers));
+  if (is_tcp) tracker.CatchUp(now, session, ToLastSegments(event.previous_numbers));
   HeaderBuffer buffer{};
-  sessions.TrackPacket(now, session, RebuildPacket(event, session.protocol, buffer),
-                       event.direction);
+  tracker.TrackPacket(now, session, RebuildPacket(event, session.protocol, buffer),
+                      event.direction);
   return !is_tcp || !session.tcp_tracker.HasUnconfirmedFin();
 }
 

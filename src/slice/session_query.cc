@@ -20,9 +20,9 @@ SessionInfo DescribeSession(Time now, const nat::SessionTable& table, const nat:
           .vm = session.vm,
           .public_endpoint = session.GetPublicEndpoint(),
           .state = nat::GetStateName(session),
-          .age = table.GetAge(now, session),
-          .idle_duration = table.GetIdleDuration(now, session),
-          .idle_timeout = table.GetIdleTimeout(session)};
+          .age = table.lifetimes().GetAge(now, session),
+          .idle_duration = table.lifetimes().GetIdleDuration(now, session),
+          .idle_timeout = table.lifetimes().GetIdleTimeout(session)};
 }
 
 SessionPage ReadSessionPage(Time now, const nat::SessionTable& table, const SessionFilter& filter,

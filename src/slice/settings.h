@@ -27,10 +27,6 @@ struct Settings {
   // ones.
   Duration overload_threshold = 10ms;
 
-  // Whether the data path lets a buddy translate. Sessions then outlive the lease of a replaced
-  // buddy, which delays the end of closed ones by up to a lease. See journal/buddy-lease.md.
-  bool buddy_translates = false;
-
   // The memory of one slice's waiting packets. One tenant can use at most half of it.
   size_t max_waiting_bytes = 8 << 20;
   // The RSTs and ICMP errors that one slice originates for one tenant.

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "base/status.h"
@@ -16,39 +17,40 @@ Slice::Slice(SliceId id, Ipv4Prefix prefix, const Settings& settings, Duration l
              Time now, SliceOutput& output, nat::FlowEventSink* flow_events, FastSlice* fast_slice)
     : random_(std::move(random)),
       flow_events_(flow_events),
-      fast_slice_(fast_slice),
+      fast_slice_(*fast_slice),
       context_{.id = id,
                .prefix = prefix,
                .settings = settings,
                .lease = lease,
                .output = output,
-               .translator = nat::Translator(settings.nat, random_),
+               .translator = nat::Translator(settings.nat,
+                                             std::bind_front(&FastSlice::AllocateIpId, fast_slice)),
                .outbound_reassembler = packet::Reassembler(settings.reassembly),
                .inbound_reassembler = packet::Reassembler(settings.reassembly)},
       last_poll_time_(now),
       table_(CreateTable(now)) {
-  PrepareChange(/*is_owner=*/false);
-  if (fast_slice == nullptr) return;
-  context_.settings.buddy_translates = true;
-  context_.translator.SetIpIdSource(std::bind_front(&FastSlice::AllocateIpId, fast_slice));
+  fast_slice_.PrepareChange(*table_, /*is_owner=*/false);
 }
 
 Slice::~Slice() = default;
 
 std::unique_ptr<ReplicatedTable> Slice::CreateTable(Time now) {
-  auto table = std::make_unique<ReplicatedTable>(context_, random_.Fork(), now, flow_events_);
-  if (fast_slice_ != nullptr) table->SetFastTable(fast_slice_->CreateTable());
-  return table;
+  return std::make_unique<ReplicatedTable>(context_, random_.Fork(), now, flow_events_,
+                                           fast_slice_);
 }
 
 void Slice::ReplaceTable(std::unique_ptr<ReplicatedTable> table) {
   std::swap(table_, table);
-  PrepareChange(/*is_owner=*/false);
-  RetireTable(std::move(table));
+  fast_slice_.PrepareChange(*table_, /*is_owner=*/false);
+  if (table->sessions().GetSessionCount() == 0) return RetireTable(std::move(table));
+  replacement_time_ = last_poll_time_;
+  SetPreviousTable(std::move(table));
 }
 
-void Slice::PrepareChange(bool is_owner) {
-  if (fast_slice_ != nullptr) fast_slice_->PrepareChange(*table_, is_owner);
+void Slice::SetPreviousTable(std::unique_ptr<ReplicatedTable> table) {
+  fast_slice_.SetPreviousTable(table.get());
+  std::swap(previous_table_, table);
+  if (table) RetireTable(std::move(table));
 }
 
 void Slice::RetireTable(std::unique_ptr<ReplicatedTable> table) {
@@ -56,6 +58,7 @@ void Slice::RetireTable(std::unique_ptr<ReplicatedTable> table) {
 }
 
 Time Slice::ReleaseRetiredMemory(Time now) {
+  if (previous_table_ && now > replacement_time_ + kLastReportTimeout) SetPreviousTable(nullptr);
   if (retired_tables_.empty()) return kNever;
   if (retired_tables_.back()->ReleaseMemoryStep()) retired_tables_.pop_back();
   return now;
@@ -90,7 +93,7 @@ void Slice::SetDefaultTimeouts(const nat::IdleTimeouts& timeouts) {
 void Slice::ApplyTimeoutPolicy() {
   if (!packet_path_) return;
   const nat::TimeoutPolicy policy = BuildTimeoutPolicy(context_.settings.nat.timeouts, tenants_);
-  table_->sessions().SetTimeoutPolicy(policy);
+  table_->nat().expiry().SetTimeoutPolicy(policy);
   context_.longest_timeouts = GetLongestTimeouts(policy);
 }
 
@@ -98,15 +101,15 @@ Time Slice::Poll(Time now, InputState input_state) {
   last_poll_time_ = now;
   table_->refused_packets().EraseExpired(now);
   table_->closure().EraseExpired(now);
-  return std::min(
-      {packet_path_ ? packet_path_->Poll(now, input_state) : table_->sessions().Poll(now),
-       context_.outbound_reassembler.Poll(now), context_.inbound_reassembler.Poll(now),
-       context_.unverified_refusals.Poll(now), ReleaseRetiredMemory(now),
-       PopulateStagingMemory(now)});
+  return std::min({packet_path_ ? packet_path_->Poll(now, input_state)
+                                : table_->sessions().EndDueQuarantines(now),
+                   context_.outbound_reassembler.Poll(now), context_.inbound_reassembler.Poll(now),
+                   context_.unverified_refusals.Poll(now), ReleaseRetiredMemory(now),
+                   PopulateStagingMemory(now)});
 }
 
 void Slice::HandleDetach(VmId vm) {
-  if (packet_path_) table_->sessions().HandleDetach(vm);
+  if (packet_path_) table_->nat().expiry().HandleDetach(vm);
 }
 
 void Slice::ReportSynchronized(Time now) { table_->sessions().ReportSynchronized(now); }
@@ -128,9 +131,9 @@ SliceStatus Slice::GetStatus() const {
   const bool is_closed =
       packet_path_ && table_->closure().IsClosed() && context_.output.MayHaveLostFlows();
   return {.session_count = GetSessionCount(),
-          .pending_session_count = table_->sessions().GetPendingCount(),
+          .pending_session_count = table_->nat().logger().GetPendingCount(),
           .waiting_packet_count = packet_path_ ? packet_path_->queues().GetTotalCount() : 0,
-          .ports = table_->sessions().GetPortUsage(),
+          .ports = table_->sessions().ports().GetUsage(),
           .referral_count = table_->referrals().GetCount(),
           .closed_duration =
               is_closed ? std::max<Duration>(table_->closure().GetEndTime() - last_poll_time_, 1ms)
@@ -149,7 +152,7 @@ SessionPage Slice::ListSessions(Time now, const SessionFilter& filter,
 
 std::vector<TenantStatus> Slice::ListTenants() const {
   std::vector<TenantId> ids = context_.refusals.ListTenants();
-  for (const TenantId id : table_->sessions().ListTenants()) ids.push_back(id);
+  for (const TenantId id : table_->sessions().ports().ListTenants()) ids.push_back(id);
   std::sort(ids.begin(), ids.end());
   ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
   std::vector<TenantStatus> tenants;
@@ -159,7 +162,7 @@ std::vector<TenantStatus> Slice::ListTenants() const {
 }
 
 TenantStatus Slice::GetTenantStatus(TenantId tenant) const {
-  TenantStatus status{.tenant = tenant, .ports = table_->sessions().GetTenantUsage(tenant)};
+  TenantStatus status{.tenant = tenant, .ports = table_->sessions().ports().GetTenantUsage(tenant)};
   context_.refusals.FillTenantStatus(status);
   return status;
 }
@@ -193,9 +196,9 @@ FlowTrace Slice::TraceFlow(Time now, const packet::FlowKey& flow) const {
 
 void Slice::StartOwning(Time now, Epoch epoch, replication::OwnershipCause cause,
                         replication::Log& log) {
-  PrepareChange(/*is_owner=*/true);
-  if (outages_ != nullptr) table_->sessions().SetOutageHistory(*outages_);
-  if (detaches_ != nullptr) table_->sessions().SetDetachHistory(*detaches_);
+  fast_slice_.PrepareChange(*table_, /*is_owner=*/true);
+  if (outages_ != nullptr) table_->sessions().lifetimes().SetOutageHistory(*outages_);
+  if (detaches_ != nullptr) table_->nat().expiry().SetDetachHistory(*detaches_);
   packet_path_ = std::make_unique<PacketPath>(now, epoch, cause, context_, *table_, log);
   if (cause == replication::OwnershipCause::kReset) table_->sessions().QuarantineAllPorts(now);
   ApplyTimeoutPolicy();
@@ -210,10 +213,10 @@ std::unique_ptr<replication::SnapshotReader> Slice::StartSnapshot() {
   return table_->StartSnapshot();
 }
 
-bool Slice::AppendDeferredRecords(Time now) { return table_->sessions().LogCheckpoints(now); }
+bool Slice::AppendDeferredRecords(Time now) { return table_->nat().logger().LogCheckpoints(now); }
 
 void Slice::StopOwning(Time now) {
-  PrepareChange(/*is_owner=*/false);
+  fast_slice_.PrepareChange(*table_, /*is_owner=*/false);
   packet_path_->StopOwning(now);
   packet_path_.reset();
 }
@@ -223,7 +226,7 @@ absl::Status Slice::ApplyRecord(Time now, Bytes record, replication::RecordPosit
 }
 
 void Slice::HandleAppliedCommit(Time /*now*/, replication::RecordPosition position) {
-  (staging_table_ ? staging_table_ : table_)->sessions().CommitAppliedRecords(position);
+  (staging_table_ ? staging_table_ : table_)->nat().applier().CommitAppliedRecords(position);
 }
 
 void Slice::StartStaging(Time now) { staging_table_ = CreateTable(now); }

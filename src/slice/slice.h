@@ -23,11 +23,10 @@ class PacketPath;
 // A replication::Replica changes the role through the ReplicatedState interface.
 class Slice final : public replication::ReplicatedState {
  public:
-  // `settings` must be valid, and `lease` is the duration of an owner's lease. `output`, and
-  // `flow_events` and `fast_slice`, which may be null, must outlive the slice.
+  // `settings` must be valid, and `lease` is the duration of an owner's lease. `output`,
+  // `fast_slice` and `flow_events`, which may be null, must outlive the slice.
   Slice(SliceId id, Ipv4Prefix prefix, const Settings& settings, Duration lease, Random random,
-        Time now, SliceOutput& output, nat::FlowEventSink* flow_events,
-        FastSlice* fast_slice = nullptr);
+        Time now, SliceOutput& output, nat::FlowEventSink* flow_events, FastSlice* fast_slice);
   ~Slice() override;
 
   // In every role. The first two are cheap if nothing has changed.
@@ -42,9 +41,9 @@ class Slice final : public replication::ReplicatedState {
   // time of the next call.
   Time Poll(Time now, InputState input_state);
   // Must precede StartOwning(). `outages` must outlive the slice.
-  void SetOutageHistory(const nat::OutageHistory& outages) { outages_ = &outages; }
+  void SetOutageHistory(const OutageHistory& outages) { outages_ = &outages; }
   void SetDetachHistory(const nat::DetachHistory& detaches) { detaches_ = &detaches; }  // Likewise.
-  // See nat::SessionTable::HandleDetach().
+  // See nat::SessionExpiry::HandleDetach().
   void HandleDetach(VmId vm);
   // See nat::SessionTable::ReportSynchronized().
   void ReportSynchronized(Time now);
@@ -73,8 +72,7 @@ class Slice final : public replication::ReplicatedState {
                    replication::Log& log) override;
   void HandleCommit(Time now, replication::LogIndex commit_index) override;
   void SetStaleLease(replication::StaleLease lease) override {
-    if (!context_.settings.buddy_translates) return;
-    table_->sessions().SetStaleLease(lease.replacement_time, lease.end_time);
+    table_->sessions().lifetimes().SetStaleLease(lease.replacement_time, lease.end_time);
   }
   std::unique_ptr<replication::SnapshotReader> StartSnapshot() override;
   bool AppendDeferredRecords(Time now) override;
@@ -96,21 +94,24 @@ class Slice final : public replication::ReplicatedState {
   // Destroying a full table takes milliseconds, so Poll() frees a retired one in steps.
   void RetireTable(std::unique_ptr<ReplicatedTable> table);
   void ReplaceTable(std::unique_ptr<ReplicatedTable> table);
-  void PrepareChange(bool is_owner);
+  void SetPreviousTable(std::unique_ptr<ReplicatedTable> table);
   Time ReleaseRetiredMemory(Time now);
   Time PopulateStagingMemory(Time now);
   void ApplyTimeoutPolicy();
 
   Random random_;
   nat::FlowEventSink* flow_events_;
-  FastSlice* fast_slice_;
-  const nat::OutageHistory* outages_ = nullptr;
+  FastSlice& fast_slice_;
+  const OutageHistory* outages_ = nullptr;
   const nat::DetachHistory* detaches_ = nullptr;
   SliceContext context_;
   TenantTable tenants_;
   Time last_poll_time_;
   std::unique_ptr<ReplicatedTable> table_;
   std::unique_ptr<ReplicatedTable> staging_table_;  // Null unless a snapshot is arriving.
+  // The table before `table_`, while the owner may still need its last activity report.
+  std::unique_ptr<ReplicatedTable> previous_table_;
+  Time replacement_time_;
   std::vector<std::unique_ptr<ReplicatedTable>> retired_tables_;
   std::unique_ptr<PacketPath> packet_path_;  // Null unless this replica is the owner.
 };

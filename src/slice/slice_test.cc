@@ -186,7 +186,7 @@ TEST_F(SliceTest, HandshakeDeliveredWithoutCommitOutlivesTakeover) {
   buddy_.log.inherited_lag = 500ms;
   buddy_.StartOwning(OwnershipCause::kTakeover);
   buddy_.RunFor(1h);
-  buddy_.CommitLog();
+  buddy_.RunAndCommit(1s);
   EXPECT_EQ(buddy_.slice.GetSessionCount(), 1);
 }
 
@@ -194,8 +194,7 @@ TEST_F(SliceTest, UnansweredSynExpiresAfterAPromptTakeover) {
   OpenFlow();
   buddy_.log.inherited_lag = 100ms;
   buddy_.StartOwning(OwnershipCause::kTakeover);
-  buddy_.RunFor(71s);
-  buddy_.CommitLog();
+  buddy_.RunAndCommit(71s);
   EXPECT_EQ(buddy_.slice.GetSessionCount(), 0);
 }
 
@@ -383,8 +382,7 @@ TEST_F(SliceTest, TenantTimeoutAppliesToItsExistingSessionsOnly) {
   TenantTable tenants;
   tenants.Put({{.id = kTenant, .settings = {.udp_timeout = 5s}}});
   owner_.slice.SetTenants(tenants);
-  owner_.RunFor(6s);
-  owner_.CommitLog();
+  owner_.RunAndCommit(6s);
   const std::vector<TenantStatus> statuses = owner_.slice.ListTenants();
   ASSERT_EQ(statuses.size(), 2);
   EXPECT_EQ(statuses[0].ports.bound_count, 0);

@@ -258,7 +258,7 @@ class EquivalenceTest : public os::NetworkNamespaceFixture,
   nat::Arena arena_;
   const TableSet native_tables_ = TableSet::Allocate(config_, random_, arena_);
   NativeFastPath native_{native_tables_, 0};
-  nat::Translator worker_translator_{nat::Settings(), random_};
+  nat::Translator worker_translator_{nat::Settings(), [](Ipv4Address, Ipv4Address) { return 0; }};
   std::optional<KernelFastPath> kernel_;
   std::array<std::optional<TestWorker>, 2> workers_;
   std::array<std::optional<SessionIndex>, kFlowCount> indexes_;

@@ -24,17 +24,17 @@ constexpr Duration kBatchInterval = 40ms;
 struct LoadedSlice {
   explicit LoadedSlice(uint8_t prefix_length = kPrefixLength)
       : owner({}, prefix_length), buddy({}, prefix_length) {
-    owner.table.StartOwning(now);
+    owner.StartOwning(now);
     while (now < Time(100s)) ReplaceOldestSessions();
   }
 
   void ReplaceOldestSessions() {
     for (int count = 0; count < kBatchSize; ++count, ++flow_count) {
       const packet::FlowKey flow = MakeExampleFlow(flow_count, flow_count % kTenantCount);
-      sessions.push_back(owner.table.Create(now, flow, VmId{1}, 0).session);
+      sessions.push_back(owner.logger().Create(now, flow, VmId{1}).session);
     }
     for (; sessions.size() > kSessionCount; sessions.pop_front())
-      owner.table.Delete(*sessions.front());
+      owner.logger().Delete(*sessions.front());
     owner.SendRecords(now, buddy);
     owner.CommitLog(now);
     now += kBatchInterval;
@@ -93,7 +93,7 @@ void ReleaseFullTable(benchmark::State& state) {
     state.ResumeTiming();
     while (learner) {
       const auto start = std::chrono::steady_clock::now();
-      if (learner->table.ReleaseMemoryStep()) learner.reset();
+      if (learner->table().ReleaseMemoryStep()) learner.reset();
       longest_step = std::max<Duration>(longest_step, std::chrono::steady_clock::now() - start);
     }
   }
@@ -122,8 +122,7 @@ void RefuseFlow(benchmark::State& state) {
 }
 
 void ParseAndTranslatePacket(benchmark::State& state) {
-  Random random(1);
-  Translator translator({}, random);
+  Translator translator({}, [](Ipv4Address, Ipv4Address) { return 0; });
   const packet::PacketBuffer original = packet::BuildPacket({});
   packet::PacketBuffer bytes;
   while (state.KeepRunning()) {

@@ -21,9 +21,10 @@ void TestReplica::AppendChunk(Time now, SnapshotScan& scan, size_t chunk_size) {
 }
 
 void TestReplica::SendRecords(Time now, TestReplica& receiver) {
-  receiver.table.PrefetchRecords(std::vector<Bytes>(unsent_records.begin(), unsent_records.end()));
+  receiver.applier().PrefetchRecords(
+      std::vector<Bytes>(unsent_records.begin(), unsent_records.end()));
   for (const packet::PacketBuffer& record : unsent_records) {
-    const absl::Status status = receiver.table.ApplyRecord(now, record);
+    const absl::Status status = receiver.applier().ApplyRecord(now, record);
     SHARDNAT_CHECK(status.ok());
   }
   unsent_records.clear();
@@ -32,14 +33,22 @@ void TestReplica::SendRecords(Time now, TestReplica& receiver) {
 void TestReplica::SendSnapshot(Time now, TestReplica& receiver) {
   constexpr size_t kChunkSize = 1280;
   unsent_records.clear();
-  for (SnapshotScan scan(table); !scan.IsFinished();) {
+  for (SnapshotScan scan(*this); !scan.IsFinished();) {
     AppendChunk(now, scan, kChunkSize);
     SendRecords(now, receiver);
   }
 }
 
+Time TestReplica::Poll(Time now) {
+  const Time deadline = table().EndDueQuarantines(now);
+  if (!table().IsOwned()) return deadline;
+  if (is_buddy_reporting) expiry().RecordBuddyReport(now, logger().GetCommitIndex());
+  return std::min({deadline, expiry().RunTimers(now, *this), expiry().SendProbes(now, *this),
+                   logger().Poll(now)});
+}
+
 void TestReplica::RunTimers(Time now) {
-  while (table.Poll(now) <= now) {
+  while (Poll(now) <= now) {
   }
 }
 

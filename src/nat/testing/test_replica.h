@@ -1,8 +1,9 @@
 #pragma once
 
 #include <deque>
+#include <vector>
 
-#include "nat/session_table.h"
+#include "nat/session_replica.h"
 #include "nat/snapshot_scan.h"
 #include "packet/testing/example_endpoints.h"
 #include "packet/testing/packet_builder.h"
@@ -15,13 +16,17 @@ inline constexpr Ipv4Address kExamplePublicAddress = Ipv4Address::FromOctets(198
 packet::FlowKey MakeExampleFlow(uint32_t number, uint32_t tenant = 1,
                                 Endpoint remote = packet::kExampleServer);
 
-// A table whose log the test delivers and commits.
-class TestReplica : public SessionTable::Delegate {
+// A replica whose log the test delivers and commits. No fast path translates its packets, and no VM
+// answers its probes.
+class TestReplica : private SessionDelegate,
+                    private SessionMirror,
+                    public VmProber,
+                    public SessionReplica {
  public:
   explicit TestReplica(const Settings& settings, uint8_t prefix_length = 32, Time now = {},
                        FlowEventSink* flow_events = nullptr)
-      : table(settings, {kExamplePublicAddress, prefix_length},
-              Random(now.time_since_epoch().count()), now, *this, flow_events) {}
+      : SessionReplica(settings, {kExamplePublicAddress, prefix_length},
+                       Random(now.time_since_epoch().count()), now, *this, *this, flow_events) {}
 
   uint64_t AppendRecord(Bytes record) override;
   void HandleSessionConfirmed(Time /*now*/, Session& /*session*/) override { ++confirmed_count; }
@@ -35,15 +40,29 @@ class TestReplica : public SessionTable::Delegate {
   void SendRecords(Time now, TestReplica& receiver);
   // Discards `unsent_records` and applies a whole snapshot to the empty `receiver`.
   void SendSnapshot(Time now, TestReplica& receiver);
-  void CommitLog(Time now) { table.HandleCommit(now, last_log_index); }
+  void CommitLog(Time now) { logger().HandleCommit(now, last_log_index); }
+  Time Poll(Time now);
   // Polls until no timer is due.
   void RunTimers(Time now);
 
-  SessionTable table;
   std::deque<packet::PacketBuffer> unsent_records;
   uint64_t last_log_index = 0;
   int confirmed_count = 0;
   int removed_count = 0;
+  std::vector<SessionId> keepalive_ids;
+  bool is_buddy_reporting = true;
+
+ private:
+  void UpdateSession(SessionId /*id*/, const Session& /*session*/, bool /*is_vm_silent*/) override {
+  }
+  void RemoveSession(SessionId /*id*/) override {}
+  std::optional<MirroredActivity> ReadActivity(Time /*now*/, SessionId /*id*/) const override {
+    return std::nullopt;
+  }
+  void SendKeepalive(const Session& session, TcpTracker::Probe /*probe*/) override {
+    keepalive_ids.push_back(table().GetId(session));
+  }
+  void SendReachabilityQuery(const Session& /*session*/, Duration /*idle_duration*/) override {}
 };
 
 }  // namespace shardnat::nat

@@ -48,9 +48,13 @@ packet::PacketSpec MakeDatagram(std::string payload) {
           .payload = std::move(payload)};
 }
 
-ScriptedReplica::ScriptedReplica(SliceId id, const Settings& settings, FastSlice* fast_slice)
-    : slice(id, GetPrefix(id), settings, kLease, Random(ToNumber(id)), now, *this, nullptr,
-            fast_slice),
+ScriptedReplica::ScriptedReplica(SliceId id, const Settings& settings, uint32_t fast_path_capacity)
+    : tables(fastpath::TableSet::Allocate(
+          {.session_capacity = fast_path_capacity, .vm_capacity = 1024, .slice_capacity = 3},
+          random, arena)),
+      fast_slice(tables, session_writer, id, GetPrefix(id)),
+      slice(id, GetPrefix(id), settings, kLease, Random(ToNumber(id)), now, *this, nullptr,
+            &fast_slice),
       id_(id) {
   slice.SetMap(MakeUniformMap(1, kSliceA));
 }
@@ -81,8 +85,25 @@ void ScriptedReplica::InstallSnapshot(ScriptedReplica& owner) {
 
 void ScriptedReplica::RunFor(Duration duration) {
   const Time end = now + duration;
-  while (now <= end) now = std::max(now, slice.Poll(now, InputState::kDrained));
+  while (now <= end) {
+    if (has_idle_buddy) PullIdleBuddysReport();
+    now = std::max(now, slice.Poll(now, InputState::kDrained));
+  }
   now = end;
+}
+
+void ScriptedReplica::RunAndCommit(Duration duration) {
+  for (const Time end = now + duration; now < end; CommitLog()) RunFor(100ms);
+}
+
+void ScriptedReplica::PullIdleBuddysReport() {
+  constexpr store::ReplicaId kPeer{};
+  fast_slice.Poll(now, kPeer, [&](Bytes request) {
+    if (!idle_buddy_) idle_buddy_ = std::make_unique<ScriptedReplica>(id_);
+    idle_buddy_->fast_slice.HandleMessage(now, kPeer, request, [&](Bytes report) {
+      fast_slice.HandleMessage(now, kPeer, report, [](Bytes /*reply*/) {});
+    });
+  });
 }
 
 template <typename Header>

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <deque>
+#include <memory>
 #include <vector>
 
 #include "packet/testing/packet_builder.h"
 #include "quota/testing/fake_log.h"
+#include "slice/fast_slice.h"
 #include "slice/slice.h"
 
 namespace shardnat::slice {
@@ -42,7 +44,7 @@ class ScriptedReplica : private SliceOutput {
 
   // Starts as a buddy, with map version 1, in which A is the home.
   explicit ScriptedReplica(SliceId id, const Settings& settings = {},
-                           FastSlice* fast_slice = nullptr);
+                           uint32_t fast_path_capacity = 1 << 16);
 
   void StartOwning(replication::OwnershipCause cause = replication::OwnershipCause::kCreation);
   // Commits the log, after applying its new records to `buddy` if that is not null.
@@ -50,6 +52,8 @@ class ScriptedReplica : private SliceOutput {
   void InstallSnapshot(ScriptedReplica& owner);
   // Polls at once, and then at every deadline within `duration`.
   void RunFor(Duration duration = 0s);
+  // The same, with a CommitLog() every 100 ms.
+  void RunAndCommit(Duration duration);
 
   void ReceiveFromVm(const packet::PacketSpec& spec,
                      wire::OutboundHeader header = {.vm = kVm, .tenant = kTenant});
@@ -68,7 +72,16 @@ class ScriptedReplica : private SliceOutput {
   quota::FakeLog log;
   bool has_lease = true;
   wire::CopyStatus copy_status = wire::CopyStatus::kUnique;
+  fastpath::VmLocation vm_location;  // Of every VM.
+  Random random{1};
+  nat::Arena arena;
+  fastpath::TableSet tables;
+  fastpath::VmWriter vm_writer{tables, 0, [this](VmId /*vm*/) { return vm_location; }};
+  fastpath::SessionWriter session_writer{tables, 0, vm_writer};
+  FastSlice fast_slice;
   Slice slice;
+  // If so, it gets the activity reports of a buddy that translates nothing.
+  bool has_idle_buddy = true;
 
   // What the slice has sent.
   std::vector<packet::StoredPacket> egress;
@@ -81,6 +94,7 @@ class ScriptedReplica : private SliceOutput {
   std::vector<placement::Bucket> released_buckets;
 
  private:
+  void PullIdleBuddysReport();
   template <typename Header>
   void ReceiveFrame(const Header& header, Bytes payload);
 
@@ -105,6 +119,7 @@ class ScriptedReplica : private SliceOutput {
   void ReleaseBuckets(MapVersion version, std::span<const placement::Bucket> buckets) override;
 
   SliceId id_;
+  std::unique_ptr<ScriptedReplica> idle_buddy_;
 };
 
 }  // namespace shardnat::slice

@@ -1,4 +1,4 @@
-#include "nat/session_table.h"
+#include "nat/session_replica.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -20,26 +20,28 @@ constexpr Settings kSettings{.last_port = 1039};
 constexpr Duration kLease = 10s;
 constexpr Duration kExpirySlack = 3 * kTickDuration;
 
-class SessionTableTest : public ::testing::Test {
+class SessionReplicaTest : public ::testing::Test {
  protected:
-  SessionTableTest() { owner_->table.StartOwning(now_); }
+  SessionReplicaTest() { owner_->StartOwning(now_); }
 
   void ReplicateLog() {
     owner_->SendRecords(now_, *buddy_);
     owner_->CommitLog(now_);
   }
+  // Polls in each tick of the last second, and skips the time before it.
   void AdvanceTime(Duration duration) {
-    now_ += duration;
-    owner_->RunTimers(now_);
-    buddy_->RunTimers(now_);
-    ReplicateLog();
+    for (const Time end = now_ + duration; now_ < end; ReplicateLog()) {
+      now_ = std::clamp<Time>(now_ + kTickDuration, end - 1s, end);
+      owner_->RunTimers(now_);
+      buddy_->RunTimers(now_);
+    }
   }
   FlowKey OpenFlow(Protocol protocol = Protocol::kTcp, uint16_t remote_port = 443,
                    uint32_t tenant = 1) {
     FlowKey flow =
         MakeExampleFlow(++flow_count_, tenant, {packet::kExampleServer.address, remote_port});
     flow.protocol = protocol;
-    owner_->table.Create(now_, flow, VmId{1}, 0);
+    owner_->logger().Create(now_, flow, VmId{1});
     ReplicateLog();
     TrackPacket(flow, Direction::kOutbound, kSyn);
     return flow;
@@ -51,28 +53,28 @@ class SessionTableTest : public ::testing::Test {
                                             .sequence = sequence,
                                             .ack = 1,
                                             .payload = flow.remote.port == 53 ? "id" : ""});
-    owner_->table.TrackPacket(now_, *FindSession(flow), packet::ParsePacket(bytes), direction);
+    owner_->tracker().TrackPacket(now_, *FindSession(flow), packet::ParsePacket(bytes), direction);
   }
-  Session* FindSession(const FlowKey& flow) { return owner_->table.FindByFlow(flow); }
+  Session* FindSession(const FlowKey& flow) { return owner_->table().FindByFlow(flow); }
   // Discards the owner and its unsent records, promotes the buddy and adds a new buddy.
   void CrashOwner(Inheritance inheritance = Inheritance::kRecent, Duration lease = 0s) {
     owner_ = std::exchange(buddy_, std::make_unique<TestReplica>(kSettings, 32, now_));
-    owner_->table.StartOwning(now_, inheritance, lease);
+    owner_->StartOwning(now_, inheritance, lease);
     owner_->SendSnapshot(now_, *buddy_);
   }
   void HandOff() {
-    owner_->table.LogCheckpoints(now_);
+    owner_->logger().LogCheckpoints(now_);
     ReplicateLog();
-    owner_->table.StopOwning();
+    owner_->StopOwning();
     std::swap(owner_, buddy_);
-    owner_->table.StartOwning(now_, Inheritance::kComplete, kLease);
+    owner_->StartOwning(now_, Inheritance::kComplete, kLease);
   }
   void ExpectExpiryAfter(const FlowKey& flow, Duration timeout) {
     AdvanceTime(timeout);
     EXPECT_NE(FindSession(flow), nullptr) << ToString(flow);
     AdvanceTime(kExpirySlack);
     EXPECT_EQ(FindSession(flow), nullptr) << ToString(flow);
-    EXPECT_EQ(buddy_->table.FindByFlow(flow), nullptr) << ToString(flow);
+    EXPECT_EQ(buddy_->table().FindByFlow(flow), nullptr) << ToString(flow);
   }
 
   Time now_ = Time() + 99ms;
@@ -81,30 +83,31 @@ class SessionTableTest : public ::testing::Test {
   std::unique_ptr<TestReplica> buddy_ = std::make_unique<TestReplica>(kSettings);
 };
 
-TEST_F(SessionTableTest, CreateAndDeleteTakeEffectAtCommit) {
-  Session& session = *owner_->table.Create(now_, MakeExampleFlow(1), VmId{5}, 9).session;
-  owner_->table.HandleCommit(now_, 0);
+TEST_F(SessionReplicaTest, CreateAndDeleteTakeEffectAtCommit) {
+  Session& session = *owner_->logger().Create(now_, MakeExampleFlow(1), VmId{5}).session;
+  owner_->logger().HandleCommit(now_, 0);
   EXPECT_EQ(GetStateName(session), "pending");
   ReplicateLog();
   EXPECT_EQ(GetStateName(session), "opening");
   EXPECT_EQ(owner_->confirmed_count, 1);
-  EXPECT_EQ(buddy_->table.FindByPublicEndpoint(session.GetPublicEndpoint())->router_hint, 9);
+  EXPECT_EQ(buddy_->table().FindByPublicEndpoint(session.GetPublicEndpoint())->vm, VmId{5});
 
-  owner_->table.Delete(session);
+  owner_->logger().Delete(session);
   owner_->RunTimers(now_ += 1h);
-  EXPECT_EQ(owner_->table.GetTenantUsage(TenantId{1}), (TenantUsage{.bound_count = 1}));
+  EXPECT_EQ(owner_->table().ports().GetTenantUsage(TenantId{1}), (TenantUsage{.bound_count = 1}));
   ReplicateLog();
   for (const TestReplica* replica : {owner_.get(), buddy_.get()}) {
     EXPECT_EQ(replica->removed_count, 1);
-    EXPECT_EQ(replica->table.GetTenantUsage(TenantId{1}), (TenantUsage{.quarantined_count = 1}));
+    EXPECT_EQ(replica->table().ports().GetTenantUsage(TenantId{1}),
+              (TenantUsage{.quarantined_count = 1}));
   }
 }
 
-TEST_F(SessionTableTest, ReplyMustMatchProtocolAndRemoteEndpoint) {
+TEST_F(SessionReplicaTest, ReplyMustMatchProtocolAndRemoteEndpoint) {
   const FlowKey flow = OpenFlow();
   const Endpoint endpoint = FindSession(flow)->GetPublicEndpoint();
   const auto find_session = [&](const packet::PacketSpec& spec) {
-    return owner_->table.FindByReply(packet::ParsePacket(BuildPacket(spec)));
+    return owner_->table().FindByReply(packet::ParsePacket(BuildPacket(spec)));
   };
   EXPECT_EQ(find_session({Protocol::kTcp, flow.remote, endpoint}), FindSession(flow));
   EXPECT_EQ(find_session({Protocol::kUdp, flow.remote, endpoint}), nullptr);
@@ -113,7 +116,7 @@ TEST_F(SessionTableTest, ReplyMustMatchProtocolAndRemoteEndpoint) {
   EXPECT_EQ(find_session({Protocol::kTcp, flow.remote, {{1}, endpoint.port}}), nullptr);
 }
 
-TEST_F(SessionTableTest, EachStateHasItsTimeout) {
+TEST_F(SessionReplicaTest, EachStateHasItsTimeout) {
   ExpectExpiryAfter(OpenFlow(), 60s);
   ExpectExpiryAfter(OpenFlow(Protocol::kUdp, 53), 300s);
   const auto open_answered_flow = [&](Protocol protocol, uint16_t port, uint8_t tcp_flags) {
@@ -129,25 +132,48 @@ TEST_F(SessionTableTest, EachStateHasItsTimeout) {
   ExpectExpiryAfter(open_answered_flow(Protocol::kIcmp, 0, 0), 60s);
 }
 
-TEST_F(SessionTableTest, IcmpErrorDoesNotRefreshTimer) {
+TEST_F(SessionReplicaTest, ExpiryWaitsForAReportThatFollowsTheCommitOfItsAnnouncement) {
+  const FlowKey flow = OpenFlow(Protocol::kUdp);
+  for (const Duration step : {300s, 1s, 1s}) owner_->RunTimers(now_ += step);
+  EXPECT_EQ(FindSession(flow)->status, SessionStatus::kLive);
+  owner_->is_buddy_reporting = false;
+  for (int count = 0; count < 2; ++count) AdvanceTime(1s);
+  EXPECT_TRUE(buddy_->table().FindByFlow(flow)->is_expiring);
+  owner_->is_buddy_reporting = true;
+  AdvanceTime(kTickDuration);
+  EXPECT_EQ(FindSession(flow), nullptr);
+}
+
+TEST_F(SessionReplicaTest, PacketOrHostOutageCancelsAnAnnouncedExpiry) {
+  const FlowKey flow = OpenFlow(Protocol::kUdp);
+  AdvanceTime(300s);
+  ASSERT_TRUE(FindSession(flow)->is_expiring);
+  TrackPacket(flow, Direction::kInbound);
+  EXPECT_FALSE(FindSession(flow)->is_expiring);
+  AdvanceTime(300s);
+  owner_->table().lifetimes().RecordHostOutage(*FindSession(flow), 1h);
+  ExpectExpiryAfter(flow, kSettings.outage_extension);
+}
+
+TEST_F(SessionReplicaTest, IcmpErrorDoesNotRefreshTimer) {
   const FlowKey flow = OpenFlow();
   AdvanceTime(30s);
-  owner_->table.TrackPacket(now_, *FindSession(flow), {.kind = packet::PacketKind::kIcmpError},
-                            Direction::kInbound);
+  owner_->tracker().TrackPacket(now_, *FindSession(flow), {.kind = packet::PacketKind::kIcmpError},
+                                Direction::kInbound);
   ExpectExpiryAfter(flow, 30s);
 }
 
-TEST_F(SessionTableTest, TenantTimeoutAppliesToExistingSessions) {
+TEST_F(SessionReplicaTest, TenantTimeoutAppliesToExistingSessions) {
   const FlowKey shortened = OpenFlow(Protocol::kUdp);
   const FlowKey lengthened = OpenFlow(Protocol::kUdp, 443, 2);
   AdvanceTime(1s);
-  owner_->table.SetTimeoutPolicy(
+  owner_->expiry().SetTimeoutPolicy(
       {.by_tenant = {{TenantId{1}, {.udp = 5s}}, {TenantId{2}, {.udp = 1005s}}}});
   ExpectExpiryAfter(shortened, 4s);
   ExpectExpiryAfter(lengthened, 1000s - kExpirySlack);
 }
 
-TEST_F(SessionTableTest, TakeoverRestartsTimersAfterLeaseExceptForClosedSessions) {
+TEST_F(SessionReplicaTest, TakeoverRestartsTimersAfterLeaseExceptForClosedSessions) {
   const FlowKey idle = OpenFlow(Protocol::kUdp);
   AdvanceTime(290s);
   const FlowKey closed = OpenFlow();
@@ -158,10 +184,10 @@ TEST_F(SessionTableTest, TakeoverRestartsTimersAfterLeaseExceptForClosedSessions
   ExpectExpiryAfter(idle, 300s - kExpirySlack);
 }
 
-TEST_F(SessionTableTest, HandoffKeepsTheIdleTime) {
+TEST_F(SessionReplicaTest, HandoffKeepsTheIdleTime) {
   const FlowKey flow = OpenFlow(Protocol::kUdp);
   AdvanceTime(100s);
-  TrackPacket(flow, Direction::kInbound);
+  TrackPacket(flow, Direction::kOutbound);
   for (int count = 0; count < 5; ++count) {
     HandOff();
     AdvanceTime(50s);
@@ -169,7 +195,7 @@ TEST_F(SessionTableTest, HandoffKeepsTheIdleTime) {
   ExpectExpiryAfter(flow, 50s);
 }
 
-TEST_F(SessionTableTest, HandoffKeepsTheExtensionByAnEarlierTakeover) {
+TEST_F(SessionReplicaTest, HandoffKeepsTheExtensionByAnEarlierTakeover) {
   const FlowKey flow = OpenFlow(Protocol::kUdp);
   AdvanceTime(100s);
   CrashOwner(Inheritance::kRecent, kLease);
@@ -177,7 +203,7 @@ TEST_F(SessionTableTest, HandoffKeepsTheExtensionByAnEarlierTakeover) {
   ExpectExpiryAfter(flow, kLease + 300s);
 }
 
-TEST_F(SessionTableTest, OnlyRenewalOrLaggingTakeoverExtendsAnOverdueSession) {
+TEST_F(SessionReplicaTest, OnlyRenewalOrLaggingTakeoverExtendsAnOverdueSession) {
   const auto open_overdue_flow = [&] {
     const FlowKey flow = OpenFlow(Protocol::kUdp);
     AdvanceTime(200s);
@@ -194,14 +220,14 @@ TEST_F(SessionTableTest, OnlyRenewalOrLaggingTakeoverExtendsAnOverdueSession) {
   ExpectExpiryAfter(flow, kLease + 300s);
 
   flow = open_overdue_flow();
-  owner_->table.StartRenewal(now_, *FindSession(flow));
+  owner_->tracker().StartRenewal(now_, *FindSession(flow));
   EXPECT_TRUE(FindSession(flow)->NeedsRenewalFor({.kind = packet::PacketKind::kUdp}));
   AdvanceTime(1s);
   CrashOwner(Inheritance::kRecent, kLease);
   ExpectExpiryAfter(flow, kLease + 300s);
 }
 
-TEST_F(SessionTableTest, OneCheckpointCoversThePacketsOfAnInterval) {
+TEST_F(SessionReplicaTest, OneCheckpointCoversThePacketsOfAnInterval) {
   const FlowKey flow = OpenFlow();
   TrackPacket(flow, Direction::kOutbound);
   AdvanceTime(100s);
@@ -213,10 +239,11 @@ TEST_F(SessionTableTest, OneCheckpointCoversThePacketsOfAnInterval) {
   }
   AdvanceTime(kCheckpointBatchInterval);
   EXPECT_EQ(owner_->last_log_index, log_index + 1);
-  EXPECT_LT(buddy_->table.GetIdleDuration(now_, *buddy_->table.FindByFlow(flow)), 1s);
+  EXPECT_LT(buddy_->table().lifetimes().GetIdleDuration(now_, *buddy_->table().FindByFlow(flow)),
+            1s);
 }
 
-TEST_F(SessionTableTest, OnlyChangesOfAConnectionsTimeoutAreLoggedAtOnce) {
+TEST_F(SessionReplicaTest, OnlyChangesOfAConnectionsTimeoutAreLoggedAtOnce) {
   const FlowKey flow = OpenFlow();
   const uint64_t log_index = owner_->last_log_index;
   TrackPacket(flow, Direction::kInbound, kSyn | kAck);
@@ -228,7 +255,7 @@ TEST_F(SessionTableTest, OnlyChangesOfAConnectionsTimeoutAreLoggedAtOnce) {
   EXPECT_EQ(owner_->last_log_index, log_index + 2);
 }
 
-TEST_F(SessionTableTest, OpeningSessionBecomesEstablishedOnlyIfHandshakeMayBeUnlogged) {
+TEST_F(SessionReplicaTest, OpeningSessionBecomesEstablishedOnlyIfHandshakeMayBeUnlogged) {
   const FlowKey unanswered = OpenFlow();
   CrashOwner();
   ExpectExpiryAfter(unanswered, 60s);
@@ -238,14 +265,14 @@ TEST_F(SessionTableTest, OpeningSessionBecomesEstablishedOnlyIfHandshakeMayBeUnl
   ExpectExpiryAfter(uncertain, 7440s);
 }
 
-TEST_F(SessionTableTest, UncommittedChangesBecomeUnconfirmedUntilCommitOrProof) {
+TEST_F(SessionReplicaTest, UncommittedChangesBecomeUnconfirmedUntilCommitOrProof) {
   Session& deleted = *FindSession(OpenFlow());
-  owner_->table.Delete(deleted);
-  Session& created = *owner_->table.Create(now_, MakeExampleFlow(9), VmId{1}, 0).session;
-  owner_->table.StopOwning();
-  owner_->table.StartOwning(now_);
+  owner_->logger().Delete(deleted);
+  Session& created = *owner_->logger().Create(now_, MakeExampleFlow(9), VmId{1}).session;
+  owner_->StopOwning();
+  owner_->StartOwning(now_);
   const auto confirm_by_packet = [&](uint8_t flags) {
-    return SessionTable::ConfirmByPacket(
+    return PacketTracker::ConfirmByPacket(
         created, packet::ParsePacket(packet::BuildPacket({.tcp_flags = flags})),
         Direction::kOutbound);
   };
@@ -257,37 +284,37 @@ TEST_F(SessionTableTest, UncommittedChangesBecomeUnconfirmedUntilCommitOrProof) 
   ReplicateLog();
   EXPECT_EQ(deleted.status, SessionStatus::kLive);
   AdvanceTime(1s);
-  EXPECT_EQ(owner_->table.GetSessionCount(), 0);
+  EXPECT_EQ(owner_->table().GetSessionCount(), 0);
 }
 
-TEST_F(SessionTableTest, QuarantineAfterResetSurvivesTakeover) {
-  owner_->table.QuarantineAllPorts(now_);
+TEST_F(SessionReplicaTest, QuarantineAfterResetSurvivesTakeover) {
+  owner_->table().QuarantineAllPorts(now_);
   AdvanceTime(5s);
   owner_->SendSnapshot(now_, *buddy_);
   CrashOwner();
   AdvanceTime(10s);
-  EXPECT_EQ(owner_->table.CheckCreate(MakeExampleFlow(1), VmId{1}), PortRefusal::kExhausted);
-  EXPECT_EQ(owner_->table.GetPortUsage().quarantined_count, 16);
+  EXPECT_EQ(owner_->logger().CheckCreate(MakeExampleFlow(1), VmId{1}), PortRefusal::kExhausted);
+  EXPECT_EQ(owner_->table().ports().GetUsage().quarantined_count, 16);
   AdvanceTime(kExpirySlack);
-  EXPECT_EQ(owner_->table.CheckCreate(MakeExampleFlow(1), VmId{1}), PortRefusal::kNone);
+  EXPECT_EQ(owner_->logger().CheckCreate(MakeExampleFlow(1), VmId{1}), PortRefusal::kNone);
 }
 
-TEST_F(SessionTableTest, ReplicaRefusesInvalidRecords) {
+TEST_F(SessionReplicaTest, ReplicaRefusesInvalidRecords) {
   const FlowKey flow = OpenFlow();
   const Endpoint endpoint = FindSession(flow)->GetPublicEndpoint();
   const auto get_error = [&](const Record& record, size_t removed_size = 0) {
     packet::PacketBuffer bytes(kMaxEncodedRecordSize);
     bytes.resize(EncodeRecord(record, bytes) - removed_size);
-    return buddy_->table.ApplyRecord(now_, bytes).ToString();
+    return buddy_->applier().ApplyRecord(now_, bytes).ToString();
   };
   EXPECT_THAT(get_error(CreateRecord{{endpoint, MakeExampleFlow(9)}}), HasSubstr("conflicts"));
   EXPECT_THAT(get_error(CreateRecord{}), HasSubstr("not a public endpoint"));
-  EXPECT_THAT(get_error(CreateRecord{}, 1), HasSubstr("has 39 bytes, expected 40"));
+  EXPECT_THAT(get_error(CreateRecord{}, 1), HasSubstr("has 37 bytes, expected 38"));
   EXPECT_THAT(get_error(CreateRecord{{endpoint, flow, VmId{1}}}), HasSubstr("repeats"));
   EXPECT_THAT(get_error(DeleteRecord{endpoint}), HasSubstr("does not match"));
   EXPECT_THAT(get_error(SnapshotStartRecord{1, 2}), HasSubstr("port range 1-2"));
-  EXPECT_THAT(buddy_->table.ApplyRecord(now_, AsBytes("?")).ToString(), HasSubstr("type 63"));
-  EXPECT_NE(buddy_->table.FindByFlow(flow), nullptr);
+  EXPECT_THAT(buddy_->applier().ApplyRecord(now_, AsBytes("?")).ToString(), HasSubstr("type 63"));
+  EXPECT_NE(buddy_->table().FindByFlow(flow), nullptr);
 }
 
 struct EventRecorder : FlowEventSink {
@@ -304,7 +331,7 @@ struct EventRecorder : FlowEventSink {
   std::vector<Time> coverage_starts;
 };
 
-TEST_F(SessionTableTest, BuddyReportsSnapshotLogAndHourlyEvents) {
+TEST_F(SessionReplicaTest, BuddyReportsSnapshotLogAndHourlyEvents) {
   using Kind = FlowEvent::Kind;
   TrackPacket(OpenFlow(), Direction::kOutbound, kAck);
   AdvanceTime(100s);
@@ -312,34 +339,36 @@ TEST_F(SessionTableTest, BuddyReportsSnapshotLogAndHourlyEvents) {
   buddy_ = std::make_unique<TestReplica>(kSettings, 32, now_, &recorder);
   owner_->SendSnapshot(now_, *buddy_);
   const Time start = now_;
-  for (int count = 0; count < 2; ++count) buddy_->table.ReportSynchronized(now_);
+  for (int count = 0; count < 2; ++count) buddy_->table().ReportSynchronized(now_);
   OpenFlow();
   AdvanceTime(kActiveReportInterval);
-  buddy_->table.ReportSynchronized(now_);
+  buddy_->table().ReportSynchronized(now_);
   EXPECT_THAT(recorder.kinds,
               ElementsAre(Kind::kActive, Kind::kCreated, Kind::kDeleted, Kind::kActive));
   EXPECT_EQ(recorder.last_age, kActiveReportInterval + 100s);
   EXPECT_THAT(recorder.coverage_starts, ElementsAre(start, start));
 }
 
-TEST_F(SessionTableTest, AppliedSessionIsPendingUntilItsCommitOrATakeover) {
+TEST_F(SessionReplicaTest, AppliedSessionIsPendingUntilItsCommitOrATakeover) {
   std::vector<FlowKey> flows;
   for (uint64_t position = 1; position <= 3; ++position) {
     flows.push_back(MakeExampleFlow(position));
-    owner_->table.Create(now_, flows.back(), VmId{1}, 0);
-    ASSERT_TRUE(buddy_->table.ApplyRecord(now_, owner_->unsent_records.back(), position).ok());
+    owner_->logger().Create(now_, flows.back(), VmId{1});
+    ASSERT_TRUE(buddy_->applier().ApplyRecord(now_, owner_->unsent_records.back(), position).ok());
   }
-  const auto get_status = [&](int index) { return buddy_->table.FindByFlow(flows[index])->status; };
-  buddy_->table.CommitAppliedRecords(1);
+  const auto get_status = [&](int index) {
+    return buddy_->table().FindByFlow(flows[index])->status;
+  };
+  buddy_->applier().CommitAppliedRecords(1);
   EXPECT_EQ(get_status(0), SessionStatus::kLive);
   EXPECT_EQ(get_status(1), SessionStatus::kPending);
 
   owner_->CommitLog(now_);
-  owner_->table.Delete(*FindSession(flows[1]));
-  ASSERT_TRUE(buddy_->table.ApplyRecord(now_, owner_->unsent_records.back(), 4).ok());
-  EXPECT_EQ(buddy_->table.FindByFlow(flows[1]), nullptr);
+  owner_->logger().Delete(*FindSession(flows[1]));
+  ASSERT_TRUE(buddy_->applier().ApplyRecord(now_, owner_->unsent_records.back(), 4).ok());
+  EXPECT_EQ(buddy_->table().FindByFlow(flows[1]), nullptr);
   EXPECT_EQ(get_status(2), SessionStatus::kPending);
-  buddy_->table.StartOwning(now_, Inheritance::kRecent);
+  buddy_->StartOwning(now_, Inheritance::kRecent);
   EXPECT_EQ(get_status(2), SessionStatus::kLive);
 }
 

@@ -1,0 +1,195 @@
+#include "nat/packet_tracker.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+
+namespace shardnat::nat {
+namespace {
+
+using packet::PacketKind;
+
+constexpr Duration kMaxReplayDelay = 2s;
+
+// Whether a TCP session's change from `old_state` to `state` is only a step of a close. It leaves
+// the timeout as it is, and a new owner that has missed it probes the connection.
+bool IsStepOfClose(FlowState old_state, FlowState state) {
+  constexpr FlowState kUnackedFlags = kOutboundFinUnacked | kInboundFinUnacked;
+  return !IsClosed(old_state) && !IsClosed(state) && (state & ~old_state & kAnswered) == 0 &&
+         (old_state & ~state & ~kUnackedFlags) == 0;
+}
+
+}  // namespace
+
+bool PacketTracker::ConfirmByPacket(Session& session, const packet::PacketView& packet,
+                                    Direction direction) {
+  SHARDNAT_CHECK(session.status == SessionStatus::kUnconfirmed);
+  // The remote endpoint knows the binding, or the VM has received a segment through it.
+  const bool is_proof = direction == Direction::kInbound || (packet.HasTcpFlag(packet::tcp::kAck) &&
+                                                             !packet.HasTcpFlag(packet::tcp::kRst));
+  if (is_proof) session.status = SessionStatus::kLive;
+  return is_proof;
+}
+
+bool PacketTracker::IsReplayedSyn(Time now, const Session& session,
+                                  const packet::PacketView& packet) const {
+  return (session.IsReopenedBy(packet) || session.MayBeRestartedBy(packet)) &&
+         (session.flow_state & kAnswered) != 0 && session.tcp_tracker.IsStartedBy(packet) &&
+         lifetimes_.GetAge(now, session) <= kMaxReplayDelay;
+}
+
+void PacketTracker::Reopen(Time now, Session& session) {
+  if (ToTick(now) >= lifetimes_.GetDeposedLeaseEndTick(session)) return logger_.Delete(session);
+  RecordPacket(now, session, std::max(ToTick(now), lifetimes_.GetLastPacketTick(session)));
+  session.tcp_tracker = TcpTracker();
+  session.tcp_tracker.MarkUnverifiedClose();  // The SYN may be a stale copy.
+  ChangeFlowState(now, session, 0);
+}
+
+void PacketTracker::StartRenewal(Time now, Session& session) {
+  AdoptIfOutdated(now, session);
+  RecordPacket(now, session, ToTick(now));
+  ChangeFlowState(now, session, (session.flow_state & ~kOverdue) | kRenewing);
+}
+
+void PacketTracker::FinishRenewal(Time now, Session& session) {
+  if ((session.flow_state & kRenewing) == 0 || session.status != SessionStatus::kLive) return;
+  ChangeFlowState(now, session, session.flow_state & ~kRenewing);
+}
+
+bool PacketTracker::TryConsumeProbeReset(Time now, Session& session,
+                                         const packet::PacketView& packet) {
+  if (session.tcp_tracker.IsResetOfProbe(packet)) {
+    TrackPacket(now, session, packet, Direction::kOutbound);
+    return true;
+  }
+  if (!probes_.IsResetOfRecentProbe(ToTick(now), session, packet)) return false;
+  // Another segment has crossed the probe, so only the next probe can tell.
+  session.tcp_tracker.MarkUnverifiedClose();
+  table_.timers().UpdateTimer(session);
+  return true;
+}
+
+void PacketTracker::TrackPacket(Time now, Session& session, const packet::PacketView& packet,
+                                Direction direction) {
+  const Tick tick = ToTick(now);
+  const bool is_outbound = direction == Direction::kOutbound;
+  if (is_outbound) {
+    if (reachability_.GetQueryCount(session) != 0) logger_.ScheduleCheckpoint(now, session);
+    const bool has_missed_query = reachability_.HasMissedQuery(session);
+    reachability_.RecordContact(tick, session);
+    if (has_missed_query) table_.MirrorSession(session);
+  }
+  if (packet.kind == PacketKind::kIcmpError) return;  // RFC 5508 REQ-6.
+  AdoptIfOutdated(now, session);
+  if (!is_outbound || !probes_.IsAnswer(tick, session, packet)) {
+    RecordPacket(now, session, tick);
+  }
+  if (packet.kind == PacketKind::kTcp) return TrackSegment(now, session, packet, direction);
+  if (packet.kind == PacketKind::kUdp && session.remote_port == packet::udp::kDnsPort) {
+    // A checkpoint suffices, because a takeover gives every DNS session the ordinary timeout.
+    session.flow_state = session.dns_tracker.TrackDatagram(session.flow_state, packet, direction);
+    table_.timers().UpdateTimer(session);
+  }
+  logger_.ScheduleCheckpoint(now, session);
+}
+
+void PacketTracker::TrackSegment(Time now, Session& session, const packet::PacketView& segment,
+                                 Direction direction) {
+  TcpTracker& tracker = session.tcp_tracker;
+  const bool is_ack_of_probe = direction == Direction::kOutbound && tracker.IsAckOfProbe(segment);
+  if (is_ack_of_probe) probes_.RecordAck(ToTick(now), session);
+  const bool crosses_probe =
+      !is_ack_of_probe && tracker.IsAnswerPending() && probes_.HasRecentProbe(ToTick(now), session);
+  FlowState state = session.flow_state;
+  // Until the previous lease ends, a segment may be a replayed one of an earlier connection.
+  if (tracker.IsInherited() && now >= lifetimes_.GetPreviousLeaseEndTime()) {
+    state = tracker.VerifyConnection(state, segment, direction);
+  }
+  state = tracker.TrackSegment(state, segment, direction);
+  tracker.SetCrossedProbe(crosses_probe);
+  // A failed owner may have seen the other FIN, or stale copies of the handshake may have erased
+  // it.
+  const bool is_fin = segment.HasTcpFlag(packet::tcp::kFin);
+  // Such copies also establish a closed connection again: with an ACK alone, or with the SYN-ACK.
+  const bool may_be_stale_handshake =
+      direction == Direction::kOutbound
+          ? (state & ~session.flow_state & kAnswered) != 0
+          : segment.HasTcpFlag(packet::tcp::kSyn) && (session.flow_state & kAnswered) != 0;
+  if ((is_fin && !IsClosed(state)) || may_be_stale_handshake) tracker.MarkUnverifiedClose();
+
+  // Every SYN-ACK is logged, or a deposed owner could deliver that of the tuple's next connection.
+  const bool is_handshake = segment.HasTcpFlag(packet::tcp::kSyn) &&
+                            (direction == Direction::kInbound || (state & kAnswered) != 0);
+  if (is_handshake || (state != session.flow_state && !IsStepOfClose(session.flow_state, state))) {
+    return ChangeFlowState(now, session, state);
+  }
+  session.flow_state = state;
+  table_.MirrorSession(session);
+  if (is_ack_of_probe || tracker.HasUnverifiedClose()) table_.timers().UpdateTimer(session);
+  logger_.ScheduleCheckpoint(now, session);
+}
+
+void PacketTracker::TrackActivity(Time now, Session& session, const MirroredActivity& activity) {
+  AdoptIfOutdated(now, session);
+  const Tick tick = ToTick(std::max(activity.last_packet_time, table_.clock().GetOrigin()));
+  if (tick < session.last_packet_tick) return;
+  if (session.protocol == packet::Protocol::kTcp && !IsClosed(session.flow_state)) {
+    CatchUp(now, session, activity.last_segments);
+  }
+  if (tick == session.last_packet_tick) return;
+  RecordPacket(now, session, tick);
+  // No fast path translates an overdue session, so this packet has preceded that verdict.
+  if ((session.flow_state & kOverdue) != 0) {
+    ChangeFlowState(now, session, session.flow_state & ~kOverdue);
+  } else {
+    logger_.ScheduleCheckpoint(now, session);
+  }
+}
+
+void PacketTracker::CatchUp(Time now, Session& session, const TcpTracker::LastSegments& segments) {
+  // Before the handshake, the numbers are those of the tuple's previous connection.
+  if ((session.flow_state & kAnswered) == 0) return;
+  const bool may_be_replayed =
+      session.tcp_tracker.IsInherited() && now < lifetimes_.GetPreviousLeaseEndTime();
+  session.tcp_tracker.CatchUp(segments, /*may_jump=*/!may_be_replayed);
+}
+
+void PacketTracker::TrackMissedEvent(Time now, Session& session) {
+  if (session.protocol == packet::Protocol::kTcp) {
+    session.tcp_tracker.MarkUnverifiedClose();
+    table_.timers().UpdateTimer(session);
+  } else {
+    session.dns_tracker.GiveUp();
+    session.flow_state &= ~kAnswered;
+  }
+  logger_.ScheduleCheckpoint(now, session);
+}
+
+void PacketTracker::AdoptIfOutdated(Time now, Session& session) {
+  if (!lifetimes_.IsOutdated(session)) return;
+  const FlowState state = lifetimes_.ApplyLaggingTakeover(session);
+  if (state != session.flow_state) ChangeFlowState(now, session, state);
+}
+
+void PacketTracker::ChangeFlowState(Time now, Session& session, FlowState state) {
+  lifetimes_.SetFlowState(session, state);
+  session.is_expiring = false;
+  table_.MirrorSession(session);
+  table_.timers().UpdateTimer(session);
+  logger_.LogUpdate(now, session);
+}
+
+void PacketTracker::CancelExpiry(Time now, Session& session) {
+  if (!std::exchange(session.is_expiring, false)) return;
+  table_.MirrorSession(session);
+  logger_.ScheduleCheckpoint(now, session);
+}
+
+void PacketTracker::RecordPacket(Time now, Session& session, Tick packet_tick) {
+  session.last_packet_tick = std::max(packet_tick, session.last_packet_tick);
+  CancelExpiry(now, session);
+}
+
+}  // namespace shardnat::nat

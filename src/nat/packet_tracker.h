@@ -1,0 +1,79 @@
+#pragma once
+
+#include "nat/session_logger.h"
+#include "nat/session_table.h"
+
+namespace shardnat::nat {
+
+// Applies packets to the state and the idle time of an owner's sessions. A change of a session's
+// timeout is logged at once, and the rest in a checkpoint. See journal/session-checkpoints.md.
+class PacketTracker {
+ public:
+  PacketTracker(SessionTable& table, SessionLogger& logger)
+      : table_(table),
+        logger_(logger),
+        lifetimes_(table.lifetimes()),
+        probes_(table.timers().probes()),
+        reachability_(table.timers().reachability()) {}
+
+  // For packets that the worker translates.
+
+  // Makes the unconfirmed `session` live and returns true if `packet` proves that it was in use.
+  static bool ConfirmByPacket(Session& session, const packet::PacketView& packet,
+                              Direction direction);
+  // Whether the outbound `packet` is a copy, replayed in a failover, of the SYN that started the
+  // connection of `session`. It must not be taken for the start of another connection.
+  bool IsReplayedSyn(Time now, const Session& session, const packet::PacketView& packet) const;
+  // Prepares the closed, live `session` for the next connection on its tuple. Deletes it, unless a
+  // deposed owner or a replaced buddy could still translate that connection: then the session
+  // becomes an opening one.
+  void Reopen(Time now, Session& session);
+  // Logs the Update for which a packet must wait if Session::NeedsRenewalFor() it.
+  void StartRenewal(Time now, Session& session);
+  // Call it when that Update is committed, or when a successor that lacks it would be kLagging.
+  void FinishRenewal(Time now, Session& session);
+  // Whether the outbound `packet` only answers a keepalive, and so refreshes nothing.
+  bool IsProbeAnswer(Time now, const Session& session, const packet::PacketView& packet) const {
+    return probes_.IsAnswer(ToTick(now), session, packet);
+  }
+  // Returns true if the outbound `packet` is the RST of a keepalive. Neither track nor translate it
+  // then: it may come from a firewall in the VM, and would close a live connection's server.
+  bool TryConsumeProbeReset(Time now, Session& session, const packet::PacketView& packet);
+  // If so, replies must be dropped, so that the session expires only after its endpoints' timeout.
+  bool IsVmUnreachable(const Session& session) const {
+    return reachability_.IsUnreachable(session);
+  }
+  // Refreshes the idle time of `session`, and logs an Update if `packet` opens its connection. An
+  // inbound SYN-ACK should then wait for the commit of everything logged so far.
+  void TrackPacket(Time now, Session& session, const packet::PacketView& packet,
+                   Direction direction);
+
+  // For packets that a fast path has translated.
+
+  // Applies what the fast path of either replica has recorded about the live `session`.
+  void TrackActivity(Time now, Session& session, const MirroredActivity& activity);
+  // Moves the sequence numbers of the TCP `session` to those of its last segments.
+  void CatchUp(Time now, Session& session, const TcpTracker::LastSegments& segments);
+  // A FIN, a RST or a DNS message of the live `session` has passed without TrackPacket().
+  void TrackMissedEvent(Time now, Session& session);
+
+  // Applies a takeover with Inheritance::kLagging to `session`, unless that has been done.
+  void AdoptIfOutdated(Time now, Session& session);
+  void ChangeFlowState(Time now, Session& session, FlowState state);
+  // Clears Session::is_expiring.
+  void CancelExpiry(Time now, Session& session);
+
+ private:
+  Tick ToTick(Time time) const { return table_.clock().ToTick(time); }
+  void RecordPacket(Time now, Session& session, Tick packet_tick);
+  void TrackSegment(Time now, Session& session, const packet::PacketView& segment,
+                    Direction direction);
+
+  SessionTable& table_;
+  SessionLogger& logger_;
+  SessionLifetimes& lifetimes_;
+  ProbeSchedule& probes_;
+  ReachabilityChecks& reachability_;
+};
+
+}  // namespace shardnat::nat

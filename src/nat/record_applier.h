@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <span>
+
+#include "absl/status/statusor.h"
+#include "nat/session_table.h"
+
+namespace shardnat::nat {
+
+// Applies an owner's records to the table of a buddy or learner.
+class RecordApplier {
+ public:
+  explicit RecordApplier(SessionTable& table) : table_(table) {}
+
+  // Applies a log record or a snapshot chunk, in the order in which the owner produced them. A
+  // session that it adds is pending until the commit of `position`, or live at once if that is 0.
+  absl::Status ApplyRecord(Time now, Bytes bytes, uint64_t position = 0);
+  // Makes the sessions live that the records up to `position` have added.
+  void CommitAppliedRecords(uint64_t position);
+  // Overlaps the cache misses of applying `records`, which may be invalid.
+  void PrefetchRecords(std::span<const Bytes> records) const;
+
+ private:
+  struct AppliedCreate {
+    uint64_t position;
+    SessionId id;
+  };
+
+  absl::Status ValidatePublicEndpoint(Endpoint endpoint) const;
+  // Returns the session that has `binding`, or null if it can be added.
+  absl::StatusOr<Session*> FindByBinding(const Binding& binding) const;
+  void AwaitAppliedCommit(Session& session);
+  absl::Status ApplyEntry(Time now, const CreateRecord& record);
+  absl::Status ApplyEntry(Time now, const SessionRecord& record);
+  absl::Status ApplyEntry(Time now, const UpdateRecord& record);
+  absl::Status ApplyEntry(Time now, const DeleteRecord& record);
+  absl::Status ApplyEntry(Time now, const QuarantineRecord& record);
+  absl::Status ApplyEntry(Time now, const FullQuarantineRecord& record);
+  absl::Status ApplyEntry(Time now, const SnapshotStartRecord& record);
+
+  SessionTable& table_;
+  std::deque<AppliedCreate> applied_creates_;  // The pending sessions.
+  uint64_t apply_position_ = 0;                // Of the current ApplyRecord().
+};
+
+}  // namespace shardnat::nat

@@ -1,0 +1,157 @@
+#include "nat/session_expiry.h"
+
+#include <algorithm>
+#include <optional>
+
+namespace shardnat::nat {
+namespace {
+
+// The timers pause at this backlog, which bounds the work of one commit or change of ownership.
+constexpr size_t kMaxUncommittedRecordCount = 2048;
+// A slice whose expiries take more than this part of a tick runs them apart from other slices.
+constexpr double kMaxSharedStepFraction = 0.1;
+// After a late announcement, the host still has a whole tick for its answer.
+constexpr Tick kMinNoticeTickCount = 2;
+
+}  // namespace
+
+SessionExpiry::SessionExpiry(SessionTable& table, SessionLogger& logger, PacketTracker& tracker,
+                             Duration backlog_phase)
+    : table_(table),
+      logger_(logger),
+      tracker_(tracker),
+      lifetimes_(table.lifetimes()),
+      timers_(table.timers()),
+      backlog_phase_(backlog_phase),
+      announcement_positions_(
+          table.GetArena().AllocateArray<uint64_t>(table.GetPortSpace().GetPortCount() + 1)) {}
+
+void SessionExpiry::SetTimeoutPolicy(const TimeoutPolicy& policy) {
+  if (lifetimes_.SetTimeoutPolicy(policy)) timers_.FireAllEarly();
+}
+
+void SessionExpiry::RecordUnseenPackets(Time time) {
+  if (lifetimes_.RecordUnseenPackets(std::max(time, table_.clock().GetOrigin()))) {
+    timers_.FireAllEarly();
+  }
+}
+
+void SessionExpiry::StartOwning() {
+  first_position_ = last_announcement_position_ + 1;
+  reported_position_ = 0;
+  report_time_ = Time::min();
+  timers_.FireAllEarly();
+}
+
+void SessionExpiry::RecordBuddyReport(Time time, uint64_t commit_index) {
+  report_time_ = time;
+  reported_position_ = ToPosition(commit_index);
+}
+
+Time SessionExpiry::RunTimers(Time now, VmProber& prober) {
+  const TickClock& clock = table_.clock();
+  const Tick tick = clock.ToTick(now);
+  const bool is_scanning = table_.vm_index().ContinueScans([&](SessionId id) {
+    if (table_.GetSession(id)->status != SessionStatus::kDeleting) timers_.SetTimer(id, tick);
+  });
+  if (IsLogBacklogged()) return is_scanning ? now : kNever;
+
+  const auto handle_timers = [&](std::span<const SessionId> ids) {
+    table_.PrefetchSessions(ids);
+    for (const SessionId id : ids) HandleTimer(now, tick, *table_.GetSession(id), prober);
+  };
+  // One tick's work is spread over the tick, so that it delays no packet by much.
+  const double elapsed_fraction = ToSeconds(now - clock.ToTime(tick)) / ToSeconds(kTickDuration);
+  if (now >= next_step_time_ && timers_.FireDueTimers(tick, handle_timers, elapsed_fraction)) {
+    next_step_time_ = GetNextMultiple(
+        now, kTickStepInterval, elapsed_fraction > kMaxSharedStepFraction ? backlog_phase_ : 0s);
+  }
+  if (is_scanning) return now;
+  return std::max({clock.ToTime(timers_.GetNextDeadline()), next_step_time_, now});
+}
+
+Time SessionExpiry::SendProbes(Time now, VmProber& prober) {
+  const Tick tick = table_.clock().ToTick(now);
+  const auto send_keepalive = [&](Session& session, TcpTracker::Probe probe) {
+    table_.MirrorSession(session);
+    prober.SendKeepalive(session, probe);
+  };
+  const auto send_query = [&](const Session& session) {
+    logger_.ScheduleCheckpoint(now, session);
+    table_.MirrorSession(session);
+    prober.SendReachabilityQuery(session, /*idle_duration=*/0s);
+  };
+  const Time keepalive_time = timers_.probes().SendProbes(now, tick, send_keepalive);
+  return std::min(keepalive_time, timers_.reachability().SendQueries(now, tick, send_query));
+}
+
+bool SessionExpiry::IsLogBacklogged() {
+  if (ToPosition(logger_.GetCommitIndex()) >= last_announcement_position_) {
+    uncommitted_announcement_count_ = 0;
+  }
+  return logger_.uncommitted_deletes().size() + uncommitted_announcement_count_ >=
+         kMaxUncommittedRecordCount;
+}
+
+bool SessionExpiry::IsVmDetached(Time now, const Session& session) const {
+  const Time tick_start = table_.clock().ToTime(table_.clock().ToTick(now));
+  return detaches_ != nullptr &&
+         detaches_->HasEnded(now, session, tick_start - lifetimes_.GetAge(now, session));
+}
+
+void SessionExpiry::HandleTimer(Time now, Tick tick, Session& session, VmProber& prober) {
+  const SessionId id = table_.GetId(session);
+  tracker_.AdoptIfOutdated(now, session);
+  if (session.status != SessionStatus::kLive) return timers_.SetTimer(id, tick + 1);
+  if (IsVmDetached(now, session)) return DeleteAfterLeases(tick, session);
+  if (const std::optional<MirroredActivity> activity = table_.mirror().ReadActivity(now, id)) {
+    tracker_.TrackActivity(now, session, *activity);
+  }
+
+  const Tick expiry_tick =
+      std::max(lifetimes_.GetExpiryTick(session), lifetimes_.GetOutageExpiryTick(session));
+  if (expiry_tick > tick + kExpiryNoticeTickCount ||
+      (session.is_expiring && announcement_positions_[id] < first_position_)) {
+    tracker_.CancelExpiry(now, session);
+  }
+  const Tick due_tick = expiry_tick - SessionTimers::GetNoticeTickCount(session);
+  if (due_tick > tick) {
+    const Tick next_tick = std::min({due_tick, timers_.probes().QueueIfDue(tick, session),
+                                     timers_.reachability().QueueIfDue(tick, session)});
+    timers_.SetTimer(id, std::max(next_tick, tick + 1));
+  } else if (due_tick != expiry_tick) {
+    AnnounceExpiry(now, session, prober);
+    timers_.SetTimer(id, std::max(expiry_tick, tick + kMinNoticeTickCount));
+  } else if (!IsBuddyActivityKnown(session, expiry_tick)) {
+    timers_.SetTimer(id, tick + 1);
+  } else if (lifetimes_.GetOverdueExpiryTick(session) > tick) {
+    tracker_.ChangeFlowState(now, session, session.flow_state | kOverdue);
+  } else {
+    DeleteAfterLeases(tick, session);
+  }
+}
+
+void SessionExpiry::AnnounceExpiry(Time now, Session& session, VmProber& prober) {
+  session.is_expiring = true;
+  table_.MirrorSession(session);
+  last_announcement_position_ = ToPosition(logger_.LogUpdate(now, session));
+  announcement_positions_[table_.GetId(session)] = last_announcement_position_;
+  ++uncommitted_announcement_count_;
+  if (lifetimes_.CanOutageDelayExpiry(session)) {
+    prober.SendReachabilityQuery(session,
+                                 std::max(lifetimes_.GetIdleDuration(now, session), kTickDuration));
+  }
+}
+
+bool SessionExpiry::IsBuddyActivityKnown(const Session& session, Tick expiry_tick) const {
+  return session.is_expiring ? announcement_positions_[table_.GetId(session)] <= reported_position_
+                             : table_.clock().ToTime(expiry_tick) <= report_time_;
+}
+
+void SessionExpiry::DeleteAfterLeases(Tick tick, Session& session) {
+  const Tick lease_end_tick = lifetimes_.GetDeposedLeaseEndTick(session);
+  if (lease_end_tick > tick) return timers_.SetTimer(table_.GetId(session), lease_end_tick);
+  logger_.Delete(session);
+}
+
+}  // namespace shardnat::nat

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "nat/detach_history.h"
+#include "nat/packet_tracker.h"
+
+namespace shardnat::nat {
+
+// Sends the packets with which an owner finds out whether a flow still exists.
+class VmProber {
+ public:
+  virtual ~VmProber() = default;
+
+  // See ProbeSchedule.
+  virtual void SendKeepalive(const Session& session, TcpTracker::Probe probe) = 0;
+  // With an `idle_duration` of 0, see ReachabilityChecks. Otherwise the host answers only if it may
+  // have lost a packet in that time: see SessionLifetimes::RecordHostOutage().
+  virtual void SendReachabilityQuery(const Session& session, Duration idle_duration) = 0;
+};
+
+// Runs the timers of an owner's sessions, and deletes those that are idle or whose VM is detached.
+// journal/session-expiry.md explains the steps before a Delete.
+class SessionExpiry {
+ public:
+  // Expiries that fill a large part of a tick run `backlog_phase` after those of other slices.
+  SessionExpiry(SessionTable& table, SessionLogger& logger, PacketTracker& tracker,
+                Duration backlog_phase);
+
+  // The sessions that `detaches` have ended expire. It must outlive this object.
+  void SetDetachHistory(const DetachHistory& detaches) { detaches_ = &detaches; }
+  // Call it when a detach of `vm` takes effect. A new owner checks all sessions by itself.
+  void HandleDetach(VmId vm) { table_.vm_index().QueueScan(vm); }
+  // Applies to existing sessions too. Every timeout must be valid.
+  void SetTimeoutPolicy(const TimeoutPolicy& policy);
+  // Packets up to `time` may have been translated without this table learning of them. Its sessions
+  // then live, and are probed, as after a takeover at that time. For every role.
+  void RecordUnseenPackets(Time time);
+
+  void StartOwning();
+  // The tracker has got the buddy's whole activity up to `time`, at which the log was committed up
+  // to `commit_index`. No session expires without such a report.
+  void RecordBuddyReport(Time time, uint64_t commit_index);
+  // Does a bounded amount of work and returns the time of the next call.
+  Time RunTimers(Time now, VmProber& prober);
+  // Likewise, for the keepalives and queries that the timers have queued.
+  Time SendProbes(Time now, VmProber& prober);
+
+ private:
+  // Orders the announcements of all ownerships.
+  uint64_t ToPosition(uint64_t log_index) const { return first_position_ + log_index; }
+  bool IsLogBacklogged();
+  bool IsVmDetached(Time now, const Session& session) const;
+  void HandleTimer(Time now, Tick tick, Session& session, VmProber& prober);
+  void AnnounceExpiry(Time now, Session& session, VmProber& prober);
+  bool IsBuddyActivityKnown(const Session& session, Tick expiry_tick) const;
+  void DeleteAfterLeases(Tick tick, Session& session);
+
+  SessionTable& table_;
+  SessionLogger& logger_;
+  PacketTracker& tracker_;
+  SessionLifetimes& lifetimes_;
+  SessionTimers& timers_;
+  const DetachHistory* detaches_ = nullptr;
+  const Duration backlog_phase_;
+  Time next_step_time_ = Time::min();
+
+  std::span<uint64_t> announcement_positions_;  // By session.
+  uint64_t first_position_ = 0;                 // Of this ownership.
+  uint64_t last_announcement_position_ = 0;
+  size_t uncommitted_announcement_count_ = 0;  // An upper bound.
+  uint64_t reported_position_ = 0;
+  Time report_time_ = Time::min();
+};
+
+}  // namespace shardnat::nat

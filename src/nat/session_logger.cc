@@ -1,0 +1,162 @@
+#include "nat/session_logger.h"
+
+#include <algorithm>
+#include <iterator>
+#include <utility>
+
+#include "base/check.h"
+
+namespace shardnat::nat {
+namespace {
+
+// The allocator counts withheld ports as free, so later draws move on to the other addresses.
+constexpr int kPreferredAddressDrawCount = 16;
+constexpr int kMaxPortDrawCount = 32;
+
+}  // namespace
+
+SessionLogger::SessionLogger(SessionTable& table, SessionDelegate& delegate, Random random)
+    : table_(table),
+      delegate_(delegate),
+      random_(std::move(random)),
+      checkpoints_(table.GetArena(), table.GetPortSpace().GetPortCount() + 1,
+                   Duration(random_.DrawBelow(kCheckpointBatchInterval.count()))) {}
+
+void SessionLogger::StartOwning(Time now) {
+  commit_index_ = 0;
+  checkpoints_.StartNewLog();
+  std::ranges::copy(std::exchange(uncommitted_deletes_, {}),
+                    std::back_inserter(uncommitted_creates_));
+  for (const UncommittedChange& change : std::exchange(uncommitted_creates_, {})) {
+    const Session* session = table_.GetSession(change.id);
+    if (session != nullptr && session->status == SessionStatus::kUnconfirmed) {
+      uncommitted_creates_.push_back(
+          {LogRecord(table_.lifetimes().DescribeSession(now, *session)), change.id});
+    }
+  }
+}
+
+void SessionLogger::StopOwning() {
+  SHARDNAT_CHECK(table_.IsOwned());
+  // A session that a packet has confirmed still has its repeated Create in the queue.
+  std::erase_if(uncommitted_creates_, [&](const UncommittedChange& change) {
+    const SessionStatus status = table_.GetSession(change.id)->status;
+    return status == SessionStatus::kLive || status == SessionStatus::kDeleting;
+  });
+  for (const auto* changes : {&uncommitted_creates_, &uncommitted_deletes_}) {
+    for (const UncommittedChange& change : *changes) {
+      Session& session = *table_.GetSession(change.id);
+      session.status = SessionStatus::kUnconfirmed;
+      table_.timers().UpdateTimer(session);
+    }
+  }
+}
+
+SessionLogger::CreateResult SessionLogger::Create(Time now, const packet::FlowKey& flow, VmId vm,
+                                                  uint32_t syn_sequence, SliceId referrer,
+                                                  absl::FunctionRef<bool(Endpoint)> is_withheld) {
+  SHARDNAT_CHECK(table_.IsOwned() && table_.FindByFlow(flow) == nullptr);
+  for (int count = 0; count < kMaxPortDrawCount; ++count) {
+    const PortAllocator::Choice choice = table_.ports().ChoosePort(
+        flow, vm, random_, [this](PortIndex port) { table_.PrefetchIdByPort(port); },
+        /*address_offset=*/std::max(0, count + 1 - kPreferredAddressDrawCount));
+    if (choice.refusal != PortRefusal::kNone) return {.refusal = choice.refusal};
+    const Endpoint public_endpoint = table_.GetPortSpace().ToEndpoint(choice.port);
+    if (is_withheld(public_endpoint)) continue;
+    const CreateRecord record{{public_endpoint, flow, vm, referrer}, syn_sequence};
+    Session& session = table_.AddSession(now, record, SessionStatus::kPending);
+    // On the previous connection's port, stale copies of its handshake can establish the session.
+    if (choice.is_own_port && flow.protocol == packet::Protocol::kTcp) {
+      session.tcp_tracker.MarkUnverifiedClose();
+    }
+    table_.MirrorSession(session);
+    uncommitted_creates_.push_back({LogRecord(record), table_.GetId(session)});
+    return {&session};
+  }
+  return {.refusal = PortRefusal::kExhausted};
+}
+
+PortRefusal SessionLogger::CheckCreate(const packet::FlowKey& flow, VmId vm) const {
+  Random probe_random(table_.HashFlow(flow));
+  return table_.ports().ChoosePort(flow, vm, probe_random).refusal;
+}
+
+void SessionLogger::Delete(Session& session) {
+  SHARDNAT_CHECK(table_.IsOwned() && session.status == SessionStatus::kLive);
+  session.status = SessionStatus::kDeleting;
+  table_.MirrorSession(session);
+  table_.timers().CancelTimer(table_.GetId(session));
+  checkpoints_.RemoveSession(table_.GetId(session));
+  const DeleteRecord record{session.GetPublicEndpoint(), session.tenant,
+                            session.GetRemoteEndpoint()};
+  uncommitted_deletes_.push_back({LogRecord(record), table_.GetId(session)});
+}
+
+UpdateRecord SessionLogger::DescribeUpdate(Time now, const Session& session) const {
+  UpdateRecord record{session.GetPublicEndpoint(),
+                      table_.lifetimes().DescribeProgress(now, session)};
+  record.progress.query_count = table_.timers().reachability().GetQueryCount(session);
+  return record;
+}
+
+uint64_t SessionLogger::LogUpdate(Time now, const Session& session) {
+  checkpoints_.RemoveSession(table_.GetId(session));
+  return LogRecord(DescribeUpdate(now, session));
+}
+
+bool SessionLogger::LogCheckpoints(Time now) {
+  return checkpoints_.LogCheckpoints(now, [&](std::span<const SessionId> ids) {
+    std::array<uint8_t, CheckpointSchedule::kMaxIdsPerRecord * kMaxEncodedRecordSize> bytes;
+    for (const SessionId id : ids) table_.PrefetchSession(id);
+    size_t size = 0;
+    for (const SessionId id : ids) {
+      // It is null if another owner has deleted the session between two ownerships.
+      if (const Session* session = table_.GetSession(id)) {
+        size += EncodeRecord(DescribeUpdate(now, *session), MutableBytes(bytes).subspan(size));
+      }
+    }
+    return size == 0 ? 0 : delegate_.AppendRecord({bytes.data(), size});
+  });
+}
+
+Time SessionLogger::Poll(Time now) {
+  if (checkpoints_.GetDeadline() <= now) LogCheckpoints(now);
+  return std::max(checkpoints_.GetDeadline(), now);
+}
+
+void SessionLogger::HandleCommit(Time now, uint64_t commit_index) {
+  SHARDNAT_CHECK(table_.IsOwned());
+  commit_index_ = commit_index;
+  checkpoints_.HandleCommit(commit_index);
+  while (!uncommitted_creates_.empty() && uncommitted_creates_.front().log_index <= commit_index) {
+    Session& session = *table_.GetSession(uncommitted_creates_.front().id);
+    uncommitted_creates_.pop_front();
+    CommitCreate(now, session);
+  }
+  CommitDeletes(now, commit_index);
+}
+
+void SessionLogger::CommitCreate(Time now, Session& session) {
+  if (session.status == SessionStatus::kDeleting) return;
+  const bool is_new = session.status == SessionStatus::kPending;
+  session.status = SessionStatus::kLive;
+  table_.MirrorSession(session);
+  table_.ReportFlowEvent(now, is_new ? FlowEvent::Kind::kCreated : FlowEvent::Kind::kActive,
+                         session);
+  delegate_.HandleSessionConfirmed(now, session);
+}
+
+void SessionLogger::CommitDeletes(Time now, uint64_t commit_index) {
+  PrefetchBatch<SessionId> ids;
+  for (const UncommittedChange& change : uncommitted_deletes_) {
+    if (change.log_index > commit_index) break;
+    ids.push_back(change.id);
+  }
+  table_.PrefetchRemovals(ids);
+  for (const SessionId id : ids) {
+    uncommitted_deletes_.pop_front();
+    table_.RemoveSession(now, *table_.GetSession(id));
+  }
+}
+
+}  // namespace shardnat::nat

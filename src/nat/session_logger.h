@@ -1,0 +1,78 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <deque>
+
+#include "absl/functional/function_ref.h"
+#include "nat/checkpoint_schedule.h"
+#include "nat/session_table.h"
+
+namespace shardnat::nat {
+
+// Logs an owner's changes of its sessions, and completes each Create and Delete at its commit.
+class SessionLogger {
+ public:
+  struct CreateResult {
+    Session* session = nullptr;  // Null if refused.
+    PortRefusal refusal = PortRefusal::kNone;
+  };
+  struct UncommittedChange {
+    uint64_t log_index;
+    SessionId id;
+  };
+
+  SessionLogger(SessionTable& table, SessionDelegate& delegate, Random random);
+
+  // Logs each unconfirmed session again.
+  void StartOwning(Time now);
+  // Makes pending and deleting sessions unconfirmed.
+  void StopOwning();
+
+  // Adds a pending session for `flow`, which must have none in any status, and logs its Create.
+  // It takes no public endpoint for which `is_withheld` returns true.
+  CreateResult Create(
+      Time now, const packet::FlowKey& flow, VmId vm, uint32_t syn_sequence = 0,
+      SliceId referrer = kNoReferrer,
+      absl::FunctionRef<bool(Endpoint)> is_withheld = [](Endpoint) { return false; });
+  // Whether Create() would refuse `flow`.
+  PortRefusal CheckCreate(const packet::FlowKey& flow, VmId vm) const;
+  // Logs the Delete of the live `session`. The commit removes it and quarantines its port.
+  void Delete(Session& session);
+  // Logs the current state of `session` and returns the log index.
+  uint64_t LogUpdate(Time now, const Session& session);
+  // The same within about kCheckpointDelay, for a change that a takeover may lose.
+  void ScheduleCheckpoint(Time now, const Session& session) {
+    checkpoints_.AddSession(now, table_.GetId(session));
+  }
+  // Logs a bounded number of checkpoints. Returns whether none remains.
+  bool LogCheckpoints(Time now);
+  // Calls LogCheckpoints() if that is due. Returns the time of the next call.
+  Time Poll(Time now);
+  void HandleCommit(Time now, uint64_t commit_index);
+
+  uint64_t GetCommitIndex() const { return commit_index_; }
+  // The sessions whose Create is not committed.
+  uint32_t GetPendingCount() const { return table_.IsOwned() ? uncommitted_creates_.size() : 0; }
+  const std::deque<UncommittedChange>& uncommitted_deletes() const { return uncommitted_deletes_; }
+
+ private:
+  uint64_t LogRecord(const auto& record) {
+    std::array<uint8_t, kMaxEncodedRecordSize> buffer;
+    return delegate_.AppendRecord({buffer.data(), EncodeRecord(record, buffer)});
+  }
+  UpdateRecord DescribeUpdate(Time now, const Session& session) const;
+  void CommitCreate(Time now, Session& session);
+  void CommitDeletes(Time now, uint64_t commit_index);
+
+  SessionTable& table_;
+  SessionDelegate& delegate_;
+  Random random_;
+  CheckpointSchedule checkpoints_;
+  // After StopOwning(), these list the unconfirmed sessions.
+  std::deque<UncommittedChange> uncommitted_creates_;
+  std::deque<UncommittedChange> uncommitted_deletes_;
+  uint64_t commit_index_ = 0;
+};
+
+}  // namespace shardnat::nat
