@@ -17,7 +17,7 @@ packet::FlowKey MakeExampleFlow(uint32_t number, uint32_t tenant = 1,
                                 Endpoint remote = packet::kExampleServer);
 
 // A replica whose log the test delivers and commits. No fast path translates its packets, and no VM
-// answers its probes.
+// answers its keepalives.
 class TestReplica : private SessionDelegate,
                     private SessionMirror,
                     public VmProber,
@@ -62,7 +62,9 @@ class TestReplica : private SessionDelegate,
   void SendKeepalive(const Session& session, TcpTracker::Probe /*probe*/) override {
     keepalive_ids.push_back(table().GetId(session));
   }
-  void SendReachabilityQuery(const Session& /*session*/, Duration /*idle_duration*/) override {}
+  void SendReachabilityQuery(const Session& session, Duration /*idle_duration*/) override {
+    table().timers().reachability().RecordContact(session.last_packet_tick, session);
+  }
 };
 
 }  // namespace shardnat::nat
