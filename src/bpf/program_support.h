@@ -14,6 +14,10 @@
 // Starts the definition of a program, followed by its name and its xdp_md* parameter.
 #define SHARDNAT_XDP_PROGRAM extern "C" __attribute__((section("xdp"), used)) int
 
+// Likewise for a function that the verifier checks once, and not for every path that leads to a
+// call. Its parameters must have C types.
+#define SHARDNAT_BPF_FUNCTION extern "C" __attribute__((noinline)) int
+
 // Defines a map with one entry, a number that the loader can change. It states sizes instead of
 // types, because the kernel rejects the BTF of C++ classes.
 #define SHARDNAT_BPF_MAP(name, map_type, key_bytes, value_bytes, flags) \

@@ -11,9 +11,13 @@
 
 namespace shardnat::bpf {
 
+// A wakeup costs an interrupt, and then a whole iteration of the reader's event loop.
+enum class Wakeup : uint8_t { kIfQueueWasEmpty = 0, kNever = BPF_RB_NO_WAKEUP };
+
 // `fill(body)` writes up to kCapacity bytes and returns whether it has succeeded.
 template <uint64_t kCapacity, typename Filler>
-bool TryQueueRecord(void* queues, uint32_t worker_index, const RecordHeader& header, Filler fill) {
+bool TryQueueRecord(void* queues, uint32_t worker_index, const RecordHeader& header, Wakeup wakeup,
+                    Filler fill) {
   void* queue = FindValue<void>(queues, worker_index);
   if (queue == nullptr) return false;
   auto* record = CallHelper<BPF_FUNC_ringbuf_reserve, RecordHeader*>(
@@ -24,7 +28,7 @@ bool TryQueueRecord(void* queues, uint32_t worker_index, const RecordHeader& hea
     CallHelper<BPF_FUNC_ringbuf_discard>(record, uint64_t{0});
     return false;
   }
-  CallHelper<BPF_FUNC_ringbuf_submit>(record, uint64_t{0});
+  CallHelper<BPF_FUNC_ringbuf_submit>(record, static_cast<uint64_t>(wakeup));
   return true;
 }
 
@@ -34,20 +38,22 @@ template <typename Event>
 bool TryQueueEvent(void* queues, uint32_t worker_index, uint64_t now_ns, const Event& event) {
   const RecordHeader header{
       .arrival_time_ns = now_ns, .size = sizeof(event), .type = RecordType::kEvent};
-  return TryQueueRecord<sizeof(event)>(queues, worker_index, header, [&](uint8_t* body) {
-    StoreUnaligned(body, event);
-    return true;
-  });
+  return TryQueueRecord<sizeof(event)>(queues, worker_index, header, Wakeup::kIfQueueWasEmpty,
+                                       [&](uint8_t* body) {
+                                         StoreUnaligned(body, event);
+                                         return true;
+                                       });
 }
 
 // Queues the bytes of `frame` from `offset` on, and sets `header.size`.
 inline bool TryQueueFrame(void* queues, uint32_t worker_index, RecordHeader header,
-                          const Frame& frame, uint64_t offset) {
+                          const Frame& frame, uint64_t offset,
+                          Wakeup wakeup = Wakeup::kIfQueueWasEmpty) {
   const uint64_t size = frame.GetSize() - offset;
   header.size = size;
   // The size of a reservation must be a constant.
   const auto try_queue = [&]<uint64_t kCapacity>() {
-    return TryQueueRecord<kCapacity>(queues, worker_index, header, [&](uint8_t* body) {
+    return TryQueueRecord<kCapacity>(queues, worker_index, header, wakeup, [&](uint8_t* body) {
       return frame.CopyBytes<kCapacity>(offset, size, body);
     });
   };

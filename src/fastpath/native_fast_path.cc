@@ -1,5 +1,6 @@
 #include "fastpath/native_fast_path.h"
 
+#include "fastpath/probe_responder.h"
 #include "fastpath/translator.h"
 
 namespace shardnat::fastpath {
@@ -12,6 +13,10 @@ Verdict NativeFastPath::ProcessDatagram(Time now, MutableBytes datagram, bool is
   Verdict verdict;
   Translator(*this, tables_.shard(), ToNanoseconds(now), verdict)
       .ProcessDatagram(datagram.data(), datagram.data() + datagram.size());
+  if (verdict.is_probe) {
+    verdict.outcome = AnswerProbe(*this, tables_.shard(), ToNanoseconds(now), datagram.data(),
+                                  datagram.data() + datagram.size());
+  }
   CountDatagram(tables_.shard(), cpu_, verdict.hop,
                 is_output_buffered || verdict.outcome == Counter::kPassedToWorker);
   CountOutcome(cpu_, verdict.outcome);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "fastpath/table_reader.h"
+#include "tunnel/bounded_loop.h"
 
 namespace shardnat::fastpath {
 
@@ -37,12 +38,14 @@ Counter AnswerProbe(Memory& memory, ShardEntry& shard, uint64_t now_ns, uint8_t*
   const uint64_t lag_us = (now_ns - finished_time_ns + 999) / 1000;
 
   std::array<tunnel::RoundReport, tunnel::kReportedRoundCount> reports{};
-#pragma GCC unroll 1
-  for (uint32_t index = 0; index < kMaxCpuCount + kMaxWorkerCount; ++index) {
+  tunnel::RunBoundedLoop(UINT16_MAX, [&](uint32_t index) {
     const auto* cpu = memory.template GetEntry<CpuEntry>(index);
-    if (cpu == nullptr) break;
-    tunnel::GetElement(cpu->paths, path).AddToReports(round, reports);
-  }
+    if (cpu == nullptr) return false;
+    if (tunnel::LoadShared(cpu->has_counted_datagram)) {
+      tunnel::GetElement(cpu->paths, path).AddToReports(round, reports);
+    }
+    return true;
+  });
   StoreUnaligned<uint32_t>(datagram + offsetof(Probe, worker_lag_us),
                            std::min<uint64_t>(lag_us, UINT32_MAX));
   StoreUnaligned(datagram + offsetof(Probe, rounds), reports);

@@ -20,7 +20,6 @@ using tunnel::Versioned;
 
 inline constexpr size_t kCacheLineSize = 64;
 inline constexpr uint32_t kMaxWorkerCount = 64;
-inline constexpr uint32_t kMaxCpuCount = 512;
 inline constexpr uint32_t kMaxPathCount = 256;  // A router's path index is its id.
 inline constexpr uint32_t kMaxKeyCount = 4;
 
@@ -185,7 +184,8 @@ inline tunnel::Stamp MakeStamp(const ShardEntry& shard, uint64_t now_ns) {
 // One for each CPU of the XDP program, and then one for each worker. Only that one writes it.
 struct alignas(kCacheLineSize) CpuEntry {
   std::array<uint64_t, std::bit_ceil(size_t{ToNumber(Counter::kCount)})> counters;
-  std::array<tunnel::RoundCounters, kMaxPathCount> paths;
+  bool has_counted_datagram;  // An echo skips the CPUs that serve no receive queue.
+  alignas(kCacheLineSize) std::array<tunnel::RoundCounters, kMaxPathCount> paths;
 };
 
 inline void CountOutcome(CpuEntry& cpu, Counter outcome) {
@@ -201,6 +201,7 @@ inline void CountDatagram(const ShardEntry& shard, CpuEntry& cpu, const tunnel::
   if (path < kMaxPathCount &&
       tunnel::IsCurrentRound(hop.round,
                              tunnel::LoadShared(tunnel::GetElement(shard.probed_rounds, path)))) {
+    tunnel::StoreShared(cpu.has_counted_datagram, true);
     tunnel::GetElement(cpu.paths, path).CountDatagram(hop, is_left_to_worker);
   }
 }

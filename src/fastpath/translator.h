@@ -1,11 +1,10 @@
 #pragma once
 
 // The fast path of a shard. This one header runs as the XDP program, in a worker without XDP, and
-// in the simulator. It translates the plain TCP and UDP packets of committed sessions, answers
-// probes, and decides which other packets a worker gets.
+// in the simulator. It translates the plain TCP and UDP packets of committed sessions, and
+// decides which other packets a worker gets.
 
 #include "fastpath/ip_id.h"
-#include "fastpath/probe_responder.h"
 #include "fastpath/table_reader.h"
 #include "fastpath/token_bucket.h"
 #include "fastpath/verdict.h"
@@ -34,7 +33,7 @@ class Translator {
     if (datagram + sizeof(tunnel::HopHeader) > end) return;
     const auto hop = LoadUnaligned<tunnel::HopHeader>(datagram);
     if (hop.type == tunnel::Type::kProbe) {
-      verdict_.outcome = AnswerProbe(memory_, shard_, now_ns_, datagram, end);
+      verdict_.is_probe = true;
       return;
     }
     verdict_.hop = hop;

@@ -15,6 +15,7 @@ struct Verdict {
   // kProbeAnswered: return the datagram to its sender.
   Counter outcome = Counter::kMalformedDatagram;
   uint8_t worker_index = 0;
+  bool is_probe = false;     // The caller must get the outcome from AnswerProbe().
   bool has_event = false;    // The worker `worker_index` must get `event`.
   uint16_t packet_size = 0;  // Of a translated packet, without any padding after it.
   uint16_t source_port = 0;  // For the delivery's datagram.

@@ -3,9 +3,19 @@
 #include "bpf/underlay.h"
 #include "bpf/worker_queue_writer.h"
 #include "fastpath/kernel/listener.h"
+#include "fastpath/probe_responder.h"
 #include "fastpath/translator.h"
 
 namespace fastpath = shardnat::fastpath;
+
+// What TranslateFrame() leaves for FinishFrame(). The stack of 512 bytes has no room for it.
+struct FrameState {
+  fastpath::Verdict verdict;
+  uint64_t now_ns = 0;
+  shardnat::Endpoint source;  // These two are set if `is_datagram`.
+  shardnat::Endpoint destination;
+  bool is_datagram = false;
+};
 
 SHARDNAT_BPF_ARRAY(shard, fastpath::ShardEntry);
 SHARDNAT_BPF_ARRAY(slices, fastpath::SliceEntry);
@@ -19,9 +29,7 @@ SHARDNAT_BPF_MAP(token_buckets, BPF_MAP_TYPE_LRU_HASH, sizeof(fastpath::Account)
 SHARDNAT_BPF_MAP(next_hops, BPF_MAP_TYPE_HASH, sizeof(shardnat::Ipv4Address),
                  sizeof(shardnat::bpf::NextHop), 0);
 SHARDNAT_BPF_WORKER_QUEUES(worker_queues);
-// Each CPU's current verdict, for which the stack of 512 bytes has no room.
-SHARDNAT_BPF_MAP(verdicts, BPF_MAP_TYPE_PERCPU_ARRAY, sizeof(uint32_t), sizeof(fastpath::Verdict),
-                 0);
+SHARDNAT_BPF_MAP(frame_states, BPF_MAP_TYPE_PERCPU_ARRAY, sizeof(uint32_t), sizeof(FrameState), 0);
 
 namespace shardnat::fastpath {
 namespace {
@@ -53,28 +61,18 @@ struct KernelMemory {
 };
 
 // Carries out the verdict on one frame.
-class FrameProcessor {
+class FrameFinisher {
  public:
-  FrameProcessor(xdp_md* context, ShardEntry& shard_entry, const Listener& listener_entry,
-                 Verdict& verdict)
-      : frame_(context), shard_(shard_entry), listener_(listener_entry), verdict_(verdict) {}
+  FrameFinisher(xdp_md* context, ShardEntry& shard_entry, const Listener& listener_entry,
+                FrameState& state)
+      : frame_(context),
+        shard_(shard_entry),
+        listener_(listener_entry),
+        state_(state),
+        verdict_(state.verdict) {}
 
   // Returns the XDP action.
-  int ProcessFrame(CpuEntry& cpu) {
-    uint8_t* begin = frame_.GetBegin();
-    const uint8_t* end = frame_.GetEnd();
-    if (!bpf::IsIpv4(begin, end)) return XDP_PASS;
-    KernelMemory memory;
-    Translator translator(memory, shard_, now_ns_, verdict_);
-    is_datagram_ =
-        bpf::ReadUdpEndpoints(begin, end, source_, destination_) && listener_.Accepts(destination_);
-    if (is_datagram_ && frame_.GetInterfaceIndex() == listener_.uplink_index) {
-      verdict_.outcome = Counter::kDatagramFromUplink;
-    } else if (is_datagram_) {
-      translator.ProcessDatagram(begin + kDatagramOffset, end);
-    } else {
-      translator.ProcessPlainPacket(begin + kIpOffset, end);
-    }
+  int FinishFrame(CpuEntry& cpu) {
     if (verdict_.has_event) ReportEvent();
     const int action = ApplyVerdict();
     CountDatagram(shard_, cpu, verdict_.hop, is_left_to_worker_);
@@ -92,13 +90,13 @@ class FrameProcessor {
       case Counter::kInboundTranslated:
         return SendDelivery();
       case Counter::kPassedToWorker:
-        return is_datagram_ ? QueueFrame(RecordType::kDatagram, kDatagramOffset)
-                            : QueueFrame(RecordType::kPlainPacket, kIpOffset);
+        return state_.is_datagram ? QueueFrame(RecordType::kDatagram, kDatagramOffset)
+                                  : QueueFrame(RecordType::kPlainPacket, kIpOffset);
       case Counter::kPassedToKernel:
         return XDP_PASS;
       case Counter::kProbeAnswered:
-        return bpf::ReturnToSender(frame_.GetBegin(), frame_.GetEnd(), source_, destination_,
-                                   sizeof(tunnel::Probe));
+        return bpf::ReturnToSender(frame_.GetBegin(), frame_.GetEnd(), state_.source,
+                                   state_.destination, sizeof(tunnel::Probe));
       default:
         return XDP_DROP;
     }
@@ -106,7 +104,7 @@ class FrameProcessor {
 
   // An established connection must not wait for a stopped worker, so the packet leaves anyway.
   void ReportEvent() {
-    if (!bpf::TryQueueEvent(&worker_queues, verdict_.worker_index, now_ns_, verdict_.event)) {
+    if (!bpf::TryQueueEvent(&worker_queues, verdict_.worker_index, state_.now_ns, verdict_.event)) {
       __sync_fetch_and_add(
           &tunnel::GetElement(shard_.workers, verdict_.worker_index).lost_event_count, 1);
     }
@@ -114,7 +112,8 @@ class FrameProcessor {
 
   int SendDelivery() {
     constexpr int64_t kPacketOffset = kDatagramOffset + sizeof(tunnel::AttachedHeader);
-    const int64_t offset = is_datagram_ ? kDatagramOffset + sizeof(tunnel::HopHeader) : kIpOffset;
+    const int64_t offset =
+        state_.is_datagram ? kDatagramOffset + sizeof(tunnel::HopHeader) : kIpOffset;
     if (!frame_.MoveBegin(offset - kPacketOffset)) return XDP_ABORTED;
     uint8_t* begin = frame_.GetBegin();
     if (begin + kPacketOffset > frame_.GetEnd()) return XDP_ABORTED;
@@ -132,9 +131,9 @@ class FrameProcessor {
   }
 
   int QueueFrame(RecordType type, uint64_t offset) {
-    const bpf::RecordHeader header{.arrival_time_ns = now_ns_,
-                                   .source_address = source_.address,
-                                   .source_port = source_.port,
+    const bpf::RecordHeader header{.arrival_time_ns = state_.now_ns,
+                                   .source_address = state_.source.address,
+                                   .source_port = state_.source.port,
                                    .type = type};
     is_left_to_worker_ = true;
     if (!bpf::TryQueueFrame(&worker_queues, verdict_.worker_index, header, frame_, offset)) {
@@ -146,25 +145,66 @@ class FrameProcessor {
   bpf::Frame frame_;
   ShardEntry& shard_;
   const Listener& listener_;
-  const uint64_t now_ns_ = bpf::ReadClockNs();
+  const FrameState& state_;
   Verdict& verdict_;
-  bool is_datagram_ = false;
   bool is_left_to_worker_ = false;  // Also a translated packet that has no next hop.
-  Endpoint source_;
-  Endpoint destination_;
 };
 
 }  // namespace
 
-SHARDNAT_XDP_PROGRAM shardnat_shard(xdp_md* context) {
+// Returns 0 if it has written the CPU's FrameState.
+SHARDNAT_BPF_FUNCTION TranslateFrame(xdp_md* context) {
+  auto* shard_entry = KernelMemory::GetEntry<ShardEntry>(0);
+  const auto* listener_entry = bpf::FindValue<Listener>(&listener, uint32_t{0});
+  auto* state = bpf::FindValue<FrameState>(&frame_states, uint32_t{0});
+  const bpf::Frame frame(context);
+  uint8_t* begin = frame.GetBegin();
+  const uint8_t* end = frame.GetEnd();
+  if (shard_entry == nullptr || listener_entry == nullptr || state == nullptr ||
+      !bpf::IsIpv4(begin, end)) {
+    return -1;
+  }
+  *state = {};
+  state->now_ns = bpf::ReadClockNs();
+  state->is_datagram = bpf::ReadUdpEndpoints(begin, end, state->source, state->destination) &&
+                       listener_entry->Accepts(state->destination);
+  KernelMemory memory;
+  Translator translator(memory, *shard_entry, state->now_ns, state->verdict);
+  if (state->is_datagram && frame.GetInterfaceIndex() == listener_entry->uplink_index) {
+    state->verdict.outcome = Counter::kDatagramFromUplink;
+  } else if (state->is_datagram) {
+    translator.ProcessDatagram(begin + kDatagramOffset, end);
+  } else {
+    translator.ProcessPlainPacket(begin + kIpOffset, end);
+  }
+  return 0;
+}
+
+SHARDNAT_BPF_FUNCTION AnswerProbeFrame(xdp_md* context) {
+  auto* shard_entry = KernelMemory::GetEntry<ShardEntry>(0);
+  if (shard_entry == nullptr) return ToNumber(Counter::kProbeIgnored);
+  const bpf::Frame frame(context);
+  KernelMemory memory;
+  return ToNumber(AnswerProbe(memory, *shard_entry, bpf::ReadClockNs(),
+                              frame.GetBegin() + kDatagramOffset, frame.GetEnd()));
+}
+
+SHARDNAT_BPF_FUNCTION FinishFrame(xdp_md* context) {
   auto* shard_entry = KernelMemory::GetEntry<ShardEntry>(0);
   auto* cpu = KernelMemory::GetEntry<CpuEntry>(bpf::GetCpuIndex());
   const auto* listener_entry = bpf::FindValue<Listener>(&listener, uint32_t{0});
-  auto* verdict = bpf::FindValue<Verdict>(&verdicts, uint32_t{0});
-  if (shard_entry == nullptr || cpu == nullptr || listener_entry == nullptr || verdict == nullptr)
+  auto* state = bpf::FindValue<FrameState>(&frame_states, uint32_t{0});
+  if (shard_entry == nullptr || cpu == nullptr || listener_entry == nullptr || state == nullptr)
     return XDP_ABORTED;
-  *verdict = {};
-  return FrameProcessor(context, *shard_entry, *listener_entry, *verdict).ProcessFrame(*cpu);
+  return FrameFinisher(context, *shard_entry, *listener_entry, *state).FinishFrame(*cpu);
+}
+
+SHARDNAT_XDP_PROGRAM shardnat_shard(xdp_md* context) {
+  auto* state = bpf::FindValue<FrameState>(&frame_states, uint32_t{0});
+  if (state == nullptr || TranslateFrame(context) != 0) return XDP_PASS;
+  if (state->verdict.is_probe)
+    state->verdict.outcome = static_cast<Counter>(AnswerProbeFrame(context));
+  return FinishFrame(context);
 }
 
 }  // namespace shardnat::fastpath

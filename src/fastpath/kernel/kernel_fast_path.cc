@@ -35,11 +35,6 @@ constexpr const char* kMapName<CpuEntry> = "cpus";
 absl::StatusOr<KernelFastPath> KernelFastPath::Load(const Config& config, const Listener& listener,
                                                     uint32_t queue_byte_count, Random& random) {
   const uint32_t cpu_count = bpf::GetPossibleCpuCount();
-  if (cpu_count > kMaxCpuCount) {
-    return MakeFailedPrecondition(
-        "the machine can have {} CPUs, but XDP is supported on at most {}", cpu_count,
-        kMaxCpuCount);
-  }
   KernelFastPath path;
   for (uint32_t index = 0; index < config.worker_count; ++index) {
     ASSIGN_OR_RETURN(path.queues_.emplace_back(), bpf::WorkerQueue::Create(queue_byte_count));
