@@ -43,13 +43,33 @@ groups:
         annotations:
           summary: "{{ $labels.node }} refuses new flows ({{ $labels.reason }})."
 
-      - alert: ShardnatRouterOverloaded
+      - alert: ShardnatOverload
         expr: |
-          sum by (node, reason)
-            (rate(shardnat_dropped_total{reason=~"router_overload_.*|vm_rate_limited"}[5m])) > 0
+          sum by (node, reason) (rate(shardnat_dropped_total{
+            reason=~"vm_rate_limited|worker_rate_limit|worker_queue_full"}[5m])) > 0
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.node }} sheds a router's overload ({{ $labels.reason }})."
+          summary: "{{ $labels.node }} drops packets at a limit ({{ $labels.reason }})."
+
+      - alert: ShardnatUplinkDown
+        expr: max by (node) (shardnat_shard_uplink_up or shardnat_router_uplink_up) == 0
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} has no uplink."
+
+      - alert: ShardnatHostsSilent
+        expr: max by (node) (shardnat_shard_relayed_hosts + shardnat_shard_unreachable_hosts) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} has no direct path to some hosts."
+
+      - alert: ShardnatXdpOff
+        expr: max by (node) (shardnat_xdp_enabled) == 0
+        labels: {severity: info}
+        annotations:
+          summary: "{{ $labels.node }} runs without XDP."
 
       - alert: ShardnatRouterImpaired
         expr: max by (node) (shardnat_router_impaired) == 1
@@ -59,11 +79,13 @@ groups:
           summary: "Traffic avoids {{ $labels.node }}, because its links are slow or lossy."
 
       - alert: ShardnatHostsStale
-        expr: sum by (node) (shardnat_router_stale_hosts) > 0
+        expr: |
+          max by (node) (shardnat_map_version and shardnat_attached_vms > 0)
+          < scalar(max(shardnat_map_version))
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "Hosts of {{ $labels.node }} have used an old placement map for 2 minutes."
+          summary: "{{ $labels.node }} has used an old placement map for 2 minutes."
 
       - alert: ShardnatNodeNotReady
         expr: |

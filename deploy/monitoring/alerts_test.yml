@@ -86,16 +86,20 @@ tests:
 
   - interval: 1m
     input_series:
-      - series: shardnat_router_stale_hosts{node="router-0"}
-        values: 0x9 3x20
+      - {series: 'shardnat_map_version{node="shard-0"}', values: 1x9 2x20}
+      - {series: 'shardnat_map_version{node="host-0"}', values: 1x30}
+      - {series: 'shardnat_attached_vms{node="host-0"}', values: 3x30}
+      # A host without VMs has no key with which to fetch the map.
+      - {series: 'shardnat_map_version{node="host-1"}', values: 0+0x30}
+      - {series: 'shardnat_attached_vms{node="host-1"}', values: 0+0x30}
     alert_rule_test:
       - {alertname: ShardnatHostsStale, eval_time: 11m, exp_alerts: []}
       - alertname: ShardnatHostsStale
         eval_time: 13m
         exp_alerts:
-          - exp_labels: {severity: warning, node: router-0}
+          - exp_labels: {severity: warning, node: host-0}
             exp_annotations:
-              summary: Hosts of router-0 have used an old placement map for 2 minutes.
+              summary: host-0 has used an old placement map for 2 minutes.
 
   - interval: 1m
     input_series:
@@ -140,18 +144,18 @@ tests:
 
   - interval: 1m
     input_series:
-      - series: shardnat_dropped_total{node="router-0",reason="router_overload_syn"}
+      - series: shardnat_dropped_total{node="shard-0",reason="worker_rate_limit"}
         values: 0x9 5+5x20
-      - series: shardnat_dropped_total{node="router-0",reason="blocked_destination"}
+      - series: shardnat_dropped_total{node="shard-0",reason="blocked_destination"}
         values: 5+5x30
     alert_rule_test:
-      - {alertname: ShardnatRouterOverloaded, eval_time: 9m, exp_alerts: []}
-      - alertname: ShardnatRouterOverloaded
+      - {alertname: ShardnatOverload, eval_time: 9m, exp_alerts: []}
+      - alertname: ShardnatOverload
         eval_time: 11m
         exp_alerts:
-          - exp_labels: {severity: warning, node: router-0, reason: router_overload_syn}
+          - exp_labels: {severity: warning, node: shard-0, reason: worker_rate_limit}
             exp_annotations:
-              summary: router-0 sheds a router's overload (router_overload_syn).
+              summary: shard-0 drops packets at a limit (worker_rate_limit).
 
   - interval: 30s
     input_series:
@@ -167,3 +171,32 @@ tests:
           - exp_labels: {severity: warning, node: router-0}
             exp_annotations:
               summary: Traffic avoids router-0, because its links are slow or lossy.
+
+  - interval: 1m
+    input_series:
+      - {series: 'shardnat_shard_uplink_up{node="shard-0"}', values: 1x9 0x20}
+      - {series: 'shardnat_router_uplink_up{node="router-0"}', values: 1x9 0x20}
+      - {series: 'shardnat_shard_relayed_hosts{node="shard-1"}', values: 0x9 2x20}
+      - {series: 'shardnat_shard_unreachable_hosts{node="shard-1"}', values: 0+0x30}
+      - {series: 'shardnat_xdp_enabled{node="shard-2"}', values: 1x9 0x20}
+    alert_rule_test:
+      - {alertname: ShardnatUplinkDown, eval_time: 9m, exp_alerts: []}
+      - {alertname: ShardnatHostsSilent, eval_time: 9m, exp_alerts: []}
+      - {alertname: ShardnatXdpOff, eval_time: 9m, exp_alerts: []}
+      - alertname: ShardnatUplinkDown
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: warning, node: shard-0}
+            exp_annotations: {summary: shard-0 has no uplink.}
+          - exp_labels: {severity: warning, node: router-0}
+            exp_annotations: {summary: router-0 has no uplink.}
+      - alertname: ShardnatHostsSilent
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: warning, node: shard-1}
+            exp_annotations: {summary: shard-1 has no direct path to some hosts.}
+      - alertname: ShardnatXdpOff
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: info, node: shard-2}
+            exp_annotations: {summary: shard-2 runs without XDP.}

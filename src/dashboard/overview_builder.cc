@@ -56,7 +56,6 @@ json OverviewBuilder::AddSample(const Sample& sample) {
                    {"failed_nodes", ListFailedNodes(status)},
                    {"routers", CountReadyNodes(status.routers)},
                    {"hosts", CountReadyNodes(status.hosts)},
-                   {"upstreams", CountReadyNodes(status.upstreams)},
                    {"traffic", traffic_.AddSample(sample)},
                    {"tenants", tenants_.AddSample(sample)},
                    {"failovers", failovers_.AddSample(sample)},

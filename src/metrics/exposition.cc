@@ -14,6 +14,7 @@ using nlohmann::json;
 using Labels = std::vector<prometheus::ClientMetric::Label>;
 
 // Exports one field of a report, if it is present. A name that ends in "_total" is a counter.
+// An array is exported as its size.
 struct Definition {
   const char* field;
   const char* name;
@@ -33,15 +34,21 @@ constexpr Definition kNodeMetrics[] = {
     {"etcd_reachable", "shard_etcd_reachable", "1 if etcd answers the shard's own requests."},
     {"draining", "shard_draining", "1 if the shard is draining or drained."},
     {"drained", "shard_drained", "1 if the shard is drained and can be stopped."},
-    {"has_uplink", "router_uplink_up", "1 if the router has a working uplink."},
+    {"xdp", "xdp_enabled", "1 if the node's fast path runs in the kernel."},
+    {"relayed_hosts", "shard_relayed_hosts", "Hosts that the shard reaches only through another."},
+    {"unreachable_hosts", "shard_unreachable_hosts",
+     "Recently probed hosts that answer the shard on no path."},
     {"impaired", "router_impaired", "1 if the router asks hosts and upstream to avoid it."},
     {"routed_slice_count", "router_routed_slices", "Slices whose owner the router reaches."},
-    {"host_count", "router_hosts", "Hosts whose link to the router is up."},
-    {"stale_host_count", "router_stale_hosts",
-     "Hosts with an older placement map than the router."},
-    {"vm_count", "attached_vms", "VMs attached to the host, or registered with the router."},
+    {"vm_count", "attached_vms", "VMs attached to the host."},
     {"cached_flow_count", "host_cached_flows", "Flows that the host sends to a previous holder."},
 };
+
+constexpr Definition kShardMetrics[] = {
+    {"has_uplink", "shard_uplink_up",
+     "1 if the shard's route to the internet and its gateway work."}};
+constexpr Definition kRouterMetrics[] = {
+    {"has_uplink", "router_uplink_up", "1 if the router has a working uplink."}};
 
 // Only a slice's owner exports these, so a sum over the shards counts each slice once.
 constexpr Definition kSliceMetrics[] = {
@@ -66,7 +73,7 @@ class MetricSet {
       const auto field = object.find(definition.field);
       if (field == object.end()) continue;
       if (definition.key_label == nullptr) {
-        AddSample(definition, labels, *field);
+        AddSample(definition, labels, field->is_array() ? json(field->size()) : *field);
         continue;
       }
       for (const auto& [key, value] : field->items()) {
@@ -122,6 +129,7 @@ std::string FormatMetrics(const json& report) {
 
   MetricSet metrics;
   metrics.AddFields(kNodeMetrics, report, {node});
+  metrics.AddFields(report.contains("slices") ? kShardMetrics : kRouterMetrics, report, {node});
   metrics.AddFields(kNodeMetrics, {{"link_problem_counts", link_problem_counts}}, {node});
   for (const json& slice : report.value("slices", json::array())) {
     if (slice.at("role") != "owner") continue;

@@ -78,6 +78,12 @@ void AddStoreState(const store::ClusterState& state, ShardMap& shards, SliceReco
     shard.is_drained = store::IsDrained(state, id);
     shard.is_evacuating = store::IsEvacuating(state, id);
   }
+  for (auto& [id, shard] : shards) {
+    // A shard's revision follows that of a new etcd backwards, and it then writes its records back.
+    const NodeStatus& node = shard.node;
+    shard.is_ahead_of_store = node.GetField<store::Revision>("etcd_revision") > state.revision ||
+                              node.GetField<size_t>("etcd_repair_count") > 0;
+  }
 }
 
 // Returns nullptr unless the shard has answered that it has `role` in the record's epoch.
@@ -130,9 +136,15 @@ SliceStatus BuildSliceStatus(const store::SliceRecord& record, ShardMap& shards)
     slice.problem = "buddy_down";
   }
   slice.is_protected = slice.problem.empty();
-  const bool has_lease = report->value("has_lease", false);
-  slice.is_routed = has_lease && report->value("routed", false);
-  if (!slice.is_routed) slice.problem = has_lease ? "not_routed" : "no_lease";
+  if (!report->value("has_lease", false)) {
+    slice.problem = "no_lease";
+  } else if (!report->value("routed", false)) {
+    slice.problem = "not_routed";
+  } else if (!owner.node.GetField("has_uplink", true)) {
+    slice.problem = "no_uplink";
+  } else {
+    slice.is_routed = true;
+  }
   return slice;
 }
 
@@ -160,21 +172,24 @@ std::vector<const NodeStatus*> ClusterStatus::GetNodes() const {
   for (const ShardStatus& shard : shards) {
     if (shard.is_member) nodes.push_back(&shard.node);
   }
-  for (const auto* group : {&routers, &hosts, &upstreams}) {
+  for (const auto* group : {&routers, &hosts}) {
     for (const NodeStatus& node : *group) nodes.push_back(&node);
   }
   return nodes;
 }
 
 absl::Status ClusterStatus::CheckHealth() const {
-  for (const SliceStatus& slice : slices) {
-    if (!slice.problem.empty()) {
-      return MakeError(absl::StatusCode::kUnavailable, "slice {} on {}: {}", ToString(slice.prefix),
-                       ToString(slice.owner), slice.problem);
-    }
-  }
-  if (!slices.empty()) return absl::OkStatus();
-  return absl::UnavailableError(store_error.empty() ? "no shard has been added" : store_error);
+  const auto problem = std::ranges::find_if(problems, &Problem::makes_unhealthy);
+  return problem == problems.end() ? absl::OkStatus() : absl::UnavailableError(problem->message);
+}
+
+bool ClusterStatus::IsInconsistent() const {
+  const auto has_unexpected_role = [&](const SliceStatus& slice) {
+    return slice.problem == "owner_not_serving" || (slice.problem == "buddy_down" && slice.buddy &&
+                                                    FindShard(*slice.buddy)->node.IsReachable());
+  };
+  return std::ranges::any_of(slices, has_unexpected_role) ||
+         std::ranges::any_of(shards, &ShardStatus::is_ahead_of_store);
 }
 
 bool ClusterStatus::HasSuccessors() const {
@@ -201,8 +216,7 @@ ClusterStatus BuildClusterStatus(const absl::StatusOr<store::ClusterStatePointer
     const absl::StatusOr<ShardId> shard = ParseShardId(name);
     NodeStatus& node = shard.ok()                 ? shards[*shard].node
                        : ParseRouterId(name).ok() ? status.routers.emplace_back()
-                       : ParseHostId(name).ok()   ? status.hosts.emplace_back()
-                                                  : status.upstreams.emplace_back();
+                                                  : status.hosts.emplace_back();
     try {
       node = ParseNodeReply(name, reply);
       if (!shard.ok()) continue;
@@ -226,11 +240,11 @@ ClusterStatus BuildClusterStatus(const absl::StatusOr<store::ClusterStatePointer
     shard.state = GetShardState(shard);
     status.shards.push_back(std::move(shard));
   }
-  for (auto* group : {&status.routers, &status.hosts, &status.upstreams}) {
+  for (auto* group : {&status.routers, &status.hosts}) {
     std::ranges::sort(*group, NodeNameOrder(), &NodeStatus::name);
   }
-  status.is_healthy = status.CheckHealth().ok();
   status.problems = DetectProblems(status);
+  status.is_healthy = status.CheckHealth().ok();
   return status;
 }
 

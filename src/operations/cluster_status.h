@@ -35,8 +35,19 @@ struct NodeStatus {
   nlohmann::json report;  // The node's whole answer to GET /v1/status; null without one.
 
   bool IsReachable() const { return error.empty(); }
-  bool IsReady() const { return IsReachable() && report.value("ready", false); }
-  MapVersion GetMapVersion() const { return IsReachable() ? report.value("map_version", 0U) : 0; }
+  // Returns `fallback` if the node did not answer, or its report has no Value for `field`.
+  template <typename Value>
+  Value GetField(const char* field, Value fallback = {}) const {
+    const auto entry = report.find(field);
+    if (entry == report.end() || entry->is_null()) return fallback;
+    try {
+      return entry->get<Value>();
+    } catch (const nlohmann::json::type_error&) {
+      return fallback;
+    }
+  }
+  bool IsReady() const { return GetField<bool>("ready"); }
+  MapVersion GetMapVersion() const { return GetField<MapVersion>("map_version"); }
 };
 
 enum class ShardState : uint8_t { kActive, kDraining, kDrained, kDown };
@@ -50,6 +61,7 @@ struct ShardStatus {
   bool is_draining = false;  // This and `is_drained` also apply while it is down.
   bool is_drained = false;
   bool is_evacuating = false;
+  bool is_ahead_of_store = false;  // It has seen records that etcd lacks.
   std::optional<Ipv4Prefix> prefix;
   std::string failure_domain;
   uint64_t session_count = 0;  // In the slices that it owns.
@@ -69,7 +81,8 @@ struct SliceStatus {
   std::optional<ShardId> buddy;
   Epoch epoch = 0;
   uint32_t reset_count = 0;
-  bool is_routed = false;     // The owner serves it and a router forwards its prefix.
+  bool is_routed =
+      false;  // The owner serves it and has an uplink, and a router forwards its prefix.
   bool is_protected = false;  // Both replicas are alive and in sync.
   std::string problem;        // Why it is not routed or not protected.
   uint64_t session_count = 0;
@@ -79,21 +92,23 @@ struct SliceStatus {
 };
 
 struct ClusterStatus {
-  bool is_healthy = false;  // There are slices, and each is routed and protected.
+  bool is_healthy = false;  // See CheckHealth().
   MapVersion map_version = 0;
   std::string store_error;  // Why etcd did not answer; the rest then comes from the nodes alone.
   std::vector<ShardStatus> shards;  // Ordered by id.
   std::vector<SliceStatus> slices;  // Ordered by id.
   std::vector<NodeStatus> routers;
   std::vector<NodeStatus> hosts;  // Those that the operator's configuration lists.
-  std::vector<NodeStatus> upstreams;
   std::vector<Problem> problems;  // Derived from the fields above, the most severe first.
 
   // Returns nullptr for an unknown shard.
   const ShardStatus* FindShard(ShardId id) const;
   std::vector<const NodeStatus*> GetNodes() const;
-  // Returns kUnavailable with one of the causes if the cluster is not healthy.
+  // Returns kUnavailable with one of the causes, unless there are slices, each is routed and
+  // protected, every running host has a path to them, and etcd has their records.
   absl::Status CheckHealth() const;
+  // Whether the answers contradict each other, as they do if a change fell between them.
+  bool IsInconsistent() const;
   // Whether enough shards are active to take both replicas of a leaving shard's slices.
   bool HasSuccessors() const;
   // Returns kUnavailable with the cause if `shard` holds a slice. A drained or evacuated shard does

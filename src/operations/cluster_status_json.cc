@@ -80,8 +80,7 @@ json ToJson(const ClusterStatus& status) {
                  {"spare_shards", json::array()},
                  {"slices", ToJsonArray(status.slices)},
                  {"routers", ToJsonArray(status.routers)},
-                 {"hosts", ToJsonArray(status.hosts)},
-                 {"upstreams", ToJsonArray(status.upstreams)}};
+                 {"hosts", ToJsonArray(status.hosts)}};
   for (const ShardStatus& shard : status.shards) {
     if (shard.is_member) {
       result["shards"].push_back(ToJson(shard));

@@ -151,7 +151,56 @@ TEST_F(ClusterStatusTest, LossOfOneRouterIsAWarningAndOfAllIsCritical) {
   const json status = ToJson(BuildStatus());
   EXPECT_EQ(status["problems"][0]["kind"], "no_egress");
   EXPECT_EQ(status["state"], "critical");
-  EXPECT_EQ(status["healthy"], true);
+  EXPECT_EQ(status["healthy"], false);
+}
+
+TEST_F(ClusterStatusTest, SilentUplinkIsCriticalOnlyOnAnOwner) {
+  replies_["shard-1"]->update({{"has_uplink", false}, {"uplink_problem", "no route"}});
+  EXPECT_THAT(ListProblems(), ElementsAre("warning shard_no_uplink"));
+  EXPECT_TRUE(BuildStatus().is_healthy);
+  (*replies_["shard-0"])["has_uplink"] = false;
+  EXPECT_THAT(ListProblems(), ElementsAre("critical slice_unavailable", "warning shard_no_uplink"));
+  EXPECT_FALSE(BuildStatus().is_healthy);
+}
+
+TEST_F(ClusterStatusTest, SilentHostIsCriticalOnlyIfItRunsAndAnOwnerHasNoRelay) {
+  AddReadyNode("host-0")["listen"] = "10.0.0.1:7000";
+  (*replies_["shard-0"])["relayed_hosts"] = {"10.0.0.1:7000"};
+  (*replies_["shard-1"])["unreachable_hosts"] = {"10.0.0.1:7000"};
+  EXPECT_THAT(ListProblems(), ElementsAre("warning shard_hosts_relayed"));
+  EXPECT_TRUE(BuildStatus().is_healthy);
+
+  replies_["shard-0"]->erase("relayed_hosts");
+  (*replies_["shard-0"])["unreachable_hosts"] = {"10.0.0.1:7000"};
+  EXPECT_THAT(ListProblems(), ElementsAre("critical host_unreachable"));
+  EXPECT_THAT(std::string(BuildStatus().CheckHealth().message()), HasSubstr("(shard-0)"));
+
+  replies_["host-0"] = absl::UnavailableError("cannot connect");
+  EXPECT_THAT(ListProblems(), ElementsAre("critical host_down"));
+}
+
+TEST_F(ClusterStatusTest, ReplacedEtcdIsUnhealthyUntilTheShardsHaveRepairedIt) {
+  state_->revision = 1;
+  (*replies_["shard-0"])["etcd_revision"] = 40;
+  EXPECT_TRUE(BuildStatus().IsInconsistent());
+  EXPECT_FALSE(BuildStatus().is_healthy);
+  replies_["shard-0"]->update({{"etcd_revision", 1}, {"etcd_repair_count", 9}});
+  EXPECT_THAT(ListProblems(), ElementsAre("warning etcd_lost_data"));
+  (*replies_["shard-0"])["etcd_repair_count"] = 0;
+  EXPECT_TRUE(BuildStatus().is_healthy);
+}
+
+TEST_F(ClusterStatusTest, HandoffIsInconsistentAndACrashIsNot) {
+  EXPECT_FALSE(BuildStatus().IsInconsistent());
+  (*replies_["shard-0"])["slices"][0]["role"] = "buddy";
+  EXPECT_TRUE(BuildStatus().IsInconsistent());
+  replies_["shard-0"] = absl::UnavailableError("cannot connect");
+  EXPECT_FALSE(BuildStatus().IsInconsistent());
+}
+
+TEST_F(ClusterStatusTest, NodeWithoutXdpIsListedAndAMistypedFieldIsIgnored) {
+  AddReadyNode("router-0").update({{"xdp", false}, {"impaired", "yes"}});
+  EXPECT_THAT(ListProblems(), ElementsAre("info xdp_off"));
 }
 
 TEST_F(ClusterStatusTest, ManyDeadHostsAreOneProblemWithoutTheirLinks) {

@@ -119,43 +119,22 @@ struct AttachmentProblem {
   std::string explanation;
 };
 
-AttachmentProblem DescribeMissingVm(const packet::FlowKey& flow) {
-  return {"not_attached", fmt::format("no VM of tenant {} is attached with the address {}",
-                                      ToNumber(flow.tenant), ToString(flow.inside.address))};
+std::optional<AttachmentProblem> CheckHostPaths(const NodeStatus& host, const NodeStatus& owner) {
+  if (!host.GetField("has_router", true)) {
+    return AttachmentProblem{"vm_unreachable", host.name + " reaches no router"};
+  }
+  if (!owner.GetField<std::set<std::string>>("unreachable_hosts")
+           .contains(host.GetField<std::string>("listen"))) {
+    return std::nullopt;
+  }
+  return AttachmentProblem{"vm_unreachable", owner.name + " has no path to " + host.name};
 }
 
-// For the linked data path. Returns nothing if operator.toml lists no router.
-std::optional<AttachmentProblem> CheckVmAtRouters(OperatorClient& client,
-                                                  const packet::FlowKey& flow) {
-  const json source = {{"tenant", flow.tenant}, {"address", ToString(flow.inside.address)}};
-  const NodeReplies routers =
-      client.CallNodes(client.ListNodes("router-"), {"/v1/vms/find", source, kStatusTimeout});
-  if (routers.empty()) return std::nullopt;
-  AttachmentProblem problem = DescribeMissingVm(flow);
-  std::vector<std::string> silent_routers;
-  for (const auto& [name, reply] : routers) {
-    if (!reply.ok()) {
-      silent_routers.push_back(name);
-      continue;
-    }
-    for (const json& vm : *reply) {
-      if (vm.at("host_up").get<bool>()) return std::nullopt;
-      problem = {"vm_unreachable",
-                 fmt::format("VM {} is on {}, which has no link to a router", vm.at("vm").dump(),
-                             vm.at("host").get<std::string>())};
-    }
-  }
-  if (!silent_routers.empty()) {
-    problem.reason = nullptr;
-    problem.explanation += fmt::format(", but {} did not answer", fmt::join(silent_routers, ", "));
-  }
-  return problem;
-}
-
-// For the routed data path, whose routers know no VM. Only a host knows a VM without a record.
-std::optional<AttachmentProblem> CheckVmAtHosts(OperatorClient& client,
-                                                const ClusterStatus& cluster,
-                                                const packet::FlowKey& flow) {
+// Only its host knows a VM without a record.
+std::optional<AttachmentProblem> CheckAttachment(OperatorClient& client,
+                                                 const ClusterStatus& cluster,
+                                                 const packet::FlowKey& flow,
+                                                 const NodeStatus& owner) {
   const auto is_source = [&](const auto& vm) {
     return vm.tenant == flow.tenant && vm.inside_address == flow.inside.address;
   };
@@ -163,7 +142,11 @@ std::optional<AttachmentProblem> CheckVmAtHosts(OperatorClient& client,
   std::optional<AttachmentProblem> problem;
   for (const auto& [vm, state] : list.vms) {
     if (!is_source(vm.attachment)) continue;
-    if (state == GetName(host::AttachmentState::kAccepted)) return std::nullopt;
+    if (state == GetName(host::AttachmentState::kAccepted)) {
+      const auto host =
+          std::ranges::find(cluster.hosts, ToString(vm.attachment.host), &NodeStatus::name);
+      return host == cluster.hosts.end() ? std::nullopt : CheckHostPaths(*host, owner);
+    }
     problem = {"not_attached",
                fmt::format("the state of VM {} on {} is {}", ToNumber(vm.attachment.vm),
                            ToString(vm.attachment.host), state)};
@@ -181,7 +164,8 @@ std::optional<AttachmentProblem> CheckVmAtHosts(OperatorClient& client,
     }
   }
   if (problem || cluster.hosts.empty()) return problem;
-  problem = DescribeMissingVm(flow);
+  problem = {"not_attached", fmt::format("no VM of tenant {} is attached with the address {}",
+                                         ToNumber(flow.tenant), ToString(flow.inside.address))};
   if (!list.unreachable_hosts.empty()) {
     problem->reason = nullptr;
     problem->explanation +=
@@ -193,10 +177,8 @@ std::optional<AttachmentProblem> CheckVmAtHosts(OperatorClient& client,
 // Replaces the outcome in `result` unless packets from the flow's inside address reach a shard.
 void ApplyAttachmentCheck(OperatorClient& client, const ClusterStatus& cluster,
                           const packet::FlowKey& flow, json& result) {
-  const bool is_routed = std::ranges::any_of(cluster.shards, [](const ShardStatus& shard) {
-    return shard.node.report.contains("blocked_destinations");
-  });
-  auto problem = is_routed ? CheckVmAtHosts(client, cluster, flow) : CheckVmAtRouters(client, flow);
+  const ShardId owner = ParseShardId(result.at("owner").get<std::string>()).value();
+  auto problem = CheckAttachment(client, cluster, flow, cluster.FindShard(owner)->node);
   if (!problem) return;
   if (result.at("result") == "refused") {
     problem->explanation += fmt::format("; the shard would also refuse the flow ({})",

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <future>
+#include <thread>
 
 #include "base/status.h"
 #include "os/clock.h"
@@ -12,6 +13,8 @@ namespace shardnat::operations {
 namespace {
 
 constexpr Duration kMinStatusTimeout = 200ms;  // For the shards that only etcd names.
+// Longer than the replicas disagree during a handoff.
+constexpr Duration kInconsistencyDelay = 100ms;
 constexpr Duration kDiscoveryTimeout = 2s;
 constexpr size_t kMaxParallelCallCount = 256;
 
@@ -139,7 +142,18 @@ ClusterStatus OperatorClient::GetStatus() {
   NodeReplies replies =
       query_nodes(/*is_configured=*/false, std::max(remaining, kMinStatusTimeout));
   replies.merge(configured_replies.get());
-  return BuildClusterStatus(state, replies);
+  ClusterStatus status = BuildClusterStatus(state, replies);
+  if (!status.IsInconsistent()) return status;
+
+  std::this_thread::sleep_for(kInconsistencyDelay);
+  std::vector<std::string> names;
+  for (const ShardStatus& shard : status.shards) {
+    if (shard.node.IsReachable()) names.push_back(shard.node.name);
+  }
+  NodeReplies new_replies = CallNodes(names, {.path = "/v1/status", .timeout = kStatusTimeout});
+  new_replies.merge(replies);
+  // etcd comes last, so a shard is ahead of it only if it has lost data.
+  return BuildClusterStatus(state.ok() ? ReadState(kStatusTimeout) : state, new_replies);
 }
 
 }  // namespace shardnat::operations

@@ -50,6 +50,7 @@ class OperatorClient {
   NodeReplies OmitRetiredShards(NodeReplies replies);
 
   // Queries etcd and all nodes in parallel. Returns within 1 s, whichever of them are silent.
+  // If the answers are inconsistent, as during a handoff, it asks the shards and etcd once more.
   ClusterStatus GetStatus();
 
  private:

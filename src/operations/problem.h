@@ -29,6 +29,7 @@ struct Problem {
   NodeNames nodes;
   std::vector<std::string> slices;  // Their prefixes.
   std::string message;              // One line, whose length does not grow with the cluster.
+  bool makes_unhealthy = false;     // See ClusterStatus::CheckHealth().
 };
 
 // Returns "healthy", or the name of the highest severity above kInfo.

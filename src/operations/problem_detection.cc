@@ -19,128 +19,163 @@ using Problems = std::vector<Problem>;
 // As in the alert ShardnatPortsNearlyExhausted.
 constexpr double kHighPortUtilization = 0.8;
 
-// Returns the cause or detail, possibly empty, if the node has the condition.
-using NodeCheck = std::optional<std::string> (*)(const NodeStatus&);
-
-std::optional<std::string> CheckDown(const NodeStatus& node) {
-  return node.IsReachable() ? std::nullopt : std::optional(node.error);
-}
-
-// Whether the node's report has `field` with the value `value`.
-std::optional<std::string> CheckFlag(const NodeStatus& node, const char* field, bool value) {
-  const auto entry = node.report.find(field);
-  return entry != node.report.end() && *entry == value ? std::optional("") : std::nullopt;
-}
-
-// Returns nothing if `field` of the node's report is missing or null.
-std::optional<std::string> GetString(const NodeStatus& node, const char* field) {
-  const auto entry = node.report.find(field);
-  if (entry == node.report.end() || !entry->is_string()) return std::nullopt;
-  return entry->get<std::string>();
-}
-
-std::optional<std::string> CheckNotReady(const NodeStatus& node) {
-  return CheckFlag(node, "ready", false);
-}
-
+// A condition of single nodes: `field` of the node's report has `value`.
 struct NodeRule {
   std::string_view kind;
   std::string_view name_prefix;  // Of the nodes to which it applies.
   Severity severity;
-  NodeCheck check;
-  std::string_view description;
-  std::string_view effect;
-  bool is_implied_by_etcd_down = false;
+  const char* field;  // Null for the condition that the node did not answer.
+  bool value;
+  std::string_view format;  // Of the detail.
+  const char* detail_field = "";
 };
 
 constexpr auto kNodeRules = std::to_array<NodeRule>({
-    {"host_down", "host-", kCritical, CheckDown, "down", "VMs there have no egress"},
-    {"shard_down", "shard-", kWarning, CheckDown, "down", "slices depend on other shards"},
-    {"router_down", "router-", kWarning, CheckDown, "down", "traffic depends on other routers"},
-    {"upstream_down", "upstream-", kWarning, CheckDown, "down", "no traffic passes there"},
-    {"host_not_ready", "host-", kCritical, CheckNotReady,
-     "no ready router, no map or an unconfirmed attachment", "VMs there may have no egress"},
-    {"shard_not_ready", "shard-", kWarning, CheckNotReady, "no working link to a router",
-     "slices cannot be served there"},
-    {"router_not_ready", "router-", kWarning, CheckNotReady,
-     "no route to a shard, or shutting down", "traffic depends on other routers"},
-    {"router_routes_pending", "router-", kWarning,
-     [](const NodeStatus& node) { return CheckFlag(node, "routes_pending", true); },
-     "its routes may not have reached upstream yet", "replies depend on other routers"},
-    {"upstream_not_ready", "upstream-", kWarning, CheckNotReady, "no ready router",
-     "no traffic passes there"},
-    {"router_no_uplink", "router-", kWarning,
-     [](const NodeStatus& node) { return GetString(node, "uplink_problem"); }, "no uplink",
-     "traffic depends on other routers"},
-    {"router_impaired", "router-", kWarning,
-     [](const NodeStatus& node) { return CheckFlag(node, "impaired", true); },
-     "impaired by slow or lossy links to most shards", "traffic prefers other routers"},
-    {"shard_etcd_relayed", "shard-", kWarning,
-     [](const NodeStatus& node) {
-       const std::optional<std::string> relay = GetString(node, "etcd_relay");
-       return relay && CheckFlag(node, "etcd_reachable", false) ? "through " + *relay
-                                                                : std::optional<std::string>();
-     },
-     "reaches etcd only indirectly", "drains, evacuations and failbacks wait", true},
-    {"shard_etcd_unreachable", "shard-", kWarning,
-     [](const NodeStatus& node) {
-       return GetString(node, "etcd_relay") ? std::nullopt
-                                            : CheckFlag(node, "etcd_reachable", false);
-     },
-     "cannot reach etcd, even through another shard", "takeovers there will fail", true},
-    {"flow_log_failed", "shard-", kCritical,
-     [](const NodeStatus& node) { return GetString(node, "flow_log_error"); },
-     "cannot write the flow log", "records are being lost"},
+    {"host_down", "host-", kCritical, nullptr, true, "down{}; VMs there have no egress"},
+    {"shard_down", "shard-", kWarning, nullptr, true, "down{}; slices depend on other shards"},
+    {"router_down", "router-", kWarning, nullptr, true, "down{}; traffic depends on other routers"},
+    {"host_not_ready", "host-", kCritical, "ready", false,
+     "no working router, no map or an unconfirmed attachment; VMs there may have no egress"},
+    {"shard_not_ready", "shard-", kWarning, "has_router", false,
+     "no working link to a router; slices cannot be served there"},
+    {"shard_no_uplink", "shard-", kWarning, "has_uplink", false,
+     "no uplink{}; slices depend on other shards", "uplink_problem"},
+    {"router_not_ready", "router-", kWarning, "ready", false,
+     "no route to a shard, or shutting down; traffic depends on other routers"},
+    {"router_routes_pending", "router-", kWarning, "routes_pending", true,
+     "its routes may not have reached upstream yet; replies depend on other routers"},
+    {"router_no_uplink", "router-", kWarning, "has_uplink", false,
+     "no uplink{}; replies depend on other routers", "uplink_problem"},
+    {"router_impaired", "router-", kWarning, "impaired", true,
+     "impaired by slow or lossy links to most shards; traffic prefers other routers"},
+    {"xdp_off", "", kInfo, "xdp", false,
+     "fast_path.xdp is false; every packet passes through the process, which is slower"},
 });
 
-void DetectNodeProblems(const ClusterStatus& status, Problems& problems) {
-  const std::vector<const NodeStatus*> nodes = status.GetNodes();
-  for (const NodeRule& rule : kNodeRules) {
-    if (rule.is_implied_by_etcd_down && !status.store_error.empty()) continue;
-    Problem problem{.severity = rule.severity, .kind = std::string(rule.kind)};
-    std::set<std::string> details;
-    for (const NodeStatus* node : nodes) {
-      if (!node->name.starts_with(rule.name_prefix)) continue;
-      if (std::optional<std::string> detail = rule.check(*node)) {
-        problem.nodes.insert(node->name);
-        details.insert(*std::move(detail));
-      }
+// Returns the detail, possibly empty, if the node has the problem.
+using NodeCheck = std::function<std::optional<std::string>(const NodeStatus&)>;
+
+// Adds one problem for all nodes that `check` selects, if there are any.
+void AddNodeProblem(const ClusterStatus& status, Problem problem, std::string_view format,
+                    const NodeCheck& check, Problems& problems) {
+  std::set<std::string> details;
+  for (const NodeStatus* node : status.GetNodes()) {
+    if (std::optional<std::string> detail = check(*node)) {
+      problem.nodes.insert(node->name);
+      details.insert(*std::move(detail));
     }
-    if (problem.nodes.empty()) continue;
-    const std::string& detail = *details.begin();
-    problem.message = fmt::format(
-        "{}: {}{}; {}", FormatNodeNames(problem.nodes), rule.description,
-        detail.empty() ? "" : fmt::format(" ({}{})", detail, details.size() > 1 ? ", ..." : ""),
-        rule.effect);
-    problems.push_back(std::move(problem));
   }
+  if (problem.nodes.empty()) return;
+  std::string detail = *details.begin();
+  if (!detail.empty()) detail = fmt::format(" ({}{})", detail, details.size() > 1 ? ", ..." : "");
+  problem.message =
+      FormatNodeNames(problem.nodes) + ": " + fmt::format(fmt::runtime(format), detail);
+  problems.push_back(std::move(problem));
+}
+
+std::optional<std::string> SelectDetail(bool has_problem, std::string detail = "") {
+  return has_problem ? std::optional(std::move(detail)) : std::nullopt;
+}
+
+void DetectNodeProblems(const ClusterStatus& status, Problems& problems) {
+  for (const NodeRule& rule : kNodeRules) {
+    const auto check_rule = [&](const NodeStatus& node) -> std::optional<std::string> {
+      if (!node.name.starts_with(rule.name_prefix)) return std::nullopt;
+      if (rule.field == nullptr) return SelectDetail(!node.IsReachable(), node.error);
+      return SelectDetail(node.GetField(rule.field, !rule.value) == rule.value,
+                          node.GetField<std::string>(rule.detail_field));
+    };
+    AddNodeProblem(status, {rule.severity, std::string(rule.kind)}, rule.format, check_rule,
+                   problems);
+  }
+  const auto check_flow_log = [](const NodeStatus& node) {
+    const auto error = node.GetField<std::string>("flow_log_error");
+    return SelectDetail(!error.empty(), error);
+  };
+  AddNodeProblem(status, {kCritical, "flow_log_failed"},
+                 "cannot write the flow log{}; records are being lost", check_flow_log, problems);
+}
+
+void DetectHostPathProblems(const ClusterStatus& status, Problems& problems) {
+  std::map<std::string, NodeNames> shards_by_host;
+  for (const ShardStatus& shard : status.shards) {
+    if (shard.owned_slice_count == 0) continue;
+    for (const std::string& endpoint :
+         shard.node.GetField<std::vector<std::string>>("unreachable_hosts")) {
+      shards_by_host[endpoint].insert(shard.node.name);
+    }
+  }
+  const auto check_paths = [&](const NodeStatus& node) -> std::optional<std::string> {
+    if (!node.name.starts_with("host-")) return std::nullopt;
+    if (!node.GetField("has_router", true)) return "all routers";
+    const NodeNames& shards = shards_by_host[node.GetField<std::string>("listen")];
+    return SelectDetail(!shards.empty(), FormatNodeNames(shards));
+  };
+  AddNodeProblem(
+      status, {.severity = kCritical, .kind = "host_unreachable", .makes_unhealthy = true},
+      "cut from nodes{} with no other path; packets are being lost", check_paths, problems);
+  const auto check_relays = [](const NodeStatus& node) {
+    const auto hosts = node.GetField<NodeNames>("relayed_hosts");
+    return SelectDetail(!hosts.empty(), FormatNodeNames(hosts));
+  };
+  AddNodeProblem(status, {kWarning, "shard_hosts_relayed"},
+                 "reaches hosts{} only through another shard; replies to them are slower",
+                 check_relays, problems);
 }
 
 void DetectStoreProblems(const ClusterStatus& status, Problems& problems) {
   if (!status.store_error.empty()) {
-    problems.push_back({.kind = "etcd_down",
-                        .message = fmt::format("etcd: no answer, so no slice can fail over ({})",
-                                               status.store_error)});
+    problems.push_back(
+        {.kind = "etcd_down",
+         .message = fmt::format("etcd: no answer, so no slice can change its owner ({})",
+                                status.store_error)});
+    return;
   }
-  if (!status.slices.empty()) return;
-  problems.push_back({.severity = kCritical,
-                      .kind = "no_slices",
-                      .message = status.store_error.empty()
-                                     ? "No packet can pass until `shardnat shard add` adds a shard"
-                                     : "Neither etcd nor any shard reports a slice"});
+  const auto make_access_check = [](bool has_relay) {
+    return [has_relay](const NodeStatus& node) {
+      const auto relay = node.GetField<std::string>("etcd_relay");
+      return SelectDetail(!node.GetField("etcd_reachable", true) && relay.empty() != has_relay,
+                          relay);
+    };
+  };
+  AddNodeProblem(
+      status, {kWarning, "shard_etcd_relayed"},
+      "reaches etcd only through another shard{}; drains, evacuations and failbacks wait",
+      make_access_check(/*has_relay=*/true), problems);
+  AddNodeProblem(status, {kWarning, "shard_etcd_unreachable"},
+                 "cannot reach etcd, even through another shard; takeovers there will fail",
+                 make_access_check(/*has_relay=*/false), problems);
+  const auto check_records = [&](const NodeStatus& node) {
+    const absl::StatusOr<ShardId> id = ParseShardId(node.name);
+    return SelectDetail(id.ok() && status.FindShard(*id)->is_ahead_of_store);
+  };
+  AddNodeProblem(status, {.kind = "etcd_lost_data", .makes_unhealthy = true},
+                 "has yet to write back the records that etcd has lost; change nothing until then",
+                 check_records, problems);
 }
 
-// The loss of one router or upstream peer is a warning, and the loss of all is an outage.
+void DetectMissingSlices(const ClusterStatus& status, Problems& problems) {
+  if (!status.slices.empty()) return;
+  problems.push_back(
+      {.severity = kCritical,
+       .kind = "no_slices",
+       .message = status.store_error.empty()
+                      ? "No packet can pass until `shardnat shard add` adds a shard"
+                      : "Neither etcd nor any shard reports a slice: " + status.store_error,
+       .makes_unhealthy = true});
+}
+
+// The loss of one router is a warning, and the loss of all is an outage.
 void DetectMissingEgress(const ClusterStatus& status, Problems& problems) {
-  const auto has_egress = [](const NodeStatus& router) {
-    return router.IsReady() && !CheckFlag(router, "has_uplink", false);
-  };
-  if (status.routers.empty() || std::ranges::any_of(status.routers, has_egress)) return;
-  Problem problem{.severity = kCritical, .kind = "no_egress"};
-  for (const NodeStatus& router : status.routers) problem.nodes.insert(router.name);
-  problem.message = fmt::format("{}: none is ready and has an uplink, so all traffic may stop",
-                                FormatNodeNames(problem.nodes));
-  problems.push_back(std::move(problem));
+  const bool has_egress = std::ranges::any_of(status.routers, [](const NodeStatus& router) {
+    return router.IsReady() && router.GetField("has_uplink", true);
+  });
+  if (has_egress) return;
+  AddNodeProblem(
+      status, {.severity = kCritical, .kind = "no_egress", .makes_unhealthy = true},
+      "none is ready and has an uplink, so all traffic may stop",
+      [](const NodeStatus& node) { return SelectDetail(node.name.starts_with("router-")); },
+      problems);
 }
 
 // `cause` is a value of SliceStatus::problem.
@@ -150,6 +185,7 @@ std::string_view ExplainSliceCause(std::string_view cause) {
       {"owner_not_serving", "the recorded owner has restarted or has not yet taken over"},
       {"no_lease", "the owner reaches neither its buddy nor etcd"},
       {"not_routed", "no router has a route to the owner"},
+      {"no_uplink", "the owner has no uplink"},
       {"no_buddy", "the owner has not found a buddy"},
       {"buddy_down", "the buddy is down"},
       {"buddy_unreachable", "the owner cannot reach the buddy"},
@@ -166,7 +202,8 @@ std::string_view ExplainSliceCause(std::string_view cause) {
 void AddSliceProblem(const ClusterStatus& status, Severity severity, std::string_view kind,
                      const std::function<bool(const SliceStatus&)>& is_affected,
                      std::string_view description, Problems& problems) {
-  Problem problem{.severity = severity, .kind = std::string(kind)};
+  Problem problem{
+      .severity = severity, .kind = std::string(kind), .makes_unhealthy = severity == kCritical};
   for (const SliceStatus& slice : status.slices) {
     if (!is_affected(slice)) continue;
     problem.nodes.insert(ToString(slice.owner));
@@ -191,8 +228,10 @@ void DetectSliceProblems(const ClusterStatus& status, Problems& problems) {
     AddSliceProblem(
         status, kCritical, is_routed ? "slice_unprotected" : "slice_unavailable",
         [&](const SliceStatus& slice) { return slice.problem == entry.second; },
-        fmt::format("{}, because {}", is_routed ? "one copy and no new flows" : "no traffic",
-                    ExplainSliceCause(cause)),
+        fmt::format(
+            "{}, because {}",
+            is_routed ? "one copy and no new flows" : "no new flows, and perhaps no traffic",
+            ExplainSliceCause(cause)),
         problems);
   }
   double closed_seconds = 0;
@@ -243,7 +282,9 @@ std::vector<Problem> DetectProblems(const ClusterStatus& status) {
   Problems problems;
   DetectMissingEgress(status, problems);
   DetectNodeProblems(status, problems);
+  DetectHostPathProblems(status, problems);
   DetectStoreProblems(status, problems);
+  DetectMissingSlices(status, problems);
   std::ranges::move(DetectLinkProblems(status), std::back_inserter(problems));
   DetectSliceProblems(status, problems);
   DetectUnfinishedOperation(status, "drain", &ShardStatus::is_draining, problems);

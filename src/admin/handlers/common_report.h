@@ -48,6 +48,7 @@ absl::StatusOr<nlohmann::json> BuildCommonReport(Node& node, const std::vector<S
   }
   return nlohmann::json{{"id", node.GetConfig().node.name},
                         {"pid", getpid()},
+                        {"listen", ToString(node.GetConfig().node.listen)},
                         {"version", SHARDNAT_VERSION},
                         {"protocol_version", wire::kProtocolVersion},
                         {"worker_count", workers.size()},

@@ -11,7 +11,14 @@ absl::StatusOr<json> BuildReport(server::HostServer& node) {
       0, [&](host::HostAgent& core, Time) { workers.push_back(core.GetStatus()); }));
   ASSIGN_OR_RETURN(json report, BuildCommonReport(node, workers));
   const host::HostStatus& agent = workers.front();
-  report.update({{"map_version", agent.map_version},
+  const std::vector<wire::LinkStatus>& routers = agent.links.links;
+  const bool has_router =
+      routers.empty() || std::ranges::any_of(routers, [](const wire::LinkStatus& router) {
+        return router.state != wire::LinkState::kDown;
+      });
+  report.update({{"ready", agent.is_ready && has_router},
+                 {"has_router", has_router},
+                 {"map_version", agent.map_version},
                  {"cached_flow_count", agent.cached_flow_count},
                  {"vm_count", agent.vms.size()}});
   return report;

@@ -44,6 +44,22 @@ json BuildSliceReport(const shard::HostedSliceStatus& hosted) {
             {"restricted", ports.restricted_count}}}};
 }
 
+json BuildOutputReport(const std::vector<WorkerStatus>& workers) {
+  std::set<std::string> relayed_hosts;
+  std::set<std::string> unreachable_hosts;
+  for (const WorkerStatus& worker : workers) {
+    for (const auto& [endpoint, relay] : worker.silent_hosts) {
+      (relay ? relayed_hosts : unreachable_hosts).insert(ToString(endpoint));
+    }
+  }
+  const absl::Status& uplink = workers.front().uplink;
+  return {{"has_router", std::ranges::all_of(workers, &WorkerStatus::has_healthy_router)},
+          {"has_uplink", uplink.ok()},
+          {"uplink_problem", uplink.ok() ? json() : json(std::string(uplink.message()))},
+          {"relayed_hosts", relayed_hosts},
+          {"unreachable_hosts", unreachable_hosts}};
+}
+
 }  // namespace
 
 absl::StatusOr<json> BuildReport(server::ShardServer& node) {
@@ -54,7 +70,7 @@ absl::StatusOr<json> BuildReport(server::ShardServer& node) {
       workers.push_back({core.GetStatus(now), false, core.GetClusterState()});
       blocked_destinations = core.GetConfig().blocked_destinations;
     }));
-    workers.back().is_ready = workers.back().has_healthy_router;
+    workers.back().is_ready = workers.back().has_healthy_router && workers.back().uplink.ok();
   }
   ASSIGN_OR_RETURN(json report, BuildCommonReport(node, workers));
   CounterMap refusals;
@@ -68,6 +84,7 @@ absl::StatusOr<json> BuildReport(server::ShardServer& node) {
                              {"flow_log_records_lost", flow_log.lost_record_count},
                              {"ipfix_records_exported", flow_log.exported_record_count},
                              {"ipfix_messages_dropped", flow_log.dropped_ipfix_message_count}});
+  report.update(BuildOutputReport(workers));
   const ShardId id = node.GetConfig().core.id;
   const store::ClusterState& state = *workers.front().cluster_state;
   const store::Membership membership = GetMembership(state, id);
@@ -80,11 +97,13 @@ absl::StatusOr<json> BuildReport(server::ShardServer& node) {
        {"evacuating", IsEvacuating(state, id)},
        {"etcd_reachable", workers.front().store_access.is_direct},
        {"etcd_relay", ToStringOrNull(workers.front().store_access.relay_shard)},
+       {"etcd_revision", state.revision},
+       {"etcd_repair_count", state.repairs.size()},
+       {"xdp", node.GetConfig().uses_xdp},
        {"flow_log_error",
         flow_log.disk_status.ok() ? json() : json(std::string(flow_log.disk_status.message()))},
        {"refused", refusals},
        {"slices", std::move(slices)}});
-  // Only a shard of the routed data path has any, and it always blocks its own address.
   for (const Ipv4Prefix prefix : blocked_destinations) {
     report["blocked_destinations"].push_back(ToString(prefix));
   }

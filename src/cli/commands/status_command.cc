@@ -44,11 +44,6 @@ std::string FormatSummary(const ClusterStatus& status) {
   return text;
 }
 
-// Empty for a node that is down or runs a release before 0.3.0.
-std::string FormatVersion(const NodeStatus& node) {
-  return node.IsReachable() ? node.report.value("version", "") : "";
-}
-
 std::string FormatShards(const ClusterStatus& status) {
   Table table({"SHARD", "STATE", "PID", "VERSION", "PREFIX", "DOMAIN", "OWNER OF", "BUDDY OF",
                "SESSIONS", "REFUSED"});
@@ -56,7 +51,8 @@ std::string FormatShards(const ClusterStatus& status) {
     if (!shard.is_member && !shard.node.IsReachable()) continue;
     std::string state(shard.is_member ? GetName(shard.state) : "spare");
     if (shard.is_evacuating) state += shard.HoldsSlices() ? ", evacuating" : ", evacuated";
-    table.AddRow({shard.node.name, state, std::to_string(shard.node.pid), FormatVersion(shard.node),
+    table.AddRow({shard.node.name, state, std::to_string(shard.node.pid),
+                  shard.node.GetField<std::string>("version"),
                   shard.prefix ? ToString(*shard.prefix) : "", shard.failure_domain,
                   std::to_string(shard.owned_slice_count), std::to_string(shard.buddy_slice_count),
                   std::to_string(shard.session_count), FormatNonzeroCounters(shard.refused)});
@@ -85,7 +81,7 @@ std::string FormatOtherNodes(const ClusterStatus& status, bool show_all_hosts) {
   const auto add_row = [&](const NodeStatus& node) {
     const char* state = node.IsReady() ? "ready" : "not ready";
     table.AddRow({node.name, node.IsReachable() ? state : "down", format_unless_zero(node.pid),
-                  FormatVersion(node), format_unless_zero(node.GetMapVersion()),
+                  node.GetField<std::string>("version"), format_unless_zero(node.GetMapVersion()),
                   FormatNonzeroCounters(node.drops)});
   };
   std::vector<std::reference_wrapper<const NodeStatus>> hosts(status.hosts.begin(),
@@ -98,7 +94,6 @@ std::string FormatOtherNodes(const ClusterStatus& status, bool show_all_hosts) {
   }
   std::ranges::for_each(status.routers, add_row);
   std::ranges::for_each(hosts, add_row);
-  std::ranges::for_each(status.upstreams, add_row);
   if (!omits_hosts) return table.Format();
   return fmt::format("{}\n{} of {} hosts are ready; --hosts lists all.", table.Format(),
                      std::ranges::count_if(status.hosts, &NodeStatus::IsReady),

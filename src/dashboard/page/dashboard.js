@@ -126,7 +126,6 @@ function renderTotals(overview) {
     'Shards ready': countReady(shards, (shard) => shard.ready),
     'Routers ready': overview.routers,
     'Hosts ready': overview.hosts,
-    'Upstreams ready': overview.upstreams,
   };
   const totals = [
     ...Object.entries(shares).filter(([, {total}]) => total > 0).map(([label, {ready, total}]) =>
