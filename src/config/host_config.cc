@@ -31,11 +31,6 @@ absl::StatusOr<HostConfig> LoadHostConfig(const Source& source) {
     config.vms.push_back(ReadVm(reader, prefix));
   core.host_keys = ReadKeys(reader);
   RETURN_IF_ERROR(reader.Finish());
-  if (!tunnel::IsTunnelEndpoint(config.node.listen)) {
-    return MakeInvalidArgument(
-        "listen is {}, expected the address and the port to which shards send deliveries",
-        ToString(config.node.listen));
-  }
   RETURN_IF_ERROR(host::ValidateHostConfig(core));
   RETURN_IF_ERROR(ValidateVms(core.id, config.vms));
   return config;

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <linux/if_tun.h>
 #include <sys/ioctl.h>
+#include <sys/stat.h>
 #include <sys/uio.h>
 
 #include <array>
@@ -17,6 +18,7 @@ namespace shardnat::io {
 namespace {
 
 using packet::Offload;
+using QueueMode = TunDevice::QueueMode;
 
 // The budget of one ReadPackets() call, so that a flooded device cannot starve other inputs.
 constexpr size_t kMaxReadCount = 64;
@@ -69,17 +71,22 @@ int EnableOffloads(int descriptor) {
   return ioctl(descriptor, TUNSETOFFLOAD, kTcpOffloads);  // Debian 12 has Linux 6.1.
 }
 
-}  // namespace
-
-std::string_view GetName(TunCounter counter) {
-  constexpr std::array kNames = {"device_write_failed", "device_invalid_offload"};
-  static_assert(kNames.size() == ToNumber(TunCounter::kCount));
-  return kNames[ToNumber(counter)];
+// Whether `descriptor` is a queue of the device `name` in the current network namespace.
+bool IsQueueOf(const os::FileDescriptor& descriptor, const std::string& name) {
+  ifreq request{};
+  if (ioctl(descriptor.Get(), TUNGETIFF, &request) != 0 || request.ifr_name != name) return false;
+  const os::FileDescriptor network_namespace(ioctl(descriptor.Get(), TUNGETDEVNETNS));
+  struct stat actual {};
+  struct stat expected {};
+  return fstat(network_namespace.Get(), &actual) == 0 &&
+         stat("/proc/thread-self/ns/net", &expected) == 0 && actual.st_ino == expected.st_ino;
 }
 
-absl::StatusOr<std::unique_ptr<TunDevice>> TunDevice::Open(const std::string& name,
-                                                           QueueMode queue_mode) {
-  RETURN_IF_ERROR(ValidateInterfaceName(name));
+absl::StatusOr<os::FileDescriptor> OpenQueue(const std::string& name, QueueMode queue_mode,
+                                             std::span<os::FileDescriptor> descriptors) {
+  for (os::FileDescriptor& descriptor : descriptors) {
+    if (descriptor.IsValid() && IsQueueOf(descriptor, name)) return std::move(descriptor);
+  }
   os::FileDescriptor descriptor(open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC));
   RETURN_IF_ERROR(os::CheckSystemCall(descriptor.Get(), "cannot open /dev/net/tun"));
   ifreq request{};
@@ -89,6 +96,21 @@ absl::StatusOr<std::unique_ptr<TunDevice>> TunDevice::Open(const std::string& na
   RETURN_IF_ERROR(os::CheckSystemCall(ioctl(descriptor.Get(), TUNSETIFF, &request),
                                       "cannot open {} as a {}-queue TUN device", name,
                                       queue_mode == QueueMode::kSingle ? "single" : "multi"));
+  return descriptor;
+}
+
+}  // namespace
+
+std::string_view GetName(TunCounter counter) {
+  constexpr std::array kNames = {"device_write_failed", "device_invalid_offload"};
+  static_assert(kNames.size() == ToNumber(TunCounter::kCount));
+  return kNames[ToNumber(counter)];
+}
+
+absl::StatusOr<std::unique_ptr<TunDevice>> TunDevice::Open(
+    const std::string& name, QueueMode queue_mode, std::span<os::FileDescriptor> descriptors) {
+  RETURN_IF_ERROR(ValidateInterfaceName(name));
+  ASSIGN_OR_RETURN(os::FileDescriptor descriptor, OpenQueue(name, queue_mode, descriptors));
   // A persistent device keeps the header size that its previous user has set.
   const int header_size = sizeof(VirtioHeader);
   RETURN_IF_ERROR(os::CheckSystemCall(ioctl(descriptor.Get(), TUNSETVNETHDRSZ, &header_size),

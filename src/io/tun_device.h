@@ -45,9 +45,11 @@ class TunDevice final : public PacketSink {
                                                 const packet::LargePacket& packet)>;
 
   // Opens a queue of the device `name` in the current network namespace, and creates the device if
-  // it is missing. `queue_mode` must match that of an existing device.
-  static absl::StatusOr<std::unique_ptr<TunDevice>> Open(const std::string& name,
-                                                         QueueMode queue_mode);
+  // it is missing. `queue_mode` must match that of an existing device. Takes the queue from
+  // `descriptors` if that has one.
+  static absl::StatusOr<std::unique_ptr<TunDevice>> Open(
+      const std::string& name, QueueMode queue_mode,
+      std::span<os::FileDescriptor> descriptors = {});
 
   explicit TunDevice(os::FileDescriptor descriptor) : descriptor_(std::move(descriptor)) {}
 

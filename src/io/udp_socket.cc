@@ -22,6 +22,18 @@ struct OutgoingMessage {
   alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(uint16_t))> control;
 };
 
+os::FileDescriptor CreateSocket() {
+  return os::FileDescriptor(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+}
+
+// Returns 0.0.0.0:0 unless `descriptor` is a bound socket.
+Endpoint ReadLocalEndpoint(const os::FileDescriptor& descriptor) {
+  sockaddr_in address{};
+  socklen_t size = sizeof(address);
+  getsockname(descriptor.Get(), reinterpret_cast<sockaddr*>(&address), &size);
+  return ToEndpoint(address);
+}
+
 int SetOption(int descriptor, int level, int name, int value) {
   return setsockopt(descriptor, level, name, &value, sizeof(value));
 }
@@ -93,11 +105,39 @@ std::string_view GetName(SocketCounter counter) {
   return kNames[ToNumber(counter)];
 }
 
+absl::StatusOr<Ipv4Address> FindSourceAddress(Endpoint destination) {
+  const os::FileDescriptor descriptor = CreateSocket();
+  const sockaddr_in address = ToSocketAddress(destination);
+  RETURN_IF_ERROR(os::CheckSystemCall(
+      connect(descriptor.Get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)),
+      "cannot find a route to {}", ToString(destination.address)));
+  return ReadLocalEndpoint(descriptor).address;
+}
+
 absl::StatusOr<UdpSocket> UdpSocket::Open(Endpoint local, int buffer_bytes) {
-  const std::string name = ToString(local);
-  os::FileDescriptor owner(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  const int descriptor = owner.Get();
-  RETURN_IF_ERROR(os::CheckSystemCall(descriptor, "cannot create a UDP socket for {}", name));
+  UdpSocket socket(CreateSocket(), local);
+  RETURN_IF_ERROR(os::CheckSystemCall(socket.GetDescriptor(), "cannot create a UDP socket for {}",
+                                      ToString(local)));
+  RETURN_IF_ERROR(socket.SetOptions(buffer_bytes));
+  const sockaddr_in address = ToSocketAddress(local);
+  RETURN_IF_ERROR(os::CheckSystemCall(
+      bind(socket.GetDescriptor(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)),
+      "cannot bind a UDP socket to {}", ToString(local)));
+  socket.local_ = ReadLocalEndpoint(socket.descriptor_);
+  return socket;
+}
+
+absl::StatusOr<UdpSocket> UdpSocket::Reopen(Endpoint local, int buffer_bytes,
+                                            std::span<os::FileDescriptor> descriptors) {
+  const auto descriptor = std::ranges::find(descriptors, local, ReadLocalEndpoint);
+  if (descriptor == descriptors.end()) return Open(local, buffer_bytes);
+  UdpSocket socket(std::move(*descriptor), local);
+  RETURN_IF_ERROR(socket.SetOptions(buffer_bytes));
+  return socket;
+}
+
+absl::Status UdpSocket::SetOptions(int buffer_bytes) const {
+  const int descriptor = descriptor_.Get();
   RETURN_IF_ERROR(
       os::CheckSystemCall(SetOption(descriptor, SOL_UDP, UDP_GRO, 1), "cannot enable UDP_GRO"));
   // Sets DF and ignores path MTU updates, which unauthenticated ICMP errors could lower.
@@ -110,15 +150,7 @@ absl::StatusOr<UdpSocket> UdpSocket::Open(Endpoint local, int buffer_bytes) {
   RETURN_IF_ERROR(
       os::CheckSystemCall(SetBufferSize(descriptor, SO_SNDBUFFORCE, SO_SNDBUF, buffer_bytes),
                           "cannot set SO_SNDBUF to {}", buffer_bytes));
-
-  sockaddr_in address = ToSocketAddress(local);
-  socklen_t address_size = sizeof(address);
-  auto* generic_address = reinterpret_cast<sockaddr*>(&address);
-  RETURN_IF_ERROR(os::CheckSystemCall(bind(descriptor, generic_address, address_size),
-                                      "cannot bind a UDP socket to {}", name));
-  RETURN_IF_ERROR(os::CheckSystemCall(getsockname(descriptor, generic_address, &address_size),
-                                      "cannot read the address of the socket bound to {}", name));
-  return UdpSocket(std::move(owner), ToEndpoint(address));
+  return absl::OkStatus();
 }
 
 int UdpSocket::GetBufferBytes() const {

@@ -32,6 +32,9 @@ class UdpSocket {
   // Port 0 picks a free port. `buffer_bytes` applies to each direction; without CAP_NET_ADMIN the
   // kernel limits it to net.core.rmem_max and net.core.wmem_max.
   static absl::StatusOr<UdpSocket> Open(Endpoint local, int buffer_bytes = kDefaultBufferBytes);
+  // Like Open(), but takes the socket from `descriptors` if one of them is bound to `local`.
+  static absl::StatusOr<UdpSocket> Reopen(Endpoint local, int buffer_bytes,
+                                          std::span<os::FileDescriptor> descriptors);
 
   int GetDescriptor() const { return descriptor_.Get(); }
   Endpoint GetLocalEndpoint() const { return local_; }
@@ -59,6 +62,7 @@ class UdpSocket {
   UdpSocket(os::FileDescriptor descriptor, Endpoint local)
       : descriptor_(std::move(descriptor)), local_(local) {}
 
+  absl::Status SetOptions(int buffer_bytes) const;
   // Returns how many of `headers` the kernel has accepted before the first error, which is in
   // errno.
   size_t SendUntilError(std::span<mmsghdr> headers);
@@ -70,6 +74,9 @@ class UdpSocket {
   size_t read_byte_limit_ = SIZE_MAX;
   Counters<SocketCounter> counters_;
 };
+
+// The address from which this machine sends to `destination`.
+absl::StatusOr<Ipv4Address> FindSourceAddress(Endpoint destination);
 
 // The buffers for one recvmmsg() call. All sockets of a thread can share one.
 class ReceiveBatch {

@@ -8,6 +8,9 @@
 namespace shardnat::server {
 namespace {
 
+constexpr uint16_t kDefaultPort =
+    7398;  // Below the ports of a shard or router on the same machine.
+
 // Returns the ids of the entries of `vms` that are not in `old_vms`.
 std::set<VmId> FindChangedVms(const std::vector<config::VmConfig>& old_vms,
                               const std::vector<config::VmConfig>& vms) {
@@ -19,10 +22,29 @@ std::set<VmId> FindChangedVms(const std::vector<config::VmConfig>& old_vms,
   return ids;
 }
 
+void ReportWarning(EventSink& events, const std::string& name, const absl::Status& status) {
+  if (!status.ok())
+    events.ReportEvent({Event::Severity::kWarning, name, std::string(status.message())});
+}
+
+// Shards send to the endpoint in a VM's attachment, so it must be the same after each start.
+absl::Status CompleteListenEndpoint(config::HostConfig& config) {
+  Endpoint& listen = config.node.listen;
+  if (listen.port == 0) listen.port = kDefaultPort;
+  if (listen.address != Ipv4Address{}) return absl::OkStatus();
+  const auto address = io::FindSourceAddress(config.core.routers.front().endpoint);
+  if (!address.ok())
+    return MakeFailedPrecondition("listen needs an address: {}",
+                                  std::string(address.status().message()));
+  listen.address = *address;
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<HostServer>> HostServer::Start(const config::Source& source) {
-  ASSIGN_OR_RETURN(const config::HostConfig config, config::LoadHostConfig(source));
+  ASSIGN_OR_RETURN(config::HostConfig config, config::LoadHostConfig(source));
+  RETURN_IF_ERROR(CompleteListenEndpoint(config));
   std::unique_ptr<HostServer> server(new HostServer(source, config));
   RETURN_IF_ERROR(server->StartAgent());
   return server;
@@ -33,35 +55,52 @@ absl::Status HostServer::StartAgent() {
   const std::lock_guard lock(mutex_);
   ASSIGN_OR_RETURN(changes_, config::VmChanges::Load(config.vm_changes_file));
   configured_vms_ = config.vms;
-  ASSIGN_OR_RETURN(Worker* const worker, AddWorker(1));
-  worker->GetTransport().SetReadByteLimit(SocketIndex::kPrimary, io::kReadByteLimit);
-  worker->GetTransport().MeasureWaitTimes();
-  switch_.emplace(*worker, GetEventSink());
-  std::unique_ptr<host::HostAgent> agent = MakeAgent(worker->GetSender(), *switch_);
-  // The agent's first message to its routers must already name every VM.
+  send_clock_.emplace(config.send_clock_file, os::ReadClock(),
+                      std::chrono::system_clock::now().time_since_epoch());
+  StartDescriptorStore();
+  RunMaintenance();
+
+  std::vector<io::UdpSocket> sockets;
+  ASSIGN_OR_RETURN(io::UdpSocket socket,
+                   io::UdpSocket::Reopen(config.node.listen, config.node.socket_buffer_bytes,
+                                         inherited_descriptors_));
+  socket.SetReadByteLimit(io::kReadByteLimit);
+  socket.MeasureWaitTimes();
+  sockets.push_back(std::move(socket));
+  ASSIGN_OR_RETURN(Worker* const worker,
+                   AddWorker(std::make_unique<io::UdpTransport>(std::move(sockets))));
+  VmSwitch& vm_switch = switch_.emplace(*worker, GetEventSink());
+  auto agent = std::make_unique<host::HostAgent>(
+      config.core, host::HostEnvironment{config.node.listen, send_clock_->GetOffset()},
+      Random::CreateFromEntropy(), worker->GetSender(), GetEventSink(), vm_switch);
   ASSIGN_OR_RETURN(devices_,
                    OpenDevices(changes_.ApplyTo(config.vms), FindChangedVms({}, config.vms)));
-  RETURN_IF_ERROR(switch_->SetVms(devices_, *agent));
+  inherited_descriptors_.clear();
+  StoreDescriptors();
+  RETURN_IF_ERROR(vm_switch.SetVms(devices_, *agent));
   return StartWorker(0, std::move(agent));
 }
 
-std::unique_ptr<host::HostAgent> HostServer::MakeAgent(DatagramSender& sender,
-                                                       VmSwitch& vm_switch) {
-  const config::HostConfig& config = GetConfig();
-  const SendClock& clock = send_clock_.emplace(config.send_clock_file, os::ReadClock(),
-                                               std::chrono::system_clock::now().time_since_epoch());
-  RunMaintenance();
-  return std::make_unique<host::HostAgent>(
-      config.core, host::HostEnvironment{config.node.listen, clock.GetOffset()},
-      Random::CreateFromEntropy(), sender, GetEventSink(), vm_switch);
+void HostServer::StartDescriptorStore() {
+  const std::string name = "shardnat-" + GetConfig().node.name;
+  inherited_descriptors_ = io::DescriptorStore::TakeDescriptors(name);
+  // A device's packets have no arrival time, so the end of the store bounds their age.
+  auto store = io::DescriptorStore::Start(name, GetConfig().core.link.max_packet_age);
+  ReportWarning(GetEventSink(), "descriptors_not_stored", store.status());
+  if (store.ok()) descriptor_store_ = *std::move(store);
+}
+
+void HostServer::StoreDescriptors() {
+  if (!descriptor_store_) return;
+  std::vector descriptors = {GetWorker(0).GetTransport().GetSockets().front().GetDescriptor()};
+  for (const auto& [id, vm] : devices_) descriptors.push_back(vm.device->GetDescriptor());
+  ReportWarning(GetEventSink(), "descriptors_not_stored",
+                descriptor_store_->SetDescriptors(descriptors));
 }
 
 void HostServer::RunMaintenance() {
   if (!send_clock_) return;
-  if (const absl::Status status = send_clock_->SaveIfDue(os::ReadClock()); !status.ok()) {
-    GetEventSink().ReportEvent(
-        {Event::Severity::kWarning, "send_clock_not_saved", std::string(status.message())});
-  }
+  ReportWarning(GetEventSink(), "send_clock_not_saved", send_clock_->SaveIfDue(os::ReadClock()));
 }
 
 absl::Status HostServer::AttachVm(const config::VmConfig& vm) {
@@ -84,7 +123,8 @@ std::vector<config::VmConfig> HostServer::ListVms() {
 }
 
 absl::StatusOr<config::NodeSettings> HostServer::ApplyConfig(const config::Source& source) {
-  ASSIGN_OR_RETURN(const config::HostConfig config, config::LoadHostConfig(source));
+  ASSIGN_OR_RETURN(config::HostConfig config, config::LoadHostConfig(source));
+  RETURN_IF_ERROR(CompleteListenEndpoint(config));
   RETURN_IF_ERROR(config::ValidateReload(GetConfig().node, config.node));
   const std::lock_guard lock(mutex_);
   RETURN_IF_ERROR(
@@ -107,8 +147,9 @@ absl::StatusOr<VmDeviceMap> HostServer::OpenDevices(const std::vector<config::Vm
     const auto reusable = std::find_if(devices_.begin(), devices_.end(), [&](const auto& entry) {
       return entry.second.config.device == vm.device && entry.second.device->IsPersistent();
     });
-    absl::StatusOr<VmDevice> device =
-        reusable != devices_.end() ? VmDevice{vm, reusable->second.device} : OpenVmDevice(vm, mtu);
+    absl::StatusOr<VmDevice> device = reusable != devices_.end()
+                                          ? VmDevice{vm, reusable->second.device}
+                                          : OpenVmDevice(vm, mtu, inherited_descriptors_);
     if (device.ok()) {
       devices[vm.attachment.vm] = *std::move(device);
     } else if (required_vms.contains(vm.attachment.vm)) {
@@ -131,6 +172,7 @@ absl::Status HostServer::ApplyVms(const std::vector<config::VmConfig>& vms,
   }));
   // Closing a device is slow, so the last reference is dropped here and not on the worker.
   if (status.ok()) devices_ = std::move(devices);
+  StoreDescriptors();
   return status;
 }
 

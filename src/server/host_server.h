@@ -9,6 +9,7 @@
 #include "config/host_config.h"
 #include "config/vm_changes.h"
 #include "host/host_agent.h"
+#include "io/descriptor_store.h"
 #include "server/node_server.h"
 #include "server/send_clock.h"
 #include "server/vm_devices.h"
@@ -17,6 +18,7 @@ namespace shardnat::server {
 
 // Runs a host agent with one TUN device for each VM. It never deletes a device, so a VM keeps its
 // address, routes and connections through a restart of the agent or a move to another host.
+// The socket and the devices stay open through a brief restart, so their queues lose no packet.
 class HostServer final : public CoreServer<host::HostAgent, config::HostConfig> {
  public:
   static absl::StatusOr<std::unique_ptr<HostServer>> Start(const config::Source& source);
@@ -34,7 +36,7 @@ class HostServer final : public CoreServer<host::HostAgent, config::HostConfig> 
   using CoreServer::CoreServer;
 
   absl::Status StartAgent();
-  std::unique_ptr<host::HostAgent> MakeAgent(DatagramSender& sender, VmSwitch& vm_switch);
+  void StartDescriptorStore();
   void RunMaintenance() override;
   absl::StatusOr<config::NodeSettings> ApplyConfig(const config::Source& source) override;
 
@@ -44,8 +46,11 @@ class HostServer final : public CoreServer<host::HostAgent, config::HostConfig> 
                                           const std::set<VmId>& required_vms);
   absl::Status ApplyVms(const std::vector<config::VmConfig>& vms,
                         const std::set<VmId>& required_vms);
+  void StoreDescriptors();
   absl::Status CommitChanges(const config::VmChanges& changes, const std::set<VmId>& required_vms);
 
+  std::optional<io::DescriptorStore> descriptor_store_;
+  std::vector<os::FileDescriptor> inherited_descriptors_;  // Only during the start.
   std::optional<VmSwitch> switch_;
   std::optional<SendClock> send_clock_;
   std::mutex mutex_;

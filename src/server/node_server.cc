@@ -103,7 +103,14 @@ absl::StatusOr<Worker*> NodeServer::AddWorker(int socket_count) {
     endpoints[socket] =
         GetWorkerEndpoint(settings_.listen, index, static_cast<SocketIndex>(socket));
   }
-  ASSIGN_OR_RETURN(auto worker, Worker::Create(index, endpoints, settings_.socket_buffer_bytes));
+  ASSIGN_OR_RETURN(auto transport,
+                   io::UdpTransport::Open(endpoints, settings_.socket_buffer_bytes));
+  return AddWorker(std::move(transport));
+}
+
+absl::StatusOr<Worker*> NodeServer::AddWorker(std::unique_ptr<io::UdpTransport> transport) {
+  const int index = GetWorkerCount();
+  ASSIGN_OR_RETURN(auto worker, Worker::Create(index, std::move(transport)));
   if (index == 0 && worker->GetSocketBufferBytes() < settings_.socket_buffer_bytes) {
     event_log_.ReportEvent(
         {Event::Severity::kWarning, "socket_buffer_limited",

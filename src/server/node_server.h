@@ -35,6 +35,7 @@ class NodeServer {
 
   // Adds a worker with the first `socket_count` sockets of its index.
   absl::StatusOr<Worker*> AddWorker(int socket_count);
+  absl::StatusOr<Worker*> AddWorker(std::unique_ptr<io::UdpTransport> transport);
   Worker& GetWorker(int index) { return *workers_.at(index); }
   absl::Status CallWorker(int index, const io::Mailbox::Task& task);
   // A derived class's destructor must call it before anything that the workers use is destroyed.

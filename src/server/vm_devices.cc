@@ -21,11 +21,12 @@ absl::Status ConfigureNewDevice(const config::VmConfig& vm, size_t mtu) {
 
 }  // namespace
 
-absl::StatusOr<VmDevice> OpenVmDevice(const config::VmConfig& vm, size_t mtu) {
+absl::StatusOr<VmDevice> OpenVmDevice(const config::VmConfig& vm, size_t mtu,
+                                      std::span<os::FileDescriptor> descriptors) {
   std::shared_ptr<io::TunDevice> device;
   const absl::Status status = os::RunInNetworkNamespace(vm.device.network_namespace, [&] {
-    ASSIGN_OR_RETURN(device,
-                     io::TunDevice::Open(vm.device.name, io::TunDevice::QueueMode::kSingle));
+    ASSIGN_OR_RETURN(device, io::TunDevice::Open(vm.device.name, io::TunDevice::QueueMode::kSingle,
+                                                 descriptors));
     if (device->IsPersistent()) return absl::OkStatus();
     // Persistence comes last, so that a failure leaves no partly configured device behind.
     RETURN_IF_ERROR(ConfigureNewDevice(vm, mtu));

@@ -19,7 +19,9 @@ using VmDeviceMap = std::map<VmId, VmDevice>;
 
 // Opens the persistent TUN device of `vm`. An existing device keeps its configuration. A missing
 // one is created with `mtu`, and in a VM's own namespace with its address and a default route.
-absl::StatusOr<VmDevice> OpenVmDevice(const config::VmConfig& vm, size_t mtu);
+// `descriptors` is as for io::TunDevice::Open().
+absl::StatusOr<VmDevice> OpenVmDevice(const config::VmConfig& vm, size_t mtu,
+                                      std::span<os::FileDescriptor> descriptors);
 
 // Connects the VMs' devices to the host agent. Only for the worker's thread.
 class VmSwitch final : public host::VmPacketSink {

@@ -9,11 +9,9 @@
 
 namespace shardnat::server {
 
-absl::StatusOr<std::unique_ptr<Worker>> Worker::Create(int index,
-                                                       const std::vector<Endpoint>& endpoints,
-                                                       int socket_buffer_bytes) {
+absl::StatusOr<std::unique_ptr<Worker>> Worker::Create(
+    int index, std::unique_ptr<io::UdpTransport> transport) {
   ASSIGN_OR_RETURN(auto loop, io::EventLoop::Create());
-  ASSIGN_OR_RETURN(auto transport, io::UdpTransport::Open(endpoints, socket_buffer_bytes));
   std::unique_ptr<Worker> worker(new Worker(index, std::move(loop), std::move(transport)));
   RETURN_IF_ERROR(worker->loop_->AddTransport(worker->core_id_, *worker->transport_));
   return worker;

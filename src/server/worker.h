@@ -36,10 +36,8 @@ class Worker final : private NodeCore {
     std::function<void(CounterMap& total)> add_drop_counters;
   };
 
-  // Binds one socket to each of `endpoints`, in the order of SocketIndex.
-  static absl::StatusOr<std::unique_ptr<Worker>> Create(int index,
-                                                        const std::vector<Endpoint>& endpoints,
-                                                        int socket_buffer_bytes);
+  static absl::StatusOr<std::unique_ptr<Worker>> Create(
+      int index, std::unique_ptr<io::UdpTransport> transport);
   ~Worker() override { Stop(); }
 
   int GetIndex() const { return index_; }

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "base/time.h"
+#include "os/file_descriptor.h"
+
+namespace shardnat::io {
+
+// Keeps descriptors open from the end of a process, however it ends, to the start of its successor,
+// so that their queues keep filling. A child process holds them. A store's name is unique in its
+// network namespace, and only processes of one user exchange descriptors.
+class DescriptorStore {
+ public:
+  // Returns the descriptors of an ended process, and ends its store. Returns none otherwise.
+  static std::vector<os::FileDescriptor> TakeDescriptors(std::string_view name);
+
+  // The store ends `retention` after this process. Fails if another one has `name`.
+  static absl::StatusOr<DescriptorStore> Start(std::string_view name, Duration retention);
+
+  // Replaces the stored descriptors with duplicates of `descriptors`.
+  absl::Status SetDescriptors(std::span<const int> descriptors) const;
+
+ private:
+  DescriptorStore(int writer, int reader) : writer_(writer), reader_(reader) {}
+
+  // A socket pair, whose unread messages hold the descriptors. The child has `reader_` too.
+  os::FileDescriptor writer_;
+  os::FileDescriptor reader_;
+};
+
+}  // namespace shardnat::io
