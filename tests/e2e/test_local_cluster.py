@@ -55,7 +55,7 @@ def read_namespace_prefix(directory):
 
 def test_status_describes_the_requested_topology(start_cluster):
     cluster = start_cluster(shards=3, hosts=1, routers=3, tenants=3, addresses_per_shard=2,
-                            etcd_members=3, shard_workers=2, router_workers=2)
+                            etcd_members=3, shard_workers=2)
     status = cluster.get_status()
     assert status["healthy"] is True and status["map_version"] == 1
     assert cluster.get_vm_names() == ["vm-1-0", "vm-2-0", "vm-3-0"]
@@ -168,7 +168,7 @@ def test_state_directory_may_be_long_and_contain_any_character(tmp_path, cleanup
 def test_settings_reach_only_their_nodes(start_cluster):
     cluster = start_cluster(shards=2, settings={"placement.flow_cache_capacity": 4096,
                                                 "shard-1:log.level": "error"})
-    processes = list_processes(cluster)
+    processes = set(list_processes(cluster))  # A host agent's child has the same command line.
     assert [" host run " in line for line in processes if "capacity=4096" in line] == [True, True]
     assert ["/shard-1/" in line for line in processes if "log.level" in line] == [True]
 

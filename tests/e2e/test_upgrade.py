@@ -6,6 +6,7 @@ belong to a local cluster that no longer exists.
 
 import gzip
 import json
+import re
 import shutil
 import signal
 
@@ -18,14 +19,16 @@ from harness.tenants import TENANT_2_VMS, open_admitted_flows
 from harness.waiting import wait_until
 
 for_each_release = pytest.mark.parametrize(
-    "release", [upgrade.FIXTURE_DIRECTORY / "0.3.0"], ids=lambda path: path.name)
+    "release", [upgrade.FIXTURE_DIRECTORY / version for version in ("0.3.0", "0.4.0")],
+    ids=lambda path: path.name)
 
 
 def replace_stored_state(cluster, release):
     """Every node other than etcd must be stopped."""
     records = json.loads(gzip.decompress((release / "etcd.json.gz").read_bytes()))
     assert {key.split("/")[2] for key in records} == {
-        "intents", "map", "registrations", "releases", "slices", "tenants"}
+        "intents", "map", "registrations", "releases", "slices", "tenants",
+        *([] if release.name == "0.3.0" else ["vms"])}
     etcd = EtcdClient(cluster)
     etcd.delete_all_records()
     etcd.write_records({key: bytes.fromhex(value) for key, value in records.items()})
@@ -49,6 +52,9 @@ def test_cluster_starts_on_the_stored_state_of_a_release(cluster, start_traffic,
     replace_stored_state(cluster, release)
     for name in sorted(names, key=lambda name: name.startswith("shard")):
         cluster.start_node(name)
+    if release.name == "0.3.0":  # Its attachments have no tunnel keys.
+        assert "shardnat vm refresh" in cluster.run("vm", "list").stderr
+        cluster.run("vm", "refresh")
     cluster.wait_until_healthy(timeout_s=60)
 
     assert upgrade.describe_stored_state(cluster) == expected["state"]
@@ -78,7 +84,7 @@ def test_cluster_starts_on_the_stored_state_of_a_release(cluster, start_traffic,
 
 
 @for_each_release
-def test_example_configurations_of_a_release_are_valid(tmp_path, release):
+def test_example_configurations_of_a_release_need_only_the_upgrade_steps(tmp_path, release):
     shutil.copytree(release / "examples", tmp_path, dirs_exist_ok=True)
     run_command(BINARY, "key", "generate", "cluster.key", cwd=tmp_path)
     run_command(BINARY, "key", "derive", "--cluster-key=cluster.key", "--node=host-0", "host.key",
@@ -90,9 +96,16 @@ def test_example_configurations_of_a_release_are_valid(tmp_path, release):
     # The examples name other machines, so the commands get a network namespace without a route.
     command = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh",
                BINARY, "--state-dir", tmp_path, "--json"]
+    blocked, = re.findall(r"(?ms)^blocked_destinations = .*?^]\n",
+                          (tmp_path / "router.toml").read_text())
     for kind in ("shard", "router", "host"):
-        result = run_command(*command, kind, "check", "--config", tmp_path / f"{kind}.toml")
-        assert json.loads(result.stdout)["valid"]
+        path = tmp_path / f"{kind}.toml"
+        check_command = [*command, kind, "check", "--config", path]
+        assert re.search(r"unknown key '(routers\[0]\.workers|blocked_destinations)'",
+                         run_command(*check_command, check=False).stderr)
+        text = re.sub(r"(?m)^(endpoint = .*\n)workers = .*\n", r"\1", path.read_text())
+        path.write_text(blocked + text if kind == "shard" else text.replace(blocked, ""))
+        assert json.loads(run_command(*check_command).stdout)["valid"]
     status = json.loads(run_command(*command, "status").stdout)
     assert [router["id"] for router in status["routers"]] == ["router-0", "router-1"]
 
@@ -106,7 +119,7 @@ def test_rolling_restart_keeps_every_flow(cluster, traffic):
         wait_until(lambda: cluster.get_node_status(name).get("ready"), f"{name} is ready")
         cluster.wait_until_healthy()
         busy_flows = busy_flows + traffic.open_flows(16)
-        # Only a shard's restart is promised to lose no packet.
+        # test_host_agent.py covers the packets of a host's restart.
         traffic.audit_flows(busy_flows, allow_loss=not name.startswith("shard"))
         traffic.reset_statistics()
     traffic.audit_flows()

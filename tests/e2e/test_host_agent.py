@@ -1,16 +1,13 @@
-"""The host agent on the routed data path: its attachments, its restarts and its routers."""
+"""The host agent: its attachments, its restarts and its routers."""
 
 import re
+import socket
 import time
 
 import pytest
 
+from harness.cluster import SERVER_ADDRESS
 from harness.waiting import wait_until
-
-
-@pytest.fixture
-def cluster(start_cluster):
-    return start_cluster(settings={"data_path": "routed"})
 
 
 def list_vm_states(cluster):
@@ -34,7 +31,7 @@ def test_attachments_without_tunnel_keys_work_after_a_refresh(cluster, traffic):
     traffic.audit_flows(flows)
 
 
-def test_changed_listen_port_is_a_move_after_a_refresh(cluster, traffic):
+def test_default_listen_endpoint_is_a_move_after_a_refresh(cluster, traffic):
     def read_move_counters():
         text = (cluster.state_directory / "nodes/host-0/host-0-vms.toml").read_text()
         return [int(token.split(":")[5]) for token in re.findall(r"v2:[\w.:]+", text)]
@@ -43,7 +40,7 @@ def test_changed_listen_port_is_a_move_after_a_refresh(cluster, traffic):
     old_counters = read_move_counters()
     cluster.stop_node("host-0")
     path = cluster.state_directory / "nodes/host-0/config.toml"
-    path.write_text(re.sub(r"(?m)^(listen = .[\d.]+):\d+", r"\1:7900", path.read_text(), count=1))
+    path.write_text(re.sub(r"(?m)^listen = .*", "", path.read_text(), count=1))
     cluster.start_node("host-0")
     wait_until(lambda: ("host-0", "needs_refresh") in list_vm_states(cluster),
                "host-0 lists its VMs")
@@ -51,6 +48,45 @@ def test_changed_listen_port_is_a_move_after_a_refresh(cluster, traffic):
     cluster.run("vm", "refresh")
     assert read_move_counters() == [counter + 1 for counter in old_counters] != []
     traffic.audit_flows(flows)
+
+    cluster.run("reload", "host-0")
+    cluster.stop_node("host-0")
+    cluster.start_node("host-0")
+    traffic.audit_flows(flows)
+
+
+def test_restart_loses_no_packet(start_cluster, start_traffic):
+    # The commands that restart the agent are slow on a busy machine.
+    cluster = start_cluster(shards=2, settings={"failover.max_packet_age": "3s"})
+    traffic = start_traffic(cluster)
+    traffic.open_flows(20, interval_s=0.005, protocols=["udp"], vms=["vm-1-0", "vm-2-0"])
+    for _ in range(3):
+        cluster.stop_node("host-0")
+        time.sleep(0.1)
+        cluster.start_node("host-0")
+    traffic.audit_flows(allow_loss=False)
+    cluster.run("vm", "move", 1000, "--host", "host-1")  # No process has kept its device.
+    traffic.audit_flows()
+
+
+@pytest.mark.parametrize("outage_s, expected", [(0, b"during"), (4, b"after")])
+def test_packets_wait_for_a_killed_agent_up_to_the_maximum_age(start_cluster, outage_s, expected):
+    cluster = start_cluster(shards=2, hosts=1, settings={"failover.max_packet_age": "3s"})
+    server = cluster.create_socket("internet", socket.SOCK_DGRAM)
+    server.bind((SERVER_ADDRESS, 0))
+    client = cluster.create_socket("vm-1-0", socket.SOCK_DGRAM)
+    client.connect(server.getsockname())
+    client.send(b"before")
+    server.connect(server.recvfrom(100)[1])
+
+    cluster.run("cluster", "kill", "host-0")
+    client.send(b"during")
+    server.send(b"during")
+    time.sleep(outage_s)
+    cluster.start_node("host-0")
+    for sender, receiver in ((client, server), (server, client)):
+        sender.send(b"after")
+        assert receiver.recv(100) == expected
 
 
 def test_key_rotation_loses_no_packet_and_idle_flows_follow_a_move(cluster, traffic):

@@ -1,4 +1,4 @@
-"""The network and the faults of a local cluster with a border router, whatever its nodes do."""
+"""The network and the faults of a local cluster, whatever its nodes do."""
 
 import json
 import os
@@ -19,8 +19,7 @@ MAX_PAYLOAD_SIZE = 1500 - 28
 
 @pytest.fixture
 def cluster(start_cluster):
-    return start_cluster(shards=2, hosts=1, tenants=1,
-                         settings={"data_path": "routed", "fast_path.xdp": "false"})
+    return start_cluster(shards=2, hosts=1, tenants=1, settings={"fast_path.xdp": "false"})
 
 
 @pytest.fixture
