@@ -48,7 +48,9 @@ void ProbeSchedule::RecordAck(Tick tick, const Session& session) {
 
 uint8_t ProbeSchedule::GetAckCount(const Session& session) const {
   const State& state = GetState(session);
-  return state.ack_tick > ownership_start_tick_ ? state.ack_count : 0;
+  const Tick first_valid_tick =
+      std::max(ownership_start_tick_ + 1, lifetimes_.GetUnseenPacketsTick());
+  return state.ack_tick >= first_valid_tick ? state.ack_count : 0;
 }
 
 Tick ProbeSchedule::GetProbeTick(const Session& session) const {

@@ -37,7 +37,10 @@ Time ReachabilityChecks::SendQueries(Time now, Tick tick,
   return queue_.TakeSessions(now, [&](const Session& session) {
     if (!IsDue(tick, session)) return;
     State& state = GetState(session);
-    state = {tick, std::min<uint8_t>(state.query_count + 1, kMaxQueryCount)};
+    // An outage since the last packet may lose the query too, and delays the expiry by itself.
+    const bool is_counted = state.query_count == 0 || lifetimes_.GetOutageExpiryTick(session) <=
+                                                          lifetimes_.GetExpiryTick(session);
+    state = {tick, std::min<uint8_t>(state.query_count + is_counted, kMaxQueryCount)};
     send_query(session);
   });
 }
@@ -62,9 +65,7 @@ bool ReachabilityChecks::IsDue(Tick tick, const Session& session) const {
   if (state.query_count == 0) {
     return session.last_packet_tick > state.tick + 2 * GetRetryInterval(session);
   }
-  // An outage since the last packet would lose the queries too, and delays the expiry by itself.
-  return tick >= GetCheckTick(session) &&
-         lifetimes_.GetOutageExpiryTick(session) <= lifetimes_.GetExpiryTick(session);
+  return tick >= GetCheckTick(session);
 }
 
 }  // namespace shardnat::nat

@@ -46,6 +46,7 @@ class SessionLifetimes {
   std::optional<Time> GetUnseenPacketsTime() const {
     return takeover_tick_ == 0 ? std::nullopt : std::optional(clock_.ToTime(takeover_tick_ - 1));
   }
+  Tick GetUnseenPacketsTick() const { return takeover_tick_; }  // The one after that time, or 0.
   Time GetPreviousLeaseEndTime() const { return previous_lease_end_time_; }
 
   void PrefetchHistory(SessionId id) const { PrefetchRange(&history_[id], 1); }

@@ -67,7 +67,10 @@ std::vector<uint8_t> AnswerActivityRequest(Time now, const ActivityRequest& requ
 }
 
 std::optional<ActivityRequest> ActivityPuller::TakeRequest(Time now, store::ReplicaId buddy) {
-  if (source_ && source_ != buddy) replacement_time_ = std::min(replacement_time_, now);
+  if (std::exchange(buddy_, buddy) != buddy && source_) {
+    // After a second replacement, the buddy between the two has made no report.
+    if (std::exchange(replacement_time_, now) != kNever) AbandonLastReport();
+  }
   if (replacement_time_ <= now - kLastReportTimeout) AbandonLastReport();
   if (!source_) source_ = buddy;
   if (now < request_time_) return std::nullopt;

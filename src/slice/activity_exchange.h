@@ -58,6 +58,7 @@ class ActivityPuller {
   void ForgetSource();
 
   nat::SessionReplica& sessions_;
+  std::optional<store::ReplicaId> buddy_;
   std::optional<store::ReplicaId> source_;
   Time replacement_time_ = kNever;  // Of `source_`.
   int64_t unseen_packets_time_ns_ = 0;
