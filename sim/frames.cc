@@ -18,35 +18,20 @@ std::string FormatBytes(Bytes bytes) {
   return fmt::format("{} bytes {:02x}", bytes.size(), fmt::join(dumped, ""));
 }
 
-template <typename Header>
-std::string FormatPacketFrame(std::string_view name, const wire::Frame& frame) {
-  const auto header = frame.GetHeader<Header>();
-  std::string text = fmt::format("{} slice {}", name, ToNumber(header.slice));
-  if constexpr (requires { header.epoch; }) text += fmt::format(" epoch {}", header.epoch);
-  if constexpr (requires { header.map_version; }) text += fmt::format(" v{}", header.map_version);
-  if constexpr (requires { header.route_length; }) {
-    text += fmt::format(" flags {} route length {}", header.flags, header.route_length);
-  }
-  return text + " " + FormatPacket(packet::ParsePacketOrStub(frame.GetPayload<Header>()));
+std::string FormatSliceMessage(MutableBytes datagram) {
+  const auto header = tunnel::ReadHeader<tunnel::SliceMessageHeader>(datagram).value();
+  const Bytes body = datagram.subspan(sizeof(header));
+  const Bytes packet = GetTunneledPacket(datagram);
+  if (packet.empty()) return "slice message " + FormatBytes(body);
+  const std::string text = FormatPacket(packet::ParsePacket(packet));
+  if (header.message_type != tunnel::MessageType::kLookup) return "relayed inbound " + text;
+  return fmt::format("lookup v{} flags {} hop {} route length {} {}",
+                     LoadUnaligned<tunnel::LookupHeader>(body.data()).map_version,
+                     header.lookup_flags, header.hop_count, header.route_length, text);
 }
 
 std::string FormatFrame(const wire::Frame& frame) {
   switch (frame.type) {
-    case wire::FrameType::kOutbound:
-      return FormatPacketFrame<wire::OutboundHeader>("outbound", frame);
-    case wire::FrameType::kLookup:
-      return FormatPacketFrame<wire::LookupHeader>("lookup", frame);
-    case wire::FrameType::kInbound:
-      return FormatPacketFrame<wire::InboundHeader>("inbound", frame);
-    case wire::FrameType::kEgress:
-      return FormatPacketFrame<wire::EgressHeader>("egress", frame);
-    case wire::FrameType::kDelivery:
-      return FormatPacketFrame<wire::DeliveryHeader>("delivery", frame);
-    case wire::FrameType::kRedirect:
-      return fmt::format("redirect to slice {}",
-                         ToNumber(frame.GetHeader<wire::RedirectHeader>().slice));
-    case wire::FrameType::kSliceMessage:
-      return "slice message " + FormatBytes(frame.body);
     case wire::FrameType::kReplication:
       return "replication " + FormatBytes(frame.body);
     case wire::FrameType::kMapChunk:
@@ -62,10 +47,7 @@ std::string FormatTunnelBody(tunnel::Type type, MutableBytes datagram) {
     return "inbound " +
            FormatPacket(packet::ParsePacket(datagram.subspan(sizeof(tunnel::HopHeader))));
   }
-  if (type == Type::kSliceMessage) {
-    return FormatFrame({.type = GetTunnelContent(datagram).value(),
-                        .body = datagram.subspan(sizeof(tunnel::SliceMessageHeader))});
-  }
+  if (type == Type::kSliceMessage) return FormatSliceMessage(datagram);
   const tunnel::Stamp stamp = tunnel::ReadHeader<tunnel::AttachedHeader>(datagram).value().stamp;
   const Bytes body = datagram.subspan(sizeof(tunnel::AttachedHeader));
   if (type == Type::kHostMessage || type == Type::kShardMessage) {
@@ -98,8 +80,9 @@ std::optional<wire::FrameType> GetTunnelContent(Bytes datagram) {
   if (hop->type == Type::kDelivery) return FrameType::kDelivery;
   if (hop->type == Type::kSliceMessage) {
     const auto header = tunnel::ReadHeader<tunnel::SliceMessageHeader>(datagram).value();
-    return header.message_type == MessageType::kLookup ? FrameType::kLookup
-                                                       : FrameType::kSliceMessage;
+    if (header.message_type == MessageType::kInboundPacket) return FrameType::kInbound;
+    if (header.message_type != MessageType::kLookup) return FrameType::kSliceMessage;
+    return header.hop_count > 0 ? FrameType::kLookup : FrameType::kOutbound;
   }
   switch (tunnel::ReadHeader<tunnel::AttachedHeader>(datagram).value().stamp.message_type) {
     case MessageType::kMapRequest:
@@ -116,12 +99,17 @@ std::optional<wire::FrameType> GetTunnelContent(Bytes datagram) {
 Bytes GetTunneledPacket(MutableBytes datagram) {
   using wire::FrameType;
   const std::optional<FrameType> type = GetTunnelContent(datagram);
+  const auto header = tunnel::ReadHeader<tunnel::SliceMessageHeader>(datagram);
+  if (header && header->hop.type == tunnel::Type::kSliceMessage &&
+      type != FrameType::kSliceMessage) {
+    return datagram.subspan(sizeof(*header) +
+                            (type == FrameType::kInbound ? 0 : sizeof(tunnel::LookupHeader)));
+  }
   if (type == FrameType::kInbound) return datagram.subspan(sizeof(tunnel::HopHeader));
   if (type == FrameType::kOutbound || type == FrameType::kDelivery) {
     return datagram.subspan(sizeof(tunnel::AttachedHeader));
   }
-  if (type != FrameType::kLookup) return {};
-  return datagram.subspan(sizeof(tunnel::SliceMessageHeader) + wire::LookupHeader::kWireSize);
+  return {};
 }
 
 bool ContainsFrame(MutableBytes datagram, wire::FrameType type) {

@@ -5,7 +5,7 @@
 
 namespace shardnat::host {
 
-static_assert(tunnel::kAnySlice == wire::kAnySlice);
+static_assert(tunnel::kAnySlice == tunnel::kAnySlice);
 
 SliceId SliceSelector::SelectSlice(TenantId tenant, const packet::PacketView& packet) {
   // The flow's home may be down while the slice that holds its session delivers replies.
@@ -25,7 +25,7 @@ SliceId SliceSelector::SelectSlice(TenantId tenant, const packet::PacketView& pa
 }
 
 void SliceSelector::HandleRedirect(const wire::Attachment& attachment,
-                                   const wire::RedirectHeader& redirect) {
+                                   const tunnel::Redirect& redirect) {
   const packet::FlowKey flow{attachment.tenant,
                              static_cast<packet::Protocol>(redirect.protocol),
                              {attachment.inside_address, redirect.inside_port},

@@ -17,7 +17,7 @@ class SliceSelector {
 
   // Returns tunnel::kAnySlice if there is no map.
   SliceId SelectSlice(TenantId tenant, const packet::PacketView& packet);
-  void HandleRedirect(const wire::Attachment& attachment, const wire::RedirectHeader& redirect);
+  void HandleRedirect(const wire::Attachment& attachment, const tunnel::Redirect& redirect);
   // Must be called regularly.
   void EvictIdleFlows(Time now) { cache_.EvictIdleEntries(now); }
   size_t GetCachedFlowCount() const { return cache_.GetSize(); }

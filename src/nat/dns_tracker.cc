@@ -3,13 +3,10 @@
 #include <algorithm>
 #include <span>
 
-#include "base/check.h"
-
 namespace shardnat::nat {
 
 FlowState DnsTracker::TrackDatagram(FlowState state, const packet::PacketView& datagram,
                                     Direction direction) {
-  SHARDNAT_CHECK(!datagram.IsStub());
   const Bytes message = datagram.GetPayload();
   const bool has_id = message.size() >= sizeof(uint16_t);
   const uint16_t id = has_id ? Load16(message.data()) : 0;

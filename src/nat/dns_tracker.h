@@ -15,7 +15,7 @@ class DnsTracker {
  public:
   static constexpr size_t kMaxQueryCount = 10;
 
-  // Returns the state that follows `state` after `datagram`, which must not be a stub.
+  // Returns the state that follows `state` after `datagram`.
   FlowState TrackDatagram(FlowState state, const packet::PacketView& datagram, Direction direction);
   // For a replica, which sees no queries.
   void GiveUp() { has_given_up_ = true; }

@@ -67,7 +67,7 @@ bool HasValidFragmentSize(const PacketView& view) {
          (!view.HasMoreFragments() || data_size % ipv4::kFragmentUnit == 0);
 }
 
-PacketKind ParseTransport(size_t total_size, PacketView& view) {
+PacketKind ParseTransport(PacketView& view) {
   if (!IsSupported(view.flow_protocol)) return PacketKind::kUnsupported;
   if ((view.GetFragmentField() & (ipv4::kMoreFragments | ipv4::kFragmentOffsetMask)) != 0) {
     if (!HasValidFragmentSize(view)) return PacketKind::kMalformed;
@@ -83,7 +83,7 @@ PacketKind ParseTransport(size_t total_size, PacketView& view) {
   } else if (view.flow_protocol == Protocol::kUdp) {
     if (transport.size() < udp::kHeaderSize) return PacketKind::kMalformed;
     const size_t size = Load16(&transport[udp::kLengthOffset]);
-    if (size < udp::kHeaderSize || view.ip_header_size + size > total_size) {
+    if (size < udp::kHeaderSize || size > transport.size()) {
       return PacketKind::kMalformed;
     }
   } else {
@@ -101,7 +101,7 @@ PacketKind ParseHeaders(Bytes bytes, PacketView& view) {
   if (!HasValidIpHeader(bytes)) return PacketKind::kMalformed;
   const size_t header_size = ipv4::GetHeaderSize(bytes.data());
   const size_t total_size = ipv4::GetTotalSize(bytes);
-  if (total_size < header_size) return PacketKind::kMalformed;
+  if (total_size < header_size || total_size > bytes.size()) return PacketKind::kMalformed;
   if (header_size > ipv4::kMinHeaderSize) {
     bool has_source_route = false;
     const bool are_options_valid = VisitOptions(
@@ -111,10 +111,10 @@ PacketKind ParseHeaders(Bytes bytes, PacketView& view) {
     if (!are_options_valid) return PacketKind::kMalformed;
     if (has_source_route) return PacketKind::kUnsupported;
   }
-  view.bytes = bytes.first(std::min(total_size, bytes.size()));
+  view.bytes = bytes.first(total_size);
   view.ip_header_size = header_size;
   ReadFlowAddresses(bytes.data(), view);
-  return ParseTransport(total_size, view);
+  return ParseTransport(view);
 }
 
 }  // namespace
@@ -122,15 +122,6 @@ PacketKind ParseHeaders(Bytes bytes, PacketView& view) {
 PacketView ParsePacket(Bytes bytes) {
   PacketView view;
   view.kind = ParseHeaders(bytes, view);
-  if (!view.bytes.empty() && view.IsStub()) view.kind = PacketKind::kMalformed;
-  return view;
-}
-
-PacketView ParsePacketOrStub(Bytes bytes) {
-  PacketView view;
-  view.kind = ParseHeaders(bytes, view);
-  const bool may_be_stub = view.kind == PacketKind::kTcp || view.kind == PacketKind::kUdp;
-  if (!may_be_stub && !view.bytes.empty() && view.IsStub()) view.kind = PacketKind::kMalformed;
   return view;
 }
 

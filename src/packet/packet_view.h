@@ -21,12 +21,9 @@ enum class PacketKind : uint8_t {
   kIcmpError,  // Destination unreachable, time exceeded or parameter problem.
 };
 
-// Whether `bytes`, which has at least an IPv4 header, is shorter than that header states.
-inline bool IsStub(Bytes bytes) { return bytes.size() < ipv4::GetTotalSize(bytes); }
-
 // The result of ParsePacket(). It does not own the bytes. Unless IsValid(), only `kind` is defined.
 struct PacketView {
-  Bytes bytes;  // The IP packet without trailing padding, or all of a stub.
+  Bytes bytes;  // The IP packet without trailing padding.
   PacketKind kind = PacketKind::kMalformed;
   uint8_t ip_header_size = 0;
   uint8_t tcp_flags = 0;  // 0 unless `kind` is kTcp.
@@ -43,9 +40,6 @@ struct PacketView {
   uint16_t fragment_size = 0;
 
   bool IsValid() const { return kind >= PacketKind::kFragment; }
-
-  // See ParsePacketOrStub().
-  bool IsStub() const { return packet::IsStub(bytes); }
 
   // The addresses in the IP header.
   Ipv4Address GetSourceAddress() const { return ipv4::GetSourceAddress(bytes); }
@@ -97,10 +91,6 @@ struct PacketView {
 // Validates untrusted `bytes`. Transport checksums are left to the endpoints, except that an ICMP
 // error's checksum and its quoted IP header's are verified (RFC 5508 REQ-3).
 PacketView ParsePacket(Bytes bytes);
-
-// Also accepts a stub: the unchanged headers of a TCP or UDP packet, followed by opaque bytes that
-// are fewer than its payload. Only routers make stubs, so use this only for what a router has sent.
-PacketView ParsePacketOrStub(Bytes bytes);
 
 // A copy of a valid packet together with its view, for queues.
 class StoredPacket {

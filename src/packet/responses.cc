@@ -101,8 +101,8 @@ MutableBytes BuildIcmpError(const PacketView& cause, IcmpError error, Ipv4Addres
       IsSpecialPurposeAddress(cause.GetDestinationAddress())) {
     return {};
   }
-  const size_t quote_size = std::min(cause.IsStub() ? cause.GetHeadersSize() : cause.bytes.size(),
-                                     buffer.size() - ipv4::kMinHeaderSize - icmp::kHeaderSize);
+  const size_t quote_size =
+      std::min(cause.bytes.size(), buffer.size() - ipv4::kMinHeaderSize - icmp::kHeaderSize);
   uint8_t* header = &buffer[ipv4::kMinHeaderSize];
   std::fill_n(header, icmp::kHeaderSize, 0);
   Store16(header, ToNumber(error));

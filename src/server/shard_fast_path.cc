@@ -101,7 +101,7 @@ void ShardFastPath::SendUnroutedPacket(Time now, Time arrival_time, Bytes packet
   if (packet::ipv4::GetSourceAddress(packet) == address_) {
     next_hops_->AddDestination(packet::ipv4::GetDestinationAddress(packet));
   }
-  path.output().SendFrame(now, wire::EgressHeader{.history = {arrival_time}}, packet);
+  path.output().SendEgress(now, packet, {arrival_time});
 }
 
 }  // namespace shardnat::server

@@ -19,9 +19,9 @@ constexpr Duration kVmSweepInterval = 600s;
 
 }  // namespace
 
-DataPath::DataPath(const ShardConfig& config, int worker_index, const DataPathServices& services,
-                   const wire::RouteAnnouncer& announcer, MapSource& maps, DatagramSender& sender,
-                   EventSink& events, Handler& handler)
+DataPath::DataPath(const ShardConfig& config, Incarnation incarnation, int worker_index,
+                   const DataPathServices& services, const wire::RouteAnnouncer& announcer,
+                   MapSource& maps, DatagramSender& sender, EventSink& events, Handler& handler)
     : config_(config),
       worker_index_(worker_index),
       tables_(services.tables),
@@ -33,7 +33,7 @@ DataPath::DataPath(const ShardConfig& config, int worker_index, const DataPathSe
       sessions_(tables_, worker_index, vm_writer_),
       native_path_(tables_, worker_index),
       hosts_(tables_, worker_index, vms_, vm_writer_, batch_, events),
-      output_(config, vms_, announcer, uplink_, hosts_, batch_, drops_),
+      output_(config, incarnation, vms_, announcer, uplink_, hosts_, batch_, drops_),
       input_(config, filter_, vms_, maps, hosts_, drops_) {
   Reload();
 }
@@ -87,8 +87,8 @@ void DataPath::ReceiveDatagram(Time now, const Datagram& datagram) {
 
 void DataPath::HandleDatagram(Time now, Time arrival_time, Bytes datagram) {
   last_arrival_time_ = arrival_time;
-  if (const std::optional<wire::Frame> frame = input_.DecodeDatagram(now, arrival_time, datagram)) {
-    handler_.HandleFrame(*frame);
+  if (const auto input = input_.DecodeDatagram(now, arrival_time, datagram)) {
+    handler_.HandleInput(*input);
   }
 }
 
@@ -96,8 +96,8 @@ void DataPath::HandlePlainPacket(Time arrival_time, Bytes packet) {
   last_arrival_time_ = arrival_time;
   const SliceId slice = fastpath::TableReader(tables_, tables_.shard())
                             .FindSlice(packet::ipv4::GetDestinationAddress(packet));
-  if (const auto frame = input_.DecodePlainPacket(arrival_time, slice, packet)) {
-    handler_.HandleFrame(*frame);
+  if (const auto input = input_.DecodePlainPacket(arrival_time, slice, packet)) {
+    handler_.HandleInput(*input);
   }
 }
 
@@ -128,7 +128,6 @@ Time DataPath::Poll(Time now, InputState input_state, Time oldest_held_arrival) 
   fastpath::RaiseMapVersion(tables_, placement::GetVersion(maps_.map()));
   hosts_.Poll(now);
   batch_.Flush(sender_);
-  input_.ReleaseFrames();
   // The driver flushes the uplink after this call, so only the previous iteration has finished.
   fastpath::ReportWorkerProgress(tables_, worker_index_, finished_time_, now + kHeartbeatTimeout);
   // Until a router has noticed a restart, it would take this progress for the previous process's.

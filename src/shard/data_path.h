@@ -21,8 +21,7 @@ class DataPath {
   class Handler {
    public:
     virtual ~Handler() = default;
-    // `frame` stays valid until the next Poll().
-    virtual void HandleFrame(const wire::Frame& frame) = 0;
+    virtual void HandleInput(const SliceInput& input) = 0;
     // `binding` is that of the event's session.
     virtual void HandleSegmentEvent(const fastpath::Binding& binding,
                                     const fastpath::SegmentEvent& event) = 0;
@@ -30,9 +29,9 @@ class DataPath {
   };
 
   // The references must outlive the object.
-  DataPath(const ShardConfig& config, int worker_index, const DataPathServices& services,
-           const wire::RouteAnnouncer& announcer, MapSource& maps, DatagramSender& sender,
-           EventSink& events, Handler& handler);
+  DataPath(const ShardConfig& config, Incarnation incarnation, int worker_index,
+           const DataPathServices& services, const wire::RouteAnnouncer& announcer, MapSource& maps,
+           DatagramSender& sender, EventSink& events, Handler& handler);
 
   // Call it after `config.cluster_keys` or `config.blocked_destinations` has changed.
   void Reload();

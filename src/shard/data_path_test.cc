@@ -22,7 +22,7 @@ class DataPathTest : public testing::Test {
   // Whether the fast path has translated the datagram, or a slice has received it.
   bool IsAccepted(const tunnel::Buffer& datagram) {
     worker_.ReceiveDatagram(datagram);
-    return !worker_.uplink_packets.empty() || !worker_.frames.empty();
+    return !worker_.uplink_packets.empty() || !worker_.slice_inputs.empty();
   }
   bool IsTranslated(const TestFlow& flow) {
     worker_.ReceiveDatagram(BuildOutbound(flow));
@@ -120,6 +120,27 @@ TEST_F(DataPathTest, CapturedFirstPacketGoesStaleAlsoIfItsVmIsSilent) {
   EXPECT_FALSE(IsAccepted(captured));
   EXPECT_EQ(worker_.CountDrops("stale_packet"), 1);
   EXPECT_TRUE(IsAccepted(BuildOutbound(flow_)));
+}
+
+TEST_F(DataPathTest, CapturedSliceMessageGoesStaleAlsoAfterItsSenderRestarts) {
+  const auto build_message = [&](uint16_t incarnation, Time send_time) {
+    tunnel::Buffer datagram;
+    tunnel::AppendSliceMessage(
+        {.send_time = tunnel::ToCoarseTime(fastpath::ToNanoseconds(send_time)),
+         .shard = ShardId{3},
+         .incarnation_low_bits = incarnation,
+         .message_type = tunnel::MessageType::kSliceTopic},
+        fastpath::GetTestKey(), AsBytes("message"), datagram);
+    return datagram;
+  };
+  const tunnel::Buffer captured = build_message(1, worker_.now);
+  EXPECT_TRUE(IsAccepted(captured));
+  worker_.RunFor(worker_.config.link.max_packet_age + 100ms);
+  EXPECT_FALSE(IsAccepted(captured));
+  EXPECT_TRUE(IsAccepted(build_message(1, worker_.now)));
+  EXPECT_TRUE(IsAccepted(build_message(2, Time(1s))));
+  EXPECT_FALSE(IsAccepted(captured));
+  EXPECT_EQ(worker_.CountDrops("stale_packet"), 2);
 }
 
 TEST_F(DataPathTest, NewHostOfVmHasItsOwnClock) {

@@ -9,18 +9,18 @@ namespace shardnat::shard {
 namespace {
 
 using replication::Disposition;
+using Kind = SliceInput::Kind;
 using replication::Route;
 
-// Replicas can briefly disagree about the owner, so a relayed frame may have to go back.
-constexpr uint8_t kMaxRelayCount = 3;
-// By how many frames one Poll() shortens the hold queue at most.
+// By how many entries one Poll() shortens the hold queue at most.
 constexpr size_t kReleaseBatchSize = 1024;
 
 }  // namespace
 
 HostedSlice::HostedSlice(WorkerContext& context, const store::SliceRecord& record, Random random)
     : context_(context),
-      hold_buffer_(context.config.hold_queue_bytes),
+      hold_queue_(context.config.hold_queue_bytes),
+      relay_(context, record.id),
       fast_slice_(context.data_path.tables(), context.data_path.sessions(), record.id,
                   record.prefix),
       slice_(record.id, record.prefix, context.config.slice, context.config.replication.lease,
@@ -37,35 +37,42 @@ bool HostedSlice::MayHaveLostFlows() const {
   return store::MayHaveLostFlows(*context_.cluster_state, replica_.GetRecord());
 }
 
-wire::CopyStatus HostedSlice::GetCopyStatus(wire::FrameOrigin origin, Time arrival_time) const {
-  return context_.links.GetCopyStatus(origin, arrival_time);
-}
-
 void HostedSlice::ReportRefusal(const packet::FlowKey& flow) {
   if (context_.observe_refusal) context_.observe_refusal(flow);
 }
 
-void HostedSlice::SendEgress(const wire::EgressHeader& header, wire::RouterWorkerId /*ingress*/,
-                             Bytes packet) {
-  context_.data_path.output().SendFrame(context_.now, header, packet);
+void HostedSlice::SendEgress(Bytes packet, tunnel::TransitHistory history) {
+  context_.data_path.output().SendEgress(context_.now, packet, history);
 }
 
-void HostedSlice::SendDelivery(const wire::DeliveryHeader& header, Bytes packet) {
-  context_.data_path.output().SendFrame(context_.now, header, packet);
+void HostedSlice::SendDelivery(VmId vm, TenantId tenant, Bytes packet,
+                               tunnel::TransitHistory history) {
+  context_.data_path.output().SendDelivery(context_.now,
+                                           {vm, tenant, replica_.GetRecord().id, history}, packet);
 }
 
-void HostedSlice::SendLookup(const wire::LookupHeader& header, Bytes packet) {
-  context_.data_path.output().SendFrame(context_.now, header, packet);
+void HostedSlice::SendRedirect(const tunnel::Redirect& redirect) {
+  context_.data_path.output().SendRedirect(context_.now, redirect);
 }
 
-void HostedSlice::SendRedirect(const wire::RedirectHeader& header,
-                               wire::RouterWorkerId /*ingress*/) {
-  context_.data_path.output().SendFrame(context_.now, header, {});
+void HostedSlice::SendLookup(const slice::PacketHeader& header, Bytes packet) {
+  context_.data_path.output().SendToSlice(context_.now, {Kind::kOutboundPacket, header, packet});
 }
 
-void HostedSlice::SendSliceMessage(const wire::SliceMessageHeader& header, Bytes message,
-                                   wire::RouterWorkerId /*ingress*/) {
-  context_.data_path.output().SendFrame(context_.now, header, message);
+void HostedSlice::SendMessage(SliceId destination, tunnel::Topic topic, Bytes message) {
+  context_.data_path.output().SendToSlice(
+      context_.now,
+      {Kind::kMessage, {.slice = destination}, message, {replica_.GetRecord().id, topic}});
+}
+
+void HostedSlice::ReturnPacket(nat::Direction direction, const slice::PacketHeader& header,
+                               Bytes packet) {
+  const SliceInput input{
+      direction == nat::Direction::kOutbound ? Kind::kOutboundPacket : Kind::kInboundPacket, header,
+      packet};
+  if (!hold_queue_.ReturnInput(context_.now, input, FindAccount(input))) {
+    context_.drops.Add(ShardDrop::kHoldQueueFull);
+  }
 }
 
 void HostedSlice::RequestMap(MapVersion version) {
@@ -95,7 +102,7 @@ Time HostedSlice::PollFastSlice() {
   PublishLease();
   const store::SliceRecord& record = replica_.GetRecord();
   return fast_slice_.Poll(context_.now, record.buddy, [&](Bytes message) {
-    if (wire::Link* link = context_.UsePeerLink(record.id, record.buddy->shard)) {
+    if (wire::Link* link = context_.UsePeerLink(record.id, fast_slice_.GetRequestDestination())) {
       link->SendMessage(wire::FrameType::kActivity, message);
     }
   });
@@ -106,114 +113,86 @@ void HostedSlice::PassClusterStateToSlice() {
   slice_.SetTenants(context_.cluster_state->tenants);
 }
 
-void HostedSlice::ProcessBatch() {
-  if (batch_.empty()) return;
-  const Disposition disposition = hold_queue_.IsEmpty() ? GetDisposition() : Disposition::kHold;
+void HostedSlice::HandleInput(const SliceInput& input) {
+  const Disposition disposition =
+      hold_queue_.IsEmpty() ? replica_.GetDisposition(context_.now) : Disposition::kHold;
   if (disposition == Disposition::kTranslate) {
-    AnnounceRoute();
-    slice_.HandleFrames(context_.now, batch_);
+    PassInputToSlice(input);
+  } else if (disposition == Disposition::kRelay && input.relay_count == 0 &&
+             !input.header.history.is_copy) {
+    relay_.RelayInput(replica_.GetRecord().owner, input);
   } else {
-    wire::Link* owner = disposition == Disposition::kRelay ? FindOwnerLink() : nullptr;
-    for (const wire::Frame& frame : batch_) {
-      // A shard that relays a frame here believes that this replica is the owner, and this replica
-      // may be about to learn the same.
-      if (owner != nullptr && frame.pass_count == 0 && !frame.history.is_replayed) {
-        RelayFrame(*owner, frame);
-      } else {
-        HoldFrame(frame);
-      }
-    }
-  }
-  batch_.clear();
-}
-
-// Unlike a router, a replica knows the tenant of a reply, however many addresses send to it.
-wire::Account HostedSlice::FindAccount(const wire::Frame& frame) const {
-  if (frame.type != wire::FrameType::kInbound) return wire::GetAccount(frame);
-  const auto tenant = slice_.FindReceivingTenant(frame.GetPayload<wire::InboundHeader>());
-  return tenant ? wire::GetAccount(*tenant) : wire::kUnsolicitedAccount;
-}
-
-void HostedSlice::ReturnFrame(const wire::Frame& frame) {
-  if (!hold_queue_.ReturnFrame(context_.now, frame, FindAccount(frame))) {
-    context_.drops.Add(ShardDrop::kHoldQueueFull);
+    HoldInput(input);
   }
 }
 
-void HostedSlice::HoldFrame(const wire::Frame& frame) {
-  if (!hold_queue_.AppendFrame(context_.now, frame, FindAccount(frame))) {
-    context_.drops.Add(ShardDrop::kHoldQueueFull);
-    return;
+void HostedSlice::PassInputToSlice(const SliceInput& input) {
+  if (input.kind == Kind::kMessage) {
+    return slice_.HandleMessage(context_.now, input.topic_header, input.bytes);
+  }
+  packet_buffer_.assign(input.bytes.begin(), input.bytes.end());
+  slice_.HandlePacket(
+      context_.now,
+      input.kind == Kind::kOutboundPacket ? nat::Direction::kOutbound : nat::Direction::kInbound,
+      input.header, packet_buffer_);
+}
+
+HoldQueue::Account HostedSlice::FindAccount(const SliceInput& input) const {
+  if (input.kind == Kind::kMessage) return HoldQueue::kMessageAccount;
+  if (input.kind == Kind::kOutboundPacket) return ToNumber(input.header.tenant);
+  const std::optional<TenantId> tenant = slice_.FindReceivingTenant(input.bytes);
+  return tenant ? ToNumber(*tenant) : HoldQueue::kUnsolicitedAccount;
+}
+
+void HostedSlice::HoldInput(const SliceInput& input) {
+  if (!hold_queue_.AppendInput(context_.now, input, FindAccount(input))) {
+    return context_.drops.Add(ShardDrop::kHoldQueueFull);
   }
   ++newly_held_count_;
   context_.counters.Add(ShardCounter::kFramesHeld);
 }
 
-// The replica's disposition, or kHold if there is no link on which to relay.
-Disposition HostedSlice::GetDisposition() {
-  const Disposition disposition = replica_.GetDisposition(context_.now);
-  return disposition == Disposition::kRelay && FindOwnerLink() == nullptr ? Disposition::kHold
-                                                                          : disposition;
-}
-
-wire::Link* HostedSlice::FindOwnerLink() {
-  const store::SliceRecord& record = replica_.GetRecord();
-  wire::Link* link = context_.UsePeerLink(record.id, record.owner.shard);
-  const bool is_up = link != nullptr && link->IsUp();
-  return is_up && link->GetPeerIncarnation() == record.owner.incarnation ? link : nullptr;
-}
-
-void HostedSlice::RelayFrame(wire::Link& owner, const wire::Frame& frame) {
-  if (frame.pass_count >= kMaxRelayCount) {
-    context_.drops.Add(ShardDrop::kRelayLimit);
-    return;
+Time HostedSlice::GetRelayTime(const HoldQueue::Entry& entry) {
+  const SliceInput input = entry.input.GetView();
+  const wire::Link* owner = FindOwnerLink();
+  // A router that does not reach the owner either sends the input back.
+  if (owner == nullptr && (input.relay_count > 0 || input.header.history.is_copy)) return kNever;
+  // A router can replay to the buddy before the link to a dead owner goes down, and a copy is not
+  // replayed again. So a copy waits until the owner has run after its arrival, or for a takeover.
+  if (input.header.history.is_copy && entry.arrival_time > owner->GetPeerActivityTime()) {
+    return kNever;
   }
-  owner.ForwardFrame(frame, frame.pass_count + 1);
-  context_.counters.Add(ShardCounter::kFramesRelayed);
+  // A shard that relays input here believes that this replica is the owner, and this replica may be
+  // about to learn the same.
+  return input.relay_count == 0
+             ? entry.arrival_time
+             : entry.arrival_time + context_.config.link.shard_heartbeat.interval / 2;
 }
 
-Time HostedSlice::ReleaseHeldFrames() {
+Time HostedSlice::ReleaseHeldInput() {
+  relay_.Poll([this](const SliceInput& copy) { HoldInput(copy); });
   if (hold_queue_.IsEmpty()) return kNever;
   const Time now = context_.now;
   const Duration max_age = context_.config.link.max_packet_age;
-  const auto drop_if_expired = [&](const wire::Frame& frame) {
-    if (!frame.history.IsExpired(now, max_age)) return false;
-    context_.drops.Add(ShardDrop::kHoldTimeout);
-    context_.outages.RecordOutage(now);
-    return true;
-  };
-  while (!hold_queue_.IsEmpty() && drop_if_expired(hold_queue_.PeekOldestFrame())) {
-    hold_queue_.RemoveOldestFrames(1);
+  const Disposition disposition = replica_.GetDisposition(now);
+  size_t budget = kReleaseBatchSize + std::exchange(newly_held_count_, 0);
+  for (; !hold_queue_.IsEmpty(); hold_queue_.RemoveOldest()) {
+    if (budget-- == 0) return now;
+    const SliceInput input = hold_queue_.GetOldest().input.GetView();
+    const Time expiry_time = input.header.history.first_arrival_time + max_age;
+    if (now >= expiry_time) {
+      context_.drops.Add(ShardDrop::kHoldTimeout);
+      context_.outages.RecordOutage(now);
+    } else if (disposition == Disposition::kTranslate) {
+      PassInputToSlice(input);
+    } else {
+      const Time relay_time =
+          disposition == Disposition::kRelay ? GetRelayTime(hold_queue_.GetOldest()) : kNever;
+      if (now < relay_time) return std::min(relay_time, expiry_time);
+      relay_.RelayInput(replica_.GetRecord().owner, input);
+    }
   }
-
-  const size_t max_count = kReleaseBatchSize + std::exchange(newly_held_count_, 0);
-  if (hold_queue_.IsEmpty()) return kNever;
-  const Disposition disposition = GetDisposition();
-  const Time expiry_time = hold_queue_.PeekOldestFrame().history.first_arrival_time + max_age;
-  if (disposition == Disposition::kHold) return expiry_time;
-
-  if (disposition == Disposition::kRelay && hold_queue_.PeekOldestFrame().pass_count > 0) {
-    const Time relay_time =
-        hold_queue_.GetOldestArrival() + context_.config.link.shard_heartbeat.interval / 2;
-    if (now < relay_time) return relay_time;
-  }
-  // A router can replay to the buddy before other links to a dead owner go down, and a copy is not
-  // replayed again. So a copy waits until the owner has run after its arrival, or for a takeover.
-  const Time latest_copy_arrival =
-      disposition == Disposition::kRelay ? FindOwnerLink()->GetPeerActivityTime() : kNever;
-  std::vector<wire::Frame> frames = hold_queue_.PeekFrames(max_count, latest_copy_arrival);
-  if (frames.empty()) return expiry_time;
-  const size_t released_count = frames.size();
-  std::erase_if(frames, drop_if_expired);
-  if (disposition == Disposition::kTranslate) {
-    AnnounceRoute();
-    slice_.HandleFrames(now, frames);
-  } else {
-    wire::Link& owner = *FindOwnerLink();
-    for (const wire::Frame& frame : frames) RelayFrame(owner, frame);
-  }
-  hold_queue_.RemoveOldestFrames(released_count);
-  return hold_queue_.IsEmpty() ? kNever : now;
+  return kNever;
 }
 
 Time HostedSlice::Poll(InputState input_state) {
@@ -230,7 +209,7 @@ Time HostedSlice::Poll(InputState input_state) {
 
   // The replica comes last, so that it sends the records of this iteration.
   const Time deadline = std::min(
-      {ReleaseHeldFrames(), slice_.Poll(now, input_state), replica_.Poll(now), PollFastSlice()});
+      {ReleaseHeldInput(), slice_.Poll(now, input_state), replica_.Poll(now), PollFastSlice()});
   AnnounceRoute();
   return get_duties() == std::pair(role, disposition) ? deadline : now;
 }
@@ -246,12 +225,11 @@ void HostedSlice::AnnounceRoute() {
 }
 
 Time HostedSlice::GetOldestHeldArrival() const {
-  return std::min(slice_.GetOldestHeldArrival(),
-                  hold_queue_.IsEmpty() ? kNever : hold_queue_.GetOldestArrival());
+  return std::min(slice_.GetOldestHeldArrival(), hold_queue_.GetOldestArrival());
 }
 
 bool HostedSlice::CanBeDestroyed() const {
-  return hold_queue_.IsEmpty() && replica_.CanBeDestroyed(context_.now);
+  return hold_queue_.IsEmpty() && !relay_.HasCopies() && replica_.CanBeDestroyed(context_.now);
 }
 
 HostedSliceStatus HostedSlice::GetStatus(Time now) const {

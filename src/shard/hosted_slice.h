@@ -4,15 +4,16 @@
 #include <vector>
 
 #include "replication/replica.h"
+#include "shard/hold_queue.h"
+#include "shard/owner_relay.h"
 #include "shard/worker_context.h"
 #include "slice/fast_slice.h"
 #include "slice/slice.h"
-#include "wire/hold_queue.h"
 
 namespace shardnat::shard {
 
 // One slice on one worker. It announces the replica's route, and translates, relays or holds the
-// slice's frames as the replica's role requires, without changing their order.
+// slice's input as the replica's role requires, without changing its order.
 class HostedSlice final : private slice::SliceOutput {
  public:
   HostedSlice(WorkerContext& context, const store::SliceRecord& record, Random random);
@@ -28,12 +29,7 @@ class HostedSlice final : private slice::SliceOutput {
   // Must follow each call that changes replica().
   void PublishLease();
 
-  // `frame` must stay valid until ProcessBatch(). Its pass_count is the number of shards that have
-  // relayed it.
-  void AddToBatch(const wire::Frame& frame) { batch_.push_back(frame); }
-  void ProcessBatch();
-  // Copies `frame` for a later Poll().
-  void HoldFrame(const wire::Frame& frame);
+  void HandleInput(const SliceInput& input);
 
   // Must be called when the worker's cluster state or map has changed.
   void HandleClusterChange();
@@ -49,37 +45,38 @@ class HostedSlice final : private slice::SliceOutput {
  private:
   bool HasLease(Time now) const override;
   bool MayHaveLostFlows() const override;
-  wire::CopyStatus GetCopyStatus(wire::FrameOrigin origin, Time arrival_time) const override;
   void ReportRefusal(const packet::FlowKey& flow) override;
-  void SendEgress(const wire::EgressHeader& header, wire::RouterWorkerId /*ingress*/,
-                  Bytes packet) override;
-  void SendDelivery(const wire::DeliveryHeader& header, Bytes packet) override;
-  void SendLookup(const wire::LookupHeader& header, Bytes packet) override;
-  void SendRedirect(const wire::RedirectHeader& header, wire::RouterWorkerId /*ingress*/) override;
-  void SendSliceMessage(const wire::SliceMessageHeader& header, Bytes message,
-                        wire::RouterWorkerId /*ingress*/) override;
+  void SendEgress(Bytes packet, tunnel::TransitHistory history) override;
+  void SendDelivery(VmId vm, TenantId tenant, Bytes packet,
+                    tunnel::TransitHistory history) override;
+  void SendRedirect(const tunnel::Redirect& redirect) override;
+  void SendLookup(const slice::PacketHeader& header, Bytes packet) override;
+  void SendMessage(SliceId destination, tunnel::Topic topic, Bytes message) override;
+  void ReturnPacket(nat::Direction direction, const slice::PacketHeader& header,
+                    Bytes packet) override;
   void RequestMap(MapVersion version) override;
   void ReleaseBuckets(MapVersion version, std::span<const placement::Bucket> buckets) override;
-  void ReturnFrame(const wire::Frame& frame) override;
 
   void PassClusterStateToSlice();
   void AnnounceRoute();
-  replication::Disposition GetDisposition();
-  wire::Link* FindOwnerLink();  // Null unless it is up.
-  void RelayFrame(wire::Link& owner, const wire::Frame& frame);
-  wire::Account FindAccount(const wire::Frame& frame) const;
-  Time ReleaseHeldFrames();
+  const wire::Link* FindOwnerLink() { return relay_.FindLink(replica_.GetRecord().owner); }
+  void PassInputToSlice(const SliceInput& input);
+  HoldQueue::Account FindAccount(const SliceInput& input) const;
+  void HoldInput(const SliceInput& input);
+  // Returns when the held `entry` may go to the owner, or kNever.
+  Time GetRelayTime(const HoldQueue::Entry& entry);
+  Time ReleaseHeldInput();
   Time PollFastSlice();
 
   WorkerContext& context_;
-  wire::HoldBuffer hold_buffer_;
-  wire::HoldQueue hold_queue_{hold_buffer_};
+  HoldQueue hold_queue_;
+  OwnerRelay relay_;
   slice::FastSlice fast_slice_;
   slice::Slice slice_;
   replication::Replica replica_;
   std::optional<replication::Route> announced_route_;
-  std::vector<wire::Frame> batch_;
-  size_t newly_held_count_ = 0;  // Since the last Poll().
+  std::vector<uint8_t> packet_buffer_;  // The slice translates in place.
+  size_t newly_held_count_ = 0;         // Since the last Poll().
 };
 
 }  // namespace shardnat::shard

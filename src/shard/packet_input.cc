@@ -2,7 +2,6 @@
 
 #include "packet/ip_header.h"
 #include "tunnel/keys.h"
-#include "wire/frame_builder.h"
 #include "wire/records.h"
 
 namespace shardnat::shard {
@@ -11,6 +10,7 @@ namespace {
 using tunnel::AttachedHeader;
 using tunnel::MessageType;
 using tunnel::Type;
+using Kind = SliceInput::Kind;
 namespace ipv4 = packet::ipv4;
 
 bool IsTruncated(Bytes packet) {
@@ -19,15 +19,20 @@ bool IsTruncated(Bytes packet) {
 
 }  // namespace
 
-std::optional<wire::Frame> PacketInput::DecodeDatagram(Time now, Time arrival_time,
-                                                       Bytes datagram) {
+std::optional<SliceInput> PacketInput::DecodeDatagram(Time now, Time arrival_time, Bytes datagram) {
   const auto hop = tunnel::ReadHeader<tunnel::HopHeader>(datagram);
   if (!hop) return Drop(ShardDrop::kMalformedDatagram);
-  const wire::TransitHistory history{arrival_time - std::chrono::microseconds(hop->age_us),
-                                     (hop->flags & tunnel::HopHeader::kCopyFlag) != 0};
+  const tunnel::TransitHistory history{arrival_time - std::chrono::microseconds(hop->age_us),
+                                       (hop->flags & tunnel::HopHeader::kCopyFlag) != 0};
   if (history.IsExpired(now, config_.link.max_packet_age)) return Drop(ShardDrop::kStalePacket);
   if (hop->type == Type::kOutbound) return DecodeOutbound(arrival_time, datagram, history);
-  if (hop->type == Type::kSliceMessage) return DecodeSliceMessage(datagram, history);
+  if (hop->type == Type::kSliceMessage) {
+    std::optional<SliceInput> input = DecodeSliceMessage(arrival_time, datagram, history);
+    if (input)
+      input->relay_count =
+          hop->flags >> tunnel::HopHeader::kRelayCountShift & tunnel::HopHeader::kMaxRelayCount;
+    return input;
+  }
   if (hop->type == Type::kHostMessage) {
     AnswerHostMessage(now, datagram);
     return std::nullopt;
@@ -37,22 +42,22 @@ std::optional<wire::Frame> PacketInput::DecodeDatagram(Time now, Time arrival_ti
     return std::nullopt;
   }
   if (hop->type != Type::kInbound) return Drop(ShardDrop::kMalformedDatagram);
-  return DecodeInbound({.slice = hop->slice, .history = history}, datagram.subspan(sizeof(*hop)));
+  return DecodeInbound(hop->slice, history, datagram.subspan(sizeof(*hop)));
 }
 
-std::optional<wire::Frame> PacketInput::DecodePlainPacket(Time arrival_time, SliceId slice,
-                                                          Bytes packet) {
-  return DecodeInbound({.slice = slice, .history = {arrival_time}}, packet);
+std::optional<SliceInput> PacketInput::DecodePlainPacket(Time arrival_time, SliceId slice,
+                                                         Bytes packet) {
+  return DecodeInbound(slice, {arrival_time}, packet);
 }
 
-std::optional<wire::Frame> PacketInput::DecodeInbound(const wire::InboundHeader& header,
-                                                      Bytes packet) {
+std::optional<SliceInput> PacketInput::DecodeInbound(SliceId slice, tunnel::TransitHistory history,
+                                                     Bytes packet) {
   if (IsTruncated(packet)) return Drop(ShardDrop::kMalformedDatagram);
-  return wire::BuildFrame(header, packet, AllocateBody());
+  return SliceInput{Kind::kInboundPacket, {.slice = slice, .history = history}, packet};
 }
 
-std::optional<wire::Frame> PacketInput::DecodeOutbound(Time arrival_time, Bytes datagram,
-                                                       const wire::TransitHistory& history) {
+std::optional<SliceInput> PacketInput::DecodeOutbound(Time arrival_time, Bytes datagram,
+                                                      tunnel::TransitHistory history) {
   const auto header = tunnel::ReadHeader<AttachedHeader>(datagram);
   const Bytes packet = datagram.subspan(std::min(datagram.size(), sizeof(AttachedHeader)));
   if (!header || IsTruncated(packet)) return Drop(ShardDrop::kMalformedDatagram);
@@ -66,22 +71,18 @@ std::optional<wire::Frame> PacketInput::DecodeOutbound(Time arrival_time, Bytes 
   if (filter_.IsBlocked(ipv4::GetDestinationAddress(packet))) {
     return Drop(ShardDrop::kBlockedDestination);
   }
-  const wire::Frame frame = wire::BuildFrame(
-      wire::OutboundHeader{
-          .vm = header->attachment.vm,
-          .tenant = header->attachment.tenant,
-          .map_version = std::max<MapVersion>(1, header->stamp.map_version),
-          .slice = header->hop.slice,
-          .send_tick = static_cast<uint8_t>(header->stamp.send_time),
-          .is_repeated_syn = header->stamp.message_type == MessageType::kRepeatedSyn,
-          .history = history},
-      packet, AllocateBody());
-  if (history.is_replayed) wire::MarkAsCopy(frame);
-  return frame;
+  return SliceInput{Kind::kOutboundPacket,
+                    {.vm = header->attachment.vm,
+                     .tenant = header->attachment.tenant,
+                     .map_version = header->stamp.map_version,
+                     .slice = header->hop.slice,
+                     .send_tick = static_cast<uint8_t>(header->stamp.send_time),
+                     .history = history},
+                    packet};
 }
 
-std::optional<wire::Frame> PacketInput::DecodeSliceMessage(Bytes datagram,
-                                                           const wire::TransitHistory& history) {
+std::optional<SliceInput> PacketInput::DecodeSliceMessage(Time arrival_time, Bytes datagram,
+                                                          tunnel::TransitHistory history) {
   const auto header = tunnel::ReadHeader<tunnel::SliceMessageHeader>(datagram);
   if (!header) return Drop(ShardDrop::kMalformedDatagram);
   const Bytes message = datagram.subspan(sizeof(*header));
@@ -89,6 +90,14 @@ std::optional<wire::Frame> PacketInput::DecodeSliceMessage(Bytes datagram,
   if (key == nullptr || !tunnel::IsAuthentic(*header, *key, message)) {
     return Drop(ShardDrop::kUnauthenticDatagram);
   }
+  tunnel::PeerClock& clock = shard_clocks_
+                                 .try_emplace({header->shard, header->incarnation_low_bits},
+                                              arrival_time, header->send_time)
+                                 .first->second;
+  if (clock.RecordAndGetMinAge(arrival_time, header->send_time) > config_.link.max_packet_age) {
+    return Drop(ShardDrop::kStalePacket);
+  }
+
   if (header->message_type == MessageType::kAttachment) {
     const auto notice = wire::DecodeRecord<AttachmentMessage>(message);
     if (!notice) return Drop(ShardDrop::kMalformedDatagram);
@@ -96,29 +105,36 @@ std::optional<wire::Frame> PacketInput::DecodeSliceMessage(Bytes datagram,
     if (vm.is_known) vms_.Observe(vm);
     return std::nullopt;
   }
-
-  const bool is_lookup = header->message_type == MessageType::kLookup;
-  if (message.size() < (is_lookup ? wire::LookupHeader::kWireSize + ipv4::kMinHeaderSize
-                                  : wire::SliceMessageHeader::kWireSize)) {
+  if (header->message_type == MessageType::kLookup) return DecodeLookup(*header, history, message);
+  if (header->message_type == MessageType::kInboundPacket) {
+    return DecodeInbound(header->hop.slice, history, message);
+  }
+  const auto topic_header = wire::DecodeRecord<tunnel::TopicHeader>(message);
+  if (header->message_type != MessageType::kSliceTopic || !topic_header) {
     return Drop(ShardDrop::kMalformedDatagram);
   }
-  std::vector<uint8_t>& body = AllocateBody();
-  body.assign(message.begin(), message.end());
-  const wire::Frame frame{
-      .type = is_lookup ? wire::FrameType::kLookup : wire::FrameType::kSliceMessage,
-      .body = body,
-      .history = history};
-  if (is_lookup &&
-      frame.GetHeader<wire::LookupHeader>().route_length > wire::LookupHeader::kMaxRouteLength) {
+  return SliceInput{Kind::kMessage,
+                    {.slice = header->hop.slice, .history = history},
+                    message.subspan(sizeof(*topic_header)),
+                    *topic_header};
+}
+
+std::optional<SliceInput> PacketInput::DecodeLookup(const tunnel::SliceMessageHeader& header,
+                                                    tunnel::TransitHistory history, Bytes message) {
+  const auto lookup = wire::DecodeRecord<tunnel::LookupHeader>(message);
+  const Bytes packet = message.subspan(std::min(message.size(), sizeof(tunnel::LookupHeader)));
+  if (!lookup || IsTruncated(packet) || header.route_length > tunnel::kMaxRouteLength) {
     return Drop(ShardDrop::kMalformedDatagram);
   }
   // The relaying shard may block less.
-  if (is_lookup &&
-      filter_.IsBlocked(ipv4::GetDestinationAddress(frame.GetPayload<wire::LookupHeader>()))) {
+  if (filter_.IsBlocked(ipv4::GetDestinationAddress(packet))) {
     return Drop(ShardDrop::kBlockedDestination);
   }
-  if (history.is_replayed) wire::MarkAsCopy(frame);
-  return frame;
+  return SliceInput{
+      Kind::kOutboundPacket,
+      {lookup->vm, lookup->tenant, lookup->map_version, header.hop.slice, lookup->route,
+       header.route_length, header.lookup_flags, header.hop_count, header.send_tick, history},
+      packet};
 }
 
 void PacketInput::AnswerHostMessage(Time now, Bytes datagram) {
@@ -159,11 +175,6 @@ std::optional<fastpath::VmLocation> PacketInput::Authenticate(const AttachedHead
   const fastpath::VmLocation sender = vms_.MakeLocation(header.attachment, inside_address);
   if (sender.is_known && tunnel::IsAuthentic(header, sender.key, body)) return sender;
   return Drop(ShardDrop::kUnauthenticDatagram);
-}
-
-std::vector<uint8_t>& PacketInput::AllocateBody() {
-  if (used_body_count_ == bodies_.size()) bodies_.emplace_back();
-  return bodies_[used_body_count_++];
 }
 
 std::nullopt_t PacketInput::Drop(ShardDrop reason) {

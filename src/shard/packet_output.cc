@@ -2,7 +2,6 @@
 
 #include "base/check.h"
 #include "packet/ip_header.h"
-#include "wire/frame_builder.h"
 #include "wire/records.h"
 
 namespace shardnat::shard {
@@ -10,58 +9,88 @@ namespace {
 
 using tunnel::MessageType;
 
-tunnel::HopHeader MakeHopHeader(Time now, SliceId slice, const wire::TransitHistory& history) {
+tunnel::HopHeader MakeHopHeader(Time now, SliceId slice, tunnel::TransitHistory history) {
   const Duration age = now - std::min(now, history.first_arrival_time);
   return {
-      .flags = history.is_replayed ? tunnel::HopHeader::kCopyFlag : uint8_t{0},
+      .flags = history.is_copy ? tunnel::HopHeader::kCopyFlag : uint8_t{0},
       .slice = slice,
       .age_us = static_cast<uint32_t>(std::chrono::ceil<std::chrono::microseconds>(age).count())};
 }
 
 }  // namespace
 
-bool PacketOutput::DropIfExpired(Time now, const wire::TransitHistory& history) {
+bool PacketOutput::DropIfExpired(Time now, tunnel::TransitHistory history) {
   if (!history.IsExpired(now, config_.link.max_packet_age)) return false;
   drops_.Add(ShardDrop::kStalePacket);
   return true;
 }
 
-void PacketOutput::SendFrame(Time now, const wire::EgressHeader& header, Bytes packet) {
-  if (!DropIfExpired(now, header.history)) uplink_.WritePacket(packet);
+void PacketOutput::SendEgress(Time now, Bytes packet, tunnel::TransitHistory history) {
+  if (!DropIfExpired(now, history)) uplink_.WritePacket(packet);
 }
 
-void PacketOutput::SendFrame(Time now, const wire::DeliveryHeader& header, Bytes packet) {
-  if (DropIfExpired(now, header.history)) return;
-  const fastpath::VmLocation vm = vms_.Locate(header.vm);
-  if (!vm.is_known || vm.attachment.tenant != header.tenant ||
+void PacketOutput::SendDelivery(Time now, const Delivery& delivery, Bytes packet) {
+  if (DropIfExpired(now, delivery.history)) return;
+  const fastpath::VmLocation vm = vms_.Locate(delivery.vm);
+  if (!vm.is_known || vm.attachment.tenant != delivery.tenant ||
       vm.inside_address != packet::ipv4::GetDestinationAddress(packet)) {
     return drops_.Add(ShardDrop::kUnknownVm);
   }
   hosts_.SendToHost(now, vm, MessageType::kPacket, packet,
-                    MakeHopHeader(now, header.slice, header.history));
+                    MakeHopHeader(now, delivery.source, delivery.history));
 }
 
-void PacketOutput::SendFrame(Time now, const wire::LookupHeader& header, Bytes packet) {
-  if (DropIfExpired(now, header.history)) return;
-  if (vms_.IsAheadOfStore(header.vm)) {
-    const fastpath::VmLocation vm = vms_.Locate(header.vm);
-    SendToSlice({.slice = header.slice}, MessageType::kAttachment,
-                wire::EncodeRecord(AttachmentMessage{vm.attachment, vm.inside_address}));
-  }
-  SendToSlice(MakeHopHeader(now, header.slice, header.history), MessageType::kLookup,
-              wire::BuildFrame(header, packet, frame_body_).body);
-}
-
-void PacketOutput::SendFrame(Time now, const wire::RedirectHeader& header, Bytes empty) {
-  const fastpath::VmLocation vm = vms_.Locate(header.vm);
+void PacketOutput::SendRedirect(Time now, const tunnel::Redirect& redirect) {
+  const fastpath::VmLocation vm = vms_.Locate(redirect.vm);
   if (!vm.is_known) return drops_.Add(ShardDrop::kUnknownVm);
-  hosts_.SendToHost(now, vm, MessageType::kRedirect,
-                    wire::BuildFrame(header, empty, frame_body_).body);
+  hosts_.SendToHost(now, vm, MessageType::kRedirect, wire::EncodeRecord(redirect));
 }
 
-void PacketOutput::SendFrame(Time /*now*/, const wire::SliceMessageHeader& header, Bytes message) {
-  SendToSlice({.slice = header.slice}, MessageType::kSliceTopic,
-              wire::BuildFrame(header, message, frame_body_).body);
+void PacketOutput::SendToSlice(Time now, const SliceInput& input, std::optional<Endpoint> worker) {
+  const slice::PacketHeader& packet = input.header;
+  if (DropIfExpired(now, packet.history)) return;
+  const std::optional<Endpoint> next_hop = worker ? worker : SelectRouter(packet.slice);
+  if (!next_hop) return drops_.Add(ShardDrop::kNoRouter);
+  tunnel::HopHeader hop = MakeHopHeader(now, packet.slice, packet.history);
+  hop.flags |= input.relay_count << tunnel::HopHeader::kRelayCountShift;
+
+  if (input.kind == SliceInput::Kind::kMessage) {
+    return SendSliceMessage(now, *next_hop, {.hop = hop, .message_type = MessageType::kSliceTopic},
+                            wire::EncodeRecord(input.topic_header), input.bytes);
+  }
+  if (input.kind == SliceInput::Kind::kInboundPacket) {
+    return SendSliceMessage(
+        now, *next_hop, {.hop = hop, .message_type = MessageType::kInboundPacket}, {}, input.bytes);
+  }
+  if (vms_.IsAheadOfStore(packet.vm)) {
+    const fastpath::VmLocation vm = vms_.Locate(packet.vm);
+    SendSliceMessage(now, *next_hop,
+                     {.hop = {.slice = packet.slice}, .message_type = MessageType::kAttachment}, {},
+                     wire::EncodeRecord(AttachmentMessage{vm.attachment, vm.inside_address}));
+  }
+  SendSliceMessage(now, *next_hop,
+                   {.hop = hop,
+                    .message_type = MessageType::kLookup,
+                    .route_length = packet.route_length,
+                    .lookup_flags = packet.flags,
+                    .hop_count = packet.hop_count,
+                    .send_tick = packet.send_tick},
+                   wire::EncodeRecord(tunnel::LookupHeader{packet.vm, packet.tenant,
+                                                           packet.map_version, packet.route}),
+                   input.bytes);
+}
+
+void PacketOutput::SendSliceMessage(Time now, Endpoint next_hop, tunnel::SliceMessageHeader header,
+                                    Bytes prefix, Bytes body) {
+  header.send_time = tunnel::ToCoarseTime(fastpath::ToNanoseconds(now));
+  header.shard = config_.id;
+  header.incarnation_low_bits = static_cast<uint16_t>(incarnation_);
+  message_.assign(prefix.begin(), prefix.end());
+  message_.insert(message_.end(), body.begin(), body.end());
+  batch_.AddDatagram(next_hop, SocketIndex::kPrimary, [&](tunnel::Buffer& buffer) {
+    // During a rotation, only the oldest key is known to be on every shard.
+    tunnel::AppendSliceMessage(header, vms_.keys().front(), message_, buffer);
+  });
 }
 
 void PacketOutput::SendFinishedDatagram(Endpoint destination, Bytes header, Bytes body) {
@@ -71,19 +100,13 @@ void PacketOutput::SendFinishedDatagram(Endpoint destination, Bytes header, Byte
   });
 }
 
-void PacketOutput::SendToSlice(const tunnel::HopHeader& hop, MessageType type, Bytes message) {
-  const wire::Link* link = announcer_.SelectLink(SliceId{ToNumber(config_.id)}, hop.slice);
-  if (link == nullptr) return drops_.Add(ShardDrop::kNoRouter);
+std::optional<Endpoint> PacketOutput::SelectRouter(SliceId slice) const {
+  const wire::Link* link = announcer_.SelectLink(SliceId{ToNumber(config_.id)}, slice);
+  if (link == nullptr) return std::nullopt;
   const auto router = std::ranges::find(
       config_.routers, static_cast<RouterId>(link->GetPeer().node), &wire::RouterAddress::id);
   SHARDNAT_CHECK(router != config_.routers.end());
-  // During a rotation, only the oldest key is known to be on every shard.
-  batch_.AddDatagram(GetWorkerEndpoint(router->endpoint, 0, SocketIndex::kSecondary),
-                     SocketIndex::kPrimary, [&](tunnel::Buffer& buffer) {
-                       tunnel::AppendSliceMessage(
-                           {.hop = hop, .destination = hop.slice, .message_type = type},
-                           vms_.keys().front(), message, buffer);
-                     });
+  return GetWorkerEndpoint(router->endpoint, 0, SocketIndex::kSecondary);
 }
 
 }  // namespace shardnat::shard

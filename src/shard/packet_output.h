@@ -5,6 +5,7 @@
 #include "shard/host_output.h"
 #include "shard/shard_config.h"
 #include "shard/shard_status.h"
+#include "shard/slice_input.h"
 #include "shard/vm_directory.h"
 #include "tunnel/datagram_batch.h"
 #include "wire/route_announcer.h"
@@ -15,11 +16,19 @@ namespace shardnat::shard {
 // slices through a router.
 class PacketOutput {
  public:
+  struct Delivery {
+    VmId vm{};
+    TenantId tenant{};
+    SliceId source{};
+    tunnel::TransitHistory history;
+  };
+
   // The references must outlive the object.
-  PacketOutput(const ShardConfig& config, const VmDirectory& vms,
+  PacketOutput(const ShardConfig& config, Incarnation incarnation, const VmDirectory& vms,
                const wire::RouteAnnouncer& announcer, PacketSink& uplink, HostOutput& hosts,
                tunnel::DatagramBatch& batch, Counters<ShardDrop>& drops)
       : config_(config),
+        incarnation_(incarnation),
         vms_(vms),
         announcer_(announcer),
         uplink_(uplink),
@@ -27,30 +36,33 @@ class PacketOutput {
         batch_(batch),
         drops_(drops) {}
 
-  // One for each kind of a slice's output.
-  void SendFrame(Time now, const wire::EgressHeader& header, Bytes packet);
-  void SendFrame(Time now, const wire::DeliveryHeader& header, Bytes packet);
-  void SendFrame(Time now, const wire::LookupHeader& header, Bytes packet);
-  void SendFrame(Time now, const wire::RedirectHeader& header, Bytes empty);
-  void SendFrame(Time now, const wire::SliceMessageHeader& header, Bytes message);
+  void SendEgress(Time now, Bytes packet, tunnel::TransitHistory history);
+  void SendDelivery(Time now, const Delivery& delivery, Bytes packet);
+  void SendRedirect(Time now, const tunnel::Redirect& redirect);
+  // Through a router, unless the endpoint of the slice's `worker` is given. What takes one path to
+  // one slice stays in order.
+  void SendToSlice(Time now, const SliceInput& input,
+                   std::optional<Endpoint> worker = std::nullopt);
 
   // `header` and `body` are what the fast path has made of a datagram.
   void SendFinishedDatagram(Endpoint destination, Bytes header, Bytes body = {});
 
  private:
   // Counts a drop if it returns true.
-  bool DropIfExpired(Time now, const wire::TransitHistory& history);
-  // Datagrams for one slice stay in order.
-  void SendToSlice(const tunnel::HopHeader& hop, tunnel::MessageType type, Bytes message);
+  bool DropIfExpired(Time now, tunnel::TransitHistory history);
+  std::optional<Endpoint> SelectRouter(SliceId slice) const;
+  void SendSliceMessage(Time now, Endpoint next_hop, tunnel::SliceMessageHeader header,
+                        Bytes prefix, Bytes body);
 
   const ShardConfig& config_;
+  const Incarnation incarnation_;
   const VmDirectory& vms_;
   const wire::RouteAnnouncer& announcer_;
   PacketSink& uplink_;
   HostOutput& hosts_;
   tunnel::DatagramBatch& batch_;
   Counters<ShardDrop>& drops_;
-  std::vector<uint8_t> frame_body_;
+  std::vector<uint8_t> message_;
 };
 
 // The body of a MessageType::kAttachment.

@@ -5,7 +5,8 @@
 namespace shardnat::shard {
 
 std::string_view GetName(ShardCounter counter) {
-  constexpr std::array kNames = {"frames_held", "frames_relayed", "maps_pulled_from_peer"};
+  constexpr std::array kNames = {"frames_held", "frames_relayed", "frames_replayed",
+                                 "maps_pulled_from_peer"};
   static_assert(kNames.size() == ToNumber(ShardCounter::kCount));
   return kNames[ToNumber(counter)];
 }

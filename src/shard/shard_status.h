@@ -16,6 +16,7 @@ namespace shardnat::shard {
 enum class ShardCounter : uint8_t {
   kFramesHeld,
   kFramesRelayed,
+  kFramesReplayed,
   kMapsPulledFromPeer,
   kCount,
 };

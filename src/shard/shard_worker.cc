@@ -20,29 +20,27 @@ ShardWorker::ShardWorker(const ShardConfig& config, Incarnation incarnation, int
 
 void ShardWorker::Receive(Time now, std::span<const Datagram> datagrams) {
   context_.now = now;
-  link_datagrams_.clear();
   for (const Datagram& datagram : datagrams) {
     if (!datagram.bytes.empty() && datagram.bytes.front() == tunnel::kVersion) {
       context_.data_path.ReceiveDatagram(now, datagram);
     } else {
-      link_datagrams_.push_back(datagram);
+      context_.links.Receive(now, {&datagram, 1});
     }
   }
-  context_.links.Receive(now, link_datagrams_);
-  ProcessReceivedFrames();
 }
 
 void ShardWorker::ReceiveFromFastPath(Time now, absl::FunctionRef<void(Time, DataPath&)> read) {
   context_.now = now;
   read(now, context_.data_path);
-  ProcessReceivedFrames();
 }
 
-void ShardWorker::HandleFrame(const wire::Frame& frame) {
-  if (TenantExchange::IsRecipientOf(frame)) {
-    tenant_exchange_.HandleSliceMessage(frame);
-  } else if (HostedSlice* slice = FindDestination(wire::GetDestinationSlice(frame))) {
-    slice->AddToBatch(frame);
+void ShardWorker::HandleInput(const SliceInput& input) {
+  if (input.kind == SliceInput::Kind::kMessage &&
+      input.topic_header.topic == tunnel::Topic::kTenantRecords) {
+    tenant_exchange_.HandleSliceMessage(input);
+    if (AdoptNewestTenants()) DistributeClusterChange();
+  } else if (HostedSlice* slice = FindDestination(input.header.slice)) {
+    slice->HandleInput(input);
   }
 }
 
@@ -57,7 +55,7 @@ void ShardWorker::HandleLostEvents() {
 
 void ShardWorker::HandleActivityMessage(wire::Link& link, Bytes message) {
   const auto slice =
-      slices_.find(slice::FastSlice::ParseSliceId(message).value_or(wire::kAnySlice));
+      slices_.find(slice::FastSlice::ParseSliceId(message).value_or(tunnel::kAnySlice));
   if (slice == slices_.end()) return;
   const store::ReplicaId sender{static_cast<ShardId>(link.GetPeer().node),
                                 link.GetPeerIncarnation()};
@@ -67,23 +65,7 @@ void ShardWorker::HandleActivityMessage(wire::Link& link, Bytes message) {
   }
 }
 
-void ShardWorker::ProcessReceivedFrames() {
-  if (AdoptNewestTenants()) DistributeClusterChange();
-  for (const auto& [id, slice] : slices_) slice->ProcessBatch();
-}
-
 void ShardWorker::OnFrame(Time /*now*/, wire::Link& link, const wire::Frame& frame) {
-  const SliceId destination = wire::GetDestinationSlice(frame);
-  if (TenantExchange::IsRecipientOf(frame)) {
-    tenant_exchange_.HandleFrame(link, frame);
-  } else if (destination == wire::kAnySlice) {
-    HandleControlFrame(link, frame);
-  } else if (HostedSlice* slice = FindDestination(destination)) {
-    slice->AddToBatch(frame);
-  }
-}
-
-void ShardWorker::HandleControlFrame(wire::Link& link, const wire::Frame& frame) {
   const bool is_from_shard = link.GetPeer().kind == PeerKind::kShard;
   if (frame.type == FrameType::kReplication && is_from_shard) {
     HandleReplicationMessage(link, frame.body);
@@ -93,6 +75,9 @@ void ShardWorker::HandleControlFrame(wire::Link& link, const wire::Frame& frame)
     if (!context_.store_relay.HandleMessage(link, frame.body)) {
       context_.replicas.counters.Add(replication::Counter::kInvalidMessage);
     }
+  } else if (frame.type == FrameType::kTenantRecords && is_from_shard) {
+    tenant_exchange_.HandleLinkMessage(link, frame.body);
+    if (AdoptNewestTenants()) DistributeClusterChange();
   } else if (frame.type == FrameType::kMapRequest) {
     context_.map_source.HandleRequest(link, frame.body);
   } else if (frame.type != FrameType::kMapChunk || !is_from_shard) {
@@ -104,7 +89,7 @@ void ShardWorker::HandleControlFrame(wire::Link& link, const wire::Frame& frame)
 }
 
 void ShardWorker::HandleReplicationMessage(wire::Link& link, Bytes message) {
-  const SliceId id = replication::ParseSliceId(message).value_or(wire::kAnySlice);
+  const SliceId id = replication::ParseSliceId(message).value_or(tunnel::kAnySlice);
   if (const auto query = replication::ParseWitnessQuery(message)) {
     return AnswerWitnessQuery(link, id, *query);
   }
@@ -132,12 +117,6 @@ void ShardWorker::AnswerWitnessQuery(wire::Link& link, SliceId id,
 void ShardWorker::OnLinkChange(Time /*now*/, wire::Link& link) {
   if (link.GetPeer().kind != PeerKind::kRouter) return;
   context_.announcer.HandleLinkChange(link);
-}
-
-void ShardWorker::OnUnacknowledgedFrame(Time /*now*/, const wire::Frame& frame) {
-  if (HostedSlice* slice = FindDestination(wire::GetDestinationSlice(frame))) {
-    slice->HoldFrame(frame);
-  }
 }
 
 HostedSlice* ShardWorker::FindDestination(SliceId id) {
@@ -231,7 +210,6 @@ void ShardWorker::Reload(const ShardConfig& config) {
 Time ShardWorker::Poll(Time now, InputState input_state) {
   context_.now = now;
   context_.links.RunTimers(now, input_state);
-  outage_detector_.Poll(now);
 
   Time deadline = context_.data_path.detaches().Poll(now, [&](VmId vm) {
     for (const auto& [id, slice] : slices_) slice->slice().HandleDetach(vm);

@@ -5,7 +5,6 @@
 #include "absl/container/btree_map.h"
 #include "base/node_core.h"
 #include "shard/hosted_slice.h"
-#include "shard/outage_detector.h"
 #include "shard/store_repairer.h"
 #include "shard/tenant_exchange.h"
 #include "shard/worker_context.h"
@@ -47,14 +46,11 @@ class ShardWorker final : public NodeCore, private wire::LinkHandler, private Da
  private:
   void OnFrame(Time now, wire::Link& link, const wire::Frame& frame) override;
   void OnLinkChange(Time now, wire::Link& link) override;
-  void OnUnacknowledgedFrame(Time now, const wire::Frame& frame) override;
-  void HandleFrame(const wire::Frame& frame) override;
+  void HandleInput(const SliceInput& input) override;
   void HandleSegmentEvent(const fastpath::Binding& binding,
                           const fastpath::SegmentEvent& event) override;
   void HandleLostEvents() override;
 
-  void ProcessReceivedFrames();
-  void HandleControlFrame(wire::Link& link, const wire::Frame& frame);
   void PassStoreResultToReplica(store::RequestId id, const store::TransactionResult& result);
   void HandleActivityMessage(wire::Link& link, Bytes message);
   void HandleReplicationMessage(wire::Link& link, Bytes message);
@@ -72,12 +68,10 @@ class ShardWorker final : public NodeCore, private wire::LinkHandler, private Da
   const int worker_index_;
   Random random_;
   WorkerContext context_;
-  OutageDetector outage_detector_{context_.links, context_.announcer.routers(), context_.outages};
   StoreRepairer store_repairer_;
   TenantExchange tenant_exchange_;
   SliceTable slices_;
-  std::vector<Datagram> link_datagrams_;
-  std::vector<HostedSlice*> slices_by_id_;  // Spares each frame a search of `slices_`.
+  std::vector<HostedSlice*> slices_by_id_;  // Spares each packet a search of `slices_`.
   absl::btree_map<SliceId, store::SliceRecord> removed_slice_records_;
   ShardStatus removed_slice_counters_;
 };

@@ -6,15 +6,15 @@
 
 namespace shardnat::shard {
 
-void TenantExchange::HandleFrame(wire::Link& link, const wire::Frame& frame) {
-  if (frame.type != wire::FrameType::kTenantRecords) return HandleSliceMessage(frame);
-  if (const auto reply = source_.HandleMessage(frame.body)) link.SendMessage(frame.type, *reply);
+void TenantExchange::HandleLinkMessage(wire::Link& link, Bytes message) {
+  if (const auto reply = source_.HandleMessage(message)) {
+    link.SendMessage(wire::FrameType::kTenantRecords, *reply);
+  }
 }
 
-void TenantExchange::HandleSliceMessage(const wire::Frame& frame) {
-  if (const auto reply = source_.HandleMessage(frame.GetPayload<wire::SliceMessageHeader>())) {
-    const auto header = frame.GetHeader<wire::SliceMessageHeader>();
-    SendThroughRouter(header.source, header.slice, *reply);
+void TenantExchange::HandleSliceMessage(const SliceInput& input) {
+  if (const auto reply = source_.HandleMessage(input.bytes)) {
+    SendThroughRouter(input.topic_header.source, input.header.slice, *reply);
   }
 }
 
@@ -40,8 +40,10 @@ Time TenantExchange::Poll(const absl::btree_map<SliceId, std::unique_ptr<HostedS
 }
 
 void TenantExchange::SendThroughRouter(SliceId destination, SliceId source, Bytes message) {
-  context_.data_path.output().SendFrame(
-      context_.now, wire::SliceMessageHeader{destination, source, kTopic}, message);
+  context_.data_path.output().SendToSlice(context_.now, {SliceInput::Kind::kMessage,
+                                                         {.slice = destination},
+                                                         message,
+                                                         {source, tunnel::Topic::kTenantRecords}});
 }
 
 }  // namespace shardnat::shard

@@ -18,20 +18,13 @@ class TenantExchange {
 
   TenantSource& source() { return source_; }
 
-  static bool IsRecipientOf(const wire::Frame& frame) {
-    return frame.type == wire::FrameType::kTenantRecords ||
-           (frame.type == wire::FrameType::kSliceMessage &&
-            frame.GetHeader<wire::SliceMessageHeader>().topic == kTopic);
-  }
-  void HandleFrame(wire::Link& link, const wire::Frame& frame);
-  void HandleSliceMessage(const wire::Frame& frame);
+  void HandleLinkMessage(wire::Link& link, Bytes message);
+  void HandleSliceMessage(const SliceInput& input);
 
   // Returns the time of the next call.
   Time Poll(const absl::btree_map<SliceId, std::unique_ptr<HostedSlice>>& slices);
 
  private:
-  static constexpr auto kTopic = wire::SliceMessageHeader::Topic::kTenantRecords;
-
   void SendThroughRouter(SliceId destination, SliceId source, Bytes message);
 
   WorkerContext& context_;

@@ -23,8 +23,8 @@ WorkerContext::WorkerContext(const ShardConfig& shard_config, Incarnation incarn
                *this,
                store_relay,
                services.events},
-      data_path(config, worker_index, services.data_path, announcer, map_source, services.sender,
-                services.events, data_path_handler) {}
+      data_path(config, incarnation, worker_index, services.data_path, announcer, map_source,
+                services.sender, services.events, data_path_handler) {}
 
 wire::Link* WorkerContext::UsePeerLink(SliceId slice, ShardId shard) {
   return shard == config.id ? nullptr : peers.UseLink(now, *cluster_state, shard, slice);

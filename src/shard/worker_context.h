@@ -2,8 +2,8 @@
 
 #include <functional>
 
+#include "base/outage_history.h"
 #include "nat/flow_event.h"
-#include "nat/outage_history.h"
 #include "replication/environment.h"
 #include "shard/data_path.h"
 #include "shard/map_source.h"
@@ -55,7 +55,7 @@ struct WorkerContext final : replication::Environment {
   PeerLinks peers;
   StoreRelay store_relay;
   MapSource map_source;
-  nat::OutageHistory outages;
+  OutageHistory outages;
   replication::Context replicas;
   DataPath data_path;
 

@@ -247,8 +247,7 @@ void Admission::RetryAdmission(Time now, TenantId tenant) {
 }
 
 void Admission::SendQuotaMessage(SliceId destination, Bytes message) {
-  context_.output.SendSliceMessage({.slice = destination, .source = context_.id}, message,
-                                   wire::kNoRouterWorker);
+  context_.output.SendMessage(destination, tunnel::Topic::kQuota, message);
 }
 
 void Admission::RequestMap(MapVersion version) { context_.output.RequestMap(version); }

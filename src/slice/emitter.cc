@@ -4,27 +4,15 @@
 
 #include "packet/fragmenter.h"
 #include "slice/lookup.h"
-#include "wire/frame_builder.h"
 #include "wire/records.h"
 
 namespace shardnat::slice {
-namespace {
-
-template <typename Header>
-void ReturnFrame(const Header& header, Bytes payload, SliceOutput& output) {
-  std::vector<uint8_t> body;
-  output.ReturnFrame(wire::BuildFrame(header, payload, body));
-}
-
-}  // namespace
 
 void Emitter::TranslateOutbound(const TransitPacket& packet, const nat::Session& session) {
   context_.translator.TranslateOutbound(packet.view, packet.GetMutableBytes(),
                                         session.GetPublicEndpoint());
   packet::ForEachFragment(packet.view, GetMtu(), [&](Bytes bytes) {
-    context_.output.SendEgress(
-        {.epoch = epoch_, .slice = context_.id, .history = packet.header.history},
-        packet.header.ingress, bytes);
+    context_.output.SendEgress(bytes, packet.header.history);
   });
   context_.activity.Add(Activity::kOutboundTranslated);
   if (!NeedsRedirect(packet)) return;
@@ -33,27 +21,21 @@ void Emitter::TranslateOutbound(const TransitPacket& packet, const nat::Session&
                                 .inside_port = session.inside_port,
                                 .remote_port = session.remote_port,
                                 .slice = context_.id,
-                                .protocol = ToNumber(session.protocol)},
-                               packet.header.ingress);
+                                .protocol = ToNumber(session.protocol)});
   context_.activity.Add(Activity::kRedirectSent);
 }
 
 void Emitter::TranslateInbound(const TransitPacket& packet, const nat::Session& session) {
   context_.translator.TranslateInbound(packet.view, packet.GetMutableBytes(),
                                        session.GetInsideEndpoint());
-  const wire::DeliveryHeader header{.vm = session.vm,
-                                    .tenant = session.tenant,
-                                    .epoch = epoch_,
-                                    .slice = context_.id,
-                                    .ingress = packet.header.ingress,
-                                    .history = packet.header.history};
-  packet::ForEachFragment(packet.view, GetMtu(),
-                          [&](Bytes bytes) { context_.output.SendDelivery(header, bytes); });
+  packet::ForEachFragment(packet.view, GetMtu(), [&](Bytes bytes) {
+    context_.output.SendDelivery(session.vm, session.tenant, bytes, packet.header.history);
+  });
   context_.activity.Add(Activity::kInboundTranslated);
 }
 
 void Emitter::SendRefusalsToHome(const TransitPacket& packet) {
-  const wire::LookupHeader& header = packet.header;
+  const PacketHeader& header = packet.header;
   const SliceId home =
       header.route_length == 0 ? header.slice : header.route[header.route_length - 1];
   if (home == context_.id) return;
@@ -63,9 +45,7 @@ void Emitter::SendRefusalsToHome(const TransitPacket& packet) {
     message.insert(message.end(), record.begin(), record.end());
   }
   if (message.empty()) return;
-  context_.output.SendSliceMessage(
-      {home, context_.id, wire::SliceMessageHeader::Topic::kRefusedPackets}, message,
-      header.ingress);
+  context_.output.SendMessage(home, tunnel::Topic::kRefusedPackets, message);
 }
 
 void Emitter::RelayPacket(const TransitPacket& packet) {
@@ -76,20 +56,13 @@ void Emitter::RelayPacket(const TransitPacket& packet) {
 }
 
 void Emitter::ReturnPacket(const TransitPacket& packet) {
-  wire::OutboundHeader outbound_header{.vm = packet.header.vm,
-                                       .tenant = packet.header.tenant,
-                                       .slice = context_.id,
-                                       .ingress = packet.header.ingress,
-                                       .send_tick = packet.header.send_tick,
-                                       .history = packet.header.history};
-  if (packet.IsMarkedAsCopy()) outbound_header.map_version = wire::OutboundHeader::kCopyMark;
+  const PacketHeader header{.vm = packet.header.vm,
+                            .tenant = packet.header.tenant,
+                            .slice = context_.id,
+                            .send_tick = packet.header.send_tick,
+                            .history = packet.header.history};
   packet::ForEachFragment(packet.view, GetMtu(), [&](Bytes bytes) {
-    if (packet.IsOutbound()) {
-      ReturnFrame(outbound_header, bytes, context_.output);
-    } else {
-      ReturnFrame(wire::InboundHeader{context_.id, packet.header.ingress, packet.header.history},
-                  bytes, context_.output);
-    }
+    context_.output.ReturnPacket(packet.direction, header, bytes);
   });
 }
 
@@ -100,7 +73,7 @@ void Emitter::RememberRefusal(Time now, const TransitPacket& packet) {
 bool Emitter::TryCountCommittedRefusal(const TransitPacket& packet, Refusal reason) {
   const bool may_have_had_session = table_.refused_packets().ContainsEndedFlow(packet.GetFlow()) ||
                                     table_.sessions().AreAllPortsQuarantined();
-  if (may_have_had_session && context_.MayHaveCopy(packet)) {
+  if (may_have_had_session && packet.IsCopy()) {
     context_.drops.Add(Drop::kPossiblyAdmitted);
     return false;
   }
@@ -121,14 +94,14 @@ void Emitter::AbandonPacket(Time now, const TransitPacket& packet, Refusal refus
   if (table_.refused_packets().ContainsCopyOf(packet)) {
     return context_.drops.Add(Drop::kAlreadyRefused);
   }
-  if (context_.MayHaveCopy(packet)) return context_.drops.Add(drop);
+  if (packet.IsCopy()) return context_.drops.Add(drop);
   RememberRefusal(now, packet);
-  context_.unverified_refusals.AddPacket(packet, refusal, drop);
+  context_.CountRefusal(packet.GetFlow(), refusal);
 }
 
 void Emitter::ShedPacket(const TransitPacket& packet) {
-  if (packet.IsMarkedAsCopy()) return context_.drops.Add(Drop::kWaitQueueFull);
-  context_.unverified_refusals.AddPacket(packet, Refusal::kOverload, Drop::kWaitQueueFull);
+  if (packet.IsCopy()) return context_.drops.Add(Drop::kWaitQueueFull);
+  context_.CountRefusal(packet.GetFlow(), Refusal::kOverload);
 }
 
 void Emitter::SendKeepalive(const nat::Session& session, nat::TcpTracker::Probe probe) {
@@ -148,7 +121,7 @@ void Emitter::SendReachabilityQuery(const nat::Session& session, Duration idle_d
 }
 
 void Emitter::SendToVm(const nat::Session& session, Bytes packet) {
-  context_.output.SendDelivery({session.vm, session.tenant, epoch_, context_.id}, packet);
+  context_.output.SendDelivery(session.vm, session.tenant, packet, {});
 }
 
 void Emitter::AnswerWithReset(Time now, const TransitPacket& packet) {
@@ -173,7 +146,7 @@ void Emitter::SendIcmpError(Time now, const TransitPacket& cause, packet::IcmpEr
 void Emitter::SendResponse(Time now, const TransitPacket& cause, Bytes response,
                            Activity activity) {
   if (response.empty()) return;
-  const wire::LookupHeader& origin = cause.header;
+  const PacketHeader& origin = cause.header;
   RateLimiter& limiter =
       response_limiters_.try_emplace(origin.tenant, context_.settings.max_responses_per_second)
           .first->second;
@@ -183,10 +156,9 @@ void Emitter::SendResponse(Time now, const TransitPacket& cause, Bytes response,
   }
   context_.activity.Add(activity);
   if (cause.IsOutbound()) {
-    context_.output.SendDelivery({origin.vm, origin.tenant, epoch_, context_.id, origin.ingress},
-                                 response);
+    context_.output.SendDelivery(origin.vm, origin.tenant, response, {});
   } else {
-    context_.output.SendEgress({epoch_, context_.id}, wire::kNoRouterWorker, response);
+    context_.output.SendEgress(response, {});
   }
 }
 

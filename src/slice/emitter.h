@@ -13,8 +13,7 @@ namespace shardnat::slice {
 // Carries out and counts the final action on each packet during one epoch of ownership.
 class Emitter final : public nat::VmProber {
  public:
-  Emitter(SliceContext& context, ReplicatedTable& table, Epoch epoch)
-      : context_(context), table_(table), epoch_(epoch) {}
+  Emitter(SliceContext& context, ReplicatedTable& table) : context_(context), table_(table) {}
 
   // These two rewrite `packet` in place.
   void TranslateOutbound(const TransitPacket& packet, const nat::Session& session);
@@ -54,7 +53,6 @@ class Emitter final : public nat::VmProber {
 
   SliceContext& context_;
   ReplicatedTable& table_;
-  const Epoch epoch_;
   absl::flat_hash_map<TenantId, RateLimiter> response_limiters_;
 };
 

@@ -79,10 +79,9 @@ Time HolderSummaries::Poll(Time now) {
     Transfer& transfer = *holder.transfer;
     if (transfer.request_time <= now) {
       transfer.request_time = now + kRetransmissionInterval;
-      context_.output.SendSliceMessage(
-          {id, context_.id, wire::SliceMessageHeader::Topic::kSummaryRequest},
-          wire::EncodeRecord(SummaryRequest{transfer.id, transfer.offset, holder.min_version}),
-          wire::kNoRouterWorker);
+      context_.output.SendMessage(
+          id, tunnel::Topic::kSummaryRequest,
+          wire::EncodeRecord(SummaryRequest{transfer.id, transfer.offset, holder.min_version}));
     }
     poll_time_ = std::min(poll_time_, transfer.request_time);
   }

@@ -5,14 +5,14 @@
 namespace shardnat::slice {
 namespace {
 
-static_assert(wire::LookupHeader::kMaxRouteLength >= placement::kMaxPreviousHolderCount);
+static_assert(tunnel::kMaxRouteLength >= placement::kMaxPreviousHolderCount);
 
 bool CanCauseReset(const packet::PacketView& view) {
   return view.kind == packet::PacketKind::kTcp && !view.HasTcpFlag(packet::tcp::kRst);
 }
 
 // Addresses `header` to the first slice of the non-empty `route`.
-void SetRoute(std::span<const SliceId> route, wire::LookupHeader& header) {
+void SetRoute(std::span<const SliceId> route, PacketHeader& header) {
   header.slice = route.front();
   header.route = {};
   std::copy(route.begin() + 1, route.end(), header.route.begin());
@@ -20,7 +20,7 @@ void SetRoute(std::span<const SliceId> route, wire::LookupHeader& header) {
   ++header.hop_count;
 }
 
-LookupStep ReportMiss(wire::LookupHeader next_header) {
+LookupStep ReportMiss(PacketHeader next_header) {
   if ((next_header.flags & kNeedsConfirmation) != 0) {
     return {LookupAction::kRelayAfterBarrier, next_header};
   }
@@ -51,9 +51,9 @@ LookupStep StartPass(SliceId slice, const placement::PlacementMap& map, MapVersi
     return ConcludeNoSession(packet.view);
   }
 
-  wire::LookupHeader header = packet.header;
+  PacketHeader header = packet.header;
   header.map_version = map.version();
-  header.flags = packet.IsMarkedAsCopy() ? wire::LookupHeader::kCopyFlag : 0;
+  header.flags = 0;
   if (home == slice) {
     if (is_repetition || packet.view.IsInitialSyn()) header.flags |= kNeedsConfirmation;
     if (!packet.IsRelayed()) header.flags |= kHostSentToHome;
@@ -76,15 +76,15 @@ LookupStep StartPass(SliceId slice, const placement::PlacementMap& map, MapVersi
 LookupStep PlanLookupStep(SliceId slice, const placement::PlacementMap* map,
                           MapVersion version_floor, const HolderSummaries& summaries,
                           const TransitPacket& packet) {
-  const wire::LookupHeader& header = packet.header;
+  const PacketHeader& header = packet.header;
   if (header.hop_count >= kMaxHopCount) return {LookupAction::kDropAtHopLimit};
 
   const bool is_restart =
       packet.IsRelayed() && map != nullptr && header.map_version < map->version();
   const bool is_start = !packet.IsRelayed() || is_restart;
-  // A previous holder follows the route in the frame, so it needs no map.
+  // A previous holder follows the route in the header, so it needs no map.
   if (!is_start && header.route_length > 0) {
-    wire::LookupHeader next_header = header;
+    PacketHeader next_header = header;
     SetRoute({header.route.data(), header.route_length}, next_header);
     return ReportMiss(next_header);
   }

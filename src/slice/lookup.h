@@ -20,7 +20,7 @@
 
 namespace shardnat::slice {
 
-// The bits of wire::LookupHeader::flags.
+// The bits of PacketHeader::flags.
 inline constexpr uint8_t kHasUnconfirmedMiss = 0x01;
 inline constexpr uint8_t kNeedsConfirmation = 0x02;
 inline constexpr uint8_t kHostSentToHome = 0x04;
@@ -45,9 +45,9 @@ enum class LookupAction : uint8_t {
 
 struct LookupStep {
   LookupAction action = LookupAction::kDropWithoutSession;
-  wire::LookupHeader next_header;  // For the two relay actions.
-  bool is_restart = false;         // The packet's earlier misses were under an older map.
-  bool is_repetition = false;      // One of the packet's earlier misses was unconfirmed.
+  PacketHeader next_header;    // For the two relay actions.
+  bool is_restart = false;     // The packet's earlier misses were under an older map.
+  bool is_repetition = false;  // One of the packet's earlier misses was unconfirmed.
 };
 
 // `map` may be null. `version_floor` is the highest map version that `slice` has seen, including

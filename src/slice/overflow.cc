@@ -15,10 +15,6 @@ bool HasFlag(const TransitPacket& packet, uint8_t flag) {
   return packet.IsRelayed() && (packet.header.flags & flag) != 0;
 }
 
-uint8_t GetCopyFlag(const TransitPacket& packet) {
-  return packet.IsMarkedAsCopy() ? wire::LookupHeader::kCopyFlag : 0;
-}
-
 }  // namespace
 
 SliceId GetReferrer(const TransitPacket& packet) {
@@ -88,8 +84,7 @@ LookupStep Overflow::FollowReferral(const TransitPacket& packet,
   LookupStep step{is_uncommitted ? LookupAction::kRelayAfterBarrier : LookupAction::kRelay,
                   packet.header};
   step.next_header.map_version = table_.GetVersionFloor();
-  SetReferralRoute(entry.referral.slice,
-                   kIsReferred | (is_own ? kMayCreateSession : 0) | GetCopyFlag(packet),
+  SetReferralRoute(entry.referral.slice, kIsReferred | (is_own ? kMayCreateSession : 0),
                    {context_.id, entry.referral.id}, step.next_header);
   return step;
 }
@@ -114,8 +109,8 @@ LookupStep Overflow::RevokeAndReturn(const TransitPacket& packet, uint8_t flags)
   LookupStep step{LookupAction::kRelayAfterBarrier, packet.header};
   // No map has version 0, so the referrer starts the lookup again.
   step.next_header.map_version = 0;
-  SetReferralRoute(referral.slice, kIsReturned | flags | GetCopyFlag(packet),
-                   {context_.id, referral.id}, step.next_header);
+  SetReferralRoute(referral.slice, kIsReturned | flags, {context_.id, referral.id},
+                   step.next_header);
   return step;
 }
 
@@ -125,7 +120,7 @@ void Overflow::HandleReturnedPacket(TransitPacket& packet) {
   if (HasFlag(packet, kTargetHasNoPort)) {
     directory_.RecordShortage(referral.slice, packet.GetFlow());
   }
-  packet.header.flags = GetCopyFlag(packet);
+  packet.header.flags = 0;
 }
 
 bool Overflow::HandleMessage(Time now, SliceId source, Bytes bytes) {

@@ -4,11 +4,10 @@
 
 namespace shardnat::slice {
 
-static_assert(sizeof(SliceId) + sizeof(Epoch) + sizeof(uint64_t) <=
-              sizeof(wire::LookupHeader::route));
+static_assert(sizeof(SliceId) + sizeof(Epoch) + sizeof(uint64_t) <= sizeof(PacketHeader::route));
 
 void SetReferralRoute(SliceId destination, uint8_t flags, const Referral& sender,
-                      wire::LookupHeader& header) {
+                      PacketHeader& header) {
   header.slice = destination;
   header.flags = flags;
   header.route = {};
@@ -20,7 +19,7 @@ void SetReferralRoute(SliceId destination, uint8_t flags, const Referral& sender
   WriteField(cursor, sender.id.sequence);
 }
 
-Referral GetReferralSender(const wire::LookupHeader& header) {
+Referral GetReferralSender(const PacketHeader& header) {
   Referral sender;
   const auto* cursor = reinterpret_cast<const uint8_t*>(header.route.data());
   ReadField(cursor, sender.slice);
@@ -63,9 +62,8 @@ Referral DecodeReferral(const proto::Referral& message) {
 
 void SendOverflowMessage(SliceContext& context, SliceId destination,
                          const proto::OverflowMessage& message) {
-  context.output.SendSliceMessage(
-      {destination, context.id, wire::SliceMessageHeader::Topic::kReferral},
-      AsBytes(message.SerializeAsString()), wire::kNoRouterWorker);
+  context.output.SendMessage(destination, tunnel::Topic::kReferral,
+                             AsBytes(message.SerializeAsString()));
 }
 
 }  // namespace shardnat::slice

@@ -12,7 +12,6 @@
 #include "packet/flow_key.h"
 #include "slice/overflow.pb.h"
 #include "slice/slice_context.h"
-#include "wire/frame.h"
 
 namespace shardnat::slice {
 
@@ -37,9 +36,9 @@ struct Referral {
 
 // Addresses `header` to `destination`. `flags` and `sender` replace its flags and its route.
 void SetReferralRoute(SliceId destination, uint8_t flags, const Referral& sender,
-                      wire::LookupHeader& header);
+                      PacketHeader& header);
 // Returns the `sender` of SetReferralRoute().
-Referral GetReferralSender(const wire::LookupHeader& header);
+Referral GetReferralSender(const PacketHeader& header);
 
 void EncodeFlow(const packet::FlowKey& flow, proto::Flow& message);
 packet::FlowKey DecodeFlow(const proto::Flow& message);

@@ -156,18 +156,10 @@ void ReplicatedTable::HandleSessionConfirmed(Time now, nat::Session& session) {
 
 void ReplicatedTable::HandleSessionRemoved(Time now, nat::SessionId id,
                                            const nat::Session& session) {
-  if (MayBeOutlivedByCopy(now, session)) {
+  if (sessions().lifetimes().GetIdleDuration(now, session) < kMaxTimeToReplay) {
     RecordRefusal(now, DescribeEndedFlow(session.GetFlow(), context_.map.get()));
   }
   if (observer_ != nullptr) observer_->HandleSessionRemoved(now, id, session.tenant);
-}
-
-bool ReplicatedTable::MayBeOutlivedByCopy(Time now, const nat::Session& session) const {
-  const Duration idle_duration = sessions().lifetimes().GetIdleDuration(now, session);
-  if (idle_duration >= RefusedPackets::kRetention) return false;
-  return idle_duration < kMaxTimeToReplay ||
-         context_.output.GetCopyStatus({}, now - RefusedPackets::kRetention) ==
-             wire::CopyStatus::kMayHaveCopy;
 }
 
 }  // namespace shardnat::slice

@@ -68,8 +68,6 @@ class ReplicatedTable : private nat::SessionDelegate {
   uint64_t AppendRecord(Bytes record) override;
   void HandleSessionConfirmed(Time now, nat::Session& session) override;
   void HandleSessionRemoved(Time now, nat::SessionId id, const nat::Session& session) override;
-  // Whether a copy of a packet of the removed `session` may exist, or may yet be made.
-  bool MayBeOutlivedByCopy(Time now, const nat::Session& session) const;
 
   const SliceContext& context_;
   RefusedPackets refused_packets_;

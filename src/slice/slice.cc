@@ -8,7 +8,7 @@
 
 #include "base/status.h"
 #include "slice/fast_slice.h"
-#include "slice/packet_path.h"
+#include "slice/ownership.h"
 #include "slice/session_query.h"
 
 namespace shardnat::slice {
@@ -73,16 +73,16 @@ Time Slice::PopulateStagingMemory(Time now) {
 void Slice::SetMap(const placement::MapPointer& map) {
   if (!map || map == context_.map || map->version() < placement::GetVersion(context_.map)) return;
   context_.map = map;
-  if (packet_path_) packet_path_->HandleMapChange();
+  if (ownership_) ownership_->HandleMapChange();
 }
 
 void Slice::SetTenants(const TenantTable& tenants) {
   if (tenants.SharesStorageWith(tenants_)) return;
   const TenantTable old_tenants = std::exchange(tenants_, tenants);
-  if (!packet_path_) return;
+  if (!ownership_) return;
   TenantChanges changes = CompareTenants(old_tenants, tenants_);
   if (changes.have_timeouts_changed) ApplyTimeoutPolicy();
-  packet_path_->admission().quotas().SetLimits(std::move(changes.limits));
+  ownership_->admission().quotas().SetLimits(std::move(changes.limits));
 }
 
 void Slice::SetDefaultTimeouts(const nat::IdleTimeouts& timeouts) {
@@ -91,7 +91,7 @@ void Slice::SetDefaultTimeouts(const nat::IdleTimeouts& timeouts) {
 }
 
 void Slice::ApplyTimeoutPolicy() {
-  if (!packet_path_) return;
+  if (!ownership_) return;
   const nat::TimeoutPolicy policy = BuildTimeoutPolicy(context_.settings.nat.timeouts, tenants_);
   table_->nat().expiry().SetTimeoutPolicy(policy);
   context_.longest_timeouts = GetLongestTimeouts(policy);
@@ -101,27 +101,33 @@ Time Slice::Poll(Time now, InputState input_state) {
   last_poll_time_ = now;
   table_->refused_packets().EraseExpired(now);
   table_->closure().EraseExpired(now);
-  return std::min({packet_path_ ? packet_path_->Poll(now, input_state)
-                                : table_->sessions().EndDueQuarantines(now),
-                   context_.outbound_reassembler.Poll(now), context_.inbound_reassembler.Poll(now),
-                   context_.unverified_refusals.Poll(now), ReleaseRetiredMemory(now),
-                   PopulateStagingMemory(now)});
+  return std::min(
+      {ownership_ ? ownership_->Poll(now, input_state) : table_->sessions().EndDueQuarantines(now),
+       context_.outbound_reassembler.Poll(now), context_.inbound_reassembler.Poll(now),
+       ReleaseRetiredMemory(now), PopulateStagingMemory(now)});
 }
 
 void Slice::HandleDetach(VmId vm) {
-  if (packet_path_) table_->nat().expiry().HandleDetach(vm);
+  if (ownership_) table_->nat().expiry().HandleDetach(vm);
 }
 
 void Slice::ReportSynchronized(Time now) { table_->sessions().ReportSynchronized(now); }
 
-void Slice::HandleFrames(Time now, std::span<const wire::Frame> frames) {
-  SHARDNAT_CHECK(packet_path_);
-  packet_path_->HandleFrames(now, frames);
+void Slice::HandlePacket(Time now, nat::Direction direction, const PacketHeader& header,
+                         MutableBytes packet) {
+  SHARDNAT_CHECK(ownership_);
+  TransitPacket transit_packet{packet::ParsePacket(packet), header, direction};
+  ownership_->packet_path().ReceivePacket(now, transit_packet);
+}
+
+void Slice::HandleMessage(Time now, tunnel::TopicHeader header, Bytes message) {
+  SHARDNAT_CHECK(ownership_);
+  ownership_->HandleMessage(now, header, message);
 }
 
 Time Slice::GetOldestHeldArrival() const {
-  if (!packet_path_) return kNever;
-  const WaitingPacket* oldest = packet_path_->queues().GetOldest();
+  if (!ownership_) return kNever;
+  const WaitingPacket* oldest = ownership_->queues().GetOldest();
   return oldest == nullptr ? kNever : oldest->start_time;
 }
 
@@ -129,10 +135,10 @@ uint32_t Slice::GetSessionCount() const { return table_->sessions().GetSessionCo
 
 SliceStatus Slice::GetStatus() const {
   const bool is_closed =
-      packet_path_ && table_->closure().IsClosed() && context_.output.MayHaveLostFlows();
+      ownership_ && table_->closure().IsClosed() && context_.output.MayHaveLostFlows();
   return {.session_count = GetSessionCount(),
           .pending_session_count = table_->nat().logger().GetPendingCount(),
-          .waiting_packet_count = packet_path_ ? packet_path_->queues().GetTotalCount() : 0,
+          .waiting_packet_count = ownership_ ? ownership_->queues().GetTotalCount() : 0,
           .ports = table_->sessions().ports().GetUsage(),
           .referral_count = table_->referrals().GetCount(),
           .closed_duration =
@@ -168,7 +174,7 @@ TenantStatus Slice::GetTenantStatus(TenantId tenant) const {
 }
 
 std::optional<TenantId> Slice::FindReceivingTenant(Bytes inbound_packet) const {
-  const packet::PacketView view = packet::ParsePacketOrStub(inbound_packet);
+  const packet::PacketView view = packet::ParsePacket(inbound_packet);
   if (!view.IsValid() || view.kind == packet::PacketKind::kFragment) return std::nullopt;
   const nat::Session* session = table_->sessions().FindByReply(view);
   return session != nullptr ? std::optional(session->tenant) : std::nullopt;
@@ -178,7 +184,7 @@ FlowTrace Slice::TraceFlow(Time now, const packet::FlowKey& flow) const {
   if (const nat::Session* session = table_->sessions().FindByFlow(flow)) {
     return {.session = DescribeSession(now, table_->sessions(), *session)};
   }
-  if (!packet_path_) return {};
+  if (!ownership_) return {};
   const MapVersion version = placement::GetVersion(context_.map);
   if (version < table_->GetVersionFloor()) {
     return {.refusal = Refusal::kMapUnavailable,
@@ -191,7 +197,7 @@ FlowTrace Slice::TraceFlow(Time now, const packet::FlowKey& flow) const {
                 "the slice was reset, and waits until every other slice has a buddy and has listed "
                 "the sessions that it referred there"};
   }
-  return packet_path_->admission().TraceNewFlow(now, flow);
+  return ownership_->admission().TraceNewFlow(now, flow);
 }
 
 void Slice::StartOwning(Time now, Epoch epoch, replication::OwnershipCause cause,
@@ -199,14 +205,14 @@ void Slice::StartOwning(Time now, Epoch epoch, replication::OwnershipCause cause
   fast_slice_.PrepareChange(*table_, /*is_owner=*/true);
   if (outages_ != nullptr) table_->sessions().lifetimes().SetOutageHistory(*outages_);
   if (detaches_ != nullptr) table_->nat().expiry().SetDetachHistory(*detaches_);
-  packet_path_ = std::make_unique<PacketPath>(now, epoch, cause, context_, *table_, log);
+  ownership_ = std::make_unique<Ownership>(now, epoch, cause, context_, *table_, log);
   if (cause == replication::OwnershipCause::kReset) table_->sessions().QuarantineAllPorts(now);
   ApplyTimeoutPolicy();
-  packet_path_->admission().quotas().SetLimits(CompareTenants({}, tenants_).limits);
+  ownership_->admission().quotas().SetLimits(CompareTenants({}, tenants_).limits);
 }
 
 void Slice::HandleCommit(Time now, replication::LogIndex commit_index) {
-  packet_path_->HandleCommit(now, commit_index);
+  ownership_->HandleCommit(now, commit_index);
 }
 
 std::unique_ptr<replication::SnapshotReader> Slice::StartSnapshot() {
@@ -217,8 +223,8 @@ bool Slice::AppendDeferredRecords(Time now) { return table_->nat().logger().LogC
 
 void Slice::StopOwning(Time now) {
   fast_slice_.PrepareChange(*table_, /*is_owner=*/false);
-  packet_path_->StopOwning(now);
-  packet_path_.reset();
+  ownership_->StopOwning(now);
+  ownership_.reset();
 }
 
 absl::Status Slice::ApplyRecord(Time now, Bytes record, replication::RecordPosition position) {

@@ -17,9 +17,9 @@
 namespace shardnat::slice {
 
 class FastSlice;
-class PacketPath;
+class Ownership;
 
-// One replica of a slice: its sessions in every role, and its packet path while it is the owner.
+// One replica of a slice: its sessions in every role, and an Ownership while it is the owner.
 // A replication::Replica changes the role through the ReplicatedState interface.
 class Slice final : public replication::ReplicatedState {
  public:
@@ -48,9 +48,10 @@ class Slice final : public replication::ReplicatedState {
   // See nat::SessionTable::ReportSynchronized().
   void ReportSynchronized(Time now);
 
-  // Only as an owner with a lease. Takes outbound, lookup, inbound and slice message frames, and
-  // may modify their bytes. Larger batches cost less per frame.
-  void HandleFrames(Time now, std::span<const wire::Frame> frames);
+  // Only as an owner with a lease. `packet` is untrusted, and is translated in place.
+  void HandlePacket(Time now, nat::Direction direction, const PacketHeader& header,
+                    MutableBytes packet);
+  void HandleMessage(Time now, tunnel::TopicHeader header, Bytes message);
 
   // The arrival of the oldest packet that waits, or kNever.
   Time GetOldestHeldArrival() const;
@@ -113,7 +114,7 @@ class Slice final : public replication::ReplicatedState {
   std::unique_ptr<ReplicatedTable> previous_table_;
   Time replacement_time_;
   std::vector<std::unique_ptr<ReplicatedTable>> retired_tables_;
-  std::unique_ptr<PacketPath> packet_path_;  // Null unless this replica is the owner.
+  std::unique_ptr<Ownership> ownership_;  // Null unless this replica is the owner.
 };
 
 }  // namespace shardnat::slice

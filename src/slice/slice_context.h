@@ -7,18 +7,11 @@
 #include "slice/refusal_statistics.h"
 #include "slice/settings.h"
 #include "slice/slice_output.h"
-#include "slice/unverified_refusals.h"
 
 namespace shardnat::slice {
 
 // What the parts of one slice share. It is local to the process and outlives every ownership.
 struct SliceContext {
-  // Whether the outbound `packet` is already known to be involved in a possible replay.
-  bool MayHaveCopy(const TransitPacket& packet) const {
-    return packet.IsMarkedAsCopy() ||
-           output.GetCopyStatus(packet.GetDirectOrigin(), packet.arrival_time) ==
-               wire::CopyStatus::kMayHaveCopy;
-  }
   void CountRefusal(const packet::FlowKey& flow, Refusal reason) {
     refusals.RecordRefusal(flow, reason);
     output.ReportRefusal(flow);
@@ -38,7 +31,6 @@ struct SliceContext {
   nat::IdleTimeouts longest_timeouts;  // Over all tenants. Current only while the slice is owned.
 
   RefusalStatistics refusals;
-  UnverifiedRefusals unverified_refusals{*this};
   Counters<Drop> drops;
   Counters<Activity> activity;
 };

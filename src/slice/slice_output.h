@@ -6,8 +6,7 @@
 #include "base/time.h"
 #include "packet/flow_key.h"
 #include "placement/placement_map.h"
-#include "wire/frame.h"
-#include "wire/replay_monitor.h"
+#include "slice/transit_packet.h"
 
 namespace shardnat::slice {
 
@@ -23,26 +22,19 @@ class SliceOutput {
   // See store::MayHaveLostFlows(). A closure lasts only while this is true.
   virtual bool MayHaveLostFlows() const { return true; }
 
-  // These two are called in every role. See wire::LinkSet::GetCopyStatus().
-  virtual wire::CopyStatus GetCopyStatus(wire::FrameOrigin origin, Time arrival_time) const = 0;
   // The slice has counted a refused packet of `flow`.
   virtual void ReportRefusal(const packet::FlowKey& /*flow*/) {}
 
-  // Each sends one frame to a router. `ingress` is the router worker that the flow's VM uses, and
-  // sending through it keeps the flow's packets in order.
-  virtual void SendEgress(const wire::EgressHeader& header, wire::RouterWorkerId ingress,
-                          Bytes packet) = 0;
-  virtual void SendDelivery(const wire::DeliveryHeader& header, Bytes packet) = 0;
-  virtual void SendLookup(const wire::LookupHeader& header, Bytes packet) = 0;
-  virtual void SendRedirect(const wire::RedirectHeader& header, wire::RouterWorkerId ingress) = 0;
-  // The destination may be the sender itself. `ingress` is kNoRouterWorker unless the message must
-  // precede a flow's next packet.
-  virtual void SendSliceMessage(const wire::SliceMessageHeader& header, Bytes message,
-                                wire::RouterWorkerId ingress) = 0;
+  virtual void SendEgress(Bytes packet, tunnel::TransitHistory history) = 0;
+  virtual void SendDelivery(VmId vm, TenantId tenant, Bytes packet,
+                            tunnel::TransitHistory history) = 0;
+  virtual void SendRedirect(const tunnel::Redirect& redirect) = 0;
+  // What these two send to one slice stays in order. That slice may be the sender itself.
+  virtual void SendLookup(const PacketHeader& header, Bytes packet) = 0;
+  virtual void SendMessage(SliceId destination, tunnel::Topic topic, Bytes message) = 0;
 
-  // Called from StopOwning() with each packet that was waiting, as an outbound or inbound frame for
-  // the slice's next owner.
-  virtual void ReturnFrame(const wire::Frame& frame) = 0;
+  // Called from StopOwning() with each packet that was waiting, for the slice's next owner.
+  virtual void ReturnPacket(nat::Direction direction, const PacketHeader& header, Bytes packet) = 0;
 
   // The slice needs a map of at least `version`.
   virtual void RequestMap(MapVersion version) = 0;

@@ -15,9 +15,8 @@ using packet::tcp::kRst;
 using packet::tcp::kSyn;
 using replication::OwnershipCause;
 
-constexpr wire::OutboundHeader kOtherTenant{.vm = VmId{2}, .tenant = TenantId{2}};
-constexpr wire::OutboundHeader kReplayed{
-    .vm = kVm, .tenant = kTenant, .map_version = wire::OutboundHeader::kCopyMark};
+constexpr PacketHeader kOtherTenant{.vm = VmId{2}, .tenant = TenantId{2}};
+constexpr PacketHeader kReplayed{.vm = kVm, .tenant = kTenant, .history = {.is_copy = true}};
 
 class SliceTest : public testing::Test {
  protected:
@@ -100,23 +99,17 @@ TEST_F(SliceTest, CommitWithoutLeaseTranslatesNothing) {
 }
 
 TEST_F(SliceTest, TimeoutOfAReplayedPacketIsNotARefusal) {
-  owner_.ReceiveFromVm(MakeSegment(kSyn));
-  owner_.ReceiveFromVm(MakeDatagram());
-  owner_.copy_status = wire::CopyStatus::kMayHaveCopy;
+  owner_.ReceiveFromVm(MakeSegment(kSyn), kReplayed);
+  owner_.ReceiveFromVm(MakeDatagram(), kReplayed);
   owner_.RunFor(1s);
   EXPECT_EQ(owner_.GetRefusalCount(Refusal::kBuddyUnreachable), 0);
   EXPECT_EQ(owner_.slice.GetStatus().drops.Get(Drop::kWaitTimeout), 2);
 }
 
-TEST_F(SliceTest, TimeoutCountsOnceItsPacketIsKnownToHaveNoCopy) {
-  owner_.copy_status = wire::CopyStatus::kNotYetKnown;
+TEST_F(SliceTest, TimeoutOfAnOriginalPacketIsARefusal) {
   owner_.ReceiveFromVm(MakeSegment(kSyn));
   owner_.ReceiveFromVm(MakeDatagram(), kReplayed);
   owner_.RunFor(1s);
-  EXPECT_EQ(owner_.GetRefusalCount(Refusal::kBuddyUnreachable), 0);
-  owner_.slice.StopOwning(owner_.now);
-  owner_.copy_status = wire::CopyStatus::kUnique;
-  owner_.RunFor();
   EXPECT_EQ(owner_.GetRefusalCount(Refusal::kBuddyUnreachable), 1);
   EXPECT_EQ(owner_.slice.GetStatus().drops.Get(Drop::kWaitTimeout), 1);
 }
@@ -276,8 +269,8 @@ TEST_F(SliceTest, DeposedOwnerReturnsItsWaitingPackets) {
   owner_.ReceiveReply(kSyn | kAck);
   owner_.ReceiveFromVm(MakeDatagram());
   owner_.slice.StopOwning(owner_.now);
-  EXPECT_THAT(owner_.returned_frame_types,
-              testing::ElementsAre(wire::FrameType::kInbound, wire::FrameType::kOutbound));
+  EXPECT_THAT(owner_.returned_directions,
+              testing::ElementsAre(nat::Direction::kInbound, nat::Direction::kOutbound));
 }
 
 // Counterexample translate_unacked.

@@ -45,9 +45,7 @@ void SummarySource::AnswerOrDeferRequest(SliceId home, const SummaryRequest& req
     StoreUnaligned(&page[size], hashes[index]);
     size += sizeof(FlowHash);
   }
-  context_.output.SendSliceMessage(
-      {home, context_.id, wire::SliceMessageHeader::Topic::kSummaryPage}, {page.data(), size},
-      wire::kNoRouterWorker);
+  context_.output.SendMessage(home, tunnel::Topic::kSummaryPage, {page.data(), size});
 }
 
 }  // namespace shardnat::slice

@@ -3,34 +3,38 @@
 #include "base/time.h"
 #include "nat/tcp_tracker.h"
 #include "packet/packet_view.h"
-#include "wire/frame.h"
+#include "tunnel/format.h"
+#include "tunnel/transit_history.h"
 
 namespace shardnat::slice {
 
-// A valid, untranslated packet in writable memory, with what its frame said about it.
+// What the tunnel says about a packet. An inbound packet has only `slice` and `history`, and
+// `tenant` once it is known.
+struct PacketHeader {
+  VmId vm{};
+  TenantId tenant{};
+  MapVersion map_version = 0;  // The host's unverified claim if `hop_count` is 0.
+  SliceId slice{};             // The destination.
+  std::array<SliceId, tunnel::kMaxRouteLength> route{};  // The slices to visit after `slice`.
+  uint8_t route_length = 0;
+  uint8_t flags = 0;      // See lookup.h.
+  uint8_t hop_count = 0;  // The number of slices that have passed the packet on.
+  // The low bits of the host's clock. They distinguish a retransmission from a copy.
+  uint8_t send_tick = 0;
+  tunnel::TransitHistory history{};
+};
+
+// A valid, untranslated packet in writable memory.
 struct TransitPacket {
   packet::PacketView view;
-  // The `hop_count` of a packet that came directly from its host is 0, and its `map_version` is
-  // then the host's unverified claim. An inbound packet has only `ingress`, and `tenant` once it is
-  // known.
-  wire::LookupHeader header;
+  PacketHeader header;
   nat::Direction direction = nat::Direction::kOutbound;
-  Time arrival_time;  // At this owner.
-  wire::FrameOrigin origin{};
 
   bool IsOutbound() const { return direction == nat::Direction::kOutbound; }
   bool IsRelayed() const { return header.hop_count > 0; }
+  bool IsCopy() const { return header.history.is_copy; }
   bool CanOpenSession() const { return IsOutbound() && view.CanOpenSession(); }
-  // These three are for an outbound packet. See wire::MarkAsCopy().
-  bool IsMarkedAsCopy() const {
-    return IsRelayed() ? (header.flags & wire::LookupHeader::kCopyFlag) != 0
-                       : header.map_version == wire::OutboundHeader::kCopyMark;
-  }
-  // Unknown unless this shard is the first that the packet has reached.
-  wire::FrameOrigin GetDirectOrigin() const {
-    return !IsRelayed() && origin.router == header.ingress ? origin : wire::FrameOrigin();
-  }
-  packet::FlowKey GetFlow() const { return view.GetOutboundFlow(header.tenant); }
+  packet::FlowKey GetFlow() const { return view.GetOutboundFlow(header.tenant); }  // If outbound.
   MutableBytes GetMutableBytes() const {
     return {const_cast<uint8_t*>(view.bytes.data()), view.bytes.size()};
   }

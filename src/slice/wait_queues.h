@@ -84,6 +84,15 @@ class WaitQueues {
     }
   }
 
+  // The same for the packets at the front whose barriers are at most `commit_index`.
+  template <typename Handler>
+  void PopCommittedPackets(QueueKey key, replication::LogIndex commit_index, Handler handle) {
+    while (const WaitingPacket* front = GetFront(key)) {
+      if (front->barrier > commit_index) break;
+      PopPacket(key, handle);
+    }
+  }
+
  private:
   static constexpr size_t kInlineByteCount = 128;  // Enough for a SYN or a typical DNS query.
 

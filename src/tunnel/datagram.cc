@@ -53,15 +53,13 @@ void AppendInboundDatagram(HopHeader header, Bytes packet, Buffer& buffer) {
 void AppendSliceMessage(SliceMessageHeader header, const ClusterKey& key, Bytes message,
                         Buffer& buffer) {
   header.hop.type = Type::kSliceMessage;
-  header.hop.slice = header.destination;
   header.key_id = key.id;
   header.mac = ComputeSliceMessageMac(key.slice_message_key, header, message);
   AppendDatagram(header, message, buffer);
 }
 
 bool IsAuthentic(const SliceMessageHeader& header, const ClusterKey& key, Bytes message) {
-  return header.hop.slice == header.destination &&
-         header.mac == ComputeSliceMessageMac(key.slice_message_key, header, message);
+  return header.mac == ComputeSliceMessageMac(key.slice_message_key, header, message);
 }
 
 void AppendProbe(PathIndex path, Round round, KeyId key_id, const MacKey& key, Buffer& buffer) {

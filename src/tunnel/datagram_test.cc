@@ -118,7 +118,7 @@ TEST_F(DatagramTest, KeyDependsOnTheInsideAddress) {
 
 TEST_F(DatagramTest, SliceMessageMacCoversItsDestination) {
   Buffer datagram;
-  AppendSliceMessage({.destination = SliceId{5}}, key_, AsBytes("quota request"), datagram);
+  AppendSliceMessage({.hop = {.slice = SliceId{5}}}, key_, AsBytes("quota request"), datagram);
   const auto is_accepted = [&](Bytes bytes) {
     return IsAuthentic(*ReadHeader<SliceMessageHeader>(bytes), key_,
                        bytes.subspan(sizeof(SliceMessageHeader)));

@@ -49,6 +49,9 @@ inline constexpr uint8_t kPacketClassCount = 32;
 struct HopHeader {
   // The datagram is a replayed copy, so it is never replayed again.
   static constexpr uint8_t kCopyFlag = 0x01;
+  // Two bits count how often a replica has relayed the content to the slice's owner.
+  static constexpr int kRelayCountShift = 4;
+  static constexpr uint8_t kMaxRelayCount = 3;
   // A router has passed the datagram to another router, which must not pass it on to a third.
   static constexpr uint8_t kDetourFlag = 0x80;
 
@@ -100,11 +103,12 @@ enum class MessageType : uint8_t {
   kSuperseded,  // The VM has been detached or has moved on.
   kMapChunk,
   kPathProbe,  // Opaque to the host. See shard/host_monitor.h.
-  kRedirect,   // A wire::RedirectHeader.
+  kRedirect,   // A Redirect.
   // In a kSliceMessage.
-  kLookup,      // A wire::LookupHeader and a packet.
-  kSliceTopic,  // A wire::SliceMessageHeader and its payload.
-  kAttachment,  // An AttachmentId and an inside address that the store may not have yet.
+  kLookup,         // A LookupHeader and an outbound packet.
+  kInboundPacket,  // Only from a replica to the owner.
+  kSliceTopic,     // A TopicHeader and a message.
+  kAttachment,     // An AttachmentId and an inside address that the store may not have yet.
 };
 
 // What the sender of an AttachedHeader says about itself and the body.
@@ -130,16 +134,62 @@ struct AttachedHeader {
 };
 static_assert(sizeof(AttachedHeader) == 64);
 
-// Between two slices. `mac` covers all that follows it.
+// From a shard to a slice. `mac` covers HopHeader::slice and all that follows `mac`.
 struct SliceMessageHeader {
   HopHeader hop;
   Mac mac = 0;
+  CoarseTime send_time = 0;  // On the clock of the incarnation of `shard` that sends it.
+  ShardId shard{};
+  uint16_t incarnation_low_bits = 0;
   KeyId key_id{};
-  SliceId destination{};  // Authenticates HopHeader::slice.
   MessageType message_type = MessageType::kPacket;
-  std::array<uint8_t, 3> reserved{};
+  // For kLookup, whose LookupHeader has no room for these within kMaxOverhead. See
+  // slice::PacketHeader.
+  uint8_t route_length = 0;
+  uint8_t lookup_flags = 0;
+  uint8_t hop_count = 0;
+  uint8_t send_tick = 0;
+  uint8_t reserved = 0;
 };
-static_assert(sizeof(SliceMessageHeader) == 32);
+static_assert(sizeof(SliceMessageHeader) == 40);
+
+inline constexpr size_t kMaxRouteLength = 8;
+
+struct LookupHeader {
+  VmId vm{};
+  TenantId tenant{};
+  MapVersion map_version = 0;
+  std::array<SliceId, kMaxRouteLength> route{};
+};
+static_assert(sizeof(LookupHeader) == 32);
+
+enum class Topic : uint16_t {
+  kQuota,
+  kTenantRecords,
+  kSummaryRequest,
+  kSummaryPage,
+  kRefusedPackets,
+  kReferral,
+};
+
+// Starts a message between two slices, which may be lost, reordered or duplicated.
+struct TopicHeader {
+  SliceId source{};
+  Topic topic = Topic::kQuota;
+};
+
+// Tells a VM's host that `slice` has the session of a flow.
+struct Redirect {
+  static constexpr size_t kWireSize = 24;
+
+  VmId vm{};
+  Ipv4Address remote_address;
+  uint16_t inside_port = 0;  // The ports and `protocol` are those of the flow's key.
+  uint16_t remote_port = 0;
+  SliceId slice{};
+  uint8_t protocol = 0;
+  std::array<uint8_t, 5> reserved{};
+};
 
 // What a next hop has received of one round.
 struct RoundReport {

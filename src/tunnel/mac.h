@@ -78,10 +78,13 @@ inline Mac ComputeMessageMac(const MacKey& key, const Stamp& stamp, Bytes messag
 
 inline Mac ComputeSliceMessageMac(const MacKey& key, const SliceMessageHeader& header,
                                   Bytes message) {
+  const uint8_t* fields =
+      reinterpret_cast<const uint8_t*>(&header) + offsetof(SliceMessageHeader, send_time);
   SipHash<Mac> hash(key);
-  hash.AddWord(LoadUnaligned<uint64_t>(reinterpret_cast<const uint8_t*>(&header) +
-                                       offsetof(SliceMessageHeader, key_id)));
-  return hash.FinishWithBytes(message, sizeof(uint64_t));
+  hash.AddWord(ToNumber(header.hop.slice));
+  hash.AddWord(LoadUnaligned<uint64_t>(fields));
+  hash.AddWord(LoadUnaligned<uint64_t>(fields + sizeof(uint64_t)));
+  return hash.FinishWithBytes(message, 3 * sizeof(uint64_t));
 }
 
 // `probe` points to the wire form of a Probe.

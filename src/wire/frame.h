@@ -14,10 +14,13 @@
 #include "base/address.h"
 #include "base/bytes.h"
 #include "base/ids.h"
+#include "tunnel/format.h"
+#include "tunnel/transit_history.h"
 #include "wire/peer.h"
-#include "wire/transit_history.h"
 
 namespace shardnat::wire {
+
+using tunnel::TransitHistory;
 
 static_assert(std::endian::native == std::endian::little, "The wire format is little-endian");
 
@@ -127,18 +130,7 @@ struct DeliveryHeader {
   TransitHistory history{};
 };
 
-// Slice to a VM's host: `slice` has the session of this flow. No payload.
-struct RedirectHeader {
-  static constexpr FrameType kType = FrameType::kRedirect;
-  static constexpr size_t kWireSize = 19;
-
-  VmId vm{};
-  Ipv4Address remote_address;
-  uint16_t inside_port = 0;  // The ports and `protocol` are those of the flow's key.
-  uint16_t remote_port = 0;
-  SliceId slice{};
-  uint8_t protocol = 0;
-};
+using RedirectHeader = tunnel::Redirect;
 
 // Slice to slice, with an opaque payload. May be lost, reordered or duplicated.
 struct SliceMessageHeader {

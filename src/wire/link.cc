@@ -306,7 +306,7 @@ void Link::ReplayUnacknowledgedFrames() {
         context_.drops.Add(LinkDrop::kStalePacket);
         continue;
       }
-      if (std::exchange(frame->history.is_replayed, true)) {
+      if (std::exchange(frame->history.is_copy, true)) {
         context_.drops.Add(LinkDrop::kReplayLimit);
         continue;
       }

@@ -86,7 +86,7 @@ class Link {
     if (frame_size > bundle_capacity_ && !OpenBundle(frame_size)) return DropFrame(body_size);
     bundle_capacity_ -= frame_size;
     bundle_has_forwarded_frame_ |= IsForwarded(type);
-    StoreUnaligned(cursor_, FramePrefix{ToNumber(type), pass_count, history.is_replayed,
+    StoreUnaligned(cursor_, FramePrefix{ToNumber(type), pass_count, history.is_copy,
                                         age_scale_.EncodeAge(history.first_arrival_time),
                                         static_cast<uint16_t>(body_size)});
     return {std::exchange(cursor_, cursor_ + frame_size) + kFramePrefixSize, body_size};

@@ -37,9 +37,7 @@ size_t RouteAnnouncer::GetHealthyLinkCount() const {
 
 Link* RouteAnnouncer::SelectAlternativeLink(RouterWorkerId ingress, Bytes packet) const {
   if (packet.empty()) return routers_.SelectLink(ToNumber(ingress));
-  // Another router could only pass a stub to the one that has its payload.
-  Link* link = packet::IsStub(packet) ? routers_.FindLiveLink(ingress) : nullptr;
-  return link != nullptr ? link : routers_.SelectLink(packet::ipv4::GetAddressPair(packet));
+  return routers_.SelectLink(packet::ipv4::GetAddressPair(packet));
 }
 
 void RouteAnnouncer::PublishState() {

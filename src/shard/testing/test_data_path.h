@@ -9,8 +9,8 @@
 
 namespace shardnat::shard {
 
-// One worker's DataPath without XDP. Slice 0 has a lease and an active table, and the frames for
-// the slices are only collected.
+// One worker's DataPath without XDP. Slice 0 has a lease and an active table, and the input for
+// the slices is only collected.
 class TestDataPath final : private DataPath::Handler,
                            private wire::LinkHandler,
                            private DatagramSender,
@@ -48,7 +48,7 @@ class TestDataPath final : private DataPath::Handler,
 
   // One iteration of the worker. It replaces the three lists of output.
   void ReceiveDatagram(tunnel::Buffer datagram) {
-    frames.clear();
+    slice_inputs.clear();
     uplink_packets.clear();
     sent_datagrams.clear();
     path.ReceiveDatagram(now, {.bytes = datagram});
@@ -68,14 +68,12 @@ class TestDataPath final : private DataPath::Handler,
   Time now{1000s};
   ShardConfig config{.cluster_keys = {wire::kTestKey}};
   store::ClusterState state;
-  std::vector<std::pair<wire::FrameType, tunnel::Buffer>> frames;
+  std::vector<StoredInput> slice_inputs;
   std::vector<tunnel::Buffer> uplink_packets;
   std::vector<std::pair<Endpoint, tunnel::Buffer>> sent_datagrams;  // With their destinations.
 
  private:
-  void HandleFrame(const wire::Frame& frame) override {
-    frames.emplace_back(frame.type, tunnel::Buffer(frame.body.begin(), frame.body.end()));
-  }
+  void HandleInput(const SliceInput& input) override { slice_inputs.emplace_back(input); }
   void HandleSegmentEvent(const fastpath::Binding& /*binding*/,
                           const fastpath::SegmentEvent& event) override {
     path.sessions().SettleEvents(event);
@@ -110,7 +108,7 @@ class TestDataPath final : private DataPath::Handler,
   MapSource maps_{config.id, peers_, 1s};
 
  public:
-  DataPath path{config, 0, {tables_, this}, announcer_, maps_, *this, *this, *this};
+  DataPath path{config, 1, 0, {tables_, this}, announcer_, maps_, *this, *this, *this};
 };
 
 }  // namespace shardnat::shard

@@ -1,5 +1,5 @@
 // The cost of one slice without sockets, links or the log's transport. It includes copying each
-// frame into a receive buffer.
+// packet into a receive buffer.
 
 #include <benchmark/benchmark.h>
 
@@ -38,22 +38,20 @@ class ReplicaPair : private SliceOutput, private quota::FakeLog {
     spec.ack = 1;
     if (direction == nat::Direction::kInbound) spec.source = kRemote;
     const packet::PacketBuffer segment = packet::BuildPacket(spec);
-    for (size_t index = 0; index < kBatchSize; ++index) {
-      const Flow& flow = flows[index];
+    untranslated_flows_ = flows;
+    for (const Flow& flow : flows) {
+      buffer_ = segment;
+      uint8_t* bytes = buffer_.data();
       if (direction == nat::Direction::kOutbound) {
-        const wire::OutboundHeader header{.vm = kVm, .tenant = TenantId{flow.index % kTenantCount}};
-        uint8_t* bytes = WriteFrame(index, header, segment);
         Store16(bytes + packet::ipv4::kMinHeaderSize, flow.index / kTenantCount % UINT16_MAX + 1);
       } else {
-        uint8_t* bytes = WriteFrame(index, wire::InboundHeader{}, segment);
         Store32(bytes + packet::ipv4::kDestinationOffset, flow.public_endpoint.address.value);
         Store16(bytes + packet::ipv4::kMinHeaderSize + packet::kDestinationPortOffset,
                 flow.public_endpoint.port);
         packet::StoreIpChecksum(bytes);
       }
+      owner_.HandlePacket(now_, direction, {kVm, TenantId{flow.index % kTenantCount}}, buffer_);
     }
-    untranslated_flows_ = flows;
-    owner_.HandleFrames(now_, frames_);
     commit_index = last_index;
     owner_.HandleCommit(now_, commit_index);
     SHARDNAT_CHECK(untranslated_flows_.empty());
@@ -74,37 +72,23 @@ class ReplicaPair : private SliceOutput, private quota::FakeLog {
   }
 
  private:
-  template <typename Header>
-  uint8_t* WriteFrame(size_t index, const Header& header, Bytes segment) {
-    frames_[index] = {.type = Header::kType,
-                      .body = {buffers_[index].data(), Header::kWireSize + segment.size()}};
-    frames_[index].SetHeader(header);
-    uint8_t* bytes = &buffers_[index][Header::kWireSize];
-    std::copy(segment.begin(), segment.end(), bytes);
-    return bytes;
-  }
-
   replication::LogIndex Append(Bytes record) override {
     SHARDNAT_CHECK(buddy_.ApplyRecord(now_, record, /*position=*/0).ok());
     return ++last_index;
   }
-  void SendEgress(const wire::EgressHeader&, wire::RouterWorkerId, Bytes bytes) override {
+  void SendEgress(Bytes bytes, tunnel::TransitHistory) override {
     untranslated_flows_.front().public_endpoint = {{Load32(&bytes[packet::ipv4::kSourceOffset])},
                                                    Load16(&bytes[packet::ipv4::kMinHeaderSize])};
     untranslated_flows_ = untranslated_flows_.subspan(1);
   }
-  void SendDelivery(const wire::DeliveryHeader&, Bytes) override {
+  void SendDelivery(VmId, TenantId, Bytes, tunnel::TransitHistory) override {
     untranslated_flows_ = untranslated_flows_.subspan(1);
   }
   bool HasLease(Time) const override { return true; }
-  wire::CopyStatus GetCopyStatus(wire::FrameOrigin /*origin*/,
-                                 Time /*arrival_time*/) const override {
-    return wire::CopyStatus::kUnique;
-  }
-  void SendLookup(const wire::LookupHeader&, Bytes) override {}
-  void SendRedirect(const wire::RedirectHeader&, wire::RouterWorkerId) override {}
-  void SendSliceMessage(const wire::SliceMessageHeader&, Bytes, wire::RouterWorkerId) override {}
-  void ReturnFrame(const wire::Frame&) override {}
+  void SendRedirect(const tunnel::Redirect&) override {}
+  void SendLookup(const PacketHeader&, Bytes) override {}
+  void SendMessage(SliceId, tunnel::Topic, Bytes) override {}
+  void ReturnPacket(nat::Direction, const PacketHeader&, Bytes) override {}
   void RequestMap(MapVersion) override {}
   void ReleaseBuckets(MapVersion, std::span<const placement::Bucket>) override {}
 
@@ -112,8 +96,7 @@ class ReplicaPair : private SliceOutput, private quota::FakeLog {
   placement::MapPointer map_ = MakeUniformMap(1, kSliceA);
   Slice owner_{kSliceA, map_->slices()[0].prefix, {}, 10s, Random(1), now_, *this, nullptr};
   Slice buddy_{kSliceA, map_->slices()[0].prefix, {}, 10s, Random(2), now_, *this, nullptr};
-  std::array<std::array<uint8_t, 64>, kBatchSize> buffers_{};
-  std::array<wire::Frame, kBatchSize> frames_;
+  packet::PacketBuffer buffer_;
   std::span<Flow> untranslated_flows_;
   uint32_t opened_count_ = 0;
 };

@@ -5,7 +5,6 @@
 
 #include "base/check.h"
 #include "packet/responses.h"
-#include "wire/frame_builder.h"
 
 namespace shardnat::slice {
 namespace {
@@ -106,16 +105,14 @@ void ScriptedReplica::PullIdleBuddysReport() {
   });
 }
 
-template <typename Header>
-void ScriptedReplica::ReceiveFrame(const Header& header, Bytes payload) {
-  std::vector<uint8_t> body;
-  const wire::Frame frame = wire::BuildFrame(header, payload, body);
-  slice.HandleFrames(now, {&frame, 1});
+void ScriptedReplica::ReceivePacket(nat::Direction direction, PacketHeader header, Bytes packet) {
+  header.slice = id_;
+  packet::PacketBuffer copy(packet.begin(), packet.end());
+  slice.HandlePacket(now, direction, header, copy);
 }
 
-void ScriptedReplica::ReceiveFromVm(const packet::PacketSpec& spec, wire::OutboundHeader header) {
-  header.slice = id_;
-  ReceiveFrame(header, packet::BuildPacket(spec));
+void ScriptedReplica::ReceiveFromVm(const packet::PacketSpec& spec, PacketHeader header) {
+  ReceivePacket(nat::Direction::kOutbound, header, packet::BuildPacket(spec));
 }
 
 void ScriptedReplica::AnswerReachabilityQueries() {
@@ -126,11 +123,11 @@ void ScriptedReplica::AnswerReachabilityQueries() {
       continue;
     }
     packet::ResponseBuffer buffer;
-    ReceiveFrame(wire::OutboundHeader{.vm = kVm, .tenant = kTenant, .slice = id_},
-                 packet::BuildReachabilityMessage(
-                     packet::IcmpError::kReachabilityAnswer,
-                     {kTenant, query.flow_protocol, query.flow_destination, query.flow_source}, id_,
-                     buffer));
+    ReceivePacket(nat::Direction::kOutbound, {kVm, kTenant},
+                  packet::BuildReachabilityMessage(
+                      packet::IcmpError::kReachabilityAnswer,
+                      {kTenant, query.flow_protocol, query.flow_destination, query.flow_source},
+                      id_, buffer));
   }
 }
 
@@ -139,20 +136,20 @@ void ScriptedReplica::ReceiveReply(uint8_t tcp_flags) {
   spec.source = kRemote;
   spec.destination = egress.back().GetView().flow_source;
   spec.ack = 1;
-  ReceiveFrame(wire::InboundHeader{id_}, packet::BuildPacket(spec));
+  ReceivePacket(nat::Direction::kInbound, {}, packet::BuildPacket(spec));
 }
 
 void ScriptedReplica::ReceiveLookup(ScriptedReplica& sender) {
   SHARDNAT_CHECK(!sender.lookups.empty() && sender.lookups.front().header.slice == id_);
   const Lookup lookup = std::move(sender.lookups.front());
   sender.lookups.pop_front();
-  ReceiveFrame(lookup.header, lookup.packet);
+  ReceivePacket(nat::Direction::kOutbound, lookup.header, lookup.packet);
 }
 
 void ScriptedReplica::ReceiveMessages(ScriptedReplica& sender) {
   for (const Message& message : std::exchange(sender.messages, {})) {
-    if (message.header.slice == id_) {
-      ReceiveFrame(message.header, message.bytes);
+    if (message.destination == id_) {
+      slice.HandleMessage(now, message.header, message.bytes);
     } else {
       sender.messages.push_back(message);
     }
@@ -162,24 +159,6 @@ void ScriptedReplica::ReceiveMessages(ScriptedReplica& sender) {
 
 uint64_t ScriptedReplica::GetRefusalCount(Refusal reason) const {
   return slice.GetStatus().refusals.Get(reason);
-}
-
-void ScriptedReplica::SendEgress(const wire::EgressHeader& /*header*/,
-                                 wire::RouterWorkerId /*ingress*/, Bytes packet) {
-  egress.emplace_back(packet::ParsePacket(packet));
-}
-
-void ScriptedReplica::SendDelivery(const wire::DeliveryHeader& /*header*/, Bytes packet) {
-  deliveries.emplace_back(packet::ParsePacket(packet));
-}
-
-void ScriptedReplica::SendLookup(const wire::LookupHeader& header, Bytes packet) {
-  lookups.push_back({header, {packet.begin(), packet.end()}});
-}
-
-void ScriptedReplica::SendRedirect(const wire::RedirectHeader& header,
-                                   wire::RouterWorkerId /*ingress*/) {
-  redirects.push_back(header);
 }
 
 void ScriptedReplica::ReleaseBuckets(MapVersion /*version*/,

@@ -29,16 +29,17 @@ placement::MapPointer MakeUniformMap(MapVersion version, SliceId home,
 packet::PacketSpec MakeSegment(uint8_t tcp_flags, uint16_t inside_port = kInside.port);
 packet::PacketSpec MakeDatagram(std::string payload = "");
 
-// A real Slice whose log, ownership and frames a test controls step by step.
+// A real Slice whose log, ownership and input a test controls step by step.
 class ScriptedReplica : private SliceOutput {
  public:
   struct Lookup {
-    wire::LookupHeader header;
+    PacketHeader header;
     packet::PacketBuffer packet;
   };
 
   struct Message {
-    wire::SliceMessageHeader header;
+    SliceId destination{};
+    tunnel::TopicHeader header;
     std::vector<uint8_t> bytes;
   };
 
@@ -56,7 +57,7 @@ class ScriptedReplica : private SliceOutput {
   void RunAndCommit(Duration duration);
 
   void ReceiveFromVm(const packet::PacketSpec& spec,
-                     wire::OutboundHeader header = {.vm = kVm, .tenant = kTenant});
+                     PacketHeader header = {.vm = kVm, .tenant = kTenant});
   // Removes the reachability queries from `deliveries`, and answers them as the host of kVm does.
   void AnswerReachabilityQueries();
   // Receives a segment that answers the last packet in `egress`.
@@ -71,7 +72,6 @@ class ScriptedReplica : private SliceOutput {
   Time now;
   quota::FakeLog log;
   bool has_lease = true;
-  wire::CopyStatus copy_status = wire::CopyStatus::kUnique;
   fastpath::VmLocation vm_location;  // Of every VM.
   Random random{1};
   nat::Arena arena;
@@ -88,32 +88,33 @@ class ScriptedReplica : private SliceOutput {
   std::vector<packet::StoredPacket> deliveries;
   std::deque<Lookup> lookups;
   std::vector<Message> messages;
-  std::vector<wire::RedirectHeader> redirects;
-  std::vector<wire::FrameType> returned_frame_types;
+  std::vector<tunnel::Redirect> redirects;
+  std::vector<nat::Direction> returned_directions;
   MapVersion requested_version = 0;
   std::vector<placement::Bucket> released_buckets;
 
  private:
   void PullIdleBuddysReport();
-  template <typename Header>
-  void ReceiveFrame(const Header& header, Bytes payload);
+  void ReceivePacket(nat::Direction direction, PacketHeader header, Bytes packet);
 
   bool HasLease(Time /*now*/) const override { return has_lease; }
-  wire::CopyStatus GetCopyStatus(wire::FrameOrigin /*origin*/,
-                                 Time /*arrival_time*/) const override {
-    return copy_status;
+  void SendEgress(Bytes packet, tunnel::TransitHistory /*history*/) override {
+    egress.emplace_back(packet::ParsePacket(packet));
   }
-  void SendEgress(const wire::EgressHeader& header, wire::RouterWorkerId ingress,
-                  Bytes packet) override;
-  void SendDelivery(const wire::DeliveryHeader& header, Bytes packet) override;
-  void SendLookup(const wire::LookupHeader& header, Bytes packet) override;
-  void SendRedirect(const wire::RedirectHeader& header, wire::RouterWorkerId ingress) override;
-  void SendSliceMessage(const wire::SliceMessageHeader& header, Bytes message,
-                        wire::RouterWorkerId /*ingress*/) override {
-    messages.push_back({header, {message.begin(), message.end()}});
+  void SendDelivery(VmId /*vm*/, TenantId /*tenant*/, Bytes packet,
+                    tunnel::TransitHistory /*history*/) override {
+    deliveries.emplace_back(packet::ParsePacket(packet));
   }
-  void ReturnFrame(const wire::Frame& frame) override {
-    returned_frame_types.push_back(frame.type);
+  void SendRedirect(const tunnel::Redirect& redirect) override { redirects.push_back(redirect); }
+  void SendLookup(const PacketHeader& header, Bytes packet) override {
+    lookups.push_back({header, {packet.begin(), packet.end()}});
+  }
+  void SendMessage(SliceId destination, tunnel::Topic topic, Bytes message) override {
+    messages.push_back({destination, {id_, topic}, {message.begin(), message.end()}});
+  }
+  void ReturnPacket(nat::Direction direction, const PacketHeader& /*header*/,
+                    Bytes /*packet*/) override {
+    returned_directions.push_back(direction);
   }
   void RequestMap(MapVersion version) override { requested_version = version; }
   void ReleaseBuckets(MapVersion version, std::span<const placement::Bucket> buckets) override;

@@ -1,0 +1,51 @@
+#include "shard/owner_relay.h"
+
+namespace shardnat::shard {
+namespace {
+
+// Covers the wait of a relayed packet for its commit at the owner.
+constexpr Duration kProcessingAllowance = 30ms;
+
+}  // namespace
+
+const wire::Link* OwnerRelay::FindLink(store::ReplicaId owner) {
+  const wire::Link* link = context_.UsePeerLink(slice_, owner.shard);
+  const bool is_up = link != nullptr && link->IsUp();
+  return is_up && link->GetPeerIncarnation() == owner.incarnation ? link : nullptr;
+}
+
+void OwnerRelay::RelayInput(store::ReplicaId owner, const SliceInput& input) {
+  // Replicas can briefly disagree about the owner, so relayed input may have to go back.
+  if (input.relay_count == tunnel::HopHeader::kMaxRelayCount) {
+    return context_.drops.Add(ShardDrop::kRelayLimit);
+  }
+  SliceInput relayed = input;
+  ++relayed.relay_count;
+  context_.counters.Add(ShardCounter::kFramesRelayed);
+  PacketOutput& output = context_.data_path.output();
+  if (FindLink(owner) == nullptr) return output.SendToSlice(context_.now, relayed);
+  const store::ShardRegistration& shard = *context_.cluster_state->registrations.Find(owner.shard);
+  output.SendToSlice(context_.now, relayed,
+                     GetWorkerEndpoint(shard.endpoint, GetWorkerIndex(slice_, shard.worker_count),
+                                       SocketIndex::kPrimary));
+  if (input.header.history.is_copy || byte_count_ >= context_.config.hold_queue_bytes) return;
+  byte_count_ += StoredInput::GetByteCount(input);
+  copies_.push_back({StoredInput(input), owner, context_.now});
+}
+
+void OwnerRelay::Poll(absl::FunctionRef<void(const SliceInput&)> handle_copy) {
+  for (; !copies_.empty(); copies_.pop_front()) {
+    const Copy& copy = copies_.front();
+    SliceInput input = copy.input.GetView();
+    if (const wire::Link* link = FindLink(copy.owner)) {
+      if (link->GetPeerActivityTime() < copy.send_time + kProcessingAllowance) return;
+    } else {
+      input.header.history.is_copy = true;
+      context_.counters.Add(ShardCounter::kFramesReplayed);
+      handle_copy(input);
+    }
+    byte_count_ -= StoredInput::GetByteCount(input);
+  }
+}
+
+}  // namespace shardnat::shard

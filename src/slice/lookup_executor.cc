@@ -1,0 +1,86 @@
+#include "slice/lookup_executor.h"
+
+namespace shardnat::slice {
+
+void LookupExecutor::ContinueLookup(Time now, TransitPacket& packet) {
+  const MapVersion local_version = placement::GetVersion(context_.map);
+  if (packet.IsRelayed()) {
+    RaiseVersionFloor(packet.header.map_version);
+  } else if (packet.header.map_version > local_version) {
+    // Only a hint: a host must not be able to stop admission by claiming a version.
+    context_.output.RequestMap(local_version + 1);
+  } else if (admission_.ShouldShed(packet.header.tenant) && packet.view.IsInitialSyn() &&
+             packet.header.map_version == local_version) {
+    // The host has found that this slice is the home, and a lookup would be a quarter of the cost.
+    return emitter_.ShedPacket(packet);
+  }
+
+  if (const std::optional<LookupStep> step = overflow_.PlanReferralStep(packet)) {
+    return TakeLookupStep(now, packet, *step);
+  }
+  const LookupStep step = PlanLookupStep(context_.id, context_.map.get(), table_.GetVersionFloor(),
+                                         holder_summaries_, packet);
+  // Any other step relies on the absence of a referral, which a reset may have lost.
+  if (!table_.referrals().IsComplete() && step.action != LookupAction::kRelay) {
+    return wait_limiter_.QueuePacket(now, {WaitCause::kReferralRecovery}, packet);
+  }
+  TakeLookupStep(now, packet, step);
+}
+
+bool LookupExecutor::TryReferPacket(Time now, const TransitPacket& packet) {
+  const std::optional<LookupStep> step = overflow_.PlanStepWithoutPort(now, packet);
+  if (step) TakeLookupStep(now, packet, *step);
+  return step.has_value();
+}
+
+void LookupExecutor::TakeLookupStep(Time now, const TransitPacket& packet, const LookupStep& step) {
+  if (step.is_restart) context_.activity.Add(Activity::kLookupRestarted);
+  if (step.is_repetition) context_.activity.Add(Activity::kLookupRepeated);
+  TransitPacket relayed{.view = packet.view, .header = step.next_header};
+  switch (step.action) {
+    case LookupAction::kRelay:
+      return emitter_.RelayPacket(relayed);
+    case LookupAction::kRelayAfterBarrier:
+      return wait_limiter_.QueuePacket(now, {WaitCause::kRelayBarrier}, relayed,
+                                       log_.AppendBarrier());
+    case LookupAction::kWaitForMap:
+      return wait_limiter_.QueuePacket(now, {WaitCause::kMap}, packet);
+    case LookupAction::kAdmit:
+      return admission_.AdmitPacket(now, packet);
+    case LookupAction::kResetAfterBarrier:
+      return wait_limiter_.QueuePacket(now, {WaitCause::kResetBarrier}, packet,
+                                       log_.AppendBarrier());
+    case LookupAction::kDropWithoutSession:
+      return context_.drops.Add(Drop::kOutboundWithoutSession);
+    case LookupAction::kDropAtHopLimit:
+      return context_.drops.Add(Drop::kLookupHopLimit);
+  }
+}
+
+void LookupExecutor::HandleCommit(Time now, replication::LogIndex commit_index) {
+  queues_.PopCommittedPackets({WaitCause::kRelayBarrier}, commit_index,
+                              [&](TransitPacket& packet) { emitter_.RelayPacket(packet); });
+  queues_.PopCommittedPackets({WaitCause::kResetBarrier}, commit_index,
+                              [&](TransitPacket& packet) { ResetUnknownFlow(now, packet); });
+}
+
+void LookupExecutor::RaiseVersionFloor(MapVersion version) {
+  table_.RaiseVersionFloor(version);
+  if (table_.GetVersionFloor() > placement::GetVersion(context_.map)) {
+    context_.output.RequestMap(table_.GetVersionFloor());
+  }
+}
+
+void LookupExecutor::ResetUnknownFlow(Time now, const TransitPacket& packet) {
+  // A late segment of a closed connection must not cause a RST for a new one on the same tuple.
+  const bool may_be_reopened = table_.sessions().FindByFlow(packet.GetFlow()) != nullptr ||
+                               overflow_.MayHaveMoved(packet) ||
+                               queues_.HasSynAwaitingAdmission(packet.GetFlow());
+  if (may_be_reopened) {
+    context_.drops.Add(Drop::kOutboundWithoutSession);
+  } else {
+    emitter_.AnswerWithReset(now, packet);
+  }
+}
+
+}  // namespace shardnat::slice

@@ -1,0 +1,168 @@
+#include "slice/ownership.h"
+
+#include <algorithm>
+#include <functional>
+
+#include "wire/records.h"
+
+namespace shardnat::slice {
+namespace {
+
+constexpr int kMaxResumedPacketsPerPoll = 512;
+// For a packet's way from the slice to the uplink.
+constexpr Duration kOutputAllowance = 20ms;
+// Each shard configures its own port range.
+constexpr uint64_t kMaxPortsPerAddress = 65'535;
+
+nat::Inheritance GetInheritance(replication::OwnershipCause cause, const replication::Log& log,
+                                const Settings& settings) {
+  if (cause != replication::OwnershipCause::kTakeover) return nat::Inheritance::kComplete;
+  // The last quarter of the timeout is a margin for transit time and clock drift.
+  return log.GetInheritedLag() > settings.handshake_commit_timeout * 3 / 4
+             ? nat::Inheritance::kLagging
+             : nat::Inheritance::kRecent;
+}
+
+}  // namespace
+
+Ownership::Ownership(Time now, Epoch epoch, replication::OwnershipCause cause,
+                     SliceContext& context, ReplicatedTable& table, replication::Log& log)
+    : context_(context),
+      table_(table),
+      sessions_(table.sessions()),
+      log_(log),
+      queues_(context.settings.max_waiting_bytes),
+      emitter_(context, table),
+      admission_(context, epoch, log, table, queues_, emitter_, *this),
+      summary_source_(context, epoch),
+      holder_scan_(context, table, log, summary_source_),
+      holder_summaries_(context),
+      overflow_(context, epoch, table, log) {
+  table.StartOwning(now, GetInheritance(cause, log, context.settings), context.lease, log, *this);
+  if (cause == replication::OwnershipCause::kReset) {
+    table.closure().Close(now, epoch, log);
+    table.referrals().SetComplete(false, log);
+  }
+  HandleMapChange();
+}
+
+void Ownership::StopOwning(Time now) {
+  wait_limiter_.ReturnAllPackets(now);
+  table_.StopOwning();
+}
+
+void Ownership::HandleMapChange() {
+  lookups_.RaiseVersionFloor(placement::GetVersion(context_.map));
+  if (!context_.map) return;
+  holder_summaries_.HandleMapChange();
+  overflow_.HandleMapChange();
+  quota::SliceCapacities slices;
+  for (const placement::SliceEntry& entry : context_.map->slices()) {
+    slices[entry.id] = entry.prefix.GetAddressCount() * kMaxPortsPerAddress;
+  }
+  admission_.quotas().SetMap(context_.map->version(), std::move(slices));
+}
+
+bool Ownership::HasCurrentMap() const {
+  return context_.map && context_.map->version() >= table_.GetVersionFloor();
+}
+
+Time Ownership::Poll(Time now, InputState input_state) {
+  wait_limiter_.DiscardExpiredPackets(now);
+  Time deadline = sessions_.EndDueQuarantines(now);
+  if (!context_.output.HasLease(now)) return deadline;
+
+  nat::SessionExpiry& expiry = table_.nat().expiry();
+  // An owner without a buddy may have been deposed, and then no longer sees its sessions' packets.
+  if (log_.HasBuddy()) {
+    deadline = std::min(deadline, expiry.RunTimers(now, emitter_));
+    deadline = std::min(deadline, table_.nat().logger().Poll(now));
+  }
+  deadline = std::min(deadline, expiry.SendProbes(now, emitter_));
+  update_waits_.EndConfirmedWaits(now);
+  deadline = std::min(deadline, admission_.Poll(now, input_state));
+  if (HasCurrentMap()) {
+    deadline = std::min(deadline, ResumeWaiters(now, WaitCause::kMap));
+    deadline = std::min(deadline, admission_.quotas().Poll(now));
+    deadline = std::min(deadline, overflow_.Poll(now));
+    if (table_.referrals().IsComplete()) {
+      deadline = std::min(deadline, ResumeWaiters(now, WaitCause::kReferralRecovery));
+      deadline = std::min(deadline, holder_scan_.Poll(now));
+    }
+    deadline = std::min(deadline, holder_summaries_.Poll(now));
+  }
+  if (const WaitingPacket* oldest = queues_.GetOldest()) {
+    deadline = std::min(deadline, oldest->start_time + context_.settings.first_packet_timeout);
+  }
+  return deadline;
+}
+
+Time Ownership::ResumeWaiters(Time now, WaitCause cause) {
+  const QueueKey key{cause};
+  for (int count = 0; count < kMaxResumedPacketsPerPoll; ++count) {
+    if (queues_.GetCount(key) == 0) return kNever;
+    queues_.PopPacket(key, [&](TransitPacket& packet) { ProcessPacket(now, packet); });
+  }
+  return now;
+}
+
+void Ownership::HandleMessage(Time now, tunnel::TopicHeader header, Bytes message) {
+  using tunnel::Topic;
+  bool is_valid = false;
+  if (header.topic == Topic::kSummaryRequest) {
+    is_valid = summary_source_.HandleRequest(header.source, message);
+  } else if (header.topic == Topic::kSummaryPage) {
+    is_valid = holder_summaries_.HandlePage(header.source, message);
+  } else if (header.topic == Topic::kRefusedPackets) {
+    for (const RefusedPacket& refused : wire::DecodeRecords<RefusedPacket>(message)) {
+      table_.RecordRefusal(now, refused);
+    }
+    is_valid = message.size() % sizeof(RefusedPacket) == 0;
+  } else if (header.topic == Topic::kReferral) {
+    is_valid = overflow_.HandleMessage(now, header.source, message);
+  } else if (header.topic == Topic::kQuota) {
+    // Under an older map than an earlier owner's, the slice could take a former ledger's grant.
+    if (context_.map && !HasCurrentMap()) return;
+    is_valid = admission_.quotas().HandleMessage(now, header.source, message);
+  }
+  if (!is_valid) context_.drops.Add(Drop::kMalformedSliceMessage);
+}
+
+void Ownership::HandleCommit(Time now, replication::LogIndex commit_index) {
+  wait_limiter_.DiscardExpiredPackets(now);
+  update_waits_.EndCommittedWaits(now, commit_index);
+  table_.nat().logger().HandleCommit(now, commit_index);
+  lookups_.HandleCommit(now, commit_index);
+  queues_.PopCommittedPackets({WaitCause::kReuseBarrier}, commit_index, [&](TransitPacket& packet) {
+    packet_path_.ProcessOutbound(now, packet, sessions_.FindByFlow(packet.GetFlow()),
+                                 /*follows_commit=*/true);
+  });
+  admission_.HandleCommit(now, commit_index);
+  overflow_.HandleCommit(commit_index);
+}
+
+void Ownership::HandleSessionConfirmed(Time now, nat::Session& session) {
+  const QueueKey key{WaitCause::kSessionCommit, sessions_.GetId(session)};
+  if (wait_limiter_.TakeRefusedSession(key.id) && queues_.GetCount(key) == 0) {
+    table_.nat().logger().Delete(session);
+    return;
+  }
+  queues_.PopAllPackets(key, [&](TransitPacket& packet) {
+    if (!packet.IsOutbound()) return ProcessPacket(now, packet);
+    // If it expired on its way out, nothing would count it as refused.
+    const Duration max_age = context_.settings.first_packet_timeout - kOutputAllowance;
+    if (packet.CanOpenSession() && packet.header.history.IsExpired(now, max_age) &&
+        wait_limiter_.IsTimeoutARefusal(key, packet)) {
+      return emitter_.AbandonPacket(now, packet, Refusal::kBuddyUnreachable, Drop::kWaitTimeout);
+    }
+    packet_path_.ProcessOutbound(now, packet, &session, /*follows_commit=*/true);
+  });
+}
+
+void Ownership::HandleSessionRemoved(Time now, nat::SessionId id, TenantId tenant) {
+  admission_.quotas().RecordEndedSession(tenant);
+  queues_.PopAllPackets({WaitCause::kSessionCommit, id},
+                        [&](TransitPacket& packet) { ProcessPacket(now, packet); });
+}
+
+}  // namespace shardnat::slice

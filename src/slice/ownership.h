@@ -1,0 +1,66 @@
+#pragma once
+
+#include "slice/holder_scan.h"
+#include "slice/packet_path.h"
+
+namespace shardnat::slice {
+
+// The owner's side of a slice, which exists for one epoch. It connects the owner's parts, and gives
+// them their messages, commits and timers.
+class Ownership final : private SessionObserver, private PacketProcessor {
+ public:
+  // Starts the ownership of `table`.
+  Ownership(Time now, Epoch epoch, replication::OwnershipCause cause, SliceContext& context,
+            ReplicatedTable& table, replication::Log& log);
+  Ownership(const Ownership&) = delete;
+  Ownership& operator=(const Ownership&) = delete;
+
+  // Returns the waiting packets to the worker and ends the ownership. It must be the last call.
+  void StopOwning(Time now);
+
+  void HandleMapChange();
+  void HandleMessage(Time now, tunnel::TopicHeader header, Bytes message);
+  void HandleCommit(Time now, replication::LogIndex commit_index);
+  Time Poll(Time now, InputState input_state);
+
+  PacketPath& packet_path() { return packet_path_; }
+  Admission& admission() { return admission_; }
+  const WaitQueues& queues() const { return queues_; }
+
+ private:
+  void HandleSessionConfirmed(Time now, nat::Session& session) override;
+  void HandleSessionRemoved(Time now, nat::SessionId id, TenantId tenant) override;
+  void ProcessPacket(Time now, TransitPacket& packet) override {
+    packet_path_.ProcessPacket(now, packet);
+  }
+  bool TryReferPacket(Time now, const TransitPacket& packet) override {
+    return lookups_.TryReferPacket(now, packet);
+  }
+  bool MayHaveMoved(const TransitPacket& packet) const override {
+    return overflow_.MayHaveMoved(packet);
+  }
+
+  bool HasCurrentMap() const;
+  // Processes some packets of the only queue of `cause` again. Returns the time of its next call.
+  Time ResumeWaiters(Time now, WaitCause cause);
+
+  SliceContext& context_;
+  ReplicatedTable& table_;
+  nat::SessionTable& sessions_;
+  replication::Log& log_;
+  WaitQueues queues_;
+  Emitter emitter_;
+  Admission admission_;
+  SummarySource summary_source_;
+  HolderScan holder_scan_;
+  HolderSummaries holder_summaries_;
+  Overflow overflow_;
+  WaitLimiter wait_limiter_{context_, sessions_, queues_, emitter_, admission_};
+  UpdateWaits update_waits_{context_, table_, log_, queues_, emitter_, *this};
+  LookupExecutor lookups_{context_,      table_,   log_,       queues_,
+                          wait_limiter_, emitter_, admission_, holder_summaries_,
+                          overflow_};
+  PacketPath packet_path_{context_, table_, log_, wait_limiter_, update_waits_, emitter_, lookups_};
+};
+
+}  // namespace shardnat::slice

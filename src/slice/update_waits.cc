@@ -1,0 +1,70 @@
+#include "slice/update_waits.h"
+
+namespace shardnat::slice {
+
+bool UpdateWaits::DelayForHandshake(Time now, const TransitPacket& packet,
+                                    const nat::Session& session) {
+  const bool needs_commit = packet.view.HasTcpFlag(packet::tcp::kSyn) &&
+                            table_.GetLastRecordIndex() > log_.GetCommitIndex();
+  if (!needs_commit && waits_.empty()) return false;
+  const QueueKey key{WaitCause::kHandshakeCommit, sessions_.GetId(session)};
+  // With Fast Open, data follows the SYN-ACK at once and must not overtake it.
+  // But after a takeover the SYN-ACK is usually a replayed one that the VM already has.
+  if (!needs_commit && (queues_.GetCount(key) == 0 || session.tcp_tracker.IsInherited()))
+    return false;
+  QueueForUpdate(now, key, packet);
+  return true;
+}
+
+void UpdateWaits::QueueForRenewal(Time now, const TransitPacket& packet, nat::Session& session) {
+  const QueueKey key{WaitCause::kRenewalCommit, sessions_.GetId(session)};
+  if (queues_.GetCount(key) == 0) table_.nat().tracker().StartRenewal(now, session);
+  QueueForUpdate(now, key, packet);
+}
+
+void UpdateWaits::QueueForUpdate(Time now, QueueKey key, const TransitPacket& packet) {
+  const bool is_first = queues_.GetCount(key) == 0;
+  if (!queues_.PushPacket(now, key, packet)) {
+    context_.drops.Add(Drop::kWaitQueueFull);
+  } else if (is_first) {
+    waits_.push_back(
+        {key, table_.GetLastRecordIndex(), now + context_.settings.handshake_commit_timeout});
+  }
+}
+
+void UpdateWaits::EndCommittedWaits(Time now, replication::LogIndex commit_index) {
+  while (!waits_.empty() && waits_.front().log_index <= commit_index) EndFrontWait(now);
+}
+
+void UpdateWaits::EndConfirmedWaits(Time now) {
+  while (!waits_.empty() && waits_.front().min_confirmation_time <= log_.GetConfirmationTime()) {
+    if (waits_.front().key.cause == WaitCause::kHandshakeCommit) {
+      context_.activity.Add(Activity::kUncommittedHandshakeDelivered);
+    }
+    EndFrontWait(now);
+  }
+}
+
+void UpdateWaits::EndFrontWait(Time now) {
+  const QueueKey key = waits_.front().key;
+  waits_.pop_front();
+  if (key.cause == WaitCause::kRenewalCommit) {
+    nat::Session* session = sessions_.GetSession(key.id);
+    if (session != nullptr && queues_.GetCount(key) > 0)
+      table_.nat().tracker().FinishRenewal(now, *session);
+    queues_.PopAllPackets(key,
+                          [&](TransitPacket& packet) { processor_.ProcessPacket(now, packet); });
+    return;
+  }
+  queues_.PopAllPackets(key, [&](TransitPacket& packet) {
+    const nat::Session* session = sessions_.GetSession(key.id);
+    if (session != nullptr && session->IsDestinationOf(packet.view) &&
+        session->status == nat::SessionStatus::kLive) {
+      emitter_.TranslateInbound(packet, *session);
+    } else {
+      context_.drops.Add(Drop::kInboundWithoutSession);
+    }
+  });
+}
+
+}  // namespace shardnat::slice

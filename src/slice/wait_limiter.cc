@@ -1,0 +1,67 @@
+#include "slice/wait_limiter.h"
+
+namespace shardnat::slice {
+namespace {
+
+// Not for kAdmission, whose reason varies.
+Refusal GetRefusalReason(WaitCause cause) {
+  return cause == WaitCause::kMap ? Refusal::kMapUnavailable : Refusal::kBuddyUnreachable;
+}
+
+}  // namespace
+
+void WaitLimiter::QueuePacket(Time now, QueueKey key, const TransitPacket& packet,
+                              replication::LogIndex barrier) {
+  if (!queues_.PushPacket(now, key, packet, barrier)) {
+    emitter_.AbandonPacket(now, packet, GetRefusalReason(key.cause), Drop::kWaitQueueFull);
+  }
+}
+
+void WaitLimiter::DiscardExpiredPackets(Time now) {
+  DiscardPacketsUpTo(
+      now, context_.output.HasLease(now) ? now - context_.settings.first_packet_timeout : now);
+}
+
+bool WaitLimiter::IsTimeoutARefusal(QueueKey key, const TransitPacket& packet) const {
+  // A packet of a live session, or the SYN of a closed one, belongs to a flow that was admitted.
+  if (key.cause == WaitCause::kReuseBarrier || key.cause == WaitCause::kRenewalCommit) return false;
+  if (key.cause == WaitCause::kSessionCommit && packet.view.IsInitialSyn()) {
+    const nat::Session& session = *sessions_.GetSession(key.id);
+    if (nat::IsClosed(session.flow_state) && session.tcp_tracker.IsCopyOfLastSyn(packet.view)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+void WaitLimiter::DiscardPacketsUpTo(Time now, Time last_start_time) {
+  while (const WaitingPacket* oldest = queues_.GetOldest()) {
+    if (oldest->start_time > last_start_time) break;
+    const QueueKey key = oldest->key;
+    if (key.cause == WaitCause::kSessionCommit &&
+        sessions_.GetSession(key.id)->status == nat::SessionStatus::kPending) {
+      refused_session_ids_.insert(key.id);
+    }
+    queues_.PopPacket(key, [&](TransitPacket& packet) {
+      if (key.cause == WaitCause::kRefusalBarrier) emitter_.ForgetRefusal(packet);
+      if (!context_.output.HasLease(now) || !IsTimeoutARefusal(key, packet)) {
+        context_.drops.Add(Drop::kWaitTimeout);
+      } else if (key.cause == WaitCause::kAdmission) {
+        admission_.RefuseExpiredPacket(now, packet);
+      } else {
+        emitter_.AbandonPacket(now, packet, GetRefusalReason(key.cause), Drop::kWaitTimeout);
+      }
+      admission_.quotas().RecordWaitingCountChange(packet.header.tenant);
+    });
+  }
+}
+
+void WaitLimiter::ReturnAllPackets(Time now) {
+  DiscardPacketsUpTo(now, now - context_.settings.first_packet_timeout);
+  while (const WaitingPacket* oldest = queues_.GetOldest()) {
+    if (oldest->key.cause == WaitCause::kRefusalBarrier) emitter_.ForgetRefusal(oldest->packet);
+    queues_.PopPacket(oldest->key, [&](TransitPacket& packet) { emitter_.ReturnPacket(packet); });
+  }
+}
+
+}  // namespace shardnat::slice
