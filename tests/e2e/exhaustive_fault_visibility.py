@@ -15,7 +15,7 @@ from harness.dashboard import open_page
 from harness.traffic import Traffic
 from harness.visibility import HOSTS, ROUTERS, SHARDS, Fault, Observer
 
-NODE_SETS = ["host-0", HOSTS, "router-0", ROUTERS, "shard-0", SHARDS, "upstream-0", "etcd-0"]
+NODE_SETS = ["host-0", HOSTS, "router-0", ROUTERS, "shard-0", SHARDS, "border-0", "etcd-0"]
 # The second time is after failover.lease, and after routers have forgotten an unreachable slice.
 OBSERVATION_TIMES_S = (1, 17)
 RECOVERY_TIMEOUT_S = 60
@@ -30,7 +30,7 @@ def list_faults() -> Iterator[Fault]:
     pairs += [("host-0", "host-1"), ("router-0", "router-1"), ("shard-0", "shard-1"),
               ("shard-0", "shard-1,shard-2,shard-3"), ("shard-0,shard-1", "shard-2,shard-3"),
               ("operator", "etcd-0")]
-    all_nodes = ",".join([HOSTS, ROUTERS, SHARDS, "upstream-0", "etcd-0"]).split(",")
+    all_nodes = ",".join([HOSTS, ROUTERS, SHARDS, "border-0", "etcd-0"]).split(",")
     pairs += [(node, ",".join(other for other in all_nodes if other != node))
               for node in NODE_SETS if "," not in node]
     for left, right in pairs:
@@ -39,13 +39,16 @@ def list_faults() -> Iterator[Fault]:
         yield Fault([f"partition {right} {left} --one-way"])
 
     # Every node keeps a router, but the path needs both routers, or does not exist.
-    for near, far in itertools.combinations((HOSTS, SHARDS, "upstream-0"), 2):
+    for near, far in itertools.combinations((HOSTS, SHARDS, "border-0"), 2):
         steps = [f"partition {near} router-0", f"partition {far} router-1"]
         yield Fault(steps)
         yield Fault([*steps, "partition router-0 router-1"])
     yield Fault(["pause etcd-0", "crash shard-0"])
     yield Fault([f"partition etcd-0 {SHARDS}", f"partition shard-0 {ROUTERS}"])
-    yield Fault(["crash router-0", "partition router-1 upstream-0"])
+    yield Fault(["partition shard-0 host-0,shard-1,shard-2,shard-3"])
+    yield Fault(["pause etcd-0", "partition shard-0 border-0"])
+    yield Fault(["partition shard-0,shard-1 border-0"])
+    yield Fault(["crash router-0", "partition router-1 border-0"])
 
 
 @pytest.mark.parametrize("fault", list_faults(), ids=str)
@@ -59,6 +62,8 @@ def test_fault_that_stops_traffic_is_shown(cluster: Cluster, traffic: Traffic,
             # One probe alone may see the stall of a failover that has since ended.
             is_stopped = observer.is_traffic_stopped() and observer.is_traffic_stopped()
             status = observer.assert_problem_is_shown() if is_stopped else cluster.get_status()
+            kinds = [problem["kind"] for problem in status["problems"]]
             print(f"{fault}; {offset_s} s; traffic {'stops' if is_stopped else 'passes'}; "
-                  f"{status['state']}; {[problem['kind'] for problem in status['problems']]}")
+                  f"{status['state']}; {kinds}")
+            assert not (is_stopped and status["healthy"]) or "host_down" in kinds
     observer.assert_recovery(RECOVERY_TIMEOUT_S)

@@ -11,10 +11,12 @@ from harness.waiting import wait_until
 
 # Each fault, and a node that a problem must name.
 FAULTS = {
-    "nodes": [("crash host-1", "host-1"), ("kill upstream-0", "upstream-0"),
+    "nodes": [("crash host-1", "host-1"), ("crash border-0", "shard-1"),
               (f"pause {ROUTERS}", "router-1"), (f"pause {SHARDS}", "shard-3")],
     "links": [(f"partition {HOSTS} {ROUTERS} --one-way", "host-0"),
-              (f"partition {ROUTERS} upstream-0 --one-way", "upstream-0"),
+              (f"partition {ROUTERS} border-0 --one-way", "router-0"),
+              (f"partition {SHARDS} border-0 --one-way", "shard-1"),
+              (f"partition {SHARDS} host-1 --one-way", "host-1"),
               (f"partition {ROUTERS} {SHARDS}", "shard-2"),
               ("partition shard-0 shard-1,shard-2,shard-3,etcd-0", "shard-0")],
 }
@@ -28,6 +30,8 @@ def test_fault_that_stops_traffic_is_critical_until_it_ends(cluster, traffic, cl
             assert observer.is_traffic_stopped(), step
             status = observer.assert_problem_is_shown()
             assert status["state"] == "critical", step
+            # A dead host's VMs are no fault of the gateway.
+            assert status["healthy"] == (step == "crash host-1"), step
             assert any(node in problem["nodes"] for problem in status["problems"]), step
         observer.assert_recovery()
     wait_until(lambda: not observer.is_traffic_stopped(), "traffic passes")

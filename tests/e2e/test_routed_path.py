@@ -67,9 +67,9 @@ def test_clients_reach_servers(cluster, traffic, uses_xdp, tmp_path):
         assert compute_checksum(tmp_path / vm) == compute_checksum(tmp_path / "original")
     traffic.audit_flows()
     counters = [shard["counters"] for shard in cluster.get_status()["shards"]]
-    fast_count, slow_count = (sum(row.get(name, 0) for row in counters)
-                              for name in ("fast_inbound_translated", "inbound_translated"))
-    assert fast_count > slow_count
+    fast_count, total_count = (sum(row.get(name, 0) for row in counters)
+                               for name in ("fast_inbound_translated", "inbound_translated"))
+    assert fast_count > total_count - fast_count
 
 
 @pytest.mark.parametrize("fault, recovery",

@@ -77,9 +77,9 @@ class Observer:
         return status
 
     def assert_recovery(self, timeout_s: float = 30.0) -> None:
-        """Waits until only the closure of a reset slice is listed, and new flows connect."""
+        """Waits until no problem is listed that the fault's end cures, and new flows connect."""
         def has_recovered() -> bool:
-            return all(problem["kind"] == "slice_closed"
+            return all(problem["kind"] in ("slice_closed", "xdp_off")
                        for problem in self._cluster.get_status()["problems"])
 
         wait_until(has_recovered, "status lists no problem", timeout_s, _POLL_INTERVAL_S)
