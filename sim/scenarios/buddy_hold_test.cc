@@ -1,4 +1,4 @@
-// A buddy without a path to the owner's table neither translates nor relays, and loses nothing.
+// A buddy without a path to the owner's table translates, and holds first packets.
 
 #include "sim/scenarios/ownership_scenario.h"
 
@@ -10,24 +10,25 @@ class BuddyHoldTest : public testing::TestWithParam<bool> {};
 
 INSTANTIATE_TEST_SUITE_P(CrashOrRestart, BuddyHoldTest, testing::Bool());
 
-TEST_P(BuddyHoldTest, HoldsPacketsUntilItsSwapApplies) {
+TEST_P(BuddyHoldTest, HoldsFirstPacketsUntilItsSwapApplies) {
   OwnershipScenario sim;
   sim.ConnectFlows(1);
   const Flow& flow = sim.traffic().flows().front();
   const Network::RuleId held_swap = sim.HoldStoreWrites(kShardB);
   sim.cluster().CrashNode(kShardA);
   if (GetParam()) sim.cluster().StartNode(kShardA);
-  sim.RunFor(1s);  // Far longer than a submitted swap alone makes the buddy hold packets.
+  sim.RunFor(1s);
 
   for (const Side side : {Side::kVm, Side::kServer}) sim.traffic().SendPacket(flow, side);
+  const Flow& new_flow = sim.traffic().OpenFlow(sim.MakeFlowSpec());
   sim.RunFor(500ms);
-  EXPECT_EQ(flow.undelivered_count, 2);
-  EXPECT_GE(sim.cluster().GetCounter(kShardB, "shard.frames_held"), 2);
-  EXPECT_EQ(sim.cluster().GetCounter(kShardB, "shard.frames_relayed"), 0);
+  EXPECT_EQ(flow.undelivered_count, 0);
+  EXPECT_EQ(new_flow.server_receive_count, 0);
+  EXPECT_GE(sim.cluster().GetCounter(kShardB, "shard.frames_held"), 1);
 
   sim.network().RemoveRule(held_swap);
   sim.RunFor(100ms);
-  EXPECT_EQ(flow.undelivered_count, 0);
+  EXPECT_TRUE(new_flow.is_established);
 }
 
 }  // namespace

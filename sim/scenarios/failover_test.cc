@@ -61,14 +61,10 @@ TEST(FailoverTest, EveryEndpointThatAServerSawSurvivesACrashAtAnyStepOfAdmission
 }
 
 TEST(FailoverTest, OwnerThatResumesAfterItsPortsWereReusedSendsNothing) {
-  for (const auto& [point, reaches_fence] :
-       {std::pair(PausePoint::kBetweenIterations, false),
-        std::pair(PausePoint::kAfterClockRead, false), std::pair(PausePoint::kBeforeSend, false),
-        std::pair(PausePoint::kBeforeSend, true)}) {
+  for (const PausePoint point :
+       {PausePoint::kBetweenIterations, PausePoint::kAfterClockRead, PausePoint::kBeforeSend}) {
     Options options;
     UseShortTimers(options);
-    // Otherwise the router discards the datagram for its age.
-    if (reaches_fence) options.shard.link.max_packet_age = 10s;
     SetPortCount(options, 1);
     OwnershipScenario sim(options);
     const Flow& old_flow = sim.ConnectFlow(sim.MakeFlowSpec(Protocol::kUdp));
@@ -80,12 +76,12 @@ TEST(FailoverTest, OwnerThatResumesAfterItsPortsWereReusedSendsNothing) {
     const Flow& new_flow = sim.ConnectFlow(sim.MakeFlowSpec(Protocol::kUdp, 1));
     ASSERT_EQ(new_flow.public_endpoint, old_flow.public_endpoint);
 
+    const int old_receive_count = old_flow.server_receive_count + old_flow.vm_receive_count;
     sim.cluster().ResumeNode(kShardA);
     sim.RunFor(100ms);
     EXPECT_EQ(queued_flow.server_receive_count, 0);
     EXPECT_EQ(sim.GetOwner(kSlice), kShardB);
-    EXPECT_EQ(sim.cluster().GetCounter(kAllRouters, "router.dropped.fenced_packet") > 0,
-              reaches_fence);
+    EXPECT_EQ(old_flow.server_receive_count + old_flow.vm_receive_count, old_receive_count);
     EXPECT_TRUE(sim.AuditFlow(new_flow));
   }
 }
@@ -158,7 +154,8 @@ TEST(FailoverTest, LateRecordsOfAPortsPreviousFlowChangeNothing) {
   sim.RunFor(10ms);
   sim.cluster().CrashNode(kShardA);
   EXPECT_TRUE(sim.AuditFlow(second_flow));
-  EXPECT_EQ(sim.GetOwner(kSlice), kShardB);
+  ASSERT_TRUE(sim.WaitForRole(kShardB, Role::kOwner));
+  EXPECT_TRUE(sim.AuditFlow(second_flow));
   EXPECT_EQ(first_flow.vm_receive_count, 0);
 }
 
@@ -182,6 +179,24 @@ TEST(FailoverTest, SnapshotSurvivesReloadsAndTheLossOfItsLastDatagram) {
   ASSERT_TRUE(sim.WaitForRole(kShardD, Role::kBuddy));
   EXPECT_EQ(sim.cluster().GetCounter(kShardA, "shard.snapshot_started"), snapshot_count + 1);
   EXPECT_TRUE(sim.replica_checker().AreReplicasEqual(kSlice));
+}
+
+// The two ends of a link time out in either order, depending on the time of the cut.
+TEST(FailoverTest, OwnerCutFromEveryShardAtAnyTimeKeepsTheSlice) {
+  const Selector cuts[] = {{{kShardA}, {kAllShards}},
+                           {{kAllShards}, {kShardA}},
+                           {{kShardA}, {kAllShards}, /*both_ways=*/true}};
+  for (const int shard_count : {2, 4}) {
+    for (const Selector& cut : cuts) {
+      for (uint64_t seed = 1; seed <= 15; ++seed) {
+        OwnershipScenario sim({.seed = seed, .shard_count = shard_count});
+        sim.RunFor(seed * 3ms);
+        sim.network().DropMessages(cut);
+        sim.RunFor(3s);
+        EXPECT_EQ(sim.GetSlice(kSlice).epoch, 1) << "seed " << seed << ", cut " << &cut - cuts;
+      }
+    }
+  }
 }
 
 TEST(FailoverTest, UnusableBuddyRefusesNewFlowsAndShowsTheCause) {

@@ -79,11 +79,8 @@ void ExpectSessionSurvivesReplayedClose(Duration delay_before_crash) {
   sim.RunFor(100ms);
   std::vector<packet::PacketBuffer> sent_packets;
   const auto copy_packets = [&](const Message& message) {
-    for (const wire::Frame& frame : ParseFrames(message.datagram)) {
-      if (frame.type != wire::FrameType::kOutbound) continue;
-      const Bytes bytes = frame.GetPayload<wire::OutboundHeader>();
-      sent_packets.emplace_back(bytes.begin(), bytes.end());
-    }
+    const Bytes bytes = GetTunneledPacket(message.datagram);
+    if (!bytes.empty()) sent_packets.emplace_back(bytes.begin(), bytes.end());
     return false;
   };
   const auto rule = sim.network().DropMessages({.from = {kAllHosts}, .filter = copy_packets});

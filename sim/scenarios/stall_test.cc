@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kMaxStall = 100ms;
 
-TEST(StallTest, StoppedProcessIsReplacedAfterTheProcessTimeout) {
+TEST(StallTest, BuddyTranslatesForAStoppedOwner) {
   for (const bool is_crash : {false, true}) {
     OwnershipScenario sim;
     const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec());
@@ -22,13 +22,15 @@ TEST(StallTest, StoppedProcessIsReplacedAfterTheProcessTimeout) {
   }
 }
 
-TEST(StallTest, StalledWorkerOfARunningProcessGetsTheWorkerTimeout) {
+TEST(StallTest, StalledWorkerStallsNoFlowAndLosesOnlyItsOwnSlice) {
   OwnershipScenario sim({.router_count = 1, .slices_per_shard = 2, .shard_worker_count = 2});
   const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec(packet::Protocol::kUdp));
   sim.cluster().PauseNode(kShardA, PausePoint::kBetweenIterations, /*worker_index=*/0);
-  sim.RunFor(wire::kDefaultWorkerTimeout - 5ms);
-  EXPECT_EQ(sim.GetOwner(OwnershipScenario::kSlice), kShardA);
-  EXPECT_TRUE(sim.ProbeFlow(flow, Side::kServer, 10ms));
+  for (const Time end = sim.now() + 200ms; sim.now() < end; sim.RunFor(1ms)) {
+    ASSERT_TRUE(sim.ProbeFlow(flow, Side::kServer, 10ms));
+  }
+  EXPECT_EQ(sim.GetOwner(OwnershipScenario::kSlice), kShardB);
+  EXPECT_EQ(sim.GetOwner(SliceId{1}), kShardA);
 }
 
 TEST(StallTest, DataDoesNotWaitBehindAReplayedSynAck) {
@@ -39,17 +41,16 @@ TEST(StallTest, DataDoesNotWaitBehindAReplayedSynAck) {
   EXPECT_TRUE(sim.ProbeFlow(flow, Side::kServer, kMaxStall));
 }
 
-TEST(StallTest, ReplayTakesNoDetourIfTheWatchOvertakesTheResultOfTheSwap) {
+TEST(StallTest, NoPacketIsLostIfTheWatchOvertakesTheResultOfTheSwap) {
   OwnershipScenario sim;
   const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec());
   sim.network().ImpairMessages({.channel = Channel::kStoreResponse}, {.delay = 3ms});
-  const auto count_passes = [&] {
-    return sim.cluster().GetCounter(kAllRouters, "router.frames_to_peer_routers");
-  };
-  const uint64_t initial_pass_count = count_passes();
   sim.cluster().CrashNode(kShardA);
-  EXPECT_TRUE(sim.ProbeFlow(flow, Side::kVm, kMaxStall));
-  EXPECT_EQ(count_passes(), initial_pass_count);
+  const Flow& new_flow = sim.traffic().OpenFlow(sim.MakeFlowSpec());
+  for (const Time end = sim.now() + kMaxStall; sim.now() < end;) {
+    ASSERT_TRUE(sim.ProbeFlow(flow, Side::kVm, 10ms));
+  }
+  EXPECT_TRUE(new_flow.is_established);
 }
 
 // A is the owner of one slice and the buddy of another.
@@ -73,14 +74,14 @@ void ExpectNoFlapping(Duration pause_length, Duration run_length) {
   EXPECT_LT(ToMilliseconds(sim.GetMaxPacketDelay(0)), ToMilliseconds(kMaxStall));
   // A loses its roles in three changes, and regains them in three. After one return the hold-down
   // exceeds `run_length`. If only some pauses are detected, hold-downs of 5, 10 and 20 s can pass.
-  const bool is_always_detected =
-      pause_length > wire::GetProcessTimeout(wire::LinkSettings().shard_heartbeat);
+  const bool is_always_detected = pause_length > wire::LinkSettings().shard_heartbeat.GetTimeout();
   const int max_return_count = is_always_detected ? 1 : 3;
   EXPECT_LE(count_record_changes() - initial_change_count, 3 + 6 * max_return_count);
 }
 
 TEST(StallTest, RepeatedPausesCauseNoFlapping) {
-  for (const Duration pause_length : {15ms, 32ms, 35ms, 38ms, 45ms, 55ms, 80ms, 300ms, 1500ms}) {
+  for (const Duration pause_length :
+       {15ms, 32ms, 35ms, 38ms, 45ms, 55ms, 65ms, 80ms, 95ms, 300ms, 1500ms}) {
     for (const Duration run_length : {101ms, 1001ms, 6001ms}) {
       SCOPED_TRACE(FormatDuration(pause_length) + " after each " + FormatDuration(run_length));
       ExpectNoFlapping(pause_length, run_length);

@@ -10,8 +10,7 @@ constexpr SliceId kSlice = OwnershipScenario::kSlice;
 // The backup names A and B. B was paused before D replaced it, and so lacks the only flow.
 class StoreLossTest : public testing::Test {
  protected:
-  explicit StoreLossTest(bool is_new_buddy_cut_from_routers = false) {
-    if (is_new_buddy_cut_from_routers) sim_.CutLinks({kShardD}, {kAllRouters});
+  StoreLossTest() {
     sim_.CutLinks({kShardB}, {kAllShards, kStore});
     sim_.cluster().PauseNode(kShardB);
     EXPECT_TRUE(sim_.WaitForRole(kShardD, replication::Role::kBuddy));
@@ -37,20 +36,14 @@ class StoreLossTest : public testing::Test {
   const store::MemoryStore backup_ = sim_.store().TakeBackup();
 };
 
-TEST_F(StoreLossTest, RoutersKeepAReplacedBuddyFromTakingOver) {
+TEST_F(StoreLossTest, WitnessesKeepAReplacedBuddyFromTakingOver) {
   sim_.cluster().CrashNode(kShardA);
   RestoreBackup();
   sim_.cluster().ResumeNode(kShardB);
   HealAndAuditFlows();
 }
 
-// Routers can learn of D only from the owner's announcement, whose epoch and role do not change.
-class UnannouncedBuddyTest : public StoreLossTest {
- protected:
-  UnannouncedBuddyTest() : StoreLossTest(/*is_new_buddy_cut_from_routers=*/true) {}
-};
-
-TEST_F(UnannouncedBuddyTest, RoutersKeepAReplacedBuddyFromTakingOver) {
+TEST_F(StoreLossTest, WitnessWithoutAReplicaKeepsAReplacedBuddyFromTakingOver) {
   sim_.cluster().PauseNode(kShardD);
   sim_.cluster().CrashNode(kShardA);
   RestoreBackup();
@@ -58,7 +51,7 @@ TEST_F(UnannouncedBuddyTest, RoutersKeepAReplacedBuddyFromTakingOver) {
   HealAndAuditFlows();
 }
 
-TEST_F(StoreLossTest, RoutersPreventTheResetOfASliceWithAPausedBuddy) {
+TEST_F(StoreLossTest, WitnessPreventsTheResetOfASliceWithAPausedBuddy) {
   sim_.cluster().PauseNode(kShardD);
   for (const Node shard : {kShardA, kShardB}) sim_.cluster().CrashNode(shard);
   RestoreBackup();
@@ -70,9 +63,10 @@ TEST_F(StoreLossTest, OwnerWithoutALeaseKeepsAReplacedBuddyFromTakingOver) {
   sim_.CutLinks({kAllShards}, {kStore});
   sim_.CutLinks({kShardA}, {kAllShards});
   sim_.cluster().PauseNode(kShardD);
-  sim_.RunFor(30s);  // Longer than the lease plus the routers' retention of a version.
+  sim_.RunFor(30s);
   RestoreBackup();
-  sim_.CutLinks({kShardA}, {kAllShards, kStore});
+  sim_.IsolateFromStore({kShardA});
+  sim_.CutLinks({kShardA, kShardB}, {kShardC});
   sim_.cluster().ResumeNode(kShardB);
   HealAndAuditFlows();
 }

@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "replication/failure_detector.h"
 #include "sim/draw.h"
 #include "store/queries.h"
 
@@ -129,8 +128,7 @@ void CheckOwnersSettleUnderCutLinks(Simulation& simulation) {
   // Longer than the slowest takeover, and than the slowest cycle of a takeover and a failback.
   const replication::Settings& settings = cluster.options().shard.replication;
   const Duration period =
-      std::max(settings.max_hold_down + settings.lease, replication::kLivenessProofTimeout) +
-      settings.relay_period;
+      std::max(settings.max_hold_down + settings.lease, kMaxStall) + settings.relay_period;
   TakeoverMonitor monitor(simulation, period);
   monitor.RunUntilSettled(period);
   const store::ClusterStatePointer settled_state = simulation.store().state();

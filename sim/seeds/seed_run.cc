@@ -304,7 +304,6 @@ CounterMap SelectRarePaths(const CounterMap& counters) {
                                           "shard.lease_expiry",
                                           "shard.unknown_outcome",
                                           "shard.slice_record_repair",
-                                          "shard.table_rewind",
                                           "sim.store_replacements",
                                           "shard.lookup_restarted",
                                           "shard.lookup_repeated",

@@ -1,6 +1,8 @@
 #include "replication/failure_detector.h"
 
 #include <algorithm>
+#include <array>
+#include <utility>
 
 namespace shardnat::replication {
 namespace {
@@ -14,20 +16,25 @@ constexpr int kHeartbeatsBeforeTakeover = 2;
 
 }  // namespace
 
-FailureDetector::FailureDetector(Context& context, RecordClient& records, bool has_contact)
-    : context_(context), records_(records), record_(records.record()), has_contact_(has_contact) {}
+Duration GetLivenessProofTimeout(uint64_t proof_count) {
+  constexpr auto kTimeouts = std::to_array<Duration>({0ms, 150ms, 300ms, 600ms, 1200ms});
+  return proof_count < kTimeouts.size() ? kTimeouts[proof_count] : kMaxLivenessProofTimeout;
+}
+
+FailureDetector::FailureDetector(Context& context, RecordClient& records)
+    : context_(context),
+      records_(records),
+      record_(records.record()),
+      contact_generation_(record_.generation) {}
 
 void FailureDetector::HandleWitnessReport(Time now, ShardId sender, const WitnessReport& report) {
   if (suspicion_ && suspicion_->witnesses) suspicion_->witnesses->HandleReport(now, sender, report);
 }
 
-Time FailureDetector::Poll(Time now, Role role) {
+Time FailureDetector::Poll(Time now, bool is_buddy, uint64_t offered_generation) {
   if (record_ != records_.record()) HandleRecordChange();
-  if (role != Role::kNone && !has_contact_) {
-    has_contact_ = context_.environment.GetPeerLink(record_.id, record_.owner.shard).is_up;
-  }
-  if (role == Role::kBuddy && record_.buddy == context_.self) {
-    PollTakeover(now);
+  if (is_buddy) {
+    PollTakeover(now, offered_generation);
   } else {
     PollReset(now);
   }
@@ -39,8 +46,10 @@ void FailureDetector::HandleRecordChange() {
   // Any shard writes the same version back to a store that has lost it.
   if (record_.epoch == previous.epoch && record_.generation == previous.generation) return;
   suspicion_.reset();
-  // The write that names a new buddy can apply after the owner's failure, and proves nothing.
-  if (record_.epoch != previous.epoch || record_.buddy == previous.buddy) has_contact_ = false;
+  // A write that changes the replicas can apply after the owner's failure, and proves nothing.
+  if (record_.epoch != previous.epoch || record_.buddy != previous.buddy) {
+    contact_generation_ = previous.generation + 1;
+  }
 }
 
 bool FailureDetector::HasRestarted(store::ReplicaId replica) const {
@@ -88,12 +97,15 @@ bool FailureDetector::ShouldReplaceRestartedOwner(Time now) {
 }
 
 bool FailureDetector::ShouldReplaceSilentOwner(Time now, bool is_link_up) {
-  const Duration query_delay = has_contact_ && !is_link_up ? 0s : kLivenessProofTimeout;
+  const Duration query_delay =
+      is_link_up ? kMaxLivenessProofTimeout
+                 : GetLivenessProofTimeout(record_.generation -
+                                           std::min(record_.generation, contact_generation_));
   const auto witnesses = QueryWitnesses(now, query_delay, record_.owner.shard);
   if (!witnesses) return false;
   const Duration duration = suspicion_->duration;
   // An owner that is heard but cannot write the record would stop at the end of its lease.
-  if (witnesses->is_owner_heard && duration < kLivenessProofTimeout) return false;
+  if (witnesses->is_owner_heard && duration < kMaxLivenessProofTimeout) return false;
   // This worker could neither serve the slice nor hand it to a third shard.
   if (witnesses->report_count == 0 && context_.environment.GetHealth() == Health::kUnusable) {
     return false;
@@ -106,8 +118,10 @@ bool FailureDetector::ShouldReplaceSilentOwner(Time now, bool is_link_up) {
   return duration >= query_delay + GetQueryDuration(*witnesses);
 }
 
-void FailureDetector::PollTakeover(Time now) {
+void FailureDetector::PollTakeover(Time now, uint64_t offered_generation) {
   const PeerLink link = context_.environment.GetPeerLink(record_.id, record_.owner.shard);
+  // Offers also arrive over a link that works in one direction only.
+  if (link.is_up) contact_generation_ = std::max(contact_generation_, offered_generation);
   const bool has_restarted =
       link.incarnation > record_.owner.incarnation || HasRestarted(record_.owner);
   // A worker can run without acting as the owner, for example if a restored record names it.

@@ -4,14 +4,16 @@
 #include <string_view>
 
 #include "replication/record_client.h"
-#include "replication/replica_status.h"
 #include "replication/witness.h"
 
 namespace shardnat::replication {
 
-// An owner without a link to its buddy proves that it runs by rewriting the record. The buddy takes
-// over once the record has been unchanged for this long.
-inline constexpr Duration kLivenessProofTimeout = 2s;
+inline constexpr Duration kMaxLivenessProofTimeout = 2s;
+
+// An owner without a link to its buddy proves that it runs by rewriting the record. Returns for how
+// long the buddy waits for the next rewrite after `proof_count` of them. It starts short, because
+// the owner may be about to notice that it has lost its fabric too.
+Duration GetLivenessProofTimeout(uint64_t proof_count);
 
 // A follower's changes to the slice record: the takeover from a failed owner, and the reset after
 // the loss of both replicas. See journal/takeover-witnesses.md.
@@ -23,15 +25,15 @@ class FailureDetector {
     std::string_view cause;
   };
 
-  // `has_contact`: this replica has just handed the slice to its owner.
-  FailureDetector(Context& context, RecordClient& records, bool has_contact);
+  FailureDetector(Context& context, RecordClient& records);
 
   // The owner's replica has sent a message of its stream.
   void HandleOwnerMessage(Time now) { last_owner_message_time_ = now; }
   void HandleWitnessReport(Time now, ShardId sender, const WitnessReport& report);
 
-  // `role` is the follower's. Returns the time of the next call.
-  Time Poll(Time now, Role role);
+  // `is_buddy`: the record names this replica as the buddy, and it has its table. The owner has
+  // offered it the record of `offered_generation`. Returns the time of the next call.
+  Time Poll(Time now, bool is_buddy, uint64_t offered_generation);
 
   const Attempt& last_takeover_attempt() const { return last_takeover_attempt_; }
 
@@ -54,15 +56,14 @@ class FailureDetector {
   bool ShouldReplaceRestartedOwner(Time now);
   bool ShouldReplaceSilentOwner(Time now, bool is_link_up);
   Duration GetQueryDuration(const WitnessSet::Summary& witnesses) const;
-  void PollTakeover(Time now);
+  void PollTakeover(Time now, uint64_t offered_generation);
   void PollReset(Time now);
 
   Context& context_;
   RecordClient& records_;
 
-  store::SliceRecord record_;  // As of the last Poll().
-  // Whether the link to the owner has been up in this epoch, after the owner's last rewrite.
-  bool has_contact_;
+  store::SliceRecord record_;    // As of the last Poll().
+  uint64_t contact_generation_;  // Each later generation counts as a proof of liveness.
   Time last_owner_message_time_ = Time::min();
   std::optional<Suspicion> suspicion_;
   Attempt last_takeover_attempt_;

@@ -26,7 +26,7 @@ TEST_F(TakeoverTest, InheritedLagIncludesThePauseOfTheBuddy) {
   RunFor(2s);
   CrashShard(kShardA);
   GetFaults(kShardB) = {};
-  ASSERT_TRUE(RunUntil(kLivenessProofTimeout + 1s, [&] { return IsTranslating(kShardB); }));
+  ASSERT_TRUE(RunUntil(kMaxLivenessProofTimeout + 1s, [&] { return IsTranslating(kShardB); }));
   EXPECT_GT(GetState(kShardB).log()->GetInheritedLag(), 2s);
 }
 
@@ -118,7 +118,7 @@ TEST_F(TakeoverTest, HandoffLongAfterALostSwapIsNoTakeover) {
 
 TEST_F(TakeoverTest, WitnessThatHearsTheOwnerDelaysTheTakeover) {
   GetFaults(kShardA) = {.is_cut_from_store = true, .unreachable_shards = {kShardB}};
-  EXPECT_FALSE(RunUntil(kLivenessProofTimeout, [&] { return IsTranslating(kShardB); }));
+  EXPECT_FALSE(RunUntil(kMaxLivenessProofTimeout, [&] { return IsTranslating(kShardB); }));
   EXPECT_TRUE(RunUntilProtected(kShardB, kShardC, 100ms));
 }
 
@@ -126,7 +126,25 @@ TEST_F(TakeoverTest, OwnerCutFromEveryShardKeepsTheSliceUntilItIsUnusable) {
   CutFromOtherShards(kShardA);
   EXPECT_FALSE(RunUntil(20s, [&] { return IsTranslating(kShardB); }));
   GetFaults(kShardA).health = Health::kUnusable;
-  EXPECT_TRUE(RunUntilProtected(kShardB, kShardC, kLivenessProofTimeout + 100ms));
+  EXPECT_TRUE(RunUntilProtected(kShardB, kShardC, kMaxLivenessProofTimeout + 100ms));
+}
+
+TEST_F(TakeoverTest, OwnerThatNoticesTheLossOfItsFabricLastIsReplacedQuickly) {
+  const uint64_t generation = GetStoredRecord().generation;
+  CutFromOtherShards(kShardA);
+  ASSERT_TRUE(RunUntil(kTakeoverTime, [&] { return GetStoredRecord().generation > generation; }));
+  GetFaults(kShardA).health = Health::kUnusable;
+  EXPECT_TRUE(RunUntilProtected(kShardB, kShardC, 200ms));
+}
+
+TEST_F(TakeoverTest, IsolatedBuddyDoesNotTakeOverDuringALongSnapshot) {
+  InsertKeys(kShardA, 60'000);
+  RunFor(1s);
+  SetMessageFilter([](int, int, const Message&) { return std::vector<Duration>{30ms}; });
+  CutFromOtherShards(kShardB);
+  EXPECT_FALSE(RunUntilProtected(kShardA, kShardD, 1s));
+  EXPECT_TRUE(RunUntilProtected(kShardA, kShardD, 20s));
+  EXPECT_EQ(GetStoredRecord().epoch, 1);
 }
 
 TEST_F(TakeoverTest, UnusableOwnerThatIsCutFromItsBuddyHandsOverToAnotherShard) {
@@ -155,7 +173,7 @@ TEST_F(TwoShardTakeoverTest, CutLinkCausesATakeoverOnlyFromAnUnusableOwner) {
   CutFromOtherShards(kShardA);
   EXPECT_FALSE(RunUntil(20s, [&] { return IsTranslating(kShardB); }));
   GetFaults(kShardA) = {};
-  ASSERT_TRUE(RunUntilProtected(kShardA, kShardB));
+  ASSERT_TRUE(CommitKey(kShardA, 100ms));
   GetFaults(kShardA) = {.health = Health::kUnusable, .unreachable_shards = {kShardB}};
   EXPECT_TRUE(RunUntil(kTakeoverTime + 2 * kStep, [&] { return IsTranslating(kShardB); }));
 }
@@ -209,7 +227,7 @@ TEST_F(LeaseTest, ReplacedBuddyRanksLastAndWithdrawsItsRouteWhenItEnds) {
 TEST_F(LeaseTest, BuddyThatLearnsOfAWriteFirstDoesNotOutrankTheOwner) {
   CutFromOtherShards(kShardA);
   GetFaults(kShardA).loses_store_replies = true;
-  RunFor(1s);
+  RunFor(200ms);
   const Replica& buddy = *FindReplica(kShardB);
   const Route owner_route = FindReplica(kShardA)->GetRoute(now()).value();
   ASSERT_GT(buddy.GetRecord().generation, owner_route.generation);

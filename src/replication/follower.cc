@@ -17,9 +17,7 @@ Follower::Follower(Time now, Context& context, ReplicatedState& state, RecordCli
     : context_(context),
       state_(state),
       records_(records),
-      detector_(context, records,
-                ownership.origin == TableOrigin::kHandedOff ||
-                    ownership.origin == TableOrigin::kAbortedHandoff),
+      detector_(context, records),
       origin_(ownership.origin),
       first_epoch_(records.record().epoch),
       has_table_(origin_ != TableOrigin::kNone),
@@ -174,7 +172,8 @@ Promotion Follower::TakeOver(Time now, std::string_view cause, Time start_time) 
 
 Time Follower::Poll(Time now) {
   const store::SliceRecord& record = records_.record();
-  Time deadline = detector_.Poll(now, GetRole());
+  Time deadline =
+      detector_.Poll(now, has_table_ && record.buddy == context_.self, GetOfferedGeneration());
   if (stream_) deadline = std::min(deadline, stream_->Flush(now));
 
   // The two replicas of a swap tell each other, because either may be cut off from the store.

@@ -11,7 +11,7 @@ namespace {
 
 // The state may defer records faster than the buddy acks them.
 constexpr Duration kMaxHandoffPreparationTime = 3s;
-constexpr Duration kLivenessProofInterval = kLivenessProofTimeout / 3;
+constexpr int kProofsPerTimeout = 3;
 // For how long one replica must be worse than the other before it loses its role. Shards notice the
 // start and the end of an outage that they share at different times.
 constexpr Duration kImpairmentTimeout = 300ms;
@@ -180,17 +180,23 @@ void Reconfigurer::SubmitHandoff(Time now) {
 Time Reconfigurer::ProveLivenessInStore(Time now) {
   if (log_.buddy() == nullptr || IsBuddyLinkUp() ||
       context_.environment.GetHealth() == Health::kUnusable) {
-    buddy_lost_since_ = kNever;
+    liveness_proof_time_ = kNever;
     return kNever;
   }
-  buddy_lost_since_ = std::min(buddy_lost_since_, now);
-  // An owner that has found a learner is heard by a witness, which delays the swap.
-  const bool is_urgent = last_liveness_proof_time_ < buddy_lost_since_ && log_.learner() == nullptr;
-  const Time due_time = std::max(buddy_lost_since_, last_liveness_proof_time_) +
-                        (is_urgent ? context_.heartbeat_interval / 3 : kLivenessProofInterval);
+  const uint64_t generation = records_.record().generation;
+  if (liveness_proof_time_ == kNever) {
+    liveness_proof_time_ = now;
+    generation_before_proofs_ = generation;
+  }
+  // If this owner has found a learner, the buddy has a witness that hears the owner, or has none.
+  const Duration first_timeout =
+      log_.learner() != nullptr ? context_.settings.ack_timeout : context_.heartbeat_interval;
+  const Duration timeout =
+      std::max(first_timeout, GetLivenessProofTimeout(generation - generation_before_proofs_));
+  const Time due_time = liveness_proof_time_ + timeout / kProofsPerTimeout;
   if (now < due_time) return due_time;
   if (!log_.is_learner_proposed() && records_.CanWrite(now)) {
-    last_liveness_proof_time_ = now;
+    liveness_proof_time_ = now;
     records_.SubmitForcedWrite(now);
   }
   return kNever;

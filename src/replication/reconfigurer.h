@@ -52,8 +52,9 @@ class Reconfigurer {
   bool must_leave_ = false;
   Time impaired_since_ = kNever;
   Time unhealthy_since_ = kNever;  // While this worker's health is below the buddy's.
-  Time buddy_lost_since_ = kNever;
-  Time last_liveness_proof_time_ = Time::min();
+  // When the need for proofs of liveness began, or the last one was submitted; kNever without need.
+  Time liveness_proof_time_ = kNever;
+  uint64_t generation_before_proofs_ = 0;
   Time search_start_ = kNever;
   Time preparation_deadline_ = kNever;  // Of the handoff in progress.
   Time last_impaired_replacement_time_ = Time::min();

@@ -1,4 +1,4 @@
-// On the routed data path, the failure of a shard loses no packet and fails no connect.
+// The failure of a shard loses no packet and fails no connect.
 
 #include "sim/scenarios/scenario.h"
 #include "tunnel/format.h"
@@ -16,9 +16,9 @@ constexpr Duration kMaxConnectDelay = 500ms;
 enum class Failure : uint8_t { kMachineLoss, kProcessCrash, kProcessPause };
 using Parameters = std::tuple<Failure, bool /*uses_xdp*/>;
 
-class RoutedFailoverTest : public testing::TestWithParam<Parameters> {
+class ShardFailureTest : public testing::TestWithParam<Parameters> {
  protected:
-  RoutedFailoverTest() {
+  ShardFailureTest() {
     for (int host = 0; host < 2; ++host) {
       for (const Protocol protocol : {Protocol::kTcp, Protocol::kUdp}) {
         FlowSpec spec{sim_.GetVm(1, host), protocol, {GetServerAddress(100 * flows_.size()), 443}};
@@ -89,14 +89,14 @@ std::string NameParameters(const testing::TestParamInfo<Parameters>& info) {
          (std::get<bool>(info.param) ? "WithXdp" : "WithoutXdp");
 }
 
-INSTANTIATE_TEST_SUITE_P(Failures, RoutedFailoverTest,
+INSTANTIATE_TEST_SUITE_P(Failures, ShardFailureTest,
                          testing::Combine(testing::Values(Failure::kMachineLoss,
                                                           Failure::kProcessCrash,
                                                           Failure::kProcessPause),
                                           testing::Bool()),
                          NameParameters);
 
-TEST_P(RoutedFailoverTest, FailureOfTheOwnerLosesNoPacketAndFailsNoConnect) {
+TEST_P(ShardFailureTest, FailureOfTheOwnerLosesNoPacketAndFailsNoConnect) {
   const Node owner = sim_.GetOwner(kSlice);
   SendTraffic(20ms, /*opens_flows=*/true);
   FailShard(owner);
@@ -105,7 +105,7 @@ TEST_P(RoutedFailoverTest, FailureOfTheOwnerLosesNoPacketAndFailsNoConnect) {
   ExpectNoLoss();
 }
 
-TEST_P(RoutedFailoverTest, FailureOfTheBuddyLosesNoPacketAndFailsNoConnect) {
+TEST_P(ShardFailureTest, FailureOfTheBuddyLosesNoPacketAndFailsNoConnect) {
   const Node buddy = sim_.GetBuddy(kSlice);
   SendTraffic(20ms, /*opens_flows=*/true);
   FailShard(buddy);
@@ -114,7 +114,7 @@ TEST_P(RoutedFailoverTest, FailureOfTheBuddyLosesNoPacketAndFailsNoConnect) {
   ExpectNoLoss();
 }
 
-TEST_P(RoutedFailoverTest, ReturnOfTheOwnerAndTheFailbackLoseNoPacket) {
+TEST_P(ShardFailureTest, ReturnOfTheOwnerAndTheFailbackLoseNoPacket) {
   const Node owner = sim_.GetOwner(kSlice);
   FailShard(owner);
   SendTraffic(300ms, /*opens_flows=*/true);
@@ -124,7 +124,7 @@ TEST_P(RoutedFailoverTest, ReturnOfTheOwnerAndTheFailbackLoseNoPacket) {
   ExpectNoLoss();
 }
 
-TEST_P(RoutedFailoverTest, RestartThatTheRoutersNoticeLateFailsNoConnect) {
+TEST_P(ShardFailureTest, RestartThatTheRoutersNoticeLateFailsNoConnect) {
   const Node owner = sim_.GetOwner(kSlice);
   sim_.cluster().PauseNode(owner);
   SendTraffic(3ms, /*opens_flows=*/true);
@@ -138,7 +138,19 @@ TEST_P(RoutedFailoverTest, RestartThatTheRoutersNoticeLateFailsNoConnect) {
   ExpectNoLoss();
 }
 
-TEST_P(RoutedFailoverTest, EstablishedFlowsOutliveTheOwnerForTheLeaseWhileEtcdIsDown) {
+TEST_P(ShardFailureTest, FailureOfTheOwnerDuringAnElectionOfEtcdLosesNoPacket) {
+  const Node owner = sim_.GetOwner(kSlice);
+  const Network::RuleId election = sim_.CutLinks({kAllShards}, {kStore});
+  FailShard(owner);
+  SendTraffic(1s, /*opens_flows=*/false);
+  sim_.network().RemoveRule(election);
+  SendTraffic(1s, /*opens_flows=*/false);
+  EXPECT_NE(sim_.GetOwner(kSlice), owner);
+  SendTraffic(20ms, /*opens_flows=*/true);
+  ExpectNoLoss();
+}
+
+TEST_P(ShardFailureTest, EstablishedFlowsOutliveTheOwnerForTheLeaseWhileEtcdIsDown) {
   const Node owner = sim_.GetOwner(kSlice);
   sim_.CutLinks({kAllShards}, {kStore});
   SendTraffic(1s, /*opens_flows=*/false, 5ms);
