@@ -7,9 +7,8 @@ namespace {
 
 constexpr int kPacketsPerMillisecond = 50;
 
-bool ContainsItem(Bytes body, replication::ItemKind kind) {
-  const std::optional<replication::Message> message = replication::ParseMessage(body);
-  const auto* segment = std::get_if<replication::Segment>(&message.value());
+bool ContainsItem(const replication::Message& message, replication::ItemKind kind) {
+  const auto* segment = std::get_if<replication::Segment>(&message);
   if (segment == nullptr) return false;
   Bytes items = segment->items;
   while (const std::optional<replication::Item> item = replication::TakeItem(items)) {
@@ -94,14 +93,20 @@ bool OwnershipScenario::WaitForMatch(Network::RuleId rule, Duration timeout) {
   return RunUntil([&] { return network().GetMatchCount(rule) > 0; }, timeout);
 }
 
-Selector SelectStreamItems(Node from, Node to, replication::ItemKind kind) {
-  const auto has_item = [kind](const Message& message) {
-    const std::vector<wire::Frame> frames = ParseFrames(message.datagram);
-    return std::any_of(frames.begin(), frames.end(), [&](const wire::Frame& frame) {
-      return frame.type == wire::FrameType::kReplication && ContainsItem(frame.body, kind);
+Selector SelectReplicationMessages(
+    Node from, Node to, const std::function<bool(const replication::Message&)>& is_selected) {
+  const auto has_message = [is_selected](const Message& message) {
+    return std::ranges::any_of(ParseFrames(message.datagram), [&](const wire::Frame& frame) {
+      return frame.type == wire::FrameType::kReplication &&
+             is_selected(replication::ParseMessage(frame.body).value());
     });
   };
-  return {.from = {from}, .to = {to}, .channel = Channel::kDatagram, .filter = has_item};
+  return {.from = {from}, .to = {to}, .channel = Channel::kDatagram, .filter = has_message};
+}
+
+Selector SelectStreamItems(Node from, Node to, replication::ItemKind kind) {
+  return SelectReplicationMessages(
+      from, to, [kind](const auto& message) { return ContainsItem(message, kind); });
 }
 
 }  // namespace shardnat::sim

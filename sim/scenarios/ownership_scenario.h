@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "replication/messages.h"
 #include "sim/scenarios/scenario.h"
 
@@ -35,6 +37,9 @@ class OwnershipScenario : public Scenario {
   [[nodiscard]] bool WaitForMatch(Network::RuleId rule, Duration timeout = 3s);
 };
 
+// Selects the datagrams from `from` to `to` that carry a message for which `is_selected` is true.
+Selector SelectReplicationMessages(
+    Node from, Node to, const std::function<bool(const replication::Message&)>& is_selected);
 // Selects the datagrams from `from` to `to` that carry a stream item of `kind`.
 Selector SelectStreamItems(Node from, Node to, replication::ItemKind kind);
 

@@ -91,8 +91,13 @@ TEST(OwnershipTest, ReplacedBuddyMayNotTranslateASessionThatWasNeverCommitted) {
   sim.ConnectFlow(sim.MakeFlowSpec(), 50ms);
   sim.CutLinks({kShardB}, {kAllShards, kAllRouters, kStore});
   sim.cluster().CrashNode(kShardA);
+  for (const Node router : {Node::Router(0), Node::Router(1)}) {  // They would replay the SYN.
+    sim.cluster().CrashNode(router);
+    sim.cluster().StartNode(router);
+  }
   sim.network().RemoveRule(proposal);
   ASSERT_TRUE(sim.WaitForRole(kShardC, Role::kOwner));
+  sim.RunFor(1s);
 
   const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec(Protocol::kTcp, 1));
   ASSERT_TRUE(flow.is_established);
@@ -106,6 +111,7 @@ TEST(OwnershipTest, ReplacedBuddyMayNotTranslateASessionThatWasNeverCommitted) {
 TEST(OwnershipTest, BuddyMayTranslateASessionByTheTimeThatItsReplyArrives) {
   OwnershipScenario sim;
   ASSERT_TRUE(sim.ConnectFlow(sim.MakeFlowSpec(Protocol::kUdp)).is_established);
+  sim.RunFor(sim.cluster().options().network.delay);  // From a router to the buddy.
   EXPECT_TRUE(sim.cluster().GetReplicaStatus(kShardB, kSlice)->may_translate);
   EXPECT_EQ(sim.cluster().ListSessions(kShardB, kSlice).at(0).state, "active");
 }
@@ -190,6 +196,11 @@ TEST(OwnershipTest, NewOwnerDoesNotAckTheOldEpoch) {
   ASSERT_TRUE(sim.WaitForMatch(records));
   sim.IsolateFromStore({kShardA});
   sim.CutLinks({kShardB}, {kAllRouters});
+  // A must not learn of the swap, or it would relay the SYN to B.
+  sim.network().DropMessages(SelectReplicationMessages(kShardB, kShardA, [](const auto& message) {
+    return std::holds_alternative<replication::Offer>(message) ||
+           std::holds_alternative<replication::RecordNotice>(message);
+  }));
   const auto cut = sim.CutLinks({kShardA}, {kShardB});
   sim.ApplySwap();
   ASSERT_TRUE(sim.WaitForRole(kShardB, Role::kOwner));
@@ -216,14 +227,16 @@ TEST(OwnershipTest, ReturningOwnerDoesNotTranslateItsUnackedSession) {
 }
 
 // buddy_serves
-TEST(OwnershipTest, BuddyDoesNotTranslateWithoutASwap) {
+TEST(OwnershipTest, BuddyAdmitsNoFlowWithoutASwap) {
   OwnershipScenario sim;
   const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec());
   const auto swap = sim.HoldStoreWrites(kShardB);
   sim.cluster().CrashNode(kShardA);
-  EXPECT_FALSE(sim.ProbeFlow(flow, Side::kServer));
-  EXPECT_FALSE(sim.ProbeFlow(flow, Side::kVm));
+  const Flow& new_flow = sim.ConnectFlow(sim.MakeFlowSpec());
+  EXPECT_EQ(new_flow.server_receive_count, 0);
+  EXPECT_TRUE(sim.AuditFlow(flow));
   sim.network().RemoveRule(swap);
+  EXPECT_TRUE(sim.ProbeFlow(new_flow, Side::kVm));
   EXPECT_TRUE(sim.AuditFlow(flow));
 }
 

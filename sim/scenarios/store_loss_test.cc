@@ -77,15 +77,10 @@ TEST(UninformedBuddyTest, NoFlowDependsOnARecordThatOnlyTheOwnerKnows) {
   sim.ConnectFlows(1);
   const store::MemoryStore backup = sim.store().TakeBackup();
   const uint64_t old_generation = sim.GetSlice(kSlice).generation;
-  const auto offers_new_record = [&](const Message& message) {
-    return std::ranges::any_of(ParseFrames(message.datagram), [&](const wire::Frame& frame) {
-      if (frame.type != wire::FrameType::kReplication) return false;
-      const replication::Message parsed = replication::ParseMessage(frame.body).value();
-      const auto* offer = std::get_if<replication::Offer>(&parsed);
-      return offer != nullptr && offer->record.generation > old_generation;
-    });
-  };
-  sim.network().DropMessages({.from = {kShardA}, .to = {kShardD}, .filter = offers_new_record});
+  sim.network().DropMessages(SelectReplicationMessages(kShardA, kShardD, [&](const auto& message) {
+    const auto* offer = std::get_if<replication::Offer>(&message);
+    return offer != nullptr && offer->record.generation > old_generation;
+  }));
   sim.IsolateFromStore({kShardB, kShardC, kShardD});
   sim.CutLinks({kShardA}, {kShardB});
   ASSERT_TRUE(sim.RunUntil([&] { return sim.GetBuddy(kSlice) == kShardD; }, 1s));
