@@ -56,6 +56,8 @@ def _start_cluster(cluster: Cluster, seed: int) -> None:
     print(f"topology: {options | settings}")
     cluster.start(NODE_SETTINGS | settings, hosts=HOST_COUNT, tenants=len(TENANTS),
                   addresses_per_shard=4, **options)
+    # As on a wire, every packet has a checksum, which its receiver verifies.
+    cluster.run_in("internet", "ethtool", "-K", "eth0", "tx", "off", "rx", "off")
 
 
 def _spawn_processes(cluster: Cluster, directory: Path) -> list[subprocess.Popen[str]]:

@@ -5,13 +5,12 @@ import random
 import time
 from typing import Iterator, Optional, Sequence
 
+from audit.faults import underlay
 from audit.plan import Plan
 from audit.records import Action, Coverage, Effect, Recorder
 from harness.cluster import Cluster
 
 _HEALTH_TIMEOUT_S = 20.0
-_LARGE_PACKET_MATCH = "match u16 0x400 0x400 at 2"  # IPv4's total length is 1,024 or more.
-_QUEUE_DELAY_MS = 1200  # Of a full queue. The gateway discards packets that are older than 1 s.
 
 
 class Injector:
@@ -20,6 +19,8 @@ class Injector:
         self.random = random.Random(f"faults {plan.seed}")
         self._plan = plan
         self._recorder = recorder
+        for node in self.list_running_nodes("shard", "router"):
+            underlay.disable_switch_xdp(cluster, node)
 
     @contextlib.contextmanager
     def record_action(self, name: str, target: str, effect: Effect,
@@ -37,7 +38,9 @@ class Injector:
             self.cluster.run("cluster", verb, node)
 
     def start_spare_shard(self) -> str:
-        return self.cluster.run("cluster", "add-shard", "--spare").stdout.strip()
+        shard = self.cluster.run("cluster", "add-shard", "--spare").stdout.strip()
+        underlay.disable_switch_xdp(self.cluster, shard)
+        return shard
 
     def change_shard(self, verb: str, shard: str, *options: str) -> None:
         with self.record_action(verb, shard, Effect.NONE):
@@ -72,18 +75,11 @@ class Injector:
     def limit_rate(self, source: str, destinations: Sequence[str], rate_kbit_s: int,
                    effect: Effect, spares_small_packets: bool = False) -> Iterator[None]:
         """What `source` sends to `destinations` shares one queue, for the `with` block."""
-        size_match = _LARGE_PACKET_MATCH if spares_small_packets else ""
-        commands = [
-            "qdisc add dev eth0 root handle 1: htb",
-            f"class add dev eth0 parent 1: classid 1:1 htb rate {rate_kbit_s}kbit quantum 1500",
-            f"qdisc add dev eth0 parent 1:1 bfifo limit {rate_kbit_s * _QUEUE_DELAY_MS // 8}",
-            *(f"filter add dev eth0 parent 1: protocol ip u32 match ip dst {node['address']} "
-              f"{size_match} flowid 1:1" for node in map(self.cluster.describe_node, destinations))]
-        with self.record_action("limit_rate", f"{source} {','.join(destinations)} {rate_kbit_s}",
-                                effect):
-            self.cluster.run_in(source, "tc", "-batch", "-", input="\n".join(commands))
+        target = f"{source} {','.join(destinations)} {rate_kbit_s}"
+        with (self.record_action("limit_rate", target, effect),
+              underlay.limit_rate(self.cluster, source, destinations, rate_kbit_s,
+                                  spares_small_packets)):
             yield
-            self.cluster.run_in(source, "tc", "qdisc", "delete", "dev", "eth0", "root")
 
     def record_coverage(self, name: str, count: int) -> None:
         self._recorder.write(Coverage(time.time(), name, count))
