@@ -3,6 +3,8 @@
 namespace shardnat::shard {
 namespace {
 
+// Replicas can briefly disagree about the owner, so relayed input may have to go back.
+constexpr uint8_t kMaxRelayCount = 3;
 // Covers the wait of a relayed packet for its commit at the owner.
 constexpr Duration kProcessingAllowance = 30ms;
 
@@ -15,8 +17,7 @@ const wire::Link* OwnerRelay::FindLink(store::ReplicaId owner) {
 }
 
 void OwnerRelay::RelayInput(store::ReplicaId owner, const SliceInput& input) {
-  // Replicas can briefly disagree about the owner, so relayed input may have to go back.
-  if (input.relay_count == tunnel::HopHeader::kMaxRelayCount) {
+  if (input.relay_count >= kMaxRelayCount) {
     return context_.drops.Add(ShardDrop::kRelayLimit);
   }
   SliceInput relayed = input;

@@ -28,9 +28,7 @@ std::optional<SliceInput> PacketInput::DecodeDatagram(Time now, Time arrival_tim
   if (hop->type == Type::kOutbound) return DecodeOutbound(arrival_time, datagram, history);
   if (hop->type == Type::kSliceMessage) {
     std::optional<SliceInput> input = DecodeSliceMessage(arrival_time, datagram, history);
-    if (input)
-      input->relay_count =
-          hop->flags >> tunnel::HopHeader::kRelayCountShift & tunnel::HopHeader::kMaxRelayCount;
+    if (input) input->relay_count = datagram[offsetof(tunnel::SliceMessageHeader, relay_count)];
     return input;
   }
   if (hop->type == Type::kHostMessage) {

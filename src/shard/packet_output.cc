@@ -51,16 +51,17 @@ void PacketOutput::SendToSlice(Time now, const SliceInput& input, std::optional<
   if (DropIfExpired(now, packet.history)) return;
   const std::optional<Endpoint> next_hop = worker ? worker : SelectRouter(packet.slice);
   if (!next_hop) return drops_.Add(ShardDrop::kNoRouter);
-  tunnel::HopHeader hop = MakeHopHeader(now, packet.slice, packet.history);
-  hop.flags |= input.relay_count << tunnel::HopHeader::kRelayCountShift;
+  tunnel::SliceMessageHeader header{.hop = MakeHopHeader(now, packet.slice, packet.history),
+                                    .relay_count = input.relay_count};
 
   if (input.kind == SliceInput::Kind::kMessage) {
-    return SendSliceMessage(now, *next_hop, {.hop = hop, .message_type = MessageType::kSliceTopic},
-                            wire::EncodeRecord(input.topic_header), input.bytes);
+    header.message_type = MessageType::kSliceTopic;
+    return SendSliceMessage(now, *next_hop, header, wire::EncodeRecord(input.topic_header),
+                            input.bytes);
   }
   if (input.kind == SliceInput::Kind::kInboundPacket) {
-    return SendSliceMessage(
-        now, *next_hop, {.hop = hop, .message_type = MessageType::kInboundPacket}, {}, input.bytes);
+    header.message_type = MessageType::kInboundPacket;
+    return SendSliceMessage(now, *next_hop, header, {}, input.bytes);
   }
   if (vms_.IsAheadOfStore(packet.vm)) {
     const fastpath::VmLocation vm = vms_.Locate(packet.vm);
@@ -68,13 +69,12 @@ void PacketOutput::SendToSlice(Time now, const SliceInput& input, std::optional<
                      {.hop = {.slice = packet.slice}, .message_type = MessageType::kAttachment}, {},
                      wire::EncodeRecord(AttachmentMessage{vm.attachment, vm.inside_address}));
   }
-  SendSliceMessage(now, *next_hop,
-                   {.hop = hop,
-                    .message_type = MessageType::kLookup,
-                    .route_length = packet.route_length,
-                    .lookup_flags = packet.flags,
-                    .hop_count = packet.hop_count,
-                    .send_tick = packet.send_tick},
+  header.message_type = MessageType::kLookup;
+  header.route_length = packet.route_length;
+  header.lookup_flags = packet.flags;
+  header.hop_count = packet.hop_count;
+  header.send_tick = packet.send_tick;
+  SendSliceMessage(now, *next_hop, header,
                    wire::EncodeRecord(tunnel::LookupHeader{packet.vm, packet.tenant,
                                                            packet.map_version, packet.route}),
                    input.bytes);

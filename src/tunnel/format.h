@@ -49,9 +49,6 @@ inline constexpr uint8_t kPacketClassCount = 32;
 struct HopHeader {
   // The datagram is a replayed copy, so it is never replayed again.
   static constexpr uint8_t kCopyFlag = 0x01;
-  // Two bits count how often a replica has relayed the content to the slice's owner.
-  static constexpr int kRelayCountShift = 4;
-  static constexpr uint8_t kMaxRelayCount = 3;
   // A router has passed the datagram to another router, which must not pass it on to a third.
   static constexpr uint8_t kDetourFlag = 0x80;
 
@@ -143,13 +140,13 @@ struct SliceMessageHeader {
   uint16_t incarnation_low_bits = 0;
   KeyId key_id{};
   MessageType message_type = MessageType::kPacket;
+  uint8_t relay_count = 0;  // How often a replica has relayed the content to the slice's owner.
   // For kLookup, whose LookupHeader has no room for these within kMaxOverhead. See
   // slice::PacketHeader.
   uint8_t route_length = 0;
   uint8_t lookup_flags = 0;
   uint8_t hop_count = 0;
   uint8_t send_tick = 0;
-  uint8_t reserved = 0;
 };
 static_assert(sizeof(SliceMessageHeader) == 40);
 
