@@ -1,3 +1,3 @@
-add_subdirectory(generator)
 add_subdirectory(spinner)
 add_subdirectory(switch)
+add_subdirectory(generator)

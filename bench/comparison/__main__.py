@@ -20,7 +20,7 @@ from .cases import (Case, Figures, list_overhead_cases, list_peer_cases, list_sc
 from .failover import measure_peer_failover, measure_shardnat_failover
 from .peak_faults import measure_workload
 from .shardnat_gateway import ClusterOptions
-from .streams import measure_local_cluster_streams, measure_peer_streams, measure_shardnat_streams
+from .streams import measure_local_cluster_streams, measure_peer_streams
 from .testbed import BenchmarkError
 
 Row = dict[str, Any]
@@ -95,8 +95,7 @@ def run_suite(arguments: argparse.Namespace) -> list[Row]:
     if arguments.suite in case_lists:
         return run_cases(case_lists[arguments.suite](options), arguments.case, arguments.runs)
     sides_by_suite: dict[str, dict[str, Callable[[], Figures]]] = {
-        "streams": {"shardnat": partial(measure_shardnat_streams, options),
-                    "peer": measure_peer_streams, "local_cluster": measure_local_cluster_streams},
+        "streams": {"shardnat": measure_local_cluster_streams, "peer": measure_peer_streams},
         "failover": {"shardnat": partial(measure_shardnat_failover, options),
                      "peer": measure_peer_failover},
         "buddies": {side: partial(measure_buddy_layout,

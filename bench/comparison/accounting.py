@@ -33,10 +33,9 @@ def _run_periodic_load(busy_fraction: float) -> float:
 def measure_accounting() -> dict[str, float]:
     """The known load is this thread, and the kernel's clock of its CPU time is the reference."""
     figures = {"failed_checks": 0.0}
-    cpus = CpuAllocator().take_cpus(1)
     with open_testbed() as testbed:
+        cpus = CpuAllocator(testbed).take_cpus(1)
         meter = CpuMeter(testbed, cpus)
-        testbed.add_cleanup(os.sched_setaffinity, 0, os.sched_getaffinity(0))
         testbed.add_cleanup(os.setpriority, os.PRIO_PROCESS, 0, os.nice(0))
         testbed.add_cleanup(os.sched_setscheduler, 0, os.SCHED_OTHER, os.sched_param(0))
         # The policy of the threads that receive packets, which preempts only an idle thread.

@@ -107,7 +107,8 @@ def list_overhead_cases(options: ClusterOptions) -> list[Case]:
 def list_scaling_cases(options: ClusterOptions) -> list[Case]:
     def measure_queues(queue_count: int) -> Figures:
         start_rig = partial(start_tier_rig, flow_count=FLOW_COUNT,
-                            options=dataclasses.replace(options, shard_worker_count=queue_count))
+                            options=dataclasses.replace(options, queue_count=queue_count,
+                                                        lane_count=16))
         return _saturate(start_rig, MIXED_TRAFFIC, 200_000 * queue_count)
 
     return [Case("tier", "saturated_per_second", {"four_queues": partial(measure_queues, 4),

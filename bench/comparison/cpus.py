@@ -3,26 +3,35 @@
 import os
 from collections.abc import Sequence
 
-from .testbed import NICE, BenchmarkError, Namespace, run_command
+from .testbed import NICE, BenchmarkError, Namespace, Testbed, run_command
 
 # How long a device waits before it polls again, like a NIC's interrupt moderation. Only for
 # packets that GRO does not coalesce: with moderation, it holds those for up to a timer tick.
 MEASURED_POLL_INTERVAL_US = 100
 UNMEASURED_POLL_INTERVAL_US = 20
+ALL_CPUS = sorted(os.sched_getaffinity(0))
 
 
 class CpuAllocator:
-    """Hands out each CPU once, from the highest number down."""
+    """Hands out each CPU once. This process, and what it starts later, keep to the others."""
 
-    def __init__(self) -> None:
-        self._free_cpus = sorted(os.sched_getaffinity(0))
+    def __init__(self, testbed: Testbed) -> None:
+        self._free_cpus = list(ALL_CPUS)
+        testbed.add_cleanup(os.sched_setaffinity, 0, ALL_CPUS)
 
     def take_cpus(self, count: int) -> list[int]:
         """Returns CPUs ordered by number modulo `count`, the queue that XDP picks on a veth."""
-        if count > len(self._free_cpus):
-            raise BenchmarkError(f"this case needs more than the {len(os.sched_getaffinity(0))} "
-                                 "available CPUs, because generators run on CPUs of their own")
-        return sorted((self._free_cpus.pop() for _ in range(count)), key=lambda cpu: cpu % count)
+        if count >= len(self._free_cpus):
+            raise BenchmarkError(f"this case needs more than the {len(ALL_CPUS)} available CPUs, "
+                                 "because generators run on CPUs of their own")
+        cpus = [self._free_cpus.pop() for _ in range(count)]
+        os.sched_setaffinity(0, self._free_cpus)
+        return sorted(cpus, key=lambda cpu: cpu % count)
+
+
+def pin_process(process_id: int, cpus: Sequence[int]) -> None:
+    run_command("taskset", "--all-tasks", "--cpu-list", "--pid", ",".join(map(str, cpus)),
+                process_id)
 
 
 def _find_napi_threads(device: str) -> set[int]:
@@ -31,10 +40,10 @@ def _find_napi_threads(device: str) -> set[int]:
 
 
 def steer_receive(namespace: Namespace, sender: Namespace, device: str, cpus: Sequence[int],
-                  poll_interval_us: int = 0, sender_device: str = "") -> None:
+                  poll_interval_us: int = 0) -> None:
     """Moves the receive processing of each queue of a veth from the sender's CPU to `cpus`."""
     # A veth uses NAPI only if it has GRO and its peer has no TSO.
-    sender.run("ethtool", "-K", sender_device or device, "tso", "off")
+    sender.run("ethtool", "-K", device, "tso", "off")
     namespace.run("ethtool", "-K", device, "gro", "on")
     old_threads = _find_napi_threads(device)
     settings = {"gro_flush_timeout": poll_interval_us * 1000, "napi_defer_hard_irqs": 20,

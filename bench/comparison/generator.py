@@ -2,15 +2,15 @@
 
 import dataclasses
 import json
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
 from . import addresses
-from .cpus import (MEASURED_POLL_INTERVAL_US, UNMEASURED_POLL_INTERVAL_US, CpuAllocator,
-                   steer_receive)
+from .cpus import UNMEASURED_POLL_INTERVAL_US, steer_receive
 from .testbed import (BINARY_DIRECTORY, BenchmarkError, Namespace, Testbed, connect_namespaces)
 
 HOST_COUNT = 2000
+LANE_COUNT = 8
 OPEN_RATE = 40_000
 MAX_OPEN_TRIAL_COUNT = 40
 
@@ -59,39 +59,36 @@ def connect_edge(gateway: Namespace, neighbor: Namespace, side: str, queue_count
     gateway.set_sysctls({"net.ipv4.ip_forward": 1})
 
 
-def connect_wires(gateway: Namespace, gateway_cpus: Sequence[int], generator: Namespace,
-                  allocator: CpuAllocator, gateway_uses_xdp: bool = False) -> None:
-    """Builds both Wires of bench/generator/wire.h, with one queue for each of `gateway_cpus`."""
-    queue_count = len(gateway_cpus)
-    queues = f"numrxqueues {queue_count} numtxqueues {queue_count}"
-    for side in addresses.SIDES:
-        connect_edge(gateway, generator, side, queue_count)
-        # A veth never completes an offloaded checksum, and the generator verifies every one.
-        gateway.run("ethtool", "-K", side, "tx", "off")
-        generator.run_ip_commands([
-            f"link add {side}-out {queues} type veth peer name {side}-relay {queues}",
-            f"link set {side}-out up", f"link set {side}-relay up"])
-        cpus = allocator.take_cpus(queue_count)
-        steer_receive(gateway, generator, side, gateway_cpus,
-                      MEASURED_POLL_INTERVAL_US if gateway_uses_xdp else 0)
-        steer_receive(generator, gateway, side, cpus, UNMEASURED_POLL_INTERVAL_US)
-        steer_receive(generator, generator, f"{side}-relay", cpus, UNMEASURED_POLL_INTERVAL_US,
-                      sender_device=f"{side}-out")
+def steer_link(node: Namespace, node_cpus: Sequence[int], switch: Namespace,
+               switch_cpus: Sequence[int], device: str, poll_interval_us: int = 0) -> None:
+    """Makes each end of a veth pair receive on its own CPUs."""
+    for namespace in (node, switch):
+        # A veth never completes an offloaded checksum, and XDP sees it incomplete.
+        namespace.run("ethtool", "-K", device, "tx", "off")
+    steer_receive(node, switch, device, node_cpus, poll_interval_us)
+    steer_receive(switch, node, device, switch_cpus, UNMEASURED_POLL_INTERVAL_US)
 
 
 class Generator:
-    def __init__(self, testbed: Testbed, namespace: Namespace, cpus: list[int], flow_count: int,
-                 settings: Sequence[str]) -> None:
-        """Starts the generator and establishes its `flow_count` long-lived flows."""
-        self._process = testbed.start_process(
-            "generator", namespace,
-            [BINARY_DIRECTORY / "bench_generator", f"cpus={cpus}", f"hosts={HOST_COUNT}",
-             f"flows={flow_count}", *settings], has_pipes=True)
+    def __init__(self, testbed: Testbed, switch: Namespace, lane_cpus: list[int],
+                 routes: Mapping[str, str], flow_count: int, settings: Sequence[str]) -> None:
+        """Starts to forward in `switch` by `routes`, which maps prefixes to devices."""
+        for index in range(2 * len(lane_cpus)):
+            switch.run_ip_commands([f"link add port-{index} up type veth peer name relay-{index}",
+                                    f"link set relay-{index} up"])
+        self._process = testbed.start_process("generator", switch, [
+            BINARY_DIRECTORY / "bench_generator", f"hosts={HOST_COUNT}", f"flows={flow_count}",
+            f"lane_cpus={lane_cpus}",
+            f"routes={[f'{prefix}={device}' for prefix, device in routes.items()]}", *settings],
+            has_pipes=True)
+
+    def open_flows(self) -> None:
+        """Establishes the long-lived flows."""
         for _ in range(MAX_OPEN_TRIAL_COUNT):
             missing_count = self.run_trial(Load(open_rate=OPEN_RATE)).unestablished_flow_count
             if missing_count == 0:
                 return
-        raise BenchmarkError(f"{missing_count} of {flow_count} flows could not be established")
+        raise BenchmarkError(f"{missing_count} flows could not be established")
 
     def run_trial(self, load: Load) -> TrialResult:
         assert self._process.stdin and self._process.stdout

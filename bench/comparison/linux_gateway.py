@@ -5,7 +5,7 @@ import os
 
 from . import addresses
 from .cpus import CpuAllocator
-from .generator import HOST_COUNT, Generator, connect_wires
+from .generator import HOST_COUNT, LANE_COUNT, Generator, connect_edge, steer_link
 from .rate_search import Rig
 from .testbed import Namespace, Testbed, connect_namespaces, wait_until
 
@@ -119,15 +119,19 @@ def _start_replication(testbed: Testbed, gateway: Namespace, cpu: int) -> None:
 
 def start_rig(testbed: Testbed, flow_count: int, is_replicated: bool = False) -> Rig:
     """Starts the gateway with all of its work on one CPU."""
-    allocator = CpuAllocator()
+    allocator = CpuAllocator(testbed)
     measured_cpus = allocator.take_cpus(1)
     gateway = testbed.add_namespace("gateway")
-    edge = testbed.add_namespace("edge")
-    connect_wires(gateway, measured_cpus, edge, allocator)
+    switch = testbed.add_namespace("switch")
+    for side in addresses.SIDES:
+        connect_edge(gateway, switch, side)
+        steer_link(gateway, measured_cpus, switch, allocator.take_cpus(1), side)
     configure_nat(gateway)
     if is_replicated:
         _start_replication(testbed, gateway, measured_cpus[0])
-    settings = ["attachment=vxlan",
-                f"vxlan_endpoint={addresses.GATEWAY_ADDRESSES['inside']}:{addresses.VXLAN_PORT}"]
-    return Rig(Generator(testbed, edge, allocator.take_cpus(2), flow_count, settings),
-               measured_cpus)
+    tunnel_address = addresses.GATEWAY_ADDRESSES["inside"]
+    routes = {f"{tunnel_address}/32": "inside", str(addresses.PUBLIC_PREFIX): "outside"}
+    generator = Generator(testbed, switch, allocator.take_cpus(LANE_COUNT), routes, flow_count,
+                          [f"vxlan_endpoint={tunnel_address}:{addresses.VXLAN_PORT}"])
+    generator.open_flows()
+    return Rig(generator, measured_cpus)

@@ -9,7 +9,7 @@ from pathlib import Path
 from . import addresses, linux_gateway
 from .cases import Figures
 from .generator import connect_edge
-from .shardnat_gateway import SHARDNAT, UPLINK_SETTINGS, Cluster, ClusterOptions
+from .shardnat_gateway import SHARDNAT
 from .testbed import (BenchmarkError, Namespace, Testbed, connect_namespaces, open_testbed,
                       run_command, wait_until)
 
@@ -75,15 +75,6 @@ def _run_clients(vm: Namespace, server: IPv4Address, agent_id: int | None = None
         raise BenchmarkError(f"wrk reported errors: {wrk_output}")
     figures["connections_per_second"] = float(re.findall(r"Requests/sec:\s+(\S+)", wrk_output)[0])
     return figures
-
-
-def measure_shardnat_streams(options: ClusterOptions) -> Figures:
-    with open_testbed() as testbed:
-        cluster = Cluster(testbed, options)
-        host, vm = _connect_edges(testbed, cluster.router)
-        cluster.start_nodes([], [[] for _ in cluster.shards], UPLINK_SETTINGS)
-        cluster.start_host(host, vm, VM_ADDRESS)
-        return _run_clients(vm, SERVER_ADDRESS, testbed.processes["host-0"].pid)
 
 
 def measure_local_cluster_streams() -> Figures:

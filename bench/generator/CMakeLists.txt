@@ -1,4 +1,4 @@
 shardnat_add_library(bench DEPENDS shardnat::config shardnat::host shardnat::io
-                     shardnat::xdp nlohmann_json::nlohmann_json)
+                     shardnat::bench_switch nlohmann_json::nlohmann_json)
 add_executable(bench_generator main.cc)
 target_link_libraries(bench_generator PRIVATE shardnat::bench)

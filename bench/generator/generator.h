@@ -2,48 +2,49 @@
 
 #include <memory>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "bench/generator/hosts_connector.h"
 #include "bench/generator/traffic_source.h"
+#include "bench/switch/switch.h"
 
 namespace shardnat::bench {
 
-enum class Attachment : uint8_t {
-  kVxlan,   // A Linux gateway: VXLAN inside and plain IP outside.
-  kTunnel,  // shardnat: its own tunnel inside and plain IP outside.
+struct InterfaceRoute {
+  Ipv4Prefix prefix;
+  std::string interface_name;
 };
 
 struct GeneratorSettings {
-  Attachment attachment = Attachment::kTunnel;
-  std::vector<int> cpus;  // Two per lane: for the inside and the outside.
+  std::vector<int> lane_cpus;
+  std::vector<InterfaceRoute> routes;
   uint32_t host_count = 0;
   uint32_t long_flow_count = 0;
-  Endpoint vxlan_endpoint;  // Only for kVxlan.
-  Fabric fabric;            // Only for kTunnel.
+  // Hosts send in VXLAN to this endpoint. Without it, they send in shardnat's tunnel to `fabric`.
+  std::optional<Endpoint> vxlan_endpoint;
+  Fabric fabric;
 };
 
-// Runs one thread for each side of each lane, on the interfaces "inside" and "outside".
+// The network around a gateway: a switch, and one thread for the hosts and servers of each lane.
 class Generator {
  public:
+  // The switch forwards from now on, and the lanes start with the first trial.
   static absl::StatusOr<std::unique_ptr<Generator>> Start(const GeneratorSettings& settings);
   ~Generator();
 
-  // The rates of `load` are totals for all threads, and its times are ignored.
+  // The rates of `load` are totals for all lanes, and its times are ignored.
   TrialResult RunTrial(Trial load, Duration duration);
 
  private:
-  class SourceThread;
+  class Lane;
 
-  Generator();
+  explicit Generator(Switch network_switch);
 
-  absl::StatusOr<std::unique_ptr<Connector>> OpenConnector(const GeneratorSettings& settings,
-                                                           const Population& population, Side side,
-                                                           uint32_t lane);
+  absl::Status ConfigureSwitch(const GeneratorSettings& settings);
 
-  std::optional<Wire> inside_;
-  std::optional<Wire> outside_;
-  std::vector<std::unique_ptr<SourceThread>> threads_;
+  Switch switch_;
+  std::vector<std::unique_ptr<Lane>> lanes_;
 };
 
 }  // namespace shardnat::bench

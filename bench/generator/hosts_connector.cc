@@ -3,7 +3,6 @@
 #include "base/check.h"
 #include "host/host_agent.h"
 #include "os/clock.h"
-#include "xdp/udp_port.h"
 
 namespace shardnat::bench {
 namespace {
@@ -15,14 +14,14 @@ VmId GetVmId(uint32_t vm_index) { return static_cast<VmId>(vm_index + 1); }
 
 class HostsConnector final : public Connector, public EventSink, public host::VmPacketSink {
  public:
-  HostsConnector(const Fabric& fabric, const Population& population, uint32_t lane, WireQueue queue)
-      : queue_(queue),
+  HostsConnector(const Fabric& fabric, const Population& population, uint32_t lane, Port& port)
+      : port_(port),
         lane_count_(population.GetLaneCount()),
         hosts_(population.GetHostCount() / lane_count_) {
     for (size_t index = 0; index < hosts_.size(); ++index) {
       const uint32_t host_index = index * lane_count_ + lane;
       Host& host = hosts_[index];
-      host.output = queue.output;
+      host.output = &port;
       host.endpoint = {GetHostAddress(host_index), kHostPort};
       host.agent = MakeAgent(fabric, host_index, host);
     }
@@ -35,10 +34,8 @@ class HostsConnector final : public Connector, public EventSink, public host::Vm
   }
 
   void ExchangePackets() override {
-    queue_.output->FlushPackets();
-    const std::span<const MutableBytes> packets = queue_.input->ReadPackets();
     const Time now = os::ReadClock();
-    for (const MutableBytes packet : packets) ReceiveDatagram(now, packet);
+    port_.ExchangePackets([&](Bytes packet) { ReceiveDatagram(now, packet); });
     RunTimers(now);
   }
 
@@ -51,11 +48,17 @@ class HostsConnector final : public Connector, public EventSink, public host::Vm
  private:
   struct Host final : DatagramSender {
     void Send(std::span<const DatagramTrain> trains) override {
-      for (const DatagramTrain& train : trains) xdp::AppendTrain(*output, endpoint, train);
+      for (const DatagramTrain& train : trains) {
+        for (Bytes rest = train.bytes; !rest.empty();) {
+          const size_t size = std::min<size_t>(train.segment_size, rest.size());
+          output->SendDatagram(endpoint, train.destination, rest.first(size));
+          rest = rest.subspan(size);
+        }
+      }
     }
     void PollAgent(Time now) { poll_time = agent->Poll(now, InputState::kDrained); }
 
-    xdp::Port* output = nullptr;
+    Port* output = nullptr;
     Endpoint endpoint;
     std::unique_ptr<host::HostAgent> agent;
     Time poll_time;
@@ -80,12 +83,13 @@ class HostsConnector final : public Connector, public EventSink, public host::Vm
     return agent;
   }
 
-  void ReceiveDatagram(Time now, MutableBytes packet) {
-    const std::optional<xdp::UdpPacket> udp = xdp::ParseUdpPacket(packet);
+  void ReceiveDatagram(Time now, Bytes packet) {
+    const std::optional<UdpPacket> udp = ParseUdpPacket(packet);
     if (!udp) return DeliverPacket({}, packet);
     Host& host =
         hosts_.at((udp->destination.address.value - GetHostAddress(0).value) / lane_count_);
-    const Datagram datagram = {.source = udp->source, .bytes = udp->payload};
+    payload_.assign(udp->payload.begin(), udp->payload.end());
+    const Datagram datagram = {.source = udp->source, .bytes = payload_};
     host.agent->Receive(now, {&datagram, 1});
     host.PollAgent(now);
   }
@@ -103,9 +107,10 @@ class HostsConnector final : public Connector, public EventSink, public host::Vm
     }
   }
 
-  WireQueue queue_;
+  Port& port_;
   uint32_t lane_count_;
   std::vector<Host> hosts_;
+  std::vector<uint8_t> payload_;  // The port's queue is read-only.
   size_t scan_index_ = 0;
   Time scan_time_;
 };
@@ -113,8 +118,8 @@ class HostsConnector final : public Connector, public EventSink, public host::Vm
 }  // namespace
 
 std::unique_ptr<Connector> MakeHostsConnector(const Fabric& fabric, const Population& population,
-                                              uint32_t lane, WireQueue queue) {
-  return std::make_unique<HostsConnector>(fabric, population, lane, queue);
+                                              uint32_t lane, Port& port) {
+  return std::make_unique<HostsConnector>(fabric, population, lane, port);
 }
 
 }  // namespace shardnat::bench

@@ -4,7 +4,7 @@
 
 #include "bench/generator/connector.h"
 #include "bench/generator/population.h"
-#include "bench/generator/wire.h"
+#include "bench/switch/port.h"
 #include "wire/keys.h"
 
 namespace shardnat::bench {
@@ -17,6 +17,6 @@ struct Fabric {
 // Runs the product's host agents for `lane`, each with its own address on the wire. Every packet
 // leaves in its own datagram, as it does from a host agent that keeps up with its VMs.
 std::unique_ptr<Connector> MakeHostsConnector(const Fabric& fabric, const Population& population,
-                                              uint32_t lane, WireQueue queue);
+                                              uint32_t lane, Port& port);
 
 }  // namespace shardnat::bench

@@ -11,22 +11,24 @@
 namespace shardnat::bench {
 namespace {
 
-absl::StatusOr<Attachment> ParseAttachment(std::string_view text) {
-  if (text == "vxlan") return Attachment::kVxlan;
-  if (text == "tunnel") return Attachment::kTunnel;
-  return MakeInvalidArgument("expected vxlan or tunnel, but got '{}'", text);
+absl::StatusOr<InterfaceRoute> ParseRoute(std::string_view text) {
+  const size_t separator = text.find('=');
+  if (separator == std::string_view::npos) {
+    return MakeInvalidArgument("expected PREFIX=INTERFACE, but got '{}'", text);
+  }
+  ASSIGN_OR_RETURN(const Ipv4Prefix prefix, ParseIpv4Prefix(text.substr(0, separator)));
+  return InterfaceRoute{prefix, std::string(text.substr(separator + 1))};
 }
 
 absl::StatusOr<GeneratorSettings> LoadSettings(const config::Source& source) {
   ASSIGN_OR_RETURN(config::TomlReader reader, config::TomlReader::Load(source));
   GeneratorSettings settings;
-  reader.Read(reader.Require("attachment"), settings.attachment, ParseAttachment);
-  reader.ReadArray(reader.Require("cpus"), settings.cpus, config::MakeNumberParser(0));
+  reader.ReadArray(reader.Require("lane_cpus"), settings.lane_cpus, config::MakeNumberParser(0));
+  reader.ReadArray(reader.Require("routes"), settings.routes, ParseRoute);
   reader.Read(reader.Require("hosts"), settings.host_count, config::MakeNumberParser(1, 20'000));
   reader.Read(reader.Require("flows"), settings.long_flow_count, config::MakeNumberParser(1000));
-  if (settings.attachment == Attachment::kVxlan) {
-    reader.Read(reader.Require("vxlan_endpoint"), settings.vxlan_endpoint, ParseEndpoint);
-  } else {
+  reader.Read("vxlan_endpoint", settings.vxlan_endpoint, ParseEndpoint);
+  if (!settings.vxlan_endpoint) {
     settings.fabric = {config::ReadRouters(reader), config::ReadKeys(reader)};
   }
   RETURN_IF_ERROR(reader.Finish());

@@ -19,6 +19,7 @@ inline constexpr uint32_t kVmsPerHost = 20;
 inline constexpr uint32_t kVmAddressesPerHost = 32;
 inline constexpr uint32_t kTenantCount = 340;
 inline constexpr uint32_t kMaxLaneCount = 16;
+inline constexpr uint8_t kServerBitsPerLane = 12;
 
 constexpr uint32_t GetHostIndex(uint32_t vm_index) { return vm_index / kVmsPerHost; }
 constexpr Ipv4Address GetHostAddress(uint32_t host_index) {
@@ -29,7 +30,7 @@ constexpr Ipv4Address GetVmAddress(uint32_t vm_index) {
           vm_index % kVmsPerHost};
 }
 constexpr Ipv4Prefix GetServerPrefix(uint32_t lane) {
-  return {{kServerPrefix.base.value + (lane << 12)}, 20};
+  return {{kServerPrefix.base.value + (lane << kServerBitsPerLane)}, 32 - kServerBitsPerLane};
 }
 
 // Maps uniform 32-bit values to ranks in [0, count) by the continuous form of Zipf's law with
@@ -54,7 +55,7 @@ struct Flow {
 };
 
 // A flow is a function of its id, so both ends can verify a packet without sharing state. A lane is
-// one pair of generator threads. It has the hosts and flows whose index is congruent to its own.
+// one generator thread. It has the hosts and flows whose index is congruent to its own.
 class Population {
  public:
   // `host_count` must be a multiple of `lane_count`.

@@ -5,7 +5,6 @@
 
 #include "bench/generator/population.h"
 #include "packet/ip_header.h"
-#include "xdp/udp_port.h"
 
 namespace shardnat::bench {
 namespace {
@@ -19,44 +18,37 @@ constexpr std::array<uint8_t, 22> kTunnelHeaders = {
 
 class PlainConnector final : public Connector {
  public:
-  explicit PlainConnector(WireQueue queue) : queue_(queue) {}
+  explicit PlainConnector(Port& port) : port_(port) {}
 
   void SendPacket(Time /*now*/, uint32_t /*vm_index*/, Bytes packet) override {
-    const MutableBytes frame = queue_.output->AppendPacket(packet.size());
-    std::copy_n(packet.begin(), frame.size(), frame.begin());
+    port_.SendPacket(packet);
   }
 
   void ExchangePackets() override {
-    queue_.output->FlushPackets();
-    for (const MutableBytes packet : queue_.input->ReadPackets()) DeliverPacket({}, packet);
+    port_.ExchangePackets([this](Bytes packet) { DeliverPacket({}, packet); });
   }
 
  private:
-  WireQueue queue_;
+  Port& port_;
 };
 
 class VxlanConnector final : public Connector {
  public:
-  VxlanConnector(WireQueue queue, Endpoint gateway) : queue_(queue), gateway_(gateway) {}
+  VxlanConnector(Port& port, Endpoint gateway) : port_(port), gateway_(gateway) {}
 
   void SendPacket(Time /*now*/, uint32_t vm_index, Bytes packet) override {
     const Endpoint source = {GetHostAddress(GetHostIndex(vm_index)), gateway_.port};
-    const MutableBytes payload = xdp::AppendUdpPacket(*queue_.output, source, gateway_,
-                                                      kTunnelHeaders.size() + packet.size());
-    if (payload.empty()) return;
-    StoreUnaligned(payload.data(), kTunnelHeaders);
-    std::copy(packet.begin(), packet.end(), &payload[kTunnelHeaders.size()]);
+    port_.SendDatagram(source, gateway_, kTunnelHeaders, packet);
   }
 
   void ExchangePackets() override {
-    queue_.output->FlushPackets();
-    for (const MutableBytes packet : queue_.input->ReadPackets()) DecapsulatePacket(packet);
+    port_.ExchangePackets([this](Bytes packet) { DecapsulatePacket(packet); });
   }
 
  private:
   // Delivers a malformed or misdirected packet to no VM, so that it fails verification.
-  void DecapsulatePacket(MutableBytes outer_packet) {
-    const std::optional<xdp::UdpPacket> datagram = xdp::ParseUdpPacket(outer_packet);
+  void DecapsulatePacket(Bytes outer_packet) {
+    const std::optional<UdpPacket> datagram = ParseUdpPacket(outer_packet);
     if (!datagram ||
         datagram->payload.size() < kTunnelHeaders.size() + packet::ipv4::kMinHeaderSize) {
       return DeliverPacket({}, outer_packet);
@@ -68,18 +60,18 @@ class VxlanConnector final : public Connector {
     DeliverPacket(is_local ? vm_address : Ipv4Address(), packet);
   }
 
-  WireQueue queue_;
+  Port& port_;
   Endpoint gateway_;
 };
 
 }  // namespace
 
-std::unique_ptr<Connector> MakePlainConnector(WireQueue queue) {
-  return std::make_unique<PlainConnector>(queue);
+std::unique_ptr<Connector> MakePlainConnector(Port& port) {
+  return std::make_unique<PlainConnector>(port);
 }
 
-std::unique_ptr<Connector> MakeVxlanConnector(WireQueue queue, Endpoint gateway) {
-  return std::make_unique<VxlanConnector>(queue, gateway);
+std::unique_ptr<Connector> MakeVxlanConnector(Port& port, Endpoint gateway) {
+  return std::make_unique<VxlanConnector>(port, gateway);
 }
 
 }  // namespace shardnat::bench
