@@ -52,8 +52,8 @@ def test_metrics_and_alerts_match_the_reference():
 def test_drop_and_refusal_reasons_match_the_reference(cluster):
     status = cluster.get_status()
     reasons = {name for kind in ("shards", "routers", "hosts") for name in status[kind][0]["drops"]}
-    # Only a router with an uplink device or AF_XDP reports these.
-    reasons |= {"device_queue_full", *re.findall(r'"(xdp_\w+)"', read_files("src/xdp/port.cc"))}
+    # Only a router with an uplink device reports this.
+    reasons |= {"device_queue_full"}
     assert list_table_entries(read_files("docs/drop-reasons.md")) == reasons
     refusal_table = read_files("docs/tenants.md").partition("| Reason |")[2]
     assert list_table_entries(refusal_table) == set(status["shards"][0]["refused"])
