@@ -8,7 +8,8 @@ from typing import Any
 
 from . import addresses
 from .generator import LANE_COUNT
-from .testbed import BINARY_DIRECTORY, Testbed, connect_namespaces, run_command, wait_until
+from .testbed import (BINARY_DIRECTORY, BenchmarkError, Testbed, connect_namespaces, run_command,
+                      wait_until)
 
 SHARDNAT = BINARY_DIRECTORY / "shardnat"
 PORT = 7000
@@ -76,7 +77,13 @@ class Cluster:
         wait_until(lambda: all((directory / f"{name}.socket").exists() for name in self.nodes),
                    "the nodes to start")
         self.run_command("shard", "add", *self.shard_names)
-        wait_until(lambda: bool(self.run_command("status")["healthy"]), "a healthy cluster")
+        wait_until(self._check_health, "a healthy cluster")
+
+    def _check_health(self) -> bool:
+        status = self.run_command("status")
+        if not status["healthy"]:
+            raise BenchmarkError(json.dumps(status["problems"]))
+        return True
 
     def _start_node(self, name: str, settings: Sequence[str]) -> None:
         all_settings = [f"id={name}", f"admin.socket={self._testbed.directory / name}.socket",

@@ -106,10 +106,8 @@ absl::StatusOr<std::unique_ptr<Generator>> Generator::Start(const GeneratorSetti
 
 absl::Status Generator::ConfigureSwitch(const GeneratorSettings& settings) {
   const auto lane_count = static_cast<uint8_t>(settings.lane_cpus.size());
-  RETURN_IF_ERROR(
-      switch_.AddRoute({.base = GetHostAddress(0),
-                        .address_count = settings.host_count,
-                        .port_count = lane_count}));
+  RETURN_IF_ERROR(switch_.AddRoute(
+      {.base = GetHostAddress(0), .address_count = settings.host_count, .port_count = lane_count}));
   RETURN_IF_ERROR(
       switch_.AddRoute({.base = kServerPrefix.base,
                         .address_count = static_cast<uint32_t>(kServerPrefix.GetAddressCount()),
