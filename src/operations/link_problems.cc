@@ -42,12 +42,19 @@ NodeNames ListAbsentNodes(const ClusterStatus& status) {
 // Returns one undirected graph for each entry of kLinkStates. A link is in at most one of them.
 std::array<PeersByNode, kLinkStates.size()> BuildGraphs(const ClusterStatus& status) {
   const NodeNames absent_nodes = ListAbsentNodes(status);
+  // These ignore the hosts' probes on purpose, and have a problem of their own.
+  NodeNames withdrawn_routers;
+  for (const NodeStatus& router : status.routers) {
+    if (!router.IsReady() || router.GetField<bool>("impaired"))
+      withdrawn_routers.insert(router.name);
+  }
   std::array<PeersByNode, kLinkStates.size()> graphs;
   std::set<std::pair<std::string, std::string>> known_links;
   for (size_t index = 0; index < kLinkStates.size(); ++index) {
     for (const NodeStatus* node : status.GetNodes()) {
       for (const auto& [peer, state] : node->link_problems) {
         if (state != kLinkStates[index].state || absent_nodes.contains(peer)) continue;
+        if (node->name.starts_with("host-") && withdrawn_routers.contains(peer)) continue;
         if (!known_links.insert(std::minmax(node->name, peer)).second) continue;
         graphs[index][node->name].insert(peer);
         graphs[index][peer].insert(node->name);

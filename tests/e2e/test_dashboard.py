@@ -62,6 +62,16 @@ def test_page_follows_cluster_without_reload(cluster, traffic, page):
     wait_for_state(page, "disconnected")
 
 
+def test_packet_rate_includes_the_fast_path(traffic, page):
+    traffic.open_flows(20, interval_s=0.1, protocols=["udp"])  # 400 packets/s.
+
+    def shows_rate():
+        match = re.search(r"New flows/s\n0\s+Packets/s\n(\d+)\s", page.get_text("#traffic"))
+        return match and 300 <= int(match[1]) <= 500
+
+    wait_until(shows_rate, "the page shows about 400 packets/s")
+
+
 def test_samples_stay_current_without_etcd_and_are_marked_stale_without_the_server(
         cluster, traffic, page):
     cluster.run("tenant", "set", 2, "--session-cap", 5000)
@@ -105,13 +115,13 @@ def test_handoffs_do_not_displace_a_crash_and_an_evacuation_ends(start_cluster, 
     page = cleanup.enter_context(open_page(cluster))
     cluster.crash_node("shard-0")
     cluster.wait_until_healthy(without=["shard-0"])
-    page.wait_for_text("#failovers", "shard-0 was lost")
+    page.wait_for_text("#failovers", "shard-0 is silent")
     for index in range(1, 6):
         cluster.run("shard", "evacuate", f"shard-{index}", "--wait")
     wait_until(lambda: page.get_text("#shard-5 .badge") == "evacuated", "the evacuation has ended")
     assert page.get_text("#shard-5").endswith("\nsafe to stop")
     page.wait_for_text("#handoffs", "shard-5 has handed")
-    assert "shard-0 was lost" in page.get_text("#failovers")
+    assert "shard-0 is silent" in page.get_text("#failovers")
 
 
 def test_refused_tenant_is_listed_before_the_ten_largest(start_cluster, start_traffic, cleanup):

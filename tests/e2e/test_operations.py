@@ -209,11 +209,12 @@ def test_reload_is_atomic_and_keeps_sessions(cluster, traffic):
 
 
 def test_reload_applies_blocked_destinations(cluster):
-    for router in ("router-0", "router-1"):
-        path = Path(cluster.describe_node(router)["config_file"])
-        path.write_text(path.read_text().replace("100.64.0.0/16", "203.0.113.9/32"))
+    shards = [shard["id"] for shard in cluster.get_status()["shards"]]
+    for shard in shards:
+        path = Path(cluster.describe_node(shard)["config_file"])
+        path.write_text('blocked_destinations = ["203.0.113.9/32"]\n' + path.read_text())
     cluster.run_in("vm-1-0", "ping", "-nc1", "203.0.113.9")
-    cluster.run("reload", "router-0", "router-1")
+    cluster.run("reload", *shards)
     assert cluster.run_in("vm-1-0", "ping", "-nc1", "-W1", "203.0.113.9", check=False).returncode
     cluster.run_in("vm-1-0", "ping", "-nc1", "203.0.113.8")
 
