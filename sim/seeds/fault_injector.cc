@@ -13,6 +13,8 @@ namespace {
 
 constexpr int kMaxKindCount = 8;
 constexpr Duration kRepairTimeout = 3s;
+constexpr Duration kUplinkDetectionDelay = 500ms;
+constexpr Duration kIdleHostProbeInterval = 1s;
 constexpr Duration kLinkRecoveryTime = 1s;
 
 }  // namespace
@@ -24,10 +26,11 @@ FaultInjector::FaultInjector(Simulation& simulation, const SeedPlan& plan)
       plan_(plan),
       random_(simulation.random().Fork()),
       backups_(1) {
-  std::vector<Injection> candidates = {
-      &FaultInjector::CrashNode,   &FaultInjector::CrashNode,    &FaultInjector::PauseNode,
-      &FaultInjector::PauseNode,   &FaultInjector::IsolateShard, &FaultInjector::CutLink,
-      &FaultInjector::DegradeNode, &FaultInjector::DisturbStore, &FaultInjector::RestoreStore};
+  std::vector<Injection> candidates = {&FaultInjector::CrashNode,    &FaultInjector::CrashNode,
+                                       &FaultInjector::PauseNode,    &FaultInjector::PauseNode,
+                                       &FaultInjector::IsolateShard, &FaultInjector::CutLink,
+                                       &FaultInjector::DegradeNode,  &FaultInjector::DisturbStore,
+                                       &FaultInjector::RestoreStore, &FaultInjector::CutOutputPath};
   if (!plan.has_single_faults) {
     candidates.insert(candidates.end(),
                       {&FaultInjector::SplitCluster, &FaultInjector::DeposeUnawareOwner,
@@ -132,6 +135,15 @@ std::optional<Fault> FaultInjector::CutLink() {
   if (first == second) return std::nullopt;
   auto undo = MakeRuleRemoval(network_.DropMessages(DrawDirection({first}, {second})));
   return DescribeNodeFailure(second, std::move(undo));
+}
+
+std::optional<Fault> FaultInjector::CutOutputPath() {
+  const Node peer = DrawElement(random_, {kUpstream, kAllHosts, Node::Host(0)});
+  return Fault{
+      .undo = MakeRuleRemoval(network_.DropMessages(DrawDirection({DrawShard()}, {peer}))),
+      .established_flows = Outage::kBrief,
+      .new_flows = Outage::kBrief,
+      .detection_delay = peer == kUpstream ? kUplinkDetectionDelay : kIdleHostProbeInterval};
 }
 
 std::optional<Fault> FaultInjector::DegradeNode() {

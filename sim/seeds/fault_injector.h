@@ -21,6 +21,7 @@ struct Fault {
   Outage established_flows = Outage::kThroughout;
   Outage new_flows = Outage::kThroughout;
   std::optional<Node> crashed_shard;
+  Duration detection_delay{};  // Of periodic probes. It precedes a brief outage's reaction.
 };
 
 // Injects random faults. Each seed uses a random subset of the kinds, which reaches rare
@@ -41,6 +42,7 @@ class FaultInjector {
   std::optional<Fault> PauseShardsRepeatedly();
   std::optional<Fault> IsolateShard();
   std::optional<Fault> CutLink();
+  std::optional<Fault> CutOutputPath();
   std::optional<Fault> DegradeNode();
   std::optional<Fault> DisturbStore();
   std::optional<Fault> RestoreStore();

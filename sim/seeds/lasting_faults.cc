@@ -113,6 +113,7 @@ void CheckOwnersSettleUnderCutLinks(Simulation& simulation) {
   const double router_probability = DrawElement(random, {0.3, 0.5});
   const double shard_probability = DrawElement(random, {0.0, 0.3, 0.8});
   const double store_probability = DrawElement(random, {0.0, 0.0, 0.3});
+  const double output_probability = DrawElement(random, {0.0, 0.0, 0.3});
   for (int index = 0; index < cluster.GetShardCount(); ++index) {
     const Node shard = Node::Shard(index);
     for (const Node peer : cluster.GetNodes()) {
@@ -123,6 +124,9 @@ void CheckOwnersSettleUnderCutLinks(Simulation& simulation) {
       }
     }
     if (DrawBool(random, store_probability)) CutLink(simulation, random, shard, kStore);
+    for (const Node peer : {kUpstream, Node::Host(0), Node::Host(1)}) {
+      if (DrawBool(random, output_probability)) CutLink(simulation, random, shard, peer);
+    }
   }
 
   // Longer than the slowest takeover, and than the slowest cycle of a takeover and a failback.

@@ -105,18 +105,19 @@ class SeedRun {
     const bool may_stay_down =
         fault->crashed_shard && operator_.CanSpareShard(*fault->crashed_shard);
     if (!may_stay_down || DrawBool(random_, 0.5)) fault->undo();
-    ExcuseOutage(fault->established_flows, Scope::kAllPackets, start);
-    ExcuseOutage(fault->new_flows, Scope::kFirstPackets, start);
+    ExcuseOutage(fault->established_flows, Scope::kAllPackets, start, fault->detection_delay);
+    ExcuseOutage(fault->new_flows, Scope::kFirstPackets, start, fault->detection_delay);
     simulation_.RunFor(kMaxOutage);
     last_outage_end_ = simulation_.now();
     ExpectProgress(simulation_.WaitUntilHealthy(), "a healthy cluster after a single fault");
   }
 
-  void ExcuseOutage(Outage outage, Scope scope, Time fault_start) {
+  void ExcuseOutage(Outage outage, Scope scope, Time fault_start, Duration detection_delay) {
     if (outage == Outage::kNone) return;
     const Time fault_end = simulation_.now();
-    deliveries_.AddExcuse({scope, fault_start - kMaxPacketDelay,
-                           outage == Outage::kBrief ? fault_start + kMaxOutage : fault_end});
+    deliveries_.AddExcuse(
+        {scope, fault_start - kMaxPacketDelay,
+         outage == Outage::kBrief ? fault_start + detection_delay + kMaxOutage : fault_end});
     deliveries_.AddExcuse({scope, fault_end - kMaxPacketDelay, fault_end + kMaxOutage});
   }
 
