@@ -66,7 +66,8 @@ class Cluster:
         self._testbed.start_process("etcd", self.switch, [
             "etcd", "--data-dir", directory / "etcd",
             "--listen-client-urls", ETCD_URL, "--advertise-client-urls", ETCD_URL])
-        self._start_node(ROUTER, [])
+        self.nodes[ROUTER].set_sysctls({"net.ipv4.ip_forward": 1})
+        self._start_node(ROUTER, ["uplink.device=uplink"])
         prefixes = addresses.PUBLIC_PREFIX.subnets(new_prefix=self._options.prefix_length)
         for name in self.shard_names:
             settings = [f"listen={self.addresses[name]}:{PORT}", f"prefix={next(prefixes)}",
