@@ -12,7 +12,7 @@ from harness.waiting import wait_until
 # Each fault, and a node that a problem must name.
 FAULTS = {
     "nodes": [("crash host-1", "host-1"), ("crash border-0", "shard-1"),
-              (f"pause {ROUTERS}", "router-1"), (f"pause {SHARDS}", "shard-3")],
+              (f"kill {ROUTERS}", "router-1"), (f"pause {SHARDS}", "shard-3")],
     "links": [(f"partition {HOSTS} {ROUTERS} --one-way", "host-0"),
               (f"partition {ROUTERS} border-0 --one-way", "router-0"),
               (f"partition {SHARDS} border-0 --one-way", "shard-1"),
@@ -27,7 +27,8 @@ def test_fault_that_stops_traffic_is_critical_until_it_ends(cluster, traffic, cl
     observer = Observer(cluster, traffic, cleanup.enter_context(open_page(cluster)))
     for step, node in FAULTS[group]:
         with Fault([step]).inject(cluster):
-            assert observer.is_traffic_stopped(), step
+            # A router's XDP program forwards until the border router has withdrawn its routes.
+            wait_until(observer.is_traffic_stopped, f"`{step}` stops traffic", timeout_s=3)
             status = observer.assert_problem_is_shown()
             assert status["state"] == "critical", step
             # A dead host's VMs are no fault of the gateway.
