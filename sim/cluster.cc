@@ -201,10 +201,7 @@ void Cluster::KillProcess(Node node) {
   world_.WriteTrace(TraceLevel::kEvents, "the process of {} ends", ToString(node));
   Machine& machine = machines_.at(node);
   AddCounters(ReadCounters(node), machine.counters_before_crashes);
-  if (const auto* router = dynamic_cast<fabric::Router*>(GetWorker(node).core())) {
-    machine.last_prefixes = router->GetRoutedPrefixes();
-  }
-  machine.stop_time = world_.now();
+  if (kAllRouters.Includes(node)) border_router_.HandleStop(GetWorker(node));
   for (const auto& worker : machine.workers) machine.killed_cores.push_back(worker->Stop());
   store_.StopWatch(node);
   handlers_.observe_crash();
@@ -212,6 +209,7 @@ void Cluster::KillProcess(Node node) {
 
 void Cluster::PauseNode(Node node, PausePoint point, std::optional<int> worker_index) {
   constexpr std::array kPointNames = {"between iterations", "after a clock read", "before a send"};
+  if (kAllRouters.Includes(node)) border_router_.HandlePause(GetWorker(node));
   for (int index = 0; index < GetWorkerCount(options_, node); ++index) {
     if (worker_index.value_or(index) != index) continue;
     world_.WriteTrace(TraceLevel::kEvents, "pause {}/{} {}", ToString(node), index,

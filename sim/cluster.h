@@ -8,6 +8,7 @@
 
 #include "host/host_agent.h"
 #include "shard/shard_worker.h"
+#include "sim/border_router.h"
 #include "sim/kernel.h"
 #include "sim/options.h"
 #include "sim/store_service.h"
@@ -105,9 +106,6 @@ class Cluster final : public Gateway, private host::VmPacketSink, private Packet
     // A killed process runs no destructor, so its tables stay as they are.
     std::vector<std::unique_ptr<NodeCore>> killed_cores;
     CounterMap counters_before_crashes;
-    // Of a router: what it announced to the internet when it last stopped.
-    std::vector<Ipv4Prefix> last_prefixes;
-    Time stop_time = Time::min();
   };
 
   Machine& GetOrCreateMachine(Node node);
@@ -124,7 +122,6 @@ class Cluster final : public Gateway, private host::VmPacketSink, private Packet
   shard::DataPathServices StartShardKernel(Machine& machine, Incarnation incarnation);
   void StartRouter(Node node, Machine& machine);
   void WriteVmRecord(const tunnel::AttachmentToken& token, bool is_detached);
-  bool AnnouncesAddress(Node router, Ipv4Address address) const;
 
   Worker& GetSliceWorker(Node shard, SliceId slice) const;
   const shard::HostedSlice* FindHostedSlice(Node shard, SliceId slice) const;
@@ -141,6 +138,7 @@ class Cluster final : public Gateway, private host::VmPacketSink, private Packet
   Options options_;
   Handlers handlers_;
   TransitChecker transit_checker_{world_, options_};
+  BorderRouter border_router_{world_, network_};
   wire::KeyRing cluster_keys_;
   std::vector<wire::RouterAddress> routers_;
   std::map<Node, Machine> machines_;

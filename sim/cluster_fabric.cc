@@ -1,17 +1,10 @@
 // The members of Cluster that run the XDP programs and route the internet's packets.
 
-#include "base/mix_bits.h"
 #include "sim/cluster.h"
 #include "sim/router_kernel.h"
 #include "sim/shard_kernel.h"
 
 namespace shardnat::sim {
-namespace {
-
-// For how long the internet still sends to a router that has stopped: three BFD intervals.
-constexpr Duration kRouteWithdrawalDelay = 30ms;
-
-}  // namespace
 
 void Cluster::ReplaceKernel(Machine& machine, std::unique_ptr<Kernel> kernel) {
   machine.killed_cores.clear();
@@ -33,6 +26,7 @@ shard::DataPathServices Cluster::StartShardKernel(Machine& machine, Incarnation 
 
 void Cluster::StartRouter(Node node, Machine& machine) {
   const fabric::Settings settings{.id = static_cast<RouterId>(node.index),
+                                  .routers = routers_,
                                   .cluster_keys = cluster_keys_,
                                   .link = options_.shard.link};
   AbortOnError(fabric::ValidateSettings(settings));
@@ -43,6 +37,7 @@ void Cluster::StartRouter(Node node, Machine& machine) {
   PacketSink* uplink = this;
   worker.Start(std::make_unique<fabric::Router>(settings, kernel->tables(), world_.random().Fork(),
                                                 worker, worker, uplink));
+  border_router_.HandleStart(worker);
   ReplaceKernel(machine, std::move(kernel));
 }
 
@@ -60,29 +55,13 @@ void Cluster::WriteVmRecord(const tunnel::AttachmentToken& token, bool is_detach
   store_.ExecuteTransaction(PlanVmRecord(store_.state()->vms, record));
 }
 
-// The routing daemon is another process, so a paused router keeps its announcements.
-bool Cluster::AnnouncesAddress(Node router, Ipv4Address address) const {
-  const auto contains_address = [&](Ipv4Prefix prefix) { return prefix.Contains(address); };
-  const Machine& machine = machines_.at(router);
-  if (world_.now() < machine.stop_time + kRouteWithdrawalDelay) {
-    return std::ranges::any_of(machine.last_prefixes, contains_address);
-  }
-  return IsRunning(router) &&
-         std::ranges::any_of(GetCore<fabric::Router>(router).GetRoutedPrefixes(), contains_address);
-}
-
 void Cluster::SendFromInternet(packet::PacketBuffer packet) {
-  std::vector<Node> routers;
-  for (int index = 0; index < options_.router_count; ++index) {
-    if (AnnouncesAddress(Node::Router(index), packet::ipv4::GetDestinationAddress(packet))) {
-      routers.push_back(Node::Router(index));
-    }
-  }
-  if (routers.empty()) {
+  const std::optional<Node> selected_router = border_router_.SelectRouter(packet);
+  if (!selected_router) {
     ++world_.counters()["unannounced_packets"];
     return;
   }
-  const Node router = routers[MixBits(packet::ipv4::GetAddressPair(packet)) % routers.size()];
+  const Node router = *selected_router;
   auto* kernel = dynamic_cast<RouterKernel*>(machines_.at(router).kernel.get());
   if (kernel != nullptr && options_.uses_xdp && kernel->TakePlainPacket(packet)) {
     return transit_checker_.RecordArrival(packet);

@@ -1,6 +1,6 @@
 #include "sim/router_kernel.h"
 
-#include "fabric/host_paths.h"
+#include "fabric/incoming_paths.h"
 #include "fabric/native_recorder.h"
 
 namespace shardnat::sim {
@@ -28,8 +28,8 @@ bool RouterKernel::TakeDatagram(Endpoint source, Endpoint destination, Network::
       .RouteDatagram(source, datagram.data(), datagram.size(), datagram.data() + datagram.size());
   if (verdict.is_probe) {
     const Outcome outcome =
-        AnswerHostProbe(tables_, *tables_.router, worker_.ReadClock().time_since_epoch().count(),
-                        datagram.data(), datagram.data() + datagram.size());
+        AnswerProbe(*tables_.router, worker_.ReadClock().time_since_epoch().count(),
+                    datagram.data(), datagram.data() + datagram.size());
     CountOutcome(tables_.cpus[kCpuIndex], outcome);
     if (outcome == Outcome::kProbeAnswered) {
       network_.SendDatagram(worker_.node(), endpoint_, source, datagram);
@@ -37,8 +37,7 @@ bool RouterKernel::TakeDatagram(Endpoint source, Endpoint destination, Network::
     return true;
   }
   if (verdict.outcome == Outcome::kForwarded) {
-    CountHostDatagram(*tables_.router, tables_.cpus[kCpuIndex],
-                      LoadUnaligned<tunnel::HopHeader>(datagram.data()));
+    CountIncomingDatagram(*tables_.router, LoadUnaligned<tunnel::HopHeader>(datagram.data()));
   }
   return ApplyVerdict(verdict, Record::Type::kDatagram, source, datagram,
                       Bytes(datagram).last(verdict.body_size));

@@ -29,7 +29,7 @@ std::vector<std::string> GetGatewaySettings(const Workload& workload) {
 
 absl::StatusOr<FabricAccess> LoadFabricAccess(const config::Source& router_config) {
   ASSIGN_OR_RETURN(const config::RouterConfig config, config::LoadRouterConfig(router_config));
-  return FabricAccess{.routers = config.routers,
+  return FabricAccess{.routers = config.fabric.routers,
                       .cluster_keys = config.fabric.cluster_keys,
                       .link = config.fabric.link};
 }

@@ -1,4 +1,4 @@
-// TCP streams of 64 KB packets, for each of which a shard translates one stub, lose and corrupt
+// TCP streams of 64 KB packets lose and corrupt
 // nothing when their slice changes its owner or its buckets.
 
 #include <set>
@@ -122,9 +122,6 @@ INSTANTIATE_TEST_SUITE_P(Changes, LargePacketTest,
 
 TEST_P(LargePacketTest, EverySegmentArrivesIntact) {
   SendPackets(2);
-  for (const char* name : {"shard.outbound_translated", "shard.inbound_translated"}) {
-    EXPECT_LT(sim_.cluster().GetCounter(kShardA, name), kSegmentsPerPacket) << name;
-  }
   MakeChange(GetParam());
   SendPackets(12);
   sim_.network().RemoveAllRules();

@@ -23,10 +23,10 @@ std::string FormatCommonProtocols(const Machine& machine) {
   return fmt::format(R"(router id {};
 log stderr all;
 protocol device {{}}
-protocol bfd {{ interface "*" {{ interval 100 ms; multiplier 3; }}; }}
+protocol bfd {{ interface "*" {{ interval 10 ms; multiplier 3; }}; }}
 template bgp session {{
   local as {};
-  bfd on;
+  bfd graceful;
   connect delay time 1;
   connect retry time 1;
   error wait time 1, 2;
@@ -45,7 +45,14 @@ std::string FormatRouterProtocols(const Machine& border) {
 }}
 protocol bgp upstream from session {{
   neighbor {1} as {2};
-  ipv4 {{ import where net = 0.0.0.0/0; export where net ~ [ {0}+ ]; }};
+  graceful restart on;
+  graceful restart time 0;
+  long lived graceful restart on;
+  long lived stale time 10;
+  ipv4 {{
+    import where net = 0.0.0.0/0;
+    export filter {{ if net !~ [ {0}+ ] then reject; bgp_med = krt_metric; accept; }};
+  }};
 }}
 )",
                      ToString(kPublicPrefix), ToString(border.address), kBorderAs);

@@ -12,7 +12,7 @@ absl::StatusOr<RouterConfig> LoadRouterConfig(const Source& source) {
   fabric::Settings& fabric = config.fabric;
   reader.Read(reader.Require("id"), fabric.id, ParseRouterId);
   config.node.name = ToString(fabric.id);
-  config.routers = ReadRouters(reader);
+  fabric.routers = ReadRouters(reader);
   const ClusterSettings cluster = ReadClusterSettings(reader);
   fabric.link = cluster.link;
   config.uses_xdp = cluster.uses_xdp;
@@ -27,9 +27,9 @@ absl::StatusOr<RouterConfig> LoadRouterConfig(const Source& source) {
   reader.Read("uplink.route_propagation", config.uplink_route_propagation);
   fabric.cluster_keys = ReadKeys(reader);
   RETURN_IF_ERROR(reader.Finish());
-  RETURN_IF_ERROR(wire::ValidateRouters(config.routers));
-  const auto self = std::ranges::find(config.routers, fabric.id, &wire::RouterAddress::id);
-  if (self == config.routers.end()) {
+  RETURN_IF_ERROR(wire::ValidateRouters(fabric.routers));
+  const auto self = std::ranges::find(fabric.routers, fabric.id, &wire::RouterAddress::id);
+  if (self == fabric.routers.end()) {
     return MakeInvalidArgument("routers does not list this router, {}", config.node.name);
   }
   config.node.listen = self->endpoint;

@@ -8,7 +8,6 @@ namespace shardnat::config {
 struct RouterConfig {
   NodeSettings node;
   fabric::Settings fabric;
-  std::vector<wire::RouterAddress> routers;  // Includes this one.
   bool uses_xdp = true;
   DeviceLocation uplink;
   // The interface that the route to the internet must use. Empty if any will do.

@@ -14,10 +14,10 @@ struct Copy {
 
 struct CopySelection {
   std::vector<Copy> copies;    // In the order of their send times.
-  bool is_incomplete = false;  // A ring may have overwritten some.
+  bool is_incomplete = false;  // The ring may have overwritten some.
 };
 
-// Reads the rings of all CPUs while they are written, and returns the copies that satisfy
+// Reads the chunks while they are written, and returns the copies that satisfy
 // `is_selected`, none of which was sent before `start_time`. The predicate may get a torn header.
 CopySelection SelectCopies(const TableSet& tables, Time start_time,
                            absl::FunctionRef<bool(const CopyHeader&)> is_selected);

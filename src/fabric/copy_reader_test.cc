@@ -11,7 +11,7 @@ namespace shardnat::fabric {
 namespace {
 
 constexpr uint32_t kCpuCount = 3;
-constexpr uint32_t kChunkCount = 4;
+constexpr uint32_t kChunkCount = 9;
 
 class CopyReaderTest : public testing::Test {
  protected:
@@ -54,7 +54,7 @@ TEST_F(CopyReaderTest, MergesTheCpusInOrderThroughManyWrapArounds) {
     EXPECT_FALSE(selection.is_incomplete);
     ExpectRange(selection, first, number + 1);
   }
-  EXPECT_GT(tables_.cpus[0].chunk_number, 10 * kChunkCount);
+  EXPECT_GT(tables_.router->chunk_exchange_count, 10 * kChunkCount);
   EXPECT_EQ(tables_.CountDatagrams(0, 0), 30'000);
 }
 

@@ -12,7 +12,7 @@ namespace shardnat::fabric {
 struct Verdict {
   Outcome outcome = Outcome::kMalformedDatagram;
   bool wakes_worker = false;  // The caller must make the worker poll.
-  bool is_probe = false;      // The caller must get the outcome from AnswerHostProbe().
+  bool is_probe = false;      // The caller must get the outcome from AnswerProbe().
   // To forward a packet, send `hop` and the body along `route`. The body is what follows the
   // HopHeader of a datagram, or a plain packet without its padding.
   uint16_t body_size = 0;
@@ -37,7 +37,11 @@ class RouteFinder {
     if (hop.version != tunnel::kVersion) return;
     if (hop.type == Type::kEcho) verdict_.outcome = Outcome::kPassedToKernel;
     verdict_.is_probe = hop.type == Type::kProbe;
-    if (!tunnel::IsAddressedToSlice(hop.type) || hop.type == Type::kInbound) return;
+    if (!tunnel::IsAddressedToSlice(hop.type)) return;
+    if (hop.type == Type::kInbound && !router_.routers.IsRouterOfPath(hop.path, source.address)) {
+      verdict_.outcome = Outcome::kUnknownRouter;
+      return;
+    }
     verdict_.body_size = size - sizeof(hop);
     RouteToSlice(hop, uint64_t{source.address.value} << 16 | source.port);
   }
@@ -62,7 +66,6 @@ class RouteFinder {
 
   // `flow_key` is equal for all datagrams of a flow. Leaves Verdict::body_size to the caller.
   void RouteToSlice(const tunnel::HopHeader& hop, uint64_t flow_key) {
-    using tunnel::Type;
     if (hop.age_us > router_.settings.max_age_us) {
       verdict_.outcome = Outcome::kStalePacket;
       return;
@@ -70,17 +73,26 @@ class RouteFinder {
     const auto hash = static_cast<uint32_t>(MixBits(flow_key) >> 32);
     verdict_.source_port = tunnel::GetSourcePort(hash);
     verdict_.hop = {.type = hop.type,
-                    .flags = static_cast<uint8_t>(hop.flags & tunnel::HopHeader::kCopyFlag),
+                    .flags = static_cast<uint8_t>(hop.flags & (tunnel::HopHeader::kCopyFlag |
+                                                               tunnel::HopHeader::kDetourFlag)),
                     .slice = hop.slice,
+                    .path = router_.settings.path,
                     .age_us = hop.age_us};
     verdict_.route = GetRoute(hop.slice);
-    // Any slice can answer a host's message.
-    if (!verdict_.route.HasNextHop() &&
-        (hop.type == Type::kHostMessage ||
-         (hop.type == Type::kOutbound && MayUseFallback(hop.slice)))) {
-      SelectFallbackSlice(hash);
+    if (hop.slice == tunnel::kAnySlice) SelectFallbackSlice(hop.type, hash);
+    const auto detour = LoadWord<Route>(router_.detour);
+    if (detour.health > verdict_.route.health &&
+        (hop.flags & tunnel::HopHeader::kDetourFlag) == 0) {
+      verdict_.route = detour;
+      verdict_.hop.flags |= tunnel::HopHeader::kDetourFlag;
+    } else if (!verdict_.route.HasNextHop() && tunnel::LoadShared(router_.has_all_routes) != 0) {
+      SelectFallbackSlice(hop.type, hash);  // A host's map may name a slice that has been removed.
     }
-    verdict_.outcome = verdict_.route.HasNextHop() ? Outcome::kForwarded : Outcome::kPassedToWorker;
+    // A copy has one attempt, so it waits rather than go to a next hop that is down.
+    const bool can_send = (hop.flags & tunnel::HopHeader::kCopyFlag) != 0
+                              ? verdict_.route.health != PathHealth::kDown
+                              : verdict_.route.HasNextHop();
+    verdict_.outcome = can_send ? Outcome::kForwarded : Outcome::kPassedToWorker;
   }
 
  private:
@@ -88,14 +100,11 @@ class RouteFinder {
     return LoadWord<Route>(tunnel::GetElement(router_.routes, ToNumber(slice)));
   }
 
-  // A host's map may name a slice that has been removed, and any slice can look up the session.
-  bool MayUseFallback(SliceId slice) const {
-    return slice == tunnel::kAnySlice || tunnel::LoadShared(router_.has_all_routes) != 0;
-  }
-
-  void SelectFallbackSlice(uint32_t hash) {
+  // Any slice can answer a host's message, or look up the session of its packet.
+  void SelectFallbackSlice(tunnel::Type type, uint32_t hash) {
     const uint32_t count = tunnel::LoadShared(router_.fallback_slice_count);
-    if (count == 0) return;
+    if (count == 0 || (type != tunnel::Type::kOutbound && type != tunnel::Type::kHostMessage))
+      return;
     const SliceId slice =
         tunnel::LoadShared(tunnel::GetElement(router_.fallback_slices, hash % count));
     verdict_.route = GetRoute(slice);
@@ -149,7 +158,6 @@ class SendRecorder {
   void RecordDatagram(uint64_t now_ns, Verdict& verdict) {
     if ((verdict.hop.flags & tunnel::HopHeader::kCopyFlag) != 0) return;
     const NextHopIndex next_hop = verdict.route.next_hop;
-    verdict.hop.path = router_.settings.path;
     verdict.hop.round = tunnel::LoadShared(tunnel::GetElement(router_.rounds, next_hop));
     const uint32_t count =
         tunnel::GetElement(cpu_.sent_counters, next_hop).AddDatagram(verdict.hop.round);
@@ -161,16 +169,13 @@ class SendRecorder {
 
  private:
   void AppendCopy(const CopyHeader& header) {
-    CopyChunk* chunk = GetChunk(cpu_.chunk_number);
+    CopyChunk* chunk = memory_.GetChunk(cpu_.chunk_index);
     if (chunk == nullptr) return;
     uint64_t offset = chunk->used_byte_count;
     if (offset > CopyChunk::kMaxOffset || offset + header.GetRecordSize() > CopyChunk::kCapacity) {
-      chunk = GetChunk(cpu_.chunk_number + 1);
+      chunk = ExchangeChunk();
       if (chunk == nullptr) return;
       offset = 0;
-      tunnel::StoreShared(chunk->number, cpu_.chunk_number + 1);
-      tunnel::StoreShared(chunk->used_byte_count, 0);
-      tunnel::StoreShared(cpu_.chunk_number, cpu_.chunk_number + 1);
     }
     tunnel::StoreShared(chunk->last_send_time_ns, header.send_time_ns);
     tunnel::PreventReordering();
@@ -183,8 +188,20 @@ class SendRecorder {
     }
   }
 
-  CopyChunk* GetChunk(uint64_t number) const {
-    return memory_.GetChunk(GetChunkIndex(router_.settings, cpu_index_, number));
+  // Puts the CPU's chunk in the ring, and empties the oldest there. So no two CPUs ever write one
+  // chunk, however long one of them is preempted.
+  CopyChunk* ExchangeChunk() {
+    const uint64_t count = __sync_fetch_and_add(&router_.chunk_exchange_count, 1);
+    uint64_t& slot =
+        tunnel::GetElement(router_.chunk_ring, count % router_.settings.ring_chunk_count);
+    cpu_.chunk_index = __sync_lock_test_and_set(&slot, uint64_t{cpu_.chunk_index});
+    CopyChunk* chunk = memory_.GetChunk(cpu_.chunk_index);
+    if (chunk == nullptr) return nullptr;
+    tunnel::StoreShared(cpu_.overwritten_time_ns,
+                        std::max(cpu_.overwritten_time_ns, chunk->last_send_time_ns));
+    tunnel::StoreShared(chunk->used_byte_count, 0);
+    tunnel::StoreShared(chunk->number, count + 1);
+    return chunk;
   }
 
   Memory& memory_;

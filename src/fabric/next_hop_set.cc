@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "base/check.h"
 #include "tunnel/keys.h"
 
 namespace shardnat::fabric {
@@ -14,22 +13,25 @@ NextHopSet::NextHopSet(const Settings& settings, const TableSet& tables, Random 
       events_(events),
       monitor_({.probe_interval = settings.probe_interval,
                 .miss_count = settings.probe_miss_count,
-                .max_packet_age = settings.link.max_packet_age},
+                .max_packet_age = settings.link.max_packet_age,
+                .health_period = settings.link.health_period},
                std::move(random), *this) {
   SetKeys(settings.cluster_keys);
 }
 
 void NextHopSet::SetKeys(const wire::KeyRing& keys) {
   keys_ = tunnel::DeriveClusterKeys(keys).value();
-  tables_.SetKeys(keys_);
+  tunnel::WriteKeyTable(keys_, tables_.router->keys);
 }
 
 std::optional<NextHopIndex> NextHopSet::AddNextHop(Time now, const NextHopIdentity& identity) {
-  if (next_hops_.size() == kMaxNextHopCount) return std::nullopt;
+  if (next_hops_.size() == kMaxNextHopCount || indexes_by_endpoint_.contains(identity.endpoint)) {
+    return std::nullopt;
+  }
   NextHopIndex index = 0;
   while (next_hops_.contains(index)) ++index;
-  SHARDNAT_CHECK(indexes_by_endpoint_.emplace(identity.endpoint, index).second);
-  next_hops_[index] = {identity, now};
+  indexes_by_endpoint_[identity.endpoint] = index;
+  next_hops_[index] = {identity};
   monitor_.AddNextHop(now, index);
   return index;
 }
@@ -83,23 +85,24 @@ void NextHopSet::SendProbe(NextHopId index, tunnel::Round round) {
   }
 }
 
-void NextHopSet::HandleStateChange(NextHopId index) {
-  NextHop& next_hop = next_hops_.at(index);
-  const std::string name = ToString(next_hop.identity.shard);
+void NextHopSet::HandleStateChange(NextHopId index, tunnel::NextHopState previous_state) {
   has_state_changed_ = true;
-  if (!monitor_.IsUp(index)) {
-    next_hop.down_time = now_;
-    next_hop.has_failed = true;
-    ++failure_count_;
-    events_.ReportEvent(
-        {Event::Severity::kWarning, "next_hop_down", fmt::format("{} answers no probes", name)});
-    return;
+  const PathHealth health = GetState(index).health;
+  if (health == previous_state.health) return;
+  NextHop& next_hop = next_hops_.at(index);
+  const std::string& name = next_hop.identity.name;
+  if (previous_state.health == PathHealth::kHealthy) next_hop.unhealthy_time = now_;
+  if (health == PathHealth::kDown) {
+    failure_count_ += !next_hop.identity.is_router;
+    events_.ReportEvent({Event::Severity::kWarning, "next_hop_down", name + " answers no probes"});
+  } else if (health == PathHealth::kDegraded && previous_state.IsUp()) {
+    events_.ReportEvent({Event::Severity::kWarning, "next_hop_degraded",
+                         fmt::format("the path through {} is slow or lossy", name)});
+  } else if (health == PathHealth::kHealthy && next_hop.unhealthy_time != kNever) {
+    events_.ReportEvent({Event::Severity::kInfo, "next_hop_up",
+                         fmt::format("{} is healthy again after {:.1f} ms", name,
+                                     ToMilliseconds(now_ - next_hop.unhealthy_time))});
   }
-  const Duration outage = now_ - std::exchange(next_hop.down_time, kNever);
-  if (!next_hop.has_failed) return;
-  events_.ReportEvent(
-      {Event::Severity::kInfo, "next_hop_up",
-       fmt::format("{} answers probes again after {:.1f} ms", name, ToMilliseconds(outage))});
 }
 
 }  // namespace shardnat::fabric

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "base/node_core.h"
@@ -11,11 +12,12 @@
 
 namespace shardnat::fabric {
 
-// One run of a shard.
+// One run of a shard, or another router.
 struct NextHopIdentity {
-  ShardId shard{};
+  std::string name;
+  bool is_router = false;
   Incarnation incarnation = 0;
-  Endpoint endpoint;  // Of worker 0, which gets the probes.
+  Endpoint endpoint;  // It gets the probes.
 
   bool operator==(const NextHopIdentity&) const = default;
 };
@@ -27,8 +29,7 @@ class NextHopSet final : private tunnel::NextHopMonitor::Delegate {
 
   struct NextHop {
     NextHopIdentity identity;
-    Time down_time;  // kNever while it answers probes.
-    bool has_failed = false;
+    Time unhealthy_time = kNever;  // When it last ceased to be healthy.
   };
 
   // The references must outlive the set.
@@ -39,8 +40,8 @@ class NextHopSet final : private tunnel::NextHopMonitor::Delegate {
   void SetKeys(const wire::KeyRing& keys);
 
   const std::map<NextHopIndex, NextHop>& GetNextHops() const { return next_hops_; }
-  bool IsUp(NextHopIndex index) const { return next_hops_.at(index).down_time == kNever; }
-  // No other next hop may have the endpoint. Returns nullopt if there are too many.
+  tunnel::NextHopState GetState(NextHopIndex index) const { return monitor_.GetState(index); }
+  // Returns nullopt if there are too many, or if another next hop has the endpoint.
   std::optional<NextHopIndex> AddNextHop(Time now, const NextHopIdentity& identity);
   // No route may lead to it any more.
   void RemoveNextHop(NextHopIndex index);
@@ -50,7 +51,7 @@ class NextHopSet final : private tunnel::NextHopMonitor::Delegate {
   // Returns the time of the next call.
   Time Poll(Time now);
 
-  // Whether IsUp() has changed for a next hop since the last call.
+  // Whether GetState() has changed for a next hop since the last call.
   bool TakeStateChange() { return std::exchange(has_state_changed_, false); }
   std::vector<Replay> TakeReplays() { return std::exchange(replays_, {}); }
   uint64_t GetProbeCount() const { return probe_count_; }
@@ -62,7 +63,7 @@ class NextHopSet final : private tunnel::NextHopMonitor::Delegate {
   void StartRound(NextHopId index, tunnel::Round round) override;
   uint16_t CountDatagrams(NextHopId index, tunnel::Round round) override;
   void SendProbe(NextHopId index, tunnel::Round round) override;
-  void HandleStateChange(NextHopId index) override;
+  void HandleStateChange(NextHopId index, tunnel::NextHopState previous_state) override;
   void ReplayDatagrams(const Replay& replay) override { replays_.push_back(replay); }
 
   const TableSet tables_;

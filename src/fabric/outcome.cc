@@ -10,7 +10,7 @@ std::string_view GetName(Outcome outcome) {
   static constexpr auto kNames = std::to_array<std::string_view>(
       {"frames_to_shards", "passed_to_worker", "passed_to_kernel", "probe_answered",
        "malformed_datagram", "malformed_packet", "stale_packet", "datagram_from_uplink",
-       "worker_queue_full", "authentication_failed", "probe_ignored"});
+       "unknown_router", "worker_queue_full", "authentication_failed", "probe_ignored"});
   static_assert(kNames.size() == ToNumber(Outcome::kCount));
   return kNames[ToNumber(outcome)];
 }

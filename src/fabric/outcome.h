@@ -16,6 +16,7 @@ enum class Outcome : uint8_t {
   kMalformedPacket,
   kStalePacket,
   kDatagramFromUplink,
+  kUnknownRouter,
   kWorkerQueueFull,
   kUnauthenticProbe,
   kProbeIgnored,

@@ -5,7 +5,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "base/check.h"
 #include "fabric/copy_reader.h"
-#include "fabric/host_paths.h"
+#include "fabric/incoming_paths.h"
 #include "fabric/native_recorder.h"
 
 namespace shardnat::fabric {
@@ -28,16 +28,15 @@ void PacketPath::ForwardDatagram(Time now, Time arrival_time, Endpoint source, B
   if (verdict.outcome == Outcome::kPassedToKernel) return Count(Outcome::kMalformedDatagram);
   if (verdict.is_probe) return AnswerProbe(now, source, datagram);
   if (!IsDrop(verdict.outcome)) {
-    CountHostDatagram(*tables_.router, tables_.cpus.back(),
-                      *tunnel::ReadHeader<tunnel::HopHeader>(datagram));
+    CountIncomingDatagram(*tables_.router, *tunnel::ReadHeader<tunnel::HopHeader>(datagram));
   }
   ApplyVerdict(now, arrival_time, verdict, datagram.last(verdict.body_size));
 }
 
 void PacketPath::AnswerProbe(Time now, Endpoint source, Bytes probe) {
   tunnel::Buffer echo(probe.begin(), probe.end());
-  const Outcome outcome = AnswerHostProbe(tables_, *tables_.router, now.time_since_epoch().count(),
-                                          echo.data(), echo.data() + echo.size());
+  const Outcome outcome = fabric::AnswerProbe(*tables_.router, now.time_since_epoch().count(),
+                                              echo.data(), echo.data() + echo.size());
   Count(outcome);
   if (outcome != Outcome::kProbeAnswered) return;
   output_.AddDatagram(source, SocketIndex::kSecondary, [&](tunnel::Buffer& buffer) {
@@ -100,8 +99,10 @@ void PacketPath::QueueCopies(std::span<const NextHopSet::Replay> replays) {
   ring_overflow_count_ += selection.is_incomplete;
   for (auto& [header, body] : selection.copies) {
     const Time origin_time = Time(Duration(header.send_time_ns)) - microseconds(header.hop.age_us);
-    const tunnel::HopHeader hop{
-        .type = header.hop.type, .flags = tunnel::HopHeader::kCopyFlag, .slice = header.hop.slice};
+    const tunnel::HopHeader hop{.type = header.hop.type,
+                                .flags = tunnel::HopHeader::kCopyFlag,
+                                .slice = header.hop.slice,
+                                .path = header.hop.path};
     queue_full_count_ += !copies_.TryAdd({origin_time, hop, header.next_hop, std::move(body)});
   }
 }
@@ -135,6 +136,8 @@ bool PacketPath::TrySendCopy(Time now, const HeldDatagram& copy) {
       routes_.FindReplayRoute(copy.hop.slice, copy.previous_next_hop);
   if (!route) return false;
   Verdict verdict{.route = *route, .hop = copy.hop};
+  // A shard ignores the flag, and a router must not return the copy.
+  verdict.hop.flags |= tunnel::HopHeader::kDetourFlag;
   SendDatagram(now, verdict, copy.body);
   ++replayed_count_;
   return true;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "base/mix_bits.h"
+
 namespace shardnat::fabric {
 namespace {
 
@@ -11,17 +13,12 @@ using wire::RouteRole;
 // A shard that runs sets up its control link within this time, after a restart or a stall of the
 // router.
 constexpr Duration kLinkSetupTime = 500ms;
-// How long an owner with a control link may ignore probes before its buddy is told to take over.
-constexpr Duration kMaxProbeOutage = 500ms;
 
 }  // namespace
 
 RouteTable::RouteTable(const Settings& settings, const TableSet& tables,
                        const NextHopSet& next_hops)
-    : route_retention_(settings.route_retention),
-      link_timeout_(settings.link.shard_heartbeat.GetTimeout()),
-      tables_(tables),
-      next_hops_(next_hops) {}
+    : route_retention_(settings.route_retention), tables_(tables), next_hops_(next_hops) {}
 
 size_t RouteTable::SetAnnouncements(Time now, wire::PeerId peer, Route route,
                                     std::span<const wire::AnnouncementRecord> records) {
@@ -29,22 +26,11 @@ size_t RouteTable::SetAnnouncements(Time now, wire::PeerId peer, Route route,
   std::vector<SliceId> slices;
   for (const wire::AnnouncementRecord& record : records) {
     const std::optional<Ipv4Prefix> prefix = record.prefix.ToPrefix();
-    if (!prefix || record.slice == tunnel::kAnySlice || record.role > RouteRole::kObserver)
-      continue;
+    if (!prefix || record.slice == tunnel::kAnySlice || record.role > RouteRole::kBackup) continue;
     slices.push_back(record.slice);
-    Announcement announcement{peer,        route, *prefix, {record.epoch, record.generation},
-                              record.role, now};
     std::vector<Announcement>& announcements = slices_[record.slice].announcements;
-    const auto previous = std::ranges::find(announcements, peer, &Announcement::peer);
-    if (previous == announcements.end()) {
-      announcements.push_back(announcement);
-      continue;
-    }
-    if (previous->has_link && previous->version.epoch == record.epoch &&
-        previous->role == record.role) {
-      announcement.start_time = previous->start_time;
-    }
-    *previous = announcement;
+    std::erase_if(announcements, [&](const Announcement& other) { return other.peer == peer; });
+    announcements.push_back({peer, route, *prefix, {record.epoch, record.generation}, record.role});
   }
   const size_t malformed_count = records.size() - slices.size();
   std::ranges::sort(slices);
@@ -57,15 +43,12 @@ size_t RouteTable::SetAnnouncements(Time now, wire::PeerId peer, Route route,
   return malformed_count;
 }
 
-void RouteTable::HandleLinkLoss(Time now, wire::PeerId peer, Time earliest_report_time) {
+void RouteTable::HandleLinkLoss(Time now, wire::PeerId peer) {
   const auto entry = announcers_.find(peer);
   if (entry == announcers_.end() || !entry->second.HasLink()) return;
   entry->second.expiry_time = now + kLinkSetupTime;
   for (const SliceId id : entry->second.slices) {
-    Slice& slice = slices_.at(id);
-    std::ranges::find(slice.announcements, peer, &Announcement::peer)->has_link = false;
-    slice.earliest_loss_report_time =
-        std::max(slice.earliest_loss_report_time, earliest_report_time);
+    std::ranges::find(slices_.at(id).announcements, peer, &Announcement::peer)->has_link = false;
   }
 }
 
@@ -96,29 +79,28 @@ Time RouteTable::Update(Time now) {
     RemoveAnnouncements(entry.first, entry.second.slices);
     return true;
   });
+  detour_ = SelectDetour();
+  tables_.SetDetour(detour_);
+  has_unhealthy_route_ = false;
   std::vector<SliceId> routed_slices;
   std::vector<SliceId> reachable_slices;
   for (auto& [id, slice] : slices_) {
-    if (const Announcement* best = UpdateNextHop(now, slice)) {
-      tables_.SetRoute(id, best->route);
-      routed_slices.push_back(id);
-      if (best->has_link && next_hops_.IsUp(best->route.next_hop)) reachable_slices.push_back(id);
-    } else {
-      tables_.SetRoute(id, Route());
-    }
-    UpdateNewestVersion(now, slice);
-    UpdateLossReports(now, slice);
+    const Route route = UpdateNextHop(now, slice);
+    tables_.SetRoute(id, route);
+    slice.health = route.health;
+    if (!route.HasNextHop()) continue;
+    routed_slices.push_back(id);
+    if (route.health != PathHealth::kDown && slice.HasLink()) reachable_slices.push_back(id);
+    has_unhealthy_route_ |= route.health != PathHealth::kHealthy;
   }
   absl::erase_if(slices_, [](const auto& entry) {
-    const Slice& slice = entry.second;
-    return slice.announcements.empty() && !slice.prefix &&
-           slice.newest_version == wire::RecordVersion();
+    return entry.second.announcements.empty() && !entry.second.prefix;
   });
   tables_.SetFallbackSlices(reachable_slices.empty() ? routed_slices : reachable_slices);
   WritePrefixes();
   if (first_link_time_ != kNever && HasPassed(now, first_link_time_ + kLinkSetupTime)) {
     tunnel::StoreShared(tables_.router->has_all_routes, 1);
-    is_usable_ = !reachable_slices.empty();
+    reachable_slice_count_ = reachable_slices.size();
   }
   return deadline_;
 }
@@ -128,9 +110,13 @@ bool RouteTable::HasPassed(Time now, Time time) {
   return time <= now;
 }
 
-const RouteTable::Announcement* RouteTable::UpdateNextHop(Time now, Slice& slice) {
-  if (slice.prefix && !slice.next_hop && now >= slice.next_hop_change_time + route_retention_) {
-    // As safe as a restart of the router: only a replica with a lease announces.
+Route RouteTable::UpdateNextHop(Time now, Slice& slice) {
+  // As safe as a restart of the router, because only a replica with a lease announces.
+  const bool is_current = std::ranges::any_of(
+      slice.announcements,
+      [&](const Announcement& announcement) { return announcement.version.epoch >= slice.epoch; });
+  slice.expiry_time = is_current ? kNever : std::min(slice.expiry_time, now + route_retention_);
+  if (HasPassed(now, slice.expiry_time)) {
     slice.prefix.reset();
     slice.epoch = 0;
   }
@@ -140,43 +126,34 @@ const RouteTable::Announcement* RouteTable::UpdateNextHop(Time now, Slice& slice
   const Announcement* best = FindBestRoute(slice, std::nullopt);
   const auto next_hop = best != nullptr ? std::optional(best->peer) : std::nullopt;
   if (std::exchange(slice.next_hop, next_hop) != next_hop) slice.next_hop_change_time = now;
-  slice.is_routed_to_owner = best != nullptr && best->has_link && best->role == RouteRole::kOwner;
-  if (best != nullptr) {
-    slice.prefix = best->prefix;
-  } else if (slice.prefix) {
-    deadline_ = std::min(deadline_, slice.next_hop_change_time + route_retention_);
-  }
-  return best;
+  if (best == nullptr) return {};
+  slice.prefix = best->prefix;
+  return MakeRoute(slice, *best);
 }
 
-void RouteTable::UpdateNewestVersion(Time now, Slice& slice) {
-  wire::RecordVersion announced;
-  for (const Announcement& announcement : slice.announcements) {
-    if (announcement.has_link) announced = std::max(announced, announcement.version);
-  }
-  if (announced < slice.newest_version) {
-    slice.newest_version_expiry = std::min(slice.newest_version_expiry, now + route_retention_);
-    if (!HasPassed(now, slice.newest_version_expiry)) return;
-  }
-  slice.newest_version = announced;
-  slice.newest_version_expiry = kNever;
+Route RouteTable::MakeRoute(const Slice& slice, const Announcement& announcement) const {
+  Route route = announcement.route;
+  const bool is_current = announcement.has_link && announcement.version.epoch >= slice.epoch;
+  route.health = std::min(next_hops_.GetState(route.next_hop).health,
+                          is_current ? PathHealth::kHealthy : PathHealth::kDegraded);
+  return route;
 }
 
-void RouteTable::UpdateLossReports(Time now, Slice& slice) {
-  const Announcement* owner = FindReplica(slice, RouteRole::kOwner);
-  bool is_owner_lost = owner == nullptr;
-  if (owner != nullptr && slice.next_hop != owner->peer) {
-    const Time down_time = next_hops_.GetNextHops().at(owner->route.next_hop).down_time;
-    is_owner_lost = down_time != kNever && HasPassed(now, down_time + kMaxProbeOutage);
+Route RouteTable::SelectDetour() const {
+  Route detour;
+  std::pair best_rank(tunnel::NextHopState().GetRank(), uint64_t{0});
+  for (const auto& [index, next_hop] : next_hops_.GetNextHops()) {
+    const tunnel::NextHopState state = next_hops_.GetState(index);
+    if (!next_hop.identity.is_router || state.route_count == 0) continue;
+    const Endpoint endpoint = next_hop.identity.endpoint;
+    // The hash makes different routers choose different peers.
+    const std::pair rank(state.GetRank(), MixBits(uint64_t{endpoint.address.value} << 16 |
+                                                  ToNumber(tables_.router->settings.path)));
+    if (rank < best_rank) continue;
+    best_rank = rank;
+    detour = {endpoint.address, endpoint.port, index, state.health};
   }
-  // After the router's own outage, the buddy's link may come up slightly before the owner's.
-  const Duration delay = slice.epoch == 0 ? std::max(kLinkSetupTime, link_timeout_) : link_timeout_;
-  for (Announcement& announcement : slice.announcements) {
-    const Epoch epoch = announcement.version.epoch;
-    announcement.reports_lost_owner =
-        (epoch > slice.epoch || (epoch == slice.epoch && is_owner_lost)) &&
-        HasPassed(now, std::max(announcement.start_time + delay, slice.earliest_loss_report_time));
-  }
+  return detour;
 }
 
 // A removed slice's prefix may already belong to a new slice, whole or in part.
@@ -204,16 +181,14 @@ void RouteTable::WritePrefixes() const {
 const RouteTable::Announcement* RouteTable::FindBestRoute(
     const Slice& slice, std::optional<NextHopIndex> avoided) const {
   const auto get_rank = [&](const Announcement& announcement) {
-    return std::tuple(next_hops_.IsUp(announcement.route.next_hop), announcement.has_link,
-                      announcement.route.next_hop != avoided, announcement.version,
-                      announcement.role == RouteRole::kOwner, announcement.start_time);
+    const tunnel::NextHopState state = next_hops_.GetState(announcement.route.next_hop);
+    return std::tuple(state.IsUp(), announcement.has_link, announcement.version, state.health,
+                      announcement.route.next_hop != avoided,
+                      announcement.role == RouteRole::kOwner);
   };
   const Announcement* best = nullptr;
   for (const Announcement& announcement : slice.announcements) {
-    if (announcement.role != RouteRole::kObserver && announcement.version.epoch >= slice.epoch &&
-        (best == nullptr || get_rank(announcement) > get_rank(*best))) {
-      best = &announcement;
-    }
+    if (best == nullptr || get_rank(announcement) > get_rank(*best)) best = &announcement;
   }
   return best;
 }
@@ -233,36 +208,22 @@ const RouteTable::Announcement* RouteTable::FindReplica(const Slice& slice, Rout
 std::optional<Route> RouteTable::FindReplayRoute(SliceId slice,
                                                  NextHopIndex previous_next_hop) const {
   const auto entry = slices_.find(slice);
-  if (entry == slices_.end()) return std::nullopt;
-  const Announcement* best = FindBestRoute(entry->second, previous_next_hop);
-  // A copy has one attempt, so it waits rather than take a last resort.
-  if (best == nullptr || !best->has_link || !next_hops_.IsUp(best->route.next_hop)) {
-    return std::nullopt;
+  Route route;
+  if (entry != slices_.end() && entry->second.HasLink()) {
+    const Announcement& best = *FindBestRoute(entry->second, previous_next_hop);
+    route = MakeRoute(entry->second, best);
+    // A copy has one attempt. Until the control links have failed too, another router may not have
+    // noticed that the replicas are down.
+    if (!best.has_link || route.health == PathHealth::kDown) return std::nullopt;
   }
-  return best->route;
+  if (detour_.health > route.health) route = detour_;
+  return route.HasNextHop() ? std::optional(route) : std::nullopt;
 }
 
-std::vector<wire::RouteReport> RouteTable::GetReports(wire::PeerId peer) const {
-  std::vector<wire::RouteReport> reports;
-  const auto entry = announcers_.find(peer);
-  if (entry == announcers_.end()) return reports;
-  for (const SliceId id : entry->second.slices) {
-    const Slice& slice = slices_.at(id);
-    const auto announcement = std::ranges::find(slice.announcements, peer, &Announcement::peer);
-    reports.push_back(
-        {.slice = id,
-         .is_routed = slice.is_routed_to_owner,
-         .highest_epoch = slice.epoch,
-         .lost_epoch = announcement->reports_lost_owner ? announcement->version.epoch : 0,
-         .newest_version = slice.newest_version});
-  }
-  return reports;
-}
-
-std::vector<Ipv4Prefix> RouteTable::GetRoutedPrefixes() const {
-  std::vector<Ipv4Prefix> prefixes;
+std::vector<RoutedPrefix> RouteTable::GetRoutedPrefixes() const {
+  std::vector<RoutedPrefix> prefixes;
   for (const auto& [id, slice] : slices_) {
-    if (slice.next_hop) prefixes.push_back(*slice.prefix);
+    if (slice.next_hop) prefixes.push_back({*slice.prefix, slice.health == PathHealth::kHealthy});
   }
   return prefixes;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <span>
 #include <vector>
@@ -11,6 +12,11 @@
 
 namespace shardnat::fabric {
 
+struct RoutedPrefix {
+  Ipv4Prefix prefix;
+  bool is_healthy = false;  // Otherwise upstream should prefer another router.
+};
+
 struct RouteStatus {
   SliceId slice{};
   Ipv4Prefix prefix;
@@ -21,8 +27,8 @@ struct RouteStatus {
   Time next_hop_change_time;
 };
 
-// Ranks the shards' announcements, writes the best route of each slice to the forwarder's tables,
-// and tells the shards which owners are lost. Changes take effect in Update().
+// Ranks the shards' announcements, and writes the best route of each slice and the detour to the
+// forwarder's tables. Changes take effect in Update().
 class RouteTable {
  public:
   // `next_hops` must outlive the table.
@@ -32,9 +38,8 @@ class RouteTable {
   // receives along `route`. Returns the number of malformed records.
   size_t SetAnnouncements(Time now, wire::PeerId peer, Route route,
                           std::span<const wire::AnnouncementRecord> records);
-  // The announcements remain for a short time, as a last resort. The loss of an owner is not
-  // reported before `earliest_report_time`.
-  void HandleLinkLoss(Time now, wire::PeerId peer, Time earliest_report_time);
+  // The announcements remain for a short time, as a last resort.
+  void HandleLinkLoss(Time now, wire::PeerId peer);
   void RemoveAnnouncers(NextHopIndex next_hop);
   bool HasAnnouncer(NextHopIndex next_hop) const;
 
@@ -43,12 +48,11 @@ class RouteTable {
 
   // The route for a copy of what was sent to `previous_next_hop`. Returns nullopt if none is up.
   std::optional<Route> FindReplayRoute(SliceId slice, NextHopIndex previous_next_hop) const;
-  // The answers to the announcements of `peer`, ordered by slice.
-  std::vector<wire::RouteReport> GetReports(wire::PeerId peer) const;
-  // Whether every running shard has had the time to announce, and a next hop answers probes.
-  bool IsUsable() const { return is_usable_; }
+  // The slices whose next hop is up, or 0 until every running shard has had the time to announce.
+  uint16_t GetReachableSliceCount() const { return reachable_slice_count_; }
+  bool HasUnhealthyRoute() const { return has_unhealthy_route_; }
   // Of the slices that have a next hop, ordered by slice.
-  std::vector<Ipv4Prefix> GetRoutedPrefixes() const;
+  std::vector<RoutedPrefix> GetRoutedPrefixes() const;
   std::vector<RouteStatus> GetStatus() const;
 
  private:
@@ -66,45 +70,43 @@ class RouteTable {
     Ipv4Prefix prefix;
     wire::RecordVersion version;
     wire::RouteRole role{};
-    Time start_time;  // Of this epoch and role, on a link that has been up since.
     bool has_link = true;
-    bool reports_lost_owner = false;
   };
 
   struct Slice {
+    bool HasLink() const { return std::ranges::any_of(announcements, &Announcement::has_link); }
+
     std::vector<Announcement> announcements;
     Epoch epoch = 0;                   // The highest that an owner has announced.
     std::optional<Ipv4Prefix> prefix;  // Set once the slice has had a next hop.
+    Time expiry_time = kNever;         // Of both, while no shard announces `epoch`.
     std::optional<wire::PeerId> next_hop;
     Time next_hop_change_time;
-    bool is_routed_to_owner = false;
-    Time earliest_loss_report_time = Time::min();
-    // Tells a replica that its record is outdated, even if etcd has lost the later one.
-    wire::RecordVersion newest_version;
-    Time newest_version_expiry = kNever;  // Set while no shard announces that version.
+    PathHealth health = PathHealth::kDown;
   };
 
   void RemoveAnnouncements(wire::PeerId peer, std::span<const SliceId> slices);
   // Whether `time` has passed. If not, Update() is due by then.
   bool HasPassed(Time now, Time time);
-  // Returns the chosen announcement, or null.
-  const Announcement* UpdateNextHop(Time now, Slice& slice);
-  void UpdateNewestVersion(Time now, Slice& slice);
-  void UpdateLossReports(Time now, Slice& slice);
+  // Returns the chosen route, which may have no next hop.
+  Route UpdateNextHop(Time now, Slice& slice);
+  Route MakeRoute(const Slice& slice, const Announcement& announcement) const;
+  Route SelectDetour() const;
   void WritePrefixes() const;
   const Announcement* FindBestRoute(const Slice& slice, std::optional<NextHopIndex> avoided) const;
   // The latest announcement of `role` on a link that is up, unless its epoch is outdated.
   static const Announcement* FindReplica(const Slice& slice, wire::RouteRole role);
 
   const Duration route_retention_;
-  const Duration link_timeout_;
   const TableSet tables_;
   const NextHopSet& next_hops_;
   absl::btree_map<wire::PeerId, Announcer> announcers_;
   absl::btree_map<SliceId, Slice> slices_;
   Time first_link_time_ = kNever;
   Time deadline_ = kNever;
-  bool is_usable_ = false;
+  Route detour_;
+  uint16_t reachable_slice_count_ = 0;
+  bool has_unhealthy_route_ = false;
 };
 
 }  // namespace shardnat::fabric

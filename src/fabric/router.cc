@@ -10,12 +10,14 @@ constexpr Time kAtOnce = Time::min();
 constexpr Duration kWorkerTimeout = 250ms;
 // The XDP program outlives its worker by this long, in which hosts and BGP leave the router.
 constexpr Duration kProgramTimeout = 10s;
+constexpr Duration kUplinkHoldDown = 5s;
 
 }  // namespace
 
 Router::Router(const Settings& settings, const TableSet& tables, Random random,
                DatagramSender& sender, EventSink& events, PacketSink* uplink)
-    : tables_(tables),
+    : id_(settings.id),
+      tables_(tables),
       uplink_(uplink),
       sender_(sender),
       links_({.self = wire::MakePeerId(settings.id, 0),
@@ -25,7 +27,9 @@ Router::Router(const Settings& settings, const TableSet& tables, Random random,
       device_gate_(links_, settings.link),
       next_hops_(settings, tables, random.Fork(), output_, events),
       routes_(settings, tables, next_hops_),
-      packet_path_(settings, tables, routes_, output_) {}
+      packet_path_(settings, tables, routes_, output_) {
+  SetRouters(settings.routers);
+}
 
 void Router::Receive(Time now, std::span<const Datagram> datagrams) {
   link_datagrams_.clear();
@@ -63,8 +67,8 @@ Time Router::Poll(Time now, InputState input_state) {
   const Time queue_time = packet_path_.Poll(now);
   tunnel::StoreShared(tables_.router->forwarding_end_ns,
                       (now + kProgramTimeout).time_since_epoch().count());
-  tunnel::StoreShared(tables_.router->readiness_end_ns,
-                      IsReady() ? (now + kWorkerTimeout).time_since_epoch().count() : 0);
+  tunnel::StoreShared(tables_.router->heartbeat_end_ns,
+                      (now + kWorkerTimeout).time_since_epoch().count());
   output_.Flush(sender_);
   return std::min({probe_time, queue_time, route_update_time_, links_.Flush(now)});
 }
@@ -74,21 +78,45 @@ void Router::SetKeys(const wire::KeyRing& keys) {
   next_hops_.SetKeys(keys);
 }
 
+void Router::SetRouters(std::span<const wire::RouterAddress> routers) {
+  tables_.router->routers.SetRouters(routers);
+  peers_.clear();
+  for (const wire::RouterAddress& router : routers) {
+    if (router.id == id_) continue;
+    peers_.push_back({.name = ToString(router.id),
+                      .is_router = true,
+                      .endpoint = GetWorkerEndpoint(router.endpoint, 0, SocketIndex::kSecondary)});
+  }
+  route_update_time_ = kAtOnce;
+}
+
 void Router::BeginShutdown() {
   is_shutting_down_ = true;
   route_update_time_ = kAtOnce;
 }
 
+void Router::SetUplinkState(Time now, bool is_up) {
+  if (std::exchange(is_uplink_up_, is_up) && !is_up) uplink_hold_down_end_ = now + kUplinkHoldDown;
+}
+
+std::vector<RoutedPrefix> Router::GetRoutedPrefixes(Time now) const {
+  std::vector<RoutedPrefix> prefixes = routes_.GetRoutedPrefixes();
+  for (RoutedPrefix& prefix : prefixes)
+    prefix.is_healthy &= is_uplink_up_ && now >= uplink_hold_down_end_;
+  return prefixes;
+}
+
 std::vector<NextHopStatus> Router::GetNextHops() const {
   std::vector<NextHopStatus> next_hops;
   for (const auto& [index, next_hop] : next_hops_.GetNextHops()) {
-    next_hops.push_back({next_hop.identity, next_hops_.IsUp(index)});
+    next_hops.push_back({next_hop.identity, next_hops_.GetState(index).health});
   }
   return next_hops;
 }
 
 RouterStatus Router::GetStatus() const {
-  RouterStatus status{.is_ready = IsReady(),
+  RouterStatus status{.is_ready = GetRouteCount() != 0,
+                      .is_impaired = GetRouteCount() != 0 && routes_.HasUnhealthyRoute(),
                       .routes = routes_.GetStatus(),
                       .next_hops = GetNextHops(),
                       .counters = {{"probes_sent", next_hops_.GetProbeCount()},
@@ -112,19 +140,14 @@ void Router::OnFrame(Time /*now*/, wire::Link& /*link*/, const wire::Frame& /*fr
 void Router::OnLinkChange(Time now, wire::Link& link) {
   const wire::PeerId peer = link.GetPeer();
   if (peer.kind != wire::PeerKind::kShard) return;
-  const wire::LinkStatus status = link.GetStatus();
   route_update_time_ = kAtOnce;
   shard_links_.erase(peer);
-  if (!link.IsUp()) {
-    // A stall of this worker makes a link one-way too, and then the link recovers at once.
-    const bool is_one_way = status.state == wire::LinkState::kOneWay;
-    return routes_.HandleLinkLoss(
-        now, peer, is_one_way ? now + links_.GetSettings().shard_heartbeat.interval : now);
-  }
-  const Endpoint endpoint = status.endpoint;
+  if (!link.IsUp()) return routes_.HandleLinkLoss(now, peer);
+  const Endpoint endpoint = link.GetStatus().endpoint;
   const std::optional<NextHopIndex> next_hop = FindOrAddNextHop(
       now,
-      {static_cast<ShardId>(peer.node),
+      {ToString(static_cast<ShardId>(peer.node)),
+       /*is_router=*/false,
        link.GetPeerIncarnation(),
        {endpoint.address, static_cast<uint16_t>(endpoint.port - peer.worker * kSocketsPerWorker)}});
   route_update_time_ = kAtOnce;
@@ -142,7 +165,7 @@ std::optional<NextHopIndex> Router::FindOrAddNextHop(Time now, const NextHopIden
   bool is_replacement = false;
   for (const auto& [index, next_hop] : next_hops_.GetNextHops()) {
     if (next_hop.identity == identity) return index;
-    if (next_hop.identity.shard == identity.shard ||
+    if (next_hop.identity.name == identity.name ||
         next_hop.identity.endpoint == identity.endpoint) {
       routes_.RemoveAnnouncers(index);
       is_replacement = true;
@@ -152,18 +175,36 @@ std::optional<NextHopIndex> Router::FindOrAddNextHop(Time now, const NextHopIden
   return next_hops_.AddNextHop(now, identity);
 }
 
+void Router::UpdatePeers(Time now) {
+  std::vector<NextHopIdentity> missing_peers = peers_;
+  const auto& next_hops = next_hops_.GetNextHops();
+  for (auto entry = next_hops.begin(); entry != next_hops.end();) {
+    const auto& [index, next_hop] = *entry++;
+    if (next_hop.identity.is_router && std::erase(missing_peers, next_hop.identity) == 0) {
+      tables_.SetDetour({});
+      next_hops_.RemoveNextHop(index);
+    }
+  }
+  for (const NextHopIdentity& peer : missing_peers) next_hops_.AddNextHop(now, peer);
+}
+
 void Router::UpdateRoutes(Time now) {
+  UpdatePeers(now);
   route_update_time_ = routes_.Update(now);
   const auto& next_hops = next_hops_.GetNextHops();
   for (auto entry = next_hops.begin(); entry != next_hops.end();) {
-    const NextHopIndex index = (entry++)->first;
-    if (!routes_.HasAnnouncer(index)) next_hops_.RemoveNextHop(index);
+    const auto& [index, next_hop] = *entry++;
+    if (!next_hop.identity.is_router && !routes_.HasAnnouncer(index)) {
+      next_hops_.RemoveNextHop(index);
+    }
   }
   packet_path_.HandleRouteChange();
-  const wire::RouterState state{.is_ready = !is_shutting_down_ && !GetRoutedPrefixes().empty()};
-  for (const auto& [peer, link] : shard_links_) {
-    link->PublishState(wire::EncodeState(state, routes_.GetReports(peer)));
-  }
+  const wire::RouterState state{.is_ready =
+                                    !is_shutting_down_ && !routes_.GetRoutedPrefixes().empty()};
+  tunnel::StoreShared(tables_.router->route_count, GetRouteCount());
+  tunnel::StoreShared(tables_.router->is_impaired,
+                      GetRouteCount() == 0 || routes_.HasUnhealthyRoute());
+  for (const auto& [peer, link] : shard_links_) link->PublishState(wire::EncodeRecord(state));
 }
 
 }  // namespace shardnat::fabric

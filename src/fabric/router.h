@@ -13,11 +13,12 @@ namespace shardnat::fabric {
 
 struct NextHopStatus {
   NextHopIdentity identity;
-  bool is_up = false;  // By its echoes.
+  PathHealth health = PathHealth::kDown;
 };
 
 struct RouterStatus {
   bool is_ready = false;       // Reaches a slice and is not shutting down.
+  bool is_impaired = false;    // Ready, but without a healthy route to some slice.
   MapVersion map_version = 0;  // The newest that a shard with a link uses.
   std::vector<RouteStatus> routes;
   std::vector<NextHopStatus> next_hops;
@@ -26,8 +27,8 @@ struct RouterStatus {
   wire::LinkSetStatus links;
 };
 
-// The one worker of a router. It learns routes from the shards' control links, probes the shards,
-// and replays what they have not confirmed. An XDP program may forward from the same tables.
+// The one worker of a router. It learns routes from the shards' control links, probes its next
+// hops, and replays what they have not confirmed. An XDP program may forward from the same tables.
 class Router final : public NodeCore, private wire::LinkHandler {
  public:
   // `settings` must be valid, and `tables` new. `uplink` gets the ICMP errors for the internet, and
@@ -48,11 +49,14 @@ class Router final : public NodeCore, private wire::LinkHandler {
 
   // `keys` must be valid.
   void SetKeys(const wire::KeyRing& keys);
-  // Stops answering hosts' probes, and keeps forwarding.
+  void SetRouters(std::span<const wire::RouterAddress> routers);
+  // Tells hosts, shards and routers to prefer other routers, and keeps forwarding.
   void BeginShutdown();
-  bool IsShuttingDown() const { return is_shutting_down_; }
+  // No prefix is healthy while the uplink is down, and for some time after it has failed: a lossy
+  // uplink shows only in a BGP session that keeps ending.
+  void SetUplinkState(Time now, bool is_up);
 
-  std::vector<Ipv4Prefix> GetRoutedPrefixes() const { return routes_.GetRoutedPrefixes(); }
+  std::vector<RoutedPrefix> GetRoutedPrefixes(Time now) const;
   std::vector<NextHopStatus> GetNextHops() const;
   RouterStatus GetStatus() const;
 
@@ -63,8 +67,13 @@ class Router final : public NodeCore, private wire::LinkHandler {
   // Replaces any earlier run of the shard, and any other shard at its endpoint.
   std::optional<NextHopIndex> FindOrAddNextHop(Time now, const NextHopIdentity& identity);
   void UpdateRoutes(Time now);
-  bool IsReady() const { return !is_shutting_down_ && routes_.IsUsable(); }
+  // See tunnel::Probe::route_count.
+  uint16_t GetRouteCount() const {
+    return is_shutting_down_ ? 0 : routes_.GetReachableSliceCount();
+  }
+  void UpdatePeers(Time now);
 
+  const RouterId id_;
   const TableSet tables_;
   PacketSink* const uplink_;
   tunnel::DatagramBatch output_;
@@ -76,8 +85,11 @@ class Router final : public NodeCore, private wire::LinkHandler {
   PacketPath packet_path_;
   absl::btree_map<wire::PeerId, wire::Link*> shard_links_;  // Those that are up.
   std::vector<Datagram> link_datagrams_;                    // Of one Receive().
+  std::vector<NextHopIdentity> peers_;                      // The other configured routers.
   Time route_update_time_ = kNever;
   bool is_shutting_down_ = false;
+  bool is_uplink_up_ = false;
+  Time uplink_hold_down_end_ = Time::min();
   CounterMap drops_ = {{"authentication_failed", 0},
                        {"forbidden_frame", 0},
                        {"link_limit", 0},

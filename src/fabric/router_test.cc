@@ -204,8 +204,6 @@ TEST_F(RouterTest, HealthyOwnerGetsEachDatagramOnce) {
   network_.RunFor(50ms);
   EXPECT_EQ(ExpectNoLoss(200us), 0);
   EXPECT_THAT(buddy_->arrivals, IsEmpty());
-  EXPECT_TRUE(owner_->announcer.IsRouted(kSlice, 1));
-  EXPECT_FALSE(buddy_->announcer.IsOwnerLost(kSlice, 1));
 }
 
 TEST_F(RouterTest, IdleRouterProbesTenTimesASecond) {
@@ -221,10 +219,8 @@ TEST_F(RouterTest, LossOfTheOwnersMachineLosesNothing) {
   Isolate(*owner_);
   SendFor(20ms);
   EXPECT_EQ(GetNextHop(), ShardId{1});
-  EXPECT_FALSE(buddy_->announcer.IsOwnerLost(kSlice, 1));
   SendFor(700ms);
   EXPECT_LE(ExpectNoLoss(9ms), 20);
-  EXPECT_TRUE(buddy_->announcer.IsOwnerLost(kSlice, 1));
   EXPECT_THAT(router_->GetNextHops(), SizeIs(1));
 }
 
@@ -246,26 +242,13 @@ TEST_F(RouterTest, BriefOutageIsRepairedWithoutAFlip) {
   EXPECT_EQ(GetCounter("next_hop_failures"), 0);
 }
 
-TEST_F(RouterTest, FalseAlarmCausesNoTakeover) {
+TEST_F(RouterTest, RouteReturnsSoonAfterAFalseAlarm) {
   Isolate(*owner_);
   SendFor(15ms);
   EXPECT_EQ(GetNextHop(), ShardId{1});
   network_.HealCuts();
-  for (int step = 0; step < 100; ++step) {
-    network_.RunFor(10ms);
-    ASSERT_FALSE(buddy_->announcer.IsOwnerLost(kSlice, 1));
-    if (step == 11) {
-      EXPECT_EQ(GetNextHop(), ShardId{0});
-    }
-  }
-}
-
-TEST_F(RouterTest, OwnerThatLongIgnoresProbesIsReportedLost) {
-  owner_->SetAnsweringProbes(false);
-  network_.RunFor(400ms);
-  EXPECT_FALSE(buddy_->announcer.IsOwnerLost(kSlice, 1));
-  network_.RunFor(300ms);
-  EXPECT_TRUE(buddy_->announcer.IsOwnerLost(kSlice, 1));
+  network_.RunFor(120ms);
+  EXPECT_EQ(GetNextHop(), ShardId{0});
 }
 
 TEST_F(RouterTest, WhatDiesWithTheWorkerIsReplayed) {
@@ -318,7 +301,7 @@ TEST_F(RouterTest, CopyIsNeverReplayed) {
   network_.RunFor(1s);
   ASSERT_THAT(buddy_->arrivals, SizeIs(1));
   EXPECT_EQ(LoadUnaligned<uint32_t>(buddy_->arrivals[0].body.data()), 1);
-  EXPECT_EQ(buddy_->arrivals[0].hop.path, tunnel::kNoPath);
+  EXPECT_TRUE(buddy_->arrivals[0].IsCopy());
 }
 
 TEST_F(RouterTest, ForwardsWhileAllReplicasSeemDead) {
@@ -329,7 +312,6 @@ TEST_F(RouterTest, ForwardsWhileAllReplicasSeemDead) {
   SendFor(10ms);
   network_.RunFor(1ms);
   EXPECT_THAT(owner_->arrivals, SizeIs(send_times_.size()));
-  EXPECT_FALSE(buddy_->announcer.IsOwnerLost(kSlice, 1));
 }
 
 TEST_F(RouterTest, RoutesRankByVersionThenRole) {
@@ -339,24 +321,24 @@ TEST_F(RouterTest, RoutesRankByVersionThenRole) {
   owner_->Announce(RouteRole::kOwner, 1, /*generation=*/1);
   network_.RunFor(5ms);
   EXPECT_EQ(GetNextHop(), ShardId{0});
-  buddy_->Announce(RouteRole::kObserver, 1, /*generation=*/2);
-  network_.RunFor(5ms);
-  EXPECT_EQ(GetNextHop(), ShardId{0});
-  EXPECT_EQ(owner_->announcer.GetNewestVersion(kSlice), (wire::RecordVersion{1, 2}));
 }
 
-TEST_F(RouterTest, DeposedOwnerGetsNothing) {
+TEST_F(RouterTest, DeposedOwnerIsOnlyALastResort) {
   buddy_->Announce(RouteRole::kOwner, 2);
+  network_.SetFilter([&, count = 0](wire::TestNetwork::Transmission& transmission) mutable {
+    return transmission.source != buddy_->endpoint || ++count % 10 != 0;
+  });
   network_.RunFor(5ms);
-  EXPECT_EQ(owner_->announcer.GetHighestEpoch(kSlice), 2);
-  Isolate(*buddy_);
-  SendFor(10ms);
-  network_.RunFor(1s);
-  SendFor(10ms);
+  SendFor(1s);
+  EXPECT_TRUE(router_->GetStatus().is_impaired);
   EXPECT_THAT(owner_->arrivals, IsEmpty());
+  Isolate(*buddy_);
+  network_.RunFor(1s);
+  EXPECT_EQ(GetNextHop(), ShardId{0});
+  EXPECT_TRUE(router_->GetStatus().is_impaired);
   // etcd may have lost epoch 2.
   network_.RunFor(settings_.route_retention);
-  EXPECT_EQ(GetNextHop(), ShardId{0});
+  EXPECT_FALSE(router_->GetStatus().is_impaired);
 }
 
 TEST_F(RouterTest, OwnStallBlamesNobody) {
@@ -366,7 +348,6 @@ TEST_F(RouterTest, OwnStallBlamesNobody) {
   network_.SetPaused(kRouterEndpoint, false);
   for (int step = 0; step < 300; ++step) {
     SendFor(1ms);
-    ASSERT_FALSE(buddy_->announcer.IsOwnerLost(kSlice, 1));
   }
   ExpectNoLoss(1ms);
   EXPECT_EQ(GetCounter("next_hop_failures"), 0);
@@ -379,7 +360,7 @@ TEST_F(RouterTest, RestartedRouterHoldsDatagramsForSlicesThatItHasNotHeardOf) {
   Isolate(*buddy_);
   StartRouter();
   SendFor(100ms);
-  EXPECT_EQ(router_->GetRoutedPrefixes().size(), 1);
+  EXPECT_EQ(router_->GetRoutedPrefixes(network_.GetTime()).size(), 1);
   EXPECT_FALSE(router_->GetStatus().is_ready);
   network_.HealCuts();
   network_.RunFor(300ms);
@@ -462,7 +443,8 @@ TEST_F(RouterTest, InvalidDatagramsAreDroppedAndCounted) {
   SendDatagram({.type = Type::kEcho});
   network_.RunFor(5ms);
   EXPECT_THAT(owner_->arrivals, IsEmpty());
-  EXPECT_EQ(GetDropCount("malformed_datagram"), 7);
+  EXPECT_EQ(GetDropCount("malformed_datagram"), 6);
+  EXPECT_EQ(GetDropCount("unknown_router"), 1);
   EXPECT_EQ(GetDropCount("stale_packet"), 1);
   EXPECT_EQ(GetDropCount("authentication_failed"), 1);
 }
@@ -543,17 +525,17 @@ TEST_F(HostProbeTest, FollowsAKeyRotation) {
   EXPECT_FALSE(SendProbe(4));
 }
 
-TEST_F(HostProbeTest, RouterThatIsCutOffOrShuttingDownIsSilent) {
+TEST_F(HostProbeTest, RouterThatIsCutOffOrShuttingDownReportsNoRoute) {
   Isolate(*owner_);
   Isolate(*buddy_);
   network_.RunFor(100ms);
-  EXPECT_FALSE(SendProbe(1));
+  EXPECT_EQ(SendProbe(1).value().route_count, 0);
   network_.HealCuts();
   network_.RunFor(500ms);
-  EXPECT_TRUE(SendProbe(2));
+  EXPECT_EQ(SendProbe(2).value().route_count, 1);
   router_->BeginShutdown();
   network_.RunFor(1ms);
-  EXPECT_FALSE(SendProbe(3));
+  EXPECT_EQ(SendProbe(3).value().route_count, 0);
 }
 
 }  // namespace

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 #include <atomic>
+#include <numeric>
 
 #include "base/check.h"
-#include "wire/frame.h"
 
 namespace shardnat::fabric {
 namespace {
@@ -17,20 +17,31 @@ void StoreIfChanged(Value& destination, std::type_identity_t<Value> value) {
 
 }  // namespace
 
-ForwarderSettings MakeForwarderSettings(const Settings& settings) {
-  return {.max_age_us = static_cast<uint32_t>(settings.link.max_packet_age / 1us),
-          .chunk_count = static_cast<uint32_t>(settings.copy_ring_bytes / sizeof(CopyChunk)),
-          .path = tunnel::PathIndex{ToNumber(settings.id)},
-          .tunnel_mtu = static_cast<uint16_t>(wire::GetTunnelMtu(settings.link.underlay_mtu))};
+uint32_t GetChunkCount(const Settings& settings, uint32_t cpu_count) {
+  return cpu_count + settings.copy_ring_bytes / sizeof(CopyChunk);
 }
 
 TableSet TableSet::Allocate(const Settings& settings, nat::Arena& arena, uint32_t cpu_count) {
-  TableSet tables{.router = arena.AllocateArray<RouterEntry>(1).data(),
-                  .cpus = arena.AllocateArray<CpuEntry>(cpu_count + 1)};
-  tables.router->settings = MakeForwarderSettings(settings);
-  tables.chunks =
-      arena.AllocateArray<CopyChunk>(tables.cpus.size() * tables.router->settings.chunk_count);
+  const TableSet tables{arena.AllocateArray<RouterEntry>(1).data(),
+                        arena.AllocateArray<CpuEntry>(cpu_count + 1),
+                        arena.AllocateArray<CopyChunk>(GetChunkCount(settings, cpu_count + 1))};
+  tables.Initialize(settings);
   return tables;
+}
+
+void TableSet::Initialize(const Settings& settings) const {
+  router->settings = {
+      .max_age_us = static_cast<uint32_t>(settings.link.max_packet_age / 1us),
+      .ring_chunk_count = static_cast<uint32_t>(chunks.size() - cpus.size()),
+      .path = tunnel::GetRouterPath(settings.id),
+      .tunnel_mtu = static_cast<uint16_t>(settings.link.underlay_mtu - tunnel::kMaxOverhead)};
+  for (uint32_t index = 0; index < cpus.size(); ++index) cpus[index].chunk_index = index;
+  std::iota(router->chunk_ring.begin(),
+            router->chunk_ring.begin() + router->settings.ring_chunk_count, cpus.size());
+}
+
+void TableSet::SetDetour(Route route) const {
+  StoreIfChanged(router->detour, std::bit_cast<uint64_t>(route));
 }
 
 void TableSet::SetRoute(SliceId slice, Route route) const {
@@ -56,21 +67,6 @@ void TableSet::SetFallbackSlices(std::span<const SliceId> slices) const {
     StoreIfChanged(router->fallback_slices[index], slices[index]);
   }
   StoreIfChanged(router->fallback_slice_count, count);
-}
-
-void TableSet::SetKeys(std::span<const tunnel::ClusterKey> keys) const {
-  using Entry = tunnel::Versioned<ProbeKey>;
-  std::vector<ProbeKey> missing_keys;
-  for (const tunnel::ClusterKey& key : keys) missing_keys.push_back({key.probe_key, key.id, true});
-  for (Entry& entry : router->probe_keys) {
-    if (std::erase(missing_keys, entry.GetWritten()) == 0) entry.Write({});
-  }
-  for (Entry& entry : router->probe_keys) {
-    if (entry.GetWritten().is_valid || missing_keys.empty()) continue;
-    entry.Write(missing_keys.back());
-    missing_keys.pop_back();
-  }
-  SHARDNAT_CHECK(missing_keys.empty());
 }
 
 void TableSet::RequestWakeup() const { std::atomic_ref(router->needs_wakeup).exchange(1); }

@@ -15,23 +15,24 @@ struct SlicePrefix {
   SliceId slice{};
 };
 
-// `settings` must be valid.
-ForwarderSettings MakeForwarderSettings(const Settings& settings);
+// Those of the ring, and one for each of `cpu_count` CpuEntries.
+uint32_t GetChunkCount(const Settings& settings, uint32_t cpu_count);
 
 // The worker's view of the tables, in the kernel's memory or in an arena. Copies share the tables.
 struct TableSet {
   // For the worker and `cpu_count` other CPUs.
   static TableSet Allocate(const Settings& settings, nat::Arena& arena, uint32_t cpu_count = 0);
 
+  // Call it once, on tables of zero bytes. `settings` must be valid.
+  void Initialize(const Settings& settings) const;
+
   uint32_t GetWorkerCpuIndex() const { return cpus.size() - 1; }
-  CpuEntry* GetCpu(uint32_t index) const { return index < cpus.size() ? &cpus[index] : nullptr; }
 
   void SetRoute(SliceId slice, Route route) const;
+  void SetDetour(Route route) const;
   // `prefixes` are disjoint and ascending. Of both lists, what exceeds the capacity is left out.
   void SetPrefixes(std::span<const SlicePrefix> prefixes) const;
   void SetFallbackSlices(std::span<const SliceId> slices) const;
-  // A key that stays is valid throughout.
-  void SetKeys(std::span<const tunnel::ClusterKey> keys) const;
 
   // Makes the next datagram that starts a round wake the worker. Count the datagrams after it.
   void RequestWakeup() const;

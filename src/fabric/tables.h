@@ -8,27 +8,31 @@
 #include <cstdint>
 
 #include "fabric/outcome.h"
-#include "tunnel/mac.h"
+#include "tunnel/key_table.h"
+#include "tunnel/path_health.h"
 #include "tunnel/round_counters.h"
+#include "tunnel/router_table.h"
 #include "tunnel/shared_memory.h"
 
 namespace shardnat::fabric {
 
-// One run of a shard, as a next hop. A removed next hop's index is used again.
+using tunnel::PathHealth;
+
+// One run of a shard, or another router. A removed next hop's index is used again.
 using NextHopIndex = uint16_t;
 inline constexpr uint32_t kMaxNextHopCount = 1024;
 inline constexpr uint32_t kPrefixCapacity = 16'384;  // The last entry stays unused.
 inline constexpr uint32_t kSliceIdCount = 0x10000;
-inline constexpr uint32_t kMaxHostPathCount = 4096;  // A host with a greater id gets no echo.
-inline constexpr uint32_t kMaxCpuCount = 512;
-inline constexpr uint32_t kMaxKeyCount = 4;
+inline constexpr uint32_t kPathCount = 0x10000;
+inline constexpr uint32_t kMaxRingChunkCount = 8192;
 
 struct alignas(uint64_t) Route {
   bool HasNextHop() const { return port != 0; }
 
-  Ipv4Address address;  // With `port`, the shard worker that serves the slice.
+  Ipv4Address address;  // With `port`, the shard worker that serves the slice, or a router.
   uint16_t port = 0;
-  NextHopIndex next_hop = 0;
+  NextHopIndex next_hop : 14 = 0;
+  PathHealth health : 2 = PathHealth::kDown;
 };
 
 struct alignas(uint64_t) PrefixEntry {
@@ -50,18 +54,15 @@ Value LoadWord(const uint64_t& word) {
 // Constant while the forwarder runs.
 struct ForwarderSettings {
   uint32_t max_age_us = 0;
-  uint32_t chunk_count = 0;  // Of each CPU's ring of copies. At least 2.
+  uint32_t ring_chunk_count = 0;  // 1 to kMaxRingChunkCount.
   tunnel::PathIndex path = tunnel::kNoPath;
   uint16_t tunnel_mtu = 0;
 };
 
-// The part of a tunnel::ClusterKey that the forwarder needs.
-struct ProbeKey {
-  tunnel::MacKey key;
-  tunnel::KeyId id{};
-  bool is_valid = false;
-
-  bool operator==(const ProbeKey&) const = default;
+// The path from a host or another router. They are too many for counters on each CPU.
+struct alignas(64) IncomingPath {
+  tunnel::Round probed_round;
+  tunnel::RoundCounters counters;
 };
 
 struct alignas(64) RouterEntry {
@@ -69,11 +70,15 @@ struct alignas(64) RouterEntry {
   uint32_t fallback_slice_count = 0;
   // 0 while the router may not have heard every shard yet, so that an unknown slice may exist.
   uint32_t has_all_routes = 0;
-  std::array<tunnel::Versioned<ProbeKey>, kMaxKeyCount> probe_keys;
+  uint64_t detour = 0;  // The Route to another router, for each slice whose own is less healthy.
+  tunnel::KeyTable keys;
+  tunnel::RouterTable routers;
   // The XDP program passes every frame to the kernel from then on. The worker keeps extending it.
   alignas(64) uint64_t forwarding_end_ns = 0;
-  // Hosts' probes are answered until then. The worker extends it while the router is ready.
-  uint64_t readiness_end_ns = 0;
+  // Probes are answered until then, so hosts leave a router whose worker has stopped.
+  uint64_t heartbeat_end_ns = 0;
+  uint16_t route_count = 0;  // For tunnel::Probe, as is `is_impaired`.
+  uint8_t is_impaired = 0;
   // Set by the worker while it sends no probes, and cleared by the datagram that wakes it.
   alignas(64) uint64_t needs_wakeup = 0;
   alignas(64) std::array<tunnel::Round, kMaxNextHopCount> rounds;
@@ -83,7 +88,10 @@ struct alignas(64) RouterEntry {
   std::array<uint64_t, kPrefixCapacity> prefixes;
   // The slices that get the datagrams of hosts that know no better destination.
   std::array<SliceId, kPrefixCapacity> fallback_slices;
-  std::array<tunnel::Round, kMaxHostPathCount> probed_rounds;  // Of each host's last probe.
+  // The indexes of the full CopyChunks. A CPU exchanges its own for the oldest.
+  alignas(64) uint64_t chunk_exchange_count = 0;
+  std::array<uint64_t, kMaxRingChunkCount> chunk_ring;
+  std::array<IncomingPath, kPathCount> incoming_paths;
 };
 
 // How many datagrams one CPU has sent to one next hop, in each of the last rounds.
@@ -108,10 +116,10 @@ class SentCounters {
 
 // Only its CPU writes it. The last entry is the worker's.
 struct alignas(64) CpuEntry {
-  uint64_t chunk_number = 0;  // Of the chunk that gets the next copy. It only increases.
+  uint32_t chunk_index = 0;          // Of the CopyChunk that gets the next copy.
+  uint64_t overwritten_time_ns = 0;  // The latest send time of a copy that it has overwritten.
   std::array<uint64_t, std::bit_ceil(size_t{ToNumber(Outcome::kCount)})> outcome_counts;
   alignas(64) std::array<SentCounters, kMaxNextHopCount> sent_counters;
-  std::array<tunnel::RoundCounters, kMaxHostPathCount> host_paths;
 };
 
 inline void CountOutcome(CpuEntry& cpu, Outcome outcome) {
@@ -129,7 +137,7 @@ struct CopyHeader {
   uint16_t body_size = 0;
 };
 
-// A part of one CPU's ring of copies. The writer never waits for the reader: it changes `number`
+// Consecutive copies of one CPU. The writer never waits for the reader: it changes `number`
 // before it overwrites the records, and the reader checks `number` after it has read them.
 struct alignas(64) CopyChunk {
   static constexpr uint64_t kCapacity = (128 << 10) - 64;
@@ -142,10 +150,5 @@ struct alignas(64) CopyChunk {
   uint64_t last_send_time_ns = 0;
   alignas(64) std::array<uint8_t, kCapacity> records;
 };
-
-inline uint32_t GetChunkIndex(const ForwarderSettings& settings, uint32_t cpu_index,
-                              uint64_t chunk_number) {
-  return cpu_index * settings.chunk_count + chunk_number % settings.chunk_count;
-}
 
 }  // namespace shardnat::fabric

@@ -15,16 +15,12 @@ Counter AnswerProbe(Memory& memory, ShardEntry& shard, uint64_t now_ns, uint8_t*
   using tunnel::Probe;
   if (datagram + sizeof(Probe) > end) return Counter::kMalformedDatagram;
   const auto round = LoadUnaligned<tunnel::Round>(datagram + offsetof(Probe, round));
-  const uint64_t path = LoadUnaligned<uint16_t>(datagram + offsetof(Probe, path));
-  tunnel::ClusterKey key;
-  if (tunnel::Type{datagram[offsetof(Probe, type)]} != tunnel::Type::kProbe ||
-      !TableReader(memory, shard)
-           .FindKey(LoadUnaligned<tunnel::KeyId>(datagram + offsetof(Probe, key_id)), key) ||
-      LoadUnaligned<tunnel::Mac>(datagram + offsetof(Probe, mac)) !=
-          tunnel::ComputeProbeMac(key.probe_key, datagram)) {
+  tunnel::MacKey key;
+  const uint64_t path =
+      tunnel::GetRouterNumber(LoadUnaligned<tunnel::PathIndex>(datagram + offsetof(Probe, path)));
+  if (path >= tunnel::kMaxRouterCount || !tunnel::AuthenticateProbe(shard.keys, datagram, key)) {
     return Counter::kUnauthenticDatagram;
   }
-  if (path >= kMaxPathCount) return Counter::kMalformedDatagram;
   tunnel::StoreShared(tunnel::GetElement(shard.probed_rounds, path), round);
 
   uint64_t finished_time_ns = now_ns;
@@ -49,7 +45,7 @@ Counter AnswerProbe(Memory& memory, ShardEntry& shard, uint64_t now_ns, uint8_t*
   StoreUnaligned<uint32_t>(datagram + offsetof(Probe, worker_lag_us),
                            std::min<uint64_t>(lag_us, UINT32_MAX));
   StoreUnaligned(datagram + offsetof(Probe, rounds), reports);
-  tunnel::SignAsEcho(key.probe_key, datagram);
+  tunnel::SignAsEcho(key, datagram);
   return Counter::kProbeAnswered;
 }
 

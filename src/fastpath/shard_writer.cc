@@ -1,24 +1,13 @@
 #include "fastpath/shard_writer.h"
 
-#include <algorithm>
 #include <atomic>
 
-#include "base/check.h"
+#include "tunnel/keys.h"
 
 namespace shardnat::fastpath {
 
 void SetClusterKeys(const TableSet& tables, std::span<const tunnel::ClusterKey> keys) {
-  using Entry = Versioned<tunnel::ClusterKey>;
-  auto& entries = tables.shard().keys;
-  for (Entry& entry : entries) {
-    if (std::ranges::count(keys, entry.GetWritten()) == 0) entry.Write({});
-  }
-  for (const tunnel::ClusterKey& key : keys) {
-    if (std::ranges::count(entries, key, &Entry::GetWritten) != 0) continue;
-    const auto unused = std::ranges::find(entries, tunnel::ClusterKey(), &Entry::GetWritten);
-    SHARDNAT_CHECK(unused != entries.end());
-    unused->Write(key);
-  }
+  tunnel::WriteKeyTable(keys, tables.shard().keys);
 }
 
 void RaiseMapVersion(const TableSet& tables, MapVersion version) {

@@ -102,15 +102,6 @@ class TableReader {
     }
   }
 
-  // Returns false if no cluster key has `id`.
-  bool FindKey(tunnel::KeyId id, tunnel::ClusterKey& key) const {
-#pragma GCC unroll 1
-    for (const Versioned<tunnel::ClusterKey>& entry : shard_.keys) {
-      if (entry.TryRead(key) && key.is_valid && key.id == id) return true;
-    }
-    return false;
-  }
-
  private:
   template <typename Entry>
   Entry* GetEntry(uint32_t index) const {

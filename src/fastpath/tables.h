@@ -9,8 +9,9 @@
 
 #include "fastpath/counter.h"
 #include "packet/flow_types.h"
-#include "tunnel/mac.h"
+#include "tunnel/key_table.h"
 #include "tunnel/round_counters.h"
+#include "tunnel/router_table.h"
 #include "tunnel/shared_memory.h"
 
 namespace shardnat::fastpath {
@@ -20,8 +21,6 @@ using tunnel::Versioned;
 
 inline constexpr size_t kCacheLineSize = 64;
 inline constexpr uint32_t kMaxWorkerCount = 64;
-inline constexpr uint32_t kMaxPathCount = 256;  // A router's path index is its id.
-inline constexpr uint32_t kMaxKeyCount = 4;
 
 using packet::Direction;
 
@@ -166,9 +165,9 @@ struct Settings {
 struct ShardEntry {
   Settings settings;
   MapVersion map_version;
-  std::array<Versioned<tunnel::ClusterKey>, kMaxKeyCount> keys;
+  tunnel::KeyTable keys;
   std::array<WorkerEntry, kMaxWorkerCount> workers;
-  std::array<tunnel::Round, kMaxPathCount> probed_rounds;
+  std::array<tunnel::Round, tunnel::kMaxRouterCount> probed_rounds;
   std::array<uint32_t, 1024> ip_id_counters;
 };
 
@@ -185,7 +184,7 @@ inline tunnel::Stamp MakeStamp(const ShardEntry& shard, uint64_t now_ns) {
 struct alignas(kCacheLineSize) CpuEntry {
   std::array<uint64_t, std::bit_ceil(size_t{ToNumber(Counter::kCount)})> counters;
   bool has_counted_datagram;  // An echo skips the CPUs that serve no receive queue.
-  alignas(kCacheLineSize) std::array<tunnel::RoundCounters, kMaxPathCount> paths;
+  alignas(kCacheLineSize) std::array<tunnel::RoundCounters, tunnel::kMaxRouterCount> paths;
 };
 
 inline void CountOutcome(CpuEntry& cpu, Counter outcome) {
@@ -197,8 +196,8 @@ inline void CountOutcome(CpuEntry& cpu, Counter outcome) {
 // until that reports progress.
 inline void CountDatagram(const ShardEntry& shard, CpuEntry& cpu, const tunnel::HopHeader& hop,
                           bool is_left_to_worker) {
-  const uint64_t path = ToNumber(hop.path);
-  if (path < kMaxPathCount &&
+  const uint64_t path = tunnel::GetRouterNumber(hop.path);
+  if (path < tunnel::kMaxRouterCount &&
       tunnel::IsCurrentRound(hop.round,
                              tunnel::LoadShared(tunnel::GetElement(shard.probed_rounds, path)))) {
     tunnel::StoreShared(cpu.has_counted_datagram, true);

@@ -150,7 +150,7 @@ class Translator {
   bool DeriveKey(const tunnel::AttachmentId& attachment, const uint8_t* ip_header,
                  tunnel::MacKey& key) const {
     tunnel::ClusterKey cluster_key;
-    if (!tables_.FindKey(attachment.key_id, cluster_key)) return false;
+    if (!tunnel::FindKey(shard_.keys, attachment.key_id, cluster_key)) return false;
     key = tunnel::DeriveAttachmentKey(cluster_key.attachment_key, attachment,
                                       {Load32(ip_header + packet::ipv4::kSourceOffset)});
     return true;

@@ -59,7 +59,7 @@ class TranslatorTest : public testing::Test {
     return tunnel::ReadHeader<tunnel::Probe>(output_);
   }
 
-  static constexpr tunnel::PathIndex kPath{3};
+  static constexpr tunnel::PathIndex kPath = tunnel::GetRouterPath(RouterId{3});
   static constexpr uint32_t kBurstSize = 100;
   const Config config_{.worker_count = 2,
                        .session_capacity = 200,

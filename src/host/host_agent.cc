@@ -193,7 +193,8 @@ void HostAgent::ReceiveDatagram(Time now, Time arrival_time, Endpoint source, By
   const auto header = tunnel::ReadHeader<AttachedHeader>(datagram);
   if (header && header->hop.type == Type::kEcho) {
     const auto echo = tunnel::ReadHeader<tunnel::Probe>(datagram);
-    if (!echo || !paths_.HandleEcho(now, *echo)) drops_.Add(Drop::kAuthenticationFailed);
+    if (!echo || !paths_.HandleEcho(now, arrival_time, *echo))
+      drops_.Add(Drop::kAuthenticationFailed);
     return;
   }
   if (!header || (header->hop.type != Type::kDelivery && header->hop.type != Type::kShardMessage)) {
@@ -241,8 +242,8 @@ void HostAgent::HandleMessage(const AttachedVm& vm, const AttachedHeader& header
     if (vm.state == AttachmentState::kAccepted && vm.keys) paths_.SetProbeKey(*vm.keys);
   } else if (type == MessageType::kMapChunk) {
     maps_.HandleChunk(message);
-  } else if (type == MessageType::kRedirect && message.size() == wire::RedirectHeader::kWireSize) {
-    wire::RedirectHeader redirect;
+  } else if (type == MessageType::kRedirect && message.size() == tunnel::Redirect::kWireSize) {
+    tunnel::Redirect redirect;
     std::memcpy(static_cast<void*>(&redirect), message.data(), message.size());
     counters_.Add(HostCounter::kRedirects);
     slices_.HandleRedirect(vm.token, redirect);

@@ -31,12 +31,15 @@ using tunnel::Type;
 constexpr wire::Key kClusterKey{1};  // That of fastpath::GetTestKey().
 constexpr wire::Key kNewClusterKey{2};
 constexpr HostId kHost{5};
+constexpr int kFirstChoice = 1;  // The router that kHost prefers.
 
 // An agent between the shard's real fast path and stand-ins for two routers and a shard's worker.
 class HostAgentTest : public testing::Test, DatagramSender, EventSink, VmPacketSink {
  protected:
   struct Router {
     bool is_alive = true;
+    bool is_impaired = false;
+    uint16_t route_count = 1;
     tunnel::RoundCounters counters{};
     std::vector<Buffer> packets;  // The kOutbound datagrams that it has forwarded.
   };
@@ -150,6 +153,7 @@ class HostAgentTest : public testing::Test, DatagramSender, EventSink, VmPacketS
   std::array<Router, 2> routers_;
   std::vector<Buffer> replies_;
   size_t train_count_ = 0;
+  int probe_count_ = 0;
   std::vector<PacketBuffer> vm_packets_;
   std::string last_event_;
   HostConfig config_{.id = kHost,
@@ -190,6 +194,9 @@ class HostAgentTest : public testing::Test, DatagramSender, EventSink, VmPacketS
     const tunnel::MacKey key = tunnel::DeriveHostProbeKey(
         tunnel::FindClusterKey(cluster_keys_, probe.key_id)->probe_key, probe.path);
     ASSERT_TRUE(tunnel::IsAuthentic(probe, key));
+    ++probe_count_;
+    probe.is_impaired = router.is_impaired;
+    probe.route_count = router.route_count;
     router.counters.AddToReports(probe.round, probe.rounds);
     Buffer& echo = replies_.emplace_back(sizeof(probe));
     StoreUnaligned(echo.data(), probe);
@@ -374,11 +381,11 @@ TEST_F(HostAgentTest, IdleHostFollowsTheMapAndRedirects) {
   RunFor(1100ms);
   EXPECT_EQ(agent_->GetStatus().map_version, 2);
   const fastpath::Binding& binding = flow_.binding;
-  const wire::RedirectHeader redirect{flow_.attachment.vm, binding.remote_address,
-                                      binding.inside_port, binding.remote_port,
-                                      SliceId{7},          ToNumber(binding.protocol)};
+  const tunnel::Redirect redirect{flow_.attachment.vm, binding.remote_address,
+                                  binding.inside_port, binding.remote_port,
+                                  SliceId{7},          ToNumber(binding.protocol)};
   SendShardMessage(flow_.attachment, MessageType::kRedirect,
-                   {reinterpret_cast<const uint8_t*>(&redirect), wire::RedirectHeader::kWireSize});
+                   {reinterpret_cast<const uint8_t*>(&redirect), tunnel::Redirect::kWireSize});
   RunFor(1ms);
   SendFromVm(flow_.BuildOutboundPacket());
   EXPECT_EQ(LoadUnaligned<AttachedHeader>(TakePackets().at(0).data()).hop.slice, SliceId{7});
@@ -436,41 +443,57 @@ TEST_F(HostAgentTest, FloodOfFirstPacketsSparesTheVmsOtherFlows) {
   EXPECT_EQ(TakePackets().size(), 100);
 }
 
-TEST_F(HostAgentTest, FlowsSpreadOverRoutersAndEachKeepsOne) {
-  for (uint16_t port = 1; port <= 100; ++port) {
+TEST_F(HostAgentTest, BusyHostUsesOneRouterAndSendsFewProbes) {
+  probe_count_ = 0;
+  for (uint16_t port = 1; port <= 500; ++port) {
     SendFromVm(BuildPacketFromPort(port));
-    RunFor(10ms);
-    SendFromVm(BuildPacketFromPort(port));
-    EXPECT_EQ(routers_[0].packets.size() % 2, 0);
+    RunFor(2ms);
   }
+  EXPECT_EQ(routers_[kFirstChoice].packets.size(), 500);
+  EXPECT_LT(std::exchange(probe_count_, 0), 50);
   RunFor(1s);
-  EXPECT_THAT(routers_[0].packets.size(), testing::AllOf(testing::Gt(60), testing::Lt(140)));
-  EXPECT_EQ(TakePackets().size(), 200);
+  EXPECT_LE(probe_count_, 5);
+  EXPECT_EQ(TakePackets().size(), 500);
+}
+
+TEST_F(HostAgentTest, PrefersTheRouterWithMoreRoutesAndThenOneThatIsNotImpaired) {
+  const auto uses_first_choice = [&] {
+    RunFor(600ms);
+    TakePackets();
+    SendFromVm(flow_.BuildOutboundPacket());
+    return !routers_[kFirstChoice].packets.empty();
+  };
+  routers_[kFirstChoice].is_impaired = true;
+  EXPECT_FALSE(uses_first_choice());
+  routers_[kFirstChoice].route_count = 2;
+  EXPECT_TRUE(uses_first_choice());
+  routers_[kFirstChoice] = {.route_count = 0};
+  EXPECT_FALSE(uses_first_choice());
 }
 
 TEST_F(HostAgentTest, LossOrRemovalOfARouterLosesNoPacket) {
   for (const bool is_removed : {false, true}) {
     for (uint16_t port = 1; port <= 400; ++port) {
-      if (port == 100) routers_[0].is_alive = false;
-      if (port == 130 && is_removed) agent_->SetRouters(std::span(config_.routers).last(1));
+      if (port == 100) routers_[kFirstChoice].is_alive = false;
+      if (port == 110 && is_removed) agent_->SetRouters(std::span(config_.routers).first(1));
       SendFromVm(BuildPacketFromPort(port));
       RunFor(1ms);
     }
     std::set<uint16_t> ports;
     const std::vector<Buffer> packets = TakePackets();
     for (Buffer datagram : packets) {
-      EXPECT_LT(LoadUnaligned<tunnel::HopHeader>(datagram.data()).age_us, 150'000);
+      EXPECT_LT(LoadUnaligned<tunnel::HopHeader>(datagram.data()).age_us, 45'000);
       EXPECT_EQ(shard_.ProcessDatagram(now_, datagram).outcome, Counter::kPassedToWorker);
       ports.insert(
           packet::ParsePacket(Bytes(datagram).subspan(sizeof(AttachedHeader))).flow_source.port);
     }
     EXPECT_EQ(ports.size(), 400);
-    EXPECT_LE(packets.size(), 420);  // Only the last round before the failure is duplicated.
+    EXPECT_LE(packets.size(), 425);  // Only the last round before the failure is duplicated.
     if (is_removed) break;
-    EXPECT_EQ(agent_->GetStatus().links.links.at(0).state, wire::LinkState::kDown);
-    routers_[0].is_alive = true;
-    RunFor(500ms);
-    EXPECT_EQ(agent_->GetStatus().links.links.at(0).state, wire::LinkState::kUp);
+    EXPECT_EQ(agent_->GetStatus().links.links.at(kFirstChoice).state, wire::LinkState::kDown);
+    routers_[kFirstChoice].is_alive = true;
+    RunFor(550ms);
+    EXPECT_EQ(agent_->GetStatus().links.links.at(kFirstChoice).state, wire::LinkState::kUp);
   }
 }
 

@@ -12,12 +12,13 @@ using tunnel::Buffer;
 using tunnel::HopHeader;
 using wire::LinkCounter;
 
-// Probes grow as hosts x routers, so they are much slower than a router's.
-constexpr Duration kProbeInterval = 20ms;
-constexpr Duration kIdleProbeInterval = 250ms;
+// Probes grow as hosts x routers, so rounds are long. A failure is found within 40 ms.
+constexpr Duration kProbeInterval = 3ms;
+constexpr Duration kMinRoundDuration = 25ms;
 constexpr int kMissCount = 4;
+constexpr Duration kIdleProbeInterval = 500ms;
 // Only for the status, which also has to show the silence of all routers.
-constexpr Duration kMaxReportedSilence = kMissCount * kIdleProbeInterval;
+constexpr Duration kMaxReportedSilence = 3 * kIdleProbeInterval;
 
 }  // namespace
 
@@ -26,8 +27,9 @@ RouterPaths::RouterPaths(const HostConfig& config, Random random, DatagramSender
       max_packet_age_(config.link.max_packet_age),
       max_copy_byte_count_(config.link.replay_ring_bytes),
       sender_(sender),
-      monitor_({kProbeInterval, kIdleProbeInterval, kMissCount, max_packet_age_}, std::move(random),
-               *this) {
+      monitor_({kProbeInterval, kMinRoundDuration, kIdleProbeInterval, kMissCount, max_packet_age_,
+                config.link.health_period},
+               std::move(random), *this) {
   SetRouters(config.routers);
 }
 
@@ -38,29 +40,37 @@ void RouterPaths::SetRouters(std::span<const wire::RouterAddress> routers) {
     router.endpoint = GetWorkerEndpoint(address.endpoint, 0, SocketIndex::kSecondary);
     router.is_listed = true;
   }
+  SelectRouter();
 }
 
 void RouterPaths::SetProbeKey(const tunnel::AttachmentKeys& keys) {
-  if (path_ == tunnel::kNoPath || (probe_keys_[0] && probe_keys_[0]->key == keys.probe_key)) return;
+  if (probe_keys_[0] && probe_keys_[0]->key == keys.probe_key) return;
   probe_keys_[1] = std::exchange(probe_keys_[0], ProbeKey{keys.id.key_id, keys.probe_key});
 }
 
-RouterPaths::Router& RouterPaths::SelectRouter(uint64_t flow_hash) {
-  // Rendezvous hashing: a change of one router moves no flow between the others.
-  return std::ranges::max_element(routers_, {},
-                                  [flow_hash](const auto& entry) {
-                                    return std::tuple(entry.second.is_listed, entry.second.is_up,
-                                                      MixBits(flow_hash + entry.first));
-                                  })
-      ->second;
+void RouterPaths::SelectRouter() {
+  // The first choice spreads even a few hosts evenly, and the hash those of a failed router.
+  const NextHopId first_choice =
+      std::next(routers_.begin(), ToNumber(path_) % std::ssize(routers_))->first;
+  const auto get_rank = [&](const auto& entry) {
+    const auto& [id, router] = entry;
+    return std::tuple(router.is_listed, router.state.GetRank(), id == first_choice,
+                      MixBits(uint64_t{ToNumber(path_)} << 32 | id));
+  };
+  selected_router_ = std::ranges::max_element(routers_, {}, get_rank)->first;
+}
+
+bool RouterPaths::HasHealthyRouter() const {
+  return routers_.at(selected_router_).state.health == tunnel::PathHealth::kHealthy;
 }
 
 void RouterPaths::SendDatagram(Time now, uint64_t flow_hash, tunnel::Type type,
                                tunnel::AttachedHeader header, const tunnel::MacKey& key,
                                Bytes body) {
-  Router& router = SelectRouter(flow_hash);
+  Router& router = routers_.at(selected_router_);
   // The agent repeats its messages itself.
-  const bool keeps_copy = router.is_up && type == tunnel::Type::kOutbound;
+  const bool keeps_copy =
+      routers_.size() > 1 && router.state.IsUp() && type == tunnel::Type::kOutbound;
   if (keeps_copy) {
     header.hop.path = path_;
     header.hop.round = router.round;
@@ -70,15 +80,14 @@ void RouterPaths::SendDatagram(Time now, uint64_t flow_hash, tunnel::Type type,
     const size_t offset = buffer.size();
     tunnel::AppendAttachedDatagram(type, header, key, body, buffer);
     if (!keeps_copy) return;
-    counters_.Add(
-        LinkCounter::kReplayRingOverflows,
-        router.copies.AddCopy({now, flow_hash, router.round}, Bytes(buffer).subspan(offset),
-                              max_copy_byte_count_ / routers_.size()));
+    counters_.Add(LinkCounter::kReplayRingOverflows,
+                  router.copies.AddCopy({now, flow_hash, router.round},
+                                        Bytes(buffer).subspan(offset), max_copy_byte_count_));
   });
   counters_.Add(LinkCounter::kDatagramsSent);
 }
 
-bool RouterPaths::HandleEcho(Time now, const tunnel::Probe& echo) {
+bool RouterPaths::HandleEcho(Time now, Time arrival_time, const tunnel::Probe& echo) {
   const bool is_authentic = std::ranges::any_of(probe_keys_, [&](const auto& key) {
     return key && key->id == echo.key_id && tunnel::IsAuthentic(echo, key->key);
   });
@@ -90,7 +99,7 @@ bool RouterPaths::HandleEcho(Time now, const tunnel::Probe& echo) {
   for (auto& [id, router] : routers_) {
     if (!router.is_monitored || router.round - 1 - echo.round > max_round_lag) continue;
     router.last_echo_time = now;
-    monitor_.HandleEcho(now, id, echo);
+    monitor_.HandleEcho(arrival_time, id, echo);
   }
   return true;
 }
@@ -101,7 +110,7 @@ Time RouterPaths::Poll(Time now) {
     if (router.is_listed && probe_keys_[0] && !std::exchange(router.is_monitored, true)) {
       monitor_.AddNextHop(now, id);
     } else if (!router.is_listed && router.is_monitored) {
-      router.is_up = false;
+      router.state = {};
       monitor_.RemoveNextHop(id);
     }
   }
@@ -118,16 +127,13 @@ Time RouterPaths::Poll(Time now) {
 wire::LinkSetStatus RouterPaths::GetStatus() const {
   wire::LinkSetStatus status;
   counters_.AddTo(status.counters);
-  // Routers answer only the hosts whose id fits their table, and only probes that have a key.
-  const bool expects_echoes =
-      probe_keys_[0] && std::ranges::any_of(routers_, [](const auto& entry) {
-        return entry.second.last_echo_time != Time::min();
-      });
-  if (!expects_echoes) return status;
+  if (!probe_keys_[0]) return status;
   for (const auto& [id, router] : routers_) {
-    const bool is_up = router.is_up && router.last_echo_time > now_ - kMaxReportedSilence;
+    constexpr std::array kStatesByHealth = {wire::LinkState::kDown, wire::LinkState::kDegraded,
+                                            wire::LinkState::kUp};
+    const bool is_silent = router.last_echo_time + kMaxReportedSilence < now_;
     status.links.push_back({wire::MakePeerId(static_cast<RouterId>(id), 0), router.endpoint,
-                            is_up ? wire::LinkState::kUp : wire::LinkState::kDown});
+                            kStatesByHealth[is_silent ? 0 : ToNumber(router.state.health)]});
   }
   return status;
 }
@@ -150,24 +156,25 @@ void RouterPaths::SendProbe(NextHopId next_hop, tunnel::Round round) {
   });
 }
 
-void RouterPaths::HandleStateChange(NextHopId next_hop) {
+void RouterPaths::HandleStateChange(NextHopId next_hop, tunnel::NextHopState /*previous_state*/) {
   Router& router = routers_.at(next_hop);
-  router.is_up = monitor_.IsUp(next_hop);
-  if (!router.is_up) counters_.Add(LinkCounter::kLinkFailures);
+  router.state = monitor_.GetState(next_hop);
+  if (!router.state.IsUp()) counters_.Add(LinkCounter::kLinkFailures);
+  SelectRouter();
 }
 
 void RouterPaths::ReplayDatagrams(const tunnel::NextHopMonitor::Replay& replay) {
   const Router& router = routers_.at(replay.next_hop);
   // A live router has dropped a part of the round, most likely from overload. A copy of the whole
   // round would add to that.
-  if (router.is_up) return;
+  if (router.state.IsUp()) return;
   router.copies.VisitRound(replay.round, [&](const CopyStore::Header& copy, Bytes datagram) {
     const Duration age = now_ - copy.send_time;
     if (age > max_packet_age_) return;
     const HopHeader hop{.flags = HopHeader::kCopyFlag,
                         .slice = LoadUnaligned<HopHeader>(datagram.data()).slice,
                         .age_us = static_cast<uint32_t>(age / 1us)};
-    batch_.AddDatagram(SelectRouter(copy.flow_hash).endpoint, SocketIndex::kPrimary,
+    batch_.AddDatagram(routers_.at(selected_router_).endpoint, SocketIndex::kPrimary,
                        [&](Buffer& buffer) {
                          buffer.insert(buffer.end(), datagram.begin(), datagram.end());
                          StoreUnaligned(&buffer[buffer.size() - datagram.size()], hop);

@@ -13,8 +13,9 @@
 
 namespace shardnat::host {
 
-// Sends a host's datagrams through its routers. It probes them, avoids one that has failed, and
-// sends that one's unconfirmed packets again through the others. If none is up it uses them all.
+// Sends a host's datagrams through the best of its routers, and a failed router's unconfirmed
+// packets again through the next. It uses one at a time, because each router in use costs 40
+// probes/s.
 class RouterPaths final : private tunnel::NextHopMonitor::Delegate {
  public:
   // `config` must be valid, and `sender` must outlive the object.
@@ -27,14 +28,16 @@ class RouterPaths final : private tunnel::NextHopMonitor::Delegate {
   void SetProbeKey(const tunnel::AttachmentKeys& keys);
   void ClearProbeKeys() { probe_keys_ = {}; }
 
-  // Datagrams with one `flow_hash` take one router. See tunnel::AppendAttachedDatagram().
+  // See tunnel::AppendAttachedDatagram().
   void SendDatagram(Time now, uint64_t flow_hash, tunnel::Type type, tunnel::AttachedHeader header,
                     const tunnel::MacKey& key, Bytes body);
   // Returns whether the untrusted `echo` is authentic.
-  bool HandleEcho(Time now, const tunnel::Probe& echo);
+  bool HandleEcho(Time now, Time arrival_time, const tunnel::Probe& echo);
   // Sends all output. Returns the time of the next call.
   Time Poll(Time now);
 
+  // Whether the path to the router in use is healthy, and that router is not impaired.
+  bool HasHealthyRouter() const;
   wire::LinkSetStatus GetStatus() const;
 
  private:
@@ -44,7 +47,7 @@ class RouterPaths final : private tunnel::NextHopMonitor::Delegate {
     Endpoint endpoint;
     bool is_listed = true;  // Otherwise it is being removed.
     bool is_monitored = false;
-    bool is_up = false;
+    tunnel::NextHopState state;
     Time last_echo_time = Time::min();
     tunnel::Round round = 0;
     std::array<uint16_t, 4> datagram_counts{};  // Of the last rounds, by their low bits.
@@ -60,12 +63,12 @@ class RouterPaths final : private tunnel::NextHopMonitor::Delegate {
     tunnel::MacKey key;
   };
 
-  Router& SelectRouter(uint64_t flow_hash);
+  void SelectRouter();
 
   void StartRound(NextHopId next_hop, tunnel::Round round) override;
   uint16_t CountDatagrams(NextHopId next_hop, tunnel::Round round) override;
   void SendProbe(NextHopId next_hop, tunnel::Round round) override;
-  void HandleStateChange(NextHopId next_hop) override;
+  void HandleStateChange(NextHopId next_hop, tunnel::NextHopState previous_state) override;
   void ReplayDatagrams(const tunnel::NextHopMonitor::Replay& replay) override;
 
   const tunnel::PathIndex path_;
@@ -74,6 +77,7 @@ class RouterPaths final : private tunnel::NextHopMonitor::Delegate {
   DatagramSender& sender_;
   tunnel::NextHopMonitor monitor_;
   std::map<NextHopId, Router> routers_;
+  NextHopId selected_router_ = 0;
   // The current key, and the one before it for the echoes that are under way.
   std::array<std::optional<ProbeKey>, 2> probe_keys_;
   tunnel::DatagramBatch batch_;

@@ -3,10 +3,26 @@
 #include <arpa/inet.h>
 #include <linux/rtnetlink.h>
 
+#include <array>
+
+#include "base/id_types.h"
 #include "base/status.h"
 #include "io/network_interface.h"
 
 namespace shardnat::io {
+namespace {
+
+struct RouteKind {
+  ExportLevel level;
+  uint8_t protocol;
+  uint32_t metric;
+};
+
+constexpr std::array<RouteKind, 3> kRouteKinds = {{{ExportLevel::kForwarded, RTPROT_KERNEL, 1},
+                                                   {ExportLevel::kLastResort, RTPROT_STATIC, 100},
+                                                   {ExportLevel::kPreferred, RTPROT_STATIC, 0}}};
+
+}  // namespace
 
 absl::StatusOr<RouteExporter> RouteExporter::Open(const std::string& device) {
   ASSIGN_OR_RETURN(const NetworkInterface interface, NetworkInterface::Open(device));
@@ -14,12 +30,13 @@ absl::StatusOr<RouteExporter> RouteExporter::Open(const std::string& device) {
   return RouteExporter(device, index);
 }
 
-absl::Status RouteExporter::SetRoutes(const std::set<Ipv4Prefix>& forwarded_prefixes,
-                                      const std::set<Ipv4Prefix>& exported_prefixes) const {
-  static_assert(RTPROT_KERNEL < RTPROT_STATIC, "A forwarding route must precede its export");
+absl::Status RouteExporter::SetRoutes(const std::map<Ipv4Prefix, ExportLevel>& levels) const {
   std::set<Route> routes;
-  for (const Ipv4Prefix prefix : forwarded_prefixes) routes.insert(MakeForwardingRoute(prefix));
-  for (const Ipv4Prefix prefix : exported_prefixes) routes.insert(MakeExportedRoute(prefix));
+  for (const auto& [prefix, level] : levels) {
+    for (const RouteKind& kind : kRouteKinds) {
+      if (kind.level <= level) routes.insert({kind.level, prefix});
+    }
+  }
   ASSIGN_OR_RETURN(NetlinkSocket netlink, NetlinkSocket::Open());
   ASSIGN_OR_RETURN(const std::set<Route> installed_routes, ListRoutes(netlink));
   for (const Route& route : routes) {
@@ -32,12 +49,14 @@ absl::Status RouteExporter::SetRoutes(const std::set<Ipv4Prefix>& forwarded_pref
   return absl::OkStatus();
 }
 
-RouteExporter::Route RouteExporter::MakeForwardingRoute(Ipv4Prefix prefix) {
-  return {.protocol = RTPROT_KERNEL, .metric = 1, .prefix = prefix};
-}
-
-RouteExporter::Route RouteExporter::MakeExportedRoute(Ipv4Prefix prefix) {
-  return {.protocol = RTPROT_STATIC, .metric = 0, .prefix = prefix};
+absl::Status RouteExporter::RemovePreferredRoutes() const {
+  ASSIGN_OR_RETURN(NetlinkSocket netlink, NetlinkSocket::Open());
+  ASSIGN_OR_RETURN(const std::set<Route> routes, ListRoutes(netlink));
+  for (const Route& route : routes) {
+    if (route.level != ExportLevel::kPreferred) continue;
+    RETURN_IF_ERROR(ChangeRoute(netlink, RTM_DELROUTE, route));
+  }
+  return absl::OkStatus();
 }
 
 absl::StatusOr<std::set<RouteExporter::Route>> RouteExporter::ListRoutes(
@@ -52,9 +71,10 @@ absl::StatusOr<std::set<RouteExporter::Route>> RouteExporter::ListRoutes(
       return FindUint32Attribute(reply, sizeof(header), type).value_or(0);
     };
     const Ipv4Prefix prefix = {{ntohl(get_attribute(RTA_DST))}, header.rtm_dst_len};
-    const Route route = {header.rtm_protocol, get_attribute(RTA_PRIORITY), prefix};
-    if (route == MakeForwardingRoute(prefix) || route == MakeExportedRoute(prefix)) {
-      routes.insert(route);
+    for (const RouteKind& kind : kRouteKinds) {
+      if (kind.protocol == header.rtm_protocol && kind.metric == get_attribute(RTA_PRIORITY)) {
+        routes.insert({kind.level, prefix});
+      }
     }
   };
   RETURN_IF_ERROR(netlink.SendRequest("cannot list the routes of device " + device_, add_route));
@@ -63,17 +83,18 @@ absl::StatusOr<std::set<RouteExporter::Route>> RouteExporter::ListRoutes(
 
 absl::Status RouteExporter::ChangeRoute(NetlinkSocket& netlink, uint16_t request_type,
                                         const Route& route) const {
+  const RouteKind& kind = kRouteKinds[ToNumber(route.level)];
   const bool is_new = request_type == RTM_NEWROUTE;
   nlmsghdr* request = netlink.BeginRequest(request_type, is_new ? NLM_F_CREATE : 0,
                                            rtmsg{.rtm_family = AF_INET,
                                                  .rtm_dst_len = route.prefix.length,
                                                  .rtm_table = RT_TABLE_MAIN,
-                                                 .rtm_protocol = route.protocol,
+                                                 .rtm_protocol = kind.protocol,
                                                  .rtm_scope = RT_SCOPE_LINK,
                                                  .rtm_type = RTN_UNICAST});
   mnl_attr_put_u32(request, RTA_DST, htonl(route.prefix.base.value));
   mnl_attr_put_u32(request, RTA_OIF, device_index_);
-  mnl_attr_put_u32(request, RTA_PRIORITY, route.metric);
+  mnl_attr_put_u32(request, RTA_PRIORITY, kind.metric);
   return netlink.SendRequest(fmt::format("cannot {} the route to {} through device {}",
                                          is_new ? "add" : "delete", ToString(route.prefix),
                                          device_));

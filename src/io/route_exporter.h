@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 
@@ -9,27 +10,29 @@
 
 namespace shardnat::io {
 
-// Keeps two kinds of routes into one device, in the main table of a network namespace:
-//
-//   forwarding  proto kernel, metric 1  Delivers packets. Routing daemons ignore this protocol.
-//   exported    proto static, metric 0  A routing daemon learns and announces it.
-//
-// So the withdrawal of an exported route loses no packet that is still sent to this machine.
+// Each level also has the routes of those before it.
+enum class ExportLevel : uint8_t {
+  kForwarded,   // proto kernel, metric 1. It delivers packets. Routing daemons ignore the protocol.
+  kLastResort,  // proto static, metric 100. A routing daemon announces it, with that metric.
+  kPreferred,   // proto static, metric 0.
+};
+
+// Keeps routes into one device, in the main table of a network namespace.
+// The withdrawal of an exported route loses no packet that is still sent to this machine.
 // See journal/route-export.md.
 class RouteExporter {
  public:
   // `device` must exist in the current network namespace, in which all methods must be called.
   static absl::StatusOr<RouteExporter> Open(const std::string& device);
 
-  // Makes the kernel's routes of each kind equal to these sets. Compares with the kernel's table,
+  // Makes the kernel's routes equal to those of `levels`. Compares with the kernel's table,
   // so a periodic call restores routes that were removed. Fails while the device is down.
-  absl::Status SetRoutes(const std::set<Ipv4Prefix>& forwarded_prefixes,
-                         const std::set<Ipv4Prefix>& exported_prefixes) const;
+  absl::Status SetRoutes(const std::map<Ipv4Prefix, ExportLevel>& levels) const;
+  absl::Status RemovePreferredRoutes() const;
 
  private:
   struct Route {
-    uint8_t protocol = 0;
-    uint32_t metric = 0;
+    ExportLevel level{};
     Ipv4Prefix prefix;
 
     auto operator<=>(const Route&) const = default;
@@ -38,9 +41,7 @@ class RouteExporter {
   RouteExporter(std::string device, uint32_t device_index)
       : device_(std::move(device)), device_index_(device_index) {}
 
-  static Route MakeForwardingRoute(Ipv4Prefix prefix);
-  static Route MakeExportedRoute(Ipv4Prefix prefix);
-  // Returns the installed routes of the two kinds.
+  // Omits the routes that belong to no ExportLevel.
   absl::StatusOr<std::set<Route>> ListRoutes(NetlinkSocket& netlink) const;
   // `request_type` is RTM_NEWROUTE or RTM_DELROUTE.
   absl::Status ChangeRoute(NetlinkSocket& netlink, uint16_t request_type, const Route& route) const;

@@ -8,6 +8,7 @@ namespace shardnat::io {
 namespace {
 
 using ::testing::ElementsAre;
+using enum ExportLevel;
 
 constexpr Ipv4Prefix kPrefixA = {Ipv4Address::FromOctets(198, 18, 0, 0), 28};
 constexpr Ipv4Prefix kPrefixB = {Ipv4Address::FromOctets(198, 18, 1, 0), 28};
@@ -36,27 +37,32 @@ TEST_F(RouteExporterTest, WithdrawalKeepsTheForwardingRouteAndForeignRoutes) {
   RunCommand("ip route add 198.18.2.0/28 dev uplink proto static metric 5");
   RunCommand("ip link set lo up");
   RunCommand("ip route add 198.18.3.0/28 dev lo proto static");
-  ASSERT_EQ(exporter.SetRoutes({kPrefixA, kPrefixB}, {kPrefixA, kPrefixB}), absl::OkStatus());
-  ASSERT_EQ(exporter.SetRoutes({kPrefixA, kPrefixB}, {kPrefixB}), absl::OkStatus());
+  ASSERT_EQ(exporter.SetRoutes({{kPrefixA, kPreferred}, {kPrefixB, kPreferred}}), absl::OkStatus());
+  ASSERT_EQ(exporter.SetRoutes({{kPrefixA, kForwarded}, {kPrefixB, kLastResort}}),
+            absl::OkStatus());
   EXPECT_THAT(ListRoutes("kernel"), ElementsAre("198.18.0.0/28", "198.18.1.0/28"));
   EXPECT_THAT(ListRoutes("static"), ElementsAre("198.18.1.0/28", "198.18.2.0/28", "198.18.3.0/28"));
-  ASSERT_EQ(exporter.SetRoutes({}, {}), absl::OkStatus());
+  ASSERT_EQ(exporter.SetRoutes({}), absl::OkStatus());
   EXPECT_THAT(ListRoutes("kernel"), ElementsAre());
   EXPECT_THAT(ListRoutes("static"), ElementsAre("198.18.2.0/28", "198.18.3.0/28"));
 }
 
 TEST_F(RouteExporterTest, RestoresThousandsOfRoutesAfterTheDeviceWasDown) {
   const RouteExporter exporter = CreateDevice();
-  std::set<Ipv4Prefix> prefixes;
-  for (uint32_t index = 0; index < 1'000; ++index) prefixes.insert({{kPrefixA.base.value + index}});
-  ASSERT_EQ(exporter.SetRoutes(prefixes, prefixes), absl::OkStatus());
-  ASSERT_EQ(exporter.SetRoutes(prefixes, prefixes), absl::OkStatus());
+  std::map<Ipv4Prefix, ExportLevel> prefixes;
+  for (uint32_t index = 0; index < 1'000; ++index) {
+    prefixes[{{kPrefixA.base.value + index}}] = kPreferred;
+  }
+  ASSERT_EQ(exporter.SetRoutes(prefixes), absl::OkStatus());
+  ASSERT_EQ(exporter.SetRoutes(prefixes), absl::OkStatus());
   RunCommand("ip link set uplink down");
-  EXPECT_EQ(exporter.SetRoutes(prefixes, prefixes).message(),
+  EXPECT_EQ(exporter.SetRoutes(prefixes).message(),
             "cannot add the route to 198.18.0.0/32 through device uplink: Network is down");
   RunCommand("ip link set uplink up");
-  ASSERT_EQ(exporter.SetRoutes(prefixes, prefixes), absl::OkStatus());
+  ASSERT_EQ(exporter.SetRoutes(prefixes), absl::OkStatus());
   EXPECT_EQ(ListRoutes("kernel").size(), prefixes.size());
+  EXPECT_EQ(ListRoutes("static").size(), 2 * prefixes.size());
+  ASSERT_EQ(exporter.RemovePreferredRoutes(), absl::OkStatus());
   EXPECT_EQ(ListRoutes("static").size(), prefixes.size());
 }
 

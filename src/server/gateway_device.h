@@ -1,40 +1,32 @@
 #pragma once
 
+#include <map>
 #include <memory>
-#include <set>
-#include <span>
-#include <vector>
 
 #include "config/node_config.h"
-#include "io/network_interface.h"
+#include "io/route_exporter.h"
 #include "io/tun_device.h"
 
 namespace shardnat::server {
 
-// The TUN device through which a router or an upstream peer exchanges plain packets with the
-// kernel. It disappears with its routes when the process exits, so a routing daemon withdraws them.
+// The TUN device through which a router's worker exchanges plain packets with the kernel. It
+// disappears with its routes when the process exits, so a routing daemon withdraws them.
 class GatewayDevice {
  public:
-  static absl::StatusOr<GatewayDevice> Open(const config::DeviceLocation& location, int queue_count,
-                                            size_t mtu);
+  static absl::StatusOr<GatewayDevice> Open(const config::DeviceLocation& location, size_t mtu);
 
-  io::TunDevice& GetQueue(int index) { return *queues_[index]; }
+  io::TunDevice& GetQueue() { return *queue_; }
 
-  // Makes `prefixes` the kernel's routes into the device, and offers them to a routing daemon if
-  // `is_exported`. Never touches the queues.
-  absl::Status SetRoutes(const std::set<Ipv4Prefix>& prefixes, bool is_exported) const;
+  // See io::RouteExporter. Never touches the queue.
+  absl::Status SetRoutes(const std::map<Ipv4Prefix, io::ExportLevel>& levels) const;
   // Adds "device_queue_full": the packets that the kernel could not queue. Thread-safe.
   absl::Status AddDropCounters(CounterMap& total) const;
 
  private:
-  GatewayDevice(config::DeviceLocation location, io::NetworkInterface interface)
-      : location_(std::move(location)), interface_(std::move(interface)) {}
-
-  absl::Status OpenQueues(int queue_count, size_t mtu);
+  explicit GatewayDevice(config::DeviceLocation location) : location_(std::move(location)) {}
 
   config::DeviceLocation location_;
-  io::NetworkInterface interface_;
-  std::vector<std::unique_ptr<io::TunDevice>> queues_;
+  std::unique_ptr<io::TunDevice> queue_;
 };
 
 }  // namespace shardnat::server

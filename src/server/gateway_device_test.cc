@@ -9,7 +9,7 @@ namespace {
 using GatewayDeviceTest = os::NetworkNamespaceFixture;
 
 TEST_F(GatewayDeviceTest, CountsThePacketsThatOverflowItsQueue) {
-  const GatewayDevice device = GatewayDevice::Open({.name = "uplink"}, 1, 1400).value();
+  const GatewayDevice device = GatewayDevice::Open({.name = "uplink"}, 1400).value();
   RunCommand("ip address add 192.0.2.1/24 dev uplink");
   RunCommand("ip link set uplink txqueuelen 10");
   RunCommand("tc qdisc replace dev uplink root noqueue");

@@ -2,6 +2,7 @@
 
 #include <systemd/sd-daemon.h>
 
+#include "os/clock.h"
 #include "os/network_namespace.h"
 #include "server/uplink_check.h"
 
@@ -9,7 +10,12 @@ namespace shardnat::server {
 
 absl::StatusOr<std::unique_ptr<RouterServer>> RouterServer::Start(const config::Source& source) {
   ASSIGN_OR_RETURN(const config::RouterConfig config, config::LoadRouterConfig(source));
+  std::optional<RouteWatchdog> watchdog;
+  if (!config.uplink.name.empty()) {
+    ASSIGN_OR_RETURN(watchdog, RouteWatchdog::Start(config.uplink));
+  }
   std::unique_ptr<RouterServer> server(new RouterServer(source, config));
+  server->watchdog_ = std::move(watchdog);
   RETURN_IF_ERROR(server->StartRouter());
   return server;
 }
@@ -22,18 +28,18 @@ absl::Status RouterServer::StartRouter() {
   ASSIGN_OR_RETURN(fast_path_, RouterFastPath::Load(config));
   const fabric::TableSet& tables = fast_path_->tables();
   if (!config.uplink.name.empty()) {
-    ASSIGN_OR_RETURN(uplink_, GatewayDevice::Open(config.uplink, /*queue_count=*/1,
-                                                  tables.router->settings.tunnel_mtu));
+    ASSIGN_OR_RETURN(uplink_,
+                     GatewayDevice::Open(config.uplink, tables.router->settings.tunnel_mtu));
     RETURN_IF_ERROR(worker->AddDevice(
-        uplink_->GetQueue(0), {[this](Time now, std::span<const Bytes> packets) {
-                                 GetCore(0).ReceivePlainPackets(now, now, packets);
-                               },
-                               [](Time, const packet::LargePacket&) { return false; },
-                               [this](const absl::Status& error) { ReportFatalError(error); }}));
+        uplink_->GetQueue(), {[this](Time now, std::span<const Bytes> packets) {
+                                GetCore(0).ReceivePlainPackets(now, now, packets);
+                              },
+                              [](Time, const packet::LargePacket&) { return false; },
+                              [this](const absl::Status& error) { ReportFatalError(error); }}));
   }
   auto core = std::make_unique<fabric::Router>(config.fabric, tables, Random::CreateFromEntropy(),
                                                worker->GetSender(), GetEventSink(),
-                                               uplink_ ? &uplink_->GetQueue(0) : nullptr);
+                                               uplink_ ? &uplink_->GetQueue() : nullptr);
   RETURN_IF_ERROR(fast_path_->ConnectWorker(*worker, *core));
   RETURN_IF_ERROR(StartWorker(0, std::move(core)));
   return fast_path_->AttachProgram();
@@ -42,8 +48,10 @@ absl::Status RouterServer::StartRouter() {
 absl::StatusOr<config::NodeSettings> RouterServer::ApplyConfig(const config::Source& source) {
   ASSIGN_OR_RETURN(const config::RouterConfig config, config::LoadRouterConfig(source));
   RETURN_IF_ERROR(config::ValidateReload(GetConfig().node, config.node));
-  RETURN_IF_ERROR(PostToWorkers(
-      [keys = config.fabric.cluster_keys](fabric::Router& core, Time) { core.SetKeys(keys); }));
+  RETURN_IF_ERROR(PostToWorkers([settings = config.fabric](fabric::Router& core, Time) {
+    core.SetKeys(settings.cluster_keys);
+    core.SetRouters(settings.routers);
+  }));
   return config.node;
 }
 
@@ -61,32 +69,49 @@ void RouterServer::RunMaintenance() {
 }
 
 absl::Status RouterServer::UpdateKernelTables() {
-  std::set<Ipv4Prefix> prefixes;
-  std::set<Ipv4Address> shard_addresses;
-  bool is_shutting_down = false;
-  RETURN_IF_ERROR(RunOnWorker(0, [&](fabric::Router& core, Time) {
-    for (const Ipv4Prefix prefix : core.GetRoutedPrefixes()) prefixes.insert(prefix);
+  if (uplink_) UpdateUplinkStatus();
+  // The check of the route needs a public address.
+  const bool is_uplink_up = !prefixes_.empty() && GetUplinkStatus().ok();
+  std::set<Ipv4Address> next_hop_addresses;
+  RETURN_IF_ERROR(RunOnWorker(0, [&](fabric::Router& core, Time now) {
+    core.SetUplinkState(now, is_uplink_up);
+    prefixes_ = core.GetRoutedPrefixes(now);
     for (const fabric::NextHopStatus& next_hop : core.GetNextHops()) {
-      shard_addresses.insert(next_hop.identity.endpoint.address);
+      next_hop_addresses.insert(next_hop.identity.endpoint.address);
     }
-    is_shutting_down = core.IsShuttingDown();
   }));
   // A stalled router would flip no route, so systemd ends it.
   sd_notify(/*unset_environment=*/0, "READY=1\nWATCHDOG=1");
-  absl::Status status = fast_path_->RefreshNextHops(shard_addresses);
-  if (!uplink_) return status;
-  // Only without XDP do the replies depend on the kernel's forwarding.
-  const bool can_forward = GetConfig().uses_xdp || GetUplinkStatus().ok();
-  status.Update(uplink_->SetRoutes(prefixes, /*is_exported=*/can_forward && !is_shutting_down));
-  UpdateUplinkStatus(prefixes);
+  if (watchdog_) watchdog_->SendHeartbeat();
+  absl::Status status = fast_path_->RefreshNextHops(next_hop_addresses);
+  status.Update(ExportRoutes());
   return status;
 }
 
-void RouterServer::UpdateUplinkStatus(const std::set<Ipv4Prefix>& prefixes) {
+absl::Status RouterServer::ExportRoutes() {
+  using enum io::ExportLevel;
+  if (!uplink_) return absl::OkStatus();
+  std::map<Ipv4Prefix, io::ExportLevel> levels;
+  for (const auto& [prefix, is_healthy] : prefixes_) {
+    const io::ExportLevel level = is_healthy ? kPreferred : kLastResort;
+    levels[prefix] = is_shutting_down_ ? kForwarded : level;
+  }
+  absl::Status status = uplink_->SetRoutes(levels);
+  const bool is_exporting = status.ok() && !prefixes_.empty() && !is_shutting_down_;
+  export_start_time_ = is_exporting ? std::min(export_start_time_.load(), os::ReadClock()) : kNever;
+  return status;
+}
+
+bool RouterServer::HasPendingRoutes() const {
+  return uplink_ &&
+         export_start_time_.load() > os::ReadClock() - GetConfig().uplink_route_propagation;
+}
+
+void RouterServer::UpdateUplinkStatus() {
   const config::RouterConfig& config = GetConfig();
   const absl::Status status = os::RunInNetworkNamespace(config.uplink.network_namespace, [&] {
-    return CheckUplink(config,
-                       prefixes.empty() ? std::nullopt : std::optional(prefixes.begin()->base));
+    return CheckUplink(
+        config, prefixes_.empty() ? std::nullopt : std::optional(prefixes_.front().prefix.base));
   });
   if (status == GetUplinkStatus()) return;
   GetEventSink().ReportEvent(
@@ -102,6 +127,7 @@ absl::Status RouterServer::GetUplinkStatus() const {
 }
 
 absl::Status RouterServer::BeginShutdown() {
+  is_shutting_down_ = true;
   return PostToWorkers([](fabric::Router& core, Time) { core.BeginShutdown(); });
 }
 

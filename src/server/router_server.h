@@ -1,12 +1,14 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <mutex>
 #include <optional>
-#include <set>
+#include <vector>
 
 #include "server/gateway_device.h"
 #include "server/node_server.h"
+#include "server/route_watchdog.h"
 #include "server/router_fast_path.h"
 
 namespace shardnat::server {
@@ -21,20 +23,27 @@ class RouterServer final : public CoreServer<fabric::Router, config::RouterConfi
   // Returns why the kernel does not forward between the uplink device and the internet, or OK.
   // Thread-safe.
   absl::Status GetUplinkStatus() const;
+  // Whether upstream may not have the exported routes yet. Thread-safe.
+  bool HasPendingRoutes() const;
 
  private:
   using CoreServer::CoreServer;
 
   absl::Status StartRouter();
   absl::Status UpdateKernelTables();
-  void UpdateUplinkStatus(const std::set<Ipv4Prefix>& prefixes);
+  absl::Status ExportRoutes();
+  void UpdateUplinkStatus();
   absl::StatusOr<config::NodeSettings> ApplyConfig(const config::Source& source) override;
   absl::Status AddDeviceDropCounters(CounterMap& total) const override;
   void RunMaintenance() override;
   absl::Status BeginShutdown() override;
   bool ContinueShutdown(Duration shutdown_duration) override;
 
+  std::optional<RouteWatchdog> watchdog_;  // Only with `uplink_`.
   std::optional<GatewayDevice> uplink_;
+  std::vector<fabric::RoutedPrefix> prefixes_;  // As of the last maintenance.
+  bool is_shutting_down_ = false;
+  std::atomic<Time> export_start_time_ = kNever;
   std::unique_ptr<RouterFastPath> fast_path_;
   absl::Status update_status_;  // Of the last maintenance, so that an error is logged once.
   mutable std::mutex uplink_status_mutex_;

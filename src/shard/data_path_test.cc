@@ -45,7 +45,7 @@ class DataPathTest : public testing::Test {
 
 // The echo may leave before the translated packet, which a crash of the process would then lose.
 TEST_F(DataPathTest, EchoLeavesAPacketThatTheWorkerTranslatesToItsProgress) {
-  constexpr tunnel::PathIndex kPath{1};
+  constexpr tunnel::PathIndex kPath = tunnel::GetRouterPath(RouterId{1});
   const tunnel::ClusterKey key = tunnel::DeriveClusterKeys(worker_.config.cluster_keys)->front();
   const auto send_probe = [&](tunnel::Round round) {
     tunnel::Buffer probe;

@@ -7,9 +7,9 @@
 
 namespace shardnat::tunnel {
 
-// kNoPath if the id does not fit. Such a host sends no probes and keeps no copies.
+// Two hosts with one path disturb each other's counts, so their routers seem lossy to them.
 constexpr PathIndex GetHostPath(HostId host) {
-  return ToNumber(host) < ToNumber(kNoPath) ? static_cast<PathIndex>(host) : kNoPath;
+  return static_cast<PathIndex>(ToNumber(host) % ToNumber(kFirstRouterPath));
 }
 
 // The key of one host's probes and of their echoes, from ClusterKey::probe_key.

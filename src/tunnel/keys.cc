@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/status.h"
 
 namespace shardnat::tunnel {
@@ -41,6 +42,19 @@ absl::StatusOr<std::vector<ClusterKey>> DeriveClusterKeys(const wire::KeyRing& k
 const ClusterKey* FindClusterKey(std::span<const ClusterKey> keys, KeyId id) {
   const auto key = std::ranges::find(keys, id, &ClusterKey::id);
   return key == keys.end() ? nullptr : &*key;
+}
+
+void WriteKeyTable(std::span<const ClusterKey> keys, KeyTable& table) {
+  using Entry = Versioned<ClusterKey>;
+  for (Entry& entry : table) {
+    if (std::ranges::count(keys, entry.GetWritten()) == 0) entry.Write({});
+  }
+  for (const ClusterKey& key : keys) {
+    if (std::ranges::count(table, key, &Entry::GetWritten) != 0) continue;
+    const auto unused = std::ranges::find(table, ClusterKey(), &Entry::GetWritten);
+    SHARDNAT_CHECK(unused != table.end());
+    unused->Write(key);
+  }
 }
 
 }  // namespace shardnat::tunnel

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
-#include "tunnel/mac.h"
+#include "tunnel/key_table.h"
 #include "wire/keys.h"
 
 namespace shardnat::tunnel {
@@ -17,5 +17,8 @@ absl::StatusOr<std::vector<ClusterKey>> DeriveClusterKeys(const wire::KeyRing& k
 
 // Returns null if none of `keys` has `id`.
 const ClusterKey* FindClusterKey(std::span<const ClusterKey> keys, KeyId id);
+
+// Only one thread may write `table`. A key that stays is valid throughout.
+void WriteKeyTable(std::span<const ClusterKey> keys, KeyTable& table);
 
 }  // namespace shardnat::tunnel

@@ -16,7 +16,8 @@ NextHopMonitor::NextHopMonitor(const Settings& settings, Random random, Delegate
 void NextHopMonitor::AddNextHop(Time now, NextHopId id) {
   const auto round = static_cast<Round>(random_());
   SHARDNAT_CHECK(next_hops_
-                     .emplace(id, NextHop{.current_round = round,
+                     .emplace(id, NextHop{.quality = PathQuality(settings_.health_period),
+                                          .current_round = round,
                                           .round_start_time = now,
                                           .echoed_round = round - 1})
                      .second);
@@ -52,9 +53,13 @@ void NextHopMonitor::HandleEcho(Time now, NextHopId id, const Probe& echo) {
   if (!next_hop.is_up) {
     next_hop.round_trip = now - probe_time;
     if (advance > 1 && next_hop.has_failed) next_hop.missing_echo_count = settings_.miss_count;
-    if (--next_hop.missing_echo_count == 0) SetState(id, next_hop, /*is_up=*/true);
+    next_hop.is_up = --next_hop.missing_echo_count == 0;
   }
   next_hop.round_trip += (now - probe_time - next_hop.round_trip) / 8;
+  next_hop.quality.RecordEcho(now, now - probe_time, advance);
+  next_hop.echoed_state = {echo.is_impaired != 0 ? PathHealth::kDegraded : PathHealth::kHealthy,
+                           echo.route_count};
+  ReportState(now, id, next_hop);
 
   RecountLastRound(id, next_hop);
   // The probe arrived after `probe_time`, so this errs towards a replay.
@@ -63,81 +68,96 @@ void NextHopMonitor::HandleEcho(Time now, NextHopId id, const Probe& echo) {
   for (size_t position = 0; position <= index; ++position) {
     EndedRound& round = next_hop.rounds[position];
     round.borders_outage |= advance > 1 && index - position < advance;
-    ResolveRound(now, id, echo, finished_time, round);
+    if (round.confirmation_time == kNever) ResolveRound(now, id, echo, round);
+    if (round.confirmation_time != kNever && round.confirmation_time <= finished_time) {
+      round.class_mask = 0;
+    }
   }
   for (size_t count = 0; count <= index && next_hop.rounds.front().class_mask == 0; ++count) {
     next_hop.rounds.pop_front();
   }
 }
 
-void NextHopMonitor::ResolveRound(Time now, NextHopId id, const Probe& echo, Time finished_time,
-                                  EndedRound& round) {
+void NextHopMonitor::ResolveRound(Time now, NextHopId id, const Probe& echo, EndedRound& round) {
   const Round age = echo.round - round.round;
-  if (round.confirmation_time == kNever) {
-    const RoundReport report = age < kReportedRoundCount ? echo.rounds[age] : RoundReport();
-    // The network may have duplicated a datagram.
-    const bool is_complete =
-        static_cast<int16_t>(report.datagram_count - round.datagram_count) >= 0;
-    const bool is_final = std::cmp_greater_equal(age, settings_.miss_count);
-    if (is_complete || (is_final && !round.borders_outage)) {
-      round.confirmation_time = now;
-      round.class_mask &= report.worker_class_mask;
-    } else if (is_final) {
-      ReplayRound(id, round);
-    }
-  }
-  if (round.confirmation_time != kNever && round.confirmation_time <= finished_time) {
-    round.class_mask = 0;
-  }
+  const RoundReport report = age < kReportedRoundCount ? echo.rounds[age] : RoundReport();
+  // Negative if the network has duplicated a datagram.
+  const int missing_count = static_cast<int16_t>(round.datagram_count - report.datagram_count);
+  if (missing_count > 0 && std::cmp_less(age, settings_.miss_count)) return;
+  if (missing_count > 0 && round.borders_outage) return ReplayRound(id, round);
+  next_hops_.at(id).quality.RecordDatagrams(round.datagram_count, std::max(missing_count, 0));
+  round.confirmation_time = now;
+  round.class_mask &= report.worker_class_mask;
 }
 
 Time NextHopMonitor::Poll(Time now) {
-  if (now >= next_tick_time_) {
+  if (IsIdle()) ScheduleTick(now);
+  if (now >= tick_time_) {
     RunTick(now);
-  } else if (is_idle_) {
-    is_idle_ = std::ranges::none_of(next_hops_, [&](const auto& entry) {
-      return entry.second.IsRecovering() || HasUnconfirmedDatagrams(entry.first, entry.second);
-    });
+    ScheduleTick(now);
   }
-  return is_idle_ ? std::max(next_idle_probe_time_, next_tick_time_) : next_tick_time_;
+  return tick_time_;
+}
+
+void NextHopMonitor::ScheduleTick(Time now) {
+  tick_time_ = next_idle_probe_time_;
+  for (const auto& [id, next_hop] : next_hops_) {
+    if (!IsIdle()) break;
+    const bool may_fail =
+        next_hop.is_up && next_hop.HasUnansweredProbe() && !next_hop.quality.IsLate(now);
+    tick_time_ = std::min(tick_time_, may_fail ? Time::min() : GetProbeTime(now, id, next_hop));
+  }
+  tick_time_ = std::max(tick_time_, earliest_tick_time_);
 }
 
 void NextHopMonitor::RunTick(Time now) {
   // After a stall, the missed ticks are skipped, because a burst of them would shorten the timeout.
-  next_tick_time_ =
-      std::max(next_tick_time_ + settings_.probe_interval, now + settings_.probe_interval * 3 / 4);
-  const bool has_any_echoed =
-      std::ranges::any_of(next_hops_, [](const auto& entry) { return entry.second.has_echoed; });
-  bool needs_witnesses = false;
+  earliest_tick_time_ =
+      std::max(tick_time_ + settings_.probe_interval, now + settings_.probe_interval * 3 / 4);
+  const bool needs_witnesses = DetectFailures(now);
+  const bool is_idle_probe_due = now >= next_idle_probe_time_;
+  if (is_idle_probe_due) next_idle_probe_time_ = now + settings_.idle_probe_interval;
   for (auto& [id, next_hop] : next_hops_) {
     RecountLastRound(id, next_hop);
-    const bool is_silent = !next_hop.has_echoed && IsOverdue(now, next_hop);
-    if (next_hop.is_up && is_silent) {
-      next_hop.miss_count += has_any_echoed;
-      if (next_hop.miss_count >= settings_.miss_count) SetState(id, next_hop, /*is_up=*/false);
-    }
-    needs_witnesses |= next_hop.is_up && is_silent;
     while (!next_hop.rounds.empty() &&
            next_hop.rounds.front().probe_time <= now - settings_.max_packet_age) {
       next_hop.rounds.pop_front();
     }
-  }
-
-  // With one next hop that is up, no other can testify, and only the idle probes continue.
-  needs_witnesses &=
-      std::ranges::count_if(next_hops_, [](const auto& entry) { return entry.second.is_up; }) > 1;
-  const bool is_idle_probe_due = now >= next_idle_probe_time_;
-  if (is_idle_probe_due) next_idle_probe_time_ = now + settings_.idle_probe_interval;
-  is_idle_ = true;
-  for (auto& [id, next_hop] : next_hops_) {
-    const bool is_busy = next_hop.IsRecovering() || HasUnconfirmedDatagrams(id, next_hop) ||
-                         (needs_witnesses && next_hop.is_up);
+    if (needs_witnesses || is_idle_probe_due || now >= GetProbeTime(now, id, next_hop)) {
+      EndRound(now, id, next_hop);
+    }
     next_hop.has_echoed = false;
-    if (is_busy || is_idle_probe_due) EndRound(now, id, next_hop);
-    is_idle_ &= !is_busy;
     if (next_hop.is_up || !next_hop.has_failed) continue;
     for (EndedRound& round : next_hop.rounds) ReplayRound(id, round);
   }
+}
+
+bool NextHopMonitor::DetectFailures(Time now) {
+  const bool has_any_echoed =
+      std::ranges::any_of(next_hops_, [](const auto& entry) { return entry.second.has_echoed; });
+  bool needs_witnesses = false;
+  for (auto& [id, next_hop] : next_hops_) {
+    if (next_hop.is_up && !next_hop.has_echoed && IsOverdue(now, next_hop)) {
+      next_hop.miss_count += has_any_echoed;
+      if (next_hop.miss_count >= settings_.miss_count) {
+        next_hop.is_up = false;
+        next_hop.has_failed = true;
+        next_hop.missing_echo_count = settings_.miss_count;
+      } else {
+        // While nobody answers, more probes would prove nothing.
+        needs_witnesses |= has_any_echoed || !next_hop.quality.IsLate(now);
+      }
+    }
+    ReportState(now, id, next_hop);
+  }
+  return needs_witnesses;
+}
+
+Time NextHopMonitor::GetProbeTime(Time now, NextHopId id, const NextHop& next_hop) const {
+  if (next_hop.IsRecovering()) return Time::min();
+  return next_hop.quality.NeedsProbes(now) || HasUnconfirmedDatagrams(id, next_hop)
+             ? next_hop.round_start_time + settings_.min_round_duration
+             : kNever;
 }
 
 void NextHopMonitor::EndRound(Time now, NextHopId id, NextHop& next_hop) {
@@ -147,6 +167,7 @@ void NextHopMonitor::EndRound(Time now, NextHopId id, NextHop& next_hop) {
                              .start_time = std::exchange(next_hop.round_start_time, now),
                              .probe_time = now});
   RecountLastRound(id, next_hop);
+  next_hop.quality.RecordProbe(now);
   delegate_.SendProbe(id, round);
 }
 
@@ -162,15 +183,15 @@ void NextHopMonitor::ReplayRound(NextHopId id, EndedRound& round) {
       {id, round.round, std::exchange(round.class_mask, 0), round.start_time});
 }
 
-void NextHopMonitor::SetState(NextHopId id, NextHop& next_hop, bool is_up) {
-  next_hop.is_up = is_up;
-  next_hop.has_failed |= !is_up;
-  next_hop.missing_echo_count = settings_.miss_count;
-  delegate_.HandleStateChange(id);
+void NextHopMonitor::ReportState(Time now, NextHopId id, NextHop& next_hop) {
+  NextHopState state = next_hop.is_up ? next_hop.echoed_state : NextHopState();
+  if (next_hop.is_up && next_hop.quality.IsDegraded(now)) state.health = PathHealth::kDegraded;
+  if (state != next_hop.state)
+    delegate_.HandleStateChange(id, std::exchange(next_hop.state, state));
 }
 
 bool NextHopMonitor::IsOverdue(Time now, const NextHop& next_hop) {
-  if (next_hop.rounds.empty() || next_hop.echoed_round + 1 == next_hop.current_round) return false;
+  if (next_hop.rounds.empty() || !next_hop.HasUnansweredProbe()) return false;
   // The first unanswered probe may be so old that its round is forgotten.
   const Round index = next_hop.echoed_round + 1 - next_hop.rounds.front().round;
   return index >= next_hop.rounds.size() ||

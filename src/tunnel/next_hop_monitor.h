@@ -2,15 +2,29 @@
 
 #include <deque>
 #include <map>
+#include <tuple>
 
 #include "base/random.h"
 #include "base/time.h"
 #include "tunnel/format.h"
+#include "tunnel/path_health.h"
+#include "tunnel/path_quality.h"
 
 namespace shardnat::tunnel {
 
-// The sending end of the paths from a router to shards, or from a host to routers. It probes each
-// next hop, decides which have failed, and says which copies to send again. It keeps no datagram.
+struct NextHopState {
+  bool IsUp() const { return health != PathHealth::kDown; }
+  // Orders routers. A slow path is better than a router that lacks a route.
+  auto GetRank() const { return std::tuple(IsUp(), route_count, health); }
+  bool operator==(const NextHopState&) const = default;
+
+  PathHealth health = PathHealth::kDown;  // At most kDegraded for a router that is impaired.
+  uint16_t route_count = 0;               // See Probe::route_count.
+};
+
+// The sending end of the paths from a router to shards and routers, or from a host to routers. It
+// probes each next hop, judges its health, and says which copies to send again. It keeps no
+// datagram.
 //
 // A next hop has failed when it is overdue while others answer. Elapsed time alone proves nothing,
 // because the sender's own stall looks the same. See journal/probes-and-replay.md.
@@ -19,12 +33,14 @@ class NextHopMonitor {
   using NextHopId = uint32_t;
 
   struct Settings {
-    Duration probe_interval = 1ms;  // While a next hop has unconfirmed datagrams.
+    Duration probe_interval = 1ms;  // The shortest, which applies while an echo is overdue.
+    Duration min_round_duration{};  // Otherwise, while a next hop has unconfirmed datagrams.
     Duration idle_probe_interval = 100ms;
     // The intervals in which only others answer before a next hop is down. Also the echoes in a row
     // that bring it up again, and the later rounds that may overtake a datagram. 1 to 7.
     int miss_count = 5;
     Duration max_packet_age = 1s;  // An older round is forgotten.
+    Duration health_period = 1s;   // See PathQuality.
   };
 
   // The datagrams of one round whose class is in `class_mask`.
@@ -47,8 +63,8 @@ class NextHopMonitor {
     // How many datagrams have carried `round`, modulo 2^16. It is one of the last three rounds.
     virtual uint16_t CountDatagrams(NextHopId next_hop, Round round) = 0;
     virtual void SendProbe(NextHopId next_hop, Round round) = 0;
-    // IsUp() has changed. It precedes the replays, so that they can take the new route.
-    virtual void HandleStateChange(NextHopId next_hop) = 0;
+    // GetState() has changed. It precedes the replays, so that they can take the new route.
+    virtual void HandleStateChange(NextHopId next_hop, NextHopState previous_state) = 0;
     // Called at most once for a round. A datagram that is itself a copy must not be sent again.
     virtual void ReplayDatagrams(const Replay& replay) = 0;
   };
@@ -59,7 +75,7 @@ class NextHopMonitor {
   void AddNextHop(Time now, NextHopId id);
   // Replays all that is unconfirmed. No more datagrams may be sent to the next hop.
   void RemoveNextHop(NextHopId id);
-  bool IsUp(NextHopId id) const { return next_hops_.at(id).is_up; }
+  NextHopState GetState(NextHopId id) const { return next_hops_.at(id).state; }
 
   // `echo` must be authentic. Ignores one that answers no outstanding probe. Call it for all echoes
   // that have arrived before each Poll().
@@ -67,7 +83,7 @@ class NextHopMonitor {
   // Returns the time of the next call. While IsIdle(), also call it after sending a datagram and
   // after an echo.
   Time Poll(Time now);
-  bool IsIdle() const { return is_idle_; }
+  bool IsIdle() const { return tick_time_ > earliest_tick_time_; }
   // No earlier datagram to `id` will be replayed.
   Time GetOldestUnconfirmedTime(NextHopId id) const;
 
@@ -91,7 +107,11 @@ class NextHopMonitor {
   struct NextHop {
     // Its next probe follows each echo, so that a false alarm does not last for idle intervals.
     bool IsRecovering() const { return !is_up && has_echoed; }
+    bool HasUnansweredProbe() const { return echoed_round + 1 != current_round; }
 
+    PathQuality quality;
+    NextHopState state;         // As last reported.
+    NextHopState echoed_state;  // What the next hop says about itself.
     Round current_round = 0;
     Time round_start_time;
     Round echoed_round = 0;
@@ -105,14 +125,17 @@ class NextHopMonitor {
     int missing_echo_count = 1;  // Until it is up.
   };
 
+  void ScheduleTick(Time now);
   void RunTick(Time now);
+  // Counts the misses of overdue next hops. Returns whether all must be probed, as witnesses.
+  bool DetectFailures(Time now);
+  Time GetProbeTime(Time now, NextHopId id, const NextHop& next_hop) const;
   void EndRound(Time now, NextHopId id, NextHop& next_hop);
   // A CPU can still add to a round that has just ended.
   void RecountLastRound(NextHopId id, NextHop& next_hop);
-  void ResolveRound(Time now, NextHopId id, const Probe& echo, Time finished_time,
-                    EndedRound& round);
+  void ResolveRound(Time now, NextHopId id, const Probe& echo, EndedRound& round);
   void ReplayRound(NextHopId id, EndedRound& round);
-  void SetState(NextHopId id, NextHop& next_hop, bool is_up);
+  void ReportState(Time now, NextHopId id, NextHop& next_hop);
   static bool IsOverdue(Time now, const NextHop& next_hop);
   bool HasUnconfirmedDatagrams(NextHopId id, const NextHop& next_hop) const;
 
@@ -120,9 +143,9 @@ class NextHopMonitor {
   Random random_;
   Delegate& delegate_;
   std::map<NextHopId, NextHop> next_hops_;
-  Time next_tick_time_ = Time::min();
+  Time earliest_tick_time_ = Time::min();
+  Time tick_time_ = Time::min();
   Time next_idle_probe_time_ = Time::min();
-  bool is_idle_ = true;
 };
 
 }  // namespace shardnat::tunnel

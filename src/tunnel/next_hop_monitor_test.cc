@@ -61,6 +61,8 @@ class NextHopMonitorTest : public testing::Test, private NextHopMonitor::Delegat
     }
   }
 
+  bool IsUp(NextHopId id) const { return monitor_.GetState(id).IsUp(); }
+  PathHealth GetHealth(NextHopId id) const { return monitor_.GetState(id).health; }
   int CountDatagramsFinished(int times) const {
     return std::ranges::count(datagrams_, times, &Datagram::finish_count);
   }
@@ -89,7 +91,7 @@ class NextHopMonitorTest : public testing::Test, private NextHopMonitor::Delegat
 
  private:
   NextHopId SelectNextHop() const {
-    return monitor_.IsUp(kOwner) || !monitor_.IsUp(kBuddy) ? kOwner : kBuddy;
+    return GetHealth(kOwner) >= GetHealth(kBuddy) ? kOwner : kBuddy;
   }
 
   void Transmit(size_t index, NextHopId id, bool is_copy) {
@@ -111,7 +113,9 @@ class NextHopMonitorTest : public testing::Test, private NextHopMonitor::Delegat
     EXPECT_LT(rounds_[id] - round, 3);
     return sent_counts_[{id, round}];
   }
-  void HandleStateChange(NextHopId /*id*/) override { ++state_change_count_; }
+  void HandleStateChange(NextHopId id, NextHopState previous_state) override {
+    state_change_count_ += IsUp(id) != previous_state.IsUp();
+  }
 
   void SendProbe(NextHopId id, Round round) override {
     ++probe_count_;
@@ -166,10 +170,10 @@ TEST_F(NextHopMonitorTest, FailureAtAnyPhaseLosesNothingAndDelaysUnder9Ms) {
     RunFor(20ms + phase * kStep, /*is_sending=*/true);
     receivers_[kOwner].is_reachable = false;
     RunFor(20ms, /*is_sending=*/true);
-    EXPECT_FALSE(monitor_.IsUp(kOwner));
+    EXPECT_FALSE(IsUp(kOwner));
     receivers_[kOwner].is_reachable = true;
     RunFor(600ms);
-    EXPECT_TRUE(monitor_.IsUp(kOwner));
+    EXPECT_TRUE(IsUp(kOwner));
   }
   ExpectNoLoss(/*max_duplicate_count=*/100);
   EXPECT_LT(max_delay_, 9ms);
@@ -188,10 +192,10 @@ TEST_F(NextHopMonitorTest, IdleNextHopIsUpSoonAfterItsFirstEcho) {
     receivers_[kOwner].one_way_delay = one_way_delay;
     receivers_[kOwner].is_reachable = false;
     RunFor(250ms);
-    EXPECT_FALSE(monitor_.IsUp(kOwner));
+    EXPECT_FALSE(IsUp(kOwner));
     receivers_[kOwner].is_reachable = true;
     RunFor(130ms);
-    EXPECT_TRUE(monitor_.IsUp(kOwner));
+    EXPECT_TRUE(IsUp(kOwner));
   }
 }
 
@@ -212,6 +216,25 @@ TEST_F(NextHopMonitorTest, LossBetweenAnsweredProbesIsLeftToTheEndpoints) {
   RunFor(50ms);
   EXPECT_EQ(CountDatagramsFinished(0), datagrams_.size() / loss_period_);
   EXPECT_EQ(CountDatagramsFinished(2), 0);
+}
+
+TEST_F(NextHopMonitorTest, PathThatLosesOnlyDatagramsIsDegraded) {
+  loss_period_ = 25;
+  RunFor(800ms, /*is_sending=*/true);
+  EXPECT_EQ(GetHealth(kOwner), PathHealth::kDegraded);
+}
+
+TEST_F(NextHopMonitorTest, SlowPathsAreDegradedWithoutAWitnessAndGetOnlyIdleProbes) {
+  for (const Duration one_way_delay : {30ms, 600ms}) {
+    for (Receiver& receiver : receivers_) receiver.one_way_delay = one_way_delay;
+    RunFor(200ms);
+    EXPECT_EQ(GetHealth(kOwner), PathHealth::kDegraded);
+    RunFor(2s);
+    probe_count_ = 0;
+    RunFor(1s);
+    EXPECT_EQ(GetHealth(kOwner), PathHealth::kDegraded);
+    EXPECT_EQ(probe_count_, 20);
+  }
 }
 
 TEST_F(NextHopMonitorTest, ProbesThatOvertakeDatagramsCauseNoReplay) {
@@ -247,7 +270,7 @@ TEST_F(NextHopMonitorTest, DistantNextHopStaysUp) {
   }
   ExpectEachFinishedOnce();
   EXPECT_EQ(state_change_count_, 0);
-  EXPECT_TRUE(monitor_.IsUp(kOwner));
+  EXPECT_TRUE(IsUp(kOwner));
 }
 
 TEST_F(NextHopMonitorTest, OnlyWhatDiedWithTheWorkerIsReplayed) {
@@ -255,7 +278,7 @@ TEST_F(NextHopMonitorTest, OnlyWhatDiedWithTheWorkerIsReplayed) {
   RunFor(50ms, /*is_sending=*/true);
   receivers_[kOwner].worker_stop_time = now_;
   RunFor(100ms, /*is_sending=*/true);
-  EXPECT_TRUE(monitor_.IsUp(kOwner));
+  EXPECT_TRUE(IsUp(kOwner));
   receivers_[kOwner].is_reachable = false;
   RunFor(20ms, /*is_sending=*/true);
   ExpectNoLoss(/*max_duplicate_count=*/15);
@@ -268,7 +291,7 @@ TEST_F(NextHopMonitorTest, CapturedEchoDoesNotKeepANextHopUp) {
     RunFor(kStep, /*is_sending=*/true);
     monitor_.HandleEcho(now_, kOwner, last_echo_);
   }
-  EXPECT_FALSE(monitor_.IsUp(kOwner));
+  EXPECT_FALSE(IsUp(kOwner));
 }
 
 TEST_F(NextHopMonitorTest, RemovalReplaysWhatIsUnconfirmed) {

@@ -15,9 +15,10 @@
 
 namespace shardnat::tunnel {
 
-// What one CPU has received on one path. Only that CPU writes it, and any CPU reads it.
+// What has arrived on one path. Any CPU may read it.
 class RoundCounters {
  public:
+  // For counters that only one CPU writes.
   void CountDatagram(const HopHeader& hop, bool is_left_to_worker) {
     uint64_t& slot = slots_[hop.round % kSlotCount];
     uint64_t value = LoadShared(slot);
@@ -28,7 +29,17 @@ class RoundCounters {
     StoreShared(slot, value + (uint64_t{1} << kCountShift));
   }
 
-  // Adds this CPU's part of the echo of `probed_round`.
+  // For counters that all CPUs write.
+  void CountDatagramAtomically(Round round) {
+    uint64_t& slot = slots_[round % kSlotCount];
+    const uint64_t value = LoadShared(slot);
+    if (static_cast<uint16_t>(value >> kTagShift) != GetTag(round)) {
+      __sync_val_compare_and_swap(&slot, value, uint64_t{GetTag(round)} << kTagShift);
+    }
+    __sync_fetch_and_add(&slot, uint64_t{1} << kCountShift);
+  }
+
+  // Adds these counters to the echo of `probed_round`.
   void AddToReports(Round probed_round,
                     std::array<RoundReport, kReportedRoundCount>& reports) const {
 #pragma GCC unroll 8

@@ -1,14 +1,15 @@
 """Routers that exchange routes with a border router through BIRD, as in docs/deployment.md."""
 
 import re
+import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from harness.admin import read_admin_token, send_admin_request
-from harness.border_router import (ROUTER_SETTINGS, UPLINK_DEVICE, UPLINK_INTERFACE, BorderRouter,
-                                   get_uplink_address)
+from harness.border_router import BORDER, UPLINK_DEVICE, UPLINK_INTERFACE, BorderRouter
+from harness.cluster import SERVER_ADDRESS
 from harness.waiting import wait_until
 
 BOTH_ROUTERS = ["router-0", "router-1"]
@@ -21,13 +22,13 @@ def router_settings():
 
 @pytest.fixture
 def cluster(start_cluster, router_settings):
-    # Each VM uses one router, and these eight VMs are spread over both.
-    return start_cluster(shards=2, hosts=2, tenants=4, settings=ROUTER_SETTINGS | router_settings)
+    return start_cluster(shards=2, settings=router_settings)
 
 
 @pytest.fixture
 def border(cluster):
     border = BorderRouter(cluster)
+    border.connect_uplinks()
     wait_until(lambda: all(get_uplink_metric(cluster, router) for router in BOTH_ROUTERS),
                "both routers have an uplink")
     return border
@@ -69,15 +70,15 @@ def check_router_recovers(cluster, border, traffic, router):
 def test_traffic_moves_when_either_bgp_session_ends(cluster, border, traffic):
     for router in BOTH_ROUTERS:
         session = router.replace("-", "")
-        border.run_birdc("internet", "disable", session)
+        border.run_birdc(BORDER, "disable", session)
         check_traffic_avoids_router(cluster, border, traffic, router, "BGP session")
-        border.run_birdc("internet", "enable", session)
+        border.run_birdc(BORDER, "enable", session)
         check_router_recovers(cluster, border, traffic, router)
 
 
 @pytest.mark.parametrize("namespace, device, cause", [
     ("router-0", UPLINK_INTERFACE, "BGP session"),
-    ("internet", "router-0", "BGP session"),
+    (BORDER, "router-0", "BGP session"),
     ("router-0", UPLINK_DEVICE, f"{UPLINK_DEVICE} is down"),
 ])
 def test_traffic_moves_while_a_device_is_down(cluster, border, traffic, namespace, device, cause):
@@ -94,10 +95,9 @@ def test_traffic_moves_while_the_kernel_does_not_forward(cluster, border, traffi
     check_router_recovers(cluster, border, traffic, "router-1")
 
 
-@pytest.mark.parametrize("router_settings", [{"router:uplink.interface": UPLINK_INTERFACE}])
 def test_management_route_does_not_hide_a_silent_uplink(cluster, border, traffic):
     cluster.run_in("router-0", "ip", "route", "add", "default", "dev", "eth0", "metric", "1000")
-    cluster.run_in("internet", "ip", "link", "set", "router-0", "nomaster")
+    cluster.run_in(BORDER, "ip", "link", "set", "router-0", "nomaster")
     check_traffic_avoids_router(cluster, border, traffic, "router-0", "uses eth0")
 
 
@@ -112,21 +112,24 @@ def test_routers_keep_sending_when_all_uplinks_seem_down(cluster, border, traffi
     traffic.open_flows(16)
 
 
+@pytest.mark.parametrize("router_settings", [{"fast_path.xdp": "true"}, {"fast_path.xdp": "false"}])
 def test_stopping_router_withdraws_its_routes_and_loses_nothing(cluster, border, traffic):
     for router in BOTH_ROUTERS:
-        # As docs/operations.md says. The border router has replaced the upstream peer.
-        wait_until(lambda: [problem["kind"] for problem in cluster.get_status()["problems"]]
-                   == ["upstream_down"], f"status lists no problem before {router} restarts")
+        # As docs/operations.md says.
+        wait_until(lambda: not cluster.get_status()["problems"],
+                   f"status lists no problem before {router} restarts")
         cluster.stop_node(router)
         cluster.start_node(router)
     traffic.audit_flows(allow_loss=False)
 
 
+@pytest.mark.parametrize("router_settings",
+                         [{"router:uplink.route_propagation": "3s", "fast_path.xdp": "false"}])
 def test_stopping_router_forwards_until_a_slow_upstream_has_reacted(cluster, border, traffic):
     def change_static_routes(action):
-        commands = [f"route {action} {prefix} via {get_uplink_address('router-0')}\n"
+        commands = [f"route {action} {prefix} via {border.addresses['router-0']}\n"
                     for prefix in prefixes]
-        cluster.run_in("internet", "ip", "-batch", "-", input="".join(commands))
+        cluster.run_in(BORDER, "ip", "-batch", "-", input="".join(commands))
 
     prefixes = [entry["prefix"] for entry in cluster.get_status()["slices"]]
     change_static_routes("add")  # They take precedence over BIRD's.
@@ -137,3 +140,22 @@ def test_stopping_router_forwards_until_a_slow_upstream_has_reacted(cluster, bor
         change_static_routes("delete")
         shutdown.result()
     traffic.audit_flows(allow_loss=False)
+
+
+@pytest.mark.parametrize("router_settings", [{"fast_path.xdp": "true"}])
+def test_xdp_forwards_replies_from_the_uplink_and_drops_tunnel_datagrams(cluster, border):
+    def sum_router_values(group, name):
+        return sum(router[group][name] for router in cluster.get_status()["routers"])
+
+    for router in BOTH_ROUTERS:
+        cluster.run_in(router, "nft", "flush", "chain", "ip", "shardnat", "forward")
+    passed_count = sum_router_values("counters", "passed_to_worker")
+    result = cluster.run_in("vm-1-0", "ping", "-nc20", "-i0.01", SERVER_ADDRESS)
+    assert " 20 received" in result.stdout
+    assert sum_router_values("counters", "passed_to_worker") == passed_count
+
+    address = cluster.describe_node("router-0")["address"]
+    cluster.run_in(BORDER, "ip", "route", "add", address, "via", border.addresses["router-0"])
+    cluster.create_socket(BORDER, socket.SOCK_DGRAM).sendto(b"\x81" + bytes(99), (address, 7401))
+    wait_until(lambda: sum_router_values("drops", "datagram_from_uplink") == 1,
+               "the router drops the datagram")

@@ -5,6 +5,7 @@ import time
 
 import pytest
 
+from harness.border_router import BorderRouter
 from harness.cluster import SERVER_ADDRESS
 from harness.waiting import wait_until
 
@@ -47,7 +48,7 @@ def test_host_agent_fails_and_recovers(cluster, traffic, fault, recovery):
 @pytest.mark.parametrize("node, router", [
     ("shard-0", "router-0"), ("shard-0", "router-1"),
     ("host-0", "router-0"), ("host-0", "router-1"),
-    ("upstream-0", "router-0"), ("upstream-0", "router-1"),
+    ("border-0", "router-0"), ("border-0", "router-1"),
     ("router-0", "router-1"),
 ])
 def test_one_cut_link_blackholes_no_flow(cluster, traffic, node, router):
@@ -82,13 +83,29 @@ def test_vm_cannot_send_from_the_address_of_another_vm(cluster):
     assert cluster.get_node_status("host-0")["drops"]["spoofed_source"] == 1
 
 
-def test_status_warns_of_a_router_during_its_hold_down(cluster, traffic):
+def test_router_cut_from_all_shards_loses_nothing_and_is_reported(cluster, traffic):
     def has_warning():
-        return "router-0: impaired" in cluster.run("status").stdout
+        return "router_not_ready" in [row["kind"] for row in cluster.get_status()["problems"]]
 
     cluster.partition_nodes(["router-0"], [f"shard-{index}" for index in range(4)])
     time.sleep(FAULT_DURATION_S)
+    assert has_warning()
     cluster.heal_partitions()
-    wait_until(has_warning, "status warns of router-0")
+    wait_until(lambda: not has_warning(), "router-0 is ready")
+    traffic.audit_flows(allow_loss=False)
+
+
+def test_status_warns_of_a_lossy_router_until_its_hold_down_ends(cluster, traffic):
+    def has_warning():
+        return "router-0: impaired" in cluster.run("status").stdout
+
+    # The first two bytes of an echo are the tunnel's version and its type.
+    cluster.run_in("router-0", "nft", "-f", "-", input="""table ip loss { chain input {
+        type filter hook input priority 0
+        udp dport 7400 @th,64,16 0x8107 numgen random mod 5 0 drop
+    }; }\n""")
+    BorderRouter(cluster).wait_for_next_hops(["router-1"])
+    cluster.run_in("router-0", "nft", "delete", "table", "ip", "loss")
+    assert has_warning()
     wait_until(lambda: not has_warning(), "the hold-down has ended")
     check_old_and_new_flows(traffic)

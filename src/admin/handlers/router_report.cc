@@ -25,8 +25,10 @@ absl::StatusOr<json> BuildReport(server::RouterServer& node) {
                       {"next_hop_age_s", ToSeconds(os::ReadClock() - route.next_hop_change_time)}});
   }
   json next_hops = json::array();
-  for (const auto& [identity, is_up] : status.next_hops) {
-    next_hops.push_back({{"shard", ToString(identity.shard)}, {"up", is_up}});
+  for (const auto& [identity, health] : status.next_hops) {
+    next_hops.push_back({{"node", identity.name},
+                         {"up", health != tunnel::PathHealth::kDown},
+                         {"degraded", health == tunnel::PathHealth::kDegraded}});
   }
   const config::RouterConfig& config = node.GetConfig();
   const bool has_device = !config.uplink.name.empty();
@@ -35,6 +37,8 @@ absl::StatusOr<json> BuildReport(server::RouterServer& node) {
   report.update(
       {{"map_version", status.map_version},
        {"route_propagation_s", has_device ? ToSeconds(config.uplink_route_propagation) : 0.0},
+       {"routes_pending", node.HasPendingRoutes()},
+       {"impaired", status.is_impaired},
        {"has_uplink", uplink_status.ok()},
        {"uplink_problem", uplink_status.ok() ? json() : json(std::string(uplink_status.message()))},
        {"xdp", config.uses_xdp},

@@ -3,7 +3,7 @@
 #include "bpf/underlay.h"
 #include "bpf/worker_queue_writer.h"
 #include "fabric/forwarder.h"
-#include "fabric/host_paths.h"
+#include "fabric/incoming_paths.h"
 #include "fabric/kernel/listener.h"
 
 namespace fabric = shardnat::fabric;
@@ -49,8 +49,7 @@ class FrameProcessor {
     return action;
   }
 
-  // For the SendRecorder and AnswerHostProbe().
-  static CpuEntry* GetCpu(uint32_t index) { return bpf::FindValue<CpuEntry>(&cpus, index); }
+  // For the SendRecorder.
   static CopyChunk* GetChunk(uint32_t index) { return bpf::FindValue<CopyChunk>(&chunks, index); }
   bool CopyBody(uint64_t size, uint8_t* destination) const {
     return frame_.CopyBytes<CopyChunk::kMaxXdpBodySize>(kBodyOffset, size, destination);
@@ -77,7 +76,7 @@ class FrameProcessor {
   int AnswerProbe() {
     uint8_t* begin = frame_.GetBegin();
     verdict_.outcome =
-        AnswerHostProbe(*this, router_, now_ns_, begin + kDatagramOffset, frame_.GetEnd());
+        fabric::AnswerProbe(router_, now_ns_, begin + kDatagramOffset, frame_.GetEnd());
     if (verdict_.outcome != Outcome::kProbeAnswered) return XDP_DROP;
     return bpf::ReturnToSender(frame_.GetBegin(), frame_.GetEnd(), source_, listener_.endpoint,
                                sizeof(tunnel::Probe));
@@ -96,7 +95,7 @@ class FrameProcessor {
     uint8_t* begin = frame_.GetBegin();
     if (begin + kBodyOffset > frame_.GetEnd()) return XDP_ABORTED;
     if (is_datagram_) {
-      CountHostDatagram(router_, cpu, LoadUnaligned<tunnel::HopHeader>(begin + kDatagramOffset));
+      CountIncomingDatagram(router_, LoadUnaligned<tunnel::HopHeader>(begin + kDatagramOffset));
     }
     bpf::WriteUdpHeaders(begin, {listener_.endpoint.address, verdict_.source_port},
                          {verdict_.route.address, verdict_.route.port},

@@ -18,20 +18,14 @@ constexpr uint32_t kQueueByteCount = 8 << 20;
 
 absl::StatusOr<KernelForwarder> KernelForwarder::Load(const Settings& settings,
                                                       const Listener& listener) {
-  const ForwarderSettings forwarder_settings = MakeForwarderSettings(settings);
   const uint32_t cpu_count = bpf::GetPossibleCpuCount() + 1;  // With the worker.
-  if (cpu_count - 1 > kMaxCpuCount) {
-    return MakeFailedPrecondition(
-        "the machine can have {} CPUs, but XDP is supported on at most {}", cpu_count - 1,
-        kMaxCpuCount);
-  }
   KernelForwarder forwarder;
   ASSIGN_OR_RETURN(forwarder.queue_, bpf::WorkerQueue::Create(kQueueByteCount));
   ASSIGN_OR_RETURN(forwarder.object_, bpf::Object::Open(bpf::GetRouterProgram()));
   bpf::Object& object = *forwarder.object_;
   const int queue_descriptor = forwarder.queue_->GetDescriptor();
   object.SetEntryCount("cpus", cpu_count);
-  object.SetEntryCount("chunks", cpu_count * forwarder_settings.chunk_count);
+  object.SetEntryCount("chunks", GetChunkCount(settings, cpu_count));
   object.SetEntryCount("next_hops", kMaxNextHopCount);
   object.SetInnerMapTemplate("worker_queues", queue_descriptor);
   RETURN_IF_ERROR(object.Load());
@@ -41,7 +35,7 @@ absl::StatusOr<KernelForwarder> KernelForwarder::Load(const Settings& settings,
   ASSIGN_OR_RETURN(forwarder.tables_.cpus, object.MapArray<CpuEntry>("cpus"));
   ASSIGN_OR_RETURN(forwarder.tables_.chunks, object.MapArray<CopyChunk>("chunks"));
   forwarder.tables_.router = routers.data();
-  routers.front().settings = forwarder_settings;
+  forwarder.tables_.Initialize(settings);
   listeners.front() = listener;
   const uint32_t worker_index = 0;
   RETURN_IF_ERROR(

@@ -12,7 +12,7 @@
 #include "base/check.h"
 #include "bpf/next_hop.h"
 #include "fabric/copy_reader.h"
-#include "fabric/host_paths.h"
+#include "fabric/incoming_paths.h"
 #include "fabric/native_recorder.h"
 #include "os/clock.h"
 #include "os/scheduling.h"
@@ -37,6 +37,7 @@ constexpr Ipv4Address kFirstShardAddress = Ipv4Address::FromOctets(10, 64, 100, 
 constexpr Ipv4Address kFirstPublicAddress = Ipv4Address::FromOctets(198, 18, 0, 0);
 constexpr uint32_t kLoopbackIndex = 1;  // Test frames appear to come from it.
 constexpr bpf::NextHop kNextHop{{2, 0, 0, 0, 0, 2}, {2, 0, 0, 0, 0, 1}, kLoopbackIndex};
+constexpr RouterId kPeer{9};
 constexpr uint16_t kSliceCount = 300;
 constexpr NextHopIndex kShardCount = 5;
 constexpr size_t kDatagramOffset = ETH_HLEN + 28;
@@ -71,13 +72,16 @@ void FillTables(const TableSet& tables) {
   std::vector<SlicePrefix> prefixes;
   for (uint16_t slice = 0; slice < kSliceCount; ++slice) {
     const NextHopIndex shard = slice % kShardCount;
-    tables.SetRoute(SliceId{slice}, slice % 7 == 6
-                                        ? Route()
-                                        : Route{{kFirstShardAddress.value + shard}, 7000, shard});
+    tables.SetRoute(SliceId{slice}, slice % 7 == 6 ? Route()
+                                                   : Route{{kFirstShardAddress.value + shard},
+                                                           7000,
+                                                           shard,
+                                                           static_cast<PathHealth>(slice % 3)});
     prefixes.push_back({GetPrefix(slice), SliceId{slice}});
   }
   tables.SetPrefixes(prefixes);
   tables.SetFallbackSlices(std::vector{SliceId{1}, SliceId{2}, SliceId{3}});
+  tables.router->routers.SetRouters(std::vector<wire::RouterAddress>{{kPeer, kHostEndpoint}});
   tables.router->has_all_routes = 1;
   tables.router->forwarding_end_ns = UINT64_MAX;
 }
@@ -154,7 +158,8 @@ class EquivalenceTest : public KernelForwarderTest, public testing::WithParamInt
         .flags = static_cast<uint8_t>(DrawChance(4) ? random_() : 0),
         .slice = DrawChance(20) ? tunnel::kAnySlice
                                 : static_cast<SliceId>(random_.DrawBelow(kSliceCount + 30)),
-        .path = static_cast<tunnel::PathIndex>(random_()),
+        .path = DrawChance(2) ? tunnel::GetRouterPath(kPeer)
+                              : static_cast<tunnel::PathIndex>(random_()),
         .round = static_cast<tunnel::Round>(random_()),
         .age_us = static_cast<uint32_t>(random_.DrawBelow(1'000'000))};
     Buffer datagram = BuildDatagram(hop, AsBytes(DrawPayload()));
@@ -205,8 +210,7 @@ class EquivalenceTest : public KernelForwarderTest, public testing::WithParamInt
                            datagram.data() + datagram.size());
       if (verdict.is_probe) {
         Buffer copy = frame;
-        verdict.outcome =
-            AnswerHostProbe(tables, *tables.router, 0, &copy[offset], copy.data() + copy.size());
+        verdict.outcome = AnswerProbe(*tables.router, 0, &copy[offset], copy.data() + copy.size());
       }
     } else {
       const auto [packet, slice] = DrawPlainPacket();
@@ -250,8 +254,11 @@ class EquivalenceTest : public KernelForwarderTest, public testing::WithParamInt
         const tunnel::Round round = native.router->rounds[shard];
         EXPECT_EQ(kernel_->tables().CountDatagrams(shard, round),
                   native.CountDatagrams(shard, round));
+        const Route detour{kFirstShardAddress, 7001, 0,
+                           static_cast<PathHealth>(random_.DrawBelow(3))};
         for (const TableSet* tables : {&native, &kernel_->tables()}) {
           tables->router->rounds[shard] = round + 1;
+          tables->SetDetour(detour);
           tables->RequestWakeup();
         }
       }
@@ -267,7 +274,8 @@ class EquivalenceTest : public KernelForwarderTest, public testing::WithParamInt
     }
     for (const Outcome outcome :
          {Outcome::kForwarded, Outcome::kPassedToWorker, Outcome::kPassedToKernel,
-          Outcome::kMalformedDatagram, Outcome::kMalformedPacket, Outcome::kStalePacket}) {
+          Outcome::kMalformedDatagram, Outcome::kMalformedPacket, Outcome::kStalePacket,
+          Outcome::kUnknownRouter}) {
       EXPECT_GT(native.CountOutcomes(outcome), 0) << GetName(outcome);
       EXPECT_EQ(kernel_->tables().CountOutcomes(outcome), native.CountOutcomes(outcome));
     }
@@ -310,15 +318,15 @@ TEST_F(KernelForwarderTest, SeveralCpusCountAndCopyEveryDatagram) {
 }
 
 TEST_F(KernelForwarderTest, AnswersAHostsProbeWhileTheWorkerRuns) {
-  constexpr tunnel::PathIndex kPath{4095};
+  constexpr tunnel::PathIndex kPath{20'000};
   const tunnel::ClusterKey cluster_key = tunnel::DeriveClusterKey({1});
   const tunnel::MacKey key = tunnel::DeriveHostProbeKey(cluster_key.probe_key, kPath);
-  kernel_->tables().SetKeys({&cluster_key, 1});
+  tunnel::WriteKeyTable({&cluster_key, 1}, kernel_->tables().router->keys);
   Buffer probe;
   tunnel::AppendProbe(kPath, 9000, cluster_key.id, key, probe);
   EXPECT_EQ(RunProgram(BuildTunnelFrame(probe)).action, XDP_DROP);
 
-  kernel_->tables().router->readiness_end_ns = UINT64_MAX;
+  kernel_->tables().router->heartbeat_end_ns = UINT64_MAX;
   for (int count = 0; count < 3; ++count) {
     RunProgram(
         BuildTunnelFrame(BuildDatagram({.slice = SliceId{1}, .path = kPath, .round = 9000}, {})));

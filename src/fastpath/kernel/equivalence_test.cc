@@ -23,7 +23,7 @@ namespace ipv4 = packet::ipv4;
 namespace tcp = packet::tcp;
 
 constexpr uint32_t kFlowCount = 24;
-constexpr tunnel::PathIndex kPath{9};
+constexpr tunnel::PathIndex kPath = tunnel::GetRouterPath(RouterId{9});
 
 struct Input {
   Buffer bytes;

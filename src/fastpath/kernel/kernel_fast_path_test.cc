@@ -46,7 +46,7 @@ TEST_F(KernelFastPathTest, EchoReportsAPacketWithoutANextHopAsLeftToTheWorker) {
   worker.AddSession(flow);
   tunnel::Round round = 0;
   const auto send_packet_and_probe = [&] {
-    constexpr tunnel::PathIndex kPath{1};
+    constexpr tunnel::PathIndex kPath = tunnel::GetRouterPath(RouterId{1});
     tunnel::Buffer datagram = flow.EncapsulateOutbound(flow.BuildOutboundPacket());
     StoreUnaligned(datagram.data(),
                    tunnel::HopHeader{.slice = SliceId{0}, .path = kPath, .round = ++round});

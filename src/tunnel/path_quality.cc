@@ -1,0 +1,65 @@
+#include "tunnel/path_quality.h"
+
+#include <algorithm>
+
+namespace shardnat::tunnel {
+namespace {
+
+constexpr int kLateProbeCount = 3;
+constexpr int kSamplesPerHealthPeriod = 4;
+constexpr uint64_t kToleratedLossPercent = 2;
+constexpr int kMaxLossySampleCount = 3;
+
+// In health periods. A path with too little throughput loses nothing while it is avoided, so the
+// hold-down grows if the loss returns within kRecurrenceWindow.
+constexpr int kFirstHoldDown = 5;
+constexpr int kMaxHoldDown = 180;
+constexpr int kRecurrenceWindow = 10;
+constexpr int kHoldDownGrowthFactor = 6;
+
+}  // namespace
+
+void PathQuality::RecordProbe(Time now) {
+  if (late_time_ == kNever && ++unanswered_probe_count_ == kLateProbeCount) {
+    late_time_ = now + kMaxRoundTrip;
+  }
+}
+
+void PathQuality::RecordEcho(Time now, Duration round_trip, uint32_t probe_count) {
+  const bool is_timely = round_trip <= kMaxRoundTrip;
+  if (is_timely) {
+    unanswered_probe_count_ = 0;
+    late_time_ = kNever;
+  }
+  probes_.sent_count += probe_count;
+  probes_.lost_count += probe_count - is_timely;
+  if (now >= sample_end_) EndSample(now);
+}
+
+void PathQuality::RecordDatagrams(uint32_t sent_count, uint32_t lost_count) {
+  datagrams_.sent_count += sent_count;
+  datagrams_.lost_count += lost_count;
+}
+
+uint64_t PathQuality::Tally::GetExcessiveLossCount() const {
+  return lost_count * 100 > sent_count * kToleratedLossPercent ? lost_count : 0;
+}
+
+void PathQuality::EndSample(Time now) {
+  const uint64_t lost_count = probes_.GetExcessiveLossCount() + datagrams_.GetExcessiveLossCount();
+  had_loss_ = lost_count > 0;
+  lossy_sample_count_ = lost_count > 1 ? lossy_sample_count_ + 1 : 0;
+  const Duration first_hold_down = kFirstHoldDown * health_period_;
+  if (now < hold_down_end_) {
+    if (had_loss_) hold_down_end_ = std::max(hold_down_end_, now + first_hold_down);
+  } else if (lossy_sample_count_ >= kMaxLossySampleCount) {
+    hold_down_ = now < hold_down_end_ + kRecurrenceWindow * health_period_
+                     ? std::min(kHoldDownGrowthFactor * hold_down_, kMaxHoldDown * health_period_)
+                     : first_hold_down;
+    hold_down_end_ = now + hold_down_;
+  }
+  sample_end_ = now + health_period_ / kSamplesPerHealthPeriod;
+  probes_ = datagrams_ = {};
+}
+
+}  // namespace shardnat::tunnel

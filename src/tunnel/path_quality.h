@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace shardnat::tunnel {
+
+// Decides from one path's probes and counts whether it is slow or lossy. A single outage or stall
+// is neither. See journal/slow-routers.md.
+class PathQuality {
+ public:
+  // A later echo counts as lost.
+  static constexpr Duration kMaxRoundTrip = 50ms;
+
+  // Samples and hold-downs scale with `health_period`.
+  explicit PathQuality(Duration health_period) : health_period_(health_period) {}
+
+  void RecordProbe(Time now);
+  // `probe_count` includes the probes since the previous echo, which are lost.
+  void RecordEcho(Time now, Duration round_trip, uint32_t probe_count);
+  void RecordDatagrams(uint32_t sent_count, uint32_t lost_count);
+
+  // Whether none of the last probes had an echo within kMaxRoundTrip.
+  bool IsLate(Time now) const { return now >= late_time_; }
+  bool IsDegraded(Time now) const { return IsLate(now) || now < hold_down_end_; }
+  // Whether the last sample had a loss, so that the next needs more than the idle probes.
+  bool NeedsProbes(Time now) const { return had_loss_ && !IsDegraded(now); }
+
+ private:
+  struct Tally {
+    // Returns 0 if the fraction is tolerable.
+    uint64_t GetExcessiveLossCount() const;
+
+    uint64_t sent_count = 0;
+    uint64_t lost_count = 0;
+  };
+
+  void EndSample(Time now);
+
+  Duration health_period_;
+  int unanswered_probe_count_ = 0;
+  Time late_time_ = kNever;
+  // A sample ends with an echo, so that an outage of any length is within one sample.
+  Time sample_end_ = Time::min();
+  Tally probes_;
+  Tally datagrams_;
+  bool had_loss_ = false;
+  int lossy_sample_count_ = 0;  // In a row.
+  Duration hold_down_{};
+  Time hold_down_end_ = Time::min();
+};
+
+}  // namespace shardnat::tunnel
