@@ -76,3 +76,21 @@ one accepted. Only the flow log's part became a test, because the rest needs the
   would make two shards on one machine collide, so the default follows systemd's `StateDirectory`.
 - 139 variants of the configurations, a key file and a workload (byte order marks, CRLF, no-break
   spaces and so on) were each accepted, or refused with the line or key.
+
+## Speed of the commands in 0.4.0
+
+`python3 tests/e2e/measure_commands.py status|list`, on a busy 32-vCPU AMD EPYC VM that also runs all nodes.
+
+| `status` with 64 shards, three runs | On 18 CPUs | On 7 CPUs |
+|---|---|---|
+| All answer | 0.16 to 0.24 s | 0.35 to 0.52 s |
+| One is paused | 0.72 to 0.83 s | 0.83 to 1.14 s |
+
+`session list` prints rows as they arrive, and a worker reads only 2,048 sessions at a time. It listed the
+1,338,385 sessions of `workloads/peak.toml` in 29 s, under that traffic but with few new flows. One run of
+each, on 18 CPUs:
+
+| | Lost packets | Longest stall | First-packet p99 |
+|---|---|---|---|
+| Without the listing | 0 | 16.7 ms | 4.7 ms |
+| With it | 0 | 17.3 ms | 5.5 ms |
