@@ -60,6 +60,27 @@ inline void WriteUdpHeaders(uint8_t* frame, Endpoint source, Endpoint destinatio
   Store32(frame + kUdpOffset + packet::udp::kLengthOffset, uint32_t{udp_size} << 16);
 }
 
+// After WriteUdpHeaders(), stores the UDP checksum of a datagram that ends with a TCP packet
+// without IP options at kPacketOffset. That packet's checksums imply its sum, so its payload is not
+// read.
+template <int64_t kPacketOffset>
+void StoreChecksumAroundTcp(uint8_t* frame) {
+  namespace ipv4 = packet::ipv4;
+  // The protocol and the length in the outer pseudo-header, minus those in the inner one.
+  constexpr uint16_t kDifference = ToNumber(packet::Protocol::kUdp) -
+                                   ToNumber(packet::Protocol::kTcp) + kPacketOffset +
+                                   ipv4::kMinHeaderSize - kUdpOffset;
+  uint64_t sum = htobe16(kDifference);
+#pragma GCC unroll 32
+  for (int64_t offset = kIpOffset + ipv4::kSourceOffset; offset < kPacketOffset; offset += 4) {
+    sum += LoadUnaligned<uint32_t>(frame + offset);
+  }
+  sum += ~LoadUnaligned<uint32_t>(frame + kPacketOffset + ipv4::kSourceOffset);
+  sum += ~LoadUnaligned<uint32_t>(frame + kPacketOffset + ipv4::kDestinationOffset);
+  StoreUnaligned(frame + kUdpOffset + packet::udp::kChecksumOffset,
+                 packet::ToNonzeroChecksum(~packet::FoldSum(sum)));
+}
+
 // Writes the Ethernet header, and returns the XDP action that sends the frame.
 inline int SendToNextHop(const Frame& frame, const NextHop& next_hop) {
   uint8_t* begin = frame.GetBegin();

@@ -116,11 +116,16 @@ class FrameFinisher {
         state_.is_datagram ? kDatagramOffset + sizeof(tunnel::HopHeader) : kIpOffset;
     if (!frame_.MoveBegin(offset - kPacketOffset)) return XDP_ABORTED;
     uint8_t* begin = frame_.GetBegin();
-    if (begin + kPacketOffset > frame_.GetEnd()) return XDP_ABORTED;
+    if (begin + kPacketOffset + kTransportOffset > frame_.GetEnd()) return XDP_ABORTED;
     const Endpoint host = verdict_.delivery.attachment.GetHostEndpoint();
     bpf::WriteUdpHeaders(begin, {listener_.address, verdict_.source_port}, host,
                          sizeof(tunnel::AttachedHeader) + verdict_.packet_size);
     StoreUnaligned(begin + kDatagramOffset, verdict_.delivery);
+    // The host's kernel merges only datagrams that have a checksum (GRO).
+    if (packet::Protocol{begin[kPacketOffset + packet::ipv4::kProtocolOffset]} ==
+        packet::Protocol::kTcp) {
+      bpf::StoreChecksumAroundTcp<kPacketOffset>(begin);
+    }
     return SendFrame(host.address);
   }
 

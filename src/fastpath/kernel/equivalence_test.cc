@@ -172,10 +172,11 @@ class EquivalenceTest : public os::NetworkNamespaceFixture,
     EXPECT_EQ(translated, expected);
   }
 
-  static void ExpectDatagram(Bytes frame, Endpoint source, Endpoint destination, Bytes expected) {
+  static void ExpectDatagram(Bytes frame, Endpoint source, Endpoint destination, Bytes expected,
+                             bool has_valid_checksums = true) {
     const packet::PacketView view = packet::ParsePacket(frame.subspan(ETH_HLEN));
     ASSERT_EQ(view.kind, packet::PacketKind::kUdp);
-    EXPECT_TRUE(packet::HasValidChecksums(view.bytes));
+    EXPECT_EQ(packet::HasValidChecksums(view.bytes), has_valid_checksums);
     EXPECT_EQ(view.flow_source, source);
     EXPECT_EQ(view.flow_destination, destination);
     EXPECT_EQ(CopyBytes(view.GetPayload()), CopyBytes(expected));
@@ -201,8 +202,11 @@ class EquivalenceTest : public os::NetworkNamespaceFixture,
       } else {
         Buffer delivery = CopyObject(verdict.delivery);
         delivery.insert(delivery.end(), translated.begin(), translated.end());
+        // The checksum of a delivery is derived from that of its TCP segment.
+        const bool is_tcp = packet::ParsePacket(translated).kind == packet::PacketKind::kTcp;
         ExpectDatagram(result.frame, {kTestShardEndpoint.address, verdict.source_port},
-                       verdict.delivery.attachment.GetHostEndpoint(), delivery);
+                       verdict.delivery.attachment.GetHostEndpoint(), delivery,
+                       !is_tcp || packet::HasValidChecksums(translated));
       }
     } else {
       EXPECT_EQ(result.action, verdict.outcome == Counter::kPassedToKernel ? XDP_PASS : XDP_DROP);
