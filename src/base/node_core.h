@@ -3,6 +3,7 @@
 // The boundary between protocol code and its two drivers, the servers and the simulator.
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 
@@ -40,11 +41,15 @@ struct Datagram {
 struct DatagramTrain {
   static constexpr size_t kMaxSegmentCount = 64;
   static constexpr size_t kMaxByteCount = 65'507;
+  static constexpr uint8_t kFlowPortCount = 16;
 
   Endpoint destination;
   SocketIndex socket = SocketIndex::kPrimary;
   uint16_t segment_size = 0;
   Bytes bytes;
+  // If set, the train gets no answer, and the driver may send it from this one of kFlowPortCount
+  // further ports. That spreads flows over ECMP paths and receive queues.
+  std::optional<uint8_t> flow_port_index;
 };
 
 class DatagramSender {

@@ -153,6 +153,7 @@ class HostAgentTest : public testing::Test, DatagramSender, EventSink, VmPacketS
   std::array<Router, 2> routers_;
   std::vector<Buffer> replies_;
   size_t train_count_ = 0;
+  uint8_t last_flow_port_index_ = 0;
   int probe_count_ = 0;
   std::vector<PacketBuffer> vm_packets_;
   std::string last_event_;
@@ -166,6 +167,7 @@ class HostAgentTest : public testing::Test, DatagramSender, EventSink, VmPacketS
   void Send(std::span<const DatagramTrain> trains) override {
     for (const DatagramTrain& train : trains) {
       ++train_count_;
+      if (train.flow_port_index) last_flow_port_index_ = *train.flow_port_index;
       EXPECT_EQ(train.destination.port, 7001);
       Router& router = routers_.at(train.destination.address.value);
       for (Bytes rest = train.bytes; router.is_alive && !rest.empty();) {
@@ -397,6 +399,18 @@ TEST_F(HostAgentTest, IdleHostFollowsTheMapAndRedirects) {
     SendFromVm(BuildPacketFromPort(port, Protocol::kTcp, flags));
     EXPECT_LT(LoadUnaligned<AttachedHeader>(TakePackets().at(0).data()).hop.slice, SliceId{2});
   }
+}
+
+TEST_F(HostAgentTest, FlowsSpreadOverSourcePortsAndEachKeepsOne) {
+  std::set<uint8_t> indexes;
+  for (uint16_t port = 1; port <= 200; ++port) {
+    SendFromVm(BuildPacketFromPort(port));
+    const uint8_t index = last_flow_port_index_;
+    SendFromVm(BuildPacketFromPort(port));
+    EXPECT_EQ(last_flow_port_index_, index);
+    indexes.insert(index);
+  }
+  EXPECT_EQ(indexes.size(), DatagramTrain::kFlowPortCount);
 }
 
 TEST_F(HostAgentTest, MapDelayAppliesToEveryMapButTheFirst) {

@@ -76,14 +76,16 @@ void RouterPaths::SendDatagram(Time now, uint64_t flow_hash, tunnel::Type type,
     header.hop.round = router.round;
     ++router.GetDatagramCount(router.round);
   }
-  batch_.AddDatagram(router.endpoint, SocketIndex::kPrimary, [&](Buffer& buffer) {
+  const auto append = [&](Buffer& buffer) {
     const size_t offset = buffer.size();
     tunnel::AppendAttachedDatagram(type, header, key, body, buffer);
     if (!keeps_copy) return;
     counters_.Add(LinkCounter::kReplayRingOverflows,
                   router.copies.AddCopy({now, flow_hash, router.round},
                                         Bytes(buffer).subspan(offset), max_copy_byte_count_));
-  });
+  };
+  batch_.AddDatagram(router.endpoint, SocketIndex::kPrimary, append,
+                     flow_hash % DatagramTrain::kFlowPortCount);
   counters_.Add(LinkCounter::kDatagramsSent);
 }
 

@@ -53,8 +53,7 @@ absl::Status EventLoop::AddTransport(CoreId core, const UdpTransport& transport)
   for (size_t index = 0; index < sockets.size(); ++index) {
     RETURN_IF_ERROR(AddInput(core, sockets[index].GetDescriptor(), [this, core, sockets, index] {
       const InputState state =
-          receive_batch_.ReadSocket(sockets[index], static_cast<SocketIndex>(index));
-      cores_[ToNumber(core)].core->Receive(os::ReadClock(), receive_batch_.GetDatagrams());
+          ReadSocket(*cores_[ToNumber(core)].core, sockets[index], static_cast<SocketIndex>(index));
       return index == 0 ? state : std::min(state, InputState::kPrimaryDrained);
     }));
   }
@@ -125,6 +124,19 @@ std::span<const epoll_event> EventLoop::CollectEvents(bool may_sleep) {
   // SIGCONT interrupts the wait. A call that does not sleep cannot be interrupted.
   if (event_count < 0) event_count = epoll_wait(epoll_.Get(), events_.data(), events_.size(), 0);
   return std::span(events_).first(std::max(event_count, 0));
+}
+
+InputState EventLoop::ReadSocket(NodeCore& core, const UdpSocket& socket, SocketIndex index) {
+  constexpr size_t kMinBatchCostBytes = 16 << 10;  // Small datagrams cost more than their bytes.
+  for (size_t byte_count = 0;;) {
+    const InputState state = receive_batch_.ReadSocket(socket, index);
+    core.Receive(os::ReadClock(), receive_batch_.GetDatagrams());
+    const size_t cost = std::max(receive_batch_.GetByteCount(), kMinBatchCostBytes);
+    byte_count += cost;
+    // The next batch is likely to cost the same.
+    if (state == InputState::kDrained || byte_count + cost > socket.GetReadByteLimit().value_or(0))
+      return state;
+  }
 }
 
 void EventLoop::ReadInput(int descriptor) {

@@ -76,6 +76,7 @@ class EventLoop {
   // Makes the timer expire after `now`, and no later than `wake_time`.
   void ArmTimer(Time now, Time wake_time);
   std::span<const epoll_event> CollectEvents(bool may_sleep);
+  InputState ReadSocket(NodeCore& core, const UdpSocket& socket, SocketIndex index);
   void ReadInput(int descriptor);
   // Reads until no core is backlogged or half of the batch interval has passed. Returns the new
   // readiness time.

@@ -246,14 +246,15 @@ void ReceiveBatch::ResetHeader(size_t index) {
 
 InputState ReceiveBatch::ReadSocket(const UdpSocket& socket, SocketIndex socket_index) {
   datagrams_.clear();
+  byte_count_ = 0;
   size_t message_count = 0;
-  size_t remaining_byte_count = socket.GetReadByteLimit();
+  const size_t byte_limit = socket.GetReadByteLimit().value_or(SIZE_MAX);
   while (const size_t max_count = std::min(kMessageCount - message_count,
-                                           remaining_byte_count / sizeof(Message::payload))) {
+                                           (byte_limit - byte_count_) / sizeof(Message::payload))) {
     const size_t count = std::max(
         0, recvmmsg(socket.GetDescriptor(), &headers_[message_count], max_count, 0, nullptr));
     for (const size_t end = message_count + count; message_count < end; ++message_count) {
-      remaining_byte_count -= headers_[message_count].msg_len;
+      byte_count_ += headers_[message_count].msg_len;
       AddDatagrams(message_count, socket_index);
     }
     if (count < max_count) return InputState::kDrained;
@@ -287,19 +288,36 @@ absl::StatusOr<std::unique_ptr<UdpTransport>> UdpTransport::Open(
   return std::make_unique<UdpTransport>(std::move(sockets));
 }
 
+absl::Status UdpTransport::OpenFlowSockets() {
+  const UdpSocket& primary = sockets_.front();
+  while (flow_sockets_.size() < DatagramTrain::kFlowPortCount) {
+    ASSIGN_OR_RETURN(UdpSocket socket, UdpSocket::Open({primary.GetLocalEndpoint().address, 0},
+                                                       primary.GetBufferBytes()));
+    SetOption(socket.GetDescriptor(), SOL_SOCKET, SO_RCVBUF, 0);  // Nothing reads it.
+    flow_sockets_.push_back(std::move(socket));
+  }
+  return absl::OkStatus();
+}
+
+UdpSocket& UdpTransport::SelectSocket(const DatagramTrain& train) {
+  return train.flow_port_index && !flow_sockets_.empty() ? flow_sockets_.at(*train.flow_port_index)
+                                                         : sockets_.at(ToNumber(train.socket));
+}
+
 void UdpTransport::Send(std::span<const DatagramTrain> trains) {
   while (!trains.empty()) {
-    const SocketIndex socket = trains.front().socket;
-    SHARDNAT_CHECK(ToNumber(socket) < sockets_.size());
+    UdpSocket& socket = SelectSocket(trains.front());
     size_t train_count = 1;
-    while (train_count < trains.size() && trains[train_count].socket == socket) ++train_count;
-    sockets_[ToNumber(socket)].Send(trains.first(train_count));
+    while (train_count < trains.size() && &SelectSocket(trains[train_count]) == &socket)
+      ++train_count;
+    socket.Send(trains.first(train_count));
     trains = trains.subspan(train_count);
   }
 }
 
 void UdpTransport::AddDropCounters(CounterMap& total) const {
   for (const UdpSocket& socket : sockets_) socket.AddDropCounters(total);
+  for (const UdpSocket& socket : flow_sockets_) socket.AddDropCounters(total);
 }
 
 }  // namespace shardnat::io

@@ -5,6 +5,7 @@
 
 #include <array>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -46,9 +47,10 @@ class UdpSocket {
   // that the machine receives.
   void MeasureWaitTimes() const;
 
-  // Bounds one ReceiveBatch. At least 64 KiB.
+  // Makes an EventLoop read about `limit` bytes in each iteration, instead of one ReceiveBatch of
+  // any size. At least 64 KiB.
   void SetReadByteLimit(size_t limit) { read_byte_limit_ = limit; }
-  size_t GetReadByteLimit() const { return read_byte_limit_; }
+  std::optional<size_t> GetReadByteLimit() const { return read_byte_limit_; }
 
   // Sends or drops each train. Ignores DatagramTrain::socket.
   void Send(std::span<const DatagramTrain> trains);
@@ -71,7 +73,7 @@ class UdpSocket {
 
   os::FileDescriptor descriptor_;
   Endpoint local_;
-  size_t read_byte_limit_ = SIZE_MAX;
+  std::optional<size_t> read_byte_limit_;
   Counters<SocketCounter> counters_;
 };
 
@@ -86,6 +88,7 @@ class ReceiveBatch {
   // Replaces the batch with datagrams from `socket`, labeled with `socket_index`.
   InputState ReadSocket(const UdpSocket& socket, SocketIndex socket_index);
   std::span<const Datagram> GetDatagrams() const { return datagrams_; }
+  size_t GetByteCount() const { return byte_count_; }
 
  private:
   static constexpr size_t kMessageCount = 64;
@@ -104,6 +107,7 @@ class ReceiveBatch {
   std::unique_ptr<Message[]> messages_;
   std::array<mmsghdr, kMessageCount> headers_{};
   std::vector<Datagram> datagrams_;
+  size_t byte_count_ = 0;
 };
 
 // The sockets of one NodeCore.
@@ -117,9 +121,8 @@ class UdpTransport final : public DatagramSender {
 
   void Send(std::span<const DatagramTrain> trains) override;
 
-  void SetReadByteLimit(SocketIndex socket, size_t limit) {
-    sockets_.at(static_cast<size_t>(socket)).SetReadByteLimit(limit);
-  }
+  // Opens the sockets for DatagramTrain::flow_port_index, on free ports of the primary address.
+  absl::Status OpenFlowSockets();
 
   void MeasureWaitTimes() const {
     for (const UdpSocket& socket : sockets_) socket.MeasureWaitTimes();
@@ -130,7 +133,10 @@ class UdpTransport final : public DatagramSender {
   void AddDropCounters(CounterMap& total) const;
 
  private:
+  UdpSocket& SelectSocket(const DatagramTrain& train);
+
   std::vector<UdpSocket> sockets_;
+  std::vector<UdpSocket> flow_sockets_;
 };
 
 }  // namespace shardnat::io

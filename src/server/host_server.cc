@@ -69,6 +69,7 @@ absl::Status HostServer::StartAgent() {
   sockets.push_back(std::move(socket));
   ASSIGN_OR_RETURN(Worker* const worker,
                    AddWorker(std::make_unique<io::UdpTransport>(std::move(sockets))));
+  RETURN_IF_ERROR(worker->GetTransport().OpenFlowSockets());
   VmSwitch& vm_switch = switch_.emplace(*worker, GetEventSink());
   auto agent = std::make_unique<host::HostAgent>(
       config.core, host::HostEnvironment{config.node.listen, send_clock_->GetOffset()},

@@ -2,11 +2,13 @@
 
 namespace shardnat::tunnel {
 
-void DatagramBatch::RecordDatagram(Endpoint destination, SocketIndex socket, size_t size) {
+void DatagramBatch::RecordDatagram(Endpoint destination, SocketIndex socket,
+                                   std::optional<uint8_t> flow_port_index, size_t size) {
   if (!trains_.empty()) {
     const DatagramTrain& train = trains_.back();
     size_t& train_size = train_sizes_.back();
-    if (train.destination == destination && train.socket == socket && size <= train.segment_size &&
+    if (train.destination == destination && train.socket == socket &&
+        train.flow_port_index == flow_port_index && size <= train.segment_size &&
         train_size % train.segment_size == 0 &&
         train_size / train.segment_size < DatagramTrain::kMaxSegmentCount &&
         train_size + size <= DatagramTrain::kMaxByteCount) {
@@ -14,7 +16,7 @@ void DatagramBatch::RecordDatagram(Endpoint destination, SocketIndex socket, siz
       return;
     }
   }
-  trains_.push_back({destination, socket, static_cast<uint16_t>(size)});
+  trains_.push_back({destination, socket, static_cast<uint16_t>(size), {}, flow_port_index});
   train_sizes_.push_back(size);
 }
 
