@@ -40,18 +40,14 @@ FlowSpec MakeFixedPortSpec(const OwnershipScenario& sim, Protocol protocol) {
   return spec;
 }
 
-void ExpectOnlyExactResetToClose(bool is_crash, Duration idle_duration) {
-  SCOPED_TRACE(fmt::format("is_crash {}, idle for {}", is_crash, FormatDuration(idle_duration)));
+void ExpectOnlyExactResetToClose(Duration idle_duration) {
+  SCOPED_TRACE(FormatDuration(idle_duration));
   OwnershipScenario sim(GetOptions());
   RawFlow flow(sim, MakeFixedPortSpec(sim, Protocol::kTcp));
-  flow.SendPacket(Side::kServer,
-                  flow.BuildPacket(Side::kServer, {.sequence = 1, .ack = 1, .payload = "data"}));
+  flow.ExchangePacket(Side::kServer, {.sequence = 1, .ack = 1, .payload = "data"});
+  flow.SendPacket(Side::kVm, flow.BuildPacket(Side::kVm, {.sequence = 1, .ack = 5}));
   sim.RunFor(idle_duration);
-  if (is_crash) {
-    sim.cluster().CrashNode(kShardA);
-  } else {
-    ASSERT_TRUE(sim.administrator().EvacuateShard(kShardA).ok());
-  }
+  ASSERT_TRUE(sim.administrator().EvacuateShard(kShardA).ok());
   ASSERT_TRUE(sim.WaitForRole(kShardB, Role::kOwner));
   sim.RunFor(100ms);
   for (const uint32_t sequence : {4U, 6U, 1U << 31, 5U}) {
@@ -61,15 +57,14 @@ void ExpectOnlyExactResetToClose(bool is_crash, Duration idle_duration) {
   }
 }
 
-TEST(CheckpointTest, NewOwnerVerifiesAServersResetOfAnIdleFlow) {
-  ExpectOnlyExactResetToClose(/*is_crash=*/true, nat::kCheckpointDelay + 10ms);
+TEST(CheckpointTest, NewOwnerVerifiesAServersResetAfterAHandoff) {
   for (const Duration idle_duration : {1ms, 4ms, 6ms, 1000ms}) {
-    ExpectOnlyExactResetToClose(/*is_crash=*/false, idle_duration);
+    ExpectOnlyExactResetToClose(idle_duration);
   }
 }
 
 TEST(CheckpointTest, OnlyAResetThatTheVmAcceptsEndsASessionWithALostCheckpoint) {
-  for (const Duration idle_duration : {1ms, 4ms, 6ms, 900ms}) {
+  for (const Duration idle_duration : {1ms, 4ms, 6ms, 900ms, 1010ms}) {
     OwnershipScenario sim(GetShortLeaseOptions());
     const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec());
     sim.traffic().SendPacket(flow, Side::kServer);
@@ -124,22 +119,19 @@ TEST(CheckpointTest, ResetJustBeforeACrashEndsTheSession) {
 
 TEST(CheckpointTest, CheckpointsResumeSoonAfterABuddyOutage) {
   OwnershipScenario sim(GetOptions());
-  const Flow& earlier_flow = sim.ConnectFlow(sim.MakeFlowSpec());
+  const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec(Protocol::kIcmp));  // The worker tracks it.
   const auto cut = sim.CutLinks({kShardA}, {kAllShards});
   for (int second = 0; second < 7; ++second) {
-    sim.traffic().SendPacket(earlier_flow, Side::kServer);
+    sim.traffic().SendPacket(flow, Side::kVm);
     sim.RunFor(1s);
   }
   sim.network().RemoveRule(cut);
   sim.RunFor(3s);
-  const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec());
-  sim.traffic().SendPacket(flow, Side::kServer);
-  sim.RunFor(nat::kCheckpointDelay + 300ms);
-  sim.cluster().CrashNode(kShardA);
-  sim.RunFor(200ms);
-  sim.traffic().ResetFlow(flow, Side::kServer);
-  sim.RunFor(3 * kClosedTimeout);
-  EXPECT_EQ(CountSessions(sim), 1);
+  sim.traffic().SendPacket(flow, Side::kVm);
+  constexpr Duration kIdleDuration = nat::kCheckpointDelay + 300ms;
+  sim.RunFor(kIdleDuration);
+  EXPECT_LE(sim.cluster().ListSessions(sim.GetBuddy(kSlice), kSlice).at(0).idle_duration,
+            kIdleDuration + nat::kTickDuration);
 }
 
 TEST(CheckpointTest, ReplayedHandshakeDoesNotReopenItsClosedSession) {

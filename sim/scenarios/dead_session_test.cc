@@ -41,6 +41,12 @@ class DeadSessionScenario : public OwnershipScenario {
   void AbandonFlows() {
     for (const Flow& flow : traffic().flows()) traffic().AbandonFlow(flow);
   }
+  // No record tells the shards of it.
+  void RemoveVmFromItsHost() {
+    cluster().GetWorker(Node::Host(0)).QueueInput([this](Time /*now*/) {
+      EXPECT_TRUE(cluster().GetCore<host::HostAgent>(Node::Host(0)).DetachVm(GetVm().id).ok());
+    });
+  }
   void CrashAndRestartOwner() {
     const Node owner = GetOwner(kSlice);
     cluster().CrashNode(owner);
@@ -138,7 +144,7 @@ TEST(DeadSessionTest, UndeliverableRepliesKeepNoSession) {
     DeadSessionScenario sim(UseOneTimeout());
     sim.ConnectFlowOfEachProtocol();
     sim.AbandonFlows();
-    is_host_dead ? sim.cluster().CrashNode(Node::Host(0)) : sim.cluster().DetachVm(sim.GetVm());
+    is_host_dead ? sim.cluster().CrashNode(Node::Host(0)) : sim.RemoveVmFromItsHost();
     // Replies are sent on for a timeout and may arrive, so the port must stay bound for another.
     sim.SendReplies(2 * kTimeout);
     EXPECT_EQ(sim.CountSessions(), 3);
@@ -151,12 +157,55 @@ TEST(DeadSessionTest, UndeliverableRepliesKeepNoSessionThroughRepeatedTakeovers)
   DeadSessionScenario sim(UseOneTimeout());
   sim.ConnectFlowOfEachProtocol();
   sim.AbandonFlows();
-  sim.cluster().DetachVm(sim.GetVm());
+  sim.RemoveVmFromItsHost();
   for (int count = 0; count < 3; ++count) {
     sim.SendReplies(8s);
     sim.CrashAndRestartOwner();
   }
   sim.SendReplies(kTimeout + 12s);  // A takeover extends each deadline by a lease.
+  EXPECT_EQ(sim.CountSessions(), 0);
+}
+
+TEST(DeadSessionTest, PacketsOfAVmKeepItsSessionWhileItsHostGetsNoQuery) {
+  Options options;
+  UseShortTimers(options);
+  Scenario sim(options);
+  const Flow& flow = sim.ConnectFlow({sim.GetVm(), packet::Protocol::kUdp});
+  sim.network().DropMessages({.from = {kAllShards}, .to = {kAllHosts}});
+  for (int count = 0; count < 20; ++count) {
+    const auto has_ended = [&] {
+      const SliceId slice = sim.GetSlice(flow).id;
+      return sim.cluster().ListSessions(sim.GetOwner(slice), slice).empty();
+    };
+    ASSERT_FALSE(sim.RunUntil(has_ended, options.shard.slice.nat.timeouts.udp / 2, 10ms));
+    ASSERT_TRUE(sim.ProbeFlow(flow, Side::kVm));
+  }
+}
+
+TEST(DeadSessionTest, CloseThroughALostBuddyEndsAConnectionThatHasAnsweredKeepalives) {
+  DeadSessionScenario sim({.shard_count = 5});
+  const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec());
+  sim.cluster().CrashNode(kShardB);
+  sim.RunFor(140s);
+  ASSERT_EQ(sim.counters()["keepalives"], 2);
+  const Node buddy = sim.GetBuddy(sim.kSlice);
+  sim.CutLinks({kShardA}, {kAllRouters, buddy});
+  sim.traffic().ResetFlow(flow, Side::kServer);
+  ASSERT_TRUE(sim.RunUntil([&] { return flow.undelivered_count == 0; }, 30ms));
+  sim.RunFor(5ms);  // The router drops its copy.
+  sim.cluster().CrashNode(buddy);
+  sim.network().RemoveAllRules();
+  sim.RunFor(20s);
+  EXPECT_EQ(sim.GetSlice(sim.kSlice).epoch, 1);
+  EXPECT_EQ(sim.CountSessions(), 0);
+}
+
+TEST(DeadSessionTest, FailbackDelaysNoExpiry) {
+  DeadSessionScenario sim(UseOneTimeout());
+  sim.CrashAndRestartOwner();
+  const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec(Protocol::kUdp));
+  ASSERT_TRUE(sim.WaitForFailback());
+  sim.RunFor(flow.expiry_time + 500ms - sim.now());
   EXPECT_EQ(sim.CountSessions(), 0);
 }
 

@@ -29,17 +29,15 @@ TEST(PacketAgeTest, RepeatedPausesOfEveryShardMakeNoOldPacketAndFewCopies) {
   }
 }
 
-// The buddy relays through the router, whose report of the lost owner it has not received.
-TEST(PacketAgeTest, FrameThatReturnsFromTheRouterWaitsAndMakesFewCopies) {
+TEST(PacketAgeTest, PauseOfABuddyThatHoldsAPacketMakesFewCopies) {
   OwnershipScenario sim({.router_count = 1});
-  const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec(packet::Protocol::kUdp));
-  sim.HoldStoreWrites(kShardB);
-  sim.HoldFrames(Node::Router(0), kShardB, wire::FrameType::kStateChunk);
+  const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec(packet::Protocol::kIcmp));
   sim.cluster().CrashNode(kShardA);
+  sim.HoldStoreWrites(kShardB);
   sim.RunFor(150ms);
   sim.traffic().SendPacket(flow, Side::kServer);
   sim.RunFor(10ms);
-  ASSERT_EQ(sim.cluster().GetCounter(kShardB, "shard.frames_relayed"), 1);
+  ASSERT_EQ(flow.vm_receive_count, 0);
   sim.cluster().PauseNode(kShardB);
   sim.RunFor(100ms);
   sim.network().RemoveAllRules();
@@ -92,49 +90,65 @@ TEST(PacketAgeTest, CopyIsNotSentToAShardThatHasFallenSilent) {
   sim.RunFor(20ms);
   sim.cluster().CrashNode(kShardC);
   sim.RunFor(1s);
-  ASSERT_GT(sim.cluster().GetCounter(kAllRouters, "router.link.frames_replayed"), 0);
+  ASSERT_GT(sim.cluster().GetCounter(kAllRouters, "router.frames_replayed"), 0);
   for (const Flow& flow : sim.traffic().flows()) {
     EXPECT_EQ(flow.undelivered_count, 0) << ToString(flow);
   }
 }
 
-// Returns whether a reply arrives that waits for `stall` in the router's socket and then as long in
-// the host's.
-bool IsDeliveredAfterTwoStalls(Duration stall) {
-  Options options{.router_count = 1, .host_count = 1, .max_clock_drift = 0.02};
-  options.shard.link.host_heartbeat.miss_count = 20;  // Keeps the stalled host's link up.
-  OwnershipScenario sim(options);
-  const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec(packet::Protocol::kUdp));
-  const Network::RuleId rule = sim.network().HoldMessages({{kUpstream}, {Node::Router(0)}});
-  sim.traffic().SendPacket(flow, Side::kServer);
-  sim.RunFor(stall);
-  sim.cluster().PauseNode(Node::Host(0));
-  sim.network().RemoveRule(rule);
-  sim.RunFor(stall);
-  sim.cluster().ResumeNode(Node::Host(0));
-  sim.RunFor(10ms);
-  return flow.vm_receive_count > 0;
+// The parameter is Options::uses_xdp.
+class SocketWaitTest : public testing::TestWithParam<bool> {
+ protected:
+  // Whether a reply arrives that waits for all shards and then for its host. Each pause lasts the
+  // given percentage of the maximum age.
+  static bool IsDeliveredAfterPauses(int shard_percentage, int host_percentage) {
+    Scenario sim({.uses_xdp = GetParam()});
+    const Duration max_age = sim.cluster().options().shard.link.max_packet_age;
+    // The fast path leaves ICMP to the worker.
+    const Flow& flow = sim.ConnectFlow({sim.GetVm(), packet::Protocol::kIcmp});
+    std::vector<Node> shards = sim.cluster().GetNodes();
+    std::erase_if(shards, [](Node node) { return !kAllShards.Includes(node); });
+    for (const Node shard : shards) sim.cluster().PauseNode(shard);
+    sim.traffic().SendPacket(flow, Side::kServer);
+    sim.RunFor(max_age * shard_percentage / 100);
+    sim.cluster().PauseNode(Node::Host(0));
+    for (const Node shard : shards) sim.cluster().ResumeNode(shard);
+    sim.RunFor(max_age * host_percentage / 100);
+    sim.cluster().ResumeNode(Node::Host(0));
+    sim.RunFor(max_age);
+    return flow.vm_receive_count == 1;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutXdp, SocketWaitTest, testing::Bool());
+
+TEST_P(SocketWaitTest, PausesBelowTheBoundLoseNoPacket) {
+  EXPECT_TRUE(IsDeliveredAfterPauses(0, 80));
+  EXPECT_TRUE(IsDeliveredAfterPauses(80, 0));
+  EXPECT_TRUE(IsDeliveredAfterPauses(44, 44));
 }
 
-TEST(PacketAgeTest, DelaysOfAllHopsCountOnceTowardsOneBound) {
-  EXPECT_TRUE(IsDeliveredAfterTwoStalls(kMaxPacketAge * 44 / 100));
-  EXPECT_FALSE(IsDeliveredAfterTwoStalls(kMaxPacketAge * 52 / 100));
+TEST_P(SocketWaitTest, PausesOfTwoNodesAddUp) {
+  EXPECT_FALSE(IsDeliveredAfterPauses(52, 52));
+  EXPECT_FALSE(IsDeliveredAfterPauses(105, 0));
 }
 
 TEST(PacketAgeTest, HoldOnTheBuddyCountsTowardsTheSameBound) {
-  OwnershipScenario sim({.router_count = 1});
-  const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec(packet::Protocol::kUdp));
-  const Network::RuleId takeover = sim.HoldStoreWrites(sim.GetBuddy(OwnershipScenario::kSlice));
-  const Network::RuleId uplink = sim.network().HoldMessages({{kUpstream}, {Node::Router(0)}});
-  sim.cluster().CrashNode(kShardA);
-  sim.traffic().SendPacket(flow, Side::kServer);
-  sim.RunFor(kMaxPacketAge * 6 / 10);
-  sim.network().RemoveRule(uplink);
-  sim.RunFor(kMaxPacketAge * 6 / 10);
-  sim.network().RemoveRule(takeover);
-  sim.RunFor(kMaxPacketAge);
-  EXPECT_EQ(flow.vm_receive_count, 0);
-  EXPECT_TRUE(sim.AuditFlow(flow));
+  for (const int percentage : {40, 60}) {
+    OwnershipScenario sim({.router_count = 1});
+    const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec(packet::Protocol::kIcmp));
+    const Network::RuleId takeover = sim.HoldStoreWrites(kShardB);
+    sim.cluster().CrashNode(kShardA);
+    sim.traffic().SendPacket(flow, Side::kServer);
+    sim.RunFor(kMaxPacketAge * percentage / 100);
+    sim.cluster().PauseNode(Node::Host(0));
+    sim.network().RemoveRule(takeover);
+    sim.RunFor(kMaxPacketAge * percentage / 100);
+    sim.cluster().ResumeNode(Node::Host(0));
+    sim.RunFor(kMaxPacketAge);
+    EXPECT_EQ(flow.vm_receive_count, percentage < 50 ? 1 : 0);
+    EXPECT_TRUE(sim.AuditFlow(flow));
+  }
 }
 
 }  // namespace

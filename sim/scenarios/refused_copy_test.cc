@@ -1,9 +1,8 @@
-// No packet counts as refused if a copy of it reaches the server (P4). Each test makes a link
-// replay first packets that have also arrived, and gives the two copies different results.
+// No packet counts as refused if a copy of it reaches the server (P4). Each test makes a router or
+// a buddy replay first packets that have also arrived, and gives the two copies different results.
 
 #include "sim/delivery_checker.h"
 #include "sim/scenarios/ownership_scenario.h"
-#include "wire/datagram.h"
 
 namespace shardnat::sim {
 namespace {
@@ -21,39 +20,45 @@ void OpenFlows(OwnershipScenario& sim, Protocol protocol = Protocol::kUdp) {
 
 void ExpectNoExcess(OwnershipScenario& sim) {
   sim.RunFor(3s);
-  EXPECT_GT(sim.cluster().GetCounter(kAllRouters, "router.link.frames_replayed") +
-                sim.cluster().GetCounter(kAllShards, "shard.link.frames_replayed"),
+  EXPECT_GT(sim.cluster().GetCounter(kAllRouters, "router.frames_replayed") +
+                sim.cluster().GetCounter(kAllShards, "shard.frames_replayed"),
             0);
   DeliveryChecker(sim, sim.traffic(), 0s).CheckRefusalsPerFlow(sim.cluster().refused_flows());
 }
 
-TEST(RefusedCopyTest, OwnerWithAFullQueueCrashesBeforeItsAck) {
-  constexpr int kUnackedFlowCount = 80 * kHostCount;  // Those of the last 80 ms.
+Options UseShortQueue() {
   Options options{.host_count = kHostCount};
   options.shard.slice.max_waiting_bytes = 256 << 10;
-  OwnershipScenario sim(options);
+  return options;
+}
+
+void OverfillQueueOfIsolatedOwner(OwnershipScenario& sim) {
   sim.CutLinks({kShardA}, {kAllShards});
   for (int count = 0; count < 300; ++count) {
     OpenFlows(sim);
     sim.RunFor(1ms);
   }
-  EXPECT_GT(sim.cluster().refused_flows().size(), 1000);
+}
+
+TEST(RefusedCopyTest, OwnerWithAFullQueueCountsEveryPacket) {
+  OwnershipScenario sim(UseShortQueue());
+  OverfillQueueOfIsolatedOwner(sim);
+  sim.RunFor(1s);
+  EXPECT_EQ(sim.cluster().refused_flows().size(), sim.traffic().flows().size());
+}
+
+TEST(RefusedCopyTest, OwnerWithAFullQueueCrashes) {
+  OwnershipScenario sim(UseShortQueue());
+  OverfillQueueOfIsolatedOwner(sim);
   sim.cluster().CrashNode(kShardA);
   ExpectNoExcess(sim);
   // The new owner admits as many of the dropped packets as fit in its own queue.
-  const auto& flows = sim.traffic().flows();
-  const auto first_unacked = flows.end() - kUnackedFlowCount;
-  EXPECT_GT(std::ranges::count(first_unacked, flows.end(), true, &Flow::is_established), 300);
+  EXPECT_GT(std::ranges::count(sim.traffic().flows(), true, &Flow::is_established), 300);
 }
 
-TEST(RefusedCopyTest, DeposedOwnerHasNotNoticedThatItsLinkFailed) {
+TEST(RefusedCopyTest, DeposedOwnerHasNotNoticedTheReplay) {
   OwnershipScenario sim({.router_count = 1, .host_count = kHostCount});
   sim.CutLinks({kShardA}, {kAllShards, kStore});
-  const auto reports_silence = [](const Message& message) {
-    const auto header = LoadUnaligned<wire::BundleHeader>(message.datagram.data());
-    return (header.flags & wire::BundleHeader::kHearsPeer) == 0;
-  };
-  sim.network().DropMessages({.from = {kAllRouters}, .to = {kShardA}, .filter = reports_silence});
   const auto cut = sim.network().DropMessages({.from = {kShardA}});
   sim.RunFor(25ms);
   OpenFlows(sim);
@@ -99,9 +104,9 @@ TEST(RefusedCopyTest, LookupIsReplayedBeforeTheHopOnWhichItTimesOut) {
   const Flow& flow = sim.traffic().OpenFlow(*spec);
   sim.RunFor(400us);
   sim.cluster().CrashNode(kShardA);
-  sim.RunFor(200ms);
+  sim.RunFor(100ms);
   sim.CutLinks({home_owner}, {kAllRouters, kStore});
-  sim.RunFor(200ms);
+  sim.RunFor(300ms);
   sim.network().RemoveRule(takeover);
   ExpectNoExcess(sim);
   EXPECT_TRUE(flow.is_established);
@@ -133,11 +138,32 @@ TEST(RefusedCopyTest, CopyOfARefusedPacketFindsASessionOnTheNextHome) {
   ExpectNoExcess(sim);
 }
 
+TEST(RefusedCopyTest, FastPathLeavesASessionWithARecentRefusalToTheWorker) {
+  OwnershipScenario sim({.router_count = 1});
+  sim.administrator().SetTenantSettings(TenantId{1}, {.session_cap = 0});
+  sim.RunFor(100ms);
+  // The owner receives the original late. The buddy relays its copy at once.
+  const auto original = sim.network().HoldMessages({.from = {Node::Router(0)}, .to = {kShardA}});
+  const Flow& flow = sim.traffic().OpenFlow(sim.MakeFlowSpec(Protocol::kUdp));
+  ASSERT_TRUE(sim.RunUntil([&] { return flow.refusal_count == 1; }, 100ms));
+  sim.administrator().SetTenantSettings(TenantId{1}, {});
+  sim.RunFor(5ms);
+  ASSERT_TRUE(sim.ProbeFlow(flow, Side::kVm));
+  sim.network().RemoveRule(original);
+  ExpectNoExcess(sim);
+  EXPECT_EQ(sim.cluster().GetCounter(kAllShards, "shard.dropped.already_refused"), 1);
+
+  sim.RunFor(slice::RefusedPackets::kRetention);
+  for (const Node shard : {kShardA, kShardB}) sim.cluster().PauseNode(shard);
+  EXPECT_EQ(sim.ProbeFlow(flow, Side::kVm, 5ms), sim.cluster().options().uses_xdp);
+}
+
 TEST(RefusedCopyTest, CopyOfAnAdmittedPacketArrivesAfterItsSessionHasExpired) {
   for (const Protocol protocol : {Protocol::kTcp, Protocol::kUdp}) {
     SCOPED_TRACE(GetName(protocol));
     Options options{.router_count = 3, .host_count = kHostCount};
-    options.shard.slice.nat.timeouts = {.tcp_closed = 300ms, .udp = 300ms};
+    options.shard.slice.nat.timeouts = {.tcp_closed = 100ms, .udp = 300ms};
+    options.shard.slice.nat.first_probe_delay = 100ms;  // The buddy translates some RSTs.
     options.shard.slice.nat.outage_extension = 0s;
     OwnershipScenario sim(options);
     // The owner receives the originals late. The buddy relays their copies at once.

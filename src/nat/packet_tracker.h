@@ -28,7 +28,12 @@ class PacketTracker {
   // deposed owner or a replaced buddy could still translate that connection: then the session
   // becomes an opening one.
   void Reopen(Time now, Session& session);
-  // Logs the Update for which a packet must wait if Session::NeedsRenewalFor() it.
+  // See Session::NeedsRenewalFor().
+  bool NeedsRenewal(Time now, Session& session, const packet::PacketView& packet) {
+    AdoptIfOutdated(now, session);
+    return session.NeedsRenewalFor(packet);
+  }
+  // Logs the Update for which such a packet must wait.
   void StartRenewal(Time now, Session& session);
   // Call it when that Update is committed, or when a successor that lacks it would be kLagging.
   void FinishRenewal(Time now, Session& session);

@@ -130,7 +130,8 @@ TcpTracker::Probe TcpTracker::StartProbe() {
 
 FlowState TcpTracker::TrackReset(FlowState state, const PacketView& segment, size_t sender) {
   if (sender == kVm && IsResetOfProbe(segment)) return state | kReset;
-  if (!IsResetAcceptable(state, segment, sender)) {
+  // After a new SYN, the RST may be a copy that must not close the next connection's session.
+  if (HasFlag(kNewSyn) || !IsResetAcceptable(state, segment, sender)) {
     SetFlag(kUnverifiedClose);
     return state;
   }
@@ -148,6 +149,7 @@ FlowState TcpTracker::EndProbe(FlowState state, const PacketView& segment, size_
   }
   if (!is_ack_of_probe) return state;
   ClearFlag(kUnverifiedClose);
+  ClearFlag(kNewSyn);
   return VerifyConnection(state, segment, Direction::kOutbound);
 }
 
@@ -171,6 +173,7 @@ FlowState TcpTracker::TrackInitialSyn(FlowState state, const PacketView& segment
   const bool is_probably_copy = IsCopyOfLastSyn(segment);
   SetFlag(kRepeatedSyn);
   if (is_probably_copy) return state;  // A FIN that is forgotten would not be repeated.
+  SetFlag(kNewSyn);
   ClearFlag(kUnconfirmedFin, kVm);
   syn_end_low_bits_ = static_cast<uint16_t>(syn_end);
   return state & ~(GetFinFlags(kVm) | GetFinFlags(kRemote));  // Another owner may get the SYN-ACK.

@@ -132,6 +132,7 @@ class TcpTracker {
     kProbed = 1 << 11,
     kUnverifiedClose = 1 << 12,
     kCrossedProbe = 1 << 13,
+    kNewSyn = 1 << 14,  // The repeated SYN is not a copy of the first.
   };
 
   bool HasFlag(Flag flag, size_t sender = 0) const { return (flags_ & flag << sender) != 0; }

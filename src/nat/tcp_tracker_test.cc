@@ -51,6 +51,14 @@ TEST_F(TcpTrackerTest, OnlyMatchingSynAckEstablishes) {
   EXPECT_EQ(state_, kAnswered);
 }
 
+TEST_F(TcpTrackerTest, ResetOfThePreviousConnectionDoesNotCloseAReusedTuple) {
+  CompleteHandshake();
+  SendFromVm(kSyn, 1'000'000);
+  SendFromVm(kRst | kAck, 1, 1);
+  EXPECT_FALSE(IsClosed(state_));
+  EXPECT_TRUE(tracker_.HasUnverifiedClose());
+}
+
 TEST_F(TcpTrackerTest, RecognizesACopyOfTheSynBeforeItHasTrackedThatCopy) {
   const auto copy = packet::BuildPacket({.tcp_flags = kSyn, .sequence = kVmBase});
   const auto other = packet::BuildPacket({.tcp_flags = kSyn, .sequence = kVmBase + 50});
@@ -201,6 +209,8 @@ TEST_F(TcpTrackerTest, UnmatchedSynAckKeepsTheSequenceNumbers) {
   SendFromServer(kSyn | kAck, 5, 5);
   SendFromVm(kRst, 900'000'001);
   EXPECT_FALSE(IsClosed(state_));
+  tracker_.StartProbe();
+  SendFromVm(kAck, 1, 1);  // The SYN was an old duplicate.
   SendFromServer(kRst, 1);
   EXPECT_TRUE(IsClosed(state_));
 }

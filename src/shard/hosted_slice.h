@@ -44,6 +44,7 @@ class HostedSlice final : private slice::SliceOutput {
 
  private:
   bool HasLease(Time now) const override;
+  bool HasPeer() const override { return context_.peers.IsAnyLinkUp(); }
   bool MayHaveLostFlows() const override;
   void ReportRefusal(const packet::FlowKey& flow) override;
   void SendEgress(Bytes packet, tunnel::TransitHistory history) override;

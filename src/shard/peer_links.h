@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "absl/container/btree_map.h"
 #include "store/cluster_state.h"
 #include "wire/link_set.h"
@@ -20,6 +22,11 @@ class PeerLinks {
   wire::Link* SelectOpenLink(size_t index) const {
     return usages_.empty() ? nullptr
                            : std::next(usages_.begin(), index % usages_.size())->second.link;
+  }
+
+  bool IsAnyLinkUp() const {
+    return std::ranges::any_of(usages_,
+                               [](const auto& entry) { return entry.second.link->IsUp(); });
   }
 
   // Closes the links that were last used before `oldest_use`.

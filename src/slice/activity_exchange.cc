@@ -9,6 +9,8 @@ namespace shardnat::slice {
 namespace {
 
 constexpr Duration kCycleInterval = nat::kTickDuration;  // Also the timeout of a request.
+// While a replaced buddy has not yet learned of its replacement.
+constexpr Duration kLastReportInterval = 5ms;
 // A CPU of the buddy reads the clock shortly before it records a packet.
 constexpr Duration kCycleOverlap = 20ms;
 constexpr size_t kMaxEntryCount = 42;
@@ -70,6 +72,7 @@ std::optional<ActivityRequest> ActivityPuller::TakeRequest(Time now, store::Repl
   if (std::exchange(buddy_, buddy) != buddy && source_) {
     // After a second replacement, the buddy between the two has made no report.
     if (std::exchange(replacement_time_, now) != kNever) AbandonLastReport();
+    request_time_ = now;
   }
   if (replacement_time_ <= now - kLastReportTimeout) AbandonLastReport();
   if (!source_) source_ = buddy;
@@ -125,7 +128,7 @@ void ActivityPuller::ApplyEntries(Time now, Bytes entries) {
 
 void ActivityPuller::FinishCycle(Time now) {
   const Cycle cycle = *std::exchange(cycle_, std::nullopt);
-  const bool is_replaced = replacement_time_ != kNever;
+  const bool is_replaced = AwaitsLastReport();
   if (cycle.is_source_retired) {
     const fastpath::TableGeneration generation = request_.generation;
     ForgetSource();
@@ -133,15 +136,19 @@ void ActivityPuller::FinishCycle(Time now) {
     return;
   }
   const Time cycle_time{Duration(request_.cycle_time_ns)};
-  if (!is_replaced) sessions_.expiry().RecordBuddyReport(cycle_time, cycle.commit_index);
   request_.since_ns = cycle.source_time_ns - kCycleOverlap.count();
+  if (is_replaced) {
+    request_time_ = now + kLastReportInterval;
+    return;
+  }
+  sessions_.expiry().RecordBuddyReport(cycle_time, cycle.commit_index);
   // A buddy that translates many sessions spends a quarter of its time on reports at most.
   request_time_ = cycle_time +
                   std::clamp<Duration>(4 * (now - cycle_time), kCycleInterval, 10 * kCycleInterval);
 }
 
 void ActivityPuller::AbandonLastReport() {
-  if (replacement_time_ == kNever) return;
+  if (!AwaitsLastReport()) return;
   sessions_.expiry().RecordUnseenPackets(replacement_time_);
   ForgetSource();
 }

@@ -49,6 +49,7 @@ class ActivityPuller {
   Time GetDeadline() const { return request_time_; }
   // Returns false if `report` is malformed.
   bool HandleReport(Time now, store::ReplicaId sender, Bytes report);
+  bool AwaitsLastReport() const { return replacement_time_ != kNever; }
   // Gives up a previous buddy's last report, if one is outstanding.
   void AbandonLastReport();
 

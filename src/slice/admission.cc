@@ -23,7 +23,7 @@ QueueKey GetQueueKey(TenantId tenant) { return {WaitCause::kAdmission, ToNumber(
 
 Admission::Admission(SliceContext& context, Epoch epoch, replication::Log& log,
                      ReplicatedTable& table, WaitQueues& queues, Emitter& emitter,
-                     PacketProcessor& processor)
+                     RefusalCounter& refusals, PacketProcessor& processor)
     : context_(context),
       log_(log),
       sessions_(table.sessions()),
@@ -31,6 +31,7 @@ Admission::Admission(SliceContext& context, Epoch epoch, replication::Log& log,
       closure_(table.closure()),
       queues_(queues),
       emitter_(emitter),
+      refusals_(refusals),
       processor_(processor),
       quotas_(context.id, epoch, context.settings.quota, log, *this),
       throttle_(context.settings.overload_threshold) {}
@@ -58,7 +59,7 @@ bool Admission::ShouldShed(TenantId tenant) const {
 
 void Admission::AdmitPacket(Time now, const TransitPacket& packet) {
   const TenantId tenant = packet.header.tenant;
-  if (ShouldShed(tenant)) return emitter_.ShedPacket(packet);
+  if (ShouldShed(tenant)) return refusals_.ShedPacket(now, packet);
   const std::optional<Obstacle> obstacle = FindObstacle(now, tenant);
   if (!obstacle &&
       (is_retrying_ || (!throttle_.IsActive() && !waiting_tenants_.contains(tenant)))) {
@@ -71,7 +72,7 @@ void Admission::AdmitPacket(Time now, const TransitPacket& packet) {
     return RefuseAfterBarrier(now, packet, cause.reason);
   }
   if (!queues_.PushPacket(now, GetQueueKey(tenant), packet)) {
-    emitter_.AbandonPacket(now, packet, cause.reason, Drop::kWaitQueueFull);
+    refusals_.AbandonPacket(now, packet, cause.reason, Drop::kWaitQueueFull);
     return;
   }
   Backlog& backlog = waiting_tenants_[tenant];
@@ -81,7 +82,7 @@ void Admission::AdmitPacket(Time now, const TransitPacket& packet) {
 
 void Admission::CreateSession(Time now, const TransitPacket& packet) {
   if (!queues_.HasRoomFor(packet)) {
-    emitter_.AbandonPacket(now, packet, Refusal::kBuddyUnreachable, Drop::kWaitQueueFull);
+    refusals_.AbandonPacket(now, packet, Refusal::kBuddyUnreachable, Drop::kWaitQueueFull);
     return;
   }
   const nat::Session* session = BindPort(now, packet);
@@ -106,9 +107,9 @@ const nat::Session* Admission::BindPort(Time now, const TransitPacket& packet) {
 
 void Admission::RefuseAfterBarrier(Time now, const TransitPacket& packet, Refusal reason) {
   if (!queues_.HasRoomFor(packet)) {
-    return emitter_.AbandonPacket(now, packet, reason, Drop::kWaitQueueFull);
+    return refusals_.AbandonPacket(now, packet, reason, Drop::kWaitQueueFull);
   }
-  emitter_.RememberRefusal(now, packet);
+  refusals_.RememberRefusal(now, packet);
   queues_.PushPacket(now, {WaitCause::kRefusalBarrier, ToNumber(reason)}, packet,
                      log_.AppendBarrier());
 }
@@ -127,19 +128,19 @@ void Admission::HandleCommit(Time now, replication::LogIndex commit_index) {
 void Admission::FinishRefusal(Time now, TransitPacket& packet, Refusal reason) {
   // A later packet of the flow may have been admitted meanwhile.
   if (sessions_.FindByFlow(packet.GetFlow()) != nullptr || processor_.MayHaveMoved(packet)) {
-    emitter_.ForgetRefusal(packet);
+    refusals_.ForgetRefusal(packet);
     return processor_.ProcessPacket(now, packet);
   }
-  if (!emitter_.TryCountCommittedRefusal(packet, reason)) return;
+  if (!refusals_.TryCountCommittedRefusal(now, packet, reason)) return;
   // Under a rate limit the sender's own retry can succeed.
   if (reason != Refusal::kRateLimit) emitter_.AnswerWithUnreachable(now, packet);
 }
 
 void Admission::RefuseExpiredPacket(Time now, const TransitPacket& packet) {
   const std::optional<Obstacle> obstacle = FindObstacle(now, packet.header.tenant);
-  emitter_.AbandonPacket(now, packet,
-                         obstacle ? obstacle->reason : waiting_tenants_[packet.header.tenant].cause,
-                         Drop::kWaitTimeout);
+  refusals_.AbandonPacket(
+      now, packet, obstacle ? obstacle->reason : waiting_tenants_[packet.header.tenant].cause,
+      Drop::kWaitTimeout);
 }
 
 bool Admission::RetryFrontPacket(Time now, TenantId tenant) {

@@ -8,6 +8,7 @@
 #include "quota/quota_manager.h"
 #include "slice/admission_throttle.h"
 #include "slice/emitter.h"
+#include "slice/refusal_counter.h"
 #include "slice/wait_queues.h"
 
 namespace shardnat::slice {
@@ -31,7 +32,8 @@ class PacketProcessor {
 class Admission : private quota::QuotaDelegate {
  public:
   Admission(SliceContext& context, Epoch epoch, replication::Log& log, ReplicatedTable& table,
-            WaitQueues& queues, Emitter& emitter, PacketProcessor& processor);
+            WaitQueues& queues, Emitter& emitter, RefusalCounter& refusals,
+            PacketProcessor& processor);
 
   quota::QuotaManager& quotas() { return quotas_; }
 
@@ -88,6 +90,7 @@ class Admission : private quota::QuotaDelegate {
   const Closure& closure_;
   WaitQueues& queues_;
   Emitter& emitter_;
+  RefusalCounter& refusals_;
   PacketProcessor& processor_;
   quota::QuotaManager quotas_;
 

@@ -66,42 +66,8 @@ void Emitter::ReturnPacket(const TransitPacket& packet) {
   });
 }
 
-void Emitter::RememberRefusal(Time now, const TransitPacket& packet) {
-  table_.RecordRefusal(now, DescribeRefusedPacket(packet, context_.map.get()));
-}
-
-bool Emitter::TryCountCommittedRefusal(const TransitPacket& packet, Refusal reason) {
-  const bool may_have_had_session = table_.refused_packets().ContainsEndedFlow(packet.GetFlow()) ||
-                                    table_.sessions().AreAllPortsQuarantined();
-  if (may_have_had_session && packet.IsCopy()) {
-    context_.drops.Add(Drop::kPossiblyAdmitted);
-    return false;
-  }
-  context_.CountRefusal(packet.GetFlow(), reason);
-  return true;
-}
-
-void Emitter::ForgetRefusal(const TransitPacket& packet) {
-  table_.refused_packets().Erase(ComputeFingerprint(packet));
-}
-
 void Emitter::AnswerWithUnreachable(Time now, const TransitPacket& packet) {
   SendIcmpError(now, packet, packet::IcmpError::kHostUnreachable);
-}
-
-void Emitter::AbandonPacket(Time now, const TransitPacket& packet, Refusal refusal, Drop drop) {
-  if (!packet.CanOpenSession()) return context_.drops.Add(drop);
-  if (table_.refused_packets().ContainsCopyOf(packet)) {
-    return context_.drops.Add(Drop::kAlreadyRefused);
-  }
-  if (packet.IsCopy()) return context_.drops.Add(drop);
-  RememberRefusal(now, packet);
-  context_.CountRefusal(packet.GetFlow(), refusal);
-}
-
-void Emitter::ShedPacket(const TransitPacket& packet) {
-  if (packet.IsCopy()) return context_.drops.Add(Drop::kWaitQueueFull);
-  context_.CountRefusal(packet.GetFlow(), Refusal::kOverload);
 }
 
 void Emitter::SendKeepalive(const nat::Session& session, nat::TcpTracker::Probe probe) {

@@ -24,18 +24,7 @@ class Emitter final : public nat::VmProber {
   // Gives `packet` back to the worker, for the next owner. Its lookup starts again there.
   void ReturnPacket(const TransitPacket& packet);
 
-  // Makes this replica drop the copies of `packet`, and every later owner too after a commit.
-  void RememberRefusal(Time now, const TransitPacket& packet);
-  // Counts a drop instead, and returns false, if a copy of `packet` may have had a session.
-  bool TryCountCommittedRefusal(const TransitPacket& packet, Refusal reason);
-  // Reverts RememberRefusal() on this replica.
-  void ForgetRefusal(const TransitPacket& packet);
   void AnswerWithUnreachable(Time now, const TransitPacket& packet);
-  // Discards a packet that cannot wait: as a refusal if it could open a session and has no copy, or
-  // else as a drop. Sends nothing.
-  void AbandonPacket(Time now, const TransitPacket& packet, Refusal refusal, Drop drop);
-  // Like AbandonPacket() for a first packet in overload, but much cheaper: no replica remembers it.
-  void ShedPacket(const TransitPacket& packet);
   void SendKeepalive(const nat::Session& session, nat::TcpTracker::Probe probe) override;
   void SendReachabilityQuery(const nat::Session& session, Duration idle_duration) override;
   void AnswerWithReset(Time now, const TransitPacket& packet);

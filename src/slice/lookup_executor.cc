@@ -12,7 +12,7 @@ void LookupExecutor::ContinueLookup(Time now, TransitPacket& packet) {
   } else if (admission_.ShouldShed(packet.header.tenant) && packet.view.IsInitialSyn() &&
              packet.header.map_version == local_version) {
     // The host has found that this slice is the home, and a lookup would be a quarter of the cost.
-    return emitter_.ShedPacket(packet);
+    return refusals_.ShedPacket(now, packet);
   }
 
   if (const std::optional<LookupStep> step = overflow_.PlanReferralStep(packet)) {

@@ -11,13 +11,15 @@ class LookupExecutor {
  public:
   LookupExecutor(SliceContext& context, ReplicatedTable& table, replication::Log& log,
                  WaitQueues& queues, WaitLimiter& wait_limiter, Emitter& emitter,
-                 Admission& admission, const HolderSummaries& holder_summaries, Overflow& overflow)
+                 RefusalCounter& refusals, Admission& admission,
+                 const HolderSummaries& holder_summaries, Overflow& overflow)
       : context_(context),
         table_(table),
         log_(log),
         queues_(queues),
         wait_limiter_(wait_limiter),
         emitter_(emitter),
+        refusals_(refusals),
         admission_(admission),
         holder_summaries_(holder_summaries),
         overflow_(overflow) {}
@@ -41,6 +43,7 @@ class LookupExecutor {
   WaitQueues& queues_;
   WaitLimiter& wait_limiter_;
   Emitter& emitter_;
+  RefusalCounter& refusals_;
   Admission& admission_;
   const HolderSummaries& holder_summaries_;
   Overflow& overflow_;

@@ -108,6 +108,7 @@ TEST_F(LookupTest, DeposedHolderCannotConfirmAMiss) {
   }
   EXPECT_TRUE(b_.deliveries.empty());
   EXPECT_EQ(b_.slice.GetSessionCount(), 0);
+  a_.ConfirmEpoch();
   EXPECT_EQ(a_.GetRefusalCount(Refusal::kBuddyUnreachable), 2);
 }
 

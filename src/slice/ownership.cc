@@ -33,7 +33,8 @@ Ownership::Ownership(Time now, Epoch epoch, replication::OwnershipCause cause,
       log_(log),
       queues_(context.settings.max_waiting_bytes),
       emitter_(context, table),
-      admission_(context, epoch, log, table, queues_, emitter_, *this),
+      refusals_(now, context, table, log),
+      admission_(context, epoch, log, table, queues_, emitter_, refusals_, *this),
       summary_source_(context, epoch),
       holder_scan_(context, table, log, summary_source_),
       holder_summaries_(context),
@@ -48,6 +49,7 @@ Ownership::Ownership(Time now, Epoch epoch, replication::OwnershipCause cause,
 
 void Ownership::StopOwning(Time now) {
   wait_limiter_.ReturnAllPackets(now);
+  refusals_.StopOwning();
   table_.StopOwning();
 }
 
@@ -69,7 +71,7 @@ bool Ownership::HasCurrentMap() const {
 
 Time Ownership::Poll(Time now, InputState input_state) {
   wait_limiter_.DiscardExpiredPackets(now);
-  Time deadline = sessions_.EndDueQuarantines(now);
+  Time deadline = std::min(sessions_.EndDueQuarantines(now), refusals_.Poll(now));
   if (!context_.output.HasLease(now)) return deadline;
 
   nat::SessionExpiry& expiry = table_.nat().expiry();
@@ -150,10 +152,11 @@ void Ownership::HandleSessionConfirmed(Time now, nat::Session& session) {
   queues_.PopAllPackets(key, [&](TransitPacket& packet) {
     if (!packet.IsOutbound()) return ProcessPacket(now, packet);
     // If it expired on its way out, nothing would count it as refused.
-    const Duration max_age = context_.settings.first_packet_timeout - kOutputAllowance;
+    const Duration max_age = context_.settings.first_packet_timeout -
+                             (packet.IsCopy() ? kCopyAdmissionMargin : kOutputAllowance);
     if (packet.CanOpenSession() && packet.header.history.IsExpired(now, max_age) &&
         wait_limiter_.IsTimeoutARefusal(key, packet)) {
-      return emitter_.AbandonPacket(now, packet, Refusal::kBuddyUnreachable, Drop::kWaitTimeout);
+      return refusals_.AbandonPacket(now, packet, Refusal::kBuddyUnreachable, Drop::kWaitTimeout);
     }
     packet_path_.ProcessOutbound(now, packet, &session, /*follows_commit=*/true);
   });

@@ -50,9 +50,7 @@ void PacketPath::ProcessPacket(Time now, TransitPacket& packet) {
 
 void PacketPath::ProcessOutbound(Time now, TransitPacket& packet, nat::Session* session,
                                  bool follows_commit) {
-  if (table_.refused_packets().ContainsCopyOf(packet)) {
-    return context_.drops.Add(Drop::kAlreadyRefused);
-  }
+  if (refusals_.TryDropRefusedCopy(now, packet)) return;
   // A VM that has taken over an inside address cannot use its predecessor's session.
   const bool is_of_other_vm = session != nullptr && session->vm != packet.header.vm;
   if (session == nullptr || (is_of_other_vm && !packet.CanOpenSession())) {
@@ -77,7 +75,7 @@ void PacketPath::ProcessOutbound(Time now, TransitPacket& packet, nat::Session* 
     QueueForSession(now, packet, *session);
     return;
   }
-  if (session->NeedsRenewalFor(packet.view) &&
+  if (tracker_.NeedsRenewal(now, *session, packet.view) &&
       !tracker_.IsProbeAnswer(now, *session, packet.view)) {
     return update_waits_.QueueForRenewal(now, packet, *session);
   }
@@ -92,6 +90,7 @@ void PacketPath::ProcessOutbound(Time now, TransitPacket& packet, nat::Session* 
   }
   tracker_.TrackPacket(now, *session, packet.view, packet.direction);
   if (packet::IsIcmpError(packet.view, packet::IcmpError::kReachabilityAnswer)) {
+    sessions_.lifetimes().RecordHostOutage(*session, packet::GetReachabilityDuration(packet.view));
     return context_.activity.Add(Activity::kReachabilityQueryAnswered);
   }
   emitter_.TranslateOutbound(packet, *session);
@@ -116,7 +115,7 @@ void PacketPath::ProcessInbound(Time now, TransitPacket& packet) {
     context_.drops.Add(Drop::kInboundWithoutSession);
   } else if (nat::IsTtlExpired(packet.view)) {
     emitter_.AnswerExpiredTtl(now, packet);
-  } else if (session->NeedsRenewalFor(packet.view)) {
+  } else if (tracker_.NeedsRenewal(now, *session, packet.view)) {
     update_waits_.QueueForRenewal(now, packet, *session);
   } else {
     tracker_.TrackPacket(now, *session, packet.view, packet.direction);

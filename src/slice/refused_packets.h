@@ -56,6 +56,7 @@ class RefusedPackets {
   // Forgets a bounded number of entries older than kRetention.
   void EraseExpired(Time now);
 
+  bool Contains(uint64_t fingerprint) const { return !entries_.empty() && FindOffset(fingerprint); }
   bool ContainsCopyOf(const TransitPacket& packet) const {
     return !entries_.empty() && packet.CanOpenSession() && FindOffset(ComputeFingerprint(packet));
   }

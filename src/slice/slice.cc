@@ -14,17 +14,17 @@
 namespace shardnat::slice {
 
 Slice::Slice(SliceId id, Ipv4Prefix prefix, const Settings& settings, Duration lease, Random random,
-             Time now, SliceOutput& output, nat::FlowEventSink* flow_events, FastSlice* fast_slice)
+             Time now, SliceOutput& output, nat::FlowEventSink* flow_events, FastSlice& fast_slice)
     : random_(std::move(random)),
       flow_events_(flow_events),
-      fast_slice_(*fast_slice),
+      fast_slice_(fast_slice),
       context_{.id = id,
                .prefix = prefix,
                .settings = settings,
                .lease = lease,
                .output = output,
-               .translator = nat::Translator(settings.nat,
-                                             std::bind_front(&FastSlice::AllocateIpId, fast_slice)),
+               .translator = nat::Translator(
+                   settings.nat, std::bind_front(&FastSlice::AllocateIpId, &fast_slice)),
                .outbound_reassembler = packet::Reassembler(settings.reassembly),
                .inbound_reassembler = packet::Reassembler(settings.reassembly)},
       last_poll_time_(now),
@@ -219,7 +219,10 @@ std::unique_ptr<replication::SnapshotReader> Slice::StartSnapshot() {
   return table_->StartSnapshot();
 }
 
-bool Slice::AppendDeferredRecords(Time now) { return table_->nat().logger().LogCheckpoints(now); }
+bool Slice::AppendDeferredRecords(Time now) {
+  // The next owner would otherwise have to assume that a replaced buddy has translated packets.
+  return table_->nat().logger().LogCheckpoints(now) && !fast_slice_.AwaitsLastReport();
+}
 
 void Slice::StopOwning(Time now) {
   fast_slice_.PrepareChange(*table_, /*is_owner=*/false);

@@ -26,7 +26,7 @@ class Slice final : public replication::ReplicatedState {
   // `settings` must be valid, and `lease` is the duration of an owner's lease. `output`,
   // `fast_slice` and `flow_events`, which may be null, must outlive the slice.
   Slice(SliceId id, Ipv4Prefix prefix, const Settings& settings, Duration lease, Random random,
-        Time now, SliceOutput& output, nat::FlowEventSink* flow_events, FastSlice* fast_slice);
+        Time now, SliceOutput& output, nat::FlowEventSink* flow_events, FastSlice& fast_slice);
   ~Slice() override;
 
   // In every role. The first two are cheap if nothing has changed.

@@ -19,6 +19,9 @@ class SliceOutput {
   // Whether the owner's lease is valid, so that packets which have waited may be translated.
   virtual bool HasLease(Time now) const = 0;
 
+  // Whether the link to any other shard is up.
+  virtual bool HasPeer() const { return false; }
+
   // See store::MayHaveLostFlows(). A closure lasts only while this is true.
   virtual bool MayHaveLostFlows() const { return true; }
 

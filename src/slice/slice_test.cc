@@ -57,6 +57,7 @@ TEST_F(SliceTest, FirstPacketsLeaveInOrderAfterTheCommit) {
 TEST_F(SliceTest, UncommittedFlowIsRefusedSilentlyAndLeavesNoSession) {
   owner_.ReceiveFromVm(MakeSegment(kSyn));
   owner_.RunFor(1s);
+  owner_.ConfirmEpoch();
   EXPECT_EQ(owner_.GetRefusalCount(Refusal::kBuddyUnreachable), 1);
   owner_.CommitLog(&buddy_);  // The Create.
   owner_.CommitLog(&buddy_);  // The Delete.
@@ -106,10 +107,30 @@ TEST_F(SliceTest, TimeoutOfAReplayedPacketIsNotARefusal) {
   EXPECT_EQ(owner_.slice.GetStatus().drops.Get(Drop::kWaitTimeout), 2);
 }
 
+TEST_F(SliceTest, TimeoutCountsWithoutAConfirmationOnlyIfAPeerLacksTheStoreToo) {
+  owner_.log.has_buddy = false;
+  owner_.ReceiveFromVm(MakeSegment(kSyn));
+  owner_.RunFor(3s);
+  EXPECT_EQ(owner_.GetRefusalCount(Refusal::kBuddyUnreachable), 0);
+  owner_.has_peer = true;
+  owner_.RunFor();
+  EXPECT_EQ(owner_.GetRefusalCount(Refusal::kBuddyUnreachable), 1);
+}
+
+TEST_F(SliceTest, TimeoutOnADeposedOwnerIsADrop) {
+  owner_.log.has_buddy = false;
+  owner_.ReceiveFromVm(MakeSegment(kSyn));
+  owner_.RunFor(3s);
+  owner_.slice.StopOwning(owner_.now);
+  EXPECT_EQ(owner_.GetRefusalCount(Refusal::kBuddyUnreachable), 0);
+  EXPECT_EQ(owner_.slice.GetStatus().drops.Get(Drop::kWaitTimeout), 1);
+}
+
 TEST_F(SliceTest, TimeoutOfAnOriginalPacketIsARefusal) {
   owner_.ReceiveFromVm(MakeSegment(kSyn));
   owner_.ReceiveFromVm(MakeDatagram(), kReplayed);
   owner_.RunFor(1s);
+  owner_.ConfirmEpoch();
   EXPECT_EQ(owner_.GetRefusalCount(Refusal::kBuddyUnreachable), 1);
   EXPECT_EQ(owner_.slice.GetStatus().drops.Get(Drop::kWaitTimeout), 1);
 }
@@ -226,12 +247,13 @@ TEST_F(SliceTest, UnknownFlowIsResetWhileAnotherFlowOfItsTenantAwaitsAdmission) 
 
 TEST_F(SliceTest, CopyOfARefusedPacketIsDroppedButAnIdenticalRetransmissionIsAdmitted) {
   owner_.log.has_buddy = false;
-  owner_.ReceiveFromVm(MakeSegment(kSyn));
+  owner_.ReceiveFromVm(MakeSegment(kSyn), {.vm = kVm, .tenant = kTenant, .history = {owner_.now}});
   owner_.RunFor(80ms);
   owner_.ReceiveFromVm(MakeSegment(kSyn));
   owner_.RunFor(850ms);
   owner_.log.has_buddy = true;
   owner_.RunFor(70ms);
+  owner_.ConfirmEpoch();
   EXPECT_EQ(owner_.GetRefusalCount(Refusal::kBuddyUnreachable), 1);
   EXPECT_EQ(owner_.slice.GetStatus().drops.Get(Drop::kAlreadyRefused), 1);
   owner_.RunFor(3s);
@@ -292,6 +314,8 @@ TEST_F(SliceTest, FloodLeavesQueueSpaceAndTurnsForAnotherTenant) {
   SendSyns(kFloodSize);
   const size_t waiting_count = owner_.slice.GetStatus().waiting_packet_count;
   EXPECT_LT(waiting_count, kFloodSize);
+  owner_.RunFor(800ms);
+  owner_.ConfirmEpoch();
   EXPECT_EQ(owner_.GetRefusalCount(Refusal::kBuddyUnreachable), kFloodSize - waiting_count);
 
   owner_.ReceiveFromVm(MakeSegment(kSyn), kOtherTenant);
@@ -310,6 +334,8 @@ TEST_F(SliceTest, OverloadShedsNewFlowsAndServesEstablishedOnes) {
   owner_.ReceiveFromVm(MakeSegment(kAck));
   EXPECT_EQ(owner_.egress.size(), 2);
   EXPECT_EQ(owner_.slice.GetSessionCount(), 1);
+  owner_.now += 100ms;
+  owner_.ConfirmEpoch();
   EXPECT_GT(owner_.GetRefusalCount(Refusal::kOverload), 0);
 }
 
@@ -335,14 +361,15 @@ TEST_F(SliceTest, SustainedFloodWaitsInAShortQueueAndLogsNoRefusals) {
   EXPECT_LT(status.waiting_packet_count, kShortQueueLength);
   EXPECT_GT(status.session_count, 60 * kPollCount);
   EXPECT_LT(owner_.log.GetCommitIndex(), status.session_count * 11 / 10);  // With checkpoints.
-  EXPECT_EQ(owner_.GetRefusalCount(Refusal::kOverload),
-            port - status.session_count - status.waiting_packet_count);
 
   owner_.ReceiveFromVm(MakeSegment(kSyn), kOtherTenant);
   owner_.slice.Poll(owner_.now, InputState::kBacklogged);
   EXPECT_EQ(owner_.slice.GetTenantStatus(kOtherTenant.tenant).ports.bound_count, 1);
 
   owner_.RunFor(500ms);
+  owner_.ConfirmEpoch();
+  EXPECT_EQ(owner_.GetRefusalCount(Refusal::kOverload),
+            port - status.session_count - status.waiting_packet_count);
   owner_.RunFor();
   const uint32_t session_count = owner_.slice.GetSessionCount();
   owner_.ReceiveFromVm(MakeSegment(kSyn, ++port));

@@ -13,7 +13,7 @@ Refusal GetRefusalReason(WaitCause cause) {
 void WaitLimiter::QueuePacket(Time now, QueueKey key, const TransitPacket& packet,
                               replication::LogIndex barrier) {
   if (!queues_.PushPacket(now, key, packet, barrier)) {
-    emitter_.AbandonPacket(now, packet, GetRefusalReason(key.cause), Drop::kWaitQueueFull);
+    refusals_.AbandonPacket(now, packet, GetRefusalReason(key.cause), Drop::kWaitQueueFull);
   }
 }
 
@@ -43,13 +43,13 @@ void WaitLimiter::DiscardPacketsUpTo(Time now, Time last_start_time) {
       refused_session_ids_.insert(key.id);
     }
     queues_.PopPacket(key, [&](TransitPacket& packet) {
-      if (key.cause == WaitCause::kRefusalBarrier) emitter_.ForgetRefusal(packet);
+      if (key.cause == WaitCause::kRefusalBarrier) refusals_.ForgetRefusal(packet);
       if (!context_.output.HasLease(now) || !IsTimeoutARefusal(key, packet)) {
         context_.drops.Add(Drop::kWaitTimeout);
       } else if (key.cause == WaitCause::kAdmission) {
         admission_.RefuseExpiredPacket(now, packet);
       } else {
-        emitter_.AbandonPacket(now, packet, GetRefusalReason(key.cause), Drop::kWaitTimeout);
+        refusals_.AbandonPacket(now, packet, GetRefusalReason(key.cause), Drop::kWaitTimeout);
       }
       admission_.quotas().RecordWaitingCountChange(packet.header.tenant);
     });
@@ -59,7 +59,7 @@ void WaitLimiter::DiscardPacketsUpTo(Time now, Time last_start_time) {
 void WaitLimiter::ReturnAllPackets(Time now) {
   DiscardPacketsUpTo(now, now - context_.settings.first_packet_timeout);
   while (const WaitingPacket* oldest = queues_.GetOldest()) {
-    if (oldest->key.cause == WaitCause::kRefusalBarrier) emitter_.ForgetRefusal(oldest->packet);
+    if (oldest->key.cause == WaitCause::kRefusalBarrier) refusals_.ForgetRefusal(oldest->packet);
     queues_.PopPacket(oldest->key, [&](TransitPacket& packet) { emitter_.ReturnPacket(packet); });
   }
 }

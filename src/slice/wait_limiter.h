@@ -12,11 +12,12 @@ namespace shardnat::slice {
 class WaitLimiter {
  public:
   WaitLimiter(SliceContext& context, nat::SessionTable& sessions, WaitQueues& queues,
-              Emitter& emitter, Admission& admission)
+              Emitter& emitter, RefusalCounter& refusals, Admission& admission)
       : context_(context),
         sessions_(sessions),
         queues_(queues),
         emitter_(emitter),
+        refusals_(refusals),
         admission_(admission) {}
 
   void QueuePacket(Time now, QueueKey key, const TransitPacket& packet,
@@ -37,6 +38,7 @@ class WaitLimiter {
   nat::SessionTable& sessions_;
   WaitQueues& queues_;
   Emitter& emitter_;
+  RefusalCounter& refusals_;
   Admission& admission_;
   absl::flat_hash_set<nat::SessionId> refused_session_ids_;
 };

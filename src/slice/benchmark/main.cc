@@ -18,6 +18,15 @@ constexpr size_t kBatchSize = 128;
 constexpr uint32_t kTenantCount = 256;
 constexpr uint32_t kSessionCount = 49'152;  // One slice's share of 12 million, rounded.
 
+struct FastPath {
+  Random random{1};
+  nat::Arena arena;
+  fastpath::TableSet tables = fastpath::TableSet::Allocate({}, random, arena);
+  fastpath::VmWriter vm_writer{tables, 0, [](VmId /*vm*/) { return fastpath::VmLocation(); }};
+  fastpath::SessionWriter session_writer{tables, 0, vm_writer};
+  FastSlice slice{tables, session_writer, kSliceA, GetPrefix(kSliceA)};
+};
+
 // An owner whose log records are applied to its buddy at once.
 class ReplicaPair : private SliceOutput, private quota::FakeLog {
  public:
@@ -66,6 +75,12 @@ class ReplicaPair : private SliceOutput, private quota::FakeLog {
 
   void AdvanceTime(Duration duration) {
     now_ += duration;
+    constexpr store::ReplicaId kPeer{};
+    owner_path_.slice.Poll(now_, kPeer, [&](Bytes request) {
+      buddy_path_.slice.HandleMessage(now_, kPeer, request, [&](Bytes report) {
+        owner_path_.slice.HandleMessage(now_, kPeer, report, [](Bytes /*reply*/) {});
+      });
+    });
     for (Slice* replica : {&owner_, &buddy_}) {
       while (replica->Poll(now_, InputState::kDrained) <= now_) continue;
     }
@@ -94,8 +109,12 @@ class ReplicaPair : private SliceOutput, private quota::FakeLog {
 
   Time now_;
   placement::MapPointer map_ = MakeUniformMap(1, kSliceA);
-  Slice owner_{kSliceA, map_->slices()[0].prefix, {}, 10s, Random(1), now_, *this, nullptr};
-  Slice buddy_{kSliceA, map_->slices()[0].prefix, {}, 10s, Random(2), now_, *this, nullptr};
+  FastPath owner_path_;
+  FastPath buddy_path_;
+  Slice owner_{kSliceA, map_->slices()[0].prefix, {}, 10s, Random(1), now_, *this,
+               nullptr, owner_path_.slice};
+  Slice buddy_{kSliceA, map_->slices()[0].prefix, {}, 10s, Random(2), now_, *this,
+               nullptr, buddy_path_.slice};
   packet::PacketBuffer buffer_;
   std::span<Flow> untranslated_flows_;
   uint32_t opened_count_ = 0;

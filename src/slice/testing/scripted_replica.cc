@@ -53,7 +53,7 @@ ScriptedReplica::ScriptedReplica(SliceId id, const Settings& settings, uint32_t 
           random, arena)),
       fast_slice(tables, session_writer, id, GetPrefix(id)),
       slice(id, GetPrefix(id), settings, kLease, Random(ToNumber(id)), now, *this, nullptr,
-            &fast_slice),
+            fast_slice),
       id_(id) {
   slice.SetMap(MakeUniformMap(1, kSliceA));
 }
@@ -69,6 +69,11 @@ void ScriptedReplica::CommitLog(ScriptedReplica* buddy) {
   }
   log.commit_index = log.last_index;
   slice.HandleCommit(now, log.commit_index);
+  RunFor();
+}
+
+void ScriptedReplica::ConfirmEpoch() {
+  log.confirmation_time = now;
   RunFor();
 }
 

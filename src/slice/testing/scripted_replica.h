@@ -50,6 +50,8 @@ class ScriptedReplica : private SliceOutput {
   void StartOwning(replication::OwnershipCause cause = replication::OwnershipCause::kCreation);
   // Commits the log, after applying its new records to `buddy` if that is not null.
   void CommitLog(ScriptedReplica* buddy = nullptr);
+  // Confirms the epoch as a read of the store does, and polls.
+  void ConfirmEpoch();
   void InstallSnapshot(ScriptedReplica& owner);
   // Polls at once, and then at every deadline within `duration`.
   void RunFor(Duration duration = 0s);
@@ -72,6 +74,7 @@ class ScriptedReplica : private SliceOutput {
   Time now;
   quota::FakeLog log;
   bool has_lease = true;
+  bool has_peer = false;
   fastpath::VmLocation vm_location;  // Of every VM.
   Random random{1};
   nat::Arena arena;
@@ -97,6 +100,7 @@ class ScriptedReplica : private SliceOutput {
   void PullIdleBuddysReport();
   void ReceivePacket(nat::Direction direction, PacketHeader header, Bytes packet);
 
+  bool HasPeer() const override { return has_peer; }
   bool HasLease(Time /*now*/) const override { return has_lease; }
   void SendEgress(Bytes packet, tunnel::TransitHistory /*history*/) override {
     egress.emplace_back(packet::ParsePacket(packet));

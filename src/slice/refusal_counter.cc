@@ -1,0 +1,112 @@
+#include "slice/refusal_counter.h"
+
+#include <algorithm>
+
+namespace shardnat::slice {
+namespace {
+
+// 10 MiB.
+constexpr size_t kMaxPendingCount = 262'144;
+constexpr int kMaxCountedPerPoll = 1024;
+// By this time after a worker has finished a packet, its router has replayed it or never will.
+constexpr Duration kMaxReplayDelay = 100ms;
+// If the store had a quorum that a peer reaches, it would have confirmed the epoch in this time.
+constexpr Duration kConfirmationTimeout = 1s;
+constexpr Duration kBarrierInterval = 50ms;
+
+}  // namespace
+
+bool RefusalCounter::TryDropRefusedCopy(Time now, const TransitPacket& packet) {
+  if (packet.IsCopy() && packet.CanOpenSession()) {
+    copies_.Insert(now, {ComputeFingerprint(packet)});
+  }
+  if (!table_.refused_packets().ContainsCopyOf(packet)) return false;
+  context_.drops.Add(Drop::kAlreadyRefused);
+  return true;
+}
+
+void RefusalCounter::RememberRefusal(Time now, const TransitPacket& packet) {
+  table_.RecordRefusal(now, DescribeRefusedPacket(packet, context_.map.get()));
+}
+
+void RefusalCounter::ForgetRefusal(const TransitPacket& packet) {
+  table_.refused_packets().Erase(ComputeFingerprint(packet));
+}
+
+bool RefusalCounter::TryCountCommittedRefusal(Time now, const TransitPacket& packet,
+                                              Refusal reason) {
+  const bool may_have_had_session = table_.refused_packets().ContainsEndedFlow(packet.GetFlow()) ||
+                                    table_.sessions().AreAllPortsQuarantined();
+  if (may_have_had_session && copies_.ContainsCopyOf(packet)) {
+    context_.drops.Add(Drop::kPossiblyAdmitted);
+    return false;
+  }
+  context_.CountRefusal(packet.GetFlow(), reason);
+  return true;
+}
+
+void RefusalCounter::AbandonPacket(Time now, const TransitPacket& packet, Refusal refusal,
+                                   Drop drop) {
+  if (!packet.CanOpenSession()) return context_.drops.Add(drop);
+  if (TryDropRefusedCopy(now, packet)) return;
+  if (packet.IsCopy()) return context_.drops.Add(drop);
+  // Unless the buddy gets the fingerprint, the copies must first become too old for admission.
+  const Time final_time = log_.CanAdmit()
+                              ? now
+                              : std::min(now, packet.header.history.first_arrival_time) +
+                                    context_.settings.first_packet_timeout - kCopyAdmissionMargin;
+  RememberRefusal(now, packet);
+  AddPendingRefusal(packet, refusal, drop, final_time);
+}
+
+void RefusalCounter::ShedPacket(Time now, const TransitPacket& packet) {
+  AddPendingRefusal(packet, Refusal::kOverload, Drop::kWaitQueueFull, now + kMaxReplayDelay);
+}
+
+void RefusalCounter::AddPendingRefusal(const TransitPacket& packet, Refusal refusal, Drop drop,
+                                       Time final_time) {
+  // The previous owner may have admitted a copy of an older packet.
+  if (packet.header.history.first_arrival_time < start_time_) return context_.drops.Add(drop);
+  if (pending_refusals_.size() == kMaxPendingCount) CountOldest(/*is_confirmed=*/false);
+  pending_refusals_.push_back(
+      {packet.GetFlow(), refusal, drop, ComputeFingerprint(packet), final_time});
+}
+
+Time RefusalCounter::Poll(Time now) {
+  copies_.EraseExpired(now);
+  for (int count = 0; !pending_refusals_.empty(); ++count) {
+    if (count == kMaxCountedPerPoll) return now;
+    const Time final_time = pending_refusals_.front().final_time;
+    if (now < final_time) return final_time;
+    const bool is_store_down = now >= final_time + kConfirmationTimeout &&
+                               context_.output.HasLease(now) && context_.output.HasPeer();
+    if (log_.GetConfirmationTime() < final_time && !is_store_down) {
+      // The buddy acknowledges a barrier, and without a buddy it causes a read of the store.
+      if (last_barrier_time_ <= now - kBarrierInterval) {
+        log_.AppendBarrier();
+        last_barrier_time_ = now;
+      }
+      return last_barrier_time_ + kBarrierInterval;
+    }
+    CountOldest(/*is_confirmed=*/true);
+  }
+  return kNever;
+}
+
+void RefusalCounter::StopOwning() {
+  while (!pending_refusals_.empty()) {
+    CountOldest(pending_refusals_.front().final_time <= log_.GetConfirmationTime());
+  }
+}
+
+void RefusalCounter::CountOldest(bool is_confirmed) {
+  const PendingRefusal& pending = pending_refusals_.front();
+  if (is_confirmed && !copies_.Contains(pending.fingerprint)) {
+    context_.CountRefusal(pending.flow, pending.refusal);
+  } else {
+    context_.drops.Add(pending.drop);
+  }
+  pending_refusals_.pop_front();
+}
+
+}  // namespace shardnat::slice

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <deque>
+
+#include "slice/replicated_table.h"
+#include "slice/slice_context.h"
+#include "slice/transit_packet.h"
+
+namespace shardnat::slice {
+
+// A copy opens no session in this last part of `first_packet_timeout`. An owner can therefore know
+// when the original times out that no successor has admitted a copy.
+inline constexpr Duration kCopyAdmissionMargin = 100ms;
+
+// Counts the refusals of one ownership. A replay can present a packet again, so a packet counts as
+// refused only once no copy of it can have another result, and otherwise as a drop. See
+// journal/refusal-counts.md.
+class RefusalCounter {
+ public:
+  RefusalCounter(Time now, SliceContext& context, ReplicatedTable& table, replication::Log& log)
+      : context_(context), table_(table), log_(log), start_time_(now) {}
+
+  // Call it with each outbound packet. Counts a drop and returns true if a copy was refused.
+  bool TryDropRefusedCopy(Time now, const TransitPacket& packet);
+
+  // For a refusal that waits for a commit.
+
+  // Makes this replica drop the copies of `packet`, and every later owner too after a commit.
+  void RememberRefusal(Time now, const TransitPacket& packet);
+  // Reverts RememberRefusal() on this replica.
+  void ForgetRefusal(const TransitPacket& packet);
+  // Counts a drop instead, and returns false, if a copy of `packet` may have had a session.
+  bool TryCountCommittedRefusal(Time now, const TransitPacket& packet, Refusal reason);
+
+  // For a packet that cannot wait.
+
+  // Counts `packet` as `refusal` in a later Poll(), or as `drop` if it could not open a session.
+  void AbandonPacket(Time now, const TransitPacket& packet, Refusal refusal, Drop drop);
+  // The same for a first packet in overload, but much cheaper: no replica remembers it.
+  void ShedPacket(Time now, const TransitPacket& packet);
+  // Counts a bounded number of those packets. Returns the time of the next call.
+  Time Poll(Time now);
+  // Counts the rest. The next owner may get their copies, so the unconfirmed ones are drops.
+  void StopOwning();
+
+ private:
+  struct PendingRefusal {
+    packet::FlowKey flow;
+    Refusal refusal;
+    Drop drop;
+    uint64_t fingerprint;
+    // An owner that takes over after this time translates no copy of the packet.
+    Time final_time;
+  };
+
+  void AddPendingRefusal(const TransitPacket& packet, Refusal refusal, Drop drop, Time final_time);
+  void CountOldest(bool is_confirmed);
+
+  SliceContext& context_;
+  ReplicatedTable& table_;
+  replication::Log& log_;
+  const Time start_time_;
+  RefusedPackets copies_;  // The first packets that have arrived as copies, whatever their result.
+  Time last_barrier_time_ = Time::min();
+  std::deque<PendingRefusal> pending_refusals_;
+};
+
+}  // namespace shardnat::slice
