@@ -49,7 +49,7 @@ BIRD cannot connect sooner than about 1 s after its start, so it starts with the
 
 ## What it found
 
-`tests/e2e/test_routed_path.py` passed on its first run, and then failed in 5 of the next 24 fault cases.
+`tests/e2e/test_fast_path.py` passed on its first run, and then failed in 5 of the next 24 fault cases.
 
 - **Lost first packets.** A router replays to the buddy after about 6 ms, but the buddy's link to the dead owner stays up for
   several times as long. The buddy relayed the copy into that link, and a copy is never replayed again. Allowing a second replay would

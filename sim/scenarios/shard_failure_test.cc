@@ -44,6 +44,14 @@ class ShardFailureTest : public testing::TestWithParam<Parameters> {
     sim_.cluster().StartNode(shard);
   }
 
+  void DelayAnnouncements(Node shard) {
+    const auto is_of_link = [](const Message& message) {
+      return message.datagram.front() != tunnel::kVersion;
+    };
+    sim_.network().ImpairMessages({.from = {shard}, .to = {kAllRouters}, .filter = is_of_link},
+                                  {.delay = 20ms});
+  }
+
   // Nothing is ever retransmitted.
   void SendTraffic(Duration duration, bool opens_flows, Duration interval = kSendInterval) {
     for (const Time end = sim_.now() + duration; sim_.now() < end; sim_.RunFor(interval)) {
@@ -128,13 +136,16 @@ TEST_P(ShardFailureTest, RestartThatTheRoutersNoticeLateFailsNoConnect) {
   const Node owner = sim_.GetOwner(kSlice);
   sim_.cluster().PauseNode(owner);
   SendTraffic(3ms, /*opens_flows=*/true);
-  const auto is_of_link = [](const Message& message) {
-    return message.datagram.front() != tunnel::kVersion;
-  };
-  sim_.network().ImpairMessages({.from = {owner}, .to = {kAllRouters}, .filter = is_of_link},
-                                {.delay = 20ms});
+  DelayAnnouncements(owner);
   FailShard(owner);
   RestoreShard(owner);
+  ExpectNoLoss();
+}
+
+TEST_P(ShardFailureTest, TakeoverThatTheRoutersNoticeLateFailsNoConnect) {
+  DelayAnnouncements(sim_.GetBuddy(kSlice));
+  FailShard(sim_.GetOwner(kSlice));
+  SendTraffic(200ms, /*opens_flows=*/true);
   ExpectNoLoss();
 }
 

@@ -14,7 +14,7 @@ constexpr int kFlowCount = 32;
 
 struct StallPlan {
   std::string name;
-  bool stalls_edges = false;  // Whether hosts and the upstream peer stall too.
+  bool stalls_hosts = false;  // Whether hosts stall too.
   Duration phase_step{};      // The stalls of each node begin this much after the previous node's.
 };
 
@@ -31,7 +31,7 @@ class StalledNodesTest : public ::testing::TestWithParam<StallPlan> {
   void ScheduleStalls() {
     Duration phase{};
     for (const Node node : sim_.cluster().GetNodes()) {
-      if ((kAllHosts.Includes(node) || node == kUpstream) && !GetParam().stalls_edges) continue;
+      if (kAllHosts.Includes(node) && !GetParam().stalls_hosts) continue;
       phase += GetParam().phase_step;
       for (int period = 0; period < kPeriodCount; ++period) {
         const Duration start = phase + period * kPeriod;
@@ -42,7 +42,7 @@ class StalledNodesTest : public ::testing::TestWithParam<StallPlan> {
     }
   }
 
-  // Sends on every flow in both directions. Large packets travel as stubs.
+  // Sends on every flow in both directions.
   void SendPackets(Duration duration) {
     for (const Time end = sim_.now() + duration; sim_.now() < end; sim_.RunFor(kSendInterval)) {
       for (const Flow& flow : sim_.traffic().flows()) {
@@ -65,6 +65,7 @@ class StalledNodesTest : public ::testing::TestWithParam<StallPlan> {
 TEST_P(StalledNodesTest, LosePacketsOnlyAroundACrashAndBreakNoFlow) {
   ScheduleStalls();
   SendPackets(kCrashPeriod * kPeriod + 100ms);
+  EXPECT_EQ(sim_.cluster().GetCounter(kAllShards, "shard.takeover"), 0);
   const Time crash_time = sim_.now();
   sim_.cluster().CrashNode(Node::Shard(0));
   SendPackets((kPeriodCount - kCrashPeriod) * kPeriod);

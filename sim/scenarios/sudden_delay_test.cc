@@ -19,7 +19,7 @@ class SuddenDelayScenario : public Scenario {
                                     {.delay = 500ms, .jitter = 200ms});
   }
 
-  // Each UDP flow sends a small packet and one that becomes a stub.
+  // Each UDP flow sends a small packet and a larger one.
   void OpenFlows(Duration duration) {
     for (const Time end = now() + duration; now() < end; RunFor(5ms)) {
       const auto index = static_cast<int>(traffic().flows().size());

@@ -11,9 +11,6 @@ namespace {
 
 using fastpath::Counter;
 
-// For how long the fast path answers probes without its worker. First packets wait that long for a
-// worker that has crashed, and established flows never wait.
-constexpr Duration kHeartbeatTimeout = 60ms;
 // A VM without a record or a session is remembered for one to two of these.
 constexpr Duration kVmSweepInterval = 600s;
 
@@ -128,14 +125,17 @@ Time DataPath::Poll(Time now, InputState input_state, Time oldest_held_arrival) 
   fastpath::RaiseMapVersion(tables_, placement::GetVersion(maps_.map()));
   hosts_.Poll(now);
   batch_.Flush(sender_);
+  // For this long the fast path answers probes without its worker. That ends before a takeover,
+  // after which it would confirm replies to the next owner's sessions and drop them as unsolicited.
+  const Duration heartbeat_timeout = config_.link.shard_heartbeat.GetTimeout();
   // The driver flushes the uplink after this call, so only the previous iteration has finished.
-  fastpath::ReportWorkerProgress(tables_, worker_index_, finished_time_, now + kHeartbeatTimeout);
+  fastpath::ReportWorkerProgress(tables_, worker_index_, finished_time_, now + heartbeat_timeout);
   // Until a router has noticed a restart, it would take this progress for the previous process's.
   start_time_ = std::min(start_time_, now);
-  if (now < start_time_ + config_.link.max_packet_age) return now + kHeartbeatTimeout / 4;
+  if (now < start_time_ + config_.link.max_packet_age) return now + heartbeat_timeout / 4;
   finished_time_ =
       std::min(oldest_held_arrival, input_state == InputState::kDrained ? now : last_arrival_time_);
-  return now + kHeartbeatTimeout / 4;
+  return now + heartbeat_timeout / 4;
 }
 
 replication::Health DataPath::GetOutputHealth() const {

@@ -22,7 +22,7 @@ def stall_nodes(process_ids, period_count):
         time.sleep(RUN_DURATION_S)
 
 
-@pytest.mark.parametrize("kinds", [("shard", "router"), ("shard", "router", "host", "upstream")],
+@pytest.mark.parametrize("kinds", [("shard", "router"), ("shard", "router", "host")],
                          ids=["routers_and_shards", "all_nodes"])
 def test_stalls_lose_nothing_and_a_crash_during_them_breaks_no_flow(cluster, traffic, kinds):
     process_ids = {node["name"]: node["pid"]

@@ -1,4 +1,4 @@
-"""Kernel sockets through the routed data path, with XDP and without."""
+"""Kernel sockets through the gateway, with XDP and without."""
 
 import contextlib
 import os
@@ -27,8 +27,7 @@ def uses_xdp(request):
 
 @pytest.fixture
 def cluster(start_cluster, uses_xdp):
-    return start_cluster(shards=3,
-                         settings={"data_path": "routed", "fast_path.xdp": str(uses_xdp).lower()})
+    return start_cluster(shards=3, settings={"fast_path.xdp": str(uses_xdp).lower()})
 
 
 def open_flows_until(traffic, stop_event):
@@ -95,8 +94,6 @@ def test_shard_fault_loses_no_packet_and_fails_no_connect(cluster, traffic, faul
     # A lost SYN-ACK counts here too. A server's own count includes its answers to replayed SYNs.
     retransmission_count = sum(count_syn_retransmissions(cluster, vm)
                                for vm in cluster.get_vm_names())
-    if fault == "pause" and retransmission_count == 1:
-        pytest.xfail("open defect: a pause rarely loses one packet of a handshake")
     assert retransmission_count == 0
     assert select_flows(status, connects.result(), owner=VICTIM)
 
