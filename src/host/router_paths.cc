@@ -17,8 +17,8 @@ constexpr Duration kProbeInterval = 3ms;
 constexpr Duration kMinRoundDuration = 25ms;
 constexpr int kMissCount = 4;
 constexpr Duration kIdleProbeInterval = 500ms;
-// Only for the status, which also has to show the silence of all routers.
-constexpr Duration kMaxReportedSilence = 3 * kIdleProbeInterval;
+// Only for the status, which also has to show the silence of all routers. It spans two probes.
+constexpr Duration kMaxReportedSilence = kIdleProbeInterval + 50ms;
 
 }  // namespace
 
@@ -100,7 +100,7 @@ bool RouterPaths::HandleEcho(Time now, Time arrival_time, const tunnel::Probe& e
   const auto max_round_lag = static_cast<tunnel::Round>(max_packet_age_ / kProbeInterval) + 1;
   for (auto& [id, router] : routers_) {
     if (!router.is_monitored || router.round - 1 - echo.round > max_round_lag) continue;
-    router.last_echo_time = now;
+    router.first_unanswered_time = kNever;
     monitor_.HandleEcho(arrival_time, id, echo);
   }
   return true;
@@ -133,7 +133,7 @@ wire::LinkSetStatus RouterPaths::GetStatus() const {
   for (const auto& [id, router] : routers_) {
     constexpr std::array kStatesByHealth = {wire::LinkState::kDown, wire::LinkState::kDegraded,
                                             wire::LinkState::kUp};
-    const bool is_silent = router.last_echo_time + kMaxReportedSilence < now_;
+    const bool is_silent = router.first_unanswered_time < now_ - kMaxReportedSilence;
     status.links.push_back({wire::MakePeerId(static_cast<RouterId>(id), 0), router.endpoint,
                             kStatesByHealth[is_silent ? 0 : ToNumber(router.state.health)]});
   }
@@ -153,6 +153,8 @@ uint16_t RouterPaths::CountDatagrams(NextHopId next_hop, tunnel::Round round) {
 void RouterPaths::SendProbe(NextHopId next_hop, tunnel::Round round) {
   const std::optional<ProbeKey>& key = probe_keys_[0];
   if (!key) return;
+  Time& first_unanswered_time = routers_.at(next_hop).first_unanswered_time;
+  first_unanswered_time = std::min(first_unanswered_time, now_);
   batch_.AddDatagram(routers_.at(next_hop).endpoint, SocketIndex::kPrimary, [&](Buffer& buffer) {
     tunnel::AppendProbe(path_, round, key->id, key->key, buffer);
   });

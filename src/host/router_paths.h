@@ -48,7 +48,7 @@ class RouterPaths final : private tunnel::NextHopMonitor::Delegate {
     bool is_listed = true;  // Otherwise it is being removed.
     bool is_monitored = false;
     tunnel::NextHopState state;
-    Time last_echo_time = Time::min();
+    Time first_unanswered_time = kNever;  // Of the first probe since the last echo.
     tunnel::Round round = 0;
     std::array<uint16_t, 4> datagram_counts{};  // Of the last rounds, by their low bits.
     CopyStore copies;

@@ -16,10 +16,16 @@ std::string Route::GetInterfaceName() const {
   return name.data();
 }
 
-absl::StatusOr<Route> FindRoute(NetlinkSocket& netlink, Ipv4Address destination) {
-  mnl_attr_put_u32(
-      netlink.BeginRequest(RTM_GETROUTE, 0, rtmsg{.rtm_family = AF_INET, .rtm_dst_len = 32}),
-      RTA_DST, htonl(destination.value));
+absl::StatusOr<Route> FindRoute(NetlinkSocket& netlink, Ipv4Address destination,
+                                std::optional<PacketOrigin> origin) {
+  rtmsg header{.rtm_family = AF_INET, .rtm_dst_len = 32};
+  header.rtm_src_len = origin ? 32 : 0;
+  nlmsghdr* request = netlink.BeginRequest(RTM_GETROUTE, 0, header);
+  mnl_attr_put_u32(request, RTA_DST, htonl(destination.value));
+  if (origin) {
+    mnl_attr_put_u32(request, RTA_IIF, origin->interface_index);
+    mnl_attr_put_u32(request, RTA_SRC, htonl(origin->source.value));
+  }
   Route route;
   RETURN_IF_ERROR(
       netlink.SendRequest("no route to " + ToString(destination), [&](const nlmsghdr& reply) {

@@ -17,7 +17,14 @@ struct Route {
   std::string GetInterfaceName() const;
 };
 
-// The route that the kernel would use for the machine's own packet to `destination`.
-absl::StatusOr<Route> FindRoute(NetlinkSocket& netlink, Ipv4Address destination);
+// Where a packet comes from that the kernel forwards.
+struct PacketOrigin {
+  uint32_t interface_index = 0;
+  Ipv4Address source;
+};
+
+// The route that the kernel would use. Without `origin`, that is for the machine's own packet.
+absl::StatusOr<Route> FindRoute(NetlinkSocket& netlink, Ipv4Address destination,
+                                std::optional<PacketOrigin> origin = std::nullopt);
 
 }  // namespace shardnat::io

@@ -110,10 +110,6 @@ class MetricSet {
 json AddDerivedSliceFields(json slice) {
   slice["protected"] = slice.at("protection") == "protected";
   json& ports = slice.at("ports");
-  // Restricted ports are free, but a new flow to the busiest destination may be unable to use them.
-  const double available_count =
-      ports.at("free").get<double>() - ports.at("restricted").get<double>();
-  slice["port_utilization"] = 1 - available_count / ports.at("total").get<double>();
   // The remaining states partition the pool.
   ports.erase("total");
   ports.erase("restricted");

@@ -16,6 +16,7 @@ TEST(ExpositionTest, ExportsCountersAndOnlyOwnedSlices) {
     "link_problems": [{"peer": "host-1", "state": "down"}, {"peer": "host-2", "state": "down"}],
     "slices": [{"prefix": "198.18.0.4/30", "role": "buddy"},
                {"prefix": "198.18.0.0/30", "role": "owner", "protection": "no_buddy",
+                "port_utilization": 0.75,
                 "ports": {"total": 8, "bound": 3, "quarantined": 1, "free": 4, "restricted": 2}}]
   })"));
   EXPECT_THAT(text, HasSubstr("shardnat_ready{node=\"shard-0\"} 1\n"));

@@ -28,6 +28,13 @@ struct PortUsage {
   uint32_t quarantined_count = 0;
   uint32_t free_count = 0;
   uint32_t restricted_count = 0;  // The free ports that are still in a same-remote quarantine.
+
+  // Restricted ports count as used, because a new flow to the busiest destination may not get one.
+  double GetUtilization() const {
+    return total_count == 0
+               ? 0
+               : 1 - (static_cast<double>(free_count) - restricted_count) / total_count;
+  }
 };
 
 // The ports whose current or last session belongs to one tenant.

@@ -63,6 +63,11 @@ TEST(PortAllocatorTest, QuarantinesTowardsEveryRemoteServed) {
   EXPECT_TRUE(ports.AllocatePort(MakeExampleFlow(4)));
 }
 
+TEST(PortUsageTest, RestrictedPortsCountAsUsed) {
+  EXPECT_EQ((PortUsage{.total_count = 8, .free_count = 4, .restricted_count = 2}.GetUtilization()),
+            0.75);
+}
+
 TEST(PortAllocatorTest, OnlySameFlowOfSameVmTakesPortBack) {
   TimedAllocator ports({.last_port = 1024});
   for (int count = 0; count < 100; ++count)

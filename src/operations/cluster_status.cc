@@ -98,13 +98,6 @@ const json* FindReplicaReport(const ShardStatus& shard, const store::SliceRecord
   return nullptr;
 }
 
-double GetPortUtilization(const json& slice) {
-  const json ports = slice.value("ports", json::object());
-  const double total_count = ports.value("total", 0.0);
-  if (total_count == 0) return 0;
-  return 1 - (ports.value("free", 0.0) - ports.value("restricted", 0.0)) / total_count;
-}
-
 SliceStatus BuildSliceStatus(const store::SliceRecord& record, ShardMap& shards) {
   SliceStatus slice{.id = record.id,
                     .prefix = record.prefix,
@@ -126,7 +119,7 @@ SliceStatus BuildSliceStatus(const store::SliceRecord& record, ShardMap& shards)
   slice.report = *report;
   slice.session_count = report->value("session_count", uint64_t{0});
   slice.closed_seconds = report->value("closed_seconds", 0.0);
-  slice.port_utilization = GetPortUtilization(*report);
+  slice.port_utilization = report->value("port_utilization", 0.0);
   owner.session_count += slice.session_count;
 
   const std::string protection = report->value("protection", "unknown");

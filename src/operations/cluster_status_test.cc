@@ -258,11 +258,11 @@ TEST_F(ClusterStatusTest, ClosedSliceAndMissingUplinkAreWarningsWithTheirDetails
   EXPECT_THAT(BuildStatus().problems[1].message, HasSubstr("90 s"));
 }
 
-TEST_F(ClusterStatusTest, RestrictedPortsCountAsUsed) {
-  json& ports = (*replies_["shard-0"])["slices"][0]["ports"];
-  ports = {{"total", 100}, {"free", 25}, {"restricted", 0}};
+TEST_F(ClusterStatusTest, PortsAreLowFromEightyPercent) {
+  json& utilization = (*replies_["shard-0"])["slices"][0]["port_utilization"];
+  utilization = 0.79;
   EXPECT_THAT(ListProblems(), IsEmpty());
-  ports["restricted"] = 10;
+  utilization = 0.8;
   EXPECT_THAT(ListProblems(), ElementsAre("warning ports_low"));
 }
 

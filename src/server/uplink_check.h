@@ -4,8 +4,12 @@
 
 #include "absl/status/status.h"
 #include "config/router_config.h"
+#include "io/route_lookup.h"
 
 namespace shardnat::server {
+
+// Fails unless `route` uses `expected_interface`, or any if that is empty, and it has a carrier.
+absl::Status CheckInternetRoute(const io::Route& route, const std::string& expected_interface);
 
 // Asks the kernel how it would forward a packet from `public_address` that the router writes to
 // its uplink device. Returns why that packet would not leave through a working uplink, or OK.

@@ -4,32 +4,18 @@
 
 #include "base/random.h"
 #include "base/status.h"
-#include "io/network_interface.h"
 #include "io/ping_socket.h"
-#include "io/route_lookup.h"
+#include "server/uplink_check.h"
 #include "shard/uplink_monitor.h"
 
 namespace shardnat::server {
 namespace {
 
-// Fails unless the route to the internet uses the expected interface, and that has a carrier.
-absl::StatusOr<io::Route> FindInternetRoute(const config::UplinkSettings& settings) {
-  ASSIGN_OR_RETURN(io::NetlinkSocket netlink, io::NetlinkSocket::Open());
-  ASSIGN_OR_RETURN(const io::Route route, io::FindRoute(netlink, settings.lookup_address));
-  const std::string name = route.GetInterfaceName();
-  if (!settings.interface.empty() && name != settings.interface) {
-    return MakeFailedPrecondition("the route to the internet uses {}, but uplink.interface is {}",
-                                  name, settings.interface);
-  }
-  ASSIGN_OR_RETURN(const io::NetworkInterface interface, io::NetworkInterface::Open(name));
-  ASSIGN_OR_RETURN(const bool is_running, interface.IsRunning());
-  if (!is_running) return MakeFailedPrecondition("device {} is down", name);
-  return route;
-}
-
 // Returns the error that stands if no reply arrives.
 absl::Status SendProbe(const config::UplinkSettings& settings, io::PingSocket& socket) {
-  ASSIGN_OR_RETURN(const io::Route route, FindInternetRoute(settings));
+  ASSIGN_OR_RETURN(io::NetlinkSocket netlink, io::NetlinkSocket::Open());
+  ASSIGN_OR_RETURN(const io::Route route, io::FindRoute(netlink, settings.lookup_address));
+  RETURN_IF_ERROR(CheckInternetRoute(route, settings.interface));
   const std::optional<Ipv4Address> address =
       settings.probe_address ? settings.probe_address : route.gateway;
   if (!address) return absl::OkStatus();  // For example, a point-to-point link.

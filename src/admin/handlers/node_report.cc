@@ -1,0 +1,208 @@
+#include "admin/handlers/node_report.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <set>
+#include <vector>
+
+#include "admin/json.h"
+#include "base/status.h"
+#include "os/clock.h"
+#include "store/queries.h"
+
+namespace shardnat::admin {
+namespace {
+
+using nlohmann::json;
+
+json ToMessageOrNull(const absl::Status& status) {
+  return status.ok() ? json() : json(std::string(status.message()));
+}
+
+// Adds the fields that every kind of node has to `report`.
+template <typename Node, typename Status>
+absl::StatusOr<json> AddCommonFields(Node& node, const Status& status, json report) {
+  CounterMap counters = status.counters;
+  AddCounters(status.links.counters, counters);
+  ASSIGN_OR_RETURN(CounterMap drops, node.GetIoCounters());
+  AddCounters(status.drops, drops);
+  AddCounters(status.links.drops, drops);
+  std::set<json> link_problems;  // Once per peer node, not per pair of workers.
+  for (const wire::LinkStatus& link : status.links.links) {
+    if (link.state == wire::LinkState::kUp) continue;
+    link_problems.insert(json{{"peer", wire::GetNodeName(link.peer)},
+                              {"state", GetName(link.state)},
+                              {"peer_protocol_version", link.peer_version}});
+  }
+  report.update({{"id", node.GetConfig().node.name},
+                 {"pid", getpid()},
+                 {"version", SHARDNAT_VERSION},
+                 {"protocol_version", wire::kProtocolVersion},
+                 {"worker_count", node.GetWorkerCount()},
+                 {"counters", counters},
+                 {"drops", drops},
+                 {"link_problems", link_problems}});
+  return report;
+}
+
+void AddWorkerStatus(const shard::ShardStatus& worker, shard::ShardStatus& total) {
+  total.map_version = std::min(total.map_version, worker.map_version);
+  total.has_healthy_router &= worker.has_healthy_router;
+  AddCounters(worker.refusals, total.refusals);
+  AddCounters(worker.counters, total.counters);
+  AddCounters(worker.links.counters, total.counters);
+  AddCounters(worker.drops, total.drops);
+  AddCounters(worker.links.drops, total.drops);
+  std::ranges::copy(worker.links.links, std::back_inserter(total.links.links));
+  std::ranges::copy(worker.slices, std::back_inserter(total.slices));
+  std::ranges::copy(worker.silent_hosts, std::back_inserter(total.silent_hosts));
+}
+
+json BuildSliceReport(const shard::HostedSliceStatus& hosted) {
+  const replication::ReplicaStatus& replica = hosted.replica;
+  const store::SliceRecord& record = replica.record;
+  const nat::PortUsage& ports = hosted.slice.ports;
+  return {{"id", record.id},
+          {"prefix", ToString(record.prefix)},
+          {"native_shard", ToString(record.native_shard)},
+          {"owner", ToString(record.owner.shard)},
+          {"buddy", record.buddy ? json(ToString(record.buddy->shard)) : json()},
+          {"learner", ToStringOrNull(replica.learner)},
+          {"generation", record.generation},
+          {"epoch", record.epoch},
+          {"reset_count", record.reset_count},
+          {"role", GetName(replica.role)},
+          {"protection", GetName(replica.protection)},
+          {"has_lease", replica.has_lease},
+          {"routed", hosted.is_routed},
+          {"uncommitted_record_count", replica.uncommitted_record_count},
+          {"session_count", hosted.slice.session_count},
+          {"pending_session_count", hosted.slice.pending_session_count},
+          {"referral_count", hosted.slice.referral_count},
+          {"closed_seconds",
+           std::chrono::ceil<std::chrono::seconds>(hosted.slice.closed_duration).count()},
+          {"port_utilization", ports.GetUtilization()},
+          {"ports",
+           {{"total", ports.total_count},
+            {"bound", ports.bound_count},
+            {"quarantined", ports.quarantined_count},
+            {"free", ports.free_count},
+            {"restricted", ports.restricted_count}}}};
+}
+
+}  // namespace
+
+absl::StatusOr<json> BuildReport(server::ShardServer& node) {
+  shard::ShardStatus status;
+  store::ClusterStatePointer state;
+  std::vector<std::string> blocked_destinations;
+  RETURN_IF_ERROR(node.RunOnWorker(0, [&](shard::ShardWorker& core, Time now) {
+    status = core.GetStatus(now);
+    state = core.GetClusterState();
+    for (const Ipv4Prefix prefix : core.GetConfig().blocked_destinations) {
+      blocked_destinations.push_back(ToString(prefix));
+    }
+  }));
+  for (int index = 1; index < node.GetWorkerCount(); ++index) {
+    RETURN_IF_ERROR(node.RunOnWorker(index, [&](shard::ShardWorker& core, Time now) {
+      AddWorkerStatus(core.GetStatus(now), status);
+    }));
+  }
+  json slices = json::array();
+  for (const auto& slice : status.slices) slices.push_back(BuildSliceReport(slice));
+  std::set<std::string> relayed_hosts;
+  std::set<std::string> unreachable_hosts;
+  for (const auto& [endpoint, relay] : status.silent_hosts) {
+    (relay ? relayed_hosts : unreachable_hosts).insert(ToString(endpoint));
+  }
+  const flowlog::FlowLogStatus flow_log = node.GetFlowLog().GetStatus();
+  status.counters.insert({{"flow_log_records_written", flow_log.written_record_count},
+                          {"flow_log_records_lost", flow_log.lost_record_count},
+                          {"ipfix_records_exported", flow_log.exported_record_count},
+                          {"ipfix_messages_dropped", flow_log.dropped_ipfix_message_count}});
+  const ShardId id = node.GetConfig().core.id;
+  const store::Membership membership = GetMembership(*state, id);
+  return AddCommonFields(node, status,
+                         {{"ready", status.has_healthy_router && status.uplink.ok()},
+                          {"has_router", status.has_healthy_router},
+                          {"has_uplink", status.uplink.ok()},
+                          {"uplink_problem", ToMessageOrNull(status.uplink)},
+                          {"relayed_hosts", relayed_hosts},
+                          {"unreachable_hosts", unreachable_hosts},
+                          {"xdp", node.GetConfig().uses_xdp},
+                          {"incarnation", node.GetIncarnation()},
+                          {"map_version", status.map_version},
+                          {"member", membership != store::Membership::kRemoved},
+                          {"draining", membership == store::Membership::kDraining},
+                          {"drained", IsDrained(*state, id)},
+                          {"evacuating", IsEvacuating(*state, id)},
+                          {"etcd_reachable", status.store_access.is_direct},
+                          {"etcd_relay", ToStringOrNull(status.store_access.relay_shard)},
+                          {"etcd_revision", state->revision},
+                          {"etcd_repair_count", state->repairs.size()},
+                          {"flow_log_error", ToMessageOrNull(flow_log.disk_status)},
+                          {"blocked_destinations", blocked_destinations},
+                          {"refused", status.refusals},
+                          {"slices", std::move(slices)}});
+}
+
+absl::StatusOr<json> BuildReport(server::RouterServer& node) {
+  fabric::RouterStatus status;
+  RETURN_IF_ERROR(
+      node.RunOnWorker(0, [&](fabric::Router& core, Time) { status = core.GetStatus(); }));
+  json routes = json::array();
+  int routed_slice_count = 0;
+  for (const fabric::RouteStatus& route : status.routes) {
+    routed_slice_count += route.owner.has_value() && route.owner == route.next_hop ? 1 : 0;
+    routes.push_back({{"prefix", ToString(route.prefix)},
+                      {"epoch", route.epoch},
+                      {"owner", ToStringOrNull(route.owner)},
+                      {"backup", ToStringOrNull(route.backup)},
+                      {"next_hop", ToStringOrNull(route.next_hop)},
+                      {"next_hop_age_s", ToSeconds(os::ReadClock() - route.next_hop_change_time)}});
+  }
+  json next_hops = json::array();
+  for (const auto& [identity, health] : status.next_hops) {
+    next_hops.push_back({{"node", identity.name},
+                         {"up", health != tunnel::PathHealth::kDown},
+                         {"degraded", health == tunnel::PathHealth::kDegraded}});
+  }
+  const config::RouterConfig& config = node.GetConfig();
+  const bool has_device = !config.uplink.name.empty();
+  const absl::Status uplink_status =
+      has_device ? node.GetUplinkStatus() : MakeFailedPrecondition("uplink.device is not set");
+  return AddCommonFields(
+      node, status,
+      {{"ready", status.is_ready},
+       {"map_version", status.map_version},
+       {"route_propagation_s", has_device ? ToSeconds(config.uplink_route_propagation) : 0.0},
+       {"routes_pending", node.HasPendingRoutes()},
+       {"impaired", status.is_impaired},
+       {"has_uplink", uplink_status.ok()},
+       {"uplink_problem", ToMessageOrNull(uplink_status)},
+       {"xdp", config.uses_xdp},
+       {"routed_slice_count", routed_slice_count},
+       {"routes", std::move(routes)},
+       {"next_hops", std::move(next_hops)}});
+}
+
+absl::StatusOr<json> BuildReport(server::HostServer& node) {
+  host::HostStatus status;
+  RETURN_IF_ERROR(
+      node.RunOnWorker(0, [&](host::HostAgent& core, Time) { status = core.GetStatus(); }));
+  const std::vector<wire::LinkStatus>& routers = status.links.links;
+  const bool has_router =
+      routers.empty() || std::ranges::any_of(routers, [](const wire::LinkStatus& router) {
+        return router.state != wire::LinkState::kDown;
+      });
+  return AddCommonFields(node, status,
+                         {{"ready", status.is_ready && has_router},
+                          {"has_router", has_router},
+                          {"listen", ToString(node.GetUnderlayEndpoint())},
+                          {"map_version", status.map_version},
+                          {"cached_flow_count", status.cached_flow_count},
+                          {"vm_count", status.vms.size()}});
+}
+
+}  // namespace shardnat::admin
