@@ -13,14 +13,14 @@ namespace ipv4 = packet::ipv4;
 namespace tcp = packet::tcp;
 
 constexpr size_t kOptionsOffset = 40;
-constexpr size_t kTimeOffset = 48;  // In units of 16 ns, with the step in the low three bits.
-constexpr size_t kFlowIdOffset = 52;
+constexpr size_t kTimeOffset = 52;  // In units of 16 ns, with the step in the low three bits.
+constexpr size_t kFlowIdOffset = 56;
 constexpr uint32_t kStepMask = 7;
 constexpr Duration kTimeUnit = 16ns;
 
-// Window scale 14 or padding, and then the start of the timestamp option.
-constexpr std::array<uint8_t, 8> kSynOptions = {3, 3, 14, 1, 1, 1, 8, 10};
-constexpr std::array<uint8_t, 8> kOtherOptions = {1, 1, 1, 1, 1, 1, 8, 10};
+// An MSS of 1,360 and window scale 14, or padding, and then the start of the timestamp option.
+constexpr std::array<uint8_t, 12> kSynOptions = {2, 4, 0x05, 0x50, 3, 3, 14, 1, 1, 1, 8, 10};
+constexpr std::array<uint8_t, 12> kOtherOptions = {1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 8, 10};
 
 struct Segment {
   uint8_t flags;

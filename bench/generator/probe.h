@@ -13,7 +13,7 @@ namespace shardnat::bench {
 // directly follows kOpenAck. A UDP flow has only kOpen, kOpenReply and kData.
 enum class Step : uint8_t { kData, kOpen, kOpenReply, kOpenAck, kClose, kCloseReply, kCloseAck };
 
-inline constexpr size_t kMinProbeSize = 56;
+inline constexpr size_t kMinProbeSize = 60;
 inline constexpr size_t kMaxProbeSize = 1400;
 
 // A valid TCP or UDP packet that names its flow, step and send time. TCP segments without data

@@ -1,5 +1,7 @@
 #include "bench/generator/traffic_source.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "packet/packet_view.h"
@@ -123,19 +125,13 @@ void TrafficSource::ReceivePacket(Time now, Ipv4Address vm_address, Bytes packet
     return;
   }
   const std::optional<Probe> probe = ParseProbe(packet, now);
-  if (!probe) {
-    ++result_.wrong_packet_count;
-    return;
-  }
+  if (!probe) return CountWrongPacket(packet);
   const bool is_long = probe->flow_id < long_flow_count_;
   FlowState short_flow;
   if (!is_long) short_flow.flow = population_.GetFlow(probe->flow_id);
   FlowState& state =
       is_long ? long_flows_[probe->flow_id / population_.GetLaneCount()] : short_flow;
-  if (!VerifyAddresses(*probe, vm_address, state)) {
-    ++result_.wrong_packet_count;
-    return;
-  }
+  if (!VerifyAddresses(*probe, vm_address, state)) return CountWrongPacket(packet);
   if (probe->send_time + 1us < trial_.start_time) return;  // An earlier trial counted it as lost.
 
   result_.delays.AddDelay(now - probe->send_time);
@@ -146,6 +142,12 @@ void TrafficSource::ReceivePacket(Time now, Ipv4Address vm_address, Bytes packet
     ++result_.control.received;
     HandleStep(probe->step, state);
   }
+}
+
+void TrafficSource::CountWrongPacket(Bytes packet) {
+  if (result_.wrong_packet_count++ > 0) return;
+  fmt::print(stderr, "a wrong packet of {} bytes starts with {:02x}\n", packet.size(),
+             fmt::join(packet.first(std::min(packet.size(), kMinProbeSize)), ""));
 }
 
 bool TrafficSource::VerifyAddresses(const Probe& probe, Ipv4Address vm_address,

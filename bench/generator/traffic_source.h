@@ -51,6 +51,7 @@ class TrafficSource {
   void SendProbe(Time now, const FlowState& state, Step step, size_t size = kMinProbeSize);
   size_t DrawPacketSize();
 
+  void CountWrongPacket(Bytes packet);
   bool VerifyAddresses(const Probe& probe, Ipv4Address vm_address, FlowState& state) const;
   void HandleStep(Step step, FlowState& state);
 
