@@ -150,6 +150,19 @@ TEST(KeepaliveTest, StaleSynAndAckDoNotKeepAClosedConnection) {
   ExpectDeadSessionsToEnd(sim, 20s);
 }
 
+TEST(KeepaliveTest, ResetThatPassesTheBuddyEndsTheSessionAndReachesNoServer) {
+  OwnershipScenario sim;
+  const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec());
+  sim.HoldStoreWrites(kShardA);
+  sim.CutLinks({kShardA}, {kAllRouters});
+  sim.traffic().ResetFlow(flow, Side::kServer);
+  sim.RunFor(16s);
+  EXPECT_EQ(sim.GetOwner(sim.kSlice), kShardA);
+  EXPECT_EQ(sim.counters()["keepalives"], 1);
+  EXPECT_TRUE(sim.traffic().TakeRawPackets().empty());
+  EXPECT_TRUE(sim.cluster().ListSessions(kShardA, sim.kSlice).empty());
+}
+
 TEST(KeepaliveTest, HandoffAloneSendsNone) {
   OwnershipScenario sim;
   sim.ConnectFlows(5);

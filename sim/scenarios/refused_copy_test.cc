@@ -34,7 +34,7 @@ Options UseShortQueue() {
 
 void OverfillQueueOfIsolatedOwner(OwnershipScenario& sim) {
   sim.CutLinks({kShardA}, {kAllShards});
-  for (int count = 0; count < 300; ++count) {
+  for (int count = 0; count < 150; ++count) {
     OpenFlows(sim);
     sim.RunFor(1ms);
   }

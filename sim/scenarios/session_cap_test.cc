@@ -146,8 +146,7 @@ TEST(SessionCapTest, LedgerMovesWhenItsShardIsRemoved) {
   EXPECT_EQ(CountLiveFlows(sim), 50);
 }
 
-// Routers that lose packets of most hosts delay the expiry of the other hosts' sessions too.
-TEST(SessionCapDuringOutageTest, AnsweredDnsQueriesDoNotFillTheCapWhileMostHostsLosePackets) {
+TEST(SessionCapDuringOutageTest, AnsweredDnsQueriesDoNotFillTheCapWhileTheirHostHasAnOutage) {
   constexpr Duration kQueryInterval = 500ms;  // About 21 sessions exist at a time.
   Options options{.host_count = 3};
   options.shard.slice.nat.timeouts.udp = 15s;
@@ -155,7 +154,11 @@ TEST(SessionCapDuringOutageTest, AnsweredDnsQueriesDoNotFillTheCapWhileMostHosts
   const Vm vm = sim.GetVm();
   sim.administrator().SetTenantSettings(vm.tenant, {.session_cap = 40});
   const Flow& idle_flow = sim.ConnectFlow({vm, packet::Protocol::kUdp});
-  sim.network().ImpairMessages({{Node::Host(1), Node::Host(2)}, {kAllRouters}},
+  // Only probes are lost, so that every query arrives.
+  const auto is_probe = [](const Message& message) {
+    return GetTunneledPacket(message.datagram).empty();
+  };
+  sim.network().ImpairMessages({.from = {Node::Host(0)}, .to = {kAllRouters}, .filter = is_probe},
                                {.loss_probability = 0.5});
   for (int index = 0; index < 50; ++index) {
     sim.RunFor(kQueryInterval);

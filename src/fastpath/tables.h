@@ -7,6 +7,7 @@
 #include <bit>
 #include <cstdint>
 
+#include "fastpath/account.h"
 #include "fastpath/counter.h"
 #include "packet/flow_types.h"
 #include "tunnel/key_table.h"
@@ -36,6 +37,7 @@ struct alignas(32) SliceEntry {
   TableGeneration generation;  // Sessions of other generations are ignored.
   bool is_complete;      // Every session of `generation` is in the index, so a miss is unsolicited.
   uint8_t ip_id_parity;  // 0 or 1, and different on the two replicas.
+  bool is_buddy;
   TableGeneration last_generation;  // Only for the worker.
   CoarseTime last_packet_time;      // Of any session.
 };
@@ -204,13 +206,5 @@ inline void CountDatagram(const ShardEntry& shard, CpuEntry& cpu, const tunnel::
     tunnel::GetElement(cpu.paths, path).CountDatagram(hop, is_left_to_worker);
   }
 }
-
-// Whose token bucket admits a packet to a worker: a tenant's id, or one of these.
-enum class Account : uint64_t {
-  kUnattributedInbound = uint64_t{1} << 32,  // Such as fragments, which have no ports.
-  kRelayedInbound,                           // See VmEntry::is_relayed.
-  // Plus a tunnel::Type, for the datagrams that only the worker authenticates.
-  kFirstUnauthenticated,
-};
 
 }  // namespace shardnat::fastpath

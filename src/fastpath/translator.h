@@ -59,7 +59,7 @@ class Translator {
     verdict_.delivery.hop.age_us = hop.age_us;
     if (hop.type == tunnel::Type::kInbound) return ProcessInbound(datagram + sizeof(hop), end);
     if (hop.type >= tunnel::Type::kProbe) return Counter::kMalformedDatagram;
-    return PassToWorker(Account{ToNumber(Account::kFirstUnauthenticated) + ToNumber(hop.type)});
+    return PassToWorker(IdentifySender(hop.type, datagram, end));
   }
 
   Counter ProcessOutbound(uint8_t* datagram, const uint8_t* end) {
@@ -109,7 +109,7 @@ class Translator {
     packet_ = SummarizePacket(ip_header, end);
     if (packet_.shape == PacketShape::kUnsupported) return Counter::kUnsupportedPacket;
     if (packet_.shape == PacketShape::kUnknownFlow) {
-      return PassToWorker(Account::kUnattributedInbound);
+      return PassToWorker(IdentifySource(TrafficClass::kUnknownReply, ip_header, end));
     }
     slice_ = tables_.ReadSlice(slice_id_, now_ns_);
     const IndexKey key = IndexKey::ForPublicEndpoint(shard_.settings, packet_.destination);
@@ -124,10 +124,10 @@ class Translator {
     if (match_.session == nullptr) {
       return slice_.has_lease && slice_.is_complete && tables_.IsCurrent(slice_id_, slice_)
                  ? Counter::kUnsolicitedPacket
-                 : PassToWorker(Account::kUnattributedInbound);
+                 : PassToWorker(IdentifySource(TrafficClass::kUnmatchedReply, ip_header, end));
     }
     if (match_.vm != nullptr && tunnel::LoadShared(match_.vm->is_relayed)) {
-      return PassToWorker(Account::kRelayedInbound);
+      return PassToWorker({TrafficClass::kRelayedReply, ToNumber(match_.binding.tenant)});
     }
     if (packet_.shape != PacketShape::kTranslatable || match_.vm == nullptr ||
         packet_.size > shard_.settings.tunnel_mtu ||
@@ -177,6 +177,11 @@ class Translator {
       if (transport + packet::tcp::kMinHeaderSize > end) return false;
       if ((transport[packet::tcp::kFlagsOffset] & packet::tcp::kSyn) != 0 &&
           (kDirection == Direction::kOutbound || !TryClampSynAck(transport, end))) {
+        return false;
+      }
+      // It may answer a keepalive, which only the owner knows of.
+      if (kDirection == Direction::kOutbound && slice_.is_buddy &&
+          transport[packet::tcp::kFlagsOffset] == packet::tcp::kRst) {
         return false;
       }
       TrackSegment(kDirection, transport);
@@ -279,15 +284,23 @@ class Translator {
     verdict_.worker_index = uint32_t{ToNumber(slice_id_)} % shard_.settings.worker_count;
   }
 
-  Counter PassToWorker(TenantId tenant) { return PassToWorker(Account{ToNumber(tenant)}); }
-  Counter PassToWorker(Account account) {
+  Counter PassToWorker(TenantId tenant) {
+    return PassToWorker({TrafficClass::kTenantPacket, ToNumber(tenant)});
+  }
+  Counter PassToWorker(Sender sender) {
     SelectWorker();
+    const bool is_admitted =
+        sender.traffic_class == TrafficClass::kTenantPacket
+            ? TryTakeTokens(sender.GetAccount(), 1)
+            : TryTakeTokens(sender.GetAccount(), 2) && TryTakeTokens(sender.GetClassAccount(), 1);
+    return is_admitted ? Counter::kPassedToWorker : Counter::kWorkerRateLimit;
+  }
+  bool TryTakeTokens(Account account, uint64_t token_count) {
     uint64_t* bucket = memory_.GetTokenBucket(account);
     const Settings& settings = shard_.settings;
-    return bucket == nullptr || TryTakeToken(*bucket, now_ns_, settings.worker_packet_interval_ns,
-                                             settings.worker_burst_ns)
-               ? Counter::kPassedToWorker
-               : Counter::kWorkerRateLimit;
+    return bucket == nullptr ||
+           TryTakeToken(*bucket, now_ns_, token_count * settings.worker_packet_interval_ns,
+                        settings.worker_burst_ns);
   }
 
   Memory& memory_;

@@ -102,6 +102,37 @@ TEST_F(TranslatorTest, PacketsOfASessionAreTranslatedBothWays) {
   EXPECT_FALSE(verdict.has_event);
 }
 
+TEST_F(TranslatorTest, OneSendersFloodLeavesTokensForOthersOfItsClass) {
+  const auto make_lookup = [](uint32_t tenant) {
+    Buffer datagram(200);
+    StoreUnaligned(datagram.data(),
+                   tunnel::SliceMessageHeader{.hop = {.type = tunnel::Type::kSliceMessage},
+                                              .message_type = tunnel::MessageType::kLookup});
+    StoreUnaligned(&datagram[sizeof(tunnel::SliceMessageHeader)],
+                   tunnel::LookupHeader{.tenant = TenantId{tenant}});
+    return datagram;
+  };
+  const auto make_fragment = [&](uint32_t source) {
+    PacketBuffer bytes = flow_.BuildInboundPacket({});
+    Store32(&bytes[packet::ipv4::kSourceOffset], source);
+    Store16(&bytes[packet::ipv4::kFragmentFieldOffset], packet::ipv4::kMoreFragments);
+    return flow_.EncapsulateInbound(bytes);
+  };
+  const auto count_admitted = [&](const Buffer& datagram) {
+    uint32_t admitted_count = 0;
+    for (uint32_t count = 0; count < 10 * kBurstSize; ++count) {
+      admitted_count += Process(datagram).outcome == Counter::kPassedToWorker;
+    }
+    return admitted_count;
+  };
+  for (const uint32_t sender : {1, 2, 3}) {
+    const uint32_t expected_count = sender < 3 ? kBurstSize / 2 : 0;
+    EXPECT_EQ(count_admitted(make_lookup(sender)), expected_count);
+    EXPECT_EQ(count_admitted(make_fragment(sender)), expected_count);
+  }
+  EXPECT_EQ(SendOutbound(flow_, {.tcp_flags = tcp::kSyn}).outcome, Counter::kPassedToWorker);
+}
+
 TEST_F(TranslatorTest, ScanReportsAVmOnceAfterDeliveriesAndNeverWithout) {
   const auto scan_entries = [&] {
     std::vector<tunnel::AttachmentId> attachments;

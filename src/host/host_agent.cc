@@ -215,7 +215,7 @@ void HostAgent::ReceiveDatagram(Time now, Time arrival_time, Endpoint source, By
   }
   maps_.HandleOffer(now, header->stamp.map_version, random_);
   if (header->hop.type == Type::kDelivery) {
-    DeliverPacket(now, *vm, body);
+    DeliverPacket(now, source, *vm, body);
   } else if (header->stamp.message_type == MessageType::kPathProbe) {
     AnswerPathProbe(now, source, *vm, *header, body);
   } else {
@@ -223,16 +223,31 @@ void HostAgent::ReceiveDatagram(Time now, Time arrival_time, Endpoint source, By
   }
 }
 
-void HostAgent::DeliverPacket(Time now, const AttachedVm& vm, Bytes packet) {
+void HostAgent::DeliverPacket(Time now, Endpoint source, const AttachedVm& vm, Bytes packet) {
   if (packet.size() != ipv4::GetTotalSize(packet)) return drops_.Add(Drop::kMalformedDatagram);
   if (ipv4::GetDestinationAddress(packet) != vm.token.inside_address) {
     return drops_.Add(Drop::kWrongRecipient);
   }
   packet::ResponseBuffer buffer;
-  const Bytes answer = probe_responder_.AnswerDelivery(now, vm.token.vm, packet, buffer);
-  if (!answer.empty()) return ReceiveFromVm(now, vm.token.vm, {&answer, 1});
+  if (const std::optional<Bytes> answer =
+          probe_responder_.AnswerDelivery(now, vm.token.vm, packet, buffer)) {
+    if (!answer->empty()) SendAnswer(now, source, vm, *answer);
+    return;
+  }
   counters_.Add(HostCounter::kPacketsToVms);
   vm_sink_.WritePacket(vm.token.vm, packet);
+}
+
+void HostAgent::SendAnswer(Time now, Endpoint shard, const AttachedVm& vm, Bytes answer) {
+  ReceiveFromVm(now, vm.token.vm, {&answer, 1});
+  const PacketView packet = packet::ParsePacket(answer);
+  if (!vm.keys || !packet::IsIcmpError(packet, packet::IcmpError::kReachabilityAnswer)) return;
+  // It matters most when no router works, so it also goes directly.
+  AttachedHeader header = MakeHeader(now, *vm.keys);
+  header.hop.slice = packet::GetQueryingSlice(packet);
+  echoes_.AddDatagram(shard, SocketIndex::kPrimary, [&](tunnel::Buffer& buffer) {
+    tunnel::AppendAttachedDatagram(Type::kOutbound, header, vm.keys->tunnel_key, answer, buffer);
+  });
 }
 
 void HostAgent::HandleMessage(const AttachedVm& vm, const AttachedHeader& header, Bytes message) {
@@ -261,6 +276,7 @@ Time HostAgent::Poll(Time now, InputState input_state) {
   }
   echoes_.Flush(sender_);
   const Time probe_time = paths_.Poll(now);
+  if (!paths_.HasHealthyRouter()) probe_responder_.RecordOutage(now);
   if (stall_detector_.RecordPoll(now, input_state)) return now;
   return std::min({probe_time, next_hello_time_, maps_.GetDeadline(), now + max_packet_age_ / 4});
 }

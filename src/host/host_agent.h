@@ -69,7 +69,8 @@ class HostAgent final : public NodeCore {
   void SendHellos(Time now);
 
   void ReceiveDatagram(Time now, Time arrival_time, Endpoint source, Bytes datagram);
-  void DeliverPacket(Time now, const AttachedVm& vm, Bytes packet);
+  void DeliverPacket(Time now, Endpoint source, const AttachedVm& vm, Bytes packet);
+  void SendAnswer(Time now, Endpoint shard, const AttachedVm& vm, Bytes answer);
   void HandleMessage(const AttachedVm& vm, const tunnel::AttachedHeader& header, Bytes message);
 
   const Duration send_clock_offset_;

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <optional>
+
+#include "base/outage_history.h"
 #include "host/close_history.h"
 #include "packet/responses.h"
 
@@ -13,12 +16,17 @@ class ProbeResponder {
   }
   void HandleAttachment(VmId vm) { closes_.ForgetVm(vm); }
 
-  // Call it with each `delivery` for the attached `vm`. Unless the result is empty, send that as a
-  // packet of the VM and discard `delivery`.
-  Bytes AnswerDelivery(Time now, VmId vm, Bytes delivery, packet::ResponseBuffer& buffer);
+  // The host has no router that carries all of its packets.
+  void RecordOutage(Time now) { outages_.RecordOutage(now); }
+
+  // Call it with each `delivery` for the attached `vm`. Returns nullopt if the VM must get it, and
+  // otherwise a packet to send in the VM's name, which may be empty.
+  std::optional<Bytes> AnswerDelivery(Time now, VmId vm, Bytes delivery,
+                                      packet::ResponseBuffer& buffer);
 
  private:
   CloseHistory closes_;
+  OutageHistory outages_;
 };
 
 }  // namespace shardnat::host

@@ -31,12 +31,15 @@ class ProbeResponderTest : public ::testing::Test {
                                                             .sequence = sequence,
                                                             .ack = ack});
     packet::ResponseBuffer buffer;
-    EXPECT_TRUE(responder_.AnswerDelivery({}, kVm, bytes, buffer).empty());
+    EXPECT_FALSE(responder_.AnswerDelivery({}, kVm, bytes, buffer));
   }
   bool IsKeepaliveReset(VmId vm = kVm) {
     packet::ResponseBuffer keepalive, buffer;
-    const Bytes answer = responder_.AnswerDelivery(
-        {}, vm, packet::BuildTcpKeepalive(kRemote, kInside, 1, 2, keepalive), buffer);
+    const Bytes answer =
+        responder_
+            .AnswerDelivery({}, vm, packet::BuildTcpKeepalive(kRemote, kInside, 1, 2, keepalive),
+                            buffer)
+            .value_or(Bytes());
     return packet::ParsePacket(answer).tcp_flags == tcp::kRst;
   }
   void CloseSimultaneously() {

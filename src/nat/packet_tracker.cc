@@ -133,7 +133,7 @@ void PacketTracker::TrackSegment(Time now, Session& session, const packet::Packe
 
 void PacketTracker::TrackActivity(Time now, Session& session, const MirroredActivity& activity) {
   AdoptIfOutdated(now, session);
-  const Tick tick = ToTick(std::max(activity.last_packet_time, table_.clock().GetOrigin()));
+  const Tick tick = ToTick(activity.last_packet_time);
   if (tick < session.last_packet_tick) return;
   if (session.protocol == packet::Protocol::kTcp && !IsClosed(session.flow_state)) {
     CatchUp(now, session, activity.last_segments);

@@ -31,9 +31,7 @@ void SessionExpiry::SetTimeoutPolicy(const TimeoutPolicy& policy) {
 }
 
 void SessionExpiry::RecordUnseenPackets(Time time) {
-  if (lifetimes_.RecordUnseenPackets(std::max(time, table_.clock().GetOrigin()))) {
-    timers_.FireAllEarly();
-  }
+  if (lifetimes_.RecordUnseenPackets(time)) timers_.FireAllEarly();
 }
 
 void SessionExpiry::StartOwning() {

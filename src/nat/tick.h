@@ -41,10 +41,9 @@ class TickClock {
   // The ticks of all clocks begin together, so that the tables of a worker share their wakeups.
   explicit TickClock(Time origin) : origin_(origin - origin.time_since_epoch() % kTickDuration) {}
 
-  Time GetOrigin() const { return origin_; }
-  // `time` must not precede GetOrigin().
+  // `time` may precede the origin by up to kMaxAge.
   Tick ToTick(Time time) const {
-    return kOriginTick + static_cast<Tick>((time - origin_) / kTickDuration);
+    return static_cast<Tick>((time - origin_ + kOriginTick * kTickDuration) / kTickDuration);
   }
   Tick SubtractAge(Time now, Tick age) const { return ToTick(now) - std::min(age, kMaxAge); }
   Time ToTime(Tick tick) const {
