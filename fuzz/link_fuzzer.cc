@@ -1,5 +1,8 @@
 // Feeds a link set forged datagrams, corrupted datagrams and authentic but arbitrary frames.
 
+#include <set>
+
+#include "base/check.h"
 #include "fuzz/fuzz_input.h"
 #include "wire/testing/test_peer.h"
 
@@ -17,6 +20,7 @@ void RunInput(FuzzInput input) {
   wire::TestPeer router(network, {kRouter, 0, {wire::kTestKey}});
   wire::TestPeer shard(network, {kShard, 1, {wire::kTestKey}});
   wire::Link& link = shard.Connect(kRouter);
+  std::multiset<std::string> sent_bodies;
   for (int step = 0; step < kMaxStepCount && !input.IsEmpty(); ++step) {
     network.SetFilter([](TestNetwork::Transmission&) { return true; });
     switch (input.TakeNumber<uint8_t>() % 4) {
@@ -36,11 +40,18 @@ void RunInput(FuzzInput input) {
         });
         break;
       default:
-        const auto type = input.TakeNumber<wire::FrameType>();
-        link.SendMessage(type, input.TakeBytes());
+        const auto type = static_cast<wire::FrameType>(input.TakeNumber<uint8_t>());
+        const std::vector<uint8_t> body = input.TakeBytes();
+        sent_bodies.emplace(AsStringView(body));
+        link.SendMessage(type, body);
     }
     network.RunFor((1 + input.TakeNumber<uint8_t>()) * 500us);
   }
+  // No frame is forged, changed or delivered twice.
+  for (const std::string& body : router.received_bodies) {
+    SHARDNAT_CHECK(!sent_bodies.extract(body).empty());
+  }
+  SHARDNAT_CHECK(shard.received_bodies.empty());
 }
 
 }  // namespace

@@ -44,8 +44,9 @@ void ParseMapMessages(Bytes bytes) {
 
 void RunInput(FuzzInput input) {
   std::vector<uint8_t> bytes = input.TakeBytes();
-  for (MutableBytes frames = bytes; const auto frame = wire::TakeFrame(frames);)
-    GetDestinationSlice(*frame);
+  for (Bytes frames = bytes; const auto frame = wire::TakeFrame(frames);) {
+    SHARDNAT_CHECK(frame->body.data() + frame->body.size() == frames.data());
+  }
   for (Bytes items = bytes; const auto item = replication::TakeItem(items);) {
     SHARDNAT_CHECK(item->body.data() + item->body.size() == items.data());
   }

@@ -62,8 +62,8 @@ std::string FormatTunnelBody(tunnel::Type type, MutableBytes datagram) {
 std::vector<wire::Frame> ParseFrames(MutableBytes datagram) {
   if (datagram.size() < sizeof(wire::BundleHeader)) return {};
   const auto header = LoadUnaligned<wire::BundleHeader>(datagram.data());
-  if (header.version == tunnel::kVersion || header.type != wire::DatagramType::kBundle) return {};
-  MutableBytes remaining = datagram.subspan(sizeof(header), header.frames_size);
+  if (header.version == tunnel::kVersion) return {};
+  Bytes remaining = datagram.subspan(sizeof(header), header.frames_size);
   std::vector<wire::Frame> frames;
   while (const auto frame = wire::TakeFrame(remaining)) frames.push_back(*frame);
   return frames;

@@ -13,7 +13,6 @@ namespace {
 // The default four slices of such a prefix are each as large as a session table can be.
 constexpr int kMinPrefixLength = nat::kMinSlicePrefixLength - 2;
 // Leaves time to replace a hung worker within the promised 3 s.
-constexpr Duration kMaxWorkerTimeout = 2s;
 
 // RFC 1918 and RFC 6598. The underlay, etcd and the admin APIs are normally in one of these.
 constexpr std::array<Ipv4Prefix, 4> kPrivatePrefixes = {
@@ -91,8 +90,6 @@ absl::StatusOr<ShardConfig> LoadShardConfig(const Source& source) {
   config.failure_domain = ToString(config.node.listen.address);  // Identifies the machine.
   reader.Read("failure_domain", config.failure_domain);
   reader.Read("hold_queue_bytes", core.hold_queue_bytes);
-  reader.Read("failover.process_heartbeat", config.has_process_heartbeat);
-  reader.Read("failover.worker_timeout", config.worker_timeout);
   core.routers = ReadRouters(reader);
   const ClusterSettings cluster = ReadClusterSettings(reader);
   core.link = cluster.link;
@@ -110,11 +107,6 @@ absl::StatusOr<ShardConfig> LoadShardConfig(const Source& source) {
     return MakeInvalidArgument(
         "listen: other shards connect to it, so {} needs a specific address and port",
         ToString(config.node.listen));
-  }
-  if (config.worker_timeout > kMaxWorkerTimeout) {
-    return MakeInvalidArgument("failover.worker_timeout is {}, expected at most {}",
-                               FormatDuration(config.worker_timeout),
-                               FormatDuration(kMaxWorkerTimeout));
   }
   RETURN_IF_ERROR(shard::ValidateShardConfig(core));
   RETURN_IF_ERROR(flowlog::ValidateSettings(config.flow_log));

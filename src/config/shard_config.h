@@ -8,7 +8,6 @@
 #include "fastpath/table_set.h"
 #include "flowlog/settings.h"
 #include "shard/shard_config.h"
-#include "wire/process_heartbeat.h"
 
 namespace shardnat::config {
 
@@ -20,8 +19,6 @@ struct ShardConfig {
   UplinkSettings uplink;
   Ipv4Prefix prefix;
   std::string failure_domain;
-  bool has_process_heartbeat = true;  // See wire::ProcessHeartbeat.
-  Duration worker_timeout = wire::kDefaultWorkerTimeout;
   etcd::ClientConfig etcd;
   flowlog::Settings flow_log;
 };

@@ -14,7 +14,7 @@
 namespace shardnat::replication {
 
 // The largest message between two replicas, in bytes.
-inline constexpr size_t kMaxMessageSize = 1320;
+inline constexpr size_t kMaxMessageSize = 1260;
 
 struct PeerLink {
   bool is_up = false;

@@ -27,7 +27,7 @@ struct StaleLease {
 };
 
 // The largest log record or snapshot chunk, in bytes.
-inline constexpr size_t kMaxRecordSize = 1280;
+inline constexpr size_t kMaxRecordSize = 1220;
 
 // The owner's log, as the state uses it. No method calls back into the state.
 class Log {

@@ -85,7 +85,6 @@ absl::Status ShardServer::StartWorkers() {
           {Event::Severity::kWarning, "xdp_program_remains", std::string(status.message())});
     }
   }
-  if (config.has_process_heartbeat) StartHeartbeatThread();
   for (int index = 0; index < GetWorkerCount(); ++index)
     RETURN_IF_ERROR(StartShardWorker(index, state));
   etcd_->StartWatch([this](const store::ClusterStatePointer& new_state) {
@@ -105,22 +104,6 @@ void ShardServer::HandleUplinkChange(const absl::Status& status) {
     GetWorker(index).GetMailbox().PostWithoutLimit(
         [this, index, status](Time) { GetCore(index).SetUplinkStatus(status); });
   }
-}
-
-void ShardServer::StartHeartbeatThread() {
-  HeartbeatThread::Transports transports(GetWorkerCount());
-  for (int index = 0; index < GetWorkerCount(); ++index)
-    transports[index] = &GetWorker(index).GetTransport();
-  auto thread = HeartbeatThread::Start(GetConfig(), std::move(transports));
-  if (thread.ok()) {
-    heartbeat_thread_ = *std::move(thread);
-    return;
-  }
-  GetEventSink().ReportEvent(
-      {Event::Severity::kWarning, "no_process_heartbeat",
-       fmt::format("{}; without CAP_SYS_NICE or RLIMIT_RTPRIO, peers detect a crash of this shard "
-                   "later and mistake a delayed worker for one",
-                   std::string(thread.status().message()))});
 }
 
 absl::StatusOr<store::ClusterStatePointer> ShardServer::RegisterIncarnation() {
@@ -154,12 +137,8 @@ absl::Status ShardServer::StartShardWorker(int index, const store::ClusterStateP
       }};
   Worker& worker = GetWorker(index);
   StoreBridge& bridge = bridges_.emplace_back(*etcd_, worker.GetMailbox(), handler);
-  shard::WorkerServices services{worker.GetSender(),
-                                 bridge,
-                                 GetEventSink(),
-                                 fast_path_->GetServices(index),
-                                 flow_log_->GetSink(index),
-                                 heartbeat_thread_ ? &heartbeat_thread_->GetHeartbeat() : nullptr};
+  shard::WorkerServices services{worker.GetSender(), bridge, GetEventSink(),
+                                 fast_path_->GetServices(index), flow_log_->GetSink(index)};
   auto core = std::make_unique<shard::ShardWorker>(GetConfig().core, incarnation_, index,
                                                    Random::CreateFromEntropy(), services);
   RETURN_IF_ERROR(fast_path_->ConnectWorker(worker, *core));

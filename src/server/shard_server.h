@@ -6,7 +6,6 @@
 
 #include "config/shard_config.h"
 #include "flowlog/flow_log.h"
-#include "server/heartbeat_thread.h"
 #include "server/node_server.h"
 #include "server/shard_fast_path.h"
 #include "server/store_bridge.h"
@@ -33,7 +32,6 @@ class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardCon
   using CoreServer::CoreServer;
 
   absl::Status StartWorkers();
-  void StartHeartbeatThread();
   absl::StatusOr<store::ClusterStatePointer> RegisterIncarnation();
   absl::Status StartShardWorker(int index, const store::ClusterStatePointer& state);
   absl::StatusOr<config::NodeSettings> ApplyConfig(const config::Source& source) override;
@@ -46,7 +44,6 @@ class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardCon
 
   std::unique_ptr<flowlog::FlowLog> flow_log_;
   std::unique_ptr<ShardFastPath> fast_path_;
-  std::unique_ptr<HeartbeatThread> heartbeat_thread_;  // May be null.
   std::deque<StoreBridge> bridges_;
   std::unique_ptr<etcd::Client> etcd_;  // After `bridges_`, which its callbacks use.
   std::jthread uplink_prober_;

@@ -39,7 +39,7 @@ void OwnerRelay::Poll(absl::FunctionRef<void(const SliceInput&)> handle_copy) {
     const Copy& copy = copies_.front();
     SliceInput input = copy.input.GetView();
     if (const wire::Link* link = FindLink(copy.owner)) {
-      if (link->GetPeerActivityTime() < copy.send_time + kProcessingAllowance) return;
+      if (link->GetAcknowledgedTime() < copy.send_time + kProcessingAllowance) return;
     } else {
       input.header.history.is_copy = true;
       context_.counters.Add(ShardCounter::kFramesReplayed);

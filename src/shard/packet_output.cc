@@ -1,6 +1,5 @@
 #include "shard/packet_output.h"
 
-#include "base/check.h"
 #include "packet/ip_header.h"
 #include "wire/records.h"
 
@@ -49,7 +48,9 @@ void PacketOutput::SendRedirect(Time now, const tunnel::Redirect& redirect) {
 void PacketOutput::SendToSlice(Time now, const SliceInput& input, std::optional<Endpoint> worker) {
   const slice::PacketHeader& packet = input.header;
   if (DropIfExpired(now, packet.history)) return;
-  const std::optional<Endpoint> next_hop = worker ? worker : SelectRouter(packet.slice);
+  const std::optional<Endpoint> next_hop =
+      worker ? worker
+             : announcer_.SelectRouter(ToNumber(config_.id) << 16 | ToNumber(packet.slice));
   if (!next_hop) return drops_.Add(ShardDrop::kNoRouter);
   tunnel::SliceMessageHeader header{.hop = MakeHopHeader(now, packet.slice, packet.history),
                                     .relay_count = input.relay_count};
@@ -98,15 +99,6 @@ void PacketOutput::SendFinishedDatagram(Endpoint destination, Bytes header, Byte
     buffer.insert(buffer.end(), header.begin(), header.end());
     buffer.insert(buffer.end(), body.begin(), body.end());
   });
-}
-
-std::optional<Endpoint> PacketOutput::SelectRouter(SliceId slice) const {
-  const wire::Link* link = announcer_.SelectLink(SliceId{ToNumber(config_.id)}, slice);
-  if (link == nullptr) return std::nullopt;
-  const auto router = std::ranges::find(
-      config_.routers, static_cast<RouterId>(link->GetPeer().node), &wire::RouterAddress::id);
-  SHARDNAT_CHECK(router != config_.routers.end());
-  return GetWorkerEndpoint(router->endpoint, 0, SocketIndex::kSecondary);
 }
 
 }  // namespace shardnat::shard

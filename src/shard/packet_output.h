@@ -50,7 +50,6 @@ class PacketOutput {
  private:
   // Counts a drop if it returns true.
   bool DropIfExpired(Time now, tunnel::TransitHistory history);
-  std::optional<Endpoint> SelectRouter(SliceId slice) const;
   void SendSliceMessage(Time now, Endpoint next_hop, tunnel::SliceMessageHeader header,
                         Bytes prefix, Bytes body);
 

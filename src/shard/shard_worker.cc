@@ -215,12 +215,10 @@ Time ShardWorker::Poll(Time now, InputState input_state) {
     for (const auto& [id, slice] : slices_) slice->slice().HandleDetach(vm);
   });
   Time oldest_held_arrival = kNever;
-  Time oldest_waiting_arrival = kNever;
   for (auto entry = slices_.begin(); entry != slices_.end();) {
     HostedSlice& slice = *entry->second;
     deadline = std::min(deadline, slice.Poll(input_state));
     oldest_held_arrival = std::min(oldest_held_arrival, slice.GetOldestHeldArrival());
-    oldest_waiting_arrival = std::min(oldest_waiting_arrival, slice.slice().GetOldestHeldArrival());
     entry = slice.CanBeDestroyed() ? RemoveSlice(entry) : std::next(entry);
   }
 
@@ -234,7 +232,7 @@ Time ShardWorker::Poll(Time now, InputState input_state) {
   deadline = std::min(deadline, context_.store_relay.Poll(now, state));
   deadline = std::min(deadline, context_.data_path.Poll(now, input_state, oldest_held_arrival));
   context_.peers.CloseIdleLinks(now - settings.lease);
-  return std::min(deadline, context_.links.Flush(now, oldest_waiting_arrival));
+  return std::min(deadline, context_.links.Flush(now));
 }
 
 ShardStatus ShardWorker::GetStatus(Time now) const {

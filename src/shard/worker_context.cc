@@ -2,6 +2,8 @@
 
 namespace shardnat::shard {
 
+static_assert(replication::kMaxMessageSize <= wire::GetMaxBodySize(wire::kMinUnderlayMtu));
+
 WorkerContext::WorkerContext(const ShardConfig& shard_config, Incarnation incarnation,
                              int worker_index, Random random, const WorkerServices& services,
                              wire::LinkHandler& link_handler, DataPath::Handler& data_path_handler,
@@ -10,7 +12,7 @@ WorkerContext::WorkerContext(const ShardConfig& shard_config, Incarnation incarn
       flow_events(services.flow_events),
       observe_refusal(services.observe_refusal),
       links({wire::MakePeerId(config.id, worker_index), incarnation, config.cluster_keys,
-             config.link, services.process_heartbeat},
+             config.link},
             std::move(random), services.sender, services.events, link_handler),
       announcer(links, config.routers),
       peers(links),

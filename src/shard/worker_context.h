@@ -11,6 +11,7 @@
 #include "shard/shard_config.h"
 #include "shard/shard_status.h"
 #include "shard/store_relay.h"
+#include "wire/process_heartbeat.h"
 #include "wire/route_announcer.h"
 
 namespace shardnat::shard {
@@ -24,8 +25,8 @@ struct WorkerServices {
   store::StoreClient& store;
   EventSink& events;
   DataPathServices data_path;
-  nat::FlowEventSink* flow_events = nullptr;            // Null for no flow log.
-  wire::ProcessHeartbeat* process_heartbeat = nullptr;  // Null if the process has none.
+  nat::FlowEventSink* flow_events = nullptr;  // Null for no flow log.
+  wire::ProcessHeartbeat* process_heartbeat = nullptr;
   RefusalObserver observe_refusal = nullptr;
 };
 

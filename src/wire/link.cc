@@ -2,84 +2,148 @@
 
 #include <fmt/core.h>
 
-#include "wire/records.h"
+#include <array>
+#include <utility>
 
 namespace shardnat::wire {
 namespace {
 
-constexpr Duration kMinHelloInterval = 40ms;
-// How long a link key outlives the removal of its long-term key, so that a handshake can replace
-// it.
-constexpr Duration kRetiredKeyLifetime = 2s;
 // How long an accepted link, and so the peer's published state, outlives the peer's silence.
 constexpr Duration kSilentLinkLifetime = 60s;
 // How long a link exists while neither end requests it, or while its first handshake is pending.
 constexpr Duration kUnrequestedLinkLifetime = 2s;
-// While the worker may have missed input, the check for silence is repeated at this interval, for
-// at most this many further timeouts.
-constexpr Duration kSilenceRecheckInterval = 1ms;
-constexpr int kMaxDeferredTimeoutCount = 4;
-
-HeartbeatSettings SelectHeartbeat(const LinkSetConfig& config, PeerId peer) {
-  const bool has_shard = config.self.kind == PeerKind::kShard || peer.kind == PeerKind::kShard;
-  return has_shard ? config.settings.shard_heartbeat : config.settings.host_heartbeat;
-}
 
 }  // namespace
 
-Link::Link(LinkContext& context, uint16_t index, PeerId peer, Endpoint endpoint,
-           Duration heartbeat_phase)
+Link::Link(LinkContext& context, PeerId peer, Endpoint endpoint, uint64_t nonce)
     : context_(context),
       peer_(peer),
-      index_(index),
-      socket_(GetSocketIndex(context.config.self.kind, peer.kind)),
+      socket_(GetSocketIndex(context.self.kind, peer.kind)),
       endpoint_(endpoint),
-      last_receive_time_(context.now),
-      quality_(context.config.settings.health_period),
-      replay_ring_(context.config.settings.replay_ring_bytes),
-      state_exchange_(*this, GetMaxBodySize(context.config.settings.underlay_mtu)),
-      heartbeat_(SelectHeartbeat(context.config, peer)),
-      heartbeat_phase_(heartbeat_phase),
-      instance_(context.random()),
+      session_(nonce),
+      silence_(context.now, context.settings.shard_heartbeat.GetTimeout()),
+      quality_(context.settings.health_period),
+      frame_queue_(context.settings.underlay_mtu - kUnderlayHeaderSize),
+      state_exchange_(GetMaxBodySize(context.settings.underlay_mtu),
+                      [this](Bytes message) { SendMessage(FrameType::kState, message); }),
       last_requested_time_(context.now) {}
 
-HandshakeMessage Link::MakeHandshakeMessage() const {
-  const ProcessHeartbeat* process = context_.config.process_heartbeat;
-  return {
-      .link_index = index_,
-      .worker_timeout_ms = process ? static_cast<uint32_t>(process->GetWorkerTimeout() / 1ms) : 0,
-      .sender = PeerRecord::FromPeerId(context_.config.self),
-      .receiver = PeerRecord::FromPeerId(peer_),
-      .incarnation = context_.config.incarnation,
-      .link_instance = instance_,
-      .counter = progress_.sent_counter};
-}
-
-void Link::SendHellos() {
-  next_hello_time_ = context_.now + kMinHelloInterval;
-  for (const HandshakeMessage& hello : keys_.MakeHellos(context_.GetHandshakeKeys(peer_),
-                                                        MakeHandshakeMessage(), context_.random)) {
-    context_.SendDatagram(endpoint_, socket_, EncodeRecord(hello));
+void Link::SendMessage(FrameType type, Bytes body) {
+  if (!session_.HasPeer()) return context_.drops.Add(LinkDrop::kLinkNotEstablished);
+  if (body.size() > GetMaxBodySize(context_.settings.underlay_mtu)) {
+    return context_.drops.Add(LinkDrop::kOversizeFrame);
   }
+  frame_queue_.AppendFrame(type, body);
+  QueueHeartbeat();
 }
 
-void Link::HandleHello(const Key& key, const HandshakeMessage& hello, Endpoint source) {
-  // Of two simultaneous handshakes, the one initiated by the lower id proceeds.
-  if (keys_.IsAwaitingReply() && context_.config.self < peer_ && source == endpoint_) {
-    return SendHellos();
+void Link::PublishState(Bytes state) {
+  if (state_exchange_.SetState(state) && is_up_) state_exchange_.SendUnacknowledgedChunks();
+}
+
+void Link::QueueHeartbeat() {
+  if (!std::exchange(needs_flush_, true)) context_.links_to_flush.push_back(this);
+}
+
+void Link::Flush(std::vector<DatagramTrain>& trains) {
+  needs_flush_ = false;
+  const LinkKey& key = context_.keys.SelectKey(peer_key_);
+  const auto seal = [&](MutableBytes datagram, size_t frames_size) {
+    SealDatagram(key, session_.MakeHeader(context_.now), datagram, frames_size);
+  };
+  frame_queue_.TakeTrains(endpoint_, socket_, seal, trains);
+}
+
+void Link::SendEmptyDatagram(Endpoint destination, const LinkKey& key,
+                             const SessionHeader& session) {
+  std::array<uint8_t, kDatagramOverhead> datagram;
+  SealDatagram(key, session, datagram, /*frames_size=*/0);
+  context_.SendDatagram(destination, socket_, datagram);
+}
+
+void Link::SealDatagram(const LinkKey& key, const SessionHeader& session, MutableBytes datagram,
+                        size_t frames_size) {
+  const WorkerMonitor& monitor = context_.monitor;
+  const uint16_t flags = (silence_.HearsPeer() ? LinkHeader::kHearsPeer : 0) |
+                         (is_requested_ ? LinkHeader::kRequested : 0) |
+                         (quality_.IsLossy() || monitor.IsStarved() ? LinkHeader::kDegraded : 0) |
+                         (monitor.IsOverloaded(context_.now) ? LinkHeader::kOverloaded : 0);
+  StoreUnaligned(datagram.data(),
+                 LinkHeader{.type = is_up_ ? DatagramType::kData : DatagramType::kHello,
+                            .flags = flags,
+                            .frames_size = static_cast<uint32_t>(frames_size),
+                            .sender = PeerRecord::FromPeerId(context_.self),
+                            .receiver = PeerRecord::FromPeerId(peer_),
+                            .incarnation = context_.incarnation,
+                            .session = session});
+  SignDatagram(key, datagram);
+  context_.counters.Add(LinkCounter::kDatagramsSent);
+}
+
+void Link::ReceiveDatagram(Endpoint source, const LinkKey& key, const LinkHeader& header,
+                           Bytes frames) {
+  const Time now = context_.now;
+  switch (session_.ClassifyHeader(header.session)) {
+    case LinkSession::Verdict::kNeedsReply:
+      return SendEmptyDatagram(source, key, session_.MakeReply(now, header.session));
+    case LinkSession::Verdict::kReplayed:
+      return context_.drops.Add(LinkDrop::kReplayedDatagram);
+    case LinkSession::Verdict::kNewPeer:
+      AdoptPeer(source, key, header);
+      break;
+    case LinkSession::Verdict::kCurrent:
+      break;
   }
-  const HandshakeMessage reply =
-      keys_.AnswerHello(key, hello, MakeHandshakeMessage(), context_.random);
-  context_.SendDatagram(source, socket_, EncodeRecord(reply));
+  if (header.session.counter == 0) return;
+  const std::optional<uint64_t> advance = session_.AcceptHeader(now, header.session);
+  if (!advance) return context_.drops.Add(LinkDrop::kReplayedDatagram);
+  if (*advance > 0) {
+    peer_flags_ = header.flags;
+    peer_key_ = key;
+  }
+  // What an outage has lost says nothing about the link after it.
+  quality_.RecordDatagram(
+      silence_.HearsPeer() ? *advance : 1,
+      HasPeerFlag(LinkHeader::kOverloaded) || context_.monitor.IsOverloaded(now));
+  if (!silence_.HearsPeer()) QueueHeartbeat();
+  silence_.RecordDatagram(now);
+  UpdateState();
+  DeliverFrames(frames);
 }
 
-void Link::HandleHelloReply(const Key& key, const HandshakeMessage& reply) {
-  const LinkKey* current = keys_.GetCurrent();
-  // Each repetition of a hello is answered, so a repeated reply is no sign of an attack.
-  if (current != nullptr && current->remote.reply_nonce == reply.reply_nonce) return;
-  std::unique_ptr<LinkKey> link_key = keys_.AcceptReply(key, reply);
-  if (link_key == nullptr) return context_.drops.Add(LinkDrop::kReplayedDatagram);
-  InstallKey(std::move(link_key));
+void Link::DeliverFrames(Bytes frames) {
+  while (const std::optional<Frame> frame = TakeFrame(frames)) {
+    if (frame->type != FrameType::kState) {
+      context_.handler.OnFrame(context_.now, *this, *frame);
+    } else if (state_exchange_.HandleMessage(frame->body)) {
+      context_.handler.OnLinkChange(context_.now, *this);
+    }
+  }
+  if (!frames.empty()) context_.drops.Add(LinkDrop::kMalformedDatagram);
+}
+
+void Link::AdoptPeer(Endpoint source, const LinkKey& key, const LinkHeader& header) {
+  ForgetPeer();
+  session_.AdoptPeer(context_.now, header.session);
+  if (!is_requested_) endpoint_ = source;
+  peer_key_ = key;
+  peer_incarnation_ = header.incarnation;
+  rejecting_peer_version_.reset();
+  context_.counters.Add(LinkCounter::kHandshakes);
+  QueueHeartbeat();
+}
+
+void Link::ForgetPeer() {
+  silence_.ForgetPeer();
+  peer_flags_ = 0;
+  const bool had_state = !GetPeerState().empty();
+  state_exchange_.HandlePeerRestart();
+  if (is_up_) {
+    UpdateState();
+  } else if (had_state) {
+    context_.handler.OnLinkChange(context_.now, *this);
+  }
+  frame_queue_.Clear();
 }
 
 void Link::HandleRejection(uint8_t peer_version) {
@@ -94,196 +158,54 @@ void Link::HandleRejection(uint8_t peer_version) {
                                fmt::format("{} rejected a handshake: {}", ToString(peer_), cause)});
 }
 
-void Link::HandleProcessHeartbeat(const ProcessHeartbeatMessage& message) {
-  if (!keys_.VerifyProcessHeartbeat(message)) {
-    return context_.drops.Add(LinkDrop::kAuthenticationFailed);
-  }
-  if (!process_heartbeat_window_.Insert(message.counter)) {
-    return context_.drops.Add(LinkDrop::kReplayedDatagram);
-  }
-  last_process_heartbeat_time_ = context_.now;
-}
-
-void Link::HandleKeyRingChange() {
-  is_key_retired_ = keys_.IsCurrentRetired(context_.GetHandshakeKeys(peer_));
-  key_discard_time_ = context_.now + kRetiredKeyLifetime;
-}
-
-void Link::InstallKey(std::unique_ptr<LinkKey> key) {
-  if (peer_instance_ && peer_instance_ != key->remote.link_instance) ForgetPeer();
-  SealBundle();
-  peer_instance_ = key->remote.link_instance;
-  peer_incarnation_ = key->remote.incarnation;
-  keys_.InstallKey(std::move(key));
-  if (context_.config.process_heartbeat != nullptr) {
-    heartbeat_target_ =
-        std::make_shared<ProcessHeartbeat::Target>(*keys_.GetCurrent(), endpoint_, socket_);
-    context_.config.process_heartbeat->AddTarget(heartbeat_target_);
-  }
-  is_key_retired_ = false;
-  rejecting_peer_version_.reset();
-  next_hello_time_ = context_.now + heartbeat_.GetTimeout();
-  context_.counters.Add(LinkCounter::kHandshakes);
-  QueueHeartbeat();
-}
-
-void Link::ForgetPeer() {
-  SealBundle();
-  hears_peer_ = false;
-  peer_flags_ = 0;
-  replay_window_ = {};
-  process_heartbeat_window_ = {};
-  ack_tracker_ = {};
-  peer_clock_ = {};
-  replay_monitor_.HandlePeerRestart(context_.now);
-  const bool had_state = !GetPeerState().empty();
-  state_exchange_.HandlePeerRestart();
-  if (is_up_) {
-    UpdateState();
-  } else if (had_state) {
-    context_.handler.OnLinkChange(context_.now, *this);
-  }
-  damper_ = FlapDamper(context_.config.settings.health_period);
-}
-
-Time Link::RunTimers() {
+Time Link::RunTimers(bool is_heartbeat_due) {
   const Time now = context_.now;
-  quality_.Update(now, progress_, is_up_);
-  const Time silence_check_time = DetectSilence();
-  if (now >= key_discard_time_) {
-    key_discard_time_ = kNever;
-    SealBundle();
-    keys_.DiscardRetired(context_.GetHandshakeKeys(peer_));
-    if (keys_.GetCurrent() == nullptr) {
-      hears_peer_ = false;
-      heartbeat_target_.reset();
+  const Duration interval = context_.settings.shard_heartbeat.interval;
+  quality_.TakeSampleIfDue(now, session_, is_up_);
+  const bool heard_peer = silence_.HearsPeer();
+  const Time check_time =
+      silence_.Poll(now, context_.monitor.MayHaveMissedInput(now, socket_, interval));
+  // If only one direction has failed, this tells the peer at once.
+  if (heard_peer != silence_.HearsPeer()) QueueHeartbeat();
+  UpdateState();
+  if (is_requested_ || HasPeerFlag(LinkHeader::kRequested)) last_requested_time_ = now;
+  if (!is_heartbeat_due && session_.GetLastSendTime() != Time::min()) return check_time;
+
+  if (is_up_) state_exchange_.SendUnacknowledgedChunks();
+  // The source of a hello that nothing has confirmed gets only the reply.
+  if (!is_requested_ && !session_.HasPeer()) return check_time;
+  if (session_.GetLastSendTime() <= now - interval / 2) QueueHeartbeat();
+  // The peer may lack the selected key.
+  for (const LinkKey& key : context_.keys.GetKeys()) {
+    if (!is_up_ && key != context_.keys.SelectKey(peer_key_)) {
+      SendEmptyDatagram(endpoint_, key, session_.MakeHeader(now));
     }
   }
-  is_held_down_ = damper_.IsHeldDown(now);
-  UpdateState();
-  if (IsLosingPackets()) context_.RecordPacketLoss(peer_.kind);
-  if (now >= next_heartbeat_time_) {
-    next_heartbeat_time_ = GetNextMultiple(now, heartbeat_.interval, heartbeat_phase_);
-    RunHeartbeatTimer();
-  }
-  return std::min(next_heartbeat_time_, silence_check_time);
-}
-
-void Link::RunHeartbeatTimer() {
-  const Time now = context_.now;
-  if (is_requested_ || HasPeerFlag(BundleHeader::kRequested)) last_requested_time_ = now;
-  const bool needs_handshake = !is_up_ || is_key_retired_ || HasPeerFlag(BundleHeader::kKeyRetired);
-  if (!is_requested_ || !needs_handshake) {
-    keys_.CancelHello();
-  } else if (now >= next_hello_time_) {
-    SendHellos();
-  }
-  state_exchange_.Retransmit();
-  if (now - progress_.last_send_time >= heartbeat_.interval / 2) QueueHeartbeat();
-}
-
-Time Link::GetSilenceDeadline() const {
-  if (!hears_peer_) return kNever;
-  const LinkKey* key = keys_.GetCurrent();
-  const Duration worker_timeout = (key ? key->remote.worker_timeout_ms : 0) * 1ms;
-  // An untrusted host must not choose its own timeout.
-  if (worker_timeout == 0s || peer_.kind != PeerKind::kShard) {
-    return last_receive_time_ + heartbeat_.GetTimeout();
-  }
-  const Time last_datagram_time = std::max(last_receive_time_, last_process_heartbeat_time_);
-  return std::min(last_receive_time_ + worker_timeout,
-                  last_datagram_time + GetProcessTimeout(heartbeat_));
-}
-
-Time Link::DetectSilence() {
-  const Time now = context_.now;
-  const Time deadline = GetSilenceDeadline();
-  if (now < deadline) {
-    overdue_since_ = kNever;
-    return deadline;
-  }
-  overdue_since_ = std::min(overdue_since_, now);
-  if (context_.monitor.MayHaveMissedInput(now, socket_, heartbeat_.interval) &&
-      now - overdue_since_ < kMaxDeferredTimeoutCount * heartbeat_.GetTimeout()) {
-    return now + kSilenceRecheckInterval;
-  }
-  hears_peer_ = false;
-  peer_detection_time_ = last_receive_time_ + heartbeat_.GetTimeout();
-  QueueHeartbeat();  // If only one direction has failed, this tells the peer at once.
-  return kNever;
+  return check_time;
 }
 
 bool Link::IsExpired() const {
   if (is_requested_) return false;
   return context_.now - last_requested_time_ > kUnrequestedLinkLifetime ||
-         (!hears_peer_ && context_.now - last_receive_time_ > kSilentLinkLifetime);
-}
-
-bool Link::IsLosingPackets() const {
-  // Any other silent host has usually stopped, or uses its other router.
-  const bool is_host_cut_off = has_failed_ && !is_up_ && peer_.kind == PeerKind::kHost &&
-                               HasPeerSignal(LinkSignal::kSingleHomed);
-  // The end that is not a router selects the link. While it avoids it, only heartbeats are lost.
-  const uint8_t selecting_end_flags =
-      context_.config.self.kind == PeerKind::kRouter ? peer_flags_ : signals_;
-  return ((is_up_ && is_last_bundle_stale_) || quality_.HasLoss() || is_host_cut_off) &&
-         (selecting_end_flags & ToNumber(LinkSignal::kAvoid)) == 0;
-}
-
-LinkHealth Link::ComputeHealth() const {
-  // Packets would expire on a link whose bundles do, so waiting for another link is better.
-  if (!is_up_ || is_last_bundle_stale_) return LinkHealth::kDown;
-  if (is_degraded_) return LinkHealth::kDegraded;
-  if (IsAvoidedByPeer()) return LinkHealth::kAvoidedByPeer;
-  return is_held_down_ ? LinkHealth::kHeldDown : LinkHealth::kHealthy;
+         (!silence_.HearsPeer() &&
+          context_.now - silence_.GetLastReceiveTime() > kSilentLinkLifetime);
 }
 
 void Link::UpdateState() {
-  const bool is_up = hears_peer_ && HasPeerFlag(BundleHeader::kHearsPeer);
+  const bool is_up = silence_.HearsPeer() && HasPeerFlag(LinkHeader::kHearsPeer);
   const bool is_degraded =
-      is_up && (quality_.IsLossy() || quality_.IsSlow() || HasPeerFlag(BundleHeader::kDegraded));
-  if (is_up == is_up_ && is_degraded == is_degraded_) {
-    const LinkHealth health = ComputeHealth();
-    if (std::exchange(health_, health) != health) {
-      context_.handler.OnLinkChange(context_.now, *this);
-    }
-    return;
-  }
-  if (is_up_ && !is_up) {
-    replay_monitor_.HandleLinkFailure(context_.now, peer_.kind == PeerKind::kRouter);
-  }
-  if (!is_up) SealBundle();  // Moves the queued frames to the replay ring.
+      is_up && (quality_.IsLossy() || quality_.IsSlow() || HasPeerFlag(LinkHeader::kDegraded));
+  if (is_up == is_up_ && is_degraded == is_degraded_) return;
   is_up_ = is_up;
   is_degraded_ = is_degraded;
   rejecting_peer_version_.reset();
   ReportStateChange();
-  UpdateHoldDown();
-  health_ = ComputeHealth();
   context_.handler.OnLinkChange(context_.now, *this);
-  if (is_up) {
-    state_exchange_.Retransmit();
-  } else {
-    ReplayUnacknowledgedFrames();
-  }
-}
-
-void Link::UpdateHoldDown() {
-  if (peer_.kind != PeerKind::kRouter) return;  // Only routers are interchangeable.
-  const Time now = context_.now;
-  if (!is_up_) {
-    damper_.RecordFailure(last_receive_time_);
-  } else if (is_degraded_) {
-    damper_.RecordDegradation(now);
-  } else if (const Duration hold_down = damper_.RecordRecovery(now); hold_down > 0s) {
-    context_.events.ReportEvent({Event::Severity::kInfo, "link_held_down",
-                                 fmt::format("other routers are preferred to {} for {}",
-                                             ToString(peer_), FormatDuration(hold_down))});
-  }
-  is_held_down_ = damper_.IsHeldDown(now);
+  if (is_up) state_exchange_.SendUnacknowledgedChunks();
 }
 
 void Link::ReportStateChange() {
-  if (!is_requested_ && !HasPeerFlag(BundleHeader::kRequested)) return;
+  if (!is_requested_ && !HasPeerFlag(LinkHeader::kRequested)) return;
   const bool is_healthy = is_up_ && !is_degraded_;
   has_failed_ |= !is_healthy;
   if (!has_failed_) return;
@@ -295,35 +217,11 @@ void Link::ReportStateChange() {
        fmt::format("the link to {} at {} is {}", ToString(peer_), ToString(endpoint_), state)});
 }
 
-void Link::ReplayUnacknowledgedFrames() {
-  const Duration max_packet_age = context_.config.settings.max_packet_age;
-  bool has_outbound_packet = false;
-  replay_ring_.Drain([&](Time open_time, MutableBytes frames) {
-    const AgeScale age_scale = AgeScale::Create(open_time, max_packet_age);
-    while (std::optional<Frame> frame = TakeFrame(frames, age_scale)) {
-      if (!IsForwarded(frame->type)) continue;
-      if (frame->history.IsExpired(context_.now, max_packet_age)) {
-        context_.drops.Add(LinkDrop::kStalePacket);
-        continue;
-      }
-      if (std::exchange(frame->history.is_copy, true)) {
-        context_.drops.Add(LinkDrop::kReplayLimit);
-        continue;
-      }
-      context_.counters.Add(LinkCounter::kFramesReplayed);
-      if (MarkAsCopy(*frame) && !std::exchange(has_outbound_packet, true)) {
-        replay_monitor_.RecordReplay(context_.now);
-      }
-      context_.handler.OnUnacknowledgedFrame(context_.now, *frame);
-    }
-  });
-}
-
 LinkStatus Link::GetStatus() const {
   LinkStatus status{peer_, endpoint_, LinkState::kDown};
   if (is_up_) {
     status.state = is_degraded_ ? LinkState::kDegraded : LinkState::kUp;
-  } else if (hears_peer_) {
+  } else if (silence_.HearsPeer()) {
     status.state = LinkState::kOneWay;
   } else if (rejecting_peer_version_) {
     status.peer_version = *rejecting_peer_version_;

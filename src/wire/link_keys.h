@@ -1,72 +1,37 @@
 #pragma once
 
-#include <memory>
 #include <optional>
+#include <span>
 #include <vector>
 
-#include "base/random.h"
-#include "wire/datagram.h"
+#include "base/time.h"
+#include "wire/keys.h"
 
 namespace shardnat::wire {
 
-// The result of one handshake.
-struct LinkKey {
-  LinkKey(const Key& long_term_key, const HandshakeMessage& local, const HandshakeMessage& remote);
+using LinkKey = std::array<uint8_t, 16>;
 
-  // `counter` must increase with each call.
-  ProcessHeartbeatMessage MakeProcessHeartbeat(uint64_t counter) const;
+// Replaces the last kTagSize bytes of `datagram` with the SipHash-2-4 of the others.
+void SignDatagram(const LinkKey& key, MutableBytes datagram);
 
-  Gmac gmac;
-  uint32_t send_direction;  // Separates the nonces of the two ends.
-  HandshakeMessage remote;  // The peer's message.
-  HandshakeMessage local;
-  Key long_term_key;
-};
-
-// Returns the key of `keys` that signed `message`.
-std::optional<Key> FindSigningKey(const KeyRing& keys, const HandshakeMessage& message);
-
-// The handshake and the authentication of one link.
-//
-// The initiator uses a key once a reply has echoed its nonce. The responder keeps the key pending
-// until a bundle proves that the initiator has it, so a replayed hello changes nothing. The
-// previous key stays valid for receiving, so a handshake on a working link loses no bundle.
+// The keys of one worker's links: one for each cluster key.
 class LinkKeys {
  public:
-  // The key for sending, or null before the first handshake.
-  const LinkKey* GetCurrent() const { return current_.get(); }
-  bool IsAwaitingReply() const { return hello_.has_value(); }
+  explicit LinkKeys(const KeyRing& cluster_keys) { SetClusterKeys(Time(), cluster_keys); }
 
-  // Returns one hello for each of `keys`. `local` has every field but the nonces and the signature.
-  // Repeats the same hellos until a reply is accepted or CancelHello() is called.
-  std::vector<HandshakeMessage> MakeHellos(const KeyRing& keys, const HandshakeMessage& local,
-                                           Random& random);
-  void CancelHello() { hello_.reset(); }
-  // Returns the reply to `hello`, which `key` has signed.
-  HandshakeMessage AnswerHello(const Key& key, const HandshakeMessage& hello,
-                               HandshakeMessage local, Random& random);
-  // Returns the new link key, or null if `reply` does not answer the outstanding hello.
-  std::unique_ptr<LinkKey> AcceptReply(const Key& key, const HandshakeMessage& reply);
+  // A key that this removes verifies datagrams for 2 s more, while the peers change to another.
+  void SetClusterKeys(Time now, const KeyRing& cluster_keys);
 
-  // `message` is a bundle's header and frames, and is followed by the tag. Returns the full counter
-  // if the current or previous key verifies the tag.
-  std::optional<uint64_t> VerifyBundle(Bytes message, uint64_t highest_counter) const;
-  bool VerifyProcessHeartbeat(const ProcessHeartbeatMessage& message) const;
-  // Returns the pending key if it verifies the bundle, otherwise null.
-  std::unique_ptr<LinkKey> TakeConfirmedKey(Bytes message);
-  // Makes a result of AcceptReply() or TakeConfirmedKey() the current key.
-  void InstallKey(std::unique_ptr<LinkKey> key);
-
-  // Whether the current key stems from a long-term key outside `keys`.
-  bool IsCurrentRetired(const KeyRing& keys) const;
-  // Discards every link key that stems from a long-term key outside `keys`.
-  void DiscardRetired(const KeyRing& keys);
+  std::span<const LinkKey> GetKeys() const { return keys_; }
+  // Returns `peer_key` unless it has been removed, and otherwise the newest key.
+  const LinkKey& SelectKey(const LinkKey& peer_key) const;
+  // `datagram` is untrusted, and has at least kTagSize bytes.
+  std::optional<LinkKey> FindSigningKey(Time now, Bytes datagram) const;
 
  private:
-  std::unique_ptr<LinkKey> current_;
-  std::unique_ptr<LinkKey> previous_;
-  std::unique_ptr<LinkKey> pending_;
-  std::optional<HandshakeMessage> hello_;
+  std::vector<LinkKey> keys_;
+  std::vector<LinkKey> previous_keys_;
+  Time previous_keys_end_time_;
 };
 
 }  // namespace shardnat::wire

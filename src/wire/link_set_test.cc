@@ -4,7 +4,6 @@
 
 #include <optional>
 
-#include "packet/testing/packet_builder.h"
 #include "wire/testing/test_peer.h"
 
 namespace shardnat::wire {
@@ -19,9 +18,8 @@ constexpr PeerId kRouter = MakePeerId(RouterId{0}, 0);
 constexpr Endpoint kShardEndpoint = GetTestEndpoint(kShard);
 constexpr Endpoint kRouterEndpoint = GetTestEndpoint(kRouter);
 
-// Sends a frame that is subject to replay and to the age limit. `body` has at least 5 bytes.
 void SendText(Link& link, const std::string& body) {
-  link.SendMessage(FrameType::kSliceMessage, AsBytes(body));
+  link.SendMessage(FrameType::kReplication, AsBytes(body));
 }
 
 class LinkSetTest : public ::testing::Test {
@@ -80,7 +78,7 @@ TEST_F(LinkSetTest, SendsMixedSizesInOrderAsOneTrain) {
 }
 
 TEST_F(LinkSetTest, PaddingRevealsNoEarlierFrame) {
-  for (int index = 0; index < 100; ++index) SendText(GetLinkToShard(), std::string(1400, 'S'));
+  for (int index = 0; index < 100; ++index) SendText(GetLinkToShard(), std::string(1300, 'S'));
   network_.RunFor(1ms);
   StartCapture();
   for (int index = 0; index < 100; ++index) SendText(GetLinkToShard(), std::string(800, 'x'));
@@ -136,17 +134,42 @@ TEST_F(LinkSetTest, ReplayedSessionHasNoEffectBeforeOrAfterRestart) {
   EXPECT_FALSE(GetLinkToShard().IsUp());
 }
 
-TEST_F(LinkSetTest, HostKeyAuthenticatesOnlyThatHost) {
-  const KeyRing keys = DeriveNodeKeys({kTestKey}, PeerKind::kHost, 7);
-  for (const PeerId claimed :
-       {MakePeerId(HostId{7}), MakePeerId(HostId{8}), MakePeerId(ShardId{7}, 0),
-        MakePeerId(RouterId{7}, 0), PeerId{PeerKind::kUpstream, 7}}) {
-    TestPeer peer(network_, {claimed, 0, keys});
-    peer.Connect(kRouter);
-    network_.RunFor(10ms);
-    EXPECT_EQ(peer.links.GetStatus().links.at(0).state,
-              claimed == MakePeerId(HostId{7}) ? LinkState::kUp : LinkState::kKeyMismatch);
-  }
+TEST_F(LinkSetTest, DatagramsOfAnEarlierIncarnationDoNotDisplaceTheCurrentOne) {
+  StartCapture();
+  StartShard(2);
+  network_.RunFor(10ms);
+  SendText(GetLinkToRouter(), "single");
+  network_.RunFor(10ms);
+  network_.SetFilter(nullptr);
+  StartShard(3);
+  network_.RunFor(1ms);
+  router_->down_count = 0;
+
+  for (const Transmission& sent : captured_) network_.InjectDatagram(sent);
+  network_.RunFor(3s);
+  EXPECT_THAT(router_->received_bodies, ElementsAre("single"));
+  EXPECT_EQ(GetLinkToShard().GetPeerIncarnation(), 3);
+  EXPECT_EQ(router_->down_count, 0);
+  EXPECT_EQ(GetShardLinkStatus().state, LinkState::kUp);
+}
+
+TEST_F(LinkSetTest, RejectsReflectedDatagram) {
+  SendText(GetLinkToShard(), "reflected");
+  network_.SetFilter([](Transmission& sent) {
+    std::swap(sent.source, sent.destination);
+    return true;
+  });
+  network_.RunFor(1ms);
+  EXPECT_THAT(router_->received_bodies, IsEmpty());
+  EXPECT_GT(router_->GetDropCount("unexpected_peer"), 0);
+}
+
+TEST_F(LinkSetTest, HostKeyAuthenticatesNoLink) {
+  TestPeer peer(network_,
+                {MakePeerId(ShardId{7}, 0), 0, DeriveNodeKeys({kTestKey}, PeerKind::kHost, 7)});
+  peer.Connect(kRouter);
+  network_.RunFor(10ms);
+  EXPECT_EQ(peer.links.GetStatus().links.at(0).state, LinkState::kKeyMismatch);
 }
 
 TEST_F(LinkSetTest, ReportsVersionMismatch) {
@@ -159,79 +182,35 @@ TEST_F(LinkSetTest, ReportsVersionMismatch) {
   EXPECT_EQ(GetShardLinkStatus().peer_version, kProtocolVersion + 1);
 }
 
-TEST_F(LinkSetTest, ReplaysOnlyUnacknowledgedFramesAfterTimeout) {
-  SendText(GetLinkToShard(), "acknowledged");
-  network_.RunFor(40ms);
+TEST_F(LinkSetTest, SilentPeerIsDownAfterTheTimeout) {
   shard_.reset();
-  SendText(GetLinkToShard(), "first");
   network_.RunFor(35ms);
-  SendText(GetLinkToShard(), "second");
   EXPECT_TRUE(GetLinkToShard().IsUp());
   network_.RunFor(26ms);
   EXPECT_FALSE(GetLinkToShard().IsUp());
-  EXPECT_THAT(router_->replayed_bodies, ElementsAre("first", "second"));
 }
 
-TEST_F(LinkSetTest, TimeInAStallDoesNotProveThatAPacketHasNoCopy) {
-  network_.RunFor(3s);
-  Time arrival_time = network_.GetTime();
-  network_.RunFor(1100ms);
-  EXPECT_EQ(shard_->links.GetCopyStatus({}, arrival_time), CopyStatus::kUnique);
-  arrival_time = network_.GetTime();
-  shard_->links.Receive(arrival_time + 1100ms, {});
-  EXPECT_EQ(shard_->links.GetCopyStatus({}, arrival_time), CopyStatus::kMayHaveCopy);
-}
-
-TEST_F(LinkSetTest, SendsATrainWithAFirstPacketFirst) {
-  constexpr PeerId kOtherShard = MakePeerId(ShardId{2}, 0);
-  TestPeer other_shard(network_, LinkSet::Config{kOtherShard, 1, {kTestKey}});
-  other_shard.Connect(kRouter);
-  network_.RunFor(1s);
-  Link& other_link = *router_->links.FindLink(kOtherShard);
-  StartCapture();
-  for (const uint8_t flags : {packet::tcp::kSyn, packet::tcp::kAck}) {
-    captured_.clear();
-    SendText(other_link, "first");
-    SendText(GetLinkToShard(), "second");
-    GetLinkToShard().PrioritizeIfFirstPacket(packet::BuildPacket({.tcp_flags = flags}));
-    router_->links.Flush(network_.GetTime());
-    EXPECT_EQ(captured_.at(0).destination == kShardEndpoint, flags == packet::tcp::kSyn);
-  }
-}
-
-TEST_F(LinkSetTest, DoesNotAcknowledgeHeldFrame) {
-  shard_->oldest_held_arrival = network_.GetTime();
-  SendText(GetLinkToShard(), "retained");
-  network_.RunFor(25ms);
+TEST_F(LinkSetTest, TimesOfThePeerExcludeQueueingAndLostDatagrams) {
+  const Time cut_time = network_.GetTime();
+  network_.CutOneWay(kRouterEndpoint, kShardEndpoint);
+  network_.SetPaused(kRouterEndpoint, true);
+  network_.RunFor(30ms);
   shard_.reset();
-  network_.RunFor(100ms);
-  EXPECT_THAT(router_->replayed_bodies, ElementsAre("retained"));
-}
-
-TEST_F(LinkSetTest, DoesNotAcknowledgeFrameThatWasOvertaken) {
-  network_.SetFilter([](Transmission& sent) {
-    if (AsStringView(sent.bytes).find("overtaken") != std::string_view::npos) sent.delay = 10ms;
-    return true;
-  });
-  for (const char* body : {"overtaken", "early"}) {
-    SendText(GetLinkToShard(), body);
-    network_.RunFor(1ms);
-  }
-  SendText(GetLinkToRouter(), "carries the acknowledgment");
+  PauseFor({kRouterEndpoint}, 500ms);
   network_.RunFor(1ms);
-  shard_.reset();
-  network_.RunFor(100ms);
-  EXPECT_THAT(router_->replayed_bodies, ::testing::Contains("overtaken"));
+  EXPECT_GE(GetLinkToShard().GetPeerActivityTime(), cut_time + 14ms);
+  EXPECT_LE(GetLinkToShard().GetPeerActivityTime(), cut_time + 30ms);
+  EXPECT_GE(GetLinkToShard().GetAcknowledgedTime(), cut_time - 15ms);
+  EXPECT_LE(GetLinkToShard().GetAcknowledgedTime(), cut_time);
 }
 
-TEST_F(LinkSetTest, FastRestartReplaysFramesAndExchangesStateAgain) {
+TEST_F(LinkSetTest, FastRestartShowsAsDownAndExchangesStateAgain) {
   GetLinkToShard().PublishState(AsBytes("of router"));
   GetLinkToRouter().PublishState(AsBytes("of shard"));
   network_.RunFor(1ms);
   StartShard(2);
-  SendText(GetLinkToShard(), "in flight");
   network_.RunFor(1ms);
-  EXPECT_THAT(router_->replayed_bodies, ElementsAre("in flight"));
+  EXPECT_EQ(router_->down_count, 1);
   EXPECT_EQ(GetLinkToShard().GetPeerIncarnation(), 2);
   EXPECT_TRUE(GetLinkToShard().GetPeerState().empty());
   EXPECT_EQ(AsStringView(GetLinkToRouter().GetPeerState()), "of router");
@@ -267,19 +246,6 @@ TEST_F(LinkSetTest, StallOfBothEndsIsNoFailure) {
   EXPECT_EQ(router_->down_count + shard_->down_count, 0);
 }
 
-TEST_F(LinkSetTest, DiscardsFramesQueuedDuringLongStallOfEitherEnd) {
-  for (const Endpoint stalled : {kShardEndpoint, kRouterEndpoint}) {
-    SendText(GetLinkToShard(), "short stall");
-    PauseFor({stalled}, 700ms);
-    network_.RunFor(2s);
-    SendText(GetLinkToShard(), "long stall");
-    PauseFor({stalled}, 1600ms);
-    network_.RunFor(2s);
-  }
-  EXPECT_THAT(shard_->received_bodies, ElementsAre("short stall", "short stall"));
-  EXPECT_EQ(shard_->GetDropCount("stale_packet"), 2);
-}
-
 TEST_F(LinkSetTest, DeviceInputIsStaleFromLongStallUntilDrained) {
   PauseFor({kRouterEndpoint}, 800ms);
   EXPECT_FALSE(router_->links.IsDeviceInputStale(network_.GetTime()));
@@ -304,7 +270,6 @@ TEST_F(LinkSetTest, LossFromOverloadDoesNotDegrade) {
   DropEveryFifthToShard();
   network_.RunFor(5s);
   EXPECT_FALSE(GetLinkToShard().IsDegraded());
-  EXPECT_TRUE(GetLinkToShard().IsPeerOverloaded());
 }
 
 TEST_F(LinkSetTest, DelayDegrades) {
@@ -402,11 +367,6 @@ TEST_F(LinkSetTest, MutualLinkLastsWhileEitherEndRequestsIt) {
   network_.RunFor(5s);
   EXPECT_EQ(other.links.FindLink(kShard), nullptr);
   EXPECT_EQ(shard_->links.FindLink(kOtherShard), nullptr);
-}
-
-TEST(ExpandCounterTest, CrossesTheWraparoundInBothDirections) {
-  EXPECT_EQ(ExpandCounter(2, 0xffff'fffe), 0x1'0000'0002);
-  EXPECT_EQ(ExpandCounter(0xff'fffe, 0x1'0000'0002), 0xffff'fffe);
 }
 
 }  // namespace

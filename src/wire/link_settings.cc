@@ -5,7 +5,6 @@
 namespace shardnat::wire {
 namespace {
 
-constexpr size_t kMinUnderlayMtu = 1'380;  // Leaves VMs an MTU of 1,280.
 constexpr size_t kMaxUnderlayMtu = 65'535;
 constexpr int kMaxMissCount = 1'000;
 constexpr int kMinIntervalsPerHealthPeriod = 8;

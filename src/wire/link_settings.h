@@ -16,6 +16,8 @@ struct HeartbeatSettings {
   bool operator==(const HeartbeatSettings&) const = default;
 };
 
+inline constexpr size_t kMinUnderlayMtu = 1'380;  // Leaves VMs an MTU of 1,280.
+
 // Must be the same on every node of a cluster.
 struct LinkSettings {
   size_t underlay_mtu = 1500;                   // 1,380 to 65,535.
@@ -34,6 +36,9 @@ struct LinkSettings {
 
   bool operator==(const LinkSettings&) const = default;
 };
+
+// The VMs' MTU: 1,400 bytes at 1,500.
+constexpr size_t GetTunnelMtu(size_t underlay_mtu) { return underlay_mtu - 100; }
 
 absl::Status ValidateLinkSettings(const LinkSettings& settings);
 

@@ -22,9 +22,8 @@ std::string_view GetName(LinkCounter counter) {
 
 std::string_view GetName(LinkDrop drop) {
   constexpr std::array kNames = {
-      "malformed_datagram", "version_mismatch",     "unknown_link",   "authentication_failed",
-      "replayed_datagram",  "unexpected_peer",      "link_limit",     "stale_packet",
-      "replay_limit",       "link_not_established", "oversize_frame",
+      "malformed_datagram", "version_mismatch",     "authentication_failed", "replayed_datagram",
+      "unexpected_peer",    "link_not_established", "oversize_frame",
   };
   static_assert(kNames.size() == ToNumber(LinkDrop::kCount));
   return kNames.at(ToNumber(drop));

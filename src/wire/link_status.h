@@ -10,7 +10,7 @@
 namespace shardnat::wire {
 
 // The first byte of every datagram.
-inline constexpr uint8_t kProtocolVersion = 3;
+inline constexpr uint8_t kProtocolVersion = 4;
 
 enum class LinkState : uint8_t {
   kUp,
@@ -43,13 +43,9 @@ std::string_view GetName(LinkCounter counter);
 enum class LinkDrop : uint8_t {
   kMalformedDatagram,
   kVersionMismatch,
-  kUnknownLink,
   kAuthenticationFailed,
   kReplayedDatagram,
   kUnexpectedPeer,
-  kLinkLimit,
-  kStalePacket,
-  kReplayLimit,
   kLinkNotEstablished,
   kOversizeFrame,
   kCount,

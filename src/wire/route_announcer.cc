@@ -1,25 +1,32 @@
 #include "wire/route_announcer.h"
 
 #include <algorithm>
+#include <tuple>
 
-#include "packet/packet_view.h"
+#include "base/mix_bits.h"
 
 namespace shardnat::wire {
 
-RouteAnnouncer::RouteAnnouncer(LinkSet& links, std::span<const RouterAddress> routers)
-    : routers_(links) {
-  SetRouters(routers);
-}
-
 void RouteAnnouncer::SetRouters(std::span<const RouterAddress> routers) {
-  routers_.SetWorkers(ListRouterWorkers(routers));
+  for (const Router& router : std::exchange(routers_, {})) {
+    const PeerId peer = router.link->GetPeer();
+    if (std::ranges::count(routers, static_cast<RouterId>(peer.node), &RouterAddress::id) != 0) {
+      continue;
+    }
+    router.link->PublishState({});  // Makes the router stop using the link before it closes.
+    links_.Disconnect(peer);
+  }
+  for (const RouterAddress& address : routers) {
+    Link& link = links_.Connect(MakePeerId(address.id, 0), address.endpoint);
+    routers_.push_back({&link, address.endpoint});
+    HandleLinkChange(link);
+  }
+  PublishState();
 }
 
 void RouteAnnouncer::SetMapVersion(MapVersion version) {
   if (std::exchange(map_version_, version) != version) PublishState();
 }
-
-void RouteAnnouncer::HandleLinkChange(Link& link) { routers_.HandleLinkChange(link); }
 
 void RouteAnnouncer::Announce(const Announcement& announcement) {
   const auto [entry, is_new] = announcements_.try_emplace(announcement.slice, announcement);
@@ -30,16 +37,6 @@ void RouteAnnouncer::Withdraw(SliceId slice) {
   if (announcements_.erase(slice) != 0) PublishState();
 }
 
-size_t RouteAnnouncer::GetHealthyLinkCount() const {
-  return std::ranges::count_if(
-      routers_.GetLinks(), [](const Link* link) { return link->IsUp() && !link->IsDegraded(); });
-}
-
-Link* RouteAnnouncer::SelectAlternativeLink(RouterWorkerId ingress, Bytes packet) const {
-  if (packet.empty()) return routers_.SelectLink(ToNumber(ingress));
-  return routers_.SelectLink(packet::ipv4::GetAddressPair(packet));
-}
-
 void RouteAnnouncer::PublishState() {
   std::vector<AnnouncementRecord> records;
   for (const auto& [slice, announcement] : announcements_) {
@@ -47,7 +44,38 @@ void RouteAnnouncer::PublishState() {
     records.push_back(
         {prefix, announcement.epoch, slice, announcement.role, announcement.generation});
   }
-  routers_.PublishState(EncodeState(NodeState{map_version_}, records));
+  const std::vector<uint8_t> state = EncodeState(NodeState{map_version_}, records);
+  for (const Router& router : routers_) router.link->PublishState(state);
+}
+
+void RouteAnnouncer::HandleLinkChange(const Link& link) {
+  const auto router = std::ranges::find(routers_, &link, &Router::link);
+  if (router == routers_.end()) return;
+  router->is_ready =
+      link.IsUp() && DecodeStateHeader<RouterState>(link.GetPeerState()).is_ready != 0;
+}
+
+size_t RouteAnnouncer::GetHealthyLinkCount() const {
+  return std::ranges::count_if(routers_, [](const Router& router) {
+    return router.link->IsUp() && !router.link->IsDegraded();
+  });
+}
+
+bool RouteAnnouncer::HasReadyRouter() const {
+  return std::ranges::any_of(routers_, &Router::is_ready);
+}
+
+std::optional<Endpoint> RouteAnnouncer::SelectRouter(uint32_t key) const {
+  const auto best = std::ranges::max_element(routers_, {}, [&](const Router& router) {
+    const Link& link = *router.link;
+    // If no link is up, the router that ran last may only be stalled.
+    return std::tuple(link.IsUp() ? kNever : link.GetPeerActivityTime(), router.is_ready,
+                      !link.IsDegraded(), MixBits(uint64_t{key} << 32 | link.GetPeer().node));
+  });
+  if (best == routers_.end() || best->link->GetPeerActivityTime() == Time::min()) {
+    return std::nullopt;
+  }
+  return GetWorkerEndpoint(best->base, 0, SocketIndex::kSecondary);
 }
 
 }  // namespace shardnat::wire

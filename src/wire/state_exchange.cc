@@ -3,108 +3,78 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "wire/link.h"
+#include "wire/state_exchange.pb.h"
 
 namespace shardnat::wire {
 namespace {
 
-constexpr size_t kWindowSize = size_t{32} << 10;
-
-struct ChunkHeader {
-  static constexpr FrameType kType = FrameType::kStateChunk;
-  static constexpr size_t kWireSize = 12;
-
-  uint32_t generation = 0;
-  uint32_t total_size = 0;
-  uint32_t offset = 0;
-};
-
-struct AckHeader {
-  static constexpr FrameType kType = FrameType::kStateAck;
-  static constexpr size_t kWireSize = 8;
-
-  uint32_t generation = 0;
-  uint32_t received_size = 0;
-};
+constexpr size_t kMaxEncodingOverhead = 32;
 
 }  // namespace
 
-void StateExchange::Publish(Bytes state) {
+bool StateExchange::SetState(Bytes state) {
   SHARDNAT_CHECK(state.size() <= kMaxStateSize);
-  if (std::equal(state.begin(), state.end(), state_.begin(), state_.end())) return;
-  state_.assign(state.begin(), state.end());
+  if (AsStringView(state) == state_) return false;
+  state_ = AsStringView(state);
   ++generation_;
   acknowledged_size_ = 0;
   is_delivered_ = false;
-  Retransmit();
+  return true;
 }
 
-void StateExchange::Retransmit() {
-  sent_size_ = acknowledged_size_;
-  if (is_delivered_ || !link_.IsUp()) return;
-  if (state_.empty()) link_.SendFrame(ChunkHeader{generation_});
-  SendChunks();
-}
-
-bool StateExchange::HandleFrame(const Frame& frame) {
-  if (frame.type == FrameType::kStateChunk) {
-    return frame.body.size() >= ChunkHeader::kWireSize && HandleChunk(frame);
+void StateExchange::SendUnacknowledgedChunks() {
+  if (is_delivered_) return;
+  proto::StateMessage message;
+  message.set_generation(generation_);
+  for (size_t offset = acknowledged_size_; !message.is_complete();
+       offset += message.chunk().size()) {
+    message.set_offset(offset);
+    message.set_chunk(state_.substr(offset, max_message_size_ - kMaxEncodingOverhead));
+    message.set_is_complete(offset + message.chunk().size() == state_.size());
+    send_message_(AsBytes(message.SerializeAsString()));
   }
-  if (frame.body.size() >= AckHeader::kWireSize) HandleAck(frame);
-  return false;
+}
+
+bool StateExchange::HandleMessage(Bytes bytes) {
+  proto::StateMessage message;
+  if (!message.ParseFromArray(bytes.data(), bytes.size())) return false;
+  if (message.is_acknowledgment()) {
+    if (message.generation() != generation_) return false;
+    acknowledged_size_ = std::clamp<size_t>(message.offset(), acknowledged_size_, state_.size());
+    is_delivered_ |= message.is_complete();
+    return false;
+  }
+
+  if (message.generation() < peer_generation_ ||
+      message.offset() + message.chunk().size() > kMaxStateSize) {
+    return false;
+  }
+  if (message.generation() > peer_generation_) {
+    peer_generation_ = message.generation();
+    is_peer_generation_complete_ = false;
+    partial_peer_state_.clear();
+  }
+  const bool is_next =
+      !is_peer_generation_complete_ && message.offset() == partial_peer_state_.size();
+  if (is_next) {
+    partial_peer_state_ += message.chunk();
+    is_peer_generation_complete_ = message.is_complete();
+    if (is_peer_generation_complete_) peer_state_ = partial_peer_state_;
+  }
+  message.set_is_acknowledgment(true);
+  message.set_offset(partial_peer_state_.size());
+  message.clear_chunk();
+  message.set_is_complete(is_peer_generation_complete_);
+  send_message_(AsBytes(message.SerializeAsString()));
+  return is_next && is_peer_generation_complete_;
 }
 
 void StateExchange::HandlePeerRestart() {
-  sent_size_ = 0;
   acknowledged_size_ = 0;
   is_delivered_ = state_.empty();
   peer_state_.clear();
   peer_generation_ = 0;
   is_peer_generation_complete_ = true;
-}
-
-void StateExchange::SendChunks() {
-  while (sent_size_ < std::min(state_.size(), acknowledged_size_ + kWindowSize)) {
-    const size_t size =
-        std::min(state_.size() - sent_size_, max_body_size_ - ChunkHeader::kWireSize);
-    const ChunkHeader header{generation_, static_cast<uint32_t>(state_.size()),
-                             static_cast<uint32_t>(sent_size_)};
-    link_.SendFrame(header, Bytes(state_).subspan(sent_size_, size));
-    sent_size_ += size;
-  }
-}
-
-bool StateExchange::HandleChunk(const Frame& frame) {
-  const auto header = frame.GetHeader<ChunkHeader>();
-  const Bytes chunk = frame.GetPayload<ChunkHeader>();
-  if (header.generation < peer_generation_ || header.total_size > kMaxStateSize ||
-      header.offset + chunk.size() > header.total_size) {
-    return false;
-  }
-  if (header.generation > peer_generation_) {
-    peer_generation_ = header.generation;
-    is_peer_generation_complete_ = false;
-    partial_peer_state_.clear();
-  }
-  const bool is_next = !is_peer_generation_complete_ && header.offset == partial_peer_state_.size();
-  if (is_next) {
-    partial_peer_state_.insert(partial_peer_state_.end(), chunk.begin(), chunk.end());
-    is_peer_generation_complete_ = partial_peer_state_.size() == header.total_size;
-    if (is_peer_generation_complete_) peer_state_ = std::exchange(partial_peer_state_, {});
-  }
-  const size_t received_size =
-      is_peer_generation_complete_ ? peer_state_.size() : partial_peer_state_.size();
-  link_.SendFrame(AckHeader{peer_generation_, static_cast<uint32_t>(received_size)});
-  return is_next && is_peer_generation_complete_;
-}
-
-void StateExchange::HandleAck(const Frame& frame) {
-  const auto header = frame.GetHeader<AckHeader>();
-  if (header.generation != generation_ || header.received_size > state_.size()) return;
-  acknowledged_size_ = std::max<size_t>(acknowledged_size_, header.received_size);
-  sent_size_ = std::max(sent_size_, acknowledged_size_);
-  is_delivered_ = acknowledged_size_ == state_.size();
-  SendChunks();
 }
 
 }  // namespace shardnat::wire

@@ -144,7 +144,6 @@ def test_failures_among_64_shards_are_grouped_on_the_first_screen(start_cluster,
     # Rare heartbeats and long timeouts let 64 idle shards share two CPUs.
     cluster = start_cluster(shards=64, addresses_per_shard=4, settings={
         "failover.shard_heartbeat_interval": "125ms", "failover.shard_heartbeat_misses": 7,
-        "failover.process_heartbeat": "false", "failover.worker_timeout": "2s",
         "failover.ack_timeout": "2s", "process.nice": 0})
     page = cleanup.enter_context(open_page(cluster))
     cluster.pause_node("shard-61")

@@ -39,20 +39,15 @@ class TestPeer : public NodeCore, public LinkHandler {
   }
   Time Poll(Time now, InputState input_state) override {
     links.RunTimers(now, input_state);
-    return links.Flush(now, oldest_held_arrival);
+    return links.Flush(now);
   }
   void OnFrame(Time /*now*/, Link& /*link*/, const Frame& frame) override {
     received_bodies.emplace_back(AsStringView(frame.body));
   }
   void OnLinkChange(Time /*now*/, Link& link) override { down_count += link.IsUp() ? 0 : 1; }
-  void OnUnacknowledgedFrame(Time /*now*/, const Frame& frame) override {
-    replayed_bodies.emplace_back(AsStringView(frame.body));
-  }
 
   LinkSet links;
-  Time oldest_held_arrival = kNever;
   std::vector<std::string> received_bodies;
-  std::vector<std::string> replayed_bodies;
   int down_count = 0;
 
  private:
