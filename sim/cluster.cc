@@ -121,11 +121,6 @@ void Cluster::StartShard(Node node, Machine& machine) {
       .prefix = GetShardPrefix(options_, node),
       .failure_domain = std::to_string(node.index / options_.shards_per_failure_domain)};
   store_.ExecuteTransaction(store::PlanRegistration(*store_.state(), registration).value());
-  if (options_.has_process_heartbeat && machine.process_heartbeat == nullptr) {
-    machine.process_heartbeat =
-        std::make_unique<wire::ProcessHeartbeat>(config.link.shard_heartbeat);
-    RunHeartbeatThread(node);
-  }
 
   const auto observe_refusal = [this, node](const packet::FlowKey& flow) {
     refused_flows_.push_back(flow);
@@ -139,8 +134,7 @@ void Cluster::StartShard(Node node, Machine& machine) {
     worker.Start(std::make_unique<shard::ShardWorker>(
         config, registration.incarnation, index, world_.random().Fork(),
         shard::WorkerServices{worker, *machine.store_clients[index], worker, data_path,
-                              /*flow_events=*/nullptr, machine.process_heartbeat.get(),
-                              observe_refusal}));
+                              /*flow_events=*/nullptr, observe_refusal}));
   }
   const auto distribute_state = [this, node](const store::ClusterStatePointer& state) {
     for (int index = 0; index < options_.shard_worker_count; ++index) {
@@ -150,23 +144,6 @@ void Cluster::StartShard(Node node, Machine& machine) {
     }
   };
   distribute_state(store_.StartWatch(node, distribute_state));
-}
-
-// A process runs as long as one of its workers does.
-void Cluster::RunHeartbeatThread(Node node) {
-  const Machine& machine = machines_.at(node);
-  const auto is_running = [](const auto& worker) {
-    return worker->core() != nullptr && !worker->IsPaused();
-  };
-  if (std::ranges::any_of(machine.workers, is_running)) {
-    machine.process_heartbeat->RunTick([&](int worker_index, const DatagramTrain& train) {
-      network_.SendDatagram(node,
-                            GetWorkerEndpoint(GetBaseEndpoint(node), worker_index, train.socket),
-                            train.destination, train.bytes);
-    });
-  }
-  world_.ScheduleAfter(machine.process_heartbeat->GetTickInterval(),
-                       [=, this] { RunHeartbeatThread(node); });
 }
 
 void Cluster::StartHost(Node node, Worker& worker) {

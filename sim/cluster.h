@@ -100,7 +100,6 @@ class Cluster final : public Gateway, private host::VmPacketSink, private Packet
  private:
   struct Machine {
     std::unique_ptr<Kernel> kernel;  // It owns the cores' tables.
-    std::unique_ptr<wire::ProcessHeartbeat> process_heartbeat;
     std::vector<std::unique_ptr<store::StoreClient>> store_clients;
     std::vector<std::unique_ptr<Worker>> workers;
     // A killed process runs no destructor, so its tables stay as they are.
@@ -111,7 +110,6 @@ class Cluster final : public Gateway, private host::VmPacketSink, private Packet
   Machine& GetOrCreateMachine(Node node);
   shard::ShardConfig MakeShardConfig(Node node) const;
   void StartShard(Node node, Machine& machine);
-  void RunHeartbeatThread(Node node);
   void StartHost(Node node, Worker& worker);
   void SubmitAttachment(const tunnel::AttachmentToken& attachment);
   void RemoveFromHost(VmId vm);

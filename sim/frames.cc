@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 
 #include "sim/packet_tag.h"
 #include "tunnel/datagram.h"
@@ -11,121 +12,128 @@
 namespace shardnat::sim {
 namespace {
 
+using tunnel::MessageType;
+
 constexpr size_t kMaxDumpedByteCount = 40;
 
-std::string FormatBytes(Bytes bytes) {
-  const Bytes dumped = bytes.first(std::min(bytes.size(), kMaxDumpedByteCount));
-  return fmt::format("{} bytes {:02x}", bytes.size(), fmt::join(dumped, ""));
+FrameType ClassifyLinkFrame(wire::FrameType type) {
+  switch (type) {
+    case wire::FrameType::kMapRequest:
+      return FrameType::kMapRequest;
+    case wire::FrameType::kMapChunk:
+      return FrameType::kMapChunk;
+    case wire::FrameType::kReplication:
+      return FrameType::kReplication;
+    case wire::FrameType::kStoreRelay:
+      return FrameType::kStoreRelay;
+    case wire::FrameType::kActivity:
+      return FrameType::kActivity;
+    case wire::FrameType::kState:
+      return FrameType::kState;
+
+    default:
+      return FrameType::kOther;
+  }
 }
 
-std::string FormatSliceMessage(MutableBytes datagram) {
+Frame ParseSliceMessage(Bytes datagram) {
   const auto header = tunnel::ReadHeader<tunnel::SliceMessageHeader>(datagram).value();
   const Bytes body = datagram.subspan(sizeof(header));
-  const Bytes packet = GetTunneledPacket(datagram);
-  if (packet.empty()) return "slice message " + FormatBytes(body);
-  const std::string text = FormatPacket(packet::ParsePacket(packet));
-  if (header.message_type != tunnel::MessageType::kLookup) return "relayed inbound " + text;
-  return fmt::format("lookup v{} flags {} hop {} route length {} {}",
-                     LoadUnaligned<tunnel::LookupHeader>(body.data()).map_version,
-                     header.lookup_flags, header.hop_count, header.route_length, text);
-}
-
-std::string FormatFrame(const wire::Frame& frame) {
-  switch (frame.type) {
-    case wire::FrameType::kReplication:
-      return "replication " + FormatBytes(frame.body);
-    case wire::FrameType::kMapChunk:
-      return "map " + FormatBytes(frame.body);
+  switch (header.message_type) {
+    case MessageType::kLookup:
+      return {header.hop_count > 0 ? FrameType::kLookup : FrameType::kOutbound,
+              body.subspan(sizeof(tunnel::LookupHeader))};
+    case MessageType::kInboundPacket:
+      return {FrameType::kInbound, body};
+    case MessageType::kSliceTopic:
+      return {FrameType::kSliceMessage, body};
     default:
-      return fmt::format("control type {} {}", ToNumber(frame.type), FormatBytes(frame.body));
+      return {FrameType::kOther, body};
   }
 }
 
-std::string FormatTunnelBody(tunnel::Type type, MutableBytes datagram) {
+Frame ParseTunnelDatagram(tunnel::Type type, Bytes datagram) {
   using tunnel::Type;
+  if (type == Type::kSliceMessage) return ParseSliceMessage(datagram);
   if (type == Type::kInbound) {
-    return "inbound " +
-           FormatPacket(packet::ParsePacket(datagram.subspan(sizeof(tunnel::HopHeader))));
+    return {FrameType::kInbound, datagram.subspan(sizeof(tunnel::HopHeader))};
   }
-  if (type == Type::kSliceMessage) return FormatSliceMessage(datagram);
-  const tunnel::Stamp stamp = tunnel::ReadHeader<tunnel::AttachedHeader>(datagram).value().stamp;
-  const Bytes body = datagram.subspan(sizeof(tunnel::AttachedHeader));
-  if (type == Type::kHostMessage || type == Type::kShardMessage) {
-    return fmt::format("message type {} {}", ToNumber(stamp.message_type), FormatBytes(body));
+  const auto header = tunnel::ReadHeader<tunnel::AttachedHeader>(datagram).value();
+  const Bytes body = datagram.subspan(sizeof(header));
+  if (type == Type::kOutbound) return {FrameType::kOutbound, body};
+  if (type == Type::kDelivery) return {FrameType::kDelivery, body};
+  switch (header.stamp.message_type) {
+    case MessageType::kMapRequest:
+      return {FrameType::kMapRequest, body};
+    case MessageType::kMapChunk:
+      return {FrameType::kMapChunk, body};
+    case MessageType::kRedirect:
+      return {FrameType::kRedirect, body};
+
+    default:
+      return {FrameType::kOther, body};
   }
-  return fmt::format("{} v{} {}", type == Type::kOutbound ? "outbound" : "delivery",
-                     stamp.map_version, FormatPacket(packet::ParsePacket(body)));
+}
+
+std::string FormatFrame(const Frame& frame) {
+  constexpr auto kNames = std::to_array<std::string_view>(
+      {"outbound", "lookup", "inbound", "delivery", "redirect", "slice message", "map request",
+       "map", "replication", "store relay", "activity", "state", "control"});
+  static_assert(kNames.size() == ToNumber(FrameType::kOther) + 1);
+  const std::string_view name = kNames[ToNumber(frame.type)];
+  if (HasPacket(frame.type)) {
+    return fmt::format("{} {}", name, FormatPacket(packet::ParsePacket(frame.body)));
+  }
+  const Bytes dumped = frame.body.first(std::min(frame.body.size(), kMaxDumpedByteCount));
+  return fmt::format("{} {} bytes {:02x}", name, frame.body.size(), fmt::join(dumped, ""));
+}
+
+std::string FormatTunnelHeader(Bytes datagram) {
+  const auto hop = tunnel::ReadHeader<tunnel::HopHeader>(datagram);
+  if (!hop) return "";
+  std::string text =
+      fmt::format("slice {} flags {} age {} us ", ToNumber(hop->slice), hop->flags, hop->age_us);
+  if (ContainsFrame(datagram, FrameType::kLookup)) {
+    const auto header = LoadUnaligned<tunnel::SliceMessageHeader>(datagram.data());
+    const auto lookup = LoadUnaligned<tunnel::LookupHeader>(datagram.data() + sizeof(header));
+    text += fmt::format("v{} lookup flags {} route length {} ", lookup.map_version,
+                        header.lookup_flags, header.route_length);
+  }
+  return text;
 }
 
 }  // namespace
 
-std::vector<wire::Frame> ParseFrames(MutableBytes datagram) {
-  if (datagram.size() < sizeof(wire::BundleHeader)) return {};
-  const auto header = LoadUnaligned<wire::BundleHeader>(datagram.data());
-  if (header.version == tunnel::kVersion) return {};
+std::vector<Frame> ParseFrames(Bytes datagram) {
+  if (const auto hop = tunnel::ReadHeader<tunnel::HopHeader>(datagram)) {
+    if (hop->type >= tunnel::Type::kProbe) return {};
+    return {ParseTunnelDatagram(hop->type, datagram)};
+  }
+  if (datagram.size() < sizeof(wire::LinkHeader)) return {};
+  const auto header = LoadUnaligned<wire::LinkHeader>(datagram.data());
   Bytes remaining = datagram.subspan(sizeof(header), header.frames_size);
-  std::vector<wire::Frame> frames;
-  while (const auto frame = wire::TakeFrame(remaining)) frames.push_back(*frame);
+  std::vector<Frame> frames;
+  while (const auto frame = wire::TakeFrame(remaining)) {
+    frames.push_back({ClassifyLinkFrame(frame->type), frame->body});
+  }
   return frames;
 }
 
-std::optional<wire::FrameType> GetTunnelContent(Bytes datagram) {
-  using tunnel::MessageType;
-  using tunnel::Type;
-  using wire::FrameType;
+bool ContainsFrame(Bytes datagram, FrameType type) {
+  return std::ranges::count(ParseFrames(datagram), type, &Frame::type) > 0;
+}
+
+Bytes GetTunneledPacket(Bytes datagram) {
   const auto hop = tunnel::ReadHeader<tunnel::HopHeader>(datagram);
-  if (!hop || hop->type >= Type::kProbe) return std::nullopt;
-  if (hop->type == Type::kOutbound) return FrameType::kOutbound;
-  if (hop->type == Type::kInbound) return FrameType::kInbound;
-  if (hop->type == Type::kDelivery) return FrameType::kDelivery;
-  if (hop->type == Type::kSliceMessage) {
-    const auto header = tunnel::ReadHeader<tunnel::SliceMessageHeader>(datagram).value();
-    if (header.message_type == MessageType::kInboundPacket) return FrameType::kInbound;
-    if (header.message_type != MessageType::kLookup) return FrameType::kSliceMessage;
-    return header.hop_count > 0 ? FrameType::kLookup : FrameType::kOutbound;
-  }
-  switch (tunnel::ReadHeader<tunnel::AttachedHeader>(datagram).value().stamp.message_type) {
-    case MessageType::kMapRequest:
-      return FrameType::kMapRequest;
-    case MessageType::kMapChunk:
-      return FrameType::kMapChunk;
-    case MessageType::kRedirect:
-      return FrameType::kRedirect;
-    default:
-      return std::nullopt;
-  }
+  if (!hop || hop->type >= tunnel::Type::kProbe) return {};
+  const Frame frame = ParseTunnelDatagram(hop->type, datagram);
+  return HasPacket(frame.type) ? frame.body : Bytes();
 }
 
-Bytes GetTunneledPacket(MutableBytes datagram) {
-  using wire::FrameType;
-  const std::optional<FrameType> type = GetTunnelContent(datagram);
-  const auto header = tunnel::ReadHeader<tunnel::SliceMessageHeader>(datagram);
-  if (header && header->hop.type == tunnel::Type::kSliceMessage &&
-      type != FrameType::kSliceMessage) {
-    return datagram.subspan(sizeof(*header) +
-                            (type == FrameType::kInbound ? 0 : sizeof(tunnel::LookupHeader)));
-  }
-  if (type == FrameType::kInbound) return datagram.subspan(sizeof(tunnel::HopHeader));
-  if (type == FrameType::kOutbound || type == FrameType::kDelivery) {
-    return datagram.subspan(sizeof(tunnel::AttachedHeader));
-  }
-  return {};
-}
-
-bool ContainsFrame(MutableBytes datagram, wire::FrameType type) {
-  if (GetTunnelContent(datagram) == type) return true;
-  const std::vector<wire::Frame> frames = ParseFrames(datagram);
-  return std::any_of(frames.begin(), frames.end(),
-                     [&](const wire::Frame& frame) { return frame.type == type; });
-}
-
-std::vector<std::string> FormatDatagram(MutableBytes datagram) {
+std::vector<std::string> FormatDatagram(Bytes datagram) {
   std::vector<std::string> lines;
-  for (const wire::Frame& frame : ParseFrames(datagram)) lines.push_back(FormatFrame(frame));
-  const auto hop = tunnel::ReadHeader<tunnel::HopHeader>(datagram);
-  if (hop && hop->type < tunnel::Type::kProbe) {
-    lines.push_back(fmt::format("slice {} flags {} age {} us {}", ToNumber(hop->slice), hop->flags,
-                                hop->age_us, FormatTunnelBody(hop->type, datagram)));
+  for (const Frame& frame : ParseFrames(datagram)) {
+    lines.push_back(FormatTunnelHeader(datagram) + FormatFrame(frame));
   }
   return lines;
 }

@@ -2,28 +2,47 @@
 
 // Inspection of datagrams in transit, which are authenticated but not encrypted.
 
-#include <optional>
 #include <string>
 #include <vector>
 
-#include "wire/frame.h"
+#include "base/bytes.h"
 
 namespace shardnat::sim {
 
-// Returns no frames for a heartbeat, a handshake or a tunnel datagram.
-std::vector<wire::Frame> ParseFrames(MutableBytes datagram);
+// The job of a link's frame or of a tunnel datagram.
+enum class FrameType : uint8_t {
+  // The body is a packet.
+  kOutbound,
+  kLookup,
+  kInbound,
+  kDelivery,
 
-// The type of the frame that has the job of a tunnel datagram. Returns nullopt for a probe, an
-// echo, a host's hello and its answer, and a datagram of a link.
-std::optional<wire::FrameType> GetTunnelContent(Bytes datagram);
+  kRedirect,
+  kSliceMessage,  // The body starts with a tunnel::TopicHeader.
+  kMapRequest,
+  kMapChunk,
+  kReplication,
+  kStoreRelay,
+  kActivity,
+  kState,
+  kOther,
+};
+
+constexpr bool HasPacket(FrameType type) { return type <= FrameType::kDelivery; }
+
+struct Frame {
+  FrameType type = FrameType::kOther;
+  Bytes body;
+};
+
+// Returns no frames for a heartbeat, a probe or an echo, and one for another tunnel datagram.
+std::vector<Frame> ParseFrames(Bytes datagram);
+bool ContainsFrame(Bytes datagram, FrameType type);
 
 // Returns no bytes unless `datagram` is a tunnel datagram with a packet.
-Bytes GetTunneledPacket(MutableBytes datagram);
+Bytes GetTunneledPacket(Bytes datagram);
 
-// Also tests GetTunnelContent().
-bool ContainsFrame(MutableBytes datagram, wire::FrameType type);
-
-// Lines for the trace: one for each frame, or one for a tunnel datagram other than a probe or echo.
-std::vector<std::string> FormatDatagram(MutableBytes datagram);
+// Lines for the trace, one for each frame.
+std::vector<std::string> FormatDatagram(Bytes datagram);
 
 }  // namespace shardnat::sim

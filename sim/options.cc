@@ -5,7 +5,6 @@
 namespace shardnat::sim {
 
 void UseShortTimers(Options& options) {
-  options.has_process_heartbeat = false;
   options.store_timeout = 100ms;
 
   wire::LinkSettings& link = options.shard.link;
@@ -38,7 +37,6 @@ void UseShortTimers(Options& options) {
 }
 
 void UseSlowHeartbeats(Options& options) {
-  options.has_process_heartbeat = false;
   options.shard.link.shard_heartbeat = {1s, 3};
   options.shard.link.host_heartbeat = {1s, 3};
   options.shard.link.max_packet_age = 8s;

@@ -29,7 +29,6 @@ struct Options {
 
   // Its `link` applies to every node. The simulator fills in the ids, addresses and keys.
   shard::ShardConfig shard;
-  bool has_process_heartbeat = true;
   Duration map_delay = 0s;
   Duration store_timeout = 500ms;
 

@@ -164,7 +164,7 @@ bool Worker::HasInput() const {
 bool Worker::HasSubstantialInput() {
   for (auto& queue : socket_queues_) {
     for (QueuedDatagram& datagram : queue) {
-      if (!ParseFrames(datagram.bytes).empty() || GetTunnelContent(datagram.bytes)) return true;
+      if (!ParseFrames(datagram.bytes).empty()) return true;
     }
   }
   return !inputs_.empty();

@@ -88,9 +88,8 @@ std::string HostProcesses::FormatConfig(uint32_t host, const VmNetwork& network)
   const FabricAccess& fabric = config_.fabric;
   toml::array routers;
   for (const wire::RouterAddress& router : fabric.routers) {
-    routers.push_back(toml::table{{"id", ToString(router.id)},
-                                  {"endpoint", ToString(router.endpoint)},
-                                  {"workers", router.worker_count}});
+    routers.push_back(
+        toml::table{{"id", ToString(router.id)}, {"endpoint", ToString(router.endpoint)}});
   }
   toml::array vms;
   for (const uint32_t index : config_.population.hosts[host].vms) {
@@ -109,8 +108,7 @@ std::string HostProcesses::FormatConfig(uint32_t host, const VmNetwork& network)
       {"key_file", GetPath(host, "key").filename().native()},
       {"admin", toml::table{{"socket", GetPath(host, "sock").filename().native()}}},
       {"placement", toml::table{{"map_delay", FormatDuration(config_.map_delay)}}},
-      {"underlay", toml::table{{"mtu", static_cast<int64_t>(link.underlay_mtu)},
-                               {"max_full_mesh_workers", link.max_full_mesh_worker_count}}},
+      {"underlay", toml::table{{"mtu", static_cast<int64_t>(link.underlay_mtu)}}},
       {"failover",
        toml::table{{"host_heartbeat_interval", FormatDuration(link.host_heartbeat.interval)},
                    {"host_heartbeat_misses", link.host_heartbeat.miss_count},

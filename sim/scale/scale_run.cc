@@ -16,15 +16,15 @@ std::string GetRolePair(const Message& message) {
   return fmt::format("{}_{}", kRoleNames.at(ToNumber(first)), kRoleNames.at(ToNumber(second)));
 }
 
-std::string_view GetFrameCategory(wire::FrameType type) {
+std::string_view GetFrameCategory(FrameType type) {
   switch (type) {
-    case wire::FrameType::kMapRequest:
-    case wire::FrameType::kMapChunk:
+    case FrameType::kMapRequest:
+    case FrameType::kMapChunk:
       return "map";
-    case wire::FrameType::kReplication:
+    case FrameType::kReplication:
       return "log";
     default:
-      return wire::HasPacket(type) ? "packets" : "control";
+      return HasPacket(type) ? "packets" : "control";
   }
 }
 
@@ -34,9 +34,9 @@ void CountMessage(const Message& message, CounterMap& counters) {
     ++counters[message.transaction->writes.empty() ? "store.reads" : "store.writes"];
   }
   if (message.channel != Channel::kDatagram) return;
-  const std::vector<wire::Frame> frames = ParseFrames(message.datagram);
+  const std::vector<Frame> frames = ParseFrames(message.datagram);
   if (frames.empty()) ++counters["heartbeats." + GetRolePair(message)];
-  for (const wire::Frame& frame : frames) {
+  for (const Frame& frame : frames) {
     counters[fmt::format("bytes.{}.{}", GetFrameCategory(frame.type), GetRolePair(message))] +=
         frame.body.size();
   }

@@ -30,10 +30,9 @@ Options GetOptions(int shard_count = 4) {
 }
 
 bool ContainsReferralMessage(const Message& message) {
-  return std::ranges::any_of(ParseFrames(message.datagram), [](const wire::Frame& frame) {
-    return frame.type == wire::FrameType::kSliceMessage &&
-           frame.GetHeader<wire::SliceMessageHeader>().topic ==
-               wire::SliceMessageHeader::Topic::kReferral;
+  return std::ranges::any_of(ParseFrames(message.datagram), [](const Frame& frame) {
+    return frame.type == FrameType::kSliceMessage &&
+           LoadUnaligned<tunnel::TopicHeader>(frame.body.data()).topic == tunnel::Topic::kReferral;
   });
 }
 
@@ -120,8 +119,7 @@ TEST(OverflowTest, FlowsThatFindAPortAtHomeCauseNoMessage) {
   OverflowScenario sim;
   sim.RunFor(1s);
   const Network::RuleId rule = sim.network().DropMessages({.filter = [](const Message& message) {
-    return ContainsReferralMessage(message) ||
-           ContainsFrame(message.datagram, wire::FrameType::kLookup);
+    return ContainsReferralMessage(message) || ContainsFrame(message.datagram, FrameType::kLookup);
   }});
   sim.ConnectFlows(sim.MakeSpec(), kPortCount / 2);
   sim.RunFor(1s);

@@ -96,8 +96,8 @@ bool OwnershipScenario::WaitForMatch(Network::RuleId rule, Duration timeout) {
 Selector SelectReplicationMessages(
     Node from, Node to, const std::function<bool(const replication::Message&)>& is_selected) {
   const auto has_message = [is_selected](const Message& message) {
-    return std::ranges::any_of(ParseFrames(message.datagram), [&](const wire::Frame& frame) {
-      return frame.type == wire::FrameType::kReplication &&
+    return std::ranges::any_of(ParseFrames(message.datagram), [&](const Frame& frame) {
+      return frame.type == FrameType::kReplication &&
              is_selected(replication::ParseMessage(frame.body).value());
     });
   };

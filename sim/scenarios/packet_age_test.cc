@@ -51,7 +51,7 @@ TEST(PacketAgeTest, PauseOfABuddyThatHoldsAPacketMakesFewCopies) {
 // copy before it expects a takeover.
 TEST(PacketAgeTest, CrashThatNodesDetectAtDifferentTimesLosesNoCopy) {
   for (const bool is_buddy_late : {false, true}) {
-    OwnershipScenario sim({.has_process_heartbeat = false});
+    OwnershipScenario sim;
     for (int count = 0; count < 16; ++count) {
       sim.ConnectFlow(sim.MakeFlowSpec(packet::Protocol::kUdp, count % 2));
     }

@@ -16,8 +16,8 @@ Options ApplyEnvironment(Options options) {
   return options;
 }
 
-bool IsRelayedWrite(const wire::Frame& frame) {
-  if (frame.type != wire::FrameType::kStoreRelay) return false;
+bool IsRelayedWrite(const Frame& frame) {
+  if (frame.type != FrameType::kStoreRelay) return false;
   const shard::StoreRelayMessage message = shard::ParseStoreRelayMessage(frame.body).value();
   const auto* transaction = std::get_if<store::Transaction>(&message.body);
   return transaction != nullptr && !transaction->writes.empty();
@@ -41,7 +41,7 @@ Network::RuleId Scenario::CutLinks(std::vector<Node> first, std::vector<Node> se
 Network::RuleId Scenario::IsolateFromStore(std::vector<Node> shards) {
   const auto is_store_traffic = [](const Message& message) {
     return message.channel != Channel::kDatagram ||
-           ContainsFrame(message.datagram, wire::FrameType::kStoreRelay);
+           ContainsFrame(message.datagram, FrameType::kStoreRelay);
   };
   return network().DropMessages(
       {.from = std::move(shards), .both_ways = true, .filter = is_store_traffic});
@@ -59,7 +59,7 @@ Network::RuleId Scenario::HoldStoreWrites(Node shard) {
   return network().HoldMessages({.from = {shard}, .filter = has_writes});
 }
 
-Network::RuleId Scenario::HoldFrames(Node from, Node to, wire::FrameType type) {
+Network::RuleId Scenario::HoldFrames(Node from, Node to, FrameType type) {
   const auto has_frame = [type](const Message& message) {
     return ContainsFrame(message.datagram, type);
   };

@@ -27,7 +27,11 @@ class Scenario : public Simulation {
   // Also the relayed ones. Requests without writes, such as lease renewals, still pass.
   Network::RuleId HoldStoreWrites(Node shard);
   // Holds whole datagrams, with whatever else they bundle.
-  Network::RuleId HoldFrames(Node from, Node to, wire::FrameType type);
+  Network::RuleId HoldFrames(Node from, Node to, FrameType type);
+  Network::RuleId HoldFrames(Node from, Node to, wire::FrameType type) {
+    SHARDNAT_CHECK(type == wire::FrameType::kMapChunk);
+    return HoldFrames(from, to, FrameType::kMapChunk);
+  }
 };
 
 }  // namespace shardnat::sim

@@ -162,7 +162,7 @@ TEST(RelayedWriteTest, SupersededSwapIsNotSentToARestoredStore) {
        }});
   const Network::RuleId relays =
       network.DropMessages({.from = {kShardB}, .filter = [](const Message& message) {
-                              return ContainsFrame(message.datagram, wire::FrameType::kStoreRelay);
+                              return ContainsFrame(message.datagram, FrameType::kStoreRelay);
                             }});
   const Network::RuleId router_cut = sim.CutLinks({kShardA}, {kAllRouters});
   ASSERT_TRUE(sim.WaitForMatch(direct_writes));

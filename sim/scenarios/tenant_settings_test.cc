@@ -51,7 +51,7 @@ TEST(TenantSettingsTest, QuotaMessagesUseEveryRouter) {
   std::set<Node> routers;
   OwnershipScenario sim;
   const auto record_router = [&](const Message& message) {
-    if (ContainsFrame(message.datagram, wire::FrameType::kSliceMessage)) routers.insert(message.to);
+    if (ContainsFrame(message.datagram, FrameType::kSliceMessage)) routers.insert(message.to);
     return false;
   };
   sim.network().ImpairMessages({.to = {kAllRouters}, .filter = record_router}, {});
@@ -108,14 +108,12 @@ TEST(TenantSettingsTest, AdmissionAfterTwoTakeoversDoesNotWaitForThousandsOfIdle
   for (const Node shard : {kShardA, kShardC}) sim.cluster().PauseNode(shard);
   sim.RunFor(100ms);
   for (const Node shard : {kShardA, kShardC}) sim.cluster().ResumeNode(shard);
-  sim.network().ImpairMessages(
-      {.filter =
-           [](const Message& message) {
-             return ContainsFrame(message.datagram, wire::FrameType::kSliceMessage) &&
-                    !ContainsFrame(message.datagram, wire::FrameType::kOutbound) &&
-                    !ContainsFrame(message.datagram, wire::FrameType::kEgress);
-           }},
-      {.loss_probability = 0.02});
+  sim.network().ImpairMessages({.filter =
+                                    [](const Message& message) {
+                                      return ContainsFrame(message.datagram,
+                                                           FrameType::kSliceMessage);
+                                    }},
+                               {.loss_probability = 0.02});
   for (int index = 0; index < 4000; ++index) {
     sim.traffic().OpenFlow({.vm = sim.GetVm(1 + index % kActiveTenantCount),
                             .remote = {GetServerAddress(index), 443}});

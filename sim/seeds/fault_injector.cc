@@ -195,7 +195,7 @@ std::optional<Fault> FaultInjector::RestoreStore() {
   const auto is_outdated_request = [&](const Message& message) {
     return outdated_nodes.contains(message.from) &&
            (message.channel == Channel::kStoreRequest ||
-            ContainsFrame(message.datagram, wire::FrameType::kStoreRelay));
+            ContainsFrame(message.datagram, FrameType::kStoreRelay));
   };
   const Network::RuleId rule = network_.DropMessages({.filter = is_outdated_request});
   store.RestoreBackup(DrawElement(random_, backups_));
@@ -270,10 +270,9 @@ std::optional<Fault> FaultInjector::DeposeUnawareOwner() {
 
 // Heartbeats still pass, so no failure detector notices.
 std::optional<Fault> FaultInjector::HoldFrames() {
-  using wire::FrameType;
   const FrameType type =
       DrawElement(random_, {FrameType::kLookup, FrameType::kOutbound, FrameType::kSliceMessage,
-                            FrameType::kReplication, FrameType::kMapChunk, FrameType::kStateChunk});
+                            FrameType::kReplication, FrameType::kMapChunk, FrameType::kState});
   Selector selector = DrawDirection({DrawShard()}, {});
   selector.filter = [type](const Message& message) {
     return ContainsFrame(message.datagram, type);

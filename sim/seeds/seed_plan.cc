@@ -10,7 +10,6 @@ void VaryTimers(Random& random, Options& options) {
   if (DrawBool(random, 0.3)) nat.port_quarantine = 1300ms;
   if (DrawBool(random, 0.85)) return;
   // The product's failure detection, with a lease and quarantines that suit it.
-  options.has_process_heartbeat = Options().has_process_heartbeat;
   options.store_timeout = Options().store_timeout;
   options.shard.link = {};
   options.shard.replication = {.lease = 2s, .hold_down = 500ms, .max_hold_down = 2s};

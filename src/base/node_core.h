@@ -14,11 +14,11 @@
 namespace shardnat {
 
 // Each worker of a shard or router has two UDP sockets, so that a flood on one cannot fill the
-// queue of the other. Hosts and upstream peers have only the primary one.
+// queue of the other. Hosts have only the primary one.
 //
 //            primary                  secondary
-//   shard    routers                  other shards
-//   router   shards and peer routers  hosts and upstream peers
+//   shard    the tunnel, and routers  links to other shards
+//   router   links and echoes         the tunnel
 enum class SocketIndex : uint8_t { kPrimary, kSecondary };
 inline constexpr int kSocketsPerWorker = 2;
 

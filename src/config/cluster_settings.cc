@@ -42,7 +42,6 @@ nat::Settings ReadNatSettings(TomlReader& reader) {
 
 void ReadLinkSettings(TomlReader& reader, wire::LinkSettings& link) {
   reader.Read("underlay.mtu", link.underlay_mtu);
-  reader.Read("underlay.max_full_mesh_workers", link.max_full_mesh_worker_count);
   reader.Read("failover.shard_heartbeat_interval", link.shard_heartbeat.interval);
   reader.Read("failover.shard_heartbeat_misses", link.shard_heartbeat.miss_count);
   reader.Read("failover.host_heartbeat_interval", link.host_heartbeat.interval);

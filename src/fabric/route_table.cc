@@ -20,19 +20,17 @@ RouteTable::RouteTable(const Settings& settings, const TableSet& tables,
                        const NextHopSet& next_hops)
     : route_retention_(settings.route_retention), tables_(tables), next_hops_(next_hops) {}
 
-size_t RouteTable::SetAnnouncements(Time now, wire::PeerId peer, Route route,
-                                    std::span<const wire::AnnouncementRecord> records) {
+void RouteTable::SetAnnouncements(Time now, wire::PeerId peer, Route route,
+                                  std::span<const wire::Announcement> records) {
   first_link_time_ = std::min(first_link_time_, now);
   std::vector<SliceId> slices;
-  for (const wire::AnnouncementRecord& record : records) {
-    const std::optional<Ipv4Prefix> prefix = record.prefix.ToPrefix();
-    if (!prefix || record.slice == tunnel::kAnySlice || record.role > RouteRole::kBackup) continue;
+  for (const wire::Announcement& record : records) {
     slices.push_back(record.slice);
     std::vector<Announcement>& announcements = slices_[record.slice].announcements;
     std::erase_if(announcements, [&](const Announcement& other) { return other.peer == peer; });
-    announcements.push_back({peer, route, *prefix, {record.epoch, record.generation}, record.role});
+    announcements.push_back(
+        {peer, route, record.prefix, {record.epoch, record.generation}, record.role});
   }
-  const size_t malformed_count = records.size() - slices.size();
   std::ranges::sort(slices);
   slices.erase(std::unique(slices.begin(), slices.end()), slices.end());
   Announcer& announcer = announcers_[peer];
@@ -40,7 +38,6 @@ size_t RouteTable::SetAnnouncements(Time now, wire::PeerId peer, Route route,
                 [&](SliceId id) { return std::ranges::binary_search(slices, id); });
   RemoveAnnouncements(peer, announcer.slices);
   announcer = {route, std::move(slices)};
-  return malformed_count;
 }
 
 void RouteTable::HandleLinkLoss(Time now, wire::PeerId peer) {

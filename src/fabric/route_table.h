@@ -35,9 +35,9 @@ class RouteTable {
   RouteTable(const Settings& settings, const TableSet& tables, const NextHopSet& next_hops);
 
   // Replaces the announcements of the shard worker `peer`, whose control link is up and which
-  // receives along `route`. Returns the number of malformed records.
-  size_t SetAnnouncements(Time now, wire::PeerId peer, Route route,
-                          std::span<const wire::AnnouncementRecord> records);
+  // receives along `route`.
+  void SetAnnouncements(Time now, wire::PeerId peer, Route route,
+                        std::span<const wire::Announcement> records);
   // The announcements remain for a short time, as a last resort.
   void HandleLinkLoss(Time now, wire::PeerId peer);
   void RemoveAnnouncers(NextHopIndex next_hop);

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "packet/fragmenter.h"
+#include "packet/responses.h"
+
 namespace shardnat::fabric {
 namespace {
 
@@ -24,7 +27,7 @@ Router::Router(const Settings& settings, const TableSet& tables, Random random,
               .keys = settings.cluster_keys,
               .settings = settings.link},
              random.Fork(), sender, events, *this),
-      device_gate_(links_, settings.link),
+      stall_detector_(settings.link.max_packet_age),
       next_hops_(settings, tables, random.Fork(), output_, events),
       routes_(settings, tables, next_hops_),
       packet_path_(settings, tables, routes_, output_) {
@@ -39,7 +42,7 @@ void Router::Receive(Time now, std::span<const Datagram> datagrams) {
       if (!next_hops_.HandleEcho(now, datagram)) ++drops_["authentication_failed"];
     } else if (datagram.socket == SocketIndex::kPrimary) {
       link_datagrams_.push_back(datagram);
-    } else if (links_.IsDeviceInputStale(now)) {
+    } else if (stall_detector_.IsInputStale(now)) {
       ++drops_["stale_packet"];
     } else {
       packet_path_.ForwardDatagram(now, now - datagram.wait_time, datagram.source, datagram.bytes);
@@ -49,14 +52,33 @@ void Router::Receive(Time now, std::span<const Datagram> datagrams) {
 }
 
 void Router::ReceivePlainPackets(Time now, Time arrival_time, std::span<const Bytes> packets) {
-  device_gate_.AdmitPackets(
-      now, packets,
-      [&](const packet::PacketView&, Bytes bytes) {
-        packet_path_.ForwardPlainPacket(now, arrival_time, bytes);
-      },
-      [&](Bytes error) {
-        if (uplink_ != nullptr) uplink_->WritePacket(error);
+  if (stall_detector_.IsInputStale(now)) {
+    drops_["stale_device_packet"] += packets.size();
+    return;
+  }
+  const size_t mtu = wire::GetTunnelMtu(links_.GetSettings().underlay_mtu);
+  for (const Bytes bytes : packets) {
+    const packet::PacketView packet = packet::ParsePacket(bytes);
+    if (!packet.IsValid()) {
+      ++drops_[packet.kind == packet::PacketKind::kMalformed ? "malformed_packet"
+                                                             : "unsupported_packet"];
+    } else if (packet.bytes.size() > mtu && packet.HasDontFragment()) {
+      RejectOversizePacket(now, packet, mtu);
+    } else {
+      packet::ForEachFragment(packet, mtu, [&](Bytes part) {
+        packet_path_.ForwardPlainPacket(now, arrival_time, part);
       });
+    }
+  }
+}
+
+void Router::RejectOversizePacket(Time now, const packet::PacketView& packet, size_t mtu) {
+  ++drops_["packet_too_big"];
+  if (uplink_ == nullptr || !icmp_limiter_.TryTakeToken(now)) return;
+  packet::ResponseBuffer buffer;
+  const Bytes error = packet::BuildIcmpError(packet, packet::IcmpError::kFragmentationNeeded,
+                                             packet.GetDestinationAddress(), buffer, mtu);
+  if (!error.empty()) uplink_->WritePacket(error);
 }
 
 Time Router::Poll(Time now, InputState input_state) {
@@ -70,7 +92,8 @@ Time Router::Poll(Time now, InputState input_state) {
   tunnel::StoreShared(tables_.router->heartbeat_end_ns,
                       (now + kWorkerTimeout).time_since_epoch().count());
   output_.Flush(sender_);
-  return std::min({probe_time, queue_time, route_update_time_, links_.Flush(now)});
+  const Time drain_time = stall_detector_.RecordPoll(now, input_state) ? now : kNever;
+  return std::min({drain_time, probe_time, queue_time, route_update_time_, links_.Flush(now)});
 }
 
 void Router::SetKeys(const wire::KeyRing& keys) {
@@ -124,12 +147,10 @@ RouterStatus Router::GetStatus() const {
                       .drops = drops_,
                       .links = links_.GetStatus()};
   for (const auto& [peer, link] : shard_links_) {
-    status.map_version =
-        std::max(status.map_version,
-                 wire::DecodeStateHeader<wire::NodeState>(link->GetPeerState()).map_version);
+    const std::optional<wire::ShardState> state = wire::DecodeShardState(link->GetPeerState());
+    if (state) status.map_version = std::max(status.map_version, state->map_version);
   }
   packet_path_.AddCounters(status.counters, status.drops);
-  device_gate_.AddDropsTo(status.drops);
   return status;
 }
 
@@ -156,9 +177,13 @@ void Router::OnLinkChange(Time now, wire::Link& link) {
     return;
   }
   shard_links_[peer] = &link;
-  drops_["malformed_message"] += routes_.SetAnnouncements(
-      now, peer, {endpoint.address, endpoint.port, *next_hop},
-      wire::DecodeStateList<wire::NodeState, wire::AnnouncementRecord>(link.GetPeerState()));
+  const std::optional<wire::ShardState> state = wire::DecodeShardState(link.GetPeerState());
+  if (!state) {
+    ++drops_["malformed_message"];
+    return;
+  }
+  routes_.SetAnnouncements(now, peer, {endpoint.address, endpoint.port, *next_hop},
+                           state->announcements);
 }
 
 std::optional<NextHopIndex> Router::FindOrAddNextHop(Time now, const NextHopIdentity& identity) {
@@ -199,12 +224,12 @@ void Router::UpdateRoutes(Time now) {
     }
   }
   packet_path_.HandleRouteChange();
-  const wire::RouterState state{.is_ready =
-                                    !is_shutting_down_ && !routes_.GetRoutedPrefixes().empty()};
+  const wire::RouterState state{GetRouteCount(),
+                                GetRouteCount() == 0 || routes_.HasUnhealthyRoute()};
   tunnel::StoreShared(tables_.router->route_count, GetRouteCount());
-  tunnel::StoreShared(tables_.router->is_impaired,
-                      GetRouteCount() == 0 || routes_.HasUnhealthyRoute());
-  for (const auto& [peer, link] : shard_links_) link->PublishState(wire::EncodeRecord(state));
+  tunnel::StoreShared(tables_.router->is_impaired, state.is_impaired);
+  const std::string encoded_state = wire::EncodeState(state);
+  for (const auto& [peer, link] : shard_links_) link->PublishState(AsBytes(encoded_state));
 }
 
 }  // namespace shardnat::fabric

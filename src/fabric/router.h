@@ -5,8 +5,10 @@
 
 #include "absl/container/btree_map.h"
 #include "base/packet_sink.h"
+#include "base/rate_limiter.h"
 #include "fabric/packet_path.h"
-#include "wire/device_gate.h"
+#include "packet/packet_view.h"
+#include "tunnel/stall_detector.h"
 #include "wire/link_set.h"
 
 namespace shardnat::fabric {
@@ -61,9 +63,12 @@ class Router final : public NodeCore, private wire::LinkHandler {
   RouterStatus GetStatus() const;
 
  private:
+  static constexpr uint64_t kIcmpErrorsPerSecond = 10'000;
+
   void OnFrame(Time now, wire::Link& link, const wire::Frame& frame) override;
   void OnLinkChange(Time now, wire::Link& link) override;
 
+  void RejectOversizePacket(Time now, const packet::PacketView& packet, size_t mtu);
   // Replaces any earlier run of the shard, and any other shard at its endpoint.
   std::optional<NextHopIndex> FindOrAddNextHop(Time now, const NextHopIdentity& identity);
   void UpdateRoutes(Time now);
@@ -79,7 +84,8 @@ class Router final : public NodeCore, private wire::LinkHandler {
   tunnel::DatagramBatch output_;
   DatagramSender& sender_;
   wire::LinkSet links_;
-  wire::DeviceGate device_gate_;
+  tunnel::StallDetector stall_detector_;
+  RateLimiter icmp_limiter_{kIcmpErrorsPerSecond};
   NextHopSet next_hops_;
   RouteTable routes_;
   PacketPath packet_path_;
@@ -90,11 +96,10 @@ class Router final : public NodeCore, private wire::LinkHandler {
   bool is_shutting_down_ = false;
   bool is_uplink_up_ = false;
   Time uplink_hold_down_end_ = Time::min();
-  CounterMap drops_ = {{"authentication_failed", 0},
-                       {"forbidden_frame", 0},
-                       {"link_limit", 0},
-                       {"malformed_message", 0},
-                       {"stale_packet", 0}};
+  CounterMap drops_ = {
+      {"authentication_failed", 0}, {"forbidden_frame", 0},  {"link_limit", 0},
+      {"malformed_message", 0},     {"malformed_packet", 0}, {"packet_too_big", 0},
+      {"stale_device_packet", 0},   {"stale_packet", 0},     {"unsupported_packet", 0}};
 };
 
 }  // namespace shardnat::fabric

@@ -3,8 +3,8 @@
 #include "host/flow_cache.h"
 #include "host/map_follower.h"
 #include "packet/packet_view.h"
+#include "tunnel/format.h"
 #include "wire/attachment.h"
-#include "wire/frame.h"
 
 namespace shardnat::host {
 

@@ -123,12 +123,12 @@ TEST_F(DataPathTest, CapturedFirstPacketGoesStaleAlsoIfItsVmIsSilent) {
 }
 
 TEST_F(DataPathTest, CapturedSliceMessageGoesStaleAlsoAfterItsSenderRestarts) {
-  const auto build_message = [&](uint16_t incarnation, Time send_time) {
+  const auto build_message = [&](uint32_t sender, Time send_time) {
     tunnel::Buffer datagram;
     tunnel::AppendSliceMessage(
-        {.send_time = tunnel::ToCoarseTime(fastpath::ToNanoseconds(send_time)),
-         .shard = ShardId{3},
-         .incarnation_low_bits = incarnation,
+        {.sender = sender,
+         .send_time = tunnel::ToCoarseTime(fastpath::ToNanoseconds(send_time)),
+
          .message_type = tunnel::MessageType::kSliceTopic},
         fastpath::GetTestKey(), AsBytes("message"), datagram);
     return datagram;

@@ -88,10 +88,8 @@ std::optional<SliceInput> PacketInput::DecodeSliceMessage(Time arrival_time, Byt
   if (key == nullptr || !tunnel::IsAuthentic(*header, *key, message)) {
     return Drop(ShardDrop::kUnauthenticDatagram);
   }
-  tunnel::PeerClock& clock = shard_clocks_
-                                 .try_emplace({header->shard, header->incarnation_low_bits},
-                                              arrival_time, header->send_time)
-                                 .first->second;
+  tunnel::PeerClock& clock =
+      shard_clocks_.try_emplace(header->sender, arrival_time, header->send_time).first->second;
   if (clock.RecordAndGetMinAge(arrival_time, header->send_time) > config_.link.max_packet_age) {
     return Drop(ShardDrop::kStalePacket);
   }

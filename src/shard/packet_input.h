@@ -43,8 +43,8 @@ class PacketInput {
   MapSource& maps_;
   HostOutput& hosts_;
   Counters<ShardDrop>& drops_;
-  // By shard and incarnation, because a machine's clock restarts with it.
-  absl::flat_hash_map<std::pair<ShardId, uint16_t>, tunnel::PeerClock> shard_clocks_;
+  // By SliceMessageHeader::sender. Forgetting one would make its captured datagrams valid again.
+  absl::flat_hash_map<uint32_t, tunnel::PeerClock> shard_clocks_;
 };
 
 }  // namespace shardnat::shard

@@ -1,5 +1,6 @@
 #include "shard/packet_output.h"
 
+#include "base/mix_bits.h"
 #include "packet/ip_header.h"
 #include "wire/records.h"
 
@@ -84,8 +85,7 @@ void PacketOutput::SendToSlice(Time now, const SliceInput& input, std::optional<
 void PacketOutput::SendSliceMessage(Time now, Endpoint next_hop, tunnel::SliceMessageHeader header,
                                     Bytes prefix, Bytes body) {
   header.send_time = tunnel::ToCoarseTime(fastpath::ToNanoseconds(now));
-  header.shard = config_.id;
-  header.incarnation_low_bits = static_cast<uint16_t>(incarnation_);
+  header.sender = MixBits(MixBits(incarnation_) + ToNumber(config_.id)) >> 32;
   message_.assign(prefix.begin(), prefix.end());
   message_.insert(message_.end(), body.begin(), body.end());
   batch_.AddDatagram(next_hop, SocketIndex::kPrimary, [&](tunnel::Buffer& buffer) {

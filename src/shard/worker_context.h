@@ -11,7 +11,6 @@
 #include "shard/shard_config.h"
 #include "shard/shard_status.h"
 #include "shard/store_relay.h"
-#include "wire/process_heartbeat.h"
 #include "wire/route_announcer.h"
 
 namespace shardnat::shard {
@@ -26,7 +25,6 @@ struct WorkerServices {
   EventSink& events;
   DataPathServices data_path;
   nat::FlowEventSink* flow_events = nullptr;  // Null for no flow log.
-  wire::ProcessHeartbeat* process_heartbeat = nullptr;
   RefusalObserver observe_refusal = nullptr;
 };
 

@@ -135,9 +135,8 @@ static_assert(sizeof(AttachedHeader) == 64);
 struct SliceMessageHeader {
   HopHeader hop;
   Mac mac = 0;
-  CoarseTime send_time = 0;  // On the clock of the incarnation of `shard` that sends it.
-  ShardId shard{};
-  uint16_t incarnation_low_bits = 0;
+  uint32_t sender = 0;       // A hash of the shard and its incarnation.
+  CoarseTime send_time = 0;  // On the clock of `sender`.
   KeyId key_id{};
   MessageType message_type = MessageType::kPacket;
   uint8_t relay_count = 0;  // How often a replica has relayed the content to the slice's owner.

@@ -79,7 +79,7 @@ inline Mac ComputeMessageMac(const MacKey& key, const Stamp& stamp, Bytes messag
 inline Mac ComputeSliceMessageMac(const MacKey& key, const SliceMessageHeader& header,
                                   Bytes message) {
   const uint8_t* fields =
-      reinterpret_cast<const uint8_t*>(&header) + offsetof(SliceMessageHeader, send_time);
+      reinterpret_cast<const uint8_t*>(&header) + offsetof(SliceMessageHeader, sender);
   SipHash<Mac> hash(key);
   hash.AddWord(ToNumber(header.hop.slice));
   hash.AddWord(LoadUnaligned<uint64_t>(fields));

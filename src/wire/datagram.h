@@ -65,7 +65,6 @@ struct LinkHeader {
   SessionHeader session{};
 };
 static_assert(sizeof(LinkHeader) == 72);
-using BundleHeader = LinkHeader;
 
 inline constexpr size_t kTagSize = 16;
 inline constexpr size_t kDatagramOverhead = sizeof(LinkHeader) + kTagSize;

@@ -6,7 +6,6 @@
 #include <optional>
 
 #include "base/bytes.h"
-#include "tunnel/format.h"
 
 namespace shardnat::wire {
 
@@ -19,39 +18,11 @@ enum class FrameType : uint16_t {
   kActivity,
   kState,  // Consumed by the link's StateExchange.
   kCount,
-  // Only the simulator uses these.
-  kOutbound,
-  kLookup,
-  kInbound,
-  kEgress,
-  kDelivery,
-  kRedirect,
-  kSliceMessage,
-  kStateChunk = kState,
 };
 
 struct Frame {
   FrameType type = FrameType::kCount;
   Bytes body;
-
-  template <typename Header>
-  Header GetHeader() const {
-    return LoadUnaligned<Header>(body.data());
-  }
-  template <typename Header>
-  Bytes GetPayload() const {
-    return body;
-  }
-};
-
-// These remain only until their last users are converted.
-constexpr bool HasPacket(FrameType type) {
-  return type >= FrameType::kOutbound && type <= FrameType::kDelivery;
-}
-using RedirectHeader = tunnel::Redirect;
-struct OutboundHeader;
-struct SliceMessageHeader : tunnel::TopicHeader {
-  using Topic = tunnel::Topic;
 };
 
 struct FramePrefix {

@@ -99,8 +99,7 @@ Time LinkSet::Flush(Time now) {
   context_.links_to_flush.clear();
   if (!trains_.empty()) context_.sender.Send(trains_);
 
-  const Time deadline =
-      context_.monitor.IsDeviceInputStale(now) ? now : std::max(now, next_timer_time_);
+  const Time deadline = std::max(now, next_timer_time_);
   context_.monitor.SetDeadline(deadline);
   return deadline;
 }

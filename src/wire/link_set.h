@@ -53,13 +53,6 @@ class LinkSet {
   // Sends everything queued. Returns the time at which RunTimers() is due.
   Time Flush(Time now);
 
-  // Whether packets read from a device at `now` may have been queued during a stall of this worker
-  // longer than max_packet_age.
-  bool IsDeviceInputStale(Time now) {
-    AdvanceTime(now);
-    return context_.monitor.IsDeviceInputStale(now);
-  }
-
  private:
   void AdvanceTime(Time now);
   Link& FindOrCreateLink(PeerId peer, Endpoint endpoint);

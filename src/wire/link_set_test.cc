@@ -246,15 +246,6 @@ TEST_F(LinkSetTest, StallOfBothEndsIsNoFailure) {
   EXPECT_EQ(router_->down_count + shard_->down_count, 0);
 }
 
-TEST_F(LinkSetTest, DeviceInputIsStaleFromLongStallUntilDrained) {
-  PauseFor({kRouterEndpoint}, 800ms);
-  EXPECT_FALSE(router_->links.IsDeviceInputStale(network_.GetTime()));
-  PauseFor({kRouterEndpoint}, 1000ms);
-  EXPECT_TRUE(router_->links.IsDeviceInputStale(network_.GetTime()));
-  network_.RunFor(10us);
-  EXPECT_FALSE(router_->links.IsDeviceInputStale(network_.GetTime()));
-}
-
 TEST_F(LinkSetTest, LossDegradesBothEndsUntilItStops) {
   DropEveryFifthToShard();
   network_.RunFor(2s);

@@ -24,13 +24,9 @@ absl::Status ValidateRouters(std::span<const RouterAddress> routers) {
       return MakeInvalidArgument("{}: the id must be below {}", name, kMaxRouterCount);
     }
     if (!ids.insert(router.id).second) return MakeInvalidArgument("routers lists {} twice", name);
-    if (router.worker_count < 1 || router.worker_count > kMaxWorkerCount) {
-      return MakeInvalidArgument("{}: worker_count is {}, expected 1 to {}", name,
-                                 router.worker_count, kMaxWorkerCount);
-    }
-    const int last_port = router.endpoint.port + router.worker_count * kSocketsPerWorker - 1;
+    const int last_port = router.endpoint.port + kSocketsPerWorker - 1;
     if (router.endpoint.port == 0 || last_port > std::numeric_limits<uint16_t>::max()) {
-      return MakeInvalidArgument("{}: its workers need ports {} to {}, expected 1 to 65535", name,
+      return MakeInvalidArgument("{}: it needs ports {} to {}, expected 1 to 65535", name,
                                  router.endpoint.port, last_port);
     }
   }

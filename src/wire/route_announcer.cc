@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
 
 #include "base/mix_bits.h"
 
@@ -38,21 +39,18 @@ void RouteAnnouncer::Withdraw(SliceId slice) {
 }
 
 void RouteAnnouncer::PublishState() {
-  std::vector<AnnouncementRecord> records;
+  ShardState state{map_version_};
   for (const auto& [slice, announcement] : announcements_) {
-    const PrefixRecord prefix{announcement.prefix.base, announcement.prefix.length};
-    records.push_back(
-        {prefix, announcement.epoch, slice, announcement.role, announcement.generation});
+    state.announcements.push_back(announcement);
   }
-  const std::vector<uint8_t> state = EncodeState(NodeState{map_version_}, records);
-  for (const Router& router : routers_) router.link->PublishState(state);
+  const std::string bytes = EncodeState(state);
+  for (const Router& router : routers_) router.link->PublishState(AsBytes(bytes));
 }
 
 void RouteAnnouncer::HandleLinkChange(const Link& link) {
   const auto router = std::ranges::find(routers_, &link, &Router::link);
   if (router == routers_.end()) return;
-  router->is_ready =
-      link.IsUp() && DecodeStateHeader<RouterState>(link.GetPeerState()).is_ready != 0;
+  router->state = link.IsUp() ? DecodeRouterState(link.GetPeerState()) : RouterState();
 }
 
 size_t RouteAnnouncer::GetHealthyLinkCount() const {
@@ -62,15 +60,17 @@ size_t RouteAnnouncer::GetHealthyLinkCount() const {
 }
 
 bool RouteAnnouncer::HasReadyRouter() const {
-  return std::ranges::any_of(routers_, &Router::is_ready);
+  return std::ranges::any_of(routers_,
+                             [](const Router& router) { return router.state.route_count > 0; });
 }
 
 std::optional<Endpoint> RouteAnnouncer::SelectRouter(uint32_t key) const {
   const auto best = std::ranges::max_element(routers_, {}, [&](const Router& router) {
     const Link& link = *router.link;
     // If no link is up, the router that ran last may only be stalled.
-    return std::tuple(link.IsUp() ? kNever : link.GetPeerActivityTime(), router.is_ready,
-                      !link.IsDegraded(), MixBits(uint64_t{key} << 32 | link.GetPeer().node));
+    return std::tuple(link.IsUp() ? kNever : link.GetPeerActivityTime(), router.state.route_count,
+                      !router.state.is_impaired && !link.IsDegraded(),
+                      MixBits(uint64_t{key} << 32 | link.GetPeer().node));
   });
   if (best == routers_.end() || best->link->GetPeerActivityTime() == Time::min()) {
     return std::nullopt;

@@ -10,16 +10,6 @@
 
 namespace shardnat::wire {
 
-struct Announcement {
-  SliceId slice{};
-  Ipv4Prefix prefix;
-  Epoch epoch = 0;
-  RouteRole role = RouteRole::kOwner;
-  uint32_t generation = 0;
-
-  bool operator==(const Announcement&) const = default;
-};
-
 // A shard worker's links to the routers, on which it announces its slices.
 class RouteAnnouncer {
  public:
@@ -36,9 +26,9 @@ class RouteAnnouncer {
   void Announce(const Announcement& announcement);
   void Withdraw(SliceId slice);
 
-  const RouteAnnouncer& routers() const { return *this; }
   // The links that are up and not degraded.
   size_t GetHealthyLinkCount() const;
+  const RouteAnnouncer& routers() const { return *this; }
   bool HasReadyRouter() const;
 
   // Returns the tunnel endpoint of one of the best routers, or nullopt if none has ever answered. A
@@ -52,7 +42,7 @@ class RouteAnnouncer {
   struct Router {
     Link* link = nullptr;
     Endpoint base;
-    bool is_ready = false;  // Only while `link` is up.
+    RouterState state{};  // The default unless `link` is up.
   };
 
   void PublishState();

@@ -24,16 +24,10 @@ class WorkerMonitor {
   bool IsOverloaded(Time now) const { return now < overloaded_until_; }
   // Whether the worker has been stalled for a large part of the last second.
   bool IsStarved() const { return starved_period_count_ >= 2; }
-  // Whether device queues may still hold packets from a stall longer than max_packet_age.
-  bool IsDeviceInputStale(Time now) const {
-    return pending_drain_count_ > 0 && now < stale_input_deadline_;
-  }
 
  private:
   Duration min_stall_;
-  Duration max_packet_age_;
   Time deadline_ = kNever;
-  Time last_activity_ = kNever;
   Time last_stall_end_ = Time::min();
   InputState input_state_ = InputState::kDrained;
   Time backlogged_since_ = kNever;
@@ -41,8 +35,6 @@ class WorkerMonitor {
   Time period_end_ = Time::min();
   Duration stalled_in_period_{};
   int starved_period_count_ = 0;
-  int pending_drain_count_ = 0;
-  Time stale_input_deadline_;
 };
 
 }  // namespace shardnat::wire

@@ -1,0 +1,52 @@
+#include "wire/published_state.h"
+
+#include "wire/published_state.pb.h"
+
+namespace shardnat::wire {
+
+std::string EncodeState(const ShardState& state) {
+  proto::ShardState message;
+  message.set_map_version(state.map_version);
+  for (const Announcement& announcement : state.announcements) {
+    proto::Announcement& entry = *message.add_announcements();
+    entry.set_slice(ToNumber(announcement.slice));
+    entry.set_prefix_base(announcement.prefix.base.value);
+    entry.set_prefix_length(announcement.prefix.length);
+    entry.set_epoch(announcement.epoch);
+    entry.set_is_backup(announcement.role == RouteRole::kBackup);
+    entry.set_generation(announcement.generation);
+  }
+  return message.SerializeAsString();
+}
+
+std::string EncodeState(const RouterState& state) {
+  proto::RouterState message;
+  message.set_route_count(state.route_count);
+  message.set_is_impaired(state.is_impaired);
+  return message.SerializeAsString();
+}
+
+std::optional<ShardState> DecodeShardState(Bytes bytes) {
+  proto::ShardState message;
+  if (!message.ParseFromArray(bytes.data(), bytes.size())) return std::nullopt;
+  ShardState state{message.map_version()};
+  for (const proto::Announcement& entry : message.announcements()) {
+    const Ipv4Prefix prefix{{entry.prefix_base()}, static_cast<uint8_t>(entry.prefix_length())};
+    if (entry.slice() >= UINT16_MAX || entry.prefix_length() > 32 ||
+        prefix.base.value % prefix.GetAddressCount() != 0) {
+      return std::nullopt;
+    }
+    state.announcements.push_back({static_cast<SliceId>(entry.slice()), prefix, entry.epoch(),
+                                   entry.is_backup() ? RouteRole::kBackup : RouteRole::kOwner,
+                                   entry.generation()});
+  }
+  return state;
+}
+
+RouterState DecodeRouterState(Bytes bytes) {
+  proto::RouterState message;
+  if (!message.ParseFromArray(bytes.data(), bytes.size())) return {};
+  return {message.route_count(), message.is_impaired()};
+}
+
+}  // namespace shardnat::wire
