@@ -16,6 +16,7 @@ namespace {
 constexpr std::string_view kOutsideAddress = "192.0.2.1";
 constexpr std::string_view kOutsideMacAddress = "02:00:00:01:00:01";
 constexpr std::string_view kInternetMacAddress = "02:00:00:01:00:02";
+constexpr std::string_view kBfdTimers = R"(interface "*" { interval 10 ms; multiplier 3; };)";
 constexpr int kBorderAs = 65'000;
 constexpr int kRouterAs = 65'001;
 
@@ -23,10 +24,9 @@ std::string FormatCommonProtocols(const Machine& machine) {
   return fmt::format(R"(router id {};
 log stderr all;
 protocol device {{}}
-protocol bfd {{ interface "*" {{ interval 10 ms; multiplier 3; }}; }}
 template bgp session {{
   local as {};
-  bfd graceful;
+  hold time 3;
   connect delay time 1;
   connect retry time 1;
   error wait time 1, 2;
@@ -38,42 +38,54 @@ template bgp session {{
 }
 
 std::string FormatRouterProtocols(const Machine& border) {
-  return fmt::format(R"(protocol kernel {{
+  return fmt::format(R"(protocol bfd {{ {3} neighbor {1}; }}
+protocol kernel {{
   learn;
   scan time 1;
-  ipv4 {{ import where net ~ [ {0}+ ]; export where source = RTS_BGP; }};
+  ipv4 {{ import where ifname = "shardnat0"; export where source = RTS_BGP; }};
 }}
 protocol bgp upstream from session {{
   neighbor {1} as {2};
-  graceful restart on;
-  graceful restart time 0;
-  long lived graceful restart on;
-  long lived stale time 10;
   ipv4 {{
     import where net = 0.0.0.0/0;
     export filter {{ if net !~ [ {0}+ ] then reject; bgp_med = krt_metric; accept; }};
   }};
 }}
 )",
-                     ToString(kPublicPrefix), ToString(border.address), kBorderAs);
+                     ToString(kPublicPrefix), ToString(border.address), kBorderAs, kBfdTimers);
 }
 
+// docs/deployment.md explains this configuration.
 std::string FormatBorderProtocols(const Manifest& manifest) {
-  std::string text = fmt::format(R"(protocol static {{ ipv4; route 0.0.0.0/0 unreachable; }}
+  std::string text = fmt::format(R"(protocol bfd {{ {} }}
+protocol static {{ ipv4; route 0.0.0.0/0 unreachable; }}
 protocol kernel {{
   merge paths on limit 255;
-  ipv4 {{ export filter {{ if source != RTS_BGP then reject; krt_prefsrc = {}; accept; }}; }};
+  ipv4 {{ export filter {{
+    if source != RTS_BGP then reject;
+    gw = bgp_next_hop;
+    krt_prefsrc = {};
+    accept;
+  }}; }};
 }}
+ipv4 table live_routers;
 )",
-                                 kOutsideAddress);
+                                 kBfdTimers, kOutsideAddress);
   for (const Machine& router : manifest.GetMachines(MachineKind::kRouter)) {
-    text += fmt::format(R"(protocol bgp router{} from session {{
-  neighbor {} as {};
+    text += fmt::format(
+        R"(protocol static {{ ipv4 {{ table live_routers; }}; route {1}/32 via {1} bfd; }}
+protocol bgp router{0} from session {{
+  neighbor {1} as {2};
   passive;
-  ipv4 {{ import where net ~ [ {}+ ]; export where net = 0.0.0.0/0; }};
+  ipv4 {{
+    gateway recursive;
+    igp table live_routers;
+    import where net ~ [ {3}+ ];
+    export where net = 0.0.0.0/0;
+  }};
 }}
 )",
-                        router.index, ToString(router.address), kRouterAs, ToString(kPublicPrefix));
+        router.index, ToString(router.address), kRouterAs, ToString(kPublicPrefix));
   }
   return text;
 }
@@ -110,6 +122,9 @@ absl::Status ConnectBorderRouter(const Manifest& manifest, const Machine& border
   }
   for (const Machine& router : manifest.GetMachines(MachineKind::kRouter)) {
     RETURN_IF_ERROR(SetNetworkParameter(router.network_namespace, "ipv4/ip_forward", "1"));
+    // An ICMP error for a reply that arrives after its route has gone would end the connection.
+    RETURN_IF_ERROR(RunIpCommands(router.network_namespace, fmt::format("route add blackhole {}\n",
+                                                                        ToString(kPublicPrefix))));
   }
   RETURN_IF_ERROR(RunIpCommands(
       border.network_namespace,

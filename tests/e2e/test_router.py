@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.border_router import BorderRouter
+from harness.border_router import BORDER, BorderRouter
 from harness.cluster import SERVER_ADDRESS
 from harness.waiting import wait_until
 
@@ -73,6 +73,27 @@ def test_tun_uplink_carries_traffic_and_its_routes_end_with_the_router(start_clu
     border = BorderRouter(cluster)
     cluster.run("cluster", "kill", "router-0")
     wait_until(lambda: not border.list_next_hops(), "the routes are gone")
+
+
+def test_reply_that_outlives_its_route_causes_no_icmp_error(start_cluster):
+    cluster = start_cluster(shards=2, routers=1, hosts=1, settings={"fast_path.xdp": "false"})
+    border = BorderRouter(cluster)
+    cluster.run_in(BORDER, "ip", "route", "add", "198.18.0.1", "via", border.addresses["router-0"])
+    cluster.run("cluster", "kill", "router-0")
+    for has_default_route in (True, False):
+        if not has_default_route:
+            border.run_birdc("router-0", "disable", "upstream")
+        result = cluster.run_in("internet", "ping", "-nc1", "-W0.3", "198.18.0.1", check=False)
+        assert "0 received, 100% packet loss" in result.stdout
+
+
+def test_false_alarm_of_bfd_on_all_routers_withdraws_no_route(start_cluster):
+    cluster = start_cluster(shards=2, hosts=1)
+    border = BorderRouter(cluster)
+    border.run_birdc("router-0", "disable", "bfd1")
+    border.wait_for_next_hops(["router-1"])
+    border.run_birdc("router-1", "disable", "bfd1")
+    border.wait_for_next_hops(["router-0", "router-1"])
 
 
 def test_paused_router_is_only_a_last_resort(start_cluster):
