@@ -19,7 +19,7 @@ TEST_F(NextHopTableTest, EntriesFollowTheKernelsRoutesAndNeighbors) {
   RunCommand("ip neighbor add 10.0.0.3 lladdr 02:00:00:00:00:03 dev uplink");
   RunCommand("ip neighbor add 10.0.1.4 lladdr 02:00:00:00:00:04 dev other");
   const os::FileDescriptor map(bpf_map_create(BPF_MAP_TYPE_HASH, "next_hops", sizeof(Ipv4Address),
-                                              sizeof(NextHop), 8, nullptr));
+                                              sizeof(NextHop), 4096, nullptr));
   NextHopTable table(map.Get(), {"uplink"}, Ipv4Address::FromOctets(203, 0, 113, 1));
   // Returns the last byte of the neighbor's MAC address, or 0 if there is no entry.
   const auto find_neighbor = [&](Ipv4Address destination) {
@@ -39,6 +39,19 @@ TEST_F(NextHopTableTest, EntriesFollowTheKernelsRoutesAndNeighbors) {
   EXPECT_EQ(find_neighbor(kInternetDestination), 2);
   RunCommand("ip route replace default via 10.0.0.3");
   EXPECT_EQ(find_neighbor(kInternetDestination), 3);
+  // More destinations behind the gateway than one refresh rechecks.
+  std::vector<Ipv4Address> hosts;
+  for (uint32_t index = 0; index < 2000; ++index) {
+    table.AddDestination(hosts.emplace_back(Ipv4Address{0x0a100000 + index}));
+  }
+  EXPECT_EQ(find_neighbor(hosts.back()), 3);
+  RunCommand("ip route replace default via 10.0.0.2");
+  for (int count = 0; count < 2; ++count) EXPECT_EQ(table.Refresh(), absl::OkStatus());
+  for (const Ipv4Address host : hosts) {
+    NextHop next_hop;
+    ASSERT_EQ(bpf_map_lookup_elem(map.Get(), &host, &next_hop), 0);
+    ASSERT_EQ(next_hop.destination_mac.back(), 2);
+  }
   RunCommand("ip route delete default");
   EXPECT_EQ(find_neighbor(kInternetDestination), 0);
 }

@@ -14,7 +14,7 @@ FAULTS = {
     "nodes": [("crash host-1", "host-1"), ("crash border-0", "shard-1"),
               (f"kill {ROUTERS}", "router-1"), (f"pause {SHARDS}", "shard-3")],
     "links": [(f"partition {HOSTS} {ROUTERS} --one-way", "host-0"),
-              (f"partition {ROUTERS} border-0 --one-way", "router-0"),
+              (f"partition border-0 {ROUTERS} --one-way", "router-0"),
               (f"partition {SHARDS} border-0 --one-way", "shard-1"),
               (f"partition {SHARDS} host-1 --one-way", "host-1"),
               (f"partition {ROUTERS} {SHARDS}", "shard-2"),

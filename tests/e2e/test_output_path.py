@@ -21,6 +21,11 @@ def wait_for_problem(cluster, kind):
     return problem["message"]
 
 
+def count_packets(cluster, node, device, direction):
+    text = cluster.run_in(node, "ip", "-json", "-statistics", "link", "show", device).stdout
+    return json.loads(text)[0]["stats64"][direction]["packets"]
+
+
 def open_flows(cluster, traffic):
     flows = traffic.open_flows(96, MESSAGE_INTERVAL_S)
     assert select_flows(cluster.get_status(), flows, native_shard=SHARD)
@@ -70,9 +75,32 @@ def test_packets_without_a_next_hop_in_xdp_are_not_lost(cluster, traffic):
         address = cluster.describe_node(node)["address"]
         cluster.run_in(SHARD, "ip", "neighbor", "add", address, "lladdr", mac_addresses[address],
                        "dev", "eth1")
-        cluster.run_in(SHARD, "ip", "route", "add", prefix or address, "via", address, "dev", "eth1",
-                       "onlink")
+        cluster.run_in(SHARD, "ip", "route", "add", prefix or address, "via", address, "dev",
+                       "eth1", "onlink")
     time.sleep(2)
-    counter = cluster.run_in(SHARD, "ip", "-json", "-statistics", "link", "show", "eth1").stdout
-    assert json.loads(counter)[0]["stats64"]["tx"]["packets"] > 200
+    assert count_packets(cluster, SHARD, "eth1", "tx") > 200
     traffic.audit_flows(allow_loss=False)
+
+
+def test_second_interface_carries_the_output_until_it_loses_its_carrier(cluster, traffic):
+    border_namespace = cluster.description["namespace_prefix"] + "border-0"
+    cluster.stop_node(SHARD)
+    for node, command in [
+            (SHARD, f"ip link add eth1 up type veth peer name shard netns {border_namespace}"),
+            ("border-0", "ip link set shard up"),
+            ("border-0", "ethtool -K shard gro on"),  # Otherwise a veth device takes no XDP frame.
+            ("border-0", "ip address add 192.0.2.9/30 dev shard"),
+            (SHARD, "ip address add 192.0.2.10/30 dev eth1"),
+            (SHARD, "ip route replace default via 192.0.2.9")]:
+        cluster.run_in(node, *command.split())
+    cluster.run("cluster", "start", SHARD, "--set=uplink.interface=eth1")
+    cluster.wait_for_failback(SHARD)
+    open_flows(cluster, traffic)
+    wait_until(lambda: count_packets(cluster, "border-0", "shard", "rx") > 600, "eth1 is used", 10)
+    traffic.audit_flows(allow_loss=False)
+
+    cluster.run_in("border-0", "ip", "link", "set", "shard", "down")
+    cluster.wait_until_healthy(without=[SHARD])
+    wait_until(lambda: "eth1 is down" in wait_for_problem(cluster, "shard_no_uplink"),
+               "status names the device")
+    traffic.audit_flows()

@@ -36,6 +36,20 @@ TEST_F(KernelFastPathTest, DetachesOnlyTheProgramOfAnEarlierShard) {
   EXPECT_FALSE(HasProgram("uplink"));
 }
 
+TEST_F(KernelFastPathTest, DropsTunnelDatagramsThatArriveOnTheUplink) {
+  const Listener listener{.address = kTestShardEndpoint.address,
+                          .first_port = kTestShardEndpoint.port,
+                          .port_count = 1,
+                          .uplink_index = kTestNextHop.interface_index};
+  Random random(1);
+  auto path = KernelFastPath::Load({.session_capacity = 8, .vm_capacity = 8}, listener,
+                                   /*queue_byte_count=*/4096, random);
+  ASSERT_EQ(path.status(), absl::OkStatus());
+  const TestFlow flow(1, packet::Protocol::kUdp);
+  RunProgram(*path, BuildTunnelFrame(flow.EncapsulateInbound(flow.BuildInboundPacket())));
+  EXPECT_EQ(path->tables().ReadCounter(Counter::kDatagramFromUplink), 1);
+}
+
 // Otherwise the router would discard its copy of a packet that can still die with the worker.
 TEST_F(KernelFastPathTest, EchoReportsAPacketWithoutANextHopAsLeftToTheWorker) {
   Random random(1);
