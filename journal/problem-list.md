@@ -56,3 +56,12 @@ only after the last session.
 | `status` with a paused shard | 0.81 to 0.87 s | 0.80 to 1.15 s |
 | From a second pause until the page names that shard | | 2.3 to 3.8 s |
 | A request for a sample | | 8 to 307 ms |
+
+## What `healthy` covers
+
+It was true while an owner had no uplink, no router had one, or a running host had no path. A problem now says whether it makes the cluster unhealthy, so the two cannot
+disagree. A dead host still does not.
+
+It was also true for about 0.5 s after an empty etcd had started, when `shard evacuate` still failed: the shards' reports alone were healthy. A shard now reports the revision that it has seen and its
+pending repairs. Its revision can also exceed etcd's because the two are read at different moments, so `status` then asks again, with etcd last. The same second query hides the
+milliseconds of a handoff in which no shard reports the owner's role.

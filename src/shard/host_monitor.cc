@@ -8,11 +8,12 @@ namespace shardnat::shard {
 namespace {
 
 // The probe intervals grow with the number of hosts. The greatest one for a host with deliveries
-// bounds the time for which its packets are lost.
+// ends their loss before TCP's third retransmission, at 1.4 s.
 constexpr Duration kActiveIntervalPerHost = 500us;
 constexpr Duration kMinActiveInterval = 200ms;
-constexpr Duration kMaxActiveInterval = 1s;
+constexpr Duration kMaxActiveInterval = 750ms;
 constexpr Duration kIdleIntervalPerHost = 250ms;
+constexpr Duration kMinIdleInterval = 1s;
 
 constexpr Duration kRetryInterval = 100ms;
 // After this many unanswered probes, each further one also goes through kCandidateCount relays.
@@ -117,7 +118,7 @@ bool HostMonitor::AreMostHostsRelayed(Time now) const {
 
 void HostMonitor::ScheduleProbe(Endpoint endpoint, Host& host) {
   const int64_t host_count = std::ssize(hosts_);
-  Duration interval = std::max(host_count * kIdleIntervalPerHost, kMaxActiveInterval);
+  Duration interval = std::max(host_count * kIdleIntervalPerHost, kMinIdleInterval);
   if (host.unanswered_count > 0 && !host.is_dead) {
     interval = kRetryInterval;
   } else if (host.next_vm || host.relay) {
@@ -132,8 +133,10 @@ void HostMonitor::ScheduleProbe(Endpoint endpoint, Host& host) {
 std::vector<SilentHost> HostMonitor::ListSilentHosts(Time now) const {
   std::vector<SilentHost> silent_hosts;
   for (const auto& [endpoint, host] : hosts_) {
-    const bool is_recent = now <= host.last_probe_time + kMaxActiveInterval + kRetryInterval;
-    if (host.relay || (host.is_dead && is_recent)) silent_hosts.push_back({endpoint, host.relay});
+    const bool is_recent = now <= host.last_probe_time + kMinIdleInterval + kRetryInterval;
+    const bool has_search_failed = host.unanswered_count > kSearchThreshold + 1;
+    if (host.relay || (has_search_failed && is_recent))
+      silent_hosts.push_back({endpoint, host.relay});
   }
   std::ranges::sort(silent_hosts);
   return silent_hosts;

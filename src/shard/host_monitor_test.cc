@@ -63,11 +63,11 @@ TEST_F(HostMonitorTest, TwentyThousandIdleHostsGetFourProbesASecond) {
   EXPECT_NEAR(probe_count_, 400, 4);
 }
 
-TEST_F(HostMonitorTest, OneOfTwentyThousandHostsIsRelayedWithinOneAndAHalfSeconds) {
+TEST_F(HostMonitorTest, OneOfTwentyThousandHostsIsRelayedWithinOneSecond) {
   AddHosts(20'000);
   RunFor(5s, {MakeAttachment(19'000)});
   is_answered_ = [](uint32_t host, VmId, Relay relay) { return host != 19'000 || relay; };
-  RunFor(1500ms, {MakeAttachment(19'000)});
+  RunFor(1s, {MakeAttachment(19'000)});
   EXPECT_EQ(GetRelay(19'000), ShardId{1});
   RunFor(10s);
   EXPECT_FALSE(monitor_.AreMostHostsRelayed(now_));

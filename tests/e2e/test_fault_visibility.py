@@ -18,7 +18,8 @@ FAULTS = {
               (f"partition {SHARDS} border-0 --one-way", "shard-1"),
               (f"partition {SHARDS} host-1 --one-way", "host-1"),
               (f"partition {ROUTERS} {SHARDS}", "shard-2"),
-              ("partition shard-0 shard-1,shard-2,shard-3,etcd-0", "shard-0")],
+              (f"partition etcd-0 {SHARDS} + partition shard-0 shard-1,shard-2,shard-3",
+               "shard-0")],
 }
 
 
@@ -26,7 +27,7 @@ FAULTS = {
 def test_fault_that_stops_traffic_is_critical_until_it_ends(cluster, traffic, cleanup, group):
     observer = Observer(cluster, traffic, cleanup.enter_context(open_page(cluster)))
     for step, node in FAULTS[group]:
-        with Fault([step]).inject(cluster):
+        with Fault(step.split(" + ")).inject(cluster):
             # A router's XDP program forwards until the border router has withdrawn its routes.
             wait_until(observer.is_traffic_stopped, f"`{step}` stops traffic", timeout_s=3)
             status = observer.assert_problem_is_shown()
