@@ -11,7 +11,7 @@ constexpr Duration kPromisedStall = 3s;
 constexpr Duration kProbeInterval = 10ms;
 
 std::string GetRolePair(const Message& message) {
-  constexpr std::array kRoleNames = {"shard", "router", "host", "upstream"};
+  constexpr std::array kRoleNames = {"shard", "router", "host"};
   const auto [first, second] = std::minmax(message.from.kind, message.to.kind);
   return fmt::format("{}_{}", kRoleNames.at(ToNumber(first)), kRoleNames.at(ToNumber(second)));
 }
@@ -101,7 +101,8 @@ ScaleResult RunAtScale(const ScaleOptions& options) {
                          .slices_per_shard = store::kDefaultSliceCount,
                          .shards_per_failure_domain = options.shards_per_failure_domain,
                          .bucket_count = placement::kDefaultBucketCount});
-  simulation.RunFor(300ms);
+  // Routers probe a new shard at the full rate until it reports its progress.
+  simulation.RunFor(1200ms);
 
   ScaleResult result;
   result.idle_second = MeasurePhase(simulation, "a healthy cluster", [&] {
@@ -114,8 +115,9 @@ ScaleResult RunAtScale(const ScaleOptions& options) {
     return simulation.WaitUntilHealthy();
   });
   result.drain = MeasurePhase(simulation, "every host to get the new map", [&] {
-    return simulation.administrator().DrainShard(Node::Shard(options.shard_count / 2)).ok() &&
-           simulation.RunUntil([&] { return HasEveryHostTheMap(simulation); }, 10s, 100ms);
+    AbortOnError(simulation.administrator().DrainShard(Node::Shard(options.shard_count / 2)));
+    simulation.RunFor(2s);
+    return HasEveryHostTheMap(simulation);
   });
 
   const store::ClusterStatePointer state = simulation.store().state();

@@ -10,7 +10,7 @@ namespace shardnat::sim {
 
 struct ScaleOptions {
   int shard_count = 256;
-  int router_count = 64;
+  int router_count = 16;
   int host_count = 20'000;
   int vms_per_host = 2;
   int shards_per_failure_domain = 8;
@@ -21,7 +21,7 @@ struct ScaleOptions {
 struct ScaleResult {
   CounterMap idle_second;
   CounterMap host_restart;  // Until the host is ready again.
-  CounterMap drain;         // Until every host has the new map.
+  CounterMap drain;         // Two seconds, in which every host gets the new map.
   CounterMap domain_loss;   // Until the cluster is healthy without one failure domain.
 
   size_t affected_flow_count = 0;
