@@ -1,11 +1,13 @@
 #include "cluster/border_router.h"
 
 #include <algorithm>
+#include <csignal>
 #include <nlohmann/json.hpp>
 
 #include "base/status.h"
 #include "cluster/network_commands.h"
-#include "config/node_config.h"
+#include "config/shard_config.h"
+#include "io/route_exporter.h"
 #include "os/file.h"
 #include "os/scheduling.h"
 
@@ -18,7 +20,7 @@ constexpr std::string_view kOutsideMacAddress = "02:00:00:01:00:01";
 constexpr std::string_view kInternetMacAddress = "02:00:00:01:00:02";
 constexpr std::string_view kBfdTimers = R"(interface "*" { interval 10 ms; multiplier 3; };)";
 constexpr int kBorderAs = 65'000;
-constexpr int kRouterAs = 65'001;
+constexpr int kSpeakerAs = 65'001;
 
 std::string FormatCommonProtocols(const Machine& machine) {
   return fmt::format(R"(router id {};
@@ -34,25 +36,34 @@ template bgp session {{
 }}
 )",
                      ToString(machine.address),
-                     machine.kind == MachineKind::kBorder ? kBorderAs : kRouterAs);
+                     machine.kind == MachineKind::kBorder ? kBorderAs : kSpeakerAs);
 }
 
-std::string FormatRouterProtocols(const Machine& border) {
-  return fmt::format(R"(protocol bfd {{ {3} neighbor {1}; }}
+std::string FormatAnnouncedPrefixes() {
+  return fmt::format("[ {}+, {}+ ]", ToString(kPublicPrefix), ToString(kTunnelPrefix));
+}
+
+std::string FormatSpeakerProtocols(const Machine& speaker, const Machine& border) {
+  const bool is_shard = speaker.kind == MachineKind::kShard;
+  return fmt::format(
+      R"(protocol bfd {{ {3} neighbor {1}; }}
 protocol kernel {{
+  kernel table {4};
   learn;
   scan time 1;
-  ipv4 {{ import where ifname = "shardnat0"; export where source = RTS_BGP; }};
+  ipv4 {{ import where ifname = "{5}"; export where source = RTS_BGP; }};
 }}
 protocol bgp upstream from session {{
   neighbor {1} as {2};
   ipv4 {{
     import where net = 0.0.0.0/0;
-    export filter {{ if net !~ [ {0}+ ] then reject; bgp_med = krt_metric; accept; }};
+    export filter {{ if net !~ {0} then reject; bgp_med = krt_metric; accept; }};
   }};
 }}
 )",
-                     ToString(kPublicPrefix), ToString(border.address), kBorderAs, kBfdTimers);
+      FormatAnnouncedPrefixes(), ToString(border.address), kBorderAs, kBfdTimers,
+      is_shard ? config::ShardConfig().bgp_kernel_table : io::RouteExporter::kMainTable,
+      is_shard ? "lo" : "shardnat0");
 }
 
 // docs/deployment.md explains this configuration.
@@ -71,23 +82,33 @@ protocol kernel {{
 ipv4 table live_routers;
 )",
                                  kBfdTimers, kOutsideAddress);
-  for (const Machine& router : manifest.GetMachines(MachineKind::kRouter)) {
+  for (const Machine& speaker : manifest.GetMachines(manifest.GetBgpSpeakerKind())) {
     text += fmt::format(
         R"(protocol static {{ ipv4 {{ table live_routers; }}; route {1}/32 via {1} bfd; }}
-protocol bgp router{0} from session {{
+protocol bgp {4}{0} from session {{
   neighbor {1} as {2};
   passive;
   ipv4 {{
     gateway recursive;
     igp table live_routers;
-    import where net ~ [ {3}+ ];
+    import where net ~ {3};
     export where net = 0.0.0.0/0;
   }};
 }}
 )",
-        router.index, ToString(router.address), kRouterAs, ToString(kPublicPrefix));
+        speaker.index, ToString(speaker.address), kSpeakerAs, FormatAnnouncedPrefixes(),
+        GetName(speaker.kind));
   }
   return text;
+}
+
+absl::Status WriteBirdConfig(const Manifest& manifest, const Machine& machine) {
+  const Machine border = manifest.GetMachines(MachineKind::kBorder).at(0);
+  const std::string protocols = machine.kind == MachineKind::kBorder
+                                    ? FormatBorderProtocols(manifest)
+                                    : FormatSpeakerProtocols(machine, border);
+  return os::WriteFileAtomically(manifest.GetNodeDirectory(machine) / "bird.conf",
+                                 FormatCommonProtocols(machine) + protocols);
 }
 
 // Returns the prefixes that BIRD has installed on `border` with `next_hop_count` next hops.
@@ -143,14 +164,9 @@ absl::Status ConnectBorderRouter(const Manifest& manifest, const Machine& border
 }
 
 absl::StatusOr<os::ProcessIdentity> StartBird(const Manifest& manifest, const Machine& machine) {
-  const Machine border = manifest.GetMachines(MachineKind::kBorder).at(0);
   const std::filesystem::path directory = manifest.GetNodeDirectory(machine);
   RETURN_IF_ERROR(os::CreateDirectories(directory));
-  const std::string protocols = machine.kind == MachineKind::kBorder
-                                    ? FormatBorderProtocols(manifest)
-                                    : FormatRouterProtocols(border);
-  RETURN_IF_ERROR(
-      os::WriteFileAtomically(directory / "bird.conf", FormatCommonProtocols(machine) + protocols));
+  RETURN_IF_ERROR(WriteBirdConfig(manifest, machine));
   // BFD needs the nodes' priority. An absolute path can exceed the size of a socket address.
   const int nice = config::ProcessSettings().nice;
   const os::Command command{{"env", "-C", directory, "nice", fmt::format("-n{}", nice), "bird",
@@ -162,15 +178,22 @@ absl::StatusOr<os::ProcessIdentity> StartBird(const Manifest& manifest, const Ma
   return process;
 }
 
+absl::Status ReconfigureBorderRouter(const Manifest& manifest) {
+  const Machine border = manifest.GetMachines(MachineKind::kBorder).at(0);
+  RETURN_IF_ERROR(WriteBirdConfig(manifest, border));
+  return os::IsAlive(border.process) ? os::SendSignal(border.process, SIGHUP) : absl::OkStatus();
+}
+
 absl::Status CheckBorderRoutes(const Manifest& manifest, std::span<const Ipv4Prefix> prefixes) {
   for (const Machine& border : manifest.GetMachines(MachineKind::kBorder)) {
-    ASSIGN_OR_RETURN(const std::vector<Ipv4Prefix> routes,
-                     ListBirdRoutes(border, manifest.options.router_count));
+    ASSIGN_OR_RETURN(
+        const std::vector<Ipv4Prefix> routes,
+        ListBirdRoutes(border,
+                       manifest.options.uses_bgp_fabric ? 1 : manifest.options.router_count));
     for (const Ipv4Prefix prefix : prefixes) {
       if (std::ranges::none_of(routes,
                                [&](Ipv4Prefix route) { return route.Contains(prefix.base); })) {
-        return MakeError(absl::StatusCode::kUnavailable,
-                         "{} has no route to {} through each router", border.name,
+        return MakeError(absl::StatusCode::kUnavailable, "{} lacks a next hop for {}", border.name,
                          ToString(prefix));
       }
     }

@@ -11,11 +11,15 @@
 namespace shardnat::cluster {
 
 inline constexpr Ipv4Prefix kUnderlayPrefix{Ipv4Address::FromOctets(100, 64, 0, 0), 16};
+// The slices' tunnel addresses on the BGP fabric.
+inline constexpr Ipv4Prefix kTunnelPrefix{Ipv4Address::FromOctets(100, 65, 0, 0), 16};
 inline constexpr Ipv4Prefix kPublicPrefix{Ipv4Address::FromOctets(198, 18, 0, 0), 16};
 inline constexpr Ipv4Prefix kServerPrefix{Ipv4Address::FromOctets(203, 0, 113, 0), 24};
 inline constexpr Ipv4Address kFirstServerAddress{kServerPrefix.base.value + 1};
 
 struct ClusterOptions {
+  // The shards announce their slices to the border router, and `router_count` is ignored.
+  bool uses_bgp_fabric = false;
   int shard_count = 4;
   int host_count = 2;  // With 0, there are no VMs, and no servers in `internet`.
   int router_count = 2;

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "cluster/border_router.h"
 #include "cluster/network.h"
 #include "cluster/node_files.h"
 #include "cluster/node_process.h"
@@ -164,6 +165,7 @@ absl::StatusOr<ShardId> LocalCluster::StartSpareShard() const {
     machine = manifest.AddMachine(MachineKind::kShard);
     RETURN_IF_ERROR(SaveManifest(manifest));
     RETURN_IF_ERROR(ConnectLastMachine(manifest));
+    if (options.uses_bgp_fabric) RETURN_IF_ERROR(ReconfigureBorderRouter(manifest));
     RETURN_IF_ERROR(WriteNodeFiles(manifest, machine));
     return WriteOperatorConfig(manifest);
   }));

@@ -19,10 +19,11 @@ struct nlohmann::adl_serializer<shardnat::Duration> {
 
 namespace shardnat::cluster {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterOptions, shard_count, host_count, router_count,
-                                   tenant_count, etcd_member_count, addresses_per_shard,
-                                   shard_worker_count, failure_domain_count, underlay_mtu,
-                                   map_delay, settings)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterOptions, uses_bgp_fabric, shard_count,
+                                                host_count, router_count, tenant_count,
+                                                etcd_member_count, addresses_per_shard,
+                                                shard_worker_count, failure_domain_count,
+                                                underlay_mtu, map_delay, settings)
 
 namespace {
 
@@ -137,7 +138,7 @@ Manifest CreateManifest(const std::filesystem::path& state_directory,
   };
   manifest.AddMachine(MachineKind::kOperator, GetName(MachineKind::kOperator));
   add_machines(MachineKind::kEtcd, options.etcd_member_count);
-  add_machines(MachineKind::kRouter, options.router_count);
+  if (!options.uses_bgp_fabric) add_machines(MachineKind::kRouter, options.router_count);
   add_machines(MachineKind::kShard, options.shard_count);
   add_machines(MachineKind::kHost, options.host_count);
   manifest.AddMachine(MachineKind::kBorder);

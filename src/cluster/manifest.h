@@ -39,7 +39,7 @@ struct Machine {
   Ipv4Address address;
   std::filesystem::path network_namespace;  // Its underlay device is eth0.
   os::ProcessIdentity process;              // The latest run of its node.
-  os::ProcessIdentity routing_daemon;       // The latest run of BIRD on a router.
+  os::ProcessIdentity routing_daemon;       // The latest run of BIRD beside the node.
 
   uint32_t GetUnderlayNumber() const { return address.value - kUnderlayPrefix.base.value; }
   std::string GetMacAddress() const;
@@ -77,6 +77,10 @@ struct Manifest {
   absl::StatusOr<Machine> FindMachine(std::string_view name) const;
   std::vector<Machine> GetMachines(MachineKind kind) const;
   std::vector<Vm> GetVms() const;
+  // The machines that announce routes to the border router.
+  MachineKind GetBgpSpeakerKind() const {
+    return options.uses_bgp_fabric ? MachineKind::kShard : MachineKind::kRouter;
+  }
 
   std::vector<std::filesystem::path> GetNamespaces() const;
   std::filesystem::path GetNamespacePath(std::string_view name) const;

@@ -46,6 +46,9 @@ absl::Status ConnectMachines(const Manifest& manifest, size_t first_new_index) {
                              kUnderlayPrefix.length);
       if (machines[index].kind == MachineKind::kShard) {
         commands += fmt::format("route add default via {}\n", ToString(borders[0].address));
+      } else if (manifest.options.uses_bgp_fabric && machines[index].kind != MachineKind::kBorder) {
+        commands += fmt::format("route add {} via {}\n", ToString(kTunnelPrefix),
+                                ToString(borders[0].address));
       }
     }
     for (size_t other = is_new ? 0 : first_new_index; other < machines.size(); ++other) {
@@ -94,7 +97,8 @@ absl::Status ConfigureInternetDevice(const Manifest& manifest) {
 absl::Status ResetMachine(const Machine& machine) {
   RETURN_IF_ERROR(KillProcessesInNamespaces({&machine.network_namespace, 1}));
   return RunIpCommands(machine.network_namespace,
-                       "link set eth0 xdp off\nroute flush proto bird\n");
+                       "link set eth0 xdp off\nroute flush proto bird\n"
+                       "route flush table all proto static dev lo\n");
 }
 
 absl::Status DestroyNetwork(const Manifest& manifest) {

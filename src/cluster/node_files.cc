@@ -50,13 +50,17 @@ toml::table MakeNodeTable(const Manifest& manifest, const Machine& machine) {
   toml::table table{
       {"id", machine.name},
       {"key_file", manifest.GetKeyPath(machine).native()},
-      {"routers", MakeRouterArray(manifest)},
       {"underlay", toml::table{{"mtu", manifest.options.underlay_mtu}}},
       {"admin",
        toml::table{{"socket", manifest.GetAdminSocketPath(machine).native()},
                    {"listen", ToString(Endpoint{machine.address, kAdminPort})},
                    {"token_file", manifest.GetAdminTokenPath().native()},
                    {"monitoring_token_file", manifest.GetMonitoringTokenPath().native()}}}};
+  if (manifest.options.uses_bgp_fabric) {
+    table.insert("bgp", toml::table{{"tunnel_prefix", ToString(kTunnelPrefix)}});
+  } else {
+    table.insert("routers", MakeRouterArray(manifest));
+  }
   if (machine.kind == MachineKind::kRouter) {
     table.insert("uplink", toml::table{{"device", "shardnat0"}, {"route_propagation", "500ms"}});
     return table;

@@ -68,7 +68,7 @@ absl::Status StartNodeProcess(const Manifest& manifest, Machine& machine,
     ASSIGN_OR_RETURN(machine.process, StartBird(manifest, machine));
     return absl::OkStatus();
   }
-  if (machine.kind == MachineKind::kRouter && !os::IsAlive(machine.routing_daemon)) {
+  if (machine.kind == manifest.GetBgpSpeakerKind() && !os::IsAlive(machine.routing_daemon)) {
     ASSIGN_OR_RETURN(machine.routing_daemon, StartBird(manifest, machine));
   }
   const os::Command command{machine.kind == MachineKind::kEtcd

@@ -14,7 +14,8 @@ absl::StatusOr<HostConfig> LoadHostConfig(const Source& source) {
   reader.Read(reader.Require("id"), core.id, ParseHostId);
   config.node.name = ToString(core.id);
   config.node.listen = ReadListenEndpoint(reader, 1);
-  core.routers = ReadRouters(reader);
+  core.slice_addresses = ReadSliceAddresses(reader);
+  if (!core.slice_addresses) core.routers = ReadRouters(reader);
   const ClusterSettings cluster = ReadClusterSettings(reader);
   core.link = cluster.link;
   reader.Read("vm_limits.packet_rate", core.vm_limits.packet_rate);

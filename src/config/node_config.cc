@@ -44,6 +44,13 @@ absl::Status ValidateFixedKeys(const Document& document, const Document& other) 
   return absl::OkStatus();
 }
 
+absl::StatusOr<Ipv4Prefix> ParseTunnelPrefix(std::string_view text) {
+  ASSIGN_OR_RETURN(const Ipv4Prefix prefix, ParseIpv4Prefix(text));
+  if (prefix.length == tunnel::SliceAddresses::kPrefixLength) return prefix;
+  return MakeInvalidArgument("expected a /{}, with an address for each slice id, but got {}",
+                             tunnel::SliceAddresses::kPrefixLength, text);
+}
+
 absl::StatusOr<Duration> ParseBatchInterval(std::string_view text) {
   // With the default heartbeats, a worker that sleeps for longer considers itself stalled.
   constexpr Duration kMaxInterval = 5ms;
@@ -107,6 +114,18 @@ std::vector<wire::RouterAddress> ReadRouters(TomlReader& reader) {
     reader.Read(reader.Require(prefix + "endpoint"), router.endpoint, ParseEndpoint);
   }
   return routers;
+}
+
+std::optional<tunnel::SliceAddresses> ReadSliceAddresses(TomlReader& reader) {
+  tunnel::SliceAddresses addresses;
+  reader.Read("bgp.tunnel_prefix", addresses.prefix, ParseTunnelPrefix);
+  reader.Read("bgp.tunnel_port", addresses.port, MakeNumberParser<uint16_t>(1, UINT16_MAX));
+  if (!reader.HasKey("bgp.tunnel_prefix")) return std::nullopt;
+  if (!reader.ListTables("routers").empty()) {
+    ReadRouters(reader);  // Otherwise its keys would be reported as unknown.
+    reader.CheckStatus("routers", MakeInvalidArgument("must be absent with bgp.tunnel_prefix"));
+  }
+  return addresses;
 }
 
 absl::StatusOr<std::string> ParseInterfaceName(std::string_view text) {

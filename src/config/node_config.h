@@ -9,6 +9,7 @@
 
 #include "base/node_core.h"
 #include "config/toml_reader.h"
+#include "tunnel/slice_addresses.h"
 #include "wire/keys.h"
 #include "wire/peer.h"
 
@@ -65,6 +66,8 @@ int ReadWorkerCount(TomlReader& reader);
 Endpoint ReadListenEndpoint(TomlReader& reader, int worker_count);
 wire::KeyRing ReadKeys(TomlReader& reader);
 std::vector<wire::RouterAddress> ReadRouters(TomlReader& reader);
+// Returns nothing unless the node uses the BGP fabric, and so has no routers.
+std::optional<tunnel::SliceAddresses> ReadSliceAddresses(TomlReader& reader);
 absl::StatusOr<std::string> ParseInterfaceName(std::string_view text);
 // Reads `device` and `network_namespace` under `key_prefix`.
 DeviceLocation ReadDeviceLocation(TomlReader& reader, const std::string& key_prefix);

@@ -51,6 +51,27 @@ class NodeConfigTest : public ::testing::Test {
   std::filesystem::path key_file_ = directory_.GetPath() / "cluster.key";
 };
 
+TEST_F(NodeConfigTest, BgpFabricReplacesTheRouters) {
+  const std::string bgp = "bgp.tunnel_prefix=100.65.0.0/16";
+  const std::string no_routers = "routers=[]";
+  EXPECT_EQ(ToString(LoadHost({bgp, no_routers})
+                         .value()
+                         .core.slice_addresses.value()
+                         .GetEndpoint(SliceId{258})),
+            "100.65.1.2:7400");
+  EXPECT_THAT(
+      LoadShard({bgp, no_routers, "bgp.tunnel_port=7000", "block_private_destinations=false"})
+          .value()
+          .core.blocked_destinations,
+      ::testing::Contains(ParseIpv4Prefix("100.65.0.0/16").value()));
+  EXPECT_THAT(LoadHost({bgp}).status(), FailsWith("must be absent"));
+  EXPECT_THAT(LoadHost({"bgp.tunnel_prefix=100.65.0.0/24", no_routers}).status(),
+              FailsWith("expected a /16"));
+  EXPECT_THAT(LoadShard({bgp, no_routers}).status(), FailsWith("must equal bgp.tunnel_port"));
+  EXPECT_THAT(LoadShard({bgp, no_routers, "fast_path.xdp=false"}).status(),
+              FailsWith("must be true"));
+}
+
 TEST_F(NodeConfigTest, ShortLeaseAndQuarantineChangeNoOtherTimer) {
   const Overrides overrides = {"failover.lease=1s", "timeouts.port_quarantine=2s",
                                "timeouts.udp=3s"};

@@ -46,7 +46,24 @@ flowlog::Settings ReadFlowLogSettings(TomlReader& reader) {
   return settings;
 }
 
-// The result includes the addresses of the shard and of the routers in `config`.
+void ReadFabricSettings(TomlReader& reader, ShardConfig& config) {
+  constexpr uint8_t kMaxUnreservedTable = 252;
+  shard::ShardConfig& core = config.core;
+  core.slice_addresses = ReadSliceAddresses(reader);
+  reader.Read("bgp.kernel_table", config.bgp_kernel_table,
+              MakeNumberParser<uint8_t>(1, kMaxUnreservedTable));
+  reader.Read("bgp.route_propagation", core.replication.relay_period);
+  if (!core.slice_addresses) {
+    core.routers = ReadRouters(reader);
+  } else if (!config.uses_xdp) {
+    reader.CheckStatus("fast_path.xdp", MakeInvalidArgument("must be true with bgp.tunnel_prefix"));
+  } else if (config.node.listen.port != core.slice_addresses->port) {
+    reader.CheckStatus("listen", MakeInvalidArgument("the port must equal bgp.tunnel_port ({})",
+                                                     core.slice_addresses->port));
+  }
+}
+
+// The result includes the addresses of the shard and of the fabric in `config`.
 std::vector<Ipv4Prefix> ReadBlockedDestinations(TomlReader& reader, const ShardConfig& config) {
   std::vector<Ipv4Prefix> prefixes;
   reader.ReadArray("blocked_destinations", prefixes, ParseIpv4Prefix);
@@ -56,6 +73,7 @@ std::vector<Ipv4Prefix> ReadBlockedDestinations(TomlReader& reader, const ShardC
     prefixes.insert(prefixes.end(), kPrivatePrefixes.begin(), kPrivatePrefixes.end());
   }
   prefixes.push_back({config.node.listen.address});
+  if (config.core.slice_addresses) prefixes.push_back(config.core.slice_addresses->prefix);
   for (const wire::RouterAddress& router : config.core.routers) {
     prefixes.push_back({router.endpoint.address});
   }
@@ -90,12 +108,12 @@ absl::StatusOr<ShardConfig> LoadShardConfig(const Source& source) {
   config.failure_domain = ToString(config.node.listen.address);  // Identifies the machine.
   reader.Read("failure_domain", config.failure_domain);
   reader.Read("hold_queue_bytes", core.hold_queue_bytes);
-  core.routers = ReadRouters(reader);
   const ClusterSettings cluster = ReadClusterSettings(reader);
   core.link = cluster.link;
   core.replication = cluster.replication;
   core.slice.nat = cluster.nat;
   config.uses_xdp = cluster.uses_xdp;
+  ReadFabricSettings(reader, config);
   config.fast_path = ReadFastPathConfig(reader, core);
   core.blocked_destinations = ReadBlockedDestinations(reader, config);
   config.uplink = ReadUplinkSettings(reader);

@@ -17,6 +17,7 @@ struct ShardConfig {
   bool uses_xdp = true;
   fastpath::Config fast_path;
   UplinkSettings uplink;
+  uint8_t bgp_kernel_table = 74;  // See server::SliceExporter.
   Ipv4Prefix prefix;
   std::string failure_domain;
   etcd::ClientConfig etcd;

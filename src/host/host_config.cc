@@ -21,7 +21,7 @@ absl::Status ValidateHostConfig(const HostConfig& config) {
       return MakeInvalidArgument("vm_limits.{} is {}, expected 1 to {}", name, rate, kMaxRate);
     }
   }
-  RETURN_IF_ERROR(wire::ValidateRouters(config.routers));
+  if (!config.slice_addresses) RETURN_IF_ERROR(wire::ValidateRouters(config.routers));
   RETURN_IF_ERROR(wire::ValidateKeyRing(config.host_keys));
   return wire::ValidateLinkSettings(config.link);
 }

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "absl/status/status.h"
 #include "base/ids.h"
+#include "tunnel/slice_addresses.h"
 #include "wire/keys.h"
 #include "wire/link_settings.h"
 #include "wire/peer.h"
@@ -19,6 +21,8 @@ struct VmLimits {
 struct HostConfig {
   HostId id{};
   std::vector<wire::RouterAddress> routers;
+  std::optional<tunnel::SliceAddresses>
+      slice_addresses;      // On the BGP fabric, instead of `routers`.
   wire::KeyRing host_keys;  // See wire::DeriveNodeKeys().
   wire::LinkSettings link;
   // Each map but the first is fetched after a random delay of up to this duration.

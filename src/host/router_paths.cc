@@ -24,6 +24,7 @@ constexpr Duration kMaxReportedSilence = kIdleProbeInterval + 50ms;
 
 RouterPaths::RouterPaths(const HostConfig& config, Random random, DatagramSender& sender)
     : path_(tunnel::GetHostPath(config.id)),
+      slice_addresses_(config.slice_addresses),
       max_packet_age_(config.link.max_packet_age),
       max_copy_byte_count_(config.link.replay_ring_bytes),
       sender_(sender),
@@ -49,6 +50,7 @@ void RouterPaths::SetProbeKey(const tunnel::AttachmentKeys& keys) {
 }
 
 void RouterPaths::SelectRouter() {
+  if (slice_addresses_) return;
   // The first choice spreads even a few hosts evenly, and the hash those of a failed router.
   const NextHopId first_choice =
       std::next(routers_.begin(), ToNumber(path_) % std::ssize(routers_))->first;
@@ -61,12 +63,21 @@ void RouterPaths::SelectRouter() {
 }
 
 bool RouterPaths::HasHealthyRouter() const {
-  return routers_.at(selected_router_).state.health == tunnel::PathHealth::kHealthy;
+  return slice_addresses_ ||
+         routers_.at(selected_router_).state.health == tunnel::PathHealth::kHealthy;
 }
 
 void RouterPaths::SendDatagram(Time now, uint64_t flow_hash, tunnel::Type type,
                                tunnel::AttachedHeader header, const tunnel::MacKey& key,
                                Bytes body) {
+  const auto port_index = flow_hash % DatagramTrain::kFlowPortCount;
+  if (slice_addresses_) {
+    const auto append = [&](Buffer& buffer) {
+      tunnel::AppendAttachedDatagram(type, header, key, body, buffer);
+    };
+    return batch_.AddDatagram(slice_addresses_->GetEndpoint(header.hop.slice),
+                              SocketIndex::kPrimary, append, port_index);
+  }
   Router& router = routers_.at(selected_router_);
   // The agent repeats its messages itself.
   const bool keeps_copy =
@@ -84,8 +95,7 @@ void RouterPaths::SendDatagram(Time now, uint64_t flow_hash, tunnel::Type type,
                   router.copies.AddCopy({now, flow_hash, router.round},
                                         Bytes(buffer).subspan(offset), max_copy_byte_count_));
   };
-  batch_.AddDatagram(router.endpoint, SocketIndex::kPrimary, append,
-                     flow_hash % DatagramTrain::kFlowPortCount);
+  batch_.AddDatagram(router.endpoint, SocketIndex::kPrimary, append, port_index);
   counters_.Add(LinkCounter::kDatagramsSent);
 }
 

@@ -21,7 +21,7 @@ class RouterPaths final : private tunnel::NextHopMonitor::Delegate {
   // `config` must be valid, and `sender` must outlive the object.
   RouterPaths(const HostConfig& config, Random random, DatagramSender& sender);
 
-  // `routers` is not empty.
+  // `routers` is empty only on the BGP fabric, where datagrams go to the addresses of their slices.
   void SetRouters(std::span<const wire::RouterAddress> routers);
   // Any attachment has a probe key. Routers are sure to know only that of an accepted one.
   bool HasProbeKey() const { return probe_keys_[0].has_value(); }
@@ -72,6 +72,7 @@ class RouterPaths final : private tunnel::NextHopMonitor::Delegate {
   void ReplayDatagrams(const tunnel::NextHopMonitor::Replay& replay) override;
 
   const tunnel::PathIndex path_;
+  const std::optional<tunnel::SliceAddresses> slice_addresses_;
   const Duration max_packet_age_;
   const size_t max_copy_byte_count_;  // For all routers together.
   DatagramSender& sender_;

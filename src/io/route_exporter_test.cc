@@ -47,6 +47,16 @@ TEST_F(RouteExporterTest, WithdrawalKeepsTheForwardingRouteAndForeignRoutes) {
   EXPECT_THAT(ListRoutes("static"), ElementsAre("198.18.2.0/28", "198.18.3.0/28"));
 }
 
+TEST_F(RouteExporterTest, OtherTableHasOnlyTheLatestMetrics) {
+  RunCommand("ip link set lo up");
+  const RouteExporter exporter = RouteExporter::Open("lo", /*table=*/74).value();
+  ASSERT_EQ(exporter.SetStaticRoutes({{kPrefixA, 9}, {kPrefixB, 9}}), absl::OkStatus());
+  ASSERT_EQ(exporter.SetStaticRoutes({{kPrefixA, 7}}), absl::OkStatus());
+  EXPECT_EQ(os::RunCommand({.arguments = {"ip", "route", "show", "table", "74"}}).value(),
+            "198.18.0.0/28 dev lo proto static scope link metric 7 \n");
+  EXPECT_THAT(ListRoutes("static"), ElementsAre());
+}
+
 TEST_F(RouteExporterTest, RestoresThousandsOfRoutesAfterTheDeviceWasDown) {
   const RouteExporter exporter = CreateDevice();
   std::map<Ipv4Prefix, ExportLevel> prefixes;

@@ -170,7 +170,10 @@ void DetectMissingEgress(const ClusterStatus& status, Problems& problems) {
   const bool has_egress = std::ranges::any_of(status.routers, [](const NodeStatus& router) {
     return router.IsReady() && router.GetField("has_uplink", true);
   });
-  if (has_egress) return;
+  const bool uses_bgp_fabric = std::ranges::any_of(status.shards, [](const ShardStatus& shard) {
+    return shard.node.GetField("bgp_fabric", false);
+  });
+  if (has_egress || uses_bgp_fabric) return;
   AddNodeProblem(
       status, {.severity = kCritical, .kind = "no_egress", .makes_unhealthy = true},
       "none is ready and has an uplink, so all traffic may stop",

@@ -72,12 +72,12 @@ absl::Status CheckQuarantineHasEnded(const ClusterStatus& status, ShardId shard)
   return absl::OkStatus();
 }
 
-// Upstream drops the replies to a new prefix until the routers have exported it.
+// Upstream drops the replies to a new prefix until its routes have arrived.
 void WaitForRoutePropagation(const ClusterStatus& status) {
   double delay_s = 0;
-  for (const NodeStatus& router : status.routers) {
-    if (router.IsReachable())
-      delay_s = std::max(delay_s, router.report.value("route_propagation_s", 0.0));
+  for (const NodeStatus* node : status.GetNodes()) {
+    if (node->IsReachable())
+      delay_s = std::max(delay_s, node->report.value("route_propagation_s", 0.0));
   }
   std::this_thread::sleep_for(std::chrono::duration<double>(delay_s));
 }

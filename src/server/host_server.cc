@@ -32,7 +32,10 @@ absl::Status CompleteListenEndpoint(config::HostConfig& config) {
   Endpoint& listen = config.node.listen;
   if (listen.port == 0) listen.port = kDefaultPort;
   if (listen.address != Ipv4Address{}) return absl::OkStatus();
-  const auto address = io::FindSourceAddress(config.core.routers.front().endpoint);
+  const host::HostConfig& core = config.core;
+  const auto address =
+      io::FindSourceAddress(core.slice_addresses ? core.slice_addresses->GetEndpoint(SliceId{0})
+                                                 : core.routers.front().endpoint);
   if (!address.ok())
     return MakeFailedPrecondition("listen needs an address: {}",
                                   std::string(address.status().message()));

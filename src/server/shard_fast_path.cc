@@ -38,6 +38,10 @@ absl::Status ShardFastPath::LoadProgram(const config::ShardConfig& config) {
       .address = listen.address,
       .first_port = listen.port,
       .port_count = static_cast<uint16_t>(kSocketsPerWorker * config.core.worker_count)};
+  if (const auto& addresses = config.core.slice_addresses) {
+    listener.first_slice_address = addresses->prefix.base;
+    listener.slice_address_count = addresses->prefix.GetAddressCount();
+  }
   // Many drivers send redirected frames only while they have a program.
   if (!config.uplink.interface.empty() && interface_names_.insert(config.uplink.interface).second) {
     ASSIGN_OR_RETURN(const auto uplink, io::NetworkInterface::Open(config.uplink.interface));

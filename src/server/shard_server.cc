@@ -85,6 +85,9 @@ absl::Status ShardServer::StartWorkers() {
           {Event::Severity::kWarning, "xdp_program_remains", std::string(status.message())});
     }
   }
+  if (config.core.slice_addresses) {
+    ASSIGN_OR_RETURN(slice_exporter_, SliceExporter::Start(config, GetEventSink()));
+  }
   for (int index = 0; index < GetWorkerCount(); ++index)
     RETURN_IF_ERROR(StartShardWorker(index, state));
   etcd_->StartWatch([this](const store::ClusterStatePointer& new_state) {
@@ -139,6 +142,10 @@ absl::Status ShardServer::StartShardWorker(int index, const store::ClusterStateP
   StoreBridge& bridge = bridges_.emplace_back(*etcd_, worker.GetMailbox(), handler);
   shard::WorkerServices services{worker.GetSender(), bridge, GetEventSink(),
                                  fast_path_->GetServices(index), flow_log_->GetSink(index)};
+  if (slice_exporter_) {
+    services.export_routes =
+        std::bind_front(&SliceExporter::SetAnnouncements, slice_exporter_.get(), index);
+  }
   auto core = std::make_unique<shard::ShardWorker>(GetConfig().core, incarnation_, index,
                                                    Random::CreateFromEntropy(), services);
   RETURN_IF_ERROR(fast_path_->ConnectWorker(worker, *core));

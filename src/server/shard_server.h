@@ -8,6 +8,7 @@
 #include "flowlog/flow_log.h"
 #include "server/node_server.h"
 #include "server/shard_fast_path.h"
+#include "server/slice_exporter.h"
 #include "server/store_bridge.h"
 #include "shard/shard_worker.h"
 
@@ -44,6 +45,7 @@ class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardCon
 
   std::unique_ptr<flowlog::FlowLog> flow_log_;
   std::unique_ptr<ShardFastPath> fast_path_;
+  std::unique_ptr<SliceExporter> slice_exporter_;  // Null unless the fabric is BGP.
   std::deque<StoreBridge> bridges_;
   std::unique_ptr<etcd::Client> etcd_;  // After `bridges_`, which its callbacks use.
   std::jthread uplink_prober_;

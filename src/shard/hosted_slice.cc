@@ -233,8 +233,9 @@ bool HostedSlice::CanBeDestroyed() const {
 }
 
 HostedSliceStatus HostedSlice::GetStatus(Time now) const {
-  return {replica_.GetStatus(now), slice_.GetStatus(),
-          announced_route_ && context_.announcer.routers().HasReadyRouter()};
+  return {
+      replica_.GetStatus(now), slice_.GetStatus(),
+      announced_route_ && (context_.config.slice_addresses || context_.announcer.HasReadyRouter())};
 }
 
 }  // namespace shardnat::shard

@@ -46,12 +46,15 @@ void PacketOutput::SendRedirect(Time now, const tunnel::Redirect& redirect) {
   hosts_.SendToHost(now, vm, MessageType::kRedirect, wire::EncodeRecord(redirect));
 }
 
+std::optional<Endpoint> PacketOutput::SelectFabricEndpoint(SliceId slice) const {
+  if (config_.slice_addresses) return config_.slice_addresses->GetEndpoint(slice);
+  return announcer_.SelectRouter(ToNumber(config_.id) << 16 | ToNumber(slice));
+}
+
 void PacketOutput::SendToSlice(Time now, const SliceInput& input, std::optional<Endpoint> worker) {
   const slice::PacketHeader& packet = input.header;
   if (DropIfExpired(now, packet.history)) return;
-  const std::optional<Endpoint> next_hop =
-      worker ? worker
-             : announcer_.SelectRouter(ToNumber(config_.id) << 16 | ToNumber(packet.slice));
+  const std::optional<Endpoint> next_hop = worker ? worker : SelectFabricEndpoint(packet.slice);
   if (!next_hop) return drops_.Add(ShardDrop::kNoRouter);
   tunnel::SliceMessageHeader header{.hop = MakeHopHeader(now, packet.slice, packet.history),
                                     .relay_count = input.relay_count};

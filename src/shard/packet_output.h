@@ -48,6 +48,7 @@ class PacketOutput {
   void SendFinishedDatagram(Endpoint destination, Bytes header, Bytes body = {});
 
  private:
+  std::optional<Endpoint> SelectFabricEndpoint(SliceId slice) const;
   // Counts a drop if it returns true.
   bool DropIfExpired(Time now, tunnel::TransitHistory history);
   void SendSliceMessage(Time now, Endpoint next_hop, tunnel::SliceMessageHeader header,

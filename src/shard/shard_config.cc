@@ -10,7 +10,7 @@ absl::Status ValidateShardConfig(const ShardConfig& config) {
     return MakeInvalidArgument("workers is {}; it must be from 1 to {}", config.worker_count,
                                wire::kMaxWorkerCount);
   }
-  RETURN_IF_ERROR(wire::ValidateRouters(config.routers));
+  if (!config.slice_addresses) RETURN_IF_ERROR(wire::ValidateRouters(config.routers));
   RETURN_IF_ERROR(wire::ValidateKeyRing(config.cluster_keys));
   RETURN_IF_ERROR(tunnel::DeriveClusterKeys(config.cluster_keys).status());
   RETURN_IF_ERROR(wire::ValidateLinkSettings(config.link));

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "replication/settings.h"
 #include "slice/settings.h"
+#include "tunnel/slice_addresses.h"
 #include "wire/keys.h"
 #include "wire/link_settings.h"
 #include "wire/peer.h"
@@ -14,6 +16,8 @@ struct ShardConfig {
   ShardId id{};
   int worker_count = 1;
   std::vector<wire::RouterAddress> routers;
+  std::optional<tunnel::SliceAddresses>
+      slice_addresses;  // On the BGP fabric, instead of `routers`.
   wire::KeyRing cluster_keys;
   std::vector<Ipv4Prefix> blocked_destinations;
 

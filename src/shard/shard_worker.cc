@@ -39,9 +39,26 @@ void ShardWorker::HandleInput(const SliceInput& input) {
       input.topic_header.topic == tunnel::Topic::kTenantRecords) {
     tenant_exchange_.HandleSliceMessage(input);
     if (AdoptNewestTenants()) DistributeClusterChange();
+  } else if (const std::optional<SliceId> substitute = FindSubstituteSlice(input)) {
+    SliceInput readdressed = input;
+    readdressed.header.slice = *substitute;
+    context_.data_path.output().SendToSlice(context_.now, readdressed);
   } else if (HostedSlice* slice = FindDestination(input.header.slice)) {
     slice->HandleInput(input);
   }
+}
+
+std::optional<SliceId> ShardWorker::FindSubstituteSlice(const SliceInput& input) const {
+  const SliceId id = input.header.slice;
+  if (!context_.config.slice_addresses || input.kind != SliceInput::Kind::kOutboundPacket ||
+      slices_.contains(id) || GetMap() == nullptr) {
+    return std::nullopt;
+  }
+  const store::SliceRecord* record = context_.cluster_state->slices.Find(id);
+  if (id != tunnel::kAnySlice && (record == nullptr || !record->removed)) return std::nullopt;
+  // All fragments of a datagram must meet on one slice.
+  const auto& slices = GetMap()->slices();
+  return slices[ToNumber(input.header.vm) % slices.size()].id;
 }
 
 void ShardWorker::HandleSegmentEvent(const fastpath::Binding& binding,
@@ -238,7 +255,8 @@ Time ShardWorker::Poll(Time now, InputState input_state) {
 ShardStatus ShardWorker::GetStatus(Time now) const {
   ShardStatus status = removed_slice_counters_;
   status.map_version = placement::GetVersion(GetMap());
-  status.has_healthy_router = context_.announcer.GetHealthyLinkCount() > 0;
+  status.has_healthy_router =
+      context_.config.slice_addresses || context_.announcer.GetHealthyLinkCount() > 0;
   status.store_access = context_.store_relay.access();
   status.links = context_.links.GetStatus();
   // Every reason is listed, also on a worker that has had no slice.

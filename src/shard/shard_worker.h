@@ -58,6 +58,9 @@ class ShardWorker final : public NodeCore, private wire::LinkHandler, private Da
   // Returns whether the tenants of the cluster state had to be replaced.
   bool AdoptNewestTenants();
   void DistributeClusterChange();
+  // On the BGP fabric, any shard gets the packets of a host that has no map or names a removed
+  // slice. Returns the slice that starts their lookup, or nothing for other input.
+  std::optional<SliceId> FindSubstituteSlice(const SliceInput& input) const;
   // Counts a drop and returns null if the slice is not hosted.
   HostedSlice* FindDestination(SliceId id);
   // Returns null if the slice belongs to another worker, or no record of it is known.

@@ -14,7 +14,7 @@ WorkerContext::WorkerContext(const ShardConfig& shard_config, Incarnation incarn
       links({wire::MakePeerId(config.id, worker_index), incarnation, config.cluster_keys,
              config.link},
             std::move(random), services.sender, services.events, link_handler),
-      announcer(links, config.routers),
+      announcer(links, config.routers, services.export_routes),
       peers(links),
       store_relay({config.id, incarnation}, worker_index, services.store, links, peers,
                   std::move(handle_store_result)),
@@ -51,7 +51,8 @@ replication::PeerLink WorkerContext::GetPeerLink(SliceId slice, ShardId shard) {
 replication::Health WorkerContext::GetHealth() const {
   using replication::Health;
   const size_t healthy_count = announcer.GetHealthyLinkCount();
-  if (healthy_count == 0 || links.IsWorkerStarved()) return Health::kUnusable;
+  if ((healthy_count == 0 && !config.slice_addresses) || links.IsWorkerStarved())
+    return Health::kUnusable;
   return std::min(data_path.GetOutputHealth(),
                   2 * healthy_count < config.routers.size() ? Health::kImpaired : Health::kHealthy);
 }

@@ -26,6 +26,7 @@ struct WorkerServices {
   DataPathServices data_path;
   nat::FlowEventSink* flow_events = nullptr;  // Null for no flow log.
   RefusalObserver observe_refusal = nullptr;
+  wire::RouteAnnouncer::Exporter export_routes = nullptr;  // Only on the BGP fabric.
 };
 
 // What the slices of one worker share.

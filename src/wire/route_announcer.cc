@@ -43,6 +43,7 @@ void RouteAnnouncer::PublishState() {
   for (const auto& [slice, announcement] : announcements_) {
     state.announcements.push_back(announcement);
   }
+  if (exporter_) exporter_(state.announcements);
   const std::string bytes = EncodeState(state);
   for (const Router& router : routers_) router.link->PublishState(AsBytes(bytes));
 }

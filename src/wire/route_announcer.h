@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <span>
 #include <vector>
@@ -10,11 +11,16 @@
 
 namespace shardnat::wire {
 
-// A shard worker's links to the routers, on which it announces its slices.
+// A shard worker's links to the routers, on which it announces its slices. On the BGP fabric it has
+// none, and passes the announcements to an Exporter.
 class RouteAnnouncer {
  public:
+  using Exporter = std::function<void(std::span<const Announcement>)>;
+
   // `links` must outlive the announcer.
-  RouteAnnouncer(LinkSet& links, std::span<const RouterAddress> routers) : links_(links) {
+  RouteAnnouncer(LinkSet& links, std::span<const RouterAddress> routers,
+                 Exporter exporter = nullptr)
+      : links_(links), exporter_(std::move(exporter)) {
     SetRouters(routers);
   }
 
@@ -28,7 +34,6 @@ class RouteAnnouncer {
 
   // The links that are up and not degraded.
   size_t GetHealthyLinkCount() const;
-  const RouteAnnouncer& routers() const { return *this; }
   bool HasReadyRouter() const;
 
   // Returns the tunnel endpoint of one of the best routers, or nullopt if none has ever answered. A
@@ -48,6 +53,7 @@ class RouteAnnouncer {
   void PublishState();
 
   LinkSet& links_;
+  const Exporter exporter_;
   std::vector<Router> routers_;
   MapVersion map_version_ = 0;
   absl::btree_map<SliceId, Announcement> announcements_;

@@ -123,28 +123,33 @@ absl::StatusOr<json> BuildReport(server::ShardServer& node) {
                           {"ipfix_messages_dropped", flow_log.dropped_ipfix_message_count}});
   const ShardId id = node.GetConfig().core.id;
   const store::Membership membership = GetMembership(*state, id);
-  return AddCommonFields(node, status,
-                         {{"ready", status.has_healthy_router && status.uplink.ok()},
-                          {"has_router", status.has_healthy_router},
-                          {"has_uplink", status.uplink.ok()},
-                          {"uplink_problem", ToMessageOrNull(status.uplink)},
-                          {"relayed_hosts", relayed_hosts},
-                          {"unreachable_hosts", unreachable_hosts},
-                          {"xdp", node.GetConfig().uses_xdp},
-                          {"incarnation", node.GetIncarnation()},
-                          {"map_version", status.map_version},
-                          {"member", membership != store::Membership::kRemoved},
-                          {"draining", membership == store::Membership::kDraining},
-                          {"drained", IsDrained(*state, id)},
-                          {"evacuating", IsEvacuating(*state, id)},
-                          {"etcd_reachable", status.store_access.is_direct},
-                          {"etcd_relay", ToStringOrNull(status.store_access.relay_shard)},
-                          {"etcd_revision", state->revision},
-                          {"etcd_repair_count", state->repairs.size()},
-                          {"flow_log_error", ToMessageOrNull(flow_log.disk_status)},
-                          {"blocked_destinations", blocked_destinations},
-                          {"refused", status.refusals},
-                          {"slices", std::move(slices)}});
+  const bool uses_bgp_fabric = node.GetConfig().core.slice_addresses.has_value();
+  return AddCommonFields(
+      node, status,
+      {{"ready", status.has_healthy_router && status.uplink.ok()},
+       {"has_router", status.has_healthy_router},
+       {"bgp_fabric", uses_bgp_fabric},
+       {"route_propagation_s",
+        uses_bgp_fabric ? ToSeconds(node.GetConfig().core.replication.relay_period) : 0.0},
+       {"has_uplink", status.uplink.ok()},
+       {"uplink_problem", ToMessageOrNull(status.uplink)},
+       {"relayed_hosts", relayed_hosts},
+       {"unreachable_hosts", unreachable_hosts},
+       {"xdp", node.GetConfig().uses_xdp},
+       {"incarnation", node.GetIncarnation()},
+       {"map_version", status.map_version},
+       {"member", membership != store::Membership::kRemoved},
+       {"draining", membership == store::Membership::kDraining},
+       {"drained", IsDrained(*state, id)},
+       {"evacuating", IsEvacuating(*state, id)},
+       {"etcd_reachable", status.store_access.is_direct},
+       {"etcd_relay", ToStringOrNull(status.store_access.relay_shard)},
+       {"etcd_revision", state->revision},
+       {"etcd_repair_count", state->repairs.size()},
+       {"flow_log_error", ToMessageOrNull(flow_log.disk_status)},
+       {"blocked_destinations", blocked_destinations},
+       {"refused", status.refusals},
+       {"slices", std::move(slices)}});
 }
 
 absl::StatusOr<json> BuildReport(server::RouterServer& node) {

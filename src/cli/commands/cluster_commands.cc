@@ -121,6 +121,12 @@ void AddUpCommand(CLI::App& group) {
   add_number("--shards", options->shard_count, "Number of shards");
   add_number("--hosts", options->host_count, "Number of hosts");
   add_number("--routers", options->router_count, "Number of routers");
+  up.add_option_function<std::string>(
+        "--fabric",
+        [options](const std::string& name) { options->uses_bgp_fabric = name == "bgp"; },
+        "With bgp, shards announce their slices through BIRD, and no router runs")
+      ->check(CLI::IsMember({"router", "bgp"}))
+      ->default_str("router");
   add_number("--tenants", options->tenant_count, "Number of tenants, each with a VM on every host");
   add_number("--addresses-per-shard", options->addresses_per_shard, "Public addresses of a shard");
   add_number("--etcd-members", options->etcd_member_count, "Number of etcd members: 1, 3 or 5");

@@ -1,0 +1,84 @@
+#include "server/slice_exporter.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/status.h"
+
+namespace shardnat::server {
+namespace {
+
+// Also restores routes that another program has removed.
+constexpr Duration kRefreshInterval = 1s;
+constexpr uint32_t kMaxMetric = 2'000'000'000;
+
+// The lowest metric wins: that of the latest record, and then the owner's.
+uint32_t GetMetric(const wire::Announcement& announcement) {
+  return kMaxMetric - 2 * std::min(announcement.generation, kMaxMetric / 2 - 1) -
+         (announcement.role == wire::RouteRole::kOwner ? 1 : 0);
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<SliceExporter>> SliceExporter::Start(
+    const config::ShardConfig& config, EventSink& events) {
+  ASSIGN_OR_RETURN(io::RouteExporter exporter,
+                   io::RouteExporter::Open("lo", config.bgp_kernel_table));
+  RETURN_IF_ERROR(exporter.SetStaticRoutes({}));
+  return std::unique_ptr<SliceExporter>(new SliceExporter(config, std::move(exporter), events));
+}
+
+SliceExporter::SliceExporter(const config::ShardConfig& config, io::RouteExporter exporter,
+                             EventSink& events)
+    : addresses_(config.core.slice_addresses.value()),
+      exporter_(std::move(exporter)),
+      events_(events),
+      announcements_(config.core.worker_count),
+      thread_([this](const std::stop_token& stop_token) { RunThread(stop_token); }) {}
+
+void SliceExporter::SetAnnouncements(int worker_index,
+                                     std::span<const wire::Announcement> announcements) {
+  const std::lock_guard lock(mutex_);
+  Announcements previous = std::exchange(announcements_.at(worker_index), {});
+  for (wire::Announcement announcement : announcements) {
+    // The metric has no room for the epoch, and a buddy starts each epoch with generation 0.
+    announcement.generation =
+        std::max(announcement.generation, previous[announcement.slice].generation);
+    announcements_[worker_index][announcement.slice] = announcement;
+  }
+  has_change_ = true;
+  change_.notify_one();
+}
+
+std::map<Ipv4Prefix, uint32_t> SliceExporter::ComputeMetrics() const {
+  std::map<Ipv4Prefix, uint32_t> metrics;
+  for (const Announcements& announcements : announcements_) {
+    for (const auto& [slice, announcement] : announcements) {
+      metrics[addresses_.prefix] = kMaxMetric;
+      metrics[announcement.prefix] = GetMetric(announcement);
+      metrics[{addresses_.GetEndpoint(slice).address}] = GetMetric(announcement);
+    }
+  }
+  return metrics;
+}
+
+void SliceExporter::RunThread(const std::stop_token& stop_token) {
+  absl::Status last_status;
+  for (bool is_stopping = false; !is_stopping;) {
+    std::map<Ipv4Prefix, uint32_t> metrics;
+    {
+      std::unique_lock lock(mutex_);
+      change_.wait_for(lock, stop_token, kRefreshInterval,
+                       [this] { return std::exchange(has_change_, false); });
+      is_stopping = stop_token.stop_requested();
+      if (!is_stopping) metrics = ComputeMetrics();
+    }
+    const absl::Status status = exporter_.SetStaticRoutes(metrics);
+    if (std::exchange(last_status, status) != status && !status.ok()) {
+      events_.ReportEvent(
+          {Event::Severity::kError, "route_update_failed", std::string(status.message())});
+    }
+  }
+}
+
+}  // namespace shardnat::server

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <condition_variable>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <span>
+#include <thread>
+#include <vector>
+
+#include "base/node_core.h"
+#include "config/shard_config.h"
+#include "io/route_exporter.h"
+#include "wire/published_state.h"
+
+namespace shardnat::server {
+
+// A shard's end of the BGP fabric. It keeps a kernel route for the public prefix and the tunnel
+// address of each announced slice, which a routing daemon exports with the route's metric as MED.
+// The table is one that the kernel does not forward by. Like the XDP program, the routes outlive a
+// crash of the process. See journal/bgp-fabric.md.
+class SliceExporter {
+ public:
+  // `config.core.slice_addresses` must be set. Removes the routes of an earlier process.
+  static absl::StatusOr<std::unique_ptr<SliceExporter>> Start(const config::ShardConfig& config,
+                                                              EventSink& events);
+
+  // Replaces the announcements of one worker. Thread-safe, and does not wait for the kernel.
+  void SetAnnouncements(int worker_index, std::span<const wire::Announcement> announcements);
+
+ private:
+  using Announcements = std::map<SliceId, wire::Announcement>;
+
+  SliceExporter(const config::ShardConfig& config, io::RouteExporter exporter, EventSink& events);
+
+  // Requires `mutex_`.
+  std::map<Ipv4Prefix, uint32_t> ComputeMetrics() const;
+  void RunThread(const std::stop_token& stop_token);
+
+  const tunnel::SliceAddresses addresses_;
+  const io::RouteExporter exporter_;
+  EventSink& events_;
+  std::mutex mutex_;
+  std::condition_variable_any change_;
+  bool has_change_ = false;
+  std::vector<Announcements> announcements_;  // By worker.
+  std::jthread thread_;  // Last, so that it is joined before the other members are destroyed.
+};
+
+}  // namespace shardnat::server
