@@ -13,6 +13,13 @@ bool IsMatch(const SessionFilter& filter, const nat::Session* session) {
          filter.remote_address.value_or(session->remote_address) == session->remote_address;
 }
 
+// The table learns of the fast path's packets only when the session's timer fires.
+Duration GetIdleDuration(Time now, const nat::SessionTable& table, const nat::Session& session) {
+  const Duration duration = table.lifetimes().GetIdleDuration(now, session);
+  const auto activity = table.mirror().ReadActivity(now, table.GetId(session));
+  return activity ? std::clamp(now - activity->last_packet_time, Duration{}, duration) : duration;
+}
+
 }  // namespace
 
 SessionInfo DescribeSession(Time now, const nat::SessionTable& table, const nat::Session& session) {
@@ -21,7 +28,7 @@ SessionInfo DescribeSession(Time now, const nat::SessionTable& table, const nat:
           .public_endpoint = session.GetPublicEndpoint(),
           .state = nat::GetStateName(session),
           .age = table.lifetimes().GetAge(now, session),
-          .idle_duration = table.lifetimes().GetIdleDuration(now, session),
+          .idle_duration = GetIdleDuration(now, table, session),
           .idle_timeout = table.lifetimes().GetIdleTimeout(session)};
 }
 

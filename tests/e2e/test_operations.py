@@ -253,3 +253,10 @@ def test_status_shows_the_version_of_each_running_node(cluster):
     names = {row[0] for row in rows if version in row}
     assert {"shard-0", "router-0", "host-0"} <= names and "host-1" not in names
     assert cluster.get_node_status("router-0")["version"] == version
+
+
+def test_idle_time_covers_the_packets_of_the_fast_path(cluster, traffic):
+    traffic.open_flows(8, interval_s=0.1)
+    wait_until(lambda: 8 == sum(row["age_s"] >= 3 and row["idle_s"] == 0
+                                for row in cluster.run_json("session", "list")["sessions"]),
+               "sessions of 3 s are not idle", 10)
