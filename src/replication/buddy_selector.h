@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <optional>
 #include <set>
 #include <vector>
@@ -17,6 +18,7 @@ class BuddySelector {
     Eligibility min_eligibility = Eligibility::kFull;
     bool allows_degraded_link = false;
     Duration retry_delay{};  // Since the candidate's last failed attempt.
+    size_t max_candidate_count = SIZE_MAX;
   };
 
   // `record` is a reference to the replica's newest record.

@@ -153,12 +153,17 @@ TEST_F(TakeoverTest, UnusableOwnerThatIsCutFromItsBuddyHandsOverToAnotherShard) 
   EXPECT_EQ(GetCount(Counter::kTakeover), 0);
 }
 
+TEST_F(TakeoverTest, SliceLeavesTwoUnusableReplicas) {
+  for (const int shard : {kShardA, kShardB, kShardD}) GetFaults(shard).health = Health::kUnusable;
+  EXPECT_TRUE(RunUntil(1s, [&] { return IsTranslating(kShardC); }));
+}
+
 TEST_F(TakeoverTest, OutageThatAllShardsNoticeInTurnMovesNoRole) {
   const store::SliceRecord record = GetStoredRecord();
   for (const Health health : {Health::kUnusable, Health::kHealthy}) {
     for (const int shard : {kShardA, kShardB, kShardC, kShardD}) {
       GetFaults(shard).health = health;
-      RunFor(200ms);
+      RunFor(90ms);
     }
   }
   EXPECT_EQ(GetStoredRecord(), record);

@@ -11,6 +11,7 @@ namespace {
 
 // The state may defer records faster than the buddy acks them.
 constexpr Duration kMaxHandoffPreparationTime = 3s;
+constexpr size_t kMaxHealthSearchCount = 4;
 constexpr int kProofsPerTimeout = 3;
 // For how long one replica must be worse than the other before it loses its role. Shards notice the
 // start and the end of an outage that they share at different times.
@@ -56,7 +57,8 @@ void Reconfigurer::HandleNewBuddy(Time now) {
   if (const OutgoingStream* old_buddy = log_.buddy()) {
     const ShardId shard = old_buddy->follower().shard;
     std::string_view cause = "planned";
-    if (IsFailure(protection) || old_buddy->IsImpaired()) {
+    if (IsFailure(protection) || old_buddy->IsImpaired() ||
+        old_buddy->health() == Health::kUnusable) {
       cause = IsFailure(protection) ? GetName(protection) : "buddy_impaired";
       history_.RecordFailure(now, shard);
       if (!IsFailure(protection)) last_impaired_replacement_time_ = now;
@@ -125,14 +127,23 @@ Reconfigurer::Reason Reconfigurer::AssessBuddy(Time now) {
       (!log_.HasBuddy() && !log_.buddy()->acked_generation())) {
     return Reason::kFailed;
   }
-  impaired_since_ = log_.buddy()->IsImpaired() ? std::min(impaired_since_, now) : kNever;
+  const bool is_impaired = log_.buddy()->IsImpaired();
+  impaired_since_ = is_impaired || log_.buddy()->health() == Health::kUnusable
+                        ? std::min(impaired_since_, now)
+                        : kNever;
   if (buddy_eligibility_ != Eligibility::kFull) return Reason::kLeaving;
   // If one buddy after another is impaired, the cause is congestion, to which a snapshot adds.
   if (now < last_impaired_replacement_time_ + context_.settings.hold_down) return Reason::kNone;
-  return impaired_since_ <= now - kImpairmentTimeout ? Reason::kImpaired : Reason::kNone;
+  if (impaired_since_ > now - kImpairmentTimeout) return Reason::kNone;
+  return is_impaired ? Reason::kImpaired : Reason::kBothUnusable;
 }
 
 BuddySelector::Requirement Reconfigurer::GetRequirement(Reason reason) const {
+  // Only a learner reports its health, and in an outage of the whole fabric every slice searches.
+  if (reason == Reason::kBothUnusable) {
+    return {.retry_delay = context_.settings.hold_down,
+            .max_candidate_count = kMaxHealthSearchCount};
+  }
   const Eligibility improvement =
       buddy_eligibility_ < Eligibility::kDraining ? Eligibility::kDraining : Eligibility::kFull;
   return {.min_eligibility = reason == Reason::kFailed ? Eligibility::kEvacuating : improvement,
@@ -145,7 +156,9 @@ void Reconfigurer::DriveLearner(Time now, Reason reason,
                                 std::optional<store::ReplicaId> preferred_buddy) {
   const OutgoingStream& learner = *log_.learner();
   const bool has_failed =
-      IsFailure(learner.GetProtection(now)) || (reason != Reason::kFailed && learner.IsImpaired());
+      IsFailure(learner.GetProtection(now)) ||
+      (reason != Reason::kFailed && learner.IsImpaired()) ||
+      (reason == Reason::kBothUnusable && learner.health() == Health::kUnusable);
   const bool is_needed = reason != Reason::kNone || preferred_buddy == learner.follower();
   if (!has_failed && is_needed) {
     if (log_.CanProposeLearner() && records_.CanWrite(now)) {

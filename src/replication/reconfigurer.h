@@ -27,7 +27,7 @@ class Reconfigurer {
 
  private:
   // Why the slice needs another buddy.
-  enum class Reason : uint8_t { kNone, kImpaired, kLeaving, kFailed };
+  enum class Reason : uint8_t { kNone, kImpaired, kBothUnusable, kLeaving, kFailed };
 
   Reason AssessBuddy(Time now);
   BuddySelector::Requirement GetRequirement(Reason reason) const;
