@@ -22,6 +22,11 @@ NodeStatus ParseNodeReply(const std::string& name, const absl::StatusOr<json>& r
   for (const json& link : reply->value("link_problems", json::array())) {
     link_problems.push_back({link.at("peer"), link.at("state")});
   }
+  // Routers only probe each other, and have no link.
+  for (const json& next_hop : reply->value("next_hops", json::array())) {
+    const std::string peer = next_hop.at("node");
+    if (peer.starts_with("router-") && !next_hop.at("up")) link_problems.push_back({peer, "down"});
+  }
   return {.name = name,
           .pid = reply->at("pid"),
           .counters = reply->at("counters"),

@@ -42,7 +42,7 @@ NodeNames ListAbsentNodes(const ClusterStatus& status) {
 // Returns one undirected graph for each entry of kLinkStates. A link is in at most one of them.
 std::array<PeersByNode, kLinkStates.size()> BuildGraphs(const ClusterStatus& status) {
   const NodeNames absent_nodes = ListAbsentNodes(status);
-  // These ignore the hosts' probes on purpose, and have a problem of their own.
+  // These ignore probes on purpose, and have a problem of their own.
   NodeNames withdrawn_routers;
   for (const NodeStatus& router : status.routers) {
     if (!router.IsReady() || router.GetField<bool>("impaired"))
@@ -54,7 +54,7 @@ std::array<PeersByNode, kLinkStates.size()> BuildGraphs(const ClusterStatus& sta
     for (const NodeStatus* node : status.GetNodes()) {
       for (const auto& [peer, state] : node->link_problems) {
         if (state != kLinkStates[index].state || absent_nodes.contains(peer)) continue;
-        if (node->name.starts_with("host-") && withdrawn_routers.contains(peer)) continue;
+        if (!node->name.starts_with("shard-") && withdrawn_routers.contains(peer)) continue;
         if (!known_links.insert(std::minmax(node->name, peer)).second) continue;
         graphs[index][node->name].insert(peer);
         graphs[index][peer].insert(node->name);

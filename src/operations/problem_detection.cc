@@ -113,7 +113,7 @@ void DetectHostPathProblems(const ClusterStatus& status, Problems& problems) {
   };
   AddNodeProblem(
       status, {.severity = kCritical, .kind = "host_unreachable", .makes_unhealthy = true},
-      "cut from nodes{} with no other path; packets are being lost", check_paths, problems);
+      "cut from nodes{} with no other path; its traffic may stop", check_paths, problems);
   const auto check_relays = [](const NodeStatus& node) {
     const auto hosts = node.GetField<NodeNames>("relayed_hosts");
     return SelectDetail(!hosts.empty(), FormatNodeNames(hosts));
