@@ -105,7 +105,7 @@ TEST(OutageExpiryTest, WithTwoRoutersForEachHostOnlyTheLossOfTwoDelaysExpiry) {
   const std::vector<std::vector<Node>> failures = {
       {Node::Host(1)}, {kRouter}, {kRouter, Node::Router(1)}};
   for (const std::vector<Node>& nodes : failures) {
-    Scenario sim(MakeOptions(3));
+    Scenario sim(MakeOptions(2));
     sim.RunFor(kStartupDuration);
     for (int index = 0; index < 8; ++index) {
       sim.ConnectFlow(sim.PlaceOnSlice(

@@ -6,7 +6,7 @@
 namespace shardnat::nat {
 namespace {
 
-// It limits a slice to 54,400 checkpoints per second, and so their cost to about 1% of a core.
+// It limits a slice to 46,400 checkpoints per second, and so their cost to about 1% of a core.
 constexpr int kMaxRecordsPerCall = 8;
 
 }  // namespace

@@ -40,12 +40,13 @@ struct Binding {
 struct FlowProgress {
   FlowState flow_state = 0;
   Tick last_packet_age = 0;
+  Tick takeover_age = 0;  // Of the last loss of a replica that may have translated a later packet.
   TcpTracker tcp_tracker;
   uint8_t query_count = 0;  // See ReachabilityChecks.
   uint8_t is_expiring = 0;
 
   constexpr void VisitFields(auto visit) {
-    visit(flow_state, last_packet_age, query_count, is_expiring);
+    visit(flow_state, last_packet_age, takeover_age, query_count, is_expiring);
     tcp_tracker.VisitFields(visit);
   }
 };
@@ -76,12 +77,11 @@ struct SessionRecord {
   Binding binding;
   FlowProgress progress;
   Tick age = 0;
-  Tick takeover_age = 0;  // Of the last takeover that may have lost one of its checkpoints.
 
   constexpr void VisitFields(auto visit) {
     binding.VisitFields(visit);
     progress.VisitFields(visit);
-    visit(age, takeover_age);
+    visit(age);
   }
 };
 

@@ -119,20 +119,25 @@ Tick SessionLifetimes::GetDeposedLeaseEndTick(const Session& session) const {
 }
 
 FlowProgress SessionLifetimes::DescribeProgress(Time now, const Session& session) const {
-  return {GetEffectiveState(session), GetMinimumAge(clock_.ToTick(now), GetLastPacketTick(session)),
-          session.protocol == Protocol::kTcp ? session.tcp_tracker : TcpTracker(),
-          /*query_count=*/0, session.is_expiring};
+  const Tick tick = clock_.ToTick(now);
+  return {.flow_state = GetEffectiveState(session),
+          .last_packet_age = GetMinimumAge(tick, GetLastPacketTick(session)),
+          .takeover_age = GetMinimumAge(tick, GetTakeoverTick(session)),
+          .tcp_tracker = session.protocol == Protocol::kTcp ? session.tcp_tracker : TcpTracker(),
+          .is_expiring = session.is_expiring};
 }
 
 SessionRecord SessionLifetimes::DescribeSession(Time now, const Session& session) const {
   return {.binding = {session.GetPublicEndpoint(), session.GetFlow(), session.vm, session.referrer},
           .progress = DescribeProgress(now, session),
-          .age = std::max<Tick>(ToTickCount(GetAge(now, session)), 1),
-          .takeover_age = GetMinimumAge(clock_.ToTick(now), GetTakeoverTick(session))};
+          .age = std::max<Tick>(ToTickCount(GetAge(now, session)), 1)};
 }
 
 void SessionLifetimes::ApplyProgress(Time now, Session& session, const FlowProgress& progress) {
-  SetFlowState(session, progress.flow_state);
+  session.flow_state = progress.flow_state;
+  if ((progress.flow_state & kOverdue) != 0) {
+    GetHistory(session).takeover_tick = clock_.SubtractAge(now, progress.takeover_age);
+  }
   session.is_expiring = progress.is_expiring != 0;
   session.last_packet_tick =
       std::max(clock_.SubtractAge(now, progress.last_packet_age), lagging_takeover_tick_);
@@ -142,7 +147,8 @@ void SessionLifetimes::ApplyProgress(Time now, Session& session, const FlowProgr
 
 void SessionLifetimes::ApplyHistory(Time now, const Session& session, const SessionRecord& record) {
   GetHistory(session) = {clock_.SubtractAge(now, record.age),
-                         clock_.SubtractAge(now, record.takeover_age), /*host_outage_tick=*/0};
+                         clock_.SubtractAge(now, record.progress.takeover_age),
+                         /*host_outage_tick=*/0};
 }
 
 FlowState SessionLifetimes::GetEffectiveState(const Session& session) const {

@@ -10,9 +10,9 @@ constexpr size_t kMaxPendingCount = 262'144;
 constexpr int kMaxCountedPerPoll = 1024;
 // By this time after a worker has finished a packet, its router has replayed it or never will.
 constexpr Duration kMaxReplayDelay = 100ms;
-// If the store had a quorum that a peer reaches, it would have confirmed the epoch in this time.
-constexpr Duration kConfirmationTimeout = 1s;
 constexpr Duration kBarrierInterval = 50ms;
+// If the store had a quorum that a peer reaches, it would have confirmed the epoch by then.
+constexpr int kMaxUnansweredBarrierCount = 20;
 
 }  // namespace
 
@@ -78,19 +78,26 @@ Time RefusalCounter::Poll(Time now) {
     if (count == kMaxCountedPerPoll) return now;
     const Time final_time = pending_refusals_.front().final_time;
     if (now < final_time) return final_time;
-    const bool is_store_down = now >= final_time + kConfirmationTimeout &&
-                               context_.output.HasLease(now) && context_.output.HasPeer();
-    if (log_.GetConfirmationTime() < final_time && !is_store_down) {
-      // The buddy acknowledges a barrier, and without a buddy it causes a read of the store.
-      if (last_barrier_time_ <= now - kBarrierInterval) {
-        log_.AppendBarrier();
-        last_barrier_time_ = now;
+    if (log_.GetConfirmationTime() < final_time) {
+      if (last_barrier_time_ <= now - kBarrierInterval) RequestConfirmation(now);
+      if (unanswered_barrier_count_ < kMaxUnansweredBarrierCount) {
+        return last_barrier_time_ + kBarrierInterval;
       }
-      return last_barrier_time_ + kBarrierInterval;
     }
     CountOldest(/*is_confirmed=*/true);
   }
   return kNever;
+}
+
+// The buddy acknowledges a barrier, and without a buddy it causes a read of the store.
+void RefusalCounter::RequestConfirmation(Time now) {
+  const bool is_unanswered = confirmation_time_ == log_.GetConfirmationTime() &&
+                             last_barrier_time_ > now - 2 * kBarrierInterval &&
+                             context_.output.HasLease(now) && context_.output.HasPeer();
+  unanswered_barrier_count_ = is_unanswered ? unanswered_barrier_count_ + 1 : 0;
+  confirmation_time_ = log_.GetConfirmationTime();
+  last_barrier_time_ = now;
+  log_.AppendBarrier();
 }
 
 void RefusalCounter::StopOwning() {

@@ -54,6 +54,7 @@ class RefusalCounter {
   };
 
   void AddPendingRefusal(const TransitPacket& packet, Refusal refusal, Drop drop, Time final_time);
+  void RequestConfirmation(Time now);
   void CountOldest(bool is_confirmed);
 
   SliceContext& context_;
@@ -62,6 +63,8 @@ class RefusalCounter {
   const Time start_time_;
   RefusedPackets copies_;  // The first packets that have arrived as copies, whatever their result.
   Time last_barrier_time_ = Time::min();
+  Time confirmation_time_ = Time::min();  // As of that barrier.
+  int unanswered_barrier_count_ = 0;      // In a row, and each while a peer was reachable.
   std::deque<PendingRefusal> pending_refusals_;
 };
 

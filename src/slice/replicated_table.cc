@@ -14,6 +14,10 @@
 namespace shardnat::slice {
 namespace {
 
+static_assert(nat::CheckpointSchedule::kMaxIdsPerRecord *
+                  nat::kEncodedRecordSize<nat::UpdateRecord> <=
+              replication::kMaxRecordSize);
+
 using VersionFloorRecord = std::array<uint8_t, 1 + sizeof(MapVersion)>;
 
 VersionFloorRecord EncodeVersionFloor(MapVersion version) {

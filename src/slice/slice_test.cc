@@ -113,7 +113,7 @@ TEST_F(SliceTest, TimeoutCountsWithoutAConfirmationOnlyIfAPeerLacksTheStoreToo) 
   owner_.RunFor(3s);
   EXPECT_EQ(owner_.GetRefusalCount(Refusal::kBuddyUnreachable), 0);
   owner_.has_peer = true;
-  owner_.RunFor();
+  owner_.RunFor(1100ms);
   EXPECT_EQ(owner_.GetRefusalCount(Refusal::kBuddyUnreachable), 1);
 }
 

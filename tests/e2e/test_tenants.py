@@ -20,6 +20,10 @@ def test_cap_is_exact_through_a_crash_and_a_drain(cluster, traffic):
     assert len(open_admitted_flows(traffic, 40)) == 40
     cluster.wait_until_healthy(without=["shard-0"])
     cluster.run("shard", "drain", "shard-1")
+    # A tenant's refusal counters restart when a slice moves.
+    wait_until(lambda: all(entry["owner"] != "shard-1"
+                           for entry in cluster.get_status()["slices"][:4]),
+               "shard-1 has handed over the slices of shard-0")
     assert len(open_admitted_flows(traffic, 40)) == 20
 
     traffic.open_flows(120, vms=TENANT_2_VMS)
@@ -117,11 +121,11 @@ def test_list_and_trace_show_the_endpoints_that_servers_see(cluster, traffic):
                "trace names the missing buddy")
 
 
-def test_trace_names_a_destination_that_the_routers_block(cluster):
+def test_trace_names_a_destination_that_the_shards_block(cluster):
     underlay_address = cluster.describe_node("etcd-0")["address"]
     trace = cluster.run_json("trace", "--tenant", 1, "icmp", "10.0.0.2", underlay_address)
     assert (trace["result"], trace["reason"]) == ("dropped", "blocked_destination")
-    assert trace["explanation"] == "router-0 blocks 100.64.0.0/16"
+    assert trace["explanation"] == "shard-0 blocks 100.64.0.0/10"
 
 
 def test_trace_names_a_vm_that_is_not_attached_or_whose_host_is_down(cluster):
@@ -136,7 +140,8 @@ def test_trace_names_a_vm_that_is_not_attached_or_whose_host_is_down(cluster):
     cluster.crash_node("host-0")
     wait_until(lambda: trace_flow() == ("dropped", "vm_unreachable"), "trace names the host")
     cluster.crash_node("router-0")
-    assert trace_flow() == trace_flow(tenant=9) == ("unknown", None)
+    assert trace_flow() == ("dropped", "vm_unreachable")
+    assert trace_flow(tenant=9) == ("unknown", None)
     cluster.start_node("host-0")
     wait_until(lambda: trace_flow() == ("admitted", None), "one router suffices")
 
