@@ -8,6 +8,7 @@
 #include "wire/attachment.h"
 #include "wire/frame.h"
 #include "wire/keys.h"
+#include "wire/published_state.h"
 
 namespace shardnat::fuzz {
 namespace {
@@ -53,6 +54,8 @@ void RunInput(FuzzInput input) {
   replication::ParseMessage(bytes);
   replication::ParseSliceId(bytes);
   quota::ParseMessage(bytes);
+  wire::DecodeShardState(bytes);
+  wire::DecodeRouterState(bytes);
   wire::ParseKeyRing(AsStringView(bytes)).IgnoreError();
   wire::ParseAttachment(AsStringView(bytes)).IgnoreError();
   ParseMapMessages(bytes);

@@ -120,7 +120,7 @@ TEST(RefusedCopyTest, CopyOfARefusedPacketFindsASessionOnTheNextHome) {
     specs[host] = sim.MakeFlowSpec(Protocol::kTcp, host);
   }
   sim.administrator().SetTenantSettings(TenantId{1}, {.session_cap = 0});
-  sim.HoldFrames(kAllShards, kAllHosts, wire::FrameType::kMapChunk);
+  sim.HoldFrames(kAllShards, kAllHosts, FrameType::kMapChunk);
   ASSERT_TRUE(sim.administrator().DrainShard(kShardA).ok());
   sim.RunFor(100ms);
 

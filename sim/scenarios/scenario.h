@@ -28,10 +28,6 @@ class Scenario : public Simulation {
   Network::RuleId HoldStoreWrites(Node shard);
   // Holds whole datagrams, with whatever else they bundle.
   Network::RuleId HoldFrames(Node from, Node to, FrameType type);
-  Network::RuleId HoldFrames(Node from, Node to, wire::FrameType type) {
-    SHARDNAT_CHECK(type == wire::FrameType::kMapChunk);
-    return HoldFrames(from, to, FrameType::kMapChunk);
-  }
 };
 
 }  // namespace shardnat::sim

@@ -18,8 +18,7 @@ std::optional<std::string> MapFollower::TakeRequest(Time now) {
 }
 
 Time MapFollower::GetFetchTime() const {
-  return scheduled_fetches_.empty() ? kNever
-                                    : std::max(scheduled_fetches_.begin()->first, hold_end_);
+  return scheduled_fetches_.empty() ? kNever : scheduled_fetches_.begin()->first;
 }
 
 }  // namespace shardnat::host

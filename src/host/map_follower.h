@@ -19,8 +19,6 @@ class MapFollower {
 
   // Schedules a fetch if a server has a `version` that no server has offered before.
   void HandleOffer(Time now, MapVersion version, Random& random);
-  // Starts no fetch of a newer map before `time`.
-  void HoldUntil(Time time) { hold_end_ = time; }
   // Returns whether `chunk` completed a newer map.
   bool HandleChunk(Bytes chunk) { return client_.HandleChunk(chunk); }
 
@@ -36,7 +34,6 @@ class MapFollower {
   placement::MapClient client_{placement::MapDetail::kHomesOnly};
   MapVersion highest_offered_version_ = 0;
   std::map<Time, MapVersion> scheduled_fetches_;
-  Time hold_end_ = Time::min();
 };
 
 }  // namespace shardnat::host

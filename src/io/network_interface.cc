@@ -155,17 +155,14 @@ absl::Status NetworkInterface::SetLinkUp() {
 
 absl::Status NetworkInterface::AddRoute(Ipv4Prefix prefix) {
   const std::string text = ToString(prefix);
-  const int result = ChangeRoute(SIOCADDRT, prefix);
+  rtentry route{};
+  route.rt_dst = ToGenericAddress(prefix.base);
+  route.rt_genmask = ToGenericAddress({static_cast<uint32_t>(~(prefix.GetAddressCount() - 1))});
+  route.rt_flags = RTF_UP;
+  route.rt_dev = name_.data();
+  const int result = ioctl(socket_.Get(), SIOCADDRT, &route);
   if (result < 0 && errno == EEXIST) return absl::OkStatus();
   return os::CheckSystemCall(result, "cannot add a route to {} through device {}", text, name_);
-}
-
-absl::Status NetworkInterface::DeleteRoute(Ipv4Prefix prefix) {
-  const std::string text = ToString(prefix);
-  const int result = ChangeRoute(SIOCDELRT, prefix);
-  if (result < 0 && errno == ESRCH) return absl::OkStatus();
-  return os::CheckSystemCall(result, "cannot delete the route to {} through device {}", text,
-                             name_);
 }
 
 absl::Status NetworkInterface::RefreshNeighbor(Ipv4Address address) const {
@@ -190,15 +187,6 @@ std::optional<Neighbor> NetworkInterface::FindNeighbor(Ipv4Address address) cons
 int NetworkInterface::SendRequest(uint32_t command, ifreq& request) const {
   name_.copy(request.ifr_name, IFNAMSIZ - 1);
   return ioctl(socket_.Get(), command, &request);
-}
-
-int NetworkInterface::ChangeRoute(uint32_t command, Ipv4Prefix prefix) {
-  rtentry route{};
-  route.rt_dst = ToGenericAddress(prefix.base);
-  route.rt_genmask = ToGenericAddress({static_cast<uint32_t>(~(prefix.GetAddressCount() - 1))});
-  route.rt_flags = RTF_UP;
-  route.rt_dev = name_.data();
-  return ioctl(socket_.Get(), command, &route);
 }
 
 }  // namespace shardnat::io

@@ -51,9 +51,8 @@ class NetworkInterface {
   absl::Status SetAddress(Ipv4Address address);
   absl::Status SetLinkUp();
 
-  // Both are idempotent, and act on the main routing table.
+  // Idempotent. Acts on the main routing table.
   absl::Status AddRoute(Ipv4Prefix prefix);
-  absl::Status DeleteRoute(Ipv4Prefix prefix);
 
   // Makes the kernel resolve or confirm `address` as it does when it sends a packet there.
   // Turns a static entry into a dynamic one. Only for an interface of the current namespace.
@@ -65,7 +64,6 @@ class NetworkInterface {
       : socket_(std::move(socket)), name_(std::move(name)) {}
 
   int SendRequest(uint32_t command, ifreq& request) const;
-  int ChangeRoute(uint32_t command, Ipv4Prefix prefix);
 
   os::FileDescriptor socket_;
   std::string name_;

@@ -187,12 +187,6 @@ void UdpSocket::Send(std::span<const DatagramTrain> trains) {
   }
 }
 
-void UdpSocket::SendFromAnyThread(const DatagramTrain& train) const {
-  OutgoingMessage message;
-  const msghdr header = BuildHeader(train, message);
-  sendmsg(descriptor_.Get(), &header, 0);
-}
-
 size_t UdpSocket::SendUntilError(std::span<mmsghdr> headers) {
   size_t sent_count = 0;
   // A call that has sent some messages does not report the error of the next one.

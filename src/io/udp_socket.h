@@ -54,8 +54,6 @@ class UdpSocket {
 
   // Sends or drops each train. Ignores DatagramTrain::socket.
   void Send(std::span<const DatagramTrain> trains);
-  // Unlike Send(), thread-safe, and does not count a drop.
-  void SendFromAnyThread(const DatagramTrain& train) const;
 
   // Adds the SocketCounter values and the kernel's "socket_receive_buffer_full".
   void AddDropCounters(CounterMap& total) const;

@@ -22,14 +22,9 @@ class SessionStore {
   SessionStore(const PortSpace& ports, Random& random);
 
   uint64_t HashFlow(const packet::FlowKey& flow) const { return hasher_.HashFlow(flow); }
-  void PrefetchFlowIndex(uint64_t hash) const { PrefetchRange(&GetChainHead(hash), 1); }
-  void PrefetchFlowSession(uint64_t hash) const {
-    const SessionId id = GetChainHead(hash);
-    PrefetchRange(&links_[id], 1);
-    PrefetchSession(id);
-  }
-  // Returns the session in any status, or null. `hash` is HashFlow(flow).
-  Session* FindByFlow(const packet::FlowKey& flow, uint64_t hash) const {
+  // Returns the session in any status, or null.
+  Session* FindByFlow(const packet::FlowKey& flow) const {
+    const uint64_t hash = HashFlow(flow);
     for (SessionId id = GetChainHead(hash); id != 0; id = links_[id].next_id) {
       if (links_[id].hash_low_bits == static_cast<uint32_t>(hash) &&
           sessions_[id].GetFlow() == flow)
@@ -37,16 +32,7 @@ class SessionStore {
     }
     return nullptr;
   }
-  Session* FindByFlow(const packet::FlowKey& flow) const {
-    return FindByFlow(flow, HashFlow(flow));
-  }
 
-  void PrefetchPublicIndex(Endpoint endpoint) const {
-    if (ports_.Contains(endpoint)) PrefetchIdByPort(ports_.ToIndex(endpoint));
-  }
-  void PrefetchPublicSession(Endpoint endpoint) const {
-    PrefetchRange(FindByPublicEndpoint(endpoint), 1);
-  }
   // Returns the session in any status, or null. `endpoint` may be outside the slice.
   Session* FindByPublicEndpoint(Endpoint endpoint) const {
     const SessionId id = ports_.Contains(endpoint) ? ids_by_port_[ports_.ToIndex(endpoint)] : 0;

@@ -49,9 +49,4 @@ absl::Status ExcludeThreadFromCpus(std::span<const int> cpus, int min_remaining_
                          "cannot set the thread's CPU affinity");
 }
 
-int CountAllowedCpus() {
-  cpu_set_t cpus;
-  return sched_getaffinity(0, sizeof(cpus), &cpus) == 0 ? CPU_COUNT(&cpus) : 0;
-}
-
 }  // namespace shardnat::os

@@ -20,7 +20,5 @@ absl::Status SetThreadRealtimePriority(int priority);
 absl::Status PinThreadToCpu(int cpu);
 // Removes `cpus` from the thread's affinity, unless fewer than `min_remaining_count` would remain.
 absl::Status ExcludeThreadFromCpus(std::span<const int> cpus, int min_remaining_count);
-// Returns how many CPUs the calling thread may run on, or 0 if that is unknown.
-int CountAllowedCpus();
 
 }  // namespace shardnat::os

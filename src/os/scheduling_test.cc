@@ -8,6 +8,11 @@
 namespace shardnat::os {
 namespace {
 
+int CountAllowedCpus() {
+  cpu_set_t cpus;
+  return sched_getaffinity(0, sizeof(cpus), &cpus) == 0 ? CPU_COUNT(&cpus) : 0;
+}
+
 TEST(SchedulingTest, ExcludedCpuRemainsAvailableForPinning) {
   const int cpu_count = CountAllowedCpus();
   if (cpu_count < 2) GTEST_SKIP() << "the test needs 2 CPUs";

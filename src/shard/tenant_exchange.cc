@@ -8,13 +8,13 @@ namespace shardnat::shard {
 
 void TenantExchange::HandleLinkMessage(wire::Link& link, Bytes message) {
   if (const auto reply = source_.HandleMessage(message)) {
-    link.SendMessage(wire::FrameType::kTenantRecords, *reply);
+    link.SendMessage(wire::FrameType::kTenantRecords, AsBytes(*reply));
   }
 }
 
 void TenantExchange::HandleSliceMessage(const SliceInput& input) {
   if (const auto reply = source_.HandleMessage(input.bytes)) {
-    SendThroughRouter(input.topic_header.source, input.header.slice, *reply);
+    SendThroughRouter(input.topic_header.source, input.header.slice, AsBytes(*reply));
   }
 }
 
@@ -25,7 +25,8 @@ Time TenantExchange::Poll(const absl::btree_map<SliceId, std::unique_ptr<HostedS
 
   const TenantSource::Message request = source_.MakeRequest();
   wire::Link* peer = context_.peers.SelectOpenLink(round_count_);
-  if (peer != nullptr && peer->IsUp()) peer->SendMessage(wire::FrameType::kTenantRecords, request);
+  if (peer != nullptr && peer->IsUp())
+    peer->SendMessage(wire::FrameType::kTenantRecords, AsBytes(request));
 
   // Routers can return an answer only to the owner of a slice.
   const auto owned = std::ranges::find_if(slices, [](const auto& entry) {
@@ -34,7 +35,8 @@ Time TenantExchange::Poll(const absl::btree_map<SliceId, std::unique_ptr<HostedS
   const placement::MapPointer& map = context_.map_source.map();
   if (owned != slices.end() && map) {
     const uint64_t hash = MixBits(round_count_ << 16 | ToNumber(owned->first)) >> 32;
-    SendThroughRouter(map->slices()[hash % map->slices().size()].id, owned->first, request);
+    SendThroughRouter(map->slices()[hash % map->slices().size()].id, owned->first,
+                      AsBytes(request));
   }
   return next_round_time_;
 }

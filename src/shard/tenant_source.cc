@@ -2,25 +2,12 @@
 
 #include <algorithm>
 
-#include "wire/records.h"
+#include "shard/tenant_source.pb.h"
 
 namespace shardnat::shard {
 namespace {
 
-constexpr size_t kMaxPageSize = 1152;
-
-// In a page, records follow: each is a RecordSize and the record's value in the store.
-struct MessageHeader {
-  uint64_t generation_sum = 0;  // Of the sender's table.
-  TenantId first_id{};
-  TenantId next_id{};  // The `first_id` of the following page, which is 0 after the last page.
-  uint64_t is_page = 0;
-};
-using RecordSize = uint16_t;
-
-void AppendBytes(Bytes bytes, TenantSource::Message& message) {
-  message.insert(message.end(), bytes.begin(), bytes.end());
-}
+constexpr size_t kMaxPageSize = 1152;  // Not counting the last tag and `next_id`.
 
 bool IsNewer(const store::TenantRecord& record, const TenantSource::Table& table) {
   const store::TenantRecord* known = table.Find(record.id);
@@ -48,51 +35,49 @@ void TenantSource::SetTable(Table table, const std::vector<store::TenantRecord>&
 }
 
 TenantSource::Message TenantSource::MakeRequest() const {
-  Message request(sizeof(MessageHeader));
-  StoreUnaligned(request.data(), MessageHeader{generation_sum_, next_page_id_});
-  return request;
+  proto::TenantMessage request;
+  request.set_generation_sum(generation_sum_);
+  request.set_first_id(ToNumber(next_page_id_));
+  return request.SerializeAsString();
 }
 
-std::optional<TenantSource::Message> TenantSource::HandleMessage(Bytes message) {
-  const std::optional header = wire::DecodeRecord<MessageHeader>(message);
-  if (!header) return std::nullopt;
-  if (header->is_page == 0) {
-    if (header->generation_sum >= generation_sum_) return std::nullopt;
-    return MakePage(header->first_id);
+std::optional<TenantSource::Message> TenantSource::HandleMessage(Bytes bytes) {
+  proto::TenantMessage message;
+  if (!message.ParseFromArray(bytes.data(), bytes.size())) return std::nullopt;
+  const TenantId first_id{message.first_id()};
+  if (!message.is_page()) {
+    if (message.generation_sum() >= generation_sum_) return std::nullopt;
+    return MakePage(first_id);
   }
-  if (header->first_id != next_page_id_) return std::nullopt;  // Another peer answered first.
-  MergeRecords(message.subspan(sizeof(MessageHeader)));
-  next_page_id_ = header->next_id;
+  if (first_id != next_page_id_) return std::nullopt;  // Another peer answered first.
+  MergeRecords(message);
+  next_page_id_ = TenantId{message.next_id()};
   // The exchange always ends at the last page, in case a record cannot be decoded.
-  if (generation_sum_ >= header->generation_sum || next_page_id_ == TenantId{}) return std::nullopt;
+  if (generation_sum_ >= message.generation_sum() || message.next_id() == 0) return std::nullopt;
   return MakeRequest();
 }
 
 TenantSource::Message TenantSource::MakePage(TenantId first_id) const {
-  MessageHeader header{.generation_sum = generation_sum_, .first_id = first_id, .is_page = 1};
-  Message page(sizeof(header));
+  proto::TenantMessage page;
+  page.set_generation_sum(generation_sum_);
+  page.set_first_id(ToNumber(first_id));
+  page.set_is_page(true);
   for (auto entry = table_.FindLowerBound(first_id); entry != table_.end(); ++entry) {
     const auto& [id, record] = *entry;
     const std::string value = store::EncodeRecord(record).value;
-    if (page.size() + sizeof(RecordSize) + value.size() > kMaxPageSize) {
-      header.next_id = id;
+    if (page.ByteSizeLong() + value.size() > kMaxPageSize) {
+      page.set_next_id(ToNumber(id));
       break;
     }
-    AppendBytes(wire::EncodeRecord(static_cast<RecordSize>(value.size())), page);
-    AppendBytes(AsBytes(value), page);
+    page.add_records(value);
   }
-  StoreUnaligned(page.data(), header);
-  return page;
+  return page.SerializeAsString();
 }
 
-void TenantSource::MergeRecords(Bytes encoded_records) {
+void TenantSource::MergeRecords(const proto::TenantMessage& page) {
   std::vector<store::TenantRecord> newer_records;
-  while (const std::optional size = wire::DecodeRecord<RecordSize>(encoded_records)) {
-    const Bytes rest = encoded_records.subspan(sizeof(RecordSize));
-    if (rest.size() < *size) break;
-    encoded_records = rest.subspan(*size);
-    const auto record =
-        store::DecodeTenantRecord({.value = std::string(AsStringView(rest.first(*size)))});
+  for (const std::string& value : page.records()) {
+    const auto record = store::DecodeTenantRecord({.value = value});
     if (!record.ok() || !IsNewer(*record, table_)) continue;
     newer_records.push_back(*record);
     peer_records_[record->id] = *record;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "absl/container/btree_map.h"
@@ -9,6 +10,10 @@
 
 namespace shardnat::shard {
 
+namespace proto {
+class TenantMessage;
+}  // namespace proto
+
 // A worker's newest record of each tenant. Records normally come from the store. A worker cannot
 // tell whether its watch is stale, so it also sends peers the sum of its records' generations. A
 // peer with a higher sum has a newer record, and answers with one page of its table after another
@@ -16,7 +21,7 @@ namespace shardnat::shard {
 class TenantSource {
  public:
   using Table = store::RecordTable<store::TenantRecord>;
-  using Message = std::vector<uint8_t>;
+  using Message = std::string;
 
   // Shares its storage with the stored table unless a peer has supplied a newer record.
   const Table& table() const { return table_; }
@@ -25,11 +30,11 @@ class TenantSource {
 
   Message MakeRequest() const;
   // Takes a peer's request or page, and returns the message to send back, if any.
-  std::optional<Message> HandleMessage(Bytes message);
+  std::optional<Message> HandleMessage(Bytes bytes);
 
  private:
   Message MakePage(TenantId first_id) const;
-  void MergeRecords(Bytes encoded_records);
+  void MergeRecords(const proto::TenantMessage& page);
   void SetTable(Table table, const std::vector<store::TenantRecord>& overrides);
 
   Table stored_table_;
