@@ -126,3 +126,18 @@ A restarted host has forgotten its SYNs, so a few repeats can still count. A con
 
 The rolling restart was then run on 8-vCPU VMs at 28% to 42% of its load, with all four routers confined to one CPU for 25 s. All runs were invalid, and lost millions of packets.
 No run counted more refusals than lost packets. Two of three counted too few, as did one run of 0.3.0, because full sockets dropped first packets.
+
+## Without link state
+
+The tunnel has no link on which to tell a shard of a replay, so timeouts counted although a successor had admitted their copies.
+
+| Option | Result |
+|---|---|
+| Probes carry the rounds that the router has replayed | Not built. It covers neither a host's replay nor an earlier hop of a lookup. A waiting packet also keeps its round unconfirmed for 900 ms, so any route flip would void all of that time's refusals |
+| Count once the epoch is confirmed after the copies have become too old | Chosen. Only a successor can admit a copy without knowing its fingerprint, whoever made the copy |
+
+At first a crash lost the count of the last 38 packets in `RefusalCountTest`, which awaited a read of etcd. A copy now opens no session in the last 100 ms
+of the timeout, so the confirmation exists when the original times out. An owner without a buddy during an outage of etcd gets no confirmation, and
+must still count (P4). It does so after 20 unanswered barriers while it reaches a peer. A timeout of 1 s did not work: a paused owner took its pause for the outage.
+
+The fast path cannot check fingerprints. A UDP session whose flow has recent refusals therefore stays with the worker until they are forgotten.

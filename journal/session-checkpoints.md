@@ -1,6 +1,6 @@
 # Replicating sequence numbers and idle times
 
-[Keepalives](connection-probes.md) have since replaced the 5 ms deadline and its tie to the router's replay.
+[Keepalives](connection-probes.md) have since replaced the 5 ms deadline and its tie to the router's replay. The fast path's packets are checkpointed only when the session's timer fires, and the pause for a slow buddy is gone. [session-expiry.md](session-expiry.md) has the rest.
 
 ## Problem
 
