@@ -11,7 +11,7 @@ namespace {
 // As in deploy/examples/bird.conf.
 constexpr Duration kBfdInterval = 10ms;
 constexpr int kBfdMissCount = 3;
-constexpr Duration kConnectDelay = 1s;
+constexpr Duration kBfdRecoveryTime = 1s;
 
 constexpr Duration kExportInterval = 200ms;   // As in server::NodeServer.
 constexpr Duration kWatchdogTimeout = 600ms;  // As in server::RouteWatchdog.
@@ -28,17 +28,27 @@ void BorderRouter::HandleStop(const Worker& router) {
   session.stop_time = world_.now();
 }
 
-// Catches up when a packet needs the result, so that an idle simulation has no events for BFD.
-void BorderRouter::RunBfd(Session& session) const {
+// Catches up when a packet needs the result, so that an idle simulation has no events for BFD and
+// pings.
+void BorderRouter::RunProbes(Session& session) const {
   const std::array nodes = {session.router->node(), kUpstream};
-  session.bfd_time = std::max(session.bfd_time, world_.now() - kExportInterval);
-  while (session.bfd_time + kBfdInterval <= world_.now()) {
-    session.bfd_time += kBfdInterval;
+  const auto is_lost = [&](int sender) {
+    return network_.IsLostAtBorder(nodes[sender], nodes[1 - sender]);
+  };
+  auto* core = dynamic_cast<fabric::Router*>(session.router->core());
+  session.probe_time = std::max(session.probe_time, world_.now() - kExportInterval);
+  while (session.probe_time + kBfdInterval <= world_.now()) {
+    session.probe_time += kBfdInterval;
+    if (core != nullptr && !session.router->IsPaused() &&
+        session.probe_time.time_since_epoch() % fabric::Router::kUplinkProbeInterval <
+            kBfdInterval) {
+      core->RecordUplinkProbe(session.router->ReadClock(), !is_lost(0) && !is_lost(1));
+    }
     for (const int sender : {0, 1}) {
       int& miss_count = session.bfd_miss_counts[sender];
-      miss_count = network_.IsLostAtBorder(nodes[sender], nodes[1 - sender]) ? miss_count + 1 : 0;
-      if (miss_count >= kBfdMissCount && session.bfd_time >= session.reconnection_time) {
-        session.reconnection_time = session.bfd_time + kConnectDelay;
+      miss_count = is_lost(sender) ? miss_count + 1 : 0;
+      if (miss_count >= kBfdMissCount && session.probe_time >= session.bfd_up_time) {
+        session.bfd_up_time = session.probe_time + kBfdRecoveryTime;
       }
     }
   }
@@ -46,18 +56,17 @@ void BorderRouter::RunBfd(Session& session) const {
 
 void BorderRouter::UpdateSession(Session& session) const {
   const Time now = world_.now();
-  RunBfd(session);
+  RunProbes(session);
   auto* core = dynamic_cast<fabric::Router*>(session.router->core());
   if (core == nullptr) {
     if (now >= session.stop_time + kBfdMissCount * kBfdInterval) session.prefixes.clear();
     return;
   }
-  session.prefixes = core->GetRoutedPrefixes(session.router->ReadClock());
+  session.prefixes = core->GetRoutedPrefixes();
   if (session.router->IsPaused()) {
     if (now >= session.pause_time + kWatchdogTimeout) session.exported_prefixes.clear();
   } else if (now >= session.export_time + kExportInterval) {
-    core->SetUplinkState(session.router->ReadClock(), now >= session.reconnection_time);
-    session.exported_prefixes = core->GetRoutedPrefixes(session.router->ReadClock());
+    session.exported_prefixes = session.prefixes;
     session.export_time = now;
   }
 }
@@ -66,14 +75,14 @@ std::optional<Node> BorderRouter::SelectRouter(Bytes packet) {
   const auto is_destination = [&](const fabric::RoutedPrefix& route) {
     return route.prefix.Contains(packet::ipv4::GetDestinationAddress(packet));
   };
-  // By whether the session is up, and whether the route is preferred.
+  // By whether BFD is up, and whether the route is preferred.
   std::map<std::pair<bool, bool>, std::vector<Node>> routers_by_rank;
   for (auto& [node, session] : sessions_) {
     UpdateSession(session);
     if (std::ranges::none_of(session.prefixes, is_destination)) continue;
     const auto route = std::ranges::find_if(session.exported_prefixes, is_destination);
     const bool is_preferred = route != session.exported_prefixes.end() && route->is_healthy;
-    routers_by_rank[{world_.now() >= session.reconnection_time, is_preferred}].push_back(node);
+    routers_by_rank[{world_.now() >= session.bfd_up_time, is_preferred}].push_back(node);
   }
   if (routers_by_rank.empty()) return std::nullopt;
   const std::vector<Node>& routers = routers_by_rank.rbegin()->second;

@@ -33,12 +33,12 @@ class BorderRouter {
     Time export_time = Time::min();
     Time pause_time;
     Time stop_time;
-    Time bfd_time;  // Of the last BFD packets.
+    Time probe_time;  // Of the last BFD packets.
     std::array<int, 2> bfd_miss_counts{};
-    Time reconnection_time = Time::min();  // Until then, the routes are stale and least preferred.
+    Time bfd_up_time = Time::min();
   };
 
-  void RunBfd(Session& session) const;
+  void RunProbes(Session& session) const;
   void UpdateSession(Session& session) const;
 
   const World& world_;

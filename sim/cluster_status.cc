@@ -18,8 +18,14 @@ void AddStatusCounters(const std::string& role, const Status& status, CounterMap
   AddWithPrefix(role + ".link.dropped.", status.links.drops, total);
 }
 
-bool RoutesTo(const fabric::RouteStatus& route, ShardId owner) {
-  return route.owner == owner && route.next_hop == owner;
+// During a hold-down the buddy gets the packets, and `shardnat status` calls the slice routed too.
+bool RoutesTo(const fabric::RouterStatus& status, const fabric::RouteStatus& route, ShardId owner) {
+  const auto is_degraded_owner = [&](const fabric::NextHopStatus& next_hop) {
+    return next_hop.health == tunnel::PathHealth::kDegraded &&
+           next_hop.identity.name == ToString(owner);
+  };
+  return route.owner == owner &&
+         (route.next_hop == owner || std::ranges::any_of(status.next_hops, is_degraded_owner));
 }
 
 bool RoutesToEveryOwner(const fabric::RouterStatus& status, const store::ClusterState& state) {
@@ -27,7 +33,7 @@ bool RoutesToEveryOwner(const fabric::RouterStatus& status, const store::Cluster
     const store::SliceRecord& record = entry.second;
     return record.removed ||
            std::any_of(status.routes.begin(), status.routes.end(), [&](const auto& route) {
-             return route.slice == record.id && RoutesTo(route, record.owner.shard);
+             return route.slice == record.id && RoutesTo(status, route, record.owner.shard);
            });
   });
 }

@@ -1,15 +1,13 @@
 #include "sim/routed_exclusions.h"
 
-#include "fabric/router.h"
-#include "packet/responses.h"
 #include "sim/frames.h"
 #include "tunnel/datagram.h"
 
 namespace shardnat::sim {
 
-RoutedExclusions::RoutedExclusions(World& world, Network& network, const StoreService& store,
-                                   Cluster& cluster, Traffic& traffic)
-    : world_(world), store_(store), cluster_(cluster), traffic_(traffic) {
+RoutedExclusions::RoutedExclusions(World& world, Network& network, Cluster& cluster,
+                                   Traffic& traffic)
+    : world_(world), cluster_(cluster), traffic_(traffic) {
   network.SetArrivalObserver(std::bind_front(&RoutedExclusions::ObserveArrival, this));
 }
 
@@ -18,10 +16,6 @@ void RoutedExclusions::ObserveArrival(Node node, MutableBytes datagram, Duration
   if (packet.empty()) return;
   const packet::PacketView view = packet::ParsePacket(packet);
   const auto hop = tunnel::ReadHeader<tunnel::HopHeader>(datagram).value();
-  if (kAllRouters.Includes(node) &&
-      packet::IsIcmpError(view, packet::IcmpError::kReachabilityAnswer)) {
-    ExcuseUnroutedAnswer(view, node, hop.slice);
-  }
   const std::optional<PacketId> id = FindPacketTag(view);
   if (!id) return;
   const SentPacket& sent = traffic_.packets().at(*id);
@@ -36,28 +30,6 @@ void RoutedExclusions::ObserveArrival(Node node, MutableBytes datagram, Duration
   }
   ExcuseCopyOfRefusedDatagram(sent, hop);
   ExcuseRevivalOnBuddy(sent, node, hop.slice);
-}
-
-// A defect: a router that reaches neither replica of a slice drops its packets, and hosts and
-// shards keep choosing that router. After one idle timeout of that, the owner concludes that the VM
-// is gone.
-void RoutedExclusions::ExcuseUnroutedAnswer(const packet::PacketView& answer, Node router,
-                                            SliceId slice) {
-  if (!cluster_.IsRunning(router)) return;
-  const store::SliceRecord* record = store_.state()->slices.Find(slice);
-  const auto has_next_hop = [&](const fabric::RouteStatus& route) {
-    return route.slice == slice && record != nullptr &&
-           (route.next_hop == record->owner.shard ||
-            (record->buddy && route.next_hop == record->buddy->shard));
-  };
-  if (std::ranges::any_of(cluster_.GetCore<fabric::Router>(router).GetStatus().routes,
-                          has_next_hop))
-    return;
-  for (const Flow& flow : traffic_.flows()) {
-    if (flow.key.inside == answer.flow_source && flow.key.remote == answer.flow_destination) {
-      traffic_.AbandonFlow(flow);
-    }
-  }
 }
 
 // Without link state, no node can tell the network's duplicate from a packet of its own.

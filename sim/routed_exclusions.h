@@ -12,25 +12,18 @@ namespace shardnat::sim {
 class RoutedExclusions {
  public:
   // The references must outlive the object.
-  RoutedExclusions(World& world, Network& network, const StoreService& store, Cluster& cluster,
-                   Traffic& traffic);
+  RoutedExclusions(World& world, Network& network, Cluster& cluster, Traffic& traffic);
 
   // Has one element for each refusal that the shards may count without a lost packet.
   const std::vector<packet::FlowKey>& excess_refusals() const { return excess_refusals_; }
 
-  // A defect: the routing daemon of a paused router keeps attracting the internet's packets.
-  // Without XDP none is forwarded, and with XDP none of a slice that leaves both of its replicas.
-  bool DoesPauseLosePackets(Node node) const { return kAllRouters.Includes(node); }
-
  private:
   void ObserveArrival(Node node, MutableBytes datagram, Duration delay);
-  void ExcuseUnroutedAnswer(const packet::PacketView& answer, Node router, SliceId slice);
   void ExcuseDuplicate(const SentPacket& sent, Node node, Bytes datagram);
   void ExcuseCopyOfRefusedDatagram(const SentPacket& sent, const tunnel::HopHeader& hop);
   void ExcuseRevivalOnBuddy(const SentPacket& sent, Node shard, SliceId slice);
 
   World& world_;
-  const StoreService& store_;
   Cluster& cluster_;
   Traffic& traffic_;
   absl::flat_hash_set<std::string> arrived_datagrams_;  // Each starts with the name of its node.

@@ -57,7 +57,7 @@ class Simulation : public World {
   SafetyChecker safety_checker_;
   Traffic traffic_;
   ReplicaChecker replica_checker_;
-  RoutedExclusions exclusions_{*this, network_, store_, cluster_, traffic_};
+  RoutedExclusions exclusions_{*this, network_, cluster_, traffic_};
   std::vector<Vm> initial_vms_;
 };
 

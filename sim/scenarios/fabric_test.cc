@@ -30,6 +30,7 @@ class FabricScenario : public Scenario {
     for (Duration elapsed{}; elapsed < duration; elapsed += 1ms) {
       RunFor(1ms);
       for (const Flow& flow : traffic().flows()) {
+        if (!flow.is_established) continue;
         traffic().SendPacket(flow, Side::kServer);
         traffic().SendPacket(flow, Side::kVm);
       }
@@ -107,13 +108,18 @@ TEST(FabricTest, FloodDuringATakeoverDisplacesNoPacketOfAnotherTenant) {
     for (int count = 0; count < 20 * kFloodFlowCount; ++count) {
       sim.traffic().SendPacket(sim.traffic().flows()[1 + count % kFloodFlowCount], sender);
     }
+    // Only first packets wait for the takeover.
+    const FlowSpec flood_spec = sim.PlaceOnSlice({sim.GetVm(1)}, kSlice);
+    for (int count = 0; count < 20 * kFloodFlowCount; ++count) sim.traffic().OpenFlow(flood_spec);
     sim.RunFor(10ms);
+    const Flow& new_flow = sim.traffic().OpenFlow(sim.PlaceOnSlice({sim.GetVm(2)}, kSlice));
     for (int count = 0; count < 10; ++count) sim.traffic().SendPacket(quiet_flow, sender, 1000);
     sim.RunFor(10ms);
     sim.network().RemoveRule(slow_store);
     sim.RunFor(500ms);
     EXPECT_GT(sim.cluster().GetCounter(kAllShards, "shard.dropped.hold_queue_full"), 0);
     EXPECT_EQ(quiet_flow.undelivered_count, 0);
+    EXPECT_TRUE(new_flow.is_established);
   }
 }
 
@@ -130,10 +136,15 @@ TEST(FabricTest, OwnerCrashBehindARelayingBuddyLosesNothing) {
   FabricScenario sim;
   sim.CutLinks({kOwner}, {Node::Router(0)});
   EXPECT_EQ(sim.MeasureAfter(100ms).lost_count, 0);
+  EXPECT_GT(sim.cluster().GetCounter(sim.GetBuddy(kSlice), "shard.fast_outbound_translated"), 0);
+  const FlowSpec spec = sim.PlaceOnSlice({sim.GetVm(1, 0)}, kSlice);
+  EXPECT_TRUE(sim.ConnectFlow(spec).is_established);
   EXPECT_GT(sim.cluster().GetCounter(kAllShards, "shard.frames_relayed"), 0);
+  const Flow& flow = sim.traffic().OpenFlow(spec);
   sim.cluster().CrashNode(kOwner);
   sim.SendTraffic(200ms);
   EXPECT_EQ(sim.TakeOutcome().lost_count, 0);
+  EXPECT_TRUE(flow.is_established);
 }
 
 TEST(FabricTest, OneCutLinkIsBypassedWithoutATakeover) {
@@ -180,6 +191,59 @@ TEST(FabricTest, RouterCutFromEveryShardIsAvoided) {
   EXPECT_EQ(sim.GetSlice(kSlice).epoch, 1);
 }
 
+TEST(FabricTest, RoutersCutFromBothReplicasLoseNothing) {
+  for (const int router_count : {2, 3}) {
+    FabricScenario sim({.router_count = router_count});
+    for (int index = 0; index < router_count - 1; ++index) {
+      sim.CutLinks({Node::Router(index)}, {kOwner, sim.GetBuddy(kSlice)});
+    }
+    sim.RunFor((router_count - 2) * 200ms);  // A packet has only one detour.
+    sim.SendTraffic(1s);
+    EXPECT_EQ(sim.TakeOutcome().lost_count, 0) << router_count << " routers";
+  }
+}
+
+TEST(FabricTest, RouterThatStartsCutFromBothReplicasAndItsPeerIsAvoided) {
+  FabricScenario sim;
+  sim.cluster().CrashNode(Node::Router(0));
+  sim.CutLinks({Node::Router(0)}, {kOwner, sim.GetBuddy(kSlice), Node::Router(1)});
+  sim.RunFor(1s);
+  sim.cluster().StartNode(Node::Router(0));
+  sim.SendTraffic(2s);
+  EXPECT_EQ(sim.TakeOutcome().lost_count, 0);
+  EXPECT_EQ(sim.cluster().GetCounter(kAllRouters, "router.dropped.no_route"), 0);
+}
+
+TEST(FabricTest, RouterCrashAtAnyPhaseLeavesAGapUnder50Ms) {
+  for (Duration offset = 0ms; offset < 30ms; offset += 3ms) {
+    FabricScenario sim;
+    sim.SendTraffic(offset);
+    const Time crash_time = sim.now();
+    sim.cluster().CrashNode(Node::Router(0));
+    sim.SendTraffic(100ms);
+    EXPECT_LT(ToMilliseconds(sim.TakeOutcome().max_delay), 45) << FormatDuration(offset);
+    for (const SentPacket& packet : sim.traffic().packets()) {
+      if (packet.delivery_time != kNever) continue;
+      ASSERT_EQ(packet.sender, Side::kServer);
+      ASSERT_LT(packet.send_time, crash_time + 45ms);
+    }
+  }
+}
+
+TEST(FabricTest, RouterWithoutAWorkerIsLeftBeforeTheNextFailure) {
+  for (const bool is_paused : {true, false}) {
+    FabricScenario sim;
+    if (is_paused) {
+      sim.cluster().PauseNode(Node::Router(0));
+    } else {
+      sim.cluster().KillProcess(Node::Router(0));
+    }
+    EXPECT_EQ(sim.MeasureAfter(600ms).lost_count, 0);
+    sim.cluster().CrashNode(kOwner);
+    EXPECT_EQ(sim.MeasureAfter(0ms).lost_count, 0);
+  }
+}
+
 TEST(FabricTest, OutageOfEveryRouterCausesNoTakeover) {
   FabricScenario sim;
   const std::array routers = {Node::Router(0), Node::Router(1)};
@@ -195,26 +259,6 @@ TEST(FabricTest, OutageOfEveryRouterCausesNoTakeover) {
     EXPECT_EQ(sim.MeasureAfter(500ms).lost_count, 0);
   }
   EXPECT_EQ(sim.cluster().GetCounter(kAllShards, "shard.takeover"), 0);
-}
-
-TEST(FabricTest, BusySessionOutlivesAnOutageLongerThanItsTimeout) {
-  for (const Impairment impairment : {Impairment{.loss_probability = 1}, Impairment{.delay = 1s}}) {
-    Options options;
-    UseShortTimers(options);
-    Scenario sim(options);
-    const Flow& flow = sim.ConnectFlow({sim.GetVm(), packet::Protocol::kUdp});
-    const Duration timeout = options.shard.slice.nat.timeouts.udp;
-    sim.network().ImpairMessages({{kAllRouters}, {kAllShards}}, impairment);
-    for (int count = 0; count < 30; ++count) {
-      sim.traffic().SendPacket(flow, Side::kServer);
-      sim.RunFor(timeout / 10);
-    }
-    sim.network().RemoveAllRules();
-    sim.RunFor(timeout / 2);
-    EXPECT_TRUE(sim.ProbeFlow(flow, Side::kServer));
-    sim.RunFor(6 * timeout);
-    EXPECT_FALSE(sim.ProbeFlow(flow, Side::kServer));
-  }
 }
 
 TEST(FabricTest, LossyOrSlowOwnerIsReplaced) {

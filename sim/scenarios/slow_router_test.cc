@@ -8,19 +8,15 @@ namespace shardnat::sim {
 namespace {
 
 constexpr Node kRouter = Node::Router(0);
-constexpr Duration kUdpTimeout = 5s;
-constexpr Duration kOutageExtension = nat::Settings().outage_extension;
 
 enum class Defect : uint8_t { kDelay, kJitter, kLoss, kRateLimit, kStalls };
 enum class Direction : uint8_t { kBoth, kFromRouter, kToRouter };
 
-Options MakeOptions(int router_count, bool is_full_mesh, bool has_single_homed_hosts = false) {
+Options MakeOptions(int router_count, bool has_single_homed_hosts = false) {
   Options options{.shard_count = 5,
                   .router_count = router_count,
                   .host_count = 4,
                   .has_single_homed_hosts = has_single_homed_hosts};
-  options.shard.link.max_full_mesh_worker_count = is_full_mesh ? router_count : 0;
-  options.shard.slice.nat.timeouts.udp = kUdpTimeout;
   return options;
 }
 
@@ -101,7 +97,7 @@ class SlowRouterScenario : public Scenario {
 void ExpectRouterIsAvoided(const std::vector<Node>& peers) {
   constexpr std::array kDirections = {Direction::kBoth, Direction::kFromRouter,
                                       Direction::kToRouter};
-  const std::array topologies = {MakeOptions(2, true), MakeOptions(3, true), MakeOptions(3, false)};
+  const std::array topologies = {MakeOptions(2), MakeOptions(3)};
   for (const Defect defect : {Defect::kDelay, Defect::kJitter, Defect::kLoss, Defect::kStalls}) {
     for (const Direction direction : kDirections) {
       SCOPED_TRACE(fmt::format("defect {}, direction {}", ToNumber(defect), ToNumber(direction)));
@@ -127,7 +123,7 @@ TEST(SlowRouterTest, SlowPathsToHostsAreAvoided) { ExpectRouterIsAvoided({kAllHo
 TEST(SlowRouterTest, SlowPathToTheUpstreamPeerIsAvoided) { ExpectRouterIsAvoided({kUpstream}); }
 
 TEST(SlowRouterTest, RouterWithTooLittleThroughputIsRetriedRarelyAndUsedOnceRepaired) {
-  SlowRouterScenario sim(MakeOptions(2, /*is_full_mesh=*/true));
+  SlowRouterScenario sim(MakeOptions(2));
   sim.InjectDefect(SelectLinks({}), Defect::kRateLimit);
   EXPECT_LT(ToSeconds(sim.MeasureDisruption(15s)), 3);
   EXPECT_EQ(ToSeconds(sim.MeasureDisruption(20s)), 0);
@@ -140,7 +136,7 @@ TEST(SlowRouterTest, RouterWithTooLittleThroughputIsRetriedRarelyAndUsedOnceRepa
 
 // As for a reply that has come through a detour, no peer router can take it.
 TEST(SlowRouterTest, StartingRouterHoldsRepliesUntilItHasEveryRoute) {
-  SlowRouterScenario sim(MakeOptions(1, /*is_full_mesh=*/true));
+  SlowRouterScenario sim(MakeOptions(1));
   sim.cluster().CrashNode(kRouter);
   sim.CutLinks({kRouter}, {Node::Shard(0), Node::Shard(1)});
   sim.cluster().StartNode(kRouter);
@@ -151,10 +147,10 @@ TEST(SlowRouterTest, StartingRouterHoldsRepliesUntilItHasEveryRoute) {
   EXPECT_GT(sim.cluster().GetCounter(kRouter, "router.frames_held"), 0);
 }
 
-// Whole packets instead of stubs would keep the link saturated.
+// Copies and probes must not keep the link saturated.
 TEST(SlowRouterTest, OnlyRouterOfAHostRecoversFromBriefCongestion) {
-  SlowRouterScenario sim(MakeOptions(2, /*is_full_mesh=*/true, /*has_single_homed_hosts=*/true));
-  sim.network().LimitRate(SelectLinks({kAllShards}), MakeBottleneck(450'000));
+  SlowRouterScenario sim(MakeOptions(2, /*has_single_homed_hosts=*/true));
+  sim.network().LimitRate(SelectLinks({kAllShards}), MakeBottleneck(2'500'000));
   EXPECT_EQ(ToSeconds(sim.MeasureDisruption(1s)), 0);
   const auto rule =
       sim.network().ImpairMessages(SelectLinks({kAllShards, kAllRouters}), {.delay = 200ms});
@@ -164,104 +160,12 @@ TEST(SlowRouterTest, OnlyRouterOfAHostRecoversFromBriefCongestion) {
   EXPECT_EQ(ToSeconds(sim.MeasureDisruption(6s)), 0);
 }
 
-// Host 0 has only kRouter, and host 1 only another one.
-class SingleHomedScenario : public Scenario {
- public:
-  SingleHomedScenario()
-      : Scenario(MakeOptions(2, /*is_full_mesh=*/false, /*has_single_homed_hosts=*/true)) {}
-
-  const Flow& ConnectUdpFlow(int host) {
-    return ConnectFlow({GetVm(1, host), packet::Protocol::kUdp});
-  }
-  bool HasSession(const Flow& flow) {
-    const SliceId slice = GetSlice(flow).id;
-    return std::ranges::any_of(cluster().ListSessions(GetOwner(slice), slice),
-                               [&](const auto& session) { return session.flow == flow.key; });
-  }
-};
-
-TEST(SlowRouterTest, BusySessionsOutliveAnyDefectOfTheirOnlyRouter) {
-  const std::vector<std::vector<Node>> peer_sets = {{}, {kAllShards, kAllRouters}, {kAllHosts}};
-  for (const std::vector<Node>& peers : peer_sets) {
-    for (const Impairment impairment :
-         {Impairment{.delay = 1100ms}, Impairment{.loss_probability = 0.6},
-          Impairment{.loss_probability = 1}}) {
-      SCOPED_TRACE(
-          fmt::format("{} kinds of peer, loss {}", peers.size(), impairment.loss_probability));
-      SingleHomedScenario sim;
-      std::vector<std::optional<Endpoint>> endpoints(10);
-      for (auto& endpoint : endpoints) endpoint = sim.ConnectUdpFlow(0).public_endpoint;
-      sim.network().ImpairMessages(SelectLinks(peers), impairment);
-      for (Duration elapsed{}; elapsed < 4 * kUdpTimeout; elapsed += 2s) {
-        for (const Flow& flow : sim.traffic().flows()) sim.traffic().SendPacket(flow, Side::kVm);
-        sim.RunFor(2s);
-      }
-      sim.network().RemoveAllRules();
-      sim.RunFor(2s);
-      for (const Flow& flow : sim.traffic().flows()) {
-        EXPECT_TRUE(sim.AuditFlow(flow));
-        ASSERT_EQ(flow.public_endpoint, endpoints[flow.index]);
-      }
-    }
-  }
-}
-
-TEST(SlowRouterTest, DeadRouterDelaysOnlyTheExpiryOfItsOpenSessionsAndNotForever) {
-  SingleHomedScenario sim;
-  const Flow& own_flow = sim.ConnectUdpFlow(0);
-  const Flow& other_flow = sim.ConnectUdpFlow(1);
-  const Flow& closed_flow = sim.ConnectFlow({sim.GetVm(1, 0)});
-  sim.traffic().CloseFlow(closed_flow, Side::kVm);
-  sim.RunFor(100ms);
-  sim.cluster().CrashNode(kRouter);
-  sim.RunFor(kUdpTimeout + 1s);
-  EXPECT_FALSE(sim.HasSession(other_flow));
-  sim.RunFor(5s);
-  EXPECT_FALSE(sim.HasSession(closed_flow));
-  sim.RunFor(kOutageExtension - 7s);
-  EXPECT_TRUE(sim.HasSession(own_flow));
-  sim.RunFor(2s);
-  EXPECT_FALSE(sim.HasSession(own_flow));
-}
-
-TEST(SlowRouterTest, WithTwoRoutersForEachHostOnlyTheLossOfTwoDelaysExpiry) {
-  const std::vector<std::vector<Node>> failures = {
-      {Node::Host(1)}, {kRouter}, {kRouter, Node::Router(1)}};
-  for (const std::vector<Node>& nodes : failures) {
-    Scenario sim(MakeOptions(3, /*is_full_mesh=*/true));
-    for (int index = 0; index < 8; ++index) {
-      sim.ConnectFlow(sim.PlaceOnSlice(
-          {sim.GetVm(1 + index % 2, index / 2), packet::Protocol::kUdp}, SliceId{0}));
-    }
-    for (const Node node : nodes) sim.cluster().CrashNode(node);
-    sim.RunFor(kUdpTimeout + 500ms);
-    EXPECT_EQ(sim.cluster().ListSessions(Node::Shard(0), SliceId{0}).empty(), nodes.size() == 1);
-  }
-}
-
-TEST(SlowRouterTest, OneLossyOrSilentHostDelaysNoExpiryOfOthers) {
-  for (const double loss_probability : {0.5, 1.0}) {
-    SingleHomedScenario sim;
-    sim.network().ImpairMessages({{Node::Host(2)}, {kRouter}}, {loss_probability});
-    const Flow& flow = sim.ConnectUdpFlow(0);
-    sim.RunFor(kUdpTimeout + 500ms);
-    EXPECT_FALSE(sim.HasSession(flow));
-  }
-}
-
-TEST(SlowRouterTest, PermanentLossNeitherKeepsIdleSessionsNorEndsTheProtection) {
-  SingleHomedScenario sim;
-  sim.network().ImpairMessages({{kAllHosts}, {kRouter}}, {.loss_probability = 0.5});
-  sim.RunFor(kOutageExtension + 10s);
-  const Flow& flow = sim.ConnectUdpFlow(0);
-  for (int count = 0; count < 20 && !flow.is_established; ++count) {
-    sim.traffic().SendPacket(flow, Side::kVm);
-    sim.RunFor(100ms);
-  }
-  sim.RunFor(4 * kUdpTimeout);
-  EXPECT_TRUE(sim.HasSession(flow));
-  sim.RunFor(kOutageExtension - 3 * kUdpTimeout + 1s);
-  EXPECT_FALSE(sim.HasSession(flow));
+TEST(SlowRouterTest, SlowPathsAreUsedIfNoneIsHealthy) {
+  SlowRouterScenario sim(MakeOptions(3));
+  sim.network().ImpairMessages({{kAllRouters}, {}, /*both_ways=*/true}, {.delay = 30ms});
+  sim.MeasureDisruption(3s);
+  sim.RunFor(1s);
+  for (const Flow& flow : sim.traffic().flows()) EXPECT_EQ(flow.undelivered_count, 0);
 }
 
 }  // namespace

@@ -85,7 +85,6 @@ std::optional<Fault> FaultInjector::PauseNode() {
   const bool pauses_one_worker = DrawBool(random_, 0.3);
   cluster_.PauseNode(node, point, pauses_one_worker ? std::optional(0) : std::nullopt);
   const auto undo = [this, node] { cluster_.ResumeNode(node); };
-  if (simulation_.exclusions().DoesPauseLosePackets(node)) return Fault{undo};
   return DescribeNodeFailure(node, undo);
 }
 

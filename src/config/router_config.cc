@@ -22,8 +22,7 @@ absl::StatusOr<RouterConfig> LoadRouterConfig(const Source& source) {
   reader.Read("fast_path.probe_miss_count", fabric.probe_miss_count);
   reader.Read("fast_path.copy_ring_bytes", fabric.copy_ring_bytes);
   config.uplink = ReadDeviceLocation(reader, "uplink.");
-  reader.Read("uplink.interface", config.uplink_interface, ParseInterfaceName);
-  reader.Read("uplink.lookup_address", config.uplink_lookup_address, ParseIpv4Address);
+  config.uplink_route = ReadUplinkSettings(reader);
   reader.Read("uplink.route_propagation", config.uplink_route_propagation);
   fabric.cluster_keys = ReadKeys(reader);
   RETURN_IF_ERROR(reader.Finish());

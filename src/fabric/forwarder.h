@@ -38,7 +38,7 @@ class RouteFinder {
     if (hop.type == Type::kEcho) verdict_.outcome = Outcome::kPassedToKernel;
     verdict_.is_probe = hop.type == Type::kProbe;
     if (!tunnel::IsAddressedToSlice(hop.type)) return;
-    if (hop.type == Type::kInbound && !router_.routers.IsRouterOfPath(hop.path, source.address)) {
+    if (router_.routers.IsForgedInbound(source.address, datagram, end)) {
       verdict_.outcome = Outcome::kUnknownRouter;
       return;
     }

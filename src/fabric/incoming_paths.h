@@ -31,7 +31,7 @@ inline Outcome AnswerProbe(RouterEntry& router, uint64_t now_ns, uint8_t* datagr
   std::array<tunnel::RoundReport, tunnel::kReportedRoundCount> reports{};
   path.counters.AddToReports(round, reports);
   StoreUnaligned(datagram + offsetof(Probe, rounds), reports);
-  datagram[offsetof(Probe, is_impaired)] = tunnel::LoadShared(router.is_impaired);
+  datagram[offsetof(Probe, impairment)] = tunnel::LoadShared(router.impairment);
   StoreUnaligned(datagram + offsetof(Probe, route_count), tunnel::LoadShared(router.route_count));
   tunnel::SignAsEcho(key, datagram);
   return Outcome::kProbeAnswered;

@@ -13,6 +13,8 @@ using wire::RouteRole;
 // A shard that runs sets up its control link within this time, after a restart or a stall of the
 // router.
 constexpr Duration kLinkSetupTime = 500ms;
+// By this time after a link's timeout, an idle router has probed the shard too.
+constexpr Duration kPeerDetectionDelay = tunnel::NextHopMonitor::Settings().idle_probe_interval;
 
 }  // namespace
 
@@ -46,6 +48,7 @@ void RouteTable::HandleLinkLoss(Time now, wire::PeerId peer) {
   entry->second.expiry_time = now + kLinkSetupTime;
   for (const SliceId id : entry->second.slices) {
     std::ranges::find(slices_.at(id).announcements, peer, &Announcement::peer)->has_link = false;
+    slices_.at(id).link_loss_time = now;
   }
 }
 
@@ -78,17 +81,20 @@ Time RouteTable::Update(Time now) {
   });
   detour_ = SelectDetour();
   tables_.SetDetour(detour_);
-  has_unhealthy_route_ = false;
+  has_unhealthy_route_ = has_failing_route_ = false;
   std::vector<SliceId> routed_slices;
   std::vector<SliceId> reachable_slices;
   for (auto& [id, slice] : slices_) {
     const Route route = UpdateNextHop(now, slice);
     tables_.SetRoute(id, route);
     slice.health = route.health;
+    slice.may_detour_copies =
+        !slice.HasLink() && HasPassed(now, slice.link_loss_time + kPeerDetectionDelay);
     if (!route.HasNextHop()) continue;
     routed_slices.push_back(id);
     if (route.health != PathHealth::kDown && slice.HasLink()) reachable_slices.push_back(id);
     has_unhealthy_route_ |= route.health != PathHealth::kHealthy;
+    has_failing_route_ |= next_hops_.GetState(route.next_hop).is_failing;
   }
   absl::erase_if(slices_, [](const auto& entry) {
     return entry.second.announcements.empty() && !entry.second.prefix;
@@ -123,7 +129,7 @@ Route RouteTable::UpdateNextHop(Time now, Slice& slice) {
   const Announcement* best = FindBestRoute(slice, std::nullopt);
   const auto next_hop = best != nullptr ? std::optional(best->peer) : std::nullopt;
   if (std::exchange(slice.next_hop, next_hop) != next_hop) slice.next_hop_change_time = now;
-  if (best == nullptr) return {};
+  if (best == nullptr) return Route();
   slice.prefix = best->prefix;
   return MakeRoute(slice, *best);
 }
@@ -148,7 +154,7 @@ Route RouteTable::SelectDetour() const {
                                                   ToNumber(tables_.router->settings.path)));
     if (rank < best_rank) continue;
     best_rank = rank;
-    detour = {endpoint.address, endpoint.port, index, state.health};
+    detour = Route{endpoint.address, endpoint.port, index, state.health};
   }
   return detour;
 }
@@ -206,12 +212,11 @@ std::optional<Route> RouteTable::FindReplayRoute(SliceId slice,
                                                  NextHopIndex previous_next_hop) const {
   const auto entry = slices_.find(slice);
   Route route;
-  if (entry != slices_.end() && entry->second.HasLink()) {
-    const Announcement& best = *FindBestRoute(entry->second, previous_next_hop);
-    route = MakeRoute(entry->second, best);
-    // A copy has one attempt. Until the control links have failed too, another router may not have
-    // noticed that the replicas are down.
-    if (!best.has_link || route.health == PathHealth::kDown) return std::nullopt;
+  if (entry != slices_.end() && !entry->second.may_detour_copies) {
+    const Announcement* best = FindBestRoute(entry->second, previous_next_hop);
+    if (best != nullptr && best->has_link) route = MakeRoute(entry->second, *best);
+    // A copy has one attempt, and another router may not have noticed that the replicas are down.
+    if (route.health == PathHealth::kDown) return std::nullopt;
   }
   if (detour_.health > route.health) route = detour_;
   return route.HasNextHop() ? std::optional(route) : std::nullopt;

@@ -51,6 +51,8 @@ class RouteTable {
   // The slices whose next hop is up, or 0 until every running shard has had the time to announce.
   uint16_t GetReachableSliceCount() const { return reachable_slice_count_; }
   bool HasUnhealthyRoute() const { return has_unhealthy_route_; }
+  // See tunnel::NextHopState::is_failing.
+  bool HasFailingRoute() const { return has_failing_route_; }
   // Of the slices that have a next hop, ordered by slice.
   std::vector<RoutedPrefix> GetRoutedPrefixes() const;
   std::vector<RouteStatus> GetStatus() const;
@@ -83,6 +85,8 @@ class RouteTable {
     std::optional<wire::PeerId> next_hop;
     Time next_hop_change_time;
     PathHealth health = PathHealth::kDown;
+    Time link_loss_time = Time::min();
+    bool may_detour_copies = false;  // Although no replica is up.
   };
 
   void RemoveAnnouncements(wire::PeerId peer, std::span<const SliceId> slices);
@@ -107,6 +111,7 @@ class RouteTable {
   Route detour_;
   uint16_t reachable_slice_count_ = 0;
   bool has_unhealthy_route_ = false;
+  bool has_failing_route_ = false;
 };
 
 }  // namespace shardnat::fabric

@@ -13,7 +13,6 @@ constexpr Time kAtOnce = Time::min();
 constexpr Duration kWorkerTimeout = 250ms;
 // The XDP program outlives its worker by this long, in which hosts and BGP leave the router.
 constexpr Duration kProgramTimeout = 10s;
-constexpr Duration kUplinkHoldDown = 5s;
 
 }  // namespace
 
@@ -30,7 +29,8 @@ Router::Router(const Settings& settings, const TableSet& tables, Random random,
       stall_detector_(settings.link.max_packet_age),
       next_hops_(settings, tables, random.Fork(), output_, events),
       routes_(settings, tables, next_hops_),
-      packet_path_(settings, tables, routes_, output_) {
+      packet_path_(settings, tables, routes_, output_),
+      uplink_quality_(settings.link.health_period) {
   SetRouters(settings.routers);
 }
 
@@ -118,14 +118,19 @@ void Router::BeginShutdown() {
   route_update_time_ = kAtOnce;
 }
 
-void Router::SetUplinkState(Time now, bool is_up) {
-  if (std::exchange(is_uplink_up_, is_up) && !is_up) uplink_hold_down_end_ = now + kUplinkHoldDown;
+void Router::RecordUplinkProbe(Time now, bool is_answered) {
+  uplink_quality_.RecordProbe(now);
+  ++unanswered_uplink_probe_count_;
+  if (is_answered) {
+    uplink_quality_.RecordEcho(now, /*round_trip=*/{},
+                               std::exchange(unanswered_uplink_probe_count_, 0));
+  }
+  is_uplink_degraded_ = uplink_quality_.IsDegraded(now);
 }
 
-std::vector<RoutedPrefix> Router::GetRoutedPrefixes(Time now) const {
+std::vector<RoutedPrefix> Router::GetRoutedPrefixes() const {
   std::vector<RoutedPrefix> prefixes = routes_.GetRoutedPrefixes();
-  for (RoutedPrefix& prefix : prefixes)
-    prefix.is_healthy &= is_uplink_up_ && now >= uplink_hold_down_end_;
+  for (RoutedPrefix& prefix : prefixes) prefix.is_healthy &= !is_uplink_degraded_;
   return prefixes;
 }
 
@@ -138,14 +143,15 @@ std::vector<NextHopStatus> Router::GetNextHops() const {
 }
 
 RouterStatus Router::GetStatus() const {
-  RouterStatus status{.is_ready = GetRouteCount() != 0,
-                      .is_impaired = GetRouteCount() != 0 && routes_.HasUnhealthyRoute(),
-                      .routes = routes_.GetStatus(),
-                      .next_hops = GetNextHops(),
-                      .counters = {{"probes_sent", next_hops_.GetProbeCount()},
-                                   {"next_hop_failures", next_hops_.GetFailureCount()}},
-                      .drops = drops_,
-                      .links = links_.GetStatus()};
+  RouterStatus status{
+      .is_ready = GetRouteCount() != 0,
+      .is_impaired = GetRouteCount() != 0 && (routes_.HasUnhealthyRoute() || is_uplink_degraded_),
+      .routes = routes_.GetStatus(),
+      .next_hops = GetNextHops(),
+      .counters = {{"probes_sent", next_hops_.GetProbeCount()},
+                   {"next_hop_failures", next_hops_.GetFailureCount()}},
+      .drops = drops_,
+      .links = links_.GetStatus()};
   for (const auto& [peer, link] : shard_links_) {
     const std::optional<wire::ShardState> state = wire::DecodeShardState(link->GetPeerState());
     if (state) status.map_version = std::max(status.map_version, state->map_version);
@@ -182,7 +188,7 @@ void Router::OnLinkChange(Time now, wire::Link& link) {
     ++drops_["malformed_message"];
     return;
   }
-  routes_.SetAnnouncements(now, peer, {endpoint.address, endpoint.port, *next_hop},
+  routes_.SetAnnouncements(now, peer, Route{endpoint.address, endpoint.port, *next_hop},
                            state->announcements);
 }
 
@@ -206,7 +212,7 @@ void Router::UpdatePeers(Time now) {
   for (auto entry = next_hops.begin(); entry != next_hops.end();) {
     const auto& [index, next_hop] = *entry++;
     if (next_hop.identity.is_router && std::erase(missing_peers, next_hop.identity) == 0) {
-      tables_.SetDetour({});
+      tables_.SetDetour(Route());
       next_hops_.RemoveNextHop(index);
     }
   }
@@ -226,8 +232,11 @@ void Router::UpdateRoutes(Time now) {
   packet_path_.HandleRouteChange();
   const wire::RouterState state{GetRouteCount(),
                                 GetRouteCount() == 0 || routes_.HasUnhealthyRoute()};
+  const bool is_failing = GetRouteCount() == 0 || routes_.HasFailingRoute();
   tunnel::StoreShared(tables_.router->route_count, GetRouteCount());
-  tunnel::StoreShared(tables_.router->is_impaired, state.is_impaired);
+  tunnel::StoreShared(tables_.router->impairment,
+                      (state.is_impaired ? tunnel::Probe::kUnhealthyRouteFlag : 0) |
+                          (is_failing ? tunnel::Probe::kFailingRouteFlag : 0));
   const std::string encoded_state = wire::EncodeState(state);
   for (const auto& [peer, link] : shard_links_) link->PublishState(AsBytes(encoded_state));
 }

@@ -20,7 +20,7 @@ struct NextHopStatus {
 
 struct RouterStatus {
   bool is_ready = false;       // Reaches a slice and is not shutting down.
-  bool is_impaired = false;    // Ready, but without a healthy route to some slice.
+  bool is_impaired = false;    // Ready, but its uplink or a route is not healthy.
   MapVersion map_version = 0;  // The newest that a shard with a link uses.
   std::vector<RouteStatus> routes;
   std::vector<NextHopStatus> next_hops;
@@ -33,6 +33,8 @@ struct RouterStatus {
 // hops, and replays what they have not confirmed. An XDP program may forward from the same tables.
 class Router final : public NodeCore, private wire::LinkHandler {
  public:
+  static constexpr Duration kUplinkProbeInterval = 20ms;
+
   // `settings` must be valid, and `tables` new. `uplink` gets the ICMP errors for the internet, and
   // may be null. It must outlive the router, as must the tables' memory, `sender` and `events`.
   Router(const Settings& settings, const TableSet& tables, Random random, DatagramSender& sender,
@@ -54,11 +56,10 @@ class Router final : public NodeCore, private wire::LinkHandler {
   void SetRouters(std::span<const wire::RouterAddress> routers);
   // Tells hosts, shards and routers to prefer other routers, and keeps forwarding.
   void BeginShutdown();
-  // No prefix is healthy while the uplink is down, and for some time after it has failed: a lossy
-  // uplink shows only in a BGP session that keeps ending.
-  void SetUplinkState(Time now, bool is_up);
+  // Call it once in each kUplinkProbeInterval. No prefix is healthy while the uplink is degraded.
+  void RecordUplinkProbe(Time now, bool is_answered);
 
-  std::vector<RoutedPrefix> GetRoutedPrefixes(Time now) const;
+  std::vector<RoutedPrefix> GetRoutedPrefixes() const;
   std::vector<NextHopStatus> GetNextHops() const;
   RouterStatus GetStatus() const;
 
@@ -94,8 +95,9 @@ class Router final : public NodeCore, private wire::LinkHandler {
   std::vector<NextHopIdentity> peers_;                      // The other configured routers.
   Time route_update_time_ = kNever;
   bool is_shutting_down_ = false;
-  bool is_uplink_up_ = false;
-  Time uplink_hold_down_end_ = Time::min();
+  tunnel::PathQuality uplink_quality_;
+  uint32_t unanswered_uplink_probe_count_ = 0;
+  bool is_uplink_degraded_ = false;
   CounterMap drops_ = {
       {"authentication_failed", 0}, {"forbidden_frame", 0},  {"link_limit", 0},
       {"malformed_message", 0},     {"malformed_packet", 0}, {"packet_too_big", 0},

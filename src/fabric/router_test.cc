@@ -360,7 +360,7 @@ TEST_F(RouterTest, RestartedRouterHoldsDatagramsForSlicesThatItHasNotHeardOf) {
   Isolate(*buddy_);
   StartRouter();
   SendFor(100ms);
-  EXPECT_EQ(router_->GetRoutedPrefixes(network_.GetTime()).size(), 1);
+  EXPECT_EQ(router_->GetRoutedPrefixes().size(), 1);
   EXPECT_FALSE(router_->GetStatus().is_ready);
   network_.HealCuts();
   network_.RunFor(300ms);

@@ -32,7 +32,7 @@ struct alignas(uint64_t) Route {
   Ipv4Address address;  // With `port`, the shard worker that serves the slice, or a router.
   uint16_t port = 0;
   NextHopIndex next_hop : 14 = 0;
-  PathHealth health : 2 = PathHealth::kDown;
+  PathHealth health : 2 {PathHealth::kDown};
 };
 
 struct alignas(uint64_t) PrefixEntry {
@@ -77,8 +77,8 @@ struct alignas(64) RouterEntry {
   alignas(64) uint64_t forwarding_end_ns = 0;
   // Probes are answered until then, so hosts leave a router whose worker has stopped.
   uint64_t heartbeat_end_ns = 0;
-  uint16_t route_count = 0;  // For tunnel::Probe, as is `is_impaired`.
-  uint8_t is_impaired = 0;
+  uint16_t route_count = 0;  // For tunnel::Probe, as is `impairment`.
+  uint8_t impairment = 0;
   // Set by the worker while it sends no probes, and cleared by the datagram that wakes it.
   alignas(64) uint64_t needs_wakeup = 0;
   alignas(64) std::array<tunnel::Round, kMaxNextHopCount> rounds;

@@ -168,6 +168,7 @@ struct ShardEntry {
   Settings settings;
   MapVersion map_version;
   tunnel::KeyTable keys;
+  tunnel::RouterTable routers;
   std::array<WorkerEntry, kMaxWorkerCount> workers;
   std::array<tunnel::Round, tunnel::kMaxRouterCount> probed_rounds;
   std::array<uint32_t, 1024> ip_id_counters;

@@ -197,7 +197,7 @@ class HostAgentTest : public testing::Test, DatagramSender, EventSink, VmPacketS
         tunnel::FindClusterKey(cluster_keys_, probe.key_id)->probe_key, probe.path);
     ASSERT_TRUE(tunnel::IsAuthentic(probe, key));
     ++probe_count_;
-    probe.is_impaired = router.is_impaired;
+    probe.impairment = router.is_impaired ? tunnel::Probe::kUnhealthyRouteFlag : 0;
     probe.route_count = router.route_count;
     router.counters.AddToReports(probe.round, probe.rounds);
     Buffer& echo = replies_.emplace_back(sizeof(probe));

@@ -63,8 +63,7 @@ void RouterPaths::SelectRouter() {
 }
 
 bool RouterPaths::HasHealthyRouter() const {
-  return slice_addresses_ ||
-         routers_.at(selected_router_).state.health == tunnel::PathHealth::kHealthy;
+  return slice_addresses_ || !routers_.at(selected_router_).state.is_failing;
 }
 
 void RouterPaths::SendDatagram(Time now, uint64_t flow_hash, tunnel::Type type,

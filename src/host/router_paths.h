@@ -36,7 +36,7 @@ class RouterPaths final : private tunnel::NextHopMonitor::Delegate {
   // Sends all output. Returns the time of the next call.
   Time Poll(Time now);
 
-  // Whether the path to the router in use is healthy, and that router is not impaired.
+  // False while packets are lost or delayed before the router in use, or behind it.
   bool HasHealthyRouter() const;
   wire::LinkSetStatus GetStatus() const;
 

@@ -41,7 +41,7 @@ absl::Status PingSocket::SendRequest(Ipv4Address destination) {
   return os::CheckSystemCall(result, "cannot send an ICMP echo request to {}", name);
 }
 
-bool PingSocket::ReadReplies() {
+bool PingSocket::ReadReplies(int request_count) {
   bool has_reply = false;
   for (int count = 0; count < kMaxReadCount; ++count) {
     std::array<uint8_t, packet::ipv4::kMaxHeaderSize + kMessageSize> bytes{};
@@ -49,7 +49,9 @@ bool PingSocket::ReadReplies() {
     if (recv(socket_.Get(), bytes.data(), bytes.size(), 0) < 0 && errno == EAGAIN) break;
     const uint8_t* message = bytes.data() + packet::ipv4::GetHeaderSize(bytes.data());
     has_reply |= message[0] == icmp::kEchoReply &&
-                 LoadUnaligned<uint64_t>(message + icmp::kHeaderSize) == token_;
+                 LoadUnaligned<uint64_t>(message + icmp::kHeaderSize) == token_ &&
+                 static_cast<uint16_t>(sequence_ - Load32(message + icmp::kIdentifierOffset)) <
+                     request_count;
   }
   return has_reply;
 }

@@ -16,8 +16,9 @@ class PingSocket {
   static absl::StatusOr<PingSocket> Open(uint64_t token);
 
   absl::Status SendRequest(Ipv4Address destination);
-  // Empties the socket, and returns whether it had a reply to any request.
-  bool ReadReplies();
+  // Empties the socket, and returns whether it had a reply to one of the last `request_count`
+  // requests.
+  bool ReadReplies(int request_count);
 
  private:
   PingSocket(os::FileDescriptor socket, uint64_t token)

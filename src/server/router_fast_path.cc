@@ -26,15 +26,15 @@ absl::Status RouterFastPath::LoadProgram(const config::RouterConfig& config) {
                    io::FindInterfaceOfAddress(config.node.listen.address));
   interface_names_ = {underlay_name};
   fabric::Listener listener{GetWorkerEndpoint(config.node.listen, 0, SocketIndex::kSecondary)};
-  if (!config.uplink_interface.empty() && config.uplink_interface != underlay_name) {
-    ASSIGN_OR_RETURN(const auto uplink, io::NetworkInterface::Open(config.uplink_interface));
+  if (!config.uplink_route.interface.empty() && config.uplink_route.interface != underlay_name) {
+    ASSIGN_OR_RETURN(const auto uplink, io::NetworkInterface::Open(config.uplink_route.interface));
     ASSIGN_OR_RETURN(listener.uplink_index, uplink.GetIndex());
-    interface_names_.insert(config.uplink_interface);
+    interface_names_.insert(config.uplink_route.interface);
   }
   ASSIGN_OR_RETURN(kernel_, fabric::KernelForwarder::Load(config.fabric, listener));
   tables_ = kernel_->tables();
   next_hops_.emplace(kernel_->GetNextHopMapDescriptor(), interface_names_,
-                     config.uplink_lookup_address);
+                     config.uplink_route.lookup_address);
   return absl::OkStatus();
 }
 

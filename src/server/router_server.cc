@@ -5,6 +5,7 @@
 #include "os/clock.h"
 #include "os/network_namespace.h"
 #include "server/uplink_check.h"
+#include "server/uplink_prober.h"
 
 namespace shardnat::server {
 
@@ -42,7 +43,23 @@ absl::Status RouterServer::StartRouter() {
                                                uplink_ ? &uplink_->GetQueue() : nullptr);
   RETURN_IF_ERROR(fast_path_->ConnectWorker(*worker, *core));
   RETURN_IF_ERROR(StartWorker(0, std::move(core)));
+  if (uplink_) RETURN_IF_ERROR(StartUplinkProbes());
   return fast_path_->AttachProgram();
+}
+
+absl::Status RouterServer::StartUplinkProbes() {
+  constexpr Duration kInterval = fabric::Router::kUplinkProbeInterval;
+  const auto handle_result = [this](const absl::Status& result) {
+    RunOnWorker(0, [&](fabric::Router& core, Time now) {
+      core.RecordUplinkProbe(now, result.ok());
+    }).IgnoreError();  // The worker is stalled.
+  };
+  // The thread inherits the namespace.
+  return os::RunInNetworkNamespace(GetConfig().uplink.network_namespace, [&] {
+    ASSIGN_OR_RETURN(uplink_prober_, StartUplinkProber(GetConfig().uplink_route, kInterval,
+                                                       /*timeout=*/3 * kInterval, handle_result));
+    return absl::OkStatus();
+  });
 }
 
 absl::StatusOr<config::NodeSettings> RouterServer::ApplyConfig(const config::Source& source) {
@@ -70,12 +87,9 @@ void RouterServer::RunMaintenance() {
 
 absl::Status RouterServer::UpdateKernelTables() {
   if (uplink_) UpdateUplinkStatus();
-  // The check of the route needs a public address.
-  const bool is_uplink_up = !prefixes_.empty() && GetUplinkStatus().ok();
   std::set<Ipv4Address> next_hop_addresses;
-  RETURN_IF_ERROR(RunOnWorker(0, [&](fabric::Router& core, Time now) {
-    core.SetUplinkState(now, is_uplink_up);
-    prefixes_ = core.GetRoutedPrefixes(now);
+  RETURN_IF_ERROR(RunOnWorker(0, [&](fabric::Router& core, Time) {
+    prefixes_ = core.GetRoutedPrefixes();
     for (const fabric::NextHopStatus& next_hop : core.GetNextHops()) {
       next_hop_addresses.insert(next_hop.identity.endpoint.address);
     }
@@ -91,9 +105,10 @@ absl::Status RouterServer::UpdateKernelTables() {
 absl::Status RouterServer::ExportRoutes() {
   using enum io::ExportLevel;
   if (!uplink_) return absl::OkStatus();
+  const bool has_uplink = GetUplinkStatus().ok();
   std::map<Ipv4Prefix, io::ExportLevel> levels;
   for (const auto& [prefix, is_healthy] : prefixes_) {
-    const io::ExportLevel level = is_healthy ? kPreferred : kLastResort;
+    const io::ExportLevel level = is_healthy && has_uplink ? kPreferred : kLastResort;
     levels[prefix] = is_shutting_down_ ? kForwarded : level;
   }
   absl::Status status = uplink_->SetRoutes(levels);

@@ -4,6 +4,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <thread>
 #include <vector>
 
 #include "server/gateway_device.h"
@@ -18,7 +19,10 @@ namespace shardnat::server {
 class RouterServer final : public CoreServer<fabric::Router, config::RouterConfig> {
  public:
   static absl::StatusOr<std::unique_ptr<RouterServer>> Start(const config::Source& source);
-  ~RouterServer() override { StopWorkers(); }
+  ~RouterServer() override {
+    uplink_prober_ = {};
+    StopWorkers();
+  }
 
   // Returns why the kernel does not forward between the uplink device and the internet, or OK.
   // Thread-safe.
@@ -30,6 +34,7 @@ class RouterServer final : public CoreServer<fabric::Router, config::RouterConfi
   using CoreServer::CoreServer;
 
   absl::Status StartRouter();
+  absl::Status StartUplinkProbes();
   absl::Status UpdateKernelTables();
   absl::Status ExportRoutes();
   void UpdateUplinkStatus();
@@ -42,6 +47,7 @@ class RouterServer final : public CoreServer<fabric::Router, config::RouterConfi
   std::optional<RouteWatchdog> watchdog_;  // Only with `uplink_`.
   std::optional<GatewayDevice> uplink_;
   std::vector<fabric::RoutedPrefix> prefixes_;  // As of the last maintenance.
+  std::jthread uplink_prober_;
   bool is_shutting_down_ = false;
   std::atomic<Time> export_start_time_ = kNever;
   std::unique_ptr<RouterFastPath> fast_path_;

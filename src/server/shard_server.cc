@@ -4,6 +4,7 @@
 #include "os/clock.h"
 #include "server/signals.h"
 #include "server/uplink_prober.h"
+#include "shard/uplink_monitor.h"
 #include "store/actions.h"
 
 namespace shardnat::server {
@@ -93,9 +94,13 @@ absl::Status ShardServer::StartWorkers() {
   etcd_->StartWatch([this](const store::ClusterStatePointer& new_state) {
     for (StoreBridge& bridge : bridges_) bridge.PublishState(new_state);
   });
-  ASSIGN_OR_RETURN(
-      uplink_prober_,
-      StartUplinkProber(config.uplink, std::bind_front(&ShardServer::HandleUplinkChange, this)));
+  const auto handle_result =
+      [this, monitor = shard::UplinkMonitor()](const absl::Status& result) mutable {
+        if (monitor.RecordProbe(result)) HandleUplinkChange(monitor.status());
+      };
+  ASSIGN_OR_RETURN(uplink_prober_,
+                   StartUplinkProber(config.uplink, shard::UplinkMonitor::kProbeInterval,
+                                     /*timeout=*/1s, handle_result));
   return absl::OkStatus();
 }
 

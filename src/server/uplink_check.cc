@@ -28,15 +28,12 @@ absl::Status CheckInternetRoute(const io::Route& route, const std::string& expec
 
 absl::Status CheckUplink(const config::RouterConfig& config,
                          std::optional<Ipv4Address> public_address) {
-  const std::string& expected_interface = config.uplink_interface;
+  const std::string& expected_interface = config.uplink_route.interface;
   ASSIGN_OR_RETURN(const uint32_t device_index, GetRunningInterfaceIndex(config.uplink.name));
-  if (!expected_interface.empty()) {
-    RETURN_IF_ERROR(GetRunningInterfaceIndex(expected_interface).status());
-  }
   if (!public_address) return absl::OkStatus();
   ASSIGN_OR_RETURN(io::NetlinkSocket netlink, io::NetlinkSocket::Open());
   const absl::StatusOr<io::Route> route = io::FindRoute(
-      netlink, config.uplink_lookup_address, io::PacketOrigin{device_index, *public_address});
+      netlink, config.uplink_route.lookup_address, io::PacketOrigin{device_index, *public_address});
   if (route.ok()) return CheckInternetRoute(*route, expected_interface);
   return MakeFailedPrecondition("{}; check the BGP session and net.ipv4.ip_forward",
                                 std::string(route.status().message()));

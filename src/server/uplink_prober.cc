@@ -6,7 +6,6 @@
 #include "base/status.h"
 #include "io/ping_socket.h"
 #include "server/uplink_check.h"
-#include "shard/uplink_monitor.h"
 
 namespace shardnat::server {
 namespace {
@@ -27,20 +26,18 @@ absl::Status SendProbe(const config::UplinkSettings& settings, io::PingSocket& s
 }  // namespace
 
 absl::StatusOr<std::jthread> StartUplinkProber(
-    const config::UplinkSettings& settings,
-    std::function<void(const absl::Status&)> handle_change) {
+    const config::UplinkSettings& settings, Duration interval, Duration timeout,
+    std::function<void(const absl::Status&)> handle_result) {
   ASSIGN_OR_RETURN(io::PingSocket socket, io::PingSocket::Open(Random::CreateFromEntropy()()));
   return std::jthread(
-      [settings, socket = std::move(socket),
-       handle_change = std::move(handle_change)](const std::stop_token& stop_token) mutable {
+      [settings, interval, timeout, socket = std::move(socket),
+       handle_result = std::move(handle_result)](const std::stop_token& stop_token) mutable {
         pthread_setname_np(pthread_self(), "uplink-prober");
-        shard::UplinkMonitor monitor;
         while (!stop_token.stop_requested()) {
           const absl::Status error = SendProbe(settings, socket);
-          std::this_thread::sleep_for(shard::UplinkMonitor::kProbeInterval);
-          if (monitor.RecordProbe(socket.ReadReplies() ? absl::OkStatus() : error)) {
-            handle_change(monitor.status());
-          }
+          std::this_thread::sleep_for(interval);
+          handle_result(socket.ReadReplies(static_cast<int>(timeout / interval)) ? absl::OkStatus()
+                                                                                 : error);
         }
       });
 }

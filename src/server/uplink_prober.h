@@ -4,13 +4,16 @@
 #include <thread>
 
 #include "absl/status/statusor.h"
+#include "base/time.h"
 #include "config/uplink_settings.h"
 
 namespace shardnat::server {
 
-// Starts a thread that checks a shard's route to the internet and pings its gateway. It calls
-// `handle_change` with each new status of its shard::UplinkMonitor.
+// Starts a thread that checks the route to the internet and pings its gateway once in each
+// `interval`. It calls `handle_result` each time, with OK if a reply has arrived that took at most
+// `timeout`.
 absl::StatusOr<std::jthread> StartUplinkProber(
-    const config::UplinkSettings& settings, std::function<void(const absl::Status&)> handle_change);
+    const config::UplinkSettings& settings, Duration interval, Duration timeout,
+    std::function<void(const absl::Status&)> handle_result);
 
 }  // namespace shardnat::server

@@ -39,7 +39,10 @@ void DataPath::Reload() {
   absl::StatusOr<std::vector<tunnel::ClusterKey>> keys =
       tunnel::DeriveClusterKeys(config_.cluster_keys);
   SHARDNAT_CHECK(keys.ok());  // See ValidateShardConfig().
-  if (worker_index_ == 0) fastpath::SetClusterKeys(tables_, *keys);
+  if (worker_index_ == 0) {
+    fastpath::SetClusterKeys(tables_, *keys);
+    tables_.shard().routers.SetRouters(config_.routers);
+  }
   vms_.SetKeys(*std::move(keys));
   vm_writer_.RefreshAllVms();
   filter_.SetPrefixes(config_.blocked_destinations);
@@ -62,6 +65,10 @@ void DataPath::HandleVmChange(VmId vm) {
 }
 
 void DataPath::ReceiveDatagram(Time now, const Datagram& datagram) {
+  if (tables_.shard().routers.IsForgedInbound(datagram.source.address, datagram.bytes.data(),
+                                              datagram.bytes.data() + datagram.bytes.size())) {
+    return drops_.Add(ShardDrop::kUnauthenticDatagram);
+  }
   tunnel::AddWaitTimeToAge(datagram);
   const fastpath::Verdict verdict =
       native_path_.ProcessDatagram(now, datagram.bytes, /*is_output_buffered=*/true);

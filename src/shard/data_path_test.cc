@@ -175,5 +175,18 @@ TEST_F(DataPathTest, TruncatedInboundPacketIsDropped) {
   EXPECT_EQ(worker_.CountDrops("malformed_datagram"), 1);
 }
 
+TEST_F(DataPathTest, ReplyIsAcceptedOnlyFromAConfiguredRouter) {
+  worker_.WriteVmRecord(flow_);
+  worker_.AddSession(flow_);
+  ASSERT_TRUE(IsReplyDelivered(flow_));
+  worker_.ReceiveDatagram(flow_.EncapsulateInbound(flow_.BuildInboundPacket()),
+                          flow_.attachment.GetHostEndpoint());
+  EXPECT_TRUE(worker_.sent_datagrams.empty());
+  worker_.config.routers.front().id = RouterId{1};
+  worker_.path.Reload();
+  EXPECT_FALSE(IsReplyDelivered(flow_));
+  EXPECT_EQ(worker_.CountDrops("unauthentic_datagram"), 2);
+}
+
 }  // namespace
 }  // namespace shardnat::shard

@@ -201,6 +201,9 @@ inline constexpr Round kReportedRoundCount = 8;
 
 // A probe, and the echo that replaces it in place. `mac` covers all that follows it.
 struct Probe {
+  static constexpr uint8_t kUnhealthyRouteFlag = 0x01;  // Some slice has no healthy path.
+  static constexpr uint8_t kFailingRouteFlag = 0x02;    // And not only because of a hold-down.
+
   HopHeader hop;  // Only `version` and `type` are used.
   Mac mac = 0;
   Round round = 0;  // The round that the probe ends.
@@ -210,9 +213,9 @@ struct Probe {
 
   // The remaining fields are 0 in a probe.
 
-  // Only from a router: whether it lacks a healthy route to some slice, and how many slices it
-  // reaches without a detour. It reports none while it starts or stops.
-  uint8_t is_impaired = 0;
+  // Only from a router: the flags, and how many slices it reaches without a detour. It reports no
+  // slice while it starts or stops.
+  uint8_t impairment = 0;
   uint16_t route_count = 0;
   // The next hop's workers had finished every datagram that arrived this long before the probe.
   uint32_t worker_lag_us = 0;

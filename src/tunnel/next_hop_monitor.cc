@@ -39,13 +39,18 @@ void NextHopMonitor::RemoveNextHop(NextHopId id) {
 
 void NextHopMonitor::HandleEcho(Time now, NextHopId id, const Probe& echo) {
   NextHop& next_hop = next_hops_.at(id);
+  if (const Round lag = next_hop.echoed_round - echo.round; lag < kReportedRoundCount) {
+    if (!next_hop.recent_echoes.test(lag)) next_hop.quality.RecordOvertakenEcho();
+    next_hop.recent_echoes.set(lag);
+    return;
+  }
   const Round advance = echo.round - next_hop.echoed_round;
-  if (advance == 0 || advance >= next_hop.current_round - next_hop.echoed_round ||
-      next_hop.rounds.empty() ||
+  if (advance >= next_hop.current_round - next_hop.echoed_round || next_hop.rounds.empty() ||
       echo.round - next_hop.rounds.front().round >= next_hop.rounds.size()) {
     return;
   }
   next_hop.echoed_round = echo.round;
+  (next_hop.recent_echoes <<= advance).set(0);
   next_hop.has_echoed = true;
   next_hop.miss_count = 0;
   const size_t index = echo.round - next_hop.rounds.front().round;
@@ -57,8 +62,8 @@ void NextHopMonitor::HandleEcho(Time now, NextHopId id, const Probe& echo) {
   }
   next_hop.round_trip += (now - probe_time - next_hop.round_trip) / 8;
   next_hop.quality.RecordEcho(now, now - probe_time, advance);
-  next_hop.echoed_state = {echo.is_impaired != 0 ? PathHealth::kDegraded : PathHealth::kHealthy,
-                           echo.route_count};
+  next_hop.echoed_state = {echo.impairment != 0 ? PathHealth::kDegraded : PathHealth::kHealthy,
+                           echo.route_count, (echo.impairment & Probe::kFailingRouteFlag) != 0};
   ReportState(now, id, next_hop);
 
   RecountLastRound(id, next_hop);
@@ -186,6 +191,7 @@ void NextHopMonitor::ReplayRound(NextHopId id, EndedRound& round) {
 void NextHopMonitor::ReportState(Time now, NextHopId id, NextHop& next_hop) {
   NextHopState state = next_hop.is_up ? next_hop.echoed_state : NextHopState();
   if (next_hop.is_up && next_hop.quality.IsDegraded(now)) state.health = PathHealth::kDegraded;
+  state.is_failing |= next_hop.quality.IsFailing(now);
   if (state != next_hop.state)
     delegate_.HandleStateChange(id, std::exchange(next_hop.state, state));
 }

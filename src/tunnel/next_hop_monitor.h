@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <deque>
 #include <map>
 #include <tuple>
@@ -20,6 +21,7 @@ struct NextHopState {
 
   PathHealth health = PathHealth::kDown;  // At most kDegraded for a router that is impaired.
   uint16_t route_count = 0;               // See Probe::route_count.
+  bool is_failing = true;                 // Unhealthy, and not only because of a hold-down.
 };
 
 // The sending end of the paths from a router to shards and routers, or from a host to routers. It
@@ -115,6 +117,7 @@ class NextHopMonitor {
     Round current_round = 0;
     Time round_start_time;
     Round echoed_round = 0;
+    std::bitset<kReportedRoundCount> recent_echoes;  // Bit i is for round `echoed_round` - i.
     // Consecutive, up to the round before `current_round`. The first is unconfirmed or unanswered.
     std::deque<EndedRound> rounds;
     Duration round_trip{};

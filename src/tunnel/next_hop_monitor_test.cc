@@ -83,6 +83,7 @@ class NextHopMonitorTest : public testing::Test, private NextHopMonitor::Delegat
       0;  // If not 0, each datagram with an index that it divides needs the worker.
   size_t loss_period_ = 0;     // Likewise for a datagram that is lost.
   Duration datagram_delay_{};  // More than probes have.
+  Duration echo_delay_{};      // Of every third echo.
   Duration max_delay_{};
   int probe_count_ = 0;
   int state_change_count_ = 0;
@@ -127,7 +128,7 @@ class NextHopMonitorTest : public testing::Test, private NextHopMonitor::Delegat
         echo.worker_lag_us += (now_ - receiver.worker_stop_time) / 1us;
       receiver.counters.AddToReports(round, echo.rounds);
       if (id == kOwner) last_echo_ = echo;
-      network_.emplace(now_ + receiver.one_way_delay,
+      network_.emplace(now_ + receiver.one_way_delay + (round % 3 == 0) * echo_delay_,
                        [=, this] { echoes_.emplace_back(id, echo); });
     });
   }
@@ -235,6 +236,12 @@ TEST_F(NextHopMonitorTest, SlowPathsAreDegradedWithoutAWitnessAndGetOnlyIdleProb
     EXPECT_EQ(GetHealth(kOwner), PathHealth::kDegraded);
     EXPECT_EQ(probe_count_, 20);
   }
+}
+
+TEST_F(NextHopMonitorTest, ReorderedEchoesAreNoLoss) {
+  echo_delay_ = 1500us;
+  RunFor(2s, /*is_sending=*/true);
+  EXPECT_EQ(GetHealth(kOwner), PathHealth::kHealthy);
 }
 
 TEST_F(NextHopMonitorTest, ProbesThatOvertakeDatagramsCauseNoReplay) {

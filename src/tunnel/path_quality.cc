@@ -26,6 +26,7 @@ void PathQuality::RecordProbe(Time now) {
 }
 
 void PathQuality::RecordEcho(Time now, Duration round_trip, uint32_t probe_count) {
+  if (now >= sample_end_) EndSample(now);
   const bool is_timely = round_trip <= kMaxRoundTrip;
   if (is_timely) {
     unanswered_probe_count_ = 0;
@@ -33,7 +34,6 @@ void PathQuality::RecordEcho(Time now, Duration round_trip, uint32_t probe_count
   }
   probes_.sent_count += probe_count;
   probes_.lost_count += probe_count - is_timely;
-  if (now >= sample_end_) EndSample(now);
 }
 
 void PathQuality::RecordDatagrams(uint32_t sent_count, uint32_t lost_count) {
@@ -48,7 +48,9 @@ uint64_t PathQuality::Tally::GetExcessiveLossCount() const {
 void PathQuality::EndSample(Time now) {
   const uint64_t lost_count = probes_.GetExcessiveLossCount() + datagrams_.GetExcessiveLossCount();
   had_loss_ = lost_count > 0;
-  lossy_sample_count_ = lost_count > 1 ? lossy_sample_count_ + 1 : 0;
+  if (had_loss_) loss_time_ = now;
+  lossy_sample_count_ =
+      std::clamp(lossy_sample_count_ + (lost_count > 1) - !had_loss_, 0, kMaxLossySampleCount);
   const Duration first_hold_down = kFirstHoldDown * health_period_;
   if (now < hold_down_end_) {
     if (had_loss_) hold_down_end_ = std::max(hold_down_end_, now + first_hold_down);

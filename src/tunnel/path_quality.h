@@ -19,13 +19,22 @@ class PathQuality {
   void RecordProbe(Time now);
   // `probe_count` includes the probes since the previous echo, which are lost.
   void RecordEcho(Time now, Duration round_trip, uint32_t probe_count);
+  // For the echo of a probe that RecordEcho() has just counted as lost.
+  void RecordOvertakenEcho() { probes_.lost_count -= probes_.lost_count != 0; }
   void RecordDatagrams(uint32_t sent_count, uint32_t lost_count);
 
   // Whether none of the last probes had an echo within kMaxRoundTrip.
   bool IsLate(Time now) const { return now >= late_time_; }
   bool IsDegraded(Time now) const { return IsLate(now) || now < hold_down_end_; }
-  // Whether the last sample had a loss, so that the next needs more than the idle probes.
-  bool NeedsProbes(Time now) const { return had_loss_ && !IsDegraded(now); }
+  // Unlike IsDegraded(), it does not last through a hold-down.
+  bool IsFailing(Time now) const {
+    return IsLate(now) ||
+           (now < hold_down_end_ && (had_loss_ || now < loss_time_ + 2 * health_period_));
+  }
+  // Whether this sample or the last had a loss, so that a verdict needs more than the idle probes.
+  bool NeedsProbes(Time now) const {
+    return (had_loss_ || probes_.GetExcessiveLossCount() != 0) && !IsDegraded(now);
+  }
 
  private:
   struct Tally {
@@ -46,7 +55,8 @@ class PathQuality {
   Tally probes_;
   Tally datagrams_;
   bool had_loss_ = false;
-  int lossy_sample_count_ = 0;  // In a row.
+  Time loss_time_ = Time::min();
+  int lossy_sample_count_ = 0;  // Each sample without a loss cancels one.
   Duration hold_down_{};
   Time hold_down_end_ = Time::min();
 };

@@ -34,10 +34,17 @@ class RouterTable {
     for (uint32_t id = 0; id < kMaxRouterCount; ++id) StoreShared(addresses_[id], addresses[id]);
   }
 
-  bool IsRouterOfPath(PathIndex path, Ipv4Address source) const {
-    const uint64_t id = GetRouterNumber(path);
-    return id < kMaxRouterCount && source.value != 0 &&
-           LoadShared(GetElement(addresses_, id)) == source.value;
+  // Whether the untrusted UDP payload from `datagram` to `end` is a Type::kInbound from any address
+  // but that of the router whose path it names.
+  bool IsForgedInbound(Ipv4Address source, const uint8_t* datagram, const uint8_t* end) const {
+    if (datagram + sizeof(HopHeader) > end || datagram[0] != kVersion ||
+        Type{datagram[offsetof(HopHeader, type)]} != Type::kInbound) {
+      return false;
+    }
+    const uint64_t id =
+        GetRouterNumber(LoadUnaligned<PathIndex>(datagram + offsetof(HopHeader, path)));
+    return id >= kMaxRouterCount || source.value == 0 ||
+           LoadShared(GetElement(addresses_, id)) != source.value;
   }
 
  private:

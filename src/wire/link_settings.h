@@ -30,9 +30,6 @@ struct LinkSettings {
   // The time scale on which links are found slow or lossy, held down and reported. At least 8
   // heartbeat intervals.
   Duration health_period = 1s;
-  // See IsFullMesh(). A full mesh costs each router worker the heartbeats of every host, so raise
-  // this only if the routers use AF_XDP (journal/header-only-translation.md).
-  int max_full_mesh_worker_count = 8;
 
   bool operator==(const LinkSettings&) const = default;
 };

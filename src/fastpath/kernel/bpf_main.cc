@@ -177,6 +177,9 @@ SHARDNAT_BPF_FUNCTION TranslateFrame(xdp_md* context) {
   Translator translator(memory, *shard_entry, state->now_ns, state->verdict);
   if (state->is_datagram && frame.GetInterfaceIndex() == listener_entry->uplink_index) {
     state->verdict.outcome = Counter::kDatagramFromUplink;
+  } else if (state->is_datagram && shard_entry->routers.IsForgedInbound(
+                                       state->source.address, begin + kDatagramOffset, end)) {
+    state->verdict.outcome = Counter::kUnauthenticDatagram;
   } else if (state->is_datagram) {
     translator.ProcessDatagram(begin + kDatagramOffset, end);
   } else {

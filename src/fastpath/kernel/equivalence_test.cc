@@ -23,7 +23,7 @@ namespace ipv4 = packet::ipv4;
 namespace tcp = packet::tcp;
 
 constexpr uint32_t kFlowCount = 24;
-constexpr tunnel::PathIndex kPath = tunnel::GetRouterPath(RouterId{9});
+constexpr tunnel::PathIndex kPath = tunnel::GetRouterPath(kTestRouter);
 
 struct Input {
   Buffer bytes;
@@ -134,6 +134,10 @@ class EquivalenceTest : public os::NetworkNamespaceFixture,
     hop.packet_class = random_.DrawBelow(tunnel::kPacketClassCount);
     StoreUnaligned(input.bytes.data(), hop);
     CorruptHeaders(input.bytes, is_outbound ? sizeof(tunnel::AttachedHeader) : sizeof(hop));
+    // Without XDP the caller of the fast path checks the source.
+    const bool is_forged = kernel_->tables().shard().routers.IsForgedInbound(
+        kTestRouterEndpoint.address, input.bytes.data(), input.bytes.data() + input.bytes.size());
+    if (is_forged) StoreUnaligned(input.bytes.data(), hop);
     return input;
   }
 

@@ -8,6 +8,7 @@
 #include "fastpath/kernel/testing/test_frames.h"
 #include "fastpath/testing/test_worker.h"
 #include "os/testing/network_namespace_fixture.h"
+#include "wire/peer.h"
 
 namespace shardnat::fastpath {
 namespace {
@@ -48,6 +49,21 @@ TEST_F(KernelFastPathTest, DropsTunnelDatagramsThatArriveOnTheUplink) {
   const TestFlow flow(1, packet::Protocol::kUdp);
   RunProgram(*path, BuildTunnelFrame(flow.EncapsulateInbound(flow.BuildInboundPacket())));
   EXPECT_EQ(path->tables().ReadCounter(Counter::kDatagramFromUplink), 1);
+}
+
+TEST_F(KernelFastPathTest, ReplyIsAcceptedOnlyFromAConfiguredRouter) {
+  Random random(1);
+  auto path = LoadTestFastPath({.session_capacity = 8, .vm_capacity = 8}, random);
+  ASSERT_EQ(path.status(), absl::OkStatus());
+  TestWorker worker(path->tables(), 0);
+  const TestFlow flow(1, packet::Protocol::kUdp);
+  worker.AddSession(flow);
+  const tunnel::Buffer frame = BuildTunnelFrame(flow.EncapsulateInbound(flow.BuildInboundPacket()));
+  EXPECT_EQ(RunProgram(*path, frame).action, XDP_TX);
+  path->tables().shard().routers.SetRouters(
+      std::array{wire::RouterAddress{kTestRouter, kTestShardEndpoint}});
+  EXPECT_EQ(RunProgram(*path, frame).action, XDP_DROP);
+  EXPECT_EQ(path->tables().ReadCounter(Counter::kUnauthenticDatagram), 1);
 }
 
 // Otherwise the router would discard its copy of a packet that can still die with the worker.

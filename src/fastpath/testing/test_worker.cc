@@ -2,6 +2,7 @@
 
 #include "fastpath/shard_writer.h"
 #include "tunnel/keys.h"
+#include "wire/peer.h"
 
 namespace shardnat::fastpath {
 
@@ -60,7 +61,8 @@ tunnel::Buffer TestFlow::EncapsulateOutbound(Bytes packet, CoarseTime send_time)
 
 tunnel::Buffer TestFlow::EncapsulateInbound(Bytes packet) const {
   tunnel::Buffer datagram;
-  tunnel::AppendInboundDatagram({.slice = binding.slice}, packet, datagram);
+  tunnel::AppendInboundDatagram(
+      {.slice = binding.slice, .path = tunnel::GetRouterPath(kTestRouter)}, packet, datagram);
   return datagram;
 }
 
@@ -78,6 +80,8 @@ TestWorker::TestWorker(const TableSet& tables, uint32_t worker_index)
             TestFlow::GetPrefix(static_cast<SliceId>(worker_index))),
       generation(slice.CreateGeneration()) {
   SetClusterKeys(tables, {&GetTestKey(), 1});
+  tables.shard().routers.SetRouters(
+      std::array{wire::RouterAddress{kTestRouter, kTestRouterEndpoint}});
   ReportWorkerProgress(tables, worker_index, kNever, kNever);
   slice.ActivateTable(generation, /*is_complete=*/true);
   slice.SetLeaseEnd(kNever);

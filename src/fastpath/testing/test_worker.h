@@ -9,6 +9,10 @@
 
 namespace shardnat::fastpath {
 
+// The sender of TestFlow::EncapsulateInbound().
+inline constexpr RouterId kTestRouter{9};
+inline constexpr Endpoint kTestRouterEndpoint{Ipv4Address::FromOctets(10, 64, 200, 1), 50'000};
+
 // The same in every run.
 const tunnel::ClusterKey& GetTestKey();
 

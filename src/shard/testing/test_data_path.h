@@ -47,11 +47,11 @@ class TestDataPath final : private DataPath::Handler,
   }
 
   // One iteration of the worker. It replaces the three lists of output.
-  void ReceiveDatagram(tunnel::Buffer datagram) {
+  void ReceiveDatagram(tunnel::Buffer datagram, Endpoint source = fastpath::kTestRouterEndpoint) {
     slice_inputs.clear();
     uplink_packets.clear();
     sent_datagrams.clear();
-    path.ReceiveDatagram(now, {.bytes = datagram});
+    path.ReceiveDatagram(now, {.source = source, .bytes = datagram});
     RunFor(0s);
   }
   void RunFor(Duration duration) {
@@ -66,7 +66,8 @@ class TestDataPath final : private DataPath::Handler,
   }
 
   Time now{1000s};
-  ShardConfig config{.cluster_keys = {wire::kTestKey}};
+  ShardConfig config{.routers = {{fastpath::kTestRouter, fastpath::kTestRouterEndpoint}},
+                     .cluster_keys = {wire::kTestKey}};
   store::ClusterState state;
   std::vector<StoredInput> slice_inputs;
   std::vector<tunnel::Buffer> uplink_packets;

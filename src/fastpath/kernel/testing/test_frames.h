@@ -4,12 +4,12 @@
 
 #include "bpf/next_hop.h"
 #include "fastpath/kernel/kernel_fast_path.h"
+#include "fastpath/testing/test_worker.h"
 #include "tunnel/datagram.h"
 
 namespace shardnat::fastpath {
 
 inline constexpr Endpoint kTestShardEndpoint{Ipv4Address::FromOctets(10, 64, 100, 1), 7000};
-inline constexpr Endpoint kTestRouterEndpoint{Ipv4Address::FromOctets(10, 64, 200, 1), 50'000};
 // On the loopback interface, from which test frames appear to come.
 inline constexpr bpf::NextHop kTestNextHop{{2, 0, 0, 0, 0, 2}, {2, 0, 0, 0, 0, 1}, 1};
 
