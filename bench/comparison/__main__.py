@@ -95,7 +95,9 @@ def run_suite(arguments: argparse.Namespace) -> list[Row]:
     if arguments.suite in case_lists:
         return run_cases(case_lists[arguments.suite](options), arguments.case, arguments.runs)
     sides_by_suite: dict[str, dict[str, Callable[[], Figures]]] = {
-        "streams": {"shardnat": measure_local_cluster_streams, "peer": measure_peer_streams},
+        "streams": {"shardnat": partial(measure_local_cluster_streams, arguments.set),
+                    "peer": measure_peer_streams,
+                    "segmented_peer": partial(measure_peer_streams, is_segmented=True)},
         "failover": {"shardnat": partial(measure_shardnat_failover, options),
                      "peer": measure_peer_failover},
         "buddies": {side: partial(measure_buddy_layout,

@@ -3,6 +3,7 @@
 import json
 import os
 import re
+from collections.abc import Sequence
 from ipaddress import IPv4Address
 from pathlib import Path
 
@@ -35,11 +36,15 @@ def _start_servers(testbed: Testbed, internet: Namespace, address: IPv4Address) 
                "the servers to listen")
 
 
-def _connect_edges(testbed: Testbed, gateway: Namespace) -> tuple[Namespace, Namespace]:
+def _connect_edges(testbed: Testbed, gateway: Namespace,
+                   is_segmented: bool) -> tuple[Namespace, Namespace]:
     """Starts the servers, and returns the namespaces of the host and its VM."""
     host, vm, internet = map(testbed.add_namespace, ("host", "vm", "internet"))
-    connect_edge(gateway, host, "inside")
-    connect_edge(gateway, internet, "outside")
+    for neighbor, side in ((host, "inside"), (internet, "outside")):
+        connect_edge(gateway, neighbor, side)
+        if is_segmented:
+            neighbor.run("ethtool", "-K", side, "tx", "off")
+            gateway.run("ethtool", "-K", side, "gro", "on")
     host.run_ip_commands([f"address add {HOST_ADDRESS} dev lo"])
     internet.run_ip_commands([
         f"address add {SERVER_ADDRESS} dev lo",
@@ -53,6 +58,11 @@ def _read_cpu_seconds(process_id: int) -> float:
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
+def _read_machine_cpu_seconds() -> float:
+    user, nice, system, _, _, irq, softirq = map(int, Path("/proc/stat").read_text().split()[1:8])
+    return (user + nice + system + irq + softirq) / os.sysconf("SC_CLK_TCK")
+
+
 def _run_clients(vm: Namespace, server: IPv4Address, agent_id: int | None = None) -> Figures:
     """`agent_id` is the process id of the host agent, if there is one."""
     wait_until(lambda: bool(vm.run("ping", "-c1", "-W1", server)), "a path to the server")
@@ -61,10 +71,13 @@ def _run_clients(vm: Namespace, server: IPv4Address, agent_id: int | None = None
 
     for direction, flags in IPERF_FLAGS.items():
         start_seconds = _read_cpu_seconds(agent_id) if agent_id else 0
+        machine_start_seconds = _read_machine_cpu_seconds()
         report = json.loads(vm.run("iperf3", "--json", "--client", server,
                                    "--time", CLIENT_SECONDS, *flags))["end"]
         figures[f"{direction}_gbit_s"] = report["sum_received"]["bits_per_second"] / 1e9
         figures[f"{direction}_retransmissions"] = report["sum_sent"]["retransmits"]
+        machine_seconds = _read_machine_cpu_seconds() - machine_start_seconds
+        figures[f"{direction}_machine_cores"] = machine_seconds / CLIENT_SECONDS
         if agent_id:
             cpu_seconds = _read_cpu_seconds(agent_id) - start_seconds
             figures[f"{direction}_host_agent_cores"] = cpu_seconds / CLIENT_SECONDS
@@ -77,11 +90,11 @@ def _run_clients(vm: Namespace, server: IPv4Address, agent_id: int | None = None
     return figures
 
 
-def measure_local_cluster_streams() -> Figures:
-    """Uses the defaults of `shardnat cluster up`, whose path includes an upstream peer."""
+def measure_local_cluster_streams(settings: Sequence[str]) -> Figures:
     with open_testbed() as testbed:
         flags = ["--json", "--state-dir", testbed.directory / "cluster"]
-        cluster = json.loads(run_command(SHARDNAT, "cluster", "up", *flags))
+        cluster = json.loads(run_command(SHARDNAT, "cluster", "up", *flags,
+                                         *(f"--set={setting}" for setting in settings)))
         try:
             prefix = cluster["namespace_prefix"]
             agent_id = next(node["pid"] for node in cluster["nodes"] if node["name"] == "host-0")
@@ -92,10 +105,11 @@ def measure_local_cluster_streams() -> Figures:
             run_command(SHARDNAT, "cluster", "down", *flags)
 
 
-def measure_peer_streams() -> Figures:
+def measure_peer_streams(is_segmented: bool = False) -> Figures:
+    """With `is_segmented`, the gateway receives packets of at most the MTU, as XDP does."""
     with open_testbed() as testbed:
         gateway = testbed.add_namespace("gateway")
-        host, vm = _connect_edges(testbed, gateway)
+        host, vm = _connect_edges(testbed, gateway, is_segmented)
         linux_gateway.configure_nat(gateway)
         vm_next_hop, tunnel_next_hop = addresses.VM_PREFIX[2], addresses.VM_PREFIX[3]
         connect_namespaces(host, str(vm_next_hop), vm, str(VM_ADDRESS), "eth0")
