@@ -12,7 +12,7 @@ CpuPartition::CpuPartition() {
 CpuPartition::~CpuPartition() { sched_setaffinity(0, sizeof(all_cpus_), &all_cpus_); }
 
 std::vector<int> CpuPartition::ReserveGeneratorCpus(int thread_count) {
-  if (4 * thread_count < GetCpuCount() || 3 * thread_count > GetCpuCount()) return {};
+  if (4 * thread_count < GetCpuCount() || 2 * thread_count > GetCpuCount()) return {};
   std::vector<int> generator_cpus = TakeFreeCpus(thread_count);
   sched_setaffinity(0, sizeof(free_cpus_), &free_cpus_);
   return generator_cpus;

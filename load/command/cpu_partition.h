@@ -22,8 +22,8 @@ class CpuPartition {
   int GetCpuCount() const { return CPU_COUNT(&all_cpus_); }
 
   // Returns one CPU for each generator thread, and excludes the calling thread from them, with the
-  // threads and processes that it starts later. Reserves nothing unless that is a quarter to a
-  // third of the CPUs: the gateway needs the rest, and a lighter run may share the machine with
+  // threads and processes that it starts later. Reserves nothing unless that is a quarter to
+  // half of the CPUs: the gateway needs the rest, and a lighter run may share the machine with
   // others.
   std::vector<int> ReserveGeneratorCpus(int thread_count);
 

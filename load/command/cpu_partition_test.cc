@@ -5,14 +5,13 @@
 namespace shardnat::load {
 namespace {
 
-TEST(CpuPartitionTest, ReservesAtMostAThirdOfTheCpusUntilItsDestruction) {
+TEST(CpuPartitionTest, ReservesAtMostHalfOfTheCpusUntilItsDestruction) {
   const int cpu_count = CpuPartition().GetCpuCount();
   {
     CpuPartition partition;
-    EXPECT_TRUE(partition.ReserveGeneratorCpus(cpu_count / 3 + 1).empty());
-    // One of 5 CPUs is under a quarter.
-    const int expected_count = cpu_count == 5 ? 0 : cpu_count / 3;
-    EXPECT_EQ(std::ssize(partition.ReserveGeneratorCpus(cpu_count / 3)), expected_count);
+    EXPECT_TRUE(partition.ReserveGeneratorCpus(cpu_count / 2 + 1).empty());
+    const int expected_count = cpu_count / 2;
+    EXPECT_EQ(std::ssize(partition.ReserveGeneratorCpus(cpu_count / 2)), expected_count);
     EXPECT_EQ(CpuPartition().GetCpuCount(), cpu_count - expected_count);
   }
   EXPECT_EQ(CpuPartition().GetCpuCount(), cpu_count);

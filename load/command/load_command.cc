@@ -7,6 +7,7 @@
 #include "load/command/own_session.h"
 #include "load/command/run_modes.h"
 #include "load/command/sizing.h"
+#include "load/driver/heap_reserve.h"
 #include "load/report/reports.h"
 #include "load/report/sections.h"
 #include "load/workload/table_reader.h"
@@ -88,6 +89,7 @@ absl::Status RunLoadCommand(const LoadOptions& options, const cli::Context& cont
   if (options.is_full_size) variant.scale = workload.full_size.shard;
   if (options.is_check_only) return DescribeWorkload(workload, variant, context);
   RETURN_IF_ERROR(ContinueInOwnSession());
+  ConfigureHeap();
   if (!options.layout_path.empty()) return RunPart(workload, variant, options, context);
 
   RETURN_IF_ERROR(os::CreateDirectories(options.report_directory));

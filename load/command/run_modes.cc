@@ -65,7 +65,8 @@ absl::StatusOr<Execution> ExecuteLocally(Workload& workload, uint64_t seed,
       .settings = options.node_settings};
   const int thread_count = options.generator_thread_count.value_or(counts.generator);
   TrafficShare share{.thread_counts = {thread_count},
-                     .cpus = cpus.ReserveGeneratorCpus(thread_count)};
+                     .cpus = cpus.ReserveGeneratorCpus(thread_count),
+                     .heap_bytes = EstimateHeapBytes(workload)};
   if (options.has_host_processes) share.host_state_directory = state_directory;
   std::unique_ptr<Deployment> deployment;
   if (HasRunningCluster(state_directory)) {
@@ -169,11 +170,12 @@ absl::Status RunPart(const Workload& workload, const Variant& variant, const Loa
 
   const os::DeferredInterrupts interrupts;
   RaiseDescriptorLimit();
-  ExecutionOptions execution_options{.seed = variant.seed,
-                                     .share = {.part_index = options.part_index},
-                                     .start_time = absl::FromUnixSeconds(options.start_unix_s),
-                                     .report_progress = PrintProgress,
-                                     .is_interrupted = [&] { return interrupts.IsPending(); }};
+  ExecutionOptions execution_options{
+      .seed = variant.seed,
+      .share = {.part_index = options.part_index, .heap_bytes = EstimateHeapBytes(run_workload)},
+      .start_time = absl::FromUnixSeconds(options.start_unix_s),
+      .report_progress = PrintProgress,
+      .is_interrupted = [&] { return interrupts.IsPending(); }};
   for (const LayoutPart& part : layout.parts)
     execution_options.share.thread_counts.push_back(part.thread_count);
   ASSIGN_OR_RETURN(

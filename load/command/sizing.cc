@@ -3,12 +3,13 @@
 #include <algorithm>
 #include <cmath>
 
+#include "load/record/run_record.h"
+
 namespace shardnat::load {
 namespace {
 
-// The packet rates that one thread carries with headroom. See journal/load-generator.md.
-constexpr double kPacketsPerGenerator = 60'000;
-constexpr double kPacketsPerRouterWorker = 100'000;
+// The packet rates that one thread carries with headroom. See journal/load-rig.md.
+constexpr double kPacketsPerGenerator = 25'000;
 constexpr double kPacketsPerShardWorker = 150'000;
 
 double CountExchangePackets(const FlowClass& flow_class) {
@@ -59,16 +60,30 @@ double EstimatePacketsPerSecond(const Workload& workload) {
   return std::max(prefill_rate, steady_rate + burst_rate);
 }
 
+size_t EstimateHeapBytes(const Workload& workload) {
+  // A flow has its state, timers and transmissions until its tuple may be reused.
+  constexpr double kBytesPerOpenFlow = 400;
+  constexpr double kOpenSeconds = 40;
+  const double run_seconds = ToSeconds(workload.phases.GetEnd());
+  double byte_count = 0;
+  for (const FlowClass& flow_class : workload.flow_classes) {
+    const double open_seconds =
+        kOpenSeconds + (flow_class.is_prefilled ? flow_class.lifetime_s.GetMean() : 0);
+    byte_count += flow_class.arrival_rate_per_s *
+                  (open_seconds * kBytesPerOpenFlow + run_seconds * sizeof(FlowRecord));
+  }
+  return static_cast<size_t>(byte_count);
+}
+
 ThreadCounts ChooseThreadCounts(const Workload& workload, int cpu_count) {
   const double packet_rate = EstimatePacketsPerSecond(workload);
-  // Generators, routers and shards get at most a third of the CPUs each.
-  const auto choose_count = [&](double rate_per_thread, int process_count) {
+  // Generators get at most half of the CPUs, and shards a third.
+  const auto choose_count = [&](double rate_per_thread, int process_count, double cpu_share) {
     const double count = std::ceil(packet_rate / rate_per_thread / process_count);
-    return std::max(1, static_cast<int>(std::min(count, cpu_count / 3.0 / process_count)));
+    return std::max(1, static_cast<int>(std::min(count, cpu_count * cpu_share / process_count)));
   };
-  return {choose_count(kPacketsPerGenerator, 1),
-          choose_count(kPacketsPerRouterWorker, workload.topology.router_count),
-          choose_count(kPacketsPerShardWorker, workload.topology.shard_count)};
+  return {choose_count(kPacketsPerGenerator, 1, 1.0 / 2),
+          choose_count(kPacketsPerShardWorker, workload.topology.shard_count, 1.0 / 3)};
 }
 
 }  // namespace shardnat::load

@@ -1,39 +1,66 @@
 #include "load/command/vm_records.h"
 
-#include <functional>
+#include <algorithm>
+#include <deque>
+#include <vector>
 
+#include "absl/time/clock.h"
+#include "base/status.h"
 #include "operations/vm_recorder.h"
-#include "os/parallel.h"
 
 namespace shardnat::load {
 namespace {
 
-using operations::VmRecorder;
+// Far below etcd's limit of 128 operations in a transaction.
+constexpr size_t kMaxBatchSize = 32;
+constexpr Duration kStoreTimeout = 5s;
 
-// A recorder stops at its first error, so an unavailable etcd costs only one timeout.
-absl::Status WriteRecords(
-    operations::OperatorClient& client, std::span<const tunnel::AttachmentToken> tokens,
-    const std::function<void(VmRecorder&, const tunnel::AttachmentToken&)>& write_record) {
-  constexpr size_t kThreadCount = 16;
-  return os::RunInParallel(kThreadCount, [&](size_t first_index) {
-    VmRecorder recorder(client);
-    for (size_t index = first_index; index < tokens.size(); index += kThreadCount) {
-      write_record(recorder, tokens[index]);
+// Removes records of distinct pages from the front of `records`, and writes them in one
+// transaction.
+absl::Status WriteBatch(operations::OperatorClient& client, std::deque<store::VmRecord>& records) {
+  std::vector<store::VmRecord> batch;
+  std::vector<std::string> keys;
+  for (; !records.empty() && batch.size() < kMaxBatchSize; records.pop_front()) {
+    std::string key = GetVmPageKey(store::GetVmPageId(records.front().id));
+    if (std::ranges::count(keys, key) != 0) break;
+    keys.push_back(std::move(key));
+    batch.push_back(records.front());
+  }
+  const auto plan = [&](const store::ClusterState& state) {
+    store::Transaction total;
+    for (const store::VmRecord& record : batch) {
+      store::Transaction transaction = PlanVmRecord(state.vms, record);
+      std::ranges::move(transaction.conditions, std::back_inserter(total.conditions));
+      std::ranges::move(transaction.writes, std::back_inserter(total.writes));
+      std::ranges::move(transaction.reads, std::back_inserter(total.reads));
     }
-    return recorder.GetError();
-  });
+    return total;
+  };
+  return client.GetStore().ApplyChange(plan, kStoreTimeout, keys).status();
+}
+
+absl::Status WriteRecords(operations::OperatorClient& client,
+                          std::span<const tunnel::AttachmentToken> tokens, bool is_detached) {
+  std::deque<store::VmRecord> records;
+  for (const tunnel::AttachmentToken& token : tokens) {
+    store::VmRecord& record = records.emplace_back(operations::MakeVmRecord(token));
+    record.is_detached = is_detached;
+    record.write_time_us = absl::ToUnixMicros(absl::Now());
+  }
+  while (!records.empty()) RETURN_IF_ERROR(WriteBatch(client, records));
+  return absl::OkStatus();
 }
 
 }  // namespace
 
 absl::Status RecordAttachments(operations::OperatorClient& client,
                                std::span<const tunnel::AttachmentToken> tokens) {
-  return WriteRecords(client, tokens, &VmRecorder::RecordAttachment);
+  return WriteRecords(client, tokens, /*is_detached=*/false);
 }
 
 absl::Status RecordDetaches(operations::OperatorClient& client,
                             std::span<const tunnel::AttachmentToken> tokens) {
-  return WriteRecords(client, tokens, &VmRecorder::RecordDetach);
+  return WriteRecords(client, tokens, /*is_detached=*/true);
 }
 
 }  // namespace shardnat::load

@@ -10,6 +10,7 @@
 #include "load/deployment/gateway_settings.h"
 #include "load/deployment/kernel_drops.h"
 #include "load/deployment/link_relay.h"
+#include "os/network_namespace.h"
 
 namespace shardnat::load {
 namespace {
@@ -17,6 +18,30 @@ namespace {
 using cluster::MachineKind;
 
 constexpr std::string_view kGuestName = "load";
+
+absl::StatusOr<io::MacAddress> ReadMacAddress(const cluster::Machine& machine) {
+  io::MacAddress address{};
+  RETURN_IF_ERROR(os::RunInNetworkNamespace(machine.network_namespace, [&] {
+    ASSIGN_OR_RETURN(const io::NetworkInterface interface, io::NetworkInterface::Open("eth0"));
+    ASSIGN_OR_RETURN(address, interface.GetMacAddress());
+    return absl::OkStatus();
+  }));
+  return address;
+}
+
+absl::StatusOr<LocalUnderlay> DescribeUnderlay(const cluster::Manifest& manifest,
+                                               const cluster::Machine& guest) {
+  LocalUnderlay underlay{
+      .switch_namespace = manifest.GetOperatorNamespace(),
+      .border_namespace = manifest.GetMachines(MachineKind::kBorder).front().network_namespace};
+  ASSIGN_OR_RETURN(underlay.host_mac_address, ReadMacAddress(guest));
+  for (const cluster::Machine& router : manifest.GetMachines(MachineKind::kRouter)) {
+    ASSIGN_OR_RETURN(const io::MacAddress mac_address, ReadMacAddress(router));
+    underlay.routers.push_back(
+        {router.address, mac_address, cluster::GetPortInterfaceIndex(router.GetUnderlayNumber())});
+  }
+  return underlay;
+}
 
 class LocalDeployment final : public Deployment {
  public:
@@ -53,7 +78,7 @@ class LocalDeployment final : public Deployment {
     ASSIGN_OR_RETURN(operator_, operations::OperatorClient::Open(manifest.state_directory));
     const cluster::Machine border = manifest.GetMachines(MachineKind::kBorder).front();
     fabric_.host_address = guest.address;
-    fabric_.border_namespace = border.network_namespace;
+    ASSIGN_OR_RETURN(fabric_.local_underlay, DescribeUnderlay(manifest, guest));
     border_name_ = border.name;
     route_propagation_ = topology.route_propagation;
     return DelayAnnouncements(manifest);

@@ -70,8 +70,9 @@ class PartDeployment final : public Deployment {
     for (const auto& [node, process] : processes_) EndProcess(process, SIGKILL).IgnoreError();
   }
 
-  absl::Status StartNodes(const Topology& topology, const config::Source& router_config) {
-    ASSIGN_OR_RETURN(fabric_, LoadFabricAccess(router_config));
+  absl::Status StartNodes(const Topology& topology, const Layout& layout) {
+    ASSIGN_OR_RETURN(fabric_, LoadFabricAccess(GetRouterConfigSource(layout)));
+    fabric_.host_address = layout.parts[part_index_].address;
     ASSIGN_OR_RETURN(operator_, operations::OperatorClient::Open(state_directory_));
     for (const auto& [node, entry] : nodes_) {
       const bool is_spare = node.role == Role::kShard && node.index >= topology.shard_count;
@@ -196,8 +197,11 @@ absl::StatusOr<std::unique_ptr<Deployment>> StartPartDeployment(
     return MakeInvalidArgument("part {} does not exist; the layout has {} parts, numbered from 0",
                                part_index, layout.parts.size());
   }
+  if (workload.topology.route_propagation > 0s) {
+    return MakeInvalidArgument("with --layout, topology.route_propagation_ms must be 0");
+  }
   auto deployment = std::make_unique<PartDeployment>(workload, layout, part_index, state_directory);
-  RETURN_IF_ERROR(deployment->StartNodes(workload.topology, GetRouterConfigSource(layout)));
+  RETURN_IF_ERROR(deployment->StartNodes(workload.topology, layout));
   return deployment;
 }
 

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "io/network_interface.h"
 #include "wire/keys.h"
 #include "wire/link_settings.h"
 #include "wire/peer.h"
@@ -18,6 +20,21 @@ inline TenantId GetTenantId(uint32_t tenant_index) {
   return TenantId{kFirstSimulatedId + tenant_index};
 }
 
+// A router on the switch of a local cluster.
+struct RouterPort {
+  Ipv4Address address;
+  io::MacAddress mac_address{};
+  uint32_t interface_index = 0;  // Of its switch port.
+};
+
+// The network of a local cluster.
+struct LocalUnderlay {
+  std::string switch_namespace;
+  std::string border_namespace;
+  io::MacAddress host_mac_address{};  // That of FabricAccess::host_address.
+  std::vector<RouterPort> routers;
+};
+
 // What the simulated hosts and servers need to join a cluster's fabric.
 struct FabricAccess {
   std::vector<wire::RouterAddress> routers;
@@ -25,7 +42,7 @@ struct FabricAccess {
   wire::LinkSettings link;
   std::string network_namespace;  // In which to open their sockets; empty for the caller's.
   Ipv4Address host_address;       // Of `network_namespace`.
-  std::string border_namespace;
+  std::optional<LocalUnderlay> local_underlay;
 };
 
 }  // namespace shardnat::load

@@ -2,9 +2,12 @@
 
 #include <algorithm>
 #include <utility>
+#include <vector>
 
 #include "io/event_loop.h"
 #include "load/driver/fabric_access.h"
+#include "load/driver/frame_injector.h"
+#include "load/driver/packet_capture.h"
 #include "load/traffic/generator.h"
 #include "os/clock.h"
 #include "wire/link_status.h"
@@ -74,9 +77,12 @@ struct HostContext {
   const GeneratorConfig& config;
   Generator& generator;
   io::EventLoop& loop;
-  uint64_t first_vm_id = 0;  // The VmId of VM 0 of the population.
+  uint64_t first_vm_id = 0;                 // The VmId of VM 0 of the population.
+  const PacketCapture* capture = nullptr;   // Optional. The thread reads queue `config.id`.
+  std::unique_ptr<FrameInjector> injector;  // Only in a local cluster.
   Time run_start = kNever;
   io::ReceiveBatch receive_batch;
+  std::vector<uint8_t> captured_datagram;  // A writable copy, for the agent.
   HostStopwatch stopwatch;
   NullEventSink events;
 

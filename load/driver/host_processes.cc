@@ -9,12 +9,14 @@
 #include "admin/client.h"
 #include "base/status.h"
 #include "os/file.h"
-#include "wire/attachment.h"
 
 namespace shardnat::load {
 namespace {
 
 constexpr Duration kExitTimeout = 2min;
+// Host N listens on port kFirstHostPort + N, below the ephemeral ports.
+constexpr uint32_t kFirstHostPort = 10'000;
+constexpr uint32_t kMaxProcessCount = 32'768 - kFirstHostPort;
 
 HostId GetHostId(uint32_t host) { return HostId{kFirstSimulatedId + host}; }
 
@@ -39,12 +41,15 @@ HostProcesses::~HostProcesses() {
 }
 
 absl::Status HostProcesses::StartHost(uint32_t host, const VmNetwork& network) {
+  if (host >= kMaxProcessCount) {
+    return MakeInvalidArgument("--host-processes supports at most {} hosts", kMaxProcessCount);
+  }
   RETURN_IF_ERROR(os::CreateDirectories(config_.directory));
   RETURN_IF_ERROR(os::CreateDirectories(config_.log_directory));
   const wire::KeyRing keys = wire::DeriveNodeKeys(config_.fabric.cluster_keys,
                                                   wire::PeerKind::kHost, ToNumber(GetHostId(host)));
   RETURN_IF_ERROR(WritePrivateFile(GetPath(host, "key"), wire::FormatKeyRing(keys)));
-  RETURN_IF_ERROR(WritePrivateFile(GetPath(host, "toml"), FormatConfig(host, network)));
+  RETURN_IF_ERROR(WritePrivateFile(GetPath(host, "toml"), CreateConfig(host, network)));
   const os::Command command{{std::filesystem::read_symlink("/proc/self/exe"), "host", "run",
                              "--config", GetPath(host, "toml")},
                             config_.fabric.network_namespace};
@@ -84,8 +89,9 @@ std::filesystem::path HostProcesses::GetLogPath(uint32_t host) const {
   return config_.log_directory / GetPath(host, "log").filename();
 }
 
-std::string HostProcesses::FormatConfig(uint32_t host, const VmNetwork& network) const {
+std::string HostProcesses::CreateConfig(uint32_t host, const VmNetwork& network) {
   const FabricAccess& fabric = config_.fabric;
+  const Endpoint listen{fabric.host_address, static_cast<uint16_t>(kFirstHostPort + host)};
   toml::array routers;
   for (const wire::RouterAddress& router : fabric.routers) {
     routers.push_back(
@@ -94,17 +100,19 @@ std::string HostProcesses::FormatConfig(uint32_t host, const VmNetwork& network)
   toml::array vms;
   for (const uint32_t index : config_.population.hosts[host].vms) {
     const Vm& vm = config_.population.vms[index];
-    const wire::Attachment attachment = wire::SignAttachment(
+    attachments_.push_back(tunnel::IssueToken(
         fabric.cluster_keys.back(),
-        {VmId{config_.first_vm_id + index}, GetTenantId(vm.tenant), vm.address, GetHostId(host)});
+        {VmId{config_.first_vm_id + index}, GetTenantId(vm.tenant), vm.address, GetHostId(host)},
+        listen));
     vms.push_back(toml::table{{"device", VmNetwork::GetDeviceName(index)},
                               {"network_namespace", network.GetNamespacePath().native()},
-                              {"attachment", wire::FormatAttachment(attachment)}});
+                              {"attachment", tunnel::FormatToken(attachments_.back())}});
   }
   const wire::LinkSettings& link = fabric.link;
   std::ostringstream text;
   text << toml::table{
       {"id", ToString(GetHostId(host))},
+      {"listen", ToString(listen)},
       {"key_file", GetPath(host, "key").filename().native()},
       {"admin", toml::table{{"socket", GetPath(host, "sock").filename().native()}}},
       {"placement", toml::table{{"map_delay", FormatDuration(config_.map_delay)}}},

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <map>
 #include <set>
+#include <vector>
 
 #include "absl/status/status.h"
 #include "base/counters.h"
@@ -10,6 +11,7 @@
 #include "load/driver/vm_network.h"
 #include "load/workload/population.h"
 #include "os/process.h"
+#include "tunnel/attachment_token.h"
 
 namespace shardnat::load {
 
@@ -38,17 +40,20 @@ class HostProcesses {
 
   // By index into Population::hosts.
   const std::map<uint32_t, os::ProcessIdentity>& GetProcesses() const { return processes_; }
+  const std::vector<tunnel::AttachmentToken>& GetAttachments() const { return attachments_; }
   // The sum over the hosts that answer.
   CounterMap ReadDropCounters() const;
 
  private:
   std::filesystem::path GetPath(uint32_t host, std::string_view extension) const;
   std::filesystem::path GetLogPath(uint32_t host) const;
-  std::string FormatConfig(uint32_t host, const VmNetwork& network) const;
+  // Also issues the attachments of the host's VMs.
+  std::string CreateConfig(uint32_t host, const VmNetwork& network);
 
   const Config config_;
   std::map<uint32_t, os::ProcessIdentity> processes_;
   std::set<uint32_t> unready_hosts_;
+  std::vector<tunnel::AttachmentToken> attachments_;
 };
 
 }  // namespace shardnat::load

@@ -7,24 +7,25 @@
 namespace shardnat::load {
 namespace {
 
-constexpr const char* kDeviceName = "servers";
 // Holds the replay of a whole shard's traffic after a failover.
 constexpr int kQueuePacketCount = 16'384;
 
 }  // namespace
 
-absl::StatusOr<ServerDevice> ServerDevice::Create(const std::string& border_namespace,
-                                                  Ipv4Prefix server_prefix, int queue_count) {
-  ServerDevice device(border_namespace);
-  RETURN_IF_ERROR(os::RunInNetworkNamespace(border_namespace, [&] {
-    if (if_nametoindex(kDeviceName) != 0) {
+absl::StatusOr<ServerDevice> ServerDevice::Create(const std::string& network_namespace,
+                                                  size_t part_index, Ipv4Prefix server_prefix,
+                                                  int queue_count) {
+  const std::string name = fmt::format("servers{}", part_index);
+  ServerDevice device(network_namespace, name);
+  RETURN_IF_ERROR(os::RunInNetworkNamespace(network_namespace, [&] {
+    if (if_nametoindex(name.c_str()) != 0) {
       return MakeFailedPrecondition("another run of `shardnat load` is using this cluster");
     }
     for (int index = 0; index < queue_count; ++index) {
       ASSIGN_OR_RETURN(device.queues_.emplace_back(),
-                       io::TunDevice::Open(kDeviceName, io::TunDevice::QueueMode::kMultiple));
+                       io::TunDevice::Open(name, io::TunDevice::QueueMode::kMultiple));
     }
-    ASSIGN_OR_RETURN(io::NetworkInterface interface, io::NetworkInterface::Open(kDeviceName));
+    ASSIGN_OR_RETURN(io::NetworkInterface interface, io::NetworkInterface::Open(name));
     RETURN_IF_ERROR(interface.SetTransmitQueueLength(kQueuePacketCount));
     RETURN_IF_ERROR(interface.SetLinkUp());
     return interface.AddRoute(server_prefix);
@@ -34,8 +35,8 @@ absl::StatusOr<ServerDevice> ServerDevice::Create(const std::string& border_name
 
 absl::StatusOr<uint64_t> ServerDevice::ReadDropCount() const {
   uint64_t drop_count = 0;
-  RETURN_IF_ERROR(os::RunInNetworkNamespace(border_namespace_, [&] {
-    drop_count = io::ReadTransmitDropCount(kDeviceName);
+  RETURN_IF_ERROR(os::RunInNetworkNamespace(network_namespace_, [&] {
+    drop_count = io::ReadTransmitDropCount(name_);
     return absl::OkStatus();
   }));
   return drop_count;

@@ -10,12 +10,12 @@
 
 namespace shardnat::load {
 
-// A TUN device on the border router, with the route of the simulated servers. It disappears with
-// its last queue. See journal/routed-load.md.
+// A TUN device with the route of one part's simulated servers. It disappears with its last queue.
 class ServerDevice {
  public:
-  static absl::StatusOr<ServerDevice> Create(const std::string& border_namespace,
-                                             Ipv4Prefix server_prefix, int queue_count);
+  static absl::StatusOr<ServerDevice> Create(const std::string& network_namespace,
+                                             size_t part_index, Ipv4Prefix server_prefix,
+                                             int queue_count);
 
   // The kernel spreads the flows over the queues.
   io::TunDevice& GetQueue(size_t index) const { return *queues_.at(index); }
@@ -23,10 +23,11 @@ class ServerDevice {
   absl::StatusOr<uint64_t> ReadDropCount() const;
 
  private:
-  explicit ServerDevice(std::string border_namespace)
-      : border_namespace_(std::move(border_namespace)) {}
+  ServerDevice(std::string network_namespace, std::string name)
+      : network_namespace_(std::move(network_namespace)), name_(std::move(name)) {}
 
-  std::string border_namespace_;
+  std::string network_namespace_;
+  std::string name_;
   std::vector<std::unique_ptr<io::TunDevice>> queues_;
 };
 

@@ -65,10 +65,13 @@ absl::Status SimulatedHost::StartAgent() {
 
 absl::Status SimulatedHost::SetPaused(bool is_paused) {
   if (std::exchange(is_paused_, is_paused) == is_paused) return absl::OkStatus();
+  const uint16_t port = socket_.GetLocalEndpoint().port;
   if (is_paused) {
+    if (context_.capture != nullptr) context_.capture->RemoveHostPort(port);
     context_.loop.RemoveInput(socket_.GetDescriptor());
     return absl::OkStatus();
   }
+  if (context_.capture != nullptr) context_.capture->AddHostPort(port, context_.config.id);
   has_resumed_ = true;
   for (const QueuedPacket& packet : std::exchange(queued_packets_, {}))
     SendFromVm(packet.vm, packet.bytes);
@@ -82,18 +85,18 @@ void SimulatedHost::AddLinkFault(size_t fault_id, const HostLinkFault& fault) {
       [](const auto& left, const auto& right) { return left.second < right.second; });
   ActiveFault& active = link_faults_[fault_id] = {fault};
   if (fault.routers.empty() && busiest != sent_byte_counts_.end()) {
-    active.router_addresses.insert(busiest->first.address);
+    active.routers.insert(busiest->first);
   }
   for (const wire::RouterAddress& router : context_.fabric.routers) {
     if (std::ranges::count(fault.routers, ToNumber(router.id)) != 0) {
-      active.router_addresses.insert(router.endpoint.address);
+      active.routers.insert(GetWorkerEndpoint(router.endpoint, 0, SocketIndex::kSecondary));
     }
   }
 }
 
 bool SimulatedHost::ActiveFault::AppliesTo(bool is_outbound, Endpoint peer) const {
-  if (is_outbound) return fault.is_outbound && router_addresses.contains(peer.address);
-  return fault.is_inbound && (fault.has_all_shards || router_addresses.contains(peer.address) ||
+  if (is_outbound) return fault.is_outbound && routers.contains(peer);
+  return fault.is_inbound && (fault.has_all_shards || routers.contains(peer) ||
                               fault.shard_addresses.contains(peer.address));
 }
 
@@ -107,6 +110,16 @@ void SimulatedHost::SendFromVm(uint32_t vm, Bytes packet) {
   }
   const HostStopwatch::Scope scope(context_.stopwatch, true);
   agent_->ReceiveFromVm(scope.GetTime(), VmId{context_.first_vm_id + vm}, {&packet, 1});
+  context_.loop.RequestPoll(core_id_);
+}
+
+void SimulatedHost::ReceiveCapturedDatagram(Time arrival_time, Endpoint source, Bytes bytes) {
+  const HostStopwatch::Scope scope(context_.stopwatch, true);
+  context_.captured_datagram.assign(bytes.begin(), bytes.end());
+  const Datagram datagram{.source = source,
+                          .bytes = context_.captured_datagram,
+                          .wait_time = scope.GetTime() - arrival_time};
+  Receive(scope.GetTime(), {&datagram, 1});
   context_.loop.RequestPoll(core_id_);
 }
 
@@ -143,7 +156,7 @@ Time SimulatedHost::Poll(Time /*now*/, InputState input_state) {
 void SimulatedHost::Send(std::span<const DatagramTrain> trains) {
   for (const DatagramTrain& train : trains)
     sent_byte_counts_[train.destination] += train.bytes.size();
-  if (link_faults_.empty()) return socket_.Send(trains);
+  if (link_faults_.empty()) return TransmitDatagrams(trains);
   const Time now = os::ReadClock();
   for (const DatagramTrain& train : trains) {
     for (size_t offset = 0; offset < train.bytes.size(); offset += train.segment_size) {
@@ -157,6 +170,18 @@ void SimulatedHost::WritePacket(VmId vm, Bytes packet) {
   const HostStopwatch::Scope scope(context_.stopwatch, false);
   context_.generator.ReceiveAtVm(context_.ToRunTime(scope.GetTime()),
                                  ToNumber(vm) - context_.first_vm_id, packet);
+}
+
+void SimulatedHost::TransmitDatagrams(std::span<const DatagramTrain> trains) {
+  if (context_.injector == nullptr) return socket_.Send(trains);
+  // The system call runs the XDP programs of the routers and shards.
+  const HostStopwatch::Scope scope(context_.stopwatch, false);
+  for (const DatagramTrain& train : trains) {
+    if (!context_.injector->TryAddDatagrams(socket_.GetLocalEndpoint(), train)) {
+      socket_.Send({&train, 1});
+    }
+  }
+  context_.injector->FlushFrames();
 }
 
 InputState SimulatedHost::ReadSocket() {
@@ -185,7 +210,7 @@ void SimulatedHost::ReleaseDelayedDatagrams(Time now) {
       const DatagramTrain train{.destination = delayed->peer,
                                 .segment_size = static_cast<uint16_t>(delayed->bytes.size()),
                                 .bytes = delayed->bytes};
-      socket_.Send({&train, 1});
+      TransmitDatagrams({&train, 1});
     } else {
       const Datagram datagram{.source = delayed->peer, .bytes = delayed->bytes};
       agent_->Receive(os::ReadClock(), {&datagram, 1});

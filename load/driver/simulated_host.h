@@ -48,6 +48,8 @@ class SimulatedHost final : public NodeCore, private DatagramSender, private hos
   void RemoveLinkFault(size_t fault_id) { link_faults_.erase(fault_id); }
 
   void SendFromVm(uint32_t vm, Bytes packet);
+  // Takes a datagram that has bypassed the socket.
+  void ReceiveCapturedDatagram(Time arrival_time, Endpoint source, Bytes bytes);
 
   void Receive(Time now, std::span<const Datagram> datagrams) override;
   Time Poll(Time now, InputState input_state) override;
@@ -55,7 +57,7 @@ class SimulatedHost final : public NodeCore, private DatagramSender, private hos
  private:
   struct ActiveFault {
     HostLinkFault fault;
-    std::set<Ipv4Address> router_addresses;
+    std::set<Endpoint> routers;
 
     bool AppliesTo(bool is_outbound, Endpoint peer) const;
   };
@@ -72,6 +74,7 @@ class SimulatedHost final : public NodeCore, private DatagramSender, private hos
   void Send(std::span<const DatagramTrain> trains) override;
   void WritePacket(VmId vm, Bytes packet) override;
 
+  void TransmitDatagrams(std::span<const DatagramTrain> trains);
   InputState ReadSocket();
   bool IsHeldMapChunk(Time now, Bytes datagram) const;
   // Passes the datagram through the delay line, under the fault of its link if there is one.

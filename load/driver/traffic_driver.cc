@@ -4,11 +4,16 @@
 #include <numeric>
 
 #include "base/status.h"
+#include "load/driver/heap_reserve.h"
 #include "load/driver/thread_priority.h"
 #include "os/network_namespace.h"
+#include "os/parallel.h"
 
 namespace shardnat::load {
 namespace {
+
+// Above this MTU, veth runs no XDP program.
+constexpr size_t kMaxXdpMtu = 3500;
 
 // A VM id is never reused, so each run takes a new random block of them.
 uint64_t DrawFirstVmId() {
@@ -63,9 +68,7 @@ absl::StatusOr<std::unique_ptr<TrafficDriver>> TrafficDriver::Create(
     RETURN_IF_ERROR(
         driver->StartHostProcesses(config, std::span(host_groups).subspan(first_id, thread_count)));
   }
-  std::optional<ServerDevice>& server_device = driver->server_device_;
-  ASSIGN_OR_RETURN(server_device, ServerDevice::Create(fabric.border_namespace,
-                                                       driver->internet_.prefix, thread_count));
+  RETURN_IF_ERROR(driver->OpenDevices(share.part_index, thread_count));
   const auto create_threads = [&] {
     for (int id = first_id; id < first_id + thread_count; ++id) {
       GeneratorConfig config{workload,       driver->population_,       driver->internet_,
@@ -73,9 +76,11 @@ absl::StatusOr<std::unique_ptr<TrafficDriver>> TrafficDriver::Create(
                              public_prefixes};
       const VmNetwork* vm_network =
           driver->host_processes_ ? driver->vm_networks_[id - first_id].get() : nullptr;
-      ASSIGN_OR_RETURN(auto thread, TrafficThread::Create(std::move(config), driver->fabric_,
-                                                          first_vm_id, driver->threads_, vm_network,
-                                                          server_device->GetQueue(id - first_id)));
+      ASSIGN_OR_RETURN(
+          auto thread,
+          TrafficThread::Create(std::move(config), driver->fabric_, first_vm_id, driver->threads_,
+                                {driver->server_device_->GetQueue(id - first_id), vm_network,
+                                 driver->capture_.get(), driver->border_routes_.get()}));
       driver->threads_.push_back(std::move(thread));
     }
     return absl::OkStatus();
@@ -87,10 +92,19 @@ absl::StatusOr<std::unique_ptr<TrafficDriver>> TrafficDriver::Create(
     const auto pin_thread = [&] { return os::PinThreadToCpu(share.cpus[index]); };
     RETURN_IF_ERROR(driver->threads_[index]->CallOnThread(pin_thread));
   }
+  const size_t heap_bytes =
+      share.heap_bytes / std::accumulate(all_counts.begin(), all_counts.end(), 0);
+  RETURN_IF_ERROR(os::RunInParallel(thread_count, [&](size_t index) {
+    return driver->threads_[index]->CallOnThread([heap_bytes] {
+      ReserveHeap(heap_bytes);
+      return absl::OkStatus();
+    });
+  }));
   return driver;
 }
 
 absl::StatusOr<std::vector<tunnel::AttachmentToken>> TrafficDriver::ListAttachments() {
+  if (host_processes_) return host_processes_->GetAttachments();
   std::vector<int> hosts(population_.hosts.size());
   std::iota(hosts.begin(), hosts.end(), 0);
   std::vector<tunnel::AttachmentToken> tokens;
@@ -173,6 +187,22 @@ absl::Status TrafficDriver::StartHostProcesses(HostProcesses::Config config,
       RETURN_IF_ERROR(processes.StartHost(host, *vm_networks_[group]));
   }
   return absl::OkStatus();
+}
+
+absl::Status TrafficDriver::OpenDevices(size_t part_index, int thread_count) {
+  const std::optional<LocalUnderlay>& underlay = fabric_.local_underlay;
+  ASSIGN_OR_RETURN(server_device_,
+                   ServerDevice::Create(underlay ? underlay->border_namespace : "", part_index,
+                                        internet_.prefix, thread_count));
+  if (!underlay) return absl::OkStatus();
+  if (fabric_.link.underlay_mtu <= kMaxXdpMtu) {
+    ASSIGN_OR_RETURN(capture_, PacketCapture::Create(fabric_, internet_.prefix, thread_count));
+  }
+  return os::RunInNetworkNamespace(underlay->border_namespace, [&] {
+    ASSIGN_OR_RETURN(io::NetlinkSocket netlink, io::NetlinkSocket::Open());
+    border_routes_ = std::make_unique<BorderRoutes>(*underlay, std::move(netlink));
+    return absl::OkStatus();
+  });
 }
 
 absl::Status TrafficDriver::CallOnEachThread(

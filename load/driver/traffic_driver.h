@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "load/driver/border_routes.h"
 #include "load/driver/host_processes.h"
 #include "load/driver/server_device.h"
 #include "load/driver/traffic_thread.h"
@@ -19,6 +20,7 @@ struct TrafficShare {
   // Those that this part's traffic enters and leaves by. Empty for all.
   std::vector<RouterId> routers;
   std::vector<int> cpus;  // One for each thread of this part. Empty for no pinning.
+  size_t heap_bytes = 0;  // That the threads of all parts together touch before the run.
   // If set, each host agent is a process of its own, with its files under this directory.
   std::optional<std::filesystem::path> host_state_directory;
 };
@@ -34,7 +36,7 @@ class TrafficDriver {
       const TrafficShare& share, const std::vector<Ipv4Prefix>& public_prefixes);
   ~TrafficDriver() { StopThreads(); }
 
-  // Those of the VMs whose host agents run on this process's threads.
+  // Those of this part's VMs.
   absl::StatusOr<std::vector<tunnel::AttachmentToken>> ListAttachments();
   // Returns kUnavailable until every host is connected.
   absl::Status CheckReadiness();
@@ -57,6 +59,7 @@ class TrafficDriver {
   // Creates one VmNetwork for each of `host_groups`.
   absl::Status StartHostProcesses(HostProcesses::Config config,
                                   std::span<const std::vector<uint32_t>> host_groups);
+  absl::Status OpenDevices(size_t part_index, int thread_count);
   absl::Status CallOnEachThread(const std::function<absl::Status(TrafficThread&)>& task);
   void StopThreads();
 
@@ -66,6 +69,8 @@ class TrafficDriver {
   std::vector<std::unique_ptr<VmNetwork>> vm_networks_;
   std::optional<HostProcesses> host_processes_;
   std::optional<ServerDevice> server_device_;
+  std::unique_ptr<PacketCapture> capture_;       // Only in a local cluster.
+  std::unique_ptr<BorderRoutes> border_routes_;  // Likewise.
   TrafficThread::Group threads_;
 };
 

@@ -4,24 +4,45 @@
 
 #include "base/status.h"
 #include "load/driver/thread_priority.h"
+#include "packet/ip_header.h"
 
 namespace shardnat::load {
 namespace {
 
-// Arrivals wait at most this long for the thread of their flow. They keep their time of reception.
+// Captured packets and those from other threads wait at most this long.
 constexpr Duration kMaxPollInterval = 1ms;
+// A thread with more than this multiple of the mean arrival rate delegates its servers' output.
+constexpr double kMaxLoadRatio = 1.25;
+
+// Of a server's packet. It selects the packet's path, so that a flow's packets stay in order.
+uint16_t GetPublicPort(Bytes packet) {
+  return Load16(&packet[kIpHeaderSize + packet::kDestinationPortOffset]);
+}
+
+template <typename Element>
+void MoveElements(std::vector<Element>& source, std::vector<Element>& destination) {
+  destination.insert(destination.end(), source.begin(), source.end());
+  source.clear();
+}
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<TrafficThread>> TrafficThread::Create(
-    GeneratorConfig config, const FabricAccess& fabric, uint64_t first_vm_id, const Group& group,
-    const VmNetwork* vm_network, io::TunDevice& server_queue) {
+absl::StatusOr<std::unique_ptr<TrafficThread>> TrafficThread::Create(GeneratorConfig config,
+                                                                     const FabricAccess& fabric,
+                                                                     uint64_t first_vm_id,
+                                                                     const Group& group,
+                                                                     const Devices& devices) {
   ASSIGN_OR_RETURN(std::unique_ptr<io::EventLoop> loop, io::EventLoop::Create());
   std::unique_ptr<TrafficThread> thread(
       new TrafficThread(std::move(config), fabric, first_vm_id, group, std::move(loop)));
-  RETURN_IF_ERROR(vm_network != nullptr ? thread->ConnectVmNetwork(*vm_network)
-                                        : thread->AddSimulatedHosts());
-  RETURN_IF_ERROR(thread->ConnectServerQueue(server_queue));
+  thread->context_.capture = devices.capture;
+  thread->border_routes_ = devices.border_routes;
+  if (fabric.local_underlay) {
+    ASSIGN_OR_RETURN(thread->context_.injector, FrameInjector::Open(*fabric.local_underlay));
+  }
+  RETURN_IF_ERROR(devices.vm_network != nullptr ? thread->ConnectVmNetwork(*devices.vm_network)
+                                                : thread->AddSimulatedHosts());
+  RETURN_IF_ERROR(thread->ConnectServerQueue(devices.server_queue));
   return thread;
 }
 
@@ -38,7 +59,11 @@ TrafficThread::TrafficThread(GeneratorConfig config, const FabricAccess& fabric,
       resources_(config_.workload.phases.GetEnd() / 1s + 1) {}
 
 void TrafficThread::Start() {
-  outgoing_arrivals_.resize(group_.size());
+  outgoing_traffic_.resize(group_.size());
+  double total_rate = 0;
+  for (const auto& thread : group_) total_rate += thread->GetArrivalRate();
+  delegates_server_output_ =
+      GetArrivalRate() > kMaxLoadRatio * total_rate / static_cast<double>(group_.size());
   thread_ = std::thread([this] {
     pthread_setname_np(pthread_self(), "generator");
     RaiseThreadPriority();
@@ -72,6 +97,7 @@ RunRecord TrafficThread::FinishRecord() {
   }
   if (vm_network_ != nullptr) vm_network_->AddDropCounters(socket_drops);
   server_queue_->AddDropCounters(socket_drops);
+  if (context_.injector != nullptr) context_.injector->AddDropCounters(socket_drops);
   record.AddGatewayCounters("host", host_drops);
   for (const auto& [reason, count] : socket_drops) {
     if (count == 0) continue;
@@ -87,7 +113,9 @@ RunRecord TrafficThread::FinishRecord() {
 absl::Status TrafficThread::AddSimulatedHosts() {
   for (const uint32_t index : config_.hosts) {
     ASSIGN_OR_RETURN(io::UdpSocket socket, io::UdpSocket::Open({context_.fabric.host_address}));
+    const uint16_t port = socket.GetLocalEndpoint().port;
     hosts_[index] = std::make_unique<SimulatedHost>(context_, index, std::move(socket));
+    hosts_by_port_[port] = hosts_[index].get();
     RETURN_IF_ERROR(hosts_[index]->StartAgent());
   }
   return absl::OkStatus();
@@ -119,36 +147,75 @@ InputState TrafficThread::ReadServerQueue() {
   return batch->input_state;
 }
 
-void TrafficThread::ExchangeArrivals() {
+void TrafficThread::ReceiveCapturedPacket(Time arrival_time, Bytes packet) {
+  if (packet::ipv4::GetDestinationAddress(packet) != context_.fabric.host_address) {
+    return generator_.ReceiveAtServer(context_.ToRunTime(arrival_time), packet);
+  }
+  const uint8_t* udp_header = &packet[kIpHeaderSize];
+  const Endpoint source{{Load32(&packet[packet::ipv4::kSourceOffset])},
+                        Load16(udp_header + packet::kSourcePortOffset)};
+  hosts_by_port_.at(Load16(udp_header + packet::kDestinationPortOffset))
+      ->ReceiveCapturedDatagram(arrival_time, source,
+                                packet.subspan(GetHeaderSize(/*is_udp=*/true)));
+}
+
+void TrafficThread::TransmitServerPacket(Bytes packet) {
+  const RouterPort* router =
+      border_routes_ != nullptr ? border_routes_->SelectRouter(GetPublicPort(packet)) : nullptr;
+  if (router == nullptr) return server_queue_->WritePacket(packet);
+  context_.injector->AddPacket(*router, packet);
+}
+
+double TrafficThread::GetArrivalRate() const {
+  double rate = 0;
+  for (const uint32_t host : config_.hosts)
+    rate += config_.population.hosts[host].arrival_rate_per_s;
+  return rate;
+}
+
+void TrafficThread::ExchangeServerTraffic() {
   for (size_t index = 0; index < group_.size(); ++index) {
-    std::vector<ServerArrival>& arrivals = outgoing_arrivals_[index];
+    ServerTraffic& traffic = outgoing_traffic_[index];
     TrafficThread& recipient = *group_[index];
-    if (arrivals.empty()) continue;
+    if (traffic.arrivals.empty() && traffic.packets.empty()) continue;
     // Waiting for a thread that was preempted would delay this thread's probes.
     if (const std::unique_lock lock(recipient.incoming_mutex_, std::try_to_lock); lock) {
-      recipient.incoming_arrivals_.insert(recipient.incoming_arrivals_.end(), arrivals.begin(),
-                                          arrivals.end());
-      arrivals.clear();
+      MoveElements(traffic.arrivals, recipient.incoming_traffic_.arrivals);
+      MoveElements(traffic.packets, recipient.incoming_traffic_.packets);
     }
   }
   if (const std::unique_lock lock(incoming_mutex_, std::try_to_lock); lock) {
-    accepted_arrivals_.swap(incoming_arrivals_);
+    std::swap(accepted_traffic_, incoming_traffic_);
   }
-  for (const ServerArrival& arrival : accepted_arrivals_) generator_.AcceptArrival(arrival);
-  accepted_arrivals_.clear();
+  for (const ServerArrival& arrival : accepted_traffic_.arrivals) generator_.AcceptArrival(arrival);
+  for (Bytes packets = accepted_traffic_.packets; !packets.empty();) {
+    const size_t size = packet::ipv4::GetTotalSize(packets);
+    TransmitServerPacket(packets.first(size));
+    packets = packets.subspan(size);
+  }
+  accepted_traffic_.arrivals.clear();
+  accepted_traffic_.packets.clear();
 }
 
 Time TrafficThread::Poll(Time now, InputState /*input_state*/) {
+  Time deadline = now + kMaxPollInterval;
+  if (context_.capture != nullptr &&
+      context_.capture->ReadPackets(config_.id, [this](Time arrival_time, Bytes packet) {
+        ReceiveCapturedPacket(arrival_time, packet);
+      }) != InputState::kDrained) {
+    deadline = now;
+  }
   const double host_seconds = ToSeconds(context_.stopwatch.TakeElapsedTime());
-  if (now < context_.run_start) return context_.run_start;
+  if (now < context_.run_start) return std::min(deadline, context_.run_start);
   const Micros run_time = context_.ToRunTime(now);
   const size_t second = std::min<size_t>(run_time / 1s, resources_.size() - 1);
   resources_[second].cpu_seconds[ToNumber(Role::kHost)] += host_seconds;
   stall_monitor_.RecordIteration(run_time);
-  ExchangeArrivals();
+  ExchangeServerTraffic();
   const Micros next_time = generator_.RunTimers(context_.ToRunTime(os::ReadClock()));
   server_queue_->FlushPackets();
-  return context_.run_start + std::min(next_time, context_.ToRunTime(now + kMaxPollInterval));
+  if (context_.injector != nullptr) context_.injector->FlushFrames();
+  return context_.run_start + std::min(next_time, context_.ToRunTime(deadline));
 }
 
 bool TrafficThread::IsHostRunning(uint32_t vm) const {
@@ -161,14 +228,20 @@ void TrafficThread::SendFromVm(uint32_t vm, Bytes packet) {
 }
 
 void TrafficThread::SendFromServer(Bytes packet) {
-  server_queue_->WritePacket(packet);
+  if (delegates_server_output_) {
+    std::vector<uint8_t>& packets =
+        outgoing_traffic_[GetPublicPort(packet) % group_.size()].packets;
+    packets.insert(packets.end(), packet.begin(), packet.end());
+    return;
+  }
+  TransmitServerPacket(packet);
   loop_->RequestPoll(core_id_);
 }
 
 void TrafficThread::ForwardArrival(const ServerArrival& arrival) {
   const size_t index = arrival.fields.tag.generator - group_.front()->config_.id;
   if (index < group_.size()) {
-    outgoing_arrivals_[index].push_back(arrival);
+    outgoing_traffic_[index].arrivals.push_back(arrival);
   } else {
     generator_.AcceptArrival(arrival);  // Counts the packet of another part as misdelivered.
   }

@@ -7,7 +7,9 @@
 #include <thread>
 #include <vector>
 
+#include "absl/container/flat_hash_map.h"
 #include "io/tun_device.h"
+#include "load/driver/border_routes.h"
 #include "load/driver/simulated_host.h"
 #include "load/driver/stall_monitor.h"
 #include "load/driver/vm_network.h"
@@ -19,12 +21,20 @@ class TrafficThread final : private NodeCore, private PacketOutput {
  public:
   using Group = std::vector<std::unique_ptr<TrafficThread>>;
 
+  struct Devices {
+    io::TunDevice& server_queue;
+    const VmNetwork* vm_network = nullptr;        // If set, the host agents run in other processes.
+    const PacketCapture* capture = nullptr;       // Optional.
+    const BorderRoutes* border_routes = nullptr;  // Only in a local cluster.
+  };
+
   // Opens the sockets in the current network namespace. `group` holds all threads of this part,
-  // with consecutive generator ids, by the time of Start(). With a `vm_network`, the host agents
-  // run in other processes.
-  static absl::StatusOr<std::unique_ptr<TrafficThread>> Create(
-      GeneratorConfig config, const FabricAccess& fabric, uint64_t first_vm_id, const Group& group,
-      const VmNetwork* vm_network, io::TunDevice& server_queue);
+  // with consecutive generator ids, by the time of Start().
+  static absl::StatusOr<std::unique_ptr<TrafficThread>> Create(GeneratorConfig config,
+                                                               const FabricAccess& fabric,
+                                                               uint64_t first_vm_id,
+                                                               const Group& group,
+                                                               const Devices& devices);
   ~TrafficThread() override { Stop(); }
 
   void Start();
@@ -43,6 +53,12 @@ class TrafficThread final : private NodeCore, private PacketOutput {
   RunRecord FinishRecord();
 
  private:
+  // What one thread passes to another.
+  struct ServerTraffic {
+    std::vector<ServerArrival> arrivals;  // Of the recipient's flows.
+    std::vector<uint8_t> packets;         // Consecutive IPv4 packets for the recipient to send.
+  };
+
   TrafficThread(GeneratorConfig config, const FabricAccess& fabric, uint64_t first_vm_id,
                 const Group& group, std::unique_ptr<io::EventLoop> loop);
 
@@ -50,7 +66,10 @@ class TrafficThread final : private NodeCore, private PacketOutput {
   absl::Status ConnectVmNetwork(const VmNetwork& network);
   absl::Status ConnectServerQueue(io::TunDevice& queue);
   InputState ReadServerQueue();
-  void ExchangeArrivals();
+  void ReceiveCapturedPacket(Time arrival_time, Bytes packet);
+  void TransmitServerPacket(Bytes packet);
+  double GetArrivalRate() const;
+  void ExchangeServerTraffic();
 
   void Receive(Time, std::span<const Datagram>) override {}
   Time Poll(Time now, InputState input_state) override;
@@ -68,13 +87,18 @@ class TrafficThread final : private NodeCore, private PacketOutput {
   HostContext context_;
   std::vector<std::unique_ptr<SimulatedHost>> hosts_;  // Indexed like Population::hosts.
   const VmNetwork* vm_network_ = nullptr;              // If set, all of `hosts_` are null.
+  absl::flat_hash_map<uint16_t, SimulatedHost*> hosts_by_port_;
   io::TunDevice* server_queue_ = nullptr;
+  const BorderRoutes* border_routes_ = nullptr;
   std::vector<ResourceSample> resources_;
   StallMonitor stall_monitor_;
-  std::vector<std::vector<ServerArrival>> outgoing_arrivals_;  // Indexed like group_.
-  std::vector<ServerArrival> accepted_arrivals_;
+  // The kernel's work for a packet falls on its sender's CPU, and one host can have more traffic
+  // than a thread's share. Such a thread lets the others send its servers' packets.
+  bool delegates_server_output_ = false;
+  std::vector<ServerTraffic> outgoing_traffic_;  // Indexed like group_.
+  ServerTraffic accepted_traffic_;
   std::mutex incoming_mutex_;
-  std::vector<ServerArrival> incoming_arrivals_;  // Guarded by incoming_mutex_.
+  ServerTraffic incoming_traffic_;  // Guarded by incoming_mutex_.
   std::thread thread_;
 };
 

@@ -93,6 +93,7 @@ def test_parts_run_separately_and_merge(start_cluster, tmp_path):
         "[[events]]\nat_s = 1\naction = 'partition'\nsource = 'shard:1'\n"
         "destination = 'all_shards'\nbidirectional = true\nduration_s = 3\n"
         "[[events]]\nat_s = 10\naction = 'crash'\ntarget = 'machine_of:shard:2'\nsilent = true\n")
+    cluster.run_in("vm-1-0", directory / "network-0")
     records = [tmp_path / f"part-{index}" for index in range(3)]
     start_time = int(time.time()) + 20
     parts = [cluster.spawn_in("vm-1-0", BINARY, "load", workload, "--tier=strict",

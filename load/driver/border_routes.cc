@@ -1,0 +1,74 @@
+#include "load/driver/border_routes.h"
+
+#include <libmnl/libmnl.h>
+#include <linux/rtnetlink.h>
+
+#include <algorithm>
+#include <bit>
+#include <optional>
+
+#include "base/bytes.h"
+
+namespace shardnat::load {
+namespace {
+
+constexpr Duration kPollInterval = 5ms;
+constexpr size_t kMaxRouterCount = 64;
+
+// Returns the routers that are gateways in `attributes`, which are those of a route or a next hop.
+uint64_t ParseRouterMask(Bytes attributes, std::span<const RouterPort> routers) {
+  uint64_t mask = 0;
+  const uint8_t* const end = attributes.data() + attributes.size();
+  for (const auto* attribute = reinterpret_cast<const nlattr*>(attributes.data());
+       mnl_attr_ok(attribute, end - reinterpret_cast<const uint8_t*>(attribute));
+       attribute = mnl_attr_next(attribute)) {
+    Bytes payload(static_cast<const uint8_t*>(mnl_attr_get_payload(attribute)),
+                  mnl_attr_get_payload_len(attribute));
+    if (mnl_attr_get_type(attribute) == RTA_GATEWAY) {
+      const auto router =
+          std::ranges::find(routers, Ipv4Address{Load32(payload.data())}, &RouterPort::address);
+      if (router != routers.end()) mask |= uint64_t{1} << (router - routers.begin());
+    }
+    while (mnl_attr_get_type(attribute) == RTA_MULTIPATH && !payload.empty()) {
+      const size_t size = LoadUnaligned<rtnexthop>(payload.data()).rtnh_len;
+      mask |= ParseRouterMask(payload.first(size).subspan(sizeof(rtnexthop)), routers);
+      payload = payload.subspan(size);
+    }
+  }
+  return mask;
+}
+
+}  // namespace
+
+BorderRoutes::BorderRoutes(const LocalUnderlay& underlay, io::NetlinkSocket netlink)
+    : underlay_(underlay), netlink_(std::move(netlink)) {
+  if (underlay.routers.size() > kMaxRouterCount) return;
+  thread_ = std::jthread([this](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(kPollInterval)) {
+      router_mask_ = ReadRouterMask();
+    }
+  });
+}
+
+const RouterPort* BorderRoutes::SelectRouter(uint32_t flow_hash) const {
+  uint64_t mask = router_mask_.load(std::memory_order_relaxed);
+  if (mask == 0) return nullptr;
+  for (uint32_t count = flow_hash % std::popcount(mask); count > 0; --count) mask &= mask - 1;
+  return &underlay_.routers[std::countr_zero(mask)];
+}
+
+uint64_t BorderRoutes::ReadRouterMask() {
+  std::optional<uint64_t> mask;
+  netlink_.BeginRequest(RTM_GETROUTE, NLM_F_DUMP, rtmsg{.rtm_family = AF_INET});
+  const absl::Status status =
+      netlink_.SendRequest("cannot list the routes", [&](const nlmsghdr& reply) {
+        const Bytes payload(static_cast<const uint8_t*>(mnl_nlmsg_get_payload(&reply)),
+                            mnl_nlmsg_get_payload_len(&reply));
+        if (LoadUnaligned<rtmsg>(payload.data()).rtm_protocol != RTPROT_BIRD) return;
+        mask = mask.value_or(UINT64_MAX) &
+               ParseRouterMask(payload.subspan(sizeof(rtmsg)), underlay_.routers);
+      });
+  return status.ok() ? mask.value_or(0) : 0;
+}
+
+}  // namespace shardnat::load
