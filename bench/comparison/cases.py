@@ -27,6 +27,7 @@ STARTUP_SECONDS = 6
 PACKETS_PER_FLOW = 78
 PACKETS_PER_SHORT_FLOW = 0.54 * 6 + 0.46 * 2
 
+SMALL_PACKETS = Load(data_rate=1, packet_size=64)
 LARGE_PACKETS = Load(data_rate=1, packet_size=1400)
 CONNECTIONS = Load(short_flow_rate=1)
 MIXED_TRAFFIC = Load(data_rate=1 - PACKETS_PER_SHORT_FLOW / PACKETS_PER_FLOW,
@@ -79,22 +80,26 @@ def _start_tier_for_churn(testbed: Testbed, options: ClusterOptions) -> Rig:
 def _list_setups(options: ClusterOptions) -> dict[str, Setup]:
     """Returns shardnat's side of each case of the peer suite."""
     return {"tier_mixed": (partial(start_tier_rig, options=options, flow_count=FLOW_COUNT),
-                           MIXED_TRAFFIC, 200_000),
+                           MIXED_TRAFFIC, 400_000),
+            "direct_mixed": (partial(start_tier_rig, flow_count=FLOW_COUNT,
+                                     options=dataclasses.replace(options, has_router=False)),
+                             MIXED_TRAFFIC, 400_000),
             "tier_new_flows": (partial(_start_tier_for_churn, options=options),
-                               CONNECTIONS, 20_000)}
+                               CONNECTIONS, 10_000)}
 
 
 def list_peer_cases(options: ClusterOptions) -> list[Case]:
-    def make_case(name: str, metric: str, start_rig: RigFactory, first_rate: float) -> Case:
+    def make_case(name: str, start_rig: RigFactory, first_rate: float) -> Case:
         setup = _list_setups(options)[name]
         _, unit, _ = setup
-        return Case(name, metric, {"shardnat": partial(_search, *setup),
-                                   "peer": partial(_search, start_rig, unit, first_rate)})
+        return Case(name, "per_cpu_second", {"shardnat": partial(_search, *setup),
+                                             "peer": partial(_search, start_rig, unit, first_rate)})
 
     start_peer = partial(linux_gateway.start_rig, flow_count=FLOW_COUNT)
     start_peer_churn = partial(start_peer, flow_count=FLOW_COUNT_DURING_CHURN, is_replicated=True)
-    return [make_case("tier_mixed", "per_cpu_second", start_peer, 130_000),
-            make_case("tier_new_flows", "per_cpu_second", start_peer_churn, 15_000)]
+    return [make_case("tier_mixed", start_peer, 100_000),
+            make_case("direct_mixed", start_peer, 100_000),
+            make_case("tier_new_flows", start_peer_churn, 6_000)]
 
 
 def list_overhead_cases(options: ClusterOptions) -> list[Case]:
@@ -108,8 +113,8 @@ def list_scaling_cases(options: ClusterOptions) -> list[Case]:
     def measure_queues(queue_count: int) -> Figures:
         start_rig = partial(start_tier_rig, flow_count=FLOW_COUNT,
                             options=dataclasses.replace(options, queue_count=queue_count,
-                                                        lane_count=16))
-        return _saturate(start_rig, MIXED_TRAFFIC, 200_000 * queue_count)
+                                                        lane_count=16, shards_share_cpus=True))
+        return _saturate(start_rig, SMALL_PACKETS, 500_000 * queue_count)
 
     return [Case("tier", "saturated_per_second", {"four_queues": partial(measure_queues, 4),
                                                   "one_queue": partial(measure_queues, 1)})]

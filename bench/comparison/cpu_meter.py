@@ -32,6 +32,8 @@ def _create_idle_cgroup(testbed: Testbed) -> Path:
     version_1_root = Path("/sys/fs/cgroup/cpu")
     root = version_1_root if version_1_root.exists() else version_1_root.parent
     cgroup = root / f"shardnat-bench-{os.getpid()}-{testbed.directory.name}"
+    if cgroup.exists():
+        return cgroup
     try:
         cgroup.mkdir()
         testbed.add_cleanup(cgroup.rmdir)

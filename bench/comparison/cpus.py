@@ -3,6 +3,7 @@
 import os
 from collections.abc import Sequence
 
+from .cpu_meter import CpuMeter
 from .testbed import NICE, BenchmarkError, Namespace, Testbed, run_command
 
 # How long a device waits before it polls again, like a NIC's interrupt moderation. Only for
@@ -16,6 +17,7 @@ class CpuAllocator:
     """Hands out each CPU once. This process, and what it starts later, keep to the others."""
 
     def __init__(self, testbed: Testbed) -> None:
+        self._testbed = testbed
         self._free_cpus = list(ALL_CPUS)
         testbed.add_cleanup(os.sched_setaffinity, 0, ALL_CPUS)
 
@@ -27,6 +29,12 @@ class CpuAllocator:
         cpus = [self._free_cpus.pop() for _ in range(count)]
         os.sched_setaffinity(0, self._free_cpus)
         return sorted(cpus, key=lambda cpu: cpu % count)
+
+    def take_awake_cpus(self, count: int) -> list[int]:
+        """Also keeps them from halting, because a hypervisor can be slow to resume a CPU."""
+        cpus = self.take_cpus(count)
+        CpuMeter(self._testbed, cpus)
+        return cpus
 
 
 def pin_process(process_id: int, cpus: Sequence[int]) -> None:

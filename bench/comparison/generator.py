@@ -4,6 +4,7 @@ import dataclasses
 import json
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
+from typing import Any
 
 from . import addresses
 from .cpus import UNMEASURED_POLL_INTERVAL_US, steer_receive
@@ -70,17 +71,20 @@ def steer_link(node: Namespace, node_cpus: Sequence[int], switch: Namespace,
 
 
 class Generator:
-    def __init__(self, testbed: Testbed, switch: Namespace, lane_cpus: list[int],
-                 routes: Mapping[str, str], flow_count: int, settings: Sequence[str]) -> None:
-        """Starts to forward in `switch` by `routes`, which maps prefixes to devices."""
+    """Plays the hosts and the servers, and forwards among the devices of the namespace `switch`."""
+
+    def __init__(self, testbed: Testbed, switch: Namespace, lane_cpus: list[int], flow_count: int,
+                 settings: Sequence[str]) -> None:
         for index in range(2 * len(lane_cpus)):
             switch.run_ip_commands([f"link add port-{index} up type veth peer name relay-{index}",
                                     f"link set relay-{index} up"])
         self._process = testbed.start_process("generator", switch, [
             BINARY_DIRECTORY / "bench_generator", f"hosts={HOST_COUNT}", f"flows={flow_count}",
-            f"lane_cpus={lane_cpus}",
-            f"routes={[f'{prefix}={device}' for prefix, device in routes.items()]}", *settings],
-            has_pipes=True)
+            f"lane_cpus={lane_cpus}", *settings], has_pipes=True)
+
+    def add_routes(self, devices_by_prefix: Mapping[str, str]) -> None:
+        """The routes of earlier calls take precedence."""
+        self._send_request({"routes": devices_by_prefix})
 
     def open_flows(self) -> None:
         """Establishes the long-lived flows."""
@@ -90,13 +94,16 @@ class Generator:
                 return
         raise BenchmarkError(f"{missing_count} flows could not be established")
 
-    def run_trial(self, load: Load) -> TrialResult:
+    def _send_request(self, request: Mapping[str, object]) -> Any:
         assert self._process.stdin and self._process.stdout
-        print(json.dumps(dataclasses.asdict(load)), file=self._process.stdin, flush=True)
+        print(json.dumps(request), file=self._process.stdin, flush=True)
         line = self._process.stdout.readline()
         if not line:
             raise BenchmarkError("the generator has exited")
-        result = TrialResult(**json.loads(line))
+        return json.loads(line)
+
+    def run_trial(self, load: Load) -> TrialResult:
+        result = TrialResult(**self._send_request(dataclasses.asdict(load)))
         if result.wrong_packet_count > 0:
             raise BenchmarkError(f"{result.wrong_packet_count} packets were corrupt, misdelivered "
                                  "or wrongly translated")

@@ -125,13 +125,14 @@ def start_rig(testbed: Testbed, flow_count: int, is_replicated: bool = False) ->
     switch = testbed.add_namespace("switch")
     for side in addresses.SIDES:
         connect_edge(gateway, switch, side)
-        steer_link(gateway, measured_cpus, switch, allocator.take_cpus(1), side)
+        steer_link(gateway, measured_cpus, switch, allocator.take_awake_cpus(1), side)
     configure_nat(gateway)
     if is_replicated:
         _start_replication(testbed, gateway, measured_cpus[0])
     tunnel_address = addresses.GATEWAY_ADDRESSES["inside"]
-    routes = {f"{tunnel_address}/32": "inside", str(addresses.PUBLIC_PREFIX): "outside"}
-    generator = Generator(testbed, switch, allocator.take_cpus(LANE_COUNT), routes, flow_count,
+    generator = Generator(testbed, switch, allocator.take_cpus(LANE_COUNT), flow_count,
                           [f"vxlan_endpoint={tunnel_address}:{addresses.VXLAN_PORT}"])
+    generator.add_routes({f"{tunnel_address}/32": "inside",
+                          str(addresses.PUBLIC_PREFIX): "outside"})
     generator.open_flows()
     return Rig(generator, measured_cpus)

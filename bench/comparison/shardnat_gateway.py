@@ -4,6 +4,7 @@ import json
 import secrets
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from ipaddress import IPv4Network
 from typing import Any
 
 from . import addresses
@@ -12,7 +13,8 @@ from .testbed import (BINARY_DIRECTORY, BenchmarkError, Testbed, connect_namespa
                       wait_until)
 
 SHARDNAT = BINARY_DIRECTORY / "shardnat"
-PORT = 7000
+PORT = 7400
+TUNNEL_PREFIX = IPv4Network("100.65.0.0/16")
 ROUTER = "router-0"
 SWITCH_ADDRESS = "10.0.1.1"
 ETCD_URL = f"http://{SWITCH_ADDRESS}:2379"
@@ -23,6 +25,8 @@ class ClusterOptions:
     shard_count: int = 2
     queue_count: int = 1
     lane_count: int = LANE_COUNT
+    shards_share_cpus: bool = False
+    has_router: bool = True  # Otherwise the switch plays a BGP fabric.
     prefix_length: int = 28
     has_flow_log: bool = True
     settings: list[str] = field(default_factory=list)  # KEY=VALUE for every node.
@@ -42,7 +46,8 @@ class Cluster:
         self._options = options
         self.switch = testbed.add_namespace("switch")
         self.shard_names = [f"shard-{index}" for index in range(options.shard_count)]
-        self.nodes = {name: testbed.add_namespace(name) for name in [ROUTER, *self.shard_names]}
+        names = [ROUTER, *self.shard_names] if options.has_router else self.shard_names
+        self.nodes = {name: testbed.add_namespace(name) for name in names}
         self.addresses = {name: f"10.0.0.{index + 1}" for index, name in enumerate(self.nodes)}
         for name, node in self.nodes.items():
             connect_namespaces(node, self.addresses[name], self.switch, SWITCH_ADDRESS, name,
@@ -58,7 +63,8 @@ class Cluster:
                 for name in self.nodes))
         self.fabric_settings = [
             f"key_file={key_file}",
-            f"routers=[{{id = '{ROUTER}', endpoint = '{self.addresses[ROUTER]}:{PORT}'}}]"]
+            f"routers=[{{id = '{ROUTER}', endpoint = '{self.addresses[ROUTER]}:{PORT}'}}]"
+            if options.has_router else f"bgp.tunnel_prefix={TUNNEL_PREFIX}"]
 
     def start_nodes(self) -> None:
         """Returns when the cluster is healthy. The switch must be forwarding."""
@@ -66,8 +72,9 @@ class Cluster:
         self._testbed.start_process("etcd", self.switch, [
             "etcd", "--data-dir", directory / "etcd",
             "--listen-client-urls", ETCD_URL, "--advertise-client-urls", ETCD_URL])
-        self.nodes[ROUTER].set_sysctls({"net.ipv4.ip_forward": 1})
-        self._start_node(ROUTER, ["uplink.device=uplink"])
+        if self._options.has_router:
+            self.nodes[ROUTER].set_sysctls({"net.ipv4.ip_forward": 1})
+            self._start_node(ROUTER, ["uplink.device=uplink"])
         prefixes = addresses.PUBLIC_PREFIX.subnets(new_prefix=self._options.prefix_length)
         for name in self.shard_names:
             settings = [f"listen={self.addresses[name]}:{PORT}", f"prefix={next(prefixes)}",

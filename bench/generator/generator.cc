@@ -95,7 +95,7 @@ absl::StatusOr<std::unique_ptr<Generator>> Generator::Start(const GeneratorSetti
   // The hosts' ports come first, and then the servers'.
   ASSIGN_OR_RETURN(Switch network_switch, Switch::Create(2 * lane_count));
   std::unique_ptr<Generator> generator(new Generator(std::move(network_switch)));
-  RETURN_IF_ERROR(generator->ConfigureSwitch(settings));
+  RETURN_IF_ERROR(generator->AddLaneRoutes(settings));
   for (uint32_t index = 0; index < lane_count; ++index) {
     generator->lanes_.push_back(
         std::make_unique<Lane>(settings, index, generator->switch_.GetPort(index),
@@ -104,7 +104,7 @@ absl::StatusOr<std::unique_ptr<Generator>> Generator::Start(const GeneratorSetti
   return generator;
 }
 
-absl::Status Generator::ConfigureSwitch(const GeneratorSettings& settings) {
+absl::Status Generator::AddLaneRoutes(const GeneratorSettings& settings) {
   const auto lane_count = static_cast<uint8_t>(settings.lane_cpus.size());
   RETURN_IF_ERROR(switch_.AddRoute(
       {.base = GetHostAddress(0), .address_count = settings.host_count, .port_count = lane_count}));
@@ -114,9 +114,6 @@ absl::Status Generator::ConfigureSwitch(const GeneratorSettings& settings) {
                         .first_port = lane_count,
                         .port_shift = kServerBitsPerLane,
                         .port_count = lane_count}));
-  for (const InterfaceRoute& route : settings.routes) {
-    RETURN_IF_ERROR(switch_.AddInterfaceRoute(route.prefix, route.interface_name));
-  }
   return absl::OkStatus();
 }
 

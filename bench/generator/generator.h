@@ -2,7 +2,6 @@
 
 #include <memory>
 #include <optional>
-#include <string>
 #include <vector>
 
 #include "bench/generator/hosts_connector.h"
@@ -11,14 +10,8 @@
 
 namespace shardnat::bench {
 
-struct InterfaceRoute {
-  Ipv4Prefix prefix;
-  std::string interface_name;
-};
-
 struct GeneratorSettings {
   std::vector<int> lane_cpus;
-  std::vector<InterfaceRoute> routes;
   uint32_t host_count = 0;
   uint32_t long_flow_count = 0;
   // Hosts send in VXLAN to this endpoint. Without it, they send in shardnat's tunnel to `fabric`.
@@ -29,9 +22,11 @@ struct GeneratorSettings {
 // The network around a gateway: a switch, and one thread for the hosts and servers of each lane.
 class Generator {
  public:
-  // The switch forwards from now on, and the lanes start with the first trial.
+  // The lanes start with the first trial.
   static absl::StatusOr<std::unique_ptr<Generator>> Start(const GeneratorSettings& settings);
   ~Generator();
+
+  Switch& GetSwitch() { return switch_; }
 
   // The rates of `load` are totals for all lanes, and its times are ignored.
   TrialResult RunTrial(Trial load, Duration duration);
@@ -41,7 +36,7 @@ class Generator {
 
   explicit Generator(Switch network_switch);
 
-  absl::Status ConfigureSwitch(const GeneratorSettings& settings);
+  absl::Status AddLaneRoutes(const GeneratorSettings& settings);
 
   Switch switch_;
   std::vector<std::unique_ptr<Lane>> lanes_;

@@ -69,6 +69,7 @@ class HostsConnector final : public Connector, public EventSink, public host::Vm
     const host::HostConfig config = {
         .id = static_cast<HostId>(host_index),
         .routers = fabric.routers,
+        .slice_addresses = fabric.slice_addresses,
         .host_keys = wire::DeriveNodeKeys(fabric.cluster_keys, wire::PeerKind::kHost, host_index)};
     auto agent = std::make_unique<host::HostAgent>(config, host::HostEnvironment{host.endpoint},
                                                    Random::CreateFromEntropy(), host, *this, *this);

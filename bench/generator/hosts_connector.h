@@ -5,12 +5,14 @@
 #include "bench/generator/connector.h"
 #include "bench/generator/population.h"
 #include "bench/switch/port.h"
+#include "tunnel/slice_addresses.h"
 #include "wire/keys.h"
 
 namespace shardnat::bench {
 
 struct Fabric {
   std::vector<wire::RouterAddress> routers;
+  std::optional<tunnel::SliceAddresses> slice_addresses;  // Instead of `routers`.
   wire::KeyRing cluster_keys;
 };
 

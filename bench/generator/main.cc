@@ -1,5 +1,6 @@
-// The traffic generator of scripts/bench. Its arguments are KEY=VALUE settings. It runs one trial
-// for each JSON line of its standard input, and answers with one JSON line.
+// The traffic generator of scripts/bench. Its arguments are KEY=VALUE settings. Each JSON line of
+// its standard input adds routes to the switch or runs one trial, and is answered with one JSON
+// line.
 
 #include <iostream>
 #include <map>
@@ -11,31 +12,24 @@
 namespace shardnat::bench {
 namespace {
 
-absl::StatusOr<InterfaceRoute> ParseRoute(std::string_view text) {
-  const size_t separator = text.find('=');
-  if (separator == std::string_view::npos) {
-    return MakeInvalidArgument("expected PREFIX=INTERFACE, but got '{}'", text);
-  }
-  ASSIGN_OR_RETURN(const Ipv4Prefix prefix, ParseIpv4Prefix(text.substr(0, separator)));
-  return InterfaceRoute{prefix, std::string(text.substr(separator + 1))};
-}
-
 absl::StatusOr<GeneratorSettings> LoadSettings(const config::Source& source) {
   ASSIGN_OR_RETURN(config::TomlReader reader, config::TomlReader::Load(source));
   GeneratorSettings settings;
   reader.ReadArray(reader.Require("lane_cpus"), settings.lane_cpus, config::MakeNumberParser(0));
-  reader.ReadArray(reader.Require("routes"), settings.routes, ParseRoute);
   reader.Read(reader.Require("hosts"), settings.host_count, config::MakeNumberParser(1, 20'000));
   reader.Read(reader.Require("flows"), settings.long_flow_count, config::MakeNumberParser(1000));
   reader.Read("vxlan_endpoint", settings.vxlan_endpoint, ParseEndpoint);
   if (!settings.vxlan_endpoint) {
-    settings.fabric = {config::ReadRouters(reader), config::ReadKeys(reader)};
+    Fabric& fabric = settings.fabric;
+    fabric.cluster_keys = config::ReadKeys(reader);
+    fabric.slice_addresses = config::ReadSliceAddresses(reader);
+    if (!fabric.slice_addresses) fabric.routers = config::ReadRouters(reader);
   }
   RETURN_IF_ERROR(reader.Finish());
   return settings;
 }
 
-nlohmann::json RunRequest(Generator& generator, const nlohmann::json& request) {
+nlohmann::json RunTrial(Generator& generator, const nlohmann::json& request) {
   const Trial load = {.open_rate = request.at("open_rate"),
                       .data_rate = request.at("data_rate"),
                       .short_flow_rate = request.at("short_flow_rate"),
@@ -56,11 +50,26 @@ nlohmann::json RunRequest(Generator& generator, const nlohmann::json& request) {
           {"p99_delay_ms", ToMilliseconds(result.delays.GetQuantile(0.99))}};
 }
 
+// `routes` maps prefixes to interface names.
+absl::Status AddRoutes(Switch& network_switch, const nlohmann::json& routes) {
+  for (const auto& route : routes.items()) {
+    ASSIGN_OR_RETURN(const Ipv4Prefix prefix, ParseIpv4Prefix(route.key()));
+    RETURN_IF_ERROR(network_switch.AddInterfaceRoute(prefix, route.value()));
+  }
+  return absl::OkStatus();
+}
+
 absl::Status ServeRequests(const config::Source& source) {
   ASSIGN_OR_RETURN(const GeneratorSettings settings, LoadSettings(source));
   ASSIGN_OR_RETURN(const std::unique_ptr<Generator> generator, Generator::Start(settings));
   for (std::string line; std::getline(std::cin, line);) {
-    std::cout << RunRequest(*generator, nlohmann::json::parse(line)) << std::endl;
+    const nlohmann::json request = nlohmann::json::parse(line);
+    if (request.contains("routes")) {
+      RETURN_IF_ERROR(AddRoutes(generator->GetSwitch(), request["routes"]));
+      std::cout << "{}" << std::endl;
+    } else {
+      std::cout << RunTrial(*generator, request) << std::endl;
+    }
   }
   return absl::OkStatus();
 }
