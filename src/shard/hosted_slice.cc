@@ -152,23 +152,6 @@ void HostedSlice::HoldInput(const SliceInput& input) {
   context_.counters.Add(ShardCounter::kFramesHeld);
 }
 
-Time HostedSlice::GetRelayTime(const HoldQueue::Entry& entry) {
-  const SliceInput input = entry.input.GetView();
-  const wire::Link* owner = FindOwnerLink();
-  // A router that does not reach the owner either sends the input back.
-  if (owner == nullptr && (input.relay_count > 0 || input.header.history.is_copy)) return kNever;
-  // A router can replay to the buddy before the link to a dead owner goes down, and a copy is not
-  // replayed again. So a copy waits until the owner has run after its arrival, or for a takeover.
-  if (input.header.history.is_copy && entry.arrival_time > owner->GetPeerActivityTime()) {
-    return kNever;
-  }
-  // A shard that relays input here believes that this replica is the owner, and this replica may be
-  // about to learn the same.
-  return input.relay_count == 0
-             ? entry.arrival_time
-             : entry.arrival_time + context_.config.link.shard_heartbeat.interval / 2;
-}
-
 Time HostedSlice::ReleaseHeldInput() {
   relay_.Poll([this](const SliceInput& copy) { HoldInput(copy); });
   if (hold_queue_.IsEmpty()) return kNever;
@@ -186,8 +169,10 @@ Time HostedSlice::ReleaseHeldInput() {
     } else if (disposition == Disposition::kTranslate) {
       PassInputToSlice(input);
     } else {
-      const Time relay_time =
-          disposition == Disposition::kRelay ? GetRelayTime(hold_queue_.GetOldest()) : kNever;
+      const Time relay_time = disposition == Disposition::kRelay
+                                  ? relay_.GetRelayTime(replica_.GetRecord().owner, input,
+                                                        hold_queue_.GetOldestArrival())
+                                  : kNever;
       if (now < relay_time) return std::min(relay_time, expiry_time);
       relay_.RelayInput(replica_.GetRecord().owner, input);
     }

@@ -64,8 +64,6 @@ class HostedSlice final : private slice::SliceOutput {
   void PassInputToSlice(const SliceInput& input);
   HoldQueue::Account FindAccount(const SliceInput& input) const;
   void HoldInput(const SliceInput& input);
-  // Returns when the held `entry` may go to the owner, or kNever.
-  Time GetRelayTime(const HoldQueue::Entry& entry);
   Time ReleaseHeldInput();
   Time PollFastSlice();
 

@@ -16,6 +16,25 @@ const wire::Link* OwnerRelay::FindLink(store::ReplicaId owner) {
   return is_up && link->GetPeerIncarnation() == owner.incarnation ? link : nullptr;
 }
 
+Time OwnerRelay::GetRelayTime(store::ReplicaId owner, const SliceInput& input, Time arrival_time) {
+  const wire::HeartbeatSettings& heartbeat = context_.config.link.shard_heartbeat;
+  const wire::Link* link = FindLink(owner);
+  // A router can replay to the buddy before the link to a dead owner goes down, and a copy is not
+  // replayed again. So a copy waits until the owner has run after its arrival, or for a takeover.
+  if (input.header.history.is_copy &&
+      (link == nullptr || link->GetPeerActivityTime() < arrival_time)) {
+    return kNever;
+  }
+  if (link == nullptr) {
+    // A router sends the input back until the owner has announced itself.
+    if (input.relay_count >= kMaxRelayCount) return kNever;
+    return arrival_time + input.relay_count * heartbeat.GetTimeout();
+  }
+  // A shard that relays input here believes that this replica is the owner, and this replica may be
+  // about to learn the same.
+  return input.relay_count == 0 ? arrival_time : arrival_time + heartbeat.interval / 2;
+}
+
 void OwnerRelay::RelayInput(store::ReplicaId owner, const SliceInput& input) {
   if (input.relay_count >= kMaxRelayCount) {
     return context_.drops.Add(ShardDrop::kRelayLimit);
