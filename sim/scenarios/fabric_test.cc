@@ -205,6 +205,7 @@ TEST(FabricTest, RoutersCutFromBothReplicasLoseNothing) {
 
 TEST(FabricTest, RouterThatStartsCutFromBothReplicasAndItsPeerIsAvoided) {
   FabricScenario sim;
+  sim.RunFor(10ms);  // No packet is in the router.
   sim.cluster().CrashNode(Node::Router(0));
   sim.CutLinks({Node::Router(0)}, {kOwner, sim.GetBuddy(kSlice), Node::Router(1)});
   sim.RunFor(1s);

@@ -89,8 +89,10 @@ void NextHopMonitor::ResolveRound(Time now, NextHopId id, const Probe& echo, End
   // Negative if the network has duplicated a datagram.
   const int missing_count = static_cast<int16_t>(round.datagram_count - report.datagram_count);
   if (missing_count > 0 && std::cmp_less(age, settings_.miss_count)) return;
+  if (round.MayBeReplayed() && age < kReportedRoundCount) {
+    next_hops_.at(id).quality.RecordDatagrams(round.datagram_count, std::max(missing_count, 0));
+  }
   if (missing_count > 0 && round.borders_outage) return ReplayRound(id, round);
-  next_hops_.at(id).quality.RecordDatagrams(round.datagram_count, std::max(missing_count, 0));
   round.confirmation_time = now;
   round.class_mask &= report.worker_class_mask;
 }
@@ -160,7 +162,12 @@ bool NextHopMonitor::DetectFailures(Time now) {
 
 Time NextHopMonitor::GetProbeTime(Time now, NextHopId id, const NextHop& next_hop) const {
   if (next_hop.IsRecovering()) return Time::min();
-  return next_hop.quality.NeedsProbes(now) || HasUnconfirmedDatagrams(id, next_hop)
+  // A lossy path that seems down must not have to wait for an idle probe.
+  constexpr Round kMaxRetryCount = 16;
+  const bool has_just_failed =
+      !next_hop.is_up && next_hop.current_round - next_hop.echoed_round <= kMaxRetryCount;
+  return has_just_failed || next_hop.quality.NeedsProbes(now) ||
+                 HasUnconfirmedDatagrams(id, next_hop)
              ? next_hop.round_start_time + settings_.min_round_duration
              : kNever;
 }
@@ -184,8 +191,8 @@ void NextHopMonitor::RecountLastRound(NextHopId id, NextHop& next_hop) {
 
 void NextHopMonitor::ReplayRound(NextHopId id, EndedRound& round) {
   if (!round.MayBeReplayed()) return;
-  delegate_.ReplayDatagrams(
-      {id, round.round, std::exchange(round.class_mask, 0), round.start_time});
+  const Replay replay{id, round.round, std::exchange(round.class_mask, 0), round.start_time};
+  if (!next_hops_.at(id).quality.IsCongested()) delegate_.ReplayDatagrams(replay);
 }
 
 void NextHopMonitor::ReportState(Time now, NextHopId id, NextHop& next_hop) {

@@ -88,6 +88,7 @@ class NextHopMonitorTest : public testing::Test, private NextHopMonitor::Delegat
   int probe_count_ = 0;
   int state_change_count_ = 0;
   Probe last_echo_;
+  std::set<std::pair<NextHopId, Round>> replayed_rounds_;
   NextHopMonitor monitor_{{}, Random(1), *this};
 
  private:
@@ -150,7 +151,6 @@ class NextHopMonitorTest : public testing::Test, private NextHopMonitor::Delegat
   std::vector<std::pair<NextHopId, Probe>> echoes_;
   std::array<Round, 2> rounds_{};
   std::map<std::pair<NextHopId, Round>, uint16_t> sent_counts_;
-  std::set<std::pair<NextHopId, Round>> replayed_rounds_;
   Time deadline_;
 };
 
@@ -242,6 +242,19 @@ TEST_F(NextHopMonitorTest, ReorderedEchoesAreNoLoss) {
   echo_delay_ = 1500us;
   RunFor(2s, /*is_sending=*/true);
   EXPECT_EQ(GetHealth(kOwner), PathHealth::kHealthy);
+}
+
+TEST_F(NextHopMonitorTest, OverloadedPathsGetNoCopies) {
+  const auto overflow_queues = [&] {
+    for (int count = 0; count < 100; ++count) {
+      for (Receiver& receiver : receivers_) receiver.is_reachable = count % 2 != 0;
+      RunFor(count % 2 == 0 ? 2ms : 8ms, /*is_sending=*/true);
+    }
+  };
+  for (int count = 0; count < 5; ++count) overflow_queues();
+  replayed_rounds_.clear();
+  overflow_queues();
+  EXPECT_EQ(replayed_rounds_.size(), 0);
 }
 
 TEST_F(NextHopMonitorTest, ProbesThatOvertakeDatagramsCauseNoReplay) {

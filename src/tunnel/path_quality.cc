@@ -9,6 +9,7 @@ constexpr int kLateProbeCount = 3;
 constexpr int kSamplesPerHealthPeriod = 4;
 constexpr uint64_t kToleratedLossPercent = 2;
 constexpr int kMaxLossySampleCount = 3;
+constexpr uint64_t kMinCongestionLossCount = 100;
 
 // In health periods. A path with too little throughput loses nothing while it is avoided, so the
 // hold-down grows if the loss returns within kRecurrenceWindow.
@@ -47,6 +48,7 @@ uint64_t PathQuality::Tally::GetExcessiveLossCount() const {
 
 void PathQuality::EndSample(Time now) {
   const uint64_t lost_count = probes_.GetExcessiveLossCount() + datagrams_.GetExcessiveLossCount();
+  is_congested_ = datagrams_.GetExcessiveLossCount() >= kMinCongestionLossCount;
   had_loss_ = lost_count > 0;
   if (had_loss_) loss_time_ = now;
   lossy_sample_count_ =

@@ -31,6 +31,8 @@ class PathQuality {
     return IsLate(now) ||
            (now < hold_down_end_ && (had_loss_ || now < loss_time_ + 2 * health_period_));
   }
+  // Whether the last sample lost so many datagrams that copies would only displace others.
+  bool IsCongested() const { return is_congested_; }
   // Whether this sample or the last had a loss, so that a verdict needs more than the idle probes.
   bool NeedsProbes(Time now) const {
     return (had_loss_ || probes_.GetExcessiveLossCount() != 0) && !IsDegraded(now);
@@ -55,6 +57,7 @@ class PathQuality {
   Tally probes_;
   Tally datagrams_;
   bool had_loss_ = false;
+  bool is_congested_ = false;
   Time loss_time_ = Time::min();
   int lossy_sample_count_ = 0;  // Each sample without a loss cancels one.
   Duration hold_down_{};
