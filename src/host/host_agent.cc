@@ -111,9 +111,6 @@ void HostAgent::SendPacket(Time now, AttachedVm& vm, const PacketView& packet, s
   const tunnel::AttachmentKeys& keys = vm.keys.value();
   AttachedHeader header = MakeHeader(now, keys);
   header.hop.slice = slices_.SelectSlice(vm.token.tenant, packet);
-  if (packet.IsInitialSyn() && syn_history_.RecordSyn(now, vm.token.vm, packet)) {
-    header.stamp.message_type = MessageType::kRepeatedSyn;
-  }
   split([&](Bytes part) {
     paths_.SendDatagram(now, flow_hash, Type::kOutbound, header, keys.tunnel_key, part);
     counters_.Add(HostCounter::kPacketsToRouters);
@@ -257,7 +254,7 @@ void HostAgent::HandleMessage(const AttachedVm& vm, const AttachedHeader& header
     if (vm.state == AttachmentState::kAccepted && vm.keys) paths_.SetProbeKey(*vm.keys);
   } else if (type == MessageType::kMapChunk) {
     maps_.HandleChunk(message);
-  } else if (type == MessageType::kRedirect && message.size() == tunnel::Redirect::kWireSize) {
+  } else if (type == MessageType::kRedirect && message.size() == sizeof(tunnel::Redirect)) {
     tunnel::Redirect redirect;
     std::memcpy(static_cast<void*>(&redirect), message.data(), message.size());
     counters_.Add(HostCounter::kRedirects);

@@ -7,10 +7,9 @@
 #include "host/probe_responder.h"
 #include "host/router_paths.h"
 #include "host/slice_selector.h"
-#include "host/stall_detector.h"
-#include "host/syn_history.h"
 #include "packet/large_packet.h"
 #include "tunnel/datagram_batch.h"
+#include "tunnel/stall_detector.h"
 
 namespace shardnat::host {
 
@@ -84,10 +83,9 @@ class HostAgent final : public NodeCore {
   RouterPaths paths_;
   MapFollower maps_;
   SliceSelector slices_;
-  SynHistory syn_history_;
   ProbeResponder probe_responder_;
   DeliveryClocks delivery_clocks_;
-  StallDetector stall_detector_;
+  tunnel::StallDetector stall_detector_;
   std::vector<uint8_t> segment_;
   tunnel::DatagramBatch echoes_;
 

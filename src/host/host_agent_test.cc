@@ -240,15 +240,10 @@ TEST_F(HostAgentTest, OversizePacketIsFragmentedOrRefused) {
   EXPECT_EQ(packet::ParsePacket(vm_packets_.at(0)).kind, packet::PacketKind::kIcmpError);
 }
 
-TEST_F(HostAgentTest, DropsSpoofedSourceAndMarksRepeatedSyn) {
+TEST_F(HostAgentTest, DropsSpoofedSource) {
   SendFromVm(flow_.BuildInboundPacket());
   EXPECT_EQ(GetDropCount("spoofed_source"), 1);
-  SendFromVm(BuildPacketFromPort(1, Protocol::kTcp), 2);
-  std::vector<MessageType> types;
-  for (const Buffer& datagram : TakePackets()) {
-    types.push_back(LoadUnaligned<AttachedHeader>(datagram.data()).stamp.message_type);
-  }
-  EXPECT_THAT(types, ElementsAre(MessageType::kPacket, MessageType::kRepeatedSyn));
+  EXPECT_TRUE(TakePackets().empty());
 }
 
 TEST_F(HostAgentTest, HostCannotSendForAnotherHostsVm) {
@@ -387,7 +382,7 @@ TEST_F(HostAgentTest, IdleHostFollowsTheMapAndRedirects) {
                                   binding.inside_port, binding.remote_port,
                                   SliceId{7},          ToNumber(binding.protocol)};
   SendShardMessage(flow_.attachment, MessageType::kRedirect,
-                   {reinterpret_cast<const uint8_t*>(&redirect), tunnel::Redirect::kWireSize});
+                   {reinterpret_cast<const uint8_t*>(&redirect), sizeof(tunnel::Redirect)});
   RunFor(1ms);
   SendFromVm(flow_.BuildOutboundPacket());
   EXPECT_EQ(LoadUnaligned<AttachedHeader>(TakePackets().at(0).data()).hop.slice, SliceId{7});

@@ -90,7 +90,6 @@ constexpr CoarseTime ToCoarseTime(uint64_t time_ns) { return time_ns >> kCoarseT
 // What follows the header.
 enum class MessageType : uint8_t {
   kPacket,
-  kRepeatedSyn,  // An outbound SYN that the host has sent before, so it may have a session.
   // In a kHostMessage, after the VM's inside address in network byte order, which its key needs.
   kHello,       // Empty. It asks whether the attachment is current, and for the map's version.
   kMapRequest,  // See placement/map_transfer.h.
@@ -176,8 +175,6 @@ struct TopicHeader {
 
 // Tells a VM's host that `slice` has the session of a flow.
 struct Redirect {
-  static constexpr size_t kWireSize = 24;
-
   VmId vm{};
   Ipv4Address remote_address;
   uint16_t inside_port = 0;  // The ports and `protocol` are those of the flow's key.
