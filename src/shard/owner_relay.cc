@@ -1,5 +1,7 @@
 #include "shard/owner_relay.h"
 
+#include <array>
+
 namespace shardnat::shard {
 namespace {
 
@@ -26,9 +28,11 @@ Time OwnerRelay::GetRelayTime(store::ReplicaId owner, const SliceInput& input, T
     return kNever;
   }
   if (link == nullptr) {
-    // A router sends the input back until the owner has announced itself.
-    if (input.relay_count >= kMaxRelayCount) return kNever;
-    return arrival_time + input.relay_count * heartbeat.GetTimeout();
+    // A router sends the input back until the owner has announced itself. The last attempt allows
+    // for a new owner that has only begun to miss this replica's heartbeats.
+    const std::array<Duration, kMaxRelayCount> delays = {0s, heartbeat.interval,
+                                                         2 * heartbeat.GetTimeout()};
+    return input.relay_count < delays.size() ? arrival_time + delays[input.relay_count] : kNever;
   }
   // A shard that relays input here believes that this replica is the owner, and this replica may be
   // about to learn the same.
