@@ -32,6 +32,8 @@ The fast path sets a flag in the VM's entry, and the worker scans the entries ev
 shards. A host that answers there is *relayed*. One that answers nowhere is dead and counts against no shard: if silence alone counted, shards that noticed
 a dead host at different times would hand slices to each other. A shard keeps probing its relayed hosts after a handoff, so it gets no slice back during the cut.
 
+A probe has the key of one VM, so a host that has lost that VM without a record is silent too. `status` first took that for a cut. It now checks that the host has the probed VM.
+
 The design sent a silent host's packets through the other replica. Any shard can do that, because it forwards a finished datagram and needs neither the session nor a lease.
 So the choice is per host, not per slice, and survives a cut of both replicas. The relay verifies the MAC, or it would be a reflector. That happens in its worker, because the
 XDP program was near the verifier's limit; so the sender's worker takes those packets too, and the fast path only tests a flag.

@@ -14,7 +14,7 @@ using nlohmann::json;
 using Labels = std::vector<prometheus::ClientMetric::Label>;
 
 // Exports one field of a report, if it is present. A name that ends in "_total" is a counter.
-// An array is exported as its size.
+// Without `key_label`, an array or object is exported as its size.
 struct Definition {
   const char* field;
   const char* name;
@@ -73,7 +73,7 @@ class MetricSet {
       const auto field = object.find(definition.field);
       if (field == object.end()) continue;
       if (definition.key_label == nullptr) {
-        AddSample(definition, labels, field->is_array() ? json(field->size()) : *field);
+        AddSample(definition, labels, field->is_structured() ? json(field->size()) : *field);
         continue;
       }
       for (const auto& [key, value] : field->items()) {

@@ -164,14 +164,16 @@ TEST_F(ClusterStatusTest, SilentUplinkIsCriticalOnlyOnAnOwner) {
 }
 
 TEST_F(ClusterStatusTest, SilentHostIsCriticalOnlyIfItRunsAndAnOwnerHasNoRelay) {
-  AddReadyNode("host-0")["listen"] = "10.0.0.1:7000";
+  AddReadyNode("host-0").update({{"listen", "10.0.0.1:7000"}, {"vms", {6, 7}}});
   (*replies_["shard-0"])["relayed_hosts"] = {"10.0.0.1:7000"};
-  (*replies_["shard-1"])["unreachable_hosts"] = {"10.0.0.1:7000"};
+  (*replies_["shard-1"])["unreachable_hosts"]["10.0.0.1:7000"] = 7;
   EXPECT_THAT(ListProblems(), ElementsAre("warning shard_hosts_relayed"));
   EXPECT_TRUE(BuildStatus().is_healthy);
 
   replies_["shard-0"]->erase("relayed_hosts");
-  (*replies_["shard-0"])["unreachable_hosts"] = {"10.0.0.1:7000"};
+  (*replies_["shard-0"])["unreachable_hosts"]["10.0.0.1:7000"] = 8;  // This VM has left the host.
+  EXPECT_THAT(ListProblems(), IsEmpty());
+  (*replies_["shard-0"])["unreachable_hosts"]["10.0.0.1:7000"] = 7;
   EXPECT_THAT(ListProblems(), ElementsAre("critical host_unreachable"));
   EXPECT_THAT(std::string(BuildStatus().CheckHealth().message()), HasSubstr("(shard-0)"));
 

@@ -123,8 +123,10 @@ std::optional<AttachmentProblem> CheckHostPaths(const NodeStatus& host, const No
   if (!host.GetField("has_router", true)) {
     return AttachmentProblem{"vm_unreachable", host.name + " reaches no router"};
   }
-  if (!owner.GetField<std::set<std::string>>("unreachable_hosts")
-           .contains(host.GetField<std::string>("listen"))) {
+  const auto probed_vms = owner.GetField<std::map<std::string, VmId>>("unreachable_hosts");
+  const auto probed_vm = probed_vms.find(host.GetField<std::string>("listen"));
+  if (probed_vm == probed_vms.end() ||
+      !host.GetField<std::set<VmId>>("vms").contains(probed_vm->second)) {
     return std::nullopt;
   }
   return AttachmentProblem{"vm_unreachable", owner.name + " has no path to " + host.name};

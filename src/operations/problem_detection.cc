@@ -97,18 +97,21 @@ void DetectNodeProblems(const ClusterStatus& status, Problems& problems) {
 }
 
 void DetectHostPathProblems(const ClusterStatus& status, Problems& problems) {
-  std::map<std::string, NodeNames> shards_by_host;
+  std::map<std::string, std::map<VmId, NodeNames>> shards_by_host;  // And by the probed VM.
   for (const ShardStatus& shard : status.shards) {
     if (shard.owned_slice_count == 0) continue;
-    for (const std::string& endpoint :
-         shard.node.GetField<std::vector<std::string>>("unreachable_hosts")) {
-      shards_by_host[endpoint].insert(shard.node.name);
+    for (const auto& [endpoint, vm] :
+         shard.node.GetField<std::map<std::string, VmId>>("unreachable_hosts")) {
+      shards_by_host[endpoint][vm].insert(shard.node.name);
     }
   }
   const auto check_paths = [&](const NodeStatus& node) -> std::optional<std::string> {
     if (!node.name.starts_with("host-")) return std::nullopt;
     if (!node.GetField("has_router", true)) return "all routers";
-    const NodeNames& shards = shards_by_host[node.GetField<std::string>("listen")];
+    // A host cannot answer a probe for a VM that has left it without a record.
+    auto& shards_by_vm = shards_by_host[node.GetField<std::string>("listen")];
+    NodeNames shards;
+    for (const VmId vm : node.GetField<std::vector<VmId>>("vms")) shards.merge(shards_by_vm[vm]);
     return SelectDetail(!shards.empty(), FormatNodeNames(shards));
   };
   AddNodeProblem(

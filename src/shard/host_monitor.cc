@@ -136,7 +136,7 @@ std::vector<SilentHost> HostMonitor::ListSilentHosts(Time now) const {
     const bool is_recent = now <= host.last_probe_time + kMinIdleInterval + kRetryInterval;
     const bool has_search_failed = host.unanswered_count > kSearchThreshold + 1;
     if (host.relay || (has_search_failed && is_recent))
-      silent_hosts.push_back({endpoint, host.relay});
+      silent_hosts.push_back({endpoint, host.relay, host.probed_vm});
   }
   std::ranges::sort(silent_hosts);
   return silent_hosts;

@@ -16,6 +16,7 @@ namespace shardnat::shard {
 struct SilentHost {
   Endpoint endpoint;
   std::optional<ShardId> relay;  // Nothing if it does not answer through another shard either.
+  VmId probed_vm{};              // A host that lacks this VM has no key with which to answer.
 
   auto operator<=>(const SilentHost&) const = default;
 };

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 #include <vector>
 
@@ -112,9 +113,13 @@ absl::StatusOr<json> BuildReport(server::ShardServer& node) {
   json slices = json::array();
   for (const auto& slice : status.slices) slices.push_back(BuildSliceReport(slice));
   std::set<std::string> relayed_hosts;
-  std::set<std::string> unreachable_hosts;
-  for (const auto& [endpoint, relay] : status.silent_hosts) {
-    (relay ? relayed_hosts : unreachable_hosts).insert(ToString(endpoint));
+  std::map<std::string, VmId> unreachable_hosts;
+  for (const auto& [endpoint, relay, probed_vm] : status.silent_hosts) {
+    if (relay) {
+      relayed_hosts.insert(ToString(endpoint));
+    } else {
+      unreachable_hosts[ToString(endpoint)] = probed_vm;
+    }
   }
   const flowlog::FlowLogStatus flow_log = node.GetFlowLog().GetStatus();
   status.counters.insert({{"flow_log_records_written", flow_log.written_record_count},
@@ -196,6 +201,8 @@ absl::StatusOr<json> BuildReport(server::HostServer& node) {
   host::HostStatus status;
   RETURN_IF_ERROR(
       node.RunOnWorker(0, [&](host::HostAgent& core, Time) { status = core.GetStatus(); }));
+  json vms = json::array();
+  for (const host::VmStatus& vm : status.vms) vms.push_back(vm.attachment.vm);
   const std::vector<wire::LinkStatus>& routers = status.links.links;
   const bool has_router =
       routers.empty() || std::ranges::any_of(routers, [](const wire::LinkStatus& router) {
@@ -207,6 +214,7 @@ absl::StatusOr<json> BuildReport(server::HostServer& node) {
                           {"listen", ToString(node.GetUnderlayEndpoint())},
                           {"map_version", status.map_version},
                           {"cached_flow_count", status.cached_flow_count},
+                          {"vms", std::move(vms)},
                           {"vm_count", status.vms.size()}});
 }
 
