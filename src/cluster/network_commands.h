@@ -10,7 +10,7 @@
 
 namespace shardnat::cluster {
 
-// Runs each line of `commands` with `program`, which is `ip`, `bridge` or `tc`.
+// Runs each line of `commands` with `program`, which is `ip` or `tc`.
 absl::Status RunBatch(const std::string& program, const std::filesystem::path& network_namespace,
                       std::string_view commands);
 

@@ -4,12 +4,16 @@
 #include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
+#include <sys/timerfd.h>
 #include <sys/un.h>
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 
+#include "absl/time/time.h"
 #include "base/bytes.h"
+#include "base/check.h"
 #include "base/status.h"
 #include "os/system_error.h"
 
@@ -80,9 +84,9 @@ bool WaitUntilReadable(int descriptor, int timeout_ms) {
 }
 
 // The parent may have other threads, so the child only makes system calls.
-[[noreturn]] void RunChild(int parent, int listener, int reader, Duration retention) {
+[[noreturn]] void RunChild(int parent, int listener, int reader, int expiry_timer) {
   prctl(PR_SET_NAME, "shardnat-store");
-  std::array kept_descriptors = {parent, listener, reader};
+  std::array kept_descriptors = {parent, listener, reader, expiry_timer};
   std::ranges::sort(kept_descriptors);
   int first_unused = 0;
   for (const int descriptor : kept_descriptors) {
@@ -96,8 +100,10 @@ bool WaitUntilReadable(int descriptor, int timeout_ms) {
     if (events[1].revents != 0) close(accept(listener, nullptr, nullptr));
     poll(events.data(), events.size(), -1);
   }
+  events[0].fd = expiry_timer;
+  poll(events.data(), events.size(), -1);
   // A successor that finds no store must find the ports and devices free, so they are closed first.
-  if (!WaitUntilReadable(listener, static_cast<int>(retention / 1ms))) {
+  if (WaitUntilReadable(expiry_timer, 0)) {
     close(reader);
     close(listener);
     _exit(0);
@@ -118,7 +124,7 @@ std::vector<FileDescriptor> DescriptorStore::TakeDescriptors(std::string_view na
   return readers.empty() ? std::vector<FileDescriptor>() : ReceiveDescriptors(readers.front());
 }
 
-absl::StatusOr<DescriptorStore> DescriptorStore::Start(std::string_view name, Duration retention) {
+absl::StatusOr<DescriptorStore> DescriptorStore::Start(std::string_view name) {
   const auto check = [&](int result) {
     return os::CheckSystemCall(result, "cannot start the descriptor store {}", name);
   };
@@ -130,8 +136,12 @@ absl::StatusOr<DescriptorStore> DescriptorStore::Start(std::string_view name, Du
   RETURN_IF_ERROR(check(listen(listener.Get(), 1)));
   const FileDescriptor parent(static_cast<int>(syscall(SYS_pidfd_open, getpid(), 0)));
   RETURN_IF_ERROR(check(parent.Get()));
+  store.expiry_timer_ = FileDescriptor(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC));
+  RETURN_IF_ERROR(check(store.expiry_timer_.Get()));
+  store.SetExpiry(1ns);
   const pid_t child = fork();
-  if (child == 0) RunChild(parent.Get(), listener.Get(), store.reader_.Get(), retention);
+  if (child == 0)
+    RunChild(parent.Get(), listener.Get(), store.reader_.Get(), store.expiry_timer_.Get());
   RETURN_IF_ERROR(check(child));
   return store;
 }
@@ -145,6 +155,11 @@ absl::Status DescriptorStore::SetDescriptors(std::span<const int> descriptors) c
     descriptors = descriptors.subspan(count);
   }
   return absl::OkStatus();
+}
+
+void DescriptorStore::SetExpiry(Duration retention) const {
+  const itimerspec setting{.it_value = absl::ToTimespec(absl::FromChrono(retention))};
+  SHARDNAT_CHECK(timerfd_settime(expiry_timer_.Get(), 0, &setting, nullptr) == 0);
 }
 
 }  // namespace shardnat::io

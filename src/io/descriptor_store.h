@@ -18,11 +18,13 @@ class DescriptorStore {
   // Returns the descriptors of an ended process, and ends its store. Returns none otherwise.
   static std::vector<os::FileDescriptor> TakeDescriptors(std::string_view name);
 
-  // The store ends `retention` after this process. Fails if another one has `name`.
-  static absl::StatusOr<DescriptorStore> Start(std::string_view name, Duration retention);
+  // Fails if another store has `name`.
+  static absl::StatusOr<DescriptorStore> Start(std::string_view name);
 
   // Replaces the stored descriptors with duplicates of `descriptors`.
   absl::Status SetDescriptors(std::span<const int> descriptors) const;
+  // If this process ends, the store closes the descriptors `retention` after the last call.
+  void SetExpiry(Duration retention) const;
 
  private:
   DescriptorStore(int writer, int reader) : writer_(writer), reader_(reader) {}
@@ -30,6 +32,7 @@ class DescriptorStore {
   // A socket pair, whose unread messages hold the descriptors. The child has `reader_` too.
   os::FileDescriptor writer_;
   os::FileDescriptor reader_;
+  os::FileDescriptor expiry_timer_;
 };
 
 }  // namespace shardnat::io

@@ -88,8 +88,7 @@ absl::Status HostServer::StartAgent() {
 void HostServer::StartDescriptorStore() {
   const std::string name = "shardnat-" + GetConfig().node.name;
   inherited_descriptors_ = io::DescriptorStore::TakeDescriptors(name);
-  // A device's packets have no arrival time, so the end of the store bounds their age.
-  auto store = io::DescriptorStore::Start(name, GetConfig().core.link.max_packet_age);
+  auto store = io::DescriptorStore::Start(name);
   ReportWarning(GetEventSink(), "descriptors_not_stored", store.status());
   if (store.ok()) descriptor_store_ = *std::move(store);
 }
@@ -103,6 +102,8 @@ void HostServer::StoreDescriptors() {
 }
 
 void HostServer::RunMaintenance() {
+  // A device's packets have no arrival time, so the expiry bounds their age, also after a pause.
+  if (descriptor_store_) descriptor_store_->SetExpiry(GetConfig().core.link.max_packet_age);
   if (!send_clock_) return;
   ReportWarning(GetEventSink(), "send_clock_not_saved", send_clock_->SaveIfDue(os::ReadClock()));
 }

@@ -3,6 +3,7 @@
 import re
 import socket
 import time
+from pathlib import Path
 
 import pytest
 
@@ -69,8 +70,8 @@ def test_restart_loses_no_packet(start_cluster, start_traffic):
     traffic.audit_flows()
 
 
-@pytest.mark.parametrize("outage_s, expected", [(0, b"during"), (4, b"after")])
-def test_packets_wait_for_a_killed_agent_up_to_the_maximum_age(start_cluster, outage_s, expected):
+@pytest.mark.parametrize("pause_s, expected", [(0, b"during"), (3.5, b"after")])
+def test_packets_wait_for_a_killed_agent_up_to_the_maximum_age(start_cluster, pause_s, expected):
     cluster = start_cluster(shards=2, hosts=1, settings={"failover.max_packet_age": "3s"})
     server = cluster.create_socket("internet", socket.SOCK_DGRAM)
     server.bind((SERVER_ADDRESS, 0))
@@ -79,10 +80,15 @@ def test_packets_wait_for_a_killed_agent_up_to_the_maximum_age(start_cluster, ou
     client.send(b"before")
     server.connect(server.recvfrom(100)[1])
 
-    cluster.run("cluster", "kill", "host-0")
+    pid = cluster.describe_node("host-0")["pid"]
+    cluster.pause_node("host-0")
+    wait_until(lambda: all("State:\tT" in path.read_text()
+                           for path in Path(f"/proc/{pid}/task").glob("*/status")),
+               "all threads of the agent have stopped")
     client.send(b"during")
     server.send(b"during")
-    time.sleep(outage_s)
+    time.sleep(pause_s)
+    cluster.run("cluster", "kill", "host-0")
     cluster.start_node("host-0")
     for sender, receiver in ((client, server), (server, client)):
         sender.send(b"after")
