@@ -30,3 +30,8 @@ The first version replayed every round whose count stayed short. In `tier_mixed`
 copies: one dropped packet repeated a millisecond of traffic, which dropped more. A count cannot say which packet is missing. Now a short
 round is replayed only if the probe before or after it was lost too, which is how an outage looks. So random loss between a router and a
 shard is not repaired, where a link of the linked path repairs it. The gain was not measured on a quiet machine.
+
+That was not enough, because a full receive ring drops probes too. With 500,000 packets/s offered, a router sent 77,000 to 115,000 copies/s.
+Now a path gets no replay while its last sample of 250 ms lost over 2% of its datagrams, and at least 100. Only an echo's count proves such a
+loss, so a stall does not turn replays off. A budget of copies would have: false alarms on a busy machine could use it up before a real crash.
+The cost is that a shard that dies while it is overloaded loses about 7 ms of packets.

@@ -1,5 +1,7 @@
 # Slow routers
 
+This describes versions 0.3.0 and 0.4.0. [path-health.md](path-health.md) has what replaced their signals.
+
 ## Problem
 
 In [run 5](scale.md#the-first-five-runs-with-64-shards) with 64 shards, one router's machine had round trips of 0.3 to

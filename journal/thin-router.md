@@ -7,30 +7,34 @@ path it only has to forward by slice or prefix, and to lose nothing when a shard
 
 ## Design
 
-- `forwarder.h` and `host_paths.h` compile for BPF and natively. `RouteFinder` only reads. `SendRecorder` then tags, counts
+- `forwarder.h` and `incoming_paths.h` compile for BPF and natively. `RouteFinder` only reads. `SendRecorder` then tags, counts
   and copies the datagram. The XDP program looks up the neighbor between the two, so a datagram that it cannot send
   reaches the worker unchanged and uncounted.
 - A route is one 64-bit word: address, port and next hop. So is a prefix. Neither needs a lock or a version.
 - `RouteTable::Update()` ranks all slices again after any change, and returns its next deadline. The old table
   updated single slices from a set of timers.
-- The rank is: answers probes, has a control link, record version, role. A replica below the highest epoch that an owner has
-  announced is no candidate. If no candidate answers probes, the best one still gets the traffic, and the copies wait.
+- The rank is: answers probes, has a control link, record version, [health](path-health.md), role.
+  If no candidate answers probes, the best one still gets the traffic, and the copies wait.
 - An announcement outlives its control link by 500 ms, as a last resort. A stall of the router's worker takes all links down
   for a moment, while the XDP program is still forwarding correctly.
-- The buddy hears that the owner is lost when the owner's control link is down, or after 500 ms without echoes.
 
 ## Options
 
 | Question | Chosen | Rejected |
 |---|---|---|
 | Prefix lookup | A sorted array, and a binary search of 14 steps without branches. It is rewritten in place: a miss goes to the kernel, whose route leads to the worker. | An LPM trie needs system calls and a second implementation for the worker. An entry for each address makes a large prefix expensive. |
-| Copies | 8 MiB for each CPU, in chunks of 128 KiB with a number that the reader checks afterwards. | Fixed slots waste 90% on ACKs. One shared ring makes all queues contend for a cache line. A BPF ring buffer makes the worker consume every record. |
+| Copies | Chunks of 128 KiB, each written by one CPU, with a number that the reader checks afterwards. | Fixed slots waste 90% on ACKs. One shared write position makes all queues contend for a cache line. A BPF ring buffer makes the worker consume every record. |
 | Waking an idle worker | The first datagram of a round on a CPU exchanges a flag. The locked instruction also orders its count before the flag. | A plain load of the flag can pass the store of the count, and the probe then comes up to 100 ms late. |
 | Echoes | The kernel delivers them to the control links' socket. | The tunnel's socket, where without XDP they would wait behind the data. |
 | A program whose router has ended | It forwards for 10 s, and then passes every frame to the kernel. | A first version detached it when a router started without XDP. To identify a program takes `CAP_SYS_ADMIN`, and a router that never returns would have left it forwarding. |
 
-The rings take 8 MiB for each possible CPU, 264 MiB on the development machine. They hold 6.7 ms of 10 Gbit/s on one CPU, which
-is less than a failover needs, so such a router needs a greater `fast_path.copy_ring_bytes`. `replay_ring_overflows` shows that.
+At first each possible CPU had a ring of 8 MiB. That took 264 MiB on the development machine, yet held only 6.7 ms of 10 Gbit/s on one CPU.
+Now all CPUs share 64 MiB, or 53 ms. Taking the next chunk from a shared counter is not enough: a CPU that is preempted for one turn of the
+ring would write into another's chunk, and a replay would then put one tenant's payload under another's header. So the ring holds chunk
+indexes, and a CPU exchanges its full chunk for the oldest in one atomic instruction.
+
+The counts of hosts' datagrams were also kept for each CPU, which limited them to 4,096 hosts. One table with atomic adds holds 65,024 hosts in 12 MiB,
+and a probe no longer scans the CPUs. The figures below predate both changes.
 
 ## Measurements
 

@@ -474,6 +474,56 @@ TEST_F(RouterTest, KeyRotationInAnyOrderFlipsNoRoute) {
   EXPECT_EQ(GetCounter("next_hop_failures"), 0);
 }
 
+// The peer has a shard of its own, and no route to kSlice.
+class DetourTest : public RouterTest {
+ protected:
+  static constexpr RouterId kPeer{8};
+  static constexpr Endpoint kPeerEndpoint = wire::GetTestEndpoint(wire::MakePeerId(kPeer, 0));
+  static constexpr SliceId kPeerSlice{9};
+
+  DetourTest() {
+    settings_.routers = {{kRouter, kRouterEndpoint}, {kPeer, kPeerEndpoint}};
+    router_->SetRouters(settings_.routers);
+    settings_.id = kPeer;
+    peer_.emplace(settings_, TableSet::Allocate(settings_, arena_), Random(9),
+                  network_.GetSender(kPeerEndpoint), network_, nullptr);
+    network_.SetCore(kPeerEndpoint, &*peer_);
+    peer_shard_.announcer.SetRouters(std::span(settings_.routers).last(1));
+    peer_shard_.announcer.Announce({kPeerSlice, {Ipv4Address::FromOctets(198, 18, 1, 0), 30}, 1});
+    network_.RunFor(1s);
+  }
+
+  std::optional<Router> peer_;
+  TestShard peer_shard_{network_, 2};
+};
+
+TEST_F(DetourTest, UnknownSliceIsLeftToAPeerUntilAReloadRemovesThat) {
+  SendDatagram({.type = Type::kSliceMessage, .slice = kPeerSlice});
+  network_.RunFor(10ms);
+  EXPECT_THAT(peer_shard_.arrivals, SizeIs(1));
+  router_->SetRouters(std::span(settings_.routers).first(1));
+  network_.RunFor(1ms);
+  SendDatagram({.type = Type::kSliceMessage, .slice = kPeerSlice});
+  network_.RunFor(1s);
+  EXPECT_THAT(peer_shard_.arrivals, SizeIs(1));
+  EXPECT_EQ(GetDropCount("no_route"), 1);
+}
+
+TEST_F(DetourTest, PeerWithoutARouteDoesNotReturnTheDatagram) {
+  SendDatagram({.type = Type::kSliceMessage, .slice = SliceId{99}});
+  network_.RunFor(1s);
+  EXPECT_EQ(GetCounter("frames_to_shards"), 1);
+  EXPECT_EQ(peer_->GetStatus().drops.at("no_route"), 1);
+}
+
+TEST_F(DetourTest, StoppingPeerGetsNothing) {
+  peer_->BeginShutdown();
+  network_.RunFor(110ms);
+  SendDatagram({.type = Type::kSliceMessage, .slice = kPeerSlice});
+  network_.RunFor(10ms);
+  EXPECT_EQ(GetCounter("frames_to_shards"), 0);
+}
+
 class HostProbeTest : public RouterTest {
  protected:
   static constexpr tunnel::PathIndex kPath{12};

@@ -7,7 +7,7 @@
 namespace shardnat::tunnel {
 
 // Decides from one path's probes and counts whether it is slow or lossy. A single outage or stall
-// is neither. See journal/slow-routers.md.
+// is neither. See journal/path-health.md.
 class PathQuality {
  public:
   // A later echo counts as lost.
