@@ -102,10 +102,9 @@ void HostServer::StoreDescriptors() {
 }
 
 void HostServer::RunMaintenance() {
+  ReportWarning(GetEventSink(), "send_clock_not_saved", send_clock_->SaveIfDue(os::ReadClock()));
   // A device's packets have no arrival time, so the expiry bounds their age, also after a pause.
   if (descriptor_store_) descriptor_store_->SetExpiry(GetConfig().core.link.max_packet_age);
-  if (!send_clock_) return;
-  ReportWarning(GetEventSink(), "send_clock_not_saved", send_clock_->SaveIfDue(os::ReadClock()));
 }
 
 absl::Status HostServer::AttachVm(const config::VmConfig& vm) {

@@ -18,6 +18,10 @@ SendClock::SendClock(std::filesystem::path path, Time now, Duration unix_time)
   const Duration regression = Time(Duration(save_time_ns)) - now;
   const Duration correction = regression > 0s ? regression + 2 * kSaveInterval : 0s;
   offset_ = std::max(offset_, Duration(offset_ns) + correction);
+  // While the file is still right, a restart does not wait for the disk.
+  if (offset_ - Duration(offset_ns) < 1ms) {
+    next_save_time_ = Time(Duration(save_time_ns)) + kSaveInterval * 3 / 2;
+  }
 }
 
 absl::Status SendClock::SaveIfDue(Time now) {

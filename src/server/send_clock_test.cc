@@ -32,6 +32,18 @@ TEST_F(SendClockTest, NeverGoesBackWhateverTheCalendarSays) {
   }
 }
 
+TEST_F(SendClockTest, RestartWritesTheFileOnlyIfItIsWrongOrOld) {
+  ASSERT_TRUE(SendClock(path_, Time(0s), kUnixTime).SaveIfDue(Time(0s)).ok());
+  const auto is_saved_at_start = [&](Time now, Duration unix_time) {
+    const auto old_text = os::ReadFile(path_);
+    EXPECT_TRUE(SendClock(path_, now, unix_time).SaveIfDue(now).ok());
+    return os::ReadFile(path_) != old_text;
+  };
+  EXPECT_FALSE(is_saved_at_start(Time(11s), kUnixTime + 11s));
+  EXPECT_TRUE(is_saved_at_start(Time(16s), kUnixTime + 16s));
+  EXPECT_TRUE(is_saved_at_start(Time(17s), kUnixTime + 18s));
+}
+
 TEST_F(SendClockTest, FollowsTheCalendarWithoutAUsableFile) {
   EXPECT_EQ(ReadAfterReboot(kUnixTime), kUnixTime);
   ASSERT_TRUE(SendClock(path_, Time(0s), kUnixTime).SaveIfDue(Time(0s)).ok());
