@@ -15,6 +15,8 @@ constexpr Duration kBfdRecoveryTime = 1s;
 
 constexpr Duration kExportInterval = 200ms;   // As in server::NodeServer.
 constexpr Duration kWatchdogTimeout = 600ms;  // As in server::RouteWatchdog.
+// For pings and replies. BFD does not notice a constant delay.
+constexpr Duration kMaxDelay = fabric::Router::kUplinkProbeTimeout;
 
 }  // namespace
 
@@ -32,8 +34,8 @@ void BorderRouter::HandleStop(const Worker& router) {
 // pings.
 void BorderRouter::RunProbes(Session& session) const {
   const std::array nodes = {session.router->node(), kUpstream};
-  const auto is_lost = [&](int sender) {
-    return network_.IsLostAtBorder(nodes[sender], nodes[1 - sender]);
+  const auto is_lost = [&](int sender, Duration max_delay) {
+    return network_.IsLostAtBorder(nodes[sender], nodes[1 - sender], max_delay);
   };
   auto* core = dynamic_cast<fabric::Router*>(session.router->core());
   session.probe_time = std::max(session.probe_time, world_.now() - kExportInterval);
@@ -42,11 +44,12 @@ void BorderRouter::RunProbes(Session& session) const {
     if (core != nullptr && !session.router->IsPaused() &&
         session.probe_time.time_since_epoch() % fabric::Router::kUplinkProbeInterval <
             kBfdInterval) {
-      core->RecordUplinkProbe(session.router->ReadClock(), !is_lost(0) && !is_lost(1));
+      core->RecordUplinkProbe(session.router->ReadClock(),
+                              !is_lost(0, kMaxDelay) && !is_lost(1, kMaxDelay));
     }
     for (const int sender : {0, 1}) {
       int& miss_count = session.bfd_miss_counts[sender];
-      miss_count = is_lost(sender) ? miss_count + 1 : 0;
+      miss_count = is_lost(sender, Duration::max()) ? miss_count + 1 : 0;
       if (miss_count >= kBfdMissCount && session.probe_time >= session.bfd_up_time) {
         session.bfd_up_time = session.probe_time + kBfdRecoveryTime;
       }
@@ -87,7 +90,8 @@ std::optional<Node> BorderRouter::SelectRouter(Bytes packet) {
   if (routers_by_rank.empty()) return std::nullopt;
   const std::vector<Node>& routers = routers_by_rank.rbegin()->second;
   const Node router = routers[MixBits(packet::ipv4::GetAddressPair(packet)) % routers.size()];
-  return network_.IsLostAtBorder(kUpstream, router) ? std::nullopt : std::optional(router);
+  return network_.IsLostAtBorder(kUpstream, router, kMaxDelay) ? std::nullopt
+                                                               : std::optional(router);
 }
 
 }  // namespace shardnat::sim

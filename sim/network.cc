@@ -145,14 +145,17 @@ void Network::SendDatagram(Node from, Endpoint source, Endpoint destination, Byt
   });
 }
 
-bool Network::IsLostAtBorder(Node from, Node to) {
+bool Network::IsLostAtBorder(Node from, Node to, Duration max_delay) {
   return std::ranges::any_of(rules_, [&](const auto& entry) {
     const Selector& selector = entry.second.selector;
     const bool names_border =
         std::ranges::count(selector.from, kUpstream) + std::ranges::count(selector.to, kUpstream) >
         0;
+    const Duration delay =
+        entry.second.holds_messages ? Duration::max() : entry.second.impairment.delay;
     return names_border && SelectsMessage(selector, {.from = from, .to = to}) &&
-           DrawBool(world_.random(), entry.second.impairment.loss_probability);
+           (delay > max_delay ||
+            DrawBool(world_.random(), entry.second.impairment.loss_probability));
   });
 }
 

@@ -89,7 +89,8 @@ class Network {
   void SetArrivalObserver(ArrivalObserver observer) { arrival_observer_ = std::move(observer); }
   // For a plain packet between a node and kUpstream, the border router. Only the loss of a rule
   // that names kUpstream applies, because nothing beyond the gateway may delay a packet for long.
-  bool IsLostAtBorder(Node from, Node to);
+  // A packet that such a rule would hold, or delay for over `max_delay`, is lost instead.
+  bool IsLostAtBorder(Node from, Node to, Duration max_delay = Duration::max());
   // Runs `delivery` when `message` arrives, if it does.
   void SendMessage(const Message& message, Scheduler::Task delivery);
 

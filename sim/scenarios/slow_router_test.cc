@@ -120,7 +120,7 @@ TEST(SlowRouterTest, SlowPathsToAnOwnerAndItsBuddyAreAvoided) {
   ExpectRouterIsAvoided({Node::Shard(0), Node::Shard(1)});
 }
 TEST(SlowRouterTest, SlowPathsToHostsAreAvoided) { ExpectRouterIsAvoided({kAllHosts}); }
-TEST(SlowRouterTest, SlowPathToTheUpstreamPeerIsAvoided) { ExpectRouterIsAvoided({kUpstream}); }
+TEST(SlowRouterTest, SlowPathToTheBorderRouterIsAvoided) { ExpectRouterIsAvoided({kUpstream}); }
 
 TEST(SlowRouterTest, RouterWithTooLittleThroughputIsRetriedRarelyAndUsedOnceRepaired) {
   SlowRouterScenario sim(MakeOptions(2));

@@ -34,6 +34,7 @@ struct RouterStatus {
 class Router final : public NodeCore, private wire::LinkHandler {
  public:
   static constexpr Duration kUplinkProbeInterval = 20ms;
+  static constexpr Duration kUplinkProbeTimeout = 60ms;
 
   // `settings` must be valid, and `tables` new. `uplink` gets the ICMP errors for the internet, and
   // may be null. It must outlive the router, as must the tables' memory, `sender` and `events`.

@@ -88,7 +88,7 @@ absl::StatusOr<std::set<RouteExporter::Route>> RouteExporter::ListRoutes(
     };
     if (table_ != kMainTable || std::ranges::any_of(kRouteKinds, is_of_kind)) routes.insert(route);
   };
-  const absl::Status status =
+  absl::Status status =
       netlink.SendRequest("cannot list the routes of device " + device_, add_route);
   // A table exists only from its first route on.
   if (!status.ok() && !absl::IsNotFound(status)) return status;

@@ -48,7 +48,6 @@ absl::Status RouterServer::StartRouter() {
 }
 
 absl::Status RouterServer::StartUplinkProbes() {
-  constexpr Duration kInterval = fabric::Router::kUplinkProbeInterval;
   const auto handle_result = [this](const absl::Status& result) {
     RunOnWorker(0, [&](fabric::Router& core, Time now) {
       core.RecordUplinkProbe(now, result.ok());
@@ -56,8 +55,10 @@ absl::Status RouterServer::StartUplinkProbes() {
   };
   // The thread inherits the namespace.
   return os::RunInNetworkNamespace(GetConfig().uplink.network_namespace, [&] {
-    ASSIGN_OR_RETURN(uplink_prober_, StartUplinkProber(GetConfig().uplink_route, kInterval,
-                                                       /*timeout=*/3 * kInterval, handle_result));
+    ASSIGN_OR_RETURN(
+        uplink_prober_,
+        StartUplinkProber(GetConfig().uplink_route, fabric::Router::kUplinkProbeInterval,
+                          fabric::Router::kUplinkProbeTimeout, handle_result));
     return absl::OkStatus();
   });
 }

@@ -116,7 +116,8 @@ def test_routers_keep_sending_when_all_uplinks_seem_down(cluster, border, traffi
 def test_stopping_router_withdraws_its_routes_and_loses_nothing(cluster, border, traffic):
     for router in BOTH_ROUTERS:
         # As docs/operations.md says.
-        wait_until(lambda: all(row["kind"] == "xdp_off" for row in cluster.get_status()["problems"]),
+        wait_until(lambda: all(row["kind"] == "xdp_off"
+                               for row in cluster.get_status()["problems"]),
                    f"status lists no problem before {router} restarts")
         cluster.stop_node(router)
         cluster.start_node(router)
