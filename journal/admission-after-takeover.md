@@ -35,6 +35,8 @@ load, are now the likelier cause.
 
 ## A deposed owner rewinds
 
+The rewind has since been [removed](takeover-witnesses.md#the-rewind-is-gone).
+
 | Option | Result |
 |---|---|
 | Continue from the common log position, with no snapshot | Not built. The old owner has also tracked packets that it never logged, and marked sessions overdue. Undoing that needs a log on the packet path, or an exchange of session lists. |

@@ -178,6 +178,9 @@ TEST(OwnershipTest, ProposalThatTimedOutCannotApplyAfterItsLearnerIsDropped) {
   };
   const auto proposal = sim.network().HoldMessages(
       {.from = {kShardA}, .channel = Channel::kStoreRequest, .filter = is_first_write});
+  sim.network().DropMessages({.from = {kShardA}, .filter = [](const Message& message) {
+                                return ContainsFrame(message.datagram, FrameType::kStoreRelay);
+                              }});
   ASSERT_TRUE(sim.administrator().EvacuateShard(kShardB).ok());
   ASSERT_TRUE(sim.WaitForMatch(proposal));
   sim.CutLinks({kShardA}, {kShardC});

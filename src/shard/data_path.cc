@@ -132,8 +132,8 @@ Time DataPath::Poll(Time now, InputState input_state, Time oldest_held_arrival) 
   fastpath::RaiseMapVersion(tables_, placement::GetVersion(maps_.map()));
   hosts_.Poll(now);
   batch_.Flush(sender_);
-  // For this long the fast path answers probes without its worker. That ends before a takeover,
-  // after which it would confirm replies to the next owner's sessions and drop them as unsolicited.
+  // For this long the fast path answers probes without its worker. First packets wait as long for a
+  // worker that has stopped.
   const Duration heartbeat_timeout = config_.link.shard_heartbeat.GetTimeout();
   // The driver flushes the uplink after this call, so only the previous iteration has finished.
   fastpath::ReportWorkerProgress(tables_, worker_index_, finished_time_, now + heartbeat_timeout);

@@ -1,0 +1,39 @@
+# Takeover without routers
+
+Routers used to tell a buddy that its owner was lost, and which record version they had seen. A BGP fabric can do neither. The buddy's own
+link is not enough: an owner that is only cut from its buddy must keep the slice, or the two depose each other for ever.
+
+| Option | Result |
+|---|---|
+| Other shards as the only witnesses | Two shards have none. An owner that is cut from all shards is deposed, and so is a healthy one by a buddy that is cut off |
+| An etcd lease for each worker | Not built. etcd's leases last seconds, and every worker would write all the time |
+| etcd as the only witness: an owner without a buddy rewrites the record, which falsifies the buddy's swap | No record version is checked after a restore, and an owner with a slow path to etcd loses the race |
+| Both | Chosen. Shards can veto or delay the swap, and the rewrite decides when none is reachable |
+
+The race is decided by the order in which two requests reach etcd, not by its latency. The two ends of a link time out up to one heartbeat
+interval (15 ms) apart. The owner submits 5 ms after its timeout and the buddy 30 ms after its own, so a takeover comes 75 to 90 ms after a crash.
+The buddy counts that time in rounds of queries, so a stall that it shares with the owner counts as one round.
+
+## What was wrong at first
+
+The first version waited 2 s after any rewrite, and forgot a rewrite if its link to the owner was up.
+
+- A seed cut an owner from routers and shards at once. It noticed its buddy 8 ms before its last router, and rewrote the record. New flows waited 2 s.
+- The buddy can see the rewrite before its own link times out, and would then have taken over from a live owner. No test showed it, because
+  both ends of the unit tests' links time out together.
+
+The buddy now counts the generations since the owner's last offer. Its timeout starts at 150 ms and doubles with each, up to 2 s.
+The cost is three writes a second for each slice that has no buddy, where it was one.
+
+## Health
+
+Routers also reported an owner that was slow, lossy or cut from them. The owner now judges itself, and hands over if the buddy's acks show
+better health for 300 ms. That handoff skips the flush of checkpoints and does not need a synchronized buddy: with half of its datagrams lost, an
+owner may never have one. If both replicas are unusable, the owner tries its first four candidates once in each hold-down. Only a learner reports its health,
+so an unbounded search would make every slice visit every shard during an outage of the fabric.
+
+## The rewind is gone
+
+It shortened the wait for a buddy after a false takeover ([admission-after-takeover.md](admission-after-takeover.md)). A pause now has to last about
+twice as long to cause a takeover, and established flows do not wait for one. After a longer pause on a slow network, new flows again wait for a
+whole snapshot, as they do after a crash: 0.9 s in that entry's scenario with a round trip of 10 ms.
