@@ -156,6 +156,16 @@ TEST_F(CheckerTest, StallsAreClassifiedByTheFaultsThatAffectThem) {
   EXPECT_EQ(GetMetric(kTargetEventStallMs), 500);
 }
 
+TEST_F(CheckerTest, MedianStallTakesTheLongestStallOfEachFault) {
+  AddFlow(5s, 70s).is_inbound_probe = true;
+  for (const Micros time : {10s, 30s, 50s}) AddEvent(Action::kPause, {time, time + 1s}, kShard0);
+  record_.probe_gaps = {{{10s, 10090ms}, 0}};
+  EXPECT_EQ(GetMetric(kMedianFaultStallMs), 0);
+  record_.probe_gaps.push_back({{30s, 30015ms}, 0});
+  record_.probe_gaps.push_back({{31s, 31030ms}, 0});
+  EXPECT_EQ(GetMetric(kMedianFaultStallMs), 20);
+}
+
 TEST_F(CheckerTest, StallOfARestartedHostStartsWithItsNewProcess) {
   AddFlow(5s, 70s).is_inbound_probe = true;
   record_.probe_gaps = {{{9995ms, 12040ms}, 0, true}};

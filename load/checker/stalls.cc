@@ -106,6 +106,17 @@ Micros GetRedundancyRecovery(const ObservedRun& run, const Fault& fault) {
   return recovery_time - interval.begin;
 }
 
+void ScoreMedianStall(const ObservedRun& run, Verdict& verdict) {
+  std::vector<double> stalls_ms;
+  for (const Fault& fault : run.GetFaults()) {
+    if (fault.affected_nodes.empty()) continue;
+    stalls_ms.push_back(verdict.events[fault.event_index].affected_stall_ms.value_or(0));
+  }
+  if (stalls_ms.empty() || run.GetWorkload().probes.flow_count == 0) return;
+  std::ranges::sort(stalls_ms);
+  verdict.metrics[Metric::kMedianFaultStallMs] = stalls_ms[stalls_ms.size() / 2];
+}
+
 }  // namespace
 
 void CheckStalls(const ObservedRun& run, Verdict& verdict) {
@@ -114,6 +125,7 @@ void CheckStalls(const ObservedRun& run, Verdict& verdict) {
         {Metric::kInboundStallMs, Metric::kOutboundStallMs, Metric::kUnaffectedStallMs});
   }
   for (const ProbeGap& gap : MergeGaps(run.GetRecord())) ScoreGap(run, gap, verdict);
+  ScoreMedianStall(run, verdict);
   for (const Fault& fault : run.GetFaults()) {
     const bool stops_process = fault.is_crash || fault.event->action == Action::kPause;
     if (!stops_process || run.GetRecord().events[fault.event_index].target.role != Role::kShard) {

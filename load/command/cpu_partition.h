@@ -27,7 +27,7 @@ class CpuPartition {
   // others.
   std::vector<int> ReserveGeneratorCpus(int thread_count);
 
-  // Returns the node settings that pin each shard and router worker to one of the remaining CPUs,
+  // Returns the node settings that pin each shard worker and router to one of the remaining CPUs,
   // or none if there are too few. If enough are left after that, confines the calling thread to
   // those.
   std::vector<std::string> ReserveWorkerCpus(const Topology& topology,

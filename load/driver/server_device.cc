@@ -1,5 +1,7 @@
 #include "load/driver/server_device.h"
 
+#include <fstream>
+
 #include "base/status.h"
 #include "io/network_interface.h"
 #include "os/network_namespace.h"
@@ -27,6 +29,8 @@ absl::StatusOr<ServerDevice> ServerDevice::Create(const std::string& network_nam
     }
     ASSIGN_OR_RETURN(io::NetworkInterface interface, io::NetworkInterface::Open(name));
     RETURN_IF_ERROR(interface.SetTransmitQueueLength(kQueuePacketCount));
+    // Otherwise the device sends router solicitations. A kernel without IPv6 lacks the file.
+    std::ofstream(fmt::format("/proc/sys/net/ipv6/conf/{}/disable_ipv6", name)) << 1;
     RETURN_IF_ERROR(interface.SetLinkUp());
     return interface.AddRoute(server_prefix);
   }));

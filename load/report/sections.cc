@@ -88,6 +88,9 @@ std::vector<std::string> ListFindings(const RunResult& run) {
       findings.push_back(fmt::format("{}: {}", GetName(bound.metric), example));
     }
   }
+  for (const auto& [name, count] : verdict.gateway_counters) {
+    if (name.starts_with("kernel.")) findings.push_back(fmt::format("{}: {} drops", name, count));
+  }
   return findings;
 }
 

@@ -18,6 +18,7 @@ std::string_view GetName(Metric metric) {
       "outbound_stall_ms",
       "unaffected_stall_ms",
       "target_event_stall_ms",
+      "median_fault_stall_ms",
       "application_stall_ms",
       "late_recovery_flow_count",
       "redundancy_recovery_s",

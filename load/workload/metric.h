@@ -18,6 +18,7 @@ enum class Metric : uint8_t {
   kOutboundStallMs,
   kUnaffectedStallMs,
   kTargetEventStallMs,
+  kMedianFaultStallMs,
   kApplicationStallMs,
   kLateRecoveryFlowCount,
   kRedundancyRecoveryS,
