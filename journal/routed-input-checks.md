@@ -25,8 +25,7 @@ The fast path compares a send time with the latest one of the attachment. That a
 first packets never reached it. The worker now uses the hosts' method (`tunnel::PeerClock`), which also counts the time since the sender's clock
 last advanced. It cannot judge a VM that it has not heard from.
 
-Still open: the fast path's weaker check, and messages between slices. Those have no room for a stamp, because a lookup already takes all 100
-bytes of `kMaxOverhead`. Eight bytes for a shard, an incarnation and a send time must come out of `wire::LookupHeader`.
+A message between slices names its sender's process and send time, and gets the same check. Still open: the fast path's weaker check.
 
 ## Detaches
 
