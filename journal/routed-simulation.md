@@ -36,34 +36,13 @@ Of the first 200 seeds 38 failed, 34 of them on a packet's age.
 | A VM's packets in the fast path were no contact, so unanswered reachability queries ended a live session | After one missed query the worker gets the session's packets |
 | A router took a restarted shard's progress for the previous process's, and did not replay its first packets | A worker reports no progress for its first `max_packet_age` |
 
-## Exclusions
+## Exclusions that it had at first
 
-`sim/routed_exclusions.*` has them all. The seeds failed when each was found; any change of the source moves them.
+Six kinds of violation were excused until their causes were fixed.
 
-| Excused | Seed | Possible fix |
-|---|---|---|
-| Time on the network, and a pause between a sender's clock reading and its send, do not count as age | 2, 9 | None without link state or a shared clock |
-| The network's duplicate has its own bound on copies, and may count as a refusal again | 572, 956 | None without link state |
-| The fast path translates the copy of a refused UDP datagram, once a later one has opened the session | 376 | Leave such a session to the worker for `max_packet_age` |
-| Between its last activity report and the Delete, a buddy translates a datagram of an expired UDP session. Its replies are dropped | 94, 1193 | Stop the buddy's fast path for the session, and delete after the next report |
-| A router that reaches neither replica drops the slice's packets, and is still chosen. A replaced buddy without a lease also keeps its route. After an idle timeout the owner concludes that the VM is gone | 41, 63 | A detour through any shard, or hosts that learn a router's missing routes |
-| A paused router keeps attracting the internet's packets | 386, 2055 | Withdraw its prefixes when its worker stops |
-
-## Not excused and not fixed
-
-With those exclusions, 1 of seeds 1 to 1,200 fails. In seed 949 the network holds a shard's outbound datagrams while probes pass. The VM's
-packets and its host's answers do not arrive for an idle timeout, so the owner ends a session whose replies still reach the VM.
-Seed 538 once left a dead connection's session established. It passed after unrelated changes, and I have not found the cause.
-
-A shard does not learn of a router's replay, so a first packet that times out may count as refused although its copy is admitted.
-
-CI runs the scenario suites that pass whole on this path. About 65 cases of the other suites fail. Many assert a mechanism of the linked
-path, such as that a buddy holds packets. I have not traced them all, and these name missing behavior:
-
-| Missing | Scenarios |
+| Excused | Outcome |
 |---|---|
-| Slow or lossy routers and owners are not avoided | `SlowRouterTest.*Avoided`, `FabricTest.Lossy*`, `RecoveryTest.ThrottledShardLosesItsRolesOnce` |
-| A router that is cut from all shards is not left within 70 ms | `FabricTest.RouterCutFromEveryShardIsAvoided` |
-| An outage of a router does not delay expiry | `SlowRouterTest.BusySessionsOutliveAnyDefectOfTheirOnlyRouter` |
-| Too few timeouts count as refusals | `PromisesTest.ShardWithoutBuddyRefusesAndCountsNewFlows`, two cases of `RefusalCountTest` |
-| Sessions end later than the tests allow | `CheckpointTest.IdleSessionExpiresDespiteFrequentCrashes`, `LastingFaultTest.IdleSessionsExpire*` |
+| Time on the network does not count as age, and the network's duplicate is a packet of its own | Inherent without link state or a shared clock. `TransitChecker` and the guarantees state both |
+| The fast path translated the copy of a refused datagram | Fixed: [refusal-counts.md](refusal-counts.md) |
+| A buddy translated for a session that the owner was expiring | Fixed: [session-expiry.md](session-expiry.md) |
+| A router that reached neither replica, or was paused, still attracted packets | Fixed: [path-health.md](path-health.md) |

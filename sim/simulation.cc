@@ -23,6 +23,8 @@ Simulation::Simulation(const Options& options)
       safety_checker_(*this, GetGuaranteedTimeouts(options)),
       traffic_(*this, cluster_, safety_checker_, GetGuaranteedTimeouts(options)),
       replica_checker_(*this, cluster_, traffic_) {
+  network_.SetArrivalObserver(
+      std::bind_front(&TransitChecker::RecordDatagram, &cluster_.transit_checker()));
   traffic_.SetAdmissionHandler([this](const Flow& flow) { replica_checker_.CheckFlow(flow); });
   for (int index = 0; index < options.router_count; ++index) {
     cluster_.StartNode(Node::Router(index));

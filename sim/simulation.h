@@ -3,7 +3,6 @@
 #include "sim/administrator.h"
 #include "sim/cluster.h"
 #include "sim/replica_checker.h"
-#include "sim/routed_exclusions.h"
 #include "sim/traffic.h"
 
 namespace shardnat::sim {
@@ -23,7 +22,6 @@ class Simulation : public World {
   Traffic& traffic() { return traffic_; }
   SafetyChecker& safety_checker() { return safety_checker_; }
   ReplicaChecker& replica_checker() { return replica_checker_; }
-  const RoutedExclusions& exclusions() const { return exclusions_; }
 
   // The initial VM of `tenant` (from 1) on `host` (from 0). Tenants share inside addresses.
   Vm GetVm(int tenant = 1, int host = 0) const;
@@ -57,7 +55,6 @@ class Simulation : public World {
   SafetyChecker safety_checker_;
   Traffic traffic_;
   ReplicaChecker replica_checker_;
-  RoutedExclusions exclusions_{*this, network_, cluster_, traffic_};
   std::vector<Vm> initial_vms_;
 };
 

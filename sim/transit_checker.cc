@@ -1,5 +1,7 @@
 #include "sim/transit_checker.h"
 
+#include "sim/frames.h"
+
 namespace shardnat::sim {
 
 TransitChecker::TransitChecker(World& world, const Options& options)
@@ -15,12 +17,16 @@ void TransitChecker::RecordArrival(Bytes packet) {
   ++transit.arrival_count;
 }
 
-void TransitChecker::ExcuseDelay(PacketId id, Duration delay) {
-  if (transits_.contains(id)) transits_.at(id).excused_delay += delay;
-}
-
-void TransitChecker::ExcuseDuplicate(PacketId id) {
-  if (transits_.contains(id)) ++transits_.at(id).arrival_count;
+void TransitChecker::RecordDatagram(Node node, MutableBytes datagram, Duration delay) {
+  const Bytes packet = GetTunneledPacket(datagram);
+  if (packet.empty()) return;
+  const std::optional<PacketId> id = FindPacketTag(packet::ParsePacket(packet));
+  const auto entry = id ? transits_.find(*id) : transits_.end();
+  if (entry == transits_.end()) return;
+  entry->second.network_delay += delay;
+  if (arrived_datagrams_.insert(ToString(node).append(AsStringView(datagram))).second) return;
+  ++entry->second.arrival_count;
+  duplicated_ids_.push_back(*id);
 }
 
 void TransitChecker::CheckDeparture(Bytes packet) {
@@ -28,7 +34,7 @@ void TransitChecker::CheckDeparture(Bytes packet) {
   const auto entry = id ? transits_.find(*id) : transits_.end();
   if (entry == transits_.end()) return;
   Transit& transit = entry->second;
-  const Duration age = world_.now() - transit.last_arrival_time - transit.excused_delay;
+  const Duration age = world_.now() - transit.last_arrival_time - transit.network_delay;
   if (age > max_age_) {
     world_.ReportViolation(fmt::format("age: packet {} left the gateway after {}; the bound is {}",
                                        *id, FormatDuration(age), FormatDuration(max_age_)));

@@ -59,8 +59,9 @@ class SeedRun {
     if (IsPassing()) CheckDeadSessions();
     if (IsPassing() && plan_.expires_all_sessions) ExpireAllSessions();
     if (IsPassing()) CheckAdmission();
-    for (const packet::FlowKey& flow : simulation_.exclusions().excess_refusals()) {
-      deliveries_.ExcuseRefusal(flow);
+    for (const PacketId id : simulation_.cluster().transit_checker().duplicated_ids()) {
+      const SentPacket& packet = simulation_.traffic().packets().at(id);
+      if (packet.can_open_session) deliveries_.ExcuseRefusal(packet.flow->key);
     }
     deliveries_.CheckRefusalCount(simulation_.cluster().GetCounters(kAllShards));
     deliveries_.CheckRefusalsPerFlow(simulation_.cluster().refused_flows());
