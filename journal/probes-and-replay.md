@@ -19,6 +19,11 @@ the rounds within the lag are replayed. Without classes, one SYN would make a wh
 
 The program stops answering 60 ms after its worker's last heartbeat.
 
+## Copies of one packet
+
+Each hop replays a packet at most once, but its hops had no bound. In one seed of about a thousand, repeated pauses of all shards met a lookup that restarted and was
+referred several times, and the packet left 20 times. Its header now counts the copies that were kept of it, and later hops keep none.
+
 ## A failure is relative
 
 A next hop is down when it is overdue *while others answer*. A timeout alone fires on every stall of the sender, which then flips all of

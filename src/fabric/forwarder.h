@@ -73,8 +73,7 @@ class RouteFinder {
     const auto hash = static_cast<uint32_t>(MixBits(flow_key) >> 32);
     verdict_.source_port = tunnel::GetSourcePort(hash);
     verdict_.hop = {.type = hop.type,
-                    .flags = static_cast<uint8_t>(hop.flags & (tunnel::HopHeader::kCopyFlag |
-                                                               tunnel::HopHeader::kDetourFlag)),
+                    .flags = hop.flags,
                     .slice = hop.slice,
                     .path = router_.settings.path,
                     .age_us = hop.age_us};
@@ -157,6 +156,8 @@ class SendRecorder {
   // that is itself a copy is never replayed, so it belongs to no round.
   void RecordDatagram(uint64_t now_ns, Verdict& verdict) {
     if ((verdict.hop.flags & tunnel::HopHeader::kCopyFlag) != 0) return;
+    if (verdict.hop.GetKeptCopyCount() >= tunnel::HopHeader::kMaxKeptCopyCount) return;
+    verdict.hop.flags += tunnel::HopHeader::kKeptCopyUnit;
     const NextHopIndex next_hop = verdict.route.next_hop;
     verdict.hop.round = tunnel::LoadShared(tunnel::GetElement(router_.rounds, next_hop));
     const uint32_t count =

@@ -304,6 +304,20 @@ TEST_F(RouterTest, CopyIsNeverReplayed) {
   EXPECT_TRUE(buddy_->arrivals[0].IsCopy());
 }
 
+TEST_F(RouterTest, CopiesOfOnePacketAreBoundedOverAllItsHops) {
+  Isolate(*owner_);
+  for (const int count : {HopHeader::kMaxKeptCopyCount - 1, int{HopHeader::kMaxKeptCopyCount}}) {
+    SendDatagram(
+        {.flags = static_cast<uint8_t>(count * HopHeader::kKeptCopyUnit), .slice = kSlice});
+  }
+  network_.RunFor(20ms);
+  SendDatagram();
+  network_.RunFor(1ms);
+  ASSERT_THAT(buddy_->arrivals, SizeIs(2));
+  EXPECT_EQ(LoadUnaligned<uint32_t>(buddy_->arrivals[0].body.data()), 0);
+  EXPECT_EQ(buddy_->arrivals[1].hop.GetKeptCopyCount(), 1);
+}
+
 TEST_F(RouterTest, ForwardsWhileAllReplicasSeemDead) {
   TestShard witness(network_, 2);
   owner_->SetAnsweringProbes(false);

@@ -48,11 +48,16 @@ void OwnerRelay::RelayInput(store::ReplicaId owner, const SliceInput& input) {
   context_.counters.Add(ShardCounter::kFramesRelayed);
   PacketOutput& output = context_.data_path.output();
   if (FindLink(owner) == nullptr) return output.SendToSlice(context_.now, relayed);
+  tunnel::TransitHistory& history = relayed.header.history;
+  const bool keeps_copy = !history.is_copy &&
+                          history.kept_copy_count < tunnel::HopHeader::kMaxKeptCopyCount &&
+                          byte_count_ < context_.config.hold_queue_bytes;
+  history.kept_copy_count += keeps_copy;
   const store::ShardRegistration& shard = *context_.cluster_state->registrations.Find(owner.shard);
   output.SendToSlice(context_.now, relayed,
                      GetWorkerEndpoint(shard.endpoint, GetWorkerIndex(slice_, shard.worker_count),
                                        SocketIndex::kPrimary));
-  if (input.header.history.is_copy || byte_count_ >= context_.config.hold_queue_bytes) return;
+  if (!keeps_copy) return;
   byte_count_ += StoredInput::GetByteCount(input);
   copies_.push_back({StoredInput(input), owner, context_.now});
 }

@@ -23,7 +23,8 @@ std::optional<SliceInput> PacketInput::DecodeDatagram(Time now, Time arrival_tim
   const auto hop = tunnel::ReadHeader<tunnel::HopHeader>(datagram);
   if (!hop) return Drop(ShardDrop::kMalformedDatagram);
   const tunnel::TransitHistory history{arrival_time - std::chrono::microseconds(hop->age_us),
-                                       (hop->flags & tunnel::HopHeader::kCopyFlag) != 0};
+                                       (hop->flags & tunnel::HopHeader::kCopyFlag) != 0,
+                                       hop->GetKeptCopyCount()};
   if (history.IsExpired(now, config_.link.max_packet_age)) return Drop(ShardDrop::kStalePacket);
   if (hop->type == Type::kOutbound) return DecodeOutbound(arrival_time, datagram, history);
   if (hop->type == Type::kSliceMessage) {

@@ -58,6 +58,7 @@ void PacketOutput::SendToSlice(Time now, const SliceInput& input, std::optional<
   if (!next_hop) return drops_.Add(ShardDrop::kNoRouter);
   tunnel::SliceMessageHeader header{.hop = MakeHopHeader(now, packet.slice, packet.history),
                                     .relay_count = input.relay_count};
+  header.hop.flags += packet.history.kept_copy_count * tunnel::HopHeader::kKeptCopyUnit;
 
   if (input.kind == SliceInput::Kind::kMessage) {
     header.message_type = MessageType::kSliceTopic;

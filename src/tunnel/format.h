@@ -51,6 +51,12 @@ struct HopHeader {
   static constexpr uint8_t kCopyFlag = 0x01;
   // A router has passed the datagram to another router, which must not pass it on to a third.
   static constexpr uint8_t kDetourFlag = 0x80;
+  // The other bits count the routers and shards that have kept a copy of the packet. A lookup can
+  // restart any number of times, so only this count bounds the packet's duplicates.
+  static constexpr uint8_t kKeptCopyUnit = 0x02;
+  static constexpr uint8_t kMaxKeptCopyCount = 17;
+
+  uint8_t GetKeptCopyCount() const { return flags % kDetourFlag / kKeptCopyUnit; }
 
   uint8_t version = kVersion;
   Type type = Type::kOutbound;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cstdint>
+
 #include "base/time.h"
 
 namespace shardnat::tunnel {
@@ -13,6 +15,7 @@ struct TransitHistory {
 
   Time first_arrival_time = kNever;  // On the local clock. kNever for a packet that is new.
   bool is_copy = false;              // The packet has been replayed, and never is again.
+  uint8_t kept_copy_count = 0;       // See HopHeader::GetKeptCopyCount().
 };
 
 }  // namespace shardnat::tunnel
