@@ -47,7 +47,7 @@ constexpr auto kNodeRules = std::to_array<NodeRule>({
     {"router_no_uplink", "router-", kWarning, "has_uplink", false,
      "no uplink{}; replies depend on other routers", "uplink_problem"},
     {"router_impaired", "router-", kWarning, "impaired", true,
-     "impaired by slow or lossy links to most shards; traffic prefers other routers"},
+     "impaired by a slow or lossy uplink or path to a slice; traffic prefers other routers"},
     {"xdp_off", "", kInfo, "xdp", false,
      "fast_path.xdp is false; every packet passes through the process, which is slower"},
 });

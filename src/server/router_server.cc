@@ -49,6 +49,7 @@ absl::Status RouterServer::StartRouter() {
 
 absl::Status RouterServer::StartUplinkProbes() {
   const auto handle_result = [this](const absl::Status& result) {
+    failed_probe_count_ = result.ok() ? 0 : failed_probe_count_ + 1;
     RunOnWorker(0, [&](fabric::Router& core, Time now) {
       core.RecordUplinkProbe(now, result.ok());
     }).IgnoreError();  // The worker is stalled.
@@ -125,10 +126,16 @@ bool RouterServer::HasPendingRoutes() const {
 
 void RouterServer::UpdateUplinkStatus() {
   const config::RouterConfig& config = GetConfig();
-  const absl::Status status = os::RunInNetworkNamespace(config.uplink.network_namespace, [&] {
+  absl::Status status = os::RunInNetworkNamespace(config.uplink.network_namespace, [&] {
     return CheckUplink(
         config, prefixes_.empty() ? std::nullopt : std::optional(prefixes_.front().prefix.base));
   });
+  // The route outlasts a silent cut by the BGP hold time.
+  constexpr Duration kMaxSilence = 400ms;
+  if (failed_probe_count_ >= kMaxSilence / fabric::Router::kUplinkProbeInterval) {
+    status.Update(
+        MakeFailedPrecondition("no reply to ICMP echo requests; see uplink.probe_address"));
+  }
   if (status == GetUplinkStatus()) return;
   GetEventSink().ReportEvent(
       status.ok() ? Event{Event::Severity::kInfo, "uplink_up", "the uplink works again"}

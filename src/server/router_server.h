@@ -48,6 +48,7 @@ class RouterServer final : public CoreServer<fabric::Router, config::RouterConfi
   std::optional<GatewayDevice> uplink_;
   std::vector<fabric::RoutedPrefix> prefixes_;  // As of the last maintenance.
   std::jthread uplink_prober_;
+  std::atomic<int64_t> failed_probe_count_ = 0;  // Consecutive ones of `uplink_prober_`.
   bool is_shutting_down_ = false;
   std::atomic<Time> export_start_time_ = kNever;
   std::unique_ptr<RouterFastPath> fast_path_;

@@ -56,8 +56,10 @@ def check_traffic_avoids_router(cluster, border, traffic, router, cause):
     wait_until(lambda: get_uplink_metric(cluster, router) == 0, f"{router} reports no uplink", 5)
     audit_flows_after_outage(traffic)
     traffic.open_flows(16)
-    assert any(router in line and cause in line
-               for line in cluster.run("status").stdout.splitlines())
+    # Until the BGP hold time has passed, the cause is that the pings fail.
+    wait_until(lambda: any(router in line and cause in line
+                           for line in cluster.run("status").stdout.splitlines()),
+               f"status names {cause!r}", 5)
 
 
 def check_router_recovers(cluster, border, traffic, router):
