@@ -142,7 +142,11 @@ TEST(RegressionTest, DatagramThatWasOvertakenBeforeACrashIsReplayed) {
     OwnershipScenario sim({.router_count = 1});
     const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec());
     sim.RunFor(100ms + offset);
-    const auto rule = sim.network().ImpairMessages({{kAllRouters}, {kShardA}}, {.delay = 3ms});
+    const auto has_packet = [](const Message& message) {
+      return !GetTunneledPacket(message.datagram).empty();
+    };
+    const auto rule = sim.network().ImpairMessages(
+        {.from = {kAllRouters}, .to = {kShardA}, .filter = has_packet}, {.delay = 3ms});
     sim.traffic().SendPacket(flow, Side::kServer);
     sim.RunFor(200us);
     sim.network().RemoveRule(rule);
