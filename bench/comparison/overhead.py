@@ -23,12 +23,20 @@ RATE_STEP = 1.03
 EXPIRY_SECONDS = 1.3  # After a trial of connections, until its sessions have expired.
 
 
+def _list_receive_threads() -> set[int]:
+    rows = (line.split(maxsplit=1) for line in run_command("ps", "-eo", "pid=,comm=").splitlines())
+    return {int(pid) for pid, name in rows if name.startswith("napi/")}
+
+
 class _Gateway:
     """A rig whose measured nodes run all their threads on their workers' CPUs."""
 
-    def __init__(self, testbed: Testbed, rig: Rig) -> None:
-        self._rig = rig
-        self._tasks: list[Path] = []  # The /proc entries of those threads.
+    def __init__(self, testbed: Testbed, start_rig: Callable[[Testbed], Rig]) -> None:
+        earlier_threads = _list_receive_threads()
+        self._rig = rig = start_rig(testbed)
+        # The /proc entries of those threads, and of the kernel's threads that run the XDP programs.
+        self._tasks = [Path(f"/proc/{pid}") for pid in _list_receive_threads() - earlier_threads
+                       if os.sched_getaffinity(pid) <= set(rig.measured_cpus)]
         for process in testbed.processes.values():
             tasks = set(Path(f"/proc/{process.pid}/task").iterdir())
             workers = {task for task in tasks if (task / "comm").read_text().startswith("worker-")}
@@ -74,8 +82,7 @@ def measure_overhead(start_rig: Callable[[Testbed], Rig], unit: Load, first_rate
                      start_bare_rig: Callable[[Testbed], Rig]) -> dict[str, float]:
     """`start_bare_rig` starts the same gateway as `start_rig`, but without a flow log."""
     with open_testbed() as testbed, open_testbed() as bare_testbed:
-        gateways = [_Gateway(testbed, start_rig(testbed)),
-                    _Gateway(bare_testbed, start_bare_rig(bare_testbed))]
+        gateways = [_Gateway(testbed, start_rig), _Gateway(bare_testbed, start_bare_rig)]
         rate = _run_trials(gateways, unit, first_rate, WARMUP_TRIAL_COUNT, WARMUP_RATE_STEP)
         time.sleep(EXPIRY_SECONDS)
         for gateway in gateways:
