@@ -134,7 +134,8 @@ TEST(OwnershipTest, ReplacedBuddyStopsBeforeThePortOfItsSessionIsReused) {
 }
 
 TEST(OwnershipTest, ReusedTupleKeepsTheEndpointThatAReplacedBuddyMayTranslateItTo) {
-  for (const Duration delay_before_reuse : {100ms, 3000ms}) {
+  for (const auto& [delay_before_close, delay_before_reuse] :
+       {std::pair(1ms, 10ms), std::pair(1000ms, 100ms), std::pair(1000ms, 3000ms)}) {
     Options options;
     options.shard.slice.nat.timeouts.tcp_closed = 1s;
     OwnershipScenario sim(options);
@@ -144,7 +145,7 @@ TEST(OwnershipTest, ReusedTupleKeepsTheEndpointThatAReplacedBuddyMayTranslateItT
     ASSERT_TRUE(sim.administrator().DrainShard(kShardA).ok());  // A new session would move.
     sim.CutLinks({kShardB}, {kAllShards, kAllRouters, kStore});
     ASSERT_TRUE(sim.WaitForRole(kShardD, Role::kBuddy));
-    sim.RunFor(1s);
+    sim.RunFor(delay_before_close);
     sim.traffic().CloseFlow(first_flow, Side::kServer);
     sim.RunFor(delay_before_reuse);
     EXPECT_EQ(sim.ConnectFlow(spec).public_endpoint, first_flow.public_endpoint);

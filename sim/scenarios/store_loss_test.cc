@@ -93,6 +93,18 @@ TEST(UninformedBuddyTest, NoFlowDependsOnARecordThatOnlyTheOwnerKnows) {
   sim.AuditAllFlows();
 }
 
+TEST(UninformedOwnerTest, LearnsOfItsProposalFromTheNewBuddy) {
+  OwnershipScenario sim;
+  const Network::RuleId proposal = sim.HoldStoreWrites(kShardA);
+  sim.CutLinks({kShardB}, {kAllShards, kStore});
+  ASSERT_TRUE(sim.WaitForMatch(proposal));
+  sim.IsolateFromStore({kShardA});
+  sim.network().RemoveRule(proposal);
+  ASSERT_TRUE(sim.WaitForRole(kShardD, replication::Role::kBuddy));
+  sim.RunFor(100ms);
+  EXPECT_EQ(sim.cluster().GetReplicaStatus(kShardA, kSlice)->record, sim.GetSlice(kSlice));
+}
+
 // Only C sees a swap before the store loses it. A then replaces B, which therefore lacks a flow.
 TEST(ForgottenSwapTest, LateWitnessDoesNotRestoreASwapThatNoReplicaSaw) {
   for (const bool is_witness_recruited : {false, true}) {

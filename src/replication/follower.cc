@@ -63,6 +63,10 @@ void Follower::HandleSegment(Time now, store::ReplicaId sender, const Segment& s
     return;
   }
   detector_.HandleOwnerMessage(now);
+  // An owner that has not heard of its own write could make another one on a restored store.
+  if (records_.IsRecorded() && record.buddy != last_offered_record_.buddy) {
+    Send(sender.shard, RecordNotice{record});
+  }
   const absl::Status status = stream_->HandleSegment(now, segment);
   lease_end_time_ = stream_->GetLeaseEndTime(lease_end_time_);
   if (stream_->IsInstalled()) {
