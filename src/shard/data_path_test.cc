@@ -143,6 +143,17 @@ TEST_F(DataPathTest, CapturedSliceMessageGoesStaleAlsoAfterItsSenderRestarts) {
   EXPECT_EQ(worker_.CountDrops("stale_packet"), 2);
 }
 
+TEST_F(DataPathTest, DeliveryOfTheFastPathKeepsThePacketsAge) {
+  worker_.WriteVmRecord(flow_);
+  worker_.AddSession(flow_);
+  tunnel::Buffer datagram = flow_.EncapsulateInbound(flow_.BuildInboundPacket());
+  StoreUnaligned(&datagram[offsetof(tunnel::HopHeader, age_us)], uint32_t{400'000});
+  worker_.ReceiveDatagram(datagram);
+  const auto hop = LoadUnaligned<tunnel::HopHeader>(worker_.sent_datagrams.at(0).second.data());
+  EXPECT_EQ(hop.type, tunnel::Type::kDelivery);
+  EXPECT_EQ(hop.age_us, 400'000);
+}
+
 TEST_F(DataPathTest, NewHostOfVmHasItsOwnClock) {
   EXPECT_TRUE(IsAccepted(BuildOutbound(flow_)));
   ++flow_.attachment.move_counter;
