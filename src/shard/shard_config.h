@@ -25,7 +25,7 @@ struct ShardConfig {
   replication::Settings replication;
   slice::Settings slice;
 
-  // The bound on one slice's frames that wait for a takeover or handoff.
+  // The bound on one slice's input that waits for a takeover or handoff, and on its relay's copies.
   size_t hold_queue_bytes = size_t{32} << 20;
 };
 

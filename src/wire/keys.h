@@ -1,6 +1,6 @@
 #pragma once
 
-// Long-term keys. Shards and routers hold cluster keys. A host or upstream peer holds node keys,
+// Long-term keys. Shards and routers hold cluster keys. A host holds node keys,
 // which are derived from cluster keys and authenticate only that node.
 
 #include <array>
@@ -34,7 +34,7 @@ Key GenerateKey(Random& random);
 std::string FormatKeyRing(const KeyRing& keys);
 absl::StatusOr<KeyRing> ParseKeyRing(std::string_view text);
 
-// Returns the key of the host or upstream peer with the number `node`.
+// Returns the key of the host with the number `node`.
 Key DeriveNodeKey(const Key& cluster_key, PeerKind kind, uint32_t node);
 KeyRing DeriveNodeKeys(const KeyRing& cluster_keys, PeerKind kind, uint32_t node);
 

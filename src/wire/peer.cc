@@ -9,7 +9,7 @@
 namespace shardnat::wire {
 
 std::string GetNodeName(PeerId peer) {
-  constexpr std::array kKindNames = {"shard", "router", "host", "upstream"};
+  constexpr std::array kKindNames = {"shard", "router", "host"};
   return fmt::format("{}-{}", kKindNames.at(ToNumber(peer.kind)), peer.node);
 }
 
