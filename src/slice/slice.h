@@ -94,6 +94,7 @@ class Slice final : public replication::ReplicatedState {
   std::unique_ptr<ReplicatedTable> CreateTable(Time now);
   // Destroying a full table takes milliseconds, so Poll() frees a retired one in steps.
   void RetireTable(std::unique_ptr<ReplicatedTable> table);
+  void ReplaceTable(std::unique_ptr<ReplicatedTable> table);
   void SetPreviousTable(std::unique_ptr<ReplicatedTable> table);
   Time ReleaseRetiredMemory(Time now);
   Time PopulateStagingMemory(Time now);
