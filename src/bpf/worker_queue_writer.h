@@ -11,8 +11,11 @@
 
 namespace shardnat::bpf {
 
-// A wakeup costs an interrupt, and then a whole iteration of the reader's event loop.
-enum class Wakeup : uint8_t { kIfQueueWasEmpty = 0, kNever = BPF_RB_NO_WAKEUP };
+enum class Wakeup : uint8_t {
+  kIfQueueWasEmpty = 0,
+  kNever = BPF_RB_NO_WAKEUP,
+  kAlways = BPF_RB_FORCE_WAKEUP
+};
 
 // `fill(body)` writes up to kCapacity bytes and returns whether it has succeeded.
 template <uint64_t kCapacity, typename Filler>
@@ -25,7 +28,7 @@ bool TryQueueRecord(void* queues, uint32_t worker_index, const RecordHeader& hea
   if (record == nullptr) return false;
   *record = header;
   if (!fill(reinterpret_cast<uint8_t*>(record + 1))) {
-    CallHelper<BPF_FUNC_ringbuf_discard>(record, uint64_t{0});
+    CallHelper<BPF_FUNC_ringbuf_discard>(record, static_cast<uint64_t>(wakeup));
     return false;
   }
   CallHelper<BPF_FUNC_ringbuf_submit>(record, static_cast<uint64_t>(wakeup));
@@ -35,14 +38,14 @@ bool TryQueueRecord(void* queues, uint32_t worker_index, const RecordHeader& hea
 // These two return false if the worker's queue is full.
 
 template <typename Event>
-bool TryQueueEvent(void* queues, uint32_t worker_index, uint64_t now_ns, const Event& event) {
+bool TryQueueEvent(void* queues, uint32_t worker_index, uint64_t now_ns, const Event& event,
+                   Wakeup wakeup = Wakeup::kIfQueueWasEmpty) {
   const RecordHeader header{
       .arrival_time_ns = now_ns, .size = sizeof(event), .type = RecordType::kEvent};
-  return TryQueueRecord<sizeof(event)>(queues, worker_index, header, Wakeup::kIfQueueWasEmpty,
-                                       [&](uint8_t* body) {
-                                         StoreUnaligned(body, event);
-                                         return true;
-                                       });
+  return TryQueueRecord<sizeof(event)>(queues, worker_index, header, wakeup, [&](uint8_t* body) {
+    StoreUnaligned(body, event);
+    return true;
+  });
 }
 
 // Queues the bytes of `frame` from `offset` on, and sets `header.size`.

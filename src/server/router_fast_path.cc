@@ -40,10 +40,9 @@ absl::Status RouterFastPath::LoadProgram(const config::RouterConfig& config) {
 
 absl::Status RouterFastPath::ConnectWorker(Worker& worker, fabric::Router& core) {
   if (!kernel_) return absl::OkStatus();
-  return worker.AddDatagramInput(
-      {.descriptor = kernel_->GetQueue().GetDescriptor(),
-       .read_datagrams = [this, &core](NodeCore&) { return ReadQueue(core); },
-       .add_drop_counters = [](CounterMap&) {}});
+  return worker.AddDatagramInput({.descriptor = kernel_->GetQueue().GetDescriptor(),
+                                  .read_datagrams = [this, &core](Time) { return ReadQueue(core); },
+                                  .add_drop_counters = [](CounterMap&) {}});
 }
 
 absl::Status RouterFastPath::AttachProgram() const {

@@ -74,13 +74,17 @@ absl::Status ShardFastPath::ConnectWorker(Worker& worker, shard::ShardWorker& co
   }
   return worker.AddDatagramInput(
       {.descriptor = kernel_->GetQueue(index).GetDescriptor(),
-       .read_datagrams = [this, index, &core](NodeCore&) { return ReadQueue(index, core); },
-       .add_drop_counters = [](CounterMap&) {}});
+       .read_datagrams = [this, index, &core](Time now) { return ReadQueue(now, index, core); },
+       .add_drop_counters = [](CounterMap&) {},
+       .get_next_read_time = [&wakeups = kernel_->GetWakeupState(
+                                  index)] { return Time(Duration(wakeups.GetNextReadTimeNs())); }});
 }
 
-InputState ShardFastPath::ReadQueue(int worker_index, shard::ShardWorker& core) {
+InputState ShardFastPath::ReadQueue(Time read_time, int worker_index, shard::ShardWorker& core) {
+  bpf::WakeupState& wakeups = kernel_->GetWakeupState(worker_index);
+  wakeups.StartRead();
   size_t count = 0;
-  core.ReceiveFromFastPath(os::ReadClock(), [&](Time now, shard::DataPath& path) {
+  core.ReceiveFromFastPath(read_time, [&](Time now, shard::DataPath& path) {
     count = kernel_->GetQueue(worker_index)
                 .ReadRecords(kMaxRecordsPerRead, [&](const bpf::RecordHeader& header, Bytes body) {
                   const Time arrival_time = std::min(now, Time(Duration(header.arrival_time_ns)));
@@ -96,6 +100,7 @@ InputState ShardFastPath::ReadQueue(int worker_index, shard::ShardWorker& core) 
                   }
                 });
   });
+  wakeups.FinishRead(fastpath::ToNanoseconds(read_time), count);
   return count < kMaxRecordsPerRead ? InputState::kDrained : InputState::kBacklogged;
 }
 

@@ -34,7 +34,7 @@ class ShardFastPath {
   ShardFastPath() = default;
 
   absl::Status LoadProgram(const config::ShardConfig& config);
-  InputState ReadQueue(int worker_index, shard::ShardWorker& core);
+  InputState ReadQueue(Time read_time, int worker_index, shard::ShardWorker& core);
   void SendUnroutedPacket(Time now, Time arrival_time, Bytes packet, shard::DataPath& path);
 
   Random random_ = Random::CreateFromEntropy();

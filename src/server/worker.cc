@@ -54,8 +54,8 @@ void Worker::RemoveDevice(io::TunDevice& device) {
 
 absl::Status Worker::AddDatagramInput(const DatagramInput& input) {
   datagram_inputs_.push_back(input);
-  return loop_->AddInput(core_id_, input.descriptor, [this, input] {
-    return std::min(input.read_datagrams(*core_), InputState::kPrimaryDrained);
+  return loop_->AddInput(core_id_, input.descriptor, [input] {
+    return std::min(input.read_datagrams(os::ReadClock()), InputState::kPrimaryDrained);
   });
 }
 
@@ -100,7 +100,17 @@ void Worker::Receive(Time now, std::span<const Datagram> datagrams) {
 }
 
 Time Worker::Poll(Time now, InputState input_state) {
-  const Time next_poll_time = core_->Poll(now, input_state);
+  Time next_poll_time = kNever;
+  for (const DatagramInput& input : datagram_inputs_) {
+    if (!input.get_next_read_time) continue;
+    if (input.read_datagrams(now) != InputState::kDrained) {
+      input_state = std::max(input_state, InputState::kPrimaryDrained);
+      next_poll_time = now;
+    } else if (const Time read_time = input.get_next_read_time(); read_time > now) {
+      next_poll_time = std::min(next_poll_time, read_time);
+    }
+  }
+  next_poll_time = std::min(next_poll_time, core_->Poll(now, input_state));
   for (io::TunDevice* device : devices_) device->FlushPackets();
   for (const Output& output : outputs_) output.flush();
   return next_poll_time;

@@ -26,8 +26,11 @@ class Worker final : private NodeCore {
   // A source of datagrams other than the worker's sockets.
   struct DatagramInput {
     int descriptor = -1;
-    std::function<InputState(NodeCore& core)> read_datagrams;  // See io::EventLoop::Reader.
+    std::function<InputState(Time now)> read_datagrams;  // See io::EventLoop::Reader.
     std::function<void(CounterMap& total)> add_drop_counters;
+    // Set if datagrams can arrive without an event on `descriptor`. They are then read before each
+    // poll, and at the returned time if that is in the future.
+    std::function<Time()> get_next_read_time;
   };
 
   // A destination of packets other than the worker's sockets and devices.

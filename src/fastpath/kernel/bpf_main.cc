@@ -1,6 +1,7 @@
 // The XDP program of a shard: the Translator, and the Ethernet frames around its packets.
 
 #include "bpf/underlay.h"
+#include "bpf/wakeup_state.h"
 #include "bpf/worker_queue_writer.h"
 #include "fastpath/kernel/listener.h"
 #include "fastpath/probe_responder.h"
@@ -28,6 +29,7 @@ SHARDNAT_BPF_MAP(token_buckets, BPF_MAP_TYPE_LRU_HASH, sizeof(fastpath::Account)
                  0);
 SHARDNAT_BPF_MAP(next_hops, BPF_MAP_TYPE_HASH, sizeof(shardnat::Ipv4Address),
                  sizeof(shardnat::bpf::NextHop), 0);
+SHARDNAT_BPF_ARRAY(wakeup_states, shardnat::bpf::WakeupState);
 SHARDNAT_BPF_WORKER_QUEUES(worker_queues);
 SHARDNAT_BPF_MAP(frame_states, BPF_MAP_TYPE_PERCPU_ARRAY, sizeof(uint32_t), sizeof(FrameState), 0);
 
@@ -104,7 +106,8 @@ class FrameFinisher {
 
   // An established connection must not wait for a stopped worker, so the packet leaves anyway.
   void ReportEvent() {
-    if (!bpf::TryQueueEvent(&worker_queues, verdict_.worker_index, state_.now_ns, verdict_.event)) {
+    if (!bpf::TryQueueEvent(&worker_queues, verdict_.worker_index, state_.now_ns, verdict_.event,
+                            SelectWakeup(/*is_urgent=*/false))) {
       __sync_fetch_and_add(
           &tunnel::GetElement(shard_.workers, verdict_.worker_index).lost_event_count, 1);
     }
@@ -141,10 +144,19 @@ class FrameFinisher {
                                    .source_port = state_.source.port,
                                    .type = type};
     is_left_to_worker_ = true;
-    if (!bpf::TryQueueFrame(&worker_queues, verdict_.worker_index, header, frame_, offset)) {
+    if (!bpf::TryQueueFrame(&worker_queues, verdict_.worker_index, header, frame_, offset,
+                            SelectWakeup(verdict_.hop.type != tunnel::Type::kHostMessage))) {
       verdict_.outcome = Counter::kWorkerQueueFull;
     }
     return XDP_DROP;
+  }
+
+  bpf::Wakeup SelectWakeup(bool is_urgent) const {
+    auto* wakeups =
+        bpf::FindValue<bpf::WakeupState>(&wakeup_states, uint32_t{verdict_.worker_index});
+    return wakeups == nullptr || wakeups->TakeWakeup(state_.now_ns, is_urgent)
+               ? bpf::Wakeup::kAlways
+               : bpf::Wakeup::kNever;
   }
 
   bpf::Frame frame_;

@@ -47,6 +47,7 @@ absl::StatusOr<KernelFastPath> KernelFastPath::Load(const Config& config, const 
   object.SetEntryCount("token_buckets", kMaxAccountCount);
   object.SetEntryCount("next_hops", kMaxNextHopCount);
   object.SetEntryCount("worker_queues", config.worker_count);
+  object.SetEntryCount("wakeup_states", config.worker_count);
   object.SetInnerMapTemplate("worker_queues", path.queues_.front()->GetDescriptor());
   RETURN_IF_ERROR(object.Load());
 
@@ -60,6 +61,7 @@ absl::StatusOr<KernelFastPath> KernelFastPath::Load(const Config& config, const 
   path.tables_.shard().settings = MakeSettings(config, random);
   ASSIGN_OR_RETURN(const std::span<Listener> listeners, object.MapArray<Listener>("listener"));
   listeners.front() = listener;
+  ASSIGN_OR_RETURN(path.wakeup_states_, object.MapArray<bpf::WakeupState>("wakeup_states"));
   RETURN_IF_ERROR(path.ConnectQueues());
   return path;
 }

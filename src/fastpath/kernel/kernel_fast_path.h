@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "bpf/object.h"
+#include "bpf/wakeup_state.h"
 #include "bpf/worker_queue.h"
 #include "fastpath/kernel/listener.h"
 #include "fastpath/table_set.h"
@@ -29,6 +30,9 @@ class KernelFastPath {
   bpf::WorkerQueue& GetQueue(uint32_t worker_index) const { return *queues_[worker_index]; }
   // A hash map from an Ipv4Address to a bpf::NextHop, for each host and bpf::kInternetDestination.
   int GetNextHopMapDescriptor() const { return object_->GetMapDescriptor("next_hops"); }
+  bpf::WakeupState& GetWakeupState(uint32_t worker_index) const {
+    return wakeup_states_[worker_index];
+  }
 
  private:
   KernelFastPath() = default;
@@ -37,6 +41,7 @@ class KernelFastPath {
 
   std::unique_ptr<bpf::Object> object_;
   std::vector<std::unique_ptr<bpf::WorkerQueue>> queues_;
+  std::span<bpf::WakeupState> wakeup_states_;
   TableSet tables_;
 };
 
