@@ -48,10 +48,10 @@ def _find_napi_threads(device: str) -> set[int]:
 
 
 def steer_receive(namespace: Namespace, sender: Namespace, device: str, cpus: Sequence[int],
-                  poll_interval_us: int = 0) -> None:
+                  poll_interval_us: int = 0, sender_device: str = "") -> None:
     """Moves the receive processing of each queue of a veth from the sender's CPU to `cpus`."""
     # A veth uses NAPI only if it has GRO and its peer has no TSO.
-    sender.run("ethtool", "-K", device, "tso", "off")
+    sender.run("ethtool", "-K", sender_device or device, "tso", "off")
     namespace.run("ethtool", "-K", device, "gro", "on")
     old_threads = _find_napi_threads(device)
     settings = {"gro_flush_timeout": poll_interval_us * 1000, "napi_defer_hard_irqs": 20,

@@ -70,6 +70,15 @@ def steer_link(node: Namespace, node_cpus: Sequence[int], switch: Namespace,
     steer_receive(switch, node, device, switch_cpus, UNMEASURED_POLL_INTERVAL_US)
 
 
+def add_delivery_links(switch: Namespace, cpus: Sequence[int]) -> None:
+    """Gives each lane one of `cpus`. See DeliveryLink in bench/switch/routes.h."""
+    for index, cpu in enumerate(cpus):
+        name = f"lane-{index}"
+        switch.run_ip_commands([f"link add to-{name} up type veth peer name {name}",
+                                f"link set {name} up"])
+        steer_receive(switch, switch, name, [cpu], UNMEASURED_POLL_INTERVAL_US, f"to-{name}")
+
+
 class Generator:
     """Plays the hosts and the servers, and forwards among the devices of the namespace `switch`."""
 

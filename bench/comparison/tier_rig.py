@@ -4,7 +4,7 @@ import contextlib
 
 from . import addresses
 from .cpus import MEASURED_POLL_INTERVAL_US, CpuAllocator, pin_process
-from .generator import Generator, steer_link
+from .generator import Generator, add_delivery_links, steer_link
 from .rate_search import Rig
 from .shardnat_gateway import ROUTER, TUNNEL_PREFIX, Cluster, ClusterOptions
 from .testbed import BenchmarkError, Testbed
@@ -40,6 +40,8 @@ def start_tier_rig(testbed: Testbed, options: ClusterOptions, flow_count: int) -
     process_cpus = allocator.take_cpus(1)
     cluster = Cluster(testbed, options)
     queue_cpus = _steer_links(cluster, options, allocator)
+    if not options.shards_share_cpus:
+        add_delivery_links(cluster.switch, allocator.take_cpus(options.lane_count))
     generator = Generator(testbed, cluster.switch, allocator.take_cpus(options.lane_count),
                           flow_count, cluster.fabric_settings)
     generator.add_routes({f"{address}/32": name for name, address in cluster.addresses.items()})
