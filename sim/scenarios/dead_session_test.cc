@@ -209,6 +209,17 @@ TEST(DeadSessionTest, FailbackDelaysNoExpiry) {
   EXPECT_EQ(sim.CountSessions(), 0);
 }
 
+TEST(DeadSessionTest, RepliesKeepTheirSessionsWhileNoRouterForwardsTheHostsPackets) {
+  DeadSessionScenario sim(UseOneTimeout());
+  sim.ConnectFlowOfEachProtocol();
+  const auto has_packet = [](const Message& message) {
+    return !GetTunneledPacket(message.datagram).empty();
+  };
+  sim.network().DropMessages({.from = {kAllHosts}, .to = {kAllRouters}, .filter = has_packet});
+  sim.SendReplies(3 * kTimeout);
+  for (const Flow& flow : sim.traffic().flows()) EXPECT_EQ(flow.undelivered_count, 0);
+}
+
 TEST(DeadSessionTest, HostsAnswerDoesNotDependOnTheFlowsHome) {
   DeadSessionScenario sim(UseOneTimeout());
   sim.ConnectFlow(sim.MakeFlowSpec(Protocol::kUdp));

@@ -203,6 +203,23 @@ TEST_F(SessionReplicaTest, HandoffKeepsTheExtensionByAnEarlierTakeover) {
   ExpectExpiryAfter(flow, kLease + 300s);
 }
 
+TEST_F(SessionReplicaTest, HandoffKeepsTheDeadlineOfASessionThatALostBuddyMadeOverdue) {
+  const FlowKey flow = OpenFlow(Protocol::kUdp);
+  AdvanceTime(200s);
+  owner_->expiry().RecordUnseenPackets(now_);
+  AdvanceTime(200s);
+  HandOff();
+  ExpectExpiryAfter(flow, kLease + 100s);
+}
+
+// A CPU can write those of a removed session to the fast path's entry after that is reused.
+TEST_F(SessionReplicaTest, SequenceNumbersFromBeforeTheHandshakeAreIgnored) {
+  const FlowKey flow = OpenFlow();
+  owner_->tracker().TrackActivity(now_, *FindSession(flow), {now_, {.vm = {{900'000'000, 5}}}});
+  TrackPacket(flow, Direction::kInbound, kSyn | kAck);
+  EXPECT_EQ(GetStateName(*FindSession(flow)), "established");
+}
+
 TEST_F(SessionReplicaTest, OnlyRenewalOrLaggingTakeoverExtendsAnOverdueSession) {
   const auto open_overdue_flow = [&] {
     const FlowKey flow = OpenFlow(Protocol::kUdp);
