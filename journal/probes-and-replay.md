@@ -17,6 +17,9 @@ The kernel answers probes, so an echo does not say that the worker has handled a
 the echo has a mask of the classes in which a datagram went to the worker, and the worker's lag. When a process dies, only those classes of
 the rounds within the lag are replayed. Without classes, one SYN would make a whole round of established traffic a duplicate.
 
+Without XDP, a datagram in the socket of a stopped worker is not counted while another worker still answers probes. Its round looked like
+congestion, and the copy was discarded. A short round is now kept, and counts as no loss, until the workers have finished it.
+
 The program stops answering 60 ms after its worker's last heartbeat.
 
 ## Copies of one packet

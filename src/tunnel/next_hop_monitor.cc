@@ -76,6 +76,7 @@ void NextHopMonitor::HandleEcho(Time now, NextHopId id, const Probe& echo) {
     if (round.confirmation_time == kNever) ResolveRound(now, id, echo, round);
     if (round.confirmation_time != kNever && round.confirmation_time <= finished_time) {
       round.class_mask = 0;
+      next_hop.quality.RecordDatagrams(0, std::exchange(round.missing_count, 0));
     }
   }
   for (size_t count = 0; count <= index && next_hop.rounds.front().class_mask == 0; ++count) {
@@ -89,12 +90,17 @@ void NextHopMonitor::ResolveRound(Time now, NextHopId id, const Probe& echo, End
   // Negative if the network has duplicated a datagram.
   const int missing_count = static_cast<int16_t>(round.datagram_count - report.datagram_count);
   if (missing_count > 0 && std::cmp_less(age, settings_.miss_count)) return;
-  if (round.MayBeReplayed() && age < kReportedRoundCount) {
-    next_hops_.at(id).quality.RecordDatagrams(round.datagram_count, std::max(missing_count, 0));
-  }
-  if (missing_count > 0 && round.borders_outage) return ReplayRound(id, round);
+  const bool is_counted = round.MayBeReplayed() && age < kReportedRoundCount;
+  round.missing_count = is_counted ? std::max(missing_count, 0) : 0;
   round.confirmation_time = now;
-  round.class_mask &= report.worker_class_mask;
+  PathQuality& quality = next_hops_.at(id).quality;
+  if (is_counted) quality.RecordDatagrams(round.datagram_count, 0);
+  if (missing_count <= 0) {
+    round.class_mask &= report.worker_class_mask;
+  } else if (round.borders_outage) {
+    quality.RecordDatagrams(0, std::exchange(round.missing_count, 0));
+    ReplayRound(id, round);
+  }
 }
 
 Time NextHopMonitor::Poll(Time now) {

@@ -95,10 +95,12 @@ class NextHopMonitor {
     Time start_time;
     Time probe_time;
     uint16_t datagram_count = 0;
+    // Without XDP these may only be waiting in a socket, until the workers have finished the round.
+    uint16_t missing_count = 0;
     // The classes that may need a replay: all, until the round has arrived in full, and then those
     // that the next hop's worker has not finished.
     uint32_t class_mask = ~uint32_t{0};
-    Time confirmation_time = kNever;  // When an echo showed that it has arrived in full.
+    Time confirmation_time = kNever;  // When an echo gave its final count.
     // The probe before or after it had no echo. Otherwise a loss is congestion, which a replay of
     // the whole round would feed.
     bool borders_outage = false;

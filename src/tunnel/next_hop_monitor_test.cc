@@ -84,6 +84,7 @@ class NextHopMonitorTest : public testing::Test, private NextHopMonitor::Delegat
   size_t loss_period_ = 0;     // Likewise for a datagram that is lost.
   Duration datagram_delay_{};  // More than probes have.
   Duration echo_delay_{};      // Of every third echo.
+  bool uses_xdp_ = true;       // Otherwise a worker counts its own datagrams.
   Duration max_delay_{};
   int probe_count_ = 0;
   int state_change_count_ = 0;
@@ -103,6 +104,7 @@ class NextHopMonitorTest : public testing::Test, private NextHopMonitor::Delegat
       if (!is_copy && loss_period_ != 0 && index % loss_period_ == 0) return;
       Datagram& datagram = datagrams_[index];
       const bool needs_worker = worker_period_ != 0 && index % worker_period_ == 0;
+      if (needs_worker && now_ >= receiver.worker_stop_time && !uses_xdp_) return;
       if (!is_copy) receiver.counters.CountDatagram(datagram.hop, needs_worker);
       if (needs_worker && now_ >= receiver.worker_stop_time) return;
       if (++datagram.finish_count == 1)
@@ -302,6 +304,17 @@ TEST_F(NextHopMonitorTest, OnlyWhatDiedWithTheWorkerIsReplayed) {
   receivers_[kOwner].is_reachable = false;
   RunFor(20ms, /*is_sending=*/true);
   ExpectNoLoss(/*max_duplicate_count=*/15);
+}
+
+TEST_F(NextHopMonitorTest, WhatWaitsInTheSocketOfAStoppedWorkerIsReplayed) {
+  worker_period_ = 2;
+  uses_xdp_ = false;
+  RunFor(200ms, /*is_sending=*/true);
+  receivers_[kOwner].worker_stop_time = now_;
+  RunFor(60ms, /*is_sending=*/true);
+  receivers_[kOwner].is_reachable = false;
+  RunFor(20ms, /*is_sending=*/true);
+  ExpectNoLoss(/*max_duplicate_count=*/320);
 }
 
 TEST_F(NextHopMonitorTest, CapturedEchoDoesNotKeepANextHopUp) {
