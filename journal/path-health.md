@@ -48,7 +48,18 @@ Ten crashes of a router in the local cluster, with 16 UDP flows that send every 
 | To the VM | 23, 26, 28, 28, 30, 33, 34, 35, 55, 102 | 20 to 84 |
 
 The two long gaps were not traced. A cluster that shared 2 CPUs with four busy loops for 40 s sent 97,482 packets, with no loss, no duplicate and no
-route change upstream. The mechanisms were not timed one by one.
+route change upstream.
+
+A limit of 300 kbit/s for 14 s, with 48 TCP and UDP flows that send every 20 ms, one run each:
+
+| Limited | Longest gap, s | Lost UDP messages |
+|---|---|---|
+| A router to all shards | 0.57 | 0 |
+| A router to every machine | 0.05 | 2 |
+| A host to its router | 0.12 | 0 |
+| The border to a router | 0.09 | 19 |
+
+The mechanisms were not timed one by one.
 
 ## What went wrong
 
@@ -60,10 +71,12 @@ route change upstream. The mechanisms were not timed one by one.
 - **A copy took the detour too early,** to an idle router that had not yet probed the dead shard, and a copy has one attempt. With no replica up,
   it now waits until 100 ms after the control links have failed.
 - **A hold-down delayed expiry,** because hosts reported it as an outage. The echo now tells a hold-down from present loss.
+- **An owner with 5% loss kept its slices for over 3 s** in some runs. A control link has too few datagrams to show that, so routers now tell it.
 
 ## Open
 
 - Degraded routers are avoided however few remain, which can overload the rest. Those then become degraded too, and all are used again.
 - A router probes each shard that it uses every millisecond. That is under a tenth of the packets only above 10,000 packets/s on the path,
   and a host's probes only above 400 packets/s.
+- An uplink that limits only large packets passes the pings, and is not avoided.
 - One slice without a healthy path from any router makes all routers impaired, and so hides a second fault of one of them.

@@ -275,6 +275,16 @@ TEST(FabricTest, LossyOrSlowOwnerIsReplaced) {
   }
 }
 
+TEST(FabricTest, OwnerThatLosesOnlyPacketsIsReplaced) {
+  FabricScenario sim;
+  const auto has_packet = [](const Message& message) {
+    return !GetTunneledPacket(message.datagram).empty();
+  };
+  sim.network().ImpairMessages({.to = {kOwner}, .filter = has_packet}, {.loss_probability = 0.05});
+  EXPECT_EQ(sim.MeasureAfter(1s).lost_count, 0);
+  EXPECT_TRUE(sim.RunUntil([&] { return sim.GetOwner(kSlice) != kOwner; }, 2s));
+}
+
 TEST(FabricTest, LossyRouterIsAvoidedWithoutATakeover) {
   FabricScenario sim;
   sim.network().ImpairMessages({.from = {Node::Router(0)}, .both_ways = true},

@@ -65,6 +65,13 @@ bool RouteTable::HasAnnouncer(NextHopIndex next_hop) const {
                      [&](const auto& entry) { return entry.second.route.next_hop == next_hop; });
 }
 
+bool RouteTable::IsPathDegraded(wire::PeerId peer) const {
+  const auto entry = announcers_.find(peer);
+  if (entry == announcers_.end()) return false;
+  const tunnel::NextHopState state = next_hops_.GetState(entry->second.route.next_hop);
+  return state.IsUp() && state.is_failing;
+}
+
 void RouteTable::RemoveAnnouncements(wire::PeerId peer, std::span<const SliceId> slices) {
   for (const SliceId id : slices) {
     std::erase_if(slices_.at(id).announcements,

@@ -230,15 +230,16 @@ void Router::UpdateRoutes(Time now) {
     }
   }
   packet_path_.HandleRouteChange();
-  const wire::RouterState state{GetRouteCount(),
-                                GetRouteCount() == 0 || routes_.HasUnhealthyRoute()};
+  wire::RouterState state{GetRouteCount(), GetRouteCount() == 0 || routes_.HasUnhealthyRoute()};
   const bool is_failing = GetRouteCount() == 0 || routes_.HasFailingRoute();
   tunnel::StoreShared(tables_.router->route_count, GetRouteCount());
   tunnel::StoreShared(tables_.router->impairment,
                       (state.is_impaired ? tunnel::Probe::kUnhealthyRouteFlag : 0) |
                           (is_failing ? tunnel::Probe::kFailingRouteFlag : 0));
-  const std::string encoded_state = wire::EncodeState(state);
-  for (const auto& [peer, link] : shard_links_) link->PublishState(AsBytes(encoded_state));
+  for (const auto& [peer, link] : shard_links_) {
+    state.is_path_degraded = routes_.IsPathDegraded(peer);
+    link->PublishState(AsBytes(wire::EncodeState(state)));
+  }
 }
 
 }  // namespace shardnat::fabric

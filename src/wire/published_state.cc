@@ -23,6 +23,7 @@ std::string EncodeState(const RouterState& state) {
   proto::RouterState message;
   message.set_route_count(state.route_count);
   message.set_is_impaired(state.is_impaired);
+  message.set_is_path_degraded(state.is_path_degraded);
   return message.SerializeAsString();
 }
 
@@ -46,7 +47,7 @@ std::optional<ShardState> DecodeShardState(Bytes bytes) {
 RouterState DecodeRouterState(Bytes bytes) {
   proto::RouterState message;
   if (!message.ParseFromArray(bytes.data(), bytes.size())) return {};
-  return {message.route_count(), message.is_impaired()};
+  return {message.route_count(), message.is_impaired(), message.is_path_degraded()};
 }
 
 }  // namespace shardnat::wire

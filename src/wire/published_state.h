@@ -45,6 +45,8 @@ struct ShardState {
 struct RouterState {
   uint32_t route_count = 0;
   bool is_impaired = false;
+  // To the receiving shard. Packets show a slight loss much sooner than the heartbeats of a link.
+  bool is_path_degraded = false;
 };
 
 std::string EncodeState(const ShardState& state);

@@ -56,7 +56,7 @@ void RouteAnnouncer::HandleLinkChange(const Link& link) {
 
 size_t RouteAnnouncer::GetHealthyLinkCount() const {
   return std::ranges::count_if(routers_, [](const Router& router) {
-    return router.link->IsUp() && !router.link->IsDegraded();
+    return router.link->IsUp() && !router.link->IsDegraded() && !router.state.is_path_degraded;
   });
 }
 
