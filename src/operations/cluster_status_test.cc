@@ -181,6 +181,15 @@ TEST_F(ClusterStatusTest, SilentHostIsCriticalOnlyIfItRunsAndAnOwnerHasNoRelay) 
   EXPECT_THAT(ListProblems(), ElementsAre("critical host_down"));
 }
 
+TEST_F(ClusterStatusTest, HostThatReachesOnlyARouterWithoutRoutesIsUnreachable) {
+  AddReadyNode("router-0");
+  AddReadyNode("router-1");
+  AddReadyNode("host-0")["link_problems"].push_back({{"peer", "router-0"}, {"state", "down"}});
+  EXPECT_TRUE(BuildStatus().is_healthy);
+  (*replies_["router-1"])["ready"] = false;
+  EXPECT_EQ(ListProblems().front(), "critical host_unreachable");
+}
+
 TEST_F(ClusterStatusTest, ReplacedEtcdIsUnhealthyUntilTheShardsHaveRepairedIt) {
   state_->revision = 1;
   (*replies_["shard-0"])["etcd_revision"] = 40;

@@ -96,6 +96,18 @@ void DetectNodeProblems(const ClusterStatus& status, Problems& problems) {
                  "cannot write the flow log{}; records are being lost", check_flow_log, problems);
 }
 
+// A router without routes still answers the host's probes.
+bool ReachesOnlyUnreadyRouters(const ClusterStatus& status, const NodeStatus& host) {
+  const auto is_usable = [&](const NodeStatus& router) {
+    return router.IsReady() && std::ranges::none_of(host.link_problems, [&](const auto& link) {
+             return link.peer == router.name && link.state == "down";
+           });
+  };
+  const auto ready_count = std::ranges::count_if(status.routers, &NodeStatus::IsReady);
+  return ready_count > 0 && ready_count < std::ssize(status.routers) &&
+         std::ranges::none_of(status.routers, is_usable);
+}
+
 void DetectHostPathProblems(const ClusterStatus& status, Problems& problems) {
   std::map<std::string, std::map<VmId, NodeNames>> shards_by_host;  // And by the probed VM.
   for (const ShardStatus& shard : status.shards) {
@@ -108,6 +120,7 @@ void DetectHostPathProblems(const ClusterStatus& status, Problems& problems) {
   const auto check_paths = [&](const NodeStatus& node) -> std::optional<std::string> {
     if (!node.name.starts_with("host-")) return std::nullopt;
     if (!node.GetField("has_router", true)) return "all routers";
+    if (ReachesOnlyUnreadyRouters(status, node)) return "all ready routers";
     // A host cannot answer a probe for a VM that has left it without a record.
     auto& shards_by_vm = shards_by_host[node.GetField<std::string>("listen")];
     NodeNames shards;
