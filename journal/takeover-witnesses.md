@@ -37,3 +37,13 @@ so an unbounded search would make every slice visit every shard during an outage
 It shortened the wait for a buddy after a false takeover ([admission-after-takeover.md](admission-after-takeover.md)). A pause now has to last about
 twice as long to cause a takeover, and established flows do not wait for one. After a longer pause on a slow network, new flows again wait for a
 whole snapshot, as they do after a crash: 0.9 s in that entry's scenario with a round trip of 10 ms.
+
+## The handshake packet that a pause lost
+
+The test of a paused owner had once counted one SYN retransmission. Its cause was not found.
+
+- My guess was that the paused owner's XDP program confirmed replies to its successor's sessions and dropped them as unsolicited. A mutation that
+  doubles the time for which it answers probes disproved that: a router leaves the owner when their link times out, before any takeover.
+- On commit 2fbee27, 120 pauses under about 1,700 connects/s lost no single connect, and neither did 70 runs of that test's pause cases. One pause
+  lost 106 during a stall of a router, and three runs lost UDP replies, all on an overloaded machine.
+- With the new takeover, 180 runs of those cases passed, so the test excuses nothing.
