@@ -16,12 +16,18 @@ class IndexPool {
         next_unused_(first_),
         limit_(next_unused_ + table_size / worker_count) {}
 
+  // The result of the next TakeIndex().
+  std::optional<uint32_t> PeekIndex() const {
+    if (!free_indexes_.empty()) return free_indexes_.back();
+    return next_unused_ < limit_ ? std::optional(next_unused_) : std::nullopt;
+  }
   std::optional<uint32_t> TakeIndex() {
-    if (free_indexes_.empty()) {
-      return next_unused_ < limit_ ? std::optional(next_unused_++) : std::nullopt;
+    const std::optional<uint32_t> index = PeekIndex();
+    if (!free_indexes_.empty()) {
+      free_indexes_.pop_back();
+    } else if (index) {
+      ++next_unused_;
     }
-    const uint32_t index = free_indexes_.back();
-    free_indexes_.pop_back();
     return index;
   }
   void FreeIndex(uint32_t index) { free_indexes_.push_back(index); }

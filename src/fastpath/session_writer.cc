@@ -1,15 +1,23 @@
 #include "fastpath/session_writer.h"
 
+#include <array>
+
 #include "base/check.h"
+#include "base/prefetch.h"
 #include "fastpath/index_writer.h"
 
 namespace shardnat::fastpath {
 namespace {
 
-std::pair<IndexKey, IndexKey> GetIndexKeys(const Settings& settings, const Binding& binding) {
-  return {IndexKey::ForFlow(settings, binding.tenant, binding.protocol, binding.GetInsideEndpoint(),
-                            binding.GetRemoteEndpoint()),
-          IndexKey::ForPublicEndpoint(settings, binding.GetPublicEndpoint())};
+std::array<IndexKey, 2> GetIndexKeys(const Settings& settings, const packet::FlowKey& flow,
+                                     Endpoint public_endpoint) {
+  return {IndexKey::ForFlow(settings, flow.tenant, flow.protocol, flow.inside, flow.remote),
+          IndexKey::ForPublicEndpoint(settings, public_endpoint)};
+}
+
+packet::FlowKey GetFlow(const Binding& binding) {
+  return {binding.tenant, binding.protocol, binding.GetInsideEndpoint(),
+          binding.GetRemoteEndpoint()};
 }
 
 }  // namespace
@@ -30,7 +38,8 @@ std::optional<SessionIndex> SessionWriter::AddSession(const Binding& binding, Vm
 std::optional<SessionIndex> SessionWriter::TryAddSession(Binding binding, VmId vm,
                                                          SessionMode mode) {
   SHARDNAT_CHECK(binding.generation != 0 && packet::IsSupported(binding.protocol));
-  const auto [flow_key, endpoint_key] = GetIndexKeys(tables_.settings(), binding);
+  const auto [flow_key, endpoint_key] =
+      GetIndexKeys(tables_.settings(), GetFlow(binding), binding.GetPublicEndpoint());
   for (const IndexKey& key : {flow_key, endpoint_key}) {
     __builtin_prefetch(tables_.GetEntry<Bucket>(key.bucket_index()), /*rw=*/1);
   }
@@ -42,6 +51,7 @@ std::optional<SessionIndex> SessionWriter::TryAddSession(Binding binding, VmId v
     return std::nullopt;
   }
 
+  if (const std::optional<SessionIndex> next = indexes_.PeekIndex()) PrefetchSession(*next);
   Session& session = sessions_[*index];
   session.last_packet_time = 0;
   session.sequence_numbers = {};
@@ -61,11 +71,27 @@ void SessionWriter::RemoveSession(SessionIndex index) {
   const Binding binding = sessions_[index].binding.GetWritten();
   SHARDNAT_CHECK(binding.generation != 0);
   sessions_[index].binding.Write({});
-  const auto [flow_key, endpoint_key] = GetIndexKeys(tables_.settings(), binding);
+  const auto [flow_key, endpoint_key] =
+      GetIndexKeys(tables_.settings(), GetFlow(binding), binding.GetPublicEndpoint());
   RemoveFromIndex(tables_, flow_key, index);
   RemoveFromIndex(tables_, endpoint_key, index);
   vms_.RemoveReference(binding.vm_index);
   indexes_.FreeIndex(index);
+}
+
+void SessionWriter::PrefetchSession(SessionIndex index) const {
+  PrefetchRange(&sessions_[index], sizeof(Session));
+}
+
+void SessionWriter::PrefetchBuckets(const packet::FlowKey& flow, Endpoint public_endpoint) const {
+  for (const IndexKey& key : GetIndexKeys(tables_.settings(), flow, public_endpoint)) {
+    PrefetchRange(tables_.GetEntry<Bucket>(key.bucket_index()), sizeof(Bucket));
+  }
+}
+
+void SessionWriter::PrefetchBucketsOf(SessionIndex index) const {
+  const Binding& binding = sessions_[index].binding.GetWritten();
+  PrefetchBuckets(GetFlow(binding), binding.GetPublicEndpoint());
 }
 
 void SessionWriter::SetDestinationFilter(std::function<bool(Ipv4Address)> is_blocked) {

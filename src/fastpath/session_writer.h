@@ -22,6 +22,9 @@ class SessionWriter {
   // slice's table then is not complete, and the worker gets the session's packets.
   std::optional<SessionIndex> AddSession(const Binding& binding, VmId vm, SessionMode mode);
   void RemoveSession(SessionIndex index);
+  void PrefetchSession(SessionIndex index) const;
+  void PrefetchBuckets(const packet::FlowKey& flow, Endpoint public_endpoint) const;
+  void PrefetchBucketsOf(SessionIndex index) const;
   void SetMode(SessionIndex index, SessionMode mode) {
     sessions_[index].requested_mode = mode;
     PublishMode(sessions_[index]);

@@ -42,6 +42,7 @@ void RecordApplier::PrefetchRecords(std::span<const Bytes> records) const {
     if constexpr (requires { entry.binding; }) {
       add_port(bound_ports, entry.binding.public_endpoint);
       new_flow_hashes.push_back(table_.HashFlow(entry.binding.flow));
+      table_.mirror().PrefetchBinding(entry.binding.flow, entry.binding.public_endpoint);
     } else if constexpr (requires { entry.public_endpoint; }) {
       add_port(std::is_same_v<Entry, UpdateRecord> ? updated_ports : released_ports,
                entry.public_endpoint);
@@ -57,7 +58,11 @@ void RecordApplier::PrefetchRecords(std::span<const Bytes> records) const {
     table_.ports().PrefetchState(port);
   }
   for (const uint64_t hash : new_flow_hashes) table_.PrefetchChain(hash);
-  for (const PortIndex port : updated_ports) table_.PrefetchSession(table_.GetIdByPort(port));
+  for (const PortIndex port : updated_ports) {
+    const SessionId id = table_.GetIdByPort(port);
+    table_.PrefetchSession(id);
+    table_.mirror().PrefetchSession(id);
+  }
   PrefetchBatch<SessionId> removed_ids;
   for (const PortIndex port : released_ports) {
     removed_ids.push_back(table_.GetIdByPort(port));

@@ -26,6 +26,11 @@ class SessionMirror {
   virtual void RemoveSession(SessionId id) = 0;
   // Returns nullopt if the fast path has translated no packet of the session.
   virtual std::optional<MirroredActivity> ReadActivity(Time now, SessionId id) const = 0;
+
+  // Start to load the memory that the calls above need, for an existing and for a new session.
+  virtual void PrefetchSession(SessionId /*id*/) const {}
+  virtual void PrefetchBinding(const packet::FlowKey& /*flow*/,
+                               Endpoint /*public_endpoint*/) const {}
 };
 
 }  // namespace shardnat::nat

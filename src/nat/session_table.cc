@@ -75,6 +75,7 @@ void SessionTable::PrefetchSessions(std::span<const SessionId> ids) const {
     PrefetchSession(id);
     lifetimes_.PrefetchHistory(id);
     timers_.PrefetchTimer(id);
+    mirror_.PrefetchSession(id);
   }
 }
 
@@ -89,6 +90,7 @@ void SessionTable::PrefetchRemovals(std::span<const SessionId> ids) const {
     if (session == nullptr) continue;
     const PortIndex port = GetPortSpace().ToIndex(session->GetPublicEndpoint());
     PrefetchIdByPort(port);
+    mirror_.PrefetchBinding(session->GetFlow(), session->GetPublicEndpoint());
     ports_.PrefetchRelease(port, session->GetFlow(), session->vm);
   }
 }

@@ -46,6 +46,7 @@ void VmDirectory::UpdateDetaches(Time now, const VmRecord* old_record, const VmR
 }
 
 void VmDirectory::HandleRecordChange(VmId vm, const store::VmRecord* record) {
+  stored_locations_.erase(vm);
   const auto observed = observed_.find(vm);
   if (record != nullptr && observed != observed_.end() &&
       observed->second.location.attachment.move_counter <= record->move_counter) {
@@ -71,11 +72,14 @@ VmLocation VmDirectory::Locate(VmId vm) const {
 }
 
 VmLocation VmDirectory::LocateInStore(VmId vm) const {
+  const auto cached = stored_locations_.find(vm);
+  if (cached != stored_locations_.end()) return cached->second;
   const store::VmRecord* record = store::FindVmRecord(records_, vm);
   if (record == nullptr || record->is_detached) return {};
-  return MakeLocation({vm, record->tenant, record->move_counter, record->host_endpoint.address,
-                       record->host_endpoint.port, tunnel::KeyId{record->key_id}},
-                      record->inside_address);
+  return stored_locations_[vm] =
+             MakeLocation({vm, record->tenant, record->move_counter, record->host_endpoint.address,
+                           record->host_endpoint.port, tunnel::KeyId{record->key_id}},
+                          record->inside_address);
 }
 
 bool VmDirectory::Observe(const VmLocation& sender) {

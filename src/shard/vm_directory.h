@@ -22,7 +22,10 @@ class VmDirectory {
   explicit VmDirectory(ChangeHandler handle_change) : handle_change_(std::move(handle_change)) {}
 
   // May change any location, without a call of the handler.
-  void SetKeys(std::vector<tunnel::ClusterKey> keys) { keys_ = std::move(keys); }
+  void SetKeys(std::vector<tunnel::ClusterKey> keys) {
+    keys_ = std::move(keys);
+    stored_locations_.clear();
+  }
   const std::vector<tunnel::ClusterKey>& keys() const { return keys_; }
   // Costs only the pages that have changed. detaches() omits those of the first table: they are of
   // unknown age, and the VM may since have been attached without a record.
@@ -65,6 +68,8 @@ class VmDirectory {
   ChangeHandler handle_change_;
   std::vector<tunnel::ClusterKey> keys_;
   store::VmTable records_;
+  // Caches LocateInStore() for attached VMs, because it derives a key.
+  mutable absl::flat_hash_map<VmId, fastpath::VmLocation> stored_locations_;
   bool has_records_ = false;
   nat::DetachHistory detaches_;
   absl::flat_hash_map<VmId, Observation> observed_;

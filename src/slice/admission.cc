@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <vector>
 
 #include "slice/overflow.h"
 
@@ -184,16 +185,16 @@ bool Admission::TakePacedTurn(Time now, const WaitingPacket& front) {
 Time Admission::Poll(Time now, InputState input_state) {
   next_retry_time_ = kNever;
   int budget = throttle_.StartPoll(now, input_state);
-  for (size_t untried_count = waiting_tenants_.size();
-       untried_count > 0 && !waiting_tenants_.empty() && log_.CanAdmit();) {
-    const auto next = waiting_tenants_.upper_bound(last_served_tenant_);
-    last_served_tenant_ = (next == waiting_tenants_.end() ? waiting_tenants_.begin() : next)->first;
-    if (!RetryFrontPacket(now, last_served_tenant_)) {
-      --untried_count;
-      continue;
-    }
-    if (--budget == 0) break;
-    untried_count = waiting_tenants_.size();
+  // The tenants take turns. One that cannot proceed gets no further turn in this poll.
+  std::vector<TenantId> tenants;
+  for (const auto& [tenant, backlog] : waiting_tenants_) tenants.push_back(tenant);
+  std::ranges::rotate(tenants, std::ranges::upper_bound(tenants, last_served_tenant_));
+  for (size_t turn = 0; turn < tenants.size() && budget > 0 && log_.CanAdmit(); ++turn) {
+    const TenantId tenant = tenants[turn];
+    if (!RetryFrontPacket(now, tenant)) continue;
+    last_served_tenant_ = tenant;
+    tenants.push_back(tenant);
+    --budget;
   }
   throttle_.FinishPoll(now, /*is_budget_exhausted=*/budget == 0);
   return budget == 0 ? now : next_retry_time_;

@@ -39,7 +39,12 @@ FastTable::~FastTable() {
 
 bool FastTable::RemoveSomeSessions() {
   constexpr int kStepSize = 512;
+  constexpr nat::SessionId kPrefetchDistance = 8;
   for (int count = 0; count < kStepSize && !indexes_.empty(); ++count) {
+    // An id that has wrapped around is not installed.
+    const nat::SessionId next_id = indexes_.size() - kPrefetchDistance;
+    PrefetchSession(next_id - kPrefetchDistance);
+    if (IsInstalled(next_id)) session_writer_.PrefetchBucketsOf(indexes_[next_id]);
     RemoveSession(indexes_.size() - 1);
     indexes_.pop_back();
   }
@@ -76,6 +81,14 @@ void FastTable::RemoveSession(nat::SessionId id) {
   missed_event_times_.erase(id);
   if (IsInstalled(id)) session_writer_.RemoveSession(indexes_[id]);
   if (id < indexes_.size()) missing_count_ -= std::exchange(indexes_[id], kUnused) == kMissing;
+}
+
+void FastTable::PrefetchSession(nat::SessionId id) const {
+  if (IsInstalled(id)) session_writer_.PrefetchSession(indexes_[id]);
+}
+
+void FastTable::PrefetchBinding(const packet::FlowKey& flow, Endpoint public_endpoint) const {
+  session_writer_.PrefetchBuckets(flow, public_endpoint);
 }
 
 std::optional<nat::MirroredActivity> FastTable::ReadActivity(Time now, nat::SessionId id) const {

@@ -33,6 +33,8 @@ class FastTable final : public nat::SessionMirror {
 
   void UpdateSession(nat::SessionId id, const nat::Session& session, bool is_vm_silent) override;
   void RemoveSession(nat::SessionId id) override;
+  void PrefetchSession(nat::SessionId id) const override;
+  void PrefetchBinding(const packet::FlowKey& flow, Endpoint public_endpoint) const override;
   std::optional<nat::MirroredActivity> ReadActivity(Time now, nat::SessionId id) const override;
   // By the sender's Direction. Only for a session with activity.
   std::array<fastpath::SequenceNumbers, 2> GetSequenceNumbers(nat::SessionId id) const;
