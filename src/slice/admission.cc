@@ -196,7 +196,7 @@ Time Admission::Poll(Time now, InputState input_state) {
     tenants.push_back(tenant);
     --budget;
   }
-  throttle_.FinishPoll(now, /*is_budget_exhausted=*/budget == 0);
+  throttle_.FinishPoll(now, /*is_budget_exhausted=*/budget == 0, queues_.GetTotalCount());
   return budget == 0 ? now : next_retry_time_;
 }
 

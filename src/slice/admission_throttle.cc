@@ -7,8 +7,8 @@ namespace {
 
 // The later packets of so few flows are a small part of one iteration's input, so a backlog ends.
 constexpr int kOverloadedBudget = 4;
-// A burst, or the backlog of a failover, is admitted within this time and loses no packet.
-constexpr Duration kMinExhaustionToStartSaturation = 250ms;
+// A burst, or a failover's snapshots, make the queue grow for less than this and lose no packet.
+constexpr Duration kMinExhaustionToStartSaturation = 500ms;
 constexpr Duration kMinExhaustionToExtendSaturation = 5ms;
 constexpr Duration kSaturationDuration = 250ms;
 
@@ -22,8 +22,14 @@ int AdmissionThrottle::StartPoll(Time now, InputState input_state) {
   return is_overloaded_ ? kOverloadedBudget : kMaxBudget;
 }
 
-void AdmissionThrottle::FinishPoll(Time now, bool is_budget_exhausted) {
-  exhaustion_start_time_ = is_budget_exhausted ? std::min(exhaustion_start_time_, now) : kNever;
+void AdmissionThrottle::FinishPoll(Time now, bool is_budget_exhausted, size_t waiting_count) {
+  // A queue that shrinks needs no shedding, however long that takes.
+  if (exhaustion_start_time_ == kNever ||
+      (!is_saturated_ && waiting_count < initial_waiting_count_)) {
+    exhaustion_start_time_ = now;
+    initial_waiting_count_ = waiting_count;
+  }
+  if (!is_budget_exhausted) exhaustion_start_time_ = kNever;
   const Duration min_exhaustion =
       is_saturated_ ? kMinExhaustionToExtendSaturation : kMinExhaustionToStartSaturation;
   if (exhaustion_start_time_ <= now - min_exhaustion) {

@@ -16,7 +16,7 @@ class AdmissionThrottle {
 
   // Returns how many waiting packets this poll may retry.
   int StartPoll(Time now, InputState input_state);
-  void FinishPoll(Time now, bool is_budget_exhausted);
+  void FinishPoll(Time now, bool is_budget_exhausted, size_t waiting_count);
 
   // Whether every new flow must wait for its turn in a poll.
   bool IsActive() const { return is_overloaded_ || is_saturated_; }
@@ -27,6 +27,7 @@ class AdmissionThrottle {
   const Duration overload_threshold_;
   Time backlog_start_time_ = kNever;
   Time exhaustion_start_time_ = kNever;  // Every poll since then has used its whole budget.
+  size_t initial_waiting_count_ = 0;     // At `exhaustion_start_time_`.
   Time saturation_end_time_ = Time::min();
   bool is_overloaded_ = false;
   bool is_saturated_ = false;
