@@ -7,8 +7,9 @@
 namespace shardnat::server {
 namespace {
 
-// About 87,000 first packets.
-constexpr uint32_t kQueueByteCount = 16 << 20;
+// About 22,000 first packets. An overloaded worker must read it within failover.max_packet_age, or
+// it drops other shards' quota messages as stale, and their admission stops too.
+constexpr uint32_t kQueueByteCount = 4 << 20;
 constexpr size_t kMaxRecordsPerRead = 256;
 
 }  // namespace
