@@ -65,3 +65,6 @@ disagree. A dead host still does not.
 It was also true for about 0.5 s after an empty etcd had started, when `shard evacuate` still failed: the shards' reports alone were healthy. A shard now reports the revision that it has seen and its
 pending repairs. Its revision can also exceed etcd's because the two are read at different moments, so `status` then asks again, with etcd last. The same second query hides the
 milliseconds of a handoff in which no shard reports the owner's role.
+
+The exhaustive test now has 152 faults, and also requires `healthy` to be false while traffic stops. In the last full run 148 passed. In three of the others a router's route outlasted a cut from the border router by
+the BGP hold time, so failed pings now count too. In the fourth, the hosts reached only a router without routes. Some one-way cuts drop only the answers to probes, and are critical although traffic passes.

@@ -127,7 +127,7 @@ TEST_F(EventLoopTest, ReaderCanRemoveItself) {
 TEST_F(EventLoopTest, CallThatTimedOutNeverRuns) {
   std::vector<int> calls;
   Mailbox& mailbox = loop_->GetMailbox();
-  EXPECT_TRUE(absl::IsDeadlineExceeded(mailbox.Call([&](Time) { calls.push_back(1); }, 1ms)));
+  EXPECT_TRUE(absl::IsUnavailable(mailbox.Call([&](Time) { calls.push_back(1); }, 1ms)));
   EXPECT_TRUE(mailbox.Post([&](Time) { calls.push_back(2); }).ok());
   std::thread thread([&] { loop_->Run(); });
   EXPECT_TRUE(mailbox.Call([&](Time) { calls.push_back(3); }, 10s).ok());

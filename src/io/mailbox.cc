@@ -44,8 +44,8 @@ absl::Status Mailbox::Call(const Task& task, Duration timeout) {
   }));
   if (completion.wait_for(timeout) != std::future_status::ready &&
       !state->is_decided.test_and_set()) {
-    return MakeError(absl::StatusCode::kDeadlineExceeded,
-                     "the worker thread did not answer within {}", FormatDuration(timeout));
+    return MakeError(absl::StatusCode::kUnavailable, "the worker thread did not answer within {}",
+                     FormatDuration(timeout));
   }
   completion.wait();
   return absl::OkStatus();
