@@ -233,15 +233,6 @@ TEST_F(CheckerTest, RefusalCountersMustMatchTheRefusalsSeen) {
   }
 }
 
-TEST_F(CheckerTest, SynsThatRoutersShedCountAsRefusals) {
-  for (int index = 0; index < 100; ++index) AddRefusedFlow(15s);
-  AddRefusals(15s, 40);
-  for (const auto& [count, violation_count] : {std::pair{58U, 1}, {60U, 0}, {61U, 1}}) {
-    record_.router_samples = {{15s, 0}, {15100ms, count}};
-    EXPECT_EQ(GetMetric(kRefusalCounterViolationCount), violation_count) << count;
-  }
-}
-
 TEST_F(CheckerTest, FlowAboveTheCapIsAnOvershoot) {
   workload_.tenant_groups[0].session_cap = 2;
   AddFlow(10s, 40s);

@@ -45,18 +45,14 @@ struct CounterIncrease {
 
 CounterIncrease GetRefusalIncrease(const RunRecord& record, Interval interval) {
   CounterIncrease increase;
-  const auto add_sample = [&](auto& previous, const auto& sample) {
+  std::map<int, ShardSample> previous_samples;
+  for (const ShardSample& sample : record.shard_samples) {
+    ShardSample& previous = previous_samples[sample.shard];
     const auto step = static_cast<double>(sample.refusal_count - previous.refusal_count);
     if (interval.Overlaps({previous.time, sample.time})) increase.maximum += step;
     if (previous.time >= interval.begin && sample.time <= interval.end) increase.minimum += step;
     previous = sample;
-  };
-  std::map<int, ShardSample> previous_shard_samples;
-  for (const ShardSample& sample : record.shard_samples)
-    add_sample(previous_shard_samples[sample.shard], sample);
-  RouterSample previous_router_sample;
-  for (const RouterSample& sample : record.router_samples)
-    add_sample(previous_router_sample, sample);
+  }
   return increase;
 }
 

@@ -146,7 +146,6 @@ absl::StatusOr<RunRecord> RunPhases(const RunContext& context, RunClock& clock,
   if (!hosts.empty()) start_task([&] { return host_processes.SampleProcesses(); });
   if (context.deployment.IsCoordinator()) {
     start_task([&] { return SampleRoutes(context); });
-    start_task([&] { return SampleRouterRefusals(context); });
   }
   for (const int shard : sampled_shards)
     start_task([&, shard] { return SampleShard(context, shard); });

@@ -98,24 +98,6 @@ RunRecord SampleRoutes(const RunContext& context) {
   return record;
 }
 
-RunRecord SampleRouterRefusals(const RunContext& context) {
-  RunRecord record;
-  std::map<RouterId, uint64_t> previous_counts;
-  uint64_t total = 0;
-  do {
-    for (const wire::RouterAddress& router : context.deployment.GetFabric().routers) {
-      const absl::StatusOr<json> report = ReadReport(context, ToString(router.id));
-      if (!report.ok()) continue;
-      const uint64_t count = report->at("drops").value("router_overload_syn", uint64_t{0});
-      uint64_t& previous = previous_counts.try_emplace(router.id, count).first->second;
-      total += count < previous ? count : count - previous;  // A restart resets the counter.
-      previous = count;
-    }
-    record.router_samples.push_back({context.clock.ReadTime(), total});
-  } while (WaitForNextSample(context.clock));
-  return record;
-}
-
 RunRecord SampleShard(const RunContext& context, int shard) {
   RunRecord record;
   CounterAccumulator refusals;

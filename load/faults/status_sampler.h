@@ -14,9 +14,6 @@ absl::StatusOr<std::vector<RouteRecord>> ReadRoutes(const RunContext& context,
 // Records every change of a route.
 RunRecord SampleRoutes(const RunContext& context);
 
-// Records the SYNs that overloaded routers refuse, across their restarts.
-RunRecord SampleRouterRefusals(const RunContext& context);
-
 // Records the refusal counters and the protection of one shard, across its restarts.
 RunRecord SampleShard(const RunContext& context, int shard);
 

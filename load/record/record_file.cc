@@ -33,7 +33,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunRecord, events, defect_counts, topology, g
 
 namespace {
 
-constexpr std::string_view kFormatLine = "shardnat load record, version 3\n";
+constexpr std::string_view kFormatLine = "shardnat load record, version 4\n";
 
 struct PartRecord {
   RunIdentity run;
@@ -52,7 +52,6 @@ void VisitTables(Record& record, const Visitor& visit) {
   visit(record.generator_flows);
   visit(record.routes);
   visit(record.shard_samples);
-  visit(record.router_samples);
   visit(record.buckets);
   visit(record.resources);
 }

@@ -106,7 +106,6 @@ void MergeRecord(RunRecord part, RunRecord& total) {
   AppendRows(part.server_errors, total.server_errors);
   AppendRows(part.routes, total.routes);
   AppendRows(part.shard_samples, total.shard_samples);
-  AppendRows(part.router_samples, total.router_samples);
   AddRows(part.buckets, total.buckets);
   AddRows(part.resources, total.resources);
   total.events.resize(std::max(total.events.size(), part.events.size()));

@@ -133,12 +133,6 @@ struct ShardSample {
   uint64_t refusal_count = 0;
 };
 
-struct RouterSample {
-  Micros time{};
-  // The SYNs that all routers have shed since the start of the run.
-  uint64_t refusal_count = 0;
-};
-
 // A resolved selector.
 struct NodeSet {
   Role role = Role::kShard;
@@ -218,7 +212,6 @@ struct RunRecord {
   std::deque<GeneratorFlows> generator_flows;
   std::deque<RouteRecord> routes;
   std::deque<ShardSample> shard_samples;
-  std::deque<RouterSample> router_samples;
   std::vector<TrafficBucket> buckets;                        // One for each kBucketDuration.
   std::vector<ResourceSample> resources;                     // One for each second.
   std::vector<EventRecord> events;                           // One for each of Workload::events.
