@@ -10,9 +10,9 @@ node selects it, and `fast_path.xdp = false` leaves all packets to the workers. 
 | The translator and its tables | [fast-path.md](fast-path.md) |
 | The router | [thin-router.md](thin-router.md) |
 | Failure detection and replay | [probes-and-replay.md](probes-and-replay.md) |
-| Keys, clocks and limits of a host | [routed-host-agent.md](routed-host-agent.md) |
+| Keys, clocks and limits of a host | [host-agent.md](host-agent.md) |
 | Blocked destinations, captured datagrams and detaches | [routed-input-checks.md](routed-input-checks.md) |
-| Test beds | [routed-local-cluster.md](routed-local-cluster.md), [routed-simulation.md](routed-simulation.md) |
+| Test beds | [underlay-switch.md](underlay-switch.md), [border-router.md](border-router.md), [routed-simulation.md](routed-simulation.md) |
 
 ## The tunnel
 
@@ -31,7 +31,7 @@ inside address, so a shard verifies a VM that it has never heard of.
 
 The target is 2 times the peer at first. The delay is not traced. A shard's workers and its receive processing share one CPU, which is the first suspect.
 On a busy machine a real-time priority for the receive threads made it worse. The shard's program took about 0.9 us for a packet there.
-[routed-load.md](routed-load.md) has the stalls, and [routed-host-agent.md](routed-host-agent.md) one stream's rate.
+[routed-load.md](routed-load.md) has the stalls, and [single-stream.md](single-stream.md) one stream's rate.
 
 ## What is missing before it can be the default
 

@@ -1,10 +1,69 @@
 # One TCP stream
 
-The target is the rate of the same iperf3 stream through Linux NAT, each way. **It is missed.** Version
-0.1.0 reached a third of it: the peer passes 64 KB from end to end, whereas the host agent, the router and
-the shard each handled 48 packets.
+The target is the rate of the same iperf3 stream through Linux NAT, each way. **It is missed, and in the local cluster the XDP data path
+is slower than version 0.3.0's user-space router.**
 
-## The result, and a wrong conclusion
+## With XDP
+
+| 32 vCPUs, MTU 1,500 | Out, Gbit/s | In, Gbit/s | CPUs | wrk, connections/s |
+|---|---|---|---|---|
+| XDP, one run on an idle machine | 2.25 | 2.67 | 1.9, 2.0 | 6,415 |
+| 0.3.0, two runs on another idle machine | 5.31, 5.47 | 4.78, 4.45 | 3.7 to 4.1 | |
+| XDP (clang -O1), at a load average of 76 | 1.43, 1.49, 1.61 | 1.76, 1.64, 1.79 | | 4,398, 2,735, 3,004 |
+| 0.3.0, alternately with those | 2.18, 3.05, 1.94 | 2.40, 3.25, 2.01 | | 5,846, 6,841, 5,934 |
+| The same 0.3.0, moved to a bridge that segments, with GRO | 1.51, 0.80, 1.46 | 1.62, 1.54, 1.44 | | 6,502, 4,768, 5,321 |
+
+In one run of `scripts/bench streams` on that busy machine, shardnat had 1.86 out and 2.05 in, Linux NAT 9.8 and 7.1, and Linux NAT behind a
+link that segments 3.3 and 3.4.
+
+wrk saturates the host agent's thread, and 55% of that thread's time is the other machines' receive processing. On the idle machine, RPS on
+the host's port and the border router gave 8,112 to 8,482 connections/s, and with NAPI threads on the routers one run had 11,779, and 14,091 retransmissions in a
+stream. Neither took a stream beyond 3.04 Gbit/s. [underlay-switch.md](underlay-switch.md) says why neither was kept.
+
+### The limit
+
+5.3 Gbit/s is 490,000 segments/s, so each thread on the path has 2.0 us for one. Linux NAT and 0.3.0 never meet that bound on virtual
+devices: they pass up to 64 KB as one buffer, and no packet of 1,500 bytes ever exists. An XDP program needs single packets. A NIC makes
+them at no cost to a CPU, but veth does it in software.
+
+| Share of the host agent's CPU, outbound, on a busy machine | Percent |
+|---|---|
+| veth copies each segment into a new, zeroed page | 29 |
+| Segmentation and the switch's TC program | 9 |
+| The router's and the shard's programs | 10 |
+| Rings, the border router's GRO, the server's TCP, and the ACKs' way back | 27 |
+| The agent itself, with its system calls | 25 |
+
+The copy alone took 1.6 us on a CPU of its own. veth takes a reference to the page for `XDP_TX`, so its page pool cannot recycle it, and
+the kernel zeroes each new one. It skips the copy only for a buffer whose head is a page fragment. GSO makes none. Packet
+sockets and AF_XDP should not either, and were not tried. Only the last row is a host's cost in a deployment; no run on real NICs confirms that.
+
+### Each change
+
+| Change | Gbit/s before and after | Kept |
+|---|---|---|
+| [A BPF switch](underlay-switch.md) for the bridge | Out 1.38 to 2.00, in 1.15 to 1.85 | Yes |
+| A UDP checksum on TCP deliveries (busy machine; with the 16 source ports and the socket's larger reads) | In 1.41 and 1.32 to 1.90 and 1.93 | Yes |
+| A pinned real-time NAPI thread for each machine, and segmentation on the sender's CPU | Out 2.0 to 2.48 and 3.15, in 1.85 to 3.80 and 3.32 | No: it loses frames, and takes 4 to 4.8 CPUs |
+| Copying merged packets at the receiver, so that pages are freed while in the cache | Out 1.54 to 1.77 against 1.62 to 1.81 | No: the allocation fell from 19% to 4%, but the copy took 9% |
+| At most 44 segments in a VM's packet, so that it fits one train | Out 1.40 to 1.84 against 1.39 to 1.48 | No |
+
+**The checksum.** Linux merges no UDP datagrams without one, so the agent read a stream one datagram at a time. A correct TCP segment sums to
+the complement of its pseudo-header, so the shard derives the outer checksum from 22 words of headers. The host's kernel, not the VM, now drops a
+corrupt segment.
+
+**A wrong guess.** A thread for each machine should have divided 5.4 us by four. But the router's thread alone then took 4 us for a packet,
+because every buffer came from another CPU's cache and each batch had to wake the next stage.
+
+**Not built: TC programs for whole trains.** Only they could reach the peer. A delivery's MAC covers each segment's sequence number and
+checksum, so they would need another MAC, copies of 64 KB in the router, and a second kernel path. The local cluster would then no longer test
+the XDP programs that a deployment runs.
+
+## With the user-space router, up to version 0.4.0
+
+Version 0.1.0 reached a third of the peer's rate: the host agent, the router and the shard each handled 48 packets for its 64 KB.
+
+### The result, and a wrong conclusion
 
 On an otherwise idle 32-vCPU machine, in three alternating runs of 4 s:
 
@@ -25,7 +84,7 @@ times here and once in the peer.
 Steal time hurts this path far more than the peer, because each of its five threads sleeps thousands of
 times a second. With 1.5 CPUs stolen the same binary fell to 1 Gbit/s while the peer kept 6.5.
 
-## Each change
+### Each change
 
 On the seven CPUs, alternately, with up to 0.35 CPUs of steal time. Each row adds to the one above.
 
@@ -66,7 +125,7 @@ against 7.1, 9.5 against 7.8), and it lost under steal time. It costs about 40% 
 **`std::ranges::copy`** from constant bytes is a byte loop in g++ 12. It took 29% of the router, and
 `std::copy` raised the stream from 4.1 to 6.0 Gbit/s (one run each).
 
-## What remains
+### What remains
 
 | Percent of the process, on the seven CPUs | Router, out | Router, in | Host agent, out |
 |---|---|---|---|
@@ -81,7 +140,7 @@ against 7.1, 9.5 against 7.8), and it lost under steal time. It costs about 40% 
 With three quarters in the kernel, user space cannot close the gap. Not tried: vhost-net or shared memory
 towards VMs, and reading from TUN straight into the payload store (2%).
 
-## Sockets and TUN under mixed traffic
+### Sockets and TUN under mixed traffic
 
 In `tier_mixed` with `--no-xdp`, 80% of a router worker's time is in the kernel: `sendmmsg` 37%, TUN writes
 21%, TUN reads 10% and `recvmmsg` 10%. No function exceeds 5%, and the system call entry itself is about 1%,

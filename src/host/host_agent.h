@@ -30,7 +30,7 @@ class VmPacketSink {
 };
 
 // Sends each packet of a host's VMs in one datagram to a slice, through a router, and takes
-// deliveries straight from shards. See journal/routed-host-agent.md.
+// deliveries straight from shards. See journal/host-agent.md.
 class HostAgent final : public NodeCore {
  public:
   // `config` must be valid. The references must outlive the agent.

@@ -1,4 +1,4 @@
-# The local cluster of the routed data path
+# The local cluster with XDP and a border router
 
 **Problem.** The [first local cluster](local-cluster.md) cannot test the routed data path. macvlan has no
 native XDP. Its faults are nftables hooks inside a machine, which see neither the input nor the output of an
@@ -7,25 +7,7 @@ IP, which needs a real gateway and real routes back to the routers.
 
 ## Underlay
 
-Each machine has one veth pair to a bridge in the operator's namespace. The first cluster measured this as
-about 20% slower than macvlan, so the linked data path keeps macvlan.
-
-| Setting, for shards and routers | Without it |
-|---|---|
-| GRO on the bridge port, set once both ends are up | The port has no NAPI, and discards `XDP_TX` and redirected frames |
-| No transmit offloads on the port | The program gets partial checksums |
-| No transmit offloads on `eth0` | A socket's packets take the backlog queue and XDP frames the ring, so a probe can overtake the packets that it confirms |
-| A pfifo on the port | The 256-entry ring overflows in bursts |
-
-Four TCP streams from a host to a machine with an XDP program, 2 s each, alternately, at a load average of
-about 80 on 32 cores:
-
-| | Retransmissions | Gbit/s |
-|---|---|---|
-| **pfifo of 10,000** (chosen) | 176, 185, 143 | 0.88, 1.48, 0.95 |
-| No queue | 16,936, 11,095, 15,638 | 0.96, 0.93, 0.98 |
-
-The bridge has static entries and does not flood, so no machine sees another's packets.
+See [underlay-switch.md](underlay-switch.md).
 
 A router has one interface here, although the deployment guide gives it a second one for the uplink. That halves
 the devices and lets one rule cut any pair of machines. The cost: this cluster does not test redirects between interfaces.
@@ -40,9 +22,9 @@ BIRD cannot connect sooner than about 1 s after its start, so it starts with the
 
 ## Faults
 
-- Cuts are nftables tables of the bridge family. They match ports, not addresses, because a translated packet
+- Cuts match the ports of the switch, not addresses, because a translated packet
   does not carry its shard's address.
-- A crash first drops everything on the machine's port, in one transaction, and then kills its processes and
+- A crash first drops everything on the machine's port, and then kills its processes and
   removes its XDP program and BIRD's routes. The first cluster begins with SIGSTOP. That would not stop the program, and
   would turn each crash into a pause followed by a crash. Setting the port down would be a loss of carrier.
 - Sockets that the killed processes leave in the kernel survive, and are cut off until they time out or the machine starts.
@@ -75,5 +57,3 @@ One run each, with 48 UDP flows that send every 20 ms, and XDP:
 | A router crashes, or is cut from the border router | 277 ms, until BFD expires | 251 to 267 |
 | A router is cut from all shards | 668 ms | 810 |
 | A shard is cut from the border router or from a host | Until the cut ends, because nothing checks the output path yet | All on that path |
-
-A router's `XDP_TX` can still overflow the ring of its bridge port, which has no queue: 74 frames in 6 s at about 1 Gbit/s.

@@ -1,8 +1,7 @@
-# The host agent of the routed data path
+# The host agent
 
-A routed host has no link: it sends one datagram for each packet and takes deliveries from any shard. So everything that a link gave it
-(a key, replay protection, a verdict on its attachments, the map, failover) needs another source. `host::RoutedAgent` shares the map,
-the slice choice and the SYN history with the linked agent, and the server drives either through `host::Agent`.
+A host has no link: it sends one datagram for each packet and takes deliveries from any shard. So everything that a link gave it
+(a key, replay protection, a verdict on its attachments, the map, failover) needs another source.
 
 ## Keys
 
@@ -60,17 +59,42 @@ under overload the copies would double the load. That is reasoned, not measured.
 workers. UDP has no SYN, so the limiter remembers the hashes of admitted flows. A direct-mapped table would be cheaper, but two busy
 flows in one slot would count every packet as a first one. The keys are `vm_limits.packet_rate` and `vm_limits.first_packet_rate`.
 
-## One stream is slower
+## A flood from one VM
 
-One iperf3 stream in the local cluster, in the same three runs (load average over 30 on 32 cores, clang -O1):
+Each device gets a bounded read in each iteration, so a flood overflows only its own VM's queue. But all replies share one socket. With
+64 datagrams for the socket and 64 for each device, the replies to a flood could outrun the reader. The socket now has a bound in bytes, which
+allows 2,048 small datagrams. That is reasoned; no run showed such a loss.
 
-| Path | From the VM | To the VM |
+One VM offered 460,000 to 500,000 packets/s for 4 s. Another tenant on its host had 20 flows that sent every 5 ms, and opened 30 more. One run
+each, at a load average of 54 on 32 cores:
+
+| Flood | The other tenant's longest gap | Lost |
 |---|---|---|
-| linked | 2.16 to 3.44 Gbit/s | 1.90 to 3.32 Gbit/s |
-| routed | 0.81 to 0.97 Gbit/s | 0.71 to 0.84 Gbit/s |
+| One UDP flow | 9 ms | 0 |
+| SYNs to closed ports | 21 ms | 0 |
+| A new UDP flow for each packet | 28 ms | 0 |
 
-`perf` puts 84 to 87% of the agent's time in the kernel. The agent sends trains, but they are segmented before XDP on a veth, and the
-router's and the shard's programs then run on the agent's CPU. Deliveries arrive one datagram at a time. The agent's own code and libc
-take about 10%, so the remedy is in the path, not in the agent.
+## Restarts
 
-The agent has one socket, so its datagrams' source port does not carry the flow's hash: one host uses one receive queue of a router.
+When a process ends, its socket's queue is freed and its TUN devices drop what the VMs send. Another process has to hold the descriptors.
+
+| Holder | Verdict |
+|---|---|
+| systemd's descriptor store | One library call, but the local cluster and other service managers would need a second mechanism |
+| The old agent, until the new one has started | `systemctl restart` never runs both, and it does not cover a crash |
+| A child process (`io::DescriptorStore`) | Chosen |
+
+The descriptors are unread messages of a socket pair. So the agent replaces them by itself, and a detached VM's device is free when the call
+returns, which a move between two agents on one machine needs. The child only passes one end of the pair on.
+
+A device's packets have no arrival time. The first version kept them for `max_packet_age` after the agent's death, which let the packets of
+an earlier pause through. The agent now restarts a timer while it runs.
+
+With 10,000 packets/s in either direction, 18 restarts of 121 to 457 ms lost no packet. At 50,000 packets/s the device's 4,096 entries
+overflowed. One earlier restart took 2.9 s and lost its packets. The suspect is the `fsync` of the send clock's file, which a restart now skips.
+
+## Source ports
+
+A UDP socket has one source port, and a raw socket has no GSO. So the agent sends from 16 sockets, by the flow's hash. Probes use the
+listening socket, because their echoes return to it. Flows then rarely share a train. In five alternating runs on a busy machine, wrk had
+2,812 to 3,946 connections/s with 16 ports, and 2,856 to 3,533 with one.
