@@ -8,7 +8,7 @@ missing is an address for each slice, and a way to say "this record version, thi
 | Rank | A fixed MED for each role, or one from the record's generation | The generation. BIRD keeps announcing a paused owner, so its successor must outrank it without its help |
 | Where the routes point | A TUN device that disappears with the process, or `lo` | `lo`. The XDP program outlives a crash too, so established flows lose nothing, and the takeover outranks the routes |
 | Which table | Main, or one of their own | Their own. In the main table a shard's lookup for a slice that it announces would never leave the machine |
-| A host without a map, or with a removed slice | A route for each former slice, or the whole tunnel prefix from every shard | The whole prefix. The shard that gets such a packet readdresses it, as a router does |
+| A host without a map, or with a removed slice | The whole tunnel prefix from every shard, or with the route of the map's first slice | With that route; its shard readdresses the packet, as a router does. The first option came first, and a killed process then kept its ECMP share for ever |
 | Without XDP | Read a TUN device and dispatch to the workers, or refuse | Refuse at start |
 
 A buddy starts each epoch with generation 0, so that it never outranks an owner that has not yet seen a write. Routers compare the epoch first.
@@ -27,5 +27,5 @@ The local cluster with four shards, 16 UDP flows that send every 4 ms each way, 
 ## Not covered
 
 - A shard does not know whether its BGP session is up. If BIRD alone stops, the buddy translates and relays first packets for as long, and `status` is healthy.
-- A crashed process that is never restarted keeps its routes. They are outranked, except for the whole tunnel prefix, and for a public prefix that a later slice reuses.
+- A crashed process that is never restarted keeps its routes. They are outranked, unless their slice is removed, and another slice gets its public prefix or the whole tunnel prefix.
 - The simulator, the audit and `shardnat load` use routers only.

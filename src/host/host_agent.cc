@@ -139,6 +139,11 @@ void HostAgent::SendMessage(Time now, const AttachedVm* vm, MessageType type, By
   if (vm == nullptr || !vm->keys) return;
   AttachedHeader header = MakeHeader(now, *vm->keys);
   header.stamp.message_type = type;
+  // No router spreads kAnySlice over the shards there.
+  if (paths_.UsesBgpFabric() && maps_.map() != nullptr) {
+    const auto slices = maps_.map()->slices();
+    header.hop.slice = slices[random_.DrawBelow(slices.size())].id;
+  }
   paths_.SendDatagram(now, random_(), Type::kHostMessage, header, vm->keys->tunnel_key,
                       BuildMessageBody(*vm, message));
 }

@@ -37,6 +37,7 @@ class RouterPaths final : private tunnel::NextHopMonitor::Delegate {
   Time Poll(Time now);
 
   // False while packets are lost or delayed before the router in use, or behind it.
+  bool UsesBgpFabric() const { return slice_addresses_.has_value(); }
   bool HasHealthyRouter() const;
   wire::LinkSetStatus GetStatus() const;
 

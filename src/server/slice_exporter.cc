@@ -33,18 +33,20 @@ SliceExporter::SliceExporter(const config::ShardConfig& config, io::RouteExporte
     : addresses_(config.core.slice_addresses.value()),
       exporter_(std::move(exporter)),
       events_(events),
-      announcements_(config.core.worker_count),
+      workers_(config.core.worker_count),
       thread_([this](const std::stop_token& stop_token) { RunThread(stop_token); }) {}
 
 void SliceExporter::SetAnnouncements(int worker_index,
-                                     std::span<const wire::Announcement> announcements) {
+                                     std::span<const wire::Announcement> announcements,
+                                     std::optional<SliceId> first_slice) {
   const std::lock_guard lock(mutex_);
-  Announcements previous = std::exchange(announcements_.at(worker_index), {});
+  auto previous =
+      std::exchange(workers_.at(worker_index), {.first_slice = first_slice}).announcements;
   for (wire::Announcement announcement : announcements) {
     // The metric has no room for the epoch, and a buddy starts each epoch with generation 0.
     announcement.generation =
         std::max(announcement.generation, previous[announcement.slice].generation);
-    announcements_[worker_index][announcement.slice] = announcement;
+    workers_[worker_index].announcements[announcement.slice] = announcement;
   }
   has_change_ = true;
   change_.notify_one();
@@ -52,9 +54,9 @@ void SliceExporter::SetAnnouncements(int worker_index,
 
 std::map<Ipv4Prefix, uint32_t> SliceExporter::ComputeMetrics() const {
   std::map<Ipv4Prefix, uint32_t> metrics;
-  for (const Announcements& announcements : announcements_) {
+  for (const auto& [announcements, first_slice] : workers_) {
     for (const auto& [slice, announcement] : announcements) {
-      metrics[addresses_.prefix] = kMaxMetric;
+      if (slice == first_slice) metrics[addresses_.prefix] = GetMetric(announcement);
       metrics[announcement.prefix] = GetMetric(announcement);
       metrics[{addresses_.GetEndpoint(slice).address}] = GetMetric(announcement);
     }

@@ -26,10 +26,15 @@ class SliceExporter {
                                                               EventSink& events);
 
   // Replaces the announcements of one worker. Thread-safe, and does not wait for the kernel.
-  void SetAnnouncements(int worker_index, std::span<const wire::Announcement> announcements);
+  // The whole tunnel prefix follows the route of `first_slice`.
+  void SetAnnouncements(int worker_index, std::span<const wire::Announcement> announcements,
+                        std::optional<SliceId> first_slice);
 
  private:
-  using Announcements = std::map<SliceId, wire::Announcement>;
+  struct WorkerRoutes {
+    std::map<SliceId, wire::Announcement> announcements;
+    std::optional<SliceId> first_slice;
+  };
 
   SliceExporter(const config::ShardConfig& config, io::RouteExporter exporter, EventSink& events);
 
@@ -43,7 +48,7 @@ class SliceExporter {
   std::mutex mutex_;
   std::condition_variable_any change_;
   bool has_change_ = false;
-  std::vector<Announcements> announcements_;  // By worker.
+  std::vector<WorkerRoutes> workers_;
   std::jthread thread_;  // Last, so that it is joined before the other members are destroyed.
 };
 

@@ -170,7 +170,9 @@ bool ShardWorker::AdoptNewestTenants() {
 }
 
 void ShardWorker::DistributeClusterChange() {
-  context_.announcer.SetMapVersion(placement::GetVersion(GetMap()));
+  if (const placement::MapPointer& map = GetMap()) {
+    context_.announcer.SetMapVersion(map->version(), map->slices().front().id);
+  }
   for (const auto& [id, slice] : slices_) slice->HandleClusterChange();
 }
 

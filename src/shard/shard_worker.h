@@ -58,7 +58,7 @@ class ShardWorker final : public NodeCore, private wire::LinkHandler, private Da
   // Returns whether the tenants of the cluster state had to be replaced.
   bool AdoptNewestTenants();
   void DistributeClusterChange();
-  // On the BGP fabric, any shard gets the packets of a host that has no map or names a removed
+  // On the BGP fabric, one shard gets the packets of a host that has no map or names a removed
   // slice. Returns the slice that starts their lookup, or nothing for other input.
   std::optional<SliceId> FindSubstituteSlice(const SliceInput& input) const;
   // Counts a drop and returns null if the slice is not hosted.

@@ -7,8 +7,9 @@
 
 namespace shardnat::tunnel {
 
-// On a BGP fabric, the datagrams for a slice go to an address that its replicas announce. Every
-// shard also announces the whole prefix, for kAnySlice and for slices that were removed.
+// On a BGP fabric, the datagrams for a slice go to an address that its replicas announce. Those
+// of the map's first slice also announce the whole prefix, for kAnySlice and for slices that were
+// removed.
 struct SliceAddresses {
   static constexpr uint8_t kPrefixLength = 16;  // One address for each SliceId.
 

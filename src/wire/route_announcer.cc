@@ -25,7 +25,8 @@ void RouteAnnouncer::SetRouters(std::span<const RouterAddress> routers) {
   PublishState();
 }
 
-void RouteAnnouncer::SetMapVersion(MapVersion version) {
+void RouteAnnouncer::SetMapVersion(MapVersion version, SliceId first_slice) {
+  first_slice_ = first_slice;
   if (std::exchange(map_version_, version) != version) PublishState();
 }
 
@@ -43,7 +44,7 @@ void RouteAnnouncer::PublishState() {
   for (const auto& [slice, announcement] : announcements_) {
     state.announcements.push_back(announcement);
   }
-  if (exporter_) exporter_(state.announcements);
+  if (exporter_) exporter_(state.announcements, first_slice_);
   const std::string bytes = EncodeState(state);
   for (const Router& router : routers_) router.link->PublishState(AsBytes(bytes));
 }

@@ -15,7 +15,8 @@ namespace shardnat::wire {
 // none, and passes the announcements to an Exporter.
 class RouteAnnouncer {
  public:
-  using Exporter = std::function<void(std::span<const Announcement>)>;
+  using Exporter =
+      std::function<void(std::span<const Announcement>, std::optional<SliceId> first_slice)>;
 
   // `links` must outlive the announcer.
   RouteAnnouncer(LinkSet& links, std::span<const RouterAddress> routers,
@@ -26,7 +27,8 @@ class RouteAnnouncer {
 
   // Connects to `routers`, and disconnects from all others.
   void SetRouters(std::span<const RouterAddress> routers);
-  void SetMapVersion(MapVersion version);
+  // `first_slice` has the lowest id in that map.
+  void SetMapVersion(MapVersion version, SliceId first_slice);
 
   // Replaces the announcement of its slice. Both methods are cheap when they change nothing.
   void Announce(const Announcement& announcement);
@@ -56,6 +58,7 @@ class RouteAnnouncer {
   const Exporter exporter_;
   std::vector<Router> routers_;
   MapVersion map_version_ = 0;
+  std::optional<SliceId> first_slice_;
   absl::btree_map<SliceId, Announcement> announcements_;
 };
 
