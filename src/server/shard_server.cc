@@ -42,10 +42,9 @@ bool MayHoldOnlyCopy(const shard::HostedSliceStatus& status) {
 
 // A shard sends tenants' packets through its own kernel, which would deliver those for any
 // of the machine's addresses to a local socket.
-absl::StatusOr<config::ShardConfig> LoadConfig(const config::Source& source) {
-  ASSIGN_OR_RETURN(config::ShardConfig config, config::LoadShardConfig(source));
-  ASSIGN_OR_RETURN(const std::set<Ipv4Address> addresses, io::ListLocalAddresses());
-  for (const Ipv4Address address : addresses) config.core.blocked_destinations.push_back({address});
+shard::ShardConfig BlockAddresses(shard::ShardConfig config,
+                                  const std::set<Ipv4Address>& addresses) {
+  for (const Ipv4Address address : addresses) config.blocked_destinations.push_back({address});
   return config;
 }
 
@@ -60,7 +59,7 @@ absl::Status DetachEarlierProgram(Ipv4Address listen_address) {
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<ShardServer>> ShardServer::Start(const config::Source& source) {
-  ASSIGN_OR_RETURN(const config::ShardConfig config, LoadConfig(source));
+  ASSIGN_OR_RETURN(const config::ShardConfig config, config::LoadShardConfig(source));
   std::unique_ptr<ShardServer> server(new ShardServer(source, config));
   RETURN_IF_ERROR(server->StartWorkers());
   return server;
@@ -74,6 +73,8 @@ absl::Status ShardServer::StartWorkers() {
   }
   ASSIGN_OR_RETURN(flow_log_, flowlog::FlowLog::Start(config.flow_log, config.core.id,
                                                       GetWorkerCount(), GetEventSink()));
+  core_config_ = config.core;
+  ASSIGN_OR_RETURN(local_addresses_, io::ListLocalAddresses());
   ASSIGN_OR_RETURN(fast_path_, ShardFastPath::Load(config));
   ASSIGN_OR_RETURN(etcd_, etcd::Client::Create(config.etcd, &GetEventSink()));
   etcd_->StartWatch([](const store::ClusterStatePointer&) {});
@@ -151,22 +152,37 @@ absl::Status ShardServer::StartShardWorker(int index, const store::ClusterStateP
     services.export_routes =
         std::bind_front(&SliceExporter::SetAnnouncements, slice_exporter_.get(), index);
   }
-  auto core = std::make_unique<shard::ShardWorker>(GetConfig().core, incarnation_, index,
-                                                   Random::CreateFromEntropy(), services);
+  auto core = std::make_unique<shard::ShardWorker>(BlockAddresses(core_config_, local_addresses_),
+                                                   incarnation_, index, Random::CreateFromEntropy(),
+                                                   services);
   RETURN_IF_ERROR(fast_path_->ConnectWorker(worker, *core));
   core->HandleClusterState(os::ReadClock(), state);
   return StartWorker(index, std::move(core));
 }
 
 absl::StatusOr<config::NodeSettings> ShardServer::ApplyConfig(const config::Source& source) {
-  ASSIGN_OR_RETURN(const config::ShardConfig config, LoadConfig(source));
+  ASSIGN_OR_RETURN(const config::ShardConfig config, config::LoadShardConfig(source));
   RETURN_IF_ERROR(config::ValidateReload(GetConfig().node, config.node));
-  RETURN_IF_ERROR(
-      PostToWorkers([config](shard::ShardWorker& core, Time) { core.Reload(config.core); }));
+  RETURN_IF_ERROR(ReloadWorkers(&config.core));
   return config.node;
 }
 
+absl::Status ShardServer::ReloadWorkers(const shard::ShardConfig* new_config) {
+  const std::lock_guard lock(config_mutex_);
+  ASSIGN_OR_RETURN(std::set<Ipv4Address> addresses, io::ListLocalAddresses());
+  if (new_config == nullptr && addresses == local_addresses_) return absl::OkStatus();
+  if (new_config != nullptr) core_config_ = *new_config;
+  RETURN_IF_ERROR(PostToWorkers([config = BlockAddresses(core_config_, addresses)](
+                                    shard::ShardWorker& core, Time) { core.Reload(config); }));
+  local_addresses_ = std::move(addresses);
+  return absl::OkStatus();
+}
+
 void ShardServer::RunMaintenance() {
+  if (const absl::Status status = ReloadWorkers(/*new_config=*/nullptr); !status.ok()) {
+    GetEventSink().ReportEvent(
+        {Event::Severity::kWarning, "cannot_block_local_addresses", std::string(status.message())});
+  }
   const absl::Status status = fast_path_->RefreshNextHops();
   if (!status.ok()) {
     GetEventSink().ReportEvent(

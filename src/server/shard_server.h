@@ -2,6 +2,8 @@
 
 #include <deque>
 #include <memory>
+#include <mutex>
+#include <set>
 #include <thread>
 
 #include "config/shard_config.h"
@@ -36,6 +38,8 @@ class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardCon
   absl::StatusOr<store::ClusterStatePointer> RegisterIncarnation();
   absl::Status StartShardWorker(int index, const store::ClusterStatePointer& state);
   absl::StatusOr<config::NodeSettings> ApplyConfig(const config::Source& source) override;
+  // With a null `new_config`, does nothing unless the machine's addresses have changed.
+  absl::Status ReloadWorkers(const shard::ShardConfig* new_config);
   void HandleUplinkChange(const absl::Status& status);
   void RunMaintenance() override;
   bool ContinueShutdown(Duration shutdown_duration) override;
@@ -43,6 +47,9 @@ class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardCon
   bool HasSlice(bool (*predicate)(const shard::HostedSliceStatus&));
   absl::Status RequestEvacuation();
 
+  std::mutex config_mutex_;  // Guards the next two, which the workers have last received.
+  shard::ShardConfig core_config_;
+  std::set<Ipv4Address> local_addresses_;
   std::unique_ptr<flowlog::FlowLog> flow_log_;
   std::unique_ptr<ShardFastPath> fast_path_;
   std::unique_ptr<SliceExporter> slice_exporter_;  // Null unless the fabric is BGP.

@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from harness.cluster import SERVER_ADDRESS
+from harness.waiting import wait_until
 
 SHARDS = ("shard-0", "shard-1")
 SERVER = (SERVER_ADDRESS, 4100)
@@ -45,6 +46,33 @@ def test_reload_blocks_an_established_flow_and_unblocks_it(cluster):
     reload_shards(lambda text: text.removeprefix(blocking_line))
     client.sendto(b"after", SERVER)
     assert server.recvfrom(100) == (b"after", public_endpoint)
+
+
+def test_addresses_that_the_machine_gains_are_blocked(cluster):
+    def count_outcomes():
+        shards = cluster.get_status()["shards"]
+        return (sum(shard["drops"]["blocked_destination"] for shard in shards),
+                sum(shard["counters"]["outbound_translated"] for shard in shards))
+
+    def is_blocked(address):
+        old_counts = count_outcomes()
+        client.sendto(b"x", (address, 9))
+        wait_until(lambda: count_outcomes() != old_counts, "a shard has handled the packet")
+        return count_outcomes()[0] > old_counts[0]
+
+    def change_address(verb):
+        for shard in SHARDS:
+            cluster.run_in(shard, "ip", "address", verb, "198.51.100.1/24", "dev", "eth0")
+
+    client = cluster.create_socket("vm-1-0", socket.SOCK_DGRAM)
+    assert not is_blocked("198.51.100.1")
+    change_address("add")
+    wait_until(lambda: is_blocked("198.51.100.1"), "the new address is blocked", 5)
+    wait_until(lambda: is_blocked("198.51.100.255"), "its broadcast address is blocked", 5)
+    cluster.run("reload", *SHARDS)
+    assert is_blocked("198.51.100.1")
+    change_address("delete")
+    wait_until(lambda: not is_blocked("198.51.100.1"), "the address is no longer blocked", 5)
 
 
 def test_restart_without_xdp_removes_the_previous_program(cluster):
