@@ -231,6 +231,15 @@ TEST_F(HostAgentTest, LargePacketLeavesAsOneTrainOfAuthenticSegments) {
   EXPECT_EQ(TranslatePackets(), std::vector(10, Counter::kOutboundTranslated));
 }
 
+TEST_F(HostAgentTest, DropsSpoofedSourceOfALargePacket) {
+  const PacketBuffer large = flow_.BuildInboundPacket({.payload = std::string(13'000, 'x')});
+  EXPECT_TRUE(
+      agent_->TryReceiveLargeFromVm(now_, flow_.attachment.vm, {packet::ParsePacket(large), 1300}));
+  RunFor(1ms);
+  EXPECT_EQ(GetDropCount("spoofed_source"), 10);
+  EXPECT_TRUE(TakePackets().empty());
+}
+
 TEST_F(HostAgentTest, OversizePacketIsFragmentedOrRefused) {
   const std::string payload(1400, 'x');
   SendFromVm(flow_.BuildOutboundPacket({.payload = payload, .dont_fragment = false}));
