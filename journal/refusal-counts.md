@@ -138,6 +138,6 @@ The tunnel has no link on which to tell a shard of a replay, so timeouts counted
 
 At first a crash lost the count of the last 38 packets in `RefusalCountTest`, which awaited a read of etcd. A copy now opens no session in the last 100 ms
 of the timeout, so the confirmation exists when the original times out. An owner without a buddy during an outage of etcd gets no confirmation, and
-must still count (P4). It does so after 20 unanswered barriers while it reaches a peer. A timeout of 1 s did not work: a paused owner took its pause for the outage.
+must still count (P4). It does so after 20 unanswered barriers while it reaches a peer and every router. A peer alone was not enough: two shards were cut off together. A timeout of 1 s did not work: a paused owner took its pause for the outage.
 
 The fast path cannot check fingerprints. A UDP session whose flow has recent refusals therefore stays with the worker until they are forgotten.

@@ -151,8 +151,12 @@ void PacketTracker::TrackActivity(Time now, Session& session, const MirroredActi
 void PacketTracker::CatchUp(Time now, Session& session, const TcpTracker::LastSegments& segments) {
   // Before the handshake, the numbers are those of the tuple's previous connection.
   if ((session.flow_state & kAnswered) == 0) return;
+  // Later ones may be copies of its segments. A session whose tuple is known to be reused has an
+  // unverified close.
   const bool may_be_replayed =
-      session.tcp_tracker.IsInherited() && now < lifetimes_.GetPreviousLeaseEndTime();
+      session.tcp_tracker.HasUnverifiedClose() ||
+      lifetimes_.GetAge(now, session) <= kMaxReplayDelay ||
+      (session.tcp_tracker.IsInherited() && now < lifetimes_.GetPreviousLeaseEndTime());
   session.tcp_tracker.CatchUp(segments, /*may_jump=*/!may_be_replayed);
 }
 

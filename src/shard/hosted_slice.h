@@ -44,7 +44,10 @@ class HostedSlice final : private slice::SliceOutput {
 
  private:
   bool HasLease(Time now) const override;
-  bool HasPeer() const override { return context_.peers.IsAnyLinkUp(); }
+  bool IsConnected() const override {
+    return context_.peers.IsAnyLinkUp() &&
+           context_.announcer.GetHealthyLinkCount() == context_.config.routers.size();
+  }
   bool MayHaveLostFlows() const override;
   void ReportRefusal(const packet::FlowKey& flow) override;
   void SendEgress(Bytes packet, tunnel::TransitHistory history) override;

@@ -190,6 +190,7 @@ TEST_F(FastSliceTest, HandoffCarriesThePreviousOwnersActivity) {
 
 TEST_F(FastSliceTest, CloseIsVerifiedAfterGigabytesThatTheWorkerHasNotSeen) {
   Connect();
+  RunFor(3s);
   constexpr uint32_t kVmNext = 3'000'000'000;
   constexpr uint32_t kServerNext = 50'000'000;
   EXPECT_EQ(SendFromVm(*owner_, tcp::kAck, kVmNext, kServerNext), Counter::kOutboundTranslated);
@@ -204,6 +205,15 @@ TEST_F(FastSliceTest, CloseIsVerifiedAfterGigabytesThatTheWorkerHasNotSeen) {
   EXPECT_EQ(SendFromVm(*owner_, tcp::kAck, kVmNext + 1, kServerNext + 101'001),
             Counter::kOutboundTranslated);
   ExpectExpiryAfter(kTimeouts.tcp_closed);
+}
+
+TEST_F(FastSliceTest, CopiesOfThePreviousConnectionsSegmentsCloseNothing) {
+  Connect();
+  constexpr uint32_t kOldSequence = 900'000'000;
+  SendFromVm(*owner_, tcp::kAck, kOldSequence, kOldSequence);
+  SendFromVm(*owner_, tcp::kRst | tcp::kAck, kOldSequence, kOldSequence);
+  RunFor(2 * kTimeouts.tcp_closed);
+  EXPECT_TRUE(HasSession());
 }
 
 TEST_F(FastSliceTest, OnlyAResetAtTheVmsAcknowledgmentClosesAConnection) {

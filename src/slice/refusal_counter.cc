@@ -93,7 +93,7 @@ Time RefusalCounter::Poll(Time now) {
 void RefusalCounter::RequestConfirmation(Time now) {
   const bool is_unanswered = confirmation_time_ == log_.GetConfirmationTime() &&
                              last_barrier_time_ > now - 2 * kBarrierInterval &&
-                             context_.output.HasLease(now) && context_.output.HasPeer();
+                             context_.output.HasLease(now) && context_.output.IsConnected();
   unanswered_barrier_count_ = is_unanswered ? unanswered_barrier_count_ + 1 : 0;
   confirmation_time_ = log_.GetConfirmationTime();
   last_barrier_time_ = now;

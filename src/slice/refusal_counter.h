@@ -64,7 +64,7 @@ class RefusalCounter {
   RefusedPackets copies_;  // The first packets that have arrived as copies, whatever their result.
   Time last_barrier_time_ = Time::min();
   Time confirmation_time_ = Time::min();  // As of that barrier.
-  int unanswered_barrier_count_ = 0;      // In a row, and each while a peer was reachable.
+  int unanswered_barrier_count_ = 0;      // In a row, and each while the worker was connected.
   std::deque<PendingRefusal> pending_refusals_;
 };
 

@@ -19,8 +19,8 @@ class SliceOutput {
   // Whether the owner's lease is valid, so that packets which have waited may be translated.
   virtual bool HasLease(Time now) const = 0;
 
-  // Whether the link to any other shard is up.
-  virtual bool HasPeer() const { return false; }
+  // Whether the worker reaches another shard and every router.
+  virtual bool IsConnected() const { return false; }
 
   // See store::MayHaveLostFlows(). A closure lasts only while this is true.
   virtual bool MayHaveLostFlows() const { return true; }

@@ -112,7 +112,7 @@ TEST_F(SliceTest, TimeoutCountsWithoutAConfirmationOnlyIfAPeerLacksTheStoreToo) 
   owner_.ReceiveFromVm(MakeSegment(kSyn));
   owner_.RunFor(3s);
   EXPECT_EQ(owner_.GetRefusalCount(Refusal::kBuddyUnreachable), 0);
-  owner_.has_peer = true;
+  owner_.is_connected = true;
   owner_.RunFor(1100ms);
   EXPECT_EQ(owner_.GetRefusalCount(Refusal::kBuddyUnreachable), 1);
 }

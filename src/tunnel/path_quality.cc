@@ -50,7 +50,7 @@ void PathQuality::EndSample(Time now) {
   const uint64_t lost_count = probes_.GetExcessiveLossCount() + datagrams_.GetExcessiveLossCount();
   is_congested_ = datagrams_.GetExcessiveLossCount() >= kMinCongestionLossCount;
   had_loss_ = lost_count > 0;
-  if (had_loss_) loss_time_ = now;
+  if (lost_count > 1) loss_time_ = now;
   lossy_sample_count_ =
       std::clamp(lossy_sample_count_ + (lost_count > 1) - !had_loss_, 0, kMaxLossySampleCount);
   const Duration first_hold_down = kFirstHoldDown * health_period_;

@@ -28,8 +28,7 @@ class PathQuality {
   bool IsDegraded(Time now) const { return IsLate(now) || now < hold_down_end_; }
   // Unlike IsDegraded(), it does not last through a hold-down.
   bool IsFailing(Time now) const {
-    return IsLate(now) ||
-           (now < hold_down_end_ && (had_loss_ || now < loss_time_ + 2 * health_period_));
+    return IsLate(now) || (now < hold_down_end_ && now < loss_time_ + 2 * health_period_);
   }
   // Whether the last sample lost so many datagrams that copies would only displace others.
   bool IsCongested() const { return is_congested_; }

@@ -74,7 +74,7 @@ class ScriptedReplica : private SliceOutput {
   Time now;
   quota::FakeLog log;
   bool has_lease = true;
-  bool has_peer = false;
+  bool is_connected = false;
   fastpath::VmLocation vm_location;  // Of every VM.
   Random random{1};
   nat::Arena arena;
@@ -100,7 +100,7 @@ class ScriptedReplica : private SliceOutput {
   void PullIdleBuddysReport();
   void ReceivePacket(nat::Direction direction, PacketHeader header, Bytes packet);
 
-  bool HasPeer() const override { return has_peer; }
+  bool IsConnected() const override { return is_connected; }
   bool HasLease(Time /*now*/) const override { return has_lease; }
   void SendEgress(Bytes packet, tunnel::TransitHistory /*history*/) override {
     egress.emplace_back(packet::ParsePacket(packet));
