@@ -156,20 +156,16 @@ class LocalDeployment final : public Deployment {
     for (int index = 0; index < count; ++index) nodes_.push_back({role, index});
   }
 
-  // Delays the control links to the routers, of each shard that has no relay yet. The tunnel's
-  // datagrams and the echoes leave from other ports.
+  // Delays the control links to the routers, of each shard that has no relay yet.
   absl::Status DelayAnnouncements(const cluster::Manifest& manifest) {
     if (route_propagation_ == 0s) return absl::OkStatus();
     for (const cluster::Machine& shard : manifest.GetMachines(MachineKind::kShard)) {
       std::unique_ptr<LinkRelay>& relay = announcement_relays_[shard.name];
       if (relay != nullptr) continue;
       std::vector<cluster::Link> links;
-      for (int worker = 0; worker < manifest.options.shard_worker_count; ++worker) {
-        const uint16_t port =
-            GetWorkerEndpoint(shard.GetFabricEndpoint(), worker, SocketIndex::kPrimary).port;
-        for (const cluster::Machine& router : manifest.GetMachines(MachineKind::kRouter)) {
-          links.push_back({shard.name, router.name, {port, port}});
-        }
+      for (const cluster::Machine& router : manifest.GetMachines(MachineKind::kRouter)) {
+        links.push_back(
+            {.source = shard.name, .destination = router.name, .excludes_tunnel = true});
       }
       ASSIGN_OR_RETURN(
           relay, LinkRelay::Start(cluster_, links, {.delay = route_propagation_}, RandomStream()));

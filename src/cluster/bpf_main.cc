@@ -4,6 +4,7 @@
 
 #include "bpf/underlay.h"
 #include "cluster/switch_table.h"
+#include "tunnel/format.h"
 
 #define SHARDNAT_TC_PROGRAM extern "C" __attribute__((section("tc"), used)) int
 
@@ -12,8 +13,10 @@ SHARDNAT_BPF_ARRAY(ports, shardnat::cluster::SwitchPort);
 namespace shardnat::cluster {
 namespace {
 
-// The start of an Ethernet frame, with the TCP or UDP ports if it is IPv4 without options.
-using FrameHeaders = std::array<uint8_t, bpf::kUdpOffset + 2 * sizeof(uint16_t)>;
+// The start of an Ethernet frame. If it is IPv4 without options, kMinFrameSize bytes include the
+// TCP or UDP ports, and the last byte is the first of a UDP payload.
+using FrameHeaders = std::array<uint8_t, bpf::kDatagramOffset + 1>;
+constexpr uint64_t kMinFrameSize = bpf::kUdpOffset + 2 * sizeof(uint16_t);
 
 uint64_t ApplyRules(const SwitchPort& source, uint32_t destination_number, const uint8_t* frame) {
   const uint16_t source_port = Load16(frame + bpf::kUdpOffset + packet::kSourcePortOffset);
@@ -26,7 +29,8 @@ uint64_t ApplyRules(const SwitchPort& source, uint32_t destination_number, const
     const LinkRule& rule = tunnel::GetElement(source.rules, index);
     if (tunnel::LoadShared(rule.cut) != kNoCut && rule.destination_number == destination_number &&
         rule.source_ports.Contains(source_port) &&
-        rule.destination_ports.Contains(destination_port)) {
+        rule.destination_ports.Contains(destination_port) &&
+        (!rule.excludes_tunnel || frame[bpf::kDatagramOffset] != tunnel::kVersion)) {
       interface_index = rule.relay_interface_index;
       if (interface_index == 0) break;
     }
@@ -53,16 +57,21 @@ void SelectQueueOfCpu(__sk_buff* buffer) { buffer->queue_mapping = bpf::GetCpuIn
 
 SHARDNAT_XDP_PROGRAM switch_frame(xdp_md* context) {
   const bpf::Frame frame(context);
-  FrameHeaders headers;
-  if (!frame.CopyBytes<sizeof(headers)>(0, sizeof(headers), headers.data())) return XDP_DROP;
+  FrameHeaders headers{};
+  if (!frame.CopyBytes<sizeof(headers)>(0, sizeof(headers), headers.data()) &&
+      !frame.CopyBytes<kMinFrameSize>(0, kMinFrameSize, headers.data())) {
+    return XDP_DROP;
+  }
   const uint64_t index = SelectInterface(frame.GetInterfaceIndex(), headers);
   return index == 0 ? XDP_DROP : bpf::CallHelper<BPF_FUNC_redirect, int>(index, uint64_t{0});
 }
 
 SHARDNAT_TC_PROGRAM switch_buffer(__sk_buff* buffer) {
-  FrameHeaders headers;
+  FrameHeaders headers{};
   if (bpf::CallHelper<BPF_FUNC_skb_load_bytes>(buffer, uint64_t{0}, headers.data(),
-                                               sizeof(headers)) != 0) {
+                                               sizeof(headers)) != 0 &&
+      bpf::CallHelper<BPF_FUNC_skb_load_bytes>(buffer, uint64_t{0}, headers.data(),
+                                               kMinFrameSize) != 0) {
     return TC_ACT_SHOT;
   }
   const uint64_t index = SelectInterface(buffer->ifindex, headers);

@@ -33,6 +33,7 @@ struct LinkRule {
   PortRange source_ports;
   PortRange destination_ports;
   uint32_t relay_interface_index = 0;
+  bool excludes_tunnel = false;
 };
 
 struct SwitchPort {

@@ -163,8 +163,12 @@ absl::Status UnderlaySwitch::AddRule(CutId cut, const Link& link) const {
     return MakeFailedPrecondition("{} already has {} cut links; run `shardnat cluster heal`",
                                   source.name, port.rules.size());
   }
-  *rule = {kNoCut, destination.GetUnderlayNumber(), link.source_ports, link.destination_ports,
-           link.relay_interface_index};
+  *rule = {kNoCut,
+           destination.GetUnderlayNumber(),
+           link.source_ports,
+           link.destination_ports,
+           link.relay_interface_index,
+           link.excludes_tunnel};
   tunnel::StoreShared(rule->cut, cut);
   port.rule_count = std::max<uint32_t>(port.rule_count, rule - port.rules.begin() + 1);
   return absl::OkStatus();

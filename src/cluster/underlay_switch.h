@@ -20,6 +20,7 @@ struct Link {
   // Unless 0, a cut diverts the packets to this interface of the operator's namespace instead of
   // dropping them. Another cut that drops them takes precedence.
   uint32_t relay_interface_index = 0;
+  bool excludes_tunnel = false;  // Its datagrams share their ports with the control links.
 };
 
 // The underlay: a veth pair from each machine's eth0 to a port in the operator's namespace, and BPF

@@ -51,6 +51,17 @@ def test_router_with_slow_links_to_the_shards_is_avoided(tmp_path):
     assert metrics["lost_packet_count"] < metrics["packets_per_s"] / 2
 
 
+def test_slow_announcements_and_a_killed_process_lose_no_packet(tmp_path):
+    workload = write_workload(tmp_path / "kill.toml",
+                              "[[events]]\nat_s = 1\naction = 'crash'\ntarget = 'shard:0'\n")
+    metrics = check_report(run_command(
+        BINARY, "load", workload, "--tier=strict", "--json", "--override=phases.measure_s=3",
+        "--override=topology.route_propagation_ms=50", "--state-dir", tmp_path / "cluster",
+        cwd=tmp_path, check=False))
+    assert metrics["route_change_count"] > 0
+    assert metrics["lost_packet_count"] == 0
+
+
 def test_larger_running_cluster_is_reported_and_gets_a_new_shard(start_cluster, tmp_path):
     cluster = start_cluster(shards=4, routers=3, addresses_per_shard=8)
     # The workload has 3 shards, 2 routers and 4 addresses per shard. Its shard:3 is a spare.
