@@ -20,6 +20,8 @@ the rounds within the lag are replayed. Without classes, one SYN would make a wh
 Without XDP, a datagram in the socket of a stopped worker is not counted while another worker still answers probes. Its round looked like
 congestion, and the copy was discarded. A short round is now kept, and counts as no loss, until the workers have finished it.
 
+The lag is on the shard's clock. In a seed with 2% drift, a killed worker therefore seemed to advance, and a SYN-ACK that it held was lost. The sender now adds a sixteenth.
+
 The program stops answering 60 ms after its worker's last heartbeat.
 
 ## Copies of one packet

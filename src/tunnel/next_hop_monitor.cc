@@ -67,9 +67,10 @@ void NextHopMonitor::HandleEcho(Time now, NextHopId id, const Probe& echo) {
   ReportState(now, id, next_hop);
 
   RecountLastRound(id, next_hop);
-  // The probe arrived after `probe_time`, so this errs towards a replay.
-  const Time finished_time =
-      echo.worker_lag_us == 0 ? kNever : probe_time - std::chrono::microseconds(echo.worker_lag_us);
+  // The probe arrived after `probe_time`, so this errs towards a replay. So does the margin for a
+  // clock that is 5% slower, on which a stopped worker would seem to advance.
+  const Duration lag = std::chrono::microseconds(echo.worker_lag_us);
+  const Time finished_time = lag == 0s ? kNever : probe_time - lag - lag / 16;
   for (size_t position = 0; position <= index; ++position) {
     EndedRound& round = next_hop.rounds[position];
     round.borders_outage |= advance > 1 && index - position < advance;

@@ -128,7 +128,7 @@ class NextHopMonitorTest : public testing::Test, private NextHopMonitor::Delegat
       if (!receiver.is_reachable) return;
       Probe echo{.round = round, .worker_lag_us = 1};
       if (now_ > receiver.worker_stop_time)
-        echo.worker_lag_us += (now_ - receiver.worker_stop_time) / 1us;
+        echo.worker_lag_us += (now_ - receiver.worker_stop_time) * 95 / 100 / 1us;  // A slow clock.
       receiver.counters.AddToReports(round, echo.rounds);
       if (id == kOwner) last_echo_ = echo;
       network_.emplace(now_ + receiver.one_way_delay + (round % 3 == 0) * echo_delay_,
