@@ -12,7 +12,7 @@ from . import linux_gateway
 from .cpu_meter import CpuMeter
 from .generator import Load
 from .overhead import measure_overhead
-from .rate_search import Rig, find_max_rate, find_saturation_rate, measure_rate
+from .rate_search import Rig, find_max_rate, find_saturation_rate, measure_cost, measure_rate
 from .shardnat_gateway import ClusterOptions, sum_epochs
 from .testbed import Testbed, open_testbed
 from .tier_rig import start_tier_rig
@@ -24,8 +24,10 @@ SESSIONS_PER_SHARD = 187_500
 WARMUP_SECONDS = 2  # Until closed sessions expire as fast as new ones open.
 # A new worker assumes a recent replay, and so remembers each session that ends after only 1 s.
 STARTUP_SECONDS = 6
+LOW_PACKET_RATE = 100_000
+PACKETS_PER_CONNECTION = 6
 PACKETS_PER_FLOW = 78
-PACKETS_PER_SHORT_FLOW = 0.54 * 6 + 0.46 * 2
+PACKETS_PER_SHORT_FLOW = 0.54 * PACKETS_PER_CONNECTION + 0.46 * 2
 
 SMALL_PACKETS = Load(data_rate=1, packet_size=64)
 LARGE_PACKETS = Load(data_rate=1, packet_size=1400)
@@ -53,14 +55,16 @@ def _search(start_rig: RigFactory, unit: Load, first_rate: float) -> Figures:
     with open_testbed() as testbed:
         rig = start_rig(testbed)
         measure_rate(rig, unit, first_rate, WARMUP_SECONDS)
-        best, count_per_cpu_second = find_max_rate(rig, CpuMeter(testbed, rig.measured_cpus), unit,
-                                                   first_rate)
-        saturation_rate = find_saturation_rate(rig, unit, 1.3 * best.rate or first_rate)
-        cpu_count = len(rig.measured_cpus)
-        return {"per_core": best.rate / cpu_count,
-                "per_cpu_second": count_per_cpu_second,
+        meter = CpuMeter(testbed, rig.measured_cpus)
+        best, count_per_cpu_second = find_max_rate(rig, meter, unit, first_rate)
+        low_rate = LOW_PACKET_RATE / (1 if unit.data_rate else PACKETS_PER_CONNECTION)
+        _, count_at_low_rate = measure_cost(rig, meter, unit, low_rate)
+        saturation_rate = find_saturation_rate(rig, unit, max(best.rate, first_rate))
+        return {"per_cpu_second": count_per_cpu_second,
+                "per_second": best.rate,
                 "p99_delay_ms": best.trial.p99_delay_ms,
-                "saturated_per_core": saturation_rate / cpu_count}
+                "per_cpu_second_at_low_rate": count_at_low_rate,
+                "saturated_per_core": saturation_rate / len(rig.measured_cpus)}
 
 
 def _saturate(start_rig: RigFactory, unit: Load, first_rate: float) -> Figures:
@@ -80,12 +84,12 @@ def _start_tier_for_churn(testbed: Testbed, options: ClusterOptions) -> Rig:
 def _list_setups(options: ClusterOptions) -> dict[str, Setup]:
     """Returns shardnat's side of each case of the peer suite."""
     return {"tier_mixed": (partial(start_tier_rig, options=options, flow_count=FLOW_COUNT),
-                           MIXED_TRAFFIC, 400_000),
+                           MIXED_TRAFFIC, 600_000),
             "direct_mixed": (partial(start_tier_rig, flow_count=FLOW_COUNT,
                                      options=dataclasses.replace(options, has_router=False)),
-                             MIXED_TRAFFIC, 400_000),
+                             MIXED_TRAFFIC, 600_000),
             "tier_new_flows": (partial(_start_tier_for_churn, options=options),
-                               CONNECTIONS, 10_000)}
+                               CONNECTIONS, 15_000)}
 
 
 def list_peer_cases(options: ClusterOptions) -> list[Case]:
@@ -97,9 +101,9 @@ def list_peer_cases(options: ClusterOptions) -> list[Case]:
 
     start_peer = partial(linux_gateway.start_rig, flow_count=FLOW_COUNT)
     start_peer_churn = partial(start_peer, flow_count=FLOW_COUNT_DURING_CHURN, is_replicated=True)
-    return [make_case("tier_mixed", start_peer, 100_000),
-            make_case("direct_mixed", start_peer, 100_000),
-            make_case("tier_new_flows", start_peer_churn, 6_000)]
+    return [make_case("tier_mixed", start_peer, 130_000),
+            make_case("direct_mixed", start_peer, 130_000),
+            make_case("tier_new_flows", start_peer_churn, 10_000)]
 
 
 def list_overhead_cases(options: ClusterOptions) -> list[Case]:

@@ -2,6 +2,7 @@
 
 import os
 from collections.abc import Sequence
+from pathlib import Path
 
 from .cpu_meter import CpuMeter
 from .testbed import NICE, BenchmarkError, Namespace, Testbed, run_command
@@ -37,9 +38,15 @@ class CpuAllocator:
         return cpus
 
 
-def pin_process(process_id: int, cpus: Sequence[int]) -> None:
-    run_command("taskset", "--all-tasks", "--cpu-list", "--pid", ",".join(map(str, cpus)),
-                process_id)
+def format_cpu_mask(cpus: Sequence[int]) -> str:
+    """Returns the form that sysfs takes: hexadecimal groups of 32 bits."""
+    return sum(1 << cpu for cpu in cpus).to_bytes(4 * (max(cpus) // 32 + 1), "big").hex(",", 4)
+
+
+def pin_node(process_id: int, worker_cpu: int, other_cpu: int) -> None:
+    for task in Path(f"/proc/{process_id}/task").iterdir():
+        is_worker = (task / "comm").read_text().startswith("worker-")
+        os.sched_setaffinity(int(task.name), [worker_cpu if is_worker else other_cpu])
 
 
 def _find_napi_threads(device: str) -> set[int]:
@@ -48,10 +55,10 @@ def _find_napi_threads(device: str) -> set[int]:
 
 
 def steer_receive(namespace: Namespace, sender: Namespace, device: str, cpus: Sequence[int],
-                  poll_interval_us: int = 0, sender_device: str = "") -> None:
+                  poll_interval_us: int = 0) -> None:
     """Moves the receive processing of each queue of a veth from the sender's CPU to `cpus`."""
     # A veth uses NAPI only if it has GRO and its peer has no TSO.
-    sender.run("ethtool", "-K", sender_device or device, "tso", "off")
+    sender.run("ethtool", "-K", device, "tso", "off")
     namespace.run("ethtool", "-K", device, "gro", "on")
     old_threads = _find_napi_threads(device)
     settings = {"gro_flush_timeout": poll_interval_us * 1000, "napi_defer_hard_irqs": 20,

@@ -50,11 +50,10 @@ class TrialResult:
         return 1 - self.received_count / max(1, self.sent_data_count + self.sent_control_count)
 
 
-def connect_edge(gateway: Namespace, neighbor: Namespace, side: str, queue_count: int = 1) -> None:
+def connect_edge(gateway: Namespace, neighbor: Namespace, side: str) -> None:
     """Connects one side of `gateway` to the next hop towards the hosts or the servers."""
     next_hop = addresses.NEIGHBOR_ADDRESSES[side]
-    connect_namespaces(gateway, addresses.GATEWAY_ADDRESSES[side], neighbor, next_hop, side,
-                       queue_count)
+    connect_namespaces(gateway, addresses.GATEWAY_ADDRESSES[side], neighbor, next_hop, side)
     prefix = addresses.HOST_PREFIX if side == "inside" else addresses.SERVER_PREFIX
     gateway.run_ip_commands([f"route add {prefix} via {next_hop}"])
     gateway.set_sysctls({"net.ipv4.ip_forward": 1})
@@ -68,15 +67,6 @@ def steer_link(node: Namespace, node_cpus: Sequence[int], switch: Namespace,
         namespace.run("ethtool", "-K", device, "tx", "off")
     steer_receive(node, switch, device, node_cpus, poll_interval_us)
     steer_receive(switch, node, device, switch_cpus, UNMEASURED_POLL_INTERVAL_US)
-
-
-def add_delivery_links(switch: Namespace, cpus: Sequence[int]) -> None:
-    """Gives each lane one of `cpus`. See DeliveryLink in bench/switch/routes.h."""
-    for index, cpu in enumerate(cpus):
-        name = f"lane-{index}"
-        switch.run_ip_commands([f"link add to-{name} up type veth peer name {name}",
-                                f"link set {name} up"])
-        steer_receive(switch, switch, name, [cpu], UNMEASURED_POLL_INTERVAL_US, f"to-{name}")
 
 
 class Generator:

@@ -5,8 +5,7 @@ import os
 
 from . import addresses
 from .cpus import CpuAllocator
-from .generator import (HOST_COUNT, LANE_COUNT, Generator, add_delivery_links, connect_edge,
-                        steer_link)
+from .generator import HOST_COUNT, LANE_COUNT, Generator, connect_edge, steer_link
 from .rate_search import Rig
 from .testbed import Namespace, Testbed, connect_namespaces, wait_until
 
@@ -131,7 +130,6 @@ def start_rig(testbed: Testbed, flow_count: int, is_replicated: bool = False) ->
     if is_replicated:
         _start_replication(testbed, gateway, measured_cpus[0])
     tunnel_address = addresses.GATEWAY_ADDRESSES["inside"]
-    add_delivery_links(switch, allocator.take_cpus(LANE_COUNT))
     generator = Generator(testbed, switch, allocator.take_cpus(LANE_COUNT), flow_count,
                           [f"vxlan_endpoint={tunnel_address}:{addresses.VXLAN_PORT}"])
     generator.add_routes({f"{tunnel_address}/32": "inside",

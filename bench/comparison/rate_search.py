@@ -13,10 +13,9 @@ MIN_DELIVERED_FRACTION = 0.97  # Of the requested rate. Below it, the generator 
 SATURATED_FRACTION = 0.8
 TRIAL_SECONDS = 1
 ATTEMPTS_PER_RATE = 3  # One stall of a virtual CPU fails a trial at any rate.
-SEARCH_FACTOR = 1.4
-SATURATION_SEARCH_FACTOR = 1.15
-SEARCH_PRECISION = 1.05
-SEARCH_RANGE = 15  # The search gives up this far below its first rate.
+SEARCH_FACTOR = 1.15  # A gateway needs seconds to recover from a trial far above its capacity.
+SEARCH_PRECISION = 1.04
+SEARCH_RANGE = 5  # The search gives up this far below its first rate.
 
 
 @dataclass(frozen=True)
@@ -55,6 +54,15 @@ def measure_rate(rig: Rig, unit: Load, rate: float,
     return Measurement(rate, count / load.seconds, count, trial)
 
 
+def measure_cost(rig: Rig, meter: CpuMeter, unit: Load, rate: float) -> tuple[Measurement, float]:
+    """Returns one trial and its count per CPU-second."""
+    start_seconds = meter.read_busy_seconds()
+    measurement = measure_rate(rig, unit, rate)
+    count_per_cpu_second = measurement.count / (meter.read_busy_seconds() - start_seconds)
+    logging.debug("%9.0f per CPU-second", count_per_cpu_second)
+    return measurement, count_per_cpu_second
+
+
 def find_max_rate(rig: Rig, meter: CpuMeter, unit: Load,
                   first_rate: float) -> tuple[Measurement, float]:
     """Returns the trial at the highest rate within the limits, and its count per CPU-second.
@@ -70,10 +78,7 @@ def find_max_rate(rig: Rig, meter: CpuMeter, unit: Load,
             logging.warning("no rate met the limits on loss and delay; is the machine busy?")
             return Measurement(0, 0, 0, measure_rate(rig, unit, rate).trial), 0
         for _ in range(ATTEMPTS_PER_RATE):
-            start_seconds = meter.read_busy_seconds()
-            attempt = measure_rate(rig, unit, rate)
-            count_per_cpu_second = attempt.count / (meter.read_busy_seconds() - start_seconds)
-            logging.debug("%9.0f per CPU-second", count_per_cpu_second)
+            attempt, count_per_cpu_second = measure_cost(rig, meter, unit, rate)
             if attempt.is_within_limits:
                 best, best_count_per_cpu_second = attempt, count_per_cpu_second
                 break
@@ -95,4 +100,4 @@ def find_saturation_rate(rig: Rig, unit: Load, first_rate: float) -> float:
         best_rate = max(best_rate, measure_rate(rig, unit, rate).rate)
         if best_rate < SATURATED_FRACTION * rate:
             return best_rate
-        rate *= SATURATION_SEARCH_FACTOR
+        rate *= SEARCH_FACTOR

@@ -51,7 +51,7 @@ class Cluster:
         self.addresses = {name: f"10.0.0.{index + 1}" for index, name in enumerate(self.nodes)}
         for name, node in self.nodes.items():
             connect_namespaces(node, self.addresses[name], self.switch, SWITCH_ADDRESS, name,
-                               options.queue_count)
+                               (options.queue_count, max(2, options.queue_count)))
             node.run_ip_commands([f"route add default via {SWITCH_ADDRESS}"])
 
         key_file = testbed.directory / "cluster.key"

@@ -58,12 +58,14 @@ class Namespace:
 
 
 def connect_namespaces(first: Namespace, first_address: str, second: Namespace,
-                       second_address: str, device: str, queue_count: int = 1) -> None:
+                       second_address: str, device: str, queue_counts: tuple[int, int] = (1, 1)
+                       ) -> None:
     """Adds a veth pair named `device` at both ends, with a route to the other end's address."""
-    queues = f"numrxqueues {queue_count} numtxqueues {queue_count}"
+    first_count, second_count = queue_counts  # Of each end's receive queues.
     first.run_ip_commands([
-        f"link add {device} address {GATEWAY_MAC_ADDRESS} {queues} type veth "
-        f"peer name {device} address {NEIGHBOR_MAC_ADDRESS} {queues} netns {second.name}"])
+        f"link add {device} address {GATEWAY_MAC_ADDRESS} numrxqueues {first_count} "
+        f"numtxqueues {second_count} type veth peer name {device} address {NEIGHBOR_MAC_ADDRESS} "
+        f"numrxqueues {second_count} numtxqueues {first_count} netns {second.name}"])
     for namespace, local, remote, remote_mac_address in (
             (first, first_address, second_address, NEIGHBOR_MAC_ADDRESS),
             (second, second_address, first_address, GATEWAY_MAC_ADDRESS)):

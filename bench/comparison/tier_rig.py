@@ -3,24 +3,34 @@
 import contextlib
 
 from . import addresses
-from .cpus import MEASURED_POLL_INTERVAL_US, CpuAllocator, pin_process
-from .generator import Generator, add_delivery_links, steer_link
+from .cpus import ALL_CPUS, MEASURED_POLL_INTERVAL_US, CpuAllocator, format_cpu_mask, pin_node
+from .generator import Generator, steer_link
 from .rate_search import Rig
 from .shardnat_gateway import ROUTER, TUNNEL_PREFIX, Cluster, ClusterOptions
 from .testbed import BenchmarkError, Testbed
 
 
-def _steer_links(cluster: Cluster, options: ClusterOptions, allocator: CpuAllocator) -> list[int]:
-    """Returns the CPUs of the nodes' receive queues."""
-    measured_cpus: list[int] = []
-    for name, node in cluster.nodes.items():
-        if not (options.shards_share_cpus and measured_cpus):
-            switch_cpus = allocator.take_awake_cpus(options.queue_count)
-        if not (options.shards_share_cpus and name in cluster.shard_names[1:]):
-            node_cpus = allocator.take_cpus(options.queue_count)
-            measured_cpus += node_cpus
-        steer_link(node, node_cpus, cluster.switch, switch_cpus, name, MEASURED_POLL_INTERVAL_US)
+def _steer_single_queues(cluster: Cluster, allocator: CpuAllocator) -> list[int]:
+    """Gives each node one CPU for its receive queue, and returns them."""
+    measured_cpus = allocator.take_cpus(len(cluster.nodes))
+    for (name, node), cpu in zip(cluster.nodes.items(), measured_cpus):
+        steer_link(node, [cpu], cluster.switch, allocator.take_awake_cpus(2), name,
+                   MEASURED_POLL_INTERVAL_US)
+        # The switch stalls while it allocates pages for the packets of sockets. So they take the
+        # transmit queue that XDP does not, whichever CPU sends them.
+        node.run("tee", f"/sys/class/net/{name}/queues/tx-{1 - cpu % 2}/xps_cpus",
+                 standard_input=format_cpu_mask(ALL_CPUS))
     return measured_cpus
+
+
+def _steer_shared_queues(cluster: Cluster, allocator: CpuAllocator, queue_count: int) -> list[int]:
+    """Gives each queue one CPU in the router and one in all shards together, and returns them."""
+    router_cpus, shard_cpus = (allocator.take_cpus(queue_count) for _ in range(2))
+    switch_cpus = allocator.take_awake_cpus(max(2, queue_count))
+    for name, node in cluster.nodes.items():
+        steer_link(node, router_cpus if name == ROUTER else shard_cpus, cluster.switch, switch_cpus,
+                   name, MEASURED_POLL_INTERVAL_US)
+    return router_cpus + shard_cpus
 
 
 def _add_slice_routes(cluster: Cluster, generator: Generator) -> None:
@@ -32,16 +42,17 @@ def _add_slice_routes(cluster: Cluster, generator: Generator) -> None:
 
 
 def start_tier_rig(testbed: Testbed, options: ClusterOptions, flow_count: int) -> Rig:
-    """Each receive queue has a measured CPU, and the nodes' processes share one more.
+    """Each receive queue has a measured CPU. All workers share one more, as do all other threads.
 
     On a receive queue's CPU they would overflow the ring of a veth, which has only 256 entries.
     """
     allocator = CpuAllocator(testbed)
-    process_cpus = allocator.take_cpus(1)
+    process_cpus = allocator.take_cpus(2)
     cluster = Cluster(testbed, options)
-    queue_cpus = _steer_links(cluster, options, allocator)
-    if not options.shards_share_cpus:
-        add_delivery_links(cluster.switch, allocator.take_cpus(options.lane_count))
+    if options.shards_share_cpus:
+        queue_cpus = _steer_shared_queues(cluster, allocator, options.queue_count)
+    else:
+        queue_cpus = _steer_single_queues(cluster, allocator)
     generator = Generator(testbed, cluster.switch, allocator.take_cpus(options.lane_count),
                           flow_count, cluster.fabric_settings)
     generator.add_routes({f"{address}/32": name for name, address in cluster.addresses.items()})
@@ -58,5 +69,5 @@ def start_tier_rig(testbed: Testbed, options: ClusterOptions, flow_count: int) -
                 node.run("ethtool", "-K", name, "gro", "off")
     generator.open_flows()
     for name in cluster.nodes:
-        pin_process(testbed.processes[name].pid, process_cpus)
+        pin_node(testbed.processes[name].pid, *process_cpus)
     return Rig(generator, process_cpus + queue_cpus)

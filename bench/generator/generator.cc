@@ -93,7 +93,7 @@ absl::StatusOr<std::unique_ptr<Generator>> Generator::Start(const GeneratorSetti
                                settings.long_flow_count);
   }
   // The hosts' ports come first, and then the servers'.
-  ASSIGN_OR_RETURN(Switch network_switch, Switch::Create(lane_count));
+  ASSIGN_OR_RETURN(Switch network_switch, Switch::Create(2 * lane_count));
   std::unique_ptr<Generator> generator(new Generator(std::move(network_switch)));
   RETURN_IF_ERROR(generator->AddLaneRoutes(settings));
   for (uint32_t index = 0; index < lane_count; ++index) {

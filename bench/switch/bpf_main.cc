@@ -5,7 +5,6 @@
 #include "bpf/worker_queue_writer.h"
 
 SHARDNAT_BPF_ARRAY(routes, shardnat::bench::SwitchRoutes);
-SHARDNAT_BPF_ARRAY(delivery_links, shardnat::bench::DeliveryLink);
 SHARDNAT_BPF_WORKER_QUEUES(receive_queues);
 
 namespace shardnat::bench {
@@ -21,14 +20,9 @@ SHARDNAT_BPF_FUNCTION ApplyRoute(xdp_md* context, uint32_t route_index, uint32_t
     return bpf::SendToNextHop(frame,
                               {{2, 0, 0, 0, 0, 1}, {2, 0, 0, 0, 0, 2}, route.interface_index});
   }
-  const uint32_t port = route.first_port + (address_offset >> route.port_shift) % route.port_count;
-  const auto* link = bpf::FindValue<DeliveryLink>(&delivery_links, port);
-  if (link != nullptr && link->input_index != 0 &&
-      link->output_index != frame.GetInterfaceIndex()) {
-    return bpf::SendToNextHop(frame, {.interface_index = link->input_index});
-  }
-  bpf::TryQueueFrame(&receive_queues, port, {.type = bpf::RecordType::kPlainPacket}, frame,
-                     bpf::kIpOffset, bpf::Wakeup::kNever);
+  bpf::TryQueueFrame(
+      &receive_queues, route.first_port + (address_offset >> route.port_shift) % route.port_count,
+      {.type = bpf::RecordType::kPlainPacket}, frame, bpf::kIpOffset, bpf::Wakeup::kNever);
   return XDP_DROP;
 }
 

@@ -21,11 +21,4 @@ struct SwitchRoute {
 // The first match wins.
 using SwitchRoutes = std::array<SwitchRoute, 128>;
 
-// The interfaces of an optional veth pair that a port's packets cross, so that another CPU copies
-// them to the port's queue.
-struct DeliveryLink {
-  uint32_t input_index = 0;
-  uint32_t output_index = 0;
-};
-
 }  // namespace shardnat::bench

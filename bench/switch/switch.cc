@@ -17,8 +17,7 @@ constexpr uint32_t kReceiveQueueByteCount = 1 << 20;
 
 }  // namespace
 
-absl::StatusOr<Switch> Switch::Create(uint32_t lane_count) {
-  const uint32_t port_count = 2 * lane_count;
+absl::StatusOr<Switch> Switch::Create(uint32_t port_count) {
   SHARDNAT_CHECK(port_count >= 1);
   std::vector<std::unique_ptr<bpf::WorkerQueue>> queues(port_count);
   for (auto& queue : queues) {
@@ -33,18 +32,12 @@ absl::StatusOr<Switch> Switch::Create(uint32_t lane_count) {
 
   ASSIGN_OR_RETURN(const std::span<SwitchRoutes> routes, object.MapArray<SwitchRoutes>("routes"));
   result.unused_routes_ = routes.front();
-  ASSIGN_OR_RETURN(const auto links, object.MapArray<DeliveryLink>("delivery_links"));
   for (uint32_t index = 0; index < port_count; ++index) {
-    links[index] = {if_nametoindex(fmt::format("to-lane-{}", index % lane_count).c_str()),
-                    if_nametoindex(fmt::format("lane-{}", index % lane_count).c_str())};
     const int descriptor = queues[index]->GetDescriptor();
     RETURN_IF_ERROR(
         os::CheckSystemCall(bpf_map_update_elem(object.GetMapDescriptor("receive_queues"), &index,
                                                 &descriptor, BPF_ANY),
                             "cannot give the queue of port {} to the switch", index));
-    if (index < lane_count && links[index].output_index != 0) {
-      RETURN_IF_ERROR(object.AttachTo(fmt::format("lane-{}", index)));
-    }
     RETURN_IF_ERROR(object.AttachTo(fmt::format("relay-{}", index)));
     ASSIGN_OR_RETURN(auto sender, FrameSender::Open(fmt::format("port-{}", index)));
     result.ports_.emplace_back(std::move(sender), std::move(queues[index]));

@@ -20,8 +20,7 @@ namespace shardnat::bench {
 // "relay-N".
 class Switch {
  public:
-  // Lane N has the ports N and `lane_count` + N, and the DeliveryLink from "to-lane-N" to "lane-N".
-  static absl::StatusOr<Switch> Create(uint32_t lane_count);
+  static absl::StatusOr<Switch> Create(uint32_t port_count);
 
   // Of the routes that match a packet, the first that was added wins.
   absl::Status AddInterfaceRoute(Ipv4Prefix prefix, const std::string& interface_name);
