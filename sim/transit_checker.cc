@@ -24,9 +24,10 @@ void TransitChecker::RecordDatagram(Node node, MutableBytes datagram, Duration d
   const auto entry = id ? transits_.find(*id) : transits_.end();
   if (entry == transits_.end()) return;
   entry->second.network_delay += delay;
-  if (arrived_datagrams_.insert(ToString(node).append(AsStringView(datagram))).second) return;
-  ++entry->second.arrival_count;
-  duplicated_ids_.push_back(*id);
+  const bool is_duplicate =
+      !arrived_datagrams_.insert(ToString(node).append(AsStringView(datagram))).second;
+  entry->second.arrival_count += is_duplicate;
+  if (is_duplicate || delay > max_age_) duplicated_ids_.push_back(*id);
 }
 
 void TransitChecker::CheckDeparture(Bytes packet) {

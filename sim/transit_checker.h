@@ -31,7 +31,8 @@ class TransitChecker {
 
   // The most times that any packet has left the gateway.
   int GetMaxDepartureCount() const { return max_departure_count_; }
-  // Has one element for each such duplicate.
+  // Has one element for each such duplicate, and for each datagram that the network has delayed for
+  // so long that it looks like a new packet.
   const std::vector<PacketId>& duplicated_ids() const { return duplicated_ids_; }
 
  private:

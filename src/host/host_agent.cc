@@ -211,7 +211,7 @@ void HostAgent::ReceiveDatagram(Time now, Time arrival_time, Endpoint source, By
     return drops_.Add(Drop::kAuthenticationFailed);
   }
   if (delivery_clocks_.RecordAndGetMinAge(arrival_time, header->stamp) +
-          std::chrono::microseconds(header->hop.age_us) >
+          std::chrono::microseconds(header->hop.age_us) >=
       max_packet_age_) {
     return drops_.Add(Drop::kStalePacket);
   }

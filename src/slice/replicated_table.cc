@@ -29,8 +29,9 @@ VersionFloorRecord EncodeVersionFloor(MapVersion version) {
 // By this time after a packet's translation, it has been replayed or never will be.
 constexpr Duration kMaxTimeToReplay = 1s;
 
-// The chunks are the version floor, the closure, the referrals, the sessions, and then the refused
-// packets. Those come last because an owner without a buddy does not log them.
+// The chunks are the version floor, the closure, the referrals, the refused packets, the sessions
+// and the later refused packets, which an owner without a buddy does not log. A session's mode in
+// the fast path depends on the refusals that precede it.
 class TableSnapshotReader : public replication::SnapshotReader {
  public:
   explicit TableSnapshotReader(const ReplicatedTable& table)
@@ -38,7 +39,8 @@ class TableSnapshotReader : public replication::SnapshotReader {
         closure_reader_(table.closure().StartSnapshot()),
         referral_reader_(table.referrals().StartSnapshot()),
         scan_(table.nat()),
-        refused_packets_(table.refused_packets()) {}
+        refused_packets_(table.refused_packets()),
+        refusal_cursor_(refused_packets_.StartReading()) {}
 
   bool IsFinished() const override { return is_finished_; }
 
@@ -46,7 +48,10 @@ class TableSnapshotReader : public replication::SnapshotReader {
     if (!unread_version_floor_) {
       if (!closure_reader_->IsFinished()) return closure_reader_->ReadChunk(now, chunk);
       if (!referral_reader_->IsFinished()) return referral_reader_->ReadChunk(now, chunk);
-      return scan_.IsFinished() ? ReadRefusals(chunk) : scan_.ReadChunk(now, chunk);
+      if (!has_read_earlier_refusals_) return ReadRefusals(chunk, has_read_earlier_refusals_);
+      if (scan_.IsFinished()) return ReadRefusals(chunk, is_finished_);
+      refusal_cursor_.end_index = refused_packets_.StartReading().end_index;
+      return scan_.ReadChunk(now, chunk);
     }
     const VersionFloorRecord record = EncodeVersionFloor(*unread_version_floor_);
     unread_version_floor_.reset();
@@ -55,14 +60,13 @@ class TableSnapshotReader : public replication::SnapshotReader {
   }
 
  private:
-  size_t ReadRefusals(MutableBytes chunk) {
-    if (!refusal_cursor_) refusal_cursor_ = refused_packets_.StartReading();
+  size_t ReadRefusals(MutableBytes chunk, bool& is_at_end) {
     chunk.front() = kRefusalRecordType;
     size_t size = 1;
     for (; size + sizeof(RefusedPacket) <= chunk.size(); size += sizeof(RefusedPacket)) {
-      const RefusedPacket* refused = refused_packets_.ReadNext(*refusal_cursor_);
-      is_finished_ = refused == nullptr;
-      if (is_finished_) break;
+      const RefusedPacket* refused = refused_packets_.ReadNext(refusal_cursor_);
+      is_at_end = refused == nullptr;
+      if (is_at_end) break;
       StoreUnaligned(&chunk[size], *refused);
     }
     return size;
@@ -73,7 +77,8 @@ class TableSnapshotReader : public replication::SnapshotReader {
   std::unique_ptr<replication::SnapshotReader> referral_reader_;
   nat::SnapshotScan scan_;
   const RefusedPackets& refused_packets_;
-  std::optional<RefusedPackets::Cursor> refusal_cursor_;
+  RefusedPackets::Cursor refusal_cursor_;
+  bool has_read_earlier_refusals_ = false;
   bool is_finished_ = false;
 };
 
