@@ -96,7 +96,15 @@ bool ReplicaChecker::HoldsLastReplica(Node node) const {
 
 void ReplicaChecker::CheckFlow(const Flow& flow) {
   lost_flow_checker_.CheckFlow(flow);
-  for (const auto& [id, slice] : slices_) CheckReplicasHoldFlow(slice.record, flow);
+  for (const auto& [id, slice] : slices_) {
+    CheckReplicasHoldFlow(slice.record, flow);
+    // The XDP program of a killed process can be the first to translate a packet of a lost session.
+    if (slice.is_lost && flow.IsLive(world_.now()) &&
+        slice.record.prefix.Contains(flow.public_endpoint->address)) {
+      lost_flow_checker_.RecordLoss(slice.record, traffic_.flows());
+      traffic_.LoseFlows(slice.record.prefix);
+    }
+  }
 }
 
 void ReplicaChecker::CheckOwnersAreUnique() {
