@@ -100,8 +100,11 @@ Time Reconfigurer::ReconfigureReplicas(Time now) {
   const Reason reason = AssessBuddy(now);
   search_start_ = reason == Reason::kNone ? kNever : std::min(search_start_, now);
   const std::optional<store::ReplicaId> failback_target = selector_.FindFailbackTarget(now);
-  const std::optional<store::ReplicaId> preferred_buddy =
+  std::optional<store::ReplicaId> preferred_buddy =
       failback_target ? failback_target : selector_.FindBetterBuddy(now);
+  // It would replace the buddy that is about to get the slice, and need be no healthier than this
+  // worker.
+  if (unhealthy_since_ != kNever) preferred_buddy.reset();
 
   if (log_.learner() != nullptr) DriveLearner(now, reason, preferred_buddy);
   const bool should_hand_off = log_.learner() == nullptr && ShouldHandOff(now, failback_target);
