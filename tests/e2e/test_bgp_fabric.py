@@ -26,6 +26,15 @@ def apply_example_configuration(cluster, shard):
                "the example's session is established")
 
 
+def wait_for_failover(cluster, failed_shards):
+    """The status does not show whether the new routes have reached the fabric."""
+    cluster.wait_until_healthy(without=failed_shards)
+    addresses = {cluster.describe_node(shard)["address"] for shard in failed_shards}
+    wait_until(lambda: addresses.isdisjoint(
+        cluster.run_in("border-0", "ip", "route", "show", "proto", "bird").stdout.split()),
+        f"no route leads to {failed_shards}")
+
+
 def test_download_and_flows_survive_a_crash_a_pause_and_a_drain(start_cluster, start_traffic,
                                                                 tmp_path):
     cluster = start_cluster(fabric="bgp", shard_workers=2)
@@ -44,10 +53,10 @@ def test_download_and_flows_survive_a_crash_a_pause_and_a_drain(start_cluster, s
     wait_until(output_path.exists, "the download has started")
 
     cluster.crash_node(owner)
-    cluster.wait_until_healthy(without=[owner])
+    wait_for_failover(cluster, [owner])
     traffic.open_flows(40)
     cluster.pause_node(buddy)
-    cluster.wait_until_healthy(without=[owner, buddy])
+    wait_for_failover(cluster, [owner, buddy])
     traffic.open_flows(40)
     cluster.resume_node(buddy)
     cluster.run("shard", "drain", owner)
@@ -71,7 +80,7 @@ def test_planned_changes_and_a_killed_process_lose_no_packet(start_cluster, star
     assert select_flows(cluster.get_status(), traffic.open_flows(80), native_shard=added_shard)
     cluster.run("shard", "evacuate", "shard-0", "--wait")
     cluster.run("cluster", "kill", "shard-1")
-    cluster.wait_until_healthy(without=["shard-0", "shard-1"])
+    wait_for_failover(cluster, ["shard-0", "shard-1"])
     traffic.audit_flows(allow_loss=False)
 
     server = cluster.create_socket("internet", socket.SOCK_DGRAM)
