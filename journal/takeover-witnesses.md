@@ -25,6 +25,12 @@ The first version waited 2 s after any rewrite, and forgot a rewrite if its link
 The buddy now counts the generations since the owner's last offer. Its timeout starts at 150 ms and doubles with each, up to 2 s.
 The cost is three writes a second for each slice that has no buddy, where it was one.
 
+The crash of an owner that had been cut from all shards for 3 s then stalled packets that need a worker for 1.9 s, in `workloads/partitions.toml`.
+Rewrites every 30 ms would have fixed that at 33 writes a second for each slice. Instead, the buddy takes the arrival of the slice's traffic as a sign that the fabric
+has lost the owner, and swaps after 75 ms of it. A buddy that has never heard this owner ignores that sign, or replicas on different routers would swap for ever.
+That workload's lease is so short that the buddy had no route left. So a buddy also announces while fresh rewrites name it, which a replaced buddy never sees.
+Without a lease it can do nothing else with a packet, so the first one starts the takeover.
+
 ## Health
 
 Routers also reported an owner that was slow, lossy or cut from them. The owner now judges itself, and hands over if the buddy's acks show

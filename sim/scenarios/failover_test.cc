@@ -199,6 +199,21 @@ TEST(FailoverTest, OwnerCutFromEveryShardAtAnyTimeKeepsTheSlice) {
   }
 }
 
+TEST(FailoverTest, CrashOfAnOwnerThatIsCutFromEveryShardStallsBriefly) {
+  for (const Duration isolation : {3s, 12s}) {  // The buddy's lease ends in between.
+    OwnershipScenario sim;
+    const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec());
+    sim.CutLinks({kShardA}, {kAllShards});
+    sim.RunFor(isolation);
+    sim.cluster().CrashNode(kShardA);
+    for (const Time end = sim.now() + 200ms; sim.now() < end; sim.RunFor(4ms)) {
+      sim.traffic().OpenFlow(sim.MakeFlowSpec());
+      sim.traffic().SendPacket(flow, Side::kServer);
+    }
+    EXPECT_LT(sim.GetMaxPacketDelay(0), 100ms) << FormatDuration(isolation);
+  }
+}
+
 TEST(FailoverTest, UnusableBuddyRefusesNewFlowsAndShowsTheCause) {
   const auto change_version = [](const Message& message) {
     message.datagram[0] = wire::kProtocolVersion + 1;

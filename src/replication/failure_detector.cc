@@ -13,6 +13,8 @@ constexpr int kQueriesPerHeartbeat = 3;
 // Links that fail together time out up to one heartbeat interval apart. After this many, witnesses
 // have lost a dead owner too, and a running one has submitted its first rewrite of the record.
 constexpr int kHeartbeatsBeforeTakeover = 2;
+// A router's false alarm sends input to the buddy for fewer heartbeat intervals than this.
+constexpr int kHeartbeatsOfRerouting = 3;
 
 }  // namespace
 
@@ -31,8 +33,23 @@ void FailureDetector::HandleWitnessReport(Time now, ShardId sender, const Witnes
   if (suspicion_ && suspicion_->witnesses) suspicion_->witnesses->HandleReport(now, sender, report);
 }
 
+void FailureDetector::HandleFabricInput(Time now, bool is_copy, bool has_lease) {
+  if (!suspicion_) return;
+  if (!has_lease) suspicion_->stall_start = std::min(suspicion_->stall_start, suspicion_->duration);
+  if (!HasRecentInput(now)) {
+    // Sparse input comes from a router that does not reach an owner that still runs.
+    const bool is_route_new = is_copy || last_input_time_ == Time::min();
+    suspicion_->reroute_start = is_route_new ? std::optional(suspicion_->duration) : std::nullopt;
+  }
+  last_input_time_ = now;
+}
+
+bool FailureDetector::HasRecentInput(Time now) const {
+  return now < last_input_time_ + kHeartbeatsBeforeTakeover * context_.heartbeat_interval;
+}
+
 Time FailureDetector::Poll(Time now, bool is_buddy, uint64_t offered_generation) {
-  if (record_ != records_.record()) HandleRecordChange();
+  if (record_ != records_.record()) HandleRecordChange(now);
   if (is_buddy) {
     PollTakeover(now, offered_generation);
   } else {
@@ -41,11 +58,12 @@ Time FailureDetector::Poll(Time now, bool is_buddy, uint64_t offered_generation)
   return suspicion_ ? suspicion_->next_query_time : kNever;
 }
 
-void FailureDetector::HandleRecordChange() {
+void FailureDetector::HandleRecordChange(Time now) {
   const store::SliceRecord previous = std::exchange(record_, records_.record());
   // Any shard writes the same version back to a store that has lost it.
   if (record_.epoch == previous.epoch && record_.generation == previous.generation) return;
   suspicion_.reset();
+  record_change_time_ = now;
   // A write that changes the replicas can apply after the owner's failure, and proves nothing.
   if (record_.epoch != previous.epoch || record_.buddy != previous.buddy) {
     contact_generation_ = previous.generation + 1;
@@ -68,9 +86,10 @@ std::optional<WitnessSet::Summary> FailureDetector::QueryWitnesses(
   const Duration interval = context_.heartbeat_interval / kQueriesPerHeartbeat;
   const bool is_new = !suspicion_;
   if (is_new) suspicion_.emplace(Suspicion{now});
-  auto& [next_query_time, duration, witnesses] = *suspicion_;
-  if (now >= next_query_time) {
-    next_query_time = now + interval;
+  Duration& duration = suspicion_->duration;
+  std::optional<WitnessSet>& witnesses = suspicion_->witnesses;
+  if (now >= suspicion_->next_query_time) {
+    suspicion_->next_query_time = now + interval;
     if (!is_new) duration += interval;
     if (!witnesses && duration >= query_delay) witnesses.emplace(context_, record_, excluded_shard);
     if (witnesses) witnesses->SendQueries();
@@ -96,11 +115,19 @@ bool FailureDetector::ShouldReplaceRestartedOwner(Time now) {
          suspicion_->duration >= GetQueryDuration(*witnesses);
 }
 
+Duration FailureDetector::GetQueryDelay(Time now, bool is_link_up) const {
+  if (is_link_up) return kMaxLivenessProofTimeout;
+  const Duration timeout = GetLivenessProofTimeout(
+      record_.generation - std::min(record_.generation, contact_generation_));
+  if (!suspicion_) return timeout;
+  if (suspicion_->stall_start < timeout) return suspicion_->stall_start;
+  if (!suspicion_->reroute_start || !HasRecentInput(now)) return timeout;
+  return std::min(
+      timeout, *suspicion_->reroute_start + kHeartbeatsOfRerouting * context_.heartbeat_interval);
+}
+
 bool FailureDetector::ShouldReplaceSilentOwner(Time now, bool is_link_up) {
-  const Duration query_delay =
-      is_link_up ? kMaxLivenessProofTimeout
-                 : GetLivenessProofTimeout(record_.generation -
-                                           std::min(record_.generation, contact_generation_));
+  const Duration query_delay = GetQueryDelay(now, is_link_up);
   const auto witnesses = QueryWitnesses(now, query_delay, record_.owner.shard);
   if (!witnesses) return false;
   const Duration duration = suspicion_->duration;
@@ -128,6 +155,7 @@ void FailureDetector::PollTakeover(Time now, uint64_t offered_generation) {
   const bool is_acting = now < last_owner_message_time_ + context_.settings.lease / 2;
   if (link.is_up && is_acting && !has_restarted) {
     suspicion_.reset();
+    last_input_time_ = Time::min();
     if (now >= last_takeover_attempt_.start_time + kAttemptLifetime) last_takeover_attempt_ = {};
     return;
   }

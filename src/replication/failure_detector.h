@@ -29,12 +29,18 @@ class FailureDetector {
 
   // The owner's replica has sent a message of its stream.
   void HandleOwnerMessage(Time now) { last_owner_message_time_ = now; }
+  void HandleFabricInput(Time now, bool is_copy, bool has_lease);
   void HandleWitnessReport(Time now, ShardId sender, const WitnessReport& report);
 
   // `is_buddy`: the record names this replica as the buddy, and it has its table. The owner has
   // offered it the record of `offered_generation`. Returns the time of the next call.
   Time Poll(Time now, bool is_buddy, uint64_t offered_generation);
 
+  // Whether the owner is silent, and has only recently rewritten the record.
+  bool IsAwaitingLivenessProof(Time now) const {
+    return record_.generation > contact_generation_ &&
+           now < record_change_time_ + kMaxLivenessProofTimeout;
+  }
   const Attempt& last_takeover_attempt() const { return last_takeover_attempt_; }
 
  private:
@@ -43,9 +49,13 @@ class FailureDetector {
     Time next_query_time;
     Duration duration{};  // Leaves out the stalls of this worker, which others may have shared.
     std::optional<WitnessSet> witnesses;
+    // The `duration` since which the fabric has sent the slice's input here instead of to the
+    // owner.
+    std::optional<Duration> reroute_start;
+    Duration stall_start = Duration::max();  // Likewise, while this replica has had no lease.
   };
 
-  void HandleRecordChange();
+  void HandleRecordChange(Time now);
   // Whether the store shows newer incarnations of both recorded replicas.
   bool AreBothReplicasLost() const;
   bool HasRestarted(store::ReplicaId replica) const;
@@ -55,6 +65,9 @@ class FailureDetector {
                                                     std::optional<ShardId> excluded_shard);
   bool ShouldReplaceRestartedOwner(Time now);
   bool ShouldReplaceSilentOwner(Time now, bool is_link_up);
+  // For how long a suspicion must last before the witnesses are queried.
+  Duration GetQueryDelay(Time now, bool is_link_up) const;
+  bool HasRecentInput(Time now) const;
   Duration GetQueryDuration(const WitnessSet::Summary& witnesses) const;
   void PollTakeover(Time now, uint64_t offered_generation);
   void PollReset(Time now);
@@ -62,9 +75,11 @@ class FailureDetector {
   Context& context_;
   RecordClient& records_;
 
-  store::SliceRecord record_;    // As of the last Poll().
+  store::SliceRecord record_;  // As of the last Poll().
+  Time record_change_time_ = Time::min();
   uint64_t contact_generation_;  // Each later generation counts as a proof of liveness.
   Time last_owner_message_time_ = Time::min();
+  Time last_input_time_ = Time::min();  // Since the owner was last heard.
   std::optional<Suspicion> suspicion_;
   Attempt last_takeover_attempt_;
 };

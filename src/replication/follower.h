@@ -28,6 +28,17 @@ class Follower {
     detector_.HandleWitnessReport(now, sender.shard, report);
   }
 
+  void HandleFabricInput(Time now, bool is_copy) {
+    // Two replicas that are cut from each other and reach different routers would swap forever.
+    if (GetOfferedGeneration() != 0)
+      detector_.HandleFabricInput(now, is_copy, now < lease_end_time_);
+  }
+  // Whether such input would cause a takeover, so that the replica needs a route even without a
+  // lease.
+  bool AwaitsFabricInput(Time now) const {
+    return GetOfferedGeneration() != 0 && detector_.IsAwaitingLivenessProof(now);
+  }
+
   // Acts on the newest record. If it returns a value, the caller must destroy the follower, which
   // ends its acks, and only then act as the owner.
   std::optional<Promotion> Reconcile(Time now);

@@ -127,7 +127,9 @@ Disposition Replica::GetDisposition(Time now) const {
 }
 
 std::optional<Route> Replica::GetRoute(Time now) const {
-  if (now >= GetTranslationEndTime() || !records_.IsRecorded()) return std::nullopt;
+  const bool can_serve =
+      now < GetTranslationEndTime() || (follower_ && follower_->AwaitsFabricInput(now));
+  if (!can_serve || !records_.IsRecorded()) return std::nullopt;
   const Epoch epoch = GetRecord().epoch;
   // The buddy can learn of a write before the owner, and must not outrank it meanwhile.
   if (follower_) return Route{epoch, follower_->GetOfferedGeneration()};

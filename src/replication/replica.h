@@ -50,6 +50,11 @@ class Replica {
   // `sender` is the authenticated peer of the link. `message` is not a WitnessQuery.
   void HandlePeerMessage(Time now, store::ReplicaId sender, Bytes message);
 
+  // The fabric has sent this worker a packet or message for the slice, or a router's copy of one.
+  void HandleFabricInput(Time now, bool is_copy) {
+    if (follower_) follower_->HandleFabricInput(now, is_copy);
+  }
+
   // Returns false, and does nothing, if this replica did not submit request `id`.
   bool HandleStoreResult(Time now, store::RequestId id, const store::TransactionResult& result);
 
@@ -69,7 +74,8 @@ class Replica {
   Time GetTranslationEndTime() const {
     return owner_ ? owner_->GetTranslationEndTime() : follower_->lease_end_time();
   }
-  // Nothing unless the record names this replica and it has a lease.
+  // Nothing unless the record names this replica and it has a lease, or
+  // Follower::AwaitsFabricInput().
   std::optional<Route> GetRoute(Time now) const;
   Role GetRole() const;
   // The newest record that this replica knows, from the store or from a peer.

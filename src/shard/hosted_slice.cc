@@ -114,6 +114,8 @@ void HostedSlice::PassClusterStateToSlice() {
 }
 
 void HostedSlice::HandleInput(const SliceInput& input) {
+  if (input.relay_count == 0)
+    replica_.HandleFabricInput(context_.now, input.header.history.is_copy);
   const Disposition disposition =
       hold_queue_.IsEmpty() ? replica_.GetDisposition(context_.now) : Disposition::kHold;
   if (disposition == Disposition::kTranslate) {
