@@ -99,11 +99,15 @@ FlowState TcpTracker::VerifyConnection(FlowState state, const PacketView& segmen
 
 void TcpTracker::CatchUp(const LastSegments& segments, bool may_jump) {
   if (!segments.vm) return;
-  if (!may_jump && !IsNear(segments.vm->sequence_end, contiguous_end_[kVm], kLargeGap)) return;
+  const auto [vm_end, vm_ack] = *segments.vm;
+  // A long download moves only the remote endpoint's number far, and never the VM's back.
+  const bool is_jump = !IsNear(vm_end, contiguous_end_[kVm], kLargeGap) ||
+                       (IsAfter(contiguous_end_[kVm], vm_end) &&
+                        !IsNear(vm_ack, contiguous_end_[kRemote], kLargeGap));
+  if (is_jump && !may_jump) return;
   const auto is_news = [&](size_t sender, uint32_t number, uint32_t tracked) {
     return !HasFlag(kSequenceKnown, sender) || !IsInRange(number, tracked - kLargeGap, tracked);
   };
-  const auto [vm_end, vm_ack] = *segments.vm;
   if (is_news(kVm, vm_end, contiguous_end_[kVm])) {
     if (!HasFlag(kSequenceKnown, kVm) || !IsNear(vm_end, last_acked_[kVm], kLargeGap)) {
       LearnSequence(kVm, vm_end - kLargeGap);
