@@ -188,7 +188,8 @@ Time Admission::Poll(Time now, InputState input_state) {
   // The tenants take turns. One that cannot proceed gets no further turn in this poll.
   std::vector<TenantId> tenants;
   for (const auto& [tenant, backlog] : waiting_tenants_) tenants.push_back(tenant);
-  std::ranges::rotate(tenants, std::ranges::upper_bound(tenants, last_served_tenant_));
+  std::rotate(tenants.begin(), std::ranges::upper_bound(tenants, last_served_tenant_),
+              tenants.end());
   for (size_t turn = 0; turn < tenants.size() && budget > 0 && log_.CanAdmit(); ++turn) {
     const TenantId tenant = tenants[turn];
     if (!RetryFrontPacket(now, tenant)) continue;
