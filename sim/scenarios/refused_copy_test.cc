@@ -32,9 +32,9 @@ Options UseShortQueue() {
   return options;
 }
 
-void OverfillQueueOfIsolatedOwner(OwnershipScenario& sim) {
+void OverfillQueueOfIsolatedOwner(OwnershipScenario& sim, Duration duration = 150ms) {
   sim.CutLinks({kShardA}, {kAllShards});
-  for (int count = 0; count < 150; ++count) {
+  for (int count = 0; count < duration / 1ms; ++count) {
     OpenFlows(sim);
     sim.RunFor(1ms);
   }
@@ -54,6 +54,15 @@ TEST(RefusedCopyTest, OwnerWithAFullQueueCrashes) {
   ExpectNoExcess(sim);
   // The new owner admits as many of the dropped packets as fit in its own queue.
   EXPECT_GT(std::ranges::count(sim.traffic().flows(), true, &Flow::is_established), 300);
+}
+
+// The takeover comes too late for most of the routers' copies to be admitted.
+TEST(RefusedCopyTest, OwnerWithAFullQueueCrashesAfterALongIsolation) {
+  OwnershipScenario sim(UseShortQueue());
+  OverfillQueueOfIsolatedOwner(sim, 300ms);
+  sim.cluster().CrashNode(kShardA);
+  ExpectNoExcess(sim);
+  EXPECT_TRUE(sim.ConnectFlow(sim.MakeFlowSpec()).is_established);
 }
 
 TEST(RefusedCopyTest, DeposedOwnerHasNotNoticedTheReplay) {
