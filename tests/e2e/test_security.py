@@ -112,7 +112,8 @@ def test_host_with_key_of_another_host_is_dropped_and_counted(cluster):
     cluster.run("cluster", "start", "host-0", f"--set=key_file={other_key}")
 
     assert cluster.run_in("vm-1-0", "ping", "-nc1", "-W2", "203.0.113.1", check=False).returncode
-    assert cluster.get_node_status("host-0")["drops"]["not_attached"] > 0
+    drops = wait_until(lambda: cluster.get_node_status("host-0").get("drops"), "host-0 answers")
+    assert drops["not_attached"] > 0
     assert send_admin_request(cluster, "host-0", "/readyz", read_admin_token(cluster))[0] == 503
     cluster.run_in("vm-1-1", "ping", "-nc1", "203.0.113.1")
 
