@@ -63,6 +63,7 @@ double EstimatePacketsPerSecond(const Workload& workload) {
 size_t EstimateHeapBytes(const Workload& workload) {
   // A flow has its state, timers and transmissions until its tuple may be reused.
   constexpr double kBytesPerOpenFlow = 400;
+  constexpr double kBytesPerEndedFlow = sizeof(FlowRecord) + 150;  // With its host's CloseHistory.
   constexpr double kOpenSeconds = 40;
   const double run_seconds = ToSeconds(workload.phases.GetEnd());
   double byte_count = 0;
@@ -70,7 +71,7 @@ size_t EstimateHeapBytes(const Workload& workload) {
     const double open_seconds =
         kOpenSeconds + (flow_class.is_prefilled ? flow_class.lifetime_s.GetMean() : 0);
     byte_count += flow_class.arrival_rate_per_s *
-                  (open_seconds * kBytesPerOpenFlow + run_seconds * sizeof(FlowRecord));
+                  (open_seconds * kBytesPerOpenFlow + run_seconds * kBytesPerEndedFlow);
   }
   return static_cast<size_t>(byte_count);
 }
