@@ -45,6 +45,22 @@ TEST(PlacementTest, RedirectEndsTheLookupsOfAnOldFlow) {
   EXPECT_EQ(sim.cluster().GetCounter(kAllShards, "shard.lookup_relayed"), 1);
 }
 
+TEST(PlacementTest, ResetThatArrivesByLookupEndsItsSession) {
+  Scenario sim;
+  const Flow& flow = sim.ConnectFlow(sim.PlaceOnSlice({sim.GetVm()}, kSlice));
+  for (const Side side : {Side::kVm, Side::kVm, Side::kServer}) {
+    sim.RunFor(10ms);
+    ASSERT_TRUE(sim.ProbeFlow(flow, side));
+  }
+  ASSERT_TRUE(sim.administrator().DrainShard(kNativeShard).ok());
+  sim.RunFor(2s);
+  sim.traffic().ResetFlow(flow, Side::kVm);
+  sim.RunFor(30s);
+  EXPECT_EQ(sim.cluster().GetCounter(kAllShards, "shard.lookup_relayed"), 1);
+  // The gateway asks the VM about a close that it could not verify.
+  EXPECT_EQ(sim.cluster().GetCounter(kAllShards, "shard.keepalive_sent"), 0);
+}
+
 TEST(PlacementTest, ConnectionsToOneServerShareAPublicAddress) {
   Scenario sim({.slices_per_shard = 4, .addresses_per_slice = 4});
   const Flow& control = sim.ConnectFlow({.vm = sim.GetVm(), .remote = {GetServerAddress(0), 21}});
