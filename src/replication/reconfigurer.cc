@@ -131,6 +131,10 @@ Reconfigurer::Reason Reconfigurer::AssessBuddy(Time now) {
     return Reason::kFailed;
   }
   const bool is_impaired = log_.buddy()->IsImpaired();
+  // A shard that was unhealthy only under load recovers before it is replaced as the buddy.
+  if (impaired_since_ == kNever && log_.buddy()->health() < context_.environment.GetHealth()) {
+    history_.RecordFailure(now, log_.buddy()->follower().shard);
+  }
   impaired_since_ = is_impaired || log_.buddy()->health() == Health::kUnusable
                         ? std::min(impaired_since_, now)
                         : kNever;

@@ -178,6 +178,17 @@ TEST_F(HandoffTest, HoldDownDoublesWithEachFailureAndIsForgotten) {
   EXPECT_EQ(MeasureFailback(), 5s);
 }
 
+TEST_F(HandoffTest, HoldDownDoublesForAShardThatIsUnhealthyOnlyAsOwner) {
+  for (const Duration hold_down : {5s, 10s, 20s}) {
+    GetFaults(kShardA).health = Health::kUnusable;
+    ASSERT_TRUE(RunUntilProtected(kShardB, kShardA));
+    RunFor(100ms);
+    GetFaults(kShardA) = {};
+    EXPECT_FALSE(RunUntilProtected(kShardA, kShardB, hold_down - 200ms));
+    EXPECT_TRUE(RunUntilProtected(kShardA, kShardB));
+  }
+}
+
 TEST_F(HandoffTest, RepeatedPausesCauseOneTakeover) {
   for (Duration pause = kTakeoverTime - 5ms; pause < kTakeoverTime + 15ms; pause += kStep) {
     GetFaults(kShardA).is_paused = true;
