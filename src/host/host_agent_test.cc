@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "base/concatenate.h"
 #include "fastpath/native_fast_path.h"
 #include "fastpath/shard_writer.h"
 #include "fastpath/testing/test_worker.h"
@@ -111,10 +112,8 @@ class HostAgentTest : public testing::Test, DatagramSender, EventSink, VmPacketS
     Buffer inbound = flow_.EncapsulateInbound(flow_.BuildInboundPacket({.payload = "reply"}));
     const fastpath::Verdict verdict = shard_.ProcessDatagram(now_, inbound);
     EXPECT_EQ(verdict.outcome, Counter::kInboundTranslated);
-    const Bytes header = wire::EncodeRecord(verdict.delivery);
-    Buffer delivery(header.begin(), header.end());
-    delivery.insert(delivery.end(), inbound.begin() + sizeof(tunnel::HopHeader), inbound.end());
-    return delivery;
+    return ConcatenateBytes(wire::EncodeRecord(verdict.delivery),
+                            Bytes(inbound).subspan(sizeof(tunnel::HopHeader)));
   }
   bool IsDelivered(const Buffer& delivery) {
     vm_packets_.clear();

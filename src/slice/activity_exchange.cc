@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/concatenate.h"
 #include "wire/records.h"
 
 namespace shardnat::slice {
@@ -61,11 +62,7 @@ std::vector<uint8_t> AnswerActivityRequest(Time now, const ActivityRequest& requ
                             id < sessions.GetIdLimit() ? id : 0,
                             fast_table.generation(),
                             is_retired};
-  std::vector<uint8_t> report;
-  for (const Bytes part : {wire::EncodeRecord(header), wire::EncodeRecords(entries)}) {
-    report.insert(report.end(), part.begin(), part.end());
-  }
-  return report;
+  return ConcatenateBytes(wire::EncodeRecord(header), wire::EncodeRecords(entries));
 }
 
 std::optional<ActivityRequest> ActivityPuller::TakeRequest(Time now, store::ReplicaId buddy) {

@@ -1,5 +1,6 @@
 #include "slice/fast_slice.h"
 
+#include "base/concatenate.h"
 #include "fastpath/ip_id.h"
 #include "slice/replicated_table.h"
 #include "slice/segment_event.h"
@@ -106,10 +107,7 @@ std::optional<SliceId> FastSlice::ParseSliceId(Bytes message) {
 }
 
 std::vector<uint8_t> FastSlice::BuildMessage(bool is_report, Bytes body) const {
-  std::vector<uint8_t> message(sizeof(MessageHeader));
-  StoreUnaligned(message.data(), MessageHeader{id_, is_report});
-  message.insert(message.end(), body.begin(), body.end());
-  return message;
+  return ConcatenateBytes(wire::EncodeRecord(MessageHeader{id_, is_report}), body);
 }
 
 }  // namespace shardnat::slice

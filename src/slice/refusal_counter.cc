@@ -33,8 +33,7 @@ void RefusalCounter::ForgetRefusal(const TransitPacket& packet) {
   table_.refused_packets().Erase(ComputeFingerprint(packet));
 }
 
-bool RefusalCounter::TryCountCommittedRefusal(Time now, const TransitPacket& packet,
-                                              Refusal reason) {
+bool RefusalCounter::TryCountCommittedRefusal(const TransitPacket& packet, Refusal reason) {
   const bool may_have_had_session = table_.refused_packets().ContainsEndedFlow(packet.GetFlow()) ||
                                     table_.sessions().AreAllPortsQuarantined();
   if (may_have_had_session && copies_.ContainsCopyOf(packet)) {

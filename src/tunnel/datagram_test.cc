@@ -74,7 +74,7 @@ TEST_F(DatagramTest, PacketMacCoversTheQuoteOfAnIcmpError) {
 }
 
 TEST_F(DatagramTest, PacketMacIsTheSipHashOfTheStampAndTheHeaders) {
-  for (const auto [protocol, size] :
+  for (const auto& [protocol, size] :
        {std::pair(Protocol::kTcp, 40), std::pair(Protocol::kUdp, 28)}) {
     const auto bytes = packet::BuildPacket(
         {.protocol = protocol, .source = kInside, .destination = kRemote, .payload = "payload"});

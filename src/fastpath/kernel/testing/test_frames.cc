@@ -3,6 +3,7 @@
 #include <bpf/bpf.h>
 
 #include "base/check.h"
+#include "base/concatenate.h"
 #include "base/status.h"
 #include "fastpath/testing/test_worker.h"
 
@@ -25,9 +26,7 @@ absl::StatusOr<KernelFastPath> LoadTestFastPath(const Config& config, Random& ra
 }
 
 tunnel::Buffer BuildPlainFrame(Bytes packet) {
-  tunnel::Buffer frame = {2, 0, 0, 0, 0, 1, 2, 0, 0, 0, 0, 2, 0x08, 0x00};
-  frame.insert(frame.end(), packet.begin(), packet.end());
-  return frame;
+  return ConcatenateBytes(tunnel::Buffer{2, 0, 0, 0, 0, 1, 2, 0, 0, 0, 0, 2, 0x08, 0x00}, packet);
 }
 
 tunnel::Buffer BuildTunnelFrame(Bytes datagram) {
