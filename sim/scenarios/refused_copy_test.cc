@@ -113,9 +113,9 @@ TEST(RefusedCopyTest, LookupIsReplayedBeforeTheHopOnWhichItTimesOut) {
   const Flow& flow = sim.traffic().OpenFlow(*spec);
   sim.RunFor(400us);
   sim.cluster().CrashNode(kShardA);
-  sim.RunFor(100ms);
+  sim.RunFor(200ms);
   sim.CutLinks({home_owner}, {kAllRouters, kStore});
-  sim.RunFor(300ms);
+  sim.RunFor(200ms);
   sim.network().RemoveRule(takeover);
   ExpectNoExcess(sim);
   EXPECT_TRUE(flow.is_established);
