@@ -39,6 +39,7 @@ def test_smoke_workload_keeps_the_promises(tmp_path):
                                        "--state-dir", tmp_path / "cluster", cwd=tmp_path,
                                        check=False))
     assert metrics["route_change_count"] > 0
+    assert metrics["lost_packet_count"] == 0
     assert metrics["inbound_stall_ms"] > 0
     assert metrics["added_shard_share_ratio"] > 0
     assert "add_shard shard-3" in (tmp_path / "load-reports/smoke.html").read_text()
