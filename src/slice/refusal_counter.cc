@@ -48,11 +48,7 @@ void RefusalCounter::AbandonPacket(Time now, const TransitPacket& packet, Refusa
                                    Drop drop) {
   if (!packet.CanOpenSession()) return context_.drops.Add(drop);
   if (TryDropRefusedCopy(now, packet)) return;
-  // Another packet may have opened the flow's session, with which the buddy translates copies.
-  const nat::Session* session = table_.sessions().FindByFlow(packet.GetFlow());
-  if (packet.IsCopy() || (session != nullptr && session->status == nat::SessionStatus::kLive)) {
-    return context_.drops.Add(drop);
-  }
+  if (packet.IsCopy()) return context_.drops.Add(drop);
   // Unless the buddy gets the fingerprint, the copies must first become too old for admission.
   const Time final_time = log_.CanAdmit()
                               ? now

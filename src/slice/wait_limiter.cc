@@ -25,7 +25,12 @@ void WaitLimiter::DiscardExpiredPackets(Time now) {
 bool WaitLimiter::IsTimeoutARefusal(QueueKey key, const TransitPacket& packet) const {
   // A packet of a live session, or the SYN of a closed one, belongs to a flow that was admitted.
   if (key.cause == WaitCause::kReuseBarrier || key.cause == WaitCause::kRenewalCommit) return false;
-  if (key.cause == WaitCause::kSessionCommit && packet.view.IsInitialSyn()) {
+  if (key.cause != WaitCause::kSessionCommit) {
+    // Another packet may have opened the flow's session, with which the buddy translates copies.
+    const nat::Session* session = sessions_.FindByFlow(packet.GetFlow());
+    return session == nullptr || session->status != nat::SessionStatus::kLive;
+  }
+  if (packet.view.IsInitialSyn()) {
     const nat::Session& session = *sessions_.GetSession(key.id);
     if (nat::IsClosed(session.flow_state) && session.tcp_tracker.IsCopyOfLastSyn(packet.view)) {
       return false;
