@@ -42,6 +42,13 @@ A CPU that has matched a session can write to its entry after the worker has giv
 the packet time, the sequence numbers and the FIN counter can be wrong. The time is about right, the counter only causes events, and the numbers are ignored
 until the handshake, whose ACK overwrites them. I therefore added no grace period.
 
+## What the owner's fast path has seen
+
+The audit found two reused tuples on a draining shard, with no fault near them. I first suspected that a false alarm had sent their RSTs through
+the buddy, but no router had logged one. The hosts had the new map, so each RST came through the new home to the worker. Only events and timers
+applied the fast path's sequence numbers, so the tracker was still at the handshake and rejected the RST. The worker now applies them before each
+segment that it tracks. It then clears the VM's numbers if the segment is outbound, or a later event could move the tracker back to them.
+
 ## Outages
 
 | Option | Why not |

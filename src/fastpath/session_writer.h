@@ -47,6 +47,9 @@ class SessionWriter {
   SequenceNumbers GetSequenceNumbers(SessionIndex index, Direction sender) const {
     return ReadSequenceNumbers(sessions_[index], sender);
   }
+  void ClearSequenceNumbers(SessionIndex index, Direction sender) {
+    WriteSequenceNumbers(sessions_[index], sender, {});
+  }
 
  private:
   static void PublishMode(Session& session) {

@@ -98,7 +98,14 @@ FlowState TcpTracker::VerifyConnection(FlowState state, const PacketView& segmen
 }
 
 void TcpTracker::CatchUp(const LastSegments& segments, bool may_jump) {
-  if (!segments.vm) return;
+  const auto apply_remote_ack = [&] {
+    if (segments.remote_ack &&
+        IsInRange(*segments.remote_ack, last_acked_[kVm], contiguous_end_[kVm])) {
+      last_acked_[kVm] = *segments.remote_ack;
+      SetFlag(kAcked, kVm);
+    }
+  };
+  if (!segments.vm) return apply_remote_ack();
   const auto [vm_end, vm_ack] = *segments.vm;
   // A long download moves only the remote endpoint's number far, and never the VM's back.
   const bool is_jump = !IsNear(vm_end, contiguous_end_[kVm], kLargeGap) ||
@@ -114,11 +121,7 @@ void TcpTracker::CatchUp(const LastSegments& segments, bool may_jump) {
     }
     contiguous_end_[kVm] = vm_end;
   }
-  if (segments.remote_ack &&
-      IsInRange(*segments.remote_ack, last_acked_[kVm], contiguous_end_[kVm])) {
-    last_acked_[kVm] = *segments.remote_ack;
-    SetFlag(kAcked, kVm);
-  }
+  apply_remote_ack();
   if (is_news(kRemote, vm_ack, contiguous_end_[kRemote])) LearnSequence(kRemote, vm_ack);
   if (IsInRange(vm_ack, last_acked_[kRemote], contiguous_end_[kRemote])) {
     last_acked_[kRemote] = vm_ack;

@@ -38,6 +38,10 @@ class FastTable final : public nat::SessionMirror {
   std::optional<nat::MirroredActivity> ReadActivity(Time now, nat::SessionId id) const override;
   // By the sender's Direction. Only for a session with activity.
   std::array<fastpath::SequenceNumbers, 2> GetSequenceNumbers(nat::SessionId id) const;
+  // Only for such a session, when the worker tracks a later segment of its VM.
+  void ClearVmSequenceNumbers(nat::SessionId id) {
+    session_writer_.ClearSequenceNumbers(indexes_[id], packet::Direction::kOutbound);
+  }
 
   // The fast path has translated a FIN, RST or DNS message while this replica was not the owner.
   void RecordMissedEvent(Time now, nat::SessionId id) {

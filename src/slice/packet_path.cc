@@ -88,7 +88,7 @@ void PacketPath::ProcessOutbound(Time now, TransitPacket& packet, nat::Session* 
   if (tracker_.TryConsumeProbeReset(now, *session, packet.view)) {
     return context_.activity.Add(Activity::kKeepaliveReset);
   }
-  tracker_.TrackPacket(now, *session, packet.view, packet.direction);
+  TrackPacket(now, packet, *session);
   if (packet::IsIcmpError(packet.view, packet::IcmpError::kReachabilityAnswer)) {
     sessions_.lifetimes().RecordHostOutage(*session, packet::GetReachabilityDuration(packet.view));
     return context_.activity.Add(Activity::kReachabilityQueryAnswered);
@@ -118,10 +118,23 @@ void PacketPath::ProcessInbound(Time now, TransitPacket& packet) {
   } else if (tracker_.NeedsRenewal(now, *session, packet.view)) {
     update_waits_.QueueForRenewal(now, packet, *session);
   } else {
-    tracker_.TrackPacket(now, *session, packet.view, packet.direction);
+    TrackPacket(now, packet, *session);
     if (!update_waits_.DelayForHandshake(now, packet, *session))
       emitter_.TranslateInbound(packet, *session);
   }
+}
+
+void PacketPath::TrackPacket(Time now, const TransitPacket& packet, nat::Session& session) {
+  // The tracker compares a segment with those before it, which the fast path may have translated.
+  if (packet.view.kind == packet::PacketKind::kTcp) {
+    FastTable& fast_table = table_.fast_table();
+    const nat::SessionId id = sessions_.GetId(session);
+    if (const auto activity = fast_table.ReadActivity(now, id)) {
+      if (packet.IsOutbound()) fast_table.ClearVmSequenceNumbers(id);
+      tracker_.TrackActivity(now, session, *activity);
+    }
+  }
+  tracker_.TrackPacket(now, session, packet.view, packet.direction);
 }
 
 void PacketPath::QueueForSession(Time now, const TransitPacket& packet,

@@ -36,6 +36,7 @@ class PacketPath {
  private:
   void HandleFragment(Time now, TransitPacket& packet);
   void ProcessInbound(Time now, TransitPacket& packet);
+  void TrackPacket(Time now, const TransitPacket& packet, nat::Session& session);
   void QueueForSession(Time now, const TransitPacket& packet, const nat::Session& session);
 
   SliceContext& context_;
