@@ -14,6 +14,7 @@ RECOVERY_LIMIT_S = 3.0
 # A fault can drop a packet that was sent earlier and is still queued in the gateway.
 _TRANSIT_S = 0.25
 _DETACH_DELAY_S = 1.0  # From the command until the sessions end.
+_BUDDY_REPLACEMENT_DELAY_S = 1.0  # From the buddy's fault.
 
 RecordType = TypeVar("RecordType", bound=Record)
 Interval = tuple[float, float]
@@ -60,9 +61,25 @@ class History:
         """Whether the flow's slice has different epochs in the samples around the interval."""
         prefix = self.find_slice(flow.bindings[0].public_endpoint)
         return any(before.slices[prefix]["epoch"] != after.slices[prefix]["epoch"]
-                   for before, after in itertools.pairwise(self.list_records(Status))
-                   if start_time < after.end_time and before.time < end_time
-                   and prefix in before.slices and prefix in after.slices)
+                   for before, after in self.list_sample_pairs(start_time, end_time)
+                   if prefix in before.slices and prefix in after.slices)
+
+    def list_sample_pairs(self, start_time: float, end_time: float) -> list[tuple[Status, Status]]:
+        """Returns each two consecutive samples that enclose a part of the interval."""
+        return [(before, after) for before, after in itertools.pairwise(self.list_records(Status))
+                if start_time < after.end_time and before.time < end_time]
+
+    def has_lost_buddy(self, prefix: str, before: Status, after: Status) -> bool:
+        """Whether a fault of the slice's buddy has replaced or restarted it between the samples."""
+        buddy = before.slices[prefix]["buddy"]
+        old_pid, new_pid = (status.shards.get(buddy, {}).get("pid") for status in (before, after))
+        if after.slices.get(prefix, {}).get("buddy") == buddy and old_pid == new_pid:
+            return False
+        return any(action.effect != Effect.NONE and action.name != "resume"
+                   and buddy in action.target.replace(",", " ").split()
+                   and action.time < after.end_time
+                   and before.time < action.end_time + _BUDDY_REPLACEMENT_DELAY_S
+                   for action in self.list_records(Action))
 
     def list_lost_prefixes(self) -> list[tuple[Action, str]]:
         return [(action, prefix) for action in self.list_actions("replica_loss")

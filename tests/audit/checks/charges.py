@@ -60,12 +60,16 @@ def _get_latest_end_time(flow: Flow, restarts: list[Interval], outages: list[Int
 
 
 def _list_timer_restarts(history: History) -> dict[Optional[str], list[Interval]]:
-    """Returns when each slice changed its owner or had a problem. The key None has all slices."""
+    """Returns when each slice changed its owner, lost its buddy or had a problem.
+
+    The key None has all slices.
+    """
     restarts: dict[Optional[str], list[Interval]] = collections.defaultdict(list)
     for before, after in itertools.pairwise(history.list_records(Status)):
         for prefix, row in before.slices.items():
             later_row = after.slices.get(prefix, row)
-            if row["problem"] or later_row["problem"] or later_row["epoch"] != row["epoch"]:
+            if (row["problem"] or later_row["problem"] or later_row["epoch"] != row["epoch"]
+                    or history.has_lost_buddy(prefix, before, after)):
                 for key in (prefix, None):
                     restarts[key].append((before.time, after.end_time))
     return restarts

@@ -87,8 +87,13 @@ def _may_continue_session(history: History, flow: Flow) -> bool:
         history.has_changed_owner(flow, time - LEASE_S, time)
         and is_in_any_interval(time, history.list_fault_windows(None, Effect.REFUSAL, Effect.LOSS,
                                                                 Effect.OUTAGE)))
+    prefix = history.find_slice(flow.bindings[0].public_endpoint)
+    follows_buddy_loss = any(history.has_lost_buddy(prefix, before, after)
+                             for before, after in history.list_sample_pairs(time - LEASE_S, time)
+                             if prefix in before.slices)
     return any(earlier.inside_tuple == flow.inside_tuple and earlier.opening.time < time
-               and (follows_takeover or _may_outlive_close(history, earlier, time))
+               and (follows_takeover or follows_buddy_loss
+                    or _may_outlive_close(history, earlier, time))
                for earlier in history.flows.values())
 
 

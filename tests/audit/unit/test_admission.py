@@ -1,7 +1,7 @@
 import pytest
 
 from audit.flow_kinds import CLIENT
-from audit.plan import CAPPED_TENANT, SESSION_CAP, UDP_TIMEOUT_S
+from audit.plan import CAPPED_TENANT, LEASE_S, SESSION_CAP, UDP_TIMEOUT_S
 from audit.records import Effect
 from audit.unit.builder import PLAN
 
@@ -27,6 +27,23 @@ def test_outage_of_all_hosts_may_delay_expiry_by_twice_its_length(run, host, del
         run.add_flow(0, tenant=CAPPED_TENANT)
     run.add_action(5, 7, "outage", Effect.OUTAGE, host=host)
     run.add_flow(UDP_TIMEOUT_S + delay_s, tenant=CAPPED_TENANT, is_admitted=False)
+    assert run.list_failed_checks() == expected
+
+
+@pytest.mark.parametrize("name, effect, target, delay_s, expected", [
+    ("crash", Effect.REFUSAL, "shard-1", LEASE_S, []),
+    ("crash", Effect.REFUSAL, "shard-1", LEASE_S + 2, ["new_flows"]),
+    ("crash", Effect.REFUSAL, "shard-3", LEASE_S, ["new_flows"]),
+    ("evacuate", Effect.NONE, "shard-1", LEASE_S, ["new_flows"])])
+def test_only_an_unplanned_change_of_buddy_may_restart_timers(
+        run, name, effect, target, delay_s, expected):
+    for _ in range(SESSION_CAP):
+        run.add_flow(0, tenant=CAPPED_TENANT)
+    run.add_action(5, 5, name, effect, target)
+    run.add_status(4.9)
+    for time in (5.1, 30):
+        run.add_status(time, buddy="shard-2")
+    run.add_flow(5 + UDP_TIMEOUT_S + delay_s, tenant=CAPPED_TENANT, is_admitted=False)
     assert run.list_failed_checks() == expected
 
 

@@ -15,13 +15,17 @@ def test_new_flow_on_a_draining_shard_fails_unless_it_was_undrained(run):
 
 @pytest.mark.parametrize("time, reuses_tuple, expected", [
     (21, True, []), (21, False, ["draining_shards"]), (22.5, True, ["draining_shards"])])
-def test_reused_tuple_may_stay_for_one_lease_after_a_takeover(run, time, reuses_tuple, expected):
+@pytest.mark.parametrize("victim, change", [
+    ("shard-0", {"epoch": 2}), ("shard-1", {"buddy": "shard-2"})])
+def test_reused_tuple_may_stay_for_one_lease_after_the_loss_of_a_replica(
+        run, time, reuses_tuple, expected, victim, change):
     earlier = run.add_flow(0, "tcp_client_abort")
     run.add_event(earlier, CLIENT, time, "abort")
     run.add_action(10, 10, "drain", Effect.NONE)
-    run.add_action(20, 20, "crash", Effect.REFUSAL)
-    for sample_time, epoch in ((19.9, 1), (20.1, 2), (30, 2)):
-        run.add_status(sample_time, epoch=epoch)
+    run.add_action(20, 20, "crash", Effect.REFUSAL, victim)
+    run.add_status(19.9)
+    for sample_time in (20.1, 30):
+        run.add_status(sample_time, **change)
     run.add_flow(time, "tcp_silent")
     if reuses_tuple:
         run.records = [row._replace(inside_port=earlier)
