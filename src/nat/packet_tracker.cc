@@ -83,12 +83,6 @@ void PacketTracker::TrackPacket(Time now, Session& session, const packet::Packet
   }
   if (packet.kind == PacketKind::kIcmpError) return;  // RFC 5508 REQ-6.
   AdoptIfOutdated(now, session);
-  // A RST counts only at the exact sequence number, which the fast path may have advanced.
-  if (packet.HasTcpFlag(packet::tcp::kRst) && !IsClosed(session.flow_state)) {
-    if (const auto activity = table_.mirror().ReadActivity(now, table_.GetId(session))) {
-      CatchUp(now, session, activity->last_segments);
-    }
-  }
   if (!is_outbound || !probes_.IsAnswer(tick, session, packet)) {
     RecordPacket(now, session, tick);
   }
