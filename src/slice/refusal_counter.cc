@@ -21,7 +21,7 @@ bool RefusalCounter::TryDropRefusedCopy(Time now, const TransitPacket& packet) {
     copies_.Insert(now, {ComputeFingerprint(packet)});
   }
   if (!table_.refused_packets().ContainsCopyOf(packet)) return false;
-  context_.drops.Add(Drop::kAlreadyRefused);
+  DropPacket(packet, Drop::kAlreadyRefused);
   return true;
 }
 
@@ -48,7 +48,7 @@ void RefusalCounter::AbandonPacket(Time now, const TransitPacket& packet, Refusa
                                    Drop drop) {
   if (!packet.CanOpenSession()) return context_.drops.Add(drop);
   if (TryDropRefusedCopy(now, packet)) return;
-  if (packet.IsCopy()) return context_.drops.Add(drop);
+  if (packet.IsCopy()) return DropPacket(packet, drop);
   // Unless the buddy gets the fingerprint, the copies must first become too old for admission.
   const Time final_time = log_.CanAdmit()
                               ? now
@@ -60,6 +60,11 @@ void RefusalCounter::AbandonPacket(Time now, const TransitPacket& packet, Refusa
 
 void RefusalCounter::ShedPacket(Time now, const TransitPacket& packet) {
   AddPendingRefusal(packet, Refusal::kOverload, Drop::kWaitQueueFull, now + kMaxReplayDelay);
+}
+
+void RefusalCounter::DropPacket(const TransitPacket& packet, Drop drop) {
+  if (packet.IsCopy()) copies_.Erase(ComputeFingerprint(packet));
+  context_.drops.Add(drop);
 }
 
 void RefusalCounter::AddPendingRefusal(const TransitPacket& packet, Refusal refusal, Drop drop,

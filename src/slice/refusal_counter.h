@@ -53,6 +53,7 @@ class RefusalCounter {
     Time final_time;
   };
 
+  void DropPacket(const TransitPacket& packet, Drop drop);
   void AddPendingRefusal(const TransitPacket& packet, Refusal refusal, Drop drop, Time final_time);
   void RequestConfirmation(Time now);
   void CountOldest(bool is_confirmed);
@@ -61,7 +62,8 @@ class RefusalCounter {
   ReplicatedTable& table_;
   replication::Log& log_;
   const Time start_time_;
-  RefusedPackets copies_;  // The first packets that have arrived as copies, whatever their result.
+  RefusedPackets
+      copies_;  // The first packets of which a copy has arrived and was not dropped here.
   Time last_barrier_time_ = Time::min();
   Time confirmation_time_ = Time::min();  // As of that barrier.
   int unanswered_barrier_count_ = 0;      // In a row, and each while the worker was connected.

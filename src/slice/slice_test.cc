@@ -117,6 +117,17 @@ TEST_F(SliceTest, TimeoutCountsWithoutAConfirmationOnlyIfAPeerLacksTheStoreToo) 
   EXPECT_EQ(owner_.GetRefusalCount(Refusal::kBuddyUnreachable), 1);
 }
 
+TEST_F(SliceTest, PacketAndItsCopyThatBothTimeOutCountOnce) {
+  owner_.log.has_buddy = false;
+  owner_.ReceiveFromVm(MakeSegment(kSyn));
+  owner_.ReceiveFromVm(MakeSegment(kSyn), kReplayed);
+  owner_.ReceiveFromVm(MakeDatagram(), kReplayed);
+  owner_.ReceiveFromVm(MakeDatagram());
+  owner_.RunFor(2s);
+  owner_.ConfirmEpoch();
+  EXPECT_EQ(owner_.GetRefusalCount(Refusal::kBuddyUnreachable), 2);
+}
+
 TEST_F(SliceTest, TimeoutOnADeposedOwnerIsADrop) {
   owner_.log.has_buddy = false;
   owner_.ReceiveFromVm(MakeSegment(kSyn));
