@@ -29,7 +29,7 @@ The crash of an owner that had been cut from all shards for 3 s then stalled pac
 Rewrites every 30 ms would have fixed that at 33 writes a second for each slice. Instead, the buddy takes the arrival of the slice's traffic as a sign that the fabric
 has lost the owner, and swaps after 75 ms of it. A buddy that has never heard this owner ignores that sign, or replicas on different routers would swap for ever.
 That workload's lease is so short that the buddy had no route left. So a buddy also announces while fresh rewrites name it, which a replaced buddy never sees.
-Without a lease it can do nothing else with a packet, so the first one starts the takeover.
+Without a lease it can do nothing else with a packet, so the first one starts the takeover. Routers use that route only after a detour, or one router's cut from the owner would cause a takeover.
 
 ## Health
 

@@ -214,6 +214,18 @@ TEST(FailoverTest, CrashOfAnOwnerThatIsCutFromEveryShardStallsBriefly) {
   }
 }
 
+TEST(FailoverTest, RouterPrefersADetourToABuddyWithoutALease) {
+  for (const Node router : {Node::Router(0), Node::Router(1)}) {
+    OwnershipScenario sim;
+    sim.ConnectFlows(20);
+    sim.CutLinks({kShardA}, {kAllShards, router});
+    sim.CutLinks({kShardB}, {Node::Router(1 - router.index)});
+    sim.RunFor(12s);
+    sim.AuditAllFlows();
+    EXPECT_EQ(sim.GetSlice(kSlice).epoch, 1);
+  }
+}
+
 TEST(FailoverTest, UnusableBuddyRefusesNewFlowsAndShowsTheCause) {
   const auto change_version = [](const Message& message) {
     message.datagram[0] = wire::kProtocolVersion + 1;

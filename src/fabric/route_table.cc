@@ -30,8 +30,12 @@ void RouteTable::SetAnnouncements(Time now, wire::PeerId peer, Route route,
     slices.push_back(record.slice);
     std::vector<Announcement>& announcements = slices_[record.slice].announcements;
     std::erase_if(announcements, [&](const Announcement& other) { return other.peer == peer; });
-    announcements.push_back(
-        {peer, route, record.prefix, {record.epoch, record.generation}, record.role});
+    announcements.push_back({peer,
+                             route,
+                             record.prefix,
+                             {record.epoch, record.generation},
+                             record.role,
+                             record.has_lease});
   }
   std::ranges::sort(slices);
   slices.erase(std::unique(slices.begin(), slices.end()), slices.end());
@@ -146,6 +150,8 @@ Route RouteTable::MakeRoute(const Slice& slice, const Announcement& announcement
   const bool is_current = announcement.has_link && announcement.version.epoch >= slice.epoch;
   route.health = std::min(next_hops_.GetState(route.next_hop).health,
                           is_current ? PathHealth::kHealthy : PathHealth::kDegraded);
+  // Another router may still reach the owner.
+  if (!announcement.has_lease) route.health = PathHealth::kDown;
   return route;
 }
 

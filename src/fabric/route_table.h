@@ -74,6 +74,7 @@ class RouteTable {
     Ipv4Prefix prefix;
     wire::RecordVersion version;
     wire::RouteRole role{};
+    bool has_lease = true;
     bool has_link = true;
   };
 

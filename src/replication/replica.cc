@@ -127,12 +127,14 @@ Disposition Replica::GetDisposition(Time now) const {
 }
 
 std::optional<Route> Replica::GetRoute(Time now) const {
-  const bool can_serve =
-      now < GetTranslationEndTime() || (follower_ && follower_->AwaitsFabricInput(now));
+  const bool has_lease = now < GetTranslationEndTime();
+  const bool can_serve = has_lease || (follower_ && follower_->AwaitsFabricInput(now));
   if (!can_serve || !records_.IsRecorded()) return std::nullopt;
   const Epoch epoch = GetRecord().epoch;
   // The buddy can learn of a write before the owner, and must not outrank it meanwhile.
-  if (follower_) return Route{epoch, follower_->GetOfferedGeneration()};
+  if (follower_) {
+    return Route{epoch, follower_->GetOfferedGeneration(), /*is_owner=*/false, has_lease};
+  }
   if (owner_->IsHandingOff()) return Route{epoch};
   return Route{epoch, owner_->log().generation(), /*is_owner=*/true};
 }

@@ -21,11 +21,12 @@ enum class Disposition : uint8_t {
   kRelay,
 };
 
-// What the worker announces to the fabric. Routes rank by these fields, in this order.
+// What the worker announces to the fabric. Routes rank by the first three fields, in this order.
 struct Route {
   Epoch epoch = 0;
   uint64_t generation = 0;  // Of a record of `epoch` that the owner knows, or 0.
   bool is_owner = false;
+  bool has_lease = true;
 
   bool operator==(const Route&) const = default;
 };

@@ -14,6 +14,7 @@ std::string EncodeState(const ShardState& state) {
     entry.set_prefix_length(announcement.prefix.length);
     entry.set_epoch(announcement.epoch);
     entry.set_is_backup(announcement.role == RouteRole::kBackup);
+    entry.set_has_lease(announcement.has_lease);
     entry.set_generation(announcement.generation);
   }
   return message.SerializeAsString();
@@ -39,7 +40,7 @@ std::optional<ShardState> DecodeShardState(Bytes bytes) {
     }
     state.announcements.push_back({static_cast<SliceId>(entry.slice()), prefix, entry.epoch(),
                                    entry.is_backup() ? RouteRole::kBackup : RouteRole::kOwner,
-                                   entry.generation()});
+                                   entry.generation(), entry.has_lease()});
   }
   return state;
 }

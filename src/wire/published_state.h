@@ -31,6 +31,7 @@ struct Announcement {
   Epoch epoch = 0;
   RouteRole role = RouteRole::kOwner;
   uint32_t generation = 0;  // Of the slice record that the announcer knows.
+  bool has_lease = true;    // Otherwise a packet only makes the announcer take over.
 
   bool operator==(const Announcement&) const = default;
 };
