@@ -23,7 +23,7 @@ The first version waited 2 s after any rewrite, and forgot a rewrite if its link
   both ends of the unit tests' links time out together.
 
 The buddy now counts the generations since the owner's last offer. Its timeout starts at 150 ms and doubles with each, up to 2 s.
-The cost is three writes a second for each slice that has no buddy, where it was one.
+The cost is 1.5 writes a second for each slice that has no buddy, where it was one.
 
 The crash of an owner that had been cut from all shards for 3 s then stalled packets that need a worker for 1.9 s, in `workloads/partitions.toml`.
 Rewrites every 30 ms would have fixed that at 33 writes a second for each slice. Instead, the buddy takes the arrival of the slice's traffic as a sign that the fabric
