@@ -1,5 +1,7 @@
 # Measuring fairly over veth
 
+The shard cases and the layout of CPUs below belong to the user-space data path. [tier-cost.md](tier-cost.md) has the later changes to the rig.
+
 A veth runs the receiver's stack on the sender's CPU, and passes socket buffers where a NIC passes frames.
 Both would move cost between the generator and the gateway.
 

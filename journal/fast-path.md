@@ -41,3 +41,6 @@ kernel in QEMU.
 - 6.1 forgets the bounds of an index that was spilled to the stack. Indexes are masked where they are used.
 - A loop needs a constant bound and an integer counter. A range-based `for` compares pointers, which a third kernel refused.
 - The verdict is in a per-CPU map, because the stack has 512 bytes.
+- The verifier checks inlined code once for each path to it, and a loop once for each iteration. On 6.1 the shard's program took 671,000 of the
+  1,000,000 instructions allowed. Three global functions and `bpf_loop` brought that to 213,000. The probe's function is called from the top level,
+  because 6.1 adds up the stacks of nested calls. Tail calls would not do: the kernel empties their map when the process dies.

@@ -61,7 +61,7 @@ The send orders alternated every 0.5 s within one run, on a busy machine.
 
 ## Result
 
-[Performance](../docs/performance.md#first-packets) has the figures; the target is missed. Summaries were not timed alone.
+[Performance](user-space-performance.md#first-packets) has the figures; the target is missed. Summaries were not timed alone.
 In one shortened pair of runs with ten changes on 32 CPUs, pinning alone took p99 from 5.8 to 2.6 ms.
 
 Three causes remain after placement changes, from a traced run with four changes on 18 CPUs:

@@ -23,7 +23,6 @@ REPORT_DIRECTORY = Path("load-reports")
 STREAM_FLOW_COUNT = 64
 STREAM_INTERVAL_S = 0.01
 REQUEST_FLOW_COUNT = 400
-ROUTER_WORKER_COUNT = 2
 MIN_UNPINNED_CPU_COUNT = 4
 ALL_CPUS = sorted(os.sched_getaffinity(0))
 REPORTED_METRICS = (
@@ -40,7 +39,7 @@ def _partition_cpus(topology: Json) -> dict[str, object]:
     """
     cpus = ALL_CPUS[:len(ALL_CPUS) - len(ALL_CPUS) // 3]
     worker_counts = {f"shard-{index}": 1 for index in range(topology["shard_count"])}
-    worker_counts |= {f"router-{index}": ROUTER_WORKER_COUNT
+    worker_counts |= {f"router-{index}": 1
                       for index in range(topology["router_count"])}
     settings: dict[str, object] = {}
     if sum(worker_counts.values()) + MIN_UNPINNED_CPU_COUNT <= len(cpus):
@@ -63,8 +62,7 @@ def open_cluster(workload_path: Path, settings: Sequence[str]) -> Iterator[Clust
             {**_partition_cpus(topology), "timeouts.udp": f"{timeouts['udp_idle_s']}s",
              "timeouts.port_quarantine_same_remote": f"{timeouts['port_reuse_delay_s']}s",
              **dict(setting.partition("=")[::2] for setting in settings)},
-            shards=topology["shard_count"], routers=topology["router_count"],
-            router_workers=ROUTER_WORKER_COUNT)
+            shards=topology["shard_count"], routers=topology["router_count"])
         yield cluster
 
 
