@@ -5,8 +5,6 @@
 
 namespace shardnat::host {
 
-static_assert(tunnel::kAnySlice == tunnel::kAnySlice);
-
 SliceId SliceSelector::SelectSlice(TenantId tenant, const packet::PacketView& packet) {
   // The flow's home may be down while the slice that holds its session delivers replies.
   if (packet::IsIcmpError(packet, packet::IcmpError::kReachabilityAnswer)) {
