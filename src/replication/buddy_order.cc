@@ -46,7 +46,7 @@ Eligibility GetEligibility(const store::ClusterState& state, ShardId shard) {
 }
 
 std::vector<Candidate> ListBuddyCandidates(const store::ClusterState& state, ShardId owner,
-                                           size_t rotation) {
+                                           size_t rotation, size_t fallback_rotation) {
   std::vector<RingEntry> ring = BuildRing(state, owner);
   const auto own_entry = std::find_if(ring.begin(), ring.end(), [&](const RingEntry& entry) {
     return entry.candidate.replica.shard == owner;
@@ -75,6 +75,11 @@ std::vector<Candidate> ListBuddyCandidates(const store::ClusterState& state, Sha
   std::rotate(ring.begin(), first_choice, first_choice + 1);
   // If the first choice fails, its successors are busy with its slices.
   std::reverse(ring.begin() + 1, best_end);
+  // The last one has inherited those slices, and so stays last.
+  if (const auto fallback_count = best_end - ring.begin() - 2; fallback_count > 0) {
+    const auto second_choice = ring.begin() + 1 + fallback_rotation % fallback_count;
+    std::rotate(ring.begin() + 1, second_choice, second_choice + 1);
+  }
 
   std::vector<Candidate> candidates;
   candidates.reserve(ring.size());

@@ -27,7 +27,8 @@ struct Candidate {
 // the successor, and after it the predecessors. Each shard is the first choice of about one other,
 // and a change of membership affects only its neighbors. Different values of `rotation` give
 // different first choices that are equally good.
+// `fallback_rotation` likewise varies the second choice, which replaces a failed first one.
 std::vector<Candidate> ListBuddyCandidates(const store::ClusterState& state, ShardId owner,
-                                           size_t rotation);
+                                           size_t rotation, size_t fallback_rotation = 0);
 
 }  // namespace shardnat::replication

@@ -48,6 +48,17 @@ TEST(BuddyOrderTest, RotationSpreadsTheChoicesOverOtherDomains) {
   EXPECT_THAT(ListFirstChoices(MakeState("aabb"), 1), ElementsAre(3, 2, 0, 1));
 }
 
+TEST(BuddyOrderTest, FallbackRotationSpreadsTheSecondChoiceAndAvoidsTheNewOwner) {
+  const store::ClusterState state = MakeState("      ");
+  std::vector<int> choices;
+  for (size_t rotation = 0; rotation < 4; ++rotation) {
+    const std::vector<Candidate> candidates = ListBuddyCandidates(state, ShardId{0}, 0, rotation);
+    EXPECT_EQ(candidates.at(0).replica.shard, ShardId{1});
+    choices.push_back(ToNumber(candidates.at(1).replica.shard));
+  }
+  EXPECT_THAT(choices, ElementsAre(5, 4, 3, 5));
+}
+
 TEST(BuddyOrderTest, RanksDrainingAndEvacuatingShardsLastAndOmitsRemovedOnes) {
   store::ClusterState state = MakeState("abcda");
   state.intents.Put({{.id = ShardId{1}, .membership = store::Membership::kDraining},

@@ -42,8 +42,10 @@ void BuddySelector::ListCandidates() {
   // If inherited slices had the owner's buddy, each further failure would move all of them again.
   const bool is_spread =
       context_.settings.spread_buddies || record_.native_shard != context_.self.shard;
-  const size_t rotation = is_spread ? GetIndexInNativeShard(state, record_) : 0;
-  candidates_ = ListBuddyCandidates(state, context_.self.shard, rotation);
+  // Otherwise the substitutes of a failed buddy are spread, so that no worker gets all snapshots.
+  const size_t index = GetIndexInNativeShard(state, record_);
+  candidates_ =
+      ListBuddyCandidates(state, context_.self.shard, is_spread ? index : 0, is_spread ? 0 : index);
   native_replica_.reset();
   shards_in_own_domain_.clear();
   for (const Candidate& candidate : candidates_) {
