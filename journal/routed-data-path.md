@@ -31,7 +31,7 @@ inside address, so a shard verifies a VM that it has never heard of.
 
 The target is 2 times the peer at first. The delay is not traced. A shard's workers and its receive processing share one CPU, which is the first suspect.
 On a busy machine a real-time priority for the receive threads made it worse. The shard's program took about 0.9 us for a packet there.
-[routed-load.md](routed-load.md) has the stalls, and [single-stream.md](single-stream.md) one stream's rate.
+[load-rig.md](load-rig.md) has the stalls, and [single-stream.md](single-stream.md) one stream's rate.
 
 ## What is missing before it can be the default
 

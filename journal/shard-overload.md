@@ -10,7 +10,7 @@ If a connection costs C and a refusal r, then k times the best rate leaves (1 - 
 [remembered refusals](refusal-counts.md), logged, and inserted again by the buddy: 23% of the core in two functions alone. The
 admitted ones first waited in a full queue of 12,000 packets, which had left the cache.
 
-A slice now counts as saturated once its polls have used their whole admission budget for 250 ms. A burst, or the backlog of a
+A slice now counts as saturated once its polls have used their whole admission budget for 250 ms ([since raised](load-rig.md#the-shards-workers)). A burst, or the backlog of a
 failover, ends sooner and still has the deep queue. In saturation:
 
 - The waiting tenants share a queue of 512 packets. A tenant below its share loses nothing.
