@@ -8,6 +8,7 @@ namespace {
 constexpr int kLateProbeCount = 3;
 constexpr int kSamplesPerHealthPeriod = 4;
 constexpr uint64_t kToleratedLossPercent = 2;
+constexpr uint64_t kHeavyLossPercent = 25;
 constexpr int kMaxLossySampleCount = 3;
 constexpr uint64_t kMinCongestionLossCount = 100;
 
@@ -50,9 +51,12 @@ void PathQuality::EndSample(Time now) {
   const uint64_t lost_count = probes_.GetExcessiveLossCount() + datagrams_.GetExcessiveLossCount();
   is_congested_ = datagrams_.GetExcessiveLossCount() >= kMinCongestionLossCount;
   had_loss_ = lost_count > 0;
-  if (lost_count > 1) loss_time_ = now;
   lossy_sample_count_ =
       std::clamp(lossy_sample_count_ + (lost_count > 1) - !had_loss_, 0, kMaxLossySampleCount);
+  // Two losses in one small sample also occur on a path whose loss is tolerable.
+  const bool is_heavy =
+      lost_count * 100 > (probes_.sent_count + datagrams_.sent_count) * kHeavyLossPercent;
+  if (lost_count > 1 && (is_heavy || lossy_sample_count_ > 1)) loss_time_ = now;
   const Duration first_hold_down = kFirstHoldDown * health_period_;
   if (now < hold_down_end_) {
     if (had_loss_) hold_down_end_ = std::max(hold_down_end_, now + first_hold_down);
