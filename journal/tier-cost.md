@@ -3,7 +3,10 @@
 The first runs of `tier_mixed` saturated at about 450,000 packets/s on two CPUs, and had a p99 of 3.9 ms at every rate. The target is 4 times
 Linux NAT's packets per CPU-second. **It is missed, and so is 2 times.**
 
-The figures are single sweeps on 32-vCPU EPYC VMs with Linux 6.18. Each sweep had another VM, and the peer's rate within the limits varied from 126k
+Three runs of the finished rig on an undisturbed VM gave 1.44, 1.38 and 1.37. The sweeps had suggested 1.7, probably because their coarse steps
+and single trials understated the peer. Without a router, one sweep gave 389k per CPU-second where the tier had 289k.
+
+The figures below are single sweeps on 32-vCPU EPYC VMs with Linux 6.18. Each sweep had another VM, and the peer's rate within the limits varied from 126k
 to 167k per CPU-second among them. So differences under 15% between sweeps mean little.
 
 ## Where the time goes
