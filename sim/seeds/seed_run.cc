@@ -56,7 +56,7 @@ class SeedRun {
           simulation_.cluster().GetCounter(kAllShards, "shard.dropped.replayed_syn"));
       operator_.CheckDrainsTookNoFlows(kMapPropagationDelay, last_outage_end_);
     }
-    if (IsPassing()) CheckDeadSessions();
+    if (IsPassing()) ExpectDeadSessionsToEnd(simulation_, kMaxDeadSessionLifetime);
     if (IsPassing() && plan_.expires_all_sessions) ExpireAllSessions();
     if (IsPassing()) CheckAdmission();
     for (const PacketId id : simulation_.cluster().transit_checker().duplicated_ids()) {
@@ -127,6 +127,7 @@ class SeedRun {
       const Duration duration = DrawFaultDuration();
       simulation_.ScheduleAfter(duration, fault->undo);
       last_undo_time_ = std::max(last_undo_time_, simulation_.now() + duration);
+      undo_actions_.push_back(fault->undo);
     }
     if (DrawBool(random_, 0.4)) return RunUntilNextStoreWrite();
     simulation_.RunFor(
@@ -146,6 +147,7 @@ class SeedRun {
 
   void HealCluster() {
     simulation_.WriteTrace(TraceLevel::kEvents, "healing");
+    for (const auto& undo : std::exchange(undo_actions_, {})) undo();
     simulation_.network().RemoveAllRules();
     for (const Node node : simulation_.cluster().GetNodes()) {
       simulation_.cluster().ResumeNode(node);
@@ -184,12 +186,6 @@ class SeedRun {
     for (const Flow* flow : RetransmitUntilDone(flows, side, is_done)) {
       simulation_.ReportViolation(fmt::format("P0: {} failed the final audit", ToString(*flow)));
     }
-  }
-
-  void CheckDeadSessions() {
-    // Repeated pauses continue after HealCluster(), until they are undone.
-    const Duration fault_duration = std::max(last_undo_time_ - simulation_.now(), Duration::zero());
-    ExpectDeadSessionsToEnd(simulation_, fault_duration + kMaxDeadSessionLifetime);
   }
 
   bool AreAllPortsFree() {
@@ -251,8 +247,7 @@ class SeedRun {
   }
 
   void InjectLastingFaults() {
-    // These checks require that no other fault is active, and repeated pauses outlast
-    // HealCluster().
+    // The scheduled end of an earlier fault would also end a lasting one.
     if (last_undo_time_ > simulation_.now()) {
       simulation_.RunFor(last_undo_time_ - simulation_.now());
       HealCluster();
@@ -286,6 +281,7 @@ class SeedRun {
   Workload workload_;
   Time last_outage_end_;
   Time last_undo_time_;
+  std::vector<std::function<void()>> undo_actions_;
 };
 
 }  // namespace
