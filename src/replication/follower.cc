@@ -64,7 +64,9 @@ void Follower::HandleSegment(Time now, store::ReplicaId sender, const Segment& s
   }
   detector_.HandleOwnerMessage(now);
   // An owner that has not heard of its own write could make another one on a restored store.
-  if (records_.IsRecorded() && record.buddy != last_offered_record_.buddy) {
+  const bool is_notice_due = IsNewer(record, last_offered_record_) && now >= next_notice_time_;
+  if (records_.IsRecorded() && (record.buddy != last_offered_record_.buddy || is_notice_due)) {
+    next_notice_time_ = now + context_.settings.keepalive_interval;
     Send(sender.shard, RecordNotice{record});
   }
   const absl::Status status = stream_->HandleSegment(now, segment);

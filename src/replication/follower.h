@@ -77,6 +77,7 @@ class Follower {
   std::optional<IncomingStream> stream_;
   StreamId last_offered_stream_;
   store::SliceRecord last_offered_record_;
+  Time next_notice_time_ = Time::min();  // Of a later record with the same replicas.
 
   // Since when the record names this replica as the owner, by a swap that it did not submit.
   Time handoff_start_ = kNever;
