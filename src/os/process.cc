@@ -52,7 +52,7 @@ absl::StatusOr<FileDescriptor> CreateMemoryFile(std::string_view content) {
 
 // Uses posix_spawn because fork would stall every thread of a large caller on copy-on-write faults.
 absl::StatusOr<pid_t> SpawnProcess(const Command& command, const FileDescriptor& input,
-                                   const FileDescriptor& output) {
+                                   const FileDescriptor& output, const FileDescriptor& error) {
   std::vector<char*> arguments;
   arguments.reserve(command.arguments.size() + 1);
   for (const std::string& argument : command.arguments) {
@@ -64,7 +64,7 @@ absl::StatusOr<pid_t> SpawnProcess(const Command& command, const FileDescriptor&
   posix_spawn_file_actions_init(&actions);
   posix_spawn_file_actions_adddup2(&actions, input.Get(), STDIN_FILENO);
   posix_spawn_file_actions_adddup2(&actions, output.Get(), STDOUT_FILENO);
-  posix_spawn_file_actions_adddup2(&actions, output.Get(), STDERR_FILENO);
+  posix_spawn_file_actions_adddup2(&actions, error.Get(), STDERR_FILENO);
   posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
 
   posix_spawnattr_t attributes;
@@ -94,12 +94,15 @@ absl::StatusOr<pid_t> SpawnProcess(const Command& command, const FileDescriptor&
 absl::StatusOr<std::string> RunCommand(const Command& command, std::string_view input) {
   ASSIGN_OR_RETURN(const FileDescriptor input_file, CreateMemoryFile(input));
   ASSIGN_OR_RETURN(const FileDescriptor output_file, CreateMemoryFile(""));
-  ASSIGN_OR_RETURN(const pid_t pid, SpawnProcess(command, input_file, output_file));
+  ASSIGN_OR_RETURN(const FileDescriptor error_file, CreateMemoryFile(""));
+  ASSIGN_OR_RETURN(const pid_t pid, SpawnProcess(command, input_file, output_file, error_file));
   int wait_status = 0;
   RETURN_IF_ERROR(CheckSystemCall(TEMP_FAILURE_RETRY(waitpid(pid, &wait_status, 0)),
                                   "cannot wait for {}", command.arguments[0]));
   ASSIGN_OR_RETURN(std::string output, ReadFile(GetDescriptorPath(output_file)));
   if (wait_status == 0) return output;
+  ASSIGN_OR_RETURN(const std::string error_output, ReadFile(GetDescriptorPath(error_file)));
+  output += error_output;
   absl::StripAsciiWhitespace(&output);
   return MakeError(absl::StatusCode::kInternal, "`{}` failed: {}",
                    fmt::join(command.arguments, " "), output);
@@ -109,7 +112,7 @@ absl::StatusOr<ProcessIdentity> StartDaemon(const Command& command,
                                             const std::filesystem::path& log_path) {
   ASSIGN_OR_RETURN(const FileDescriptor input, OpenFile("/dev/null", O_RDONLY));
   ASSIGN_OR_RETURN(const FileDescriptor output, OpenFile(log_path, O_WRONLY | O_CREAT | O_APPEND));
-  ASSIGN_OR_RETURN(const pid_t pid, SpawnProcess(command, input, output));
+  ASSIGN_OR_RETURN(const pid_t pid, SpawnProcess(command, input, output, output));
   return GetProcessIdentity(pid);
 }
 

@@ -24,8 +24,8 @@ struct ProcessIdentity {
   uint64_t start_ticks = 0;  // Field 22 of /proc/PID/stat.
 };
 
-// Runs `command` to completion and returns its standard output and error, merged. If the exit code
-// is not 0, returns an error that contains this output.
+// Runs `command` to completion and returns its standard output. If the exit code is not 0, returns
+// an error that contains its standard output and standard error.
 absl::StatusOr<std::string> RunCommand(const Command& command, std::string_view input = "");
 
 // Starts `command` in a new session, so that it outlives the caller, and appends its output to

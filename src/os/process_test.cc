@@ -14,6 +14,10 @@ TEST(RunCommandTest, PassesInputAndReturnsOutput) {
   EXPECT_EQ(RunCommand({{"cat"}}, "$(text)").value(), "$(text)");
 }
 
+TEST(RunCommandTest, OutputExcludesWarningsOnStandardError) {
+  EXPECT_EQ(RunCommand({{"sh"}}, "echo warning >&2; echo []").value(), "[]\n");
+}
+
 TEST(RunCommandTest, ErrorContainsOutput) {
   EXPECT_THAT(RunCommand({{"sh"}}, "echo cause >&2; exit 3").status().ToString(),
               HasSubstr("`sh` failed: cause"));
