@@ -141,3 +141,15 @@ of the timeout, so the confirmation exists when the original times out. An owner
 must still count (P4). It does so after 20 unanswered barriers while it reaches a peer and every router. A peer alone was not enough: two shards were cut off together. A timeout of 1 s did not work: a paused owner took its pause for the outage.
 
 The fast path cannot check fingerprints. A UDP session whose flow has recent refusals therefore stays with the worker until they are forgotten.
+
+## Copies that reach the same owner
+
+A waiting packet keeps its round unconfirmed, so one false route flip replays up to 900 ms of an isolated owner's first packets. If the buddy is
+late too, the copies return to the owner. Any copy's arrival voided the count of its original: a load test counted 78 refusals for 151 lost packets.
+
+| Option | Result |
+|---|---|
+| Forget a copy when it is dropped | The original times out first, while its copy is still queued: `RefusalCountAfterReplayTest` counted 1,515 of 2,415. Dropping a second copy also erased the record of the first, so a delivered SYN counted as refused |
+| Only a copy that was translated or relayed voids the count | Chosen: 2,415 of 2,415. A queued copy is harmless, because it meets the fingerprint before it can leave. A shed packet has no such entry, so any copy still voids its count |
+
+Pausing the owner or a router did not reproduce this in the simulator. Dropping both replicas' datagrams to the routers for 8 ms did.

@@ -94,5 +94,21 @@ TEST_P(RefusalCountTest, EachUndeliveredFirstPacketCountsOnce) {
             undelivered_count);
 }
 
+// The routers briefly hear neither replica, and then replay the waiting packets to the same owner.
+TEST(RefusalCountAfterReplayTest, PacketCountsOnceIfItsCopyReachesTheSameOwner) {
+  OwnershipScenario sim({.router_count = 3, .host_count = 8});
+  StartRefusing(sim, Cause::kNoBuddy);
+  OpenFlows(sim, 1200ms);
+  const auto rule = sim.network().DropMessages({.from = {kShardA, kShardB}, .to = {kAllRouters}});
+  OpenFlows(sim, 15ms);
+  sim.network().RemoveRule(rule);
+  OpenFlows(sim, 1200ms);
+  sim.RunFor(3s);
+
+  EXPECT_GT(sim.cluster().GetCounter(kShardA, "shard.dropped.already_refused"), 500);
+  EXPECT_EQ(SumRefusals(sim.cluster().GetCounters(kAllShards)),
+            CountUndeliveredFirstPackets(sim.traffic()));
+}
+
 }  // namespace
 }  // namespace shardnat::sim

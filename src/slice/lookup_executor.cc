@@ -39,7 +39,7 @@ void LookupExecutor::TakeLookupStep(Time now, const TransitPacket& packet, const
   TransitPacket relayed{.view = packet.view, .header = step.next_header};
   switch (step.action) {
     case LookupAction::kRelay:
-      return emitter_.RelayPacket(relayed);
+      return RelayPacket(now, relayed);
     case LookupAction::kRelayAfterBarrier:
       return wait_limiter_.QueuePacket(now, {WaitCause::kRelayBarrier}, relayed,
                                        log_.AppendBarrier());
@@ -58,8 +58,9 @@ void LookupExecutor::TakeLookupStep(Time now, const TransitPacket& packet, const
 }
 
 void LookupExecutor::HandleCommit(Time now, replication::LogIndex commit_index) {
-  queues_.PopCommittedPackets({WaitCause::kRelayBarrier}, commit_index,
-                              [&](TransitPacket& packet) { emitter_.RelayPacket(packet); });
+  queues_.PopCommittedPackets({WaitCause::kRelayBarrier}, commit_index, [&](TransitPacket& packet) {
+    if (!refusals_.TryDropRefusedCopy(now, packet)) RelayPacket(now, packet);
+  });
   queues_.PopCommittedPackets({WaitCause::kResetBarrier}, commit_index,
                               [&](TransitPacket& packet) { ResetUnknownFlow(now, packet); });
 }
@@ -69,6 +70,11 @@ void LookupExecutor::RaiseVersionFloor(MapVersion version) {
   if (table_.GetVersionFloor() > placement::GetVersion(context_.map)) {
     context_.output.RequestMap(table_.GetVersionFloor());
   }
+}
+
+void LookupExecutor::RelayPacket(Time now, const TransitPacket& packet) {
+  refusals_.RecordForwarding(now, packet);
+  emitter_.RelayPacket(packet);
 }
 
 void LookupExecutor::ResetUnknownFlow(Time now, const TransitPacket& packet) {

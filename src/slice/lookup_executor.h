@@ -35,6 +35,7 @@ class LookupExecutor {
 
  private:
   void TakeLookupStep(Time now, const TransitPacket& packet, const LookupStep& step);
+  void RelayPacket(Time now, const TransitPacket& packet);
   void ResetUnknownFlow(Time now, const TransitPacket& packet);
 
   SliceContext& context_;

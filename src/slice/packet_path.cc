@@ -93,6 +93,7 @@ void PacketPath::ProcessOutbound(Time now, TransitPacket& packet, nat::Session* 
     sessions_.lifetimes().RecordHostOutage(*session, packet::GetReachabilityDuration(packet.view));
     return context_.activity.Add(Activity::kReachabilityQueryAnswered);
   }
+  refusals_.RecordForwarding(now, packet);
   emitter_.TranslateOutbound(packet, *session);
 }
 

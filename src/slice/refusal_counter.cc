@@ -18,11 +18,17 @@ constexpr int kMaxUnansweredBarrierCount = 20;
 
 bool RefusalCounter::TryDropRefusedCopy(Time now, const TransitPacket& packet) {
   if (packet.IsCopy() && packet.CanOpenSession()) {
-    copies_.Insert(now, {ComputeFingerprint(packet)});
+    arrived_copies_.Insert(now, {ComputeFingerprint(packet)});
   }
   if (!table_.refused_packets().ContainsCopyOf(packet)) return false;
-  DropPacket(packet, Drop::kAlreadyRefused);
+  context_.drops.Add(Drop::kAlreadyRefused);
   return true;
+}
+
+void RefusalCounter::RecordForwarding(Time now, const TransitPacket& packet) {
+  if (packet.IsCopy() && packet.CanOpenSession()) {
+    forwarded_copies_.Insert(now, {ComputeFingerprint(packet)});
+  }
 }
 
 void RefusalCounter::RememberRefusal(Time now, const TransitPacket& packet) {
@@ -36,7 +42,7 @@ void RefusalCounter::ForgetRefusal(const TransitPacket& packet) {
 bool RefusalCounter::TryCountCommittedRefusal(const TransitPacket& packet, Refusal reason) {
   const bool may_have_had_session = table_.refused_packets().ContainsEndedFlow(packet.GetFlow()) ||
                                     table_.sessions().AreAllPortsQuarantined();
-  if (may_have_had_session && copies_.ContainsCopyOf(packet)) {
+  if (may_have_had_session && arrived_copies_.ContainsCopyOf(packet)) {
     context_.drops.Add(Drop::kPossiblyAdmitted);
     return false;
   }
@@ -48,36 +54,33 @@ void RefusalCounter::AbandonPacket(Time now, const TransitPacket& packet, Refusa
                                    Drop drop) {
   if (!packet.CanOpenSession()) return context_.drops.Add(drop);
   if (TryDropRefusedCopy(now, packet)) return;
-  if (packet.IsCopy()) return DropPacket(packet, drop);
+  if (packet.IsCopy()) return context_.drops.Add(drop);
   // Unless the buddy gets the fingerprint, the copies must first become too old for admission.
   const Time final_time = log_.CanAdmit()
                               ? now
                               : std::min(now, packet.header.history.first_arrival_time) +
                                     context_.settings.first_packet_timeout - kCopyAdmissionMargin;
   RememberRefusal(now, packet);
-  AddPendingRefusal(packet, refusal, drop, final_time);
+  AddPendingRefusal(packet, refusal, drop, final_time, /*is_remembered=*/true);
 }
 
 void RefusalCounter::ShedPacket(Time now, const TransitPacket& packet) {
-  AddPendingRefusal(packet, Refusal::kOverload, Drop::kWaitQueueFull, now + kMaxReplayDelay);
-}
-
-void RefusalCounter::DropPacket(const TransitPacket& packet, Drop drop) {
-  if (packet.IsCopy()) copies_.Erase(ComputeFingerprint(packet));
-  context_.drops.Add(drop);
+  AddPendingRefusal(packet, Refusal::kOverload, Drop::kWaitQueueFull, now + kMaxReplayDelay,
+                    /*is_remembered=*/false);
 }
 
 void RefusalCounter::AddPendingRefusal(const TransitPacket& packet, Refusal refusal, Drop drop,
-                                       Time final_time) {
+                                       Time final_time, bool is_remembered) {
   // The previous owner may have admitted a copy of an older packet.
   if (packet.header.history.first_arrival_time < start_time_) return context_.drops.Add(drop);
   if (pending_refusals_.size() == kMaxPendingCount) CountOldest(/*is_confirmed=*/false);
   pending_refusals_.push_back(
-      {packet.GetFlow(), refusal, drop, ComputeFingerprint(packet), final_time});
+      {packet.GetFlow(), refusal, drop, is_remembered, ComputeFingerprint(packet), final_time});
 }
 
 Time RefusalCounter::Poll(Time now) {
-  copies_.EraseExpired(now);
+  arrived_copies_.EraseExpired(now);
+  forwarded_copies_.EraseExpired(now);
   for (int count = 0; !pending_refusals_.empty(); ++count) {
     if (count == kMaxCountedPerPoll) return now;
     const Time final_time = pending_refusals_.front().final_time;
@@ -112,7 +115,9 @@ void RefusalCounter::StopOwning() {
 
 void RefusalCounter::CountOldest(bool is_confirmed) {
   const PendingRefusal& pending = pending_refusals_.front();
-  if (is_confirmed && !copies_.Contains(pending.fingerprint)) {
+  // A queued copy of a remembered refusal will be dropped. Any other may still be admitted.
+  const RefusedPackets& copies = pending.is_remembered ? forwarded_copies_ : arrived_copies_;
+  if (is_confirmed && !copies.Contains(pending.fingerprint)) {
     context_.CountRefusal(pending.flow, pending.refusal);
   } else {
     context_.drops.Add(pending.drop);

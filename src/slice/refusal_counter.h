@@ -22,6 +22,8 @@ class RefusalCounter {
 
   // Call it with each outbound packet. Counts a drop and returns true if a copy was refused.
   bool TryDropRefusedCopy(Time now, const TransitPacket& packet);
+  // Call it before the outbound `packet` is translated or relayed.
+  void RecordForwarding(Time now, const TransitPacket& packet);
 
   // For a refusal that waits for a commit.
 
@@ -48,13 +50,14 @@ class RefusalCounter {
     packet::FlowKey flow;
     Refusal refusal;
     Drop drop;
+    bool is_remembered;  // By RememberRefusal().
     uint64_t fingerprint;
     // An owner that takes over after this time translates no copy of the packet.
     Time final_time;
   };
 
-  void DropPacket(const TransitPacket& packet, Drop drop);
-  void AddPendingRefusal(const TransitPacket& packet, Refusal refusal, Drop drop, Time final_time);
+  void AddPendingRefusal(const TransitPacket& packet, Refusal refusal, Drop drop, Time final_time,
+                         bool is_remembered);
   void RequestConfirmation(Time now);
   void CountOldest(bool is_confirmed);
 
@@ -62,8 +65,8 @@ class RefusalCounter {
   ReplicatedTable& table_;
   replication::Log& log_;
   const Time start_time_;
-  RefusedPackets
-      copies_;  // The first packets of which a copy has arrived and was not dropped here.
+  RefusedPackets arrived_copies_;    // The copies of first packets, whatever their result.
+  RefusedPackets forwarded_copies_;  // Those that were translated or relayed.
   Time last_barrier_time_ = Time::min();
   Time confirmation_time_ = Time::min();  // As of that barrier.
   int unanswered_barrier_count_ = 0;      // In a row, and each while the worker was connected.

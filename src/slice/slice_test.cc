@@ -128,6 +128,38 @@ TEST_F(SliceTest, PacketAndItsCopyThatBothTimeOutCountOnce) {
   EXPECT_EQ(owner_.GetRefusalCount(Refusal::kBuddyUnreachable), 2);
 }
 
+TEST_F(SliceTest, TimeoutCountsWhileTheCopyIsStillQueued) {
+  owner_.log.has_buddy = false;
+  PacketHeader header{.vm = kVm, .tenant = kTenant, .history = {.first_arrival_time = owner_.now}};
+  owner_.ReceiveFromVm(MakeSegment(kSyn), header);
+  owner_.RunFor(500ms);
+  header.history.is_copy = true;
+  owner_.ReceiveFromVm(MakeSegment(kSyn), header);
+  owner_.RunFor(500ms);
+  owner_.ConfirmEpoch();
+  EXPECT_EQ(owner_.slice.GetStatus().waiting_packet_count, 1);
+  EXPECT_EQ(owner_.GetRefusalCount(Refusal::kBuddyUnreachable), 1);
+  owner_.log.has_buddy = true;
+  owner_.RunFor(1s);
+  owner_.ConfirmEpoch();
+  EXPECT_EQ(owner_.slice.GetSessionCount(), 0);
+  EXPECT_EQ(owner_.GetRefusalCount(Refusal::kBuddyUnreachable), 1);
+}
+
+TEST_F(SliceTest, TimeoutIsADropIfACopyWasTranslated) {
+  owner_.ReceiveFromVm(MakeDatagram(), kReplayed);
+  owner_.CommitLog();
+  ASSERT_EQ(owner_.egress.size(), 1);
+  // Another VM takes over the inside address, which ends the session.
+  owner_.ReceiveFromVm(MakeDatagram(), {.vm = VmId{ToNumber(kVm) + 1}, .tenant = kTenant});
+  owner_.log.has_buddy = false;
+  owner_.ReceiveFromVm(MakeDatagram());
+  owner_.RunFor(2s);
+  owner_.ConfirmEpoch();
+  EXPECT_EQ(owner_.GetRefusalCount(Refusal::kBuddyUnreachable), 1);  // The other VM's packet.
+  EXPECT_EQ(owner_.slice.GetStatus().drops.Get(Drop::kWaitTimeout), 1);
+}
+
 TEST_F(SliceTest, TimeoutOnADeposedOwnerIsADrop) {
   owner_.log.has_buddy = false;
   owner_.ReceiveFromVm(MakeSegment(kSyn));
@@ -160,6 +192,23 @@ TEST_F(SliceTest, CopyIsNotRefusedAfterAnotherConnectionHasEndedItsSession) {
   owner_.ReceiveFromVm(MakeDatagram(), kReplayed);
   owner_.CommitLog();
   EXPECT_EQ(owner_.GetRefusalCount(Refusal::kSessionCap), 2);
+  EXPECT_EQ(owner_.slice.GetStatus().drops.Get(Drop::kPossiblyAdmitted), 1);
+}
+
+TEST_F(SliceTest, SecondCopyDoesNotMakeAnAdmittedPacketARefusal) {
+  EstablishFlow();
+  owner_.ReceiveFromVm(MakeSegment(kRst));
+  TenantTable tenants;
+  tenants.Put({{.id = kTenant, .settings = {.session_cap = 0}}});
+  owner_.slice.SetTenants(tenants);
+  packet::PacketSpec next_syn = MakeSegment(kSyn);
+  next_syn.sequence = 1000;
+  owner_.ReceiveFromVm(next_syn);
+  owner_.CommitLog();  // The Delete.
+  owner_.ReceiveFromVm(MakeSegment(kSyn), kReplayed);
+  owner_.ReceiveFromVm(MakeSegment(kSyn), kReplayed);
+  owner_.CommitLog();
+  EXPECT_EQ(owner_.GetRefusalCount(Refusal::kSessionCap), 1);
   EXPECT_EQ(owner_.slice.GetStatus().drops.Get(Drop::kPossiblyAdmitted), 1);
 }
 
