@@ -26,6 +26,7 @@ struct Options {
   bool uses_xdp = true;
   size_t kernel_queue_length = 16'384;  // From an XDP program to each worker.
   uint32_t fast_path_session_capacity = 4096;
+  uint32_t worker_packet_rate = 100'000;
 
   // Its `link` applies to every node. The simulator fills in the ids, addresses and keys.
   shard::ShardConfig shard;

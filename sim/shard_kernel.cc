@@ -15,7 +15,8 @@ fastpath::Config MakeTableConfig(const Options& options, Node shard, Incarnation
           .vm_capacity = 256,
           .slice_capacity = 1024,
           .tunnel_mtu = options.shard.slice.nat.tunnel_mtu,
-          .max_packet_age = options.shard.link.max_packet_age};
+          .max_packet_age = options.shard.link.max_packet_age,
+          .worker_packet_rate = options.worker_packet_rate};
 }
 
 }  // namespace

@@ -148,6 +148,12 @@ TEST_F(NodeConfigTest, RefusesUnusableShardAddresses) {
   EXPECT_THAT(LoadShard({"prefix=198.18.0.0/16"}).status(), FailsWith("too large"));
 }
 
+TEST_F(NodeConfigTest, DefaultSessionCapacityFollowsThePrefix) {
+  EXPECT_EQ(LoadShard({"prefix=198.18.0.0/30"})->fast_path.session_capacity, 1'048'576);
+  EXPECT_EQ(LoadShard({"prefix=198.18.0.0/28"})->fast_path.session_capacity, 2'097'152);
+  EXPECT_EQ(LoadShard({"prefix=198.18.0.0/24"})->fast_path.session_capacity, 16'777'214);
+}
+
 TEST_F(NodeConfigTest, ReadsAndValidatesFastPathKeys) {
   const absl::StatusOr<ShardConfig> config =
       LoadShard({"fast_path.session_capacity=5000", "fast_path.vm_capacity=70",

@@ -80,9 +80,11 @@ std::vector<Ipv4Prefix> ReadBlockedDestinations(TomlReader& reader, const ShardC
   return prefixes;
 }
 
-fastpath::Config ReadFastPathConfig(TomlReader& reader, const shard::ShardConfig& core) {
+fastpath::Config ReadFastPathConfig(TomlReader& reader, const shard::ShardConfig& core,
+                                    Ipv4Prefix prefix) {
   fastpath::Config config = {.shard = core.id,
                              .worker_count = static_cast<uint32_t>(core.worker_count),
+                             .session_capacity = fastpath::GetDefaultSessionCapacity(prefix),
                              .tunnel_mtu = core.slice.nat.tunnel_mtu,
                              .max_packet_age = core.link.max_packet_age};
   reader.Read("fast_path.session_capacity", config.session_capacity);
@@ -114,7 +116,7 @@ absl::StatusOr<ShardConfig> LoadShardConfig(const Source& source) {
   core.slice.nat = cluster.nat;
   config.uses_xdp = cluster.uses_xdp;
   ReadFabricSettings(reader, config);
-  config.fast_path = ReadFastPathConfig(reader, core);
+  config.fast_path = ReadFastPathConfig(reader, core, config.prefix);
   core.blocked_destinations = ReadBlockedDestinations(reader, config);
   config.uplink = ReadUplinkSettings(reader);
   config.etcd = ReadEtcdSettings(reader);

@@ -32,6 +32,7 @@ class SessionWriter {
   // Leaves to the worker every present and future session whose remote address `is_blocked`. Visits
   // all sessions. Call it again whenever a result of `is_blocked` has changed.
   void SetDestinationFilter(std::function<bool(Ipv4Address)> is_blocked);
+  bool HasFreeEntry() const { return indexes_.PeekIndex().has_value(); }
   // Whether AddSession() has ever failed.
   bool HasOverflowed() const { return has_overflowed_; }
 

@@ -46,6 +46,7 @@ TableGeneration SliceWriter::CreateGeneration() {
 
 void SliceWriter::ActivateTable(TableGeneration generation, bool is_complete) {
   SetComplete(false);
+  SetHasMissingSessions(false);
   tunnel::StoreShared(entry_.generation, generation);
   SetComplete(is_complete);
 }

@@ -21,6 +21,9 @@ class SliceWriter {
   void ActivateTable(TableGeneration generation, bool is_complete);
   // See SliceEntry::is_complete.
   void SetComplete(bool is_complete) { tunnel::StoreShared(entry_.is_complete, is_complete); }
+  void SetHasMissingSessions(bool has_missing_sessions) {
+    tunnel::StoreShared(entry_.has_missing_sessions, has_missing_sessions);
+  }
   void SetLeaseEnd(Time time) { tunnel::StoreShared(entry_.lease_end_ns, ToNanoseconds(time)); }
   void SetBuddy(bool is_buddy) { tunnel::StoreShared(entry_.is_buddy, is_buddy); }
   void SetIpIdParity(bool parity) { tunnel::StoreShared(entry_.ip_id_parity, parity); }

@@ -52,6 +52,11 @@ class TableReader {
     return slice != nullptr && tunnel::LoadShared(slice->generation) == state.generation;
   }
 
+  bool HasMissingSessions(SliceId id) const {
+    const auto* slice = GetEntry<SliceEntry>(ToNumber(id));
+    return slice != nullptr && tunnel::LoadShared(slice->has_missing_sessions);
+  }
+
   // The store is rare, so the CPUs keep sharing the entry's cache line.
   void RecordPacket(SliceId id, CoarseTime time) const {
     auto* slice = GetEntry<SliceEntry>(ToNumber(id));

@@ -1,9 +1,16 @@
 #include "fastpath/table_set.h"
 
+#include <algorithm>
+
 #include "base/status.h"
 #include "fastpath/index.h"
 
 namespace shardnat::fastpath {
+
+uint32_t GetDefaultSessionCapacity(Ipv4Prefix prefix) {
+  const uint64_t port_count = uint64_t{prefix.GetAddressCount()} << 16;
+  return std::clamp<uint64_t>(2 * port_count, Config().session_capacity, IndexKey::kMaxId);
+}
 
 absl::Status ValidateConfig(const Config& config) {
   if (config.worker_count < 1 || config.worker_count > kMaxWorkerCount) {

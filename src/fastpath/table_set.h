@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "absl/status/status.h"
+#include "base/address.h"
 #include "base/random.h"
 #include "base/time.h"
 #include "fastpath/tables.h"
@@ -28,6 +29,9 @@ struct Config {
   Duration worker_packet_burst = 100ms;
 };
 
+// One session for each port of `prefix` and of an equally large shard's replicas, within the range
+// from the default of Config to the greatest valid capacity.
+uint32_t GetDefaultSessionCapacity(Ipv4Prefix prefix);
 absl::Status ValidateConfig(const Config& config);
 uint32_t GetBucketCount(const Config& config);
 Settings MakeSettings(const Config& config, Random& random);

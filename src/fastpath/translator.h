@@ -11,6 +11,9 @@
 
 namespace shardnat::fastpath {
 
+// A worker has spare capacity while it has finished every packet that is older than this.
+inline constexpr uint64_t kMaxWorkerLagNs = 5'000'000;
+
 // Processes one packet. `Memory` is as for TableReader, and also has `GetTokenBucket(Account)`,
 // which returns a uint64_t* to a value that starts as 0, or null.
 template <typename Memory>
@@ -93,7 +96,9 @@ class Translator {
         header.mac != tunnel::ComputePacketMac(match_.location.key, header.stamp, ip_header, end)) {
       return Counter::kUnauthenticDatagram;
     }
-    if (!is_known_sender) return PassToWorker(tenant);
+    if (!is_known_sender) {
+      return TryAdmitTableMiss() ? Counter::kPassedToWorker : PassToWorker(tenant);
+    }
     if (!RecordSendTime(header.stamp.send_time)) return Counter::kStaleDatagram;
     if (!TryTranslate<Direction::kOutbound>(ip_header, end)) return PassToWorker(tenant);
     if ((Load16(ip_header + packet::ipv4::kFragmentFieldOffset) & packet::ipv4::kDontFragment) ==
@@ -122,8 +127,11 @@ class Translator {
         },
         match_);
     if (match_.session == nullptr) {
-      return slice_.has_lease && slice_.is_complete && tables_.IsCurrent(slice_id_, slice_)
-                 ? Counter::kUnsolicitedPacket
+      if (slice_.has_lease && slice_.is_complete && tables_.IsCurrent(slice_id_, slice_)) {
+        return Counter::kUnsolicitedPacket;
+      }
+      return TryAdmitTableMiss()
+                 ? Counter::kPassedToWorker
                  : PassToWorker(IdentifySource(TrafficClass::kUnmatchedReply, ip_header, end));
     }
     if (match_.vm != nullptr && tunnel::LoadShared(match_.vm->is_relayed)) {
@@ -282,6 +290,15 @@ class Translator {
 
   void SelectWorker() {
     verdict_.worker_index = uint32_t{ToNumber(slice_id_)} % shard_.settings.worker_count;
+  }
+
+  // While sessions are missing, a packet that matches none may belong to an established flow. It
+  // needs tokens only if the worker lags, when it would delay other senders' packets.
+  bool TryAdmitTableMiss() {
+    if (!tables_.HasMissingSessions(slice_id_)) return false;
+    SelectWorker();
+    const WorkerEntry& worker = tunnel::GetElement(shard_.workers, verdict_.worker_index);
+    return now_ns_ <= tunnel::LoadShared(worker.finished_time_ns) + kMaxWorkerLagNs;
   }
 
   Counter PassToWorker(TenantId tenant) {

@@ -379,6 +379,21 @@ TEST_F(TranslatorTest, FullTableRefusesASessionAndReusesFreedEntries) {
   ExpectTranslated(last_flow);
 }
 
+TEST_F(TranslatorTest, MissingSessionsAreRateLimitedOnlyWhileTheWorkerLags) {
+  const TestFlow missing_flow(2, Protocol::kTcp);
+  worker_.slice.SetComplete(false);
+  ReportWorkerProgress(tables_, 0, now_, now_ + 1s);
+  for (uint32_t count = 0; count < kBurstSize; ++count) {
+    SendOutbound(missing_flow);
+    SendInbound(missing_flow);
+  }
+  ExpectOutcomes(missing_flow, Counter::kWorkerRateLimit, Counter::kWorkerRateLimit);
+  worker_.slice.SetHasMissingSessions(true);
+  ExpectPassedToWorker(missing_flow);
+  ReportWorkerProgress(tables_, 0, now_ - 6ms, now_ + 1s);
+  ExpectOutcomes(missing_flow, Counter::kWorkerRateLimit, Counter::kWorkerRateLimit);
+}
+
 TEST_F(TranslatorTest, EchoSumsTheRoundsOfAllCpus) {
   constexpr tunnel::Round kRound = UINT32_MAX;
   NativeFastPath other_cpu(tables_, 1);

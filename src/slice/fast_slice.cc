@@ -9,7 +9,7 @@
 namespace shardnat::slice {
 namespace {
 
-constexpr Duration kRefusalCheckInterval = 1s;
+constexpr Duration kRecheckInterval = 1s;
 
 struct MessageHeader {
   SliceId slice{};
@@ -79,17 +79,35 @@ std::vector<uint8_t> FastSlice::AnswerRequest(Time now, const ActivityRequest& r
        slice_writer_.GetLastPacketTime(now).value_or(Time::min()), is_retired});
 }
 
-void FastSlice::RecheckSessionsWithRefusals(Time now) {
-  if (now < next_refusal_check_time_) return;
-  next_refusal_check_time_ = now + kRefusalCheckInterval;
+void FastSlice::RecheckWorkerSessions(Time now) {
+  if (now < next_recheck_time_) return;
+  next_recheck_time_ = now + kRecheckInterval;
   nat::SessionTable& sessions = table_->sessions();
   for (const nat::SessionId id : table_->fast_table().TakeSessionsWithRefusals()) {
     if (const nat::Session* session = sessions.GetSession(id)) sessions.MirrorSession(*session);
   }
+  table_->fast_table().RestartMissingSessionScan();
+}
+
+bool FastSlice::InstallSomeMissingSessions() {
+  constexpr int kStepSize = 256;
+  nat::SessionTable& sessions = table_->sessions();
+  for (int count = 0; count < kStepSize; ++count) {
+    const std::optional<nat::SessionId> id = table_->fast_table().FindNextMissingSession();
+    if (!id) return false;
+    sessions.MirrorSession(*sessions.GetSession(*id));
+  }
+  return true;
 }
 
 Time FastSlice::Poll(Time now, std::optional<store::ReplicaId> buddy, MessageSender send_request) {
-  RecheckSessionsWithRefusals(now);
+  RecheckWorkerSessions(now);
+  const Time deadline = PollActivity(now, buddy, send_request);
+  return InstallSomeMissingSessions() ? now : deadline;
+}
+
+Time FastSlice::PollActivity(Time now, std::optional<store::ReplicaId> buddy,
+                             MessageSender send_request) {
   if (!activity_puller_) return kNever;
   for (const auto& [id, time] : table_->fast_table().TakeMissedEvents()) {
     table_->nat().tracker().TrackMissedEvent(now, *table_->sessions().GetSession(id));

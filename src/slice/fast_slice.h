@@ -56,7 +56,10 @@ class FastSlice {
 
  private:
   std::vector<uint8_t> AnswerRequest(Time now, const ActivityRequest& request) const;
-  void RecheckSessionsWithRefusals(Time now);
+  void RecheckWorkerSessions(Time now);
+  // Returns whether more sessions may fit.
+  bool InstallSomeMissingSessions();
+  Time PollActivity(Time now, std::optional<store::ReplicaId> buddy, MessageSender send_request);
   std::vector<uint8_t> BuildMessage(bool is_report, Bytes body) const;
 
   const fastpath::TableSet tables_;
@@ -66,7 +69,7 @@ class FastSlice {
   ReplicatedTable* table_ = nullptr;
   const ReplicatedTable* previous_table_ = nullptr;
   std::optional<ActivityPuller> activity_puller_;  // Only as owner.
-  Time next_refusal_check_time_ = Time::min();
+  Time next_recheck_time_ = Time::min();
   bool ip_id_parity_ = false;
 };
 

@@ -51,6 +51,14 @@ bool FastTable::RemoveSomeSessions() {
   return indexes_.empty();
 }
 
+std::optional<nat::SessionId> FastTable::FindNextMissingSession() {
+  if (missing_count_ == 0 || !session_writer_.HasFreeEntry()) return std::nullopt;
+  for (; scan_id_ < indexes_.size(); ++scan_id_) {
+    if (indexes_[scan_id_] == kMissing) return scan_id_++;
+  }
+  return std::nullopt;
+}
+
 void FastTable::UpdateSession(nat::SessionId id, const nat::Session& session, bool is_vm_silent) {
   SessionMode mode = is_vm_silent ? SessionMode::kPassToWorker : SelectMode(session);
   if (session.protocol == packet::Protocol::kUdp &&

@@ -27,7 +27,12 @@ class FastTable final : public nat::SessionMirror {
   // lacks one or the worker `needs_unmatched_packets`.
   void PublishCompleteness(bool needs_unmatched_packets) {
     slice_writer_.SetComplete(missing_count_ == 0 && !needs_unmatched_packets);
+    slice_writer_.SetHasMissingSessions(missing_count_ != 0);
   }
+  // A scan yields the sessions that did not fit, which need another UpdateSession(). It pauses,
+  // with nullopt, while the fast path has no free entry.
+  void RestartMissingSessionScan() { scan_id_ = 0; }
+  std::optional<nat::SessionId> FindNextMissingSession();
   // For a table that is no longer the slice's. Returns true once no session remains.
   bool RemoveSomeSessions();
 
@@ -76,6 +81,7 @@ class FastTable final : public nat::SessionMirror {
   const fastpath::TableGeneration generation_;
   std::vector<uint32_t> indexes_;  // By nat::SessionId.
   uint32_t missing_count_ = 0;
+  nat::SessionId scan_id_ = 0;
   absl::btree_map<nat::SessionId, Time> missed_event_times_;
   Time last_missed_event_time_ = Time::min();
   absl::btree_set<nat::SessionId> ids_with_refusals_;

@@ -1,0 +1,62 @@
+// A full fast-path table may cost speed, but no packet.
+
+#include "sim/scenarios/scenario.h"
+
+namespace shardnat::sim {
+namespace {
+
+class FastPathCapacityTest : public testing::TestWithParam<bool> {
+ protected:
+  static constexpr uint32_t kCapacity = 4;
+
+  // Only the first half of the flows fit.
+  FastPathCapacityTest() {
+    for (uint32_t index = 0; index < 2 * kCapacity; ++index) {
+      sim_.ConnectFlow(sim_.PlaceOnSlice({sim_.GetVm()}, SliceId{0}));
+    }
+    sim_.RunFor(1s);
+  }
+
+  Scenario sim_{{.shard_count = 2,
+                 .uses_xdp = GetParam(),
+                 .fast_path_session_capacity = kCapacity,
+                 .worker_packet_rate = 1000}};
+  const std::deque<Flow>& flows_ = sim_.traffic().flows();
+};
+
+TEST_P(FastPathCapacityTest, SessionsThatDoNotFitMayExceedTheWorkerPacketRate) {
+  for (int elapsed_ms = 0; elapsed_ms < 300; ++elapsed_ms) {
+    for (const Flow& flow : flows_) {
+      for (const Side side : {Side::kVm, Side::kServer}) sim_.traffic().SendPacket(flow, side);
+    }
+    sim_.RunFor(1ms);
+  }
+  sim_.RunFor(1s);
+
+  EXPECT_EQ(sim_.cluster().GetCounter(kAllShards, "shard.dropped.worker_rate_limit"), 0);
+  for (const Flow& flow : flows_) EXPECT_EQ(flow.undelivered_count, 0) << ToString(flow);
+}
+
+TEST_P(FastPathCapacityTest, SessionsEnterTheFastPathOnceEntriesAreFree) {
+  const auto count_fast_replies = [&] {
+    constexpr const char* kCounterName = "shard.fast_inbound_translated";
+    const auto previous_count = sim_.cluster().GetCounter(kAllShards, kCounterName);
+    for (size_t index = kCapacity; index < flows_.size(); ++index) {
+      EXPECT_TRUE(sim_.ProbeFlow(flows_[index], Side::kServer));
+    }
+    return sim_.cluster().GetCounter(kAllShards, kCounterName) - previous_count;
+  };
+  ASSERT_EQ(count_fast_replies(), 0);
+
+  for (size_t index = 0; index < kCapacity; ++index) {
+    sim_.traffic().CloseFlow(flows_[index], Side::kVm);
+  }
+  sim_.RunFor(15s);
+
+  EXPECT_EQ(count_fast_replies(), kCapacity);
+}
+
+INSTANTIATE_TEST_SUITE_P(UsesXdp, FastPathCapacityTest, testing::Bool());
+
+}  // namespace
+}  // namespace shardnat::sim
