@@ -5,8 +5,10 @@
 #include <mutex>
 
 #include "base/status.h"
+#include "config/node_config.h"
 #include "load/deployment/gateway_settings.h"
 #include "load/deployment/kernel_drops.h"
+#include "os/scheduling.h"
 
 namespace shardnat::load {
 namespace {
@@ -121,6 +123,10 @@ class PartDeployment final : public Deployment {
     ASSIGN_OR_RETURN(const os::ProcessIdentity process,
                      os::StartDaemon({nodes_.at(node).layout.command},
                                      state_directory_ / (node.GetName() + ".log")));
+    if (node.role == Role::kControlPlane) {
+      // The other nodes raise their own sessions' priority, and would starve etcd.
+      os::SetSessionNice(process.pid, config::ProcessSettings().nice).IgnoreError();
+    }
     const std::lock_guard lock(mutex_);
     processes_[node] = process;
     return absl::OkStatus();
