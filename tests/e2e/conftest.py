@@ -5,7 +5,7 @@ import resource
 
 import pytest
 
-from harness.cluster import BINARY, Cluster
+from harness.cluster import BINARY, SMALL_TABLE_SETTINGS, Cluster
 from harness.traffic import Traffic
 
 CLUSTERS = pytest.StashKey[list]()
@@ -44,11 +44,14 @@ def start_cluster(request, tmp_path, cleanup):
     """A function from `binary` and the parameters of Cluster.start() to a healthy cluster."""
     clusters = request.node.stash.setdefault(CLUSTERS, [])
 
-    def start(binary=BINARY, **options):
+    def start(binary=BINARY, settings=None, **options):
         cluster = Cluster(tmp_path / f"cluster-{len(clusters)}", binary)
         clusters.append(cluster)
         cleanup.callback(cluster.stop)
-        cluster.start(**options)
+        table_settings = dict(SMALL_TABLE_SETTINGS)
+        if options.get("fabric") == "bgp":
+            del table_settings["fast_path.copy_ring_bytes"]  # Only routers accept this key.
+        cluster.start(table_settings | (settings or {}), **options)
         return cluster
 
     return start

@@ -7,10 +7,11 @@ import subprocess
 import time
 import tomllib
 
-from harness.cluster import BINARY, REPOSITORY, run_command
+from harness.cluster import BINARY, REPOSITORY, SMALL_TABLE_SETTINGS, run_command
 
 SMOKE_WORKLOAD = REPOSITORY / "workloads/smoke.toml"
 INVALID_RUN_EXIT_CODE = 3
+TABLE_OPTIONS = [f"--set={key}={value}" for key, value in SMALL_TABLE_SETTINGS.items()]
 
 
 def check_report(result):
@@ -36,8 +37,8 @@ def write_workload(path, events):
 
 def test_smoke_workload_keeps_the_promises(tmp_path):
     metrics = check_report(run_command(BINARY, "load", SMOKE_WORKLOAD, "--tier=strict", "--json",
-                                       "--state-dir", tmp_path / "cluster", cwd=tmp_path,
-                                       check=False))
+                                       "--state-dir", tmp_path / "cluster", *TABLE_OPTIONS,
+                                       cwd=tmp_path, check=False))
     assert metrics["route_change_count"] > 0
     assert metrics["lost_packet_count"] == 0
     assert metrics["inbound_stall_ms"] > 0
@@ -48,7 +49,8 @@ def test_smoke_workload_keeps_the_promises(tmp_path):
 def test_router_with_slow_links_to_the_shards_is_avoided(tmp_path):
     metrics = check_report(run_command(BINARY, "load", REPOSITORY / "workloads/slow-router.toml",
                                        "--tier=strict", "--json", "--state-dir",
-                                       tmp_path / "cluster", cwd=tmp_path, check=False))
+                                       tmp_path / "cluster", *TABLE_OPTIONS, cwd=tmp_path,
+                                       check=False))
     assert metrics["lost_packet_count"] < metrics["packets_per_s"] / 2
 
 
@@ -58,7 +60,7 @@ def test_slow_announcements_and_a_killed_process_lose_no_packet(tmp_path):
     metrics = check_report(run_command(
         BINARY, "load", workload, "--tier=strict", "--json", "--override=phases.measure_s=3",
         "--override=topology.route_propagation_ms=50", "--state-dir", tmp_path / "cluster",
-        cwd=tmp_path, check=False))
+        *TABLE_OPTIONS, cwd=tmp_path, check=False))
     assert metrics["route_change_count"] > 0
     assert metrics["lost_packet_count"] == 0
 
