@@ -10,7 +10,7 @@ namespace {
 // The probe intervals grow with the number of hosts. The greatest one for a host with deliveries
 // ends their loss before TCP's third retransmission, at 1.4 s.
 constexpr Duration kActiveIntervalPerHost = 500us;
-constexpr Duration kMinActiveInterval = 200ms;
+constexpr Duration kMinActiveInterval = 100ms;
 constexpr Duration kMaxActiveInterval = 750ms;
 constexpr Duration kIdleIntervalPerHost = 250ms;
 constexpr Duration kMinIdleInterval = 1s;
