@@ -1,8 +1,8 @@
 # The routed data path
 
-The linked data path sends every packet through a user-space router twice. The routed one replaces it: an XDP router forwards by prefix and
-keeps a copy, either replica translates in XDP, and shards send their output themselves. **It is unfinished.** `data_path = "routed"` on every
-node selects it, and `fast_path.xdp = false` leaves all packets to the workers. Both keys are temporary, so the manual omits them.
+The linked data path sent every packet through a user-space router twice. The routed one has replaced it: an XDP router forwards by prefix and
+keeps a copy, either replica translates in XDP, and shards send their output themselves. **Commit 2fbee27 is the last with both paths.** There,
+`data_path = "routed"` on every node selects the new one.
 
 | Part | Journal |
 |---|---|
@@ -12,6 +12,8 @@ node selects it, and `fast_path.xdp = false` leaves all packets to the workers. 
 | Failure detection and replay | [probes-and-replay.md](probes-and-replay.md) |
 | Keys, clocks and limits of a host | [host-agent.md](host-agent.md) |
 | Blocked destinations, captured datagrams and detaches | [routed-input-checks.md](routed-input-checks.md) |
+| Takeover; the output path; expiry | [takeover-witnesses.md](takeover-witnesses.md), [output-path.md](output-path.md), [session-expiry.md](session-expiry.md) |
+| What remains of the links | [control-links.md](control-links.md) |
 | Test beds | [underlay-switch.md](underlay-switch.md), [border-router.md](border-router.md), [routed-simulation.md](routed-simulation.md) |
 
 ## The tunnel
@@ -20,27 +22,31 @@ Datagrams share the ports of the control links and differ in their first byte, s
 overhead. The MAC is SipHash, because a BPF program on Linux 6.1 has no AES. Its key is derived from the cluster key, the attachment and the VM's
 inside address, so a shard verifies a VM that it has never heard of.
 
-## Cost
+## What each part gains
 
-`scripts/bench peer --case tier_mixed --set data_path=routed`, three runs of commit 3b04ea6 on a quiet 32-vCPU VM. The router has one CPU, and two shards share another.
+| Part | Without | With | Source |
+|---|---|---|---|
+| The buddy translates and the router flips, without XDP | A stall of about 47 ms, measured | 6.8 ms, simulated | [routed-simulation.md](routed-simulation.md) |
+| XDP on the shard, when only its process fails | 6.8 ms | 0.5 ms, both simulated | The same |
+| XDP on both nodes and the direct output, together | 0.55 times Linux NAT's packets per CPU-second | 1.4 times, on another rig | [tier-cost.md](tier-cost.md) |
 
-| | Routed | Linux NAT |
+The parts' gains in CPU time were not measured separately. One stream has become slower; see [single-stream.md](single-stream.md).
+
+The design expected fewer lines in `src` than the 41,800 of 0.3.0, without tests. There were 59,600 with both paths, and are 54,800 now.
+The work on 0.4.0 had added about 7,000. And much of what the old router did has returned in other forms: detours, path quality,
+the output path's check and outage reports.
+
+## A connection that the audit lost
+
+A VM aborted a connection and at once reused its tuple. The second connection's session ended about a second later.
+The fast path stores the numbers of the last segment, whichever connection it belongs to, and the worker's tracker adopted them before it judged a RST.
+So a late segment of the first connection made that connection's RST acceptable. The records do not show that segment, but `ReusedTupleTest` reproduces
+the result. The tracker now refuses distant numbers while a session is young or its tuple is known to be reused. Clearing the numbers at each SYN would
+not help, because the late segment stores them again.
+
+## Checks after the removal of the linked path
+
+| Commit | Simulator seeds | Audits |
 |---|---|---|
-| Saturated packets/s for each core | 230k, 187k, 224k | 227k to 272k, in the same runs' truncated logs |
-| A rate within the limits on loss and delay | None: p99 was 3.9 to 4.0 ms | 215k to 255k |
-
-The target is 2 times the peer at first. The delay is not traced. A shard's workers and its receive processing share one CPU, which is the first suspect.
-On a busy machine a real-time priority for the receive threads made it worse. The shard's program took about 0.9 us for a packet there.
-[load-rig.md](load-rig.md) has the stalls, and [single-stream.md](single-stream.md) one stream's rate.
-
-## What is missing before it can be the default
-
-- **The output path's check.** A shard that is cut from the border router or from a host loses that traffic, and status stays healthy.
-- A router that reaches neither replica of a slice, or is paused, still attracts packets. Slow and lossy routers are not avoided.
-- Takeover still depends on the routers' reports.
-- Packets are lost under load for an unknown reason, and no run at the full peak load is valid.
-- A pause rarely loses one packet of a handshake.
-- Refusal counters can count a router's copy, and a router's outage delays no expiry.
-- The exclusions in `sim/routed_exclusions.h`, and about 65 scenarios that fail with `SHARDNAT_SIM_ROUTED=1`.
-- The open items of [routed-input-checks.md](routed-input-checks.md).
-- The audit, capabilities in the systemd units, the manual, and the removal of the linked path.
+| fd943ca | 18 of 12,000 failed | 4 of 10 failed, one with the lost connection above |
+| 0a0ce94 | 56 of 100,000 failed: 38 counted a refusal too often, 11 kept a dead session too long, 6 lost one packet, and in 1 a replica lacked a session | 8 of 10 passed. One had a reused tuple on a draining shard, and one's check timed out |

@@ -51,7 +51,7 @@ class FaultInjector {
   std::optional<Fault> DeposeUnawareOwner();
   std::optional<Fault> HoldFrames();
 
-  // The loss of the machine or, on the routed data path, perhaps of the process alone.
+  // The loss of the machine or of the process alone.
   void StopNode(Node node);
   Fault DescribeNodeFailure(Node node, std::function<void()> undo) const;
   std::function<void()> MakeRuleRemoval(Network::RuleId rule);
