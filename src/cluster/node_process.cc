@@ -14,7 +14,9 @@
 namespace shardnat::cluster {
 namespace {
 
-constexpr Duration kStartTimeout = 3s;
+// Loading an XDP program takes several seconds on a busy machine.
+constexpr Duration kStartTimeout = 30s;
+constexpr Duration kShardStartTimeout = 3s;
 constexpr Duration kPollInterval = 10ms;
 
 // A takeover waits for etcd, so it runs at the nodes' default priority.
@@ -93,7 +95,8 @@ absl::Status CheckNodeIsAlive(const Manifest& manifest, const Machine& machine) 
 
 absl::Status WaitForNodeStart(const Manifest& manifest, const Machine& machine) {
   if (!machine.RunsShardnat()) return absl::OkStatus();
-  const absl::Status status = os::RetryWhileUnavailable(kStartTimeout, kPollInterval, [&] {
+  const Duration timeout = machine.kind == MachineKind::kShard ? kShardStartTimeout : kStartTimeout;
+  const absl::Status status = os::RetryWhileUnavailable(timeout, kPollInterval, [&] {
     RETURN_IF_ERROR(CheckNodeIsAlive(manifest, machine));
     return admin::SendRequest(manifest.GetAdminSocketPath(machine), {}, {"/v1/status"}).status();
   });

@@ -16,8 +16,8 @@ absl::Status StartNodeProcess(const Manifest& manifest, Machine& machine,
 // The error quotes the end of the node's log.
 absl::Status CheckNodeIsAlive(const Manifest& manifest, const Machine& machine);
 
-// Waits a few seconds for the node's admin API, and fails only if the node exits: a shard does not
-// answer before it has reached etcd, which may be down. Returns at once for etcd and BIRD.
+// Waits for the node's admin API, and fails only if the node exits. A shard's timeout is short: it
+// does not answer before it has reached etcd, which may be down. Returns at once for etcd and BIRD.
 absl::Status WaitForNodeStart(const Manifest& manifest, const Machine& machine);
 
 }  // namespace shardnat::cluster
