@@ -67,6 +67,14 @@ outlives the owner, and does not depend on the guest's stack. It answers the kee
 urgent pointer, so no segment of a server is taken for one. The agent looks up only segments that have a SYN, a FIN or no data, and keeps at most 200,000 closes.
 Losing that state ends no connection: the second probe applies, 145 s after the last change of owner.
 
+## Three closes that went unnoticed
+
+| Evidence | Cause | Rule |
+|---|---|---|
+| In an audit, a tuple that was reused after a RST kept its session on a draining shard, 6 s after a takeover | Inferred from the timing: the inherited tracker lacked the VM's last data, and the probe's ACK did not correct it, so the RST seemed out of sequence. The first guesses, a detour through the buddy and reordered events, had no support in the logs | The ACK of a probe advances the VM's sequence number |
+| 1 of 100,000 seeds | A paused buddy reported its activity before it read the FINs' events, and no later report had them | A report includes events that are still queued |
+| 1 of 100,000 seeds | A handoff between the two probes lost the second | Every new owner probes half-closed connections |
+
 ## Pacing
 
 A slice sends a batch every 5 ms, sized so that its whole table takes 20 s. For 190,000 idle sessions that is 48 probes in a batch, and the last one

@@ -70,6 +70,16 @@ TEST(KeepaliveTest, OwnerAfterAHandoffContinuesTheProbes) {
   EXPECT_NE(sim.GetOwner(kSlice), kShardB);
 }
 
+TEST(KeepaliveTest, OwnerAfterAHandoffProbesAHalfClosedConnection) {
+  OwnershipScenario sim;
+  sim.traffic().SendFin(sim.ConnectFlow(sim.MakeFlowSpec()), Side::kVm);
+  sim.RunFor(10s);
+  ASSERT_EQ(sim.counters()["keepalives"], 1);
+  ASSERT_TRUE(sim.administrator().EvacuateShard(kShardA).ok());
+  sim.RunFor(10s);
+  EXPECT_EQ(sim.counters()["keepalives"], 2);
+}
+
 TEST(KeepaliveTest, UnansweredSynsEndAfterADelayedTakeover) {
   OwnershipScenario sim;
   FlowSpec spec = sim.MakeFlowSpec();

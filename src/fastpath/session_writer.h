@@ -42,6 +42,10 @@ class SessionWriter {
   void SettleEvents(const SegmentEvent& event) {
     tunnel::StoreShared(sessions_[event.session_index].settled_control_count, event.control_count);
   }
+  bool HasUnsettledEvents(SessionIndex index) const {
+    return tunnel::LoadShared(sessions_[index].control_count) !=
+           tunnel::LoadShared(sessions_[index].settled_control_count);
+  }
 
   // Up to 68 ms after the last packet that the fast path has translated, or nullopt if none.
   std::optional<Time> GetLastPacketTime(SessionIndex index, Time now) const;

@@ -60,8 +60,10 @@ Tick ProbeSchedule::GetProbeTick(const Session& session) const {
   }
   const Tick idle_start = std::max(session.last_packet_tick, ownership_start_tick_);
   const uint8_t ack_count = GetAckCount(session);
-  if (session.tcp_tracker.HasUnverifiedClose() ||
-      (ack_count == 0 && lifetimes_.IsOlderThanTakeover(session))) {
+  // A handoff loses the previous owner's schedule for the second probe after a FIN.
+  const bool needs_first_probe = lifetimes_.IsOlderThanTakeover(session) ||
+                                 (session.flow_state & (kOutboundFinished | kInboundFinished)) != 0;
+  if (session.tcp_tracker.HasUnverifiedClose() || (ack_count == 0 && needs_first_probe)) {
     return idle_start + first_delay_tick_count_;
   }
   if (ack_count != 1) return kNeverTick;

@@ -10,7 +10,7 @@
 namespace shardnat::nat {
 
 // Decides when an owner sends a keepalive to the VM of a TCP connection that may have closed
-// unnoticed: one that is older than a takeover, or had a close that the tracker could not verify.
+// unnoticed: one that is older than a takeover, is half closed, or had an unverified close.
 // Its state is local to one ownership. journal/connection-probes.md explains the rules.
 class ProbeSchedule {
  public:

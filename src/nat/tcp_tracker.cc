@@ -157,7 +157,13 @@ FlowState TcpTracker::EndProbe(FlowState state, const PacketView& segment, size_
   if (!is_ack_of_probe) return state;
   ClearFlag(kUnverifiedClose);
   ClearFlag(kNewSyn);
-  return VerifyConnection(state, segment, Direction::kOutbound);
+  state = VerifyConnection(state, segment, Direction::kOutbound);
+  // The ACK has the VM's next sequence number, which follows any data that this tracker has missed.
+  if (HasFlag(kSequenceKnown, kVm) && IsAfter(segment.GetTcpSequence(), contiguous_end_[kVm])) {
+    contiguous_end_[kVm] = segment.GetTcpSequence();
+    state &= ~GetFinFlags(kVm);  // Data after a FIN disproves that FIN.
+  }
+  return state;
 }
 
 FlowState TcpTracker::RestartTracking() {

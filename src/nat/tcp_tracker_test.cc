@@ -59,6 +59,15 @@ TEST_F(TcpTrackerTest, ResetOfThePreviousConnectionDoesNotCloseAReusedTuple) {
   EXPECT_TRUE(tracker_.HasUnverifiedClose());
 }
 
+TEST_F(TcpTrackerTest, AckOfAProbeMakesAResetAfterMissedDataAcceptable) {
+  CompleteHandshake();
+  tracker_.MarkInherited();
+  tracker_.StartProbe();
+  SendFromVm(kAck, 101, 201);
+  SendFromVm(kRst | kAck, 101, 201);
+  EXPECT_TRUE(IsClosed(state_));
+}
+
 TEST_F(TcpTrackerTest, RecognizesACopyOfTheSynBeforeItHasTrackedThatCopy) {
   const auto copy = packet::BuildPacket({.tcp_flags = kSyn, .sequence = kVmBase});
   const auto other = packet::BuildPacket({.tcp_flags = kSyn, .sequence = kVmBase + 50});

@@ -51,7 +51,9 @@ std::vector<uint8_t> AnswerActivityRequest(Time now, const ActivityRequest& requ
     const bool has_missed_event = fast_table.HasMissedEventSince(since, id);
     if (!activity || (activity->last_packet_time < since && !has_missed_event)) continue;
     const nat::Session& session = *sessions.GetSession(id);
-    entries.push_back({session.public_address, session.public_port, has_missed_event,
+    // An event that is still in the worker's queue is discarded if the table is replaced first.
+    const bool has_event = has_missed_event || fast_table.HasUnsettledEvents(id);
+    entries.push_back({session.public_address, session.public_port, has_event,
                        static_cast<uint32_t>((now - activity->last_packet_time) / 1ms),
                        fast_table.GetSequenceNumbers(id)});
   }

@@ -46,7 +46,7 @@ struct Shard {
         is_outbound ? GetVm().EncapsulateOutbound(bytes) : GetVm().EncapsulateInbound(bytes);
     const fastpath::Verdict verdict = path.ProcessDatagram(replica.now, datagram);
     event_count += verdict.has_event;
-    if (verdict.has_event)
+    if (verdict.has_event && is_reading_events)
       fast_slice.HandleEvent(replica.now, *replica.session_writer.FindBinding(verdict.event),
                              verdict.event);
     return verdict.outcome;
@@ -56,6 +56,7 @@ struct Shard {
   FastSlice& fast_slice = replica.fast_slice;
   fastpath::NativeFastPath path{replica.tables, 0};
   int event_count = 0;
+  bool is_reading_events = true;
 };
 
 class FastSliceTest : public testing::Test {
@@ -186,6 +187,15 @@ TEST_F(FastSliceTest, HandoffCarriesThePreviousOwnersActivity) {
   std::swap(owner_, buddy_);
   owner_->replica.StartOwning(replication::OwnershipCause::kHandoff);
   ExpectExpiryAfter(kTimeouts.udp);
+}
+
+TEST_F(FastSliceTest, BuddyReportsAResetWhoseEventIsStillQueued) {
+  Connect();
+  RunFor(1s);
+  buddy_->is_reading_events = false;
+  EXPECT_EQ(SendFromVm(*buddy_, tcp::kRst | tcp::kAck, 1, 1), Counter::kOutboundTranslated);
+  RunFor(nat::Settings().first_probe_delay + 1s);
+  ASSERT_EQ(owner_->replica.deliveries.size(), 1);
 }
 
 TEST_F(FastSliceTest, CloseIsVerifiedAfterGigabytesThatTheWorkerHasNotSeen) {

@@ -111,6 +111,10 @@ std::array<fastpath::SequenceNumbers, 2> FastTable::GetSequenceNumbers(nat::Sess
           session_writer_.GetSequenceNumbers(indexes_[id], packet::Direction::kInbound)};
 }
 
+bool FastTable::HasUnsettledEvents(nat::SessionId id) const {
+  return IsInstalled(id) && session_writer_.HasUnsettledEvents(indexes_[id]);
+}
+
 bool FastTable::HasMissedEventSince(Time time, nat::SessionId id) const {
   const auto entry = missed_event_times_.find(id);
   return entry != missed_event_times_.end() && entry->second >= time;
