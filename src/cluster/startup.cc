@@ -65,6 +65,9 @@ absl::Status CheckReadiness(const Manifest& manifest, const ClusterStatus& statu
     if (router.report.at("routed_slice_count") != status.slices.size()) {
       return absl::UnavailableError(router.name + " lacks routes");
     }
+    if (router.report.at("routes_pending").get<bool>()) {
+      return absl::UnavailableError(router.name + " waits for uplink.route_propagation");
+    }
   }
   return CheckBorderRoutes(manifest, prefixes);
 }
