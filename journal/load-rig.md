@@ -78,8 +78,8 @@ On 8 cores each, at the target tier.
 | `route_propagation_ms = 50` | Did not start: echoes share their port with announcements, and the relay delayed both. The switch now tells them apart. |
 
 On 32 cores, `million-session-cap` passed. `router-overload` lost nothing and failed no bound, but was invalid; it no longer overloads the router.
-**`large-pair` with four workers broke 4,102 flows** in a valid run, and `worker_rate_limit` dropped 2.6M packets. Its sessions probably exceed
-`fast_path.session_capacity`, so that their replies need the worker. The other `peak-*` workloads have not run.
+**`large-pair` with four workers broke 4,102 flows** in a valid run, and `worker_rate_limit` dropped 2.6M packets. Its sessions exceeded
+[the fast path's capacity](fast-path-capacity.md). The other `peak-*` workloads have not run.
 
 ## Faults
 

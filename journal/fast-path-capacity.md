@@ -1,0 +1,40 @@
+# A full fast-path table
+
+**Problem.** `large-pair` with four workers broke 4,102 flows, and `worker_rate_limit` dropped 2.6M packets. Its 968,000 open flows seem to fit
+in 1,048,576 entries, but closed sessions linger: at a quarter of the load, about 240,000 open flows had 335,000 sessions, and each shard holds all of them.
+The fast path cannot tell a reply of a missing session from an unsolicited packet, so all such replies shared one token bucket.
+A missing session was retried only when its state changed.
+
+## Options
+
+| Option | Result |
+|---|---|
+| No limit while sessions are missing | Not built: one flood would fill the worker's queue for all tenants. |
+| A filter of the missing sessions | Not built: it is another table that can fill, and its matches still need a limit. |
+| While sessions are missing, limit unmatched packets only if the worker lags by over 5 ms | Chosen. Workers already publish their progress. In `FastPathCapacityTest`, drops fell from 1,802 to 0. |
+| Scan for missing sessions every second, while entries are free | Chosen. It also reuses the entries of a replaced table, which are freed after 500 ms. |
+| A default of two entries for each port | Chosen. A /28 reserves 160 MiB instead of 80, and a /25 or larger 1.25 GiB. Local clusters of over two shards keep 80 MiB. |
+
+## Measurements
+
+`large-pair`, seed 1, with 8 s of warmup and 18 s of measurement, `--load-fraction 0.25` and a `worker_packet_rate` of 25,000.
+The 32-vCPU VM had a load average of 70 to 185. The old code was built with g++ -O2, and the new with clang -O1.
+
+| Code | Capacity | Valid | Broken flows | `worker_rate_limit` | Lost packets |
+|---|---|---|---|---|---|
+| Old | 262,144 | No, a probe 582 ms late | 587 | 658,943 | About 650,000 |
+| New | 262,144 | No, generators stalled for 2 s | 14,267 | 73,371 | 554,411 |
+| New | 262,144 | No, generators stalled for 7 s | 76,627 | 45,142 | 1.0M |
+| New | 262,144 | Yes | 0 | 56,471 | 56,130 |
+| New | 524,288, a quarter of the new default | No, a probe 22 ms late | 0 | 0 | 0 |
+
+The valid run lost packets only around the restart and the pause, and failed the bound on late recoveries with 30 flows.
+At full load six generators saturated, and most flows broke with either code. `worker_rate_limit` was 13,991 before and 0 after.
+
+Relayed replies were the other suspect. They have their own bucket, and the old code's losses lasted 13 s, whereas the one relay that I saw ended after 1 s.
+
+## Limits
+
+- A worker reports no progress in its first second, or beyond a packet that it holds, so the token buckets apply then.
+- Without XDP the reported progress omits the socket's queue, so a slice with missing sessions is hardly limited.
+- Replicated sessions compete equally with owned ones, and a worker cannot use another worker's free entries.
