@@ -30,6 +30,8 @@ The 32-vCPU VM had a load average of 70 to 185. The old code was built with g++ 
 
 The valid run lost packets only around the restart and the pause, and failed the bound on late recoveries with 30 flows.
 At full load six generators saturated, and most flows broke with either code. `worker_rate_limit` was 13,991 before and 0 after.
+With 14 generators and default settings, the new code broke no flow and `worker_rate_limit` dropped nothing. That run was invalid, with probes up to
+354 ms late. It lost 2,798 packets (`worker_queue_full` counted 3,831) and failed the bound on steady first packets. The old code did not run with 14.
 
 Relayed replies were the other suspect. They have their own bucket, and the old code's losses lasted 13 s, whereas the one relay that I saw ended after 1 s.
 
