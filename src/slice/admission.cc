@@ -132,7 +132,7 @@ void Admission::FinishRefusal(Time now, TransitPacket& packet, Refusal reason) {
     refusals_.ForgetRefusal(packet);
     return processor_.ProcessPacket(now, packet);
   }
-  if (!refusals_.TryCountCommittedRefusal(packet, reason)) return;
+  if (!refusals_.TryCountCommittedRefusal(now, packet, reason)) return;
   // Under a rate limit the sender's own retry can succeed.
   if (reason != Refusal::kRateLimit) emitter_.AnswerWithUnreachable(now, packet);
 }

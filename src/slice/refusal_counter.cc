@@ -39,7 +39,14 @@ void RefusalCounter::ForgetRefusal(const TransitPacket& packet) {
   table_.refused_packets().Erase(ComputeFingerprint(packet));
 }
 
-bool RefusalCounter::TryCountCommittedRefusal(const TransitPacket& packet, Refusal reason) {
+bool RefusalCounter::TryCountCommittedRefusal(Time now, const TransitPacket& packet,
+                                              Refusal reason) {
+  // The owner on which the original has timed out may have counted it.
+  if (packet.IsCopy() && packet.header.history.IsExpired(
+                             now, context_.settings.first_packet_timeout - kCopyAdmissionMargin)) {
+    context_.drops.Add(Drop::kWaitTimeout);
+    return false;
+  }
   const bool may_have_had_session = table_.refused_packets().ContainsEndedFlow(packet.GetFlow()) ||
                                     table_.sessions().AreAllPortsQuarantined();
   if (may_have_had_session && arrived_copies_.ContainsCopyOf(packet)) {

@@ -32,7 +32,7 @@ class RefusalCounter {
   // Reverts RememberRefusal() on this replica.
   void ForgetRefusal(const TransitPacket& packet);
   // Counts a drop instead, and returns false, if a copy of `packet` may have had a session.
-  bool TryCountCommittedRefusal(const TransitPacket& packet, Refusal reason);
+  bool TryCountCommittedRefusal(Time now, const TransitPacket& packet, Refusal reason);
 
   // For a packet that cannot wait.
 

@@ -160,6 +160,18 @@ TEST_F(SliceTest, TimeoutIsADropIfACopyWasTranslated) {
   EXPECT_EQ(owner_.slice.GetStatus().drops.Get(Drop::kWaitTimeout), 1);
 }
 
+TEST_F(SliceTest, CopyThatIsTooOldForAdmissionIsNotRefusedEither) {
+  TenantTable tenants;
+  tenants.Put({{.id = kTenant, .settings = {.session_cap = 0}}});
+  owner_.slice.SetTenants(tenants);
+  PacketHeader header = kReplayed;
+  header.history.first_arrival_time = owner_.now - 850ms;
+  owner_.ReceiveFromVm(MakeSegment(kSyn), header);
+  owner_.CommitLog();
+  EXPECT_EQ(owner_.GetRefusalCount(Refusal::kSessionCap), 0);
+  EXPECT_EQ(owner_.slice.GetStatus().drops.Get(Drop::kWaitTimeout), 1);
+}
+
 TEST_F(SliceTest, TimeoutOnADeposedOwnerIsADrop) {
   owner_.log.has_buddy = false;
   owner_.ReceiveFromVm(MakeSegment(kSyn));
