@@ -221,6 +221,12 @@ const RouteTable::Announcement* RouteTable::FindReplica(const Slice& slice, Rout
   return latest;
 }
 
+bool RouteTable::HasSilentReplica(const Slice& slice) const {
+  return std::ranges::any_of(slice.announcements, [&](const Announcement& announcement) {
+    return announcement.has_link && !next_hops_.GetState(announcement.route.next_hop).IsUp();
+  });
+}
+
 std::optional<Route> RouteTable::FindReplayRoute(SliceId slice,
                                                  NextHopIndex previous_next_hop) const {
   const auto entry = slices_.find(slice);
@@ -230,6 +236,11 @@ std::optional<Route> RouteTable::FindReplayRoute(SliceId slice,
     if (best != nullptr && best->has_link) route = MakeRoute(entry->second, *best);
     // A copy has one attempt, and another router may not have noticed that the replicas are down.
     if (route.health == PathHealth::kDown) return std::nullopt;
+    // For the same reason, a replica whose path has only a past fault is safer than the detour.
+    if (HasSilentReplica(entry->second) && best->version.epoch >= entry->second.epoch &&
+        !next_hops_.GetState(route.next_hop).is_failing) {
+      return route;
+    }
   }
   if (detour_.health > route.health) route = detour_;
   return route.HasNextHop() ? std::optional(route) : std::nullopt;

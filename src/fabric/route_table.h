@@ -101,6 +101,8 @@ class RouteTable {
   Route SelectDetour() const;
   void WritePrefixes() const;
   const Announcement* FindBestRoute(const Slice& slice, std::optional<NextHopIndex> avoided) const;
+  // Whether a replica answers no probes, although its control link has not timed out yet.
+  bool HasSilentReplica(const Slice& slice) const;
   // The latest announcement of `role` on a link that is up, unless its epoch is outdated.
   static const Announcement* FindReplica(const Slice& slice, wire::RouteRole role);
 
