@@ -171,10 +171,10 @@ Time HostedSlice::ReleaseHeldInput() {
     } else if (disposition == Disposition::kTranslate) {
       PassInputToSlice(input);
     } else {
-      const Time relay_time = disposition == Disposition::kRelay
-                                  ? relay_.GetRelayTime(replica_.GetRecord().owner, input,
-                                                        hold_queue_.GetOldestArrival())
-                                  : kNever;
+      const Time relay_time =
+          disposition == Disposition::kRelay
+              ? relay_.GetRelayTime(replica_.GetRecord(), input, hold_queue_.GetOldestArrival())
+              : kNever;
       if (now < relay_time) return std::min(relay_time, expiry_time);
       relay_.RelayInput(replica_.GetRecord().owner, input);
     }

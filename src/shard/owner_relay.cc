@@ -5,8 +5,10 @@
 namespace shardnat::shard {
 namespace {
 
-// Replicas can briefly disagree about the owner, so relayed input may have to go back.
-constexpr uint8_t kMaxRelayCount = 3;
+constexpr uint8_t kMaxRouterRelayCount = 3;
+// Replicas can briefly disagree about the owner, so input that routers have returned may still have
+// to go to the other replica and back.
+constexpr uint8_t kMaxRelayCount = kMaxRouterRelayCount + 2;
 // Covers the wait of a relayed packet for its commit at the owner.
 constexpr Duration kProcessingAllowance = 30ms;
 
@@ -18,21 +20,25 @@ const wire::Link* OwnerRelay::FindLink(store::ReplicaId owner) {
   return is_up && link->GetPeerIncarnation() == owner.incarnation ? link : nullptr;
 }
 
-Time OwnerRelay::GetRelayTime(store::ReplicaId owner, const SliceInput& input, Time arrival_time) {
+Time OwnerRelay::GetRelayTime(const store::SliceRecord& record, const SliceInput& input,
+                              Time arrival_time) {
   const wire::HeartbeatSettings& heartbeat = context_.config.link.shard_heartbeat;
-  const wire::Link* link = FindLink(owner);
+  const wire::Link* link = FindLink(record.owner);
+  const bool is_copy = input.header.history.is_copy;
+  const bool is_buddy = record.buddy && record.buddy->shard == context_.config.id;
   // A router can replay to the buddy before the link to a dead owner goes down, and a copy is not
   // replayed again. So a copy waits until the owner has run after its arrival, or for a takeover.
-  if (input.header.history.is_copy &&
-      (link == nullptr || link->GetPeerActivityTime() < arrival_time)) {
+  if (is_copy && (link == nullptr ? is_buddy : link->GetPeerActivityTime() < arrival_time)) {
     return kNever;
   }
   if (link == nullptr) {
     // A router sends the input back until the owner has announced itself. The last attempt allows
     // for a new owner that has only begun to miss this replica's heartbeats.
-    const std::array<Duration, kMaxRelayCount> delays = {0s, heartbeat.interval,
-                                                         2 * heartbeat.GetTimeout()};
-    return input.relay_count < delays.size() ? arrival_time + delays[input.relay_count] : kNever;
+    const std::array<Duration, kMaxRouterRelayCount> delays = {0s, heartbeat.interval,
+                                                               2 * heartbeat.GetTimeout()};
+    if (input.relay_count >= delays.size()) return kNever;
+    // A replaced buddy cannot take over. Its copy waits until routers have noticed a dead owner.
+    return arrival_time + (is_copy ? delays.back() : delays[input.relay_count]);
   }
   // A shard that relays input here believes that this replica is the owner, and this replica may be
   // about to learn the same.

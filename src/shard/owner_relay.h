@@ -16,7 +16,7 @@ class OwnerRelay {
   // Returns null unless the link to this incarnation of `owner` is up.
   const wire::Link* FindLink(store::ReplicaId owner);
   // Returns the earliest time for RelayInput() as far as is known now, which may be kNever.
-  Time GetRelayTime(store::ReplicaId owner, const SliceInput& input, Time arrival_time);
+  Time GetRelayTime(const store::SliceRecord& record, const SliceInput& input, Time arrival_time);
   // Sends `input` through a router if FindLink(owner) is null.
   void RelayInput(store::ReplicaId owner, const SliceInput& input);
   // Calls `handle_copy` for the input that a failed owner may have lost.
