@@ -77,8 +77,9 @@ void Workload::ContinueFlow(const Script& script) {
   const bool has_timed_out = !flow.is_established && now > flow.start_time + kConnectTimeout;
   if (flow.IsClosed() || has_timed_out || now >= script.end_time) return EndFlow(script);
 
-  traffic_.SendPacket(flow, flow.IsLive(now) ? DrawSide() : Side::kVm,
-                      DrawElement<size_t>(random_, {0, 8, 100, kLargePayloadSize}));
+  // A separate statement, because compilers differ in the evaluation order of arguments.
+  const auto payload_size = DrawElement<size_t>(random_, {0, 8, 100, kLargePayloadSize});
+  traffic_.SendPacket(flow, flow.IsLive(now) ? DrawSide() : Side::kVm, payload_size);
   ScheduleWithin(flow.is_established ? script.max_packet_interval : kMaxConnectRetryInterval,
                  [this, script] { ContinueFlow(script); });
 }
