@@ -173,6 +173,24 @@ TEST(KeepaliveTest, ResetThatPassesTheBuddyEndsTheSessionAndReachesNoServer) {
   EXPECT_TRUE(sim.cluster().ListSessions(kShardA, sim.kSlice).empty());
 }
 
+TEST(KeepaliveTest, AckOfADelayedSegmentAfterALostKeepaliveRefreshesTheSession) {
+  Options options;
+  options.shard.slice.nat.first_probe_delay = 200ms;
+  options.shard.slice.nat.timeouts.tcp_established = 20s;
+  OwnershipScenario sim(options);
+  FlowSpec spec = sim.MakeFlowSpec();
+  spec.inside_port = 40'000;
+  RawFlow flow(sim, spec);
+  constexpr uint8_t kSynAck = packet::tcp::kSyn | packet::tcp::kAck;
+  flow.SendPacket(Side::kServer, flow.BuildPacket(Side::kServer, {.tcp_flags = kSynAck, .ack = 1}));
+  sim.RunFor(800ms);
+  flow.SendPacket(
+      Side::kVm,
+      flow.BuildPacket(Side::kVm, {.tcp_flags = packet::tcp::kAck, .sequence = 1, .ack = 1}));
+  sim.RunFor(19'900ms);
+  EXPECT_EQ(CountSessions(sim), 1);
+}
+
 TEST(KeepaliveTest, HandoffAloneSendsNone) {
   OwnershipScenario sim;
   sim.ConnectFlows(5);

@@ -29,6 +29,8 @@ void ProbeSchedule::RemoveSession(SessionId id) {
 
 bool ProbeSchedule::IsAnswer(Tick tick, const Session& session,
                              const packet::PacketView& segment) const {
+  // The probe may have been lost, and an ACK of the last packet is identical to its answer.
+  if (tick < GetDeadlineTick(session.last_packet_tick, kMaxAnswerDelay)) return false;
   return segment.tcp_flags == packet::tcp::kAck && session.tcp_tracker.ExpectsAckOfProbe() &&
          segment.GetTcpSequenceEnd() == segment.GetTcpSequence() && HasRecentProbe(tick, session);
 }
