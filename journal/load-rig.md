@@ -56,6 +56,27 @@ The first four were not timed alone, and recovery from a collapse has not been p
 | The first four changes | No | 6.5 | 9.3 | 73, with late wakeups on most CPUs | 0 | 0 |
 | With the larger heap | No | 6.3 | 6.0 | 66, as the added shard started | 0 | 0 |
 
+Commit 382ab3a, on a VM whose generators stalled for 20 to 70 ms every few seconds. All four runs were invalid:
+
+| Workload | Median stall, ms | Worst | Result |
+|---|---|---|---|
+| `peak-machine-losses.toml` | 31 | 57 | 7 packets of live flows lost, and 107,000 first packets refused |
+| `peak-all-faults.toml` | 39 | 76 | No strict bound failed, and live flows lost nothing |
+| `large-pair.toml`, four workers | 67 | 68 | The same |
+| The same with `--threads 6` | | 50,800 | The generators saturated before any fault, and most flows broke |
+
+The same commit and 0.3.0 ran alternately on a quieter VM with Linux 6.18. `peak.toml` had phases of 25, 5, 34 and 12 s:
+
+| Three runs | 0.3.0 | 382ab3a, whose first run was invalid |
+|---|---|---|
+| Crash, ms | 48.0, 48.1, 45.2 | 5.9, 8.9, 6.5 |
+| Pause, ms | 47.1, 44.6, 47.4 | 47.8, 8.8, 4.8 |
+| Lost packets | 0, 0, 0 | 1, 0, 0 |
+| First packets at p99, ms | 0.90, 0.95, 0.94 | 0.65, 0.68, 0.81 |
+| Shard memory for each session, bytes | 616 | 1,352 |
+| One iperf3 stream out, Gbit/s | 5.3, 5.7, 4.7 | 2.2, 2.3, 2.4 |
+| One iperf3 stream in, Gbit/s | 5.6, 5.4, 5.1 | 2.4, 2.9, 3.0 |
+
 A starting shard keeps one CPU in the kernel for about 180 ms, probably to allocate its tables.
 
 `peak-frequent-failovers.toml` ran once, with all five changes. It was invalid, with 239 late wakeups of the control. The median stall was 12.5 ms and the
