@@ -1,1 +1,1 @@
-shardnat_add_library(scenarios DEPENDS shardnat::sim GTest::gtest TEST_PART_COUNT 8)
+shardnat_add_library(scenarios DEPENDS shardnat::sim GTest::gtest TEST_PART_COUNT 24)
