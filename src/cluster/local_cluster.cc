@@ -15,6 +15,7 @@
 #include "operations/operator_config.h"
 #include "os/deferred_interrupts.h"
 #include "os/file.h"
+#include "os/polling.h"
 #include "os/system_error.h"
 
 namespace shardnat::cluster {
@@ -190,7 +191,12 @@ absl::Status LocalCluster::StopNode(std::string_view name) const {
 }
 
 absl::Status LocalCluster::PauseNode(std::string_view name) const {
-  return SignalNode(state_directory_, name, SIGSTOP).status();
+  ASSIGN_OR_RETURN(const Machine machine, SignalNode(state_directory_, name, SIGSTOP));
+  return os::RetryWhileUnavailable(kExitTimeout, 1ms, [&] {
+    const bool is_running = os::IsAlive(machine.process) && !os::IsStopped(machine.process);
+    return is_running ? absl::UnavailableError(machine.name + " has not stopped")
+                      : absl::OkStatus();
+  });
 }
 
 absl::Status LocalCluster::ResumeNode(std::string_view name) const {
