@@ -1,6 +1,7 @@
 #include "shard/packet_output.h"
 
 #include "base/mix_bits.h"
+#include "packet/fragmenter.h"
 #include "packet/ip_header.h"
 #include "wire/records.h"
 
@@ -67,7 +68,14 @@ void PacketOutput::SendToSlice(Time now, const SliceInput& input, std::optional<
   }
   if (input.kind == SliceInput::Kind::kInboundPacket) {
     header.message_type = MessageType::kInboundPacket;
-    return SendSliceMessage(now, *next_hop, header, {}, input.bytes);
+    const auto send = [&](Bytes bytes) { SendSliceMessage(now, *next_hop, header, {}, bytes); };
+    const size_t mtu = config_.slice.nat.tunnel_mtu;
+    if (input.bytes.size() <= mtu) return send(input.bytes);
+    // Unlike a router, a BGP fabric delivers packets that exceed the tunnel's MTU.
+    const packet::PacketView view = packet::ParsePacket(input.bytes);
+    const bool may_split =
+        view.kind == packet::PacketKind::kFragment || (view.IsValid() && !view.HasDontFragment());
+    return may_split ? packet::SplitIntoFragments(view.bytes, mtu, send) : send(input.bytes);
   }
   if (vms_.IsAheadOfStore(packet.vm)) {
     const fastpath::VmLocation vm = vms_.Locate(packet.vm);

@@ -1,5 +1,6 @@
 """Shards announce their slices through BIRD, and no router runs."""
 
+import ipaddress
 import socket
 import time
 
@@ -88,5 +89,14 @@ def test_planned_changes_and_a_killed_process_lose_no_packet(start_cluster, star
     client = cluster.create_socket("vm-1-0", socket.SOCK_DGRAM)
     message = bytes(range(256)) * 12  # Its fragments exceed the tunnel's MTU.
     client.sendto(message, server.getsockname())
-    server.sendto(*server.recvfrom(len(message)))
+    request, public_endpoint = server.recvfrom(len(message))
+    server.sendto(request, public_endpoint)
+    assert client.recv(len(message)) == message
+
+    # Until the owner's route has propagated, the buddy gets the fragments and relays them.
+    buddy, = (row["buddy"] for row in cluster.get_status()["slices"]
+              if ipaddress.ip_address(public_endpoint[0]) in ipaddress.ip_network(row["prefix"]))
+    cluster.run_in("border-0", "ip", "route", "add", public_endpoint[0],
+                   "via", cluster.describe_node(buddy)["address"])
+    server.sendto(request, public_endpoint)
     assert client.recv(len(message)) == message
