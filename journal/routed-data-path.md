@@ -50,3 +50,4 @@ not help, because the late segment stores them again.
 |---|---|---|
 | fd943ca | 18 of 12,000 failed | 4 of 10 failed, one with the lost connection above |
 | 0a0ce94 | 56 of 100,000 failed: 38 counted a refusal too often, 11 kept a dead session too long, 6 lost one packet, and in 1 a replica lacked a session | 8 of 10 passed. One had a reused tuple on a draining shard, and one's check timed out |
+| b7ca232 | 35 of 100,000 failed. Examples, with g++: 4839 (dead session), 2732 (refusals), 36556 and 50211 (lost packet), 15814 (replica) | 7 of 8 passed, and one's check timed out |
