@@ -71,8 +71,9 @@ class HostsConnector final : public Connector, public EventSink, public host::Vm
         .routers = fabric.routers,
         .slice_addresses = fabric.slice_addresses,
         .host_keys = wire::DeriveNodeKeys(fabric.cluster_keys, wire::PeerKind::kHost, host_index)};
-    auto agent = std::make_unique<host::HostAgent>(config, host::HostEnvironment{host.endpoint},
-                                                   Random::CreateFromEntropy(), host, *this, *this);
+    auto agent = std::make_unique<host::HostAgent>(
+        config, host::HostEnvironment{.listen = host.endpoint, .announces_attachments = false},
+        Random::CreateFromEntropy(), host, *this, *this);
     for (uint32_t index = host_index * kVmsPerHost; GetHostIndex(index) == host_index; ++index) {
       const wire::Attachment attachment = {
           GetVmId(index), static_cast<TenantId>(1 + index / kVmsPerHost % kTenantCount),

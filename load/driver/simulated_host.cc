@@ -55,8 +55,9 @@ absl::Status SimulatedHost::StartAgent() {
   DatagramSender& sender = *this;
   host::VmPacketSink& vm_sink = *this;
   agent_ = std::make_unique<host::HostAgent>(
-      config, host::HostEnvironment{socket_.GetLocalEndpoint()}, Random::CreateFromEntropy(),
-      sender, context_.events, vm_sink);
+      config,
+      host::HostEnvironment{.listen = socket_.GetLocalEndpoint(), .announces_attachments = false},
+      Random::CreateFromEntropy(), sender, context_.events, vm_sink);
   for (const tunnel::AttachmentToken& token : attachments_)
     RETURN_IF_ERROR(agent_->AttachVm(token));
   context_.loop.RequestPoll(core_id_);

@@ -43,6 +43,7 @@ std::vector<uint8_t> BuildMessageBody(const AttachedVm& vm, Bytes message) {
 HostAgent::HostAgent(const HostConfig& config, const HostEnvironment& environment, Random random,
                      DatagramSender& sender, EventSink& events, VmPacketSink& vm_sink)
     : send_clock_offset_(environment.send_clock_offset),
+      announces_attachments_(environment.announces_attachments),
       max_packet_age_(config.link.max_packet_age),
       tunnel_mtu_(config.link.underlay_mtu - tunnel::kMaxOverhead),
       random_(std::move(random)),
@@ -59,6 +60,11 @@ absl::Status HostAgent::AttachVm(const tunnel::AttachmentToken& token) {
   next_hello_time_ = Time::min();
   probe_responder_.HandleAttachment(token.vm);
   return attachments_.AttachVm(token);
+}
+
+absl::Status HostAgent::DetachVm(VmId vm) {
+  announcer_.StopAnnouncing(vm);
+  return attachments_.DetachVm(vm);
 }
 
 void HostAgent::ReceiveFromVm(Time now, VmId vm, std::span<const Bytes> packets) {
@@ -135,12 +141,14 @@ AttachedHeader HostAgent::MakeHeader(Time now, const tunnel::AttachmentKeys& key
                     .map_version = maps_.GetVersion()}};
 }
 
-void HostAgent::SendMessage(Time now, const AttachedVm* vm, MessageType type, Bytes message) {
+void HostAgent::SendMessage(Time now, const AttachedVm* vm, MessageType type, Bytes message,
+                            SliceId slice) {
   if (vm == nullptr || !vm->keys) return;
   AttachedHeader header = MakeHeader(now, *vm->keys);
   header.stamp.message_type = type;
+  header.hop.slice = slice;
   // No router spreads kAnySlice over the shards there.
-  if (paths_.UsesBgpFabric() && maps_.map() != nullptr) {
+  if (slice == tunnel::kAnySlice && paths_.UsesBgpFabric() && maps_.map() != nullptr) {
     const auto slices = maps_.map()->slices();
     header.hop.slice = slices[random_.DrawBelow(slices.size())].id;
   }
@@ -255,8 +263,18 @@ void HostAgent::SendAnswer(Time now, Endpoint shard, const AttachedVm& vm, Bytes
 void HostAgent::HandleMessage(const AttachedVm& vm, const AttachedHeader& header, Bytes message) {
   const MessageType type = header.stamp.message_type;
   if (type == MessageType::kAccepted || type == MessageType::kSuperseded) {
+    const bool was_pending = vm.state == AttachmentState::kPending;
     attachments_.RecordVerdict(header.attachment, type == MessageType::kAccepted);
+    if (vm.state != AttachmentState::kAccepted) {
+      announcer_.StopAnnouncing(vm.token.vm);
+    } else if (was_pending && announces_attachments_) {
+      announcer_.StartAnnouncing(vm.token.vm);
+    }
     if (vm.state == AttachmentState::kAccepted && vm.keys) paths_.SetProbeKey(*vm.keys);
+  } else if (type == MessageType::kAnnouncementAck && message.size() == sizeof(SliceId)) {
+    if (vm.keys && vm.keys->id == header.attachment) {
+      announcer_.HandleAck(vm.token.vm, LoadUnaligned<SliceId>(message.data()));
+    }
   } else if (type == MessageType::kMapChunk) {
     maps_.HandleChunk(message);
   } else if (type == MessageType::kRedirect && message.size() == sizeof(tunnel::Redirect)) {
@@ -276,11 +294,15 @@ Time HostAgent::Poll(Time now, InputState input_state) {
     SendMessage(now, attachments_.FindNextVmWithKeys(last_periodic_vm_), MessageType::kMapRequest,
                 AsBytes(*request));
   }
+  const Time announcement_time = announcer_.Poll(now, maps_.map(), [&](VmId vm, SliceId slice) {
+    SendMessage(now, attachments_.FindVm(vm), MessageType::kAnnouncement, {}, slice);
+  });
   echoes_.Flush(sender_);
   const Time probe_time = paths_.Poll(now);
   if (!paths_.HasHealthyRouter()) probe_responder_.RecordOutage(now);
   if (stall_detector_.RecordPoll(now, input_state)) return now;
-  return std::min({probe_time, next_hello_time_, maps_.GetDeadline(), now + max_packet_age_ / 4});
+  return std::min({probe_time, announcement_time, next_hello_time_, maps_.GetDeadline(),
+                   now + max_packet_age_ / 4});
 }
 
 HostStatus HostAgent::GetStatus() const {

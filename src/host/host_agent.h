@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "host/attachment_announcer.h"
 #include "host/attachment_table.h"
 #include "host/delivery_clocks.h"
 #include "host/probe_responder.h"
@@ -19,6 +20,8 @@ struct HostEnvironment {
   // Added to `now`, it gives the send clock, which must not go back across a restart of the agent:
   // a shard drops a datagram that is much older than the attachment's latest.
   Duration send_clock_offset{};
+  // False for a load generator, whose VMs have no sessions from an earlier attachment.
+  bool announces_attachments = true;
 };
 
 // The output side of the VMs' devices.
@@ -39,7 +42,7 @@ class HostAgent final : public NodeCore {
 
   // Adds a VM, or replaces its attachment. Whether the shards accept it is in VmStatus::state.
   absl::Status AttachVm(const tunnel::AttachmentToken& token);
-  absl::Status DetachVm(VmId vm) { return attachments_.DetachVm(vm); }
+  absl::Status DetachVm(VmId vm);
   void SetKeys(wire::KeyRing host_keys) { attachments_.SetHostKeys(std::move(host_keys)); }
   void SetRouters(std::span<const wire::RouterAddress> routers) { paths_.SetRouters(routers); }
 
@@ -62,7 +65,8 @@ class HostAgent final : public NodeCore {
   void RejectPacket(VmId vm, const packet::PacketView& packet);
   tunnel::AttachedHeader MakeHeader(Time now, const tunnel::AttachmentKeys& keys) const;
   // Does nothing if `vm` is null or has no keys.
-  void SendMessage(Time now, const AttachedVm* vm, tunnel::MessageType type, Bytes message = {});
+  void SendMessage(Time now, const AttachedVm* vm, tunnel::MessageType type, Bytes message = {},
+                   SliceId slice = tunnel::kAnySlice);
   void AnswerPathProbe(Time now, Endpoint sender, const AttachedVm& vm,
                        const tunnel::AttachedHeader& probe, Bytes message);
   void SendHellos(Time now);
@@ -73,6 +77,7 @@ class HostAgent final : public NodeCore {
   void HandleMessage(const AttachedVm& vm, const tunnel::AttachedHeader& header, Bytes message);
 
   const Duration send_clock_offset_;
+  const bool announces_attachments_;
   const Duration max_packet_age_;
   const size_t tunnel_mtu_;
   Random random_;
@@ -80,6 +85,7 @@ class HostAgent final : public NodeCore {
   DatagramSender& sender_;
   VmPacketSink& vm_sink_;
   AttachmentTable attachments_;
+  AttachmentAnnouncer announcer_;
   RouterPaths paths_;
   MapFollower maps_;
   SliceSelector slices_;

@@ -70,6 +70,7 @@ SessionLogger::CreateResult SessionLogger::Create(Time now, const packet::FlowKe
       session.tcp_tracker.MarkUnverifiedClose();
     }
     table_.MirrorSession(session);
+    if (table_.vm_index().CountSessions(vm) == 1) delegate_.HandleFirstSession(vm);
     uncommitted_creates_.push_back({LogRecord(record), table_.GetId(session)});
     return {&session};
   }

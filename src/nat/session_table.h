@@ -27,6 +27,8 @@ class SessionDelegate {
 
   // Appends `record` to the slice's log and returns its index. Called only as owner.
   virtual uint64_t AppendRecord(Bytes record) = 0;
+  // Precedes the Create record of a session of `vm` if `vm` has no other session.
+  virtual void HandleFirstSession(VmId /*vm*/) {}
   // A commit has made `session` live. May modify the table.
   virtual void HandleSessionConfirmed(Time now, Session& session) = 0;
   // Called in every role, with a copy of a session that is gone and the id that it had. May modify
@@ -90,6 +92,7 @@ class SessionTable : public SessionStore {
   const SessionLifetimes& lifetimes() const { return lifetimes_; }
   SessionTimers& timers() { return timers_; }
   VmIndex& vm_index() { return vm_index_; }
+  const VmIndex& vm_index() const { return vm_index_; }
   const SessionMirror& mirror() const { return mirror_; }
 
  private:

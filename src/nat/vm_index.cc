@@ -22,6 +22,7 @@ void VmIndex::InsertSession(const Session& session) {
   const SessionId next_id = std::exchange(GetHead(session.vm), id);
   links_[id] = {.previous_id = 0, .next_id = next_id};
   links_[next_id].previous_id = id;
+  ++session_counts_[session.vm];
 }
 
 void VmIndex::EraseSession(const Session& session) {
@@ -30,6 +31,20 @@ void VmIndex::EraseSession(const Session& session) {
   (previous_id == 0 ? GetHead(session.vm) : links_[previous_id].next_id) = next_id;
   links_[next_id].previous_id = previous_id;
   if (next_scanned_id_ == id) next_scanned_id_ = next_id;
+  const auto count = session_counts_.find(session.vm);
+  if (--count->second == 0) session_counts_.erase(count);
+}
+
+uint32_t VmIndex::CountSessions(VmId vm) const {
+  const auto count = session_counts_.find(vm);
+  return count == session_counts_.end() ? 0 : count->second;
+}
+
+std::vector<VmId> VmIndex::ListVms() const {
+  std::vector<VmId> vms;
+  vms.reserve(session_counts_.size());
+  for (const auto& [vm, count] : session_counts_) vms.push_back(vm);
+  return vms;
 }
 
 bool VmIndex::ContinueScans(absl::FunctionRef<void(SessionId)> visit) {

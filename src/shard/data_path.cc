@@ -58,6 +58,7 @@ void DataPath::HandleClusterState(Time now, const store::ClusterState& state) {
 
 void DataPath::HandleVmChange(VmId vm) {
   vm_writer_.RefreshVm(vm);
+  handler_.HandleVmChange(vm);
   if (const fastpath::VmLocation location = vms_.Locate(vm); location.is_known) {
     filter_.AddNodeAddress(location.attachment.host_address);
     hosts_.monitor().AddHost(now_, location.attachment);

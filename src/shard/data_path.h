@@ -26,6 +26,8 @@ class DataPath {
     virtual void HandleSegmentEvent(const fastpath::Binding& binding,
                                     const fastpath::SegmentEvent& event) = 0;
     virtual void HandleLostEvents() = 0;
+    // See VmDirectory::ChangeHandler.
+    virtual void HandleVmChange(VmId /*vm*/) {}
   };
 
   // The references must outlive the object.
@@ -53,6 +55,7 @@ class DataPath {
   const fastpath::TableSet& tables() const { return tables_; }
   fastpath::SessionWriter& sessions() { return sessions_; }
   nat::DetachHistory& detaches() { return vms_.detaches(); }
+  VmDirectory& vms() { return vms_; }
   PacketOutput& output() { return output_; }
   // Of the paths to the internet and to the hosts.
   replication::Health GetOutputHealth() const;

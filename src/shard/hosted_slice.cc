@@ -65,6 +65,20 @@ void HostedSlice::SendMessage(SliceId destination, tunnel::Topic topic, Bytes me
       {Kind::kMessage, {.slice = destination}, message, {replica_.GetRecord().id, topic}});
 }
 
+std::optional<tunnel::AttachmentMessage> HostedSlice::FindVmLocation(VmId vm) const {
+  const fastpath::VmLocation location = context_.data_path.vms().Locate(vm);
+  if (location == fastpath::VmLocation()) return std::nullopt;
+  return tunnel::AttachmentMessage{location.attachment, location.inside_address};
+}
+
+void HostedSlice::AdoptVmLocation(const tunnel::AttachmentMessage& location) {
+  context_.data_path.vms().AdoptLocation(location);
+}
+
+void HostedSlice::SendAnnouncementAck(const tunnel::AttachmentMessage& location) {
+  context_.data_path.output().SendAnnouncementAck(context_.now, replica_.GetRecord().id, location);
+}
+
 void HostedSlice::ReturnPacket(nat::Direction direction, const slice::PacketHeader& header,
                                Bytes packet) {
   const SliceInput input{

@@ -56,6 +56,9 @@ class HostedSlice final : private slice::SliceOutput {
   void SendRedirect(const tunnel::Redirect& redirect) override;
   void SendLookup(const slice::PacketHeader& header, Bytes packet) override;
   void SendMessage(SliceId destination, tunnel::Topic topic, Bytes message) override;
+  std::optional<tunnel::AttachmentMessage> FindVmLocation(VmId vm) const override;
+  void AdoptVmLocation(const tunnel::AttachmentMessage& location) override;
+  void SendAnnouncementAck(const tunnel::AttachmentMessage& location) override;
   void ReturnPacket(nat::Direction direction, const slice::PacketHeader& header,
                     Bytes packet) override;
   void RequestMap(MapVersion version) override;

@@ -32,10 +32,7 @@ std::optional<SliceInput> PacketInput::DecodeDatagram(Time now, Time arrival_tim
     if (input) input->relay_count = datagram[offsetof(tunnel::SliceMessageHeader, relay_count)];
     return input;
   }
-  if (hop->type == Type::kHostMessage) {
-    AnswerHostMessage(now, datagram);
-    return std::nullopt;
-  }
+  if (hop->type == Type::kHostMessage) return AnswerHostMessage(now, datagram, history);
   if (hop->type == Type::kDelivery || hop->type == Type::kShardMessage) {
     RelayToHost(now - arrival_time, datagram);
     return std::nullopt;
@@ -96,10 +93,9 @@ std::optional<SliceInput> PacketInput::DecodeSliceMessage(Time arrival_time, Byt
   }
 
   if (header->message_type == MessageType::kAttachment) {
-    const auto notice = wire::DecodeRecord<AttachmentMessage>(message);
+    const auto notice = wire::DecodeRecord<tunnel::AttachmentMessage>(message);
     if (!notice) return Drop(ShardDrop::kMalformedDatagram);
-    const fastpath::VmLocation vm = vms_.MakeLocation(notice->attachment, notice->inside_address);
-    if (vm.is_known) vms_.Observe(vm);
+    vms_.AdoptLocation(*notice);
     return std::nullopt;
   }
   if (header->message_type == MessageType::kLookup) return DecodeLookup(*header, history, message);
@@ -134,18 +130,26 @@ std::optional<SliceInput> PacketInput::DecodeLookup(const tunnel::SliceMessageHe
       packet};
 }
 
-void PacketInput::AnswerHostMessage(Time now, Bytes datagram) {
+std::optional<SliceInput> PacketInput::AnswerHostMessage(Time now, Bytes datagram,
+                                                         tunnel::TransitHistory history) {
   const auto header = tunnel::ReadHeader<AttachedHeader>(datagram);
   const Bytes body = datagram.subspan(std::min(datagram.size(), sizeof(AttachedHeader)));
-  if (!header || body.size() < sizeof(Ipv4Address))
-    return drops_.Add(ShardDrop::kMalformedDatagram);
+  if (!header || body.size() < sizeof(Ipv4Address)) return Drop(ShardDrop::kMalformedDatagram);
   const auto sender = Authenticate(*header, {Load32(body.data())}, body);
-  if (!sender) return;
+  if (!sender) return std::nullopt;
   if (header->stamp.message_type == MessageType::kPathEcho) {
-    return hosts_.HandleEcho(now, *header, body);
+    hosts_.HandleEcho(now, *header, body);
+    return std::nullopt;
   }
   const bool is_current = vms_.Observe(*sender);
   if (is_current) vms_.RecordAndGetMinAge(now, header->attachment, header->stamp.send_time);
+  if (is_current && header->stamp.message_type == MessageType::kAnnouncement) {
+    announcement_ = {sender->attachment, sender->inside_address};
+    return SliceInput{Kind::kMessage,
+                      {.slice = header->hop.slice, .history = history},
+                      wire::EncodeRecord(announcement_),
+                      {header->hop.slice, tunnel::Topic::kAnnouncement}};
+  }
   if (header->stamp.message_type == MessageType::kMapRequest) {
     maps_.AnswerRequest(body.subspan(sizeof(Ipv4Address)), [&](Bytes chunk) {
       hosts_.SendToHost(now, *sender, MessageType::kMapChunk, chunk);
@@ -154,6 +158,7 @@ void PacketInput::AnswerHostMessage(Time now, Bytes datagram) {
     hosts_.SendToHost(now, *sender, is_current ? MessageType::kAccepted : MessageType::kSuperseded,
                       {});
   }
+  return std::nullopt;
 }
 
 void PacketInput::RelayToHost(Duration wait_time, Bytes datagram) {

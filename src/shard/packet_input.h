@@ -16,7 +16,7 @@ class PacketInput {
       : config_(config), filter_(filter), vms_(vms), maps_(maps), hosts_(hosts), drops_(drops) {}
 
   // `datagram` is untrusted, and has arrived at this machine at `arrival_time`. The result points
-  // into it.
+  // into it or into this object, and is valid until the next call.
   std::optional<SliceInput> DecodeDatagram(Time now, Time arrival_time, Bytes datagram);
   // For a packet to a public address that has arrived outside the tunnel.
   std::optional<SliceInput> DecodePlainPacket(Time arrival_time, SliceId slice, Bytes packet);
@@ -30,7 +30,9 @@ class PacketInput {
                                                tunnel::TransitHistory history);
   std::optional<SliceInput> DecodeLookup(const tunnel::SliceMessageHeader& header,
                                          tunnel::TransitHistory history, Bytes message);
-  void AnswerHostMessage(Time now, Bytes datagram);
+  // Returns an announcement, which the slice's owner answers.
+  std::optional<SliceInput> AnswerHostMessage(Time now, Bytes datagram,
+                                              tunnel::TransitHistory history);
   void RelayToHost(Duration wait_time, Bytes datagram);
   // Returns nullopt, and counts the drop, unless `body` follows `header` in an authentic datagram.
   std::optional<fastpath::VmLocation> Authenticate(const tunnel::AttachedHeader& header,
@@ -43,6 +45,7 @@ class PacketInput {
   MapSource& maps_;
   HostOutput& hosts_;
   Counters<ShardDrop>& drops_;
+  tunnel::AttachmentMessage announcement_;
   // By SliceMessageHeader::sender. Forgetting one would make its captured datagrams valid again.
   absl::flat_hash_map<uint32_t, tunnel::PeerClock> shard_clocks_;
 };

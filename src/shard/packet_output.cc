@@ -47,6 +47,13 @@ void PacketOutput::SendRedirect(Time now, const tunnel::Redirect& redirect) {
   hosts_.SendToHost(now, vm, MessageType::kRedirect, wire::EncodeRecord(redirect));
 }
 
+void PacketOutput::SendAnnouncementAck(Time now, SliceId slice,
+                                       const tunnel::AttachmentMessage& location) {
+  const fastpath::VmLocation vm = vms_.MakeLocation(location.attachment, location.inside_address);
+  if (!vm.is_known) return drops_.Add(ShardDrop::kUnknownVm);
+  hosts_.SendToHost(now, vm, MessageType::kAnnouncementAck, wire::EncodeRecord(slice));
+}
+
 std::optional<Endpoint> PacketOutput::SelectFabricEndpoint(SliceId slice) const {
   if (config_.slice_addresses) return config_.slice_addresses->GetEndpoint(slice);
   return announcer_.SelectRouter(ToNumber(config_.id) << 16 | ToNumber(slice));
@@ -77,12 +84,7 @@ void PacketOutput::SendToSlice(Time now, const SliceInput& input, std::optional<
         view.kind == packet::PacketKind::kFragment || (view.IsValid() && !view.HasDontFragment());
     return may_split ? packet::SplitIntoFragments(view.bytes, mtu, send) : send(input.bytes);
   }
-  if (vms_.IsAheadOfStore(packet.vm)) {
-    const fastpath::VmLocation vm = vms_.Locate(packet.vm);
-    SendSliceMessage(now, *next_hop,
-                     {.hop = {.slice = packet.slice}, .message_type = MessageType::kAttachment}, {},
-                     wire::EncodeRecord(AttachmentMessage{vm.attachment, vm.inside_address}));
-  }
+  SendAttachmentIfNeeded(now, *next_hop, input);
   header.message_type = MessageType::kLookup;
   header.route_length = packet.route_length;
   header.lookup_flags = packet.flags;
@@ -92,6 +94,22 @@ void PacketOutput::SendToSlice(Time now, const SliceInput& input, std::optional<
                    wire::EncodeRecord(tunnel::LookupHeader{packet.vm, packet.tenant,
                                                            packet.map_version, packet.route}),
                    input.bytes);
+}
+
+void PacketOutput::SendAttachmentIfNeeded(Time now, Endpoint next_hop, const SliceInput& lookup) {
+  const slice::PacketHeader& header = lookup.header;
+  if (!vms_.IsAheadOfStore(header.vm)) {
+    // The receiver may be cut from the store. It has the location if it has a session of the VM.
+    if (!packet::ParsePacket(lookup.bytes).CanOpenSession()) return;
+    const tunnel::CoarseTime time = tunnel::ToCoarseTime(fastpath::ToNanoseconds(now));
+    if (std::exchange(notice_time_, time) != time) recent_notices_.clear();
+    if (!recent_notices_.emplace(header.vm, header.slice).second) return;
+  }
+  const fastpath::VmLocation vm = vms_.Locate(header.vm);
+  if (!vm.is_known) return;
+  SendSliceMessage(now, next_hop,
+                   {.hop = {.slice = header.slice}, .message_type = MessageType::kAttachment}, {},
+                   wire::EncodeRecord(tunnel::AttachmentMessage{vm.attachment, vm.inside_address}));
 }
 
 void PacketOutput::SendSliceMessage(Time now, Endpoint next_hop, tunnel::SliceMessageHeader header,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "absl/container/flat_hash_set.h"
 #include "base/counters.h"
 #include "base/packet_sink.h"
 #include "shard/host_output.h"
@@ -39,6 +40,7 @@ class PacketOutput {
   void SendEgress(Time now, Bytes packet, tunnel::TransitHistory history);
   void SendDelivery(Time now, const Delivery& delivery, Bytes packet);
   void SendRedirect(Time now, const tunnel::Redirect& redirect);
+  void SendAnnouncementAck(Time now, SliceId slice, const tunnel::AttachmentMessage& location);
   // Through a router, unless the endpoint of the slice's `worker` is given. What takes one path to
   // one slice stays in order.
   void SendToSlice(Time now, const SliceInput& input,
@@ -51,6 +53,8 @@ class PacketOutput {
   std::optional<Endpoint> SelectFabricEndpoint(SliceId slice) const;
   // Counts a drop if it returns true.
   bool DropIfExpired(Time now, tunnel::TransitHistory history);
+  // Sends the location of the VM of `lookup` if the receiver may need it and lack it.
+  void SendAttachmentIfNeeded(Time now, Endpoint next_hop, const SliceInput& lookup);
   void SendSliceMessage(Time now, Endpoint next_hop, tunnel::SliceMessageHeader header,
                         Bytes prefix, Bytes body);
 
@@ -63,13 +67,9 @@ class PacketOutput {
   tunnel::DatagramBatch& batch_;
   Counters<ShardDrop>& drops_;
   std::vector<uint8_t> message_;
-};
-
-// The body of a MessageType::kAttachment.
-struct AttachmentMessage {
-  tunnel::AttachmentId attachment;
-  Ipv4Address inside_address;
-  uint32_t reserved = 0;
+  // The recorded VMs whose location was sent to a slice at `notice_time_`.
+  absl::flat_hash_set<std::pair<VmId, SliceId>> recent_notices_;
+  tunnel::CoarseTime notice_time_ = 0;
 };
 
 }  // namespace shardnat::shard

@@ -70,6 +70,10 @@ void ShardWorker::HandleLostEvents() {
   for (const auto& [id, slice] : slices_) slice->fast_slice().HandleLostEvents(context_.now);
 }
 
+void ShardWorker::HandleVmChange(VmId vm) {
+  for (const auto& [id, slice] : slices_) slice->slice().HandleVmChange(vm);
+}
+
 void ShardWorker::HandleActivityMessage(wire::Link& link, Bytes message) {
   const auto slice =
       slices_.find(slice::FastSlice::ParseSliceId(message).value_or(tunnel::kAnySlice));

@@ -50,6 +50,7 @@ class ShardWorker final : public NodeCore, private wire::LinkHandler, private Da
   void HandleSegmentEvent(const fastpath::Binding& binding,
                           const fastpath::SegmentEvent& event) override;
   void HandleLostEvents() override;
+  void HandleVmChange(VmId vm) override;
 
   void PassStoreResultToReplica(store::RequestId id, const store::TransactionResult& result);
   void HandleActivityMessage(wire::Link& link, Bytes message);

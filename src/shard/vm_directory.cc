@@ -9,6 +9,20 @@ using fastpath::VmLocation;
 using store::VmPage;
 using store::VmRecord;
 
+void VmDirectory::SetKeys(std::vector<tunnel::ClusterKey> keys) {
+  keys_ = std::move(keys);
+  stored_locations_.clear();
+  absl::erase_if(observed_, [&](const auto& entry) {
+    return GetRank(entry.second.location.attachment) <
+           GetRank(LocateInStore(entry.first).attachment);
+  });
+}
+
+std::pair<uint32_t, ptrdiff_t> VmDirectory::GetRank(const tunnel::AttachmentId& attachment) const {
+  const tunnel::ClusterKey* key = tunnel::FindClusterKey(keys_, attachment.key_id);
+  return {attachment.move_counter, key == nullptr ? -1 : key - keys_.data()};
+}
+
 void VmDirectory::SetRecords(Time now, const store::VmTable& records) {
   const bool had_records = std::exchange(has_records_, true);
   if (records.SharesStorageWith(records_)) return;
@@ -48,9 +62,12 @@ void VmDirectory::UpdateDetaches(Time now, const VmRecord* old_record, const VmR
 void VmDirectory::HandleRecordChange(VmId vm, const store::VmRecord* record) {
   stored_locations_.erase(vm);
   const auto observed = observed_.find(vm);
-  if (record != nullptr && observed != observed_.end() &&
-      observed->second.location.attachment.move_counter <= record->move_counter) {
-    observed_.erase(observed);
+  if (record != nullptr && observed != observed_.end()) {
+    const tunnel::AttachmentId& attachment = observed->second.location.attachment;
+    if (record->is_detached ? attachment.move_counter <= record->move_counter
+                            : GetRank(attachment) <= GetRank(LocateInStore(vm).attachment)) {
+      observed_.erase(observed);
+    }
   }
   if ((record == nullptr || record->is_detached) && !observed_.contains(vm)) clocks_.erase(vm);
   handle_change_(vm);
@@ -59,7 +76,7 @@ void VmDirectory::HandleRecordChange(VmId vm, const store::VmRecord* record) {
 VmLocation VmDirectory::MakeLocation(const tunnel::AttachmentId& attachment,
                                      Ipv4Address inside_address) const {
   const tunnel::ClusterKey* key = tunnel::FindClusterKey(keys_, attachment.key_id);
-  if (key == nullptr) return {};
+  if (key == nullptr) return {.attachment = attachment, .inside_address = inside_address};
   return {attachment, tunnel::DeriveAttachmentKey(key->attachment_key, attachment, inside_address),
           inside_address, /*is_known=*/true};
 }
@@ -101,6 +118,8 @@ bool VmDirectory::Observe(const VmLocation& sender) {
       std::max(current.attachment.move_counter, record != nullptr ? record->move_counter : 0)) {
     return false;
   }
+  // A datagram from before a change of key is valid, but must not undo that change.
+  if (GetRank(sender.attachment) < GetRank(current.attachment)) return true;
   if (sender == LocateInStore(vm)) {
     observed_.erase(vm);
   } else {
@@ -108,6 +127,13 @@ bool VmDirectory::Observe(const VmLocation& sender) {
   }
   handle_change_(vm);
   return true;
+}
+
+void VmDirectory::AdoptLocation(const tunnel::AttachmentMessage& location) {
+  // Two shards that adopted locations of equal rank from each other would exchange them for ever.
+  if (GetRank(location.attachment) > GetRank(Locate(location.attachment.vm).attachment)) {
+    Observe(MakeLocation(location.attachment, location.inside_address));
+  }
 }
 
 Duration VmDirectory::RecordAndGetMinAge(Time arrival_time, const tunnel::AttachmentId& sender,

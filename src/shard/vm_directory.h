@@ -12,8 +12,9 @@
 
 namespace shardnat::shard {
 
-// Where one worker delivers to each VM: to the attachment with the greatest move counter, whether
-// it is from the store or from an authentic datagram. So no packet waits for the store.
+// Where one worker delivers to each VM: to the attachment with the greatest move counter and then
+// the newest key, whether it is from the store, an authentic datagram or another shard. So no
+// packet waits for the store.
 class VmDirectory {
  public:
   // Called after Locate() has changed for `vm`.
@@ -22,10 +23,7 @@ class VmDirectory {
   explicit VmDirectory(ChangeHandler handle_change) : handle_change_(std::move(handle_change)) {}
 
   // May change any location, without a call of the handler.
-  void SetKeys(std::vector<tunnel::ClusterKey> keys) {
-    keys_ = std::move(keys);
-    stored_locations_.clear();
-  }
+  void SetKeys(std::vector<tunnel::ClusterKey> keys);
   const std::vector<tunnel::ClusterKey>& keys() const { return keys_; }
   // Costs only the pages that have changed. detaches() omits those of the first table: they are of
   // unknown age, and the VM may since have been attached without a record.
@@ -35,6 +33,7 @@ class VmDirectory {
   // Not `is_known` unless the attachment's cluster key is one of keys().
   fastpath::VmLocation MakeLocation(const tunnel::AttachmentId& attachment,
                                     Ipv4Address inside_address) const;
+  // Returns a default value if the VM has no attachment.
   fastpath::VmLocation Locate(VmId vm) const;
   // Whether the VM's location is one that the store lacks, so that other shards may not have it.
   bool IsAheadOfStore(VmId vm) const { return observed_.contains(vm); }
@@ -42,6 +41,8 @@ class VmDirectory {
   // Takes the sender of an authentic datagram. Returns false if another attachment or a detach
   // supersedes it.
   bool Observe(const fastpath::VmLocation& sender);
+  // Takes a location from another shard if it is newer than Locate(), even if its key is unknown.
+  void AdoptLocation(const tunnel::AttachmentMessage& location);
   // For a datagram of a `sender` that Observe() has accepted. See tunnel::PeerClock.
   Duration RecordAndGetMinAge(Time arrival_time, const tunnel::AttachmentId& sender,
                               tunnel::CoarseTime send_time);
@@ -60,6 +61,8 @@ class VmDirectory {
     tunnel::PeerClock clock;
   };
 
+  // Orders the attachments of one VM. An unknown key counts as the oldest.
+  std::pair<uint32_t, ptrdiff_t> GetRank(const tunnel::AttachmentId& attachment) const;
   fastpath::VmLocation LocateInStore(VmId vm) const;
   // `old_record` is null for a new VM, and `record` is null if the store has forgotten the VM.
   void UpdateDetaches(Time now, const store::VmRecord* old_record, const store::VmRecord* record);

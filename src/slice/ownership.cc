@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "slice/vm_locations.h"
 #include "wire/records.h"
 
 namespace shardnat::slice {
@@ -65,6 +66,23 @@ void Ownership::HandleMapChange() {
   admission_.quotas().SetMap(context_.map->version(), std::move(slices));
 }
 
+void Ownership::HandleVmChange(VmId vm) {
+  if (sessions_.vm_index().CountSessions(vm) > 0) LogVmLocation(context_.output, vm, log_);
+}
+
+bool Ownership::HandleAnnouncement(Bytes message) {
+  const auto location = wire::DecodeRecord<tunnel::AttachmentMessage>(message);
+  if (!location) return false;
+  context_.output.AdoptVmLocation(*location);  // The buddy may have relayed it.
+  const VmId vm = location->attachment.vm;
+  if (sessions_.vm_index().CountSessions(vm) == 0) {
+    context_.output.SendAnnouncementAck(*location);
+  } else if (log_.CanAdmit()) {  // Otherwise the host repeats it.
+    announcements_.emplace_back(LogVmLocation(context_.output, vm, log_), *location);
+  }
+  return true;
+}
+
 bool Ownership::HasCurrentMap() const {
   return context_.map && context_.map->version() >= table_.GetVersionFloor();
 }
@@ -122,6 +140,8 @@ void Ownership::HandleMessage(Time now, tunnel::TopicHeader header, Bytes messag
     is_valid = message.size() % sizeof(RefusedPacket) == 0;
   } else if (header.topic == Topic::kReferral) {
     is_valid = overflow_.HandleMessage(now, header.source, message);
+  } else if (header.topic == Topic::kAnnouncement) {
+    is_valid = HandleAnnouncement(message);
   } else if (header.topic == Topic::kQuota) {
     // Under an older map than an earlier owner's, the slice could take a former ledger's grant.
     if (context_.map && !HasCurrentMap()) return;
@@ -141,6 +161,10 @@ void Ownership::HandleCommit(Time now, replication::LogIndex commit_index) {
   });
   admission_.HandleCommit(now, commit_index);
   overflow_.HandleCommit(commit_index);
+  while (!announcements_.empty() && announcements_.front().first <= commit_index) {
+    context_.output.SendAnnouncementAck(announcements_.front().second);
+    announcements_.pop_front();
+  }
 }
 
 void Ownership::HandleSessionConfirmed(Time now, nat::Session& session) {

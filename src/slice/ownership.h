@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "slice/holder_scan.h"
 #include "slice/packet_path.h"
 
@@ -19,6 +21,7 @@ class Ownership final : private SessionObserver, private PacketProcessor {
   void StopOwning(Time now);
 
   void HandleMapChange();
+  void HandleVmChange(VmId vm);
   void HandleMessage(Time now, tunnel::TopicHeader header, Bytes message);
   void HandleCommit(Time now, replication::LogIndex commit_index);
   Time Poll(Time now, InputState input_state);
@@ -40,6 +43,8 @@ class Ownership final : private SessionObserver, private PacketProcessor {
     return overflow_.MayHaveMoved(packet);
   }
 
+  // Returns false if `message` is malformed.
+  bool HandleAnnouncement(Bytes message);
   bool HasCurrentMap() const;
   // Processes some packets of the only queue of `cause` again. Returns the time of its next call.
   Time ResumeWaiters(Time now, WaitCause cause);
@@ -48,6 +53,8 @@ class Ownership final : private SessionObserver, private PacketProcessor {
   ReplicatedTable& table_;
   nat::SessionTable& sessions_;
   replication::Log& log_;
+  // Each is acknowledged at the commit of its index.
+  std::deque<std::pair<replication::LogIndex, tunnel::AttachmentMessage>> announcements_;
   WaitQueues queues_;
   Emitter emitter_;
   RefusalCounter refusals_;

@@ -9,6 +9,7 @@
 #include "base/status.h"
 #include "nat/snapshot_scan.h"
 #include "slice/log_records.h"
+#include "slice/vm_locations.h"
 #include "wire/records.h"
 
 namespace shardnat::slice {
@@ -29,15 +30,16 @@ VersionFloorRecord EncodeVersionFloor(MapVersion version) {
 // By this time after a packet's translation, it has been replayed or never will be.
 constexpr Duration kMaxTimeToReplay = 1s;
 
-// The chunks are the version floor, the closure, the referrals, the refused packets, the sessions
-// and the later refused packets, which an owner without a buddy does not log. A session's mode in
-// the fast path depends on the refusals that precede it.
+// The chunks are the version floor, the closure, the referrals, the VMs' locations, the refused
+// packets, the sessions and the later refused packets, which an owner without a buddy does not log.
+// A session's mode in the fast path depends on the refusals that precede it.
 class TableSnapshotReader : public replication::SnapshotReader {
  public:
-  explicit TableSnapshotReader(const ReplicatedTable& table)
+  TableSnapshotReader(const ReplicatedTable& table, const SliceOutput& worker)
       : unread_version_floor_(table.GetVersionFloor()),
         closure_reader_(table.closure().StartSnapshot()),
         referral_reader_(table.referrals().StartSnapshot()),
+        location_reader_(StartVmLocationSnapshot(worker, table.sessions().vm_index().ListVms())),
         scan_(table.nat()),
         refused_packets_(table.refused_packets()),
         refusal_cursor_(refused_packets_.StartReading()) {}
@@ -48,6 +50,7 @@ class TableSnapshotReader : public replication::SnapshotReader {
     if (!unread_version_floor_) {
       if (!closure_reader_->IsFinished()) return closure_reader_->ReadChunk(now, chunk);
       if (!referral_reader_->IsFinished()) return referral_reader_->ReadChunk(now, chunk);
+      if (!location_reader_->IsFinished()) return location_reader_->ReadChunk(now, chunk);
       if (!has_read_earlier_refusals_) return ReadRefusals(chunk, has_read_earlier_refusals_);
       if (scan_.IsFinished()) return ReadRefusals(chunk, is_finished_);
       refusal_cursor_.end_index = refused_packets_.StartReading().end_index;
@@ -75,6 +78,7 @@ class TableSnapshotReader : public replication::SnapshotReader {
   std::optional<MapVersion> unread_version_floor_;
   std::unique_ptr<replication::SnapshotReader> closure_reader_;
   std::unique_ptr<replication::SnapshotReader> referral_reader_;
+  std::unique_ptr<replication::SnapshotReader> location_reader_;
   nat::SnapshotScan scan_;
   const RefusedPackets& refused_packets_;
   RefusedPackets::Cursor refusal_cursor_;
@@ -94,7 +98,10 @@ ReplicatedTable::ReplicatedTable(const SliceContext& context, Random random, Tim
 absl::Status ReplicatedTable::ApplyRecord(Time now, Bytes bytes,
                                           replication::RecordPosition position) {
   const uint8_t type = bytes.empty() ? 0 : bytes.front();
-  if (type == kReferralRecordType) return referrals_.ApplyRecord(bytes);
+  if (type == kReferralRecordType) {
+    RETURN_IF_ERROR(ApplyVmLocations(bytes, context_.output));
+    return referrals_.ApplyRecord(bytes);
+  }
   if (type == kClosureRecordType) return closure_.ApplyRecord(now, bytes);
   if (type == kRefusalRecordType) {
     for (const RefusedPacket& refused : wire::DecodeRecords<RefusedPacket>(bytes.subspan(1))) {
@@ -151,13 +158,15 @@ void ReplicatedTable::RecordRefusal(Time now, const RefusedPacket& packet) {
 }
 
 std::unique_ptr<replication::SnapshotReader> ReplicatedTable::StartSnapshot() const {
-  return std::make_unique<TableSnapshotReader>(*this);
+  return std::make_unique<TableSnapshotReader>(*this, context_.output);
 }
 
 uint64_t ReplicatedTable::AppendRecord(Bytes record) {
   last_record_index_ = log_->Append(record);
   return last_record_index_;
 }
+
+void ReplicatedTable::HandleFirstSession(VmId vm) { LogVmLocation(context_.output, vm, *log_); }
 
 void ReplicatedTable::HandleSessionConfirmed(Time now, nat::Session& session) {
   observer_->HandleSessionConfirmed(now, session);

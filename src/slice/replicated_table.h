@@ -20,9 +20,9 @@ class SessionObserver {
   virtual void HandleSessionRemoved(Time now, nat::SessionId id, TenantId tenant) = 0;
 };
 
-// Everything that a slice's log replicates: the session table, the referrals, the closure, the
-// recent refusals, and the version floor, which is the highest map version that any owner has acted
-// on.
+// Everything that a slice's log replicates: the session table, its VMs' locations, the referrals,
+// the closure, the recent refusals, and the version floor, which is the highest map version that
+// any owner has acted on.
 class ReplicatedTable : private nat::SessionDelegate {
  public:
   ReplicatedTable(const SliceContext& context, Random random, Time now,
@@ -66,6 +66,7 @@ class ReplicatedTable : private nat::SessionDelegate {
 
  private:
   uint64_t AppendRecord(Bytes record) override;
+  void HandleFirstSession(VmId vm) override;
   void HandleSessionConfirmed(Time now, nat::Session& session) override;
   void HandleSessionRemoved(Time now, nat::SessionId id, const nat::Session& session) override;
 

@@ -111,6 +111,10 @@ void Slice::HandleDetach(VmId vm) {
   if (ownership_) table_->nat().expiry().HandleDetach(vm);
 }
 
+void Slice::HandleVmChange(VmId vm) {
+  if (ownership_) ownership_->HandleVmChange(vm);
+}
+
 void Slice::ReportSynchronized(Time now) { table_->sessions().ReportSynchronized(now); }
 
 void Slice::HandlePacket(Time now, nat::Direction direction, const PacketHeader& header,

@@ -45,6 +45,8 @@ class Slice final : public replication::ReplicatedState {
   void SetDetachHistory(const nat::DetachHistory& detaches) { detaches_ = &detaches; }  // Likewise.
   // See nat::SessionExpiry::HandleDetach().
   void HandleDetach(VmId vm);
+  // Call it when SliceOutput::FindVmLocation() has changed for `vm`.
+  void HandleVmChange(VmId vm);
   // See nat::SessionTable::ReportSynchronized().
   void ReportSynchronized(Time now);
 

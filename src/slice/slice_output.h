@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 
 #include "base/bytes.h"
@@ -35,6 +36,14 @@ class SliceOutput {
   // What these two send to one slice stays in order. That slice may be the sender itself.
   virtual void SendLookup(const PacketHeader& header, Bytes packet) = 0;
   virtual void SendMessage(SliceId destination, tunnel::Topic topic, Bytes message) = 0;
+
+  // Where the worker delivers to `vm`.
+  virtual std::optional<tunnel::AttachmentMessage> FindVmLocation(VmId /*vm*/) const {
+    return std::nullopt;
+  }
+  // Takes a location from another shard, in every role. May call Slice::HandleVmChange().
+  virtual void AdoptVmLocation(const tunnel::AttachmentMessage& /*location*/) {}
+  virtual void SendAnnouncementAck(const tunnel::AttachmentMessage& /*location*/) {}
 
   // Called from StopOwning() with each packet that was waiting, for the slice's next owner.
   virtual void ReturnPacket(nat::Direction direction, const PacketHeader& header, Bytes packet) = 0;

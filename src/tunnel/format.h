@@ -88,6 +88,13 @@ struct AttachmentId {
 };
 static_assert(sizeof(AttachmentId) == 24);
 
+// A VM's location, as one shard tells it to another.
+struct AttachmentMessage {
+  AttachmentId attachment;
+  Ipv4Address inside_address;
+  uint32_t reserved = 0;
+};
+
 // A clock reading in units of 2^26 ns, about 67 ms. It wraps after 9 years.
 using CoarseTime = uint32_t;
 inline constexpr int kCoarseTimeShift = 26;
@@ -110,7 +117,12 @@ enum class MessageType : uint8_t {
   kLookup,         // A LookupHeader and an outbound packet.
   kInboundPacket,  // Only from a replica to the owner.
   kSliceTopic,     // A TopicHeader and a message.
-  kAttachment,     // An AttachmentId and an inside address that the store may not have yet.
+  kAttachment,     // An AttachmentMessage, which the receiver may not have from the store.
+  // Empty, in a kHostMessage. It tells one slice's owner of a new attachment.
+  kAnnouncement,
+  // A SliceId, in a kShardMessage. Both replicas of that slice have the announced attachment, or
+  // the slice has no session of the VM.
+  kAnnouncementAck,
 };
 
 // What the sender of an AttachedHeader says about itself and the body.
@@ -171,6 +183,7 @@ enum class Topic : uint16_t {
   kSummaryPage,
   kRefusedPackets,
   kReferral,
+  kAnnouncement,  // The AttachmentMessage of a host's MessageType::kAnnouncement.
 };
 
 // Starts a message between two slices, which may be lost, reordered or duplicated.
