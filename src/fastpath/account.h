@@ -57,7 +57,8 @@ inline Sender IdentifySender(tunnel::Type type, const uint8_t* datagram, const u
   }
   constexpr size_t kBodyOffset = sizeof(SliceMessageHeader);
   if (datagram + kBodyOffset > end) return {TrafficClass::kSliceMessage};
-  const MessageType message_type{datagram[offsetof(SliceMessageHeader, message_type)]};
+  const MessageType message_type = tunnel::ClearAlternateKeyFlag(
+      MessageType{datagram[offsetof(SliceMessageHeader, message_type)]});
   if (message_type == MessageType::kLookup) {
     return {TrafficClass::kLookup, read_id(kBodyOffset + offsetof(tunnel::LookupHeader, tenant))};
   }

@@ -79,13 +79,16 @@ std::optional<SliceInput> PacketInput::DecodeOutbound(Time arrival_time, Bytes d
 
 std::optional<SliceInput> PacketInput::DecodeSliceMessage(Time arrival_time, Bytes datagram,
                                                           tunnel::TransitHistory history) {
-  const auto header = tunnel::ReadHeader<tunnel::SliceMessageHeader>(datagram);
+  auto header = tunnel::ReadHeader<tunnel::SliceMessageHeader>(datagram);
   if (!header) return Drop(ShardDrop::kMalformedDatagram);
   const Bytes message = datagram.subspan(sizeof(*header));
   const tunnel::ClusterKey* key = tunnel::FindClusterKey(vms_.keys(), header->key_id);
   if (key == nullptr || !tunnel::IsAuthentic(*header, *key, message)) {
     return Drop(ShardDrop::kUnauthenticDatagram);
   }
+  const MessageType type = tunnel::ClearAlternateKeyFlag(header->message_type);
+  const bool has_alternate_key = std::exchange(header->message_type, type) != type;
+  if (has_alternate_key && key != &vms_.keys().front()) return std::nullopt;
   tunnel::PeerClock& clock =
       shard_clocks_.try_emplace(header->sender, arrival_time, header->send_time).first->second;
   if (clock.RecordAndGetMinAge(arrival_time, header->send_time) > config_.link.max_packet_age) {

@@ -3,6 +3,7 @@
 #include "base/mix_bits.h"
 #include "packet/fragmenter.h"
 #include "packet/ip_header.h"
+#include "tunnel/keys.h"
 #include "wire/records.h"
 
 namespace shardnat::shard {
@@ -118,10 +119,14 @@ void PacketOutput::SendSliceMessage(Time now, Endpoint next_hop, tunnel::SliceMe
   header.sender = MixBits(MixBits(incarnation_) + ToNumber(config_.id)) >> 32;
   message_.assign(prefix.begin(), prefix.end());
   message_.insert(message_.end(), body.begin(), body.end());
-  batch_.AddDatagram(next_hop, SocketIndex::kPrimary, [&](tunnel::Buffer& buffer) {
-    // During a rotation, only the oldest key is known to be on every shard.
-    tunnel::AppendSliceMessage(header, vms_.keys().front(), message_, buffer);
-  });
+  for (const tunnel::ClusterKey& key : vms_.keys()) {
+    if (tunnel::FindClusterKey(vms_.keys(), key.id) != &key) continue;  // It is listed twice.
+    batch_.AddDatagram(next_hop, SocketIndex::kPrimary, [&](tunnel::Buffer& buffer) {
+      tunnel::AppendSliceMessage(header, key, message_, buffer);
+    });
+    header.message_type =
+        static_cast<MessageType>(ToNumber(header.message_type) | tunnel::kAlternateKeyFlag);
+  }
 }
 
 void PacketOutput::SendFinishedDatagram(Endpoint destination, Bytes header, Bytes body) {

@@ -125,6 +125,15 @@ enum class MessageType : uint8_t {
   kAnnouncementAck,
 };
 
+// During a rotation, the receiver of a slice message may lack either the sender's oldest key or its
+// newest. So the message is sent under each key, with this flag in the MessageType under all but
+// the oldest. A receiver takes a flagged message only under its own oldest key, and so exactly one.
+inline constexpr uint8_t kAlternateKeyFlag = 0x80;
+
+constexpr MessageType ClearAlternateKeyFlag(MessageType type) {
+  return static_cast<MessageType>(ToNumber(type) & ~kAlternateKeyFlag);
+}
+
 // What the sender of an AttachedHeader says about itself and the body.
 struct Stamp {
   // On the sender's clock. It is compared only with other readings of that clock.
