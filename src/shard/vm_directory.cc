@@ -130,8 +130,9 @@ bool VmDirectory::Observe(const VmLocation& sender) {
 }
 
 void VmDirectory::AdoptLocation(const tunnel::AttachmentMessage& location) {
-  // Two shards that adopted locations of equal rank from each other would exchange them for ever.
-  if (GetRank(location.attachment) > GetRank(Locate(location.attachment.vm).attachment)) {
+  const tunnel::AttachmentId current = Locate(location.attachment.vm).attachment;
+  // Two shards that adopted different locations of equal rank would exchange them for ever.
+  if (location.attachment == current || GetRank(location.attachment) > GetRank(current)) {
     Observe(MakeLocation(location.attachment, location.inside_address));
   }
 }

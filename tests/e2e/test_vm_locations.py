@@ -1,0 +1,57 @@
+"""Replies reach a VM that sends nothing, whatever a shard has of the VM's record in etcd.
+
+A host's periodic hello tells one shard of one VM each second, so each host has many VMs.
+"""
+
+import time
+
+import pytest
+
+from harness.traffic import PROMISED_MAX_GAP_S
+from harness.vms import configure_vms, list_vms
+
+VM_COUNT = 20
+
+
+@pytest.mark.parametrize("command", ["crash", "stop"])
+def test_configured_vms_get_replies_from_each_new_owner(start_cluster, start_traffic, command):
+    cluster = start_cluster(hosts=1, tenants=VM_COUNT)
+    vms = list_vms(cluster)
+    for vm in vms:
+        cluster.run("vm", "detach", vm["id"])
+    configure_vms(cluster, "host-0", vms)
+    time.sleep(PROMISED_MAX_GAP_S)  # A detach ends the sessions that exist up to this much later.
+    traffic = start_traffic(cluster)
+    # Each audit makes its VMs send, so the second one needs other VMs.
+    names = cluster.get_vm_names()
+    flows, other_flows = (traffic.open_flows(VM_COUNT, vms=names[start::2]) for start in (0, 1))
+    cluster.run("cluster", command, "shard-0")
+    cluster.wait_until_healthy(without=["shard-0"])
+    traffic.audit_flows(flows)
+
+    cluster.start_node("shard-0")
+    cluster.wait_for_failback("shard-0")
+    traffic.audit_flows(other_flows)
+
+
+@pytest.mark.parametrize("fabric", ["router", "bgp"])
+def test_move_reaches_a_shard_that_is_cut_from_etcd(start_cluster, start_traffic, fabric):
+    cluster = start_cluster(tenants=VM_COUNT // 2, fabric=fabric)
+    traffic = start_traffic(cluster)
+    traffic.open_flows(90, protocols=["udp"], vms=["vm-1-0", "vm-2-0", "vm-3-0"])
+    cluster.partition_nodes(["shard-1"], ["etcd-0"])
+    for vm_id in (1000, 2000, 3000):
+        cluster.run("vm", "move", vm_id, "--host=host-1")
+    time.sleep(PROMISED_MAX_GAP_S)
+    traffic.audit_flows()
+
+
+def test_key_rotation_without_etcd_keeps_replies(start_cluster, start_traffic):
+    cluster = start_cluster(hosts=1, tenants=VM_COUNT)
+    traffic = start_traffic(cluster)
+    traffic.open_flows(2 * VM_COUNT)
+    cluster.crash_node("etcd-0")
+    cluster.run("cluster", "rotate-key")
+    cluster.start_node("etcd-0")
+    cluster.wait_until_healthy()
+    traffic.audit_flows()
