@@ -38,6 +38,7 @@ class NextHopSet final : private tunnel::NextHopMonitor::Delegate {
 
   // `keys` must be valid.
   void SetKeys(const wire::KeyRing& keys);
+  const std::vector<tunnel::ClusterKey>& keys() const { return keys_; }
 
   const std::map<NextHopIndex, NextHop>& GetNextHops() const { return next_hops_; }
   tunnel::NextHopState GetState(NextHopIndex index) const { return monitor_.GetState(index); }

@@ -54,6 +54,7 @@ class Router final : public NodeCore, private wire::LinkHandler {
 
   // `keys` must be valid.
   void SetKeys(const wire::KeyRing& keys);
+  const std::vector<tunnel::ClusterKey>& keys() const { return next_hops_.keys(); }
   void SetRouters(std::span<const wire::RouterAddress> routers);
   // Tells hosts, shards and routers to prefer other routers, and keeps forwarding.
   void BeginShutdown();

@@ -34,6 +34,7 @@ class AttachmentTable {
   absl::Status AttachVm(const tunnel::AttachmentToken& token);
   absl::Status DetachVm(VmId vm);
   void SetHostKeys(wire::KeyRing host_keys);
+  const wire::KeyRing& host_keys() const { return host_keys_; }
   // Takes a shard's answer to a hello for the attachment `id`.
   void RecordVerdict(const tunnel::AttachmentId& id, bool is_accepted);
 

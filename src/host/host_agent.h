@@ -44,6 +44,7 @@ class HostAgent final : public NodeCore {
   absl::Status AttachVm(const tunnel::AttachmentToken& token);
   absl::Status DetachVm(VmId vm);
   void SetKeys(wire::KeyRing host_keys) { attachments_.SetHostKeys(std::move(host_keys)); }
+  const wire::KeyRing& keys() const { return attachments_.host_keys(); }
   void SetRouters(std::span<const wire::RouterAddress> routers) { paths_.SetRouters(routers); }
 
   void Receive(Time now, std::span<const Datagram> datagrams) override;

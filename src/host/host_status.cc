@@ -26,10 +26,7 @@ std::string_view GetName(HostDrop drop) {
 
 std::string_view GetName(AttachmentState state) {
   constexpr std::array kNames = {
-      "pending",
-      "accepted",
-      "rejected",
-      "needs_refresh",
+      "pending", "accepted", "rejected", "needs_refresh", "no_device",
   };
   return kNames.at(ToNumber(state));
 }

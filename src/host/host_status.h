@@ -33,6 +33,7 @@ enum class AttachmentState : uint8_t {
   kAccepted,
   kRejected,      // The VM has been detached, or has moved to another host.
   kNeedsRefresh,  // The host has no tunnel key for it.
+  kNoDevice,      // Its device could not be opened, so only the server has it.
 };
 std::string_view GetName(AttachmentState state);
 

@@ -5,34 +5,16 @@
 #include <ctime>
 
 #include "base/status.h"
-#include "config/key_file.h"
+#include "operations/signing_key.h"
 #include "os/polling.h"
 
 namespace shardnat::operations {
 namespace {
 
+using host::AttachmentState;
+
 constexpr Duration kHostTimeout = 10s;
 constexpr Duration kHostRetryInterval = 200ms;
-constexpr Duration kAcceptTimeout = 20s;
-constexpr Duration kPollInterval = 10ms;
-
-absl::StatusOr<std::vector<AttachedVm>> ParseVms(const absl::StatusOr<nlohmann::json>& reply) {
-  RETURN_IF_ERROR(reply.status());
-  std::vector<AttachedVm> vms;
-  for (const nlohmann::json& entry : *reply) {
-    ASSIGN_OR_RETURN(const auto attachment, tunnel::ParseToken(entry.value("attachment", "")));
-    vms.push_back({{attachment, {entry.value("device", ""), entry.value("network_namespace", "")}},
-                   entry.value("state", "")});
-  }
-  return vms;
-}
-
-absl::StatusOr<wire::KeyRing> ReadClusterKeys(const OperatorConfig& config) {
-  if (config.cluster_key_file.empty()) {
-    return MakeFailedPrecondition("operator.toml needs cluster_key_file to sign an attachment");
-  }
-  return config::ReadKeyFile(config.cluster_key_file);
-}
 
 absl::Status CheckConflict(const wire::Attachment& existing, const wire::Attachment& added) {
   const bool has_same_address =
@@ -45,103 +27,94 @@ absl::Status CheckConflict(const wire::Attachment& existing, const wire::Attachm
       ToNumber(existing.tenant));
 }
 
-absl::Status CheckAcceptance(OperatorClient& client, const wire::Attachment& attachment) {
-  const std::string host = ToString(attachment.host);
-  ASSIGN_OR_RETURN(const auto vms, ParseVms(client.CallNode(host, {"/v1/vms"})));
-  for (const AttachedVm& vm : vms) {
-    if (vm.config.attachment.vm != attachment.vm) continue;
-    if (vm.state == GetName(host::AttachmentState::kAccepted)) return absl::OkStatus();
-    if (vm.state == GetName(host::AttachmentState::kRejected)) {
-      return MakeFailedPrecondition(
-          "the gateway rejected VM {}: it lacks the key that signed it, or knows a newer "
-          "attachment",
-          ToNumber(attachment.vm));
-    }
-    if (vm.state == GetName(host::AttachmentState::kNeedsRefresh)) {
-      return MakeFailedPrecondition(
-          "the key_file of {} lacks the key that is derived from the newest cluster key, so it "
-          "cannot use the attachment of VM {}",
-          host, ToNumber(attachment.vm));
-    }
-  }
-  return MakeError(absl::StatusCode::kUnavailable,
-                   "{} has VM {}, but the gateway has not accepted it", host,
-                   ToNumber(attachment.vm));
-}
-
-absl::Status SendAttachment(OperatorClient& client, const tunnel::AttachmentToken& attachment,
-                            const config::DeviceLocation& device) {
-  const nlohmann::json body = {{"attachment", tunnel::FormatToken(attachment)},
-                               {"device", device.name},
-                               {"network_namespace", device.network_namespace}};
-  RETURN_IF_ERROR(client.CallNode(ToString(attachment.host), {"/v1/vms/attach", body}).status());
-  return os::RetryWhileUnavailable(kAcceptTimeout, kPollInterval,
-                                   [&] { return CheckAcceptance(client, attachment); });
-}
-
-absl::Status RemoveFromHost(OperatorClient& client, const wire::Attachment& attachment) {
-  return client.CallNode(ToString(attachment.host), {"/v1/vms/detach", {{"vm", attachment.vm}}})
-      .status();
+absl::Status InstallAttachment(OperatorClient& client, const config::VmConfig& vm) {
+  RETURN_IF_ERROR(os::RetryWhileUnavailable(kHostTimeout, kHostRetryInterval,
+                                            [&] { return SendAttachment(client, vm); }));
+  return WaitForAcceptance(client, vm.attachment);
 }
 
 absl::Status CheckHostLacksVm(OperatorClient& client, const wire::Attachment& attachment) {
-  const std::string host = ToString(attachment.host);
-  const auto vms = ParseVms(client.CallNode(host, {"/v1/vms"}));
+  const auto vms = FetchHostVms(client, attachment.host);
   if (vms.ok() && !VmList{*vms}.FindVm(attachment.vm).ok()) return absl::OkStatus();
   return MakeFailedPrecondition(
       "VM {} may still be attached to {}, which did not answer; --force ends its sessions anyway",
-      ToNumber(attachment.vm), host);
+      ToNumber(attachment.vm), ToString(attachment.host));
+}
+
+// Undoes a move to `destination` that has failed with `error`, and returns the command's error.
+absl::Status RollBackMove(OperatorClient& client, VmRecorder& recorder,
+                          const wire::Attachment& destination, const config::VmConfig& restored,
+                          const absl::Status& error) {
+  RemoveFromHost(client, destination).IgnoreError();  // `restored` supersedes it.
+  const absl::Status status = InstallAttachment(client, restored);
+  const std::string host = ToString(restored.attachment.host);
+  if (!status.ok()) {
+    return MakeError(error.code(),
+                     "{}; the VM may be on no host, because attaching it to {} again failed: {}; "
+                     "run `shardnat vm attach`",
+                     std::string(error.message()), host, std::string(status.message()));
+  }
+  recorder.RecordAttachment(restored.attachment);
+  return MakeError(error.code(), "{}; the VM stays on {}", std::string(error.message()), host);
+}
+
+// Fails with kAborted if another command has detached or moved `vm`.
+absl::Status RefreshAttachment(OperatorClient& client, VmRecorder& recorder,
+                               const wire::KeyRing& keys, const AttachedVm& vm,
+                               const store::VmRecord* record) {
+  const tunnel::AttachmentToken& old_token = vm.config.attachment;
+  const std::string host = ToString(old_token.host);
+  // Signing what a host reports without checking it would let the host choose its VMs.
+  if (!wire::VerifyAttachment(keys, old_token)) {
+    return MakeFailedPrecondition("no key in cluster_key_file signed the attachment of VM {}",
+                                  ToNumber(old_token.vm));
+  }
+  ASSIGN_OR_RETURN(const Endpoint endpoint, FetchHostEndpoint(client, old_token.host));
+  wire::Attachment attachment = old_token;
+  // A new endpoint is a move, which a captured datagram from the old one must not undo.
+  if (old_token.keys && old_token.keys->host_endpoint != endpoint) ++attachment.move_counter;
+  const tunnel::AttachmentToken token = tunnel::IssueToken(keys.back(), attachment, endpoint);
+  if (token != old_token) {
+    RETURN_IF_ERROR(FindNewestSharedKey(client, {keys.back()}, {&host, 1}).status());
+    RETURN_IF_ERROR(SendAttachment(client, {token, vm.config.device}, &old_token));
+  }
+  if (!vm.HasState(AttachmentState::kNoDevice)) RETURN_IF_ERROR(WaitForAcceptance(client, token));
+  store::VmRecord expected_record = MakeVmRecord(token);
+  if (record != nullptr) expected_record.write_time_us = record->write_time_us;
+  if (record == nullptr || *record != expected_record) recorder.RecordAttachment(token);
+  return absl::OkStatus();
 }
 
 }  // namespace
 
-absl::StatusOr<config::VmConfig> VmList::FindVm(VmId vm) const {
-  const config::VmConfig* newest = nullptr;
-  for (const auto& [config, state] : vms) {
-    if (config.attachment.vm == vm &&
-        (newest == nullptr || config.attachment.move_counter > newest->attachment.move_counter)) {
-      newest = &config;
+absl::Status ResolveConflicts(OperatorClient& client, VmRecorder& recorder,
+                              const config::VmConfig& added) {
+  for (const AttachedVm& vm : ListVms(client).vms) {
+    const wire::Attachment& existing = vm.config.attachment;
+    const absl::Status conflict = CheckConflict(existing, added.attachment);
+    const bool has_same_device =
+        existing.host == added.attachment.host && vm.config.device == added.device;
+    if (conflict.ok() && !has_same_device) continue;
+    const std::optional<store::VmRecord> record = recorder.ReadRecord(existing.vm);
+    if (vm.IsSuperseded(record ? &*record : nullptr)) {
+      RemoveFromHost(client, existing).IgnoreError();  // The shards refuse it in any case.
+    } else {
+      RETURN_IF_ERROR(conflict);
     }
   }
-  if (newest != nullptr) return *newest;
-  return MakeError(absl::StatusCode::kNotFound, "no reachable host has VM {}", ToNumber(vm));
-}
-
-absl::Status VmList::CheckConflicts(const wire::Attachment& attachment) const {
-  for (const AttachedVm& vm : vms) RETURN_IF_ERROR(CheckConflict(vm.config.attachment, attachment));
   return absl::OkStatus();
 }
 
-VmList ListVms(OperatorClient& client, Duration timeout) {
-  VmList list;
-  for (const auto& [host, reply] :
-       client.CallNodes(client.ListNodes("host-"), {.path = "/v1/vms", .timeout = timeout})) {
-    if (const auto vms = ParseVms(reply); vms.ok()) {
-      list.vms.insert(list.vms.end(), vms->begin(), vms->end());
-    } else {
-      list.unreachable_hosts.push_back(host);
-    }
-  }
-  return list;
-}
-
-absl::StatusOr<Endpoint> FetchHostEndpoint(OperatorClient& client, HostId host) {
-  ASSIGN_OR_RETURN(const nlohmann::json reply, client.CallNode(ToString(host), {"/v1/underlay"}));
-  return ParseEndpoint(reply.value("listen", ""));
-}
-
-absl::StatusOr<tunnel::AttachmentToken> IssueAttachment(const OperatorConfig& config,
-                                                        wire::Attachment attachment,
-                                                        Endpoint host_endpoint) {
+tunnel::AttachmentToken IssueAttachment(const wire::Key& key, wire::Attachment attachment,
+                                        Endpoint host_endpoint) {
   attachment.move_counter =
       std::max(attachment.move_counter + 1, static_cast<uint32_t>(std::time(nullptr)));
-  ASSIGN_OR_RETURN(const wire::KeyRing keys, ReadClusterKeys(config));
-  return tunnel::IssueToken(keys.back(), attachment, host_endpoint);
+  return tunnel::IssueToken(key, attachment, host_endpoint);
 }
 
 absl::Status AttachVm(OperatorClient& client, VmRecorder& recorder, const config::VmConfig& vm) {
-  RETURN_IF_ERROR(ReadClusterKeys(client.GetConfig()).status());
   tunnel::AttachmentToken token = vm.attachment;
+  ASSIGN_OR_RETURN(const wire::Key key, SelectSigningKey(client, {token.host}));
   const std::optional<store::VmRecord> record = recorder.ReadRecord(token.vm);
   if (record) token.move_counter = std::max(token.move_counter, record->move_counter);
   Endpoint endpoint;
@@ -149,11 +122,10 @@ absl::Status AttachVm(OperatorClient& client, VmRecorder& recorder, const config
     ASSIGN_OR_RETURN(endpoint, FetchHostEndpoint(client, token.host));
     return absl::OkStatus();
   }));
-  ASSIGN_OR_RETURN(token, IssueAttachment(client.GetConfig(), token, endpoint));
+  token = IssueAttachment(key, token, endpoint);
   // A detach that has yet to take effect would end the VM's first sessions.
   if (record && record->is_detached) recorder.RecordAttachment(token);
-  RETURN_IF_ERROR(os::RetryWhileUnavailable(
-      kHostTimeout, kHostRetryInterval, [&] { return SendAttachment(client, token, vm.device); }));
+  RETURN_IF_ERROR(InstallAttachment(client, {token, vm.device}));
   recorder.RecordAttachment(token);
   return absl::OkStatus();
 }
@@ -166,11 +138,13 @@ absl::Status AttachVm(OperatorClient& client, const config::VmConfig& vm) {
 
 absl::StatusOr<wire::Attachment> DetachVm(OperatorClient& client, VmId vm, bool force) {
   const VmList list = ListVms(client);
-  const absl::StatusOr<config::VmConfig> found = list.FindVm(vm);
+  const absl::StatusOr<AttachedVm> found = list.FindVm(vm);
   wire::Attachment attachment{vm};
-  if (found.ok()) {
-    attachment = found->attachment;
-    RETURN_IF_ERROR(RemoveFromHost(client, attachment));
+  if (found.ok()) attachment = found->config.attachment;
+  for (const AttachedVm& entry : list.vms) {
+    if (entry.config.attachment.vm != vm) continue;
+    const absl::Status status = RemoveFromHost(client, entry.config.attachment);
+    if (!force) RETURN_IF_ERROR(status);
   }
 
   VmRecorder recorder(client);
@@ -182,6 +156,11 @@ absl::StatusOr<wire::Attachment> DetachVm(OperatorClient& client, VmId vm, bool 
   const bool is_attached = found.ok() || (record && !record->is_detached);
   if (!is_attached && !force && recorder.GetError().ok()) return found.status();
   recorder.RecordDetach(attachment);
+  if (const auto result = recorder.ReadRecord(vm); result && !result->is_detached) {
+    return MakeError(absl::StatusCode::kAborted,
+                     "another command has meanwhile attached VM {} to {}", ToNumber(vm),
+                     ToString(result->host));
+  }
   if (recorder.GetError().ok()) return attachment;
   return MakeError(recorder.GetError().code(),
                    "no reachable host has VM {0} now, but its sessions remain: {1}; run `shardnat "
@@ -189,69 +168,90 @@ absl::StatusOr<wire::Attachment> DetachVm(OperatorClient& client, VmId vm, bool 
                    ToNumber(vm), std::string(recorder.GetError().message()));
 }
 
-absl::Status MoveVm(OperatorClient& client, VmRecorder& recorder, const config::VmConfig& source,
-                    const config::VmConfig& destination) {
-  ASSIGN_OR_RETURN(const Endpoint source_endpoint,
-                   FetchHostEndpoint(client, source.attachment.host));
-  const absl::StatusOr<Endpoint> endpoint = FetchHostEndpoint(client, destination.attachment.host);
-  if (!endpoint.ok()) {
-    return MakeError(endpoint.status().code(), "{}; the VM stays on {}",
-                     std::string{endpoint.status().message()}, ToString(source.attachment.host));
+absl::Status MoveVm(OperatorClient& client, VmRecorder& recorder, const AttachedVm& source,
+                    config::VmConfig destination) {
+  const wire::Attachment& old_attachment = source.config.attachment;
+  tunnel::AttachmentToken& token = destination.attachment;
+  if (source.IsSuperseded(nullptr)) {
+    return MakeFailedPrecondition(
+        "no reachable host has a current attachment of VM {}; run `shardnat vm attach`",
+        ToNumber(token.vm));
   }
-  ASSIGN_OR_RETURN(auto attachment,
-                   IssueAttachment(client.GetConfig(), destination.attachment, *endpoint));
-  // Removal comes first, because two agents on one machine cannot open the same device.
-  RETURN_IF_ERROR(RemoveFromHost(client, source.attachment));
-  const absl::Status status = SendAttachment(client, attachment, destination.device);
-  if (status.ok()) {
-    recorder.RecordAttachment(attachment);
-    return absl::OkStatus();
+  const auto make_unmoved_error = [&](const absl::Status& error) {
+    return MakeError(error.code(), "{}; the VM stays on {}", std::string(error.message()),
+                     ToString(old_attachment.host));
+  };
+  ASSIGN_OR_RETURN(const Endpoint source_endpoint, FetchHostEndpoint(client, old_attachment.host));
+  const absl::StatusOr<Endpoint> endpoint = FetchHostEndpoint(client, token.host);
+  if (!endpoint.ok()) return make_unmoved_error(endpoint.status());
+  ASSIGN_OR_RETURN(const wire::Key key,
+                   SelectSigningKey(client, {old_attachment.host, token.host}));
+  token = IssueAttachment(key, token, *endpoint);
+
+  absl::Status status = SendAttachment(client, destination);
+  // Two agents on one machine cannot open the same device.
+  const bool may_be_busy = absl::IsFailedPrecondition(status);
+  if (may_be_busy) {
+    const absl::Status removal = RemoveFromHost(client, old_attachment);
+    if (!removal.ok() && !absl::IsUnavailable(removal)) return make_unmoved_error(removal);
+    status = SendAttachment(client, destination);
+  } else if (!status.ok() && !absl::IsUnavailable(status)) {
+    return make_unmoved_error(status);
   }
-  RemoveFromHost(client, attachment).IgnoreError();  // The destination may never have got the VM.
-  attachment.host = source.attachment.host;
-  // The VM has no host now, so it must not wait for etcd.
-  const auto restored = IssueAttachment(client.GetConfig(), attachment, source_endpoint);
-  const bool is_restored =
-      restored.ok() && os::RetryWhileUnavailable(kHostTimeout, kHostRetryInterval, [&] {
-                         return SendAttachment(client, *restored, source.device);
-                       }).ok();
-  if (is_restored) recorder.RecordAttachment(*restored);
-  return MakeError(status.code(), "{}; the VM {} {}", std::string{status.message()},
-                   is_restored ? "stays on" : "is also detached from", ToString(attachment.host));
+  if (status.ok()) status = WaitForAcceptance(client, token);
+  if (absl::IsAborted(status)) return status;
+  if (!status.ok()) {
+    wire::Attachment restored = token;
+    restored.host = old_attachment.host;
+    return RollBackMove(client, recorder, token,
+                        {IssueAttachment(key, restored, source_endpoint), source.config.device},
+                        status);
+  }
+  // The shards refuse the old attachment from now on, and `vm refresh` removes it if this fails.
+  if (!may_be_busy && token.host != old_attachment.host) {
+    RemoveFromHost(client, old_attachment).IgnoreError();
+  }
+
+  // Read only now, so that the VM does not wait for etcd.
+  const std::optional<store::VmRecord> record = recorder.ReadRecord(token.vm);
+  if (record && record->is_detached && record->Supersedes(old_attachment.move_counter)) {
+    recorder.RecordDetach(token);
+    RETURN_IF_ERROR(RemoveFromHost(client, token));
+    return MakeError(absl::StatusCode::kAborted, "VM {} has been detached", ToNumber(token.vm));
+  }
+  recorder.RecordAttachment(token);
+  return absl::OkStatus();
 }
 
 absl::StatusOr<size_t> RefreshAttachments(OperatorClient& client, VmRecorder& recorder) {
   ASSIGN_OR_RETURN(const wire::KeyRing keys, ReadClusterKeys(client.GetConfig()));
+  RETURN_IF_ERROR(FindNewestSharedKey(client, {keys.back()}, ListGatewayNodes(client)).status());
   const VmList list = ListVms(client);
   const store::VmTable records = recorder.ReadTable();
   size_t refreshed_count = 0;
-  for (const auto& [vm, state] : list.vms) {
-    if (state == GetName(host::AttachmentState::kRejected)) continue;
-    // Signing what a host reports without checking it would let the host choose its VMs.
-    if (!wire::VerifyAttachment(keys, vm.attachment)) {
-      return MakeFailedPrecondition("no key in cluster_key_file signed the attachment of VM {}",
-                                    ToNumber(vm.attachment.vm));
+  std::set<std::string> errors;
+  std::set<HostId> silent_hosts;
+  for (const AttachedVm& vm : list.vms) {
+    const wire::Attachment& attachment = vm.config.attachment;
+    if (silent_hosts.contains(attachment.host)) continue;
+    const store::VmRecord* record = FindVmRecord(records, attachment.vm);
+    const bool is_superseded = vm.IsSuperseded(record);
+    const absl::Status status = is_superseded
+                                    ? RemoveFromHost(client, attachment)
+                                    : RefreshAttachment(client, recorder, keys, vm, record);
+    refreshed_count += status.ok() && !is_superseded;
+    if (!status.ok() && !absl::IsAborted(status)) errors.emplace(status.message());
+    if (absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status)) {
+      silent_hosts.insert(attachment.host);
     }
-    ASSIGN_OR_RETURN(const Endpoint endpoint, FetchHostEndpoint(client, vm.attachment.host));
-    const store::VmRecord* record = FindVmRecord(records, vm.attachment.vm);
-    wire::Attachment attachment = vm.attachment;
-    // A new endpoint is a move, which a captured datagram from the old one must not undo. The
-    // counter must not reach that of a later attachment to another host.
-    if (vm.attachment.keys && vm.attachment.keys->host_endpoint != endpoint &&
-        (record == nullptr || record->move_counter <= attachment.move_counter)) {
-      ++attachment.move_counter;
-    }
-    const tunnel::AttachmentToken token = tunnel::IssueToken(keys.back(), attachment, endpoint);
-    RETURN_IF_ERROR(SendAttachment(client, token, vm.device));
-    store::VmRecord expected_record = MakeVmRecord(token);
-    if (record != nullptr) expected_record.write_time_us = record->write_time_us;
-    if (record == nullptr || *record != expected_record) recorder.RecordAttachment(token);
-    ++refreshed_count;
   }
-  if (list.unreachable_hosts.empty()) return refreshed_count;
+  if (!list.unreachable_hosts.empty()) {
+    errors.insert(fmt::format("no answer from {}", fmt::join(list.unreachable_hosts, ", ")));
+  }
+  if (errors.empty()) return refreshed_count;
   return MakeError(absl::StatusCode::kUnavailable,
-                   "no answer from {}; keep the old key until this command has succeeded",
-                   fmt::join(list.unreachable_hosts, ", "));
+                   "{}; keep the old key until this command has succeeded",
+                   fmt::join(errors, "; "));
 }
 
 }  // namespace shardnat::operations

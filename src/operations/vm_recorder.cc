@@ -52,6 +52,11 @@ void VmRecorder::RecordDetach(const wire::Attachment& attachment) {
 absl::Status VmRecorder::WriteRecord(store::VmRecord record) {
   record.write_time_us = absl::ToUnixMicros(absl::Now());
   const auto plan = [&](const store::ClusterState& state) {
+    // A command may have listed the attachment before its detach.
+    const store::VmRecord* current = FindVmRecord(state.vms, record.id);
+    if (current != nullptr && current->Supersedes(record.move_counter) && !record.is_detached) {
+      return store::Transaction();
+    }
     return PlanVmRecord(state.vms, record);
   };
   return client_.GetStore().ApplyChange(plan, kStoreTimeout, GetKeys(record.id)).status();

@@ -22,6 +22,14 @@ std::set<VmId> FindChangedVms(const std::vector<config::VmConfig>& old_vms,
   return ids;
 }
 
+std::optional<tunnel::AttachmentToken> FindAttachment(const std::vector<config::VmConfig>& vms,
+                                                      VmId id) {
+  for (const config::VmConfig& vm : vms) {
+    if (vm.attachment.vm == id) return vm.attachment;
+  }
+  return std::nullopt;
+}
+
 void ReportWarning(EventSink& events, const std::string& name, const absl::Status& status) {
   if (!status.ok())
     events.ReportEvent({Event::Severity::kWarning, name, std::string(status.message())});
@@ -77,8 +85,7 @@ absl::Status HostServer::StartAgent() {
   auto agent = std::make_unique<host::HostAgent>(
       config.core, host::HostEnvironment{config.node.listen, send_clock_->GetOffset()},
       Random::CreateFromEntropy(), worker->GetSender(), GetEventSink(), vm_switch);
-  ASSIGN_OR_RETURN(devices_,
-                   OpenDevices(changes_.ApplyTo(config.vms), FindChangedVms({}, config.vms)));
+  ASSIGN_OR_RETURN(devices_, OpenDevices(changes_.ApplyTo(config.vms), /*required_vms=*/{}));
   inherited_descriptors_.clear();
   StoreDescriptors();
   RETURN_IF_ERROR(vm_switch.SetVms(devices_, *agent));
@@ -105,20 +112,47 @@ void HostServer::RunMaintenance() {
   ReportWarning(GetEventSink(), "send_clock_not_saved", send_clock_->SaveIfDue(os::ReadClock()));
   // A device's packets have no arrival time, so the expiry bounds their age, also after a pause.
   if (descriptor_store_) descriptor_store_->SetExpiry(GetConfig().core.link.max_packet_age);
+  if (!has_unsaved_changes_) return;
+  const std::lock_guard lock(mutex_);
+  has_unsaved_changes_ = !changes_.Save(GetConfig().vm_changes_file).ok();
 }
 
-absl::Status HostServer::AttachVm(const config::VmConfig& vm) {
+absl::Status HostServer::AttachVm(const config::VmConfig& vm,
+                                  const std::optional<tunnel::AttachmentToken>& replaced) {
   const std::lock_guard lock(mutex_);
+  const VmId id = vm.attachment.vm;
+  if (replaced && FindAttachment(changes_.ApplyTo(configured_vms_), id) != replaced) {
+    return MakeError(absl::StatusCode::kAborted,
+                     "the attachment of VM {} has been replaced or detached", ToNumber(id));
+  }
   config::VmChanges changes = changes_;
   RETURN_IF_ERROR(changes.AttachVm(vm, configured_vms_));
-  return CommitChanges(changes, {vm.attachment.vm});
+  RETURN_IF_ERROR(ApplyChanges(changes, replaced ? std::set<VmId>() : std::set{id}));
+  absl::Status status = changes.Save(GetConfig().vm_changes_file);
+  if (status.ok()) {
+    changes_ = changes;
+  } else {
+    status.Update(ApplyChanges(changes_, {}));
+  }
+  return status;
 }
 
-absl::Status HostServer::DetachVm(VmId vm) {
+absl::Status HostServer::DetachVm(VmId vm, uint32_t max_move_counter) {
   const std::lock_guard lock(mutex_);
+  const auto current = FindAttachment(changes_.ApplyTo(configured_vms_), vm);
+  if (current && current->move_counter > max_move_counter) {
+    return MakeError(absl::StatusCode::kNotFound,
+                     "VM {} has move counter {}, above max_move_counter {}", ToNumber(vm),
+                     current->move_counter, max_move_counter);
+  }
   config::VmChanges changes = changes_;
   RETURN_IF_ERROR(changes.DetachVm(vm, configured_vms_));
-  return CommitChanges(changes, {});
+  RETURN_IF_ERROR(ApplyChanges(changes, {}));
+  changes_ = changes;
+  const absl::Status status = changes_.Save(GetConfig().vm_changes_file);
+  has_unsaved_changes_ = !status.ok();
+  ReportWarning(GetEventSink(), "vm_detach_not_saved", status);
+  return absl::OkStatus();
 }
 
 std::vector<config::VmConfig> HostServer::ListVms() {
@@ -147,13 +181,13 @@ absl::StatusOr<VmDeviceMap> HostServer::OpenDevices(const std::vector<config::Vm
   const size_t mtu = wire::GetTunnelMtu(GetConfig().core.link.underlay_mtu);
   VmDeviceMap devices;
   for (const config::VmConfig& vm : vms) {
-    // A device that was deleted no longer reports persistence.
     const auto reusable = std::find_if(devices_.begin(), devices_.end(), [&](const auto& entry) {
-      return entry.second.config.device == vm.device && entry.second.device->IsPersistent();
+      return entry.second.config.device == vm.device && entry.second.IsCurrent();
     });
-    absl::StatusOr<VmDevice> device = reusable != devices_.end()
-                                          ? VmDevice{vm, reusable->second.device}
-                                          : OpenVmDevice(vm, mtu, inherited_descriptors_);
+    absl::StatusOr<VmDevice> device =
+        reusable != devices_.end()
+            ? VmDevice{vm, reusable->second.device, reusable->second.namespace_inode}
+            : OpenVmDevice(vm, mtu, inherited_descriptors_);
     if (device.ok()) {
       devices[vm.attachment.vm] = *std::move(device);
     } else if (required_vms.contains(vm.attachment.vm)) {
@@ -180,22 +214,14 @@ absl::Status HostServer::ApplyVms(const std::vector<config::VmConfig>& vms,
   return status;
 }
 
-absl::Status HostServer::CommitChanges(const config::VmChanges& changes,
-                                       const std::set<VmId>& required_vms) {
-  const std::filesystem::path& path = GetConfig().vm_changes_file;
-  if (path.empty()) {
+absl::Status HostServer::ApplyChanges(const config::VmChanges& changes,
+                                      const std::set<VmId>& required_vms) {
+  if (GetConfig().vm_changes_file.empty()) {
     return MakeFailedPrecondition(
         "{} needs state_directory in its configuration to attach or detach a VM",
         GetConfig().node.name);
   }
-  RETURN_IF_ERROR(ApplyVms(changes.ApplyTo(configured_vms_), required_vms));
-  absl::Status status = changes.Save(path);
-  if (status.ok()) {
-    changes_ = changes;
-  } else {
-    status.Update(ApplyVms(changes_.ApplyTo(configured_vms_), {}));
-  }
-  return status;
+  return ApplyVms(changes.ApplyTo(configured_vms_), required_vms);
 }
 
 }  // namespace shardnat::server

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -26,8 +27,13 @@ class HostServer final : public CoreServer<host::HostAgent, config::HostConfig> 
 
   // Adds a VM, or replaces its attachment or device. Like DetachVm(), it needs `state_directory`,
   // where it saves the change for the next start.
-  absl::Status AttachVm(const config::VmConfig& vm);
-  absl::Status DetachVm(VmId vm);
+  // With `replaced`, it fails with kAborted unless that is the VM's attachment, and needs no
+  // device.
+  absl::Status AttachVm(const config::VmConfig& vm,
+                        const std::optional<tunnel::AttachmentToken>& replaced);
+  // Fails with kNotFound unless the VM has an attachment up to `max_move_counter`. The detach has
+  // effect even if it can only be saved later.
+  absl::Status DetachVm(VmId vm, uint32_t max_move_counter);
   Endpoint GetUnderlayEndpoint() const { return GetConfig().node.listen; }
   // Ordered by VM id.
   std::vector<config::VmConfig> ListVms();
@@ -47,7 +53,7 @@ class HostServer final : public CoreServer<host::HostAgent, config::HostConfig> 
   absl::Status ApplyVms(const std::vector<config::VmConfig>& vms,
                         const std::set<VmId>& required_vms);
   void StoreDescriptors();
-  absl::Status CommitChanges(const config::VmChanges& changes, const std::set<VmId>& required_vms);
+  absl::Status ApplyChanges(const config::VmChanges& changes, const std::set<VmId>& required_vms);
 
   std::optional<io::DescriptorStore> descriptor_store_;
   std::vector<os::FileDescriptor> inherited_descriptors_;  // Only during the start.
@@ -56,6 +62,7 @@ class HostServer final : public CoreServer<host::HostAgent, config::HostConfig> 
   std::mutex mutex_;
   std::vector<config::VmConfig> configured_vms_;
   config::VmChanges changes_;
+  std::atomic<bool> has_unsaved_changes_ = false;
   VmDeviceMap devices_;
 };
 

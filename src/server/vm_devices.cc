@@ -1,5 +1,7 @@
 #include "server/vm_devices.h"
 
+#include <sys/stat.h>
+
 #include "io/network_interface.h"
 #include "os/network_namespace.h"
 
@@ -19,11 +21,23 @@ absl::Status ConfigureNewDevice(const config::VmConfig& vm, size_t mtu) {
   return interface.AddRoute(kDefaultRoute);
 }
 
+std::optional<uint64_t> FindInode(const std::filesystem::path& path) {
+  struct stat status {};
+  return stat(path.c_str(), &status) == 0 ? std::optional(status.st_ino) : std::nullopt;
+}
+
 }  // namespace
+
+bool VmDevice::IsCurrent() const {
+  const std::optional<uint64_t> inode = FindInode(config.device.network_namespace);
+  // A device that was deleted no longer reports persistence.
+  return device->IsPersistent() && (!inode || inode == namespace_inode);
+}
 
 absl::StatusOr<VmDevice> OpenVmDevice(const config::VmConfig& vm, size_t mtu,
                                       std::span<os::FileDescriptor> descriptors) {
   std::shared_ptr<io::TunDevice> device;
+  const std::optional<uint64_t> namespace_inode = FindInode(vm.device.network_namespace);
   const absl::Status status = os::RunInNetworkNamespace(vm.device.network_namespace, [&] {
     ASSIGN_OR_RETURN(device, io::TunDevice::Open(vm.device.name, io::TunDevice::QueueMode::kSingle,
                                                  descriptors));
@@ -32,7 +46,7 @@ absl::StatusOr<VmDevice> OpenVmDevice(const config::VmConfig& vm, size_t mtu,
     RETURN_IF_ERROR(ConfigureNewDevice(vm, mtu));
     return device->MakePersistent();
   });
-  if (status.ok()) return VmDevice{vm, std::move(device)};
+  if (status.ok()) return VmDevice{vm, std::move(device), namespace_inode};
   return MakeError(status.code(), "VM {}: {}", ToNumber(vm.attachment.vm),
                    std::string(status.message()));
 }

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 
 #include "config/host_config.h"
 #include "host/host_agent.h"
@@ -14,6 +15,10 @@ struct VmDevice {
   config::VmConfig config;
   // Shared by the old and the new set during a change, so that the device stays open.
   std::shared_ptr<io::TunDevice> device;
+  std::optional<uint64_t> namespace_inode;  // Of `config.device.network_namespace`, when opened.
+
+  // False if the device has been deleted, or another network namespace has taken its path.
+  bool IsCurrent() const;
 };
 using VmDeviceMap = std::map<VmId, VmDevice>;
 

@@ -34,6 +34,10 @@ struct VmRecord {
   uint32_t move_counter = 0;
   uint16_t key_id = 0;  // The tunnel::KeyId of the cluster key that issued the attachment.
 
+  // Whether this record ends the VM's attachment that has `other_move_counter`.
+  bool Supersedes(uint32_t other_move_counter) const {
+    return is_detached ? other_move_counter <= move_counter : other_move_counter < move_counter;
+  }
   bool operator==(const VmRecord&) const = default;
 };
 

@@ -1,5 +1,7 @@
 """The documented key rotation, with nodes that reload one at a time."""
 
+import itertools
+
 import pytest
 
 from harness.vms import distribute_keys, get_cluster_key_path, list_node_names
@@ -36,4 +38,31 @@ def test_shard_crashes_while_only_some_have_removed_the_old_key(cluster, traffic
     cluster.wait_until_healthy(without=["shard-2"])
     cluster.run("shard", "drain", "shard-0")
     traffic.open_flows(60)
+    traffic.audit_flows()
+
+
+def test_vm_moves_at_every_step_of_the_rotation(cluster, traffic):
+    nodes = list_node_names(cluster)[::-1]
+    traffic.open_flows(40, protocols=["tcp"], vms=["vm-1-0"])
+    hosts = itertools.cycle(["host-1", "host-0"])
+
+    def move_vm():
+        cluster.run("vm", "move", 1000, "--host", next(hosts))
+        traffic.audit_flows()
+
+    for command in ("add", "prune"):
+        cluster.run("key", command, get_cluster_key_path(cluster))
+        for node in nodes:
+            move_vm()
+            distribute_keys(cluster, [node])
+        cluster.run("vm", "refresh")
+        move_vm()
+
+
+def test_refresh_is_refused_while_a_shard_lacks_the_new_key(cluster, traffic):
+    traffic.open_flows(40)
+    cluster.run("key", "add", get_cluster_key_path(cluster))
+    distribute_keys(cluster, [node for node in list_node_names(cluster) if node != "shard-3"])
+    result = cluster.run("vm", "refresh", check=False)
+    assert result.returncode == 1 and "missing on shard-3" in result.stderr
     traffic.audit_flows()

@@ -6,18 +6,21 @@ namespace {
 using nlohmann::json;
 
 absl::StatusOr<json> ListVms(server::HostServer& node) {
-  std::map<VmId, config::VmConfig> configs;
-  for (const config::VmConfig& vm : node.ListVms()) configs[vm.attachment.vm] = vm;
+  const std::vector<config::VmConfig> configs = node.ListVms();
   host::HostStatus status;
   RETURN_IF_ERROR(
       node.RunOnWorker(0, [&](host::HostAgent& agent, Time) { status = agent.GetStatus(); }));
+  std::map<VmId, host::VmStatus> statuses;
+  for (const host::VmStatus& vm : status.vms) statuses[vm.attachment.vm] = vm;
   json vms = json::array();
-  for (const auto& [attachment, state] : status.vms) {
-    const auto& [token, device] = configs[attachment.vm];
-    // They differ if the VM was attached between the two queries.
-    const bool is_current = attachment == static_cast<const wire::Attachment&>(token);
-    vms.push_back({{"attachment",
-                    tunnel::FormatToken(is_current ? token : tunnel::AttachmentToken{attachment})},
+  for (const auto& [token, device] : configs) {
+    host::AttachmentState state = host::AttachmentState::kNoDevice;
+    if (const auto vm = statuses.find(token.vm); vm != statuses.end()) {
+      // They differ if the VM was attached between the two queries.
+      const bool is_current = vm->second.attachment == static_cast<const wire::Attachment&>(token);
+      state = is_current ? vm->second.state : host::AttachmentState::kPending;
+    }
+    vms.push_back({{"attachment", tunnel::FormatToken(token)},
                    {"state", GetName(state)},
                    {"device", device.name},
                    {"network_namespace", device.network_namespace}});
@@ -35,12 +38,16 @@ void AddVmHandlers(Server& server, server::HostServer& node) {
   server.AddCallHandler("/v1/vms/attach", [&node](const json& body) -> absl::StatusOr<json> {
     ASSIGN_OR_RETURN(const auto attachment,
                      tunnel::ParseToken(body.at("attachment").get<std::string>()));
-    RETURN_IF_ERROR(
-        node.AttachVm({attachment, {body.at("device"), body.value("network_namespace", "")}}));
+    std::optional<tunnel::AttachmentToken> replaced;
+    if (body.contains("replaces")) {
+      ASSIGN_OR_RETURN(replaced, tunnel::ParseToken(body.at("replaces").get<std::string>()));
+    }
+    RETURN_IF_ERROR(node.AttachVm(
+        {attachment, {body.at("device"), body.value("network_namespace", "")}}, replaced));
     return json::object();
   });
   server.AddCallHandler("/v1/vms/detach", [&node](const json& body) -> absl::StatusOr<json> {
-    RETURN_IF_ERROR(node.DetachVm(body.at("vm")));
+    RETURN_IF_ERROR(node.DetachVm(body.at("vm"), body.value("max_move_counter", UINT32_MAX)));
     return json::object();
   });
 }

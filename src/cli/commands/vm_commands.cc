@@ -6,6 +6,7 @@
 #include "cli/commands/commands.h"
 #include "cli/commands/id_parser.h"
 #include "cli/table.h"
+#include "operations/signing_key.h"
 #include "operations/vm_actions.h"
 
 namespace shardnat::cli {
@@ -66,8 +67,8 @@ absl::Status RunList(const Context& context, OperatorClient& client, const VmCon
 }
 
 absl::Status RunAttach(const Context& context, OperatorClient& client, const VmConfig& arguments) {
-  RETURN_IF_ERROR(ListVms(client).CheckConflicts(arguments.attachment));
   VmRecorder recorder(client);
+  RETURN_IF_ERROR(ResolveConflicts(client, recorder, arguments));
   RETURN_IF_ERROR(AttachVm(client, recorder, arguments));
   WarnIfUnrecorded(recorder);
   PrintChange(context, arguments.attachment, "is attached to");
@@ -88,8 +89,9 @@ absl::Status RunDetach(const Context& context, OperatorClient& client,
 }
 
 absl::Status RunMove(const Context& context, OperatorClient& client, const VmConfig& arguments) {
-  ASSIGN_OR_RETURN(const VmConfig source, ListVms(client).FindVm(arguments.attachment.vm));
-  VmConfig destination = source;
+  ASSIGN_OR_RETURN(const operations::AttachedVm source,
+                   ListVms(client).FindVm(arguments.attachment.vm));
+  VmConfig destination = source.config;
   destination.attachment.host = arguments.attachment.host;
   if (!arguments.device.name.empty()) destination.device = arguments.device;
   VmRecorder recorder(client);
@@ -102,8 +104,15 @@ absl::Status RunMove(const Context& context, OperatorClient& client, const VmCon
 absl::Status RunSign(const Context& context, OperatorClient& client, const VmArguments& arguments) {
   absl::StatusOr<Endpoint> endpoint = arguments.host_endpoint;
   if (*endpoint == Endpoint{}) endpoint = FetchHostEndpoint(client, arguments.attachment.host);
-  ASSIGN_OR_RETURN(const auto issued, IssueAttachment(client.GetConfig(), arguments.attachment,
-                                                      endpoint.value_or(Endpoint{})));
+  ASSIGN_OR_RETURN(const wire::KeyRing keys, ReadClusterKeys(client.GetConfig()));
+  ASSIGN_OR_RETURN(const wire::Key key, SelectSigningKey(client, {arguments.attachment.host}));
+  if (key != keys.back()) {
+    fmt::print(stderr,
+               "Signed with an old key, because a node lacks the newest. Sign again before `key "
+               "prune`.\n");
+  }
+  const auto issued =
+      operations::IssueAttachment(key, arguments.attachment, endpoint.value_or(Endpoint{}));
   if (!endpoint.ok()) {
     fmt::print(stderr, "The attachment has no tunnel key: {}. Give --listen to include one.\n",
                std::string(endpoint.status().message()));

@@ -1,0 +1,15 @@
+# A move during a key rotation cut the VM off
+
+**Found by** model testers of the hosts and of the operator's tools.
+
+**Symptom.** After `key add`, a `vm move` failed and left the VM without a usable attachment. With all nodes but one shard reloaded, it succeeded, and that shard's connections stalled.
+
+**Cause.** Every command signed with the newest key of the operator's file, also for the rollback, and one shard's answer counted as acceptance.
+
+**Fix.** While the file has several keys, `vm attach`, `vm move` and `vm sign` ask the shards, the routers and the hosts concerned for their keys' ids, and take the newest
+that all have. `vm refresh` fails while a node lacks the newest. Keeping the key of the current attachment would need no query, but a new VM has none,
+and a move beside `vm refresh` could then keep the old key.
+
+**Cost.** One query of each of those nodes for `vm refresh`, and for the other commands during a rotation. A silent node delays the command by 5 s and is assumed to have the key.
+
+**Tests.** `test_vm_moves_at_every_step_of_the_rotation`, `test_refresh_is_refused_while_a_shard_lacks_the_new_key`.

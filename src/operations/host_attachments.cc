@@ -1,0 +1,109 @@
+#include "operations/host_attachments.h"
+
+#include "base/status.h"
+#include "os/polling.h"
+
+namespace shardnat::operations {
+namespace {
+
+using host::AttachmentState;
+
+constexpr Duration kAcceptTimeout = 20s;
+constexpr Duration kPollInterval = 10ms;
+
+absl::StatusOr<std::vector<AttachedVm>> ParseVms(const absl::StatusOr<nlohmann::json>& reply) {
+  RETURN_IF_ERROR(reply.status());
+  std::vector<AttachedVm> vms;
+  for (const nlohmann::json& entry : *reply) {
+    ASSIGN_OR_RETURN(const auto attachment, tunnel::ParseToken(entry.value("attachment", "")));
+    vms.push_back({{attachment, {entry.value("device", ""), entry.value("network_namespace", "")}},
+                   entry.value("state", "")});
+  }
+  return vms;
+}
+
+absl::Status CheckAcceptance(OperatorClient& client, const wire::Attachment& attachment) {
+  const std::string host = ToString(attachment.host);
+  const uint64_t id = ToNumber(attachment.vm);
+  ASSIGN_OR_RETURN(auto vms, FetchHostVms(client, attachment.host));
+  const absl::StatusOr<AttachedVm> vm = VmList{std::move(vms)}.FindVm(attachment.vm);
+  if (!vm.ok() || vm->HasState(AttachmentState::kRejected)) {
+    return MakeError(absl::StatusCode::kAborted,
+                     "a detach or a newer attachment supersedes that of VM {} to {}", id, host);
+  }
+  if (vm->HasState(AttachmentState::kAccepted)) return absl::OkStatus();
+  if (vm->HasState(AttachmentState::kNeedsRefresh)) {
+    return MakeFailedPrecondition(
+        "the key_file of {} lacks the key that is derived from the newest cluster key, so it "
+        "cannot use the attachment of VM {}",
+        host, id);
+  }
+  return MakeError(absl::StatusCode::kUnavailable,
+                   "{} has VM {}, but the gateway has not accepted it", host, id);
+}
+
+}  // namespace
+
+bool AttachedVm::IsSuperseded(const store::VmRecord* record) const {
+  return HasState(AttachmentState::kRejected) ||
+         (record != nullptr && record->Supersedes(config.attachment.move_counter));
+}
+
+absl::StatusOr<AttachedVm> VmList::FindVm(VmId vm) const {
+  const AttachedVm* newest = nullptr;
+  for (const AttachedVm& entry : vms) {
+    const wire::Attachment& attachment = entry.config.attachment;
+    if (attachment.vm == vm &&
+        (newest == nullptr || attachment.move_counter > newest->config.attachment.move_counter)) {
+      newest = &entry;
+    }
+  }
+  if (newest != nullptr) return *newest;
+  return MakeError(absl::StatusCode::kNotFound, "no reachable host has VM {}", ToNumber(vm));
+}
+
+absl::StatusOr<std::vector<AttachedVm>> FetchHostVms(OperatorClient& client, HostId host) {
+  return ParseVms(client.CallNode(ToString(host), {"/v1/vms"}));
+}
+
+VmList ListVms(OperatorClient& client, Duration timeout) {
+  VmList list;
+  for (const auto& [host, reply] :
+       client.CallNodes(client.ListNodes("host-"), {.path = "/v1/vms", .timeout = timeout})) {
+    if (const auto vms = ParseVms(reply); vms.ok()) {
+      list.vms.insert(list.vms.end(), vms->begin(), vms->end());
+    } else {
+      list.unreachable_hosts.push_back(host);
+    }
+  }
+  return list;
+}
+
+absl::StatusOr<Endpoint> FetchHostEndpoint(OperatorClient& client, HostId host) {
+  ASSIGN_OR_RETURN(const nlohmann::json reply, client.CallNode(ToString(host), {"/v1/underlay"}));
+  return ParseEndpoint(reply.value("listen", ""));
+}
+
+absl::Status SendAttachment(OperatorClient& client, const config::VmConfig& vm,
+                            const tunnel::AttachmentToken* replaced) {
+  nlohmann::json body = {{"attachment", tunnel::FormatToken(vm.attachment)},
+                         {"device", vm.device.name},
+                         {"network_namespace", vm.device.network_namespace}};
+  if (replaced != nullptr) body["replaces"] = tunnel::FormatToken(*replaced);
+  return client.CallNode(ToString(vm.attachment.host), {"/v1/vms/attach", body}).status();
+}
+
+absl::Status WaitForAcceptance(OperatorClient& client, const wire::Attachment& attachment) {
+  return os::RetryWhileUnavailable(kAcceptTimeout, kPollInterval,
+                                   [&] { return CheckAcceptance(client, attachment); });
+}
+
+absl::Status RemoveFromHost(OperatorClient& client, const wire::Attachment& attachment) {
+  const nlohmann::json body = {{"vm", attachment.vm},
+                               {"max_move_counter", attachment.move_counter}};
+  const absl::Status status =
+      client.CallNode(ToString(attachment.host), {"/v1/vms/detach", body}).status();
+  return absl::IsNotFound(status) ? absl::OkStatus() : status;
+}
+
+}  // namespace shardnat::operations

@@ -1,0 +1,63 @@
+#include "operations/signing_key.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/status.h"
+#include "config/key_file.h"
+#include "tunnel/keys.h"
+
+namespace shardnat::operations {
+namespace {
+
+std::vector<std::string> ListNodesWithoutKey(const NodeReplies& replies, const wire::Key& key) {
+  std::vector<std::string> names;
+  for (const auto& [name, key_ids] : replies) {
+    const absl::StatusOr<HostId> host = ParseHostId(name);
+    const wire::Key node_key =
+        host.ok() ? wire::DeriveNodeKey(key, wire::PeerKind::kHost, ToNumber(*host)) : key;
+    const nlohmann::json id = tunnel::DeriveClusterKey(node_key).id;
+    if (key_ids.ok() && std::count(key_ids->begin(), key_ids->end(), id) == 0) {
+      names.push_back(name);
+    }
+  }
+  return names;
+}
+
+}  // namespace
+
+absl::StatusOr<wire::KeyRing> ReadClusterKeys(const OperatorConfig& config) {
+  if (config.cluster_key_file.empty()) {
+    return MakeFailedPrecondition("operator.toml needs cluster_key_file to sign an attachment");
+  }
+  return config::ReadKeyFile(config.cluster_key_file);
+}
+
+absl::StatusOr<wire::Key> FindNewestSharedKey(OperatorClient& client, const wire::KeyRing& keys,
+                                              std::span<const std::string> nodes) {
+  const NodeReplies replies = client.CallNodes(nodes, {"/v1/keys"});
+  for (auto key = keys.rbegin(); key != keys.rend(); ++key) {
+    if (ListNodesWithoutKey(replies, *key).empty()) return *key;
+  }
+  return MakeFailedPrecondition(
+      "the newest key of cluster_key_file is missing on {}; update key_file there and reload",
+      fmt::join(ListNodesWithoutKey(replies, keys.back()), ", "));
+}
+
+std::vector<std::string> ListGatewayNodes(OperatorClient& client) {
+  std::vector<std::string> nodes = client.ListNodes();
+  std::erase_if(nodes, [](const std::string& name) { return name.starts_with("host-"); });
+  return nodes;
+}
+
+absl::StatusOr<wire::Key> SelectSigningKey(OperatorClient& client,
+                                           const std::vector<HostId>& hosts) {
+  ASSIGN_OR_RETURN(const wire::KeyRing keys, ReadClusterKeys(client.GetConfig()));
+  if (keys.size() == 1) return keys.front();
+  std::vector<std::string> nodes = ListGatewayNodes(client);
+  for (const HostId host : hosts) nodes.push_back(ToString(host));
+  return FindNewestSharedKey(client, keys, nodes);
+}
+
+}  // namespace shardnat::operations

@@ -1,0 +1,24 @@
+#pragma once
+
+// The cluster key with which an attachment can be issued at the current step of a key rotation.
+
+#include "operations/operator_client.h"
+#include "wire/keys.h"
+
+namespace shardnat::operations {
+
+absl::StatusOr<wire::KeyRing> ReadClusterKeys(const OperatorConfig& config);
+
+// Returns the newest of `keys` that all `nodes` have loaded, not counting those that do not say.
+absl::StatusOr<wire::Key> FindNewestSharedKey(OperatorClient& client, const wire::KeyRing& keys,
+                                              std::span<const std::string> nodes);
+
+// The shards and routers.
+std::vector<std::string> ListGatewayNodes(OperatorClient& client);
+
+// Returns the newest key of `cluster_key_file` that the shards, the routers and `hosts` have
+// loaded.
+absl::StatusOr<wire::Key> SelectSigningKey(OperatorClient& client,
+                                           const std::vector<HostId>& hosts);
+
+}  // namespace shardnat::operations

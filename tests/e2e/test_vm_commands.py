@@ -1,0 +1,149 @@
+"""The VM commands beside each other, and with hosts that are slow, return late or lack a device."""
+
+import time
+
+import pytest
+
+from harness.admin_proxy import delay_first_response
+from harness.cluster import SERVER_ADDRESS, run_command
+from harness.vms import (configure_vms, distribute_keys, get_cluster_key_path, get_vm_states,
+                         list_node_names, list_vms)
+from harness.waiting import wait_until
+
+IDENTITY = [1000, "--tenant=1", "--address=10.0.0.2"]  # Of vm-1-0, which starts on host-0.
+ADMIN_TIMEOUT_S = 5
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(shards=2, hosts=3)
+
+
+class Guest:
+    """VM 500 on host-0, in a network namespace that the test can delete."""
+
+    def __init__(self, cluster):
+        self.cluster = cluster
+        self.namespace = cluster.description["namespace_prefix"] + "guest"
+        self.row = {"id": 500, "tenant": 9, "address": "10.0.0.9", "device": "eth0",
+                    "network_namespace": f"/run/netns/{self.namespace}"}
+
+    def change_namespace(self, action, check=True):
+        run_command("ip", "netns", action, self.namespace, check=check)
+
+    def attach_vm(self, vm_id=500):
+        self.cluster.run("vm", "attach", vm_id, "--host=host-0", "--tenant=9", "--address=10.0.0.9",
+                         "--device=eth0", "--network-namespace", self.row["network_namespace"])
+
+    def ping_server(self):
+        run_command("ip", "netns", "exec", self.namespace, "ping", "-c1", "-w5", SERVER_ADDRESS)
+
+
+@pytest.fixture
+def guest(cluster, cleanup):
+    created = Guest(cluster)
+    created.change_namespace("add")
+    cleanup.callback(created.change_namespace, "delete", check=False)
+    return created
+
+
+def add_cluster_key(cluster):
+    cluster.run("key", "add", get_cluster_key_path(cluster))
+    distribute_keys(cluster, list_node_names(cluster))
+
+
+def test_detach_removes_a_vm_that_has_no_device(cluster, guest):
+    guest.attach_vm()
+    cluster.crash_node("host-0")
+    guest.change_namespace("delete")
+    cluster.start_node("host-0")
+    cluster.run("vm", "detach", 500)
+    guest.change_namespace("add")
+    guest.attach_vm(501)
+    guest.ping_server()
+
+
+def test_reload_and_attach_create_the_device_in_a_recreated_namespace(cluster, guest):
+    guest.attach_vm()
+    for run_repair in (guest.attach_vm, lambda: cluster.run("reload", "host-0")):
+        guest.change_namespace("delete")
+        guest.change_namespace("add")
+        run_repair()
+        guest.ping_server()
+
+
+@pytest.mark.parametrize("command", [["refresh"], ["move", 1000, "--host=host-1"]],
+                         ids=["refresh", "move"])
+def test_detach_during_another_command_is_final(cluster, command):
+    add_cluster_key(cluster)
+    with delay_first_response(cluster, "host-0", "/v1/underlay",
+                              lambda: cluster.run("vm", "detach", 1000)):
+        result = cluster.run("vm", *command, check=False)
+    assert result.returncode == (0 if command == ["refresh"] else 1), result.stderr
+    assert get_vm_states(cluster, 1000) == {}
+
+
+def test_refresh_removes_a_vm_that_was_detached_while_its_host_was_down(cluster):
+    cluster.crash_node("host-0")
+    cluster.run("vm", "detach", 1000, "--force")
+    cluster.start_node("host-0")
+    cluster.run("vm", "refresh")
+    assert get_vm_states(cluster, 1000) == {}
+
+
+def test_superseded_attachments_block_no_command(cluster):
+    for failed_host, host in (("host-0", "host-1"), ("host-1", "host-2")):
+        cluster.crash_node(failed_host)
+        cluster.run("vm", "attach", *IDENTITY, "--host", host, "--device=tun7")
+        cluster.start_node(failed_host)
+    cluster.run("cluster", "rotate-key")
+    assert get_vm_states(cluster, 1000) == {"host-2": "accepted"}
+
+
+def test_refresh_continues_after_a_host_without_state_directory(cluster, traffic):
+    configure_vms(cluster, "host-0", [vm for vm in list_vms(cluster) if vm["host"] == "host-0"])
+    cluster.stop_node("host-0")
+    path = cluster.state_directory / "nodes/host-0/config.toml"
+    path.write_text(path.read_text().replace('state_directory = "."\n', ""))
+    cluster.start_node("host-0")
+    cluster.run("vm", "refresh")
+
+    traffic.open_flows(12, vms=["vm-1-1", "vm-2-2"])
+    add_cluster_key(cluster)
+    result = cluster.run("vm", "refresh", check=False)
+    assert result.returncode == 1 and "host-0 needs state_directory" in result.stderr
+    cluster.run("key", "prune", get_cluster_key_path(cluster))
+    distribute_keys(cluster, list_node_names(cluster))
+    traffic.audit_flows()
+
+
+def test_move_succeeds_although_the_source_answers_late(cluster, traffic):
+    traffic.open_flows(12, vms=["vm-1-0"])
+    with delay_first_response(cluster, "host-0", "/v1/vms/detach",
+                              lambda: time.sleep(ADMIN_TIMEOUT_S + 1)):
+        cluster.run("vm", "move", 1000, "--host=host-1")
+    assert get_vm_states(cluster, 1000) == {"host-1": "accepted"}
+    traffic.audit_flows()
+
+
+def test_refused_move_does_not_depend_on_the_source(cluster, traffic):
+    traffic.open_flows(12, vms=["vm-1-0"])
+    state_path = cluster.state_directory / "nodes/host-0/host-0-vms.toml"
+    state = state_path.read_text()
+    result = cluster.run("vm", "move", 1000, "--host=host-1", "--device=eth0",
+                         "--network-namespace", cluster.state_directory / "missing", check=False)
+    assert result.returncode == 1 and "stays on host-0" in result.stderr
+    assert state_path.read_text() == state
+    traffic.audit_flows()
+
+
+def test_vms_leave_a_host_that_cannot_save_its_state(cluster):
+    state_path = cluster.state_directory / "nodes/host-0/host-0-vms.toml"
+    state_path.unlink()
+    state_path.mkdir()  # No file can replace it.
+    cluster.run("vm", "move", 1000, "--host=host-1")
+    cluster.run("vm", "detach", 2000)
+    assert "host-0" not in {vm["host"] for vm in list_vms(cluster)}
+    state_path.rmdir()
+    wait_until(state_path.exists, "the agent has saved its state")
+    assert "attachment" not in state_path.read_text()
