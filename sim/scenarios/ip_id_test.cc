@@ -36,13 +36,14 @@ TEST_F(IpIdTest, FastPathWorkerAndBuddyTogetherUseEveryIdBeforeOneRepeats) {
   RawFlow udp_flow = OpenFlow(packet::Protocol::kUdp);
   RawFlow ping = OpenFlow(packet::Protocol::kIcmp);  // The fast path leaves it to the worker.
   SendPackets(udp_flow, kIdsPerReplica / 2);
-  SendPackets(ping, kIdsPerReplica / 2);
-  EXPECT_EQ(ids_.size(), kIdsPerReplica);
+  SendPackets(ping, kIdsPerReplica / 2 - 1);  // This replica has the even IDs, without 0.
+  EXPECT_EQ(ids_.size(), kIdsPerReplica - 1);
 
   sim_.HoldStoreWrites(kShardB);
   sim_.cluster().CrashNode(kShardA);
   SendPackets(udp_flow, kIdsPerReplica);
-  EXPECT_EQ(ids_.size(), 2 * kIdsPerReplica);
+  EXPECT_EQ(ids_.size(), 2 * kIdsPerReplica - 1);
+  EXPECT_FALSE(ids_.contains(0));
 }
 
 }  // namespace

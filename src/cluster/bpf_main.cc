@@ -13,10 +13,9 @@ SHARDNAT_BPF_ARRAY(ports, shardnat::cluster::SwitchPort);
 namespace shardnat::cluster {
 namespace {
 
-// The start of an Ethernet frame. If it is IPv4 without options, kMinFrameSize bytes include the
-// TCP or UDP ports, and the last byte is the first of a UDP payload.
+// The start of an Ethernet frame. If it is IPv4 without options, the last byte is the first of a
+// UDP payload. A shorter frame, such as a last fragment, is padded with zeros.
 using FrameHeaders = std::array<uint8_t, bpf::kDatagramOffset + 1>;
-constexpr uint64_t kMinFrameSize = bpf::kUdpOffset + 2 * sizeof(uint16_t);
 
 uint64_t ApplyRules(const SwitchPort& source, uint32_t destination_number, const uint8_t* frame) {
   const uint16_t source_port = Load16(frame + bpf::kUdpOffset + packet::kSourcePortOffset);
@@ -58,20 +57,20 @@ void SelectQueueOfCpu(__sk_buff* buffer) { buffer->queue_mapping = bpf::GetCpuIn
 SHARDNAT_XDP_PROGRAM switch_frame(xdp_md* context) {
   const bpf::Frame frame(context);
   FrameHeaders headers{};
-  if (!frame.CopyBytes<sizeof(headers)>(0, sizeof(headers), headers.data()) &&
-      !frame.CopyBytes<kMinFrameSize>(0, kMinFrameSize, headers.data())) {
-    return XDP_DROP;
-  }
+  const uint64_t size =
+      std::min(bpf::CallHelper<BPF_FUNC_xdp_get_buff_len, uint64_t>(context), sizeof(headers));
+  if (!frame.CopyBytes<sizeof(headers)>(0, size, headers.data())) return XDP_DROP;
   const uint64_t index = SelectInterface(frame.GetInterfaceIndex(), headers);
   return index == 0 ? XDP_DROP : bpf::CallHelper<BPF_FUNC_redirect, int>(index, uint64_t{0});
 }
 
 SHARDNAT_TC_PROGRAM switch_buffer(__sk_buff* buffer) {
   FrameHeaders headers{};
-  if (bpf::CallHelper<BPF_FUNC_skb_load_bytes>(buffer, uint64_t{0}, headers.data(),
-                                               sizeof(headers)) != 0 &&
+  const uint64_t last_index =
+      tunnel::HideValue(std::min<uint64_t>(buffer->len, sizeof(headers)) - 1);
+  if (last_index >= sizeof(headers) ||
       bpf::CallHelper<BPF_FUNC_skb_load_bytes>(buffer, uint64_t{0}, headers.data(),
-                                               kMinFrameSize) != 0) {
+                                               tunnel::HideValue(last_index) + 1) != 0) {
     return TC_ACT_SHOT;
   }
   const uint64_t index = SelectInterface(buffer->ifindex, headers);

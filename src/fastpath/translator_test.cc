@@ -330,7 +330,8 @@ TEST_F(TranslatorTest, ReplicasUseDisjointIpIds) {
       ids.insert(Load16(&output_[sizeof(tunnel::AttachedHeader) + packet::ipv4::kIdOffset]));
     }
   }
-  EXPECT_EQ(ids.size(), 1 << 16);
+  EXPECT_EQ(ids.size(), (1 << 16) - 1);
+  EXPECT_FALSE(ids.contains(0));
 }
 
 TEST_F(TranslatorTest, FloodUsesOnlyItsOwnTenantsTokens) {

@@ -43,6 +43,7 @@ Session& SessionStore::InsertSession(const Session& session) {
   ++session_count_;
   links_[id].hash_low_bits = HashFlow(session.GetFlow());
   LinkSession(id);
+  udp_address_index_.InsertSession(session);
   return sessions_[id] = session;
 }
 
@@ -65,6 +66,7 @@ void SessionStore::EraseSession(Session& session) {
   }
   *link = links_[id].next_id;
   ids_by_port_[ports_.ToIndex(session.GetPublicEndpoint())] = 0;
+  udp_address_index_.EraseSession(session);
   session.status = SessionStatus::kFree;
   links_[id].next_id = std::exchange(first_free_id_, id);
   --session_count_;

@@ -8,6 +8,7 @@
 #include "nat/flow_hasher.h"
 #include "nat/port_space.h"
 #include "nat/session.h"
+#include "nat/udp_address_index.h"
 
 namespace shardnat::nat {
 
@@ -43,6 +44,8 @@ class SessionStore {
     Session* session = FindByPublicEndpoint(packet.flow_destination);
     return session != nullptr && session->IsDestinationOf(packet) ? session : nullptr;
   }
+
+  UdpAddressIndex& udp_address_index() { return udp_address_index_; }
 
   // Sessions in any status.
   uint32_t GetSessionCount() const { return session_count_; }
@@ -94,6 +97,7 @@ class SessionStore {
   std::span<SessionId> ids_by_port_;
   std::span<SessionId> chain_heads_;
   std::span<ChainLink> links_;  // By session.
+  UdpAddressIndex udp_address_index_;
   SessionId first_free_id_ = 0;
   SessionId id_limit_ = 1;
   uint32_t session_count_ = 0;

@@ -61,7 +61,8 @@ inline void TranslatePacket(const PacketView& packet, MutableBytes bytes, Endpoi
 }  // namespace
 
 Translator::Translator(const Settings& settings, IpIdSource allocate_ip_id)
-    : max_segment_size_(settings.tunnel_mtu - ipv4::kMinHeaderSize - tcp::kMinHeaderSize),
+    : tunnel_mtu_(settings.tunnel_mtu),
+      max_segment_size_(settings.tunnel_mtu - ipv4::kMinHeaderSize - tcp::kMinHeaderSize),
       allocate_ip_id_(std::move(allocate_ip_id)) {}
 
 void Translator::TranslateOutbound(const PacketView& packet, MutableBytes bytes,
@@ -77,6 +78,9 @@ void Translator::TranslateInbound(const PacketView& packet, MutableBytes bytes,
                                   Endpoint inside_endpoint) const {
   TranslatePacket(packet, bytes, kDestinationOffsets, kSourceOffsets, inside_endpoint,
                   max_segment_size_);
+  if (packet.bytes.size() <= tunnel_mtu_ && packet.fragment_size == 0) return;
+  packet::ReplaceIpId(bytes.data(),
+                      allocate_ip_id_(inside_endpoint.address, packet.GetSourceAddress()));
 }
 
 }  // namespace shardnat::nat

@@ -28,10 +28,13 @@ class Translator {
   // can collide behind one public address.
   void TranslateOutbound(const packet::PacketView& packet, MutableBytes bytes,
                          Endpoint public_endpoint);
+  // Also assigns a new IP ID to a packet that will be fragmented. The sender's need not be unique:
+  // with Don't Fragment it is often 0 (RFC 6864).
   void TranslateInbound(const packet::PacketView& packet, MutableBytes bytes,
                         Endpoint inside_endpoint) const;
 
  private:
+  size_t tunnel_mtu_;
   uint16_t max_segment_size_;
   IpIdSource allocate_ip_id_;
 };

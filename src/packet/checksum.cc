@@ -75,14 +75,18 @@ void StoreIpChecksum(uint8_t* ip_header) {
   Store16(ip_header + ipv4::kChecksumOffset, ComputeIpChecksum(ip_header));
 }
 
+uint16_t ComputeTransportChecksum(Bytes packet) {
+  const Bytes transport = packet.subspan(ipv4::GetHeaderSize(packet.data()));
+  const bool is_icmp = Protocol{packet[ipv4::kProtocolOffset]} == Protocol::kIcmp;
+  return ComputeChecksum(transport, is_icmp ? 0 : SumPseudoHeader(packet.data(), transport.size()));
+}
+
 void StoreTransportChecksum(MutableBytes packet) {
   const Protocol protocol{packet[ipv4::kProtocolOffset]};
   const MutableBytes transport = packet.subspan(ipv4::GetHeaderSize(packet.data()));
   uint8_t* field = &transport[GetChecksumOffset(protocol)];
   Store16(field, 0);
-  const uint16_t checksum = ComputeChecksum(
-      transport,
-      protocol == Protocol::kIcmp ? 0 : SumPseudoHeader(packet.data(), transport.size()));
+  const uint16_t checksum = ComputeTransportChecksum(packet);
   Store16(field, protocol == Protocol::kUdp ? ToNonzeroChecksum(checksum) : checksum);
 }
 

@@ -56,6 +56,9 @@ constexpr size_t GetChecksumOffset(Protocol protocol) {
 void StoreIpChecksum(uint8_t* ip_header);
 // Recomputes the TCP, UDP or ICMP checksum of the unfragmented IP packet `packet`.
 void StoreTransportChecksum(MutableBytes packet);
+// ComputeChecksum() of all that follows the header of the valid, unfragmented IP packet `packet`,
+// with the pseudo-header of TCP or UDP.
+uint16_t ComputeTransportChecksum(Bytes packet);
 
 // Accumulates changes to 16-bit-aligned fields that a checksum covers.
 class ChecksumDelta {

@@ -16,6 +16,13 @@ void EraseUncopiedOptions(MutableBytes options) {
   });
 }
 
+void AddMissingUdpChecksum(Bytes packet, uint8_t* first_transport_bytes) {
+  const PacketView view = ParsePacket(packet);
+  if (!view.IsUdpWithoutChecksum() || view.HasUdpTrailer()) return;
+  Store16(first_transport_bytes + udp::kChecksumOffset,
+          ToNonzeroChecksum(ComputeTransportChecksum(packet)));
+}
+
 }  // namespace
 
 void SplitIntoFragments(Bytes packet, size_t mtu, absl::FunctionRef<void(Bytes)> emit) {
@@ -36,6 +43,7 @@ void SplitIntoFragments(Bytes packet, size_t mtu, absl::FunctionRef<void(Bytes)>
     Store16(&fragment[ipv4::kLengthOffset], header_size + data_size);
     StoreIpChecksum(fragment.data());
     std::copy_n(&data[offset], data_size, &fragment[header_size]);
+    if (offset == 0) AddMissingUdpChecksum(packet, &fragment[header_size]);
     emit(Bytes(fragment.data(), header_size + data_size));
     EraseUncopiedOptions(MutableBytes(fragment).first(header_size).subspan(ipv4::kMinHeaderSize));
   }

@@ -9,7 +9,8 @@ namespace shardnat::packet {
 
 // Splits the valid IP packet or fragment `packet` into fragments of at most `mtu` bytes (68 if
 // `mtu` is lower), in order. The bytes are valid only during the call of `emit`. The Don't Fragment
-// flag is copied, not obeyed.
+// flag is copied, not obeyed. A whole UDP datagram without a checksum gets one, by which the
+// receiver detects a fragment of another datagram.
 void SplitIntoFragments(Bytes packet, size_t mtu, absl::FunctionRef<void(Bytes)> emit);
 
 // Calls `emit(Bytes)` with the current bytes of `packet`, or with their fragments if they exceed

@@ -64,6 +64,15 @@ struct PacketView {
   }
   Bytes GetPayload() const { return bytes.subspan(GetHeadersSize()); }
 
+  bool IsUdpWithoutChecksum() const {
+    return kind == PacketKind::kUdp && Load16(&bytes[ip_header_size + udp::kChecksumOffset]) == 0;
+  }
+  // Whether bytes follow the length that a UDP header states. Its checksum does not cover them.
+  bool HasUdpTrailer() const {
+    return kind == PacketKind::kUdp &&
+           Load16(&bytes[ip_header_size + udp::kLengthOffset]) < GetTransportBytes().size();
+  }
+
   // True if any flag of `mask` is set.
   bool HasTcpFlag(uint8_t mask) const { return (tcp_flags & mask) != 0; }
   // True for a SYN without ACK, RST or FIN.

@@ -13,6 +13,8 @@ using Fragments = std::map<size_t, StoredPacket>;
 constexpr size_t kOverheadPerFragment = 512;
 // Enough for the largest packet at an MTU of 280.
 constexpr size_t kMaxFragmentCount = 256;
+// Between two fragments of one packet, in fragments of its IdSpace. It is Linux's ipfrag_max_dist.
+constexpr uint64_t kMaxFragmentDistance = 64;
 constexpr int kMaxExpiredPacketsPerPoll = 32;
 
 size_t GetDataEnd(const PacketView& fragment) {
@@ -65,22 +67,36 @@ std::optional<StoredPacket> JoinFragments(const Fragments& fragments, size_t dat
   return StoredPacket(view);
 }
 
+// Returns why the result of JoinFragments() must be dropped, or nothing.
+std::optional<FragmentDrop> FindDropReason(const std::optional<StoredPacket>& packet,
+                                           bool is_of_one_flow) {
+  if (!packet) return FragmentDrop::kInvalid;
+  const PacketView view = packet->GetView();
+  if (view.HasUdpTrailer()) return FragmentDrop::kInvalid;
+  if (view.IsUdpWithoutChecksum()) {
+    if (!is_of_one_flow) return FragmentDrop::kAmbiguous;
+  } else if (ComputeTransportChecksum(view.bytes) != 0) {
+    return FragmentDrop::kWrongChecksum;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::string_view GetName(FragmentDrop reason) {
   constexpr auto kNames = std::to_array<std::string_view>(
-      {"fragment_timeout", "fragment_memory_limit", "fragment_duplicate", "fragment_invalid"});
+      {"fragment_timeout", "fragment_memory_limit", "fragment_duplicate", "fragment_invalid",
+       "fragment_wrong_checksum", "fragment_ambiguous"});
   static_assert(kNames.size() == ToNumber(FragmentDrop::kCount));
   return kNames[ToNumber(reason)];
 }
 
 std::optional<StoredPacket> Reassembler::AddFragment(Time now, FragmentAccount account,
-                                                     uint64_t sender, const PacketView& fragment) {
-  const auto entry =
-      FindOrAddPacket(now,
-                      {sender, fragment.GetSourceAddress(), fragment.GetDestinationAddress(),
-                       fragment.GetIpId(), fragment.flow_protocol},
-                      account);
+                                                     uint64_t sender, const PacketView& fragment,
+                                                     std::optional<uint16_t> flow_id) {
+  const IdSpace id_space{sender, fragment.GetSourceAddress(), fragment.GetDestinationAddress(),
+                         fragment.flow_protocol};
+  const auto entry = FindOrAddPacket(now, {id_space, fragment.GetIpId()}, account);
   PartialPacket& partial = entry->second;
   if (IsDuplicate(partial.fragments, fragment)) {
     drops_.Add(FragmentDrop::kDuplicate);
@@ -91,6 +107,8 @@ std::optional<StoredPacket> Reassembler::AddFragment(Time now, FragmentAccount a
     DiscardPacket(entry, FragmentDrop::kInvalid);
     return std::nullopt;
   }
+  partial.flow_id =
+      partial.fragments.empty() || partial.flow_id == flow_id ? flow_id : std::nullopt;
   partial.fragments.emplace(fragment.GetFragmentOffset(), fragment);
   partial.received_data_size += fragment.GetTransportBytes().size();
 
@@ -98,9 +116,20 @@ std::optional<StoredPacket> Reassembler::AddFragment(Time now, FragmentAccount a
   if (!last.HasMoreFragments() && GetDataEnd(last) == partial.received_data_size) {
     std::optional<StoredPacket> packet =
         JoinFragments(partial.fragments, partial.received_data_size);
-    if (!packet) drops_.Add(FragmentDrop::kInvalid, partial.fragments.size());
-    ErasePacket(entry);
-    return packet;
+    const std::optional<FragmentDrop> reason = FindDropReason(packet, partial.flow_id.has_value());
+    if (!reason) {
+      ErasePacket(entry);
+      return packet;
+    }
+    if (reason == FragmentDrop::kAmbiguous) {
+      DiscardPacket(entry, *reason);
+      return std::nullopt;
+    }
+    // The others may remain of an older packet. Without `fragment`, the rest of its packet would
+    // spoil the next one with this ID in turn.
+    partial.fragments.erase(fragment.GetFragmentOffset());
+    DiscardPacket(entry, *reason);
+    return AddFragment(now, account, sender, fragment, flow_id);
   }
   const size_t byte_count = fragment.bytes.size() + kOverheadPerFragment;
   if (account.kind > partial.account.kind) {
@@ -126,10 +155,15 @@ Time Reassembler::Poll(Time now) {
 Reassembler::PartialPackets::iterator Reassembler::FindOrAddPacket(Time now, const Key& key,
                                                                    FragmentAccount account) {
   if (const auto entry = packets_.find(key); entry != packets_.end()) {
-    if (entry->second.deadline > now) return entry;
+    const uint64_t number = ++id_spaces_[key.id_space].fragment_count;
+    const uint64_t distance = number - std::exchange(entry->second.last_fragment_number, number);
+    if (entry->second.deadline > now && distance <= kMaxFragmentDistance) return entry;
     DiscardPacket(entry, FragmentDrop::kTimeout);
   }
+  IdSpaceUsage& usage = id_spaces_[key.id_space];
+  ++usage.partial_packet_count;
   PartialPacket partial{.deadline = now + settings_.timeout,
+                        .last_fragment_number = ++usage.fragment_count,
                         .arrival_position = arrival_order_.insert(arrival_order_.end(), key)};
   const auto entry = packets_.emplace(key, std::move(partial)).first;
   AddToAccount(entry, account);
@@ -185,6 +219,8 @@ void Reassembler::DiscardPacket(PartialPackets::iterator entry, FragmentDrop rea
 void Reassembler::ErasePacket(PartialPackets::iterator entry) {
   RemoveFromAccount(entry->second);
   arrival_order_.erase(entry->second.arrival_position);
+  const auto usage = id_spaces_.find(entry->first.id_space);
+  if (--usage->second.partial_packet_count == 0) id_spaces_.erase(usage);
   packets_.erase(entry);
 }
 

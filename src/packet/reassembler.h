@@ -16,7 +16,15 @@
 namespace shardnat::packet {
 
 // Why fragments were dropped. The counters count fragments.
-enum class FragmentDrop : uint8_t { kTimeout, kMemoryLimit, kDuplicate, kInvalid, kCount };
+enum class FragmentDrop : uint8_t {
+  kTimeout,
+  kMemoryLimit,
+  kDuplicate,
+  kInvalid,
+  kWrongChecksum,
+  kAmbiguous,
+  kCount
+};
 std::string_view GetName(FragmentDrop reason);
 
 struct ReassemblerSettings {
@@ -42,6 +50,10 @@ struct FragmentAccount {
 // Reassembles IP fragments that arrive in any order, so that a packet is looked up and translated
 // once and as a whole. Overlapping fragments discard their packet.
 //
+// An IP ID does not identify a packet: it wraps, and Linux counts it for each socket (RFC 4963).
+// So the transport checksum must be right, and an incomplete packet expires early if many other
+// fragments with its addresses and protocol overtake it.
+//
 // Memory is charged to accounts. At an account's limit its own oldest packet is discarded, and at
 // the total limit that of the largest account, so a flood displaces only itself. There, remote
 // addresses together count as larger than any tenant while they exceed one account's limit.
@@ -52,8 +64,12 @@ class Reassembler {
   // Adds `fragment`, whose kind is kFragment. Returns the whole, valid packet if this completes it.
   // Only fragments with the same `sender` are joined: the VM's id, or 0 for replies. A packet is
   // charged to the first tenant that is given as the `account` of one of its fragments.
+  //
+  // `flow_id` is empty if the fragment may belong to several flows. UDP without a checksum is
+  // joined only from fragments that all have the same `flow_id`.
   std::optional<StoredPacket> AddFragment(Time now, FragmentAccount account, uint64_t sender,
-                                          const PacketView& fragment);
+                                          const PacketView& fragment,
+                                          std::optional<uint16_t> flow_id = 0);
 
   // Discards a bounded number of expired packets, and returns the time of the next call.
   Time Poll(Time now);
@@ -62,12 +78,24 @@ class Reassembler {
   const Counters<FragmentDrop>& GetDropCounters() const { return drops_; }
 
  private:
-  struct Key {
+  // The packets that only their IP IDs distinguish.
+  struct IdSpace {
     uint64_t sender;
     Ipv4Address source;
     Ipv4Address destination;
-    uint16_t ip_id;
     Protocol protocol;
+
+    auto operator<=>(const IdSpace&) const = default;
+  };
+
+  struct IdSpaceUsage {
+    size_t partial_packet_count = 0;
+    uint64_t fragment_count = 0;
+  };
+
+  struct Key {
+    IdSpace id_space;
+    uint16_t ip_id;
 
     auto operator<=>(const Key&) const = default;
   };
@@ -76,6 +104,8 @@ class Reassembler {
     Time deadline;
     FragmentAccount account;
     std::map<size_t, StoredPacket> fragments;  // By offset.
+    uint64_t last_fragment_number = 0;         // In its IdSpace.
+    std::optional<uint16_t> flow_id;           // Set if all fragments have this one.
     size_t received_data_size = 0;
     size_t byte_count = 0;
     std::list<Key>::iterator arrival_position;
@@ -105,6 +135,7 @@ class Reassembler {
   ReassemblerSettings settings_;
   PartialPackets packets_;
   std::list<Key> arrival_order_;
+  std::map<IdSpace, IdSpaceUsage> id_spaces_;
   std::map<FragmentAccount, Account> accounts_;
   AccountGroup remote_addresses_;
   AccountGroup tenants_;

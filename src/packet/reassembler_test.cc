@@ -106,6 +106,38 @@ TEST_F(ReassemblerTest, IgnoresDuplicateButDiscardsPacketOnOverlap) {
   EXPECT_EQ(GetDropCount(FragmentDrop::kInvalid), 3);
 }
 
+TEST_F(ReassemblerTest, RemainderOfAnOlderPacketDoesNotJoinOrSpoilTheNextOne) {
+  for (const int index : {1, 2}) AddFragment(BuildFragments('w')[index]);
+  const auto fragments = BuildFragments('v');
+  for (const int index : {0, 1}) EXPECT_TRUE(AddFragment(fragments[index]).empty());
+  EXPECT_EQ(AddFragment(fragments[2]), BuildDatagram('v'));
+  EXPECT_EQ(GetDropCount(FragmentDrop::kWrongChecksum), 2);
+  EXPECT_EQ(reassembler_.GetByteCount(), 0);
+}
+
+TEST_F(ReassemblerTest, RejectsBytesThatTheUdpChecksumDoesNotCover) {
+  PacketBuffer datagram = BuildDatagram('v');
+  Store16(&datagram[ipv4::kMinHeaderSize + udp::kLengthOffset], 100);
+  StoreTransportChecksum(datagram);
+  for (const PacketBuffer& fragment : SplitPacket(ParsePacket(datagram))) {
+    EXPECT_TRUE(AddFragment(fragment).empty());
+  }
+}
+
+TEST_F(ReassemblerTest, IncompletePacketExpiresWhenItsSendersFragmentsOvertakeIt) {
+  const auto is_completed_after = [&](uint16_t packet_count, uint64_t sender) {
+    const auto fragments = BuildFragments('v', /*ip_id=*/1000);
+    for (const int index : {0, 1}) AddFragment(fragments[index]);
+    for (uint16_t ip_id = 0; ip_id < packet_count; ++ip_id) {
+      for (const PacketBuffer& other : BuildFragments('w', ip_id)) AddFragment(other, {}, sender);
+    }
+    return !AddFragment(fragments[2]).empty();
+  };
+  EXPECT_TRUE(is_completed_after(21, /*sender=*/1));
+  EXPECT_TRUE(is_completed_after(22, /*sender=*/2));
+  EXPECT_FALSE(is_completed_after(22, /*sender=*/1));
+}
+
 TEST_F(ReassemblerTest, KeepsCongestionMarkOfAnyFragment) {
   auto fragments = BuildFragments('v', 1, /*tos=*/0xba);
   fragments[1][ipv4::kTosOffset] = 0xbb;
@@ -143,7 +175,10 @@ TEST_F(ReassemblerTest, FloodFromManyAddressesDoesNotDisplaceATenant) {
   AddFragment(fragments[1], {Kind::kRemoteAddress, 1});
   AddFragment(fragments[0], {Kind::kTenant, 1});
   for (uint16_t number = 2; number < 100; ++number) {
-    AddFragment(BuildFragments('w', number)[1], {Kind::kRemoteAddress, number});
+    PacketBuffer forged = BuildFragments('w', number)[1];
+    Store32(&forged[ipv4::kSourceOffset], number);
+    StoreIpChecksum(forged.data());
+    AddFragment(forged, {Kind::kRemoteAddress, number});
   }
   EXPECT_LE(reassembler_.GetByteCount(), kSettings.max_total_bytes);
   EXPECT_EQ(AddFragment(fragments[2], {Kind::kRemoteAddress, 1}), BuildDatagram('v'));

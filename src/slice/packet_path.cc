@@ -30,10 +30,14 @@ void PacketPath::HandleFragment(Time now, TransitPacket& packet) {
         packet.view);
   } else {
     packet::FragmentAccount account{Kind::kRemoteAddress, packet.view.GetSourceAddress().value};
+    nat::UdpAddressIndex& index = sessions_.udp_address_index();
     if (const nat::Session* session = sessions_.FindByReply(packet.view)) {
       account = {Kind::kTenant, ToNumber(session->tenant)};
+    } else if (packet.view.GetFragmentOffset() == 0) {
+      index.RecordUnmatchedFlow(packet.view, now + context_.settings.reassembly.timeout);
     }
-    whole = context_.inbound_reassembler.AddFragment(now, account, /*sender=*/0, packet.view);
+    whole = context_.inbound_reassembler.AddFragment(now, account, /*sender=*/0, packet.view,
+                                                     index.FindUniquePort(now, packet.view));
   }
   if (!whole) return;
   packet.view = whole->GetView();
