@@ -141,10 +141,12 @@ absl::StatusOr<wire::Attachment> DetachVm(OperatorClient& client, VmId vm, bool 
   const absl::StatusOr<AttachedVm> found = list.FindVm(vm);
   wire::Attachment attachment{vm};
   if (found.ok()) attachment = found->config.attachment;
+  bool may_remain_on_host = !list.unreachable_hosts.empty();
   for (const AttachedVm& entry : list.vms) {
     if (entry.config.attachment.vm != vm) continue;
     const absl::Status status = RemoveFromHost(client, entry.config.attachment);
     if (!force) RETURN_IF_ERROR(status);
+    may_remain_on_host |= !status.ok();
   }
 
   VmRecorder recorder(client);
@@ -155,7 +157,8 @@ absl::StatusOr<wire::Attachment> DetachVm(OperatorClient& client, VmId vm, bool 
   }
   const bool is_attached = found.ok() || (record && !record->is_detached);
   if (!is_attached && !force && recorder.GetError().ok()) return found.status();
-  recorder.RecordDetach(attachment);
+  // Without `force`, the host of the last attachment has confirmed that it lacks the VM.
+  recorder.RecordDetach(attachment, /*is_retained=*/force && (may_remain_on_host || !found.ok()));
   if (const auto result = recorder.ReadRecord(vm); result && !result->is_detached) {
     return MakeError(absl::StatusCode::kAborted,
                      "another command has meanwhile attached VM {} to {}", ToNumber(vm),
@@ -215,8 +218,7 @@ absl::Status MoveVm(OperatorClient& client, VmRecorder& recorder, const Attached
   // Read only now, so that the VM does not wait for etcd.
   const std::optional<store::VmRecord> record = recorder.ReadRecord(token.vm);
   if (record && record->is_detached && record->Supersedes(old_attachment.move_counter)) {
-    recorder.RecordDetach(token);
-    RETURN_IF_ERROR(RemoveFromHost(client, token));
+    recorder.RecordDetach(token, /*is_retained=*/!RemoveFromHost(client, token).ok());
     return MakeError(absl::StatusCode::kAborted, "VM {} has been detached", ToNumber(token.vm));
   }
   recorder.RecordAttachment(token);

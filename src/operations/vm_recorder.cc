@@ -43,9 +43,10 @@ void VmRecorder::RecordAttachment(const tunnel::AttachmentToken& token) {
   if (error_.ok()) error_ = WriteRecord(MakeVmRecord(token));
 }
 
-void VmRecorder::RecordDetach(const wire::Attachment& attachment) {
+void VmRecorder::RecordDetach(const wire::Attachment& attachment, bool is_retained) {
   store::VmRecord record = MakeVmRecord({attachment});
   record.is_detached = true;
+  record.is_retained = is_retained;
   if (error_.ok()) error_ = WriteRecord(record);
 }
 

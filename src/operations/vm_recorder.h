@@ -21,7 +21,8 @@ class VmRecorder {
   store::VmTable ReadTable();
   void RecordAttachment(const tunnel::AttachmentToken& token);
   // Ends the VM's sessions, unless its record has a greater move counter than `attachment`.
-  void RecordDetach(const wire::Attachment& attachment);
+  // See store::VmRecord::is_retained.
+  void RecordDetach(const wire::Attachment& attachment, bool is_retained);
 
   const absl::Status& GetError() const { return error_; }
 

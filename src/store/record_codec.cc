@@ -232,6 +232,7 @@ Transaction::Write EncodeRecord(const VmPage& page) {
     vm.set_host_port(record.host_endpoint.port);
     vm.set_move_counter(record.move_counter);
     vm.set_key_id(record.key_id);
+    vm.set_retained(record.is_retained);
   }
   return MakeWrite(GetVmPageKey(page.id), message.SerializeAsString());
 }
@@ -256,7 +257,8 @@ absl::StatusOr<VmPage> DecodeVmPage(const KeyValue& entry) {
          .host = HostId{vm.host()},
          .host_endpoint = {{vm.host_address()}, static_cast<uint16_t>(vm.host_port())},
          .move_counter = vm.move_counter(),
-         .key_id = static_cast<uint16_t>(vm.key_id())});
+         .key_id = static_cast<uint16_t>(vm.key_id()),
+         .is_retained = vm.retained()});
   }
   return VmPage{page_id, message.forgotten_time_us(), std::move(records), entry.revision};
 }

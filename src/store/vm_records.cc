@@ -14,11 +14,13 @@ auto GetWriteOrder(const VmRecord& record) {
   return std::tuple(record.write_time_us, !record.is_detached, record.move_counter, record.host);
 }
 
+bool MayBeForgotten(const VmRecord& record) { return record.is_detached && !record.is_retained; }
+
 // Sets `page.records` to `records` without the oldest detaches.
 void SetRecords(VmPage& page, VmPage::Records records) {
   std::vector<uint64_t> detach_times_us;
   for (const VmRecord& record : records) {
-    if (record.is_detached) detach_times_us.push_back(record.write_time_us);
+    if (MayBeForgotten(record)) detach_times_us.push_back(record.write_time_us);
   }
   if (detach_times_us.size() > kMaxDetachCountPerPage) {
     std::ranges::sort(detach_times_us, std::greater());
@@ -26,7 +28,7 @@ void SetRecords(VmPage& page, VmPage::Records records) {
         std::max(page.forgotten_time_us, detach_times_us[kMaxDetachCountPerPage]);
   }
   std::erase_if(records, [&](const VmRecord& record) {
-    return record.is_detached && record.write_time_us <= page.forgotten_time_us;
+    return MayBeForgotten(record) && record.write_time_us <= page.forgotten_time_us;
   });
   std::ranges::sort(records, std::less(), &VmRecord::id);
   page.records = std::make_shared<VmPage::Records>(std::move(records));

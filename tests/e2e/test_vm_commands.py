@@ -1,11 +1,13 @@
 """The VM commands beside each other, and with hosts that are slow, return late or lack a device."""
 
+import itertools
 import time
 
 import pytest
 
 from harness.admin_proxy import delay_first_response
 from harness.cluster import SERVER_ADDRESS, run_command
+from harness.known_issues import check_promise, known_issue
 from harness.vms import (configure_vms, distribute_keys, get_cluster_key_path, get_vm_states,
                          list_node_names, list_vms)
 from harness.waiting import wait_until
@@ -50,6 +52,27 @@ def guest(cluster, cleanup):
 def add_cluster_key(cluster):
     cluster.run("key", "add", get_cluster_key_path(cluster))
     distribute_keys(cluster, list_node_names(cluster))
+
+
+@known_issue("the checks before a start refuse a [[vms]] entry whose namespace is missing")
+def test_agent_starts_without_the_namespace_of_a_configured_vm(cluster, traffic, guest):
+    configure_vms(cluster, "host-0", [guest.row])
+    traffic.open_flows(12)
+    cluster.crash_node("host-0")
+    guest.change_namespace("delete")
+    result = cluster.run("cluster", "start", "host-0", check=False)
+    check_promise("cannot open network namespace" not in result.stderr, result.stderr)
+    assert result.returncode == 0, result.stderr
+    traffic.audit_flows()
+    assert get_vm_states(cluster, 500) == {"host-0": "no_device"}
+    cluster.run("cluster", "rotate-key")
+    # The systemd unit runs this before each start.
+    cluster.run_in("host-0", *cluster.command, "host", "check", "--config",
+                   cluster.state_directory / "nodes/host-0/config.toml")
+
+    guest.change_namespace("add")
+    cluster.run("reload", "host-0")
+    guest.ping_server()
 
 
 def test_detach_removes_a_vm_that_has_no_device(cluster, guest):
@@ -147,3 +170,25 @@ def test_vms_leave_a_host_that_cannot_save_its_state(cluster):
     state_path.rmdir()
     wait_until(state_path.exists, "the agent has saved its state")
     assert "attachment" not in state_path.read_text()
+
+
+def get_record_page(vm_id):
+    """The stored format's GetVmPageId()."""
+    for shift in (32, 29):
+        vm_id = (vm_id ^ vm_id >> shift) * 0x9e3779b97f4a7c15 % 2**64
+    return (vm_id >> 32) % 16384
+
+
+def test_forced_detach_outlasts_later_detaches_on_its_page(cluster):
+    cluster.crash_node("host-0")
+    cluster.run("vm", "detach", 1000, "--force")
+    vm_ids = (vm_id for vm_id in itertools.count(10_000)
+              if get_record_page(vm_id) == get_record_page(1000))
+    for vm_id in itertools.islice(vm_ids, 17):
+        cluster.run("vm", "attach", vm_id, "--tenant=9", "--address=10.0.0.9", "--host=host-1",
+                    "--device=tun7")
+        cluster.run("vm", "detach", vm_id)
+    cluster.start_node("host-0")
+    wait_until(lambda: get_vm_states(cluster, 1000).get("host-0", "pending") != "pending",
+               "a shard has answered host-0")
+    assert get_vm_states(cluster, 1000) == {"host-0": "rejected"}

@@ -1,0 +1,14 @@
+# A host that returned late revived a detached VM
+
+**Found by** a reading of the code; a test then confirmed it.
+
+**Symptom.** A VM was detached with `--force` while its host was down. After 16 later detaches on its page of records, the host returned and the shards accepted the VM.
+
+**Cause.** A page keeps only its last 16 detaches, and a VM without a record is accepted, as one from `vm sign` must be.
+
+**Fix.** A forced detach that the host did not confirm is retained until the VM's next record. Refusing every attachment older than the page's last forgotten
+detach would need no space, but would cut off VMs from `vm sign`.
+
+**Cost.** Each such detach stays in etcd, and is as large as an attached VM's record. A write to the page by release 0.5.0 clears the flag.
+
+**Test.** `test_forced_detach_outlasts_later_detaches_on_its_page`.
