@@ -28,6 +28,13 @@ absl::StatusOr<nlohmann::json> ParseBody(const std::string& text) {
 }  // namespace
 
 absl::Status ValidateServerOptions(const ServerOptions& options) {
+  // A socket address has 108 bytes, and ShortenSocketPath() needs the rest for the directory.
+  constexpr size_t kMaxSocketNameSize = 80;
+  if (const size_t size = options.socket_path.filename().native().size();
+      size > kMaxSocketNameSize) {
+    return MakeInvalidArgument("admin.socket: the file name has {} bytes, expected at most {}",
+                               size, kMaxSocketNameSize);
+  }
   if (!options.endpoint.has_value()) return absl::OkStatus();
   RETURN_IF_ERROR(CreateTcpAccessCheck(options).status());
   return ValidateTlsFiles({options.certificate_path, options.key_path});

@@ -31,4 +31,6 @@ constexpr int GetWorkerIndex(SliceId slice, int worker_count) {
   return ToNumber(slice) % worker_count;
 }
 
+inline constexpr uint32_t kMaxRouterCount = 256;  // Router ids are below this value.
+
 }  // namespace shardnat

@@ -3,6 +3,8 @@
 #include <sys/socket.h>
 
 #include "config/vm_changes.h"
+#include "io/network_interface.h"
+#include "io/route_lookup.h"
 #include "io/socket_address.h"
 #include "os/file.h"
 #include "os/network_namespace.h"
@@ -34,8 +36,32 @@ absl::Status CheckDirectory(std::string_view key, const std::filesystem::path& p
                              ancestor.native());
 }
 
-absl::Status CheckNode(const NodeSettings& node) {
+// Requires that the interface `name`, which `key` selects, exists and has at least `min_mtu`.
+absl::Status CheckInterface(std::string_view key, const std::string& name, size_t min_mtu) {
+  ASSIGN_OR_RETURN(const auto interface, io::NetworkInterface::Open(name));
+  const absl::StatusOr<size_t> mtu = interface.GetMtu();
+  if (!mtu.ok() || *mtu >= min_mtu) return AddKey(key, mtu.status());
+  return MakeFailedPrecondition("{}: device {} has an MTU of {}, but underlay.mtu requires {}", key,
+                                name, *mtu, min_mtu);
+}
+
+// A shard neither fragments nor answers a VM's packet that exceeds the MTU of its uplink.
+absl::Status CheckShardUplink(const ShardConfig& config) {
+  std::string name = config.uplink.interface;
+  if (name.empty()) {
+    ASSIGN_OR_RETURN(io::NetlinkSocket netlink, io::NetlinkSocket::Open());
+    const absl::StatusOr<io::Route> route = io::FindRoute(netlink, config.uplink.lookup_address);
+    if (!route.ok()) return absl::OkStatus();  // A shard may start before it has the route.
+    name = route->GetInterfaceName();
+  }
+  return CheckInterface("uplink.interface", name, config.core.slice.nat.tunnel_mtu);
+}
+
+absl::Status CheckNode(const NodeSettings& node, size_t underlay_mtu) {
   RETURN_IF_ERROR(CheckLocalAddress("listen", node.listen));
+  // An address such as 0.0.0.0 has no interface.
+  if (const auto name = io::FindInterfaceOfAddress(node.listen.address); name.ok())
+    RETURN_IF_ERROR(CheckInterface("listen", *name, underlay_mtu));
   if (node.admin.listen) RETURN_IF_ERROR(CheckLocalAddress("admin.listen", *node.admin.listen));
   // A service manager creates the socket's directory only while the node runs.
   RETURN_IF_ERROR(CheckDirectory("admin.socket", node.admin.socket.parent_path()));
@@ -56,7 +82,8 @@ absl::Status CheckLocalAddress(std::string_view key, Endpoint endpoint) {
 }
 
 absl::Status CheckMachine(const ShardConfig& config) {
-  RETURN_IF_ERROR(CheckNode(config.node));
+  RETURN_IF_ERROR(CheckNode(config.node, config.core.link.underlay_mtu));
+  RETURN_IF_ERROR(CheckShardUplink(config));
   for (const auto& [key, path] : {std::pair("etcd.ca_file", config.etcd.ca_file),
                                   std::pair("etcd.certificate_file", config.etcd.certificate_file),
                                   std::pair("etcd.key_file", config.etcd.key_file)}) {
@@ -66,12 +93,14 @@ absl::Status CheckMachine(const ShardConfig& config) {
 }
 
 absl::Status CheckMachine(const RouterConfig& config) {
-  RETURN_IF_ERROR(CheckNode(config.node));
+  RETURN_IF_ERROR(CheckNode(config.node, config.fabric.link.underlay_mtu));
+  if (const std::string& name = config.uplink_route.interface; !name.empty())
+    RETURN_IF_ERROR(CheckInterface("uplink.interface", name, /*min_mtu=*/0));
   return CheckNamespace("uplink.network_namespace", config.uplink);
 }
 
 absl::Status CheckMachine(const HostConfig& config) {
-  RETURN_IF_ERROR(CheckNode(config.node));
+  RETURN_IF_ERROR(CheckNode(config.node, config.core.link.underlay_mtu));
   ASSIGN_OR_RETURN(const VmChanges changes, VmChanges::Load(config.vm_changes_file));
   const std::vector<VmConfig> vms = changes.ApplyTo(config.vms);
   for (const VmConfig& vm : vms) {

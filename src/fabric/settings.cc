@@ -11,12 +11,6 @@ namespace shardnat::fabric {
 absl::Status ValidateSettings(const Settings& settings) {
   constexpr size_t kMinRingBytes = 2 * sizeof(CopyChunk);
   constexpr size_t kMaxRingBytes = kMaxRingChunkCount * sizeof(CopyChunk);
-  for (const wire::RouterAddress& router : settings.routers) {
-    if (ToNumber(router.id) >= tunnel::kMaxRouterCount) {
-      return MakeInvalidArgument("routers lists {}, expected at most router-{}",
-                                 ToString(router.id), tunnel::kMaxRouterCount - 1);
-    }
-  }
   if (settings.probe_interval < 100us || settings.probe_interval > 100ms) {
     return MakeInvalidArgument("fast_path.probe_interval is {}, expected 100us to 100ms",
                                FormatDuration(settings.probe_interval));

@@ -18,7 +18,7 @@ Counter AnswerProbe(Memory& memory, ShardEntry& shard, uint64_t now_ns, uint8_t*
   tunnel::MacKey key;
   const uint64_t path =
       tunnel::GetRouterNumber(LoadUnaligned<tunnel::PathIndex>(datagram + offsetof(Probe, path)));
-  if (path >= tunnel::kMaxRouterCount || !tunnel::AuthenticateProbe(shard.keys, datagram, key)) {
+  if (path >= kMaxRouterCount || !tunnel::AuthenticateProbe(shard.keys, datagram, key)) {
     return Counter::kUnauthenticDatagram;
   }
   tunnel::StoreShared(tunnel::GetElement(shard.probed_rounds, path), round);

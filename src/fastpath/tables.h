@@ -171,7 +171,7 @@ struct ShardEntry {
   tunnel::KeyTable keys;
   tunnel::RouterTable routers;
   std::array<WorkerEntry, kMaxWorkerCount> workers;
-  std::array<tunnel::Round, tunnel::kMaxRouterCount> probed_rounds;
+  std::array<tunnel::Round, kMaxRouterCount> probed_rounds;
   std::array<uint32_t, 1024> ip_id_counters;
 };
 
@@ -188,7 +188,7 @@ inline tunnel::Stamp MakeStamp(const ShardEntry& shard, uint64_t now_ns) {
 struct alignas(kCacheLineSize) CpuEntry {
   std::array<uint64_t, std::bit_ceil(size_t{ToNumber(Counter::kCount)})> counters;
   bool has_counted_datagram;  // An echo skips the CPUs that serve no receive queue.
-  alignas(kCacheLineSize) std::array<tunnel::RoundCounters, tunnel::kMaxRouterCount> paths;
+  alignas(kCacheLineSize) std::array<tunnel::RoundCounters, kMaxRouterCount> paths;
 };
 
 inline void CountOutcome(CpuEntry& cpu, Counter outcome) {
@@ -201,7 +201,7 @@ inline void CountOutcome(CpuEntry& cpu, Counter outcome) {
 inline void CountDatagram(const ShardEntry& shard, CpuEntry& cpu, const tunnel::HopHeader& hop,
                           bool is_left_to_worker) {
   const uint64_t path = tunnel::GetRouterNumber(hop.path);
-  if (path < tunnel::kMaxRouterCount &&
+  if (path < kMaxRouterCount &&
       tunnel::IsCurrentRound(hop.round,
                              tunnel::LoadShared(tunnel::GetElement(shard.probed_rounds, path)))) {
     tunnel::StoreShared(cpu.has_counted_datagram, true);

@@ -123,6 +123,13 @@ absl::StatusOr<MacAddress> NetworkInterface::GetMacAddress() const {
   return ToMacAddress(request.ifr_hwaddr);
 }
 
+absl::StatusOr<size_t> NetworkInterface::GetMtu() const {
+  ifreq request{};
+  RETURN_IF_ERROR(os::CheckSystemCall(SendRequest(SIOCGIFMTU, request),
+                                      "cannot read the MTU of device {}", name_));
+  return static_cast<size_t>(request.ifr_mtu);
+}
+
 absl::Status NetworkInterface::SetMtu(size_t mtu) {
   ifreq request{};
   request.ifr_mtu = static_cast<int>(mtu);

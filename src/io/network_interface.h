@@ -45,6 +45,7 @@ class NetworkInterface {
   // Whether the interface is up and has a carrier.
   absl::StatusOr<bool> IsRunning() const;
   absl::StatusOr<MacAddress> GetMacAddress() const;
+  absl::StatusOr<size_t> GetMtu() const;
   absl::Status SetMtu(size_t mtu);
   absl::Status SetTransmitQueueLength(int packet_count);
   // On a TUN device the prefix length is 32.

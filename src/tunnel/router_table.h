@@ -9,8 +9,6 @@
 
 namespace shardnat::tunnel {
 
-inline constexpr uint32_t kMaxRouterCount = 256;
-
 constexpr PathIndex GetRouterPath(RouterId router) {
   return static_cast<PathIndex>(ToNumber(kFirstRouterPath) + ToNumber(router));
 }

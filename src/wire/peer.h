@@ -15,7 +15,6 @@
 namespace shardnat::wire {
 
 inline constexpr int kMaxWorkerCount = 64;
-inline constexpr int kMaxRouterCount = 1023;  // Router ids are below this value.
 
 enum class PeerKind : uint8_t { kShard, kRouter, kHost };
 
