@@ -234,6 +234,8 @@ FlowState TcpTracker::TrackData(FlowState state, const PacketView& segment, size
     state &= ~GetFinFlags(sender);  // Data after a FIN disproves that FIN.
   }
   if (!segment.HasTcpFlag(tcp::kFin)) return state;
+  // Like a RST, a FIN that follows a new SYN must not close the next connection's session.
+  if (HasFlag(kNewSyn)) return state;
   if ((state & GetFinFlags(sender)) == GetFinishedFlag(sender)) return state;
   // In a replay by several routers, an acknowledgment can precede its FIN.
   if (HasFlag(kAcked, sender) && end == last_acked_[sender]) return AcknowledgeFin(state, sender);
