@@ -59,7 +59,8 @@ void OwnerRelay::RelayInput(store::ReplicaId owner, const SliceInput& input) {
                           history.kept_copy_count < tunnel::HopHeader::kMaxKeptCopyCount &&
                           byte_count_ < context_.config.hold_queue_bytes;
   history.kept_copy_count += keeps_copy;
-  const store::ShardRegistration& shard = *context_.cluster_state->registrations.Find(owner.shard);
+  const store::ShardRegistration& shard =
+      *context_.peers.FindRegistration(*context_.cluster_state, owner.shard);
   output.SendToSlice(context_.now, relayed,
                      GetWorkerEndpoint(shard.endpoint, GetWorkerIndex(slice_, shard.worker_count),
                                        SocketIndex::kPrimary));

@@ -2,9 +2,36 @@
 
 namespace shardnat::shard {
 
+const store::ShardRegistration* PeerLinks::FindRegistration(const store::ClusterState& state,
+                                                            ShardId shard) const {
+  const store::ShardRegistration* watched = state.registrations.Find(shard);
+  const auto read = read_registrations_.find(shard);
+  const bool is_read_newer = watched != nullptr && read != read_registrations_.end() &&
+                             read->second.incarnation > watched->incarnation;
+  return is_read_newer ? &read->second : watched;
+}
+
+void PeerLinks::LearnRegistration(const store::ShardRegistration& registration) {
+  store::ShardRegistration& known = read_registrations_[registration.id];
+  if (registration.incarnation > known.incarnation) known = registration;
+}
+
+std::vector<ShardId> PeerLinks::ListUnconfirmedPeers(const store::ClusterState& state) const {
+  std::vector<ShardId> shards;
+  for (const auto& [peer, usage] : usages_) {
+    const auto shard = static_cast<ShardId>(peer.node);
+    const store::ShardRegistration* registration = FindRegistration(state, shard);
+    if (registration == nullptr || (!shards.empty() && shards.back() == shard)) continue;
+    if (!usage.link->IsUp() || usage.link->GetPeerIncarnation() > registration->incarnation) {
+      shards.push_back(shard);
+    }
+  }
+  return shards;
+}
+
 wire::Link* PeerLinks::UseLink(Time now, const store::ClusterState& state, ShardId shard,
                                SliceId slice) {
-  const store::ShardRegistration* registration = state.registrations.Find(shard);
+  const store::ShardRegistration* registration = FindRegistration(state, shard);
   if (registration == nullptr) return nullptr;
   const wire::PeerId peer =
       wire::MakePeerId(shard, GetWorkerIndex(slice, registration->worker_count));

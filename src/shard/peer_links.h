@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <vector>
 
 #include "absl/container/btree_map.h"
 #include "store/cluster_state.h"
@@ -13,6 +14,15 @@ namespace shardnat::shard {
 class PeerLinks {
  public:
   explicit PeerLinks(wire::LinkSet& links) : links_(links) {}
+
+  // Returns the newest known registration of `shard`, or null if `state` has none.
+  const store::ShardRegistration* FindRegistration(const store::ClusterState& state,
+                                                   ShardId shard) const;
+  // Takes a registration that was read from the store, and that the watch may not deliver.
+  void LearnRegistration(const store::ShardRegistration& registration);
+  // The shards that may have registered again: a link to them is down, or is to a later
+  // incarnation.
+  std::vector<ShardId> ListUnconfirmedPeers(const store::ClusterState& state) const;
 
   // Returns the link to the worker of `shard` that serves `slice`, and opens it if necessary.
   // Returns null if `shard` is not registered in `state`.
@@ -41,6 +51,7 @@ class PeerLinks {
 
   wire::LinkSet& links_;
   absl::btree_map<wire::PeerId, Usage> usages_;
+  absl::btree_map<ShardId, store::ShardRegistration> read_registrations_;
 };
 
 }  // namespace shardnat::shard

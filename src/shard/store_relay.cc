@@ -38,7 +38,7 @@ StoreRelay::StoreRelay(store::ReplicaId self, int worker_index, store::StoreClie
       links_(links),
       peers_(peers),
       handle_result_(std::move(handle_result)),
-      next_probe_time_(worker_index == 0 ? Time::min() : kNever) {}
+      probes_store_(worker_index == 0) {}
 
 store::RequestId StoreRelay::Submit(store::Transaction transaction) {
   const store::RequestId id = store_.Submit(transaction);
@@ -59,7 +59,16 @@ void StoreRelay::HandleStoreResult(store::RequestId id, const store::Transaction
   if (request == requests_.end()) return;
   request->second.has_failed_directly = true;
   if (!is_answered) return;
-  requests_.erase(request);
+  FinishRequest(id, result);
+}
+
+void StoreRelay::FinishRequest(store::RequestId id, const store::TransactionResult& result) {
+  requests_.erase(id);
+  for (const store::KeyValue& entry : result.reads) {
+    if (entry.revision == 0 || !entry.key.starts_with(store::kRegistrationKeyPrefix)) continue;
+    const auto registration = store::DecodeShardRegistration(entry);
+    if (registration.ok()) peers_.LearnRegistration(*registration);
+  }
   handle_result_(id, result);
 }
 
@@ -100,14 +109,23 @@ void StoreRelay::HandleRelayedResult(ShardId shard, store::RequestId id,
     return;
   }
   if (!access_.is_direct) access_.relay_shard = shard;
-  requests_.erase(entry);
-  handle_result_(id, result);
+  FinishRequest(id, result);
+}
+
+// A peer can restart with another address or worker count while this worker's watch is cut. One
+// read suffices to notice that cut.
+void StoreRelay::ReadPeerRegistrations(const store::ClusterState& state) {
+  for (const ShardId shard : peers_.ListUnconfirmedPeers(state)) {
+    Submit({.reads = {store::GetRegistrationKey(shard)}});
+    if (!access_.relay_shard) break;
+  }
 }
 
 Time StoreRelay::Poll(Time now, const store::ClusterState& state) {
   if (now >= next_probe_time_) {
     next_probe_time_ = now + kProbeInterval;
-    Submit({.reads = {store::GetIntentKey(self_.shard)}});
+    if (probes_store_) Submit({.reads = {store::GetIntentKey(self_.shard)}});
+    ReadPeerRegistrations(state);
   }
   Time deadline = next_probe_time_;
   std::vector<store::RequestId> failed_ids;

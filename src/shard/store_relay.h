@@ -58,6 +58,8 @@ class StoreRelay final : public store::StoreClient {
     store::RequestId id{};
   };
 
+  void FinishRequest(store::RequestId id, const store::TransactionResult& result);
+  void ReadPeerRegistrations(const store::ClusterState& state);
   void HandlePeerRequest(const PeerRequest& request, store::Transaction transaction);
   void AnswerPeer(const PeerRequest& request, const store::TransactionResult& result);
   void HandleRelayedResult(ShardId shard, store::RequestId id,
@@ -73,13 +75,14 @@ class StoreRelay final : public store::StoreClient {
   wire::LinkSet& links_;
   PeerLinks& peers_;
   const ResultHandler handle_result_;
+  const bool probes_store_;
 
   std::map<store::RequestId, Request> requests_;
   std::map<store::RequestId, PeerRequest> peer_requests_;  // By the id that `store_` gave them.
   StoreAccess access_;
   size_t failed_peer_count_ = 0;
   std::optional<ShardId> selected_peer_;
-  Time next_probe_time_;
+  Time next_probe_time_ = Time::min();
 };
 
 }  // namespace shardnat::shard
