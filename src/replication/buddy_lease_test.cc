@@ -53,7 +53,7 @@ TEST_F(BuddyLeaseTest, KeepaliveRepeatsALostCommitNotice) {
 TEST_F(BuddyLeaseTest, AckedRecordIsUnusableWhileAProposedLearnerLacksIt) {
   SetIntent(kShardB, store::Membership::kDraining);
   RunFor(kStep);
-  GetFaults(kShardA).is_cut_from_store = true;
+  GetFaults(kShardA).is_cut_at_next_write = true;
   ASSERT_TRUE(RunUntil(1s, [&] { return !delayed_writes().empty(); }));
   DropMessages([](int, int receiver, const Message&) { return receiver > kShardB; });
   const KeySetState::Key key = InsertKey(kShardA);
@@ -112,7 +112,7 @@ TEST_F(BuddyLeaseTest, ReadOfTheStoreRenewsNoLeaseOfABuddy) {
 TEST_F(BuddyLeaseTest, GrantEndsWithTheLeaseOfTheOwner) {
   SetIntent(kShardB, store::Membership::kDraining);
   RunFor(kStep);
-  GetFaults(kShardA).is_cut_from_store = GetFaults(kShardB).is_cut_from_store = true;
+  GetFaults(kShardA).is_cut_at_next_write = GetFaults(kShardB).is_cut_from_store = true;
   ASSERT_TRUE(RunUntil(1s, [&] { return !delayed_writes().empty(); }));
   DropMessages([](int, int receiver, const Message&) { return receiver > kShardB; });
   ASSERT_TRUE(RunUntil(kSettings.lease, [&] { return !IsTranslating(kShardA); }));

@@ -94,9 +94,13 @@ std::optional<WitnessSet::Summary> FailureDetector::QueryWitnesses(
     if (!witnesses && duration >= query_delay) witnesses.emplace(context_, record_, excluded_shard);
     if (witnesses) witnesses->SendQueries();
   }
-  if (!witnesses) return std::nullopt;
-  const WitnessSet::Summary summary = witnesses->Summarize(now);
-  if (summary.is_record_outdated || summary.is_report_pending) return std::nullopt;
+  const auto summary = witnesses ? std::optional(witnesses->Summarize(now)) : std::nullopt;
+  if (!summary || summary->is_record_outdated) {
+    // Both waits are for a later record, which no watch delivers to a shard cut from the store.
+    records_.RequestRead();
+    return std::nullopt;
+  }
+  if (summary->is_report_pending) return std::nullopt;
   return summary;
 }
 

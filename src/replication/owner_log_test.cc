@@ -17,7 +17,7 @@ class OwnerLogTest : public ReplicaFixture<4> {
   // Returns once A has submitted replace_buddy(C), which the store has not received.
   void DelayProposal() {
     StartPlannedReplacement();
-    GetFaults(kShardA).is_cut_from_store = true;
+    GetFaults(kShardA).is_cut_at_next_write = true;
     ASSERT_TRUE(RunUntil(1s, [&] { return !delayed_writes().empty(); }));
   }
 };

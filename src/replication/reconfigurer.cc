@@ -168,7 +168,11 @@ void Reconfigurer::DriveLearner(Time now, Reason reason,
       (reason == Reason::kBothUnusable && learner.health() == Health::kUnusable);
   const bool is_needed = reason != Reason::kNone || preferred_buddy == learner.follower();
   if (!has_failed && is_needed) {
-    if (log_.CanProposeLearner() && records_.CanWrite(now)) {
+    if (!log_.CanProposeLearner()) return;
+    // Until the store answers a proposal, every commit needs both the buddy and the learner.
+    if (!log_.is_learner_proposed() && !records_.HasRecentAnswer(now)) {
+      records_.RequestRead();
+    } else if (records_.CanWrite(now)) {
       log_.MarkLearnerProposed();
       records_.SubmitReplaceBuddy(now, learner.follower());
     }
@@ -215,7 +219,7 @@ Time Reconfigurer::ProveLivenessInStore(Time now) {
       std::max(first_timeout, GetLivenessProofTimeout(generation - generation_before_proofs_));
   const Time due_time = liveness_proof_time_ + timeout / kProofsPerTimeout;
   if (now < due_time) return due_time;
-  if (!log_.is_learner_proposed() && records_.CanWrite(now)) {
+  if (!log_.is_learner_proposed() && !log_.CanProposeLearner() && records_.CanWrite(now)) {
     liveness_proof_time_ = now;
     records_.SubmitForcedWrite(now);
   }

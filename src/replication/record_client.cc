@@ -42,7 +42,8 @@ void RecordClient::HandleClusterChange() {
   if (watched == nullptr || *watched != record_) needs_read_ = true;
 }
 
-bool RecordClient::HandleResult(store::RequestId id, const store::TransactionResult& result) {
+bool RecordClient::HandleResult(Time now, store::RequestId id,
+                                const store::TransactionResult& result) {
   if (read_.id != id && write_.id != id) return false;
   const bool is_write = write_.id == id;
   Request& request = is_write ? write_ : read_;
@@ -51,6 +52,7 @@ bool RecordClient::HandleResult(store::RequestId id, const store::TransactionRes
     if (is_write) context_.counters.Add(Counter::kUnknownOutcome);
     needs_read_ = true;
   } else {
+    last_answer_time_ = now;
     HandleRead(request, result.reads.at(0));
   }
   return true;
@@ -106,6 +108,10 @@ void RecordClient::RequestRead() {
 
 bool RecordClient::CanWrite(Time now) const {
   return !needs_repair_ && now >= GetNextSubmitTime(write_);
+}
+
+bool RecordClient::HasRecentAnswer(Time now) const {
+  return now <= last_answer_time_ + context_.settings.store_retry_interval;
 }
 
 void RecordClient::SubmitSwap(Time now) { SubmitSuccessor(now, MakeSwappedRecord(record_)); }

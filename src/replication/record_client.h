@@ -22,7 +22,7 @@ class RecordClient {
   void Learn(const store::SliceRecord& record);
   void HandleClusterChange();
   // Returns false if request `id` is not this client's.
-  bool HandleResult(store::RequestId id, const store::TransactionResult& result);
+  bool HandleResult(Time now, store::RequestId id, const store::TransactionResult& result);
 
   // Submits the reads and repairs that are due. Returns the time of the next call.
   Time Poll(Time now);
@@ -31,6 +31,8 @@ class RecordClient {
   void RequestRead();
 
   bool CanWrite(Time now) const;
+  // Whether the store has just answered a request, so that a write will probably have an outcome.
+  bool HasRecentAnswer(Time now) const;
 
   // The transitions. Each requires CanWrite() and applies only if the store holds record(). The
   // caller sees the outcome as a change of record(), possibly much later, and otherwise tries
@@ -68,6 +70,7 @@ class RecordClient {
   store::SliceRecord record_;
   store::Transaction::Condition stored_;  // What the store is believed to hold.
   Time confirmation_time_ = Time::min();
+  Time last_answer_time_ = Time::min();
   Request read_;
   Request write_;
   bool needs_read_ = false;

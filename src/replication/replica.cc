@@ -78,7 +78,7 @@ void Replica::Handle(Time now, store::ReplicaId sender, const WitnessReport& rep
 
 bool Replica::HandleStoreResult(Time now, store::RequestId id,
                                 const store::TransactionResult& result) {
-  if (!records_.HandleResult(id, result)) return false;
+  if (!records_.HandleResult(now, id, result)) return false;
   Reconcile(now);
   return true;
 }

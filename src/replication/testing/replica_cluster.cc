@@ -53,6 +53,9 @@ class ReplicaCluster::Process final : public Environment, public store::StoreCli
   store::RequestId Submit(store::Transaction transaction) override {
     const store::RequestId id{++cluster_.last_unique_number_};
     store::TransactionResult result;
+    if (!transaction.writes.empty() && std::exchange(faults_.is_cut_at_next_write, false)) {
+      faults_.is_cut_from_store = true;
+    }
     if (!faults_.is_cut_from_store) {
       result = cluster_.store_.Execute(transaction);
     } else if (!transaction.writes.empty()) {
@@ -137,7 +140,7 @@ class ReplicaCluster::Process final : public Environment, public store::StoreCli
 
   ReplicaCluster& cluster_;
   const int index_;
-  const Faults& faults_;
+  Faults& faults_;
   store::ClusterStateBuilder builder_;
   store::ClusterStatePointer cluster_state_;
   std::pair<uint64_t, store::Revision> watched_version_;

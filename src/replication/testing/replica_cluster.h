@@ -36,6 +36,8 @@ class ReplicaCluster {
     Health health = Health::kHealthy;
     // Its requests time out and go to delayed_writes(), and its watch stops.
     bool is_cut_from_store = false;
+    // Its next write sets `is_cut_from_store`, and is the first request to be delayed.
+    bool is_cut_at_next_write = false;
     // Its requests apply, but time out, and its watch stops.
     bool loses_store_replies = false;
     bool has_stopped_watch = false;

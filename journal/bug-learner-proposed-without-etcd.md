@@ -1,0 +1,17 @@
+# While etcd was down, a healthy pair came to depend on a third shard
+
+**Found by** a model tester of failover. A shard without any replica returned while etcd was down, and then crashed. Half of all slices stalled.
+
+**Cause.** Owners proposed the returned shard as their buddy. A write without an answer may have applied, so from then on each commit needed the old buddy and
+the learner. Only another write ends that doubt. A buddy that was briefly silent during the outage had the same effect.
+
+**Fix.** An owner proposes a learner only within 50 ms of an answer from etcd, and reads the record to get one. Until then it can drop the learner by itself.
+
+**What remains.** etcd can answer that read and then not the write. The owner cannot tell this from a write that applied just before the outage, after which
+the learner may take over. So it must not commit without the learner; `LEARNER_CATCHES_UP` and `WAIT_FOR_NEW_REVISION` in the model are these rules. The fix only
+delays a proposal, so the model is unchanged. An etcd that serves reads and refuses writes, as it does when its disk quota is full, still passes the check.
+
+**Cost.** One read before a replacement, unless a takeover's write has just been answered.
+
+**Tests.** `StoreOutageTest.PairDoesNotDependOn*` and `test_shard_that_returns_and_crashes_while_etcd_is_down_stalls_no_slice`. The unit tests of a pending
+proposal cut the owner from the store before it proposed. They now cut it at the proposal, with the same assertions.
