@@ -11,7 +11,7 @@ SessionTable::SessionTable(const Settings& settings, Ipv4Prefix prefix, Random& 
     : SessionStore(PortSpace(prefix, settings), random),
       delegate_(delegate),
       mirror_(mirror),
-      port_quarantine_(settings.port_quarantine),
+      port_quarantine_(settings.port_quarantine_same_remote),
       clock_(now),
       ports_(GetArena(), settings, GetPortSpace(), random),
       lifetimes_(*this, GetArena(), settings, clock_),
