@@ -36,8 +36,9 @@ void AddReopenCommand(CLI::App& group) {
         ASSIGN_OR_RETURN(const auto client, OperatorClient::Open(context.state_directory));
         RETURN_IF_ERROR(ReopenSlices(*client, prefix));
         const std::string name = prefix ? ToString(*prefix) : "Every slice";
-        context.PrintResult({{"prefix", prefix ? nlohmann::json(name) : nlohmann::json()}},
-                            fmt::format("{} is open to new flows once its port quarantine has ended.", name));
+        context.PrintResult(
+            {{"prefix", prefix ? nlohmann::json(name) : nlohmann::json()}},
+            fmt::format("{} is open to new flows once its port quarantine has ended.", name));
         return absl::OkStatus();
       });
   CLI::App& selection = *command.add_option_group("Slices")->require_option(1);
