@@ -105,7 +105,6 @@ class Cluster final : public Gateway, private host::VmPacketSink, private Packet
     // A killed process runs no destructor, so its tables stay as they are.
     std::vector<std::unique_ptr<NodeCore>> killed_cores;
     CounterMap counters_before_crashes;
-    std::vector<host::ConnectionTable::Entry> connection_entries;  // They outlive a host agent.
   };
 
   Machine& GetOrCreateMachine(Node node);

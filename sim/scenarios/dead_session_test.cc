@@ -84,15 +84,30 @@ TEST(DeadSessionTest, NoStaleCopiesKeepAClosedConnection) {
       }
       for (size_t index = sent_count; index < segments.size(); ++index) send(index);
 
-      // Real copies arise behind the host. These have passed it, so it needs another close.
-      DropResetsOfVms(sim);
-      for (const uint32_t sequence : {1, 2}) {
-        flow.ExchangePacket(Side::kVm, {.tcp_flags = kRst | kAck, .sequence = sequence});
+      for (const Time end = sim.now() + 20s; sim.now() < end && sim.CountSessions() != 0;) {
+        const uint64_t keepalive_count = sim.counters()["keepalives"];
+        sim.RunFor(500ms);
+        if (sim.counters()["keepalives"] == keepalive_count) continue;
+        for (const uint32_t keepalive_ack : {1, 2}) {
+          flow.ExchangePacket(Side::kVm, {.tcp_flags = kRst, .sequence = keepalive_ack});
+        }
       }
-      sim.RunUntil([&] { return sim.CountSessions() == 0; }, 20s, 500ms);
       EXPECT_EQ(sim.CountSessions(), 0) << "sent_count " << sent_count << ", subset " << subset;
     }
   }
+}
+
+TEST(DeadSessionTest, ResetOfAKeepaliveThatASegmentHasCrossedReachesNoServer) {
+  DeadSessionScenario sim;
+  FlowSpec spec = sim.MakeFlowSpec();
+  spec.inside_port = 40'000;
+  RawFlow flow(sim, spec);
+  sim.cluster().CrashNode(kShardA);
+  ASSERT_TRUE(sim.RunUntil([&] { return sim.counters()["keepalives"] != 0; }, 10s, 10ms));
+  flow.ExchangePacket(Side::kServer, {.sequence = 1, .ack = 1});
+  EXPECT_TRUE(flow.ExchangePacket(Side::kVm, {.tcp_flags = kRst, .sequence = 1}).empty());
+  sim.RunFor(1min);
+  EXPECT_EQ(sim.CountSessions(), 1);
 }
 
 TEST(DeadSessionTest, SimultaneousCloseOnAnIsolatedOwnerEnds) {
@@ -120,7 +135,7 @@ TEST(DeadSessionTest, KeepalivesOfRepeatedOwnersDoNotKeepAnAbandonedConnection) 
     sim.CrashAndRestartOwner();
   }
   sim.RunFor(10s);
-  EXPECT_GT(sim.cluster().GetCounter(kAllShards, "shard.keepalive_sent"), 1);
+  EXPECT_GT(sim.counters()["keepalives"], 1);
   EXPECT_EQ(sim.CountSessions(), 0);
 }
 
@@ -172,7 +187,7 @@ TEST(DeadSessionTest, CloseThroughALostBuddyEndsAConnectionThatHasAnsweredKeepal
   const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec());
   sim.cluster().CrashNode(kShardB);
   sim.RunFor(140s);
-  ASSERT_EQ(sim.cluster().GetCounter(kAllShards, "shard.keepalive_sent"), 2);
+  ASSERT_EQ(sim.counters()["keepalives"], 2);
   const Node buddy = sim.GetBuddy(sim.kSlice);
   sim.CutLinks({kShardA}, {kAllRouters, buddy});
   sim.traffic().ResetFlow(flow, Side::kServer);

@@ -44,6 +44,7 @@ void CloseConnectionsUnnoticed(OwnershipScenario& sim) {
 }
 
 TEST(KeepaliveTest, ConnectionsThatClosedWithoutABuddyEndAndALiveOneStays) {
+  // Unless it restarts, the host agent answers for the two connections that had FINs.
   for (const bool does_agent_restart : {true, false}) {
     OwnershipScenario sim;
     CloseConnectionsUnnoticed(sim);
@@ -55,8 +56,7 @@ TEST(KeepaliveTest, ConnectionsThatClosedWithoutABuddyEndAndALiveOneStays) {
     ExpectDeadSessionsToEnd(sim, 20s);
     sim.RunFor(5min);
     EXPECT_EQ(CountSessions(sim), 1);
-    EXPECT_EQ(sim.cluster().GetCounter(kAllShards, "shard.keepalive_sent"), 4 + 2);
-    EXPECT_TRUE(sim.traffic().TakeRawPackets().empty());
+    EXPECT_EQ(sim.counters()["keepalives"], (does_agent_restart ? 4 : 2) + 2);
     sim.AuditAllFlows();
   }
 }
@@ -74,16 +74,14 @@ TEST(KeepaliveTest, OwnerAfterAHandoffProbesAHalfClosedConnection) {
   OwnershipScenario sim;
   sim.traffic().SendFin(sim.ConnectFlow(sim.MakeFlowSpec()), Side::kVm);
   sim.RunFor(10s);
-  ASSERT_EQ(sim.cluster().GetCounter(kAllShards, "shard.keepalive_sent"), 1);
+  ASSERT_EQ(sim.counters()["keepalives"], 1);
   ASSERT_TRUE(sim.administrator().EvacuateShard(kShardA).ok());
   sim.RunFor(10s);
-  EXPECT_EQ(sim.cluster().GetCounter(kAllShards, "shard.keepalive_sent"), 2);
+  EXPECT_EQ(sim.counters()["keepalives"], 2);
 }
 
 TEST(KeepaliveTest, UnansweredSynsEndAfterADelayedTakeover) {
-  Options options;
-  options.shard.slice.nat.timeouts.tcp_opening = 8s;
-  OwnershipScenario sim(options);
+  OwnershipScenario sim;
   FlowSpec spec = sim.MakeFlowSpec();
   spec.is_server_silent = true;
   const Flow& abandoned = sim.ConnectFlow(spec, 10ms);
@@ -94,16 +92,12 @@ TEST(KeepaliveTest, UnansweredSynsEndAfterADelayedTakeover) {
   sim.RunFor(400ms);
   sim.network().RemoveRule(rule);
   ASSERT_TRUE(sim.WaitUntilHealthy());
-  sim.RunFor(6s);
-  for (const auto& session : sim.cluster().ListSessions(kShardB, kSlice)) {
-    EXPECT_EQ(session.state, "opening");
-  }
-  sim.cluster().SendFromVm(pending.vm, packet::BuildPacket({.source = pending.key.inside,
-                                                            .destination = pending.key.remote,
-                                                            .tcp_flags = packet::tcp::kAck}));
-  ExpectDeadSessionsToEnd(sim, 14s);
-  sim.RunFor(10min);
+  ExpectDeadSessionsToEnd(sim, 20s);
+
+  sim.RunFor(10min);  // A socket in SYN-SENT ignores a keepalive that acknowledges its SYN.
   EXPECT_EQ(CountSessions(sim), 1);
+  sim.traffic().AbandonConnect(pending);
+  ExpectDeadSessionsToEnd(sim, 45s);
 }
 
 TEST(KeepaliveTest, CloseWhoseFirstFinTheFailedOwnerSawEnds) {
@@ -134,23 +128,36 @@ TEST(KeepaliveTest, ResetAfterLostDataEndsASessionWithoutATakeover) {
   ExpectDeadSessionsToEnd(sim, 20s);
 }
 
-TEST(KeepaliveTest, AnyLaterSegmentCancelsAReportedClose) {
+TEST(KeepaliveTest, ResetOfAKeepaliveReachesNoServerAndAnyLaterSegmentCancelsIt) {
   for (const Side sender : {Side::kVm, Side::kServer}) {
     OwnershipScenario sim;
     FlowSpec spec = sim.MakeFlowSpec();
     spec.inside_port = 40'000;
     RawFlow flow(sim, spec);
     TakeOver(sim);
-    DropResetsOfVms(sim);
-    flow.ExchangePacket(Side::kVm, {.tcp_flags = kRst, .sequence = 1});
-    sim.RunFor(14s);
-    ASSERT_EQ(sim.cluster().ListSessions(kShardB, kSlice).at(0).state, "closed");
+    sim.RunFor(6s);
+    sim.traffic().TakeRawPackets();  // Replayed copies of the handshake.
+    EXPECT_TRUE(flow.ExchangePacket(Side::kVm, {.tcp_flags = kRst, .sequence = 1}).empty());
+    sim.RunFor(9s);
     EXPECT_TRUE(flow.IsTranslated(sender, {.sequence = 1, .ack = 1}));
-    EXPECT_EQ(sim.cluster().ListSessions(kShardB, kSlice).at(0).state, "established");
-    flow.ExchangePacket(Side::kVm, {.sequence = 1, .ack = 1});
-    sim.RunFor(3min);
+    sim.RunFor(2min);  // The VM answers no further keepalive.
     EXPECT_TRUE(flow.IsTranslated(Side::kServer, {.sequence = 1, .ack = 1}));
   }
+}
+
+TEST(KeepaliveTest, StaleSynAndAckDoNotKeepAClosedConnection) {
+  OwnershipScenario sim;
+  const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec());
+  sim.traffic().CloseFlow(flow, Side::kServer);
+  sim.RunFor(100ms);
+  for (const uint8_t flags : {packet::tcp::kSyn, packet::tcp::kAck}) {
+    sim.cluster().SendFromVm(flow.vm, packet::BuildPacket({.source = flow.key.inside,
+                                                           .destination = flow.key.remote,
+                                                           .tcp_flags = flags}));
+    sim.RunFor(100ms);
+  }
+  ASSERT_EQ(sim.traffic().ListDeadFlows().size(), 1);
+  ExpectDeadSessionsToEnd(sim, 20s);
 }
 
 TEST(KeepaliveTest, ResetThatPassesTheBuddyEndsTheSessionAndReachesNoServer) {
@@ -161,7 +168,7 @@ TEST(KeepaliveTest, ResetThatPassesTheBuddyEndsTheSessionAndReachesNoServer) {
   sim.traffic().ResetFlow(flow, Side::kServer);
   sim.RunFor(16s);
   EXPECT_EQ(sim.GetOwner(sim.kSlice), kShardA);
-  EXPECT_EQ(sim.cluster().GetCounter(kAllShards, "shard.keepalive_sent"), 1);
+  EXPECT_EQ(sim.counters()["keepalives"], 1);
   EXPECT_TRUE(sim.traffic().TakeRawPackets().empty());
   EXPECT_TRUE(sim.cluster().ListSessions(kShardA, sim.kSlice).empty());
 }
@@ -190,7 +197,7 @@ TEST(KeepaliveTest, HandoffAloneSendsNone) {
   ASSERT_TRUE(sim.administrator().EvacuateShard(kShardA).ok());
   sim.RunFor(20s);
   EXPECT_EQ(sim.GetOwner(kSlice), kShardB);
-  EXPECT_EQ(sim.cluster().GetCounter(kAllShards, "shard.keepalive_sent"), 0);
+  EXPECT_EQ(sim.counters()["keepalives"], 0);
 }
 
 }  // namespace

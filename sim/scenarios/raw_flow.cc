@@ -39,13 +39,6 @@ bool RawFlow::IsTranslated(Side sender, const packet::PacketSpec& spec) {
          (sender == Side::kVm ? !received[0].vm : received[0].vm == spec_.vm.id);
 }
 
-void DropResetsOfVms(Scenario& sim) {
-  const auto is_reset = [](const Message& message) {
-    return packet::ParsePacket(GetTunneledPacket(message.datagram)).HasTcpFlag(packet::tcp::kRst);
-  };
-  sim.network().DropMessages({.from = {kAllHosts}, .filter = is_reset});
-}
-
 std::vector<RawPacket> CollectRawPackets(Scenario& sim) {
   sim.RunFor(10ms);
   return sim.traffic().TakeRawPackets();

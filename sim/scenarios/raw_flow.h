@@ -27,9 +27,6 @@ class RawFlow {
   Endpoint public_endpoint_;
 };
 
-// From now on, only a VM's host sees its RSTs.
-void DropResetsOfVms(Scenario& sim);
-
 // Waits for the packets in transit and returns those that no Flow sent.
 std::vector<RawPacket> CollectRawPackets(Scenario& sim);
 

@@ -58,8 +58,7 @@ class SessionTable : public SessionStore {
   // Quarantines the session's port and reports its end to the flow log.
   void RemoveSession(Time now, Session& session);
 
-  // Quarantines every port of the empty table, whose addresses an earlier table has used. Their
-  // remote endpoints are unknown, so it lasts for Settings::port_quarantine_same_remote.
+  // Quarantines every port of the empty table, after the loss of both replicas.
   void QuarantineAllPorts(Time now);
   bool AreAllPortsQuarantined() const { return ports_.GetFullQuarantineDeadline().has_value(); }
   // Ends a bounded number of quarantines and returns the time of the next call.
@@ -70,9 +69,7 @@ class SessionTable : public SessionStore {
   }
   // Tells the flow log that this table holds every session of the slice. Call it on each poll in
   // which this replica is an owner with a lease or a synchronized buddy.
-  void ReportSynchronized(Time now, Time confirmed_time) {
-    flow_reporter_.ReportSynchronized(now, confirmed_time, is_owned_);
-  }
+  void ReportSynchronized(Time now) { flow_reporter_.ReportSynchronized(now, is_owned_); }
 
   // In a table that is not populated, the first chunks of a snapshot stall the worker with two
   // faults for each page. The start of a snapshot schedules more memory.
@@ -101,7 +98,7 @@ class SessionTable : public SessionStore {
  private:
   SessionDelegate& delegate_;
   SessionMirror& mirror_;
-  const Duration same_remote_quarantine_;
+  const Duration port_quarantine_;
   const TickClock clock_;
   PortAllocator ports_;
   SessionLifetimes lifetimes_;

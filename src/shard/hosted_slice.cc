@@ -168,12 +168,6 @@ void HostedSlice::HoldInput(const SliceInput& input) {
   context_.counters.Add(ShardCounter::kFramesHeld);
 }
 
-void HostedSlice::TakeHeldInput(absl::FunctionRef<void(const SliceInput&)> handle_input) {
-  for (; !hold_queue_.IsEmpty(); hold_queue_.RemoveOldest()) {
-    handle_input(hold_queue_.GetOldest().input.GetView());
-  }
-}
-
 Time HostedSlice::ReleaseHeldInput() {
   relay_.Poll([this](const SliceInput& copy) { HoldInput(copy); });
   if (hold_queue_.IsEmpty()) return kNever;
@@ -208,11 +202,10 @@ Time HostedSlice::Poll(InputState input_state) {
     return std::pair(replica_.GetRole(), replica_.GetDisposition(now));
   };
   const auto [role, disposition] = get_duties();
-  const Time lease_end_time = replica_.GetTranslationEndTime();
   if (disposition == Disposition::kTranslate ||
       (disposition == Disposition::kRelay && role == replication::Role::kBuddy &&
-       FindOwnerLink() != nullptr && now < lease_end_time)) {
-    slice_.ReportSynchronized(now, lease_end_time - context_.config.replication.lease);
+       FindOwnerLink() != nullptr)) {
+    slice_.ReportSynchronized(now);
   }
 
   // The replica comes last, so that it sends the records of this iteration.

@@ -44,7 +44,8 @@ std::string_view GetName(Activity activity) {
                                         "reachability_query_answered",
                                         "flow_referred",
                                         "referral_returned",
-                                        "referral_recovered"};
+                                        "referral_recovered",
+                                        "closure_waived"};
   static_assert(kNames.size() == ToNumber(Activity::kCount));
   return kNames[ToNumber(activity)];
 }

@@ -115,9 +115,7 @@ void Slice::HandleVmChange(VmId vm) {
   if (ownership_) ownership_->HandleVmChange(vm);
 }
 
-void Slice::ReportSynchronized(Time now, Time confirmed_time) {
-  table_->sessions().ReportSynchronized(now, confirmed_time);
-}
+void Slice::ReportSynchronized(Time now) { table_->sessions().ReportSynchronized(now); }
 
 void Slice::HandlePacket(Time now, nat::Direction direction, const PacketHeader& header,
                          MutableBytes packet) {

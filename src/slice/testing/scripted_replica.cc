@@ -123,8 +123,7 @@ void ScriptedReplica::ReceiveFromVm(const packet::PacketSpec& spec, PacketHeader
 void ScriptedReplica::AnswerReachabilityQueries() {
   for (packet::StoredPacket& delivery : std::exchange(deliveries, {})) {
     const packet::PacketView query = delivery.GetView();
-    if (!packet::IsIcmpError(query, packet::IcmpError::kReachabilityQuery) ||
-        packet::ReadConnectionProbe(query)) {
+    if (!packet::IsIcmpError(query, packet::IcmpError::kReachabilityQuery)) {
       deliveries.push_back(std::move(delivery));
       continue;
     }
