@@ -1,0 +1,46 @@
+// Packets around the replacement of a buddy.
+
+#include <gtest/gtest-spi.h>
+
+#include "sim/scenarios/ownership_scenario.h"
+#include "sim/scenarios/raw_flow.h"
+
+namespace shardnat::sim {
+namespace {
+
+using packet::tcp::kAck;
+using packet::tcp::kRst;
+using packet::tcp::kSyn;
+
+constexpr SliceId kSlice = OwnershipScenario::kSlice;
+
+TEST(ReplacedBuddyTest, ReusedTupleKeepsTheEndpointThatASilentBuddyMayTranslate) {
+  OwnershipScenario sim;
+  FlowSpec spec = sim.MakeFlowSpec();
+  spec.inside_port = 40'000;
+  RawFlow flow(sim, spec);
+  sim.RunFor(12s);
+  ASSERT_TRUE(sim.administrator().DrainShard(kShardA).ok());  // A new session would be elsewhere.
+  sim.RunFor(1s);
+
+  sim.CutLinks({kShardB}, {kAllShards, kStore});
+  flow.ExchangePacket(Side::kServer, {.tcp_flags = kRst | kAck, .sequence = 1, .ack = 1});
+  flow.SendPacket(Side::kVm,
+                  flow.BuildPacket(Side::kVm, {.tcp_flags = kSyn, .sequence = 50'000'000}));
+  sim.RunFor(800ms);
+  ASSERT_NE(sim.GetBuddy(kSlice), kShardB);
+  ASSERT_TRUE(sim.cluster().GetReplicaStatus(kShardB, kSlice)->may_translate);
+  ASSERT_EQ(sim.cluster().ListSessions(kShardB, kSlice).at(0).state, "established");
+
+  const std::vector<RawPacket> received = CollectRawPackets(sim);
+  const auto syn = std::ranges::find_if(received, [](const RawPacket& raw) { return !raw.vm; });
+  ASSERT_NE(syn, received.end());
+  // Known issue: the new buddy commits a Delete that the replaced one has not applied.
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_EQ(packet::ParsePacket(syn->bytes).flow_source, flow.GetPublicEndpoint())
+          << "P0: two replicas may translate one connection to different endpoints",
+      "P0: two replicas");
+}
+
+}  // namespace
+}  // namespace shardnat::sim
