@@ -33,5 +33,4 @@ two ports. So the owner deletes no older session for a lease after a replacement
 A buddy that learns of its replacement returns its lease, so a planned change costs nothing. The rule delays the end of closed
 sessions, and therefore applies only with `slice::Settings::buddy_translates`.
 
-One case remains. A Delete that was logged after the buddy fell silent, and before its replacement, is still committed. If that tuple is reused within the
-lease, and a router still sends to the old buddy, that connection sees two ports. Both belong to its own flow, so P2 holds.
+The owner also [revokes the Deletes](bug-replaced-buddy-keeps-deleted-session.md) that are uncommitted at the replacement.

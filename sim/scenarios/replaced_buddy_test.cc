@@ -1,7 +1,5 @@
 // Packets around the replacement of a buddy.
 
-#include <gtest/gtest-spi.h>
-
 #include "sim/scenarios/ownership_scenario.h"
 #include "sim/scenarios/raw_flow.h"
 
@@ -35,11 +33,8 @@ TEST(ReplacedBuddyTest, ReusedTupleKeepsTheEndpointThatASilentBuddyMayTranslate)
   const std::vector<RawPacket> received = CollectRawPackets(sim);
   const auto syn = std::ranges::find_if(received, [](const RawPacket& raw) { return !raw.vm; });
   ASSERT_NE(syn, received.end());
-  // Known issue: the new buddy commits a Delete that the replaced one has not applied.
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_EQ(packet::ParsePacket(syn->bytes).flow_source, flow.GetPublicEndpoint())
-          << "P0: two replicas may translate one connection to different endpoints",
-      "P0: two replicas");
+  EXPECT_EQ(packet::ParsePacket(syn->bytes).flow_source, flow.GetPublicEndpoint())
+      << "P0: two replicas may translate one connection to different endpoints";
 }
 
 }  // namespace

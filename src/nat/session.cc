@@ -3,7 +3,8 @@
 namespace shardnat::nat {
 
 std::string_view GetStateName(const Session& session) {
-  if (session.status == SessionStatus::kPending) return "pending";
+  if (session.status == SessionStatus::kPending || session.status == SessionStatus::kRestoring)
+    return "pending";
   if (session.status == SessionStatus::kDeleting) return "deleting";
   if (session.status == SessionStatus::kUnconfirmed) return "unconfirmed";
   if (session.protocol != packet::Protocol::kTcp) return "active";

@@ -26,6 +26,7 @@ enum class SessionStatus : uint8_t {
   kLive,         // The only status in which packets are translated.
   kDeleting,     // The Delete is not committed. Outbound packets wait, and then find no session.
   kUnconfirmed,  // It was pending or deleting when this replica lost ownership.
+  kRestoring,    // Its Delete is revoked by a record that is not committed. Outbound packets wait.
 };
 
 // Binds one flow to one public endpoint.

@@ -93,6 +93,20 @@ void SessionLogger::Delete(Session& session) {
   uncommitted_deletes_.push_back({LogRecord(record), table_.GetId(session)});
 }
 
+void SessionLogger::RevokeUncommittedDeletes(Time now) {
+  // The commit of a record that precedes the Delete must not make the session live.
+  std::erase_if(uncommitted_creates_, [&](const UncommittedChange& change) {
+    return table_.GetSession(change.id)->status == SessionStatus::kDeleting;
+  });
+  for (const UncommittedChange& change : std::exchange(uncommitted_deletes_, {})) {
+    Session& session = *table_.GetSession(change.id);
+    session.status = SessionStatus::kRestoring;
+    table_.timers().UpdateTimer(session);
+    uncommitted_creates_.push_back(
+        {LogRecord(table_.lifetimes().DescribeSession(now, session)), change.id});
+  }
+}
+
 UpdateRecord SessionLogger::DescribeUpdate(Time now, const Session& session) const {
   UpdateRecord record{session.GetPublicEndpoint(),
                       table_.lifetimes().DescribeProgress(now, session)};

@@ -39,6 +39,8 @@ class SessionLogger {
   PortRefusal CheckCreate(const packet::FlowKey& flow, VmId vm) const;
   // Logs the Delete of the live `session`. The commit removes it and quarantines its port.
   void Delete(Session& session);
+  // Logs each session again whose Delete is not committed. The commit makes it live.
+  void RevokeUncommittedDeletes(Time now);
   // Logs the current state of `session` and returns the log index.
   uint64_t LogUpdate(Time now, const Session& session);
   // The same within about kCheckpointDelay, for a change that a takeover may lose.

@@ -64,6 +64,7 @@ void OwnerLog::HandleRecord(Time now, const store::SliceRecord& record) {
       replaced_buddies_.AddBuddy(*record_.buddy, record.generation,
                                  {now, now + context_.settings.lease});
       state_.SetStaleLease(GetStaleLease());
+      state_.HandleBuddyReplacement(now);
     }
     is_learner_proposed_ = false;
     if (learner_ && record.buddy == learner_->follower()) {

@@ -110,6 +110,10 @@ class ReplicatedState {
   // owner's.
   virtual void SetStaleLease(StaleLease lease) = 0;
 
+  // Follows the SetStaleLease() for a replaced buddy, which may lack every uncommitted record. The
+  // state must revoke its uncommitted Deletes by appending, or a flow could get a second endpoint.
+  virtual void HandleBuddyReplacement(Time /*now*/) {}
+
   // At most two readers exist at once, and none outlives the ownership.
   virtual std::unique_ptr<SnapshotReader> StartSnapshot() = 0;
 

@@ -77,6 +77,9 @@ class Slice final : public replication::ReplicatedState {
   void SetStaleLease(replication::StaleLease lease) override {
     table_->sessions().lifetimes().SetStaleLease(lease.replacement_time, lease.end_time);
   }
+  void HandleBuddyReplacement(Time now) override {
+    table_->nat().logger().RevokeUncommittedDeletes(now);
+  }
   std::unique_ptr<replication::SnapshotReader> StartSnapshot() override;
   bool AppendDeferredRecords(Time now) override;
   void StopOwning(Time now) override;

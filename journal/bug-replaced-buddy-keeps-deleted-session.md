@@ -1,0 +1,19 @@
+# A replaced buddy kept a session that its owner had deleted
+
+**Found by** reasoning about the buddy's lease, and then shown in the simulator. A buddy is cut from the other shards, but a router still reaches it. Before
+the owner replaces it, a connection closes and its tuple is reused. The new connection got another public endpoint, while the old buddy translated the same
+tuple to the first one until its lease ended.
+
+**Cause.** After a replacement the owner deletes no older session until the old buddy's lease has ended. A Delete that was already in the log escaped that
+rule, and the new buddy's ack committed it.
+
+**Fix.** At a replacement the owner logs each session again whose Delete is uncommitted. Those are exactly the Deletes that the old buddy may lack. The
+session is live again at the commit of that record, and then falls under the rule, so a new connection reopens it in place.
+
+The session has a status of its own meanwhile. A packet can confirm an unconfirmed session, which the new buddy may have deleted, and a pending one is
+deleted if its first packet times out.
+
+**Cost.** Such a session ends up to `failover.lease` later. It takes a second fault to get two endpoints now: the owner must crash within the round trip
+between the replacement and the new buddy's receipt of those records.
+
+**Test.** `ReplacedBuddyTest.ReusedTupleKeepsTheEndpointThatASilentBuddyMayTranslate`.
