@@ -13,6 +13,13 @@ namespace shardnat::packet {
 // receiver detects a fragment of another datagram.
 void SplitIntoFragments(Bytes packet, size_t mtu, absl::FunctionRef<void(Bytes)> emit);
 
+// For budgets of work: about how many fragments a reassembled `packet` came in, and otherwise 1.
+inline int EstimateFragmentCount(const PacketView& packet) {
+  if (packet.fragment_size == 0) return 1;
+  const size_t mtu = std::max<size_t>(packet.fragment_size, ipv4::kMinMtu);
+  return 1 + packet.bytes.size() / (mtu - packet.ip_header_size);
+}
+
 // Calls `emit(Bytes)` with the current bytes of `packet`, or with their fragments if they exceed
 // `mtu` or were reassembled. No fragment is larger than the largest that the sender made.
 template <typename Emitter>

@@ -118,11 +118,11 @@ void Admission::RefuseAfterBarrier(Time now, const TransitPacket& packet, Refusa
 void Admission::HandleCommit(Time now, replication::LogIndex commit_index) {
   for (const Refusal reason :
        {Refusal::kSessionCap, Refusal::kPortsExhausted, Refusal::kRateLimit}) {
-    const QueueKey key{WaitCause::kRefusalBarrier, ToNumber(reason)};
-    while (const WaitingPacket* front = queues_.GetFront(key)) {
-      if (front->barrier > commit_index) break;
-      queues_.PopPacket(key, [&](TransitPacket& packet) { FinishRefusal(now, packet, reason); });
-    }
+    queues_.ReleaseCommittedPackets(now, {WaitCause::kRefusalBarrier, ToNumber(reason)},
+                                    commit_index,
+                                    [this, reason](Time release_time, TransitPacket& packet) {
+                                      FinishRefusal(release_time, packet, reason);
+                                    });
   }
 }
 

@@ -58,11 +58,14 @@ void LookupExecutor::TakeLookupStep(Time now, const TransitPacket& packet, const
 }
 
 void LookupExecutor::HandleCommit(Time now, replication::LogIndex commit_index) {
-  queues_.PopCommittedPackets({WaitCause::kRelayBarrier}, commit_index, [&](TransitPacket& packet) {
-    if (!refusals_.TryDropRefusedCopy(now, packet)) RelayPacket(now, packet);
-  });
-  queues_.PopCommittedPackets({WaitCause::kResetBarrier}, commit_index,
-                              [&](TransitPacket& packet) { ResetUnknownFlow(now, packet); });
+  queues_.ReleaseCommittedPackets(now, {WaitCause::kRelayBarrier}, commit_index,
+                                  [this](Time release_time, TransitPacket& packet) {
+                                    if (!refusals_.TryDropRefusedCopy(release_time, packet))
+                                      RelayPacket(release_time, packet);
+                                  });
+  queues_.ReleaseCommittedPackets(
+      now, {WaitCause::kResetBarrier}, commit_index,
+      [this](Time release_time, TransitPacket& packet) { ResetUnknownFlow(release_time, packet); });
 }
 
 void LookupExecutor::RaiseVersionFloor(MapVersion version) {

@@ -3,13 +3,13 @@
 #include <algorithm>
 #include <functional>
 
+#include "packet/fragmenter.h"
 #include "slice/vm_locations.h"
 #include "wire/records.h"
 
 namespace shardnat::slice {
 namespace {
 
-constexpr int kMaxResumedPacketsPerPoll = 512;
 // For a packet's way from the slice to the uplink.
 constexpr Duration kOutputAllowance = 20ms;
 // Each shard configures its own port range.
@@ -100,6 +100,7 @@ Time Ownership::Poll(Time now, InputState input_state) {
   }
   deadline = std::min(deadline, expiry.SendProbes(now, emitter_));
   update_waits_.EndConfirmedWaits(now);
+  deadline = std::min(deadline, queues_.ReleaseDeferredPackets(now));
   deadline = std::min(deadline, admission_.Poll(now, input_state));
   if (HasCurrentMap()) {
     deadline = std::min(deadline, ResumeWaiters(now, WaitCause::kMap));
@@ -119,9 +120,12 @@ Time Ownership::Poll(Time now, InputState input_state) {
 
 Time Ownership::ResumeWaiters(Time now, WaitCause cause) {
   const QueueKey key{cause};
-  for (int count = 0; count < kMaxResumedPacketsPerPoll; ++count) {
+  for (int count = 0; count < WaitQueues::kReleaseBudget;) {
     if (queues_.GetCount(key) == 0) return kNever;
-    queues_.PopPacket(key, [&](TransitPacket& packet) { ProcessPacket(now, packet); });
+    queues_.PopPacket(key, [&](TransitPacket& packet) {
+      count += packet::EstimateFragmentCount(packet.view);
+      ProcessPacket(now, packet);
+    });
   }
   return now;
 }
@@ -155,10 +159,12 @@ void Ownership::HandleCommit(Time now, replication::LogIndex commit_index) {
   update_waits_.EndCommittedWaits(now, commit_index);
   table_.nat().logger().HandleCommit(now, commit_index);
   lookups_.HandleCommit(now, commit_index);
-  queues_.PopCommittedPackets({WaitCause::kReuseBarrier}, commit_index, [&](TransitPacket& packet) {
-    packet_path_.ProcessOutbound(now, packet, sessions_.FindByFlow(packet.GetFlow()),
-                                 /*follows_commit=*/true);
-  });
+  queues_.ReleaseCommittedPackets(
+      now, {WaitCause::kReuseBarrier}, commit_index,
+      [this](Time release_time, TransitPacket& packet) {
+        packet_path_.ProcessOutbound(release_time, packet, sessions_.FindByFlow(packet.GetFlow()),
+                                     /*follows_commit=*/true);
+      });
   admission_.HandleCommit(now, commit_index);
   overflow_.HandleCommit(commit_index);
   while (!announcements_.empty() && announcements_.front().first <= commit_index) {
@@ -173,23 +179,26 @@ void Ownership::HandleSessionConfirmed(Time now, nat::Session& session) {
     table_.nat().logger().Delete(session);
     return;
   }
-  queues_.PopAllPackets(key, [&](TransitPacket& packet) {
-    if (!packet.IsOutbound()) return ProcessPacket(now, packet);
+  queues_.ReleaseAllPackets(now, key, [this, key](Time release_time, TransitPacket& packet) {
+    if (!packet.IsOutbound()) return ProcessPacket(release_time, packet);
     // If it expired on its way out, nothing would count it as refused.
     const Duration max_age = context_.settings.first_packet_timeout -
                              (packet.IsCopy() ? kCopyAdmissionMargin : kOutputAllowance);
-    if (packet.CanOpenSession() && packet.header.history.IsExpired(now, max_age) &&
+    if (packet.CanOpenSession() && packet.header.history.IsExpired(release_time, max_age) &&
         wait_limiter_.IsTimeoutARefusal(key, packet)) {
-      return refusals_.AbandonPacket(now, packet, Refusal::kBuddyUnreachable, Drop::kWaitTimeout);
+      return refusals_.AbandonPacket(release_time, packet, Refusal::kBuddyUnreachable,
+                                     Drop::kWaitTimeout);
     }
-    packet_path_.ProcessOutbound(now, packet, &session, /*follows_commit=*/true);
+    packet_path_.ProcessOutbound(release_time, packet, sessions_.FindByFlow(packet.GetFlow()),
+                                 /*follows_commit=*/true);
   });
 }
 
 void Ownership::HandleSessionRemoved(Time now, nat::SessionId id, TenantId tenant) {
   admission_.quotas().RecordEndedSession(tenant);
-  queues_.PopAllPackets({WaitCause::kSessionCommit, id},
-                        [&](TransitPacket& packet) { ProcessPacket(now, packet); });
+  queues_.ReleaseAllPackets(
+      now, {WaitCause::kSessionCommit, id},
+      [this](Time release_time, TransitPacket& packet) { ProcessPacket(release_time, packet); });
 }
 
 }  // namespace shardnat::slice

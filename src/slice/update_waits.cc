@@ -52,11 +52,12 @@ void UpdateWaits::EndFrontWait(Time now) {
     nat::Session* session = sessions_.GetSession(key.id);
     if (session != nullptr && queues_.GetCount(key) > 0)
       table_.nat().tracker().FinishRenewal(now, *session);
-    queues_.PopAllPackets(key,
-                          [&](TransitPacket& packet) { processor_.ProcessPacket(now, packet); });
+    queues_.ReleaseAllPackets(now, key, [this](Time release_time, TransitPacket& packet) {
+      processor_.ProcessPacket(release_time, packet);
+    });
     return;
   }
-  queues_.PopAllPackets(key, [&](TransitPacket& packet) {
+  queues_.ReleaseAllPackets(now, key, [this, key](Time, TransitPacket& packet) {
     const nat::Session* session = sessions_.GetSession(key.id);
     if (session != nullptr && session->IsDestinationOf(packet.view) &&
         session->status == nat::SessionStatus::kLive) {

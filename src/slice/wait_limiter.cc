@@ -25,29 +25,23 @@ void WaitLimiter::DiscardExpiredPackets(Time now) {
 bool WaitLimiter::IsTimeoutARefusal(QueueKey key, const TransitPacket& packet) const {
   // A packet of a live session, or the SYN of a closed one, belongs to a flow that was admitted.
   if (key.cause == WaitCause::kReuseBarrier || key.cause == WaitCause::kRenewalCommit) return false;
-  if (key.cause != WaitCause::kSessionCommit) {
-    // Another packet may have opened the flow's session, with which the buddy translates copies.
-    const nat::Session* session = sessions_.FindByFlow(packet.GetFlow());
-    return session == nullptr || session->status != nat::SessionStatus::kLive;
-  }
-  if (packet.view.IsInitialSyn()) {
-    const nat::Session& session = *sessions_.GetSession(key.id);
-    if (nat::IsClosed(session.flow_state) && session.tcp_tracker.IsCopyOfLastSyn(packet.view)) {
-      return false;
-    }
-  }
-  return true;
+  const nat::Session* session = sessions_.FindByFlow(packet.GetFlow());
+  if (session == nullptr) return true;
+  // Another packet may have opened the flow's session, with which the buddy translates copies.
+  if (key.cause != WaitCause::kSessionCommit) return session->status != nat::SessionStatus::kLive;
+  return !packet.view.IsInitialSyn() || !nat::IsClosed(session->flow_state) ||
+         !session->tcp_tracker.IsCopyOfLastSyn(packet.view);
 }
 
 void WaitLimiter::DiscardPacketsUpTo(Time now, Time last_start_time) {
   while (const WaitingPacket* oldest = queues_.GetOldest()) {
     if (oldest->start_time > last_start_time) break;
     const QueueKey key = oldest->key;
-    if (key.cause == WaitCause::kSessionCommit &&
+    if (key.cause == WaitCause::kSessionCommit && !oldest->is_deferred &&
         sessions_.GetSession(key.id)->status == nat::SessionStatus::kPending) {
       refused_session_ids_.insert(key.id);
     }
-    queues_.PopPacket(key, [&](TransitPacket& packet) {
+    queues_.PopOldestPacket([&](TransitPacket& packet) {
       if (key.cause == WaitCause::kRefusalBarrier) refusals_.ForgetRefusal(packet);
       if (!context_.output.HasLease(now) || !IsTimeoutARefusal(key, packet)) {
         context_.drops.Add(Drop::kWaitTimeout);
@@ -65,7 +59,7 @@ void WaitLimiter::ReturnAllPackets(Time now) {
   DiscardPacketsUpTo(now, now - context_.settings.first_packet_timeout);
   while (const WaitingPacket* oldest = queues_.GetOldest()) {
     if (oldest->key.cause == WaitCause::kRefusalBarrier) refusals_.ForgetRefusal(oldest->packet);
-    queues_.PopPacket(oldest->key, [&](TransitPacket& packet) { emitter_.ReturnPacket(packet); });
+    queues_.PopOldestPacket([&](TransitPacket& packet) { emitter_.ReturnPacket(packet); });
   }
 }
 

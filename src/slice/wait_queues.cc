@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/prefetch.h"
+#include "packet/fragmenter.h"
 
 namespace shardnat::slice {
 namespace {
@@ -43,16 +44,11 @@ bool WaitQueues::PushPacket(Time now, QueueKey key, const TransitPacket& packet,
   node.bytes.resize(packet.view.bytes.size());  // assign() would copy byte by byte.
   std::copy(packet.view.bytes.begin(), packet.view.bytes.end(), node.bytes.data());
   node.packet.view.bytes = node.bytes;
-  node.next = nullptr;
   node.newer = nullptr;
   node.older = std::exchange(newest_, &node);
   (node.older == nullptr ? oldest_ : node.older->newer) = &node;
 
-  ShrinkIfSparse(queues_);
-  Queue& queue = queues_[key];
-  (queue.count == 0 ? queue.front : queue.back->next) = &node;
-  node.previous = std::exchange(queue.back, &node);
-  ++queue.count;
+  LinkNode(node);
   if (IsSynAwaitingAdmission(node)) {
     ShrinkIfSparse(admission_syn_counts_);
     ++admission_syn_counts_[packet.GetFlow()];
@@ -70,30 +66,85 @@ const WaitingPacket* WaitQueues::GetFront(QueueKey key) const {
   return found == queues_.end() ? nullptr : found->second.front;
 }
 
-WaitQueues::Node& WaitQueues::UnlinkNode(QueueKey key, QueueEnd end) {
+void WaitQueues::ReleaseAllPackets(Time now, QueueKey key, const ReleaseHandler& handle) {
   const auto found = queues_.find(key);
+  if (found == queues_.end()) return;
+  Node* next = found->second.front;
+  queues_.erase(found);
+  while (next != nullptr) ReleaseOrDeferNode(now, *std::exchange(next, next->next), handle);
+}
+
+void WaitQueues::ReleaseCommittedPackets(Time now, QueueKey key, replication::LogIndex commit_index,
+                                         const ReleaseHandler& handle) {
+  while (const WaitingPacket* front = GetFront(key)) {
+    if (front->barrier > commit_index) break;
+    ReleaseOrDeferNode(now, TakeNode(key, QueueEnd::kFront), handle);
+  }
+}
+
+Time WaitQueues::ReleaseDeferredPackets(Time now) {
+  while (release_budget_ > 0 && !deferred_tenants_.empty()) {
+    auto tenant = deferred_tenants_.upper_bound(last_released_tenant_);
+    if (tenant == deferred_tenants_.end()) tenant = deferred_tenants_.begin();
+    last_released_tenant_ = *tenant;
+    const QueueKey key = GetDeferredKey(*tenant);
+    if (GetCount(key) == 0) {
+      deferred_tenants_.erase(tenant);
+    } else {
+      Node& node = TakeNode(key, QueueEnd::kFront);
+      ReleaseNode(now, node, std::exchange(node.handler, nullptr));
+    }
+  }
+  release_budget_ = kReleaseBudget;
+  return deferred_tenants_.empty() ? kNever : now;
+}
+
+void WaitQueues::ReleaseOrDeferNode(Time now, Node& node, const ReleaseHandler& handle) {
+  const TenantId tenant = node.packet.header.tenant;
+  // While any tenant has a backlog, the budget is spent in turns.
+  if (release_budget_ > 0 && deferred_tenants_.empty()) return ReleaseNode(now, node, handle);
+  node.is_deferred = true;
+  node.handler = handle;
+  LinkNode(node);
+  deferred_tenants_.insert(tenant);
+}
+
+void WaitQueues::ReleaseNode(Time now, Node& node, const ReleaseHandler& handle) {
+  release_budget_ -= packet::EstimateFragmentCount(node.packet.view);
+  DischargeNode(node);
+  handle(now, node.packet);
+  FreeNode(node);
+}
+
+void WaitQueues::LinkNode(Node& node) {
+  ShrinkIfSparse(queues_);
+  Queue& queue = queues_[GetCurrentKey(node)];
+  node.next = nullptr;
+  (queue.count == 0 ? queue.front : queue.back->next) = &node;
+  node.previous = std::exchange(queue.back, &node);
+  ++queue.count;
+}
+
+void WaitQueues::UnlinkNode(Node& node) {
+  const auto found = queues_.find(GetCurrentKey(node));
   SHARDNAT_CHECK(found != queues_.end());
   Queue& queue = found->second;
-  Node& node = end == QueueEnd::kFront ? *queue.front : *queue.back;
   if (&node == queue.front) {
     queue.front = node.next;
     PrefetchNode(queue.front);
   } else {
-    queue.back = node.previous;
-    queue.back->next = nullptr;
+    node.previous->next = node.next;
+    (node.next == nullptr ? queue.back : node.next->previous) = node.previous;
   }
   if (--queue.count == 0) queues_.erase(found);
-  DischargeNode(node);
-  return node;
 }
 
-WaitQueues::Node* WaitQueues::UnlinkQueue(QueueKey key) {
+WaitQueues::Node& WaitQueues::TakeNode(QueueKey key, QueueEnd end) {
   const auto found = queues_.find(key);
-  if (found == queues_.end()) return nullptr;
-  Node* front = found->second.front;
-  queues_.erase(found);
-  for (Node* node = front; node != nullptr; node = node->next) DischargeNode(*node);
-  return front;
+  SHARDNAT_CHECK(found != queues_.end());
+  Node& node = end == QueueEnd::kFront ? *found->second.front : *found->second.back;
+  UnlinkNode(node);
+  return node;
 }
 
 void WaitQueues::DischargeNode(Node& node) {

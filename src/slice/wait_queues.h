@@ -2,8 +2,10 @@
 
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <utility>
 
+#include "absl/container/btree_set.h"
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/inlined_vector.h"
 #include "replication/replicated_state.h"
@@ -23,6 +25,7 @@ enum class WaitCause : uint32_t {
   kResetBarrier,
   kRefusalBarrier,  // One queue for each reason.
   kReuseBarrier,    // A SYN that may start a new connection on an open session.
+  kReleaseBudget,   // One queue for each tenant, internal to WaitQueues.
 };
 
 struct QueueKey {
@@ -43,12 +46,22 @@ struct WaitingPacket {
   QueueKey key;
   Time start_time;
   replication::LogIndex barrier = 0;
+  bool is_deferred = false;  // It has left the queue `key`, and waits for the release budget.
 };
 
 // FIFO queues of packet copies under one memory limit. A tenant may add a packet only while it uses
 // less memory than remains free, so a tenant with few waiting packets finds room during any flood.
+//
+// A released packet may cause a send, so each iteration releases a bounded number. The rest are
+// deferred to later iterations, in order for each tenant and round-robin between tenants.
 class WaitQueues {
  public:
+  // May modify any queue. It may be stored, so it must capture no reference to a local variable.
+  using ReleaseHandler = std::function<void(Time now, TransitPacket& packet)>;
+
+  // For one iteration. A reassembled packet counts once for each fragment.
+  static constexpr int kReleaseBudget = 256;
+
   explicit WaitQueues(size_t max_byte_count) : free_byte_count_(max_byte_count) {}
 
   bool HasRoomFor(const TransitPacket& packet) const;
@@ -61,7 +74,7 @@ class WaitQueues {
   bool HasSynAwaitingAdmission(const packet::FlowKey& flow) const {
     return admission_syn_counts_.contains(flow);
   }
-  // These two return null if there is no packet. The oldest packet is the front of its queue.
+  // These two return null if there is no packet.
   const WaitingPacket* GetFront(QueueKey key) const;
   const WaitingPacket* GetOldest() const { return oldest_; }
 
@@ -69,35 +82,38 @@ class WaitQueues {
   // modify any queue.
   template <typename Handler>
   void PopPacket(QueueKey key, Handler handle, QueueEnd end = QueueEnd::kFront) {
-    Node& node = UnlinkNode(key, end);
+    Node& node = TakeNode(key, end);
+    DischargeNode(node);
     handle(node.packet);
     FreeNode(node);
   }
 
-  // The same for every packet that is in the queue now, which is empty before the first call.
+  // The same for GetOldest(), which must not be null.
   template <typename Handler>
-  void PopAllPackets(QueueKey key, Handler handle) {
-    for (Node* next = UnlinkQueue(key); next != nullptr;) {
-      Node& node = *std::exchange(next, next->next);
-      handle(node.packet);
-      FreeNode(node);
-    }
+  void PopOldestPacket(Handler handle) {
+    Node& node = *oldest_;
+    UnlinkNode(node);
+    DischargeNode(node);
+    handle(node.packet);
+    FreeNode(node);
   }
 
+  // Empties the queue `key`, and then calls `handle` for each of its packets, now or in a later
+  // ReleaseDeferredPackets().
+  void ReleaseAllPackets(Time now, QueueKey key, const ReleaseHandler& handle);
   // The same for the packets at the front whose barriers are at most `commit_index`.
-  template <typename Handler>
-  void PopCommittedPackets(QueueKey key, replication::LogIndex commit_index, Handler handle) {
-    while (const WaitingPacket* front = GetFront(key)) {
-      if (front->barrier > commit_index) break;
-      PopPacket(key, handle);
-    }
-  }
+  void ReleaseCommittedPackets(Time now, QueueKey key, replication::LogIndex commit_index,
+                               const ReleaseHandler& handle);
+  // Spends the rest of this iteration's budget, and starts the next. Returns the time of the next
+  // call.
+  Time ReleaseDeferredPackets(Time now);
 
  private:
   static constexpr size_t kInlineByteCount = 128;  // Enough for a SYN or a typical DNS query.
 
   struct Node : WaitingPacket {
     absl::InlinedVector<uint8_t, kInlineByteCount> bytes;
+    ReleaseHandler handler;    // Only if `is_deferred`.
     Node* next = nullptr;      // In its queue, or in the free list.
     Node* previous = nullptr;  // In its queue, unless it is the front.
     Node* older = nullptr;
@@ -112,8 +128,18 @@ class WaitQueues {
   static size_t GetChargedSize(const TransitPacket& packet) {
     return sizeof(Node) + packet.view.bytes.size();
   }
-  Node& UnlinkNode(QueueKey key, QueueEnd end);
-  Node* UnlinkQueue(QueueKey key);
+  static QueueKey GetDeferredKey(TenantId tenant) {
+    return {WaitCause::kReleaseBudget, ToNumber(tenant)};
+  }
+  static QueueKey GetCurrentKey(const Node& node) {
+    return node.is_deferred ? GetDeferredKey(node.packet.header.tenant) : node.key;
+  }
+  void LinkNode(Node& node);
+  void UnlinkNode(Node& node);
+  Node& TakeNode(QueueKey key, QueueEnd end);
+  // `node` is in no queue, but in the age list.
+  void ReleaseOrDeferNode(Time now, Node& node, const ReleaseHandler& handle);
+  void ReleaseNode(Time now, Node& node, const ReleaseHandler& handle);
   // Removes `node` from the age list and from the accounting.
   void DischargeNode(Node& node);
   void FreeNode(Node& node);
@@ -125,6 +151,9 @@ class WaitQueues {
   absl::flat_hash_map<QueueKey, Queue> queues_;  // None is empty.
   absl::flat_hash_map<TenantId, size_t> tenant_byte_counts_;
   absl::flat_hash_map<packet::FlowKey, uint32_t> admission_syn_counts_;  // None is 0.
+  absl::btree_set<TenantId> deferred_tenants_;  // Includes every tenant with a deferred packet.
+  TenantId last_released_tenant_{};
+  int release_budget_ = kReleaseBudget;
   size_t free_byte_count_;
   size_t total_count_ = 0;
 };
