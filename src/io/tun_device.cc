@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 #include <sys/uio.h>
 
+#include <algorithm>
 #include <array>
 #include <functional>
 #include <vector>
@@ -21,7 +22,8 @@ using packet::Offload;
 using QueueMode = TunDevice::QueueMode;
 
 // The budget of one ReadPackets() call, so that a flooded device cannot starve other inputs.
-constexpr size_t kMaxReadCount = 64;
+// It counts segments, of which one read can give thousands.
+constexpr int64_t kPacketBudget = 256;
 // Smaller segments cost more than their bytes suggest, so they count against the batch's own limit.
 constexpr size_t kMinHandledSegmentSize = 512;
 
@@ -137,9 +139,8 @@ absl::StatusOr<PacketBatch> TunDevice::ReadPackets() {
   thread_local packet::Segmenter segmenter;
   segmenter.Clear();
   size_t byte_count = 0;
-  for (size_t read_count = 0;
-       read_count < kMaxReadCount && byte_count < kReadByteLimit && segmenter.HasRoom();
-       ++read_count) {
+  packet_credit_ = std::min(packet_credit_ + kPacketBudget, kPacketBudget);
+  while (packet_credit_ > 0 && byte_count < kReadByteLimit && segmenter.HasRoom()) {
     const ssize_t size = read(descriptor_.Get(), buffer.data(), buffer.size());
     if (size < 0 && errno == EAGAIN)
       return PacketBatch{segmenter.GetPackets(), InputState::kDrained};
@@ -147,16 +148,18 @@ absl::StatusOr<PacketBatch> TunDevice::ReadPackets() {
     // Any other error concerns one packet, which the kernel has dropped.
     const Bytes message(buffer.data(), std::max<ssize_t>(size, 0));
     byte_count += message.size();
+    --packet_credit_;
     if (!HandleMessage(message, segmenter)) counters_.Add(TunCounter::kInvalidOffload);
   }
   return PacketBatch{segmenter.GetPackets(), InputState::kBacklogged};
 }
 
-bool TunDevice::HandleMessage(Bytes message, packet::Segmenter& batch) const {
+bool TunDevice::HandleMessage(Bytes message, packet::Segmenter& batch) {
   if (message.size() <= sizeof(VirtioHeader)) return false;
   const Bytes bytes = message.subspan(sizeof(VirtioHeader));
   const Offload offload = ToOffload(LoadUnaligned<VirtioHeader>(message.data()));
   const std::optional<packet::LargePacket> large_packet = ParseLargePacket(bytes, offload);
+  if (large_packet) packet_credit_ -= std::max<int64_t>(large_packet->CountSegments(), 1) - 1;
   if (large_packet && large_packet_handler_ && offload.segment_size >= kMinHandledSegmentSize) {
     const bool is_consumed = large_packet_handler_(batch.GetPackets(), *large_packet);
     batch.Clear();

@@ -73,12 +73,13 @@ class TunDevice final : public PacketSink {
 
  private:
   // Returns false if `message`, a virtio header and a packet, is invalid.
-  bool HandleMessage(Bytes message, packet::Segmenter& batch) const;
+  bool HandleMessage(Bytes message, packet::Segmenter& batch);
   void WriteToKernel(Bytes packet, const packet::Offload& offload);
 
   os::FileDescriptor descriptor_;
   packet::Coalescer coalescer_;
   LargePacketHandler large_packet_handler_;
+  int64_t packet_credit_ = 0;  // Negative while earlier reads exceed the budget.
   Counters<TunCounter> counters_;
 };
 
