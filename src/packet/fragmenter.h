@@ -7,6 +7,9 @@
 
 namespace shardnat::packet {
 
+// The IP header size that each fragment of the valid `packet` needs for its copied options.
+size_t GetLaterFragmentHeaderSize(Bytes packet);
+
 // Splits the valid IP packet or fragment `packet` into fragments of at most `mtu` bytes (68 if
 // `mtu` is lower), in order. The bytes are valid only during the call of `emit`. The Don't Fragment
 // flag is copied, not obeyed. A whole UDP datagram without a checksum gets one, by which the

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "packet/checksum.h"
+#include "packet/fragmenter.h"
 
 namespace shardnat::packet {
 namespace {
@@ -46,9 +47,12 @@ std::optional<StoredPacket> JoinFragments(const Fragments& fragments, size_t dat
   std::vector<uint8_t> bytes(first.ip_header_size + data_size);
   std::copy_n(first.bytes.begin(), first.ip_header_size, bytes.begin());
   const bool is_ecn_capable = (first.bytes[ipv4::kTosOffset] & ipv4::kEcnMask) != 0;
+  const size_t min_header_size = GetLaterFragmentHeaderSize(first.bytes);
   size_t largest_size = 0;
   for (const auto& [offset, stored] : fragments) {
     const PacketView fragment = stored.GetView();
+    // With options that its fragments lack, the packet would leave in many more than it came in.
+    if (fragment.ip_header_size < min_header_size) return std::nullopt;
     const Bytes data = fragment.GetTransportBytes();
     std::copy(data.begin(), data.end(), &bytes[first.ip_header_size + offset]);
     largest_size = std::max(largest_size, fragment.bytes.size());
