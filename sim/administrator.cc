@@ -61,6 +61,12 @@ absl::Status Administrator::ResetSlice(SliceId slice, Node new_owner) {
                      store::PlanSliceReset(*store_.state(), slice, new_owner.ToShardId()));
 }
 
+absl::Status Administrator::ReopenSlice(SliceId slice) {
+  const store::SliceRecord& record = *store_.state()->slices.Find(slice);
+  return ExecutePlan("reopen a slice of", Node::Shard(record.native_shard),
+                     store::PlanSliceReopening(*store_.state(), slice, record.initial_epoch));
+}
+
 void Administrator::SetTenantSettings(TenantId tenant, const store::TenantSettings& settings) {
   world_.WriteTrace(TraceLevel::kEvents, "operator: set tenant {}, cap {}", ToNumber(tenant),
                     settings.session_cap ? std::to_string(*settings.session_cap) : "default");

@@ -24,6 +24,7 @@ class Administrator {
   absl::Status EvacuateShard(Node shard);
   absl::Status RemoveShard(Node shard);
   absl::Status ResetSlice(SliceId slice, Node new_owner);
+  absl::Status ReopenSlice(SliceId slice);
   // See also SafetyChecker::ExpectSessionCap().
   void SetTenantSettings(TenantId tenant, const store::TenantSettings& settings);
 

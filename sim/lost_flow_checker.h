@@ -2,7 +2,6 @@
 
 #include <deque>
 #include <map>
-#include <set>
 #include <vector>
 
 #include "sim/flow.h"
@@ -12,8 +11,8 @@
 namespace shardnat::sim {
 
 // Checks P2 for the flows whose replicas were both lost. Their endpoints may not have noticed, so
-// no other flow may get their ports before their idle timeouts end. Only an operator's reopening,
-// or the loss of every active slice of one map version, excuses that.
+// no other flow may get their ports before their idle timeouts end. Only an operator's reopening
+// excuses that.
 class LostFlowChecker {
  public:
   explicit LostFlowChecker(World& world) : world_(world) {}
@@ -31,12 +30,8 @@ class LostFlowChecker {
     Epoch epoch;
   };
 
-  bool WasLostWithEveryOtherSlice(SliceId slice) const;
-
   World& world_;
   std::multimap<Endpoint, LostFlow> lost_flows_;
-  std::set<SliceId> lost_slices_;
-  std::set<std::set<SliceId>> active_slice_sets_;  // One for each map version.
 };
 
 }  // namespace shardnat::sim

@@ -313,16 +313,30 @@ TEST(ClosureTest, OperatorReopensTheSliceUntilItsNextReset) {
   EXPECT_TRUE(sim.IsClosed(kHome));
 }
 
-TEST(ClosureTest, LossOfEverySliceReopensAllButDoesNotExcuseALaterReset) {
+TEST(ClosureTest, LossOfEverySliceShortensNoClosure) {
   OverflowScenario sim;
+  sim.ConnectFlows(sim.MakeSpec(), kShare);
+  const Time loss_time = sim.now();
   sim.RestartShards({Node::Shard(0), Node::Shard(1), Node::Shard(2), Node::Shard(3)});
-  sim.RunFor(kQuarantine);
-  for (const SliceId slice : {SliceId{0}, SliceId{1}, SliceId{2}, SliceId{3}}) {
+  const std::vector slices = {SliceId{0}, SliceId{1}, SliceId{2}, SliceId{3}};
+  sim.RunFor(loss_time + kIdleTimeout - sim.now());
+  for (const SliceId slice : slices) EXPECT_TRUE(sim.IsClosed(slice));
+  sim.RunFor(2 * kQuarantine);
+  for (const SliceId slice : slices) {
     EXPECT_EQ(sim.GetSlice(sim.ConnectFlow(sim.MakeSpec(1, Protocol::kTcp, slice))).id, slice);
   }
-  sim.LoseSlice(kHome);
+}
+
+TEST(ClosureTest, DrainOfEveryOpenSliceShortensNoClosure) {
+  OverflowScenario sim;
+  sim.RestartShards({Node::Shard(0), Node::Shard(1), Node::Shard(2)});
+  for (const uint16_t index : {2, 3}) {
+    ASSERT_FALSE(sim.IsClosed(SliceId{index}));
+    ASSERT_TRUE(sim.administrator().DrainShard(Node::Shard(index)).ok());
+  }
   sim.RunFor(kQuarantine);
-  EXPECT_TRUE(sim.IsClosed(kHome));
+  EXPECT_TRUE(sim.IsClosed(SliceId{0}));
+  EXPECT_TRUE(sim.IsClosed(SliceId{1}));
 }
 
 TEST(ClosureTest, NewSliceIsOpen) {

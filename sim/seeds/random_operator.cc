@@ -125,6 +125,29 @@ void RandomOperator::CheckDrainsTookNoFlows(Duration propagation_delay, Time ear
   }
 }
 
+bool RandomOperator::ReopenSlicesIfAllClosed() {
+  const store::ClusterStatePointer state = simulation_.store().state();
+  const auto is_active_and_open = [&](const placement::SliceEntry& entry) {
+    const store::SliceRecord record = simulation_.GetSlice(entry.id);
+    const slice::Slice* owner =
+        simulation_.cluster().FindSlice(Node::Shard(record.owner.shard), entry.id);
+    return entry.weight > 0 && (record.reset_count == 0 || owner == nullptr ||
+                                owner->GetStatus().closed_duration == 0s);
+  };
+  const auto is_lost_and_live = [&](const Flow& flow) {
+    return flow.is_lost && flow.IsLive(simulation_.now());
+  };
+  if (std::ranges::any_of(state->map->slices(), is_active_and_open) ||
+      std::ranges::any_of(simulation_.traffic().flows(), is_lost_and_live)) {
+    return false;
+  }
+  for (const placement::SliceEntry& entry : state->map->slices()) {
+    administrator_.ReopenSlice(entry.id).IgnoreError();
+  }
+  ++simulation_.counters()["reopenings"];
+  return true;
+}
+
 bool RandomOperator::AreDrainsFinished() const {
   const store::ClusterState& state = *simulation_.store().state();
   return std::all_of(state.intents.begin(), state.intents.end(), [&](const auto& entry) {

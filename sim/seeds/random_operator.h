@@ -22,6 +22,10 @@ class RandomOperator {
   // Whether every draining shard has finished.
   bool AreDrainsFinished() const;
 
+  // Follows "Recover from the loss of every shard" in docs/operations.md, and returns true, if
+  // every active slice has been reset and is closed, and every lost flow has ended.
+  bool ReopenSlicesIfAllClosed();
+
   // Whether enough shards would remain for two replicas and, with single faults, for one to fail.
   bool CanSpareShard(Node shard) const;
 

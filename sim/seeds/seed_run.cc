@@ -230,8 +230,14 @@ class SeedRun {
   void CheckAdmission() {
     if (!plan_.expires_all_sessions && plan_.has_scarce_ports) return;
     const nat::Settings& nat = plan_.options.shard.slice.nat;
-    // After the loss of every slice, new flows wait for the port quarantine.
-    if (HadDoubleLoss()) simulation_.RunFor(nat.port_quarantine + kMaxOutage);
+    // After the loss of every slice, new flows wait for the operator and for the port quarantine.
+    if (HadDoubleLoss()) {
+      simulation_.RunFor(nat.port_quarantine + kMaxOutage);
+      if (operator_.ReopenSlicesIfAllClosed()) {
+        simulation_.RunFor(nat.port_quarantine_same_remote - nat.port_quarantine +
+                           kMapPropagationDelay);
+      }
+    }
     // With scarce ports, the flows towards one server exceed the ports of their home.
     const size_t slice_port_count =
         plan_.options.addresses_per_slice * (nat.last_port - nat.first_port + 1);
@@ -312,6 +318,7 @@ CounterMap SelectRarePaths(const CounterMap& counters) {
                                           "shard.referral_returned",
                                           "shard.referral_recovered",
                                           "sim.lost_flows",
+                                          "sim.reopenings",
                                           "sim.port_reuses",
                                           "sim.store_writes_after_timeout",
                                           "sim.gateway_resets",

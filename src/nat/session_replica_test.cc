@@ -309,7 +309,7 @@ TEST_F(SessionReplicaTest, QuarantineAfterResetSurvivesTakeover) {
   AdvanceTime(5s);
   owner_->SendSnapshot(now_, *buddy_);
   CrashOwner();
-  AdvanceTime(10s);
+  AdvanceTime(60s);
   EXPECT_EQ(owner_->logger().CheckCreate(MakeExampleFlow(1), VmId{1}), PortRefusal::kExhausted);
   EXPECT_EQ(owner_->table().ports().GetUsage().quarantined_count, 16);
   AdvanceTime(kExpirySlack);

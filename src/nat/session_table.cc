@@ -11,7 +11,7 @@ SessionTable::SessionTable(const Settings& settings, Ipv4Prefix prefix, Random& 
     : SessionStore(PortSpace(prefix, settings), random),
       delegate_(delegate),
       mirror_(mirror),
-      port_quarantine_(settings.port_quarantine),
+      same_remote_quarantine_(settings.port_quarantine_same_remote),
       clock_(now),
       ports_(GetArena(), settings, GetPortSpace(), random),
       lifetimes_(*this, GetArena(), settings, clock_),
@@ -56,7 +56,7 @@ void SessionTable::RemoveSession(Time now, Session& session) {
 }
 
 void SessionTable::QuarantineAllPorts(Time now) {
-  ports_.QuarantineAll(GetDeadlineTick(clock_.ToTick(now), port_quarantine_));
+  ports_.QuarantineAll(GetDeadlineTick(clock_.ToTick(now), same_remote_quarantine_));
 }
 
 Time SessionTable::EndDueQuarantines(Time now) {

@@ -58,7 +58,8 @@ class SessionTable : public SessionStore {
   // Quarantines the session's port and reports its end to the flow log.
   void RemoveSession(Time now, Session& session);
 
-  // Quarantines every port of the empty table, after the loss of both replicas.
+  // Quarantines every port of the empty table, whose addresses an earlier table has used. Their
+  // remote endpoints are unknown, so it lasts for Settings::port_quarantine_same_remote.
   void QuarantineAllPorts(Time now);
   bool AreAllPortsQuarantined() const { return ports_.GetFullQuarantineDeadline().has_value(); }
   // Ends a bounded number of quarantines and returns the time of the next call.
@@ -98,7 +99,7 @@ class SessionTable : public SessionStore {
  private:
   SessionDelegate& delegate_;
   SessionMirror& mirror_;
-  const Duration port_quarantine_;
+  const Duration same_remote_quarantine_;
   const TickClock clock_;
   PortAllocator ports_;
   SessionLifetimes lifetimes_;

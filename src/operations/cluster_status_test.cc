@@ -262,6 +262,14 @@ TEST_F(ClusterStatusTest, SliceProblemNamesTheSliceAndComesBeforeWarnings) {
 
 TEST_F(ClusterStatusTest, ClosedSliceAndMissingUplinkAreWarningsWithTheirDetails) {
   (*replies_["shard-0"])["slices"][0]["closed_seconds"] = 90.2;
+  EXPECT_THAT(ListProblems(), ElementsAre("critical slice_closed"));  // No slice is open.
+  record_.id = SliceId{1};
+  state_->slices.Put({record_});
+  for (const char* shard : {"shard-0", "shard-1"}) {
+    json& slices = (*replies_[shard])["slices"];
+    slices.push_back(json(slices[0]));
+    slices[1].update({{"id", 1}, {"closed_seconds", 0}});
+  }
   AddReadyNode("router-0").update({{"has_uplink", false}, {"uplink_problem", "eth1 is down"}});
   AddReadyNode("router-1").update({{"has_uplink", true}, {"uplink_problem", nullptr}});
   ASSERT_THAT(ListProblems(), ElementsAre("warning router_no_uplink", "warning slice_closed"));

@@ -237,6 +237,25 @@ void AddSliceProblem(const ClusterStatus& status, Severity severity, std::string
   problems.push_back(std::move(problem));
 }
 
+void DetectClosedSlices(const ClusterStatus& status, Problems& problems) {
+  double closed_seconds = 0;
+  bool has_open_active_slice = false;
+  for (const SliceStatus& slice : status.slices) {
+    closed_seconds = std::max(closed_seconds, slice.closed_seconds);
+    const ShardStatus* shard = status.FindShard(slice.native_shard);
+    has_open_active_slice |= slice.closed_seconds == 0 && (shard == nullptr || !shard->is_draining);
+  }
+  if (closed_seconds == 0) return;
+  AddSliceProblem(
+      status, has_open_active_slice ? kWarning : kCritical, "slice_closed",
+      [](const SliceStatus& slice) { return slice.closed_seconds > 0; },
+      fmt::format("sessions were lost in a reset, so new flows {} for {:.0f} s more, or until "
+                  "`shardnat slice reopen --all --lost-flows-ended`",
+                  has_open_active_slice ? "use other slices" : "are refused", closed_seconds),
+      problems);
+  problems.back().makes_unhealthy = false;  // The slices are routed and protected.
+}
+
 void DetectSliceProblems(const ClusterStatus& status, Problems& problems) {
   std::set<std::pair<bool, std::string>> causes;
   for (const SliceStatus& slice : status.slices) {
@@ -253,17 +272,7 @@ void DetectSliceProblems(const ClusterStatus& status, Problems& problems) {
             ExplainSliceCause(cause)),
         problems);
   }
-  double closed_seconds = 0;
-  for (const SliceStatus& slice : status.slices) {
-    closed_seconds = std::max(closed_seconds, slice.closed_seconds);
-  }
-  AddSliceProblem(
-      status, kWarning, "slice_closed",
-      [](const SliceStatus& slice) { return slice.closed_seconds > 0; },
-      fmt::format("sessions were lost in a reset, so new flows use other slices for {:.0f} s more, "
-                  "or until `shardnat slice reopen`",
-                  closed_seconds),
-      problems);
+  DetectClosedSlices(status, problems);
   AddSliceProblem(
       status, kWarning, "ports_low",
       [](const SliceStatus& slice) { return slice.port_utilization >= kHighPortUtilization; },

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <thread>
 
 #include "base/status.h"
@@ -58,18 +59,31 @@ absl::Status CheckNativeSlices(const ClusterStatus& status, ShardId shard, bool 
 
 // A slice whose addresses belonged to a removed slice starts with every port in quarantine, and
 // would refuse the new flows of its buckets.
-absl::Status CheckQuarantineHasEnded(const ClusterStatus& status, ShardId shard) {
-  for (const SliceStatus& slice : status.slices) {
-    if (slice.native_shard != shard || slice.report.is_null()) continue;
+bool HasQuarantinedSlice(const ClusterStatus& status, ShardId shard) {
+  return std::ranges::any_of(status.slices, [&](const SliceStatus& slice) {
+    if (slice.native_shard != shard || slice.report.is_null()) return false;
     const nlohmann::json& ports = slice.report.at("ports");
-    if (ports.at("quarantined") == ports.at("total")) {
-      return MakeError(kUnavailable,
-                       "every port of slice {} is in quarantine; repeat the command after "
-                       "timeouts.port_quarantine",
-                       ToString(slice.prefix));
-    }
+    return ports.at("quarantined") == ports.at("total");
+  });
+}
+
+// Waits until the native slices of `shards` are protected and out of quarantine. The quarantine
+// ends by itself, so kProtectionTimeout does not apply to it.
+absl::Status WaitForUsableSlices(OperatorClient& client, std::span<const ShardId> shards) {
+  while (true) {
+    ClusterStatus status;
+    RETURN_IF_ERROR(os::RetryWhileUnavailable(kProtectionTimeout, kPollInterval, [&] {
+      status = client.GetStatus();
+      if (!status.store_error.empty()) return absl::UnavailableError(status.store_error);
+      for (const ShardId shard : shards) {
+        RETURN_IF_ERROR(CheckNativeSlices(status, shard, /*require_ownership=*/false));
+      }
+      return absl::OkStatus();
+    }));
+    const auto is_quarantined = [&](ShardId shard) { return HasQuarantinedSlice(status, shard); };
+    if (std::ranges::none_of(shards, is_quarantined)) return absl::OkStatus();
+    std::this_thread::sleep_for(kProgressInterval);
   }
-  return absl::OkStatus();
 }
 
 // Upstream drops the replies to a new prefix until its routes have arrived.
@@ -156,15 +170,7 @@ absl::Status AddShards(OperatorClient& client, std::span<const ShardId> shards) 
   }
   // The first shard of a cluster can have no buddy yet, and takes no bucket from another shard.
   if (latest != nullptr && latest->intents.size() > 1) {
-    RETURN_IF_ERROR(os::RetryWhileUnavailable(kProtectionTimeout, kPollInterval, [&] {
-      const ClusterStatus status = client.GetStatus();
-      if (!status.store_error.empty()) return absl::UnavailableError(status.store_error);
-      for (const ShardId shard : shards) {
-        RETURN_IF_ERROR(CheckNativeSlices(status, shard, /*require_ownership=*/false));
-        RETURN_IF_ERROR(CheckQuarantineHasEnded(status, shard));
-      }
-      return absl::OkStatus();
-    }));
+    RETURN_IF_ERROR(WaitForUsableSlices(client, shards));
   }
   WaitForRoutePropagation(client.GetStatus());
   Random random = Random::CreateFromEntropy();

@@ -64,19 +64,21 @@ absl::StatusOr<ShardId> ResetSlice(OperatorClient& client, Ipv4Prefix prefix) {
   return owner;
 }
 
-absl::Status ReopenSlice(OperatorClient& client, Ipv4Prefix prefix) {
+absl::Status ReopenSlices(OperatorClient& client, std::optional<Ipv4Prefix> prefix) {
   ASSIGN_OR_RETURN(const store::ClusterStatePointer checked, client.GetStore().ReadState());
+  bool has_match = false;
   for (const auto& entry : checked->slices) {
     const store::SliceRecord& record = entry.second;
-    if (record.removed || record.prefix != prefix) continue;
-    if (!store::MayHaveLostFlows(*checked, record)) return absl::OkStatus();
+    if (record.removed || (prefix && record.prefix != *prefix)) continue;
+    has_match = true;
+    if (!store::MayHaveLostFlows(*checked, record)) continue;
     // Names the reset that was checked, so that a retry cannot reopen the slice after another one.
     const auto plan = [&](const ClusterState& state) {
       return PlanSliceReopening(state, record.id, record.initial_epoch);
     };
-    return client.GetStore().ApplyChange(plan).status();
+    RETURN_IF_ERROR(client.GetStore().ApplyChange(plan).status());
   }
-  return MakeUnknownSliceError(prefix);
+  return prefix && !has_match ? MakeUnknownSliceError(*prefix) : absl::OkStatus();
 }
 
 }  // namespace shardnat::operations

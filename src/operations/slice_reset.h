@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "operations/operator_client.h"
 
 namespace shardnat::operations {
@@ -8,7 +10,8 @@ namespace shardnat::operations {
 // answers.
 absl::StatusOr<ShardId> ResetSlice(OperatorClient& client, Ipv4Prefix prefix);
 
-// Ends the slice's closure after a reset, if it has one.
-absl::Status ReopenSlice(OperatorClient& client, Ipv4Prefix prefix);
+// Ends the closure of the slice with `prefix`, if it has one, or of every slice if `prefix` is
+// nullopt.
+absl::Status ReopenSlices(OperatorClient& client, std::optional<Ipv4Prefix> prefix);
 
 }  // namespace shardnat::operations

@@ -19,8 +19,6 @@ class Closure {
   explicit Closure(const SliceContext& context) : context_(context) {}
 
   bool IsClosed() const { return reset_epoch_ != 0; }
-  // Identifies the closure. 0 if the slice is open.
-  Epoch GetResetEpoch() const { return reset_epoch_; }
   // Of a closed slice, under the timeouts that are now in force.
   Time GetEndTime() const;
   bool IsWithholdingPorts() const { return IsClosed() || !release_times_.empty(); }

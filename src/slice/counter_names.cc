@@ -44,8 +44,7 @@ std::string_view GetName(Activity activity) {
                                         "reachability_query_answered",
                                         "flow_referred",
                                         "referral_returned",
-                                        "referral_recovered",
-                                        "closure_waived"};
+                                        "referral_recovered"};
   static_assert(kNames.size() == ToNumber(Activity::kCount));
   return kNames[ToNumber(activity)];
 }

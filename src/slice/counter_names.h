@@ -55,7 +55,6 @@ enum class Activity : uint8_t {
   kFlowReferred,       // To another slice, for lack of a port.
   kReferralReturned,   // As target, without a session.
   kReferralRecovered,  // After a reset.
-  kClosureWaived,      // Because every active slice was closed.
   kCount,
 };
 

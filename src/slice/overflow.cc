@@ -132,7 +132,7 @@ bool Overflow::HandleMessage(Time now, SliceId source, Bytes bytes) {
       AnswerPortQuery(source, message.port_query());
       return true;
     case Message::kPortReport:
-      HandlePortReport(now, source, message.port_report());
+      directory_.HandleReport(now, source, message.port_report());
       return true;
     case Message::kReferralsToCheck:
       target_.CheckReferrals(source, message.referrals_to_check());
@@ -175,26 +175,7 @@ void Overflow::AnswerPortQuery(SliceId source, const proto::PortQuery& query) {
       report.add_tenants_over_share(tenant);
     }
   }
-  if (context_.output.MayHaveLostFlows()) report.set_reset_epoch(table_.closure().GetResetEpoch());
-  if (const auto waived = waived_reset_epochs_.find(source); waived != waived_reset_epochs_.end()) {
-    report.set_waived_reset_epoch(waived->second);
-  }
   SendOverflowMessage(context_, source, message);
-}
-
-void Overflow::HandlePortReport(Time now, SliceId source, const proto::PortReport& report) {
-  directory_.HandleReport(now, source, report);
-  Closure& closure = table_.closure();
-  if (!closure.IsClosed()) return;
-  if (report.waived_reset_epoch() != closure.GetResetEpoch()) {
-    // With every active slice closed, no flow could start anywhere.
-    if (!is_home_ || !HasCurrentMap()) return;
-    auto closures = directory_.ListClosuresIfAllClosed(now);
-    if (!closures) return;
-    waived_reset_epochs_ = std::move(*closures);
-  }
-  closure.Open(now, log_);
-  context_.activity.Add(Activity::kClosureWaived);
 }
 
 Time Overflow::PollClosure(Time now) {

@@ -48,7 +48,6 @@ class Overflow {
   LookupStep RevokeAndReturn(const TransitPacket& packet, uint8_t flags);
 
   void AnswerPortQuery(SliceId source, const proto::PortQuery& query);
-  void HandlePortReport(Time now, SliceId source, const proto::PortReport& report);
   Time PollClosure(Time now);
 
   SliceContext& context_;
@@ -63,8 +62,6 @@ class Overflow {
   ReferralId last_id_;
   // Of any bucket. Only then can a drain wait for referred sessions; see HolderScan.
   bool is_home_ = false;
-  // The other slices' closures, from when this slice found every active slice closed.
-  absl::btree_map<SliceId, Epoch> waived_reset_epochs_;
 };
 
 // Returns the slice that has referred `packet` to this one, or nat::kNoReferrer.

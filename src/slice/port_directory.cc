@@ -39,7 +39,6 @@ void PortDirectory::HandleReport(Time now, SliceId source, const proto::PortRepo
   peer->expiry_time = now + kReportLifetime;
   peer->free_port_count = report.free_port_count();
   peer->has_buddy = report.has_buddy();
-  peer->reset_epoch = report.reset_epoch();
   peer->tenants_over_share.clear();
   for (const uint32_t tenant : report.tenants_over_share()) {
     peer->tenants_over_share.insert(static_cast<TenantId>(tenant));
@@ -92,17 +91,6 @@ std::optional<SliceId> PortDirectory::ChooseTarget(Time now, const packet::FlowK
     if (rank >= best && 2 * EstimateFreePorts(now, peer, flow) >= max_count) best = rank;
   }
   return best.second;
-}
-
-std::optional<absl::btree_map<SliceId, Epoch>> PortDirectory::ListClosuresIfAllClosed(
-    Time now) const {
-  const auto is_closed = [&](const Peer& peer) {
-    return now < peer.expiry_time && peer.reset_epoch != 0;
-  };
-  if (!std::ranges::all_of(peers_, is_closed)) return std::nullopt;
-  absl::btree_map<SliceId, Epoch> reset_epochs;
-  for (const Peer& peer : peers_) reset_epochs[peer.id] = peer.reset_epoch;
-  return reset_epochs;
 }
 
 }  // namespace shardnat::slice

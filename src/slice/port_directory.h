@@ -3,7 +3,6 @@
 #include <optional>
 #include <vector>
 
-#include "absl/container/btree_map.h"
 #include "absl/container/btree_set.h"
 #include "absl/container/flat_hash_set.h"
 #include "slice/referral.h"
@@ -32,16 +31,12 @@ class PortDirectory {
   // that has not answered or has no buddy. Returns nullopt if every slice lacks a port.
   std::optional<SliceId> ChooseTarget(Time now, const packet::FlowKey& flow) const;
 
-  // Returns the reset epochs of the other active slices, if each has recently reported a closure.
-  std::optional<absl::btree_map<SliceId, Epoch>> ListClosuresIfAllClosed(Time now) const;
-
  private:
   struct Peer {
     SliceId id{};
     Time expiry_time = Time::min();  // Of the members that come from its last report.
     uint32_t free_port_count = 0;
     bool has_buddy = false;
-    Epoch reset_epoch = 0;
     absl::flat_hash_set<TenantId> tenants_over_share;
     // Since the last query. Ports can be in quarantine towards only one remote endpoint.
     absl::flat_hash_set<std::pair<TenantId, Endpoint>> shortages;

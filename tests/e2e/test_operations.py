@@ -116,7 +116,8 @@ def test_remove_refuses_until_no_session_would_be_lost(start_cluster, start_traf
 
 
 def test_shard_added_again_after_its_removal_refuses_no_flow(start_cluster, start_traffic):
-    cluster = start_cluster(settings={"failover.lease": "2s", "timeouts.port_quarantine": "5s"})
+    cluster = start_cluster(settings={"failover.lease": "2s", "timeouts.port_quarantine": "5s",
+                                      "timeouts.port_quarantine_same_remote": "5s"})
     for action in ("drain", "remove", "add"):
         cluster.run("shard", action, "shard-1", "--wait")
     flows = start_traffic(cluster).open_flows(80)

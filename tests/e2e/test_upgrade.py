@@ -45,7 +45,8 @@ def replace_stored_state(cluster, release):
 
 
 @for_each_release
-def test_cluster_starts_on_the_stored_state_of_a_release(cluster, start_traffic, release):
+def test_cluster_starts_on_the_stored_state_of_a_release(start_cluster, start_traffic, release):
+    cluster = start_cluster(settings={"timeouts.port_quarantine_same_remote": "15s"})
     expected = json.loads((release / "expected.json").read_text())
     names = upgrade.list_running_nodes(cluster)
     upgrade.stop_nodes_together(cluster, names, signal.SIGKILL)
@@ -63,7 +64,8 @@ def test_cluster_starts_on_the_stored_state_of_a_release(cluster, start_traffic,
         answer = cluster.run_json("session", "whois", binding["public"], "--at", binding["time"])
         assert (answer["tenant"], answer["inside_port"]) == (2, binding["inside_port"])
 
-    # Every slice was lost, so each admits flows again after timeouts.port_quarantine.
+    # Every slice was lost, so each admits flows again after its reopening and its port quarantine.
+    cluster.run("slice", "reopen", "--all", "--lost-flows-ended")
     traffic = start_traffic(cluster)
 
     def are_flows_admitted():

@@ -12,12 +12,12 @@ using operations::OperatorClient;
 
 struct Options {
   Ipv4Prefix prefix;
+  bool selects_all_slices = false;
   bool is_confirmed = false;
 };
 
-void AddPrefixOption(CLI::App& command, Options& options) {
-  AddParsedOption(command, "PREFIX", options.prefix, ParseIpv4Prefix, "The slice's prefix")
-      ->required();
+CLI::Option* AddPrefixOption(CLI::App& command, Options& options) {
+  return AddParsedOption(command, "PREFIX", options.prefix, ParseIpv4Prefix, "The slice's prefix");
 }
 
 void AddReopenCommand(CLI::App& group) {
@@ -25,19 +25,25 @@ void AddReopenCommand(CLI::App& group) {
   CLI::App& command = AddCommand(
       group, "reopen", "Let a reset slice use its ports before its lost flows have timed out",
       [options](const Context& context) {
-        const std::string prefix = ToString(options->prefix);
+        const auto prefix =
+            options->selects_all_slices ? std::nullopt : std::optional(options->prefix);
         if (!options->is_confirmed) {
           return MakeFailedPrecondition(
               "a lost flow that is still live would share its port on {} with a new flow, which "
               "could get its replies; pass --lost-flows-ended if none is",
-              prefix);
+              prefix ? ToString(*prefix) : "a reset slice");
         }
         ASSIGN_OR_RETURN(const auto client, OperatorClient::Open(context.state_directory));
-        RETURN_IF_ERROR(ReopenSlice(*client, options->prefix));
-        context.PrintResult({{"prefix", prefix}}, fmt::format("{} is open to new flows.", prefix));
+        RETURN_IF_ERROR(ReopenSlices(*client, prefix));
+        const std::string name = prefix ? ToString(*prefix) : "Every slice";
+        context.PrintResult(
+            {{"prefix", prefix ? nlohmann::json(name) : nlohmann::json()}},
+            fmt::format("{} is open to new flows once its port quarantine has ended.", name));
         return absl::OkStatus();
       });
-  AddPrefixOption(command, *options);
+  CLI::App& selection = *command.add_option_group("Slices")->require_option(1);
+  AddPrefixOption(selection, *options);
+  selection.add_flag("--all", options->selects_all_slices, "Every slice that has been reset");
   command.add_flag("--lost-flows-ended", options->is_confirmed,
                    "Confirm that no lost flow is live");
 }
@@ -65,7 +71,7 @@ void AddSliceResetCommand(CLI::App& root) {
                                         prefix, ToString(owner)));
         return absl::OkStatus();
       });
-  AddPrefixOption(command, *options);
+  AddPrefixOption(command, *options)->required();
   command.add_flag("--both-replicas-lost", options->is_confirmed, "Confirm that both are stopped");
   AddReopenCommand(group);
 }

@@ -11,7 +11,7 @@ _DETACH_TIMEOUT_S = 3.0
 
 
 def lose_both_replicas(injector: Injector) -> None:
-    """Happens at most once and spares a shard, because the loss of every slice ends the closure."""
+    """Happens at most once and spares a shard, because new flows need an open slice."""
     cluster = injector.cluster
     if any(row["reset_count"] for row in cluster.get_status()["slices"]):
         return
