@@ -178,7 +178,10 @@ def test_old_member_that_returns_after_the_replacement_of_etcd_is_ignored(start_
     assert cluster.run_json("tenant", "show", 1)["session_cap"] == 1000
 
 
-def test_documented_restore_of_a_backup_gives_all_nodes_one_map(cluster, traffic, tmp_path):
+def test_documented_restore_of_a_backup_gives_all_nodes_one_map(start_cluster, start_traffic,
+                                                                tmp_path):
+    cluster = start_cluster(settings={"timeouts.port_quarantine_same_remote": "15s"})
+    traffic = start_traffic(cluster)
     run_etcdctl(cluster, "etcd-0", "snapshot", "save", tmp_path / "backup")
     cluster.run("shard", "drain", "shard-2", "--wait")
     added_shard = cluster.add_shard()
@@ -200,6 +203,7 @@ def test_documented_restore_of_a_backup_gives_all_nodes_one_map(cluster, traffic
         cluster.start_node(name)
     cluster.wait_until_healthy()
     cluster.run("shard", "add", added_shard, "--wait")
+    cluster.run("slice", "reopen", "--all", "--lost-flows-ended")
     wait_until(lambda: {node["map_version"] for node in list_nodes()} == {2},
                "every node has the map that follows the backup's")
     wait_until(lambda: not any(row["ports"]["quarantined"]
