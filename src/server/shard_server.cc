@@ -190,7 +190,18 @@ void ShardServer::RunMaintenance() {
   }
 }
 
-bool ShardServer::ContinueShutdown(Duration /*shutdown_duration*/) {
+bool ShardServer::ContinueShutdown(Duration shutdown_duration) {
+  if (!route_withdrawal_time_) {
+    if (!ContinueEvacuation()) return false;
+    if (!slice_exporter_) return true;
+    // A BGP fabric replays no packet, so the shard serves until the withdrawal has propagated.
+    slice_exporter_->Stop();
+    route_withdrawal_time_ = shutdown_duration;
+  }
+  return shutdown_duration >= *route_withdrawal_time_ + GetConfig().core.replication.relay_period;
+}
+
+bool ShardServer::ContinueEvacuation() {
   if (!HasSlice([](const shard::HostedSliceStatus&) { return true; })) return true;
   // Without etcd no buddy could take over, so the shard keeps serving and tries again.
   if (!evacuation_status_.ok() && !IsPermanent(evacuation_status_)) {

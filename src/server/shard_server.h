@@ -3,6 +3,7 @@
 #include <deque>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <set>
 #include <thread>
 
@@ -43,6 +44,8 @@ class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardCon
   void HandleUplinkChange(const absl::Status& status);
   void RunMaintenance() override;
   bool ContinueShutdown(Duration shutdown_duration) override;
+  // Returns true once other shards have every session.
+  bool ContinueEvacuation();
   // Also true if a worker does not answer.
   bool HasSlice(bool (*predicate)(const shard::HostedSliceStatus&));
   absl::Status RequestEvacuation();
@@ -58,6 +61,7 @@ class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardCon
   std::jthread uplink_prober_;
   Incarnation incarnation_ = 0;
   absl::Status evacuation_status_ = absl::UnavailableError("not requested");
+  std::optional<Duration> route_withdrawal_time_;  // From the start of the shutdown.
 };
 
 }  // namespace shardnat::server

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/status.h"
+#include "os/clock.h"
 
 namespace shardnat::server {
 namespace {
@@ -18,6 +19,31 @@ uint32_t GetMetric(const wire::Announcement& announcement) {
          (announcement.role == wire::RouteRole::kOwner ? 1 : 0);
 }
 
+// Keeps each withdrawn route at the worst metric until its successors have reached the fabric. The
+// former replica relays the slice's packets for as long.
+class RouteRetention {
+ public:
+  explicit RouteRetention(Duration duration) : duration_(duration) {}
+
+  // Adds the retained routes to the announced `metrics`, and returns the time of the next call.
+  Time AddRetainedRoutes(Time now, std::map<Ipv4Prefix, uint32_t>& metrics) {
+    std::erase_if(end_times_, [now](const auto& entry) { return entry.second <= now; });
+    for (const auto& [prefix, metric] : metrics) end_times_[prefix] = kNever;
+    Time deadline = kNever;
+    for (auto& [prefix, end_time] : end_times_) {
+      if (metrics.try_emplace(prefix, kMaxMetric + 1).second) {
+        end_time = std::min(end_time, now + duration_);
+      }
+      deadline = std::min(deadline, end_time);
+    }
+    return deadline;
+  }
+
+ private:
+  const Duration duration_;
+  std::map<Ipv4Prefix, Time> end_times_;  // kNever for an announced route.
+};
+
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<SliceExporter>> SliceExporter::Start(
@@ -31,6 +57,7 @@ absl::StatusOr<std::unique_ptr<SliceExporter>> SliceExporter::Start(
 SliceExporter::SliceExporter(const config::ShardConfig& config, io::RouteExporter exporter,
                              EventSink& events)
     : addresses_(config.core.slice_addresses.value()),
+      propagation_time_(config.core.replication.relay_period),
       exporter_(std::move(exporter)),
       events_(events),
       workers_(config.core.worker_count),
@@ -66,14 +93,20 @@ std::map<Ipv4Prefix, uint32_t> SliceExporter::ComputeMetrics() const {
 
 void SliceExporter::RunThread(const std::stop_token& stop_token) {
   absl::Status last_status;
+  RouteRetention retention(propagation_time_);
+  Duration wait_time = kRefreshInterval;
   for (bool is_stopping = false; !is_stopping;) {
     std::map<Ipv4Prefix, uint32_t> metrics;
     {
       std::unique_lock lock(mutex_);
-      change_.wait_for(lock, stop_token, kRefreshInterval,
+      change_.wait_for(lock, stop_token, wait_time,
                        [this] { return std::exchange(has_change_, false); });
       is_stopping = stop_token.stop_requested();
       if (!is_stopping) metrics = ComputeMetrics();
+    }
+    if (!is_stopping) {
+      const Time now = os::ReadClock();
+      wait_time = std::min(retention.AddRetainedRoutes(now, metrics), now + kRefreshInterval) - now;
     }
     const absl::Status status = exporter_.SetStaticRoutes(metrics);
     if (std::exchange(last_status, status) != status && !status.ok()) {

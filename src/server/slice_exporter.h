@@ -29,6 +29,8 @@ class SliceExporter {
   // The whole tunnel prefix follows the route of `first_slice`.
   void SetAnnouncements(int worker_index, std::span<const wire::Announcement> announcements,
                         std::optional<SliceId> first_slice);
+  // Withdraws every route, and ignores later announcements. Thread-safe.
+  void Stop() { thread_.request_stop(); }
 
  private:
   struct WorkerRoutes {
@@ -43,6 +45,7 @@ class SliceExporter {
   void RunThread(const std::stop_token& stop_token);
 
   const tunnel::SliceAddresses addresses_;
+  const Duration propagation_time_;
   const io::RouteExporter exporter_;
   EventSink& events_;
   std::mutex mutex_;

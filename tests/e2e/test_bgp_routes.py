@@ -1,0 +1,114 @@
+"""The BGP fabric while routes are missing, late or stale."""
+
+import os
+import re
+import select
+import signal
+import socket
+import time
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import SERVER_ADDRESS, XDP_OPTIONS
+from harness.known_issues import check_promise, known_issue
+from harness.traffic import find_slice, select_flows
+from harness.waiting import wait_until
+
+pytestmark = pytest.mark.skipif(bool(XDP_OPTIONS), reason="the BGP fabric requires XDP")
+
+
+def run_birdc(cluster, shard, command):
+    cluster.run_in(shard, "birdc", "-s", "bird.ctl", command,
+                   cwd=cluster.state_directory / "nodes" / shard)
+
+
+def list_replicas(cluster, native_shard):
+    return {row[role] for row in cluster.get_status()["slices"] for role in ("owner", "buddy")
+            if row["native_shard"] == native_shard}
+
+
+def test_former_replicas_keep_their_routes_until_the_new_ones_have_propagated(start_cluster,
+                                                                              start_traffic):
+    cluster = start_cluster(fabric="bgp", hosts=1, addresses_per_shard=1,
+                            settings={"failover.hold_down": "1s"})
+    returning_shards, other_shards = {"shard-0", "shard-1"}, {"shard-2", "shard-3"}
+    # `cluster up` would wait for this long.
+    for shard in sorted(other_shards):
+        cluster.stop_node(shard)
+        path = Path(cluster.describe_node(shard)["config_file"])
+        path.write_text(re.sub(r"(?m)^(.*)tunnel_prefix =", r'\1route_propagation = "60s"\n\g<0>',
+                               path.read_text()))
+        cluster.start_node(shard)
+        cluster.wait_for_failback(shard)
+    traffic = start_traffic(cluster)
+    flows = select_flows(cluster.get_status(), traffic.open_flows(80, protocols=["udp"]),
+                         native_shard="shard-0")
+    for shard in returning_shards:
+        cluster.run("shard", "evacuate", shard, "--wait")
+    for shard in returning_shards:
+        run_birdc(cluster, shard, "disable upstream")
+        cluster.run("shard", "undrain", shard)
+    wait_until(lambda: list_replicas(cluster, "shard-0") == returning_shards,
+               "the slice of shard-0 has its preferred replicas")
+    time.sleep(0.5)  # For a withdrawal to reach the fabric.
+    traffic.audit_flows(flows, allow_loss=False)
+
+
+def test_terminated_shard_serves_until_its_withdrawal_has_propagated(start_cluster, start_traffic):
+    cluster = start_cluster(fabric="bgp", shards=2, hosts=1, addresses_per_shard=1,
+                            settings={"shard:bgp.route_propagation": "8s"})
+    traffic = start_traffic(cluster)
+    status, node = cluster.get_status(), cluster.describe_node("shard-0")
+    flows = select_flows(status, traffic.open_flows(40, protocols=["udp"]), owner="shard-0")
+    # Stands for a fabric that has not received the withdrawal yet.
+    cluster.run_in("border-0", "ip", "route", "add", find_slice(status, flows[0])["prefix"],
+                   "via", node["address"])
+    os.kill(node["pid"], signal.SIGTERM)
+    wait_until(lambda: node["address"] not in
+               cluster.run_in("border-0", "ip", "route", "show", "proto", "bird").stdout.split(),
+               "shard-0 has withdrawn its routes")
+    time.sleep(0.5)  # For an exit to detach the XDP program.
+    traffic.audit_flows(allow_loss=False)
+    wait_until(lambda: cluster.describe_node("shard-0")["state"] != "running", "shard-0 has exited")
+
+
+@known_issue("a host without a map asks only the replicas of the first slice")
+@pytest.mark.parametrize("fault", ["crash", "kill"])
+def test_host_starts_while_the_first_slice_has_no_replica(start_cluster, start_traffic, fault):
+    cluster = start_cluster(fabric="bgp", hosts=1)
+    traffic = start_traffic(cluster)
+    flows = select_flows(cluster.get_status(), traffic.open_flows(80, protocols=["udp"]),
+                         owner="shard-2", buddy="shard-3")
+    # Neither can replace the other in between.
+    cluster.partition_nodes(["shard-0", "shard-1"], ["etcd-0", "shard-2", "shard-3"])
+    for shard in ("shard-0", "shard-1"):
+        cluster.run("cluster", fault, shard)
+    cluster.stop_node("host-0")
+    cluster.start_node("host-0")
+    try:
+        wait_until(lambda: cluster.get_node_status("host-0")["ready"], "host-0 is ready", 15)
+    except TimeoutError as error:
+        check_promise(False, error)
+    traffic.audit_flows(flows)
+
+
+@known_issue("until a takeover, a dead process's XDP program queues large replies for its worker")
+def test_killed_process_loses_no_reply_above_the_tunnel_mtu(start_cluster, start_traffic):
+    cluster = start_cluster(fabric="bgp", shards=3, hosts=1)
+    marker, = start_traffic(cluster).open_flows(1, vms=["vm-1-0"], server_address=SERVER_ADDRESS)
+    owner = find_slice(cluster.get_status(), marker)["owner"]
+    server = cluster.create_socket("internet", socket.SOCK_DGRAM)
+    server.bind((SERVER_ADDRESS, 0))
+    client = cluster.create_socket("vm-1-0", socket.SOCK_DGRAM)
+    client.sendto(b"request", server.getsockname())
+    _, public_endpoint = server.recvfrom(100)
+    reply = bytes(1500 - 28)
+    server.sendto(reply, public_endpoint)
+    assert client.recv(len(reply)) == reply
+
+    cluster.pause_node("etcd-0")  # Delays the takeover until the reply has been sent.
+    cluster.run("cluster", "kill", owner)
+    server.sendto(reply, public_endpoint)
+    cluster.resume_node("etcd-0")
+    check_promise(select.select([client], [], [], 3)[0], "the reply was lost")
