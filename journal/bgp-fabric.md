@@ -27,5 +27,5 @@ The local cluster with four shards, 16 UDP flows that send every 4 ms each way, 
 ## Not covered
 
 - A shard does not know whether its BGP session is up. If BIRD alone stops, the buddy translates and relays first packets for as long, and `status` is healthy.
-- A crashed process that is never restarted keeps its routes. They are outranked, unless their slice is removed, and another slice gets its public prefix or the whole tunnel prefix.
+- A crashed process that is never restarted keeps its routes. They are outranked, unless their slice is removed, and a larger slice gets its public prefix, or another the whole tunnel prefix.
 - The simulator, the audit and `shardnat load` use routers only.

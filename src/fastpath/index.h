@@ -15,6 +15,9 @@ namespace shardnat::fastpath {
 class IndexKey {
  public:
   static constexpr uint32_t kMaxId = (1 << 24) - 2;
+  // Addresses have their own buckets, after the Settings::bucket_count of the sessions, so a full
+  // session table displaces none. A shard's prefix has at most one address in each.
+  static constexpr uint32_t kAddressBucketCount = 1 << 14;
 
   static IndexKey ForFlow(const Settings& settings, TenantId tenant, packet::Protocol protocol,
                           Endpoint inside, Endpoint remote) {
@@ -26,7 +29,9 @@ class IndexKey {
     return {settings, endpoint.address.value, endpoint.port, kPublicEndpointDomain};
   }
   static IndexKey ForPublicAddress(const Settings& settings, Ipv4Address address) {
-    return {settings, address.value, 0, kPublicAddressDomain};
+    IndexKey key(settings, address.value / kAddressBucketCount, 0, kPublicAddressDomain);
+    key.bucket_index_ = settings.bucket_count + (key.hash_ + address.value) % kAddressBucketCount;
+    return key;
   }
 
   uint32_t bucket_index() const { return bucket_index_; }

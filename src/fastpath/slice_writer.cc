@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "fastpath/index_writer.h"
+#include "fastpath/table_reader.h"
 
 namespace shardnat::fastpath {
 namespace {
@@ -16,6 +17,18 @@ IndexKey GetAddressKey(const TableSet& tables, const SliceEntry& entry, uint32_t
   return IndexKey::ForPublicAddress(tables.settings(), {entry.prefix_base.value + offset});
 }
 
+// A removed slice can still have an entry when a later one, which has a greater id, gets `address`.
+void AssignAddress(const TableSet& tables, Ipv4Address address, SliceId id) {
+  const SliceId previous_id = TableReader(tables, tables.shard()).FindSlice(address);
+  const bool is_assigned = previous_id != tunnel::kAnySlice;
+  if (is_assigned && previous_id > id) return;
+  const IndexKey key = IndexKey::ForPublicAddress(tables.settings(), address);
+  // A full bucket would need addresses of 17 different /18 prefixes whose keyed hashes collide.
+  const bool is_added = TryAddToIndex(tables, key, ToNumber(id));
+  SHARDNAT_CHECK(is_added);
+  if (is_assigned) RemoveFromIndex(tables, key, ToNumber(previous_id));
+}
+
 }  // namespace
 
 SliceWriter::SliceWriter(const TableSet& tables, SliceId id, Ipv4Prefix prefix)
@@ -23,8 +36,7 @@ SliceWriter::SliceWriter(const TableSet& tables, SliceId id, Ipv4Prefix prefix)
   entry_.prefix_base = prefix.base;
   tunnel::StoreShared(entry_.address_count, prefix.GetAddressCount());
   for (uint32_t offset = 0; offset < entry_.address_count; ++offset) {
-    // If the bucket is full, the address's plain packets go to the kernel.
-    TryAddToIndex(tables_, GetAddressKey(tables_, entry_, offset), ToNumber(id_));
+    AssignAddress(tables_, {prefix.base.value + offset}, id_);
   }
 }
 

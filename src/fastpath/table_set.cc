@@ -6,6 +6,12 @@
 #include "fastpath/index.h"
 
 namespace shardnat::fastpath {
+namespace {
+
+// A session has two entries, so full tables half fill the buckets.
+uint32_t GetSessionBucketCount(const Config& config) { return config.session_capacity / 4 + 256; }
+
+}  // namespace
 
 uint32_t GetDefaultSessionCapacity(Ipv4Prefix prefix) {
   const uint64_t port_count = uint64_t{prefix.GetAddressCount()} << 16;
@@ -33,8 +39,9 @@ absl::Status ValidateConfig(const Config& config) {
   return absl::OkStatus();
 }
 
-// A session has two entries, so full tables half fill the buckets. The rest is for addresses.
-uint32_t GetBucketCount(const Config& config) { return config.session_capacity / 4 + 256; }
+uint32_t GetBucketCount(const Config& config) {
+  return GetSessionBucketCount(config) + IndexKey::kAddressBucketCount;
+}
 
 Settings MakeSettings(const Config& config, Random& random) {
   return {.hash_key = {random(), random() | 1},
@@ -42,7 +49,7 @@ Settings MakeSettings(const Config& config, Random& random) {
           .worker_packet_interval_ns =
               static_cast<uint64_t>(Duration(1s).count()) / config.worker_packet_rate,
           .worker_burst_ns = static_cast<uint64_t>(config.worker_packet_burst.count()),
-          .bucket_count = GetBucketCount(config),
+          .bucket_count = GetSessionBucketCount(config),
           .worker_count = config.worker_count,
           .incarnation_low_bits = static_cast<uint32_t>(config.incarnation),
           .shard = config.shard,

@@ -29,6 +29,12 @@ void FlowCache::Erase(const packet::FlowKey& flow) {
   previous_.erase(flow);
 }
 
+void FlowCache::EraseSlices(absl::FunctionRef<bool(SliceId)> should_erase) {
+  for (auto* generation : {&current_, &previous_}) {
+    absl::erase_if(*generation, [&](const auto& entry) { return should_erase(entry.second); });
+  }
+}
+
 void FlowCache::EvictIdleEntries(Time now) {
   if (now < generation_end_) return;
   generation_end_ = now + kGenerationDuration;

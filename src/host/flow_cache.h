@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "absl/container/flat_hash_map.h"
+#include "absl/functional/function_ref.h"
 #include "base/time.h"
 #include "packet/flow_key.h"
 
@@ -18,6 +19,7 @@ class FlowCache {
   std::optional<SliceId> FindSlice(const packet::FlowKey& flow);
   void Insert(const packet::FlowKey& flow, SliceId slice);
   void Erase(const packet::FlowKey& flow);
+  void EraseSlices(absl::FunctionRef<bool(SliceId)> should_erase);
   // Must be called regularly.
   void EvictIdleEntries(Time now);
 

@@ -35,6 +35,13 @@ void SliceSelector::HandleRedirect(const wire::Attachment& attachment,
   }
 }
 
+void SliceSelector::EvictIdleFlows(Time now) {
+  cache_.EvictIdleEntries(now);
+  if (checked_map_version_ == maps_.GetVersion()) return;
+  checked_map_version_ = maps_.GetVersion();
+  cache_.EraseSlices([&](SliceId slice) { return maps_.map()->FindSlice(slice) == nullptr; });
+}
+
 SliceId SliceSelector::GetHomeSlice(const packet::FlowKey& flow) const {
   const placement::MapPointer& map = maps_.map();
   if (map == nullptr) return tunnel::kAnySlice;

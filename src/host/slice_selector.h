@@ -18,8 +18,8 @@ class SliceSelector {
   // Returns tunnel::kAnySlice if there is no map.
   SliceId SelectSlice(TenantId tenant, const packet::PacketView& packet);
   void HandleRedirect(const wire::Attachment& attachment, const tunnel::Redirect& redirect);
-  // Must be called regularly.
-  void EvictIdleFlows(Time now) { cache_.EvictIdleEntries(now); }
+  // Must be called regularly. Also evicts the flows of the slices that a new map lacks.
+  void EvictIdleFlows(Time now);
   size_t GetCachedFlowCount() const { return cache_.GetSize(); }
 
  private:
@@ -27,6 +27,7 @@ class SliceSelector {
 
   const MapFollower& maps_;
   FlowCache cache_;
+  MapVersion checked_map_version_ = 0;  // At the last EvictIdleFlows().
 };
 
 }  // namespace shardnat::host

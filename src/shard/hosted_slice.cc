@@ -168,6 +168,12 @@ void HostedSlice::HoldInput(const SliceInput& input) {
   context_.counters.Add(ShardCounter::kFramesHeld);
 }
 
+void HostedSlice::TakeHeldInput(absl::FunctionRef<void(const SliceInput&)> handle_input) {
+  for (; !hold_queue_.IsEmpty(); hold_queue_.RemoveOldest()) {
+    handle_input(hold_queue_.GetOldest().input.GetView());
+  }
+}
+
 Time HostedSlice::ReleaseHeldInput() {
   relay_.Poll([this](const SliceInput& copy) { HoldInput(copy); });
   if (hold_queue_.IsEmpty()) return kNever;

@@ -29,7 +29,11 @@ class HostedSlice final : private slice::SliceOutput {
   // Must follow each call that changes replica().
   void PublishLease();
 
+  bool IsRemoved() const { return replica_.GetRecord().removed; }
+  // The slice must not be removed.
   void HandleInput(const SliceInput& input);
+  // Empties the hold queue, in order of arrival.
+  void TakeHeldInput(absl::FunctionRef<void(const SliceInput&)> handle_input);
 
   // Must be called when the worker's cluster state or map has changed.
   void HandleClusterChange();

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "base/mix_bits.h"
 #include "replication/witness.h"
+#include "slice/lookup.h"
 
 namespace shardnat::shard {
 
@@ -39,26 +41,46 @@ void ShardWorker::HandleInput(const SliceInput& input) {
       input.topic_header.topic == tunnel::Topic::kTenantRecords) {
     tenant_exchange_.HandleSliceMessage(input);
     if (AdoptNewestTenants()) DistributeClusterChange();
-  } else if (const std::optional<SliceId> substitute = FindSubstituteSlice(input)) {
-    SliceInput readdressed = input;
-    readdressed.header.slice = *substitute;
-    context_.data_path.output().SendToSlice(context_.now, readdressed);
-  } else if (HostedSlice* slice = FindDestination(input.header.slice)) {
+  } else if (HostedSlice* slice = FindHostedSlice(input.header.slice);
+             slice != nullptr && !slice->IsRemoved()) {
     slice->HandleInput(input);
+  } else {
+    RedirectInput(input);
   }
 }
 
-std::optional<SliceId> ShardWorker::FindSubstituteSlice(const SliceInput& input) const {
-  const SliceId id = input.header.slice;
-  if (!context_.config.slice_addresses || input.kind != SliceInput::Kind::kOutboundPacket ||
-      slices_.contains(id) || GetMap() == nullptr) {
-    return std::nullopt;
+bool ShardWorker::CanRestartLookup(const slice::PacketHeader& header) const {
+  if (GetMap() == nullptr || header.hop_count >= slice::kMaxHopCount) return false;
+  if (const HostedSlice* slice = FindHostedSlice(header.slice)) return slice->IsRemoved();
+  const store::SliceRecord* record = FindNewestRecord(header.slice);
+  if (record != nullptr && record->removed) return true;
+  // A BGP fabric sends this shard the packets of every slice without a route, whose removal it may
+  // not have seen. If the slice is only down, the new lookup returns here once and is dropped.
+  if (!context_.config.slice_addresses) return false;
+  return header.hop_count == 0 || header.map_version == 0 ||
+         (header.map_version < GetMap()->version() && GetMap()->FindSlice(header.slice) == nullptr);
+}
+
+void ShardWorker::RedirectInput(const SliceInput& input) {
+  const slice::PacketHeader& header = input.header;
+  if (input.kind != SliceInput::Kind::kOutboundPacket || !CanRestartLookup(header)) {
+    return context_.drops.Add(ShardDrop::kUnknownSlice);
   }
-  const store::SliceRecord* record = context_.cluster_state->slices.Find(id);
-  if (id != tunnel::kAnySlice && (record == nullptr || !record->removed)) return std::nullopt;
-  // All fragments of a datagram must meet on one slice.
+  // All fragments of a datagram must meet on one slice. If that slice has no route either, the next
+  // attempt selects another.
   const auto& slices = GetMap()->slices();
-  return slices[ToNumber(input.header.vm) % slices.size()].id;
+  const uint64_t hash = MixBits(MixBits(ToNumber(header.vm)) + header.hop_count);
+  SliceInput redirected = input;
+  // No map has version 0, so the receiver starts the lookup again. The packet counts as relayed, so
+  // the slice that translates it corrects the host's cached slice.
+  redirected.header = {.vm = header.vm,
+                       .tenant = header.tenant,
+                       .slice = slices[hash % slices.size()].id,
+                       .hop_count = static_cast<uint8_t>(header.hop_count + 1),
+                       .send_tick = header.send_tick,
+                       .history = header.history};
+  redirected.relay_count = 0;
+  context_.data_path.output().SendToSlice(context_.now, redirected);
 }
 
 void ShardWorker::HandleSegmentEvent(const fastpath::Binding& binding,
@@ -117,11 +139,13 @@ void ShardWorker::HandleReplicationMessage(wire::Link& link, Bytes message) {
   if (!slices_.contains(id)) {
     if (const store::SliceRecord* record = FindNewestRecord(id)) AddSlice(*record);
   }
-  if (HostedSlice* slice = FindDestination(id)) {
+  if (HostedSlice* slice = FindHostedSlice(id)) {
     const store::ReplicaId sender{static_cast<ShardId>(link.GetPeer().node),
                                   link.GetPeerIncarnation()};
     slice->replica().HandlePeerMessage(context_.now, sender, message);
     slice->PublishLease();
+  } else {
+    context_.drops.Add(ShardDrop::kUnknownSlice);
   }
 }
 
@@ -140,10 +164,8 @@ void ShardWorker::OnLinkChange(Time /*now*/, wire::Link& link) {
   context_.announcer.HandleLinkChange(link);
 }
 
-HostedSlice* ShardWorker::FindDestination(SliceId id) {
-  HostedSlice* slice = ToNumber(id) < slices_by_id_.size() ? slices_by_id_[ToNumber(id)] : nullptr;
-  if (slice == nullptr) context_.drops.Add(ShardDrop::kUnknownSlice);
-  return slice;
+HostedSlice* ShardWorker::FindHostedSlice(SliceId id) const {
+  return ToNumber(id) < slices_by_id_.size() ? slices_by_id_[ToNumber(id)] : nullptr;
 }
 
 void ShardWorker::HandleClusterState(Time now, store::ClusterStatePointer state) {
@@ -241,6 +263,7 @@ Time ShardWorker::Poll(Time now, InputState input_state) {
   for (auto entry = slices_.begin(); entry != slices_.end();) {
     HostedSlice& slice = *entry->second;
     deadline = std::min(deadline, slice.Poll(input_state));
+    if (slice.IsRemoved()) slice.TakeHeldInput(std::bind_front(&ShardWorker::RedirectInput, this));
     oldest_held_arrival = std::min(oldest_held_arrival, slice.GetOldestHeldArrival());
     entry = slice.CanBeDestroyed() ? RemoveSlice(entry) : std::next(entry);
   }

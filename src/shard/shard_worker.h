@@ -59,11 +59,12 @@ class ShardWorker final : public NodeCore, private wire::LinkHandler, private Da
   // Returns whether the tenants of the cluster state had to be replaced.
   bool AdoptNewestTenants();
   void DistributeClusterChange();
-  // On the BGP fabric, one shard gets the packets of a host that has no map or names a removed
-  // slice. Returns the slice that starts their lookup, or nothing for other input.
-  std::optional<SliceId> FindSubstituteSlice(const SliceInput& input) const;
-  // Counts a drop and returns null if the slice is not hosted.
-  HostedSlice* FindDestination(SliceId id);
+  // For input whose slice is removed or not hosted. Restarts the lookup of an outbound packet on a
+  // slice of the map if CanRestartLookup(), and otherwise counts a drop.
+  void RedirectInput(const SliceInput& input);
+  bool CanRestartLookup(const slice::PacketHeader& header) const;
+  // Returns null if the slice is not hosted.
+  HostedSlice* FindHostedSlice(SliceId id) const;
   // Returns null if the slice belongs to another worker, or no record of it is known.
   const store::SliceRecord* FindNewestRecord(SliceId id) const;
   void AddSlice(const store::SliceRecord& record);

@@ -115,18 +115,25 @@ class MapChange {
   std::vector<SliceEntry> entries_;
 };
 
-// Returns an epoch above that of every earlier slice with an address in `prefix`.
-absl::StatusOr<Epoch> GetInitialEpoch(const ClusterState& state, Ipv4Prefix prefix) {
+struct SliceVersion {
   Epoch epoch = 1;
+  uint64_t generation = 1;
+};
+
+// Exceeds the version of every earlier slice with an address in `prefix`, whose routes may remain.
+// Routers rank routes by epoch, and a BGP fabric by generation.
+absl::StatusOr<SliceVersion> GetInitialVersion(const ClusterState& state, Ipv4Prefix prefix) {
+  SliceVersion version;
   for (const auto& [id, slice] : state.slices) {
     if (!slice.prefix.Overlaps(prefix)) continue;
     if (!slice.removed) {
       return MakeFailedPrecondition("prefix {} overlaps slice {} of {}", ToString(prefix),
                                     ToString(slice.prefix), ToString(slice.native_shard));
     }
-    epoch = std::max(epoch, slice.epoch + 1);
+    version.epoch = std::max(version.epoch, slice.epoch + 1);
+    version.generation = std::max(version.generation, slice.generation + 1);
   }
-  return epoch;
+  return version;
 }
 
 // Whether the last slice with some address in `prefix` may have left live flows.
@@ -185,7 +192,7 @@ absl::StatusOr<Transaction> PlanSliceCreation(const ClusterState& state, ShardId
   if (GetMembership(state, shard) != Membership::kRemoved) return transaction;
 
   const Ipv4Prefix prefix = registration->prefix;
-  ASSIGN_OR_RETURN(const Epoch epoch, GetInitialEpoch(state, prefix));
+  ASSIGN_OR_RETURN(const SliceVersion version, GetInitialVersion(state, prefix));
   const uint32_t count = std::min<uint64_t>(slice_count, prefix.GetAddressCount());
   // Two concurrent creations choose the same first id, so only one applies.
   const uint32_t first_id =
@@ -196,10 +203,10 @@ absl::StatusOr<Transaction> PlanSliceCreation(const ClusterState& state, ShardId
   SliceRecord record{
       .prefix = {prefix.base, static_cast<uint8_t>(prefix.length + std::countr_zero(count))},
       .native_shard = shard,
-      .generation = 1,
-      .epoch = epoch,
+      .generation = version.generation,
+      .epoch = version.epoch,
       .owner = {shard, registration->incarnation},
-      .initial_epoch = epoch};
+      .initial_epoch = version.epoch};
   for (uint32_t index = 0; index < count; ++index) {
     record.id = static_cast<SliceId>(first_id + index);
     record.inherits_lost_flows = InheritsLostFlows(state, record.prefix);

@@ -89,6 +89,13 @@ TEST_F(ActionsTest, ReusedPrefixGetsHigherEpoch) {
   EXPECT_EQ(GetNativeSlices(state(), ShardId{0}).at(0).initial_epoch, 3);
 }
 
+TEST_F(ActionsTest, ReusedPrefixGetsHigherGeneration) {
+  Apply(PlanRemoval(state(), ShardId{0}, /*discard_sessions=*/true));
+  AddShard(0);
+  EXPECT_GT(GetNativeSlices(state(), ShardId{0}).at(0).generation,
+            state().slices.Find(SliceId{0})->generation);
+}
+
 TEST_F(ActionsTest, ForcedRemovalLeavesLostFlowsUntilTheOperatorReopensTheSlice) {
   EXPECT_FALSE(MayHaveLostFlows(state(), GetNativeSlices(state(), ShardId{0}).at(0)));
   Apply(PlanRemoval(state(), ShardId{0}, /*discard_sessions=*/true));

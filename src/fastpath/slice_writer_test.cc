@@ -1,0 +1,48 @@
+#include "fastpath/slice_writer.h"
+
+#include <gtest/gtest.h>
+
+#include "fastpath/index_writer.h"
+#include "fastpath/table_reader.h"
+
+namespace shardnat::fastpath {
+namespace {
+
+constexpr Ipv4Prefix kPrefix{Ipv4Address::FromOctets(198, 18, 0, 0), 18};
+
+class SliceWriterTest : public testing::Test {
+ protected:
+  uint32_t CountAddresses(SliceId slice) const {
+    const TableReader reader(tables_, tables_.shard());
+    uint32_t address_count = 0;
+    for (uint32_t offset = 0; offset < kPrefix.GetAddressCount(); ++offset) {
+      address_count += reader.FindSlice({kPrefix.base.value + offset}) == slice;
+    }
+    return address_count;
+  }
+
+  Random random_{1};
+  nat::Arena arena_;
+  TableSet tables_ = TableSet::Allocate({.session_capacity = 1 << 16}, random_, arena_);
+};
+
+TEST_F(SliceWriterTest, SessionsThatFillTheIndexDisplaceNoAddress) {
+  for (uint32_t index = 0; index < 1 << 19; ++index) {
+    TryAddToIndex(tables_, IndexKey::ForPublicEndpoint(tables_.settings(), {{index}, 1}), index);
+  }
+  const SliceWriter slice(tables_, SliceId{1}, kPrefix);
+  EXPECT_EQ(CountAddresses(SliceId{1}), kPrefix.GetAddressCount());
+}
+
+TEST_F(SliceWriterTest, AddressesBelongToTheSliceWithTheGreatestId) {
+  std::optional<SliceWriter> removed_slice(std::in_place, tables_, SliceId{1}, kPrefix);
+  const SliceWriter slice(tables_, SliceId{2}, kPrefix);
+  EXPECT_EQ(CountAddresses(SliceId{2}), kPrefix.GetAddressCount());
+  removed_slice.emplace(tables_, SliceId{1}, kPrefix);
+  EXPECT_EQ(CountAddresses(SliceId{2}), kPrefix.GetAddressCount());
+  removed_slice.reset();
+  EXPECT_EQ(CountAddresses(SliceId{2}), kPrefix.GetAddressCount());
+}
+
+}  // namespace
+}  // namespace shardnat::fastpath
