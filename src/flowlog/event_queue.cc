@@ -37,7 +37,8 @@ void EventQueue::ReportCoverage(Time now, const nat::Coverage& coverage) {
   TryPush(/*is_owner=*/false, [&](MutableBytes record) {
     EncodeCoverage(
         {clock_.ToWallTime(now), coverage.prefix, clock_.ToWallTime(coverage.table_start),
-         clock_.ToWallTime(coverage.synchronized_start), clock_.ToWallTime(last_drop_time_)},
+         clock_.ToWallTime(coverage.synchronized_start), clock_.ToWallTime(last_drop_time_),
+         clock_.ToWallTime(coverage.confirmed_time)},
         record);
   });
 }

@@ -61,10 +61,10 @@ FlowLogStatus FlowLog::GetStatus() const {
   return status;
 }
 
-absl::StatusOr<Attribution> FlowLog::FindAttribution(Endpoint public_endpoint,
-                                                     WallTimeRange period) const {
+absl::StatusOr<Attribution> FlowLog::FindAttribution(Endpoint public_endpoint, WallTimeRange period,
+                                                     Duration lease) const {
   if (settings_.directory.empty()) return MakeFailedPrecondition("flow_log.directory is not set");
-  return flowlog::FindAttribution(settings_.directory, public_endpoint, period);
+  return flowlog::FindAttribution(settings_.directory, public_endpoint, period, lease);
 }
 
 void FlowLog::RunThread(const std::stop_token& stop_token) {

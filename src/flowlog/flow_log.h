@@ -45,9 +45,11 @@ class FlowLog {
   FlowLogStatus GetStatus() const;
   // Blocks on the disk, so a worker must not call it. The log trails the workers by up to
   // kMaxLogDelay.
-  absl::StatusOr<Attribution> FindAttribution(Endpoint public_endpoint, WallTimeRange period) const;
+  absl::StatusOr<Attribution> FindAttribution(Endpoint public_endpoint, WallTimeRange period,
+                                              Duration lease) const;
 
-  static constexpr Duration kMaxLogDelay = nat::kCoverageReportInterval + 200ms;
+  // With the default lease, a buddy's nat::Coverage::confirmed_time is about 1.1 s old.
+  static constexpr Duration kMaxLogDelay = nat::kCoverageReportInterval + 1500ms;
 
  private:
   FlowLog(const Settings& settings, ShardId shard, EventSink& events);

@@ -34,12 +34,14 @@ class FlowLogTest : public ::testing::Test, public EventSink {
         {.kind = kind, .is_owner = is_owner, .public_endpoint = {kPrefix.base, port}});
   }
   void StopWithCoverage() {
-    log_->GetSink(1)->ReportCoverage(os::ReadClock() + 50s, {kPrefix, start_, start_});
+    const Time end = os::ReadClock() + 50s;
+    log_->GetSink(1)->ReportCoverage(end, {kPrefix, start_, start_, end});
     query_time_ = ReadWallClock() + 1s;
     log_.reset();
   }
   Verdict GetVerdict(uint16_t port) {
-    return FindAttribution(directory_.GetPath(), {kPrefix.base, port}, {query_time_, query_time_})
+    return FindAttribution(directory_.GetPath(), {kPrefix.base, port}, {query_time_, query_time_},
+                           /*lease=*/10s)
         .value()
         .verdict;
   }

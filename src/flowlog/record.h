@@ -28,6 +28,7 @@ struct CoverageRecord {
   WallTime table_start;
   WallTime synchronized_start;
   WallTime last_loss_time;  // The Unix epoch if this process has lost no record.
+  WallTime confirmed_time;  // The Unix epoch in the records of releases up to 0.5.0.
 };
 
 using Record = std::variant<BindingRecord, CoverageRecord>;

@@ -5,7 +5,7 @@ namespace {
 
 void VisitCoverageFields(auto& record, auto visit) {
   visit(record.time, record.prefix.base.value, record.prefix.length, record.table_start,
-        record.synchronized_start, record.last_loss_time);
+        record.synchronized_start, record.last_loss_time, record.confirmed_time);
 }
 
 }  // namespace

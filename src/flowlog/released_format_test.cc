@@ -60,7 +60,9 @@ TEST_F(ReleasedFormatTest, AttributesEverySessionAfterTheLogIsContinued) {
 
   for (const auto& [time, endpoint, description] : sessions_) {
     const BindingRecord binding =
-        FindAttribution(directory_.GetPath(), endpoint, time).value().binding.value();
+        FindAttribution(directory_.GetPath(), endpoint, time, /*lease=*/10s)
+            .value()
+            .binding.value();
     EXPECT_EQ(fmt::format("vm {} {}", ToNumber(binding.vm), ToString(binding.flow)), description);
   }
 }

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "base/status.h"
+#include "flowlog/coverage_history.h"
 #include "flowlog/segment_reader.h"
 
 namespace shardnat::flowlog {
@@ -24,28 +25,28 @@ constexpr auto kMaxStartTimeError = 1s;
 struct Evidence {
   std::optional<BindingRecord> previous;      // The last one up to the start of the period.
   std::optional<BindingRecord> next;          // The first one after the start of the period.
-  std::optional<CoverageRecord> coverage;     // The first after the period, or else the last in it.
+  std::vector<CoverageRecord> coverages;      // In the order of the log.
   WallTime searched_start = WallTime::max();  // No segment since this time is missing.
 };
 
 absl::Status AddEvidence(const SegmentReader& segment, Endpoint endpoint, WallTimeRange period,
-                         Evidence& evidence) {
+                         Duration lease, Evidence& evidence) {
   ASSIGN_OR_RETURN(const std::vector<Record> bindings, segment.FindRecords(endpoint));
   for (const Record& record : bindings) {
     const auto* binding = std::get_if<BindingRecord>(&record);
     if (binding == nullptr || evidence.previous) break;
     (binding->time > period.first ? evidence.next : evidence.previous) = *binding;
   }
-  if (segment.GetTimeRange().last < period.first) return absl::OkStatus();
-  ASSIGN_OR_RETURN(const std::vector<Record> coverages, segment.FindRecords(kCoverageKey));
-  for (const Record& record : coverages) {
+  // CoverageHistory needs the records of over one lease before the period.
+  if (segment.GetTimeRange().last < period.first - 2 * lease) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const std::vector<Record> records, segment.FindRecords(kCoverageKey));
+  std::vector<CoverageRecord> coverages;
+  for (const Record& record : records) {
     const auto* coverage = std::get_if<CoverageRecord>(&record);
-    if (coverage != nullptr && coverage->prefix.Contains(endpoint.address) &&
-        coverage->table_start <= period.first &&
-        coverage->time >= (evidence.coverage ? period.last : period.first)) {
-      evidence.coverage = *coverage;
-    }
+    if (coverage != nullptr && coverage->prefix.Contains(endpoint.address))
+      coverages.push_back(*coverage);
   }
+  evidence.coverages.insert(evidence.coverages.begin(), coverages.rbegin(), coverages.rend());
   return absl::OkStatus();
 }
 
@@ -73,9 +74,10 @@ absl::Status EraseLaterSegments(const std::filesystem::path& directory, WallTime
 
 // Reads the segments from the newest to the oldest that matters.
 absl::StatusOr<Evidence> CollectEvidence(const std::filesystem::path& directory, Endpoint endpoint,
-                                         WallTimeRange period) {
+                                         WallTimeRange period, Duration lease) {
   ASSIGN_OR_RETURN(std::vector<uint64_t> numbers, ListSegments(directory));
-  RETURN_IF_ERROR(EraseLaterSegments(directory, period.last + kLookAhead, numbers));
+  const WallTime end_time = std::chrono::ceil<WallTime::duration>(period.last + lease + kLookAhead);
+  RETURN_IF_ERROR(EraseLaterSegments(directory, end_time, numbers));
   Evidence evidence;
   std::optional<uint64_t> last_searched_number;
   for (auto number = numbers.rbegin(); number != numbers.rend(); ++number) {
@@ -85,7 +87,7 @@ absl::StatusOr<Evidence> CollectEvidence(const std::filesystem::path& directory,
     RETURN_IF_ERROR(segment.status());
     const WallTimeRange range = segment->GetTimeRange();
     last_searched_number = *number;
-    RETURN_IF_ERROR(AddEvidence(*segment, endpoint, period, evidence));
+    RETURN_IF_ERROR(AddEvidence(*segment, endpoint, period, lease, evidence));
     evidence.searched_start =
         std::min(evidence.searched_start, *number == 1 ? WallTime() : range.first);
     if (evidence.previous || range.first < period.first - kLookBehind) break;
@@ -99,28 +101,29 @@ bool IsSameBinding(const BindingRecord& earlier, const BindingRecord& later) {
          std::chrono::abs(later.start_time - earlier.start_time) < kMaxStartTimeError;
 }
 
-Attribution EvaluateEvidence(const Evidence& evidence, WallTimeRange period) {
-  if (evidence.previous && evidence.next && IsSameBinding(*evidence.previous, *evidence.next)) {
+Attribution EvaluateEvidence(const Evidence& evidence, WallTimeRange period, Duration lease) {
+  const CoverageHistory history(evidence.coverages, lease);
+  const bool is_next_valid = evidence.next && history.HasValidTable(evidence.next->time);
+  if (is_next_valid && evidence.previous && IsSameBinding(*evidence.previous, *evidence.next)) {
     BindingRecord binding = *evidence.next;
     binding.start_time = evidence.previous->start_time;
     return {Verdict::kBound, binding};
   }
-  if (evidence.next && evidence.next->start_time <= period.last)
+  if (is_next_valid && evidence.next->start_time <= period.last)
     return {Verdict::kBound, evidence.next};
-  if (!evidence.coverage) return {Verdict::kNotCovered};
+  const std::optional<CoverageRecord> coverage = history.FindRecord(period);
+  if (!coverage) return {Verdict::kNotCovered};
 
-  const CoverageRecord& coverage = *evidence.coverage;
   // An older record may belong to a table that was discarded, or lack its successor.
   const bool is_previous_current = evidence.previous &&
-                                   evidence.previous->time >= coverage.table_start &&
-                                   evidence.previous->time > coverage.last_loss_time;
+                                   evidence.previous->time >= coverage->table_start &&
+                                   evidence.previous->time > coverage->last_loss_time;
   if (is_previous_current && evidence.previous->kind != EventKind::kDeleted) {
     return {Verdict::kBound, evidence.previous};
   }
-  if (coverage.synchronized_start > period.first || coverage.time < period.last)
-    return {Verdict::kNotCovered};
-  const WallTime intact_start = std::max(coverage.last_loss_time, evidence.searched_start);
-  const WallTime required_start = std::max(coverage.table_start, period.first - kLookBehind);
+  if (!history.IsComplete(*coverage, period)) return {Verdict::kNotCovered};
+  const WallTime intact_start = std::max(coverage->last_loss_time, evidence.searched_start);
+  const WallTime required_start = std::max(coverage->table_start, period.first - kLookBehind);
   return {is_previous_current || intact_start < required_start ? Verdict::kUnbound
                                                                : Verdict::kIncomplete};
 }
@@ -133,9 +136,11 @@ std::string_view GetName(Verdict verdict) {
 }
 
 absl::StatusOr<Attribution> FindAttribution(const std::filesystem::path& directory,
-                                            Endpoint public_endpoint, WallTimeRange period) {
-  ASSIGN_OR_RETURN(const Evidence evidence, CollectEvidence(directory, public_endpoint, period));
-  return EvaluateEvidence(evidence, period);
+                                            Endpoint public_endpoint, WallTimeRange period,
+                                            Duration lease) {
+  ASSIGN_OR_RETURN(const Evidence evidence,
+                   CollectEvidence(directory, public_endpoint, period, lease));
+  return EvaluateEvidence(evidence, period, lease);
 }
 
 }  // namespace shardnat::flowlog

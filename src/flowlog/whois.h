@@ -11,7 +11,7 @@ namespace shardnat::flowlog {
 // What one shard's log says about a public endpoint at some time.
 struct Attribution {
   enum class Verdict : uint8_t {
-    kNotCovered,  // The shard held no replica of the address then, or that part was deleted.
+    kNotCovered,  // The log does not show that the shard held a replica of the address then.
     kIncomplete,  // It held a replica, but records that could matter were lost or deleted.
     kUnbound,
     kBound,
@@ -25,8 +25,9 @@ struct Attribution {
 std::string_view GetName(Attribution::Verdict verdict);
 
 // Searches the log in `directory` for a binding of `public_endpoint` at any time in `period`.
-// Blocks on the disk. A writer may be running.
+// Blocks on the disk. A writer may be running. `lease` is the shard's failover.lease.
 absl::StatusOr<Attribution> FindAttribution(const std::filesystem::path& directory,
-                                            Endpoint public_endpoint, WallTimeRange period);
+                                            Endpoint public_endpoint, WallTimeRange period,
+                                            Duration lease);
 
 }  // namespace shardnat::flowlog

@@ -53,9 +53,16 @@ class WhoisTest : public ::testing::Test {
     AddBinding(record, count);
   }
   void AddCoverage(int time, int table_start = 0, WallTime last_loss_time = {}) {
-    const CoverageRecord record{MakeTime(time), kPrefix, MakeTime(table_start),
-                                MakeTime(table_start + 1), last_loss_time};
+    AddCoverage({MakeTime(time), kPrefix, MakeTime(table_start), MakeTime(table_start + 1),
+                 last_loss_time, MakeTime(time)});
+  }
+  void AddCoverage(const CoverageRecord& record) {
     AddRecords(1, [&](MutableBytes bytes) { EncodeCoverage(record, bytes); });
+  }
+  // Without `confirmed_time`, the records are those of release 0.5.0.
+  void AddCoverageRun(int first_time, int last_time, WallTime confirmed_time = {}) {
+    for (int time = first_time; time <= last_time; ++time)
+      AddCoverage({MakeTime(time), kPrefix, MakeTime(0), MakeTime(1), {}, confirmed_time});
   }
   void FinishSegment() { ASSERT_TRUE(log_->FinishSegment().ok()); }
   // Adds records of another port for each second. Returns the size of the directory.
@@ -71,7 +78,8 @@ class WhoisTest : public ::testing::Test {
   }
 
   absl::StatusOr<Attribution> QueryLog(int time) {
-    return FindAttribution(settings_.directory, kEndpoint, {MakeTime(time), MakeTime(time)});
+    return FindAttribution(settings_.directory, kEndpoint, {MakeTime(time), MakeTime(time)},
+                           /*lease=*/10s);
   }
   Verdict GetVerdict(int time) { return QueryLog(time).value().verdict; }
   uint32_t GetTenant(int time) {
@@ -104,6 +112,7 @@ TEST_F(WhoisTest, JoinsCreationWithDeletionWhoseStartIsRounded) {
   const BindingRecord deletion{
       MakeTime(20), EventKind::kDeleted, MakeTime(10) + 50ms, kEndpoint, {TenantId{1}}};
   AddBinding(deletion);
+  AddCoverage(20);
   EXPECT_EQ(QueryLog(10)->binding->start_time, MakeTime(10));
   EXPECT_EQ(QueryLog(10)->binding->time, MakeTime(20));
 }
@@ -113,6 +122,7 @@ TEST_F(WhoisTest, StoresDestinationOnlyIfEnabled) {
   settings_.log_destinations = true;
   ReopenLog();
   AddBinding(50, EventKind::kDeleted, 40, 1);
+  AddCoverage(50);
   EXPECT_EQ(QueryLog(5)->binding->flow.remote, Endpoint{});
   EXPECT_EQ(QueryLog(45)->binding->flow.remote, kRemote);
 }
@@ -129,8 +139,42 @@ TEST_F(WhoisTest, BindingOfDiscardedTableDoesNotOutliveIt) {
 
 TEST_F(WhoisTest, SnapshotRecordAttributesTimeBeforeCoverage) {
   AddBinding(40, EventKind::kActive, 10, 1);
+  AddCoverage(41, /*table_start=*/40);
   EXPECT_EQ(GetTenant(20), 1);
   EXPECT_EQ(GetVerdict(5), Verdict::kNotCovered);
+}
+
+TEST_F(WhoisTest, RecordsThatAReplacedBuddyWritesOnResumptionAttributeNothing) {
+  AddCoverageRun(1, 30);
+  AddBinding(30, EventKind::kCreated, 30, 1);
+  AddCoverageRun(31, 32);
+  AddCoverageRun(100, 100);
+  AddBinding(100, EventKind::kDeleted, 30, 1);
+  AddBinding(101, EventKind::kCreated, 101, 3);
+  AddCoverageRun(101, 102);
+  EXPECT_EQ(GetTenant(32), 1);
+  for (const int time : {50, 99, 100, 101, 102}) EXPECT_EQ(GetVerdict(time), Verdict::kNotCovered);
+}
+
+TEST_F(WhoisTest, ReplicaThatKeepsItsRoleCoversItsPause) {
+  AddCoverageRun(1, 30);
+  AddCoverageRun(100, 111);
+  EXPECT_EQ(GetVerdict(50), Verdict::kUnbound);
+}
+
+TEST_F(WhoisTest, UnboundNeedsALaterConfirmation) {
+  AddCoverageRun(20, 29, /*confirmed_time=*/MakeTime(20));
+  AddCoverage(40, /*table_start=*/35);
+  EXPECT_EQ(GetVerdict(20), Verdict::kUnbound);
+  EXPECT_EQ(GetVerdict(21), Verdict::kNotCovered);
+}
+
+TEST_F(WhoisTest, LastLeaseOfATableWithoutConfirmationsIsNotCovered) {
+  AddCoverageRun(1, 25);
+  FinishSegment();
+  AddCoverageRun(26, 30);
+  EXPECT_EQ(GetVerdict(20), Verdict::kUnbound);
+  EXPECT_EQ(GetVerdict(21), Verdict::kNotCovered);
 }
 
 TEST_F(WhoisTest, LossMakesAnswerUnknownUntilEverySessionIsReportedAgain) {
@@ -169,6 +213,7 @@ TEST_F(WhoisTest, LogWithoutMaxSizeGrowsUntilDiskSpaceIsLowAndKeepsItsMinSize) {
 TEST_F(WhoisTest, EmptySegmentDoesNotHideLaterOnes) {
   for (int time = 100; time <= 900; time += 100) {
     AddBinding(time, EventKind::kDeleted, time - 10, time);
+    AddCoverage(time);
     FinishSegment();
   }
   std::filesystem::resize_file(GetSegmentPaths(settings_.directory, 5).entries, 0);

@@ -25,13 +25,14 @@ struct FlowEvent {
   Endpoint public_endpoint;
 };
 
-// States for which period, up to the present, one table's events are complete.
+// States for which period one table's events are complete. Only a replica with a lease reports it.
 struct Coverage {
   Ipv4Prefix prefix;
   // A binding that was reported since this time exists until its kDeleted event.
   Time table_start;
-  // Every binding that has existed since this time was reported.
+  // Every binding that has existed between these two times was reported.
   Time synchronized_start;
+  Time confirmed_time;
 };
 
 inline constexpr Duration kCoverageReportInterval = 500ms;

@@ -26,10 +26,11 @@ void FlowReporter::ReportEvent(Time now, FlowEvent::Kind kind, const Session& se
                                session.vm, session.GetPublicEndpoint()});
 }
 
-void FlowReporter::ReportSynchronized(Time now, bool is_owner) {
+void FlowReporter::ReportSynchronized(Time now, Time confirmed_time, bool is_owner) {
   if (now >= next_active_report_time_) ReportActiveSessions(now, is_owner);
   if (now < next_coverage_report_time_) return;
   coverage_.synchronized_start = std::min(coverage_.synchronized_start, now);
+  coverage_.confirmed_time = confirmed_time;
   sink_->ReportCoverage(now, coverage_);
   next_coverage_report_time_ = now + kCoverageReportInterval;
 }

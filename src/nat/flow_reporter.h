@@ -15,7 +15,7 @@ class FlowReporter {
 
   void ReportEvent(Time now, FlowEvent::Kind kind, const Session& session, bool is_owner);
   // Reports the coverage and a bounded number of active sessions, if they are due.
-  void ReportSynchronized(Time now, bool is_owner);
+  void ReportSynchronized(Time now, Time confirmed_time, bool is_owner);
 
  private:
   void ReportActiveSessions(Time now, bool is_owner);

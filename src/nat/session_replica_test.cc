@@ -356,10 +356,10 @@ TEST_F(SessionReplicaTest, BuddyReportsSnapshotLogAndHourlyEvents) {
   buddy_ = std::make_unique<TestReplica>(kSettings, 32, now_, &recorder);
   owner_->SendSnapshot(now_, *buddy_);
   const Time start = now_;
-  for (int count = 0; count < 2; ++count) buddy_->table().ReportSynchronized(now_);
+  for (int count = 0; count < 2; ++count) buddy_->table().ReportSynchronized(now_, now_);
   OpenFlow();
   AdvanceTime(kActiveReportInterval);
-  buddy_->table().ReportSynchronized(now_);
+  buddy_->table().ReportSynchronized(now_, now_);
   EXPECT_THAT(recorder.kinds,
               ElementsAre(Kind::kActive, Kind::kCreated, Kind::kDeleted, Kind::kActive));
   EXPECT_EQ(recorder.last_age, kActiveReportInterval + 100s);

@@ -70,7 +70,9 @@ class SessionTable : public SessionStore {
   }
   // Tells the flow log that this table holds every session of the slice. Call it on each poll in
   // which this replica is an owner with a lease or a synchronized buddy.
-  void ReportSynchronized(Time now) { flow_reporter_.ReportSynchronized(now, is_owned_); }
+  void ReportSynchronized(Time now, Time confirmed_time) {
+    flow_reporter_.ReportSynchronized(now, confirmed_time, is_owned_);
+  }
 
   // In a table that is not populated, the first chunks of a snapshot stall the worker with two
   // faults for each page. The start of a snapshot schedules more memory.

@@ -1,5 +1,7 @@
 #include "operations/sessions.h"
 
+#include <algorithm>
+
 #include "absl/strings/str_cat.h"
 #include "base/status.h"
 
@@ -35,18 +37,32 @@ absl::Status ListSliceSessions(OperatorClient& client, const SliceStatus& slice,
   return absl::OkStatus();
 }
 
+// Without etcd, `cluster` has only the slices of the shards that have answered.
+bool HasAllSlices(const ClusterStatus& cluster) {
+  size_t slice_count = 0;
+  for (const ShardStatus& shard : cluster.shards)
+    slice_count = std::max(slice_count, shard.node.GetField<size_t>("cluster_slice_count"));
+  return cluster.store_error.empty() || (slice_count > 0 && cluster.slices.size() >= slice_count);
+}
+
 }  // namespace
 
 std::vector<std::string> ListSessions(OperatorClient& client, const slice::SessionFilter& filter,
                                       const std::function<void(const json&)>& visit) {
   const ClusterStatus cluster = client.GetStatus();
-  if (cluster.slices.empty() && !cluster.store_error.empty()) return {cluster.store_error};
   std::vector<std::string> errors;
+  bool has_required_slices = HasAllSlices(cluster);
   for (const SliceStatus& slice : cluster.slices) {
     if (filter.public_endpoint && !slice.prefix.Contains(filter.public_endpoint->address)) continue;
-    const absl::Status status = ListSliceSessions(client, slice, filter, visit);
+    has_required_slices |= filter.public_endpoint.has_value();
+    absl::Status status = ListSliceSessions(client, slice, filter, visit);
+    if (!cluster.store_error.empty() && !slice.is_protected)
+      status.Update(absl::UnavailableError("neither etcd nor the buddy confirms the owner"));
     if (!status.ok())
       errors.push_back(absl::StrCat(ToString(slice.prefix), ": ", status.message()));
+  }
+  if (!has_required_slices) {
+    errors.push_back("there may be slices that no reachable shard holds: " + cluster.store_error);
   }
   return errors;
 }

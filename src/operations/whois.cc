@@ -30,6 +30,7 @@ json MergeReplies(Endpoint public_endpoint, const NodeReplies& replies) {
   std::vector<std::string> reasons = {
       "no reachable shard has a complete log of this address for that time"};
   bool is_unbound = false;
+  std::optional<json> binding;
   for (const auto& [shard, reply] : replies) {
     if (!reply.ok()) {
       reasons.push_back(absl::StrCat(shard, ": ", reply.status().message()));
@@ -37,14 +38,19 @@ json MergeReplies(Endpoint public_endpoint, const NodeReplies& replies) {
     }
     const auto result = reply->at("result").get<std::string>();
     if (result == GetName(Verdict::kBound)) {
-      json answer = MakeAnswer(public_endpoint, result);
-      answer.update(*reply);
-      return answer;
+      if (!binding) binding.emplace(MakeAnswer(public_endpoint, result)).update(*reply);
+      if (binding->at("tenant") != reply->at("tenant")) {
+        return MakeAnswer(public_endpoint, "unknown",
+                          {absl::StrCat("the shards' logs name both tenant ",
+                                        binding->at("tenant").dump(), " and tenant ",
+                                        reply->at("tenant").dump(), "; check the shards' clocks")});
+      }
     }
     is_unbound |= result == GetName(Verdict::kUnbound);
     if (result == GetName(Verdict::kIncomplete))
       reasons.push_back(shard + ": records were lost or deleted");
   }
+  if (binding) return *binding;
   return is_unbound ? MakeAnswer(public_endpoint, GetName(Verdict::kUnbound))
                     : MakeAnswer(public_endpoint, "unknown", reasons);
 }

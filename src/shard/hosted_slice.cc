@@ -208,10 +208,11 @@ Time HostedSlice::Poll(InputState input_state) {
     return std::pair(replica_.GetRole(), replica_.GetDisposition(now));
   };
   const auto [role, disposition] = get_duties();
+  const Time lease_end_time = replica_.GetTranslationEndTime();
   if (disposition == Disposition::kTranslate ||
       (disposition == Disposition::kRelay && role == replication::Role::kBuddy &&
-       FindOwnerLink() != nullptr)) {
-    slice_.ReportSynchronized(now);
+       FindOwnerLink() != nullptr && now < lease_end_time)) {
+    slice_.ReportSynchronized(now, lease_end_time - context_.config.replication.lease);
   }
 
   // The replica comes last, so that it sends the records of this iteration.

@@ -115,7 +115,9 @@ void Slice::HandleVmChange(VmId vm) {
   if (ownership_) ownership_->HandleVmChange(vm);
 }
 
-void Slice::ReportSynchronized(Time now) { table_->sessions().ReportSynchronized(now); }
+void Slice::ReportSynchronized(Time now, Time confirmed_time) {
+  table_->sessions().ReportSynchronized(now, confirmed_time);
+}
 
 void Slice::HandlePacket(Time now, nat::Direction direction, const PacketHeader& header,
                          MutableBytes packet) {

@@ -48,7 +48,7 @@ class Slice final : public replication::ReplicatedState {
   // Call it when SliceOutput::FindVmLocation() has changed for `vm`.
   void HandleVmChange(VmId vm);
   // See nat::SessionTable::ReportSynchronized().
-  void ReportSynchronized(Time now);
+  void ReportSynchronized(Time now, Time confirmed_time);
 
   // Only as an owner with a lease. `packet` is untrusted, and is translated in place.
   void HandlePacket(Time now, nat::Direction direction, const PacketHeader& header,

@@ -128,6 +128,8 @@ absl::StatusOr<json> BuildReport(server::ShardServer& node) {
                           {"ipfix_messages_dropped", flow_log.dropped_ipfix_message_count}});
   const ShardId id = node.GetConfig().core.id;
   const store::Membership membership = GetMembership(*state, id);
+  size_t cluster_slice_count = 0;
+  for (const auto& [slice, record] : state->slices) cluster_slice_count += record.removed ? 0 : 1;
   const bool uses_bgp_fabric = node.GetConfig().core.slice_addresses.has_value();
   return AddCommonFields(
       node, status,
@@ -154,6 +156,7 @@ absl::StatusOr<json> BuildReport(server::ShardServer& node) {
        {"flow_log_error", ToMessageOrNull(flow_log.disk_status)},
        {"blocked_destinations", blocked_destinations},
        {"refused", status.refusals},
+       {"cluster_slice_count", cluster_slice_count},
        {"slices", std::move(slices)}});
 }
 

@@ -27,7 +27,9 @@ void AddWhoisHandler(Server& server, server::ShardServer& node) {
   server.AddCallHandler("/v1/whois", [&node](const json& body) -> absl::StatusOr<json> {
     ASSIGN_OR_RETURN(const Endpoint endpoint, ParseEndpoint(body.at("public").get<std::string>()));
     ASSIGN_OR_RETURN(const auto period, flowlog::ParseWallTime(body.at("at").get<std::string>()));
-    ASSIGN_OR_RETURN(const auto attribution, node.GetFlowLog().FindAttribution(endpoint, period));
+    const Duration lease = node.GetConfig().core.replication.lease;
+    ASSIGN_OR_RETURN(const auto attribution,
+                     node.GetFlowLog().FindAttribution(endpoint, period, lease));
     json reply = attribution.binding ? DescribeBinding(*attribution.binding) : json::object();
     reply["result"] = GetName(attribution.verdict);
     return reply;

@@ -41,7 +41,7 @@ void WriteLog(const std::filesystem::path& directory) {
       sink.ReportFlowEvent(now, DrawEvent(random, EventKind::kDeleted));
     }
     now += nat::kCoverageReportInterval;
-    sink.ReportCoverage(now, {kPrefix, start, start});
+    sink.ReportCoverage(now, {kPrefix, start, start, now});
     constexpr uint64_t kMaxBacklog = 16 * kEventsPerBatch;  // Fits in the queue.
     while (log->GetStatus().written_record_count + kMaxBacklog < count) {
       SHARDNAT_CHECK(log->GetStatus().lost_record_count == 0);

@@ -1,0 +1,105 @@
+"""`session whois` may answer `unknown` after a fault, but never wrongly."""
+
+import json
+import re
+import socket
+import time
+
+import pytest
+
+from harness.traffic import select_flows
+from harness.waiting import wait_until
+
+QUARANTINE_S = 4
+SHORT_LEASE_SETTINGS = {"failover.lease": "2s", "timeouts.port_quarantine": f"{QUARANTINE_S}s",
+                        "timeouts.port_quarantine_same_remote": f"{QUARANTINE_S}s",
+                        "timeouts.outage_extension": "0s"}
+
+
+def run_whois(cluster, public, *options):
+    answer = cluster.run_json("session", "whois", "{}:{}".format(*public), *options, check=False)
+    return answer["result"], answer["tenant"]
+
+
+def wait_until_sessions_end(cluster):
+    def is_empty():
+        status = cluster.get_status()
+        return status["healthy"] and not any(row["session_count"] for row in status["slices"])
+
+    wait_until(is_empty, "all sessions have ended")
+
+
+def open_udp_flows(cluster, vm, count, duration_s):
+    """Sends one datagram on each of `count` flows. Returns the public endpoints."""
+    server = cluster.create_socket("internet", socket.SOCK_DGRAM)
+    server.bind(("", 0))
+    server.setblocking(False)
+    clients = [cluster.create_socket(vm, socket.SOCK_DGRAM) for _ in range(count // 200)]
+    endpoints = set()
+    for index in range(count):
+        destination = (f"203.0.113.{10 + index % 200}", server.getsockname()[1])
+        clients[index // 200].sendto(b"x", destination)
+        time.sleep(duration_s / count)
+        try:
+            while True:
+                endpoints.add(server.recvfrom(16)[1])
+        except BlockingIOError:
+            pass
+    return endpoints
+
+
+def test_resumed_buddy_does_not_attribute_reused_ports_to_their_previous_tenant(start_cluster):
+    # With these heartbeats, the owner sends deletions to the paused buddy for some 100 ms.
+    cluster = start_cluster(shards=3, addresses_per_shard=1, settings={
+        **SHORT_LEASE_SETTINGS, "ports.first": 20000, "ports.last": 20199,
+        "failover.shard_heartbeat_interval": "100ms", "failover.ack_timeout": "500ms"})
+    cluster.run("tenant", "set", 1, "--udp-timeout=2s")
+    old_endpoints = open_udp_flows(cluster, "vm-1-0", 400, duration_s=2.5)
+    address = next(row["prefix"].split("/")[0] for row in cluster.get_status()["slices"]
+                   if row["buddy"] == "shard-0")
+    cluster.pause_node("shard-0")
+    wait_until_sessions_end(cluster)
+    time.sleep(QUARANTINE_S + 1)
+    new_endpoints = open_udp_flows(cluster, "vm-2-0", 400, duration_s=1)
+    query_time = time.time()
+    cluster.resume_node("shard-0")
+    cluster.wait_for_failback("shard-0")
+
+    reused = [public for public in old_endpoints & new_endpoints if public[0] == address]
+    assert {run_whois(cluster, public, "--at", query_time) for public in reused} == {("bound", 2)}
+
+
+def test_deposed_owner_does_not_deny_the_sessions_of_its_successor(start_cluster, start_traffic):
+    cluster = start_cluster(shards=3)
+    cluster.partition_nodes(["shard-0"], ["shard-1", "shard-2", "router-0", "router-1", "etcd-0"])
+    status = cluster.wait_until_healthy(without=["shard-0"])
+    flows = start_traffic(cluster).open_flows(60)
+    query_time = time.time()
+    public = select_flows(status, flows, native_shard="shard-0")[0].public_endpoint
+    assert run_whois(cluster, public, "--at", query_time)[0] == "bound"
+
+    for node in ("etcd-0", "shard-1", "shard-2"):
+        cluster.crash_node(node)
+    results = [run_whois(cluster, public, *options)[0] for options in ([], ["--at", query_time])]
+    assert results == ["unknown", "unknown"]
+
+
+@pytest.mark.parametrize("lists_all_shards", [True, False])
+def test_live_sessions_without_etcd(start_cluster, start_traffic, lists_all_shards):
+    cluster = start_cluster(shards=5)
+    flows = start_traffic(cluster).open_flows(100)
+    status = cluster.get_status()
+    if not lists_all_shards:
+        path = cluster.state_directory / "operator.toml"
+        path.write_text(re.sub(r'\[\[nodes\]\]\nadmin = .*\nid = "shard-[1-4]"\n', "",
+                               path.read_text()))
+    cluster.crash_node("etcd-0")
+
+    results = {run_whois(cluster, select_flows(status, flows, owner=shard)[0].public_endpoint)[0]
+               for shard in ("shard-1", "shard-2", "shard-3")}
+    assert results == {"bound" if lists_all_shards else "unknown"}
+    listing = cluster.run("session", "list", "--json", check=lists_all_shards)
+    if lists_all_shards:
+        assert len(json.loads(listing.stdout)["sessions"]) == len(flows)
+    else:
+        assert listing.returncode == 1 and "no reachable shard holds" in listing.stderr
