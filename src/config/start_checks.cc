@@ -102,17 +102,8 @@ absl::Status CheckMachine(const RouterConfig& config) {
 absl::Status CheckMachine(const HostConfig& config) {
   RETURN_IF_ERROR(CheckNode(config.node, config.core.link.underlay_mtu));
   ASSIGN_OR_RETURN(const VmChanges changes, VmChanges::Load(config.vm_changes_file));
-  const std::vector<VmConfig> vms = changes.ApplyTo(config.vms);
-  for (const VmConfig& vm : vms) {
-    // The agent starts without the device of a VM that only the saved changes name.
-    const auto has_same_id = [&](const VmConfig& configured) {
-      return configured.attachment.vm == vm.attachment.vm;
-    };
-    if (std::ranges::any_of(config.vms, has_same_id)) {
-      RETURN_IF_ERROR(CheckNamespace("vms.network_namespace", vm.device));
-    }
-  }
-  return ValidateVms(config.core.id, vms);
+  // A VM's missing network namespace is no error: the agent starts without that device.
+  return ValidateVms(config.core.id, changes.ApplyTo(config.vms));
 }
 
 }  // namespace shardnat::config

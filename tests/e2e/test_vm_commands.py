@@ -7,7 +7,6 @@ import pytest
 
 from harness.admin_proxy import delay_first_response
 from harness.cluster import SERVER_ADDRESS, run_command
-from harness.known_issues import check_promise, known_issue
 from harness.vms import (configure_vms, distribute_keys, get_cluster_key_path, get_vm_states,
                          list_node_names, list_vms)
 from harness.waiting import wait_until
@@ -54,15 +53,12 @@ def add_cluster_key(cluster):
     distribute_keys(cluster, list_node_names(cluster))
 
 
-@known_issue("the checks before a start refuse a [[vms]] entry whose namespace is missing")
 def test_agent_starts_without_the_namespace_of_a_configured_vm(cluster, traffic, guest):
     configure_vms(cluster, "host-0", [guest.row])
     traffic.open_flows(12)
     cluster.crash_node("host-0")
     guest.change_namespace("delete")
-    result = cluster.run("cluster", "start", "host-0", check=False)
-    check_promise("cannot open network namespace" not in result.stderr, result.stderr)
-    assert result.returncode == 0, result.stderr
+    cluster.start_node("host-0")
     traffic.audit_flows()
     assert get_vm_states(cluster, 500) == {"host-0": "no_device"}
     cluster.run("cluster", "rotate-key")
