@@ -1,5 +1,7 @@
 # Connections that close unnoticed
 
+Asking the VM [broke live connections](bug-keepalives-break-live-connections.md), so the host agent now answers every probe.
+
 ## Problem
 
 A new owner could keep a closed connection for 7,440 s. The session held the tenant's cap and blocked a drain. There were three causes:

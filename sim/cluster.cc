@@ -157,9 +157,13 @@ void Cluster::StartHost(Node node, Worker& worker) {
       .map_delay = options_.map_delay};
   AbortOnError(host::ValidateHostConfig(config));
   host::VmPacketSink& sink = *this;
-  worker.Start(std::make_unique<host::HostAgent>(config,
-                                                 host::HostEnvironment{GetBaseEndpoint(node)},
-                                                 world_.random().Fork(), worker, worker, sink));
+  auto& connection_entries = GetOrCreateMachine(node).connection_entries;
+  connection_entries.resize(4096);
+  worker.Start(std::make_unique<host::HostAgent>(
+      config,
+      host::HostEnvironment{.listen = GetBaseEndpoint(node),
+                            .connection_entries = connection_entries},
+      world_.random().Fork(), worker, worker, sink));
   for (const auto& [vm, attachment] : attachments_) {
     if (attachment.host == config.id) SubmitAttachment(attachment);
   }

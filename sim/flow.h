@@ -37,8 +37,6 @@ struct Flow {
   // The earliest time at which a correct gateway can expire the session: the send time of the last
   // delivered packet plus the idle timeout.
   Time expiry_time;
-  // When a connecting VM last answered a keepalive with a RST, which follows all earlier SYNs.
-  Time keepalive_reset_time = Time::min();
   // When an endpoint sent a RST or received the second FIN, or both replicas were lost.
   Time close_time = kNever;
   bool is_lost = false;  // Both replicas of its session were lost.

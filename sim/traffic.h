@@ -6,7 +6,7 @@
 #include <map>
 #include <vector>
 
-#include "absl/container/flat_hash_set.h"
+#include "absl/container/flat_hash_map.h"
 #include "sim/flow.h"
 #include "sim/safety_checker.h"
 
@@ -40,7 +40,7 @@ class Gateway {
 };
 
 // The VMs' and servers' network stacks. They complete TCP's opening and closing handshakes, but
-// retransmit nothing and answer no data unless told to. A VM answers the gateway's keepalives.
+// retransmit nothing and answer no data unless told to.
 // Every observation goes to the checker.
 class Traffic {
  public:
@@ -118,7 +118,6 @@ class Traffic {
 
   static bool IsKeepalive(const packet::PacketView& packet);
   void UpdateSocket(const SentPacket& sent, const packet::PacketView& segment);
-  void AnswerKeepalive(VmId vm, const packet::PacketView& keepalive);
 
   World& world_;
   Gateway& gateway_;
@@ -131,7 +130,6 @@ class Traffic {
   std::deque<Connection> connections_;  // By Flow::index.
   std::deque<SentPacket> packets_;      // By PacketId.
   std::vector<RawPacket> raw_packets_;
-  absl::flat_hash_set<PacketId> keepalive_answer_ids_;
   std::vector<Loss> losses_;
   std::map<VmId, uint32_t> opened_flow_counts_;
   // The index of the latest flow of each socket. The keys' tenant is 0.

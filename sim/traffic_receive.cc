@@ -42,7 +42,9 @@ void Traffic::ReceivePacket(std::optional<VmId> vm, Bytes bytes) {
       (id && !IsIntact(packets_.at(*id), received, receiver))) {
     return world_.ReportViolation("P0: corrupted " + FormatPacket(received));
   }
-  if (!id && vm && IsKeepalive(received)) return AnswerKeepalive(*vm, received);
+  if (!id && IsKeepalive(received)) {
+    return world_.ReportViolation("P0: an endpoint received the probe " + FormatPacket(received));
+  }
   if (!id) {
     raw_packets_.push_back({vm, {bytes.begin(), bytes.end()}});
     if (vm) ObserveGatewayError(*vm, received);
@@ -104,8 +106,6 @@ void Traffic::ObserveAtVm(const SentPacket& sent) {
 void Traffic::RefreshFlow(Flow& flow, const SentPacket& sent) const {
   // A flow that was idle for its timeout has ended, even if a later packet still finds its session.
   if (!sent.can_open_session && sent.send_time >= flow.expiry_time) return;
-  if (sent.sender == Side::kVm && sent.send_time < flow.keepalive_reset_time) return;
-  if (keepalive_answer_ids_.contains(sent.id)) return;
   flow.expiry_time = std::max(flow.expiry_time, sent.send_time + GetIdleTimeout(flow, timeouts_));
 }
 

@@ -1,7 +1,7 @@
-// The part of Traffic that follows when each endpoint's socket ends, and answers the gateway's
-// keepalives as Linux does.
+// The part of Traffic that follows when each endpoint's socket ends.
 
 #include "base/check.h"
+#include "packet/responses.h"
 #include "sim/traffic.h"
 
 namespace shardnat::sim {
@@ -9,13 +9,12 @@ namespace {
 
 namespace tcp = packet::tcp;
 
-constexpr uint32_t kReceiveWindow = 65'535;
-
 }  // namespace
 
 bool Traffic::IsKeepalive(const packet::PacketView& packet) {
-  return packet.tcp_flags == tcp::kAck && packet.GetPayload().empty() &&
-         Load16(&packet.GetTransportBytes()[tcp::kWindowOffset]) == 0;
+  return packet::IsTcpKeepalive(packet) ||
+         packet::IsIcmpError(packet, packet::IcmpError::kReachabilityQuery) ||
+         packet::IsIcmpError(packet, packet::IcmpError::kReachabilityAnswer);
 }
 
 void Traffic::AbandonConnect(const Flow& flow) {
@@ -51,9 +50,7 @@ void Traffic::UpdateSocket(const SentPacket& sent, const packet::PacketView& seg
     }
     connection.is_dead |= GetTcpEndpoint(flow, Side::kVm).socket_end_time <= now;
   } else if (endpoint.socket_end_time <= now) {
-    // Only the answer to a keepalive gets a RST, so that other late packets end no session.
-    if (!keepalive_answer_ids_.contains(sent.id)) return;
-    TransmitPacket(flow, receiver, {.tcp_flags = tcp::kRst, .sequence = segment.GetTcpAck()}, 0);
+    return;  // A late packet gets no RST, so that it ends no session.
   } else if (segment.HasTcpFlag(tcp::kFin)) {
     if (endpoint.has_sent_fin && !endpoint.has_received_fin) {
       endpoint.socket_end_time = now + time_wait_duration_;
@@ -62,36 +59,6 @@ void Traffic::UpdateSocket(const SentPacket& sent, const packet::PacketView& seg
              endpoint.socket_end_time == kNever && segment.GetTcpAck() == endpoint.next_sequence) {
     endpoint.socket_end_time = now;  // From LAST-ACK.
     connection.is_dead = true;
-  }
-}
-
-void Traffic::AnswerKeepalive(VmId vm, const packet::PacketView& keepalive) {
-  ++world_.counters()["keepalives"];
-  const packet::FlowKey key{
-      {}, packet::Protocol::kTcp, keepalive.flow_destination, keepalive.flow_source};
-  const auto entry = flow_indexes_.find({vm, key});
-  if (entry == flow_indexes_.end()) return;  // A test builds this flow's packets.
-  Flow& flow = flows_[entry->second];
-  TcpEndpoint& endpoint = GetTcpEndpoint(flow, Side::kVm);
-  const Time now = world_.now();
-
-  const bool is_syn_sent = !endpoint.expected_sequence;
-  if (endpoint.socket_end_time <= now ||
-      (is_syn_sent && keepalive.GetTcpAck() != endpoint.initial_sequence + 1)) {
-    // The RST gives up the session of a pending connect, until the next SYN.
-    if (is_syn_sent) {
-      flow.expiry_time = std::min(flow.expiry_time, now);
-      flow.keepalive_reset_time = now;
-    }
-    gateway_.SendFromVm(vm, packet::BuildPacket({.source = key.inside,
-                                                 .destination = key.remote,
-                                                 .tcp_flags = tcp::kRst,
-                                                 .sequence = keepalive.GetTcpAck()}));
-  } else if (!is_syn_sent &&
-             keepalive.GetTcpSequence() - *endpoint.expected_sequence > kReceiveWindow) {
-    if (endpoint.socket_end_time != kNever) endpoint.socket_end_time = now + time_wait_duration_;
-    keepalive_answer_ids_.insert(packets_.size());
-    SendSegment(flow, Side::kVm, tcp::kAck);
   }
 }
 

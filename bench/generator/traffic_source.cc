@@ -17,18 +17,6 @@ constexpr size_t kTcpHeadersSize = 40;
 // harness sees the shortfall in the number of packets sent.
 constexpr Duration kMaxCatchUp = 500us;
 
-// After lost packets the gateway sends keepalives to VMs, which may stay unanswered. A host agent
-// answers with a RST for a short flow that its VM has closed.
-bool IsKeepaliveOrItsReset(Side receiver, Bytes packet) {
-  if (packet.size() != kTcpHeadersSize) return false;
-  const uint8_t flags = packet::ParsePacket(packet).tcp_flags;
-  if (receiver == Side::kInside) return flags == packet::tcp::kAck;
-  constexpr uint32_t kSequenceAfterFin = 2;
-  return flags == packet::tcp::kRst &&
-         Load32(&packet[packet::ipv4::kMinHeaderSize + packet::tcp::kSequenceOffset]) ==
-             kSequenceAfterFin;
-}
-
 }  // namespace
 
 TrafficSource::TrafficSource(Side side, const Population& population, uint32_t lane,
@@ -131,7 +119,6 @@ void TrafficSource::SendProbe(Time now, const FlowState& state, Step step, size_
 }
 
 void TrafficSource::ReceivePacket(Time now, Ipv4Address vm_address, Bytes packet) {
-  if (IsKeepaliveOrItsReset(side_, packet)) return;
   const std::optional<Probe> probe = ParseProbe(packet, now);
   if (!probe) return CountWrongPacket(packet);
   const bool is_long = probe->flow_id < long_flow_count_;

@@ -56,7 +56,9 @@ absl::Status SimulatedHost::StartAgent() {
   host::VmPacketSink& vm_sink = *this;
   agent_ = std::make_unique<host::HostAgent>(
       config,
-      host::HostEnvironment{.listen = socket_.GetLocalEndpoint(), .announces_attachments = false},
+      host::HostEnvironment{.listen = socket_.GetLocalEndpoint(),
+                            .announces_attachments = false,
+                            .connection_entries = connection_entries_},
       Random::CreateFromEntropy(), sender, context_.events, vm_sink);
   for (const tunnel::AttachmentToken& token : attachments_)
     RETURN_IF_ERROR(agent_->AttachVm(token));

@@ -38,7 +38,7 @@ class SimulatedHost final : public NodeCore, private DatagramSender, private hos
   // Those of the host's VMs. They stay valid across restarts of the agent.
   const std::vector<tunnel::AttachmentToken>& GetAttachments() const { return attachments_; }
 
-  // Starts a new agent with no state but its attachments.
+  // Starts a new agent with no state but its attachments and its table of connections.
   absl::Status StartAgent();
   void StopAgent() { agent_.reset(); }
   // A paused agent reads neither its socket nor its VMs' packets.
@@ -86,6 +86,8 @@ class SimulatedHost final : public NodeCore, private DatagramSender, private hos
   io::UdpSocket socket_;
   const io::EventLoop::CoreId core_id_;
   std::vector<tunnel::AttachmentToken> attachments_;
+  // They outlive an agent. A host of the peak workload fills them in about two minutes.
+  std::vector<host::ConnectionTable::Entry> connection_entries_{32'768};
   std::unique_ptr<host::HostAgent> agent_;
   bool is_paused_ = true;
   bool has_resumed_ = false;  // Since the last Poll().

@@ -34,8 +34,6 @@ void Generator::ReceiveAtVm(Micros now, uint32_t vm, Bytes packet) {
     recorder.RecordDefect(now, PacketDefect::kCorrupted, vm, decoded.fields);
   } else if (decoded.kind == DecodedPacket::Kind::kError) {
     ReceiveError(now, vm, decoded.fields);
-  } else if (decoded.kind == DecodedPacket::Kind::kKeepalive) {
-    AnswerKeepalive(now, vm, decoded.fields);
   } else if (const auto delivery = recorder.RecordVmReception(now, vm, decoded.fields)) {
     if (delivery->message.kind == MessageKind::kProbe) {
       probes_.RecordReception(now, *delivery->flow, delivery->message);
@@ -50,15 +48,12 @@ void Generator::ReceiveAtServer(Micros now, Bytes packet) {
   const PacketFields& fields = decoded.fields;
   if (fields.destination.address == config_.internet.sink_address) {
     recorder.RecordDefect(now, PacketDefect::kInvalidForwarded, kNoVm, fields);
-  } else if (decoded.kind == DecodedPacket::Kind::kCorrupted ||
-             decoded.kind == DecodedPacket::Kind::kKeepalive) {
+  } else if (decoded.kind == DecodedPacket::Kind::kCorrupted) {
     recorder.RecordDefect(now, PacketDefect::kCorrupted, kNoVm, fields);
   } else if (decoded.kind == DecodedPacket::Kind::kError) {
     if (fields.destination.address == config_.internet.scanner_address) return;
     recorder.AppendRow(&RunRecord::server_errors,
                        ServerError{now, fields.source, fields.destination.address, fields.is_udp});
-  } else if (fields.tag.flow == Flow::kFreeSlot) {
-    return;  // From AnswerKeepalive(). The server has no such connection either.
   } else if (fields.tag.generator == config_.id) {
     AcceptArrival({now, fields});
   } else {
@@ -160,20 +155,6 @@ void Generator::ReceiveError(Micros now, uint32_t vm, const PacketFields& fields
   } else if (flow->phase != FlowPhase::kStopped) {
     context_.FailConnect(now, *flow);
   }
-}
-
-void Generator::AnswerKeepalive(Micros now, uint32_t vm, const PacketFields& fields) {
-  const Flow* flow = context_.GetFlows().FindFlow(
-      InsideTuple{vm, /*is_udp=*/false, fields.source, fields.destination.port});
-  // An open connection stays silent, so that it remains as idle as the workload states.
-  if (flow != nullptr && (flow->phase != FlowPhase::kStopped || flow->record.IsLive(now))) return;
-  PacketBuffer buffer;
-  output_.SendFromVm(vm, EncodePacket({.source = fields.destination,
-                                       .destination = fields.source,
-                                       .sequence = fields.acknowledgment,
-                                       .tcp_flags = kTcpRst,
-                                       .tag = {.flow = Flow::kFreeSlot, .is_after_flow_end = true}},
-                                      buffer));
 }
 
 void Generator::DeliverMessage(Micros now, Flow& flow, const Message& message) {

@@ -43,8 +43,6 @@ class Generator {
 
   void OpenFlow(Micros now, const FlowArrival& arrival);
   void ReceiveError(Micros now, uint32_t vm, const PacketFields& fields);
-  // Sends a RST if the gateway's keepalive is for a connection that has ended.
-  void AnswerKeepalive(Micros now, uint32_t vm, const PacketFields& fields);
   void DeliverMessage(Micros now, Flow& flow, const Message& message);
   void RunTimer(Micros now, const FlowTimer& timer);
   void RunPeriodicExchange(Micros now, Flow& flow);

@@ -69,7 +69,6 @@ struct DecodedPacket {
     // A RST without a tag, or an ICMP error. `fields` holds the protocol and endpoints of the flow
     // that it reports on, with the recipient as the destination.
     kError,
-    kKeepalive,  // An ACK without options or payload, which only the gateway sends.
     kCorrupted,  // Has a wrong length, checksum or payload. `fields` has at most the addresses.
   };
 

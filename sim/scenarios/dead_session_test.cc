@@ -80,32 +80,44 @@ TEST(DeadSessionTest, NoStaleCopiesKeepAClosedConnection) {
       sim.RunFor(2500ms);
       for (size_t index = kHandshakeSize; index < sent_count; ++index) send(index);
       for (size_t index = 0; index < sent_count; ++index) {
-        if ((subset >> index & 1) != 0) send(index);
+        if ((subset >> index & 1) == 0) continue;
+        if (segments[index].first == Side::kServer) {
+          send(index);
+        } else {
+          SendCopyBehindHost(sim, Node::Host(0), spec.vm.id,
+                             flow.BuildPacket(Side::kVm, segments[index].second));
+        }
       }
       for (size_t index = sent_count; index < segments.size(); ++index) send(index);
 
-      for (const Time end = sim.now() + 20s; sim.now() < end && sim.CountSessions() != 0;) {
-        const uint64_t keepalive_count = sim.counters()["keepalives"];
-        sim.RunFor(500ms);
-        if (sim.counters()["keepalives"] == keepalive_count) continue;
-        for (const uint32_t keepalive_ack : {1, 2}) {
-          flow.ExchangePacket(Side::kVm, {.tcp_flags = kRst, .sequence = keepalive_ack});
-        }
-      }
+      sim.RunUntil([&] { return sim.CountSessions() == 0; }, 20s, 500ms);
       EXPECT_EQ(sim.CountSessions(), 0) << "sent_count " << sent_count << ", subset " << subset;
     }
   }
 }
 
-TEST(DeadSessionTest, ResetOfAKeepaliveThatASegmentHasCrossedReachesNoServer) {
+TEST(DeadSessionTest, ReportOfACloseThatASegmentHasCrossedEndsNoSession) {
   DeadSessionScenario sim;
   FlowSpec spec = sim.MakeFlowSpec();
   spec.inside_port = 40'000;
   RawFlow flow(sim, spec);
+  sim.RunFor(3s);
+  DropResetsOfVms(sim);
+  flow.ExchangePacket(Side::kVm, {.tcp_flags = kRst, .sequence = 1});
+  const auto is_answer = [](const Message& message) {
+    return packet::IsIcmpError(packet::ParsePacket(GetTunneledPacket(message.datagram)),
+                               packet::IcmpError::kReachabilityAnswer);
+  };
+  const Network::RuleId rule =
+      sim.network().HoldMessages({.from = {kAllHosts}, .filter = is_answer});
   sim.cluster().CrashNode(kShardA);
-  ASSERT_TRUE(sim.RunUntil([&] { return sim.counters()["keepalives"] != 0; }, 10s, 10ms));
-  flow.ExchangePacket(Side::kServer, {.sequence = 1, .ack = 1});
-  EXPECT_TRUE(flow.ExchangePacket(Side::kVm, {.tcp_flags = kRst, .sequence = 1}).empty());
+  const auto is_sent = [&] {
+    return sim.cluster().GetCounter(kAllShards, "shard.keepalive_sent") != 0;
+  };
+  ASSERT_TRUE(sim.RunUntil(is_sent, 10s, 10ms));
+  sim.RunFor(10ms);
+  EXPECT_TRUE(flow.IsTranslated(Side::kVm, {.sequence = 1, .ack = 1}));
+  sim.network().RemoveRule(rule);
   sim.RunFor(1min);
   EXPECT_EQ(sim.CountSessions(), 1);
 }
@@ -135,7 +147,7 @@ TEST(DeadSessionTest, KeepalivesOfRepeatedOwnersDoNotKeepAnAbandonedConnection) 
     sim.CrashAndRestartOwner();
   }
   sim.RunFor(10s);
-  EXPECT_GT(sim.counters()["keepalives"], 1);
+  EXPECT_GT(sim.cluster().GetCounter(kAllShards, "shard.keepalive_sent"), 1);
   EXPECT_EQ(sim.CountSessions(), 0);
 }
 
@@ -187,7 +199,7 @@ TEST(DeadSessionTest, CloseThroughALostBuddyEndsAConnectionThatHasAnsweredKeepal
   const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec());
   sim.cluster().CrashNode(kShardB);
   sim.RunFor(140s);
-  ASSERT_EQ(sim.counters()["keepalives"], 2);
+  ASSERT_EQ(sim.cluster().GetCounter(kAllShards, "shard.keepalive_sent"), 2);
   const Node buddy = sim.GetBuddy(sim.kSlice);
   sim.CutLinks({kShardA}, {kAllRouters, buddy});
   sim.traffic().ResetFlow(flow, Side::kServer);

@@ -44,7 +44,6 @@ void CloseConnectionsUnnoticed(OwnershipScenario& sim) {
 }
 
 TEST(KeepaliveTest, ConnectionsThatClosedWithoutABuddyEndAndALiveOneStays) {
-  // Unless it restarts, the host agent answers for the two connections that had FINs.
   for (const bool does_agent_restart : {true, false}) {
     OwnershipScenario sim;
     CloseConnectionsUnnoticed(sim);
@@ -56,7 +55,8 @@ TEST(KeepaliveTest, ConnectionsThatClosedWithoutABuddyEndAndALiveOneStays) {
     ExpectDeadSessionsToEnd(sim, 20s);
     sim.RunFor(5min);
     EXPECT_EQ(CountSessions(sim), 1);
-    EXPECT_EQ(sim.counters()["keepalives"], (does_agent_restart ? 4 : 2) + 2);
+    EXPECT_EQ(sim.cluster().GetCounter(kAllShards, "shard.keepalive_sent"), 4 + 2);
+    EXPECT_TRUE(sim.traffic().TakeRawPackets().empty());
     sim.AuditAllFlows();
   }
 }
@@ -74,10 +74,10 @@ TEST(KeepaliveTest, OwnerAfterAHandoffProbesAHalfClosedConnection) {
   OwnershipScenario sim;
   sim.traffic().SendFin(sim.ConnectFlow(sim.MakeFlowSpec()), Side::kVm);
   sim.RunFor(10s);
-  ASSERT_EQ(sim.counters()["keepalives"], 1);
+  ASSERT_EQ(sim.cluster().GetCounter(kAllShards, "shard.keepalive_sent"), 1);
   ASSERT_TRUE(sim.administrator().EvacuateShard(kShardA).ok());
   sim.RunFor(10s);
-  EXPECT_EQ(sim.counters()["keepalives"], 2);
+  EXPECT_EQ(sim.cluster().GetCounter(kAllShards, "shard.keepalive_sent"), 2);
 }
 
 TEST(KeepaliveTest, UnansweredSynsEndAfterADelayedTakeover) {
@@ -92,12 +92,38 @@ TEST(KeepaliveTest, UnansweredSynsEndAfterADelayedTakeover) {
   sim.RunFor(400ms);
   sim.network().RemoveRule(rule);
   ASSERT_TRUE(sim.WaitUntilHealthy());
-  ExpectDeadSessionsToEnd(sim, 20s);
-
-  sim.RunFor(10min);  // A socket in SYN-SENT ignores a keepalive that acknowledges its SYN.
+  // The host cannot tell the two apart before the opening timeout.
+  sim.RunFor(59s);
+  EXPECT_EQ(CountSessions(sim), 2);
+  sim.cluster().SendFromVm(pending.vm, packet::BuildPacket({.source = pending.key.inside,
+                                                            .destination = pending.key.remote,
+                                                            .tcp_flags = packet::tcp::kSyn}));
+  ExpectDeadSessionsToEnd(sim, 22s);
   EXPECT_EQ(CountSessions(sim), 1);
   sim.traffic().AbandonConnect(pending);
-  ExpectDeadSessionsToEnd(sim, 45s);
+  ExpectDeadSessionsToEnd(sim, 60s);
+}
+
+TEST(KeepaliveTest, ConnectionWhoseSynAckAnEarlierOwnerDeliversAfterAKeepaliveStays) {
+  OwnershipScenario sim;
+  FlowSpec spec = sim.MakeFlowSpec();
+  spec.is_server_silent = true;
+  const Flow& flow = sim.ConnectFlow(spec, 10ms);
+  const Network::RuleId rule = sim.HoldStoreWrites(kShardB);
+  sim.cluster().CrashNode(kShardA);
+  sim.RunFor(400ms);
+  sim.network().RemoveRule(rule);
+  sim.RunFor(7s);
+  ASSERT_EQ(sim.cluster().GetCounter(kAllShards, "shard.keepalive_sent"), 1);
+  // Only the host sees the end of the handshake.
+  const Network::RuleId cut = sim.CutLinks({kAllHosts}, {kAllRouters});
+  sim.cluster().SendFromVm(flow.vm, packet::BuildPacket({.source = flow.key.inside,
+                                                         .destination = flow.key.remote,
+                                                         .tcp_flags = packet::tcp::kAck}));
+  sim.RunFor(5s);
+  sim.network().RemoveRule(cut);
+  sim.RunFor(10min);
+  EXPECT_EQ(CountSessions(sim), 1);
 }
 
 TEST(KeepaliveTest, CloseWhoseFirstFinTheFailedOwnerSawEnds) {
@@ -128,19 +154,21 @@ TEST(KeepaliveTest, ResetAfterLostDataEndsASessionWithoutATakeover) {
   ExpectDeadSessionsToEnd(sim, 20s);
 }
 
-TEST(KeepaliveTest, ResetOfAKeepaliveReachesNoServerAndAnyLaterSegmentCancelsIt) {
+TEST(KeepaliveTest, AnyLaterSegmentCancelsAReportedClose) {
   for (const Side sender : {Side::kVm, Side::kServer}) {
     OwnershipScenario sim;
     FlowSpec spec = sim.MakeFlowSpec();
     spec.inside_port = 40'000;
     RawFlow flow(sim, spec);
     TakeOver(sim);
-    sim.RunFor(6s);
-    sim.traffic().TakeRawPackets();  // Replayed copies of the handshake.
-    EXPECT_TRUE(flow.ExchangePacket(Side::kVm, {.tcp_flags = kRst, .sequence = 1}).empty());
-    sim.RunFor(9s);
+    DropResetsOfVms(sim);
+    flow.ExchangePacket(Side::kVm, {.tcp_flags = kRst, .sequence = 1});
+    sim.RunFor(14s);
+    ASSERT_EQ(sim.cluster().ListSessions(kShardB, kSlice).at(0).state, "closed");
     EXPECT_TRUE(flow.IsTranslated(sender, {.sequence = 1, .ack = 1}));
-    sim.RunFor(2min);  // The VM answers no further keepalive.
+    EXPECT_EQ(sim.cluster().ListSessions(kShardB, kSlice).at(0).state, "established");
+    flow.ExchangePacket(Side::kVm, {.sequence = 1, .ack = 1});
+    sim.RunFor(3min);
     EXPECT_TRUE(flow.IsTranslated(Side::kServer, {.sequence = 1, .ack = 1}));
   }
 }
@@ -151,10 +179,11 @@ TEST(KeepaliveTest, StaleSynAndAckDoNotKeepAClosedConnection) {
   sim.traffic().CloseFlow(flow, Side::kServer);
   sim.RunFor(100ms);
   for (const uint8_t flags : {packet::tcp::kSyn, packet::tcp::kAck}) {
-    sim.cluster().SendFromVm(flow.vm, packet::BuildPacket({.source = flow.key.inside,
-                                                           .destination = flow.key.remote,
-                                                           .tcp_flags = flags}));
-    sim.RunFor(100ms);
+    SendCopyBehindHost(
+        sim, Node::Host(0), flow.vm,
+        packet::BuildPacket(
+            {.source = flow.key.inside, .destination = flow.key.remote, .tcp_flags = flags}));
+    sim.RunFor(90ms);
   }
   ASSERT_EQ(sim.traffic().ListDeadFlows().size(), 1);
   ExpectDeadSessionsToEnd(sim, 20s);
@@ -168,7 +197,7 @@ TEST(KeepaliveTest, ResetThatPassesTheBuddyEndsTheSessionAndReachesNoServer) {
   sim.traffic().ResetFlow(flow, Side::kServer);
   sim.RunFor(16s);
   EXPECT_EQ(sim.GetOwner(sim.kSlice), kShardA);
-  EXPECT_EQ(sim.counters()["keepalives"], 1);
+  EXPECT_EQ(sim.cluster().GetCounter(kAllShards, "shard.keepalive_sent"), 1);
   EXPECT_TRUE(sim.traffic().TakeRawPackets().empty());
   EXPECT_TRUE(sim.cluster().ListSessions(kShardA, sim.kSlice).empty());
 }
@@ -197,7 +226,7 @@ TEST(KeepaliveTest, HandoffAloneSendsNone) {
   ASSERT_TRUE(sim.administrator().EvacuateShard(kShardA).ok());
   sim.RunFor(20s);
   EXPECT_EQ(sim.GetOwner(kSlice), kShardB);
-  EXPECT_EQ(sim.counters()["keepalives"], 0);
+  EXPECT_EQ(sim.cluster().GetCounter(kAllShards, "shard.keepalive_sent"), 0);
 }
 
 }  // namespace

@@ -39,6 +39,21 @@ bool RawFlow::IsTranslated(Side sender, const packet::PacketSpec& spec) {
          (sender == Side::kVm ? !received[0].vm : received[0].vm == spec_.vm.id);
 }
 
+void SendCopyBehindHost(Scenario& sim, Node host, VmId vm, packet::PacketBuffer packet) {
+  const std::span entries = sim.cluster().GetConnectionEntries(host);
+  const std::vector saved_entries(entries.begin(), entries.end());
+  sim.cluster().SendFromVm(vm, std::move(packet));
+  sim.RunFor(10ms);
+  std::ranges::copy(saved_entries, entries.begin());
+}
+
+void DropResetsOfVms(Scenario& sim) {
+  const auto is_reset = [](const Message& message) {
+    return packet::ParsePacket(GetTunneledPacket(message.datagram)).HasTcpFlag(packet::tcp::kRst);
+  };
+  sim.network().DropMessages({.from = {kAllHosts}, .filter = is_reset});
+}
+
 std::vector<RawPacket> CollectRawPackets(Scenario& sim) {
   sim.RunFor(10ms);
   return sim.traffic().TakeRawPackets();

@@ -27,6 +27,12 @@ class RawFlow {
   Endpoint public_endpoint_;
 };
 
+// Sends `packet` of `vm` as a copy that has arisen behind its `host`, which does not track it.
+void SendCopyBehindHost(Scenario& sim, Node host, VmId vm, packet::PacketBuffer packet);
+
+// From now on, only a VM's host sees its RSTs.
+void DropResetsOfVms(Scenario& sim);
+
 // Waits for the packets in transit and returns those that no Flow sent.
 std::vector<RawPacket> CollectRawPackets(Scenario& sim);
 

@@ -25,7 +25,6 @@ class SliceWriter {
     tunnel::StoreShared(entry_.has_missing_sessions, has_missing_sessions);
   }
   void SetLeaseEnd(Time time) { tunnel::StoreShared(entry_.lease_end_ns, ToNanoseconds(time)); }
-  void SetBuddy(bool is_buddy) { tunnel::StoreShared(entry_.is_buddy, is_buddy); }
   void SetIpIdParity(bool parity) { tunnel::StoreShared(entry_.ip_id_parity, parity); }
   // Up to 68 ms after the last packet that the fast path has translated, or nullopt if none.
   std::optional<Time> GetLastPacketTime(Time now) const {

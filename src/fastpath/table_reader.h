@@ -23,7 +23,6 @@ struct SliceState {
   TableGeneration generation = 0;
   bool has_lease = false;
   bool is_complete = false;
-  bool is_buddy = false;
   uint8_t ip_id_parity = 0;
 };
 
@@ -41,7 +40,6 @@ class TableReader {
     SliceState state{.has_lease = now_ns < tunnel::LoadShared(slice->lease_end_ns)};
     state.generation = tunnel::LoadShared(slice->generation);
     state.is_complete = tunnel::LoadShared(slice->is_complete);
-    state.is_buddy = tunnel::LoadShared(slice->is_buddy);
     state.ip_id_parity = tunnel::LoadShared(slice->ip_id_parity);
     return state;
   }

@@ -37,7 +37,6 @@ struct alignas(32) SliceEntry {
   TableGeneration generation;  // Sessions of other generations are ignored.
   bool is_complete;      // Every session of `generation` is in the index, so a miss is unsolicited.
   uint8_t ip_id_parity;  // 0 or 1, and different on the two replicas.
-  bool is_buddy;
   bool has_missing_sessions;        // Some sessions of `generation` did not fit in the tables.
   TableGeneration last_generation;  // Only for the worker.
   CoarseTime last_packet_time;      // Of any session.

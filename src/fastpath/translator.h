@@ -187,11 +187,6 @@ class Translator {
           (kDirection == Direction::kOutbound || !TryClampSynAck(transport, end))) {
         return false;
       }
-      // It may answer a keepalive, which only the owner knows of.
-      if (kDirection == Direction::kOutbound && slice_.is_buddy &&
-          transport[packet::tcp::kFlagsOffset] == packet::tcp::kRst) {
-        return false;
-      }
       TrackSegment(kDirection, transport);
       RewriteHeaders<kDirection>(ip_header, Protocol::kTcp, packet::tcp::kMinHeaderSize);
     } else {

@@ -54,11 +54,11 @@ HostAgent::HostAgent(const HostConfig& config, const HostEnvironment& environmen
       paths_(config, random_.Fork(), sender),
       maps_(config.map_delay),
       slices_(maps_, config.flow_cache_capacity),
+      probe_responder_(environment.connection_entries),
       stall_detector_(max_packet_age_) {}
 
 absl::Status HostAgent::AttachVm(const tunnel::AttachmentToken& token) {
   next_hello_time_ = Time::min();
-  probe_responder_.HandleAttachment(token.vm);
   return attachments_.AttachVm(token);
 }
 
@@ -109,7 +109,7 @@ void HostAgent::SendPacket(Time now, AttachedVm& vm, const PacketView& packet, s
   if (packet.GetSourceAddress() != vm.token.inside_address) {
     return drops_.Add(Drop::kSpoofedSource, segment_count);
   }
-  probe_responder_.TrackVmPacket(now, vm.token.vm, packet);
+  probe_responder_.TrackVmPacket(now, vm.token, packet);
   const uint64_t flow_hash = HashFlow(flow_hash_seed_, vm.token.vm, packet);
   if (!vm.limiter.AdmitPacket(now, packet, flow_hash, segment_count)) {
     return drops_.Add(Drop::kVmRateLimited, segment_count);
@@ -240,7 +240,7 @@ void HostAgent::DeliverPacket(Time now, Endpoint source, const AttachedVm& vm, B
   }
   packet::ResponseBuffer buffer;
   if (const std::optional<Bytes> answer =
-          probe_responder_.AnswerDelivery(now, vm.token.vm, packet, buffer)) {
+          probe_responder_.AnswerDelivery(now, vm.token, packet, buffer)) {
     if (!answer->empty()) SendAnswer(now, source, vm, *answer);
     return;
   }

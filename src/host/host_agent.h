@@ -22,6 +22,7 @@ struct HostEnvironment {
   Duration send_clock_offset{};
   // False for a load generator, whose VMs have no sessions from an earlier attachment.
   bool announces_attachments = true;
+  std::span<ConnectionTable::Entry> connection_entries;  // See ConnectionTable.
 };
 
 // The output side of the VMs' devices.

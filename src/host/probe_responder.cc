@@ -2,23 +2,23 @@
 
 namespace shardnat::host {
 
-std::optional<Bytes> ProbeResponder::AnswerDelivery(Time now, VmId vm, Bytes delivery,
+std::optional<Bytes> ProbeResponder::AnswerDelivery(Time now, const wire::Attachment& vm,
+                                                    Bytes delivery,
                                                     packet::ResponseBuffer& buffer) {
   const packet::PacketView packet = packet::ParsePacket(delivery);
   if (packet::IsIcmpError(packet, packet::IcmpError::kReachabilityQuery)) {
     const Duration idle_duration = packet::GetReachabilityDuration(packet);
     const Duration delay = outages_.GetDelay(now - idle_duration);
     if (idle_duration > 0s && delay == 0s) return Bytes();
-    return packet::BuildReachabilityMessage(
-        packet::IcmpError::kReachabilityAnswer,
-        {TenantId{}, packet.flow_protocol, packet.flow_destination, packet.flow_source},
-        packet::GetQueryingSlice(packet), buffer, delay);
+    const packet::FlowKey flow{TenantId{}, packet.flow_protocol, packet.flow_destination,
+                               packet.flow_source};
+    std::optional<packet::ConnectionProbe> probe = packet::ReadConnectionProbe(packet);
+    if (probe) probe->report = connections_.GetReport(vm, flow);
+    return packet::BuildReachabilityMessage(packet::IcmpError::kReachabilityAnswer, flow,
+                                            packet::GetQueryingSlice(packet), buffer, delay, probe);
   }
-  if (!packet::IsTcpKeepalive(packet)) {
-    closes_.TrackPacket(now, vm, packet, packet::Direction::kInbound);
-  } else if (closes_.IsClosed(vm, packet)) {
-    return packet::BuildTcpReset(packet, buffer);
-  }
+  if (packet::IsTcpKeepalive(packet)) return Bytes();
+  connections_.TrackPacket(now, vm, packet, packet::Direction::kInbound);
   return std::nullopt;
 }
 

@@ -7,9 +7,10 @@
 namespace shardnat::host {
 namespace {
 
+using enum packet::ConnectionState;
 namespace tcp = packet::tcp;
 
-constexpr VmId kVm{1};
+constexpr wire::Attachment kVm{VmId{1}};
 constexpr Endpoint kInside{Ipv4Address::FromOctets(10, 0, 0, 2), 40'000};
 constexpr Endpoint kRemote{Ipv4Address::FromOctets(203, 0, 113, 1), 443};
 constexpr uint8_t kFinAck = tcp::kFin | tcp::kAck;
@@ -22,7 +23,7 @@ class ProbeResponderTest : public ::testing::Test {
                                                             .tcp_flags = flags,
                                                             .sequence = sequence,
                                                             .ack = ack});
-    responder_.TrackVmPacket({}, kVm, packet::ParsePacket(bytes));
+    responder_.TrackVmPacket(now_, kVm, packet::ParsePacket(bytes));
   }
   void SendToVm(uint8_t flags, uint32_t sequence, uint32_t ack) {
     const packet::PacketBuffer bytes = packet::BuildPacket({.source = kRemote,
@@ -31,17 +32,17 @@ class ProbeResponderTest : public ::testing::Test {
                                                             .sequence = sequence,
                                                             .ack = ack});
     packet::ResponseBuffer buffer;
-    EXPECT_FALSE(responder_.AnswerDelivery({}, kVm, bytes, buffer));
+    EXPECT_FALSE(responder_.AnswerDelivery(now_, kVm, bytes, buffer));
   }
-  bool IsKeepaliveReset(VmId vm = kVm) {
-    packet::ResponseBuffer keepalive, buffer;
-    const Bytes answer =
-        responder_
-            .AnswerDelivery({}, vm, packet::BuildTcpKeepalive(kRemote, kInside, 1, 2, keepalive),
-                            buffer)
-            .value_or(Bytes());
-    return packet::ParsePacket(answer).tcp_flags == tcp::kRst;
+  packet::ConnectionState QueryState(const wire::Attachment& vm = kVm) {
+    packet::ResponseBuffer query_buffer, buffer;
+    const Bytes query = packet::BuildReachabilityMessage(
+        packet::IcmpError::kReachabilityQuery, {{}, packet::Protocol::kTcp, kInside, kRemote}, {},
+        query_buffer, 0s, packet::ConnectionProbe());
+    const Bytes answer = responder_.AnswerDelivery(now_, vm, query, buffer).value();
+    return packet::ReadConnectionProbe(packet::ParsePacket(answer)).value().report.state;
   }
+  bool IsKeepaliveReset(const wire::Attachment& vm = kVm) { return QueryState(vm) == kClosed; }
   void CloseSimultaneously() {
     SendFromVm(kFinAck, 100, 500);
     EXPECT_FALSE(IsKeepaliveReset());
@@ -53,21 +54,28 @@ class ProbeResponderTest : public ::testing::Test {
     EXPECT_TRUE(IsKeepaliveReset());
   }
 
-  ProbeResponder responder_;
+  Time now_;
+  std::array<ConnectionTable::Entry, 8> entries_;
+  ProbeResponder responder_{entries_};
 };
 
 TEST_F(ProbeResponderTest, ResetsOnlyTheKeepalivesOfTheVmThatHasClosed) {
   CloseSimultaneously();
   SendToVm(tcp::kAck, 501, 101);
-  EXPECT_FALSE(IsKeepaliveReset(VmId{2}));
+  EXPECT_FALSE(IsKeepaliveReset({VmId{2}}));
 }
 
 TEST_F(ProbeResponderTest, ForgetsACloseAtTheNextSynOrAttachment) {
   CloseSimultaneously();
-  SendFromVm(tcp::kSyn, 9000, 0);
+  EXPECT_FALSE(IsKeepaliveReset({.vm = kVm.vm, .move_counter = 1}));
+  SendFromVm(tcp::kSyn, 99, 0);
   CloseSimultaneously();
-  responder_.HandleAttachment(kVm);
-  EXPECT_FALSE(IsKeepaliveReset());
+}
+
+TEST_F(ProbeResponderTest, NextProcessKnowsTheClose) {
+  CloseSimultaneously();
+  responder_ = ProbeResponder(entries_);
+  EXPECT_EQ(QueryState(), kClosed);
 }
 
 TEST_F(ProbeResponderTest, SpoofedFinDoesNotCloseAHalfClosedConnection) {
@@ -78,6 +86,56 @@ TEST_F(ProbeResponderTest, SpoofedFinDoesNotCloseAHalfClosedConnection) {
   SendFromVm(tcp::kAck, 101, 600);  // Real data ends where the FIN did.
   SendFromVm(tcp::kAck, 101, 700);
   EXPECT_FALSE(IsKeepaliveReset());
+}
+
+TEST_F(ProbeResponderTest, FollowsAHandshakeAndOnlyAnExactResetOfTheServer) {
+  EXPECT_EQ(QueryState(), kUnknown);
+  SendFromVm(tcp::kSyn, 99, 0);
+  SendToVm(tcp::kRst | tcp::kAck, 0, 101);
+  EXPECT_EQ(QueryState(), kOpening);
+  SendToVm(tcp::kSyn | tcp::kAck, 499, 100);
+  for (const uint32_t sequence : {499, 501, 500}) {
+    EXPECT_EQ(QueryState(), kOpen);
+    SendToVm(tcp::kRst, sequence, 0);
+  }
+  EXPECT_EQ(QueryState(), kClosed);
+  now_ += 1ms;
+  SendFromVm(tcp::kAck, 100, 500);  // A firewall in the VM has dropped the RST.
+  EXPECT_EQ(QueryState(), kOpen);
+}
+
+TEST_F(ProbeResponderTest, SegmentThatCrossesAResetOverrulesItOnlyByAcknowledgingLaterData) {
+  SendFromVm(tcp::kAck, 100, 500);
+  SendToVm(tcp::kRst, 500, 0);
+  SendFromVm(tcp::kAck, 100, 500);
+  EXPECT_EQ(QueryState(), kClosed);
+  SendFromVm(tcp::kAck, 100, 501);
+  EXPECT_EQ(QueryState(), kOpen);
+}
+
+TEST_F(ProbeResponderTest, BareResetThatTheServerIgnoresClosesNothing) {
+  SendFromVm(tcp::kAck, 100, 500);
+  SendToVm(tcp::kAck, 500, 100);
+  SendFromVm(tcp::kAck, 200, 500);
+  SendFromVm(tcp::kRst, 100, 0);
+  EXPECT_EQ(QueryState(), kClosed);
+  SendToVm(tcp::kAck, 500, 200);
+  EXPECT_EQ(QueryState(), kOpen);
+}
+
+TEST_F(ProbeResponderTest, AbortAfterUnseenDataClosesAndTheRejectionOfASynDoesNot) {
+  SendFromVm(tcp::kAck, 100, 500);
+  SendFromVm(tcp::kRst | tcp::kAck, 0, 7001);
+  EXPECT_EQ(QueryState(), kOpen);
+  SendFromVm(tcp::kRst | tcp::kAck, 300, 500);
+  EXPECT_EQ(QueryState(), kClosed);
+}
+
+TEST_F(ProbeResponderTest, KeepaliveSegmentOfAnOlderShardReachesNoVm) {
+  packet::PacketBuffer keepalive = packet::BuildPacket({.source = kRemote, .destination = kInside});
+  Store16(&keepalive[keepalive.size() - 2], 0x4b41);
+  packet::ResponseBuffer buffer;
+  EXPECT_TRUE(responder_.AnswerDelivery(now_, kVm, keepalive, buffer).value().empty());
 }
 
 }  // namespace

@@ -58,17 +58,25 @@ void PacketTracker::FinishRenewal(Time now, Session& session) {
   ChangeFlowState(now, session, session.flow_state & ~kRenewing);
 }
 
-bool PacketTracker::TryConsumeProbeReset(Time now, Session& session,
-                                         const packet::PacketView& packet) {
-  if (session.tcp_tracker.IsResetOfProbe(packet)) {
-    TrackPacket(now, session, packet, Direction::kOutbound);
-    return true;
+bool PacketTracker::TrackProbeAnswer(Time now, Session& session,
+                                     const packet::ConnectionProbe& answer) {
+  // A connect that the VM has abandoned looks like a pending one. The probes continue until its
+  // timeout, so that no SYN-ACK that is still in transit can lead to a close.
+  if (answer.report.state == packet::ConnectionState::kOpening &&
+      lifetimes_.GetIdleDuration(now, session) <
+          lifetimes_.GetTimeouts(session.tenant).tcp_opening) {
+    return false;
   }
-  if (!probes_.IsResetOfRecentProbe(ToTick(now), session, packet)) return false;
-  // Another segment has crossed the probe, so only the next probe can tell.
-  session.tcp_tracker.MarkUnverifiedClose();
-  table_.timers().UpdateTimer(session);
-  return true;
+  if (!probes_.TryRecordAnswer(session, answer.id)) return false;
+  const FlowState state = session.tcp_tracker.ApplyReport(session.flow_state, answer.report);
+  if (IsClosed(state)) RecordPacket(now, session, ToTick(now));  // Starts the closed timeout.
+  if (state != session.flow_state) {
+    ChangeFlowState(now, session, state);
+  } else {
+    table_.timers().UpdateTimer(session);
+    logger_.ScheduleCheckpoint(now, session);
+  }
+  return IsClosed(state);
 }
 
 void PacketTracker::TrackPacket(Time now, Session& session, const packet::PacketView& packet,
@@ -83,9 +91,7 @@ void PacketTracker::TrackPacket(Time now, Session& session, const packet::Packet
   }
   if (packet.kind == PacketKind::kIcmpError) return;  // RFC 5508 REQ-6.
   AdoptIfOutdated(now, session);
-  if (!is_outbound || !probes_.IsAnswer(tick, session, packet)) {
-    RecordPacket(now, session, tick);
-  }
+  RecordPacket(now, session, tick);
   if (packet.kind == PacketKind::kTcp) return TrackSegment(now, session, packet, direction);
   if (packet.kind == PacketKind::kUdp && session.remote_port == packet::udp::kDnsPort) {
     // A checkpoint suffices, because a takeover gives every DNS session the ordinary timeout.
@@ -98,17 +104,13 @@ void PacketTracker::TrackPacket(Time now, Session& session, const packet::Packet
 void PacketTracker::TrackSegment(Time now, Session& session, const packet::PacketView& segment,
                                  Direction direction) {
   TcpTracker& tracker = session.tcp_tracker;
-  const bool is_ack_of_probe = direction == Direction::kOutbound && tracker.IsAckOfProbe(segment);
-  if (is_ack_of_probe) probes_.RecordAck(ToTick(now), session);
-  const bool crosses_probe =
-      !is_ack_of_probe && tracker.IsAnswerPending() && probes_.HasRecentProbe(ToTick(now), session);
+  probes_.CancelProbe(session);
   FlowState state = session.flow_state;
   // Until the previous lease ends, a segment may be a replayed one of an earlier connection.
   if (tracker.IsInherited() && now >= lifetimes_.GetPreviousLeaseEndTime()) {
     state = tracker.VerifyConnection(state, segment, direction);
   }
   state = tracker.TrackSegment(state, segment, direction);
-  tracker.SetCrossedProbe(crosses_probe);
   // A failed owner may have seen the other FIN, or stale copies of the handshake may have erased
   // it.
   const bool is_fin = segment.HasTcpFlag(packet::tcp::kFin);
@@ -127,7 +129,7 @@ void PacketTracker::TrackSegment(Time now, Session& session, const packet::Packe
   }
   session.flow_state = state;
   table_.MirrorSession(session);
-  if (is_ack_of_probe || tracker.HasUnverifiedClose()) table_.timers().UpdateTimer(session);
+  if (tracker.HasUnverifiedClose()) table_.timers().UpdateTimer(session);
   logger_.ScheduleCheckpoint(now, session);
 }
 
@@ -162,6 +164,7 @@ void PacketTracker::CatchUp(Time now, Session& session, const TcpTracker::LastSe
 
 void PacketTracker::TrackMissedEvent(Time now, Session& session) {
   if (session.protocol == packet::Protocol::kTcp) {
+    probes_.CancelProbe(session);
     session.tcp_tracker.MarkUnverifiedClose();
     table_.timers().UpdateTimer(session);
   } else {

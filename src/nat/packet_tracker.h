@@ -37,13 +37,9 @@ class PacketTracker {
   void StartRenewal(Time now, Session& session);
   // Call it when that Update is committed, or when a successor that lacks it would be kLagging.
   void FinishRenewal(Time now, Session& session);
-  // Whether the outbound `packet` only answers a keepalive, and so refreshes nothing.
-  bool IsProbeAnswer(Time now, const Session& session, const packet::PacketView& packet) const {
-    return probes_.IsAnswer(ToTick(now), session, packet);
-  }
-  // Returns true if the outbound `packet` is the RST of a keepalive. Neither track nor translate it
-  // then: it may come from a firewall in the VM, and would close a live connection's server.
-  bool TryConsumeProbeReset(Time now, Session& session, const packet::PacketView& packet);
+  // Applies the host's `answer` to a keepalive, unless it is outdated. It refreshes no open
+  // session. Returns whether it has closed `session`.
+  bool TrackProbeAnswer(Time now, Session& session, const packet::ConnectionProbe& answer);
   // If so, replies must be dropped, so that the session expires only after its endpoints' timeout.
   bool IsVmUnreachable(const Session& session) const {
     return reachability_.IsUnreachable(session);

@@ -1,11 +1,11 @@
 #include "nat/probe_schedule.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace shardnat::nat {
 namespace {
 
-constexpr Duration kMaxAnswerDelay = 1s;
 // The interval between unanswered probes doubles, up to this many times `first_probe_delay`.
 constexpr Tick kMaxBackoffFactor = 6;
 
@@ -27,25 +27,16 @@ void ProbeSchedule::RemoveSession(SessionId id) {
   states_[id] = {};
 }
 
-bool ProbeSchedule::IsAnswer(Tick tick, const Session& session,
-                             const packet::PacketView& segment) const {
-  // The probe may have been lost, and an ACK of the last packet is identical to its answer.
-  if (tick < GetDeadlineTick(session.last_packet_tick, kMaxAnswerDelay)) return false;
-  return segment.tcp_flags == packet::tcp::kAck && session.tcp_tracker.ExpectsAckOfProbe() &&
-         segment.GetTcpSequenceEnd() == segment.GetTcpSequence() && HasRecentProbe(tick, session);
-}
-
-bool ProbeSchedule::IsResetOfRecentProbe(Tick tick, const Session& session,
-                                         const packet::PacketView& segment) const {
-  return segment.tcp_flags == packet::tcp::kRst && HasRecentProbe(tick, session) &&
-         segment.GetTcpSequence() == GetState(session).probe_ack;
-}
-
-void ProbeSchedule::RecordAck(Tick tick, const Session& session) {
-  const bool is_first = GetAckCount(session) == 0 || session.tcp_tracker.HasUnverifiedClose();
+bool ProbeSchedule::TryRecordAnswer(const Session& session, uint32_t probe_id) {
   State& state = GetState(session);
+  if (probe_id != state.pending_probe_tick ||
+      state.pending_probe_tick <= std::max(session.last_packet_tick, ownership_start_tick_)) {
+    return false;
+  }
+  const bool is_first = GetAckCount(session) == 0 || session.tcp_tracker.HasUnverifiedClose();
   state.ack_count = is_first ? 1 : 2;
-  state.ack_tick = tick;
+  state.ack_tick = std::exchange(state.pending_probe_tick, 0);
+  return true;
 }
 
 uint8_t ProbeSchedule::GetAckCount(const Session& session) const {
@@ -81,13 +72,11 @@ Tick ProbeSchedule::QueueIfDue(Tick tick, const Session& session) {
 }
 
 Time ProbeSchedule::SendProbes(Time now, Tick tick,
-                               absl::FunctionRef<void(Session&, TcpTracker::Probe)> send_probe) {
+                               absl::FunctionRef<void(const Session&, uint32_t)> send_probe) {
   return queue_.TakeSessions(now, [&](Session& session) {
     if (GetProbeTick(session) > tick) return;
-    const TcpTracker::Probe probe = session.tcp_tracker.StartProbe();
-    GetState(session).answer_deadline = GetDeadlineTick(tick, kMaxAnswerDelay);
-    GetState(session).probe_ack = probe.ack;
-    send_probe(session, probe);
+    GetState(session).pending_probe_tick = tick;
+    send_probe(session, tick);
   });
 }
 

@@ -9,7 +9,7 @@
 
 namespace shardnat::nat {
 
-// Decides when an owner sends a keepalive to the VM of a TCP connection that may have closed
+// Decides when an owner sends a keepalive to the host of a TCP connection that may have closed
 // unnoticed: one that is older than a takeover, is half closed, or had an unverified close.
 // Its state is local to one ownership. journal/connection-probes.md explains the rules.
 class ProbeSchedule {
@@ -20,16 +20,10 @@ class ProbeSchedule {
 
   void StartOwning(Tick tick);
   void RemoveSession(SessionId id);
-  bool HasRecentProbe(Tick tick, const Session& session) const {
-    return tick < GetState(session).answer_deadline;
-  }
-  // Whether the VM's `segment` is merely an ACK that a recent probe has caused.
-  bool IsAnswer(Tick tick, const Session& session, const packet::PacketView& segment) const;
-  // Whether the VM's `segment` is the RST that a recent probe causes, whatever has followed that.
-  bool IsResetOfRecentProbe(Tick tick, const Session& session,
-                            const packet::PacketView& segment) const;
-  // Call it before the tracker of `session` sees the VM's ACK of a probe.
-  void RecordAck(Tick tick, const Session& session);
+  // Voids the answer to the last probe, which a segment of `session` may have crossed.
+  void CancelProbe(const Session& session) { GetState(session).pending_probe_tick = 0; }
+  // Returns false unless `probe_id` is that of the last probe, and no packet has followed that.
+  bool TryRecordAnswer(const Session& session, uint32_t probe_id);
 
   // When `session` is due for a probe if it stays idle, or kNeverTick.
   Tick GetProbeTick(const Session& session) const;
@@ -37,14 +31,13 @@ class ProbeSchedule {
   Tick QueueIfDue(Tick tick, const Session& session);
   // Passes a few of the queued sessions to `send_probe`. Returns the time of the next call.
   Time SendProbes(Time now, Tick tick,
-                  absl::FunctionRef<void(Session&, TcpTracker::Probe)> send_probe);
+                  absl::FunctionRef<void(const Session&, uint32_t probe_id)> send_probe);
 
  private:
   struct State {
-    Tick answer_deadline;  // These two are of the last probe.
-    uint32_t probe_ack;
-    Tick ack_tick;      // Of the last ACK of a probe.
-    uint8_t ack_count;  // At most 2.
+    Tick pending_probe_tick;  // Also the probe's id. 0 if no answer is expected.
+    Tick ack_tick;            // Of the last probe that was answered.
+    uint8_t ack_count;        // At most 2.
   };
 
   State& GetState(const Session& session) const { return states_[store_.GetId(session)]; }

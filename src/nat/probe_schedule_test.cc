@@ -28,7 +28,7 @@ class ProbeScheduleTest : public ::testing::Test {
     owner_.StartOwning(now_ += 1s, Inheritance::kRecent, 10s);
   }
 
-  // Returns the time of each probe from now. The VM acknowledges those from `first_ack_delay` on.
+  // Returns the time of each probe from now. The host answers those from `first_ack_delay` on.
   std::vector<Duration> CollectProbes(Duration duration, Duration first_ack_delay) {
     std::vector<Duration> delays;
     for (const Time start = now_; now_ < start + duration;) {
@@ -37,8 +37,8 @@ class ProbeScheduleTest : public ::testing::Test {
       for (const SessionId id : ids) {
         delays.push_back(now_ - start);
         if (delays.back() < first_ack_delay) continue;
-        owner_.tracker().TrackPacket(now_, *owner_.table().GetSession(id),
-                                     packet::ParsePacket(ack_), Direction::kOutbound);
+        EXPECT_FALSE(owner_.tracker().TrackProbeAnswer(now_, *owner_.table().GetSession(id),
+                                                       {.id = owner_.last_probe_id}));
       }
       owner_.CommitLog(now_);
       if (ids.empty()) now_ = poll_time;
@@ -46,7 +46,6 @@ class ProbeScheduleTest : public ::testing::Test {
     return delays;
   }
 
- private:
   static constexpr uint8_t kPrefixLength = 30;
 
   const packet::PacketBuffer ack_ = packet::BuildPacket({.sequence = 1, .ack = 1});
@@ -54,30 +53,27 @@ class ProbeScheduleTest : public ::testing::Test {
   TestReplica owner_{{}, kPrefixLength};
 };
 
-TEST_F(ProbeScheduleTest, BacksOffWhileUnansweredAndProbesOnceMoreAfterTimeWait) {
+TEST_F(ProbeScheduleTest, BacksOffWhileUnansweredAndProbesOnceMoreAfterAnAnswer) {
   TakeOverConnections(1);
   std::vector<int64_t> seconds;
   for (const Duration delay : CollectProbes(1h, 100s)) seconds.push_back(delay / 1s);
   EXPECT_THAT(seconds, ElementsAre(5, 10, 20, 40, 70, 100, 230));
 }
 
-TEST(ProbeAnswerTest, AckThatCompletesTheHandshakeIsNoAnswer) {
-  namespace tcp = packet::tcp;
-  TcpTracker tracker;
-  FlowState state = 0;
-  const auto track_segment = [&](Direction direction, const packet::PacketBuffer& segment) {
-    state = tracker.TrackSegment(state, packet::ParsePacket(segment), direction);
+TEST_F(ProbeScheduleTest, AnswerCountsOnlyForTheLastProbeAndIfNoSegmentHasCrossedThat) {
+  TakeOverConnections(1);
+  Session& session = *owner_.table().GetSession(1);
+  const auto report_close = [&](uint32_t probe_id) {
+    return owner_.tracker().TrackProbeAnswer(now_, session,
+                                             {probe_id, {packet::ConnectionState::kClosed}});
   };
-  track_segment(Direction::kOutbound, packet::BuildPacket({.tcp_flags = tcp::kSyn, .sequence = 0}));
-  track_segment(
-      Direction::kInbound,
-      packet::BuildPacket({.tcp_flags = tcp::kSyn | tcp::kAck, .sequence = 100, .ack = 1}));
-  tracker.StartProbe();
-  EXPECT_FALSE(tracker.ExpectsAckOfProbe());
-
-  track_segment(Direction::kOutbound, packet::BuildPacket({.sequence = 1, .ack = 101}));
-  tracker.StartProbe();
-  EXPECT_TRUE(tracker.ExpectsAckOfProbe());
+  ASSERT_EQ(CollectProbes(6s, 1h).size(), 1);
+  const uint32_t first_probe_id = owner_.last_probe_id;
+  owner_.tracker().TrackPacket(now_, session, packet::ParsePacket(ack_), Direction::kOutbound);
+  EXPECT_FALSE(report_close(first_probe_id));
+  ASSERT_EQ(CollectProbes(6s, 1h).size(), 1);
+  EXPECT_FALSE(report_close(first_probe_id));
+  EXPECT_TRUE(report_close(owner_.last_probe_id));
 }
 
 TEST_F(ProbeScheduleTest, SpreadsTheProbesOfAShardsSessionsEvenly) {

@@ -70,9 +70,8 @@ Time SessionExpiry::RunTimers(Time now, VmProber& prober) {
 
 Time SessionExpiry::SendProbes(Time now, VmProber& prober) {
   const Tick tick = table_.clock().ToTick(now);
-  const auto send_keepalive = [&](Session& session, TcpTracker::Probe probe) {
-    table_.MirrorSession(session);
-    prober.SendKeepalive(session, probe);
+  const auto send_keepalive = [&](const Session& session, uint32_t probe_id) {
+    prober.SendKeepalive(session, probe_id);
   };
   const auto send_query = [&](const Session& session) {
     logger_.ScheduleCheckpoint(now, session);

@@ -14,7 +14,7 @@ class VmProber {
   virtual ~VmProber() = default;
 
   // See ProbeSchedule.
-  virtual void SendKeepalive(const Session& session, TcpTracker::Probe probe) = 0;
+  virtual void SendKeepalive(const Session& session, uint32_t probe_id) = 0;
   // With an `idle_duration` of 0, see ReachabilityChecks. Otherwise the host answers only if it may
   // have lost a packet in that time: see SessionLifetimes::RecordHostOutage().
   virtual void SendReachabilityQuery(const Session& session, Duration idle_duration) = 0;

@@ -65,6 +65,7 @@ class SessionLifetimes {
   }
   Duration GetAge(Time now, const Session& session) const;
   Duration GetIdleDuration(Time now, const Session& session) const;
+  const IdleTimeouts& GetTimeouts(TenantId tenant) const;
   Duration GetIdleTimeout(const Session& session) const;
   // Whether `session` has the short timeout of a closed connection or an answered DNS query.
   bool IsFinished(const Session& session) const;
@@ -101,7 +102,6 @@ class SessionLifetimes {
   };
 
   History& GetHistory(const Session& session) const { return history_[store_.GetId(session)]; }
-  const IdleTimeouts& GetTimeouts(TenantId tenant) const;
   FlowState GetEffectiveState(const Session& session) const;
   // The last takeover, by any replica, that may have lost a checkpoint of `session`.
   Tick GetTakeoverTick(const Session& session) const;

@@ -40,8 +40,8 @@ struct Settings {
   Duration port_quarantine_same_remote = 65s;
   // Outages, however long or frequent, delay the expiry of a session by at most this. May be 0.
   Duration outage_extension = 60s;
-  // The idle times before the two keepalives of ProbeSchedule. A socket in TIME-WAIT acknowledges
-  // the first and restarts its timer, so the second must exceed that timer: 120 s on Windows.
+  // The idle times before the two keepalives of ProbeSchedule. The second finds a close that
+  // has bypassed the owner since the first, such as through a deposed owner.
   Duration first_probe_delay = 5s;
   Duration second_probe_delay = 130s;
 

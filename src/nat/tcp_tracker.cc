@@ -1,8 +1,12 @@
 #include "nat/tcp_tracker.h"
 
+#include "packet/sequence_numbers.h"
+
 namespace shardnat::nat {
 namespace {
 
+using packet::IsAfter;
+using packet::IsInRange;
 using packet::PacketView;
 namespace tcp = packet::tcp;
 
@@ -12,14 +16,6 @@ constexpr size_t kRemote = ToNumber(Direction::kInbound);
 // Distances in sequence space: of a few lost segments, and of a large window.
 constexpr uint32_t kSmallGap = 1 << 15;
 constexpr uint32_t kLargeGap = 1 << 24;
-
-constexpr bool IsAfter(uint32_t sequence, uint32_t other) {
-  return static_cast<int32_t>(sequence - other) > 0;
-}
-
-constexpr bool IsInRange(uint32_t sequence, uint32_t first, uint32_t last) {
-  return sequence - first <= last - first;
-}
 
 constexpr bool IsNear(uint32_t sequence, uint32_t other, uint32_t distance) {
   return IsInRange(sequence, other - distance, other + distance);
@@ -52,7 +48,11 @@ FlowState TcpTracker::TrackSegment(FlowState state, const PacketView& segment,
   const size_t sender = ToNumber(direction);
   const size_t peer = 1 - sender;
   if (segment.HasTcpFlag(tcp::kRst)) return TrackReset(state, segment, sender);
-  if (HasFlag(kProbed)) state = EndProbe(state, segment, sender);
+  if (HasFlag(kReportedClose)) {
+    ClearFlag(kReportedClose);
+    SetFlag(kUnverifiedClose);
+    state &= ~kReset;
+  }
   if (!segment.HasTcpFlag(tcp::kAck)) {
     return sender == kVm && segment.IsInitialSyn() ? TrackInitialSyn(state, segment) : state;
   }
@@ -129,41 +129,35 @@ void TcpTracker::CatchUp(const LastSegments& segments, bool may_jump) {
   }
 }
 
-TcpTracker::Probe TcpTracker::StartProbe() {
-  SetFlag(kProbed);
-  // The probe acknowledges nothing that the remote endpoint has not, except for the VM's SYN.
-  return {.sequence = last_acked_[kRemote] - 1, .ack = last_acked_[kVm]};
+FlowState TcpTracker::ApplyReport(FlowState state, const packet::ConnectionReport& report) {
+  using enum packet::ConnectionState;
+  ClearFlag(kUnverifiedClose);
+  if (report.state == kUnknown) return state;
+  if (report.state != kOpen) {
+    SetFlag(kReportedClose);
+    return state | kReset;
+  }
+  if (AreNumbersDistant(report.sequence_end, report.ack, kVm)) {
+    state = RestartTracking() | (state & (kOverdue | kRenewing));
+  }
+  ClearFlag(kInherited);
+  ClearFlag(kNewSyn);
+  // Data after a FIN disproves that FIN.
+  if (IsAfter(report.sequence_end, contiguous_end_[kVm])) state &= ~GetFinFlags(kVm);
+  if (!HasFlag(kSequenceKnown, kVm)) LearnSequence(kVm, report.sequence_end);
+  CatchUp({.vm = {{report.sequence_end, report.ack}}});
+  return state;
 }
 
 FlowState TcpTracker::TrackReset(FlowState state, const PacketView& segment, size_t sender) {
-  if (sender == kVm && IsResetOfProbe(segment)) return state | kReset;
   // After a new SYN, the RST may be a copy that must not close the next connection's session.
   if (HasFlag(kNewSyn) || !IsResetAcceptable(state, segment, sender)) {
     SetFlag(kUnverifiedClose);
     return state;
   }
-  ClearFlag(kProbed);
+  ClearFlag(kReportedClose);
   for (const size_t side : {kVm, kRemote}) ClearFlag(kSentSinceReset, side);
   return state | kReset;
-}
-
-FlowState TcpTracker::EndProbe(FlowState state, const PacketView& segment, size_t sender) {
-  const bool is_ack_of_probe = sender == kVm && IsAckOfProbe(segment);
-  ClearFlag(kProbed);
-  if ((state & kReset) != 0) {
-    SetFlag(kUnverifiedClose);
-    return state & ~kReset;
-  }
-  if (!is_ack_of_probe) return state;
-  ClearFlag(kUnverifiedClose);
-  ClearFlag(kNewSyn);
-  state = VerifyConnection(state, segment, Direction::kOutbound);
-  // The ACK has the VM's next sequence number, which follows any data that this tracker has missed.
-  if (HasFlag(kSequenceKnown, kVm) && IsAfter(segment.GetTcpSequence(), contiguous_end_[kVm])) {
-    contiguous_end_[kVm] = segment.GetTcpSequence();
-    state &= ~GetFinFlags(kVm);  // Data after a FIN disproves that FIN.
-  }
-  return state;
 }
 
 FlowState TcpTracker::RestartTracking() {
@@ -263,10 +257,14 @@ FlowState TcpTracker::TrackAck(FlowState state, uint32_t ack, size_t acked_sende
 }
 
 bool TcpTracker::IsOfOtherConnection(const PacketView& segment, size_t sender) const {
+  return AreNumbersDistant(segment.GetTcpSequence(), segment.GetTcpAck(), sender);
+}
+
+bool TcpTracker::AreNumbersDistant(uint32_t sequence, uint32_t ack, size_t sender) const {
   if (!HasFlag(kSequenceKnown, kVm)) return false;
   const auto count_near_numbers = [&](uint32_t distance) {
-    return IsNear(segment.GetTcpSequence(), contiguous_end_[sender], distance) +
-           IsNear(segment.GetTcpAck(), contiguous_end_[1 - sender], distance);
+    return IsNear(sequence, contiguous_end_[sender], distance) +
+           IsNear(ack, contiguous_end_[1 - sender], distance);
   };
   return count_near_numbers(kSmallGap) == 0 && count_near_numbers(kLargeGap) < 2;
 }

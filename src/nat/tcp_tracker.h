@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "packet/connection_report.h"
 #include "packet/packet_view.h"
 
 namespace shardnat::nat {
@@ -65,33 +66,10 @@ class TcpTracker {
   FlowState VerifyConnection(FlowState state, const packet::PacketView& segment,
                              Direction direction);
 
-  // The numbers of a keepalive to the VM. They need not be current: an open connection answers a
-  // segment outside its window with an ACK, and a closed one answers any segment with a RST.
-  struct Probe {
-    uint32_t sequence;
-    uint32_t ack;
-  };
-  Probe StartProbe();
-  // Whether the VM's next bare ACK would answer a probe. Its first ACK completes the handshake.
-  bool ExpectsAckOfProbe() const {
-    return HasFlag(kProbed) && HasFlag(kAcked, static_cast<size_t>(Direction::kInbound));
-  }
-  // Whether a probe's RST may still arrive, even if another segment has crossed the probe.
-  bool IsAnswerPending() const { return HasFlag(kProbed) || HasFlag(kCrossedProbe); }
-  void SetCrossedProbe(bool is_crossed) {
-    is_crossed ? SetFlag(kCrossedProbe) : ClearFlag(kCrossedProbe);
-  }
-  // Whether the VM's `segment` answers a probe, which no other segment has followed. The RST closes
-  // the connection, but any later segment reverts that.
-  bool IsAckOfProbe(const packet::PacketView& segment) const {
-    return HasFlag(kProbed) && segment.HasTcpFlag(packet::tcp::kAck) &&
-           !segment.HasTcpFlag(packet::tcp::kRst);
-  }
-  bool IsResetOfProbe(const packet::PacketView& segment) const {
-    return segment.tcp_flags == packet::tcp::kRst && HasFlag(kProbed) &&
-           segment.GetTcpSequence() == last_acked_[static_cast<size_t>(Direction::kOutbound)];
-  }
-  // Whether a segment since the last acknowledged probe may have closed the connection unnoticed.
+  // Returns the state that follows `state` after the host's `report`, which must be more recent
+  // than every tracked segment. kOpening counts as a close, which any later segment reverts.
+  FlowState ApplyReport(FlowState state, const packet::ConnectionReport& report);
+  // Whether a segment since the last report may have closed the connection unnoticed.
   bool HasUnverifiedClose() const { return HasFlag(kUnverifiedClose); }
   void MarkUnverifiedClose() { SetFlag(kUnverifiedClose); }
 
@@ -129,9 +107,8 @@ class TcpTracker {
     kRepeatedSyn = 1 << 8,      // A SYN after the handshake, which may start a new connection.
     kUnmatchedSynAck = 1 << 9,  // A SYN-ACK followed the repeated SYN without acknowledging it.
     kInherited = 1 << 10,
-    kProbed = 1 << 11,
+    kReportedClose = 1 << 11,
     kUnverifiedClose = 1 << 12,
-    kCrossedProbe = 1 << 13,
     kNewSyn = 1 << 14,  // The repeated SYN is not a copy of the first.
   };
 
@@ -141,13 +118,13 @@ class TcpTracker {
 
   FlowState RestartTracking();
   FlowState TrackReset(FlowState state, const packet::PacketView& segment, size_t sender);
-  FlowState EndProbe(FlowState state, const packet::PacketView& segment, size_t sender);
   FlowState TrackInitialSyn(FlowState state, const packet::PacketView& segment);
   FlowState TrackSynAck(FlowState state, const packet::PacketView& segment);
   FlowState TrackData(FlowState state, const packet::PacketView& segment, size_t sender);
   FlowState TrackAck(FlowState state, uint32_t ack, size_t acked_sender);
   FlowState TrackAfterReset(FlowState state, const packet::PacketView& segment, size_t sender);
   bool IsOfOtherConnection(const packet::PacketView& segment, size_t sender) const;
+  bool AreNumbersDistant(uint32_t sequence, uint32_t ack, size_t sender) const;
   bool IsResetAcceptable(FlowState state, const packet::PacketView& segment, size_t sender) const;
   bool AcknowledgesSyn(const packet::PacketView& segment) const;
   void LearnSequence(size_t sender, uint32_t sequence);

@@ -59,11 +59,11 @@ TEST_F(TcpTrackerTest, ResetOfThePreviousConnectionDoesNotCloseAReusedTuple) {
   EXPECT_TRUE(tracker_.HasUnverifiedClose());
 }
 
-TEST_F(TcpTrackerTest, AckOfAProbeMakesAResetAfterMissedDataAcceptable) {
+TEST_F(TcpTrackerTest, ReportMakesAResetAfterMissedDataAcceptable) {
   CompleteHandshake();
   tracker_.MarkInherited();
-  tracker_.StartProbe();
-  SendFromVm(kAck, 101, 201);
+  state_ = tracker_.ApplyReport(state_,
+                                {packet::ConnectionState::kOpen, kVmBase + 101, kServerBase + 201});
   SendFromVm(kRst | kAck, 101, 201);
   EXPECT_TRUE(IsClosed(state_));
 }
@@ -218,8 +218,9 @@ TEST_F(TcpTrackerTest, UnmatchedSynAckKeepsTheSequenceNumbers) {
   SendFromServer(kSyn | kAck, 5, 5);
   SendFromVm(kRst, 900'000'001);
   EXPECT_FALSE(IsClosed(state_));
-  tracker_.StartProbe();
-  SendFromVm(kAck, 1, 1);  // The SYN was an old duplicate.
+  // The SYN was an old duplicate.
+  state_ =
+      tracker_.ApplyReport(state_, {packet::ConnectionState::kOpen, kVmBase + 1, kServerBase + 1});
   SendFromServer(kRst, 1);
   EXPECT_TRUE(IsClosed(state_));
 }

@@ -11,6 +11,12 @@ namespace {
 // In a reachability message, a duration in milliseconds follows the quote.
 constexpr size_t kQuoteSize = ipv4::kMinHeaderSize + icmp::kMinQuotedTransportSize;
 constexpr size_t kDurationOffset = icmp::kHeaderSize + kQuoteSize;
+// A ConnectionProbe may follow, as four 32-bit fields.
+constexpr size_t kProbeIdOffset = kDurationOffset + 4;
+constexpr size_t kProbeStateOffset = kProbeIdOffset + 4;
+constexpr size_t kProbeSequenceOffset = kProbeStateOffset + 4;
+constexpr size_t kProbeAckOffset = kProbeSequenceOffset + 4;
+constexpr size_t kProbeEndOffset = kProbeAckOffset + 4;
 
 constexpr size_t kUrgentPointerOffset = 18;
 constexpr uint16_t kKeepaliveMarker = 0x4b41;
@@ -25,8 +31,7 @@ MutableBytes FinishResponse(Protocol protocol, Ipv4Address source, Ipv4Address d
 }
 
 MutableBytes BuildTcpSegment(Endpoint source, Endpoint destination, uint8_t flags,
-                             uint32_t sequence, uint32_t ack, ResponseBuffer& buffer,
-                             uint16_t urgent_pointer = 0) {
+                             uint32_t sequence, uint32_t ack, ResponseBuffer& buffer) {
   uint8_t* header = &buffer[ipv4::kMinHeaderSize];
   std::fill_n(header, tcp::kMinHeaderSize, 0);
   Store16(header + kSourcePortOffset, source.port);
@@ -35,7 +40,6 @@ MutableBytes BuildTcpSegment(Endpoint source, Endpoint destination, uint8_t flag
   Store32(header + tcp::kAckOffset, ack);
   header[tcp::kHeaderSizeOffset] = tcp::kMinHeaderSize / 4 << 4;
   header[tcp::kFlagsOffset] = flags;
-  Store16(header + kUrgentPointerOffset, urgent_pointer);
   return FinishResponse(Protocol::kTcp, source.address, destination.address, /*tos=*/0,
                         tcp::kMinHeaderSize, buffer);
 }
@@ -52,11 +56,6 @@ MutableBytes BuildTcpReset(const PacketView& cause, ResponseBuffer& buffer) {
                          /*sequence=*/0, cause.GetTcpSequenceEnd(), buffer);
 }
 
-MutableBytes BuildTcpKeepalive(Endpoint source, Endpoint destination, uint32_t sequence,
-                               uint32_t ack, ResponseBuffer& buffer) {
-  return BuildTcpSegment(source, destination, tcp::kAck, sequence, ack, buffer, kKeepaliveMarker);
-}
-
 bool IsTcpKeepalive(const PacketView& packet) {
   return packet.tcp_flags == tcp::kAck &&
          packet.GetTransportBytes().size() == tcp::kMinHeaderSize &&
@@ -64,7 +63,8 @@ bool IsTcpKeepalive(const PacketView& packet) {
 }
 
 MutableBytes BuildReachabilityMessage(IcmpError message, const FlowKey& flow, SliceId slice,
-                                      ResponseBuffer& buffer, Duration duration) {
+                                      ResponseBuffer& buffer, Duration duration,
+                                      const std::optional<ConnectionProbe>& probe) {
   const bool is_query = message == IcmpError::kReachabilityQuery;
   const Endpoint source = is_query ? flow.remote : flow.inside;
   const Endpoint destination = is_query ? flow.inside : flow.remote;
@@ -84,8 +84,25 @@ MutableBytes BuildReachabilityMessage(IcmpError message, const FlowKey& flow, Sl
     Store16(transport + kDestinationPortOffset, source.port);
   }
   Store32(header + kDurationOffset, std::min<int64_t>(duration / 1ms, UINT32_MAX));
+  if (probe) {
+    Store32(header + kProbeIdOffset, probe->id);
+    Store32(header + kProbeStateOffset, ToNumber(probe->report.state));
+    Store32(header + kProbeSequenceOffset, probe->report.sequence_end);
+    Store32(header + kProbeAckOffset, probe->report.ack);
+  }
   return FinishResponse(Protocol::kIcmp, source.address, destination.address, /*tos=*/0,
-                        kDurationOffset + sizeof(uint32_t), buffer);
+                        probe ? kProbeEndOffset : kProbeIdOffset, buffer);
+}
+
+std::optional<ConnectionProbe> ReadConnectionProbe(const PacketView& message) {
+  const Bytes bytes = message.GetTransportBytes();
+  if (bytes.size() < kProbeEndOffset) return std::nullopt;
+  const uint32_t state = Load32(&bytes[kProbeStateOffset]);
+  if (state > ToNumber(ConnectionState::kClosed)) return std::nullopt;
+  return ConnectionProbe{.id = Load32(&bytes[kProbeIdOffset]),
+                         .report = {.state = static_cast<ConnectionState>(state),
+                                    .sequence_end = Load32(&bytes[kProbeSequenceOffset]),
+                                    .ack = Load32(&bytes[kProbeAckOffset])}};
 }
 
 Duration GetReachabilityDuration(const PacketView& message) {

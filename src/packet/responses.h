@@ -4,8 +4,10 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 
 #include "base/time.h"
+#include "packet/connection_report.h"
 #include "packet/packet_view.h"
 
 namespace shardnat::packet {
@@ -27,11 +29,8 @@ enum class IcmpError : uint16_t {
 // 3.10.7.1). Returns an empty span if `cause` is not TCP or is itself a RST.
 MutableBytes BuildTcpReset(const PacketView& cause, ResponseBuffer& buffer);
 
-// Builds in `buffer` an ACK without data or options. Its window is 0, so that it cannot enlarge the
-// real one.
-MutableBytes BuildTcpKeepalive(Endpoint source, Endpoint destination, uint32_t sequence,
-                               uint32_t ack, ResponseBuffer& buffer);
-// Whether `packet` is from BuildTcpKeepalive(), which marks it in the unused urgent pointer.
+// Whether `packet` is the probe of a shard of release 0.5.0: an ACK with a marker in its unused
+// urgent pointer. No VM must get it during an upgrade.
 bool IsTcpKeepalive(const PacketView& packet);
 
 // Builds in `buffer` a kReachabilityQuery for the VM of `flow`, or its host's kReachabilityAnswer.
@@ -39,7 +38,9 @@ bool IsTcpKeepalive(const PacketView& packet);
 // nothing. The `duration` of a query is the idle time of a session that is about to expire, and
 // that of its answer is the delay that the host's outages call for. Otherwise it is 0.
 MutableBytes BuildReachabilityMessage(IcmpError message, const FlowKey& flow, SliceId slice,
-                                      ResponseBuffer& buffer, Duration duration = 0s);
+                                      ResponseBuffer& buffer, Duration duration = 0s,
+                                      const std::optional<ConnectionProbe>& probe = std::nullopt);
+std::optional<ConnectionProbe> ReadConnectionProbe(const PacketView& message);
 Duration GetReachabilityDuration(const PacketView& message);
 // The slice that has sent the query.
 inline SliceId GetQueryingSlice(const PacketView& message) {

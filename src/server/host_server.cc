@@ -68,6 +68,7 @@ absl::Status HostServer::StartAgent() {
   configured_vms_ = config.vms;
   send_clock_.emplace(config.send_clock_file, os::ReadClock(),
                       std::chrono::system_clock::now().time_since_epoch());
+  ASSIGN_OR_RETURN(connection_memory_, MapConnectionMemory(config.node.name));
   StartDescriptorStore();
   RunMaintenance();
 
@@ -83,7 +84,10 @@ absl::Status HostServer::StartAgent() {
   RETURN_IF_ERROR(worker->GetTransport().OpenFlowSockets());
   VmSwitch& vm_switch = switch_.emplace(*worker, GetEventSink());
   auto agent = std::make_unique<host::HostAgent>(
-      config.core, host::HostEnvironment{config.node.listen, send_clock_->GetOffset()},
+      config.core,
+      host::HostEnvironment{.listen = config.node.listen,
+                            .send_clock_offset = send_clock_->GetOffset(),
+                            .connection_entries = *connection_memory_},
       Random::CreateFromEntropy(), worker->GetSender(), GetEventSink(), vm_switch);
   ASSIGN_OR_RETURN(devices_, OpenDevices(changes_.ApplyTo(config.vms), /*required_vms=*/{}));
   inherited_descriptors_.clear();

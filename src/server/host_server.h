@@ -11,6 +11,7 @@
 #include "config/vm_changes.h"
 #include "host/host_agent.h"
 #include "io/descriptor_store.h"
+#include "server/connection_memory.h"
 #include "server/node_server.h"
 #include "server/send_clock.h"
 #include "server/vm_devices.h"
@@ -59,6 +60,7 @@ class HostServer final : public CoreServer<host::HostAgent, config::HostConfig> 
   std::vector<os::FileDescriptor> inherited_descriptors_;  // Only during the start.
   std::optional<VmSwitch> switch_;
   std::optional<SendClock> send_clock_;
+  std::shared_ptr<ConnectionMemory> connection_memory_;
   std::mutex mutex_;
   std::vector<config::VmConfig> configured_vms_;
   config::VmChanges changes_;

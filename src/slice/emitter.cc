@@ -70,11 +70,11 @@ void Emitter::AnswerWithUnreachable(Time now, const TransitPacket& packet) {
   SendIcmpError(now, packet, packet::IcmpError::kHostUnreachable);
 }
 
-void Emitter::SendKeepalive(const nat::Session& session, nat::TcpTracker::Probe probe) {
+void Emitter::SendKeepalive(const nat::Session& session, uint32_t probe_id) {
   packet::ResponseBuffer buffer;
-  SendToVm(session,
-           packet::BuildTcpKeepalive(session.GetRemoteEndpoint(), session.GetInsideEndpoint(),
-                                     probe.sequence, probe.ack, buffer));
+  SendToVm(session, packet::BuildReachabilityMessage(
+                        packet::IcmpError::kReachabilityQuery, session.GetFlow(), context_.id,
+                        buffer, /*duration=*/0s, packet::ConnectionProbe{.id = probe_id}));
   context_.activity.Add(Activity::kKeepaliveSent);
 }
 

@@ -25,7 +25,7 @@ class Emitter final : public nat::VmProber {
   void ReturnPacket(const TransitPacket& packet);
 
   void AnswerWithUnreachable(Time now, const TransitPacket& packet);
-  void SendKeepalive(const nat::Session& session, nat::TcpTracker::Probe probe) override;
+  void SendKeepalive(const nat::Session& session, uint32_t probe_id) override;
   void SendReachabilityQuery(const nat::Session& session, Duration idle_duration) override;
   void AnswerWithReset(Time now, const TransitPacket& packet);
   void AnswerExpiredTtl(Time now, const TransitPacket& packet);

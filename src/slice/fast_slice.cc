@@ -20,7 +20,6 @@ struct MessageHeader {
 
 void FastSlice::PrepareChange(ReplicatedTable& table, bool is_owner) {
   slice_writer_.SetLeaseEnd(Time::min());
-  slice_writer_.SetBuddy(!is_owner);
   if (std::exchange(table_, &table) != &table) table.fast_table().Activate();
   if (activity_puller_) activity_puller_->AbandonLastReport();
   activity_puller_.reset();

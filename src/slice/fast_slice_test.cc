@@ -5,6 +5,7 @@
 #include "fastpath/native_fast_path.h"
 #include "fastpath/shard_writer.h"
 #include "fastpath/testing/test_worker.h"
+#include "packet/responses.h"
 #include "slice/testing/scripted_replica.h"
 
 namespace shardnat::slice {
@@ -237,16 +238,23 @@ TEST_F(FastSliceTest, OnlyAResetAtTheVmsAcknowledgmentClosesAConnection) {
   ExpectExpiryAfter(kTimeouts.tcp_closed);
 }
 
-TEST_F(FastSliceTest, CloseOnTheBuddyMakesTheOwnerAskTheVmThroughItsWorker) {
+TEST_F(FastSliceTest, CloseOnTheBuddyMakesTheOwnerAskTheHost) {
   Connect();
   RunFor(60s);
   EXPECT_TRUE(owner_->replica.deliveries.empty());
   EXPECT_EQ(SendFromServer(*buddy_, tcp::kRst, 1, 0), Counter::kInboundTranslated);
   RunFor(10s);
   ASSERT_FALSE(owner_->replica.deliveries.empty());
-  const uint32_t sequence = owner_->replica.deliveries.back().GetView().GetTcpAck();
-  EXPECT_EQ(SendFromVm(*owner_, tcp::kRst, sequence, 0), Counter::kPassedToWorker);
-  owner_->replica.ReceiveFromVm(MakeNumberedSegment(tcp::kRst, sequence, 0));
+  const packet::PacketView query = owner_->replica.deliveries.back().GetView();
+  packet::ConnectionProbe probe = packet::ReadConnectionProbe(query).value();
+  probe.report.state = packet::ConnectionState::kClosed;
+  packet::ResponseBuffer buffer;
+  owner_->replica.ReceivePacket(
+      nat::Direction::kOutbound, {kVm, kTenant},
+      packet::BuildReachabilityMessage(
+          packet::IcmpError::kReachabilityAnswer,
+          {kTenant, query.flow_protocol, query.flow_destination, query.flow_source}, {}, buffer, 0s,
+          probe));
   ExpectExpiryAfter(kTimeouts.tcp_closed);
 }
 

@@ -6,7 +6,7 @@ namespace {
 using fastpath::SessionMode;
 
 // The worker keeps every packet that may have to wait for the log, or must not be translated: those
-// of a handshake, of a renewal, before an expiry, after a close, and in answer to a keepalive.
+// of a handshake, of a renewal, before an expiry, and after a close.
 SessionMode SelectMode(const nat::Session& session) {
   if (session.status != nat::SessionStatus::kLive || session.is_expiring ||
       (session.flow_state & (nat::kOverdue | nat::kRenewing)) != 0) {
@@ -18,8 +18,7 @@ SessionMode SelectMode(const nat::Session& session) {
   }
   const bool is_open =
       (session.flow_state & nat::kAnswered) != 0 && !nat::IsClosed(session.flow_state);
-  return is_open && !session.tcp_tracker.IsAnswerPending() ? SessionMode::kTranslate
-                                                           : SessionMode::kPassToWorker;
+  return is_open ? SessionMode::kTranslate : SessionMode::kPassToWorker;
 }
 
 }  // namespace

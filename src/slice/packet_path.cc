@@ -79,8 +79,7 @@ void PacketPath::ProcessOutbound(Time now, TransitPacket& packet, nat::Session* 
     QueueForSession(now, packet, *session);
     return;
   }
-  if (tracker_.NeedsRenewal(now, *session, packet.view) &&
-      !tracker_.IsProbeAnswer(now, *session, packet.view)) {
+  if (tracker_.NeedsRenewal(now, *session, packet.view)) {
     return update_waits_.QueueForRenewal(now, packet, *session);
   }
   if (!follows_commit && session->MayBeRestartedBy(packet.view)) {
@@ -89,12 +88,16 @@ void PacketPath::ProcessOutbound(Time now, TransitPacket& packet, nat::Session* 
     wait_limiter_.QueuePacket(now, {WaitCause::kReuseBarrier}, packet, log_.AppendBarrier());
     return;
   }
-  if (tracker_.TryConsumeProbeReset(now, *session, packet.view)) {
-    return context_.activity.Add(Activity::kKeepaliveReset);
-  }
   TrackPacket(now, packet, *session);
   if (packet::IsIcmpError(packet.view, packet::IcmpError::kReachabilityAnswer)) {
     sessions_.lifetimes().RecordHostOutage(*session, packet::GetReachabilityDuration(packet.view));
+    if (const auto answer = packet::ReadConnectionProbe(packet.view)) {
+      if (const auto activity = table_.fast_table().ReadActivity(now, sessions_.GetId(*session))) {
+        tracker_.TrackActivity(now, *session, *activity);
+      }
+      const bool has_closed = tracker_.TrackProbeAnswer(now, *session, *answer);
+      return context_.activity.Add(Activity::kKeepaliveReset, has_closed);
+    }
     return context_.activity.Add(Activity::kReachabilityQueryAnswered);
   }
   refusals_.RecordForwarding(now, packet);

@@ -51,7 +51,7 @@ def exchange_data(sender, receiver, size=100):
 
 
 def test_connections_that_a_takeover_missed_end_only_if_they_are_closed(start_cluster):
-    cluster = start_cluster(shards=3, settings=SHORT_TIMERS)
+    cluster = start_cluster(shards=3, settings={**SHORT_TIMERS, "timeouts.tcp_opening": "8s"})
     listener = cluster.create_socket("internet")
     listener.bind((SERVER_ADDRESS, SERVER_PORT))
     listener.listen()

@@ -50,6 +50,7 @@ class TestReplica : private SessionDelegate,
   int confirmed_count = 0;
   int removed_count = 0;
   std::vector<SessionId> keepalive_ids;
+  uint32_t last_probe_id = 0;
   bool is_buddy_reporting = true;
 
  private:
@@ -59,7 +60,8 @@ class TestReplica : private SessionDelegate,
   std::optional<MirroredActivity> ReadActivity(Time /*now*/, SessionId /*id*/) const override {
     return std::nullopt;
   }
-  void SendKeepalive(const Session& session, TcpTracker::Probe /*probe*/) override {
+  void SendKeepalive(const Session& session, uint32_t probe_id) override {
+    last_probe_id = probe_id;
     keepalive_ids.push_back(table().GetId(session));
   }
   void SendReachabilityQuery(const Session& session, Duration /*idle_duration*/) override {

@@ -123,7 +123,8 @@ void ScriptedReplica::ReceiveFromVm(const packet::PacketSpec& spec, PacketHeader
 void ScriptedReplica::AnswerReachabilityQueries() {
   for (packet::StoredPacket& delivery : std::exchange(deliveries, {})) {
     const packet::PacketView query = delivery.GetView();
-    if (!packet::IsIcmpError(query, packet::IcmpError::kReachabilityQuery)) {
+    if (!packet::IsIcmpError(query, packet::IcmpError::kReachabilityQuery) ||
+        packet::ReadConnectionProbe(query)) {
       deliveries.push_back(std::move(delivery));
       continue;
     }

@@ -63,6 +63,7 @@ class ScriptedReplica : private SliceOutput {
   // Removes the reachability queries from `deliveries`, and answers them as the host of kVm does.
   void AnswerReachabilityQueries();
   // Receives a segment that answers the last packet in `egress`.
+  void ReceivePacket(nat::Direction direction, PacketHeader header, Bytes packet);
   void ReceiveReply(uint8_t tcp_flags);
   // Takes the oldest of `sender.lookups`, which must be addressed to this slice.
   void ReceiveLookup(ScriptedReplica& sender);
@@ -98,7 +99,6 @@ class ScriptedReplica : private SliceOutput {
 
  private:
   void PullIdleBuddysReport();
-  void ReceivePacket(nat::Direction direction, PacketHeader header, Bytes packet);
 
   bool IsConnected() const override { return is_connected; }
   bool HasLease(Time /*now*/) const override { return has_lease; }
