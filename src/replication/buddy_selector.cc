@@ -8,7 +8,8 @@
 namespace shardnat::replication {
 namespace {
 
-// Bounds the links that an owner keeps open only to see whether a better buddy has returned.
+// Bounds the links that an owner keeps open only to see whether a better buddy has returned,
+// unless its buddy is in its own failure domain.
 constexpr size_t kMaxWatchedCandidateCount = 3;
 // After this many doublings a search covers every possible shard id.
 constexpr int64_t kMaxSearchStep = 17;
@@ -95,17 +96,19 @@ std::optional<store::ReplicaId> BuddySelector::FindBetterBuddy(Time now) {
     if (HasPassedHoldDown(now, replica)) return replica;
     if (rank == 0 && !history_.HasEverFailed(replica.shard) && IsHealthy(replica)) return replica;
   }
-  return FindBuddyInOtherDomain();
+  return FindBuddyInOtherDomain(now);
 }
 
-std::optional<store::ReplicaId> BuddySelector::FindBuddyInOtherDomain() const {
+// Any shard of a failed domain may be the only one to return, so this watches all of them.
+std::optional<store::ReplicaId> BuddySelector::FindBuddyInOtherDomain(Time now) {
   if (!record_.buddy || !shards_in_own_domain_.contains(record_.buddy->shard)) return std::nullopt;
-  size_t remaining_count = kMaxWatchedCandidateCount;
   for (const auto& [replica, eligibility, shares_failure_domain] : candidates_) {
     if (shares_failure_domain || eligibility != Eligibility::kFull) break;
-    if (replica == native_replica_ || history_.HasEverFailed(replica.shard)) continue;
-    if (IsHealthy(replica)) return replica;
-    if (--remaining_count == 0) break;
+    if (replica == native_replica_) continue;
+    if (history_.HasEverFailed(replica.shard) ? HasPassedHoldDown(now, replica)
+                                              : IsHealthy(replica)) {
+      return replica;
+    }
   }
   return std::nullopt;
 }

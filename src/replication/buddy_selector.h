@@ -42,7 +42,7 @@ class BuddySelector {
 
  private:
   void ListCandidates();
-  std::optional<store::ReplicaId> FindBuddyInOtherDomain() const;
+  std::optional<store::ReplicaId> FindBuddyInOtherDomain(Time now);
   bool IsHealthy(store::ReplicaId replica) const;
   bool HasPassedHoldDown(Time now, store::ReplicaId replica);
 
