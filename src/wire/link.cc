@@ -89,6 +89,10 @@ void Link::ReceiveDatagram(Endpoint source, const LinkKey& key, const LinkHeader
     case LinkSession::Verdict::kReplayed:
       return context_.drops.Add(LinkDrop::kReplayedDatagram);
     case LinkSession::Verdict::kNewPeer:
+      // A replaced process can still run. A restart can also lower the incarnation, by the clock.
+      if (header.incarnation < peer_incarnation_ && silence_.HearsPeer()) {
+        return context_.drops.Add(LinkDrop::kUnexpectedPeer);
+      }
       AdoptPeer(source, key, header);
       break;
     case LinkSession::Verdict::kCurrent:

@@ -77,6 +77,25 @@ TEST_F(LinkSetTest, SendsMixedSizesInOrderAsOneTrain) {
   EXPECT_EQ(shard_->received_bodies, bodies);
 }
 
+TEST_F(LinkSetTest, EarlierIncarnationGetsTheLinkOnlyWhileTheLaterOneIsSilent) {
+  StartShard(3);
+  network_.RunFor(1s);
+  const int down_count = router_->down_count;
+  Endpoint other_endpoint = kShardEndpoint;
+  ++other_endpoint.address.value;
+  TestPeer earlier_process(network_, LinkSet::Config{kShard, 2, {kTestKey}}, other_endpoint);
+  earlier_process.Connect(kRouter);
+  network_.RunFor(1s);
+  EXPECT_EQ(router_->down_count, down_count);
+  EXPECT_EQ(GetLinkToShard().GetPeerIncarnation(), 3);
+
+  // A restart after a step of the clock can lower the incarnation.
+  shard_.reset();
+  network_.RunFor(1s);
+  EXPECT_TRUE(GetLinkToShard().IsUp());
+  EXPECT_EQ(GetLinkToShard().GetPeerIncarnation(), 2);
+}
+
 TEST_F(LinkSetTest, PaddingRevealsNoEarlierFrame) {
   for (int index = 0; index < 100; ++index) SendText(GetLinkToShard(), std::string(1300, 'S'));
   network_.RunFor(1ms);

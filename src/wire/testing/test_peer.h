@@ -20,14 +20,15 @@ constexpr Endpoint GetTestEndpoint(PeerId peer) {
 class TestPeer : public NodeCore, public LinkHandler {
  public:
   TestPeer(TestNetwork& network, const LinkSet::Config& config)
-      : links(config,
-              Random(network.GetTime().time_since_epoch().count() +
-                     GetTestEndpoint(config.self).address.value),
-              network.GetSender(GetTestEndpoint(config.self)), network, *this),
-        network_(network) {
-    network.SetCore(GetTestEndpoint(config.self), this);
+      : TestPeer(network, config, GetTestEndpoint(config.self)) {}
+  TestPeer(TestNetwork& network, const LinkSet::Config& config, Endpoint endpoint)
+      : links(config, Random(network.GetTime().time_since_epoch().count() + endpoint.address.value),
+              network.GetSender(endpoint), network, *this),
+        network_(network),
+        endpoint_(endpoint) {
+    network.SetCore(endpoint, this);
   }
-  ~TestPeer() override { network_.SetCore(GetTestEndpoint(links.GetSelf()), nullptr); }
+  ~TestPeer() override { network_.SetCore(endpoint_, nullptr); }
 
   Link& Connect(PeerId peer) { return links.Connect(peer, GetTestEndpoint(peer)); }
   uint64_t GetDropCount(const std::string& reason) const {
@@ -52,6 +53,7 @@ class TestPeer : public NodeCore, public LinkHandler {
 
  private:
   TestNetwork& network_;
+  const Endpoint endpoint_;
 };
 
 }  // namespace shardnat::wire
