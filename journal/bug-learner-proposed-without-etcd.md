@@ -9,9 +9,13 @@ the learner. Only another write ends that doubt. A buddy that was briefly silent
 
 **What remains.** etcd can answer that read and then not the write. The owner cannot tell this from a write that applied just before the outage, after which
 the learner may take over. So it must not commit without the learner; `LEARNER_CATCHES_UP` and `WAIT_FOR_NEW_REVISION` in the model are these rules. The fix only
-delays a proposal, so the model is unchanged. An etcd that serves reads and refuses writes, as it does when its disk quota is full, still passes the check.
+delays a proposal, so the model is unchanged. The doubt needs etcd to fail in the few milliseconds between the two requests.
+
+**A full quota** made that lasting, because etcd then answers every read and no write. So a change that replaces a working buddy now follows a *write* whose
+condition is always false. Rewriting the record was tried first: `StallTest.RepeatedPausesCauseNoFlapping` counted 13 record changes, against its limit of 9.
+The replacement of a failed buddy still needs only the read, so that an etcd whose writes apply after their timeout cannot block it.
 
 **Cost.** One read before a replacement, unless a takeover's write has just been answered.
 
-**Tests.** `StoreOutageTest.PairDoesNotDependOn*` and `test_shard_that_returns_and_crashes_while_etcd_is_down_stalls_no_slice`. The unit tests of a pending
+**Tests.** `StoreOutageTest.PairDoesNotDependOn*`, `test_etcd_quota_failover.py` and `test_shard_that_returns_and_crashes_while_etcd_is_down_stalls_no_slice`. The unit tests of a pending
 proposal cut the owner from the store before it proposed. They now cut it at the proposal, with the same assertions.

@@ -16,11 +16,22 @@ Options ApplyEnvironment(Options options) {
   return options;
 }
 
-bool IsRelayedWrite(const Frame& frame) {
-  if (frame.type != FrameType::kStoreRelay) return false;
-  const shard::StoreRelayMessage message = shard::ParseStoreRelayMessage(frame.body).value();
-  const auto* transaction = std::get_if<store::Transaction>(&message.body);
-  return transaction != nullptr && !transaction->writes.empty();
+// Also the relayed ones.
+Selector SelectStoreWrites(Node shard, bool includes_probes) {
+  const auto is_write = [=](const store::Transaction& transaction) {
+    return !transaction.writes.empty() &&
+           (includes_probes || !replication::IsWriteProbe(transaction));
+  };
+  const auto is_relayed_write = [=](const Frame& frame) {
+    if (frame.type != FrameType::kStoreRelay) return false;
+    const shard::StoreRelayMessage message = shard::ParseStoreRelayMessage(frame.body).value();
+    const auto* transaction = std::get_if<store::Transaction>(&message.body);
+    return transaction != nullptr && is_write(*transaction);
+  };
+  return {.from = {shard}, .filter = [=](const Message& message) {
+            if (message.channel == Channel::kStoreRequest) return is_write(*message.transaction);
+            return std::ranges::any_of(ParseFrames(message.datagram), is_relayed_write);
+          }};
 }
 
 }  // namespace
@@ -52,11 +63,11 @@ Network::RuleId Scenario::HoldWatch(Node shard) {
 }
 
 Network::RuleId Scenario::HoldStoreWrites(Node shard) {
-  const auto has_writes = [](const Message& message) {
-    if (message.channel == Channel::kStoreRequest) return !message.transaction->writes.empty();
-    return std::ranges::any_of(ParseFrames(message.datagram), IsRelayedWrite);
-  };
-  return network().HoldMessages({.from = {shard}, .filter = has_writes});
+  return network().HoldMessages(SelectStoreWrites(shard, /*includes_probes=*/false));
+}
+
+Network::RuleId Scenario::RefuseStoreWrites(Node shard) {
+  return network().DropMessages(SelectStoreWrites(shard, /*includes_probes=*/true));
 }
 
 Network::RuleId Scenario::HoldFrames(Node from, Node to, FrameType type) {

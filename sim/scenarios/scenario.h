@@ -24,8 +24,10 @@ class Scenario : public Simulation {
   // Unlike CutLinks(shards, {kStore}), also drops what `shards` relay through other shards.
   Network::RuleId IsolateFromStore(std::vector<Node> shards);
   Network::RuleId HoldWatch(Node shard);
-  // Also the relayed ones. Requests without writes, such as lease renewals, still pass.
+  // Also the relayed ones. Requests that change nothing, such as lease renewals, still pass.
   Network::RuleId HoldStoreWrites(Node shard);
+  // As an etcd whose quota is full, which also refuses a write whose condition is false.
+  Network::RuleId RefuseStoreWrites(Node shard);
   // Holds whole datagrams, with whatever else they bundle.
   Network::RuleId HoldFrames(Node from, Node to, FrameType type);
 };

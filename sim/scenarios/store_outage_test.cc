@@ -48,6 +48,21 @@ TEST(StoreOutageTest, PairDoesNotDependOnAShardThatReturnsDuringTheOutage) {
   ExpectSliceOutlivesItsLease(sim, flow);
 }
 
+TEST(StoreOutageTest, PairDoesNotDependOnAShardThatReturnsWhileTheStoreOnlyServesReads) {
+  OwnershipScenario sim;
+  const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec());
+  sim.cluster().PauseNode(kShardA);
+  sim.RunFor(1s);
+  ASSERT_EQ(sim.GetOwner(kSlice), kShardB);
+  ASSERT_NE(sim.GetBuddy(kSlice), kShardA);
+  sim.RefuseStoreWrites(kShardB);
+  sim.cluster().ResumeNode(kShardA);
+  sim.RunFor(8s);
+  sim.cluster().CrashNode(kShardA);
+  sim.CutLinks({kAllShards}, {kStore});
+  ExpectSliceOutlivesItsLease(sim, flow);
+}
+
 TEST(StoreOutageTest, PairDoesNotDependOnTheSubstituteOfABuddyThatHasReturned) {
   OwnershipScenario sim;
   const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec());

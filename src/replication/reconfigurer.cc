@@ -170,7 +170,11 @@ void Reconfigurer::DriveLearner(Time now, Reason reason,
   if (!has_failed && is_needed) {
     if (!log_.CanProposeLearner()) return;
     // Until the store answers a proposal, every commit needs both the buddy and the learner.
-    if (!log_.is_learner_proposed() && !records_.HasRecentAnswer(now)) {
+    // A store whose quota is full answers only reads, so an optional change needs more than a read.
+    const bool is_new_proposal = !log_.is_learner_proposed();
+    if (is_new_proposal && reason != Reason::kFailed && !records_.HasRecentProbeAnswer(now)) {
+      records_.ProbeWriteAccess(now);
+    } else if (is_new_proposal && !records_.HasRecentAnswer(now)) {
       records_.RequestRead();
     } else if (records_.CanWrite(now)) {
       log_.MarkLearnerProposed();

@@ -15,6 +15,13 @@ store::SliceRecord MakeSwappedRecord(store::SliceRecord record) {
   return record;
 }
 
+// A key that does not exist has no value.
+bool IsWriteProbe(const store::Transaction& transaction) {
+  return std::ranges::any_of(transaction.conditions, [](const auto& condition) {
+    return condition.revision == 0 && condition.value;
+  });
+}
+
 RecordClient::RecordClient(Context& context, const store::SliceRecord& record) : context_(context) {
   Adopt(record);
   HandleClusterChange();
@@ -44,15 +51,17 @@ void RecordClient::HandleClusterChange() {
 
 bool RecordClient::HandleResult(Time now, store::RequestId id,
                                 const store::TransactionResult& result) {
-  if (read_.id != id && write_.id != id) return false;
   const bool is_write = write_.id == id;
-  Request& request = is_write ? write_ : read_;
+  const bool is_probe = probe_.id == id;
+  Request& request = is_write ? write_ : is_probe ? probe_ : read_;
+  if (request.id != id) return false;
   request.id.reset();
   if (result.outcome == store::Outcome::kUnknown) {
     if (is_write) context_.counters.Add(Counter::kUnknownOutcome);
     needs_read_ = true;
   } else {
     last_answer_time_ = now;
+    if (is_probe) last_probe_answer_time_ = now;
     HandleRead(request, result.reads.at(0));
   }
   return true;
@@ -112,6 +121,17 @@ bool RecordClient::CanWrite(Time now) const {
 
 bool RecordClient::HasRecentAnswer(Time now) const {
   return now <= last_answer_time_ + context_.settings.store_retry_interval;
+}
+
+void RecordClient::ProbeWriteAccess(Time now) {
+  if (now < GetNextSubmitTime(probe_)) return;
+  Submit(now, probe_,
+         {.conditions = {{stored_.key, /*revision=*/0, /*value=*/"probe"}},
+          .writes = {store::EncodeRecord(record_)}});
+}
+
+bool RecordClient::HasRecentProbeAnswer(Time now) const {
+  return now <= last_probe_answer_time_ + context_.settings.store_retry_interval;
 }
 
 void RecordClient::SubmitSwap(Time now) { SubmitSuccessor(now, MakeSwappedRecord(record_)); }

@@ -11,9 +11,12 @@ using store::IsNewer;
 // Returns the record that follows `record`, which must have a buddy, in a takeover or handoff.
 store::SliceRecord MakeSwappedRecord(store::SliceRecord record);
 
+// Whether `transaction` is one of RecordClient::ProbeWriteAccess(), which never applies.
+bool IsWriteProbe(const store::Transaction& transaction);
+
 // A replica's access to its slice record: keeps the newest known record, changes it by
-// compare-and-swap, and writes it back to a store that has lost it. At most one read and one write
-// are outstanding.
+// compare-and-swap, and writes it back to a store that has lost it. At most one read, one write and
+// one probe are outstanding.
 class RecordClient {
  public:
   RecordClient(Context& context, const store::SliceRecord& record);
@@ -33,6 +36,9 @@ class RecordClient {
   bool CanWrite(Time now) const;
   // Whether the store has just answered a request, so that a write will probably have an outcome.
   bool HasRecentAnswer(Time now) const;
+  // Submits a write whose condition is always false, unless one is outstanding or recent.
+  void ProbeWriteAccess(Time now);
+  bool HasRecentProbeAnswer(Time now) const;
 
   // The transitions. Each requires CanWrite() and applies only if the store holds record(). The
   // caller sees the outcome as a change of record(), possibly much later, and otherwise tries
@@ -71,8 +77,10 @@ class RecordClient {
   store::Transaction::Condition stored_;  // What the store is believed to hold.
   Time confirmation_time_ = Time::min();
   Time last_answer_time_ = Time::min();
+  Time last_probe_answer_time_ = Time::min();
   Request read_;
   Request write_;
+  Request probe_;
   bool needs_read_ = false;
   bool needs_repair_ = false;
 };

@@ -53,12 +53,13 @@ class ReplicaCluster::Process final : public Environment, public store::StoreCli
   store::RequestId Submit(store::Transaction transaction) override {
     const store::RequestId id{++cluster_.last_unique_number_};
     store::TransactionResult result;
-    if (!transaction.writes.empty() && std::exchange(faults_.is_cut_at_next_write, false)) {
+    const bool is_write = !transaction.writes.empty() && !IsWriteProbe(transaction);
+    if (is_write && std::exchange(faults_.is_cut_at_next_write, false)) {
       faults_.is_cut_from_store = true;
     }
     if (!faults_.is_cut_from_store) {
       result = cluster_.store_.Execute(transaction);
-    } else if (!transaction.writes.empty()) {
+    } else if (is_write) {
       cluster_.delayed_writes_.push_back(std::move(transaction));
     }
     if (ReceivesFromStore()) {

@@ -34,6 +34,12 @@ class EtcdClient:
     def delete_all_records(self) -> None:
         self._post("deleterange", self._KEY_RANGE)
 
+    def raise_quota_alarm(self) -> None:
+        """Makes etcd refuse every write, as it does when its quota is full."""
+        header = self._post("range", {"key": _encode(b"/")})["header"]
+        self._send_request("POST", "/v3/maintenance/alarm", json.dumps(
+            {"action": "ACTIVATE", "alarm": "NOSPACE", "memberID": header["member_id"]}))
+
     def read_metric(self, name: str) -> float:
         """`name` includes the labels, if any."""
         lines = self._send_request("GET", "/metrics").decode().splitlines()
