@@ -56,6 +56,7 @@ class DataPath {
   fastpath::SessionWriter& sessions() { return sessions_; }
   nat::DetachHistory& detaches() { return vms_.detaches(); }
   VmDirectory& vms() { return vms_; }
+  HostOutput& hosts() { return hosts_; }
   PacketOutput& output() { return output_; }
   // Of the paths to the internet and to the hosts.
   replication::Health GetOutputHealth() const;

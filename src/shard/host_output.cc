@@ -38,10 +38,7 @@ HostOutput::HostOutput(const fastpath::TableSet& tables, int worker_index, const
       events_(events),
       monitor_(shard_.settings.shard, *this) {}
 
-void HostOutput::HandleClusterState(const store::ClusterState& state) {
-  registrations_ = state.registrations;
-  intents_ = state.intents;
-}
+void HostOutput::HandleClusterState(const store::ClusterState& state) { intents_ = state.intents; }
 
 void HostOutput::SendToHost(Time now, const fastpath::VmLocation& vm, MessageType type, Bytes body,
                             const HopHeader& hop) {
@@ -126,7 +123,7 @@ void HostOutput::HandleRelayChange(Endpoint host, std::optional<ShardId> relay) 
 }
 
 std::optional<Endpoint> HostOutput::FindShardEndpoint(ShardId shard, const HopHeader& hop) const {
-  const store::ShardRegistration* registration = registrations_.Find(shard);
+  const store::ShardRegistration* registration = find_registration_(shard);
   if (registration == nullptr) return std::nullopt;
   return GetWorkerEndpoint(registration->endpoint,
                            GetWorkerIndex(hop.slice, registration->worker_count),

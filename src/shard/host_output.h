@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "base/node_core.h"
@@ -16,10 +17,15 @@ namespace shardnat::shard {
 // address, from which the relay derives its key.
 class HostOutput final : private HostMonitor::Handler {
  public:
+  // Returns the newest known registration of a shard, or null.
+  using RegistrationFinder = std::function<const store::ShardRegistration*(ShardId)>;
+
   // The references must outlive the object.
   HostOutput(const fastpath::TableSet& tables, int worker_index, const VmDirectory& vms,
              fastpath::VmWriter& vm_writer, tunnel::DatagramBatch& batch, EventSink& events);
 
+  // Nothing is relayed before this call.
+  void SetRegistrationFinder(RegistrationFinder finder) { find_registration_ = std::move(finder); }
   void HandleClusterState(const store::ClusterState& state);
   void SendToHost(Time now, const fastpath::VmLocation& vm, tunnel::MessageType type, Bytes body,
                   const tunnel::HopHeader& hop = {});
@@ -51,7 +57,7 @@ class HostOutput final : private HostMonitor::Handler {
   fastpath::VmWriter& vm_writer_;
   tunnel::DatagramBatch& batch_;
   EventSink& events_;
-  store::RecordTable<store::ShardRegistration> registrations_;
+  RegistrationFinder find_registration_ = [](ShardId) { return nullptr; };
   store::RecordTable<store::ShardIntent> intents_;
   HostMonitor monitor_;
   bool has_relayed_hosts_ = false;

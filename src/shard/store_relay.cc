@@ -115,7 +115,8 @@ void StoreRelay::HandleRelayedResult(ShardId shard, store::RequestId id,
 // A peer can restart with another address or worker count while this worker's watch is cut. One
 // read suffices to notice that cut.
 void StoreRelay::ReadPeerRegistrations(const store::ClusterState& state) {
-  for (const ShardId shard : peers_.ListUnconfirmedPeers(state)) {
+  for (const ShardId shard : peers_.ListUnconfirmedPeers(state)) RequestRegistration(shard);
+  for (const ShardId shard : std::exchange(requested_registrations_, {})) {
     Submit({.reads = {store::GetRegistrationKey(shard)}});
     if (!access_.relay_shard) break;
   }

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "shard/peer_links.h"
 #include "shard/shard_status.h"
@@ -30,6 +31,9 @@ class StoreRelay final : public store::StoreClient {
   void HandleStoreResult(store::RequestId id, const store::TransactionResult& result);
   // Takes the body of a kStoreRelay frame. Returns false if it is malformed.
   bool HandleMessage(wire::Link& link, Bytes bytes);
+
+  // Has the registration of `shard` read within a second, as that of a peer whose link is down.
+  void RequestRegistration(ShardId shard) { requested_registrations_.insert(shard); }
 
   // Must follow the iteration's calls of Submit(). Returns the time of the next call.
   Time Poll(Time now, const store::ClusterState& state);
@@ -79,6 +83,7 @@ class StoreRelay final : public store::StoreClient {
 
   std::map<store::RequestId, Request> requests_;
   std::map<store::RequestId, PeerRequest> peer_requests_;  // By the id that `store_` gave them.
+  std::set<ShardId> requested_registrations_;
   StoreAccess access_;
   size_t failed_peer_count_ = 0;
   std::optional<ShardId> selected_peer_;

@@ -26,7 +26,12 @@ WorkerContext::WorkerContext(const ShardConfig& shard_config, Incarnation incarn
                store_relay,
                services.events},
       data_path(config, incarnation, worker_index, services.data_path, announcer, map_source,
-                services.sender, services.events, data_path_handler) {}
+                services.sender, services.events, data_path_handler) {
+  data_path.hosts().SetRegistrationFinder([this](ShardId shard) {
+    store_relay.RequestRegistration(shard);  // No link shows that a relay has restarted.
+    return peers.FindRegistration(*cluster_state, shard);
+  });
+}
 
 wire::Link* WorkerContext::UsePeerLink(SliceId slice, ShardId shard) {
   return shard == config.id ? nullptr : peers.UseLink(now, *cluster_state, shard, slice);
