@@ -5,6 +5,7 @@
 #include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -113,6 +114,9 @@ absl::StatusOr<std::unique_ptr<TunDevice>> TunDevice::Open(
     const std::string& name, QueueMode queue_mode, std::span<os::FileDescriptor> descriptors) {
   RETURN_IF_ERROR(ValidateInterfaceName(name));
   ASSIGN_OR_RETURN(os::FileDescriptor descriptor, OpenQueue(name, queue_mode, descriptors));
+  // Any local user could open a persistent device without an owner, while no process holds it.
+  RETURN_IF_ERROR(os::CheckSystemCall(ioctl(descriptor.Get(), TUNSETOWNER, uint64_t{geteuid()}),
+                                      "cannot set the owner of {}", name));
   // A persistent device keeps the header size that its previous user has set.
   const int header_size = sizeof(VirtioHeader);
   RETURN_IF_ERROR(os::CheckSystemCall(ioctl(descriptor.Get(), TUNSETVNETHDRSZ, &header_size),

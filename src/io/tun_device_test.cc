@@ -78,6 +78,11 @@ TEST_F(TunDeviceTest, ResetsTheHeaderSizeOfAPersistentDevice) {
   EXPECT_THAT(TransferDatagrams("a"), ElementsAre("a"));
 }
 
+TEST_F(TunDeviceTest, DeviceHasAnOwner) {
+  OpenDevice();
+  RunCommand("ip -details link show tun | grep --quiet ' user root'");
+}
+
 TEST_F(TunDeviceTest, DeletionIsAnError) {
   OpenDevice();
   RunCommand("ip link delete tun");
