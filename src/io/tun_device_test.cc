@@ -80,7 +80,8 @@ TEST_F(TunDeviceTest, ResetsTheHeaderSizeOfAPersistentDevice) {
 
 TEST_F(TunDeviceTest, DeviceHasAnOwner) {
   OpenDevice();
-  RunCommand("ip -details link show tun | grep --quiet ' user root'");
+  EXPECT_THAT(os::RunCommand({.arguments = {"ip", "-details", "link", "show", "tun"}}).value(),
+              testing::HasSubstr(" user root"));
 }
 
 TEST_F(TunDeviceTest, DeletionIsAnError) {
