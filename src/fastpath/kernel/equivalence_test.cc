@@ -2,6 +2,7 @@
 // worker's parser and translator, while the sessions change.
 
 #include <gtest/gtest.h>
+#include <sched.h>
 #include <linux/bpf.h>
 #include <linux/if_ether.h>
 
@@ -10,6 +11,7 @@
 #include "fastpath/testing/test_worker.h"
 #include "nat/translator.h"
 #include "os/clock.h"
+#include "os/scheduling.h"
 #include "os/testing/network_namespace_fixture.h"
 #include "packet/rewrite.h"
 
@@ -274,11 +276,17 @@ class EquivalenceTest : public os::NetworkNamespaceFixture,
 };
 
 TEST_P(EquivalenceTest, KernelAndWorkerProduceTheSameBytesAndSessionState) {
+  // The native path has the round counters of one CPU. A datagram with a corrupted round displaces
+  // a count only on the CPU that receives it, so with several CPUs the echoes would differ.
+  cpu_set_t original_cpus;
+  ASSERT_EQ(sched_getaffinity(0, sizeof(original_cpus), &original_cpus), 0);
+  ASSERT_TRUE(os::PinThreadToCpu(sched_getcpu()).ok());
   for (int step = 0; step < 20'000 && !HasFailure(); ++step) {
     SCOPED_TRACE(step);
     if (DrawChance(10)) ChangeTables();
     ComparePaths(DrawInput());
   }
+  ASSERT_EQ(sched_setaffinity(0, sizeof(original_cpus), &original_cpus), 0);
   for (const Counter outcome :
        {Counter::kOutboundTranslated, Counter::kInboundTranslated, Counter::kPassedToWorker,
         Counter::kPassedToKernel, Counter::kProbeAnswered, Counter::kMalformedDatagram,
