@@ -34,6 +34,7 @@ absl::StatusOr<HostConfig> LoadHostConfig(const Source& source) {
   RETURN_IF_ERROR(reader.Finish());
   RETURN_IF_ERROR(host::ValidateHostConfig(core));
   RETURN_IF_ERROR(ValidateVms(core.id, config.vms));
+  config.node.shared = ListSharedSettings(core);
   return config;
 }
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/node_core.h"
+#include "config/shared_settings.h"
 #include "config/toml_reader.h"
 #include "tunnel/slice_addresses.h"
 #include "wire/keys.h"
@@ -49,6 +50,7 @@ struct NodeSettings {
   ProcessSettings process;
   Event::Severity log_level = Event::Severity::kInfo;
   Document document;  // All keys as written.
+  SharedSettings shared;
 };
 
 struct DeviceLocation {
@@ -58,7 +60,8 @@ struct DeviceLocation {
   bool operator==(const DeviceLocation&) const = default;
 };
 
-// Reads all fields but `name`, `listen` and `worker_count`, whose keys depend on the kind of node.
+// Reads all fields but `name`, `listen`, `worker_count` and `shared`, whose keys depend on the kind
+// of node.
 NodeSettings ReadNodeSettings(TomlReader& reader);
 // Reads `workers`.
 int ReadWorkerCount(TomlReader& reader);

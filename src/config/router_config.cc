@@ -36,6 +36,7 @@ absl::StatusOr<RouterConfig> LoadRouterConfig(const Source& source) {
     return MakeInvalidArgument("uplink.network_namespace needs fast_path.xdp = false");
   }
   RETURN_IF_ERROR(fabric::ValidateSettings(fabric));
+  config.node.shared = ListSharedSettings(fabric);
   return config;
 }
 

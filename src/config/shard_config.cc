@@ -130,6 +130,7 @@ absl::StatusOr<ShardConfig> LoadShardConfig(const Source& source) {
   }
   RETURN_IF_ERROR(shard::ValidateShardConfig(core));
   RETURN_IF_ERROR(flowlog::ValidateSettings(config.flow_log));
+  config.node.shared = ListSharedSettings(core);
   return config;
 }
 

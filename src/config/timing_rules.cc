@@ -1,5 +1,6 @@
 #include "config/timing_rules.h"
 
+#include <algorithm>
 #include <string_view>
 
 #include "base/status.h"
@@ -20,10 +21,10 @@ static_assert(kMaxPacketAgeLimit + 2 * slice::Settings().first_packet_timeout <
 
 // A packet must have left the gateway before its port is reused. It is at most `max_packet_age` old
 // after a time of `delay`, which the key `delay_key` sets.
-absl::Status CheckQuarantineCovers(const ClusterSettings& settings, std::string_view delay_key,
+absl::Status CheckQuarantineCovers(const store::PortTiming& timing, std::string_view delay_key,
                                    Duration delay, std::string_view consequence) {
-  const Duration quarantine = settings.nat.port_quarantine;
-  const Duration age = settings.link.max_packet_age;
+  const Duration quarantine = timing.port_quarantine;
+  const Duration age = timing.max_packet_age;
   const double minimum_s = kMaxClockRateRatio * (ToSeconds(delay) + ToSeconds(age));
   if (ToSeconds(quarantine) > minimum_s) return absl::OkStatus();
   return MakeInvalidArgument(
@@ -50,16 +51,61 @@ absl::Status CheckPacketAge(const wire::LinkSettings& link) {
       heartbeat.miss_count);
 }
 
+// Checks that the packets of a replica with `holder` end within the quarantine of `successor`.
+absl::Status CheckSuccessor(store::PortTiming holder, const store::PortTiming& successor) {
+  holder.port_quarantine = successor.port_quarantine;
+  return CheckQuarantine(holder);
+}
+
 }  // namespace
 
-absl::Status CheckTimingRules(const ClusterSettings& settings) {
-  RETURN_IF_ERROR(CheckQuarantineCovers(settings, "failover.lease", settings.replication.lease,
-                                        "a port could be bound twice"));
+absl::Status CheckQuarantine(const store::PortTiming& timing) {
+  RETURN_IF_ERROR(
+      CheckQuarantineCovers(timing, "failover.lease", timing.lease, "a port could be bound twice"));
   // A reply may have been queued in a device for as long before its first arrival.
-  RETURN_IF_ERROR(CheckQuarantineCovers(settings, "failover.max_packet_age",
-                                        settings.link.max_packet_age,
-                                        "a reply could reach another flow"));
+  return CheckQuarantineCovers(timing, "failover.max_packet_age", timing.max_packet_age,
+                               "a reply could reach another flow");
+}
+
+absl::Status CheckTimingRules(const ClusterSettings& settings) {
+  RETURN_IF_ERROR(CheckQuarantine(
+      {settings.replication.lease, settings.link.max_packet_age, settings.nat.port_quarantine}));
   return CheckPacketAge(settings.link);
+}
+
+store::PortTiming GetPortTiming(const shard::ShardConfig& config) {
+  return {config.replication.lease, config.link.max_packet_age, config.slice.nat.port_quarantine};
+}
+
+absl::StatusOr<std::string> AdaptTimingToPeers(const store::ClusterState& state,
+                                               shard::ShardConfig& config) {
+  nat::Settings& nat = config.slice.nat;
+  std::string description;
+  for (const auto& [id, registration] : state.registrations) {
+    const store::PortTiming& peer = registration.timing;
+    const store::ShardIntent* intent = state.intents.Find(id);
+    const bool is_removed = intent != nullptr && intent->membership == store::Membership::kRemoved;
+    if (id == config.id || is_removed || peer == store::PortTiming()) continue;
+    const store::PortTiming previous = GetPortTiming(config);
+    if (!CheckSuccessor(peer, previous).ok()) {
+      nat.port_quarantine = std::max(nat.port_quarantine, peer.port_quarantine);
+      nat.port_quarantine_same_remote =
+          std::max(nat.port_quarantine_same_remote, nat.port_quarantine);
+    }
+    if (!CheckSuccessor(previous, peer).ok()) {
+      config.replication.lease = std::min(previous.lease, peer.lease);
+    }
+    const store::PortTiming adapted = GetPortTiming(config);
+    if (const absl::Status status = CheckSuccessor(adapted, peer); !status.ok()) {
+      return MakeFailedPrecondition("first restart {} with a longer quarantine: its {}",
+                                    ToString(id), std::string(status.message()));
+    }
+    if (adapted == previous) continue;
+    description = fmt::format("failover.lease {} and timeouts.port_quarantine {}, because of {}",
+                              FormatDuration(adapted.lease),
+                              FormatDuration(adapted.port_quarantine), ToString(id));
+  }
+  return description;
 }
 
 }  // namespace shardnat::config

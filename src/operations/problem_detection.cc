@@ -9,6 +9,7 @@
 
 #include "absl/strings/ascii.h"
 #include "operations/link_problems.h"
+#include "operations/setting_problems.h"
 
 namespace shardnat::operations {
 namespace {
@@ -314,6 +315,7 @@ std::vector<Problem> DetectProblems(const ClusterStatus& status) {
   DetectStoreProblems(status, problems);
   DetectMissingSlices(status, problems);
   std::ranges::move(DetectLinkProblems(status), std::back_inserter(problems));
+  std::ranges::move(DetectSettingProblems(status), std::back_inserter(problems));
   DetectSliceProblems(status, problems);
   DetectUnfinishedOperation(status, "drain", &ShardStatus::is_draining, problems);
   DetectUnfinishedOperation(status, "evacuation", &ShardStatus::is_evacuating, problems);

@@ -47,6 +47,11 @@ absl::StatusOr<CounterMap> NodeServer::GetIoCounters() {
   return total;
 }
 
+config::SharedSettings NodeServer::GetSharedSettings() {
+  const std::lock_guard lock(shared_settings_mutex_);
+  return shared_settings_;
+}
+
 absl::Status NodeServer::Reload() {
   const std::lock_guard lock(reload_mutex_);
   const absl::StatusOr<config::NodeSettings> settings = ApplyConfig(source_);
@@ -54,6 +59,10 @@ absl::Status NodeServer::Reload() {
     event_log_.ReportEvent(
         {Event::Severity::kError, "reload_failed", std::string(settings.status().message())});
     return settings.status();
+  }
+  {
+    const std::lock_guard settings_lock(shared_settings_mutex_);
+    shared_settings_ = settings->shared;
   }
   event_log_.SetMinimumSeverity(settings->log_level);
   event_log_.ReportEvent({Event::Severity::kInfo, "reloaded", "applied " + source_.path.string()});

@@ -22,6 +22,8 @@ class NodeServer {
   absl::StatusOr<CounterMap> GetIoCounters();
   std::vector<LoggedEvent> GetRecentEvents() const { return event_log_.GetRecentEvents(); }
   EventSink& GetEventSink() { return event_log_; }
+  // As of the last successful Reload().
+  config::SharedSettings GetSharedSettings();
 
   // Reads the configuration again, and applies all of it or, after an error, none of it.
   absl::Status Reload();
@@ -64,6 +66,8 @@ class NodeServer {
   EventLog event_log_;
   std::vector<std::unique_ptr<Worker>> workers_;
   std::mutex reload_mutex_;
+  std::mutex shared_settings_mutex_;
+  config::SharedSettings shared_settings_ = settings_.shared;
   std::mutex error_mutex_;
   absl::Status fatal_error_;
 };

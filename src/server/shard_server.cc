@@ -1,5 +1,6 @@
 #include "server/shard_server.h"
 
+#include "config/timing_rules.h"
 #include "io/network_interface.h"
 #include "os/clock.h"
 #include "server/signals.h"
@@ -22,7 +23,8 @@ store::ShardRegistration MakeRegistration(const config::ShardConfig& config) {
       .worker_count = config.node.worker_count,
       .prefix = config.prefix,
       .failure_domain = config.failure_domain,
-      .process_id = static_cast<uint32_t>(getpid())};
+      .process_id = static_cast<uint32_t>(getpid()),
+      .timing = config::GetPortTiming(config.core)};
   if (std::optional<Endpoint> admin = config.node.admin.listen) {
     if (admin->address == Ipv4Address()) admin->address = config.node.listen.address;
     registration.admin_address = ToString(*admin);
@@ -79,6 +81,11 @@ absl::Status ShardServer::StartWorkers() {
   ASSIGN_OR_RETURN(etcd_, etcd::Client::Create(config.etcd, &GetEventSink()));
   etcd_->StartWatch([](const store::ClusterStatePointer&) {});
   ASSIGN_OR_RETURN(const store::ClusterStatePointer state, RegisterIncarnation());
+  ASSIGN_OR_RETURN(adapted_timing_, config::AdaptTimingToPeers(*state, core_config_));
+  if (!adapted_timing_.empty()) {
+    GetEventSink().ReportEvent(
+        {Event::Severity::kWarning, "timing_adapted", "running with " + adapted_timing_});
+  }
   RETURN_IF_ERROR(fast_path_->Start(incarnation_));
   if (!config.uses_xdp) {
     if (const absl::Status status = DetachEarlierProgram(config.node.listen.address);

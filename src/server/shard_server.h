@@ -30,6 +30,8 @@ class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardCon
   }
 
   Incarnation GetIncarnation() const { return incarnation_; }
+  // See config::AdaptTimingToPeers().
+  const std::string& GetAdaptedTiming() const { return adapted_timing_; }
   const flowlog::FlowLog& GetFlowLog() const { return *flow_log_; }
 
  private:
@@ -60,6 +62,7 @@ class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardCon
   std::unique_ptr<etcd::Client> etcd_;  // After `bridges_`, which its callbacks use.
   std::jthread uplink_prober_;
   Incarnation incarnation_ = 0;
+  std::string adapted_timing_;
   absl::Status evacuation_status_ = absl::UnavailableError("not requested");
   std::optional<Duration> route_withdrawal_time_;  // From the start of the shutdown.
 };

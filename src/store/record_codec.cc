@@ -131,21 +131,27 @@ Transaction::Write EncodeRecord(const ShardRegistration& record) {
   message.set_failure_domain(record.failure_domain);
   message.set_admin_address(record.admin_address);
   message.set_process_id(record.process_id);
+  message.set_lease_ns(record.timing.lease.count());
+  message.set_max_packet_age_ns(record.timing.max_packet_age.count());
+  message.set_port_quarantine_ns(record.timing.port_quarantine.count());
   return MakeWrite(GetRegistrationKey(record.id), message.SerializeAsString());
 }
 
 absl::StatusOr<ShardRegistration> DecodeShardRegistration(const KeyValue& entry) {
   ASSIGN_OR_RETURN(const auto message, DecodeMessage<proto::Registration>(entry));
   if (message.worker_count() == 0) return MakeMalformedError(entry);
-  return ShardRegistration{.id = static_cast<ShardId>(message.id()),
-                           .incarnation = message.incarnation(),
-                           .endpoint = {{message.address()}, static_cast<uint16_t>(message.port())},
-                           .worker_count = static_cast<int>(message.worker_count()),
-                           .prefix = DecodePrefix(message.prefix()),
-                           .failure_domain = message.failure_domain(),
-                           .admin_address = message.admin_address(),
-                           .process_id = message.process_id(),
-                           .revision = entry.revision};
+  return ShardRegistration{
+      .id = static_cast<ShardId>(message.id()),
+      .incarnation = message.incarnation(),
+      .endpoint = {{message.address()}, static_cast<uint16_t>(message.port())},
+      .worker_count = static_cast<int>(message.worker_count()),
+      .prefix = DecodePrefix(message.prefix()),
+      .failure_domain = message.failure_domain(),
+      .admin_address = message.admin_address(),
+      .process_id = message.process_id(),
+      .timing = {Duration(message.lease_ns()), Duration(message.max_packet_age_ns()),
+                 Duration(message.port_quarantine_ns())},
+      .revision = entry.revision};
 }
 
 Transaction::Write EncodeRecord(const ShardIntent& record) {

@@ -16,6 +16,15 @@
 
 namespace shardnat::store {
 
+// The timers that keep a deposed replica's packets from a port that another shard has bound again.
+struct PortTiming {
+  Duration lease{};
+  Duration max_packet_age{};
+  Duration port_quarantine{};
+
+  bool operator==(const PortTiming&) const = default;
+};
+
 // What a shard states about itself when it starts. It does not imply that the shard is alive.
 struct ShardRegistration {
   ShardId id{};
@@ -26,6 +35,7 @@ struct ShardRegistration {
   std::string failure_domain;  // Empty: the shard shares a domain with no other.
   std::string admin_address;
   uint32_t process_id = 0;
+  PortTiming timing;  // As configured. All 0 if the shard runs release 0.5.0 or earlier.
 
   Revision revision = 0;
 

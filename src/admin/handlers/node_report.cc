@@ -41,6 +41,7 @@ absl::StatusOr<json> AddCommonFields(Node& node, const Status& status, json repo
                  {"version", SHARDNAT_VERSION},
                  {"protocol_version", wire::kProtocolVersion},
                  {"worker_count", node.GetWorkerCount()},
+                 {"settings", node.GetSharedSettings()},
                  {"counters", counters},
                  {"drops", drops},
                  {"link_problems", link_problems}});
@@ -143,6 +144,7 @@ absl::StatusOr<json> BuildReport(server::ShardServer& node) {
        {"relayed_hosts", relayed_hosts},
        {"unreachable_hosts", unreachable_hosts},
        {"xdp", node.GetConfig().uses_xdp},
+       {"adapted_timing", node.GetAdaptedTiming()},
        {"incarnation", node.GetIncarnation()},
        {"map_version", status.map_version},
        {"member", membership != store::Membership::kRemoved},

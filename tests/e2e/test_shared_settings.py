@@ -1,0 +1,51 @@
+"""Nodes that differ in a cluster-wide setting."""
+
+import json
+import time
+
+from harness.admin import read_admin_token, send_admin_request
+from harness.waiting import wait_until
+
+SHARD = "shard-0"
+SHORT_QUARANTINE_S = 3
+SHORT_TIMERS = {"failover.lease": "1500ms", "timeouts.port_quarantine": f"{SHORT_QUARANTINE_S}s",
+                "failover.hold_down": "500ms"}
+
+
+def restart_shard(cluster, settings):
+    cluster.stop_node(SHARD)
+    cluster.run("cluster", "start", SHARD,
+                *(f"--set={key}={value}" for key, value in settings.items()))
+
+
+def list_warnings(cluster):
+    return {row["kind"]: row["message"] for row in cluster.get_status()["problems"]
+            if row["severity"] != "info"}
+
+
+def test_check_fails_on_another_port_range(start_cluster):
+    cluster = start_cluster(shards=3, hosts=1, tenants=1)
+    restart_shard(cluster, {"ports.first": 2048})
+    message = wait_until(lambda: list_warnings(cluster).get("settings_conflict"),
+                         "status lists the conflict", 10)
+    assert message.startswith(f"{SHARD}: ports.first is 2048, but 1024")
+    assert cluster.run("status", "--check", check=False).returncode == 1
+
+    restart_shard(cluster, {"failover.max_hold_down": "30s"})
+    wait_until(lambda: cluster.run("status", "--check", check=False).returncode == 0,
+               "a harmless difference passes the check")
+
+
+def test_deposed_shard_with_a_long_lease_stops_within_the_quarantine_of_others(start_cluster):
+    cluster = start_cluster(shards=3, hosts=1, tenants=1, settings=SHORT_TIMERS)
+    restart_shard(cluster, {"failover.lease": "60s", "timeouts.port_quarantine": "65s"})
+    cluster.wait_for_failback(SHARD)
+    warnings = list_warnings(cluster)
+
+    cluster.partition_nodes([SHARD], ["shard-1", "shard-2", "etcd-0"])
+    wait_until(lambda: all(row["owner"] != SHARD for row in cluster.get_status()["slices"]),
+               f"{SHARD} is deposed")
+    time.sleep(SHORT_QUARANTINE_S)  # The new owner may now bind a freed port again.
+    _, report = send_admin_request(cluster, SHARD, "/v1/status", read_admin_token(cluster))
+    assert not [row for row in json.loads(report)["slices"] if row["has_lease"]]
+    assert {"settings_conflict", "timing_adapted"} <= warnings.keys()
