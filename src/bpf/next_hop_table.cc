@@ -60,9 +60,11 @@ std::optional<NextHop> NextHopTable::ResolveDestination(io::NetlinkSocket& netli
   const Ipv4Address address = destination == kInternetDestination ? internet_address_ : destination;
   const absl::StatusOr<io::Route> route = io::FindRoute(netlink, address);
   if (!route.ok()) return std::nullopt;
-  const Ipv4Address neighbor = route->gateway.value_or(address);
-  const auto [entry, is_new] = cache.try_emplace({route->interface_index, neighbor});
-  if (is_new) entry->second = ResolveNeighbor(*route, neighbor);
+  const io::Gateway gateway = route->gateway.value_or(address);
+  const auto* neighbor = std::get_if<Ipv4Address>(&gateway);
+  if (neighbor == nullptr) return std::nullopt;  // A worker sends to an IPv6 next hop.
+  const auto [entry, is_new] = cache.try_emplace({route->interface_index, *neighbor});
+  if (is_new) entry->second = ResolveNeighbor(*route, *neighbor);
   return entry->second;
 }
 

@@ -48,6 +48,14 @@ absl::StatusOr<int> FindInterfaceIndex(const std::string& interface_name) {
   return index;
 }
 
+absl::StatusOr<bpf_prog_info> GetProgramInfo(int descriptor) {
+  bpf_prog_info info{};
+  uint32_t info_size = sizeof(info);
+  RETURN_IF_ERROR(CheckSystemCall(bpf_obj_get_info_by_fd(descriptor, &info, &info_size),
+                                  "cannot identify the XDP program"));
+  return info;
+}
+
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<Object>> Object::Open(Bytes object_file) {
@@ -98,6 +106,11 @@ int Object::GetProgramDescriptor(const char* program_name) const {
                              : bpf_object__find_program_by_name(object_, program_name));
 }
 
+absl::StatusOr<uint32_t> Object::GetProgramId() const {
+  ASSIGN_OR_RETURN(const bpf_prog_info info, GetProgramInfo(GetProgramDescriptor()));
+  return info.id;
+}
+
 absl::StatusOr<MutableBytes> Object::MapBytes(const char* map_name) {
   const bpf_map* map = GetMap(map_name);
   const size_t size = size_t{bpf_map__value_size(map)} * bpf_map__max_entries(map);
@@ -118,21 +131,21 @@ absl::Status Object::AttachTo(const std::string& interface_name) const {
                   interface_name));
 }
 
-absl::Status DetachProgram(const std::string& interface_name, std::string_view program_name) {
+absl::StatusOr<uint32_t> GetAttachedProgramId(const std::string& interface_name) {
   ASSIGN_OR_RETURN(const int index, FindInterfaceIndex(interface_name));
   uint32_t id = 0;
   RETURN_IF_ERROR(CheckSystemCall(bpf_xdp_query_id(index, XDP_FLAGS_DRV_MODE, &id),
                                   "cannot query the XDP program of {}", interface_name));
+  return id;
+}
+
+absl::Status DetachProgram(const std::string& interface_name, std::string_view program_name) {
+  ASSIGN_OR_RETURN(const uint32_t id, GetAttachedProgramId(interface_name));
   if (id == 0) return absl::OkStatus();
   const os::FileDescriptor program(bpf_prog_get_fd_by_id(id));
-  bpf_prog_info info{};
-  uint32_t info_size = sizeof(info);
-  RETURN_IF_ERROR(CheckSystemCall(
-      program.Get() < 0 ? -1 : bpf_obj_get_info_by_fd(program.Get(), &info, &info_size),
-      "cannot identify the XDP program of {0} without CAP_SYS_ADMIN; if `ip link show {0}` names "
-      "{1}, run `ip link set {0} xdp off`",
-      interface_name, program_name));
-  if (program_name != info.name) return absl::OkStatus();
+  const absl::StatusOr<bpf_prog_info> info = GetProgramInfo(program.Get());
+  if (info.ok() && program_name != info->name) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const int index, FindInterfaceIndex(interface_name));
   return CheckSystemCall(bpf_xdp_detach(index, XDP_FLAGS_DRV_MODE, nullptr),
                          "cannot detach the XDP program from {}", interface_name);
 }

@@ -37,6 +37,7 @@ class Object {
   int GetMapDescriptor(const char* map_name) const;
   // Without a name, that of the first program.
   int GetProgramDescriptor(const char* program_name = nullptr) const;
+  absl::StatusOr<uint32_t> GetProgramId() const;
   // The memory of a SHARDNAT_BPF_ARRAY, until this object is destroyed.
   template <typename Entry>
   absl::StatusOr<std::span<Entry>> MapArray(const char* map_name) {
@@ -60,8 +61,11 @@ class Object {
   std::vector<MutableBytes> mappings_;
 };
 
-// Undoes Object::AttachTo() of any process if the interface's program is called `program_name`.
-// Reading a program's name needs CAP_SYS_ADMIN.
+// Returns 0 if the interface has no program in the driver's XDP mode.
+absl::StatusOr<uint32_t> GetAttachedProgramId(const std::string& interface_name);
+
+// Undoes Object::AttachTo() of any process, unless the interface's program is known to have a name
+// other than `program_name`. Reading a program's name needs CAP_SYS_ADMIN.
 absl::Status DetachProgram(const std::string& interface_name, std::string_view program_name);
 
 // The number of indexes that GetCpuIndex() can return in a program.

@@ -72,8 +72,7 @@ bool RouteTable::HasAnnouncer(NextHopIndex next_hop) const {
 bool RouteTable::IsPathDegraded(wire::PeerId peer) const {
   const auto entry = announcers_.find(peer);
   if (entry == announcers_.end()) return false;
-  const tunnel::NextHopState state = next_hops_.GetState(entry->second.route.next_hop);
-  return state.IsUp() && state.is_failing;
+  return next_hops_.GetState(entry->second.route.next_hop).is_failing;
 }
 
 void RouteTable::RemoveAnnouncements(wire::PeerId peer, std::span<const SliceId> slices) {

@@ -42,7 +42,7 @@ class RouteTable {
   void HandleLinkLoss(Time now, wire::PeerId peer);
   void RemoveAnnouncers(NextHopIndex next_hop);
   bool HasAnnouncer(NextHopIndex next_hop) const;
-  // Whether `peer` answers probes, but its path is slow or lossy now.
+  // Whether the path to `peer` is down, slow or lossy now.
   bool IsPathDegraded(wire::PeerId peer) const;
 
   // Call it after any change, also of a next hop's state. Returns the time of the next call.

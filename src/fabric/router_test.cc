@@ -318,6 +318,16 @@ TEST_F(RouterTest, CopiesOfOnePacketAreBoundedOverAllItsHops) {
   EXPECT_EQ(buddy_->arrivals[1].hop.GetKeptCopyCount(), 1);
 }
 
+TEST_F(RouterTest, ShardThatAnswersNoProbeLearnsThatItsPathIsUnhealthy) {
+  EXPECT_EQ(buddy_->announcer.GetHealthyLinkCount(), 1);
+  buddy_->SetAnsweringProbes(false);
+  network_.RunFor(1s);
+  EXPECT_EQ(buddy_->announcer.GetHealthyLinkCount(), 0);
+  buddy_->SetAnsweringProbes(true);
+  network_.RunFor(2s);
+  EXPECT_EQ(buddy_->announcer.GetHealthyLinkCount(), 1);
+}
+
 TEST_F(RouterTest, ForwardsWhileAllReplicasSeemDead) {
   TestShard witness(network_, 2);
   owner_->SetAnsweringProbes(false);

@@ -34,15 +34,28 @@ absl::Status NetlinkSocket::SendRequest(std::string_view error_context, ReplyHan
   return os::CheckSystemCall(result, "{}", error_context);
 }
 
+Bytes GetAttributes(const nlmsghdr& message, size_t header_size) {
+  return {static_cast<const uint8_t*>(mnl_nlmsg_get_payload_offset(&message, header_size)),
+          static_cast<const uint8_t*>(mnl_nlmsg_get_payload_tail(&message))};
+}
+
+Bytes FindAttribute(Bytes attributes, uint16_t type) {
+  const uint8_t* end = attributes.data() + attributes.size();
+  for (const auto* attribute = reinterpret_cast<const nlattr*>(attributes.data());
+       mnl_attr_ok(attribute, static_cast<int>(end - reinterpret_cast<const uint8_t*>(attribute)));
+       attribute = mnl_attr_next(attribute)) {
+    if (mnl_attr_get_type(attribute) != type) continue;
+    return {static_cast<const uint8_t*>(mnl_attr_get_payload(attribute)),
+            mnl_attr_get_payload_len(attribute)};
+  }
+  return {};
+}
+
 std::optional<uint32_t> FindUint32Attribute(const nlmsghdr& message, size_t header_size,
                                             uint16_t type) {
-  const char* end = static_cast<const char*>(mnl_nlmsg_get_payload_tail(&message));
-  for (auto* attribute = static_cast<nlattr*>(mnl_nlmsg_get_payload_offset(&message, header_size));
-       mnl_attr_ok(attribute, static_cast<int>(end - reinterpret_cast<char*>(attribute)));
-       attribute = mnl_attr_next(attribute)) {
-    if (mnl_attr_get_type(attribute) == type) return mnl_attr_get_u32(attribute);
-  }
-  return std::nullopt;
+  const Bytes value = FindAttribute(GetAttributes(message, header_size), type);
+  if (value.size() != sizeof(uint32_t)) return std::nullopt;
+  return LoadUnaligned<uint32_t>(value.data());
 }
 
 }  // namespace shardnat::io

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "base/bytes.h"
 
 namespace shardnat::io {
 
@@ -42,6 +43,10 @@ class NetlinkSocket {
   std::vector<uint8_t> buffer_ = std::vector<uint8_t>(kBufferSize);
 };
 
+// Returns what follows the fixed part of `message`, which has `header_size` bytes.
+Bytes GetAttributes(const nlmsghdr& message, size_t header_size);
+// Returns the payload of the attribute `type`, which is empty if there is none.
+Bytes FindAttribute(Bytes attributes, uint16_t type);
 // Returns the 32-bit attribute `type` of `message`, whose fixed part has `header_size` bytes.
 std::optional<uint32_t> FindUint32Attribute(const nlmsghdr& message, size_t header_size,
                                             uint16_t type);

@@ -1,7 +1,9 @@
 #include "io/ping_socket.h"
 
+#include <netinet/icmp6.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <array>
 
 #include "io/socket_address.h"
@@ -17,26 +19,53 @@ namespace icmp = packet::icmp;
 constexpr size_t kMessageSize = icmp::kHeaderSize + sizeof(uint64_t);
 constexpr int kMaxReadCount = 1024;
 
-}  // namespace
+bool IsIpv4(const Gateway& address) { return std::holds_alternative<Ipv4Address>(address); }
 
-absl::StatusOr<PingSocket> PingSocket::Open(uint64_t token) {
-  os::FileDescriptor descriptor(
-      socket(AF_INET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, IPPROTO_ICMP));
-  RETURN_IF_ERROR(os::CheckSystemCall(descriptor.Get(),
-                                      "cannot create an ICMP socket, which needs CAP_NET_RAW"));
-  return PingSocket(std::move(descriptor), token);
+template <typename Address>
+int ConnectSocket(int descriptor, const Address& address) {
+  return connect(descriptor, reinterpret_cast<const sockaddr*>(&address), sizeof(address));
 }
 
-absl::Status PingSocket::SendRequest(Ipv4Address destination) {
-  std::array<uint8_t, kMessageSize> message{icmp::kEchoRequest};
+absl::StatusOr<os::FileDescriptor> CreateSocket(const Gateway& destination) {
+  constexpr int kType = SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC;
+  os::FileDescriptor descriptor(IsIpv4(destination) ? socket(AF_INET, kType, IPPROTO_ICMP)
+                                                    : socket(AF_INET6, kType, IPPROTO_ICMPV6));
+  RETURN_IF_ERROR(os::CheckSystemCall(descriptor.Get(),
+                                      "cannot create an ICMP socket, which needs CAP_NET_RAW"));
+  return descriptor;
+}
+
+}  // namespace
+
+absl::StatusOr<PingSocket> PingSocket::Open(const Gateway& destination, uint64_t token) {
+  ASSIGN_OR_RETURN(os::FileDescriptor descriptor, CreateSocket(destination));
+  return PingSocket(std::move(descriptor), destination, token);
+}
+
+// A connected socket queues no other sender's ICMP messages.
+int PingSocket::Connect() const {
+  if (IsIpv4(destination_)) {
+    return ConnectSocket(socket_.Get(), ToSocketAddress({std::get<Ipv4Address>(destination_)}));
+  }
+  const auto& [bytes, interface_index] = std::get<Ipv6Gateway>(destination_);
+  sockaddr_in6 address{.sin6_family = AF_INET6, .sin6_scope_id = interface_index};
+  std::ranges::copy(bytes, std::begin(address.sin6_addr.s6_addr));
+  return ConnectSocket(socket_.Get(), address);
+}
+
+absl::Status PingSocket::SendRequest() {
+  // A socket keeps its first source address, even after the machine has lost that.
+  if (std::exchange(awaits_reply_, true)) {
+    ASSIGN_OR_RETURN(socket_, CreateSocket(destination_));
+  }
+  std::array<uint8_t, kMessageSize> message{};
+  message[0] = IsIpv4(destination_) ? icmp::kEchoRequest : ICMP6_ECHO_REQUEST;
   Store32(&message[icmp::kIdentifierOffset], token_ << 16 | ++sequence_);
   StoreUnaligned(&message[icmp::kHeaderSize], token_);
+  // The kernel replaces the checksum of an ICMPv6 message.
   Store16(&message[icmp::kChecksumOffset], packet::ComputeChecksum(message));
-  // A connected socket queues no other sender's ICMP messages.
-  const sockaddr_in address = ToSocketAddress({destination});
-  const std::string name = ToString(destination);
-  int64_t result =
-      connect(socket_.Get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address));
+  const std::string name = FormatGateway(destination_);
+  int64_t result = Connect();
   if (result == 0) result = send(socket_.Get(), message.data(), message.size(), 0);
   return os::CheckSystemCall(result, "cannot send an ICMP echo request to {}", name);
 }
@@ -47,12 +76,16 @@ bool PingSocket::ReadReplies(int request_count) {
     std::array<uint8_t, packet::ipv4::kMaxHeaderSize + kMessageSize> bytes{};
     // Any other error reports an ICMP error about an earlier request.
     if (recv(socket_.Get(), bytes.data(), bytes.size(), 0) < 0 && errno == EAGAIN) break;
-    const uint8_t* message = bytes.data() + packet::ipv4::GetHeaderSize(bytes.data());
-    has_reply |= message[0] == icmp::kEchoReply &&
+    // An ICMPv6 socket receives no IP header.
+    const bool is_ipv4 = IsIpv4(destination_);
+    const uint8_t* message =
+        bytes.data() + (is_ipv4 ? packet::ipv4::GetHeaderSize(bytes.data()) : 0);
+    has_reply |= message[0] == (is_ipv4 ? icmp::kEchoReply : ICMP6_ECHO_REPLY) &&
                  LoadUnaligned<uint64_t>(message + icmp::kHeaderSize) == token_ &&
                  static_cast<uint16_t>(sequence_ - Load32(message + icmp::kIdentifierOffset)) <
                      request_count;
   }
+  awaits_reply_ &= !has_reply;
   return has_reply;
 }
 

@@ -4,29 +4,34 @@
 #include <utility>
 
 #include "absl/status/statusor.h"
-#include "base/address.h"
+#include "io/route_lookup.h"
 #include "os/file_descriptor.h"
 
 namespace shardnat::io {
 
-// Sends ICMP echo requests and recognizes their replies. It never blocks.
+// Sends ICMP or ICMPv6 echo requests to one destination and recognizes their replies. It never
+// blocks.
 class PingSocket {
  public:
   // `token` is the requests' payload. Needs CAP_NET_RAW.
-  static absl::StatusOr<PingSocket> Open(uint64_t token);
+  static absl::StatusOr<PingSocket> Open(const Gateway& destination, uint64_t token);
 
-  absl::Status SendRequest(Ipv4Address destination);
+  absl::Status SendRequest();
   // Empties the socket, and returns whether it had a reply to one of the last `request_count`
   // requests.
   bool ReadReplies(int request_count);
 
  private:
-  PingSocket(os::FileDescriptor socket, uint64_t token)
-      : socket_(std::move(socket)), token_(token) {}
+  PingSocket(os::FileDescriptor socket, const Gateway& destination, uint64_t token)
+      : socket_(std::move(socket)), destination_(destination), token_(token) {}
+
+  int Connect() const;
 
   os::FileDescriptor socket_;
+  Gateway destination_;
   uint64_t token_;
   uint16_t sequence_ = 0;
+  bool awaits_reply_ = false;  // None has been read since the last request.
 };
 
 }  // namespace shardnat::io

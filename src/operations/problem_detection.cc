@@ -50,7 +50,7 @@ constexpr auto kNodeRules = std::to_array<NodeRule>({
     {"router_impaired", "router-", kWarning, "impaired", true,
      "impaired by a slow or lossy uplink or path to a slice; traffic prefers other routers"},
     {"xdp_off", "", kInfo, "xdp", false,
-     "fast_path.xdp is false; every packet passes through the process, which is slower"},
+     "no XDP program{}; every packet passes through the process, which is slower", "xdp_problem"},
 });
 
 // Returns the detail, possibly empty, if the node has the problem.

@@ -24,16 +24,14 @@ absl::StatusOr<std::unique_ptr<RouterFastPath>> RouterFastPath::Load(
 absl::Status RouterFastPath::LoadProgram(const config::RouterConfig& config) {
   ASSIGN_OR_RETURN(const std::string underlay_name,
                    io::FindInterfaceOfAddress(config.node.listen.address));
-  interface_names_ = {underlay_name};
-  fabric::Listener listener{GetWorkerEndpoint(config.node.listen, 0, SocketIndex::kSecondary)};
-  if (!config.uplink_route.interface.empty() && config.uplink_route.interface != underlay_name) {
-    ASSIGN_OR_RETURN(const auto uplink, io::NetworkInterface::Open(config.uplink_route.interface));
-    ASSIGN_OR_RETURN(listener.uplink_index, uplink.GetIndex());
-    interface_names_.insert(config.uplink_route.interface);
-  }
+  const fabric::Listener listener{
+      GetWorkerEndpoint(config.node.listen, 0, SocketIndex::kSecondary)};
   ASSIGN_OR_RETURN(kernel_, fabric::KernelForwarder::Load(config.fabric, listener));
   tables_ = kernel_->tables();
-  next_hops_.emplace(kernel_->GetNextHopMapDescriptor(), interface_names_,
+  ASSIGN_OR_RETURN(const auto listeners, kernel_->MapListener());
+  attachment_.emplace(kernel_->object(), underlay_name, config.uplink_route.interface,
+                      listeners.front().uplink_index);
+  next_hops_.emplace(kernel_->GetNextHopMapDescriptor(), attachment_->GetInterfaceNames(),
                      config.uplink_route.lookup_address);
   return absl::OkStatus();
 }
@@ -43,13 +41,6 @@ absl::Status RouterFastPath::ConnectWorker(Worker& worker, fabric::Router& core)
   return worker.AddDatagramInput({.descriptor = kernel_->GetQueue().GetDescriptor(),
                                   .read_datagrams = [this, &core](Time) { return ReadQueue(core); },
                                   .add_drop_counters = [](CounterMap&) {}});
-}
-
-absl::Status RouterFastPath::AttachProgram() const {
-  for (const std::string& name : interface_names_) {
-    RETURN_IF_ERROR(kernel_->object().AttachTo(name));
-  }
-  return absl::OkStatus();
 }
 
 absl::Status RouterFastPath::RefreshNextHops(const std::set<Ipv4Address>& addresses) {

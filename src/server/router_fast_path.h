@@ -5,6 +5,7 @@
 #include <set>
 #include <string>
 
+#include "bpf/attachment.h"
 #include "bpf/next_hop_table.h"
 #include "config/router_config.h"
 #include "fabric/kernel/kernel_forwarder.h"
@@ -23,7 +24,14 @@ class RouterFastPath {
   // Before the worker starts: passes the program's exceptions and wakeups to `core`.
   absl::Status ConnectWorker(Worker& worker, fabric::Router& core);
   // Replaces the program of any earlier process.
-  absl::Status AttachProgram() const;
+  absl::Status AttachProgram() { return attachment_ ? attachment_->Attach() : absl::OkStatus(); }
+  // These two are those of bpf::Attachment, and do nothing without XDP.
+  void RestoreProgram() {
+    if (attachment_) attachment_->Restore();
+  }
+  absl::Status GetProgramStatus() const {
+    return attachment_ ? attachment_->GetStatus() : absl::OkStatus();
+  }
   // Call it periodically with the addresses of the shards.
   absl::Status RefreshNextHops(const std::set<Ipv4Address>& addresses);
 
@@ -33,9 +41,9 @@ class RouterFastPath {
   absl::Status LoadProgram(const config::RouterConfig& config);
   InputState ReadQueue(fabric::Router& core) const;
 
-  std::set<std::string> interface_names_;  // Those that get the program.
   nat::Arena arena_;
   std::optional<fabric::KernelForwarder> kernel_;
+  std::optional<bpf::Attachment> attachment_;
   std::optional<bpf::NextHopTable> next_hops_;
   fabric::TableSet tables_;
 };

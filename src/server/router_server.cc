@@ -1,5 +1,6 @@
 #include "server/router_server.h"
 
+#include <linux/rtnetlink.h>
 #include <systemd/sd-daemon.h>
 
 #include "os/clock.h"
@@ -79,6 +80,7 @@ absl::Status RouterServer::AddDeviceDropCounters(CounterMap& total) const {
 }
 
 void RouterServer::RunMaintenance() {
+  fast_path_->RestoreProgram();
   const absl::Status status = UpdateKernelTables();
   if (!status.ok() && status != update_status_) {
     GetEventSink().ReportEvent(
@@ -124,11 +126,24 @@ bool RouterServer::HasPendingRoutes() const {
          export_start_time_.load() > os::ReadClock() - GetConfig().uplink_route_propagation;
 }
 
+absl::Status RouterServer::CheckBgpSession() {
+  absl::Status status = bgp_session_.CheckSession(os::ReadClock());
+  if (status.ok() || bgp_session_.HasSeenSession()) return status;
+  // Without a route from a BGP daemon either, upstream is taken to have static routes.
+  ASSIGN_OR_RETURN(io::NetlinkSocket netlink, io::NetlinkSocket::Open());
+  const absl::StatusOr<io::RouteEntry> route =
+      io::FindRouteEntry(netlink, GetConfig().uplink_route.lookup_address);
+  const bool uses_bgp =
+      route.ok() && (route->protocol == RTPROT_BIRD || route->protocol == RTPROT_BGP);
+  return uses_bgp ? status : absl::OkStatus();
+}
+
 void RouterServer::UpdateUplinkStatus() {
   const config::RouterConfig& config = GetConfig();
   absl::Status status = os::RunInNetworkNamespace(config.uplink.network_namespace, [&] {
-    return CheckUplink(
-        config, prefixes_.empty() ? std::nullopt : std::optional(prefixes_.front().prefix.base));
+    RETURN_IF_ERROR(CheckUplink(
+        config, prefixes_.empty() ? std::nullopt : std::optional(prefixes_.front().prefix.base)));
+    return CheckBgpSession();
   });
   // The route outlasts a silent cut by the BGP hold time.
   constexpr Duration kMaxSilence = 400ms;

@@ -7,6 +7,7 @@
 #include <thread>
 #include <vector>
 
+#include "server/bgp_session_check.h"
 #include "server/gateway_device.h"
 #include "server/node_server.h"
 #include "server/route_watchdog.h"
@@ -27,6 +28,7 @@ class RouterServer final : public CoreServer<fabric::Router, config::RouterConfi
   // Returns why the kernel does not forward between the uplink device and the internet, or OK.
   // Thread-safe.
   absl::Status GetUplinkStatus() const;
+  absl::Status GetProgramStatus() const { return fast_path_->GetProgramStatus(); }
   // Whether upstream may not have the exported routes yet. Thread-safe.
   bool HasPendingRoutes() const;
 
@@ -38,6 +40,8 @@ class RouterServer final : public CoreServer<fabric::Router, config::RouterConfi
   absl::Status UpdateKernelTables();
   absl::Status ExportRoutes();
   void UpdateUplinkStatus();
+  // Call it in the uplink's network namespace.
+  absl::Status CheckBgpSession();
   absl::StatusOr<config::NodeSettings> ApplyConfig(const config::Source& source) override;
   absl::Status AddDeviceDropCounters(CounterMap& total) const override;
   void RunMaintenance() override;
@@ -49,6 +53,7 @@ class RouterServer final : public CoreServer<fabric::Router, config::RouterConfi
   std::vector<fabric::RoutedPrefix> prefixes_;  // As of the last maintenance.
   std::jthread uplink_prober_;
   std::atomic<int64_t> failed_probe_count_ = 0;  // Consecutive ones of `uplink_prober_`.
+  BgpSessionCheck bgp_session_;
   bool is_shutting_down_ = false;
   std::atomic<Time> export_start_time_ = kNever;
   std::unique_ptr<RouterFastPath> fast_path_;

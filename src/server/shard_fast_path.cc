@@ -34,7 +34,6 @@ absl::Status ShardFastPath::LoadProgram(const config::ShardConfig& config) {
   const Endpoint listen = config.node.listen;
   address_ = listen.address;
   ASSIGN_OR_RETURN(const std::string underlay_name, io::FindInterfaceOfAddress(listen.address));
-  interface_names_ = {underlay_name};
   fastpath::Listener listener{
       .address = listen.address,
       .first_port = listen.port,
@@ -43,25 +42,21 @@ absl::Status ShardFastPath::LoadProgram(const config::ShardConfig& config) {
     listener.first_slice_address = addresses->prefix.base;
     listener.slice_address_count = addresses->prefix.GetAddressCount();
   }
-  // Many drivers send redirected frames only while they have a program.
-  if (!config.uplink.interface.empty() && interface_names_.insert(config.uplink.interface).second) {
-    ASSIGN_OR_RETURN(const auto uplink, io::NetworkInterface::Open(config.uplink.interface));
-    ASSIGN_OR_RETURN(listener.uplink_index, uplink.GetIndex());
-  }
   ASSIGN_OR_RETURN(kernel_, fastpath::KernelFastPath::Load(config.fast_path, listener,
                                                            kQueueByteCount, random_));
   tables_ = kernel_->tables();
-  next_hops_.emplace(kernel_->GetNextHopMapDescriptor(), interface_names_,
+  ASSIGN_OR_RETURN(const auto listeners, kernel_->MapListener());
+  // Many drivers send redirected frames only while they have a program.
+  attachment_.emplace(kernel_->object(), underlay_name, config.uplink.interface,
+                      listeners.front().uplink_index);
+  next_hops_.emplace(kernel_->GetNextHopMapDescriptor(), attachment_->GetInterfaceNames(),
                      config.uplink.lookup_address);
   return next_hops_->Refresh();
 }
 
 absl::Status ShardFastPath::Start(Incarnation incarnation) {
   tables_.shard().settings.incarnation_low_bits = static_cast<uint32_t>(incarnation);
-  for (const std::string& name : interface_names_) {
-    RETURN_IF_ERROR(kernel_->object().AttachTo(name));
-  }
-  return absl::OkStatus();
+  return attachment_ ? attachment_->Attach() : absl::OkStatus();
 }
 
 absl::Status ShardFastPath::ConnectWorker(Worker& worker, shard::ShardWorker& core) {

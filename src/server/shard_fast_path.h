@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "bpf/attachment.h"
 #include "bpf/next_hop_table.h"
 #include "config/shard_config.h"
 #include "fastpath/kernel/kernel_fast_path.h"
@@ -29,6 +30,13 @@ class ShardFastPath {
   absl::Status ConnectWorker(Worker& worker, shard::ShardWorker& core);
   // Call it periodically, on one thread.
   absl::Status RefreshNextHops() { return next_hops_ ? next_hops_->Refresh() : absl::OkStatus(); }
+  // These two are those of bpf::Attachment, and do nothing without XDP.
+  void RestoreProgram() {
+    if (attachment_) attachment_->Restore();
+  }
+  absl::Status GetProgramStatus() const {
+    return attachment_ ? attachment_->GetStatus() : absl::OkStatus();
+  }
 
  private:
   ShardFastPath() = default;
@@ -40,8 +48,8 @@ class ShardFastPath {
   Random random_ = Random::CreateFromEntropy();
   nat::Arena arena_;  // Has the tables without XDP.
   Ipv4Address address_;
-  std::set<std::string> interface_names_;
   std::optional<fastpath::KernelFastPath> kernel_;
+  std::optional<bpf::Attachment> attachment_;
   std::optional<bpf::NextHopTable> next_hops_;
   fastpath::TableSet tables_;
   std::deque<io::RawIpSocket> uplinks_;

@@ -3,6 +3,7 @@
 #include "config/timing_rules.h"
 #include "io/network_interface.h"
 #include "os/clock.h"
+#include "server/bgp_session_check.h"
 #include "server/signals.h"
 #include "server/uplink_prober.h"
 #include "shard/uplink_monitor.h"
@@ -102,10 +103,15 @@ absl::Status ShardServer::StartWorkers() {
   etcd_->StartWatch([this](const store::ClusterStatePointer& new_state) {
     for (StoreBridge& bridge : bridges_) bridge.PublishState(new_state);
   });
-  const auto handle_result =
-      [this, monitor = shard::UplinkMonitor()](const absl::Status& result) mutable {
-        if (monitor.RecordProbe(result)) HandleUplinkChange(monitor.status());
-      };
+  const auto handle_result = [this, monitor = shard::UplinkMonitor(),
+                              bgp_session = BgpSessionCheck()](absl::Status result) mutable {
+    // On the BGP fabric no router probes the shard, and no packet arrives without these two.
+    if (slice_exporter_) {
+      result.Update(bgp_session.CheckSession(os::ReadClock()));
+      result.Update(GetProgramStatus());
+    }
+    if (monitor.RecordProbe(result)) HandleUplinkChange(monitor.status());
+  };
   ASSIGN_OR_RETURN(uplink_prober_,
                    StartUplinkProber(config.uplink, shard::UplinkMonitor::kProbeInterval,
                                      /*timeout=*/1s, handle_result));
@@ -186,6 +192,7 @@ absl::Status ShardServer::ReloadWorkers(const shard::ShardConfig* new_config) {
 }
 
 void ShardServer::RunMaintenance() {
+  fast_path_->RestoreProgram();
   if (const absl::Status status = ReloadWorkers(/*new_config=*/nullptr); !status.ok()) {
     GetEventSink().ReportEvent(
         {Event::Severity::kWarning, "cannot_block_local_addresses", std::string(status.message())});

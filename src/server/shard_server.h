@@ -32,6 +32,7 @@ class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardCon
   Incarnation GetIncarnation() const { return incarnation_; }
   // See config::AdaptTimingToPeers().
   const std::string& GetAdaptedTiming() const { return adapted_timing_; }
+  absl::Status GetProgramStatus() const { return fast_path_->GetProgramStatus(); }
   const flowlog::FlowLog& GetFlowLog() const { return *flow_log_; }
 
  private:

@@ -2,6 +2,8 @@
 
 #include <pthread.h>
 
+#include <map>
+
 #include "base/random.h"
 #include "base/status.h"
 #include "io/ping_socket.h"
@@ -10,17 +12,42 @@
 namespace shardnat::server {
 namespace {
 
-// Returns the error that stands if no reply arrives.
-absl::Status SendProbe(const config::UplinkSettings& settings, io::PingSocket& socket) {
+using PingSockets = std::map<io::Gateway, io::PingSocket>;
+
+// The kernel spreads flows over all gateways of the route. A point-to-point link has none.
+absl::StatusOr<std::vector<io::Gateway>> ListProbeTargets(const config::UplinkSettings& settings) {
   ASSIGN_OR_RETURN(io::NetlinkSocket netlink, io::NetlinkSocket::Open());
   ASSIGN_OR_RETURN(const io::Route route, io::FindRoute(netlink, settings.lookup_address));
   RETURN_IF_ERROR(CheckInternetRoute(route, settings.interface));
-  const std::optional<Ipv4Address> address =
-      settings.probe_address ? settings.probe_address : route.gateway;
-  if (!address) return absl::OkStatus();  // For example, a point-to-point link.
-  RETURN_IF_ERROR(socket.SendRequest(*address));
-  return MakeFailedPrecondition("{} does not answer ICMP echo requests; see uplink.probe_address",
-                                ToString(*address));
+  if (settings.probe_address) return std::vector<io::Gateway>{*settings.probe_address};
+  ASSIGN_OR_RETURN(io::RouteEntry entry, io::FindRouteEntry(netlink, settings.lookup_address));
+  return std::move(entry.gateways);
+}
+
+absl::Status SendProbes(const config::UplinkSettings& settings, uint64_t token,
+                        PingSockets& sockets) {
+  ASSIGN_OR_RETURN(const std::vector<io::Gateway> targets, ListProbeTargets(settings));
+  std::erase_if(sockets,
+                [&](const auto& entry) { return std::ranges::count(targets, entry.first) == 0; });
+  for (const io::Gateway& target : targets) {
+    if (!sockets.contains(target)) {
+      ASSIGN_OR_RETURN(io::PingSocket socket, io::PingSocket::Open(target, token));
+      sockets.emplace(target, std::move(socket));
+    }
+    RETURN_IF_ERROR(sockets.at(target).SendRequest());
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ReadReplies(int request_count, PingSockets& sockets) {
+  absl::Status status;
+  for (auto& [target, socket] : sockets) {
+    if (socket.ReadReplies(request_count)) continue;
+    status.Update(
+        MakeFailedPrecondition("{} does not answer ICMP echo requests; see uplink.probe_address",
+                               io::FormatGateway(target)));
+  }
+  return status;
 }
 
 }  // namespace
@@ -28,16 +55,19 @@ absl::Status SendProbe(const config::UplinkSettings& settings, io::PingSocket& s
 absl::StatusOr<std::jthread> StartUplinkProber(
     const config::UplinkSettings& settings, Duration interval, Duration timeout,
     std::function<void(const absl::Status&)> handle_result) {
-  ASSIGN_OR_RETURN(io::PingSocket socket, io::PingSocket::Open(Random::CreateFromEntropy()()));
+  const uint64_t token = Random::CreateFromEntropy()();
+  // A missing capability must fail the start.
+  RETURN_IF_ERROR(io::PingSocket::Open(Ipv4Address(), token).status());
   return std::jthread(
-      [settings, interval, timeout, socket = std::move(socket),
-       handle_result = std::move(handle_result)](const std::stop_token& stop_token) mutable {
+      [settings, interval, timeout, token,
+       handle_result = std::move(handle_result)](const std::stop_token& stop_token) {
         pthread_setname_np(pthread_self(), "uplink-prober");
+        PingSockets sockets;
         while (!stop_token.stop_requested()) {
-          const absl::Status error = SendProbe(settings, socket);
+          absl::Status status = SendProbes(settings, token, sockets);
           std::this_thread::sleep_for(interval);
-          handle_result(socket.ReadReplies(static_cast<int>(timeout / interval)) ? absl::OkStatus()
-                                                                                 : error);
+          status.Update(ReadReplies(static_cast<int>(timeout / interval), sockets));
+          handle_result(status);
         }
       });
 }

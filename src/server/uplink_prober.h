@@ -9,9 +9,9 @@
 
 namespace shardnat::server {
 
-// Starts a thread that checks the route to the internet and pings its gateway once in each
-// `interval`. It calls `handle_result` each time, with OK if a reply has arrived that took at most
-// `timeout`.
+// Starts a thread that checks the route to the internet and pings its gateways once in each
+// `interval`. It calls `handle_result` each time, with OK if each has sent a reply that took at
+// most `timeout`.
 absl::StatusOr<std::jthread> StartUplinkProber(
     const config::UplinkSettings& settings, Duration interval, Duration timeout,
     std::function<void(const absl::Status&)> handle_result);

@@ -131,6 +131,7 @@ absl::StatusOr<json> BuildReport(server::ShardServer& node) {
   const store::Membership membership = GetMembership(*state, id);
   size_t cluster_slice_count = 0;
   for (const auto& [slice, record] : state->slices) cluster_slice_count += record.removed ? 0 : 1;
+  const absl::Status program = node.GetProgramStatus();
   const bool uses_bgp_fabric = node.GetConfig().core.slice_addresses.has_value();
   return AddCommonFields(
       node, status,
@@ -143,7 +144,8 @@ absl::StatusOr<json> BuildReport(server::ShardServer& node) {
        {"uplink_problem", ToMessageOrNull(status.uplink)},
        {"relayed_hosts", relayed_hosts},
        {"unreachable_hosts", unreachable_hosts},
-       {"xdp", node.GetConfig().uses_xdp},
+       {"xdp", node.GetConfig().uses_xdp && program.ok()},
+       {"xdp_problem", ToMessageOrNull(program)},
        {"adapted_timing", node.GetAdaptedTiming()},
        {"incarnation", node.GetIncarnation()},
        {"map_version", status.map_version},
@@ -184,6 +186,7 @@ absl::StatusOr<json> BuildReport(server::RouterServer& node) {
                          {"degraded", health == tunnel::PathHealth::kDegraded}});
   }
   const config::RouterConfig& config = node.GetConfig();
+  const absl::Status program = node.GetProgramStatus();
   const bool has_device = !config.uplink.name.empty();
   const absl::Status uplink_status =
       has_device ? node.GetUplinkStatus() : MakeFailedPrecondition("uplink.device is not set");
@@ -196,7 +199,8 @@ absl::StatusOr<json> BuildReport(server::RouterServer& node) {
        {"impaired", status.is_impaired},
        {"has_uplink", uplink_status.ok()},
        {"uplink_problem", ToMessageOrNull(uplink_status)},
-       {"xdp", config.uses_xdp},
+       {"xdp", config.uses_xdp && program.ok()},
+       {"xdp_problem", ToMessageOrNull(program)},
        {"routed_slice_count", routed_slice_count},
        {"routes", std::move(routes)},
        {"next_hops", std::move(next_hops)}});

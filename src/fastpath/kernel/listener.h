@@ -6,7 +6,7 @@
 
 namespace shardnat::fastpath {
 
-// Which datagrams the XDP program takes for the tunnel's. Constant while it runs.
+// Which datagrams the XDP program takes for the tunnel's.
 struct alignas(uint64_t) Listener {
   Ipv4Address address;  // The shard's own. It is also the source of deliveries.
   // The slices' tunnel addresses, to which hosts send on a BGP fabric. There may be none.

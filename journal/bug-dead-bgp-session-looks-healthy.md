@@ -1,0 +1,17 @@
+# A dead BGP session looked healthy
+
+**Found by** a model tester of the hosts and routers. For shards it was a documented limit.
+
+**Symptom.** After BIRD had crashed or hung on all routers, no reply passed and `status` was healthy. A shard of the BGP fabric without BIRD kept its slices, and its buddy relayed for as long.
+
+**Cause.** A router inferred the session from the default route, which only a running BIRD removes. A shard did not look at all.
+
+**Fix.** Both look for an established TCP connection of port 179 in the kernel's socket table, and have no uplink without one. A shard then hands over. A router requires it
+once it has seen one, or if a BGP daemon has installed its route, so that static routes still work. Asking BIRD would tie the nodes to one daemon, and need access to its control socket.
+A hung daemon's peer closes the connection after the hold time. The kernel then completes the peer's new handshakes, so sockets that no process has accepted do not count.
+
+**Cost.** One read of `/proc/net/tcp` a second. A shard of the BGP fabric is not ready until its session is up.
+
+**Not covered.** Any BGP session of the machine counts, and a session whose routes the peer filters looks healthy.
+
+**Test.** `test_router_reports_the_failure_of_its_routing_daemon` and `test_shard_without_a_bgp_session_hands_over`.

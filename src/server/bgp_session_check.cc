@@ -1,0 +1,40 @@
+#include "server/bgp_session_check.h"
+
+#include <vector>
+
+#include "absl/strings/str_split.h"
+#include "base/status.h"
+#include "os/file.h"
+
+namespace shardnat::server {
+
+bool HasBgpConnection(std::string_view socket_table) {
+  enum Column : uint8_t { kLocalEndpoint = 1, kRemoteEndpoint = 2, kState = 3, kInode = 9 };
+  constexpr std::string_view kPortSuffix = ":00B3";  // 179.
+  constexpr std::string_view kEstablished = "01";
+  for (const absl::string_view line :
+       absl::StrSplit(absl::string_view(socket_table.data(), socket_table.size()), '\n')) {
+    const std::vector<std::string> row = absl::StrSplit(line, ' ', absl::SkipEmpty());
+    // The kernel also completes handshakes for a daemon that hangs. Those sockets have no inode.
+    if (row.size() > kInode && row[kState] == kEstablished && row[kInode] != "0" &&
+        (row[kLocalEndpoint].ends_with(kPortSuffix) || row[kRemoteEndpoint].ends_with(kPortSuffix)))
+      return true;
+  }
+  return false;
+}
+
+absl::Status BgpSessionCheck::CheckSession(Time now) {
+  constexpr size_t kMaxTableSize = 64 << 20;
+  if (now - 1s < last_success_time_) return absl::OkStatus();
+  for (const char* path : {"/proc/thread-self/net/tcp", "/proc/thread-self/net/tcp6"}) {
+    const absl::StatusOr<std::string> table = os::ReadFile(path, kMaxTableSize);
+    if (absl::IsNotFound(table.status())) continue;  // The kernel has no IPv6.
+    RETURN_IF_ERROR(table.status());
+    if (!HasBgpConnection(*table)) continue;
+    last_success_time_ = now;
+    return absl::OkStatus();
+  }
+  return MakeFailedPrecondition("no BGP session is established; check the routing daemon");
+}
+
+}  // namespace shardnat::server

@@ -1,0 +1,111 @@
+"""Routes, addresses and BGP sessions whose failure a node must notice."""
+
+import contextlib
+import os
+import signal
+import time
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import XDP_OPTIONS, run_command
+from harness.waiting import wait_until
+
+SHARD = "shard-0"
+BORDER = "border-0"
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(shards=3, routers=1, hosts=1, tenants=1)
+
+
+def run_ip_commands(cluster, node, *commands):
+    cluster.run_in(node, "ip", "-batch", "-", input="\n".join(commands) + "\n")
+
+
+def wait_for_uplink_problem(cluster, node, cause):
+    wait_until(lambda: cause in (cluster.get_node_status(node).get("uplink_problem") or ""),
+               f"{node} reports {cause!r}", 15)
+
+
+def wait_for_uplink(cluster, node):
+    wait_until(lambda: cluster.get_node_status(node).get("has_uplink"), f"{node} has an uplink", 15)
+
+
+def connect_to_border(cluster):
+    """Adds eth1 to the shard, and its peer `shard` to the border router."""
+    namespace = cluster.description["namespace_prefix"] + BORDER
+    run_ip_commands(cluster, SHARD, f"link add eth1 up type veth peer name shard netns {namespace}")
+    run_ip_commands(cluster, BORDER, "link set shard up")
+
+
+def test_every_gateway_of_a_multipath_route_is_probed(cluster):
+    gateways = [cluster.describe_node(BORDER)["address"], "100.64.9.9"]
+    run_ip_commands(cluster, SHARD, f"neighbor add {gateways[1]} lladdr 02:00:00:00:09:09 dev eth0")
+    # Equal weights put each hash into one half, so one of the two orders selects the live gateway.
+    for first, second in (gateways, reversed(gateways)):
+        run_ip_commands(cluster, SHARD,
+                        f"route replace default nexthop via {first} nexthop via {second}")
+        wait_for_uplink_problem(cluster, SHARD, f"{gateways[1]} does not answer")
+        run_ip_commands(cluster, SHARD, f"route replace default via {gateways[0]}")
+        wait_for_uplink(cluster, SHARD)
+
+
+def test_ipv6_next_hop_is_probed(cluster):
+    connect_to_border(cluster)
+    for node, device, address in ((SHARD, "eth1", "fe80::2"), (BORDER, "shard", "fe80::1")):
+        cluster.run_in(node, "sysctl", f"net.ipv6.conf.{device}.disable_ipv6=0")
+        run_ip_commands(cluster, node, f"address add {address}/64 dev {device} nodad")
+    run_ip_commands(cluster, SHARD, "route replace 0.0.0.0/0 via inet6 fe80::3 dev eth1")
+    wait_for_uplink_problem(cluster, SHARD, "fe80::3")
+    run_ip_commands(cluster, SHARD, "route replace 0.0.0.0/0 via inet6 fe80::1 dev eth1")
+    wait_for_uplink(cluster, SHARD)
+
+
+def test_probes_follow_a_change_of_the_uplinks_address(cluster):
+    connect_to_border(cluster)
+    run_ip_commands(cluster, BORDER, "address add 192.0.2.1/24 dev shard")
+    run_ip_commands(cluster, SHARD, "address add 192.0.2.10/24 dev eth1",
+                    "route replace default via 192.0.2.1")
+    time.sleep(0.5)  # The prober uses the first address.
+    run_ip_commands(cluster, SHARD, "address delete 192.0.2.10/24 dev eth1")
+    wait_for_uplink_problem(cluster, SHARD, "no route")
+    run_ip_commands(cluster, SHARD, "address add 192.0.2.11/24 dev eth1",
+                    "route replace default via 192.0.2.1")
+    wait_for_uplink(cluster, SHARD)
+
+
+def find_bird_pid(cluster, node):
+    pids = run_command("ip", "netns", "pids", cluster.description["namespace_prefix"] + node)
+    for pid in pids.stdout.split():
+        with contextlib.suppress(FileNotFoundError):
+            if Path(f"/proc/{pid}/comm").read_text() == "bird\n":
+                return int(pid)
+    raise LookupError(f"no BIRD runs on {node}")
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=["crash", "hang"])
+def test_router_reports_the_failure_of_its_routing_daemon(cluster, signal_number):
+    pid = find_bird_pid(cluster, "router-0")
+    os.kill(pid, signal_number)
+    try:
+        wait_for_uplink_problem(cluster, "router-0", "no BGP session")
+        assert cluster.get_status()["state"] == "critical"
+    finally:
+        if signal_number == signal.SIGSTOP:
+            os.kill(pid, signal.SIGCONT)
+    if signal_number == signal.SIGSTOP:
+        wait_for_uplink(cluster, "router-0")
+
+
+@pytest.mark.skipif(bool(XDP_OPTIONS), reason="the BGP fabric requires XDP")
+def test_shard_without_a_bgp_session_hands_over(start_cluster, start_traffic):
+    cluster = start_cluster(shards=3, hosts=1, tenants=1, fabric="bgp")
+    traffic = start_traffic(cluster)
+    traffic.open_flows(48)
+    os.kill(find_bird_pid(cluster, SHARD), signal.SIGKILL)
+    wait_for_uplink_problem(cluster, SHARD, "no BGP session")
+    cluster.wait_until_healthy(without=[SHARD])
+    traffic.open_flows(48)
+    traffic.audit_flows()
