@@ -115,7 +115,9 @@ void HostedSlice::PublishLease() {
 Time HostedSlice::PollFastSlice() {
   PublishLease();
   const store::SliceRecord& record = replica_.GetRecord();
-  return fast_slice_.Poll(context_.now, record.buddy, [&](Bytes message) {
+  // At the end of a handoff this replica is still the owner, and the record names it as the buddy.
+  const auto buddy = record.owner.shard == context_.config.id ? record.buddy : std::nullopt;
+  return fast_slice_.Poll(context_.now, buddy, [&](Bytes message) {
     if (wire::Link* link = context_.UsePeerLink(record.id, fast_slice_.GetRequestDestination())) {
       link->SendMessage(wire::FrameType::kActivity, message);
     }
