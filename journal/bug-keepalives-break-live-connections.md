@@ -36,6 +36,9 @@ a segment overrule the server's RST although the VM had queued it earlier, which
   takeover missed and whose entry was evicted, or whose VM has moved since.
 - An abandoned connect looks like a pending one. After a lagging takeover it lasts 80 s, where a probe of the VM ended it in 15 s.
 
+The change also ends two ways in which a closed connection outlived a minute: a silent VM, and a restart of the agent after a simultaneous close.
+The rest has no fix under the rule, because only a segment could ask the VM: `KeepaliveTest.ConnectionThatClosedUnnoticedEndsAfterAMove` shows it.
+
 ## Tests
 
 `tests/e2e/test_keepalives.py`, `ProbeResponderTest` and `KeepaliveTest`. The simulator reports any probe that reaches an endpoint.

@@ -40,14 +40,23 @@ FlowSpec MakeFixedPortSpec(const OwnershipScenario& sim, Protocol protocol) {
   return spec;
 }
 
-void ExpectOnlyExactResetToClose(Duration idle_duration) {
-  SCOPED_TRACE(FormatDuration(idle_duration));
+void ExpectOnlyExactResetToClose(bool is_crash, bool is_data_acked, Duration idle_duration) {
+  SCOPED_TRACE(fmt::format("is_crash {}, is_data_acked {}, idle for {}", is_crash, is_data_acked,
+                           FormatDuration(idle_duration)));
   OwnershipScenario sim(GetOptions());
   RawFlow flow(sim, MakeFixedPortSpec(sim, Protocol::kTcp));
-  flow.ExchangePacket(Side::kServer, {.sequence = 1, .ack = 1, .payload = "data"});
-  flow.SendPacket(Side::kVm, flow.BuildPacket(Side::kVm, {.sequence = 1, .ack = 5}));
+  flow.SendPacket(Side::kServer,
+                  flow.BuildPacket(Side::kServer, {.sequence = 1, .ack = 1, .payload = "data"}));
+  if (is_data_acked) {
+    sim.RunFor(10ms);
+    flow.SendPacket(Side::kVm, flow.BuildPacket(Side::kVm, {.sequence = 1, .ack = 5}));
+  }
   sim.RunFor(idle_duration);
-  ASSERT_TRUE(sim.administrator().EvacuateShard(kShardA).ok());
+  if (is_crash) {
+    sim.cluster().CrashNode(kShardA);
+  } else {
+    ASSERT_TRUE(sim.administrator().EvacuateShard(kShardA).ok());
+  }
   ASSERT_TRUE(sim.WaitForRole(kShardB, Role::kOwner));
   sim.RunFor(100ms);
   for (const uint32_t sequence : {4U, 6U, 1U << 31, 5U}) {
@@ -57,9 +66,12 @@ void ExpectOnlyExactResetToClose(Duration idle_duration) {
   }
 }
 
-TEST(CheckpointTest, NewOwnerVerifiesAServersResetAfterAHandoff) {
-  for (const Duration idle_duration : {1ms, 4ms, 6ms, 1000ms}) {
-    ExpectOnlyExactResetToClose(idle_duration);
+TEST(CheckpointTest, NewOwnerVerifiesAServersResetOfAnIdleFlow) {
+  for (const bool is_data_acked : {false, true}) {
+    ExpectOnlyExactResetToClose(/*is_crash=*/true, is_data_acked, nat::kCheckpointDelay + 10ms);
+    for (const Duration idle_duration : {1ms, 4ms, 6ms, 1000ms}) {
+      ExpectOnlyExactResetToClose(/*is_crash=*/false, is_data_acked, idle_duration);
+    }
   }
 }
 
@@ -251,8 +263,12 @@ TEST(CheckpointTest, ReplayedResetDoesNotCloseATupleWhoseReuseWasForgotten) {
   sim.cluster().CrashNode(kShardA);
   sim.RunFor(200ms);
   constexpr uint32_t kOldSequence = 900'000'000;
-  flow.ExchangePacket(Side::kVm, {.sequence = kOldSequence, .ack = kOldSequence});
-  flow.ExchangePacket(Side::kVm, {.tcp_flags = kRst, .sequence = kOldSequence});
+  for (const packet::PacketSpec& spec :
+       {packet::PacketSpec{.sequence = kOldSequence, .ack = kOldSequence},
+        {.tcp_flags = kRst, .sequence = kOldSequence}}) {
+    SendCopyBehindHost(sim, Node::Host(0), sim.GetVm().id, flow.BuildPacket(Side::kVm, spec));
+  }
+  sim.traffic().TakeRawPackets();
   sim.RunFor(2 * kClosedTimeout);
   EXPECT_TRUE(flow.IsTranslated(Side::kServer, {.sequence = 1, .ack = 1}));
 }

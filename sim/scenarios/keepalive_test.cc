@@ -1,5 +1,7 @@
 // The keepalives with which a new owner finds the connections that closed unnoticed.
 
+#include <gtest/gtest-spi.h>
+
 #include "sim/dead_sessions.h"
 #include "sim/scenarios/ownership_scenario.h"
 #include "sim/scenarios/raw_flow.h"
@@ -104,6 +106,21 @@ TEST(KeepaliveTest, UnansweredSynsEndAfterADelayedTakeover) {
   ExpectDeadSessionsToEnd(sim, 60s);
 }
 
+TEST(KeepaliveTest, PendingConnectOnAnOpenSessionHasItsWholeTimeout) {
+  Options options;
+  options.shard.slice.nat.timeouts.tcp_opening = 5s;  // The delay of the first keepalive.
+  OwnershipScenario sim(options);
+  FlowSpec spec = sim.MakeFlowSpec();
+  spec.inside_port = 40'000;
+  RawFlow flow(sim, spec);
+  sim.RunFor(3s);
+  flow.ExchangePacket(Side::kServer, {.tcp_flags = kRst, .sequence = 77});
+  flow.ExchangePacket(Side::kVm, {.tcp_flags = packet::tcp::kSyn, .sequence = 1'000'000});
+  sim.RunFor(4985ms);
+  ASSERT_EQ(sim.cluster().GetCounter(kAllShards, "shard.keepalive_sent"), 1);
+  EXPECT_EQ(sim.cluster().ListSessions(kShardA, kSlice).at(0).state, "established");
+}
+
 TEST(KeepaliveTest, ConnectionWhoseSynAckAnEarlierOwnerDeliversAfterAKeepaliveStays) {
   OwnershipScenario sim;
   FlowSpec spec = sim.MakeFlowSpec();
@@ -152,6 +169,46 @@ TEST(KeepaliveTest, ResetAfterLostDataEndsASessionWithoutATakeover) {
   sim.RunFor(100ms);
   ASSERT_EQ(flow.undelivered_count, 1);
   ExpectDeadSessionsToEnd(sim, 20s);
+}
+
+TEST(KeepaliveTest, ResetAfterUnacknowledgedDataEndsASessionAfterTheClosedTimeout) {
+  OwnershipScenario sim;
+  FlowSpec spec = sim.MakeFlowSpec();
+  spec.inside_port = 40'000;
+  RawFlow flow(sim, spec);
+  sim.RunFor(3s);
+  flow.ExchangePacket(Side::kServer, {.sequence = 1, .ack = 1, .payload = "data"});
+  flow.ExchangePacket(Side::kServer, {.tcp_flags = kRst, .sequence = 5});
+  sim.RunFor(9900ms);
+  EXPECT_EQ(CountSessions(sim), 1);
+  sim.RunFor(1s);
+  EXPECT_EQ(CountSessions(sim), 0);
+}
+
+// A NAT in the VM answers a segment that it finds invalid at that segment's acknowledgment number.
+TEST(KeepaliveTest, ResetBehindTheVmsDataEndsASessionOnlyIfTheServerLacksThatData) {
+  for (const bool has_server_data : {true, false}) {
+    OwnershipScenario sim;
+    FlowSpec spec = sim.MakeFlowSpec();
+    spec.inside_port = 40'000;
+    RawFlow flow(sim, spec);
+    sim.RunFor(3s);
+    flow.ExchangePacket(Side::kVm, {.sequence = 1, .ack = 1, .payload = "data"});
+    flow.ExchangePacket(Side::kVm, {.tcp_flags = kRst, .sequence = 1});
+    if (has_server_data) flow.ExchangePacket(Side::kServer, {.sequence = 1, .ack = 5});
+    sim.RunFor(has_server_data ? 10min : 11s);
+    EXPECT_EQ(CountSessions(sim), has_server_data ? 1 : 0);
+  }
+}
+
+// A known issue: the new host has seen no segment, and only a segment could ask the VM.
+TEST(KeepaliveTest, ConnectionThatClosedUnnoticedEndsAfterAMove) {
+  OwnershipScenario sim;
+  CloseConnectionsUnnoticed(sim);
+  TakeOver(sim);
+  sim.cluster().MoveVm(sim.GetVm(), Node::Host(1));
+  sim.RunFor(1min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(CountSessions(sim), 1), "CountSessions");
 }
 
 TEST(KeepaliveTest, AnyLaterSegmentCancelsAReportedClose) {
@@ -218,6 +275,25 @@ TEST(KeepaliveTest, AckOfADelayedSegmentAfterALostKeepaliveRefreshesTheSession) 
       flow.BuildPacket(Side::kVm, {.tcp_flags = packet::tcp::kAck, .sequence = 1, .ack = 1}));
   sim.RunFor(19'900ms);
   EXPECT_EQ(CountSessions(sim), 1);
+}
+
+// A packet during the swap leaves a checkpoint that the previous owner must send after it.
+TEST(KeepaliveTest, HandoffUnderTrafficSendsNoneAndDelaysNoExpiry) {
+  Options options;
+  options.shard.slice.nat.timeouts.udp = 8s;
+  OwnershipScenario sim(options);
+  sim.ConnectFlow(sim.MakeFlowSpec());
+  const Flow& idle = sim.ConnectFlow(sim.MakeFlowSpec(packet::Protocol::kUdp));
+  const Flow& busy = sim.ConnectFlow(sim.MakeFlowSpec(packet::Protocol::kIcmp));
+  sim.RunFor(1s);
+  for (Duration delay = 0s; delay < 100ms; delay += 50us) {
+    sim.ScheduleAfter(delay, [&] { sim.traffic().SendPacket(busy, Side::kVm); });
+  }
+  ASSERT_TRUE(sim.administrator().EvacuateShard(kShardA).ok());
+  sim.RunFor(idle.expiry_time + 500ms - sim.now());
+  EXPECT_EQ(sim.GetOwner(kSlice), kShardB);
+  EXPECT_EQ(CountSessions(sim), 2);
+  EXPECT_EQ(sim.cluster().GetCounter(kAllShards, "shard.keepalive_sent"), 0);
 }
 
 TEST(KeepaliveTest, HandoffAloneSendsNone) {

@@ -62,14 +62,15 @@ bool PacketTracker::TrackProbeAnswer(Time now, Session& session,
                                      const packet::ConnectionProbe& answer) {
   // A connect that the VM has abandoned looks like a pending one. The probes continue until its
   // timeout, so that no SYN-ACK that is still in transit can lead to a close.
-  if (answer.report.state == packet::ConnectionState::kOpening &&
-      lifetimes_.GetIdleDuration(now, session) <
-          lifetimes_.GetTimeouts(session.tenant).tcp_opening) {
-    return false;
-  }
+  const bool is_opening = answer.report.state == packet::ConnectionState::kOpening;
+  const Tick opening_end_tick = GetDeadlineTick(lifetimes_.GetLastPacketTick(session),
+                                                lifetimes_.GetTimeouts(session.tenant).tcp_opening);
+  if (is_opening && ToTick(now) < opening_end_tick) return false;
   if (!probes_.TryRecordAnswer(session, answer.id)) return false;
+  // The closed timeout counts from the closing segment if that has passed, and otherwise from now.
+  const bool has_seen_close = session.tcp_tracker.HasUnverifiedClose() && !is_opening;
   const FlowState state = session.tcp_tracker.ApplyReport(session.flow_state, answer.report);
-  if (IsClosed(state)) RecordPacket(now, session, ToTick(now));  // Starts the closed timeout.
+  if (IsClosed(state) && !has_seen_close) RecordPacket(now, session, ToTick(now));
   if (state != session.flow_state) {
     ChangeFlowState(now, session, state);
   } else {

@@ -56,9 +56,12 @@ Tick ProbeSchedule::GetProbeTick(const Session& session) const {
   // A handoff loses the previous owner's schedule for the second probe after a FIN.
   const bool needs_first_probe = lifetimes_.IsOlderThanTakeover(session) ||
                                  (session.flow_state & (kOutboundFinished | kInboundFinished)) != 0;
-  if (session.tcp_tracker.HasUnverifiedClose() || (ack_count == 0 && needs_first_probe)) {
-    return idle_start + first_delay_tick_count_;
+  if (session.tcp_tracker.HasUnverifiedClose()) {
+    // The answer precedes the end of the closed timeout.
+    const Duration closed_timeout = lifetimes_.GetTimeouts(session.tenant).tcp_closed;
+    return idle_start + std::min(first_delay_tick_count_, ToTickCount(closed_timeout / 2));
   }
+  if (ack_count == 0 && needs_first_probe) return idle_start + first_delay_tick_count_;
   if (ack_count != 1) return kNeverTick;
   return std::max(idle_start, GetState(session).ack_tick) + second_delay_tick_count_;
 }

@@ -275,7 +275,12 @@ bool TcpTracker::IsResetAcceptable(FlowState state, const PacketView& segment,
   if (sender == kRemote && (state & kAnswered) == 0) return AcknowledgesSyn(segment);
   if (!HasFlag(kSequenceKnown, sender)) return sender == kRemote && AcknowledgesSyn(segment);
   const uint32_t sequence = segment.GetTcpSequence();
-  return sequence == contiguous_end_[sender] || sequence == last_acked_[sender];
+  // A bare RST behind the VM's data may come from a NAT in the VM, whose connection continues if
+  // the remote endpoint has that data.
+  const bool may_be_ignored =
+      sender == kVm && (state & kAnswered) != 0 && !segment.HasTcpFlag(tcp::kAck);
+  return sequence == contiguous_end_[sender] ||
+         (sequence == last_acked_[sender] && !may_be_ignored);
 }
 
 bool TcpTracker::AcknowledgesSyn(const PacketView& segment) const {

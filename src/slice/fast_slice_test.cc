@@ -243,7 +243,7 @@ TEST_F(FastSliceTest, CloseOnTheBuddyMakesTheOwnerAskTheHost) {
   RunFor(60s);
   EXPECT_TRUE(owner_->replica.deliveries.empty());
   EXPECT_EQ(SendFromServer(*buddy_, tcp::kRst, 1, 0), Counter::kInboundTranslated);
-  RunFor(10s);
+  RunFor(6s);
   ASSERT_FALSE(owner_->replica.deliveries.empty());
   const packet::PacketView query = owner_->replica.deliveries.back().GetView();
   packet::ConnectionProbe probe = packet::ReadConnectionProbe(query).value();
@@ -255,7 +255,7 @@ TEST_F(FastSliceTest, CloseOnTheBuddyMakesTheOwnerAskTheHost) {
           packet::IcmpError::kReachabilityAnswer,
           {kTenant, query.flow_protocol, query.flow_destination, query.flow_source}, {}, buffer, 0s,
           probe));
-  ExpectExpiryAfter(kTimeouts.tcp_closed);
+  ExpectExpiryAfter(kTimeouts.tcp_closed - 6s);
 }
 
 TEST_F(FastSliceTest, AnsweredDnsQueryHasTheShortTimeout) {
