@@ -62,8 +62,7 @@ A takeover is such a write, so this could break the 3 s of P1.
 - The probe covers what `require-leader` would, and a paused member too. Progress notifications are
   unused, so their bugs do not apply. A canceled watch leads to a listing, now tested.
 - Every write is conditional, so a hedged or late duplicate changes nothing.
-- Before 3.4.31 a slow watch can lose events in a compaction. If later events arrive, nothing notices
-  until the next listing. The state may be arbitrarily stale by design, but a tenant's cap could be missed.
+- Before 3.4.31 a slow watch can lose events in a compaction; see [bug-watch-loses-events.md](bug-watch-loses-events.md).
 - The HTTP 500 "unexpected EOF" that once failed `cluster up` did not recur in 1,500 listings, and its
   cause is unknown. The retry stays.
 - Every change lists all keys first, so setting N tenants' caps costs N²/200 key reads.

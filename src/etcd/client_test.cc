@@ -320,6 +320,21 @@ TEST_F(ClientTest, WatchThatFallsBehindTheStoreListsAgain) {
   EXPECT_TRUE(WaitUntil([](const auto& state) { return state.revision == 2; }));
 }
 
+// To the watcher, a write outside its range looks like an event that etcd has lost.
+TEST_F(ClientTest, WatchThatSkipsARevisionListsAgain) {
+  SetSessionCap(*client_, 7);
+  StartWatch();
+  store::RecordTable<store::TenantRecord> initial_tenants;
+  ASSERT_TRUE(WaitUntil([&](const auto& state) {
+    initial_tenants = state.tenants;
+    return true;
+  }));
+  Execute({.writes = {{"key outside the watched range", "1"}}});
+  Execute({.writes = {store::EncodeRecord(store::SliceRecord{})}});
+  EXPECT_TRUE(WaitUntil(
+      [&](const auto& state) { return !state.tenants.SharesStorageWith(initial_tenants); }));
+}
+
 TEST_F(ClientTest, WatchSeesChangesAndDataLoss) {
   StartWatch();
   ASSERT_TRUE(WaitUntil([](const auto& state) { return state.tenants.size() == 0; }));

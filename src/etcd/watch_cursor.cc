@@ -25,9 +25,10 @@ absl::StatusOr<EntryBatch> WatchCursor::Advance(std::vector<WatchEvent> events) 
                      revision_);
   }
   std::erase_if(events, [&](const WatchEvent& event) { return event.revision <= revision_; });
-  if (!events.empty()) {
-    last_event_ = events.back();
-    revision_ = events.back().revision;
+  if (!events.empty()) last_event_ = events.back();
+  for (const WatchEvent& event : events) {
+    has_gap_ |= event.revision > revision_ + 1;
+    revision_ = event.revision;
   }
   EntryBatch batch{revision_};
   for (WatchEvent& event : events) batch.entries.push_back(std::move(event.entry));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 
 #include "etcd/messages.h"
 
@@ -13,7 +14,7 @@ class WatchCursor {
   // Starts after `listing`. The first watch starts at revision() + 1.
   explicit WatchCursor(const EntryBatch& listing);
 
-  // Every write up to this revision has been delivered.
+  // Every write up to this revision has been delivered, unless TakeGap() reports otherwise.
   store::Revision revision() const { return revision_; }
 
   // Returns the start revision for a watch that replaces an interrupted one. That watch repeats the
@@ -24,10 +25,15 @@ class WatchCursor {
   // kDataLoss if a resumed watch does not repeat the last known write.
   absl::StatusOr<EntryBatch> Advance(std::vector<WatchEvent> events);
 
+  // Returns whether Advance() has passed a revision without an event since the last call. That is a
+  // write to another prefix, or an event that etcd before 3.4.31 has lost in a compaction.
+  bool TakeGap() { return std::exchange(has_gap_, false); }
+
  private:
   store::Revision revision_;
   std::optional<WatchEvent> last_event_;
   bool needs_verification_ = false;
+  bool has_gap_ = false;
 };
 
 }  // namespace shardnat::etcd

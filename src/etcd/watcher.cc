@@ -95,6 +95,7 @@ void Watcher::StartWatch(store::Revision start_revision) {
 absl::Status Watcher::HandleWatchLine(std::string_view line) {
   ASSIGN_OR_RETURN(std::vector<WatchEvent> events, DecodeWatchResponse(line));
   ASSIGN_OR_RETURN(const EntryBatch changes, cursor_.Advance(std::move(events)));
+  if (cursor_.TakeGap()) ScheduleListing();
   if (changes.entries.empty()) return absl::OkStatus();
   state_ = builder_.ApplyChanges(changes.revision, changes.entries);
   on_state_(state_);

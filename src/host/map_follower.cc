@@ -1,11 +1,26 @@
 #include "host/map_follower.h"
 
 namespace shardnat::host {
+namespace {
+
+// A needless rollback costs only a fetch, because a packet reaches its session under any version.
+constexpr Duration kRollbackDelay = 3s;
+
+}  // namespace
 
 void MapFollower::HandleOffer(Time now, MapVersion version, Random& random) {
-  if (version <= highest_offered_version_) return;
+  if (version == 0) return;
+  if (version < highest_offered_version_) {
+    first_lower_offer_time_ = std::min(first_lower_offer_time_, now);
+    if (now < first_lower_offer_time_ + kRollbackDelay) return;
+    replaced_map_ = map();
+    client_ = placement::MapClient(placement::MapDetail::kHomesOnly);
+    scheduled_fetches_.clear();
+  }
+  first_lower_offer_time_ = kNever;
+  if (version == highest_offered_version_) return;
   highest_offered_version_ = version;
-  if (map() == nullptr) return client_.RequireVersion(version);
+  if (client_.map() == nullptr) return client_.RequireVersion(version);
   scheduled_fetches_[now + Duration(random.DrawBelow(max_delay_.count() + 1))] = version;
 }
 

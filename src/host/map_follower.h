@@ -14,10 +14,13 @@ class MapFollower {
   explicit MapFollower(Duration max_delay) : max_delay_(max_delay) {}
 
   // Null until the first map is complete.
-  const placement::MapPointer& map() const { return client_.map(); }
-  MapVersion GetVersion() const { return placement::GetVersion(client_.map()); }
+  const placement::MapPointer& map() const {
+    return client_.map() != nullptr ? client_.map() : replaced_map_;
+  }
+  MapVersion GetVersion() const { return placement::GetVersion(map()); }
 
-  // Schedules a fetch if a server has a `version` that no server has offered before.
+  // Schedules a fetch if a server has a `version` that no server has offered before. If all
+  // servers keep offering lower versions, as after a restore of the store, it fetches theirs.
   void HandleOffer(Time now, MapVersion version, Random& random);
   // Returns whether `chunk` completed a newer map.
   bool HandleChunk(Bytes chunk) { return client_.HandleChunk(chunk); }
@@ -32,7 +35,9 @@ class MapFollower {
 
   const Duration max_delay_;
   placement::MapClient client_{placement::MapDetail::kHomesOnly};
+  placement::MapPointer replaced_map_;  // Serves until `client_` has a map again.
   MapVersion highest_offered_version_ = 0;
+  Time first_lower_offer_time_ = kNever;  // Since the last offer of the highest version.
   std::map<Time, MapVersion> scheduled_fetches_;
 };
 

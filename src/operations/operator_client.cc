@@ -8,6 +8,7 @@
 #include "os/clock.h"
 #include "os/network_namespace.h"
 #include "os/parallel.h"
+#include "os/polling.h"
 
 namespace shardnat::operations {
 namespace {
@@ -16,11 +17,30 @@ constexpr Duration kMinStatusTimeout = 200ms;  // For the shards that only etcd 
 // Longer than the replicas disagree during a handoff.
 constexpr Duration kInconsistencyDelay = 100ms;
 constexpr Duration kDiscoveryTimeout = 2s;
+constexpr Duration kRepairTimeout = 5s;
 constexpr size_t kMaxParallelCallCount = 256;
 
 bool WasRemoved(const store::ClusterState& state, ShardId shard) {
   const store::ShardIntent* intent = state.intents.Find(shard);
   return intent != nullptr && intent->membership == store::Membership::kRemoved;
+}
+
+absl::Status MakeLostDataError() {
+  return absl::UnavailableError(
+      "etcd has lost data that the shards have yet to write back; repeat the command once "
+      "`shardnat status` lists no problem of etcd");
+}
+
+// Whether `state`, which was read after `status`, lacks a map or slice that a node had reported.
+bool IsBehind(const store::ClusterState& state, const ClusterStatus& status) {
+  const MapVersion version = placement::GetVersion(state.map);
+  const auto has_newer_map = [&](const NodeStatus& node) { return node.GetMapVersion() > version; };
+  const auto is_missing = [&](const SliceStatus& slice) {
+    return state.slices.Find(slice.id) == nullptr;
+  };
+  // Routers report their shards' version, and operator.toml need not list the shards.
+  return status.map_version > version || std::ranges::any_of(status.routers, has_newer_map) ||
+         std::ranges::any_of(status.slices, is_missing);
 }
 
 }  // namespace
@@ -52,18 +72,39 @@ absl::StatusOr<store::ClusterStatePointer> OperatorClient::ReadState(Duration ti
                    store_->ReadState(timeout, etcd::ListingScope::kWithoutTenants));
   NodeAddresses addresses = config_.nodes;
   std::set<std::string> removed_shards;
+  const std::lock_guard lock(mutex_);
   for (const auto& [shard, registration] : state->registrations) {
     const absl::StatusOr<admin::Address> address = admin::ParseAddress(registration.admin_address);
-    if (WasRemoved(*state, shard)) {
+    if (WasRemoved(*state, shard) && !included_shards_.contains(shard)) {
       removed_shards.insert(ToString(shard));
     } else if (address.ok()) {
       addresses.emplace(ToString(shard), *address);
     }
   }
-  const std::lock_guard lock(mutex_);
   addresses_ = std::move(addresses);
   removed_shards_ = std::move(removed_shards);
   return state;
+}
+
+void OperatorClient::IncludeShards(std::span<const ShardId> shards) {
+  const std::lock_guard lock(mutex_);
+  included_shards_.insert(shards.begin(), shards.end());
+}
+
+absl::StatusOr<store::ClusterStatePointer> OperatorClient::ApplyCheckedChange(
+    const etcd::Client::Planner& planner) {
+  ClusterStatus status;
+  RETURN_IF_ERROR(os::RetryWhileUnavailable(kRepairTimeout, kInconsistencyDelay, [&] {
+    status = GetStatus();
+    const bool is_repairing = std::ranges::any_of(status.shards, &ShardStatus::is_ahead_of_store);
+    return is_repairing ? MakeLostDataError() : absl::OkStatus();
+  }));
+  // etcd can also return without its data after that query.
+  return store_->ApplyChange(
+      [&](const store::ClusterState& state) -> absl::StatusOr<store::Transaction> {
+        if (IsBehind(state, status)) return MakeLostDataError();
+        return planner(state);
+      });
 }
 
 NodeAddresses OperatorClient::GetAddresses() {

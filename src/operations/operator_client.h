@@ -52,6 +52,13 @@ class OperatorClient {
   // Queries etcd and all nodes in parallel. Returns within 1 s, whichever of them are silent.
   // If the answers are inconsistent, as during a handoff, it asks the shards and etcd once more.
   ClusterStatus GetStatus();
+  // Makes later queries include `shards`, even if they are removed and operator.toml omits them.
+  void IncludeShards(std::span<const ShardId> shards);
+
+  // Like etcd::Client::ApplyChange(), but fails with kUnavailable while etcd lacks records that a
+  // node has seen. A change that is planned without them would fork the cluster's history.
+  absl::StatusOr<store::ClusterStatePointer> ApplyCheckedChange(
+      const etcd::Client::Planner& planner);
 
  private:
   explicit OperatorClient(OperatorConfig config)
@@ -66,6 +73,7 @@ class OperatorClient {
   std::mutex mutex_;
   NodeAddresses addresses_;               // Guarded by mutex_.
   std::set<std::string> removed_shards_;  // Guarded by mutex_.
+  std::set<ShardId> included_shards_;     // Guarded by mutex_.
 };
 
 }  // namespace shardnat::operations

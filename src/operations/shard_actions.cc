@@ -148,7 +148,7 @@ absl::Status RemoveShard(OperatorClient& client, ShardId shard, bool discard_ses
   const auto plan = [&](const ClusterState& state) {
     return PlanRemoval(state, shard, discard_sessions);
   };
-  absl::Status status = client.GetStore().ApplyChange(plan).status();
+  absl::Status status = client.ApplyCheckedChange(plan).status();
   if (discard_sessions || !absl::IsFailedPrecondition(status)) return status;
   const std::optional<std::string> sessions = DescribeSessions(client.GetStatus(), shard);
   if (!sessions.has_value()) return status;
@@ -160,13 +160,14 @@ absl::Status RemoveShard(OperatorClient& client, ShardId shard, bool discard_ses
 }  // namespace
 
 absl::Status AddShards(OperatorClient& client, std::span<const ShardId> shards) {
+  client.IncludeShards(shards);
   RETURN_IF_ERROR(os::RetryWhileUnavailable(kRegistrationTimeout, kPollInterval, [&] {
     return CheckShardsCanBeAdded(client.GetStatus(), shards);
   }));
   store::ClusterStatePointer latest;
   for (const ShardId shard : shards) {
     const auto plan = [&](const ClusterState& state) { return PlanSliceCreation(state, shard); };
-    ASSIGN_OR_RETURN(latest, client.GetStore().ApplyChange(plan));
+    ASSIGN_OR_RETURN(latest, client.ApplyCheckedChange(plan));
   }
   // The first shard of a cluster can have no buddy yet, and takes no bucket from another shard.
   if (latest != nullptr && latest->intents.size() > 1) {
@@ -175,7 +176,7 @@ absl::Status AddShards(OperatorClient& client, std::span<const ShardId> shards) 
   WaitForRoutePropagation(client.GetStatus());
   Random random = Random::CreateFromEntropy();
   const auto plan = [&](const ClusterState& state) { return PlanPlacement(state, shards, random); };
-  return client.GetStore().ApplyChange(plan).status();
+  return client.ApplyCheckedChange(plan).status();
 }
 
 absl::Status StartShardAction(OperatorClient& client, ShardAction action,
@@ -188,7 +189,7 @@ absl::Status StartShardAction(OperatorClient& client, ShardAction action,
       return PlanEvacuation(state, shard);
     };
     RETURN_IF_ERROR(action == ShardAction::kRemove ? RemoveShard(client, shard, discard_sessions)
-                                                   : client.GetStore().ApplyChange(plan).status());
+                                                   : client.ApplyCheckedChange(plan).status());
   }
   return absl::OkStatus();
 }

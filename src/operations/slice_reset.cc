@@ -60,7 +60,7 @@ absl::StatusOr<ShardId> ResetSlice(OperatorClient& client, Ipv4Prefix prefix) {
       return store::Transaction();
     return absl::AbortedError("the slice's record has just changed, so a replica is alive");
   };
-  RETURN_IF_ERROR(client.GetStore().ApplyChange(plan).status());
+  RETURN_IF_ERROR(client.ApplyCheckedChange(plan).status());
   return owner;
 }
 

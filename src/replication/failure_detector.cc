@@ -77,8 +77,18 @@ bool FailureDetector::HasRestarted(store::ReplicaId replica) const {
 }
 
 bool FailureDetector::AreBothReplicasLost() const {
-  return !record_.removed && HasRestarted(record_.owner) &&
-         (!record_.buddy || HasRestarted(*record_.buddy));
+  if (record_.removed) return false;
+  if (!record_.buddy) return HasRestarted(record_.owner);
+  // A removed shard may never start again. If it still runs, it cannot renew its lease after the
+  // reset, because the other replica has restarted.
+  const auto is_gone = [&](store::ReplicaId replica) {
+    const store::ShardIntent* intent =
+        context_.environment.GetClusterState().intents.Find(replica.shard);
+    return HasRestarted(replica) ||
+           (intent != nullptr && intent->membership == store::Membership::kRemoved);
+  };
+  return (HasRestarted(record_.owner) && is_gone(*record_.buddy)) ||
+         (HasRestarted(*record_.buddy) && is_gone(record_.owner));
 }
 
 std::optional<WitnessSet::Summary> FailureDetector::QueryWitnesses(

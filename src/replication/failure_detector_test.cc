@@ -262,6 +262,23 @@ TEST_F(ResetTest, FollowsTheRestartOfBothReplicas) {
   EXPECT_EQ(GetCount(Counter::kReset), 1);
 }
 
+TEST_F(ResetTest, FollowsTheRemovalOfOneReplicaAndTheRestartOfTheOther) {
+  CrashShard(kShardB);
+  StartShard(kShardA);
+  RunFor(10s);
+  ASSERT_EQ(GetStoredRecord().epoch, 1);
+  SetIntent(kShardB, store::Membership::kRemoved);
+  ASSERT_TRUE(RunUntilProtected(kShardA, kShardC, 3s));
+  EXPECT_EQ(GetState(kShardA).last_ownership().cause, OwnershipCause::kReset);
+}
+
+TEST_F(ResetTest, RemovedBuddyThatStillRunsTakesOverWithItsSessions) {
+  SetIntent(kShardB, store::Membership::kRemoved);
+  StartShard(kShardA);
+  RunFor(10s);
+  EXPECT_EQ(GetCount(Counter::kReset), 0);
+}
+
 TEST_F(ResetTest, NeverFollowsSilence) {
   GetFaults(kShardB).is_paused = true;
   StartShard(kShardA);

@@ -1,0 +1,18 @@
+# A change of placement forked an etcd that had lost data
+
+**Found by** the simulator, when its operator left out the wait in the replacement procedure. The manual listed it as a limit.
+
+**Symptom.** `shard add` on an empty or restored etcd, before the shards had written their records back, succeeded and gave the new shard
+slice ids that were in use. Sessions of those slices could be lost.
+
+**Cause.** The commands planned from etcd alone.
+
+**Fix.** `shard add`, `drain`, `undrain`, `evacuate`, `remove` and `slice reset` first ask the nodes. They wait, and then fail, while a shard is
+ahead of etcd, or while etcd lacks a map version or slice that a node reported. Routers count too, because an empty etcd names no shard
+and `operator.toml` need not. The nodes are asked before etcd is read, so the check also covers an etcd that returns in between.
+
+**Cost.** Each of these changes takes one query of all nodes, up to 0.6 s if one is silent.
+
+**What stays.** If no node that the command reaches has seen the lost records, it cannot know of them; see [etcd-data-loss.md](etcd-data-loss.md).
+
+**Test.** `test_shard_is_not_added_before_the_others_have_repaired_etcd`.

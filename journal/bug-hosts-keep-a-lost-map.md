@@ -1,0 +1,16 @@
+# Hosts kept a map that a restore had lost
+
+**Found by** a model reviewer of the restore procedure. The procedure avoided it by stopping the hosts.
+
+**Symptom.** After a backup was restored while hosts ran, they kept their higher map version behind a healthy status. That map can name
+slices that no longer exist, and the hosts ignored the next versions.
+
+**Cause.** A host accepted only higher versions.
+
+**Fix.** A host that has been offered only lower versions for 3 s fetches that map, and uses its own until then. A mistake is harmless, because a
+packet reaches its session under any version. Routers needed no change: they report the version of the shards that they have a link to.
+
+**What stays.** If placement is changed so quickly after the restore that the version reaches the hosts' within those 3 s, they keep their map.
+So the procedure still restarts them.
+
+**Test.** `test_running_hosts_adopt_the_map_of_a_restored_backup`.

@@ -1,0 +1,108 @@
+"""Operators' commands, hosts and ports after etcd has returned empty or from a backup."""
+
+import shutil
+import signal
+
+import pytest
+
+from harness import upgrade
+from harness.waiting import wait_until
+
+QUARANTINE_S = 4
+SETTINGS = {"failover.lease": "2s", "timeouts.port_quarantine": f"{QUARANTINE_S}s",
+            "timeouts.port_quarantine_same_remote": f"{QUARANTINE_S}s"}
+SHARDS = ("shard-0", "shard-1", "shard-2")
+
+
+def save_backup(cluster, backup):
+    cluster.stop_node("etcd-0")
+    shutil.copytree(cluster.state_directory / "nodes/etcd-0/data", backup)
+    cluster.start_node("etcd-0")
+    cluster.wait_until_healthy()
+
+
+def replace_etcd(cluster, stopped_shards=(), backup=None):
+    """Routers and hosts keep running."""
+    cluster.crash_node("etcd-0")
+    upgrade.stop_nodes_together(cluster, stopped_shards, signal.SIGKILL)
+    data_directory = cluster.state_directory / "nodes/etcd-0/data"
+    shutil.rmtree(data_directory)
+    if backup:
+        shutil.copytree(backup, data_directory)
+    cluster.start_node("etcd-0")
+
+
+def reopen_slices(cluster):
+    cluster.run("slice", "reopen", "--all", "--lost-flows-ended")
+    wait_until(lambda: not any(row["ports"]["quarantined"] or row["closed_seconds"]
+                               for row in cluster.wait_until_healthy()["slices"]),
+               "every slice is open and out of quarantine")
+
+
+def omit_from_operator_config(cluster, shards):
+    path = cluster.state_directory / "operator.toml"
+    head, *tables = path.read_text().split("[[nodes]]")
+    kept_tables = [table for table in tables if not any(shard in table for shard in shards)]
+    assert len(kept_tables) == len(tables) - len(shards)
+    path.write_text("[[nodes]]".join([head, *kept_tables]))
+
+
+def test_removed_shard_that_only_etcd_lists_can_be_added_again(start_cluster):
+    cluster = start_cluster(shards=3, hosts=1, settings=SETTINGS)
+    omit_from_operator_config(cluster, SHARDS)
+    for action in ("drain", "remove", "add"):
+        cluster.run("shard", action, "shard-2", "--wait")
+    assert cluster.get_node_status("shard-2")["state"] == "active"
+
+
+@pytest.mark.parametrize("omitted_shards", [(), SHARDS], ids=["listed", "only_in_etcd"])
+def test_shard_is_not_added_before_the_others_have_repaired_etcd(start_cluster, start_traffic,
+                                                                 omitted_shards):
+    cluster = start_cluster(shards=4, hosts=1, settings={
+        "timeouts.port_quarantine_same_remote": "15s"})
+    for action in ("drain", "remove"):
+        cluster.run("shard", action, "shard-3", "--wait")
+    cluster.stop_node("shard-3")
+    if omitted_shards:
+        omit_from_operator_config(cluster, omitted_shards)
+    traffic = start_traffic(cluster)
+    traffic.open_flows(60)
+    # Without a link to the others, shard-3 relays none of their writes.
+    cluster.partition_nodes(SHARDS, ["etcd-0", "shard-3"])
+    replace_etcd(cluster)
+    cluster.start_node("shard-3")
+
+    result = cluster.run("shard", "add", "shard-3", check=False)
+    assert result.returncode == 1 and "etcd has lost data" in result.stderr
+    cluster.heal_partitions()
+    wait_until(lambda: all(row["prefix"] for row in cluster.wait_until_healthy()["shards"]),
+               "the shards have repaired etcd")
+    traffic.open_flows(60)
+    traffic.audit_flows()
+
+
+def test_running_hosts_adopt_the_map_of_a_restored_backup(start_cluster, start_traffic, tmp_path):
+    cluster = start_cluster(shards=3, hosts=1, settings=SETTINGS)
+    save_backup(cluster, tmp_path / "backup")
+    added_shard = cluster.add_shard()
+    wait_until(lambda: cluster.get_node_status("host-0")["map_version"] == 2, "host-0 has map 2")
+    replace_etcd(cluster, [*SHARDS, added_shard], tmp_path / "backup")
+    for shard in SHARDS:
+        cluster.start_node(shard)
+    cluster.wait_until_healthy()
+    reopen_slices(cluster)
+    wait_until(lambda: cluster.get_node_status("host-0")["map_version"] == 1, "host-0 has map 1")
+    start_traffic(cluster).open_flows(80)
+
+
+def test_forced_removal_of_a_retired_shard_that_a_backup_names_unblocks_new_flows(
+        start_cluster, start_traffic, tmp_path):
+    cluster = start_cluster(shards=4, hosts=1, settings=SETTINGS)
+    save_backup(cluster, tmp_path / "backup")
+    replace_etcd(cluster, [*SHARDS, "shard-3"], tmp_path / "backup")
+    for shard in SHARDS:
+        cluster.start_node(shard)
+    cluster.run("shard", "remove", "shard-3", "--force")
+    cluster.wait_until_healthy()
+    reopen_slices(cluster)
+    start_traffic(cluster).open_flows(80)
