@@ -14,11 +14,10 @@ constexpr uint8_t kStrictSourceRoute = 137;
 
 bool IsVersion4(Bytes bytes) { return bytes[0] >> 4 == 4; }
 
-bool HasValidIpHeader(Bytes bytes) {
+bool HasWholeIpHeader(Bytes bytes) {
   if (bytes.size() < ipv4::kMinHeaderSize || !IsVersion4(bytes)) return false;
   const size_t header_size = ipv4::GetHeaderSize(bytes.data());
-  return header_size >= ipv4::kMinHeaderSize && header_size <= bytes.size() &&
-         ComputeIpChecksum(bytes.data()) == 0;
+  return header_size >= ipv4::kMinHeaderSize && header_size <= bytes.size();
 }
 
 void ReadFlowAddresses(const uint8_t* ip_header, PacketView& view) {
@@ -48,8 +47,12 @@ inline PacketKind ReadFlowPorts(const uint8_t* transport, PacketView& view) {
 
 PacketKind ParseIcmpError(Bytes message, PacketView& view) {
   const Bytes quote = message.subspan(icmp::kHeaderSize);
-  if (ComputeChecksum(message) != 0 || !HasValidIpHeader(quote)) return PacketKind::kMalformed;
+  if (ComputeChecksum(message) != 0 || !HasWholeIpHeader(quote)) return PacketKind::kMalformed;
   const size_t header_size = ipv4::GetHeaderSize(quote.data());
+  // A Linux router fills in Record Route and Timestamp options, and then quotes the old checksum.
+  if (header_size == ipv4::kMinHeaderSize && ComputeIpChecksum(quote.data()) != 0) {
+    return PacketKind::kMalformed;
+  }
   if (quote.size() < header_size + icmp::kMinQuotedTransportSize) return PacketKind::kMalformed;
   ReadFlowAddresses(quote.data(), view);
   if (view.flow_source.address != view.GetDestinationAddress()) return PacketKind::kMalformed;
@@ -98,7 +101,8 @@ PacketKind ParseTransport(PacketView& view) {
 
 PacketKind ParseHeaders(Bytes bytes, PacketView& view) {
   if (!bytes.empty() && !IsVersion4(bytes)) return PacketKind::kUnsupported;
-  if (!HasValidIpHeader(bytes)) return PacketKind::kMalformed;
+  if (!HasWholeIpHeader(bytes) || ComputeIpChecksum(bytes.data()) != 0)
+    return PacketKind::kMalformed;
   const size_t header_size = ipv4::GetHeaderSize(bytes.data());
   const size_t total_size = ipv4::GetTotalSize(bytes);
   if (total_size < header_size || total_size > bytes.size()) return PacketKind::kMalformed;
