@@ -49,6 +49,11 @@ std::optional<SliceInput> PacketInput::DecodePlainPacket(Time arrival_time, Slic
 std::optional<SliceInput> PacketInput::DecodeInbound(SliceId slice, tunnel::TransitHistory history,
                                                      Bytes packet) {
   if (IsTruncated(packet)) return Drop(ShardDrop::kMalformedDatagram);
+  // An ICMP error may come from any router on the path, also one with a private address.
+  if (packet[ipv4::kProtocolOffset] != ToNumber(packet::Protocol::kIcmp) &&
+      filter_.IsBlocked(ipv4::GetSourceAddress(packet))) {
+    return Drop(ShardDrop::kBlockedDestination);
+  }
   return SliceInput{Kind::kInboundPacket, {.slice = slice, .history = history}, packet};
 }
 

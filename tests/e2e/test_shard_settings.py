@@ -42,7 +42,8 @@ def test_reload_blocks_an_established_flow_and_unblocks_it(cluster):
 
     reload_shards(lambda text: blocking_line + text)
     client.sendto(b"blocked", SERVER)
-    assert select.select([server], [], [], 0.5)[0] == []
+    server.sendto(b"blocked", public_endpoint)
+    assert select.select([server, client], [], [], 0.5)[0] == []
     reload_shards(lambda text: text.removeprefix(blocking_line))
     client.sendto(b"after", SERVER)
     assert server.recvfrom(100) == (b"after", public_endpoint)
