@@ -9,7 +9,6 @@ void UseShortTimers(Options& options) {
 
   wire::LinkSettings& link = options.shard.link;
   link.shard_heartbeat = {30ms, 3};
-  link.host_heartbeat = {30ms, 4};
   link.max_packet_age = 480ms;
   link.health_period = 240ms;
 
@@ -38,7 +37,6 @@ void UseShortTimers(Options& options) {
 
 void UseSlowHeartbeats(Options& options) {
   options.shard.link.shard_heartbeat = {1s, 3};
-  options.shard.link.host_heartbeat = {1s, 3};
   options.shard.link.max_packet_age = 8s;
   options.shard.link.health_period = 8s;
   options.shard.replication.keepalive_interval = 2s;

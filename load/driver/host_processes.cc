@@ -117,11 +117,8 @@ std::string HostProcesses::CreateConfig(uint32_t host, const VmNetwork& network)
       {"admin", toml::table{{"socket", GetPath(host, "sock").filename().native()}}},
       {"placement", toml::table{{"map_delay", FormatDuration(config_.map_delay)}}},
       {"underlay", toml::table{{"mtu", static_cast<int64_t>(link.underlay_mtu)}}},
-      {"failover",
-       toml::table{{"host_heartbeat_interval", FormatDuration(link.host_heartbeat.interval)},
-                   {"host_heartbeat_misses", link.host_heartbeat.miss_count},
-                   {"max_packet_age", FormatDuration(link.max_packet_age)},
-                   {"link_health_period", FormatDuration(link.health_period)}}},
+      {"failover", toml::table{{"max_packet_age", FormatDuration(link.max_packet_age)},
+                               {"link_health_period", FormatDuration(link.health_period)}}},
       {"routers", std::move(routers)},
       {"vms", std::move(vms)}};
   return text.str();

@@ -44,8 +44,6 @@ void ReadLinkSettings(TomlReader& reader, wire::LinkSettings& link) {
   reader.Read("underlay.mtu", link.underlay_mtu);
   reader.Read("failover.shard_heartbeat_interval", link.shard_heartbeat.interval);
   reader.Read("failover.shard_heartbeat_misses", link.shard_heartbeat.miss_count);
-  reader.Read("failover.host_heartbeat_interval", link.host_heartbeat.interval);
-  reader.Read("failover.host_heartbeat_misses", link.host_heartbeat.miss_count);
   reader.Read("failover.replay_ring_bytes", link.replay_ring_bytes);
   reader.Read("failover.max_packet_age", link.max_packet_age);
   reader.Read("failover.link_health_period", link.health_period);

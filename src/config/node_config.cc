@@ -120,7 +120,13 @@ std::optional<tunnel::SliceAddresses> ReadSliceAddresses(TomlReader& reader) {
   tunnel::SliceAddresses addresses;
   reader.Read("bgp.tunnel_prefix", addresses.prefix, ParseTunnelPrefix);
   reader.Read("bgp.tunnel_port", addresses.port, MakeNumberParser<uint16_t>(1, UINT16_MAX));
-  if (!reader.HasKey("bgp.tunnel_prefix")) return std::nullopt;
+  if (!reader.HasKey("bgp.tunnel_prefix")) {
+    for (const char* key : {"bgp.tunnel_port", "bgp.kernel_table", "bgp.route_propagation"}) {
+      if (reader.HasKey(key))
+        reader.CheckStatus(key, MakeInvalidArgument("needs bgp.tunnel_prefix"));
+    }
+    return std::nullopt;
+  }
   if (!reader.ListTables("routers").empty()) {
     ReadRouters(reader);  // Otherwise its keys would be reported as unknown.
     reader.CheckStatus("routers", MakeInvalidArgument("must be absent with bgp.tunnel_prefix"));

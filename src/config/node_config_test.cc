@@ -72,12 +72,21 @@ TEST_F(NodeConfigTest, BgpFabricReplacesTheRouters) {
               FailsWith("must be true"));
 }
 
+TEST_F(NodeConfigTest, RefusesSettingsThatWouldHaveNoEffect) {
+  EXPECT_THAT(LoadHost({"failover.host_heartbeat_interval=50ms"}).status(),
+              FailsWith("failover.host_heartbeat_interval"));
+  for (const std::string setting :
+       {"bgp.tunnel_port=7000", "bgp.kernel_table=75", "bgp.route_propagation=1s"}) {
+    EXPECT_THAT(LoadShard({setting}).status(), FailsWith("needs bgp.tunnel_prefix")) << setting;
+  }
+}
+
 TEST_F(NodeConfigTest, ShortLeaseAndQuarantineChangeNoOtherTimer) {
   const Overrides overrides = {"failover.lease=1s", "timeouts.port_quarantine=2s",
                                "timeouts.udp=3s"};
   EXPECT_EQ(LoadShard(overrides).value().core.slice.nat.timeouts.udp, 3s);
   EXPECT_EQ(LoadRouter(overrides).value().fabric.link, wire::LinkSettings());
-  EXPECT_EQ(LoadHost(overrides).value().core.link.host_heartbeat.interval, 100ms);
+  EXPECT_EQ(LoadHost(overrides).value().core.link, wire::LinkSettings());
 }
 
 TEST_F(NodeConfigTest, RefusesAQuarantineThatADeposedOwnerCanOutlast) {
@@ -98,7 +107,7 @@ TEST_F(NodeConfigTest, EachTimingRuleNamesItsKeysAndValues) {
               FailsWith("failover.max_packet_age (4s) must be at most 3s"));
   EXPECT_THAT(LoadShard({"failover.max_packet_age=60ms"}).status(),
               FailsWith("(60ms) must exceed failover.shard_heartbeat_interval (15ms) x"));
-  EXPECT_THAT(LoadHost({"failover.host_heartbeat_interval=250ms"}).status(),
+  EXPECT_THAT(LoadHost({"failover.shard_heartbeat_interval=150ms"}).status(),
               FailsWith("failover.link_health_period (1s) / 8"));
 }
 

@@ -22,7 +22,6 @@ inline constexpr size_t kMinUnderlayMtu = 1'380;  // Leaves VMs an MTU of 1,280.
 struct LinkSettings {
   size_t underlay_mtu = 1500;                   // 1,380 to 65,535.
   HeartbeatSettings shard_heartbeat{15ms, 4};   // Of the control links.
-  HeartbeatSettings host_heartbeat{100ms, 3};   // Of a host's probes.
   size_t replay_ring_bytes = size_t{32} << 20;  // The bound on a host's copies for each router.
   // The bound on a packet's whole time in the gateway, after which its port may belong to another
   // flow. The default is below TCP's initial retransmission timeout.

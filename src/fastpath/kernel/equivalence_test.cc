@@ -2,9 +2,9 @@
 // worker's parser and translator, while the sessions change.
 
 #include <gtest/gtest.h>
-#include <sched.h>
 #include <linux/bpf.h>
 #include <linux/if_ether.h>
+#include <sched.h>
 
 #include "fastpath/kernel/testing/test_frames.h"
 #include "fastpath/native_fast_path.h"
