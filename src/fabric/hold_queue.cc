@@ -8,14 +8,27 @@ namespace {
 
 // Probes and heartbeats get their turn between two batches.
 constexpr int kBatchSize = 128;
+// The copies of one busy tenant may need most of the queue.
+constexpr size_t kMaxAccountToFreeRatio = 8;
 
 }  // namespace
 
 bool HoldQueue::TryAdd(HeldDatagram datagram) {
-  if (byte_count_ + GetByteCount(datagram) > max_byte_count_) return false;
-  byte_count_ += GetByteCount(datagram);
+  const size_t byte_count = GetByteCount(datagram);
+  if (byte_count_ + byte_count > max_byte_count_) return false;
+  // A new account holds 0 bytes, so it is never refused here.
+  size_t& held_count = account_byte_counts_[GetAccountKey(datagram)];
+  if (held_count > kMaxAccountToFreeRatio * (max_byte_count_ - byte_count_)) return false;
+  held_count += byte_count;
+  byte_count_ += byte_count;
   due_datagrams_.push_back(std::move(datagram));
   return true;
+}
+
+void HoldQueue::DischargeDatagram(const HeldDatagram& datagram) {
+  byte_count_ -= GetByteCount(datagram);
+  const auto account = account_byte_counts_.find(GetAccountKey(datagram));
+  if ((account->second -= GetByteCount(datagram)) == 0) account_byte_counts_.erase(account);
 }
 
 void HoldQueue::HandleRouteChange() {
@@ -34,7 +47,7 @@ Time HoldQueue::SendDueDatagrams(Time now, Sender try_send) {
     datagram.hop.age_us = std::max(now - datagram.origin_time, Duration(0)) / 1us;
     expired_count_ += has_expired(datagram);
     if (has_expired(datagram) || try_send(datagram)) {
-      byte_count_ -= GetByteCount(datagram);
+      DischargeDatagram(datagram);
     } else {
       waiting_datagrams_.push_back(std::move(datagram));
     }
@@ -42,7 +55,7 @@ Time HoldQueue::SendDueDatagrams(Time now, Sender try_send) {
   }
   while (!waiting_datagrams_.empty() && has_expired(waiting_datagrams_.front())) {
     ++expired_count_;
-    byte_count_ -= GetByteCount(waiting_datagrams_.front());
+    DischargeDatagram(waiting_datagrams_.front());
     waiting_datagrams_.pop_front();
   }
   if (!due_datagrams_.empty()) return now;

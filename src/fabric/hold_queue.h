@@ -3,8 +3,10 @@
 #include <deque>
 #include <vector>
 
+#include "absl/container/flat_hash_map.h"
 #include "absl/functional/function_ref.h"
 #include "base/time.h"
+#include "fabric/account.h"
 #include "fabric/tables.h"
 
 namespace shardnat::fabric {
@@ -25,7 +27,7 @@ class HoldQueue {
   HoldQueue(size_t max_byte_count, Duration max_age)
       : max_byte_count_(max_byte_count), max_age_(max_age) {}
 
-  // Returns false if the queue is full.
+  // Returns false if its Account holds over 8 times the bytes that remain free, or the queue is full.
   bool TryAdd(HeldDatagram datagram);
   // Makes every waiting datagram due again.
   void HandleRouteChange();
@@ -40,11 +42,18 @@ class HoldQueue {
     return sizeof(datagram) + datagram.body.size();
   }
 
+  static uint64_t GetAccountKey(const HeldDatagram& datagram) {
+    const uint8_t* body = datagram.body.data();
+    return IdentifyAccount(datagram.hop.type, body, body + datagram.body.size()).GetKey();
+  }
+  void DischargeDatagram(const HeldDatagram& datagram);
+
   const size_t max_byte_count_;
   const Duration max_age_;
   std::deque<HeldDatagram> waiting_datagrams_;  // Offered since the last route change.
   std::deque<HeldDatagram> due_datagrams_;      // All added after those.
   size_t byte_count_ = 0;
+  absl::flat_hash_map<uint64_t, size_t> account_byte_counts_;  // None is 0.
   uint64_t expired_count_ = 0;
 };
 

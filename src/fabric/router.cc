@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/mix_bits.h"
 #include "packet/fragmenter.h"
 #include "packet/responses.h"
 
@@ -74,7 +75,11 @@ void Router::ReceivePlainPackets(Time now, Time arrival_time, std::span<const By
 
 void Router::RejectOversizePacket(Time now, const packet::PacketView& packet, size_t mtu) {
   ++drops_["packet_too_big"];
-  if (uplink_ == nullptr || !icmp_limiter_.TryTakeToken(now)) return;
+  RateLimiter& source_limiter =
+      icmp_source_limiters_[MixBits(packet.GetSourceAddress().value) % kIcmpSourceBucketCount];
+  if (uplink_ == nullptr || !source_limiter.TryTakeToken(now) || !icmp_limiter_.TryTakeToken(now)) {
+    return;
+  }
   packet::ResponseBuffer buffer;
   const Bytes error = packet::BuildIcmpError(packet, packet::IcmpError::kFragmentationNeeded,
                                              packet.GetDestinationAddress(), buffer, mtu);

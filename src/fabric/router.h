@@ -67,6 +67,8 @@ class Router final : public NodeCore, private wire::LinkHandler {
 
  private:
   static constexpr uint64_t kIcmpErrorsPerSecond = 10'000;
+  static constexpr uint64_t kIcmpErrorsPerSecondAndSource = 1'000;
+  static constexpr size_t kIcmpSourceBucketCount = 1024;
 
   void OnFrame(Time now, wire::Link& link, const wire::Frame& frame) override;
   void OnLinkChange(Time now, wire::Link& link) override;
@@ -89,6 +91,8 @@ class Router final : public NodeCore, private wire::LinkHandler {
   wire::LinkSet links_;
   tunnel::StallDetector stall_detector_;
   RateLimiter icmp_limiter_{kIcmpErrorsPerSecond};
+  // By a hash of the source address.
+  std::vector<RateLimiter> icmp_source_limiters_{kIcmpSourceBucketCount, RateLimiter(kIcmpErrorsPerSecondAndSource)};
   NextHopSet next_hops_;
   RouteTable routes_;
   PacketPath packet_path_;
