@@ -1,6 +1,7 @@
 #include "nat/timer_array.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace shardnat::nat {
 namespace {
@@ -33,6 +34,11 @@ void TimerArray::SetTimer(uint32_t id, Tick deadline) {
 }
 
 void TimerArray::FireAllEarly() {
+  // A restart would let repeated calls starve the high ids.
+  if (is_pass_running_) {
+    must_fire_all_next_ = true;
+    return;
+  }
   StartPass(block_count_ * kBlockSize);
   is_firing_all_ = true;
 }
@@ -87,6 +93,7 @@ bool TimerArray::ContinuePass(Tick due_tick, double paced_count) {
     }
   }
   is_pass_running_ = is_firing_all_ = false;
+  if (std::exchange(must_fire_all_next_, false)) FireAllEarly();
   return false;
 }
 

@@ -20,7 +20,7 @@ class TimerArray {
   void SetTimer(uint32_t id, Tick deadline);
   void CancelTimer(uint32_t id) { deadlines_[id] = 0; }
   void PrefetchTimer(uint32_t id) const { PrefetchRange(&deadlines_[id], 1); }
-  // Makes every running timer fire early, in O(1).
+  // Makes every running timer fire early, in O(1). A pass that is running ends first.
   void FireAllEarly();
 
   // Stops some of the timers that are due, a few hundred at most, and passes their ids to `fire`.
@@ -53,6 +53,7 @@ class TimerArray {
   std::vector<uint32_t> fired_ids_;  // In the current call.
   bool is_pass_running_ = false;
   bool is_firing_all_ = false;
+  bool must_fire_all_next_ = false;
 };
 
 }  // namespace shardnat::nat

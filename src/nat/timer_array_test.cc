@@ -70,5 +70,30 @@ TEST(TimerArrayTest, FiresEachTimerAtItsDeadlineInBoundedSteps) {
   }
 }
 
+TEST(TimerArrayTest, RepeatedFireAllEarlyStarvesNoId) {
+  constexpr uint32_t kIdLimit = 10'000;
+  Arena arena;
+  TimerArray timers(arena, kIdLimit);
+  for (uint32_t id = 0; id < kIdLimit; ++id) timers.SetTimer(id, 50);
+  std::vector<int> fired_counts(kIdLimit);
+  const auto restart_timers = [&](std::span<const uint32_t> ids) {
+    for (const uint32_t id : ids) {
+      ++fired_counts[id];
+      timers.SetTimer(id, 50);
+    }
+  };
+  for (int step = 0; step < 30; ++step) {
+    timers.FireAllEarly();
+    timers.FireDueTimers(5, restart_timers);
+  }
+  EXPECT_GT(std::ranges::min(fired_counts), 0);
+
+  // The ids that the running pass has left behind fire again.
+  timers.FireAllEarly();
+  std::ranges::fill(fired_counts, 0);
+  while (timers.GetNextDeadline() <= 5) timers.FireDueTimers(5, restart_timers);
+  EXPECT_GT(std::ranges::min(fired_counts), 0);
+}
+
 }  // namespace
 }  // namespace shardnat::nat
