@@ -3,27 +3,50 @@
 #include <utility>
 
 namespace shardnat::host {
+namespace {
+
+// `packet` is whole, or a first fragment, which has at least 8 bytes of its transport header.
+bool MayOpenSession(const packet::PacketView& packet) {
+  if (packet.kind != packet::PacketKind::kFragment) return packet.CanOpenSession();
+  const Bytes header = packet.GetTransportBytes();
+  if (packet.flow_protocol == packet::Protocol::kTcp) {
+    return header.size() <= packet::tcp::kFlagsOffset ||
+           (header[packet::tcp::kFlagsOffset] & packet::tcp::kSyn) != 0;
+  }
+  return packet.flow_protocol == packet::Protocol::kUdp || header[0] == packet::icmp::kEchoRequest;
+}
+
+}  // namespace
 
 bool VmLimiter::AdmitPacket(Time now, const packet::PacketView& packet, uint64_t flow_hash,
                             uint32_t segment_count) {
-  if (!packets_.HasToken(now)) return false;
-  if (packet.CanOpenSession() &&
-      !(packet.IsInitialSyn() ? first_packets_.TryTakeToken(now)
-                              : AdmitConnectionlessFlow(now, flow_hash))) {
-    return false;
-  }
-  packets_.TakeTokens(now, segment_count);
-  return true;
+  const bool is_fragment = packet.kind == packet::PacketKind::kFragment;
+  const bool has_flow = !is_fragment || packet.GetFragmentOffset() == 0;
+  const std::pair packet_id(flow_hash, packet.GetIpId());
+  const bool is_admitted =
+      packets_.HasToken(now) && (has_flow ? AdmitFlow(now, packet) : refused_packet_ != packet_id);
+  if (is_fragment && has_flow) refused_packet_ = is_admitted ? std::nullopt : std::optional(packet_id);
+  if (is_admitted) packets_.TakeTokens(now, segment_count);
+  return is_admitted;
 }
 
-bool VmLimiter::AdmitConnectionlessFlow(Time now, uint64_t flow_hash) {
+bool VmLimiter::AdmitFlow(Time now, const packet::PacketView& packet) {
+  if (!MayOpenSession(packet)) return true;
+  if (packet.flow_protocol == packet::Protocol::kTcp) return first_packets_.TryTakeToken(now);
+  // Unlike the flow hash, it is the same for a flow's fragments and its whole packets.
+  return AdmitConnectionlessFlow(now, uint64_t{packet.flow_source.port} << 48 |
+                                          uint64_t{packet.flow_destination.port} << 32 |
+                                          packet.flow_destination.address.value);
+}
+
+bool VmLimiter::AdmitConnectionlessFlow(Time now, uint64_t flow_key) {
   if (now >= rotation_time_ || current_flows_.size() >= kMinFlowCount) {
     previous_flows_ = std::exchange(current_flows_, {});
     rotation_time_ = now + kMinRetention;
   }
-  if (current_flows_.contains(flow_hash)) return true;
-  if (!previous_flows_.contains(flow_hash) && !first_packets_.TryTakeToken(now)) return false;
-  current_flows_.insert(flow_hash);
+  if (current_flows_.contains(flow_key)) return true;
+  if (!previous_flows_.contains(flow_key) && !first_packets_.TryTakeToken(now)) return false;
+  current_flows_.insert(flow_key);
   return true;
 }
 

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <optional>
+#include <utility>
+
 #include "absl/container/flat_hash_set.h"
 #include "base/rate_limiter.h"
 #include "host/host_config.h"
@@ -9,6 +12,7 @@ namespace shardnat::host {
 
 // Enforces VmLimits for one VM. A first packet is an initial SYN, or a UDP packet or echo request
 // of a flow that has not been admitted recently. So a flood of new flows spares the VM's others.
+// The first fragment of a packet decides for its others.
 class VmLimiter {
  public:
   explicit VmLimiter(const VmLimits& limits)
@@ -24,12 +28,16 @@ class VmLimiter {
   static constexpr Duration kMinRetention = 30s;
   static constexpr size_t kMinFlowCount = 200'000;
 
-  bool AdmitConnectionlessFlow(Time now, uint64_t flow_hash);
+  // `packet` is whole, or a first fragment.
+  bool AdmitFlow(Time now, const packet::PacketView& packet);
+  bool AdmitConnectionlessFlow(Time now, uint64_t flow_key);
 
   RateLimiter packets_;
   RateLimiter first_packets_;
   absl::flat_hash_set<uint64_t> current_flows_;
   absl::flat_hash_set<uint64_t> previous_flows_;
+  // The flow hash and IP ID of the last first fragment, if it was refused.
+  std::optional<std::pair<uint64_t, uint16_t>> refused_packet_;
   Time rotation_time_ = Time::min();
 };
 

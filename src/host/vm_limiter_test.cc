@@ -1,0 +1,65 @@
+#include "host/vm_limiter.h"
+
+#include <gtest/gtest.h>
+
+#include "packet/fragmenter.h"
+#include "packet/testing/packet_builder.h"
+
+namespace shardnat::host {
+namespace {
+
+using packet::Protocol;
+
+constexpr VmLimits kLimits{.first_packet_rate = 100};
+
+class VmLimiterTest : public testing::Test {
+ protected:
+  // Returns the number of flows whose packet was admitted. No packet may be admitted in part.
+  int SendOnFlows(int flow_count, packet::PacketSpec spec, size_t mtu = 1400) {
+    int admitted_count = 0;
+    for (int index = 0; index < flow_count; ++index) {
+      spec.source.port = 1 + index % 50'000;
+      spec.destination = {{0xcb00'7100U + index / 50'000}, 9};
+      spec.ip_id = ++last_ip_id_;
+      const packet::PacketBuffer bytes = packet::BuildPacket(spec);
+      std::vector<bool> results;
+      packet::ForEachFragment(packet::ParsePacket(bytes), mtu, [&](Bytes part) {
+        results.push_back(limiter_->AdmitPacket(now_, packet::ParsePacket(part),
+                                                /*flow_hash=*/spec.destination.address.value, 1));
+      });
+      EXPECT_EQ(results, std::vector(results.size(), bool{results.front()}));
+      admitted_count += results.front();
+    }
+    return admitted_count;
+  }
+
+  static packet::PacketSpec MakeSpec(Protocol protocol, size_t size, uint8_t tcp_flags = 0) {
+    return {.protocol = protocol, .tcp_flags = tcp_flags, .payload = std::string(size, 'x')};
+  }
+
+  Time now_{1000s};
+  uint16_t last_ip_id_ = 0;
+  std::optional<VmLimiter> limiter_{kLimits};
+};
+
+TEST_F(VmLimiterTest, FragmentedFirstPacketsCountAsNewFlows) {
+  for (const Protocol protocol : {Protocol::kUdp, Protocol::kIcmp, Protocol::kTcp}) {
+    limiter_.emplace(kLimits);
+    EXPECT_EQ(SendOnFlows(300, MakeSpec(protocol, 3000, packet::tcp::kSyn)), 100);
+  }
+}
+
+TEST_F(VmLimiterTest, FirstFragmentWithoutTcpFlagsCountsAsANewFlow) {
+  packet::PacketSpec spec = MakeSpec(Protocol::kTcp, 0, packet::tcp::kSyn);
+  spec.ip_options.assign(40, 1);
+  EXPECT_EQ(SendOnFlows(300, spec, /*mtu=*/68), 100);
+}
+
+TEST_F(VmLimiterTest, FragmentsOfEstablishedFlowsPassAtTheLimit) {
+  ASSERT_EQ(SendOnFlows(100, MakeSpec(Protocol::kUdp, 10)), 100);
+  EXPECT_EQ(SendOnFlows(300, MakeSpec(Protocol::kUdp, 3000)), 100);
+  EXPECT_EQ(SendOnFlows(300, MakeSpec(Protocol::kTcp, 3000, packet::tcp::kAck)), 300);
+}
+
+}  // namespace
+}  // namespace shardnat::host
