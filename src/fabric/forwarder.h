@@ -47,7 +47,7 @@ class RouteFinder {
   }
 
   // Takes an untrusted IPv4 packet that has arrived outside the tunnel.
-  void RoutePlainPacket(const uint8_t* ip_header, const uint8_t* end) {
+  void RoutePlainPacket(const uint8_t* ip_header, const uint8_t* end, bool is_worker = false) {
     namespace ipv4 = packet::ipv4;
     verdict_.outcome = Outcome::kPassedToKernel;
     if (ip_header + ipv4::kMinHeaderSize > end) return;
@@ -59,7 +59,8 @@ class RouteFinder {
       return;
     }
     RouteToSlice({.type = tunnel::Type::kInbound, .slice = slice}, GetFlowKey(ip_header, end));
-    if (verdict_.body_size > router_.settings.tunnel_mtu) {
+    // A short fragment must not overtake the long ones of its packet, which the worker splits.
+    if (verdict_.body_size > router_.settings.tunnel_mtu || (!is_worker && IsFragment(ip_header))) {
       verdict_.outcome = Outcome::kPassedToWorker;
     }
   }
@@ -126,6 +127,12 @@ class RouteFinder {
     return LoadWord<PrefixEntry>(tunnel::GetElement(router_.prefixes, index));
   }
 
+  static bool IsFragment(const uint8_t* ip_header) {
+    namespace ipv4 = packet::ipv4;
+    return (Load16(ip_header + ipv4::kFragmentFieldOffset) &
+            (ipv4::kMoreFragments | ipv4::kFragmentOffsetMask)) != 0;
+  }
+
   static uint64_t GetFlowKey(const uint8_t* ip_header, const uint8_t* end) {
     namespace ipv4 = packet::ipv4;
     const auto addresses = LoadUnaligned<uint64_t>(ip_header + ipv4::kSourceOffset);
@@ -133,8 +140,7 @@ class RouteFinder {
     const uint8_t* ports = ip_header + ipv4::kMinHeaderSize;
     if (ports + sizeof(uint32_t) > end || ip_header[0] != ipv4::kVersionWithoutOptions ||
         (protocol != packet::Protocol::kTcp && protocol != packet::Protocol::kUdp) ||
-        (Load16(ip_header + ipv4::kFragmentFieldOffset) &
-         (ipv4::kMoreFragments | ipv4::kFragmentOffsetMask)) != 0) {
+        IsFragment(ip_header)) {
       return addresses;
     }
     return MixBits(addresses) ^ LoadUnaligned<uint32_t>(ports);

@@ -48,7 +48,7 @@ void PacketPath::ForwardPlainPacket(Time now, Time arrival_time, Bytes packet) {
   SHARDNAT_CHECK(packet.size() <= tables_.router->settings.tunnel_mtu);
   Verdict verdict;
   RouteFinder(*tables_.router, verdict)
-      .RoutePlainPacket(packet.data(), packet.data() + packet.size());
+      .RoutePlainPacket(packet.data(), packet.data() + packet.size(), /*is_worker=*/true);
   if (verdict.outcome == Outcome::kPassedToKernel) {
     ++unknown_prefix_count_;
     return;
