@@ -10,6 +10,7 @@ namespace shardnat::bpf {
 
 absl::StatusOr<std::unique_ptr<WorkerQueue>> WorkerQueue::Create(uint32_t byte_count) {
   std::unique_ptr<WorkerQueue> queue(new WorkerQueue);
+  queue->byte_count_ = byte_count;
   queue->map_ = os::FileDescriptor(
       bpf_map_create(BPF_MAP_TYPE_RINGBUF, "worker_queue", 0, 0, byte_count, nullptr));
   RETURN_IF_ERROR(os::CheckSystemCall(
@@ -36,6 +37,7 @@ int WorkerQueue::HandleRecord(void* queue, void* record, size_t size) {
   const auto& header = *static_cast<const RecordHeader*>(record);
   SHARDNAT_CHECK(sizeof(header) + header.size <= size);
   (*self.visit_)(header, {reinterpret_cast<const uint8_t*>(&header + 1), header.size});
+  if (self.shares_ != nullptr) self.shares_->Discharge(header.account, GetChargedSize(size));
   // A negative result makes libbpf stop after this record.
   return --self.remaining_count_ == 0 ? -ECANCELED : 0;
 }

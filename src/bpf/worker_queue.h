@@ -24,6 +24,12 @@ class WorkerQueue {
   WorkerQueue(const WorkerQueue&) = delete;
   WorkerQueue& operator=(const WorkerQueue&) = delete;
 
+  // Must precede the first record if the program has QueueMaps::shares.
+  void SetShares(QueueShares& shares) {
+    shares_ = &shares;
+    shares.SetCapacity(byte_count_);
+  }
+
   // Readable for epoll while the queue is not empty.
   int GetDescriptor() const { return map_.Get(); }
   // Visits and removes up to `max_count` records, which must be positive, and returns their number.
@@ -37,6 +43,8 @@ class WorkerQueue {
 
   os::FileDescriptor map_;
   ring_buffer* reader_ = nullptr;
+  uint32_t byte_count_ = 0;
+  QueueShares* shares_ = nullptr;
   Visitor* visit_ = nullptr;  // During ReadRecords().
   size_t remaining_count_ = 0;
 };

@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "base/address_types.h"
+#include "bpf/queue_shares.h"
 
 namespace shardnat::bpf {
 
@@ -23,6 +24,13 @@ struct RecordHeader {
   uint16_t source_port = 0;
   uint16_t size = 0;
   RecordType type{};
+  QueueAccount account;
 };
+
+// What a record of `byte_count`, with its RecordHeader, takes of the ring buffer.
+constexpr uint32_t GetChargedSize(uint32_t byte_count) {
+  constexpr uint32_t kRingHeaderSize = 8;  // Also the alignment of a record.
+  return (byte_count + 2 * kRingHeaderSize - 1) / kRingHeaderSize * kRingHeaderSize;
+}
 
 }  // namespace shardnat::bpf

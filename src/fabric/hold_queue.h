@@ -27,7 +27,8 @@ class HoldQueue {
   HoldQueue(size_t max_byte_count, Duration max_age)
       : max_byte_count_(max_byte_count), max_age_(max_age) {}
 
-  // Returns false if its Account holds over 8 times the bytes that remain free, or the queue is full.
+  // Returns false if its Account holds over 8 times the bytes that remain free, or the queue is
+  // full.
   bool TryAdd(HeldDatagram datagram);
   // Makes every waiting datagram due again.
   void HandleRouteChange();

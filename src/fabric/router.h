@@ -92,7 +92,8 @@ class Router final : public NodeCore, private wire::LinkHandler {
   tunnel::StallDetector stall_detector_;
   RateLimiter icmp_limiter_{kIcmpErrorsPerSecond};
   // By a hash of the source address.
-  std::vector<RateLimiter> icmp_source_limiters_{kIcmpSourceBucketCount, RateLimiter(kIcmpErrorsPerSecondAndSource)};
+  std::vector<RateLimiter> icmp_source_limiters_{kIcmpSourceBucketCount,
+                                                 RateLimiter(kIcmpErrorsPerSecondAndSource)};
   NextHopSet next_hops_;
   RouteTable routes_;
   PacketPath packet_path_;

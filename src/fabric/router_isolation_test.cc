@@ -43,8 +43,9 @@ class RouterIsolationTest : public testing::Test, private PacketSink {
       .id = kRouter, .cluster_keys = {wire::kTestKey}, .hold_queue_bytes = 100'000};
   wire::TestNetwork network_;
   nat::Arena arena_;
-  Router router_{settings_, TableSet::Allocate(settings_, arena_), Random(1),
-                 network_.GetSender(kRouterEndpoint), network_, this};
+  Router router_{settings_, TableSet::Allocate(settings_, arena_),
+                 Random(1), network_.GetSender(kRouterEndpoint),
+                 network_,  this};
   size_t error_count_ = 0;
 };
 

@@ -25,7 +25,8 @@ bool VmLimiter::AdmitPacket(Time now, const packet::PacketView& packet, uint64_t
   const std::pair packet_id(flow_hash, packet.GetIpId());
   const bool is_admitted =
       packets_.HasToken(now) && (has_flow ? AdmitFlow(now, packet) : refused_packet_ != packet_id);
-  if (is_fragment && has_flow) refused_packet_ = is_admitted ? std::nullopt : std::optional(packet_id);
+  if (is_fragment && has_flow)
+    refused_packet_ = is_admitted ? std::nullopt : std::optional(packet_id);
   if (is_admitted) packets_.TakeTokens(now, segment_count);
   return is_admitted;
 }

@@ -2,6 +2,7 @@
 
 #include "bpf/underlay.h"
 #include "bpf/worker_queue_writer.h"
+#include "fabric/account.h"
 #include "fabric/forwarder.h"
 #include "fabric/incoming_paths.h"
 #include "fabric/kernel/listener.h"
@@ -15,6 +16,7 @@ SHARDNAT_BPF_ARRAY(listener, fabric::Listener);
 SHARDNAT_BPF_MAP(next_hops, BPF_MAP_TYPE_HASH, sizeof(shardnat::Ipv4Address),
                  sizeof(shardnat::bpf::NextHop), 0);
 SHARDNAT_BPF_WORKER_QUEUES(worker_queues);
+SHARDNAT_BPF_ARRAY(queue_shares, shardnat::bpf::QueueShares);
 
 namespace shardnat::fabric {
 namespace {
@@ -91,7 +93,8 @@ class FrameProcessor {
     }
     SendRecorder(*this, router_, cpu, cpu_index).RecordDatagram(now_ns_, verdict_);
     // If the queue is full, the worker is about to wake anyway.
-    if (verdict_.wakes_worker) bpf::TryQueueEvent(&worker_queues, 0, now_ns_, WakeupEvent());
+    if (verdict_.wakes_worker)
+      bpf::TryQueueEvent({&worker_queues, &queue_shares}, 0, now_ns_, WakeupEvent());
     uint8_t* begin = frame_.GetBegin();
     if (begin + kBodyOffset > frame_.GetEnd()) return XDP_ABORTED;
     if (is_datagram_) {
@@ -105,12 +108,16 @@ class FrameProcessor {
   }
 
   void QueueFrame() {
+    const Account account = IdentifyAccount(
+        verdict_.hop.type, frame_.GetBegin() + (is_datagram_ ? kBodyOffset : kIpOffset),
+        frame_.GetEnd());
     const bpf::RecordHeader header{
         .arrival_time_ns = now_ns_,
         .source_address = source_.address,
         .source_port = source_.port,
-        .type = is_datagram_ ? bpf::RecordType::kDatagram : bpf::RecordType::kPlainPacket};
-    if (!bpf::TryQueueFrame(&worker_queues, 0, header, frame_,
+        .type = is_datagram_ ? bpf::RecordType::kDatagram : bpf::RecordType::kPlainPacket,
+        .account = {ToNumber(account.type), account.sender_id, /*is_sender_verified=*/false}};
+    if (!bpf::TryQueueFrame({&worker_queues, &queue_shares}, 0, header, frame_,
                             is_datagram_ ? kDatagramOffset : kIpOffset)) {
       verdict_.outcome = Outcome::kWorkerQueueFull;
     }

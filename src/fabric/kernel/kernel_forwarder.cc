@@ -34,6 +34,8 @@ absl::StatusOr<KernelForwarder> KernelForwarder::Load(const Settings& settings,
   ASSIGN_OR_RETURN(const std::span<Listener> listeners, object.MapArray<Listener>("listener"));
   ASSIGN_OR_RETURN(forwarder.tables_.cpus, object.MapArray<CpuEntry>("cpus"));
   ASSIGN_OR_RETURN(forwarder.tables_.chunks, object.MapArray<CopyChunk>("chunks"));
+  ASSIGN_OR_RETURN(const auto shares, object.MapArray<bpf::QueueShares>("queue_shares"));
+  forwarder.queue_->SetShares(shares.front());
   forwarder.tables_.router = routers.data();
   forwarder.tables_.Initialize(settings);
   listeners.front() = listener;

@@ -17,6 +17,7 @@
 #include "os/clock.h"
 #include "os/scheduling.h"
 #include "os/testing/network_namespace_fixture.h"
+#include "packet/fragmenter.h"
 #include "packet/testing/packet_builder.h"
 #include "tunnel/datagram.h"
 #include "tunnel/host_probe_key.h"
@@ -368,6 +369,46 @@ TEST_F(KernelForwarderTest, UplinkCarriesNoTunnel) {
   EXPECT_EQ(kernel_->tables().CountOutcomes(Outcome::kDatagramFromUplink), 1);
   const PacketBuffer reply = packet::BuildPacket({.destination = {kFirstPublicAddress, 80}});
   EXPECT_EQ(RunProgram(BuildFrame(reply)).action, XDP_TX);
+}
+
+TEST_F(KernelForwarderTest, FloodOfOversizeRepliesLeavesRoomForAnotherSource) {
+  const auto count_queued = [&](uint32_t source, int count) {
+    const uint64_t previous_count = kernel_->tables().CountOutcomes(Outcome::kPassedToWorker);
+    const Buffer frame = BuildFrame(packet::BuildPacket({.source = {{0xcb00'7100 + source}, 9},
+                                                         .destination = {kFirstPublicAddress, 5000},
+                                                         .payload = std::string(1460, 'x')}));
+    for (int index = 0; index < count; ++index) RunProgram(frame);
+    return kernel_->tables().CountOutcomes(Outcome::kPassedToWorker) - previous_count;
+  };
+  const uint64_t share = count_queued(1, 6000);
+  EXPECT_GT(share, 2500);
+  EXPECT_EQ(kernel_->tables().CountOutcomes(Outcome::kWorkerQueueFull), 6000 - share);
+  EXPECT_EQ(count_queued(2, 1000), 1000);
+
+  // Forged sources leave room for the datagrams that wait for a route.
+  for (uint32_t source = 3; source < 200; ++source) count_queued(source, 30);
+  const uint64_t drop_count = kernel_->tables().CountOutcomes(Outcome::kWorkerQueueFull);
+  const Buffer frame = BuildTunnelFrame(
+      BuildDatagram({.type = Type::kSliceMessage, .slice = SliceId{6}}, Buffer(1000)));
+  for (int index = 0; index < 500; ++index) RunProgram(frame);
+  EXPECT_EQ(kernel_->tables().CountOutcomes(Outcome::kWorkerQueueFull), drop_count);
+
+  while (!ReadQueue().empty()) {
+  }
+  EXPECT_EQ(count_queued(1, 6000), share);
+}
+
+TEST_F(KernelForwarderTest, FragmentsOfAReplyReachTheWorkerInOrder) {
+  std::vector<std::pair<bpf::RecordType, Buffer>> expected_records;
+  packet::SplitIntoFragments(
+      packet::BuildPacket(
+          {.destination = {kFirstPublicAddress, 5000}, .payload = std::string(2000, 'x')}),
+      /*mtu=*/1500, [&](Bytes fragment) {
+        EXPECT_EQ(RunProgram(BuildFrame(fragment)).action, XDP_DROP);
+        expected_records.emplace_back(bpf::RecordType::kPlainPacket,
+                                      Buffer(fragment.begin(), fragment.end()));
+      });
+  EXPECT_EQ(ReadQueue(), expected_records);
 }
 
 }  // namespace
