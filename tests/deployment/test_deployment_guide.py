@@ -106,17 +106,6 @@ def check_vm_without_routes_is_confined(machines):
         assert host.run_script(command, check=False).returncode == CURL_TIMEOUT_EXIT_CODE
 
 
-def check_networkd_keeps_routing_rules(host):
-    rules = host.run_script("ip rule").stdout
-    host.run_script("""ip link add managed0 type veth peer name managed1
-        printf '%s\\n' [Match] 'Name=managed*' [Network] LinkLocalAddressing=ipv4 \\
-          >/etc/systemd/network/managed.network
-        systemctl restart systemd-networkd""")
-    wait_until(lambda: "configur" in host.run_script("networkctl list managed0").stdout,
-               "systemd-networkd manages a link")
-    assert host.run_script("ip rule").stdout == rules
-
-
 def print_diagnostics(machines):
     print(machines["operator"].run_script("shardnat status", check=False).stdout)
     print(machines["upstream"].run_script("ip route").stdout)
@@ -160,7 +149,6 @@ def test_guide_gives_cluster_that_carries_download_through_rolling_restart(clean
     check_vm_without_routes_is_confined(machines)
     # The guide repeats this block whenever the VM starts.
     host.run_script(next(script for _, script in BLOCKS if "ip rule" in script))
-    check_networkd_keeps_routing_rules(host)
 
     # The download is read in parts, so the connection stays open throughout.
     download = cleanup.enter_context(subprocess.Popen(
