@@ -151,9 +151,25 @@ bool Replica::CanBeDestroyed(Time now) const {
   return IsIdle() && idle_since_ <= now - context_.settings.relay_period;
 }
 
+// A stopping shard records its evacuation first. Of two replicas that stop together, the later one
+// therefore sees both evacuations. No owner hands a slice to a shard that it knows to be
+// evacuating.
+bool Replica::MayHoldLastCopy() const {
+  if (GetRole() != Role::kBuddy) return GetRole() == Role::kOwner;
+  const store::ClusterState& state = context_.environment.GetClusterState();
+  const store::ReplicaId owner = GetRecord().owner;
+  const PeerLink link = context_.environment.GetPeerLink(GetRecord().id, owner.shard);
+  const bool is_owner_acting =
+      link.is_up && link.incarnation == owner.incarnation && follower_->GetOfferedGeneration() != 0;
+  return !is_owner_acting || GetEligibility(state, owner.shard) <= Eligibility::kEvacuating ||
+         GetEligibility(state, context_.self.shard) > Eligibility::kEvacuating;
+}
+
 ReplicaStatus Replica::GetStatus(Time now) const {
-  ReplicaStatus status{
-      .record = GetRecord(), .role = GetRole(), .may_translate = now < GetTranslationEndTime()};
+  ReplicaStatus status{.record = GetRecord(),
+                       .role = GetRole(),
+                       .may_translate = now < GetTranslationEndTime(),
+                       .may_hold_last_copy = MayHoldLastCopy()};
   if (owner_) {
     const OwnerLog& log = owner_->log();
     status.protection = log.GetProtection(now);

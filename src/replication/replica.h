@@ -101,6 +101,7 @@ class Replica {
   // Changes the role if the newest record requires it.
   void Reconcile(Time now);
   bool IsIdle() const;
+  bool MayHoldLastCopy() const;
 
   Context& context_;
   ReplicatedState& state_;

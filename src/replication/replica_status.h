@@ -31,6 +31,8 @@ struct ReplicaStatus {
   store::SliceRecord record;
   Role role = Role::kNone;
   bool may_translate = false;  // See Replica::GetTranslationEndTime().
+  // False if the exit of this process would leave the table on a replica that keeps running.
+  bool may_hold_last_copy = false;
   Protection protection = Protection::kNotOwner;
 
   // As owner.

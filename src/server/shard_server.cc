@@ -1,5 +1,7 @@
 #include "server/shard_server.h"
 
+#include <csignal>
+
 #include "config/timing_rules.h"
 #include "io/network_interface.h"
 #include "os/clock.h"
@@ -8,6 +10,7 @@
 #include "server/uplink_prober.h"
 #include "shard/uplink_monitor.h"
 #include "store/actions.h"
+#include "store/queries.h"
 
 namespace shardnat::server {
 namespace {
@@ -39,8 +42,7 @@ bool IsPermanent(const absl::Status& status) {
 }
 
 bool MayHoldOnlyCopy(const shard::HostedSliceStatus& status) {
-  return status.replica.role == replication::Role::kOwner && status.slice.session_count > 0 &&
-         status.replica.protection != replication::Protection::kProtected;
+  return status.replica.may_hold_last_copy && status.slice.session_count > 0;
 }
 
 // A shard sends tenants' packets through its own kernel, which would deliver those for any
@@ -100,7 +102,9 @@ absl::Status ShardServer::StartWorkers() {
   }
   for (int index = 0; index < GetWorkerCount(); ++index)
     RETURN_IF_ERROR(StartShardWorker(index, state));
+  watched_state_ = state;
   etcd_->StartWatch([this](const store::ClusterStatePointer& new_state) {
+    watched_state_ = new_state;
     for (StoreBridge& bridge : bridges_) bridge.PublishState(new_state);
   });
   const auto handle_result = [this, monitor = shard::UplinkMonitor(),
@@ -191,7 +195,20 @@ absl::Status ShardServer::ReloadWorkers(const shard::ShardConfig* new_config) {
   return absl::OkStatus();
 }
 
+bool ShardServer::IsReplaced(const store::ClusterState& state) const {
+  const store::ShardRegistration* registration = state.registrations.Find(GetConfig().core.id);
+  return registration != nullptr && registration->incarnation > incarnation_;
+}
+
 void ShardServer::RunMaintenance() {
+  // The exit code must be 0. A service manager's restart would depose the replacement.
+  if (IsReplaced(*watched_state_.load()) && !std::exchange(is_replaced_, true)) {
+    GetEventSink().ReportEvent(
+        {Event::Severity::kError, "process_replaced",
+         fmt::format("a newer process has registered as {}, so this one exits",
+                     ToString(GetConfig().core.id))});
+    kill(getpid(), SIGTERM);
+  }
   fast_path_->RestoreProgram();
   if (const absl::Status status = ReloadWorkers(/*new_config=*/nullptr); !status.ok()) {
     GetEventSink().ReportEvent(
@@ -205,6 +222,7 @@ void ShardServer::RunMaintenance() {
 }
 
 bool ShardServer::ContinueShutdown(Duration shutdown_duration) {
+  if (is_replaced_) return true;
   if (!route_withdrawal_time_) {
     if (!ContinueEvacuation()) return false;
     if (!slice_exporter_) return true;
@@ -217,15 +235,20 @@ bool ShardServer::ContinueShutdown(Duration shutdown_duration) {
 
 bool ShardServer::ContinueEvacuation() {
   if (!HasSlice([](const shard::HostedSliceStatus&) { return true; })) return true;
-  // Without etcd no buddy could take over, so the shard keeps serving and tries again.
-  if (!evacuation_status_.ok() && !IsPermanent(evacuation_status_)) {
-    evacuation_status_ = RequestEvacuation();
-    if (!evacuation_status_.ok()) {
-      GetEventSink().ReportEvent({Event::Severity::kWarning, "cannot_evacuate",
-                                  std::string(evacuation_status_.message())});
+  const store::ClusterStatePointer state = watched_state_;
+  // Until etcd answers or another shard starts, the shard keeps serving and tries again.
+  if (!evacuation_status_.ok()) {
+    const absl::Status status = RequestEvacuation(*state);
+    if (std::exchange(evacuation_status_, status) != status && !status.ok()) {
+      GetEventSink().ReportEvent(
+          {Event::Severity::kWarning, "cannot_evacuate", std::string(status.message())});
     }
   }
-  return IsPermanent(evacuation_status_) && !HasSlice(MayHoldOnlyCopy);
+  if (!evacuation_status_.ok() && !IsPermanent(evacuation_status_)) return false;
+  const bool can_hand_over_every_role =
+      store::ListOtherAvailableShards(*state, GetConfig().core.id, /*includes_draining=*/false)
+          .size() >= 2;
+  return !can_hand_over_every_role && !HasSlice(MayHoldOnlyCopy);
 }
 
 bool ShardServer::HasSlice(bool (*predicate)(const shard::HostedSliceStatus&)) {
@@ -241,16 +264,17 @@ bool ShardServer::HasSlice(bool (*predicate)(const shard::HostedSliceStatus&)) {
   return false;
 }
 
-absl::Status ShardServer::RequestEvacuation() {
+absl::Status ShardServer::RequestEvacuation(const store::ClusterState& watched_state) {
   const ShardId id = GetConfig().core.id;
   const auto plan_evacuation =
       [&](const store::ClusterState& state) -> absl::StatusOr<store::Transaction> {
-    const store::ShardRegistration* registration = state.registrations.Find(id);
-    if (registration != nullptr && registration->incarnation > incarnation_) {
+    if (IsReplaced(state)) {
       return MakeFailedPrecondition("a newer process has registered as {}", ToString(id));
     }
-    return store::PlanEvacuation(state, id);
+    return store::PlanShutdown(state, id);
   };
+  // A refusal can last for the whole shutdown, and must not cost a listing in each poll.
+  RETURN_IF_ERROR(plan_evacuation(watched_state).status());
   return etcd_->ApplyChange(plan_evacuation, kStoreTimeout).status();
 }
 

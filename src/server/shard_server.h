@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <memory>
 #include <mutex>
@@ -18,7 +19,7 @@
 namespace shardnat::server {
 
 // Runs a shard. A graceful shutdown evacuates it first. If the cluster has too few shards for
-// that, it waits until a buddy has every session.
+// that, it waits until a shard that keeps running owns every session.
 class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardConfig> {
  public:
   // Blocks until etcd has registered the new incarnation, or until SIGTERM.
@@ -51,7 +52,9 @@ class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardCon
   bool ContinueEvacuation();
   // Also true if a worker does not answer.
   bool HasSlice(bool (*predicate)(const shard::HostedSliceStatus&));
-  absl::Status RequestEvacuation();
+  absl::Status RequestEvacuation(const store::ClusterState& watched_state);
+  // Whether `state` has the registration of a later process of this shard.
+  bool IsReplaced(const store::ClusterState& state) const;
 
   std::mutex config_mutex_;  // Guards the next two, which the workers have last received.
   shard::ShardConfig core_config_;
@@ -60,9 +63,11 @@ class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardCon
   std::unique_ptr<ShardFastPath> fast_path_;
   std::unique_ptr<SliceExporter> slice_exporter_;  // Null unless the fabric is BGP.
   std::deque<StoreBridge> bridges_;
-  std::unique_ptr<etcd::Client> etcd_;  // After `bridges_`, which its callbacks use.
+  std::atomic<store::ClusterStatePointer> watched_state_;
+  std::unique_ptr<etcd::Client> etcd_;  // After the two members that its callbacks use.
   std::jthread uplink_prober_;
   Incarnation incarnation_ = 0;
+  bool is_replaced_ = false;
   std::string adapted_timing_;
   absl::Status evacuation_status_ = absl::UnavailableError("not requested");
   std::optional<Duration> route_withdrawal_time_;  // From the start of the shutdown.

@@ -56,16 +56,20 @@ void ActivateIntent(ShardIntent& intent) {
   intent.evacuated_incarnation = 0;
 }
 
+void AddEvacuation(const ClusterState& state, const ShardRegistration& registration,
+                   Transaction& transaction) {
+  UpdateIntent(state, registration.id, transaction, [&](ShardIntent& intent) {
+    intent.evacuated_incarnation = registration.incarnation;
+  });
+}
+
 // Fails unless two shards other than `shard` can hold replicas. The added conditions keep two
 // concurrent changes from each relying on the shard that the other takes away.
 absl::Status RequireTwoOtherShards(const ClusterState& state, ShardId shard,
                                    Transaction& transaction) {
   int count = 0;
-  for (const auto& [id, intent] : state.intents) {
-    if (id == shard || intent.membership != Membership::kActive || IsEvacuating(state, id)) {
-      continue;
-    }
-    transaction.conditions.push_back({GetIntentKey(id), intent.revision});
+  for (const ShardId id : ListOtherAvailableShards(state, shard, /*includes_draining=*/false)) {
+    transaction.conditions.push_back({GetIntentKey(id), state.intents.Find(id)->revision});
     if (++count == 2) return absl::OkStatus();
   }
   return MakeFailedPrecondition(
@@ -268,9 +272,24 @@ absl::StatusOr<Transaction> PlanEvacuation(const ClusterState& state, ShardId sh
   Transaction transaction;
   if (IsEvacuating(state, shard)) return transaction;
   RETURN_IF_ERROR(RequireTwoOtherShards(state, shard, transaction));
-  UpdateIntent(state, shard, transaction, [&](ShardIntent& intent) {
-    intent.evacuated_incarnation = registration->incarnation;
-  });
+  AddEvacuation(state, *registration, transaction);
+  return transaction;
+}
+
+absl::StatusOr<Transaction> PlanShutdown(const ClusterState& state, ShardId shard) {
+  ASSIGN_OR_RETURN(const ShardRegistration* registration, FindMember(state, shard));
+  Transaction transaction;
+  if (IsEvacuating(state, shard)) return transaction;
+  const auto others = ListOtherAvailableShards(state, shard, /*includes_draining=*/true);
+  if (others.empty()) {
+    return MakeFailedPrecondition(
+        "every other shard has stopped or is evacuating, so {} keeps its sessions until one starts",
+        ToString(shard));
+  }
+  // Of two shards that stop together, only one can rely on the other.
+  transaction.conditions.push_back(
+      {GetIntentKey(others.front()), state.intents.Find(others.front())->revision});
+  AddEvacuation(state, *registration, transaction);
   return transaction;
 }
 

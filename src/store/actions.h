@@ -36,6 +36,8 @@ absl::StatusOr<Transaction> PlanDrain(const ClusterState& state, ShardId shard);
 absl::StatusOr<Transaction> PlanUndrain(const ClusterState& state, ShardId shard);
 // Asks the shard's registered incarnation to hand over all its replicas.
 absl::StatusOr<Transaction> PlanEvacuation(const ClusterState& state, ShardId shard);
+// The same for a shard that is about to exit. One other member that is not evacuating suffices.
+absl::StatusOr<Transaction> PlanShutdown(const ClusterState& state, ShardId shard);
 // Withdraws the shard's prefix from the cluster. Fails unless the shard is drained or
 // `discard_sessions` is set.
 absl::StatusOr<Transaction> PlanRemoval(const ClusterState& state, ShardId shard,

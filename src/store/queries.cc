@@ -16,6 +16,17 @@ bool IsEvacuating(const ClusterState& state, ShardId shard) {
          intent->evacuated_incarnation == registration->incarnation;
 }
 
+std::vector<ShardId> ListOtherAvailableShards(const ClusterState& state, ShardId shard,
+                                              bool includes_draining) {
+  std::vector<ShardId> shards;
+  for (const auto& [id, intent] : state.intents) {
+    const bool is_member = intent.membership == Membership::kActive ||
+                           (includes_draining && intent.membership == Membership::kDraining);
+    if (is_member && id != shard && !IsEvacuating(state, id)) shards.push_back(id);
+  }
+  return shards;
+}
+
 std::vector<SliceRecord> GetNativeSlices(const ClusterState& state, ShardId shard) {
   std::vector<SliceRecord> slices;
   for (const auto& [id, record] : state.slices) {

@@ -14,6 +14,10 @@ Membership GetMembership(const ClusterState& state, ShardId shard);
 // Whether the shard's registered incarnation has been asked to hand over its replicas.
 bool IsEvacuating(const ClusterState& state, ShardId shard);
 
+// The members other than `shard` that are not evacuating, in the order of their ids.
+std::vector<ShardId> ListOtherAvailableShards(const ClusterState& state, ShardId shard,
+                                              bool includes_draining);
+
 // The slices of the shard's prefix, without removed ones.
 std::vector<SliceRecord> GetNativeSlices(const ClusterState& state, ShardId shard);
 
