@@ -40,7 +40,8 @@ bool ShardKernel::TakeDatagram(Endpoint source, Endpoint destination, Network::B
   const fastpath::Verdict verdict = program_.ProcessDatagram(now, datagram);
   KernelQueue<Record>& queue = queues_.at(verdict.worker_index);
   if (verdict.has_event && !queue.TryPush({now, verdict.event})) {
-    ++tables_.shard().workers.at(verdict.worker_index).lost_event_count;
+    RecordLostEvent(tables_.shard(), verdict.worker_index,
+                    *tables_.GetEntry<fastpath::Session>(verdict.event.session_index));
   }
   const Bytes bytes = datagram;
   switch (verdict.outcome) {

@@ -5,15 +5,17 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "bpf/queue_shares.h"
 #include "packet/ip_header.h"
 #include "tunnel/format.h"
 
 namespace shardnat::fastpath {
 
-// A kTenantPacket has one bucket for each tenant. The fast path cannot verify the sender of any
+// The first two classes have one bucket for each tenant. The fast path cannot verify the sender of any
 // other class, so each of those has one bucket in all, of which one sender gets at most half.
 enum class TrafficClass : uint32_t {
   kTenantPacket,
+  kTenantEvent,
   kRelayedReply,    // By tenant. See VmEntry::is_relayed.
   kUnknownReply,    // By source address. It has no ports, as a fragment.
   kUnmatchedReply,  // By source address, while the fast path may lack a session.
@@ -28,6 +30,10 @@ enum class Account : uint64_t {};
 struct Sender {
   Account GetAccount() const { return Account{uint64_t{ToNumber(traffic_class)} << 32 | id}; }
   Account GetClassAccount() const { return Account{~uint64_t{ToNumber(traffic_class)}}; }
+  bool IsVerified() const { return traffic_class <= TrafficClass::kTenantEvent; }
+  bpf::QueueAccount GetQueueAccount() const {
+    return {static_cast<uint8_t>(traffic_class), id, IsVerified()};
+  }
 
   TrafficClass traffic_class = TrafficClass::kTenantPacket;
   uint32_t id = 0;

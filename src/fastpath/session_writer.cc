@@ -57,6 +57,7 @@ std::optional<SessionIndex> SessionWriter::TryAddSession(Binding binding, VmId v
   session.sequence_numbers = {};
   session.is_blocked = is_blocked_(binding.remote_address);
   SetMode(*index, mode);
+  session.has_lost_event = false;
   session.control_count = session.settled_control_count = 0;
   binding.vm_index = *vm_index;
   session.binding.Write(binding);

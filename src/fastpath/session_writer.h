@@ -43,8 +43,15 @@ class SessionWriter {
     tunnel::StoreShared(sessions_[event.session_index].settled_control_count, event.control_count);
   }
   bool HasUnsettledEvents(SessionIndex index) const {
-    return tunnel::LoadShared(sessions_[index].control_count) !=
+    return tunnel::LoadShared(sessions_[index].has_lost_event) ||
+           tunnel::LoadShared(sessions_[index].control_count) !=
            tunnel::LoadShared(sessions_[index].settled_control_count);
+  }
+  // Returns whether RecordLostEvent() has marked the session, and clears the mark.
+  bool TakeLostEvent(SessionIndex index) {
+    if (!tunnel::LoadShared(sessions_[index].has_lost_event)) return false;
+    tunnel::StoreShared(sessions_[index].has_lost_event, false);
+    return true;
   }
 
   // Up to 68 ms after the last packet that the fast path has translated, or nullopt if none.

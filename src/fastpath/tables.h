@@ -85,6 +85,7 @@ struct alignas(kCacheLineSize) Session {
   // worker has copied it to the second. Neither waits for the other.
   uint8_t control_count;
   uint8_t settled_control_count;
+  bool has_lost_event;  // Set by the fast path, and cleared by the worker.
   // Only for the worker. `mode` is `requested_mode` unless the remote address is blocked.
   SessionMode requested_mode;
   bool is_blocked;
@@ -173,6 +174,12 @@ struct ShardEntry {
   std::array<tunnel::Round, kMaxRouterCount> probed_rounds;
   std::array<uint32_t, 1024> ip_id_counters;
 };
+
+// The worker will not get an event of `session`. It finds the mark in a scan.
+inline void RecordLostEvent(ShardEntry& shard, uint32_t worker_index, Session& session) {
+  tunnel::StoreShared(session.has_lost_event, true);
+  __sync_fetch_and_add(&tunnel::GetElement(shard.workers, worker_index).lost_event_count, 1);
+}
 
 // The stamp of a delivery.
 inline tunnel::Stamp MakeStamp(const ShardEntry& shard, uint64_t now_ns) {

@@ -97,7 +97,7 @@ class Translator {
       return Counter::kUnauthenticDatagram;
     }
     if (!is_known_sender) {
-      return TryAdmitTableMiss() ? Counter::kPassedToWorker : PassToWorker(tenant);
+      return PassTableMiss({TrafficClass::kTenantPacket, ToNumber(tenant)});
     }
     if (!RecordSendTime(header.stamp.send_time)) return Counter::kStaleDatagram;
     if (!TryTranslate<Direction::kOutbound>(ip_header, end)) return PassToWorker(tenant);
@@ -130,9 +130,7 @@ class Translator {
       if (slice_.has_lease && slice_.is_complete && tables_.IsCurrent(slice_id_, slice_)) {
         return Counter::kUnsolicitedPacket;
       }
-      return TryAdmitTableMiss()
-                 ? Counter::kPassedToWorker
-                 : PassToWorker(IdentifySource(TrafficClass::kUnmatchedReply, ip_header, end));
+      return PassTableMiss(IdentifySource(TrafficClass::kUnmatchedReply, ip_header, end));
     }
     if (match_.vm != nullptr && tunnel::LoadShared(match_.vm->is_relayed)) {
       return PassToWorker({TrafficClass::kRelayedReply, ToNumber(match_.binding.tenant)});
@@ -180,6 +178,7 @@ class Translator {
   template <Direction kDirection>
   bool TryTranslate(uint8_t* ip_header, const uint8_t* end) {
     if (!slice_.has_lease || match_.mode == SessionMode::kPassToWorker) return false;
+    SelectWorker();
     uint8_t* transport = ip_header + kTransportOffset;
     if (packet_.protocol == Protocol::kTcp) {
       if (transport + packet::tcp::kMinHeaderSize > end) return false;
@@ -197,7 +196,7 @@ class Translator {
     tunnel::StoreShared(match_.session->last_packet_time, tunnel::ToCoarseTime(now_ns_));
     tables_.RecordPacket(slice_id_, tunnel::ToCoarseTime(now_ns_));
     verdict_.packet_size = packet_.size;
-    SelectWorker();
+    verdict_.sender = {TrafficClass::kTenantPacket, ToNumber(match_.binding.tenant)};
     return true;
   }
 
@@ -248,6 +247,11 @@ class Translator {
 
   void TrackDatagram(Direction direction, const uint8_t* payload, const uint8_t* end) {
     if (match_.mode != SessionMode::kTranslateAndReport) return;
+    // A DNS session that loses an event only gets the ordinary UDP timeout.
+    const Sender sender{TrafficClass::kTenantEvent, ToNumber(match_.binding.tenant)};
+    if (!TryTakeTokens(sender.GetAccount(), 1)) {
+      return RecordLostEvent(shard_, verdict_.worker_index, *match_.session);
+    }
     SegmentEvent& event = StartEvent(direction);
     constexpr size_t kMinSize = kTransportOffset + packet::udp::kHeaderSize + sizeof(uint32_t);
     if (packet_.size >= kMinSize && payload + sizeof(uint32_t) <= end) {
@@ -289,11 +293,14 @@ class Translator {
 
   // While sessions are missing, a packet that matches none may belong to an established flow. It
   // needs tokens only if the worker lags, when it would delay other senders' packets.
-  bool TryAdmitTableMiss() {
-    if (!tables_.HasMissingSessions(slice_id_)) return false;
+  Counter PassTableMiss(Sender sender) {
     SelectWorker();
+    verdict_.sender = sender;
     const WorkerEntry& worker = tunnel::GetElement(shard_.workers, verdict_.worker_index);
-    return now_ns_ <= tunnel::LoadShared(worker.finished_time_ns) + kMaxWorkerLagNs;
+    return tables_.HasMissingSessions(slice_id_) &&
+                   now_ns_ <= tunnel::LoadShared(worker.finished_time_ns) + kMaxWorkerLagNs
+               ? Counter::kPassedToWorker
+               : PassToWorker(sender);
   }
 
   Counter PassToWorker(TenantId tenant) {
@@ -301,8 +308,9 @@ class Translator {
   }
   Counter PassToWorker(Sender sender) {
     SelectWorker();
+    verdict_.sender = sender;
     const bool is_admitted =
-        sender.traffic_class == TrafficClass::kTenantPacket
+        sender.IsVerified()
             ? TryTakeTokens(sender.GetAccount(), 1)
             : TryTakeTokens(sender.GetAccount(), 2) && TryTakeTokens(sender.GetClassAccount(), 1);
     return is_admitted ? Counter::kPassedToWorker : Counter::kWorkerRateLimit;

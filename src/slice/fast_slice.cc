@@ -10,6 +10,8 @@ namespace shardnat::slice {
 namespace {
 
 constexpr Duration kRecheckInterval = 1s;
+// Bounds the CPU time of scans during a flood. It is far below `timeouts.answered_dns`.
+constexpr Duration kMinLostEventScanInterval = 500ms;
 
 struct MessageHeader {
   SliceId slice{};
@@ -49,7 +51,30 @@ void FastSlice::HandleEvent(Time now, const fastpath::Binding& binding,
   }
 }
 
-void FastSlice::HandleLostEvents(Time now) { table_->nat().expiry().RecordUnseenPackets(now); }
+void FastSlice::HandleLostEvents(Time now) {
+  next_scan_time_ = std::max(now, last_scan_time_ + kMinLostEventScanInterval);
+}
+
+Time FastSlice::ScanForLostEvents(Time now) {
+  constexpr int kStepSize = 1024;
+  if (!lost_event_cursor_) {
+    if (now < next_scan_time_) return next_scan_time_;
+    lost_event_cursor_ = 0;
+    next_scan_time_ = kNever;
+    last_scan_time_ = now;
+  }
+  FastTable& fast_table = table_->fast_table();
+  nat::SessionId& id = *lost_event_cursor_;
+  for (int count = 0; count < kStepSize && id < fast_table.GetIdLimit(); ++count, ++id) {
+    if (fast_table.TakeLostEvent(id) &&
+        table_->sessions().GetSession(id)->status != nat::SessionStatus::kDeleting) {
+      fast_table.RecordMissedEvent(now, id);
+    }
+  }
+  if (id < fast_table.GetIdLimit()) return now;
+  lost_event_cursor_.reset();
+  return next_scan_time_;
+}
 
 bool FastSlice::HandleMessage(Time now, store::ReplicaId sender, Bytes message,
                               MessageSender reply) {
@@ -101,7 +126,8 @@ bool FastSlice::InstallSomeMissingSessions() {
 
 Time FastSlice::Poll(Time now, std::optional<store::ReplicaId> buddy, MessageSender send_request) {
   RecheckWorkerSessions(now);
-  const Time deadline = PollActivity(now, buddy, send_request);
+  const Time scan_time = ScanForLostEvents(now);
+  const Time deadline = std::min(scan_time, PollActivity(now, buddy, send_request));
   return InstallSomeMissingSessions() ? now : deadline;
 }
 

@@ -267,6 +267,35 @@ TEST_F(FastSliceTest, AnsweredDnsQueryHasTheShortTimeout) {
   ExpectExpiryAfter(kTimeouts.answered_dns);
 }
 
+TEST_F(FastSliceTest, LostEventOfAnotherSessionDelaysNoExpiry) {
+  PacketSpec query = MakeDatagram("ID query");
+  query.destination.port = 53;
+  OpenFlow(query);
+  owner_->Offer(query, Direction::kInbound, public_endpoint_);
+  for (Shard* shard : {owner_, buddy_}) shard->fast_slice.HandleLostEvents(owner_->replica.now);
+  ExpectExpiryAfter(kTimeouts.answered_dns);
+}
+
+TEST_F(FastSliceTest, DnsQueriesOverTheRateMakeNoEventAndRestoreTheUdpTimeout) {
+  PacketSpec query = MakeDatagram("ID query");
+  query.destination.port = 53;
+  for (Shard* shard : {owner_, buddy_}) {
+    ++query.source.port;
+    OpenFlow(query);
+    owner_->Offer(query, Direction::kInbound, public_endpoint_);
+    shard->is_reading_events = false;
+    for (int count = 0; count < 50'000; ++count) {
+      ASSERT_EQ(shard->Offer(query, Direction::kOutbound, {}), Counter::kOutboundTranslated);
+    }
+    EXPECT_LT(shard->event_count, 25'000);
+    shard->is_reading_events = true;
+    shard->fast_slice.HandleLostEvents(shard->replica.now);
+    RunFor(1s);
+    buddy_->fast_slice.Poll(buddy_->replica.now, kBuddyId, [](Bytes) {});
+    ExpectExpiryAfter(kTimeouts.udp - 1s);
+  }
+}
+
 TEST_F(FastSliceTest, SnapshotTranslatesOnceItIsInstalled) {
   OpenFlow(MakeDatagram());
   Shard learner;

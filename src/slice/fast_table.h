@@ -48,9 +48,14 @@ class FastTable final : public nat::SessionMirror {
     session_writer_.ClearSequenceNumbers(indexes_[id], packet::Direction::kOutbound);
   }
 
-  // The fast path has translated a FIN, RST or DNS message while this replica was not the owner.
+  // The fast path has translated a FIN, RST or DNS message while this replica was not the owner, or has lost its event.
   void RecordMissedEvent(Time now, nat::SessionId id) {
     missed_event_times_[id] = last_missed_event_time_ = now;
+  }
+  nat::SessionId GetIdLimit() const { return indexes_.size(); }
+  // See fastpath::SessionWriter::TakeLostEvent().
+  bool TakeLostEvent(nat::SessionId id) {
+    return IsInstalled(id) && session_writer_.TakeLostEvent(indexes_[id]);
   }
   bool HasMissedEventSince(Time time, nat::SessionId id) const;
   // Whether the fast path has translated a FIN or RST that the worker has not finished tracking.

@@ -31,6 +31,7 @@ SHARDNAT_BPF_MAP(next_hops, BPF_MAP_TYPE_HASH, sizeof(shardnat::Ipv4Address),
                  sizeof(shardnat::bpf::NextHop), 0);
 SHARDNAT_BPF_ARRAY(wakeup_states, shardnat::bpf::WakeupState);
 SHARDNAT_BPF_WORKER_QUEUES(worker_queues);
+SHARDNAT_BPF_ARRAY(queue_shares, shardnat::bpf::QueueShares);
 SHARDNAT_BPF_MAP(frame_states, BPF_MAP_TYPE_PERCPU_ARRAY, sizeof(uint32_t), sizeof(FrameState), 0);
 
 namespace shardnat::fastpath {
@@ -106,10 +107,13 @@ class FrameFinisher {
 
   // An established connection must not wait for a stopped worker, so the packet leaves anyway.
   void ReportEvent() {
-    if (!bpf::TryQueueEvent(&worker_queues, verdict_.worker_index, state_.now_ns, verdict_.event,
-                            SelectWakeup(/*is_urgent=*/false))) {
-      __sync_fetch_and_add(
-          &tunnel::GetElement(shard_.workers, verdict_.worker_index).lost_event_count, 1);
+    const Sender sender{TrafficClass::kTenantEvent, verdict_.sender.id};
+    if (bpf::TryQueueEvent({&worker_queues, &queue_shares}, verdict_.worker_index, state_.now_ns,
+                           verdict_.event, SelectWakeup(/*is_urgent=*/false), sender.GetQueueAccount())) {
+      return;
+    }
+    if (auto* session = KernelMemory::GetEntry<Session>(verdict_.event.session_index)) {
+      RecordLostEvent(shard_, verdict_.worker_index, *session);
     }
   }
 
@@ -142,9 +146,10 @@ class FrameFinisher {
     const bpf::RecordHeader header{.arrival_time_ns = state_.now_ns,
                                    .source_address = state_.source.address,
                                    .source_port = state_.source.port,
-                                   .type = type};
+                                   .type = type,
+.account = verdict_.sender.GetQueueAccount()};
     is_left_to_worker_ = true;
-    if (!bpf::TryQueueFrame(&worker_queues, verdict_.worker_index, header, frame_, offset,
+    if (!bpf::TryQueueFrame({&worker_queues, &queue_shares}, verdict_.worker_index, header, frame_, offset,
                             SelectWakeup(verdict_.hop.type != tunnel::Type::kHostMessage))) {
       verdict_.outcome = Counter::kWorkerQueueFull;
     }

@@ -47,6 +47,7 @@ absl::StatusOr<KernelFastPath> KernelFastPath::Load(const Config& config, const 
   object.SetEntryCount("token_buckets", kMaxAccountCount);
   object.SetEntryCount("next_hops", kMaxNextHopCount);
   object.SetEntryCount("worker_queues", config.worker_count);
+  object.SetEntryCount("queue_shares", config.worker_count);
   object.SetEntryCount("wakeup_states", config.worker_count);
   object.SetInnerMapTemplate("worker_queues", path.queues_.front()->GetDescriptor());
   RETURN_IF_ERROR(object.Load());
@@ -67,7 +68,9 @@ absl::StatusOr<KernelFastPath> KernelFastPath::Load(const Config& config, const 
 }
 
 absl::Status KernelFastPath::ConnectQueues() const {
+  ASSIGN_OR_RETURN(const auto shares, object_->MapArray<bpf::QueueShares>("queue_shares"));
   for (uint32_t index = 0; index < queues_.size(); ++index) {
+    queues_[index]->SetShares(shares[index]);
     const int descriptor = queues_[index]->GetDescriptor();
     RETURN_IF_ERROR(
         os::CheckSystemCall(bpf_map_update_elem(object_->GetMapDescriptor("worker_queues"), &index,
