@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "slice/wait_queues.h"
 #include "store/actions.h"
 #include "store/queries.h"
 
@@ -13,7 +14,7 @@ using Kind = SliceInput::Kind;
 using replication::Route;
 
 // By how many entries one Poll() shortens the hold queue at most.
-constexpr size_t kReleaseBatchSize = 1024;
+constexpr size_t kReleaseBatchSize = slice::WaitQueues::kReleaseBudget;
 
 }  // namespace
 
