@@ -11,8 +11,8 @@
 
 namespace shardnat::fastpath {
 
-// The first two classes have one bucket for each tenant. The fast path cannot verify the sender of any
-// other class, so each of those has one bucket in all, of which one sender gets at most half.
+// The first two classes have one bucket for each tenant. The fast path cannot verify the sender of
+// any other class, so each of those has one bucket in all, of which one sender gets at most half.
 enum class TrafficClass : uint32_t {
   kTenantPacket,
   kTenantEvent,

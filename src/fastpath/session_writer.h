@@ -45,7 +45,7 @@ class SessionWriter {
   bool HasUnsettledEvents(SessionIndex index) const {
     return tunnel::LoadShared(sessions_[index].has_lost_event) ||
            tunnel::LoadShared(sessions_[index].control_count) !=
-           tunnel::LoadShared(sessions_[index].settled_control_count);
+               tunnel::LoadShared(sessions_[index].settled_control_count);
   }
   // Returns whether RecordLostEvent() has marked the session, and clears the mark.
   bool TakeLostEvent(SessionIndex index) {

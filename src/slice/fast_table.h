@@ -48,7 +48,8 @@ class FastTable final : public nat::SessionMirror {
     session_writer_.ClearSequenceNumbers(indexes_[id], packet::Direction::kOutbound);
   }
 
-  // The fast path has translated a FIN, RST or DNS message while this replica was not the owner, or has lost its event.
+  // The fast path has translated a FIN, RST or DNS message while this replica was not the owner, or
+  // has lost its event.
   void RecordMissedEvent(Time now, nat::SessionId id) {
     missed_event_times_[id] = last_missed_event_time_ = now;
   }

@@ -109,7 +109,8 @@ class FrameFinisher {
   void ReportEvent() {
     const Sender sender{TrafficClass::kTenantEvent, verdict_.sender.id};
     if (bpf::TryQueueEvent({&worker_queues, &queue_shares}, verdict_.worker_index, state_.now_ns,
-                           verdict_.event, SelectWakeup(/*is_urgent=*/false), sender.GetQueueAccount())) {
+                           verdict_.event, SelectWakeup(/*is_urgent=*/false),
+                           sender.GetQueueAccount())) {
       return;
     }
     if (auto* session = KernelMemory::GetEntry<Session>(verdict_.event.session_index)) {
@@ -147,9 +148,10 @@ class FrameFinisher {
                                    .source_address = state_.source.address,
                                    .source_port = state_.source.port,
                                    .type = type,
-.account = verdict_.sender.GetQueueAccount()};
+                                   .account = verdict_.sender.GetQueueAccount()};
     is_left_to_worker_ = true;
-    if (!bpf::TryQueueFrame({&worker_queues, &queue_shares}, verdict_.worker_index, header, frame_, offset,
+    if (!bpf::TryQueueFrame({&worker_queues, &queue_shares}, verdict_.worker_index, header, frame_,
+                            offset,
                             SelectWakeup(verdict_.hop.type != tunnel::Type::kHostMessage))) {
       verdict_.outcome = Counter::kWorkerQueueFull;
     }
