@@ -11,6 +11,8 @@ namespace shardnat {
 // at which it is full again (the generic cell rate algorithm).
 class RateLimiter {
  public:
+  static constexpr Duration kBurstDuration = 1s;
+
   // `events_per_second` is from 1 to 1,000,000,000.
   explicit RateLimiter(uint64_t events_per_second)
       : interval_(kBurstDuration / static_cast<int64_t>(events_per_second)) {}
@@ -28,6 +30,23 @@ class RateLimiter {
     return true;
   }
 
+  // Takes at most `max_count` tokens without going into debt, and returns their number.
+  uint32_t TakeAvailableTokens(Time now, uint32_t max_count) {
+    const auto count = static_cast<uint32_t>(
+        std::clamp<int64_t>((kBurstDuration - GetRefillDelay(now)) / interval_, 0, max_count));
+    TakeTokens(now, count);
+    return count;
+  }
+
+  void ReturnTokens(uint32_t count) {
+    if (full_time_ != Time::min()) full_time_ -= interval_ * count;
+  }
+
+  // The number of tokens that a bucket with `refill_delay` owes.
+  int64_t GetDeficit(Duration refill_delay) const {
+    return std::max<int64_t>(0, (refill_delay - kBurstDuration + interval_ - 1ns) / interval_);
+  }
+
   // The time until the bucket is full.
   Duration GetRefillDelay(Time now) const { return std::max(full_time_, now) - now; }
   void RaiseRefillDelay(Time now, Duration delay) {
@@ -35,8 +54,6 @@ class RateLimiter {
   }
 
  private:
-  static constexpr Duration kBurstDuration = 1s;
-
   Duration interval_;
   Time full_time_ = Time::min();
 };

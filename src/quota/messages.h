@@ -48,19 +48,26 @@ struct Grant {
   uint64_t is_cap_reached = 0;  // 0 or 1.
 };
 
-// Slice to ledger: flows admitted since the previous RateUsage.
-struct RateUsage {
+// Slice to ledger: asks for tokens of the tenant's cluster-wide bucket, one for each new flow.
+struct RateRequest {
   TenantId tenant{};
-  uint32_t flow_count = 0;
+  uint32_t token_count = 0;
 };
 
-// Ledger to slice: the state of the tenant's cluster-wide token bucket.
+// Ledger to slice: the time in which the bucket would be full again, had it given every requested
+// token. The part above one second is for the tokens that it has denied.
 struct RateBalance {
   TenantId tenant{};
   uint32_t refill_delay_us = 0;
 };
 
-using Entry = std::variant<Report, Grant, RateUsage, RateBalance>;
+// Slice to ledger: unused tokens. Release 0.5.0 drops a message that has this entry.
+struct RateRefund {
+  TenantId tenant{};
+  uint32_t token_count = 0;
+};
+
+using Entry = std::variant<Report, Grant, RateRequest, RateBalance, RateRefund>;
 
 struct MessageHeader {
   Epoch epoch = 0;  // Of the sender.

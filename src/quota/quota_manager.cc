@@ -90,8 +90,8 @@ void QuotaManager::ApplyPendingLimits() {
     }
     if (new_limits.new_flows_per_second != tenant.limits.new_flows_per_second) {
       const uint64_t rate = std::min(new_limits.new_flows_per_second.value_or(0), kMaxRate);
-      tenant.local_bucket = rate == 0 ? std::nullopt : std::optional(RateLimiter(rate));
-      tenant.ledger_bucket = tenant.local_bucket;
+      tenant.rate_account = rate == 0 ? std::nullopt : std::optional(RateAccount(id, rate));
+      tenant.ledger_bucket = rate == 0 ? std::nullopt : std::optional(RateLimiter(rate));
     }
     tenant.limits = new_limits;
   }
@@ -132,24 +132,23 @@ Verdict QuotaManager::CheckNewFlow(Time now, TenantId id) const {
   const auto found = tenants_.find(id);
   if (found == tenants_.end()) return Verdict::kAllowed;
   const Tenant& tenant = found->second;
-  if (tenant.limits.new_flows_per_second &&
-      !(tenant.local_bucket && tenant.local_bucket->HasToken(now))) {
+  const std::optional<RateAccount>& rate = tenant.rate_account;
+  if (tenant.limits.new_flows_per_second && (!rate || rate->IsExhausted(now))) {
     return Verdict::kRateExceeded;
   }
-  if (!tenant.account) return Verdict::kAllowed;
+  const Verdict rate_verdict =
+      rate && !rate->HasToken() ? Verdict::kNeedsRateToken : Verdict::kAllowed;
+  if (!tenant.account) return rate_verdict;
   const uint32_t session_count = delegate_.GetSessionCount(id);
   if (session_count >= tenant.limits.session_cap) return Verdict::kCapReached;
-  if (session_count < tenant.account->GetLimit()) return Verdict::kAllowed;
+  if (session_count < tenant.account->GetLimit()) return rate_verdict;
   return now < tenant.refusal_end_time ? Verdict::kCapReached : Verdict::kNeedsGrant;
 }
 
-void QuotaManager::RecordNewSession(Time now, TenantId id) {
+void QuotaManager::RecordNewSession(Time /*now*/, TenantId id) {
   Tenant* tenant = FindTenant(id);
   if (tenant == nullptr) return;
-  if (tenant->local_bucket) {
-    tenant->local_bucket->TakeTokens(now, 1);
-    ++unreported_flow_counts_[id];
-  }
+  if (tenant->rate_account) tenant->rate_account->UseToken();
   if (tenant->account) ScheduleReportIfNeeded(id, *tenant->account);
 }
 
@@ -163,7 +162,9 @@ void QuotaManager::RecordEndedSession(TenantId id) {
 
 void QuotaManager::RecordWaitingCountChange(TenantId id) {
   const Tenant* tenant = FindTenant(id);
-  if (tenant != nullptr && tenant->account) ScheduleReportIfNeeded(id, *tenant->account);
+  if (tenant == nullptr) return;
+  if (tenant->account) ScheduleReportIfNeeded(id, *tenant->account);
+  if (tenant->rate_account) due_rate_accounts_.insert(id);
 }
 
 Demand QuotaManager::GetDemand(TenantId id, const Account& account) const {
@@ -216,19 +217,27 @@ void QuotaManager::HandleEntry(Time now, SliceId source, const Grant& grant) {
   ScheduleReportIfNeeded(id, *tenant->account);
 }
 
-void QuotaManager::HandleEntry(Time now, SliceId source, const RateUsage& usage) {
-  Tenant* tenant = FindTenant(usage.tenant);
-  if (tenant == nullptr || !tenant->ledger_bucket) return;
-  tenant->ledger_bucket->TakeTokens(now, usage.flow_count);
-  const int64_t delay_us = std::min<int64_t>(tenant->ledger_bucket->GetRefillDelay(now) / 1us,
-                                             std::numeric_limits<uint32_t>::max());
-  outbox_.AddEntry(source, RateBalance{usage.tenant, static_cast<uint32_t>(delay_us)});
+void QuotaManager::HandleEntry(Time now, SliceId source, const RateRequest& request) {
+  Tenant* tenant = FindTenant(request.tenant);
+  // The sender may know of a limit that this slice does not know yet, or no longer.
+  const bool has_bucket = tenant != nullptr && tenant->ledger_bucket;
+  outbox_.AddEntry(source, has_bucket ? AnswerRateRequest(now, request, *tenant->ledger_bucket)
+                                      : RateBalance{request.tenant});
 }
 
 void QuotaManager::HandleEntry(Time now, SliceId /*source*/, const RateBalance& balance) {
   Tenant* tenant = FindTenant(balance.tenant);
-  if (tenant == nullptr || !tenant->local_bucket) return;
-  tenant->local_bucket->RaiseRefillDelay(now, balance.refill_delay_us * 1us);
+  if (tenant == nullptr || !tenant->rate_account) return;
+  tenant->rate_account->HandleBalance(now, balance);
+  due_rate_accounts_.insert(balance.tenant);
+  delegate_.RetryAdmission(now, balance.tenant);
+}
+
+void QuotaManager::HandleEntry(Time /*now*/, SliceId /*source*/, const RateRefund& refund) {
+  Tenant* tenant = FindTenant(refund.tenant);
+  if (tenant != nullptr && tenant->ledger_bucket) {
+    tenant->ledger_bucket->ReturnTokens(refund.token_count);
+  }
 }
 
 Time QuotaManager::Poll(Time now) {
@@ -240,16 +249,21 @@ Time QuotaManager::Poll(Time now) {
     return now;  // Waiting packets are retried first.
   }
   while (const auto received = gate_.PopMessage()) DispatchMessage(now, *received);
+  ExpireRateRequests(now);
   SendDueEntries(now);
   if (now >= GetPacedDeadline()) SendPacedEntries(now);
-  if (now >= rate_report_time_) SendRateUsage(now);
-  outbox_.FlushMessages({epoch_, map_version_}, [&](SliceId destination, Bytes message) {
-    delegate_.SendQuotaMessage(destination, message);
-  });
+  SendRateEntries(now);
+  for (Outbox* outbox : {&refund_outbox_, &outbox_}) {
+    outbox->FlushMessages({epoch_, map_version_}, [&](SliceId destination, Bytes message) {
+      delegate_.SendQuotaMessage(destination, message);
+    });
+  }
 
-  if (!due_accounts_.empty() || !due_ledgers_.empty()) return now;
-  return std::max(now, std::min(GetPacedDeadline(),
-                                unreported_flow_counts_.empty() ? kNever : rate_report_time_));
+  if (!due_accounts_.empty() || !due_ledgers_.empty() || !due_rate_accounts_.empty()) return now;
+  const Time rate_deadline = rate_requests_.empty()
+                                 ? kNever
+                                 : rate_requests_.front().first + settings_.rate_request_timeout;
+  return std::max(now, std::min(GetPacedDeadline(), rate_deadline));
 }
 
 void QuotaManager::SendDueEntries(Time now) {
@@ -324,13 +338,35 @@ size_t QuotaManager::SendGrants(Time now, TenantId id, bool is_retransmission) {
   return outbox_.GetEntryCount() - old_count;
 }
 
-void QuotaManager::SendRateUsage(Time now) {
-  if (unreported_flow_counts_.empty()) return;
-  for (const auto& [id, flow_count] : unreported_flow_counts_) {
-    outbox_.AddEntry(ring_.FindLedgerSlice(id), RateUsage{id, flow_count});
+void QuotaManager::ExpireRateRequests(Time now) {
+  for (int count = 0; count < kMaxReportsPerPoll && !rate_requests_.empty(); ++count) {
+    const auto [send_time, id] = rate_requests_.front();
+    Tenant* tenant = FindTenant(id);
+    const bool is_unanswered = tenant != nullptr && tenant->rate_account &&
+                               tenant->rate_account->IsAwaitingBalance() &&
+                               tenant->rate_account->GetRequestTime() == send_time;
+    if (is_unanswered && now < send_time + settings_.rate_request_timeout) return;
+    rate_requests_.pop_front();
+    if (!is_unanswered) continue;
+    tenant->rate_account->HandleTimeout(now, delegate_.GetWaitingCount(id));
+    due_rate_accounts_.insert(id);
+    delegate_.RetryAdmission(now, id);
   }
-  unreported_flow_counts_.clear();
-  rate_report_time_ = now + settings_.rate_report_interval;
+}
+
+void QuotaManager::SendRateEntries(Time now) {
+  for (int count = 0; count < kMaxReportsPerPoll && !due_rate_accounts_.empty(); ++count) {
+    const TenantId id = due_rate_accounts_.extract(due_rate_accounts_.begin()).value();
+    Tenant* tenant = FindTenant(id);
+    if (tenant == nullptr || !tenant->rate_account) continue;
+    const uint32_t waiting_count = delegate_.GetWaitingCount(id);
+    const RateRefund refund = tenant->rate_account->StartRefund(waiting_count);
+    if (refund.token_count > 0) refund_outbox_.AddEntry(ring_.FindLedgerSlice(id), refund);
+    const RateRequest request = tenant->rate_account->StartRequest(now, waiting_count);
+    if (request.token_count == 0) continue;
+    outbox_.AddEntry(ring_.FindLedgerSlice(id), request);
+    rate_requests_.emplace_back(now, id);
+  }
 }
 
 }  // namespace shardnat::quota

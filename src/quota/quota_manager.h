@@ -1,16 +1,18 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <optional>
+#include <utility>
 
 #include "absl/container/btree_map.h"
 #include "absl/container/btree_set.h"
 #include "absl/container/flat_hash_map.h"
-#include "base/rate_limiter.h"
 #include "quota/account.h"
 #include "quota/ledger.h"
 #include "quota/ledger_ring.h"
 #include "quota/message_gate.h"
+#include "quota/rate_account.h"
 #include "quota/retry_queue.h"
 
 namespace shardnat::quota {
@@ -19,8 +21,8 @@ struct QuotaSettings {
   Duration retransmission_interval = 25ms;
   // How long a slice refuses on its own after the ledger has confirmed that the cap is reached.
   Duration refusal_cache_duration = 20ms;
-  // The minimum interval between a slice's reports of admitted flows for rate limits.
-  Duration rate_report_interval = 5ms;
+  // How long first packets wait for the ledger's answer to a RateRequest.
+  Duration rate_request_timeout = 50ms;
 
   bool operator==(const QuotaSettings&) const = default;
 };
@@ -35,7 +37,7 @@ struct Limits {
 
 using LimitsByTenant = absl::btree_map<TenantId, Limits>;
 
-enum class Verdict : uint8_t { kAllowed, kNeedsGrant, kCapReached, kRateExceeded };
+enum class Verdict : uint8_t { kAllowed, kNeedsGrant, kNeedsRateToken, kCapReached, kRateExceeded };
 
 // The slice, as its QuotaManager sees it.
 class QuotaDelegate {
@@ -55,9 +57,6 @@ class QuotaDelegate {
 // Enforces the tenants' cluster-wide limits on one slice, during one epoch of ownership. It holds
 // the slice's account for every tenant with a cap, and the ledgers that hash to the slice. Slices
 // exchange quota only under equal map versions, so they agree on where each ledger is.
-//
-// A rate limit never delays a packet: each slice admits from its own copy of the tenant's token
-// bucket and reports afterwards, and the ledger's bucket goes into debt for any excess.
 class QuotaManager {
  public:
   // `settings`, `log` and `delegate` must outlive the manager.
@@ -86,7 +85,7 @@ class QuotaManager {
     Limits limits;
     std::optional<Account> account;
     Time refusal_end_time = Time::min();
-    std::optional<RateLimiter> local_bucket;   // Absent also for a rate of 0.
+    std::optional<RateAccount> rate_account;   // Absent also for a rate of 0.
     std::optional<RateLimiter> ledger_bucket;  // Used only on the ledger's slice.
   };
 
@@ -102,8 +101,9 @@ class QuotaManager {
   void DispatchMessage(Time now, const ReceivedMessage& received);
   void HandleEntry(Time now, SliceId source, const Report& report);
   void HandleEntry(Time now, SliceId source, const Grant& grant);
-  void HandleEntry(Time now, SliceId source, const RateUsage& usage);
+  void HandleEntry(Time now, SliceId source, const RateRequest& request);
   void HandleEntry(Time now, SliceId source, const RateBalance& balance);
+  void HandleEntry(Time now, SliceId source, const RateRefund& refund);
 
   // These return the number of entries that they added to the outbox.
   size_t SendReportIfNeeded(Time now, TenantId id);
@@ -115,7 +115,8 @@ class QuotaManager {
   void SendDueEntries(Time now);
   void SendPacedEntries(Time now);
   Time GetPacedDeadline() const;
-  void SendRateUsage(Time now);
+  void ExpireRateRequests(Time now);
+  void SendRateEntries(Time now);
 
   const SliceId slice_;
   const Epoch epoch_;
@@ -124,6 +125,7 @@ class QuotaManager {
   QuotaDelegate& delegate_;
   MessageGate gate_;
   Outbox outbox_;
+  Outbox refund_outbox_;  // Separate, so that a 0.5.0 shard drops no other entry with a RateRefund.
 
   MapVersion map_version_ = 0;
   SliceCapacities slices_;
@@ -146,8 +148,8 @@ class QuotaManager {
   RetryQueue unannounced_accounts_;  // Their ledger has had no Report from this owner.
   Time next_paced_time_ = Time::min();
 
-  absl::btree_map<TenantId, uint32_t> unreported_flow_counts_;
-  Time rate_report_time_ = Time::min();
+  absl::btree_set<TenantId> due_rate_accounts_;  // They may have a request or a refund to send.
+  std::deque<std::pair<Time, TenantId>> rate_requests_;  // With their send times, oldest first.
 };
 
 }  // namespace shardnat::quota

@@ -45,7 +45,7 @@ struct Owner : QuotaDelegate {
   void RetryAdmission(Time now, TenantId) override {
     while (waiting_count > 0) {
       const Verdict verdict = manager.CheckNewFlow(now, kTenant);
-      if (verdict == Verdict::kNeedsGrant) break;
+      if (verdict == Verdict::kNeedsGrant || verdict == Verdict::kNeedsRateToken) break;
       --waiting_count;
       ++(verdict == Verdict::kAllowed ? session_count : refused_count);
       if (verdict == Verdict::kAllowed) manager.RecordNewSession(now, kTenant);
@@ -376,6 +376,68 @@ TEST(QuotaManagerTest, FlowsBelowTheRateLimitAreAdmitted) {
     cluster.RunFor(11ms);
   }
   EXPECT_EQ(cluster.GetTotal(&Owner::session_count), 500);
+}
+
+TEST(QuotaManagerTest, BurstOverManySlicesGetsOneSecondOfTheRateAndLeavesNoDebt) {
+  Cluster cluster(16);
+  cluster.SetLimits({.new_flows_per_second = 10});
+  for (int index = 0; index < 16; ++index) cluster.OpenFlows(index, 25);
+  cluster.RunFor(50ms);
+  EXPECT_EQ(cluster.GetTotal(&Owner::session_count), 10);
+  EXPECT_EQ(cluster.GetTotal(&Owner::refused_count), 390);
+  for (int index = 0; index < 32; ++index) {
+    cluster.RunFor(200ms);
+    cluster.OpenFlows(index, 1);
+  }
+  cluster.RunFor(10ms);
+  EXPECT_EQ(cluster.GetTotal(&Owner::refused_count), 390);
+  EXPECT_EQ(cluster.GetTotal(&Owner::waiting_count), 0);
+}
+
+TEST(QuotaManagerTest, BurstOnOneSliceGetsTheWholeBucket) {
+  Cluster cluster(16);
+  cluster.SetLimits({.new_flows_per_second = 100});
+  cluster.OpenFlows(3, 100);
+  cluster.RunFor(50ms);
+  EXPECT_EQ(cluster.GetTotal(&Owner::session_count), 100);
+}
+
+TEST(QuotaManagerTest, LedgerThatLearnsOfAHigherRateLastLeavesNoDebt) {
+  Cluster cluster(4);
+  cluster.SetLimits({.new_flows_per_second = 1});
+  const size_t index = cluster.GetLedgerIndex() + 1;
+  const Limits raised_limits{.new_flows_per_second = 100'000};
+  cluster.GetOwner(index).manager.SetLimits({{kTenant, raised_limits}});
+  cluster.OpenFlows(index, 1000);
+  cluster.RunFor(20ms);
+  cluster.SetLimits(raised_limits);
+  const uint32_t refused_count = cluster.GetTotal(&Owner::refused_count);
+  cluster.OpenFlows(index, 1000);
+  cluster.RunFor(50ms);
+  EXPECT_EQ(cluster.GetTotal(&Owner::refused_count), refused_count);
+  EXPECT_EQ(cluster.GetTotal(&Owner::waiting_count), 0);
+}
+
+TEST(QuotaManagerTest, UnusedRateTokenReturnsToTheLedger) {
+  Cluster cluster(4);
+  cluster.SetLimits({.new_flows_per_second = 1});
+  cluster.OpenFlows(0, 1);
+  cluster.RunFor(1ms);
+  cluster.GetOwner(0).waiting_count = 0;  // As for a flow that is referred to slice 1.
+  cluster.RunFor(10ms);
+  cluster.OpenFlows(1, 1);
+  cluster.RunFor(10ms);
+  EXPECT_EQ(cluster.GetOwner(1).session_count, 1);
+}
+
+TEST(QuotaManagerTest, SliceKeepsTheRateAloneWhileTheLedgerIsSilent) {
+  Cluster cluster(4);
+  cluster.SetLimits({.new_flows_per_second = 100});
+  cluster.unreachable_slice = SliceId(cluster.GetLedgerIndex());
+  cluster.OpenFlows(cluster.GetLedgerIndex() + 1, 300);
+  cluster.RunFor(60ms);
+  EXPECT_NEAR(cluster.GetTotal(&Owner::session_count), 103, 3);
+  EXPECT_EQ(cluster.GetTotal(&Owner::waiting_count), 0);
 }
 
 }  // namespace

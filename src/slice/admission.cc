@@ -48,6 +48,13 @@ std::optional<Admission::Obstacle> Admission::FindObstacle(Time now, TenantId te
   if (verdict == quota::Verdict::kCapReached) return Obstacle{Refusal::kSessionCap, is_log_blocked};
   if (is_log_blocked) return Obstacle{Refusal::kBuddyUnreachable, true};
   if (verdict == quota::Verdict::kNeedsGrant) return Obstacle{Refusal::kQuotaUnavailable, true};
+  if (verdict == quota::Verdict::kNeedsRateToken) {
+    // This wait is bounded and short, so a packet that times out in it has had another obstacle.
+    const auto backlog = waiting_tenants_.find(tenant);
+    return Obstacle{
+        backlog == waiting_tenants_.end() ? Refusal::kQuotaUnavailable : backlog->second.cause,
+        true};
+  }
   return std::nullopt;
 }
 

@@ -1,0 +1,21 @@
+# A rate limit admitted too much, and then too little
+
+**Found by** a model tester of placement and tenants.
+
+**Symptom.** Under `--new-flow-rate 10`, a burst to many servers had 158 flows admitted, and flows far below the limit were then refused for 15 s.
+Raising a rate under traffic refused thousands of flows for up to 19 s.
+
+**Cause.** Each slice admitted from a whole bucket of its own and reported afterwards, and the ledger's debt had no bound. A ledger that still had
+the old rate turned the reports of slices with the new one into a long debt, which they adopted.
+
+**Fix.** A slice asks the ledger for tokens before it admits, and returns those that it does not use. No bucket goes into debt, so an answer under
+another rate has no lasting effect and needs no generation. The request and its answer keep the layout of the old report and balance.
+
+**Rejected.** A bound on the debt ends the refusals, but leaves the burst. A share of the bucket for each slice refuses a burst to one server.
+
+**Cost.** Each first packet of a tenant with a rate limit waits for one round trip to the ledger; this was not measured. If the ledger has not answered
+in 50 ms, the slice admits from its own bucket, so during that fault each slice can admit the whole rate, as before.
+
+**What failed.** Waiting for a token first counted as `quota_unavailable`, which hid 500 of the refusals that a slow buddy caused in a scenario.
+
+**Tests.** `QuotaManagerTest.BurstOverManySlicesGetsOneSecondOfTheRateAndLeavesNoDebt` and `LedgerThatLearnsOfAHigherRateLastLeavesNoDebt`.

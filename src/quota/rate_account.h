@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/rate_limiter.h"
+#include "quota/messages.h"
+
+namespace shardnat::quota {
+
+// One slice's use of one tenant's new-flow rate. The tokens are in the ledger's bucket, and the
+// slice asks for them while first packets wait. It returns those that it has not used.
+//
+// A local copy of the bucket refuses flows without a message. It also decides a request that the
+// ledger has not answered in time, so a silent ledger stops no flow.
+class RateAccount {
+ public:
+  RateAccount(TenantId tenant, uint64_t flows_per_second)
+      : tenant_(tenant), local_bucket_(flows_per_second) {}
+
+  bool HasToken() const { return token_count_ > 0; }
+  // Whether the slice neither has a token nor can expect one.
+  bool IsExhausted(Time now) const {
+    return !HasToken() && !IsAwaitingBalance() && !local_bucket_.HasToken(now);
+  }
+  bool IsAwaitingBalance() const { return requested_count_ > 0; }
+  Time GetRequestTime() const { return request_time_; }
+
+  void UseToken();
+  // These two return an entry with a count of 0 if none is due for `waiting_count` first packets.
+  RateRequest StartRequest(Time now, uint32_t waiting_count);
+  RateRefund StartRefund(uint32_t waiting_count);
+
+  void HandleBalance(Time now, const RateBalance& balance);
+  void HandleTimeout(Time now, uint32_t waiting_count);
+
+ private:
+  TenantId tenant_;
+  RateLimiter local_bucket_;
+  uint32_t token_count_ = 0;
+  uint32_t requested_count_ = 0;
+  uint32_t used_count_ = 0;  // Since the last request.
+  Time request_time_;
+};
+
+// Takes from the ledger's `bucket` as many of the requested tokens as it has.
+RateBalance AnswerRateRequest(Time now, const RateRequest& request, RateLimiter& bucket);
+
+}  // namespace shardnat::quota
