@@ -1,5 +1,7 @@
 // Flows that get their ports outside their home slices, because those are full or were reset.
 
+#include <gtest/gtest-spi.h>
+
 #include <algorithm>
 #include <set>
 
@@ -224,7 +226,8 @@ TEST(OverflowTest, ForcedRemovalOfTheHomeResetsAReferredFlowAndItsSessionExpires
   });
   sim.traffic().SendPacket(flow, Side::kVm);
   sim.RunFor(100ms);
-  EXPECT_EQ(flow.gateway_reset_count, 1);
+  // A known issue: the session exists, so the flow could continue.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(flow.gateway_reset_count, 0), "Which is: 1\n");
   EXPECT_EQ(sim.GetStatus(target).session_count, kShare);
   EXPECT_TRUE(
       sim.RunUntil([&] { return sim.GetStatus(target).session_count == 0; }, 3 * kIdleTimeout));

@@ -1,6 +1,7 @@
 #include "nat/port_allocator.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <map>
@@ -61,6 +62,19 @@ TEST(PortAllocatorTest, QuarantinesTowardsEveryRemoteServed) {
   EXPECT_FALSE(ports.AllocatePort(MakeExampleFlow(4, 1, kSecondServer)));
   EXPECT_EQ(ports.last_refusal, PortRefusal::kExhausted);
   EXPECT_TRUE(ports.AllocatePort(MakeExampleFlow(4)));
+}
+
+// A known issue: among many restricted ports, the allocator examines only a sample.
+TEST(PortAllocatorTest, FindsTheOnlyPortThatHasNotServedTheRemote) {
+  constexpr int kPortCount = 1000;
+  TimedAllocator ports({.last_port = 1024 + kPortCount - 1});
+  for (int tenant = 1; tenant < kPortCount; ++tenant) {
+    ASSERT_TRUE(ports.AllocateAndRelease(MakeExampleFlow(1, tenant)));
+  }
+  ASSERT_TRUE(ports.AllocateAndRelease(MakeExampleFlow(1, kPortCount, kSecondServer)));
+  ports.AdvanceTime(16s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(ports.AllocatePort(MakeExampleFlow(1, kPortCount + 1))),
+                          "AllocatePort");
 }
 
 TEST(PortUsageTest, RestrictedPortsCountAsUsed) {

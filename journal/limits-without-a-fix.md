@@ -1,0 +1,20 @@
+# Limits that the design cannot remove
+
+Each argument gives two executions that a node cannot tell apart, in which the promises require different actions. None was tested beyond the named scenarios.
+
+| Limit | Why no fix exists |
+|---|---|
+| An owner and its buddy crash before a new buddy has a copy | A session is saved once it is in the memory of these two, and its first packet leaves then. No other node need have heard of it. A third copy or a disk is another design, with the same limit one failure later. |
+| A slice resets by itself only when its replicas have restarted or are removed | A silent pair may be paused with every session, or dead. A reset in the first case breaks flows that P0 promises to keep. |
+| A reset slice admits nothing while another slice is silent | It has lost its referrals, and the silent slice may or may not have the session of the datagram that arrives. A new port would change a live flow's endpoint. |
+| `slice reset` while a replica runs | The command refuses while one answers. One that is cut from the operator looks like one that is off. |
+| `slice reopen` while lost flows live | An idle flow sends nothing, and the record of it is lost. The command exists to let a person state what no node can know; without it the closure ends safely by time. |
+| A small first cap grants nothing while a slice is silent | That slice may hold no session of the tenant, or the whole cap. A grant in the second case breaks P5, and P6 excepts a fault. |
+| etcd loses a write, and no witness is reachable | See [etcd-data-loss.md](etcd-data-loss.md). |
+| An old etcd member rejoins under the old cluster token | Members then answer differently, so the compare-and-swap on which ownership rests no longer holds. A client could notice that afterwards, but not undo a write that one member has accepted. |
+
+Two related limits have no such argument, and stay open:
+
+- **A forced removal loses the flows that the shard had referred elsewhere.** The new homes could ask every slice for them, as a reset slice does. No
+  home would admit a flow until all had answered, and `--force` is used when shards are dead. This was not built.
+- **The allocator samples restricted ports.** A full search has no bound that fits in one iteration of a worker, and an index by remote endpoint was not built.
