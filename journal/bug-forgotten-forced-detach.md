@@ -6,9 +6,11 @@
 
 **Cause.** A page keeps only its last 16 detaches, and a VM without a record is accepted, as one from `vm sign` must be.
 
-**Fix.** A forced detach that the host did not confirm is retained until the VM's next record. Refusing every attachment older than the page's last forgotten
+**Fix.** A forced detach that the host did not confirm is retained. A model tester then revived a VM without `--force`: it had been attached to a second host
+while the first was down. So an attachment or move that leaves an earlier host unconfirmed marks the record too, later attachments keep the mark, and
+only a detach that every host has answered clears it. Retaining every detach while any of 2,000 hosts is silent would grow without bound. Refusing every attachment older than the page's last forgotten
 detach would need no space, but would cut off VMs from `vm sign`.
 
 **Cost.** Each such detach stays in etcd, and is as large as an attached VM's record. A write to the page by release 0.5.0 clears the flag.
 
-**Test.** `test_forced_detach_outlasts_later_detaches_on_its_page`.
+**Test.** `test_detach_outlasts_later_detaches_on_its_page`.

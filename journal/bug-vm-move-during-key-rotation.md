@@ -10,6 +10,10 @@
 that all have. `vm refresh` fails while a node lacks the newest. Keeping the key of the current attachment would need no query, but a new VM has none,
 and a move beside `vm refresh` could then keep the old key.
 
-**Cost.** One query of each of those nodes for `vm refresh`, and for the other commands during a rotation. A silent node delays the command by 5 s and is assumed to have the key.
+**Cost.** One query of each of those nodes for `vm refresh`, and for the other commands during a rotation. A silent node delays the command by 5 s.
 
-**Tests.** `test_vm_moves_at_every_step_of_the_rotation`, `test_refresh_is_refused_while_a_shard_lacks_the_new_key`.
+**A wrong guess.** The first fix assumed that a silent node has the newest key. A model tester paused a shard that had not reloaded, moved a VM,
+and 16 of 30 flows stalled. While a node does not say, the key is now no newer than those of the existing attachments. The oldest key would
+not do: after `vm refresh`, the next `key prune` would cut the VM off.
+
+**Tests.** `test_vm_moves_at_every_step_of_the_rotation`, `test_move_uses_no_key_that_a_silent_shard_may_lack`, `test_refresh_is_refused_while_a_shard_lacks_the_new_key`.

@@ -6,6 +6,7 @@
 
 #include "base/status.h"
 #include "config/key_file.h"
+#include "operations/host_attachments.h"
 #include "tunnel/keys.h"
 
 namespace shardnat::operations {
@@ -25,6 +26,28 @@ std::vector<std::string> ListNodesWithoutKey(const NodeReplies& replies, const w
   return names;
 }
 
+absl::StatusOr<wire::Key> FindNewestSharedKey(const NodeReplies& replies,
+                                              const wire::KeyRing& keys) {
+  for (auto key = keys.rbegin(); key != keys.rend(); ++key) {
+    if (ListNodesWithoutKey(replies, *key).empty()) return *key;
+  }
+  return MakeFailedPrecondition(
+      "the newest key of cluster_key_file is missing on {}; update key_file there and reload",
+      fmt::join(ListNodesWithoutKey(replies, keys.back()), ", "));
+}
+
+// Returns `keys` up to the newest that has signed an attachment, or all if none has.
+wire::KeyRing OmitUnusedKeys(OperatorClient& client, const wire::KeyRing& keys) {
+  const VmList list = ListVms(client);
+  const auto is_used = [&](const wire::Key& key) {
+    return std::ranges::any_of(list.vms, [&](const AttachedVm& vm) {
+      return wire::VerifyAttachment({key}, vm.config.attachment);
+    });
+  };
+  const auto newest = std::find_if(keys.rbegin(), keys.rend(), is_used);
+  return newest == keys.rend() ? keys : wire::KeyRing(keys.begin(), newest.base());
+}
+
 }  // namespace
 
 absl::StatusOr<wire::KeyRing> ReadClusterKeys(const OperatorConfig& config) {
@@ -36,13 +59,7 @@ absl::StatusOr<wire::KeyRing> ReadClusterKeys(const OperatorConfig& config) {
 
 absl::StatusOr<wire::Key> FindNewestSharedKey(OperatorClient& client, const wire::KeyRing& keys,
                                               std::span<const std::string> nodes) {
-  const NodeReplies replies = client.CallNodes(nodes, {"/v1/keys"});
-  for (auto key = keys.rbegin(); key != keys.rend(); ++key) {
-    if (ListNodesWithoutKey(replies, *key).empty()) return *key;
-  }
-  return MakeFailedPrecondition(
-      "the newest key of cluster_key_file is missing on {}; update key_file there and reload",
-      fmt::join(ListNodesWithoutKey(replies, keys.back()), ", "));
+  return FindNewestSharedKey(client.CallNodes(nodes, {"/v1/keys"}), keys);
 }
 
 std::vector<std::string> ListGatewayNodes(OperatorClient& client) {
@@ -57,7 +74,11 @@ absl::StatusOr<wire::Key> SelectSigningKey(OperatorClient& client,
   if (keys.size() == 1) return keys.front();
   std::vector<std::string> nodes = ListGatewayNodes(client);
   for (const HostId host : hosts) nodes.push_back(ToString(host));
-  return FindNewestSharedKey(client, keys, nodes);
+  const NodeReplies replies = client.CallNodes(nodes, {"/v1/keys"});
+  // A node that does not say may lack a key that `vm refresh` has not yet put to use.
+  const bool are_all_known =
+      std::ranges::all_of(replies, [](const auto& reply) { return reply.second.ok(); });
+  return FindNewestSharedKey(replies, are_all_known ? keys : OmitUnusedKeys(client, keys));
 }
 
 }  // namespace shardnat::operations

@@ -17,7 +17,7 @@ absl::StatusOr<wire::Key> FindNewestSharedKey(OperatorClient& client, const wire
 std::vector<std::string> ListGatewayNodes(OperatorClient& client);
 
 // Returns the newest key of `cluster_key_file` that the shards, the routers and `hosts` have
-// loaded.
+// loaded. If one of them does not say, the key is no newer than those of the existing attachments.
 absl::StatusOr<wire::Key> SelectSigningKey(OperatorClient& client,
                                            const std::vector<HostId>& hosts);
 

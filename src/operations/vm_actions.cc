@@ -45,7 +45,8 @@ absl::Status CheckHostLacksVm(OperatorClient& client, const wire::Attachment& at
 absl::Status RollBackMove(OperatorClient& client, VmRecorder& recorder,
                           const wire::Attachment& destination, const config::VmConfig& restored,
                           const absl::Status& error) {
-  RemoveFromHost(client, destination).IgnoreError();  // `restored` supersedes it.
+  // `restored` supersedes it.
+  const bool may_remain_on_destination = !RemoveFromHost(client, destination).ok();
   const absl::Status status = InstallAttachment(client, restored);
   const std::string host = ToString(restored.attachment.host);
   if (!status.ok()) {
@@ -54,7 +55,7 @@ absl::Status RollBackMove(OperatorClient& client, VmRecorder& recorder,
                      "run `shardnat vm attach`",
                      std::string(error.message()), host, std::string(status.message()));
   }
-  recorder.RecordAttachment(restored.attachment);
+  recorder.RecordAttachment(restored.attachment, /*is_retained=*/may_remain_on_destination);
   return MakeError(error.code(), "{}; the VM stays on {}", std::string(error.message()), host);
 }
 
@@ -80,7 +81,10 @@ absl::Status RefreshAttachment(OperatorClient& client, VmRecorder& recorder,
   }
   if (!vm.HasState(AttachmentState::kNoDevice)) RETURN_IF_ERROR(WaitForAcceptance(client, token));
   store::VmRecord expected_record = MakeVmRecord(token);
-  if (record != nullptr) expected_record.write_time_us = record->write_time_us;
+  if (record != nullptr) {
+    expected_record.write_time_us = record->write_time_us;
+    expected_record.is_retained = record->is_retained;
+  }
   if (record == nullptr || *record != expected_record) recorder.RecordAttachment(token);
   return absl::OkStatus();
 }
@@ -126,7 +130,8 @@ absl::Status AttachVm(OperatorClient& client, VmRecorder& recorder, const config
   // A detach that has yet to take effect would end the VM's first sessions.
   if (record && record->is_detached) recorder.RecordAttachment(token);
   RETURN_IF_ERROR(InstallAttachment(client, {token, vm.device}));
-  recorder.RecordAttachment(token);
+  recorder.RecordAttachment(
+      token, /*is_retained=*/record && !record->is_detached && record->host != token.host);
   return absl::OkStatus();
 }
 
@@ -158,7 +163,9 @@ absl::StatusOr<wire::Attachment> DetachVm(OperatorClient& client, VmId vm, bool 
   const bool is_attached = found.ok() || (record && !record->is_detached);
   if (!is_attached && !force && recorder.GetError().ok()) return found.status();
   // Without `force`, the host of the last attachment has confirmed that it lacks the VM.
-  recorder.RecordDetach(attachment, /*is_retained=*/force && (may_remain_on_host || !found.ok()));
+  const bool is_retained = force ? may_remain_on_host || !found.ok()
+                                 : may_remain_on_host && record && record->is_retained;
+  recorder.RecordDetach(attachment, is_retained);
   if (const auto result = recorder.ReadRecord(vm); result && !result->is_detached) {
     return MakeError(absl::StatusCode::kAborted,
                      "another command has meanwhile attached VM {} to {}", ToNumber(vm),
@@ -211,17 +218,18 @@ absl::Status MoveVm(OperatorClient& client, VmRecorder& recorder, const Attached
                         status);
   }
   // The shards refuse the old attachment from now on, and `vm refresh` removes it if this fails.
-  if (!may_be_busy && token.host != old_attachment.host) {
-    RemoveFromHost(client, old_attachment).IgnoreError();
-  }
+  const bool may_remain_on_source =
+      token.host != old_attachment.host && !RemoveFromHost(client, old_attachment).ok();
 
   // Read only now, so that the VM does not wait for etcd.
   const std::optional<store::VmRecord> record = recorder.ReadRecord(token.vm);
   if (record && record->is_detached && record->Supersedes(old_attachment.move_counter)) {
-    recorder.RecordDetach(token, /*is_retained=*/!RemoveFromHost(client, token).ok());
+    const bool is_retained =
+        !RemoveFromHost(client, token).ok() || may_remain_on_source || record->is_retained;
+    recorder.RecordDetach(token, is_retained);
     return MakeError(absl::StatusCode::kAborted, "VM {} has been detached", ToNumber(token.vm));
   }
-  recorder.RecordAttachment(token);
+  recorder.RecordAttachment(token, /*is_retained=*/may_remain_on_source);
   return absl::OkStatus();
 }
 

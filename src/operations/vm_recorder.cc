@@ -39,8 +39,10 @@ store::VmTable VmRecorder::ReadTable() {
   return state.ok() ? (*state)->vms : store::VmTable();
 }
 
-void VmRecorder::RecordAttachment(const tunnel::AttachmentToken& token) {
-  if (error_.ok()) error_ = WriteRecord(MakeVmRecord(token));
+void VmRecorder::RecordAttachment(const tunnel::AttachmentToken& token, bool is_retained) {
+  store::VmRecord record = MakeVmRecord(token);
+  record.is_retained = is_retained;
+  if (error_.ok()) error_ = WriteRecord(record);
 }
 
 void VmRecorder::RecordDetach(const wire::Attachment& attachment, bool is_retained) {
@@ -55,8 +57,9 @@ absl::Status VmRecorder::WriteRecord(store::VmRecord record) {
   const auto plan = [&](const store::ClusterState& state) {
     // A command may have listed the attachment before its detach.
     const store::VmRecord* current = FindVmRecord(state.vms, record.id);
-    if (current != nullptr && current->Supersedes(record.move_counter) && !record.is_detached) {
-      return store::Transaction();
+    if (current != nullptr && !record.is_detached) {
+      if (current->Supersedes(record.move_counter)) return store::Transaction();
+      record.is_retained |= current->is_retained;
     }
     return PlanVmRecord(state.vms, record);
   };

@@ -19,7 +19,8 @@ class VmRecorder {
   std::optional<store::VmRecord> ReadRecord(VmId vm);
   // The records of all VMs.
   store::VmTable ReadTable();
-  void RecordAttachment(const tunnel::AttachmentToken& token);
+  // Keeps store::VmRecord::is_retained if the VM's record has it.
+  void RecordAttachment(const tunnel::AttachmentToken& token, bool is_retained = false);
   // Ends the VM's sessions, unless its record has a greater move counter than `attachment`.
   // See store::VmRecord::is_retained.
   void RecordDetach(const wire::Attachment& attachment, bool is_retained);

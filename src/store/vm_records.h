@@ -33,7 +33,8 @@ struct VmRecord {
   Endpoint host_endpoint;  // The host agent's `listen`.
   uint32_t move_counter = 0;
   uint16_t key_id = 0;  // The tunnel::KeyId of the cluster key that issued the attachment.
-  // The page never forgets this detach, because the VM's host may still have the attachment.
+  // A host may still have an attachment of the VM that has ended. The page never forgets a detach
+  // with this flag.
   bool is_retained = false;
 
   // Whether this record ends the VM's attachment that has `other_move_counter`.

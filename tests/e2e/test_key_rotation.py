@@ -59,6 +59,19 @@ def test_vm_moves_at_every_step_of_the_rotation(cluster, traffic):
         move_vm()
 
 
+def test_move_uses_no_key_that_a_silent_shard_may_lack(start_cluster, start_traffic):
+    cluster = start_cluster(shards=3, settings={"failover.hold_down": "1s"})
+    traffic = start_traffic(cluster)
+    traffic.open_flows(40, protocols=["tcp"], vms=["vm-1-0"])
+    cluster.run("key", "add", get_cluster_key_path(cluster))
+    distribute_keys(cluster, [node for node in list_node_names(cluster) if node != "shard-2"])
+    cluster.pause_node("shard-2")
+    cluster.run("vm", "move", 1000, "--host", "host-1")
+    cluster.resume_node("shard-2")
+    cluster.wait_for_failback("shard-2")
+    traffic.audit_flows()
+
+
 def test_refresh_is_refused_while_a_shard_lacks_the_new_key(cluster, traffic):
     traffic.open_flows(40)
     cluster.run("key", "add", get_cluster_key_path(cluster))

@@ -175,9 +175,15 @@ def get_record_page(vm_id):
     return (vm_id >> 32) % 16384
 
 
-def test_forced_detach_outlasts_later_detaches_on_its_page(cluster):
+@pytest.mark.parametrize("is_forced", [True, False], ids=["forced", "on_a_second_host"])
+def test_detach_outlasts_later_detaches_on_its_page(cluster, is_forced):
     cluster.crash_node("host-0")
-    cluster.run("vm", "detach", 1000, "--force")
+    if is_forced:
+        cluster.run("vm", "detach", 1000, "--force")
+    else:
+        cluster.run("vm", "attach", 1000, "--tenant=1", "--address=10.0.0.2", "--host=host-1",
+                    "--device=tun7")
+        cluster.run("vm", "detach", 1000)
     vm_ids = (vm_id for vm_id in itertools.count(10_000)
               if get_record_page(vm_id) == get_record_page(1000))
     for vm_id in itertools.islice(vm_ids, 17):
