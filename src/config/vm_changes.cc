@@ -28,6 +28,7 @@ absl::StatusOr<VmChanges> VmChanges::Load(const std::filesystem::path& path) {
   for (const std::string& prefix : reader.ListTables("vms")) {
     Change change = {ReadVm(reader, prefix)};
     reader.Read(prefix + "detached", change.is_detached);
+    reader.Read(prefix + "configured", change.is_configured);
     result.changes_[change.vm.attachment.vm] = change;
   }
   if (const absl::Status status = reader.Finish(); !status.ok()) {
@@ -39,10 +40,12 @@ absl::StatusOr<VmChanges> VmChanges::Load(const std::filesystem::path& path) {
 absl::Status VmChanges::Save(const std::filesystem::path& path) const {
   toml::array tables;
   for (const auto& [id, change] : changes_) {
-    tables.push_back(toml::table{{"attachment", tunnel::FormatToken(change.vm.attachment)},
-                                 {"device", change.vm.device.name},
-                                 {"network_namespace", change.vm.device.network_namespace.string()},
-                                 {"detached", change.is_detached}});
+    toml::table table{{"attachment", tunnel::FormatToken(change.vm.attachment)},
+                      {"device", change.vm.device.name},
+                      {"network_namespace", change.vm.device.network_namespace.string()},
+                      {"detached", change.is_detached}};
+    if (change.is_configured) table.insert("configured", true);
+    tables.push_back(std::move(table));
   }
   std::ostringstream text;
   text << toml::table{{"version", kFormatVersion}, {"vms", tables}} << '\n';
@@ -72,6 +75,14 @@ absl::Status VmChanges::AttachVm(const VmConfig& vm, const std::vector<VmConfig>
   return absl::OkStatus();
 }
 
+absl::Status VmChanges::RefreshVm(const VmConfig& vm, const std::vector<VmConfig>& configured_vms) {
+  const bool is_configured = MergeWith(configured_vms)[vm.attachment.vm].is_configured;
+  RETURN_IF_ERROR(AttachVm(vm, configured_vms));
+  const auto change = changes_.find(vm.attachment.vm);
+  if (change != changes_.end()) change->second.is_configured = is_configured;
+  return absl::OkStatus();
+}
+
 absl::Status VmChanges::DetachVm(VmId id, const std::vector<VmConfig>& configured_vms) {
   const std::map<VmId, Change> merged = MergeWith(configured_vms);
   const auto current = merged.find(id);
@@ -98,9 +109,15 @@ std::vector<VmConfig> VmChanges::ApplyTo(const std::vector<VmConfig>& configured
 std::map<VmId, VmChanges::Change> VmChanges::MergeWith(
     const std::vector<VmConfig>& configured_vms) const {
   std::map<VmId, Change> merged = changes_;
+  std::erase_if(merged, [](const auto& entry) { return entry.second.is_configured; });
   for (const VmConfig& vm : configured_vms) {
-    Change& change = merged.try_emplace(vm.attachment.vm, Change{vm}).first->second;
-    if (vm.attachment.move_counter > change.vm.attachment.move_counter) change = {vm};
+    Change& result = merged[vm.attachment.vm] = {.vm = vm, .is_configured = true};
+    const auto entry = changes_.find(vm.attachment.vm);
+    if (entry == changes_.end()) continue;
+    const Change& change = entry->second;
+    if (vm.attachment.move_counter > change.vm.attachment.move_counter) continue;
+    result = change;
+    if (change.is_configured) result.vm.device = vm.device;
   }
   return merged;
 }

@@ -19,6 +19,9 @@ class VmChanges {
 
   // Fails if the host already has an attachment of the VM with a greater move counter.
   absl::Status AttachVm(const VmConfig& vm, const std::vector<VmConfig>& configured_vms);
+  // Like AttachVm(), but a VM that is attached by its entry in `configured_vms` stays dependent on
+  // that entry: it has the entry's device, and is attached only while the entry exists.
+  absl::Status RefreshVm(const VmConfig& vm, const std::vector<VmConfig>& configured_vms);
   // Fails if the VM is not attached.
   absl::Status DetachVm(VmId id, const std::vector<VmConfig>& configured_vms);
 
@@ -29,6 +32,7 @@ class VmChanges {
   struct Change {
     VmConfig vm;
     bool is_detached = false;
+    bool is_configured = false;  // Only `vm.attachment` differs from the entry. See RefreshVm().
   };
 
   std::map<VmId, Change> MergeWith(const std::vector<VmConfig>& configured_vms) const;

@@ -41,6 +41,22 @@ TEST(VmChangesTest, GreaterMoveCounterWins) {
   EXPECT_FALSE(changes.AttachVm(MakeVm(1, 1), {MakeVm(1, 2)}).ok());
 }
 
+TEST(VmChangesTest, RefreshedVmFollowsItsEntryAfterARestart) {
+  const os::TemporaryDirectory directory;
+  const std::filesystem::path path = directory.GetPath() / "vms.toml";
+  VmChanges changes;
+  ASSERT_TRUE(changes.AttachVm(MakeVm(2, 1), {MakeVm(1), MakeVm(2)}).ok());
+  for (const VmConfig& vm : {MakeVm(1, 1), MakeVm(1, 2), MakeVm(2, 2)}) {
+    ASSERT_TRUE(changes.RefreshVm(vm, {MakeVm(1), MakeVm(2)}).ok());
+  }
+  ASSERT_TRUE(changes.Save(path).ok());
+  changes = VmChanges::Load(path).value();
+  EXPECT_THAT(changes.ApplyTo({}), ElementsAre(MakeVm(2, 2)));
+  const DeviceLocation device{"eth1"};
+  EXPECT_THAT(changes.ApplyTo({{MakeVm(1).attachment, device}}),
+              ElementsAre(VmConfig{MakeVm(1, 2).attachment, device}, MakeVm(2, 2)));
+}
+
 TEST(VmChangesTest, RefusesToDetachAnUnknownVm) {
   EXPECT_TRUE(absl::IsNotFound(VmChanges().DetachVm(VmId{2}, {MakeVm(1)})));
 }

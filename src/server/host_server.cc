@@ -125,18 +125,24 @@ absl::Status HostServer::AttachVm(const config::VmConfig& vm,
                                   const std::optional<tunnel::AttachmentToken>& replaced) {
   const std::lock_guard lock(mutex_);
   const VmId id = vm.attachment.vm;
-  if (replaced && FindAttachment(changes_.ApplyTo(configured_vms_), id) != replaced) {
+  RETURN_IF_ERROR(CheckStateDirectory());
+  const auto current = FindAttachment(changes_.ApplyTo(configured_vms_), id);
+  if (replaced && current != replaced && current != vm.attachment) {
     return MakeError(absl::StatusCode::kAborted,
                      "the attachment of VM {} has been replaced or detached", ToNumber(id));
   }
   config::VmChanges changes = changes_;
-  RETURN_IF_ERROR(changes.AttachVm(vm, configured_vms_));
-  RETURN_IF_ERROR(ApplyChanges(changes, replaced ? std::set<VmId>() : std::set{id}));
+  RETURN_IF_ERROR(replaced ? changes.RefreshVm(vm, configured_vms_)
+                           : changes.AttachVm(vm, configured_vms_));
+  const std::vector<config::VmConfig> vms = changes.ApplyTo(configured_vms_);
+  RETURN_IF_ERROR(config::ValidateVms(GetConfig().core.id, vms));
+  // The save comes first: a shard that has seen the attachment never returns to the previous one.
   absl::Status status = changes.Save(GetConfig().vm_changes_file);
+  if (status.ok()) status = ApplyVms(vms, replaced ? std::set<VmId>() : std::set{id});
   if (status.ok()) {
     changes_ = changes;
   } else {
-    status.Update(ApplyChanges(changes_, {}));
+    has_unsaved_changes_ = !changes_.Save(GetConfig().vm_changes_file).ok();
   }
   return status;
 }
@@ -151,7 +157,8 @@ absl::Status HostServer::DetachVm(VmId vm, uint32_t max_move_counter) {
   }
   config::VmChanges changes = changes_;
   RETURN_IF_ERROR(changes.DetachVm(vm, configured_vms_));
-  RETURN_IF_ERROR(ApplyChanges(changes, {}));
+  RETURN_IF_ERROR(CheckStateDirectory());
+  RETURN_IF_ERROR(ApplyVms(changes.ApplyTo(configured_vms_), {}));
   changes_ = changes;
   const absl::Status status = changes_.Save(GetConfig().vm_changes_file);
   has_unsaved_changes_ = !status.ok();
@@ -218,14 +225,11 @@ absl::Status HostServer::ApplyVms(const std::vector<config::VmConfig>& vms,
   return status;
 }
 
-absl::Status HostServer::ApplyChanges(const config::VmChanges& changes,
-                                      const std::set<VmId>& required_vms) {
-  if (GetConfig().vm_changes_file.empty()) {
-    return MakeFailedPrecondition(
-        "{} needs state_directory in its configuration to attach or detach a VM",
-        GetConfig().node.name);
-  }
-  return ApplyVms(changes.ApplyTo(configured_vms_), required_vms);
+absl::Status HostServer::CheckStateDirectory() const {
+  if (!GetConfig().vm_changes_file.empty()) return absl::OkStatus();
+  return MakeFailedPrecondition(
+      "{} needs state_directory in its configuration to attach or detach a VM",
+      GetConfig().node.name);
 }
 
 }  // namespace shardnat::server

@@ -27,9 +27,9 @@ class HostServer final : public CoreServer<host::HostAgent, config::HostConfig> 
   ~HostServer() override { StopWorkers(); }
 
   // Adds a VM, or replaces its attachment or device. Like DetachVm(), it needs `state_directory`,
-  // where it saves the change for the next start.
-  // With `replaced`, it fails with kAborted unless that is the VM's attachment, and needs no
-  // device.
+  // where it saves the change for the next start. After an error, no shard has seen the attachment.
+  // With `replaced`, it fails with kAborted unless the VM has that attachment or already the new
+  // one, and needs no device.
   absl::Status AttachVm(const config::VmConfig& vm,
                         const std::optional<tunnel::AttachmentToken>& replaced);
   // Fails with kNotFound unless the VM has an attachment up to `max_move_counter`. The detach has
@@ -44,6 +44,7 @@ class HostServer final : public CoreServer<host::HostAgent, config::HostConfig> 
 
   absl::Status StartAgent();
   void StartDescriptorStore();
+  absl::Status CheckStateDirectory() const;
   void RunMaintenance() override;
   absl::StatusOr<config::NodeSettings> ApplyConfig(const config::Source& source) override;
 
@@ -54,7 +55,6 @@ class HostServer final : public CoreServer<host::HostAgent, config::HostConfig> 
   absl::Status ApplyVms(const std::vector<config::VmConfig>& vms,
                         const std::set<VmId>& required_vms);
   void StoreDescriptors();
-  absl::Status ApplyChanges(const config::VmChanges& changes, const std::set<VmId>& required_vms);
 
   std::optional<io::DescriptorStore> descriptor_store_;
   std::vector<os::FileDescriptor> inherited_descriptors_;  // Only during the start.
