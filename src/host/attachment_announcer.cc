@@ -1,6 +1,7 @@
 #include "host/attachment_announcer.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace shardnat::host {
 namespace {
@@ -9,6 +10,9 @@ constexpr Duration kBudgetInterval = 25ms;
 constexpr size_t kMaxCountPerInterval = 64;
 constexpr Duration kRetryIntervalStep = 100ms;
 constexpr Duration kMaxRetryInterval = 1s;
+// A shard of 0.5.0 never acknowledges, so later passes get only a part of the budget's rate.
+constexpr int kFullRatePassCount = 3;
+constexpr size_t kLatePassCost = 16;
 
 }  // namespace
 
@@ -28,6 +32,13 @@ void AttachmentAnnouncer::HandleAck(VmId vm, SliceId slice) {
 Time AttachmentAnnouncer::Poll(Time now, const placement::MapPointer& map,
                                absl::FunctionRef<void(VmId, SliceId)> send) {
   if (map == nullptr) return kNever;
+  if (std::exchange(map_version_, map->version()) != map->version()) {
+    for (auto& [vm, announcement] : announcements_) {
+      if (announcement.due_time != kNever) continue;
+      announcement.due_time = due_time_ = now;
+      announcement.pass_count = 0;
+    }
+  }
   if (now < due_time_) return due_time_;
   if (now >= budget_end_time_) {
     budget_end_time_ = now + kBudgetInterval;
@@ -50,14 +61,18 @@ Time AttachmentAnnouncer::Poll(Time now, const placement::MapPointer& map,
     };
     for (size_t& index = announcement.next_slice_index; index < slices.size(); ++index) {
       if (has_acknowledged(slices[index])) continue;
-      if (budget_ == 0) return budget_end_time_;
-      --budget_;
+      const size_t cost = announcement.pass_count < kFullRatePassCount ? 1 : kLatePassCost;
+      if (budget_ < cost) {
+        budget_ = 0;
+        return budget_end_time_;
+      }
+      budget_ -= cost;
       send(vm, slices[index].id);
     }
     announcement.next_slice_index = 0;
     announcement.due_time =
         now + std::min(++announcement.pass_count * kRetryIntervalStep, kMaxRetryInterval);
-    if (std::ranges::all_of(slices, has_acknowledged)) announcements_.erase(vm);
+    if (std::ranges::all_of(slices, has_acknowledged)) announcement.due_time = kNever;
   }
 
   due_time_ = kNever;

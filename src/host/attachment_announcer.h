@@ -10,7 +10,8 @@
 namespace shardnat::host {
 
 // Announces each new attachment to every slice until that slice acknowledges it, because any slice
-// may have a session of the VM from an earlier attachment. See journal/bug-vm-move-without-etcd.md.
+// may have a session of the VM from an earlier attachment. That includes the slices of later maps,
+// since the host's map may be stale. See journal/bug-vm-move-without-etcd.md.
 class AttachmentAnnouncer {
  public:
   void StartAnnouncing(VmId vm);
@@ -25,13 +26,14 @@ class AttachmentAnnouncer {
  private:
   struct Announcement {
     std::vector<bool> is_acknowledged;  // By slice id.
-    Time due_time = Time::min();
-    int pass_count = 0;           // Of complete passes over the map's slices.
-    size_t next_slice_index = 0;  // In the current pass.
+    Time due_time = Time::min();        // kNever once all slices of the map have acknowledged it.
+    int pass_count = 0;                 // Of complete passes over the map's slices.
+    size_t next_slice_index = 0;        // In the current pass.
   };
 
   std::map<VmId, Announcement> announcements_;
-  Time due_time_ = kNever;  // At most the earliest of `announcements_`.
+  MapVersion map_version_ = 0;  // Of the previous Poll().
+  Time due_time_ = kNever;      // At most the earliest of `announcements_`.
   Time budget_end_time_ = Time::min();
   size_t budget_ = 0;  // The number of datagrams that may be sent until `budget_end_time_`.
 };
