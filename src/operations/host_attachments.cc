@@ -1,6 +1,7 @@
 #include "operations/host_attachments.h"
 
 #include "base/status.h"
+#include "operations/vm_recorder.h"
 #include "os/polling.h"
 
 namespace shardnat::operations {
@@ -46,15 +47,15 @@ absl::Status CheckAcceptance(OperatorClient& client, const wire::Attachment& att
 
 bool AttachedVm::IsSuperseded(const store::VmRecord* record) const {
   return HasState(AttachmentState::kRejected) ||
-         (record != nullptr && record->Supersedes(config.attachment.move_counter));
+         (record != nullptr && record->Supersedes(MakeVmRecord(config.attachment)));
 }
 
 absl::StatusOr<AttachedVm> VmList::FindVm(VmId vm) const {
   const AttachedVm* newest = nullptr;
   for (const AttachedVm& entry : vms) {
-    const wire::Attachment& attachment = entry.config.attachment;
-    if (attachment.vm == vm &&
-        (newest == nullptr || attachment.move_counter > newest->config.attachment.move_counter)) {
+    const tunnel::AttachmentToken& token = entry.config.attachment;
+    if (token.vm == vm && (newest == nullptr || MakeVmRecord(token).Supersedes(
+                                                    MakeVmRecord(newest->config.attachment)))) {
       newest = &entry;
     }
   }

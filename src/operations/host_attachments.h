@@ -24,7 +24,7 @@ struct VmList {
   std::vector<AttachedVm> vms;
   std::vector<std::string> unreachable_hosts;
 
-  // Returns the VM's attachment with the greatest move counter.
+  // Returns the VM's attachment that supersedes its others.
   absl::StatusOr<AttachedVm> FindVm(VmId vm) const;
 };
 

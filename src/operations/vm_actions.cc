@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <cerrno>
 #include <ctime>
+#include <system_error>
 
 #include "base/status.h"
 #include "operations/signing_key.h"
@@ -27,10 +29,48 @@ absl::Status CheckConflict(const wire::Attachment& existing, const wire::Attachm
       ToNumber(existing.tenant));
 }
 
-absl::Status InstallAttachment(OperatorClient& client, const config::VmConfig& vm) {
+// Checks `added` against the recorded VMs of the `silent_hosts`.
+absl::Status CheckRecordedConflicts(VmRecorder& recorder, const wire::Attachment& added,
+                                    const std::vector<std::string>& silent_hosts) {
+  if (silent_hosts.empty()) return absl::OkStatus();
+  for (const auto& [page_id, page] : recorder.ReadTable()) {
+    for (const store::VmRecord& record : *page.records) {
+      if (record.is_detached || record.id == added.vm) continue;
+      const absl::Status conflict =
+          CheckConflict({record.id, record.tenant, record.inside_address, record.host}, added);
+      if (!conflict.ok() && std::ranges::count(silent_hosts, ToString(record.host)) != 0) {
+        return conflict;
+      }
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<Endpoint> WaitForHostEndpoint(OperatorClient& client, HostId host) {
+  Endpoint endpoint;
+  RETURN_IF_ERROR(os::RetryWhileUnavailable(kHostTimeout, kHostRetryInterval, [&] {
+    ASSIGN_OR_RETURN(endpoint, FetchHostEndpoint(client, host));
+    return absl::OkStatus();
+  }));
+  return endpoint;
+}
+
+absl::Status InstallAttachment(OperatorClient& client, const config::VmConfig& vm,
+                               const tunnel::AttachmentToken* replaced = nullptr) {
   RETURN_IF_ERROR(os::RetryWhileUnavailable(kHostTimeout, kHostRetryInterval,
-                                            [&] { return SendAttachment(client, vm); }));
+                                            [&] { return SendAttachment(client, vm, replaced); }));
   return WaitForAcceptance(client, vm.attachment);
+}
+
+// EBUSY shares its status code with other causes, such as a missing state_directory.
+bool IsDeviceBusy(const absl::Status& status) {
+  return std::string(status.message()).ends_with(std::generic_category().message(EBUSY));
+}
+
+absl::Status CheckSignature(const wire::KeyRing& keys, const wire::Attachment& attachment) {
+  if (wire::VerifyAttachment(keys, attachment)) return absl::OkStatus();
+  return MakeFailedPrecondition("no key in cluster_key_file signed the attachment of VM {}",
+                                ToNumber(attachment.vm));
 }
 
 absl::Status CheckHostLacksVm(OperatorClient& client, const wire::Attachment& attachment) {
@@ -41,22 +81,73 @@ absl::Status CheckHostLacksVm(OperatorClient& client, const wire::Attachment& at
       ToNumber(attachment.vm), ToString(attachment.host));
 }
 
-// Undoes a move to `destination` that has failed with `error`, and returns the command's error.
-absl::Status RollBackMove(OperatorClient& client, VmRecorder& recorder,
-                          const wire::Attachment& destination, const config::VmConfig& restored,
-                          const absl::Status& error) {
-  // `restored` supersedes it.
-  const bool may_remain_on_destination = !RemoveFromHost(client, destination).ok();
-  const absl::Status status = InstallAttachment(client, restored);
-  const std::string host = ToString(restored.attachment.host);
-  if (!status.ok()) {
-    return MakeError(error.code(),
-                     "{}; the VM may be on no host, because attaching it to {} again failed: {}; "
-                     "run `shardnat vm attach`",
-                     std::string(error.message()), host, std::string(status.message()));
+// Records `token`, which was issued to replace `replaced`. If another command has meanwhile
+// detached `replaced` or superseded `token`, ends `token` instead and fails with kAborted.
+absl::Status CommitReplacement(OperatorClient& client, VmRecorder& recorder,
+                               const tunnel::AttachmentToken& token,
+                               const wire::Attachment& replaced, bool is_retained) {
+  const auto record = recorder.RecordAttachment(token, is_retained, &replaced);
+  if (!record || (!record->is_detached && record->host == token.host)) return absl::OkStatus();
+  const bool may_remain_on_host = !RemoveFromHost(client, token).ok();
+  if (!record->is_detached) {
+    return MakeError(absl::StatusCode::kAborted, "another command has attached VM {} to {}",
+                     ToNumber(token.vm), ToString(record->host));
   }
-  recorder.RecordAttachment(restored.attachment, /*is_retained=*/may_remain_on_destination);
-  return MakeError(error.code(), "{}; the VM stays on {}", std::string(error.message()), host);
+  recorder.RecordDetach(token, is_retained || may_remain_on_host || record->is_retained);
+  return MakeError(absl::StatusCode::kAborted, "VM {} has been detached", ToNumber(token.vm));
+}
+
+// Issues `vm` again with the smallest move counter above `failed_counter`, so that the result
+// supersedes no later command. With `is_on_host`, the host must still have the attachment.
+absl::Status RestoreAttachment(OperatorClient& client, VmRecorder& recorder,
+                               const config::VmConfig& vm, bool is_on_host, uint32_t failed_counter,
+                               bool is_retained) {
+  wire::Attachment attachment = vm.attachment;
+  attachment.move_counter = failed_counter + 1;
+  ASSIGN_OR_RETURN(const wire::Key key, SelectSigningKey(client, {attachment.host}));
+  ASSIGN_OR_RETURN(const Endpoint endpoint, WaitForHostEndpoint(client, attachment.host));
+  const tunnel::AttachmentToken token = tunnel::IssueToken(key, attachment, endpoint);
+  RETURN_IF_ERROR(
+      InstallAttachment(client, {token, vm.device}, is_on_host ? &vm.attachment : nullptr));
+  return CommitReplacement(client, recorder, token, vm.attachment, is_retained);
+}
+
+// Supersedes `failed`, the attachment of a failed move from `source`, which a shard may have seen
+// or may yet see. It does so with the VM's present state, which another command may have changed.
+// Returns the VM's host.
+absl::StatusOr<HostId> RollBackMove(OperatorClient& client, VmRecorder& recorder,
+                                    const config::VmConfig& source, bool has_left_source,
+                                    const tunnel::AttachmentToken& failed) {
+  const bool may_remain_on_destination = !RemoveFromHost(client, failed).ok();
+  ASSIGN_OR_RETURN(const wire::KeyRing keys, ReadClusterKeys(client.GetConfig()));
+  VmList list = ListVms(client);
+  std::erase_if(list.vms, [&](const AttachedVm& vm) {
+    const tunnel::AttachmentToken& token = vm.config.attachment;
+    return token.vm != failed.vm || token == failed || !CheckSignature(keys, token).ok() ||
+           MakeVmRecord(source.attachment).Supersedes(MakeVmRecord(token));
+  });
+  const absl::StatusOr<AttachedVm> listed = list.FindVm(failed.vm);
+  const config::VmConfig& current = listed.ok() ? listed->config : source;
+  store::VmRecord latest = MakeVmRecord(current.attachment);
+  const std::optional<store::VmRecord> record = recorder.ReadRecord(failed.vm);
+  const bool is_superseded = record && record->Supersedes(latest);
+  if (is_superseded) latest = *record;
+
+  if (latest.is_detached) {
+    recorder.RecordDetach(failed, may_remain_on_destination || latest.is_retained);
+    return MakeError(absl::StatusCode::kAborted, "VM {} has been detached", ToNumber(failed.vm));
+  }
+  if (latest.Supersedes(MakeVmRecord(failed))) return latest.host;
+  absl::Status status =
+      is_superseded ? absl::UnavailableError("the host did not list the VM")
+                    : RestoreAttachment(client, recorder, current, listed.ok() || !has_left_source,
+                                        failed.move_counter, may_remain_on_destination);
+  if (status.ok()) return latest.host;
+  if (absl::IsAborted(status)) return status;
+  return MakeError(status.code(),
+                   "the VM may be on no host, because attaching it to {} again failed: {}; run "
+                   "`shardnat vm attach`",
+                   ToString(latest.host), std::string(status.message()));
 }
 
 // Fails with kAborted if another command has detached or moved `vm`.
@@ -66,14 +157,18 @@ absl::Status RefreshAttachment(OperatorClient& client, VmRecorder& recorder,
   const tunnel::AttachmentToken& old_token = vm.config.attachment;
   const std::string host = ToString(old_token.host);
   // Signing what a host reports without checking it would let the host choose its VMs.
-  if (!wire::VerifyAttachment(keys, old_token)) {
-    return MakeFailedPrecondition("no key in cluster_key_file signed the attachment of VM {}",
-                                  ToNumber(old_token.vm));
-  }
+  RETURN_IF_ERROR(CheckSignature(keys, old_token));
   ASSIGN_OR_RETURN(const Endpoint endpoint, FetchHostEndpoint(client, old_token.host));
   wire::Attachment attachment = old_token;
   // A new endpoint is a move, which a captured datagram from the old one must not undo.
-  if (old_token.keys && old_token.keys->host_endpoint != endpoint) ++attachment.move_counter;
+  if (old_token.keys && old_token.keys->host_endpoint != endpoint) {
+    // The greater move counter would supersede a detach that only etcd has.
+    if (!recorder.GetError().ok()) {
+      return MakeFailedPrecondition("{} has a new listen, so refreshing its VMs needs etcd: {}",
+                                    host, std::string(recorder.GetError().message()));
+    }
+    ++attachment.move_counter;
+  }
   const tunnel::AttachmentToken token = tunnel::IssueToken(keys.back(), attachment, endpoint);
   if (token != old_token) {
     RETURN_IF_ERROR(FindNewestSharedKey(client, {keys.back()}, {&host, 1}).status());
@@ -85,15 +180,17 @@ absl::Status RefreshAttachment(OperatorClient& client, VmRecorder& recorder,
     expected_record.write_time_us = record->write_time_us;
     expected_record.is_retained = record->is_retained;
   }
-  if (record == nullptr || *record != expected_record) recorder.RecordAttachment(token);
-  return absl::OkStatus();
+  if (record != nullptr && *record == expected_record) return absl::OkStatus();
+  return CommitReplacement(client, recorder, token, old_token, /*is_retained=*/false);
 }
 
 }  // namespace
 
 absl::Status ResolveConflicts(OperatorClient& client, VmRecorder& recorder,
                               const config::VmConfig& added) {
-  for (const AttachedVm& vm : ListVms(client).vms) {
+  const VmList list = ListVms(client);
+  RETURN_IF_ERROR(CheckRecordedConflicts(recorder, added.attachment, list.unreachable_hosts));
+  for (const AttachedVm& vm : list.vms) {
     const wire::Attachment& existing = vm.config.attachment;
     const absl::Status conflict = CheckConflict(existing, added.attachment);
     const bool has_same_device =
@@ -121,11 +218,7 @@ absl::Status AttachVm(OperatorClient& client, VmRecorder& recorder, const config
   ASSIGN_OR_RETURN(const wire::Key key, SelectSigningKey(client, {token.host}));
   const std::optional<store::VmRecord> record = recorder.ReadRecord(token.vm);
   if (record) token.move_counter = std::max(token.move_counter, record->move_counter);
-  Endpoint endpoint;
-  RETURN_IF_ERROR(os::RetryWhileUnavailable(kHostTimeout, kHostRetryInterval, [&] {
-    ASSIGN_OR_RETURN(endpoint, FetchHostEndpoint(client, token.host));
-    return absl::OkStatus();
-  }));
+  ASSIGN_OR_RETURN(const Endpoint endpoint, WaitForHostEndpoint(client, token.host));
   token = IssueAttachment(key, token, endpoint);
   // A detach that has yet to take effect would end the VM's first sessions.
   if (record && record->is_detached) recorder.RecordAttachment(token);
@@ -165,8 +258,15 @@ absl::StatusOr<wire::Attachment> DetachVm(OperatorClient& client, VmId vm, bool 
   // Without `force`, the host of the last attachment has confirmed that it lacks the VM.
   const bool is_retained = force ? may_remain_on_host || !found.ok()
                                  : may_remain_on_host && record && record->is_retained;
-  recorder.RecordDetach(attachment, is_retained);
-  if (const auto result = recorder.ReadRecord(vm); result && !result->is_detached) {
+  wire::Attachment ended = attachment;
+  // A silent host may have an unrecorded attachment, such as that of an interrupted move. One that
+  // `vm sign` issues after this detach has at least the current time.
+  if (may_remain_on_host) {
+    ended.move_counter =
+        std::max(ended.move_counter, static_cast<uint32_t>(std::time(nullptr) - 1));
+  }
+  if (const auto result = recorder.RecordDetach(ended, is_retained);
+      result && !result->is_detached) {
     return MakeError(absl::StatusCode::kAborted,
                      "another command has meanwhile attached VM {} to {}", ToNumber(vm),
                      ToString(result->host));
@@ -191,7 +291,7 @@ absl::Status MoveVm(OperatorClient& client, VmRecorder& recorder, const Attached
     return MakeError(error.code(), "{}; the VM stays on {}", std::string(error.message()),
                      ToString(old_attachment.host));
   };
-  ASSIGN_OR_RETURN(const Endpoint source_endpoint, FetchHostEndpoint(client, old_attachment.host));
+  RETURN_IF_ERROR(FetchHostEndpoint(client, old_attachment.host).status());  // For a rollback.
   const absl::StatusOr<Endpoint> endpoint = FetchHostEndpoint(client, token.host);
   if (!endpoint.ok()) return make_unmoved_error(endpoint.status());
   ASSIGN_OR_RETURN(const wire::Key key,
@@ -200,8 +300,8 @@ absl::Status MoveVm(OperatorClient& client, VmRecorder& recorder, const Attached
 
   absl::Status status = SendAttachment(client, destination);
   // Two agents on one machine cannot open the same device.
-  const bool may_be_busy = absl::IsFailedPrecondition(status);
-  if (may_be_busy) {
+  const bool is_busy = IsDeviceBusy(status);
+  if (is_busy) {
     const absl::Status removal = RemoveFromHost(client, old_attachment);
     if (!removal.ok() && !absl::IsUnavailable(removal)) return make_unmoved_error(removal);
     status = SendAttachment(client, destination);
@@ -209,28 +309,25 @@ absl::Status MoveVm(OperatorClient& client, VmRecorder& recorder, const Attached
     return make_unmoved_error(status);
   }
   if (status.ok()) status = WaitForAcceptance(client, token);
-  if (absl::IsAborted(status)) return status;
+  if (absl::IsAborted(status)) {
+    RemoveFromHost(client, token).IgnoreError();  // The shards refuse it in any case.
+    return status;
+  }
   if (!status.ok()) {
-    wire::Attachment restored = token;
-    restored.host = old_attachment.host;
-    return RollBackMove(client, recorder, token,
-                        {IssueAttachment(key, restored, source_endpoint), source.config.device},
-                        status);
+    const absl::StatusOr<HostId> host = RollBackMove(
+        client, recorder, source.config, is_busy || token.host == old_attachment.host, token);
+    const std::string outcome =
+        !host.ok()
+            ? std::string(host.status().message())
+            : fmt::format("the VM {} on {}", *host == old_attachment.host ? "stays" : "is now",
+                          ToString(*host));
+    return MakeError(status.code(), "{}; {}", std::string(status.message()), outcome);
   }
   // The shards refuse the old attachment from now on, and `vm refresh` removes it if this fails.
   const bool may_remain_on_source =
       token.host != old_attachment.host && !RemoveFromHost(client, old_attachment).ok();
-
-  // Read only now, so that the VM does not wait for etcd.
-  const std::optional<store::VmRecord> record = recorder.ReadRecord(token.vm);
-  if (record && record->is_detached && record->Supersedes(old_attachment.move_counter)) {
-    const bool is_retained =
-        !RemoveFromHost(client, token).ok() || may_remain_on_source || record->is_retained;
-    recorder.RecordDetach(token, is_retained);
-    return MakeError(absl::StatusCode::kAborted, "VM {} has been detached", ToNumber(token.vm));
-  }
-  recorder.RecordAttachment(token, /*is_retained=*/may_remain_on_source);
-  return absl::OkStatus();
+  // The first access to etcd, so that the VM does not wait for it.
+  return CommitReplacement(client, recorder, token, old_attachment, may_remain_on_source);
 }
 
 absl::StatusOr<size_t> RefreshAttachments(OperatorClient& client, VmRecorder& recorder) {

@@ -25,7 +25,7 @@ absl::Status AttachVm(OperatorClient& client, const config::VmConfig& vm);
 // Removes the VM from its host, ends its sessions and returns its last attachment. Without `force`
 // it ends no session of a VM that may still be attached to another host.
 absl::StatusOr<wire::Attachment> DetachVm(OperatorClient& client, VmId vm, bool force);
-// Leaves the VM at `source` if `destination` fails.
+// If `destination` fails, leaves the VM at `source`, or where another command has meanwhile put it.
 absl::Status MoveVm(OperatorClient& client, VmRecorder& recorder, const AttachedVm& source,
                     config::VmConfig destination);
 

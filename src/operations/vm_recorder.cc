@@ -8,8 +8,6 @@ namespace {
 
 constexpr Duration kStoreTimeout = 5s;
 
-std::vector<std::string> GetKeys(VmId vm) { return {GetVmPageKey(store::GetVmPageId(vm))}; }
-
 }  // namespace
 
 store::VmRecord MakeVmRecord(const tunnel::AttachmentToken& token) {
@@ -24,12 +22,7 @@ store::VmRecord MakeVmRecord(const tunnel::AttachmentToken& token) {
 }
 
 std::optional<store::VmRecord> VmRecorder::ReadRecord(VmId vm) {
-  if (!error_.ok()) return std::nullopt;
-  const auto state = client_.GetStore().ApplyChange(
-      [](const store::ClusterState&) { return store::Transaction(); }, kStoreTimeout, GetKeys(vm));
-  error_ = state.status();
-  const store::VmRecord* record = state.ok() ? FindVmRecord((*state)->vms, vm) : nullptr;
-  return record != nullptr ? std::optional(*record) : std::nullopt;
+  return UpdateRecord(vm, [](const store::VmRecord*) { return std::nullopt; });
 }
 
 store::VmTable VmRecorder::ReadTable() {
@@ -39,31 +32,49 @@ store::VmTable VmRecorder::ReadTable() {
   return state.ok() ? (*state)->vms : store::VmTable();
 }
 
-void VmRecorder::RecordAttachment(const tunnel::AttachmentToken& token, bool is_retained) {
-  store::VmRecord record = MakeVmRecord(token);
-  record.is_retained = is_retained;
-  if (error_.ok()) error_ = WriteRecord(record);
+std::optional<store::VmRecord> VmRecorder::RecordAttachment(const tunnel::AttachmentToken& token,
+                                                            bool is_retained,
+                                                            const wire::Attachment* replaced) {
+  return UpdateRecord(
+      token.vm, [&](const store::VmRecord* current) -> std::optional<store::VmRecord> {
+        store::VmRecord record = MakeVmRecord(token);
+        record.is_retained = is_retained || (current != nullptr && current->is_retained);
+        if (current == nullptr) return record;
+        const bool is_detached = replaced != nullptr && current->is_detached &&
+                                 current->Supersedes(MakeVmRecord({*replaced}));
+        if (is_detached || current->Supersedes(record)) return std::nullopt;
+        return record;
+      });
 }
 
-void VmRecorder::RecordDetach(const wire::Attachment& attachment, bool is_retained) {
-  store::VmRecord record = MakeVmRecord({attachment});
-  record.is_detached = true;
-  record.is_retained = is_retained;
-  if (error_.ok()) error_ = WriteRecord(record);
-}
-
-absl::Status VmRecorder::WriteRecord(store::VmRecord record) {
-  record.write_time_us = absl::ToUnixMicros(absl::Now());
-  const auto plan = [&](const store::ClusterState& state) {
-    // A command may have listed the attachment before its detach.
-    const store::VmRecord* current = FindVmRecord(state.vms, record.id);
-    if (current != nullptr && !record.is_detached) {
-      if (current->Supersedes(record.move_counter)) return store::Transaction();
+std::optional<store::VmRecord> VmRecorder::RecordDetach(const wire::Attachment& attachment,
+                                                        bool is_retained) {
+  return UpdateRecord(attachment.vm, [&](const store::VmRecord* current) {
+    store::VmRecord record = MakeVmRecord({attachment});
+    record.is_detached = true;
+    record.is_retained = is_retained;
+    if (current != nullptr && current->is_detached && current->move_counter > record.move_counter) {
+      record.move_counter = current->move_counter;
       record.is_retained |= current->is_retained;
     }
-    return PlanVmRecord(state.vms, record);
+    return record;
+  });
+}
+
+std::optional<store::VmRecord> VmRecorder::UpdateRecord(VmId vm, const RecordUpdater& update) {
+  if (!error_.ok()) return std::nullopt;
+  const uint64_t write_time_us = absl::ToUnixMicros(absl::Now());
+  const auto plan = [&](const store::ClusterState& state) {
+    std::optional<store::VmRecord> record = update(FindVmRecord(state.vms, vm));
+    if (!record) return store::Transaction();
+    record->write_time_us = write_time_us;
+    return PlanVmRecord(state.vms, *record);
   };
-  return client_.GetStore().ApplyChange(plan, kStoreTimeout, GetKeys(record.id)).status();
+  const auto state =
+      client_.GetStore().ApplyChange(plan, kStoreTimeout, {GetVmPageKey(store::GetVmPageId(vm))});
+  error_ = state.status();
+  const store::VmRecord* record = state.ok() ? FindVmRecord((*state)->vms, vm) : nullptr;
+  return record != nullptr ? std::optional(*record) : std::nullopt;
 }
 
 }  // namespace shardnat::operations

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "operations/operator_client.h"
@@ -19,16 +20,24 @@ class VmRecorder {
   std::optional<store::VmRecord> ReadRecord(VmId vm);
   // The records of all VMs.
   store::VmTable ReadTable();
+  // These return the VM's record after the call, or nullopt after an error.
+  // Writes nothing if the record supersedes `token`, or is a detach of the attachment `replaced`.
   // Keeps store::VmRecord::is_retained if the VM's record has it.
-  void RecordAttachment(const tunnel::AttachmentToken& token, bool is_retained = false);
-  // Ends the VM's sessions, unless its record has a greater move counter than `attachment`.
-  // See store::VmRecord::is_retained.
-  void RecordDetach(const wire::Attachment& attachment, bool is_retained);
+  std::optional<store::VmRecord> RecordAttachment(const tunnel::AttachmentToken& token,
+                                                  bool is_retained = false,
+                                                  const wire::Attachment* replaced = nullptr);
+  // Ends the VM's sessions, unless it has an attachment with a greater move counter than
+  // `attachment`. See store::VmRecord::is_retained.
+  std::optional<store::VmRecord> RecordDetach(const wire::Attachment& attachment, bool is_retained);
 
   const absl::Status& GetError() const { return error_; }
 
  private:
-  absl::Status WriteRecord(store::VmRecord record);
+  // Takes the VM's record or null, and returns its replacement, if any.
+  using RecordUpdater = std::function<std::optional<store::VmRecord>(const store::VmRecord*)>;
+
+  // Applies `update` atomically, and returns the VM's record after that.
+  std::optional<store::VmRecord> UpdateRecord(VmId vm, const RecordUpdater& update);
 
   OperatorClient& client_;
   absl::Status error_;

@@ -18,9 +18,11 @@ void VmDirectory::SetKeys(std::vector<tunnel::ClusterKey> keys) {
   });
 }
 
-std::pair<uint32_t, ptrdiff_t> VmDirectory::GetRank(const tunnel::AttachmentId& attachment) const {
+std::tuple<uint32_t, Endpoint, ptrdiff_t> VmDirectory::GetRank(
+    const tunnel::AttachmentId& attachment) const {
   const tunnel::ClusterKey* key = tunnel::FindClusterKey(keys_, attachment.key_id);
-  return {attachment.move_counter, key == nullptr ? -1 : key - keys_.data()};
+  return {attachment.move_counter, attachment.GetHostEndpoint(),
+          key == nullptr ? -1 : key - keys_.data()};
 }
 
 void VmDirectory::SetRecords(Time now, const store::VmTable& records) {
@@ -118,8 +120,10 @@ bool VmDirectory::Observe(const VmLocation& sender) {
       std::max(current.attachment.move_counter, record != nullptr ? record->move_counter : 0)) {
     return false;
   }
-  // A datagram from before a change of key is valid, but must not undo that change.
-  if (GetRank(sender.attachment) < GetRank(current.attachment)) return true;
+  if (GetRank(sender.attachment) < GetRank(current.attachment)) {
+    // A datagram from before a change of key is valid, but must not undo that change.
+    return sender.attachment.GetHostEndpoint() == current.attachment.GetHostEndpoint();
+  }
   if (sender == LocateInStore(vm)) {
     observed_.erase(vm);
   } else {

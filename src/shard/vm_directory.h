@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <tuple>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
@@ -12,9 +13,9 @@
 
 namespace shardnat::shard {
 
-// Where one worker delivers to each VM: to the attachment with the greatest move counter and then
-// the newest key, whether it is from the store, an authentic datagram or another shard. So no
-// packet waits for the store.
+// Where one worker delivers to each VM: to the attachment with the greatest move counter, then the
+// greatest host endpoint and then the newest key, whether it is from the store, an authentic
+// datagram or another shard. So no packet waits for the store.
 class VmDirectory {
  public:
   // Called after Locate() has changed for `vm`.
@@ -62,7 +63,7 @@ class VmDirectory {
   };
 
   // Orders the attachments of one VM. An unknown key counts as the oldest.
-  std::pair<uint32_t, ptrdiff_t> GetRank(const tunnel::AttachmentId& attachment) const;
+  std::tuple<uint32_t, Endpoint, ptrdiff_t> GetRank(const tunnel::AttachmentId& attachment) const;
   fastpath::VmLocation LocateInStore(VmId vm) const;
   // `old_record` is null for a new VM, and `record` is null if the store has forgotten the VM.
   void UpdateDetaches(Time now, const store::VmRecord* old_record, const store::VmRecord* record);

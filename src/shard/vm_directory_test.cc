@@ -64,6 +64,17 @@ TEST_F(VmDirectoryTest, GreaterMoveCounterWinsFromEitherSource) {
   EXPECT_FALSE(directory_.IsAheadOfStore(kVm));
 }
 
+TEST_F(VmDirectoryTest, GreaterEndpointWinsAmongEqualMoveCounters) {
+  tunnel::AttachmentId attachment = GetLocation(1).attachment;
+  ++attachment.host_port;
+  const fastpath::VmLocation winner = directory_.MakeLocation(attachment, kInsideAddress);
+  EXPECT_TRUE(directory_.Observe(GetLocation(1)));
+  EXPECT_TRUE(directory_.Observe(winner));
+  EXPECT_FALSE(directory_.Observe(GetLocation(1)));
+  WriteRecord(1);
+  EXPECT_EQ(directory_.Locate(kVm), winner);
+}
+
 TEST_F(VmDirectoryTest, RecordNamesItsKeyDuringRotation) {
   directory_.SetKeys({tunnel::DeriveClusterKey({2}), key_});
   WriteRecord(1);

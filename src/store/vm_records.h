@@ -37,9 +37,11 @@ struct VmRecord {
   // with this flag.
   bool is_retained = false;
 
-  // Whether this record ends the VM's attachment that has `other_move_counter`.
-  bool Supersedes(uint32_t other_move_counter) const {
-    return is_detached ? other_move_counter <= move_counter : other_move_counter < move_counter;
+  // Whether this record ends the attachment in `other`, of the same VM. Of two hosts with one move
+  // counter the greater endpoint wins, as in shard::VmDirectory.
+  bool Supersedes(const VmRecord& other) const {
+    if (move_counter != other.move_counter) return move_counter > other.move_counter;
+    return is_detached || (host != other.host && host_endpoint > other.host_endpoint);
   }
   bool operator==(const VmRecord&) const = default;
 };
