@@ -287,6 +287,8 @@ absl::Status MoveVm(OperatorClient& client, VmRecorder& recorder, const Attached
         "no reachable host has a current attachment of VM {}; run `shardnat vm attach`",
         ToNumber(token.vm));
   }
+  ASSIGN_OR_RETURN(const wire::KeyRing keys, ReadClusterKeys(client.GetConfig()));
+  RETURN_IF_ERROR(CheckSignature(keys, old_attachment));
   const auto make_unmoved_error = [&](const absl::Status& error) {
     return MakeError(error.code(), "{}; the VM stays on {}", std::string(error.message()),
                      ToString(old_attachment.host));

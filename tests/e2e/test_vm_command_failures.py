@@ -152,3 +152,18 @@ def test_attach_refuses_the_address_of_a_vm_on_a_silent_host(cluster):
     assert result.returncode == 1 and "VM 1000 is attached to host-0" in result.stderr
     cluster.run("vm", "detach", 1000, "--force")
     cluster.run(*command)
+
+
+def test_move_does_not_sign_an_attachment_that_a_host_has_made_up(cluster):
+    key_path = get_cluster_key_path(cluster)
+    cluster_keys = key_path.read_bytes()
+    key_path.unlink()
+    cluster.run("key", "generate", key_path)
+    token = cluster.run("vm", "sign", 7, "--host=host-0", "--tenant=2", "--address=10.0.0.9").stdout
+    key_path.write_bytes(cluster_keys)
+    with (cluster.state_directory / "nodes/host-0/config.toml").open("a") as config:
+        config.write(f'\n[[vms]]\nattachment = "{token.strip()}"\ndevice = "tun7"\n')
+    cluster.run("reload", "host-0")
+    result = cluster.run("vm", "move", 7, "--host=host-1", check=False)
+    assert result.returncode == 1 and "no key in cluster_key_file signed" in result.stderr
+    assert "accepted" not in get_vm_states(cluster, 7).values()
