@@ -23,6 +23,15 @@ def run_birdc(cluster, shard, command):
                    cwd=cluster.state_directory / "nodes" / shard)
 
 
+def withhold_announcements(cluster, shard):
+    """Keeps the BGP session up, because a shard without one gets no slice."""
+    path = cluster.state_directory / "nodes" / shard / "bird.conf"
+    text, count = re.subn(r"bgp_med = krt_metric; accept;", "reject;", path.read_text())
+    assert count == 1
+    path.write_text(text)
+    run_birdc(cluster, shard, "configure")
+
+
 def list_replicas(cluster, native_shard):
     return {row[role] for row in cluster.get_status()["slices"] for role in ("owner", "buddy")
             if row["native_shard"] == native_shard}
@@ -40,14 +49,17 @@ def test_former_replicas_keep_their_routes_until_the_new_ones_have_propagated(st
         path.write_text(re.sub(r"(?m)^(.*)tunnel_prefix =", r'\1route_propagation = "60s"\n\g<0>',
                                path.read_text()))
         cluster.start_node(shard)
-        cluster.wait_for_failback(shard)
+        # `healthy` would also wait for this long.
+        wait_until(lambda: all(
+            row["routed"] and row["protected"] and row["owner"] == row["native_shard"]
+            for row in cluster.get_status()["slices"]), f"{shard} owns its native slices", 60)
     traffic = start_traffic(cluster)
     flows = select_flows(cluster.get_status(), traffic.open_flows(80, protocols=["udp"]),
                          native_shard="shard-0")
     for shard in returning_shards:
         cluster.run("shard", "evacuate", shard, "--wait")
     for shard in returning_shards:
-        run_birdc(cluster, shard, "disable upstream")
+        withhold_announcements(cluster, shard)
         cluster.run("shard", "undrain", shard)
     wait_until(lambda: list_replicas(cluster, "shard-0") == returning_shards,
                "the slice of shard-0 has its preferred replicas")
