@@ -82,6 +82,10 @@ void AddStoreState(const store::ClusterState& state, ShardMap& shards, SliceReco
     shard.is_draining = intent.membership == store::Membership::kDraining;
     shard.is_drained = store::IsDrained(state, id);
     shard.is_evacuating = store::IsEvacuating(state, id);
+    // Without a stored map, only the shard's report tells a first addition from a loss of data.
+    const bool is_placed = state.map ? store::IsPrefixInUse(state, id)
+                                     : shard.node.GetField<MapVersion>("map_version", 1) > 0;
+    shard.is_add_incomplete = intent.membership == store::Membership::kActive && !is_placed;
   }
   for (auto& [id, shard] : shards) {
     // A shard's revision follows that of a new etcd backwards, and it then writes its records back.

@@ -61,6 +61,7 @@ struct ShardStatus {
   bool is_draining = false;  // This and `is_drained` also apply while it is down.
   bool is_drained = false;
   bool is_evacuating = false;
+  bool is_add_incomplete = false;  // It is active, but the map lacks its slices.
   bool is_ahead_of_store = false;  // It has seen records that etcd lacks.
   std::optional<Ipv4Prefix> prefix;
   std::string failure_domain;

@@ -169,6 +169,13 @@ void DetectStoreProblems(const ClusterStatus& status, Problems& problems) {
   AddNodeProblem(status, {.kind = "etcd_lost_data", .makes_unhealthy = true},
                  "has yet to write back the records that etcd has lost; change nothing until then",
                  check_records, problems);
+  const auto check_placement = [&](const NodeStatus& node) {
+    const absl::StatusOr<ShardId> id = ParseShardId(node.name);
+    return SelectDetail(id.ok() && node.IsReachable() && status.FindShard(*id)->is_add_incomplete);
+  };
+  AddNodeProblem(status, {kWarning, "add_incomplete"},
+                 "gets no new flow yet; unless `shardnat shard add` is still running, repeat it",
+                 check_placement, problems);
 }
 
 void DetectMissingSlices(const ClusterStatus& status, Problems& problems) {

@@ -170,7 +170,11 @@ absl::Status AddShards(OperatorClient& client, std::span<const ShardId> shards) 
     ASSIGN_OR_RETURN(latest, client.ApplyCheckedChange(plan));
   }
   // The first shard of a cluster can have no buddy yet, and takes no bucket from another shard.
-  if (latest != nullptr && latest->intents.size() > 1) {
+  const auto is_member = [](const auto& entry) {
+    return entry.second.membership != store::Membership::kRemoved;
+  };
+  if (latest != nullptr &&
+      std::count_if(latest->intents.begin(), latest->intents.end(), is_member) > 1) {
     RETURN_IF_ERROR(WaitForUsableSlices(client, shards));
   }
   WaitForRoutePropagation(client.GetStatus());

@@ -78,12 +78,15 @@ absl::Status ShardServer::StartWorkers() {
   }
   ASSIGN_OR_RETURN(flow_log_, flowlog::FlowLog::Start(config.flow_log, config.core.id,
                                                       GetWorkerCount(), GetEventSink()));
+  ASSIGN_OR_RETURN(prefix_history_,
+                   PrefixHistory::Load(config.flow_log.directory, config.core.id, config.prefix));
   core_config_ = config.core;
   ASSIGN_OR_RETURN(local_addresses_, io::ListLocalAddresses());
   ASSIGN_OR_RETURN(fast_path_, ShardFastPath::Load(config));
   ASSIGN_OR_RETURN(etcd_, etcd::Client::Create(config.etcd, &GetEventSink()));
   etcd_->StartWatch([](const store::ClusterStatePointer&) {});
   ASSIGN_OR_RETURN(const store::ClusterStatePointer state, RegisterIncarnation());
+  RecordPrefixUse(*state);
   ASSIGN_OR_RETURN(adapted_timing_, config::AdaptTimingToPeers(*state, core_config_));
   if (!adapted_timing_.empty()) {
     GetEventSink().ReportEvent(
@@ -106,6 +109,7 @@ absl::Status ShardServer::StartWorkers() {
   etcd_->StartWatch([this](const store::ClusterStatePointer& new_state) {
     watched_state_ = new_state;
     for (StoreBridge& bridge : bridges_) bridge.PublishState(new_state);
+    RecordPrefixUse(*new_state);
   });
   const auto handle_result = [this, monitor = shard::UplinkMonitor(),
                               bgp_session = BgpSessionCheck()](absl::Status result) mutable {
@@ -134,6 +138,7 @@ void ShardServer::HandleUplinkChange(const absl::Status& status) {
 
 absl::StatusOr<store::ClusterStatePointer> ShardServer::RegisterIncarnation() {
   store::ShardRegistration registration = MakeRegistration(GetConfig());
+  registration.used_epoch = prefix_history_->used_epoch();
   const auto plan_registration = [&](const store::ClusterState& state) {
     return store::PlanRegistration(state, registration);
   };
@@ -150,6 +155,13 @@ absl::StatusOr<store::ClusterStatePointer> ShardServer::RegisterIncarnation() {
     GetEventSink().ReportEvent(
         {Event::Severity::kWarning, "waiting_for_etcd", std::string(state.status().message())});
     if (WaitForSignal(kRegistrationRetryDelay) == Signal::kTerminate) return state;
+  }
+}
+
+void ShardServer::RecordPrefixUse(const store::ClusterState& state) {
+  if (const absl::Status status = prefix_history_->RecordSlices(state); !status.ok()) {
+    GetEventSink().ReportEvent(
+        {Event::Severity::kWarning, "cannot_record_prefix_use", std::string(status.message())});
   }
 }
 

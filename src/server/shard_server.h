@@ -11,6 +11,7 @@
 #include "config/shard_config.h"
 #include "flowlog/flow_log.h"
 #include "server/node_server.h"
+#include "server/prefix_history.h"
 #include "server/shard_fast_path.h"
 #include "server/slice_exporter.h"
 #include "server/store_bridge.h"
@@ -41,6 +42,7 @@ class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardCon
 
   absl::Status StartWorkers();
   absl::StatusOr<store::ClusterStatePointer> RegisterIncarnation();
+  void RecordPrefixUse(const store::ClusterState& state);
   absl::Status StartShardWorker(int index, const store::ClusterStatePointer& state);
   absl::StatusOr<config::NodeSettings> ApplyConfig(const config::Source& source) override;
   // With a null `new_config`, does nothing unless the machine's addresses have changed.
@@ -62,6 +64,7 @@ class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardCon
   std::unique_ptr<flowlog::FlowLog> flow_log_;
   std::unique_ptr<ShardFastPath> fast_path_;
   std::unique_ptr<SliceExporter> slice_exporter_;  // Null unless the fabric is BGP.
+  std::optional<PrefixHistory> prefix_history_;    // After the start, only the watch uses it.
   std::deque<StoreBridge> bridges_;
   std::atomic<store::ClusterStatePointer> watched_state_;
   std::unique_ptr<etcd::Client> etcd_;  // After the two members that its callbacks use.

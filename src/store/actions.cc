@@ -196,7 +196,10 @@ absl::StatusOr<Transaction> PlanSliceCreation(const ClusterState& state, ShardId
   if (GetMembership(state, shard) != Membership::kRemoved) return transaction;
 
   const Ipv4Prefix prefix = registration->prefix;
-  ASSIGN_OR_RETURN(const SliceVersion version, GetInitialVersion(state, prefix));
+  ASSIGN_OR_RETURN(SliceVersion version, GetInitialVersion(state, prefix));
+  // The store has then lost the prefix's last slices, whose flows may be live.
+  const bool has_lost_slices = registration->used_epoch >= version.epoch;
+  if (has_lost_slices) version.epoch = registration->used_epoch + 1;
   const uint32_t count = std::min<uint64_t>(slice_count, prefix.GetAddressCount());
   // Two concurrent creations choose the same first id, so only one applies.
   const uint32_t first_id =
@@ -213,7 +216,7 @@ absl::StatusOr<Transaction> PlanSliceCreation(const ClusterState& state, ShardId
       .initial_epoch = version.epoch};
   for (uint32_t index = 0; index < count; ++index) {
     record.id = static_cast<SliceId>(first_id + index);
-    record.inherits_lost_flows = InheritsLostFlows(state, record.prefix);
+    record.inherits_lost_flows = has_lost_slices || InheritsLostFlows(state, record.prefix);
     AddCompareAndSwap(transaction, record, 0);
     record.prefix.base.value += record.prefix.GetAddressCount();
   }
@@ -297,8 +300,9 @@ absl::StatusOr<Transaction> PlanRemoval(const ClusterState& state, ShardId shard
                                         bool discard_sessions) {
   RETURN_IF_ERROR(FindRegistration(state, shard).status());
   Transaction transaction;
-  if (GetMembership(state, shard) == Membership::kRemoved) return transaction;
-  if (!discard_sessions && !IsDrained(state, shard)) {
+  // A shard that was never added needs the intent too, so that commands stop calling it.
+  const bool is_member = GetMembership(state, shard) != Membership::kRemoved;
+  if (is_member && !discard_sessions && !IsDrained(state, shard)) {
     return MakeFailedPrecondition(
         "removing {0} would lose sessions, because it is not drained; run `shardnat shard drain "
         "{0} --wait` first",

@@ -134,6 +134,7 @@ Transaction::Write EncodeRecord(const ShardRegistration& record) {
   message.set_lease_ns(record.timing.lease.count());
   message.set_max_packet_age_ns(record.timing.max_packet_age.count());
   message.set_port_quarantine_ns(record.timing.port_quarantine.count());
+  message.set_used_epoch(record.used_epoch);
   return MakeWrite(GetRegistrationKey(record.id), message.SerializeAsString());
 }
 
@@ -151,6 +152,7 @@ absl::StatusOr<ShardRegistration> DecodeShardRegistration(const KeyValue& entry)
       .process_id = message.process_id(),
       .timing = {Duration(message.lease_ns()), Duration(message.max_packet_age_ns()),
                  Duration(message.port_quarantine_ns())},
+      .used_epoch = message.used_epoch(),
       .revision = entry.revision};
 }
 

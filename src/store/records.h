@@ -36,6 +36,8 @@ struct ShardRegistration {
   std::string admin_address;
   uint32_t process_id = 0;
   PortTiming timing;  // As configured. All 0 if the shard runs release 0.5.0 or earlier.
+  // The highest SliceRecord::initial_epoch that the shard's disk records for `prefix`; 0 for none.
+  Epoch used_epoch = 0;
 
   Revision revision = 0;
 

@@ -106,3 +106,20 @@ def test_forced_removal_of_a_retired_shard_that_a_backup_names_unblocks_new_flow
     cluster.wait_until_healthy()
     reopen_slices(cluster)
     start_traffic(cluster).open_flows(80)
+
+
+@pytest.mark.parametrize("contents", ["empty", "old_backup"])
+def test_prefix_whose_slices_etcd_has_lost_is_added_closed(start_cluster, start_traffic, tmp_path,
+                                                           contents):
+    cluster = start_cluster(shards=3, hosts=1, settings=SETTINGS)
+    save_backup(cluster, tmp_path / "backup")
+    shards = [*SHARDS, cluster.add_shard()]
+    traffic = start_traffic(cluster)
+    traffic.close_flows(traffic.open_flows(60, protocols=["udp"]))
+    replace_etcd(cluster, shards, tmp_path / "backup" if contents == "old_backup" else None)
+    for shard in shards:
+        cluster.start_node(shard)
+    cluster.run("shard", "add", *shards)
+    assert all(row["closed_seconds"] > 7000 for row in cluster.wait_until_healthy()["slices"])
+    reopen_slices(cluster)
+    traffic.open_flows(80)
