@@ -28,6 +28,7 @@ the owner misses is fatal to it. Such a session now stays established and is pro
 
 Five seeds kept a dead session for two other reasons. The agent ignored an abort whose sequence number followed data that it had not seen. And it let
 a segment overrule the server's RST although the VM had queued it earlier, which a pause of the agent makes likely.
+The first rule for such segments also ignored a prompt challenge ACK, and let earlier data hide a later RST (1 of 3,000 seeds).
 
 ## Cost
 

@@ -34,12 +34,19 @@ void Connection::TrackOutbound(Time now, const packet::PacketView& segment) {
     has_sent_fin_ = segment.HasTcpFlag(tcp::kFin);
   }
   if (!segment.HasTcpFlag(tcp::kAck)) return;
-  if (is_aborted_ && !IsAfter(segment.GetTcpAck(), delivered_end_) &&
+  const uint32_t ack = segment.GetTcpAck();
+  // The VM may have queued the segment before the last deliveries. But an empty one that
+  // acknowledges less than those is also its answer to data or a RST that it has rejected.
+  const bool is_empty = segment.GetTcpSequenceEnd() == segment.GetTcpSequence();
+  const bool may_have_crossed =
+      IsInRange(delivered_end_, ack, ack + (is_empty ? 0 : kMaxUnscaledWindow));
+  if (is_aborted_ && may_have_crossed &&
       ToWrappingMicroseconds(now) - inbound_reset_time_us_ < kMaxCrossingDelayUs) {
     return;
   }
   handshake_state_ = ConnectionState::kOpen;
-  delivered_end_ = vm_ack_ = segment.GetTcpAck();
+  vm_ack_ = ack;
+  if (!may_have_crossed) delivered_end_ = ack;
   is_aborted_ = false;
   bare_reset_sequence_.reset();
 }

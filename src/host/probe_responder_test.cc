@@ -17,20 +17,22 @@ constexpr uint8_t kFinAck = tcp::kFin | tcp::kAck;
 
 class ProbeResponderTest : public ::testing::Test {
  protected:
-  void SendFromVm(uint8_t flags, uint32_t sequence, uint32_t ack) {
+  void SendFromVm(uint8_t flags, uint32_t sequence, uint32_t ack, std::string payload = "") {
     const packet::PacketBuffer bytes = packet::BuildPacket({.source = kInside,
                                                             .destination = kRemote,
                                                             .tcp_flags = flags,
                                                             .sequence = sequence,
-                                                            .ack = ack});
+                                                            .ack = ack,
+                                                            .payload = std::move(payload)});
     responder_.TrackVmPacket(now_, kVm, packet::ParsePacket(bytes));
   }
-  void SendToVm(uint8_t flags, uint32_t sequence, uint32_t ack) {
+  void SendToVm(uint8_t flags, uint32_t sequence, uint32_t ack, std::string payload = "") {
     const packet::PacketBuffer bytes = packet::BuildPacket({.source = kRemote,
                                                             .destination = kInside,
                                                             .tcp_flags = flags,
                                                             .sequence = sequence,
-                                                            .ack = ack});
+                                                            .ack = ack,
+                                                            .payload = std::move(payload)});
     packet::ResponseBuffer buffer;
     EXPECT_FALSE(responder_.AnswerDelivery(now_, kVm, bytes, buffer));
   }
@@ -110,6 +112,22 @@ TEST_F(ProbeResponderTest, SegmentThatCrossesAResetOverrulesItOnlyByAcknowledgin
   SendFromVm(tcp::kAck, 100, 500);
   EXPECT_EQ(QueryState(), kClosed);
   SendFromVm(tcp::kAck, 100, 501);
+  EXPECT_EQ(QueryState(), kOpen);
+}
+
+TEST_F(ProbeResponderTest, DataThatCrossesADeliveryHidesNoLaterReset) {
+  SendFromVm(tcp::kAck, 100, 500);
+  SendToVm(tcp::kAck, 500, 100, "data");
+  SendFromVm(tcp::kAck, 100, 500, "data");
+  SendToVm(tcp::kRst, 504, 0);
+  EXPECT_EQ(QueryState(), kClosed);
+}
+
+TEST_F(ProbeResponderTest, ImmediateChallengeAckOverrulesAReset) {
+  SendFromVm(tcp::kAck, 100, 500);
+  SendToVm(tcp::kAck, 900, 100, "data");
+  SendToVm(tcp::kRst, 904, 0);
+  SendFromVm(tcp::kAck, 100, 500);
   EXPECT_EQ(QueryState(), kOpen);
 }
 
