@@ -30,6 +30,10 @@ Five seeds kept a dead session for two other reasons. The agent ignored an abort
 a segment overrule the server's RST although the VM had queued it earlier, which a pause of the agent makes likely.
 The first rule for such segments also ignored a prompt challenge ACK, and let earlier data hide a later RST (1 of 3,000 seeds).
 
+A model tester of the fix found two more mistakes in the agent. It took any RST with an ACK for an abort, also that of a stale socket behind a NAT
+in the VM, and 10 of 10 live connections failed. Both numbers must now be near the tracked ones. And an ACK that a shaper had delayed by 1 ms overruled
+a server's RST. That now takes a later acknowledgment number, or segments from both sides.
+
 ## Cost
 
 - The agent looks up every TCP packet, in a table of 16 MiB. The effect on throughput was not measured.

@@ -11,6 +11,8 @@ using packet::IsInRange;
 namespace tcp = packet::tcp;
 
 constexpr uint32_t kMaxUnscaledWindow = 65'535;
+// Numbers that are further from the tracked ones belong to another socket.
+constexpr uint32_t kMaxDistance = 1 << 24;
 // A segment that the agent reads this soon after writing a RST may have left the VM before it.
 constexpr uint32_t kMaxCrossingDelayUs = 1000;
 
@@ -18,12 +20,22 @@ uint32_t ToWrappingMicroseconds(Time time) {
   return static_cast<uint32_t>(time.time_since_epoch() / 1us);
 }
 
+bool IsNear(uint32_t sequence, uint32_t other) {
+  return IsInRange(sequence, other - kMaxDistance, other + kMaxDistance);
+}
+
 }  // namespace
 
 void Connection::TrackOutbound(Time now, const packet::PacketView& segment) {
   if (segment.HasTcpFlag(tcp::kRst)) return TrackOutboundReset(segment);
   if (!segment.HasTcpFlag(tcp::kSyn | tcp::kAck)) return;
-  if (segment.HasTcpFlag(tcp::kSyn) || handshake_state_ == ConnectionState::kUnknown) {
+  // Behind a NAT in the VM, a stale socket can share the tuple of an open connection.
+  const bool is_of_other_socket =
+      handshake_state_ == ConnectionState::kOpen && !segment.HasTcpFlag(tcp::kSyn) &&
+      !IsNear(segment.GetTcpSequence(), sent_end_) && !IsNear(segment.GetTcpAck(), vm_ack_);
+  if (is_of_other_socket && !IsClosed()) return;
+  if (is_of_other_socket || segment.HasTcpFlag(tcp::kSyn) ||
+      handshake_state_ == ConnectionState::kUnknown) {
     *this = Connection();
     handshake_state_ = ConnectionState::kOpening;
     sent_end_ = segment.GetTcpSequence();
@@ -35,42 +47,54 @@ void Connection::TrackOutbound(Time now, const packet::PacketView& segment) {
   }
   if (!segment.HasTcpFlag(tcp::kAck)) return;
   const uint32_t ack = segment.GetTcpAck();
-  // The VM may have queued the segment before the last deliveries. But an empty one that
-  // acknowledges less than those is also its answer to data or a RST that it has rejected.
-  const bool is_empty = segment.GetTcpSequenceEnd() == segment.GetTcpSequence();
+  // The VM may have queued the segment before the last deliveries. But after a gap in those, an
+  // empty one is also its answer to data or a RST that it has rejected.
+  const bool may_be_rejection = has_gap_ && segment.GetTcpSequenceEnd() == segment.GetTcpSequence();
   const bool may_have_crossed =
-      IsInRange(delivered_end_, ack, ack + (is_empty ? 0 : kMaxUnscaledWindow));
-  if (is_aborted_ && may_have_crossed &&
-      ToWrappingMicroseconds(now) - inbound_reset_time_us_ < kMaxCrossingDelayUs) {
-    return;
+      IsInRange(delivered_end_, ack, ack + (may_be_rejection ? 0 : kMaxDistance));
+  if (handshake_state_ != ConnectionState::kOpen || !may_have_crossed) {
+    delivered_end_ = ack;
+    is_reset_by_remote_ = false;
   }
+  if (delivered_end_ == ack) has_gap_ = false;
+  has_vm_sent_since_reset_ |=
+      ToWrappingMicroseconds(now) - inbound_reset_time_us_ >= kMaxCrossingDelayUs;
+  RevertIgnoredReset();
   handshake_state_ = ConnectionState::kOpen;
   vm_ack_ = ack;
-  if (!may_have_crossed) delivered_end_ = ack;
   is_aborted_ = false;
   bare_reset_sequence_.reset();
 }
 
 void Connection::TrackOutboundReset(const packet::PacketView& reset) {
+  if (handshake_state_ == ConnectionState::kUnknown) return;
   const uint32_t sequence = reset.GetTcpSequence();
   if (reset.HasTcpFlag(tcp::kAck)) {
     // A socket that aborts sets ACK. Its sequence number may follow data that no agent has seen.
-    // Sequence number 0 answers a segment without ACK (RFC 9293 section 3.10.7.1), as a firewall
-    // does with a spoofed SYN.
-    is_aborted_ |= sequence != 0;
-  } else if (handshake_state_ != ConnectionState::kUnknown &&
-             IsInRange(sequence, remote_ack_, sent_end_)) {
+    is_aborted_ |= handshake_state_ == ConnectionState::kOpening
+                       ? sequence == sent_end_
+                       : IsInRange(sequence, remote_ack_, sent_end_ + kMaxDistance) &&
+                             IsNear(reset.GetTcpAck(), vm_ack_);
+  } else if (IsInRange(sequence, remote_ack_, sent_end_)) {
     // A bare RST may come from a NAT or a firewall in the VM, in answer to one segment, and then
     // ends the connection only if the remote endpoint accepts it.
     bare_reset_sequence_ = sequence;
   }
 }
 
+// Segments from one side may have been in flight. Those from both mean that the RST was ignored.
+void Connection::RevertIgnoredReset() {
+  if (has_vm_sent_since_reset_ && has_remote_sent_since_reset_) is_reset_by_remote_ = false;
+}
+
 void Connection::TrackInbound(Time now, const packet::PacketView& segment) {
-  if (handshake_state_ == ConnectionState::kUnknown || is_aborted_) return;
+  if (handshake_state_ == ConnectionState::kUnknown) return;
   if (segment.HasTcpFlag(tcp::kRst)) {
-    is_aborted_ = IsAcceptedByVm(segment);
+    if (!IsAcceptedByVm(segment)) return;
+    is_reset_by_remote_ = true;
+    has_vm_sent_since_reset_ = has_remote_sent_since_reset_ = false;
     inbound_reset_time_us_ = ToWrappingMicroseconds(now);
+    delivered_end_ = segment.GetTcpSequence();
     return;
   }
   if (!segment.HasTcpFlag(tcp::kAck)) return;
@@ -81,9 +105,17 @@ void Connection::TrackInbound(Time now, const packet::PacketView& segment) {
     handshake_state_ = ConnectionState::kOpen;
     delivered_end_ = vm_ack_ = end;
   }
-  if (is_ack_current) remote_ack_ = segment.GetTcpAck();
+  if (is_ack_current) {
+    remote_ack_ = segment.GetTcpAck();
+    has_remote_sent_since_reset_ = true;
+    RevertIgnoredReset();
+  }
   if (end == segment.GetTcpSequence()) return;
-  if (IsInRange(end, delivered_end_, delivered_end_ + kMaxUnscaledWindow)) delivered_end_ = end;
+  if (!is_reset_by_remote_ &&
+      IsInRange(end, delivered_end_ + 1, delivered_end_ + kMaxUnscaledWindow)) {
+    has_gap_ |= !is_ack_current || IsAfter(segment.GetTcpSequence(), delivered_end_);
+    delivered_end_ = end;
+  }
   if (inbound_fin_end_ == vm_ack_) return;
   if (segment.HasTcpFlag(tcp::kFin)) {
     inbound_fin_end_ = end;
@@ -102,7 +134,8 @@ bool Connection::IsAcceptedByVm(const packet::PacketView& reset) const {
 }
 
 bool Connection::IsClosed() const {
-  return is_aborted_ || bare_reset_sequence_ == sent_end_ || bare_reset_sequence_ == remote_ack_ ||
+  return is_aborted_ || is_reset_by_remote_ || bare_reset_sequence_ == sent_end_ ||
+         bare_reset_sequence_ == remote_ack_ ||
          (has_sent_fin_ && remote_ack_ == sent_end_ && inbound_fin_end_ == vm_ack_);
 }
 

@@ -27,7 +27,7 @@ class ConnectionTable {
   };
   static_assert(sizeof(Entry) == 64);
   // Increment it with every change of Entry, Connection or the hash.
-  static constexpr int kFormatVersion = 1;
+  static constexpr int kFormatVersion = 2;
 
   // `entries` are zeroed or from an earlier table, and must outlive this one. Their count is a
   // multiple of 8. Without any, the table allocates a few thousand.

@@ -103,6 +103,7 @@ TEST_F(ProbeResponderTest, FollowsAHandshakeAndOnlyAnExactResetOfTheServer) {
   EXPECT_EQ(QueryState(), kClosed);
   now_ += 1ms;
   SendFromVm(tcp::kAck, 100, 500);  // A firewall in the VM has dropped the RST.
+  SendToVm(tcp::kAck, 500, 100);
   EXPECT_EQ(QueryState(), kOpen);
 }
 
@@ -129,6 +130,29 @@ TEST_F(ProbeResponderTest, ImmediateChallengeAckOverrulesAReset) {
   SendToVm(tcp::kRst, 904, 0);
   SendFromVm(tcp::kAck, 100, 500);
   EXPECT_EQ(QueryState(), kOpen);
+}
+
+TEST_F(ProbeResponderTest, LateAcksOfTheDataBeforeAResetDoNotOverruleIt) {
+  SendFromVm(tcp::kAck, 100, 500);
+  for (const uint32_t sequence : {500, 504}) SendToVm(tcp::kAck, sequence, 100, "data");
+  SendToVm(tcp::kRst, 508, 0);
+  now_ += 50ms;
+  for (const uint32_t ack : {504, 508}) {
+    SendFromVm(tcp::kAck, 100, ack);
+    EXPECT_EQ(QueryState(), kClosed);
+  }
+}
+
+TEST_F(ProbeResponderTest, StaleSocketOnTheSameTupleClosesNothing) {
+  constexpr uint32_t kStaleNumber = 900'000'000;
+  SendFromVm(tcp::kRst | tcp::kAck, kStaleNumber, kStaleNumber);
+  EXPECT_EQ(QueryState(), kUnknown);
+  SendFromVm(tcp::kAck, 100, 500);
+  SendFromVm(kFinAck, kStaleNumber, kStaleNumber);
+  SendFromVm(tcp::kRst | tcp::kAck, kStaleNumber + 1, kStaleNumber);
+  EXPECT_EQ(QueryState(), kOpen);
+  SendToVm(tcp::kRst, 500, 0);
+  EXPECT_EQ(QueryState(), kClosed);
 }
 
 TEST_F(ProbeResponderTest, BareResetThatTheServerIgnoresClosesNothing) {
