@@ -122,6 +122,14 @@ TEST_F(TakeoverTest, WitnessThatHearsTheOwnerDelaysTheTakeover) {
   EXPECT_TRUE(RunUntilProtected(kShardB, kShardC, 100ms));
 }
 
+TEST_F(TakeoverTest, WitnessThatHasFailedSinceItHeardTheOwnerCausesNoDelay) {
+  GetFaults(kShardA) = {.is_cut_from_store = true, .unreachable_shards = {kShardB}};
+  ASSERT_FALSE(RunUntil(200ms, [&] { return IsTranslating(kShardB); }));
+  CrashShard(kShardA);
+  CrashShard(kShardC);
+  EXPECT_TRUE(RunUntil(2 * kTakeoverTime, [&] { return IsTranslating(kShardB); }));
+}
+
 TEST_F(TakeoverTest, OwnerCutFromEveryShardKeepsTheSliceUntilItIsUnusable) {
   CutFromOtherShards(kShardA);
   EXPECT_FALSE(RunUntil(20s, [&] { return IsTranslating(kShardB); }));

@@ -44,12 +44,13 @@ void WitnessSet::HandleReport(Time now, ShardId sender, const WitnessReport& rep
 WitnessSet::Summary WitnessSet::Summarize(Time now) const {
   Summary summary{.witness_count = witnesses_.size()};
   for (const Witness& witness : witnesses_) {
+    const PeerLink link = context_.environment.GetPeerLink(slice_, witness.shard);
     if (now < witness.expiry_time) {
       ++summary.report_count;
-      summary.is_owner_heard |= witness.report.hears_owner;
+      // A witness that has failed with the owner never corrects its report.
+      summary.is_owner_heard |= witness.report.hears_owner && link.is_up;
       summary.is_record_outdated |= witness.report.knows_later_record;
     } else {
-      const PeerLink link = context_.environment.GetPeerLink(slice_, witness.shard);
       summary.is_report_pending |= link.is_up && !link.is_degraded;
     }
   }
