@@ -36,15 +36,26 @@ wire::Link* PeerLinks::UseLink(Time now, const store::ClusterState& state, Shard
   const wire::PeerId peer =
       wire::MakePeerId(shard, GetWorkerIndex(slice, registration->worker_count));
   Usage& usage = usages_[peer];
-  if (usage.link == nullptr || usage.endpoint != registration->endpoint) {
-    usage.link = &links_.Connect(peer, registration->endpoint);
-    usage.endpoint = registration->endpoint;
-  }
+  FollowRegistration(peer, usage, *registration);
   usage.last_use = now;
   return usage.link;
 }
 
-void PeerLinks::CloseIdleLinks(Time oldest_use) {
+void PeerLinks::FollowRegistration(wire::PeerId peer, Usage& usage,
+                                   const store::ShardRegistration& registration) {
+  if (usage.link != nullptr && usage.endpoint == registration.endpoint) return;
+  usage.link = &links_.Connect(peer, registration.endpoint);
+  usage.endpoint = registration.endpoint;
+}
+
+void PeerLinks::MaintainLinks(Time oldest_use, const store::ClusterState& state) {
+  if (!followed_registrations_.SharesStorageWith(state.registrations)) {
+    followed_registrations_ = state.registrations;
+    for (auto& [peer, usage] : usages_) {
+      const auto* registration = FindRegistration(state, static_cast<ShardId>(peer.node));
+      if (registration != nullptr) FollowRegistration(peer, usage, *registration);
+    }
+  }
   for (auto usage = usages_.begin(); usage != usages_.end();) {
     if (usage->second.last_use >= oldest_use) {
       ++usage;

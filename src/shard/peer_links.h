@@ -39,8 +39,9 @@ class PeerLinks {
                                [](const auto& entry) { return entry.second.link->IsUp(); });
   }
 
-  // Closes the links that were last used before `oldest_use`.
-  void CloseIdleLinks(Time oldest_use);
+  // Closes the links that were last used before `oldest_use`, and moves the others to their peers'
+  // newest endpoints. A link that this worker has opened answers only to that endpoint.
+  void MaintainLinks(Time oldest_use, const store::ClusterState& state);
 
  private:
   struct Usage {
@@ -49,7 +50,11 @@ class PeerLinks {
     Time last_use;
   };
 
+  void FollowRegistration(wire::PeerId peer, Usage& usage,
+                          const store::ShardRegistration& registration);
+
   wire::LinkSet& links_;
+  store::RecordTable<store::ShardRegistration> followed_registrations_;
   absl::btree_map<wire::PeerId, Usage> usages_;
   absl::btree_map<ShardId, store::ShardRegistration> read_registrations_;
 };

@@ -277,7 +277,7 @@ Time ShardWorker::Poll(Time now, InputState input_state) {
   }
   deadline = std::min(deadline, context_.store_relay.Poll(now, state));
   deadline = std::min(deadline, context_.data_path.Poll(now, input_state, oldest_held_arrival));
-  context_.peers.CloseIdleLinks(now - settings.lease);
+  context_.peers.MaintainLinks(now - settings.lease, state);
   return std::min(deadline, context_.links.Flush(now));
 }
 

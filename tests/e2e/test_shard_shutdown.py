@@ -74,3 +74,12 @@ def test_replaced_process_exits_when_it_resumes(start_cluster, start_traffic, tm
     wait_until(has_failed_back, "the replacement owns its native slices", 30)
     traffic.open_flows(60)
     traffic.audit_flows()
+
+
+def test_peers_follow_a_shard_that_restarts_with_another_listen_port(cluster):
+    address = cluster.describe_node("shard-0")["address"]
+    cluster.stop_node("shard-0")
+    cluster.run("cluster", "start", "shard-0", "--set", f"listen={address}:7600")
+    cluster.wait_for_failback("shard-0")
+    wait_until(lambda: cluster.run("status", "--check", check=False).returncode == 0,
+               "the status has no warning", 20)
