@@ -20,7 +20,10 @@ constexpr Duration kPeerDetectionDelay = tunnel::NextHopMonitor::Settings().idle
 
 RouteTable::RouteTable(const Settings& settings, const TableSet& tables,
                        const NextHopSet& next_hops)
-    : route_retention_(settings.route_retention), tables_(tables), next_hops_(next_hops) {}
+    : route_retention_(settings.route_retention),
+      max_packet_age_(settings.link.max_packet_age),
+      tables_(tables),
+      next_hops_(next_hops) {}
 
 void RouteTable::SetAnnouncements(Time now, wire::PeerId peer, Route route,
                                   std::span<const wire::Announcement> records) {
@@ -98,6 +101,10 @@ Time RouteTable::Update(Time now) {
     const Route route = UpdateNextHop(now, slice);
     tables_.SetRoute(id, route);
     slice.health = route.health;
+    // The router holds packets for this long, so they must still arrive during a gap in the routes.
+    slice.is_exported =
+        slice.next_hop ||
+        (slice.prefix && !HasPassed(now, slice.next_hop_change_time + max_packet_age_));
     slice.may_detour_copies =
         !slice.HasLink() && HasPassed(now, slice.link_loss_time + kPeerDetectionDelay);
     if (!route.HasNextHop()) continue;
@@ -248,7 +255,8 @@ std::optional<Route> RouteTable::FindReplayRoute(SliceId slice,
 std::vector<RoutedPrefix> RouteTable::GetRoutedPrefixes() const {
   std::vector<RoutedPrefix> prefixes;
   for (const auto& [id, slice] : slices_) {
-    if (slice.next_hop) prefixes.push_back({*slice.prefix, slice.health == PathHealth::kHealthy});
+    if (slice.is_exported)
+      prefixes.push_back({*slice.prefix, slice.health == PathHealth::kHealthy});
   }
   return prefixes;
 }

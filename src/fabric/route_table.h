@@ -55,7 +55,7 @@ class RouteTable {
   bool HasUnhealthyRoute() const { return has_unhealthy_route_; }
   // See tunnel::NextHopState::is_failing.
   bool HasFailingRoute() const { return has_failing_route_; }
-  // Of the slices that have a next hop, ordered by slice.
+  // Of the slices that have a next hop or had one within `max_packet_age`, ordered by slice.
   std::vector<RoutedPrefix> GetRoutedPrefixes() const;
   std::vector<RouteStatus> GetStatus() const;
 
@@ -89,6 +89,7 @@ class RouteTable {
     Time next_hop_change_time;
     PathHealth health = PathHealth::kDown;
     Time link_loss_time = Time::min();
+    bool is_exported = false;
     bool may_detour_copies = false;  // Although no replica is up.
   };
 
@@ -107,6 +108,7 @@ class RouteTable {
   static const Announcement* FindReplica(const Slice& slice, wire::RouteRole role);
 
   const Duration route_retention_;
+  const Duration max_packet_age_;
   const TableSet tables_;
   const NextHopSet& next_hops_;
   absl::btree_map<wire::PeerId, Announcer> announcers_;
