@@ -1,6 +1,7 @@
 // Each test that names a counterexample follows the shortest execution in which a bounded model
 // breaks a promise without that rule.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "slice/testing/scripted_replica.h"
@@ -254,6 +255,28 @@ TEST_F(SummaryTest, SynFromAStaleHostWaitsForNoBarrier) {
   b_.ReceiveLookup(a_);
   b_.CommitLog();
   EXPECT_EQ(b_.egress.size(), 1);
+}
+
+TEST_F(SummaryTest, HolderCountsNoRefusalOfAPacketWhoseCopySkipsIt) {
+  SetMaps(version_2_);
+  a_.RunFor();
+  a_.CommitLog();
+  b_.ReceiveFromVm(MakeSegment(kSyn));
+  a_.ReceiveLookup(b_);  // It waits for a barrier that is never committed.
+  b_.RunFor(100ms);
+  a_.ReceiveMessages(b_);
+  b_.ReceiveMessages(a_);
+  b_.ReceiveFromVm(
+      MakeSegment(kSyn),
+      {.vm = kVm, .tenant = kTenant, .history = {.first_arrival_time = b_.now, .is_copy = true}});
+  b_.CommitLog();
+  ASSERT_EQ(b_.egress.size(), 1);
+  a_.RunFor(2s);
+  a_.ConfirmEpoch();
+  // Known issue: the holder does not learn of the copy.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(a_.GetRefusalCount(Refusal::kBuddyUnreachable), 0)
+                              << "P4: a delivered packet",
+                          "P4: a delivered packet");
 }
 
 TEST_F(SummaryTest, DeposedHolderPublishesNoSummary) {

@@ -90,6 +90,43 @@ TEST_F(OverflowTest, FirstPacketWaitsForTheCommitsOfTheReferralAndTheSession) {
   EXPECT_THAT(home_.lookups, SizeIs(1));
 }
 
+TEST_F(OverflowTest, TimeoutIsARefusalOnlyWhileCopiesStillFollowTheReferral) {
+  for (const bool is_revoked : {false, true}) {
+    const ScriptedReplica::Lookup syn = ReferFlow();
+    ScriptedReplica target(kSliceB, GetSettings());
+    target.slice.SetMap(MakeMap(1));
+    target.StartOwning();
+    target.log.has_buddy = false;
+    home_.lookups.clear();
+    DeliverLookup(syn, target);
+    if (is_revoked) {
+      home_.ReceiveFromVm(MakeSegment(kAck));
+      target.ReceiveLookup(home_);
+      target.CommitLog();
+      ASSERT_THAT(target.lookups, SizeIs(1));
+    }
+    target.RunFor(2s);
+    target.ConfirmEpoch();
+    EXPECT_EQ(target.GetRefusalCount(Refusal::kBuddyUnreachable), is_revoked ? 0 : 1);
+  }
+}
+
+TEST_F(OverflowTest, ResetSlicePassesOnNoCopyOfAnOlderFirstPacket) {
+  ScriptedReplica reset(kSliceB, GetSettings());
+  reset.slice.SetMap(MakeMap(1));
+  reset.StartOwning(OwnershipCause::kReset);
+  const auto receive_copy = [&](Time first_arrival_time) {
+    reset.ReceiveFromVm(MakeSegment(kSyn),
+                        {.vm = kVm,
+                         .tenant = kTenant,
+                         .history = {.first_arrival_time = first_arrival_time, .is_copy = true}});
+  };
+  receive_copy(reset.now - 100ms);
+  EXPECT_THAT(reset.lookups, IsEmpty());
+  receive_copy(reset.now);
+  EXPECT_THAT(reset.lookups, SizeIs(1));
+}
+
 TEST_F(OverflowTest, InheritedReferralFindsASessionButCreatesNone) {
   const ScriptedReplica::Lookup syn = ReferFlow();
   home_buddy_.StartOwning(OwnershipCause::kTakeover);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "slice/overflow.h"
+
 namespace shardnat::slice {
 namespace {
 
@@ -18,6 +20,11 @@ constexpr int kMaxUnansweredBarrierCount = 20;
 
 bool RefusalCounter::TryDropRefusedCopy(Time now, const TransitPacket& packet) {
   if (packet.IsCopy() && packet.CanOpenSession()) {
+    // The lost replicas may have refused it, and the slice that refuses it next cannot know.
+    if (follows_reset_ && packet.header.history.first_arrival_time < start_time_) {
+      context_.drops.Add(Drop::kPossiblyAdmitted);
+      return true;
+    }
     arrived_copies_.Insert(now, {ComputeFingerprint(packet)});
   }
   if (!table_.refused_packets().ContainsCopyOf(packet)) return false;
@@ -61,7 +68,10 @@ void RefusalCounter::AbandonPacket(Time now, const TransitPacket& packet, Refusa
                                    Drop drop) {
   if (!packet.CanOpenSession()) return context_.drops.Add(drop);
   if (TryDropRefusedCopy(now, packet)) return;
-  if (packet.IsCopy()) return context_.drops.Add(drop);
+  // After a revocation the referrer admits or refuses a copy without this slice.
+  const bool is_revoked = GetReferrer(packet) != nat::kNoReferrer &&
+                          table_.referrals().IsRevoked(GetReferralSender(packet.header));
+  if (packet.IsCopy() || is_revoked) return context_.drops.Add(drop);
   // Unless the buddy gets the fingerprint, the copies must first become too old for admission.
   const Time final_time = log_.CanAdmit()
                               ? now

@@ -17,10 +17,16 @@ inline constexpr Duration kCopyAdmissionMargin = 100ms;
 // journal/refusal-counts.md.
 class RefusalCounter {
  public:
-  RefusalCounter(Time now, SliceContext& context, ReplicatedTable& table, replication::Log& log)
-      : context_(context), table_(table), log_(log), start_time_(now) {}
+  RefusalCounter(Time now, SliceContext& context, ReplicatedTable& table, replication::Log& log,
+                 bool follows_reset)
+      : context_(context),
+        table_(table),
+        log_(log),
+        start_time_(now),
+        follows_reset_(follows_reset) {}
 
-  // Call it with each outbound packet. Counts a drop and returns true if a copy was refused.
+  // Call it with each outbound packet. Counts a drop and returns true if a copy was refused, or
+  // if it is a copy from before the reset with which this ownership began.
   bool TryDropRefusedCopy(Time now, const TransitPacket& packet);
   // Call it before the outbound `packet` is translated or relayed.
   void RecordForwarding(Time now, const TransitPacket& packet);
@@ -65,6 +71,7 @@ class RefusalCounter {
   ReplicatedTable& table_;
   replication::Log& log_;
   const Time start_time_;
+  const bool follows_reset_;
   RefusedPackets arrived_copies_;    // The copies of first packets, whatever their result.
   RefusedPackets forwarded_copies_;  // Those that were translated or relayed.
   Time last_barrier_time_ = Time::min();
