@@ -1,5 +1,7 @@
 // Faults on the paths from a shard to the internet and to the hosts.
 
+#include <gtest/gtest-spi.h>
+
 #include "sim/scenarios/scenario.h"
 
 namespace shardnat::sim {
@@ -114,6 +116,21 @@ TEST_P(OutputPathTest, ShardWithASilentUplinkHandsItsSlicesOver) {
   const Network::RuleId rule = CutFrom(kShard, kUpstream);
   ExpectOutageOfAtMost(kMaxHandoffDelay, MeasureOutage(3s));
   ExpectShardIsAvoided(rule);
+}
+
+TEST_P(OutputPathTest, BuddyTranslatesForAnOwnerWithASilentUplinkWhileTheStoreIsDown) {
+  sim_.CutLinks({kAllShards}, {kStore});
+  CutFrom(kShard, kUpstream);
+  ExpectOutageOfAtMost(kMaxHandoffDelay + 250ms, MeasureOutage(15s));
+}
+
+TEST_P(OutputPathTest, ShardThatIsCutFromAHostAndFromAllShardsLosesItsSlices) {
+  if (std::get<Cut>(GetParam()) == Cut::kToShard) return;  // That cut loses no delivery.
+  sim_.CutLinks({kShard}, {kAllShards});
+  CutFrom(kShard, Node::Host(0));
+  // Known issue: with no relay to ask, the shard takes the host for dead.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(MeasureOutage(5s, {Side::kServer}), 3s) << "replies are lost",
+                          "replies are lost");
 }
 
 TEST_P(OutputPathTest, UplinkThatIsSilentForAllShardsMovesNoSlice) {

@@ -40,6 +40,7 @@ class Owner {
   }
   // The record already names the next owner, and the log is being flushed.
   bool IsHandingOff() const { return handoff_deadline_ != kNever; }
+  bool IsYieldOverdue(Time now) const { return reconfigurer_.IsYieldOverdue(now); }
   bool CanTranslate(Time now) const { return HasLease(now) && !IsHandingOff(); }
 
   Epoch epoch() const { return epoch_; }

@@ -72,7 +72,8 @@ void Reconfigurer::HandleNewBuddy(Time now) {
 }
 
 Time Reconfigurer::Poll(Time now) {
-  if (!ShouldYieldToBuddy(now)) {
+  yield_start_ = ShouldYieldToBuddy(now) ? std::min(yield_start_, now) : kNever;
+  if (yield_start_ == kNever) {
     const Time deadline = ReconfigureReplicas(now);
     return std::min(deadline, ProveLivenessInStore(now));
   }

@@ -24,6 +24,10 @@ class Reconfigurer {
   Time Poll(Time now);
 
   bool has_submitted_handoff() const { return has_submitted_handoff_; }
+  // Whether the store has not applied the handoff to a healthier buddy within `ack_timeout`.
+  bool IsYieldOverdue(Time now) const {
+    return yield_start_ <= now - context_.settings.ack_timeout;
+  }
 
  private:
   // Why the slice needs another buddy.
@@ -55,6 +59,7 @@ class Reconfigurer {
   // When the need for proofs of liveness began, or the last one was submitted; kNever without need.
   Time liveness_proof_time_ = kNever;
   uint64_t generation_before_proofs_ = 0;
+  Time yield_start_ = kNever;
   Time search_start_ = kNever;
   Time preparation_deadline_ = kNever;  // Of the handoff in progress.
   Time last_impaired_replacement_time_ = Time::min();

@@ -136,6 +136,10 @@ std::optional<Route> Replica::GetRoute(Time now) const {
     return Route{epoch, follower_->GetOfferedGeneration(), /*is_owner=*/false, has_lease};
   }
   if (owner_->IsHandingOff()) return Route{epoch};
+  // Without the store the roles cannot change, but the buddy can translate the established flows.
+  if (owner_->IsYieldOverdue(now) && context_.environment.GetHealth() == Health::kUnusable) {
+    return Route{epoch};
+  }
   return Route{epoch, owner_->log().generation(), /*is_owner=*/true};
 }
 
