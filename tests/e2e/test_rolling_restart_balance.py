@@ -1,0 +1,20 @@
+"""The distribution of slices during a rolling restart that waits only for `status --check`."""
+
+import collections
+
+from harness.known_issues import check_promise, known_issue
+from harness.waiting import wait_until
+
+
+@known_issue("status --check does not wait for the failback of a restarted shard")
+def test_rolling_restart_gives_no_shard_most_slices(start_cluster):
+    cluster = start_cluster(settings={"failover.hold_down": "60s"})
+    for shard in ("shard-0", "shard-1", "shard-2"):
+        cluster.stop_node(shard)
+        cluster.start_node(shard)
+        wait_until(lambda: cluster.run("status", "--check", check=False).returncode == 0,
+                   "the status has no warning", 90)
+
+    slices = cluster.get_status()["slices"]
+    owned_counts = collections.Counter(row["owner"] for row in slices)
+    check_promise(2 * max(owned_counts.values()) <= len(slices), owned_counts)
