@@ -16,6 +16,16 @@ using replication::Route;
 // By how many entries one Poll() shortens the hold queue at most.
 constexpr size_t kReleaseBatchSize = slice::WaitQueues::kReleaseBudget;
 
+// A reassembled packet that needs an owner returns to the hold queue as fragments.
+bool IsFragment(const SliceInput& input) {
+  return input.kind != Kind::kMessage &&
+         packet::ParsePacket(input.bytes).kind == packet::PacketKind::kFragment;
+}
+
+nat::Direction GetDirection(const SliceInput& input) {
+  return input.kind == Kind::kOutboundPacket ? nat::Direction::kOutbound : nat::Direction::kInbound;
+}
+
 }  // namespace
 
 HostedSlice::HostedSlice(WorkerContext& context, const store::SliceRecord& record, Random random)
@@ -133,6 +143,7 @@ void HostedSlice::PassClusterStateToSlice() {
 void HostedSlice::HandleInput(const SliceInput& input) {
   if (input.relay_count == 0)
     replica_.HandleFabricInput(context_.now, input.header.history.is_copy);
+  if (TryTranslateWithoutOwner(input)) return;
   const Disposition disposition =
       hold_queue_.IsEmpty() ? replica_.GetDisposition(context_.now) : Disposition::kHold;
   if (disposition == Disposition::kTranslate) {
@@ -145,15 +156,24 @@ void HostedSlice::HandleInput(const SliceInput& input) {
   }
 }
 
+bool HostedSlice::TryTranslateWithoutOwner(const SliceInput& input) {
+  const Time now = context_.now;
+  // Packets wait for a takeover for as long as that leaves the held ones time to arrive.
+  const Duration takeover_timeout = context_.config.link.max_packet_age * 2 / 3;
+  if (owner_silent_since_ > now - takeover_timeout || input.kind == Kind::kMessage ||
+      replica_.GetRole() != replication::Role::kBuddy || now >= replica_.GetTranslationEndTime()) {
+    return false;
+  }
+  packet_buffer_.assign(input.bytes.begin(), input.bytes.end());
+  return slice_.TryHandlePacketAsBuddy(now, GetDirection(input), input.header, packet_buffer_);
+}
+
 void HostedSlice::PassInputToSlice(const SliceInput& input) {
   if (input.kind == Kind::kMessage) {
     return slice_.HandleMessage(context_.now, input.topic_header, input.bytes);
   }
   packet_buffer_.assign(input.bytes.begin(), input.bytes.end());
-  slice_.HandlePacket(
-      context_.now,
-      input.kind == Kind::kOutboundPacket ? nat::Direction::kOutbound : nat::Direction::kInbound,
-      input.header, packet_buffer_);
+  slice_.HandlePacket(context_.now, GetDirection(input), input.header, packet_buffer_);
 }
 
 HoldQueue::Account HostedSlice::FindAccount(const SliceInput& input) const {
@@ -193,7 +213,7 @@ Time HostedSlice::ReleaseHeldInput() {
       context_.outages.RecordOutage(now);
     } else if (disposition == Disposition::kTranslate) {
       PassInputToSlice(input);
-    } else {
+    } else if (IsFragment(input) || !TryTranslateWithoutOwner(input)) {
       const Time relay_time =
           disposition == Disposition::kRelay
               ? relay_.GetRelayTime(replica_.GetRecord(), input, hold_queue_.GetOldestArrival())
@@ -211,6 +231,8 @@ Time HostedSlice::Poll(InputState input_state) {
     return std::pair(replica_.GetRole(), replica_.GetDisposition(now));
   };
   const auto [role, disposition] = get_duties();
+  const bool is_owner_silent = role == replication::Role::kBuddy && FindOwnerLink() == nullptr;
+  owner_silent_since_ = is_owner_silent ? std::min(owner_silent_since_, now) : kNever;
   const Time lease_end_time = replica_.GetTranslationEndTime();
   if (disposition == Disposition::kTranslate ||
       (disposition == Disposition::kRelay && role == replication::Role::kBuddy &&

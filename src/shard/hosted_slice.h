@@ -71,6 +71,8 @@ class HostedSlice final : private slice::SliceOutput {
   void PassClusterStateToSlice();
   void AnnounceRoute();
   const wire::Link* FindOwnerLink() { return relay_.FindLink(replica_.GetRecord().owner); }
+  // Returns whether `input` was taken by a buddy whose takeover is overdue, as it is without etcd.
+  bool TryTranslateWithoutOwner(const SliceInput& input);
   void PassInputToSlice(const SliceInput& input);
   HoldQueue::Account FindAccount(const SliceInput& input) const;
   void HoldInput(const SliceInput& input);
@@ -84,6 +86,7 @@ class HostedSlice final : private slice::SliceOutput {
   slice::Slice slice_;
   replication::Replica replica_;
   std::optional<replication::Route> announced_route_;
+  Time owner_silent_since_ = kNever;    // Only as the buddy.
   std::vector<uint8_t> packet_buffer_;  // The slice translates in place.
   size_t newly_held_count_ = 0;         // Since the last Poll().
 };

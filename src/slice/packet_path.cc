@@ -21,24 +21,31 @@ void PacketPath::ReceivePacket(Time now, TransitPacket& packet) {
   }
 }
 
-void PacketPath::HandleFragment(Time now, TransitPacket& packet) {
+std::optional<packet::StoredPacket> ReassemblePacket(Time now, SliceContext& context,
+                                                     nat::SessionTable& sessions,
+                                                     const TransitPacket& packet) {
   using Kind = packet::FragmentAccount::Kind;
   std::optional<packet::StoredPacket> whole;
   if (packet.IsOutbound()) {
-    whole = context_.outbound_reassembler.AddFragment(
+    whole = context.outbound_reassembler.AddFragment(
         now, {Kind::kTenant, ToNumber(packet.header.tenant)}, ToNumber(packet.header.vm),
         packet.view);
   } else {
     packet::FragmentAccount account{Kind::kRemoteAddress, packet.view.GetSourceAddress().value};
-    nat::UdpAddressIndex& index = sessions_.udp_address_index();
-    if (const nat::Session* session = sessions_.FindByReply(packet.view)) {
+    nat::UdpAddressIndex& index = sessions.udp_address_index();
+    if (const nat::Session* session = sessions.FindByReply(packet.view)) {
       account = {Kind::kTenant, ToNumber(session->tenant)};
     } else if (packet.view.GetFragmentOffset() == 0) {
-      index.RecordUnmatchedFlow(packet.view, now + context_.settings.reassembly.timeout);
+      index.RecordUnmatchedFlow(packet.view, now + context.settings.reassembly.timeout);
     }
-    whole = context_.inbound_reassembler.AddFragment(now, account, /*sender=*/0, packet.view,
-                                                     index.FindUniquePort(now, packet.view));
+    whole = context.inbound_reassembler.AddFragment(now, account, /*sender=*/0, packet.view,
+                                                    index.FindUniquePort(now, packet.view));
   }
+  return whole;
+}
+
+void PacketPath::HandleFragment(Time now, TransitPacket& packet) {
+  std::optional<packet::StoredPacket> whole = ReassemblePacket(now, context_, sessions_, packet);
   if (!whole) return;
   packet.view = whole->GetView();
   ProcessPacket(now, packet);

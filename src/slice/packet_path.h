@@ -6,6 +6,11 @@
 
 namespace shardnat::slice {
 
+// Takes the fragment `packet`. Returns the whole packet if that completes it.
+std::optional<packet::StoredPacket> ReassemblePacket(Time now, SliceContext& context,
+                                                     nat::SessionTable& sessions,
+                                                     const TransitPacket& packet);
+
 // Takes each packet of an owner to its session, and translates it if the session's state permits
 // that. An outbound packet without a session goes to the LookupExecutor.
 class PacketPath {

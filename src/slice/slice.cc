@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/status.h"
+#include "slice/buddy_packet_path.h"
 #include "slice/fast_slice.h"
 #include "slice/ownership.h"
 #include "slice/session_query.h"
@@ -124,6 +125,12 @@ void Slice::HandlePacket(Time now, nat::Direction direction, const PacketHeader&
   SHARDNAT_CHECK(ownership_);
   TransitPacket transit_packet{packet::ParsePacket(packet), header, direction};
   ownership_->packet_path().ReceivePacket(now, transit_packet);
+}
+
+bool Slice::TryHandlePacketAsBuddy(Time now, nat::Direction direction, const PacketHeader& header,
+                                   MutableBytes packet) {
+  TransitPacket transit_packet{packet::ParsePacket(packet), header, direction};
+  return TryTranslateAsBuddy(now, context_, *table_, transit_packet);
 }
 
 void Slice::HandleMessage(Time now, tunnel::TopicHeader header, Bytes message) {

@@ -54,6 +54,9 @@ class Slice final : public replication::ReplicatedState {
   void HandlePacket(Time now, nat::Direction direction, const PacketHeader& header,
                     MutableBytes packet);
   void HandleMessage(Time now, tunnel::TopicHeader header, Bytes message);
+  // Only as a buddy with a lease. See TryTranslateAsBuddy().
+  bool TryHandlePacketAsBuddy(Time now, nat::Direction direction, const PacketHeader& header,
+                              MutableBytes packet);
 
   // The arrival of the oldest packet that waits, or kNever.
   Time GetOldestHeldArrival() const;

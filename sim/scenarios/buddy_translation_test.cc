@@ -1,0 +1,48 @@
+// What a buddy's worker translates while it cannot take over.
+
+#include "packet/fragmenter.h"
+#include "sim/scenarios/ownership_scenario.h"
+#include "sim/scenarios/raw_flow.h"
+
+namespace shardnat::sim {
+namespace {
+
+using packet::Protocol;
+
+// Returns how many payload bytes and headers of a datagram in three fragments reach the other side.
+size_t SendFragmentedDatagram(Scenario& sim, RawFlow& flow, Side sender) {
+  const packet::PacketBuffer datagram = flow.BuildPacket(sender, {.payload = std::string(3000, 0)});
+  packet::ForEachFragment(packet::ParsePacket(datagram), 1200, [&](Bytes fragment) {
+    flow.SendPacket(sender, {fragment.begin(), fragment.end()});
+  });
+  size_t byte_count = 0;
+  for (const RawPacket& raw : CollectRawPackets(sim)) byte_count += raw.bytes.size();
+  return byte_count;
+}
+
+TEST(BuddyTranslationTest, PingsAndFragmentsPassUntilTheLeaseEnds) {
+  OwnershipScenario sim;
+  const Flow& ping = sim.ConnectFlow(sim.MakeFlowSpec(Protocol::kIcmp));
+  FlowSpec spec = sim.MakeFlowSpec(Protocol::kUdp);
+  spec.inside_port = 40'000;
+  RawFlow flow(sim, spec);
+  sim.RunFor(1s);
+  sim.CutLinks({kAllShards}, {kStore});
+  sim.cluster().CrashNode(kShardA);
+  sim.RunFor(1s);
+  sim.traffic().TakeRawPackets();
+
+  EXPECT_TRUE(sim.AuditFlow(ping));
+  for (const Side sender : {Side::kVm, Side::kServer}) {
+    EXPECT_GT(SendFragmentedDatagram(sim, flow, sender), 3000);
+  }
+  EXPECT_FALSE(sim.ConnectFlow(sim.MakeFlowSpec(Protocol::kIcmp)).is_established);
+
+  sim.RunFor(sim.cluster().options().shard.replication.lease);
+  for (const Side sender : {Side::kVm, Side::kServer}) {
+    EXPECT_EQ(SendFragmentedDatagram(sim, flow, sender), 0);
+  }
+}
+
+}  // namespace
+}  // namespace shardnat::sim
