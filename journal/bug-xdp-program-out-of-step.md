@@ -15,8 +15,10 @@ On the BGP fabric, a shard whose program was detached lost its flows, and `statu
 `status` lists `shard_not_ready`. Shards and routers compare the attached program's id every 200 ms, and attach theirs again if there is none. Another program is reported and left in place, because two
 processes could replace each other's without end. On the BGP fabric the shard then hands over.
 
+A tester of the operator's tools then found that a router without XDP never detached its earlier program, which forwarded along outdated routes for 10 s. It now does.
+
 No interface of the kernel tells a process without `CAP_SYS_ADMIN` whose program is attached, and 0.5.0 has left no record of its own.
 
-**Cost.** With `fast_path.xdp = false` and without that capability, a shard's start also removes a foreign program from its `listen` interface, as a start with XDP always did. One that is attached through a BPF link stays.
+**Cost.** With `fast_path.xdp = false` and without that capability, a start also removes a foreign program, as a start with XDP always did. One that is attached through a BPF link stays.
 
 **Test.** `test_xdp_attachment.py` and `RouterTest.ShardThatAnswersNoProbeLearnsThatItsPathIsUnhealthy`.

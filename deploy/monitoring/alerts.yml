@@ -17,6 +17,30 @@ groups:
         annotations:
           summary: "Slice {{ $labels.slice }} had sessions and has no routed owner."
 
+      # Unlike the previous alert, it lasts as long as its cause.
+      - alert: ShardnatSlicesMissing
+        expr: |
+          max(shardnat_shard_cluster_slices)
+          > (count(max by (slice) (shardnat_slice_routed) == 1) or vector(0))
+          or (count(up{job="shardnat"}) unless count(shardnat_shard_uplink_up))
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Some slices have no routed owner, or no shard answers."
+
+      - alert: ShardnatTargetDown
+        expr: max by (instance) (up{job="shardnat"}) == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The node at {{ $labels.instance }} does not answer."
+
+      - alert: ShardnatEtcdFull
+        expr: max(shardnat_shard_etcd_over_quota) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "etcd is over its quota, so no takeover can succeed."
+
       - alert: ShardnatSliceUnprotected
         expr: max by (slice) (shardnat_slice_protected) == 0
         for: 30s

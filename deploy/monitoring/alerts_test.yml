@@ -200,3 +200,39 @@ tests:
         exp_alerts:
           - exp_labels: {severity: info, node: shard-2}
             exp_annotations: {summary: shard-2 runs without XDP.}
+
+  # Both replicas of one slice stay down from minute 2, and the last shard from minute 121.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="shardnat",instance="10.1.0.20:7399"}', values: 1 1 0x200}
+      - {series: 'shardnat_slice_routed{node="shard-0",slice="198.18.0.0/30"}', values: 1 1 stale}
+      - {series: 'shardnat_slice_routed{node="shard-2",slice="198.18.0.4/30"}', values: 1x120 stale}
+      - {series: 'shardnat_shard_cluster_slices{node="shard-2"}', values: 2x120 stale}
+      - {series: 'shardnat_shard_uplink_up{node="shard-2"}', values: 1x120 stale}
+    alert_rule_test:
+      - {alertname: ShardnatSlicesMissing, eval_time: 2m, exp_alerts: []}
+      - alertname: ShardnatSlicesMissing
+        eval_time: 2h
+        exp_alerts: &slices_missing
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: Some slices have no routed owner, or no shard answers.
+      - {alertname: ShardnatSlicesMissing, eval_time: 3h, exp_alerts: *slices_missing}
+      - alertname: ShardnatTargetDown
+        eval_time: 3h
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: "10.1.0.20:7399"}
+            exp_annotations:
+              summary: The node at 10.1.0.20:7399 does not answer.
+
+  - interval: 1m
+    input_series:
+      - {series: 'shardnat_shard_etcd_over_quota{node="shard-0"}', values: 0 0 1 1}
+    alert_rule_test:
+      - {alertname: ShardnatEtcdFull, eval_time: 1m, exp_alerts: []}
+      - alertname: ShardnatEtcdFull
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: etcd is over its quota, so no takeover can succeed.

@@ -5,10 +5,13 @@
 #include <thread>
 
 #include "absl/time/clock.h"
+#include "base/status.h"
 #include "dashboard/assets.h"
 #include "dashboard/overview_builder.h"
+#include "operations/operator_client.h"
 #include "operations/recent_events.h"
 #include "os/clock.h"
+#include "os/file.h"
 
 namespace shardnat::dashboard {
 namespace {
@@ -17,6 +20,7 @@ using nlohmann::json;
 using operations::OperatorClient;
 
 constexpr Duration kSampleInterval = 1s;
+constexpr size_t kMaxConfigSize = 64 << 20;
 
 // The queries run in parallel, because a silent node delays each by its timeout. Only the status
 // involves etcd.
@@ -36,7 +40,11 @@ Sample TakeSample(OperatorClient& client) {
 // nodes is independent of the number of viewers.
 class Sampler {
  public:
-  explicit Sampler(OperatorClient& client) : client_(client) {
+  explicit Sampler(std::filesystem::path state_directory)
+      : state_directory_(std::move(state_directory)) {}
+
+  absl::Status Start() {
+    RETURN_IF_ERROR(UpdateClient());
     UpdateOverview();
     thread_ = std::jthread([this](const std::stop_token& stop_token) {
       while (!stop_token.stop_requested()) {
@@ -44,6 +52,7 @@ class Sampler {
         UpdateOverview();
       }
     });
+    return absl::OkStatus();
   }
 
   absl::StatusOr<json> GetOverview() const {
@@ -54,11 +63,24 @@ class Sampler {
   }
 
  private:
+  // Opens a new client if operator.toml has changed.
+  absl::Status UpdateClient() {
+    // Open() explains why the file cannot be read.
+    const absl::StatusOr<std::string> text =
+        os::ReadFile(operations::GetOperatorConfigPath(state_directory_), kMaxConfigSize);
+    if (text.ok() && text == config_text_) return absl::OkStatus();
+    ASSIGN_OR_RETURN(client_, OperatorClient::Open(state_directory_));
+    config_text_ = text;
+    return absl::OkStatus();
+  }
+
   void UpdateOverview() {
     attempt_time_ = os::ReadClock();
     absl::StatusOr<json> overview;
     try {
-      overview = builder_.AddSample(TakeSample(client_));
+      const absl::Status status = UpdateClient();
+      overview = status.ok() ? absl::StatusOr<json>(builder_.AddSample(TakeSample(*client_)))
+                             : absl::StatusOr<json>(status);
     } catch (const json::exception& error) {
       overview = absl::InternalError(std::string("a node's reply is malformed: ") + error.what());
     }
@@ -67,7 +89,9 @@ class Sampler {
     sample_time_ = attempt_time_;
   }
 
-  OperatorClient& client_;
+  const std::filesystem::path state_directory_;
+  absl::StatusOr<std::string> config_text_;  // From which `client_` was opened.
+  std::unique_ptr<OperatorClient> client_;
   OverviewBuilder builder_;
   Time attempt_time_;
   mutable std::mutex mutex_;
@@ -78,13 +102,15 @@ class Sampler {
 
 }  // namespace
 
-void AddDashboardHandlers(admin::Server& server, OperatorClient& client) {
+absl::Status AddDashboardHandlers(admin::Server& server,
+                                  const std::filesystem::path& state_directory) {
+  const auto sampler = std::make_shared<Sampler>(state_directory);
+  RETURN_IF_ERROR(sampler->Start());
   server.AddTextHandler("/", "text/html; charset=utf-8", [] { return std::string(kHtml); });
   server.AddTextHandler("/dashboard.css", "text/css", [] { return std::string(kStyleSheet); });
   server.AddTextHandler("/dashboard.js", "text/javascript", [] { return std::string(kScript); });
-  server.AddQueryHandler("/overview", [sampler = std::make_shared<Sampler>(client)] {
-    return sampler->GetOverview();
-  });
+  server.AddQueryHandler("/overview", [sampler] { return sampler->GetOverview(); });
+  return absl::OkStatus();
 }
 
 }  // namespace shardnat::dashboard

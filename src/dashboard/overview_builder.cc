@@ -45,7 +45,7 @@ json OverviewBuilder::AddSample(const Sample& sample) {
   json overview = ToJson(status);
   KeepFields(overview["shards"], {"id", "state", "ready", "evacuating", "safe_to_stop", "prefix",
                                   "failure_domain", "refused"});
-  KeepFields(overview["slices"], {"prefix", "native_shard", "owner", "buddy", "protected",
+  KeepFields(overview["slices"], {"prefix", "native_shard", "owner", "buddy", "protected", "routed",
                                   "problem", "session_count", "port_utilization"});
   for (json& shard : overview["shards"]) {
     const ShardId id = ParseShardId(shard["id"].get<std::string>()).value();
@@ -53,6 +53,8 @@ json OverviewBuilder::AddSample(const Sample& sample) {
   }
   AddProblemDurations(sample.time, overview["problems"]);
   overview.update({{"sample_time", FormatCalendarTime(sample.calendar_time)},
+                   {"is_session_count_known", status.IsSessionCountKnown()},
+                   {"unreported_slice_count", status.CountUnreportedSlices()},
                    {"failed_nodes", ListFailedNodes(status)},
                    {"routers", CountReadyNodes(status.routers)},
                    {"hosts", CountReadyNodes(status.hosts)},
@@ -64,6 +66,7 @@ json OverviewBuilder::AddSample(const Sample& sample) {
 }
 
 void OverviewBuilder::AddProblemDurations(Time now, json& problems) {
+  first_sample_time_ = std::min(first_sample_time_, now);
   decltype(problem_start_times_) start_times;
   for (json& problem : problems) {
     std::vector<std::string> nodes = problem["nodes"];
@@ -76,6 +79,7 @@ void OverviewBuilder::AddProblemDurations(Time now, json& problems) {
       earliest = std::min(earliest, entry.second);
     }
     problem["duration_s"] = ToSeconds(now - earliest);
+    problem["is_start_known"] = earliest > first_sample_time_;
   }
   problem_start_times_ = std::move(start_times);
 }
@@ -86,13 +90,15 @@ json OverviewBuilder::UpdateProgress(const operations::ClusterStatus& status,
     peak_work_.erase(shard.id);
     return nullptr;
   }
-  RemainingWork work{.replica_count = shard.owned_slice_count + shard.buddy_slice_count};
-  for (const operations::SliceStatus& slice : status.slices) {
-    if (shard.is_draining && slice.native_shard == shard.id) {
-      work.session_count += slice.session_count;
-    }
+  operations::RemainingWork work;
+  status.AddRemainingWork(shard, shard.is_draining, work);
+  if (!shard.is_draining) {
+    work = {.replica_count = work.replica_count};  // An evacuation waits for no session.
+  } else if (!work.is_session_count_known) {
+    return {
+        {"fraction", nullptr}, {"session_count", nullptr}, {"replica_count", work.replica_count}};
   }
-  RemainingWork& peak = peak_work_[shard.id];
+  operations::RemainingWork& peak = peak_work_[shard.id];
   peak.session_count = std::max(peak.session_count, work.session_count);
   peak.replica_count = std::max(peak.replica_count, work.replica_count);
   // A drain has two steps of equal weight: its sessions end, and then its replicas move.

@@ -18,24 +18,19 @@ class OverviewBuilder {
   nlohmann::json AddSample(const Sample& sample);
 
  private:
-  // What a shard must be rid of before it is safe to stop.
-  struct RemainingWork {
-    uint64_t session_count = 0;
-    int replica_count = 0;
-  };
-
   void AddProblemDurations(Time now, nlohmann::json& problems);
   // Returns null unless `shard` is in a drain or an evacuation.
   nlohmann::json UpdateProgress(const operations::ClusterStatus& status,
                                 const operations::ShardStatus& shard);
 
+  Time first_sample_time_ = kNever;
   TrafficHistory traffic_;
   TenantRanking tenants_;
   // Separate, so that planned changes cannot displace a failure.
   EventHistory failovers_{{"takeover", "slice_reset"}};
   EventHistory handoffs_{{"handoff"}};
   std::map<std::pair<std::string, std::string>, Time> problem_start_times_;  // By kind and node.
-  std::map<ShardId, RemainingWork> peak_work_;  // Of each current drain or evacuation.
+  std::map<ShardId, operations::RemainingWork> peak_work_;  // Of each current drain or evacuation.
 };
 
 }  // namespace shardnat::dashboard

@@ -81,10 +81,37 @@ TEST_F(OverviewBuilderTest, LatestRefusalOutranksLargerEarlierOnes) {
 TEST_F(OverviewBuilderTest, DrainIsHalfDoneWhenOnlyItsSessionsHaveEnded) {
   sample_.status.shards[0].is_draining = true;
   sample_.status.shards[0].owned_slice_count = 1;
-  sample_.status.slices.push_back({.session_count = 100'000});
+  sample_.status.slices.push_back({.session_count = 100'000, .report = json::object()});
   EXPECT_EQ(AddSample()["shards"][0]["progress"]["fraction"], 0);
   sample_.status.slices[0].session_count = 0;
   EXPECT_EQ(AddSample()["shards"][0]["progress"]["fraction"], 0.5);
+}
+
+TEST_F(OverviewBuilderTest, DrainHasNoProgressWhileAnOwnerIsSilent) {
+  sample_.status.shards[0].is_draining = true;
+  sample_.status.slices.emplace_back();
+  const json overview = AddSample();
+  EXPECT_EQ(overview["shards"][0]["progress"]["fraction"], nullptr);
+  EXPECT_EQ(overview["shards"][0]["progress"]["session_count"], nullptr);
+  EXPECT_EQ(overview["is_session_count_known"], false);
+}
+
+TEST_F(OverviewBuilderTest, OnlyTheReasonWhoseCountHasRisenIsTheLatest) {
+  CounterMap& refused = sample_.tenants.tenants[TenantId{1}].refused;
+  refused = {{"rate_limit", 5}, {"session_cap", 5}};
+  AddSample();
+  ++refused["rate_limit"];
+  AddSample();
+  EXPECT_EQ(AddSample()["tenants"]["rows"][0]["latest_reasons"], json({"rate_limit"}));
+}
+
+TEST_F(OverviewBuilderTest, StartOfAProblemInTheFirstSampleIsUnknown) {
+  sample_.status.problems = {{.kind = "host_down"}};
+  AddSample();
+  sample_.status.problems.push_back({.kind = "etcd_down"});
+  const json problems = AddSample()["problems"];
+  EXPECT_EQ(problems[0].value("is_start_known", true), false);
+  EXPECT_EQ(problems[1].value("is_start_known", false), true);
 }
 
 TEST_F(OverviewBuilderTest, ProblemLastsFromItsFirstNodeAndRestartsAfterItsEnd) {

@@ -16,9 +16,15 @@ void TenantRanking::UpdateRefusals(const Sample& sample) {
     uint64_t count = 0;
     for (const auto& [reason, reason_count] : usage.refused) count += reason_count;
     if (count == 0) continue;
-    const Refusals& previous = refusals_[tenant];
-    const bool has_increased = are_sums_comparable && count > previous.count;
-    updated[tenant] = {count, has_increased ? sample.time : previous.last_time};
+    Refusals& previous = refusals_[tenant];
+    std::vector<std::string> reasons;
+    for (const auto& [reason, reason_count] : usage.refused) {
+      if (are_sums_comparable && reason_count > previous.counts_by_reason[reason]) {
+        reasons.push_back(reason);
+      }
+    }
+    updated[tenant] = {count, reasons.empty() ? previous.last_time : sample.time, usage.refused,
+                       reasons.empty() ? previous.latest_reasons : reasons};
   }
   refusals_ = std::move(updated);
 }
@@ -58,6 +64,7 @@ json TenantRanking::AddSample(const Sample& sample) {
       --unlisted_count;
       if (const std::optional<Time> time = entry->second.last_time) {
         row["refusal_age_s"] = ToSeconds(sample.time - *time);
+        row["latest_reasons"] = entry->second.latest_reasons;
       }
     }
     rows.push_back(std::move(row));

@@ -15,13 +15,15 @@ class TenantRanking {
 
   // Returns "rows" and "unlisted_refused_count". The most recently refused tenants come first, then
   // those of the largest that are not among them. A row's "refusal_age_s" is null until a refusal
-  // has happened between two samples.
+  // has happened between two samples. "latest_reasons" are those whose counts rose then.
   nlohmann::json AddSample(const Sample& sample);
 
  private:
   struct Refusals {
     uint64_t count = 0;
     std::optional<Time> last_time;
+    CounterMap counts_by_reason;
+    std::vector<std::string> latest_reasons;
   };
 
   void UpdateRefusals(const Sample& sample);

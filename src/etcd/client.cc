@@ -1,7 +1,9 @@
 #include "etcd/client.h"
 
+#include <atomic>
 #include <future>
 
+#include "absl/strings/match.h"
 #include "base/status.h"
 #include "etcd/backoff.h"
 #include "etcd/listing.h"
@@ -22,6 +24,7 @@ constexpr Duration kReadRetryDuration = 300ms;
 constexpr Duration kMaxRetryDelay = 500ms;
 constexpr Duration kWatchPollInterval = 2ms;
 constexpr Duration kFailureLogInterval = 10s;
+constexpr Duration kQuotaProbeInterval = 5s;
 
 using Response = absl::StatusOr<HedgedCaller::Response>;
 
@@ -60,7 +63,9 @@ KeyRange GetKeyRange(ListingScope scope) {
 
 struct Client::Implementation {
   Implementation(ClientConfig config, EventSink* events)
-      : events(events), loop(std::make_unique<HttpLoop>(std::move(config))) {}
+      : events(events),
+        endpoints(config.endpoints),
+        loop(std::make_unique<HttpLoop>(std::move(config))) {}
   // The loop's thread uses the other members, so it stops first.
   ~Implementation() { loop.reset(); }
 
@@ -123,7 +128,23 @@ struct Client::Implementation {
         {Event::Severity::kWarning, "etcd_transaction_failed", std::string(status.message())});
   }
 
+  // etcd applies its quota to the writes of a transaction even if the condition is false. Its list
+  // of alarms would stay empty until the first write has failed.
+  void ProbeQuota() {
+    const std::string key(store::kKeyPrefix);
+    const store::Transaction probe{.conditions = {{key, /*revision=*/-1}}, .writes = {{key, ""}}};
+    caller.StartCall(kTransactionPath, EncodeTransaction(probe), kTransactionTimeout,
+                     [this](const Response& response) {
+                       const bool is_refused =
+                           absl::StrContains(response.status().message(), "space exceeded");
+                       if (response.ok() || is_refused) is_over_quota = is_refused;
+                       loop->ScheduleTask(kQuotaProbeInterval, [this] { ProbeQuota(); });
+                     });
+  }
+
   EventSink* const events;
+  const std::vector<std::string> endpoints;
+  std::atomic<bool> is_over_quota = false;
   Time next_log_time = Time::min();
   StateCallback state_callback;
   std::unique_ptr<HttpLoop> loop;
@@ -163,6 +184,41 @@ void Client::StartWatch(StateCallback callback) {
   implementation->loop->ScheduleTask(0s, [implementation, callback = std::move(callback)] {
     implementation->SetStateCallback(callback);
   });
+}
+
+void Client::StartQuotaProbes() {
+  Implementation* implementation = implementation_.get();
+  implementation->loop->ScheduleTask(0s, [implementation] { implementation->ProbeQuota(); });
+}
+
+bool Client::IsOverQuota() const { return implementation_->is_over_quota; }
+
+std::vector<std::string> Client::ListFailedMembers(Duration timeout) {
+  const std::vector<std::string>& endpoints = implementation_->endpoints;
+  const Time deadline = Time::clock::now() + timeout;
+  const auto probe_member = [&](size_t index) {
+    return RetryWithBackoff(std::min(timeout, kReadRetryDuration), [&] {
+      return implementation_
+          ->RunAndWait<absl::StatusOr<std::string>>([&](auto callback) {
+            implementation_->loop->StartTransfer({.member_index = index,
+                                                  .path = kRangePath,
+                                                  .body = EncodeProbeRequest(),
+                                                  .timeout = GetRemainingTime(deadline),
+                                                  .on_completion = std::move(callback)});
+          })
+          .status();
+    });
+  };
+  std::vector<std::future<absl::Status>> probes;
+  probes.reserve(endpoints.size());
+  for (size_t index = 0; index < endpoints.size(); ++index) {
+    probes.push_back(std::async(std::launch::async, probe_member, index));
+  }
+  std::vector<std::string> failed_endpoints;
+  for (size_t index = 0; index < endpoints.size(); ++index) {
+    if (!probes[index].get().ok()) failed_endpoints.push_back(endpoints[index]);
+  }
+  return failed_endpoints;
 }
 
 absl::StatusOr<store::ClusterStatePointer> Client::WaitForWatch(store::Revision revision,

@@ -39,6 +39,14 @@ class Client {
   // and after every change. A later call replaces the callback.
   void StartWatch(StateCallback callback);
 
+  // Tests every few seconds, without changing a record, whether etcd's quota permits a write.
+  void StartQuotaProbes();
+  // Whether etcd has refused the last probe that it has answered.
+  bool IsOverQuota() const;
+
+  // Blocks for a linearizable read through each member. Returns the endpoints that have failed.
+  std::vector<std::string> ListFailedMembers(Duration timeout);
+
   // Blocks until the watch has reached `revision`, and returns its state.
   absl::StatusOr<store::ClusterStatePointer> WaitForWatch(store::Revision revision,
                                                           Duration timeout);

@@ -32,6 +32,8 @@ constexpr Definition kNodeMetrics[] = {
     {"link_problem_counts", "peers_with_link_problems",
      "Peer nodes with a link that is not healthy.", "state"},
     {"etcd_reachable", "shard_etcd_reachable", "1 if etcd answers the shard's own requests."},
+    {"etcd_over_quota", "shard_etcd_over_quota", "1 if etcd refuses writes for lack of space."},
+    {"cluster_slice_count", "shard_cluster_slices", "The slices that the cluster should have."},
     {"draining", "shard_draining", "1 if the shard is draining or drained."},
     {"drained", "shard_drained", "1 if the shard is drained and can be stopped."},
     {"xdp", "xdp_enabled", "1 if the node's fast path runs in the kernel."},

@@ -123,6 +123,7 @@ SliceStatus BuildSliceStatus(const store::SliceRecord& record, ShardMap& shards)
   const json* report = FindReplicaReport(owner, record, "owner");
   if (report == nullptr) {
     slice.problem = owner.node.report.is_null() ? "owner_down" : "owner_not_serving";
+    owner.is_session_count_known = false;
     return slice;
   }
   slice.report = *report;
@@ -148,6 +149,19 @@ SliceStatus BuildSliceStatus(const store::SliceRecord& record, ShardMap& shards)
     slice.is_routed = true;
   }
   return slice;
+}
+
+// Without etcd, only the other shards can tell whether a silent shard has been removed.
+void AddReportedMembership(ShardMap& shards) {
+  NodeNames members;
+  for (const auto& [id, shard] : shards) {
+    members.merge(shard.node.GetField<NodeNames>("member_shards"));
+  }
+  for (auto& [id, shard] : shards) {
+    if (!members.empty() && shard.node.report.is_null()) {
+      shard.is_member = members.contains(ToString(id));
+    }
+  }
 }
 
 ShardState GetShardState(const ShardStatus& shard) {
@@ -180,6 +194,21 @@ std::vector<const NodeStatus*> ClusterStatus::GetNodes() const {
   return nodes;
 }
 
+size_t ClusterStatus::CountUnreportedSlices() const {
+  if (store_error.empty()) return 0;
+  std::optional<size_t> slice_count;  // The least, because a shard may have missed a removal.
+  for (const ShardStatus& shard : shards) {
+    const auto count = shard.node.GetField<size_t>("cluster_slice_count");
+    if (count > 0) slice_count = std::min(slice_count.value_or(count), count);
+  }
+  return std::max(slice_count.value_or(0), slices.size()) - slices.size();
+}
+
+bool ClusterStatus::IsSessionCountKnown() const {
+  return std::ranges::all_of(slices, &SliceStatus::AreCountsKnown) &&
+         CountUnreportedSlices() == 0 && (store_error.empty() || !slices.empty());
+}
+
 absl::Status ClusterStatus::CheckHealth() const {
   const auto problem = std::ranges::find_if(problems, &Problem::makes_unhealthy);
   return problem == problems.end() ? absl::OkStatus() : absl::UnavailableError(problem->message);
@@ -192,6 +221,17 @@ bool ClusterStatus::IsInconsistent() const {
   };
   return std::ranges::any_of(slices, has_unexpected_role) ||
          std::ranges::any_of(shards, &ShardStatus::is_ahead_of_store);
+}
+
+void ClusterStatus::AddRemainingWork(const ShardStatus& shard, bool is_drain,
+                                     RemainingWork& work) const {
+  work.replica_count += shard.owned_slice_count + shard.buddy_slice_count;
+  if (is_drain && CountUnreportedSlices() > 0) work.is_session_count_known = false;
+  for (const SliceStatus& slice : slices) {
+    if ((is_drain ? slice.native_shard : slice.owner) != shard.id) continue;
+    work.session_count += slice.session_count;
+    work.is_session_count_known &= slice.AreCountsKnown();
+  }
 }
 
 bool ClusterStatus::HasSuccessors() const {
@@ -210,8 +250,10 @@ absl::Status ClusterStatus::CheckSafeToStop(const ShardStatus& shard) const {
 }
 
 ClusterStatus BuildClusterStatus(const absl::StatusOr<store::ClusterStatePointer>& state,
-                                 const NodeReplies& replies) {
-  ClusterStatus status{.store_error = std::string{state.status().message()}};
+                                 const NodeReplies& replies,
+                                 std::vector<std::string> failed_store_members) {
+  ClusterStatus status{.store_error = std::string{state.status().message()},
+                       .failed_store_members = std::move(failed_store_members)};
   ShardMap shards;
   SliceRecords records;
   for (const auto& [name, reply] : replies) {
@@ -236,6 +278,7 @@ ClusterStatus BuildClusterStatus(const absl::StatusOr<store::ClusterStatePointer
   for (const auto& [id, record] : records) {
     if (!record.removed) status.slices.push_back(BuildSliceStatus(record, shards));
   }
+  if (!state.ok()) AddReportedMembership(shards);
   for (auto& [id, shard] : shards) {
     shard.id = id;
     if (shard.node.name.empty()) shard.node = {.name = ToString(id), .error = "no admin address"};

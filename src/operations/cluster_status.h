@@ -65,7 +65,8 @@ struct ShardStatus {
   bool is_ahead_of_store = false;  // It has seen records that etcd lacks.
   std::optional<Ipv4Prefix> prefix;
   std::string failure_domain;
-  uint64_t session_count = 0;  // In the slices that it owns.
+  uint64_t session_count = 0;          // In the slices that it owns.
+  bool is_session_count_known = true;  // Otherwise `session_count` omits some slices.
   int owned_slice_count = 0;
   int buddy_slice_count = 0;
   CounterMap refused;  // Refused first packets by reason.
@@ -90,14 +91,25 @@ struct SliceStatus {
   double closed_seconds = 0;    // For which it still takes no new session after a reset.
   double port_utilization = 0;  // The fraction that is bound or in either quarantine.
   nlohmann::json report;        // The owner's whole report of the slice; null without one.
+
+  // Otherwise `session_count` and `port_utilization` are 0, whatever the true values.
+  bool AreCountsKnown() const { return !report.is_null(); }
+};
+
+// What a drain or an evacuation still waits for.
+struct RemainingWork {
+  uint64_t session_count = 0;
+  int replica_count = 0;
+  bool is_session_count_known = true;
 };
 
 struct ClusterStatus {
   bool is_healthy = false;  // See CheckHealth().
   MapVersion map_version = 0;
   std::string store_error;  // Why etcd did not answer; the rest then comes from the nodes alone.
-  std::vector<ShardStatus> shards;  // Ordered by id.
-  std::vector<SliceStatus> slices;  // Ordered by id.
+  std::vector<std::string> failed_store_members;  // Their endpoints.
+  std::vector<ShardStatus> shards;                // Ordered by id.
+  std::vector<SliceStatus> slices;                // Ordered by id.
   std::vector<NodeStatus> routers;
   std::vector<NodeStatus> hosts;  // Those that the operator's configuration lists.
   std::vector<Problem> problems;  // Derived from the fields above, the most severe first.
@@ -105,11 +117,17 @@ struct ClusterStatus {
   // Returns nullptr for an unknown shard.
   const ShardStatus* FindShard(ShardId id) const;
   std::vector<const NodeStatus*> GetNodes() const;
+  // How many slices `slices` lacks, because neither etcd nor a replica has answered.
+  size_t CountUnreportedSlices() const;
+  // Whether the sum of the slices' sessions is that of the cluster.
+  bool IsSessionCountKnown() const;
   // Returns kUnavailable with one of the causes, unless there are slices, each is routed and
   // protected, every running host has a path to them, and etcd has their records.
   absl::Status CheckHealth() const;
   // Whether the answers contradict each other, as they do if a change fell between them.
   bool IsInconsistent() const;
+  // A drain counts the sessions of the shard's prefix, and an evacuation those that it owns.
+  void AddRemainingWork(const ShardStatus& shard, bool is_drain, RemainingWork& work) const;
   // Whether enough shards are active to take both replicas of a leaving shard's slices.
   bool HasSuccessors() const;
   // Returns kUnavailable with the cause if `shard` holds a slice. A drained or evacuated shard does
@@ -119,7 +137,8 @@ struct ClusterStatus {
 
 // Combines a read of etcd with the nodes' answers to GET /v1/status.
 ClusterStatus BuildClusterStatus(const absl::StatusOr<store::ClusterStatePointer>& state,
-                                 const NodeReplies& replies);
+                                 const NodeReplies& replies,
+                                 std::vector<std::string> failed_store_members = {});
 
 // The output of `shardnat status --json`.
 nlohmann::json ToJson(const ClusterStatus& status);

@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "admin/json.h"
 #include "operations/cluster_status.h"
 #include "slice/counter_names.h"
@@ -22,34 +24,37 @@ json ToJson(const ShardStatus& shard) {
   CounterMap refused = shard.refused;
   Counters<slice::Refusal>().AddTo(refused);  // Every reason appears, even if the shard is down.
   json entry = ToJson(shard.node);
-  for (const char* key : {"slices", "member", "draining", "drained"}) entry.erase(key);
-  entry.update({{"state", GetName(shard.state)},
-                {"evacuating", shard.is_evacuating},
-                {"safe_to_stop", !shard.HoldsSlices()},
-                {"prefix", admin::ToStringOrNull(shard.prefix)},
-                {"failure_domain", ToNullIfEmpty(shard.failure_domain)},
-                {"session_count", shard.session_count},
-                {"owned_slice_count", shard.owned_slice_count},
-                {"buddy_slice_count", shard.buddy_slice_count},
-                {"refused", refused}});
+  for (const char* key : {"slices", "member", "member_shards", "draining", "drained"})
+    entry.erase(key);
+  entry.update(
+      {{"state", GetName(shard.state)},
+       {"evacuating", shard.is_evacuating},
+       {"safe_to_stop", !shard.HoldsSlices()},
+       {"prefix", admin::ToStringOrNull(shard.prefix)},
+       {"failure_domain", ToNullIfEmpty(shard.failure_domain)},
+       {"session_count", shard.is_session_count_known ? json(shard.session_count) : json()},
+       {"owned_slice_count", shard.owned_slice_count},
+       {"buddy_slice_count", shard.buddy_slice_count},
+       {"refused", refused}});
   return entry;
 }
 
 json ToJson(const SliceStatus& slice) {
   json entry = slice.report.is_null() ? json::object() : slice.report;
   for (const char* key : {"role", "protection", "generation"}) entry.erase(key);
-  entry.update({{"id", slice.id},
-                {"prefix", ToString(slice.prefix)},
-                {"native_shard", ToString(slice.native_shard)},
-                {"owner", ToString(slice.owner)},
-                {"buddy", admin::ToStringOrNull(slice.buddy)},
-                {"epoch", slice.epoch},
-                {"reset_count", slice.reset_count},
-                {"routed", slice.is_routed},
-                {"protected", slice.is_protected},
-                {"problem", ToNullIfEmpty(slice.problem)},
-                {"port_utilization", slice.port_utilization},
-                {"session_count", slice.session_count}});
+  entry.update(
+      {{"id", slice.id},
+       {"prefix", ToString(slice.prefix)},
+       {"native_shard", ToString(slice.native_shard)},
+       {"owner", ToString(slice.owner)},
+       {"buddy", admin::ToStringOrNull(slice.buddy)},
+       {"epoch", slice.epoch},
+       {"reset_count", slice.reset_count},
+       {"routed", slice.is_routed},
+       {"protected", slice.is_protected},
+       {"problem", ToNullIfEmpty(slice.problem)},
+       {"port_utilization", slice.AreCountsKnown() ? json(slice.port_utilization) : json()},
+       {"session_count", slice.AreCountsKnown() ? json(slice.session_count) : json()}});
   return entry;
 }
 
@@ -71,7 +76,11 @@ json ToJsonArray(const std::vector<Item>& items) {
 }  // namespace
 
 json ToJson(const ClusterStatus& status) {
-  json result = {{"healthy", status.is_healthy},
+  // A recovery waits for `healthy` before it reopens the closed slices.
+  const bool has_loss = std::ranges::any_of(status.problems, [](const Problem& problem) {
+    return problem.severity == Severity::kCritical && problem.kind != "slice_closed";
+  });
+  json result = {{"healthy", status.is_healthy && !has_loss},
                  {"state", GetClusterState(status.problems)},
                  {"problems", ToJsonArray(status.problems)},
                  {"map_version", status.map_version},

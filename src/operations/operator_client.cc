@@ -1,6 +1,7 @@
 #include "operations/operator_client.h"
 
 #include <algorithm>
+#include <ctime>
 #include <future>
 #include <thread>
 
@@ -19,6 +20,7 @@ constexpr Duration kInconsistencyDelay = 100ms;
 constexpr Duration kDiscoveryTimeout = 2s;
 constexpr Duration kRepairTimeout = 5s;
 constexpr size_t kMaxParallelCallCount = 256;
+constexpr size_t kMaxParallelRetryCount = 32;  // Their handshakes take one CPU about 160 ms.
 
 bool WasRemoved(const store::ClusterState& state, ShardId shard) {
   const store::ShardIntent* intent = state.intents.Find(shard);
@@ -71,6 +73,7 @@ absl::StatusOr<store::ClusterStatePointer> OperatorClient::ReadState(Duration ti
   ASSIGN_OR_RETURN(store::ClusterStatePointer state,
                    store_->ReadState(timeout, etcd::ListingScope::kWithoutTenants));
   NodeAddresses addresses = config_.nodes;
+  NodeAddresses registered_addresses;
   std::set<std::string> removed_shards;
   const std::lock_guard lock(mutex_);
   for (const auto& [shard, registration] : state->registrations) {
@@ -78,10 +81,14 @@ absl::StatusOr<store::ClusterStatePointer> OperatorClient::ReadState(Duration ti
     if (WasRemoved(*state, shard) && !included_shards_.contains(shard)) {
       removed_shards.insert(ToString(shard));
     } else if (address.ok()) {
-      addresses.emplace(ToString(shard), *address);
+      const admin::Address& listed = addresses.emplace(ToString(shard), *address).first->second;
+      if (listed != *address && std::holds_alternative<Endpoint>(listed)) {
+        registered_addresses.emplace(ToString(shard), *address);
+      }
     }
   }
   addresses_ = std::move(addresses);
+  registered_addresses_ = std::move(registered_addresses);
   removed_shards_ = std::move(removed_shards);
   return state;
 }
@@ -110,6 +117,22 @@ absl::StatusOr<store::ClusterStatePointer> OperatorClient::ApplyCheckedChange(
 NodeAddresses OperatorClient::GetAddresses() {
   const std::lock_guard lock(mutex_);
   return addresses_;
+}
+
+absl::StatusOr<nlohmann::json> OperatorClient::SendRequest(const std::string& name,
+                                                           const admin::Address& address,
+                                                           const admin::Request& request) {
+  const admin::Credentials credentials = config_.GetCredentials(name);
+  absl::StatusOr<nlohmann::json> reply = admin::SendRequest(address, credentials, request);
+  if (!absl::IsUnavailable(reply.status())) return reply;
+  std::unique_lock lock(mutex_);
+  const auto entry = registered_addresses_.find(name);
+  if (entry == registered_addresses_.end()) return reply;
+  const admin::Address registered_address = entry->second;
+  lock.unlock();
+  absl::StatusOr<nlohmann::json> second_reply =
+      admin::SendRequest(registered_address, credentials, request);
+  return absl::IsUnavailable(second_reply.status()) ? reply : second_reply;
 }
 
 std::vector<std::string> OperatorClient::ListNodes(std::string_view prefix) {
@@ -141,16 +164,25 @@ NodeReplies OperatorClient::CallNodes(std::span<const std::string> names,
   }
   std::vector<absl::StatusOr<nlohmann::json>> results(
       names.size(), absl::NotFoundError("no admin address in operator.toml or etcd"));
-  const auto call_node = [&](size_t index) {
-    if (is_known(names[index])) {
-      results[index] = admin::SendRequest(addresses.at(names[index]),
-                                          config_.GetCredentials(names[index]), request);
-    }
-    return absl::OkStatus();
+  const auto call_nodes = [&](size_t parallel_count, bool is_retry) {
+    const auto call_node = [&](size_t index) {
+      if (is_known(names[index]) && (!is_retry || absl::IsUnavailable(results[index].status()))) {
+        results[index] = SendRequest(names[index], addresses.at(names[index]), request);
+      }
+      return absl::OkStatus();
+    };
+    return os::RunInNetworkNamespace(config_.network_namespace, [&] {
+      return os::RunInParallel(names.size(), call_node, parallel_count);
+    });
   };
-  const absl::Status status = os::RunInNetworkNamespace(config_.network_namespace, [&] {
-    return os::RunInParallel(names.size(), call_node, kMaxParallelCallCount);
-  });
+  const std::clock_t start_cpu_time = std::clock();
+  absl::Status status = call_nodes(kMaxParallelCallCount, /*is_retry=*/false);
+  // A timeout proves nothing if the call has waited for this process's own TLS handshakes.
+  const double cpu_time_s = static_cast<double>(std::clock() - start_cpu_time) / CLOCKS_PER_SEC;
+  if (status.ok() && request.body.is_null() && names.size() > kMaxParallelRetryCount &&
+      cpu_time_s > ToSeconds(request.timeout) / 4) {
+    status = call_nodes(kMaxParallelRetryCount, /*is_retry=*/true);
+  }
   NodeReplies replies;
   for (size_t index = 0; index < names.size(); ++index) {
     replies.emplace(names[index], status.ok() ? std::move(results[index]) : status);
@@ -177,13 +209,32 @@ ClusterStatus OperatorClient::GetStatus() {
   };
   auto configured_replies =
       std::async(std::launch::async, query_nodes, /*is_configured=*/true, kStatusTimeout);
+  // The failure of an only member is that of etcd.
+  auto member_probes = std::async(std::launch::async, [this] {
+    return config_.etcd.endpoints.size() > 1 ? store_->ListFailedMembers(kStatusTimeout)
+                                             : std::vector<std::string>();
+  });
   const absl::StatusOr<store::ClusterStatePointer> state = ReadState(kStatusTimeout);
   const Duration remaining =
       std::chrono::floor<std::chrono::milliseconds>(deadline - os::ReadClock());
   NodeReplies replies =
       query_nodes(/*is_configured=*/false, std::max(remaining, kMinStatusTimeout));
   replies.merge(configured_replies.get());
-  ClusterStatus status = BuildClusterStatus(state, replies);
+  // Such a shard's call may have failed before etcd named its other address.
+  const auto is_unanswered = [&](const std::string& name) {
+    return replies.contains(name) && absl::IsUnavailable(replies.at(name).status());
+  };
+  std::vector<std::string> replaced_shards;
+  if (const std::lock_guard lock(mutex_); state.ok()) {
+    for (const auto& [name, address] : registered_addresses_) {
+      if (is_unanswered(name)) replaced_shards.push_back(name);
+    }
+  }
+  for (auto& [name, reply] :
+       CallNodes(replaced_shards, {.path = "/v1/status", .timeout = kMinStatusTimeout})) {
+    if (reply.ok()) replies.at(name) = std::move(reply);
+  }
+  ClusterStatus status = BuildClusterStatus(state, replies, member_probes.get());
   if (!status.IsInconsistent()) return status;
 
   std::this_thread::sleep_for(kInconsistencyDelay);
@@ -194,7 +245,8 @@ ClusterStatus OperatorClient::GetStatus() {
   NodeReplies new_replies = CallNodes(names, {.path = "/v1/status", .timeout = kStatusTimeout});
   new_replies.merge(replies);
   // etcd comes last, so a shard is ahead of it only if it has lost data.
-  return BuildClusterStatus(state.ok() ? ReadState(kStatusTimeout) : state, new_replies);
+  return BuildClusterStatus(state.ok() ? ReadState(kStatusTimeout) : state, new_replies,
+                            status.failed_store_members);
 }
 
 }  // namespace shardnat::operations

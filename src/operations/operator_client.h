@@ -67,11 +67,15 @@ class OperatorClient {
   // Also learns the admin addresses of the registered shards, and which shards are removed.
   absl::StatusOr<store::ClusterStatePointer> ReadState(Duration timeout);
   NodeAddresses GetAddresses();
+  // If `address` is silent, tries the one that a replacement of the shard has registered.
+  absl::StatusOr<nlohmann::json> SendRequest(const std::string& name, const admin::Address& address,
+                                             const admin::Request& request);
 
   const OperatorConfig config_;
   std::unique_ptr<etcd::Client> store_;
   std::mutex mutex_;
-  NodeAddresses addresses_;               // Guarded by mutex_.
+  NodeAddresses addresses_;             // Guarded by mutex_.
+  NodeAddresses registered_addresses_;  // Guarded by mutex_. Those that differ from operator.toml.
   std::set<std::string> removed_shards_;  // Guarded by mutex_.
   std::set<ShardId> included_shards_;     // Guarded by mutex_.
 };

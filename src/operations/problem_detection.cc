@@ -89,18 +89,44 @@ void DetectNodeProblems(const ClusterStatus& status, Problems& problems) {
     AddNodeProblem(status, {rule.severity, std::string(rule.kind)}, rule.format, check_rule,
                    problems);
   }
+  const auto check_routes = [](const NodeStatus& node) {
+    return SelectDetail(node.GetField<bool>("bgp_fabric") && node.GetField<bool>("routes_pending"));
+  };
+  AddNodeProblem(status, {.kind = "shard_routes_pending", .makes_unhealthy = true},
+                 "its latest routes may not have reached the fabric yet", check_routes, problems);
   const auto check_flow_log = [](const NodeStatus& node) {
     const auto error = node.GetField<std::string>("flow_log_error");
     return SelectDetail(!error.empty(), error);
   };
   AddNodeProblem(status, {kCritical, "flow_log_failed"},
                  "cannot write the flow log{}; records are being lost", check_flow_log, problems);
+  const auto check_devices = [](const NodeStatus& node) {
+    const auto vms = node.GetField<std::vector<uint64_t>>("vms_without_device");
+    return SelectDetail(
+        !vms.empty(),
+        vms.empty() ? "" : fmt::format("VM {}{}", vms.front(), vms.size() > 1 ? " and more" : ""));
+  };
+  AddNodeProblem(status, {kWarning, "vm_no_device"},
+                 "cannot open the device of an attached VM{}, which has no egress if it runs; "
+                 "see `shardnat vm list`",
+                 check_devices, problems);
+}
+
+// Whether `router` can pass packets to another router that has routes.
+bool HasDetour(const ClusterStatus& status, const NodeStatus& router) {
+  const auto next_hops = router.GetField<std::vector<nlohmann::json>>("next_hops");
+  return std::ranges::any_of(status.routers, [&](const NodeStatus& peer) {
+    return peer.IsReady() && std::ranges::any_of(next_hops, [&](const nlohmann::json& next_hop) {
+             return next_hop.at("node") == peer.name && next_hop.at("up") == true;
+           });
+  });
 }
 
 // A router without routes still answers the host's probes.
 bool ReachesOnlyUnreadyRouters(const ClusterStatus& status, const NodeStatus& host) {
   const auto is_usable = [&](const NodeStatus& router) {
-    return router.IsReady() && std::ranges::none_of(host.link_problems, [&](const auto& link) {
+    return (router.IsReady() || HasDetour(status, router)) &&
+           std::ranges::none_of(host.link_problems, [&](const auto& link) {
              return link.peer == router.name && link.state == "down";
            });
   };
@@ -140,6 +166,35 @@ void DetectHostPathProblems(const ClusterStatus& status, Problems& problems) {
                  check_relays, problems);
 }
 
+// What the nodes know of routers and hosts that operator.toml does not list.
+void DetectUnlistedNodes(const ClusterStatus& status, Problems& problems) {
+  Problem routers{.kind = "router_unlisted"};
+  NodeNames silent_hosts;
+  for (const ShardStatus& shard : status.shards) {
+    if (!shard.is_member) continue;
+    routers.nodes.merge(shard.node.GetField<NodeNames>("routers"));
+    for (const auto& [endpoint, vm] :
+         shard.node.GetField<std::map<std::string, VmId>>("unreachable_hosts")) {
+      silent_hosts.insert(endpoint);
+    }
+  }
+  for (const NodeStatus& router : status.routers) routers.nodes.erase(router.name);
+  for (const NodeStatus& host : status.hosts)
+    silent_hosts.erase(host.GetField<std::string>("listen"));
+  if (!routers.nodes.empty()) {
+    routers.message =
+        FormatNodeNames(routers.nodes) + ": not checked, because operator.toml omits it";
+    problems.push_back(std::move(routers));
+  }
+  // The endpoint of a listed host that is down is not known.
+  if (silent_hosts.empty() || !std::ranges::all_of(status.hosts, &NodeStatus::IsReachable)) return;
+  problems.push_back(
+      {.kind = "unlisted_host_silent",
+       .message = FormatNodeNames(silent_hosts) +
+                  ": a host that operator.toml omits does not answer the shards; it "
+                  "is down or cut, or a VM has left it without `shardnat vm detach`"});
+}
+
 void DetectStoreProblems(const ClusterStatus& status, Problems& problems) {
   if (!status.store_error.empty()) {
     problems.push_back(
@@ -148,6 +203,18 @@ void DetectStoreProblems(const ClusterStatus& status, Problems& problems) {
                                 status.store_error)});
     return;
   }
+  if (!status.failed_store_members.empty()) {
+    problems.push_back(
+        {.kind = "etcd_member_down",
+         .message = fmt::format("etcd: no answer through {}; the quorum has less redundancy",
+                                fmt::join(status.failed_store_members, ", "))});
+  }
+  AddNodeProblem(
+      status, {.kind = "etcd_full", .makes_unhealthy = true},
+      "etcd is over its quota, so no takeover can succeed; compact and defragment it, and run "
+      "`etcdctl alarm disarm`",
+      [](const NodeStatus& node) { return SelectDetail(node.GetField<bool>("etcd_over_quota")); },
+      problems);
   const auto make_access_check = [](bool has_relay) {
     return [has_relay](const NodeStatus& node) {
       const auto relay = node.GetField<std::string>("etcd_relay");
@@ -179,6 +246,13 @@ void DetectStoreProblems(const ClusterStatus& status, Problems& problems) {
 }
 
 void DetectMissingSlices(const ClusterStatus& status, Problems& problems) {
+  if (const size_t count = status.CountUnreportedSlices(); count > 0) {
+    problems.push_back({.severity = kCritical,
+                        .kind = "slice_unavailable",
+                        .message = FormatCount(count, "slice") +
+                                   ": perhaps no traffic, because neither replica nor etcd answers",
+                        .makes_unhealthy = true});
+  }
   if (!status.slices.empty()) return;
   problems.push_back(
       {.severity = kCritical,
@@ -287,28 +361,34 @@ void DetectSliceProblems(const ClusterStatus& status, Problems& problems) {
       fmt::format("{:.0f}% or more of the ports are in use", 100 * kHighPortUtilization), problems);
 }
 
-// Lists the running shards that have `is_leaving` and still hold slices.
-void DetectUnfinishedOperation(const ClusterStatus& status, std::string_view operation,
-                               bool ShardStatus::*is_leaving, Problems& problems) {
+// Lists the running shards whose drain, or else whose evacuation, has not ended.
+void DetectUnfinishedOperation(const ClusterStatus& status, bool is_drain, Problems& problems) {
   Problem problem;
-  uint64_t session_count = 0;
-  uint64_t replica_count = 0;
+  RemainingWork work;
+  bool is_safe_to_stop = true;
   for (const ShardStatus& shard : status.shards) {
-    if (!(shard.*is_leaving) || !shard.node.IsReachable() || !shard.HoldsSlices()) continue;
+    const bool is_unfinished = is_drain ? shard.is_draining && !shard.is_drained
+                                        : shard.is_evacuating && shard.HoldsSlices();
+    if (!is_unfinished || !shard.node.IsReachable()) continue;
     problem.nodes.insert(shard.node.name);
-    session_count += shard.session_count;
-    replica_count += shard.owned_slice_count + shard.buddy_slice_count;
+    status.AddRemainingWork(shard, is_drain, work);
+    is_safe_to_stop &= !shard.HoldsSlices();
   }
   if (problem.nodes.empty()) return;
-  const bool is_blocked = !status.HasSuccessors() || !status.store_error.empty();
-  problem.severity = is_blocked ? kWarning : kInfo;
-  problem.kind = fmt::format("{}_{}", operation, is_blocked ? "blocked" : "in_progress");
-  problem.message = fmt::format(
-      "{}: not safe to stop: the {} has {} and {} left{}", FormatNodeNames(problem.nodes),
-      operation, FormatCount(session_count, "session"), FormatCount(replica_count, "slice replica"),
-      !is_blocked              ? ""
-      : status.HasSuccessors() ? ", and cannot finish without etcd"
-                               : ", and cannot finish until two other shards are active");
+  const std::string_view obstacle = !status.HasSuccessors() ? "until two other shards are active"
+                                    : !status.store_error.empty()  ? "without etcd"
+                                    : !work.is_session_count_known ? "until each slice has an owner"
+                                                                   : "";
+  const std::string_view operation = is_drain ? "drain" : "evacuation";
+  problem.severity = obstacle.empty() ? kInfo : kWarning;
+  problem.kind = fmt::format("{}_{}", operation, obstacle.empty() ? "in_progress" : "blocked");
+  problem.message =
+      fmt::format("{}: {}the {} has {} and {} left{}{}", FormatNodeNames(problem.nodes),
+                  is_safe_to_stop ? "" : "not safe to stop: ", operation,
+                  work.is_session_count_known ? FormatCount(work.session_count, "session")
+                                              : "an unknown number of sessions",
+                  FormatCount(work.replica_count, "slice replica"),
+                  obstacle.empty() ? "" : ", and cannot finish ", obstacle);
   problems.push_back(std::move(problem));
 }
 
@@ -319,13 +399,14 @@ std::vector<Problem> DetectProblems(const ClusterStatus& status) {
   DetectMissingEgress(status, problems);
   DetectNodeProblems(status, problems);
   DetectHostPathProblems(status, problems);
+  DetectUnlistedNodes(status, problems);
   DetectStoreProblems(status, problems);
   DetectMissingSlices(status, problems);
   std::ranges::move(DetectLinkProblems(status), std::back_inserter(problems));
   std::ranges::move(DetectSettingProblems(status), std::back_inserter(problems));
   DetectSliceProblems(status, problems);
-  DetectUnfinishedOperation(status, "drain", &ShardStatus::is_draining, problems);
-  DetectUnfinishedOperation(status, "evacuation", &ShardStatus::is_evacuating, problems);
+  DetectUnfinishedOperation(status, /*is_drain=*/true, problems);
+  DetectUnfinishedOperation(status, /*is_drain=*/false, problems);
   for (Problem& problem : problems) {
     // A message may quote a node's reply, which must not forge a line or control a terminal.
     std::ranges::replace_if(problem.message, absl::ascii_iscntrl, ' ');

@@ -3,12 +3,29 @@
 #include <linux/rtnetlink.h>
 #include <systemd/sd-daemon.h>
 
+#include "io/network_interface.h"
 #include "os/clock.h"
 #include "os/network_namespace.h"
 #include "server/uplink_check.h"
 #include "server/uplink_prober.h"
 
 namespace shardnat::server {
+namespace {
+
+// The program of an earlier process would take every frame, and forward it along outdated routes.
+absl::Status DetachEarlierProgram(const config::RouterConfig& config) {
+  absl::Status status;
+  // An address such as 127.0.0.2 has no interface, and so no program.
+  if (const auto name = io::FindInterfaceOfAddress(config.node.listen.address); name.ok()) {
+    status = fabric::KernelForwarder::DetachFrom(*name);
+  }
+  if (!config.uplink_route.interface.empty() && config.uplink.network_namespace.empty()) {
+    status.Update(fabric::KernelForwarder::DetachFrom(config.uplink_route.interface));
+  }
+  return status;
+}
+
+}  // namespace
 
 absl::StatusOr<std::unique_ptr<RouterServer>> RouterServer::Start(const config::Source& source) {
   ASSIGN_OR_RETURN(const config::RouterConfig config, config::LoadRouterConfig(source));
@@ -26,7 +43,13 @@ absl::Status RouterServer::StartRouter() {
   const config::RouterConfig& config = GetConfig();
   // The sockets come first, so that a second process cannot replace the running router's program.
   ASSIGN_OR_RETURN(Worker* const worker, AddWorker(kSocketsPerWorker));
-  if (!config.uses_xdp) worker->GetTransport().MeasureWaitTimes();
+  if (!config.uses_xdp) {
+    worker->GetTransport().MeasureWaitTimes();
+    if (const absl::Status status = DetachEarlierProgram(config); !status.ok()) {
+      GetEventSink().ReportEvent(
+          {Event::Severity::kWarning, "xdp_program_remains", std::string(status.message())});
+    }
+  }
   ASSIGN_OR_RETURN(fast_path_, RouterFastPath::Load(config));
   const fabric::TableSet& tables = fast_path_->tables();
   if (!config.uplink.name.empty()) {

@@ -111,6 +111,7 @@ absl::Status ShardServer::StartWorkers() {
     for (StoreBridge& bridge : bridges_) bridge.PublishState(new_state);
     RecordPrefixUse(*new_state);
   });
+  etcd_->StartQuotaProbes();
   const auto handle_result = [this, monitor = shard::UplinkMonitor(),
                               bgp_session = BgpSessionCheck()](absl::Status result) mutable {
     // On the BGP fabric no router probes the shard, and no packet arrives without these two.

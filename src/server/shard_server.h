@@ -35,6 +35,8 @@ class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardCon
   // See config::AdaptTimingToPeers().
   const std::string& GetAdaptedTiming() const { return adapted_timing_; }
   absl::Status GetProgramStatus() const { return fast_path_->GetProgramStatus(); }
+  bool IsStoreOverQuota() const { return etcd_->IsOverQuota(); }
+  bool HasPendingRoutes() const { return slice_exporter_ && slice_exporter_->HasPendingRoutes(); }
   const flowlog::FlowLog& GetFlowLog() const { return *flow_log_; }
 
  private:

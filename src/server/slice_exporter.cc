@@ -67,6 +67,7 @@ void SliceExporter::SetAnnouncements(int worker_index,
                                      std::span<const wire::Announcement> announcements,
                                      std::optional<SliceId> first_slice) {
   const std::lock_guard lock(mutex_);
+  const std::map<Ipv4Prefix, uint32_t> previous_metrics = ComputeMetrics();
   auto previous =
       std::exchange(workers_.at(worker_index), {.first_slice = first_slice}).announcements;
   for (wire::Announcement announcement : announcements) {
@@ -75,8 +76,14 @@ void SliceExporter::SetAnnouncements(int worker_index,
         std::max(announcement.generation, previous[announcement.slice].generation);
     workers_[worker_index].announcements[announcement.slice] = announcement;
   }
+  if (ComputeMetrics() != previous_metrics) export_time_ = kNever;
   has_change_ = true;
   change_.notify_one();
+}
+
+bool SliceExporter::HasPendingRoutes() {
+  const std::lock_guard lock(mutex_);
+  return export_time_ > os::ReadClock() - propagation_time_;
 }
 
 std::map<Ipv4Prefix, uint32_t> SliceExporter::ComputeMetrics() const {
@@ -109,6 +116,9 @@ void SliceExporter::RunThread(const std::stop_token& stop_token) {
       wait_time = std::min(retention.AddRetainedRoutes(now, metrics), now + kRefreshInterval) - now;
     }
     const absl::Status status = exporter_.SetStaticRoutes(metrics);
+    if (const std::lock_guard lock(mutex_); status.ok() && !has_change_) {
+      export_time_ = std::min(export_time_, os::ReadClock());
+    }
     if (std::exchange(last_status, status) != status && !status.ok()) {
       events_.ReportEvent(
           {Event::Severity::kError, "route_update_failed", std::string(status.message())});

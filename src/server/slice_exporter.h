@@ -29,6 +29,8 @@ class SliceExporter {
   // The whole tunnel prefix follows the route of `first_slice`.
   void SetAnnouncements(int worker_index, std::span<const wire::Announcement> announcements,
                         std::optional<SliceId> first_slice);
+  // Whether the fabric may not have the latest announcements yet. Thread-safe.
+  bool HasPendingRoutes();
   // Withdraws every route, and ignores later announcements. Thread-safe.
   void Stop() { thread_.request_stop(); }
 
@@ -51,6 +53,7 @@ class SliceExporter {
   std::mutex mutex_;
   std::condition_variable_any change_;
   bool has_change_ = false;
+  Time export_time_ = Time::min();  // Of the latest metrics; kNever until the kernel has them.
   std::vector<WorkerRoutes> workers_;
   std::jthread thread_;  // Last, so that it is joined before the other members are destroyed.
 };

@@ -5,7 +5,7 @@ import time
 from audit import plan as parameters
 from audit.plan import Plan
 from audit.records import Recorder, Session, Status
-from harness.cluster import Cluster
+from harness.cluster import Cluster, Json
 
 _SAMPLE_INTERVAL_S = 0.25
 _VM_IDS_PER_TENANT = 1000
@@ -38,11 +38,19 @@ def _record_sessions(cluster: Cluster, recorder: Recorder) -> None:
                                    row["remote"].partition(":")[0], row["state"]))
 
 
+def _is_gateway_healthy(status: Json) -> bool:
+    """Unlike `healthy`, it ignores failed hosts, so that their faults suspend no check."""
+    kinds = {row["kind"] for row in status["problems"]
+             if row["severity"] == "critical" or row["kind"] == "etcd_lost_data"}
+    kinds.discard("slice_closed")
+    return status["healthy"] or (bool(kinds) and kinds <= {"host_down", "host_not_ready"})
+
+
 def _sample_status(cluster: Cluster, recorder: Recorder, end_time: float) -> None:
     while (start_time := time.time()) < end_time:
         status = cluster.get_status()
         recorder.write(Status(
-            start_time, time.time(), status["healthy"],
+            start_time, time.time(), _is_gateway_healthy(status),
             {row["id"]: {key: row.get(key) for key in _SHARD_FIELDS} for row in status["shards"]},
             {row["prefix"]: {key: row.get(key) for key in _SLICE_FIELDS}
              for row in status["slices"]}))

@@ -65,5 +65,5 @@ def test_fault_that_stops_traffic_is_shown(cluster: Cluster, traffic: Traffic,
             kinds = [problem["kind"] for problem in status["problems"]]
             print(f"{fault}; {offset_s} s; traffic {'stops' if is_stopped else 'passes'}; "
                   f"{status['state']}; {kinds}")
-            assert not (is_stopped and status["healthy"]) or "host_down" in kinds
+            assert not (is_stopped and status["healthy"])
     observer.assert_recovery(RECOVERY_TIMEOUT_S)

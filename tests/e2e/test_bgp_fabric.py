@@ -28,7 +28,7 @@ def apply_example_configuration(cluster, shard):
 
 
 def wait_for_failover(cluster, failed_shards):
-    """The status does not show whether the new routes have reached the fabric."""
+    """On a busy machine the routes can take longer than bgp.route_propagation."""
     cluster.wait_until_healthy(without=failed_shards)
     addresses = {cluster.describe_node(shard)["address"] for shard in failed_shards}
     wait_until(lambda: addresses.isdisjoint(

@@ -32,8 +32,7 @@ def test_fault_that_stops_traffic_is_critical_until_it_ends(cluster, traffic, cl
             wait_until(observer.is_traffic_stopped, f"`{step}` stops traffic", timeout_s=3)
             status = observer.assert_problem_is_shown()
             assert status["state"] == "critical", step
-            # A dead host's VMs are no fault of the gateway.
-            assert status["healthy"] == (step == "crash host-1"), step
+            assert not status["healthy"], step
             assert any(node in problem["nodes"] for problem in status["problems"]), step
         observer.assert_recovery()
     wait_until(lambda: not observer.is_traffic_stopped(), "traffic passes")

@@ -3,7 +3,6 @@
 import contextlib
 import os
 import signal
-import time
 from pathlib import Path
 
 import pytest
@@ -17,7 +16,8 @@ BORDER = "border-0"
 
 @pytest.fixture
 def cluster(start_cluster):
-    return start_cluster(shards=3, routers=1, hosts=1, tenants=1)
+    return start_cluster(shards=3, routers=1, hosts=1, tenants=1,
+                         settings={"failover.hold_down": "500ms"})
 
 
 def run_ip_commands(cluster, node, *commands):
@@ -68,7 +68,9 @@ def test_probes_follow_a_change_of_the_uplinks_address(cluster):
     run_ip_commands(cluster, BORDER, "address add 192.0.2.1/24 dev shard")
     run_ip_commands(cluster, SHARD, "address add 192.0.2.10/24 dev eth1",
                     "route replace default via 192.0.2.1")
-    time.sleep(0.5)  # The prober uses the first address.
+    cluster.stop_node(SHARD)
+    cluster.start_node(SHARD)
+    cluster.wait_for_failback(SHARD)  # The first probes have used this address.
     run_ip_commands(cluster, SHARD, "address delete 192.0.2.10/24 dev eth1")
     wait_for_uplink_problem(cluster, SHARD, "no route")
     run_ip_commands(cluster, SHARD, "address add 192.0.2.11/24 dev eth1",

@@ -33,6 +33,14 @@ def test_shard_without_cap_sys_admin_removes_the_previous_program(start_cluster,
     traffic.audit_flows()
 
 
+def test_router_without_xdp_removes_the_previous_program(start_cluster):
+    cluster = start_cluster(shards=2, hosts=1, tenants=1)
+    cluster.run("cluster", "kill", "router-0")
+    assert get_program_id(cluster, "router-0")
+    cluster.run("cluster", "start", "router-0", "--set=fast_path.xdp=false")
+    assert get_program_id(cluster, "router-0") is None
+
+
 def test_shard_that_no_router_reaches_gives_up_its_slices(start_cluster):
     cluster = start_cluster(shards=3, hosts=1, tenants=1, settings={"fast_path.xdp": "false"})
     # The first byte of a tunnel datagram is the version, and the second its type.

@@ -99,9 +99,11 @@ absl::StatusOr<json> BuildReport(server::ShardServer& node) {
   shard::ShardStatus status;
   store::ClusterStatePointer state;
   std::vector<std::string> blocked_destinations;
+  std::vector<std::string> routers;
   RETURN_IF_ERROR(node.RunOnWorker(0, [&](shard::ShardWorker& core, Time now) {
     status = core.GetStatus(now);
     state = core.GetClusterState();
+    for (const auto& router : core.GetConfig().routers) routers.push_back(ToString(router.id));
     for (const Ipv4Prefix prefix : core.GetConfig().blocked_destinations) {
       blocked_destinations.push_back(ToString(prefix));
     }
@@ -132,11 +134,17 @@ absl::StatusOr<json> BuildReport(server::ShardServer& node) {
   size_t cluster_slice_count = 0;
   for (const auto& [slice, record] : state->slices) cluster_slice_count += record.removed ? 0 : 1;
   const absl::Status program = node.GetProgramStatus();
+  std::vector<std::string> member_shards;
+  for (const auto& [shard, intent] : state->intents) {
+    if (intent.membership != store::Membership::kRemoved) member_shards.push_back(ToString(shard));
+  }
   const bool uses_bgp_fabric = node.GetConfig().core.slice_addresses.has_value();
   return AddCommonFields(
       node, status,
       {{"ready", status.has_healthy_router && status.uplink.ok()},
        {"has_router", status.has_healthy_router},
+       {"routers", routers},
+       {"routes_pending", node.HasPendingRoutes()},
        {"bgp_fabric", uses_bgp_fabric},
        {"route_propagation_s",
         uses_bgp_fabric ? ToSeconds(node.GetConfig().core.replication.relay_period) : 0.0},
@@ -150,11 +158,13 @@ absl::StatusOr<json> BuildReport(server::ShardServer& node) {
        {"incarnation", node.GetIncarnation()},
        {"map_version", status.map_version},
        {"member", membership != store::Membership::kRemoved},
+       {"member_shards", member_shards},
        {"draining", membership == store::Membership::kDraining},
        {"drained", IsDrained(*state, id)},
        {"evacuating", IsEvacuating(*state, id)},
        {"etcd_reachable", status.store_access.is_direct},
        {"etcd_relay", ToStringOrNull(status.store_access.relay_shard)},
+       {"etcd_over_quota", node.IsStoreOverQuota()},
        {"etcd_revision", state->revision},
        {"etcd_repair_count", state->repairs.size()},
        {"flow_log_error", ToMessageOrNull(flow_log.disk_status)},
@@ -212,6 +222,9 @@ absl::StatusOr<json> BuildReport(server::HostServer& node) {
       node.RunOnWorker(0, [&](host::HostAgent& core, Time) { status = core.GetStatus(); }));
   json vms = json::array();
   for (const host::VmStatus& vm : status.vms) vms.push_back(vm.attachment.vm);
+  std::set<VmId> vms_without_device;
+  for (const config::VmConfig& vm : node.ListVms()) vms_without_device.insert(vm.attachment.vm);
+  for (const host::VmStatus& vm : status.vms) vms_without_device.erase(vm.attachment.vm);
   const std::vector<wire::LinkStatus>& routers = status.links.links;
   const bool has_router =
       routers.empty() || std::ranges::any_of(routers, [](const wire::LinkStatus& router) {
@@ -224,6 +237,7 @@ absl::StatusOr<json> BuildReport(server::HostServer& node) {
                           {"map_version", status.map_version},
                           {"cached_flow_count", status.cached_flow_count},
                           {"vms", std::move(vms)},
+                          {"vms_without_device", vms_without_device},
                           {"vm_count", status.vms.size()}});
 }
 

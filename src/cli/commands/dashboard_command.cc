@@ -15,9 +15,8 @@ absl::Status RunDashboard(const Context& context, const admin::ServerOptions& op
     fmt::print(stderr,
                "warning: without --certificate-file, the token crosses the network unencrypted\n");
   }
-  ASSIGN_OR_RETURN(const auto client, operations::OperatorClient::Open(context.state_directory));
   admin::Server server;
-  dashboard::AddDashboardHandlers(server, *client);
+  RETURN_IF_ERROR(dashboard::AddDashboardHandlers(server, context.state_directory));
   RETURN_IF_ERROR(server.Start(options));
   const std::string url = fmt::format("{}://{}:{}/", options.UsesTls() ? "https" : "http",
                                       ToString(options.endpoint->address), server.GetPort());

@@ -26,6 +26,10 @@ struct StatusOptions {
   bool show_all_hosts = false;
 };
 
+std::string FormatCountOrUnknown(uint64_t count, bool is_known) {
+  return is_known ? std::to_string(count) : "unknown";
+}
+
 std::string FormatSummary(const ClusterStatus& status) {
   uint64_t session_count = 0;
   size_t healthy_count = 0;
@@ -34,10 +38,11 @@ std::string FormatSummary(const ClusterStatus& status) {
     healthy_count += slice.problem.empty() ? 1 : 0;
   }
   const std::string state = absl::AsciiStrToUpper(std::string(GetClusterState(status.problems)));
-  std::string text =
-      fmt::format("{}: {} of {} slices routed and protected, {} sessions, map version {}",
-                  state == "HEALTHY" ? "Healthy" : state, healthy_count, status.slices.size(),
-                  session_count, status.map_version);
+  std::string text = fmt::format(
+      "{}: {} of {} slices routed and protected, {}{} sessions, map version {}",
+      state == "HEALTHY" ? "Healthy" : state, healthy_count,
+      status.slices.size() + status.CountUnreportedSlices(),
+      status.IsSessionCountKnown() ? "" : "at least ", session_count, status.map_version);
   for (const operations::Problem& problem : status.problems) {
     text += fmt::format("\n  {:8}  {}", GetName(problem.severity), problem.message);
   }
@@ -55,7 +60,8 @@ std::string FormatShards(const ClusterStatus& status) {
                   shard.node.GetField<std::string>("version"),
                   shard.prefix ? ToString(*shard.prefix) : "", shard.failure_domain,
                   std::to_string(shard.owned_slice_count), std::to_string(shard.buddy_slice_count),
-                  std::to_string(shard.session_count), FormatNonzeroCounters(shard.refused)});
+                  FormatCountOrUnknown(shard.session_count, shard.is_session_count_known),
+                  FormatNonzeroCounters(shard.refused)});
   }
   return table.Format();
 }
@@ -68,7 +74,8 @@ void AppendSlices(const ClusterStatus& status, bool show_all, std::vector<std::s
     has_rows = true;
     table.AddRow({ToString(slice.prefix), ToString(slice.native_shard), ToString(slice.owner),
                   slice.buddy ? ToString(*slice.buddy) : "", std::to_string(slice.epoch),
-                  std::to_string(slice.session_count), slice.problem});
+                  FormatCountOrUnknown(slice.session_count, slice.AreCountsKnown()),
+                  slice.problem});
   }
   if (has_rows) sections.push_back(table.Format());
 }

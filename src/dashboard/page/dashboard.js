@@ -51,19 +51,24 @@ function updateChildren(parent, children) {
 const setChildren = (id, children) => updateChildren(document.getElementById(id), children);
 const setText = (id, text) => setChildren(id, [document.createTextNode(text)]);
 
-const sumValues = (values) => values.reduce((total, value) => total + value, 0);
-const formatNumber = (number) => Math.round(number).toLocaleString('en-US');
-const formatCount = (count, noun) => `${formatNumber(count)} ${noun}${count === 1 ? '' : 's'}`;
-const formatPercent = (fraction) => `${(100 * fraction).toFixed(1)}%`;
+// A count is null while its slice's owner is silent.
+const sumValues = (values) =>
+  values.includes(null) ? null : values.reduce((total, value) => total + value, 0);
+const formatNumber = (number) =>
+  number === null ? 'unknown' : Math.round(number).toLocaleString('en-US');
+const formatCount = (count, noun) => count === null ?
+  `unknown ${noun}s` : `${formatNumber(count)} ${noun}${count === 1 ? '' : 's'}`;
+const formatPercent = (fraction) => fraction === null ? 'unknown' : `${(100 * fraction).toFixed(1)}%`;
 
 function formatDuration(seconds) {
   if (seconds < 120) return `${Math.floor(seconds)} s`;
   return seconds < 7200 ? `${Math.floor(seconds / 60)} min` : `${Math.floor(seconds / 3600)} h`;
 }
 
-function formatRefusals(refused) {
-  return Object.entries(refused).filter(([, count]) => count > 0)
-      .map(([reason, count]) => `${formatNumber(count)} ${reason}`).join(', ');
+// `suffix` follows each of `markedReasons`.
+function formatRefusals(refused, markedReasons = [], suffix = '') {
+  return Object.entries(refused).filter(([, count]) => count > 0).map(([reason, count]) =>
+    `${formatNumber(count)} ${reason}${markedReasons.includes(reason) ? suffix : ''}`).join(', ');
 }
 
 // Maps each name in the problems' `field`, "nodes" or "slices", to its highest severity.
@@ -83,7 +88,8 @@ function renderProblems({problems, failed_nodes: failedNodes}) {
     message.title = [...problem.nodes, ...problem.slices].join(' ');
     const item = createElement('li', problem.severity,
         createText('b', problem.severity, problem.severity), message,
-        createElement('span', 'secondary', `for ${formatDuration(problem.duration_s)}`));
+        createElement('span', 'secondary',
+            `for ${problem.is_start_known ? '' : 'at least '}${formatDuration(problem.duration_s)}`));
     item.dataset.kind = problem.kind;
     return item;
   }));
@@ -101,13 +107,14 @@ function createSparkline(values) {
   return chart;
 }
 
-function renderTraffic({traffic}) {
+function renderTraffic({traffic, is_session_count_known: isCountKnown}) {
   const labels =
       {sessions: 'Sessions', new_flows: 'New flows/s', packets: 'Packets/s', refusals: 'Refused/s'};
   setChildren('traffic', Object.entries(labels).map(([name, label]) => {
     const values = traffic[name];
     const isWarning = name === 'refusals' && values.at(-1) > 0;
-    const text = values.length > 0 ? formatNumber(values.at(-1)) : '–';
+    const qualifier = isCountKnown ? '' : '≥ ';
+    const text = values.length > 0 ? qualifier + formatNumber(values.at(-1)) : '–';
     const tile = createElement('div', `panel ${isWarning ? 'warning' : 'info'}`,
         createElement('dt', 'secondary', label),
         createElement('dd', '', createText('span', isWarning && 'warning', text),
@@ -121,8 +128,12 @@ function renderTotals(overview) {
   const {slices, shards} = overview;
   const countReady = (items, isReady) =>
     ({ready: items.filter(isReady).length, total: items.length});
+  const hasEgress = overview.problems.every((problem) => problem.kind !== 'no_egress');
+  const sliceShare = countReady(slices, (slice) => hasEgress && slice.routed && slice.protected);
+  sliceShare.total += overview.unreported_slice_count;
+  const fullest = Math.max(0, ...slices.map((slice) => slice.port_utilization ?? 0));
   const shares = {
-    'Slices protected': countReady(slices, (slice) => slice.protected),
+    'Slices working': sliceShare,
     'Shards ready': countReady(shards, (shard) => shard.ready),
     'Routers ready': overview.routers,
     'Hosts ready': overview.hosts,
@@ -130,7 +141,7 @@ function renderTotals(overview) {
   const totals = [
     ...Object.entries(shares).filter(([, {total}]) => total > 0).map(([label, {ready, total}]) =>
       [label, `${formatNumber(ready)} / ${formatNumber(total)}`, ready < total && 'critical']),
-    ['Fullest slice', formatPercent(Math.max(0, ...slices.map((slice) => slice.port_utilization)))],
+    ['Fullest slice', (overview.is_session_count_known ? '' : '≥ ') + formatPercent(fullest)],
     ['Map version', overview.map_version],
   ];
   setChildren('totals', totals.map(([label, value, state]) => createElement(
@@ -139,7 +150,7 @@ function renderTotals(overview) {
 
 function createBar(fraction, state) {
   const fill = createElement('div', '');
-  fill.style.width = formatPercent(fraction);
+  fill.style.width = formatPercent(fraction ?? 0);
   return createElement('div', `bar ${state}`, fill);
 }
 
@@ -188,7 +199,8 @@ function createProgress({progress, safe_to_stop: isSafeToStop}, state, severity)
 
 function createShardCard(shard, slices, severity, isCompact) {
   const state = getShardState(shard);
-  const sessionCount = sumValues(slices.map((slice) => slice.session_count));
+  const sessionCount =
+      slices.length > 0 ? sumValues(slices.map((slice) => slice.session_count)) : null;
   const domain = shard.failure_domain && `domain ${shard.failure_domain}`;
   const details = [shard.prefix, formatCount(sessionCount, 'session'), domain].filter(Boolean);
   const refusals = isCompact ? '' : formatRefusals(shard.refused);
@@ -217,14 +229,14 @@ function renderShards({shards, slices, problems}) {
   }));
 }
 
-function renderTenants({tenants}) {
+function renderTenants({tenants, is_session_count_known: isCountKnown}) {
   const rows = tenants.rows.map((tenant) => {
     const age = tenant.refusal_age_s;
     const suffix = age === null ? '' : ` (${age < 2 ? 'now' : `${formatDuration(age)} ago`})`;
     const state = age !== null && age < RECENT_REFUSAL_AGE_S && 'warning';
     return [createText('span', state, tenant.id), formatNumber(tenant.session_count),
       tenant.session_cap === null ? 'none' : formatNumber(tenant.session_cap),
-      createText('span', state, (formatRefusals(tenant.refused) || '0') + suffix)];
+      createText('span', state, formatRefusals(tenant.refused, tenant.latest_reasons, suffix) || '0')];
   });
   const children =
       [createTable(['Tenant', 'Sessions', 'Cap', 'Refused'], rows, 'No shard reports a session.')];
@@ -232,6 +244,9 @@ function renderTenants({tenants}) {
     children.push(createElement('p', 'secondary',
         `${formatCount(tenants.unlisted_refused_count, 'more tenant')} had refusals; ` +
         'see shardnat tenant list.'));
+  }
+  if (!isCountKnown) {
+    children.push(createText('p', 'warning', 'These counts omit slices whose owner is silent.'));
   }
   setChildren('tenants', children);
 }

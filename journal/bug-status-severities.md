@@ -1,0 +1,12 @@
+# `status` was critical while traffic passed
+
+**Found by** the exhaustive test of fault visibility. 13 of its faults, those that cut routers, were run again.
+
+| Fault | Before | Now |
+|---|---|---|
+| Hosts reach only a router without routes, which forwards through its peer | Critical | A warning: a router counts if it has a working next hop to a ready one |
+| Hosts reach one router, upstream the other, and the routers are cut apart | Recorded as a warning with no traffic | Not reproduced in one run: traffic passed, because shards now send directly |
+| A one-way cut from the routers to upstream | Critical before traffic stops | Unchanged. A router cannot tell which direction loses its pings, and traffic stops when BGP times out |
+| An owner is cut from all routers while etcd is down, and its buddy relays | Critical | Open. The buddy's report does not say that routers use it |
+
+**Test.** `test_router_that_forwards_through_its_peer_is_only_a_warning`. `test_owner_that_is_served_through_its_buddy_is_not_critical` is expected to fail.
