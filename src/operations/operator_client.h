@@ -49,7 +49,7 @@ class OperatorClient {
   // Call ListNodes() first.
   NodeReplies OmitRetiredShards(NodeReplies replies);
 
-  // Queries etcd and all nodes in parallel. Returns within 1 s, whichever of them are silent.
+  // Queries etcd and all nodes in parallel. A silent one delays it by about kStatusTimeout.
   // If the answers are inconsistent, as during a handoff, it asks the shards and etcd once more.
   ClusterStatus GetStatus();
   // Makes later queries include `shards`, even if they are removed and operator.toml omits them.

@@ -3,8 +3,10 @@
 #include <sys/resource.h>
 
 #include "admin/handlers/handlers.h"
+#include "admin/http_listener.h"
 #include "base/status.h"
 #include "cli/commands/commands.h"
+#include "cli/commands/unit_sandbox.h"
 #include "cli/table.h"
 #include "config/start_checks.h"
 #include "operations/reload.h"
@@ -48,6 +50,24 @@ absl::StatusOr<store::ClusterStatePointer> ReadClusterOfShard(const Context& con
   return (*client)->GetStore().ReadState(kTimeout, kScope);
 }
 
+template <typename Config>
+WrittenDirectories ListWrittenDirectories(const Config& config) {
+  WrittenDirectories directories = {{"admin.socket", config.node.admin.socket.parent_path()}};
+  if constexpr (std::is_same_v<Config, config::ShardConfig>) {
+    directories["flow_log.directory"] = config.flow_log.directory;
+  } else if constexpr (std::is_same_v<Config, config::HostConfig>) {
+    directories["state_directory"] = config.vm_changes_file.parent_path();
+  }
+  return directories;
+}
+
+// A shard with such a pair would wait for etcd without end.
+absl::Status CheckEtcdKeyPair(const etcd::ClientConfig& etcd) {
+  const absl::Status status = admin::ValidateTlsFiles({etcd.certificate_file, etcd.key_file});
+  // Unlike the admin API's key, this one may have any mode.
+  return absl::IsInvalidArgument(status) ? status : absl::OkStatus();
+}
+
 template <auto LoadConfig>
 absl::Status CheckNode(const Context& context, const config::Source& source) {
   ASSIGN_OR_RETURN(auto config, LoadValidConfig<LoadConfig>(source));
@@ -55,11 +75,14 @@ absl::Status CheckNode(const Context& context, const config::Source& source) {
   const absl::Status locality = config::CheckLocalAddress("listen", config.node.listen);
   if (locality.ok()) {
     RETURN_IF_ERROR(config::CheckMachine(config));
+    RETURN_IF_ERROR(
+        CheckUnitSandbox(config.node.name, source.path, ListWrittenDirectories(config)));
   } else {
     skipped_checks.push_back(
         fmt::format("whether it can start on its machine ({})", std::string(locality.message())));
   }
   if constexpr (std::is_same_v<decltype(config), config::ShardConfig>) {
+    if (locality.ok()) RETURN_IF_ERROR(CheckEtcdKeyPair(config.etcd));
     // A shard waits for an unreachable etcd, so that is no reason to refuse its start.
     if (const auto state = ReadClusterOfShard(context, config, locality.ok()); state.ok()) {
       store::ShardRegistration registration{.id = config.core.id, .prefix = config.prefix};

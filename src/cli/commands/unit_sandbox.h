@@ -1,0 +1,20 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <string>
+#include <string_view>
+
+#include "absl/status/status.h"
+
+namespace shardnat::cli {
+
+// By the key of the configuration that names each. An empty path is ignored.
+using WrittenDirectories = std::map<std::string, std::filesystem::path>;
+
+// Fails if the systemd unit of the node `name` runs `config_path`, and its sandbox makes one of
+// `directories` read-only. Succeeds on a machine without systemd.
+absl::Status CheckUnitSandbox(std::string_view name, const std::filesystem::path& config_path,
+                              const WrittenDirectories& directories);
+
+}  // namespace shardnat::cli
