@@ -65,6 +65,6 @@ for 16 s. One changed entry now makes it recheck all.
 
 ## Not covered
 
-- A silent uplink while etcd is down, or on both replicas of a slice, loses packets until one of the two faults ends.
+- A silent uplink while etcd is down [loses new flows](bug-silent-uplink-without-etcd.md) until one of the two faults ends.
 - A shard that is cut from a host and from all other shards takes the host for dead.
 - Probes are small and use one source port, so they miss an MTU fault and one bad member of an ECMP group.
