@@ -124,8 +124,7 @@ TEST(FailoverTest, SlowBuddyLimitsAdmissionButNotEstablishedFlows) {
   const size_t refused_count = std::count_if(
       flows.begin(), flows.end(), [](const Flow& flow) { return !flow.public_endpoint; });
   EXPECT_GT(refused_count, 300'000);
-  // Most commits take longer than the age limit of their packets here.
-  EXPECT_GT(flows.size() - refused_count, 7'500);
+  EXPECT_GT(flows.size() - refused_count, 10'000);
   EXPECT_EQ(sim.cluster().GetCounter(kShardA, "shard.refused.buddy_unreachable"), refused_count);
   EXPECT_TRUE(
       sim.RunUntil([&] { return sim.replica_checker().AreReplicasEqual(kSlice); }, 1s, 33ms));

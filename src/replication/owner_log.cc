@@ -40,14 +40,16 @@ LogIndex OwnerLog::AppendBarrier() {
 // The window adds what was committed recently. So it doubles with each round trip, and stays so
 // short for a slow buddy that an admitted flow is committed before its first packet times out.
 bool OwnerLog::CanAdmit() const {
-  return HasBuddy() &&
-         GetUncommittedCount() < kInitialAdmissionWindow + (commit_index_ - older_commit_sample_);
+  return HasBuddy() && GetUncommittedCount() <
+                           kInitialAdmissionWindow +
+                               (commit_index_ - std::min(commit_index_, older_commit_sample_));
 }
 
 void OwnerLog::SampleCommitIndex(Time now) {
   if (now < sample_time_ + context_.settings.ack_timeout / 2) return;
   sample_time_ = now;
-  older_commit_sample_ = std::exchange(newer_commit_sample_, commit_index_);
+  older_commit_sample_ =
+      std::exchange(newer_commit_sample_, std::max(newer_commit_sample_, commit_index_));
 }
 
 LogIndex OwnerLog::AppendEntry(Bytes record) {
@@ -200,6 +202,8 @@ OutgoingStream* OwnerLog::FindStream(store::ReplicaId follower) const {
 void OwnerLog::RefreshBuddyState(Time now) {
   has_buddy_ = GetProtection(now) == Protection::kProtected &&
                (!is_learner_proposed_ || learner_->GetProtection(now) == Protection::kProtected);
+  // Late commits arrive in a burst, which overstates the buddy's rate. See CanAdmit().
+  if (!has_buddy_) older_commit_sample_ = newer_commit_sample_ = last_index_;
 }
 
 }  // namespace shardnat::replication
