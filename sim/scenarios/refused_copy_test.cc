@@ -32,7 +32,7 @@ Options UseShortQueue() {
   return options;
 }
 
-void OverfillQueueOfIsolatedOwner(OwnershipScenario& sim, Duration duration = 150ms) {
+void OverfillQueueOfIsolatedOwner(OwnershipScenario& sim, Duration duration = 300ms) {
   sim.CutLinks({kShardA}, {kAllShards});
   for (int count = 0; count < duration / 1ms; ++count) {
     OpenFlows(sim);
@@ -48,21 +48,19 @@ TEST(RefusedCopyTest, OwnerWithAFullQueueCountsEveryPacket) {
 }
 
 TEST(RefusedCopyTest, OwnerWithAFullQueueCrashes) {
-  OwnershipScenario sim(UseShortQueue());
-  OverfillQueueOfIsolatedOwner(sim);
-  sim.cluster().CrashNode(kShardA);
-  ExpectNoExcess(sim);
-  // The new owner admits as many of the dropped packets as fit in its own queue.
-  EXPECT_GT(std::ranges::count(sim.traffic().flows(), true, &Flow::is_established), 300);
-}
-
-// The takeover comes too late for most of the routers' copies to be admitted.
-TEST(RefusedCopyTest, OwnerWithAFullQueueCrashesAfterALongIsolation) {
-  OwnershipScenario sim(UseShortQueue());
-  OverfillQueueOfIsolatedOwner(sim, 300ms);
-  sim.cluster().CrashNode(kShardA);
-  ExpectNoExcess(sim);
-  EXPECT_TRUE(sim.ConnectFlow(sim.MakeFlowSpec()).is_established);
+  constexpr int kRecentFlowCount = 80 * kHostCount;  // Those of the last 80 ms.
+  for (const Duration isolation : {150ms, 300ms}) {
+    OwnershipScenario sim(UseShortQueue());
+    OverfillQueueOfIsolatedOwner(sim, isolation);
+    sim.cluster().CrashNode(kShardA);
+    ExpectNoExcess(sim);
+    // The new owner admits as many of the dropped packets as fit in its own queue.
+    const auto& flows = sim.traffic().flows();
+    EXPECT_GT(std::ranges::count(flows.end() - kRecentFlowCount, flows.end(), true,
+                                 &Flow::is_established),
+              300);
+    EXPECT_TRUE(sim.ConnectFlow(sim.MakeFlowSpec()).is_established);
+  }
 }
 
 TEST(RefusedCopyTest, DeposedOwnerHasNotNoticedTheReplay) {

@@ -79,6 +79,12 @@ void Admission::AdmitPacket(Time now, const TransitPacket& packet) {
   if (!cause.is_transient && (is_retrying_ || !throttle_.IsActive())) {
     return RefuseAfterBarrier(now, packet, cause.reason);
   }
+  // The tenant's oldest packet has the least time left for a commit.
+  if (!queues_.HasRoomFor(packet) && queues_.GetCount(GetQueueKey(tenant)) > 0) {
+    queues_.PopPacket(GetQueueKey(tenant), [&](const TransitPacket& oldest) {
+      refusals_.AbandonPacket(now, oldest, cause.reason, Drop::kWaitQueueFull);
+    });
+  }
   if (!queues_.PushPacket(now, GetQueueKey(tenant), packet)) {
     refusals_.AbandonPacket(now, packet, cause.reason, Drop::kWaitQueueFull);
     return;
