@@ -81,15 +81,20 @@ absl::StatusOr<std::string> FindInterfaceOfAddress(Ipv4Address address) {
 }
 
 // Netlink has the same counter, but would wait for every reconfiguration of the machine's network.
-uint64_t ReadTransmitDropCount(const std::string& name) {
+std::map<std::string, uint64_t> ReadTransmitDropCounts() {
   constexpr size_t kTransmitDropColumn = 12;
+  std::map<std::string, uint64_t> counts;
   std::ifstream file("/proc/thread-self/net/dev");
   for (std::string line; std::getline(file, line);) {
     const std::vector<std::string> columns = absl::StrSplit(line, ' ', absl::SkipEmpty());
-    if (columns.at(0) == name + ":") return std::stoull(columns.at(kTransmitDropColumn));
+    if (const std::string& label = columns.at(0); label.ends_with(':')) {
+      counts[label.substr(0, label.size() - 1)] = std::stoull(columns.at(kTransmitDropColumn));
+    }
   }
-  return 0;
+  return counts;
 }
+
+uint64_t ReadTransmitDropCount(const std::string& name) { return ReadTransmitDropCounts()[name]; }
 
 absl::StatusOr<NetworkInterface> NetworkInterface::Open(const std::string& name) {
   RETURN_IF_ERROR(ValidateInterfaceName(name));

@@ -3,6 +3,7 @@
 #include <net/if.h>
 
 #include <array>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -34,6 +35,8 @@ absl::StatusOr<std::string> FindInterfaceOfAddress(Ipv4Address address);
 // Returns the packets that the interface `name` of the current network namespace has dropped
 // instead of sending them, or 0 if it does not exist.
 uint64_t ReadTransmitDropCount(const std::string& name);
+// The same for every interface, by name.
+std::map<std::string, uint64_t> ReadTransmitDropCounts();
 
 // Configures one interface of the network namespace in which it was opened. Changes need
 // CAP_NET_ADMIN.

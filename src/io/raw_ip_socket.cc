@@ -24,6 +24,11 @@ absl::StatusOr<RawIpSocket> RawIpSocket::Open(int buffer_bytes) {
       setsockopt(descriptor.Get(), SOL_SOCKET, SO_SNDBUFFORCE, &buffer_bytes, sizeof(buffer_bytes)),
       "cannot set the raw IP socket's buffer to {} bytes, which needs CAP_NET_ADMIN",
       buffer_bytes));
+  // Otherwise a drop in the qdisc is reported as success.
+  const int is_enabled = 1;
+  RETURN_IF_ERROR(os::CheckSystemCall(
+      setsockopt(descriptor.Get(), SOL_IP, IP_RECVERR, &is_enabled, sizeof(is_enabled)),
+      "cannot enable IP_RECVERR on the raw IP socket"));
   return RawIpSocket(std::move(descriptor));
 }
 

@@ -91,6 +91,7 @@ absl::Status HostServer::StartAgent() {
       Random::CreateFromEntropy(), worker->GetSender(), GetEventSink(), vm_switch);
   ASSIGN_OR_RETURN(devices_, OpenDevices(changes_.ApplyTo(config.vms), /*required_vms=*/{}));
   inherited_descriptors_.clear();
+  device_drops_.SetDevices(devices_);
   StoreDescriptors();
   RETURN_IF_ERROR(vm_switch.SetVms(devices_, *agent));
   return StartWorker(0, std::move(agent));
@@ -221,6 +222,7 @@ absl::Status HostServer::ApplyVms(const std::vector<config::VmConfig>& vms,
   }));
   // Closing a device is slow, so the last reference is dropped here and not on the worker.
   if (status.ok()) devices_ = std::move(devices);
+  device_drops_.SetDevices(devices_);
   StoreDescriptors();
   return status;
 }

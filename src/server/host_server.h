@@ -12,6 +12,7 @@
 #include "host/host_agent.h"
 #include "io/descriptor_store.h"
 #include "server/connection_memory.h"
+#include "server/device_drop_counter.h"
 #include "server/node_server.h"
 #include "server/send_clock.h"
 #include "server/vm_devices.h"
@@ -46,6 +47,10 @@ class HostServer final : public CoreServer<host::HostAgent, config::HostConfig> 
   void StartDescriptorStore();
   absl::Status CheckStateDirectory() const;
   void RunMaintenance() override;
+  absl::Status AddDeviceDropCounters(CounterMap& total) const override {
+    total["device_queue_full"] += device_drops_.ReadTotal();
+    return absl::OkStatus();
+  }
   absl::StatusOr<config::NodeSettings> ApplyConfig(const config::Source& source) override;
 
   // These need `mutex_`. Only a VM in `required_vms` fails the call if its device cannot be
@@ -66,6 +71,7 @@ class HostServer final : public CoreServer<host::HostAgent, config::HostConfig> 
   config::VmChanges changes_;
   std::atomic<bool> has_unsaved_changes_ = false;
   VmDeviceMap devices_;
+  mutable DeviceDropCounter device_drops_;
 };
 
 }  // namespace shardnat::server
