@@ -1,5 +1,7 @@
 // A router, or some of its links, is slow or lossy but not dead.
 
+#include <gtest/gtest-spi.h>
+
 #include <set>
 
 #include "sim/scenarios/scenario.h"
@@ -147,17 +149,28 @@ TEST(SlowRouterTest, StartingRouterHoldsRepliesUntilItHasEveryRoute) {
   EXPECT_GT(sim.cluster().GetCounter(kRouter, "router.frames_held"), 0);
 }
 
-// Copies and probes must not keep the link saturated.
-TEST(SlowRouterTest, OnlyRouterOfAHostRecoversFromBriefCongestion) {
+// Returns the disrupted seconds from 4 to 10 s after a delay of 2 s has ended.
+double MeasureDisruptionAfterCongestion(int bytes_per_second) {
   SlowRouterScenario sim(MakeOptions(2, /*has_single_homed_hosts=*/true));
-  sim.network().LimitRate(SelectLinks({kAllShards}), MakeBottleneck(2'500'000));
+  sim.network().LimitRate(SelectLinks({kAllShards}), MakeBottleneck(bytes_per_second));
   EXPECT_EQ(ToSeconds(sim.MeasureDisruption(1s)), 0);
   const auto rule =
       sim.network().ImpairMessages(SelectLinks({kAllShards, kAllRouters}), {.delay = 200ms});
   sim.MeasureDisruption(2s);
   sim.network().RemoveRule(rule);
   sim.MeasureDisruption(4s);
-  EXPECT_EQ(ToSeconds(sim.MeasureDisruption(6s)), 0);
+  return ToSeconds(sim.MeasureDisruption(6s));
+}
+
+// Copies and probes must not keep the link saturated.
+TEST(SlowRouterTest, OnlyRouterOfAHostRecoversFromBriefCongestion) {
+  EXPECT_EQ(MeasureDisruptionAfterCongestion(2'500'000), 0);
+}
+
+// A known issue: on a slower link they do, for about 6 s.
+TEST(SlowRouterTest, OnlyRouterOfAHostRecoversOnASlowLink) {
+  const double disrupted_seconds = MeasureDisruptionAfterCongestion(1'500'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(disrupted_seconds, 0), "disrupted_seconds");
 }
 
 TEST(SlowRouterTest, SlowPathsAreUsedIfNoneIsHealthy) {
