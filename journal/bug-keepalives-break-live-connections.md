@@ -34,6 +34,10 @@ A model tester of the fix found two more mistakes in the agent. It took any RST 
 in the VM, and 10 of 10 live connections failed. Both numbers must now be near the tracked ones. And an ACK that a shaper had delayed by 1 ms overruled
 a server's RST. That now takes a later acknowledgment number, or segments from both sides.
 
+A model reviewer added that a stale segment could teach the agent the numbers of its own RST, so those must be confirmed by the server.
+After a rollback to 0.5.0 and a second upgrade, the file reported 20 of 20 reused tuples as closed. A file that is 30 s old is now cleared.
+A briefer rollback that keeps the runtime directory still has that effect, because 0.5.0 leaves no reliable trace of its run.
+
 ## Cost
 
 - The agent looks up every TCP packet, in a table of 16 MiB. The effect on throughput was not measured.

@@ -257,20 +257,26 @@ TEST(CheckpointTest, PacketOfAnOverdueSessionCountsAfterTheNextCrash) {
 }
 
 TEST(CheckpointTest, ReplayedResetDoesNotCloseATupleWhoseReuseWasForgotten) {
-  OwnershipScenario sim(GetOptions());
-  RawFlow flow(sim, MakeFixedPortSpec(sim, Protocol::kTcp));
-  sim.RunFor(100ms);
-  sim.cluster().CrashNode(kShardA);
-  sim.RunFor(200ms);
-  constexpr uint32_t kOldSequence = 900'000'000;
-  for (const packet::PacketSpec& spec :
-       {packet::PacketSpec{.sequence = kOldSequence, .ack = kOldSequence},
-        {.tcp_flags = kRst, .sequence = kOldSequence}}) {
-    SendCopyBehindHost(sim, Node::Host(0), sim.GetVm().id, flow.BuildPacket(Side::kVm, spec));
+  for (const bool is_from_vm : {true, false}) {
+    OwnershipScenario sim(GetOptions());
+    RawFlow flow(sim, MakeFixedPortSpec(sim, Protocol::kTcp));
+    sim.RunFor(100ms);
+    sim.cluster().CrashNode(kShardA);
+    sim.RunFor(200ms);
+    constexpr uint32_t kOldSequence = 900'000'000;
+    for (const packet::PacketSpec& spec :
+         {packet::PacketSpec{.sequence = kOldSequence, .ack = kOldSequence},
+          {.tcp_flags = kRst, .sequence = kOldSequence}}) {
+      if (is_from_vm) {
+        flow.ExchangePacket(Side::kVm, spec);
+      } else {
+        SendCopyBehindHost(sim, Node::Host(0), sim.GetVm().id, flow.BuildPacket(Side::kVm, spec));
+        sim.traffic().TakeRawPackets();
+      }
+    }
+    sim.RunFor(2 * kClosedTimeout);
+    EXPECT_TRUE(flow.IsTranslated(Side::kServer, {.sequence = 1, .ack = 1}));
   }
-  sim.traffic().TakeRawPackets();
-  sim.RunFor(2 * kClosedTimeout);
-  EXPECT_TRUE(flow.IsTranslated(Side::kServer, {.sequence = 1, .ack = 1}));
 }
 
 }  // namespace

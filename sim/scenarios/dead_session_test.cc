@@ -116,6 +116,7 @@ TEST(DeadSessionTest, ReportOfACloseThatASegmentHasCrossedEndsNoSession) {
   };
   ASSERT_TRUE(sim.RunUntil(is_sent, 10s, 10ms));
   sim.RunFor(10ms);
+  ASSERT_GT(sim.network().GetMatchCount(rule), 0);
   EXPECT_TRUE(flow.IsTranslated(Side::kVm, {.sequence = 1, .ack = 1}));
   sim.network().RemoveRule(rule);
   sim.RunFor(1min);

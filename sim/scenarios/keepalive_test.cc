@@ -208,7 +208,8 @@ TEST(KeepaliveTest, ConnectionThatClosedUnnoticedEndsAfterAMove) {
   TakeOver(sim);
   sim.cluster().MoveVm(sim.GetVm(), Node::Host(1));
   sim.RunFor(1min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(CountSessions(sim), 1), "CountSessions");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(CountSessions(sim), 1), "Which is: 5\n");
+  sim.AuditAllFlows();
 }
 
 TEST(KeepaliveTest, AnyLaterSegmentCancelsAReportedClose) {

@@ -1,7 +1,9 @@
 #include "fastpath/slice_writer.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "fastpath/index_pool.h"
 #include "fastpath/index_writer.h"
 #include "fastpath/table_reader.h"
 
@@ -32,6 +34,15 @@ TEST_F(SliceWriterTest, SessionsThatFillTheIndexDisplaceNoAddress) {
   }
   const SliceWriter slice(tables_, SliceId{1}, kPrefix);
   EXPECT_EQ(CountAddresses(SliceId{1}), kPrefix.GetAddressCount());
+}
+
+// A known issue: a CPU that has matched the removed session may still write to its entry.
+TEST(IndexPoolTest, FreedEntryIsNotReusedAtOnce) {
+  IndexPool pool(/*table_size=*/16, /*worker_index=*/0, /*worker_count=*/1);
+  const uint32_t freed_index = pool.TakeIndex().value();
+  pool.FreeIndex(freed_index);
+  const uint32_t next_index = pool.TakeIndex().value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(next_index, freed_index), "0 vs 0");
 }
 
 TEST_F(SliceWriterTest, AddressesBelongToTheSliceWithTheGreatestId) {

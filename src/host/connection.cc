@@ -32,7 +32,7 @@ void Connection::TrackOutbound(Time now, const packet::PacketView& segment) {
   // Behind a NAT in the VM, a stale socket can share the tuple of an open connection.
   const bool is_of_other_socket =
       handshake_state_ == ConnectionState::kOpen && !segment.HasTcpFlag(tcp::kSyn) &&
-      !IsNear(segment.GetTcpSequence(), sent_end_) && !IsNear(segment.GetTcpAck(), vm_ack_);
+      !(IsNear(segment.GetTcpSequence(), sent_end_) && IsNear(segment.GetTcpAck(), vm_ack_));
   if (is_of_other_socket && !IsClosed()) return;
   if (is_of_other_socket || segment.HasTcpFlag(tcp::kSyn) ||
       handshake_state_ == ConnectionState::kUnknown) {
@@ -67,7 +67,8 @@ void Connection::TrackOutbound(Time now, const packet::PacketView& segment) {
 }
 
 void Connection::TrackOutboundReset(const packet::PacketView& reset) {
-  if (handshake_state_ == ConnectionState::kUnknown) return;
+  // Unconfirmed numbers may be those of a stale socket.
+  if (handshake_state_ != ConnectionState::kOpening && !is_confirmed_) return;
   const uint32_t sequence = reset.GetTcpSequence();
   if (reset.HasTcpFlag(tcp::kAck)) {
     // A socket that aborts sets ACK. Its sequence number may follow data that no agent has seen.
@@ -107,7 +108,7 @@ void Connection::TrackInbound(Time now, const packet::PacketView& segment) {
   }
   if (is_ack_current) {
     remote_ack_ = segment.GetTcpAck();
-    has_remote_sent_since_reset_ = true;
+    is_confirmed_ = has_remote_sent_since_reset_ = true;
     RevertIgnoredReset();
   }
   if (end == segment.GetTcpSequence()) return;

@@ -37,8 +37,9 @@ class Connection {
   uint32_t inbound_reset_time_us_ = 0;
   packet::ConnectionState handshake_state_ = packet::ConnectionState::kUnknown;  // Never kClosed.
   bool has_sent_fin_ : 1 = false;
-  bool is_aborted_ : 1 = false;  // By the VM.
-  bool has_gap_ : 1 = false;     // The VM may have rejected some data before `delivered_end_`.
+  bool is_confirmed_ : 1 = false;  // The remote endpoint has acknowledged a tracked number.
+  bool is_aborted_ : 1 = false;    // By the VM.
+  bool has_gap_ : 1 = false;       // The VM may have rejected some data before `delivered_end_`.
   bool is_reset_by_remote_ : 1 = false;
   bool has_vm_sent_since_reset_ : 1 = false;
   bool has_remote_sent_since_reset_ : 1 = false;

@@ -148,11 +148,18 @@ TEST_F(ProbeResponderTest, StaleSocketOnTheSameTupleClosesNothing) {
   SendFromVm(tcp::kRst | tcp::kAck, kStaleNumber, kStaleNumber);
   EXPECT_EQ(QueryState(), kUnknown);
   SendFromVm(tcp::kAck, 100, 500);
+  SendToVm(tcp::kAck, 500, 100);
   SendFromVm(kFinAck, kStaleNumber, kStaleNumber);
   SendFromVm(tcp::kRst | tcp::kAck, kStaleNumber + 1, kStaleNumber);
   EXPECT_EQ(QueryState(), kOpen);
   SendToVm(tcp::kRst, 500, 0);
   EXPECT_EQ(QueryState(), kClosed);
+}
+
+TEST_F(ProbeResponderTest, ResetAtNumbersThatNoServerHasConfirmedClosesNothing) {
+  SendFromVm(tcp::kAck, 100, 500);
+  for (const uint8_t ack_flag : {uint8_t{0}, tcp::kAck}) SendFromVm(tcp::kRst | ack_flag, 100, 500);
+  EXPECT_EQ(QueryState(), kOpen);
 }
 
 TEST_F(ProbeResponderTest, BareResetThatTheServerIgnoresClosesNothing) {
@@ -167,6 +174,7 @@ TEST_F(ProbeResponderTest, BareResetThatTheServerIgnoresClosesNothing) {
 
 TEST_F(ProbeResponderTest, AbortAfterUnseenDataClosesAndTheRejectionOfASynDoesNot) {
   SendFromVm(tcp::kAck, 100, 500);
+  SendToVm(tcp::kAck, 500, 100);
   SendFromVm(tcp::kRst | tcp::kAck, 0, 7001);
   EXPECT_EQ(QueryState(), kOpen);
   SendFromVm(tcp::kRst | tcp::kAck, 300, 500);

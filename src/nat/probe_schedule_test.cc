@@ -73,6 +73,9 @@ TEST_F(ProbeScheduleTest, AnswerCountsOnlyForTheLastProbeAndIfNoSegmentHasCrosse
   EXPECT_FALSE(report_close(first_probe_id));
   ASSERT_EQ(CollectProbes(6s, 1h).size(), 1);
   EXPECT_FALSE(report_close(first_probe_id));
+  owner_.tracker().TrackPacket(now_, session, packet::ParsePacket(ack_), Direction::kInbound);
+  EXPECT_FALSE(report_close(owner_.last_probe_id));
+  ASSERT_EQ(CollectProbes(6s, 1h).size(), 1);
   EXPECT_TRUE(report_close(owner_.last_probe_id));
 }
 

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <cstdlib>
 #include <string_view>
 
@@ -12,8 +13,8 @@
 
 namespace shardnat::server {
 
-absl::StatusOr<std::shared_ptr<ConnectionMemory>> MapConnectionMemory(
-    const std::string& node_name) {
+absl::StatusOr<std::shared_ptr<ConnectionMemory>> MapConnectionMemory(const std::string& node_name,
+                                                                      Time now) {
   const char* variable = std::getenv("RUNTIME_DIRECTORY");
   if (variable == nullptr) return std::make_shared<ConnectionMemory>();
   const std::string_view directories = variable;  // Separated by colons.
@@ -29,8 +30,11 @@ absl::StatusOr<std::shared_ptr<ConnectionMemory>> MapConnectionMemory(
   void* memory =
       mmap(nullptr, kSize, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE, file.Get(), 0);
   RETURN_IF_ERROR(os::CheckSystemCall(memory == MAP_FAILED ? -1 : 0, "cannot map {}", path));
-  return std::shared_ptr<ConnectionMemory>(static_cast<ConnectionMemory*>(memory),
-                                           [](void* mapping) { munmap(mapping, kSize); });
+  auto* entries = static_cast<ConnectionMemory*>(memory);
+  const auto newest =
+      std::ranges::max_element(*entries, {}, &host::ConnectionTable::Entry::last_use_ns);
+  if (now - Time(Duration(newest->last_use_ns)) > kMaxConnectionMemoryAge) entries->fill({});
+  return std::shared_ptr<ConnectionMemory>(entries, [](void* mapping) { munmap(mapping, kSize); });
 }
 
 }  // namespace shardnat::server

@@ -68,7 +68,7 @@ absl::Status HostServer::StartAgent() {
   configured_vms_ = config.vms;
   send_clock_.emplace(config.send_clock_file, os::ReadClock(),
                       std::chrono::system_clock::now().time_since_epoch());
-  ASSIGN_OR_RETURN(connection_memory_, MapConnectionMemory(config.node.name));
+  ASSIGN_OR_RETURN(connection_memory_, MapConnectionMemory(config.node.name, os::ReadClock()));
   StartDescriptorStore();
   RunMaintenance();
 
