@@ -40,9 +40,9 @@ TEST(SessionLifetimeTest, FlowLivesForTwoIdleHoursAndIsResetAfterTheTimeout) {
   Scenario sim(GetLongRunOptions());
   const Flow& survivor = sim.ConnectFlow({sim.GetVm()});
   const Flow& expired = sim.ConnectFlow({sim.GetVm()});
-  sim.RunFor(7200s);
+  sim.RunFor(7200s + 874s);  // Linux's default keepalive at its latest.
   EXPECT_TRUE(sim.AuditFlow(survivor));
-  sim.RunFor(250s);
+  sim.RunFor(336s);
   EXPECT_FALSE(sim.ProbeFlow(expired, Side::kVm));
   EXPECT_EQ(expired.gateway_reset_count, 1);
 }

@@ -125,7 +125,7 @@ TEST_F(SessionReplicaTest, EachStateHasItsTimeout) {
     TrackPacket(flow, Direction::kInbound, tcp_flags);
     return flow;
   };
-  ExpectExpiryAfter(open_answered_flow(Protocol::kTcp, 443, kSyn | kAck), 7440s);
+  ExpectExpiryAfter(open_answered_flow(Protocol::kTcp, 443, kSyn | kAck), 8400s);
   ExpectExpiryAfter(open_answered_flow(Protocol::kTcp, 443, kRst | kAck), 10s);
   ExpectExpiryAfter(open_answered_flow(Protocol::kUdp, 443, 0), 300s);
   ExpectExpiryAfter(open_answered_flow(Protocol::kUdp, 53, 0), 10s);
@@ -279,7 +279,7 @@ TEST_F(SessionReplicaTest, OpeningSessionBecomesEstablishedOnlyIfHandshakeMayBeU
   const FlowKey uncertain = OpenFlow();
   CrashOwner(Inheritance::kLagging);
   CrashOwner();
-  ExpectExpiryAfter(uncertain, 7440s);
+  ExpectExpiryAfter(uncertain, 8400s);
 }
 
 TEST_F(SessionReplicaTest, UncommittedChangesBecomeUnconfirmedUntilCommitOrProof) {

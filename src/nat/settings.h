@@ -15,7 +15,8 @@ inline constexpr Duration kMaxTimeout = 24h * 30;
 inline constexpr uint8_t kMinSlicePrefixLength = 20;
 
 struct IdleTimeouts {
-  Duration tcp_established = 7440s;  // Also half-closed.
+  // Also half-closed. Linux's default keepalive is due after 7,200 s, and up to 874 s late.
+  Duration tcp_established = 8400s;
   Duration tcp_opening = 60s;
   Duration tcp_closed = 10s;
   Duration udp = 300s;
