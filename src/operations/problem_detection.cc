@@ -41,6 +41,8 @@ constexpr auto kNodeRules = std::to_array<NodeRule>({
      "no working link to a router; slices cannot be served there"},
     {"shard_no_uplink", "shard-", kWarning, "has_uplink", false,
      "no uplink{}; slices depend on other shards", "uplink_problem"},
+    {"shard_lossy_uplink", "shard-", kWarning, "has_lossy_uplink", true,
+     "the uplink loses or delays pings; slices prefer other shards"},
     {"router_not_ready", "router-", kWarning, "ready", false,
      "no route to a shard, or shutting down; traffic depends on other routers"},
     {"router_routes_pending", "router-", kWarning, "routes_pending", true,

@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "fastpath/shard_writer.h"
 #include "fastpath/table_reader.h"
+#include "shard/uplink_monitor.h"
 #include "tunnel/keys.h"
 #include "wire/records.h"
 
@@ -148,8 +149,9 @@ Time DataPath::Poll(Time now, InputState input_state, Time oldest_held_arrival) 
 
 replication::Health DataPath::GetOutputHealth() const {
   using replication::Health;
-  if (!uplink_status_.ok()) return Health::kUnusable;
-  return hosts_.monitor().AreMostHostsRelayed(now_) ? Health::kImpaired : Health::kHealthy;
+  if (!UplinkMonitor::IsUsable(uplink_status_)) return Health::kUnusable;
+  return !uplink_status_.ok() || hosts_.monitor().AreMostHostsRelayed(now_) ? Health::kImpaired
+                                                                            : Health::kHealthy;
 }
 
 void DataPath::AddToStatus(ShardStatus& status) const {

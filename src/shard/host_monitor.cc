@@ -54,7 +54,11 @@ void HostMonitor::HandleEcho(Time now, Endpoint endpoint, std::optional<ShardId>
   const auto entry = hosts_.find(endpoint);
   if (entry == hosts_.end()) return;
   Host& host = entry->second;
-  if (relay && relay != host.relay && host.unanswered_count <= kSearchThreshold) return;
+  (relay ? host.has_relayed_echo : host.has_direct_echo) = true;
+  const bool is_lossy = host.avoidable_losses.IsLossy();
+  const bool is_better_path =
+      relay ? host.unanswered_count > kSearchThreshold || (is_lossy && !host.relay) : !is_lossy;
+  if (relay != host.relay && !is_better_path) return;
   host.unanswered_count = 0;
   SelectPath(now, endpoint, relay, /*is_dead=*/false);
   ScheduleProbe(endpoint, host);
@@ -67,8 +71,18 @@ void HostMonitor::Poll(Time now) {
   SHARDNAT_CHECK(schedule_.size() == hosts_.size());
 }
 
+void HostMonitor::RecordProbeResult(Host& host) {
+  host.direct_losses.RecordProbe(!host.has_direct_echo);
+  if (host.has_direct_echo && host.compared_relay && !host.has_relayed_echo) {
+    host.avoidable_losses = {};
+  } else if (host.has_direct_echo || host.has_relayed_echo) {
+    host.avoidable_losses.RecordProbe(!host.has_direct_echo);
+  }
+}
+
 void HostMonitor::ProbeHost(Time now, Endpoint endpoint) {
   Host& host = hosts_.at(endpoint);
+  RecordProbeResult(host);
   const std::optional<VmId> delivered_vm = std::exchange(host.next_vm, std::nullopt);
   host.probed_vm = delivered_vm.value_or(host.probed_vm);
   host.last_probe_time = now;
@@ -85,9 +99,18 @@ void HostMonitor::ProbeHost(Time now, Endpoint endpoint) {
     host.unanswered_count = kDeadThreshold;
     SelectPath(now, endpoint, std::nullopt, /*is_dead=*/true);
   }
-  if (host.relay) handler_.SendProbe(now, endpoint, host.probed_vm, host.relay);
-  for (int index = 0; index < kCandidateCount && host.unanswered_count > kSearchThreshold;
-       ++index) {
+  // After a loss, a probe through a relay shows whether that path is better.
+  std::optional<ShardId> relay = host.relay;
+  const bool is_searching = host.unanswered_count > kSearchThreshold;
+  if (!relay && !is_searching && delivered_vm && host.direct_losses.HasRecentLoss()) {
+    relay = host.compared_relay && host.has_relayed_echo
+                ? host.compared_relay
+                : handler_.FindNextRelay(host.compared_relay.value_or(self_));
+  }
+  host.has_direct_echo = host.has_relayed_echo = false;
+  host.compared_relay = relay;
+  if (relay) handler_.SendProbe(now, endpoint, host.probed_vm, relay);
+  for (int index = 0; index < kCandidateCount && is_searching; ++index) {
     const std::optional<ShardId> candidate = handler_.FindNextRelay(host.last_candidate);
     if (!candidate) break;
     host.last_candidate = *candidate;

@@ -8,11 +8,12 @@
 #include "absl/container/flat_hash_map.h"
 #include "base/address.h"
 #include "base/time.h"
+#include "shard/loss_detector.h"
 #include "tunnel/format.h"
 
 namespace shardnat::shard {
 
-// A host that does not answer a worker's direct probes.
+// A host that answers none or only some of a worker's direct probes.
 struct SilentHost {
   Endpoint endpoint;
   std::optional<ShardId> relay;  // Nothing if it does not answer through another shard either.
@@ -66,9 +67,17 @@ class HostMonitor {
     std::optional<ShardId> relay;
     ShardId last_candidate{};
     bool is_dead = false;
+    // Of the last probe.
+    bool has_direct_echo = true;
+    bool has_relayed_echo = false;
+    std::optional<ShardId> compared_relay;
+    LossDetector direct_losses;
+    // Only the losses that a relay avoided, so that a fault of the host itself does not count.
+    LossDetector avoidable_losses;
   };
 
   Host& FindOrAddHost(Time now, const tunnel::AttachmentId& attachment);
+  static void RecordProbeResult(Host& host);
   void ProbeHost(Time now, Endpoint endpoint);
   void SelectPath(Time now, Endpoint endpoint, std::optional<ShardId> relay, bool is_dead);
   void UpdateMajority(Time now);

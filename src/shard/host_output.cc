@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "base/mix_bits.h"
 #include "wire/records.h"
 
 namespace shardnat::shard {
@@ -20,6 +21,9 @@ struct PathProbe {
   ShardId origin{};
   ShardId relay{};  // `origin` on the direct path.
 };
+
+// One probe in this many is as large as a delivery, so that a path with too small an MTU is lossy.
+constexpr uint64_t kLargeProbePeriod = 4;
 
 void AppendBytes(Bytes bytes, tunnel::Buffer& buffer) {
   buffer.insert(buffer.end(), bytes.begin(), bytes.end());
@@ -94,8 +98,14 @@ bool HostOutput::SendProbe(Time now, Endpoint host, VmId vm, std::optional<Shard
   const fastpath::Settings& settings = shard_.settings;
   const PathProbe probe{fastpath::ToNanoseconds(now), settings.incarnation_low_bits, settings.shard,
                         relay.value_or(settings.shard)};
+  tunnel::Buffer body;
+  AppendBytes(wire::EncodeRecord(probe), body);
+  // The probes of one time have one size on all paths. The echo or a relay adds the VM's address.
+  if (MixBits(probe.send_time_ns + host.address.value) % kLargeProbePeriod == 0) {
+    body.resize(settings.tunnel_mtu - sizeof(Ipv4Address));
+  }
   // The echo keeps the slice, which only selects the worker.
-  SendOnPath(now, location, MessageType::kPathProbe, wire::EncodeRecord(probe),
+  SendOnPath(now, location, MessageType::kPathProbe, body,
              {.slice = static_cast<SliceId>(worker_index_)}, relay);
   return true;
 }

@@ -1,9 +1,8 @@
 #pragma once
 
-#include <utility>
-
 #include "absl/status/status.h"
 #include "base/time.h"
+#include "shard/loss_detector.h"
 
 namespace shardnat::shard {
 
@@ -18,16 +17,29 @@ class UplinkMonitor {
 
   // `result` is OK if the probe was answered. Returns whether status() has changed.
   bool RecordProbe(const absl::Status& result) {
+    const absl::Status previous_status = status();
+    losses_.RecordProbe(!result.ok());
     contrary_count_ = result.ok() == status_.ok() ? 0 : contrary_count_ + 1;
-    if (contrary_count_ > 0 && contrary_count_ < kThreshold) return false;
-    contrary_count_ = 0;
-    return std::exchange(status_, result) != result;
+    if (contrary_count_ == 0 || contrary_count_ == kThreshold) {
+      contrary_count_ = 0;
+      status_ = result;
+    }
+    return status() != previous_status;
   }
-  const absl::Status& status() const { return status_; }
+  absl::Status status() const {
+    return status_.ok() && losses_.IsLossy()
+               ? absl::DataLossError("the uplink loses or delays ICMP echo requests")
+               : status_;
+  }
+  // Whether an uplink with this status() carries packets, although it may lose some.
+  static bool IsUsable(const absl::Status& status) {
+    return status.ok() || absl::IsDataLoss(status);
+  }
 
  private:
   static constexpr int kThreshold = 5;
 
+  LossDetector losses_;
   absl::Status status_;
   int contrary_count_ = 0;  // Consecutive results that contradict `status_`.
 };

@@ -10,6 +10,7 @@
 #include "admin/json.h"
 #include "base/status.h"
 #include "os/clock.h"
+#include "shard/uplink_monitor.h"
 #include "store/queries.h"
 
 namespace shardnat::admin {
@@ -129,6 +130,7 @@ absl::StatusOr<json> BuildReport(server::ShardServer& node) {
                           {"flow_log_records_lost", flow_log.lost_record_count},
                           {"ipfix_records_exported", flow_log.exported_record_count},
                           {"ipfix_messages_dropped", flow_log.dropped_ipfix_message_count}});
+  const bool has_uplink = shard::UplinkMonitor::IsUsable(status.uplink);
   const ShardId id = node.GetConfig().core.id;
   const store::Membership membership = GetMembership(*state, id);
   size_t cluster_slice_count = 0;
@@ -141,14 +143,15 @@ absl::StatusOr<json> BuildReport(server::ShardServer& node) {
   const bool uses_bgp_fabric = node.GetConfig().core.slice_addresses.has_value();
   return AddCommonFields(
       node, status,
-      {{"ready", status.has_healthy_router && status.uplink.ok()},
+      {{"ready", status.has_healthy_router && has_uplink},
        {"has_router", status.has_healthy_router},
        {"routers", routers},
        {"routes_pending", node.HasPendingRoutes()},
        {"bgp_fabric", uses_bgp_fabric},
        {"route_propagation_s",
         uses_bgp_fabric ? ToSeconds(node.GetConfig().core.replication.relay_period) : 0.0},
-       {"has_uplink", status.uplink.ok()},
+       {"has_uplink", has_uplink},
+       {"has_lossy_uplink", has_uplink && !status.uplink.ok()},
        {"uplink_problem", ToMessageOrNull(status.uplink)},
        {"relayed_hosts", relayed_hosts},
        {"unreachable_hosts", unreachable_hosts},

@@ -1,0 +1,88 @@
+// Paths from a shard to the internet or to a host that lose packets but are never silent for long.
+
+#include "sim/scenarios/raw_flow.h"
+
+namespace shardnat::sim {
+namespace {
+
+constexpr SliceId kSlice{0};
+constexpr Node kShard = Node::Shard(0);
+constexpr Duration kPacketInterval = 10ms;
+
+// The parameter selects flapping instead of random loss.
+class LossyOutputTest : public testing::TestWithParam<bool> {
+ protected:
+  // Returns how many packets are lost in `duration`, while the path from `shards` to `peer` fails.
+  size_t CountLostPackets(Node shards, Node peer, Duration duration) {
+    const Time start = sim_.now();
+    while (sim_.now() < start + duration) {
+      const Network::RuleId rule = sim_.network().ImpairMessages(
+          {{shards}, {peer}}, {.loss_probability = GetParam() ? 1.0 : 0.3});
+      SendPackets(250ms);
+      sim_.network().RemoveRule(rule);
+      if (GetParam()) SendPackets(100ms);
+    }
+    sim_.RunFor(kPacketInterval);
+    return std::ranges::count_if(sim_.traffic().packets(), [&](const SentPacket& packet) {
+      return packet.send_time >= start && packet.delivery_time == kNever;
+    });
+  }
+  void SendPackets(Duration duration) {
+    for (const Time end = sim_.now() + duration; sim_.now() < end; sim_.RunFor(kPacketInterval)) {
+      for (const Side side : {Side::kVm, Side::kServer}) sim_.traffic().SendPacket(flow_, side);
+    }
+  }
+  bool HasSilentHosts() {
+    const auto& worker = sim_.cluster().GetCore<shard::ShardWorker>(kShard);
+    return !worker.GetStatus(sim_.now()).silent_hosts.empty();
+  }
+
+  Scenario sim_{{.host_count = 3}};
+  const Flow& flow_ =
+      sim_.ConnectFlow(sim_.PlaceOnSlice({sim_.GetVm(1, 0), packet::Protocol::kUdp}, kSlice));
+};
+
+INSTANTIATE_TEST_SUITE_P(Faults, LossyOutputTest, testing::Bool(),
+                         [](const auto& info) { return info.param ? "Flapping" : "RandomLoss"; });
+
+TEST_P(LossyOutputTest, ShardWithALossyUplinkHandsItsSlicesOver) {
+  EXPECT_GT(CountLostPackets(kShard, kUpstream, 3s), 0);
+  EXPECT_EQ(CountLostPackets(kShard, kUpstream, 30s), 0);
+  EXPECT_NE(sim_.GetOwner(kSlice), kShard);
+  EXPECT_TRUE(sim_.WaitForFailback());
+}
+
+TEST_P(LossyOutputTest, HostBehindALossyPathIsReachedThroughAnotherShard) {
+  EXPECT_GT(CountLostPackets(kShard, Node::Host(0), 3s), 0);
+  EXPECT_EQ(CountLostPackets(kShard, Node::Host(0), 30s), 0);
+  EXPECT_TRUE(HasSilentHosts());
+  SendPackets(4s);
+  EXPECT_FALSE(HasSilentHosts());
+}
+
+TEST_P(LossyOutputTest, HostThatIsLossyFromAllShardsMovesNoSlice) {
+  const uint64_t generation = sim_.store().state()->slices.Find(kSlice)->generation;
+  EXPECT_GT(CountLostPackets(kAllShards, Node::Host(0), 30s), 0);
+  EXPECT_EQ(sim_.store().state()->slices.Find(kSlice)->generation, generation);
+}
+
+TEST(OutputMtuTest, HostBehindAPathWithASmallMtuIsReachedThroughAnotherShard) {
+  Scenario sim({.host_count = 3});
+  FlowSpec spec = sim.PlaceOnSlice({sim.GetVm(1, 0), packet::Protocol::kUdp}, kSlice);
+  spec.inside_port = 40'000;
+  RawFlow flow(sim, spec);
+  const auto is_large = [](const Message& message) { return message.datagram.size() > 1300; };
+  sim.network().DropMessages({.from = {kShard}, .to = {Node::Host(0)}, .filter = is_large});
+  const auto count_deliveries = [&](Duration duration) {
+    for (const Time end = sim.now() + duration; sim.now() < end; sim.RunFor(kPacketInterval)) {
+      flow.SendPacket(Side::kServer,
+                      flow.BuildPacket(Side::kServer, {.payload = std::string(1300, 'x')}));
+    }
+    return CollectRawPackets(sim).size();
+  };
+  count_deliveries(5s);
+  EXPECT_EQ(count_deliveries(20s), 20s / kPacketInterval);
+}
+
+}  // namespace
+}  // namespace shardnat::sim
