@@ -82,7 +82,9 @@ VmList ListVms(OperatorClient& client, Duration timeout) {
 
 absl::StatusOr<Endpoint> FetchHostEndpoint(OperatorClient& client, HostId host) {
   ASSIGN_OR_RETURN(const nlohmann::json reply, client.CallNode(ToString(host), {"/v1/underlay"}));
-  return ParseEndpoint(reply.value("listen", ""));
+  ASSIGN_OR_RETURN(const Endpoint endpoint, ParseEndpoint(reply.value("listen", "")));
+  RETURN_IF_ERROR(client.GetConfig().CheckTunnelAddress(ToString(host), endpoint.address));
+  return endpoint;
 }
 
 absl::Status SendAttachment(OperatorClient& client, const config::VmConfig& vm,

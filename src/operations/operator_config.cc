@@ -19,8 +19,21 @@ void ReadToken(config::TomlReader& reader, const std::string& key, std::string& 
 }  // namespace
 
 admin::Credentials OperatorConfig::GetCredentials(const std::string& node) const {
-  return {ParseHostId(node).ok() ? host_admin_token : admin_token,
+  const std::string& shared_token = ParseHostId(node).ok() ? host_admin_token : admin_token;
+  return {node_tokens.contains(node) ? node_tokens.at(node) : shared_token,
           nodes_without_tls.contains(node) ? std::filesystem::path() : admin_ca_file};
+}
+
+absl::Status OperatorConfig::CheckTunnelAddress(const std::string& host,
+                                                Ipv4Address address) const {
+  // Behind a Unix socket, the agent runs on the operator's own machine.
+  const auto expected_address = tunnel_addresses.find(host);
+  if (expected_address == tunnel_addresses.end() || expected_address->second == address)
+    return absl::OkStatus();
+  return MakeFailedPrecondition(
+      "{} reports the tunnel address {}, but operator.toml has {}; if the host is right, set "
+      "tunnel_address in its [[nodes]] entry",
+      host, ToString(address), ToString(expected_address->second));
 }
 
 std::filesystem::path GetOperatorConfigPath(const std::filesystem::path& state_directory) {
@@ -41,6 +54,12 @@ absl::StatusOr<OperatorConfig> LoadOperatorConfig(const config::Source& source) 
     admin::Address address;
     reader.Read(reader.Require(prefix + "id"), name);
     reader.Read(reader.Require(prefix + "admin"), address, admin::ParseAddress);
+    if (reader.HasKey(prefix + "token_file"))
+      ReadToken(reader, prefix + "token_file", config.node_tokens[name]);
+    if (const auto* endpoint = std::get_if<Endpoint>(&address))
+      config.tunnel_addresses[name] = endpoint->address;
+    if (reader.HasKey(prefix + "tunnel_address"))
+      reader.Read(prefix + "tunnel_address", config.tunnel_addresses[name], ParseIpv4Address);
     bool uses_tls = true;
     reader.Read(prefix + "tls", uses_tls);
     if (!uses_tls) config.nodes_without_tls.insert(name);

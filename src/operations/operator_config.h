@@ -20,13 +20,17 @@ struct OperatorConfig {
   etcd::ClientConfig etcd;
   NodeAddresses nodes;  // A shard that is not listed is found through its registration in etcd.
   std::string admin_token;
-  std::string host_admin_token;         // Defaults to `admin_token`.
+  std::string host_admin_token;                    // Defaults to `admin_token`.
+  std::map<std::string, std::string> node_tokens;  // They take precedence over those two.
+  std::map<std::string, Ipv4Address> tunnel_addresses;
   std::filesystem::path admin_ca_file;  // Empty if no node uses TLS.
   std::set<std::string> nodes_without_tls;
   std::filesystem::path cluster_key_file;   // Needed only to sign attachments.
   std::filesystem::path network_namespace;  // From which to connect; empty for the caller's.
 
   admin::Credentials GetCredentials(const std::string& node) const;
+  // Whether an attachment may name the `address` that the untrusted `host` reports as its own.
+  absl::Status CheckTunnelAddress(const std::string& host, Ipv4Address address) const;
 };
 
 std::filesystem::path GetOperatorConfigPath(const std::filesystem::path& state_directory);
