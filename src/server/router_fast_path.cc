@@ -12,7 +12,7 @@ constexpr size_t kMaxRecordsPerRead = 256;
 
 absl::StatusOr<std::unique_ptr<RouterFastPath>> RouterFastPath::Load(
     const config::RouterConfig& config) {
-  std::unique_ptr<RouterFastPath> path(new RouterFastPath);
+  std::unique_ptr<RouterFastPath> path(new RouterFastPath(config));
   if (config.uses_xdp) {
     RETURN_IF_ERROR(path->LoadProgram(config));
   } else {
@@ -37,6 +37,7 @@ absl::Status RouterFastPath::LoadProgram(const config::RouterConfig& config) {
 }
 
 absl::Status RouterFastPath::ConnectWorker(Worker& worker, fabric::Router& core) {
+  RETURN_IF_ERROR(uplink_filter_.AddTransport(worker.GetTransport()));
   if (!kernel_) return absl::OkStatus();
   return worker.AddDatagramInput({.descriptor = kernel_->GetQueue().GetDescriptor(),
                                   .read_datagrams = [this, &core](Time) { return ReadQueue(core); },
@@ -44,6 +45,7 @@ absl::Status RouterFastPath::ConnectWorker(Worker& worker, fabric::Router& core)
 }
 
 absl::Status RouterFastPath::RefreshNextHops(const std::set<Ipv4Address>& addresses) {
+  RETURN_IF_ERROR(uplink_filter_.Refresh());
   if (!next_hops_) return absl::OkStatus();
   for (const Ipv4Address address : addresses) next_hops_->AddDestination(address);
   return next_hops_->Refresh();

@@ -10,6 +10,7 @@
 #include "config/router_config.h"
 #include "fabric/kernel/kernel_forwarder.h"
 #include "fabric/router.h"
+#include "server/uplink_filter.h"
 #include "server/worker.h"
 
 namespace shardnat::server {
@@ -32,15 +33,17 @@ class RouterFastPath {
   absl::Status GetProgramStatus() const {
     return attachment_ ? attachment_->GetStatus() : absl::OkStatus();
   }
-  // Call it periodically with the addresses of the shards.
+  // Call it periodically with the addresses of the shards. It also refreshes the UplinkFilter.
   absl::Status RefreshNextHops(const std::set<Ipv4Address>& addresses);
 
  private:
-  RouterFastPath() = default;
+  explicit RouterFastPath(const config::RouterConfig& config)
+      : uplink_filter_(config.uplink_route.interface, config.node.listen.address) {}
 
   absl::Status LoadProgram(const config::RouterConfig& config);
   InputState ReadQueue(fabric::Router& core) const;
 
+  UplinkFilter uplink_filter_;
   nat::Arena arena_;
   std::optional<fabric::KernelForwarder> kernel_;
   std::optional<bpf::Attachment> attachment_;

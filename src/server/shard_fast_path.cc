@@ -16,7 +16,7 @@ constexpr size_t kMaxRecordsPerRead = 256;
 
 absl::StatusOr<std::unique_ptr<ShardFastPath>> ShardFastPath::Load(
     const config::ShardConfig& config) {
-  std::unique_ptr<ShardFastPath> path(new ShardFastPath);
+  std::unique_ptr<ShardFastPath> path(new ShardFastPath(config));
   for (int index = 0; index < config.core.worker_count; ++index) {
     ASSIGN_OR_RETURN(io::RawIpSocket uplink,
                      io::RawIpSocket::Open(config.node.socket_buffer_bytes));
@@ -59,7 +59,14 @@ absl::Status ShardFastPath::Start(Incarnation incarnation) {
   return attachment_ ? attachment_->Attach() : absl::OkStatus();
 }
 
+absl::Status ShardFastPath::RefreshNextHops() {
+  absl::Status status = uplink_filter_.Refresh();
+  if (next_hops_) status.Update(next_hops_->Refresh());
+  return status;
+}
+
 absl::Status ShardFastPath::ConnectWorker(Worker& worker, shard::ShardWorker& core) {
+  RETURN_IF_ERROR(uplink_filter_.AddTransport(worker.GetTransport()));
   const int index = worker.GetIndex();
   io::RawIpSocket& uplink = uplinks_[index];
   worker.AddOutput({[&uplink] { uplink.FlushPackets(); },

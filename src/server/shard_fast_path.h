@@ -9,6 +9,7 @@
 #include "config/shard_config.h"
 #include "fastpath/kernel/kernel_fast_path.h"
 #include "io/raw_ip_socket.h"
+#include "server/uplink_filter.h"
 #include "server/worker.h"
 #include "shard/shard_worker.h"
 
@@ -28,8 +29,8 @@ class ShardFastPath {
   }
   // Before the worker starts. `core` must have this object's services.
   absl::Status ConnectWorker(Worker& worker, shard::ShardWorker& core);
-  // Call it periodically, on one thread.
-  absl::Status RefreshNextHops() { return next_hops_ ? next_hops_->Refresh() : absl::OkStatus(); }
+  // Call it periodically, on one thread. It also refreshes the UplinkFilter.
+  absl::Status RefreshNextHops();
   // These two are those of bpf::Attachment, and do nothing without XDP.
   void RestoreProgram() {
     if (attachment_) attachment_->Restore();
@@ -39,12 +40,14 @@ class ShardFastPath {
   }
 
  private:
-  ShardFastPath() = default;
+  explicit ShardFastPath(const config::ShardConfig& config)
+      : uplink_filter_(config.uplink.interface, config.node.listen.address) {}
 
   absl::Status LoadProgram(const config::ShardConfig& config);
   InputState ReadQueue(Time read_time, int worker_index, shard::ShardWorker& core);
   void SendUnroutedPacket(Time now, Time arrival_time, Bytes packet, shard::DataPath& path);
 
+  UplinkFilter uplink_filter_;
   Random random_ = Random::CreateFromEntropy();
   nat::Arena arena_;  // Has the tables without XDP.
   Ipv4Address address_;
