@@ -15,8 +15,8 @@ A VM's tunnel key is derived from its attachment, the host's endpoint and the cl
 
 The wrapping key is derived from the node key and every field that the tunnel key depends on, so a changed field fails at the host with
 a message instead of silently at the shards. The token also carries the key of the host's probes. The costs: a `v1:` token and a changed
-`listen` need `vm refresh` (the state `needs_refresh`), and `vm sign` has to know the endpoint. The command line believes the endpoint
-that a host reports, so a compromised host can direct the deliveries of its own VMs to another address.
+`listen` need `vm refresh` (the state `needs_refresh`), and `vm sign` has to know the endpoint. The command line
+[checks the address](bug-hosts-trusted-by-the-command-line.md) that a host reports.
 
 A refresh keeps the move counter, because a greater one would make shards drop the datagrams that are under way. The host accepts
 deliveries under the previous attachment until that key leaves its key file. Only a changed endpoint raises the counter, by one.
@@ -37,8 +37,8 @@ advance the clock, so `StallDetector` discards the queues after one.
 Shards drop a datagram that is much older than its attachment's latest. `CLOCK_BOOTTIME` restarts with the machine, so the clock starts
 from the calendar, and a file in `state_directory` covers a calendar that was set back. Reserving a range in the file at each start was
 rejected: the clock would gain on the calendar, and a lost file would then set it back. The first version saved only the clock's value,
-which missed a step back of less than the save interval; the file now has the offset. Without the file, a calendar that is set back
-between two runs stops the VMs' established flows for that long, or until they are attached again.
+which missed a step back of less than the save interval; the file now has the offset. Without the file, the
+[shards correct the clock](bug-send-clock-set-back.md).
 
 ## The loss of a router
 

@@ -25,7 +25,7 @@ The fast path compares a send time with the latest one of the attachment. That a
 first packets never reached it. The worker now uses the hosts' method (`tunnel::PeerClock`), which also counts the time since the sender's clock
 last advanced. It cannot judge a VM that it has not heard from.
 
-A message between slices names its sender's process and send time, and gets the same check. Still open: the fast path's weaker check.
+A message between slices names its sender's process and send time, and gets the same check. The fast path [now has it too](bug-captured-datagrams-stay-valid.md).
 
 ## Detaches
 

@@ -134,8 +134,9 @@ struct alignas(kCacheLineSize) VmEntry {
   bool is_relayed;   // The host is reached through another shard, so the worker delivers.
   // The latest send time that was seen, and in the high half the version of `location` then.
   uint64_t latest_send_time;
+  CoarseTime first_arrival_time;  // Of a datagram with that send time. Written before it.
 };
-static_assert(sizeof(VmEntry) == kCacheLineSize);
+static_assert(sizeof(VmEntry) == 2 * kCacheLineSize);
 
 // A part of the one hash index. See fastpath/index.h.
 struct alignas(kCacheLineSize) Bucket {

@@ -162,16 +162,22 @@ class Translator {
     return true;
   }
 
-  // Returns false if the attachment has sent a datagram that is later by over the maximum age.
+  // Returns false if the datagram is certainly above the maximum age. See tunnel::PeerClock.
   bool RecordSendTime(CoarseTime send_time) {
     const uint64_t latest = tunnel::LoadShared(match_.vm->latest_send_time);
     const auto advance = static_cast<int32_t>(send_time - static_cast<CoarseTime>(latest));
+    const CoarseTime now = tunnel::ToCoarseTime(now_ns_);
     if (latest >> 32 != match_.location_version || advance > 0) {
+      tunnel::StoreShared(match_.vm->first_arrival_time, now);
       tunnel::StoreShared(match_.vm->latest_send_time,
                           uint64_t{match_.location_version} << 32 | send_time);
       return true;
     }
-    return -int64_t{advance} <= tunnel::ToCoarseTime(shard_.settings.max_packet_age_ns) + 1;
+    // Slightly negative if another CPU has read its clock later.
+    const auto elapsed =
+        static_cast<int32_t>(now - tunnel::LoadShared(match_.vm->first_arrival_time));
+    return int64_t{elapsed > 0 ? elapsed : 0} - advance <=
+           tunnel::ToCoarseTime(shard_.settings.max_packet_age_ns) + 2;
   }
 
   // Returns false, with the packet unchanged, if only the worker may translate it.

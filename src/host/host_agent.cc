@@ -38,6 +38,14 @@ std::vector<uint8_t> BuildMessageBody(const AttachedVm& vm, Bytes message) {
   return body;
 }
 
+// Without a map it guesses, with the same probability for each magnitude of id. A wrong guess
+// follows the route of the whole prefix, whose shards may be down.
+SliceId DrawSlice(const placement::MapPointer& map, Random& random) {
+  if (map != nullptr) return map->slices()[random.DrawBelow(map->slices().size())].id;
+  constexpr int kIdBitCount = 8 * sizeof(SliceId);
+  return static_cast<SliceId>(random.DrawBelow(uint64_t{2} << random.DrawBelow(kIdBitCount)));
+}
+
 }  // namespace
 
 HostAgent::HostAgent(const HostConfig& config, const HostEnvironment& environment, Random random,
@@ -134,11 +142,20 @@ void HostAgent::RejectPacket(VmId vm, const PacketView& packet) {
   if (!error.empty()) vm_sink_.WritePacket(vm, error);
 }
 
+tunnel::CoarseTime HostAgent::ReadSendClock(Time now) const {
+  return tunnel::ToCoarseTime((now.time_since_epoch() + send_clock_offset_).count());
+}
+
+void HostAgent::AdvanceSendClock(Time now, tunnel::CoarseTime reading) {
+  const Duration lag(static_cast<int32_t>(reading - ReadSendClock(now)) *
+                     (int64_t{1} << tunnel::kCoarseTimeShift));
+  // A smaller lag is the drift between two clocks, which would add up.
+  if (lag > max_packet_age_ / 2) send_clock_offset_ += lag;
+}
+
 AttachedHeader HostAgent::MakeHeader(Time now, const tunnel::AttachmentKeys& keys) const {
-  const Duration send_time = now.time_since_epoch() + send_clock_offset_;
   return {.attachment = keys.id,
-          .stamp = {.send_time = tunnel::ToCoarseTime(send_time.count()),
-                    .map_version = maps_.GetVersion()}};
+          .stamp = {.send_time = ReadSendClock(now), .map_version = maps_.GetVersion()}};
 }
 
 void HostAgent::SendMessage(Time now, const AttachedVm* vm, MessageType type, Bytes message,
@@ -148,9 +165,8 @@ void HostAgent::SendMessage(Time now, const AttachedVm* vm, MessageType type, By
   header.stamp.message_type = type;
   header.hop.slice = slice;
   // No router spreads kAnySlice over the shards there.
-  if (slice == tunnel::kAnySlice && paths_.UsesBgpFabric() && maps_.map() != nullptr) {
-    const auto slices = maps_.map()->slices();
-    header.hop.slice = slices[random_.DrawBelow(slices.size())].id;
+  if (slice == tunnel::kAnySlice && paths_.UsesBgpFabric()) {
+    header.hop.slice = DrawSlice(maps_.map(), random_);
   }
   paths_.SendDatagram(now, random_(), Type::kHostMessage, header, vm->keys->tunnel_key,
                       BuildMessageBody(*vm, message));
@@ -229,7 +245,7 @@ void HostAgent::ReceiveDatagram(Time now, Time arrival_time, Endpoint source, By
   } else if (header->stamp.message_type == MessageType::kPathProbe) {
     AnswerPathProbe(now, source, *vm, *header, body);
   } else {
-    HandleMessage(*vm, *header, body);
+    HandleMessage(now, *vm, *header, body);
   }
 }
 
@@ -260,9 +276,13 @@ void HostAgent::SendAnswer(Time now, Endpoint shard, const AttachedVm& vm, Bytes
   });
 }
 
-void HostAgent::HandleMessage(const AttachedVm& vm, const AttachedHeader& header, Bytes message) {
+void HostAgent::HandleMessage(Time now, const AttachedVm& vm, const AttachedHeader& header,
+                              Bytes message) {
   const MessageType type = header.stamp.message_type;
   if (type == MessageType::kAccepted || type == MessageType::kSuperseded) {
+    if (message.size() == sizeof(tunnel::CoarseTime)) {
+      AdvanceSendClock(now, LoadUnaligned<tunnel::CoarseTime>(message.data()));
+    }
     const bool was_pending = vm.state == AttachmentState::kPending;
     attachments_.RecordVerdict(header.attachment, type == MessageType::kAccepted);
     if (vm.state != AttachmentState::kAccepted) {

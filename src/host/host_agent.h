@@ -76,9 +76,13 @@ class HostAgent final : public NodeCore {
   void ReceiveDatagram(Time now, Time arrival_time, Endpoint source, Bytes datagram);
   void DeliverPacket(Time now, Endpoint source, const AttachedVm& vm, Bytes packet);
   void SendAnswer(Time now, Endpoint shard, const AttachedVm& vm, Bytes answer);
-  void HandleMessage(const AttachedVm& vm, const tunnel::AttachedHeader& header, Bytes message);
+  void HandleMessage(Time now, const AttachedVm& vm, const tunnel::AttachedHeader& header,
+                     Bytes message);
+  // Sets the send clock forward if it lags the shard's `reading` of an earlier run's clock.
+  void AdvanceSendClock(Time now, tunnel::CoarseTime reading);
+  tunnel::CoarseTime ReadSendClock(Time now) const;
 
-  const Duration send_clock_offset_;
+  Duration send_clock_offset_;
   const bool announces_attachments_;
   const Duration max_packet_age_;
   const size_t tunnel_mtu_;

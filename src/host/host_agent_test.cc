@@ -54,9 +54,12 @@ class HostAgentTest : public testing::Test, DatagramSender, EventSink, VmPacketS
     StartAgent();
   }
 
-  void StartAgent() {
+  void CreateAgent() {
     agent_.emplace(config_, environment_, Random(1), static_cast<DatagramSender&>(*this),
                    static_cast<EventSink&>(*this), static_cast<VmPacketSink&>(*this));
+  }
+  void StartAgent() {
+    CreateAgent();
     Attach(IssueToken(flow_));
   }
   void Attach(const tunnel::AttachmentToken& token) {
@@ -216,6 +219,35 @@ TEST_F(HostAgentTest, FastPathTranslatesBothDirections) {
   ASSERT_TRUE(IsDelivered(MakeDelivery()));
   EXPECT_EQ(packet::ParsePacket(vm_packets_[0]).flow_destination,
             flow_.binding.GetInsideEndpoint());
+}
+
+TEST_F(HostAgentTest, PacketsBeforeTheFirstEchoAvoidADeadRouter) {
+  routers_[kFirstChoice].is_alive = false;
+  CreateAgent();
+  ASSERT_TRUE(agent_->AttachVm(IssueToken(flow_)).ok());
+  SendFromVm(flow_.BuildOutboundPacket(), /*count=*/64);
+  RunFor(20ms);
+  EXPECT_EQ(TakePackets().size(), 64);
+}
+
+TEST_F(HostAgentTest, SendClockThatWasSetBackAdoptsAShardsReading) {
+  SendFromVm(flow_.BuildOutboundPacket());
+  ASSERT_THAT(TranslatePackets(), ElementsAre(Counter::kOutboundTranslated));
+  environment_.send_clock_offset = -10min;
+  StartAgent();
+  SendFromVm(flow_.BuildOutboundPacket());
+  ASSERT_THAT(TranslatePackets(), ElementsAre(Counter::kStaleDatagram));
+
+  const tunnel::CoarseTime reading = tunnel::ToCoarseTime(fastpath::ToNanoseconds(now_));
+  // Neither a repetition nor an older reading moves the clock again.
+  for (const tunnel::CoarseTime age : {0, 0, 100'000}) {
+    SendShardMessage(flow_.attachment, MessageType::kAccepted, wire::EncodeRecord(reading - age));
+    RunFor(5ms);
+    SendFromVm(flow_.BuildOutboundPacket());
+    const Buffer datagram = routers_[kFirstChoice].packets.at(0);
+    EXPECT_NEAR(LoadUnaligned<AttachedHeader>(datagram.data()).stamp.send_time, reading, 20);
+    EXPECT_THAT(TranslatePackets(), ElementsAre(Counter::kOutboundTranslated));
+  }
 }
 
 TEST_F(HostAgentTest, LargePacketLeavesAsOneTrainOfAuthenticSegments) {

@@ -1,6 +1,7 @@
 #include "host/router_paths.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "base/mix_bits.h"
 #include "tunnel/host_probe_key.h"
@@ -79,9 +80,10 @@ void RouterPaths::SendDatagram(Time now, uint64_t flow_hash, tunnel::Type type,
   }
   Router& router = routers_.at(selected_router_);
   // The agent repeats its messages itself.
-  const bool keeps_copy =
-      routers_.size() > 1 && router.state.IsUp() && type == tunnel::Type::kOutbound;
-  if (keeps_copy) {
+  const bool is_starting = first_echo_time_ == kNever;
+  const bool keeps_copy = routers_.size() > 1 && (router.state.IsUp() || is_starting) &&
+                          type == tunnel::Type::kOutbound;
+  if (keeps_copy && !is_starting) {
     header.hop.path = path_;
     header.hop.round = router.round;
     ++router.GetDatagramCount(router.round);
@@ -90,9 +92,10 @@ void RouterPaths::SendDatagram(Time now, uint64_t flow_hash, tunnel::Type type,
     const size_t offset = buffer.size();
     tunnel::AppendAttachedDatagram(type, header, key, body, buffer);
     if (!keeps_copy) return;
+    CopyStore& copies = is_starting ? router.startup_copies : router.copies;
     counters_.Add(LinkCounter::kReplayRingOverflows,
-                  router.copies.AddCopy({now, flow_hash, router.round},
-                                        Bytes(buffer).subspan(offset), max_copy_byte_count_));
+                  copies.AddCopy({now, flow_hash, is_starting ? 0 : router.round},
+                                 Bytes(buffer).subspan(offset), max_copy_byte_count_));
   };
   batch_.AddDatagram(router.endpoint, SocketIndex::kPrimary, append, port_index);
   counters_.Add(LinkCounter::kDatagramsSent);
@@ -126,13 +129,27 @@ Time RouterPaths::Poll(Time now) {
     }
   }
   std::erase_if(routers_, [](const auto& entry) { return !entry.second.is_listed; });
-  const Time deadline = monitor_.Poll(now);
+  const Time probe_time = monitor_.Poll(now);
+  const Time deadline = std::min(probe_time, ResolveStartupCopies());
   for (auto& [id, router] : routers_) {
     if (router.is_monitored)
       router.copies.DiscardCopiesBefore(monitor_.GetOldestUnconfirmedTime(id));
   }
   batch_.Flush(sender_);
   return deadline;
+}
+
+// An agent starts with the packets that wait in its devices, before it knows which routers work.
+Time RouterPaths::ResolveStartupCopies() {
+  if (first_echo_time_ == kNever) return kNever;
+  const Time end_time = first_echo_time_ + kMissCount * kProbeInterval;
+  if (now_ < end_time) return end_time;
+  for (auto& [id, router] : routers_) {
+    if (!router.state.IsUp())
+      router.startup_copies.VisitRound(0, std::bind_front(&RouterPaths::SendCopy, this));
+    router.startup_copies.DiscardCopiesBefore(kNever);
+  }
+  return kNever;
 }
 
 wire::LinkSetStatus RouterPaths::GetStatus() const {
@@ -172,6 +189,7 @@ void RouterPaths::SendProbe(NextHopId next_hop, tunnel::Round round) {
 void RouterPaths::HandleStateChange(NextHopId next_hop, tunnel::NextHopState /*previous_state*/) {
   Router& router = routers_.at(next_hop);
   router.state = monitor_.GetState(next_hop);
+  if (router.state.IsUp()) first_echo_time_ = std::min(first_echo_time_, now_);
   if (!router.state.IsUp()) counters_.Add(LinkCounter::kLinkFailures);
   SelectRouter();
 }
@@ -181,19 +199,21 @@ void RouterPaths::ReplayDatagrams(const tunnel::NextHopMonitor::Replay& replay) 
   // A live router has dropped a part of the round, most likely from overload. A copy of the whole
   // round would add to that.
   if (router.state.IsUp()) return;
-  router.copies.VisitRound(replay.round, [&](const CopyStore::Header& copy, Bytes datagram) {
-    const Duration age = now_ - copy.send_time;
-    if (age > max_packet_age_) return;
-    const HopHeader hop{.flags = HopHeader::kCopyFlag,
-                        .slice = LoadUnaligned<HopHeader>(datagram.data()).slice,
-                        .age_us = static_cast<uint32_t>(age / 1us)};
-    batch_.AddDatagram(routers_.at(selected_router_).endpoint, SocketIndex::kPrimary,
-                       [&](Buffer& buffer) {
-                         buffer.insert(buffer.end(), datagram.begin(), datagram.end());
-                         StoreUnaligned(&buffer[buffer.size() - datagram.size()], hop);
-                       });
-    counters_.Add(LinkCounter::kFramesReplayed);
-  });
+  router.copies.VisitRound(replay.round, std::bind_front(&RouterPaths::SendCopy, this));
+}
+
+void RouterPaths::SendCopy(const CopyStore::Header& copy, Bytes datagram) {
+  const Duration age = now_ - copy.send_time;
+  if (age > max_packet_age_) return;
+  const HopHeader hop{.flags = HopHeader::kCopyFlag,
+                      .slice = LoadUnaligned<HopHeader>(datagram.data()).slice,
+                      .age_us = static_cast<uint32_t>(age / 1us)};
+  batch_.AddDatagram(routers_.at(selected_router_).endpoint, SocketIndex::kPrimary,
+                     [&](Buffer& buffer) {
+                       buffer.insert(buffer.end(), datagram.begin(), datagram.end());
+                       StoreUnaligned(&buffer[buffer.size() - datagram.size()], hop);
+                     });
+  counters_.Add(LinkCounter::kFramesReplayed);
 }
 
 }  // namespace shardnat::host

@@ -53,6 +53,7 @@ class RouterPaths final : private tunnel::NextHopMonitor::Delegate {
     tunnel::Round round = 0;
     std::array<uint16_t, 4> datagram_counts{};  // Of the last rounds, by their low bits.
     CopyStore copies;
+    CopyStore startup_copies;  // From before the first echo of any router, all in round 0.
 
     uint16_t& GetDatagramCount(tunnel::Round recent_round) {
       return datagram_counts[recent_round % datagram_counts.size()];
@@ -65,6 +66,9 @@ class RouterPaths final : private tunnel::NextHopMonitor::Delegate {
   };
 
   void SelectRouter();
+  // Returns the time of the next call.
+  Time ResolveStartupCopies();
+  void SendCopy(const CopyStore::Header& copy, Bytes datagram);
 
   void StartRound(NextHopId next_hop, tunnel::Round round) override;
   uint16_t CountDatagrams(NextHopId next_hop, tunnel::Round round) override;
@@ -80,6 +84,7 @@ class RouterPaths final : private tunnel::NextHopMonitor::Delegate {
   tunnel::NextHopMonitor monitor_;
   std::map<NextHopId, Router> routers_;
   NextHopId selected_router_ = 0;
+  Time first_echo_time_ = kNever;  // Of any router.
   // The current key, and the one before it for the echoes that are under way.
   std::array<std::optional<ProbeKey>, 2> probe_keys_;
   tunnel::DatagramBatch batch_;

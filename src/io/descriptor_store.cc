@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <utility>
 
 #include "absl/time/time.h"
 #include "base/bytes.h"
@@ -25,6 +26,7 @@ using os::FileDescriptor;
 constexpr size_t kMaxDescriptorsPerMessage = 253;  // SCM_MAX_FD.
 constexpr int kSocketType = SOCK_SEQPACKET | SOCK_NONBLOCK | SOCK_CLOEXEC;
 constexpr int kHandoverTimeoutMs = 5000;
+constexpr Duration kTimerRestartInterval = 10ms;
 
 // A message of one byte with room for `descriptor_count` descriptors.
 struct DescriptorMessage {
@@ -83,6 +85,11 @@ bool WaitUntilReadable(int descriptor, int timeout_ms) {
   return poll(&event, 1, timeout_ms) > 0;
 }
 
+void RestartTimer(int timer, Duration duration) {
+  const itimerspec setting{.it_value = absl::ToTimespec(absl::FromChrono(duration))};
+  SHARDNAT_CHECK(timerfd_settime(timer, 0, &setting, nullptr) == 0);
+}
+
 // The parent may have other threads, so the child only makes system calls.
 [[noreturn]] void RunChild(int parent, int listener, int reader, int expiry_timer) {
   prctl(PR_SET_NAME, "shardnat-store");
@@ -138,7 +145,7 @@ absl::StatusOr<DescriptorStore> DescriptorStore::Start(std::string_view name) {
   RETURN_IF_ERROR(check(parent.Get()));
   store.expiry_timer_ = FileDescriptor(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC));
   RETURN_IF_ERROR(check(store.expiry_timer_.Get()));
-  store.SetExpiry(1ns);
+  RestartTimer(store.expiry_timer_.Get(), 1ns);
   const pid_t child = fork();
   if (child == 0)
     RunChild(parent.Get(), listener.Get(), store.reader_.Get(), store.expiry_timer_.Get());
@@ -157,9 +164,17 @@ absl::Status DescriptorStore::SetDescriptors(std::span<const int> descriptors) c
   return absl::OkStatus();
 }
 
-void DescriptorStore::SetExpiry(Duration retention) const {
-  const itimerspec setting{.it_value = absl::ToTimespec(absl::FromChrono(retention))};
-  SHARDNAT_CHECK(timerfd_settime(expiry_timer_.Get(), 0, &setting, nullptr) == 0);
+void DescriptorStore::SetExpiry(Duration retention) {
+  if (std::exchange(retention_, retention) == retention) return;
+  timer_thread_ = {};
+  RestartTimer(expiry_timer_.Get(), retention);
+  timer_thread_ =
+      std::jthread([timer = expiry_timer_.Get(), retention](const std::stop_token& stop_token) {
+        while (!stop_token.stop_requested()) {
+          RestartTimer(timer, retention);
+          std::this_thread::sleep_for(kTimerRestartInterval);
+        }
+      });
 }
 
 }  // namespace shardnat::io

@@ -2,6 +2,7 @@
 
 #include <span>
 #include <string_view>
+#include <thread>
 #include <vector>
 
 #include "absl/status/statusor.h"
@@ -23,8 +24,9 @@ class DescriptorStore {
 
   // Replaces the stored descriptors with duplicates of `descriptors`.
   absl::Status SetDescriptors(std::span<const int> descriptors) const;
-  // If this process ends, the store closes the descriptors `retention` after the last call.
-  void SetExpiry(Duration retention) const;
+  // If this process ends, the store closes the descriptors `retention` after the process last ran,
+  // or up to 10 ms earlier. A call with an unchanged `retention` does nothing.
+  void SetExpiry(Duration retention);
 
  private:
   DescriptorStore(int writer, int reader) : writer_(writer), reader_(reader) {}
@@ -33,6 +35,8 @@ class DescriptorStore {
   os::FileDescriptor writer_;
   os::FileDescriptor reader_;
   os::FileDescriptor expiry_timer_;
+  Duration retention_{};
+  std::jthread timer_thread_;  // Keeps restarting `expiry_timer_`.
 };
 
 }  // namespace shardnat::io

@@ -5,6 +5,7 @@
 
 #include <array>
 #include <string>
+#include <thread>
 
 namespace shardnat::io {
 namespace {
@@ -12,18 +13,19 @@ namespace {
 class DescriptorStoreTest : public testing::Test {
  protected:
   // Runs a process that stores `count` copies of a pipe's write end. Returns the read end.
-  os::FileDescriptor StoreAndExit(size_t count, Duration retention) {
+  os::FileDescriptor StoreAndExit(size_t count, Duration retention, Duration run_time = 0s) {
     std::array<int, 2> ends{};
     EXPECT_EQ(pipe(ends.data()), 0);
     const os::FileDescriptor write_end(ends[1]);
     const pid_t process = fork();
     if (process == 0) {
-      const DescriptorStore store = DescriptorStore::Start(name_).value();
+      DescriptorStore store = DescriptorStore::Start(name_).value();
       store.SetExpiry(retention);
       // Nothing can take the descriptors or the name of a running process.
       const bool has_passed = store.SetDescriptors(std::vector(count, ends[1])).ok() &&
                               DescriptorStore::TakeDescriptors(name_).empty() &&
                               !DescriptorStore::Start(name_).ok();
+      std::this_thread::sleep_for(run_time);
       _exit(has_passed ? 0 : 1);
     }
     int status = -1;
@@ -50,6 +52,11 @@ TEST_F(DescriptorStoreTest, SuccessorGetsAllDescriptorsOnce) {
 TEST_F(DescriptorStoreTest, DescriptorsAreClosedAtTheExpiry) {
   EXPECT_EQ(read(StoreAndExit(1, 50ms).Get(), &byte_, 1), 0);
   EXPECT_TRUE(DescriptorStore::TakeDescriptors(name_).empty());
+}
+
+TEST_F(DescriptorStoreTest, RetentionCountsFromTheEndOfTheProcess) {
+  const os::FileDescriptor read_end = StoreAndExit(1, 2s, /*run_time=*/2500ms);
+  EXPECT_EQ(DescriptorStore::TakeDescriptors(name_).size(), 1);
 }
 
 }  // namespace

@@ -90,6 +90,8 @@ std::map<Ipv4Prefix, uint32_t> SliceExporter::ComputeMetrics() const {
   std::map<Ipv4Prefix, uint32_t> metrics;
   for (const auto& [announcements, first_slice] : workers_) {
     for (const auto& [slice, announcement] : announcements) {
+      // Only a fallback, because no other route could outrank one that a dead process has left.
+      metrics.try_emplace(addresses_.prefix, kMaxMetric);
       if (slice == first_slice) metrics[addresses_.prefix] = GetMetric(announcement);
       metrics[announcement.prefix] = GetMetric(announcement);
       metrics[{addresses_.GetEndpoint(slice).address}] = GetMetric(announcement);

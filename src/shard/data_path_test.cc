@@ -1,5 +1,6 @@
 #include "shard/data_path.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "shard/testing/test_data_path.h"
@@ -120,6 +121,48 @@ TEST_F(DataPathTest, CapturedFirstPacketGoesStaleAlsoIfItsVmIsSilent) {
   EXPECT_FALSE(IsAccepted(captured));
   EXPECT_EQ(worker_.CountDrops("stale_packet"), 1);
   EXPECT_TRUE(IsAccepted(BuildOutbound(flow_)));
+}
+
+TEST_F(DataPathTest, CapturedPacketOfASessionGoesStaleAlsoIfItsVmIsSilent) {
+  worker_.WriteVmRecord(flow_);
+  worker_.AddSession(flow_);
+  const tunnel::Buffer captured = BuildOutbound(flow_);
+  EXPECT_TRUE(IsAccepted(captured));
+  worker_.RunFor(worker_.config.link.max_packet_age);
+  EXPECT_TRUE(IsAccepted(captured));
+  worker_.RunFor(300ms);  // Send times have a resolution of 67 ms.
+  EXPECT_FALSE(IsAccepted(captured));
+  EXPECT_TRUE(IsAccepted(BuildOutbound(flow_)));
+}
+
+// A known issue.
+TEST_F(DataPathTest, CapturedPacketIsStaleAtAWorkerThatHasNotHeardFromItsVm) {
+  worker_.WriteVmRecord(flow_);
+  const tunnel::Buffer captured = BuildOutbound(flow_);
+  worker_.RunFor(1min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(IsAccepted(captured)), "IsAccepted");
+}
+
+TEST_F(DataPathTest, HostMessageFromAClockThatWasSetBackGetsTheEarlierClock) {
+  worker_.WriteVmRecord(flow_);
+  ASSERT_TRUE(IsAccepted(BuildOutbound(flow_)));
+  worker_.RunFor(10s);
+  const tunnel::CoarseTime earlier_clock =
+      tunnel::ToCoarseTime(fastpath::ToNanoseconds(worker_.now));
+  std::array<uint8_t, sizeof(Ipv4Address)> body{};
+  Store32(body.data(), flow_.binding.inside_address.value);
+  tunnel::Buffer hello;
+  tunnel::AppendAttachedDatagram(tunnel::Type::kHostMessage,
+                                 {.attachment = flow_.attachment,
+                                  .stamp = {.send_time = earlier_clock - 1'000'000,
+                                            .message_type = tunnel::MessageType::kHello}},
+                                 flow_.GetLocation().key, body, hello);
+  worker_.RunFor(0s);
+  worker_.ReceiveDatagram(hello);
+  const tunnel::Buffer& answer = worker_.sent_datagrams.at(0).second;
+  ASSERT_GE(answer.size(), sizeof(tunnel::AttachedHeader) + sizeof(earlier_clock));
+  EXPECT_NEAR(LoadUnaligned<tunnel::CoarseTime>(&answer[sizeof(tunnel::AttachedHeader)]),
+              earlier_clock, 2);
 }
 
 TEST_F(DataPathTest, CapturedSliceMessageGoesStaleAlsoAfterItsSenderRestarts) {

@@ -150,7 +150,15 @@ std::optional<SliceInput> PacketInput::AnswerHostMessage(Time now, Bytes datagra
     return std::nullopt;
   }
   const bool is_current = vms_.Observe(*sender);
-  if (is_current) vms_.RecordAndGetMinAge(now, header->attachment, header->stamp.send_time);
+  const Duration min_age =
+      is_current ? vms_.RecordAndGetMinAge(now, header->attachment, header->stamp.send_time) : 0s;
+  if (min_age > config_.link.max_packet_age) {
+    // Unless the message is a captured one, the host's clock was set back, and its packets are
+    // dropped.
+    const tunnel::CoarseTime send_clock =
+        header->stamp.send_time + tunnel::ToCoarseTime(min_age.count());
+    hosts_.SendToHost(now, *sender, MessageType::kAccepted, wire::EncodeRecord(send_clock));
+  }
   if (is_current && header->stamp.message_type == MessageType::kAnnouncement) {
     announcement_ = {sender->attachment, sender->inside_address};
     return SliceInput{Kind::kMessage,

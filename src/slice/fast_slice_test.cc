@@ -44,7 +44,9 @@ struct Shard {
     if (!is_outbound) spec.source = std::exchange(spec.destination, public_endpoint);
     const packet::PacketBuffer bytes = packet::BuildPacket(spec);
     tunnel::Buffer datagram =
-        is_outbound ? GetVm().EncapsulateOutbound(bytes) : GetVm().EncapsulateInbound(bytes);
+        is_outbound ? GetVm().EncapsulateOutbound(
+                          bytes, tunnel::ToCoarseTime(fastpath::ToNanoseconds(replica.now)))
+                    : GetVm().EncapsulateInbound(bytes);
     const fastpath::Verdict verdict = path.ProcessDatagram(replica.now, datagram);
     event_count += verdict.has_event;
     if (verdict.has_event && is_reading_events)

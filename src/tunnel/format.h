@@ -108,7 +108,7 @@ enum class MessageType : uint8_t {
   kMapRequest,  // See placement/map_transfer.h.
   kPathEcho,    // The body of a kPathProbe. It goes to the probe's sender, not to a slice.
   // In a kShardMessage.
-  kAccepted,    // Empty. These two answer kHello.
+  kAccepted,    // Empty, or a reading of the host's send clock. These two answer kHello.
   kSuperseded,  // The VM has been detached or has moved on.
   kMapChunk,
   kPathProbe,  // Opaque to the host. See shard/host_monitor.h.

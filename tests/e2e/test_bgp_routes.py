@@ -32,6 +32,10 @@ def withhold_announcements(cluster, shard):
     run_birdc(cluster, shard, "configure")
 
 
+def list_bgp_route_words(cluster):
+    return cluster.run_in("border-0", "ip", "route", "show", "proto", "bird").stdout.split()
+
+
 def list_replicas(cluster, native_shard):
     return {row[role] for row in cluster.get_status()["slices"] for role in ("owner", "buddy")
             if row["native_shard"] == native_shard}
@@ -85,7 +89,6 @@ def test_terminated_shard_serves_until_its_withdrawal_has_propagated(start_clust
     wait_until(lambda: cluster.describe_node("shard-0")["state"] != "running", "shard-0 has exited")
 
 
-@known_issue("a host without a map asks only the replicas of the first slice")
 @pytest.mark.parametrize("fault", ["crash", "kill"])
 def test_host_starts_while_the_first_slice_has_no_replica(start_cluster, start_traffic, fault):
     cluster = start_cluster(fabric="bgp", hosts=1)
@@ -98,10 +101,30 @@ def test_host_starts_while_the_first_slice_has_no_replica(start_cluster, start_t
         cluster.run("cluster", fault, shard)
     cluster.stop_node("host-0")
     cluster.start_node("host-0")
-    try:
-        wait_until(lambda: cluster.get_node_status("host-0")["ready"], "host-0 is ready", 15)
-    except TimeoutError as error:
-        check_promise(False, error)
+    wait_until(lambda: cluster.get_node_status("host-0")["ready"], "host-0 is ready", 15)
+    traffic.audit_flows(flows)
+
+
+@pytest.mark.parametrize(("draining_shard", "lost_shards"),
+                         [("shard-0", ["shard-2", "shard-3"]), ("shard-2", ["shard-0", "shard-1"])])
+def test_draining_shard_serves_flows_whose_new_home_has_no_replica(start_cluster, start_traffic,
+                                                                   draining_shard, lost_shards):
+    cluster = start_cluster(fabric="bgp", hosts=1)
+    traffic = start_traffic(cluster)
+    flows = select_flows(cluster.get_status(), traffic.open_flows(80, protocols=["udp"]),
+                         owner=draining_shard)
+    cluster.run("shard", "drain", draining_shard)
+    map_version = cluster.get_status()["map_version"]
+    wait_until(lambda: cluster.get_node_status("host-0")["map_version"] >= map_version,
+               "host-0 has the new map")
+    other_shards = {f"shard-{index}" for index in range(4)} - set(lost_shards)
+    # Neither can replace the other in between.
+    cluster.partition_nodes(lost_shards, ["etcd-0", *other_shards])
+    for shard in lost_shards:
+        cluster.run("cluster", "crash", shard)
+    lost_addresses = {cluster.describe_node(shard)["address"] for shard in lost_shards}
+    wait_until(lambda: lost_addresses.isdisjoint(list_bgp_route_words(cluster)),
+               "the fabric has withdrawn the routes of the lost shards")
     traffic.audit_flows(flows)
 
 

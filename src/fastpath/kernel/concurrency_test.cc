@@ -116,7 +116,8 @@ class ConcurrencyTest : public os::NetworkNamespaceFixture {
   const Config config_{.worker_count = kReaderCount,
                        .session_capacity = 2 * kReaderCount,
                        .vm_capacity = 2 * kReaderCount,
-                       .slice_capacity = kWriterCount};
+                       .slice_capacity = kWriterCount,
+                       .max_packet_age = 1h};  // The readers repeat their datagrams.
   Random random_{1};
   std::atomic<int> wrong_count_ = 0;
   std::atomic<int> missed_stable_count_ = 0;

@@ -246,6 +246,12 @@ class EquivalenceTest : public os::NetworkNamespaceFixture,
 
   void ComparePaths(const Input& input) {
     const Time start_time = os::ReadClock();
+    // The two paths read different clocks, so no verdict may depend on one tick.
+    const CoarseTime arrival_time =
+        tunnel::ToCoarseTime(ToNanoseconds(start_time)) + (DrawChance(5) ? -100'000 : 100'000);
+    for (const TableSet& tables : {kernel_->tables(), native_tables_}) {
+      for (VmEntry& vm : tables.GetTable<VmEntry>()) vm.first_arrival_time = arrival_time;
+    }
     const ProgramResult result = RunProgram(
         *kernel_, input.is_datagram ? BuildTunnelFrame(input.bytes) : BuildPlainFrame(input.bytes));
     Buffer output = input.bytes;

@@ -20,10 +20,12 @@ class QueueSharesTest : public os::NetworkNamespaceFixture {
   void SetUp() override {
     NetworkNamespaceFixture::SetUp();
     if (IsSkipped()) return;
-    path_.emplace(
-        LoadTestFastPath(
-            {.session_capacity = 8, .vm_capacity = 8, .worker_packet_rate = 10'000'000}, random_)
-            .value());
+    path_.emplace(LoadTestFastPath({.session_capacity = 8,
+                                    .vm_capacity = 8,
+                                    .max_packet_age = 1h,  // The floods repeat one datagram.
+                                    .worker_packet_rate = 10'000'000},
+                                   random_)
+                      .value());
     worker_.emplace(path_->tables(), 0);
   }
 

@@ -18,7 +18,8 @@ TestFlow GetFlow(uint32_t number) { return {number, packet::Protocol::kTcp, Slic
 // `build_frame(flow)` returns a frame to which the program responds with `expected_action`.
 void TimeProgram(benchmark::State& state, uint32_t expected_action, auto build_frame) {
   Random random(1);
-  const absl::StatusOr<KernelFastPath> path = LoadTestFastPath({}, random);
+  const absl::StatusOr<KernelFastPath> path =
+      LoadTestFastPath({.max_packet_age = 24h}, random);  // All frames have one send time.
   if (!path.ok()) return state.SkipWithError(path.status().ToString().c_str());
   TestWorker worker(path->tables(), 0);
   for (uint32_t number = 0; number < state.range(0); ++number) {
