@@ -30,6 +30,7 @@ Admission::Admission(SliceContext& context, Epoch epoch, replication::Log& log,
       sessions_(table.sessions()),
       logger_(table.nat().logger()),
       closure_(table.closure()),
+      fast_table_(table.fast_table()),
       queues_(queues),
       emitter_(emitter),
       refusals_(refusals),
@@ -106,6 +107,8 @@ void Admission::CreateSession(Time now, const TransitPacket& packet) {
     return;
   }
   queues_.PushPacket(now, {WaitCause::kSessionCommit, sessions_.GetId(*session)}, packet);
+  if (session->protocol == packet::Protocol::kUdp)
+    fast_table_.HoldSession(sessions_.GetId(*session));
   quotas_.RecordNewSession(now, session->tenant);
   context_.activity.Add(Activity::kSessionCreated);
 }

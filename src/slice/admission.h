@@ -88,6 +88,7 @@ class Admission : private quota::QuotaDelegate {
   nat::SessionTable& sessions_;
   nat::SessionLogger& logger_;
   const Closure& closure_;
+  FastTable& fast_table_;
   WaitQueues& queues_;
   Emitter& emitter_;
   RefusalCounter& refusals_;

@@ -154,6 +154,37 @@ TEST_F(FastSliceTest, NeitherReplicaTranslatesBeforeTheCommit) {
   EXPECT_EQ(SendReply(*buddy_), Counter::kInboundTranslated);
 }
 
+TEST_F(FastSliceTest, NoDatagramOvertakesTheFirstOneInTheWorkersOutput) {
+  ScriptedReplica& replica = owner_->replica;
+  replica.ReceiveFromVm(MakeDatagram());
+  replica.log.commit_index = replica.log.last_index;
+  replica.slice.HandleCommit(replica.now, replica.log.commit_index);
+  ASSERT_EQ(replica.egress.size(), 1);
+  // The worker flushes its output after a poll.
+  EXPECT_EQ(replica.slice.Poll(replica.now, InputState::kDrained), replica.now);
+  EXPECT_EQ(owner_->Offer(MakeDatagram(), Direction::kOutbound, {}), Counter::kPassedToWorker);
+  replica.slice.Poll(replica.now, InputState::kDrained);
+  EXPECT_EQ(owner_->Offer(MakeDatagram(), Direction::kOutbound, {}), Counter::kOutboundTranslated);
+}
+
+TEST_F(FastSliceTest, NoReplyOvertakesAWaitingSynAck) {
+  OpenFlow(MakeSegment(tcp::kSyn));
+  owner_->replica.ReceiveReply(tcp::kSyn | tcp::kAck);
+  owner_->replica.RunFor();
+  ASSERT_TRUE(owner_->replica.deliveries.empty());
+  EXPECT_EQ(SendFromServer(*owner_, tcp::kAck, 1, 1), Counter::kPassedToWorker);
+  RunFor(0s);
+  EXPECT_EQ(owner_->replica.deliveries.size(), 1);
+  EXPECT_EQ(SendFromServer(*owner_, tcp::kAck, 1, 1), Counter::kInboundTranslated);
+}
+
+TEST_F(FastSliceTest, PreviousOwnerTranslatesASessionWhoseSynAckWaitedThere) {
+  OpenFlow(MakeSegment(tcp::kSyn));
+  owner_->replica.ReceiveReply(tcp::kSyn | tcp::kAck);
+  owner_->replica.slice.StopOwning(owner_->replica.now);
+  EXPECT_EQ(SendFromServer(*owner_, tcp::kAck, 1, 1), Counter::kInboundTranslated);
+}
+
 TEST_F(FastSliceTest, PacketsOnEitherReplicaKeepASessionAlive) {
   OpenFlow(MakeDatagram());
   for (Shard* shard : {owner_, buddy_, buddy_, owner_, buddy_}) {

@@ -58,8 +58,14 @@ std::optional<nat::SessionId> FastTable::FindNextMissingSession() {
   return std::nullopt;
 }
 
+std::vector<nat::SessionId> FastTable::TakeFlushedSessions() {
+  for (const nat::SessionId id : flushed_ids_) held_ids_.erase(id);
+  return std::exchange(flushed_ids_, std::exchange(released_ids_, {}));
+}
+
 void FastTable::UpdateSession(nat::SessionId id, const nat::Session& session, bool is_vm_silent) {
-  SessionMode mode = is_vm_silent ? SessionMode::kPassToWorker : SelectMode(session);
+  SessionMode mode =
+      is_vm_silent || held_ids_.contains(id) ? SessionMode::kPassToWorker : SelectMode(session);
   if (session.protocol == packet::Protocol::kUdp &&
       !refused_packets_.ListEntries(session.GetFlow()).empty()) {
     mode = SessionMode::kPassToWorker;

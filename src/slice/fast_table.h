@@ -73,6 +73,19 @@ class FastTable final : public nat::SessionMirror {
     return std::exchange(ids_with_refusals_, {});
   }
 
+  // Leaves the session's packets to the worker, so that none overtakes one that waits there. It
+  // takes effect at the next UpdateSession().
+  void HoldSession(nat::SessionId id) { held_ids_.insert(id); }
+  // Call it when the waiting packets are in the worker's output.
+  void ReleaseSession(nat::SessionId id) {
+    if (held_ids_.contains(id)) released_ids_.push_back(id);
+  }
+  void ReleaseAllSessions() { flushed_ids_.assign(held_ids_.begin(), held_ids_.end()); }
+  // Call it once in each iteration. Ends the holds that were released before the previous call,
+  // whose output has been flushed. Returns those sessions, which need another UpdateSession().
+  std::vector<nat::SessionId> TakeFlushedSessions();
+  bool HasReleasedSessions() const { return !released_ids_.empty() || !flushed_ids_.empty(); }
+
  private:
   // The values of `indexes_` that are not a fastpath::SessionIndex.
   static constexpr uint32_t kUnused = UINT32_MAX;
@@ -93,6 +106,9 @@ class FastTable final : public nat::SessionMirror {
   absl::btree_map<nat::SessionId, Time> missed_event_times_;
   Time last_missed_event_time_ = Time::min();
   absl::btree_set<nat::SessionId> ids_with_refusals_;
+  absl::btree_set<nat::SessionId> held_ids_;
+  std::vector<nat::SessionId> released_ids_;
+  std::vector<nat::SessionId> flushed_ids_;
 };
 
 nat::TcpTracker::LastSegments ToLastSegments(

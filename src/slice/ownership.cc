@@ -51,7 +51,15 @@ Ownership::Ownership(Time now, Epoch epoch, replication::OwnershipCause cause,
 void Ownership::StopOwning(Time now) {
   wait_limiter_.ReturnAllPackets(now);
   refusals_.StopOwning();
+  table_.fast_table().ReleaseAllSessions();
+  OpenFlushedSessions();
   table_.StopOwning();
+}
+
+void Ownership::OpenFlushedSessions() {
+  for (const nat::SessionId id : table_.fast_table().TakeFlushedSessions()) {
+    if (const nat::Session* session = sessions_.GetSession(id)) sessions_.MirrorSession(*session);
+  }
 }
 
 void Ownership::HandleMapChange() {
@@ -90,6 +98,7 @@ bool Ownership::HasCurrentMap() const {
 Time Ownership::Poll(Time now, InputState input_state) {
   wait_limiter_.DiscardExpiredPackets(now);
   Time deadline = std::min(sessions_.EndDueQuarantines(now), refusals_.Poll(now));
+  OpenFlushedSessions();
   if (!context_.output.HasLease(now)) return deadline;
 
   nat::SessionExpiry& expiry = table_.nat().expiry();
@@ -115,7 +124,7 @@ Time Ownership::Poll(Time now, InputState input_state) {
   if (const WaitingPacket* oldest = queues_.GetOldest()) {
     deadline = std::min(deadline, oldest->start_time + context_.settings.first_packet_timeout);
   }
-  return deadline;
+  return table_.fast_table().HasReleasedSessions() ? now : deadline;
 }
 
 Time Ownership::ResumeWaiters(Time now, WaitCause cause) {
@@ -175,6 +184,7 @@ void Ownership::HandleCommit(Time now, replication::LogIndex commit_index) {
 
 void Ownership::HandleSessionConfirmed(Time now, nat::Session& session) {
   const QueueKey key{WaitCause::kSessionCommit, sessions_.GetId(session)};
+  table_.fast_table().ReleaseSession(key.id);
   if (wait_limiter_.TakeRefusedSession(key.id) && queues_.GetCount(key) == 0) {
     table_.nat().logger().Delete(session);
     return;
@@ -196,6 +206,7 @@ void Ownership::HandleSessionConfirmed(Time now, nat::Session& session) {
 
 void Ownership::HandleSessionRemoved(Time now, nat::SessionId id, TenantId tenant) {
   admission_.quotas().RecordEndedSession(tenant);
+  table_.fast_table().ReleaseSession(id);
   queues_.ReleaseAllPackets(
       now, {WaitCause::kSessionCommit, id},
       [this](Time release_time, TransitPacket& packet) { ProcessPacket(release_time, packet); });

@@ -31,6 +31,8 @@ class Ownership final : private SessionObserver, private PacketProcessor {
   const WaitQueues& queues() const { return queues_; }
 
  private:
+  // See FastTable::HoldSession().
+  void OpenFlushedSessions();
   void HandleSessionConfirmed(Time now, nat::Session& session) override;
   void HandleSessionRemoved(Time now, nat::SessionId id, TenantId tenant) override;
   void ProcessPacket(Time now, TransitPacket& packet) override {

@@ -133,9 +133,16 @@ void PacketPath::ProcessInbound(Time now, TransitPacket& packet) {
   } else if (tracker_.NeedsRenewal(now, *session, packet.view)) {
     update_waits_.QueueForRenewal(now, packet, *session);
   } else {
+    // Only the SYN-ACK that establishes the session, because anyone can spoof later ones.
+    const nat::SessionId id = sessions_.GetId(*session);
+    if (packet.view.HasTcpFlag(packet::tcp::kSyn) && (session->flow_state & nat::kAnswered) == 0) {
+      table_.fast_table().HoldSession(id);
+    }
     TrackPacket(now, packet, *session);
-    if (!update_waits_.DelayForHandshake(now, packet, *session))
+    if (!update_waits_.DelayForHandshake(now, packet, *session)) {
+      table_.fast_table().ReleaseSession(id);
       emitter_.TranslateInbound(packet, *session);
+    }
   }
 }
 

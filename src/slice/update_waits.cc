@@ -26,6 +26,7 @@ void UpdateWaits::QueueForUpdate(Time now, QueueKey key, const TransitPacket& pa
   const bool is_first = queues_.GetCount(key) == 0;
   if (!queues_.PushPacket(now, key, packet)) {
     context_.drops.Add(Drop::kWaitQueueFull);
+    if (is_first) table_.fast_table().ReleaseSession(key.id);
   } else if (is_first) {
     waits_.push_back(
         {key, table_.GetLastRecordIndex(), now + context_.settings.handshake_commit_timeout});
@@ -57,6 +58,7 @@ void UpdateWaits::EndFrontWait(Time now) {
     });
     return;
   }
+  table_.fast_table().ReleaseSession(key.id);
   queues_.ReleaseAllPackets(now, key, [this, key](Time, TransitPacket& packet) {
     const nat::Session* session = sessions_.GetSession(key.id);
     if (session != nullptr && session->IsDestinationOf(packet.view) &&
