@@ -93,6 +93,9 @@ def test_terminated_shard_serves_until_its_withdrawal_has_propagated(start_clust
 def test_host_starts_while_the_first_slice_has_no_replica(start_cluster, start_traffic, fault):
     cluster = start_cluster(fabric="bgp", hosts=1)
     traffic = start_traffic(cluster)
+    wait_until(lambda: [list_replicas(cluster, f"shard-{index}") for index in (0, 2)] ==
+               [{"shard-0", "shard-1"}, {"shard-2", "shard-3"}],
+               "the buddies are the preferred ones")
     flows = select_flows(cluster.get_status(), traffic.open_flows(80, protocols=["udp"]),
                          owner="shard-2", buddy="shard-3")
     # Neither can replace the other in between.

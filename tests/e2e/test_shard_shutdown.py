@@ -57,6 +57,7 @@ def test_replaced_process_exits_when_it_resumes(start_cluster, start_traffic, tm
                 "fast_path.xdp": "false", "fast_path.session_capacity": 65536}
     cluster.spawn_in("shard-0", BINARY, "shard", "run", "--config", node["config_file"],
                      *(f"--set={key}={value}" for key, value in settings.items()),
+                     start_new_session=True,
                      stderr=subprocess.DEVNULL)
 
     def has_failed_back():  # The status cannot be healthy: it queries the old admin socket.

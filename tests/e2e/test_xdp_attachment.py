@@ -25,7 +25,8 @@ def test_shard_without_cap_sys_admin_removes_the_previous_program(start_cluster,
     cluster.stop_node(SHARD)
     assert get_program_id(cluster, SHARD)
     cluster.spawn_in(SHARD, "setpriv", "--bounding-set=-sys_admin", "--inh-caps=-sys_admin", BINARY,
-                     "shard", "run", "--config", config_file, "--set=fast_path.xdp=false")
+                     "shard", "run", "--config", config_file, "--set=fast_path.xdp=false",
+                     start_new_session=True)
     wait_until(lambda: get_program_id(cluster, SHARD) is None, "the program is detached", 10)
     cluster.wait_for_failback(SHARD)
     traffic = start_traffic(cluster)
