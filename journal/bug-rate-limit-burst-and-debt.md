@@ -9,7 +9,7 @@ Raising a rate under traffic refused thousands of flows for up to 19 s.
 the old rate turned the reports of slices with the new one into a long debt, which they adopted.
 
 **Fix.** A slice asks the ledger for tokens before it admits, and returns those that it does not use. No bucket goes into debt, so an answer under
-another rate has no lasting effect and needs no generation. The request and its answer keep the layout of the old report and balance.
+another rate has no lasting effect and needs no generation.
 
 **Rejected.** A bound on the debt ends the refusals, but leaves the burst. A share of the bucket for each slice refuses a burst to one server.
 
@@ -18,4 +18,8 @@ in 50 ms, the slice admits from its own bucket, so during that fault each slice 
 
 **What failed.** Waiting for a token first counted as `quota_unavailable`, which hid 500 of the refusals that a slow buddy caused in a scenario.
 
-**Tests.** `QuotaManagerTest.BurstOverManySlicesGetsOneSecondOfTheRateAndLeavesNoDebt` and `LedgerThatLearnsOfAHigherRateLastLeavesNoDebt`.
+A model tester then found two faults in the fix. Slices asked for a token for each waiting packet, so 100 flows of 10 packets got as few as 83
+of a bucket of 100; they now count flows. And the request had the type of the old report, so a 0.5.0 ledger charged denied tokens too, and a
+tenant got 3 of 200 flows after an excess. Such a ledger now drops it, so during an upgrade the limit errs upwards.
+
+**Tests.** `test_burst_within_the_rate_is_admitted_whatever_its_packet_count`, `QuotaManagerTest.BurstOverManySlicesGetsOneSecondOfTheRateAndLeavesNoDebt` and `LedgerThatLearnsOfAHigherRateLastLeavesNoDebt`.

@@ -54,6 +54,10 @@ struct RateRequest {
   uint32_t token_count = 0;
 };
 
+// What release 0.5.0 sends instead, after it has admitted the flows. Its ledger would charge a
+// request like this, also for the tokens that it denies, so a request has a type that it drops.
+struct RateUsage : RateRequest {};
+
 // Ledger to slice: the time in which the bucket would be full again, had it given every requested
 // token. The part above one second is for the tokens that it has denied.
 struct RateBalance {
@@ -67,7 +71,7 @@ struct RateRefund {
   uint32_t token_count = 0;
 };
 
-using Entry = std::variant<Report, Grant, RateRequest, RateBalance, RateRefund>;
+using Entry = std::variant<Report, Grant, RateUsage, RateBalance, RateRefund, RateRequest>;
 
 struct MessageHeader {
   Epoch epoch = 0;  // Of the sender.

@@ -253,7 +253,7 @@ Time QuotaManager::Poll(Time now) {
   SendDueEntries(now);
   if (now >= GetPacedDeadline()) SendPacedEntries(now);
   SendRateEntries(now);
-  for (Outbox* outbox : {&refund_outbox_, &outbox_}) {
+  for (Outbox* outbox : {&rate_outbox_, &outbox_}) {
     outbox->FlushMessages({epoch_, map_version_}, [&](SliceId destination, Bytes message) {
       delegate_.SendQuotaMessage(destination, message);
     });
@@ -361,10 +361,10 @@ void QuotaManager::SendRateEntries(Time now) {
     if (tenant == nullptr || !tenant->rate_account) continue;
     const uint32_t waiting_count = delegate_.GetWaitingCount(id);
     const RateRefund refund = tenant->rate_account->StartRefund(waiting_count);
-    if (refund.token_count > 0) refund_outbox_.AddEntry(ring_.FindLedgerSlice(id), refund);
+    if (refund.token_count > 0) rate_outbox_.AddEntry(ring_.FindLedgerSlice(id), refund);
     const RateRequest request = tenant->rate_account->StartRequest(now, waiting_count);
     if (request.token_count == 0) continue;
-    outbox_.AddEntry(ring_.FindLedgerSlice(id), request);
+    rate_outbox_.AddEntry(ring_.FindLedgerSlice(id), request);
     rate_requests_.emplace_back(now, id);
   }
 }

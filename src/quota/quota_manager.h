@@ -46,6 +46,7 @@ class QuotaDelegate {
 
   // Includes sessions with an uncommitted Create or Delete.
   virtual uint32_t GetSessionCount(TenantId tenant) const = 0;
+  // The number of flows that await admission.
   virtual uint32_t GetWaitingCount(TenantId tenant) const = 0;
   // The verdict for `tenant` may have changed. Unused quota may be returned right after the call.
   virtual void RetryAdmission(Time now, TenantId tenant) = 0;
@@ -125,7 +126,7 @@ class QuotaManager {
   QuotaDelegate& delegate_;
   MessageGate gate_;
   Outbox outbox_;
-  Outbox refund_outbox_;  // Separate, so that a 0.5.0 shard drops no other entry with a RateRefund.
+  Outbox rate_outbox_;  // For requests and refunds, whose messages a 0.5.0 shard drops whole.
 
   MapVersion map_version_ = 0;
   SliceCapacities slices_;

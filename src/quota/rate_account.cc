@@ -13,7 +13,7 @@ void RateAccount::UseToken() {
 
 RateRequest RateAccount::StartRequest(Time now, uint32_t waiting_count) {
   if (HasToken() || IsAwaitingBalance() || waiting_count == 0) return {tenant_, 0};
-  // The waiting packets may all be of one flow, whose unused tokens another slice would lack. So a
+  // A waiting flow may be refused for another reason, and another slice would lack its token. So a
   // request grows only with the use of the previous one.
   const uint32_t max_count = std::max(1U, 2 * std::exchange(used_count_, 0));
   requested_count_ = local_bucket_.TakeAvailableTokens(now, std::min(waiting_count, max_count));

@@ -257,7 +257,7 @@ uint32_t Admission::GetSessionCount(TenantId tenant) const {
 
 uint32_t Admission::GetWaitingCount(TenantId tenant) const {
   // A grant that cannot be used at once would only be returned and requested again.
-  return log_.CanAdmit() ? queues_.GetCount(GetQueueKey(tenant)) : 0;
+  return log_.CanAdmit() ? queues_.CountFlowsAwaitingAdmission(tenant) : 0;
 }
 
 void Admission::RetryAdmission(Time now, TenantId tenant) {

@@ -14,10 +14,6 @@ void ShrinkIfSparse(auto& table) {
   if (table.capacity() > kMaxSlotsPerEntry * (table.size() + kSpareEntryCount)) table.rehash(0);
 }
 
-bool IsSynAwaitingAdmission(const WaitingPacket& waiting) {
-  return waiting.key.cause == WaitCause::kAdmission && waiting.packet.view.IsInitialSyn();
-}
-
 void PrefetchNode(const auto* node) {
   if (node != nullptr) PrefetchRange(node, sizeof(*node));
 }
@@ -49,9 +45,11 @@ bool WaitQueues::PushPacket(Time now, QueueKey key, const TransitPacket& packet,
   (node.older == nullptr ? oldest_ : node.older->newer) = &node;
 
   LinkNode(node);
-  if (IsSynAwaitingAdmission(node)) {
-    ShrinkIfSparse(admission_syn_counts_);
-    ++admission_syn_counts_[packet.GetFlow()];
+  if (key.cause == WaitCause::kAdmission) {
+    ShrinkIfSparse(admission_flows_);
+    WaitingFlow& flow = admission_flows_[packet.GetFlow()];
+    if (flow.packet_count++ == 0) ++admission_flow_counts_[packet.header.tenant];
+    flow.syn_count += packet.view.IsInitialSyn();
   }
   return true;
 }
@@ -154,9 +152,12 @@ void WaitQueues::DischargeNode(Node& node) {
   tenant_byte_counts_[node.packet.header.tenant] -= GetChargedSize(node.packet);
   free_byte_count_ += GetChargedSize(node.packet);
   --total_count_;
-  if (!IsSynAwaitingAdmission(node)) return;
-  const auto count = admission_syn_counts_.find(node.packet.GetFlow());
-  if (--count->second == 0) admission_syn_counts_.erase(count);
+  if (node.key.cause != WaitCause::kAdmission) return;
+  const auto flow = admission_flows_.find(node.packet.GetFlow());
+  flow->second.syn_count -= node.packet.view.IsInitialSyn();
+  if (--flow->second.packet_count > 0) return;
+  admission_flows_.erase(flow);
+  --admission_flow_counts_[node.packet.header.tenant];
 }
 
 void WaitQueues::FreeNode(Node& node) {

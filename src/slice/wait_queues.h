@@ -72,7 +72,12 @@ class WaitQueues {
   size_t GetTotalCount() const { return total_count_; }
   uint32_t GetCount(QueueKey key) const;
   bool HasSynAwaitingAdmission(const packet::FlowKey& flow) const {
-    return admission_syn_counts_.contains(flow);
+    const auto found = admission_flows_.find(flow);
+    return found != admission_flows_.end() && found->second.syn_count > 0;
+  }
+  uint32_t CountFlowsAwaitingAdmission(TenantId tenant) const {
+    const auto found = admission_flow_counts_.find(tenant);
+    return found == admission_flow_counts_.end() ? 0 : found->second;
   }
   // These two return null if there is no packet.
   const WaitingPacket* GetFront(QueueKey key) const;
@@ -124,6 +129,10 @@ class WaitQueues {
     Node* back = nullptr;
     uint32_t count = 0;
   };
+  struct WaitingFlow {
+    uint32_t packet_count = 0;
+    uint32_t syn_count = 0;
+  };
 
   static size_t GetChargedSize(const TransitPacket& packet) {
     return sizeof(Node) + packet.view.bytes.size();
@@ -150,7 +159,8 @@ class WaitQueues {
   Node* newest_ = nullptr;
   absl::flat_hash_map<QueueKey, Queue> queues_;  // None is empty.
   absl::flat_hash_map<TenantId, size_t> tenant_byte_counts_;
-  absl::flat_hash_map<packet::FlowKey, uint32_t> admission_syn_counts_;  // None is 0.
+  absl::flat_hash_map<packet::FlowKey, WaitingFlow> admission_flows_;  // Each has a packet.
+  absl::flat_hash_map<TenantId, uint32_t> admission_flow_counts_;
   absl::btree_set<TenantId> deferred_tenants_;  // Includes every tenant with a deferred packet.
   TenantId last_released_tenant_{};
   int release_budget_ = kReleaseBudget;

@@ -8,9 +8,25 @@ from harness.tenants import TENANT_2_VMS, open_admitted_flows, show_tenant
 from harness.traffic import find_slice
 from harness.waiting import wait_until
 
+SO_RCVBUFFORCE = 33
+
 
 def format_endpoint(endpoint):
     return f"{endpoint[0]}:{endpoint[1]}"
+
+
+def test_burst_within_the_rate_is_admitted_whatever_its_packet_count(cluster):
+    cluster.run("tenant", "set", 1, "--new-flow-rate", 100)
+    server = cluster.create_socket("internet", socket.SOCK_DGRAM)
+    server.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 4 << 20)
+    server.bind(("", 4000))
+    for _ in range(4):
+        time.sleep(1.2)  # The bucket refills in 1 s.
+        client = cluster.create_socket("vm-1-0", socket.SOCK_DGRAM)
+        expected = [bytes([index]) for index in range(95) for _ in range(10)]
+        for payload in expected:
+            client.sendto(payload, (f"203.0.113.{10 + payload[0]}", 4000))
+        assert sorted(server.recv(10) for _ in expected) == expected
 
 
 def test_cap_is_exact_through_a_crash_and_a_drain(cluster, traffic):
