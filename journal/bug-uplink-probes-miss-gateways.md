@@ -7,8 +7,11 @@ After a change of the uplink's address, a working shard reported "no uplink" unt
 
 **Cause.** The prober read one `RTA_GATEWAY` of one lookup, and took its absence for a point-to-point link. Its raw socket kept the source address of its first `connect()`.
 
-**Fix.** It asks for the whole table entry (`RTM_F_FIB_MATCH`), and pings each live next hop, by ICMPv6 for `RTA_VIA`. All must answer. A socket that has had no reply is replaced.
+**Fix.** It asks for the whole table entry (`RTM_F_FIB_MATCH`), and pings each live next hop, by ICMPv6 for `RTA_VIA`. A shard with one silent gateway is impaired. A socket that has had no reply is replaced.
 
 **Wrong guess.** `connect()` with `AF_UNSPEC` does reset the source address, but the raw socket then received no reply at all.
 
-**Test.** The first three tests of `test_uplink_probes.py`.
+The first fix made such a shard unusable. A model tester failed one of two gateways that all shards shared, and a shard that then lost the
+other one kept its slices, because its buddy ranked no better. A router needs only one gateway to answer.
+
+**Test.** The first four tests of `test_uplink_probes.py`.

@@ -171,6 +171,7 @@ TEST(SlowRouterTest, OnlyRouterOfAHostRecoversFromBriefCongestion) {
 TEST(SlowRouterTest, OnlyRouterOfAHostRecoversOnASlowLink) {
   const double disrupted_seconds = MeasureDisruptionAfterCongestion(1'500'000);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(disrupted_seconds, 0), "disrupted_seconds");
+  EXPECT_LT(disrupted_seconds, 5);
 }
 
 TEST(SlowRouterTest, SlowPathsAreUsedIfNoneIsHealthy) {

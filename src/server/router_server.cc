@@ -73,9 +73,10 @@ absl::Status RouterServer::StartRouter() {
 
 absl::Status RouterServer::StartUplinkProbes() {
   const auto handle_result = [this](const absl::Status& result) {
-    failed_probe_count_ = result.ok() ? 0 : failed_probe_count_ + 1;
+    const bool is_answered = result.ok() || absl::IsDataLoss(result);  // By any gateway.
+    failed_probe_count_ = is_answered ? 0 : failed_probe_count_ + 1;
     RunOnWorker(0, [&](fabric::Router& core, Time now) {
-      core.RecordUplinkProbe(now, result.ok());
+      core.RecordUplinkProbe(now, is_answered);
     }).IgnoreError();  // The worker is stalled.
   };
   // The thread inherits the namespace.

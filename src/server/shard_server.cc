@@ -116,8 +116,9 @@ absl::Status ShardServer::StartWorkers() {
                               bgp_session = BgpSessionCheck()](absl::Status result) mutable {
     // On the BGP fabric no router probes the shard, and no packet arrives without these two.
     if (slice_exporter_) {
-      result.Update(bgp_session.CheckSession(os::ReadClock()));
-      result.Update(GetProgramStatus());
+      absl::Status fabric_status = bgp_session.CheckSession(os::ReadClock());
+      fabric_status.Update(GetProgramStatus());
+      if (!fabric_status.ok() && shard::UplinkMonitor::IsUsable(result)) result = fabric_status;
     }
     if (monitor.RecordProbe(result)) HandleUplinkChange(monitor.status());
   };

@@ -40,14 +40,15 @@ absl::Status SendProbes(const config::UplinkSettings& settings, uint64_t token,
 }
 
 absl::Status ReadReplies(int request_count, PingSockets& sockets) {
-  absl::Status status;
+  std::vector<io::Gateway> silent_targets;
   for (auto& [target, socket] : sockets) {
-    if (socket.ReadReplies(request_count)) continue;
-    status.Update(
-        MakeFailedPrecondition("{} does not answer ICMP echo requests; see uplink.probe_address",
-                               io::FormatGateway(target)));
+    if (!socket.ReadReplies(request_count)) silent_targets.push_back(target);
   }
-  return status;
+  if (silent_targets.empty()) return absl::OkStatus();
+  return MakeError(silent_targets.size() < sockets.size() ? absl::StatusCode::kDataLoss
+                                                          : absl::StatusCode::kFailedPrecondition,
+                   "{} does not answer ICMP echo requests; see uplink.probe_address",
+                   io::FormatGateway(silent_targets.front()));
 }
 
 }  // namespace

@@ -11,7 +11,7 @@ namespace shardnat::server {
 
 // Starts a thread that checks the route to the internet and pings its gateways once in each
 // `interval`. It calls `handle_result` each time, with OK if each has sent a reply that took at
-// most `timeout`.
+// most `timeout`, and with kDataLoss if only some have.
 absl::StatusOr<std::jthread> StartUplinkProber(
     const config::UplinkSettings& settings, Duration interval, Duration timeout,
     std::function<void(const absl::Status&)> handle_result);

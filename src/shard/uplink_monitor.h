@@ -19,7 +19,7 @@ class UplinkMonitor {
   bool RecordProbe(const absl::Status& result) {
     const absl::Status previous_status = status();
     losses_.RecordProbe(!result.ok());
-    contrary_count_ = result.ok() == status_.ok() ? 0 : contrary_count_ + 1;
+    contrary_count_ = result.code() == status_.code() ? 0 : contrary_count_ + 1;
     if (contrary_count_ == 0 || contrary_count_ == kThreshold) {
       contrary_count_ = 0;
       status_ = result;

@@ -52,6 +52,21 @@ def test_every_gateway_of_a_multipath_route_is_probed(cluster):
         wait_for_uplink(cluster, SHARD)
 
 
+def test_shard_without_a_gateway_hands_over_to_one_with_a_silent_gateway(cluster):
+    border, silent_gateway = cluster.describe_node(BORDER)["address"], "100.64.9.9"
+    shards = [SHARD, "shard-1", "shard-2"]
+    for shard in shards:
+        run_ip_commands(cluster, shard,
+                        f"neighbor add {silent_gateway} lladdr 02:00:00:00:09:09 dev eth0",
+                        f"route replace default nexthop via {border} nexthop via {silent_gateway}")
+    for shard in shards:
+        wait_for_uplink_problem(cluster, shard, f"{silent_gateway} does not answer")
+    owner = cluster.get_status()["slices"][0]["owner"]
+    run_ip_commands(cluster, owner, f"route replace default via {silent_gateway}")
+    wait_until(lambda: all(row["owner"] != owner for row in cluster.get_status()["slices"]),
+               f"{owner} has handed its slices over", 15)
+
+
 def test_ipv6_next_hop_is_probed(cluster):
     connect_to_border(cluster)
     for node, device, address in ((SHARD, "eth1", "fe80::2"), (BORDER, "shard", "fe80::1")):
