@@ -20,13 +20,14 @@ def test_burst_within_the_rate_is_admitted_whatever_its_packet_count(cluster):
     server = cluster.create_socket("internet", socket.SOCK_DGRAM)
     server.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 4 << 20)
     server.bind(("", 4000))
-    for _ in range(4):
+    for burst in range(4):
         time.sleep(1.2)  # The bucket refills in 1 s.
         client = cluster.create_socket("vm-1-0", socket.SOCK_DGRAM)
-        expected = [bytes([index]) for index in range(95) for _ in range(10)]
-        for payload in expected:
+        pending = {bytes([index, number, burst]) for index in range(95) for number in range(10)}
+        for payload in sorted(pending):
             client.sendto(payload, (f"203.0.113.{10 + payload[0]}", 4000))
-        assert sorted(server.recv(10) for _ in expected) == expected
+        while pending:  # A refusal causes a timeout. A router's replay may cause duplicates.
+            pending.discard(server.recv(10))
 
 
 def test_cap_is_exact_through_a_crash_and_a_drain(cluster, traffic):
