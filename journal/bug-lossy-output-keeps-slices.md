@@ -20,3 +20,7 @@ more. With 1,500 hosts or more, probes are up to 7.5 times rarer, and the verdic
 **Not fixed.** Probes still use one source port, so they can miss one bad member of an ECMP group. Pings of an uplink are still small.
 
 **Tests.** `LossyOutputTest` and `OutputMtuTest`. Before the fix the first lost 845 to 2,150 packets in 30 s, and the second all 2,000.
+
+**A fault of the fix.** A model tester let the shared gateway ignore 5% of its pings. Shards became impaired in turn, and slices gathered on few of
+them. Pings cannot tell that from real loss, so an uplink must now lose 10 of 32. Lighter real loss therefore moves no slice.
+Test: `UplinkMonitorTest.GatewayThatIgnoresEveryFifthPingIsHealthy`.

@@ -38,8 +38,10 @@ class UplinkMonitor {
 
  private:
   static constexpr int kThreshold = 5;
+  // Of 32 probes. A gateway may ignore some pings to itself while it forwards every packet.
+  static constexpr int kMinLossCount = 10;
 
-  LossDetector losses_;
+  LossDetector losses_{kMinLossCount};
   absl::Status status_;
   int contrary_count_ = 0;  // Consecutive results that contradict `status_`.
 };
