@@ -6,12 +6,26 @@
 |---|---|---|
 | 2732, 11138 | The packet waited on a referral's target, which revoked the referral meanwhile. The home then admitted or refused a copy, and the target counted the original's timeout | A timeout under a revoked referral counts as `wait_timeout` |
 | 13180 | The slice that had refused the packet lost both replicas. After its reset it passed a copy on to a new home | A reset slice drops copies of first packets that are older than the reset |
-| 227784503, 227784568, 227796790 | The packet waited on a previous holder without a buddy, while its copy skipped that holder | None |
+| 227784503, 227784568, 227796790 | The packet waited on a previous holder without a buddy, while its copy skipped that holder | A slice counts no timeout of a flow that it has declared absent |
 
-With the two fixes applied to 0.5.0, the first three seeds pass, and so does 227782109.
+With these fixes applied to 0.5.0, those seeds pass, and so does 227782109.
 
-**The open case.** Counting such a timeout as `wait_timeout` makes all seven seeds pass. But then a holder that cannot reach its buddy refuses flows without
-counting them, after a single fault, which the brief forbids and `LookupTest` checks. A fix needs the home to learn of the holder's refusal first.
+**The third case.**
 
-**Tests.** `OverflowTest.TimeoutIsARefusalOnlyWhileCopiesStillFollowTheReferral` and `OverflowTest.ResetSlicePassesOnNoCopyOfAnOlderFirstPacket`.
-`SummaryTest.HolderCountsNoRefusalOfAPacketWhoseCopySkipsIt` is expected to fail.
+| Option | Result |
+|---|---|
+| Count every timeout on a holder as `wait_timeout` | All seeds pass. But a holder without a buddy then refuses flows without counting them, after a single fault |
+| Copies never use a summary | Not built. A released bucket, or a session that another packet has opened, lets a copy skip too |
+| The home confirms each of a holder's refusals | Not built. It needs a new message, which 0.5.0 would never answer |
+| The holder asks itself whether it has permitted a skip | Chosen |
+
+I first thought that only the home could know. But a copy skips a slice only on that slice's own word, of which there are four kinds: a summary
+without the flow, the release of its bucket, the confirmed miss of another packet of the flow, and a revocation. The first fix had missed a packet
+that arrives after the revocation and waits for its return. A summary counts only if a page of it was sent at most 900 ms before the packet's arrival, or later.
+Otherwise a holder whose old summary is void would count nothing.
+
+**What remains.** A new owner does not know its predecessor's summaries and misses, or a release that its map does not show yet. One of those would have to reach
+the home after the takeover, between a packet and its copy. No seed has shown that.
+
+**Tests.** `SummaryTest.HolderCounts*`, `OverflowTest.TimeoutIsARefusalOnlyWhileCopiesStillFollowTheReferral`,
+`OverflowTest.TimeoutOfAPacketThatAwaitsItsReturnIsNoRefusal` and `OverflowTest.ResetSlicePassesOnNoCopyOfAnOlderFirstPacket`.

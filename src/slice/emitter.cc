@@ -35,9 +35,7 @@ void Emitter::TranslateInbound(const TransitPacket& packet, const nat::Session& 
 }
 
 void Emitter::SendRefusalsToHome(const TransitPacket& packet) {
-  const PacketHeader& header = packet.header;
-  const SliceId home =
-      header.route_length == 0 ? header.slice : header.route[header.route_length - 1];
+  const SliceId home = GetLastSlice(packet.header);
   if (home == context_.id) return;
   std::vector<uint8_t> message;
   for (const RefusedPacket& refused : table_.refused_packets().ListEntries(packet.GetFlow())) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "slice/lookup.h"
+
 namespace shardnat::slice {
 namespace {
 
@@ -24,13 +26,35 @@ Time HolderScan::Poll(Time now) {
   return phase_ == Phase::kIdle ? std::max(now, next_scan_time_) : kNever;
 }
 
+bool HolderScan::CanCopySkipSlice(const TransitPacket& packet) const {
+  const placement::PlacementMap* map = context_.map.get();
+  if (map == nullptr) return false;
+  const packet::FlowKey flow = packet.GetFlow();
+  // An earlier page had arrived or expired before the packet entered the gateway.
+  const Time start_time =
+      packet.header.history.first_arrival_time - context_.settings.first_packet_timeout;
+  if (summary_source_.HasSentSummaryWithout(flow, GetLastSlice(packet.header), start_time)) {
+    return true;
+  }
+  const placement::Bucket bucket =
+      map->GetBucket(flow.tenant, flow.inside.address, flow.remote.address);
+  const SliceId home = map->GetHome(bucket);
+  if (map->version() < packet.header.map_version || home == context_.id) return false;
+  return std::ranges::count(map->GetPreviousHolders(bucket), context_.id) == 0 ||
+         released_buckets_.contains(bucket) ||
+         summary_source_.HasSentSummaryWithout(flow, home, start_time);
+}
+
 void HolderScan::StartScan(Time now) {
-  if (version_ != context_.map->version()) next_summary_time_ = now;
+  if (version_ != context_.map->version()) {
+    next_summary_time_ = now;
+    released_buckets_.clear();
+  }
   version_ = context_.map->version();
   candidates_ = context_.map->GetHeldBuckets(context_.id);
   hashes_.reset();
   if (candidates_.empty()) {
-    summary_source_.PublishSummaries(version_, {});
+    summary_source_.PublishSummaries(now, version_, {});
     phase_ = Phase::kIdle;
     next_scan_time_ = kNever;
     return;
@@ -104,8 +128,9 @@ void HolderScan::FinishScan() {
 void HolderScan::PublishResults(Time now) {
   phase_ = Phase::kIdle;
   if (!candidates_.empty()) context_.output.ReleaseBuckets(version_, candidates_);
+  released_buckets_.insert(candidates_.begin(), candidates_.end());
   if (!hashes_) return;
-  summary_source_.PublishSummaries(version_, std::move(*hashes_));
+  summary_source_.PublishSummaries(now, version_, std::move(*hashes_));
   next_summary_time_ = now + kSummaryInterval;
 }
 

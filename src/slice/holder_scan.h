@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "absl/container/flat_hash_set.h"
 #include "replication/replicated_state.h"
 #include "slice/replicated_table.h"
 #include "slice/slice_context.h"
@@ -25,6 +26,8 @@ class HolderScan {
   // The context must have a map. Returns the time of the next call, unless the map or the commit
   // index changes earlier.
   Time Poll(Time now);
+  // Whether a summary or a release may have let a copy of the relayed `packet` skip this slice.
+  bool CanCopySkipSlice(const TransitPacket& packet) const;
 
  private:
   enum class Phase : uint8_t { kIdle, kScanning, kAwaitingBarrier };
@@ -54,6 +57,7 @@ class HolderScan {
   RefusedPackets::Cursor refusal_cursor_;
   std::vector<placement::Bucket> candidates_;
   std::vector<bool> is_bucket_occupied_;
+  absl::flat_hash_set<placement::Bucket> released_buckets_;  // Under `version_`.
   std::optional<SummarySource::HashesByHome> hashes_;  // Absent if this scan builds no summary.
   replication::LogIndex barrier_ = 0;
 };

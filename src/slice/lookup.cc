@@ -106,6 +106,10 @@ LookupStep PlanLookupStep(SliceId slice, const placement::PlacementMap* map,
   return step;
 }
 
+SliceId GetLastSlice(const PacketHeader& header) {
+  return header.route_length == 0 ? header.slice : header.route[header.route_length - 1];
+}
+
 bool NeedsRedirect(const TransitPacket& packet) {
   const bool is_back_at_first_slice =
       packet.header.route_length == 0 && (packet.header.flags & kHostSentToHome) != 0;

@@ -56,6 +56,9 @@ LookupStep PlanLookupStep(SliceId slice, const placement::PlacementMap* map,
                           MapVersion version_floor, const HolderSummaries& summaries,
                           const TransitPacket& packet);
 
+// The slice at which the route of `header` ends.
+SliceId GetLastSlice(const PacketHeader& header);
+
 // Whether the host sent `packet` to another slice than the one that it has now reached.
 bool NeedsRedirect(const TransitPacket& packet);
 

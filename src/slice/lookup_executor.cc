@@ -60,8 +60,11 @@ void LookupExecutor::TakeLookupStep(Time now, const TransitPacket& packet, const
 void LookupExecutor::HandleCommit(Time now, replication::LogIndex commit_index) {
   queues_.ReleaseCommittedPackets(now, {WaitCause::kRelayBarrier}, commit_index,
                                   [this](Time release_time, TransitPacket& packet) {
-                                    if (!refusals_.TryDropRefusedCopy(release_time, packet))
-                                      RelayPacket(release_time, packet);
+                                    if (refusals_.TryDropRefusedCopy(release_time, packet)) return;
+                                    if ((packet.header.flags & kNeedsConfirmation) != 0) {
+                                      refusals_.RecordConfirmedMiss(release_time, packet);
+                                    }
+                                    RelayPacket(release_time, packet);
                                   });
   queues_.ReleaseCommittedPackets(
       now, {WaitCause::kResetBarrier}, commit_index,

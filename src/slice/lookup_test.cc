@@ -1,7 +1,6 @@
 // Each test that names a counterexample follows the shortest execution in which a bounded model
 // breaks a promise without that rule.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "slice/testing/scripted_replica.h"
@@ -235,6 +234,35 @@ class SummaryTest : public LookupTest {
     b_.ReceiveFromVm(MakeSegment(kSyn, inside_port));
     return !std::exchange(b_.lookups, {}).empty();
   }
+
+  // Makes A a holder that cannot release the bucket of the test's flow.
+  void OccupyBucketOfA() {
+    a_.ReceiveFromVm(MakeSegment(kSyn, kInside.port + 1));
+    SetMaps(version_2_);
+  }
+
+  void SendSynToBarrierOfA() {
+    syn_header_.history.first_arrival_time = a_.now;
+    b_.ReceiveFromVm(MakeSegment(kSyn), syn_header_);
+    a_.ReceiveLookup(b_);
+  }
+
+  void ExpectCopyIsTranslatedByB() {
+    b_.egress.clear();
+    syn_header_.history.is_copy = true;
+    b_.ReceiveFromVm(MakeSegment(kSyn), syn_header_);
+    b_.CommitLog();
+    EXPECT_EQ(b_.egress.size(), 1);
+  }
+
+  uint64_t CountTimeoutRefusalsOfA() {
+    a_.RunFor(2s);
+    a_.ConfirmEpoch();
+    return a_.GetRefusalCount(Refusal::kBuddyUnreachable);
+  }
+
+  // Its `send_tick` makes the SYN no copy of one with the default header.
+  PacketHeader syn_header_{.vm = kVm, .tenant = kTenant, .send_tick = 1};
 };
 
 TEST_F(SummaryTest, OnlyTheFlowsOfTheHolderVisitIt) {
@@ -261,22 +289,71 @@ TEST_F(SummaryTest, HolderCountsNoRefusalOfAPacketWhoseCopySkipsIt) {
   SetMaps(version_2_);
   a_.RunFor();
   a_.CommitLog();
+  SendSynToBarrierOfA();
+  TransferSummary(/*is_deposed=*/true);
+  ExpectCopyIsTranslatedByB();
+  EXPECT_EQ(CountTimeoutRefusalsOfA(), 0);
+}
+
+TEST_F(SummaryTest, HolderCountsNoRefusalOfAPacketWhoseCopySkipsItsOccupiedBucket) {
+  OccupyBucketOfA();
+  a_.RunFor();
+  a_.CommitLog();
+  SendSynToBarrierOfA();
+  TransferSummary(/*is_deposed=*/true);
+  ExpectCopyIsTranslatedByB();
+  EXPECT_EQ(CountTimeoutRefusalsOfA(), 0);
+}
+
+TEST_F(SummaryTest, HolderCountsNoRefusalInABucketThatItHasReleased) {
+  SetMaps(version_2_);
+  a_.RunFor();
+  a_.CommitLog();
+  SendSynToBarrierOfA();
+  b_.slice.SetMap(MakeUniformMap(2, kSliceB));
+  ExpectCopyIsTranslatedByB();
+  EXPECT_EQ(CountTimeoutRefusalsOfA(), 0);
+}
+
+TEST_F(SummaryTest, HolderCountsNoRefusalInABucketThatAnEarlierOwnerHasReleased) {
+  b_.slice.SetMap(version_2_);
+  SendSynToBarrierOfA();
+  SetMaps(MakeUniformMap(2, kSliceB));
+  ExpectCopyIsTranslatedByB();
+  EXPECT_EQ(CountTimeoutRefusalsOfA(), 0);
+}
+
+TEST_F(SummaryTest, HolderCountsNoRefusalOfAFlowWhoseMissItHasConfirmed) {
+  b_.slice.SetMap(version_2_);
   b_.ReceiveFromVm(MakeSegment(kSyn));
-  a_.ReceiveLookup(b_);  // It waits for a barrier that is never committed.
-  b_.RunFor(100ms);
-  a_.ReceiveMessages(b_);
-  b_.ReceiveMessages(a_);
-  b_.ReceiveFromVm(
-      MakeSegment(kSyn),
-      {.vm = kVm, .tenant = kTenant, .history = {.first_arrival_time = b_.now, .is_copy = true}});
+  a_.ReceiveLookup(b_);
+  a_.CommitLog();
+  SendSynToBarrierOfA();
+  b_.ReceiveLookup(a_);
   b_.CommitLog();
-  ASSERT_EQ(b_.egress.size(), 1);
-  a_.RunFor(2s);
-  a_.ConfirmEpoch();
-  // Known issue: the holder does not learn of the copy.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(a_.GetRefusalCount(Refusal::kBuddyUnreachable), 0)
-                              << "P4: a delivered packet",
-                          "P4: a delivered packet");
+  ExpectCopyIsTranslatedByB();
+  EXPECT_EQ(CountTimeoutRefusalsOfA(), 0);
+}
+
+TEST_F(SummaryTest, HolderCountsTheRefusalOfAFlowInItsSummary) {
+  a_.log.has_buddy = false;
+  a_.ReceiveFromVm(MakeSegment(kSyn));
+  ASSERT_EQ(CountTimeoutRefusalsOfA(), 1);
+  a_.log.has_buddy = true;
+  SetMaps(version_2_);
+  TransferSummary();
+  SendSynToBarrierOfA();
+  EXPECT_EQ(CountTimeoutRefusalsOfA(), 2);
+}
+
+TEST_F(SummaryTest, HolderCountsARefusalWhileItsOldSummaryIsVoid) {
+  OccupyBucketOfA();
+  TransferSummary();
+  a_.RunFor(1s);
+  SetMaps(MakeUniformMap(4, kSliceB, {kSliceA}));
+  SendSynToBarrierOfA();
+  TransferSummary(/*is_deposed=*/true);
+  EXPECT_EQ(CountTimeoutRefusalsOfA(), 1);
 }
 
 TEST_F(SummaryTest, DeposedHolderPublishesNoSummary) {

@@ -111,6 +111,18 @@ TEST_F(OverflowTest, TimeoutIsARefusalOnlyWhileCopiesStillFollowTheReferral) {
   }
 }
 
+TEST_F(OverflowTest, TimeoutOfAPacketThatAwaitsItsReturnIsNoRefusal) {
+  const ScriptedReplica::Lookup syn = SweepUnusedReferral();
+  target_.CommitLog();
+  home_.ReceiveMessages(target_);
+  ASSERT_EQ(GetReferralCount(home_), 0);  // So the home decides about a copy alone.
+  DeliverLookup(syn, target_);
+  target_.RunFor(2s);
+  target_.ConfirmEpoch();
+  EXPECT_EQ(target_.GetRefusalCount(Refusal::kBuddyUnreachable), 0);
+  EXPECT_EQ(target_.slice.GetStatus().drops.Get(Drop::kWaitTimeout), 1);
+}
+
 TEST_F(OverflowTest, ResetSlicePassesOnNoCopyOfAnOlderFirstPacket) {
   ScriptedReplica reset(kSliceB, GetSettings());
   reset.slice.SetMap(MakeMap(1));

@@ -34,10 +34,11 @@ Ownership::Ownership(Time now, Epoch epoch, replication::OwnershipCause cause,
       log_(log),
       queues_(context.settings.max_waiting_bytes),
       emitter_(context, table),
-      refusals_(now, context, table, log, cause == replication::OwnershipCause::kReset),
-      admission_(context, epoch, log, table, queues_, emitter_, refusals_, *this),
       summary_source_(context, epoch),
       holder_scan_(context, table, log, summary_source_),
+      refusals_(now, context, table, log, holder_scan_,
+                cause == replication::OwnershipCause::kReset),
+      admission_(context, epoch, log, table, queues_, emitter_, refusals_, *this),
       holder_summaries_(context),
       overflow_(context, epoch, table, log) {
   table.StartOwning(now, GetInheritance(cause, log, context.settings), context.lease, log, *this);
@@ -143,7 +144,7 @@ void Ownership::HandleMessage(Time now, tunnel::TopicHeader header, Bytes messag
   using tunnel::Topic;
   bool is_valid = false;
   if (header.topic == Topic::kSummaryRequest) {
-    is_valid = summary_source_.HandleRequest(header.source, message);
+    is_valid = summary_source_.HandleRequest(now, header.source, message);
   } else if (header.topic == Topic::kSummaryPage) {
     is_valid = holder_summaries_.HandlePage(header.source, message);
   } else if (header.topic == Topic::kRefusedPackets) {

@@ -59,10 +59,10 @@ class Ownership final : private SessionObserver, private PacketProcessor {
   std::deque<std::pair<replication::LogIndex, tunnel::AttachmentMessage>> announcements_;
   WaitQueues queues_;
   Emitter emitter_;
-  RefusalCounter refusals_;
-  Admission admission_;
   SummarySource summary_source_;
   HolderScan holder_scan_;
+  RefusalCounter refusals_;
+  Admission admission_;
   HolderSummaries holder_summaries_;
   Overflow overflow_;
   WaitLimiter wait_limiter_{context_, sessions_, queues_, emitter_, refusals_, admission_};

@@ -38,6 +38,20 @@ void RefusalCounter::RecordForwarding(Time now, const TransitPacket& packet) {
   }
 }
 
+void RefusalCounter::RecordConfirmedMiss(Time now, const TransitPacket& packet) {
+  if (packet.CanOpenSession()) missed_flows_.Insert(now, {ComputeFingerprint(packet.GetFlow())});
+}
+
+bool RefusalCounter::CanCopyBypassSlice(const TransitPacket& packet) const {
+  if (!packet.IsRelayed()) return false;
+  if (GetReferrer(packet) != nat::kNoReferrer) {
+    return table_.referrals().IsRevoked(GetReferralSender(packet.header));
+  }
+  return (packet.header.flags & kIsReturned) != 0 ||
+         missed_flows_.Contains(ComputeFingerprint(packet.GetFlow())) ||
+         holder_scan_.CanCopySkipSlice(packet);
+}
+
 void RefusalCounter::RememberRefusal(Time now, const TransitPacket& packet) {
   table_.RecordRefusal(now, DescribeRefusedPacket(packet, context_.map.get()));
 }
@@ -68,10 +82,7 @@ void RefusalCounter::AbandonPacket(Time now, const TransitPacket& packet, Refusa
                                    Drop drop) {
   if (!packet.CanOpenSession()) return context_.drops.Add(drop);
   if (TryDropRefusedCopy(now, packet)) return;
-  // After a revocation the referrer admits or refuses a copy without this slice.
-  const bool is_revoked = GetReferrer(packet) != nat::kNoReferrer &&
-                          table_.referrals().IsRevoked(GetReferralSender(packet.header));
-  if (packet.IsCopy() || is_revoked) return context_.drops.Add(drop);
+  if (packet.IsCopy() || CanCopyBypassSlice(packet)) return context_.drops.Add(drop);
   // Unless the buddy gets the fingerprint, the copies must first become too old for admission.
   const Time final_time = log_.CanAdmit()
                               ? now
@@ -98,6 +109,7 @@ void RefusalCounter::AddPendingRefusal(const TransitPacket& packet, Refusal refu
 Time RefusalCounter::Poll(Time now) {
   arrived_copies_.EraseExpired(now);
   forwarded_copies_.EraseExpired(now);
+  missed_flows_.EraseExpired(now);
   for (int count = 0; !pending_refusals_.empty(); ++count) {
     if (count == kMaxCountedPerPoll) return now;
     const Time final_time = pending_refusals_.front().final_time;

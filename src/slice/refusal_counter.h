@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "slice/holder_scan.h"
 #include "slice/replicated_table.h"
 #include "slice/slice_context.h"
 #include "slice/transit_packet.h"
@@ -18,10 +19,11 @@ inline constexpr Duration kCopyAdmissionMargin = 100ms;
 class RefusalCounter {
  public:
   RefusalCounter(Time now, SliceContext& context, ReplicatedTable& table, replication::Log& log,
-                 bool follows_reset)
+                 const HolderScan& holder_scan, bool follows_reset)
       : context_(context),
         table_(table),
         log_(log),
+        holder_scan_(holder_scan),
         start_time_(now),
         follows_reset_(follows_reset) {}
 
@@ -30,6 +32,8 @@ class RefusalCounter {
   bool TryDropRefusedCopy(Time now, const TransitPacket& packet);
   // Call it before the outbound `packet` is translated or relayed.
   void RecordForwarding(Time now, const TransitPacket& packet);
+  // Call it before `packet` is relayed with a confirmed miss, after which its home may admit it.
+  void RecordConfirmedMiss(Time now, const TransitPacket& packet);
 
   // For a refusal that waits for a commit.
 
@@ -62,6 +66,8 @@ class RefusalCounter {
     Time final_time;
   };
 
+  // Whether another slice may translate or refuse a copy of `packet` that never arrives here.
+  bool CanCopyBypassSlice(const TransitPacket& packet) const;
   void AddPendingRefusal(const TransitPacket& packet, Refusal refusal, Drop drop, Time final_time,
                          bool is_remembered);
   void RequestConfirmation(Time now);
@@ -70,10 +76,12 @@ class RefusalCounter {
   SliceContext& context_;
   ReplicatedTable& table_;
   replication::Log& log_;
+  const HolderScan& holder_scan_;
   const Time start_time_;
   const bool follows_reset_;
   RefusedPackets arrived_copies_;    // The copies of first packets, whatever their result.
   RefusedPackets forwarded_copies_;  // Those that were translated or relayed.
+  RefusedPackets missed_flows_;      // Those of RecordConfirmedMiss().
   Time last_barrier_time_ = Time::min();
   Time confirmation_time_ = Time::min();  // As of that barrier.
   int unanswered_barrier_count_ = 0;      // In a row, and each while the worker was connected.
