@@ -1,4 +1,4 @@
-# Probes and copies sustain a link's congestion (open)
+# Probes and copies sustain a link's congestion
 
 A model reviewer of the tests' history found that the link of `OnlyRouterOfAHostRecoversFromBriefCongestion` had been raised from 450,000
 to 2,500,000 bytes a second. At 900,000 and 1,500,000 the load fits, but the disruption lasts 5 to 6 s after a delay of 2 s has ended.
@@ -14,4 +14,27 @@ suspicion probes every next hop each millisecond, up to 4,600 probes a second, a
 
 Neither was kept. Both slow the detection of a real failure after a stall, which was not measured.
 
-Test, expected to fail: `SlowRouterTest.OnlyRouterOfAHostRecoversOnASlowLink`.
+**Fix.** The witness was wrong: another router does not share the queue to the shards. In a shared queue no probe overtakes another. So until its probes
+are 50 ms late, a shard is down only once another shard has answered a later probe. Until then its empty rounds last a quarter of its oldest probe's wait.
+A shard that really fails is overtaken within two probes, so its detection is as fast as before.
+
+Disrupted seconds, 4 to 10 s after the fault, with XDP and without:
+
+| Bytes/s | Before | Only longer rounds | Only no verdict while all shards are overdue | The fix |
+|---|---|---|---|---|
+| 1,500,000 | 1.04, 1.00 | 0.02, 0 | 0.88, 0.88 | 0, 0 |
+| 1,200,000 | 0.88, 0.86 | 0, 0 | 0.56, 0.78 | 0, 0 |
+| 900,000 | 0.66, 0.74 | 0, 0.28 | 0.48, 0.48 | 0.02, 0 |
+| 700,000 | 0.70, 0.66 | 0.42, 0.02 | 0.60, 0.50 | 0.68, 0.68 |
+
+Longer rounds for an overtaken next hop made a sender blame it after the sender's own outage.
+
+**Cost.** A router that is cut from all shards at once needs about 55 ms to notice, not 7 ms. Its copies cover that time.
+
+**Not fixed.** At 700,000 bytes/s and below, the congestion still outlasts its cause.
+
+**Tests.** `SlowRouterTest.OnlyRouterOfAHostRecoversOnASlowLink`. Without XDP, `OnlyRouterOfAHostRecoversFromBriefCongestion` had failed before its fault, with
+49 ms of queueing.
+
+`FrozenMachineTest` had also failed without XDP, by a mistake of its own: the frozen router's BFD kept running. That is a paused process, which upstream
+leaves after 600 ms, and the test expected replies after 100 ms.

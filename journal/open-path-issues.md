@@ -9,6 +9,3 @@ internet for replies, or a second process that reads the dead one's queue. Test:
 
 **Incomplete fragmented packets at a change of owner.** The reassembler's content is not replicated. For a planned handoff, the old owner would have to keep each
 fragment's original form and relay it. Test: `OpenPathIssuesTest.PlannedHandoffKeepsAnIncompleteFragmentedPacket`.
-
-**A fault that all routers share hides a second one.** A router reports one flag for all its paths, and a host ranks a slow path to a router the same as that flag. Test:
-`OpenPathIssuesTest.SlowRouterIsAvoidedWhileAnotherSliceHasNoHealthyPath`.

@@ -79,4 +79,3 @@ The mechanisms were not timed one by one.
 - A router probes each shard that it uses every millisecond. That is under a tenth of the packets only above 10,000 packets/s on the path,
   and a host's probes only above 400 packets/s.
 - An uplink that limits only large packets passes the pings, and is not avoided.
-- One slice without a healthy path from any router makes all routers impaired, and so hides a second fault of one of them.

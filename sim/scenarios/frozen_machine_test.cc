@@ -54,10 +54,14 @@ TEST_P(FrozenMachineTest, BreaksNoFlowAndMisdeliversNoQueuedPacket) {
 
   sim_.cluster().PauseNode(node);
   const Network::RuleId queue = sim_.network().HoldMessages({.to = {node}});
+  // That rule leaves the border router's traffic alone, which a router's XDP program then forwards.
+  // Without a program, replies depend on the end of the frozen machine's BFD session.
+  if (!sim_.cluster().options().uses_xdp) sim_.network().DropMessages({{node}, {kUpstream}});
   RunTraffic(duration);
   ASSERT_GT(sim_.network().GetMatchCount(queue), 0);
   for (const Flow* flow : lasting_flows_) EXPECT_TRUE(sim_.AuditFlow(*flow)) << ToString(*flow);
   sim_.network().RemoveRule(queue);
+  sim_.network().RemoveAllRules();
   sim_.cluster().ResumeNode(node);
   RunTraffic(3s);
 

@@ -37,34 +37,5 @@ TEST(OpenPathIssuesTest, PlannedHandoffKeepsAnIncompleteFragmentedPacket) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(survives_handoff), "survives_handoff");
 }
 
-TEST(OpenPathIssuesTest, SlowRouterIsAvoidedWhileAnotherSliceHasNoHealthyPath) {
-  constexpr Duration kDelay = 200ms;
-  const auto count_slow_packets = [&](bool has_second_fault) {
-    Scenario sim({.host_count = 2});
-    const std::vector slow_shards = {sim.GetOwner(kSlice), sim.GetBuddy(kSlice)};
-    SliceId slice = kSlice;
-    while (std::ranges::count(slow_shards, sim.GetOwner(slice)) != 0) {
-      slice = static_cast<SliceId>(ToNumber(slice) + 1);
-    }
-    const Flow& flow =
-        sim.ConnectFlow(sim.PlaceOnSlice({sim.GetVm(), packet::Protocol::kUdp}, slice));
-    // Without the store, no slice leaves the slow shards.
-    sim.network().DropMessages({.from = {kAllShards}, .to = {kStore}, .both_ways = true});
-    if (has_second_fault)
-      sim.network().ImpairMessages({{kAllRouters}, slow_shards}, {.delay = kDelay});
-    sim.network().ImpairMessages({{kAllHosts}, {Node::Router(0)}}, {.delay = kDelay});
-    sim.RunFor(5s);
-    const Time start = sim.now();
-    for (; sim.now() < start + 1s; sim.RunFor(10ms)) sim.traffic().SendPacket(flow, Side::kVm);
-    sim.RunFor(1s);
-    return std::ranges::count_if(sim.traffic().packets(), [&](const SentPacket& packet) {
-      return packet.send_time >= start && packet.delivery_time >= packet.send_time + kDelay;
-    });
-  };
-  ASSERT_EQ(count_slow_packets(false), 0);
-  const auto slow_count = count_slow_packets(true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(slow_count, 0), "slow_count");
-}
-
 }  // namespace
 }  // namespace shardnat::sim

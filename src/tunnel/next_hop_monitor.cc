@@ -64,6 +64,8 @@ void NextHopMonitor::HandleEcho(Time now, NextHopId id, const Probe& echo) {
   next_hop.quality.RecordEcho(now, now - probe_time, advance);
   next_hop.echoed_state = {echo.impairment != 0 ? PathHealth::kDegraded : PathHealth::kHealthy,
                            echo.route_count, (echo.impairment & Probe::kFailingRouteFlag) != 0};
+  Time& answered_probe_time = answered_probe_times_[next_hop.GetKind()];
+  answered_probe_time = std::max(answered_probe_time, probe_time);
   ReportState(now, id, next_hop);
 
   RecountLastRound(id, next_hop);
@@ -137,7 +139,8 @@ void NextHopMonitor::RunTick(Time now) {
            next_hop.rounds.front().probe_time <= now - settings_.max_packet_age) {
       next_hop.rounds.pop_front();
     }
-    if (needs_witnesses || is_idle_probe_due || now >= GetProbeTime(now, id, next_hop)) {
+    if ((needs_witnesses && now >= GetEarliestProbeTime(id, next_hop)) || is_idle_probe_due ||
+        now >= GetProbeTime(now, id, next_hop)) {
       EndRound(now, id, next_hop);
     }
     next_hop.has_echoed = false;
@@ -149,11 +152,16 @@ void NextHopMonitor::RunTick(Time now) {
 bool NextHopMonitor::DetectFailures(Time now) {
   const bool has_any_echoed =
       std::ranges::any_of(next_hops_, [](const auto& entry) { return entry.second.has_echoed; });
+  std::array<int, kKindCount> up_counts{};
+  for (const auto& [id, next_hop] : next_hops_) up_counts[next_hop.GetKind()] += next_hop.is_up;
   bool needs_witnesses = false;
   for (auto& [id, next_hop] : next_hops_) {
     if (next_hop.is_up && !next_hop.has_echoed && IsOverdue(now, next_hop)) {
       next_hop.miss_count += has_any_echoed;
-      if (next_hop.miss_count >= settings_.miss_count) {
+      // A router's echoes say nothing about a queue on the path to all shards.
+      const bool may_be_queued = up_counts[next_hop.GetKind()] > 1 && !IsOvertaken(next_hop) &&
+                                 !next_hop.quality.IsLate(now);
+      if (next_hop.miss_count >= settings_.miss_count && has_any_echoed && !may_be_queued) {
         next_hop.is_up = false;
         next_hop.has_failed = true;
         next_hop.missing_echo_count = settings_.miss_count;
@@ -175,7 +183,8 @@ Time NextHopMonitor::GetProbeTime(Time now, NextHopId id, const NextHop& next_ho
       !next_hop.is_up && next_hop.current_round - next_hop.echoed_round <= kMaxRetryCount;
   return has_just_failed || next_hop.quality.NeedsProbes(now) ||
                  HasUnconfirmedDatagrams(id, next_hop)
-             ? next_hop.round_start_time + settings_.min_round_duration
+             ? std::max(next_hop.round_start_time + settings_.min_round_duration,
+                        GetEarliestProbeTime(id, next_hop))
              : kNever;
 }
 
@@ -204,18 +213,38 @@ void NextHopMonitor::ReplayRound(NextHopId id, EndedRound& round) {
 
 void NextHopMonitor::ReportState(Time now, NextHopId id, NextHop& next_hop) {
   NextHopState state = next_hop.is_up ? next_hop.echoed_state : NextHopState();
-  if (next_hop.is_up && next_hop.quality.IsDegraded(now)) state.health = PathHealth::kDegraded;
+  if (next_hop.is_up && next_hop.quality.IsDegraded(now)) {
+    state.has_both_faults = state.health == PathHealth::kDegraded;
+    state.health = PathHealth::kDegraded;
+  }
   state.is_failing |= next_hop.quality.IsFailing(now);
   if (state != next_hop.state)
     delegate_.HandleStateChange(id, std::exchange(next_hop.state, state));
 }
 
-bool NextHopMonitor::IsOverdue(Time now, const NextHop& next_hop) {
-  if (next_hop.rounds.empty() || !next_hop.HasUnansweredProbe()) return false;
-  // The first unanswered probe may be so old that its round is forgotten.
+Time NextHopMonitor::GetUnansweredProbeTime(const NextHop& next_hop) {
+  if (next_hop.rounds.empty() || !next_hop.HasUnansweredProbe()) return kNever;
   const Round index = next_hop.echoed_round + 1 - next_hop.rounds.front().round;
-  return index >= next_hop.rounds.size() ||
-         now > next_hop.rounds[index].probe_time + next_hop.round_trip;
+  return index < next_hop.rounds.size() ? next_hop.rounds[index].probe_time : Time::min();
+}
+
+Time NextHopMonitor::GetEarliestProbeTime(NextHopId id, const NextHop& next_hop) const {
+  constexpr int kProbesPerWait = 4;
+  const Time probe_time = GetUnansweredProbeTime(next_hop);
+  if (probe_time == kNever || IsOvertaken(next_hop) ||
+      delegate_.CountDatagrams(id, next_hop.current_round) != 0)
+    return Time::min();
+  const Time start_time = next_hop.round_start_time;
+  return start_time + (start_time - std::max(probe_time, start_time - settings_.max_packet_age)) /
+                          kProbesPerWait;
+}
+
+bool NextHopMonitor::IsOvertaken(const NextHop& next_hop) const {
+  return answered_probe_times_[next_hop.GetKind()] > GetUnansweredProbeTime(next_hop);
+}
+
+bool NextHopMonitor::IsOverdue(Time now, const NextHop& next_hop) {
+  return GetUnansweredProbeTime(next_hop) < now - next_hop.round_trip;
 }
 
 bool NextHopMonitor::HasUnconfirmedDatagrams(NextHopId id, const NextHop& next_hop) const {

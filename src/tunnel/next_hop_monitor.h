@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <bitset>
 #include <deque>
 #include <map>
@@ -16,12 +17,13 @@ namespace shardnat::tunnel {
 struct NextHopState {
   bool IsUp() const { return health != PathHealth::kDown; }
   // Orders routers. A slow path is better than a router that lacks a route.
-  auto GetRank() const { return std::tuple(IsUp(), route_count, health); }
+  auto GetRank() const { return std::tuple(IsUp(), route_count, health, !has_both_faults); }
   bool operator==(const NextHopState&) const = default;
 
   PathHealth health = PathHealth::kDown;  // At most kDegraded for a router that is impaired.
   uint16_t route_count = 0;               // See Probe::route_count.
   bool is_failing = true;                 // Unhealthy, and not only because of a hold-down.
+  bool has_both_faults = false;           // The router is impaired, and the path to it is degraded.
 };
 
 // The sending end of the paths from a router to shards and routers, or from a host to routers. It
@@ -108,7 +110,10 @@ class NextHopMonitor {
     bool MayBeReplayed() const { return datagram_count != 0 && class_mask != 0; }
   };
 
+  enum Kind : uint8_t { kShard, kRouter, kKindCount };
+
   struct NextHop {
+    Kind GetKind() const { return echoed_state.route_count == 0 ? kShard : kRouter; }
     // Its next probe follows each echo, so that a false alarm does not last for idle intervals.
     bool IsRecovering() const { return !is_up && has_echoed; }
     bool HasUnansweredProbe() const { return echoed_round + 1 != current_round; }
@@ -141,6 +146,13 @@ class NextHopMonitor {
   void ResolveRound(Time now, NextHopId id, const Probe& echo, EndedRound& round);
   void ReplayRound(NextHopId id, EndedRound& round);
   void ReportState(Time now, NextHopId id, NextHop& next_hop);
+  // Of the first unanswered probe: kNever without one, and Time::min() if it is forgotten.
+  static Time GetUnansweredProbeTime(const NextHop& next_hop);
+  // Probes that wait in a congested queue must not fill it, so empty rounds grow with that wait.
+  Time GetEarliestProbeTime(NextHopId id, const NextHop& next_hop) const;
+  // Whether a next hop of its kind has answered a probe that was sent after its first unanswered
+  // one.
+  bool IsOvertaken(const NextHop& next_hop) const;
   static bool IsOverdue(Time now, const NextHop& next_hop);
   bool HasUnconfirmedDatagrams(NextHopId id, const NextHop& next_hop) const;
 
@@ -148,6 +160,8 @@ class NextHopMonitor {
   Random random_;
   Delegate& delegate_;
   std::map<NextHopId, NextHop> next_hops_;
+  // When the latest probe with an echo was sent.
+  std::array<Time, kKindCount> answered_probe_times_ = {Time::min(), Time::min()};
   Time earliest_tick_time_ = Time::min();
   Time tick_time_ = Time::min();
   Time next_idle_probe_time_ = Time::min();
