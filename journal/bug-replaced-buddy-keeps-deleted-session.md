@@ -13,7 +13,19 @@ session is live again at the commit of that record, and then falls under the rul
 The session has a status of its own meanwhile. A packet can confirm an unconfirmed session, which the new buddy may have deleted, and a pending one is
 deleted if its first packet times out.
 
-**Cost.** Such a session ends up to `failover.lease` later. It takes a second fault to get two endpoints now: the owner must crash within the round trip
-between the replacement and the new buddy's receipt of those records.
+**Cost.** Such a session ends up to `failover.lease` later.
 
 **Test.** `ReplacedBuddyTest.ReusedTupleKeepsTheEndpointThatASilentBuddyMayTranslate`.
+
+## The owner crashes at the replacement
+
+That fix was too late for an owner that crashed after its proposal had applied and before it heard so. The new buddy took over without the session.
+
+**Fix.** The replacement now starts before the proposal. The owner stops renewing the buddy's lease, deletes no session until that lease ends, revokes the
+uncommitted Deletes, and proposes once the learner has acked those records. Dropping the learner reverts this.
+
+**Rejected.** A new owner could undo the Deletes whose commit it has not seen. But the commit notice may be lost, and the tuple may have a session elsewhere by then.
+
+**Cost.** One more round trip before a proposal, if a Delete is uncommitted. If etcd leaves a proposal unanswered for `failover.lease`, the buddy no longer translates.
+
+**Test.** `ReplacedBuddyTest.ReusedTupleKeepsItsEndpointIfTheOwnerCrashesAtTheReplacement`, with the tuple reused before and after the proposal.

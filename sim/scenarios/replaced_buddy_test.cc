@@ -12,6 +12,18 @@ using packet::tcp::kSyn;
 
 constexpr SliceId kSlice = OwnershipScenario::kSlice;
 
+void ExpectSynHasEndpointOfReplacedBuddy(OwnershipScenario& sim, const RawFlow& flow) {
+  ASSERT_NE(sim.GetBuddy(kSlice), kShardB);
+  ASSERT_TRUE(sim.cluster().GetReplicaStatus(kShardB, kSlice)->may_translate);
+  ASSERT_EQ(sim.cluster().ListSessions(kShardB, kSlice).at(0).state, "established");
+
+  const std::vector<RawPacket> received = CollectRawPackets(sim);
+  const auto syn = std::ranges::find_if(received, [](const RawPacket& raw) { return !raw.vm; });
+  ASSERT_NE(syn, received.end());
+  EXPECT_EQ(packet::ParsePacket(syn->bytes).flow_source, flow.GetPublicEndpoint())
+      << "P0: two replicas may translate one connection to different endpoints";
+}
+
 TEST(ReplacedBuddyTest, ReusedTupleKeepsTheEndpointThatASilentBuddyMayTranslate) {
   OwnershipScenario sim;
   FlowSpec spec = sim.MakeFlowSpec();
@@ -26,15 +38,38 @@ TEST(ReplacedBuddyTest, ReusedTupleKeepsTheEndpointThatASilentBuddyMayTranslate)
   flow.SendPacket(Side::kVm,
                   flow.BuildPacket(Side::kVm, {.tcp_flags = kSyn, .sequence = 50'000'000}));
   sim.RunFor(800ms);
-  ASSERT_NE(sim.GetBuddy(kSlice), kShardB);
-  ASSERT_TRUE(sim.cluster().GetReplicaStatus(kShardB, kSlice)->may_translate);
-  ASSERT_EQ(sim.cluster().ListSessions(kShardB, kSlice).at(0).state, "established");
+  ExpectSynHasEndpointOfReplacedBuddy(sim, flow);
+}
 
-  const std::vector<RawPacket> received = CollectRawPackets(sim);
-  const auto syn = std::ranges::find_if(received, [](const RawPacket& raw) { return !raw.vm; });
-  ASSERT_NE(syn, received.end());
-  EXPECT_EQ(packet::ParsePacket(syn->bytes).flow_source, flow.GetPublicEndpoint())
-      << "P0: two replicas may translate one connection to different endpoints";
+// The owner never learns that its proposal has applied.
+TEST(ReplacedBuddyTest, ReusedTupleKeepsItsEndpointIfTheOwnerCrashesAtTheReplacement) {
+  for (const bool is_reused_before_proposal : {true, false}) {
+    SCOPED_TRACE(is_reused_before_proposal);
+    OwnershipScenario sim;
+    FlowSpec spec = sim.MakeFlowSpec();
+    spec.inside_port = 40'000;
+    RawFlow flow(sim, spec);
+    sim.RunFor(12s);
+    ASSERT_TRUE(sim.administrator().DrainShard(kShardA).ok());
+    sim.RunFor(1s);
+
+    const Network::RuleId proposal = sim.HoldStoreWrites(kShardA);
+    sim.CutLinks({kShardB}, {kAllShards, kStore});
+    ASSERT_TRUE(is_reused_before_proposal || sim.WaitForMatch(proposal));
+    const packet::PacketSpec syn_spec{.tcp_flags = kSyn, .sequence = 50'000'000};
+    flow.ExchangePacket(Side::kServer, {.tcp_flags = kRst | kAck, .sequence = 1, .ack = 1});
+    flow.SendPacket(Side::kVm, flow.BuildPacket(Side::kVm, syn_spec));
+    sim.RunFor(5ms);
+    ASSERT_TRUE(sim.WaitForMatch(proposal));
+    sim.network().RemoveRule(proposal);
+    sim.network().DropMessages({.to = {kShardA}});
+    ASSERT_TRUE(sim.RunUntil([&] { return sim.GetBuddy(kSlice) != kShardB; }, 10ms));
+    sim.cluster().CrashNode(kShardA);
+    sim.RunFor(1s);
+    flow.SendPacket(Side::kVm, flow.BuildPacket(Side::kVm, syn_spec));
+    sim.RunFor(800ms);
+    ExpectSynHasEndpointOfReplacedBuddy(sim, flow);
+  }
 }
 
 }  // namespace

@@ -62,6 +62,7 @@ LogIndex OwnerLog::AppendEntry(Bytes record) {
 void OwnerLog::HandleRecord(Time now, const store::SliceRecord& record) {
   if (record.generation != record_.generation) is_learner_proposed_ = false;
   if (record.buddy != record_.buddy) {
+    pending_replacement_.reset();
     if (record_.buddy) {
       replaced_buddies_.AddBuddy(*record_.buddy, record.generation,
                                  {now, now + context_.settings.lease});
@@ -142,7 +143,8 @@ Time OwnerLog::Flush(Time now, Duration buddy_lease) {
     if (stream == nullptr) continue;
     deadline =
         std::min(deadline, stream->Flush(now, record_, last_index_, /*is_urgent=*/!has_buddy_));
-    stream->AnnounceCommit(commit_index_, stream == buddy_.get() ? buddy_lease : 0s);
+    const bool gets_lease = stream == buddy_.get() && !pending_replacement_;
+    stream->AnnounceCommit(commit_index_, gets_lease ? buddy_lease : 0s);
   }
   return deadline;
 }
@@ -156,11 +158,31 @@ void OwnerLog::DropLearner() {
   SHARDNAT_CHECK(!is_learner_proposed_);
   SendMessage(context_, record_.id, learner_->follower().shard, Release{learner_->id()});
   learner_.reset();
+  pending_replacement_.reset();
+  state_.SetStaleLease(GetStaleLease());
 }
 
 bool OwnerLog::CanProposeLearner() const {
   return learner_ && learner_->GetProgress() && learner_->GetProgress()->index >= commit_index_ &&
          IsRecordKnownTo(*learner_);
+}
+
+bool OwnerLog::PrepareReplacement(Time now) {
+  if (!buddy_) return true;
+  if (!pending_replacement_) {
+    pending_replacement_ = PendingReplacement{now + context_.settings.lease};
+    state_.SetStaleLease(GetStaleLease());
+    const LogIndex previous_index = last_index_;
+    state_.HandleBuddyReplacement(now);
+    if (last_index_ > previous_index) pending_replacement_->revocation_index = last_index_;
+  }
+  return learner_->GetProgress()->index >= pending_replacement_->revocation_index;
+}
+
+StaleLease OwnerLog::GetStaleLease() const {
+  if (!pending_replacement_) return replaced_buddies_.GetStaleLease();
+  // The buddy still receives new sessions, and every earlier buddy's lease ends before its own.
+  return {pending_replacement_->lease_end_time, pending_replacement_->lease_end_time};
 }
 
 bool OwnerLog::CanHandOff(Time now) const {

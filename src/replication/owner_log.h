@@ -46,6 +46,10 @@ class OwnerLog final : public Log {
   // Whether the learner holds everything that is committed, and keeps it until it knows the
   // outcome.
   bool CanProposeLearner() const;
+  // Requires CanProposeLearner(). Until the learner is dropped or recorded, treats the buddy as
+  // replaced: its lease is not renewed, and no session that it may translate is deleted. Returns
+  // whether the learner holds all those sessions, and so may take over.
+  bool PrepareReplacement(Time now);
   // Must precede the submission of replace_buddy. The learner then stays until the record changes.
   void MarkLearnerProposed() { is_learner_proposed_ = true; }
 
@@ -61,7 +65,7 @@ class OwnerLog final : public Log {
 
   Protection GetProtection(Time now) const;
   uint64_t GetUncommittedCount() const { return last_index_ - commit_index_; }
-  StaleLease GetStaleLease() const { return replaced_buddies_.GetStaleLease(); }
+  StaleLease GetStaleLease() const;
   uint64_t generation() const { return record_.generation; }
   Time last_append_time() const { return last_append_time_; }
   // Each may be null.
@@ -70,6 +74,11 @@ class OwnerLog final : public Log {
   bool is_learner_proposed() const { return is_learner_proposed_; }
 
  private:
+  struct PendingReplacement {
+    Time lease_end_time;            // Of the buddy.
+    LogIndex revocation_index = 0;  // Of the last record that revokes a Delete, or 0.
+  };
+
   LogIndex AppendEntry(Bytes record);
   bool IsRecordKnownTo(const OutgoingStream& stream) const {
     return stream.acked_generation() == record_.generation;
@@ -87,6 +96,7 @@ class OwnerLog final : public Log {
   const Duration inherited_lag_;
   store::SliceRecord record_;
   ReplacedBuddies replaced_buddies_;
+  std::optional<PendingReplacement> pending_replacement_;
 
   std::unique_ptr<OutgoingStream> buddy_;
   std::unique_ptr<OutgoingStream> learner_;

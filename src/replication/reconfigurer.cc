@@ -177,7 +177,7 @@ void Reconfigurer::DriveLearner(Time now, Reason reason,
       records_.ProbeWriteAccess(now);
     } else if (is_new_proposal && !records_.HasRecentAnswer(now)) {
       records_.RequestRead();
-    } else if (records_.CanWrite(now)) {
+    } else if (records_.CanWrite(now) && log_.PrepareReplacement(now)) {
       log_.MarkLearnerProposed();
       records_.SubmitReplaceBuddy(now, learner.follower());
     }

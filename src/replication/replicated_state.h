@@ -112,6 +112,7 @@ class ReplicatedState {
 
   // Follows the SetStaleLease() for a replaced buddy, which may lack every uncommitted record. The
   // state must revoke its uncommitted Deletes by appending, or a flow could get a second endpoint.
+  // Both calls also precede the proposal of the replacement.
   virtual void HandleBuddyReplacement(Time /*now*/) {}
 
   // At most two readers exist at once, and none outlives the ownership.
