@@ -82,4 +82,4 @@ also checks that no two shards with a buddy act as the owner of one epoch.
 
 The same steps with a lost *swap* are not harmless. The record that returns has the higher epoch, so every shard adopts it, although it names
 a replica whose table is old. In a scripted run that replica had discarded its table, and the former owner took the slice back after 0.3 to 0.6 s
-with all flows; nothing guarantees that. A replica that the record names cannot tell it from a real swap, so the guarantees exclude such a backup.
+with all flows; nothing guarantees that. A replica that the record names cannot tell it from a real swap, but [the current replicas can](bug-backup-revives-lost-swap.md).

@@ -30,15 +30,32 @@ RecordClient::RecordClient(Context& context, const store::SliceRecord& record) :
 void RecordClient::Adopt(const store::SliceRecord& record) {
   if (record.epoch != record_.epoch || record.owner != record_.owner) {
     confirmation_time_ = Time::min();
+    offered_generation_ = 0;
   }
   record_ = record;
   store::Transaction::Write encoded = store::EncodeRecord(record);
   stored_ = {std::move(encoded.key), record.revision, std::move(encoded.value)};
-  needs_repair_ = false;
+  repair_.reset();
 }
 
 void RecordClient::Learn(const store::SliceRecord& record) {
+  if (IsLostSwap(record)) return RequestRead();
   if (IsNewer(record, record_)) Adopt(record);
+}
+
+void RecordClient::LearnFromOwner(const store::SliceRecord& record) {
+  Learn(record);
+  if (record.epoch == record_.epoch && record.owner == record_.owner) {
+    offered_generation_ = std::max(offered_generation_, record.generation);
+  }
+}
+
+bool RecordClient::IsLostSwap(const store::SliceRecord& other) const {
+  // An owner that has not heard of its own write would accept `other`, and ack under it.
+  const uint64_t owner_generation =
+      record_.owner == context_.self ? record_.generation : offered_generation_;
+  return IsRecorded() && other.epoch > record_.epoch && other.generation <= owner_generation &&
+         !other.removed && other.buddy == record_.owner && other.owner != record_.buddy;
 }
 
 void RecordClient::HandleClusterChange() {
@@ -80,9 +97,16 @@ void RecordClient::HandleRead(const Request& request, const store::KeyValue& ent
     Adopt(stored);
     stored_.value = value;  // Another software version may encode the same record differently.
     confirmation_time_ = std::max(confirmation_time_, request.submit_time);
-  } else if (IsNewer(request.known_record, stored)) {
+  } else if (IsNewer(request.known_record, stored) || IsLostSwap(stored)) {
     stored_ = {entry.key, entry.revision, value};
-    if (std::exchange(needs_repair_, true)) return;
+    // The record is written unchanged, so that a replica with a newer one overwrites it in turn.
+    // But other nodes may have accepted a lost swap, so the repair must descend from that too.
+    store::SliceRecord repair = record_;
+    if (IsLostSwap(stored)) {
+      repair.epoch = stored.epoch + 1;
+      ++repair.generation;
+    }
+    if (std::exchange(repair_, repair)) return;
     ReportEvent(context_, Counter::kRecordRepair, Event::Severity::kWarning, record_,
                 fmt::format("the store has lost the record and is back at generation {} of {}",
                             stored.generation, record_.generation));
@@ -94,13 +118,13 @@ bool RecordClient::IsRecorded() const {
 }
 
 bool RecordClient::Supersedes(const store::SliceRecord& other) const {
-  return IsRecorded() ? IsNewer(record_, other) : store::MayDescendFrom(record_, other);
+  if (!IsRecorded()) return store::MayDescendFrom(record_, other);
+  return IsNewer(record_, other) || IsLostSwap(other);
 }
 
 Time RecordClient::Poll(Time now) {
-  if (needs_repair_ && now >= GetNextSubmitTime(write_)) {
-    // The record is written unchanged, so that a replica with a newer one overwrites it in turn.
-    Submit(now, write_, {.conditions = {stored_}, .writes = {store::EncodeRecord(record_)}});
+  if (repair_ && now >= GetNextSubmitTime(write_)) {
+    Submit(now, write_, {.conditions = {stored_}, .writes = {store::EncodeRecord(*repair_)}});
   }
   if (needs_read_ && now >= GetNextSubmitTime(read_)) {
     needs_read_ = false;
@@ -115,9 +139,7 @@ void RecordClient::RequestRead() {
   if (!read_.id) needs_read_ = true;
 }
 
-bool RecordClient::CanWrite(Time now) const {
-  return !needs_repair_ && now >= GetNextSubmitTime(write_);
-}
+bool RecordClient::CanWrite(Time now) const { return !repair_ && now >= GetNextSubmitTime(write_); }
 
 bool RecordClient::HasRecentAnswer(Time now) const {
   return now <= last_answer_time_ + context_.settings.store_retry_interval;

@@ -21,8 +21,11 @@ class RecordClient {
  public:
   RecordClient(Context& context, const store::SliceRecord& record);
 
-  // Takes a record that the store held at some time. Ignores it unless it is newer.
+  // Takes a record that the store held at some time. Ignores it unless it is newer, or if
+  // Supersedes() it.
   void Learn(const store::SliceRecord& record);
+  // The same for a record that its owner has offered.
+  void LearnFromOwner(const store::SliceRecord& record);
   void HandleClusterChange();
   // Returns false if request `id` is not this client's.
   bool HandleResult(Time now, store::RequestId id, const store::TransactionResult& result);
@@ -66,6 +69,9 @@ class RecordClient {
     store::SliceRecord known_record;  // At `submit_time`.
   };
 
+  // Whether `other` is a swap that the store lost before the owner saw it, after which the owner
+  // replaced that swap's new owner as its buddy. Nothing was committed under such a record.
+  bool IsLostSwap(const store::SliceRecord& other) const;
   void Adopt(const store::SliceRecord& record);
   void HandleRead(const Request& request, const store::KeyValue& entry);
   void SubmitSuccessor(Time now, store::SliceRecord next);
@@ -82,7 +88,8 @@ class RecordClient {
   Request write_;
   Request probe_;
   bool needs_read_ = false;
-  bool needs_repair_ = false;
+  std::optional<store::SliceRecord> repair_;  // What must overwrite `stored_`.
+  uint64_t offered_generation_ = 0;           // By the owner of `record_`, in its epoch.
 };
 
 }  // namespace shardnat::replication

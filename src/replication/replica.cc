@@ -22,8 +22,10 @@ void Replica::HandlePeerMessage(Time now, store::ReplicaId sender, Bytes message
 }
 
 void Replica::Handle(Time now, store::ReplicaId sender, const Offer& offer) {
-  records_.Learn(offer.record);
-  if (owner_ && offer.record.epoch > owner_->epoch()) owner_->AbortHandoff();
+  records_.LearnFromOwner(offer.record);
+  if (owner_ && std::min(offer.record.epoch, GetRecord().epoch) > owner_->epoch()) {
+    owner_->AbortHandoff();
+  }
   Reconcile(now);
   if (follower_) return follower_->HandleOffer(now, sender, offer);
   SendMessage(context_, GetRecord().id, sender.shard, RecordNotice{GetRecord()});
