@@ -7,13 +7,15 @@ ports of live lost flows to new ones, without any quarantine.
 
 **Cause.** Only etcd recorded that a prefix had been used.
 
-**Fix.** A shard writes its prefix and the epoch of its slices to `used-prefix` in its flow log's directory, and registers that epoch. If etcd has no slice
-of that epoch or a later one on the prefix, the new slices start closed.
+**Fix.** Every shard writes the prefix and epoch of every slice to `used-prefix` in its flow log's directory, and registers those that etcd lacks. New
+slices on such a prefix start closed.
+
+The first version recorded only the shard's own prefix. With the directories of two of three shards erased, 8 of 12 slices opened at once.
 
 **Rejected.** Starting every prefix closed would make each first start need `slice reopen`, until operators run it without thought.
 
 **Cost.** A cluster that is set up again on the same machines with an empty etcd needs `slice reopen`.
 
-**What stays.** A prefix that also moves to another disk, or whose shard has no flow log, leaves no record anywhere. The manual has a procedure for it.
+**What stays.** If no shard with that file has started before the addition, [nothing tells it from a first one](limits-without-a-fix.md). The manual has a procedure for it.
 
-**Test.** `test_prefix_whose_slices_etcd_has_lost_is_added_closed`.
+**Tests.** `test_prefix_whose_slices_etcd_has_lost_is_added_closed` and `test_lost_prefix_is_added_closed_without_its_disk`, whose case `no_disk_remains` is expected to fail.

@@ -7,40 +7,49 @@
 
 #include "base/status.h"
 #include "os/file.h"
-#include "store/queries.h"
 
 namespace shardnat::server {
 
-absl::StatusOr<PrefixHistory> PrefixHistory::Load(const std::filesystem::path& directory,
-                                                  ShardId shard, Ipv4Prefix prefix) {
+absl::StatusOr<PrefixHistory> PrefixHistory::Load(const std::filesystem::path& directory) {
   PrefixHistory history;
-  history.shard_ = shard;
-  history.prefix_ = prefix;
   if (directory.empty()) return history;
   history.path_ = directory / "used-prefix";
   if (std::error_code error; !std::filesystem::exists(history.path_, error)) return history;
   ASSIGN_OR_RETURN(const std::string content, os::ReadFile(history.path_));
   std::istringstream fields(content);
-  std::string prefix_text;
-  Epoch epoch = 0;
-  fields >> prefix_text >> epoch;
-  const absl::StatusOr<Ipv4Prefix> used_prefix = ParseIpv4Prefix(prefix_text);
-  if (fields.fail() || !used_prefix.ok()) {
-    return MakeFailedPrecondition("{} is damaged: expected a prefix and an epoch; delete the file",
-                                  history.path_.native());
+  for (std::string prefix_text; fields >> prefix_text;) {
+    const absl::StatusOr<Ipv4Prefix> prefix = ParseIpv4Prefix(prefix_text);
+    if (!prefix.ok() || !(fields >> history.epochs_[*prefix])) {
+      return MakeFailedPrecondition(
+          "{} is damaged: expected a prefix and an epoch on each line; delete the file",
+          history.path_.native());
+    }
   }
-  if (used_prefix->Overlaps(prefix)) history.used_epoch_ = epoch;
   return history;
 }
 
-absl::Status PrefixHistory::RecordSlices(const store::ClusterState& state) {
-  Epoch epoch = 0;
-  for (const store::SliceRecord& slice : store::GetNativeSlices(state, shard_)) {
-    epoch = std::max(epoch, slice.initial_epoch);
+store::PrefixEpochs PrefixHistory::ListLostSlices(const store::ClusterState& state) const {
+  store::PrefixEpochs lost_slices = epochs_;
+  for (const auto& [id, slice] : state.slices) {
+    const auto entry = lost_slices.find(slice.prefix);
+    if (entry != lost_slices.end() && entry->second <= slice.epoch) lost_slices.erase(entry);
   }
-  if (path_.empty() || epoch <= used_epoch_) return absl::OkStatus();
-  RETURN_IF_ERROR(os::WriteFileAtomically(path_, fmt::format("{} {}\n", ToString(prefix_), epoch)));
-  used_epoch_ = epoch;
+  return lost_slices;
+}
+
+absl::Status PrefixHistory::RecordSlices(const store::ClusterState& state) {
+  if (path_.empty()) return absl::OkStatus();
+  store::PrefixEpochs epochs = epochs_;
+  for (const auto& [id, slice] : state.slices) {
+    epochs[slice.prefix] = std::max(epochs[slice.prefix], slice.initial_epoch);
+  }
+  if (epochs == epochs_) return absl::OkStatus();
+  std::string content;
+  for (const auto& [prefix, epoch] : epochs) {
+    content += fmt::format("{} {}\n", ToString(prefix), epoch);
+  }
+  RETURN_IF_ERROR(os::WriteFileAtomically(path_, content));
+  epochs_ = std::move(epochs);
   return absl::OkStatus();
 }
 

@@ -7,25 +7,22 @@
 
 namespace shardnat::server {
 
-// Records on the shard's disk that its prefix has had slices. That outlasts an etcd that loses its
-// data while no shard runs, after which the prefix would count as never used.
+// Records the prefix of every slice of the cluster on the shard's disk. That outlasts an etcd that
+// loses its data while no shard runs, after which the prefixes would count as never used.
 class PrefixHistory {
  public:
   // Reads the file in `directory`, if there is one. An empty `directory` records nothing.
-  static absl::StatusOr<PrefixHistory> Load(const std::filesystem::path& directory, ShardId shard,
-                                            Ipv4Prefix prefix);
+  static absl::StatusOr<PrefixHistory> Load(const std::filesystem::path& directory);
 
-  // See store::ShardRegistration::used_epoch.
-  Epoch used_epoch() const { return used_epoch_; }
+  // Returns the recorded slices that `state` lacks.
+  store::PrefixEpochs ListLostSlices(const store::ClusterState& state) const;
 
-  // Writes the file if `state` has a later native slice of the shard than the file knows.
+  // Writes the file if `state` has a slice that the file lacks.
   absl::Status RecordSlices(const store::ClusterState& state);
 
  private:
   std::filesystem::path path_;
-  ShardId shard_{};
-  Ipv4Prefix prefix_;
-  Epoch used_epoch_ = 0;
+  store::PrefixEpochs epochs_;
 };
 
 }  // namespace shardnat::server

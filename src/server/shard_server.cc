@@ -78,8 +78,7 @@ absl::Status ShardServer::StartWorkers() {
   }
   ASSIGN_OR_RETURN(flow_log_, flowlog::FlowLog::Start(config.flow_log, config.core.id,
                                                       GetWorkerCount(), GetEventSink()));
-  ASSIGN_OR_RETURN(prefix_history_,
-                   PrefixHistory::Load(config.flow_log.directory, config.core.id, config.prefix));
+  ASSIGN_OR_RETURN(prefix_history_, PrefixHistory::Load(config.flow_log.directory));
   core_config_ = config.core;
   ASSIGN_OR_RETURN(local_addresses_, io::ListLocalAddresses());
   ASSIGN_OR_RETURN(fast_path_, ShardFastPath::Load(config));
@@ -140,8 +139,8 @@ void ShardServer::HandleUplinkChange(const absl::Status& status) {
 
 absl::StatusOr<store::ClusterStatePointer> ShardServer::RegisterIncarnation() {
   store::ShardRegistration registration = MakeRegistration(GetConfig());
-  registration.used_epoch = prefix_history_->used_epoch();
   const auto plan_registration = [&](const store::ClusterState& state) {
+    registration.lost_slices = prefix_history_->ListLostSlices(state);
     return store::PlanRegistration(state, registration);
   };
   const auto attempt_registration = [&]() -> absl::StatusOr<store::ClusterStatePointer> {

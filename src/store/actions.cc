@@ -140,6 +140,17 @@ absl::StatusOr<SliceVersion> GetInitialVersion(const ClusterState& state, Ipv4Pr
   return version;
 }
 
+// Returns the highest epoch of a lost slice in `prefix` that any shard has registered, or 0.
+Epoch GetLostEpoch(const ClusterState& state, Ipv4Prefix prefix) {
+  Epoch lost_epoch = 0;
+  for (const auto& [id, registration] : state.registrations) {
+    for (const auto& [lost_prefix, epoch] : registration.lost_slices) {
+      if (lost_prefix.Overlaps(prefix)) lost_epoch = std::max(lost_epoch, epoch);
+    }
+  }
+  return lost_epoch;
+}
+
 // Whether the last slice with some address in `prefix` may have left live flows.
 bool InheritsLostFlows(const ClusterState& state, Ipv4Prefix prefix) {
   std::vector<Ipv4Prefix> lost_prefixes;
@@ -197,9 +208,10 @@ absl::StatusOr<Transaction> PlanSliceCreation(const ClusterState& state, ShardId
 
   const Ipv4Prefix prefix = registration->prefix;
   ASSIGN_OR_RETURN(SliceVersion version, GetInitialVersion(state, prefix));
+  const Epoch lost_epoch = GetLostEpoch(state, prefix);
   // The store has then lost the prefix's last slices, whose flows may be live.
-  const bool has_lost_slices = registration->used_epoch >= version.epoch;
-  if (has_lost_slices) version.epoch = registration->used_epoch + 1;
+  const bool has_lost_slices = lost_epoch >= version.epoch;
+  if (has_lost_slices) version.epoch = lost_epoch + 1;
   const uint32_t count = std::min<uint64_t>(slice_count, prefix.GetAddressCount());
   // Two concurrent creations choose the same first id, so only one applies.
   const uint32_t first_id =

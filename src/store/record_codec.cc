@@ -43,6 +43,11 @@ absl::StatusOr<Message> DecodeMessage(const KeyValue& entry) {
   if constexpr (requires { message.prefix(); }) {
     if (message.prefix().length() > 32) return MakeMalformedError(entry);
   }
+  if constexpr (requires { message.lost_slices(); }) {
+    for (const auto& slice : message.lost_slices()) {
+      if (slice.prefix().length() > 32) return MakeMalformedError(entry);
+    }
+  }
   return message;
 }
 
@@ -53,6 +58,14 @@ void EncodePrefix(Ipv4Prefix prefix, proto::Prefix& message) {
 
 Ipv4Prefix DecodePrefix(const proto::Prefix& message) {
   return {{message.base()}, static_cast<uint8_t>(message.length())};
+}
+
+PrefixEpochs DecodeLostSlices(const proto::Registration& message) {
+  PrefixEpochs epochs;
+  for (const proto::Registration::LostSlice& slice : message.lost_slices()) {
+    epochs[DecodePrefix(slice.prefix())] = slice.initial_epoch();
+  }
+  return epochs;
 }
 
 void EncodeReplica(ReplicaId replica, proto::Replica& message) {
@@ -134,7 +147,11 @@ Transaction::Write EncodeRecord(const ShardRegistration& record) {
   message.set_lease_ns(record.timing.lease.count());
   message.set_max_packet_age_ns(record.timing.max_packet_age.count());
   message.set_port_quarantine_ns(record.timing.port_quarantine.count());
-  message.set_used_epoch(record.used_epoch);
+  for (const auto& [prefix, epoch] : record.lost_slices) {
+    proto::Registration::LostSlice& slice = *message.add_lost_slices();
+    EncodePrefix(prefix, *slice.mutable_prefix());
+    slice.set_initial_epoch(epoch);
+  }
   return MakeWrite(GetRegistrationKey(record.id), message.SerializeAsString());
 }
 
@@ -152,7 +169,7 @@ absl::StatusOr<ShardRegistration> DecodeShardRegistration(const KeyValue& entry)
       .process_id = message.process_id(),
       .timing = {Duration(message.lease_ns()), Duration(message.max_packet_age_ns()),
                  Duration(message.port_quarantine_ns())},
-      .used_epoch = message.used_epoch(),
+      .lost_slices = DecodeLostSlices(message),
       .revision = entry.revision};
 }
 

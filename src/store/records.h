@@ -25,6 +25,9 @@ struct PortTiming {
   bool operator==(const PortTiming&) const = default;
 };
 
+// The highest SliceRecord::initial_epoch of each slice prefix.
+using PrefixEpochs = std::map<Ipv4Prefix, Epoch>;
+
 // What a shard states about itself when it starts. It does not imply that the shard is alive.
 struct ShardRegistration {
   ShardId id{};
@@ -36,8 +39,8 @@ struct ShardRegistration {
   std::string admin_address;
   uint32_t process_id = 0;
   PortTiming timing;  // As configured. All 0 if the shard runs release 0.5.0 or earlier.
-  // The highest SliceRecord::initial_epoch that the shard's disk records for `prefix`; 0 for none.
-  Epoch used_epoch = 0;
+  // The slices of any shard that this shard's disk records, and that the store lacked at its start.
+  PrefixEpochs lost_slices;
 
   Revision revision = 0;
 
