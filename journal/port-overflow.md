@@ -73,8 +73,8 @@ said "reopened after a total loss" would also have excused the next single reset
 
 ## Two limits that stay
 
-- **A forced removal of a home** leaves its referred sessions without a referral. Their flows get a RST once their hosts ask the new home, like the flows
-  that had a port on the removed slice, and the sessions expire. Recovering them would make every new home ask every slice before it admits a flow.
+- **A forced removal of a home** leaves its referred sessions without a referral. Their targets now
+  [report them to the new homes](bug-forced-removal-resets-referred-flows.md). A flow that gets there before the report gets a RST.
 - **A reset slice waits for every other slice**, so after the loss of several slices it admits nothing until the last one is reset. It does not need the
   failed shards. Admitting sooner would give a referred flow a second endpoint or a RST, if its target is only paused.
 

@@ -207,30 +207,52 @@ TEST(OverflowTest, ResetSlicesAdmitFlowsWithoutTheirShardsOnceTheLastOneIsReset)
   }
 }
 
-TEST(OverflowTest, ForcedRemovalOfTheHomeResetsAReferredFlowAndItsSessionExpires) {
-  OverflowScenario sim;
-  const FlowSpec spec = sim.MakeSpec();
-  const auto flows = sim.ConnectFlows(spec, 4 * kShare);
-  for (const auto& [id, record] : sim.store().state()->slices) {
-    sim.traffic().LoseFlows(record.prefix);
+// kHome has referred a tenant's share of flows to each other slice.
+class ForcedRemovalTest : public testing::Test {
+ protected:
+  void RemoveHome() {
+    sim_.traffic().LoseFlows(sim_.GetSlice(kHome).prefix);
+    std::erase_if(flows_, [&](const Flow* flow) { return sim_.GetSlice(*flow).id == kHome; });
+    sim_.store().ExecuteTransaction(*store::PlanRemoval(
+        *sim_.store().state(), sim_.GetSlice(kHome).native_shard, /*discard_sessions=*/true));
+    sim_.cluster().CrashNode(Node::Shard(0));
   }
-  sim.store().ExecuteTransaction(*store::PlanRemoval(
-      *sim.store().state(), sim.GetSlice(kHome).native_shard, /*discard_sessions=*/true));
-  sim.cluster().CrashNode(Node::Shard(0));
-  sim.AuditThroughHomes({});
 
+  OverflowScenario sim_;
+  const FlowSpec spec_ = sim_.MakeSpec();
+  OverflowScenario::Flows flows_ = sim_.ConnectFlows(spec_, 4 * kShare);
+};
+
+TEST_F(ForcedRemovalTest, ReferredFlowsContinueAndTheirReferralsEndWithThem) {
+  RemoveHome();
+  ASSERT_EQ(flows_.size(), 3 * kShare);
+  sim_.RunFor(2s);
+  sim_.AuditThroughHomes(flows_);
+  const SliceId new_home = sim_.GetHomeSlice(spec_);
+  EXPECT_EQ(sim_.GetStatus(new_home).referral_count, 2 * kShare);
+
+  for (const Flow* flow : flows_) sim_.traffic().CloseFlow(*flow, Side::kVm);
+  EXPECT_TRUE(sim_.RunUntil([&] { return sim_.GetStatus(new_home).referral_count == 0; },
+                            3 * kIdleTimeout));
+}
+
+TEST_F(ForcedRemovalTest, ReferredFlowContinuesBeforeItsTargetHasReportedIt) {
+  sim_.network().DropMessages({.channel = Channel::kDatagram, .filter = ContainsReferralMessage});
+  RemoveHome();
+  sim_.AuditThroughHomes({});
   // The new home finds its own sessions without a referral.
-  const SliceId target{static_cast<uint16_t>(sim.GetHomeSlice(spec) == SliceId{1} ? 2 : 1)};
-  const Flow& flow = **std::ranges::find_if(flows, [&](const Flow* candidate) {
-    return sim.GetSlice(target).prefix.Contains(candidate->public_endpoint->address);
+  const Flow& flow = **std::ranges::find_if(flows_, [&](const Flow* candidate) {
+    return sim_.GetSlice(*candidate).id != sim_.GetHomeSlice(spec_);
   });
-  sim.traffic().SendPacket(flow, Side::kVm);
-  sim.RunFor(100ms);
+  const SliceId target = sim_.GetSlice(flow).id;
+  sim_.traffic().LoseFlows(sim_.GetSlice(target).prefix);
+  sim_.traffic().SendPacket(flow, Side::kVm);
+  sim_.RunFor(100ms);
   // A known issue: the session exists, so the flow could continue.
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(flow.gateway_reset_count, 0), "Which is: 1\n");
-  EXPECT_EQ(sim.GetStatus(target).session_count, kShare);
+  EXPECT_EQ(sim_.GetStatus(target).session_count, kShare);
   EXPECT_TRUE(
-      sim.RunUntil([&] { return sim.GetStatus(target).session_count == 0; }, 3 * kIdleTimeout));
+      sim_.RunUntil([&] { return sim_.GetStatus(target).session_count == 0; }, 3 * kIdleTimeout));
 }
 
 TEST(OverflowTest, ResetOfTheTargetEndsTheFlowAndItsReferral) {

@@ -31,6 +31,7 @@ Overflow::Overflow(SliceContext& context, Epoch epoch, ReplicatedTable& table,
       sweep_(context, referrals_, log),
       recovery_(context, epoch),
       target_(context, epoch, table, log),
+      orphan_scan_(context, table),
       last_id_{epoch} {}
 
 void Overflow::HandleMapChange() {
@@ -146,6 +147,9 @@ bool Overflow::HandleMessage(Time now, SliceId source, Bytes bytes) {
     case Message::kRecoveryPage:
       HandleRecoveryPage(source, message.recovery_page());
       return true;
+    case Message::kOrphans:
+      AdoptOrphans(source, message.orphans());
+      return true;
     case Message::BODY_NOT_SET:
       break;
   }
@@ -159,6 +163,23 @@ void Overflow::HandleRecoveryPage(SliceId source, const proto::RecoveryPage& pag
   if (!HasCurrentMap()) context_.output.RequestMap(table_.GetVersionFloor());
   for (const proto::Flow& flow : page.flows()) {
     referrals_.Add(DecodeFlow(flow), {source, TakeNextId()}, log_);
+    context_.activity.Add(Activity::kReferralRecovered);
+  }
+}
+
+void Overflow::AdoptOrphans(SliceId target, const proto::FlowList& orphans) {
+  if (!HasCurrentMap()) return;
+  const placement::PlacementMap& map = *context_.map;
+  for (const proto::Flow& orphan : orphans.flows()) {
+    const packet::FlowKey flow = DecodeFlow(orphan);
+    // A previous holder may already have released the bucket.
+    const SliceId home =
+        map.GetHome(map.GetBucket(flow.tenant, flow.inside.address, flow.remote.address));
+    if (home != context_.id || referrals_.Find(flow) != nullptr ||
+        table_.sessions().FindByFlow(flow) != nullptr) {
+      continue;
+    }
+    referrals_.AddForExistingSession(flow, {target, TakeNextId()}, log_);
     context_.activity.Add(Activity::kReferralRecovered);
   }
 }
@@ -200,7 +221,8 @@ Time Overflow::Poll(Time now) {
   const bool is_short =
       table_.closure().IsClosed() ||
       kShortageDivisor * (ports.free_count - ports.restricted_count) < ports.total_count;
-  return std::min({deadline, directory_.Poll(now, is_short), sweep_.Poll(now, last_id_)});
+  return std::min({deadline, directory_.Poll(now, is_short), sweep_.Poll(now, last_id_),
+                   orphan_scan_.Poll(now)});
 }
 
 }  // namespace shardnat::slice

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "slice/lookup.h"
+#include "slice/orphan_scan.h"
 #include "slice/port_directory.h"
 #include "slice/referral_recovery.h"
 #include "slice/referral_sweep.h"
@@ -43,6 +44,7 @@ class Overflow {
   LookupStep FollowReferral(const TransitPacket& packet, const ReferralTable::Entry& entry) const;
   void HandleReturnedPacket(TransitPacket& packet);
   void HandleRecoveryPage(SliceId source, const proto::RecoveryPage& page);
+  void AdoptOrphans(SliceId target, const proto::FlowList& orphans);
   // As target.
   LookupStep PlanTargetStep(const TransitPacket& packet);
   LookupStep RevokeAndReturn(const TransitPacket& packet, uint8_t flags);
@@ -58,6 +60,7 @@ class Overflow {
   ReferralSweep sweep_;
   ReferralRecovery recovery_;
   ReferralTarget target_;
+  OrphanScan orphan_scan_;
 
   ReferralId last_id_;
   // Of any bucket. Only then can a drain wait for referred sessions; see HolderScan.

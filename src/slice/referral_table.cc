@@ -57,6 +57,12 @@ const ReferralTable::Entry& ReferralTable::Add(const packet::FlowKey& flow,
   return entries_[flow] = {referral, LogRecord(kReferralRecordType, record, log)};
 }
 
+void ReferralTable::AddForExistingSession(const packet::FlowKey& flow, const Referral& referral,
+                                          replication::Log& log) {
+  Add(flow, referral, log);
+  entries_[flow].log_index = 0;
+}
+
 void ReferralTable::Remove(const packet::FlowKey& flow, const Referral& referral,
                            replication::Log& log) {
   const auto found = entries_.find(flow);

@@ -35,6 +35,9 @@ class ReferralTable {
 
   // Replaces any referral of `flow`.
   const Entry& Add(const packet::FlowKey& flow, const Referral& referral, replication::Log& log);
+  // Like Add(), but the referral permits no new session.
+  void AddForExistingSession(const packet::FlowKey& flow, const Referral& referral,
+                             replication::Log& log);
   // Has no effect unless `referral` is still that of `flow`.
   void Remove(const packet::FlowKey& flow, const Referral& referral, replication::Log& log);
 
