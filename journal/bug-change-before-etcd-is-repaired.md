@@ -16,3 +16,14 @@ and `operator.toml` need not. The nodes are asked before etcd is read, so the ch
 **What stays.** If no node that the command reaches has seen the lost records, it cannot know of them; see [etcd-data-loss.md](etcd-data-loss.md).
 
 **Test.** `test_shard_is_not_added_before_the_others_have_repaired_etcd`.
+
+## Tenants, reopenings and VMs
+
+**Found by** reading, and by a model tester of the operator's commands. `tenant set --session-cap 300` on an empty etcd exited with 0, and the cap was 200 again after the
+repair, because the shards' record had the higher generation. With equal generations the tester saw the change erase the tenant's other settings.
+
+**Fix.** `tenant set` and `slice reopen`, whose records are ordered by generation, have the same check.
+
+The VM commands do not, so that a move does not wait for it. Their records are merged by the time of the write, and a forced detach on the empty etcd outlasted the repair.
+
+**Test.** `test_change_that_succeeds_before_etcd_is_repaired_is_kept`.

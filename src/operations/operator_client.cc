@@ -19,6 +19,7 @@ constexpr Duration kMinStatusTimeout = 200ms;  // For the shards that only etcd 
 constexpr Duration kInconsistencyDelay = 100ms;
 constexpr Duration kDiscoveryTimeout = 2s;
 constexpr Duration kRepairTimeout = 5s;
+constexpr Duration kChangeTimeout = 10s;
 constexpr size_t kMaxParallelCallCount = 256;
 constexpr size_t kMaxParallelRetryCount = 32;  // Their handshakes take one CPU about 160 ms.
 
@@ -99,7 +100,7 @@ void OperatorClient::IncludeShards(std::span<const ShardId> shards) {
 }
 
 absl::StatusOr<store::ClusterStatePointer> OperatorClient::ApplyCheckedChange(
-    const etcd::Client::Planner& planner) {
+    const etcd::Client::Planner& planner, const std::vector<std::string>& extra_keys) {
   ClusterStatus status;
   RETURN_IF_ERROR(os::RetryWhileUnavailable(kRepairTimeout, kInconsistencyDelay, [&] {
     status = GetStatus();
@@ -111,7 +112,12 @@ absl::StatusOr<store::ClusterStatePointer> OperatorClient::ApplyCheckedChange(
       [&](const store::ClusterState& state) -> absl::StatusOr<store::Transaction> {
         if (IsBehind(state, status)) return MakeLostDataError();
         return planner(state);
-      });
+      },
+      kChangeTimeout, extra_keys);
+}
+
+absl::StatusOr<store::ClusterStatePointer> OperatorClient::ReadCheckedState() {
+  return ApplyCheckedChange([](const store::ClusterState&) { return store::Transaction(); });
 }
 
 NodeAddresses OperatorClient::GetAddresses() {

@@ -58,7 +58,9 @@ class OperatorClient {
   // Like etcd::Client::ApplyChange(), but fails with kUnavailable while etcd lacks records that a
   // node has seen. A change that is planned without them would fork the cluster's history.
   absl::StatusOr<store::ClusterStatePointer> ApplyCheckedChange(
-      const etcd::Client::Planner& planner);
+      const etcd::Client::Planner& planner, const std::vector<std::string>& extra_keys = {});
+  // Fails as ApplyCheckedChange() would, and otherwise returns the state.
+  absl::StatusOr<store::ClusterStatePointer> ReadCheckedState();
 
  private:
   explicit OperatorClient(OperatorConfig config)

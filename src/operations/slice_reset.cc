@@ -65,7 +65,7 @@ absl::StatusOr<ShardId> ResetSlice(OperatorClient& client, Ipv4Prefix prefix) {
 }
 
 absl::Status ReopenSlices(OperatorClient& client, std::optional<Ipv4Prefix> prefix) {
-  ASSIGN_OR_RETURN(const store::ClusterStatePointer checked, client.GetStore().ReadState());
+  ASSIGN_OR_RETURN(const store::ClusterStatePointer checked, client.ReadCheckedState());
   bool has_match = false;
   for (const auto& entry : checked->slices) {
     const store::SliceRecord& record = entry.second;

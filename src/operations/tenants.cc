@@ -128,8 +128,8 @@ absl::StatusOr<std::vector<std::string>> ChangeTenantSettings(
     change(settings);
     return store::PlanTenantSettings(state, tenant, settings);
   };
-  ASSIGN_OR_RETURN(const auto state, client.GetStore().ApplyChange(plan_change, kChangeTimeout,
-                                                                   {store::GetTenantKey(tenant)}));
+  ASSIGN_OR_RETURN(const auto state,
+                   client.ApplyCheckedChange(plan_change, {store::GetTenantKey(tenant)}));
   const store::TenantRecord* record = state->tenants.Find(tenant);
   const uint64_t generation = record == nullptr ? 0 : record->generation;
 

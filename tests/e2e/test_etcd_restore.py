@@ -6,6 +6,9 @@ import signal
 import pytest
 
 from harness import upgrade
+from harness.known_issues import check_promise, known_issue
+from harness.tenants import show_tenant
+from harness.vms import get_vm_states
 from harness.waiting import wait_until
 
 QUARANTINE_S = 4
@@ -81,6 +84,28 @@ def test_shard_is_not_added_before_the_others_have_repaired_etcd(start_cluster, 
     traffic.audit_flows()
 
 
+def test_change_that_succeeds_before_etcd_is_repaired_is_kept(start_cluster):
+    cluster = start_cluster(shards=3, hosts=1)
+    for session_cap in (100, 200):
+        cluster.run("tenant", "set", 1, "--session-cap", session_cap)
+    cluster.crash_node("host-0")
+    cluster.partition_nodes(SHARDS, ["etcd-0"])
+    replace_etcd(cluster)
+
+    cluster.run("vm", "detach", 1000, "--force")
+    for command in ("tenant set 1 --session-cap 300", "slice reopen --all --lost-flows-ended"):
+        result = cluster.run(*command.split(), check=False)
+        assert result.returncode == 1 and "etcd has lost data" in result.stderr, command
+    cluster.heal_partitions()
+    cluster.start_node("host-0")
+    wait_until(lambda: all(row["prefix"] and row["etcd_reachable"] and not row["etcd_repair_count"]
+                           for row in cluster.get_status()["shards"]),
+               "the shards have repaired etcd")
+    assert show_tenant(cluster)["session_cap"] == 200
+    cluster.run("vm", "refresh")
+    assert get_vm_states(cluster, 1000) == {}
+
+
 def test_running_hosts_adopt_the_map_of_a_restored_backup(start_cluster, start_traffic, tmp_path):
     cluster = start_cluster(shards=3, hosts=1, settings=SETTINGS)
     save_backup(cluster, tmp_path / "backup")
@@ -123,3 +148,19 @@ def test_prefix_whose_slices_etcd_has_lost_is_added_closed(start_cluster, start_
     assert all(row["closed_seconds"] > 7000 for row in cluster.wait_until_healthy()["slices"])
     reopen_slices(cluster)
     traffic.open_flows(80)
+
+
+@pytest.mark.parametrize("erased_shards", [
+    pytest.param(SHARDS[1:], id="one_disk_remains"),
+    pytest.param(SHARDS, id="no_disk_remains", marks=known_issue("it equals a first start"))])
+def test_lost_prefix_is_added_closed_without_its_disk(start_cluster, erased_shards):
+    cluster = start_cluster(shards=3, hosts=1, settings=SETTINGS)
+    replace_etcd(cluster, SHARDS)
+    for shard in erased_shards:
+        path, = (cluster.state_directory / "nodes" / shard).rglob("used-prefix")
+        shutil.rmtree(path.parent)
+    for shard in SHARDS:
+        cluster.start_node(shard)
+    cluster.run("shard", "add", *SHARDS)
+    closed_seconds = [row["closed_seconds"] for row in cluster.wait_until_healthy()["slices"]]
+    check_promise(min(closed_seconds) > 7000, closed_seconds)
