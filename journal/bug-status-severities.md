@@ -7,6 +7,20 @@
 | Hosts reach only a router without routes, which forwards through its peer | Critical | A warning: a router counts if it has a working next hop to a ready one |
 | Hosts reach one router, upstream the other, and the routers are cut apart | Recorded as a warning with no traffic | Not reproduced in one run: traffic passed, because shards now send directly |
 | A one-way cut from the routers to upstream | Critical before traffic stops | Unchanged. A router cannot tell which direction loses its pings, and traffic stops when BGP times out |
-| An owner is cut from all routers while etcd is down, and its buddy relays | Critical | Open. The buddy's report does not say that routers use it |
+| An owner is cut from all routers while etcd is down, and its buddy relays | Critical | The warning `slice_relayed`. The buddy's report does not say that routers use it, but theirs do |
 
-**Test.** `test_router_that_forwards_through_its_peer_is_only_a_warning`. `test_owner_that_is_served_through_its_buddy_is_not_critical` is expected to fail.
+**Tests.** `test_router_that_forwards_through_its_peer_is_only_a_warning` and `test_owner_that_is_served_through_its_buddy_is_not_critical`.
+
+## Too low a severity
+
+**Found by** model testers.
+
+| State | Before | Now |
+|---|---|---|
+| A restarted shard lacks its slices | `--check` passed, so a rolling restart put most slices on one shard | The warning `failback_pending` |
+| Every slice is closed | `healthy` was true, because the tests waited for it before they reopened the slices | False. The tests' own predicate makes that exception |
+| Every open slice is in quarantine | The warning `ports_low` | The critical `ports_exhausted` |
+
+**Cost.** Each step of a rolling restart waits for `failover.hold_down`.
+
+**Tests.** `test_rolling_restart_gives_no_shard_most_slices` and `test_status_is_unhealthy_while_every_slice_is_closed_or_in_quarantine`.

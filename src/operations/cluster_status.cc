@@ -107,7 +107,20 @@ const json* FindReplicaReport(const ShardStatus& shard, const store::SliceRecord
   return nullptr;
 }
 
-SliceStatus BuildSliceStatus(const store::SliceRecord& record, ShardMap& shards) {
+// Whether a router sends the slice's packets to its buddy, which relays new flows to the owner.
+bool IsRoutedToBuddy(const SliceStatus& slice, std::span<const NodeStatus> routers) {
+  const auto is_route_to_buddy = [&](const json& route) {
+    return route.at("prefix") == ToString(slice.prefix) &&
+           route.at("next_hop") == ToString(*slice.buddy);
+  };
+  return slice.is_protected && std::ranges::any_of(routers, [&](const NodeStatus& router) {
+           return std::ranges::any_of(router.GetField<std::vector<json>>("routes"),
+                                      is_route_to_buddy);
+         });
+}
+
+SliceStatus BuildSliceStatus(const store::SliceRecord& record, std::span<const NodeStatus> routers,
+                             ShardMap& shards) {
   SliceStatus slice{.id = record.id,
                     .prefix = record.prefix,
                     .native_shard = record.native_shard,
@@ -142,7 +155,9 @@ SliceStatus BuildSliceStatus(const store::SliceRecord& record, ShardMap& shards)
   if (!report->value("has_lease", false)) {
     slice.problem = "no_lease";
   } else if (!report->value("routed", false)) {
-    slice.problem = "not_routed";
+    const bool is_served = IsRoutedToBuddy(slice, routers) && shards[*slice.buddy].node.IsReady() &&
+                           owner.node.GetField("has_uplink", true);
+    slice.problem = is_served ? "routed_to_buddy" : "not_routed";
   } else if (!owner.node.GetField("has_uplink", true)) {
     slice.problem = "no_uplink";
   } else {
@@ -276,7 +291,7 @@ ClusterStatus BuildClusterStatus(const absl::StatusOr<store::ClusterStatePointer
     if ((*state)->map) status.map_version = std::max(status.map_version, (*state)->map->version());
   }
   for (const auto& [id, record] : records) {
-    if (!record.removed) status.slices.push_back(BuildSliceStatus(record, shards));
+    if (!record.removed) status.slices.push_back(BuildSliceStatus(record, status.routers, shards));
   }
   if (!state.ok()) AddReportedMembership(shards);
   for (auto& [id, shard] : shards) {

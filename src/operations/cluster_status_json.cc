@@ -76,9 +76,8 @@ json ToJsonArray(const std::vector<Item>& items) {
 }  // namespace
 
 json ToJson(const ClusterStatus& status) {
-  // A recovery waits for `healthy` before it reopens the closed slices.
   const bool has_loss = std::ranges::any_of(status.problems, [](const Problem& problem) {
-    return problem.severity == Severity::kCritical && problem.kind != "slice_closed";
+    return problem.severity == Severity::kCritical;
   });
   json result = {{"healthy", status.is_healthy && !has_loss},
                  {"state", GetClusterState(status.problems)},

@@ -321,13 +321,17 @@ void AddSliceProblem(const ClusterStatus& status, Severity severity, std::string
   problems.push_back(std::move(problem));
 }
 
+bool IsOpenAndActive(const ClusterStatus& status, const SliceStatus& slice) {
+  const ShardStatus* shard = status.FindShard(slice.native_shard);
+  return slice.closed_seconds == 0 && (shard == nullptr || !shard->is_draining);
+}
+
 void DetectClosedSlices(const ClusterStatus& status, Problems& problems) {
   double closed_seconds = 0;
   bool has_open_active_slice = false;
   for (const SliceStatus& slice : status.slices) {
     closed_seconds = std::max(closed_seconds, slice.closed_seconds);
-    const ShardStatus* shard = status.FindShard(slice.native_shard);
-    has_open_active_slice |= slice.closed_seconds == 0 && (shard == nullptr || !shard->is_draining);
+    has_open_active_slice |= IsOpenAndActive(status, slice);
   }
   if (closed_seconds == 0) return;
   AddSliceProblem(
@@ -340,6 +344,39 @@ void DetectClosedSlices(const ClusterStatus& status, Problems& problems) {
   problems.back().makes_unhealthy = false;  // The slices are routed and protected.
 }
 
+void DetectPortShortage(const ClusterStatus& status, Problems& problems) {
+  const auto is_open = [&](const SliceStatus& slice) { return IsOpenAndActive(status, slice); };
+  const auto may_admit = [&](const SliceStatus& slice) {
+    return is_open(slice) &&
+           (!slice.report.contains("ports") || slice.report.at("ports").at("free") != 0);
+  };
+  if (std::ranges::none_of(status.slices, may_admit)) {
+    const size_t previous_count = problems.size();
+    AddSliceProblem(status, kCritical, "ports_exhausted", is_open,
+                    "new flows are refused, because every port is bound or in quarantine",
+                    problems);
+    // The slices are routed and protected.
+    if (problems.size() > previous_count) problems.back().makes_unhealthy = false;
+    return;
+  }
+  AddSliceProblem(
+      status, kWarning, "ports_low",
+      [](const SliceStatus& slice) { return slice.port_utilization >= kHighPortUtilization; },
+      fmt::format("{:.0f}% or more of the ports are in use", 100 * kHighPortUtilization), problems);
+}
+
+void DetectPendingFailbacks(const ClusterStatus& status, Problems& problems) {
+  const auto awaits_failback = [&](const SliceStatus& slice) {
+    const ShardStatus* shard = status.FindShard(slice.native_shard);
+    return slice.owner != slice.native_shard && shard != nullptr &&
+           shard->state == ShardState::kActive && !shard->is_evacuating && shard->node.IsReady();
+  };
+  AddSliceProblem(status, kWarning, "failback_pending", awaits_failback,
+                  "the native shard runs, and becomes the owner once it has been healthy for "
+                  "failover.hold_down",
+                  problems);
+}
+
 void DetectSliceProblems(const ClusterStatus& status, Problems& problems) {
   std::set<std::pair<bool, std::string>> causes;
   for (const SliceStatus& slice : status.slices) {
@@ -347,20 +384,24 @@ void DetectSliceProblems(const ClusterStatus& status, Problems& problems) {
   }
   for (const auto& entry : causes) {
     const auto& [is_routed, cause] = entry;
-    AddSliceProblem(
-        status, kCritical, is_routed ? "slice_unprotected" : "slice_unavailable",
-        [&](const SliceStatus& slice) { return slice.problem == entry.second; },
-        fmt::format(
-            "{}, because {}",
-            is_routed ? "one copy and no new flows" : "no new flows, and perhaps no traffic",
-            ExplainSliceCause(cause)),
-        problems);
+    const auto has_cause = [&](const SliceStatus& slice) { return slice.problem == entry.second; };
+    if (cause == "routed_to_buddy") {
+      AddSliceProblem(status, kWarning, "slice_relayed", has_cause,
+                      "no router reaches the owner, so traffic depends on the buddy", problems);
+      problems.back().makes_unhealthy = true;
+      continue;
+    }
+    AddSliceProblem(status, kCritical, is_routed ? "slice_unprotected" : "slice_unavailable",
+                    has_cause,
+                    fmt::format("{}, because {}",
+                                is_routed ? "one copy and no new flows"
+                                          : "no new flows, and perhaps no traffic",
+                                ExplainSliceCause(cause)),
+                    problems);
   }
   DetectClosedSlices(status, problems);
-  AddSliceProblem(
-      status, kWarning, "ports_low",
-      [](const SliceStatus& slice) { return slice.port_utilization >= kHighPortUtilization; },
-      fmt::format("{:.0f}% or more of the ports are in use", 100 * kHighPortUtilization), problems);
+  DetectPortShortage(status, problems);
+  DetectPendingFailbacks(status, problems);
 }
 
 // Lists the running shards whose drain, or else whose evacuation, has not ended.

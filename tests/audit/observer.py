@@ -5,7 +5,7 @@ import time
 from audit import plan as parameters
 from audit.plan import Plan
 from audit.records import Recorder, Session, Status
-from harness.cluster import Cluster, Json
+from harness.cluster import Cluster, Json, is_recovered
 
 _SAMPLE_INTERVAL_S = 0.25
 _VM_IDS_PER_TENANT = 1000
@@ -41,9 +41,9 @@ def _record_sessions(cluster: Cluster, recorder: Recorder) -> None:
 def _is_gateway_healthy(status: Json) -> bool:
     """Unlike `healthy`, it ignores failed hosts, so that their faults suspend no check."""
     kinds = {row["kind"] for row in status["problems"]
-             if row["severity"] == "critical" or row["kind"] == "etcd_lost_data"}
-    kinds.discard("slice_closed")
-    return status["healthy"] or (bool(kinds) and kinds <= {"host_down", "host_not_ready"})
+             if row["severity"] == "critical" or row["kind"] in ("etcd_lost_data", "slice_relayed")}
+    kinds -= {"slice_closed", "ports_exhausted"}
+    return is_recovered(status) or (bool(kinds) and kinds <= {"host_down", "host_not_ready"})
 
 
 def _sample_status(cluster: Cluster, recorder: Recorder, end_time: float) -> None:

@@ -69,6 +69,20 @@ def test_closure_of_every_active_slice_lasts_until_the_operator_ends_it(start_cl
     wait_until(lambda: count_admitted_flows(traffic, 30) == 30, "all new flows are admitted")
 
 
+def test_status_is_unhealthy_while_every_slice_is_closed_or_in_quarantine(start_cluster):
+    cluster = start_cluster(shards=3, hosts=1, addresses_per_shard=1)
+    statuses = {"slice_closed": restart_shards_together(cluster)}
+    cluster.run(*REOPEN_COMMAND.split())
+    wait_until(lambda: not any(row["closed_seconds"]
+                               for row in cluster.wait_until_healthy()["slices"]),
+               "every slice is open")
+    statuses["ports_exhausted"] = cluster.wait_until_healthy()
+    for kind, status in statuses.items():
+        assert [row["kind"] for row in status["problems"]
+                if row["severity"] == "critical"] == [kind]
+        assert not status["healthy"]
+
+
 def test_prefix_that_is_added_again_gets_no_flow_during_the_same_remote_quarantine(start_cluster,
                                                                                    start_traffic):
     cluster = start_cluster(shards=3, hosts=1, settings=get_settings(SAME_REMOTE_QUARANTINE_S)

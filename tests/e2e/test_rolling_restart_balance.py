@@ -2,11 +2,9 @@
 
 import collections
 
-from harness.known_issues import check_promise, known_issue
 from harness.waiting import wait_until
 
 
-@known_issue("status --check does not wait for the failback of a restarted shard")
 def test_rolling_restart_gives_no_shard_most_slices(start_cluster):
     cluster = start_cluster(settings={"failover.hold_down": "60s"})
     for shard in ("shard-0", "shard-1", "shard-2"):
@@ -17,4 +15,4 @@ def test_rolling_restart_gives_no_shard_most_slices(start_cluster):
 
     slices = cluster.get_status()["slices"]
     owned_counts = collections.Counter(row["owner"] for row in slices)
-    check_promise(2 * max(owned_counts.values()) <= len(slices), owned_counts)
+    assert 2 * max(owned_counts.values()) <= len(slices), owned_counts

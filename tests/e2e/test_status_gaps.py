@@ -7,7 +7,6 @@ import pytest
 from harness.admin import read_admin_token, send_admin_request
 from harness.cluster import XDP_OPTIONS, run_command
 from harness.dashboard import open_page
-from harness.known_issues import check_promise, known_issue
 from harness.waiting import wait_until
 from test_etcd_faults import run_etcdctl
 from test_vm_commands import Guest
@@ -183,7 +182,6 @@ def test_router_that_forwards_through_its_peer_is_only_a_warning(start_cluster, 
     start_traffic(cluster).open_flows(16)
 
 
-@known_issue("status does not follow the path through a buddy that relays for its owner")
 def test_owner_that_is_served_through_its_buddy_is_not_critical(start_cluster, start_traffic):
     cluster = start_cluster(shards=2, hosts=1, tenants=1)
     cluster.pause_node("etcd-0")
@@ -192,4 +190,5 @@ def test_owner_that_is_served_through_its_buddy_is_not_critical(start_cluster, s
                         if row["peer"].startswith("router-")] == ["down", "down"],
                "shard-0 has lost both routers")
     start_traffic(cluster).open_flows(32, protocols=["tcp"])
-    check_promise(cluster.get_status()["state"] != "critical", "critical although flows connect")
+    assert cluster.get_status()["state"] != "critical", "critical although flows connect"
+    wait_for_problem(cluster, "slice_relayed")

@@ -19,6 +19,7 @@ XDP_OPTIONS = ["--set=fast_path.xdp=false"] if "SHARDNAT_TEST_WITHOUT_XDP" in os
 # CPU for over 1 s whenever a node starts, and with it the other nodes and the clients of the test.
 SMALL_TABLE_SETTINGS = {"fast_path.session_capacity": 65536, "fast_path.vm_capacity": 16384,
                         "fast_path.copy_ring_bytes": 8 << 20}
+_UNHEALTHY_WARNINGS = ("etcd_full", "etcd_lost_data", "shard_routes_pending", "slice_relayed")
 
 Json = dict[str, Any]
 Result = subprocess.CompletedProcess[str]
@@ -33,6 +34,13 @@ def run_command(*arguments: object, check: bool = True, timeout_s: float = 90.0,
         raise RuntimeError(f"`{' '.join(command)}` exited with code {result.returncode}:\n"
                            f"{result.stdout}{result.stderr}")
     return result
+
+
+def is_recovered(status: Json) -> bool:
+    """Whether `healthy` is true, or would be if a lost slice's ports were free."""
+    kinds = {row["kind"] for row in status["problems"]
+             if row["severity"] == "critical" or row["kind"] in _UNHEALTHY_WARNINGS}
+    return bool(status["healthy"] or (kinds and kinds <= {"slice_closed", "ports_exhausted"}))
 
 
 class Cluster:
@@ -107,7 +115,7 @@ class Cluster:
         def get_healthy_status() -> Optional[Json]:
             status = self.get_status()
             replicas = {entry[role] for entry in status["slices"] for role in ("owner", "buddy")}
-            return status if status["healthy"] and replicas.isdisjoint(without) else None
+            return status if is_recovered(status) and replicas.isdisjoint(without) else None
 
         return wait_until(get_healthy_status, f"the cluster is healthy without {list(without)}",
                           timeout_s)
@@ -117,7 +125,7 @@ class Cluster:
         def has_failed_back() -> bool:
             status = self.get_status()
             owners = {row["owner"] for row in status["slices"] if row["native_shard"] == shard}
-            return status["healthy"] is True and owners == {shard}
+            return is_recovered(status) and owners == {shard}
 
         wait_until(has_failed_back, f"{shard} owns its native slices", timeout_s)
 
