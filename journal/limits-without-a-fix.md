@@ -11,10 +11,12 @@ Each argument gives two executions that a node cannot tell apart, in which the p
 | `slice reopen` while lost flows live | An idle flow sends nothing, and the record of it is lost. The command exists to let a person state what no node can know; without it the closure ends safely by time. |
 | A small first cap grants nothing while a slice is silent | That slice may hold no session of the tenant, or the whole cap. A grant in the second case breaks P5, and P6 excepts a fault. |
 | etcd loses a write, and no witness is reachable | See [etcd-data-loss.md](etcd-data-loss.md). |
+| A restored backup has a lost swap, and only its outdated owner reads it | That shard sees what it would see after a real swap whose old owner has crashed, and must then serve the slice; see [bug-backup-revives-lost-swap.md](bug-backup-revives-lost-swap.md). |
+| Every shard is lost with etcd's data and every `used-prefix` file | Once routers and hosts have restarted too, every node has the state of a first start, and an idle flow sends nothing. A first start must admit flows. |
 | An old etcd member rejoins under the old cluster token | Members then answer differently, so the compare-and-swap on which ownership rests no longer holds. A client could notice that afterwards, but not undo a write that one member has accepted. |
 
-Two related limits have no such argument, and stay open:
+Three related limits have no such argument, and stay open:
 
-- **A forced removal loses the flows that the shard had referred elsewhere.** The new homes could ask every slice for them, as a reset slice does. No
-  home would admit a flow until all had answered, and `--force` is used when shards are dead. This was not built.
+- **After a forced removal, a referred flow can reach its new home before its target's report**; see [bug-forced-removal-resets-referred-flows.md](bug-forced-removal-resets-referred-flows.md).
+- **An unanswered proposal makes a slice depend on three shards**; see [bug-learner-proposed-without-etcd.md](bug-learner-proposed-without-etcd.md).
 - **The allocator samples restricted ports.** A full search has no bound that fits in one iteration of a worker, and an index by remote endpoint was not built.

@@ -1,5 +1,7 @@
 // Changes of replicas while a shard, or every shard, cannot reach the store.
 
+#include <gtest/gtest-spi.h>
+
 #include "sim/scenarios/ownership_scenario.h"
 
 namespace shardnat::sim {
@@ -75,6 +77,44 @@ TEST(StoreOutageTest, PairDoesNotDependOnTheSubstituteOfABuddyThatHasReturned) {
   sim.RunFor(1s);
   sim.cluster().CrashNode(Node::Shard(*learner));
   ExpectSliceOutlivesItsLease(sim, flow);
+}
+
+// B owns the slice and proposes A as its buddy, for a failback. From then on B and its buddy hear
+// from neither A nor the store, so they receive the same messages in both tests.
+class UnansweredProposalTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    sim_.cluster().PauseNode(kShardA);
+    sim_.RunFor(1s);
+    ASSERT_EQ(sim_.GetOwner(kSlice), kShardB);
+    proposal_ = sim_.HoldStoreWrites(kShardB);
+    sim_.cluster().ResumeNode(kShardA);
+    ASSERT_TRUE(sim_.WaitForMatch(proposal_, 30s));
+    sim_.network().DropMessages({.from = {kShardA, kStore}, .to = {kShardB, kShardC, kShardD}});
+  }
+
+  OwnershipScenario sim_;
+  const Flow& flow_ = sim_.ConnectFlow(sim_.MakeFlowSpec());
+  Network::RuleId proposal_{};
+};
+
+TEST_F(UnansweredProposalTest, PairOutlivesTheLearnerIfTheProposalIsLost) {
+  sim_.cluster().CrashNode(kShardA);
+  sim_.RunFor(sim_.cluster().options().shard.replication.lease + 1s);
+  ASSERT_NE(sim_.GetBuddy(kSlice), kShardA);
+  // A known issue: both recorded replicas run.
+  const bool is_translated = sim_.AuditFlow(flow_);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_translated), "is_translated");
+}
+
+TEST_F(UnansweredProposalTest, PairStopsForTheLearnerIfTheProposalHasApplied) {
+  sim_.network().RemoveRule(proposal_);
+  ASSERT_TRUE(sim_.RunUntil([&] { return sim_.GetBuddy(kSlice) == kShardA; }, 10ms));
+  sim_.CutLinks({kShardA, kStore}, {kShardB, kShardC, kShardD});
+  ASSERT_TRUE(sim_.WaitForRole(kShardA, replication::Role::kOwner));
+  EXPECT_FALSE(sim_.ConnectFlow(sim_.MakeFlowSpec()).is_established);
+  sim_.RunFor(sim_.cluster().options().shard.replication.lease);
+  EXPECT_FALSE(sim_.cluster().GetReplicaStatus(kShardB, kSlice)->may_translate);
 }
 
 }  // namespace
