@@ -21,7 +21,7 @@ An agent of 0.5.0 takes it for an ordinary query, and a new agent drops the segm
 ## What failed
 
 The first table was a hash map on the heap. About 1 seed in 45 then kept a dead session, and both that were traced had a restart of the agent.
-The table is now a file in the unit's runtime directory. A periodic snapshot was rejected: a stale "closed" would end a connection that reuses the tuple.
+The table became a file in the unit's runtime directory. A periodic snapshot was rejected: a stale "closed" would end a connection that reuses the tuple.
 
 An answer of "opening" first gave the session the opening timeout again. Two of 700 seeds then lost a live session: any end of the handshake that
 the owner misses is fatal to it. Such a session now stays established and is probed on, so only a later answer can end it.
@@ -35,18 +35,18 @@ in the VM, and 10 of 10 live connections failed. Both numbers must now be near t
 a server's RST. That now takes a later acknowledgment number, or segments from both sides.
 
 A model reviewer added that a stale segment could teach the agent the numbers of its own RST, so those must be confirmed by the server.
-After a rollback to 0.5.0 and a second upgrade, the file reported 20 of 20 reused tuples as closed. A file that is 30 s old is now cleared.
-A briefer rollback that keeps the runtime directory still has that effect, because 0.5.0 leaves no reliable trace of its run.
+After a rollback to 0.5.0 and a second upgrade, the file reported 20 of 20 reused tuples as closed. Clearing a file that was 30 s old
+missed briefer rollbacks, so it has [left the runtime directory](bug-outdated-connection-table.md).
 
 ## Cost
 
 - The agent looks up every TCP packet, in a table of 16 MiB. The effect on throughput was not measured.
 - A socket that ends without a segment, such as an orphan in FIN-WAIT-2, keeps its session for the established timeout. So does a close that a
-  takeover missed and whose entry was evicted, or whose VM has moved since.
+  takeover missed and whose entry was evicted.
 - An abandoned connect looks like a pending one. After a lagging takeover it lasts 80 s, where a probe of the VM ended it in 15 s.
 
 The change also ends two ways in which a closed connection outlived a minute: a silent VM, and a restart of the agent after a simultaneous close.
-The rest has no fix under the rule, because only a segment could ask the VM: `KeepaliveTest.ConnectionThatClosedUnnoticedEndsAfterAMove` shows it.
+The rest has no fix under the rule, because only a segment could ask the VM. A move [copies the entries](bug-move-leaves-connections-behind.md).
 
 ## Tests
 

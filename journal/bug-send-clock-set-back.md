@@ -10,6 +10,6 @@
 announces each VM to every slice at its start, so every worker that knows the earlier clock answers. It only ever sets its clock forward, so a captured
 answer does no harm. Letting the shard accept an older clock after a silence would have revived captured datagrams.
 
-**Cost.** Packets are lost until the first answer.
+**Cost.** Packets are lost until the first answer. The agent saves the learned offset; at first it did not, and lost packets at every start.
 
-**Tests.** `DataPathTest.HostMessageFromAClockThatWasSetBackGetsTheEarlierClock` and `HostAgentTest.SendClockThatWasSetBackAdoptsAShardsReading`.
+**Tests.** `DataPathTest.HostMessageFromAClockThatWasSetBackGetsTheEarlierClock`, `SendClockTest.LearnedOffsetIsSavedAtOnce` and `HostAgentTest.SendClockThatWasSetBackAdoptsAShardsReading`.

@@ -231,7 +231,9 @@ void Cluster::MoveVm(const Vm& vm, Node host) {
   uint32_t move_counter = 0;
   if (attachments_.contains(vm.id)) {
     move_counter = attachments_.at(vm.id).move_counter + 1;
+    const Node source = GetHost(vm.id);
     RemoveFromHost(vm.id);
+    if (IsRunning(host)) TransferFlows(vm.id, move_counter, source, host);
   }
   attachments_[vm.id] = tunnel::IssueToken(
       cluster_keys_.front(),
@@ -239,6 +241,22 @@ void Cluster::MoveVm(const Vm& vm, Node host) {
       GetBaseEndpoint(host));
   WriteVmRecord(attachments_[vm.id], /*is_detached=*/false);
   if (IsRunning(host)) SubmitAttachment(attachments_[vm.id]);
+}
+
+void Cluster::TransferFlows(VmId vm, uint32_t move_counter, Node source, Node destination) {
+  using host::HostAgent;
+  const host::AttachmentKey source_key = host::MakeAttachmentKey(vm, move_counter - 1);
+  const host::AttachmentKey key = host::MakeAttachmentKey(vm, move_counter);
+  GetWorker(destination).QueueInput([=, this](Time now) {
+    GetCore<HostAgent>(destination).StartImport(now, key);
+  });
+  GetWorker(source).QueueInput([=, this](Time export_time) {
+    const auto flows = GetCore<HostAgent>(source).ExportFlows(export_time, source_key);
+    GetWorker(destination).QueueInput([=, this](Time now) {
+      GetCore<HostAgent>(destination).ImportFlows(now, key, flows);
+      GetCore<HostAgent>(destination).FinishImport(key);
+    });
+  });
 }
 
 void Cluster::SubmitAttachment(const tunnel::AttachmentToken& attachment) {

@@ -118,6 +118,8 @@ class Cluster final : public Gateway, private host::VmPacketSink, private Packet
   void StartHost(Node node, Worker& worker);
   void SubmitAttachment(const tunnel::AttachmentToken& attachment);
   void RemoveFromHost(VmId vm);
+  // As `vm move` does, for the attachment with `move_counter`.
+  void TransferFlows(VmId vm, uint32_t move_counter, Node source, Node destination);
   Node GetHost(VmId vm) const;
 
   // Defined in cluster_fabric.cc.

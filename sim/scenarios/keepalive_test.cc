@@ -1,7 +1,5 @@
 // The keepalives with which a new owner finds the connections that closed unnoticed.
 
-#include <gtest/gtest-spi.h>
-
 #include "sim/dead_sessions.h"
 #include "sim/scenarios/ownership_scenario.h"
 #include "sim/scenarios/raw_flow.h"
@@ -201,14 +199,13 @@ TEST(KeepaliveTest, ResetBehindTheVmsDataEndsASessionOnlyIfTheServerLacksThatDat
   }
 }
 
-// A known issue: the new host has seen no segment, and only a segment could ask the VM.
 TEST(KeepaliveTest, ConnectionThatClosedUnnoticedEndsAfterAMove) {
   OwnershipScenario sim;
   CloseConnectionsUnnoticed(sim);
   TakeOver(sim);
   sim.cluster().MoveVm(sim.GetVm(), Node::Host(1));
   sim.RunFor(1min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(CountSessions(sim), 1), "Which is: 5\n");
+  EXPECT_EQ(CountSessions(sim), 1);
   sim.AuditAllFlows();
 }
 

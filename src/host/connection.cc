@@ -1,5 +1,7 @@
 #include "host/connection.h"
 
+#include <bitset>
+
 #include "packet/sequence_numbers.h"
 
 namespace shardnat::host {
@@ -8,57 +10,76 @@ namespace {
 using packet::ConnectionState;
 using packet::IsAfter;
 using packet::IsInRange;
+using packet::kLargeGap;
 namespace tcp = packet::tcp;
 
 constexpr uint32_t kMaxUnscaledWindow = 65'535;
-// Numbers that are further from the tracked ones belong to another socket.
-constexpr uint32_t kMaxDistance = 1 << 24;
 // A segment that the agent reads this soon after writing a RST may have left the VM before it.
 constexpr uint32_t kMaxCrossingDelayUs = 1000;
 
-uint32_t ToWrappingMicroseconds(Time time) {
-  return static_cast<uint32_t>(time.time_since_epoch() / 1us);
-}
-
-bool IsNear(uint32_t sequence, uint32_t other) {
-  return IsInRange(sequence, other - kMaxDistance, other + kMaxDistance);
-}
+// The bit indexes in the first word of a SerializedConnection.
+enum SerializedFlag : uint8_t {
+  kIsOpening,
+  kIsOpen,
+  kHasBareReset,
+  kHasInboundFin,
+  kHasSentFin,
+  kIsConfirmed,
+  kIsAborted,
+  kHasGap,
+  kIsResetByRemote,
+  kHasVmSentSinceReset,
+  kHasRemoteSentSinceReset,
+};
 
 }  // namespace
 
-void Connection::TrackOutbound(Time now, const packet::PacketView& segment) {
-  if (segment.HasTcpFlag(tcp::kRst)) return TrackOutboundReset(segment);
-  if (!segment.HasTcpFlag(tcp::kSyn | tcp::kAck)) return;
+Segment ReadSegment(Time now, const packet::PacketView& packet, packet::Direction direction) {
+  return {.time_us = static_cast<uint32_t>(now.time_since_epoch() / 1us),
+          .sequence = packet.GetTcpSequence(),
+          .sequence_end = packet.GetTcpSequenceEnd(),
+          .ack = packet.GetTcpAck(),
+          .flags = packet.GetTransportBytes()[tcp::kFlagsOffset],
+          .direction = direction};
+}
+
+void Connection::TrackSegment(const Segment& segment) {
+  segment.direction == packet::Direction::kOutbound ? TrackOutbound(segment)
+                                                    : TrackInbound(segment);
+}
+
+void Connection::TrackOutbound(const Segment& segment) {
+  if (segment.HasFlag(tcp::kRst)) return TrackOutboundReset(segment);
+  if (!segment.HasFlag(tcp::kSyn | tcp::kAck)) return;
   // Behind a NAT in the VM, a stale socket can share the tuple of an open connection.
   const bool is_of_other_socket =
-      handshake_state_ == ConnectionState::kOpen && !segment.HasTcpFlag(tcp::kSyn) &&
-      !(IsNear(segment.GetTcpSequence(), sent_end_) && IsNear(segment.GetTcpAck(), vm_ack_));
+      handshake_state_ == ConnectionState::kOpen && !segment.HasFlag(tcp::kSyn) &&
+      packet::AreNumbersDistant(segment.sequence, segment.ack, sent_end_, vm_ack_);
   if (is_of_other_socket && !IsClosed()) return;
-  if (is_of_other_socket || segment.HasTcpFlag(tcp::kSyn) ||
+  if (is_of_other_socket || segment.HasFlag(tcp::kSyn) ||
       handshake_state_ == ConnectionState::kUnknown) {
     *this = Connection();
     handshake_state_ = ConnectionState::kOpening;
-    sent_end_ = segment.GetTcpSequence();
+    sent_end_ = segment.sequence;
     remote_ack_ = sent_end_ - 1;
   }
-  if (IsAfter(segment.GetTcpSequenceEnd(), sent_end_)) {
-    sent_end_ = segment.GetTcpSequenceEnd();
-    has_sent_fin_ = segment.HasTcpFlag(tcp::kFin);
+  if (IsAfter(segment.sequence_end, sent_end_)) {
+    sent_end_ = segment.sequence_end;
+    has_sent_fin_ = segment.HasFlag(tcp::kFin);
   }
-  if (!segment.HasTcpFlag(tcp::kAck)) return;
-  const uint32_t ack = segment.GetTcpAck();
+  if (!segment.HasFlag(tcp::kAck)) return;
+  const uint32_t ack = segment.ack;
   // The VM may have queued the segment before the last deliveries. But after a gap in those, an
   // empty one is also its answer to data or a RST that it has rejected.
-  const bool may_be_rejection = has_gap_ && segment.GetTcpSequenceEnd() == segment.GetTcpSequence();
+  const bool may_be_rejection = has_gap_ && segment.sequence_end == segment.sequence;
   const bool may_have_crossed =
-      IsInRange(delivered_end_, ack, ack + (may_be_rejection ? 0 : kMaxDistance));
+      IsInRange(delivered_end_, ack, ack + (may_be_rejection ? 0 : kLargeGap));
   if (handshake_state_ != ConnectionState::kOpen || !may_have_crossed) {
     delivered_end_ = ack;
     is_reset_by_remote_ = false;
   }
   if (delivered_end_ == ack) has_gap_ = false;
-  has_vm_sent_since_reset_ |=
-      ToWrappingMicroseconds(now) - inbound_reset_time_us_ >= kMaxCrossingDelayUs;
+  has_vm_sent_since_reset_ |= segment.time_us - inbound_reset_time_us_ >= kMaxCrossingDelayUs;
   RevertIgnoredReset();
   handshake_state_ = ConnectionState::kOpen;
   vm_ack_ = ack;
@@ -66,16 +87,16 @@ void Connection::TrackOutbound(Time now, const packet::PacketView& segment) {
   bare_reset_sequence_.reset();
 }
 
-void Connection::TrackOutboundReset(const packet::PacketView& reset) {
+void Connection::TrackOutboundReset(const Segment& reset) {
   // Unconfirmed numbers may be those of a stale socket.
   if (handshake_state_ != ConnectionState::kOpening && !is_confirmed_) return;
-  const uint32_t sequence = reset.GetTcpSequence();
-  if (reset.HasTcpFlag(tcp::kAck)) {
+  const uint32_t sequence = reset.sequence;
+  if (reset.HasFlag(tcp::kAck)) {
     // A socket that aborts sets ACK. Its sequence number may follow data that no agent has seen.
     is_aborted_ |= handshake_state_ == ConnectionState::kOpening
                        ? sequence == sent_end_
-                       : IsInRange(sequence, remote_ack_, sent_end_ + kMaxDistance) &&
-                             IsNear(reset.GetTcpAck(), vm_ack_);
+                       : IsInRange(sequence, remote_ack_, sent_end_ + kLargeGap) &&
+                             packet::IsNear(reset.ack, vm_ack_, kLargeGap);
   } else if (IsInRange(sequence, remote_ack_, sent_end_)) {
     // A bare RST may come from a NAT or a firewall in the VM, in answer to one segment, and then
     // ends the connection only if the remote endpoint accepts it.
@@ -88,37 +109,37 @@ void Connection::RevertIgnoredReset() {
   if (has_vm_sent_since_reset_ && has_remote_sent_since_reset_) is_reset_by_remote_ = false;
 }
 
-void Connection::TrackInbound(Time now, const packet::PacketView& segment) {
+void Connection::TrackInbound(const Segment& segment) {
   if (handshake_state_ == ConnectionState::kUnknown) return;
-  if (segment.HasTcpFlag(tcp::kRst)) {
+  if (segment.HasFlag(tcp::kRst)) {
     if (!IsAcceptedByVm(segment)) return;
     is_reset_by_remote_ = true;
     has_vm_sent_since_reset_ = has_remote_sent_since_reset_ = false;
-    inbound_reset_time_us_ = ToWrappingMicroseconds(now);
-    delivered_end_ = segment.GetTcpSequence();
+    inbound_reset_time_us_ = segment.time_us;
+    delivered_end_ = segment.sequence;
     return;
   }
-  if (!segment.HasTcpFlag(tcp::kAck)) return;
-  const uint32_t end = segment.GetTcpSequenceEnd();
-  const bool is_ack_current = IsInRange(segment.GetTcpAck(), remote_ack_, sent_end_);
+  if (!segment.HasFlag(tcp::kAck)) return;
+  const uint32_t end = segment.sequence_end;
+  const bool is_ack_current = IsInRange(segment.ack, remote_ack_, sent_end_);
   if (handshake_state_ == ConnectionState::kOpening) {
-    if (!segment.HasTcpFlag(tcp::kSyn) || !is_ack_current) return;
+    if (!segment.HasFlag(tcp::kSyn) || !is_ack_current) return;
     handshake_state_ = ConnectionState::kOpen;
     delivered_end_ = vm_ack_ = end;
   }
   if (is_ack_current) {
-    remote_ack_ = segment.GetTcpAck();
+    remote_ack_ = segment.ack;
     is_confirmed_ = has_remote_sent_since_reset_ = true;
     RevertIgnoredReset();
   }
-  if (end == segment.GetTcpSequence()) return;
+  if (end == segment.sequence) return;
   if (!is_reset_by_remote_ &&
       IsInRange(end, delivered_end_ + 1, delivered_end_ + kMaxUnscaledWindow)) {
-    has_gap_ |= !is_ack_current || IsAfter(segment.GetTcpSequence(), delivered_end_);
+    has_gap_ |= !is_ack_current || IsAfter(segment.sequence, delivered_end_);
     delivered_end_ = end;
   }
   if (inbound_fin_end_ == vm_ack_) return;
-  if (segment.HasTcpFlag(tcp::kFin)) {
+  if (segment.HasFlag(tcp::kFin)) {
     inbound_fin_end_ = end;
   } else if (inbound_fin_end_ == end) {
     inbound_fin_end_.reset();  // Data has the FIN's sequence number, which disproves that FIN.
@@ -127,11 +148,11 @@ void Connection::TrackInbound(Time now, const packet::PacketView& segment) {
 
 // An endpoint accepts only a RST at exactly its next expected sequence number (RFC 5961). If it has
 // missed or not yet acknowledged the delivered data, its next ACK overrules this result.
-bool Connection::IsAcceptedByVm(const packet::PacketView& reset) const {
+bool Connection::IsAcceptedByVm(const Segment& reset) const {
   if (handshake_state_ == ConnectionState::kOpening) {
-    return reset.HasTcpFlag(tcp::kAck) && reset.GetTcpAck() == sent_end_;
+    return reset.HasFlag(tcp::kAck) && reset.ack == sent_end_;
   }
-  return reset.GetTcpSequence() == delivered_end_ || reset.GetTcpSequence() == vm_ack_;
+  return reset.sequence == delivered_end_ || reset.sequence == vm_ack_;
 }
 
 bool Connection::IsClosed() const {
@@ -144,6 +165,51 @@ packet::ConnectionReport Connection::GetReport() const {
   return {.state = IsClosed() ? ConnectionState::kClosed : handshake_state_,
           .sequence_end = sent_end_,
           .ack = vm_ack_};
+}
+
+SerializedConnection Connection::Serialize() const {
+  std::bitset<32> flags;
+  flags[kIsOpening] = handshake_state_ == ConnectionState::kOpening;
+  flags[kIsOpen] = handshake_state_ == ConnectionState::kOpen;
+  flags[kHasBareReset] = bare_reset_sequence_.has_value();
+  flags[kHasInboundFin] = inbound_fin_end_.has_value();
+  flags[kHasSentFin] = has_sent_fin_;
+  flags[kIsConfirmed] = is_confirmed_;
+  flags[kIsAborted] = is_aborted_;
+  flags[kHasGap] = has_gap_;
+  flags[kIsResetByRemote] = is_reset_by_remote_;
+  flags[kHasVmSentSinceReset] = has_vm_sent_since_reset_;
+  flags[kHasRemoteSentSinceReset] = has_remote_sent_since_reset_;
+  return {static_cast<uint32_t>(flags.to_ulong()),
+          sent_end_,
+          remote_ack_,
+          bare_reset_sequence_.value_or(0),
+          vm_ack_,
+          delivered_end_,
+          inbound_fin_end_.value_or(0)};
+}
+
+Connection Connection::Deserialize(const SerializedConnection& serialized) {
+  const auto [flag_word, sent_end, remote_ack, bare_reset_sequence, vm_ack, delivered_end,
+              inbound_fin_end] = serialized;
+  const std::bitset<32> flags(flag_word);
+  Connection connection;
+  connection.sent_end_ = sent_end;
+  connection.remote_ack_ = remote_ack;
+  connection.vm_ack_ = vm_ack;
+  connection.delivered_end_ = delivered_end;
+  if (flags[kIsOpening]) connection.handshake_state_ = ConnectionState::kOpening;
+  if (flags[kIsOpen]) connection.handshake_state_ = ConnectionState::kOpen;
+  if (flags[kHasBareReset]) connection.bare_reset_sequence_ = bare_reset_sequence;
+  if (flags[kHasInboundFin]) connection.inbound_fin_end_ = inbound_fin_end;
+  connection.has_sent_fin_ = flags[kHasSentFin];
+  connection.is_confirmed_ = flags[kIsConfirmed];
+  connection.is_aborted_ = flags[kIsAborted];
+  connection.has_gap_ = flags[kHasGap];
+  connection.is_reset_by_remote_ = flags[kIsResetByRemote];
+  connection.has_vm_sent_since_reset_ = flags[kHasVmSentSinceReset];
+  connection.has_remote_sent_since_reset_ = flags[kHasRemoteSentSinceReset];
+  return connection;
 }
 
 }  // namespace shardnat::host

@@ -4,25 +4,44 @@
 #include <optional>
 
 #include "base/time.h"
+#include "host/exported_flows.h"
 #include "packet/connection_report.h"
 #include "packet/packet_view.h"
 
 namespace shardnat::host {
 
+// The fields of a TCP segment that a Connection reads.
+struct Segment {
+  uint32_t time_us = 0;  // Wraps around.
+  uint32_t sequence = 0;
+  uint32_t sequence_end = 0;
+  uint32_t ack = 0;
+  uint8_t flags = 0;
+  packet::Direction direction{};
+
+  bool HasFlag(uint8_t mask) const { return (flags & mask) != 0; }
+};
+
+Segment ReadSegment(Time now, const packet::PacketView& packet, packet::Direction direction);
+
 // Infers the state of a VM's TCP socket from its segments. Unlike a shard, the host sees all of
 // them, once, and in the VM's order. Anyone can spoof the inbound ones, so the VM's overrule them.
 class Connection {
  public:
-  // The first call must be this one.
-  void TrackOutbound(Time now, const packet::PacketView& segment);
-  void TrackInbound(Time now, const packet::PacketView& segment);
+  // Ignores inbound segments before the first outbound one.
+  void TrackSegment(const Segment& segment);
 
   packet::ConnectionReport GetReport() const;
 
+  SerializedConnection Serialize() const;
+  static Connection Deserialize(const SerializedConnection& serialized);
+
  private:
-  void TrackOutboundReset(const packet::PacketView& reset);
+  void TrackOutbound(const Segment& segment);
+  void TrackInbound(const Segment& segment);
+  void TrackOutboundReset(const Segment& reset);
   void RevertIgnoredReset();
-  bool IsAcceptedByVm(const packet::PacketView& reset) const;
+  bool IsAcceptedByVm(const Segment& reset) const;
   bool IsClosed() const;
 
   // In the VM's sequence space.

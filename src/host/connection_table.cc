@@ -1,63 +1,77 @@
 #include "host/connection_table.h"
 
-#include <algorithm>
-#include <atomic>
-
-#include "base/mix_bits.h"
-
 namespace shardnat::host {
 namespace {
 
-constexpr size_t kWayCount = 8;
-constexpr size_t kDefaultEntryCount = 4096;
+// A connection with a full log keeps the state that this host has inferred from its segments.
+constexpr size_t kMaxLoggedSegmentCount = 16;
+// An import that would log more connections is abandoned.
+constexpr size_t kMaxLoggedConnectionCount = 131'072;
 
-ConnectionTable::Key MakeKey(const wire::Attachment& vm, Endpoint inside, Endpoint remote) {
-  return {uint64_t{ToNumber(vm.vm)} << 32 | vm.move_counter,
+FlowTableKey MakeKey(const wire::Attachment& vm, Endpoint inside, Endpoint remote) {
+  return {MakeAttachmentKey(vm.vm, vm.move_counter),
           uint64_t{remote.address.value} << 32 | uint64_t{remote.port} << 16 | inside.port};
 }
 
 }  // namespace
 
-ConnectionTable::ConnectionTable(std::span<Entry> entries)
-    : own_entries_(entries.empty() ? kDefaultEntryCount : 0),
-      entries_(entries.empty() ? std::span(own_entries_) : entries) {}
-
 void ConnectionTable::TrackPacket(Time now, const wire::Attachment& vm,
                                   const packet::PacketView& packet, packet::Direction direction) {
   if (packet.kind != packet::PacketKind::kTcp) return;
   const bool is_outbound = direction == packet::Direction::kOutbound;
-  const Key key = is_outbound ? MakeKey(vm, packet.flow_source, packet.flow_destination)
-                              : MakeKey(vm, packet.flow_destination, packet.flow_source);
-  Entry* entry = FindEntry(key);
+  const FlowTableKey key = is_outbound ? MakeKey(vm, packet.flow_source, packet.flow_destination)
+                                       : MakeKey(vm, packet.flow_destination, packet.flow_source);
+  const Segment segment = ReadSegment(now, packet, direction);
+  LogSegment(key, segment);
+  const Entry* entry = table_.FindEntry(key);
   if (entry == nullptr && !is_outbound) return;
-  Connection connection = entry == nullptr ? Connection() : entry->connection;
-  is_outbound ? connection.TrackOutbound(now, packet) : connection.TrackInbound(now, packet);
-  if (entry == nullptr) entry = &*std::ranges::min_element(GetSet(key), {}, &Entry::last_use_ns);
-
-  entry->last_use_ns = 0;
-  std::atomic_signal_fence(std::memory_order_seq_cst);
-  entry->key = key;
-  entry->connection = connection;
-  std::atomic_signal_fence(std::memory_order_seq_cst);
-  entry->last_use_ns = now.time_since_epoch().count() | 1;
+  Connection connection = entry == nullptr ? Connection() : entry->value;
+  connection.TrackSegment(segment);
+  table_.WriteEntry(now, key, connection);
 }
 
 packet::ConnectionReport ConnectionTable::GetReport(const wire::Attachment& vm,
                                                     const packet::FlowKey& flow) const {
-  const Entry* entry = FindEntry(MakeKey(vm, flow.inside, flow.remote));
-  return entry == nullptr ? packet::ConnectionReport() : entry->connection.GetReport();
+  const Entry* entry = table_.FindEntry(MakeKey(vm, flow.inside, flow.remote));
+  return entry == nullptr ? packet::ConnectionReport() : entry->value.GetReport();
 }
 
-std::span<ConnectionTable::Entry> ConnectionTable::GetSet(const Key& key) const {
-  const uint64_t hash = MixBits(MixBits(key.vm_and_move_counter) ^ key.remote_address_and_ports);
-  return entries_.subspan(hash % (entries_.size() / kWayCount) * kWayCount, kWayCount);
+std::vector<ExportedConnection> ConnectionTable::ExportConnections(AttachmentKey attachment) const {
+  std::vector<ExportedConnection> connections;
+  table_.VisitEntries(attachment, [&](const Entry& entry) {
+    connections.emplace_back(entry.key.tuple, entry.value.Serialize());
+  });
+  return connections;
 }
 
-ConnectionTable::Entry* ConnectionTable::FindEntry(const Key& key) const {
-  for (Entry& entry : GetSet(key)) {
-    if (entry.last_use_ns != 0 && entry.key == key) return &entry;
+void ConnectionTable::StartImport(Time now, AttachmentKey attachment) {
+  imports_[attachment].deadline = now + kImportTimeout;
+}
+
+void ConnectionTable::LogSegment(const FlowTableKey& key, const Segment& segment) {
+  if (!IsImporting(key.attachment)) return;
+  auto& segments_by_tuple = imports_.at(key.attachment).segments_by_tuple;
+  std::vector<Segment>& segments = segments_by_tuple[key.tuple];
+  if (segments.size() < kMaxLoggedSegmentCount) segments.push_back(segment);
+  if (segments_by_tuple.size() > kMaxLoggedConnectionCount) FinishImport(key.attachment);
+}
+
+void ConnectionTable::ImportConnections(Time now, AttachmentKey attachment,
+                                        std::span<const ExportedConnection> connections) {
+  if (!IsImporting(attachment)) return;
+  const auto& segments_by_tuple = imports_.at(attachment).segments_by_tuple;
+  for (const auto& [tuple, serialized] : connections) {
+    Connection connection = Connection::Deserialize(serialized);
+    if (const auto log = segments_by_tuple.find(tuple); log != segments_by_tuple.end()) {
+      if (log->second.size() == kMaxLoggedSegmentCount) continue;
+      for (const Segment& segment : log->second) connection.TrackSegment(segment);
+    }
+    table_.WriteEntry(now, {attachment, tuple}, connection);
   }
-  return nullptr;
+}
+
+void ConnectionTable::ExpireImports(Time now) {
+  std::erase_if(imports_, [&](const auto& entry) { return now >= entry.second.deadline; });
 }
 
 }  // namespace shardnat::host

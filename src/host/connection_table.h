@@ -1,37 +1,26 @@
 #pragma once
 
+#include <map>
 #include <span>
 #include <vector>
 
+#include "absl/container/flat_hash_map.h"
 #include "base/time.h"
 #include "host/connection.h"
+#include "host/flow_table.h"
 #include "wire/attachment.h"
 
 namespace shardnat::host {
 
-// The most recently active TCP connections of the host's VMs, open or closed, in a set-associative
-// cache. Its memory may outlive the process, even if that is killed in the middle of an update.
+// The most recently active TCP connections of the host's VMs, open or closed.
 class ConnectionTable {
  public:
-  struct Key {
-    // A VM that has returned from another host may have reused its tuples there.
-    uint64_t vm_and_move_counter = 0;
-    uint64_t remote_address_and_ports = 0;
-
-    bool operator==(const Key&) const = default;
-  };
-  struct alignas(64) Entry {
-    Key key;
-    int64_t last_use_ns = 0;  // 0 if the entry is free.
-    Connection connection;
-  };
+  using Entry = FlowTable<Connection>::Entry;
   static_assert(sizeof(Entry) == 64);
-  // Increment it with every change of Entry, Connection or the hash.
-  static constexpr int kFormatVersion = 2;
+  static constexpr Duration kImportTimeout = 30s;
 
-  // `entries` are zeroed or from an earlier table, and must outlive this one. Their count is a
-  // multiple of 8. Without any, the table allocates a few thousand.
-  explicit ConnectionTable(std::span<Entry> entries);
+  // See FlowTable for `entries`.
+  explicit ConnectionTable(std::span<Entry> entries) : table_(entries) {}
 
   // Call it with every valid `packet` that `vm` sends or receives, before forwarding it.
   void TrackPacket(Time now, const wire::Attachment& vm, const packet::PacketView& packet,
@@ -39,12 +28,28 @@ class ConnectionTable {
   // A `flow` that is not in the table is ConnectionState::kUnknown.
   packet::ConnectionReport GetReport(const wire::Attachment& vm, const packet::FlowKey& flow) const;
 
- private:
-  std::span<Entry> GetSet(const Key& key) const;
-  Entry* FindEntry(const Key& key) const;
+  // A move attaches a VM before it ends the previous attachment, whose connections are final only
+  // then. So the new host logs the segments from StartImport() on, which must precede the first
+  // one, and applies them to the imported connections. Without an import, those are ignored.
+  std::vector<ExportedConnection> ExportConnections(AttachmentKey attachment) const;
+  void StartImport(Time now, AttachmentKey attachment);
+  void ImportConnections(Time now, AttachmentKey attachment,
+                         std::span<const ExportedConnection> connections);
+  void FinishImport(AttachmentKey attachment) { imports_.erase(attachment); }
+  bool IsImporting(AttachmentKey attachment) const { return imports_.contains(attachment); }
+  // Must be called regularly.
+  void ExpireImports(Time now);
 
-  std::vector<Entry> own_entries_;
-  std::span<Entry> entries_;
+ private:
+  struct Import {
+    Time deadline;
+    absl::flat_hash_map<uint64_t, std::vector<Segment>> segments_by_tuple;
+  };
+
+  void LogSegment(const FlowTableKey& key, const Segment& segment);
+
+  FlowTable<Connection> table_;
+  std::map<AttachmentKey, Import> imports_;
 };
 
 }  // namespace shardnat::host

@@ -51,6 +51,7 @@ SliceId DrawSlice(const placement::MapPointer& map, Random& random) {
 HostAgent::HostAgent(const HostConfig& config, const HostEnvironment& environment, Random random,
                      DatagramSender& sender, EventSink& events, VmPacketSink& vm_sink)
     : send_clock_offset_(environment.send_clock_offset),
+      report_send_clock_offset_(environment.report_send_clock_offset),
       announces_attachments_(environment.announces_attachments),
       max_packet_age_(config.link.max_packet_age),
       tunnel_mtu_(config.link.underlay_mtu - tunnel::kMaxOverhead),
@@ -63,6 +64,7 @@ HostAgent::HostAgent(const HostConfig& config, const HostEnvironment& environmen
       maps_(config.map_delay),
       slices_(maps_, config.flow_cache_capacity),
       probe_responder_(environment.connection_entries),
+      admitted_flows_(environment.admitted_flow_entries),
       stall_detector_(max_packet_age_) {}
 
 absl::Status HostAgent::AttachVm(const tunnel::AttachmentToken& token) {
@@ -73,6 +75,35 @@ absl::Status HostAgent::AttachVm(const tunnel::AttachmentToken& token) {
 absl::Status HostAgent::DetachVm(VmId vm) {
   announcer_.StopAnnouncing(vm);
   return attachments_.DetachVm(vm);
+}
+
+bool HostAgent::HasAttachment(AttachmentKey attachment) const {
+  return std::ranges::any_of(attachments_.vms(), [&](const auto& entry) {
+    return MakeAttachmentKey(entry.first, entry.second.token.move_counter) == attachment;
+  });
+}
+
+ExportedFlows HostAgent::ExportFlows(Time now, AttachmentKey attachment) {
+  ExportedFlows flows{.admitted_tuples = admitted_flows_.ListTuples(now, attachment)};
+  if (!HasAttachment(attachment)) {
+    flows.connections = probe_responder_.connections().ExportConnections(attachment);
+  }
+  return flows;
+}
+
+void HostAgent::StartImport(Time now, AttachmentKey attachment) {
+  if (!HasAttachment(attachment)) probe_responder_.connections().StartImport(now, attachment);
+}
+
+void HostAgent::ImportFlows(Time now, AttachmentKey attachment, const ExportedFlows& flows) {
+  for (const uint64_t tuple : flows.admitted_tuples) {
+    admitted_flows_.RecordFlow(now, {attachment, tuple});
+  }
+  probe_responder_.connections().ImportConnections(now, attachment, flows.connections);
+}
+
+void HostAgent::FinishImport(AttachmentKey attachment) {
+  probe_responder_.connections().FinishImport(attachment);
 }
 
 void HostAgent::ReceiveFromVm(Time now, VmId vm, std::span<const Bytes> packets) {
@@ -119,7 +150,8 @@ void HostAgent::SendPacket(Time now, AttachedVm& vm, const PacketView& packet, s
   }
   probe_responder_.TrackVmPacket(now, vm.token, packet);
   const uint64_t flow_hash = HashFlow(flow_hash_seed_, vm.token.vm, packet);
-  if (!vm.limiter.AdmitPacket(now, packet, flow_hash, segment_count)) {
+  if (!vm.limiter.AdmitPacket(now, packet, flow_hash, segment_count, admitted_flows_,
+                              MakeAttachmentKey(vm.token.vm, vm.token.move_counter))) {
     return drops_.Add(Drop::kVmRateLimited, segment_count);
   }
   const tunnel::AttachmentKeys& keys = vm.keys.value();
@@ -150,7 +182,9 @@ void HostAgent::AdvanceSendClock(Time now, tunnel::CoarseTime reading) {
   const Duration lag(static_cast<int32_t>(reading - ReadSendClock(now)) *
                      (int64_t{1} << tunnel::kCoarseTimeShift));
   // A smaller lag is the drift between two clocks, which would add up.
-  if (lag > max_packet_age_ / 2) send_clock_offset_ += lag;
+  if (lag <= max_packet_age_ / 2) return;
+  send_clock_offset_ += lag;
+  report_send_clock_offset_(send_clock_offset_);
 }
 
 AttachedHeader HostAgent::MakeHeader(Time now, const tunnel::AttachmentKeys& keys) const {
@@ -309,6 +343,7 @@ void HostAgent::HandleMessage(Time now, const AttachedVm& vm, const AttachedHead
 
 Time HostAgent::Poll(Time now, InputState input_state) {
   slices_.EvictIdleFlows(now);
+  probe_responder_.connections().ExpireImports(now);
   if (now >= next_hello_time_) SendHellos(now);
   if (const std::optional<std::string> request = maps_.TakeRequest(now)) {
     SendMessage(now, attachments_.FindNextVmWithKeys(last_periodic_vm_), MessageType::kMapRequest,

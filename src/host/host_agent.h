@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "host/attachment_announcer.h"
@@ -20,9 +21,13 @@ struct HostEnvironment {
   // Added to `now`, it gives the send clock, which must not go back across a restart of the agent:
   // a shard drops a datagram that is much older than the attachment's latest.
   Duration send_clock_offset{};
+  // Called with each greater `send_clock_offset` that the agent has learned from a shard.
+  std::function<void(Duration)> report_send_clock_offset = [](Duration) {};
   // False for a load generator, whose VMs have no sessions from an earlier attachment.
   bool announces_attachments = true;
-  std::span<ConnectionTable::Entry> connection_entries;  // See ConnectionTable.
+  // See FlowTable.
+  std::span<ConnectionTable::Entry> connection_entries;
+  std::span<AdmittedFlowTable::Entry> admitted_flow_entries;
 };
 
 // The output side of the VMs' devices.
@@ -48,6 +53,13 @@ class HostAgent final : public NodeCore {
   const wire::KeyRing& keys() const { return attachments_.host_keys(); }
   void SetRouters(std::span<const wire::RouterAddress> routers) { paths_.SetRouters(routers); }
 
+  // The steps of a move; see ConnectionTable. Connections are exported only after the end of
+  // `attachment`, and imported only if StartImport() has preceded its start.
+  ExportedFlows ExportFlows(Time now, AttachmentKey attachment);
+  void StartImport(Time now, AttachmentKey attachment);
+  void ImportFlows(Time now, AttachmentKey attachment, const ExportedFlows& flows);
+  void FinishImport(AttachmentKey attachment);
+
   void Receive(Time now, std::span<const Datagram> datagrams) override;
   // An input call with IPv4 packets from the device of `vm`. A packet over the tunnel MTU is
   // fragmented, or answered with an ICMP error if it forbids that.
@@ -59,6 +71,7 @@ class HostAgent final : public NodeCore {
   HostStatus GetStatus() const;
 
  private:
+  bool HasAttachment(AttachmentKey attachment) const;
   // Sends `packet`, which makes `segment_count` datagrams. `split(send)` calls `send(Bytes)` with
   // each part. `vm` has keys.
   template <typename Splitter>
@@ -83,6 +96,7 @@ class HostAgent final : public NodeCore {
   tunnel::CoarseTime ReadSendClock(Time now) const;
 
   Duration send_clock_offset_;
+  const std::function<void(Duration)> report_send_clock_offset_;
   const bool announces_attachments_;
   const Duration max_packet_age_;
   const size_t tunnel_mtu_;
@@ -96,6 +110,7 @@ class HostAgent final : public NodeCore {
   MapFollower maps_;
   SliceSelector slices_;
   ProbeResponder probe_responder_;
+  AdmittedFlowTable admitted_flows_;
   DeliveryClocks delivery_clocks_;
   tunnel::StallDetector stall_detector_;
   std::vector<uint8_t> segment_;

@@ -234,6 +234,9 @@ TEST_F(HostAgentTest, SendClockThatWasSetBackAdoptsAShardsReading) {
   SendFromVm(flow_.BuildOutboundPacket());
   ASSERT_THAT(TranslatePackets(), ElementsAre(Counter::kOutboundTranslated));
   environment_.send_clock_offset = -10min;
+  environment_.report_send_clock_offset = [&](Duration offset) {
+    environment_.send_clock_offset = offset;
+  };
   StartAgent();
   SendFromVm(flow_.BuildOutboundPacket());
   ASSERT_THAT(TranslatePackets(), ElementsAre(Counter::kStaleDatagram));
@@ -248,6 +251,9 @@ TEST_F(HostAgentTest, SendClockThatWasSetBackAdoptsAShardsReading) {
     EXPECT_NEAR(LoadUnaligned<AttachedHeader>(datagram.data()).stamp.send_time, reading, 20);
     EXPECT_THAT(TranslatePackets(), ElementsAre(Counter::kOutboundTranslated));
   }
+  StartAgent();
+  SendFromVm(flow_.BuildOutboundPacket());
+  EXPECT_THAT(TranslatePackets(), ElementsAre(Counter::kOutboundTranslated));
 }
 
 TEST_F(HostAgentTest, LargePacketLeavesAsOneTrainOfAuthenticSegments) {

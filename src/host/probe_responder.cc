@@ -13,6 +13,9 @@ std::optional<Bytes> ProbeResponder::AnswerDelivery(Time now, const wire::Attach
     const packet::FlowKey flow{TenantId{}, packet.flow_protocol, packet.flow_destination,
                                packet.flow_source};
     std::optional<packet::ConnectionProbe> probe = packet::ReadConnectionProbe(packet);
+    // An unanswered probe is repeated much sooner than one whose connection is unknown.
+    if (probe && connections_.IsImporting(MakeAttachmentKey(vm.vm, vm.move_counter)))
+      return Bytes();
     if (probe) probe->report = connections_.GetReport(vm, flow);
     return packet::BuildReachabilityMessage(packet::IcmpError::kReachabilityAnswer, flow,
                                             packet::GetQueryingSlice(packet), buffer, delay, probe);

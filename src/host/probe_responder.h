@@ -18,6 +18,8 @@ class ProbeResponder {
     connections_.TrackPacket(now, vm, packet, packet::Direction::kOutbound);
   }
 
+  ConnectionTable& connections() { return connections_; }
+
   // The host has no router that carries all of its packets.
   void RecordOutage(Time now) { outages_.RecordOutage(now); }
 

@@ -24,7 +24,7 @@ class ProbeResponderTest : public ::testing::Test {
                                                             .sequence = sequence,
                                                             .ack = ack,
                                                             .payload = std::move(payload)});
-    responder_.TrackVmPacket(now_, kVm, packet::ParsePacket(bytes));
+    responder_.TrackVmPacket(now_, vm_, packet::ParsePacket(bytes));
   }
   void SendToVm(uint8_t flags, uint32_t sequence, uint32_t ack, std::string payload = "") {
     const packet::PacketBuffer bytes = packet::BuildPacket({.source = kRemote,
@@ -34,14 +34,16 @@ class ProbeResponderTest : public ::testing::Test {
                                                             .ack = ack,
                                                             .payload = std::move(payload)});
     packet::ResponseBuffer buffer;
-    EXPECT_FALSE(responder_.AnswerDelivery(now_, kVm, bytes, buffer));
+    EXPECT_FALSE(responder_.AnswerDelivery(now_, vm_, bytes, buffer));
   }
-  packet::ConnectionState QueryState(const wire::Attachment& vm = kVm) {
+  std::optional<packet::ConnectionState> QueryState() { return QueryState(vm_); }
+  std::optional<packet::ConnectionState> QueryState(const wire::Attachment& vm) {
     packet::ResponseBuffer query_buffer, buffer;
     const Bytes query = packet::BuildReachabilityMessage(
         packet::IcmpError::kReachabilityQuery, {{}, packet::Protocol::kTcp, kInside, kRemote}, {},
         query_buffer, 0s, packet::ConnectionProbe());
     const Bytes answer = responder_.AnswerDelivery(now_, vm, query, buffer).value();
+    if (answer.empty()) return std::nullopt;
     return packet::ReadConnectionProbe(packet::ParsePacket(answer)).value().report.state;
   }
   bool IsKeepaliveReset(const wire::Attachment& vm = kVm) { return QueryState(vm) == kClosed; }
@@ -56,7 +58,20 @@ class ProbeResponderTest : public ::testing::Test {
     EXPECT_TRUE(IsKeepaliveReset());
   }
 
+  AttachmentKey GetAttachmentKey() const { return MakeAttachmentKey(vm_.vm, vm_.move_counter); }
+  void StartMove() {
+    exported_connections_ = responder_.connections().ExportConnections(GetAttachmentKey());
+    ++vm_.move_counter;
+    responder_.connections().StartImport(now_, GetAttachmentKey());
+  }
+  void FinishMove() {
+    responder_.connections().ImportConnections(now_, GetAttachmentKey(), exported_connections_);
+    responder_.connections().FinishImport(GetAttachmentKey());
+  }
+
   Time now_;
+  wire::Attachment vm_ = kVm;
+  std::vector<ExportedConnection> exported_connections_;
   std::array<ConnectionTable::Entry, 8> entries_;
   ProbeResponder responder_{entries_};
 };
@@ -77,6 +92,50 @@ TEST_F(ProbeResponderTest, ForgetsACloseAtTheNextSynOrAttachment) {
 TEST_F(ProbeResponderTest, NextProcessKnowsTheClose) {
   CloseSimultaneously();
   responder_ = ProbeResponder(entries_);
+  EXPECT_EQ(QueryState(), kClosed);
+}
+
+TEST_F(ProbeResponderTest, NextHostAnswersOnlyAfterTheImport) {
+  CloseSimultaneously();
+  StartMove();
+  EXPECT_EQ(QueryState(), std::nullopt);
+  FinishMove();
+  EXPECT_EQ(QueryState(), kClosed);
+}
+
+TEST_F(ProbeResponderTest, ResetDuringAMoveClosesTheImportedConnection) {
+  SendFromVm(tcp::kAck, 100, 500);
+  StartMove();
+  SendToVm(tcp::kRst, 500, 0);
+  FinishMove();
+  EXPECT_EQ(QueryState(), kClosed);
+}
+
+TEST_F(ProbeResponderTest, ImportDoesNotCloseATupleThatWasReusedDuringTheMove) {
+  for (const auto& [segment_count, delay] : std::initializer_list<std::pair<int, Duration>>{
+           {0, 0s}, {100, 0s}, {0, ConnectionTable::kImportTimeout}}) {
+    SendFromVm(tcp::kSyn, 99, 0);
+    SendToVm(tcp::kRst | tcp::kAck, 0, 100);
+    ASSERT_EQ(QueryState(), kClosed);
+    StartMove();
+    responder_.connections().ExpireImports(now_ + delay);
+    for (int index = 0; index < segment_count; ++index) SendToVm(tcp::kRst | tcp::kAck, 0, 100);
+    SendFromVm(tcp::kSyn, 199, 0);
+    SendToVm(tcp::kSyn | tcp::kAck, 499, 200);
+    EXPECT_EQ(QueryState().has_value(), delay > 0s);
+    FinishMove();
+    EXPECT_EQ(QueryState(), kOpen);
+  }
+}
+
+// A retransmission fills the only gap in a large receive window.
+TEST_F(ProbeResponderTest, FollowsAnAckThatJumpsByALargeWindow) {
+  constexpr uint32_t kWindowEnd = 30'000'000;
+  SendFromVm(tcp::kAck, 100, 500);
+  SendFromVm(tcp::kAck, 100, kWindowEnd);
+  SendToVm(tcp::kRst, 500, 0);
+  EXPECT_EQ(QueryState(), kOpen);
+  SendToVm(tcp::kRst, kWindowEnd, 0);
   EXPECT_EQ(QueryState(), kClosed);
 }
 
@@ -185,7 +244,7 @@ TEST_F(ProbeResponderTest, KeepaliveSegmentOfAnOlderShardReachesNoVm) {
   packet::PacketBuffer keepalive = packet::BuildPacket({.source = kRemote, .destination = kInside});
   Store16(&keepalive[keepalive.size() - 2], 0x4b41);
   packet::ResponseBuffer buffer;
-  EXPECT_TRUE(responder_.AnswerDelivery(now_, kVm, keepalive, buffer).value().empty());
+  EXPECT_TRUE(responder_.AnswerDelivery(now_, vm_, keepalive, buffer).value().empty());
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 
 #include "absl/container/flat_hash_set.h"
 #include "base/rate_limiter.h"
+#include "host/admitted_flow_table.h"
 #include "host/host_config.h"
 #include "packet/packet_view.h"
 
@@ -19,18 +20,20 @@ class VmLimiter {
       : packets_(limits.packet_rate), first_packets_(limits.first_packet_rate) {}
 
   // Returns whether the VM may send `packet`, whose flow has `flow_hash`, as `segment_count`
-  // packets, and if so charges them.
+  // packets, and if so charges them. `shared_flows` has the VM's flows under `attachment`.
   bool AdmitPacket(Time now, const packet::PacketView& packet, uint64_t flow_hash,
-                   uint32_t segment_count);
+                   uint32_t segment_count, AdmittedFlowTable& shared_flows,
+                   AttachmentKey attachment);
 
  private:
   // A flow is remembered for this long, or until this many others have followed it.
-  static constexpr Duration kMinRetention = 30s;
+  static constexpr Duration kMinRetention = AdmittedFlowTable::kRetention / 2;
   static constexpr size_t kMinFlowCount = 200'000;
 
   // `packet` is whole, or a first fragment.
-  bool AdmitFlow(Time now, const packet::PacketView& packet);
-  bool AdmitConnectionlessFlow(Time now, uint64_t flow_key);
+  bool AdmitFlow(Time now, const packet::PacketView& packet, AdmittedFlowTable& shared_flows,
+                 AttachmentKey attachment);
+  bool AdmitConnectionlessFlow(Time now, AdmittedFlowTable& shared_flows, const FlowTableKey& key);
 
   RateLimiter packets_;
   RateLimiter first_packets_;

@@ -25,7 +25,8 @@ class VmLimiterTest : public testing::Test {
       std::vector<bool> results;
       packet::ForEachFragment(packet::ParsePacket(bytes), mtu, [&](Bytes part) {
         results.push_back(limiter_->AdmitPacket(now_, packet::ParsePacket(part),
-                                                /*flow_hash=*/spec.destination.address.value, 1));
+                                                /*flow_hash=*/spec.destination.address.value, 1,
+                                                shared_flows_, attachment_));
       });
       EXPECT_EQ(results, std::vector(results.size(), bool{results.front()}));
       admitted_count += results.front();
@@ -40,7 +41,22 @@ class VmLimiterTest : public testing::Test {
   Time now_{1000s};
   uint16_t last_ip_id_ = 0;
   std::optional<VmLimiter> limiter_{kLimits};
+  AdmittedFlowTable shared_flows_{std::span<AdmittedFlowTable::Entry>()};
+  AttachmentKey attachment_{1};
 };
+
+TEST_F(VmLimiterTest, NextLimiterKnowsOnlyTheRecentlyAdmittedFlowsOfItsAttachment) {
+  const auto count_admitted_flows = [&] {
+    limiter_.emplace(kLimits);
+    return SendOnFlows(300, MakeSpec(Protocol::kUdp, 10));
+  };
+  EXPECT_EQ(count_admitted_flows(), 100);
+  EXPECT_EQ(count_admitted_flows(), 200);
+  attachment_ = AttachmentKey{2};
+  EXPECT_EQ(count_admitted_flows(), 100);
+  now_ += AdmittedFlowTable::kRetention + 1s;
+  EXPECT_EQ(count_admitted_flows(), 100);
+}
 
 TEST_F(VmLimiterTest, FragmentedFirstPacketsCountAsNewFlows) {
   for (const Protocol protocol : {Protocol::kUdp, Protocol::kIcmp, Protocol::kTcp}) {

@@ -3,6 +3,7 @@
 #include <poll.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/timerfd.h>
 #include <sys/un.h>
@@ -10,6 +11,7 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <iterator>
 #include <utility>
 
 #include "absl/time/time.h"
@@ -26,6 +28,7 @@ using os::FileDescriptor;
 constexpr size_t kMaxDescriptorsPerMessage = 253;  // SCM_MAX_FD.
 constexpr int kSocketType = SOCK_SEQPACKET | SOCK_NONBLOCK | SOCK_CLOEXEC;
 constexpr int kHandoverTimeoutMs = 5000;
+constexpr int kStateRetentionMs = 60'000;
 constexpr Duration kTimerRestartInterval = 10ms;
 
 // A message of one byte with room for `descriptor_count` descriptors.
@@ -91,9 +94,9 @@ void RestartTimer(int timer, Duration duration) {
 }
 
 // The parent may have other threads, so the child only makes system calls.
-[[noreturn]] void RunChild(int parent, int listener, int reader, int expiry_timer) {
+[[noreturn]] void RunChild(int parent, int listener, int reader, int expiry_timer, int state_file) {
   prctl(PR_SET_NAME, "shardnat-store");
-  std::array kept_descriptors = {parent, listener, reader, expiry_timer};
+  std::array kept_descriptors = {parent, listener, reader, expiry_timer, state_file};
   std::ranges::sort(kept_descriptors);
   int first_unused = 0;
   for (const int descriptor : kept_descriptors) {
@@ -110,14 +113,16 @@ void RestartTimer(int timer, Duration duration) {
   events[0].fd = expiry_timer;
   poll(events.data(), events.size(), -1);
   // A successor that finds no store must find the ports and devices free, so they are closed first.
-  if (WaitUntilReadable(expiry_timer, 0)) {
-    close(reader);
-    close(listener);
-    _exit(0);
-  }
+  const bool is_expired = WaitUntilReadable(expiry_timer, 0);
+  if (is_expired) close(reader);
+  WaitUntilReadable(listener, kStateRetentionMs);
   const FileDescriptor connection(accept(listener, nullptr, nullptr));
   close(listener);  // The successor starts a store of the same name.
-  if (HasPeerOfSameUser(connection)) SendDescriptors(connection.Get(), {&reader, 1});
+  // Release 0.5.0 reads only the first one.
+  const std::array descriptors = {reader, state_file};
+  if (HasPeerOfSameUser(connection)) {
+    SendDescriptors(connection.Get(), std::span(descriptors).subspan(is_expired ? 1 : 0));
+  }
   _exit(0);
 }
 
@@ -127,11 +132,18 @@ std::vector<FileDescriptor> DescriptorStore::TakeDescriptors(std::string_view na
   const FileDescriptor connection(socket(AF_UNIX, kSocketType, 0));
   if (UseAddress(connect, connection, name) != 0 || !HasPeerOfSameUser(connection)) return {};
   WaitUntilReadable(connection.Get(), kHandoverTimeoutMs);
-  const std::vector<FileDescriptor> readers = ReceiveDescriptors(connection);
-  return readers.empty() ? std::vector<FileDescriptor>() : ReceiveDescriptors(readers.front());
+  std::vector<FileDescriptor> descriptors;
+  for (FileDescriptor& descriptor : ReceiveDescriptors(connection)) {
+    if (isfdtype(descriptor.Get(), S_IFSOCK) == 1) {
+      std::ranges::move(ReceiveDescriptors(descriptor), std::back_inserter(descriptors));
+    } else {
+      descriptors.push_back(std::move(descriptor));
+    }
+  }
+  return descriptors;
 }
 
-absl::StatusOr<DescriptorStore> DescriptorStore::Start(std::string_view name) {
+absl::StatusOr<DescriptorStore> DescriptorStore::Start(std::string_view name, int state_file) {
   const auto check = [&](int result) {
     return os::CheckSystemCall(result, "cannot start the descriptor store {}", name);
   };
@@ -148,7 +160,8 @@ absl::StatusOr<DescriptorStore> DescriptorStore::Start(std::string_view name) {
   RestartTimer(store.expiry_timer_.Get(), 1ns);
   const pid_t child = fork();
   if (child == 0)
-    RunChild(parent.Get(), listener.Get(), store.reader_.Get(), store.expiry_timer_.Get());
+    RunChild(parent.Get(), listener.Get(), store.reader_.Get(), store.expiry_timer_.Get(),
+             state_file);
   RETURN_IF_ERROR(check(child));
   return store;
 }

@@ -19,8 +19,9 @@ class DescriptorStore {
   // Returns the descriptors of an ended process, and ends its store. Returns none otherwise.
   static std::vector<os::FileDescriptor> TakeDescriptors(std::string_view name);
 
-  // Fails if another store has `name`.
-  static absl::StatusOr<DescriptorStore> Start(std::string_view name);
+  // Fails if another store has `name`. It also keeps `state_file`, which is not a socket, and does
+  // so for a minute beyond the expiry.
+  static absl::StatusOr<DescriptorStore> Start(std::string_view name, int state_file);
 
   // Replaces the stored descriptors with duplicates of `descriptors`.
   absl::Status SetDescriptors(std::span<const int> descriptors) const;

@@ -7,19 +7,14 @@ namespace {
 
 using packet::IsAfter;
 using packet::IsInRange;
+using packet::IsNear;
+using packet::kLargeGap;
+using packet::kSmallGap;
 using packet::PacketView;
 namespace tcp = packet::tcp;
 
 constexpr size_t kVm = ToNumber(Direction::kOutbound);
 constexpr size_t kRemote = ToNumber(Direction::kInbound);
-
-// Distances in sequence space: of a few lost segments, and of a large window.
-constexpr uint32_t kSmallGap = 1 << 15;
-constexpr uint32_t kLargeGap = 1 << 24;
-
-constexpr bool IsNear(uint32_t sequence, uint32_t other, uint32_t distance) {
-  return IsInRange(sequence, other - distance, other + distance);
-}
 
 constexpr FlowState GetFinishedFlag(size_t sender) {
   return sender == kVm ? kOutboundFinished : kInboundFinished;
@@ -262,11 +257,8 @@ bool TcpTracker::IsOfOtherConnection(const PacketView& segment, size_t sender) c
 
 bool TcpTracker::AreNumbersDistant(uint32_t sequence, uint32_t ack, size_t sender) const {
   if (!HasFlag(kSequenceKnown, kVm)) return false;
-  const auto count_near_numbers = [&](uint32_t distance) {
-    return IsNear(sequence, contiguous_end_[sender], distance) +
-           IsNear(ack, contiguous_end_[1 - sender], distance);
-  };
-  return count_near_numbers(kSmallGap) == 0 && count_near_numbers(kLargeGap) < 2;
+  return packet::AreNumbersDistant(sequence, ack, contiguous_end_[sender],
+                                   contiguous_end_[1 - sender]);
 }
 
 // An endpoint accepts only a RST at exactly its next expected sequence number (RFC 5961).

@@ -7,6 +7,7 @@
 #include <system_error>
 
 #include "base/status.h"
+#include "operations/flow_transfer.h"
 #include "operations/signing_key.h"
 #include "os/polling.h"
 
@@ -300,6 +301,7 @@ absl::Status MoveVm(OperatorClient& client, VmRecorder& recorder, const Attached
                    SelectSigningKey(client, {old_attachment.host, token.host}));
   token = IssueAttachment(key, token, *endpoint);
 
+  const bool is_transferring = StartFlowTransfer(client, old_attachment, token).ok();
   absl::Status status = SendAttachment(client, destination);
   // Two agents on one machine cannot open the same device.
   const bool is_busy = IsDeviceBusy(status);
@@ -329,6 +331,9 @@ absl::Status MoveVm(OperatorClient& client, VmRecorder& recorder, const Attached
   const bool may_remain_on_source =
       token.host != old_attachment.host && !RemoveFromHost(client, old_attachment).ok();
   // The first access to etcd, so that the VM does not wait for it.
+  if (is_transferring && !may_remain_on_source) {
+    FinishFlowTransfer(client, recorder, old_attachment, token).IgnoreError();
+  }
   return CommitReplacement(client, recorder, token, old_attachment, may_remain_on_source);
 }
 

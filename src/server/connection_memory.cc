@@ -4,37 +4,42 @@
 #include <sys/mman.h>
 
 #include <algorithm>
-#include <cstdlib>
-#include <string_view>
 
 #include "base/status.h"
-#include "os/file_descriptor.h"
 #include "os/system_error.h"
 
 namespace shardnat::server {
+namespace {
 
-absl::StatusOr<std::shared_ptr<ConnectionMemory>> MapConnectionMemory(const std::string& node_name,
-                                                                      Time now) {
-  const char* variable = std::getenv("RUNTIME_DIRECTORY");
-  if (variable == nullptr) return std::make_shared<ConnectionMemory>();
-  const std::string_view directories = variable;  // Separated by colons.
-  const std::string_view directory = directories.substr(0, directories.find(':'));
+using Tables = ConnectionMemory::Tables;
 
-  constexpr size_t kSize = sizeof(ConnectionMemory);
-  const std::string path = fmt::format("{}/{}-connections-v{}", directory, node_name,
-                                       host::ConnectionTable::kFormatVersion);
-  const os::FileDescriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
-  RETURN_IF_ERROR(os::CheckSystemCall(file.Get(), "cannot open {}", path));
-  RETURN_IF_ERROR(os::CheckSystemCall(fallocate(file.Get(), 0, 0, kSize),
-                                      "cannot allocate {} bytes for {}", kSize, path));
-  void* memory =
-      mmap(nullptr, kSize, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE, file.Get(), 0);
-  RETURN_IF_ERROR(os::CheckSystemCall(memory == MAP_FAILED ? -1 : 0, "cannot map {}", path));
-  auto* entries = static_cast<ConnectionMemory*>(memory);
-  const auto newest =
-      std::ranges::max_element(*entries, {}, &host::ConnectionTable::Entry::last_use_ns);
-  if (now - Time(Duration(newest->last_use_ns)) > kMaxConnectionMemoryAge) entries->fill({});
-  return std::shared_ptr<ConnectionMemory>(entries, [](void* mapping) { munmap(mapping, kSize); });
+bool HasCurrentFormat(const os::FileDescriptor& file) {
+  uint32_t format_version = 0;
+  // F_GET_SEALS fails for a socket or a device, from which a read would take a packet.
+  return fcntl(file.Get(), F_GET_SEALS) >= 0 &&
+         pread(file.Get(), &format_version, sizeof(format_version), 0) > 0 &&
+         format_version == Tables::kFormatVersion;
+}
+
+}  // namespace
+
+absl::StatusOr<ConnectionMemory> MapConnectionMemory(std::span<os::FileDescriptor> descriptors) {
+  const auto check_result = [](int result) {
+    return os::CheckSystemCall(result, "cannot map {} bytes for the flow tables", sizeof(Tables));
+  };
+  const auto inherited_file = std::ranges::find_if(descriptors, HasCurrentFormat);
+  os::FileDescriptor file = inherited_file != descriptors.end()
+                                ? std::move(*inherited_file)
+                                : os::FileDescriptor(memfd_create("shardnat-flows", MFD_CLOEXEC));
+  RETURN_IF_ERROR(check_result(file.Get()));
+  RETURN_IF_ERROR(check_result(ftruncate(file.Get(), sizeof(Tables))));
+  void* memory = mmap(nullptr, sizeof(Tables), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE,
+                      file.Get(), 0);
+  RETURN_IF_ERROR(check_result(memory == MAP_FAILED ? -1 : 0));
+  const std::shared_ptr<Tables> tables(static_cast<Tables*>(memory),
+                                       [](void* mapping) { munmap(mapping, sizeof(Tables)); });
+  tables->format_version = Tables::kFormatVersion;
+  return ConnectionMemory{std::move(file), tables};
 }
 
 }  // namespace shardnat::server

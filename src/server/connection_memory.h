@@ -2,22 +2,33 @@
 
 #include <array>
 #include <memory>
-#include <string>
+#include <span>
 
 #include "absl/status/statusor.h"
+#include "host/admitted_flow_table.h"
 #include "host/connection_table.h"
+#include "os/file_descriptor.h"
 
 namespace shardnat::server {
 
-using ConnectionMemory = std::array<host::ConnectionTable::Entry, 262'144>;
+// The entries of a host agent's tables, in a memory file that its next process inherits. A table
+// that has missed another agent's packets would report live connections as closed. So the file has
+// no path: it is only in the io::DescriptorStore, which agents of every release end at their start.
+struct ConnectionMemory {
+  struct Tables {
+    // Increment it with every change of an entry, a key or the hash.
+    static constexpr uint32_t kFormatVersion = 3;
 
-// A file without a packet for longer is cleared: an agent that does not update it, such as one of
-// release 0.5.0, may have forwarded new connections on the tuples of its closed ones.
-inline constexpr Duration kMaxConnectionMemoryAge = 30s;
+    uint32_t format_version = 0;
+    std::array<host::ConnectionTable::Entry, 262'144> connections;
+    std::array<host::AdmittedFlowTable::Entry, 262'144> admitted_flows;
+  };
 
-// Maps the entries of the ConnectionTable of `node_name`. If $RUNTIME_DIRECTORY is set, as by
-// systemd, they are a file there and outlive the process. On a disk, writeback would stall packets.
-absl::StatusOr<std::shared_ptr<ConnectionMemory>> MapConnectionMemory(const std::string& node_name,
-                                                                      Time now);
+  os::FileDescriptor file;
+  std::shared_ptr<Tables> tables;
+};
+
+// Takes the file from `descriptors` if that has one in this format, and otherwise creates it.
+absl::StatusOr<ConnectionMemory> MapConnectionMemory(std::span<os::FileDescriptor> descriptors);
 
 }  // namespace shardnat::server

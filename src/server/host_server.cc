@@ -68,8 +68,7 @@ absl::Status HostServer::StartAgent() {
   configured_vms_ = config.vms;
   send_clock_.emplace(config.send_clock_file, os::ReadClock(),
                       std::chrono::system_clock::now().time_since_epoch());
-  ASSIGN_OR_RETURN(connection_memory_, MapConnectionMemory(config.node.name, os::ReadClock()));
-  StartDescriptorStore();
+  RETURN_IF_ERROR(StartDescriptorStore());
   RunMaintenance();
 
   std::vector<io::UdpSocket> sockets;
@@ -85,9 +84,12 @@ absl::Status HostServer::StartAgent() {
   VmSwitch& vm_switch = switch_.emplace(*worker, GetEventSink());
   auto agent = std::make_unique<host::HostAgent>(
       config.core,
-      host::HostEnvironment{.listen = config.node.listen,
-                            .send_clock_offset = send_clock_->GetOffset(),
-                            .connection_entries = *connection_memory_},
+      host::HostEnvironment{
+          .listen = config.node.listen,
+          .send_clock_offset = send_clock_->GetOffset(),
+          .report_send_clock_offset = [this](Duration offset) { send_clock_->SetOffset(offset); },
+          .connection_entries = connection_memory_.tables->connections,
+          .admitted_flow_entries = connection_memory_.tables->admitted_flows},
       Random::CreateFromEntropy(), worker->GetSender(), GetEventSink(), vm_switch);
   ASSIGN_OR_RETURN(devices_, OpenDevices(changes_.ApplyTo(config.vms), /*required_vms=*/{}));
   inherited_descriptors_.clear();
@@ -97,12 +99,14 @@ absl::Status HostServer::StartAgent() {
   return StartWorker(0, std::move(agent));
 }
 
-void HostServer::StartDescriptorStore() {
+absl::Status HostServer::StartDescriptorStore() {
   const std::string name = "shardnat-" + GetConfig().node.name;
   inherited_descriptors_ = io::DescriptorStore::TakeDescriptors(name);
-  auto store = io::DescriptorStore::Start(name);
+  ASSIGN_OR_RETURN(connection_memory_, MapConnectionMemory(inherited_descriptors_));
+  auto store = io::DescriptorStore::Start(name, connection_memory_.file.Get());
   ReportWarning(GetEventSink(), "descriptors_not_stored", store.status());
   if (store.ok()) descriptor_store_ = *std::move(store);
+  return absl::OkStatus();
 }
 
 void HostServer::StoreDescriptors() {

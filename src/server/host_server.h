@@ -44,7 +44,7 @@ class HostServer final : public CoreServer<host::HostAgent, config::HostConfig> 
   using CoreServer::CoreServer;
 
   absl::Status StartAgent();
-  void StartDescriptorStore();
+  absl::Status StartDescriptorStore();
   absl::Status CheckStateDirectory() const;
   void RunMaintenance() override;
   absl::Status AddDeviceDropCounters(CounterMap& total) const override {
@@ -65,7 +65,7 @@ class HostServer final : public CoreServer<host::HostAgent, config::HostConfig> 
   std::vector<os::FileDescriptor> inherited_descriptors_;  // Only during the start.
   std::optional<VmSwitch> switch_;
   std::optional<SendClock> send_clock_;
-  std::shared_ptr<ConnectionMemory> connection_memory_;
+  ConnectionMemory connection_memory_;
   std::mutex mutex_;
   std::vector<config::VmConfig> configured_vms_;
   config::VmChanges changes_;

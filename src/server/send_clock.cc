@@ -17,19 +17,21 @@ SendClock::SendClock(std::filesystem::path path, Time now, Duration unix_time)
   // A lower `now` means a reboot. Until then the clock ran for less than the margin after the save.
   const Duration regression = Time(Duration(save_time_ns)) - now;
   const Duration correction = regression > 0s ? regression + 2 * kSaveInterval : 0s;
-  offset_ = std::max(offset_, Duration(offset_ns) + correction);
+  saved_offset_ = Duration(offset_ns);
+  offset_ = std::max(GetOffset(), saved_offset_ + correction);
   // While the file is still right, a restart does not wait for the disk.
-  if (offset_ - Duration(offset_ns) < 1ms) {
-    next_save_time_ = Time(Duration(save_time_ns)) + kSaveInterval * 3 / 2;
-  }
+  next_save_time_ = Time(Duration(save_time_ns)) + kSaveInterval * 3 / 2;
 }
 
 absl::Status SendClock::SaveIfDue(Time now) {
-  if (path_.empty() || now < next_save_time_) return absl::OkStatus();
+  const Duration offset = GetOffset();
+  const bool is_due = now >= next_save_time_ || offset - saved_offset_ >= 1ms;
+  if (path_.empty() || !is_due) return absl::OkStatus();
   next_save_time_ = now + kSaveInterval;
+  saved_offset_ = offset;
   RETURN_IF_ERROR(os::CreateDirectories(path_.parent_path()));
   return os::WriteFileAtomically(
-      path_, fmt::format("{} {}\n", offset_.count(), now.time_since_epoch().count()));
+      path_, fmt::format("{} {}\n", offset.count(), now.time_since_epoch().count()));
 }
 
 }  // namespace shardnat::server

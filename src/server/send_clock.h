@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 
 #include "absl/status/statusor.h"
@@ -17,12 +18,15 @@ class SendClock {
   SendClock(std::filesystem::path path, Time now, Duration unix_time);
 
   Duration GetOffset() const { return offset_; }
+  // The next SaveIfDue() saves it. Any thread may call it.
+  void SetOffset(Duration offset) { offset_ = offset; }
   // Must be called before the first datagram is sent, and then several times in kSaveInterval.
   absl::Status SaveIfDue(Time now);
 
  private:
   std::filesystem::path path_;
-  Duration offset_;
+  std::atomic<Duration> offset_;
+  Duration saved_offset_{};
   Time next_save_time_ = Time::min();
 };
 

@@ -44,6 +44,14 @@ TEST_F(SendClockTest, RestartWritesTheFileOnlyIfItIsWrongOrOld) {
   EXPECT_TRUE(is_saved_at_start(Time(17s), kUnixTime + 18s));
 }
 
+TEST_F(SendClockTest, LearnedOffsetIsSavedAtOnce) {
+  SendClock clock(path_, Time(0s), kUnixTime);
+  ASSERT_TRUE(clock.SaveIfDue(Time(0s)).ok());
+  clock.SetOffset(kUnixTime + 1h);
+  ASSERT_TRUE(clock.SaveIfDue(Time(1s)).ok());
+  EXPECT_EQ(SendClock(path_, Time(2s), kUnixTime + 2s).GetOffset(), kUnixTime + 1h);
+}
+
 TEST_F(SendClockTest, FollowsTheCalendarWithoutAUsableFile) {
   EXPECT_EQ(ReadAfterReboot(kUnixTime), kUnixTime);
   ASSERT_TRUE(SendClock(path_, Time(0s), kUnixTime).SaveIfDue(Time(0s)).ok());

@@ -5,6 +5,7 @@ import struct
 import time
 
 from harness.cluster import SERVER_ADDRESS
+from harness.known_issues import check_promise, known_issue
 from harness.waiting import wait_until
 
 VM = "vm-1-0"
@@ -13,15 +14,26 @@ SHORT_TIMERS = {"failover.lease": "3s", "timeouts.tcp_closed": "1s"}
 TCPI_SEGS_IN_OFFSET = 140
 
 
-def connect_pair(cluster):
+def connect_pair(cluster, client_port=0):
     listener = cluster.create_socket("internet")
     listener.bind((SERVER_ADDRESS, SERVER_PORT))
     listener.listen()
     client = cluster.create_socket(VM)
+    client.bind(("", client_port))
     client.connect((SERVER_ADDRESS, SERVER_PORT))
     server = listener.accept()[0]
+    listener.close()
     server.settimeout(10)
     return client, server
+
+
+def abort_connection(connection):
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    connection.close()
+
+
+def list_sessions(cluster):
+    return cluster.run_json("session", "list")["sessions"]
 
 
 def assert_delivery(sender, receiver):
@@ -93,10 +105,7 @@ def test_firewall_that_resets_unexpected_segments_ends_no_session(start_cluster)
     assert_delivery(server, client)
 
 
-def test_restarted_agent_reports_a_close_that_a_takeover_missed(start_cluster, monkeypatch,
-                                                                tmp_path):
-    monkeypatch.setenv("RUNTIME_DIRECTORY", str(tmp_path))
-    cluster = start_cluster(shards=3, hosts=1, settings=SHORT_TIMERS)
+def close_during_takeover_and_restart_agent(cluster, fault):
     client, server = connect_pair(cluster)
     owner = get_owner(cluster)
     others = [shard["id"] for shard in cluster.get_status()["shards"] if shard["id"] != owner]
@@ -106,7 +115,59 @@ def test_restarted_agent_reports_a_close_that_a_takeover_missed(start_cluster, m
         assert receiver.recv(1) == b""
     time.sleep(0.5)
     cluster.crash_node(owner)
-    cluster.crash_node("host-0")
+    cluster.run("cluster", fault, "host-0")
     cluster.start_node("host-0")
     cluster.wait_until_healthy(without=[owner])
-    wait_until(lambda: not cluster.run_json("session", "list")["sessions"], "the session ends", 30)
+
+
+def test_restarted_agent_reports_a_close_that_a_takeover_missed(start_cluster):
+    cluster = start_cluster(shards=3, hosts=1, settings=SHORT_TIMERS)
+    close_during_takeover_and_restart_agent(cluster, "kill")
+    wait_until(lambda: not list_sessions(cluster), "the session ends", 30)
+
+
+@known_issue("the table of connections ends if the agent's child process is killed too")
+def test_agent_without_its_predecessors_child_reports_a_close(start_cluster):
+    cluster = start_cluster(shards=3, hosts=1, settings=SHORT_TIMERS)
+    close_during_takeover_and_restart_agent(cluster, "crash")
+    wait_for_keepalive(cluster)
+    check_promise(not list_sessions(cluster), "the closed connection has a session")
+
+
+def test_next_host_reports_a_reset_that_the_shard_could_not_verify(start_cluster):
+    cluster = start_cluster(shards=2, settings={"timeouts.tcp_closed": "4s"})
+    client, server = connect_pair(cluster)
+    assert_delivery(server, client)
+    # Without the VM's ACK of the data, the shard does not know the RST's sequence number.
+    cluster.run_in(VM, "nft", "add table ip test;",
+                   "add chain ip test output { type filter hook output priority 0; policy drop; }")
+    assert_delivery(server, client)
+    abort_connection(server)
+    cluster.run("vm", "move", 1000, "--host", "host-1")
+    wait_until(lambda: not list_sessions(cluster), "the session ends", 30)
+
+
+def test_tuple_that_was_reused_under_another_agent_keeps_its_session(start_cluster, monkeypatch,
+                                                                     tmp_path):
+    """The second of three agents runs outside the service manager."""
+    def restart_agent():
+        cluster.stop_node("host-0")
+        cluster.start_node("host-0")
+
+    monkeypatch.setenv("RUNTIME_DIRECTORY", str(tmp_path))
+    cluster = start_cluster(shards=3, hosts=1, settings=SHORT_TIMERS)
+    client, server = connect_pair(cluster)
+    client_port = client.getsockname()[1]
+    abort_connection(client)
+    wait_until(lambda: not list_sessions(cluster), "the first session ends")
+    server.close()
+    monkeypatch.delenv("RUNTIME_DIRECTORY")
+    restart_agent()
+    client, server = connect_pair(cluster, client_port)
+    monkeypatch.setenv("RUNTIME_DIRECTORY", str(tmp_path))
+    restart_agent()
+    time.sleep(2)  # No router replays the handshake any more.
+    crash_owner(cluster)
+    wait_for_keepalive(cluster)
+    assert [session["state"] for session in list_sessions(cluster)] == ["established"]
+    assert_delivery(server, client)

@@ -5,7 +5,6 @@ import socket
 import pytest
 
 from harness.cluster import SERVER_ADDRESS
-from harness.known_issues import check_promise, known_issue
 from harness.waiting import wait_until
 
 FLOW_COUNT = 100
@@ -20,7 +19,6 @@ def restart_agent(cluster):
     cluster.run("cluster", "start", "host-0")
 
 
-@known_issue("the flows that a VM's limiter has admitted are only in its agent's memory")
 @pytest.mark.parametrize("replace_agent", [move_vm, restart_agent])
 def test_established_flows_are_not_limited(start_cluster, replace_agent):
     cluster = start_cluster(shards=2, tenants=1,
@@ -43,4 +41,4 @@ def test_established_flows_are_not_limited(start_cluster, replace_agent):
     wait_until(does_every_flow_deliver, "every flow delivers again")
     host_id = "host-1" if replace_agent is move_vm else "host-0"
     host = next(host for host in cluster.get_status()["hosts"] if host["id"] == host_id)
-    check_promise(host["drops"]["vm_rate_limited"] == 0, host["drops"])
+    assert host["drops"]["vm_rate_limited"] == 0

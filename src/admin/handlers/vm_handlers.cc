@@ -28,9 +28,45 @@ absl::StatusOr<json> ListVms(server::HostServer& node) {
   return vms;
 }
 
+host::AttachmentKey ParseAttachmentKey(const json& body) {
+  return host::MakeAttachmentKey(body.at("vm"), body.at("move_counter"));
+}
+
+void AddFlowTransferHandlers(Server& server, server::HostServer& node) {
+  using host::HostAgent;
+  const auto call_agent =
+      [&node](const std::function<void(HostAgent&, Time)>& function) -> absl::StatusOr<json> {
+    RETURN_IF_ERROR(node.RunOnWorker(0, function));
+    return json::object();
+  };
+  server.AddCallHandler("/v1/vms/flows/export", [&node](const json& body) -> absl::StatusOr<json> {
+    const host::AttachmentKey key = ParseAttachmentKey(body);
+    host::ExportedFlows flows;
+    RETURN_IF_ERROR(node.RunOnWorker(
+        0, [&](HostAgent& agent, Time now) { flows = agent.ExportFlows(now, key); }));
+    return json{{"admitted_tuples", flows.admitted_tuples}, {"connections", flows.connections}};
+  });
+  server.AddCallHandler("/v1/vms/flows/start-import", [call_agent](const json& body) {
+    const host::AttachmentKey key = ParseAttachmentKey(body);
+    return call_agent([&](HostAgent& agent, Time now) { agent.StartImport(now, key); });
+  });
+  server.AddCallHandler("/v1/vms/flows/import", [call_agent](const json& body) {
+    const host::AttachmentKey key = ParseAttachmentKey(body);
+    const host::ExportedFlows flows{
+        body.value("admitted_tuples", std::vector<uint64_t>()),
+        body.value("connections", std::vector<host::ExportedConnection>())};
+    return call_agent([&](HostAgent& agent, Time now) { agent.ImportFlows(now, key, flows); });
+  });
+  server.AddCallHandler("/v1/vms/flows/finish-import", [call_agent](const json& body) {
+    const host::AttachmentKey key = ParseAttachmentKey(body);
+    return call_agent([&](HostAgent& agent, Time) { agent.FinishImport(key); });
+  });
+}
+
 }  // namespace
 
 void AddVmHandlers(Server& server, server::HostServer& node) {
+  AddFlowTransferHandlers(server, node);
   server.AddQueryHandler("/v1/vms", [&node] { return ListVms(node); });
   server.AddQueryHandler("/v1/underlay", [&node]() -> absl::StatusOr<json> {
     return json{{"listen", ToString(node.GetUnderlayEndpoint())}};

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+#include <bit>
+#include <span>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/mix_bits.h"
+#include "base/time.h"
+
+namespace shardnat::host {
+
+// Identifies an attachment. A VM that has returned from another host may have reused its tuples.
+enum class AttachmentKey : uint64_t {};
+
+constexpr AttachmentKey MakeAttachmentKey(VmId vm, uint32_t move_counter) {
+  return AttachmentKey{uint64_t{ToNumber(vm)} << 32 | move_counter};
+}
+
+struct FlowTableKey {
+  AttachmentKey attachment{};
+  uint64_t tuple = 0;  // The remote address and both ports.
+
+  bool operator==(const FlowTableKey&) const = default;
+};
+
+// A set-associative cache of the most recently written flows. Its memory may outlive the process,
+// even if that is killed in the middle of an update.
+template <typename Value>
+class FlowTable {
+ public:
+  struct alignas(std::bit_ceil(sizeof(FlowTableKey) + sizeof(int64_t) + sizeof(Value))) Entry {
+    FlowTableKey key;
+    int64_t write_time_ns = 0;  // 0 if the entry is free.
+    Value value;
+  };
+
+  // `entries` are zeroed or from an earlier table, and must outlive this one. Their count is a
+  // multiple of 8. Without any, the table allocates a few thousand.
+  explicit FlowTable(std::span<Entry> entries)
+      : own_entries_(entries.empty() ? kDefaultEntryCount : 0),
+        entries_(entries.empty() ? std::span(own_entries_) : entries) {}
+
+  const Entry* FindEntry(const FlowTableKey& key) const { return FindInSet(GetSet(key), key); }
+
+  void WriteEntry(Time now, const FlowTableKey& key, const Value& value) {
+    const std::span<Entry> set = GetSet(key);
+    Entry* entry = FindInSet(set, key);
+    if (entry == nullptr) entry = &*std::ranges::min_element(set, {}, &Entry::write_time_ns);
+    entry->write_time_ns = 0;
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+    entry->key = key;
+    entry->value = value;
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+    entry->write_time_ns = now.time_since_epoch().count() | 1;
+  }
+
+  void VisitEntries(AttachmentKey attachment, const auto& visit_entry) const {
+    for (const Entry& entry : entries_) {
+      if (entry.write_time_ns != 0 && entry.key.attachment == attachment) visit_entry(entry);
+    }
+  }
+
+ private:
+  static constexpr size_t kWayCount = 8;
+  static constexpr size_t kDefaultEntryCount = 4096;
+
+  std::span<Entry> GetSet(const FlowTableKey& key) const {
+    const uint64_t hash = MixBits(MixBits(ToNumber(key.attachment)) ^ key.tuple);
+    return entries_.subspan(hash % (entries_.size() / kWayCount) * kWayCount, kWayCount);
+  }
+
+  static Entry* FindInSet(std::span<Entry> set, const FlowTableKey& key) {
+    for (Entry& entry : set) {
+      if (entry.write_time_ns != 0 && entry.key == key) return &entry;
+    }
+    return nullptr;
+  }
+
+  std::vector<Entry> own_entries_;
+  std::span<Entry> entries_;
+};
+
+}  // namespace shardnat::host

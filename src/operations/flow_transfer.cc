@@ -1,0 +1,56 @@
+#include "operations/flow_transfer.h"
+
+#include "base/status.h"
+
+namespace shardnat::operations {
+namespace {
+
+using nlohmann::json;
+
+constexpr size_t kMaxFlowsPerRequest = 8192;  // Within admin::HttpLimits::body_bytes.
+
+absl::StatusOr<json> CallHost(OperatorClient& client, const wire::Attachment& attachment,
+                              const std::string& action, json body = {}) {
+  body["vm"] = attachment.vm;
+  body["move_counter"] = attachment.move_counter;
+  return client.CallNode(ToString(attachment.host), {"/v1/vms/flows/" + action, body});
+}
+
+// Sends the array `name` of `flows`.
+absl::Status ImportFlows(OperatorClient& client, const wire::Attachment& destination,
+                         const json& flows, const std::string& name) {
+  if (!flows.contains(name)) return MakeInvalidArgument("the exported flows lack {}", name);
+  std::vector<json> batches;
+  for (const json& flow : flows[name]) {
+    if (batches.empty() || batches.back().size() == kMaxFlowsPerRequest) batches.emplace_back();
+    batches.back().push_back(flow);
+  }
+  for (const json& batch : batches) {
+    RETURN_IF_ERROR(CallHost(client, destination, "import", {{name, batch}}).status());
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status StartFlowTransfer(OperatorClient& client, const wire::Attachment& source,
+                               const wire::Attachment& destination) {
+  ASSIGN_OR_RETURN(const json flows, CallHost(client, source, "export"));
+  RETURN_IF_ERROR(ImportFlows(client, destination, flows, "admitted_tuples"));
+  return CallHost(client, destination, "start-import").status();
+}
+
+absl::Status FinishFlowTransfer(OperatorClient& client, VmRecorder& recorder,
+                                const wire::Attachment& source,
+                                const wire::Attachment& destination) {
+  ASSIGN_OR_RETURN(const json flows, CallHost(client, source, "export"));
+  RETURN_IF_ERROR(ImportFlows(client, destination, flows, "admitted_tuples"));
+  // Under an attachment between the two, the VM may have reused the tuples of closed connections.
+  const std::optional<store::VmRecord> record = recorder.ReadRecord(source.vm);
+  if (recorder.GetError().ok() && (!record || record->move_counter <= source.move_counter)) {
+    RETURN_IF_ERROR(ImportFlows(client, destination, flows, "connections"));
+  }
+  return CallHost(client, destination, "finish-import").status();
+}
+
+}  // namespace shardnat::operations

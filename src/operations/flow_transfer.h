@@ -1,0 +1,19 @@
+#pragma once
+
+// Copies what a host agent knows about a moving VM's flows to the agent of its next attachment.
+// A move works without that, as it must with an agent of release 0.5.0.
+
+#include "operations/operator_client.h"
+#include "operations/vm_recorder.h"
+
+namespace shardnat::operations {
+
+// Must precede the installation of `destination`.
+absl::Status StartFlowTransfer(OperatorClient& client, const wire::Attachment& source,
+                               const wire::Attachment& destination);
+// Must follow the removal of `source`, and precede the record of `destination`.
+absl::Status FinishFlowTransfer(OperatorClient& client, VmRecorder& recorder,
+                                const wire::Attachment& source,
+                                const wire::Attachment& destination);
+
+}  // namespace shardnat::operations
