@@ -98,6 +98,7 @@ bool ActivityPuller::HandleReport(Time now, store::ReplicaId sender, Bytes repor
     return true;
   }
   request_.generation = header->generation;
+  has_active_table_reported_ |= header->is_retired == 0;
   const int64_t unseen_ns = header->unseen_packets_time_ns;
   if (std::exchange(unseen_packets_time_ns_, unseen_ns) != unseen_ns) {
     sessions_.expiry().RecordUnseenPackets(now - Duration(header->time_ns - unseen_ns));
@@ -130,6 +131,8 @@ void ActivityPuller::FinishCycle(Time now) {
   const bool is_replaced = AwaitsLastReport();
   if (cycle.is_source_retired) {
     const fastpath::TableGeneration generation = request_.generation;
+    // The table may be from an earlier time as the buddy, and another may have translated since.
+    if (!has_active_table_reported_) AbandonLastReport();
     ForgetSource();
     if (!is_replaced) request_.finished_generation = generation;
     return;
@@ -155,6 +158,7 @@ void ActivityPuller::AbandonLastReport() {
 void ActivityPuller::ForgetSource() {
   source_.reset();
   replacement_time_ = kNever;
+  has_active_table_reported_ = false;
   unseen_packets_time_ns_ = 0;
   request_ = {};
   request_time_ = Time::min();

@@ -61,7 +61,8 @@ class ActivityPuller {
   nat::SessionReplica& sessions_;
   std::optional<store::ReplicaId> buddy_;
   std::optional<store::ReplicaId> source_;
-  Time replacement_time_ = kNever;  // Of `source_`.
+  Time replacement_time_ = kNever;          // Of `source_`.
+  bool has_active_table_reported_ = false;  // Of `source_`.
   int64_t unseen_packets_time_ns_ = 0;
   ActivityRequest request_;
   Time request_time_ = Time::min();
