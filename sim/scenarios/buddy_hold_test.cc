@@ -1,6 +1,7 @@
 // A buddy without a path to the owner's table translates, and holds first packets.
 
 #include "sim/scenarios/ownership_scenario.h"
+#include "sim/scenarios/raw_flow.h"
 
 namespace shardnat::sim {
 namespace {
@@ -29,6 +30,24 @@ TEST_P(BuddyHoldTest, HoldsFirstPacketsUntilItsSwapApplies) {
   sim.network().RemoveRule(held_swap);
   sim.RunFor(100ms);
   EXPECT_TRUE(new_flow.is_established);
+}
+
+TEST(BuddyCopyTest, CopyReachesARunningOwnerThatIsCutFromAllShards) {
+  OwnershipScenario sim;
+  FlowSpec spec = sim.MakeFlowSpec();
+  spec.inside_port = 40'000;
+  RawFlow flow(sim, spec);
+  const Network::RuleId false_alarm = sim.CutLinks({kShardA}, {kAllRouters});
+  sim.CutLinks({kShardA}, {kAllShards});
+  // A segment with IP options needs the owner's worker.
+  flow.SendPacket(Side::kVm,
+                  flow.BuildPacket(Side::kVm, {.sequence = 1, .ack = 1, .ip_options = {1}}));
+  sim.RunFor(20ms);
+  ASSERT_GE(sim.cluster().GetCounter(kShardB, "shard.frames_held"), 1);
+  sim.network().RemoveRule(false_alarm);
+  sim.RunFor(400ms);
+  ASSERT_EQ(sim.GetOwner(OwnershipScenario::kSlice), kShardA);
+  EXPECT_EQ(CollectRawPackets(sim).size(), 1);
 }
 
 }  // namespace

@@ -40,5 +40,29 @@ INSTANTIATE_TEST_SUITE_P(, InterruptedHandoffTest,
                                          InterruptedHandoff{"BuddyShortTimers", kShardB, true}),
                          [](const auto& test) { return test.param.name; });
 
+TEST_P(InterruptedHandoffTest, OneWayCutLosesNoPacketOfEstablishedFlows) {
+  using enum packet::Protocol;
+  const Node shard = GetParam().isolated_shard;
+  for (const Selector& cut : {Selector{{shard}, {kAllShards}}, Selector{{kAllShards}, {shard}}}) {
+    for (Duration offset = 0us; offset <= 600us; offset += 100us) {
+      SCOPED_TRACE(ToString(cut.from.front()) + " " + FormatDuration(offset));
+      Options options;
+      if (GetParam().has_short_timers) UseShortTimers(options);
+      OwnershipScenario sim(options);
+      for (const auto protocol : {kTcp, kUdp, kIcmp}) sim.ConnectFlow(sim.MakeFlowSpec(protocol));
+      ASSERT_TRUE(sim.administrator().EvacuateShard(kShardA).ok());
+      sim.ScheduleAfter(offset, [&] { sim.network().DropMessages(cut); });
+      for (Duration interval = 50us; interval < 50ms; interval += interval / 4) {
+        for (const Flow& flow : sim.traffic().flows()) {
+          for (const Side side : {Side::kVm, Side::kServer}) sim.traffic().SendPacket(flow, side);
+        }
+        sim.RunFor(interval);
+      }
+      sim.RunFor(500ms);
+      EXPECT_LT(sim.GetMaxPacketDelay(0), 500ms);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace shardnat::sim

@@ -242,11 +242,8 @@ std::optional<Route> RouteTable::FindReplayRoute(SliceId slice,
     if (best != nullptr && best->has_link) route = MakeRoute(entry->second, *best);
     // A copy has one attempt, and another router may not have noticed that the replicas are down.
     if (route.health == PathHealth::kDown) return std::nullopt;
-    // For the same reason, a replica whose path has only a past fault is safer than the detour.
-    if (HasSilentReplica(entry->second) && best->version.epoch >= entry->second.epoch &&
-        !next_hops_.GetState(route.next_hop).is_failing) {
-      return route;
-    }
+    // For the same reason, a replica with a degraded path is safer than the detour.
+    if (HasSilentReplica(entry->second) && best->version.epoch >= entry->second.epoch) return route;
   }
   if (detour_.health > route.health) route = detour_;
   return route.HasNextHop() ? std::optional(route) : std::nullopt;

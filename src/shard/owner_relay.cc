@@ -25,19 +25,16 @@ Time OwnerRelay::GetRelayTime(const store::SliceRecord& record, const SliceInput
   const wire::HeartbeatSettings& heartbeat = context_.config.link.shard_heartbeat;
   const wire::Link* link = FindLink(record.owner);
   const bool is_copy = input.header.history.is_copy;
-  const bool is_buddy = record.buddy && record.buddy->shard == context_.config.id;
   // A router can replay to the buddy before the link to a dead owner goes down, and a copy is not
-  // replayed again. So a copy waits until the owner has run after its arrival, or for a takeover.
-  if (is_copy && (link == nullptr ? is_buddy : link->GetPeerActivityTime() < arrival_time)) {
-    return kNever;
-  }
+  // replayed again. So a copy waits until the owner has run after its arrival.
+  if (is_copy && link != nullptr && link->GetPeerActivityTime() < arrival_time) return kNever;
   if (link == nullptr) {
     // A router sends the input back until the owner has announced itself. The last attempt allows
     // for a new owner that has only begun to miss this replica's heartbeats.
     const std::array<Duration, kMaxRouterRelayCount> delays = {0s, heartbeat.interval,
                                                                2 * heartbeat.GetTimeout()};
     if (input.relay_count >= delays.size()) return kNever;
-    // A replaced buddy cannot take over. Its copy waits until routers have noticed a dead owner.
+    // A copy waits until the fabric has noticed a dead owner, which is after a normal takeover.
     return arrival_time + (is_copy ? delays.back() : delays[input.relay_count]);
   }
   // A shard that relays input here believes that this replica is the owner, and this replica may be
