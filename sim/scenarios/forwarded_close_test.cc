@@ -33,7 +33,7 @@ class ForwardedCloseTest : public testing::Test {
                  .ack = is_vm ? server_sequence_ : vm_sequence_,
                  .payload = std::string(payload_size, 'x'),
                  .ip_options = is_vm ? vm_ip_options_ : std::vector<uint8_t>()}));
-    sequence += payload_size;
+    sequence += payload_size + ((flags & tcp::kFin) != 0 ? 1 : 0);
   }
 
   void ExchangeData() {
@@ -82,6 +82,26 @@ TEST_F(ForwardedCloseTest, OldNumbersOfTheFastPathDoNotReplaceThoseOfTheWorker) 
   ExchangeData();
   DrainOwner();
   SendSegment(Side::kServer, tcp::kRst | tcp::kAck);
+  ExpectReusedTupleLeavesTheShard();
+}
+
+// The parameters are the side that closes first, and the number of segments before the drain.
+class DrainDuringCloseTest : public ForwardedCloseTest,
+                             public testing::WithParamInterface<std::tuple<Side, int>> {};
+
+INSTANTIATE_TEST_SUITE_P(, DrainDuringCloseTest,
+                         testing::Combine(testing::Values(Side::kVm, Side::kServer),
+                                          testing::Range(0, 5)));
+
+TEST_P(DrainDuringCloseTest, ReusedTupleLeavesTheShard) {
+  const auto [first, drain_index] = GetParam();
+  const Side second = first == Side::kVm ? Side::kServer : Side::kVm;
+  ExchangeData();
+  if (drain_index == 0) DrainOwner();
+  for (int index = 0; const Side sender : {first, second, second, first}) {
+    SendSegment(sender, index % 2 == 0 ? tcp::kFin | tcp::kAck : tcp::kAck);
+    if (++index == drain_index) DrainOwner();
+  }
   ExpectReusedTupleLeavesTheShard();
 }
 

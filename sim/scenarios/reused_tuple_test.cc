@@ -48,5 +48,43 @@ TEST(ReusedTupleTest, LateCloseOfThePreviousConnectionClosesNoSession) {
   }
 }
 
+// A fast transfer outruns its endpoint's initial sequence numbers, so its late segments look like
+// progress of the next connection. The parameters are that connection's initial sequence numbers,
+// and the side that has aborted the transfer.
+class AbortedTransferTest : public testing::TestWithParam<std::tuple<uint32_t, uint32_t, Side>> {};
+
+INSTANTIATE_TEST_SUITE_P(, AbortedTransferTest,
+                         testing::Combine(testing::Values(20'000U, 1'000'000U, -1'000'000U),
+                                          testing::Values(1'000'000U, -1'000'000U, 0x7000'0000U,
+                                                          0x9000'0000U),
+                                          testing::Values(Side::kVm, Side::kServer)));
+
+TEST_P(AbortedTransferTest, LateCopiesEndNoIdleSecondConnection) {
+  const auto [vm_start, server_start, side] = GetParam();
+  Options options;
+  options.shard.slice.nat.timeouts.tcp_closed = 1s;
+  OwnershipScenario sim(options);
+  sim.RunFor(options.shard.replication.lease);  // No session ends in the first lease.
+  FlowSpec spec = sim.MakeFlowSpec();
+  spec.inside_port = 40'000;
+  RawFlow flow(sim, spec);
+  const packet::PacketSpec reset{.tcp_flags = kRst | kAck, .sequence = 1, .ack = 1};
+  ASSERT_TRUE(flow.IsTranslated(side, reset));
+  ASSERT_TRUE(flow.IsTranslated(Side::kVm, {.tcp_flags = kSyn, .sequence = vm_start}));
+  ASSERT_TRUE(flow.IsTranslated(
+      Side::kServer, {.tcp_flags = kSyn | kAck, .sequence = server_start, .ack = vm_start + 1}));
+  ASSERT_TRUE(flow.IsTranslated(Side::kVm, {.sequence = vm_start + 1, .ack = server_start + 1}));
+
+  const auto send_copy = [&](const packet::PacketSpec& segment) {
+    SendCopyBehindHost(sim, Node::Host(0), spec.vm.id, flow.BuildPacket(Side::kVm, segment));
+  };
+  send_copy({.sequence = 1, .ack = 1});
+  side == Side::kVm ? send_copy(reset) : flow.SendPacket(side, flow.BuildPacket(side, reset));
+  sim.RunFor(2s);
+  CollectRawPackets(sim);
+  EXPECT_TRUE(
+      flow.IsTranslated(Side::kServer, {.sequence = server_start + 1, .ack = vm_start + 1}));
+}
+
 }  // namespace
 }  // namespace shardnat::sim

@@ -42,6 +42,12 @@ class SessionWriter {
   void SettleEvents(const SegmentEvent& event) {
     tunnel::StoreShared(sessions_[event.session_index].settled_control_count, event.control_count);
   }
+  // Makes each segment an event until SettleEvents(), as a FIN on the fast path does.
+  void RequestEvents(SessionIndex index) {
+    tunnel::StoreShared(
+        sessions_[index].settled_control_count,
+        static_cast<uint8_t>(tunnel::LoadShared(sessions_[index].control_count) - 1));
+  }
   bool HasUnsettledEvents(SessionIndex index) const {
     return tunnel::LoadShared(sessions_[index].has_lost_event) ||
            tunnel::LoadShared(sessions_[index].control_count) !=

@@ -67,6 +67,10 @@ bool PacketTracker::TrackProbeAnswer(Time now, Session& session,
                                                 lifetimes_.GetTimeouts(session.tenant).tcp_opening);
   if (is_opening && ToTick(now) < opening_end_tick) return false;
   if (!probes_.TryRecordAnswer(session, answer.id)) return false;
+  if (IsClosed(session.flow_state)) {
+    VerifyReset(now, session, answer.report);
+    return false;
+  }
   // The closed timeout counts from the closing segment if that has passed, and otherwise from now.
   const bool has_seen_close = session.tcp_tracker.HasUnverifiedClose() && !is_opening;
   const FlowState state = session.tcp_tracker.ApplyReport(session.flow_state, answer.report);
@@ -78,6 +82,19 @@ bool PacketTracker::TrackProbeAnswer(Time now, Session& session,
     logger_.ScheduleCheckpoint(now, session);
   }
   return IsClosed(state);
+}
+
+void PacketTracker::VerifyReset(Time now, Session& session,
+                                const packet::ConnectionReport& report) {
+  TcpTracker& tracker = session.tcp_tracker;
+  // A host can miss a valid RST, so only numbers of another connection disprove one.
+  if (!tracker.IsAheadOf(report)) {
+    tracker.ApplyReport(session.flow_state, packet::ConnectionReport());
+    return;
+  }
+  tracker = TcpTracker();
+  const FlowState state = session.flow_state & (kAnswered | kOverdue | kRenewing);
+  ChangeFlowState(now, session, tracker.ApplyReport(state, report));
 }
 
 void PacketTracker::TrackPacket(Time now, Session& session, const packet::PacketView& packet,

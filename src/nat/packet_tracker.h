@@ -65,6 +65,7 @@ class PacketTracker {
   void CancelExpiry(Time now, Session& session);
 
  private:
+  void VerifyReset(Time now, Session& session, const packet::ConnectionReport& report);
   Tick ToTick(Time time) const { return table_.clock().ToTick(time); }
   void RecordPacket(Time now, Session& session, Tick packet_tick);
   void TrackSegment(Time now, Session& session, const packet::PacketView& segment,

@@ -47,10 +47,13 @@ uint8_t ProbeSchedule::GetAckCount(const Session& session) const {
 }
 
 Tick ProbeSchedule::GetProbeTick(const Session& session) const {
-  if (session.protocol != packet::Protocol::kTcp || (session.flow_state & kAnswered) == 0 ||
-      IsClosed(session.flow_state)) {
+  if (session.protocol != packet::Protocol::kTcp || (session.flow_state & kAnswered) == 0) {
     return kNeverTick;
   }
+  // On a reused tuple, late segments of the previous connection can make its RST acceptable.
+  const bool may_be_stale_reset =
+      (session.flow_state & kReset) != 0 && session.tcp_tracker.HasUnverifiedClose();
+  if (IsClosed(session.flow_state) && !may_be_stale_reset) return kNeverTick;
   const Tick idle_start = std::max(session.last_packet_tick, ownership_start_tick_);
   const uint8_t ack_count = GetAckCount(session);
   // A handoff loses the previous owner's schedule for the second probe after a FIN.

@@ -6,6 +6,7 @@
 
 #include "packet/connection_report.h"
 #include "packet/packet_view.h"
+#include "packet/sequence_numbers.h"
 
 namespace shardnat::nat {
 
@@ -69,6 +70,12 @@ class TcpTracker {
   // Returns the state that follows `state` after the host's `report`, which must be more recent
   // than every tracked segment. kOpening counts as a close, which any later segment reverts.
   FlowState ApplyReport(FlowState state, const packet::ConnectionReport& report);
+  // Whether the tracker has numbers that the VM has not sent on the open connection of `report`.
+  bool IsAheadOf(const packet::ConnectionReport& report) const {
+    return report.state == packet::ConnectionState::kOpen &&
+           (packet::IsAfter(contiguous_end_[0], report.sequence_end) ||
+            (HasFlag(kAcked, 1) && packet::IsAfter(last_acked_[1], report.ack)));
+  }
   // Whether a segment since the last report may have closed the connection unnoticed.
   bool HasUnverifiedClose() const { return HasFlag(kUnverifiedClose); }
   void MarkUnverifiedClose() { SetFlag(kUnverifiedClose); }

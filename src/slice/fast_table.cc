@@ -116,6 +116,10 @@ std::array<fastpath::SequenceNumbers, 2> FastTable::GetSequenceNumbers(nat::Sess
           session_writer_.GetSequenceNumbers(indexes_[id], packet::Direction::kInbound)};
 }
 
+void FastTable::RequestEvents(nat::SessionId id) {
+  if (IsInstalled(id)) session_writer_.RequestEvents(indexes_[id]);
+}
+
 bool FastTable::HasUnsettledEvents(nat::SessionId id) const {
   return IsInstalled(id) && session_writer_.HasUnsettledEvents(indexes_[id]);
 }

@@ -61,6 +61,8 @@ class FastTable final : public nat::SessionMirror {
   bool HasMissedEventSince(Time time, nat::SessionId id) const;
   // Whether the fast path has translated a FIN or RST that the worker has not finished tracking.
   bool HasUnsettledEvents(nat::SessionId id) const;
+  // See fastpath::SessionWriter::RequestEvents().
+  void RequestEvents(nat::SessionId id);
   Time GetLastMissedEventTime() const { return last_missed_event_time_; }
   // Returns the time of the last missed event of each session that has had one, and forgets them.
   absl::btree_map<nat::SessionId, Time> TakeMissedEvents() {

@@ -157,6 +157,10 @@ void PacketPath::TrackPacket(Time now, const TransitPacket& packet, nat::Session
     }
   }
   tracker_.TrackPacket(now, session, packet.view, packet.direction);
+  // The fast path has not seen this FIN, and may translate its acknowledgment.
+  if (packet.view.HasTcpFlag(packet::tcp::kFin)) {
+    table_.fast_table().RequestEvents(sessions_.GetId(session));
+  }
 }
 
 void PacketPath::QueueForSession(Time now, const TransitPacket& packet,
