@@ -24,6 +24,9 @@ class ModelGateway final : public PacketOutput {
   void SendFromServer(Bytes packet) override { QueuePacket(Side::kServer, 0, packet); }
   void ForwardArrival(const ServerArrival&) override {}
 
+  // The time that the generator has spent on sending since the last call.
+  Micros TakeSendTime() { return std::exchange(send_time_, 0s); }
+
   void DeliverPackets(Micros now, Generator& generator) {
     now_ = now;
     for (const Packet& packet : std::exchange(queue_, {})) {
@@ -59,6 +62,7 @@ class ModelGateway final : public PacketOutput {
   };
 
   void QueuePacket(Side sender, uint32_t vm, Bytes bytes) {
+    send_time_ += defects_.packet_send_time;
     const DecodedPacket decoded = DecodePacket(bytes);
     if (decoded.kind == DecodedPacket::Kind::kTagged)
       queue_.push_back({sender, vm, decoded.fields});
@@ -117,6 +121,7 @@ class ModelGateway final : public PacketOutput {
   const GatewayDefects defects_;
   const Micros crash_time_;
   Micros now_{};
+  Micros send_time_{};
   std::vector<Packet> queue_;
   std::multimap<Micros, Packet> delayed_packets_;
   RandomStream random_;
@@ -154,7 +159,8 @@ RunRecord RunAgainstModelGateway(const Workload& workload, const GatewayDefects&
                        DivideHosts(population, std::array{1}).front(),
                        {kPrefixes.begin(), kPrefixes.end()}},
                       gateway);
-  for (Micros now = 0s; now <= workload.phases.GetEnd(); now += 1ms) {
+  for (Micros now = 0s; now <= workload.phases.GetEnd();
+       now += std::max<Micros>(1ms, gateway.TakeSendTime())) {
     generator.RunTimers(now);
     gateway.DeliverPackets(now, generator);
   }

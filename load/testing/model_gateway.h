@@ -27,6 +27,8 @@ struct GatewayDefects {
   Interval host_outage;
   // Each packet is delayed by a random time below this.
   Micros jitter{};
+  // The generator's thread spends this long on each packet that it sends.
+  Micros packet_send_time{};
   // Sees each translated packet, and the VM that sends or receives it. Returns false to drop it.
   std::function<bool(Micros now, Side sender, uint32_t& vm, MutableBytes packet)> filter_packet;
 };

@@ -1,5 +1,7 @@
 #include "load/traffic/generator.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 namespace shardnat::load {
@@ -8,6 +10,10 @@ namespace {
 // The end of the audit phase, or half of a short one, is reserved for retransmissions.
 constexpr Micros kAuditRetransmissionTime = 5s;
 constexpr Micros kSweepStep = 1ms;
+// The replies to this much of the schedule fit in one read of the thread's input.
+constexpr Micros kMaxScheduleStep = 2ms;
+// A run that ends with a greater lag is invalid, because its audit may be incomplete.
+constexpr Micros kMaxFinalLag = 1s;
 
 }  // namespace
 
@@ -78,18 +84,20 @@ void Generator::AcceptArrival(const ServerArrival& arrival) {
 
 Micros Generator::RunTimers(Micros now) {
   if (now >= config_.workload.phases.GetEnd()) return kNoTime;
+  schedule_time_ = std::min(now, schedule_time_ + kMaxScheduleStep);
   TimerQueue<FlowTimer>& timers = context_.GetTimers();
-  while (timers.PopExpiredTimers(now, due_timers_)) {
+  while (timers.PopExpiredTimers(schedule_time_, due_timers_)) {
     for (const FlowTimer& timer : due_timers_) context_.GetFlows().PrefetchFlow(timer.flow);
     for (const FlowTimer& timer : due_timers_) RunTimer(now, timer);
   }
   AdvanceSweeps(now);
   context_.GetRecorder().RetireTransmissions(now - Recorder::kLossTimeout);
   probes_.OpenMissingProbes(now);
-  schedule_.PopArrivals(now, due_arrivals_);
+  schedule_.PopArrivals(schedule_time_, due_arrivals_);
   for (const FlowArrival& arrival : due_arrivals_) OpenFlow(now, arrival);
 
   Micros next_time = std::max(invalid_packets_.SendDuePackets(now), now + kTimerTick);
+  if (schedule_time_ < now) return now;
   for (const Sweep& sweep : sweeps_) {
     next_time = std::min(next_time, std::max(sweep.interval.begin, now + kSweepStep));
   }
@@ -118,6 +126,10 @@ RunRecord Generator::FinishRecord() {
     if (Flow* flow = flows.FindFlowInSlot(slot)) recorder.SaveFlow(end, *flow);
   }
   RunRecord& record = recorder.GetRecord();
+  if (end - schedule_time_ > kMaxFinalLag) {
+    record.harness_problems.push_back(fmt::format("generator {} ended {:.1f} s behind its schedule",
+                                                  config_.id, ToSeconds(end - schedule_time_)));
+  }
   record.generator_flows.push_back(
       {.flow_count = static_cast<uint32_t>(record.flows.size()), .generator = config_.id});
   return std::move(record);
@@ -210,7 +222,7 @@ void Generator::RunPeriodicExchange(Micros now, Flow& flow) {
 
 void Generator::RetransmitIfDue(Micros now, Flow& flow, Side sender) {
   Micros& retransmit_time = flow.GetStream(sender).retransmit_time;
-  if (now < retransmit_time) return;
+  if (schedule_time_ < retransmit_time) return;
   retransmit_time = kNoTime;
   if (flow.record.is_udp) {
     udp_.RepeatPackets(now, flow, sender);
@@ -254,17 +266,18 @@ void Generator::SendAuditMessage(Micros now, Flow& flow, MessageKind kind, Side 
 void Generator::AdvanceSweeps(Micros now) {
   FlowTable& flows = context_.GetFlows();
   for (Sweep& sweep : sweeps_) {
-    if (now < sweep.interval.begin) continue;
+    if (schedule_time_ < sweep.interval.begin) continue;
     FlowSlot end_slot = flows.GetSlotCount();
-    if (now < sweep.interval.end) {
-      end_slot = end_slot * (now - sweep.interval.begin) / sweep.interval.GetDuration();
+    if (schedule_time_ < sweep.interval.end) {
+      end_slot = end_slot * (schedule_time_ - sweep.interval.begin) / sweep.interval.GetDuration();
     }
     for (; sweep.next_slot < end_slot; ++sweep.next_slot) {
       Flow* flow = flows.FindFlowInSlot(sweep.next_slot);
       if (flow != nullptr && !context_.StopIfExpired(now, *flow)) sweep.visit_flow(now, *flow);
     }
   }
-  std::erase_if(sweeps_, [now](const Sweep& sweep) { return now >= sweep.interval.end; });
+  std::erase_if(sweeps_,
+                [this](const Sweep& sweep) { return schedule_time_ >= sweep.interval.end; });
 }
 
 }  // namespace shardnat::load

@@ -23,7 +23,8 @@ class Generator {
   void ReceiveAtServer(Micros now, Bytes packet);
   // Takes what another generator passed to PacketOutput::ForwardArrival().
   void AcceptArrival(const ServerArrival& arrival);
-  // Opens the flows and runs the timers that are due. Returns the time of the next call.
+  // Opens the flows and runs the timers that are due, but of a backlog only the oldest part, so
+  // that the caller can pass on their replies first. Returns the time of the next call.
   Micros RunTimers(Micros now);
 
   // Closes the flows whose public address is in one of `prefixes`, spread over `interval`.
@@ -60,6 +61,8 @@ class Generator {
   ProbeScript probes_;
   ArrivalSchedule schedule_;
   InvalidPacketSender invalid_packets_;
+  // Arrivals, timers and sweeps have run up to this time. It lags on an overloaded thread.
+  Micros schedule_time_{};
   std::vector<Sweep> sweeps_;
   std::vector<FlowArrival> due_arrivals_;
   std::vector<FlowTimer> due_timers_;

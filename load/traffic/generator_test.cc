@@ -153,6 +153,40 @@ TEST(GeneratorTest, PrefillAndScaledArrivalsHaveTheirRates) {
   EXPECT_EQ(counts[5], 0);
 }
 
+TEST(GeneratorTest, BurstAboveTheThreadsCapacityOnlyDelaysFlows) {
+  // The thread sends 2,000 packets/s. The flows need 1,300, and 5,200 from 10 s to 13 s.
+  Workload workload = CreateSmallWorkload();
+  workload.probes.flow_count = 0;
+  workload.flow_classes = {kFetch};
+  workload.flow_classes[0].arrival_rate_per_s = 100;
+  workload.events = {{.action = Action::kScaleArrivals, .at = 5s, .duration = 3s, .multiplier = 4}};
+  size_t data_packet_count = 0;
+  const auto count_packet = [&](Micros, Side, uint32_t&, MutableBytes packet) {
+    data_packet_count += DecodePacket(packet).fields.payload_size > 0;
+    return true;
+  };
+  const RunRecord record =
+      RunAgainstModelGateway(workload, {.packet_send_time = 500us, .filter_packet = count_packet});
+
+  EXPECT_EQ(std::ranges::count_if(record.flows, [](auto& flow) { return !flow.is_established; }),
+            0);
+  EXPECT_EQ(data_packet_count,
+            record.flows.size() * (kFetch.request.packet_count + kFetch.response.packet_count));
+  // Flows that open late make the run invalid.
+  EXPECT_EQ(record.buckets[GetBucketIndex(15s)].offered_flow_count, 0U);
+  const TrafficBucket& later_bucket = record.buckets[GetBucketIndex(44s)];
+  EXPECT_GT(later_bucket.offered_flow_count, 0U);
+  EXPECT_EQ(later_bucket.offered_flow_count, later_bucket.scheduled_flow_count);
+  EXPECT_THAT(record.harness_problems, testing::IsEmpty());
+}
+
+TEST(GeneratorTest, ScheduleThatIsUnfinishedAtTheEndMakesTheRunInvalid) {
+  Workload workload = CreateSmallWorkload();
+  workload.probes.flow_count = 0;
+  EXPECT_THAT(RunAgainstModelGateway(workload, {.packet_send_time = 5ms}).harness_problems,
+              testing::ElementsAre(testing::HasSubstr("behind its schedule")));
+}
+
 TEST(GeneratorTest, ServerWithSeveralPortsTakesMoreFlowsThanAVmHasPorts) {
   constexpr int kFlowCount = 40'000;
   Workload workload = CreateSmallWorkload();
