@@ -38,8 +38,11 @@ Time ReachabilityChecks::SendQueries(Time now, Tick tick,
     if (!IsDue(tick, session)) return;
     State& state = GetState(session);
     // An outage since the last packet may lose the query too, and delays the expiry by itself.
-    const bool is_counted = state.query_count == 0 || lifetimes_.GetOutageExpiryTick(session) <=
-                                                          lifetimes_.GetExpiryTick(session);
+    // A saturated worker loses answers even while the fast path translates the flow's packets.
+    const bool may_have_lost_answer =
+        lifetimes_.GetOutageExpiryTick(session) > lifetimes_.GetExpiryTick(session) ||
+        lifetimes_.HasOutageSince(state.tick);
+    const bool is_counted = state.query_count == 0 || !may_have_lost_answer;
     state = {tick, std::min<uint8_t>(state.query_count + is_counted, kMaxQueryCount)};
     send_query(session);
   });

@@ -96,6 +96,10 @@ void SessionLifetimes::RecordHostOutage(const Session& session, Duration delay) 
       std::max(tick, GetLastPacketTick(session) + ToTickCount(std::min(delay, outage_extension_)));
 }
 
+bool SessionLifetimes::HasOutageSince(Tick tick) const {
+  return outages_ != nullptr && outages_->GetDelay(clock_.ToTime(tick)) > 0s;
+}
+
 Tick SessionLifetimes::GetOutageExpiryTick(const Session& session) const {
   if (!CanOutageDelayExpiry(session)) return 0;
   const Tick packet_tick = GetLastPacketTick(session);

@@ -80,6 +80,8 @@ class SessionLifetimes {
   }
   // The outages of the session's host postpone the start of its idle timeout by `delay`.
   void RecordHostOutage(const Session& session, Duration delay);
+  // Whether this worker may have lost a packet that arrived after the start of `tick`.
+  bool HasOutageSince(Tick tick) const;
   // When the timeout ends of the last packet that an outage may have lost, or 0.
   Tick GetOutageExpiryTick(const Session& session) const;
   // When the timeout ends of the last packet that a failed owner may not have logged.

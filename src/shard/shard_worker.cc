@@ -255,6 +255,10 @@ void ShardWorker::Reload(const ShardConfig& config) {
 Time ShardWorker::Poll(Time now, InputState input_state) {
   context_.now = now;
   context_.links.RunTimers(now, input_state);
+  // While this worker loses input, the silence of a flow or of a host proves nothing.
+  const bool is_saturated = context_.links.IsWorkerSaturated(now);
+  if (is_saturated) context_.outages.RecordOutage(now);
+  context_.data_path.hosts().SetProbesSuspended(is_saturated);
 
   Time deadline = context_.data_path.detaches().Poll(now, [&](VmId vm) {
     for (const auto& [id, slice] : slices_) slice->slice().HandleDetach(vm);

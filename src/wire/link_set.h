@@ -33,6 +33,8 @@ class LinkSet {
   const LinkSettings& GetSettings() const { return context_.settings; }
   // See WorkerMonitor::IsStarved().
   bool IsWorkerStarved() const { return context_.monitor.IsStarved(); }
+  // See WorkerMonitor::IsSaturated().
+  bool IsWorkerSaturated(Time now) const { return context_.monitor.IsSaturated(now); }
   LinkSetStatus GetStatus() const;
 
   // Establishes and maintains a link to `peer`, whose node listens on the base endpoint `base`.

@@ -8,6 +8,8 @@ namespace {
 // A socket queue that is drained within this time was not full.
 constexpr Duration kMinOverloadBacklog = 2ms;
 constexpr Duration kOverloadHoldTime = 100ms;
+// Longer than the backlog of a burst, and no longer than the interval of the probes to a host.
+constexpr Duration kMinSaturationBacklog = 100ms;
 constexpr Duration kStarvationPeriod = 500ms;
 constexpr Duration kMaxStallPerPeriod = 200ms;
 
@@ -37,6 +39,10 @@ void WorkerMonitor::RecordPoll(Time now, InputState input_state) {
   }
   backlogged_since_ = std::min(backlogged_since_, now);
   if (now - backlogged_since_ >= kMinOverloadBacklog) overloaded_until_ = now + kOverloadHoldTime;
+}
+
+bool WorkerMonitor::IsSaturated(Time now) const {
+  return backlogged_since_ <= now - kMinSaturationBacklog;
 }
 
 bool WorkerMonitor::MayHaveMissedInput(Time now, SocketIndex socket,

@@ -22,6 +22,8 @@ class WorkerMonitor {
   bool MayHaveMissedInput(Time now, SocketIndex socket, Duration heartbeat_interval) const;
   // Whether input has recently arrived faster than the worker reads it.
   bool IsOverloaded(Time now) const { return now < overloaded_until_; }
+  // Whether input has been waiting for so long without a break that its queues may overflow.
+  bool IsSaturated(Time now) const;
   // Whether the worker has been stalled for a large part of the last second.
   bool IsStarved() const { return starved_period_count_ >= 2; }
 

@@ -1,0 +1,91 @@
+// A worker that loses input must leave established flows to the fast path, and expire none.
+
+#include "base/mix_bits.h"
+#include "sim/scenarios/scenario.h"
+
+namespace shardnat::sim {
+namespace {
+
+using packet::Protocol;
+
+constexpr Duration kIdleTimeout = 4s;
+constexpr Duration kIterationDuration = 2ms;
+constexpr Duration kSendInterval = 100ms;
+constexpr int kPacketCount = 80;  // They last for twice kIdleTimeout.
+constexpr size_t kQueueLength = 4;
+
+Options MakeOptions() {
+  Options options{.shard_count = 3, .kernel_queue_length = kQueueLength};
+  options.shard.slice.nat.timeouts.udp = kIdleTimeout;
+  options.shard.slice.nat.timeouts.icmp = kIdleTimeout;
+  return options;
+}
+
+class SaturatedWorkerTest : public testing::Test {
+ protected:
+  // A host has an outage until it learns that its router has all routes.
+  SaturatedWorkerTest() { sim_.RunFor(1s); }
+
+  // `sender` sends kPacketCount packets, while the owner of `flow` never drains its input. In
+  // `loss_percent` of its iterations, another tenant's pings fill its queue and displace all else.
+  void SendDuringSaturation(const Flow& flow, Side sender, uint64_t loss_percent) {
+    const SliceId slice = sim_.GetSlice(flow).id;
+    const Node owner = sim_.GetOwner(slice);
+    const Flow& flood =
+        sim_.ConnectFlow(sim_.PlaceOnSlice({sim_.GetVm(2), Protocol::kIcmp}, slice));
+    Worker& worker = sim_.cluster().GetWorker(owner);
+    bool is_saturated = true;
+    const Worker::Input end_iteration = [&](Time) {
+      if (!is_saturated) return;
+      worker.QueueInput(end_iteration);
+      worker.Pause(PausePoint::kBetweenIterations);
+    };
+    worker.QueueInput(end_iteration);
+
+    constexpr int kIterationsPerPacket = kSendInterval / kIterationDuration;
+    for (int iteration = 1; iteration <= kPacketCount * kIterationsPerPacket; ++iteration) {
+      const size_t ping_count = MixBits(iteration) % 100 < loss_percent ? kQueueLength : 0;
+      for (size_t count = 0; count < ping_count; ++count)
+        sim_.traffic().SendPacket(flood, Side::kVm);
+      sim_.RunFor(kIterationDuration / 2);
+      if (iteration % kIterationsPerPacket == 0) sim_.traffic().SendPacket(flow, sender);
+      sim_.RunFor(kIterationDuration / 2);
+      worker.Resume();
+    }
+    is_saturated = false;
+    sim_.RunFor(kSendInterval);
+    ASSERT_EQ(sim_.GetOwner(slice), owner);
+  }
+
+  Scenario sim_{MakeOptions()};
+};
+
+TEST_F(SaturatedWorkerTest, LostPathEchoesRelayNoReply) {
+  const Flow& flow = sim_.ConnectFlow({sim_.GetVm()});
+  const int initial_count = flow.vm_receive_count;
+  // A direct and a relayed echo arrive in different iterations, each after the pings.
+  sim_.network().ImpairMessages({{kAllShards}, {kAllShards}}, {.delay = kIterationDuration});
+  sim_.network().ImpairMessages({{kAllShards}, {kAllHosts}}, {.delay = kIterationDuration / 4});
+  SendDuringSaturation(flow, Side::kServer, /*loss_percent=*/50);
+  EXPECT_EQ(flow.vm_receive_count - initial_count, kPacketCount);
+}
+
+TEST_F(SaturatedWorkerTest, LostReachabilityAnswersTakeNoFlowOffTheFastPath) {
+  const Flow& flow = sim_.ConnectFlow({sim_.GetVm(), Protocol::kUdp});
+  const int initial_count = flow.server_receive_count;
+  SendDuringSaturation(flow, Side::kVm, /*loss_percent=*/100);
+  EXPECT_EQ(flow.server_receive_count - initial_count, kPacketCount);
+}
+
+TEST_F(SaturatedWorkerTest, FlowWhosePacketsAreAllLostKeepsItsPortUntilItIsIdle) {
+  const Flow& flow = sim_.ConnectFlow({sim_.GetVm(), Protocol::kIcmp});
+  const int initial_count = flow.server_receive_count;
+  SendDuringSaturation(flow, Side::kVm, /*loss_percent=*/100);
+  ASSERT_EQ(flow.server_receive_count, initial_count);
+  EXPECT_TRUE(sim_.ProbeFlow(flow, Side::kServer));
+  sim_.RunFor(2 * kIdleTimeout);
+  EXPECT_FALSE(sim_.ProbeFlow(flow, Side::kServer));
+}
+
+}  // namespace
+}  // namespace shardnat::sim
