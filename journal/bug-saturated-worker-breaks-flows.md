@@ -1,0 +1,48 @@
+# A saturated worker broke established flows
+
+**Found by** a model developer who traced a [collapse under load](bug-generator-sustains-its-overload.md), with a workload that saturates the shards and not the generator.
+In `shard-overload.toml`, established TCP flows stalled for over 15 s, and busy UDP flows expired and got other ports.
+
+**Cause.** The fast path needs no worker for these flows. But a worker whose queue overflows loses its peers' answers, and took that for their fault:
+
+- Lost path echoes made hosts seem lossy. It then relayed all their replies, through its own full queue.
+- Two lost reachability answers moved a session from the fast path to the same queue.
+- A session whose packets were lost there seemed idle, and expired.
+
+**Fix.** A worker that has not drained its input for 100 ms is *saturated*. It sends no path probes, so each host keeps its path, and it records an
+outage. That delays expiry, and a reachability query does not count if an outage followed the previous one.
+
+| `shard-overload.toml`, 14 cores, one run each | Valid | Broken flows | Lost mappings | Longest stall of a probe |
+|---|---|---|---|---|
+| 0.5.0 | No, probes 25 ms late | 69 | 7,995 | 3,363 ms |
+| Before | Yes | 102 | 18,921 | 4,900 ms |
+| After | No, a probe 20.3 ms late | 0 | 0 | 20 ms |
+
+The last run still lost 123,000 packets of admitted flows, against 404,000. Each of the report's examples is a SYN-ACK.
+
+| Other signals | Why not |
+|---|---|
+| The counter `worker_queue_full` | Without XDP the socket drops the packets |
+| The links' overload, a backlog of 2 ms | Ordinary bursts reach it, and would delay every expiry |
+| The admission throttle's saturation | It lasts for a whole flood of new flows, even while the worker drains its input and loses nothing |
+
+**Cost.** A cut between a saturated shard and a host is not bypassed until the saturation ends. Idle sessions last up to `timeouts.outage_extension` longer.
+
+**Tests.** `SaturatedWorkerTest`. Removing any of the three parts fails at least one of its tests.
+
+## Recovery of admission
+
+Refused connects retry for 7 s, so a burst's load outlasts it. Each row is a variant of that workload without the crash, whose burst lasts 8 s.
+
+| Workers | Flows/s before, and in the burst | Code | First packets were lost after the burst for |
+|---|---|---|---|
+| 3, each on its own core | 15,000; 105,000 | Before | 3 s |
+| 3 on one core | 8,000; 64,000 | Before | 11 s |
+| 3 on one core, which is 99% busy without the burst | 15,000; 60,000 | Before | The remaining 24 s, twice |
+| | | After | 19 s, and 2 s more later |
+| 8 on one core | 4,000; 40,000 | 0.5.0 | The remaining 24 s. 5 flows broke |
+| | | Before, after | 13 s and 12 s, and then again for the last 10 s. No flow broke |
+
+**Not fixed.** Saturated workers that share a core are stalled for most of the time, so their health falls and they hand slices to each other. Handoffs then
+time out and become takeovers, whose snapshots prolong the overload. I first suspected one unbounded step in an iteration, but the longest of 23,768
+took 22 ms of CPU time, and no step dominated the longest ones. Workers with their own cores moved no slice.
