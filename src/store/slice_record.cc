@@ -15,7 +15,7 @@ bool MayDescendFrom(const SliceRecord& left, const SliceRecord& right) {
 SliceRecord MakeResetRecord(SliceRecord record, ReplicaId owner) {
   ++record.generation;
   record.initial_epoch = ++record.epoch;
-  if (record.buddy) ++record.reset_count;  // A slice admits no session before it has a buddy.
+  ++record.reset_count;  // A record without a buddy may come from a backup, and so proves nothing.
   record.owner = owner;
   record.buddy.reset();
   return record;

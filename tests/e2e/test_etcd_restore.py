@@ -35,6 +35,11 @@ def replace_etcd(cluster, stopped_shards=(), backup=None):
     cluster.start_node("etcd-0")
 
 
+def delete_flow_logs(cluster, shards):
+    for shard in shards:
+        shutil.rmtree(cluster.state_directory / "nodes" / shard / "flow-log")
+
+
 def reopen_slices(cluster):
     cluster.run("slice", "reopen", "--all", "--lost-flows-ended")
     wait_until(lambda: not any(row["ports"]["quarantined"] or row["closed_seconds"]
@@ -156,11 +161,30 @@ def test_prefix_whose_slices_etcd_has_lost_is_added_closed(start_cluster, start_
 def test_lost_prefix_is_added_closed_without_its_disk(start_cluster, erased_shards):
     cluster = start_cluster(shards=3, hosts=1, settings=SETTINGS)
     replace_etcd(cluster, SHARDS)
-    for shard in erased_shards:
-        path, = (cluster.state_directory / "nodes" / shard).rglob("used-prefix")
-        shutil.rmtree(path.parent)
+    delete_flow_logs(cluster, erased_shards)
     for shard in SHARDS:
         cluster.start_node(shard)
     cluster.run("shard", "add", *SHARDS)
     closed_seconds = [row["closed_seconds"] for row in cluster.wait_until_healthy()["slices"]]
     check_promise(min(closed_seconds) > 7000, closed_seconds)
+
+
+def test_slice_that_had_no_buddy_in_the_backup_is_reset_closed(start_cluster, tmp_path):
+    cluster = start_cluster(shards=3, hosts=1, settings=SETTINGS)
+    replace_etcd(cluster, SHARDS)
+    delete_flow_logs(cluster, SHARDS)
+    for shard in SHARDS:
+        cluster.start_node(shard)
+    cluster.run("shard", "add", SHARDS[0])
+    cluster.stop_node("etcd-0")
+    shutil.copytree(cluster.state_directory / "nodes/etcd-0/data", tmp_path / "backup")
+    cluster.start_node("etcd-0")
+    cluster.run("shard", "add", *SHARDS)
+    assert not any(row["closed_seconds"] for row in cluster.wait_until_healthy()["slices"])
+
+    nodes = [*SHARDS, "router-0", "router-1"]
+    replace_etcd(cluster, nodes, tmp_path / "backup")
+    for node in nodes:
+        cluster.start_node(node)
+    cluster.run("shard", "add", *SHARDS)
+    assert all(row["closed_seconds"] > 7000 for row in cluster.wait_until_healthy()["slices"])
