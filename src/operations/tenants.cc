@@ -55,12 +55,46 @@ store::Transaction PlanSessionCap(const store::ClusterState& state,
   return all;
 }
 
+// Release 0.5.0 reports no epochs.
+std::map<SliceId, Epoch> GetOwnedEpochs(const absl::StatusOr<json>& reply) {
+  std::map<SliceId, Epoch> epochs;
+  if (!reply.ok() || !reply->contains("epochs")) return epochs;
+  for (size_t index = 0; index < reply->at("epochs").size(); ++index) {
+    epochs[reply->at("slices").at(index).get<SliceId>()] = reply->at("epochs").at(index);
+  }
+  return epochs;
+}
+
+// Replaces the reply of each shard that has reported a slice of which another has a later epoch,
+// by its reply to `request` without that slice.
+NodeReplies ExcludeDeposedOwners(OperatorClient& client, NodeReplies replies,
+                                 admin::Request request) {
+  std::map<SliceId, Epoch> latest_epochs;
+  for (const auto& [name, reply] : replies) {
+    for (const auto& [slice, epoch] : GetOwnedEpochs(reply)) {
+      latest_epochs[slice] = std::max(latest_epochs[slice], epoch);
+    }
+  }
+  for (auto& [name, reply] : replies) {
+    std::vector<SliceId> excluded_slices;
+    for (const auto& [slice, epoch] : GetOwnedEpochs(reply)) {
+      if (epoch < latest_epochs[slice]) excluded_slices.push_back(slice);
+    }
+    if (excluded_slices.empty()) continue;
+    request.body["excluded_slices"] = excluded_slices;
+    reply = client.CallNode(name, request);
+  }
+  return replies;
+}
+
 }  // namespace
 
 TenantList CollectTenantUsage(OperatorClient& client, std::span<const std::string> shards) {
   TenantList list;
-  for (const auto& [name, reply] :
-       client.CallNodes(shards, {.path = "/v1/tenants", .timeout = kStatusTimeout})) {
+  const NodeReplies replies = ExcludeDeposedOwners(
+      client, client.CallNodes(shards, {.path = "/v1/tenants", .timeout = kStatusTimeout}),
+      {.path = "/v1/tenants/usage", .timeout = kStatusTimeout});
+  for (const auto& [name, reply] : replies) {
     if (!reply.ok()) continue;
     for (const json& slice : reply->at("slices"))
       list.reporting_shards[slice.get<SliceId>()] = name;
@@ -96,8 +130,10 @@ json RankTenantSources(OperatorClient& client, TenantId tenant) {
   CountsByKey refusals;
   std::vector<std::string> unranked_shards;
   const admin::Request request{"/v1/tenants/sources", {{"tenant", tenant}}, kScanTimeout};
-  for (const auto& [name, reply] :
-       client.OmitRetiredShards(client.CallNodes(client.ListNodes("shard-"), request))) {
+  const NodeReplies replies = ExcludeDeposedOwners(
+      client, client.OmitRetiredShards(client.CallNodes(client.ListNodes("shard-"), request)),
+      request);
+  for (const auto& [name, reply] : replies) {
     if (!reply.ok()) {
       unranked_shards.push_back(name);
       continue;

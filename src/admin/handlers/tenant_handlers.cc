@@ -20,10 +20,33 @@ struct TenantTotals {
   CounterMap refused;
 };
 
-absl::StatusOr<json> ListTenants(server::ShardServer& node) {
-  ASSIGN_OR_RETURN(const std::vector<SliceId> ids, ListOwnedSlices(node));
+struct OwnedSlices {
+  std::vector<SliceId> ids;
+  std::vector<Epoch> epochs;  // With which a caller can recognize a deposed owner.
+};
+
+absl::StatusOr<OwnedSlices> SelectOwnedSlices(server::ShardServer& node, const json& body) {
+  const auto excluded_ids = body.value("excluded_slices", std::vector<SliceId>());
+  OwnedSlices slices;
+  for (int index = 0; index < node.GetWorkerCount(); ++index) {
+    RETURN_IF_ERROR(node.RunOnWorker(index, [&](shard::ShardWorker& worker, Time) {
+      for (const auto& [id, hosted] : worker.GetSlices()) {
+        if (hosted->replica().GetRole() != replication::Role::kOwner ||
+            std::ranges::count(excluded_ids, id) != 0) {
+          continue;
+        }
+        slices.ids.push_back(id);
+        slices.epochs.push_back(hosted->replica().GetRecord().epoch);
+      }
+    }));
+  }
+  return slices;
+}
+
+absl::StatusOr<json> ListTenants(server::ShardServer& node, const json& body) {
+  ASSIGN_OR_RETURN(const OwnedSlices slices, SelectOwnedSlices(node, body));
   std::map<TenantId, TenantTotals> totals_by_tenant;
-  for (const SliceId id : ids) {
+  for (const SliceId id : slices.ids) {
     std::vector<slice::TenantStatus> statuses;
     RETURN_IF_ERROR(ReadOwnedSlice(
         node, id, [&](const slice::Slice& slice, Time) { statuses = slice.ListTenants(); }));
@@ -48,7 +71,7 @@ absl::StatusOr<json> ListTenants(server::ShardServer& node) {
       tenants.back()["session_cap"] = *record->settings.session_cap;
     }
   }
-  return json{{"slices", ids}, {"tenants", std::move(tenants)}};
+  return json{{"slices", slices.ids}, {"epochs", slices.epochs}, {"tenants", std::move(tenants)}};
 }
 
 template <typename Key>
@@ -63,12 +86,13 @@ CounterMap SelectLargestCounts(const absl::flat_hash_map<Key, uint64_t>& counts)
   return largest;
 }
 
-absl::StatusOr<json> RankSources(server::ShardServer& node, TenantId tenant) {
+absl::StatusOr<json> RankSources(server::ShardServer& node, const json& body) {
+  const auto tenant = body.at("tenant").get<TenantId>();
   absl::flat_hash_map<Ipv4Address, uint64_t> sessions_by_vm;
   absl::flat_hash_map<Endpoint, uint64_t> sessions_by_destination;
   json refusal_sources = json::array();
-  ASSIGN_OR_RETURN(const std::vector<SliceId> ids, ListOwnedSlices(node));
-  for (const SliceId id : ids) {
+  ASSIGN_OR_RETURN(const OwnedSlices slices, SelectOwnedSlices(node, body));
+  for (const SliceId id : slices.ids) {
     for (std::optional<nat::SessionId> cursor = 0; cursor;) {
       ASSIGN_OR_RETURN(const auto page, ReadSessions(node, id, {.tenant = tenant}, *cursor));
       for (const slice::SessionInfo& session : page.sessions) {
@@ -88,7 +112,9 @@ absl::StatusOr<json> RankSources(server::ShardServer& node, TenantId tenant) {
                                  {"packet_count", source.packet_count}});
     }
   }
-  return json{{"sessions_by_vm", SelectLargestCounts(sessions_by_vm)},
+  return json{{"slices", slices.ids},
+              {"epochs", slices.epochs},
+              {"sessions_by_vm", SelectLargestCounts(sessions_by_vm)},
               {"sessions_by_destination", SelectLargestCounts(sessions_by_destination)},
               {"refusal_sources", std::move(refusal_sources)}};
 }
@@ -109,9 +135,11 @@ absl::StatusOr<json> GetAppliedGeneration(server::ShardServer& node, TenantId te
 }  // namespace
 
 void AddTenantHandlers(Server& server, server::ShardServer& node) {
-  server.AddQueryHandler("/v1/tenants", [&node] { return ListTenants(node); });
+  server.AddQueryHandler("/v1/tenants", [&node] { return ListTenants(node, json::object()); });
+  server.AddCallHandler("/v1/tenants/usage",
+                        [&node](const json& body) { return ListTenants(node, body); });
   server.AddCallHandler("/v1/tenants/sources",
-                        [&node](const json& body) { return RankSources(node, body.at("tenant")); });
+                        [&node](const json& body) { return RankSources(node, body); });
   server.AddCallHandler("/v1/tenants/generation", [&node](const json& body) {
     return GetAppliedGeneration(node, body.at("tenant"));
   });
