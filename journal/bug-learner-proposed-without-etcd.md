@@ -19,3 +19,15 @@ The replacement of a failed buddy still needs only the read, so that an etcd who
 
 **Tests.** `StoreOutageTest.PairDoesNotDependOn*`, `test_etcd_quota_failover.py` and `test_shard_that_returns_and_crashes_while_etcd_is_down_stalls_no_slice`. The unit tests of a pending
 proposal cut the owner from the store before it proposed. They now cut it at the proposal, with the same assertions.
+
+## An attempt on the remaining doubt
+
+`UnansweredProposalTest` has both executions of a failback's proposal, lost and applied. The owner and its old buddy receive the same messages in each.
+
+| Option | Result |
+|---|---|
+| Commit without a proposed learner whose link is down | Built and reverted. The pair outlived a lost proposal. After an applied one the learner took over, lacked a translated session, and the old owner kept its lease. |
+| The learner of an optional change takes over only with the consent of the owner or the old buddy | Not built. A learner that runs 0.5.0 would not wait, so it needs a new protocol version. |
+
+Even that would only move the instant: if etcd fails just after a completed change, the slice needs the new shard as well.
+`UnansweredProposalTest.PairOutlivesTheLearnerIfTheProposalIsLost` is expected to fail.
