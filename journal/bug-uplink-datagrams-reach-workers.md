@@ -11,6 +11,7 @@ an overflow of the socket's buffer.
 
 **Cost.** Without XDP too, a node whose `listen` address is on another interface cannot get its underlay traffic through `uplink.interface`.
 
-**Not fixed.** On a bond, a native XDP program sees the index of the member, so by reading its own check never matches. The test machine has no bonding module.
+**Bonds.** On a bond, a native XDP program sees the index of the member, so by reading its check never matched. It now has the indexes of the uplink's members too,
+up to 15. The test machine has no bonding module, so the tests check the list with a bridge, and the program with a list.
 
-**Test.** `tests/e2e/test_uplink_filter.py`.
+**Tests.** `tests/e2e/test_uplink_filter.py`, `KernelFastPathTest.UplinkIncludesItsCurrentMembers` and `DropsTunnelDatagramsThatArriveOnTheUplink`.

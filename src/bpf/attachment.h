@@ -5,6 +5,7 @@
 #include <set>
 #include <string>
 
+#include "bpf/interface_set.h"
 #include "bpf/object.h"
 
 namespace shardnat::bpf {
@@ -12,10 +13,10 @@ namespace shardnat::bpf {
 // Keeps a node's XDP program attached to its interfaces.
 class Attachment {
  public:
-  // `uplink_name` may be empty. If it names a second interface, `uplink_index` is kept equal to
-  // that one's index, which changes when its driver is reloaded.
+  // `uplink_name` may be empty. If it names a second interface, `uplink` follows that one's
+  // members and its index, which changes when its driver is reloaded.
   Attachment(const Object& object, const std::string& underlay_name, const std::string& uplink_name,
-             uint32_t& uplink_index);
+             InterfaceSet& uplink);
 
   const std::set<std::string>& GetInterfaceNames() const { return interface_names_; }
 
@@ -27,13 +28,13 @@ class Attachment {
   absl::Status GetStatus() const;
 
  private:
-  absl::Status AttachTo(const std::string& name);
+  absl::Status RefreshUplink(const std::string& name);
   absl::Status RestoreInterface(const std::string& name);
 
   const Object& object_;
   const std::string underlay_name_;
   std::set<std::string> interface_names_;
-  uint32_t& uplink_index_;
+  InterfaceSet& uplink_;
   mutable std::mutex mutex_;
   absl::Status status_;  // Guarded by mutex_.
 };

@@ -30,7 +30,7 @@ absl::Status RouterFastPath::LoadProgram(const config::RouterConfig& config) {
   tables_ = kernel_->tables();
   ASSIGN_OR_RETURN(const auto listeners, kernel_->MapListener());
   attachment_.emplace(kernel_->object(), underlay_name, config.uplink_route.interface,
-                      listeners.front().uplink_index);
+                      listeners.front().uplink);
   next_hops_.emplace(kernel_->GetNextHopMapDescriptor(), attachment_->GetInterfaceNames(),
                      config.uplink_route.lookup_address);
   return absl::OkStatus();

@@ -48,7 +48,7 @@ absl::Status ShardFastPath::LoadProgram(const config::ShardConfig& config) {
   ASSIGN_OR_RETURN(const auto listeners, kernel_->MapListener());
   // Many drivers send redirected frames only while they have a program.
   attachment_.emplace(kernel_->object(), underlay_name, config.uplink.interface,
-                      listeners.front().uplink_index);
+                      listeners.front().uplink);
   next_hops_.emplace(kernel_->GetNextHopMapDescriptor(), attachment_->GetInterfaceNames(),
                      config.uplink.lookup_address);
   return next_hops_->Refresh();

@@ -66,7 +66,7 @@ class FrameProcessor {
     is_datagram_ = bpf::ReadUdpEndpoints(begin, end, source_, destination) &&
                    destination == listener_.endpoint;
     if (!is_datagram_) return finder.RoutePlainPacket(begin + kIpOffset, end);
-    if (frame_.GetInterfaceIndex() == listener_.uplink_index) {
+    if (listener_.uplink.Contains(frame_.GetInterfaceIndex())) {
       verdict_.outcome = Outcome::kDatagramFromUplink;
       return;
     }

@@ -194,7 +194,7 @@ SHARDNAT_BPF_FUNCTION TranslateFrame(xdp_md* context) {
                        listener_entry->Accepts(state->destination);
   KernelMemory memory;
   Translator translator(memory, *shard_entry, state->now_ns, state->verdict);
-  if (state->is_datagram && frame.GetInterfaceIndex() == listener_entry->uplink_index) {
+  if (state->is_datagram && listener_entry->uplink.Contains(frame.GetInterfaceIndex())) {
     state->verdict.outcome = Counter::kDatagramFromUplink;
   } else if (state->is_datagram && shard_entry->routers.IsForgedInbound(
                                        state->source.address, begin + kDatagramOffset, end)) {

@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "base/address_types.h"
+#include "bpf/interface_set.h"
 
 namespace shardnat::fastpath {
 
@@ -14,8 +15,8 @@ struct alignas(uint64_t) Listener {
   uint32_t slice_address_count = 0;
   uint16_t first_port = 0;
   uint16_t port_count = 0;
-  // The interface that faces only the internet, and so carries no tunnel; 0 if there is none.
-  uint32_t uplink_index = 0;
+  // The interface that faces only the internet, and so carries no tunnel. There may be none.
+  bpf::InterfaceSet uplink{};
 
   bool Accepts(Endpoint destination) const {
     return (destination.address == address ||
