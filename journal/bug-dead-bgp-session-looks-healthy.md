@@ -6,7 +6,7 @@
 
 **Cause.** A router inferred the session from the default route, which only a running BIRD removes. A shard did not look at all.
 
-**Fix.** Both look for an established TCP connection of port 179 in the kernel's socket table, and have no uplink without one. A shard then hands over. A router requires it
+**Fix.** Both look for an established TCP connection of port 179 in the kernel's socket table, and have no uplink without one. A shard then hands over, unless [all have lost theirs](bug-shared-uplink-fault.md). A router requires it
 once it has seen one, or if a BGP daemon has installed its route, so that static routes still work. Asking BIRD would tie the nodes to one daemon, and need access to its control socket.
 A hung daemon's peer closes the connection after the hold time. The kernel then completes the peer's new handshakes, so sockets that no process has accepted do not count.
 

@@ -23,4 +23,4 @@ more. With 1,500 hosts or more, probes are up to 7.5 times rarer, and the verdic
 
 **A fault of the fix.** A model tester let the shared gateway ignore 5% of its pings. Shards became impaired in turn, and slices gathered on few of
 them. Pings cannot tell that from real loss, so an uplink must now lose 10 of 32. Lighter real loss therefore moves no slice.
-Test: `UplinkMonitorTest.GatewayThatIgnoresEveryFifthPingIsHealthy`.
+Test: `UplinkMonitorTest.GatewayThatIgnoresEveryFifthPingIsHealthy`. That threshold was [not enough](bug-shared-uplink-fault.md).

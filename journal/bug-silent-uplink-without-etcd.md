@@ -7,10 +7,11 @@
 **Fix.** If the handoff has not applied within `failover.ack_timeout`, an unusable owner announces the route that it uses during a handoff, which ranks below
 the buddy's. It keeps granting the buddy's lease, so the buddy translates the established flows without a time limit.
 
-**What remains.** The buddy relays to the owner what only a worker translates, so new flows, and outbound pings and fragments, still need etcd.
+**Gaps of that fix.** The buddy relays to the owner what only a worker translates, so first packets, pings and outbound fragments were still lost. On the BGP
+fabric the exporter never lowered a generation, so both replicas had one metric and shared the traffic.
 
-A shard that is cut from a host and from all other shards still takes that host for dead. It cannot tell the difference. Declaring it unusable would stop
-the last running shard from taking over whenever a host is down, and make a pair that is cut in two swap roles without end.
+A demoted owner now exports the previous generation. An owner with a silent uplink sends what its worker has translated to the buddy (`kEgressPacket`),
+which writes it to its own uplink. Letting the buddy translate pings and fragments would not have helped new flows.
 
-**Tests.** `OutputPathTest.BuddyTranslatesForAnOwnerWithASilentUplinkWhileTheStoreIsDown`. `OutputPathTest.ShardThatIsCutFromAHostAndFromAllShardsLosesItsSlices`
-is expected to fail.
+**Tests.** `OutputPathTest.BuddyTranslatesForAnOwnerWithASilentUplinkWhileTheStoreIsDown`, `OwnerWithASilentUplinkSendsThroughItsBuddyWhileTheStoreIsDown` and
+`test_buddy_outranks_an_owner_without_an_uplink_while_etcd_is_down`.

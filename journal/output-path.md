@@ -65,6 +65,4 @@ for 16 s. One changed entry now makes it recheck all.
 
 ## Not covered
 
-- A silent uplink while etcd is down [loses new flows](bug-silent-uplink-without-etcd.md) until one of the two faults ends.
-- A shard that is cut from a host and from all other shards takes the host for dead.
 - Probes use one source port, so they miss one bad member of an ECMP group. Pings are small, so they miss an MTU fault of the uplink.

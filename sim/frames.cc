@@ -43,6 +43,8 @@ Frame ParseSliceMessage(Bytes datagram) {
     case MessageType::kLookup:
       return {header.hop_count > 0 ? FrameType::kLookup : FrameType::kOutbound,
               body.subspan(sizeof(tunnel::LookupHeader))};
+    case MessageType::kEgressPacket:
+      return {FrameType::kOutbound, body};
     case MessageType::kInboundPacket:
       return {FrameType::kInbound, body};
     case MessageType::kSliceTopic:

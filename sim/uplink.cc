@@ -25,8 +25,8 @@ struct ProbeTask {
     if (!monitor.RecordProbe(is_lost ? absl::UnavailableError("no reply") : absl::OkStatus()))
       return;
     for (const auto& worker : workers) {
-      worker->QueueInput([&worker, status = monitor.status()](Time) {
-        dynamic_cast<shard::ShardWorker&>(*worker->core()).SetUplinkStatus(status);
+      worker->QueueInput([&worker, monitor = monitor](Time) {
+        dynamic_cast<shard::ShardWorker&>(*worker->core()).HandleUplinkChange(monitor);
       });
     }
   }

@@ -66,6 +66,48 @@ TEST_P(LossyOutputTest, HostThatIsLossyFromAllShardsMovesNoSlice) {
   EXPECT_EQ(sim_.store().state()->slices.Find(kSlice)->generation, generation);
 }
 
+// The parameter is the fraction of the pings that the gateway of all shards ignores.
+class IgnoredPingsTest : public testing::TestWithParam<double> {
+ protected:
+  IgnoredPingsTest() {
+    sim_.network().ImpairMessages({{kUpstream}, {kAllShards}}, {.loss_probability = GetParam()});
+  }
+
+  Scenario sim_;
+};
+
+INSTANTIATE_TEST_SUITE_P(Fractions, IgnoredPingsTest, testing::Values(0.15, 0.25, 0.35, 0.5));
+
+TEST_P(IgnoredPingsTest, MoveNoSlice) {
+  // At this fraction the first losses are often five in a row, which looks like an outage.
+  if (GetParam() >= 0.5) sim_.RunFor(20s);
+  const store::ClusterStatePointer state = sim_.store().state();
+  sim_.RunFor(120s);
+  for (const auto& [id, record] : state->slices) {
+    EXPECT_EQ(sim_.store().state()->slices.Find(id)->generation, record.generation);
+  }
+}
+
+TEST_P(IgnoredPingsTest, DoNotHideASilentUplink) {
+  sim_.RunFor(20s);
+  const Node owner = sim_.GetOwner(kSlice);
+  sim_.CutLinks({owner}, {kUpstream});
+  EXPECT_TRUE(sim_.RunUntil([&] { return sim_.GetOwner(kSlice) != owner; }, 2500ms));
+}
+
+TEST(LossyUplinkTest, ShardIsEvacuatedAlthoughAllOthersAreLossy) {
+  Scenario sim({.shard_count = 3});
+  sim.network().ImpairMessages({{kUpstream}, {Node::Shard(1), Node::Shard(2)}},
+                               {.loss_probability = 0.35});
+  sim.RunFor(10s);
+  ASSERT_TRUE(sim.administrator().EvacuateShard(kShard).ok());
+  sim.RunFor(5s);
+  for (const auto& [id, record] : sim.store().state()->slices) {
+    EXPECT_NE(sim.GetOwner(id), kShard);
+    EXPECT_NE(sim.GetBuddy(id), kShard);
+  }
+}
+
 TEST(OutputMtuTest, HostBehindAPathWithASmallMtuIsReachedThroughAnotherShard) {
   Scenario sim({.host_count = 3});
   FlowSpec spec = sim.PlaceOnSlice({sim.GetVm(1, 0), packet::Protocol::kUdp}, kSlice);

@@ -1,8 +1,7 @@
 // Faults on the paths from a shard to the internet and to the hosts.
 
-#include <gtest/gtest-spi.h>
-
-#include "sim/scenarios/scenario.h"
+#include "packet/fragmenter.h"
+#include "sim/scenarios/raw_flow.h"
 
 namespace shardnat::sim {
 namespace {
@@ -124,13 +123,51 @@ TEST_P(OutputPathTest, BuddyTranslatesForAnOwnerWithASilentUplinkWhileTheStoreIs
   ExpectOutageOfAtMost(kMaxHandoffDelay + 250ms, MeasureOutage(15s));
 }
 
+TEST_P(OutputPathTest, OwnerWithASilentUplinkSendsThroughItsBuddyWhileTheStoreIsDown) {
+  FlowSpec spec = sim_.PlaceOnSlice({sim_.GetVm(), packet::Protocol::kUdp}, kSlice);
+  spec.inside_port = 40'000;
+  RawFlow flow(sim_, spec);
+  sim_.CutLinks({kAllShards}, {kStore});
+  CutFrom(kShard, kUpstream);
+  sim_.RunFor(2s);
+  ExpectNewFlowsSucceed();
+  const FlowSpec ping = sim_.PlaceOnSlice({sim_.GetVm(), packet::Protocol::kIcmp}, kSlice);
+  EXPECT_TRUE(sim_.ProbeFlow(sim_.ConnectFlow(ping), Side::kVm));
+  CollectRawPackets(sim_);
+  packet::SplitIntoFragments(
+      flow.BuildPacket(Side::kVm, {.payload = std::string(2000, 'x'), .dont_fragment = false}),
+      1400, [&](Bytes bytes) {
+        flow.SendPacket(Side::kVm, packet::PacketBuffer(bytes.begin(), bytes.end()));
+      });
+  EXPECT_FALSE(CollectRawPackets(sim_).empty());
+}
+
 TEST_P(OutputPathTest, ShardThatIsCutFromAHostAndFromAllShardsLosesItsSlices) {
-  if (std::get<Cut>(GetParam()) == Cut::kToShard) return;  // That cut loses no delivery.
   sim_.CutLinks({kShard}, {kAllShards});
   CutFrom(kShard, Node::Host(0));
-  // Known issue: with no relay to ask, the shard takes the host for dead.
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(MeasureOutage(5s, {Side::kServer}), 3s) << "replies are lost",
-                          "replies are lost");
+  EXPECT_LE(MeasureOutage(5s, {Side::kServer}), 3s);
+  EXPECT_NE(sim_.GetOwner(kSlice), kShard);
+}
+
+// By then the buddy allows the longest interval between two proofs of the owner's liveness.
+TEST_P(OutputPathTest, ShardThatIsCutFromAHostLongAfterAllShardsLosesItsSlices) {
+  sim_.CutLinks({kShard}, {kAllShards});
+  MeasureOutage(10s, {Side::kServer});
+  ASSERT_EQ(sim_.GetOwner(kSlice), kShard);
+  CutFrom(kShard, Node::Host(0));
+  EXPECT_LE(MeasureOutage(5s, {Side::kServer}), 3s);
+}
+
+TEST(IsolatedOwnerTest, PairThatIsCutInTwoChangesOwnersAtMostOnceForADeadHost) {
+  Scenario sim({.shard_count = 2, .host_count = 2});
+  const Flow& flow = sim.ConnectFlow(sim.PlaceOnSlice({sim.GetVm(1, 1)}, kSlice));
+  const Epoch epoch = sim.store().state()->slices.Find(kSlice)->epoch;
+  sim.CutLinks({kShard}, {kAllShards});
+  sim.cluster().CrashNode(Node::Host(0));
+  for (const Time end = sim.now() + 40s; sim.now() < end; sim.RunFor(100ms)) {
+    ASSERT_TRUE(sim.AuditFlow(flow));
+  }
+  EXPECT_LE(sim.store().state()->slices.Find(kSlice)->epoch, epoch + 1);
 }
 
 TEST_P(OutputPathTest, UplinkThatIsSilentForAllShardsMovesNoSlice) {

@@ -1,5 +1,7 @@
 // A router, or some of its links, is slow or lossy but not dead.
 
+#include <gtest/gtest-spi.h>
+
 #include <set>
 
 #include "sim/scenarios/scenario.h"
@@ -148,10 +150,13 @@ TEST(SlowRouterTest, StartingRouterHoldsRepliesUntilItHasEveryRoute) {
 }
 
 // Returns the disrupted seconds from 4 to 10 s after a delay of 2 s has ended.
-double MeasureDisruptionAfterCongestion(int bytes_per_second) {
+double MeasureDisruptionAfterCongestion(int bytes_per_second, bool checks_baseline = true) {
   SlowRouterScenario sim(MakeOptions(2, /*has_single_homed_hosts=*/true));
   sim.network().LimitRate(SelectLinks({kAllShards}), MakeBottleneck(bytes_per_second));
-  EXPECT_EQ(ToSeconds(sim.MeasureDisruption(1s)), 0);
+  const Duration baseline = sim.MeasureDisruption(1s);
+  if (checks_baseline) {
+    EXPECT_EQ(ToSeconds(baseline), 0);
+  }
   const auto rule =
       sim.network().ImpairMessages(SelectLinks({kAllShards, kAllRouters}), {.delay = 200ms});
   sim.MeasureDisruption(2s);
@@ -167,6 +172,13 @@ TEST(SlowRouterTest, OnlyRouterOfAHostRecoversFromBriefCongestion) {
 
 TEST(SlowRouterTest, OnlyRouterOfAHostRecoversOnASlowLink) {
   EXPECT_EQ(MeasureDisruptionAfterCongestion(1'500'000), 0);
+}
+
+// A known issue: on this link they do.
+TEST(SlowRouterTest, OnlyRouterOfAHostRecoversOnANearlyFullLink) {
+  const double disrupted_seconds =
+      MeasureDisruptionAfterCongestion(700'000, /*checks_baseline=*/false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(disrupted_seconds, 0), "disrupted_seconds");
 }
 
 TEST(SlowRouterTest, SlowRouterIsAvoidedWhileAnotherSliceHasNoHealthyPath) {

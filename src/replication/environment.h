@@ -9,6 +9,7 @@
 #include "base/ids.h"
 #include "base/node_core.h"
 #include "replication/settings.h"
+#include "replication/uplink_report.h"
 #include "store/cluster_state.h"
 
 namespace shardnat::replication {
@@ -21,6 +22,7 @@ struct PeerLink {
   bool is_degraded = false;  // Lossy or slow.
   bool has_version_mismatch = false;
   Incarnation incarnation = 0;  // Of the last handshake; 0 before the first.
+  UplinkReport uplink{};
 };
 
 // How well a worker could serve a slice, by its paths to the fabric, the internet and the hosts.
@@ -40,6 +42,9 @@ class Environment {
   virtual PeerLink GetPeerLink(SliceId slice, ShardId shard) = 0;
 
   virtual Health GetHealth() const = 0;
+  virtual UplinkReport GetUplinkReport() const = 0;
+  // Whether a host is silent, and no other shard is reachable that could tell whether it is dead.
+  virtual bool MayBeCutFromHost() const = 0;
 
   // The worker's latest view of the store. Replicas keep no reference to it.
   virtual const store::ClusterState& GetClusterState() const = 0;

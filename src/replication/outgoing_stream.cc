@@ -25,6 +25,20 @@ size_t GetShare(size_t total, size_t sharing_count) {
   return std::max<size_t>(1, total / sharing_count);
 }
 
+struct WorkerCondition {
+  Health GetHealthRelativeTo(const WorkerCondition& other) const {
+    return uplink.IsLossierThan(other.uplink) ? std::min(health, Health::kImpaired) : health;
+  }
+
+  Health health;
+  UplinkReport uplink;
+};
+
+bool IsWorse(const WorkerCondition& worker, const WorkerCondition& other) {
+  return worker.GetHealthRelativeTo(other) < other.GetHealthRelativeTo(worker) &&
+         !worker.uplink.MayShareBgpOutageWith(other.uplink);
+}
+
 }  // namespace
 
 OutgoingStream::OutgoingStream(Time now, Context& context, ReplicatedState& state, SliceId slice,
@@ -158,8 +172,24 @@ Protection OutgoingStream::GetProtection(Time now) const {
 }
 
 bool OutgoingStream::IsImpaired() const {
+  return context_.environment.GetPeerLink(slice_, follower_.shard).is_degraded || IsLessHealthy();
+}
+
+bool OutgoingStream::IsUnusable() const {
   return context_.environment.GetPeerLink(slice_, follower_.shard).is_degraded ||
-         health_ < context_.environment.GetHealth();
+         (health_ == Health::kUnusable && context_.environment.GetHealth() != Health::kUnusable);
+}
+
+bool OutgoingStream::IsLessHealthy() const {
+  Environment& environment = context_.environment;
+  return IsWorse({health_, environment.GetPeerLink(slice_, follower_.shard).uplink},
+                 {environment.GetHealth(), environment.GetUplinkReport()});
+}
+
+bool OutgoingStream::IsHealthier() const {
+  Environment& environment = context_.environment;
+  return IsWorse({environment.GetHealth(), environment.GetUplinkReport()},
+                 {health_, environment.GetPeerLink(slice_, follower_.shard).uplink});
 }
 
 }  // namespace shardnat::replication

@@ -55,6 +55,11 @@ class OutgoingStream {
   // Whether the follower would be a bad owner, because of its link or because its health is
   // below this worker's.
   bool IsImpaired() const;
+  // Whether the follower must not get a role even from a shard that has to leave.
+  bool IsUnusable() const;
+  // These two compare the follower with this worker. A fault that both may share does not count.
+  bool IsLessHealthy() const;
+  bool IsHealthier() const;
 
   store::ReplicaId follower() const { return follower_; }
   StreamId id() const { return id_; }

@@ -187,7 +187,7 @@ StaleLease OwnerLog::GetStaleLease() const {
 
 bool OwnerLog::CanHandOff(Time now) const {
   return GetProtection(now) == Protection::kProtected && GetQuorumProgress() &&
-         !buddy_->IsImpaired();
+         !buddy_->IsUnusable();
 }
 
 bool OwnerLog::AppendDeferredRecords(Time now) {

@@ -53,7 +53,7 @@ class OwnerLog final : public Log {
   // Must precede the submission of replace_buddy. The learner then stays until the record changes.
   void MarkLearnerProposed() { is_learner_proposed_ = true; }
 
-  // Whether the buddy is synchronized and would be a good owner.
+  // Whether the buddy is synchronized and could serve the slice.
   bool CanHandOff(Time now) const;
   // Appends the state's deferred records as fast as they are committed. Returns whether none
   // remains.

@@ -16,6 +16,8 @@ constexpr int kProofsPerTimeout = 3;
 // For how long one replica must be worse than the other before it loses its role. Shards notice the
 // start and the end of an outage that they share at different times.
 constexpr Duration kImpairmentTimeout = 300ms;
+// For how long a shard that must leave looks for a successor that is as healthy as the owner.
+constexpr Duration kHealthySuccessorTimeout = 1s;
 
 bool IsFailure(Protection protection) {
   return protection != Protection::kProtected && protection != Protection::kBuddySynchronizing;
@@ -89,8 +91,10 @@ bool Reconfigurer::IsBuddyLinkUp() const {
 
 bool Reconfigurer::ShouldYieldToBuddy(Time now) {
   const OutgoingStream* buddy = log_.buddy();
-  const bool is_unhealthy = buddy != nullptr && buddy->acked_generation() &&
-                            context_.environment.GetHealth() < buddy->health();
+  // A buddy that is leaving would hand the slice back to an owner that is only impaired.
+  const bool is_unhealthy = buddy != nullptr && buddy->acked_generation() && buddy->IsHealthier() &&
+                            (buddy_eligibility_ >= own_eligibility_ ||
+                             context_.environment.GetHealth() == Health::kUnusable);
   unhealthy_since_ = is_unhealthy ? std::min(unhealthy_since_, now) : kNever;
   // The buddy's health must be recent, because it may have failed in the same way since.
   return is_unhealthy && buddy->last_ack_time() >= unhealthy_since_ + kImpairmentTimeout &&
@@ -133,12 +137,12 @@ Reconfigurer::Reason Reconfigurer::AssessBuddy(Time now) {
   }
   const bool is_impaired = log_.buddy()->IsImpaired();
   // A shard that was unhealthy only under load recovers before it is replaced as the buddy.
-  if (impaired_since_ == kNever && log_.buddy()->health() < context_.environment.GetHealth()) {
+  if (impaired_since_ == kNever && log_.buddy()->IsLessHealthy()) {
     history_.RecordFailure(now, log_.buddy()->follower().shard);
   }
-  impaired_since_ = is_impaired || log_.buddy()->health() == Health::kUnusable
-                        ? std::min(impaired_since_, now)
-                        : kNever;
+  const bool are_both_unusable =
+      std::max(log_.buddy()->health(), context_.environment.GetHealth()) == Health::kUnusable;
+  impaired_since_ = is_impaired || are_both_unusable ? std::min(impaired_since_, now) : kNever;
   if (buddy_eligibility_ != Eligibility::kFull) return Reason::kLeaving;
   // If one buddy after another is impaired, the cause is congestion, to which a snapshot adds.
   if (now < last_impaired_replacement_time_ + context_.settings.hold_down) return Reason::kNone;
@@ -163,10 +167,12 @@ BuddySelector::Requirement Reconfigurer::GetRequirement(Reason reason) const {
 void Reconfigurer::DriveLearner(Time now, Reason reason,
                                 std::optional<store::ReplicaId> preferred_buddy) {
   const OutgoingStream& learner = *log_.learner();
-  const bool has_failed =
-      IsFailure(learner.GetProtection(now)) ||
-      (reason != Reason::kFailed && learner.IsImpaired()) ||
-      (reason == Reason::kBothUnusable && learner.health() == Health::kUnusable);
+  const bool accepts_impaired =
+      reason == Reason::kLeaving && search_start_ <= now - kHealthySuccessorTimeout;
+  const bool is_rejected = learner.IsUnusable() || (learner.IsImpaired() && !accepts_impaired);
+  const bool has_failed = IsFailure(learner.GetProtection(now)) ||
+                          (reason != Reason::kFailed && is_rejected) ||
+                          (reason == Reason::kBothUnusable && !learner.IsHealthier());
   const bool is_needed = reason != Reason::kNone || preferred_buddy == learner.follower();
   if (!has_failed && is_needed) {
     if (!log_.CanProposeLearner()) return;
@@ -207,8 +213,11 @@ void Reconfigurer::SubmitHandoff(Time now) {
 // The buddy cannot tell an owner that is cut from every shard from a dead one, except by the store.
 // The first rewrite precedes the buddy's swap, whose condition it falsifies.
 Time Reconfigurer::ProveLivenessInStore(Time now) {
+  // The buddy may reach a host that is silent here. An owner that no buddy has acked has itself
+  // taken over, and keeps the slice, because a dead host is silent for both replicas.
   if (log_.buddy() == nullptr || IsBuddyLinkUp() ||
-      context_.environment.GetHealth() == Health::kUnusable) {
+      context_.environment.GetHealth() == Health::kUnusable ||
+      (context_.environment.MayBeCutFromHost() && log_.buddy()->acked_generation())) {
     liveness_proof_time_ = kNever;
     return kNever;
   }
@@ -235,10 +244,12 @@ bool Reconfigurer::ShouldHandOff(Time now, std::optional<store::ReplicaId> failb
   const bool is_failback = failback_target && failback_target == records_.record().buddy;
   const bool is_leaving = must_leave_ && buddy_eligibility_ > own_eligibility_;
   if (!is_failback && !is_leaving) return false;
+  const bool accepts_impaired = is_leaving && impaired_since_ <= now - kHealthySuccessorTimeout;
   // With an older view of the operator's intents than the previous owner's, it would hand back.
   const store::SliceRecord* watched =
       context_.environment.GetClusterState().slices.Find(records_.record().id);
-  return watched != nullptr && watched->epoch == records_.record().epoch && log_.CanHandOff(now);
+  return watched != nullptr && watched->epoch == records_.record().epoch && log_.CanHandOff(now) &&
+         (accepts_impaired || !log_.buddy()->IsImpaired());
 }
 
 }  // namespace shardnat::replication

@@ -113,13 +113,15 @@ absl::Status ShardServer::StartWorkers() {
   etcd_->StartQuotaProbes();
   const auto handle_result = [this, monitor = shard::UplinkMonitor(),
                               bgp_session = BgpSessionCheck()](absl::Status result) mutable {
+    absl::Status session_status;
     // On the BGP fabric no router probes the shard, and no packet arrives without these two.
     if (slice_exporter_) {
-      absl::Status fabric_status = bgp_session.CheckSession(os::ReadClock());
-      fabric_status.Update(GetProgramStatus());
-      if (!fabric_status.ok() && shard::UplinkMonitor::IsUsable(result)) result = fabric_status;
+      session_status = bgp_session.CheckSession(os::ReadClock());
+      const absl::Status program_status = GetProgramStatus();
+      if (!program_status.ok() && shard::UplinkMonitor::IsUsable(result)) result = program_status;
     }
-    if (monitor.RecordProbe(result)) HandleUplinkChange(monitor.status());
+    const absl::Status previous_status = monitor.status();
+    if (monitor.RecordProbe(result, session_status)) HandleUplinkChange(monitor, previous_status);
   };
   ASSIGN_OR_RETURN(uplink_prober_,
                    StartUplinkProber(config.uplink, shard::UplinkMonitor::kProbeInterval,
@@ -127,13 +129,17 @@ absl::Status ShardServer::StartWorkers() {
   return absl::OkStatus();
 }
 
-void ShardServer::HandleUplinkChange(const absl::Status& status) {
-  GetEventSink().ReportEvent(
-      status.ok() ? Event{Event::Severity::kInfo, "uplink_up", "the uplink works again"}
-                  : Event{Event::Severity::kWarning, "uplink_down", std::string(status.message())});
+void ShardServer::HandleUplinkChange(const shard::UplinkMonitor& monitor,
+                                     const absl::Status& previous_status) {
+  if (const absl::Status status = monitor.status(); status != previous_status) {
+    GetEventSink().ReportEvent(
+        status.ok()
+            ? Event{Event::Severity::kInfo, "uplink_up", "the uplink works again"}
+            : Event{Event::Severity::kWarning, "uplink_down", std::string(status.message())});
+  }
   for (int index = 0; index < GetWorkerCount(); ++index) {
     GetWorker(index).GetMailbox().PostWithoutLimit(
-        [this, index, status](Time) { GetCore(index).SetUplinkStatus(status); });
+        [this, index, monitor](Time) { GetCore(index).HandleUplinkChange(monitor); });
   }
 }
 

@@ -49,7 +49,7 @@ class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardCon
   absl::StatusOr<config::NodeSettings> ApplyConfig(const config::Source& source) override;
   // With a null `new_config`, does nothing unless the machine's addresses have changed.
   absl::Status ReloadWorkers(const shard::ShardConfig* new_config);
-  void HandleUplinkChange(const absl::Status& status);
+  void HandleUplinkChange(const shard::UplinkMonitor& monitor, const absl::Status& previous_status);
   void RunMaintenance() override;
   bool ContinueShutdown(Duration shutdown_duration) override;
   // Returns true once other shards have every session.

@@ -71,9 +71,14 @@ void SliceExporter::SetAnnouncements(int worker_index,
   auto previous =
       std::exchange(workers_.at(worker_index), {.first_slice = first_slice}).announcements;
   for (wire::Announcement announcement : announcements) {
-    // The metric has no room for the epoch, and a buddy starts each epoch with generation 0.
+    // The metric has no room for the epoch, and a buddy starts each epoch with generation 0. An
+    // owner announces generation 0 within its epoch to rank below its buddy.
+    const wire::Announcement& last = previous[announcement.slice];
+    const bool is_demoted = last.role == wire::RouteRole::kOwner &&
+                            announcement.epoch == last.epoch &&
+                            announcement.generation < last.generation;
     announcement.generation =
-        std::max(announcement.generation, previous[announcement.slice].generation);
+        std::max(announcement.generation, last.generation - (is_demoted ? 1 : 0));
     workers_[worker_index].announcements[announcement.slice] = announcement;
   }
   if (ComputeMetrics() != previous_metrics) export_time_ = kNever;

@@ -32,7 +32,7 @@ DataPath::DataPath(const ShardConfig& config, Incarnation incarnation, int worke
       native_path_(tables_, worker_index),
       hosts_(tables_, worker_index, vms_, vm_writer_, batch_, events),
       output_(config, incarnation, vms_, announcer, uplink_, hosts_, batch_, drops_),
-      input_(config, filter_, vms_, maps, hosts_, drops_) {
+      input_(config, filter_, vms_, maps, hosts_, output_, drops_) {
   Reload();
 }
 
@@ -150,8 +150,7 @@ Time DataPath::Poll(Time now, InputState input_state, Time oldest_held_arrival) 
 replication::Health DataPath::GetOutputHealth() const {
   using replication::Health;
   if (!UplinkMonitor::IsUsable(uplink_status_)) return Health::kUnusable;
-  return !uplink_status_.ok() || hosts_.monitor().AreMostHostsRelayed(now_) ? Health::kImpaired
-                                                                            : Health::kHealthy;
+  return hosts_.monitor().AreMostHostsRelayed(now_) ? Health::kImpaired : Health::kHealthy;
 }
 
 void DataPath::AddToStatus(ShardStatus& status) const {

@@ -50,6 +50,7 @@ class HostMonitor {
   void Poll(Time now);
 
   size_t relayed_count() const { return relayed_count_; }
+  size_t dead_count() const { return dead_count_; }
   // Of the hosts that answer on some path, so a dead host counts against no shard.
   bool AreMostHostsRelayed(Time now) const;
   // Ordered by endpoint. It omits a dead host without a recent probe, which may have returned.

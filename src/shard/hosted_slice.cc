@@ -53,7 +53,20 @@ void HostedSlice::ReportRefusal(const packet::FlowKey& flow) {
 }
 
 void HostedSlice::SendEgress(Bytes packet, tunnel::TransitHistory history) {
-  context_.data_path.output().SendEgress(context_.now, packet, history);
+  constexpr uint8_t kSilentFlag = replication::UplinkReport::kSilentFlag;
+  PacketOutput& output = context_.data_path.output();
+  // Without the store, an owner cannot leave its slice.
+  if (const store::SliceRecord& record = replica_.GetRecord();
+      context_.uplink_report.HasFlag(kSilentFlag) && record.buddy) {
+    const replication::PeerLink link = context_.GetPeerLink(record.id, record.buddy->shard);
+    // A buddy that runs 0.5.0 reports no probes, and would drop the packet.
+    if (link.is_up && link.uplink.probe_count > 0 && !link.uplink.HasFlag(kSilentFlag)) {
+      const store::ShardRegistration& buddy =
+          *context_.peers.FindRegistration(*context_.cluster_state, record.buddy->shard);
+      return output.RelayEgress(context_.now, buddy, record.id, packet, history);
+    }
+  }
+  output.SendEgress(context_.now, packet, history);
 }
 
 void HostedSlice::SendDelivery(VmId vm, TenantId tenant, Bytes packet,

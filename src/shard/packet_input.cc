@@ -106,6 +106,11 @@ std::optional<SliceInput> PacketInput::DecodeSliceMessage(Time arrival_time, Byt
     vms_.AdoptLocation(*notice);
     return std::nullopt;
   }
+  if (header->message_type == MessageType::kEgressPacket) {
+    if (IsTruncated(message)) return Drop(ShardDrop::kMalformedDatagram);
+    output_.SendEgress(arrival_time, message, history);
+    return std::nullopt;
+  }
   if (header->message_type == MessageType::kLookup) return DecodeLookup(*header, history, message);
   if (header->message_type == MessageType::kInboundPacket) {
     return DecodeInbound(header->hop.slice, history, message);

@@ -12,8 +12,14 @@ class PacketInput {
  public:
   // The references must outlive the object.
   PacketInput(const ShardConfig& config, const DestinationFilter& filter, VmDirectory& vms,
-              MapSource& maps, HostOutput& hosts, Counters<ShardDrop>& drops)
-      : config_(config), filter_(filter), vms_(vms), maps_(maps), hosts_(hosts), drops_(drops) {}
+              MapSource& maps, HostOutput& hosts, PacketOutput& output, Counters<ShardDrop>& drops)
+      : config_(config),
+        filter_(filter),
+        vms_(vms),
+        maps_(maps),
+        hosts_(hosts),
+        output_(output),
+        drops_(drops) {}
 
   // `datagram` is untrusted, and has arrived at this machine at `arrival_time`. The result points
   // into it or into this object, and is valid until the next call.
@@ -44,6 +50,7 @@ class PacketInput {
   VmDirectory& vms_;
   MapSource& maps_;
   HostOutput& hosts_;
+  PacketOutput& output_;
   Counters<ShardDrop>& drops_;
   tunnel::AttachmentMessage announcement_;
   // By SliceMessageHeader::sender. Forgetting one would make its captured datagrams valid again.

@@ -31,6 +31,17 @@ void PacketOutput::SendEgress(Time now, Bytes packet, tunnel::TransitHistory his
   if (!DropIfExpired(now, history)) uplink_.WritePacket(packet);
 }
 
+void PacketOutput::RelayEgress(Time now, const store::ShardRegistration& shard, SliceId slice,
+                               Bytes packet, tunnel::TransitHistory history) {
+  if (DropIfExpired(now, history)) return;
+  const Endpoint worker = GetWorkerEndpoint(
+      shard.endpoint, GetWorkerIndex(slice, shard.worker_count), SocketIndex::kPrimary);
+  SendSliceMessage(
+      now, worker,
+      {.hop = MakeHopHeader(now, slice, history), .message_type = MessageType::kEgressPacket}, {},
+      packet);
+}
+
 void PacketOutput::SendDelivery(Time now, const Delivery& delivery, Bytes packet) {
   if (DropIfExpired(now, delivery.history)) return;
   const fastpath::VmLocation vm = vms_.Locate(delivery.vm);

@@ -7,6 +7,7 @@
 #include "shard/hosted_slice.h"
 #include "shard/store_repairer.h"
 #include "shard/tenant_exchange.h"
+#include "shard/uplink_monitor.h"
 #include "shard/worker_context.h"
 
 namespace shardnat::shard {
@@ -29,8 +30,11 @@ class ShardWorker final : public NodeCore, private wire::LinkHandler, private Da
   void HandleStoreResult(Time now, store::RequestId id, const store::TransactionResult& result);
   // Applies the routers, keys, blocked destinations and idle timeouts of a valid `config`.
   void Reload(const ShardConfig& config);
-  // Takes each new status of the shard's UplinkMonitor.
-  void SetUplinkStatus(const absl::Status& status) { context_.data_path.SetUplinkStatus(status); }
+  // Takes the shard's `monitor` after each change.
+  void HandleUplinkChange(const UplinkMonitor& monitor) {
+    context_.data_path.SetUplinkStatus(monitor.status());
+    context_.uplink_report = monitor.GetReport();
+  }
 
   Time Poll(Time now, InputState input_state) override;
 

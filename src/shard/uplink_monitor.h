@@ -1,8 +1,10 @@
 #pragma once
 
+#include <bitset>
+
 #include "absl/status/status.h"
 #include "base/time.h"
-#include "shard/loss_detector.h"
+#include "replication/uplink_report.h"
 
 namespace shardnat::shard {
 
@@ -15,35 +17,35 @@ class UplinkMonitor {
   // slice.
   static constexpr Duration kProbeInterval = 100ms;
 
-  // `result` is OK if the probe was answered. Returns whether status() has changed.
-  bool RecordProbe(const absl::Status& result) {
-    const absl::Status previous_status = status();
-    losses_.RecordProbe(!result.ok());
-    contrary_count_ = result.code() == status_.code() ? 0 : contrary_count_ + 1;
-    if (contrary_count_ == 0 || contrary_count_ == kThreshold) {
-      contrary_count_ = 0;
-      status_ = result;
-    }
-    return status() != previous_status;
-  }
-  absl::Status status() const {
-    return status_.ok() && losses_.IsLossy()
-               ? absl::DataLossError("the uplink loses or delays ICMP echo requests")
-               : status_;
-  }
+  // `result` is OK if the probe was answered, and kDataLoss if only some gateways answered it.
+  // `bgp_session` is OK unless a required session is missing. Returns whether status() or
+  // GetReport() has changed.
+  bool RecordProbe(const absl::Status& result, const absl::Status& bgp_session = absl::OkStatus());
+  absl::Status status() const;
+  replication::UplinkReport GetReport() const;
   // Whether an uplink with this status() carries packets, although it may lose some.
   static bool IsUsable(const absl::Status& status) {
     return status.ok() || absl::IsDataLoss(status);
   }
 
  private:
-  static constexpr int kThreshold = 5;
-  // Of 32 probes. A gateway may ignore some pings to itself while it forwards every packet.
-  static constexpr int kMinLossCount = 10;
+  static constexpr int kHistorySize = 128;
+  using History = std::bitset<kHistorySize>;  // Bit 0 is for the last probe.
 
-  LossDetector losses_{kMinLossCount};
-  absl::Status status_;
-  int contrary_count_ = 0;  // Consecutive results that contradict `status_`.
+  void UpdateSilence(const absl::Status& result);
+  void UpdateLoss(const absl::Status& result);
+
+  // Each is OK without its fault.
+  absl::Status silence_;
+  absl::Status bgp_session_;
+  absl::Status loss_;
+
+  int probe_count_ = 0;  // At most kHistorySize.
+  History losses_;
+  History recoveries_;  // The answers that followed an unanswered probe.
+  int consecutive_failure_count_ = 0;
+  int missing_answer_count_ = 0;    // Until `silence_` ends.
+  int bgp_change_probe_count_ = 0;  // Until the session's last change is no longer recent.
 };
 
 }  // namespace shardnat::shard

@@ -21,5 +21,42 @@ TEST(UplinkMonitorTest, UplinkThatLosesEveryThirdPingIsLossy) {
   EXPECT_EQ(GetStatusAfterLosingEveryNthProbe(3).code(), absl::StatusCode::kDataLoss);
 }
 
+TEST(UplinkMonitorTest, LossCountsOnlyAgainstAnUplinkThatIsKnownToBeBetter) {
+  const auto make_report = [](int probe_count, int loss_period) {
+    UplinkMonitor monitor;
+    for (int index = 1; index <= probe_count; ++index) {
+      monitor.RecordProbe(index % loss_period == 0 ? absl::UnavailableError("lost")
+                                                   : absl::OkStatus());
+    }
+    return monitor.GetReport();
+  };
+  const replication::UplinkReport lossy = make_report(300, 3);
+  EXPECT_TRUE(lossy.IsLossierThan(make_report(300, 20)));
+  EXPECT_FALSE(lossy.IsLossierThan(make_report(300, 5)));
+  EXPECT_FALSE(lossy.IsLossierThan(make_report(10, 20)));
+  EXPECT_FALSE(lossy.IsLossierThan({}));
+}
+
+TEST(UplinkMonitorTest, MissingBgpSessionCountsOnlyOnceBothSessionsAreStable) {
+  UplinkMonitor first;
+  UplinkMonitor second;
+  const auto is_shared_after = [&](int probe_count, const absl::Status& first_session,
+                                   const absl::Status& second_session) {
+    for (int index = 0; index < probe_count; ++index) {
+      first.RecordProbe(absl::OkStatus(), first_session);
+      second.RecordProbe(absl::OkStatus(), second_session);
+    }
+    return first.GetReport().MayShareBgpOutageWith(second.GetReport());
+  };
+  const absl::Status up;
+  const absl::Status down = absl::FailedPreconditionError("no session");
+  EXPECT_FALSE(is_shared_after(1, down, up));  // The first shard has started without one.
+  EXPECT_FALSE(is_shared_after(200, up, up));
+  EXPECT_TRUE(is_shared_after(30, down, up));
+  EXPECT_FALSE(is_shared_after(200, down, down));
+  EXPECT_TRUE(is_shared_after(90, down, up));
+  EXPECT_FALSE(is_shared_after(20, down, up));
+}
+
 }  // namespace
 }  // namespace shardnat::shard

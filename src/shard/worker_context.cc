@@ -1,5 +1,7 @@
 #include "shard/worker_context.h"
 
+#include "wire/records.h"
+
 namespace shardnat::shard {
 
 static_assert(replication::kMaxMessageSize <= wire::GetMaxBodySize(wire::kMinUnderlayMtu));
@@ -34,7 +36,10 @@ WorkerContext::WorkerContext(const ShardConfig& shard_config, Incarnation incarn
 }
 
 wire::Link* WorkerContext::UsePeerLink(SliceId slice, ShardId shard) {
-  return shard == config.id ? nullptr : peers.UseLink(now, *cluster_state, shard, slice);
+  wire::Link* link =
+      shard == config.id ? nullptr : peers.UseLink(now, *cluster_state, shard, slice);
+  if (link != nullptr) link->PublishState(wire::EncodeRecord(uplink_report));
+  return link;
 }
 
 void WorkerContext::SendToPeer(SliceId slice, ShardId shard, Bytes message) {
@@ -50,7 +55,9 @@ replication::PeerLink WorkerContext::GetPeerLink(SliceId slice, ShardId shard) {
           .is_degraded = link->IsDegraded(),
           .has_version_mismatch =
               !link->IsUp() && link->GetStatus().state == wire::LinkState::kVersionMismatch,
-          .incarnation = link->GetPeerIncarnation()};
+          .incarnation = link->GetPeerIncarnation(),
+          .uplink = wire::DecodeRecord<replication::UplinkReport>(link->GetPeerState())
+                        .value_or(replication::UplinkReport())};
 }
 
 replication::Health WorkerContext::GetHealth() const {

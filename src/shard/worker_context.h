@@ -39,6 +39,8 @@ struct WorkerContext final : replication::Environment {
   void SendToPeer(SliceId slice, ShardId shard, Bytes message) override;
   replication::PeerLink GetPeerLink(SliceId slice, ShardId shard) override;
   replication::Health GetHealth() const override;
+  replication::UplinkReport GetUplinkReport() const override { return uplink_report; }
+  bool MayBeCutFromHost() const override { return data_path.HasDeadHost() && !peers.IsAnyLinkUp(); }
   const store::ClusterState& GetClusterState() const override { return *cluster_state; }
 
   // Returns null if `shard` is this shard or is not registered.
@@ -48,6 +50,7 @@ struct WorkerContext final : replication::Environment {
   nat::FlowEventSink* const flow_events;
   const RefusalObserver observe_refusal;
   Time now{};  // Of the driver's current call.
+  replication::UplinkReport uplink_report;
   store::ClusterStatePointer cluster_state = std::make_shared<store::ClusterState>();
 
   wire::LinkSet links;

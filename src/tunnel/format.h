@@ -123,6 +123,8 @@ enum class MessageType : uint8_t {
   // A SliceId, in a kShardMessage. Both replicas of that slice have the announced attachment, or
   // the slice has no session of the VM.
   kAnnouncementAck,
+  // In a kSliceMessage. A translated packet, which the buddy sends for an owner without an uplink.
+  kEgressPacket,
 };
 
 // During a rotation, the receiver of a slice message may lack either the sender's oldest key or its

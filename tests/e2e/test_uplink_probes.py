@@ -1,13 +1,15 @@
 """Routes, addresses and BGP sessions whose failure a node must notice."""
 
 import contextlib
+import json
 import os
 import signal
 from pathlib import Path
 
 import pytest
 
-from harness.cluster import XDP_OPTIONS, run_command
+from harness.cluster import SERVER_ADDRESS, XDP_OPTIONS, run_command
+from harness.traffic import find_slice
 from harness.waiting import wait_until
 
 SHARD = "shard-0"
@@ -126,3 +128,59 @@ def test_shard_without_a_bgp_session_hands_over(start_cluster, start_traffic):
     cluster.wait_until_healthy(without=[SHARD])
     traffic.open_flows(48)
     traffic.audit_flows()
+
+
+@pytest.mark.skipif(bool(XDP_OPTIONS), reason="the BGP fabric requires XDP")
+def test_hang_of_the_border_routers_daemon_moves_no_slice(start_cluster):
+    cluster = start_cluster(shards=4, hosts=1, tenants=1, fabric="bgp")
+    shards = [f"shard-{index}" for index in range(4)]
+
+    def get_epochs():
+        return [row["epoch"] for row in cluster.wait_until_healthy()["slices"]]
+
+    epochs = get_epochs()
+    pid = find_bird_pid(cluster, BORDER)
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        for shard in shards:
+            wait_for_uplink_problem(cluster, shard, "no BGP session")
+    finally:
+        os.kill(pid, signal.SIGCONT)
+    for shard in shards:
+        wait_for_uplink(cluster, shard)
+    assert get_epochs() == epochs
+
+
+def drop_pings(cluster, shard, period):
+    """The border router ignores one in `period` of the shard's echo requests."""
+    match = f"ip saddr {cluster.describe_node(shard)['address']} icmp type echo-request"
+    cluster.run_in("border-0", "nft", f"""add table ip fault
+        add chain ip fault input {{ type filter hook input priority 0; }}
+        add rule ip fault input {match} numgen inc mod {period} 0 drop""")
+    wait_until(lambda: cluster.get_node_status(shard).get("uplink_problem"),
+               f"{shard} reports its uplink")
+
+
+def test_shard_is_evacuated_to_shards_that_lose_pings(start_cluster):
+    cluster = start_cluster(shards=3, hosts=1, tenants=1)
+    for shard in ("shard-1", "shard-2"):
+        drop_pings(cluster, shard, period=3)
+    cluster.run("shard", "evacuate", "shard-0", "--wait", "--timeout=5s")
+
+
+@pytest.mark.skipif(bool(XDP_OPTIONS), reason="the BGP fabric requires XDP")
+def test_buddy_outranks_an_owner_without_an_uplink_while_etcd_is_down(start_cluster, start_traffic):
+    cluster = start_cluster(fabric="bgp", shards=2, hosts=1, tenants=1)
+    marker, = start_traffic(cluster).open_flows(1, vms=["vm-1-0"], server_address=SERVER_ADDRESS)
+    row = find_slice(cluster.wait_until_healthy(), marker)
+
+    def get_metric(shard):
+        output = cluster.run_in(shard, "ip", "-json", "route", "show", "table", 74, row["prefix"])
+        return min(route["metric"] for route in json.loads(output.stdout))
+
+    cluster.crash_node("etcd-0")
+    drop_pings(cluster, row["owner"], period=1)
+    wait_until(lambda: get_metric(row["owner"]) > get_metric(row["buddy"]),
+               "the owner has lowered its preference")
+    # A new flow, whose packets are fragmented.
+    cluster.run_in("vm-1-0", "ping", "-nc1", "-W3", "-s2000", SERVER_ADDRESS)

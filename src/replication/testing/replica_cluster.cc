@@ -47,6 +47,8 @@ class ReplicaCluster::Process final : public Environment, public store::StoreCli
   }
 
   Health GetHealth() const override { return faults_.health; }
+  UplinkReport GetUplinkReport() const override { return {}; }
+  bool MayBeCutFromHost() const override { return false; }
   const store::ClusterState& GetClusterState() const override { return *cluster_state_; }
   void ReportEvent(Event /*event*/) override {}
 
