@@ -12,13 +12,15 @@ In `shard-overload.toml`, established TCP flows stalled for over 15 s, and busy 
 **Fix.** A worker that has not drained its input for 100 ms is *saturated*. It sends no path probes, so each host keeps its path, and it records an
 outage. That delays expiry, and a reachability query does not count if an outage followed the previous one.
 
-| `shard-overload.toml`, 14 cores, one run each | Valid | Broken flows | Lost mappings | Longest stall of a probe |
+| `shard-overload.toml`, 14 cores | Valid | Broken flows | Lost mappings | Longest stall of a probe |
 |---|---|---|---|---|
 | 0.5.0 | No, probes 25 ms late | 69 | 7,995 | 3,363 ms |
 | Before | Yes | 102 | 18,921 | 4,900 ms |
 | After | No, a probe 20.3 ms late | 0 | 0 | 20 ms |
+| After | Yes | 0 | 0 | 20 ms |
 
-The last run still lost 123,000 packets of admitted flows, against 404,000. Each of the report's examples is a SYN-ACK.
+Both runs after the fix still lost 123,000 packets of admitted flows, against 404,000. Each example in the first one's report is a SYN-ACK.
+With two shards left, first packets were lost for 14 to 15 s after the burst.
 
 | Other signals | Why not |
 |---|---|

@@ -40,3 +40,6 @@ Relayed replies were the other suspect. They have their own bucket, and the old 
 - A worker reports no progress in its first second, or beyond a packet that it holds, so the token buckets apply then.
 - Without XDP the reported progress omits the socket's queue, so a slice with missing sessions is hardly limited.
 - Replicated sessions compete equally with owned ones, and a worker cannot use another worker's free entries.
+
+`FastPathCapacityTest.FirstPacketThatAwaitsABuddyLimitsNoOtherSession` pins the first limit. A worker could also publish how far it has read
+its queue, for the fast path to use here. That was not built.

@@ -102,6 +102,23 @@ On 32 cores, `million-session-cap` passed. `router-overload` lost nothing and fa
 **`large-pair` with four workers broke 4,102 flows** in a valid run, and `worker_rate_limit` dropped 2.6M packets. Its sessions exceeded
 [the fast path's capacity](fast-path-capacity.md). The other `peak-*` workloads have not run.
 
+## Reruns of the earlier failures
+
+These followed the fixes of [the generator](bug-generator-sustains-its-overload.md) and of [saturated workers](bug-saturated-worker-breaks-flows.md), except for the first row.
+Each ran once, at the strict tier. Apart from the first, they shared the machine with compilers and other clusters.
+
+| Workload | Cores | Valid | Result |
+|---|---|---|---|
+| `peak-two-crashes` | 32 | Yes | Passed, with no refusal or loss. A model tester had seen 959 failed connects on 0.5.0 |
+| `peak-machine-losses`, its first 16 crashes | 32 | No | No collapse, failed bound or lost packet of a live flow. 66,000 packets were refused, for at most 3.7 s after a crash |
+| `large-pair --threads 6`, four workers | 14 | No | The generators lagged by up to 6 s, but no bound failed |
+| `large-pair`, two workers | 32 | No | No flow broke. Full worker queues lost 31,000 packets after the faults, and 91 flows recovered late. 8,000 flows/s for each worker exceed the sizing rule |
+| `large-pair` at 1/8 load, with a fast path of 131,072 sessions and 12,500 packets/s to a worker | 7 | Yes | No flow broke, but [`worker_rate_limit`](fast-path-capacity.md#limits) dropped 42,000 packets around the faults: 1 lost mapping, 59 late recoveries |
+| `router-overload` | 14 | No | No loss. It does not overload the router |
+| `session-caps`, `port-exhaustion`, `slow-router` | 7 | Yes | Passed |
+| `crashes`, `partitions`, `rolling-replacement`, `port-overflow` | 7 | No | No bound failed |
+| `port-overflow-one-vm`, twice | 7 | No, yes | The first failed the bound on first packets after its crash, at a load average near 150. The second passed, as did 0.5.0 beside it |
+
 ## Faults
 
 | Fault | Injection | Reason |
