@@ -2,6 +2,7 @@
 
 #include <bitset>
 
+#include "packet/options.h"
 #include "packet/sequence_numbers.h"
 
 namespace shardnat::host {
@@ -32,6 +33,24 @@ enum SerializedFlag : uint8_t {
   kHasRemoteSentSinceReset,
 };
 
+uint32_t ReadSackEnd(const packet::PacketView& packet) {
+  constexpr uint8_t kSackOption = 5;
+  constexpr size_t kFirstEndOffset = 6;
+  constexpr size_t kBlockSize = 8;
+  const Bytes header = packet.GetTransportBytes();
+  const Bytes options =
+      header.first(tcp::GetHeaderSize(header.data())).subspan(tcp::kMinHeaderSize);
+  uint32_t sack_end = packet.GetTcpAck();
+  packet::VisitOptions(options, [&](uint8_t type, size_t option_offset, size_t size) {
+    if (type != kSackOption) return;
+    for (size_t offset = kFirstEndOffset; offset + sizeof(uint32_t) <= size; offset += kBlockSize) {
+      const uint32_t block_end = Load32(&options[option_offset + offset]);
+      if (IsAfter(block_end, sack_end)) sack_end = block_end;
+    }
+  });
+  return sack_end;
+}
+
 }  // namespace
 
 Segment ReadSegment(Time now, const packet::PacketView& packet, packet::Direction direction) {
@@ -39,6 +58,7 @@ Segment ReadSegment(Time now, const packet::PacketView& packet, packet::Directio
           .sequence = packet.GetTcpSequence(),
           .sequence_end = packet.GetTcpSequenceEnd(),
           .ack = packet.GetTcpAck(),
+          .sack_end = ReadSackEnd(packet),
           .flags = packet.GetTransportBytes()[tcp::kFlagsOffset],
           .direction = direction};
 }
@@ -75,10 +95,10 @@ void Connection::TrackOutbound(const Segment& segment) {
   const bool may_have_crossed =
       IsInRange(delivered_end_, ack, ack + (may_be_rejection ? 0 : kLargeGap));
   if (handshake_state_ != ConnectionState::kOpen || !may_have_crossed) {
-    delivered_end_ = ack;
+    delivered_end_ = segment.sack_end;
     is_reset_by_remote_ = false;
   }
-  if (delivered_end_ == ack) has_gap_ = false;
+  has_gap_ = delivered_end_ != ack && (has_gap_ || segment.sack_end != ack);
   has_vm_sent_since_reset_ |= segment.time_us - inbound_reset_time_us_ >= kMaxCrossingDelayUs;
   RevertIgnoredReset();
   handshake_state_ = ConnectionState::kOpen;
@@ -116,7 +136,7 @@ void Connection::TrackInbound(const Segment& segment) {
     is_reset_by_remote_ = true;
     has_vm_sent_since_reset_ = has_remote_sent_since_reset_ = false;
     inbound_reset_time_us_ = segment.time_us;
-    delivered_end_ = segment.sequence;
+    if (!IsAtInboundFin(segment)) delivered_end_ = segment.sequence;
     return;
   }
   if (!segment.HasFlag(tcp::kAck)) return;
@@ -147,12 +167,17 @@ void Connection::TrackInbound(const Segment& segment) {
 }
 
 // An endpoint accepts only a RST at exactly its next expected sequence number (RFC 5961). If it has
-// missed or not yet acknowledged the delivered data, its next ACK overrules this result.
+// missed or not yet acknowledged the delivered data, its next ACK overrules this result. Linux also
+// accepts one at the end of its last SACK block, or at a FIN that it has received.
 bool Connection::IsAcceptedByVm(const Segment& reset) const {
   if (handshake_state_ == ConnectionState::kOpening) {
     return reset.HasFlag(tcp::kAck) && reset.ack == sent_end_;
   }
-  return reset.sequence == delivered_end_ || reset.sequence == vm_ack_;
+  return reset.sequence == delivered_end_ || reset.sequence == vm_ack_ || IsAtInboundFin(reset);
+}
+
+bool Connection::IsAtInboundFin(const Segment& reset) const {
+  return !has_gap_ && inbound_fin_end_ == delivered_end_ && reset.sequence + 1 == delivered_end_;
 }
 
 bool Connection::IsClosed() const {

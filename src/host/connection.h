@@ -16,6 +16,7 @@ struct Segment {
   uint32_t sequence = 0;
   uint32_t sequence_end = 0;
   uint32_t ack = 0;
+  uint32_t sack_end = 0;  // The highest of `ack` and the ends of the SACK blocks.
   uint8_t flags = 0;
   packet::Direction direction{};
 
@@ -42,6 +43,7 @@ class Connection {
   void TrackOutboundReset(const Segment& reset);
   void RevertIgnoredReset();
   bool IsAcceptedByVm(const Segment& reset) const;
+  bool IsAtInboundFin(const Segment& reset) const;
   bool IsClosed() const;
 
   // In the VM's sequence space.
@@ -50,7 +52,7 @@ class Connection {
   std::optional<uint32_t> bare_reset_sequence_;
   // In the remote endpoint's sequence space.
   uint32_t vm_ack_ = 0;
-  uint32_t delivered_end_ = 0;  // Exceeds `vm_ack_` by the data since the VM's last segment.
+  uint32_t delivered_end_ = 0;  // Exceeds `vm_ack_` by data that is new or in a SACK block.
   std::optional<uint32_t> inbound_fin_end_;
 
   uint32_t inbound_reset_time_us_ = 0;

@@ -17,13 +17,15 @@ constexpr uint8_t kFinAck = tcp::kFin | tcp::kAck;
 
 class ProbeResponderTest : public ::testing::Test {
  protected:
-  void SendFromVm(uint8_t flags, uint32_t sequence, uint32_t ack, std::string payload = "") {
+  void SendFromVm(uint8_t flags, uint32_t sequence, uint32_t ack, std::string payload = "",
+                  std::vector<uint8_t> options = {}) {
     const packet::PacketBuffer bytes = packet::BuildPacket({.source = kInside,
                                                             .destination = kRemote,
                                                             .tcp_flags = flags,
                                                             .sequence = sequence,
                                                             .ack = ack,
-                                                            .payload = std::move(payload)});
+                                                            .payload = std::move(payload),
+                                                            .tcp_options = std::move(options)});
     responder_.TrackVmPacket(now_, vm_, packet::ParsePacket(bytes));
   }
   void SendToVm(uint8_t flags, uint32_t sequence, uint32_t ack, std::string payload = "") {
@@ -188,6 +190,41 @@ TEST_F(ProbeResponderTest, ImmediateChallengeAckOverrulesAReset) {
   SendToVm(tcp::kAck, 900, 100, "data");
   SendToVm(tcp::kRst, 904, 0);
   SendFromVm(tcp::kAck, 100, 500);
+  EXPECT_EQ(QueryState(), kOpen);
+}
+
+TEST_F(ProbeResponderTest, ResetAtTheSequenceNumberOfTheServersFinCloses) {
+  for (const bool does_ack_cross_reset : {false, true}) {
+    SendFromVm(tcp::kSyn, 99, 0);
+    SendFromVm(tcp::kAck, 100, 500);
+    SendToVm(tcp::kRst, 499, 0);
+    SendToVm(kFinAck, 500, 100);
+    EXPECT_EQ(QueryState(), kOpen);
+    if (!does_ack_cross_reset) SendFromVm(tcp::kAck, 100, 501);
+    SendToVm(tcp::kRst, 500, 0);
+    if (does_ack_cross_reset) SendFromVm(tcp::kAck, 100, 501);
+    EXPECT_EQ(QueryState(), kClosed);
+  }
+}
+
+TEST_F(ProbeResponderTest, ResetAtAFinBehindAGapClosesNothing) {
+  SendFromVm(tcp::kAck, 100, 500);
+  SendToVm(kFinAck, 900, 100);
+  SendToVm(tcp::kRst, 900, 0);
+  EXPECT_EQ(QueryState(), kOpen);
+}
+
+TEST_F(ProbeResponderTest, ResetAtTheEndOfTheLastSackBlockClosesUnlessItIsChallenged) {
+  const std::vector<uint8_t> sack = {1, 1,  5, 18, 0, 0,  0, 60, 0, 0,
+                                     0, 64, 0, 0,  0, 90, 0, 0,  0, 94};
+  SendFromVm(tcp::kAck, 100, 50);
+  for (const uint32_t sequence : {90, 60}) SendToVm(tcp::kAck, sequence, 100, "data");
+  SendFromVm(tcp::kAck, 100, 50, "", sack);
+  SendToVm(tcp::kRst, 64, 0);
+  EXPECT_EQ(QueryState(), kOpen);
+  SendToVm(tcp::kRst, 94, 0);
+  EXPECT_EQ(QueryState(), kClosed);
+  SendFromVm(tcp::kAck, 100, 50, "", sack);
   EXPECT_EQ(QueryState(), kOpen);
 }
 
