@@ -1,14 +1,15 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <optional>
 #include <span>
-#include <vector>
 
 namespace shardnat::fastpath {
 
-// One worker's share of the indexes of a table. It reuses the last freed index first, so that the
-// entries in use stay dense.
+// One worker's share of the indexes of a table. A CPU that is translating a packet may still write
+// to a freed entry. So an index is reused only after a sixteenth of the share has been freed since,
+// or if no unused one remains.
 class IndexPool {
  public:
   IndexPool(uint32_t table_size, uint32_t worker_index, uint32_t worker_count)
@@ -18,13 +19,13 @@ class IndexPool {
 
   // The result of the next TakeIndex().
   std::optional<uint32_t> PeekIndex() const {
-    if (!free_indexes_.empty()) return free_indexes_.back();
+    if (HasReusableIndex()) return free_indexes_.front();
     return next_unused_ < limit_ ? std::optional(next_unused_) : std::nullopt;
   }
   std::optional<uint32_t> TakeIndex() {
     const std::optional<uint32_t> index = PeekIndex();
-    if (!free_indexes_.empty()) {
-      free_indexes_.pop_back();
+    if (HasReusableIndex()) {
+      free_indexes_.pop_front();
     } else if (index) {
       ++next_unused_;
     }
@@ -38,10 +39,14 @@ class IndexPool {
   }
 
  private:
+  bool HasReusableIndex() const {
+    return free_indexes_.size() > (next_unused_ < limit_ ? (limit_ - first_) / 16 : 0);
+  }
+
   uint32_t first_;
   uint32_t next_unused_;
   uint32_t limit_;
-  std::vector<uint32_t> free_indexes_;
+  std::deque<uint32_t> free_indexes_;
 };
 
 }  // namespace shardnat::fastpath

@@ -1,6 +1,5 @@
 #include "fastpath/slice_writer.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "fastpath/index_pool.h"
@@ -36,13 +35,13 @@ TEST_F(SliceWriterTest, SessionsThatFillTheIndexDisplaceNoAddress) {
   EXPECT_EQ(CountAddresses(SliceId{1}), kPrefix.GetAddressCount());
 }
 
-// A known issue: a CPU that has matched the removed session may still write to its entry.
 TEST(IndexPoolTest, FreedEntryIsNotReusedAtOnce) {
-  IndexPool pool(/*table_size=*/16, /*worker_index=*/0, /*worker_count=*/1);
-  const uint32_t freed_index = pool.TakeIndex().value();
-  pool.FreeIndex(freed_index);
-  const uint32_t next_index = pool.TakeIndex().value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(next_index, freed_index), "0 vs 0");
+  IndexPool pool(/*table_size=*/1600, /*worker_index=*/0, /*worker_count=*/1);
+  for (uint32_t count = 0; count < 1000; ++count) {
+    const uint32_t index = pool.TakeIndex().value();
+    ASSERT_EQ(index, count % 101);
+    pool.FreeIndex(index);
+  }
 }
 
 TEST_F(SliceWriterTest, AddressesBelongToTheSliceWithTheGreatestId) {

@@ -298,8 +298,11 @@ TEST_F(TranslatorTest, FinReportsSegmentsUntilTheWorkerHasSettledIt) {
             (SequenceNumbers{500, 104}));
 
   EXPECT_EQ(worker_.sessions.FindBinding(fin.event)->public_port, flow_.binding.public_port);
-  worker_.sessions.RemoveSession(index_);
-  ASSERT_EQ(worker_.AddSession(flow_), index_);
+  SessionIndex index = index_;
+  do {
+    worker_.sessions.RemoveSession(index);
+    index = worker_.AddSession(flow_).value();
+  } while (index != index_);
   EXPECT_EQ(worker_.sessions.FindBinding(fin.event), nullptr);
 }
 
