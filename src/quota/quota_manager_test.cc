@@ -1,5 +1,6 @@
 #include "quota/quota_manager.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -392,6 +393,19 @@ TEST(QuotaManagerTest, BurstOverManySlicesGetsOneSecondOfTheRateAndLeavesNoDebt)
   cluster.RunFor(10ms);
   EXPECT_EQ(cluster.GetTotal(&Owner::refused_count), 390);
   EXPECT_EQ(cluster.GetTotal(&Owner::waiting_count), 0);
+}
+
+// A known issue: the ledger's bucket is not replicated, so each new owner starts with a full one.
+TEST(QuotaManagerTest, NewOwnerOfTheLedgerAdmitsNoSecondBurst) {
+  Cluster cluster(4);
+  cluster.SetLimits({.new_flows_per_second = 10});
+  for (int count = 0; count < 2; ++count) {
+    cluster.OpenFlows(cluster.GetLedgerIndex() + 1 + count, 25);
+    cluster.RunFor(20ms);
+    cluster.DeposeOwner(cluster.GetLedgerIndex());
+    cluster.RunFor(200ms);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(cluster.GetTotal(&Owner::session_count), 13), "20 vs 13");
 }
 
 TEST(QuotaManagerTest, BurstOnOneSliceGetsTheWholeBucket) {
