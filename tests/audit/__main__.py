@@ -43,7 +43,7 @@ def run_locally(arguments: argparse.Namespace) -> None:
     arguments.directory.mkdir(parents=True, exist_ok=True)
     print(f"Seed {arguments.seed}. The records and logs go to {arguments.directory}.")
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # Brings the cluster down.
-    record_local_run(arguments.seed, arguments.duration, arguments.directory)
+    record_local_run(arguments.seed, arguments.fabric, arguments.duration, arguments.directory)
     check_records(arguments)
 
 
@@ -78,6 +78,8 @@ def parse_arguments() -> argparse.Namespace:
     run.set_defaults(function=run_locally)
     run.add_argument("--seed", type=int, default=random.randrange(10**9),
                      help="selects the topology, flows and faults (default: random)")
+    run.add_argument("--fabric", choices=("router", "bgp"), default="router",
+                     help="of the local cluster (default: router)")
     run.add_argument("--duration", type=parse_duration, default=120, metavar="SECONDS",
                      help="of the fault phase; the final checks add 40 s (default: 120)")
     run.add_argument("--output-directory", dest="directory", type=parse_new_directory,

@@ -20,12 +20,12 @@ _WHOIS_SAMPLE_SIZE = 100
 _MIN_WHOIS_BINDING_S = 1.0  # The flow log's times are accurate to about 100 ms.
 
 
-def record_local_run(seed: int, duration_s: float, directory: Path) -> None:
+def record_local_run(seed: int, fabric: str, duration_s: float, directory: Path) -> None:
     """Leaves the plan, the records, the final status and the nodes' logs in `directory`."""
     cluster = Cluster(directory / "cluster")
     with contextlib.ExitStack() as resources:
         resources.callback(cluster.stop)
-        _start_cluster(cluster, seed)
+        _start_cluster(cluster, seed, fabric)
         plan = Plan(seed, time.time() + _STARTUP_S, duration_s)
         write_plan(plan, directory)
         processes = _spawn_processes(cluster, directory)
@@ -38,9 +38,10 @@ def record_local_run(seed: int, duration_s: float, directory: Path) -> None:
         _record_whois_answers(cluster, History(plan, read_records(directory)), directory)
 
 
-def _start_cluster(cluster: Cluster, seed: int) -> None:
+def _start_cluster(cluster: Cluster, seed: int, fabric: str) -> None:
     generator = random.Random(f"topology {seed}")
     options = {
+        "fabric": fabric,
         "shards": generator.choice([3, 4, 4, 5]),
         "routers": generator.choice([2, 2, 3]),
         "etcd_members": generator.choice([1, 3]),
@@ -53,6 +54,9 @@ def _start_cluster(cluster: Cluster, seed: int) -> None:
     }
     # With the smaller counts the whole cluster is nearly full, and many flows are referred.
     settings["ports.last"] = str(FIRST_PORT + generator.choice([512, 512, 192, 128]) - 1)
+    if fabric == "bgp":
+        del options["routers"]
+        settings["fast_path.xdp"] = "true"
     print(f"topology: {options | settings}")
     cluster.start(NODE_SETTINGS | settings, hosts=HOST_COUNT, tenants=len(TENANTS),
                   addresses_per_shard=4, **options)

@@ -53,7 +53,8 @@ def isolate_shard_from_shards(injector: Injector) -> None:
 def cut_shard_links(injector: Injector) -> None:
     """Cuts a shard from all nodes of one kind, or from every node."""
     shard = injector.choose_node("shard")
-    kinds = injector.random.choice([["router"], ["etcd"], ["host"], ["border"], list(_NODE_KINDS)])
+    kinds = injector.random.choice(
+        [[_get_fabric_kind(injector)], ["etcd"], ["host"], ["border"], list(_NODE_KINDS)])
     with injector.cut_links([shard], [node for node in injector.list_running_nodes(*kinds)
                                       if node != shard]):
         injector.sleep_randomly(MAX_FAILURE_S)
@@ -63,7 +64,7 @@ def cut_one_link(injector: Injector) -> None:
     if injector.random.random() < 0.3:
         first, second = choose_replicas(injector)
     else:
-        first = injector.choose_node(injector.random.choice(["router", "shard"]))
+        first = injector.choose_node(injector.random.choice([_get_fabric_kind(injector), "shard"]))
         peers = injector.list_running_nodes("shard", "router", "host", "border")
         second = injector.random.choice([peer for peer in peers if peer != first])
     with injector.cut_links([first], [second]):
@@ -106,7 +107,9 @@ def cut_internet(injector: Injector) -> None:
 
 def split_cluster(injector: Injector) -> None:
     """A shard and a router keep only the hosts and the uplink, so only the lease stops them."""
-    minority = [injector.choose_node("shard"), injector.choose_node("router")]
+    minority = [injector.choose_node("shard")]
+    if injector.has_routers:
+        minority.append(injector.choose_node("router"))
     majority = [node for node in injector.list_running_nodes("shard", "router", "etcd")
                 if node not in minority]
     with (injector.record_action("split", ",".join(minority), Effect.OUTAGE),
@@ -137,3 +140,7 @@ def choose_replicas(injector: Injector) -> list[str]:
     """Returns the owner and buddy of a random slice, in random order."""
     row = injector.random.choice(injector.cluster.get_status()["slices"])
     return injector.random.sample([row["owner"], row["buddy"]], 2)
+
+
+def _get_fabric_kind(injector: Injector) -> str:
+    return "router" if injector.has_routers else "border"

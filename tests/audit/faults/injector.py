@@ -17,6 +17,7 @@ class Injector:
     def __init__(self, cluster: Cluster, plan: Plan, recorder: Recorder) -> None:
         self.cluster = cluster
         self.random = random.Random(f"faults {plan.seed}")
+        self.has_routers = bool(self.list_running_nodes("router"))
         self._plan = plan
         self._recorder = recorder
         for node in self.list_running_nodes("shard", "router"):
@@ -33,8 +34,14 @@ class Injector:
         finally:
             self._recorder.write(Action(start_time, time.time(), name, target, effect, host))
 
+    def get_failure_effect(self, effect_with_routers: Effect) -> Effect:
+        """In a BGP fabric nothing replays the packets that a failed shard has received."""
+        if effect_with_routers == Effect.REFUSAL and not self.has_routers:
+            return Effect.LOSS
+        return effect_with_routers
+
     def control_node(self, verb: str, node: str, effect: Effect) -> None:
-        with self.record_action(verb, node, effect):
+        with self.record_action(verb, node, self.get_failure_effect(effect)):
             self.cluster.run("cluster", verb, node)
 
     def start_spare_shard(self) -> str:

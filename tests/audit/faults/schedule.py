@@ -43,16 +43,18 @@ _EPISODE_WEIGHTS: dict[Callable[[Injector], None], int] = {
     interruptions.interrupt_evacuation: 3,
     interruptions.interrupt_addition: 2,
 }
+_ROUTER_EPISODES = (failures.fail_router, failures.throttle_router)
 
 
 def inject_faults(cluster: Cluster, plan: Plan, recorder: Recorder) -> None:
     """Stops at the first command that fails, and records the failure."""
     injector = Injector(cluster, plan, recorder)
+    weights = {episode: weight for episode, weight in _EPISODE_WEIGHTS.items()
+               if injector.has_routers or episode not in _ROUTER_EPISODES}
     time.sleep(max(0, plan.start_time + _WARM_UP_S - time.time()))
     try:
         while time.time() + _MAX_EPISODE_S < plan.fault_end_time:
-            run_episode, = injector.random.choices(list(_EPISODE_WEIGHTS),
-                                                   list(_EPISODE_WEIGHTS.values()))
+            run_episode, = injector.random.choices(list(weights), list(weights.values()))
             run_episode(injector)
             injector.sleep_randomly(_MAX_INTERVAL_S)
             injector.wait_until_healthy()
