@@ -18,3 +18,11 @@ The rest was not traced. The gateway promises no order: a packet that is on its 
 **Cost.** One more iteration of the worker after a commit that releases such packets. It was not measured.
 
 **Tests.** `FastSliceTest.NoDatagramOvertakesTheFirstOneInTheWorkersOutput` and `NoReplyOvertakesAWaitingSynAck`.
+
+## The first fix reset connections
+
+A model tester of the clients sent requests of two segments to a server with SYN cookies, and 14 of 24,674 connections were reset with no fault.
+The hold covered both directions. The VM's ACK and first segment went to the worker, the hold ended, and the second segment overtook them without a valid cookie.
+A TCP session's hold now covers only replies. Test: `FastSliceTest.VmsAnswerToTheSynAckNeedsNoWorker`.
+
+In a later capture, the responses that still overtook their SYN-ACK (4 of 12,000) came from the worker, so it had probably read them first.

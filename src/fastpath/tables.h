@@ -66,6 +66,7 @@ enum class SessionMode : uint8_t {
   kPassToWorker,        // For a session that is not known to be committed.
   kTranslateAndReport,  // Each packet makes a SegmentEvent. For a TCP handshake, or DNS.
   kTranslate,           // Only a FIN or RST starts events. See Session::control_count.
+  kTranslateOutbound,   // Like kTranslate, but the worker gets the replies.
 };
 
 // From a side's last TCP segment that had an ACK and no RST. They are not validated.

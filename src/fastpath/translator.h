@@ -184,6 +184,8 @@ class Translator {
   template <Direction kDirection>
   bool TryTranslate(uint8_t* ip_header, const uint8_t* end) {
     if (!slice_.has_lease || match_.mode == SessionMode::kPassToWorker) return false;
+    if (kDirection == Direction::kInbound && match_.mode == SessionMode::kTranslateOutbound)
+      return false;
     SelectWorker();
     uint8_t* transport = ip_header + kTransportOffset;
     if (packet_.protocol == Protocol::kTcp) {

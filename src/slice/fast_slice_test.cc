@@ -178,6 +178,17 @@ TEST_F(FastSliceTest, NoReplyOvertakesAWaitingSynAck) {
   EXPECT_EQ(SendFromServer(*owner_, tcp::kAck, 1, 1), Counter::kInboundTranslated);
 }
 
+// A server with SYN cookies resets a connection whose second segment overtakes the first.
+TEST_F(FastSliceTest, VmsAnswerToTheSynAckNeedsNoWorker) {
+  OpenFlow(MakeSegment(tcp::kSyn));
+  ScriptedReplica& replica = owner_->replica;
+  replica.ReceiveReply(tcp::kSyn | tcp::kAck);
+  replica.log.commit_index = replica.log.last_index;
+  replica.slice.HandleCommit(replica.now, replica.log.commit_index);
+  ASSERT_EQ(replica.deliveries.size(), 1);
+  EXPECT_EQ(SendFromVm(*owner_, tcp::kAck, 1, 1), Counter::kOutboundTranslated);
+}
+
 TEST_F(FastSliceTest, PreviousOwnerTranslatesASessionWhoseSynAckWaitedThere) {
   OpenFlow(MakeSegment(tcp::kSyn));
   owner_->replica.ReceiveReply(tcp::kSyn | tcp::kAck);

@@ -64,8 +64,12 @@ std::vector<nat::SessionId> FastTable::TakeFlushedSessions() {
 }
 
 void FastTable::UpdateSession(nat::SessionId id, const nat::Session& session, bool is_vm_silent) {
-  SessionMode mode =
-      is_vm_silent || held_ids_.contains(id) ? SessionMode::kPassToWorker : SelectMode(session);
+  SessionMode mode = is_vm_silent ? SessionMode::kPassToWorker : SelectMode(session);
+  if (held_ids_.contains(id) && mode != SessionMode::kPassToWorker) {
+    // The VM can answer a SYN-ACK before the hold ends, which would then reorder its segments.
+    mode = session.protocol == packet::Protocol::kTcp ? SessionMode::kTranslateOutbound
+                                                      : SessionMode::kPassToWorker;
+  }
   if (session.protocol == packet::Protocol::kUdp &&
       !refused_packets_.ListEntries(session.GetFlow()).empty()) {
     mode = SessionMode::kPassToWorker;
