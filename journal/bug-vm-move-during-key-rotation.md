@@ -17,3 +17,12 @@ and 16 of 30 flows stalled. While a node does not say, the key is now no newer t
 not do: after `vm refresh`, the next `key prune` would cut the VM off.
 
 **Tests.** `test_vm_moves_at_every_step_of_the_rotation`, `test_move_uses_no_key_that_a_silent_shard_may_lack`, `test_refresh_is_refused_while_a_shard_lacks_the_new_key`.
+
+## Silent nodes
+
+A model tester of the operator's tools found two more faults in the treatment of a node that does not answer.
+
+- `vm refresh` ignored it. A shard that had been down during step 2 returned with the old key, took its slices back, and 11 of 80 connections stalled. With several keys the command now fails until every shard and router answers.
+- A retired shard in `operator.toml` counted as silent, so a move beside `vm refresh` kept the old key, and `key prune` cut the VM off. Removed shards are no longer asked.
+
+Tests: `test_refresh_is_refused_while_a_shard_is_down_unless_it_is_retired`, `test_move_uses_the_new_key_although_a_retired_shard_is_silent`.

@@ -57,14 +57,30 @@ absl::StatusOr<wire::KeyRing> ReadClusterKeys(const OperatorConfig& config) {
   return config::ReadKeyFile(config.cluster_key_file);
 }
 
-absl::StatusOr<wire::Key> FindNewestSharedKey(OperatorClient& client, const wire::KeyRing& keys,
-                                              std::span<const std::string> nodes) {
-  return FindNewestSharedKey(client.CallNodes(nodes, {"/v1/keys"}), keys);
+absl::Status CheckNewestKey(OperatorClient& client, const wire::KeyRing& keys,
+                            std::span<const std::string> nodes) {
+  const NodeReplies replies = client.CallNodes(nodes, {"/v1/keys"});
+  for (const auto& [name, key_ids] : replies) {
+    if (keys.size() > 1 && absl::IsUnavailable(key_ids.status())) {
+      return MakeError(absl::StatusCode::kUnavailable,
+                       "{} does not answer, and may lack the newest key of cluster_key_file; start "
+                       "it with that key, or retire it",
+                       name);
+    }
+  }
+  return FindNewestSharedKey(replies, {keys.back()}).status();
 }
 
 std::vector<std::string> ListGatewayNodes(OperatorClient& client) {
-  std::vector<std::string> nodes = client.ListNodes();
+  constexpr Duration kStoreTimeout = 2s;
+  const absl::StatusOr<store::ClusterStatePointer> state =
+      client.GetStore().ReadState(kStoreTimeout, etcd::ListingScope::kWithoutTenants);
+  std::vector<std::string> nodes = state.ok() ? client.ListNodes() : client.ListKnownNodes("");
   std::erase_if(nodes, [](const std::string& name) { return name.starts_with("host-"); });
+  if (!state.ok()) return nodes;
+  for (const auto& [id, intent] : (*state)->intents) {
+    if (intent.membership == store::Membership::kRemoved) std::erase(nodes, ToString(id));
+  }
   return nodes;
 }
 

@@ -9,11 +9,11 @@ namespace shardnat::operations {
 
 absl::StatusOr<wire::KeyRing> ReadClusterKeys(const OperatorConfig& config);
 
-// Returns the newest of `keys` that all `nodes` have loaded, not counting those that do not say.
-absl::StatusOr<wire::Key> FindNewestSharedKey(OperatorClient& client, const wire::KeyRing& keys,
-                                              std::span<const std::string> nodes);
+// Fails if one of `nodes` lacks the newest of `keys`, or is silent while there are several keys.
+absl::Status CheckNewestKey(OperatorClient& client, const wire::KeyRing& keys,
+                            std::span<const std::string> nodes);
 
-// The shards and routers.
+// The routers, and the shards that have not been removed.
 std::vector<std::string> ListGatewayNodes(OperatorClient& client);
 
 // Returns the newest key of `cluster_key_file` that the shards, the routers and `hosts` have

@@ -36,7 +36,9 @@ absl::Status CheckRecordedConflicts(VmRecorder& recorder, const wire::Attachment
   if (silent_hosts.empty()) return absl::OkStatus();
   for (const auto& [page_id, page] : recorder.ReadTable()) {
     for (const store::VmRecord& record : *page.records) {
-      if (record.is_detached || record.id == added.vm) continue;
+      const bool is_same_vm = record.id == added.vm && record.tenant == added.tenant &&
+                              record.inside_address == added.inside_address;
+      if (record.is_detached || is_same_vm) continue;
       const absl::Status conflict =
           CheckConflict({record.id, record.tenant, record.inside_address, record.host}, added);
       if (!conflict.ok() && std::ranges::count(silent_hosts, ToString(record.host)) != 0) {
@@ -172,7 +174,7 @@ absl::Status RefreshAttachment(OperatorClient& client, VmRecorder& recorder,
   }
   const tunnel::AttachmentToken token = tunnel::IssueToken(keys.back(), attachment, endpoint);
   if (token != old_token) {
-    RETURN_IF_ERROR(FindNewestSharedKey(client, {keys.back()}, {&host, 1}).status());
+    RETURN_IF_ERROR(CheckNewestKey(client, keys, {&host, 1}));
     RETURN_IF_ERROR(SendAttachment(client, {token, vm.config.device}, &old_token));
   }
   if (!vm.HasState(AttachmentState::kNoDevice)) RETURN_IF_ERROR(WaitForAcceptance(client, token));
@@ -260,9 +262,9 @@ absl::StatusOr<wire::Attachment> DetachVm(OperatorClient& client, VmId vm, bool 
   const bool is_retained = force ? may_remain_on_host || !found.ok()
                                  : may_remain_on_host && record && record->is_retained;
   wire::Attachment ended = attachment;
-  // A silent host may have an unrecorded attachment, such as that of an interrupted move. One that
-  // `vm sign` issues after this detach has at least the current time.
-  if (may_remain_on_host) {
+  // A silent or unlisted host may have an unrecorded attachment, such as that of an interrupted
+  // move. One that `vm sign` issues after this detach has at least the current time.
+  if (may_remain_on_host || is_retained) {
     ended.move_counter =
         std::max(ended.move_counter, static_cast<uint32_t>(std::time(nullptr) - 1));
   }
@@ -339,7 +341,7 @@ absl::Status MoveVm(OperatorClient& client, VmRecorder& recorder, const Attached
 
 absl::StatusOr<size_t> RefreshAttachments(OperatorClient& client, VmRecorder& recorder) {
   ASSIGN_OR_RETURN(const wire::KeyRing keys, ReadClusterKeys(client.GetConfig()));
-  RETURN_IF_ERROR(FindNewestSharedKey(client, {keys.back()}, ListGatewayNodes(client)).status());
+  RETURN_IF_ERROR(CheckNewestKey(client, keys, ListGatewayNodes(client)));
   const VmList list = ListVms(client);
   const store::VmTable records = recorder.ReadTable();
   size_t refreshed_count = 0;

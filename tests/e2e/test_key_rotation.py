@@ -79,3 +79,30 @@ def test_refresh_is_refused_while_a_shard_lacks_the_new_key(cluster, traffic):
     result = cluster.run("vm", "refresh", check=False)
     assert result.returncode == 1 and "missing on shard-3" in result.stderr
     traffic.audit_flows()
+
+
+def test_refresh_is_refused_while_a_shard_is_down_unless_it_is_retired(cluster):
+    cluster.run("shard", "drain", "shard-3", "--wait")
+    cluster.crash_node("shard-3")
+    cluster.run("vm", "refresh")
+    cluster.run("key", "add", get_cluster_key_path(cluster))
+    distribute_keys(cluster, [node for node in list_node_names(cluster) if node != "shard-3"])
+    result = cluster.run("vm", "refresh", check=False)
+    assert result.returncode == 1 and "shard-3 does not answer" in result.stderr
+    cluster.run("shard", "remove", "shard-3")
+    cluster.run("vm", "refresh")
+
+
+def test_move_uses_the_new_key_although_a_retired_shard_is_silent(cluster, traffic):
+    """Otherwise a move beside `vm refresh` would keep the key that the next step removes."""
+    cluster.run("shard", "drain", "shard-3", "--wait")
+    cluster.run("shard", "remove", "shard-3")
+    cluster.crash_node("shard-3")
+    nodes = [node for node in list_node_names(cluster) if node != "shard-3"]
+    traffic.open_flows(20, protocols=["tcp"], vms=["vm-1-0"])
+    cluster.run("key", "add", get_cluster_key_path(cluster))
+    distribute_keys(cluster, nodes)
+    cluster.run("vm", "move", 1000, "--host", "host-1")
+    cluster.run("key", "prune", get_cluster_key_path(cluster))
+    distribute_keys(cluster, nodes)
+    traffic.audit_flows()

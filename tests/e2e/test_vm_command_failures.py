@@ -106,6 +106,41 @@ def test_detach_ends_an_unrecorded_attachment_on_a_silent_host(cluster):
     wait_until(lambda: get_vm_states(cluster, 500) == {"host-1": "rejected"}, "it is rejected")
 
 
+def test_forced_detach_ends_an_unrecorded_attachment_on_an_unlisted_host(cluster):
+    configure_vms(cluster, "host-1", [{"id": 500, "tenant": 9, "address": "10.0.0.9",
+                                       "device": "tun7", "network_namespace": ""}])
+    path = cluster.state_directory / "operator.toml"
+    tables = path.read_text().split("[[nodes]]")
+    path.write_text("[[nodes]]".join(table for table in tables if "host-1" not in table))
+    time.sleep(1)  # The move counter is the time in seconds.
+    cluster.run("vm", "detach", 500, "--force")
+    path.write_text("[[nodes]]".join(tables))
+    cluster.crash_node("host-1")
+    cluster.start_node("host-1")
+    wait_until(lambda: get_vm_states(cluster, 500) == {"host-1": "rejected"}, "it is rejected")
+
+
+def test_move_does_not_wait_for_an_unrelated_host(cluster):
+    states = []
+
+    def wait_for_move():
+        time.sleep(4)  # A request times out after 5 s.
+        states.append(get_vm_states(cluster, 1000))
+
+    with delay_first_response(cluster, "host-2", "/v1/vms", wait_for_move):
+        cluster.run(*MOVE)
+        wait_until(lambda: states, "host-2 answers")
+    assert "host-1" in states[0]
+
+
+def test_attach_refuses_another_tenants_vm_number_on_a_silent_host(cluster):
+    cluster.crash_node("host-0")
+    result = cluster.run("vm", "attach", 1000, "--tenant=9", "--address=10.0.0.9", "--host=host-1",
+                         "--device=tun7", check=False)
+    assert result.returncode == 1 and "of tenant 1" in result.stderr
+    cluster.run("vm", "attach", *IDENTITY, "--host=host-1", "--device=tun7")
+
+
 def test_concurrent_moves_leave_one_host(cluster):
     for _ in range(30):  # Raises the move counter above the time, so both moves issue the same.
         cluster.run("vm", "move", 1000, "--host=host-0")
