@@ -12,6 +12,8 @@ groups:
         expr: |
           max by (slice) (max_over_time(shardnat_slice_sessions[10m])) > 0
           unless max by (slice) (shardnat_slice_routed) == 1
+          unless on () max(shardnat_shard_cluster_slices)
+            == count(max by (slice) (shardnat_slice_routed) == 1)
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -56,7 +58,9 @@ groups:
           summary: "{{ $labels.node }} cannot reach etcd."
 
       - alert: ShardnatPortsNearlyExhausted
-        expr: max by (slice) (shardnat_slice_port_utilization_ratio) >= 0.8
+        expr: |
+          max by (slice) (shardnat_slice_port_utilization_ratio) >= 0.8
+          unless max by (slice) (shardnat_slice_sessions) == 0
         labels: {severity: warning}
         annotations:
           summary: "Slice {{ $labels.slice }} uses 80% of its ports or more."

@@ -236,3 +236,20 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations:
               summary: etcd is over its quota, so no takeover can succeed.
+
+  # The second slice is removed after 2 minutes, and added again in quarantine after 8.
+  - interval: 1m
+    input_series:
+      - series: shardnat_shard_cluster_slices{node="shard-0"}
+        values: 2x1 1x5 2x2
+      - series: shardnat_slice_routed{node="shard-0",slice="198.18.0.0/30"}
+        values: 1x10
+      - series: shardnat_slice_routed{node="shard-1",slice="198.18.0.4/30"}
+        values: 1x1 stale _x5 1x2
+      - series: shardnat_slice_sessions{node="shard-1",slice="198.18.0.4/30"}
+        values: 7 0 stale _x5 0x2
+      - series: shardnat_slice_port_utilization_ratio{node="shard-1",slice="198.18.0.4/30"}
+        values: 0x1 stale _x5 1x2
+    alert_rule_test:
+      - {alertname: ShardnatSliceUnavailable, eval_time: 5m, exp_alerts: []}
+      - {alertname: ShardnatPortsNearlyExhausted, eval_time: 9m, exp_alerts: []}

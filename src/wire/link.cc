@@ -222,7 +222,10 @@ void Link::ReportStateChange() {
 }
 
 LinkStatus Link::GetStatus() const {
-  LinkStatus status{peer_, endpoint_, LinkState::kDown};
+  LinkStatus status{.peer = peer_,
+                    .endpoint = endpoint_,
+                    .peer_incarnation = peer_incarnation_,
+                    .is_requested = is_requested_};
   if (is_up_) {
     status.state = is_degraded_ ? LinkState::kDegraded : LinkState::kUp;
   } else if (silence_.HearsPeer()) {

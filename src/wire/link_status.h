@@ -27,6 +27,8 @@ struct LinkStatus {
   Endpoint endpoint;
   LinkState state = LinkState::kDown;
   uint8_t peer_version = kProtocolVersion;
+  Incarnation peer_incarnation = 0;
+  bool is_requested = false;  // By this end.
 };
 
 enum class LinkCounter : uint8_t {

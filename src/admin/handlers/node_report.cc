@@ -32,7 +32,16 @@ absl::StatusOr<json> AddCommonFields(Node& node, const Status& status, json repo
   AddCounters(status.links.drops, drops);
   std::set<json> link_problems;  // Once per peer node, not per pair of workers.
   for (const wire::LinkStatus& link : status.links.links) {
-    if (link.state == wire::LinkState::kUp) continue;
+    // The peer may have restarted with fewer workers.
+    const auto is_successor = [&](const wire::LinkStatus& other) {
+      return other.state == wire::LinkState::kUp && other.peer.kind == link.peer.kind &&
+             other.peer.node == link.peer.node && other.peer_incarnation > link.peer_incarnation;
+    };
+    if (link.state == wire::LinkState::kUp ||
+        (!link.is_requested && link.peer_incarnation != 0 &&
+         std::ranges::any_of(status.links.links, is_successor))) {
+      continue;
+    }
     link_problems.insert(json{{"peer", wire::GetNodeName(link.peer)},
                               {"state", GetName(link.state)},
                               {"peer_protocol_version", link.peer_version}});
