@@ -10,6 +10,12 @@ Each argument gives two executions that a node cannot tell apart, in which the p
 | `slice reset` while a replica runs | The command refuses while one answers. One that is cut from the operator looks like one that is off. |
 | `slice reopen` while lost flows live | An idle flow sends nothing, and the record of it is lost. The command exists to let a person state what no node can know; without it the closure ends safely by time. |
 | A small first cap grants nothing while a slice is silent | That slice may hold no session of the tenant, or the whole cap. A grant in the second case breaks P5, and P6 excepts a fault. |
+| A guest whose clocks stop can send queued packets late | It can be stopped between its last look at the lease and its write, and nothing that it can read then shows the stop. A router that fenced it would have the same gap. |
+| A packet is delayed outside the gateway for longer than the port quarantine | A reply that a server sent a minute ago equals one that it sent just now. A send time in the router's header would cover one hop of that path. |
+| A flow expires if all its packets are lost for its idle timeout | To the shard, a flow that is lost before the gateway equals an idle one, whose port must be freed. Known outages extend a session only within a bound, because a cut host equals a dead one. |
+| Answered DNS sessions get no outage extension | A lost next query equals none. Extending them all filled their tenants' caps (`AnsweredDnsQueriesDoNotFillTheCapWhileTheirHostHasAnOutage`). |
+| Replies do not keep the session of a host that is never heard | A host that can receive but not send equals a dead one, whose sessions a server could otherwise keep for ever. |
+| Without etcd, a lone replica stops after its lease | "etcd and the partner are down" equals "this shard is cut from both". In the second case the partner takes over and reuses ports, so going on would break P2. |
 | etcd loses a write, and no witness is reachable | See [etcd-data-loss.md](etcd-data-loss.md). |
 | A restored backup has a lost swap, and only its outdated owner reads it | That shard sees what it would see after a real swap whose old owner has crashed, and must then serve the slice; see [bug-backup-revives-lost-swap.md](bug-backup-revives-lost-swap.md). |
 | Every shard is lost with etcd's data and every `used-prefix` file | Once routers and hosts have restarted too, every node has the state of a first start, and an idle flow sends nothing. A first start must admit flows. |
