@@ -16,4 +16,4 @@ first, and serves for that long.
 program would have to tunnel them to the buddy, whose address it does not have, and they do not fit into the tunnel.
 
 **Tests.** `test_former_replicas_keep_their_routes_until_the_new_ones_have_propagated` and
-`test_terminated_shard_serves_until_its_withdrawal_has_propagated`. `test_killed_process_loses_no_reply_above_the_tunnel_mtu` is expected to fail.
+`test_terminated_shard_serves_until_its_withdrawal_has_propagated`. `test_paused_process_loses_no_reply_above_the_tunnel_mtu` is expected to fail.

@@ -47,6 +47,14 @@ absl::Status RouteExporter::SetStaticRoutes(const std::map<Ipv4Prefix, uint32_t>
   return ReplaceRoutes(routes);
 }
 
+absl::Status RouteExporter::SetAllMetrics(uint32_t metric) const {
+  ASSIGN_OR_RETURN(NetlinkSocket netlink, NetlinkSocket::Open());
+  ASSIGN_OR_RETURN(const std::set<Route> routes, ListRoutes(netlink));
+  std::map<Ipv4Prefix, uint32_t> metrics;
+  for (const Route& route : routes) metrics[route.prefix] = metric;
+  return SetStaticRoutes(metrics);
+}
+
 absl::Status RouteExporter::ReplaceRoutes(const std::set<Route>& routes) const {
   ASSIGN_OR_RETURN(NetlinkSocket netlink, NetlinkSocket::Open());
   ASSIGN_OR_RETURN(const std::set<Route> installed_routes, ListRoutes(netlink));

@@ -34,6 +34,8 @@ class RouteExporter {
   // Likewise, with one `proto static` route of the given metric for each prefix.
   absl::Status SetStaticRoutes(const std::map<Ipv4Prefix, uint32_t>& metrics) const;
   absl::Status RemovePreferredRoutes() const;
+  // Gives every route of SetStaticRoutes() this metric.
+  absl::Status SetAllMetrics(uint32_t metric) const;
 
  private:
   struct Route {

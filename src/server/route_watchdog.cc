@@ -19,7 +19,8 @@ namespace {
 
 // Several waits, so that a stall of the whole machine counts as only one.
 constexpr int kWaitTimeMs = 200;
-constexpr int kMaxWaitCount = 3;
+constexpr int kStallWaitCount = 3;
+constexpr int kMaxWaitCount = 50;
 
 absl::Status RemovePreferredRoutes(const config::DeviceLocation& device) {
   return os::RunInNetworkNamespace(device.network_namespace, [&] {
@@ -28,21 +29,36 @@ absl::Status RemovePreferredRoutes(const config::DeviceLocation& device) {
   });
 }
 
-void WatchHeartbeats(int socket, const config::DeviceLocation& device) {
-  for (char heartbeat = 0; read(socket, &heartbeat, 1) == 1;) {
-    pollfd input{socket, POLLIN, 0};
-    int wait_count = 0;
-    while (wait_count < kMaxWaitCount && poll(&input, 1, kWaitTimeMs) == 0) ++wait_count;
-    if (wait_count < kMaxWaitCount) continue;
-    if (const absl::Status status = RemovePreferredRoutes(device); !status.ok()) {
-      fmt::print(stderr, "route watchdog: {}\n", std::string(status.message()));
-    }
+void RunAction(const RouteWatchdog::Action& action) {
+  if (const absl::Status status = action(); !status.ok()) {
+    fmt::print(stderr, "route watchdog: {}\n", std::string(status.message()));
   }
+}
+
+void WatchHeartbeats(int socket, const RouteWatchdog::Action& handle_stall,
+                     const RouteWatchdog::Action& handle_exit) {
+  char heartbeat = 0;
+  // A process that fails to start must leave the routes of a running one alone.
+  if (read(socket, &heartbeat, 1) != 1) return;
+  do {
+    pollfd input{socket, POLLIN, 0};
+    for (int wait_count = 1; wait_count <= kMaxWaitCount && poll(&input, 1, kWaitTimeMs) == 0;
+         ++wait_count) {
+      if (wait_count == kStallWaitCount) RunAction(handle_stall);
+      if (wait_count == kMaxWaitCount) RunAction(handle_exit);
+    }
+  } while (read(socket, &heartbeat, 1) == 1);
+  RunAction(handle_exit);
 }
 
 }  // namespace
 
 absl::StatusOr<RouteWatchdog> RouteWatchdog::Start(const config::DeviceLocation& device) {
+  return Start([&] { return RemovePreferredRoutes(device); }, absl::OkStatus);
+}
+
+absl::StatusOr<RouteWatchdog> RouteWatchdog::Start(const Action& handle_stall,
+                                                   const Action& handle_exit) {
   std::array<int, 2> sockets{};
   RETURN_IF_ERROR(
       os::CheckSystemCall(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()),
@@ -55,7 +71,7 @@ absl::StatusOr<RouteWatchdog> RouteWatchdog::Start(const config::DeviceLocation&
   close(sockets[0]);
   prctl(PR_SET_NAME, "route-watchdog");
   BlockSignals();
-  WatchHeartbeats(sockets[1], device);
+  WatchHeartbeats(sockets[1], handle_stall, handle_exit);
   _exit(0);
 }
 

@@ -65,7 +65,12 @@ absl::Status DetachEarlierProgram(Ipv4Address listen_address) {
 
 absl::StatusOr<std::unique_ptr<ShardServer>> ShardServer::Start(const config::Source& source) {
   ASSIGN_OR_RETURN(const config::ShardConfig config, config::LoadShardConfig(source));
+  std::optional<RouteWatchdog> watchdog;
+  if (config.core.slice_addresses) {
+    ASSIGN_OR_RETURN(watchdog, SliceExporter::StartWatchdog(config));
+  }
   std::unique_ptr<ShardServer> server(new ShardServer(source, config));
+  server->watchdog_ = std::move(watchdog);
   RETURN_IF_ERROR(server->StartWorkers());
   return server;
 }
@@ -113,6 +118,7 @@ absl::Status ShardServer::StartWorkers() {
   etcd_->StartQuotaProbes();
   const auto handle_result = [this, monitor = shard::UplinkMonitor(),
                               bgp_session = BgpSessionCheck()](absl::Status result) mutable {
+    if (watchdog_) watchdog_->SendHeartbeat();
     absl::Status session_status;
     // On the BGP fabric no router probes the shard, and no packet arrives without these two.
     if (slice_exporter_) {

@@ -65,6 +65,7 @@ class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardCon
   std::set<Ipv4Address> local_addresses_;
   std::unique_ptr<flowlog::FlowLog> flow_log_;
   std::unique_ptr<ShardFastPath> fast_path_;
+  std::optional<RouteWatchdog> watchdog_;          // Only on the BGP fabric.
   std::unique_ptr<SliceExporter> slice_exporter_;  // Null unless the fabric is BGP.
   std::optional<PrefixHistory> prefix_history_;    // After the start, only the watch uses it.
   std::deque<StoreBridge> bridges_;

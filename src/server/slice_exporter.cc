@@ -54,6 +54,13 @@ absl::StatusOr<std::unique_ptr<SliceExporter>> SliceExporter::Start(
   return std::unique_ptr<SliceExporter>(new SliceExporter(config, std::move(exporter), events));
 }
 
+absl::StatusOr<RouteWatchdog> SliceExporter::StartWatchdog(const config::ShardConfig& config) {
+  ASSIGN_OR_RETURN(const io::RouteExporter exporter,
+                   io::RouteExporter::Open("lo", config.bgp_kernel_table));
+  return RouteWatchdog::Start([&] { return exporter.SetAllMetrics(kMaxMetric + 2); },
+                              [&] { return exporter.SetStaticRoutes({}); });
+}
+
 SliceExporter::SliceExporter(const config::ShardConfig& config, io::RouteExporter exporter,
                              EventSink& events)
     : addresses_(config.core.slice_addresses.value()),

@@ -11,19 +11,23 @@
 #include "base/node_core.h"
 #include "config/shard_config.h"
 #include "io/route_exporter.h"
+#include "server/route_watchdog.h"
 #include "wire/published_state.h"
 
 namespace shardnat::server {
 
 // A shard's end of the BGP fabric. It keeps a kernel route for the public prefix and the tunnel
 // address of each announced slice, which a routing daemon exports with the route's metric as MED.
-// The table is one that the kernel does not forward by. Like the XDP program, the routes outlive a
-// crash of the process. See journal/bgp-fabric.md.
+// The table is one that the kernel does not forward by. See journal/bgp-fabric.md.
 class SliceExporter {
  public:
   // `config.core.slice_addresses` must be set. Removes the routes of an earlier process.
   static absl::StatusOr<std::unique_ptr<SliceExporter>> Start(const config::ShardConfig& config,
                                                               EventSink& events);
+
+  // Its child gives the routes the worst metric while this process is paused, because the XDP
+  // program still translates, and withdraws them when the process ends or stays paused.
+  static absl::StatusOr<RouteWatchdog> StartWatchdog(const config::ShardConfig& config);
 
   // Replaces the announcements of one worker. Thread-safe, and does not wait for the kernel.
   // The whole tunnel prefix follows the route of `first_slice`.

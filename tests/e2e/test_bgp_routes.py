@@ -131,8 +131,8 @@ def test_draining_shard_serves_flows_whose_new_home_has_no_replica(start_cluster
     traffic.audit_flows(flows)
 
 
-@known_issue("until a takeover, a dead process's XDP program queues large replies for its worker")
-def test_killed_process_loses_no_reply_above_the_tunnel_mtu(start_cluster, start_traffic):
+@known_issue("until a takeover, a paused process's XDP program queues large replies for its worker")
+def test_paused_process_loses_no_reply_above_the_tunnel_mtu(start_cluster, start_traffic):
     cluster = start_cluster(fabric="bgp", shards=3, hosts=1)
     marker, = start_traffic(cluster).open_flows(1, vms=["vm-1-0"], server_address=SERVER_ADDRESS)
     owner = find_slice(cluster.get_status(), marker)["owner"]
@@ -146,7 +146,7 @@ def test_killed_process_loses_no_reply_above_the_tunnel_mtu(start_cluster, start
     assert client.recv(len(reply)) == reply
 
     cluster.pause_node("etcd-0")  # Delays the takeover until the reply has been sent.
-    cluster.run("cluster", "kill", owner)
+    cluster.pause_node(owner)  # After a kill, the withdrawal of its routes would race the reply.
     server.sendto(reply, public_endpoint)
     cluster.resume_node("etcd-0")
     check_promise(select.select([client], [], [], 3)[0], "the reply was lost")

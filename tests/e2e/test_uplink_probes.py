@@ -3,7 +3,9 @@
 import contextlib
 import json
 import os
+import select
 import signal
+import socket
 from pathlib import Path
 
 import pytest
@@ -184,3 +186,27 @@ def test_buddy_outranks_an_owner_without_an_uplink_while_etcd_is_down(start_clus
                "the owner has lowered its preference")
     # A new flow, whose packets are fragmented.
     cluster.run_in("vm-1-0", "ping", "-nc1", "-W3", "-s2000", SERVER_ADDRESS)
+
+
+@pytest.mark.skipif(bool(XDP_OPTIONS), reason="the BGP fabric requires XDP")
+def test_routes_of_a_paused_or_dead_process_do_not_win_without_etcd(start_cluster, start_traffic):
+    cluster = start_cluster(fabric="bgp", shards=2, hosts=1, tenants=1)
+    marker, = start_traffic(cluster).open_flows(1, vms=["vm-1-0"], server_address=SERVER_ADDRESS)
+    owner = find_slice(cluster.get_status(), marker)["owner"]
+    server = cluster.create_socket("internet", socket.SOCK_DGRAM)
+    server.bind((SERVER_ADDRESS, 0))
+    client = cluster.create_socket("vm-1-0", socket.SOCK_DGRAM)
+    client.sendto(b"request", server.getsockname())
+    _, public_endpoint = server.recvfrom(100)
+
+    def is_large_reply_delivered():
+        server.sendto(bytes(3000), public_endpoint)
+        return select.select([client], [], [], 0.1)[0]
+
+    cluster.crash_node("etcd-0")
+    cluster.pause_node(owner)
+    wait_until(is_large_reply_delivered, "the buddy's worker gets the replies", 5)
+    cluster.run("cluster", "kill", owner)
+    command = ["ip", "route", "show", "table", 74, "dev", "lo"]
+    wait_until(lambda: not cluster.run_in(owner, *command).stdout,
+               "the dead process's routes are withdrawn")
