@@ -15,3 +15,9 @@ from the death of the process, because the packets of an earlier pause would the
 **Cost.** 100 more wakeups a second. A router that answers its first probe over 12 ms after another one causes duplicates.
 
 **Tests.** `HostAgentTest.PacketsBeforeTheFirstEchoAvoidADeadRouter` and `DescriptorStoreTest.RetentionCountsFromTheEndOfTheProcess`.
+
+## Many namespaces
+
+A model tester's agent with 200 VMs in their own namespaces took 1.36 s to start, against 0.27 s on 0.5.0. It read every namespace's drop counters
+before it started its worker, and now does so afterwards. On a busy machine, the first packet followed the start command by 0.91, 0.54 and 0.51 s before,
+by 0.46, 0.45 and 0.46 s after, and by 0.44, 0.33 and 0.25 s on 0.5.0. The rest was not traced, and no test covers this order.

@@ -93,10 +93,12 @@ absl::Status HostServer::StartAgent() {
       Random::CreateFromEntropy(), worker->GetSender(), GetEventSink(), vm_switch);
   ASSIGN_OR_RETURN(devices_, OpenDevices(changes_.ApplyTo(config.vms), /*required_vms=*/{}));
   inherited_descriptors_.clear();
-  device_drops_.SetDevices(devices_);
   StoreDescriptors();
   RETURN_IF_ERROR(vm_switch.SetVms(devices_, *agent));
-  return StartWorker(0, std::move(agent));
+  RETURN_IF_ERROR(StartWorker(0, std::move(agent)));
+  // It enters each VM's network namespace, for which the queued packets must not wait.
+  device_drops_.SetDevices(devices_);
+  return absl::OkStatus();
 }
 
 absl::Status HostServer::StartDescriptorStore() {
