@@ -9,3 +9,13 @@ internet for replies, or a second process that reads the dead one's queue. Test:
 
 **Incomplete fragmented packets at a change of owner.** The reassembler's content is not replicated. For a planned handoff, the old owner would have to keep each
 fragment's original form and relay it. Test: `OpenPathIssuesTest.PlannedHandoffKeepsAnIncompleteFragmentedPacket`.
+
+## Attempts to reproduce unexplained losses
+
+These have no test.
+
+- **A router without XDP that is killed and started again** lost replies of 1 to 11 of 32 flows, in 4 of 4 runs. The likely cause is that upstream sends them until the
+  routes are withdrawn, and no node has a copy.
+- **TCP stalls behind a rate-limited router.** The five audit seeds ran once each on afe72c5, on a busy machine. Four had no such stall. 9065484 had stalls and one early
+  port reuse, in a run that the audit declared invalid because its own server stalled. 7860305 kept three half-closed sessions, and 6912653 lost three first packets outside a fault.
+- **A handshake packet that a pause lost.** The pause cases of `test_shard_fault_loses_no_packet_and_fails_no_connect` passed in two more runs.
