@@ -115,6 +115,8 @@ Each ran once, at the strict tier. Apart from the first, they shared the machine
 | `large-pair`, two workers | 32 | No | No flow broke. Full worker queues lost 31,000 packets after the faults, and 91 flows recovered late. 8,000 flows/s for each worker exceed the sizing rule |
 | `large-pair` at 1/8 load, with a fast path of 131,072 sessions and 12,500 packets/s to a worker | 7 | Yes | No flow broke, but [`worker_rate_limit`](fast-path-capacity.md#limits) dropped 42,000 packets around the faults: 1 lost mapping, 59 late recoveries |
 | `router-overload` | 14 | No | No loss. It does not overload the router |
+| The same, with no XDP on the router | 7 | No | The router's socket dropped 16M datagrams, and 226,000 flows broke. Without the bursts 71,000 broke, so the base load already overloads it |
+| `peak-all-faults` at 30% of its load | 14 | No | No failed bound, and no lost packet of a live flow |
 | `session-caps`, `port-exhaustion`, `slow-router` | 7 | Yes | Passed |
 | `crashes`, `partitions`, `rolling-replacement`, `port-overflow` | 7 | No | No bound failed |
 | `port-overflow-one-vm`, twice | 7 | No, yes | The first failed the bound on first packets after its crash, at a load average near 150. The second passed, as did 0.5.0 beside it |
