@@ -1,6 +1,6 @@
 # A live session expired early after two changes of buddy
 
-**Found by** the simulator, in 1 of about 17,000 [amplified seeds](amplified-seeds.md) with overlapping faults. A UDP session ended before its idle timeout.
+**Found by** the simulator, in 1 of about 6,800 [amplified seeds](amplified-seeds.md) with overlapping faults. A UDP session ended before its idle timeout.
 
 **Cause.** A shard became the buddy again within 500 ms, while it still kept its previous table for a last report. It translated a reply, and was replaced before
 the owner's first request reached it. It answered that request from the previous table. The owner took this for the last report, and never learned of the reply.

@@ -27,5 +27,13 @@ Otherwise a holder whose old summary is void would count nothing.
 **What remains.** A new owner does not know its predecessor's summaries and misses, or a release that its map does not show yet. One of those would have to reach
 the home after the takeover, between a packet and its copy. No seed has shown that.
 
-**Tests.** `SummaryTest.HolderCounts*`, `OverflowTest.TimeoutIsARefusalOnlyWhileCopiesStillFollowTheReferral`,
+**Two more from [amplified seeds](amplified-seeds.md).**
+
+- A session was committed too late for its first packet, during a handoff, so the fingerprint was not logged. The owner counted the packet because copies were too old for
+  admission, but the successor translated one with that session. The count now waits until they are too old for that.
+- The message with a flow's fingerprints did not take effect on a referral's target, most likely because of the seed's random loss. A retransmission opened a session there, which translated a copy. This is
+  not fixed. The lookup's header has no room for fingerprints, an acknowledgment is a message that 0.5.0 never sends, and sending twice does not help in a real burst of loss.
+  `SummaryTest.RefusedCopyIsDroppedAlthoughTheMessageWithItsFingerprintIsLost` is expected to fail.
+
+**Tests.** `LookupTest.LateCommitIsNoRefusalWhileASuccessorCouldTranslateACopy`, `SummaryTest.HolderCounts*`, `OverflowTest.TimeoutIsARefusalOnlyWhileCopiesStillFollowTheReferral`,
 `OverflowTest.TimeoutOfAPacketThatAwaitsItsReturnIsNoRefusal` and `OverflowTest.ResetSlicePassesOnNoCopyOfAnOlderFirstPacket`.

@@ -1,5 +1,7 @@
 // A buddy without a path to the owner's table translates, and holds first packets.
 
+#include <gtest/gtest-spi.h>
+
 #include "sim/scenarios/ownership_scenario.h"
 #include "sim/scenarios/raw_flow.h"
 
@@ -48,6 +50,43 @@ TEST(BuddyCopyTest, CopyReachesARunningOwnerThatIsCutFromAllShards) {
   sim.RunFor(400ms);
   ASSERT_EQ(sim.GetOwner(OwnershipScenario::kSlice), kShardA);
   EXPECT_EQ(CollectRawPackets(sim).size(), 1);
+}
+
+TEST(BuddyCopyTest, RoutersLeaveABuddyThatCannotSendToItsOwner) {
+  Options options{.router_count = 1};
+  options.shard.replication.hold_down = 500ms;
+  OwnershipScenario sim(options);
+  const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec(packet::Protocol::kIcmp));
+  // The path to the owner stays degraded for a hold-down after this loss.
+  const Network::RuleId loss =
+      sim.network().ImpairMessages({{kAllRouters}, {kShardA}}, {.loss_probability = 0.2});
+  sim.RunFor(3s);
+  sim.network().RemoveRule(loss);
+  ASSERT_TRUE(sim.WaitForFailback(4s));
+  const uint64_t relayed_count = sim.cluster().GetCounter(kShardB, "shard.frames_relayed");
+  ASSERT_TRUE(sim.ProbeFlow(flow, Side::kServer));
+  ASSERT_GT(sim.cluster().GetCounter(kShardB, "shard.frames_relayed"), relayed_count);
+
+  sim.network().DropMessages({{kAllShards}, {kShardA}});
+  sim.RunFor(150ms);
+  EXPECT_TRUE(sim.ProbeFlow(flow, Side::kServer, 10ms));
+  EXPECT_EQ(sim.GetOwner(OwnershipScenario::kSlice), kShardA);
+}
+
+TEST(BuddyCopyTest, RelayedPacketSurvivesACutShorterThanTheLinkTimeout) {
+  OwnershipScenario sim;
+  const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec(packet::Protocol::kIcmp));
+  const Flow& fast_flow = sim.ConnectFlow(sim.MakeFlowSpec(packet::Protocol::kUdp));
+  sim.RunFor(100ms);
+  sim.CutLinks({kShardA}, {kAllRouters, kAllShards});
+  ASSERT_TRUE(sim.ProbeFlow(fast_flow, Side::kVm, 20ms));  // The host's router leaves the owner.
+  sim.traffic().SendPacket(flow, Side::kVm);
+  sim.RunFor(5ms);
+  ASSERT_GE(sim.cluster().GetCounter(kShardB, "shard.frames_relayed"), 1);
+  sim.network().RemoveAllRules();
+  sim.RunFor(1s);
+  // Known issue: the link's next acknowledgment also discards the copy of a lost packet.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(flow.undelivered_count, 0), "Which is: 1\n");
 }
 
 }  // namespace

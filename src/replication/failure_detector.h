@@ -41,6 +41,7 @@ class FailureDetector {
     return record_.generation > contact_generation_ &&
            now < record_change_time_ + kMaxLivenessProofTimeout;
   }
+  uint64_t contact_generation() const { return contact_generation_; }
   const Attempt& last_takeover_attempt() const { return last_takeover_attempt_; }
 
  private:

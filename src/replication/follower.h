@@ -51,6 +51,11 @@ class Follower {
   Time lease_end_time() const { return lease_end_time_; }
   // Of the latest record that the current owner has offered, or 0.
   uint64_t GetOfferedGeneration() const;
+  // Leaves out the offers over a one-way link. This replica cannot relay over that, so the owner's
+  // rewrites of the record must outrank its route.
+  uint64_t GetRouteGeneration() const {
+    return std::min(GetOfferedGeneration(), detector_.contact_generation());
+  }
 
  private:
   bool MayBecomeRecorded() const;

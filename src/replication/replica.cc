@@ -135,7 +135,7 @@ std::optional<Route> Replica::GetRoute(Time now) const {
   const Epoch epoch = GetRecord().epoch;
   // The buddy can learn of a write before the owner, and must not outrank it meanwhile.
   if (follower_) {
-    return Route{epoch, follower_->GetOfferedGeneration(), /*is_owner=*/false, has_lease};
+    return Route{epoch, follower_->GetRouteGeneration(), /*is_owner=*/false, has_lease};
   }
   if (owner_->IsHandingOff()) return Route{epoch};
   // Without the store the roles cannot change, but the buddy can translate the established flows.

@@ -1,6 +1,7 @@
 // Each test that names a counterexample follows the shortest execution in which a bounded model
 // breaks a promise without that rule.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "slice/testing/scripted_replica.h"
@@ -212,6 +213,19 @@ TEST_F(LookupTest, VersionThatAHostClaimsDoesNotStopAdmission) {
   EXPECT_EQ(a_.egress.size(), 2);
 }
 
+TEST_F(LookupTest, LateCommitIsNoRefusalWhileASuccessorCouldTranslateACopy) {
+  a_.ReceiveFromVm(MakeDatagram(),
+                   {.vm = kVm, .tenant = kTenant, .history = {.first_arrival_time = a_.now}});
+  a_.RunFor(890ms);
+  a_.log.has_buddy = false;  // As in a handoff, the log takes no fingerprint.
+  a_.CommitLog();
+  a_.ConfirmEpoch();
+  EXPECT_EQ(a_.GetRefusalCount(Refusal::kBuddyUnreachable), 0);
+  a_.RunFor(10ms);
+  a_.ConfirmEpoch();
+  EXPECT_EQ(a_.GetRefusalCount(Refusal::kBuddyUnreachable), 1);
+}
+
 class SummaryTest : public LookupTest {
  protected:
   // B pulls the summary of A, which commits its log unless it `is_deposed`.
@@ -411,6 +425,17 @@ TEST_F(SummaryTest, CopyOfARefusedPacketReachesTheFormerHome) {
   b_.ReceiveFromVm(MakeSegment(kSyn));
   a_.ReceiveLookup(b_);
   EXPECT_EQ(a_.slice.GetStatus().drops.Get(Drop::kAlreadyRefused), 1);
+}
+
+TEST_F(SummaryTest, RefusedCopyIsDroppedAlthoughTheMessageWithItsFingerprintIsLost) {
+  b_.slice.SetMap(version_2_);
+  SendSynToBarrierOfA();
+  ASSERT_EQ(CountTimeoutRefusalsOfA(), 1);
+  OpenFlowOnB();  // B gets the lookup, but none of `a_.messages`.
+  syn_header_.history.is_copy = true;
+  b_.ReceiveFromVm(MakeSegment(kSyn), syn_header_);
+  // Known issue: nothing repeats that message.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(b_.egress.size(), 1), "Which is: 2\n");
 }
 
 }  // namespace

@@ -83,11 +83,15 @@ void RefusalCounter::AbandonPacket(Time now, const TransitPacket& packet, Refusa
   if (!packet.CanOpenSession()) return context_.drops.Add(drop);
   if (TryDropRefusedCopy(now, packet)) return;
   if (packet.IsCopy() || CanCopyBypassSlice(packet)) return context_.drops.Add(drop);
-  // Unless the buddy gets the fingerprint, the copies must first become too old for admission.
-  const Time final_time = log_.CanAdmit()
-                              ? now
-                              : std::min(now, packet.header.history.first_arrival_time) +
-                                    context_.settings.first_packet_timeout - kCopyAdmissionMargin;
+  // Unless the buddy gets the fingerprint, the copies must first become too old for admission, or
+  // for translation if the flow has a session.
+  const nat::Session* session = table_.sessions().FindByFlow(packet.GetFlow());
+  const bool is_live = session != nullptr && session->status == nat::SessionStatus::kLive;
+  const Duration max_copy_age =
+      context_.settings.first_packet_timeout - (is_live ? 0s : kCopyAdmissionMargin);
+  const Time final_time =
+      log_.CanAdmit() ? now
+                      : std::min(now, packet.header.history.first_arrival_time) + max_copy_age;
   RememberRefusal(now, packet);
   AddPendingRefusal(packet, refusal, drop, final_time, /*is_remembered=*/true);
 }

@@ -6,6 +6,12 @@
 #include "base/check.h"
 
 namespace shardnat::tunnel {
+namespace {
+
+// For this long after a duplicate, a path is expected to make more.
+constexpr Duration kDuplicationWindow = 10s;
+
+}  // namespace
 
 NextHopMonitor::NextHopMonitor(const Settings& settings, Random random, Delegate& delegate)
     : settings_(settings), random_(std::move(random)), delegate_(delegate) {
@@ -92,7 +98,11 @@ void NextHopMonitor::ResolveRound(Time now, NextHopId id, const Probe& echo, End
   const RoundReport report = age < kReportedRoundCount ? echo.rounds[age] : RoundReport();
   // Negative if the network has duplicated a datagram.
   const int missing_count = static_cast<int16_t>(round.datagram_count - report.datagram_count);
-  if (missing_count > 0 && std::cmp_less(age, settings_.miss_count)) return;
+  if (missing_count < 0) next_hops_.at(id).duplicate_time = now;
+  // A duplicate can complete the count while a datagram for the worker is still in transit.
+  const bool may_be_incomplete =
+      missing_count > 0 || next_hops_.at(id).duplicate_time > now - kDuplicationWindow;
+  if (may_be_incomplete && std::cmp_less(age, settings_.miss_count)) return;
   const bool is_counted = round.MayBeReplayed() && age < kReportedRoundCount;
   round.missing_count = is_counted ? std::max(missing_count, 0) : 0;
   round.confirmation_time = now;

@@ -128,6 +128,7 @@ class NextHopMonitor {
     // Consecutive, up to the round before `current_round`. The first is unconfirmed or unanswered.
     std::deque<EndedRound> rounds;
     Duration round_trip{};
+    Time duplicate_time = Time::min();  // When an echo last counted more datagrams than were sent.
     bool is_up = false;
     bool has_failed = false;  // It has been up and then down.
     bool has_echoed = false;  // Since the last tick.

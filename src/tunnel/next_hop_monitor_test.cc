@@ -81,10 +81,11 @@ class NextHopMonitorTest : public testing::Test, private NextHopMonitor::Delegat
   std::vector<Datagram> datagrams_;
   size_t worker_period_ =
       0;  // If not 0, each datagram with an index that it divides needs the worker.
-  size_t loss_period_ = 0;     // Likewise for a datagram that is lost.
-  Duration datagram_delay_{};  // More than probes have.
-  Duration echo_delay_{};      // Of every third echo.
-  bool uses_xdp_ = true;       // Otherwise a worker counts its own datagrams.
+  size_t loss_period_ = 0;       // Likewise for a datagram that is lost.
+  size_t duplicate_period_ = 0;  // Likewise for one that is counted twice.
+  Duration datagram_delay_{};    // More than probes have.
+  Duration echo_delay_{};        // Of every third echo.
+  bool uses_xdp_ = true;         // Otherwise a worker counts its own datagrams.
   Duration max_delay_{};
   int probe_count_ = 0;
   int state_change_count_ = 0;
@@ -106,6 +107,9 @@ class NextHopMonitorTest : public testing::Test, private NextHopMonitor::Delegat
       const bool needs_worker = worker_period_ != 0 && index % worker_period_ == 0;
       if (needs_worker && now_ >= receiver.worker_stop_time && !uses_xdp_) return;
       if (!is_copy) receiver.counters.CountDatagram(datagram.hop, needs_worker);
+      if (!is_copy && duplicate_period_ != 0 && index % duplicate_period_ == 0) {
+        receiver.counters.CountDatagram(datagram.hop, needs_worker);
+      }
       if (needs_worker && now_ >= receiver.worker_stop_time) return;
       if (++datagram.finish_count == 1)
         max_delay_ = std::max(max_delay_, now_ - datagram.send_time);
@@ -332,6 +336,18 @@ TEST_F(NextHopMonitorTest, RemovalReplaysWhatIsUnconfirmed) {
   RunFor(2500us, /*is_sending=*/true);
   monitor_.RemoveNextHop(kOwner);
   ExpectEachFinishedOnce();
+}
+
+TEST_F(NextHopMonitorTest, DuplicateHidesNoLateDatagramOfAStoppedWorker) {
+  worker_period_ = 1;
+  duplicate_period_ = 7;
+  datagram_delay_ = kStep;
+  RunFor(20ms, /*is_sending=*/true);
+  receivers_[kOwner].worker_stop_time = now_;
+  RunFor(20ms, /*is_sending=*/true);
+  receivers_[kOwner].is_reachable = false;
+  RunFor(50ms);
+  EXPECT_EQ(CountDatagramsFinished(0), 0);
 }
 
 }  // namespace
