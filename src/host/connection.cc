@@ -192,6 +192,12 @@ packet::ConnectionReport Connection::GetReport() const {
           .ack = vm_ack_};
 }
 
+bool Connection::IsSegmentObsolete(const Segment& segment) const {
+  return IsClosed() && is_confirmed_ && !segment.HasFlag(tcp::kFin | tcp::kRst) &&
+         IsInRange(segment.sequence, remote_ack_ - kLargeGap, remote_ack_ - 1) &&
+         !IsAfter(segment.sequence_end, remote_ack_);
+}
+
 SerializedConnection Connection::Serialize() const {
   std::bitset<32> flags;
   flags[kIsOpening] = handshake_state_ == ConnectionState::kOpening;

@@ -33,6 +33,9 @@ class Connection {
   void TrackSegment(const Segment& segment);
 
   packet::ConnectionReport GetReport() const;
+  // Whether the connection has closed and the outbound `segment` lies before the remote endpoint's
+  // last acknowledgment. False for the segments that close it.
+  bool IsSegmentObsolete(const Segment& segment) const;
 
   SerializedConnection Serialize() const;
   static Connection Deserialize(const SerializedConnection& serialized);

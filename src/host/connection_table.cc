@@ -8,9 +8,13 @@ constexpr size_t kMaxLoggedSegmentCount = 16;
 // An import that would log more connections is abandoned.
 constexpr size_t kMaxLoggedConnectionCount = 131'072;
 
-FlowTableKey MakeKey(const wire::Attachment& vm, Endpoint inside, Endpoint remote) {
-  return {MakeAttachmentKey(vm.vm, vm.move_counter),
+FlowTableKey MakeKey(AttachmentKey attachment, Endpoint inside, Endpoint remote) {
+  return {attachment,
           uint64_t{remote.address.value} << 32 | uint64_t{remote.port} << 16 | inside.port};
+}
+
+FlowTableKey MakeKey(const wire::Attachment& vm, Endpoint inside, Endpoint remote) {
+  return MakeKey(MakeAttachmentKey(vm.vm, vm.move_counter), inside, remote);
 }
 
 }  // namespace
@@ -34,6 +38,15 @@ packet::ConnectionReport ConnectionTable::GetReport(const wire::Attachment& vm,
                                                     const packet::FlowKey& flow) const {
   const Entry* entry = table_.FindEntry(MakeKey(vm, flow.inside, flow.remote));
   return entry == nullptr ? packet::ConnectionReport() : entry->value.GetReport();
+}
+
+bool ConnectionTable::IsPacketObsolete(AttachmentKey sender,
+                                       const packet::PacketView& packet) const {
+  if (packet.kind != packet::PacketKind::kTcp) return false;
+  const Entry* entry =
+      table_.FindEntry(MakeKey(sender, packet.flow_source, packet.flow_destination));
+  return entry != nullptr &&
+         entry->value.IsSegmentObsolete(ReadSegment(Time(), packet, packet::Direction::kOutbound));
 }
 
 std::vector<ExportedConnection> ConnectionTable::ExportConnections(AttachmentKey attachment) const {

@@ -27,6 +27,8 @@ class ConnectionTable {
                    packet::Direction direction);
   // A `flow` that is not in the table is ConnectionState::kUnknown.
   packet::ConnectionReport GetReport(const wire::Attachment& vm, const packet::FlowKey& flow) const;
+  // See Connection::IsSegmentObsolete(). False for a `packet` of no connection in the table.
+  bool IsPacketObsolete(AttachmentKey sender, const packet::PacketView& packet) const;
 
   // A move attaches a VM before it ends the previous attachment, whose connections are final only
   // then. So the new host logs the segments from StartImport() on, which must precede the first

@@ -46,6 +46,15 @@ SliceId DrawSlice(const placement::MapPointer& map, Random& random) {
   return static_cast<SliceId>(random.DrawBelow(uint64_t{2} << random.DrawBelow(kIdBitCount)));
 }
 
+// A server with SYN cookies would accept a closed connection again from copies of its first
+// segments, and read its request twice.
+bool IsCopyObsolete(const ConnectionTable& connections, Bytes datagram) {
+  const tunnel::AttachmentId sender = LoadUnaligned<AttachedHeader>(datagram.data()).attachment;
+  return connections.IsPacketObsolete(
+      MakeAttachmentKey(sender.vm, sender.move_counter),
+      packet::ParsePacket(datagram.subspan(sizeof(AttachedHeader))));
+}
+
 }  // namespace
 
 HostAgent::HostAgent(const HostConfig& config, const HostEnvironment& environment, Random random,
@@ -60,7 +69,8 @@ HostAgent::HostAgent(const HostConfig& config, const HostEnvironment& environmen
       sender_(sender),
       vm_sink_(vm_sink),
       attachments_(config, environment.listen, events),
-      paths_(config, random_.Fork(), sender),
+      paths_(config, random_.Fork(), sender,
+             [this](Bytes copy) { return IsCopyObsolete(probe_responder_.connections(), copy); }),
       maps_(config.map_delay),
       slices_(maps_, config.flow_cache_capacity),
       probe_responder_(environment.connection_entries),

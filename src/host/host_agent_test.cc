@@ -552,6 +552,71 @@ TEST_F(HostAgentTest, LossOrRemovalOfARouterLosesNoPacket) {
   }
 }
 
+class HostReplayTest : public HostAgentTest {
+ protected:
+  static constexpr uint8_t kAck = packet::tcp::kAck;
+  static constexpr uint8_t kFinAck = packet::tcp::kFin | kAck;
+
+  // Opens a connection whose request is acknowledged, within one unconfirmed round.
+  HostReplayTest() {
+    SendSegment(packet::tcp::kSyn, 99, 0);
+    DeliverSegment(packet::tcp::kSyn | kAck, 499, 100);
+    SendSegment(kAck, 100, 500);
+    SendSegment(kAck, 100, 500, "request");
+    DeliverSegment(kAck, 500, 107);
+  }
+
+  PacketBuffer SendSegment(uint8_t flags, uint32_t sequence, uint32_t ack,
+                           const std::string& payload = "") {
+    const PacketBuffer segment = flow_.BuildOutboundPacket(
+        {.tcp_flags = flags, .sequence = sequence, .ack = ack, .payload = payload});
+    SendFromVm(segment);
+    return segment;
+  }
+  void DeliverSegment(uint8_t flags, uint32_t sequence, uint32_t ack) {
+    const tunnel::MacKey key = tunnel::DeriveAttachmentKey(
+        cluster_keys_[0].attachment_key, flow_.attachment, flow_.binding.inside_address);
+    Buffer delivery;
+    tunnel::AppendAttachedDatagram(
+        Type::kDelivery, LoadUnaligned<AttachedHeader>(MakeDelivery().data()), key,
+        packet::BuildPacket({.source = flow_.binding.GetRemoteEndpoint(),
+                             .destination = flow_.binding.GetInsideEndpoint(),
+                             .tcp_flags = flags,
+                             .sequence = sequence,
+                             .ack = ack}),
+        delivery);
+    EXPECT_TRUE(IsDelivered(delivery));
+  }
+  std::vector<PacketBuffer> CrashRouterAndTakeCopies() {
+    TakePackets();
+    routers_[kFirstChoice].is_alive = false;
+    replies_.clear();
+    RunFor(100ms);
+    std::vector<PacketBuffer> copies;
+    for (const Buffer& datagram : TakePackets()) {
+      copies.emplace_back(datagram.begin() + sizeof(AttachedHeader), datagram.end());
+    }
+    return copies;
+  }
+};
+
+TEST_F(HostReplayTest, ReplaysEverySegmentOfAnOpenConnection) {
+  EXPECT_EQ(CrashRouterAndTakeCopies().size(), 3);
+}
+
+TEST_F(HostReplayTest, ReplaysOnlyTheCloseOfAFinishedConnection) {
+  const PacketBuffer fin = SendSegment(kFinAck, 107, 500);
+  DeliverSegment(kFinAck, 500, 108);
+  const PacketBuffer last_ack = SendSegment(kAck, 108, 501);
+  EXPECT_THAT(CrashRouterAndTakeCopies(), ElementsAre(fin, last_ack));
+}
+
+TEST_F(HostReplayTest, ReplaysTheUnacknowledgedDataOfAnAbortedConnection) {
+  const PacketBuffer data = SendSegment(kAck, 107, 500, "more");
+  const PacketBuffer reset = SendSegment(packet::tcp::kRst | kAck, 111, 500);
+  EXPECT_THAT(CrashRouterAndTakeCopies(), ElementsAre(data, reset));
+}
+
 TEST_F(HostAgentTest, SendsEvenIfNoRouterHasAnswered) {
   for (Router& router : routers_) router.is_alive = false;
   StartAgent();

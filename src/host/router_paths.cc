@@ -23,12 +23,14 @@ constexpr Duration kMaxReportedSilence = kIdleProbeInterval + 50ms;
 
 }  // namespace
 
-RouterPaths::RouterPaths(const HostConfig& config, Random random, DatagramSender& sender)
+RouterPaths::RouterPaths(const HostConfig& config, Random random, DatagramSender& sender,
+                         DatagramPredicate is_copy_obsolete)
     : path_(tunnel::GetHostPath(config.id)),
       slice_addresses_(config.slice_addresses),
       max_packet_age_(config.link.max_packet_age),
       max_copy_byte_count_(config.link.replay_ring_bytes),
       sender_(sender),
+      is_copy_obsolete_(std::move(is_copy_obsolete)),
       monitor_({kProbeInterval, kMinRoundDuration, kIdleProbeInterval, kMissCount, max_packet_age_,
                 config.link.health_period},
                std::move(random), *this) {
@@ -204,7 +206,7 @@ void RouterPaths::ReplayDatagrams(const tunnel::NextHopMonitor::Replay& replay) 
 
 void RouterPaths::SendCopy(const CopyStore::Header& copy, Bytes datagram) {
   const Duration age = now_ - copy.send_time;
-  if (age > max_packet_age_) return;
+  if (age > max_packet_age_ || is_copy_obsolete_(datagram)) return;
   const HopHeader hop{.flags = HopHeader::kCopyFlag,
                       .slice = LoadUnaligned<HopHeader>(datagram.data()).slice,
                       .age_us = static_cast<uint32_t>(age / 1us)};

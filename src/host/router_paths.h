@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <map>
 #include <span>
 
@@ -18,8 +19,12 @@ namespace shardnat::host {
 // probes/s.
 class RouterPaths final : private tunnel::NextHopMonitor::Delegate {
  public:
-  // `config` must be valid, and `sender` must outlive the object.
-  RouterPaths(const HostConfig& config, Random random, DatagramSender& sender);
+  using DatagramPredicate = std::function<bool(Bytes datagram)>;
+
+  // `config` must be valid, and `sender` must outlive the object. A copy for which
+  // `is_copy_obsolete` returns true is not replayed.
+  RouterPaths(const HostConfig& config, Random random, DatagramSender& sender,
+              DatagramPredicate is_copy_obsolete);
 
   // `routers` is empty only on the BGP fabric, where datagrams go to the addresses of their slices.
   void SetRouters(std::span<const wire::RouterAddress> routers);
@@ -81,6 +86,7 @@ class RouterPaths final : private tunnel::NextHopMonitor::Delegate {
   const Duration max_packet_age_;
   const size_t max_copy_byte_count_;  // For all routers together.
   DatagramSender& sender_;
+  const DatagramPredicate is_copy_obsolete_;
   tunnel::NextHopMonitor monitor_;
   std::map<NextHopId, Router> routers_;
   NextHopId selected_router_ = 0;
