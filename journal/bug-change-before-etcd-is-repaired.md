@@ -24,6 +24,6 @@ repair, because the shards' record had the higher generation. With equal generat
 
 **Fix.** `tenant set` and `slice reopen`, whose records are ordered by generation, have the same check.
 
-The VM commands do not, so that a move does not wait for it. Their records are merged by the time of the write, and a forced detach on the empty etcd outlasted the repair.
+The VM commands other than [`vm refresh`](bug-vm-refresh-undoes-detach.md) do not, so that a move does not wait for it. Their records are merged by the time of the write, and a forced detach on the empty etcd outlasted the repair.
 
 **Test.** `test_change_that_succeeds_before_etcd_is_repaired_is_kept`.

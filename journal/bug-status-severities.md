@@ -24,3 +24,5 @@
 **Cost.** Each step of a rolling restart waits for `failover.hold_down`.
 
 **Tests.** `test_rolling_restart_gives_no_shard_most_slices` and `test_status_is_unhealthy_while_every_slice_is_closed_or_in_quarantine`.
+
+`trace` had the same mistake, found by reading: it answered `no_route` for a relayed slice, whose new flows connect. The second test now covers it.

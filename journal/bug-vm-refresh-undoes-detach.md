@@ -13,3 +13,14 @@ fails if a concurrent move has won.
 **Cost.** A move and a detach read etcd once more.
 
 **Tests.** `test_detach_during_another_command_is_final`, `test_refresh_removes_a_vm_that_was_detached_while_its_host_was_down`.
+
+## On an etcd that had lost the detach
+
+**Found by** reading, and then reproduced. For a host with a new `listen`, the refresh raises the move counter, which it refused to do without etcd. But an empty etcd
+answered without the detach, and the shards then accepted the VM again.
+
+**Fix.** The refresh makes the [check for lost data](bug-change-before-etcd-is-repaired.md), and treats such an etcd as one that is down. Failing instead would block key rotations.
+
+**Cost.** One more query of all nodes. Without etcd, a refresh waits 10 s for it instead of 5 s.
+
+**Test.** `test_refresh_before_etcd_is_repaired_keeps_a_forced_detach`.

@@ -215,7 +215,9 @@ absl::StatusOr<json> EvaluateRoute(OperatorClient& client, const ClusterStatus& 
   for (const auto& [status, trace] : route) {
     if (trace.is_null())
       return DescribeResult(status, "unknown", nullptr, "the owner did not answer");
-    if (!status.is_routed) return DescribeResult(status, "dropped", "no_route", status.problem);
+    if (!status.is_routed && status.problem != "routed_to_buddy") {
+      return DescribeResult(status, "dropped", "no_route", status.problem);
+    }
     // A previous holder needs its buddy to confirm that it has no session.
     if (trace.at("refusal") == json(GetName(slice::Refusal::kBuddyUnreachable))) {
       return DescribeRefusal(status, slice::Refusal::kBuddyUnreachable, trace.at("explanation"));

@@ -17,6 +17,9 @@ class VmRecorder {
  public:
   explicit VmRecorder(OperatorClient& client) : client_(client) {}
 
+  // Makes it a failure that etcd has lost records which the shards have yet to write back.
+  void CheckForLostData() { error_.Update(client_.ReadCheckedState().status()); }
+
   std::optional<store::VmRecord> ReadRecord(VmId vm);
   // The records of all VMs.
   store::VmTable ReadTable();

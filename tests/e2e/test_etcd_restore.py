@@ -111,6 +111,28 @@ def test_change_that_succeeds_before_etcd_is_repaired_is_kept(start_cluster):
     assert get_vm_states(cluster, 1000) == {}
 
 
+def test_refresh_before_etcd_is_repaired_keeps_a_forced_detach(start_cluster):
+    cluster = start_cluster(shards=3, hosts=1)
+    cluster.crash_node("host-0")
+    cluster.run("vm", "detach", 1000, "--force")
+    cluster.start_node("host-0")
+    wait_until(lambda: get_vm_states(cluster, 1000) == {"host-0": "rejected"},
+               "the shards have the detach")
+    cluster.crash_node("host-0")
+    listen = f"{cluster.describe_node('host-0')['address']}:7600"
+    cluster.run("cluster", "start", "host-0", f"--set=listen={listen}")
+    cluster.partition_nodes(SHARDS, ["etcd-0"])
+    replace_etcd(cluster)
+
+    result = cluster.run("vm", "refresh", check=False)
+    assert get_vm_states(cluster, 1000) != {"host-0": "accepted"}
+    assert result.returncode == 1 and "etcd has lost data" in result.stderr
+    cluster.heal_partitions()
+    wait_until(lambda: cluster.run("vm", "refresh", check=False).returncode == 0,
+               "the shards have repaired etcd")
+    assert get_vm_states(cluster, 1000) == {}
+
+
 def test_running_hosts_adopt_the_map_of_a_restored_backup(start_cluster, start_traffic, tmp_path):
     cluster = start_cluster(shards=3, hosts=1, settings=SETTINGS)
     save_backup(cluster, tmp_path / "backup")

@@ -192,3 +192,6 @@ def test_owner_that_is_served_through_its_buddy_is_not_critical(start_cluster, s
     start_traffic(cluster).open_flows(32, protocols=["tcp"])
     assert cluster.get_status()["state"] != "critical", "critical although flows connect"
     wait_for_problem(cluster, "slice_relayed")
+    traces = (cluster.run_json("trace", "--tenant=1", "tcp", "10.0.0.2:9", f"203.0.113.{index}:80")
+              for index in range(10, 50))
+    assert next(trace for trace in traces if trace["owner"] == "shard-0")["result"] == "admitted"
