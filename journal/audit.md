@@ -122,3 +122,19 @@ Seeds 9065484, 6912653 and 3177359 failed on c426c64 with TCP stalls of up to 3.
 
 The final code's 15 fresh runs had 421,000 flows, 4.8M messages and 190 rewinds. Its run with power losses on ten machines had 31,920 flows
 and no violation, and took 2.7 core-hours. The longest stall, 1.15 s, followed the loss of a shard together with an etcd member.
+
+## Four failures on a busy machine
+
+The first three ran on afe72c5, and the fourth before 5e8c05e. No check was changed.
+
+| Seed | Report | What the records show | One rerun |
+|---|---|---|---|
+| 9065484 | A port was reused after 3.72 s instead of 5 s, and TCP stalled. The run was invalid | The starved server. It read the last FIN 2.67 s after the VM had sent it, as it did all TCP messages then (median 2.04 s). Meanwhile 151 datagrams through that slice took at most 23 ms by the kernel's timestamps. The reuse came 6.39 s after the FIN was sent, and `tcp_closed` and the quarantine add up to 6 s | Passed on c38b575 |
+| 7860305 | Three sessions stayed `half_closed` | The host crashed between the two FINs, so its next agent never saw the server's. Two sessions also changed their owner between them. Why the third's owner missed the close is unknown; it followed a drain, as in [bug-reused-tuples.md](bug-reused-tuples.md) | Passed on c38b575 |
+| 6912653 | Three first packets were lost outside a fault | Not traced: no shard counted a refusal for a fault or overload, and all restarted before their drop counters were saved. Each router declared a next hop down about 900 times in that run, several times around each loss. Two losses came 0.15 and 0.24 s after a fault's window, while the restarted shard became every slice's buddy | Passed on 68051b1, with as many next hops down |
+| 4, on the BGP fabric | Two closed connections kept their sessions | Both were open while the agent was stopped and started, which then [lost its table](bug-outdated-connection-table.md). One also changed its owner, and the other's close spanned a drain | Passed on c38b575 |
+
+The second can recur: a host's crash still [loses the table](bug-outdated-connection-table.md), and `closed_sessions` does not excuse that.
+
+The check, which had [timed out](routed-data-path.md) twice, finished in all eight runs and in the two others on afe72c5. In the five on afe72c5, the report came 12 to 82 s after the last `whois`.
+The checker has no timeout of its own, so the earlier ones were probably their caller's.
