@@ -62,6 +62,20 @@ TEST(DetachTest, NewOwnerEndsTheSessionsIfTheOldOneMissedTheDetach) {
   }
 }
 
+TEST(DetachTest, ShardThatStartsAfterTheDetachEndsTheSessionsThatItInherits) {
+  DetachScenario sim;
+  sim.cluster().CrashNode(kShardA);
+  sim.RunFor(1s);
+  sim.DetachVm();
+  sim.RunFor(1s);
+  sim.cluster().StartNode(kShardA);
+  ASSERT_TRUE(sim.WaitForFailback());
+  ASSERT_EQ(sim.CountSessions(), 4);  // After a takeover no session ends for one lease.
+  sim.SendReplies(12s);
+  EXPECT_EQ(sim.CountSessions(), 1);
+  sim.AuditAllFlows();
+}
+
 TEST(DetachTest, RecordedMoveEndsNoSession) {
   DetachScenario sim;
   sim.cluster().MoveVm(sim.GetVm(), Node::Host(1));
@@ -80,6 +94,19 @@ TEST(DetachTest, VmThatIsAttachedAgainWithoutARecordKeepsItsNewSessions) {
   sim.RunFor(1s);
   sim.cluster().StartNode(kShardA);
   ASSERT_TRUE(sim.WaitForFailback());
+  sim.RunFor(12s);
+  sim.AuditAllFlows();
+}
+
+TEST(DetachTest, ShardThatCatchesUpKeepsTheSessionsOfAnUnrecordedAttachment) {
+  DetachScenario sim;
+  const Network::RuleId rule = sim.HoldWatch(kShardA);
+  sim.DetachVm();
+  sim.RunFor(2s);
+  sim.cluster().MoveVm(sim.GetVm(), Node::Host(0));
+  sim.RunFor(100ms);
+  ASSERT_TRUE(sim.ConnectFlow(sim.MakeFlowSpec()).is_established);
+  sim.network().RemoveRule(rule);
   sim.RunFor(12s);
   sim.AuditAllFlows();
 }

@@ -25,6 +25,11 @@ class DetachHistory {
   // Calls `handle_detach` for each detach that takes effect. Returns the time of the next call.
   Time Poll(Time now, absl::FunctionRef<void(VmId)> handle_detach);
 
+  // Whether no attachment of `vm` has followed its last detach.
+  bool IsDetached(VmId vm) const {
+    const auto entry = entries_.find(vm);
+    return entry != entries_.end() && !entry->second.is_attached;
+  }
   // Whether a detach has ended `session`, which was created no earlier than `creation_time`.
   bool HasEnded(Time now, const Session& session, Time creation_time) const;
 

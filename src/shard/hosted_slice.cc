@@ -90,13 +90,11 @@ void HostedSlice::SendMessage(SliceId destination, tunnel::Topic topic, Bytes me
 }
 
 std::optional<tunnel::AttachmentMessage> HostedSlice::FindVmLocation(VmId vm) const {
-  const fastpath::VmLocation location = context_.data_path.vms().Locate(vm);
-  if (location == fastpath::VmLocation()) return std::nullopt;
-  return tunnel::AttachmentMessage{location.attachment, location.inside_address};
+  return context_.data_path.vms().ExportLocation(vm);
 }
 
 void HostedSlice::AdoptVmLocation(const tunnel::AttachmentMessage& location) {
-  context_.data_path.vms().AdoptLocation(location);
+  context_.data_path.vms().ImportLocation(context_.now, location);
 }
 
 void HostedSlice::SendAnnouncementAck(const tunnel::AttachmentMessage& location) {

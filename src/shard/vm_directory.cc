@@ -71,7 +71,12 @@ void VmDirectory::HandleRecordChange(VmId vm, const store::VmRecord* record) {
       observed_.erase(observed);
     }
   }
-  if ((record == nullptr || record->is_detached) && !observed_.contains(vm)) clocks_.erase(vm);
+  if (const auto newer = observed_.find(vm); newer != observed_.end()) {
+    const VmLocation& location = newer->second.location;
+    detaches_.RecordAttachment(vm, location.attachment.tenant, location.inside_address);
+  } else if (record == nullptr || record->is_detached) {
+    clocks_.erase(vm);
+  }
   handle_change_(vm);
 }
 
@@ -129,8 +134,28 @@ bool VmDirectory::Observe(const VmLocation& sender) {
   } else {
     observed_[vm] = {sender};
   }
+  if (record != nullptr)
+    detaches_.RecordAttachment(vm, sender.attachment.tenant, sender.inside_address);
   handle_change_(vm);
   return true;
+}
+
+std::optional<tunnel::AttachmentMessage> VmDirectory::ExportLocation(VmId vm) const {
+  if (const VmLocation location = Locate(vm); location != VmLocation())
+    return tunnel::AttachmentMessage{location.attachment, location.inside_address};
+  const VmRecord* record = store::FindVmRecord(records_, vm);
+  if (record == nullptr || !detaches_.IsDetached(vm)) return std::nullopt;
+  return tunnel::AttachmentMessage{{.vm = vm, .move_counter = record->move_counter}};
+}
+
+void VmDirectory::ImportLocation(Time now, const tunnel::AttachmentMessage& location) {
+  if (location.attachment.GetHostEndpoint() != Endpoint()) return AdoptLocation(location);
+  const VmId vm = location.attachment.vm;
+  const VmRecord* record = store::FindVmRecord(records_, vm);
+  if (record != nullptr && record->is_detached && !observed_.contains(vm) &&
+      record->move_counter == location.attachment.move_counter && !detaches_.IsDetached(vm)) {
+    detaches_.RecordDetach(now, vm);
+  }
 }
 
 void VmDirectory::AdoptLocation(const tunnel::AttachmentMessage& location) {

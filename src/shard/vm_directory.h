@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <tuple>
 #include <vector>
 
@@ -26,8 +27,8 @@ class VmDirectory {
   // May change any location, without a call of the handler.
   void SetKeys(std::vector<tunnel::ClusterKey> keys);
   const std::vector<tunnel::ClusterKey>& keys() const { return keys_; }
-  // Costs only the pages that have changed. detaches() omits those of the first table: they are of
-  // unknown age, and the VM may since have been attached without a record.
+  // Costs only the pages that have changed. detaches() omits those of the first table until another
+  // shard confirms them: the VM may since have been attached without a record.
   void SetRecords(Time now, const store::VmTable& records);
   nat::DetachHistory& detaches() { return detaches_; }
 
@@ -42,6 +43,9 @@ class VmDirectory {
   // Takes the sender of an authentic datagram. Returns false if another attachment or a detach
   // supersedes it.
   bool Observe(const fastpath::VmLocation& sender);
+  // Returns what another replica's ImportLocation() needs. After a recent detach it has no host.
+  std::optional<tunnel::AttachmentMessage> ExportLocation(VmId vm) const;
+  void ImportLocation(Time now, const tunnel::AttachmentMessage& location);
   // Takes a location from another shard if it is newer than Locate(), even if its key is unknown.
   void AdoptLocation(const tunnel::AttachmentMessage& location);
   // For a datagram of a `sender` that Observe() has accepted. See tunnel::PeerClock.
