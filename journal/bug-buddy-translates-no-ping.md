@@ -13,3 +13,6 @@ It then also translates the whole packets that it holds. Seed 277 needed that: a
 **Cost.** The fragments of the first 600 ms are lost if no takeover follows. TCP segments that need a worker, such as fragmented ones, still wait.
 
 **Tests.** `BuddyTranslationTest.PingsAndFragmentsPassUntilTheLeaseEnds` and `test_buddy_translates_pings_while_the_owner_and_etcd_are_down`.
+
+**Still open.** A model tester of the core found that the buddy relays no lookup either: after an add, 120 of 500 idle connections stalled at once. A relay needs
+the owner's log barrier, and no fix was tried. `BuddyTranslationTest.LookupPassesWhileTheNewHomeHasNoOwner` is expected to fail.

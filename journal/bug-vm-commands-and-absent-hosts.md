@@ -6,4 +6,7 @@
 |---|---|---|---|
 | `vm detach --force` exited 0, and a VM on an unlisted host kept its egress | The detach covered unrecorded attachments only if a listed host was silent | Also if no host lists the VM | `test_forced_detach_ends_an_unrecorded_attachment_on_an_unlisted_host` |
 | `vm attach` with another tenant's VM number cut that VM off while its agent restarted | The check skipped the record with the same number | It skips it only for the same tenant and address | `test_attach_refuses_another_tenants_vm_number_on_a_silent_host` |
-| A move took 5.2 s while an unrelated host was silent | The search for the VM waited for every host | After 300 ms an accepted attachment ends the search | `test_move_does_not_wait_for_an_unrelated_host` |
+| A move took 5.2 s while an unrelated host was silent | The search for the VM waited for every host | None | `test_move_does_not_wait_for_an_unrelated_host`, expected to fail |
+
+**A fix that was undone.** After 300 ms, an accepted attachment ended the search. A model tester then moved a VM into the wrong tenant: a host that was cut
+from the routers still listed an ended attachment as accepted, and the real host answered late.

@@ -20,9 +20,10 @@ not do: after `vm refresh`, the next `key prune` would cut the VM off.
 
 ## Silent nodes
 
-A model tester of the operator's tools found two more faults in the treatment of a node that does not answer.
+A model tester of the operator's tools found more faults in the treatment of a node that does not answer.
 
 - `vm refresh` ignored it. A shard that had been down during step 2 returned with the old key, took its slices back, and 11 of 80 connections stalled. With several keys the command now fails until every shard and router answers.
-- A retired shard in `operator.toml` counted as silent, so a move beside `vm refresh` kept the old key, and `key prune` cut the VM off. Removed shards are no longer asked.
+- A retired shard in `operator.toml` counted as silent, so a move beside `vm refresh` kept the old key, and `key prune` cut the VM off. A removed shard's silence no longer counts. A first fix did not ask removed shards at all, so a running one could be added again without the key.
+- Without etcd and without shards in `operator.toml`, the check passed on an empty list. That now counts as silence.
 
 Tests: `test_refresh_is_refused_while_a_shard_is_down_unless_it_is_retired`, `test_move_uses_the_new_key_although_a_retired_shard_is_silent`.

@@ -1,5 +1,7 @@
 // What a buddy's worker translates while it cannot take over.
 
+#include <gtest/gtest-spi.h>
+
 #include "packet/fragmenter.h"
 #include "sim/scenarios/ownership_scenario.h"
 #include "sim/scenarios/raw_flow.h"
@@ -42,6 +44,29 @@ TEST(BuddyTranslationTest, PingsAndFragmentsPassUntilTheLeaseEnds) {
   for (const Side sender : {Side::kVm, Side::kServer}) {
     EXPECT_EQ(SendFragmentedDatagram(sim, flow, sender), 0);
   }
+}
+
+// The first datagram of an idle flow after a drain goes to its new home, while etcd is down.
+bool IsLookupRelayed(bool has_owner) {
+  OwnershipScenario sim;
+  FlowSpec spec = sim.MakeFlowSpec(Protocol::kUdp);
+  spec.inside_port = 40'000;
+  RawFlow flow(sim, spec);
+  EXPECT_TRUE(sim.administrator().DrainShard(kShardA).ok());
+  EXPECT_TRUE(sim.administrator().DrainShard(kShardB).ok());
+  sim.RunFor(12s);
+  sim.CutLinks({kAllShards}, {kStore});
+  if (!has_owner) sim.cluster().CrashNode(kShardC);
+  sim.RunFor(1s);
+  sim.traffic().TakeRawPackets();
+  return SendFragmentedDatagram(sim, flow, Side::kVm) > 3000;
+}
+
+// A known issue: only an owner relays a packet to a previous holder of its bucket.
+TEST(BuddyTranslationTest, LookupPassesWhileTheNewHomeHasNoOwner) {
+  EXPECT_TRUE(IsLookupRelayed(/*has_owner=*/true));
+  const bool is_relayed = IsLookupRelayed(/*has_owner=*/false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_relayed), "is_relayed");
 }
 
 }  // namespace

@@ -10,6 +10,7 @@
 
 #include <algorithm>
 #include <array>
+#include <csignal>
 #include <cstring>
 #include <iterator>
 #include <utility>
@@ -96,6 +97,9 @@ void RestartTimer(int timer, Duration duration) {
 // The parent may have other threads, so the child only makes system calls.
 [[noreturn]] void RunChild(int parent, int listener, int reader, int expiry_timer, int state_file) {
   prctl(PR_SET_NAME, "shardnat-store");
+  sigset_t no_signals;
+  sigemptyset(&no_signals);
+  sigprocmask(SIG_SETMASK, &no_signals, nullptr);  // The parent blocks SIGTERM.
   std::array kept_descriptors = {parent, listener, reader, expiry_timer, state_file};
   std::ranges::sort(kept_descriptors);
   int first_unused = 0;

@@ -80,13 +80,6 @@ VmList ListVms(OperatorClient& client, Duration timeout) {
   return list;
 }
 
-absl::StatusOr<AttachedVm> LocateVm(OperatorClient& client, VmId vm) {
-  constexpr Duration kFirstTimeout = 300ms;
-  absl::StatusOr<AttachedVm> found = ListVms(client, kFirstTimeout).FindVm(vm);
-  if (found.ok() && found->HasState(AttachmentState::kAccepted)) return found;
-  return ListVms(client).FindVm(vm);
-}
-
 absl::StatusOr<Endpoint> FetchHostEndpoint(OperatorClient& client, HostId host) {
   ASSIGN_OR_RETURN(const nlohmann::json reply, client.CallNode(ToString(host), {"/v1/underlay"}));
   ASSIGN_OR_RETURN(const Endpoint endpoint, ParseEndpoint(reply.value("listen", "")));

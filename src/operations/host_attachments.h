@@ -30,8 +30,6 @@ struct VmList {
 
 // Asks the hosts that the operator's configuration lists.
 VmList ListVms(OperatorClient& client, Duration timeout = admin::Request().timeout);
-// Like VmList::FindVm(), but waits for slow hosts only if no other has an accepted attachment.
-absl::StatusOr<AttachedVm> LocateVm(OperatorClient& client, VmId vm);
 absl::StatusOr<std::vector<AttachedVm>> FetchHostVms(OperatorClient& client, HostId host);
 // Returns the `listen` of the running host agent.
 absl::StatusOr<Endpoint> FetchHostEndpoint(OperatorClient& client, HostId host);

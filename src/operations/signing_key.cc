@@ -12,6 +12,25 @@
 namespace shardnat::operations {
 namespace {
 
+// Omits the removed shards that do not answer.
+NodeReplies FetchKeyIds(OperatorClient& client, std::span<const std::string> nodes) {
+  constexpr Duration kStoreTimeout = 2s;
+  NodeReplies replies = client.CallNodes(nodes, {"/v1/keys"});
+  if (std::ranges::all_of(replies, [](const auto& reply) { return reply.second.ok(); }))
+    return replies;
+  const auto state =
+      client.GetStore().ReadState(kStoreTimeout, etcd::ListingScope::kWithoutTenants);
+  if (!state.ok()) return replies;
+  for (const auto& [id, intent] : (*state)->intents) {
+    const auto reply = replies.find(ToString(id));
+    if (intent.membership == store::Membership::kRemoved && reply != replies.end() &&
+        !reply->second.ok()) {
+      replies.erase(reply);
+    }
+  }
+  return replies;
+}
+
 std::vector<std::string> ListNodesWithoutKey(const NodeReplies& replies, const wire::Key& key) {
   std::vector<std::string> names;
   for (const auto& [name, key_ids] : replies) {
@@ -59,7 +78,11 @@ absl::StatusOr<wire::KeyRing> ReadClusterKeys(const OperatorConfig& config) {
 
 absl::Status CheckNewestKey(OperatorClient& client, const wire::KeyRing& keys,
                             std::span<const std::string> nodes) {
-  const NodeReplies replies = client.CallNodes(nodes, {"/v1/keys"});
+  if (keys.size() > 1 && client.ListKnownNodes("shard-").empty()) {
+    return MakeFailedPrecondition(
+        "cannot check the shards' keys: neither operator.toml nor etcd lists a shard");
+  }
+  const NodeReplies replies = FetchKeyIds(client, nodes);
   for (const auto& [name, key_ids] : replies) {
     if (keys.size() > 1 && absl::IsUnavailable(key_ids.status())) {
       return MakeError(absl::StatusCode::kUnavailable,
@@ -72,15 +95,8 @@ absl::Status CheckNewestKey(OperatorClient& client, const wire::KeyRing& keys,
 }
 
 std::vector<std::string> ListGatewayNodes(OperatorClient& client) {
-  constexpr Duration kStoreTimeout = 2s;
-  const absl::StatusOr<store::ClusterStatePointer> state =
-      client.GetStore().ReadState(kStoreTimeout, etcd::ListingScope::kWithoutTenants);
-  std::vector<std::string> nodes = state.ok() ? client.ListNodes() : client.ListKnownNodes("");
+  std::vector<std::string> nodes = client.ListNodes();
   std::erase_if(nodes, [](const std::string& name) { return name.starts_with("host-"); });
-  if (!state.ok()) return nodes;
-  for (const auto& [id, intent] : (*state)->intents) {
-    if (intent.membership == store::Membership::kRemoved) std::erase(nodes, ToString(id));
-  }
   return nodes;
 }
 
@@ -90,9 +106,10 @@ absl::StatusOr<wire::Key> SelectSigningKey(OperatorClient& client,
   if (keys.size() == 1) return keys.front();
   std::vector<std::string> nodes = ListGatewayNodes(client);
   for (const HostId host : hosts) nodes.push_back(ToString(host));
-  const NodeReplies replies = client.CallNodes(nodes, {"/v1/keys"});
+  const NodeReplies replies = FetchKeyIds(client, nodes);
   // A node that does not say may lack a key that `vm refresh` has not yet put to use.
   const bool are_all_known =
+      !client.ListKnownNodes("shard-").empty() &&
       std::ranges::all_of(replies, [](const auto& reply) { return reply.second.ok(); });
   return FindNewestSharedKey(replies, are_all_known ? keys : OmitUnusedKeys(client, keys));
 }

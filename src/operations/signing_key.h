@@ -13,7 +13,7 @@ absl::StatusOr<wire::KeyRing> ReadClusterKeys(const OperatorConfig& config);
 absl::Status CheckNewestKey(OperatorClient& client, const wire::KeyRing& keys,
                             std::span<const std::string> nodes);
 
-// The routers, and the shards that have not been removed.
+// The shards and routers.
 std::vector<std::string> ListGatewayNodes(OperatorClient& client);
 
 // Returns the newest key of `cluster_key_file` that the shards, the routers and `hosts` have

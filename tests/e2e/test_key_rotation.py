@@ -4,6 +4,7 @@ import itertools
 
 import pytest
 
+from harness.known_issues import check_promise, known_issue
 from harness.vms import distribute_keys, get_cluster_key_path, list_node_names
 
 
@@ -106,3 +107,29 @@ def test_move_uses_the_new_key_although_a_retired_shard_is_silent(cluster, traff
     cluster.run("key", "prune", get_cluster_key_path(cluster))
     distribute_keys(cluster, nodes)
     traffic.audit_flows()
+
+
+def test_refresh_is_refused_if_no_shard_is_known(cluster):
+    cluster.run("key", "add", get_cluster_key_path(cluster))
+    distribute_keys(cluster, [node for node in list_node_names(cluster) if node != "shard-3"])
+    path = cluster.state_directory / "operator.toml"
+    header, *tables = path.read_text().split("[[nodes]]")
+    tables = [table for table in tables if "shard-" not in table]
+    path.write_text("[[nodes]]".join([header, *tables]))
+    cluster.crash_node("etcd-0")
+    result = cluster.run("vm", "refresh", check=False)
+    assert result.returncode == 1 and "cannot check the shards' keys" in result.stderr
+
+
+@known_issue("neither `shard add` nor `status` compares the nodes' keys")
+def test_shard_that_was_retired_during_a_rotation_is_not_added_with_the_old_key(cluster):
+    cluster.run("shard", "drain", "shard-3", "--wait")
+    cluster.run("shard", "remove", "shard-3")
+    cluster.run("key", "add", get_cluster_key_path(cluster))
+    distribute_keys(cluster, [node for node in list_node_names(cluster) if node != "shard-3"])
+    assert "missing on shard-3" in cluster.run("vm", "refresh", check=False).stderr
+    cluster.pause_node("shard-3")
+    cluster.run("vm", "refresh")
+    cluster.resume_node("shard-3")
+    result = cluster.run("shard", "add", "shard-3", "--wait", "--timeout=3s", check=False)
+    check_promise("key" in result.stderr, result.stderr)
