@@ -47,16 +47,17 @@ TEST(BuddyTranslationTest, PingsAndFragmentsPassUntilTheLeaseEnds) {
 }
 
 // The first datagram of an idle flow after a drain goes to its new home, while etcd is down.
-bool IsLookupRelayed(bool has_owner) {
+bool IsLookupRelayed(std::optional<Node> crashed_shard) {
   OwnershipScenario sim;
   FlowSpec spec = sim.MakeFlowSpec(Protocol::kUdp);
   spec.inside_port = 40'000;
   RawFlow flow(sim, spec);
-  EXPECT_TRUE(sim.administrator().DrainShard(kShardA).ok());
-  EXPECT_TRUE(sim.administrator().DrainShard(kShardB).ok());
+  for (const Node shard : {kShardA, kShardB}) {
+    EXPECT_TRUE(sim.administrator().DrainShard(shard).ok());
+  }
   sim.RunFor(12s);
   sim.CutLinks({kAllShards}, {kStore});
-  if (!has_owner) sim.cluster().CrashNode(kShardC);
+  if (crashed_shard) sim.cluster().CrashNode(*crashed_shard);
   sim.RunFor(1s);
   sim.traffic().TakeRawPackets();
   return SendFragmentedDatagram(sim, flow, Side::kVm) > 3000;
@@ -64,8 +65,8 @@ bool IsLookupRelayed(bool has_owner) {
 
 // A known issue: only an owner relays a packet to a previous holder of its bucket.
 TEST(BuddyTranslationTest, LookupPassesWhileTheNewHomeHasNoOwner) {
-  EXPECT_TRUE(IsLookupRelayed(/*has_owner=*/true));
-  const bool is_relayed = IsLookupRelayed(/*has_owner=*/false);
+  EXPECT_TRUE(IsLookupRelayed(std::nullopt));
+  const bool is_relayed = IsLookupRelayed(kShardC) && IsLookupRelayed(kShardD);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_relayed), "is_relayed");
 }
 

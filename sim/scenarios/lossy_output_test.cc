@@ -1,5 +1,7 @@
 // Paths from a shard to the internet or to a host that lose packets but are never silent for long.
 
+#include <gtest/gtest-spi.h>
+
 #include "sim/scenarios/raw_flow.h"
 
 namespace shardnat::sim {
@@ -79,8 +81,16 @@ class IgnoredPingsTest : public testing::TestWithParam<double> {
 INSTANTIATE_TEST_SUITE_P(Fractions, IgnoredPingsTest, testing::Values(0.15, 0.25, 0.35, 0.5));
 
 TEST_P(IgnoredPingsTest, MoveNoSlice) {
-  // At this fraction the first losses are often five in a row, which looks like an outage.
-  if (GetParam() >= 0.5) sim_.RunFor(20s);
+  // A known issue: at this fraction the first losses are often five in a row, like an outage.
+  if (GetParam() >= 0.5) {
+    const store::ClusterStatePointer first_state = sim_.store().state();
+    sim_.RunFor(20s);
+    int change_count = 0;
+    for (const auto& [id, record] : first_state->slices) {
+      change_count += sim_.store().state()->slices.Find(id)->generation != record.generation;
+    }
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(change_count, 0), "change_count");
+  }
   const store::ClusterStatePointer state = sim_.store().state();
   sim_.RunFor(120s);
   for (const auto& [id, record] : state->slices) {

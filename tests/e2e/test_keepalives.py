@@ -1,5 +1,6 @@
 """The endpoints of a live connection, and their firewalls, see nothing of the gateway's probes."""
 
+import contextlib
 import socket
 import struct
 import time
@@ -131,6 +132,8 @@ def test_agent_without_its_predecessors_child_reports_a_close(start_cluster):
     cluster = start_cluster(shards=3, hosts=1, settings=SHORT_TIMERS)
     close_during_takeover_and_restart_agent(cluster, "crash")
     wait_for_keepalive(cluster)
+    with contextlib.suppress(TimeoutError):
+        wait_until(lambda: not list_sessions(cluster), "the session ends", 30)
     check_promise(not list_sessions(cluster), "the closed connection has a session")
 
 

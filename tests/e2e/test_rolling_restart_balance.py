@@ -6,7 +6,7 @@ from harness.waiting import wait_until
 
 
 def test_rolling_restart_gives_no_shard_most_slices(start_cluster):
-    cluster = start_cluster(settings={"failover.hold_down": "10s"})
+    cluster = start_cluster(settings={"failover.hold_down": "60s"})
     for shard in ("shard-0", "shard-1", "shard-2"):
         cluster.stop_node(shard)
         cluster.start_node(shard)

@@ -47,7 +47,7 @@ def crash_successor_after_brief_pause(injector: Injector) -> None:
 def _pause_shard(injector: Injector, shard: str, duration_s: float) -> None:
     """Sends the signals itself, because a command can take as long as the failure detection."""
     pid = injector.cluster.describe_node(shard)["pid"]
-    with injector.record_action("brief_pause", shard, injector.get_failure_effect(Effect.REFUSAL)):
+    with injector.record_action("brief_pause", shard, Effect.REFUSAL):
         os.kill(pid, signal.SIGSTOP)
         time.sleep(duration_s)
         os.kill(pid, signal.SIGCONT)

@@ -34,14 +34,10 @@ class Injector:
         finally:
             self._recorder.write(Action(start_time, time.time(), name, target, effect, host))
 
-    def get_failure_effect(self, effect_with_routers: Effect) -> Effect:
-        """In a BGP fabric nothing replays the packets that a failed shard has received."""
-        if effect_with_routers == Effect.REFUSAL and not self.has_routers:
-            return Effect.LOSS
-        return effect_with_routers
-
     def control_node(self, verb: str, node: str, effect: Effect) -> None:
-        with self.record_action(verb, node, self.get_failure_effect(effect)):
+        if verb == "crash" and effect == Effect.REFUSAL and not self.has_routers:
+            effect = Effect.LOSS  # A BGP fabric sends to a lost machine until BFD expires.
+        with self.record_action(verb, node, effect):
             self.cluster.run("cluster", verb, node)
 
     def start_spare_shard(self) -> str:
