@@ -31,10 +31,30 @@ Longer rounds for an overtaken next hop made a sender blame it after the sender'
 
 **Cost.** A router that is cut from all shards at once needs about 55 ms to notice, not 7 ms. Its copies cover that time.
 
-**Not fixed.** At 700,000 bytes/s and below, the congestion still outlasts its cause.
+**Not fixed.** At 750,000 bytes/s and below, the congestion usually still outlasts its cause.
 
 **Tests.** `SlowRouterTest.OnlyRouterOfAHostRecoversOnASlowLink`. Without XDP, `OnlyRouterOfAHostRecoversFromBriefCongestion` had failed before its fault, with
 49 ms of queueing.
 
 `FrozenMachineTest` had also failed without XDP, by a mistake of its own: the frozen router's BFD kept running. That is a paused process, which upstream
 leaves after 600 ms, and the test expected replies after 100 ms.
+
+## Regression: a router that is cut from all shards loses its copies
+
+A model tester cut one of two routers from all shards for 0.5 s, and about 50 ms of some slices' packets were lost.
+
+**Cause.** With no shard answering, each went down at its own late time. If the owner went first, the equally cut buddy was still up and received the
+copies, which have one attempt. `RouterCutFromEveryShardIsAvoided` ignores the first 70 ms, so it passed.
+
+**Fix.** When a next hop fails, all of its kind that have enough misses fail in the same tick. On a local cluster, 6 of 12 cuts lost 23 to 30 datagrams
+before, and none of 24 lost any afterwards.
+
+**Test.** `FabricTest.RouterCutFromEveryShardAtAnyPhaseLosesNothing`.
+
+The expected failure `OnlyRouterOfAHostRecoversOnANearlyFullLink` then passed at its one rate, although the congestion is not fixed. It now demands
+recovery at 650,000, 700,000 and 750,000 bytes/s. Disrupted seconds with XDP:
+
+| 1,000 bytes/s | 450 | 500 | 550 | 600 | 650 | 680 | 700 | 720 | 750 | 800, 900, 1,200 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Before this fix | 0.18 | 0.78 | 0.70 | 0.66 | 0.94 | 1.26 | 1.26 | 0.64 | 0.40 | 0 |
+| After | 0.64 | 0.78 | 0.58 | 0.66 | 0.48 | 0 | 0 | 0.64 | 0.40 | 0 |

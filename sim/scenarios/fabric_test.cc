@@ -191,6 +191,19 @@ TEST(FabricTest, RouterCutFromEveryShardIsAvoided) {
   EXPECT_EQ(sim.GetSlice(kSlice).epoch, 1);
 }
 
+TEST(FabricTest, RouterCutFromEveryShardAtAnyPhaseLosesNothing) {
+  for (const Node router : {Node::Router(0), Node::Router(1)}) {
+    for (Duration offset = 0us; offset < 2ms; offset += 250us) {
+      FabricScenario sim;
+      sim.RunFor(offset);
+      sim.CutLinks({router}, {kAllShards});
+      sim.SendTraffic(500ms);
+      EXPECT_EQ(sim.TakeOutcome().lost_count, 0)
+          << ToString(router) << " at " << FormatDuration(offset);
+    }
+  }
+}
+
 TEST(FabricTest, RoutersCutFromBothReplicasLoseNothing) {
   for (const int router_count : {2, 3}) {
     FabricScenario sim({.router_count = router_count});

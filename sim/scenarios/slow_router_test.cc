@@ -174,10 +174,13 @@ TEST(SlowRouterTest, OnlyRouterOfAHostRecoversOnASlowLink) {
   EXPECT_EQ(MeasureDisruptionAfterCongestion(1'500'000), 0);
 }
 
-// A known issue: on this link they do.
+// A known issue: on these links they do, although a single rate can recover by chance.
 TEST(SlowRouterTest, OnlyRouterOfAHostRecoversOnANearlyFullLink) {
-  const double disrupted_seconds =
-      MeasureDisruptionAfterCongestion(700'000, /*checks_baseline=*/false);
+  double disrupted_seconds = 0;
+  for (const int bytes_per_second : {650'000, 700'000, 750'000}) {
+    disrupted_seconds +=
+        MeasureDisruptionAfterCongestion(bytes_per_second, /*checks_baseline=*/false);
+  }
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(disrupted_seconds, 0), "disrupted_seconds");
 }
 

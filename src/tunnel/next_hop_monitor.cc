@@ -164,14 +164,26 @@ bool NextHopMonitor::DetectFailures(Time now) {
       std::ranges::any_of(next_hops_, [](const auto& entry) { return entry.second.has_echoed; });
   std::array<int, kKindCount> up_counts{};
   for (const auto& [id, next_hop] : next_hops_) up_counts[next_hop.GetKind()] += next_hop.is_up;
+  const auto is_suspected = [&](const NextHop& next_hop) {
+    return next_hop.is_up && !next_hop.has_echoed && IsOverdue(now, next_hop);
+  };
+  const auto has_timed_out = [&](const NextHop& next_hop) {
+    return has_any_echoed && next_hop.miss_count >= settings_.miss_count;
+  };
+  std::array<bool, kKindCount> has_failure{};
+  for (auto& [id, next_hop] : next_hops_) {
+    if (!is_suspected(next_hop)) continue;
+    next_hop.miss_count += has_any_echoed;
+    // A router's echoes say nothing about a queue on the path to all shards.
+    const bool may_be_queued = up_counts[next_hop.GetKind()] > 1 && !IsOvertaken(next_hop) &&
+                               !next_hop.quality.IsLate(now);
+    has_failure[next_hop.GetKind()] |= has_timed_out(next_hop) && !may_be_queued;
+  }
   bool needs_witnesses = false;
   for (auto& [id, next_hop] : next_hops_) {
-    if (next_hop.is_up && !next_hop.has_echoed && IsOverdue(now, next_hop)) {
-      next_hop.miss_count += has_any_echoed;
-      // A router's echoes say nothing about a queue on the path to all shards.
-      const bool may_be_queued = up_counts[next_hop.GetKind()] > 1 && !IsOvertaken(next_hop) &&
-                                 !next_hop.quality.IsLate(now);
-      if (next_hop.miss_count >= settings_.miss_count && has_any_echoed && !may_be_queued) {
+    if (is_suspected(next_hop)) {
+      // Timed-out next hops of a kind fail in one tick, so that none receives another's copies.
+      if (has_timed_out(next_hop) && has_failure[next_hop.GetKind()]) {
         next_hop.is_up = false;
         next_hop.has_failed = true;
         next_hop.missing_echo_count = settings_.miss_count;
