@@ -9,7 +9,7 @@ In `shard-overload.toml`, established TCP flows stalled for over 15 s, and busy 
 - Two lost reachability answers moved a session from the fast path to the same queue.
 - A session whose packets were lost there seemed idle, and expired.
 
-**Fix.** A worker that has not drained its input for 100 ms is *saturated*. It sends no path probes, so each host keeps its path, and it records an
+**Fix.** A worker that has not drained its input for 100 ms is *saturated*. Its unanswered path probes do not count, and it records an
 outage. That delays expiry, and a reachability query does not count if an outage followed the previous one.
 
 | `shard-overload.toml`, 14 cores | Valid | Broken flows | Lost mappings | Longest stall of a probe |
@@ -31,6 +31,17 @@ With two shards left, first packets were lost for 14 to 15 s after the burst.
 **Cost.** A cut between a saturated shard and a host is not bypassed until the saturation ends. Idle sessions last up to `timeouts.outage_extension` longer.
 
 **Tests.** `SaturatedWorkerTest`. Removing any of the three parts fails at least one of its tests.
+
+## A relay outlasted its cut
+
+**Found by** a model tester. After a 1 s cut between a shard and a host had healed, 50 to 64% of the replies were lost for as long as the load lasted.
+
+**Cause.** The first fix sent no probes while saturated. The relayed replies saturated the worker, so no direct echo could end the relay.
+
+**Fix.** A saturated worker probes as usual, and an echo counts as usual. Silence counts as a loss only if the worker was saturated neither at that probe
+nor at the next. A relay that fails during the saturation is still not replaced until it ends.
+
+**Tests.** `HostMonitorTest`: `DirectEchoEndsRelayOfSaturatedWorker`, `EchoesThatSaturatedWorkerLosesKeepNoPathLossy` and `RepeatedSaturationStartsNoRelay`.
 
 ## Recovery of admission
 

@@ -82,12 +82,15 @@ void HostMonitor::RecordProbeResult(Host& host) {
 
 void HostMonitor::ProbeHost(Time now, Endpoint endpoint) {
   Host& host = hosts_.at(endpoint);
-  RecordProbeResult(host);
+  const bool may_have_lost_echo =
+      std::exchange(host.was_worker_saturated, is_worker_saturated_) || is_worker_saturated_;
+  if (may_have_lost_echo && !host.has_relayed_echo) host.compared_relay.reset();
+  if (!may_have_lost_echo || host.has_direct_echo) RecordProbeResult(host);
   const std::optional<VmId> delivered_vm = std::exchange(host.next_vm, std::nullopt);
   host.probed_vm = delivered_vm.value_or(host.probed_vm);
   host.last_probe_time = now;
   if (handler_.SendProbe(now, endpoint, host.probed_vm, std::nullopt)) {
-    ++host.unanswered_count;
+    if (!is_worker_saturated_) ++host.unanswered_count;
   } else if (!delivered_vm) {
     // The next delivery adds the host again.
     SelectPath(now, endpoint, std::nullopt, /*is_dead=*/false);

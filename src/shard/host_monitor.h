@@ -48,6 +48,8 @@ class HostMonitor {
   void HandleEcho(Time now, Endpoint endpoint, std::optional<ShardId> relay);
   // Sends the probes that are due.
   void Poll(Time now);
+  // A saturated worker loses echoes itself, so only its answered probes count.
+  void SetWorkerSaturated(bool is_saturated) { is_worker_saturated_ = is_saturated; }
 
   size_t relayed_count() const { return relayed_count_; }
   size_t dead_count() const { return dead_count_; }
@@ -71,6 +73,7 @@ class HostMonitor {
     // Of the last probe.
     bool has_direct_echo = true;
     bool has_relayed_echo = false;
+    bool was_worker_saturated = false;
     std::optional<ShardId> compared_relay;
     LossDetector direct_losses;
     // Only the losses that a relay avoided, so that a fault of the host itself does not count.
@@ -91,6 +94,7 @@ class HostMonitor {
   size_t relayed_count_ = 0;
   size_t dead_count_ = 0;
   Time mostly_relayed_since_ = kNever;
+  bool is_worker_saturated_ = false;
 };
 
 }  // namespace shardnat::shard

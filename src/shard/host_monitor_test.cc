@@ -86,6 +86,38 @@ TEST_F(HostMonitorTest, FailedRelayIsReplaced) {
   EXPECT_EQ(GetRelay(0), ShardId{5});
 }
 
+TEST_F(HostMonitorTest, DirectEchoEndsRelayOfSaturatedWorker) {
+  is_answered_ = [](uint32_t, VmId, Relay relay) { return relay.has_value(); };
+  RunFor(500ms, {MakeAttachment(0)});
+  monitor_.SetWorkerSaturated(true);
+  is_answered_ = [](auto...) { return false; };
+  RunFor(5s, {MakeAttachment(0)});
+  EXPECT_EQ(GetRelay(0), ShardId{1});
+  is_answered_ = [](auto...) { return true; };
+  RunFor(200ms, {MakeAttachment(0)});
+  EXPECT_EQ(GetRelay(0), std::nullopt);
+}
+
+TEST_F(HostMonitorTest, EchoesThatSaturatedWorkerLosesKeepNoPathLossy) {
+  int direct_count = 0;
+  is_answered_ = [&](uint32_t, VmId, Relay relay) { return relay || ++direct_count % 2 == 0; };
+  RunFor(2s, {MakeAttachment(0)});
+  ASSERT_NE(GetRelay(0), std::nullopt);
+  monitor_.SetWorkerSaturated(true);
+  RunFor(7s, {MakeAttachment(0)});
+  EXPECT_EQ(GetRelay(0), std::nullopt);
+}
+
+TEST_F(HostMonitorTest, RepeatedSaturationStartsNoRelay) {
+  for (int index = 0; index < 20; ++index) {
+    const bool is_saturated = index % 2 == 0;
+    monitor_.SetWorkerSaturated(is_saturated);
+    is_answered_ = [=](uint32_t, VmId, Relay relay) { return relay || !is_saturated; };
+    RunFor(400ms, {MakeAttachment(0)});
+    ASSERT_TRUE(monitor_.ListSilentHosts(now_).empty());
+  }
+}
+
 TEST_F(HostMonitorTest, OnlyLiveHostsCountTowardsTheMajority) {
   AddHosts(4);
   is_answered_ = [](uint32_t host, VmId, Relay) { return host == 0; };

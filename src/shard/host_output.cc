@@ -89,7 +89,7 @@ void HostOutput::Poll(Time now) {
   vm_writer_.ScanEntries(now, [&](const tunnel::AttachmentId& attachment) {
     monitor_.RecordDelivery(now, attachment);
   });
-  if (!are_probes_suspended_) monitor_.Poll(now);
+  monitor_.Poll(now);
 }
 
 bool HostOutput::SendProbe(Time now, Endpoint host, VmId vm, std::optional<ShardId> relay) {

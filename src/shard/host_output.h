@@ -36,8 +36,6 @@ class HostOutput final : private HostMonitor::Handler {
 
   // Call it several times in each fastpath::VmWriter::kScanPeriod.
   void Poll(Time now);
-  // Without probes, every host keeps its path.
-  void SetProbesSuspended(bool are_suspended) { are_probes_suspended_ = are_suspended; }
 
   HostMonitor& monitor() { return monitor_; }
   const HostMonitor& monitor() const { return monitor_; }
@@ -63,7 +61,6 @@ class HostOutput final : private HostMonitor::Handler {
   store::RecordTable<store::ShardIntent> intents_;
   HostMonitor monitor_;
   bool has_relayed_hosts_ = false;
-  bool are_probes_suspended_ = false;
 };
 
 }  // namespace shardnat::shard

@@ -258,7 +258,7 @@ Time ShardWorker::Poll(Time now, InputState input_state) {
   // While this worker loses input, the silence of a flow or of a host proves nothing.
   const bool is_saturated = context_.links.IsWorkerSaturated(now);
   if (is_saturated) context_.outages.RecordOutage(now);
-  context_.data_path.hosts().SetProbesSuspended(is_saturated);
+  context_.data_path.hosts().monitor().SetWorkerSaturated(is_saturated);
 
   Time deadline = context_.data_path.detaches().Poll(now, [&](VmId vm) {
     for (const auto& [id, slice] : slices_) slice->slice().HandleDetach(vm);
