@@ -9,3 +9,16 @@ the owner's first request reached it. It answered that request from the previous
 as for a buddy that never answers. Asking on would gain nothing: if the retired table was the right one, no further table ever retires.
 
 **Test.** `LastReportTest.ReportOfAnEarlierTableHidesNoPacket`.
+
+## A snapshot between two reports
+
+**Found by** the simulator. A deposed owner reported from its old table, installed a snapshot, translated replies, and was replaced as the buddy, all before the
+owner's next request. The retired table had reported while it was active, so its report counted as the last one, and two UDP sessions ended early.
+
+**Fix.** A replica whose current table has sessions answers a request that names the retired table from the current one. The owner sees another generation, and assumes unseen packets.
+
+**Wrong guess.** The recent changes to a buddy's replacement seemed to be the cause.
+
+**Cost.** After a buddy gets a second snapshot, idle sessions end as late as after a takeover.
+
+**Test.** `FastSliceTest.PacketBetweenABuddysSnapshotAndItsReplacementKeepsASessionAlive`.

@@ -93,8 +93,11 @@ std::vector<uint8_t> FastSlice::AnswerRequest(Time now, const ActivityRequest& r
   bool is_retired = false;
   if (previous_table_ != nullptr) {
     const fastpath::TableGeneration generation = previous_table_->fast_table().generation();
+    // The owner may take a retired table's report for this replica's last, which is wrong if the
+    // current table can translate. A report of another generation makes it assume unseen packets.
+    const bool is_current_empty = table_->sessions().GetSessionCount() == 0;
     is_retired = request.generation == 0 ? request.finished_generation != generation
-                                         : request.generation == generation;
+                                         : request.generation == generation && is_current_empty;
   }
   const ReplicatedTable& table = is_retired ? *previous_table_ : *table_;
   return AnswerActivityRequest(

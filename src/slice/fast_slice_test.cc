@@ -224,6 +224,31 @@ TEST_F(FastSliceTest, LossOfTheBuddyExtendsEveryDeadline) {
   EXPECT_FALSE(HasSession());
 }
 
+TEST_F(FastSliceTest, PacketBetweenABuddysSnapshotAndItsReplacementKeepsASessionAlive) {
+  OpenFlow(MakeDatagram());
+  RunFor(kTimeouts.udp - 1s);
+  buddy_->replica.InstallSnapshot(owner_->replica);
+  ASSERT_EQ(SendReply(*buddy_), Counter::kInboundTranslated);
+
+  // The first request after the snapshot is for the replaced buddy's last report.
+  buddy_id_.shard = ShardId{2};
+  const Time now = owner_->replica.now;
+  owner_->fast_slice.Poll(now, buddy_id_, [&](Bytes request) {
+    EXPECT_TRUE(buddy_->fast_slice.HandleMessage(now, kOwnerId, request, [&](Bytes report) {
+      EXPECT_TRUE(owner_->fast_slice.HandleMessage(now, kBuddyId, report, [](Bytes) { FAIL(); }));
+    }));
+  });
+  Shard new_buddy;
+  new_buddy.replica.now = now;
+  new_buddy.replica.InstallSnapshot(owner_->replica);
+  buddy_ = &new_buddy;
+
+  RunFor(kTimeouts.udp - 100ms);
+  EXPECT_TRUE(HasSession());
+  RunFor(11s);
+  EXPECT_FALSE(HasSession());
+}
+
 TEST_F(FastSliceTest, HandoffCarriesThePreviousOwnersActivity) {
   OpenFlow(MakeDatagram());
   RunFor(kTimeouts.udp - 1s);
