@@ -11,6 +11,8 @@
 `check` in an operator's shell is outside the sandbox of the packaged unit, and accepted a `flow_log.directory` that the unit may not write. It now asks `systemctl show` for
 the writable paths of the unit that runs the same file. It also refuses an `etcd.key_file` that does not belong to its certificate, if the key's mode is 0600.
 
-**Not fixed.** `check` tests files' permissions for its own user, not the unit's, and ignores `ProtectHome`. Run it as the user `shardnat`.
+It also refuses a file that `ProtectHome` hides or that the unit's user cannot read.
+
+**Not fixed.** `check` tests write permissions for its own user, not the unit's. Run it as the user `shardnat`.
 
 **Test.** `test_check_refuses_missing_interfaces_small_mtus_and_long_socket_names` and `test_check_of_units.py`, whose `systemctl` is a script.

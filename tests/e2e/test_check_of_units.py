@@ -1,6 +1,7 @@
 """`KIND check` refuses a file with which the systemd unit would fail or wait without end."""
 
 import os
+import tempfile
 
 import pytest
 
@@ -13,11 +14,12 @@ def check_shard(start_cluster, tmp_path):
     cluster = start_cluster(shards=2, hosts=1, tenants=1)
     config_file = cluster.describe_node("shard-0")["config_file"]
 
-    def run_check(*settings, writable_paths=""):
+    def run_check(*settings, writable_paths="", unit_property=""):
         program = tmp_path / "systemctl"
         program.write_text(f"""#!/bin/sh
             echo 'ExecStart={{ argv[]=shardnat shard run --config {config_file} ; }}'
             echo 'ProtectSystem=strict'
+            echo '{unit_property}'
             echo 'StateDirectory=shardnat-shard'
             echo 'ReadWritePaths={cluster.state_directory} {writable_paths}'""")
         program.chmod(0o755)
@@ -35,6 +37,15 @@ def test_check_refuses_a_directory_that_the_unit_cannot_write(check_shard, tmp_p
     assert check_shard(setting, writable_paths=f"{tmp_path}/lo").returncode == 1
     assert check_shard(setting, writable_paths=f"-{tmp_path}/log").returncode == 0
     assert check_shard("flow_log.directory=/var/lib/shardnat-shard/log").returncode == 0
+
+
+def test_check_refuses_a_file_that_the_unit_cannot_read(check_shard):
+    assert check_shard(unit_property="User=root").returncode == 0
+    assert "the user nobody of" in check_shard(unit_property="User=nobody").stderr
+    with tempfile.NamedTemporaryFile(dir="/root") as file:
+        settings = ["etcd.endpoints=https://127.0.0.1:1", f"etcd.ca_file={file.name}"]
+        assert check_shard(*settings, unit_property="ProtectHome=no").returncode == 0
+        assert "ProtectHome hides" in check_shard(*settings, unit_property="ProtectHome=yes").stderr
 
 
 def test_check_refuses_an_etcd_key_of_another_certificate(check_shard, tmp_path):

@@ -75,8 +75,8 @@ absl::Status CheckNode(const Context& context, const config::Source& source) {
   const absl::Status locality = config::CheckLocalAddress("listen", config.node.listen);
   if (locality.ok()) {
     RETURN_IF_ERROR(config::CheckMachine(config));
-    RETURN_IF_ERROR(
-        CheckUnitSandbox(config.node.name, source.path, ListWrittenDirectories(config)));
+    RETURN_IF_ERROR(CheckUnitSandbox(config.node.name, source.path, config.node.document,
+                                     ListWrittenDirectories(config)));
   } else {
     skipped_checks.push_back(
         fmt::format("whether it can start on its machine ({})", std::string(locality.message())));

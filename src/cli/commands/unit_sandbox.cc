@@ -1,6 +1,9 @@
 #include "cli/commands/unit_sandbox.h"
 
+#include <unistd.h>
+
 #include <algorithm>
+#include <array>
 #include <cstdlib>
 #include <sstream>
 #include <vector>
@@ -36,9 +39,29 @@ std::map<std::string, std::vector<std::string>> ParseProperties(const std::strin
   return properties;
 }
 
+absl::Status CheckReadable(const std::string& key, const fs::path& path, const std::string& unit,
+                           std::map<std::string, std::vector<std::string>>& properties) {
+  const auto contains_path = [&](const fs::path& directory) { return IsWithin(path, directory); };
+  if (std::ranges::count(properties["ProtectHome"], "yes") > 0 &&
+      std::ranges::any_of(std::array{"/home", "/root", "/run/user"}, contains_path)) {
+    return MakeFailedPrecondition("{}: ProtectHome hides {} from {}", key, path.native(), unit);
+  }
+  // Only root can test the permissions of another user.
+  if (geteuid() != 0 || properties["User"].empty()) return absl::OkStatus();
+  const std::string& user = properties["User"].front();
+  if (os::RunCommand(
+          {{"/sbin/runuser", "--user", user, "--", "test", "-r", ResolvePath(path).native()}})
+          .ok()) {
+    return absl::OkStatus();
+  }
+  return MakeFailedPrecondition("{}: the user {} of {} cannot read {}", key, user, unit,
+                                path.native());
+}
+
 }  // namespace
 
 absl::Status CheckUnitSandbox(std::string_view name, const fs::path& config_path,
+                              const config::Document& document,
                               const WrittenDirectories& directories) {
   // systemd sets it for the unit's own check, which runs in the sandbox.
   if (std::getenv("RUNTIME_DIRECTORY") != nullptr) return absl::OkStatus();
@@ -46,12 +69,18 @@ absl::Status CheckUnitSandbox(std::string_view name, const fs::path& config_path
   const absl::StatusOr<std::string> text = os::RunCommand(
       {{"systemctl", "show", unit,
         "--property=ExecStart,ProtectSystem,PrivateTmp,ReadWritePaths,BindPaths,StateDirectory,"
-        "RuntimeDirectory,LogsDirectory,CacheDirectory"}});
+        "RuntimeDirectory,LogsDirectory,CacheDirectory,ProtectHome,User"}});
   if (!text.ok()) return absl::OkStatus();
   auto properties = ParseProperties(*text);
   if (std::ranges::count(properties["ExecStart"], ResolvePath(config_path).native()) == 0 ||
       std::ranges::count(properties["ProtectSystem"], "strict") == 0) {
     return absl::OkStatus();
+  }
+  RETURN_IF_ERROR(CheckReadable("--config", config_path, unit, properties));
+  for (const auto& [key, value] : document) {
+    if (!key.ends_with("_file") || value.items.size() != 1 || value.items.front().empty()) continue;
+    RETURN_IF_ERROR(
+        CheckReadable(key, config_path.parent_path() / value.items.front(), unit, properties));
   }
   std::vector<fs::path> writable = {"/dev"};
   if (std::ranges::count(properties["PrivateTmp"], "yes") > 0) {

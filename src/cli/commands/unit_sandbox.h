@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "absl/status/status.h"
+#include "config/document.h"
 
 namespace shardnat::cli {
 
@@ -13,8 +14,10 @@ namespace shardnat::cli {
 using WrittenDirectories = std::map<std::string, std::filesystem::path>;
 
 // Fails if the systemd unit of the node `name` runs `config_path`, and its sandbox makes one of
-// `directories` read-only. Succeeds on a machine without systemd.
+// `directories` read-only or a file that `document` names unreadable. Succeeds on a machine without
+// systemd.
 absl::Status CheckUnitSandbox(std::string_view name, const std::filesystem::path& config_path,
+                              const config::Document& document,
                               const WrittenDirectories& directories);
 
 }  // namespace shardnat::cli
