@@ -34,7 +34,10 @@ absl::StatusOr<nlohmann::json> ReadReport(const std::filesystem::path& admin_soc
 }  // namespace
 
 HostProcesses::~HostProcesses() {
-  for (const auto& [host, process] : processes_) os::SendSignal(process, SIGKILL).IgnoreError();
+  for (const auto& [host, process] : processes_) {
+    // The process group includes the child that would keep the agent's tables for a minute.
+    if (os::IsAlive(process)) killpg(process.pid, SIGKILL);
+  }
   for (const auto& [host, process] : processes_) os::WaitForExit(process, kExitTimeout);
   std::error_code ignored_error;
   std::filesystem::remove_all(config_.directory, ignored_error);
