@@ -10,3 +10,6 @@
 
 **A fix that was undone.** After 300 ms, an accepted attachment ended the search. A model tester then moved a VM into the wrong tenant: a host that was cut
 from the routers still listed an ended attachment as accepted, and the real host answered late.
+
+**The same second.** `test_change_that_succeeds_before_etcd_is_repaired_is_kept` failed once: a forced detach ended only the unrecorded attachments of earlier seconds.
+If no host lists the VM, it now waits 1 s first.

@@ -5,6 +5,7 @@
 #include <cerrno>
 #include <ctime>
 #include <system_error>
+#include <thread>
 
 #include "base/status.h"
 #include "operations/flow_transfer.h"
@@ -265,6 +266,8 @@ absl::StatusOr<wire::Attachment> DetachVm(OperatorClient& client, VmId vm, bool 
   // A silent or unlisted host may have an unrecorded attachment, such as that of an interrupted
   // move. One that `vm sign` issues after this detach has at least the current time.
   if (may_remain_on_host || is_retained) {
+    // The attachment that no host has listed may date from the current second.
+    if (force && !found.ok()) std::this_thread::sleep_for(1s);
     ended.move_counter =
         std::max(ended.move_counter, static_cast<uint32_t>(std::time(nullptr) - 1));
   }

@@ -101,7 +101,6 @@ def test_detach_ends_an_unrecorded_attachment_on_a_silent_host(cluster):
     configure_vms(cluster, "host-1", [{"id": 500, "tenant": 9, "address": "10.0.0.9",
                                        "device": "tun7", "network_namespace": ""}])
     cluster.crash_node("host-1")
-    time.sleep(1)  # The move counter is the time in seconds.
     cluster.run("vm", "detach", 500, "--force")
     cluster.start_node("host-1")
     wait_until(lambda: get_vm_states(cluster, 500) == {"host-1": "rejected"}, "it is rejected")
@@ -113,7 +112,6 @@ def test_forced_detach_ends_an_unrecorded_attachment_on_an_unlisted_host(cluster
     path = cluster.state_directory / "operator.toml"
     tables = path.read_text().split("[[nodes]]")
     path.write_text("[[nodes]]".join(table for table in tables if "host-1" not in table))
-    time.sleep(1)  # The move counter is the time in seconds.
     cluster.run("vm", "detach", 500, "--force")
     path.write_text("[[nodes]]".join(tables))
     cluster.crash_node("host-1")
