@@ -174,11 +174,14 @@ def test_reset_restores_a_slice_only_after_both_replicas_are_lost(start_cluster,
     assert status["slices"][0]["reset_count"] == 1
 
     cluster.run("slice", "reopen", first["prefix"], "--lost-flows-ended")
+    # The quarantine starts only when the owner has applied the reopening.
+    wait_until(lambda: not cluster.get_status()["slices"][0]["closed_seconds"], "the slice is open")
     wait_until(lambda: not any(row["ports"]["quarantined"]
                                for row in cluster.wait_until_healthy()["slices"]),
                "the quarantine has ended")
     traffic = start_traffic(cluster)
-    assert select_flows(status, traffic.open_flows(80), native_shard=first["owner"])
+    # 80 flows would miss one slice of 16 in about 1 run of 200.
+    assert select_flows(status, traffic.open_flows(240), native_shard=first["owner"])
     traffic.audit_flows()
 
 
