@@ -180,7 +180,7 @@ def test_reset_restores_a_slice_only_after_both_replicas_are_lost(start_cluster,
                                for row in cluster.wait_until_healthy()["slices"]),
                "the quarantine has ended")
     traffic = start_traffic(cluster)
-    # 80 flows would miss one slice of 16 in about 1 run of 200.
+    # 80 flows would miss one open slice of 13 in about 1 run of 600.
     assert select_flows(status, traffic.open_flows(240), native_shard=first["owner"])
     traffic.audit_flows()
 

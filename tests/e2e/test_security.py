@@ -150,15 +150,18 @@ def test_duplicate_of_a_control_datagram_is_dropped_and_counted(cluster):
     shard, router = (cluster.describe_node(name)["address"] for name in ("shard-0", "router-0"))
     capture = cluster.create_socket("router-0", socket.SOCK_RAW, socket.IPPROTO_UDP)
     capture.connect((shard, 0))
-    packet = wait_until(lambda: (data := capture.recv(2000))[12:16] == socket.inet_aton(shard)
-                        and data, "the router has received a datagram from the shard")
+    sender = cluster.create_socket("shard-0", socket.SOCK_RAW, socket.IPPROTO_RAW)
     count = cluster.get_node_status("router-0")["drops"]["replayed_datagram"]
 
-    without_udp_checksum = packet[:26] + bytes(2) + packet[28:]
-    sender = cluster.create_socket("shard-0", socket.SOCK_RAW, socket.IPPROTO_RAW)
-    sender.sendto(without_udp_checksum, (router, 0))
-    wait_until(lambda: cluster.get_node_status("router-0")["drops"]["replayed_datagram"] > count,
-               "the router has counted the duplicate")
+    def is_next_duplicate_counted():
+        """The capture also has the echoes of probes, which are not control datagrams."""
+        packet = capture.recv(2000)
+        if packet[12:16] == socket.inet_aton(shard):
+            without_udp_checksum = packet[:26] + bytes(2) + packet[28:]
+            sender.sendto(without_udp_checksum, (router, 0))
+        return cluster.get_node_status("router-0")["drops"]["replayed_datagram"] > count
+
+    wait_until(is_next_duplicate_counted, "the router has counted a duplicate")
 
 
 def test_key_commands_protect_existing_keys(tmp_path):

@@ -140,12 +140,17 @@ def test_hang_of_the_border_routers_daemon_moves_no_slice(start_cluster):
     def get_epochs():
         return [row["epoch"] for row in cluster.wait_until_healthy()["slices"]]
 
+    def count_session_losses(shard):
+        return (cluster.state_directory / f"logs/{shard}.log").read_text().count("no BGP session")
+
     epochs = get_epochs()
+    counts = {shard: count_session_losses(shard) for shard in shards}
     pid = find_bird_pid(cluster, BORDER)
     os.kill(pid, signal.SIGSTOP)
     try:
-        for shard in shards:
-            wait_for_uplink_problem(cluster, shard, "no BGP session")
+        # The status shows a loss only until the border's kernel accepts the next connection.
+        wait_until(lambda: all(count_session_losses(shard) > counts[shard] for shard in shards),
+                   "every shard has lost its BGP session", 15)
     finally:
         os.kill(pid, signal.SIGCONT)
     for shard in shards:
