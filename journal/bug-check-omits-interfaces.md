@@ -13,6 +13,7 @@ the writable paths of the unit that runs the same file. It also refuses an `etcd
 
 It also refuses a file that `ProtectHome` hides or that the unit's user cannot read.
 
-**Not fixed.** `check` tests write permissions for its own user, not the unit's. Run it as the user `shardnat`.
+Run by root, it tests the directories' permissions as the unit's user too, and refuses a `ReadWritePaths` entry that does not exist. It does not test a
+`StateDirectory` that another user owns, because systemd changes that owner at the start.
 
 **Test.** `test_check_refuses_missing_interfaces_small_mtus_and_long_socket_names` and `test_check_of_units.py`, whose `systemctl` is a script.

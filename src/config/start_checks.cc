@@ -27,11 +27,7 @@ absl::Status CheckNamespace(std::string_view key, const DeviceLocation& device) 
 // Requires that `path` is, or can become, a directory that this process may write.
 absl::Status CheckDirectory(std::string_view key, const std::filesystem::path& path) {
   if (path.empty()) return absl::OkStatus();
-  std::error_code error;
-  std::filesystem::path ancestor = std::filesystem::absolute(path, error);
-  while (ancestor.has_relative_path() && !std::filesystem::exists(ancestor, error)) {
-    ancestor = ancestor.parent_path();
-  }
+  const std::filesystem::path ancestor = FindExistingAncestor(path);
   return os::CheckSystemCall(access((ancestor / ".").c_str(), W_OK), "{}: cannot write to {}", key,
                              ancestor.native());
 }
@@ -72,6 +68,15 @@ absl::Status CheckNode(const NodeSettings& node, size_t underlay_mtu) {
 }
 
 }  // namespace
+
+std::filesystem::path FindExistingAncestor(const std::filesystem::path& path) {
+  std::error_code error;
+  std::filesystem::path ancestor = std::filesystem::absolute(path, error);
+  while (ancestor.has_relative_path() && !std::filesystem::exists(ancestor, error)) {
+    ancestor = ancestor.parent_path();
+  }
+  return ancestor;
+}
 
 absl::Status CheckLocalAddress(std::string_view key, Endpoint endpoint) {
   const os::FileDescriptor probe(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));

@@ -9,6 +9,9 @@
 
 namespace shardnat::config {
 
+// Returns `path` itself if it exists.
+std::filesystem::path FindExistingAncestor(const std::filesystem::path& path);
+
 // Fails unless a socket can be bound to the address of `endpoint`, which is the value of `key`.
 absl::Status CheckLocalAddress(std::string_view key, Endpoint endpoint);
 

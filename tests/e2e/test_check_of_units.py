@@ -2,6 +2,7 @@
 
 import os
 import tempfile
+from pathlib import Path
 
 import pytest
 
@@ -9,12 +10,16 @@ from harness.cluster import BINARY, run_command
 
 
 @pytest.fixture
-def check_shard(start_cluster, tmp_path):
-    """Returns a function that runs `shard check`, with a `systemctl` that describes its unit."""
-    cluster = start_cluster(shards=2, hosts=1, tenants=1)
-    config_file = cluster.describe_node("shard-0")["config_file"]
+def cluster(start_cluster):
+    return start_cluster(shards=2, hosts=1, tenants=1)
 
-    def run_check(*settings, writable_paths="", unit_property=""):
+
+@pytest.fixture
+def check_shard(cluster, tmp_path):
+    """Returns a function that runs `shard check`, with a `systemctl` that describes its unit."""
+    default_file = cluster.describe_node("shard-0")["config_file"]
+
+    def run_check(*settings, writable_paths="", unit_property="", config_file=default_file):
         program = tmp_path / "systemctl"
         program.write_text(f"""#!/bin/sh
             echo 'ExecStart={{ argv[]=shardnat shard run --config {config_file} ; }}'
@@ -34,9 +39,30 @@ def check_shard(start_cluster, tmp_path):
 def test_check_refuses_a_directory_that_the_unit_cannot_write(check_shard, tmp_path):
     setting = f"flow_log.directory={tmp_path}/log/shard-0"
     assert "is read-only for shardnat-shard.service" in check_shard(setting).stderr
+    assert "create it" in check_shard(setting, writable_paths=f"-{tmp_path}/log").stderr
+    (tmp_path / "log").mkdir()
     assert check_shard(setting, writable_paths=f"{tmp_path}/lo").returncode == 1
     assert check_shard(setting, writable_paths=f"-{tmp_path}/log").returncode == 0
     assert check_shard("flow_log.directory=/var/lib/shardnat-shard/log").returncode == 0
+
+
+def test_check_refuses_a_directory_that_the_user_of_the_unit_cannot_write(check_shard, cluster):
+    config_file = Path(cluster.describe_node("shard-0")["config_file"])
+    # Only root can enter pytest's directories.
+    with tempfile.TemporaryDirectory() as directory:
+        nodes = cluster.state_directory / "nodes"
+        run_command("cp", "-a", nodes, directory)
+        copy = Path(directory, config_file.relative_to(cluster.state_directory))
+        copy.write_text(copy.read_text().replace(str(nodes), f"{directory}/nodes"))
+        run_command("chown", "-R", "nobody", directory)
+        os.mkdir(f"{directory}/log", 0o755)
+        setting = f"flow_log.directory={directory}/log/shard-0"
+        unit = {"writable_paths": directory, "config_file": copy,
+                "unit_property": "User=nobody\nRuntimeDirectory=shardnat-shard"}
+        settings = [setting, "admin.socket=/run/shardnat-shard/admin.sock"]
+        assert f"cannot write to {directory}/log" in check_shard(*settings, **unit).stderr
+        run_command("chown", "nobody", f"{directory}/log")
+        assert check_shard(*settings, **unit).returncode == 0
 
 
 def test_check_refuses_a_file_that_the_unit_cannot_read(check_shard):

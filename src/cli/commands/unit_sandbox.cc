@@ -5,16 +5,19 @@
 #include <algorithm>
 #include <array>
 #include <cstdlib>
+#include <optional>
 #include <sstream>
 #include <vector>
 
 #include "base/status.h"
+#include "config/start_checks.h"
 #include "os/process.h"
 
 namespace shardnat::cli {
 namespace {
 
 namespace fs = std::filesystem;
+using Properties = std::map<std::string, std::vector<std::string>>;
 
 fs::path ResolvePath(const fs::path& path) {
   std::error_code error;
@@ -27,8 +30,8 @@ bool IsWithin(const fs::path& path, const fs::path& directory) {
 }
 
 // Splits each line of `systemctl show` into its name and the words of its value.
-std::map<std::string, std::vector<std::string>> ParseProperties(const std::string& text) {
-  std::map<std::string, std::vector<std::string>> properties;
+Properties ParseProperties(const std::string& text) {
+  Properties properties;
   std::istringstream lines(text);
   for (std::string line; std::getline(lines, line);) {
     std::istringstream words(line);
@@ -39,23 +42,68 @@ std::map<std::string, std::vector<std::string>> ParseProperties(const std::strin
   return properties;
 }
 
+// Runs `test test_option path` as the unit's user. Only root can, so for others this is true.
+bool HasPermission(Properties& properties, const char* test_option, const fs::path& path) {
+  return geteuid() != 0 || properties["User"].empty() ||
+         os::RunCommand({{"/sbin/runuser", "--user", properties["User"].front(), "--", "test",
+                          test_option, ResolvePath(path).native()}})
+             .ok();
+}
+
 absl::Status CheckReadable(const std::string& key, const fs::path& path, const std::string& unit,
-                           std::map<std::string, std::vector<std::string>>& properties) {
+                           Properties& properties) {
   const auto contains_path = [&](const fs::path& directory) { return IsWithin(path, directory); };
   if (std::ranges::count(properties["ProtectHome"], "yes") > 0 &&
       std::ranges::any_of(std::array{"/home", "/root", "/run/user"}, contains_path)) {
     return MakeFailedPrecondition("{}: ProtectHome hides {} from {}", key, path.native(), unit);
   }
-  // Only root can test the permissions of another user.
-  if (geteuid() != 0 || properties["User"].empty()) return absl::OkStatus();
-  const std::string& user = properties["User"].front();
-  if (os::RunCommand(
-          {{"/sbin/runuser", "--user", user, "--", "test", "-r", ResolvePath(path).native()}})
-          .ok()) {
+  if (HasPermission(properties, "-r", path)) return absl::OkStatus();
+  return MakeFailedPrecondition("{}: the user {} of {} cannot read {}", key,
+                                properties["User"].front(), unit, path.native());
+}
+
+// Returns the entry of `property`, which is relative to `base`, that contains `path`.
+std::optional<fs::path> FindContainingPath(Properties& properties, const char* property,
+                                           const fs::path& base, const fs::path& path) {
+  for (std::string value : properties[property]) {
+    value.erase(0, value.find_first_not_of("-+"));
+    std::istringstream entries(value);  // Such as SOURCE:DESTINATION.
+    for (std::string entry; std::getline(entries, entry, ':');) {
+      if (IsWithin(path, base / entry)) return base / entry;
+    }
+  }
+  return std::nullopt;
+}
+
+absl::Status CheckWritable(const std::string& key, const fs::path& path, const std::string& unit,
+                           Properties& properties) {
+  const bool is_in_private_directory = std::ranges::count(properties["PrivateTmp"], "yes") > 0 &&
+                                       (IsWithin(path, "/tmp") || IsWithin(path, "/var/tmp"));
+  // The unit sees other files there than this process does.
+  if (is_in_private_directory || IsWithin(path, "/dev") ||
+      FindContainingPath(properties, "BindPaths", "/", path)) {
     return absl::OkStatus();
   }
-  return MakeFailedPrecondition("{}: the user {} of {} cannot read {}", key, user, unit,
-                                path.native());
+  const fs::path ancestor = config::FindExistingAncestor(path);
+  std::optional<fs::path> mount = FindContainingPath(properties, "ReadWritePaths", "/", ancestor);
+  for (const auto& [property, base] :
+       {std::pair("StateDirectory", "/var/lib"), std::pair("RuntimeDirectory", "/run"),
+        std::pair("LogsDirectory", "/var/log"), std::pair("CacheDirectory", "/var/cache")}) {
+    const std::optional<fs::path> directory = FindContainingPath(properties, property, base, path);
+    if (!directory) continue;
+    // systemd then creates the directory, or gives it to the user with all of its contents.
+    if (!HasPermission(properties, "-O", *directory)) return absl::OkStatus();
+    mount = directory;
+  }
+  if (!mount) {
+    return MakeFailedPrecondition(
+        "{0}: {1} is read-only for {2}; create it, and add ReadWritePaths={1} with "
+        "`systemctl edit {2}`",
+        key, path.native(), unit);
+  }
+  if (HasPermission(properties, "-w", ancestor)) return absl::OkStatus();
+  return MakeFailedPrecondition("{}: the user {} of {} cannot write to {}", key,
+                                properties["User"].front(), unit, ancestor.native());
 }
 
 }  // namespace
@@ -82,28 +130,8 @@ absl::Status CheckUnitSandbox(std::string_view name, const fs::path& config_path
     RETURN_IF_ERROR(
         CheckReadable(key, config_path.parent_path() / value.items.front(), unit, properties));
   }
-  std::vector<fs::path> writable = {"/dev"};
-  if (std::ranges::count(properties["PrivateTmp"], "yes") > 0) {
-    writable.insert(writable.end(), {"/tmp", "/var/tmp"});
-  }
-  for (const auto& [property, base] :
-       {std::pair("ReadWritePaths", "/"), std::pair("BindPaths", "/"),
-        std::pair("StateDirectory", "/var/lib"), std::pair("RuntimeDirectory", "/run"),
-        std::pair("LogsDirectory", "/var/log"), std::pair("CacheDirectory", "/var/cache")}) {
-    for (std::string value : properties[property]) {
-      value.erase(0, value.find_first_not_of("-+"));
-      std::istringstream paths(value);  // Such as SOURCE:DESTINATION.
-      for (std::string path; std::getline(paths, path, ':');) {
-        writable.push_back(fs::path(base) / path);
-      }
-    }
-  }
-  for (const auto& entry : directories) {
-    const auto contains_path = [&](const fs::path& path) { return IsWithin(entry.second, path); };
-    if (entry.second.empty() || std::ranges::any_of(writable, contains_path)) continue;
-    return MakeFailedPrecondition(
-        "{0}: {1} is read-only for {2}; add ReadWritePaths={1} with `systemctl edit {2}`",
-        entry.first, entry.second.native(), unit);
+  for (const auto& [key, path] : directories) {
+    if (!path.empty()) RETURN_IF_ERROR(CheckWritable(key, path, unit, properties));
   }
   return absl::OkStatus();
 }

@@ -13,9 +13,8 @@ namespace shardnat::cli {
 // By the key of the configuration that names each. An empty path is ignored.
 using WrittenDirectories = std::map<std::string, std::filesystem::path>;
 
-// Fails if the systemd unit of the node `name` runs `config_path`, and its sandbox makes one of
-// `directories` read-only or a file that `document` names unreadable. Succeeds on a machine without
-// systemd.
+// Fails if the systemd unit of the node `name` runs `config_path`, and cannot write to one of
+// `directories` or read a file that `document` names. Succeeds on a machine without systemd.
 absl::Status CheckUnitSandbox(std::string_view name, const std::filesystem::path& config_path,
                               const config::Document& document,
                               const WrittenDirectories& directories);
