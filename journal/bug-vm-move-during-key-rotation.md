@@ -27,3 +27,13 @@ A model tester of the operator's tools found more faults in the treatment of a n
 - Without etcd and without shards in `operator.toml`, the check passed on an empty list. That now counts as silence.
 
 Tests: `test_refresh_is_refused_while_a_shard_is_down_unless_it_is_retired`, `test_move_uses_the_new_key_although_a_retired_shard_is_silent`.
+
+## A node without the key in use
+
+A shard that was retired and silent during the rotation could still be added with the old key. Its links worked, because the others kept that key, so `status` was healthy
+while its slices dropped every packet. A machine restored from an old image had the same effect.
+
+Nodes now report the ids of their keys, and hosts those of their attachments. `status` compares them, and reports `key_missing`. `operator.toml` need not list the hosts, so
+`shard add` also requires the newest key that all other shards and routers have. Requiring all of their keys would refuse a correct shard during the last step of a rotation.
+
+Tests: `test_shard_that_was_retired_during_a_rotation_is_not_added_with_the_old_key`, `test_status_names_the_nodes_that_lack_the_key_of_an_attachment`.

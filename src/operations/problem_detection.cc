@@ -8,6 +8,7 @@
 #include <map>
 
 #include "absl/strings/ascii.h"
+#include "operations/key_problems.h"
 #include "operations/link_problems.h"
 #include "operations/setting_problems.h"
 
@@ -447,6 +448,7 @@ std::vector<Problem> DetectProblems(const ClusterStatus& status) {
   DetectMissingSlices(status, problems);
   std::ranges::move(DetectLinkProblems(status), std::back_inserter(problems));
   std::ranges::move(DetectSettingProblems(status), std::back_inserter(problems));
+  std::ranges::move(DetectKeyProblems(status), std::back_inserter(problems));
   DetectSliceProblems(status, problems);
   DetectUnfinishedOperation(status, /*is_drain=*/true, problems);
   DetectUnfinishedOperation(status, /*is_drain=*/false, problems);

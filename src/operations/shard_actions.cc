@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/status.h"
+#include "operations/key_problems.h"
 #include "os/polling.h"
 #include "store/actions.h"
 #include "store/queries.h"
@@ -39,6 +40,7 @@ absl::Status CheckShardsCanBeAdded(const ClusterStatus& status, std::span<const 
       return MakeError(kUnavailable, "{} has not registered in etcd; start it first", ToString(id));
     }
     RETURN_IF_ERROR(CheckShardIsActive(*shard));
+    RETURN_IF_ERROR(CheckKeysOfNewShard(status, shard->node));
   }
   return absl::OkStatus();
 }

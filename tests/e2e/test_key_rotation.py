@@ -4,8 +4,12 @@ import itertools
 
 import pytest
 
-from harness.known_issues import check_promise, known_issue
 from harness.vms import distribute_keys, get_cluster_key_path, list_node_names
+
+
+def list_nodes_without_key(cluster):
+    return [node for problem in cluster.get_status()["problems"]
+            if problem["kind"] == "key_missing" for node in problem["nodes"]]
 
 
 @pytest.mark.parametrize("order", [1, -1], ids=["shards_first", "hosts_first"])
@@ -121,8 +125,9 @@ def test_refresh_is_refused_if_no_shard_is_known(cluster):
     assert result.returncode == 1 and "cannot check the shards' keys" in result.stderr
 
 
-@known_issue("neither `shard add` nor `status` compares the nodes' keys")
-def test_shard_that_was_retired_during_a_rotation_is_not_added_with_the_old_key(cluster):
+def test_shard_that_was_retired_during_a_rotation_is_not_added_with_the_old_key(start_cluster):
+    cluster = start_cluster(settings={"timeouts.port_quarantine": "12s",
+                                      "timeouts.port_quarantine_same_remote": "12s"})
     cluster.run("shard", "drain", "shard-3", "--wait")
     cluster.run("shard", "remove", "shard-3")
     cluster.run("key", "add", get_cluster_key_path(cluster))
@@ -132,4 +137,21 @@ def test_shard_that_was_retired_during_a_rotation_is_not_added_with_the_old_key(
     cluster.run("vm", "refresh")
     cluster.resume_node("shard-3")
     result = cluster.run("shard", "add", "shard-3", "--wait", "--timeout=3s", check=False)
-    check_promise("key" in result.stderr, result.stderr)
+    assert result.returncode == 1 and "shard-3 lacks a cluster key" in result.stderr
+    distribute_keys(cluster, ["shard-3"])
+    cluster.run("shard", "add", "shard-3", "--wait")
+
+
+def test_status_names_the_nodes_that_lack_the_key_of_an_attachment(cluster):
+    cluster.run("key", "add", get_cluster_key_path(cluster))
+    for node in list_node_names(cluster):
+        distribute_keys(cluster, [node])
+        assert not list_nodes_without_key(cluster)
+    both_keys = get_cluster_key_path(cluster).read_text()
+    cluster.run("key", "prune", get_cluster_key_path(cluster))  # Without `vm refresh`.
+    distribute_keys(cluster, ["shard-1", "router-0"])
+    assert list_nodes_without_key(cluster) == ["router-0", "shard-1"]
+    assert cluster.run("status", "--check", check=False).returncode != 0
+    get_cluster_key_path(cluster).write_text(both_keys)
+    distribute_keys(cluster, ["shard-1", "router-0"])
+    assert not list_nodes_without_key(cluster)

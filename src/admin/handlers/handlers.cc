@@ -2,38 +2,18 @@
 
 #include "admin/handlers/node_report.h"
 #include "metrics/exposition.h"
-#include "tunnel/keys.h"
 
 namespace shardnat::admin {
 namespace {
 
 using nlohmann::json;
 
-json ListKeyIds(const wire::KeyRing& keys) {
-  json ids = json::array();
-  for (const wire::Key& key : keys) ids.push_back(tunnel::DeriveClusterKey(key).id);
-  return ids;
-}
-
-json ListKeyIds(const shard::ShardWorker& worker) {
-  return ListKeyIds(worker.GetConfig().cluster_keys);
-}
-
-json ListKeyIds(const host::HostAgent& agent) { return ListKeyIds(agent.keys()); }
-
-json ListKeyIds(const fabric::Router& router) {
-  json ids = json::array();
-  for (const tunnel::ClusterKey& key : router.keys()) ids.push_back(key.id);
-  return ids;
-}
-
 template <typename Node>
 void AddCommonHandlers(Server& server, Node& node) {
   server.AddQueryHandler("/v1/status", [&node] { return BuildReport(node); });
   server.AddQueryHandler("/v1/keys", [&node]() -> absl::StatusOr<json> {
-    json ids;
-    RETURN_IF_ERROR(node.RunOnWorker(0, [&](const auto& core, Time) { ids = ListKeyIds(core); }));
-    return ids;
+    ASSIGN_OR_RETURN(const json report, BuildReport(node));
+    return report.at("key_ids");
   });
   server.AddTextHandler("/healthz", "text/plain", [&node]() -> absl::StatusOr<std::string> {
     RETURN_IF_ERROR(node.GetIoCounters().status());  // Fails if a worker hangs.

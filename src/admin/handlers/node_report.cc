@@ -12,6 +12,7 @@
 #include "os/clock.h"
 #include "shard/uplink_monitor.h"
 #include "store/queries.h"
+#include "tunnel/keys.h"
 
 namespace shardnat::admin {
 namespace {
@@ -20,6 +21,24 @@ using nlohmann::json;
 
 json ToMessageOrNull(const absl::Status& status) {
   return status.ok() ? json() : json(std::string(status.message()));
+}
+
+json ListKeyIds(const wire::KeyRing& keys) {
+  json ids = json::array();
+  for (const wire::Key& key : keys) ids.push_back(tunnel::DeriveClusterKey(key).id);
+  return ids;
+}
+
+json ListKeyIds(const shard::ShardWorker& worker) {
+  return ListKeyIds(worker.GetConfig().cluster_keys);
+}
+
+json ListKeyIds(const host::HostAgent& agent) { return ListKeyIds(agent.keys()); }
+
+json ListKeyIds(const fabric::Router& router) {
+  json ids = json::array();
+  for (const tunnel::ClusterKey& key : router.keys()) ids.push_back(key.id);
+  return ids;
 }
 
 // Adds the fields that every kind of node has to `report`.
@@ -46,12 +65,15 @@ absl::StatusOr<json> AddCommonFields(Node& node, const Status& status, json repo
                               {"state", GetName(link.state)},
                               {"peer_protocol_version", link.peer_version}});
   }
+  json key_ids;
+  RETURN_IF_ERROR(node.RunOnWorker(0, [&](const auto& core, Time) { key_ids = ListKeyIds(core); }));
   report.update({{"id", node.GetConfig().node.name},
                  {"pid", getpid()},
                  {"version", SHARDNAT_VERSION},
                  {"protocol_version", wire::kProtocolVersion},
                  {"worker_count", node.GetWorkerCount()},
                  {"settings", node.GetSharedSettings()},
+                 {"key_ids", key_ids},
                  {"counters", counters},
                  {"drops", drops},
                  {"link_problems", link_problems}});
@@ -235,7 +257,11 @@ absl::StatusOr<json> BuildReport(server::HostServer& node) {
   json vms = json::array();
   for (const host::VmStatus& vm : status.vms) vms.push_back(vm.attachment.vm);
   std::set<VmId> vms_without_device;
-  for (const config::VmConfig& vm : node.ListVms()) vms_without_device.insert(vm.attachment.vm);
+  std::set<tunnel::KeyId> attachment_key_ids;
+  for (const config::VmConfig& vm : node.ListVms()) {
+    vms_without_device.insert(vm.attachment.vm);
+    if (const auto& keys = vm.attachment.keys) attachment_key_ids.insert(keys->key_id);
+  }
   for (const host::VmStatus& vm : status.vms) vms_without_device.erase(vm.attachment.vm);
   const std::vector<wire::LinkStatus>& routers = status.links.links;
   const bool has_router =
@@ -250,6 +276,7 @@ absl::StatusOr<json> BuildReport(server::HostServer& node) {
                           {"cached_flow_count", status.cached_flow_count},
                           {"vms", std::move(vms)},
                           {"vms_without_device", vms_without_device},
+                          {"attachment_key_ids", attachment_key_ids},
                           {"vm_count", status.vms.size()}});
 }
 
