@@ -15,3 +15,12 @@ A hung daemon's peer closes the connection after the hold time. The kernel then 
 **Not covered.** Any BGP session of the machine counts, and a session whose routes the peer filters looks healthy.
 
 **Test.** `test_router_reports_the_failure_of_its_routing_daemon` and `test_shard_without_a_bgp_session_hands_over`.
+
+## A hung neighbor
+
+**Found by** a chance failure of `test_hang_of_the_border_routers_daemon_moves_no_slice`, which missed the report.
+
+**Cause.** The local BIRD reconnected after 1 s, and the neighbor's kernel completed the handshake. That connection counted as a session.
+
+**Fix.** It counts only once the neighbor has sent data, which the socket table shows as a nonzero delayed-ACK timeout. `sock_diag` has a byte count, but needs
+two kernel modules. The test now demands the report while such a connection exists.

@@ -9,14 +9,21 @@
 namespace shardnat::server {
 
 bool HasBgpConnection(std::string_view socket_table) {
-  enum Column : uint8_t { kLocalEndpoint = 1, kRemoteEndpoint = 2, kState = 3, kInode = 9 };
+  enum Column : uint8_t {
+    kLocalEndpoint = 1,
+    kRemoteEndpoint = 2,
+    kState = 3,
+    kInode = 9,               // 0 until a process accepts the connection.
+    kDelayedAckTimeout = 13,  // 0 until the first data arrives.
+  };
   constexpr std::string_view kPortSuffix = ":00B3";  // 179.
   constexpr std::string_view kEstablished = "01";
   for (const absl::string_view line :
        absl::StrSplit(absl::string_view(socket_table.data(), socket_table.size()), '\n')) {
     const std::vector<std::string> row = absl::StrSplit(line, ' ', absl::SkipEmpty());
-    // The kernel also completes handshakes for a daemon that hangs. Those sockets have no inode.
+    // The kernel also completes handshakes for a daemon that hangs, here or at the neighbor.
     if (row.size() > kInode && row[kState] == kEstablished && row[kInode] != "0" &&
+        row[kDelayedAckTimeout] != "0" &&
         (row[kLocalEndpoint].ends_with(kPortSuffix) || row[kRemoteEndpoint].ends_with(kPortSuffix)))
       return true;
   }

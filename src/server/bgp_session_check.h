@@ -8,7 +8,7 @@
 namespace shardnat::server {
 
 // Whether `socket_table`, in the format of /proc/net/tcp, has an established connection from or to
-// the BGP port that a process has accepted or opened.
+// the BGP port that a process has accepted or opened, and on which the neighbor has sent data.
 bool HasBgpConnection(std::string_view socket_table);
 
 // Tells from the kernel's sockets whether a routing daemon has a BGP session. The routes that a

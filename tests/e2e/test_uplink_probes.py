@@ -6,6 +6,7 @@ import os
 import select
 import signal
 import socket
+import time
 from pathlib import Path
 
 import pytest
@@ -140,17 +141,22 @@ def test_hang_of_the_border_routers_daemon_moves_no_slice(start_cluster):
     def get_epochs():
         return [row["epoch"] for row in cluster.wait_until_healthy()["slices"]]
 
-    def count_session_losses(shard):
-        return (cluster.state_directory / f"logs/{shard}.log").read_text().count("no BGP session")
+    def count_unaccepted_connections():
+        rows = cluster.run_in(BORDER, "ss", "-Hltn", "sport = 179").stdout.splitlines()
+        return sum(int(row.split()[1]) for row in rows)
 
     epochs = get_epochs()
-    counts = {shard: count_session_losses(shard) for shard in shards}
     pid = find_bird_pid(cluster, BORDER)
     os.kill(pid, signal.SIGSTOP)
     try:
-        # The status shows a loss only until the border's kernel accepts the next connection.
-        wait_until(lambda: all(count_session_losses(shard) > counts[shard] for shard in shards),
-                   "every shard has lost its BGP session", 15)
+        for shard in shards:
+            wait_for_uplink_problem(cluster, shard, "no BGP session")
+        wait_until(lambda: count_unaccepted_connections() >= len(shards),
+                   "the border router's kernel has completed each shard's next handshake")
+        time.sleep(0.5)  # Five checks of the session.
+        for shard in shards:
+            assert "no BGP session" in (cluster.get_node_status(shard)["uplink_problem"] or "")
+        assert cluster.get_status()["state"] != "healthy"
     finally:
         os.kill(pid, signal.SIGCONT)
     for shard in shards:
