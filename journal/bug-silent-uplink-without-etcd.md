@@ -15,3 +15,4 @@ which writes it to its own uplink. Letting the buddy translate pings and fragmen
 
 **Tests.** `OutputPathTest.BuddyTranslatesForAnOwnerWithASilentUplinkWhileTheStoreIsDown`, `OwnerWithASilentUplinkSendsThroughItsBuddyWhileTheStoreIsDown` and
 `test_buddy_outranks_an_owner_without_an_uplink_while_etcd_is_down`.
+Each was later run with its fix reverted. The last passed without `kEgressPacket`, because its uplink dropped only pings. It now drops the owner's output too.

@@ -15,3 +15,4 @@ an overflow of the socket's buffer.
 up to 15. The test machine has no bonding module, so the tests check the list with a bridge, and the program with a list.
 
 **Tests.** `tests/e2e/test_uplink_filter.py`, `KernelFastPathTest.UplinkIncludesItsCurrentMembers` and `DropsTunnelDatagramsThatArriveOnTheUplink`.
+Both fail with the bond fix reverted. The router's `UplinkCarriesNoTunnel` passed, so its frame now arrives on a member.

@@ -193,6 +193,10 @@ def test_buddy_outranks_an_owner_without_an_uplink_while_etcd_is_down(start_clus
 
     cluster.crash_node("etcd-0")
     drop_pings(cluster, row["owner"], period=1)
+    link, = json.loads(cluster.run_in(row["owner"], "ip", "-json", "link", "show", "eth0").stdout)
+    cluster.run_in(BORDER, "nft", f"""
+        add chain ip fault forward {{ type filter hook forward priority 0; }}
+        add rule ip fault forward ether saddr {link["address"]} ip daddr {SERVER_ADDRESS} drop""")
     wait_until(lambda: get_metric(row["owner"]) > get_metric(row["buddy"]),
                "the owner has lowered its preference")
     # A new flow, whose packets are fragmented.

@@ -363,7 +363,8 @@ TEST_F(KernelForwarderTest, ProgramWithoutAWorkerLeavesAllToTheKernel) {
 }
 
 TEST_F(KernelForwarderTest, UplinkCarriesNoTunnel) {
-  LoadProgram({kRouterEndpoint, kLoopbackIndex});
+  constexpr uint32_t kBondIndex = 99;
+  LoadProgram({kRouterEndpoint, {{kBondIndex, kLoopbackIndex}}});
   EXPECT_EQ(RunProgram(BuildTunnelFrame(BuildDatagram({.slice = SliceId{0}}, {}))).action,
             XDP_DROP);
   EXPECT_EQ(kernel_->tables().CountOutcomes(Outcome::kDatagramFromUplink), 1);
