@@ -19,7 +19,11 @@ The command copies no connection unless etcd shows that no other attachment lay 
 
 **Cost.** Two or more admin requests before the attach, and two scans of the old host's tables by its worker.
 
-**Open.** `vm attach` and a rolled-back move copy nothing, because another host may have forwarded segments that the table lacks.
+**Other changes of attachment.** `vm attach` to the VM's present host copies the entries in the same way. So does a rollback, without the tuples that
+the failed destination has seen.
+
+**No fix.** If that destination, or the previous host of a `vm attach`, does not answer, nobody knows which segments it has forwarded. Only a segment
+could ask the VM, so those sessions stay.
 
 **Tests.** `KeepaliveTest.ConnectionThatClosedUnnoticedEndsAfterAMove`, `test_next_host_reports_a_reset_that_the_shard_could_not_verify`,
 and the moves in `ProbeResponderTest`.

@@ -31,6 +31,23 @@ absl::Status ImportFlows(OperatorClient& client, const wire::Attachment& destina
   return absl::OkStatus();
 }
 
+// Erases the connections of `flows` whose tuples the VM has used under `attachment`.
+absl::Status EraseUsedTuples(OperatorClient& client, const wire::Attachment& attachment,
+                             json& flows) {
+  ASSIGN_OR_RETURN(const json used_flows, CallHost(client, attachment, "export"));
+  if (!used_flows.contains("connections"))
+    return MakeInvalidArgument("the exported flows lack connections");
+  const auto get_tuple = [](const json& entry) { return entry.empty() ? json() : entry.front(); };
+  std::set<json> used_tuples;
+  for (const json& entry : used_flows["connections"]) used_tuples.insert(get_tuple(entry));
+  json kept_entries = json::array();
+  for (const json& entry : flows["connections"]) {
+    if (!used_tuples.contains(get_tuple(entry))) kept_entries.push_back(entry);
+  }
+  flows["connections"] = kept_entries;
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::Status StartFlowTransfer(OperatorClient& client, const wire::Attachment& source,
@@ -41,13 +58,14 @@ absl::Status StartFlowTransfer(OperatorClient& client, const wire::Attachment& s
 }
 
 absl::Status FinishFlowTransfer(OperatorClient& client, VmRecorder& recorder,
-                                const wire::Attachment& source,
-                                const wire::Attachment& destination) {
-  ASSIGN_OR_RETURN(const json flows, CallHost(client, source, "export"));
+                                const wire::Attachment& source, const wire::Attachment& destination,
+                                const wire::Attachment* intermediate) {
+  ASSIGN_OR_RETURN(json flows, CallHost(client, source, "export"));
   RETURN_IF_ERROR(ImportFlows(client, destination, flows, "admitted_tuples"));
   // Under an attachment between the two, the VM may have reused the tuples of closed connections.
   const std::optional<store::VmRecord> record = recorder.ReadRecord(source.vm);
-  if (recorder.GetError().ok() && (!record || record->move_counter <= source.move_counter)) {
+  if (recorder.GetError().ok() && (!record || record->move_counter <= source.move_counter) &&
+      (intermediate == nullptr || EraseUsedTuples(client, *intermediate, flows).ok())) {
     RETURN_IF_ERROR(ImportFlows(client, destination, flows, "connections"));
   }
   return CallHost(client, destination, "finish-import").status();

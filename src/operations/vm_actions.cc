@@ -77,6 +77,12 @@ absl::Status CheckSignature(const wire::KeyRing& keys, const wire::Attachment& a
                                 ToNumber(attachment.vm));
 }
 
+absl::Status MakeSupersededError(VmId vm) {
+  return MakeFailedPrecondition(
+      "no reachable host has a current attachment of VM {}; run `shardnat vm attach`",
+      ToNumber(vm));
+}
+
 absl::Status CheckHostLacksVm(OperatorClient& client, const wire::Attachment& attachment) {
   const auto vms = FetchHostVms(client, attachment.host);
   if (vms.ok() && !VmList{*vms}.FindVm(attachment.vm).ok()) return absl::OkStatus();
@@ -101,19 +107,24 @@ absl::Status CommitReplacement(OperatorClient& client, VmRecorder& recorder,
   return MakeError(absl::StatusCode::kAborted, "VM {} has been detached", ToNumber(token.vm));
 }
 
-// Issues `vm` again with the smallest move counter above `failed_counter`, so that the result
+// Issues `vm` again with the smallest move counter above that of `failed`, so that the result
 // supersedes no later command. With `is_on_host`, the host must still have the attachment.
 absl::Status RestoreAttachment(OperatorClient& client, VmRecorder& recorder,
-                               const config::VmConfig& vm, bool is_on_host, uint32_t failed_counter,
-                               bool is_retained) {
+                               const config::VmConfig& vm, bool is_on_host,
+                               const wire::Attachment& failed, bool may_failed_remain) {
   wire::Attachment attachment = vm.attachment;
-  attachment.move_counter = failed_counter + 1;
+  attachment.move_counter = failed.move_counter + 1;
   ASSIGN_OR_RETURN(const wire::Key key, SelectSigningKey(client, {attachment.host}));
   ASSIGN_OR_RETURN(const Endpoint endpoint, WaitForHostEndpoint(client, attachment.host));
   const tunnel::AttachmentToken token = tunnel::IssueToken(key, attachment, endpoint);
+  const bool is_transferring =
+      !may_failed_remain && StartFlowTransfer(client, vm.attachment, token).ok();
   RETURN_IF_ERROR(
       InstallAttachment(client, {token, vm.device}, is_on_host ? &vm.attachment : nullptr));
-  return CommitReplacement(client, recorder, token, vm.attachment, is_retained);
+  if (is_transferring) {
+    FinishFlowTransfer(client, recorder, vm.attachment, token, &failed).IgnoreError();
+  }
+  return CommitReplacement(client, recorder, token, vm.attachment, may_failed_remain);
 }
 
 // Supersedes `failed`, the attachment of a failed move from `source`, which a shard may have seen
@@ -145,7 +156,7 @@ absl::StatusOr<HostId> RollBackMove(OperatorClient& client, VmRecorder& recorder
   absl::Status status =
       is_superseded ? absl::UnavailableError("the host did not list the VM")
                     : RestoreAttachment(client, recorder, current, listed.ok() || !has_left_source,
-                                        failed.move_counter, may_remain_on_destination);
+                                        failed, may_remain_on_destination);
   if (status.ok()) return latest.host;
   if (absl::IsAborted(status)) return status;
   return MakeError(status.code(),
@@ -226,7 +237,14 @@ absl::Status AttachVm(OperatorClient& client, VmRecorder& recorder, const config
   token = IssueAttachment(key, token, endpoint);
   // A detach that has yet to take effect would end the VM's first sessions.
   if (record && record->is_detached) recorder.RecordAttachment(token);
+  const absl::StatusOr<AttachedVm> previous =
+      VmList{FetchHostVms(client, token.host).value_or(std::vector<AttachedVm>())}.FindVm(token.vm);
+  const bool is_transferring = previous.ok() && previous->HasState(AttachmentState::kAccepted) &&
+                               StartFlowTransfer(client, previous->config.attachment, token).ok();
   RETURN_IF_ERROR(InstallAttachment(client, {token, vm.device}));
+  if (is_transferring) {
+    FinishFlowTransfer(client, recorder, previous->config.attachment, token).IgnoreError();
+  }
   recorder.RecordAttachment(
       token, /*is_retained=*/record && !record->is_detached && record->host != token.host);
   return absl::OkStatus();
@@ -284,15 +302,27 @@ absl::StatusOr<wire::Attachment> DetachVm(OperatorClient& client, VmId vm, bool 
                    ToNumber(vm), std::string(recorder.GetError().message()));
 }
 
+absl::StatusOr<AttachedVm> FindCurrentAttachment(OperatorClient& client, VmId vm) {
+  const VmList list = ListVms(client, kStatusTimeout);
+  absl::StatusOr<AttachedVm> found = list.FindVm(vm);
+  if (list.unreachable_hosts.empty()) return found;
+  // A host that is cut from the routers still lists an ended attachment as accepted.
+  const std::optional<store::VmRecord> record = VmRecorder(client, kStatusTimeout).ReadRecord(vm);
+  if (found.ok() && found->HasState(AttachmentState::kAccepted) && record && !record->is_detached &&
+      record->host == found->config.attachment.host &&
+      record->move_counter == found->config.attachment.move_counter) {
+    return found;
+  }
+  found = ListVms(client).FindVm(vm);
+  if (found.ok() && record && found->IsSuperseded(&*record)) return MakeSupersededError(vm);
+  return found;
+}
+
 absl::Status MoveVm(OperatorClient& client, VmRecorder& recorder, const AttachedVm& source,
                     config::VmConfig destination) {
   const wire::Attachment& old_attachment = source.config.attachment;
   tunnel::AttachmentToken& token = destination.attachment;
-  if (source.IsSuperseded(nullptr)) {
-    return MakeFailedPrecondition(
-        "no reachable host has a current attachment of VM {}; run `shardnat vm attach`",
-        ToNumber(token.vm));
-  }
+  if (source.IsSuperseded(nullptr)) return MakeSupersededError(token.vm);
   ASSIGN_OR_RETURN(const wire::KeyRing keys, ReadClusterKeys(client.GetConfig()));
   RETURN_IF_ERROR(CheckSignature(keys, old_attachment));
   const auto make_unmoved_error = [&](const absl::Status& error) {

@@ -25,6 +25,8 @@ absl::Status AttachVm(OperatorClient& client, const config::VmConfig& vm);
 // Removes the VM from its host, ends its sessions and returns its last attachment. Without `force`
 // it ends no session of a VM that may still be attached to another host.
 absl::StatusOr<wire::Attachment> DetachVm(OperatorClient& client, VmId vm, bool force);
+// Does not wait for silent hosts if another has the accepted attachment that etcd has recorded.
+absl::StatusOr<AttachedVm> FindCurrentAttachment(OperatorClient& client, VmId vm);
 // If `destination` fails, leaves the VM at `source`, or where another command has meanwhile put it.
 absl::Status MoveVm(OperatorClient& client, VmRecorder& recorder, const AttachedVm& source,
                     config::VmConfig destination);

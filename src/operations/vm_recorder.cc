@@ -4,11 +4,6 @@
 #include "base/status.h"
 
 namespace shardnat::operations {
-namespace {
-
-constexpr Duration kStoreTimeout = 5s;
-
-}  // namespace
 
 store::VmRecord MakeVmRecord(const tunnel::AttachmentToken& token) {
   const tunnel::WrappedKeys keys = token.keys.value_or(tunnel::WrappedKeys{});
@@ -27,7 +22,7 @@ std::optional<store::VmRecord> VmRecorder::ReadRecord(VmId vm) {
 
 store::VmTable VmRecorder::ReadTable() {
   if (!error_.ok()) return {};
-  const auto state = client_.GetStore().ReadState(kStoreTimeout, etcd::ListingScope::kAll);
+  const auto state = client_.GetStore().ReadState(timeout_, etcd::ListingScope::kAll);
   error_ = state.status();
   return state.ok() ? (*state)->vms : store::VmTable();
 }
@@ -71,7 +66,7 @@ std::optional<store::VmRecord> VmRecorder::UpdateRecord(VmId vm, const RecordUpd
     return PlanVmRecord(state.vms, *record);
   };
   const auto state =
-      client_.GetStore().ApplyChange(plan, kStoreTimeout, {GetVmPageKey(store::GetVmPageId(vm))});
+      client_.GetStore().ApplyChange(plan, timeout_, {GetVmPageKey(store::GetVmPageId(vm))});
   error_ = state.status();
   const store::VmRecord* record = state.ok() ? FindVmRecord((*state)->vms, vm) : nullptr;
   return record != nullptr ? std::optional(*record) : std::nullopt;

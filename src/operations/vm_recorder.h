@@ -15,7 +15,8 @@ store::VmRecord MakeVmRecord(const tunnel::AttachmentToken& token);
 // failure does not end the command: it is kept for GetError(), and later calls do nothing.
 class VmRecorder {
  public:
-  explicit VmRecorder(OperatorClient& client) : client_(client) {}
+  explicit VmRecorder(OperatorClient& client, Duration timeout = 5s)
+      : client_(client), timeout_(timeout) {}
 
   // Makes it a failure that etcd has lost records which the shards have yet to write back.
   void CheckForLostData() { error_.Update(client_.ReadCheckedState().status()); }
@@ -43,6 +44,7 @@ class VmRecorder {
   std::optional<store::VmRecord> UpdateRecord(VmId vm, const RecordUpdater& update);
 
   OperatorClient& client_;
+  const Duration timeout_;
   absl::Status error_;
 };
 

@@ -7,7 +7,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness.admin_proxy import delay_first_response
-from harness.known_issues import check_promise, known_issue
 from harness.vms import (configure_vms, distribute_keys, get_cluster_key_path, get_vm_states,
                          list_node_names, list_vms)
 from harness.waiting import wait_until
@@ -119,7 +118,6 @@ def test_forced_detach_ends_an_unrecorded_attachment_on_an_unlisted_host(cluster
     wait_until(lambda: get_vm_states(cluster, 500) == {"host-1": "rejected"}, "it is rejected")
 
 
-@known_issue("any host may have the newest attachment, so the command waits for all")
 def test_move_does_not_wait_for_an_unrelated_host(cluster):
     states = []
 
@@ -130,7 +128,23 @@ def test_move_does_not_wait_for_an_unrelated_host(cluster):
     with delay_first_response(cluster, "host-2", "/v1/vms", wait_for_move):
         cluster.run(*MOVE)
         wait_until(lambda: states, "host-2 answers")
-    check_promise("host-1" in states[0], states)
+    assert "host-1" in states[0]
+
+
+def test_move_does_not_take_an_ended_attachment_for_that_of_a_late_or_silent_host(cluster):
+    cluster.partition_nodes(["host-0"], ["router-0", "router-1"])  # It keeps the state "accepted".
+    cluster.pause_node("host-0")
+    cluster.run("vm", "detach", 1000, "--force")
+    cluster.run("vm", "attach", 1000, "--tenant=9", "--address=10.0.0.9", "--host=host-1",
+                "--device=tun7")
+    cluster.resume_node("host-0")
+    with delay_first_response(cluster, "host-1", "/v1/vms", lambda: time.sleep(1)):
+        cluster.run("vm", "move", 1000, "--host=host-2")
+    tenants = {vm["host"]: vm["tenant"] for vm in list_vms(cluster) if vm["id"] == 1000}
+    assert tenants == {"host-0": 1, "host-2": 9}
+    cluster.crash_node("host-2")
+    result = cluster.run(*MOVE, check=False)
+    assert result.returncode == 1 and "no reachable host has a current" in result.stderr
 
 
 def test_attach_refuses_another_tenants_vm_number_on_a_silent_host(cluster):

@@ -90,7 +90,7 @@ absl::Status RunDetach(const Context& context, OperatorClient& client,
 
 absl::Status RunMove(const Context& context, OperatorClient& client, const VmConfig& arguments) {
   ASSIGN_OR_RETURN(const operations::AttachedVm source,
-                   ListVms(client).FindVm(arguments.attachment.vm));
+                   FindCurrentAttachment(client, arguments.attachment.vm));
   VmConfig destination = source.config;
   destination.attachment.host = arguments.attachment.host;
   if (!arguments.device.name.empty()) destination.device = arguments.device;
