@@ -1,5 +1,8 @@
 #include "cluster/network.h"
 
+#include <sys/mount.h>
+#include <unistd.h>
+
 #include <span>
 
 #include "base/status.h"
@@ -7,7 +10,9 @@
 #include "cluster/namespace_processes.h"
 #include "cluster/network_commands.h"
 #include "cluster/underlay_switch.h"
+#include "os/file.h"
 #include "os/parallel.h"
+#include "os/system_error.h"
 
 namespace shardnat::cluster {
 namespace {
@@ -71,9 +76,20 @@ absl::Status AddServerAddresses(const Manifest& manifest) {
   return RunIpCommands(manifest.GetNamespacePath(kInternetName), commands);
 }
 
+absl::Status MountTmpfs(const path& directory) {
+  RETURN_IF_ERROR(os::CreateDirectories(directory));
+  return os::CheckSystemCall(mount("tmpfs", directory.c_str(), "tmpfs", 0, "mode=0700"),
+                             "cannot mount a tmpfs on {}", directory.native());
+}
+
 }  // namespace
 
+path GetRuntimeDirectory(const Manifest& manifest) {
+  return fmt::format("/run/{}runtime", manifest.namespace_prefix);
+}
+
 absl::Status CreateNetwork(const Manifest& manifest) {
+  RETURN_IF_ERROR(MountTmpfs(GetRuntimeDirectory(manifest)));
   RETURN_IF_ERROR(CreateNamespaces(manifest.GetNamespaces()));
   if (manifest.options.host_count > 0) RETURN_IF_ERROR(AddServerAddresses(manifest));
   RETURN_IF_ERROR(ConnectMachines(manifest, 0));
@@ -102,6 +118,8 @@ absl::Status ResetMachine(const Machine& machine) {
 }
 
 absl::Status DestroyNetwork(const Manifest& manifest) {
+  umount2(GetRuntimeDirectory(manifest).c_str(), MNT_DETACH);
+  rmdir(GetRuntimeDirectory(manifest).c_str());
   std::vector<path> namespaces;
   std::string commands;
   for (const path& file : manifest.GetNamespaces()) {

@@ -7,6 +7,9 @@
 
 namespace shardnat::cluster {
 
+// The host agents' RUNTIME_DIRECTORY: a tmpfs that exists as long as the namespaces.
+std::filesystem::path GetRuntimeDirectory(const Manifest& manifest);
+
 absl::Status CreateNetwork(const Manifest& manifest);
 
 // Adds the last machine of `manifest` to the network of the others.

@@ -6,6 +6,7 @@
 #include "admin/client.h"
 #include "base/status.h"
 #include "cluster/border_router.h"
+#include "cluster/network.h"
 #include "cluster/node_settings.h"
 #include "config/node_config.h"
 #include "os/polling.h"
@@ -55,6 +56,10 @@ std::vector<std::string> GetNodeArguments(const Manifest& manifest, const Machin
   std::vector<std::string> arguments = {std::filesystem::read_symlink("/proc/self/exe"),
                                         std::string(GetName(machine.kind)), "run", "--config",
                                         manifest.GetConfigPath(machine)};
+  if (machine.kind == MachineKind::kHost) {
+    arguments.insert(arguments.begin(),
+                     {"env", "RUNTIME_DIRECTORY=" + GetRuntimeDirectory(manifest).native()});
+  }
   for (const std::string& setting : GetNodeSettings(manifest, machine)) {
     arguments.push_back("--set=" + setting);
   }

@@ -19,6 +19,8 @@ constexpr AttachmentKey MakeAttachmentKey(VmId vm, uint32_t move_counter) {
   return AttachmentKey{uint64_t{ToNumber(vm)} << 32 | move_counter};
 }
 
+constexpr VmId GetVmId(AttachmentKey key) { return static_cast<VmId>(ToNumber(key) >> 32); }
+
 struct FlowTableKey {
   AttachmentKey attachment{};
   uint64_t tuple = 0;  // The remote address and both ports.

@@ -96,6 +96,17 @@ std::map<std::string, uint64_t> ReadTransmitDropCounts() {
 
 uint64_t ReadTransmitDropCount(const std::string& name) { return ReadTransmitDropCounts()[name]; }
 
+absl::StatusOr<uint64_t> ReadTransmitCount(const std::string& name) {
+  ASSIGN_OR_RETURN(NetlinkSocket netlink, NetlinkSocket::Open());
+  mnl_attr_put_strz(netlink.BeginRequest(RTM_GETLINK, 0, ifinfomsg{}), IFLA_IFNAME, name.c_str());
+  uint64_t count = 0;
+  RETURN_IF_ERROR(netlink.SendRequest("cannot read the counters of " + name, [&](auto& reply) {
+    const Bytes counters = FindAttribute(GetAttributes(reply, sizeof(ifinfomsg)), IFLA_STATS64);
+    count = LoadUnaligned<uint64_t>(&counters[offsetof(rtnl_link_stats64, tx_packets)]);
+  }));
+  return count;
+}
+
 absl::StatusOr<NetworkInterface> NetworkInterface::Open(const std::string& name) {
   RETURN_IF_ERROR(ValidateInterfaceName(name));
   os::FileDescriptor descriptor(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));

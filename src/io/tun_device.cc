@@ -145,7 +145,9 @@ absl::StatusOr<PacketBatch> TunDevice::ReadPackets() {
   size_t byte_count = 0;
   packet_credit_ = std::min(packet_credit_ + kPacketBudget, kPacketBudget);
   while (packet_credit_ > 0 && byte_count < kReadByteLimit && segmenter.HasRoom()) {
+    ++*read_count_;
     const ssize_t size = read(descriptor_.Get(), buffer.data(), buffer.size());
+    if (size < 0) --*read_count_;
     if (size < 0 && errno == EAGAIN)
       return PacketBatch{segmenter.GetPackets(), InputState::kDrained};
     if (size < 0 && errno == EBADFD) return MakeFailedPrecondition("the TUN device was deleted");

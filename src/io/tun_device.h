@@ -66,6 +66,11 @@ class TunDevice final : public PacketSink {
     large_packet_handler_ = std::move(handler);
   }
 
+  // Each packet that is read increments `count`, which must stay valid. It is incremented before
+  // the read, so it may be too high by one if the process is killed.
+  void SetReadCounter(uint64_t& count) { read_count_ = &count; }
+  uint64_t& GetReadCounter() { return *read_count_; }
+
   void WritePacket(Bytes packet) override;
   // Writes what WritePacket() has queued.
   void FlushPackets();
@@ -80,6 +85,8 @@ class TunDevice final : public PacketSink {
   packet::Coalescer coalescer_;
   LargePacketHandler large_packet_handler_;
   int64_t packet_credit_ = 0;  // Negative while earlier reads exceed the budget.
+  uint64_t own_read_count_ = 0;
+  uint64_t* read_count_ = &own_read_count_;
   Counters<TunCounter> counters_;
 };
 

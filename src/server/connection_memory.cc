@@ -5,7 +5,9 @@
 
 #include <algorithm>
 
+#include "absl/container/flat_hash_set.h"
 #include "base/status.h"
+#include "os/file.h"
 #include "os/system_error.h"
 
 namespace shardnat::server {
@@ -13,26 +15,22 @@ namespace {
 
 using Tables = ConnectionMemory::Tables;
 
+bool IsMemoryFile(const os::FileDescriptor& file) { return fcntl(file.Get(), F_GET_SEALS) >= 0; }
+
 bool HasCurrentFormat(const os::FileDescriptor& file) {
   uint32_t format_version = 0;
-  // F_GET_SEALS fails for a socket or a device, from which a read would take a packet.
-  return fcntl(file.Get(), F_GET_SEALS) >= 0 &&
-         pread(file.Get(), &format_version, sizeof(format_version), 0) > 0 &&
+  // A read from a socket or a device would take a packet.
+  return IsMemoryFile(file) && pread(file.Get(), &format_version, sizeof(format_version), 0) > 0 &&
          format_version == Tables::kFormatVersion;
 }
 
-}  // namespace
-
-absl::StatusOr<ConnectionMemory> MapConnectionMemory(std::span<os::FileDescriptor> descriptors) {
+absl::StatusOr<ConnectionMemory> MapFile(os::FileDescriptor file) {
   const auto check_result = [](int result) {
     return os::CheckSystemCall(result, "cannot map {} bytes for the flow tables", sizeof(Tables));
   };
-  const auto inherited_file = std::ranges::find_if(descriptors, HasCurrentFormat);
-  os::FileDescriptor file = inherited_file != descriptors.end()
-                                ? std::move(*inherited_file)
-                                : os::FileDescriptor(memfd_create("shardnat-flows", MFD_CLOEXEC));
   RETURN_IF_ERROR(check_result(file.Get()));
-  RETURN_IF_ERROR(check_result(ftruncate(file.Get(), sizeof(Tables))));
+  // A write to a hole in a full file system would raise SIGBUS.
+  RETURN_IF_ERROR(check_result(TEMP_FAILURE_RETRY(fallocate(file.Get(), 0, 0, sizeof(Tables)))));
   void* memory = mmap(nullptr, sizeof(Tables), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE,
                       file.Get(), 0);
   RETURN_IF_ERROR(check_result(memory == MAP_FAILED ? -1 : 0));
@@ -40,6 +38,53 @@ absl::StatusOr<ConnectionMemory> MapConnectionMemory(std::span<os::FileDescripto
                                        [](void* mapping) { munmap(mapping, sizeof(Tables)); });
   tables->format_version = Tables::kFormatVersion;
   return ConnectionMemory{std::move(file), tables};
+}
+
+}  // namespace
+
+void ConnectionMemory::EraseOutdatedConnections(
+    const std::map<VmId, uint64_t>& kernel_read_counts) const {
+  absl::flat_hash_set<VmId> current_vms;
+  for (const auto& [vm, packet_count] : tables->reads_by_descriptor) {
+    const auto kernel_count = kernel_read_counts.find(vm);
+    // See io::TunDevice::SetReadCounter() for the difference of 1.
+    if (kernel_count != kernel_read_counts.end() && packet_count - kernel_count->second <= 1) {
+      current_vms.insert(vm);
+    }
+  }
+  for (host::ConnectionTable::Entry& entry : tables->connections) {
+    if (entry.write_time_ns != 0 && !current_vms.contains(host::GetVmId(entry.key.attachment))) {
+      entry.write_time_ns = 0;
+    }
+  }
+  tables->reads_by_descriptor.fill({});
+}
+
+void ConnectionMemory::TrackReads(VmId vm, io::TunDevice& device) const {
+  const size_t index = device.GetDescriptor();
+  // The next process erases the connections of a VM without a record.
+  if (index >= tables->reads_by_descriptor.size()) return;
+  DeviceReads& reads = tables->reads_by_descriptor[index];
+  reads = {vm, device.GetReadCounter()};
+  device.SetReadCounter(reads.packet_count);
+}
+
+absl::StatusOr<ConnectionMemory> OpenConnectionMemory(const std::filesystem::path& path) {
+  if (auto file = os::OpenFile(path, O_RDWR); file.ok() && HasCurrentFormat(*file)) {
+    return MapFile(*std::move(file));
+  }
+  unlink(path.c_str());
+  ASSIGN_OR_RETURN(os::FileDescriptor file,
+                   os::OpenFile(path, O_RDWR | O_CREAT | O_EXCL, os::kPrivateFileMode));
+  if (!IsMemoryFile(file)) return MakeFailedPrecondition("{} is not in a tmpfs", path.native());
+  return MapFile(std::move(file));
+}
+
+absl::StatusOr<ConnectionMemory> MapConnectionMemory(std::span<os::FileDescriptor> descriptors) {
+  const auto inherited_file = std::ranges::find_if(descriptors, HasCurrentFormat);
+  return MapFile(inherited_file != descriptors.end()
+                     ? std::move(*inherited_file)
+                     : os::FileDescriptor(memfd_create("shardnat-flows", MFD_CLOEXEC)));
 }
 
 }  // namespace shardnat::server

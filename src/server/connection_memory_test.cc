@@ -15,5 +15,18 @@ TEST(ConnectionMemoryTest, EntriesAreInheritedOnlyInTheCurrentFormat) {
   EXPECT_EQ(memory.tables->connections.back().write_time_ns, 0);
 }
 
+TEST(ConnectionMemoryTest, KeepsOnlyTheConnectionsOfDevicesThatNoOtherProcessHasRead) {
+  const ConnectionMemory memory = MapConnectionMemory({}).value();
+  for (uint32_t index = 1; index <= 5; ++index) {
+    memory.tables->connections[index] = {{host::MakeAttachmentKey(VmId{index}, 7)}, 1};
+    memory.tables->reads_by_descriptor[index] = {VmId{index}, 100};
+  }
+  // VM 2: killed in a read. VM 3: read by another. VM 4: created again. VM 5: no device.
+  memory.EraseOutdatedConnections({{VmId{1}, 100}, {VmId{2}, 99}, {VmId{3}, 101}, {VmId{4}, 3}});
+  for (size_t index = 1; index <= 5; ++index) {
+    EXPECT_EQ(memory.tables->connections[index].write_time_ns, index <= 2) << index;
+  }
+}
+
 }  // namespace
 }  // namespace shardnat::server

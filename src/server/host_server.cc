@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <cstdlib>
 
 #include "os/clock.h"
 
@@ -33,6 +34,12 @@ std::optional<tunnel::AttachmentToken> FindAttachment(const std::vector<config::
 void ReportWarning(EventSink& events, const std::string& name, const absl::Status& status) {
   if (!status.ok())
     events.ReportEvent({Event::Severity::kWarning, name, std::string(status.message())});
+}
+
+absl::StatusOr<ConnectionMemory> OpenRuntimeFile(const std::string& node_name) {
+  const char* directory = std::getenv("RUNTIME_DIRECTORY");
+  if (directory == nullptr) return MakeFailedPrecondition("RUNTIME_DIRECTORY is not set");
+  return OpenConnectionMemory(std::filesystem::path(directory) / (node_name + "-flows"));
 }
 
 // Shards send to the endpoint in a VM's attachment, so it must be the same after each start.
@@ -81,7 +88,7 @@ absl::Status HostServer::StartAgent() {
   ASSIGN_OR_RETURN(Worker* const worker,
                    AddWorker(std::make_unique<io::UdpTransport>(std::move(sockets))));
   RETURN_IF_ERROR(worker->GetTransport().OpenFlowSockets());
-  VmSwitch& vm_switch = switch_.emplace(*worker, GetEventSink());
+  VmSwitch& vm_switch = switch_.emplace(*worker, GetEventSink(), connection_memory_);
   auto agent = std::make_unique<host::HostAgent>(
       config.core,
       host::HostEnvironment{
@@ -94,6 +101,9 @@ absl::Status HostServer::StartAgent() {
   ASSIGN_OR_RETURN(devices_, OpenDevices(changes_.ApplyTo(config.vms), /*required_vms=*/{}));
   inherited_descriptors_.clear();
   StoreDescriptors();
+  std::map<VmId, uint64_t> read_counts;
+  for (const auto& [id, vm] : devices_) read_counts[id] = vm.device->GetReadCounter();
+  connection_memory_.EraseOutdatedConnections(read_counts);
   RETURN_IF_ERROR(vm_switch.SetVms(devices_, *agent));
   RETURN_IF_ERROR(StartWorker(0, std::move(agent)));
   // It enters each VM's network namespace, for which the queued packets must not wait.
@@ -104,7 +114,10 @@ absl::Status HostServer::StartAgent() {
 absl::Status HostServer::StartDescriptorStore() {
   const std::string name = "shardnat-" + GetConfig().node.name;
   inherited_descriptors_ = io::DescriptorStore::TakeDescriptors(name);
-  ASSIGN_OR_RETURN(connection_memory_, MapConnectionMemory(inherited_descriptors_));
+  absl::StatusOr<ConnectionMemory> memory = OpenRuntimeFile(GetConfig().node.name);
+  ReportWarning(GetEventSink(), "flow_tables_not_stored", memory.status());
+  if (!memory.ok()) memory = MapConnectionMemory(inherited_descriptors_);
+  ASSIGN_OR_RETURN(connection_memory_, std::move(memory));
   auto store = io::DescriptorStore::Start(name, connection_memory_.file.Get());
   ReportWarning(GetEventSink(), "descriptors_not_stored", store.status());
   if (store.ok()) descriptor_store_ = *std::move(store);

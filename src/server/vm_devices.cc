@@ -41,6 +41,7 @@ absl::StatusOr<VmDevice> OpenVmDevice(const config::VmConfig& vm, size_t mtu,
   const absl::Status status = os::RunInNetworkNamespace(vm.device.network_namespace, [&] {
     ASSIGN_OR_RETURN(device, io::TunDevice::Open(vm.device.name, io::TunDevice::QueueMode::kSingle,
                                                  descriptors));
+    ASSIGN_OR_RETURN(device->GetReadCounter(), io::ReadTransmitCount(vm.device.name));
     if (device->IsPersistent()) return absl::OkStatus();
     // Persistence comes last, so that a failure leaves no partly configured device behind.
     RETURN_IF_ERROR(ConfigureNewDevice(vm, mtu));
@@ -85,6 +86,7 @@ absl::Status VmSwitch::ConnectDevice(VmId id, io::TunDevice& device, host::HostA
                          fmt::format("VM {}: {}; reload to create the device again", ToNumber(id),
                                      std::string(error.message()))});
   };
+  connection_memory_.TrackReads(id, device);
   return worker_.AddDevice(device, {receive_packets, try_receive_large_packet, report_failure});
 }
 

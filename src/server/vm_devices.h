@@ -7,6 +7,7 @@
 #include "config/host_config.h"
 #include "host/host_agent.h"
 #include "io/tun_device.h"
+#include "server/connection_memory.h"
 #include "server/worker.h"
 
 namespace shardnat::server {
@@ -24,14 +25,15 @@ using VmDeviceMap = std::map<VmId, VmDevice>;
 
 // Opens the persistent TUN device of `vm`. An existing device keeps its configuration. A missing
 // one is created with `mtu`, and in a VM's own namespace with its address and a default route.
-// `descriptors` is as for io::TunDevice::Open().
+// `descriptors` is as for io::TunDevice::Open(). The read counter starts at the kernel's count.
 absl::StatusOr<VmDevice> OpenVmDevice(const config::VmConfig& vm, size_t mtu,
                                       std::span<os::FileDescriptor> descriptors);
 
 // Connects the VMs' devices to the host agent. Only for the worker's thread.
 class VmSwitch final : public host::VmPacketSink {
  public:
-  VmSwitch(Worker& worker, EventSink& events) : worker_(worker), events_(events) {}
+  VmSwitch(Worker& worker, EventSink& events, ConnectionMemory& connection_memory)
+      : worker_(worker), events_(events), connection_memory_(connection_memory) {}
 
   // Makes `vms` the attached set. After an error, only some of the changes have been made.
   absl::Status SetVms(const VmDeviceMap& vms, host::HostAgent& agent);
@@ -43,6 +45,7 @@ class VmSwitch final : public host::VmPacketSink {
 
   Worker& worker_;
   EventSink& events_;
+  ConnectionMemory& connection_memory_;
   VmDeviceMap vms_;
 };
 

@@ -1,12 +1,15 @@
 """The endpoints of a live connection, and their firewalls, see nothing of the gateway's probes."""
 
-import contextlib
 import socket
 import struct
+import subprocess
 import time
+from pathlib import Path
 
+import pytest
+
+from harness.admin_proxy import delay_first_response
 from harness.cluster import SERVER_ADDRESS
-from harness.known_issues import check_promise, known_issue
 from harness.waiting import wait_until
 
 VM = "vm-1-0"
@@ -121,23 +124,47 @@ def close_during_takeover_and_restart_agent(cluster, fault):
     cluster.wait_until_healthy(without=[owner])
 
 
+def get_runtime_directory(cluster):
+    return Path(f"/run/{cluster.description['namespace_prefix']}runtime")
+
+
 def test_restarted_agent_reports_a_close_that_a_takeover_missed(start_cluster):
+    """The runtime directory is too small for the table, so only the agent's child keeps it."""
     cluster = start_cluster(shards=3, hosts=1, settings=SHORT_TIMERS)
+    cluster.crash_node("host-0")
+    (get_runtime_directory(cluster) / "host-0-flows").unlink()
+    subprocess.run(["mount", "-o", "remount,size=8m", get_runtime_directory(cluster)], check=True)
+    cluster.start_node("host-0")
+    cluster.wait_until_healthy()
     close_during_takeover_and_restart_agent(cluster, "kill")
     wait_until(lambda: not list_sessions(cluster), "the session ends", 30)
 
 
-@known_issue("the table of connections ends if the agent's child process is killed too")
 def test_agent_without_its_predecessors_child_reports_a_close(start_cluster):
     cluster = start_cluster(shards=3, hosts=1, settings=SHORT_TIMERS)
     close_during_takeover_and_restart_agent(cluster, "crash")
-    wait_for_keepalive(cluster)
-    with contextlib.suppress(TimeoutError):
-        wait_until(lambda: not list_sessions(cluster), "the session ends", 30)
-    check_promise(not list_sessions(cluster), "the closed connection has a session")
+    wait_until(lambda: not list_sessions(cluster), "the session ends", 30)
 
 
-def test_next_host_reports_a_reset_that_the_shard_could_not_verify(start_cluster):
+def move_vm(cluster):
+    cluster.run("vm", "move", 1000, "--host", "host-1")
+
+
+def attach_vm_again(cluster):
+    cluster.run("vm", "attach", 1000, "--tenant=1", "--address=10.0.0.2", "--host=host-0",
+                "--device=eth0",
+                f"--network-namespace=/run/netns/{cluster.description['namespace_prefix']}{VM}")
+
+
+def roll_back_move(cluster):
+    with delay_first_response(cluster, "host-1", "/v1/vms/attach", lambda: time.sleep(5.5)):
+        result = cluster.run("vm", "move", 1000, "--host=host-1", "--device=tun7", check=False)
+    assert result.returncode == 1 and "the VM stays on host-0" in result.stderr
+
+
+@pytest.mark.parametrize("replace_attachment", [move_vm, attach_vm_again, roll_back_move])
+def test_next_host_reports_a_reset_that_the_shard_could_not_verify(start_cluster,
+                                                                   replace_attachment):
     cluster = start_cluster(shards=2, settings={"timeouts.tcp_closed": "4s"})
     client, server = connect_pair(cluster)
     assert_delivery(server, client)
@@ -146,29 +173,27 @@ def test_next_host_reports_a_reset_that_the_shard_could_not_verify(start_cluster
                    "add chain ip test output { type filter hook output priority 0; policy drop; }")
     assert_delivery(server, client)
     abort_connection(server)
-    cluster.run("vm", "move", 1000, "--host", "host-1")
+    replace_attachment(cluster)
     wait_until(lambda: not list_sessions(cluster), "the session ends", 30)
 
 
-def test_tuple_that_was_reused_under_another_agent_keeps_its_session(start_cluster, monkeypatch,
-                                                                     tmp_path):
-    """The second of three agents runs outside the service manager."""
-    def restart_agent():
-        cluster.stop_node("host-0")
+def test_tuple_that_was_reused_under_another_agent_keeps_its_session(start_cluster):
+    """The second of three agents does not use the first one's table, like one of release 0.5.0."""
+    def restart_agent(old_name, new_name):
+        cluster.crash_node("host-0")
+        directory = get_runtime_directory(cluster)
+        (directory / old_name).replace(directory / new_name)
         cluster.start_node("host-0")
 
-    monkeypatch.setenv("RUNTIME_DIRECTORY", str(tmp_path))
     cluster = start_cluster(shards=3, hosts=1, settings=SHORT_TIMERS)
     client, server = connect_pair(cluster)
     client_port = client.getsockname()[1]
     abort_connection(client)
     wait_until(lambda: not list_sessions(cluster), "the first session ends")
     server.close()
-    monkeypatch.delenv("RUNTIME_DIRECTORY")
-    restart_agent()
+    restart_agent("host-0-flows", "outdated")
     client, server = connect_pair(cluster, client_port)
-    monkeypatch.setenv("RUNTIME_DIRECTORY", str(tmp_path))
-    restart_agent()
+    restart_agent("outdated", "host-0-flows")
     time.sleep(2)  # No router replays the handshake any more.
     crash_owner(cluster)
     wait_for_keepalive(cluster)
