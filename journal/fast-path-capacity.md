@@ -42,4 +42,4 @@ Relayed replies were the other suspect. They have their own bucket, and the old 
 - Replicated sessions compete equally with owned ones, and a worker cannot use another worker's free entries.
 
 `FastPathCapacityTest.FirstPacketThatAwaitsABuddyLimitsNoOtherSession` pins the first limit. A worker could also publish how far it has read
-its queue, for the fast path to use here. That was not built.
+its queue, for the fast path to use here. That [has since been built](bug-held-packet-limits-missing-sessions.md).

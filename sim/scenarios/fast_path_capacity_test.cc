@@ -1,7 +1,5 @@
 // A full fast-path table may cost speed, but no packet.
 
-#include <gtest/gtest-spi.h>
-
 #include "sim/scenarios/scenario.h"
 
 namespace shardnat::sim {
@@ -50,9 +48,7 @@ TEST_P(FastPathCapacityTest, FirstPacketThatAwaitsABuddyLimitsNoOtherSession) {
   sim_.traffic().OpenFlow(sim_.PlaceOnSlice({sim_.GetVm()}, SliceId{0}));
   SendAboveWorkerPacketRate();
 
-  // A known issue: the fast path takes a worker that holds a packet for one that lags.
-  const auto drop_count = sim_.cluster().GetCounter(kAllShards, "shard.dropped.worker_rate_limit");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(drop_count, 0), "drop_count");
+  EXPECT_EQ(sim_.cluster().GetCounter(kAllShards, "shard.dropped.worker_rate_limit"), 0);
 }
 
 TEST_P(FastPathCapacityTest, SessionsEnterTheFastPathOnceEntriesAreFree) {

@@ -147,6 +147,8 @@ struct alignas(kCacheLineSize) Bucket {
 struct alignas(kCacheLineSize) WorkerEntry {
   // The worker has finished every packet that arrived before this time.
   uint64_t finished_time_ns;
+  // It has read every packet that arrived before this time, but may still hold some.
+  uint64_t read_time_ns;
   // Probes are not answered from this time on, so routers leave a worker that has stopped.
   uint64_t heartbeat_end_ns;
   uint64_t lost_event_count;  // Written by the fast path.

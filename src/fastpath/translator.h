@@ -11,7 +11,7 @@
 
 namespace shardnat::fastpath {
 
-// A worker has spare capacity while it has finished every packet that is older than this.
+// A worker has spare capacity while it has read every packet that is older than this.
 inline constexpr uint64_t kMaxWorkerLagNs = 5'000'000;
 
 // Processes one packet. `Memory` is as for TableReader, and also has `GetTokenBucket(Account)`,
@@ -306,7 +306,7 @@ class Translator {
     verdict_.sender = sender;
     const WorkerEntry& worker = tunnel::GetElement(shard_.workers, verdict_.worker_index);
     return tables_.HasMissingSessions(slice_id_) &&
-                   now_ns_ <= tunnel::LoadShared(worker.finished_time_ns) + kMaxWorkerLagNs
+                   now_ns_ <= tunnel::LoadShared(worker.read_time_ns) + kMaxWorkerLagNs
                ? Counter::kPassedToWorker
                : PassToWorker(sender);
   }

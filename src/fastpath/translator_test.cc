@@ -386,7 +386,7 @@ TEST_F(TranslatorTest, FullTableRefusesASessionAndReusesFreedEntries) {
 TEST_F(TranslatorTest, MissingSessionsAreRateLimitedOnlyWhileTheWorkerLags) {
   const TestFlow missing_flow(2, Protocol::kTcp);
   worker_.slice.SetComplete(false);
-  ReportWorkerProgress(tables_, 0, now_, now_ + 1s);
+  ReportReadProgress(tables_, 0, now_);
   for (uint32_t count = 0; count < kBurstSize; ++count) {
     SendOutbound(missing_flow);
     SendInbound(missing_flow);
@@ -394,7 +394,7 @@ TEST_F(TranslatorTest, MissingSessionsAreRateLimitedOnlyWhileTheWorkerLags) {
   ExpectOutcomes(missing_flow, Counter::kWorkerRateLimit, Counter::kWorkerRateLimit);
   worker_.slice.SetHasMissingSessions(true);
   ExpectPassedToWorker(missing_flow);
-  ReportWorkerProgress(tables_, 0, now_ - 6ms, now_ + 1s);
+  ReportReadProgress(tables_, 0, now_ - 6ms);
   ExpectOutcomes(missing_flow, Counter::kWorkerRateLimit, Counter::kWorkerRateLimit);
 }
 

@@ -137,13 +137,14 @@ Time DataPath::Poll(Time now, InputState input_state, Time oldest_held_arrival) 
   // For this long the fast path answers probes without its worker. First packets wait as long for a
   // worker that has stopped.
   const Duration heartbeat_timeout = config_.link.shard_heartbeat.GetTimeout();
+  const Time read_time = input_state == InputState::kDrained ? now : last_arrival_time_;
+  fastpath::ReportReadProgress(tables_, worker_index_, read_time);
   // The driver flushes the uplink after this call, so only the previous iteration has finished.
   fastpath::ReportWorkerProgress(tables_, worker_index_, finished_time_, now + heartbeat_timeout);
   // Until a router has noticed a restart, it would take this progress for the previous process's.
   start_time_ = std::min(start_time_, now);
   if (now < start_time_ + config_.link.max_packet_age) return now + heartbeat_timeout / 4;
-  finished_time_ =
-      std::min(oldest_held_arrival, input_state == InputState::kDrained ? now : last_arrival_time_);
+  finished_time_ = std::min(oldest_held_arrival, read_time);
   return now + heartbeat_timeout / 4;
 }
 
