@@ -9,7 +9,8 @@ namespace shardnat::fastpath {
 
 // One worker's share of the indexes of a table. A CPU that is translating a packet may still write
 // to a freed entry. So an index is reused only after a sixteenth of the share has been freed since,
-// or if no unused one remains.
+// or if no unused one remains. Such a write is harmless for a VM, and PinSession() excludes it for
+// a session.
 class IndexPool {
  public:
   IndexPool(uint32_t table_size, uint32_t worker_index, uint32_t worker_count)

@@ -1,6 +1,7 @@
 #include "fastpath/session_writer.h"
 
 #include <array>
+#include <utility>
 
 #include "base/check.h"
 #include "base/prefetch.h"
@@ -8,6 +9,9 @@
 
 namespace shardnat::fastpath {
 namespace {
+
+// Reading the pins costs a cache miss for each CPU, so it is done once for this many removals.
+constexpr size_t kRemovalBatchSize = 256;
 
 std::array<IndexKey, 2> GetIndexKeys(const Settings& settings, const packet::FlowKey& flow,
                                      Endpoint public_endpoint) {
@@ -45,6 +49,7 @@ std::optional<SessionIndex> SessionWriter::TryAddSession(Binding binding, VmId v
   }
   const std::optional<uint32_t> vm_index = vms_.AddReference(vm);
   if (!vm_index) return std::nullopt;
+  if (!indexes_.PeekIndex()) FreeUnpinnedIndexes();
   const std::optional<SessionIndex> index = indexes_.TakeIndex();
   if (!index) {
     vms_.RemoveReference(*vm_index);
@@ -77,7 +82,20 @@ void SessionWriter::RemoveSession(SessionIndex index) {
   RemoveFromIndex(tables_, flow_key, index);
   RemoveFromIndex(tables_, endpoint_key, index);
   vms_.RemoveReference(binding.vm_index);
-  indexes_.FreeIndex(index);
+  removed_indexes_.push_back(index);
+  if (removed_indexes_.size() >= kRemovalBatchSize) FreeUnpinnedIndexes();
+}
+
+void SessionWriter::FreeUnpinnedIndexes() {
+  if (removed_indexes_.empty()) return;
+  // Either a CPU sees that its session was removed, or this thread sees its pin.
+  __sync_synchronize();
+  std::vector<SessionIndex> unpinned_indexes = std::exchange(removed_indexes_, {});
+  for (const CpuEntry& cpu : tables_.GetTable<CpuEntry>()) {
+    const uint64_t pinned_index = tunnel::LoadShared(cpu.pinned_session) - 1;
+    if (std::erase(unpinned_indexes, pinned_index) != 0) removed_indexes_.push_back(pinned_index);
+  }
+  for (const SessionIndex index : unpinned_indexes) indexes_.FreeIndex(index);
 }
 
 void SessionWriter::PrefetchSession(SessionIndex index) const {

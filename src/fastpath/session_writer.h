@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <optional>
+#include <vector>
 
 #include "fastpath/index_pool.h"
 #include "fastpath/table_set.h"
@@ -32,7 +33,7 @@ class SessionWriter {
   // Leaves to the worker every present and future session whose remote address `is_blocked`. Visits
   // all sessions. Call it again whenever a result of `is_blocked` has changed.
   void SetDestinationFilter(std::function<bool(Ipv4Address)> is_blocked);
-  bool HasFreeEntry() const { return indexes_.PeekIndex().has_value(); }
+  bool HasFreeEntry() const { return indexes_.PeekIndex() || !removed_indexes_.empty(); }
   // Whether AddSession() has ever failed.
   bool HasOverflowed() const { return has_overflowed_; }
 
@@ -76,10 +77,13 @@ class SessionWriter {
   }
 
   std::optional<SessionIndex> TryAddSession(Binding binding, VmId vm, SessionMode mode);
+  // Moves to `indexes_` those of `removed_indexes_` that no CPU has pinned. See PinSession().
+  void FreeUnpinnedIndexes();
 
   TableSet tables_;
   std::span<Session> sessions_;
   IndexPool indexes_;
+  std::vector<SessionIndex> removed_indexes_;  // A CPU may still write to their entries.
   VmWriter& vms_;
   std::function<bool(Ipv4Address)> is_blocked_ = [](Ipv4Address) { return false; };
   bool has_overflowed_ = false;

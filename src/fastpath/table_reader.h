@@ -78,6 +78,7 @@ class TableReader {
   }
 
   // Finds the session whose binding satisfies `matches`, and leaves `match.session` null if none.
+  // Pins it in `Memory::GetCpuEntry()`, so the driver must call UnpinSession() after the packet.
   template <typename Predicate>
   void FindSession(const IndexKey& key, Predicate matches, SessionMatch& match) const {
     Session* session = nullptr;
@@ -89,6 +90,9 @@ class TableReader {
       return matches(match.binding) && session->binding.IsUnchangedSince(match.session_version);
     });
     if (!is_found) return;
+    CpuEntry* cpu = memory_.GetCpuEntry();
+    if (cpu == nullptr) return;
+    PinSession(*cpu, match.session_index);
     match.mode = tunnel::LoadShared(session->mode);
     auto* vm = GetEntry<VmEntry>(match.binding.vm_index);
     if (vm != nullptr) {

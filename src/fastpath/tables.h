@@ -198,8 +198,16 @@ inline tunnel::Stamp MakeStamp(const ShardEntry& shard, uint64_t now_ns) {
 struct alignas(kCacheLineSize) CpuEntry {
   std::array<uint64_t, std::bit_ceil(size_t{ToNumber(Counter::kCount)})> counters;
   bool has_counted_datagram;  // An echo skips the CPUs that serve no receive queue.
+  uint64_t pinned_session;    // An index plus 1, or 0. See PinSession().
   alignas(kCacheLineSize) std::array<tunnel::RoundCounters, kMaxRouterCount> paths;
 };
+
+// A hazard pointer. If the session at `index` is found unchanged after this call, no other session
+// gets its entry until UnpinSession(). The exchange is also the necessary memory barrier.
+inline void PinSession(CpuEntry& cpu, uint32_t index) {
+  __sync_lock_test_and_set(&cpu.pinned_session, uint64_t{index} + 1);
+}
+inline void UnpinSession(CpuEntry& cpu) { tunnel::StoreShared(cpu.pinned_session, 0); }
 
 inline void CountOutcome(CpuEntry& cpu, Counter outcome) {
   uint64_t& counter = tunnel::GetElement(cpu.counters, ToNumber(outcome));

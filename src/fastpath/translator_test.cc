@@ -1,3 +1,5 @@
+#include "fastpath/translator.h"
+
 #include <gtest/gtest.h>
 
 #include <set>
@@ -381,6 +383,42 @@ TEST_F(TranslatorTest, FullTableRefusesASessionAndReusesFreedEntries) {
   worker_.sessions.RemoveSession(index_);
   EXPECT_TRUE(worker_.AddSession(last_flow));
   ExpectTranslated(last_flow);
+}
+
+// A CPU that runs `interrupt` between the lookup of a reporting UDP session and its writes to it.
+struct InterruptedCpu : NativeFastPath {
+  uint64_t* GetTokenBucket(Account /*account*/) const {
+    interrupt();
+    return nullptr;
+  }
+
+  std::function<void()> interrupt;
+};
+
+TEST_F(TranslatorTest, PacketOfARemovedSessionLeavesNoTraceInTheNextSessionOfAFullTable) {
+  const TestFlow old_flow(2, Protocol::kUdp);
+  const SessionIndex old_index = *worker_.AddSession(old_flow, SessionMode::kTranslateAndReport);
+  for (uint32_t number = 3; worker_.sessions.HasFreeEntry(); ++number) {
+    ASSERT_TRUE(worker_.AddSession(TestFlow(number, Protocol::kUdp)));
+  }
+  const TestFlow new_flow(1000, Protocol::kUdp);
+  std::optional<SessionIndex> new_index;
+  const auto replace_session = [&] {
+    worker_.sessions.RemoveSession(old_index);
+    new_index = worker_.AddSession(new_flow);
+  };
+  InterruptedCpu cpu{{tables_, 1}, replace_session};
+  PacketBuffer packet = old_flow.BuildInboundPacket();
+  Verdict verdict;
+  Translator(cpu, tables_.shard(), ToNanoseconds(now_), verdict)
+      .ProcessPlainPacket(packet.data(), packet.data() + packet.size());
+  ASSERT_EQ(verdict.outcome, Counter::kInboundTranslated);
+
+  packet = old_flow.BuildInboundPacket();
+  cpu.ProcessPlainPacket(now_, packet);  // It ends the pin.
+  if (!new_index) new_index = worker_.AddSession(new_flow);
+  ASSERT_EQ(new_index, old_index);
+  EXPECT_EQ(worker_.sessions.GetLastPacketTime(old_index, now_), std::nullopt);
 }
 
 TEST_F(TranslatorTest, MissingSessionsAreRateLimitedOnlyWhileTheWorkerLags) {

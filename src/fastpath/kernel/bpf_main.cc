@@ -54,6 +54,8 @@ struct KernelMemory {
     return bpf::FindValue<Entry>(map, index);
   }
 
+  static CpuEntry* GetCpuEntry() { return GetEntry<CpuEntry>(bpf::GetCpuIndex()); }
+
   static uint64_t* GetTokenBucket(Account account) {
     if (auto* bucket = bpf::FindValue<uint64_t>(&token_buckets, account)) return bucket;
     const uint64_t full_time_ns = 0;
@@ -80,6 +82,7 @@ class FrameFinisher {
     const int action = ApplyVerdict();
     CountDatagram(shard_, cpu, verdict_.hop, is_left_to_worker_);
     CountOutcome(cpu, verdict_.outcome);
+    UnpinSession(cpu);
     return action;
   }
 
@@ -218,7 +221,7 @@ SHARDNAT_BPF_FUNCTION AnswerProbeFrame(xdp_md* context) {
 
 SHARDNAT_BPF_FUNCTION FinishFrame(xdp_md* context) {
   auto* shard_entry = KernelMemory::GetEntry<ShardEntry>(0);
-  auto* cpu = KernelMemory::GetEntry<CpuEntry>(bpf::GetCpuIndex());
+  auto* cpu = KernelMemory::GetCpuEntry();
   const auto* listener_entry = bpf::FindValue<Listener>(&listener, uint32_t{0});
   auto* state = bpf::FindValue<FrameState>(&frame_states, uint32_t{0});
   if (shard_entry == nullptr || cpu == nullptr || listener_entry == nullptr || state == nullptr)
