@@ -6,13 +6,19 @@
 
 **Cause.** The referral was the only record that led from the flow's bucket to its session.
 
-**Fix.** After each change of the map or of its owner, a slice scans its sessions for those whose referrer has left the map, and reports them to their homes. It repeats that every second while one
-exists. The home adds a referral that cannot create a session, so a late report is harmless: the target revokes the referral as usual.
+**First fix, replaced.** Targets reported these *orphans* to their new homes every second, and no home waited. The reason was that `--force` is used when shards are dead,
+and one more dead slice would stop admission everywhere. A packet that preceded the report still got a RST, or for UDP a second public endpoint.
 
-**Rejected.** The new homes could wait until every slice has answered, as a reset slice does. But `--force` is used when shards are dead, and one more dead slice would then
-stop admission everywhere. Naming the targets as previous holders fails for a bucket with more than eight targets.
+**Fix.** That objection holds only if a home does not know which buckets are affected. So the map records for each bucket the last version that removed its home or a holder.
+Every slice then runs the recovery of a reset slice, asking for orphans, and logs the version that it has recovered. Until then it admits nothing, sends no RST and confirms no miss
+in those buckets. Two more rules close what a review of the design found:
 
-**What stays.** A packet that reaches the new home before the report still finds no session. That lasts until both owners have the new map and reach each other, and
-up to 1 s more. 0.5.0 neither sends nor accepts reports.
+- A removed shard may still run and refer flows. A target answers only under a map without it, and then gives it no session.
+- A bucket can move again before its new home has either map. That holder would confirm a miss, so a flag in the lookup makes it fetch the map.
 
-**Tests.** `ForcedRemovalTest.ReferredFlowsContinueAndTheirReferralsEndWithThem`. `ForcedRemovalTest.ReferredFlowContinuesBeforeItsTargetHasReportedIt` is expected to fail.
+**Rejected.** Dropping the segment instead of the RST leaves the second endpoint. Naming the targets as previous holders fails for a bucket with more than eight targets.
+
+**Cost.** New flows in the removed shard's buckets wait for every slice, and drains finish only after that. Each slice scans its table once for each other slice; this was not measured.
+The stored map keeps about 2 bytes for each marked bucket. A 0.5.0 target answers without orphans, a 0.5.0 home does not wait, and a 0.5.0 command marks nothing.
+
+**Tests.** `ForcedRemovalTest.*`, `OverflowTest.RemovedReferrerThatStillRunsGetsNoSession` and `LookupTest.HolderWithAnOldMapConfirmsNoMissAfterAForcedRemoval`.

@@ -21,8 +21,7 @@ Each argument gives two executions that a node cannot tell apart, in which the p
 | Every shard is lost with etcd's data and every `used-prefix` file | Once routers and hosts have restarted too, every node has the state of a first start, and an idle flow sends nothing. A first start must admit flows. |
 | An old etcd member rejoins under the old cluster token | Members then answer differently, so the compare-and-swap on which ownership rests no longer holds. A client could notice that afterwards, but not undo a write that one member has accepted. |
 
-Three related limits have no such argument, and stay open:
+Two related limits have no such argument, and stay open:
 
-- **After a forced removal, a referred flow can reach its new home before its target's report**; see [bug-forced-removal-resets-referred-flows.md](bug-forced-removal-resets-referred-flows.md).
 - **An unanswered proposal makes a slice depend on three shards**; see [bug-learner-proposed-without-etcd.md](bug-learner-proposed-without-etcd.md).
 - **The allocator samples restricted ports.** A full search has no bound that fits in one iteration of a worker, and an index by remote endpoint was not built.

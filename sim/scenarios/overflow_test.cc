@@ -1,7 +1,5 @@
 // Flows that get their ports outside their home slices, because those are full or were reset.
 
-#include <gtest/gtest-spi.h>
-
 #include <algorithm>
 #include <set>
 
@@ -208,7 +206,7 @@ TEST(OverflowTest, ResetSlicesAdmitFlowsWithoutTheirShardsOnceTheLastOneIsReset)
 }
 
 // kHome has referred a tenant's share of flows to each other slice.
-class ForcedRemovalTest : public testing::Test {
+class ForcedRemovalTest : public testing::TestWithParam<Protocol> {
  protected:
   void RemoveHome() {
     sim_.traffic().LoseFlows(sim_.GetSlice(kHome).prefix);
@@ -218,12 +216,34 @@ class ForcedRemovalTest : public testing::Test {
     sim_.cluster().CrashNode(Node::Shard(0));
   }
 
+  Network::RuleId DropReferralMessages() {
+    return sim_.network().DropMessages(
+        {.channel = Channel::kDatagram, .filter = ContainsReferralMessage});
+  }
+
+  // The checkers report a RST, and a second public endpoint.
+  void ExpectFlowToWaitFor(Network::RuleId dropped_messages) {
+    sim_.AuditThroughHomes({});
+    // The new home finds its own sessions without a referral.
+    const Flow& flow = **std::ranges::find_if(flows_, [&](const Flow* candidate) {
+      return sim_.GetSlice(*candidate).id != sim_.GetHomeSlice(spec_);
+    });
+    EXPECT_FALSE(sim_.ProbeFlow(flow, Side::kVm));
+    EXPECT_EQ(flow.gateway_reset_count, 0);
+    sim_.network().RemoveRule(dropped_messages);
+    EXPECT_TRUE(sim_.ProbeFlow(flow, Side::kVm));
+    sim_.AuditThroughHomes(flows_);
+  }
+
   OverflowScenario sim_;
-  const FlowSpec spec_ = sim_.MakeSpec();
+  const FlowSpec spec_ = sim_.MakeSpec(1, GetParam());
   OverflowScenario::Flows flows_ = sim_.ConnectFlows(spec_, 4 * kShare);
 };
 
-TEST_F(ForcedRemovalTest, ReferredFlowsContinueAndTheirReferralsEndWithThem) {
+INSTANTIATE_TEST_SUITE_P(Protocols, ForcedRemovalTest,
+                         testing::Values(Protocol::kTcp, Protocol::kUdp));
+
+TEST_P(ForcedRemovalTest, ReferredFlowsContinueAndTheirReferralsEndWithThem) {
   RemoveHome();
   ASSERT_EQ(flows_.size(), 3 * kShare);
   sim_.RunFor(2s);
@@ -231,28 +251,48 @@ TEST_F(ForcedRemovalTest, ReferredFlowsContinueAndTheirReferralsEndWithThem) {
   const SliceId new_home = sim_.GetHomeSlice(spec_);
   EXPECT_EQ(sim_.GetStatus(new_home).referral_count, 2 * kShare);
 
-  for (const Flow* flow : flows_) sim_.traffic().CloseFlow(*flow, Side::kVm);
+  if (GetParam() == Protocol::kTcp) {
+    for (const Flow* flow : flows_) sim_.traffic().CloseFlow(*flow, Side::kVm);
+  }
   EXPECT_TRUE(sim_.RunUntil([&] { return sim_.GetStatus(new_home).referral_count == 0; },
                             3 * kIdleTimeout));
 }
 
-TEST_F(ForcedRemovalTest, ReferredFlowContinuesBeforeItsTargetHasReportedIt) {
-  sim_.network().DropMessages({.channel = Channel::kDatagram, .filter = ContainsReferralMessage});
+TEST_P(ForcedRemovalTest, ReferredFlowContinuesBeforeItsTargetHasReportedIt) {
+  const Network::RuleId dropped_messages = DropReferralMessages();
   RemoveHome();
-  sim_.AuditThroughHomes({});
-  // The new home finds its own sessions without a referral.
-  const Flow& flow = **std::ranges::find_if(flows_, [&](const Flow* candidate) {
-    return sim_.GetSlice(*candidate).id != sim_.GetHomeSlice(spec_);
-  });
-  const SliceId target = sim_.GetSlice(flow).id;
-  sim_.traffic().LoseFlows(sim_.GetSlice(target).prefix);
-  sim_.traffic().SendPacket(flow, Side::kVm);
-  sim_.RunFor(100ms);
-  // A known issue: the session exists, so the flow could continue.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(flow.gateway_reset_count, 0), "Which is: 1\n");
-  EXPECT_EQ(sim_.GetStatus(target).session_count, kShare);
-  EXPECT_TRUE(
-      sim_.RunUntil([&] { return sim_.GetStatus(target).session_count == 0; }, 3 * kIdleTimeout));
+  ExpectFlowToWaitFor(dropped_messages);
+}
+
+TEST_P(ForcedRemovalTest, ReferredFlowSurvivesTheRemovalOfAPreviousHolderAndATakeover) {
+  ASSERT_TRUE(sim_.administrator().DrainShard(Node::Shard(0)).ok());
+  sim_.RunFor(2s);
+  const Network::RuleId dropped_messages = DropReferralMessages();
+  RemoveHome();
+  sim_.RunFor(1s);
+  sim_.cluster().CrashNode(sim_.GetOwner(sim_.GetHomeSlice(spec_)));
+  ExpectFlowToWaitFor(dropped_messages);
+}
+
+TEST_P(ForcedRemovalTest, OtherBucketsAdmitFlowsWhileTheTargetsAreSilent) {
+  std::vector<FlowSpec> specs;
+  for (const SliceId home : {SliceId{1}, SliceId{2}, SliceId{3}}) {
+    specs.push_back(sim_.MakeSpec(2, GetParam(), home));
+  }
+  DropReferralMessages();
+  RemoveHome();
+  sim_.RunFor(1s);
+  for (const FlowSpec& spec : specs) sim_.ConnectFlows(spec, 1);
+}
+
+TEST_P(ForcedRemovalTest, LaterOwnerOfTheNewHomeAsksNoTargetAgain) {
+  const FlowSpec other_spec = sim_.MakeSpec(2, GetParam());
+  RemoveHome();
+  sim_.RunFor(2s);
+  DropReferralMessages();
+  sim_.cluster().CrashNode(sim_.GetOwner(sim_.GetHomeSlice(other_spec)));
+  sim_.AuditThroughHomes(flows_);
+  sim_.ConnectFlows(other_spec, 1);
 }
 
 TEST(OverflowTest, ResetOfTheTargetEndsTheFlowAndItsReferral) {

@@ -57,12 +57,21 @@ class Rebalancer {
   }
 
   void LoadAssignment(const PlacementMap& map) {
+    removal_versions_ = map.contents().removal_versions;
+    const auto record_removal = [&](Bucket bucket) {
+      removal_versions_.resize(map.bucket_count());
+      removal_versions_[bucket] = map.version() + 1;
+    };
     for (Bucket bucket = 0; bucket < map.bucket_count(); ++bucket) {
       home_indexes_[bucket] = FindIndex(map.GetHome(bucket));
+      if (home_indexes_[bucket] == slices_.size()) record_removal(bucket);
     }
     for (const Holding& holding : map.contents().holdings) {
-      if (FindIndex(holding.slice) < slices_.size())
+      if (FindIndex(holding.slice) < slices_.size()) {
         holders_[holding.bucket].push_back(holding.slice);
+      } else {
+        record_removal(holding.bucket);
+      }
     }
   }
 
@@ -71,7 +80,10 @@ class Rebalancer {
     ReturnBucketsToHolders();
     for (size_t limit = 0; limit <= kMaxPreviousHolderCount; ++limit) MoveBuckets(limit);
 
-    PlacementMap::Contents contents{.version = version, .hash_key = hash_key, .slices = slices_};
+    PlacementMap::Contents contents{.version = version,
+                                    .hash_key = hash_key,
+                                    .slices = slices_,
+                                    .removal_versions = removal_versions_};
     for (Bucket bucket = 0; bucket < home_indexes_.size(); ++bucket) {
       contents.homes.push_back(slices_[home_indexes_[bucket]].id);
       std::ranges::sort(holders_[bucket]);
@@ -156,6 +168,7 @@ class Rebalancer {
   std::vector<size_t> home_indexes_;  // Indexed by bucket.
   std::vector<HolderList> holders_;   // Indexed by bucket.
   std::vector<int64_t> surpluses_;    // Buckets held minus the share.
+  std::vector<MapVersion> removal_versions_;
 };
 
 }  // namespace

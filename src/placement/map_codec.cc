@@ -108,6 +108,36 @@ absl::StatusOr<std::vector<SliceId>> DecodeHomes(const proto::Map& message,
   return homes;
 }
 
+void EncodeRemovalVersions(const PlacementMap& map, proto::Map& message) {
+  Bucket previous_bucket = 0;
+  for (Bucket bucket = 0; bucket < map.contents().removal_versions.size(); ++bucket) {
+    if (map.GetRemovalVersion(bucket) == 0) continue;
+    message.add_removal_bucket_increments(bucket - std::exchange(previous_bucket, bucket));
+    message.add_removal_versions(map.GetRemovalVersion(bucket));
+  }
+}
+
+absl::StatusOr<std::vector<MapVersion>> DecodeRemovalVersions(const proto::Map& message,
+                                                              size_t bucket_count) {
+  if (message.removal_bucket_increments_size() != message.removal_versions_size()) {
+    return MakeInvalidArgument("placement map pairs {} buckets with {} removal versions",
+                               message.removal_bucket_increments_size(),
+                               message.removal_versions_size());
+  }
+  std::vector<MapVersion> versions(message.removal_versions().empty() ? 0 : bucket_count);
+  Bucket bucket = 0;
+  for (int index = 0; index < message.removal_versions_size(); ++index) {
+    bucket += message.removal_bucket_increments(index);
+    const MapVersion version = message.removal_versions(index);
+    if (bucket >= bucket_count || version > message.version()) {
+      return MakeInvalidArgument("placement map {} has removal version {} for bucket {} of {}",
+                                 message.version(), version, bucket, bucket_count);
+    }
+    versions[bucket] = version;
+  }
+  return versions;
+}
+
 }  // namespace
 
 std::string EncodeMap(const PlacementMap& map, MapDetail detail, const PlacementMap* base) {
@@ -116,8 +146,10 @@ std::string EncodeMap(const PlacementMap& map, MapDetail detail, const Placement
   message.set_hash_key(std::string(AsStringView(map.contents().hash_key)));
   EncodeSlices(map, base, message);
   EncodeHomes(map, base, message);
-  if (detail == MapDetail::kWithHolders)
+  if (detail == MapDetail::kWithHolders) {
     EncodePairs(map.contents().holdings, *message.mutable_holdings());
+    EncodeRemovalVersions(map, message);
+  }
   return message.SerializeAsString();
 }
 
@@ -136,6 +168,8 @@ absl::StatusOr<MapPointer> DecodeMap(const std::string& encoding, const Placemen
   ASSIGN_OR_RETURN(contents.slices, DecodeSlices(message, base));
   ASSIGN_OR_RETURN(contents.homes, DecodeHomes(message, base));
   ASSIGN_OR_RETURN(contents.holdings, DecodePairs(message.holdings(), contents.homes.size()));
+  ASSIGN_OR_RETURN(contents.removal_versions,
+                   DecodeRemovalVersions(message, contents.homes.size()));
   return PlacementMap::Create(std::move(contents));
 }
 

@@ -40,6 +40,9 @@ absl::Status ValidateHoldings(const PlacementMap::Contents& contents, const Slic
 }  // namespace
 
 PlacementMap::PlacementMap(Contents contents) : contents_(std::move(contents)) {
+  if (!contents_.removal_versions.empty()) {
+    last_removal_version_ = std::ranges::max(contents_.removal_versions);
+  }
   if (contents_.holdings.empty()) return;
   group_offsets_.resize(bucket_count() / kBucketsPerGroup + 2);
   SliceSet holders;

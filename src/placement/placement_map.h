@@ -49,6 +49,8 @@ class PlacementMap {
     std::vector<SliceEntry> slices;  // Sorted by id.
     std::vector<SliceId> homes;      // Indexed by bucket.
     std::vector<Holding> holdings;   // Sorted. Never names a bucket's home.
+    // Indexed by bucket, or empty if all are 0. See GetRemovalVersion().
+    std::vector<MapVersion> removal_versions;
   };
 
   // Fails if `contents` breaks a rule stated above or names a slice that is not in `slices`.
@@ -69,6 +71,12 @@ class PlacementMap {
   std::vector<Bucket> GetHeldBuckets(SliceId slice) const;
   // Whether GetHeldBuckets() is not empty, in logarithmic time.
   bool IsPreviousHolder(SliceId slice) const { return previous_holders_.contains(slice); }
+  // The last version that removed the home or a previous holder of `bucket`, and with it that
+  // slice's referrals, or 0. Only a forced removal does that.
+  MapVersion GetRemovalVersion(Bucket bucket) const {
+    return contents_.removal_versions.empty() ? 0 : contents_.removal_versions[bucket];
+  }
+  MapVersion GetLastRemovalVersion() const { return last_removal_version_; }
   // Returns null if the map has no such slice. Never null for a home or a holder.
   const SliceEntry* FindSlice(SliceId slice) const;
 
@@ -79,6 +87,7 @@ class PlacementMap {
   explicit PlacementMap(Contents contents);
 
   Contents contents_;
+  MapVersion last_removal_version_ = 0;
   absl::btree_set<SliceId> previous_holders_;
   // For each group of consecutive buckets, the number of holdings in the groups before it.
   std::vector<uint32_t> group_offsets_;

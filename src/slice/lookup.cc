@@ -55,7 +55,10 @@ LookupStep StartPass(SliceId slice, const placement::PlacementMap& map, MapVersi
   header.map_version = map.version();
   header.flags = 0;
   if (home == slice) {
-    if (is_repetition || packet.view.IsInitialSyn()) header.flags |= kNeedsConfirmation;
+    if (is_repetition || packet.view.IsInitialSyn()) {
+      header.flags |= kNeedsConfirmation;
+      if (map.GetRemovalVersion(bucket) != 0) header.flags |= kHolderNeedsMap;
+    }
     if (!packet.IsRelayed()) header.flags |= kHostSentToHome;
   } else if (packet.view.IsInitialSyn() && !holders.empty()) {
     holders.clear();
@@ -82,8 +85,12 @@ LookupStep PlanLookupStep(SliceId slice, const placement::PlacementMap* map,
   const bool is_restart =
       packet.IsRelayed() && map != nullptr && header.map_version < map->version();
   const bool is_start = !packet.IsRelayed() || is_restart;
-  // A previous holder follows the route in the header, so it needs no map.
+  // A previous holder follows the route in the header, so it usually needs no map.
   if (!is_start && header.route_length > 0) {
+    if ((header.flags & kHolderNeedsMap) != 0 &&
+        (map == nullptr || map->version() < version_floor)) {
+      return {LookupAction::kWaitForMap};
+    }
     PacketHeader next_header = header;
     SetRoute({header.route.data(), header.route_length}, next_header);
     return ReportMiss(next_header);

@@ -29,6 +29,8 @@ inline constexpr uint8_t kIsReferred = 0x08;
 inline constexpr uint8_t kMayCreateSession = 0x10;
 inline constexpr uint8_t kIsReturned = 0x20;  // The target has revoked the referral.
 inline constexpr uint8_t kTargetHasNoPort = 0x40;
+// The bucket has a removal version, so only the map tells a holder whether it lacks referrals.
+inline constexpr uint8_t kHolderNeedsMap = 0x80;
 
 // Enough for several restarts of a full route, each with a repetition.
 inline constexpr uint8_t kMaxHopCount = 100;

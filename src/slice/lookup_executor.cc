@@ -20,8 +20,9 @@ void LookupExecutor::ContinueLookup(Time now, TransitPacket& packet) {
   }
   const LookupStep step = PlanLookupStep(context_.id, context_.map.get(), table_.GetVersionFloor(),
                                          holder_summaries_, packet);
-  // Any other step relies on the absence of a referral, which a reset may have lost.
-  if (!table_.referrals().IsComplete() && step.action != LookupAction::kRelay) {
+  // Any other step relies on the absence of a referral, which may have been lost.
+  const bool has_recovered = table_.referrals().HasRecovered(packet.GetFlow(), context_.map.get());
+  if (!has_recovered && step.action != LookupAction::kRelay) {
     return wait_limiter_.QueuePacket(now, {WaitCause::kReferralRecovery}, packet);
   }
   TakeLookupStep(now, packet, step);

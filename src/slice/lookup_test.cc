@@ -93,6 +93,18 @@ TEST_F(LookupTest, SnapshotCarriesVersionFloor) {
   ExpectPacketReachesBAfterMapArrives(learner);
 }
 
+// A became the home by the forced removal of version 2, and knows neither that nor version 3.
+TEST_F(LookupTest, HolderWithAnOldMapConfirmsNoMissAfterAForcedRemoval) {
+  placement::PlacementMap::Contents contents = MakeUniformMap(3, kSliceB, {kSliceA})->contents();
+  contents.removal_versions.assign(contents.homes.size(), 2);
+  b_.slice.SetMap(placement::PlacementMap::Create(contents).value());
+  b_.ReceiveFromVm(MakeSegment(kSyn));
+  a_.ReceiveLookup(b_);
+  a_.CommitLog();
+  EXPECT_TRUE(a_.lookups.empty());
+  EXPECT_EQ(a_.requested_version, 3);
+}
+
 // Counterexample no_miss_barrier.
 TEST_F(LookupTest, DeposedHolderCannotConfirmAMiss) {
   buddy_of_a_.StartOwning(OwnershipCause::kTakeover);

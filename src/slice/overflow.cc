@@ -31,7 +31,6 @@ Overflow::Overflow(SliceContext& context, Epoch epoch, ReplicatedTable& table,
       sweep_(context, referrals_, log),
       recovery_(context, epoch),
       target_(context, epoch, table, log),
-      orphan_scan_(context, table),
       last_id_{epoch} {}
 
 void Overflow::HandleMapChange() {
@@ -99,6 +98,10 @@ LookupStep Overflow::PlanTargetStep(const TransitPacket& packet) {
     return RevokeAndReturn(packet, /*flags=*/0);
   }
   if (!HasCurrentMap()) return {LookupAction::kWaitForMap};
+  // A removed referrer may still run, and this slice may already have listed its orphans.
+  if (context_.map->FindSlice(GetReferrer(packet)) == nullptr) {
+    return RevokeAndReturn(packet, kTargetHasNoPort);
+  }
   if (!AcceptsReferrals()) return RevokeAndReturn(packet, kTargetHasNoPort);
   return {LookupAction::kAdmit};
 }
@@ -147,9 +150,6 @@ bool Overflow::HandleMessage(Time now, SliceId source, Bytes bytes) {
     case Message::kRecoveryPage:
       HandleRecoveryPage(source, message.recovery_page());
       return true;
-    case Message::kOrphans:
-      AdoptOrphans(source, message.orphans());
-      return true;
     case Message::BODY_NOT_SET:
       break;
   }
@@ -157,31 +157,22 @@ bool Overflow::HandleMessage(Time now, SliceId source, Bytes bytes) {
 }
 
 void Overflow::HandleRecoveryPage(SliceId source, const proto::RecoveryPage& page) {
-  if (referrals_.IsComplete() || !recovery_.AcceptPage(source, page)) return;
+  if (!recovery_.AcceptPage(source, page)) return;
   // The reset has also lost the version floor, and a newer map may have more slices to ask.
   table_.RaiseVersionFloor(page.version_floor());
   if (!HasCurrentMap()) context_.output.RequestMap(table_.GetVersionFloor());
+  for (const proto::Flow& flow : page.orphans()) AdoptOrphan(source, DecodeFlow(flow));
+  if (referrals_.IsComplete()) return;  // Release 0.5.0 lists the other flows in any case.
   for (const proto::Flow& flow : page.flows()) {
     referrals_.Add(DecodeFlow(flow), {source, TakeNextId()}, log_);
     context_.activity.Add(Activity::kReferralRecovered);
   }
 }
 
-void Overflow::AdoptOrphans(SliceId target, const proto::FlowList& orphans) {
-  if (!HasCurrentMap()) return;
-  const placement::PlacementMap& map = *context_.map;
-  for (const proto::Flow& orphan : orphans.flows()) {
-    const packet::FlowKey flow = DecodeFlow(orphan);
-    // A previous holder may already have released the bucket.
-    const SliceId home =
-        map.GetHome(map.GetBucket(flow.tenant, flow.inside.address, flow.remote.address));
-    if (home != context_.id || referrals_.Find(flow) != nullptr ||
-        table_.sessions().FindByFlow(flow) != nullptr) {
-      continue;
-    }
-    referrals_.AddForExistingSession(flow, {target, TakeNextId()}, log_);
-    context_.activity.Add(Activity::kReferralRecovered);
-  }
+void Overflow::AdoptOrphan(SliceId target, const packet::FlowKey& flow) {
+  if (referrals_.Find(flow) != nullptr || table_.sessions().FindByFlow(flow) != nullptr) return;
+  referrals_.AddForExistingSession(flow, {target, TakeNextId()}, log_);
+  context_.activity.Add(Activity::kReferralRecovered);
 }
 
 void Overflow::AnswerPortQuery(SliceId source, const proto::PortQuery& query) {
@@ -207,22 +198,24 @@ Time Overflow::PollClosure(Time now) {
   return kNever;
 }
 
+Time Overflow::PollRecovery(Time now) {
+  const MapVersion removal_version = context_.map->GetLastRemovalVersion();
+  if (referrals_.HasRecovered(removal_version)) return kNever;
+  // A new slice on used addresses starts like a reset one, but has never referred a flow.
+  const bool is_new = context_.map->FindSlice(context_.id) == nullptr &&
+                      (referrals_.IsComplete() || !context_.output.MayHaveLostFlows());
+  const Time deadline = is_new ? kNever : recovery_.Poll(now, referrals_.IsComplete());
+  if (deadline == kNever) referrals_.MarkRecovered(removal_version, log_);
+  return deadline;
+}
+
 Time Overflow::Poll(Time now) {
-  Time deadline = PollClosure(now);
-  if (!referrals_.IsComplete()) {
-    // A new slice on used addresses starts like a reset one, but has never referred a flow.
-    const bool is_new =
-        context_.map->FindSlice(context_.id) == nullptr && !context_.output.MayHaveLostFlows();
-    const Time recovery_deadline = is_new ? kNever : recovery_.Poll(now);
-    if (recovery_deadline == kNever) referrals_.SetComplete(true, log_);
-    deadline = std::min(deadline, recovery_deadline);
-  }
+  const Time deadline = std::min({PollClosure(now), PollRecovery(now)});
   const nat::PortUsage ports = table_.sessions().ports().GetUsage();
   const bool is_short =
       table_.closure().IsClosed() ||
       kShortageDivisor * (ports.free_count - ports.restricted_count) < ports.total_count;
-  return std::min({deadline, directory_.Poll(now, is_short), sweep_.Poll(now, last_id_),
-                   orphan_scan_.Poll(now)});
+  return std::min({deadline, directory_.Poll(now, is_short), sweep_.Poll(now, last_id_)});
 }
 
 }  // namespace shardnat::slice

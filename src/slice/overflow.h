@@ -3,7 +3,6 @@
 #include <optional>
 
 #include "slice/lookup.h"
-#include "slice/orphan_scan.h"
 #include "slice/port_directory.h"
 #include "slice/referral_recovery.h"
 #include "slice/referral_sweep.h"
@@ -44,13 +43,14 @@ class Overflow {
   LookupStep FollowReferral(const TransitPacket& packet, const ReferralTable::Entry& entry) const;
   void HandleReturnedPacket(TransitPacket& packet);
   void HandleRecoveryPage(SliceId source, const proto::RecoveryPage& page);
-  void AdoptOrphans(SliceId target, const proto::FlowList& orphans);
+  void AdoptOrphan(SliceId target, const packet::FlowKey& flow);
   // As target.
   LookupStep PlanTargetStep(const TransitPacket& packet);
   LookupStep RevokeAndReturn(const TransitPacket& packet, uint8_t flags);
 
   void AnswerPortQuery(SliceId source, const proto::PortQuery& query);
   Time PollClosure(Time now);
+  Time PollRecovery(Time now);
 
   SliceContext& context_;
   ReplicatedTable& table_;
@@ -60,7 +60,6 @@ class Overflow {
   ReferralSweep sweep_;
   ReferralRecovery recovery_;
   ReferralTarget target_;
-  OrphanScan orphan_scan_;
 
   ReferralId last_id_;
   // Of any bucket. Only then can a drain wait for referred sessions; see HolderScan.

@@ -90,6 +90,16 @@ TEST_F(OverflowTest, FirstPacketWaitsForTheCommitsOfTheReferralAndTheSession) {
   EXPECT_THAT(home_.lookups, SizeIs(1));
 }
 
+TEST_F(OverflowTest, RemovedReferrerThatStillRunsGetsNoSession) {
+  ReferFlow();
+  placement::PlacementMap::Contents contents = MakeUniformMap(2, kSliceB)->contents();
+  contents.slices.erase(contents.slices.begin());
+  target_.slice.SetMap(placement::PlacementMap::Create(contents).value());
+  target_.ReceiveLookup(home_);
+  target_.CommitLog();
+  EXPECT_EQ(target_.slice.GetSessionCount(), 0);
+}
+
 TEST_F(OverflowTest, TimeoutIsARefusalOnlyWhileCopiesStillFollowTheReferral) {
   for (const bool is_revoked : {false, true}) {
     const ScriptedReplica::Lookup syn = ReferFlow();

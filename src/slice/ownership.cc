@@ -44,7 +44,7 @@ Ownership::Ownership(Time now, Epoch epoch, replication::OwnershipCause cause,
   table.StartOwning(now, GetInheritance(cause, log, context.settings), context.lease, log, *this);
   if (cause == replication::OwnershipCause::kReset) {
     table.closure().Close(now, epoch, log);
-    table.referrals().SetComplete(false, log);
+    table.referrals().MarkLost(log);
   }
   HandleMapChange();
 }
@@ -116,7 +116,7 @@ Time Ownership::Poll(Time now, InputState input_state) {
     deadline = std::min(deadline, ResumeWaiters(now, WaitCause::kMap));
     deadline = std::min(deadline, admission_.quotas().Poll(now));
     deadline = std::min(deadline, overflow_.Poll(now));
-    if (table_.referrals().IsComplete()) {
+    if (table_.referrals().HasRecovered(context_.map->GetLastRemovalVersion())) {
       deadline = std::min(deadline, ResumeWaiters(now, WaitCause::kReferralRecovery));
       deadline = std::min(deadline, holder_scan_.Poll(now));
     }

@@ -14,8 +14,7 @@ class ReferralTable::Reader : public replication::SnapshotReader {
   bool IsFinished() const override { return is_finished_; }
 
   size_t ReadChunk(Time /*now*/, MutableBytes chunk) override {
-    proto::ReferralRecord record;
-    record.set_is_complete(table_.is_complete_);
+    proto::ReferralRecord record = table_.DescribeRecovery();
     const bool has_read_revocations =
         ScanMap(table_.last_revoked_ids_, revocation_cursor_, kMaxReferralsPerMessage,
                 [&](SliceId slice, ReferralId id) {
@@ -73,11 +72,29 @@ void ReferralTable::Remove(const packet::FlowKey& flow, const Referral& referral
   LogRecord(kReferralRecordType, record, log);
 }
 
-void ReferralTable::SetComplete(bool is_complete, replication::Log& log) {
-  is_complete_ = is_complete;
+bool ReferralTable::HasRecovered(const packet::FlowKey& flow,
+                                 const placement::PlacementMap* map) const {
+  if (map == nullptr || HasRecovered(map->GetLastRemovalVersion())) return is_complete_;
+  return HasRecovered(map->GetRemovalVersion(
+      map->GetBucket(flow.tenant, flow.inside.address, flow.remote.address)));
+}
+
+void ReferralTable::MarkLost(replication::Log& log) {
+  is_complete_ = false;
+  LogRecord(kReferralRecordType, DescribeRecovery(), log);
+}
+
+void ReferralTable::MarkRecovered(MapVersion removal_version, replication::Log& log) {
+  is_complete_ = true;
+  recovered_version_ = removal_version;
+  LogRecord(kReferralRecordType, DescribeRecovery(), log);
+}
+
+proto::ReferralRecord ReferralTable::DescribeRecovery() const {
   proto::ReferralRecord record;
-  record.set_is_complete(is_complete);
-  LogRecord(kReferralRecordType, record, log);
+  record.set_is_complete(is_complete_);
+  record.set_recovered_version(recovered_version_);
+  return record;
 }
 
 void ReferralTable::Revoke(const Referral& referral, replication::Log& log) {
@@ -109,6 +126,7 @@ absl::Status ReferralTable::ApplyRecord(Bytes bytes) {
     RaiseRevokedId(DecodeReferral(revoked));
   }
   if (record.has_is_complete()) is_complete_ = record.is_complete();
+  recovered_version_ = std::max(recovered_version_, record.recovered_version());
   return absl::OkStatus();
 }
 

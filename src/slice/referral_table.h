@@ -43,7 +43,15 @@ class ReferralTable {
 
   // False from a reset, which loses the referrals, until their targets have listed them again.
   bool IsComplete() const { return is_complete_; }
-  void SetComplete(bool is_complete, replication::Log& log);
+  // Whether the table also replaces the referrals that were lost up to `removal_version`. See
+  // PlacementMap::GetRemovalVersion().
+  bool HasRecovered(MapVersion removal_version) const {
+    return is_complete_ && removal_version <= recovered_version_;
+  }
+  // The same for the bucket of `flow`. `map` may be null.
+  bool HasRecovered(const packet::FlowKey& flow, const placement::PlacementMap* map) const;
+  void MarkLost(replication::Log& log);
+  void MarkRecovered(MapVersion removal_version, replication::Log& log);
 
   // Revokes `referral` and every earlier one of the same referrer.
   void Revoke(const Referral& referral, replication::Log& log);
@@ -57,10 +65,12 @@ class ReferralTable {
   class Reader;
 
   void RaiseRevokedId(const Referral& referral);
+  proto::ReferralRecord DescribeRecovery() const;
 
   absl::btree_map<packet::FlowKey, Entry> entries_;
   absl::btree_map<SliceId, ReferralId> last_revoked_ids_;  // By referrer.
   bool is_complete_ = true;
+  MapVersion recovered_version_ = 0;
 };
 
 }  // namespace shardnat::slice

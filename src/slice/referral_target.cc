@@ -9,6 +9,17 @@ namespace {
 constexpr size_t kMaxWaitingAnswerCount = 1024;
 constexpr nat::SessionId kMaxSessionIdsPerPage = 2048;
 
+bool IsOrphanFor(SliceId slice, const nat::Session& session, const placement::PlacementMap& map) {
+  if (session.referrer == nat::kNoReferrer || map.FindSlice(session.referrer) != nullptr) {
+    return false;
+  }
+  const placement::Bucket bucket =
+      map.GetBucket(session.tenant, session.inside_address, session.remote_address);
+  // The bucket may have moved again since the removal.
+  return map.GetHome(bucket) == slice ||
+         std::ranges::count(map.GetPreviousHolders(bucket), slice) > 0;
+}
+
 }  // namespace
 
 bool ReferralTarget::CanAnswer() const {
@@ -37,6 +48,11 @@ void ReferralTarget::CheckReferrals(SliceId referrer, const proto::ReferralList&
 void ReferralTarget::AnswerRecoveryRequest(SliceId referrer,
                                            const proto::RecoveryRequest& request) {
   if (!CanAnswer()) return;
+  const bool needs_orphans = request.removal_version() != 0;
+  const MapVersion min_version = std::max(request.removal_version(), table_.GetVersionFloor());
+  if (needs_orphans && placement::GetVersion(context_.map) < min_version) {
+    return context_.output.RequestMap(min_version);
+  }
   table_.referrals().Revoke({referrer, {request.referrer_epoch(), /*sequence=*/0}}, log_);
   proto::OverflowMessage answer;
   proto::RecoveryPage& page = *answer.mutable_recovery_page();
@@ -47,10 +63,13 @@ void ReferralTarget::AnswerRecoveryRequest(SliceId referrer,
   // Another owner's sessions had other ids.
   nat::SessionId id = request.cursor().epoch() == epoch_ ? request.cursor().session_id() : 0;
   const nat::SessionId end = std::min(id + kMaxSessionIdsPerPage, sessions.GetIdLimit());
-  for (; id < end && page.flows_size() < 2 * kMaxReferralsPerMessage; ++id) {
+  for (; id < end && page.flows_size() + page.orphans_size() < 2 * kMaxReferralsPerMessage; ++id) {
     const nat::Session* session = sessions.GetSession(id);
-    if (session != nullptr && session->referrer == referrer) {
+    if (session == nullptr) continue;
+    if (session->referrer == referrer && !request.needs_only_orphans()) {
       EncodeFlow(session->GetFlow(), *page.add_flows());
+    } else if (needs_orphans && IsOrphanFor(referrer, *session, *context_.map)) {
+      EncodeFlow(session->GetFlow(), *page.add_orphans());
     }
   }
   if (id < sessions.GetIdLimit()) {

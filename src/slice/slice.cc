@@ -204,11 +204,11 @@ FlowTrace Slice::TraceFlow(Time now, const packet::FlowKey& flow) const {
             .explanation = fmt::format("the slice has map version {} and waits for version {}",
                                        version, table_->GetVersionFloor())};
   }
-  if (!table_->referrals().IsComplete()) {
+  if (!table_->referrals().HasRecovered(flow, context_.map.get())) {
     return {.refusal = Refusal::kBuddyUnreachable,
             .explanation =
-                "the slice was reset, and waits until every other slice has a buddy and has listed "
-                "the sessions that it referred there"};
+                "a reset or a forced removal has lost referrals, so the slice waits until every "
+                "other slice has a buddy and has listed the sessions that were referred there"};
   }
   return ownership_->admission().TraceNewFlow(now, flow);
 }
