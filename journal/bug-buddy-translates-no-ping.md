@@ -10,9 +10,17 @@ ordinary takeover is unchanged.
 
 It then also translates the whole packets that it holds. Seed 277 needed that: a buddy that was cut from a running owner kept a ping until it expired.
 
-**Cost.** The fragments of the first 600 ms are lost if no takeover follows. TCP segments that need a worker, such as fragmented ones, still wait.
+**Cost.** The fragments of the first 600 ms are lost if no takeover follows.
 
 **Tests.** `BuddyTranslationTest.PingsAndFragmentsPassUntilTheLeaseEnds` and `test_buddy_translates_pings_while_the_owner_and_etcd_are_down`.
 
-**Still open.** A model tester of the core found that the buddy relays no lookup either: after an add, 120 of 500 idle connections stalled at once. A relay needs
-the owner's log barrier, and no fix was tried. `BuddyTranslationTest.LookupPassesWhileTheNewHomeHasNoOwner` is expected to fail.
+## Lookups, and connections outside the fast path
+
+**Found by** a model tester of the core. After an add, 120 of 500 idle connections stalled at once, and so did those beyond `fast_path.session_capacity`.
+
+**Wrong guess.** A relay seemed to need the owner's log barrier. Only a *confirmed* miss does. The first pass of a lookup concludes nothing, so even a deposed owner takes its steps.
+
+**Fix.** The buddy takes those steps, and follows a referral without the right to create a session. It translates the same segments as the fast path: those of an open connection, except a SYN.
+It tracks none, so the next owner probes the connections, as after any takeover.
+
+**Tests.** `BuddyTranslationTest.LookupPassesWhileTheNewHomeHasNoOwner`, `Segment*WhicheverShardHasCrashed` and `ConnectionsBeyondTheFastPathsCapacityPassAndEndAfterTheirClose`.

@@ -1,7 +1,5 @@
 // What a buddy's worker translates while it cannot take over.
 
-#include <gtest/gtest-spi.h>
-
 #include "packet/fragmenter.h"
 #include "sim/scenarios/ownership_scenario.h"
 #include "sim/scenarios/raw_flow.h"
@@ -63,11 +61,56 @@ bool IsLookupRelayed(std::optional<Node> crashed_shard) {
   return SendFragmentedDatagram(sim, flow, Side::kVm) > 3000;
 }
 
-// A known issue: only an owner relays a packet to a previous holder of its bucket.
 TEST(BuddyTranslationTest, LookupPassesWhileTheNewHomeHasNoOwner) {
   EXPECT_TRUE(IsLookupRelayed(std::nullopt));
-  const bool is_relayed = IsLookupRelayed(kShardC) && IsLookupRelayed(kShardD);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_relayed), "is_relayed");
+  EXPECT_TRUE(IsLookupRelayed(kShardC));
+  EXPECT_TRUE(IsLookupRelayed(kShardD));
+}
+
+void ExpectFlowsToPassWithoutStoreAnd(Node crashed_shard, Scenario& sim) {
+  sim.CutLinks({kAllShards}, {kStore});
+  sim.cluster().CrashNode(crashed_shard);
+  sim.RunFor(1s);
+  for (const Flow& flow : sim.traffic().flows()) {
+    EXPECT_TRUE(sim.AuditFlow(flow)) << ToString(crashed_shard) << ", " << ToString(flow);
+  }
+}
+
+TEST(BuddyTranslationTest, SegmentReachesThePreviousHolderWhicheverShardHasCrashed) {
+  for (const Node crashed_shard : {kShardA, kShardB, kShardC, kShardD}) {
+    OwnershipScenario sim;
+    sim.ConnectFlows(1);
+    ASSERT_TRUE(sim.administrator().DrainShard(kShardA).ok());
+    sim.RunFor(12s);
+    ExpectFlowsToPassWithoutStoreAnd(crashed_shard, sim);
+  }
+}
+
+TEST(BuddyTranslationTest, SegmentFollowsItsReferralWhicheverShardHasCrashed) {
+  Options options;
+  SetPortCount(options, 8);
+  for (const Node crashed_shard : {kShardA, kShardB, kShardC, kShardD}) {
+    OwnershipScenario sim(options);
+    for (int index = 0; index < 20; ++index) sim.ConnectFlows(1);
+    // The host forgets which slices have the sessions.
+    sim.cluster().CrashNode(Node::Host(0));
+    sim.cluster().StartNode(Node::Host(0));
+    sim.RunFor(1s);
+    ExpectFlowsToPassWithoutStoreAnd(crashed_shard, sim);
+  }
+}
+
+TEST(BuddyTranslationTest, ConnectionsBeyondTheFastPathsCapacityPassAndEndAfterTheirClose) {
+  OwnershipScenario sim({.fast_path_session_capacity = 4});
+  sim.ConnectFlows(8);
+  sim.RunFor(1s);
+  ExpectFlowsToPassWithoutStoreAnd(kShardA, sim);
+
+  for (const Flow& flow : sim.traffic().flows()) sim.traffic().CloseFlow(flow, Side::kVm);
+  sim.RunFor(1s);
+  sim.network().RemoveAllRules();
+  EXPECT_TRUE(sim.RunUntil(
+      [&] { return sim.cluster().ListSessions(kShardB, OwnershipScenario::kSlice).empty(); }, 60s));
 }
 
 }  // namespace

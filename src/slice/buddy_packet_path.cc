@@ -6,24 +6,50 @@
 namespace shardnat::slice {
 namespace {
 
-// Returns null unless `packet` can be translated without a change of its session.
-const nat::Session* FindUsableSession(ReplicatedTable& table, const TransitPacket& packet) {
+// As for the fast path, only an owner handles a handshake and what follows a close.
+bool IsOfOpenConnection(const packet::PacketView& segment, const nat::Session& session) {
+  return !segment.HasTcpFlag(packet::tcp::kSyn) && (session.flow_state & nat::kAnswered) != 0 &&
+         !nat::IsClosed(session.flow_state);
+}
+
+// Whether `packet` can be translated without a change of its `session`.
+bool CanTranslate(ReplicatedTable& table, const TransitPacket& packet,
+                  const nat::Session& session) {
   using packet::PacketKind;
   const PacketKind kind = packet.view.kind;
-  // Only the owner tracks segments, and an outbound error can be a message of the host agent.
-  if (kind == PacketKind::kTcp || (kind == PacketKind::kIcmpError && packet.IsOutbound()) ||
-      nat::IsTtlExpired(packet.view) || table.refused_packets().ContainsCopyOf(packet)) {
-    return nullptr;
+  // An outbound error can be a message of the host agent.
+  if ((kind == PacketKind::kIcmpError && packet.IsOutbound()) ||
+      (kind == PacketKind::kTcp && !IsOfOpenConnection(packet.view, session)) ||
+      session.status != nat::SessionStatus::kLive || session.is_expiring ||
+      session.NeedsRenewalFor(packet.view)) {
+    return false;
   }
-  const nat::Session* session = packet.IsOutbound() ? table.sessions().FindByFlow(packet.GetFlow())
-                                                    : table.sessions().FindByReply(packet.view);
-  if (session == nullptr || session->status != nat::SessionStatus::kLive || session->is_expiring ||
-      session->NeedsRenewalFor(packet.view)) {
-    return nullptr;
+  return packet.IsOutbound() ? session.vm == packet.header.vm
+                             : !table.nat().tracker().IsVmUnreachable(session);
+}
+
+// Returns the header with which `packet`, which has no session here, looks for one on another
+// slice. Such a step concludes nothing, so it is as safe as on a deposed owner.
+std::optional<PacketHeader> PlanRelay(SliceContext& context, const ReplicatedTable& table,
+                                      const TransitPacket& packet) {
+  if (!packet.IsOutbound() || packet.view.IsInitialSyn() ||
+      (packet.header.flags & (kIsReferred | kIsReturned)) != 0 ||
+      packet.header.hop_count >= kMaxHopCount) {
+    return std::nullopt;
   }
-  const bool is_of_its_vm = packet.IsOutbound() ? session->vm == packet.header.vm
-                                                : !table.nat().tracker().IsVmUnreachable(*session);
-  return is_of_its_vm ? session : nullptr;
+  if (const ReferralTable::Entry* entry = table.referrals().Find(packet.GetFlow())) {
+    PacketHeader header = packet.header;
+    header.map_version = table.GetVersionFloor();
+    SetReferralRoute(entry->referral.slice, kIsReferred, {context.id, entry->referral.id}, header);
+    return header;
+  }
+  const MapVersion version_floor =
+      std::max({table.GetVersionFloor(), placement::GetVersion(context.map),
+                packet.IsRelayed() ? packet.header.map_version : 0});
+  const LookupStep step = PlanLookupStep(context.id, context.map.get(), version_floor,
+                                         HolderSummaries(context), packet);
+  if (step.action != LookupAction::kRelay || step.is_repetition) return std::nullopt;
+  return step.next_header;
 }
 
 }  // namespace
@@ -40,9 +66,19 @@ bool TryTranslateAsBuddy(Time now, SliceContext& context, ReplicatedTable& table
     if (!TryTranslateAsBuddy(now, context, table, packet)) emitter.ReturnPacket(packet);
     return true;
   }
-  const nat::Session* session = FindUsableSession(table, packet);
-  if (session == nullptr) return false;
-  // The owner gets this with the buddy's activity, and so expires no session too early.
+  if (nat::IsTtlExpired(packet.view) || table.refused_packets().ContainsCopyOf(packet)) {
+    return false;
+  }
+  const nat::Session* session = packet.IsOutbound() ? table.sessions().FindByFlow(packet.GetFlow())
+                                                    : table.sessions().FindByReply(packet.view);
+  if (session == nullptr) {
+    const std::optional<PacketHeader> header = PlanRelay(context, table, packet);
+    if (header) emitter.RelayPacket({packet.view, *header});
+    return header.has_value();
+  }
+  if (!CanTranslate(table, packet, *session)) return false;
+  // The owner gets this with the buddy's activity, and so expires no session too early, and probes
+  // the connections that may have closed.
   table.nat().expiry().RecordUnseenPackets(now);
   if (packet.IsOutbound()) {
     emitter.TranslateOutbound(packet, *session);
