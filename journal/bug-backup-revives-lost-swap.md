@@ -14,8 +14,22 @@ which B and the routers accept too. The owner then restarts its role as after a 
 **Wrong guesses.** Writing the record back unchanged would lower the epoch, which B and the routers refuse. The buddy cannot judge by its own record: an owner that has
 not heard of its last write accepts the swap and acks under it. So the buddy uses the generation that the owner has offered.
 
-**What stays.** If B reads the swap and replaces its buddy before either replica reaches etcd, the record has forked, as
-[after any restore without a witness](etcd-data-loss.md). Here a reachable third shard does not prevent it. A restore with no shard running revives no table. The Promela model does not have the new rule.
-
 **Tests.** `RepeatedRestoreTest.EitherReplicaOverwritesALostSwap`. The checker reports the restored record itself, and the test accepts that one report and no other.
-`RepeatedRestoreTest.OutdatedReplicaThatReadsALostSwapFirstLosesNoFlow` is expected to fail.
+
+## The outdated replica reads the swap first
+
+**Cause.** A buddy asked the witnesses before it submitted a swap, but acted at once on one that it found in etcd. And a third shard forgot the replacement when its watch delivered the swap.
+
+**Fix.** A shard remembers a record that was overwritten by one which cannot descend from it. A new owner without a StepDown, and without its own attempt in the last 2 s, asks the witnesses first.
+It waits while one knows a record of at least that generation which does not name it.
+
+The witness cannot decide alone, because the replacement may be the write that was lost. So it sends that record, and the new owner asks the two replicas in it. If either accepts the swap,
+nothing was committed under the replacement. The messages are those of 0.5.0, whose witnesses only lack the memory.
+
+**What failed.** With no answer from any witness, the new owner first waited 250 ms, as before a swap. The old owner swapped back meanwhile, and four scenarios failed.
+
+**Cost.** Such a takeover waits for a round trip, or two heartbeat intervals if a witness is silent. If both replicas of the replacement have crashed, the slice stalls until it is reset.
+
+**What stays.** Without a reachable witness the record still forks, [as after any restore](etcd-data-loss.md).
+
+**Tests.** `RepeatedRestoreTest.OutdatedReplicaThatReadsALostSwapFirstLosesNoFlow` and `SwapPrevailsOverAReplacementThatOnlyAWitnessHasSeen`.

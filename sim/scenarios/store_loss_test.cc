@@ -203,21 +203,45 @@ TEST(RepeatedRestoreTest, EitherReplicaOverwritesALostSwap) {
 }
 
 TEST(RepeatedRestoreTest, OutdatedReplicaThatReadsALostSwapFirstLosesNoFlow) {
+  for (const bool is_witness_cut_from_store : {false, true}) {
+    auto sim = std::make_unique<OwnershipScenario>();
+    const store::MemoryStore backup = LoseSwapAndReplaceBuddy(*sim);
+    sim->network().RemoveAllRules();
+    sim->IsolateFromStore({kShardA, kShardD});
+    if (is_witness_cut_from_store) sim->IsolateFromStore({kShardC});
+    sim->CutLinks({kShardA, kShardD}, {kShardB, kShardC});
+    sim->store().RestoreBackup(backup);
+    ASSERT_EQ(sim->violations().size(), 1);  // The backup itself names B.
+    sim->cluster().ResumeNode(kShardB);
+    EXPECT_FALSE(sim->WaitForRole(kShardB, replication::Role::kOwner, 3s));
+    sim->network().RemoveAllRules();
+    ASSERT_TRUE(sim->WaitUntilHealthy());
+    EXPECT_EQ(sim->cluster().ListSessions(sim->GetOwner(kSlice), kSlice).size(), 1);
+    sim->AuditAllFlows();
+    EXPECT_NONFATAL_FAILURE(sim.reset(), "shard-1, a recorded replica of slice 0, lacks");
+  }
+}
+
+// Only C has seen the write by which D replaced B, so nothing was committed under it.
+TEST(RepeatedRestoreTest, SwapPrevailsOverAReplacementThatOnlyAWitnessHasSeen) {
   OwnershipScenario sim;
-  const store::MemoryStore backup = LoseSwapAndReplaceBuddy(sim);
-  sim.network().RemoveAllRules();
-  sim.IsolateFromStore({kShardA, kShardD});
-  sim.CutLinks({kShardA, kShardD}, {kShardB, kShardC});
-  // The expected failure below replaces the checkers' reports of the same loss.
-  sim.traffic().LoseFlows(sim.GetSlice(kSlice).prefix);
+  sim.replica_checker().StartStoreRepair();
+  const store::MemoryStore backup = sim.store().TakeBackup();
+  const Network::RuleId isolation = sim.IsolateFromStore({kShardA, kShardB, kShardD});
+  store::SliceRecord replacement = sim.GetSlice(kSlice);
+  ++replacement.generation;
+  replacement.buddy = sim.GetSlice(SliceId{3}).owner;
+  sim.store().ExecuteTransaction({.writes = {store::EncodeRecord(replacement)}});
+  sim.RunFor(10ms);
+  sim.cluster().CrashNode(kShardA);
   sim.store().RestoreBackup(backup);
-  sim.cluster().ResumeNode(kShardB);
-  sim.RunFor(3s);
-  sim.network().RemoveAllRules();
+  sim.ApplySwap();
+  sim.replica_checker().FinishStoreRepair(*sim.store().state());
+  sim.RunFor(10ms);
+  sim.network().RemoveRule(isolation);
+  ASSERT_TRUE(sim.WaitForRole(kShardB, replication::Role::kOwner));
   ASSERT_TRUE(sim.WaitUntilHealthy());
-  // A known issue: B has taken over with its old table.
-  const size_t session_count = sim.cluster().ListSessions(sim.GetOwner(kSlice), kSlice).size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(session_count, 1), "Which is: 0\n");
+  sim.ConnectFlows(1);
 }
 
 // B's swap is still unanswered when A has replaced B, and the backup satisfies its condition.

@@ -29,8 +29,39 @@ FailureDetector::FailureDetector(Context& context, RecordClient& records)
       record_(records.record()),
       contact_generation_(record_.generation) {}
 
-void FailureDetector::HandleWitnessReport(Time now, ShardId sender, const WitnessReport& report) {
-  if (suspicion_ && suspicion_->witnesses) suspicion_->witnesses->HandleReport(now, sender, report);
+void FailureDetector::HandleWitnessReport(Time now, store::ReplicaId sender,
+                                          const WitnessReport& report) {
+  if (!suspicion_ || !suspicion_->witnesses) return;
+  suspicion_->witnesses->HandleReport(now, sender.shard, report);
+  const std::optional<store::SliceRecord>& fork = suspicion_->fork;
+  // A replica under which that record may have committed anything refuses the swap.
+  suspicion_->is_fork_abandoned |= fork && (sender == fork->owner || sender == fork->buddy) &&
+                                   report.generation == record_.generation &&
+                                   !report.knows_later_record;
+}
+
+void FailureDetector::HandleRecordNotice(const store::SliceRecord& record) {
+  const WitnessQuery query{record_.generation, record_.owner};
+  if (!IsVerifyingSwap() || !HasReplacedOwner(record, query)) return;
+  suspicion_->fork = record;
+  for (const store::ReplicaId replica : {record.owner, record.buddy.value_or(record.owner)}) {
+    SendMessage(context_, record_.id, replica.shard, RecordNotice{record_});
+    SendMessage(context_, record_.id, replica.shard, query);
+  }
+}
+
+bool FailureDetector::VerifySwap(Time now) {
+  if (record_ != records_.record()) HandleRecordChange(now);
+  // The witnesses have answered just before that attempt.
+  if (last_takeover_attempt_.generation == record_.generation &&
+      now < last_takeover_attempt_.start_time + kAttemptLifetime) {
+    return true;
+  }
+  const ShardId buddy = record_.buddy->shard;
+  const bool is_link_up = context_.environment.GetPeerLink(record_.id, buddy).is_up;
+  const bool is_confirmed = ConfirmRecord(now, is_link_up ? std::nullopt : std::optional(buddy));
+  suspicion_->is_of_swap = true;
+  return is_confirmed || suspicion_->is_fork_abandoned;
 }
 
 void FailureDetector::HandleFabricInput(Time now, bool is_copy, bool has_lease) {
@@ -52,7 +83,7 @@ Time FailureDetector::Poll(Time now, bool is_buddy, uint64_t offered_generation)
   if (record_ != records_.record()) HandleRecordChange(now);
   if (is_buddy) {
     PollTakeover(now, offered_generation);
-  } else {
+  } else if (!IsVerifyingSwap()) {
     PollReset(now);
   }
   return suspicion_ ? suspicion_->next_query_time : kNever;
@@ -116,14 +147,16 @@ std::optional<WitnessSet::Summary> FailureDetector::QueryWitnesses(
 
 // If no witness answers, this worker may be the one that is cut off, or all shards may be stalled.
 // A takeover would not restore admission either, because the witnesses are the candidates for
-// buddy.
+// buddy. Neither matters once the swap has applied.
 Duration FailureDetector::GetQueryDuration(const WitnessSet::Summary& witnesses) const {
   const Duration duration = kHeartbeatsBeforeTakeover * context_.heartbeat_interval;
-  return witnesses.AreAllSilent() ? std::max(duration, context_.settings.ack_timeout) : duration;
+  return witnesses.AreAllSilent() && !IsVerifyingSwap()
+             ? std::max(duration, context_.settings.ack_timeout)
+             : duration;
 }
 
-bool FailureDetector::ShouldReplaceRestartedOwner(Time now) {
-  const auto witnesses = QueryWitnesses(now, /*query_delay=*/0s, record_.owner.shard);
+bool FailureDetector::ConfirmRecord(Time now, std::optional<ShardId> excluded_shard) {
+  const auto witnesses = QueryWitnesses(now, /*query_delay=*/0s, excluded_shard);
   if (!witnesses) return false;
   return witnesses->report_count == witnesses->witness_count ||
          suspicion_->duration >= GetQueryDuration(*witnesses);
@@ -173,8 +206,8 @@ void FailureDetector::PollTakeover(Time now, uint64_t offered_generation) {
     if (now >= last_takeover_attempt_.start_time + kAttemptLifetime) last_takeover_attempt_ = {};
     return;
   }
-  const bool is_due =
-      has_restarted ? ShouldReplaceRestartedOwner(now) : ShouldReplaceSilentOwner(now, link.is_up);
+  const bool is_due = has_restarted ? ConfirmRecord(now, record_.owner.shard)
+                                    : ShouldReplaceSilentOwner(now, link.is_up);
   if (!is_due || !records_.CanWrite(now)) return;
   if (last_takeover_attempt_.generation != record_.generation + 1) {
     last_takeover_attempt_ = {record_.generation + 1, now,

@@ -30,7 +30,16 @@ class FailureDetector {
   // The owner's replica has sent a message of its stream.
   void HandleOwnerMessage(Time now) { last_owner_message_time_ = now; }
   void HandleFabricInput(Time now, bool is_copy, bool has_lease);
-  void HandleWitnessReport(Time now, ShardId sender, const WitnessReport& report);
+  void HandleWitnessReport(Time now, store::ReplicaId sender, const WitnessReport& report);
+  void HandleRecordNotice(const store::SliceRecord& record);
+
+  // For a follower that a swap names as the owner, and that has no StepDown. Returns true once no
+  // reachable shard knows that it has been replaced in another history of the store. Must be
+  // repeated before each Poll() while IsVerifyingSwap().
+  bool VerifySwap(Time now);
+  bool IsVerifyingSwap() const {
+    return suspicion_ && suspicion_->is_of_swap && records_.record().owner == context_.self;
+  }
 
   // `is_buddy`: the record names this replica as the buddy, and it has its table. The owner has
   // offered it the record of `offered_generation`. Returns the time of the next call.
@@ -54,6 +63,11 @@ class FailureDetector {
     // owner.
     std::optional<Duration> reroute_start;
     Duration stall_start = Duration::max();  // Likewise, while this replica has had no lease.
+
+    bool is_of_swap = false;  // See VerifySwap().
+    // The record of the other history, and whether one of its replicas has accepted the swap.
+    std::optional<store::SliceRecord> fork;
+    bool is_fork_abandoned = false;
   };
 
   void HandleRecordChange(Time now);
@@ -64,7 +78,8 @@ class FailureDetector {
   // Returns nothing before that, and while a reachable witness may know a later record.
   std::optional<WitnessSet::Summary> QueryWitnesses(Time now, Duration query_delay,
                                                     std::optional<ShardId> excluded_shard);
-  bool ShouldReplaceRestartedOwner(Time now);
+  // Waits only until the witnesses have had time to report a later record.
+  bool ConfirmRecord(Time now, std::optional<ShardId> excluded_shard);
   bool ShouldReplaceSilentOwner(Time now, bool is_link_up);
   // For how long a suspicion must last before the witnesses are queried.
   Duration GetQueryDelay(Time now, bool is_link_up) const;

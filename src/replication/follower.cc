@@ -143,14 +143,14 @@ std::optional<Promotion> Follower::FindPromotion(Time now) {
     return promotion;
   }
   const FailureDetector::Attempt& attempt = detector_.last_takeover_attempt();
-  if (attempt.generation == record.generation)
-    return TakeOver(now, attempt.cause, attempt.start_time);
-  if (has_stepped_down ||
+  const bool is_own_swap = attempt.generation == record.generation;
+  const bool is_due =
+      is_own_swap || detector_.IsVerifyingSwap() ||
       now >= handoff_start_ + kHandoffWaitFactor * context_.settings.handoff_timeout ||
-      !context_.environment.GetPeerLink(record.id, record.buddy->shard).is_up) {
-    return TakeOver(now, "did not finish its handoff", handoff_start_);
-  }
-  return std::nullopt;
+      !context_.environment.GetPeerLink(record.id, record.buddy->shard).is_up;
+  if (!has_stepped_down && !(is_due && detector_.VerifySwap(now))) return std::nullopt;
+  return is_own_swap ? TakeOver(now, attempt.cause, attempt.start_time)
+                     : TakeOver(now, "did not finish its handoff", handoff_start_);
 }
 
 Promotion Follower::StartEmpty() {
@@ -185,8 +185,10 @@ Time Follower::Poll(Time now) {
   // The two replicas of a swap tell each other, because either may be cut off from the store.
   if (handoff_start_ != kNever) {
     if (notice_timer_.ConsumeExpiry(now)) Send(record.buddy->shard, RecordNotice{record});
-    return std::min({deadline, notice_timer_.deadline(),
-                     handoff_start_ + kHandoffWaitFactor * context_.settings.handoff_timeout});
+    deadline = std::min(deadline, notice_timer_.deadline());
+    if (detector_.IsVerifyingSwap()) return deadline;
+    return std::min(deadline,
+                    handoff_start_ + kHandoffWaitFactor * context_.settings.handoff_timeout);
   }
   if (origin_ != TableOrigin::kNone) {
     if (notice_timer_.ConsumeExpiry(now)) {

@@ -25,7 +25,10 @@ class Follower {
   void HandleCommitNotice(Time now, store::ReplicaId sender, const CommitNotice& notice);
   void HandleRelease(store::ReplicaId sender, const Release& release);
   void HandleWitnessReport(Time now, store::ReplicaId sender, const WitnessReport& report) {
-    detector_.HandleWitnessReport(now, sender.shard, report);
+    detector_.HandleWitnessReport(now, sender, report);
+  }
+  void HandleRecordNotice(const RecordNotice& notice) {
+    detector_.HandleRecordNotice(notice.record);
   }
 
   void HandleFabricInput(Time now, bool is_copy) {

@@ -51,6 +51,7 @@ void Replica::Handle(Time /*now*/, store::ReplicaId sender, const Release& relea
 
 void Replica::Handle(Time now, store::ReplicaId /*sender*/, const RecordNotice& notice) {
   records_.Learn(notice.record);
+  if (follower_) follower_->HandleRecordNotice(notice);
   Reconcile(now);
 }
 

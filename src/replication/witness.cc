@@ -20,6 +20,11 @@ WitnessReport AnswerWitnessQuery(Environment& environment, SliceId slice, const 
           .knows_later_record = known_generation > query.generation};
 }
 
+bool HasReplacedOwner(const store::SliceRecord& record, const WitnessQuery& query) {
+  return record.generation >= query.generation && record.owner != query.owner &&
+         record.buddy != query.owner;
+}
+
 WitnessSet::WitnessSet(Context& context, const store::SliceRecord& record,
                        std::optional<ShardId> excluded_shard)
     : context_(context), slice_(record.id), query_{record.generation, record.owner} {

@@ -15,6 +15,10 @@ namespace shardnat::replication {
 WitnessReport AnswerWitnessQuery(Environment& environment, SliceId slice, const WitnessQuery& query,
                                  uint64_t known_generation);
 
+// Whether `record` had replaced the owner of `query` by the generation of `query`. The queried
+// record may then be a swap that the store lost, and that a backup has brought back.
+bool HasReplacedOwner(const store::SliceRecord& record, const WitnessQuery& query);
+
 // Queries this shard's first candidates for buddy about one version of a record.
 class WitnessSet {
  public:

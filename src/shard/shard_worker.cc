@@ -11,6 +11,14 @@ namespace shardnat::shard {
 using wire::FrameType;
 using wire::PeerKind;
 
+namespace {
+
+store::ReplicaId GetPeerReplica(const wire::Link& link) {
+  return {static_cast<ShardId>(link.GetPeer().node), link.GetPeerIncarnation()};
+}
+
+}  // namespace
+
 ShardWorker::ShardWorker(const ShardConfig& config, Incarnation incarnation, int worker_index,
                          Random random, const WorkerServices& services)
     : worker_index_(worker_index),
@@ -100,8 +108,7 @@ void ShardWorker::HandleActivityMessage(wire::Link& link, Bytes message) {
   const auto slice =
       slices_.find(slice::FastSlice::ParseSliceId(message).value_or(tunnel::kAnySlice));
   if (slice == slices_.end()) return;
-  const store::ReplicaId sender{static_cast<ShardId>(link.GetPeer().node),
-                                link.GetPeerIncarnation()};
+  const store::ReplicaId sender = GetPeerReplica(link);
   const auto reply = [&](Bytes bytes) { link.SendMessage(FrameType::kActivity, bytes); };
   if (!slice->second->fast_slice().HandleMessage(context_.now, sender, message, reply)) {
     context_.replicas.counters.Add(replication::Counter::kInvalidMessage);
@@ -140,9 +147,7 @@ void ShardWorker::HandleReplicationMessage(wire::Link& link, Bytes message) {
     if (const store::SliceRecord* record = FindNewestRecord(id)) AddSlice(*record);
   }
   if (HostedSlice* slice = FindHostedSlice(id)) {
-    const store::ReplicaId sender{static_cast<ShardId>(link.GetPeer().node),
-                                  link.GetPeerIncarnation()};
-    slice->replica().HandlePeerMessage(context_.now, sender, message);
+    slice->replica().HandlePeerMessage(context_.now, GetPeerReplica(link), message);
     slice->PublishLease();
   } else {
     context_.drops.Add(ShardDrop::kUnknownSlice);
@@ -154,9 +159,39 @@ void ShardWorker::AnswerWitnessQuery(wire::Link& link, SliceId id,
   const auto slice = slices_.find(id);
   const store::SliceRecord* record =
       slice != slices_.end() ? &slice->second->replica().GetRecord() : FindNewestRecord(id);
-  replication::EncodeMessage(
-      id, replication::AnswerWitnessQuery(context_, id, query, record ? record->generation : 0),
-      [&](Bytes report) { link.SendMessage(FrameType::kReplication, report); });
+  const auto send_message = [&](const replication::Message& message) {
+    replication::EncodeMessage(
+        id, message, [&](Bytes bytes) { link.SendMessage(FrameType::kReplication, bytes); });
+  };
+  replication::WitnessReport report =
+      replication::AnswerWitnessQuery(context_, id, query, record ? record->generation : 0);
+  // See FailureDetector::VerifySwap().
+  if (query.owner == GetPeerReplica(link)) {
+    report.knows_later_record |= record != nullptr && HasReplacedOwner(*record, query);
+    const auto fork = forked_slice_records_.find(id);
+    const store::ReplicaId self = context_.replicas.self;
+    // A replica of the fork has either kept it as `record`, or accepted the swap.
+    if (fork != forked_slice_records_.end() && HasReplacedOwner(fork->second, query) &&
+        fork->second.owner != self && fork->second.buddy != self) {
+      report.knows_later_record = true;
+      send_message(replication::RecordNotice{fork->second});
+    }
+  }
+  send_message(report);
+}
+
+void ShardWorker::RecordForks(const store::ClusterState& state) {
+  state.slices.VisitChangesSince(
+      context_.cluster_state->slices,
+      [&](const store::SliceRecord* previous, const store::SliceRecord* current) {
+        if (previous == nullptr || current == nullptr) return;
+        if (IsNewer(*current, *previous) && !MayDescendFrom(*current, *previous)) {
+          forked_slice_records_[current->id] = *previous;
+        } else if (current->epoch != previous->epoch ||
+                   current->generation != previous->generation) {
+          forked_slice_records_.erase(current->id);
+        }
+      });
 }
 
 void ShardWorker::OnLinkChange(Time /*now*/, wire::Link& link) {
@@ -171,6 +206,7 @@ HostedSlice* ShardWorker::FindHostedSlice(SliceId id) const {
 void ShardWorker::HandleClusterState(Time now, store::ClusterStatePointer state) {
   context_.now = now;
   const bool have_slices_changed = !state->slices.SharesStorageWith(context_.cluster_state->slices);
+  if (have_slices_changed) RecordForks(*state);
   context_.cluster_state = std::move(state);
   context_.data_path.HandleClusterState(now, *context_.cluster_state);
   tenant_exchange_.source().SetStoredTable(context_.cluster_state->tenants);

@@ -60,6 +60,8 @@ class ShardWorker final : public NodeCore, private wire::LinkHandler, private Da
   void HandleActivityMessage(wire::Link& link, Bytes message);
   void HandleReplicationMessage(wire::Link& link, Bytes message);
   void AnswerWitnessQuery(wire::Link& link, SliceId id, const replication::WitnessQuery& query);
+  // Must be called before `state` becomes the context's.
+  void RecordForks(const store::ClusterState& state);
   // Returns whether the tenants of the cluster state had to be replaced.
   bool AdoptNewestTenants();
   void DistributeClusterChange();
@@ -82,6 +84,8 @@ class ShardWorker final : public NodeCore, private wire::LinkHandler, private Da
   SliceTable slices_;
   std::vector<HostedSlice*> slices_by_id_;  // Spares each packet a search of `slices_`.
   absl::btree_map<SliceId, store::SliceRecord> removed_slice_records_;
+  // Each is the record that the store held before its current one, which does not descend from it.
+  absl::btree_map<SliceId, store::SliceRecord> forked_slice_records_;
   ShardStatus removed_slice_counters_;
 };
 
