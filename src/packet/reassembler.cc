@@ -97,7 +97,8 @@ std::string_view GetName(FragmentDrop reason) {
 
 std::optional<StoredPacket> Reassembler::AddFragment(Time now, FragmentAccount account,
                                                      uint64_t sender, const PacketView& fragment,
-                                                     std::optional<uint16_t> flow_id) {
+                                                     std::optional<uint16_t> flow_id,
+                                                     Duration age) {
   const IdSpace id_space{sender, fragment.GetSourceAddress(), fragment.GetDestinationAddress(),
                          fragment.flow_protocol};
   const auto entry = FindOrAddPacket(now, {id_space, fragment.GetIpId()}, account);
@@ -114,6 +115,7 @@ std::optional<StoredPacket> Reassembler::AddFragment(Time now, FragmentAccount a
   partial.flow_id =
       partial.fragments.empty() || partial.flow_id == flow_id ? flow_id : std::nullopt;
   partial.fragments.emplace(fragment.GetFragmentOffset(), fragment);
+  partial.first_arrival_time = std::min(partial.first_arrival_time, now - age);
   partial.received_data_size += fragment.GetTransportBytes().size();
 
   const PacketView last = partial.fragments.rbegin()->second.GetView();
@@ -133,7 +135,7 @@ std::optional<StoredPacket> Reassembler::AddFragment(Time now, FragmentAccount a
     // spoil the next one with this ID in turn.
     partial.fragments.erase(fragment.GetFragmentOffset());
     DiscardPacket(entry, *reason);
-    return AddFragment(now, account, sender, fragment, flow_id);
+    return AddFragment(now, account, sender, fragment, flow_id, age);
   }
   const size_t byte_count = fragment.bytes.size() + kOverheadPerFragment;
   if (account.kind > partial.account.kind) {
@@ -144,6 +146,25 @@ std::optional<StoredPacket> Reassembler::AddFragment(Time now, FragmentAccount a
   SetAccountByteCount(partial.account, accounts_[partial.account].byte_count + byte_count);
   EnforceLimits(partial.account);
   return std::nullopt;
+}
+
+void Reassembler::TakeRecentPackets(Time min_time, size_t max_fragment_count,
+                                    absl::FunctionRef<void(const WaitingFragment&)> take) {
+  std::vector<PartialPackets::iterator> entries;  // Newest first.
+  size_t fragment_count = 0;
+  for (auto key = arrival_order_.rbegin(); key != arrival_order_.rend(); ++key) {
+    const auto entry = packets_.find(*key);
+    fragment_count += entry->second.fragments.size();
+    if (fragment_count > max_fragment_count) break;
+    if (entry->second.first_arrival_time > min_time) entries.push_back(entry);
+  }
+  for (; !entries.empty(); entries.pop_back()) {
+    const auto& [key, partial] = *entries.back();
+    for (const auto& [offset, fragment] : partial.fragments) {
+      take({partial.account, key.id_space.sender, partial.first_arrival_time, fragment.GetView()});
+    }
+    ErasePacket(entries.back());
+  }
 }
 
 Time Reassembler::Poll(Time now) {

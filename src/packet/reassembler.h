@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "base/counters.h"
 #include "base/time.h"
 #include "packet/packet_view.h"
@@ -66,10 +67,22 @@ class Reassembler {
   // charged to the first tenant that is given as the `account` of one of its fragments.
   //
   // `flow_id` is empty if the fragment may belong to several flows. UDP without a checksum is
-  // joined only from fragments that all have the same `flow_id`.
+  // joined only from fragments that all have the same `flow_id`. `age` is how long the fragment has
+  // already been in the gateway.
   std::optional<StoredPacket> AddFragment(Time now, FragmentAccount account, uint64_t sender,
                                           const PacketView& fragment,
-                                          std::optional<uint16_t> flow_id = 0);
+                                          std::optional<uint16_t> flow_id = 0, Duration age = 0s);
+
+  struct WaitingFragment {
+    FragmentAccount account;
+    uint64_t sender;
+    Time first_arrival_time;  // The earliest among its packet's fragments.
+    PacketView view;
+  };
+  // Removes the packets that first arrived after `min_time`, and passes their fragments to `take`,
+  // oldest first. Leaves the older packets if there are more than `max_fragment_count` fragments.
+  void TakeRecentPackets(Time min_time, size_t max_fragment_count,
+                         absl::FunctionRef<void(const WaitingFragment&)> take);
 
   // Discards a bounded number of expired packets, and returns the time of the next call.
   Time Poll(Time now);
@@ -102,6 +115,7 @@ class Reassembler {
 
   struct PartialPacket {
     Time deadline;
+    Time first_arrival_time = kNever;
     FragmentAccount account;
     std::map<size_t, StoredPacket> fragments;  // By offset.
     uint64_t last_fragment_number = 0;         // In its IdSpace.

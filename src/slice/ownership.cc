@@ -51,6 +51,7 @@ Ownership::Ownership(Time now, Epoch epoch, replication::OwnershipCause cause,
 
 void Ownership::StopOwning(Time now) {
   wait_limiter_.ReturnAllPackets(now);
+  ReturnIncompletePackets(now, context_, emitter_);
   refusals_.StopOwning();
   table_.fast_table().ReleaseAllSessions();
   OpenFlushedSessions();

@@ -25,11 +25,12 @@ std::optional<packet::StoredPacket> ReassemblePacket(Time now, SliceContext& con
                                                      nat::SessionTable& sessions,
                                                      const TransitPacket& packet) {
   using Kind = packet::FragmentAccount::Kind;
+  const Duration age = now - std::min(now, packet.header.history.first_arrival_time);
   std::optional<packet::StoredPacket> whole;
   if (packet.IsOutbound()) {
     whole = context.outbound_reassembler.AddFragment(
         now, {Kind::kTenant, ToNumber(packet.header.tenant)}, ToNumber(packet.header.vm),
-        packet.view);
+        packet.view, /*flow_id=*/0, age);
   } else {
     packet::FragmentAccount account{Kind::kRemoteAddress, packet.view.GetSourceAddress().value};
     nat::UdpAddressIndex& index = sessions.udp_address_index();
@@ -39,9 +40,28 @@ std::optional<packet::StoredPacket> ReassemblePacket(Time now, SliceContext& con
       index.RecordUnmatchedFlow(packet.view, now + context.settings.reassembly.timeout);
     }
     whole = context.inbound_reassembler.AddFragment(now, account, /*sender=*/0, packet.view,
-                                                    index.FindUniquePort(now, packet.view));
+                                                    index.FindUniquePort(now, packet.view), age);
   }
   return whole;
+}
+
+void ReturnIncompletePackets(Time now, SliceContext& context, Emitter& emitter) {
+  // They precede the worker's held packets, which a flood of fragments must not delay.
+  constexpr size_t kMaxFragmentCount = 256;
+  using Fragment = packet::Reassembler::WaitingFragment;
+  const Time min_time = now - context.settings.first_packet_timeout;
+  context.outbound_reassembler.TakeRecentPackets(
+      min_time, kMaxFragmentCount, [&](const Fragment& fragment) {
+        emitter.ReturnPacket({fragment.view,
+                              {.vm = VmId{fragment.sender},
+                               .tenant = TenantId{fragment.account.id},
+                               .history = {fragment.first_arrival_time}}});
+      });
+  context.inbound_reassembler.TakeRecentPackets(
+      min_time, kMaxFragmentCount, [&](const Fragment& fragment) {
+        emitter.ReturnPacket(
+            {fragment.view, {.history = {fragment.first_arrival_time}}, nat::Direction::kInbound});
+      });
 }
 
 void PacketPath::HandleFragment(Time now, TransitPacket& packet) {

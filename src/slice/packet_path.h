@@ -11,6 +11,9 @@ std::optional<packet::StoredPacket> ReassemblePacket(Time now, SliceContext& con
                                                      nat::SessionTable& sessions,
                                                      const TransitPacket& packet);
 
+// Gives the fragments of recent, incomplete packets back to the worker, for the next owner.
+void ReturnIncompletePackets(Time now, SliceContext& context, Emitter& emitter);
+
 // Takes each packet of an owner to its session, and translates it if the session's state permits
 // that. An outbound packet without a session goes to the LookupExecutor.
 class PacketPath {

@@ -1,0 +1,14 @@
+# A planned handoff discarded incomplete fragmented packets
+
+**Found by** comparing the manual's limits with P3, which says that a handoff loses no packet.
+
+**Cause.** The first fragment stayed in the old owner's reassembler, and the next went to the new owner.
+
+**Wrong guess.** The old owner seemed to lack the fragments' original form. The reassembler keeps it.
+
+**Fix.** An owner that stops gives those fragments to its worker, which relays them like its other waiting packets. They keep their age: a paused owner could otherwise complete a packet
+seconds after its last fragment had arrived.
+
+**Limits.** So a fragment that is older than `failover.max_packet_age` stays behind. So do all but the newest 256 in each direction, because they precede the held packets, and anyone can send fragments.
+
+**Tests.** `FragmentHandoffTest.*`.
