@@ -22,8 +22,8 @@ A model tester then found two faults in the fix. Slices asked for a token for ea
 of a bucket of 100; they now count flows. And the request had the type of the old report, so a 0.5.0 ledger charged denied tokens too, and a
 tenant got 3 of 200 flows after an excess. Such a ledger now drops it, so during an upgrade the limit errs upwards.
 
-**Open.** A model tester had 3,297 flows admitted where 3,100 were allowed, while four shards were evacuated in turn: each new owner of the ledger starts
-with a full bucket. An empty one would refuse flows within the limit after a planned handoff, and the log has no record for the bucket.
-Neither was built. `QuotaManagerTest.NewOwnerOfTheLedgerAdmitsNoSecondBurst` is expected to fail.
+**A new owner's full bucket.** A model tester had 3,297 flows admitted where 3,100 were allowed, while four shards were evacuated in turn. An empty bucket would refuse flows within the limit
+after a planned handoff. So the ledger's slice now logs the changed buckets, in at most one record for 64 tenants per iteration, which 0.5.0 ignores. No token waits for that commit.
+A ledger that an add or a removal moves to another *slice* still starts full. Tests: `RateLimitTest.*` and `QuotaManagerTest.NewOwnerOfTheLedgerAdmitsNoSecondBurst`.
 
 **Tests.** `test_burst_within_the_rate_is_admitted_whatever_its_packet_count`, `QuotaManagerTest.BurstOverManySlicesGetsOneSecondOfTheRateAndLeavesNoDebt` and `LedgerThatLearnsOfAHigherRateLastLeavesNoDebt`.

@@ -91,6 +91,7 @@ void QuotaManager::ApplyPendingLimits() {
     if (new_limits.new_flows_per_second != tenant.limits.new_flows_per_second) {
       const uint64_t rate = std::min(new_limits.new_flows_per_second.value_or(0), kMaxRate);
       tenant.rate_account = rate == 0 ? std::nullopt : std::optional(RateAccount(id, rate));
+      if (tenant.ledger_bucket) delegate_.SetBucketFullTime(id, Time::min());
       tenant.ledger_bucket = rate == 0 ? std::nullopt : std::optional(RateLimiter(rate));
     }
     tenant.limits = new_limits;
@@ -217,12 +218,23 @@ void QuotaManager::HandleEntry(Time now, SliceId source, const Grant& grant) {
   ScheduleReportIfNeeded(id, *tenant->account);
 }
 
+void QuotaManager::ChangeLedgerBucket(Time now, TenantId id,
+                                      absl::FunctionRef<void(RateLimiter&)> change) {
+  Tenant* tenant = FindTenant(id);
+  // Another slice may know of a limit that this slice does not know yet, or no longer.
+  if (tenant == nullptr || !tenant->ledger_bucket) return;
+  RateLimiter& bucket = *tenant->ledger_bucket;
+  bucket.RaiseRefillDelay(now, std::max(delegate_.GetBucketFullTime(id), now) - now);
+  change(bucket);
+  delegate_.SetBucketFullTime(id, now + bucket.GetRefillDelay(now));
+}
+
 void QuotaManager::HandleEntry(Time now, SliceId source, const RateRequest& request) {
-  Tenant* tenant = FindTenant(request.tenant);
-  // The sender may know of a limit that this slice does not know yet, or no longer.
-  const bool has_bucket = tenant != nullptr && tenant->ledger_bucket;
-  outbox_.AddEntry(source, has_bucket ? AnswerRateRequest(now, request, *tenant->ledger_bucket)
-                                      : RateBalance{request.tenant});
+  RateBalance balance{request.tenant};
+  ChangeLedgerBucket(now, request.tenant, [&](RateLimiter& bucket) {
+    balance = AnswerRateRequest(now, request, bucket);
+  });
+  outbox_.AddEntry(source, balance);
 }
 
 void QuotaManager::HandleEntry(Time now, SliceId /*source*/, const RateBalance& balance) {
@@ -233,11 +245,9 @@ void QuotaManager::HandleEntry(Time now, SliceId /*source*/, const RateBalance& 
   delegate_.RetryAdmission(now, balance.tenant);
 }
 
-void QuotaManager::HandleEntry(Time /*now*/, SliceId /*source*/, const RateRefund& refund) {
-  Tenant* tenant = FindTenant(refund.tenant);
-  if (tenant != nullptr && tenant->ledger_bucket) {
-    tenant->ledger_bucket->ReturnTokens(refund.token_count);
-  }
+void QuotaManager::HandleEntry(Time now, SliceId /*source*/, const RateRefund& refund) {
+  ChangeLedgerBucket(now, refund.tenant,
+                     [&](RateLimiter& bucket) { bucket.ReturnTokens(refund.token_count); });
 }
 
 Time QuotaManager::Poll(Time now) {

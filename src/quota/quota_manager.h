@@ -53,6 +53,9 @@ class QuotaDelegate {
   virtual void SendQuotaMessage(SliceId destination, Bytes message) = 0;
   // A peer has map `version`, which is newer than the local one.
   virtual void RequestMap(MapVersion version) = 0;
+  // When the ledger's bucket for `tenant` is full again. The value outlives the ownership.
+  virtual Time GetBucketFullTime(TenantId tenant) const = 0;
+  virtual void SetBucketFullTime(TenantId tenant, Time time) = 0;
 };
 
 // Enforces the tenants' cluster-wide limits on one slice, during one epoch of ownership. It holds
@@ -98,6 +101,9 @@ class QuotaManager {
   void PlaceLedger(TenantId id, std::optional<uint64_t> cap);
   Demand GetDemand(TenantId id, const Account& account) const;
   void ScheduleReportIfNeeded(TenantId id, const Account& account);
+
+  // Calls `change` with the ledger's bucket for `id`, if there is one, and saves the result.
+  void ChangeLedgerBucket(Time now, TenantId id, absl::FunctionRef<void(RateLimiter&)> change);
 
   void DispatchMessage(Time now, const ReceivedMessage& received);
   void HandleEntry(Time now, SliceId source, const Report& report);

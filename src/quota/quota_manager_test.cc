@@ -1,6 +1,5 @@
 #include "quota/quota_manager.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -40,6 +39,8 @@ struct Owner : QuotaDelegate {
   uint32_t GetSessionCount(TenantId) const override { return session_count; }
   uint32_t GetWaitingCount(TenantId) const override { return waiting_count; }
   void RequestMap(MapVersion) override {}
+  Time GetBucketFullTime(TenantId) const override { return bucket_full_time; }
+  void SetBucketFullTime(TenantId, Time time) override { bucket_full_time = time; }
   void SendQuotaMessage(SliceId destination, Bytes message) override {
     network.push_back({slice, destination, {message.begin(), message.end()}});
   }
@@ -66,6 +67,7 @@ struct Owner : QuotaDelegate {
   std::vector<Envelope>& network;
   FakeLog log;
   QuotaManager manager;
+  Time bucket_full_time = Time::min();
   uint32_t session_count = 0;
   uint32_t waiting_count = 0;
   uint32_t refused_count = 0;
@@ -106,6 +108,7 @@ class Cluster {
     Owner& deposed = GetOwner(index);
     Owner& next = owners_[deposed.slice].emplace_back(deposed.slice, deposed.epoch + 1, network_);
     next.session_count = deposed.session_count;
+    next.bucket_full_time = deposed.bucket_full_time;
     next.manager.SetMap(slices_.size(), MakeCapacities(slices_.size()));
     next.manager.SetLimits(limits_);
     return deposed;
@@ -395,7 +398,6 @@ TEST(QuotaManagerTest, BurstOverManySlicesGetsOneSecondOfTheRateAndLeavesNoDebt)
   EXPECT_EQ(cluster.GetTotal(&Owner::waiting_count), 0);
 }
 
-// A known issue: the ledger's bucket is not replicated, so each new owner starts with a full one.
 TEST(QuotaManagerTest, NewOwnerOfTheLedgerAdmitsNoSecondBurst) {
   Cluster cluster(4);
   cluster.SetLimits({.new_flows_per_second = 10});
@@ -405,7 +407,7 @@ TEST(QuotaManagerTest, NewOwnerOfTheLedgerAdmitsNoSecondBurst) {
     cluster.DeposeOwner(cluster.GetLedgerIndex());
     cluster.RunFor(200ms);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(cluster.GetTotal(&Owner::session_count), 13), "20 vs 13");
+  EXPECT_LE(cluster.GetTotal(&Owner::session_count), 13);
 }
 
 TEST(QuotaManagerTest, BurstOnOneSliceGetsTheWholeBucket) {

@@ -30,6 +30,7 @@ Admission::Admission(SliceContext& context, Epoch epoch, replication::Log& log,
       sessions_(table.sessions()),
       logger_(table.nat().logger()),
       closure_(table.closure()),
+      rate_buckets_(table.rate_buckets()),
       fast_table_(table.fast_table()),
       queues_(queues),
       emitter_(emitter),
@@ -270,5 +271,13 @@ void Admission::SendQuotaMessage(SliceId destination, Bytes message) {
 }
 
 void Admission::RequestMap(MapVersion version) { context_.output.RequestMap(version); }
+
+Time Admission::GetBucketFullTime(TenantId tenant) const {
+  return rate_buckets_.GetFullTime(tenant);
+}
+
+void Admission::SetBucketFullTime(TenantId tenant, Time time) {
+  rate_buckets_.SetFullTime(tenant, time);
+}
 
 }  // namespace shardnat::slice

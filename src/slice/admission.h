@@ -82,12 +82,15 @@ class Admission : private quota::QuotaDelegate {
   void RetryAdmission(Time now, TenantId tenant) override;
   void SendQuotaMessage(SliceId destination, Bytes message) override;
   void RequestMap(MapVersion version) override;
+  Time GetBucketFullTime(TenantId tenant) const override;
+  void SetBucketFullTime(TenantId tenant, Time time) override;
 
   SliceContext& context_;
   replication::Log& log_;
   nat::SessionTable& sessions_;
   nat::SessionLogger& logger_;
   const Closure& closure_;
+  RateBuckets& rate_buckets_;
   FastTable& fast_table_;
   WaitQueues& queues_;
   Emitter& emitter_;

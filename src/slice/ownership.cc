@@ -116,6 +116,7 @@ Time Ownership::Poll(Time now, InputState input_state) {
   if (HasCurrentMap()) {
     deadline = std::min(deadline, ResumeWaiters(now, WaitCause::kMap));
     deadline = std::min(deadline, admission_.quotas().Poll(now));
+    table_.rate_buckets().LogChanges(now, log_);
     deadline = std::min(deadline, overflow_.Poll(now));
     if (table_.referrals().HasRecovered(context_.map->GetLastRemovalVersion())) {
       deadline = std::min(deadline, ResumeWaiters(now, WaitCause::kReferralRecovery));

@@ -100,6 +100,7 @@ absl::Status ReplicatedTable::ApplyRecord(Time now, Bytes bytes,
   const uint8_t type = bytes.empty() ? 0 : bytes.front();
   if (type == kReferralRecordType) {
     RETURN_IF_ERROR(ApplyVmLocations(bytes, context_.output));
+    RETURN_IF_ERROR(rate_buckets_.ApplyRecord(now, bytes));
     return referrals_.ApplyRecord(bytes);
   }
   if (type == kClosureRecordType) return closure_.ApplyRecord(now, bytes);

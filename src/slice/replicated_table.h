@@ -6,6 +6,7 @@
 #include "replication/replicated_state.h"
 #include "slice/closure.h"
 #include "slice/fast_slice.h"
+#include "slice/rate_buckets.h"
 #include "slice/referral_table.h"
 #include "slice/refused_packets.h"
 #include "slice/slice_context.h"
@@ -21,8 +22,8 @@ class SessionObserver {
 };
 
 // Everything that a slice's log replicates: the session table, its VMs' locations, the referrals,
-// the closure, the recent refusals, and the version floor, which is the highest map version that
-// any owner has acted on.
+// the closure, the rate buckets, the recent refusals, and the version floor, which is the highest
+// map version that any owner has acted on.
 class ReplicatedTable : private nat::SessionDelegate {
  public:
   ReplicatedTable(const SliceContext& context, Random random, Time now,
@@ -39,6 +40,7 @@ class ReplicatedTable : private nat::SessionDelegate {
   }
   ReferralTable& referrals() { return referrals_; }
   const ReferralTable& referrals() const { return referrals_; }
+  RateBuckets& rate_buckets() { return rate_buckets_; }
   Closure& closure() { return closure_; }
   const Closure& closure() const { return closure_; }
   const RefusedPackets& refused_packets() const { return refused_packets_; }
@@ -75,6 +77,7 @@ class ReplicatedTable : private nat::SessionDelegate {
   std::unique_ptr<FastTable> fast_table_;
   nat::SessionReplica nat_;
   ReferralTable referrals_;
+  RateBuckets rate_buckets_;
   Closure closure_{context_};
   MapVersion version_floor_ = 0;
   replication::Log* log_ = nullptr;

@@ -229,6 +229,7 @@ void Slice::HandleCommit(Time now, replication::LogIndex commit_index) {
 }
 
 std::unique_ptr<replication::SnapshotReader> Slice::StartSnapshot() {
+  table_->rate_buckets().MarkAllUnlogged(last_poll_time_);
   return table_->StartSnapshot();
 }
 
