@@ -37,7 +37,7 @@ absl::StatusOr<VmChanges> VmChanges::Load(const std::filesystem::path& path) {
   return result;
 }
 
-absl::Status VmChanges::Save(const std::filesystem::path& path) const {
+absl::Status VmChanges::Save(os::StateFile& file) const {
   toml::array tables;
   for (const auto& [id, change] : changes_) {
     toml::table table{{"attachment", tunnel::FormatToken(change.vm.attachment)},
@@ -49,8 +49,7 @@ absl::Status VmChanges::Save(const std::filesystem::path& path) const {
   }
   std::ostringstream text;
   text << toml::table{{"version", kFormatVersion}, {"vms", tables}} << '\n';
-  RETURN_IF_ERROR(os::CreateDirectories(path.parent_path()));
-  return os::WriteFileAtomically(path, text.str(), os::kPrivateFileMode);
+  return file.Write(text.str());
 }
 
 absl::Status VmChanges::AttachVm(const VmConfig& vm, const std::vector<VmConfig>& configured_vms) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "config/host_config.h"
+#include "os/state_file.h"
 
 namespace shardnat::config {
 
@@ -14,8 +15,7 @@ class VmChanges {
  public:
   // An empty `path` or a missing file holds no changes.
   static absl::StatusOr<VmChanges> Load(const std::filesystem::path& path);
-  // Creates the parent directory and replaces the file atomically.
-  absl::Status Save(const std::filesystem::path& path) const;
+  absl::Status Save(os::StateFile& file) const;
 
   // Fails if the host already has an attachment of the VM with a greater move counter.
   absl::Status AttachVm(const VmConfig& vm, const std::vector<VmConfig>& configured_vms);

@@ -24,12 +24,13 @@ TEST(VmChangesTest, ChangesSurviveARestart) {
   const std::filesystem::path path = directory.GetPath() / "state" / "vms.toml";
   const std::vector configured = {MakeVm(1), MakeVm(2)};
   VmChanges changes = VmChanges::Load(path).value();
-  ASSERT_TRUE(changes.Save(path).ok());
+  os::StateFile file(path);
+  ASSERT_TRUE(changes.Save(file).ok());
   EXPECT_EQ(VmChanges::Load(path).value().ApplyTo(configured), configured);
 
   ASSERT_TRUE(changes.DetachVm(VmId{1}, configured).ok());
   ASSERT_TRUE(changes.AttachVm(MakeVm(3), configured).ok());
-  ASSERT_TRUE(changes.Save(path).ok());
+  ASSERT_TRUE(changes.Save(file).ok());
   EXPECT_THAT(VmChanges::Load(path).value().ApplyTo(configured), ElementsAre(MakeVm(2), MakeVm(3)));
 }
 
@@ -49,7 +50,8 @@ TEST(VmChangesTest, RefreshedVmFollowsItsEntryAfterARestart) {
   for (const VmConfig& vm : {MakeVm(1, 1), MakeVm(1, 2), MakeVm(2, 2)}) {
     ASSERT_TRUE(changes.RefreshVm(vm, {MakeVm(1), MakeVm(2)}).ok());
   }
-  ASSERT_TRUE(changes.Save(path).ok());
+  os::StateFile file(path);
+  ASSERT_TRUE(changes.Save(file).ok());
   changes = VmChanges::Load(path).value();
   EXPECT_THAT(changes.ApplyTo({}), ElementsAre(MakeVm(2, 2)));
   const DeviceLocation device{"eth1"};

@@ -138,7 +138,7 @@ void HostServer::RunMaintenance() {
   if (descriptor_store_) descriptor_store_->SetExpiry(GetConfig().core.link.max_packet_age);
   if (!has_unsaved_changes_) return;
   const std::lock_guard lock(mutex_);
-  has_unsaved_changes_ = !changes_.Save(GetConfig().vm_changes_file).ok();
+  has_unsaved_changes_ = !changes_.Save(changes_file_).ok();
 }
 
 absl::Status HostServer::AttachVm(const config::VmConfig& vm,
@@ -157,12 +157,12 @@ absl::Status HostServer::AttachVm(const config::VmConfig& vm,
   const std::vector<config::VmConfig> vms = changes.ApplyTo(configured_vms_);
   RETURN_IF_ERROR(config::ValidateVms(GetConfig().core.id, vms));
   // The save comes first: a shard that has seen the attachment never returns to the previous one.
-  absl::Status status = changes.Save(GetConfig().vm_changes_file);
+  absl::Status status = changes.Save(changes_file_);
   if (status.ok()) status = ApplyVms(vms, replaced ? std::set<VmId>() : std::set{id});
   if (status.ok()) {
     changes_ = changes;
   } else {
-    has_unsaved_changes_ = !changes_.Save(GetConfig().vm_changes_file).ok();
+    has_unsaved_changes_ = !changes_.Save(changes_file_).ok();
   }
   return status;
 }
@@ -180,7 +180,7 @@ absl::Status HostServer::DetachVm(VmId vm, uint32_t max_move_counter) {
   RETURN_IF_ERROR(CheckStateDirectory());
   RETURN_IF_ERROR(ApplyVms(changes.ApplyTo(configured_vms_), {}));
   changes_ = changes;
-  const absl::Status status = changes_.Save(GetConfig().vm_changes_file);
+  const absl::Status status = changes_.Save(changes_file_);
   has_unsaved_changes_ = !status.ok();
   ReportWarning(GetEventSink(), "vm_detach_not_saved", status);
   return absl::OkStatus();

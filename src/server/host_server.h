@@ -69,6 +69,7 @@ class HostServer final : public CoreServer<host::HostAgent, config::HostConfig> 
   std::mutex mutex_;
   std::vector<config::VmConfig> configured_vms_;
   config::VmChanges changes_;
+  os::StateFile changes_file_{GetConfig().vm_changes_file, os::kPrivateFileMode};
   std::atomic<bool> has_unsaved_changes_ = false;
   VmDeviceMap devices_;
   mutable DeviceDropCounter device_drops_;

@@ -13,16 +13,16 @@ namespace shardnat::server {
 absl::StatusOr<PrefixHistory> PrefixHistory::Load(const std::filesystem::path& directory) {
   PrefixHistory history;
   if (directory.empty()) return history;
-  history.path_ = directory / "used-prefix";
-  if (std::error_code error; !std::filesystem::exists(history.path_, error)) return history;
-  ASSIGN_OR_RETURN(const std::string content, os::ReadFile(history.path_));
+  const std::filesystem::path& path = history.file_.emplace(directory / "used-prefix").GetPath();
+  if (std::error_code error; !std::filesystem::exists(path, error)) return history;
+  ASSIGN_OR_RETURN(const std::string content, os::ReadFile(path));
   std::istringstream fields(content);
   for (std::string prefix_text; fields >> prefix_text;) {
     const absl::StatusOr<Ipv4Prefix> prefix = ParseIpv4Prefix(prefix_text);
     if (!prefix.ok() || !(fields >> history.epochs_[*prefix])) {
       return MakeFailedPrecondition(
           "{} is damaged: expected a prefix and an epoch on each line; delete the file",
-          history.path_.native());
+          path.native());
     }
   }
   return history;
@@ -38,7 +38,7 @@ store::PrefixEpochs PrefixHistory::ListLostSlices(const store::ClusterState& sta
 }
 
 absl::Status PrefixHistory::RecordSlices(const store::ClusterState& state) {
-  if (path_.empty()) return absl::OkStatus();
+  if (!file_) return absl::OkStatus();
   store::PrefixEpochs epochs = epochs_;
   for (const auto& [id, slice] : state.slices) {
     epochs[slice.prefix] = std::max(epochs[slice.prefix], slice.initial_epoch);
@@ -48,7 +48,7 @@ absl::Status PrefixHistory::RecordSlices(const store::ClusterState& state) {
   for (const auto& [prefix, epoch] : epochs) {
     content += fmt::format("{} {}\n", ToString(prefix), epoch);
   }
-  RETURN_IF_ERROR(os::WriteFileAtomically(path_, content));
+  RETURN_IF_ERROR(file_->Write(content));
   epochs_ = std::move(epochs);
   return absl::OkStatus();
 }

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 
 #include "absl/status/statusor.h"
+#include "os/state_file.h"
 #include "store/cluster_state.h"
 
 namespace shardnat::server {
@@ -21,7 +23,7 @@ class PrefixHistory {
   absl::Status RecordSlices(const store::ClusterState& state);
 
  private:
-  std::filesystem::path path_;
+  std::optional<os::StateFile> file_;
   store::PrefixEpochs epochs_;
 };
 

@@ -9,8 +9,8 @@
 namespace shardnat::server {
 
 SendClock::SendClock(std::filesystem::path path, Time now, Duration unix_time)
-    : path_(std::move(path)), offset_(unix_time - now.time_since_epoch()) {
-  std::istringstream text(os::ReadFile(path_).value_or(""));
+    : file_(std::move(path)), offset_(unix_time - now.time_since_epoch()) {
+  std::istringstream text(os::ReadFile(file_.GetPath()).value_or(""));
   int64_t offset_ns = 0;
   int64_t save_time_ns = 0;
   if (!(text >> offset_ns >> save_time_ns)) return;
@@ -26,12 +26,10 @@ SendClock::SendClock(std::filesystem::path path, Time now, Duration unix_time)
 absl::Status SendClock::SaveIfDue(Time now) {
   const Duration offset = GetOffset();
   const bool is_due = now >= next_save_time_ || offset - saved_offset_ >= 1ms;
-  if (path_.empty() || !is_due) return absl::OkStatus();
+  if (file_.GetPath().empty() || !is_due) return absl::OkStatus();
   next_save_time_ = now + kSaveInterval;
   saved_offset_ = offset;
-  RETURN_IF_ERROR(os::CreateDirectories(path_.parent_path()));
-  return os::WriteFileAtomically(
-      path_, fmt::format("{} {}\n", offset.count(), now.time_since_epoch().count()));
+  return file_.Write(fmt::format("{} {}\n", offset.count(), now.time_since_epoch().count()));
 }
 
 }  // namespace shardnat::server

@@ -5,6 +5,7 @@
 
 #include "absl/status/statusor.h"
 #include "base/time.h"
+#include "os/state_file.h"
 
 namespace shardnat::server {
 
@@ -24,7 +25,7 @@ class SendClock {
   absl::Status SaveIfDue(Time now);
 
  private:
-  std::filesystem::path path_;
+  os::StateFile file_;
   std::atomic<Duration> offset_;
   Duration saved_offset_{};
   Time next_save_time_ = Time::min();

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+
+#include "absl/status/status.h"
+#include "base/time.h"
+#include "os/file.h"
+
+namespace shardnat::os {
+
+// A small file that a running node replaces. A stalled disk fails a write, as a full one does.
+class StateFile {
+ public:
+  static constexpr Duration kWriteTimeout = 3s;
+
+  explicit StateFile(std::filesystem::path path, mode_t mode = kPublicFileMode);
+
+  const std::filesystem::path& GetPath() const;
+  // Creates the parent directory and calls WriteFileAtomically() on another thread. Fails with
+  // kDeadlineExceeded once that thread has been busy for kWriteTimeout. If the disk recovers, the
+  // file then gets the `content` of the latest call.
+  absl::Status Write(std::string content);
+
+ private:
+  struct Writer;
+
+  std::shared_ptr<Writer> writer_;  // Its thread may outlive this object.
+};
+
+}  // namespace shardnat::os
