@@ -229,13 +229,24 @@ absl::Status ClusterStatus::CheckHealth() const {
   return problem == problems.end() ? absl::OkStatus() : absl::UnavailableError(problem->message);
 }
 
+bool ClusterStatus::IsStoreBehind() const {
+  return std::ranges::any_of(shards, &ShardStatus::is_ahead_of_store) ||
+         (store_error.empty() && GetNewestMapVersion() > map_version);
+}
+
+MapVersion ClusterStatus::GetNewestMapVersion() const {
+  MapVersion version = map_version;
+  // Routers report their shards' version, and operator.toml need not list the shards.
+  for (const NodeStatus& router : routers) version = std::max(version, router.GetMapVersion());
+  return version;
+}
+
 bool ClusterStatus::IsInconsistent() const {
   const auto has_unexpected_role = [&](const SliceStatus& slice) {
     return slice.problem == "owner_not_serving" || (slice.problem == "buddy_down" && slice.buddy &&
                                                     FindShard(*slice.buddy)->node.IsReachable());
   };
-  return std::ranges::any_of(slices, has_unexpected_role) ||
-         std::ranges::any_of(shards, &ShardStatus::is_ahead_of_store);
+  return std::ranges::any_of(slices, has_unexpected_role) || IsStoreBehind();
 }
 
 void ClusterStatus::AddRemainingWork(const ShardStatus& shard, bool is_drain,

@@ -36,13 +36,10 @@ absl::Status MakeLostDataError() {
 
 // Whether `state`, which was read after `status`, lacks a map or slice that a node had reported.
 bool IsBehind(const store::ClusterState& state, const ClusterStatus& status) {
-  const MapVersion version = placement::GetVersion(state.map);
-  const auto has_newer_map = [&](const NodeStatus& node) { return node.GetMapVersion() > version; };
   const auto is_missing = [&](const SliceStatus& slice) {
     return state.slices.Find(slice.id) == nullptr;
   };
-  // Routers report their shards' version, and operator.toml need not list the shards.
-  return status.map_version > version || std::ranges::any_of(status.routers, has_newer_map) ||
+  return status.GetNewestMapVersion() > placement::GetVersion(state.map) ||
          std::ranges::any_of(status.slices, is_missing);
 }
 
@@ -118,6 +115,31 @@ absl::StatusOr<store::ClusterStatePointer> OperatorClient::ApplyCheckedChange(
 
 absl::StatusOr<store::ClusterStatePointer> OperatorClient::ReadCheckedState() {
   return ApplyCheckedChange([](const store::ClusterState&) { return store::Transaction(); });
+}
+
+absl::StatusOr<store::ClusterStatePointer> OperatorClient::ReadStateWithTenants(Duration timeout) {
+  const ClusterStatus status = GetStatus();
+  ASSIGN_OR_RETURN(store::ClusterStatePointer state,
+                   store_->ReadState(timeout, etcd::ListingScope::kWithTenants));
+  if (status.IsStoreBehind() || IsBehind(*state, status)) return MakeLostDataError();
+  return state;
+}
+
+absl::Status OperatorClient::CheckAllShardsAreKnown() {
+  const ClusterStatus status = GetStatus();
+  const NodeAddresses addresses = GetAddresses();
+  NodeNames unknown_shards;
+  for (const ShardStatus& shard : status.shards) {
+    unknown_shards.merge(shard.node.GetField<NodeNames>("member_shards"));
+  }
+  std::erase_if(unknown_shards, [&](const std::string& name) { return addresses.contains(name); });
+  const bool is_store_current = status.store_error.empty() && !status.IsStoreBehind();
+  if (is_store_current || (unknown_shards.empty() && !ListKnownNodes("shard-").empty())) {
+    return absl::OkStatus();
+  }
+  return MakeFailedPrecondition(
+      "neither operator.toml nor etcd lists {}; repeat the command once etcd works",
+      unknown_shards.empty() ? "a shard" : FormatNodeNames(unknown_shards));
 }
 
 NodeAddresses OperatorClient::GetAddresses() {

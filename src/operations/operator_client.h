@@ -61,6 +61,10 @@ class OperatorClient {
       const etcd::Client::Planner& planner, const std::vector<std::string>& extra_keys = {});
   // Fails as ApplyCheckedChange() would, and otherwise returns the state.
   absl::StatusOr<store::ClusterStatePointer> ReadCheckedState();
+  // Fails with kUnavailable, without waiting, while etcd lacks records that a node has seen.
+  absl::StatusOr<store::ClusterStatePointer> ReadStateWithTenants(Duration timeout);
+  // Fails if ListNodes() would omit a member, because etcd is down or has lost its data.
+  absl::Status CheckAllShardsAreKnown();
 
  private:
   explicit OperatorClient(OperatorConfig config)

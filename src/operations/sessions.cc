@@ -39,10 +39,11 @@ absl::Status ListSliceSessions(OperatorClient& client, const SliceStatus& slice,
 
 // Without etcd, `cluster` has only the slices of the shards that have answered.
 bool HasAllSlices(const ClusterStatus& cluster) {
+  if (cluster.store_error.empty()) return !cluster.IsStoreBehind();
   size_t slice_count = 0;
   for (const ShardStatus& shard : cluster.shards)
     slice_count = std::max(slice_count, shard.node.GetField<size_t>("cluster_slice_count"));
-  return cluster.store_error.empty() || (slice_count > 0 && cluster.slices.size() >= slice_count);
+  return slice_count > 0 && cluster.slices.size() >= slice_count;
 }
 
 }  // namespace
@@ -62,7 +63,8 @@ std::vector<std::string> ListSessions(OperatorClient& client, const slice::Sessi
       errors.push_back(absl::StrCat(ToString(slice.prefix), ": ", status.message()));
   }
   if (!has_required_slices) {
-    errors.push_back("there may be slices that no reachable shard holds: " + cluster.store_error);
+    errors.push_back("there may be slices that no reachable shard holds: " +
+                     (cluster.store_error.empty() ? "etcd has lost data" : cluster.store_error));
   }
   return errors;
 }

@@ -67,6 +67,13 @@ wire::KeyRing OmitUnusedKeys(OperatorClient& client, const wire::KeyRing& keys) 
   return newest == keys.rend() ? keys : wire::KeyRing(keys.begin(), newest.base());
 }
 
+// The shards and routers.
+std::vector<std::string> ListGatewayNodes(OperatorClient& client) {
+  std::vector<std::string> nodes = client.ListNodes();
+  std::erase_if(nodes, [](const std::string& name) { return name.starts_with("host-"); });
+  return nodes;
+}
+
 }  // namespace
 
 absl::StatusOr<wire::KeyRing> ReadClusterKeys(const OperatorConfig& config) {
@@ -78,38 +85,37 @@ absl::StatusOr<wire::KeyRing> ReadClusterKeys(const OperatorConfig& config) {
 
 absl::Status CheckNewestKey(OperatorClient& client, const wire::KeyRing& keys,
                             std::span<const std::string> nodes) {
-  if (keys.size() > 1 && client.ListKnownNodes("shard-").empty()) {
-    return MakeFailedPrecondition(
-        "cannot check the shards' keys: neither operator.toml nor etcd lists a shard");
-  }
   const NodeReplies replies = FetchKeyIds(client, nodes);
   for (const auto& [name, key_ids] : replies) {
-    if (keys.size() > 1 && absl::IsUnavailable(key_ids.status())) {
-      return MakeError(absl::StatusCode::kUnavailable,
-                       "{} does not answer, and may lack the newest key of cluster_key_file; start "
-                       "it with that key, or retire it",
-                       name);
+    // Release 0.5.0 has no /v1/keys.
+    if (keys.size() > 1 && !key_ids.ok() && !absl::IsNotFound(key_ids.status())) {
+      return MakeError(
+          absl::StatusCode::kUnavailable,
+          "{} does not answer ({}), and may lack the newest key of cluster_key_file; start "
+          "it with that key, or retire it",
+          name, std::string(key_ids.status().message()));
     }
   }
   return FindNewestSharedKey(replies, {keys.back()}).status();
 }
 
-std::vector<std::string> ListGatewayNodes(OperatorClient& client) {
-  std::vector<std::string> nodes = client.ListNodes();
-  std::erase_if(nodes, [](const std::string& name) { return name.starts_with("host-"); });
-  return nodes;
+absl::Status CheckGatewayKeys(OperatorClient& client, const wire::KeyRing& keys) {
+  const absl::Status status = keys.size() > 1 ? client.CheckAllShardsAreKnown() : absl::OkStatus();
+  if (status.ok()) return CheckNewestKey(client, keys, ListGatewayNodes(client));
+  return MakeFailedPrecondition("cannot check the shards' keys: {}", std::string(status.message()));
 }
 
 absl::StatusOr<wire::Key> SelectSigningKey(OperatorClient& client,
                                            const std::vector<HostId>& hosts) {
   ASSIGN_OR_RETURN(const wire::KeyRing keys, ReadClusterKeys(client.GetConfig()));
   if (keys.size() == 1) return keys.front();
+  const bool are_shards_known = client.CheckAllShardsAreKnown().ok();
   std::vector<std::string> nodes = ListGatewayNodes(client);
   for (const HostId host : hosts) nodes.push_back(ToString(host));
   const NodeReplies replies = FetchKeyIds(client, nodes);
   // A node that does not say may lack a key that `vm refresh` has not yet put to use.
   const bool are_all_known =
-      !client.ListKnownNodes("shard-").empty() &&
+      are_shards_known &&
       std::ranges::all_of(replies, [](const auto& reply) { return reply.second.ok(); });
   return FindNewestSharedKey(replies, are_all_known ? keys : OmitUnusedKeys(client, keys));
 }

@@ -13,8 +13,8 @@ absl::StatusOr<wire::KeyRing> ReadClusterKeys(const OperatorConfig& config);
 absl::Status CheckNewestKey(OperatorClient& client, const wire::KeyRing& keys,
                             std::span<const std::string> nodes);
 
-// The shards and routers.
-std::vector<std::string> ListGatewayNodes(OperatorClient& client);
+// CheckNewestKey() for every shard and router.
+absl::Status CheckGatewayKeys(OperatorClient& client, const wire::KeyRing& keys);
 
 // Returns the newest key of `cluster_key_file` that the shards, the routers and `hosts` have
 // loaded. If one of them does not say, the key is no newer than those of the existing attachments.

@@ -112,7 +112,7 @@ TenantList CollectTenantUsage(OperatorClient& client, std::span<const std::strin
 
 absl::StatusOr<TenantList> ListTenants(OperatorClient& client) {
   ASSIGN_OR_RETURN(const store::ClusterStatePointer state,
-                   client.GetStore().ReadState(kStoreTimeout, etcd::ListingScope::kWithTenants));
+                   client.ReadStateWithTenants(kStoreTimeout));
   TenantList list = CollectTenantUsage(client, client.ListNodes("shard-"));
   for (const auto& [id, record] : state->tenants) list.tenants[id].settings = record.settings;
   if (!state->map) return list;

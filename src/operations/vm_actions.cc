@@ -374,7 +374,7 @@ absl::Status MoveVm(OperatorClient& client, VmRecorder& recorder, const Attached
 
 absl::StatusOr<size_t> RefreshAttachments(OperatorClient& client, VmRecorder& recorder) {
   ASSIGN_OR_RETURN(const wire::KeyRing keys, ReadClusterKeys(client.GetConfig()));
-  RETURN_IF_ERROR(CheckNewestKey(client, keys, ListGatewayNodes(client)));
+  RETURN_IF_ERROR(CheckGatewayKeys(client, keys));
   recorder.CheckForLostData();  // A new record would replace a detach that only the shards have.
   const VmList list = ListVms(client);
   const store::VmTable records = recorder.ReadTable();

@@ -46,7 +46,8 @@ absl::Status StateFile::Write(std::string content) {
   std::unique_lock lock(writer_->mutex);
   writer_->pending_content = std::move(content);
   if (!writer_->deadline) std::thread(&Writer::WritePendingContent, writer_).detach();
-  const auto deadline = writer_->deadline.value_or(std::chrono::steady_clock::now() + kWriteTimeout);
+  const auto deadline =
+      writer_->deadline.value_or(std::chrono::steady_clock::now() + kWriteTimeout);
   writer_->deadline = deadline;
   if (writer_->idle_condition.wait_until(lock, deadline, [&] { return !writer_->deadline; })) {
     return writer_->status;

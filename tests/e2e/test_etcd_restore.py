@@ -8,7 +8,7 @@ import pytest
 from harness import upgrade
 from harness.known_issues import check_promise, known_issue
 from harness.tenants import show_tenant
-from harness.vms import get_vm_states
+from harness.vms import distribute_keys, get_cluster_key_path, get_vm_states, list_node_names
 from harness.waiting import wait_until
 
 QUARANTINE_S = 4
@@ -87,6 +87,33 @@ def test_shard_is_not_added_before_the_others_have_repaired_etcd(start_cluster, 
                "the shards have repaired etcd")
     traffic.open_flows(60)
     traffic.audit_flows()
+
+
+def test_queries_give_no_wrong_answer_before_etcd_is_repaired(start_cluster, start_traffic):
+    cluster = start_cluster(shards=3, hosts=1)
+    cluster.run("tenant", "set", 1, "--session-cap", 100)
+    start_traffic(cluster).open_flows(4)
+    public_endpoint = cluster.run_json("session", "list")["sessions"][0]["public"]
+    omit_from_operator_config(cluster, SHARDS)
+    cluster.partition_nodes(SHARDS, ["etcd-0"])
+    replace_etcd(cluster)
+
+    answer = cluster.run_json("session", "whois", public_endpoint, check=False)
+    assert answer["result"] == "unknown"
+    for command in ("session list", "tenant list", "tenant show 1"):
+        result = cluster.run(*command.split(), check=False)
+        assert result.returncode == 1 and "etcd has lost data" in result.stderr, command
+
+
+def test_reload_and_refresh_fail_if_only_a_silent_etcd_lists_a_shard(start_cluster):
+    cluster = start_cluster(shards=3, hosts=1)
+    cluster.run("key", "add", get_cluster_key_path(cluster))
+    distribute_keys(cluster, [node for node in list_node_names(cluster) if node != "shard-2"])
+    omit_from_operator_config(cluster, ["shard-2"])
+    cluster.crash_node("etcd-0")
+    for command in ("reload", "vm refresh"):
+        result = cluster.run(*command.split(), check=False)
+        assert result.returncode == 1 and "nor etcd lists shard-2" in result.stderr, command
 
 
 def test_change_that_succeeds_before_etcd_is_repaired_is_kept(start_cluster):

@@ -42,6 +42,8 @@ def test_vms_move_away_from_a_host_with_a_stalled_disk(disk, start_cluster, star
     cluster = start_cluster(shards=2, settings={"host-0:state_directory": disk / "state"})
     traffic = start_traffic(cluster)
     traffic.open_flows(20, protocols=["tcp"])
+    path, = disk.glob("state/*.toml")
+    assert "detached = false" in path.read_text()
     with freeze_disk(disk):
         for vm in (1000, 2000):
             cluster.run("vm", "move", vm, "--host", "host-1")
@@ -49,9 +51,4 @@ def test_vms_move_away_from_a_host_with_a_stalled_disk(disk, start_cluster, star
         result = cluster.run("vm", "move", 1001, "--host", "host-0", check=False)
         assert result.returncode == 1 and "the disk has not answered" in result.stderr
         traffic.audit_flows()
-
-    def has_saved_both_detaches():
-        return any(path.read_text().count("detached = true") == 2
-                   for path in disk.glob("state/*.toml"))
-
-    wait_until(has_saved_both_detaches, "host-0 has saved its attachments")
+    wait_until(lambda: "detached = false" not in path.read_text(), "host-0 has saved no attachment")

@@ -158,6 +158,7 @@ absl::Status RunReload(const Context& context, const std::vector<std::string>& n
   nlohmann::json nodes = nlohmann::json::array();
   Table table({"NODE", "RESULT"});
   int failure_count = 0;
+  absl::Status listing_status = names.empty() ? client->CheckAllShardsAreKnown() : absl::OkStatus();
   for (const auto& [name, reply] : ReloadNodes(*client, names)) {
     const std::string result = reply.ok() ? "reloaded" : std::string{reply.status().message()};
     nodes.push_back({{"id", name}, {"reloaded", reply.ok()}, {"result", result}});
@@ -165,7 +166,7 @@ absl::Status RunReload(const Context& context, const std::vector<std::string>& n
     failure_count += reply.ok() ? 0 : 1;
   }
   context.PrintResult({{"nodes", nodes}}, table.Format());
-  if (failure_count == 0) return absl::OkStatus();
+  if (failure_count == 0) return listing_status;
   return MakeFailedPrecondition("{} of {} nodes did not reload", failure_count, nodes.size());
 }
 

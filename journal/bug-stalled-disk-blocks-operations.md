@@ -1,0 +1,17 @@
+# A stalled disk blocked operations that did not need it
+
+**Found by** a model tester of the operator's tools, with `fsfreeze`.
+
+**Symptom.** With a stalled disk under a shard's `flow_log.directory`, any `shard add` made that shard ignore etcd: `vm detach` left 16 of 60 sessions, and
+`shard evacuate` timed out, with no problem in `status`. 0.5.0 did not have this bug. With one under a host's `state_directory`, the first `vm move` made all later ones
+fail, and `status` called the host down.
+
+**Cause.** The shard wrote `used-prefix` on the thread of its etcd client. The host saved its attachments while it held the mutex that every command and query needs.
+Both had been tested with a full disk, which fails a write at once.
+
+**Fix.** Nodes write their state files, the host's send clock too, through `os::StateFile`, which waits at most 3 s for another thread and then fails at once until the
+disk answers. So a stalled disk takes the paths that a full one does. The shard writes from its main thread, because even 3 s without etcd would delay a takeover.
+
+**Cost.** `vm attach` fails if the host's disk needs over 3 s for one write.
+
+**Tests.** `test_stalled_disk.py`.
