@@ -76,6 +76,9 @@ void Connection::TrackOutbound(const Segment& segment) {
       handshake_state_ == ConnectionState::kOpen && !segment.HasFlag(tcp::kSyn) &&
       packet::AreNumbersDistant(segment.sequence, segment.ack, sent_end_, vm_ack_);
   if (is_of_other_socket && !IsClosed()) return;
+  // The VM has got a SYN-ACK, which this state lacks if a retransmitted SYN has crossed it.
+  is_confirmed_ |= handshake_state_ == ConnectionState::kOpening &&
+                   IsInRange(segment.sequence, sent_end_, sent_end_ + kMaxUnscaledWindow);
   if (is_of_other_socket || segment.HasFlag(tcp::kSyn) ||
       handshake_state_ == ConnectionState::kUnknown) {
     *this = Connection();

@@ -91,6 +91,16 @@ TEST_F(ProbeResponderTest, ForgetsACloseAtTheNextSynOrAttachment) {
   CloseSimultaneously();
 }
 
+TEST_F(ProbeResponderTest, ReportsAnAbortAfterARetransmittedSynHasCrossedTheSynAck) {
+  SendFromVm(tcp::kSyn, 99, 0);
+  SendToVm(tcp::kSyn | tcp::kAck, 499, 100);
+  SendFromVm(tcp::kSyn, 99, 0);
+  SendFromVm(tcp::kAck, 100, 500);
+  EXPECT_EQ(QueryState(), kOpen);
+  SendFromVm(tcp::kRst | tcp::kAck, 100, 500);
+  EXPECT_EQ(QueryState(), kClosed);
+}
+
 TEST_F(ProbeResponderTest, NextProcessKnowsTheClose) {
   CloseSimultaneously();
   responder_ = ProbeResponder(entries_);
