@@ -31,9 +31,19 @@ the home after the takeover, between a packet and its copy. No seed has shown th
 
 - A session was committed too late for its first packet, during a handoff, so the fingerprint was not logged. The owner counted the packet because copies were too old for
   admission, but the successor translated one with that session. The count now waits until they are too old for that.
-- The message with a flow's fingerprints did not take effect on a referral's target, most likely because of the seed's random loss. A retransmission opened a session there, which translated a copy. This is
-  not fixed. The lookup's header has no room for fingerprints, an acknowledgment is a message that 0.5.0 never sends, and sending twice does not help in a real burst of loss.
-  `SummaryTest.RefusedCopyIsDroppedAlthoughTheMessageWithItsFingerprintIsLost` is expected to fail.
+- The message with a flow's fingerprints did not take effect on a referral's target, most likely because of the seed's random loss. A retransmission opened a session there, which translated a copy. See below.
 
 **Tests.** `LookupTest.LateCommitIsNoRefusalWhileASuccessorCouldTranslateACopy`, `SummaryTest.HolderCounts*`, `OverflowTest.TimeoutIsARefusalOnlyWhileCopiesStillFollowTheReferral`,
 `OverflowTest.TimeoutOfAPacketThatAwaitsItsReturnIsNoRefusal` and `OverflowTest.ResetSlicePassesOnNoCopyOfAnOlderFirstPacket`.
+
+## Four more in 28,500 seeds
+
+| Seeds | Cause | Fix | Test |
+|---|---|---|---|
+| 27154, 42423 | The message with a flow's fingerprints was lost or late, and its lookup arrived. The first guess for 42423, that the target never reports an ended session, was wrong | The fingerprints also follow the packet in the lookup's datagram. 0.5.0 ignores such bytes | `SummaryTest.RefusedCopyIsDroppedAlthoughTheMessageWithItsFingerprintIsLost` |
+| 33257 | The buddy had a session whose ack the owner never got. After its takeover it translated a copy of 847 ms, and the old owner counted the original | The count waits for the longer time with any session, not only a live one | `LookupTest.TimeoutIsNoRefusalWhileTheBuddyCouldTranslateACopyWithItsUncommittedSession` |
+| 40335 | A copy overtook its original and was admitted. Both replicas crashed, and the reset slice passed the original on | It drops older originals too | `OverflowTest.ResetSlicePassesOnNoOlderFirstPacketThatItsCopyMayHaveOvertaken` |
+
+**Open.** A packet near the tunnel's MTU has no room for fingerprints, so they still depend on the message. The lookup's header is full, an acknowledgment is a message
+that 0.5.0 never sends, and a packet that is split for this hop would leave the gateway in fragments.
+`SummaryTest.RefusedCopyIsDroppedAlthoughTheNextPacketHasNoRoomForItsFingerprint` is expected to fail.

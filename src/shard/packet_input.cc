@@ -72,14 +72,16 @@ std::optional<SliceInput> PacketInput::DecodeOutbound(Time arrival_time, Bytes d
   if (filter_.IsBlocked(ipv4::GetDestinationAddress(packet))) {
     return Drop(ShardDrop::kBlockedDestination);
   }
-  return SliceInput{Kind::kOutboundPacket,
-                    {.vm = header->attachment.vm,
-                     .tenant = header->attachment.tenant,
-                     .map_version = header->stamp.map_version,
-                     .slice = header->hop.slice,
-                     .send_tick = static_cast<uint8_t>(header->stamp.send_time),
-                     .history = history},
-                    packet};
+  return SliceInput{
+      Kind::kOutboundPacket,
+      {.vm = header->attachment.vm,
+       .tenant = header->attachment.tenant,
+       .map_version = header->stamp.map_version,
+       .slice = header->hop.slice,
+       .send_tick = static_cast<uint8_t>(header->stamp.send_time),
+       .history = history},
+      // Only a slice may append refusals to a packet.
+      packet.first(std::max<size_t>(ipv4::GetTotalSize(packet), ipv4::kMinHeaderSize))};
 }
 
 std::optional<SliceInput> PacketInput::DecodeSliceMessage(Time arrival_time, Bytes datagram,

@@ -7,6 +7,21 @@
 #include "wire/records.h"
 
 namespace shardnat::slice {
+namespace {
+
+// Returns `prefix`, followed by as many of `refusals` as fit in `max_size` bytes.
+std::vector<uint8_t> AppendRefusals(Bytes prefix, std::span<const RefusedPacket> refusals,
+                                    size_t max_size) {
+  std::vector<uint8_t> bytes(prefix.begin(), prefix.end());
+  for (const RefusedPacket& refusal : refusals) {
+    const Bytes record = wire::EncodeRecord(refusal);
+    if (bytes.size() + record.size() > max_size) break;
+    bytes.insert(bytes.end(), record.begin(), record.end());
+  }
+  return bytes;
+}
+
+}  // namespace
 
 void Emitter::TranslateOutbound(const TransitPacket& packet, const nat::Session& session) {
   context_.translator.TranslateOutbound(packet.view, packet.GetMutableBytes(),
@@ -34,22 +49,23 @@ void Emitter::TranslateInbound(const TransitPacket& packet, const nat::Session& 
   context_.activity.Add(Activity::kInboundTranslated);
 }
 
-void Emitter::SendRefusalsToHome(const TransitPacket& packet) {
-  const SliceId home = GetLastSlice(packet.header);
-  if (home == context_.id) return;
-  std::vector<uint8_t> message;
-  for (const RefusedPacket& refused : table_.refused_packets().ListEntries(packet.GetFlow())) {
-    const Bytes record = wire::EncodeRecord(refused);
-    message.insert(message.end(), record.begin(), record.end());
-  }
-  if (message.empty()) return;
-  context_.output.SendMessage(home, tunnel::Topic::kRefusedPackets, message);
-}
-
 void Emitter::RelayPacket(const TransitPacket& packet) {
-  if (packet.CanOpenSession()) SendRefusalsToHome(packet);
-  packet::ForEachFragment(packet.view, GetMtu(),
-                          [&](Bytes bytes) { context_.output.SendLookup(packet.header, bytes); });
+  // The home stops relaying copies to this slice once it has a session for the flow. Its own
+  // refusals would only keep a holder from releasing the bucket.
+  const SliceId home = GetLastSlice(packet.header);
+  std::vector<RefusedPacket> refusals;
+  if (packet.CanOpenSession() && home != context_.id) {
+    refusals = table_.refused_packets().ListEntries(packet.GetFlow());
+  }
+  if (!refusals.empty()) {
+    // For a home that runs version 0.5.0, and for the refusals that do not fit behind `packet`.
+    context_.output.SendMessage(home, tunnel::Topic::kRefusedPackets,
+                                AppendRefusals({}, refusals, SIZE_MAX));
+  }
+  packet::ForEachFragment(packet.view, GetMtu(), [&](Bytes bytes) {
+    if (refusals.empty()) return context_.output.SendLookup(packet.header, bytes);
+    context_.output.SendLookup(packet.header, AppendRefusals(bytes, refusals, GetMtu()));
+  });
   context_.activity.Add(Activity::kLookupRelayed);
 }
 

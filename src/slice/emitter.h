@@ -19,7 +19,8 @@ class Emitter final : public nat::VmProber {
   void TranslateOutbound(const TransitPacket& packet, const nat::Session& session);
   void TranslateInbound(const TransitPacket& packet, const nat::Session& session);
 
-  // Sends `packet` to the slice that its header names.
+  // Sends `packet` to the slice that its header names. The recent refusals of its flow follow it in
+  // the same datagram, so that no slice admits or refuses it without knowing them.
   void RelayPacket(const TransitPacket& packet);
   // Gives `packet` back to the worker, for the next owner. Its lookup starts again there.
   void ReturnPacket(const TransitPacket& packet);
@@ -31,9 +32,6 @@ class Emitter final : public nat::VmProber {
   void AnswerExpiredTtl(Time now, const TransitPacket& packet);
 
  private:
-  // Sends the recent refusals of the relayed `packet`'s flow. Its home must know them, because it
-  // stops relaying copies to this slice once it has a session for the flow.
-  void SendRefusalsToHome(const TransitPacket& packet);
   void SendToVm(const nat::Session& session, Bytes packet);
   void SendIcmpError(Time now, const TransitPacket& cause, packet::IcmpError error);
   // Sends `response`, which may be empty, back to the sender of `cause`.

@@ -238,6 +238,18 @@ TEST_F(LookupTest, LateCommitIsNoRefusalWhileASuccessorCouldTranslateACopy) {
   EXPECT_EQ(a_.GetRefusalCount(Refusal::kBuddyUnreachable), 1);
 }
 
+TEST_F(LookupTest, TimeoutIsNoRefusalWhileTheBuddyCouldTranslateACopyWithItsUncommittedSession) {
+  a_.ReceiveFromVm(MakeDatagram(),
+                   {.vm = kVm, .tenant = kTenant, .history = {.first_arrival_time = a_.now}});
+  a_.log.has_buddy = false;
+  a_.RunFor(830ms);
+  a_.ConfirmEpoch();
+  a_.RunFor(100ms);
+  EXPECT_EQ(a_.GetRefusalCount(Refusal::kBuddyUnreachable), 0);
+  a_.ConfirmEpoch();
+  EXPECT_EQ(a_.GetRefusalCount(Refusal::kBuddyUnreachable), 1);
+}
+
 class SummaryTest : public LookupTest {
  protected:
   // B pulls the summary of A, which commits its log unless it `is_deposed`.
@@ -446,7 +458,30 @@ TEST_F(SummaryTest, RefusedCopyIsDroppedAlthoughTheMessageWithItsFingerprintIsLo
   OpenFlowOnB();  // B gets the lookup, but none of `a_.messages`.
   syn_header_.history.is_copy = true;
   b_.ReceiveFromVm(MakeSegment(kSyn), syn_header_);
-  // Known issue: nothing repeats that message.
+  EXPECT_EQ(b_.egress.size(), 1);
+}
+
+TEST_F(SummaryTest, RefusedCopyIsDroppedAlthoughTheNextPacketHasNoRoomForItsFingerprint) {
+  const packet::PacketSpec datagram =
+      MakeDatagram(std::string(Settings().nat.tunnel_mtu - 28, 'x'));
+  const auto send_to_barrier_of_a = [&](const PacketHeader& header) {
+    b_.ReceiveFromVm(datagram, header);
+    a_.ReceiveLookup(b_);
+    b_.ReceiveLookup(a_);
+    a_.ReceiveLookup(b_);
+  };
+  b_.slice.SetMap(version_2_);
+  syn_header_.history.first_arrival_time = a_.now;
+  send_to_barrier_of_a(syn_header_);
+  ASSERT_EQ(CountTimeoutRefusalsOfA(), 1);
+  send_to_barrier_of_a({.vm = kVm, .tenant = kTenant});
+  a_.CommitLog();
+  b_.ReceiveLookup(a_);
+  b_.CommitLog();
+  ASSERT_EQ(b_.egress.size(), 1);
+  syn_header_.history.is_copy = true;
+  b_.ReceiveFromVm(datagram, syn_header_);
+  // Known issue: only a separate message has the fingerprint, and nothing repeats it.
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(b_.egress.size(), 1), "Which is: 2\n");
 }
 

@@ -149,6 +149,17 @@ TEST_F(OverflowTest, ResetSlicePassesOnNoCopyOfAnOlderFirstPacket) {
   EXPECT_THAT(reset.lookups, SizeIs(1));
 }
 
+TEST_F(OverflowTest, ResetSlicePassesOnNoOlderFirstPacketThatItsCopyMayHaveOvertaken) {
+  ScriptedReplica reset(kSliceB, GetSettings());
+  reset.slice.SetMap(MakeMap(1));
+  reset.StartOwning(OwnershipCause::kReset);
+  reset.ReceiveFromVm(
+      MakeSegment(kSyn),
+      {.vm = kVm, .tenant = kTenant, .history = {.first_arrival_time = reset.now - 100ms}});
+  EXPECT_THAT(reset.lookups, IsEmpty());
+  EXPECT_EQ(reset.slice.GetStatus().drops.Get(Drop::kPossiblyAdmitted), 1);
+}
+
 TEST_F(OverflowTest, InheritedReferralFindsASessionButCreatesNone) {
   const ScriptedReplica::Lookup syn = ReferFlow();
   home_buddy_.StartOwning(OwnershipCause::kTakeover);

@@ -19,12 +19,13 @@ constexpr int kMaxUnansweredBarrierCount = 20;
 }  // namespace
 
 bool RefusalCounter::TryDropRefusedCopy(Time now, const TransitPacket& packet) {
+  // The lost replicas may have refused or admitted it, or a copy that has overtaken it. The slice
+  // that refuses it next cannot know.
+  if (follows_reset_ && packet.CanOpenSession() && PrecedesOwnership(packet)) {
+    context_.drops.Add(Drop::kPossiblyAdmitted);
+    return true;
+  }
   if (packet.IsCopy() && packet.CanOpenSession()) {
-    // The lost replicas may have refused it, and the slice that refuses it next cannot know.
-    if (follows_reset_ && packet.header.history.first_arrival_time < start_time_) {
-      context_.drops.Add(Drop::kPossiblyAdmitted);
-      return true;
-    }
     arrived_copies_.Insert(now, {ComputeFingerprint(packet)});
   }
   if (!table_.refused_packets().ContainsCopyOf(packet)) return false;
@@ -84,11 +85,10 @@ void RefusalCounter::AbandonPacket(Time now, const TransitPacket& packet, Refusa
   if (TryDropRefusedCopy(now, packet)) return;
   if (packet.IsCopy() || CanCopyBypassSlice(packet)) return context_.drops.Add(drop);
   // Unless the buddy gets the fingerprint, the copies must first become too old for admission, or
-  // for translation if the flow has a session.
-  const nat::Session* session = table_.sessions().FindByFlow(packet.GetFlow());
-  const bool is_live = session != nullptr && session->status == nat::SessionStatus::kLive;
+  // for translation if the flow has a session. The buddy may have one that is uncommitted here.
+  const bool has_session = table_.sessions().FindByFlow(packet.GetFlow()) != nullptr;
   const Duration max_copy_age =
-      context_.settings.first_packet_timeout - (is_live ? 0s : kCopyAdmissionMargin);
+      context_.settings.first_packet_timeout - (has_session ? 0s : kCopyAdmissionMargin);
   const Time final_time =
       log_.CanAdmit() ? now
                       : std::min(now, packet.header.history.first_arrival_time) + max_copy_age;
@@ -104,7 +104,7 @@ void RefusalCounter::ShedPacket(Time now, const TransitPacket& packet) {
 void RefusalCounter::AddPendingRefusal(const TransitPacket& packet, Refusal refusal, Drop drop,
                                        Time final_time, bool is_remembered) {
   // The previous owner may have admitted a copy of an older packet.
-  if (packet.header.history.first_arrival_time < start_time_) return context_.drops.Add(drop);
+  if (PrecedesOwnership(packet)) return context_.drops.Add(drop);
   if (pending_refusals_.size() == kMaxPendingCount) CountOldest(/*is_confirmed=*/false);
   pending_refusals_.push_back(
       {packet.GetFlow(), refusal, drop, is_remembered, ComputeFingerprint(packet), final_time});

@@ -28,7 +28,7 @@ class RefusalCounter {
         follows_reset_(follows_reset) {}
 
   // Call it with each outbound packet. Counts a drop and returns true if a copy was refused, or
-  // if it is a copy from before the reset with which this ownership began.
+  // if it is a first packet from before the reset with which this ownership began.
   bool TryDropRefusedCopy(Time now, const TransitPacket& packet);
   // Call it before the outbound `packet` is translated or relayed.
   void RecordForwarding(Time now, const TransitPacket& packet);
@@ -66,6 +66,9 @@ class RefusalCounter {
     Time final_time;
   };
 
+  bool PrecedesOwnership(const TransitPacket& packet) const {
+    return packet.header.history.first_arrival_time < start_time_;
+  }
   // Whether another slice may translate or refuse a copy of `packet` that never arrives here.
   bool CanCopyBypassSlice(const TransitPacket& packet) const;
   void AddPendingRefusal(const TransitPacket& packet, Refusal refusal, Drop drop, Time final_time,

@@ -124,6 +124,11 @@ void Slice::HandlePacket(Time now, nat::Direction direction, const PacketHeader&
                          MutableBytes packet) {
   SHARDNAT_CHECK(ownership_);
   TransitPacket transit_packet{packet::ParsePacket(packet), header, direction};
+  if (const size_t size = transit_packet.view.bytes.size();
+      transit_packet.IsRelayed() && transit_packet.view.IsValid() && size < packet.size()) {
+    // See Emitter::RelayPacket().
+    HandleMessage(now, {.topic = tunnel::Topic::kRefusedPackets}, packet.subspan(size));
+  }
   ownership_->packet_path().ReceivePacket(now, transit_packet);
 }
 
