@@ -11,6 +11,8 @@ old key. A shard that rejected the admin token had the same effect. Between the 
 **Fix.** Without a current etcd, the known shards' lists of members decide whether any is missing. `vm refresh` needs a list of keys from every node that can give one.
 The queries fail if a router or shard has seen more than etcd has.
 
+`slice reset` also took a shard that rejected the token for a stopped one (`test_slice_is_not_reset_while_its_replicas_reject_the_token`).
+
 **Cost.** `reload`, `vm refresh`, `tenant list` and `tenant show` first ask all nodes for their status, which takes 0.6 s if one is silent.
 
 **Tests.** `test_reload_and_refresh_fail_if_only_a_silent_etcd_lists_a_shard`, `test_refresh_is_refused_while_a_shard_rejects_the_token`,

@@ -14,7 +14,12 @@ using ShardMap = std::map<ShardId, ShardStatus>;
 using SliceRecords = std::map<SliceId, store::SliceRecord>;
 
 NodeStatus ParseNodeReply(const std::string& name, const absl::StatusOr<json>& reply) {
-  if (!reply.ok()) return {.name = name, .error = std::string{reply.status().message()}};
+  if (const absl::Status& error = reply.status(); !error.ok()) {
+    return {
+        .name = name,
+        .error = std::string{error.message()},
+        .is_unauthenticated = absl::IsUnauthenticated(error) || absl::IsPermissionDenied(error)};
+  }
   if (reply->at("id") != name) {
     return {.name = name, .error = "its address belongs to " + reply->at("id").get<std::string>()};
   }

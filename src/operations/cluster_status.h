@@ -26,8 +26,9 @@ struct LinkProblem {
 };
 
 struct NodeStatus {
-  std::string name;   // "shard-0", "router-1", "host-2".
-  std::string error;  // Why the node did not answer; empty if it did.
+  std::string name;                 // "shard-0", "router-1", "host-2".
+  std::string error;                // Why the node did not answer; empty if it did.
+  bool is_unauthenticated = false;  // The error concerns a token or certificate, so the node runs.
   int pid = 0;
   CounterMap counters;  // Summed over its workers, since the start of the process.
   CounterMap drops;     // Likewise, by reason.

@@ -25,6 +25,10 @@ absl::StatusOr<ShardId> ChooseOwner(const ClusterStatus& status, const SliceStat
 
 absl::Status CheckReplicaIsGone(const ClusterStatus& status, store::ReplicaId replica) {
   const ShardStatus* shard = status.FindShard(replica.shard);
+  if (shard != nullptr && shard->node.is_unauthenticated) {
+    return MakeFailedPrecondition("{} is running and may have the slice's sessions: {}",
+                                  shard->node.name, shard->node.error);
+  }
   if (shard == nullptr || !shard->node.IsReachable() ||
       shard->node.report.value("incarnation", replica.incarnation) != replica.incarnation) {
     return absl::OkStatus();

@@ -1,10 +1,10 @@
 """The documented key rotation, with nodes that reload one at a time."""
 
 import itertools
-import tomllib
 
 import pytest
 
+from harness.tokens import use_wrong_token
 from harness.vms import distribute_keys, get_cluster_key_path, list_node_names
 
 
@@ -161,12 +161,6 @@ def test_status_names_the_nodes_that_lack_the_key_of_an_attachment(cluster):
 def test_refresh_is_refused_while_a_shard_rejects_the_token(cluster):
     cluster.run("key", "add", get_cluster_key_path(cluster))
     distribute_keys(cluster, [node for node in list_node_names(cluster) if node != "shard-3"])
-    cluster.run("key", "generate-token", cluster.state_directory / "other.token")
-    with open(cluster.describe_node("shard-3")["config_file"], "rb") as file:
-        address = tomllib.load(file)["admin"]["listen"]
-    path = cluster.state_directory / "operator.toml"
-    tables = [table for table in path.read_text().split("[[nodes]]") if "shard-3" not in table]
-    tables.append(f'\nid = "shard-3"\nadmin = "{address}"\ntoken_file = "other.token"\n')
-    path.write_text("\n[[nodes]]".join(tables))
+    use_wrong_token(cluster, ["shard-3"])
     result = cluster.run("vm", "refresh", check=False)
     assert result.returncode == 1 and "shard-3 does not answer" in result.stderr

@@ -5,6 +5,7 @@ import time
 import pytest
 
 from harness.traffic import select_flows
+from harness.tokens import use_wrong_token
 from harness.waiting import wait_until
 
 SHORT_HOLD_DOWN = {"failover.hold_down": "1s"}
@@ -136,3 +137,11 @@ def test_loss_of_both_replicas_resets_only_their_slices(start_cluster, start_tra
                        if row["closed_seconds"]]
     assert closed_prefixes == lost_prefixes
     traffic.audit_flows()
+
+
+def test_slice_is_not_reset_while_its_replicas_reject_the_token(start_cluster):
+    cluster = start_cluster(shards=3, hosts=1)
+    row = cluster.get_status()["slices"][0]
+    use_wrong_token(cluster, [row["owner"], row["buddy"]])
+    result = cluster.run("slice", "reset", row["prefix"], "--both-replicas-lost", check=False)
+    assert result.returncode == 1 and "is running" in result.stderr
