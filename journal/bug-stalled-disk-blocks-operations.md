@@ -12,6 +12,8 @@ Both had been tested with a full disk, which fails a write at once.
 **Fix.** Nodes write their state files, the host's send clock too, through `os::StateFile`, which waits at most 3 s for another thread and then fails at once until the
 disk answers. So a stalled disk takes the paths that a full one does. The shard writes from its main thread, because even 3 s without etcd would delay a takeover.
 
+The flow log lost 54,000 records to such a disk while `status` listed nothing, because only a write that returned could report an error. One that takes 10 s now does too.
+
 **Cost.** `vm attach` fails if the host's disk needs over 3 s for one write.
 
 **Tests.** `test_stalled_disk.py`.

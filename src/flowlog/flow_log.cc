@@ -17,6 +17,7 @@ constexpr size_t kMinQueueCapacity = 1 << 15;
 constexpr size_t kBatchSize = 8192;
 constexpr Duration kDrainInterval = 50ms;
 constexpr Duration kWriteRetryInterval = 1s;
+constexpr Duration kWriteTimeout = 10s;
 
 }  // namespace
 
@@ -58,6 +59,10 @@ FlowLogStatus FlowLog::GetStatus() const {
   for (const auto& queue : queues_) status.lost_record_count += queue->GetDroppedCount();
   const std::lock_guard lock(mutex_);
   status.disk_status = disk_status_;
+  if (drain_time_.load() < os::ReadClock() - kWriteTimeout) {
+    status.disk_status = absl::DeadlineExceededError("the disk has not answered for " +
+                                                     FormatDuration(kWriteTimeout));
+  }
   return status;
 }
 
@@ -71,6 +76,7 @@ void FlowLog::RunThread(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "flow-log");
   while (true) {
     const bool is_stopping = stop_token.stop_requested();
+    drain_time_ = os::ReadClock();
     clock_.UpdateOffset();
     size_t byte_count = 0;
     for (const auto& queue : queues_) byte_count += ProcessBatch(*queue);

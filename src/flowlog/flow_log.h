@@ -24,7 +24,7 @@ struct FlowLogStatus {
   uint64_t lost_record_count = 0;      // To a full queue or a failed write.
   uint64_t exported_record_count = 0;  // Passed to the IPFIX socket.
   uint64_t dropped_ipfix_message_count = 0;
-  absl::Status disk_status;  // Of the latest write.
+  absl::Status disk_status;  // Of the latest write, or of one that does not return.
 };
 
 // A shard's flow log. Its own thread takes the workers' events from queues, writes them to disk
@@ -71,6 +71,7 @@ class FlowLog {
   std::atomic<uint64_t> unwritten_count_ = 0;
   std::atomic<uint64_t> exported_count_ = 0;
   std::atomic<uint64_t> dropped_message_count_ = 0;
+  std::atomic<Time> drain_time_ = Time::max();  // When `thread_` last began to read the queues.
   mutable std::mutex mutex_;
   absl::Status disk_status_;  // Only `thread_` writes it, with `mutex_` held.
 

@@ -35,6 +35,8 @@ def test_shard_with_a_stalled_disk_follows_etcd(disk, start_cluster, start_traff
     with freeze_disk(disk):
         cluster.add_shard()
         cluster.run("shard", "evacuate", "shard-0", "--wait", "--timeout=20s")
+        wait_until(lambda: "shard-0: cannot write the flow log" in cluster.run("status").stdout,
+                   "status reports the disk")
         traffic.audit_flows()
 
 
