@@ -7,8 +7,27 @@
 
 #include "base/status.h"
 #include "os/file.h"
+#include "store/queries.h"
 
 namespace shardnat::server {
+namespace {
+
+constexpr std::string_view kTimeoutKey = "longest_timeout_ns";
+
+Duration GetLongestTenantTimeout(const store::ClusterState& state) {
+  Duration longest = store::GetLostTimeout(state);
+  for (const auto& [id, tenant] : state.tenants) {
+    const store::TenantSettings& settings = tenant.settings;
+    for (const auto& timeout :
+         {settings.tcp_established_timeout, settings.tcp_opening_timeout,
+          settings.tcp_closed_timeout, settings.udp_timeout, settings.icmp_timeout}) {
+      longest = std::max(longest, timeout.value_or(longest));
+    }
+  }
+  return longest;
+}
+
+}  // namespace
 
 absl::StatusOr<PrefixHistory> PrefixHistory::Load(const std::filesystem::path& directory) {
   PrefixHistory history;
@@ -18,6 +37,10 @@ absl::StatusOr<PrefixHistory> PrefixHistory::Load(const std::filesystem::path& d
   ASSIGN_OR_RETURN(const std::string content, os::ReadFile(path));
   std::istringstream fields(content);
   for (std::string prefix_text; fields >> prefix_text;) {
+    if (int64_t timeout_ns = 0; prefix_text == kTimeoutKey && fields >> timeout_ns) {
+      history.longest_timeout_ = Duration(timeout_ns);
+      continue;
+    }
     const absl::StatusOr<Ipv4Prefix> prefix = ParseIpv4Prefix(prefix_text);
     if (!prefix.ok() || !(fields >> history.epochs_[*prefix])) {
       return MakeFailedPrecondition(
@@ -28,13 +51,15 @@ absl::StatusOr<PrefixHistory> PrefixHistory::Load(const std::filesystem::path& d
   return history;
 }
 
-store::PrefixEpochs PrefixHistory::ListLostSlices(const store::ClusterState& state) const {
+void PrefixHistory::CompleteRegistration(const store::ClusterState& state,
+                                         store::ShardRegistration& registration) const {
   store::PrefixEpochs lost_slices = epochs_;
   for (const auto& [id, slice] : state.slices) {
     const auto entry = lost_slices.find(slice.prefix);
     if (entry != lost_slices.end() && entry->second <= slice.epoch) lost_slices.erase(entry);
   }
-  return lost_slices;
+  registration.lost_timeout = lost_slices.empty() ? Duration() : longest_timeout_;
+  registration.lost_slices = std::move(lost_slices);
 }
 
 absl::Status PrefixHistory::RecordSlices(const store::ClusterState& state) {
@@ -43,13 +68,16 @@ absl::Status PrefixHistory::RecordSlices(const store::ClusterState& state) {
   for (const auto& [id, slice] : state.slices) {
     epochs[slice.prefix] = std::max(epochs[slice.prefix], slice.initial_epoch);
   }
-  if (epochs == epochs_) return absl::OkStatus();
-  std::string content;
+  // It never decreases, because an etcd that awaits its repair lacks the tenants too.
+  const Duration timeout = std::max(longest_timeout_, GetLongestTenantTimeout(state));
+  if (epochs == epochs_ && timeout == longest_timeout_) return absl::OkStatus();
+  std::string content = fmt::format("{} {}\n", kTimeoutKey, timeout.count());
   for (const auto& [prefix, epoch] : epochs) {
     content += fmt::format("{} {}\n", ToString(prefix), epoch);
   }
   RETURN_IF_ERROR(file_->Write(content));
   epochs_ = std::move(epochs);
+  longest_timeout_ = timeout;
   return absl::OkStatus();
 }
 

@@ -16,15 +16,17 @@ class PrefixHistory {
   // Reads the file in `directory`, if there is one. An empty `directory` records nothing.
   static absl::StatusOr<PrefixHistory> Load(const std::filesystem::path& directory);
 
-  // Returns the recorded slices that `state` lacks.
-  store::PrefixEpochs ListLostSlices(const store::ClusterState& state) const;
+  // Sets `lost_slices` to the recorded slices that `state` lacks, and `lost_timeout`.
+  void CompleteRegistration(const store::ClusterState& state,
+                            store::ShardRegistration& registration) const;
 
-  // Writes the file if `state` has a slice that the file lacks.
+  // Writes the file if `state` has a slice that the file lacks, or a longer timeout.
   absl::Status RecordSlices(const store::ClusterState& state);
 
  private:
   std::optional<os::StateFile> file_;
   store::PrefixEpochs epochs_;
+  Duration longest_timeout_{};  // That any tenant has had.
 };
 
 }  // namespace shardnat::server

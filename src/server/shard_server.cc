@@ -90,7 +90,7 @@ absl::Status ShardServer::StartWorkers() {
   ASSIGN_OR_RETURN(etcd_, etcd::Client::Create(config.etcd, &GetEventSink()));
   etcd_->StartWatch([](const store::ClusterStatePointer&) {});
   ASSIGN_OR_RETURN(const store::ClusterStatePointer state, RegisterIncarnation());
-  RecordPrefixUse(*state);
+  RecordPrefixUse(state);
   ASSIGN_OR_RETURN(adapted_timing_, config::AdaptTimingToPeers(*state, core_config_));
   if (!adapted_timing_.empty()) {
     GetEventSink().ReportEvent(
@@ -113,7 +113,6 @@ absl::Status ShardServer::StartWorkers() {
   etcd_->StartWatch([this](const store::ClusterStatePointer& new_state) {
     watched_state_ = new_state;
     for (StoreBridge& bridge : bridges_) bridge.PublishState(new_state);
-    RecordPrefixUse(*new_state);
   });
   etcd_->StartQuotaProbes();
   const auto handle_result = [this, monitor = shard::UplinkMonitor(),
@@ -152,7 +151,7 @@ void ShardServer::HandleUplinkChange(const shard::UplinkMonitor& monitor,
 absl::StatusOr<store::ClusterStatePointer> ShardServer::RegisterIncarnation() {
   store::ShardRegistration registration = MakeRegistration(GetConfig());
   const auto plan_registration = [&](const store::ClusterState& state) {
-    registration.lost_slices = prefix_history_->ListLostSlices(state);
+    prefix_history_->CompleteRegistration(state, registration);
     return store::PlanRegistration(state, registration);
   };
   const auto attempt_registration = [&]() -> absl::StatusOr<store::ClusterStatePointer> {
@@ -171,8 +170,9 @@ absl::StatusOr<store::ClusterStatePointer> ShardServer::RegisterIncarnation() {
   }
 }
 
-void ShardServer::RecordPrefixUse(const store::ClusterState& state) {
-  if (const absl::Status status = prefix_history_->RecordSlices(state); !status.ok()) {
+void ShardServer::RecordPrefixUse(const store::ClusterStatePointer& state) {
+  if (std::exchange(recorded_state_, state) == state) return;
+  if (const absl::Status status = prefix_history_->RecordSlices(*state); !status.ok()) {
     GetEventSink().ReportEvent(
         {Event::Severity::kWarning, "cannot_record_prefix_use", std::string(status.message())});
   }
@@ -234,6 +234,7 @@ void ShardServer::RunMaintenance() {
                      ToString(GetConfig().core.id))});
     kill(getpid(), SIGTERM);
   }
+  RecordPrefixUse(watched_state_);
   fast_path_->RestoreProgram();
   if (const absl::Status status = ReloadWorkers(/*new_config=*/nullptr); !status.ok()) {
     GetEventSink().ReportEvent(

@@ -44,7 +44,7 @@ class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardCon
 
   absl::Status StartWorkers();
   absl::StatusOr<store::ClusterStatePointer> RegisterIncarnation();
-  void RecordPrefixUse(const store::ClusterState& state);
+  void RecordPrefixUse(const store::ClusterStatePointer& state);
   absl::Status StartShardWorker(int index, const store::ClusterStatePointer& state);
   absl::StatusOr<config::NodeSettings> ApplyConfig(const config::Source& source) override;
   // With a null `new_config`, does nothing unless the machine's addresses have changed.
@@ -67,7 +67,8 @@ class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardCon
   std::unique_ptr<ShardFastPath> fast_path_;
   std::optional<RouteWatchdog> watchdog_;          // Only on the BGP fabric.
   std::unique_ptr<SliceExporter> slice_exporter_;  // Null unless the fabric is BGP.
-  std::optional<PrefixHistory> prefix_history_;    // After the start, only the watch uses it.
+  std::optional<PrefixHistory> prefix_history_;
+  store::ClusterStatePointer recorded_state_;  // The last that `prefix_history_` has seen.
   std::deque<StoreBridge> bridges_;
   std::atomic<store::ClusterStatePointer> watched_state_;
   std::unique_ptr<etcd::Client> etcd_;  // After the two members that its callbacks use.

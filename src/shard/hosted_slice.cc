@@ -149,6 +149,7 @@ Time HostedSlice::PollFastSlice() {
 void HostedSlice::PassClusterStateToSlice() {
   slice_.SetMap(context_.map_source.map());
   slice_.SetTenants(context_.cluster_state->tenants);
+  slice_.SetLostTimeout(store::GetLostTimeout(*context_.cluster_state));
 }
 
 void HostedSlice::HandleInput(const SliceInput& input) {

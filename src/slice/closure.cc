@@ -52,7 +52,8 @@ class Closure::Reader : public replication::SnapshotReader {
 };
 
 Duration Closure::GetReuseDelay(Duration idle_timeout) const {
-  return idle_timeout + context_.settings.nat.port_quarantine_same_remote;
+  return std::max(idle_timeout, context_.lost_timeout) +
+         context_.settings.nat.port_quarantine_same_remote;
 }
 
 Time Closure::GetEndTime() const {

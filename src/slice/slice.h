@@ -34,6 +34,9 @@ class Slice final : public replication::ReplicatedState {
   // Ignores a null `map` and one with an older version than the current one.
   void SetMap(const placement::MapPointer& map);
   void SetTenants(const TenantTable& tenants);
+  void SetLostTimeout(Duration timeout) {
+    context_.lost_timeout = std::min<Duration>(timeout, nat::kMaxTimeout);
+  }
   // Applies to existing sessions too. `timeouts` must be valid.
   void SetDefaultTimeouts(const nat::IdleTimeouts& timeouts);
 

@@ -29,6 +29,7 @@ struct SliceContext {
 
   placement::MapPointer map;           // Null until the first map arrives.
   nat::IdleTimeouts longest_timeouts;  // Over all tenants. Current only while the slice is owned.
+  Duration lost_timeout{};             // See store::GetLostTimeout().
 
   RefusalStatistics refusals;
   Counters<Drop> drops;

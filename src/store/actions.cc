@@ -185,7 +185,10 @@ absl::StatusOr<Transaction> PlanRegistration(const ClusterState& state,
     if (replica.shard != registration.id) return;
     registration.incarnation = std::max(registration.incarnation, replica.incarnation + 1);
   };
-  if (previous != nullptr) exceed_incarnation({previous->id, previous->incarnation});
+  if (previous != nullptr) {
+    exceed_incarnation({previous->id, previous->incarnation});
+    registration.lost_timeout = std::max(registration.lost_timeout, previous->lost_timeout);
+  }
   for (const auto& [id, slice] : state.slices) {
     exceed_incarnation(slice.owner);
     if (slice.buddy) exceed_incarnation(*slice.buddy);

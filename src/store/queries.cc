@@ -9,6 +9,14 @@ Membership GetMembership(const ClusterState& state, ShardId shard) {
   return intent == nullptr ? Membership::kRemoved : intent->membership;
 }
 
+Duration GetLostTimeout(const ClusterState& state) {
+  Duration timeout{};
+  for (const auto& [id, registration] : state.registrations) {
+    timeout = std::max(timeout, registration.lost_timeout);
+  }
+  return timeout;
+}
+
 bool IsEvacuating(const ClusterState& state, ShardId shard) {
   const ShardIntent* intent = state.intents.Find(shard);
   const ShardRegistration* registration = state.registrations.Find(shard);

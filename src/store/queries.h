@@ -29,6 +29,9 @@ bool HoldsBuckets(const ClusterState& state, SliceId slice);
 // operator has declared them ended.
 bool MayHaveLostFlows(const ClusterState& state, const SliceRecord& slice);
 
+// The greatest ShardRegistration::lost_timeout.
+Duration GetLostTimeout(const ClusterState& state);
+
 // Whether HoldsBuckets() is true for any native slice of the shard.
 bool IsPrefixInUse(const ClusterState& state, ShardId shard);
 

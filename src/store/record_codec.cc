@@ -147,6 +147,7 @@ Transaction::Write EncodeRecord(const ShardRegistration& record) {
   message.set_lease_ns(record.timing.lease.count());
   message.set_max_packet_age_ns(record.timing.max_packet_age.count());
   message.set_port_quarantine_ns(record.timing.port_quarantine.count());
+  message.set_lost_timeout_ns(record.lost_timeout.count());
   for (const auto& [prefix, epoch] : record.lost_slices) {
     proto::Registration::LostSlice& slice = *message.add_lost_slices();
     EncodePrefix(prefix, *slice.mutable_prefix());
@@ -170,6 +171,7 @@ absl::StatusOr<ShardRegistration> DecodeShardRegistration(const KeyValue& entry)
       .timing = {Duration(message.lease_ns()), Duration(message.max_packet_age_ns()),
                  Duration(message.port_quarantine_ns())},
       .lost_slices = DecodeLostSlices(message),
+      .lost_timeout = Duration(message.lost_timeout_ns()),
       .revision = entry.revision};
 }
 

@@ -41,6 +41,8 @@ struct ShardRegistration {
   PortTiming timing;  // As configured. All 0 if the shard runs release 0.5.0 or earlier.
   // The slices of any shard that this shard's disk records, and that the store lacked at its start.
   PrefixEpochs lost_slices;
+  // The longest idle timeout of a tenant when the store lost slices. Later registrations keep it.
+  Duration lost_timeout{};
 
   Revision revision = 0;
 

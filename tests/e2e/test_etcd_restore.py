@@ -218,6 +218,19 @@ def test_lost_prefix_is_added_closed_without_its_disk(start_cluster, erased_shar
     check_promise(min(closed_seconds) > 7000, closed_seconds)
 
 
+def test_closure_outlasts_a_tenant_timeout_that_etcd_has_lost(start_cluster):
+    cluster = start_cluster(shards=3, hosts=1, settings=SETTINGS)
+    path, = cluster.state_directory.glob("nodes/shard-0/**/used-prefix")
+    initial_content = path.read_text()
+    cluster.run("tenant", "set", 1, "--udp-timeout=10h")
+    wait_until(lambda: path.read_text() != initial_content, "shard-0 has recorded the timeout")
+    replace_etcd(cluster, SHARDS)
+    for shard in SHARDS:
+        cluster.start_node(shard)
+    cluster.run("shard", "add", *SHARDS)
+    assert all(row["closed_seconds"] > 35_000 for row in cluster.wait_until_healthy()["slices"])
+
+
 def test_slice_that_had_no_buddy_in_the_backup_is_reset_closed(start_cluster, tmp_path):
     cluster = start_cluster(shards=3, hosts=1, settings=SETTINGS)
     replace_etcd(cluster, SHARDS)
