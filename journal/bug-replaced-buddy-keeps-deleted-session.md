@@ -29,3 +29,10 @@ uncommitted Deletes, and proposes once the learner has acked those records. Drop
 **Cost.** One more round trip before a proposal, if a Delete is uncommitted. If etcd leaves a proposal unanswered for `failover.lease`, the buddy no longer translates.
 
 **Test.** `ReplacedBuddyTest.ReusedTupleKeepsItsEndpointIfTheOwnerCrashesAtTheReplacement`, with the tuple reused before and after the proposal.
+
+## The model
+
+The model has one port, so it checks the cause: no shard may translate a session whose Delete is committed. Each of five rules is needed for that. The first version lacked `SNAPSHOT_ENDS_LEASE`, which the code has:
+a former buddy returned as a learner, and translated a newer session under its old lease.
+
+With all rules and two flows there was no violation in 1.9 million states. But the wait before a Delete then hid the violations without `GRANT_IN_LOG_ORDER` and `GRANT_ENDS_WITH_LEASE`. So these rules have their own run, with one flow.

@@ -5,10 +5,14 @@
  *   1. Both replicas in the slice record hold every session that has translated a packet, until
  *      the latest owner deletes it.
  *   2. No two shards, owners or buddies, can translate the port for different flows.
+ *   3. No shard can translate a session whose Delete is committed, after which its tuple may get
+ *      another port. Only -DCHECK_DELETES=1 checks this, and applies each DELETE_RULE(name).
+ *      The other two must hold without those rules, because another VM's packet deletes at once.
  *
  * Each action below is atomic and may happen whenever its guard holds, or never. That covers
  * pauses, partitions, lost messages and false alarms. A restarted process holds nothing, so it is
- * modeled as another shard. Routers are left out: the lease alone must do.
+ * modeled as another shard. Routers are left out: the lease alone must do. etcd never loses a
+ * write, so no rule for a restored etcd is modeled.
  *
  * RULE(name) marks each rule of the protocol. With -DOMITTED_RULE=name the model runs without that
  * rule, and spin must then find a violation.
@@ -17,8 +21,11 @@
 #ifndef SHARD_COUNT
 #define SHARD_COUNT  4 /* 3 or 4. */
 #endif
+#ifndef CHECK_DELETES
+#define CHECK_DELETES 0
+#endif
 #define MAX_REVISION 3 /* Writes to the slice record. */
-#define MAX_FLOW     2 /* Flows are numbered from 1. */
+#define MAX_FLOW     (2 - CHECK_DELETES) /* Flows are numbered from 1. */
 
 #define WAIT_FOR_COMMIT         1  /* Translate only after the Create is acked. */
 #define CONFIRM_AFTER_TAKEOVER  2  /* Translate an unconfirmed session only after an ack. */
@@ -37,11 +44,17 @@
 #define GRANT_IN_LOG_ORDER      15 /* A buddy's lease starts once it has the log up to the grant... */
 #define GRANT_ENDS_WITH_LEASE   16 /* ...never outlasts the owner's... */
 #define STORE_GRANTS_NOTHING    17 /* ...and is not renewed by a read of etcd. */
+#define KEEP_AFTER_TAKEOVER     18 /* Delete no session until the earlier leases have ended... */
+#define KEEP_AFTER_REPLACEMENT  19 /* ...also from the start of a buddy's replacement, */
+#define STOP_GRANTING           20 /* which stops renewing that buddy's lease... */
+#define REVOKE_DELETES          21 /* ...and revokes the uncommitted Deletes. */
+#define SNAPSHOT_ENDS_LEASE     22 /* A learner does not use the lease of an earlier role. */
 
 #ifndef OMITTED_RULE
 #define OMITTED_RULE 0
 #endif
 #define RULE(name) (OMITTED_RULE != name)
+#define DELETE_RULE(name) (CHECK_DELETES && RULE(name))
 
 /* With -DSWAP_REVISION=n the owner changes only at revision n. That removes behaviors, so it only
  * serves to find a known violation sooner. */
@@ -66,11 +79,13 @@ typedef Shard {
 
   mtype port = FREE;     /* The session table. */
   byte flow;
-  byte older_leases;     /* The set of shards whose lease began before this port's quarantine. */
+  byte older_leases;     /* The set of shards whose lease began before this port's quarantine,
+                          * or before its session's last takeover or replacement. */
   byte table_epoch;      /* The epoch of the log that filled the table. */
 
   byte acks;             /* As owner: the set of shards that have acked the whole log. */
   byte learner = NOBODY;
+  bool preparing;        /* As owner: the buddy counts as replaced. It precedes `replacing`. */
   bool replacing         /* As owner: replace_buddy is sent, and its outcome is unknown. */
 };
 
@@ -82,6 +97,7 @@ Shard shard[SHARD_COUNT];
 byte flow_count;
 byte translated_flows;
 byte ended_flows;
+byte deleted_flows; /* Their Delete is committed. */
 byte serving_epoch = 1; /* The highest epoch that its owner has read. */
 
 hidden byte i, j, peer, is_new;
@@ -115,6 +131,7 @@ inline check_invariants() {
     if
     :: TRANSLATES(i) ->
        translated_flows = translated_flows | BIT(shard[i].flow);
+       assert((deleted_flows & BIT(shard[i].flow)) == 0);
        for (j : 0 .. SHARD_COUNT - 1) { assert(!TRANSLATES(j) || shard[j].flow == shard[i].flow) }
     :: else
     fi
@@ -168,7 +185,8 @@ inline inform_buddies() {
        :: else
        fi;
        if
-       :: !HAS_ACK(i, peer) && RULE(GRANT_IN_LOG_ORDER)
+       :: (!HAS_ACK(i, peer) && RULE(GRANT_IN_LOG_ORDER)) ||
+          (shard[i].preparing && DELETE_RULE(STOP_GRANTING))
        :: else ->
           if
           :: !RULE(GRANT_ENDS_WITH_LEASE) -> set_lease(peer, true)
@@ -190,34 +208,45 @@ inline inform_buddies() {
 
 inline free_port(s) { shard[s].port = FREE; shard[s].flow = 0; shard[s].older_leases = 0 }
 
-inline start_quarantine(s) {
-  free_port(s);
-  shard[s].port = QUARANTINED;
+inline record_older_leases(s) {
   for (i : 0 .. SHARD_COUNT - 1) {
     shard[s].older_leases = shard[s].older_leases | (shard[i].has_lease << i)
   }
 }
 
-/* The model's only notion of time: a quarantine outlasts every lease that began before it. */
-inline end_quarantine(s) {
+/* The model's only notion of time: a wait outlasts every lease that began before it. */
+inline wait_for_older_leases(s) {
   for (i : 0 .. SHARD_COUNT - 1) {
     if
     :: shard[s].older_leases & BIT(i) -> set_lease(i, false)
     :: else
     fi
   }
-  free_port(s)
 }
+
+/* If `condition` holds, the Delete of the session of s waits for the current leases. */
+inline keep_session(s, condition) {
+  if
+  :: shard[s].flow != 0 && condition -> record_older_leases(s)
+  :: else
+  fi
+}
+
+inline start_quarantine(s) { free_port(s); shard[s].port = QUARANTINED; record_older_leases(s) }
+
+inline end_quarantine(s) { wait_for_older_leases(s); free_port(s) }
 
 /* ---- The log ---- */
 
 inline log_create(s) {
   flow_count++;
-  shard[s].port = CREATING; shard[s].flow = flow_count; shard[s].acks = 0
+  shard[s].port = CREATING; shard[s].flow = flow_count; shard[s].acks = 0;
+  keep_session(s, shard[s].preparing && DELETE_RULE(KEEP_AFTER_REPLACEMENT))
 }
 
 /* Once a successor serves, the old owner sees no traffic and expires flows that are in use. */
 inline log_delete(s) {
+  wait_for_older_leases(s);
   shard[s].port = DELETING; shard[s].acks = 0;
   if
   :: shard[s].view.epoch == serving_epoch -> ended_flows = ended_flows | BIT(shard[s].flow)
@@ -225,16 +254,25 @@ inline log_delete(s) {
   fi
 }
 
+inline commit_delete(s) {
+  deleted_flows = deleted_flows | CHECK_DELETES << shard[s].flow;
+  start_quarantine(s)
+}
+
 /* Shard f applies the log of s, or installs its snapshot. */
 inline copy_table(s, f) {
   shard[f].table_epoch = shard[s].view.epoch;
+  if
+  :: f == shard[s].learner && DELETE_RULE(SNAPSHOT_ENDS_LEASE) -> set_lease(f, false)
+  :: else
+  fi;
   if
   :: shard[s].port == DELETING -> start_quarantine(f)
   :: else ->
      shard[f].port =
        (shard[s].port == CREATING || shard[s].port == UNCONFIRMED -> APPLIED : shard[s].port);
      shard[f].flow = shard[s].flow;
-     shard[f].older_leases = shard[s].older_leases
+     shard[f].older_leases = (shard[s].port == QUARANTINED -> shard[s].older_leases : 0)
   fi
 }
 
@@ -283,6 +321,16 @@ inline apply_reset(s) {
   start_quarantine(s)
 }
 
+inline prepare_replacement(s) {
+  shard[s].preparing = true;
+  keep_session(s, DELETE_RULE(KEEP_AFTER_REPLACEMENT));
+  if
+  :: shard[s].port == DELETING && DELETE_RULE(REVOKE_DELETES) ->
+     shard[s].port = UNCONFIRMED; shard[s].acks = 0
+  :: else
+  fi
+}
+
 inline propose_buddy(s) {
   shard[s].replacing = true;
   proposed_buddy = (shard[s].view.revision == record.revision -> shard[s].learner : proposed_buddy)
@@ -290,7 +338,7 @@ inline propose_buddy(s) {
 
 inline drop_learner(s) {
   shard[s].acks = shard[s].acks & BIT(shard[s].view.buddy);
-  shard[s].learner = NOBODY; shard[s].replacing = false
+  shard[s].learner = NOBODY; shard[s].preparing = false; shard[s].replacing = false
 }
 
 inline step_down(s) {
@@ -312,6 +360,8 @@ inline read_record(s) {
   :: IS_OWNER(s) && shard[s].view.epoch != record.epoch -> step_down(s)
   :: else
   fi;
+  keep_session(s, record.owner == s && shard[s].view.epoch != record.epoch &&
+                  DELETE_RULE(KEEP_AFTER_TAKEOVER));
   shard[s].view.revision = record.revision; shard[s].view.epoch = record.epoch;
   shard[s].view.owner = record.owner; shard[s].view.buddy = record.buddy;
   serving_epoch = (IS_OWNER(s) -> record.epoch : serving_epoch);
@@ -345,7 +395,7 @@ end:
   :: replicate(ID, SELF.view.buddy)
   :: replicate(ID, SELF.learner)
   :: ACTION(IS_ACKED(ID) && (SELF.port == CREATING || SELF.port == UNCONFIRMED), SELF.port = ACTIVE)
-  :: ACTION(IS_ACKED(ID) && SELF.port == DELETING, start_quarantine(ID))
+  :: ACTION(IS_ACKED(ID) && SELF.port == DELETING, commit_delete(ID))
   :: ACTION(IS_OWNER(ID) && SELF.port == QUARANTINED, end_quarantine(ID))
 
   /* Replacing the buddy. */
@@ -353,7 +403,8 @@ end:
   :: ACTION(MAY_RECRUIT(1), SELF.learner = 1)
   :: ACTION(MAY_RECRUIT(2), SELF.learner = 2)
   :: ACTION(MAY_RECRUIT(3) && shard[2].table_epoch != 0, SELF.learner = 3) /* By symmetry. */
-  :: ACTION(SELF.learner != NOBODY && !SELF.replacing &&
+  :: ACTION(CHECK_DELETES && SELF.learner != NOBODY && !SELF.preparing, prepare_replacement(ID))
+  :: ACTION(SELF.learner != NOBODY && !SELF.replacing && (SELF.preparing || !CHECK_DELETES) &&
             (HAS_ACK(ID, SELF.learner) || !RULE(LEARNER_CATCHES_UP)), propose_buddy(ID))
   :: ACTION(SELF.learner != NOBODY && (!SELF.replacing || !RULE(WAIT_FOR_NEW_REVISION)),
             drop_learner(ID))
