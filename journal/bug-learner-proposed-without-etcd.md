@@ -20,14 +20,26 @@ The replacement of a failed buddy still needs only the read, so that an etcd who
 **Tests.** `StoreOutageTest.PairDoesNotDependOn*`, `test_etcd_quota_failover.py` and `test_shard_that_returns_and_crashes_while_etcd_is_down_stalls_no_slice`. The unit tests of a pending
 proposal cut the owner from the store before it proposed. They now cut it at the proposal, with the same assertions.
 
-## An attempt on the remaining doubt
+## No protocol removes the remaining doubt without weakening a guarantee
 
-`UnansweredProposalTest` has both executions of a failback's proposal, lost and applied. The owner and its old buddy receive the same messages in each.
+Call the owner O, its buddy B and the learner L. The guarantees require that a recorded buddy which reaches etcd and one more shard takes over, and then ends closed sessions and reuses their ports,
+without hearing from O or B. So in any protocol some last message gives L that right: a write to etcd, or a message to L. Let O and B be cut from L and etcd just as they have sent their last part in that.
+
+1. It is lost, and L crashes.
+2. It arrives. L cannot tell the cut from a crash of O and B, so it takes over, and later binds a port of an ended session to a new flow.
+
+O and B receive the same messages in both. If they renew their lease in the first, they do so in the second, and translate that port for the old flow, against P2. If they admit a flow, L lacks it, against P1.
+The model finds both violations without `LEASE_NEEDS_LEARNER` and `COMMIT_NEEDS_LEARNER`, and `UnansweredProposalTest` has both executions. So the pair can continue only if L gives something up:
 
 | Option | Result |
 |---|---|
-| Commit without a proposed learner whose link is down | Built and reverted. The pair outlived a lost proposal. After an applied one the learner took over, lacked a translated session, and the old owner kept its lease. |
-| The learner of an optional change takes over only with the consent of the owner or the old buddy | Not built. A learner that runs 0.5.0 would not wait, so it needs a new protocol version. |
+| Commit without a proposed learner whose link is down | Built and reverted. After an applied proposal the learner took over, lacked a translated session, and the old owner kept its lease. |
+| L takes over only after O or B has shown that it knows the new record. O renews its lease with B alone | Not built. If O crashes in the same milliseconds, and B is cut from L or has failed, the slice stalls although etcd and its recorded buddy run. That breaks the 3 s of P1, and `PairStopsForTheLearnerIfTheProposalHasApplied`. |
+| L takes over at once, but ends no inherited session until then | Not built. Closed connections would count against caps for as long as O and B are down. Every later owner and every reset would have to honor the wait, and one that runs 0.5.0 would break P2. |
 
-Even that would only move the instant: if etcd fails just after a completed change, the slice needs the new shard as well.
+Neither of the last two would let the pair admit flows.
+
+**Wrong guess.** They seemed to need a new protocol version. A 0.5.0 shard ignores bytes after an `Ack` or a `CommitNotice`, so L could declare its consent there, and O could fall back without it.
+The obstacle is the trade: a stall that needs an outage of etcd, and ends with it, for a broken guarantee while etcd works.
+
 `UnansweredProposalTest.PairOutlivesTheLearnerIfTheProposalIsLost` is expected to fail.

@@ -16,12 +16,12 @@ Each argument gives two executions that a node cannot tell apart, in which the p
 | Answered DNS sessions get no outage extension | A lost next query equals none. Extending them all filled their tenants' caps (`AnsweredDnsQueriesDoNotFillTheCapWhileTheirHostHasAnOutage`). |
 | Replies do not keep the session of a host that is never heard | A host that can receive but not send equals a dead one, whose sessions a server could otherwise keep for ever. |
 | Without etcd, a lone replica stops after its lease | "etcd and the partner are down" equals "this shard is cut from both". In the second case the partner takes over and reuses ports, so going on would break P2. |
+| An unanswered proposal makes a slice depend on three shards | A lost proposal equals one that has applied, after which the learner must be able to take over alone; see [bug-learner-proposed-without-etcd.md](bug-learner-proposed-without-etcd.md). |
 | etcd loses a write, and no witness is reachable | See [etcd-data-loss.md](etcd-data-loss.md). |
 | A restored backup has a lost swap, and its outdated owner reaches no shard that saw its replacement | That shard sees what it would see after a real swap whose old owner has crashed, and must then serve the slice; see [bug-backup-revives-lost-swap.md](bug-backup-revives-lost-swap.md). |
 | Every shard is lost with etcd's data and every `used-prefix` file | Once routers and hosts have restarted too, every node has the state of a first start, and an idle flow sends nothing. A first start must admit flows. |
 | An old etcd member rejoins under the old cluster token | Members then answer differently, so the compare-and-swap on which ownership rests no longer holds. A client could notice that afterwards, but not undo a write that one member has accepted. |
 
-Two related limits have no such argument, and stay open:
+One related limit has no such argument, and stays open:
 
-- **An unanswered proposal makes a slice depend on three shards**; see [bug-learner-proposed-without-etcd.md](bug-learner-proposed-without-etcd.md).
 - **The allocator samples restricted ports.** A full search has no bound that fits in one iteration of a worker, and an index by remote endpoint was not built.
