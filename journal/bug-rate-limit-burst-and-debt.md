@@ -24,6 +24,7 @@ tenant got 3 of 200 flows after an excess. Such a ledger now drops it, so during
 
 **A new owner's full bucket.** A model tester had 3,297 flows admitted where 3,100 were allowed, while four shards were evacuated in turn. An empty bucket would refuse flows within the limit
 after a planned handoff. So the ledger's slice now logs the changed buckets, in at most one record for 64 tenants per iteration, which 0.5.0 ignores. No token waits for that commit.
-A ledger that an add or a removal moves to another *slice* still starts full. Tests: `RateLimitTest.*` and `QuotaManagerTest.NewOwnerOfTheLedgerAdmitsNoSecondBurst`.
+A ledger that an add or a removal moves to another *slice* still starts full. No fix for that was tried, and `QuotaManagerTest.LedgerThatMovesToAnotherSliceAdmitsNoSecondBurst` is expected to fail.
+Tests: `RateLimitTest.*` and `QuotaManagerTest.NewOwnerOfTheLedgerAdmitsNoSecondBurst`.
 
 **Tests.** `test_burst_within_the_rate_is_admitted_whatever_its_packet_count`, `QuotaManagerTest.BurstOverManySlicesGetsOneSecondOfTheRateAndLeavesNoDebt` and `LedgerThatLearnsOfAHigherRateLastLeavesNoDebt`.

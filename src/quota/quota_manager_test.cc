@@ -1,5 +1,6 @@
 #include "quota/quota_manager.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -408,6 +409,19 @@ TEST(QuotaManagerTest, NewOwnerOfTheLedgerAdmitsNoSecondBurst) {
     cluster.RunFor(200ms);
   }
   EXPECT_LE(cluster.GetTotal(&Owner::session_count), 13);
+}
+
+// A known issue: the bucket stays on the slice that had the ledger.
+TEST(QuotaManagerTest, LedgerThatMovesToAnotherSliceAdmitsNoSecondBurst) {
+  Cluster cluster(2);
+  cluster.SetLimits({.new_flows_per_second = 10});
+  cluster.OpenFlows(0, 25);
+  cluster.RunFor(20ms);
+  const size_t ledger_index = cluster.GetLedgerIndex();
+  while (cluster.GetLedgerIndex() == ledger_index) cluster.AddSlice();
+  cluster.OpenFlows(1, 25);
+  cluster.RunFor(20ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(cluster.GetTotal(&Owner::session_count), 11), "20 vs 11");
 }
 
 TEST(QuotaManagerTest, BurstOnOneSliceGetsTheWholeBucket) {
