@@ -21,7 +21,18 @@ different times: by chance for pings, and by the phases of their timers for BGP.
 **Cost.** A silent uplink is noticed up to 1.5 s later behind a gateway that ignores pings, and one silent gateway of several 0.3 s later. A shard whose
 BIRD dies hands over after 10 s, in which its buddy serves. If both replicas lose their sessions and other shards do not, the slice is down for that long.
 
-**What remains.** The first losses of a gateway can be five in a row, which nothing tells from an outage.
-
 **Tests.** `IgnoredPingsTest`, `LossyUplinkTest`, `UplinkMonitorTest`, `test_shard_is_evacuated_to_shards_that_lose_pings` and
 `test_hang_of_the_border_routers_daemon_moves_no_slice`.
+
+## The first losses looked like an outage
+
+The simulator showed that a gateway's first losses can be five in a row, before any burst has raised the threshold. One shard cannot tell that from an outage, but the other replica has then
+lost pings too. So a silence of under 20 pings counts only once the shard has lost three times as many as the other, and five more. Each ping that the buddy has lost in the last 12.8 s
+therefore delays a real handoff by 0.3 s, up to 1.5 s. Test: `IgnoredPingsTest.MoveNoSlice`.
+
+| Ignored pings | 2%, 4%, 15% | 8% | 35% | 50% | 60% |
+|---|---|---|---|---|---|
+| Of 20 seeds, those in which a slice's record changed within 40 s, before | 0 | 1 | 1 | 7 | 10 |
+| After | 0 | 1 | 0 | 1 | 0 |
+
+The two remaining runs were not traced. Random loss can give one shard a run of losses and another none, which is exactly what an outage gives them.

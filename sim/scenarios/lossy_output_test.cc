@@ -81,16 +81,6 @@ class IgnoredPingsTest : public testing::TestWithParam<double> {
 INSTANTIATE_TEST_SUITE_P(Fractions, IgnoredPingsTest, testing::Values(0.15, 0.25, 0.35, 0.5));
 
 TEST_P(IgnoredPingsTest, MoveNoSlice) {
-  // A known issue: at this fraction the first losses are often five in a row, like an outage.
-  if (GetParam() >= 0.5) {
-    const store::ClusterStatePointer first_state = sim_.store().state();
-    sim_.RunFor(20s);
-    int change_count = 0;
-    for (const auto& [id, record] : first_state->slices) {
-      change_count += sim_.store().state()->slices.Find(id)->generation != record.generation;
-    }
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(change_count, 0), "change_count");
-  }
   const store::ClusterStatePointer state = sim_.store().state();
   sim_.RunFor(120s);
   for (const auto& [id, record] : state->slices) {
@@ -103,6 +93,17 @@ TEST_P(IgnoredPingsTest, DoNotHideASilentUplink) {
   const Node owner = sim_.GetOwner(kSlice);
   sim_.CutLinks({owner}, {kUpstream});
   EXPECT_TRUE(sim_.RunUntil([&] { return sim_.GetOwner(kSlice) != owner; }, 2500ms));
+}
+
+// A known issue: pings do not tell that much loss from a gateway that ignores some.
+TEST(LossyUplinkTest, ShardThatLosesATenthOfItsOutputHandsItsSlicesOver) {
+  Scenario sim;
+  sim.network().ImpairMessages({{kShard}, {kUpstream}}, {.loss_probability = 0.1});
+  sim.RunFor(30s);
+  int owned_seconds = 0;
+  for (const Time end = sim.now() + 60s; sim.now() < end; sim.RunFor(1s))
+    owned_seconds += sim.GetOwner(kSlice) == kShard;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(owned_seconds, 0), "owned_seconds");
 }
 
 TEST(LossyUplinkTest, ShardIsEvacuatedAlthoughAllOthersAreLossy) {

@@ -36,6 +36,7 @@ struct WorkerCondition {
 
 bool IsWorse(const WorkerCondition& worker, const WorkerCondition& other) {
   return worker.GetHealthRelativeTo(other) < other.GetHealthRelativeTo(worker) &&
+         !worker.uplink.MayShareIgnoredPingsWith(other.uplink) &&
          !worker.uplink.MayShareBgpOutageWith(other.uplink);
 }
 
