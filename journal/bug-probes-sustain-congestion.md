@@ -31,7 +31,7 @@ Longer rounds for an overtaken next hop made a sender blame it after the sender'
 
 **Cost.** A router that is cut from all shards at once needs about 55 ms to notice, not 7 ms. Its copies cover that time.
 
-**Not fixed.** At 750,000 bytes/s and below, the congestion usually still outlasts its cause.
+At 750,000 bytes/s and below, the congestion usually still outlasted its cause; see the last section.
 
 **Tests.** `SlowRouterTest.OnlyRouterOfAHostRecoversOnASlowLink`. Without XDP, `OnlyRouterOfAHostRecoversFromBriefCongestion` had failed before its fault, with
 49 ms of queueing.
@@ -58,3 +58,16 @@ recovery at 650,000, 700,000 and 750,000 bytes/s. Disrupted seconds with XDP:
 |---|---|---|---|---|---|---|---|---|---|---|
 | Before this fix | 0.18 | 0.78 | 0.70 | 0.66 | 0.94 | 1.26 | 1.26 | 0.64 | 0.40 | 0 |
 | After | 0.64 | 0.78 | 0.58 | 0.66 | 0.48 | 0 | 0 | 0.64 | 0.40 | 0 |
+
+## The slowest links: the detour was held down
+
+Counting the link's bytes by kind refuted this file's title for these rates. The test offers 1,102,000 bytes/s, and 569,000 once the replies have left the router. Control links add 58,000 and probes
+about 52,000. So the router needs its detour at all times. The delay of 2 s put that path into a hold-down, and a degraded route ranks above a degraded detour.
+
+**Wrong guess.** Keeping all shards up while any of them still echoes removed most copies, and passed at 750,000. At 650,000 to 700,000 it was worse (0.68 to 1.26 s), because the false failures
+had been what sent packets to the detour.
+
+**Fix.** While one of a router's routes is failing, a path to an unimpaired peer that is only held down counts as healthy. The hold-downs of the peer's own routes still apply, because they protect its flows.
+
+**Test.** `SlowRouterTest.OnlyRouterOfAHostRecoversOnANearlyFullLink` demands no disruption at each of its three rates.
+Without XDP, 700,000 bytes/s still has 0.08 s, about as much as these links have without the fault.

@@ -174,43 +174,61 @@ TEST(SlowRouterTest, OnlyRouterOfAHostRecoversOnASlowLink) {
   EXPECT_EQ(MeasureDisruptionAfterCongestion(1'500'000), 0);
 }
 
-// A known issue: on these links they do, although a single rate can recover by chance.
+// These links cannot carry the whole load, and the fault has put the detour into a hold-down.
 TEST(SlowRouterTest, OnlyRouterOfAHostRecoversOnANearlyFullLink) {
-  double disrupted_seconds = 0;
   for (const int bytes_per_second : {650'000, 700'000, 750'000}) {
-    disrupted_seconds +=
-        MeasureDisruptionAfterCongestion(bytes_per_second, /*checks_baseline=*/false);
+    EXPECT_EQ(MeasureDisruptionAfterCongestion(bytes_per_second, /*checks_baseline=*/false), 0)
+        << bytes_per_second;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(disrupted_seconds, 0), "disrupted_seconds");
+}
+
+// Returns how many packets are delayed by `slow_links`, of one flow from each host. With
+// `has_second_fault`, no router has a healthy path to a slice that those flows do not use.
+int64_t CountSlowPackets(const Selector& slow_links, bool has_second_fault, int shard_count = 4) {
+  constexpr SliceId kSlice{0};
+  constexpr Duration kDelay = 200ms;
+  Scenario sim({.shard_count = shard_count, .host_count = 2});
+  const std::vector slow_shards = {sim.GetOwner(kSlice), sim.GetBuddy(kSlice)};
+  SliceId slice = kSlice;
+  while (sim.GetOwner(slice) != Node::Shard(2)) slice = static_cast<SliceId>(ToNumber(slice) + 1);
+  for (const int host : {0, 1})
+    sim.ConnectFlow(sim.PlaceOnSlice({sim.GetVm(1, host), packet::Protocol::kUdp}, slice));
+  // Without the store, no slice leaves the slow shards.
+  sim.network().DropMessages({.from = {kAllShards}, .to = {kStore}, .both_ways = true});
+  if (has_second_fault)
+    sim.network().ImpairMessages({{kAllRouters}, slow_shards}, {.delay = kDelay});
+  sim.network().ImpairMessages(slow_links, {.delay = kDelay});
+  sim.RunFor(5s);
+  const Time start = sim.now();
+  for (; sim.now() < start + 1s; sim.RunFor(10ms)) {
+    for (const Flow& flow : sim.traffic().flows()) sim.traffic().SendPacket(flow, Side::kVm);
+  }
+  sim.RunFor(1s);
+  return std::ranges::count_if(sim.traffic().packets(), [&](const SentPacket& packet) {
+    return packet.send_time >= start && packet.delivery_time >= packet.send_time + kDelay;
+  });
 }
 
 TEST(SlowRouterTest, SlowRouterIsAvoidedWhileAnotherSliceHasNoHealthyPath) {
-  constexpr SliceId kSlice{0};
-  constexpr Duration kDelay = 200ms;
-  const auto count_slow_packets = [&](bool has_second_fault) {
-    Scenario sim({.host_count = 2});
-    const std::vector slow_shards = {sim.GetOwner(kSlice), sim.GetBuddy(kSlice)};
-    SliceId slice = kSlice;
-    while (std::ranges::count(slow_shards, sim.GetOwner(slice)) != 0) {
-      slice = static_cast<SliceId>(ToNumber(slice) + 1);
-    }
-    const Flow& flow =
-        sim.ConnectFlow(sim.PlaceOnSlice({sim.GetVm(), packet::Protocol::kUdp}, slice));
-    // Without the store, no slice leaves the slow shards.
-    sim.network().DropMessages({.from = {kAllShards}, .to = {kStore}, .both_ways = true});
-    if (has_second_fault)
-      sim.network().ImpairMessages({{kAllRouters}, slow_shards}, {.delay = kDelay});
-    sim.network().ImpairMessages({{kAllHosts}, {Node::Router(0)}}, {.delay = kDelay});
-    sim.RunFor(5s);
-    const Time start = sim.now();
-    for (; sim.now() < start + 1s; sim.RunFor(10ms)) sim.traffic().SendPacket(flow, Side::kVm);
-    sim.RunFor(1s);
-    return std::ranges::count_if(sim.traffic().packets(), [&](const SentPacket& packet) {
-      return packet.send_time >= start && packet.delivery_time >= packet.send_time + kDelay;
-    });
-  };
-  ASSERT_EQ(count_slow_packets(false), 0);
-  EXPECT_EQ(count_slow_packets(true), 0);
+  for (const bool has_second_fault : {false, true}) {
+    SCOPED_TRACE(has_second_fault);
+    EXPECT_EQ(CountSlowPackets({{kAllHosts}, {kRouter}}, has_second_fault), 0);
+    EXPECT_EQ(CountSlowPackets({{kRouter}, {Node::Shard(2), Node::Shard(3)}}, has_second_fault,
+                               /*shard_count=*/12),
+              0);
+    EXPECT_EQ(CountSlowPackets({{kRouter}, {kAllShards, kAllRouters}}, has_second_fault), 0);
+  }
+}
+
+// A known issue: all hosts select the one healthy router, until its overload degrades it too.
+TEST(SlowRouterTest, SlightlySlowRoutersAreUsedIfTheOthersLackCapacity) {
+  SlowRouterScenario sim(MakeOptions(4));
+  sim.network().LimitRate({{kAllHosts}, {kRouter}}, MakeBottleneck(700'000));
+  ASSERT_EQ(ToSeconds(sim.MeasureDisruption(1s)), 0);
+  sim.network().ImpairMessages({{kAllHosts}, {Node::Router(1), Node::Router(2), Node::Router(3)}},
+                               {.delay = 60ms});
+  const double disrupted_seconds = ToSeconds(sim.MeasureDisruption(10s));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(disrupted_seconds, 0), "disrupted_seconds");
 }
 
 TEST(SlowRouterTest, SlowPathsAreUsedIfNoneIsHealthy) {

@@ -92,9 +92,8 @@ Time RouteTable::Update(Time now) {
     RemoveAnnouncements(entry.first, entry.second.slices);
     return true;
   });
-  detour_ = SelectDetour();
-  tables_.SetDetour(detour_);
-  has_unhealthy_route_ = has_failing_route_ = false;
+  unhealthy_route_count_ = 0;
+  has_failing_route_ = false;
   std::vector<SliceId> routed_slices;
   std::vector<SliceId> reachable_slices;
   for (auto& [id, slice] : slices_) {
@@ -110,7 +109,8 @@ Time RouteTable::Update(Time now) {
     if (!route.HasNextHop()) continue;
     routed_slices.push_back(id);
     if (route.health != PathHealth::kDown && slice.HasLink()) reachable_slices.push_back(id);
-    has_unhealthy_route_ |= route.health != PathHealth::kHealthy;
+    unhealthy_route_count_ += route.health != PathHealth::kHealthy &&
+                              unhealthy_route_count_ < tunnel::Probe::kMaxUnhealthyRouteCount;
     has_failing_route_ |= next_hops_.GetState(route.next_hop).is_failing;
   }
   absl::erase_if(slices_, [](const auto& entry) {
@@ -122,6 +122,8 @@ Time RouteTable::Update(Time now) {
     tunnel::StoreShared(tables_.router->has_all_routes, 1);
     reachable_slice_count_ = reachable_slices.size();
   }
+  detour_ = SelectDetour();
+  tables_.SetDetour(detour_);
   return deadline_;
 }
 
@@ -161,12 +163,22 @@ Route RouteTable::MakeRoute(const Slice& slice, const Announcement& announcement
   return route;
 }
 
+bool RouteTable::IsBetterThanDegradedRoutes(const tunnel::NextHopState& router) const {
+  if (router.has_both_faults || router.route_count < reachable_slice_count_) return false;
+  // A fault that impairs all routers must not hide a further fault of this one.
+  if (router.unhealthy_route_count != 0)
+    return router.unhealthy_route_count < unhealthy_route_count_;
+  // A path that is only held down is better than one that is slow or lossy now.
+  return has_failing_route_ && !router.is_failing;
+}
+
 Route RouteTable::SelectDetour() const {
   Route detour;
   std::pair best_rank(tunnel::NextHopState().GetRank(), uint64_t{0});
   for (const auto& [index, next_hop] : next_hops_.GetNextHops()) {
-    const tunnel::NextHopState state = next_hops_.GetState(index);
+    tunnel::NextHopState state = next_hops_.GetState(index);
     if (!next_hop.identity.is_router || state.route_count == 0) continue;
+    if (IsBetterThanDegradedRoutes(state)) state.health = PathHealth::kHealthy;
     const Endpoint endpoint = next_hop.identity.endpoint;
     // The hash makes different routers choose different peers.
     const std::pair rank(state.GetRank(), MixBits(uint64_t{endpoint.address.value} << 16 |

@@ -52,7 +52,9 @@ class RouteTable {
   std::optional<Route> FindReplayRoute(SliceId slice, NextHopIndex previous_next_hop) const;
   // The slices whose next hop is up, or 0 until every running shard has had the time to announce.
   uint16_t GetReachableSliceCount() const { return reachable_slice_count_; }
-  bool HasUnhealthyRoute() const { return has_unhealthy_route_; }
+  bool HasUnhealthyRoute() const { return unhealthy_route_count_ != 0; }
+  // At most tunnel::Probe::kMaxUnhealthyRouteCount.
+  uint8_t GetUnhealthyRouteCount() const { return unhealthy_route_count_; }
   // See tunnel::NextHopState::is_failing.
   bool HasFailingRoute() const { return has_failing_route_; }
   // Of the slices that have a next hop or had one within `max_packet_age`, ordered by slice.
@@ -99,6 +101,7 @@ class RouteTable {
   // Returns the chosen route, which may have no next hop.
   Route UpdateNextHop(Time now, Slice& slice);
   Route MakeRoute(const Slice& slice, const Announcement& announcement) const;
+  bool IsBetterThanDegradedRoutes(const tunnel::NextHopState& router) const;
   Route SelectDetour() const;
   void WritePrefixes() const;
   const Announcement* FindBestRoute(const Slice& slice, std::optional<NextHopIndex> avoided) const;
@@ -117,7 +120,7 @@ class RouteTable {
   Time deadline_ = kNever;
   Route detour_;
   uint16_t reachable_slice_count_ = 0;
-  bool has_unhealthy_route_ = false;
+  uint8_t unhealthy_route_count_ = 0;
   bool has_failing_route_ = false;
 };
 

@@ -240,7 +240,8 @@ void Router::UpdateRoutes(Time now) {
   tunnel::StoreShared(tables_.router->route_count, GetRouteCount());
   tunnel::StoreShared(tables_.router->impairment,
                       (state.is_impaired ? tunnel::Probe::kUnhealthyRouteFlag : 0) |
-                          (is_failing ? tunnel::Probe::kFailingRouteFlag : 0));
+                          (is_failing ? tunnel::Probe::kFailingRouteFlag : 0) |
+                          routes_.GetUnhealthyRouteCount() * tunnel::Probe::kUnhealthyRouteUnit);
   for (const auto& [peer, link] : shard_links_) {
     state.is_path_degraded = routes_.IsPathDegraded(peer);
     link->PublishState(AsBytes(wire::EncodeState(state)));

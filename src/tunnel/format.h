@@ -111,8 +111,10 @@ enum class MessageType : uint8_t {
   kAccepted,    // Empty, or a reading of the host's send clock. These two answer kHello.
   kSuperseded,  // The VM has been detached or has moved on.
   kMapChunk,
-  kPathProbe,  // Opaque to the host. See shard/host_monitor.h.
-  kRedirect,   // A Redirect.
+  // Opaque to the host. See shard/host_monitor.h. The echo goes to the port in HopHeader::round, or
+  // to the source port if that is 0, and has that port in its own. 0.5.0 ignores the field.
+  kPathProbe,
+  kRedirect,  // A Redirect.
   // In a kSliceMessage.
   kLookup,         // A LookupHeader and an outbound packet.
   kInboundPacket,  // Only from a replica to the owner.
@@ -230,6 +232,9 @@ inline constexpr Round kReportedRoundCount = 8;
 struct Probe {
   static constexpr uint8_t kUnhealthyRouteFlag = 0x01;  // Some slice has no healthy path.
   static constexpr uint8_t kFailingRouteFlag = 0x02;    // And not only because of a hold-down.
+  // The other bits count the slices without a healthy path. 0.5.0 leaves them 0.
+  static constexpr uint8_t kUnhealthyRouteUnit = 0x04;
+  static constexpr uint8_t kMaxUnhealthyRouteCount = 0xff / kUnhealthyRouteUnit;
 
   HopHeader hop;  // Only `version` and `type` are used.
   Mac mac = 0;

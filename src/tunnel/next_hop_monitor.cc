@@ -69,7 +69,8 @@ void NextHopMonitor::HandleEcho(Time now, NextHopId id, const Probe& echo) {
   next_hop.round_trip += (now - probe_time - next_hop.round_trip) / 8;
   next_hop.quality.RecordEcho(now, now - probe_time, advance);
   next_hop.echoed_state = {echo.impairment != 0 ? PathHealth::kDegraded : PathHealth::kHealthy,
-                           echo.route_count, (echo.impairment & Probe::kFailingRouteFlag) != 0};
+                           echo.route_count, (echo.impairment & Probe::kFailingRouteFlag) != 0,
+                           static_cast<uint8_t>(echo.impairment / Probe::kUnhealthyRouteUnit)};
   Time& answered_probe_time = answered_probe_times_[next_hop.GetKind()];
   answered_probe_time = std::max(answered_probe_time, probe_time);
   ReportState(now, id, next_hop);

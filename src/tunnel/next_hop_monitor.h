@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <bitset>
 #include <deque>
@@ -17,12 +18,20 @@ namespace shardnat::tunnel {
 struct NextHopState {
   bool IsUp() const { return health != PathHealth::kDown; }
   // Orders routers. A slow path is better than a router that lacks a route.
-  auto GetRank() const { return std::tuple(IsUp(), route_count, health, !has_both_faults); }
+  auto GetRank() const {
+    return std::tuple(IsUp(), route_count, health, !has_both_faults, !AreMostRoutesUnhealthy());
+  }
+  // A rank by the exact count would make all senders select one router.
+  bool AreMostRoutesUnhealthy() const {
+    return unhealthy_route_count >=
+           std::min<int>(route_count / 2 + 1, Probe::kMaxUnhealthyRouteCount);
+  }
   bool operator==(const NextHopState&) const = default;
 
   PathHealth health = PathHealth::kDown;  // At most kDegraded for a router that is impaired.
   uint16_t route_count = 0;               // See Probe::route_count.
   bool is_failing = true;                 // Unhealthy, and not only because of a hold-down.
+  uint8_t unhealthy_route_count = 0;      // See Probe::kUnhealthyRouteUnit.
   bool has_both_faults = false;           // The router is impaired, and the path to it is degraded.
 };
 
