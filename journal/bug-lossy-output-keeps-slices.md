@@ -17,7 +17,7 @@ A quarter of the probes to hosts have the size of a full delivery, which turns a
 **Cost.** A gateway that limits pings, or whose round trip varies around 100 ms, makes a shard impaired. Probes to hosts average about 400 bytes
 more. With 1,500 hosts or more, probes are up to 7.5 times rarer, and the verdict as much later.
 
-**Not fixed.** Probes still use one source port, so they can miss one bad member of an ECMP group. Pings of an uplink are still small.
+[A later fix](bug-probes-miss-selective-loss.md) varies the source port of the probes, and the size of the pings.
 
 **Tests.** `LossyOutputTest` and `OutputMtuTest`. Before the fix the first lost 845 to 2,150 packets in 30 s, and the second all 2,000.
 

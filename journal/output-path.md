@@ -65,4 +65,4 @@ for 16 s. One changed entry now makes it recheck all.
 
 ## Not covered
 
-- Probes use one source port, so they miss one bad member of an ECMP group. Pings are small, so they miss an MTU fault of the uplink.
+- See [what the probes still miss](bug-probes-miss-selective-loss.md).

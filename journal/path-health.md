@@ -78,4 +78,3 @@ The mechanisms were not timed one by one.
 - Degraded routers are avoided however few remain, which can overload the rest. Those then become degraded too, and all are used again.
 - A router probes each shard that it uses every millisecond. That is under a tenth of the packets only above 10,000 packets/s on the path,
   and a host's probes only above 400 packets/s.
-- An uplink that limits only large packets passes the pings, and is not avoided.

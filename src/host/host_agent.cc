@@ -221,6 +221,8 @@ void HostAgent::AnswerPathProbe(Time now, Endpoint sender, const AttachedVm& vm,
   const tunnel::AttachmentKeys& keys = *vm.FindKeys(probe.attachment);
   AttachedHeader header = MakeHeader(now, keys);
   header.hop.slice = probe.hop.slice;  // Selects the worker that has sent the probe.
+  if (probe.hop.round != 0) sender.port = static_cast<uint16_t>(probe.hop.round);
+  header.hop.round = sender.port;
   header.stamp.message_type = MessageType::kPathEcho;
   echoes_.AddDatagram(sender, SocketIndex::kPrimary, [&](tunnel::Buffer& buffer) {
     tunnel::AppendAttachedDatagram(Type::kHostMessage, header, keys.tunnel_key,

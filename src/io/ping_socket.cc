@@ -1,10 +1,12 @@
 #include "io/ping_socket.h"
 
 #include <netinet/icmp6.h>
+#include <netinet/ip6.h>
 #include <sys/socket.h>
 
 #include <algorithm>
 #include <array>
+#include <vector>
 
 #include "io/socket_address.h"
 #include "os/system_error.h"
@@ -32,6 +34,14 @@ absl::StatusOr<os::FileDescriptor> CreateSocket(const Gateway& destination) {
                                                     : socket(AF_INET6, kType, IPPROTO_ICMPV6));
   RETURN_IF_ERROR(os::CheckSystemCall(descriptor.Get(),
                                       "cannot create an ICMP socket, which needs CAP_NET_RAW"));
+  // Like a tenant's packet, a request may be fragmented by a router, but not by this machine.
+  static_assert(IP_PMTUDISC_INTERFACE == IPV6_PMTUDISC_INTERFACE);
+  const int mode = IP_PMTUDISC_INTERFACE;
+  const auto [level, option] = IsIpv4(destination) ? std::pair(SOL_IP, IP_MTU_DISCOVER)
+                                                   : std::pair(SOL_IPV6, IPV6_MTU_DISCOVER);
+  RETURN_IF_ERROR(
+      os::CheckSystemCall(setsockopt(descriptor.Get(), level, option, &mode, sizeof(mode)),
+                          "cannot set IP_MTU_DISCOVER"));
   return descriptor;
 }
 
@@ -53,12 +63,13 @@ int PingSocket::Connect() const {
   return ConnectSocket(socket_.Get(), address);
 }
 
-absl::Status PingSocket::SendRequest() {
+absl::Status PingSocket::SendRequest(size_t min_packet_size) {
   // A socket keeps its first source address, even after the machine has lost that.
   if (std::exchange(awaits_reply_, true)) {
     ASSIGN_OR_RETURN(socket_, CreateSocket(destination_));
   }
-  std::array<uint8_t, kMessageSize> message{};
+  const size_t header_size = IsIpv4(destination_) ? packet::ipv4::kMinHeaderSize : sizeof(ip6_hdr);
+  std::vector<uint8_t> message(std::max(min_packet_size, header_size + kMessageSize) - header_size);
   message[0] = IsIpv4(destination_) ? icmp::kEchoRequest : ICMP6_ECHO_REQUEST;
   Store32(&message[icmp::kIdentifierOffset], token_ << 16 | ++sequence_);
   StoreUnaligned(&message[icmp::kHeaderSize], token_);

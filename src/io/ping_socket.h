@@ -16,7 +16,8 @@ class PingSocket {
   // `token` is the requests' payload. Needs CAP_NET_RAW.
   static absl::StatusOr<PingSocket> Open(const Gateway& destination, uint64_t token);
 
-  absl::Status SendRequest();
+  // Pads the IP packet to `min_packet_size`. Fails if it exceeds the interface's MTU.
+  absl::Status SendRequest(size_t min_packet_size);
   // Empties the socket, and returns whether it had a reply to one of the last `request_count`
   // requests.
   bool ReadReplies(int request_count);

@@ -81,10 +81,11 @@ absl::Status RouterServer::StartUplinkProbes() {
   };
   // The thread inherits the namespace.
   return os::RunInNetworkNamespace(GetConfig().uplink.network_namespace, [&] {
-    ASSIGN_OR_RETURN(
-        uplink_prober_,
-        StartUplinkProber(GetConfig().uplink_route, fabric::Router::kUplinkProbeInterval,
-                          fabric::Router::kUplinkProbeTimeout, handle_result));
+    ASSIGN_OR_RETURN(uplink_prober_,
+                     StartUplinkProber(GetConfig().uplink_route,
+                                       fast_path_->tables().router->settings.tunnel_mtu,
+                                       fabric::Router::kUplinkProbeInterval,
+                                       fabric::Router::kUplinkProbeTimeout, handle_result));
     return absl::OkStatus();
   });
 }

@@ -79,7 +79,9 @@ absl::Status ShardServer::StartWorkers() {
   const config::ShardConfig& config = GetConfig();
   // Binding comes first: a second copy of a running shard must fail before it deposes the first.
   for (int index = 0; index < config.node.worker_count; ++index) {
-    RETURN_IF_ERROR(AddWorker(kSocketsPerWorker).status());
+    ASSIGN_OR_RETURN(Worker* const worker, AddWorker(kSocketsPerWorker));
+    // For the probes of hosts. Only XDP varies the source ports of deliveries.
+    if (config.uses_xdp) RETURN_IF_ERROR(worker->GetTransport().OpenFlowSockets());
   }
   ASSIGN_OR_RETURN(flow_log_, flowlog::FlowLog::Start(config.flow_log, config.core.id,
                                                       GetWorkerCount(), GetEventSink()));
@@ -129,7 +131,8 @@ absl::Status ShardServer::StartWorkers() {
     if (monitor.RecordProbe(result, session_status)) HandleUplinkChange(monitor, previous_status);
   };
   ASSIGN_OR_RETURN(uplink_prober_,
-                   StartUplinkProber(config.uplink, shard::UplinkMonitor::kProbeInterval,
+                   StartUplinkProber(config.uplink, config.core.slice.nat.tunnel_mtu,
+                                     shard::UplinkMonitor::kProbeInterval,
                                      /*timeout=*/1s, handle_result));
   return absl::OkStatus();
 }

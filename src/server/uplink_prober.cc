@@ -14,6 +14,11 @@ namespace {
 
 using PingSockets = std::map<io::Gateway, io::PingSocket>;
 
+// One ping in this many is large, so that an uplink that drops only large packets is lossy.
+constexpr uint64_t kLargePingPeriod = 3;
+// The uplink need not carry the jumbo frames of an underlay.
+constexpr size_t kMaxPingSize = 1400;
+
 // The kernel spreads flows over all gateways of the route. A point-to-point link has none.
 absl::StatusOr<std::vector<io::Gateway>> ListProbeTargets(const config::UplinkSettings& settings) {
   ASSIGN_OR_RETURN(io::NetlinkSocket netlink, io::NetlinkSocket::Open());
@@ -25,7 +30,7 @@ absl::StatusOr<std::vector<io::Gateway>> ListProbeTargets(const config::UplinkSe
 }
 
 absl::Status SendProbes(const config::UplinkSettings& settings, uint64_t token,
-                        PingSockets& sockets) {
+                        size_t min_packet_size, PingSockets& sockets) {
   ASSIGN_OR_RETURN(const std::vector<io::Gateway> targets, ListProbeTargets(settings));
   std::erase_if(sockets,
                 [&](const auto& entry) { return std::ranges::count(targets, entry.first) == 0; });
@@ -34,7 +39,7 @@ absl::Status SendProbes(const config::UplinkSettings& settings, uint64_t token,
       ASSIGN_OR_RETURN(io::PingSocket socket, io::PingSocket::Open(target, token));
       sockets.emplace(target, std::move(socket));
     }
-    RETURN_IF_ERROR(sockets.at(target).SendRequest());
+    RETURN_IF_ERROR(sockets.at(target).SendRequest(min_packet_size));
   }
   return absl::OkStatus();
 }
@@ -54,18 +59,19 @@ absl::Status ReadReplies(int request_count, PingSockets& sockets) {
 }  // namespace
 
 absl::StatusOr<std::jthread> StartUplinkProber(
-    const config::UplinkSettings& settings, Duration interval, Duration timeout,
+    const config::UplinkSettings& settings, size_t tunnel_mtu, Duration interval, Duration timeout,
     std::function<void(const absl::Status&)> handle_result) {
   const uint64_t token = Random::CreateFromEntropy()();
   // A missing capability must fail the start.
   RETURN_IF_ERROR(io::PingSocket::Open(Ipv4Address(), token).status());
   return std::jthread(
-      [settings, interval, timeout, token,
+      [settings, interval, timeout, token, large_size = std::min(tunnel_mtu, kMaxPingSize),
        handle_result = std::move(handle_result)](const std::stop_token& stop_token) {
         pthread_setname_np(pthread_self(), "uplink-prober");
         PingSockets sockets;
-        while (!stop_token.stop_requested()) {
-          absl::Status status = SendProbes(settings, token, sockets);
+        for (uint64_t count = 1; !stop_token.stop_requested(); ++count) {
+          const size_t min_packet_size = count % kLargePingPeriod == 0 ? large_size : 0;
+          absl::Status status = SendProbes(settings, token, min_packet_size, sockets);
           std::this_thread::sleep_for(interval);
           status.Update(ReadReplies(static_cast<int>(timeout / interval), sockets));
           handle_result(status);

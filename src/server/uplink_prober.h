@@ -11,9 +11,9 @@ namespace shardnat::server {
 
 // Starts a thread that checks the route to the internet and pings its gateways once in each
 // `interval`. It calls `handle_result` each time, with OK if each has sent a reply that took at
-// most `timeout`, and with kDataLoss if only some have.
+// most `timeout`, and with kDataLoss if only some have. Some pings have up to `tunnel_mtu` bytes.
 absl::StatusOr<std::jthread> StartUplinkProber(
-    const config::UplinkSettings& settings, Duration interval, Duration timeout,
+    const config::UplinkSettings& settings, size_t tunnel_mtu, Duration interval, Duration timeout,
     std::function<void(const absl::Status&)> handle_result);
 
 }  // namespace shardnat::server

@@ -50,7 +50,8 @@ void HostOutput::SendToHost(Time now, const fastpath::VmLocation& vm, MessageTyp
 }
 
 void HostOutput::SendOnPath(Time now, const fastpath::VmLocation& vm, MessageType type, Bytes body,
-                            const HopHeader& hop, std::optional<ShardId> relay) {
+                            const HopHeader& hop, std::optional<ShardId> relay,
+                            std::optional<uint8_t> flow_port_index) {
   AttachedHeader header{hop, vm.attachment, MakeStamp(shard_, fastpath::ToNanoseconds(now))};
   header.stamp.message_type = type;
   const std::optional<Endpoint> relay_endpoint =
@@ -62,7 +63,7 @@ void HostOutput::SendOnPath(Time now, const fastpath::VmLocation& vm, MessageTyp
     if (relay_endpoint) AppendBytes(wire::EncodeRecord(vm.inside_address), buffer);
   };
   batch_.AddDatagram(relay_endpoint.value_or(vm.attachment.GetHostEndpoint()),
-                     SocketIndex::kPrimary, append_datagram);
+                     SocketIndex::kPrimary, append_datagram, flow_port_index);
 }
 
 void HostOutput::RelayToHost(const AttachedHeader& header, Bytes body) {
@@ -80,8 +81,10 @@ void HostOutput::HandleEcho(Time now, AttachedHeader header, Bytes body) {
     if (origin && !is_copy) ForwardDatagram(*origin, header, body);
   } else if (probe->incarnation_low_bits == settings.incarnation_low_bits &&
              fastpath::ToNanoseconds(now) - probe->send_time_ns <= settings.max_packet_age_ns) {
-    monitor_.HandleEcho(now, header.attachment.GetHostEndpoint(),
-                        probe->relay == probe->origin ? std::nullopt : std::optional(probe->relay));
+    const Endpoint host = header.attachment.GetHostEndpoint();
+    const bool is_direct = probe->relay == probe->origin;
+    if (is_direct && header.hop.round != 0) echo_ports_[host] = header.hop.round;
+    monitor_.HandleEcho(now, host, is_direct ? std::nullopt : std::optional(probe->relay));
   }
 }
 
@@ -93,6 +96,7 @@ void HostOutput::Poll(Time now) {
 }
 
 bool HostOutput::SendProbe(Time now, Endpoint host, VmId vm, std::optional<ShardId> relay) {
+  const auto echo_port = relay ? decltype(echo_ports_)::node_type() : echo_ports_.extract(host);
   const fastpath::VmLocation location = vms_.Locate(vm);
   if (!location.is_known || location.attachment.GetHostEndpoint() != host) return false;
   const fastpath::Settings& settings = shard_.settings;
@@ -105,8 +109,14 @@ bool HostOutput::SendProbe(Time now, Endpoint host, VmId vm, std::optional<Shard
     body.resize(settings.tunnel_mtu - sizeof(Ipv4Address));
   }
   // The echo keeps the slice, which only selects the worker.
-  SendOnPath(now, location, MessageType::kPathProbe, body,
-             {.slice = static_cast<SliceId>(worker_index_)}, relay);
+  HopHeader hop{.slice = static_cast<SliceId>(worker_index_)};
+  // Varying source ports sample the ECMP paths of the deliveries. Nothing reads those sockets.
+  std::optional<uint8_t> flow_port_index;
+  if (echo_port) {
+    hop.round = echo_port.mapped();
+    flow_port_index = MixBits(probe.send_time_ns) % DatagramTrain::kFlowPortCount;
+  }
+  SendOnPath(now, location, MessageType::kPathProbe, body, hop, relay, flow_port_index);
   return true;
 }
 

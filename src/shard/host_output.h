@@ -46,7 +46,8 @@ class HostOutput final : private HostMonitor::Handler {
   void HandleRelayChange(Endpoint host, std::optional<ShardId> relay) override;
 
   void SendOnPath(Time now, const fastpath::VmLocation& vm, tunnel::MessageType type, Bytes body,
-                  const tunnel::HopHeader& hop, std::optional<ShardId> relay);
+                  const tunnel::HopHeader& hop, std::optional<ShardId> relay,
+                  std::optional<uint8_t> flow_port_index = std::nullopt);
   // The socket of the worker of `shard` to which XDP passes a datagram with `hop`.
   std::optional<Endpoint> FindShardEndpoint(ShardId shard, const tunnel::HopHeader& hop) const;
   void ForwardDatagram(Endpoint destination, const tunnel::AttachedHeader& header, Bytes body);
@@ -60,6 +61,8 @@ class HostOutput final : private HostMonitor::Handler {
   RegistrationFinder find_registration_ = [](ShardId) { return nullptr; };
   store::RecordTable<store::ShardIntent> intents_;
   HostMonitor monitor_;
+  // The port to which each host has sent the echo of its last direct probe, if it has named one.
+  absl::flat_hash_map<Endpoint, uint16_t> echo_ports_;
   bool has_relayed_hosts_ = false;
 };
 

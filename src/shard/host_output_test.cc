@@ -69,5 +69,19 @@ TEST_F(HostOutputTest, CapturedEchoDoesNotReviveASilentHost) {
   EXPECT_FALSE(IsHostSilent());
 }
 
+TEST_F(HostOutputTest, ProbeNamesAnEchoPortOnlyIfTheLastEchoDid) {
+  worker_.WriteVmRecord(flow_);
+  worker_.RunFor(1s);
+  for (const tunnel::Round port : {0, 7400, 0}) {  // 0.5.0 sends 0.
+    Buffer echo = BuildEchoOfLastProbe();
+    StoreUnaligned(&echo[offsetof(tunnel::HopHeader, round)], port);
+    worker_.ReceiveDatagram(echo);
+    worker_.RunFor(1s);
+    ASSERT_EQ(worker_.sent_datagrams.size(), 1);
+    EXPECT_EQ(LoadUnaligned<tunnel::HopHeader>(worker_.sent_datagrams[0].second.data()).round,
+              port);
+  }
+}
+
 }  // namespace
 }  // namespace shardnat::shard

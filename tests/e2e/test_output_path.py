@@ -5,6 +5,7 @@ import time
 
 import pytest
 
+from harness.cluster import XDP_OPTIONS
 from harness.traffic import select_flows
 from harness.waiting import wait_until
 
@@ -49,6 +50,19 @@ def test_flows_resume_during_a_one_way_cut(cluster, traffic, peers, kind, avoide
     cluster.heal_partitions()
     wait_until(lambda: cluster.get_status()["state"] == "healthy", "status lists no problem")
     traffic.audit_flows(allow_loss=False)
+
+
+@pytest.mark.skipif(bool(XDP_OPTIONS), reason="only XDP varies the source ports of deliveries")
+def test_flows_resume_while_an_ecmp_path_to_a_host_is_cut(cluster, traffic):
+    open_flows(cluster, traffic)
+    # The path of the workers' own ports stays intact.
+    match = f"ip saddr {cluster.describe_node(SHARD)['address']} udp sport > 10000"
+    cluster.run_in("host-0", "nft", f"""add table ip fault
+        add chain ip fault input {{ type filter hook input priority 0; }}
+        add rule ip fault input {match} jhash udp sport mod 4 != 0 drop""")
+    wait_for_problem(cluster, "shard_hosts_relayed")
+    traffic.reset_statistics()
+    traffic.audit_flows([flow for flow in traffic.flows if flow.protocol == "udp"])
 
 
 def test_management_route_does_not_hide_a_lost_route(start_cluster, start_traffic):

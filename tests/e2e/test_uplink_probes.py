@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 
 from harness.cluster import SERVER_ADDRESS, XDP_OPTIONS, run_command
+from harness.known_issues import check_promise, known_issue
 from harness.traffic import find_slice
 from harness.waiting import wait_until
 
@@ -98,6 +99,27 @@ def test_probes_follow_a_change_of_the_uplinks_address(cluster):
     wait_for_uplink(cluster, SHARD)
 
 
+def test_uplinks_that_drop_only_large_packets_are_noticed(cluster):
+    addresses = ", ".join(cluster.describe_node(node)["address"] for node in (SHARD, "router-0"))
+    cluster.run_in(BORDER, "nft", f"""add table ip fault
+        add chain ip fault input {{ type filter hook input priority 0; }}
+        add rule ip fault input ip saddr {{ {addresses} }} meta length > 1399 drop""")
+    wait_until(lambda: all(row["owner"] != SHARD for row in cluster.get_status()["slices"]),
+               f"{SHARD} has handed its slices over", 15)
+    wait_until(lambda: {row["kind"] for row in cluster.get_status()["problems"]} >=
+               {"shard_lossy_uplink", "router_impaired"}, "status lists both uplinks", 15)
+
+
+def test_lowered_mtu_of_the_uplink_is_noticed(cluster):
+    connect_to_border(cluster)
+    run_ip_commands(cluster, BORDER, "address add 192.0.2.1/24 dev shard")
+    run_ip_commands(cluster, SHARD, "address add 192.0.2.10/24 dev eth1", "link set eth1 mtu 1399",
+                    "route replace default via 192.0.2.1")
+    wait_for_uplink_problem(cluster, SHARD, "loses")
+    run_ip_commands(cluster, SHARD, "link set eth1 mtu 1400")
+    wait_until(lambda: not cluster.get_node_status(SHARD)["uplink_problem"], "the loss ends", 15)
+
+
 def find_bird_pid(cluster, node):
     pids = run_command("ip", "netns", "pids", cluster.description["namespace_prefix"] + node)
     for pid in pids.stdout.split():
@@ -162,6 +184,21 @@ def test_hang_of_the_border_routers_daemon_moves_no_slice(start_cluster):
     for shard in shards:
         wait_for_uplink(cluster, shard)
     assert get_epochs() == epochs
+
+
+@known_issue("a lost BGP session counts only after 10 s")
+@pytest.mark.skipif(bool(XDP_OPTIONS), reason="the BGP fabric requires XDP")
+def test_slice_leaves_two_replicas_without_bgp_sessions(start_cluster):
+    cluster = start_cluster(shards=4, hosts=1, tenants=1, fabric="bgp")
+    row = cluster.wait_until_healthy()["slices"][0]
+    replicas = [row["owner"], row["buddy"]]
+    for shard in replicas:
+        os.kill(find_bird_pid(cluster, shard), signal.SIGKILL)
+    for shard in replicas:
+        wait_for_uplink_problem(cluster, shard, "no BGP session")
+    time.sleep(3)
+    check_promise(cluster.get_status()["slices"][0]["owner"] not in replicas,
+                  "the slice has had no route for 3 s")
 
 
 def drop_pings(cluster, shard, period):

@@ -1,0 +1,25 @@
+# Probes missed loss that depends on a packet's size or port
+
+**Found by** a model's review of [the output path's check](output-path.md).
+
+**Symptom.** An uplink that dropped only large packets, or one bad ECMP path to a host, lost packets without end while `status` was healthy.
+
+**Cause.** All pings were small. All probes of hosts left from the worker's port, whereas XDP gives each flow's deliveries another.
+
+**Fix, uplink.** Every third ping of a shard or router has 1,400 bytes, or the VMs' MTU if that is less. `IP_PMTUDISC_INTERFACE` keeps the sender's kernel from fragmenting it.
+If all were large, a gateway that ignores large pings would make every shard unusable.
+
+**Fix, hosts.** With XDP, a worker's direct probes leave from 16 further sockets. Nothing reads those, and a firewall need not admit their ports, so the probe names the port for the echo.
+A host of 0.5.0 answers to the source port. So a probe uses these sockets only if the echo of the previous one has named its port.
+
+**Cost.** A gateway that ignores large pings makes all uplinks lossy, which is a warning. Each shard sends it 40 kbit/s, and each router 190. A bad ECMP member on the paths from all
+shards to all hosts can make them relay many hosts in user space; that was not measured.
+
+**Not fixed.**
+
+- 16 ports miss a given one of 4 paths with a probability of 1%, and of 8 with 12%. Pings have no ports, so they take one member of a bond, and one path beyond the gateway.
+- Loss under about a fifth. I removed the threshold from `IsLossierThan` and kept only the comparison. A shard that loses 10% then kept its slices for 0 s of 60, not 43. But in 20 seeds
+  of 40 s, a gateway that ignores 4% of all shards' pings moved slices in 5, not 0. That was [a bug before](bug-shared-uplink-fault.md), so the change was dropped.
+
+**Tests.** `test_uplinks_that_drop_only_large_packets_are_noticed`, `test_lowered_mtu_of_the_uplink_is_noticed`, `test_flows_resume_while_an_ecmp_path_to_a_host_is_cut` and
+`HostOutputTest.ProbeNamesAnEchoPortOnlyIfTheLastEchoDid`. `LossyUplinkTest.ShardThatLosesATenthOfItsOutputHandsItsSlicesOver` is expected to fail.
