@@ -13,7 +13,7 @@ worker's output, and the SYN-ACK still waited for the buddy.
 | Before | 177, 165 |
 | After | 4, 2, 2 |
 
-The rest was not traced. The gateway promises no order: a packet that is on its way to the worker when the hold ends can still be overtaken.
+The last section has the rest. The gateway promises no order: a packet that is on its way to the worker when the hold ends can still be overtaken.
 
 **Cost.** One more iteration of the worker after a commit that releases such packets. It was not measured.
 
@@ -26,3 +26,12 @@ The hold covered both directions. The VM's ACK and first segment went to the wor
 A TCP session's hold now covers only replies. Test: `FastSliceTest.VmsAnswerToTheSynAckNeedsNoWorker`.
 
 In a later capture, the responses that still overtook their SYN-ACK (4 of 12,000) came from the worker, so it had probably read them first.
+
+## The rest reached the worker first
+
+Of 3,000 responses, 15 overtook their SYN-ACK, although all left the server in order. One had done so before it left the border router, so no order within a shard can
+prevent it. An opening session now holds a reply that acknowledges the SYN's data until the SYN-ACK arrives, for at most 20 ms. Three runs of 3,000 then had none.
+
+**Cost.** If the other replica has delivered that SYN-ACK, the response waits for the 20 ms.
+
+**Tests.** `FastOpenTest`.

@@ -57,6 +57,10 @@ class TcpTracker {
   // Whether the tracker already reflects `syn`, even if that starts a new connection. This is false
   // for the first copy that arrives after acknowledged data.
   bool HasTrackedSyn(const packet::PacketView& syn) const;
+  // Before the handshake's end: whether the inbound `segment` acknowledges data of the SYN.
+  bool AcknowledgesSynData(const packet::PacketView& segment) const {
+    return AcknowledgesSyn(segment) && segment.GetTcpAck() != last_acked_[0];
+  }
 
   // An inherited tracker is a copy from another owner. It may have missed segments, and even the
   // start of another connection.

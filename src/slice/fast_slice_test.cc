@@ -178,6 +178,42 @@ TEST_F(FastSliceTest, NoReplyOvertakesAWaitingSynAck) {
   EXPECT_EQ(SendFromServer(*owner_, tcp::kAck, 1, 1), Counter::kInboundTranslated);
 }
 
+class FastOpenTest : public FastSliceTest {
+ protected:
+  // The response to the SYN's data arrives before any SYN-ACK.
+  FastOpenTest() {
+    OpenFlow({.source = kInside,
+              .destination = kRemote,
+              .tcp_flags = tcp::kSyn,
+              .sequence = 0,
+              .payload = "get"});
+    ReceiveReply(tcp::kAck, 1, "response");
+  }
+
+  void ReceiveReply(uint8_t flags, uint32_t sequence, const char* payload) {
+    owner_->replica.ReceivePacket(Direction::kInbound, {},
+                                  packet::BuildPacket({.source = kRemote,
+                                                       .destination = public_endpoint_,
+                                                       .tcp_flags = flags,
+                                                       .sequence = sequence,
+                                                       .ack = 4,
+                                                       .payload = payload}));
+  }
+};
+
+TEST_F(FastOpenTest, ResponseWaitsForTheSynAckThatItHasOvertaken) {
+  owner_->replica.RunFor(5ms);
+  ReceiveReply(tcp::kSyn | tcp::kAck, 0, "");
+  RunFor(0s);
+  ASSERT_EQ(owner_->replica.deliveries.size(), 2);
+  EXPECT_TRUE(owner_->replica.deliveries.front().GetView().HasTcpFlag(tcp::kSyn));
+}
+
+TEST_F(FastOpenTest, ResponseIsDeliveredIfNoSynAckFollows) {
+  owner_->replica.RunFor(20ms);
+  EXPECT_EQ(owner_->replica.deliveries.size(), 1);
+}
+
 // A server with SYN cookies resets a connection whose second segment overtakes the first.
 TEST_F(FastSliceTest, VmsAnswerToTheSynAckNeedsNoWorker) {
   OpenFlow(MakeSegment(tcp::kSyn));

@@ -111,6 +111,7 @@ Time Ownership::Poll(Time now, InputState input_state) {
   }
   deadline = std::min(deadline, expiry.SendProbes(now, emitter_));
   update_waits_.EndConfirmedWaits(now);
+  deadline = std::min(deadline, update_waits_.EndSynAckWaits(now));
   deadline = std::min(deadline, queues_.ReleaseDeferredPackets(now));
   deadline = std::min(deadline, admission_.Poll(now, input_state));
   if (HasCurrentMap()) {

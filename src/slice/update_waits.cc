@@ -1,18 +1,49 @@
 #include "slice/update_waits.h"
 
 namespace shardnat::slice {
+namespace {
+
+// Exceeds the difference in delay between two paths. The other replica may have had the SYN-ACK.
+constexpr Duration kSynAckTimeout = 20ms;
+
+}  // namespace
+
+// With Fast Open, data follows the SYN-ACK at once, and may reach the shard first.
+bool UpdateWaits::TryQueueForSynAck(Time now, const TransitPacket& packet,
+                                    const nat::Session& session) {
+  if ((session.flow_state & nat::kAnswered) != 0 || packet.view.kind != packet::PacketKind::kTcp ||
+      packet.view.HasTcpFlag(packet::tcp::kSyn | packet::tcp::kRst) ||
+      !session.tcp_tracker.AcknowledgesSynData(packet.view)) {
+    return false;
+  }
+  const QueueKey key{WaitCause::kSynAck, sessions_.GetId(session)};
+  if (!queues_.PushPacket(now, key, packet)) return false;
+  if (queues_.GetCount(key) == 1) syn_ack_deadlines_.emplace_back(now + kSynAckTimeout, key);
+  return true;
+}
+
+Time UpdateWaits::EndSynAckWaits(Time now) {
+  for (; !syn_ack_deadlines_.empty(); syn_ack_deadlines_.pop_front()) {
+    const auto [deadline, key] = syn_ack_deadlines_.front();
+    if (deadline > now) return deadline;
+    DeliverReplies(now, key);
+  }
+  return kNever;
+}
 
 bool UpdateWaits::DelayForHandshake(Time now, const TransitPacket& packet,
                                     const nat::Session& session) {
+  if (TryQueueForSynAck(now, packet, session)) return true;
   const bool needs_commit = packet.view.HasTcpFlag(packet::tcp::kSyn) &&
                             table_.GetLastRecordIndex() > log_.GetCommitIndex();
   if (!needs_commit && waits_.empty()) return false;
   const QueueKey key{WaitCause::kHandshakeCommit, sessions_.GetId(session)};
-  // With Fast Open, data follows the SYN-ACK at once and must not overtake it.
+  // Later replies must not overtake a waiting SYN-ACK.
   // But after a takeover the SYN-ACK is usually a replayed one that the VM already has.
   if (!needs_commit && (queues_.GetCount(key) == 0 || session.tcp_tracker.IsInherited()))
     return false;
   QueueForUpdate(now, key, packet);
+  ProcessPackets(now, {WaitCause::kSynAck, key.id});
   return true;
 }
 
@@ -53,12 +84,19 @@ void UpdateWaits::EndFrontWait(Time now) {
     nat::Session* session = sessions_.GetSession(key.id);
     if (session != nullptr && queues_.GetCount(key) > 0)
       table_.nat().tracker().FinishRenewal(now, *session);
-    queues_.ReleaseAllPackets(now, key, [this](Time release_time, TransitPacket& packet) {
-      processor_.ProcessPacket(release_time, packet);
-    });
-    return;
+    return ProcessPackets(now, key);
   }
   table_.fast_table().ReleaseSession(key.id);
+  DeliverReplies(now, key);
+}
+
+void UpdateWaits::ProcessPackets(Time now, QueueKey key) {
+  queues_.ReleaseAllPackets(now, key, [this](Time release_time, TransitPacket& packet) {
+    processor_.ProcessPacket(release_time, packet);
+  });
+}
+
+void UpdateWaits::DeliverReplies(Time now, QueueKey key) {
   queues_.ReleaseAllPackets(now, key, [this, key](Time, TransitPacket& packet) {
     const nat::Session* session = sessions_.GetSession(key.id);
     if (session != nullptr && session->IsDestinationOf(packet.view) &&

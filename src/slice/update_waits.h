@@ -9,7 +9,7 @@
 namespace shardnat::slice {
 
 // The packets that wait until the buddy has an update of their live session: a SYN-ACK with the
-// replies behind it, and a packet that renews an overdue session.
+// replies around it, and a packet that renews an overdue session.
 class UpdateWaits {
  public:
   UpdateWaits(SliceContext& context, ReplicatedTable& table, replication::Log& log,
@@ -28,6 +28,8 @@ class UpdateWaits {
 
   void EndCommittedWaits(Time now, replication::LogIndex commit_index);
   void EndConfirmedWaits(Time now);
+  // Delivers the replies whose SYN-ACK has not arrived in time. Returns the time of the next call.
+  Time EndSynAckWaits(Time now);
 
  private:
   // The queue `key` waits for the commit of `log_index`, or for a confirmation of the epoch that is
@@ -41,6 +43,9 @@ class UpdateWaits {
   // If `packet` is the first in the queue `key`, it waits for the last record logged.
   void QueueForUpdate(Time now, QueueKey key, const TransitPacket& packet);
   void EndFrontWait(Time now);
+  bool TryQueueForSynAck(Time now, const TransitPacket& packet, const nat::Session& session);
+  void ProcessPackets(Time now, QueueKey key);
+  void DeliverReplies(Time now, QueueKey key);
 
   SliceContext& context_;
   ReplicatedTable& table_;
@@ -50,6 +55,7 @@ class UpdateWaits {
   Emitter& emitter_;
   PacketProcessor& processor_;
   std::deque<Wait> waits_;
+  std::deque<std::pair<Time, QueueKey>> syn_ack_deadlines_;
 };
 
 }  // namespace shardnat::slice

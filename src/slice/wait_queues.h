@@ -17,6 +17,7 @@ namespace shardnat::slice {
 enum class WaitCause : uint32_t {
   kSessionCommit,    // One queue for each session that is not live.
   kHandshakeCommit,  // One queue for each session: a SYN-ACK and the replies behind it.
+  kSynAck,           // One queue for each session: replies that have overtaken the SYN-ACK.
   kRenewalCommit,    // One queue for each session that was overdue.
   kAdmission,        // One queue for each tenant.
   kMap,
