@@ -14,8 +14,22 @@ data are still replayed. The same script then saw no repetition in 30,793 reques
 
 **Tests.** `HostReplayTest`.
 
-**What stays.** The host still replays a request that shares a segment with its FIN, or whose tuple already has the next connection.
+## Three more cases at the host
 
-Routers replay too, and know no connections. The shard that gets their copies is the one that did not see the originals, so it would have to ask the host about each.
-That was not built. A router's round lasts 1 ms, and four pauses of shards repeated none of 35,600 requests. But a shard that translates while its echoes are lost
-leaves more unconfirmed: `OpenPathIssuesTest.RouterReplaysNoRequestOfAClosedConnection` is expected to fail.
+The host still replayed a request that shared a segment with its FIN, one whose tuple already had the next connection, and an unacknowledged one that the VM had aborted.
+An entry now has the SYN's sequence number, which identifies both an earlier connection's data and the first data, the only one with a valid cookie. `HostReplayTest` has each case.
+
+## Routers
+
+A shard that translates while its echoes are lost leaves whole connections unconfirmed. A router knows no connections, but it has the VM's later segments
+among the same copies. It now omits a connection's earliest data if they include a RST, the tuple's next SYN, or a FIN together with the acknowledgment of a later reply.
+A FIN alone proves nothing: a VM may send a request and a FIN into a dead shard.
+
+**Cost.** A half-closed connection that receives a reply during the failure retransmits one segment, and an aborted one can lose its last data, as TCP permits.
+A replay parses each copy. That time was not measured.
+
+**Tests.** `OpenPathIssuesTest.RouterReplaysNoRequestOfAClosedConnection` and `ClosedConnectionsTest`.
+
+**What stays.** The server's RST leaves no trace in the VM's segments, and upstream may send it through any router. So
+`OpenPathIssuesTest.RouterReplaysNoRequestThatTheServerHasReset` is expected to fail. The same holds if the VM's closing segments took another router.
+Only the host sees both directions, so every TCP copy would have to return to it. That changes the protocol, and was not built.

@@ -1,9 +1,11 @@
 #include "host/connection.h"
 
+#include <algorithm>
 #include <bitset>
 
 #include "packet/options.h"
 #include "packet/sequence_numbers.h"
+#include "packet/syn_cookie.h"
 
 namespace shardnat::host {
 namespace {
@@ -15,6 +17,7 @@ using packet::kLargeGap;
 namespace tcp = packet::tcp;
 
 constexpr uint32_t kMaxUnscaledWindow = 65'535;
+constexpr uint32_t kMaxWindow = 1 << 30;
 // A segment that the agent reads this soon after writing a RST may have left the VM before it.
 constexpr uint32_t kMaxCrossingDelayUs = 1000;
 
@@ -85,10 +88,12 @@ void Connection::TrackOutbound(const Segment& segment) {
     handshake_state_ = ConnectionState::kOpening;
     sent_end_ = segment.sequence;
     remote_ack_ = sent_end_ - 1;
+    first_sequence_ = sent_end_ - (segment.HasFlag(tcp::kSyn) ? 0 : kMaxWindow);
   }
   if (IsAfter(segment.sequence_end, sent_end_)) {
     sent_end_ = segment.sequence_end;
     has_sent_fin_ = segment.HasFlag(tcp::kFin);
+    first_sequence_ = sent_end_ - std::min(sent_end_ - first_sequence_, kMaxWindow);
   }
   if (!segment.HasFlag(tcp::kAck)) return;
   const uint32_t ack = segment.ack;
@@ -107,7 +112,7 @@ void Connection::TrackOutbound(const Segment& segment) {
   handshake_state_ = ConnectionState::kOpen;
   vm_ack_ = ack;
   is_aborted_ = false;
-  bare_reset_sequence_.reset();
+  has_bare_reset_ = false;
 }
 
 void Connection::TrackOutboundReset(const Segment& reset) {
@@ -124,6 +129,7 @@ void Connection::TrackOutboundReset(const Segment& reset) {
     // A bare RST may come from a NAT or a firewall in the VM, in answer to one segment, and then
     // ends the connection only if the remote endpoint accepts it.
     bare_reset_sequence_ = sequence;
+    has_bare_reset_ = true;
   }
 }
 
@@ -184,8 +190,9 @@ bool Connection::IsAtInboundFin(const Segment& reset) const {
 }
 
 bool Connection::IsClosed() const {
-  return is_aborted_ || is_reset_by_remote_ || bare_reset_sequence_ == sent_end_ ||
-         bare_reset_sequence_ == remote_ack_ ||
+  return is_aborted_ || is_reset_by_remote_ ||
+         (has_bare_reset_ &&
+          (bare_reset_sequence_ == sent_end_ || bare_reset_sequence_ == remote_ack_)) ||
          (has_sent_fin_ && remote_ack_ == sent_end_ && inbound_fin_end_ == vm_ack_);
 }
 
@@ -196,8 +203,13 @@ packet::ConnectionReport Connection::GetReport() const {
 }
 
 bool Connection::IsSegmentObsolete(const Segment& segment) const {
-  return IsClosed() && is_confirmed_ && !segment.HasFlag(tcp::kFin | tcp::kRst) &&
-         IsInRange(segment.sequence, remote_ack_ - kLargeGap, remote_ack_ - 1) &&
+  const uint32_t flag_count = segment.HasFlag(tcp::kSyn) + segment.HasFlag(tcp::kFin);
+  const bool has_data = segment.sequence_end - segment.sequence > flag_count;
+  if (segment.HasFlag(tcp::kRst) || (segment.HasFlag(tcp::kFin) && !has_data)) return false;
+  if (has_data && !IsInRange(segment.sequence, first_sequence_, sent_end_)) return true;
+  if (!IsClosed()) return false;
+  if (has_data && packet::MayHaveValidSynCookie(segment.sequence, first_sequence_ + 1)) return true;
+  return is_confirmed_ && IsInRange(segment.sequence, remote_ack_ - kLargeGap, remote_ack_ - 1) &&
          !IsAfter(segment.sequence_end, remote_ack_);
 }
 
@@ -205,7 +217,7 @@ SerializedConnection Connection::Serialize() const {
   std::bitset<32> flags;
   flags[kIsOpening] = handshake_state_ == ConnectionState::kOpening;
   flags[kIsOpen] = handshake_state_ == ConnectionState::kOpen;
-  flags[kHasBareReset] = bare_reset_sequence_.has_value();
+  flags[kHasBareReset] = has_bare_reset_;
   flags[kHasInboundFin] = inbound_fin_end_.has_value();
   flags[kHasSentFin] = has_sent_fin_;
   flags[kIsConfirmed] = is_confirmed_;
@@ -217,7 +229,7 @@ SerializedConnection Connection::Serialize() const {
   return {static_cast<uint32_t>(flags.to_ulong()),
           sent_end_,
           remote_ack_,
-          bare_reset_sequence_.value_or(0),
+          bare_reset_sequence_,
           vm_ack_,
           delivered_end_,
           inbound_fin_end_.value_or(0)};
@@ -228,13 +240,15 @@ Connection Connection::Deserialize(const SerializedConnection& serialized) {
               inbound_fin_end] = serialized;
   const std::bitset<32> flags(flag_word);
   Connection connection;
+  connection.first_sequence_ = sent_end - kMaxWindow;
   connection.sent_end_ = sent_end;
   connection.remote_ack_ = remote_ack;
   connection.vm_ack_ = vm_ack;
   connection.delivered_end_ = delivered_end;
   if (flags[kIsOpening]) connection.handshake_state_ = ConnectionState::kOpening;
   if (flags[kIsOpen]) connection.handshake_state_ = ConnectionState::kOpen;
-  if (flags[kHasBareReset]) connection.bare_reset_sequence_ = bare_reset_sequence;
+  connection.has_bare_reset_ = flags[kHasBareReset];
+  connection.bare_reset_sequence_ = bare_reset_sequence;
   if (flags[kHasInboundFin]) connection.inbound_fin_end_ = inbound_fin_end;
   connection.has_sent_fin_ = flags[kHasSentFin];
   connection.is_confirmed_ = flags[kIsConfirmed];

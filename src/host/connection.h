@@ -33,8 +33,9 @@ class Connection {
   void TrackSegment(const Segment& segment);
 
   packet::ConnectionReport GetReport() const;
-  // Whether the connection has closed and the outbound `segment` lies before the remote endpoint's
-  // last acknowledgment. False for the segments that close it.
+  // Whether the outbound `segment` must not be replayed: it has data of the tuple's previous
+  // connection, or this one has closed and `segment` is acknowledged or has its first data. False
+  // for the empty segments that close a connection.
   bool IsSegmentObsolete(const Segment& segment) const;
 
   SerializedConnection Serialize() const;
@@ -50,9 +51,10 @@ class Connection {
   bool IsClosed() const;
 
   // In the VM's sequence space.
+  uint32_t first_sequence_ = 0;  // Of the SYN, or a lower bound on recent segments' numbers.
   uint32_t sent_end_ = 0;
   uint32_t remote_ack_ = 0;
-  std::optional<uint32_t> bare_reset_sequence_;
+  uint32_t bare_reset_sequence_ = 0;  // If `has_bare_reset_`.
   // In the remote endpoint's sequence space.
   uint32_t vm_ack_ = 0;
   uint32_t delivered_end_ = 0;  // Exceeds `vm_ack_` by data that is new or in a SACK block.
@@ -61,6 +63,7 @@ class Connection {
   uint32_t inbound_reset_time_us_ = 0;
   packet::ConnectionState handshake_state_ = packet::ConnectionState::kUnknown;  // Never kClosed.
   bool has_sent_fin_ : 1 = false;
+  bool has_bare_reset_ : 1 = false;
   bool is_confirmed_ : 1 = false;  // The remote endpoint has acknowledged a tracked number.
   bool is_aborted_ : 1 = false;    // By the VM.
   bool has_gap_ : 1 = false;       // The VM may have rejected some data before `delivered_end_`.

@@ -598,6 +598,17 @@ class HostReplayTest : public HostAgentTest {
     }
     return copies;
   }
+  std::vector<PacketBuffer> CrashRouterAndTakeData() {
+    std::vector<PacketBuffer> copies = CrashRouterAndTakeCopies();
+    std::erase_if(copies,
+                  [](Bytes copy) { return packet::ParsePacket(copy).GetPayload().empty(); });
+    return copies;
+  }
+  PacketBuffer SendNextRequest() {
+    SendSegment(packet::tcp::kSyn, 999, 0);
+    DeliverSegment(packet::tcp::kSyn | kAck, 4999, 1000);
+    return SendSegment(kAck, 1000, 5000, "request");
+  }
 };
 
 TEST_F(HostReplayTest, ReplaysEverySegmentOfAnOpenConnection) {
@@ -615,6 +626,26 @@ TEST_F(HostReplayTest, ReplaysTheUnacknowledgedDataOfAnAbortedConnection) {
   const PacketBuffer data = SendSegment(kAck, 107, 500, "more");
   const PacketBuffer reset = SendSegment(packet::tcp::kRst | kAck, 111, 500);
   EXPECT_THAT(CrashRouterAndTakeCopies(), ElementsAre(data, reset));
+}
+
+TEST_F(HostReplayTest, ReplaysNoAcknowledgedDataThatSharesASegmentWithTheFin) {
+  SendSegment(kFinAck, 107, 500, "more");
+  DeliverSegment(kFinAck, 500, 112);
+  const PacketBuffer last_ack = SendSegment(kAck, 112, 501);
+  EXPECT_THAT(CrashRouterAndTakeCopies(), ElementsAre(last_ack));
+}
+
+TEST_F(HostReplayTest, ReplaysOnlyTheLatestRequestOfAReusedTuple) {
+  SendSegment(packet::tcp::kRst | kAck, 107, 500);
+  const PacketBuffer request = SendNextRequest();
+  EXPECT_THAT(CrashRouterAndTakeData(), ElementsAre(request));
+}
+
+TEST_F(HostReplayTest, ReplaysNoUnacknowledgedRequestOfAnAbortedConnection) {
+  SendSegment(packet::tcp::kRst | kAck, 107, 500);
+  SendNextRequest();
+  SendSegment(packet::tcp::kRst | kAck, 1007, 5000);
+  EXPECT_THAT(CrashRouterAndTakeData(), testing::IsEmpty());
 }
 
 TEST_F(HostAgentTest, SendsEvenIfNoRouterHasAnswered) {
