@@ -23,7 +23,7 @@ The command copies no connection unless etcd shows that no other attachment lay 
 the failed destination has seen.
 
 **No fix.** If that destination, or the previous host of a `vm attach`, does not answer, nobody knows which segments it has forwarded. Only a segment
-could ask the VM, so those sessions stay.
+could ask the VM, so those sessions stay: `test_host_that_replaces_a_dead_one_reports_a_close` is expected to fail.
 
 **Tests.** `KeepaliveTest.ConnectionThatClosedUnnoticedEndsAfterAMove`, `test_next_host_reports_a_reset_that_the_shard_could_not_verify`,
 and the moves in `ProbeResponderTest`.

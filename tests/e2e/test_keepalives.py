@@ -1,5 +1,6 @@
 """The endpoints of a live connection, and their firewalls, see nothing of the gateway's probes."""
 
+import contextlib
 import socket
 import struct
 import subprocess
@@ -10,6 +11,7 @@ import pytest
 
 from harness.admin_proxy import delay_first_response
 from harness.cluster import SERVER_ADDRESS
+from harness.known_issues import check_promise, known_issue
 from harness.waiting import wait_until
 
 VM = "vm-1-0"
@@ -109,7 +111,8 @@ def test_firewall_that_resets_unexpected_segments_ends_no_session(start_cluster)
     assert_delivery(server, client)
 
 
-def close_during_takeover_and_restart_agent(cluster, fault):
+def close_during_takeover(cluster):
+    """Returns the owner, which has crashed."""
     client, server = connect_pair(cluster)
     owner = get_owner(cluster)
     others = [shard["id"] for shard in cluster.get_status()["shards"] if shard["id"] != owner]
@@ -119,6 +122,11 @@ def close_during_takeover_and_restart_agent(cluster, fault):
         assert receiver.recv(1) == b""
     time.sleep(0.5)
     cluster.crash_node(owner)
+    return owner
+
+
+def close_during_takeover_and_restart_agent(cluster, fault):
+    owner = close_during_takeover(cluster)
     cluster.run("cluster", fault, "host-0")
     cluster.start_node("host-0")
     cluster.wait_until_healthy(without=[owner])
@@ -150,8 +158,8 @@ def move_vm(cluster):
     cluster.run("vm", "move", 1000, "--host", "host-1")
 
 
-def attach_vm_again(cluster):
-    cluster.run("vm", "attach", 1000, "--tenant=1", "--address=10.0.0.2", "--host=host-0",
+def attach_vm_again(cluster, host="host-0"):
+    cluster.run("vm", "attach", 1000, "--tenant=1", "--address=10.0.0.2", "--host", host,
                 "--device=eth0",
                 f"--network-namespace=/run/netns/{cluster.description['namespace_prefix']}{VM}")
 
@@ -175,6 +183,18 @@ def test_next_host_reports_a_reset_that_the_shard_could_not_verify(start_cluster
     abort_connection(server)
     replace_attachment(cluster)
     wait_until(lambda: not list_sessions(cluster), "the session ends", 30)
+
+
+@known_issue("only the dead host has seen the close, and only a segment could ask the VM")
+def test_host_that_replaces_a_dead_one_reports_a_close(start_cluster):
+    cluster = start_cluster(shards=3, settings=SHORT_TIMERS)
+    close_during_takeover(cluster)
+    cluster.crash_node("host-0")
+    attach_vm_again(cluster, "host-1")
+    wait_for_keepalive(cluster)
+    with contextlib.suppress(TimeoutError):
+        wait_until(lambda: not list_sessions(cluster), "the session ends", 15)
+    check_promise(not list_sessions(cluster), "the closed connection has a session")
 
 
 def test_tuple_that_was_reused_under_another_agent_keeps_its_session(start_cluster):
