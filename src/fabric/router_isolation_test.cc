@@ -1,4 +1,4 @@
-// One sender's flood leaves the others a part of a router's hold queue and ICMP errors.
+// One sender's flood leaves the others a part of a router's socket, hold queue and ICMP errors.
 
 #include <gtest/gtest.h>
 
@@ -25,6 +25,28 @@ class RouterIsolationTest : public testing::Test, private PacketSink {
     return router_.GetStatus().counters.at("frames_held") - held_count;
   }
 
+  // Returns how many of these segments, which have waited in the socket together, the router tries
+  // to forward.
+  uint64_t SendDelayedSegments(TenantId tenant, uint8_t tcp_flags, int count) {
+    const auto count_attempts = [&] {
+      const RouterStatus status = router_.GetStatus();
+      return status.counters.at("frames_held") + status.drops.at("hold_queue_full");
+    };
+    const uint64_t previous_count = count_attempts();
+    tunnel::Buffer datagram = packet::BuildPacket({.tcp_flags = tcp_flags});
+    datagram.insert(datagram.begin(), sizeof(tunnel::AttachedHeader), 0);
+    StoreUnaligned(datagram.data(), tunnel::AttachedHeader{.attachment = {.tenant = tenant}});
+    router_.Receive(poll_time_,
+                    std::vector<Datagram>(count, {{}, SocketIndex::kSecondary, datagram, 300ms}));
+    return count_attempts() - previous_count;
+  }
+
+  void PollFor(Duration duration, InputState input_state) {
+    for (const Time end = poll_time_ + duration; poll_time_ < end;) {
+      router_.Poll(poll_time_ += 1ms, input_state);
+    }
+  }
+
   // Returns the number of ICMP errors.
   size_t SendOversizePackets(uint8_t source_octet, int count) {
     const packet::PacketBuffer packet =
@@ -47,11 +69,31 @@ class RouterIsolationTest : public testing::Test, private PacketSink {
                  Random(1), network_.GetSender(kRouterEndpoint),
                  network_,  this};
   size_t error_count_ = 0;
+  Time poll_time_ = network_.GetTime();
 };
 
 TEST_F(RouterIsolationTest, FloodLeavesRoomInTheHoldQueueForAnotherTenant) {
   EXPECT_LT(SendDatagrams(TenantId{1}, 1000), 1000);
   EXPECT_EQ(SendDatagrams(TenantId{2}, 20), 20);
+}
+
+TEST_F(RouterIsolationTest, OnlyASaturatedWorkerLimitsATenantToItsShareOfTheSocket) {
+  EXPECT_EQ(SendDelayedSegments(TenantId{1}, packet::tcp::kSyn, 10'000), 10'000);
+  PollFor(200ms, InputState::kBacklogged);
+  EXPECT_LT(SendDelayedSegments(TenantId{1}, packet::tcp::kAck, 10'000), 1000);
+  EXPECT_EQ(SendDelayedSegments(TenantId{2}, packet::tcp::kSyn, 100), 100);
+}
+
+TEST_F(RouterIsolationTest, FullSocketCostsOnlySynsAndAdmissionRecovers) {
+  PollFor(200ms, InputState::kBacklogged);
+  for (uint32_t tenant = 10; tenant < 110; ++tenant) {
+    ASSERT_EQ(SendDelayedSegments(TenantId{tenant}, packet::tcp::kAck, 100), 100);
+  }
+  EXPECT_LT(SendDelayedSegments(TenantId{1}, packet::tcp::kSyn, 200), 100);
+  PollFor(1s, InputState::kDrained);
+  EXPECT_NEAR(SendDelayedSegments(TenantId{1}, packet::tcp::kSyn, 200), 100, 2);
+  PollFor(1s, InputState::kDrained);
+  EXPECT_EQ(SendDelayedSegments(TenantId{1}, packet::tcp::kSyn, 10'000), 10'000);
 }
 
 TEST_F(RouterIsolationTest, FloodOfOversizePacketsLeavesIcmpErrorsForOtherSources) {

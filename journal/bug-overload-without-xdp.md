@@ -1,0 +1,43 @@
+# An overloaded node without XDP broke established flows
+
+**Found by** a model developer, in `router-overload.toml` without XDP on the router: [226,000 flows broke](load-rig.md). Shards without XDP
+turned out to fail in the same way. The overload also outlasted its cause, because retransmissions kept the socket full.
+
+**Cause.** [The earlier shedding](router-overload.md) was deleted with the user-space router. A full socket drops the packets of all flows
+and tenants alike, while new connections keep adding load.
+
+**Fix.** `fabric::OverloadFilter`, in both kinds of node. Discarding a datagram is much cheaper than forwarding it, so a saturated worker keeps its queue
+short by dropping SYNs, and the packets of an account beyond a quarter of the queue. It confirms neither to the sender, which therefore sees a lossy path and
+prefers another, as it did before.
+
+## Runs
+
+`router-overload.toml --load-fraction 0.25 --threads 3 --shard-workers 1` on 5 cores, beside compilers. A router forwarded about 75,000 packets for each CPU-second.
+The generators were late, so no run is valid for timing. Each figure is one run.
+
+| Without XDP | Code | Broken flows | Longest TCP stall, s | Failed connects | Drops at the full socket |
+|---|---|---|---|---|---|
+| Router | Before | 45,047 | 60 | 171k | 4.4M |
+| | A fixed share of 2,048 datagrams; no SYN beyond 4,096 | 77 | 54 | | 385k |
+| | A share of a quarter, and at least 1,024; no SYN beyond 2,048 | 0 | 9.5 | 147k | 342k |
+| | And admission that returns over 2 s | 0 | 2.4 | 188k | 0 |
+| | And a full queue needs 50 ms, the least share is 512, and one SYN passes for 256 packets. Chosen | 0, 0 | 8.9, 8.5 | 151k, 143k | 261k, 154k |
+| Shards | Before | 12,714 | 61 | 95k | 5.6M |
+| | Chosen | 0 | 15.0 | 194k | 529k |
+
+- A fixed share punished the largest ordinary tenants when new connections were the cause. Every example of a broken flow was theirs.
+- The last variant is worse than the one before it. I chose it by reasoning, not by a run: without those limits, one bulk transfer that
+  saturates a worker would stop all new connections.
+
+| Not built | Why |
+|---|---|
+| A socket for each group of tenants (`SO_REUSEPORT`), or a socket filter | Both see only the first datagram of a merged train, which mixes tenants. Flows would be reordered, or the wrong packets dropped |
+| Shares of the router's TUN device | Its packets have no arrival time |
+
+## What remains
+
+The socket still overflows while admitted connections overshoot, and a stall of 15 s is at the checker's bound for a broken flow. A node cannot
+recognize a new UDP flow here. No choice of drops helps if established traffic alone exceeds the capacity.
+
+**Tests.** `OverloadFilterTest` models the queue. `RouterIsolationTest.FullSocketCostsOnlySynsAndAdmissionRecovers`,
+`OnlyASaturatedWorkerLimitsATenantToItsShareOfTheSocket` and `SaturatedWorkerTest.FloodUsesOnlyItsShareOfTheSocket` cover the two nodes.
