@@ -59,3 +59,23 @@ Refused connects retry for 7 s, so a burst's load outlasts it. Each row is a var
 **Not fixed.** Saturated workers that share a core are stalled for most of the time, so their health falls and they hand slices to each other. Handoffs then
 time out and become takeovers, whose snapshots prolong the overload. I first suspected one unbounded step in an iteration, but the longest of 23,768
 took 22 ms of CPU time, and no step dominated the longest ones. Workers with their own cores moved no slice.
+
+### Attempts to keep the slices in place
+
+Eight workers on one core, with 5,000 flows/s and 41,000 in the burst. The machine was busy, and several runs lost packets even before the burst.
+
+| Code | Handoffs; takeovers | Failed connects |
+|---|---|---|
+| Unchanged, twice | 78; 64 and 82; 26 | 239k and 220k |
+| No worker counts as starved | 45; 53 | 282k |
+| For 2 s after a saturation, a worker ignores its starvation and its degraded links, twice | 42; 26 and 59; 5 | 366k and 260k |
+| For comparison, every worker always reports full health and no degraded link | 0; 0 | 109k |
+
+So the moves probably do harm, but neither rule prevents them. The second postponed most of them until the saturation had ended.
+It would also keep a slice on a worker that only a neighboring process starves. Both were dropped. No flow broke in any run.
+`SaturatedWorkerTest.WorkersThatShareACoreMoveNoSlice` is expected to fail.
+
+### A failover over the sizing
+
+A router replays all unconfirmed packets at once, and those that the buddy's queue cannot hold have no second copy. No fix was tried.
+`SaturatedWorkerTest.ReplayThatExceedsTheBuddysQueueLosesNoPacket` shows this one way to lose packets there, and is expected to fail.

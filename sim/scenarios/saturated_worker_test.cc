@@ -1,5 +1,7 @@
 // A worker that loses input must leave established flows to the fast path, and expire none.
 
+#include <gtest/gtest-spi.h>
+
 #include "base/mix_bits.h"
 #include "sim/scenarios/scenario.h"
 
@@ -112,6 +114,62 @@ TEST_F(SaturatedWorkerTest, FloodUsesOnlyItsShareOfTheSocket) {
   SendDuringSaturation(flow, Side::kVm, /*loss_percent=*/0);
   EXPECT_LT(processed_counts.at(0), 1000);
   EXPECT_EQ(processed_counts.at(1), 100);
+}
+
+TEST_F(SaturatedWorkerTest, WorkersThatShareACoreMoveNoSlice) {
+  // Each has one iteration in turn, and never drains its input. The second joins 400 ms later.
+  std::array<Worker*, 2> workers = {&sim_.cluster().GetWorker(sim_.GetOwner(SliceId{0})),
+                                    &sim_.cluster().GetWorker(sim_.GetBuddy(SliceId{0}))};
+  const Epoch initial_epoch = sim_.GetSlice(SliceId{0}).epoch;
+  bool is_saturated = true;
+  const std::function<void(Worker*)> saturate_worker = [&](Worker* worker) {
+    if (!is_saturated) return;
+    worker->QueueInput([&, worker](Time) { saturate_worker(worker); });
+    worker->Pause(PausePoint::kBetweenIterations);
+  };
+  saturate_worker(workers[0]);
+  for (int turn = 0; turn < 200; ++turn) {
+    if (turn == 20) saturate_worker(workers[1]);
+    workers[turn % 2]->Resume();
+    sim_.RunFor(20ms);
+  }
+  const Epoch final_epoch = sim_.GetSlice(SliceId{0}).epoch;
+  is_saturated = false;
+  for (Worker* worker : workers) worker->Resume();
+  sim_.RunFor(kSendInterval);
+
+  // A known issue: the worker that first counts as starved hands its slices to the other.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(final_epoch, initial_epoch), "final_epoch");
+}
+
+// The queue is as much too short for these flows as a real one is for a worker over its sizing.
+TEST_F(SaturatedWorkerTest, ReplayThatExceedsTheBuddysQueueLosesNoPacket) {
+  std::vector<const Flow*> flows;
+  for (size_t index = 0; index < 4 * kQueueLength; ++index) {
+    flows.push_back(
+        &sim_.ConnectFlow(sim_.PlaceOnSlice({sim_.GetVm(), Protocol::kIcmp}, SliceId{0})));
+  }
+  const auto count_lost_packets = [&] {
+    for (const Flow* flow : flows) {
+      sim_.traffic().SendPacket(*flow, Side::kVm);
+      sim_.RunFor(100us);
+    }
+    sim_.RunFor(1s);
+    int lost_count = 0;
+    for (const Flow* flow : flows) lost_count += flow->undelivered_count;
+    return lost_count;
+  };
+  ASSERT_EQ(count_lost_packets(), 0);
+  sim_.cluster().CrashNode(sim_.GetOwner(SliceId{0}));
+  // The buddy is in a long iteration when the replay arrives.
+  Worker& buddy = sim_.cluster().GetWorker(sim_.GetBuddy(SliceId{0}));
+  buddy.Pause(PausePoint::kBetweenIterations);
+  sim_.ScheduleAfter(10ms, [&] { buddy.Resume(); });
+
+  // A known issue: a router replays at once, and a copy has one attempt.
+  const int lost_count = count_lost_packets();
+  EXPECT_EQ(sim_.cluster().GetCounter(kAllShards, "shard.dropped.worker_queue_full"), lost_count);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0), "lost_count");
 }
 
 }  // namespace

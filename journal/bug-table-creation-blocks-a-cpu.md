@@ -1,0 +1,17 @@
+# A starting node can block a CPU
+
+**Found by** a model developer, as stalls of other nodes on the same machine.
+
+**Cause.** The kernel zeroes a BPF array within one `BPF_MAP_CREATE` call. A small C program measured the CPU time that this call used between two wakeups of another thread on its CPU:
+
+| Kernel | Array | CPU time | Longest without yielding |
+|---|---|---|---|
+| 7.3 with `preempt=none`, in a virtual machine | 128 MiB | 173 ms | 173 ms |
+| | 1 GiB | 2,242 ms | 2,242 ms |
+| Debian 12's 6.1 with its default, `voluntary`, in QEMU without KVM | 128 MiB | 691 ms | 20 ms |
+| | 1 GiB | 4,582 ms | 30 ms |
+
+I also suspected `MAP_POPULATE`, but it yielded within 8 ms on both.
+
+**Not fixed.** The call has no flag for lazy allocation. Small arrays in a map of maps would bound it, for another lookup in each access to a table; that was not built.
+There is no test, because the result is a time and depends on the kernel.
