@@ -12,6 +12,9 @@ namespace {
 constexpr uint64_t kInitialAdmissionWindow = 256;
 // These leave room in the window of a stream for the records of new flows.
 constexpr size_t kMaxUncommittedDeferredBatchCount = 6;
+// Until a store that has lost data is repaired, two replicas can disagree about an intent, and each
+// hands the slice to the other. This bounds the rate of those handoffs.
+constexpr Duration kMinOwnershipDuration = 100ms;
 
 }  // namespace
 
@@ -19,6 +22,7 @@ OwnerLog::OwnerLog(Time now, Context& context, ReplicatedState& state,
                    const store::SliceRecord& record, const Promotion& promotion)
     : context_(context),
       state_(state),
+      start_time_(now),
       inherited_lag_(promotion.inherited_lag),
       record_(record),
       replaced_buddies_(promotion.stale_lease) {
@@ -187,7 +191,7 @@ StaleLease OwnerLog::GetStaleLease() const {
 
 bool OwnerLog::CanHandOff(Time now) const {
   return GetProtection(now) == Protection::kProtected && GetQuorumProgress() &&
-         !buddy_->IsUnusable();
+         !buddy_->IsUnusable() && now >= start_time_ + kMinOwnershipDuration;
 }
 
 bool OwnerLog::AppendDeferredRecords(Time now) {

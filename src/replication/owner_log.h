@@ -53,7 +53,8 @@ class OwnerLog final : public Log {
   // Must precede the submission of replace_buddy. The learner then stays until the record changes.
   void MarkLearnerProposed() { is_learner_proposed_ = true; }
 
-  // Whether the buddy is synchronized and could serve the slice.
+  // Whether the buddy is synchronized and could serve the slice, and this ownership is old enough
+  // for a planned handoff.
   bool CanHandOff(Time now) const;
   // Appends the state's deferred records as fast as they are committed. Returns whether none
   // remains.
@@ -93,6 +94,7 @@ class OwnerLog final : public Log {
 
   Context& context_;
   ReplicatedState& state_;
+  const Time start_time_;
   const Duration inherited_lag_;
   store::SliceRecord record_;
   ReplacedBuddies replaced_buddies_;
