@@ -12,3 +12,17 @@ so a pair that is cut in two changes owners at most once for a host that is real
 **Cost.** An isolated owner loses its slices if any host that it knows is down. If the new owner of a cut pair is the one that is cut from the host, the loss lasts until either cut ends.
 
 **Tests.** `OutputPathTest.ShardThatIsCutFromAHostAndFromAllShardsLosesItsSlices`, `ShardThatIsCutFromAHostLongAfterAllShardsLosesItsSlices` and `IsolatedOwnerTest`.
+
+## That takeover took up to 4 s
+
+**Found by** the simulator, in 20 of 28,500 seeds. Four waits added up: 1 s for the next probe of an idle host, 0.8 s until it counted as dead,
+the buddy's 2 s for the next rewrite, and 0.25 s for witnesses.
+
+**Fix.** The rewrites stop after three unanswered probes, since the other five only search for a relay. A false alarm costs nothing, because an echo resumes them
+before the buddy's timeout. That timeout now grows only to 1.8 s, and an isolated worker probes every host each 500 ms. The sum is 2.85 s.
+A timeout of 1.2 s without those probes was tried first. An isolated owner then lost its slices in a pause of 1.2 s, and `RefusalCountTest` failed.
+A swap by the owner itself would be faster, but was not built: it would give the slice to a buddy that may be dead.
+
+**Cost.** A slice without a link to its buddy writes to etcd 1.7 times a second, where it was 1.5. An isolated worker sends 4,000 probes a second to 2,000 hosts.
+
+**Test.** `IsolatedOwnerTest.IsReplacedWithin3SecondsOfACutFromAnIdleHost`.

@@ -158,6 +158,20 @@ TEST_P(OutputPathTest, ShardThatIsCutFromAHostLongAfterAllShardsLosesItsSlices) 
   EXPECT_LE(MeasureOutage(5s, {Side::kServer}), 3s);
 }
 
+// The delays cover the period of the host's probes and that of the owner's rewrites.
+TEST(IsolatedOwnerTest, IsReplacedWithin3SecondsOfACutFromAnIdleHost) {
+  for (Duration delay = 3s; delay < 5s; delay += 170ms) {
+    Scenario sim({.shard_count = 3, .host_count = 2});
+    sim.ConnectFlow(sim.PlaceOnSlice({sim.GetVm(1, 0)}, kSlice));
+    sim.CutLinks({kShard}, {kAllShards});
+    sim.RunFor(delay);
+    ASSERT_EQ(sim.GetOwner(kSlice), kShard);
+    sim.CutLinks({kShard}, {Node::Host(0)});
+    sim.RunFor(3s);
+    EXPECT_NE(sim.GetOwner(kSlice), kShard) << FormatDuration(delay);
+  }
+}
+
 TEST(IsolatedOwnerTest, PairThatIsCutInTwoChangesOwnersAtMostOnceForADeadHost) {
   Scenario sim({.shard_count = 2, .host_count = 2});
   const Flow& flow = sim.ConnectFlow(sim.PlaceOnSlice({sim.GetVm(1, 1)}, kSlice));

@@ -19,8 +19,9 @@ constexpr int kHeartbeatsOfRerouting = 3;
 }  // namespace
 
 Duration GetLivenessProofTimeout(uint64_t proof_count) {
-  constexpr auto kTimeouts = std::to_array<Duration>({0ms, 150ms, 300ms, 600ms, 1200ms});
-  return proof_count < kTimeouts.size() ? kTimeouts[proof_count] : kMaxLivenessProofTimeout;
+  // The last one must leave an owner 0.8 s to notice a cut from a host, of the 3 s of P1.
+  constexpr auto kTimeouts = std::to_array<Duration>({0ms, 150ms, 300ms, 600ms, 1200ms, 1800ms});
+  return kTimeouts[std::min<uint64_t>(proof_count, kTimeouts.size() - 1)];
 }
 
 FailureDetector::FailureDetector(Context& context, RecordClient& records)

@@ -8,6 +8,7 @@
 
 namespace shardnat::replication {
 
+// For an owner that the buddy or a witness still hears.
 inline constexpr Duration kMaxLivenessProofTimeout = 2s;
 
 // An owner without a link to its buddy proves that it runs by rewriting the record. Returns for how

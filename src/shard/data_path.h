@@ -60,7 +60,7 @@ class DataPath {
   PacketOutput& output() { return output_; }
   // Of the paths to the internet and to the hosts.
   replication::Health GetOutputHealth() const;
-  bool HasDeadHost() const { return hosts_.monitor().dead_count() > 0; }
+  bool HasUnreachableHost() const { return hosts_.monitor().HasFailedSearch(); }
   // Worker 0 also reports the fast path's counters.
   void AddToStatus(ShardStatus& status) const;
 

@@ -14,6 +14,7 @@ constexpr Duration kMinActiveInterval = 100ms;
 constexpr Duration kMaxActiveInterval = 750ms;
 constexpr Duration kIdleIntervalPerHost = 250ms;
 constexpr Duration kMinIdleInterval = 1s;
+constexpr Duration kMaxIsolatedInterval = 500ms;
 
 constexpr Duration kRetryInterval = 100ms;
 // After this many unanswered probes, each further one also goes through kCandidateCount relays.
@@ -24,6 +25,9 @@ constexpr int kDeadThreshold = 8;
 
 // Random loss can make a host relayed for one or two probe intervals.
 constexpr Duration kMinMajorityDuration = 1s;
+
+// `unanswered_count` includes the last probe, whose echo may still come.
+bool HasSearchFailed(int unanswered_count) { return unanswered_count > kSearchThreshold + 1; }
 
 }  // namespace
 
@@ -59,7 +63,7 @@ void HostMonitor::HandleEcho(Time now, Endpoint endpoint, std::optional<ShardId>
   const bool is_better_path =
       relay ? host.unanswered_count > kSearchThreshold || (is_lossy && !host.relay) : !is_lossy;
   if (relay != host.relay && !is_better_path) return;
-  host.unanswered_count = 0;
+  SetUnansweredCount(host, 0);
   SelectPath(now, endpoint, relay, /*is_dead=*/false);
   ScheduleProbe(endpoint, host);
 }
@@ -71,6 +75,11 @@ void HostMonitor::Poll(Time now) {
   SHARDNAT_CHECK(schedule_.size() == hosts_.size());
 }
 
+void HostMonitor::SetWorkerIsolated(bool is_isolated) {
+  if (std::exchange(is_worker_isolated_, is_isolated) == is_isolated) return;
+  for (auto& [endpoint, host] : hosts_) ScheduleProbe(endpoint, host);
+}
+
 void HostMonitor::RecordProbeResult(Host& host) {
   host.direct_losses.RecordProbe(!host.has_direct_echo);
   if (host.has_direct_echo && host.compared_relay && !host.has_relayed_echo) {
@@ -78,6 +87,11 @@ void HostMonitor::RecordProbeResult(Host& host) {
   } else if (host.has_direct_echo || host.has_relayed_echo) {
     host.avoidable_losses.RecordProbe(!host.has_direct_echo);
   }
+}
+
+void HostMonitor::SetUnansweredCount(Host& host, int count) {
+  failed_search_count_ += int{HasSearchFailed(count)} - int{HasSearchFailed(host.unanswered_count)};
+  host.unanswered_count = count;
 }
 
 void HostMonitor::ProbeHost(Time now, Endpoint endpoint) {
@@ -90,16 +104,17 @@ void HostMonitor::ProbeHost(Time now, Endpoint endpoint) {
   host.probed_vm = delivered_vm.value_or(host.probed_vm);
   host.last_probe_time = now;
   if (handler_.SendProbe(now, endpoint, host.probed_vm, std::nullopt)) {
-    if (!is_worker_saturated_) ++host.unanswered_count;
+    if (!is_worker_saturated_) SetUnansweredCount(host, host.unanswered_count + 1);
   } else if (!delivered_vm) {
     // The next delivery adds the host again.
+    SetUnansweredCount(host, 0);
     SelectPath(now, endpoint, std::nullopt, /*is_dead=*/false);
     schedule_.erase({host.next_probe_time, endpoint});
     hosts_.erase(endpoint);
     return UpdateMajority(now);
   }
   if (host.unanswered_count > kDeadThreshold) {
-    host.unanswered_count = kDeadThreshold;
+    SetUnansweredCount(host, kDeadThreshold);
     SelectPath(now, endpoint, std::nullopt, /*is_dead=*/true);
   }
   // After a loss, a probe through a relay shows whether that path is better.
@@ -151,6 +166,7 @@ void HostMonitor::ScheduleProbe(Endpoint endpoint, Host& host) {
     interval =
         std::clamp(host_count * kActiveIntervalPerHost, kMinActiveInterval, kMaxActiveInterval);
   }
+  if (is_worker_isolated_) interval = std::min(interval, kMaxIsolatedInterval);
   schedule_.erase({host.next_probe_time, endpoint});
   host.next_probe_time = host.last_probe_time + interval;
   schedule_.emplace(host.next_probe_time, endpoint);
@@ -160,8 +176,7 @@ std::vector<SilentHost> HostMonitor::ListSilentHosts(Time now) const {
   std::vector<SilentHost> silent_hosts;
   for (const auto& [endpoint, host] : hosts_) {
     const bool is_recent = now <= host.last_probe_time + kMinIdleInterval + kRetryInterval;
-    const bool has_search_failed = host.unanswered_count > kSearchThreshold + 1;
-    if (host.relay || (has_search_failed && is_recent))
+    if (host.relay || (HasSearchFailed(host.unanswered_count) && is_recent))
       silent_hosts.push_back({endpoint, host.relay, host.probed_vm});
   }
   std::ranges::sort(silent_hosts);

@@ -23,8 +23,8 @@ struct SilentHost {
 };
 
 // Selects one worker's path to each host: direct, or through another shard, the relay. A host gets
-// frequent probes only after deliveries or while it is relayed. All idle hosts together get at most
-// four probes a second. See journal/output-path.md.
+// frequent probes only after deliveries, while it is relayed, or while the worker is isolated.
+// Otherwise all idle hosts together get at most four probes a second. See journal/output-path.md.
 class HostMonitor {
  public:
   // No method may call back into the monitor.
@@ -50,9 +50,12 @@ class HostMonitor {
   void Poll(Time now);
   // A saturated worker loses echoes itself, so only its answered probes count.
   void SetWorkerSaturated(bool is_saturated) { is_worker_saturated_ = is_saturated; }
+  // A worker that reaches no other shard must notice a cut from a host in time for a takeover.
+  void SetWorkerIsolated(bool is_isolated);
 
   size_t relayed_count() const { return relayed_count_; }
-  size_t dead_count() const { return dead_count_; }
+  // Whether some host has answered on no path, not even the first probes through relays.
+  bool HasFailedSearch() const { return failed_search_count_ > 0; }
   // Of the hosts that answer on some path, so a dead host counts against no shard.
   bool AreMostHostsRelayed(Time now) const;
   // Ordered by endpoint. It omits a dead host without a recent probe, which may have returned.
@@ -82,6 +85,7 @@ class HostMonitor {
 
   Host& FindOrAddHost(Time now, const tunnel::AttachmentId& attachment);
   static void RecordProbeResult(Host& host);
+  void SetUnansweredCount(Host& host, int count);
   void ProbeHost(Time now, Endpoint endpoint);
   void SelectPath(Time now, Endpoint endpoint, std::optional<ShardId> relay, bool is_dead);
   void UpdateMajority(Time now);
@@ -93,8 +97,10 @@ class HostMonitor {
   absl::btree_set<std::pair<Time, Endpoint>> schedule_;  // Each Host::next_probe_time.
   size_t relayed_count_ = 0;
   size_t dead_count_ = 0;
+  size_t failed_search_count_ = 0;
   Time mostly_relayed_since_ = kNever;
   bool is_worker_saturated_ = false;
+  bool is_worker_isolated_ = false;
 };
 
 }  // namespace shardnat::shard

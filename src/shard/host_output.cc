@@ -92,6 +92,7 @@ void HostOutput::Poll(Time now) {
   vm_writer_.ScanEntries(now, [&](const tunnel::AttachmentId& attachment) {
     monitor_.RecordDelivery(now, attachment);
   });
+  monitor_.SetWorkerIsolated(is_isolated_());
   monitor_.Poll(now);
 }
 

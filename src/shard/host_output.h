@@ -26,6 +26,8 @@ class HostOutput final : private HostMonitor::Handler {
 
   // Nothing is relayed before this call.
   void SetRegistrationFinder(RegistrationFinder finder) { find_registration_ = std::move(finder); }
+  // `check` returns whether the worker reaches no other shard.
+  void SetIsolationCheck(std::function<bool()> check) { is_isolated_ = std::move(check); }
   void HandleClusterState(const store::ClusterState& state);
   void SendToHost(Time now, const fastpath::VmLocation& vm, tunnel::MessageType type, Bytes body,
                   const tunnel::HopHeader& hop = {});
@@ -60,6 +62,7 @@ class HostOutput final : private HostMonitor::Handler {
   EventSink& events_;
   RegistrationFinder find_registration_ = [](ShardId) { return nullptr; };
   store::RecordTable<store::ShardIntent> intents_;
+  std::function<bool()> is_isolated_ = [] { return false; };
   HostMonitor monitor_;
   // The port to which each host has sent the echo of its last direct probe, if it has named one.
   absl::flat_hash_map<Endpoint, uint16_t> echo_ports_;

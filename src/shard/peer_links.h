@@ -38,6 +38,7 @@ class PeerLinks {
     return std::ranges::any_of(usages_,
                                [](const auto& entry) { return entry.second.link->IsUp(); });
   }
+  bool AreAllLinksDown() const { return !usages_.empty() && !IsAnyLinkUp(); }
 
   // Closes the links that were last used before `oldest_use`, and moves the others to their peers'
   // newest endpoints. A link that this worker has opened answers only to that endpoint.

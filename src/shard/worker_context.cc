@@ -29,6 +29,7 @@ WorkerContext::WorkerContext(const ShardConfig& shard_config, Incarnation incarn
                services.events},
       data_path(config, incarnation, worker_index, services.data_path, announcer, map_source,
                 services.sender, services.events, data_path_handler) {
+  data_path.hosts().SetIsolationCheck([this] { return peers.AreAllLinksDown(); });
   data_path.hosts().SetRegistrationFinder([this](ShardId shard) {
     store_relay.RequestRegistration(shard);  // No link shows that a relay has restarted.
     return peers.FindRegistration(*cluster_state, shard);

@@ -40,7 +40,9 @@ struct WorkerContext final : replication::Environment {
   replication::PeerLink GetPeerLink(SliceId slice, ShardId shard) override;
   replication::Health GetHealth() const override;
   replication::UplinkReport GetUplinkReport() const override { return uplink_report; }
-  bool MayBeCutFromHost() const override { return data_path.HasDeadHost() && !peers.IsAnyLinkUp(); }
+  bool MayBeCutFromHost() const override {
+    return data_path.HasUnreachableHost() && peers.AreAllLinksDown();
+  }
   const store::ClusterState& GetClusterState() const override { return *cluster_state; }
 
   // Returns null if `shard` is this shard or is not registered.
