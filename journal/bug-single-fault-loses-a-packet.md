@@ -13,7 +13,7 @@
 The buddy's own translation after 600 ms had hidden the first cause for pings and datagrams, but not for TCP segments or lookups.
 
 A path's first duplicate can still hide a datagram. A checksum of each round would end that, but changes the echo's format. Always waiting for later echoes
-would multiply the probes of sparse traffic on every network.
+would multiply the probes of sparse traffic on every network. `NextHopMonitorTest.FirstDuplicateHidesNoLateDatagramOfAStoppedWorker` is expected to fail.
 
 **Open.** With these fixes 3 of about 3,600 amplified seeds lost a packet. In one a router replayed nothing after a crash, as a first duplicate would cause; that was not confirmed.
 In two a buddy relayed a packet into a cut that ended before the link timed out. The link's next acknowledgment then discarded the copy. A shorter timeout would only narrow that, so a fix needs the owner to
