@@ -21,3 +21,24 @@ from the death of the process, because the packets of an earlier pause would the
 A model tester's agent with 200 VMs in their own namespaces took 1.36 s to start, against 0.27 s on 0.5.0. It read every namespace's drop counters
 before it started its worker, and now does so afterwards. On a busy machine, the first packet followed the start command by 0.91, 0.54 and 0.51 s before,
 by 0.46, 0.45 and 0.46 s after, and by 0.44, 0.33 and 0.25 s on 0.5.0. The rest was not traced, and no test covers this order.
+
+## A restart reset new connections
+
+**Found by** a model tester of the clients: a server with SYN cookies reset 3 to 12 of 18,000 connections in about 22 restarts. 0.5.0 did too.
+
+**Cause.** Without a map, the agent sent the queued segments through a lookup. Once it had one, later segments went directly and overtook those with the cookie.
+
+**Fix.** TCP segments wait for the first map, until 150 ms after the first hello or until there are 16,384. Each echo meanwhile causes a hello, so a dead first router adds no wait.
+Saving the map would not have covered an upgrade from 0.5.0, or the move of a host's first VM.
+
+| Runs of the tester's script | Resets | Segments out of order |
+|---|---|---|
+| Before | 3, 10 | 89, 67 |
+| After | 0 in four | 0 in four |
+| After, on starved CPUs | 226, 721, 1,830 | 216, 268, 475 |
+
+In the last two of those, the script's own delay line dropped over 40,000 packets. The first did not record that.
+
+**What stays.** A flow whose session is not at its home takes a lookup until its redirect arrives, so a restart can still reorder that one. This was not measured.
+
+**Tests.** `HostAgentTest.SegmentsWaitForTheFirstMap` and `SegmentLeavesWithItsAgeIfNoMapArrives`.

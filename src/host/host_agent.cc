@@ -21,6 +21,9 @@ constexpr Duration kHelloRetryInterval = 100ms;
 constexpr size_t kMaxHelloCountPerInterval = 256;
 // An idle host learns of a new map from the answer.
 constexpr Duration kPeriodicHelloInterval = 1s;
+// Allows for one lost hello, and is below TCP's minimum retransmission timeout.
+constexpr Duration kFirstMapTimeout = 150ms;
+constexpr size_t kMaxHeldSegmentCount = 16'384;
 
 // All fragments of a datagram have one hash.
 uint64_t HashFlow(uint64_t seed, VmId vm, const PacketView& packet) {
@@ -167,10 +170,39 @@ void HostAgent::SendPacket(Time now, AttachedVm& vm, const PacketView& packet, s
   const tunnel::AttachmentKeys& keys = vm.keys.value();
   AttachedHeader header = MakeHeader(now, keys);
   header.hop.slice = slices_.SelectSlice(vm.token.tenant, packet);
+  const bool is_tcp = packet.kind == packet::PacketKind::kTcp;
   split([&](Bytes part) {
+    if (is_tcp && TryHoldSegment(now, vm.token.vm, flow_hash, part)) return;
     paths_.SendDatagram(now, flow_hash, Type::kOutbound, header, keys.tunnel_key, part);
     counters_.Add(HostCounter::kPacketsToRouters);
   });
+}
+
+bool HostAgent::TryHoldSegment(Time now, VmId vm, uint64_t flow_hash, Bytes segment) {
+  if (held_segments_.empty() && !IsAwaitingFirstMap(now)) return false;
+  held_segments_.push_back({now, vm, flow_hash, {segment.begin(), segment.end()}});
+  if (held_segments_.size() >= kMaxHeldSegmentCount) hold_deadline_ = now;
+  return true;
+}
+
+Time HostAgent::ReleaseHeldSegments(Time now) {
+  if (held_segments_.empty()) return kNever;
+  if (IsAwaitingFirstMap(now)) return hold_deadline_;
+  for (const auto& [read_time, id, flow_hash, bytes] : std::exchange(held_segments_, {})) {
+    const AttachedVm* vm = attachments_.FindVm(id);
+    if (vm == nullptr || !vm->keys) {
+      drops_.Add(Drop::kNotAttached);
+    } else if (now - read_time > max_packet_age_) {
+      drops_.Add(Drop::kStaleDevicePacket);
+    } else {
+      AttachedHeader header = MakeHeader(now, *vm->keys);
+      header.hop.slice = slices_.SelectSlice(vm->token.tenant, packet::ParsePacket(bytes));
+      header.hop.age_us = (now - read_time) / 1us;
+      paths_.SendDatagram(now, flow_hash, Type::kOutbound, header, vm->keys->tunnel_key, bytes);
+      counters_.Add(HostCounter::kPacketsToRouters);
+    }
+  }
+  return kNever;
 }
 
 void HostAgent::RejectPacket(VmId vm, const PacketView& packet) {
@@ -246,6 +278,7 @@ void HostAgent::SendHellos(Time now) {
   next_periodic_hello_time_ = now + kPeriodicHelloInterval;
   if (const AttachedVm* vm = attachments_.FindNextVmWithKeys(last_periodic_vm_)) {
     last_periodic_vm_ = vm->token.vm;
+    hold_deadline_ = std::min(hold_deadline_, now + kFirstMapTimeout);
     SendMessage(now, vm, MessageType::kHello);
     if (!paths_.HasProbeKey() && vm->keys) paths_.SetProbeKey(*vm->keys);
   } else {
@@ -266,7 +299,11 @@ void HostAgent::ReceiveDatagram(Time now, Time arrival_time, Endpoint source, By
   if (header && header->hop.type == Type::kEcho) {
     const auto echo = tunnel::ReadHeader<tunnel::Probe>(datagram);
     if (!echo || !paths_.HandleEcho(now, arrival_time, *echo))
-      drops_.Add(Drop::kAuthenticationFailed);
+      return drops_.Add(Drop::kAuthenticationFailed);
+    // The first hello may have gone to a dead router.
+    if (IsAwaitingFirstMap(now)) {
+      SendMessage(now, attachments_.FindNextVmWithKeys(last_periodic_vm_), MessageType::kHello);
+    }
     return;
   }
   if (!header || (header->hop.type != Type::kDelivery && header->hop.type != Type::kShardMessage)) {
@@ -365,11 +402,12 @@ Time HostAgent::Poll(Time now, InputState input_state) {
     SendMessage(now, attachments_.FindVm(vm), MessageType::kAnnouncement, {}, slice);
   });
   echoes_.Flush(sender_);
+  const Time release_time = ReleaseHeldSegments(now);
   const Time probe_time = paths_.Poll(now);
   if (!paths_.HasHealthyRouter()) probe_responder_.RecordOutage(now);
   if (stall_detector_.RecordPoll(now, input_state)) return now;
-  return std::min({probe_time, announcement_time, next_hello_time_, maps_.GetDeadline(),
-                   now + max_packet_age_ / 4});
+  return std::min({probe_time, release_time, announcement_time, next_hello_time_,
+                   maps_.GetDeadline(), now + max_packet_age_ / 4});
 }
 
 HostStatus HostAgent::GetStatus() const {

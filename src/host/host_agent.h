@@ -71,12 +71,25 @@ class HostAgent final : public NodeCore {
   HostStatus GetStatus() const;
 
  private:
+  struct HeldSegment {
+    Time read_time;
+    VmId vm{};
+    uint64_t flow_hash = 0;
+    std::vector<uint8_t> bytes;
+  };
+
   bool HasAttachment(AttachmentKey attachment) const;
   // Sends `packet`, which makes `segment_count` datagrams. `split(send)` calls `send(Bytes)` with
   // each part. `vm` has keys.
   template <typename Splitter>
   void SendPacket(Time now, AttachedVm& vm, const packet::PacketView& packet, size_t segment_count,
                   Splitter split);
+  // Without a map a segment takes a lookup, and later ones overtake it once the map has arrived.
+  // A server with SYN cookies then resets the connection, so segments wait for the first map.
+  bool TryHoldSegment(Time now, VmId vm, uint64_t flow_hash, Bytes segment);
+  bool IsAwaitingFirstMap(Time now) const { return maps_.map() == nullptr && now < hold_deadline_; }
+  // Returns the time of the next call.
+  Time ReleaseHeldSegments(Time now);
   void RejectPacket(VmId vm, const packet::PacketView& packet);
   tunnel::AttachedHeader MakeHeader(Time now, const tunnel::AttachmentKeys& keys) const;
   // Does nothing if `vm` is null or has no keys.
@@ -115,6 +128,8 @@ class HostAgent final : public NodeCore {
   tunnel::StallDetector stall_detector_;
   std::vector<uint8_t> segment_;
   tunnel::DatagramBatch echoes_;
+  std::vector<HeldSegment> held_segments_;
+  Time hold_deadline_ = kNever;  // Set by the first hello.
 
   Time next_hello_time_ = Time::min();
   Time next_periodic_hello_time_ = Time::min();

@@ -648,6 +648,34 @@ TEST_F(HostReplayTest, ReplaysNoUnacknowledgedRequestOfAnAbortedConnection) {
   EXPECT_THAT(CrashRouterAndTakeData(), testing::IsEmpty());
 }
 
+// Later segments would overtake one that a lookup has to relay.
+TEST_F(HostAgentTest, SegmentsWaitForTheFirstMap) {
+  CreateAgent();
+  ASSERT_TRUE(agent_->AttachVm(IssueToken(flow_)).ok());
+  for (uint32_t sequence = 0; sequence < 20; ++sequence) {
+    SendFromVm(flow_.BuildOutboundPacket({.sequence = sequence}));
+    RunFor(1ms);
+  }
+  uint32_t sequence = 0;
+  for (const Buffer& datagram : TakePackets()) {
+    EXPECT_NE(LoadUnaligned<tunnel::HopHeader>(datagram.data()).slice, tunnel::kAnySlice);
+    EXPECT_EQ(packet::ParsePacket(Bytes(datagram).subspan(sizeof(AttachedHeader))).GetTcpSequence(),
+              sequence++);
+  }
+  EXPECT_EQ(sequence, 20);
+}
+
+TEST_F(HostAgentTest, SegmentLeavesWithItsAgeIfNoMapArrives) {
+  map_server_ = {};
+  StartAgent();
+  SendFromVm(flow_.BuildOutboundPacket());
+  RunFor(131ms);
+  SendFromVm(flow_.BuildOutboundPacket());
+  const std::vector<Buffer> datagrams = TakePackets();
+  ASSERT_EQ(datagrams.size(), 2);
+  EXPECT_EQ(LoadUnaligned<tunnel::HopHeader>(datagrams[0].data()).age_us, 130'000);
+}
+
 TEST_F(HostAgentTest, SendsEvenIfNoRouterHasAnswered) {
   for (Router& router : routers_) router.is_alive = false;
   StartAgent();

@@ -205,10 +205,11 @@ void RouterPaths::ReplayDatagrams(const tunnel::NextHopMonitor::Replay& replay) 
 }
 
 void RouterPaths::SendCopy(const CopyStore::Header& copy, Bytes datagram) {
-  const Duration age = now_ - copy.send_time;
+  const auto original = LoadUnaligned<HopHeader>(datagram.data());
+  const Duration age = now_ - copy.send_time + original.age_us * 1us;
   if (age > max_packet_age_ || is_copy_obsolete_(datagram)) return;
   const HopHeader hop{.flags = HopHeader::kCopyFlag,
-                      .slice = LoadUnaligned<HopHeader>(datagram.data()).slice,
+                      .slice = original.slice,
                       .age_us = static_cast<uint32_t>(age / 1us)};
   batch_.AddDatagram(routers_.at(selected_router_).endpoint, SocketIndex::kPrimary,
                      [&](Buffer& buffer) {
