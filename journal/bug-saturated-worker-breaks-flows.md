@@ -43,6 +43,15 @@ nor at the next. A relay that fails during the saturation is still not replaced 
 
 **Tests.** `HostMonitorTest`: `DirectEchoEndsRelayOfSaturatedWorker`, `EchoesThatSaturatedWorkerLosesKeepNoPathLossy` and `RepeatedSaturationStartsNoRelay`.
 
+## A new cut was not bypassed
+
+**Found by** a model developer, as the cost of both fixes above. A host behind a new cut or a failed relay got no reply until the saturation ended.
+
+**Fix.** Silence still proves nothing, but a comparison does. After two silent probes, a saturated worker also probes through candidates. It changes the path once
+they have brought 20 echoes and the selected path none. That takes about 1.3 s with few hosts. A host that answers on no path keeps its ordinary probe interval, and does not count as dead.
+
+**Tests.** `SaturatedWorkerTest.NewCutToAHostIsBypassed`, and `HostMonitorTest`: `SaturatedWorkerFindsAndReplacesARelay` and `RandomLossOfASaturatedWorkerStartsNoRelay`.
+
 ## Recovery of admission
 
 Refused connects retry for 7 s, so a burst's load outlasts it. Each row is a variant of that workload without the crash, whose burst lasts 8 s.

@@ -116,6 +116,17 @@ TEST_F(SaturatedWorkerTest, FloodUsesOnlyItsShareOfTheSocket) {
   EXPECT_EQ(processed_counts.at(1), 100);
 }
 
+TEST_F(SaturatedWorkerTest, NewCutToAHostIsBypassed) {
+  const Flow& flow = sim_.ConnectFlow({sim_.GetVm()});
+  const Node owner = sim_.GetOwner(sim_.GetSlice(flow).id);
+  sim_.ScheduleAfter(1s, [&] { sim_.CutLinks({owner}, {Node::Host(0)}); });
+  int initial_count = 0;
+  sim_.ScheduleAfter(4s, [&] { initial_count = flow.vm_receive_count; });
+  SendDuringSaturation(flow, Side::kServer, /*loss_percent=*/0);
+  ASSERT_GT(flow.undelivered_count, 0);
+  EXPECT_GE(flow.vm_receive_count - initial_count, kPacketCount / 2);
+}
+
 TEST_F(SaturatedWorkerTest, WorkersThatShareACoreMoveNoSlice) {
   // Each has one iteration in turn, and never drains its input. The second joins 400 ms later.
   std::array<Worker*, 2> workers = {&sim_.cluster().GetWorker(sim_.GetOwner(SliceId{0})),
@@ -144,10 +155,9 @@ TEST_F(SaturatedWorkerTest, WorkersThatShareACoreMoveNoSlice) {
 
 // The queue is as much too short for these flows as a real one is for a worker over its sizing.
 TEST_F(SaturatedWorkerTest, ReplayThatExceedsTheBuddysQueueLosesNoPacket) {
-  std::vector<const Flow*> flows;
-  for (size_t index = 0; index < 4 * kQueueLength; ++index) {
-    flows.push_back(
-        &sim_.ConnectFlow(sim_.PlaceOnSlice({sim_.GetVm(), Protocol::kIcmp}, SliceId{0})));
+  std::vector<const Flow*> flows(4 * kQueueLength);
+  for (const Flow*& flow : flows) {
+    flow = &sim_.ConnectFlow(sim_.PlaceOnSlice({sim_.GetVm(), Protocol::kIcmp}, SliceId{0}));
   }
   const auto count_lost_packets = [&] {
     for (const Flow* flow : flows) {

@@ -22,6 +22,9 @@ constexpr int kSearchThreshold = 2;
 constexpr int kCandidateCount = 2;
 // After this many, the host counts as dead.
 constexpr int kDeadThreshold = 8;
+// A saturated worker leaves a silent path after this many echoes through other relays. If it loses
+// all echoes alike, the chance of that is at most (2/3)^20 for each search.
+constexpr int kMinCandidateEchoCount = 20;
 
 // Random loss can make a host relayed for one or two probe intervals.
 constexpr Duration kMinMajorityDuration = 1s;
@@ -60,9 +63,12 @@ void HostMonitor::HandleEcho(Time now, Endpoint endpoint, std::optional<ShardId>
   Host& host = entry->second;
   (relay ? host.has_relayed_echo : host.has_direct_echo) = true;
   const bool is_lossy = host.avoidable_losses.IsLossy();
-  const bool is_better_path =
-      relay ? host.unanswered_count > kSearchThreshold || (is_lossy && !host.relay) : !is_lossy;
-  if (relay != host.relay && !is_better_path) return;
+  if (relay) ++host.candidate_echo_count;
+  const bool has_path_failed = host.unanswered_count > kSearchThreshold ||
+                               host.candidate_echo_count >= kMinCandidateEchoCount;
+  const bool is_better_path = relay ? has_path_failed || (is_lossy && !host.relay) : !is_lossy;
+  if (relay != host.relay && !is_better_path) return ScheduleProbe(endpoint, host);
+  host.sent_probe_count = host.candidate_echo_count = 0;
   SetUnansweredCount(host, 0);
   SelectPath(now, endpoint, relay, /*is_dead=*/false);
   ScheduleProbe(endpoint, host);
@@ -104,6 +110,7 @@ void HostMonitor::ProbeHost(Time now, Endpoint endpoint) {
   host.probed_vm = delivered_vm.value_or(host.probed_vm);
   host.last_probe_time = now;
   if (handler_.SendProbe(now, endpoint, host.probed_vm, std::nullopt)) {
+    ++host.sent_probe_count;
     if (!is_worker_saturated_) SetUnansweredCount(host, host.unanswered_count + 1);
   } else if (!delivered_vm) {
     // The next delivery adds the host again.
@@ -119,7 +126,7 @@ void HostMonitor::ProbeHost(Time now, Endpoint endpoint) {
   }
   // After a loss, a probe through a relay shows whether that path is better.
   std::optional<ShardId> relay = host.relay;
-  const bool is_searching = host.unanswered_count > kSearchThreshold;
+  const bool is_searching = host.sent_probe_count > kSearchThreshold;
   if (!relay && !is_searching && delivered_vm && host.direct_losses.HasRecentLoss()) {
     relay = host.compared_relay && host.has_relayed_echo
                 ? host.compared_relay
@@ -160,7 +167,7 @@ bool HostMonitor::AreMostHostsRelayed(Time now) const {
 void HostMonitor::ScheduleProbe(Endpoint endpoint, Host& host) {
   const int64_t host_count = std::ssize(hosts_);
   Duration interval = std::max(host_count * kIdleIntervalPerHost, kMinIdleInterval);
-  if (host.unanswered_count > 0 && !host.is_dead) {
+  if ((host.unanswered_count > 0 || host.candidate_echo_count > 0) && !host.is_dead) {
     interval = kRetryInterval;
   } else if (host.next_vm || host.relay) {
     interval =

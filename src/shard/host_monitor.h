@@ -70,6 +70,9 @@ class HostMonitor {
     Time last_probe_time{};
     Time next_probe_time = kNever;
     int unanswered_count = 0;  // On the selected path.
+    // Both since the last echo on that path, also while the worker is saturated.
+    int sent_probe_count = 0;
+    int candidate_echo_count = 0;
     std::optional<ShardId> relay;
     ShardId last_candidate{};
     bool is_dead = false;

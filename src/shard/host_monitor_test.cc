@@ -4,6 +4,8 @@
 
 #include <functional>
 
+#include "base/mix_bits.h"
+
 namespace shardnat::shard {
 namespace {
 
@@ -96,6 +98,26 @@ TEST_F(HostMonitorTest, DirectEchoEndsRelayOfSaturatedWorker) {
   is_answered_ = [](auto...) { return true; };
   RunFor(200ms, {MakeAttachment(0)});
   EXPECT_EQ(GetRelay(0), std::nullopt);
+}
+
+TEST_F(HostMonitorTest, SaturatedWorkerFindsAndReplacesARelay) {
+  monitor_.SetWorkerSaturated(true);
+  is_answered_ = [](uint32_t, VmId, Relay relay) { return relay.has_value(); };
+  RunFor(1500ms, {MakeAttachment(0)});
+  const Relay failed_relay = GetRelay(0);
+  ASSERT_NE(failed_relay, std::nullopt);
+  is_answered_ = [&](uint32_t, VmId, Relay relay) { return relay && relay != failed_relay; };
+  RunFor(1500ms, {MakeAttachment(0)});
+  EXPECT_TRUE(is_answered_(0, {}, GetRelay(0)));
+}
+
+TEST_F(HostMonitorTest, RandomLossOfASaturatedWorkerStartsNoRelay) {
+  monitor_.SetWorkerSaturated(true);
+  is_answered_ = [&](auto...) { return MixBits(probe_count_) % 4 == 0; };
+  for (int index = 0; index < 1000; ++index) {
+    RunFor(100ms, {MakeAttachment(0)});
+    ASSERT_EQ(GetRelay(0), std::nullopt);
+  }
 }
 
 TEST_F(HostMonitorTest, EchoesThatSaturatedWorkerLosesKeepNoPathLossy) {
