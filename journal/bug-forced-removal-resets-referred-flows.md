@@ -22,3 +22,5 @@ in those buckets. Two more rules close what a review of the design found:
 The stored map keeps about 2 bytes for each marked bucket. A 0.5.0 target answers without orphans, a 0.5.0 home does not wait, and a 0.5.0 command marks nothing.
 
 **Tests.** `ForcedRemovalTest.*`, `OverflowTest.RemovedReferrerThatStillRunsGetsNoSession` and `LookupTest.HolderWithAnOldMapConfirmsNoMissAfterAForcedRemoval`.
+
+**A regression.** A model tester found that a slice which was already draining adopted the orphans too, so its drain lasted as long as they did. Under the removal's own map version, only the home now adopts them (`SliceThatDrainedBeforeAForcedRemovalAdoptsNoOrphan`). The map does not say since when a slice is a previous holder, so if it changes again before the reports, all of them still do.

@@ -295,6 +295,36 @@ TEST_P(ForcedRemovalTest, LaterOwnerOfTheNewHomeAsksNoTargetAgain) {
   sim_.ConnectFlows(other_spec, 1);
 }
 
+TEST(OverflowTest, SliceThatDrainedBeforeAForcedRemovalAdoptsNoOrphan) {
+  OverflowScenario sim;
+  const FlowSpec spec = sim.MakeSpec();
+  sim.ConnectFlows(spec, 1);
+  ASSERT_TRUE(sim.administrator().DrainShard(Node::Shard(0)).ok());
+  sim.RunFor(2s);
+  const store::SliceRecord removed = sim.GetSlice(sim.GetHomeSlice(spec));
+  OverflowScenario::Flows flows = sim.ConnectFlows(spec, 3 * kShare);
+  sim.traffic().LoseFlows(removed.prefix);
+  std::erase_if(flows, [&](const Flow* flow) { return sim.GetSlice(*flow).id == removed.id; });
+  sim.store().ExecuteTransaction(
+      *store::PlanRemoval(*sim.store().state(), removed.native_shard, /*discard_sessions=*/true));
+  sim.RunFor(2s);
+  sim.AuditThroughHomes(flows);
+  EXPECT_EQ(sim.GetStatus(kHome).referral_count, 0);
+  EXPECT_EQ(sim.GetStatus(sim.GetHomeSlice(spec)).referral_count, kShare);
+}
+
+TEST_P(ForcedRemovalTest, ReferredFlowSurvivesADrainOfItsNewHomeBeforeTheReports) {
+  const Network::RuleId dropped_messages = DropReferralMessages();
+  RemoveHome();
+  sim_.RunFor(1s);
+  const ShardId shard = sim_.GetSlice(sim_.GetHomeSlice(spec_)).native_shard;
+  ASSERT_TRUE(sim_.administrator().DrainShard(Node::Shard(ToNumber(shard))).ok());
+  sim_.RunFor(1s);
+  sim_.network().RemoveRule(dropped_messages);
+  sim_.RunFor(1s);
+  sim_.AuditThroughHomes(flows_);
+}
+
 TEST(OverflowTest, ResetOfTheTargetEndsTheFlowAndItsReferral) {
   OverflowScenario sim;
   const Flow& flow = sim.ConnectReferredFlow();

@@ -15,8 +15,9 @@ bool IsOrphanFor(SliceId slice, const nat::Session& session, const placement::Pl
   }
   const placement::Bucket bucket =
       map.GetBucket(session.tenant, session.inside_address, session.remote_address);
-  // The bucket may have moved again since the removal.
-  return map.GetHome(bucket) == slice ||
+  if (map.GetHome(bucket) == slice) return true;
+  // After a later change of the map, any previous holder may have been the home at the removal.
+  return map.version() > map.GetRemovalVersion(bucket) &&
          std::ranges::count(map.GetPreviousHolders(bucket), slice) > 0;
 }
 
