@@ -34,6 +34,15 @@ The generators were late, so no run is valid for timing. Each figure is one run.
 | A socket for each group of tenants (`SO_REUSEPORT`), or a socket filter | Both see only the first datagram of a merged train, which mixes tenants. Flows would be reordered, or the wrong packets dropped |
 | Shares of the router's TUN device | Its packets have no arrival time |
 
+## Cost for bulk transfers
+
+Sixteen iperf3 streams for 8 s through a router and two shards without XDP on one core, while the same tenant also made connections one after another. Two runs each:
+
+| Code | Upload, Mbit/s | Its retransmissions | Download, Mbit/s | Connects over 500 ms |
+|---|---|---|---|---|
+| Before | 260, 275 | 7,300, 7,400 | 1,020, 1,050 | 0 of 497 |
+| After | 360, 271 | 19,900, 13,600 | 974, 923 | 2 of 404 |
+
 ## What remains
 
 The socket still overflows while admitted connections overshoot, and a stall of 15 s is at the checker's bound for a broken flow. A node cannot
