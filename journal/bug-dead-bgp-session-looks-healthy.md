@@ -24,3 +24,14 @@ A hung daemon's peer closes the connection after the hold time. The kernel then 
 
 **Fix.** It counts only once the neighbor has sent data, which the socket table shows as a nonzero delayed-ACK timeout. `sock_diag` has a byte count, but needs
 two kernel modules. The test now demands the report while such a connection exists.
+
+## The check slowed the prober
+
+**Found by** a model tester of the core. With BIRD dead on both replicas, a slice was down for 21 s, not 10 s, and the prober used 30% of a CPU.
+
+**Cause.** Only a success was cached. Each probe without a session read both socket tables, for about 100 ms, and `UplinkMonitor` counts its timeouts in probes.
+
+**Fix.** A failure is cached for 1 s too. The tester's script then measured 11.4 s and 3%. A new session is noticed up to 1 s later. Test: `BgpSessionCheckTest`.
+
+**Not fixed.** The wait of 10 s itself; no shorter one was tried. Two replicas without sessions also look like the first two to notice a hung peer, which would not learn a third shard's routes.
+`test_slice_leaves_two_replicas_without_bgp_sessions` is expected to fail.

@@ -1,5 +1,6 @@
 #include "server/bgp_session_check.h"
 
+#include <string_view>
 #include <vector>
 
 #include "absl/strings/str_split.h"
@@ -7,7 +8,10 @@
 #include "os/file.h"
 
 namespace shardnat::server {
+namespace {
 
+// Whether `socket_table`, in the format of /proc/net/tcp, has an established connection from or to
+// the BGP port that a process has accepted or opened, and on which the neighbor has sent data.
 bool HasBgpConnection(std::string_view socket_table) {
   enum Column : uint8_t {
     kLocalEndpoint = 1,
@@ -30,18 +34,25 @@ bool HasBgpConnection(std::string_view socket_table) {
   return false;
 }
 
-absl::Status BgpSessionCheck::CheckSession(Time now) {
+absl::Status ReadSessionStatus() {
   constexpr size_t kMaxTableSize = 64 << 20;
-  if (now - 1s < last_success_time_) return absl::OkStatus();
   for (const char* path : {"/proc/thread-self/net/tcp", "/proc/thread-self/net/tcp6"}) {
     const absl::StatusOr<std::string> table = os::ReadFile(path, kMaxTableSize);
     if (absl::IsNotFound(table.status())) continue;  // The kernel has no IPv6.
     RETURN_IF_ERROR(table.status());
-    if (!HasBgpConnection(*table)) continue;
-    last_success_time_ = now;
-    return absl::OkStatus();
+    if (HasBgpConnection(*table)) return absl::OkStatus();
   }
   return MakeFailedPrecondition("no BGP session is established; check the routing daemon");
+}
+
+}  // namespace
+
+absl::Status BgpSessionCheck::CheckSession(Time now) {
+  if (now - 1s < read_time_) return status_;
+  read_time_ = now;
+  status_ = ReadSessionStatus();
+  has_seen_session_ |= status_.ok();
+  return status_;
 }
 
 }  // namespace shardnat::server

@@ -175,7 +175,7 @@ def test_hang_of_the_border_routers_daemon_moves_no_slice(start_cluster):
             wait_for_uplink_problem(cluster, shard, "no BGP session")
         wait_until(lambda: count_unaccepted_connections() >= len(shards),
                    "the border router's kernel has completed each shard's next handshake")
-        time.sleep(0.5)  # Five checks of the session.
+        time.sleep(1.5)  # A node checks its session each second.
         for shard in shards:
             assert "no BGP session" in (cluster.get_node_status(shard)["uplink_problem"] or "")
         assert cluster.get_status()["state"] != "healthy"
