@@ -1,7 +1,6 @@
 #include "replication/buddy_selector.h"
 
 #include <algorithm>
-#include <span>
 
 #include "store/queries.h"
 
@@ -63,9 +62,11 @@ std::optional<store::ReplicaId> BuddySelector::FindReplacement(Time now, Time se
   const int64_t step = (now - search_start) / context_.settings.candidate_timeout;
   size_t remaining_count = size_t{1} << std::min(step, kMaxSearchStep);
   std::optional<store::ReplicaId> degraded_candidate;
-  const size_t candidate_count = std::min(candidates_.size(), requirement.max_candidate_count);
-  for (const auto& [registered, eligibility, shares_failure_domain] :
-       std::span(candidates_).first(candidate_count)) {
+  if (candidates_.empty()) return std::nullopt;
+  const size_t stride = (candidates_.size() - 1) / requirement.max_candidate_count + 1;
+  for (size_t rank = (now - search_start) / 1s % stride; rank < candidates_.size();
+       rank += stride) {
+    const auto& [registered, eligibility, shares_failure_domain] = candidates_[rank];
     if (eligibility < requirement.min_eligibility) break;
     if (history_.HasFailedAttemptSince(now - requirement.retry_delay, registered.shard)) continue;
     const bool is_buddy_shard = record_.buddy && record_.buddy->shard == registered.shard;

@@ -144,20 +144,24 @@ Reconfigurer::Reason Reconfigurer::AssessBuddy(Time now) {
       std::max(log_.buddy()->health(), context_.environment.GetHealth()) == Health::kUnusable;
   impaired_since_ = is_impaired || are_both_unusable ? std::min(impaired_since_, now) : kNever;
   if (buddy_eligibility_ != Eligibility::kFull) return Reason::kLeaving;
-  // If one buddy after another is impaired, the cause is congestion, to which a snapshot adds.
-  if (now < last_impaired_replacement_time_ + context_.settings.hold_down) return Reason::kNone;
   if (impaired_since_ > now - kImpairmentTimeout) return Reason::kNone;
-  return is_impaired ? Reason::kImpaired : Reason::kBothUnusable;
+  // If one buddy after another is impaired, the cause is congestion, to which a snapshot adds.
+  if (is_impaired && now >= last_impaired_replacement_time_ + context_.settings.hold_down)
+    return Reason::kImpaired;
+  return are_both_unusable ? Reason::kBothUnusable : Reason::kNone;
 }
 
 BuddySelector::Requirement Reconfigurer::GetRequirement(Reason reason) const {
   // Only a learner reports its health, and in an outage of the whole fabric every slice searches.
   if (reason == Reason::kBothUnusable) {
-    return {.retry_delay = context_.settings.hold_down,
+    return {.min_eligibility = Eligibility::kEvacuating,
+            .retry_delay = context_.settings.hold_down,
             .max_candidate_count = kMaxHealthSearchCount};
   }
-  const Eligibility improvement =
-      buddy_eligibility_ < Eligibility::kDraining ? Eligibility::kDraining : Eligibility::kFull;
+  const bool accepts_draining =
+      buddy_eligibility_ < Eligibility::kDraining ||
+      (reason == Reason::kImpaired && log_.buddy()->health() == Health::kUnusable);
+  const Eligibility improvement = accepts_draining ? Eligibility::kDraining : Eligibility::kFull;
   return {.min_eligibility = reason == Reason::kFailed ? Eligibility::kEvacuating : improvement,
           .allows_degraded_link = reason == Reason::kFailed,
           .retry_delay = reason == Reason::kImpaired ? context_.settings.hold_down
@@ -169,7 +173,12 @@ void Reconfigurer::DriveLearner(Time now, Reason reason,
   const OutgoingStream& learner = *log_.learner();
   const bool accepts_impaired =
       reason == Reason::kLeaving && search_start_ <= now - kHealthySuccessorTimeout;
-  const bool is_rejected = learner.IsUnusable() || (learner.IsImpaired() && !accepts_impaired);
+  // The other tests compare the learner with this worker, which may be unusable itself.
+  const bool is_worse_than_buddy = learner.health() == Health::kUnusable &&
+                                   log_.buddy() != nullptr &&
+                                   log_.buddy()->health() != Health::kUnusable;
+  const bool is_rejected =
+      is_worse_than_buddy || learner.IsUnusable() || (learner.IsImpaired() && !accepts_impaired);
   const bool has_failed = IsFailure(learner.GetProtection(now)) ||
                           (reason != Reason::kFailed && is_rejected) ||
                           (reason == Reason::kBothUnusable && !learner.IsHealthier());

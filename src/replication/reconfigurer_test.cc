@@ -57,7 +57,48 @@ TEST_F(BuddyReplacementTest, DrainingShardIsBuddyOnlyAsALastResort) {
   EXPECT_TRUE(RunUntilProtected(kShardA, kShardC));
 }
 
+TEST_F(BuddyReplacementTest, UnusablePairHandsOverToADrainingShard) {
+  SetIntent(kShardC, store::Membership::kDraining);
+  for (const int shard : {kShardA, kShardB, kShardD}) GetFaults(shard).health = Health::kUnusable;
+  EXPECT_TRUE(RunUntilProtected(kShardC, kShardA, 2s));
+  EXPECT_FALSE(RunUntil(20s, [&] { return !IsTranslating(kShardC); }));
+}
+
+TEST_F(BuddyReplacementTest, DrainingShardReplacesAnUnusableBuddy) {
+  SetIntent(kShardC, store::Membership::kDraining);
+  for (const int shard : {kShardB, kShardD}) GetFaults(shard).health = Health::kUnusable;
+  EXPECT_TRUE(RunUntilProtected(kShardA, kShardC));
+}
+
+TEST_F(BuddyReplacementTest, UnusablePairHandsOverJustAfterAReplacement) {
+  GetFaults(kShardB).health = Health::kUnusable;
+  ASSERT_TRUE(RunUntilProtected(kShardA, kShardD));
+  for (const int shard : {kShardA, kShardD}) GetFaults(shard).health = Health::kUnusable;
+  EXPECT_TRUE(RunUntilProtected(kShardC, kShardA));
+}
+
+TEST_F(BuddyReplacementTest, OwnerWithoutABgpSessionKeepsItsOnlyUsableBuddy) {
+  GetFaults(kShardB).health = Health::kUnusable;
+  ASSERT_TRUE(RunUntilProtected(kShardA, kShardD));
+  GetFaults(kShardA).health = Health::kUnusable;
+  GetFaults(kShardA).uplink.flags =
+      UplinkReport::kNoBgpSessionFlag | UplinkReport::kRecentBgpChangeFlag;
+  EXPECT_FALSE(RunUntilProtected(kShardA, kShardB, 20s));
+}
+
 using LargeClusterTest = ReplicaFixture<12>;
+
+TEST(HealthSearchTest, UnusablePairFindsAnyUsableShard) {
+  constexpr int kShardCount = 8;
+  for (int usable_shard = 2; usable_shard < kShardCount; ++usable_shard) {
+    ReplicaCluster cluster(kShardCount);
+    ASSERT_TRUE(cluster.RunUntilProtected(0, 1));
+    for (int shard = 0; shard < kShardCount; ++shard) {
+      if (shard != usable_shard) cluster.GetFaults(shard).health = Health::kUnusable;
+    }
+    EXPECT_TRUE(cluster.RunUntilProtected(usable_shard, 0, 2500ms)) << usable_shard;
+  }
+}
 
 TEST_F(LargeClusterTest, ManyDeadCandidatesAreSkippedQuickly) {
   for (int shard = 1; shard < 12; ++shard) {

@@ -43,11 +43,12 @@ class ReplicaCluster::Process final : public Environment, public store::StoreCli
     return {.is_up = contact.time > cluster_.now_ - kDetectionTime,
             .is_degraded = faults_.is_degraded || peer_faults.is_degraded,
             .has_version_mismatch = faults_.has_other_version != peer_faults.has_other_version,
-            .incarnation = contact.incarnation};
+            .incarnation = contact.incarnation,
+            .uplink = peer_faults.uplink};
   }
 
   Health GetHealth() const override { return faults_.health; }
-  UplinkReport GetUplinkReport() const override { return {}; }
+  UplinkReport GetUplinkReport() const override { return faults_.uplink; }
   bool MayBeCutFromHost() const override { return false; }
   const store::ClusterState& GetClusterState() const override { return *cluster_state_; }
   void ReportEvent(Event /*event*/) override {}

@@ -34,6 +34,7 @@ class ReplicaCluster {
     bool is_degraded = false;
     bool has_other_version = false;
     Health health = Health::kHealthy;
+    UplinkReport uplink;
     // Its requests time out and go to delayed_writes(), and its watch stops.
     bool is_cut_from_store = false;
     // Its next write sets `is_cut_from_store`, and is the first request to be delayed.
