@@ -33,5 +33,6 @@ two kernel modules. The test now demands the report while such a connection exis
 
 **Fix.** A failure is cached for 1 s too. The tester's script then measured 11.4 s and 3%. A new session is noticed up to 1 s later. Test: `BgpSessionCheckTest`.
 
-**Not fixed.** The wait of 10 s itself; no shorter one was tried. Two replicas without sessions also look like the first two to notice a hung peer, which would not learn a third shard's routes.
+**Not fixed.** The wait of 10 s itself. Two replicas without sessions also look like the first two to notice a hung peer, which would not learn a third shard's routes.
+With a wait of 2 s, the slice moved within 3 s and the hung peer's test passed 3 of 3 runs. But that covers only a keepalive and a retry interval of 1 s, as in the local cluster, so it was not kept.
 `test_slice_leaves_two_replicas_without_bgp_sessions` is expected to fail.
