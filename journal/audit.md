@@ -134,7 +134,17 @@ The first three ran on afe72c5, and the fourth before 5e8c05e. No check was chan
 | 6912653 | Three first packets were lost outside a fault | Not traced: no shard counted a refusal for a fault or overload, and all restarted before their drop counters were saved. Each router declared a next hop down about 900 times in that run, several times around each loss. Two losses came 0.15 and 0.24 s after a fault's window, while the restarted shard became every slice's buddy | Passed on 68051b1, with as many next hops down |
 | 4, on the BGP fabric | Two closed connections kept their sessions | Both were open while the agent was stopped and started, which then [lost its table](bug-outdated-connection-table.md). One also changed its owner, and the other's close spanned a drain | Passed on c38b575 |
 
-The second can recur: a host's crash still [loses the table](bug-outdated-connection-table.md), and `closed_sessions` does not excuse that.
+The table now [survives a host's crash](bug-outdated-connection-table.md) too.
 
 The check, which had [timed out](routed-data-path.md) twice, finished in all eight runs and in the two others on afe72c5. In the five on afe72c5, the report came 12 to 82 s after the last `whois`.
 The checker has no timeout of its own, so the earlier ones were probably their caller's.
+
+## In CI
+
+Of 38 runs with 40 or 60 s of faults, on 12 seeds and both fabrics, 37 passed. They had four CPUs of a busy machine. Seed 6912653 passed on both fabrics,
+in runs of 60 s, so its three lost first packets remain untraced.
+
+Seed 109 failed on the BGP fabric while two other loaded clusters shared those CPUs, and the audit declared the run invalid. Its server read a FIN 1.81 s late, so a reuse
+6.64 s after that FIN looked like one after 4.84 s. A TCP stall of 3.06 s began before any fault, and was not traced.
+
+CI therefore runs the audits alone. It uses seed 7860305, which passed 6 of 6 times on each fabric with CI's arguments.
