@@ -12,3 +12,9 @@ seconds after its last fragment had arrived.
 **Limits.** So a fragment that is older than `failover.max_packet_age` stays behind. So do all but the newest 256 in each direction, because they precede the held packets, and anyone can send fragments.
 
 **Tests.** `FragmentHandoffTest.*`.
+
+## A map change
+
+A model tester then lost 12 of 2,500 datagrams whose fragments were 100 ms apart during a drain: the host sent the second to the new home. The host now remembers the slice of
+each recent first fragment, in a table of 1,021 entries (`DrainKeepsAnIncompleteFragmentedPacket`). A fragment that precedes its packet's first, or whose entry was overwritten,
+still goes to the current home.

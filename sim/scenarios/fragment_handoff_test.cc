@@ -44,6 +44,14 @@ TEST_P(FragmentHandoffTest, PlannedHandoffKeepsAnIncompleteFragmentedPacket) {
   EXPECT_EQ(CollectRawPackets(sim_).size(), fragments_.size());
 }
 
+TEST_P(FragmentHandoffTest, DrainKeepsAnIncompleteFragmentedPacket) {
+  SendFragment(0);
+  ASSERT_TRUE(sim_.administrator().DrainShard(owner_).ok());
+  sim_.RunFor(500ms);
+  SendFragment(1);
+  EXPECT_EQ(CollectRawPackets(sim_).size(), fragments_.size());
+}
+
 TEST_P(FragmentHandoffTest, ResumedOwnerCompletesNoPacketAboveTheMaximumAge) {
   SendFragment(0);
   sim_.RunFor(1s);  // The router's copy ends.

@@ -11,8 +11,8 @@ SliceId SliceSelector::SelectSlice(TenantId tenant, const packet::PacketView& pa
     return packet::GetQueryingSlice(packet);
   }
   const packet::FlowKey flow = packet.GetOutboundFlow(tenant);
-  // All fragments of a datagram must meet on one slice, and only the first has ports.
-  if (cache_.GetSize() != 0 && packet.kind != packet::PacketKind::kFragment) {
+  if (packet.kind == packet::PacketKind::kFragment) return SelectFragmentSlice(flow, packet);
+  if (cache_.GetSize() != 0) {
     if (packet.IsInitialSyn()) {
       cache_.Erase(flow);
     } else if (const std::optional<SliceId> slice = cache_.FindSlice(flow)) {
@@ -20,6 +20,20 @@ SliceId SliceSelector::SelectSlice(TenantId tenant, const packet::PacketView& pa
     }
   }
   return GetHomeSlice(flow);
+}
+
+SliceId SliceSelector::SelectFragmentSlice(const packet::FlowKey& flow,
+                                           const packet::PacketView& fragment) {
+  const std::tuple key(flow.tenant, flow.inside.address, flow.remote.address, fragment.GetIpId());
+  const size_t hash = ToNumber(flow.tenant) + flow.inside.address.value +
+                      flow.remote.address.value + fragment.GetIpId();
+  FragmentedPacket& recent = recent_packets_[hash % recent_packets_.size()];
+  const SliceId home = GetHomeSlice(flow);
+  if (fragment.GetFragmentOffset() == 0) recent = {key, home};
+  if (recent.key != key) return home;
+  const SliceId slice = recent.slice;
+  if (!fragment.HasMoreFragments()) recent = {};
+  return slice;
 }
 
 void SliceSelector::HandleRedirect(const wire::Attachment& attachment,

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <array>
+#include <tuple>
+
 #include "host/flow_cache.h"
 #include "host/map_follower.h"
 #include "packet/packet_view.h"
@@ -23,11 +26,19 @@ class SliceSelector {
   size_t GetCachedFlowCount() const { return cache_.GetSize(); }
 
  private:
+  struct FragmentedPacket {
+    std::tuple<TenantId, Ipv4Address, Ipv4Address, uint16_t> key;  // The last is the IP ID.
+    SliceId slice = tunnel::kAnySlice;
+  };
+
   SliceId GetHomeSlice(const packet::FlowKey& flow) const;
+  // All fragments of a packet must meet on one slice, also if the map changes between them.
+  SliceId SelectFragmentSlice(const packet::FlowKey& flow, const packet::PacketView& fragment);
 
   const MapFollower& maps_;
   FlowCache cache_;
-  MapVersion checked_map_version_ = 0;  // At the last EvictIdleFlows().
+  std::array<FragmentedPacket, 1021> recent_packets_{};  // By a hash of the key.
+  MapVersion checked_map_version_ = 0;                   // At the last EvictIdleFlows().
 };
 
 }  // namespace shardnat::host
