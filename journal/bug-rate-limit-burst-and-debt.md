@@ -24,7 +24,12 @@ tenant got 3 of 200 flows after an excess. Such a ledger now drops it, so during
 
 **A new owner's full bucket.** A model tester had 3,297 flows admitted where 3,100 were allowed, while four shards were evacuated in turn. An empty bucket would refuse flows within the limit
 after a planned handoff. So the ledger's slice now logs the changed buckets, in at most one record for 64 tenants per iteration, which 0.5.0 ignores. No token waits for that commit.
-A ledger that an add or a removal moves to another *slice* still starts full. No fix for that was tried, and `QuotaManagerTest.LedgerThatMovesToAnotherSliceAdmitsNoSecondBurst` is expected to fail.
 Tests: `RateLimitTest.*` and `QuotaManagerTest.NewOwnerOfTheLedgerAdmitsNoSecondBurst`.
+
+**A moved ledger's full bucket.** A ledger that an add or a removal moved to another *slice* also started full: 20 flows at a rate of 10. The previous ledger cannot pass its bucket on,
+because a removal ends its slice. But each slice's local bucket follows the ledger's answers, so the slice with the last answer knows the balance. Every slice whose local bucket is not full
+now sends it to the new ledger, ahead of its own requests, and the ledger keeps the lowest. That is idempotent, so it is repeated without an ack, for at most 1 s. Requests that arrive
+before it still get tokens, as they do while map versions differ and the ledger is silent. Tests: `QuotaManagerTest.LedgerThatMovesToAnotherSliceAdmitsNoSecondBurst` and
+`MovedLedgerHasExactlyTheRemainingTokensAfterALostMessage`.
 
 **Tests.** `test_burst_within_the_rate_is_admitted_whatever_its_packet_count`, `QuotaManagerTest.BurstOverManySlicesGetsOneSecondOfTheRateAndLeavesNoDebt` and `LedgerThatLearnsOfAHigherRateLastLeavesNoDebt`.

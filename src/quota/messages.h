@@ -71,7 +71,12 @@ struct RateRefund {
   uint32_t token_count = 0;
 };
 
-using Entry = std::variant<Report, Grant, RateUsage, RateBalance, RateRefund, RateRequest>;
+// Slice to a ledger that has just moved: the refill delay that the slice knew from the previous
+// one. Repeating it has no effect. Release 0.5.0 drops a message that has this entry.
+struct PreviousBalance : RateBalance {};
+
+using Entry =
+    std::variant<Report, Grant, RateUsage, RateBalance, RateRefund, RateRequest, PreviousBalance>;
 
 struct MessageHeader {
   Epoch epoch = 0;  // Of the sender.

@@ -48,8 +48,13 @@ void QuotaManager::SetMap(MapVersion version, SliceCapacities slices) {
   absl::btree_set<TenantId> moved_tenants;
   for (auto& [id, tenant] : tenants_) {
     PlaceLedger(id, tenant.limits.session_cap);
-    if (!tenant.account || ring_.IsEmpty()) continue;
+    if (ring_.IsEmpty()) continue;
     if (is_consecutive && old_ring.FindLedgerSlice(id) == ring_.FindLedgerSlice(id)) continue;
+    if (tenant.rate_account) {
+      moved_buckets_[id] = std::nullopt;
+      next_previous_balance_time_ = Time::min();
+    }
+    if (!tenant.account) continue;
     tenant.account->ResetTerm();
     moved_tenants.insert(id);
   }
@@ -250,6 +255,12 @@ void QuotaManager::HandleEntry(Time now, SliceId /*source*/, const RateRefund& r
                      [&](RateLimiter& bucket) { bucket.ReturnTokens(refund.token_count); });
 }
 
+void QuotaManager::HandleEntry(Time now, SliceId /*source*/, const PreviousBalance& balance) {
+  const auto delay = std::min<Duration>(balance.refill_delay_us * 1us, RateLimiter::kBurstDuration);
+  ChangeLedgerBucket(now, balance.tenant,
+                     [&](RateLimiter& bucket) { bucket.RaiseRefillDelay(now, delay); });
+}
+
 Time QuotaManager::Poll(Time now) {
   if (ring_.IsEmpty()) return kNever;
   // Until a new owner has a buddy, answers would only overflow the queue of its gate.
@@ -262,6 +273,7 @@ Time QuotaManager::Poll(Time now) {
   ExpireRateRequests(now);
   SendDueEntries(now);
   if (now >= GetPacedDeadline()) SendPacedEntries(now);
+  if (now >= next_previous_balance_time_) SendPreviousBalances(now);
   SendRateEntries(now);
   for (Outbox* outbox : {&rate_outbox_, &outbox_}) {
     outbox->FlushMessages({epoch_, map_version_}, [&](SliceId destination, Bytes message) {
@@ -273,7 +285,7 @@ Time QuotaManager::Poll(Time now) {
   const Time rate_deadline = rate_requests_.empty()
                                  ? kNever
                                  : rate_requests_.front().first + settings_.rate_request_timeout;
-  return std::max(now, std::min(GetPacedDeadline(), rate_deadline));
+  return std::max(now, std::min({GetPacedDeadline(), rate_deadline, next_previous_balance_time_}));
 }
 
 void QuotaManager::SendDueEntries(Time now) {
@@ -362,6 +374,22 @@ void QuotaManager::ExpireRateRequests(Time now) {
     due_rate_accounts_.insert(id);
     delegate_.RetryAdmission(now, id);
   }
+}
+
+void QuotaManager::SendPreviousBalances(Time now) {
+  for (auto& [id, full_time] : moved_buckets_) {
+    const Tenant* tenant = FindTenant(id);
+    const bool has_rate = tenant != nullptr && tenant->rate_account;
+    // A refund or a new rate makes the time earlier.
+    full_time = std::min(full_time.value_or(kNever),
+                         has_rate ? tenant->rate_account->GetBucketFullTime(now) : now);
+    if (*full_time <= now) continue;
+    rate_outbox_.AddEntry(ring_.FindLedgerSlice(id),
+                          PreviousBalance{{id, static_cast<uint32_t>((*full_time - now) / 1us)}});
+  }
+  absl::erase_if(moved_buckets_, [&](const auto& bucket) { return bucket.second <= now; });
+  next_previous_balance_time_ =
+      moved_buckets_.empty() ? kNever : now + settings_.retransmission_interval;
 }
 
 void QuotaManager::SendRateEntries(Time now) {

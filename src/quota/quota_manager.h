@@ -111,6 +111,7 @@ class QuotaManager {
   void HandleEntry(Time now, SliceId source, const RateRequest& request);
   void HandleEntry(Time now, SliceId source, const RateBalance& balance);
   void HandleEntry(Time now, SliceId source, const RateRefund& refund);
+  void HandleEntry(Time now, SliceId source, const PreviousBalance& balance);
 
   // These return the number of entries that they added to the outbox.
   size_t SendReportIfNeeded(Time now, TenantId id);
@@ -123,6 +124,7 @@ class QuotaManager {
   void SendPacedEntries(Time now);
   Time GetPacedDeadline() const;
   void ExpireRateRequests(Time now);
+  void SendPreviousBalances(Time now);
   void SendRateEntries(Time now);
 
   const SliceId slice_;
@@ -132,7 +134,7 @@ class QuotaManager {
   QuotaDelegate& delegate_;
   MessageGate gate_;
   Outbox outbox_;
-  Outbox rate_outbox_;  // For requests and refunds, whose messages a 0.5.0 shard drops whole.
+  Outbox rate_outbox_;  // For rate entries to a ledger, whose messages a 0.5.0 shard drops whole.
 
   MapVersion map_version_ = 0;
   SliceCapacities slices_;
@@ -157,6 +159,11 @@ class QuotaManager {
 
   absl::btree_set<TenantId> due_rate_accounts_;  // They may have a request or a refund to send.
   std::deque<std::pair<Time, TenantId>> rate_requests_;  // With their send times, oldest first.
+
+  // The tenants whose ledger has moved, each with the time at which the previous ledger's bucket
+  // is full, which the next Poll() sets. A PreviousBalance is repeated until then.
+  absl::btree_map<TenantId, std::optional<Time>> moved_buckets_;
+  Time next_previous_balance_time_ = kNever;
 };
 
 }  // namespace shardnat::quota

@@ -1,6 +1,5 @@
 #include "quota/quota_manager.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -411,7 +410,6 @@ TEST(QuotaManagerTest, NewOwnerOfTheLedgerAdmitsNoSecondBurst) {
   EXPECT_LE(cluster.GetTotal(&Owner::session_count), 13);
 }
 
-// A known issue: the bucket stays on the slice that had the ledger.
 TEST(QuotaManagerTest, LedgerThatMovesToAnotherSliceAdmitsNoSecondBurst) {
   Cluster cluster(2);
   cluster.SetLimits({.new_flows_per_second = 10});
@@ -421,7 +419,23 @@ TEST(QuotaManagerTest, LedgerThatMovesToAnotherSliceAdmitsNoSecondBurst) {
   while (cluster.GetLedgerIndex() == ledger_index) cluster.AddSlice();
   cluster.OpenFlows(1, 25);
   cluster.RunFor(20ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(cluster.GetTotal(&Owner::session_count), 11), "20 vs 11");
+  EXPECT_LE(cluster.GetTotal(&Owner::session_count), 11);
+}
+
+TEST(QuotaManagerTest, MovedLedgerHasExactlyTheRemainingTokensAfterALostMessage) {
+  Cluster cluster(2);
+  cluster.SetLimits({.new_flows_per_second = 10});
+  for (const size_t index : {0, 1}) cluster.OpenFlows(index, 2);
+  cluster.RunFor(10ms);
+  const size_t ledger_index = cluster.GetLedgerIndex();
+  while (cluster.GetLedgerIndex() == ledger_index) cluster.AddSlice();
+  cluster.unreachable_slice = SliceId(cluster.GetLedgerIndex());
+  cluster.RunFor(10ms);
+  cluster.unreachable_slice.reset();
+  cluster.RunFor(20ms);
+  cluster.OpenFlows(2, 25);
+  cluster.RunFor(20ms);
+  EXPECT_EQ(cluster.GetTotal(&Owner::session_count), 10);
 }
 
 TEST(QuotaManagerTest, BurstOnOneSliceGetsTheWholeBucket) {

@@ -24,6 +24,8 @@ class RateAccount {
   }
   bool IsAwaitingBalance() const { return requested_count_ > 0; }
   Time GetRequestTime() const { return request_time_; }
+  // When the ledger's bucket is full again, as far as this slice knows.
+  Time GetBucketFullTime(Time now) const { return now + local_bucket_.GetRefillDelay(now); }
 
   void UseToken();
   // These two return an entry with a count of 0 if none is due for `waiting_count` first packets.
