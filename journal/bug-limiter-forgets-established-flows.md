@@ -16,4 +16,21 @@ copies before the attach. It keeps its own sets, because one VM can evict anothe
 
 **Cost.** 8 MiB for 262,144 flows of a host, and a lookup for each packet of an unknown flow.
 
-**Tests.** `tests/e2e/test_vm_limits.py` and `VmLimiterTest.NextLimiterKnowsOnlyTheRecentlyAdmittedFlowsOfItsAttachment`.
+**Tests.** `tests/e2e/test_vm_limits.py` and `VmLimiterTest.NextLimiterKnowsOnlyTheUnexpiredFlowsOfItsAttachment`.
+
+## Idle flows, and a busy neighbor
+
+A model tester of the clients left 1,000 UDP flows idle for 65 s, with no fault and a limit of 200. Their sessions were live, but 797 lost their next datagram.
+
+**Cause.** The limiter forgot a flow after 30 to 60 s. Also, the shared table evicted its oldest entry, so in a unit test a busy VM displaced all 100 flows that another's next limiter needed.
+
+**Rejected.** A longer retention. Replies refresh a session too, and a tenant's timeout, which the host does not know, can be 30 days.
+
+**Fix.** The host has no timeout. It forgets a flow at the query that a shard sends 300 ms before the expiry, unless its answer delays that. A full set of the table evicts an entry of an
+ended attachment, or else of the attachment with the most entries there.
+
+**Cost.** A VM's own sets take up to 9 MB instead of 5. No query precedes the end of an answered DNS session, or any with `timeouts.outage_extension = 0s`, so such a tuple stays known
+until 200,000 others have followed it. A flow that resumes in its last 300 ms counts as new. When `vm refresh` follows a host's new `listen`, the table has an idle flow only under the
+previous attachment until its next packet.
+
+**Tests.** `HostAgentTest.IdleFlowIsNewOnlyAfterItsSessionHasExpired`, `VmLimiterTest.BusyVmEvictsNoFlowThatTheNextLimiterOfAnotherNeeds` and `FlowsOfEndedAttachmentsAreEvictedFirst`.

@@ -250,8 +250,8 @@ void Cluster::TransferFlows(VmId vm, uint32_t move_counter, Node source, Node de
   GetWorker(destination).QueueInput([=, this](Time now) {
     GetCore<HostAgent>(destination).StartImport(now, key);
   });
-  GetWorker(source).QueueInput([=, this](Time export_time) {
-    const auto flows = GetCore<HostAgent>(source).ExportFlows(export_time, source_key);
+  GetWorker(source).QueueInput([=, this](Time) {
+    const auto flows = GetCore<HostAgent>(source).ExportFlows(source_key);
     GetWorker(destination).QueueInput([=, this](Time now) {
       GetCore<HostAgent>(destination).ImportFlows(now, key, flows);
       GetCore<HostAgent>(destination).FinishImport(key);

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <bit>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "base/ids.h"
@@ -48,15 +49,32 @@ class FlowTable {
   const Entry* FindEntry(const FlowTableKey& key) const { return FindInSet(GetSet(key), key); }
 
   void WriteEntry(Time now, const FlowTableKey& key, const Value& value) {
+    WriteEntry(now, key, value, [](const Entry&, std::span<const Entry>) { return 0; });
+  }
+
+  // A full set evicts the oldest of the entries with the highest `get_eviction_rank(entry, set)`.
+  void WriteEntry(Time now, const FlowTableKey& key, const Value& value,
+                  const auto& get_eviction_rank) {
     const std::span<Entry> set = GetSet(key);
     Entry* entry = FindInSet(set, key);
-    if (entry == nullptr) entry = &*std::ranges::min_element(set, {}, &Entry::write_time_ns);
+    if (entry == nullptr) {
+      entry = &*std::ranges::min_element(set, {}, &Entry::write_time_ns);
+      if (entry->write_time_ns != 0) {
+        entry = &*std::ranges::max_element(set, {}, [&](const Entry& candidate) {
+          return std::pair(get_eviction_rank(candidate, set), -candidate.write_time_ns);
+        });
+      }
+    }
     entry->write_time_ns = 0;
     std::atomic_signal_fence(std::memory_order_seq_cst);
     entry->key = key;
     entry->value = value;
     std::atomic_signal_fence(std::memory_order_seq_cst);
     entry->write_time_ns = now.time_since_epoch().count() | 1;
+  }
+
+  void EraseEntry(const FlowTableKey& key) {
+    if (Entry* entry = FindInSet(GetSet(key), key)) entry->write_time_ns = 0;
   }
 
   void VisitEntries(AttachmentKey attachment, const auto& visit_entry) const {

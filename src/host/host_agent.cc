@@ -58,6 +58,13 @@ bool IsCopyObsolete(const ConnectionTable& connections, Bytes datagram) {
       packet::ParsePacket(datagram.subspan(sizeof(AttachedHeader))));
 }
 
+// Whether a shard is about to expire the UDP or ping session that `packet` quotes.
+bool IsConnectionlessExpiryQuery(const PacketView& packet) {
+  return packet::IsIcmpError(packet, packet::IcmpError::kReachabilityQuery) &&
+         packet.flow_protocol != packet::Protocol::kTcp &&
+         packet::GetReachabilityDuration(packet) > 0s;
+}
+
 }  // namespace
 
 HostAgent::HostAgent(const HostConfig& config, const HostEnvironment& environment, Random random,
@@ -77,7 +84,8 @@ HostAgent::HostAgent(const HostConfig& config, const HostEnvironment& environmen
       maps_(config.map_delay),
       slices_(maps_, config.flow_cache_capacity),
       probe_responder_(environment.connection_entries),
-      admitted_flows_(environment.admitted_flow_entries),
+      admitted_flows_(environment.admitted_flow_entries,
+                      [this](AttachmentKey attachment) { return HasAttachment(attachment); }),
       stall_detector_(max_packet_age_) {}
 
 absl::Status HostAgent::AttachVm(const tunnel::AttachmentToken& token) {
@@ -91,13 +99,13 @@ absl::Status HostAgent::DetachVm(VmId vm) {
 }
 
 bool HostAgent::HasAttachment(AttachmentKey attachment) const {
-  return std::ranges::any_of(attachments_.vms(), [&](const auto& entry) {
-    return MakeAttachmentKey(entry.first, entry.second.token.move_counter) == attachment;
-  });
+  const auto entry = attachments_.vms().find(GetVmId(attachment));
+  return entry != attachments_.vms().end() &&
+         MakeAttachmentKey(entry->first, entry->second.token.move_counter) == attachment;
 }
 
-ExportedFlows HostAgent::ExportFlows(Time now, AttachmentKey attachment) {
-  ExportedFlows flows{.admitted_tuples = admitted_flows_.ListTuples(now, attachment)};
+ExportedFlows HostAgent::ExportFlows(AttachmentKey attachment) {
+  ExportedFlows flows{.admitted_tuples = admitted_flows_.ListTuples(attachment)};
   if (!HasAttachment(attachment)) {
     flows.connections = probe_responder_.connections().ExportConnections(attachment);
   }
@@ -167,6 +175,12 @@ void HostAgent::SendPacket(Time now, AttachedVm& vm, const PacketView& packet, s
                               MakeAttachmentKey(vm.token.vm, vm.token.move_counter))) {
     return drops_.Add(Drop::kVmRateLimited, segment_count);
   }
+  SendToSlice(now, vm, packet, flow_hash, split);
+}
+
+template <typename Splitter>
+void HostAgent::SendToSlice(Time now, const AttachedVm& vm, const PacketView& packet,
+                            uint64_t flow_hash, Splitter split) {
   const tunnel::AttachmentKeys& keys = vm.keys.value();
   AttachedHeader header = MakeHeader(now, keys);
   header.hop.slice = slices_.SelectSlice(vm.token.tenant, packet);
@@ -310,7 +324,7 @@ void HostAgent::ReceiveDatagram(Time now, Time arrival_time, Endpoint source, By
     return drops_.Add(Drop::kMalformedDatagram);
   }
   const Bytes body = datagram.subspan(sizeof(AttachedHeader));
-  const AttachedVm* vm = attachments_.FindVm(header->attachment.vm);
+  AttachedVm* vm = attachments_.FindVm(header->attachment.vm);
   if (vm == nullptr) return drops_.Add(Drop::kNotAttached);
   const tunnel::AttachmentKeys* keys = vm->FindKeys(header->attachment);
   if (keys == nullptr) return drops_.Add(Drop::kWrongRecipient);
@@ -332,7 +346,7 @@ void HostAgent::ReceiveDatagram(Time now, Time arrival_time, Endpoint source, By
   }
 }
 
-void HostAgent::DeliverPacket(Time now, Endpoint source, const AttachedVm& vm, Bytes packet) {
+void HostAgent::DeliverPacket(Time now, Endpoint source, AttachedVm& vm, Bytes packet) {
   if (packet.size() != ipv4::GetTotalSize(packet)) return drops_.Add(Drop::kMalformedDatagram);
   if (ipv4::GetDestinationAddress(packet) != vm.token.inside_address) {
     return drops_.Add(Drop::kWrongRecipient);
@@ -340,17 +354,25 @@ void HostAgent::DeliverPacket(Time now, Endpoint source, const AttachedVm& vm, B
   packet::ResponseBuffer buffer;
   if (const std::optional<Bytes> answer =
           probe_responder_.AnswerDelivery(now, vm.token, packet, buffer)) {
-    if (!answer->empty()) SendAnswer(now, source, vm, *answer);
+    if (!answer->empty()) return SendAnswer(now, source, vm, *answer);
+    // Only an answer would delay the expiry.
+    if (const PacketView query = packet::ParsePacket(packet); IsConnectionlessExpiryQuery(query)) {
+      vm.limiter.EraseFlow(query.flow_destination, query.flow_source, admitted_flows_,
+                           MakeAttachmentKey(vm.token.vm, vm.token.move_counter));
+    }
     return;
   }
   counters_.Add(HostCounter::kPacketsToVms);
   vm_sink_.WritePacket(vm.token.vm, packet);
 }
 
-void HostAgent::SendAnswer(Time now, Endpoint shard, const AttachedVm& vm, Bytes answer) {
-  ReceiveFromVm(now, vm.token.vm, {&answer, 1});
+void HostAgent::SendAnswer(Time now, Endpoint shard, AttachedVm& vm, Bytes answer) {
+  if (!vm.keys) return drops_.Add(Drop::kNotAttached);
   const PacketView packet = packet::ParsePacket(answer);
-  if (!vm.keys || !packet::IsIcmpError(packet, packet::IcmpError::kReachabilityAnswer)) return;
+  if (vm.limiter.AdmitAnswer(now)) {
+    SendToSlice(now, vm, packet, HashFlow(flow_hash_seed_, vm.token.vm, packet),
+                [&](const auto& send) { send(answer); });
+  }
   // It matters most when no router works, so it also goes directly.
   AttachedHeader header = MakeHeader(now, *vm.keys);
   header.hop.slice = packet::GetQueryingSlice(packet);

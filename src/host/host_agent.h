@@ -55,7 +55,7 @@ class HostAgent final : public NodeCore {
 
   // The steps of a move; see ConnectionTable. Connections are exported only after the end of
   // `attachment`, and imported only if StartImport() has preceded its start.
-  ExportedFlows ExportFlows(Time now, AttachmentKey attachment);
+  ExportedFlows ExportFlows(AttachmentKey attachment);
   void StartImport(Time now, AttachmentKey attachment);
   void ImportFlows(Time now, AttachmentKey attachment, const ExportedFlows& flows);
   void FinishImport(AttachmentKey attachment);
@@ -90,6 +90,10 @@ class HostAgent final : public NodeCore {
   bool IsAwaitingFirstMap(Time now) const { return maps_.map() == nullptr && now < hold_deadline_; }
   // Returns the time of the next call.
   Time ReleaseHeldSegments(Time now);
+  // The part of SendPacket() after its checks and limits.
+  template <typename Splitter>
+  void SendToSlice(Time now, const AttachedVm& vm, const packet::PacketView& packet,
+                   uint64_t flow_hash, Splitter split);
   void RejectPacket(VmId vm, const packet::PacketView& packet);
   tunnel::AttachedHeader MakeHeader(Time now, const tunnel::AttachmentKeys& keys) const;
   // Does nothing if `vm` is null or has no keys.
@@ -100,8 +104,8 @@ class HostAgent final : public NodeCore {
   void SendHellos(Time now);
 
   void ReceiveDatagram(Time now, Time arrival_time, Endpoint source, Bytes datagram);
-  void DeliverPacket(Time now, Endpoint source, const AttachedVm& vm, Bytes packet);
-  void SendAnswer(Time now, Endpoint shard, const AttachedVm& vm, Bytes answer);
+  void DeliverPacket(Time now, Endpoint source, AttachedVm& vm, Bytes packet);
+  void SendAnswer(Time now, Endpoint shard, AttachedVm& vm, Bytes answer);
   void HandleMessage(Time now, const AttachedVm& vm, const tunnel::AttachedHeader& header,
                      Bytes message);
   // Sets the send clock forward if it lags the shard's `reading` of an earlier run's clock.

@@ -123,7 +123,8 @@ class HostAgentTest : public testing::Test, DatagramSender, EventSink, VmPacketS
     Deliver(delivery);
     return !vm_packets_.empty();
   }
-  void SendShardMessage(const tunnel::AttachmentId& id, MessageType type, Bytes message = {}) {
+  void SendShardMessage(const tunnel::AttachmentId& id, MessageType type, Bytes message = {},
+                        Type datagram_type = Type::kShardMessage) {
     const AttachedHeader header{.attachment = id,
                                 .stamp = {tunnel::ToCoarseTime(fastpath::ToNanoseconds(now_)),
                                           map_->version(),
@@ -133,8 +134,18 @@ class HostAgentTest : public testing::Test, DatagramSender, EventSink, VmPacketS
     const tunnel::MacKey key = tunnel::DeriveAttachmentKey(
         tunnel::FindClusterKey(cluster_keys_, id.key_id)->attachment_key, id,
         flow_.binding.inside_address);
-    tunnel::AppendAttachedDatagram(Type::kShardMessage, header, key, message,
-                                   replies_.emplace_back());
+    tunnel::AppendAttachedDatagram(datagram_type, header, key, message, replies_.emplace_back());
+  }
+  // Asks about the flow of `outbound`. A positive `idle_duration` announces its session's expiry.
+  void SendReachabilityQuery(const PacketBuffer& outbound, Duration idle_duration) {
+    const packet::PacketView view = packet::ParsePacket(outbound);
+    packet::ResponseBuffer buffer;
+    const Bytes query = packet::BuildReachabilityMessage(
+        packet::IcmpError::kReachabilityQuery,
+        {{}, view.flow_protocol, view.flow_source, view.flow_destination}, {}, buffer,
+        idle_duration);
+    SendShardMessage(tunnel::ReadHeader<AttachedHeader>(MakeDelivery()).value().attachment, {},
+                     query, Type::kDelivery);
   }
   uint64_t GetDropCount(const std::string& reason) { return agent_->GetStatus().drops.at(reason); }
   AttachmentState GetState() { return agent_->GetStatus().vms.at(0).state; }
@@ -168,6 +179,7 @@ class HostAgentTest : public testing::Test, DatagramSender, EventSink, VmPacketS
  private:
   void Send(std::span<const DatagramTrain> trains) override {
     for (const DatagramTrain& train : trains) {
+      if (train.destination == Endpoint()) continue;  // A direct answer to Deliver().
       ++train_count_;
       if (train.flow_port_index) last_flow_port_index_ = *train.flow_port_index;
       EXPECT_EQ(train.destination.port, 7001);
@@ -496,6 +508,39 @@ TEST_F(HostAgentTest, FloodOfFirstPacketsSparesTheVmsOtherFlows) {
   RunFor(100ms);
   SendFromVm(flow_.BuildOutboundPacket(), 600);
   EXPECT_EQ(TakePackets().size(), 100);
+}
+
+TEST_F(HostAgentTest, IdleFlowIsNewOnlyAfterItsSessionHasExpired) {
+  config_.vm_limits = {.first_packet_rate = 100};
+  for (const Protocol protocol : {Protocol::kUdp, Protocol::kIcmp}) {
+    StartAgent();
+    const auto count_admitted_flows = [&] {
+      for (uint16_t port = 1; port <= 500; ++port) SendFromVm(BuildPacketFromPort(port, protocol));
+      return TakePackets().size();
+    };
+    EXPECT_EQ(count_admitted_flows(), 100);
+    for (int step = 0; step < 3; ++step) {
+      RunFor(100s);
+      SendFromVm(BuildPacketFromPort(1, protocol));
+    }
+    for (uint16_t port = 1; port <= 100; ++port) {
+      SendReachabilityQuery(BuildPacketFromPort(port, protocol), port > 70 ? 300s : 0s);
+    }
+    RunFor(1s);
+    TakePackets();
+    EXPECT_EQ(count_admitted_flows(), 170);
+  }
+}
+
+TEST_F(HostAgentTest, AnswersToProbesHaveTheirOwnRateLimit) {
+  config_.vm_limits = {.packet_rate = 100};
+  StartAgent();
+  for (int index = 0; index < 300; ++index) SendReachabilityQuery(flow_.BuildOutboundPacket(), 0s);
+  RunFor(1ms);
+  EXPECT_EQ(TakePackets().size(), 100);
+  SendFromVm(flow_.BuildOutboundPacket(), 100);
+  EXPECT_EQ(TakePackets().size(), 100);
+  EXPECT_EQ(GetDropCount("vm_rate_limited"), 0);
 }
 
 TEST_F(HostAgentTest, BusyHostUsesOneRouterAndSendsFewProbes) {

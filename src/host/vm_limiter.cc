@@ -16,6 +16,11 @@ bool MayOpenSession(const packet::PacketView& packet) {
   return packet.flow_protocol == packet::Protocol::kUdp || header[0] == packet::icmp::kEchoRequest;
 }
 
+// Unlike the flow hash, it is the same for a flow's fragments and its whole packets.
+uint64_t MakeTuple(Endpoint inside, Endpoint remote) {
+  return uint64_t{inside.port} << 48 | uint64_t{remote.port} << 32 | remote.address.value;
+}
+
 }  // namespace
 
 bool VmLimiter::AdmitPacket(Time now, const packet::PacketView& packet, uint64_t flow_hash,
@@ -37,25 +42,30 @@ bool VmLimiter::AdmitFlow(Time now, const packet::PacketView& packet,
                           AdmittedFlowTable& shared_flows, AttachmentKey attachment) {
   if (!MayOpenSession(packet)) return true;
   if (packet.flow_protocol == packet::Protocol::kTcp) return first_packets_.TryTakeToken(now);
-  // Unlike the flow hash, it is the same for a flow's fragments and its whole packets.
-  const uint64_t tuple = uint64_t{packet.flow_source.port} << 48 |
-                         uint64_t{packet.flow_destination.port} << 32 |
-                         packet.flow_destination.address.value;
+  const uint64_t tuple = MakeTuple(packet.flow_source, packet.flow_destination);
   return AdmitConnectionlessFlow(now, shared_flows, {attachment, tuple});
 }
 
 bool VmLimiter::AdmitConnectionlessFlow(Time now, AdmittedFlowTable& shared_flows,
                                         const FlowTableKey& key) {
-  if (now >= rotation_time_ || current_flows_.size() >= kMinFlowCount) {
-    previous_flows_ = std::exchange(current_flows_, {});
-    rotation_time_ = now + kMinRetention;
-  }
-  if (current_flows_.contains(key.tuple)) return true;
-  const bool is_known = previous_flows_.contains(key.tuple) || shared_flows.HasFlow(now, key);
+  const auto flow = current_flows_.find(key.tuple);
+  const bool is_current = flow != current_flows_.end();
+  if (is_current && now < flow->second) return true;
+  const bool is_known =
+      is_current || previous_flows_.contains(key.tuple) || shared_flows.HasFlow(key);
   if (!is_known && !first_packets_.TryTakeToken(now)) return false;
-  current_flows_.insert(key.tuple);
+  if (current_flows_.size() >= kMinFlowCount) previous_flows_ = std::exchange(current_flows_, {});
+  current_flows_[key.tuple] = now + kRecordInterval;
   shared_flows.RecordFlow(now, key);
   return true;
+}
+
+void VmLimiter::EraseFlow(Endpoint inside, Endpoint remote, AdmittedFlowTable& shared_flows,
+                          AttachmentKey attachment) {
+  const uint64_t tuple = MakeTuple(inside, remote);
+  current_flows_.erase(tuple);
+  previous_flows_.erase(tuple);
+  shared_flows.EraseFlow({attachment, tuple});
 }
 
 }  // namespace shardnat::host

@@ -41,11 +41,12 @@ class VmLimiterTest : public testing::Test {
   Time now_{1000s};
   uint16_t last_ip_id_ = 0;
   std::optional<VmLimiter> limiter_{kLimits};
-  AdmittedFlowTable shared_flows_{std::span<AdmittedFlowTable::Entry>()};
+  AdmittedFlowTable shared_flows_{std::span<AdmittedFlowTable::Entry>(),
+                                  [](AttachmentKey key) { return ToNumber(key) < 100; }};
   AttachmentKey attachment_{1};
 };
 
-TEST_F(VmLimiterTest, NextLimiterKnowsOnlyTheRecentlyAdmittedFlowsOfItsAttachment) {
+TEST_F(VmLimiterTest, NextLimiterKnowsOnlyTheUnexpiredFlowsOfItsAttachment) {
   const auto count_admitted_flows = [&] {
     limiter_.emplace(kLimits);
     return SendOnFlows(300, MakeSpec(Protocol::kUdp, 10));
@@ -54,8 +55,31 @@ TEST_F(VmLimiterTest, NextLimiterKnowsOnlyTheRecentlyAdmittedFlowsOfItsAttachmen
   EXPECT_EQ(count_admitted_flows(), 200);
   attachment_ = AttachmentKey{2};
   EXPECT_EQ(count_admitted_flows(), 100);
-  now_ += AdmittedFlowTable::kRetention + 1s;
+  for (uint16_t port = 1; port <= 100; ++port) {
+    limiter_->EraseFlow({{}, port}, {{0xcb00'7100U}, 9}, shared_flows_, attachment_);
+  }
   EXPECT_EQ(count_admitted_flows(), 100);
+}
+
+TEST_F(VmLimiterTest, BusyVmEvictsNoFlowThatTheNextLimiterOfAnotherNeeds) {
+  const packet::PacketSpec spec = MakeSpec(Protocol::kUdp, 10);
+  ASSERT_EQ(SendOnFlows(100, spec), 100);
+  attachment_ = AttachmentKey{2};
+  limiter_.emplace(VmLimits());
+  now_ += 1s;
+  ASSERT_EQ(SendOnFlows(20'000, spec), 20'000);
+  attachment_ = AttachmentKey{1};
+  limiter_.emplace(kLimits);
+  EXPECT_EQ(SendOnFlows(300, spec), 200);
+}
+
+TEST_F(VmLimiterTest, FlowsOfEndedAttachmentsAreEvictedFirst) {
+  for (uint64_t key = 100; key < 20'000; ++key)
+    shared_flows_.RecordFlow(now_, {AttachmentKey{key}});
+  now_ += 1h;
+  for (uint64_t tuple = 0; tuple < 500; ++tuple)
+    shared_flows_.RecordFlow(now_, {attachment_, tuple});
+  EXPECT_EQ(shared_flows_.ListTuples(attachment_).size(), 500);
 }
 
 TEST_F(VmLimiterTest, FragmentedFirstPacketsCountAsNewFlows) {

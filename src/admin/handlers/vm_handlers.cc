@@ -42,8 +42,8 @@ void AddFlowTransferHandlers(Server& server, server::HostServer& node) {
   server.AddCallHandler("/v1/vms/flows/export", [&node](const json& body) -> absl::StatusOr<json> {
     const host::AttachmentKey key = ParseAttachmentKey(body);
     host::ExportedFlows flows;
-    RETURN_IF_ERROR(node.RunOnWorker(
-        0, [&](HostAgent& agent, Time now) { flows = agent.ExportFlows(now, key); }));
+    RETURN_IF_ERROR(
+        node.RunOnWorker(0, [&](HostAgent& agent, Time) { flows = agent.ExportFlows(key); }));
     return json{{"admitted_tuples", flows.admitted_tuples}, {"connections", flows.connections}};
   });
   server.AddCallHandler("/v1/vms/flows/start-import", [call_agent](const json& body) {
