@@ -101,6 +101,16 @@ TEST(OutageExpiryTest, DeadRouterDelaysOnlyTheExpiryOfItsOpenSessionsAndNotForev
   EXPECT_FALSE(sim.HasSession(own_flow));
 }
 
+TEST(OutageExpiryTest, AbandonedConnectEndsDuringAnOutageOfItsHost) {
+  SingleHomedScenario sim;
+  const Flow& flow = sim.traffic().OpenFlow({.vm = sim.GetVm(1, 0), .is_server_silent = true});
+  sim.RunFor(100ms);
+  ASSERT_TRUE(sim.HasSession(flow));
+  sim.cluster().CrashNode(kRouter);
+  sim.RunFor(nat::Settings().timeouts.tcp_opening + 1s);
+  EXPECT_FALSE(sim.HasSession(flow));
+}
+
 TEST(OutageExpiryTest, WithTwoRoutersForEachHostOnlyTheLossOfTwoDelaysExpiry) {
   const std::vector<std::vector<Node>> failures = {
       {Node::Host(1)}, {kRouter}, {kRouter, Node::Router(1)}};

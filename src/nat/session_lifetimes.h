@@ -75,8 +75,11 @@ class SessionLifetimes {
   // When `session` is deleted or becomes overdue.
   Tick GetExpiryTick(const Session& session) const;
   // Finished sessions expect no packet, and a delay would multiply their share of the tenant's cap.
+  // An unanswered connect needs no delay, because its next SYN can open another session.
   bool CanOutageDelayExpiry(const Session& session) const {
-    return outage_extension_ > 0s && !IsFinished(session);
+    const bool is_connecting =
+        session.protocol == packet::Protocol::kTcp && (GetEffectiveState(session) & kAnswered) == 0;
+    return outage_extension_ > 0s && !IsFinished(session) && !is_connecting;
   }
   // The outages of the session's host postpone the start of its idle timeout by `delay`.
   void RecordHostOutage(const Session& session, Duration delay);
