@@ -41,6 +41,34 @@ TEST(ReplacedBuddyTest, ReusedTupleKeepsTheEndpointThatASilentBuddyMayTranslate)
   ExpectSynHasEndpointOfReplacedBuddy(sim, flow);
 }
 
+TEST(ReplacedBuddyTest, TellsTheOwnerOfAReplacementThatTheStoreThenLoses) {
+  Options options;
+  UseShortTimers(options);
+  OwnershipScenario sim(options);
+  const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec());
+  const auto backup = sim.store().TakeBackup();
+  const auto is_replaced = [&] { return sim.GetBuddy(kSlice) != kShardB; };
+  sim.network().DropMessages({.from = {kStore},
+                              .to = {kShardA, kShardC, kShardD},
+                              .filter = [&](const Message&) { return is_replaced(); }});
+  sim.CutLinks({kShardB}, {kAllShards});
+  ASSERT_TRUE(sim.RunUntil(is_replaced, 1s));
+  const uint64_t generation = sim.GetSlice(kSlice).generation;
+  sim.cluster().CrashNode(sim.GetBuddy(kSlice));
+  sim.RunFor(400ms);
+  ASSERT_FALSE(sim.cluster().GetReplicaStatus(kShardB, kSlice));
+
+  sim.network().RemoveAllRules();
+  sim.IsolateFromStore({kAllShards});
+  sim.RunFor(600ms);
+  EXPECT_EQ(sim.cluster().GetReplicaStatus(kShardA, kSlice)->record.generation, generation);
+  sim.store().RestoreBackup(backup);
+  sim.network().RemoveAllRules();
+  sim.CutLinks({kShardB}, {kStore});
+  sim.RunFor(300ms);
+  EXPECT_TRUE(sim.AuditFlow(flow));
+}
+
 // The owner never learns that its proposal has applied.
 TEST(ReplacedBuddyTest, ReusedTupleKeepsItsEndpointIfTheOwnerCrashesAtTheReplacement) {
   for (const bool is_reused_before_proposal : {true, false}) {

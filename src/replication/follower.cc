@@ -59,6 +59,8 @@ void Follower::HandleSegment(Time now, store::ReplicaId sender, const Segment& s
   const store::SliceRecord& record = records_.record();
   if (!stream_ || stream_->id() != segment.stream || stream_->owner() != sender) {
     if (segment.stream.epoch < record.epoch) return Send(sender.shard, RecordNotice{record});
+    // An owner that has missed its buddy's replacement would undo it on a restored store.
+    if (!records_.IsRecorded()) Send(sender.shard, RecordNotice{record});
     if (segment.stream == last_offered_stream_) Send(sender.shard, Reject{segment.stream});
     return;
   }
