@@ -1,7 +1,6 @@
 #include "nat/probe_schedule.h"
 
 #include <algorithm>
-#include <utility>
 
 namespace shardnat::nat {
 namespace {
@@ -35,7 +34,8 @@ bool ProbeSchedule::TryRecordAnswer(const Session& session, uint32_t probe_id) {
   }
   const bool is_first = GetAckCount(session) == 0 || session.tcp_tracker.HasUnverifiedClose();
   state.ack_count = is_first ? 1 : 2;
-  state.ack_tick = std::exchange(state.pending_probe_tick, 0);
+  if (is_first) state.ack_tick = state.pending_probe_tick;
+  state.pending_probe_tick = 0;
   return true;
 }
 

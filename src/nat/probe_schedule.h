@@ -36,7 +36,7 @@ class ProbeSchedule {
  private:
   struct State {
     Tick pending_probe_tick;  // Also the probe's id. 0 if no answer is expected.
-    Tick ack_tick;            // Of the last probe that was answered.
+    Tick ack_tick;            // Of the first of the `ack_count` answered probes.
     uint8_t ack_count;        // At most 2.
   };
 

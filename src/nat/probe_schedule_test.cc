@@ -60,6 +60,14 @@ TEST_F(ProbeScheduleTest, BacksOffWhileUnansweredAndProbesOnceMoreAfterAnAnswer)
   EXPECT_THAT(seconds, ElementsAre(5, 10, 20, 40, 70, 100, 230));
 }
 
+// A replaced buddy that has made no last report can still translate the close.
+TEST_F(ProbeScheduleTest, StartsAgainIfUnseenPacketsBeganBetweenTheTwoProbes) {
+  TakeOverConnections(1);
+  ASSERT_EQ(CollectProbes(136s, 0s).size(), 2);
+  owner_.expiry().RecordUnseenPackets(Time(135s));
+  EXPECT_EQ(CollectProbes(1h, 0s).size(), 2);
+}
+
 TEST_F(ProbeScheduleTest, AnswerCountsOnlyForTheLastProbeAndIfNoSegmentHasCrossedThat) {
   TakeOverConnections(1);
   Session& session = *owner_.table().GetSession(1);

@@ -1,0 +1,10 @@
+# A close through a replaced buddy went unnoticed
+
+**Found by** the simulator, in 1 of 11,200 seeds.
+
+**Cause.** A connection gets two probes after unseen packets, and the second follows the end of every stale lease. A buddy was replaced between the two probes of an earlier fault.
+The second answer counted as both answers for that replacement too. The old buddy then translated a RST, and nothing asked again.
+
+**Fix.** The pair of answers is dated by the first, so it starts again.
+
+**Test.** `ProbeScheduleTest.StartsAgainIfUnseenPacketsBeganBetweenTheTwoProbes`.
