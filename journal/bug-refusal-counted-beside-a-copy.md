@@ -44,6 +44,9 @@ the home after the takeover, between a packet and its copy. No seed has shown th
 | 33257 | The buddy had a session whose ack the owner never got. After its takeover it translated a copy of 847 ms, and the old owner counted the original | The count waits for the longer time with any session, not only a live one | `LookupTest.TimeoutIsNoRefusalWhileTheBuddyCouldTranslateACopyWithItsUncommittedSession` |
 | 40335 | A copy overtook its original and was admitted. Both replicas crashed, and the reset slice passed the original on | It drops older originals too | `OverflowTest.ResetSlicePassesOnNoOlderFirstPacketThatItsCopyMayHaveOvertaken` |
 
+A later seed paused a holder for 800 ms. Meanwhile a copy had a whole connection on another slice, and the next home then refused the original, whose copy it had never seen.
+Any packet that is older than the shortest session now counts as possibly copied (`SliceTest.OldOriginalIsNotRefusedIfItsCopyMayHaveHadASessionOnAnotherSlice`).
+
 **Open.** A packet near the tunnel's MTU has no room for fingerprints, so they still depend on the message. The lookup's header is full, an acknowledgment is a message
 that 0.5.0 never sends, and a packet that is split for this hop would leave the gateway in fragments.
 `SummaryTest.RefusedCopyIsDroppedAlthoughTheNextPacketHasNoRoomForItsFingerprint` is expected to fail.

@@ -71,7 +71,10 @@ bool RefusalCounter::TryCountCommittedRefusal(Time now, const TransitPacket& pac
   }
   const bool may_have_had_session = table_.refused_packets().ContainsEndedFlow(packet.GetFlow()) ||
                                     table_.sessions().AreAllPortsQuarantined();
-  if (may_have_had_session && arrived_copies_.ContainsCopyOf(packet)) {
+  // A copy may also have gone to another slice or owner. No session is shorter than a tick.
+  const bool may_have_copy = arrived_copies_.ContainsCopyOf(packet) ||
+                             packet.header.history.IsExpired(now, nat::kTickDuration);
+  if (may_have_had_session && may_have_copy) {
     context_.drops.Add(Drop::kPossiblyAdmitted);
     return false;
   }

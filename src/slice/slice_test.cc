@@ -4,8 +4,10 @@
 #include <gtest/gtest.h>
 
 #include "nat/session_table.h"
+#include "slice/refused_packets.h"
 #include "slice/testing/scripted_replica.h"
 #include "slice/testing/single_slice_map.h"
+#include "wire/records.h"
 
 namespace shardnat::slice {
 namespace {
@@ -204,6 +206,22 @@ TEST_F(SliceTest, CopyIsNotRefusedAfterAnotherConnectionHasEndedItsSession) {
   owner_.ReceiveFromVm(MakeDatagram(), kReplayed);
   owner_.CommitLog();
   EXPECT_EQ(owner_.GetRefusalCount(Refusal::kSessionCap), 2);
+  EXPECT_EQ(owner_.slice.GetStatus().drops.Get(Drop::kPossiblyAdmitted), 1);
+}
+
+TEST_F(SliceTest, OldOriginalIsNotRefusedIfItsCopyMayHaveHadASessionOnAnotherSlice) {
+  TenantTable tenants;
+  tenants.Put({{.id = kTenant, .settings = {.session_cap = 0}}});
+  owner_.slice.SetTenants(tenants);
+  const RefusedPacket ended_flow =
+      DescribeEndedFlow({kTenant, packet::Protocol::kTcp, kInside, kRemote}, nullptr);
+  owner_.slice.HandleMessage(owner_.now, {kSliceB, tunnel::Topic::kRefusedPackets},
+                             wire::EncodeRecord(ended_flow));
+  owner_.ReceiveFromVm(
+      MakeSegment(kSyn),
+      {.vm = kVm, .tenant = kTenant, .history = {.first_arrival_time = owner_.now - 700ms}});
+  owner_.CommitLog();
+  EXPECT_EQ(owner_.GetRefusalCount(Refusal::kSessionCap), 0);
   EXPECT_EQ(owner_.slice.GetStatus().drops.Get(Drop::kPossiblyAdmitted), 1);
 }
 
