@@ -10,3 +10,14 @@ seconds, and the answer started the closed timeout of 10 s. A test of exact RSTs
 
 **Tests.** `KeepaliveTest.ResetAfterUnacknowledgedDataEndsASessionAfterTheClosedTimeout`, and
 `CheckpointTest.NewOwnerVerifiesAServersResetOfAnIdleFlow`, which has its crash and its unacknowledged data again.
+
+## The checkpoint tests of 0.3.0
+
+A model reviewer had found that 4 of 0.3.0's 11 checkpoint tests failed on later code. On 4e329ad all 11 pass, with only a deleted constant replaced by its value.
+So their strictness is back: crashes 1, 4, 6 and 1,000 ms after the data, and the default delay of the first keepalive. Three have other names:
+
+| In 0.3.0 | Now |
+|---|---|
+| RouterReplaysASegmentWhoseCheckpointWasNotLogged | `ResetAfterASegmentWhoseCheckpointWasLostEndsTheSession`. The session that stays is the second flow's |
+| RouterReplaysAResetWhoseCheckpointWasNotLogged | `ResetJustBeforeACrashEndsTheSession` |
+| CheckpointsResumeSoonAfterABuddyOutage | `ResetAfterABuddyOutageAndACrashEndsTheSession`. The test with the old name reads the buddy's idle time |

@@ -26,7 +26,6 @@ Options GetOptions() {
 Options GetShortLeaseOptions() {
   Options options = GetOptions();
   options.shard.replication.lease = kClosedTimeout;
-  options.shard.slice.nat.first_probe_delay = kClosedTimeout / 2;
   return options;
 }
 
@@ -70,6 +69,7 @@ TEST(CheckpointTest, NewOwnerVerifiesAServersResetOfAnIdleFlow) {
   for (const bool is_data_acked : {false, true}) {
     ExpectOnlyExactResetToClose(/*is_crash=*/true, is_data_acked, nat::kCheckpointDelay + 10ms);
     for (const Duration idle_duration : {1ms, 4ms, 6ms, 1000ms}) {
+      ExpectOnlyExactResetToClose(/*is_crash=*/true, is_data_acked, idle_duration);
       ExpectOnlyExactResetToClose(/*is_crash=*/false, is_data_acked, idle_duration);
     }
   }
@@ -144,6 +144,26 @@ TEST(CheckpointTest, CheckpointsResumeSoonAfterABuddyOutage) {
   sim.RunFor(kIdleDuration);
   EXPECT_LE(sim.cluster().ListSessions(sim.GetBuddy(kSlice), kSlice).at(0).idle_duration,
             kIdleDuration + nat::kTickDuration);
+}
+
+TEST(CheckpointTest, ResetAfterABuddyOutageAndACrashEndsTheSession) {
+  OwnershipScenario sim(GetOptions());
+  const Flow& earlier_flow = sim.ConnectFlow(sim.MakeFlowSpec());
+  const auto cut = sim.CutLinks({kShardA}, {kAllShards});
+  for (int second = 0; second < 7; ++second) {
+    sim.traffic().SendPacket(earlier_flow, Side::kServer);
+    sim.RunFor(1s);
+  }
+  sim.network().RemoveRule(cut);
+  sim.RunFor(3s);
+  const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec());
+  sim.traffic().SendPacket(flow, Side::kServer);
+  sim.RunFor(300ms);
+  sim.cluster().CrashNode(kShardA);
+  sim.RunFor(200ms);
+  sim.traffic().ResetFlow(flow, Side::kServer);
+  sim.RunFor(3 * kClosedTimeout);
+  EXPECT_EQ(CountSessions(sim), 1);
 }
 
 TEST(CheckpointTest, ReplayedHandshakeDoesNotReopenItsClosedSession) {
