@@ -36,3 +36,4 @@ therefore delays a real handoff by 0.3 s, up to 1.5 s. Test: `IgnoredPingsTest.M
 | After | 0 | 1 | 0 | 1 | 0 |
 
 The two remaining runs were not traced. Random loss can give one shard a run of losses and another none, which is exactly what an outage gives them.
+`OpenFaultIssuesTest.RunOfIgnoredPingsMovesNoSlice` forces such a run, of 800 ms, as an expected failure.

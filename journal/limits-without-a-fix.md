@@ -1,6 +1,6 @@
 # Limits that the design cannot remove
 
-Each argument gives two executions that a node cannot tell apart, in which the promises require different actions. None was tested beyond the named scenarios.
+Most arguments give two executions that a node cannot tell apart, in which the promises require different actions. None was tested beyond the named scenarios.
 
 | Limit | Why no fix exists |
 |---|---|
@@ -12,6 +12,8 @@ Each argument gives two executions that a node cannot tell apart, in which the p
 | A small first cap grants nothing while a slice is silent | That slice may hold no session of the tenant, or the whole cap. A grant in the second case breaks P5, and P6 excepts a fault. |
 | A guest whose clocks stop can send queued packets late | It can be stopped between its last look at the lease and its write, and nothing that it can read then shows the stop. A router that fenced it would have the same gap. |
 | A packet is delayed outside the gateway for longer than the port quarantine | A reply that a server sent a minute ago equals one that it sent just now. A send time in the router's header would cover one hop of that path. |
+| A router that fails loses the replies that upstream sends to it | Upstream forwards each reply to one router and keeps no copy. Until its route is withdrawn, no other node sees the reply, so to them it equals one that was never sent. Without XDP that includes a killed process. A process that inherited its device could narrow that case, but was not built. |
+| A node loses packets of established flows that alone exceed its capacity | It must drop the excess, because a queue only postpones that and a packet's age is bounded. It could choose which flows lose, but each has the same promise. This does not cover the missing shares of a router's device; see [bug-overload-without-xdp.md](bug-overload-without-xdp.md). |
 | A flow expires if all its packets are lost for its idle timeout | To the shard, a flow that is lost before the gateway equals an idle one, whose port must be freed. Known outages extend a session only within a bound, because a cut host equals a dead one. |
 | Answered DNS sessions get no outage extension | A lost next query equals none. Extending them all filled their tenants' caps (`AnsweredDnsQueriesDoNotFillTheCapWhileTheirHostHasAnOutage`). |
 | Replies do not keep the session of a host that is never heard | A host that can receive but not send equals a dead one, whose sessions a server could otherwise keep for ever. |

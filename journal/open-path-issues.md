@@ -7,11 +7,12 @@ internet for replies, or a second process that reads the dead one's queue, which
 
 ## Attempts to reproduce unexplained losses
 
-These have no test.
+Only the first has a test.
 
 - **A router without XDP that is killed and started again** lost replies of 1 to 11 of 32 flows, in 4 of 4 runs. That is the documented loss of replies on their way to a failed router.
   Eight more runs timed each packet. They lost no request and 0 to 9 replies, all within 13 ms of each other and while the kill command ran. The start lost none, whether it followed at once or after 1 s.
-  With XDP the program keeps forwarding until the routes are withdrawn.
+  With XDP the program keeps forwarding until the routes are withdrawn. `OpenFaultIssuesTest.RouterWithoutXdpThatRestartsAtOnceLosesNoReply` is an expected failure,
+  and requires that only replies sent while the router was down are lost. See also [limits-without-a-fix.md](limits-without-a-fix.md).
 - **TCP stalls behind a rate-limited router.** The five audit seeds ran once each on afe72c5, on a busy machine. Four had no such stall. 9065484 had stalls and one early
   port reuse, in a run that the audit declared invalid because its own server stalled. 7860305 kept three half-closed sessions, and 6912653 lost three first packets outside a fault.
   [audit.md](audit.md#four-failures-on-a-busy-machine) has their analysis.

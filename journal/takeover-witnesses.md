@@ -44,6 +44,9 @@ It shortened the wait for a buddy after a false takeover ([admission-after-takeo
 twice as long to cause a takeover, and established flows do not wait for one. After a longer pause on a slow network, new flows again wait for a
 whole snapshot, as they do after a crash: 0.9 s in that entry's scenario with a round trip of 10 ms.
 
+That wait is still open. In `OpenFaultIssuesTest.FlowIsAdmittedDuringASlowSnapshot`, an expected failure, 30,000 sessions need 1.95 s at 10 Mbit/s, and a SYN that is sent at the
+takeover is lost. No new fix was tried. A learner with a partial table cannot take over, so counting its acks would confirm mappings that one more crash loses.
+
 ## The handshake packet that a pause lost
 
 The test of a paused owner had once counted one SYN retransmission. Its cause was not found.

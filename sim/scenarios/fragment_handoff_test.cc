@@ -1,5 +1,7 @@
 // A slice changes its owner between the fragments of a packet.
 
+#include <gtest/gtest-spi.h>
+
 #include "packet/fragmenter.h"
 #include "sim/scenarios/raw_flow.h"
 
@@ -50,6 +52,19 @@ TEST_P(FragmentHandoffTest, DrainKeepsAnIncompleteFragmentedPacket) {
   sim_.RunFor(500ms);
   SendFragment(1);
   EXPECT_EQ(CollectRawPackets(sim_).size(), fragments_.size());
+}
+
+// A known issue: the owner confirms a fragment to its router, and then has the only copy.
+TEST_P(FragmentHandoffTest, CrashKeepsAnIncompleteFragmentedPacket) {
+  sim_.RunFor(1s);  // Just after its start, a router keeps copies for longer.
+  SendFragment(0);
+  sim_.RunFor(100ms);
+  sim_.cluster().CrashNode(owner_);
+  sim_.RunFor(300ms);
+  ASSERT_NE(sim_.GetOwner(kSlice), owner_);
+  SendFragment(1);
+  const size_t delivered_count = CollectRawPackets(sim_).size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(delivered_count, fragments_.size()), "Which is: 0\n");
 }
 
 TEST_P(FragmentHandoffTest, ResumedOwnerCompletesNoPacketAboveTheMaximumAge) {

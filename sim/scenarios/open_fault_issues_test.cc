@@ -1,0 +1,97 @@
+// Known issues of admission and availability during a fault. Each test has an expected failure, and
+// so fails once its issue is fixed.
+
+#include <gtest/gtest-spi.h>
+
+#include "sim/scenarios/ownership_scenario.h"
+
+namespace shardnat::sim {
+namespace {
+
+constexpr SliceId kSlice = OwnershipScenario::kSlice;
+
+// The number of sessions that remain of a first packet whose commit takes `commit_delay`.
+size_t CountSessionsAfterRefusal(Duration commit_delay) {
+  OwnershipScenario sim({.shard_count = 2});
+  const Network::RuleId held_records = sim.network().HoldMessages(
+      SelectStreamItems(kShardA, kShardB, replication::ItemKind::kRecord));
+  const Flow& flow = sim.traffic().OpenFlow(sim.MakeFlowSpec());
+  sim.RunFor(commit_delay);
+  sim.network().RemoveRule(held_records);
+  sim.RunFor(3s);
+  EXPECT_FALSE(flow.public_endpoint);
+  EXPECT_EQ(sim.cluster().GetCounter(kShardA, "shard.refused.buddy_unreachable"), 1);
+  return sim.cluster().ListSessions(kShardA, kSlice).size();
+}
+
+TEST(OpenFaultIssuesTest, FirstPacketThatIsRefusedAtItsCommitLeavesNoSession) {
+  const Duration timeout = Options().shard.slice.first_packet_timeout;
+  EXPECT_EQ(CountSessionsAfterRefusal(timeout + 10ms), 0);
+  const size_t session_count = CountSessionsAfterRefusal(timeout - 10ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(session_count, 0), "Which is: 1\n");
+}
+
+TEST(OpenFaultIssuesTest, FlowIsAdmittedDuringASlowSnapshot) {
+  OwnershipScenario sim;
+  sim.ConnectFlows(30'000);
+  const auto is_large = [](const Message& message) { return message.datagram.size() > 1000; };
+  // 10 Mbit/s.
+  sim.network().LimitRate({.from = {kShardB}, .to = {kAllShards}, .filter = is_large},
+                          {.service_time = 1us, .max_queue_length = 200'000, .byte_time = 800ns});
+  sim.cluster().CrashNode(kShardA);
+  ASSERT_TRUE(sim.WaitForRole(kShardB, replication::Role::kOwner));
+  const Flow& early_flow = sim.traffic().OpenFlow(sim.MakeFlowSpec());
+  sim.RunFor(4s);
+  const Flow& late_flow = sim.traffic().OpenFlow(sim.MakeFlowSpec());
+  sim.RunFor(500ms);
+  EXPECT_TRUE(late_flow.public_endpoint);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(early_flow.public_endpoint), "early_flow");
+}
+
+TEST(OpenFaultIssuesTest, RouterWithoutXdpThatRestartsAtOnceLosesNoReply) {
+  constexpr Duration kRestartDuration = 5ms;
+  OwnershipScenario sim({.uses_xdp = false});
+  // The border router selects a router by a reply's addresses.
+  for (uint32_t server = 0; server < 32; ++server) {
+    sim.ConnectFlow({.vm = sim.GetVm(), .remote = {GetServerAddress(server), 443}});
+  }
+  const auto send_replies = [&](Duration duration) {
+    for (const Time end = sim.now() + duration; sim.now() < end; sim.RunFor(1ms)) {
+      for (const Flow& flow : sim.traffic().flows()) sim.traffic().SendPacket(flow, Side::kServer);
+    }
+  };
+  send_replies(50ms);
+  const Time crash_time = sim.now();
+  sim.cluster().CrashNode(Node::Router(0));
+  send_replies(kRestartDuration);
+  sim.cluster().StartNode(Node::Router(0));
+  send_replies(500ms);
+  sim.RunFor(1s);
+  int lost_count = 0;
+  for (const SentPacket& packet : sim.traffic().packets()) {
+    if (packet.delivery_time != kNever) continue;
+    ++lost_count;
+    ASSERT_GE(ToMilliseconds(packet.send_time - crash_time), 0);
+    ASSERT_LT(ToMilliseconds(packet.send_time - crash_time), ToMilliseconds(kRestartDuration));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0), "lost_count");
+}
+
+// A gateway that ignores pings at random can ignore such a run of one shard's, and no other's.
+TEST(OpenFaultIssuesTest, RunOfIgnoredPingsMovesNoSlice) {
+  OwnershipScenario sim;
+  const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec());
+  const uint64_t initial_generation = sim.store().state()->slices.Find(kSlice)->generation;
+  const Network::RuleId ping_loss =
+      sim.network().DropMessages({.from = {kUpstream}, .to = {kShardA}});
+  for (const Time end = sim.now() + 800ms; sim.now() < end; sim.RunFor(10ms)) {
+    ASSERT_TRUE(sim.AuditFlow(flow));
+  }
+  sim.network().RemoveRule(ping_loss);
+  sim.RunFor(2s);
+  const uint64_t final_generation = sim.store().state()->slices.Find(kSlice)->generation;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(final_generation, initial_generation), "final_generation");
+}
+
+}  // namespace
+}  // namespace shardnat::sim
