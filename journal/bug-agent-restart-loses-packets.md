@@ -15,6 +15,8 @@ from the death of the process, because the packets of an earlier pause would the
 **Cost.** 100 more wakeups a second. A router that answers its first probe over 12 ms after another one causes duplicates.
 
 **Tests.** `HostAgentTest.PacketsBeforeTheFirstEchoAvoidADeadRouter` and `DescriptorStoreTest.RetentionCountsFromTheEndOfTheProcess`.
+The second fails if the thread restarts no timer. The first passed without the startup copies once TCP segments waited for the map (see below).
+With 64 UDP packets added, it loses those without the copies.
 
 ## Many namespaces
 

@@ -12,4 +12,4 @@ takeovers.
 
 **Rejected.** Larger fragments than the sender's could exceed the path MTU that it has discovered.
 
-Test: `RefragmentationTest`.
+Test: `RefragmentationTest`. If later fragments keep the first one's header and none is dropped, its three cases fail: 200 fragments leave as up to 1,195.

@@ -8,4 +8,4 @@ Model testers of the hosts and of isolation opened thousands of flows with fragm
 that follow a refused one are dropped too, or they would displace the tenant's other incomplete packets on the shard. The limiter
 now keys a flow by its ports and destination, because the agent's flow hash omits a fragment's ports.
 
-Test: `VmLimiterTest`.
+Test: `VmLimiterTest`. Its `FragmentedFirstPacketsCountAsNewFlows` fails if no fragment counts as a first packet.

@@ -11,4 +11,4 @@ have made its replies look unsolicited.
 
 **Cost.** 1 MiB for each shard.
 
-**Test.** `SliceWriterTest.SessionsThatFillTheIndexDisplaceNoAddress`.
+**Test.** `SliceWriterTest.SessionsThatFillTheIndexDisplaceNoAddress`. With addresses in the sessions' buckets again, it finds 15 of 16,384.

@@ -7,4 +7,4 @@ worker counted as healthy.
 
 **Fix.** A router reports every failing path to the shard. The running worker then hands over.
 
-**Test.** `HungWorkerTest.OtherWorkerLeavesItsRolesBecauseRoutersAvoidTheShard`.
+**Test.** `HungWorkerTest.OtherWorkerLeavesItsRolesBecauseRoutersAvoidTheShard`. It fails with the fix reverted.

@@ -17,3 +17,4 @@ replies. Reading the router's other shared resources showed the same mistake twi
 Sources share 4,096 accounts by a hash. Without XDP, the kernel's queues have no shares.
 
 Tests: `KernelForwarderTest.FloodOfOversizeRepliesLeavesRoomForAnotherSource`, `RouterIsolationTest`.
+With the three limits disabled, the first test and both `Flood*` cases of the second fail. In the first, the other source gets 0 of 1,000 packets queued.

@@ -33,3 +33,5 @@ before it still get tokens, as they do while map versions differ and the ledger 
 `MovedLedgerHasExactlyTheRemainingTokensAfterALostMessage`.
 
 **Tests.** `test_burst_within_the_rate_is_admitted_whatever_its_packet_count`, `QuotaManagerTest.BurstOverManySlicesGetsOneSecondOfTheRateAndLeavesNoDebt` and `LedgerThatLearnsOfAHigherRateLastLeavesNoDebt`.
+If slices admit without the ledger's tokens, the second admits 400 flows instead of 10. If slices adopt a ledger's debt, the third refuses 1,000.
+The first covers a fault of the fix, and passes on 0.5.0.

@@ -20,3 +20,4 @@ the worker, which restarted all idle timers.
 accounts by a hash. Without XDP, the socket's queue has no shares.
 
 Tests: `QueueSharesTest`, `FastSliceTest.LostEventOfAnotherSessionDelaysNoExpiry` and `DnsQueriesOverTheRateMakeNoEventAndRestoreTheUdpTimeout`.
+All three `QueueSharesTest` cases fail if the shares refuse nothing, and `LostEventOfAnotherSessionDelaysNoExpiry` fails if a lost event restarts all timers again.

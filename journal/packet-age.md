@@ -20,7 +20,7 @@ A frame must carry its age, and the receiver must add the time in the network an
 | The same with the ack delay in each bundle, as in QUIC | A pause still counts twice | Not built |
 | The sender keeps a lower bound of the receiver's clock, and stamps that | The reverse delay, and about 5 ms of rounding | Chosen |
 
-The errors in the table are reasoned. `PacketAgeTest.DelaysOfAllHopsCountOnceTowardsOneBound` measures the last one: two stalls of
+The errors in the table are reasoned. `SocketWaitTest.PausesBelowTheBoundLoseNoPacket` and `PausesOfTwoNodesAddUp` succeed the test that measured the last one: two stalls of
 44% of the limit deliver the packet, and two of 52% do not.
 
 The tunnel had no spare byte. The age and the replay mark fit in the frame prefix, and the stamp took 8 bits from each of the bundle's two counters.

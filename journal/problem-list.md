@@ -26,6 +26,8 @@ after 1 s and 17 s. Both runs shared the machine with other work, at a load aver
 | First | 142 | During the peak of the load, 3 clusters did not start, and 4 pages did not match `status` within 10 s |
 | Second, which also opens flows after each recovery | 148 | A partition between routers and etcd, which exchange no packets, seemed to stop traffic while `status` was healthy. A 64-shard cluster was running beside it, and the nodes' logs show links failing from stalls. They dropped nothing. |
 
+The partition between routers and etcd stopped no traffic in 18 later attempts on ead268f: three runs of its six cases, on two shared CPUs of a busy machine.
+
 In the second run 48 faults stopped traffic, and each was listed. One of them is only a warning: hosts reach one router,
 upstream reaches the other, and the routers are cut apart. Every node is then ready. The reverse also happens: a router
 with no route of its own is not ready, but forwards through its peer, so two such faults are critical while traffic passes.

@@ -114,7 +114,7 @@ reasoning, and no seed has shown them:
 
 A rolling restart at peak with overloaded routers counted 29,377 refusals for 29,054 lost first packets. Routers counted every SYN that they
 shed. A VM also repeats the SYN of an admitted connection, if its server is silent or its SYN-ACK is late or lost, and overload makes that common.
-`RouterRefusalCountTest` reproduces it with one VM. The peak run was not repeated, so this is a cause of its excess and maybe not the only one.
+`RouterRefusalCountTest` reproduced it with one VM, and was removed with the user-space router in 491f424. The peak run was not repeated, so this is a cause of its excess and maybe not the only one.
 
 | Option | Result |
 |---|---|

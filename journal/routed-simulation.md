@@ -15,7 +15,7 @@ faults and checks of the linked path. `SHARDNAT_SIM_ROUTED=1` runs any scenario 
 
 ## A shard's failure
 
-`RoutedFailoverTest` sends each millisecond, retransmits nothing, and has the default timers and 100 us links. No packet is lost.
+`ShardFailureTest` sends each millisecond, retransmits nothing, and has the default timers and 100 us links. No packet is lost.
 
 | Failure of the owner | Longest delay of an established flow, with XDP and without | Of a connect's packet |
 |---|---|---|
