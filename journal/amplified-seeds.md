@@ -14,6 +14,13 @@ A *burst* sends on five live flows every 200 µs and opens new ones, for 4 ms ar
 also waited for a store write, some of them for an evacuation's. More flows alone found nothing: a packet must be in transit in the one millisecond that matters.
 A temporary check also matched each refusal to its packet, because the permanent one for each flow misses an excess that another lost packet hides. It found one of the two.
 
+Two later patches are not committed either:
+
+| Change | Seeds | Violations |
+|---|---|---|
+| Only lasting cuts, mostly with idle hosts | 2,000 | 0. With the old timeouts of an [isolated owner](bug-isolated-owner-loses-a-host.md), 4 of 1,000 |
+| Each pause freezes the whole machine, which then gets its queued datagrams | 3,000 | 1 refusal that counted twice, because the 620 ms in that queue were no part of a copy's age |
+
 ## Three failures of 0.4.0
 
 Each still has its check. The counts are for the 10,500 unchanged seeds.

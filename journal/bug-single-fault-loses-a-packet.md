@@ -13,8 +13,10 @@
 The buddy's own translation after 600 ms had hidden the first cause for pings and datagrams, but not for TCP segments or lookups.
 
 A path's first duplicate can still hide a datagram. A checksum of each round would end that, but changes the echo's format. Always waiting for later echoes
-would multiply the probes of sparse traffic on every network. `NextHopMonitorTest.FirstDuplicateHidesNoLateDatagramOfAStoppedWorker` is expected to fail.
+would multiply the probes of sparse traffic on every network, and in a trial it raised the duplicates of one test's failovers to 545, where 100 are permitted. `NextHopMonitorTest.FirstDuplicateHidesNoLateDatagramOfAStoppedWorker` is expected to fail.
 
 **Open.** With these fixes 3 of about 3,600 amplified seeds lost a packet. In one a router replayed nothing after a crash, as a first duplicate would cause; that was not confirmed.
 In two a buddy relayed a packet into a cut that ended before the link timed out. The link's next acknowledgment then discarded the copy. A shorter timeout would only narrow that, so a fix needs the owner to
-count what it receives. None was tried. `BuddyCopyTest.RelayedPacketSurvivesACutShorterThanTheLinkTimeout` is expected to fail.
+count what it receives. 0.5.0 reports no such count, so a mixed cluster would repeat every relayed packet.
+Relaying only after the owner's next heartbeat was tried. It saves the test's packet, but delays all relayed ones by up to 15 ms, misses a cut that starts later, and failed `RelayedInputTest.ReplacedBuddyReplaysThroughARouter`.
+`BuddyCopyTest.RelayedPacketSurvivesACutShorterThanTheLinkTimeout` is expected to fail.
