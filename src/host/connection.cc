@@ -207,8 +207,10 @@ bool Connection::IsSegmentObsolete(const Segment& segment) const {
   const bool has_data = segment.sequence_end - segment.sequence > flag_count;
   if (segment.HasFlag(tcp::kRst) || (segment.HasFlag(tcp::kFin) && !has_data)) return false;
   if (has_data && !IsInRange(segment.sequence, first_sequence_, sent_end_)) return true;
-  if (!IsClosed()) return false;
-  if (has_data && packet::MayHaveValidSynCookie(segment.sequence, first_sequence_ + 1)) return true;
+  if (!has_data && !IsClosed()) return false;
+  if (has_data && IsClosed() &&
+      packet::MayHaveValidSynCookie(segment.sequence, first_sequence_ + 1))
+    return true;
   return is_confirmed_ && IsInRange(segment.sequence, remote_ack_ - kLargeGap, remote_ack_ - 1) &&
          !IsAfter(segment.sequence_end, remote_ack_);
 }

@@ -33,9 +33,9 @@ class Connection {
   void TrackSegment(const Segment& segment);
 
   packet::ConnectionReport GetReport() const;
-  // Whether the outbound `segment` must not be replayed: it has data of the tuple's previous
-  // connection, or this one has closed and `segment` is acknowledged or has its first data. False
-  // for the empty segments that close a connection.
+  // Whether the outbound `segment` must not be replayed: its data is acknowledged or of the tuple's
+  // previous connection, or this one has closed and `segment` is acknowledged or has its first
+  // data. False for the empty segments that close a connection.
   bool IsSegmentObsolete(const Segment& segment) const;
 
   SerializedConnection Serialize() const;

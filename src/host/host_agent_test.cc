@@ -656,8 +656,9 @@ class HostReplayTest : public HostAgentTest {
   }
 };
 
-TEST_F(HostReplayTest, ReplaysEverySegmentOfAnOpenConnection) {
-  EXPECT_EQ(CrashRouterAndTakeCopies().size(), 3);
+TEST_F(HostReplayTest, ReplaysAllButTheAcknowledgedDataOfAnOpenConnection) {
+  const PacketBuffer data = SendSegment(kAck, 107, 500, "more");
+  EXPECT_THAT(CrashRouterAndTakeCopies(), ElementsAre(testing::_, testing::_, data));
 }
 
 TEST_F(HostReplayTest, ReplaysOnlyTheCloseOfAFinishedConnection) {
