@@ -26,3 +26,5 @@ after its first fragment, and none of 20, 110, 310 or 610 ms after it. By then t
 
 Two fixes were considered and not built. Confirmations cover whole rounds, so withholding one would let anyone's lone fragment make a router keep all later packets. Logging fragments
 would let anyone send bytes into the log on which admission waits.
+
+The same tester read that a handoff forgot a fragment's ambiguity. Such a packet is no longer passed on unless it has a checksum (`HandoffOmitsAPacketThatMayBeOfSeveralFlows`).

@@ -40,6 +40,14 @@ bool CanInsert(const Fragments& fragments, const PacketView& fragment) {
          (next == fragments.begin() || CanPrecede(std::prev(next)->second.GetView(), fragment));
 }
 
+// False for UDP whose first fragment is missing. `fragments` must not be empty.
+bool HasChecksum(const Fragments& fragments) {
+  const PacketView first = fragments.begin()->second.GetView();
+  return first.flow_protocol != Protocol::kUdp ||
+         (first.GetFragmentOffset() == 0 &&
+          Load16(&first.GetTransportBytes()[udp::kChecksumOffset]) != 0);
+}
+
 // Returns nothing if the complete set `fragments` does not form a valid packet.
 std::optional<StoredPacket> JoinFragments(const Fragments& fragments, size_t data_size) {
   const PacketView first = fragments.begin()->second.GetView();
@@ -154,6 +162,8 @@ void Reassembler::TakeRecentPackets(Time min_time, size_t max_fragment_count,
   size_t fragment_count = 0;
   for (auto key = arrival_order_.rbegin(); key != arrival_order_.rend(); ++key) {
     const auto entry = packets_.find(*key);
+    // The next owner would not know that it is ambiguous, so only a checksum could protect it.
+    if (!entry->second.flow_id && !HasChecksum(entry->second.fragments)) continue;
     fragment_count += entry->second.fragments.size();
     if (fragment_count > max_fragment_count) break;
     if (entry->second.first_arrival_time > min_time) entries.push_back(entry);

@@ -53,6 +53,18 @@ class ReassemblerTest : public ::testing::Test {
   Reassembler reassembler_{kSettings};
 };
 
+TEST_F(ReassemblerTest, HandoffOmitsAPacketThatMayBeOfSeveralFlows) {
+  const PacketBuffer unique = BuildFragments('v', /*ip_id=*/1).back();
+  const PacketBuffer ambiguous = BuildFragments('w', /*ip_id=*/2).back();
+  AddFragment(unique);
+  reassembler_.AddFragment(now_, {}, 1, ParsePacket(ambiguous), /*flow_id=*/std::nullopt);
+  std::vector<uint16_t> ip_ids;
+  reassembler_.TakeRecentPackets(now_ - 1s, 10, [&](const Reassembler::WaitingFragment& fragment) {
+    ip_ids.push_back(fragment.view.GetIpId());
+  });
+  EXPECT_THAT(ip_ids, testing::ElementsAre(1));
+}
+
 TEST_F(ReassemblerTest, JoinsAllOrdersWithoutMixingSenders) {
   const auto first = BuildFragments('v');
   const auto second = BuildFragments('w');
