@@ -222,12 +222,16 @@ TEST(SlowRouterTest, SlowRouterIsAvoidedWhileAnotherSliceHasNoHealthyPath) {
 
 // A known issue: all hosts select the one healthy router, until its overload degrades it too.
 TEST(SlowRouterTest, SlightlySlowRoutersAreUsedIfTheOthersLackCapacity) {
-  SlowRouterScenario sim(MakeOptions(4));
-  sim.network().LimitRate({{kAllHosts}, {kRouter}}, MakeBottleneck(700'000));
-  ASSERT_EQ(ToSeconds(sim.MeasureDisruption(1s)), 0);
-  sim.network().ImpairMessages({{kAllHosts}, {Node::Router(1), Node::Router(2), Node::Router(3)}},
-                               {.delay = 60ms});
-  const double disrupted_seconds = ToSeconds(sim.MeasureDisruption(10s));
+  const auto measure_disruption = [](bool is_rate_limited) {
+    SlowRouterScenario sim(MakeOptions(4));
+    if (is_rate_limited) sim.network().LimitRate({{kAllHosts}, {kRouter}}, MakeBottleneck(700'000));
+    EXPECT_EQ(ToSeconds(sim.MeasureDisruption(1s)), 0);
+    sim.network().ImpairMessages({{kAllHosts}, {Node::Router(1), Node::Router(2), Node::Router(3)}},
+                                 {.delay = 60ms});
+    return ToSeconds(sim.MeasureDisruption(10s));
+  };
+  ASSERT_EQ(measure_disruption(/*is_rate_limited=*/false), 0);
+  const double disrupted_seconds = measure_disruption(/*is_rate_limited=*/true);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(disrupted_seconds, 0), "disrupted_seconds");
 }
 
