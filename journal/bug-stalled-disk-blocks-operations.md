@@ -14,6 +14,9 @@ disk answers. So a stalled disk takes the paths that a full one does. The shard 
 
 The flow log lost 54,000 records to such a disk while `status` listed nothing, because only a write that returned could report an error. One that takes 10 s now does too.
 
+**Regressions.** A model tester found two. A write that has timed out can still complete, so a failed move took effect at the destination's next start, and 40 of 40 flows died;
+such a move is now rolled back. The timeout ran from the first of several writes, so retries kept it expired on a slow disk; it now runs for each write.
+
 **Cost.** `vm attach` fails if the host's disk needs over 3 s for one write.
 
 **Tests.** `test_stalled_disk.py`.

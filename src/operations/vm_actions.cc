@@ -66,6 +66,11 @@ absl::Status InstallAttachment(OperatorClient& client, const config::VmConfig& v
   return WaitForAcceptance(client, vm.attachment);
 }
 
+// Whether the host or its disk has not answered, and so may yet apply the request.
+bool MayTakeEffectLater(const absl::Status& status) {
+  return absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status);
+}
+
 // EBUSY shares its status code with other causes, such as a missing state_directory.
 bool IsDeviceBusy(const absl::Status& status) {
   return std::string(status.message()).ends_with(std::generic_category().message(EBUSY));
@@ -344,7 +349,7 @@ absl::Status MoveVm(OperatorClient& client, VmRecorder& recorder, const Attached
     const absl::Status removal = RemoveFromHost(client, old_attachment);
     if (!removal.ok() && !absl::IsUnavailable(removal)) return make_unmoved_error(removal);
     status = SendAttachment(client, destination);
-  } else if (!status.ok() && !absl::IsUnavailable(status)) {
+  } else if (!status.ok() && !MayTakeEffectLater(status)) {
     return make_unmoved_error(status);
   }
   if (status.ok()) status = WaitForAcceptance(client, token);

@@ -15,6 +15,7 @@ struct StateFile::Writer {
   void WritePendingContent() {
     std::unique_lock lock(mutex);
     while (const auto content = std::exchange(pending_content, std::nullopt)) {
+      deadline = std::chrono::steady_clock::now() + kWriteTimeout;
       lock.unlock();
       absl::Status result = CreateDirectories(path.parent_path());
       if (result.ok()) result = WriteFileAtomically(path, *content, mode);

@@ -19,8 +19,8 @@ class StateFile {
 
   const std::filesystem::path& GetPath() const;
   // Creates the parent directory and calls WriteFileAtomically() on another thread. Fails with
-  // kDeadlineExceeded once that thread has been busy for kWriteTimeout. If the disk recovers, the
-  // file then gets the `content` of the latest call.
+  // kDeadlineExceeded once this or an earlier write has taken kWriteTimeout. If the disk recovers,
+  // the file then gets the `content` of the latest call.
   absl::Status Write(std::string content);
 
  private:

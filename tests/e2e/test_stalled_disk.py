@@ -1,6 +1,7 @@
 """A disk that does not answer blocks no operation that does not need it."""
 
 import contextlib
+import re
 
 import pytest
 
@@ -28,6 +29,11 @@ def freeze_disk(path):
         run_command("fsfreeze", "--unfreeze", path)
 
 
+def get_move_counter(cluster, vm):
+    path, = cluster.state_directory.glob("nodes/**/host-1-vms.toml")
+    return int(re.search(rf"v2:{vm}:(?:[^:]+:){{3}}(\d+):", path.read_text())[1])
+
+
 def test_shard_with_a_stalled_disk_follows_etcd(disk, start_cluster, start_traffic):
     cluster = start_cluster(shards=3, settings={"shard-0:flow_log.directory": disk / "log"})
     traffic = start_traffic(cluster)
@@ -50,7 +56,10 @@ def test_vms_move_away_from_a_host_with_a_stalled_disk(disk, start_cluster, star
         for vm in (1000, 2000):
             cluster.run("vm", "move", vm, "--host", "host-1")
         assert "host_down" not in [problem["kind"] for problem in cluster.get_status()["problems"]]
-        result = cluster.run("vm", "move", 1001, "--host", "host-0", check=False)
+        move_counter = get_move_counter(cluster, 1001)
+        result = cluster.run("vm", "move", 1001, "--host=host-0", "--device=moved0", check=False)
         assert result.returncode == 1 and "the disk has not answered" in result.stderr
+        # The disk may yet save the failed attachment, which must then be obsolete.
+        assert get_move_counter(cluster, 1001) > move_counter + 1
         traffic.audit_flows()
     wait_until(lambda: "detached = false" not in path.read_text(), "host-0 has saved no attachment")
