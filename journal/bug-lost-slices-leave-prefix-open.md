@@ -13,7 +13,7 @@ slices on such a prefix start closed.
 The first version recorded only the shard's own prefix. With the directories of two of three shards erased, 8 of 12 slices opened at once.
 
 A second tester gave a tenant a longer idle timeout than the cluster's. Its record was lost too, so the closure ended early, and 70 of 150 replies reached another tenant.
-The file and the registration now also hold the longest timeout. The file's value never decreases, because a running shard sees no tenants while etcd awaits its repair
+The file and the registration now also hold the longest timeout. A first version registered it only together with lost slices, which missed a backup from before `tenant set`, and did not retry a failed write
 (`test_closure_outlasts_a_tenant_timeout_that_etcd_has_lost`).
 
 **Rejected.** Starting every prefix closed would make each first start need `slice reopen`, until operators run it without thought.

@@ -58,7 +58,8 @@ void PrefixHistory::CompleteRegistration(const store::ClusterState& state,
     const auto entry = lost_slices.find(slice.prefix);
     if (entry != lost_slices.end() && entry->second <= slice.epoch) lost_slices.erase(entry);
   }
-  registration.lost_timeout = lost_slices.empty() ? Duration() : longest_timeout_;
+  registration.lost_timeout =
+      longest_timeout_ > GetLongestTenantTimeout(state) ? longest_timeout_ : Duration();
   registration.lost_slices = std::move(lost_slices);
 }
 
@@ -68,8 +69,10 @@ absl::Status PrefixHistory::RecordSlices(const store::ClusterState& state) {
   for (const auto& [id, slice] : state.slices) {
     epochs[slice.prefix] = std::max(epochs[slice.prefix], slice.initial_epoch);
   }
-  // It never decreases, because an etcd that awaits its repair lacks the tenants too.
-  const Duration timeout = std::max(longest_timeout_, GetLongestTenantTimeout(state));
+  Duration timeout = GetLongestTenantTimeout(state);
+  // An etcd that awaits its repair may lack the tenants too.
+  if (state.slices.size() == 0 || !state.repairs.empty())
+    timeout = std::max(timeout, longest_timeout_);
   if (epochs == epochs_ && timeout == longest_timeout_) return absl::OkStatus();
   std::string content = fmt::format("{} {}\n", kTimeoutKey, timeout.count());
   for (const auto& [prefix, epoch] : epochs) {

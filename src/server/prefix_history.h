@@ -20,13 +20,13 @@ class PrefixHistory {
   void CompleteRegistration(const store::ClusterState& state,
                             store::ShardRegistration& registration) const;
 
-  // Writes the file if `state` has a slice that the file lacks, or a longer timeout.
+  // Writes the file if `state` has a slice that the file lacks, or another longest timeout.
   absl::Status RecordSlices(const store::ClusterState& state);
 
  private:
   std::optional<os::StateFile> file_;
   store::PrefixEpochs epochs_;
-  Duration longest_timeout_{};  // That any tenant has had.
+  Duration longest_timeout_{};  // Of any tenant.
 };
 
 }  // namespace shardnat::server

@@ -174,8 +174,9 @@ absl::StatusOr<store::ClusterStatePointer> ShardServer::RegisterIncarnation() {
 }
 
 void ShardServer::RecordPrefixUse(const store::ClusterStatePointer& state) {
-  if (std::exchange(recorded_state_, state) == state) return;
-  if (const absl::Status status = prefix_history_->RecordSlices(*state); !status.ok()) {
+  if (std::exchange(recorded_state_, state) == state && recording_status_.ok()) return;
+  const absl::Status status = prefix_history_->RecordSlices(*state);
+  if (std::exchange(recording_status_, status) != status && !status.ok()) {
     GetEventSink().ReportEvent(
         {Event::Severity::kWarning, "cannot_record_prefix_use", std::string(status.message())});
   }

@@ -69,6 +69,7 @@ class ShardServer final : public CoreServer<shard::ShardWorker, config::ShardCon
   std::unique_ptr<SliceExporter> slice_exporter_;  // Null unless the fabric is BGP.
   std::optional<PrefixHistory> prefix_history_;
   store::ClusterStatePointer recorded_state_;  // The last that `prefix_history_` has seen.
+  absl::Status recording_status_;
   std::deque<StoreBridge> bridges_;
   std::atomic<store::ClusterStatePointer> watched_state_;
   std::unique_ptr<etcd::Client> etcd_;  // After the two members that its callbacks use.
