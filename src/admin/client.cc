@@ -13,12 +13,19 @@ namespace {
 
 constexpr size_t kMaxResponseSize = 64 << 20;
 constexpr long kHttpOk = 200;
+constexpr const char* kTlsMismatchPayload = "shardnat/tls_mismatch";
 
 size_t AppendResponse(char* data, size_t /*item_size*/, size_t byte_count, void* context) {
   auto& response = *static_cast<std::string*>(context);
   if (response.size() + byte_count > kMaxResponseSize) return 0;
   response.append(data, byte_count);
   return byte_count;
+}
+
+absl::Status MakeTlsMismatchError(const char* message) {
+  absl::Status error = absl::UnavailableError(message);
+  error.SetPayload(kTlsMismatchPayload, absl::Cord());
+  return error;
 }
 
 absl::Status MakeTransportError(CURLcode code, Duration timeout, bool is_plain_tcp) {
@@ -31,11 +38,11 @@ absl::Status MakeTransportError(CURLcode code, Duration timeout, bool is_plain_t
         "its certificate is expired, names another address, or was not issued by admin_ca_file");
   }
   if (code == CURLE_SSL_CONNECT_ERROR) {
-    return absl::UnavailableError(
+    return MakeTlsMismatchError(
         "the TLS handshake failed; the node may lack admin.certificate_file");
   }
   if (is_plain_tcp && (code == CURLE_GOT_NOTHING || code == CURLE_RECV_ERROR)) {
-    return absl::UnavailableError(
+    return MakeTlsMismatchError(
         "it closed the connection; a node with TLS needs admin_ca_file in operator.toml");
   }
   return absl::UnavailableError(curl_easy_strerror(code));
@@ -57,6 +64,11 @@ absl::StatusOr<nlohmann::json> ParseResponse(long http_status, const std::string
 }
 
 }  // namespace
+
+bool IsCredentialError(const absl::Status& error) {
+  return absl::IsUnauthenticated(error) || absl::IsPermissionDenied(error) ||
+         error.GetPayload(kTlsMismatchPayload).has_value();
+}
 
 absl::StatusOr<nlohmann::json> SendRequest(const Address& address, const Credentials& credentials,
                                            const Request& request) {

@@ -26,4 +26,8 @@ struct Credentials {
 absl::StatusOr<nlohmann::json> SendRequest(const Address& address, const Credentials& credentials,
                                            const Request& request);
 
+// Whether an `error` of SendRequest() concerns a token, a certificate or TLS, so that the node
+// runs.
+bool IsCredentialError(const absl::Status& error);
+
 }  // namespace shardnat::admin

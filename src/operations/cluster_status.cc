@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "admin/client.h"
 #include "base/status.h"
 #include "operations/problem_detection.h"
 #include "store/queries.h"
@@ -15,10 +16,9 @@ using SliceRecords = std::map<SliceId, store::SliceRecord>;
 
 NodeStatus ParseNodeReply(const std::string& name, const absl::StatusOr<json>& reply) {
   if (const absl::Status& error = reply.status(); !error.ok()) {
-    return {
-        .name = name,
-        .error = std::string{error.message()},
-        .is_unauthenticated = absl::IsUnauthenticated(error) || absl::IsPermissionDenied(error)};
+    return {.name = name,
+            .error = std::string{error.message()},
+            .is_unauthenticated = admin::IsCredentialError(error)};
   }
   if (reply->at("id") != name) {
     return {.name = name, .error = "its address belongs to " + reply->at("id").get<std::string>()};
@@ -235,8 +235,12 @@ absl::Status ClusterStatus::CheckHealth() const {
 }
 
 bool ClusterStatus::IsStoreBehind() const {
+  MapVersion version = GetNewestMapVersion();
+  // A BGP fabric has no routers. Hosts keep their map after the loss of every shard, so it must not
+  // block a change.
+  for (const NodeStatus& host : hosts) version = std::max(version, host.GetMapVersion());
   return std::ranges::any_of(shards, &ShardStatus::is_ahead_of_store) ||
-         (store_error.empty() && GetNewestMapVersion() > map_version);
+         (store_error.empty() && version > map_version);
 }
 
 MapVersion ClusterStatus::GetNewestMapVersion() const {

@@ -125,8 +125,9 @@ struct ClusterStatus {
   // Returns kUnavailable with one of the causes, unless there are slices, each is routed and
   // protected, every running host has a path to them, and etcd has their records.
   absl::Status CheckHealth() const;
-  // Whether etcd has answered without records that a shard or router has seen.
+  // Whether etcd has answered without records that a node has seen.
   bool IsStoreBehind() const;
+  // Among etcd, the shards and the routers.
   MapVersion GetNewestMapVersion() const;
   // Whether the answers contradict each other, as they do if a change fell between them.
   bool IsInconsistent() const;

@@ -89,8 +89,9 @@ def test_shard_is_not_added_before_the_others_have_repaired_etcd(start_cluster, 
     traffic.audit_flows()
 
 
-def test_queries_give_no_wrong_answer_before_etcd_is_repaired(start_cluster, start_traffic):
-    cluster = start_cluster(shards=3, hosts=1)
+@pytest.mark.parametrize("fabric", ["router", "bgp"])
+def test_queries_give_no_wrong_answer_before_etcd_is_repaired(start_cluster, start_traffic, fabric):
+    cluster = start_cluster(shards=3, hosts=1, fabric=fabric)
     cluster.run("tenant", "set", 1, "--session-cap", 100)
     start_traffic(cluster).open_flows(4)
     public_endpoint = cluster.run_json("session", "list")["sessions"][0]["public"]
@@ -218,13 +219,15 @@ def test_lost_prefix_is_added_closed_without_its_disk(start_cluster, erased_shar
     check_promise(min(closed_seconds) > 7000, closed_seconds)
 
 
-def test_closure_outlasts_a_tenant_timeout_that_etcd_has_lost(start_cluster):
+@pytest.mark.parametrize("has_backup", [False, True])
+def test_closure_outlasts_a_tenant_timeout_that_etcd_has_lost(start_cluster, tmp_path, has_backup):
     cluster = start_cluster(shards=3, hosts=1, settings=SETTINGS)
+    save_backup(cluster, tmp_path / "backup")
     path, = cluster.state_directory.glob("nodes/shard-0/**/used-prefix")
-    initial_content = path.read_text()
     cluster.run("tenant", "set", 1, "--udp-timeout=10h")
-    wait_until(lambda: path.read_text() != initial_content, "shard-0 has recorded the timeout")
-    replace_etcd(cluster, SHARDS)
+    wait_until(lambda: "longest_timeout_ns 36000000000000" in path.read_text(),
+               "shard-0 has recorded the timeout")
+    replace_etcd(cluster, SHARDS, tmp_path / "backup" if has_backup else None)
     for shard in SHARDS:
         cluster.start_node(shard)
     cluster.run("shard", "add", *SHARDS)
