@@ -18,6 +18,8 @@ shards to all hosts can make them relay many hosts in user space; that was not m
 **Not fixed.**
 
 - 16 ports miss a given one of 4 paths with a probability of 1%, and of 8 with 12%. Pings have no ports, so they take one member of a bond, and one path beyond the gateway.
+- With 3 of 4 paths to a host cut, TCP flows had gaps of 3.2 to 3.4 s in 3 of 91 runs (median 1.5 s, six clusters on four CPUs). By reading, the probes choose their ports at random, so the relay can start
+  after the retransmission at 1.4 s. No fix was tried. The ECMP test requires 3 s of UDP flows, and is expected to fail now and then on the gaps of TCP flows.
 - Loss under about a fifth. I removed the threshold from `IsLossierThan` and kept only the comparison. A shard that loses 10% then kept its slices for 0 s of 60, not 43. But in 20 seeds
   of 40 s, a gateway that ignores 4% of all shards' pings moved slices in 5, not 0. That was [a bug before](bug-shared-uplink-fault.md), so the change was dropped.
 
