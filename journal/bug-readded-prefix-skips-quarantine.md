@@ -16,5 +16,6 @@ time in etcd would make P2 depend on the wall clocks of two machines.
 
 **Cost.** Adding a prefix that was ever used takes 65 s instead of 15 s, and so does the first flow on a reopened slice.
 
-**Tests.** `test_prefix_that_is_added_again_gets_no_flow_during_the_same_remote_quarantine` and
+**Tests.** `test_prefix_that_is_added_again_gets_no_flow_during_the_same_remote_quarantine`,
+`test_prefix_that_is_added_again_reuses_no_port_early_towards_the_same_server` (0.5.0 reuses one after 7.6 s of 12) and
 `test_reopened_slices_admit_no_flow_during_the_same_remote_quarantine`.

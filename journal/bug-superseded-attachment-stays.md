@@ -12,4 +12,4 @@ A greater move counter in another host's list does not count, because hosts are 
 
 **Cost.** One read of etcd for each conflicting attachment.
 
-**Tests.** `test_superseded_attachments_block_no_command`.
+**Tests.** `test_superseded_attachments_block_no_command`, `test_superseded_attachment_neither_fails_the_check_nor_survives_a_detach`.

@@ -22,4 +22,5 @@ A location from another shard is adopted only if it is strictly newer. Otherwise
 
 **Cost.** A record of 35 bytes for a VM's first session in a slice, and a tree lookup for each session's start and end. Their time was not measured.
 
-**Tests.** `test_configured_vms_get_replies_from_each_new_owner`, `VmLocationTest.LogCarriesTheFirstLocationAndEachMove`.
+**Tests.** `test_configured_vms_get_replies_from_each_new_owner`, `test_configured_vms_get_replies_after_an_evacuation`,
+`test_key_rotation_with_vm_sign_keeps_replies`, `VmLocationTest.LogCarriesTheFirstLocationAndEachMove`.

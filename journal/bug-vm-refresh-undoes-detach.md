@@ -12,7 +12,8 @@ fails if a concurrent move has won.
 
 **Cost.** A move and a detach read etcd once more.
 
-**Tests.** `test_detach_during_another_command_is_final`, `test_refresh_removes_a_vm_that_was_detached_while_its_host_was_down`.
+**Tests.** `test_detach_during_another_command_is_final`, `test_refresh_removes_a_vm_that_was_detached_while_its_host_was_down`, and
+`test_refresh_does_not_restore_vms_that_were_detached_during_a_pause`, in which the detached VMs reach the server again on 0.5.0.
 
 ## On an etcd that had lost the detach
 

@@ -145,13 +145,15 @@ def test_restarted_agent_reports_a_close_that_a_takeover_missed(start_cluster):
     cluster.start_node("host-0")
     cluster.wait_until_healthy()
     close_during_takeover_and_restart_agent(cluster, "kill")
-    wait_until(lambda: not list_sessions(cluster), "the session ends", 30)
+    wait_for_keepalive(cluster)
+    assert not list_sessions(cluster)
 
 
 def test_agent_without_its_predecessors_child_reports_a_close(start_cluster):
     cluster = start_cluster(shards=3, hosts=1, settings=SHORT_TIMERS)
     close_during_takeover_and_restart_agent(cluster, "crash")
-    wait_until(lambda: not list_sessions(cluster), "the session ends", 30)
+    wait_for_keepalive(cluster)
+    assert not list_sessions(cluster)
 
 
 def move_vm(cluster):

@@ -175,7 +175,8 @@ def test_reset_restores_a_slice_only_after_both_replicas_are_lost(start_cluster,
 
     cluster.run("slice", "reopen", first["prefix"], "--lost-flows-ended")
     # The quarantine starts only when the owner has applied the reopening.
-    wait_until(lambda: not cluster.get_status()["slices"][0]["closed_seconds"], "the slice is open")
+    wait_until(lambda: not cluster.wait_until_healthy()["slices"][0]["closed_seconds"],
+               "the slice is open")
     wait_until(lambda: not any(row["ports"]["quarantined"]
                                for row in cluster.wait_until_healthy()["slices"]),
                "the quarantine has ended")

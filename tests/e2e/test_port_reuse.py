@@ -2,11 +2,13 @@
 
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from harness import upgrade
-from harness.traffic import select_flows
+from harness.cluster import SERVER_ADDRESS
+from harness.traffic import find_slice, select_flows
 from harness.waiting import wait_until
 
 QUARANTINE_S = 4
@@ -30,13 +32,17 @@ def restart_shards_together(cluster):
     return cluster.wait_until_healthy()
 
 
-def count_admitted_flows(traffic, flow_count):
-    flows = traffic.open_flows(flow_count, protocols=["tcp"], wait=False)
+def open_and_close_flows(traffic, flow_count, **options):
+    """Returns the flows that were admitted. `options` go to Traffic.open_flows()."""
+    flows = traffic.open_flows(flow_count, protocols=["tcp"], wait=False, **options)
     wait_until(lambda: all(flow.is_established() or flow.error for flow in flows),
                "each flow is established or refused")
-    admitted_count = sum(flow.is_established() for flow in flows)
     traffic.close_flows(flows)
-    return admitted_count
+    return [flow for flow in flows if flow.is_established()]
+
+
+def count_admitted_flows(traffic, flow_count):
+    return len(open_and_close_flows(traffic, flow_count))
 
 
 @pytest.mark.parametrize("shard_count", [3, 4], ids=["all_restarted", "others_drained"])
@@ -96,6 +102,33 @@ def test_prefix_that_is_added_again_gets_no_flow_during_the_same_remote_quaranti
         cluster.run("shard", action, "shard-0", "--wait")
     assert time.monotonic() - close_time > SAME_REMOTE_QUARANTINE_S
     assert select_flows(status, traffic.open_flows(80), native_shard="shard-0")
+
+
+def test_prefix_that_is_added_again_reuses_no_port_early_towards_the_same_server(start_cluster,
+                                                                                 start_traffic):
+    cluster = start_cluster(shards=3, hosts=1, tenants=1, addresses_per_shard=1,
+                            settings=get_settings(SAME_REMOTE_QUARANTINE_S)
+                            | {"timeouts.tcp_closed": "1s", "ports.last": 1151})
+    traffic = start_traffic(cluster)
+    old_flows = traffic.open_flows(40, protocols=["tcp"], server_address=SERVER_ADDRESS)
+    status = cluster.get_status()
+    shard = find_slice(status, old_flows[0])["native_shard"]
+    old_endpoints = {flow.public_endpoint
+                     for flow in select_flows(status, old_flows, native_shard=shard)}
+    close_time = time.monotonic()
+    traffic.close_flows(old_flows)
+    for action in ("drain", "remove"):
+        cluster.run("shard", action, shard, "--wait")
+
+    def is_endpoint_reused():
+        flows = open_and_close_flows(traffic, 8, server_address=SERVER_ADDRESS)
+        return any(flow.public_endpoint in old_endpoints for flow in flows)
+
+    with ThreadPoolExecutor() as executor:
+        addition = executor.submit(cluster.run, "shard", "add", shard, "--wait")
+        wait_until(is_endpoint_reused, "a new flow has an old public endpoint", interval_s=0.25)
+        assert time.monotonic() - close_time > SAME_REMOTE_QUARANTINE_S
+        addition.result()
 
 
 def test_reopened_slices_admit_no_flow_during_the_same_remote_quarantine(start_cluster,

@@ -13,6 +13,8 @@ SECRET_PATTERN = re.compile("[0-9a-f]{64}")
 ETH_P_ALL = 3
 TUNNEL_FIELD_OFFSETS = {"vm": 16, "tenant": 24, "move_counter": 28, "host_address": 32,
                         "inside_port": 85}
+LINK_DATA_PREFIX = bytes([4, 2])  # kProtocolVersion and DatagramType::kData.
+LINK_COUNTER_BYTES = slice(40, 48)
 
 
 def list_secret_files(cluster):
@@ -146,22 +148,29 @@ def test_tunnel_datagram_with_a_changed_field_is_dropped_and_counted(cluster):
     assert sum(shard["session_count"] for shard in cluster.get_status()["shards"]) == 1
 
 
+def is_control_datagram(packet, source_address):
+    """Excludes tunnel datagrams and handshakes (counter 0), which bypass the replay window."""
+    datagram = packet[28:]
+    return (packet[12:16] == socket.inet_aton(source_address)
+            and datagram.startswith(LINK_DATA_PREFIX) and any(datagram[LINK_COUNTER_BYTES]))
+
+
 def test_duplicate_of_a_control_datagram_is_dropped_and_counted(cluster):
     shard, router = (cluster.describe_node(name)["address"] for name in ("shard-0", "router-0"))
     capture = cluster.create_socket("router-0", socket.SOCK_RAW, socket.IPPROTO_UDP)
     capture.connect((shard, 0))
     sender = cluster.create_socket("shard-0", socket.SOCK_RAW, socket.IPPROTO_RAW)
-    count = cluster.get_node_status("router-0")["drops"]["replayed_datagram"]
 
-    def is_next_duplicate_counted():
-        """The capture also has the echoes of probes, which are not control datagrams."""
-        packet = capture.recv(2000)
-        if packet[12:16] == socket.inet_aton(shard):
-            without_udp_checksum = packet[:26] + bytes(2) + packet[28:]
-            sender.sendto(without_udp_checksum, (router, 0))
-        return cluster.get_node_status("router-0")["drops"]["replayed_datagram"] > count
+    def count_drops():
+        return cluster.get_node_status("router-0")["drops"]["replayed_datagram"]
 
-    wait_until(is_next_duplicate_counted, "the router has counted a duplicate")
+    packet = wait_until(lambda: is_control_datagram(data := capture.recv(2000), shard) and data,
+                        "the router has received a control datagram", interval_s=0)
+    count = count_drops()
+
+    without_udp_checksum = packet[:26] + bytes(2) + packet[28:]
+    sender.sendto(without_udp_checksum, (router, 0))
+    wait_until(lambda: count_drops() == count + 1, "the router has counted the duplicate", 10)
 
 
 def test_key_commands_protect_existing_keys(tmp_path):

@@ -3,6 +3,8 @@
 import json
 import time
 
+import pytest
+
 from harness.admin import read_admin_token, send_admin_request
 from harness.waiting import wait_until
 
@@ -23,17 +25,23 @@ def list_warnings(cluster):
             if row["severity"] != "info"}
 
 
+def passes_check(cluster):
+    return cluster.run("status", "--check", check=False).returncode == 0
+
+
 def test_check_fails_on_another_port_range(start_cluster):
     cluster = start_cluster(shards=3, hosts=1, tenants=1)
     restart_shard(cluster, {"ports.first": 2048})
+    # Any restart fails the check briefly, so one failure proves nothing.
+    with pytest.raises(TimeoutError):
+        wait_until(lambda: passes_check(cluster), "the check passes", 5)
     message = wait_until(lambda: list_warnings(cluster).get("settings_conflict"),
                          "status lists the conflict", 10)
     assert message.startswith(f"{SHARD}: ports.first is 2048, but 1024")
     assert cluster.run("status", "--check", check=False).returncode == 1
 
     restart_shard(cluster, {"failover.max_hold_down": "30s"})
-    wait_until(lambda: cluster.run("status", "--check", check=False).returncode == 0,
-               "a harmless difference passes the check")
+    wait_until(lambda: passes_check(cluster), "a harmless difference passes the check")
 
 
 def test_deposed_shard_with_a_long_lease_stops_within_the_quarantine_of_others(start_cluster):

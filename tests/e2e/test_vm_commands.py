@@ -110,13 +110,55 @@ def test_refresh_removes_a_vm_that_was_detached_while_its_host_was_down(cluster)
     assert get_vm_states(cluster, 1000) == {}
 
 
+def test_refresh_does_not_restore_vms_that_were_detached_during_a_pause(start_cluster):
+    """The host's periodic hello checks one VM a second, so it still lists these as accepted."""
+    cluster = start_cluster(shards=2, hosts=1, tenants=20)
+    tenants = (10, 20)
+    cluster.pause_node("host-0")
+    for tenant in tenants:
+        cluster.run("vm", "detach", 1000 * tenant, "--force")
+    cluster.resume_node("host-0")
+    cluster.run("vm", "refresh")
+
+    def reaches_server(tenant):
+        return cluster.run_in(f"vm-{tenant}-0", "ping", "-c1", "-i0.2", "-w2", SERVER_ADDRESS,
+                              check=False).returncode == 0
+
+    assert [tenant for tenant in (1, *tenants) if reaches_server(tenant)] == [1]
+    assert not [vm for vm in list_vms(cluster) if vm["tenant"] in tenants]
+
+
+def supersede_attachment(cluster, failed_host, host):
+    cluster.crash_node(failed_host)
+    cluster.run("vm", "attach", *IDENTITY, "--host", host, "--device=tun7")
+    cluster.start_node(failed_host)
+
+
 def test_superseded_attachments_block_no_command(cluster):
     for failed_host, host in (("host-0", "host-1"), ("host-1", "host-2")):
-        cluster.crash_node(failed_host)
-        cluster.run("vm", "attach", *IDENTITY, "--host", host, "--device=tun7")
-        cluster.start_node(failed_host)
+        supersede_attachment(cluster, failed_host, host)
     cluster.run("cluster", "rotate-key")
     assert get_vm_states(cluster, 1000) == {"host-2": "accepted"}
+
+
+def test_superseded_attachment_neither_fails_the_check_nor_survives_a_detach(cluster):
+    def wait_for_passing_check():
+        wait_until(lambda: cluster.run("status", "--check", check=False).returncode == 0,
+                   "`status --check` passes")
+
+    supersede_attachment(cluster, "host-0", "host-1")
+    cluster.run("cluster", "rotate-key")
+    cluster.stop_node("host-0")
+    cluster.run("cluster", "start", "host-0", check=False)  # The check covers its readiness.
+    wait_for_passing_check()
+    cluster.run("vm", "refresh")
+    assert get_vm_states(cluster, 1000) == {"host-1": "accepted"}
+
+    supersede_attachment(cluster, "host-1", "host-2")
+    assert set(get_vm_states(cluster, 1000)) == {"host-1", "host-2"}
+    cluster.run("vm", "detach", 1000)
+    assert get_vm_states(cluster, 1000) == {}
+    wait_for_passing_check()
 
 
 def test_refresh_continues_after_a_host_without_state_directory(cluster, traffic):

@@ -8,19 +8,24 @@ import time
 import pytest
 
 from harness.traffic import PROMISED_MAX_GAP_S
-from harness.vms import configure_vms, list_vms
+from harness.vms import (configure_vms, distribute_keys, get_cluster_key_path, list_node_names,
+                         list_vms)
 
 VM_COUNT = 20
 
 
-@pytest.mark.parametrize("command", ["crash", "stop"])
-def test_configured_vms_get_replies_from_each_new_owner(start_cluster, start_traffic, command):
-    cluster = start_cluster(hosts=1, tenants=VM_COUNT)
+def replace_with_configured_vms(cluster):
     vms = list_vms(cluster)
     for vm in vms:
         cluster.run("vm", "detach", vm["id"])
     configure_vms(cluster, "host-0", vms)
     time.sleep(PROMISED_MAX_GAP_S)  # A detach ends the sessions that exist up to this much later.
+
+
+@pytest.mark.parametrize("command", ["crash", "stop"])
+def test_configured_vms_get_replies_from_each_new_owner(start_cluster, start_traffic, command):
+    cluster = start_cluster(hosts=1, tenants=VM_COUNT)
+    replace_with_configured_vms(cluster)
     traffic = start_traffic(cluster)
     # Each audit makes its VMs send, so the second one needs other VMs.
     names = cluster.get_vm_names()
@@ -32,6 +37,31 @@ def test_configured_vms_get_replies_from_each_new_owner(start_cluster, start_tra
     cluster.start_node("shard-0")
     cluster.wait_for_failback("shard-0")
     traffic.audit_flows(other_flows)
+
+
+def test_configured_vms_get_replies_after_an_evacuation(start_cluster, start_traffic):
+    cluster = start_cluster(hosts=1, tenants=VM_COUNT)
+    replace_with_configured_vms(cluster)
+    traffic = start_traffic(cluster)
+    traffic.open_flows(2 * VM_COUNT)
+    cluster.run("shard", "evacuate", "shard-0", "--wait")
+    traffic.audit_flows()
+
+
+def test_key_rotation_with_vm_sign_keeps_replies(start_cluster, start_traffic):
+    cluster = start_cluster(hosts=1, tenants=VM_COUNT)
+    config_path = cluster.state_directory / "nodes/host-0/config.toml"
+    config_without_vms = config_path.read_text()
+    replace_with_configured_vms(cluster)
+    traffic = start_traffic(cluster)
+    traffic.open_flows(2 * VM_COUNT)
+    cluster.run("key", "add", get_cluster_key_path(cluster))
+    distribute_keys(cluster, list_node_names(cluster))
+    config_path.write_text(config_without_vms)
+    configure_vms(cluster, "host-0", list_vms(cluster))
+    cluster.run("key", "prune", get_cluster_key_path(cluster))
+    distribute_keys(cluster, list_node_names(cluster))
+    traffic.audit_flows()
 
 
 @pytest.mark.parametrize("fabric", ["router", "bgp"])
