@@ -19,6 +19,8 @@ A model tester then lost 12 of 2,500 datagrams whose fragments were 100 ms apart
 each recent first fragment, in a table of 1,021 entries (`DrainKeepsAnIncompleteFragmentedPacket`). A fragment that precedes its packet's first, or whose entry was overwritten,
 still goes to the current home.
 
+The same tester read that a handoff forgot a fragment's ambiguity. Such a packet is no longer passed on unless it has a checksum (`HandoffOmitsAPacketThatMayBeOfSeveralFlows`).
+
 ## A crash
 
 This is open: `CrashKeepsAnIncompleteFragmentedPacket` is an expected failure. In the simulator, in both directions, with and without other traffic, the packet survived a crash 10 ms
@@ -26,5 +28,3 @@ after its first fragment, and none of 20, 110, 310 or 610 ms after it. By then t
 
 Two fixes were considered and not built. Confirmations cover whole rounds, so withholding one would let anyone's lone fragment make a router keep all later packets. Logging fragments
 would let anyone send bytes into the log on which admission waits.
-
-The same tester read that a handoff forgot a fragment's ambiguity. Such a packet is no longer passed on unless it has a checksum (`HandoffOmitsAPacketThatMayBeOfSeveralFlows`).
