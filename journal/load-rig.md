@@ -12,6 +12,16 @@ The report now has every namespace's device, qdisc, IP and UDP drops. On the bri
 real-time control process woke up to 694 ms late. The bridge ports counted 1,721 receive drops, which are the 256-entry rings of `XDP_TX`,
 and one pfifo counted 748. The backlog queues dropped none. With the [switch](underlay-switch.md)'s ring for each CPU, no underlay device dropped a packet again.
 
+The [run with lost mappings](#stall) has not been repeated at half load. Five runs of its four events on ead268f had 1% of the load, small tables and two CPUs of a busy machine:
+
+| Shards, routers | Valid | Lost mappings | Lost packets | Drop counters |
+|---|---|---|---|---|
+| 4, 2 | Yes | 0, 0, 0, and no late recovery | 0, 3, 251 | More stale packets and timeouts than losses. Only timing targets failed |
+| 8, 4 | No | 3,594 and 4,313 | 61,297 and 76,731 | `no_route` was 83,435 in the first |
+
+In the second large run, etcd's requests timed out from the first crash until the end, which outlasts the leases. CPU starvation is the likely cause, but was not proven, and the first run's
+logs were not kept. Two more with the default tables did not start, also because etcd timed out. No loss without a counter was seen, but these runs say little about half load.
+
 ## The rig's cost
 
 The sender's CPU now carries a packet through router and shard. So nodes are charged their XDP program's run time, and not a NAPI thread's.
