@@ -238,8 +238,9 @@ TEST_F(HostAgentTest, PacketsBeforeTheFirstEchoAvoidADeadRouter) {
   CreateAgent();
   ASSERT_TRUE(agent_->AttachVm(IssueToken(flow_)).ok());
   SendFromVm(flow_.BuildOutboundPacket(), /*count=*/64);
+  SendFromVm(BuildPacketFromPort(5000), /*count=*/64);  // Unlike TCP, UDP waits for no map.
   RunFor(20ms);
-  EXPECT_EQ(TakePackets().size(), 64);
+  EXPECT_EQ(TakePackets().size(), 128);
 }
 
 TEST_F(HostAgentTest, SendClockThatWasSetBackAdoptsAShardsReading) {
