@@ -18,5 +18,5 @@ would multiply the probes of sparse traffic on every network, and in a trial it 
 **Open.** With these fixes 3 of about 3,600 amplified seeds lost a packet. In one a router replayed nothing after a crash, as a first duplicate would cause; that was not confirmed.
 In two a buddy relayed a packet into a cut that ended before the link timed out. The link's next acknowledgment then discarded the copy. A shorter timeout would only narrow that, so a fix needs the owner to
 count what it receives. 0.5.0 reports no such count, so a mixed cluster would repeat every relayed packet.
-Relaying only after the owner's next heartbeat was tried. It saves the test's packet, but delays all relayed ones by up to 15 ms, misses a cut that starts later, and failed `RelayedInputTest.ReplacedBuddyReplaysThroughARouter`.
+Relaying only after the owner's next heartbeat was tried. It would delay every relayed packet by up to 15 ms and miss a cut that starts later. Two scenarios that expect an immediate relay failed.
 `BuddyCopyTest.RelayedPacketSurvivesACutShorterThanTheLinkTimeout` is expected to fail.
