@@ -18,10 +18,23 @@ shards to all hosts can make them relay many hosts in user space; that was not m
 **Not fixed.**
 
 - 16 ports miss a given one of 4 paths with a probability of 1%, and of 8 with 12%. Pings have no ports, so they take one member of a bond, and one path beyond the gateway.
-- With 3 of 4 paths to a host cut, TCP flows had gaps of 3.2 to 3.4 s in 3 of 91 runs (median 1.5 s, six clusters on four CPUs). By reading, the probes choose their ports at random, so the relay can start
+- With 3 of 4 paths to a host cut, TCP flows had gaps of 3.2 to 3.4 s in 3 of 91 runs (median 1.5 s, six clusters on four CPUs). That was with random ports. By reading, the first probes can take good paths, so the relay can start
   after the retransmission at 1.4 s. No fix was tried. The ECMP test requires 3 s of UDP flows, and is expected to fail now and then on the gaps of TCP flows.
 - Loss under about a fifth. I removed the threshold from `IsLossierThan` and kept only the comparison. A shard that loses 10% then kept its slices for 0 s of 60, not 43. But in 20 seeds
   of 40 s, a gateway that ignores 4% of all shards' pings moved slices in 5, not 0. That was [a bug before](bug-shared-uplink-fault.md), so the change was dropped.
 
 **Tests.** `test_uplinks_that_drop_only_large_packets_are_noticed`, `test_lowered_mtu_of_the_uplink_is_noticed`, `test_flows_resume_while_an_ecmp_path_to_a_host_is_cut` and
 `HostOutputTest.ProbeNamesAnEchoPortOnlyIfTheLastEchoDid`. `LossyUplinkTest.ShardThatLosesATenthOfItsOutputHandsItsSlicesOver` is expected to fail.
+
+## The fix left the worker's own port unprobed
+
+**Found by** a model tester, who dropped only that port's datagrams to one host. Fragments, which the worker delivers, were lost for all 4 s of the fault.
+
+**Cause.** While the probes from the 16 flow ports were answered, none left from the worker's port.
+
+**Fix.** Every third direct probe does. Fewer samples of the flow ports would more often end the relay while a path is still bad. So those ports now take turns, and one whose probe
+was lost is used again until it works. Every second probe was tried first. By calculation it finds a bad flow port later than before, and every fourth exceeds 3 s with 1,500 hosts.
+
+**Cost.** A fault of the worker's path alone is noticed up to two probe intervals later than in 0.5.0. One bad port of the 16 keeps a host relayed.
+
+**Tests.** `HostOutputTest.EveryThirdProbeUsesTheWorkersPort` and `HostOutputTest.FlowPortIsProbedUntilItsProbeIsAnswered`.

@@ -24,6 +24,8 @@ struct PathProbe {
 
 // One probe in this many is as large as a delivery, so that a path with too small an MTU is lossy.
 constexpr uint64_t kLargeProbePeriod = 4;
+// At least one direct probe in this many leaves from the worker's own port.
+constexpr int kWorkerPortProbePeriod = 3;
 
 void AppendBytes(Bytes bytes, tunnel::Buffer& buffer) {
   buffer.insert(buffer.end(), bytes.begin(), bytes.end());
@@ -83,7 +85,8 @@ void HostOutput::HandleEcho(Time now, AttachedHeader header, Bytes body) {
              fastpath::ToNanoseconds(now) - probe->send_time_ns <= settings.max_packet_age_ns) {
     const Endpoint host = header.attachment.GetHostEndpoint();
     const bool is_direct = probe->relay == probe->origin;
-    if (is_direct && header.hop.round != 0) echo_ports_[host] = header.hop.round;
+    const auto entry = last_direct_probes_.find(host);
+    if (is_direct && entry != last_direct_probes_.end()) entry->second.echo_port = header.hop.round;
     monitor_.HandleEcho(now, host, is_direct ? std::nullopt : std::optional(probe->relay));
   }
 }
@@ -97,9 +100,11 @@ void HostOutput::Poll(Time now) {
 }
 
 bool HostOutput::SendProbe(Time now, Endpoint host, VmId vm, std::optional<ShardId> relay) {
-  const auto echo_port = relay ? decltype(echo_ports_)::node_type() : echo_ports_.extract(host);
   const fastpath::VmLocation location = vms_.Locate(vm);
-  if (!location.is_known || location.attachment.GetHostEndpoint() != host) return false;
+  if (!location.is_known || location.attachment.GetHostEndpoint() != host) {
+    last_direct_probes_.erase(host);
+    return false;
+  }
   const fastpath::Settings& settings = shard_.settings;
   const PathProbe probe{fastpath::ToNanoseconds(now), settings.incarnation_low_bits, settings.shard,
                         relay.value_or(settings.shard)};
@@ -111,11 +116,20 @@ bool HostOutput::SendProbe(Time now, Endpoint host, VmId vm, std::optional<Shard
   }
   // The echo keeps the slice, which only selects the worker.
   HopHeader hop{.slice = static_cast<SliceId>(worker_index_)};
-  // Varying source ports sample the ECMP paths of the deliveries. Nothing reads those sockets.
   std::optional<uint8_t> flow_port_index;
-  if (echo_port) {
-    hop.round = echo_port.mapped();
-    flow_port_index = MixBits(probe.send_time_ns) % DatagramTrain::kFlowPortCount;
+  if (!relay) {
+    // The worker's deliveries take the ECMP path of its own port, and XDP's take all paths. Flow
+    // ports sample those, and each is kept until it works. Nothing reads their sockets.
+    DirectProbe& direct = last_direct_probes_[host];
+    const uint16_t echo_port = std::exchange(direct.echo_port, 0);
+    if (echo_port != 0 && direct.flow_probe_count > 0)
+      direct.flow_port_index = (direct.flow_port_index + 1) % DatagramTrain::kFlowPortCount;
+    direct.flow_probe_count =
+        echo_port == 0 ? 0 : (direct.flow_probe_count + 1) % kWorkerPortProbePeriod;
+    if (direct.flow_probe_count > 0) {
+      hop.round = echo_port;
+      flow_port_index = direct.flow_port_index;
+    }
   }
   SendOnPath(now, location, MessageType::kPathProbe, body, hop, relay, flow_port_index);
   return true;

@@ -43,6 +43,12 @@ class HostOutput final : private HostMonitor::Handler {
   const HostMonitor& monitor() const { return monitor_; }
 
  private:
+  struct DirectProbe {
+    int flow_probe_count = 0;  // Since the last probe from the worker's own port.
+    uint8_t flow_port_index = 0;
+    uint16_t echo_port = 0;  // The port that its echo has named, or 0.
+  };
+
   bool SendProbe(Time now, Endpoint host, VmId vm, std::optional<ShardId> relay) override;
   std::optional<ShardId> FindNextRelay(ShardId previous) const override;
   void HandleRelayChange(Endpoint host, std::optional<ShardId> relay) override;
@@ -64,8 +70,7 @@ class HostOutput final : private HostMonitor::Handler {
   store::RecordTable<store::ShardIntent> intents_;
   std::function<bool()> is_isolated_ = [] { return false; };
   HostMonitor monitor_;
-  // The port to which each host has sent the echo of its last direct probe, if it has named one.
-  absl::flat_hash_map<Endpoint, uint16_t> echo_ports_;
+  absl::flat_hash_map<Endpoint, DirectProbe> last_direct_probes_;
   bool has_relayed_hosts_ = false;
 };
 

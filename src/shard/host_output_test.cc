@@ -25,6 +25,16 @@ class HostOutputTest : public testing::Test {
     Store32(body.data(), flow_.binding.inside_address.value);
     return BuildDatagram(tunnel::Type::kHostMessage, tunnel::MessageType::kPathEcho, body);
   }
+  // Returns the flow port index of the next probe, or nothing for the worker's own port.
+  std::optional<uint8_t> WaitForProbe(bool is_last_probe_answered) {
+    if (is_last_probe_answered) {
+      Buffer echo = BuildEchoOfLastProbe();
+      StoreUnaligned(&echo[offsetof(tunnel::HopHeader, round)], tunnel::Round{7400});
+      worker_.ReceiveDatagram(echo);
+    }
+    worker_.RunFor(1s);
+    return worker_.last_flow_port_index;
+  }
   bool IsHostSilent() const {
     ShardStatus status;
     worker_.path.AddToStatus(status);
@@ -80,6 +90,27 @@ TEST_F(HostOutputTest, ProbeNamesAnEchoPortOnlyIfTheLastEchoDid) {
     ASSERT_EQ(worker_.sent_datagrams.size(), 1);
     EXPECT_EQ(LoadUnaligned<tunnel::HopHeader>(worker_.sent_datagrams[0].second.data()).round,
               port);
+  }
+}
+
+TEST_F(HostOutputTest, EveryThirdProbeUsesTheWorkersPort) {
+  worker_.WriteVmRecord(flow_);
+  EXPECT_EQ(WaitForProbe(false), std::nullopt);
+  for (int index = 0; index <= DatagramTrain::kFlowPortCount; index += 2) {
+    ASSERT_EQ(WaitForProbe(true), index % DatagramTrain::kFlowPortCount);
+    ASSERT_EQ(WaitForProbe(true), index % DatagramTrain::kFlowPortCount + 1);
+    ASSERT_EQ(WaitForProbe(true), std::nullopt);
+  }
+}
+
+TEST_F(HostOutputTest, FlowPortIsProbedUntilItsProbeIsAnswered) {
+  worker_.WriteVmRecord(flow_);
+  WaitForProbe(false);
+  const std::optional<uint8_t> flow_port_index = WaitForProbe(true);
+  ASSERT_NE(flow_port_index, std::nullopt);
+  for (int count = 0; count < 3; ++count) {
+    EXPECT_EQ(WaitForProbe(false), std::nullopt);
+    EXPECT_EQ(WaitForProbe(true), flow_port_index);
   }
 }
 
