@@ -27,8 +27,7 @@ BIRD dies hands over after 10 s, in which its buddy serves. If both replicas los
 ## The first losses looked like an outage
 
 The simulator showed that a gateway's first losses can be five in a row, before any burst has raised the threshold. One shard cannot tell that from an outage, but the other replica has then
-lost pings too. So a silence of under 20 pings counts only once the shard has lost three times as many as the other, and five more. Each ping that the buddy has lost in the last 12.8 s
-therefore delays a real handoff by 0.3 s, up to 1.5 s. Test: `IgnoredPingsTest.MoveNoSlice`.
+lost pings too. So I let a silence of under 20 pings count only once the shard had lost three times as many as the other, and five more.
 
 | Ignored pings | 2%, 4%, 15% | 8% | 35% | 50% | 60% |
 |---|---|---|---|---|---|
@@ -37,3 +36,18 @@ therefore delays a real handoff by 0.3 s, up to 1.5 s. Test: `IgnoredPingsTest.M
 
 The two remaining runs were not traced. Random loss can give one shard a run of losses and another none, which is exactly what an outage gives them.
 `OpenFaultIssuesTest.RunOfIgnoredPingsMovesNoSlice` forces such a run, of 800 ms, as an expected failure.
+
+**That rule was undone.** Each ping that the buddy had lost in the last 12.8 s delayed a real handoff by 0.3 s. A model tester cut one uplink behind a gateway that ignored 1 ping in 15, and 6 s after
+an outage of all uplinks. TCP stalled for 3.7 s, which is worse than a needless handoff that loses nothing. Without the rule it stalls for 1.9 s in both cases (one run each).
+`SharedPingLossTest` covers both, and `IgnoredPingsTest.MoveNoSlice` is again expected to fail at 50%.
+
+## Shared losses hid a flapping uplink
+
+**Found by** the same tester. The gateway ignored 1 ping in 3, and one uplink was down for 1.5 s of every 2.4 s. Its shard never handed over, as 0.5.0 did.
+
+**Cause.** The ignored pings had raised the threshold for silence to 2 s. And once the buddy loses a third of its pings, no shard can lose three times as many.
+
+**Fix.** A difference of 32 losses also suffices. For two uplinks with equal, independent loss, that is at least four standard deviations, with the minimum at 50%.
+The handoff comes within four flaps. In the tester's case TCP now stalls for at most 1.9 s (one run).
+
+**Test.** `SharedPingLossTest.ShardWithAFlappingUplinkHandsItsSlicesOver`.

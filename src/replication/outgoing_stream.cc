@@ -36,7 +36,6 @@ struct WorkerCondition {
 
 bool IsWorse(const WorkerCondition& worker, const WorkerCondition& other) {
   return worker.GetHealthRelativeTo(other) < other.GetHealthRelativeTo(worker) &&
-         !worker.uplink.MayShareIgnoredPingsWith(other.uplink) &&
          !worker.uplink.MayShareBgpOutageWith(other.uplink);
 }
 

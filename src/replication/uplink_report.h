@@ -13,25 +13,19 @@ struct UplinkReport {
   static constexpr uint8_t kSilentFlag = 2;
   static constexpr uint8_t kNoBgpSessionFlag = 4;
   static constexpr uint8_t kRecentBgpChangeFlag = 8;  // The session has just started or ended.
-  static constexpr uint8_t kBriefSilenceFlag = 16;    // Ignored pings could explain kSilentFlag.
-
-  static constexpr int kMinSilenceLossCount = 5;
-  static constexpr int kLossFactor = 3;  // Chance can explain a smaller ratio of two loss counts.
 
   bool operator==(const UplinkReport&) const = default;
   bool HasFlag(uint8_t flag) const { return (flags & flag) != 0; }
 
   // Whether this uplink is lossy, and loses more than chance could explain if both were alike.
   bool IsLossierThan(const UplinkReport& other) const {
+    constexpr int kFactor = 3;
     constexpr int kMargin = 8;
+    constexpr int kMaxDifference = 32;  // At least four standard deviations, for 128 probes each.
+    const int threshold =
+        std::min(kFactor * other.loss_count + kMargin, other.loss_count + kMaxDifference);
     return HasFlag(kLossyFlag) &&
-           loss_count * other.probe_count >= (kLossFactor * other.loss_count + kMargin) *
-                                                 std::max(probe_count, other.probe_count);
-  }
-  // Whether a gateway that ignores pings of both shards could explain this uplink's silence.
-  bool MayShareIgnoredPingsWith(const UplinkReport& other) const {
-    return HasFlag(kBriefSilenceFlag) &&
-           loss_count < kLossFactor * other.loss_count + kMinSilenceLossCount;
+           loss_count * other.probe_count >= threshold * std::max(probe_count, other.probe_count);
   }
   // Whether this uplink lacks only a BGP session, and may be about to become like `other`.
   bool MayShareBgpOutageWith(const UplinkReport& other) const {

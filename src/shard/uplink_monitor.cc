@@ -9,7 +9,7 @@ namespace {
 using replication::UplinkReport;
 
 // The consecutive failures that make an uplink silent. The greatest keeps an outage under 3 s.
-constexpr int kMinSilenceThreshold = UplinkReport::kMinSilenceLossCount;
+constexpr int kMinSilenceThreshold = 5;
 constexpr int kMaxSilenceThreshold = 20;
 constexpr int kRecoveryAnswerCount = 5;
 
@@ -37,18 +37,16 @@ bool UplinkMonitor::RecordProbe(const absl::Status& result, const absl::Status& 
 void UplinkMonitor::UpdateSilence(const absl::Status& result) {
   const bool is_answered = IsUsable(result);
   (recoveries_ <<= 1)[0] = is_answered && consecutive_failure_count_ > 0;
-  consecutive_failure_count_ =
-      is_answered ? 0 : std::min(consecutive_failure_count_ + 1, kMaxSilenceThreshold);
+  consecutive_failure_count_ = is_answered ? 0 : consecutive_failure_count_ + 1;
   // A gateway that ignores many pings also ignores several in a row.
   const int threshold =
       std::min(kMinSilenceThreshold + static_cast<int>(recoveries_.count()), kMaxSilenceThreshold);
   if (consecutive_failure_count_ >= threshold) {
-    is_silence_long_ |= consecutive_failure_count_ == kMaxSilenceThreshold;
+    consecutive_failure_count_ = threshold;
     missing_answer_count_ = kRecoveryAnswerCount;
     silence_ = result;
   } else if (is_answered && !silence_.ok() && --missing_answer_count_ == 0) {
     silence_ = absl::OkStatus();
-    is_silence_long_ = false;
   }
 }
 
@@ -74,7 +72,6 @@ absl::Status UplinkMonitor::status() const {
 UplinkReport UplinkMonitor::GetReport() const {
   const int flags = (loss_.ok() ? 0 : UplinkReport::kLossyFlag) |
                     (silence_.ok() ? 0 : UplinkReport::kSilentFlag) |
-                    (silence_.ok() || is_silence_long_ ? 0 : UplinkReport::kBriefSilenceFlag) |
                     (bgp_session_.ok() ? 0 : UplinkReport::kNoBgpSessionFlag) |
                     (bgp_change_probe_count_ == 0 ? 0 : UplinkReport::kRecentBgpChangeFlag);
   return {static_cast<uint8_t>(probe_count_), static_cast<uint8_t>(losses_.count()),

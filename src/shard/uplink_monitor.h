@@ -44,7 +44,6 @@ class UplinkMonitor {
   History losses_;
   History recoveries_;  // The answers that followed an unanswered probe.
   int consecutive_failure_count_ = 0;
-  bool is_silence_long_ = false;    // Too long for a gateway that ignores some pings.
   int missing_answer_count_ = 0;    // Until `silence_` ends.
   int bgp_change_probe_count_ = 0;  // Until the session's last change is no longer recent.
 };

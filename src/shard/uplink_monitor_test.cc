@@ -37,20 +37,6 @@ TEST(UplinkMonitorTest, LossCountsOnlyAgainstAnUplinkThatIsKnownToBeBetter) {
   EXPECT_FALSE(lossy.IsLossierThan({}));
 }
 
-TEST(UplinkMonitorTest, SilenceCountsLaterAgainstAnUplinkThatHasLostPings) {
-  const auto make_report = [](int loss_count) {
-    UplinkMonitor monitor;
-    for (int index = 0; index < loss_count; ++index)
-      monitor.RecordProbe(absl::UnavailableError("lost"));
-    return monitor.GetReport();
-  };
-  EXPECT_FALSE(make_report(5).MayShareIgnoredPingsWith(make_report(0)));
-  EXPECT_TRUE(make_report(7).MayShareIgnoredPingsWith(make_report(1)));
-  EXPECT_FALSE(make_report(8).MayShareIgnoredPingsWith(make_report(1)));
-  EXPECT_TRUE(make_report(19).MayShareIgnoredPingsWith(make_report(100)));
-  EXPECT_FALSE(make_report(20).MayShareIgnoredPingsWith(make_report(100)));
-}
-
 TEST(UplinkMonitorTest, MissingBgpSessionCountsOnlyOnceBothSessionsAreStable) {
   UplinkMonitor first;
   UplinkMonitor second;
