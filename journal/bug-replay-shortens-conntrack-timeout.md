@@ -12,3 +12,6 @@ and lowers the entry's timeout from 5 days to 300 s until the next exchange.
 **What stays.** With a round trip above about 25 ms the replay precedes the acknowledgment, and a router tracks no acknowledgments
 (`HostReplayCausesFewerThanThreeDuplicateAcks`, an expected failure). The agent could drop the duplicate ACKs, but they equal the answers to a VM's keepalives and window probes.
 Dropping them only just after a replay was not tried. Replaying no TCP data would end it, but would lose packets in every crash.
+
+**The simulator's server.** Two scenarios then lost packets, because that server acknowledged the highest segment that it had seen, also across a gap. It now stops at a gap for 200 ms.
+Their assertions are unchanged.

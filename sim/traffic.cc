@@ -87,7 +87,8 @@ void Traffic::SendSegment(const Flow& flow, Side side, uint8_t tcp_flags, size_t
   if (tcp_flags == tcp::kFin) --spec.sequence;
   if (endpoint.expected_sequence) {
     spec.tcp_flags |= tcp::kAck;
-    spec.ack = *endpoint.expected_sequence;
+    spec.ack =
+        world_.now() < endpoint.gap_end_time ? endpoint.gap_sequence : *endpoint.expected_sequence;
   }
   endpoint.next_sequence += payload_size;
   TransmitPacket(flow, side, std::move(spec), payload_size);

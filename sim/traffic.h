@@ -91,6 +91,10 @@ class Traffic {
     uint32_t initial_sequence = 0;
     uint32_t next_sequence = 0;
     std::optional<uint32_t> expected_sequence;  // Empty before the peer's SYN.
+    // A server acknowledges nothing beyond missing data, which starts at `gap_sequence`. No data is
+    // retransmitted, so `gap_end_time` or a FIN stands for the retransmission.
+    uint32_t gap_sequence = 0;
+    Time gap_end_time = Time::min();
     bool has_sent_fin = false;
     bool has_received_fin = false;
     Time socket_end_time = kNever;  // In the future during TIME-WAIT.

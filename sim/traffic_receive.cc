@@ -112,6 +112,15 @@ void Traffic::RefreshFlow(Flow& flow, const SentPacket& sent) const {
 void Traffic::AnswerSegment(const Flow& flow, Side receiver, const packet::PacketView& segment) {
   TcpEndpoint& endpoint = GetTcpEndpoint(flow, receiver);
   const uint32_t end = segment.GetTcpSequenceEnd();
+  if (receiver == Side::kServer && endpoint.expected_sequence && end != segment.GetTcpSequence()) {
+    constexpr Duration kRetransmissionTimeout = 200ms;
+    if (world_.now() >= endpoint.gap_end_time &&
+        static_cast<int32_t>(segment.GetTcpSequence() - *endpoint.expected_sequence) > 0) {
+      endpoint.gap_sequence = *endpoint.expected_sequence;
+      endpoint.gap_end_time = world_.now() + kRetransmissionTimeout;
+    }
+    if (segment.HasTcpFlag(tcp::kFin)) endpoint.gap_end_time = Time::min();
+  }
   // An empty segment advances nothing, or the receiver would acknowledge a FIN that was lost.
   if (end != segment.GetTcpSequence() &&
       static_cast<int32_t>(end - endpoint.expected_sequence.value_or(end)) >= 0) {
