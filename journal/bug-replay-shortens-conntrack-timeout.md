@@ -13,5 +13,5 @@ and lowers the entry's timeout from 5 days to 300 s until the next exchange.
 (`HostReplayCausesFewerThanThreeDuplicateAcks`, an expected failure). The agent could drop the duplicate ACKs, but they equal the answers to a VM's keepalives and window probes.
 Dropping them only just after a replay was not tried. Replaying no TCP data would end it, but would lose packets in every crash.
 
-**The simulator's server.** Two scenarios then lost packets, because that server acknowledged the highest segment that it had seen, also across a gap. It now stops at a gap for 200 ms.
+**The simulator's server.** `RouterCrashAtAnyPhaseLeavesAGapUnder50Ms` and `StartOfEachRouterLosesNoPacket` then lost packets, because that server acknowledged the highest segment that it had seen, also across a gap. It now stops at a gap until that is filled, for up to 200 ms. The probes of `shardnat load` still acknowledge across gaps.
 Their assertions are unchanged.

@@ -87,8 +87,8 @@ void Traffic::SendSegment(const Flow& flow, Side side, uint8_t tcp_flags, size_t
   if (tcp_flags == tcp::kFin) --spec.sequence;
   if (endpoint.expected_sequence) {
     spec.tcp_flags |= tcp::kAck;
-    spec.ack =
-        world_.now() < endpoint.gap_end_time ? endpoint.gap_sequence : *endpoint.expected_sequence;
+    std::erase_if(endpoint.gaps, [&](const Gap& gap) { return gap.end_time <= world_.now(); });
+    spec.ack = endpoint.gaps.empty() ? *endpoint.expected_sequence : endpoint.gaps.front().begin;
   }
   endpoint.next_sequence += payload_size;
   TransmitPacket(flow, side, std::move(spec), payload_size);

@@ -87,14 +87,21 @@ class Traffic {
   void ReceivePacket(std::optional<VmId> vm, Bytes bytes);
 
  private:
+  // Missing data, which no ACK may cover. No data is retransmitted, so `end_time` or a FIN stands
+  // for the retransmission.
+  struct Gap {
+    uint32_t begin = 0;
+    uint32_t end = 0;
+    Time end_time;
+  };
   struct TcpEndpoint {
+    // Call it before `segment` advances `expected_sequence`.
+    void UpdateGaps(Time now, const packet::PacketView& segment);
+
     uint32_t initial_sequence = 0;
     uint32_t next_sequence = 0;
     std::optional<uint32_t> expected_sequence;  // Empty before the peer's SYN.
-    // A server acknowledges nothing beyond missing data, which starts at `gap_sequence`. No data is
-    // retransmitted, so `gap_end_time` or a FIN stands for the retransmission.
-    uint32_t gap_sequence = 0;
-    Time gap_end_time = Time::min();
+    std::vector<Gap> gaps;  // Of a server, in the order of their sequence numbers.
     bool has_sent_fin = false;
     bool has_received_fin = false;
     Time socket_end_time = kNever;  // In the future during TIME-WAIT.

@@ -109,18 +109,28 @@ void Traffic::RefreshFlow(Flow& flow, const SentPacket& sent) const {
   flow.expiry_time = std::max(flow.expiry_time, sent.send_time + GetIdleTimeout(flow, timeouts_));
 }
 
+void Traffic::TcpEndpoint::UpdateGaps(Time now, const packet::PacketView& segment) {
+  constexpr Duration kRetransmissionTimeout = 200ms;
+  const uint32_t begin = segment.GetTcpSequence();
+  const uint32_t end = segment.GetTcpSequenceEnd();
+  if (segment.HasTcpFlag(tcp::kFin)) return gaps.clear();
+  if (!expected_sequence || begin == end) return;
+  if (static_cast<int32_t>(begin - *expected_sequence) > 0) {
+    return gaps.push_back({*expected_sequence, begin, now + kRetransmissionTimeout});
+  }
+  const auto gap = std::ranges::find_if(
+      gaps, [&](const Gap& entry) { return begin - entry.begin < entry.end - entry.begin; });
+  if (gap == gaps.end()) return;
+  const Gap first_part{std::exchange(gap->begin, end), begin, gap->end_time};
+  gaps.insert(gap, first_part);
+  std::erase_if(
+      gaps, [](const Gap& entry) { return static_cast<int32_t>(entry.end - entry.begin) <= 0; });
+}
+
 void Traffic::AnswerSegment(const Flow& flow, Side receiver, const packet::PacketView& segment) {
   TcpEndpoint& endpoint = GetTcpEndpoint(flow, receiver);
   const uint32_t end = segment.GetTcpSequenceEnd();
-  if (receiver == Side::kServer && endpoint.expected_sequence && end != segment.GetTcpSequence()) {
-    constexpr Duration kRetransmissionTimeout = 200ms;
-    if (world_.now() >= endpoint.gap_end_time &&
-        static_cast<int32_t>(segment.GetTcpSequence() - *endpoint.expected_sequence) > 0) {
-      endpoint.gap_sequence = *endpoint.expected_sequence;
-      endpoint.gap_end_time = world_.now() + kRetransmissionTimeout;
-    }
-    if (segment.HasTcpFlag(tcp::kFin)) endpoint.gap_end_time = Time::min();
-  }
+  if (receiver == Side::kServer) endpoint.UpdateGaps(world_.now(), segment);
   // An empty segment advances nothing, or the receiver would acknowledge a FIN that was lost.
   if (end != segment.GetTcpSequence() &&
       static_cast<int32_t>(end - endpoint.expected_sequence.value_or(end)) >= 0) {

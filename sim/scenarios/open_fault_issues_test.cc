@@ -31,21 +31,28 @@ TEST(OpenFaultIssuesTest, FirstPacketThatIsRefusedAtItsCommitLeavesNoSession) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(session_count, 0), "Which is: 1\n");
 }
 
-TEST(OpenFaultIssuesTest, FlowIsAdmittedDuringASlowSnapshot) {
+bool IsFlowAdmittedAfterATakeover(bool is_network_slow) {
   OwnershipScenario sim;
   sim.ConnectFlows(30'000);
   const auto is_large = [](const Message& message) { return message.datagram.size() > 1000; };
   // 10 Mbit/s.
-  sim.network().LimitRate({.from = {kShardB}, .to = {kAllShards}, .filter = is_large},
-                          {.service_time = 1us, .max_queue_length = 200'000, .byte_time = 800ns});
+  if (is_network_slow)
+    sim.network().LimitRate({.from = {kShardB}, .to = {kAllShards}, .filter = is_large},
+                            {.service_time = 1us, .max_queue_length = 200'000, .byte_time = 800ns});
   sim.cluster().CrashNode(kShardA);
-  ASSERT_TRUE(sim.WaitForRole(kShardB, replication::Role::kOwner));
+  EXPECT_TRUE(sim.WaitForRole(kShardB, replication::Role::kOwner));
   const Flow& early_flow = sim.traffic().OpenFlow(sim.MakeFlowSpec());
   sim.RunFor(4s);
   const Flow& late_flow = sim.traffic().OpenFlow(sim.MakeFlowSpec());
   sim.RunFor(500ms);
   EXPECT_TRUE(late_flow.public_endpoint);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(early_flow.public_endpoint), "early_flow");
+  return early_flow.public_endpoint.has_value();
+}
+
+TEST(OpenFaultIssuesTest, FlowIsAdmittedDuringASlowSnapshot) {
+  ASSERT_TRUE(IsFlowAdmittedAfterATakeover(/*is_network_slow=*/false));
+  const bool is_admitted = IsFlowAdmittedAfterATakeover(/*is_network_slow=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_admitted), "is_admitted");
 }
 
 TEST(OpenFaultIssuesTest, RouterWithoutXdpThatRestartsAtOnceLosesNoReply) {

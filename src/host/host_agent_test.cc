@@ -144,6 +144,7 @@ class HostAgentTest : public testing::Test, DatagramSender, EventSink, VmPacketS
         packet::IcmpError::kReachabilityQuery,
         {{}, view.flow_protocol, view.flow_source, view.flow_destination}, {}, buffer,
         idle_duration);
+    expects_direct_answers_ = true;
     SendShardMessage(tunnel::ReadHeader<AttachedHeader>(MakeDelivery()).value().attachment, {},
                      query, Type::kDelivery);
   }
@@ -175,11 +176,12 @@ class HostAgentTest : public testing::Test, DatagramSender, EventSink, VmPacketS
                                                        wire::PeerKind::kHost, ToNumber(kHost))};
   HostEnvironment environment_{flow_.attachment.GetHostEndpoint()};
   std::optional<HostAgent> agent_;
+  bool expects_direct_answers_ = false;
 
  private:
   void Send(std::span<const DatagramTrain> trains) override {
     for (const DatagramTrain& train : trains) {
-      if (train.destination == Endpoint()) continue;  // A direct answer to Deliver().
+      if (train.destination == Endpoint() && expects_direct_answers_) continue;
       ++train_count_;
       if (train.flow_port_index) last_flow_port_index_ = *train.flow_port_index;
       EXPECT_EQ(train.destination.port, 7001);
@@ -659,7 +661,11 @@ class HostReplayTest : public HostAgentTest {
 
 TEST_F(HostReplayTest, ReplaysAllButTheAcknowledgedDataOfAnOpenConnection) {
   const PacketBuffer data = SendSegment(kAck, 107, 500, "more");
-  EXPECT_THAT(CrashRouterAndTakeCopies(), ElementsAre(testing::_, testing::_, data));
+  const PacketBuffer syn = flow_.BuildOutboundPacket(
+      {.tcp_flags = packet::tcp::kSyn, .sequence = 99, .ack = 0, .payload = ""});
+  const PacketBuffer ack =
+      flow_.BuildOutboundPacket({.tcp_flags = kAck, .sequence = 100, .ack = 500, .payload = ""});
+  EXPECT_THAT(CrashRouterAndTakeCopies(), ElementsAre(syn, ack, data));
 }
 
 TEST_F(HostReplayTest, ReplaysOnlyTheCloseOfAFinishedConnection) {

@@ -1,7 +1,6 @@
 """Faults on the paths from a shard to the border router and to the hosts."""
 
 import json
-import math
 import time
 
 import pytest
@@ -65,7 +64,7 @@ def test_flows_resume_while_an_ecmp_path_to_a_host_is_cut(cluster, traffic):
         add rule ip fault input {match} jhash udp sport mod 4 seed 1 != 0 drop""")
     wait_for_problem(cluster, "shard_hosts_relayed")
     traffic.audit_flows([flow for flow in traffic.flows if flow.protocol == "udp"])
-    traffic.audit_flows(max_gap_s=math.inf)  # check_promise() bounds the gaps of TCP flows.
+    traffic.audit_flows(max_gap_s=5)  # The known issue costs one retransmission, not two.
     gap_s = traffic.get_max_gap_s()
     check_promise(gap_s <= PROMISED_MAX_GAP_S, f"a TCP flow had a gap of {gap_s:.3f} s")
 

@@ -36,7 +36,7 @@ def test_check_fails_on_another_port_range(start_cluster):
     with pytest.raises(TimeoutError):
         wait_until(lambda: passes_check(cluster), "the check passes", 5)
     message = wait_until(lambda: list_warnings(cluster).get("settings_conflict"),
-                         "status lists the conflict", 10)
+                         "status lists the conflict", 5)
     assert message.startswith(f"{SHARD}: ports.first is 2048, but 1024")
     assert cluster.run("status", "--check", check=False).returncode == 1
 

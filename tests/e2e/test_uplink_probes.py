@@ -134,7 +134,6 @@ def test_router_reports_the_failure_of_its_routing_daemon(cluster, signal_number
     pid = find_bird_pid(cluster, "router-0")
     os.kill(pid, signal_number)
     try:
-        wait_until(lambda: cluster.get_status()["state"] == "critical", "status is critical", 15)
         wait_for_uplink_problem(cluster, "router-0", "no BGP session")
         assert cluster.get_status()["state"] == "critical"
     finally:
