@@ -132,6 +132,9 @@ TEST_F(SaturatedWorkerTest, WorkersThatShareACoreMoveNoSlice) {
   std::array<Worker*, 2> workers = {&sim_.cluster().GetWorker(sim_.GetOwner(SliceId{0})),
                                     &sim_.cluster().GetWorker(sim_.GetBuddy(SliceId{0}))};
   const Epoch initial_epoch = sim_.GetSlice(SliceId{0}).epoch;
+  const Node initial_owner = sim_.GetOwner(SliceId{0});
+  const uint64_t initial_handoff_count = sim_.cluster().GetCounter(kAllShards, "shard.handoff");
+  bool has_owner_changed = false;
   bool is_saturated = true;
   const std::function<void(Worker*)> saturate_worker = [&](Worker* worker) {
     if (!is_saturated) return;
@@ -140,11 +143,19 @@ TEST_F(SaturatedWorkerTest, WorkersThatShareACoreMoveNoSlice) {
   };
   saturate_worker(workers[0]);
   for (int turn = 0; turn < 200; ++turn) {
-    if (turn == 20) saturate_worker(workers[1]);
+    if (turn == 20) {
+      EXPECT_EQ(sim_.GetSlice(SliceId{0}).epoch, initial_epoch);
+      saturate_worker(workers[1]);
+    }
     workers[turn % 2]->Resume();
     sim_.RunFor(20ms);
+    has_owner_changed |= sim_.GetOwner(SliceId{0}) != initial_owner;
   }
   const Epoch final_epoch = sim_.GetSlice(SliceId{0}).epoch;
+  EXPECT_EQ(has_owner_changed, final_epoch != initial_epoch);
+  EXPECT_EQ(has_owner_changed,
+            sim_.cluster().GetCounter(kAllShards, "shard.handoff") > initial_handoff_count);
+  EXPECT_EQ(sim_.cluster().GetCounter(kAllShards, "shard.takeover"), 0);
   is_saturated = false;
   for (Worker* worker : workers) worker->Resume();
   sim_.RunFor(kSendInterval);

@@ -5,6 +5,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "base/counters.h"
 #include "base/node_core.h"
+#include "packet/packet_view.h"
 
 namespace shardnat::fabric {
 
@@ -21,14 +22,22 @@ class OverloadFilter {
   // Returns false, and counts a drop, if the untrusted `datagram` must be dropped.
   bool TryAcceptDatagram(Time now, const Datagram& datagram);
 
+  // Records a valid reply from a router's device, which delays the socket's datagrams too.
+  void RecordPlainPacket(Time now, const packet::PacketView& packet);
+
   void AddDropCounters(CounterMap& total) const;
 
  private:
   struct AcceptedDatagram {
     Time read_time;
     uint64_t account_key;
+    bool is_bulk;
   };
 
+  bool IsActive(Time now) const { return is_worker_saturated_ || now < recovery_end_time_; }
+  // Counts `packet`, and returns true if its flow is bulk.
+  bool CountFlowPacket(uint64_t account_key, const packet::PacketView& packet);
+  void RecordDatagram(const AcceptedDatagram& datagram);
   double GetSynFraction(Time now) const;
   // Returns true for at least `fraction` of its calls.
   bool TryAcceptSyn(double fraction);
@@ -37,6 +46,9 @@ class OverloadFilter {
   bool is_worker_saturated_ = false;
   std::deque<AcceptedDatagram> accepted_datagrams_;
   absl::flat_hash_map<uint64_t, size_t> account_lengths_;  // By Account::GetKey(). None is 0.
+  size_t bulk_length_ = 0;                                 // Of `accepted_datagrams_`.
+  absl::flat_hash_map<uint64_t, size_t> flow_counts_;      // By a hash of the flow. None is 0.
+  uint64_t packet_count_ = 0;
   Time recovery_end_time_ = Time::min();
   double syn_credit_ = 0;
   uint64_t syn_drop_count_ = 0;

@@ -17,6 +17,7 @@ struct Stream {
   int datagrams_per_ms = 0;
   uint32_t first_tenant = 1;
   uint32_t tenant_count = 1;
+  int flow_count = 65'536;  // They also take turns.
   int sent_count = 0;
   int lost_count = 0;
 };
@@ -27,6 +28,7 @@ void RunWorker(std::initializer_list<Stream*> streams) {
   struct QueuedDatagram {
     Stream* stream;
     TenantId tenant;
+    uint16_t port;
     Time arrival_time;
   };
   std::deque<QueuedDatagram> queue;
@@ -37,14 +39,17 @@ void RunWorker(std::initializer_list<Stream*> streams) {
     for (Stream* stream : streams) {
       for (int count = 0; count < stream->datagrams_per_ms; ++count) {
         const TenantId tenant{stream->first_tenant + stream->sent_count++ % stream->tenant_count};
-        queue.push_back({stream, tenant, arrival_time});
+        const uint16_t port = stream->sent_count % stream->flow_count;
+        queue.push_back({stream, tenant, port, arrival_time});
       }
     }
     for (; queue.size() > kSocketCapacity; queue.pop_back()) ++queue.back().stream->lost_count;
     now = std::max(now, arrival_time);
     for (; !queue.empty() && now < arrival_time + 1ms; queue.pop_front()) {
       const QueuedDatagram& next = queue.front();
-      tunnel::Buffer bytes = packet::BuildPacket({.tcp_flags = next.stream->tcp_flags});
+      tunnel::Buffer bytes = packet::BuildPacket({.source = {.port = next.port},
+                                                  .destination = {.port = next.stream->tcp_flags},
+                                                  .tcp_flags = next.stream->tcp_flags});
       bytes.insert(bytes.begin(), sizeof(tunnel::AttachedHeader), 0);
       StoreUnaligned(bytes.data(), tunnel::AttachedHeader{.attachment = {.tenant = next.tenant}});
       const bool is_accepted =
@@ -81,12 +86,30 @@ TEST(OverloadFilterTest, FewSynsPassWhileEstablishedFlowsKeepTheQueueFull) {
 }
 
 TEST(OverloadFilterTest, FloodOfOneTenantCostsOthersNoSegment) {
-  Stream flood{kAck, 400, /*first_tenant=*/2};
-  Stream syns{kSyn, 5, /*first_tenant=*/3, /*tenant_count=*/5};
-  Stream established{kAck, 20, /*first_tenant=*/3, /*tenant_count=*/5};
-  RunWorker({&flood, &syns, &established});
-  EXPECT_EQ(syns.lost_count, 0);
-  EXPECT_EQ(established.lost_count, 0);
+  for (const int flow_count : {1, 65'536}) {
+    Stream flood{kAck, 400, /*first_tenant=*/2, /*tenant_count=*/1, flow_count};
+    Stream syns{kSyn, 5, /*first_tenant=*/3, /*tenant_count=*/5};
+    Stream established{kAck, 20, /*first_tenant=*/3, /*tenant_count=*/5};
+    RunWorker({&flood, &syns, &established});
+    EXPECT_EQ(syns.lost_count, 0);
+    EXPECT_EQ(established.lost_count, 0);
+  }
+}
+
+TEST(OverloadFilterTest, BulkFlowsThatKeepTheQueueFullCostNoSyn) {
+  for (const uint32_t tenant_count : {1, 240}) {
+    Stream bulk{kAck, 110, /*first_tenant=*/1, tenant_count, /*flow_count=*/240};
+    Stream syns{kSyn, 2};
+    RunWorker({&bulk, &syns});
+    EXPECT_EQ(syns.lost_count, 0);
+  }
+}
+
+TEST(OverloadFilterTest, FloodOfSynsLeavesBulkFlowsHalfOfTheCapacity) {
+  Stream bulk{kAck, 45, /*first_tenant=*/2, /*tenant_count=*/240, /*flow_count=*/240};
+  Stream syns{kSyn, 200};
+  RunWorker({&bulk, &syns});
+  EXPECT_EQ(bulk.lost_count, 0);
 }
 
 }  // namespace

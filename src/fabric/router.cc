@@ -66,6 +66,7 @@ void Router::ReceivePlainPackets(Time now, Time arrival_time, std::span<const By
     } else if (packet.bytes.size() > mtu && packet.HasDontFragment()) {
       RejectOversizePacket(now, packet, mtu);
     } else {
+      overload_filter_.RecordPlainPacket(now, packet);
       packet::ForEachFragment(packet, mtu, [&](Bytes part) {
         packet_path_.ForwardPlainPacket(now, arrival_time, part);
       });

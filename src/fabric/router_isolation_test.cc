@@ -26,19 +26,27 @@ class RouterIsolationTest : public testing::Test, private PacketSink {
   }
 
   // Returns how many of these segments, which have waited in the socket together, the router tries
-  // to forward.
+  // to forward. Each has its own flow.
   uint64_t SendDelayedSegments(TenantId tenant, uint8_t tcp_flags, int count) {
     const auto count_attempts = [&] {
       const RouterStatus status = router_.GetStatus();
       return status.counters.at("frames_held") + status.drops.at("hold_queue_full");
     };
     const uint64_t previous_count = count_attempts();
-    tunnel::Buffer datagram = packet::BuildPacket({.tcp_flags = tcp_flags});
-    datagram.insert(datagram.begin(), sizeof(tunnel::AttachedHeader), 0);
-    StoreUnaligned(datagram.data(), tunnel::AttachedHeader{.attachment = {.tenant = tenant}});
-    router_.Receive(poll_time_,
-                    std::vector<Datagram>(count, {{}, SocketIndex::kSecondary, datagram, 300ms}));
+    for (int index = 0; index < count; ++index) {
+      tunnel::Buffer datagram =
+          packet::BuildPacket({.source = {.port = ++source_port_}, .tcp_flags = tcp_flags});
+      datagram.insert(datagram.begin(), sizeof(tunnel::AttachedHeader), 0);
+      StoreUnaligned(datagram.data(), tunnel::AttachedHeader{.attachment = {.tenant = tenant}});
+      router_.Receive(poll_time_,
+                      std::vector<Datagram>(1, {{}, SocketIndex::kSecondary, datagram, 300ms}));
+    }
     return count_attempts() - previous_count;
+  }
+
+  void SendRepliesOfOneFlow(int count) {
+    const packet::PacketBuffer packet = packet::BuildPacket({});
+    router_.ReceivePlainPackets(poll_time_, poll_time_, std::vector<Bytes>(count, packet));
   }
 
   void PollFor(Duration duration, InputState input_state) {
@@ -69,6 +77,7 @@ class RouterIsolationTest : public testing::Test, private PacketSink {
                  Random(1), network_.GetSender(kRouterEndpoint),
                  network_,  this};
   size_t error_count_ = 0;
+  uint16_t source_port_ = 0;
   Time poll_time_ = network_.GetTime();
 };
 
@@ -94,6 +103,12 @@ TEST_F(RouterIsolationTest, FullSocketCostsOnlySynsAndAdmissionRecovers) {
   EXPECT_NEAR(SendDelayedSegments(TenantId{1}, packet::tcp::kSyn, 200), 100, 2);
   PollFor(1s, InputState::kDrained);
   EXPECT_EQ(SendDelayedSegments(TenantId{1}, packet::tcp::kSyn, 10'000), 10'000);
+}
+
+TEST_F(RouterIsolationTest, DownloadThatSaturatesTheWorkerCostsNoSyn) {
+  PollFor(200ms, InputState::kBacklogged);
+  SendRepliesOfOneFlow(10'000);
+  EXPECT_EQ(SendDelayedSegments(TenantId{1}, packet::tcp::kSyn, 3000), 3000);
 }
 
 TEST_F(RouterIsolationTest, FloodOfOversizePacketsLeavesIcmpErrorsForOtherSources) {
