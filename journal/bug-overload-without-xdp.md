@@ -50,3 +50,44 @@ recognize a new UDP flow here. No choice of drops helps if established traffic a
 
 **Tests.** `OverloadFilterTest` models the queue. `RouterIsolationTest.FullSocketCostsOnlySynsAndAdmissionRecovers`,
 `OnlyASaturatedWorkerLimitsATenantToItsShareOfTheSocket` and `SaturatedWorkerTest.FloodUsesOnlyItsShareOfTheSocket` cover the two nodes.
+
+## Regression: downloads blocked connects
+
+**Found by** a model tester. Beside 240 cubic downloads, 10,689 to 12,506 of 20,000 connects timed out (four runs); without the filter, none (four runs).
+Loss-based TCP fills any queue and takes what dropped SYNs free.
+
+**Fix.** The filter counts each flow's recent packets, and while bulk flows have most of the queue it drops only theirs. The replies from a router's
+device count as part of the queue. No connect timed out in seven runs, one of them on the final code.
+
+| Attempt | Result |
+|---|---|
+| Bulk means four packets of the flow in the queue | 579 and 1,003 timeouts. The share itself keeps each flow near that |
+| Bulk by recent packets, on the socket only | 0 and 71 timeouts, and routers still dropped 9,000 and 12,000 SYNs. A router's socket has only the ACKs of downloads |
+
+New connections can now take half of the capacity from bulk flows, also from ones that do not slow down. If small flows fill the queue, all tenants still lose SYNs.
+
+**Tests.** `BulkFlowsThatKeepTheQueueFullCostNoSyn`, `DownloadThatSaturatesTheWorkerCostsNoSyn`, `FloodOfSynsLeavesBulkFlowsHalfOfTheCapacity`.
+
+## Regression: the backlog after a fault was dropped
+
+**Found by** the same tester. One tenant sent 70,000 datagrams/s, near the capacity, and lost up to 18,396 in nine of ten crashes, pauses and evacuations.
+Shares applied after 100 ms of saturation, although the socket could hold the backlog.
+
+**Partial fix.** Shares start only in a backlog that has lasted for 2 s and nears the socket's or the packets' limit.
+
+| Shares start | Result |
+|---|---|
+| After 2 s of backlog | Loss in one of two host pauses, and in none of six shard faults |
+| And at 600 ms or 16,384 datagrams. Chosen | Loss in two of four host pauses (15,970, with a socket overflow, and 3,643), and in none of six shard faults |
+| And only if another account is in the queue | In the queue model, a flood kept all others out of the full socket, and so counted as alone |
+
+The exact signal is the socket's fill level, which the driver does not pass to the core. That was not tried.
+
+**Tests.** `TemporaryBacklogCostsNoSegment`, `StandingBacklogThatFitsInTheSocketCostsNoSegment`, and the expected failure `StandingBacklogOfMostOfTheSocketCostsNoSegment`.
+
+`router-overload.toml` as above, as broken flows (longest TCP stall in s):
+
+| Without XDP | Neither fix | The first | Both |
+|---|---|---|---|
+| Router | 0 (0.2) | 0 (0.2) | 0 (6.9) |
+| Shards | 12 (17.0) | 2 (15.2), 3 (16.8) | 4 (16.2) |

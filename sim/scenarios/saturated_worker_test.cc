@@ -104,16 +104,18 @@ TEST_F(SaturatedWorkerTest, FloodUsesOnlyItsShareOfTheSocket) {
       const uint64_t previous_count = count_processed();
       for (int index = 0; index < count; ++index) {
         Network::Buffer copy = bytes;
-        const Datagram datagram{.bytes = copy, .wait_time = 100ms};
+        const Datagram datagram{.bytes = copy, .wait_time = 600ms};
         worker.core()->Receive(now, {&datagram, 1});
       }
       processed_counts.push_back(count_processed() - previous_count);
     }
   };
-  sim_.ScheduleAfter(1s, [&] { worker.QueueInput(receive_backlog); });
+  for (const Duration delay : {1s, 4s})
+    sim_.ScheduleAfter(delay, [&] { worker.QueueInput(receive_backlog); });
   SendDuringSaturation(flow, Side::kVm, /*loss_percent=*/0);
-  EXPECT_LT(processed_counts.at(0), 1000);
-  EXPECT_EQ(processed_counts.at(1), 100);
+  EXPECT_EQ(processed_counts.at(0), 10'000);
+  EXPECT_LT(processed_counts.at(2), 1000);
+  EXPECT_EQ(processed_counts.at(3), 100);
 }
 
 TEST_F(SaturatedWorkerTest, NewCutToAHostIsBypassed) {

@@ -16,6 +16,12 @@ constexpr Duration kFullQueueDelay = 50ms;
 constexpr size_t kFullQueueLength = 2048;
 // One account may have 1 / kShareDivisor of a full queue. It loses its SYNs from half of that on.
 constexpr size_t kShareDivisor = 4;
+// The backlog after a fault drains without loss. So shares start only once a backlog has lasted
+// for kMaxBacklogDuration and nears the default `max_packet_age` or socket buffer. They end once
+// none has been exceeded for kMaxBacklogDuration.
+constexpr Duration kMaxBacklogDuration = 2s;
+constexpr Duration kMaxBacklogDelay = 600ms;
+constexpr size_t kMaxBacklogLength = 16'384;
 // Bounds `accepted_datagrams_` while only a router's device has input.
 constexpr Duration kMaxRecordAge = 1s;
 
@@ -42,12 +48,15 @@ packet::PacketView ParseInnerPacket(tunnel::Type type, Bytes datagram) {
 }  // namespace
 
 bool OverloadFilter::TryAcceptDatagram(Time now, const Datagram& datagram) {
+  if (!is_worker_saturated_) backlog_start_time_ = kNever;
   if (!IsActive(now) || datagram.wait_time <= 0s) return true;
   const Bytes bytes = datagram.bytes;
   const auto hop = tunnel::ReadHeader<tunnel::HopHeader>(bytes);
   if (!hop || (hop->type != tunnel::Type::kOutbound && hop->type != tunnel::Type::kInbound))
     return true;
 
+  backlog_start_time_ =
+      datagram.wait_time < kFullQueueDelay ? kNever : std::min(backlog_start_time_, now);
   ForgetDatagramsUntil(now - datagram.wait_time);
   const size_t length = accepted_datagrams_.size();
   const size_t full_length = std::max<size_t>(
@@ -55,6 +64,10 @@ bool OverloadFilter::TryAcceptDatagram(Time now, const Datagram& datagram) {
   // Bulk transfers fill any queue, and would take the capacity that refused connections free.
   const bool is_mostly_bulk = 2 * bulk_length_ > length;
   if (length == full_length && !is_mostly_bulk) recovery_end_time_ = now + kRecoveryTime;
+  if (backlog_start_time_ <= now - kMaxBacklogDuration &&
+      (datagram.wait_time >= kMaxBacklogDelay || length >= kMaxBacklogLength)) {
+    share_end_time_ = now + kMaxBacklogDuration;
+  }
 
   const uint64_t key =
       IdentifyAccount(hop->type, bytes.data() + sizeof(*hop), bytes.data() + bytes.size()).GetKey();
@@ -69,7 +82,8 @@ bool OverloadFilter::TryAcceptDatagram(Time now, const Datagram& datagram) {
         ++syn_drop_count_;
         return false;
       }
-    } else if (account_length >= share) {
+    } else if (account_length >= share && now < share_end_time_) {
+      share_end_time_ = now + kMaxBacklogDuration;
       ++share_drop_count_;
       return false;
     }

@@ -49,6 +49,8 @@ class OverloadFilter {
   size_t bulk_length_ = 0;                                 // Of `accepted_datagrams_`.
   absl::flat_hash_map<uint64_t, size_t> flow_counts_;      // By a hash of the flow. None is 0.
   uint64_t packet_count_ = 0;
+  Time backlog_start_time_ = kNever;
+  Time share_end_time_ = Time::min();  // Until then, accounts are limited to their shares.
   Time recovery_end_time_ = Time::min();
   double syn_credit_ = 0;
   uint64_t syn_drop_count_ = 0;

@@ -1,6 +1,6 @@
 #include "fabric/overload_filter.h"
 
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
 #include "packet/testing/packet_builder.h"
 #include "tunnel/datagram.h"
@@ -18,12 +18,14 @@ struct Stream {
   uint32_t first_tenant = 1;
   uint32_t tenant_count = 1;
   int flow_count = 65'536;  // They also take turns.
+  Time end_time = kNever;
   int sent_count = 0;
   int lost_count = 0;
 };
 
-// Models 2 s of a socket whose worker forwards 100 datagrams/ms, or drops 1,000.
-void RunWorker(std::initializer_list<Stream*> streams) {
+// Models 2 s of a socket whose worker forwards 100 datagrams/ms, or drops 1,000. They follow
+// `warmup`, whose losses do not count.
+void RunWorker(std::initializer_list<Stream*> streams, Duration warmup = 0s) {
   constexpr size_t kSocketCapacity = 30'000;
   struct QueuedDatagram {
     Stream* stream;
@@ -35,8 +37,10 @@ void RunWorker(std::initializer_list<Stream*> streams) {
   OverloadFilter filter;
   filter.SetWorkerSaturated(true);
   Time now;
-  for (Time arrival_time; arrival_time < Time(2s); arrival_time += 1ms) {
+  for (Time arrival_time; arrival_time < Time(warmup + 2s); arrival_time += 1ms) {
     for (Stream* stream : streams) {
+      if (arrival_time == Time(warmup)) stream->lost_count = 0;
+      if (arrival_time >= stream->end_time) continue;
       for (int count = 0; count < stream->datagrams_per_ms; ++count) {
         const TenantId tenant{stream->first_tenant + stream->sent_count++ % stream->tenant_count};
         const uint16_t port = stream->sent_count % stream->flow_count;
@@ -90,10 +94,33 @@ TEST(OverloadFilterTest, FloodOfOneTenantCostsOthersNoSegment) {
     Stream flood{kAck, 400, /*first_tenant=*/2, /*tenant_count=*/1, flow_count};
     Stream syns{kSyn, 5, /*first_tenant=*/3, /*tenant_count=*/5};
     Stream established{kAck, 20, /*first_tenant=*/3, /*tenant_count=*/5};
-    RunWorker({&flood, &syns, &established});
+    RunWorker({&flood, &syns, &established}, /*warmup=*/5s);
     EXPECT_EQ(syns.lost_count, 0);
     EXPECT_EQ(established.lost_count, 0);
   }
+}
+
+TEST(OverloadFilterTest, TemporaryBacklogCostsNoSegment) {
+  Stream burst{.datagrams_per_ms = 1000, .flow_count = 100, .end_time = Time(25ms)};
+  Stream established{kAck, 80, /*first_tenant=*/1, /*tenant_count=*/2, /*flow_count=*/100};
+  RunWorker({&burst, &established});
+  EXPECT_EQ(burst.lost_count + established.lost_count, 0);
+}
+
+TEST(OverloadFilterTest, StandingBacklogThatFitsInTheSocketCostsNoSegment) {
+  Stream burst{.datagrams_per_ms = 1000, .flow_count = 100, .end_time = Time(10ms)};
+  Stream established{.datagrams_per_ms = 100, .flow_count = 100};
+  RunWorker({&burst, &established}, /*warmup=*/1s);
+  EXPECT_EQ(established.lost_count, 0);
+}
+
+TEST(OverloadFilterTest, StandingBacklogOfMostOfTheSocketCostsNoSegment) {
+  Stream burst{.datagrams_per_ms = 1000, .flow_count = 100, .end_time = Time(20ms)};
+  Stream established{.datagrams_per_ms = 100, .flow_count = 100};
+  RunWorker({&burst, &established}, /*warmup=*/1s);
+  // A known issue: the filter does not know that the socket has room, and discards the backlog.
+  EXPECT_LT(established.lost_count, 2 * burst.sent_count);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(established.lost_count, 0), "lost_count");
 }
 
 TEST(OverloadFilterTest, BulkFlowsThatKeepTheQueueFullCostNoSyn) {

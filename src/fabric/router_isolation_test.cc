@@ -39,7 +39,7 @@ class RouterIsolationTest : public testing::Test, private PacketSink {
       datagram.insert(datagram.begin(), sizeof(tunnel::AttachedHeader), 0);
       StoreUnaligned(datagram.data(), tunnel::AttachedHeader{.attachment = {.tenant = tenant}});
       router_.Receive(poll_time_,
-                      std::vector<Datagram>(1, {{}, SocketIndex::kSecondary, datagram, 300ms}));
+                      std::vector<Datagram>(1, {{}, SocketIndex::kSecondary, datagram, 600ms}));
     }
     return count_attempts() - previous_count;
   }
@@ -89,6 +89,8 @@ TEST_F(RouterIsolationTest, FloodLeavesRoomInTheHoldQueueForAnotherTenant) {
 TEST_F(RouterIsolationTest, OnlyASaturatedWorkerLimitsATenantToItsShareOfTheSocket) {
   EXPECT_EQ(SendDelayedSegments(TenantId{1}, packet::tcp::kSyn, 10'000), 10'000);
   PollFor(200ms, InputState::kBacklogged);
+  EXPECT_EQ(SendDelayedSegments(TenantId{1}, packet::tcp::kAck, 10'000), 10'000);
+  PollFor(2s, InputState::kBacklogged);
   EXPECT_LT(SendDelayedSegments(TenantId{1}, packet::tcp::kAck, 10'000), 1000);
   EXPECT_EQ(SendDelayedSegments(TenantId{2}, packet::tcp::kSyn, 100), 100);
 }
