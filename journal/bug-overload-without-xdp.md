@@ -92,7 +92,4 @@ The exact signal is the socket's fill level, which the driver does not pass to t
 | Router | 0 (0.2) | 0 (0.2) | 0 (6.9) |
 | Shards | 12 (17.0) | 2 (15.2), 3 (16.8) | 4 (16.2) |
 
-## Reverted
-
-The second regression remained in host pauses, so the commit "Remove the overload filter" removed the filter with the tests above. Its parent has the last version.
-The original bug is open again. Its expected failure is `RouterIsolationTest.LongOverloadShedsSynsAndFloods`.
+The loss in host pauses remains. The filter was removed for that, and restored, because the original bug breaks connections.

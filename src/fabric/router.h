@@ -6,6 +6,7 @@
 #include "absl/container/btree_map.h"
 #include "base/packet_sink.h"
 #include "base/rate_limiter.h"
+#include "fabric/overload_filter.h"
 #include "fabric/packet_path.h"
 #include "packet/packet_view.h"
 #include "tunnel/stall_detector.h"
@@ -90,6 +91,7 @@ class Router final : public NodeCore, private wire::LinkHandler {
   DatagramSender& sender_;
   wire::LinkSet links_;
   tunnel::StallDetector stall_detector_;
+  OverloadFilter overload_filter_;
   RateLimiter icmp_limiter_{kIcmpErrorsPerSecond};
   // By a hash of the source address.
   std::vector<RateLimiter> icmp_source_limiters_{kIcmpSourceBucketCount,

@@ -1,6 +1,6 @@
-// One sender's flood leaves the others a part of a router's hold queue and ICMP errors.
+// One sender's flood leaves the others a part of a router's socket, hold queue and ICMP errors.
 
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include "fabric/router.h"
 #include "packet/testing/packet_builder.h"
@@ -44,6 +44,11 @@ class RouterIsolationTest : public testing::Test, private PacketSink {
     return count_attempts() - previous_count;
   }
 
+  void SendRepliesOfOneFlow(int count) {
+    const packet::PacketBuffer packet = packet::BuildPacket({});
+    router_.ReceivePlainPackets(poll_time_, poll_time_, std::vector<Bytes>(count, packet));
+  }
+
   void PollFor(Duration duration, InputState input_state) {
     for (const Time end = poll_time_ + duration; poll_time_ < end;) {
       router_.Poll(poll_time_ += 1ms, input_state);
@@ -81,17 +86,31 @@ TEST_F(RouterIsolationTest, FloodLeavesRoomInTheHoldQueueForAnotherTenant) {
   EXPECT_EQ(SendDatagrams(TenantId{2}, 20), 20);
 }
 
-// A known issue: a saturated worker sheds nothing, so its socket drops packets of all flows alike.
-TEST_F(RouterIsolationTest, LongOverloadShedsSynsAndFloods) {
-  for (const uint8_t tcp_flags : {packet::tcp::kSyn, packet::tcp::kAck}) {
-    uint64_t forwarded_count = 0;
-    for (int second = 0; second < 5; ++second) {
-      PollFor(1s, InputState::kBacklogged);
-      ASSERT_EQ(SendDelayedSegments(TenantId{2}, packet::tcp::kAck, 100), 100);
-      forwarded_count = SendDelayedSegments(TenantId{1}, tcp_flags, 10'000);
-    }
-    EXPECT_NONFATAL_FAILURE(EXPECT_LT(forwarded_count, 10'000), "forwarded_count");
+TEST_F(RouterIsolationTest, OnlyASaturatedWorkerLimitsATenantToItsShareOfTheSocket) {
+  EXPECT_EQ(SendDelayedSegments(TenantId{1}, packet::tcp::kSyn, 10'000), 10'000);
+  PollFor(200ms, InputState::kBacklogged);
+  EXPECT_EQ(SendDelayedSegments(TenantId{1}, packet::tcp::kAck, 10'000), 10'000);
+  PollFor(2s, InputState::kBacklogged);
+  EXPECT_LT(SendDelayedSegments(TenantId{1}, packet::tcp::kAck, 10'000), 1000);
+  EXPECT_EQ(SendDelayedSegments(TenantId{2}, packet::tcp::kSyn, 100), 100);
+}
+
+TEST_F(RouterIsolationTest, FullSocketCostsOnlySynsAndAdmissionRecovers) {
+  PollFor(200ms, InputState::kBacklogged);
+  for (uint32_t tenant = 10; tenant < 110; ++tenant) {
+    ASSERT_EQ(SendDelayedSegments(TenantId{tenant}, packet::tcp::kAck, 100), 100);
   }
+  EXPECT_LT(SendDelayedSegments(TenantId{1}, packet::tcp::kSyn, 200), 100);
+  PollFor(1s, InputState::kDrained);
+  EXPECT_NEAR(SendDelayedSegments(TenantId{1}, packet::tcp::kSyn, 200), 100, 2);
+  PollFor(1s, InputState::kDrained);
+  EXPECT_EQ(SendDelayedSegments(TenantId{1}, packet::tcp::kSyn, 10'000), 10'000);
+}
+
+TEST_F(RouterIsolationTest, DownloadThatSaturatesTheWorkerCostsNoSyn) {
+  PollFor(200ms, InputState::kBacklogged);
+  SendRepliesOfOneFlow(10'000);
+  EXPECT_EQ(SendDelayedSegments(TenantId{1}, packet::tcp::kSyn, 3000), 3000);
 }
 
 TEST_F(RouterIsolationTest, FloodOfOversizePacketsLeavesIcmpErrorsForOtherSources) {

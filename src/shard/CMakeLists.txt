@@ -1,3 +1,3 @@
-shardnat_add_library(shard DEPENDS shardnat::fastpath shardnat::placement shardnat::replication shardnat::slice
-                                   shardnat::store shardnat::wire
+shardnat_add_library(shard DEPENDS shardnat::fabric shardnat::fastpath shardnat::placement shardnat::replication
+                                   shardnat::slice shardnat::store shardnat::wire
                      TEST_DEPENDS shardnat::fastpath_testing)

@@ -4,6 +4,7 @@
 
 #include "absl/container/btree_map.h"
 #include "base/node_core.h"
+#include "fabric/overload_filter.h"
 #include "shard/hosted_slice.h"
 #include "shard/store_repairer.h"
 #include "shard/tenant_exchange.h"
@@ -81,6 +82,7 @@ class ShardWorker final : public NodeCore, private wire::LinkHandler, private Da
   WorkerContext context_;
   StoreRepairer store_repairer_;
   TenantExchange tenant_exchange_;
+  fabric::OverloadFilter overload_filter_;
   SliceTable slices_;
   std::vector<HostedSlice*> slices_by_id_;  // Spares each packet a search of `slices_`.
   absl::btree_map<SliceId, store::SliceRecord> removed_slice_records_;
