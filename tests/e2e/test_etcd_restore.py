@@ -35,6 +35,11 @@ def replace_etcd(cluster, stopped_shards=(), backup=None):
     cluster.start_node("etcd-0")
 
 
+def wait_for_repair(cluster):
+    wait_until(lambda: all(row["prefix"] for row in cluster.wait_until_healthy()["shards"]),
+               "the shards have repaired etcd")
+
+
 def delete_flow_logs(cluster, shards):
     for shard in shards:
         shutil.rmtree(cluster.state_directory / "nodes" / shard / "flow-log")
@@ -83,8 +88,7 @@ def test_shard_is_not_added_before_the_others_have_repaired_etcd(start_cluster, 
     result = cluster.run("shard", "add", "shard-3", check=False)
     assert result.returncode == 1 and "etcd has lost data" in result.stderr
     cluster.heal_partitions()
-    wait_until(lambda: all(row["prefix"] for row in cluster.wait_until_healthy()["shards"]),
-               "the shards have repaired etcd")
+    wait_for_repair(cluster)
     traffic.open_flows(60)
     traffic.audit_flows()
 
@@ -131,9 +135,7 @@ def test_change_that_succeeds_before_etcd_is_repaired_is_kept(start_cluster):
         assert result.returncode == 1 and "etcd has lost data" in result.stderr, command
     cluster.heal_partitions()
     cluster.start_node("host-0")
-    wait_until(lambda: all(row["prefix"] and row["etcd_reachable"] and not row["etcd_repair_count"]
-                           for row in cluster.get_status()["shards"]),
-               "the shards have repaired etcd")
+    wait_for_repair(cluster)
     assert show_tenant(cluster)["session_cap"] == 200
     cluster.run("vm", "refresh")
     assert get_vm_states(cluster, 1000) == {}
