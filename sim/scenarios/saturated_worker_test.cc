@@ -59,6 +59,36 @@ class SaturatedWorkerTest : public testing::Test {
     ASSERT_EQ(sim_.GetOwner(slice), owner);
   }
 
+  // After each of `delays`, a saturated worker reads 10,000 datagrams of one tenant and then 100 of
+  // another. Returns how many of each group it has processed.
+  std::vector<uint64_t> ReceiveBacklogs(std::initializer_list<Duration> delays,
+                                        Duration wait_time) {
+    const Flow& flow = sim_.ConnectFlow({sim_.GetVm()});
+    Worker& worker = sim_.cluster().GetWorker(sim_.GetOwner(sim_.GetSlice(flow).id));
+    // The datagrams have no MAC, so the shard counts each one that it processes as unauthentic.
+    const auto count_processed = [&] {
+      return sim_.cluster().GetCounter(kAllShards, "shard.dropped.unauthentic_datagram");
+    };
+    std::vector<uint64_t> processed_counts;
+    const Worker::Input receive_backlog = [&](Time now) {
+      for (const auto& [tenant, count] : {std::pair(TenantId{1}, 10'000), {TenantId{2}, 100}}) {
+        Network::Buffer bytes(200);
+        StoreUnaligned(bytes.data(), tunnel::AttachedHeader{.attachment = {.tenant = tenant}});
+        const uint64_t previous_count = count_processed();
+        for (int index = 0; index < count; ++index) {
+          Network::Buffer copy = bytes;
+          const Datagram datagram{.bytes = copy, .wait_time = wait_time};
+          worker.core()->Receive(now, {&datagram, 1});
+        }
+        processed_counts.push_back(count_processed() - previous_count);
+      }
+    };
+    for (const Duration delay : delays)
+      sim_.ScheduleAfter(delay, [&] { worker.QueueInput(receive_backlog); });
+    SendDuringSaturation(flow, Side::kVm, /*loss_percent=*/0);
+    return processed_counts;
+  }
+
   Scenario sim_{MakeOptions()};
 };
 
@@ -90,29 +120,14 @@ TEST_F(SaturatedWorkerTest, FlowWhosePacketsAreAllLostKeepsItsPortUntilItIsIdle)
 }
 
 TEST_F(SaturatedWorkerTest, FloodUsesOnlyItsShareOfTheSocket) {
-  const Flow& flow = sim_.ConnectFlow({sim_.GetVm()});
-  Worker& worker = sim_.cluster().GetWorker(sim_.GetOwner(sim_.GetSlice(flow).id));
-  // The datagrams have no MAC, so the shard counts each one that it processes as unauthentic.
-  const auto count_processed = [&] {
-    return sim_.cluster().GetCounter(kAllShards, "shard.dropped.unauthentic_datagram");
-  };
-  std::vector<uint64_t> processed_counts;
-  const Worker::Input receive_backlog = [&](Time now) {
-    for (const auto& [tenant, count] : {std::pair(TenantId{1}, 10'000), {TenantId{2}, 100}}) {
-      Network::Buffer bytes(200);
-      StoreUnaligned(bytes.data(), tunnel::AttachedHeader{.attachment = {.tenant = tenant}});
-      const uint64_t previous_count = count_processed();
-      for (int index = 0; index < count; ++index) {
-        Network::Buffer copy = bytes;
-        const Datagram datagram{.bytes = copy, .wait_time = 600ms};
-        worker.core()->Receive(now, {&datagram, 1});
-      }
-      processed_counts.push_back(count_processed() - previous_count);
-    }
-  };
-  for (const Duration delay : {1s, 4s})
-    sim_.ScheduleAfter(delay, [&] { worker.QueueInput(receive_backlog); });
-  SendDuringSaturation(flow, Side::kVm, /*loss_percent=*/0);
+  const std::vector<uint64_t> processed_counts = ReceiveBacklogs({1s}, /*wait_time=*/100ms);
+  // A known issue: shares start only after 2 s.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(processed_counts.at(0), 1000), "actual: 10000 vs");
+  EXPECT_EQ(processed_counts.at(1), 100);
+}
+
+TEST_F(SaturatedWorkerTest, SustainedFloodUsesOnlyItsShareOfTheSocket) {
+  const std::vector<uint64_t> processed_counts = ReceiveBacklogs({1s, 4s}, /*wait_time=*/600ms);
   EXPECT_EQ(processed_counts.at(0), 10'000);
   EXPECT_LT(processed_counts.at(2), 1000);
   EXPECT_EQ(processed_counts.at(3), 100);

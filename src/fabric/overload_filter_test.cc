@@ -92,6 +92,18 @@ TEST(OverloadFilterTest, FewSynsPassWhileEstablishedFlowsKeepTheQueueFull) {
 TEST(OverloadFilterTest, FloodOfOneTenantCostsOthersNoSegment) {
   for (const int flow_count : {1, 65'536}) {
     Stream flood{kAck, 400, /*first_tenant=*/2, /*tenant_count=*/1, flow_count};
+    Stream syns{kSyn, 5, /*first_tenant=*/3, /*tenant_count=*/5, flow_count};
+    Stream established{kAck, 20, /*first_tenant=*/3, /*tenant_count=*/5, flow_count};
+    RunWorker({&flood, &syns, &established});
+    // A known issue: shares start only after 2 s.
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(syns.lost_count, 0), "lost_count");
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(established.lost_count, 0), "lost_count");
+  }
+}
+
+TEST(OverloadFilterTest, SustainedFloodOfOneTenantCostsOthersNoSegment) {
+  for (const int flow_count : {1, 65'536}) {
+    Stream flood{kAck, 400, /*first_tenant=*/2, /*tenant_count=*/1, flow_count};
     Stream syns{kSyn, 5, /*first_tenant=*/3, /*tenant_count=*/5};
     Stream established{kAck, 20, /*first_tenant=*/3, /*tenant_count=*/5};
     RunWorker({&flood, &syns, &established}, /*warmup=*/5s);

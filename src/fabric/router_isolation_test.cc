@@ -1,6 +1,6 @@
 // One sender's flood leaves the others a part of a router's socket, hold queue and ICMP errors.
 
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
 #include "fabric/router.h"
 #include "packet/testing/packet_builder.h"
@@ -27,7 +27,8 @@ class RouterIsolationTest : public testing::Test, private PacketSink {
 
   // Returns how many of these segments, which have waited in the socket together, the router tries
   // to forward. Each has its own flow.
-  uint64_t SendDelayedSegments(TenantId tenant, uint8_t tcp_flags, int count) {
+  uint64_t SendDelayedSegments(TenantId tenant, uint8_t tcp_flags, int count,
+                               Duration wait_time = 600ms) {
     const auto count_attempts = [&] {
       const RouterStatus status = router_.GetStatus();
       return status.counters.at("frames_held") + status.drops.at("hold_queue_full");
@@ -39,7 +40,7 @@ class RouterIsolationTest : public testing::Test, private PacketSink {
       datagram.insert(datagram.begin(), sizeof(tunnel::AttachedHeader), 0);
       StoreUnaligned(datagram.data(), tunnel::AttachedHeader{.attachment = {.tenant = tenant}});
       router_.Receive(poll_time_,
-                      std::vector<Datagram>(1, {{}, SocketIndex::kSecondary, datagram, 600ms}));
+                      std::vector<Datagram>(1, {{}, SocketIndex::kSecondary, datagram, wait_time}));
     }
     return count_attempts() - previous_count;
   }
@@ -87,6 +88,16 @@ TEST_F(RouterIsolationTest, FloodLeavesRoomInTheHoldQueueForAnotherTenant) {
 }
 
 TEST_F(RouterIsolationTest, OnlyASaturatedWorkerLimitsATenantToItsShareOfTheSocket) {
+  EXPECT_EQ(SendDelayedSegments(TenantId{1}, packet::tcp::kSyn, 10'000, 300ms), 10'000);
+  PollFor(200ms, InputState::kBacklogged);
+  const uint64_t flood_count = SendDelayedSegments(TenantId{1}, packet::tcp::kAck, 10'000, 300ms);
+  const uint64_t syn_count = SendDelayedSegments(TenantId{2}, packet::tcp::kSyn, 100, 300ms);
+  // A known issue: shares start only after 2 s.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(flood_count, 1000), "actual: 10000 vs");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(syn_count, 100), "syn_count");
+}
+
+TEST_F(RouterIsolationTest, SustainedBacklogLimitsATenantToItsShareOfTheSocket) {
   EXPECT_EQ(SendDelayedSegments(TenantId{1}, packet::tcp::kSyn, 10'000), 10'000);
   PollFor(200ms, InputState::kBacklogged);
   EXPECT_EQ(SendDelayedSegments(TenantId{1}, packet::tcp::kAck, 10'000), 10'000);
