@@ -19,7 +19,7 @@ Two later patches are not committed either:
 | Change | Seeds | Violations |
 |---|---|---|
 | Only lasting cuts, mostly with idle hosts | 2,000 | 0. With the old timeouts of an [isolated owner](bug-isolated-owner-loses-a-host.md), 4 of 1,000 |
-| Each pause freezes the whole machine, which then gets its queued datagrams | 3,000 | 1 refusal that counted twice, because the 620 ms in that queue were no part of a copy's age |
+| Each pause freezes the whole machine, which then gets its queued datagrams | 3,000 | 1 refusal that counted twice, because the 620 ms in that queue were [no part of a copy's age](bug-resumed-node-sends-old-packets.md) |
 
 ## Three failures of 0.4.0
 

@@ -1,10 +1,13 @@
 // A machine that freezes with its XDP program, and then gets the datagrams that were queued for it.
 // Its clock keeps running.
 
+#include <gtest/gtest-spi.h>
+
 #include <tuple>
 
 #include "sim/delivery_checker.h"
 #include "sim/scenarios/ownership_scenario.h"
+#include "slice/refused_packets.h"
 
 namespace shardnat::sim {
 namespace {
@@ -73,6 +76,48 @@ TEST_P(FrozenMachineTest, BreaksNoFlowAndMisdeliversNoQueuedPacket) {
 INSTANTIATE_TEST_SUITE_P(OwnerBuddyAndRouter, FrozenMachineTest,
                          testing::Combine(testing::Values(kShardA, kShardB, Node::Router(0)),
                                           testing::Values(100ms, 700ms, 2s, 8s)));
+
+// A first packet waits in a router, while the owner refuses the host's copy and then crashes.
+// Returns the number of refusals. The router has no XDP, so a pause of its process stops it too.
+size_t CountRefusalsOfQueuedPacket(bool freezes_machine) {
+  OwnershipScenario sim({.uses_xdp = false});
+  Network& network = sim.network();
+  sim.administrator().SetTenantSettings(TenantId{1}, {.session_cap = 1});
+  sim.RunFor(1s);
+  Node router;
+  const auto record_router = [&](const Message& message) {
+    if (!GetTunneledPacket(message.datagram).empty()) router = message.to;
+    return false;
+  };
+  const Network::RuleId observer =
+      network.DropMessages({.from = {kAllHosts}, .to = {kAllRouters}, .filter = record_router});
+  EXPECT_TRUE(sim.ConnectFlow(sim.MakeFlowSpec()).is_established);
+  network.RemoveRule(observer);
+
+  sim.cluster().PauseNode(router);
+  if (freezes_machine) network.HoldMessages({.to = {router}});
+  sim.traffic().OpenFlow(sim.MakeFlowSpec(Protocol::kUdp));
+  sim.RunFor(1s);
+  EXPECT_EQ(sim.cluster().refused_flows().size(), 1);
+  sim.cluster().CrashNode(kShardA);
+  sim.RunFor(slice::RefusedPackets::kRetention);
+
+  network.RemoveAllRules();
+  sim.cluster().ResumeNode(router);
+  sim.RunFor(3s);
+  return sim.cluster().refused_flows().size();
+}
+
+TEST(QueuedPacketTest, RefusalCountsOnceAfterAPauseOfTheProcess) {
+  EXPECT_EQ(CountRefusalsOfQueuedPacket(/*freezes_machine=*/false), 1);
+}
+
+// A known issue: the packet gets its arrival time only when the machine resumes.
+TEST(QueuedPacketTest, RefusalCountsOnceAfterAFreezeOfTheMachine) {
+  const size_t refusal_count = CountRefusalsOfQueuedPacket(/*freezes_machine=*/true);
+  EXPECT_LE(refusal_count, 2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal_count, 1), "refusal_count");
+}
 
 }  // namespace
 }  // namespace shardnat::sim

@@ -33,7 +33,7 @@ class QdiscDropTest : public os::NetworkNamespaceFixture {
 
 TEST_F(QdiscDropTest, UplinkPacketIsCounted) {
   OpenDeviceThatDropsAll();
-  RawIpSocket socket = RawIpSocket::Open(1 << 20).value();
+  RawIpSocket socket = RawIpSocket::Open(1 << 20, /*max_packet_age=*/1h).value();
   socket.WritePacket(std::to_array<uint8_t>(
       {0x45, 0, 0, 20, 0, 1, 0, 0, 64, 17, 0, 0, 192, 0, 2, 1, 192, 0, 2, 2}));
   socket.FlushPackets();

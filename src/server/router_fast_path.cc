@@ -52,9 +52,10 @@ absl::Status RouterFastPath::RefreshNextHops(const std::set<Ipv4Address>& addres
 }
 
 InputState RouterFastPath::ReadQueue(fabric::Router& core) const {
-  const Time now = os::ReadClock();
   const size_t count = kernel_->GetQueue().ReadRecords(
       kMaxRecordsPerRead, [&](const bpf::RecordHeader& header, Bytes body) {
+        // For each record, because the queue also grows while the process is stopped.
+        const Time now = os::ReadClock();
         const Time arrival_time{Duration(header.arrival_time_ns)};
         if (header.type == bpf::RecordType::kDatagram) {
           core.ReceivePassedDatagram(now, arrival_time, {header.source_address, header.source_port},

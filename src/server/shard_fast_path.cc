@@ -11,6 +11,8 @@ namespace {
 // it drops other shards' quota messages as stale, and their admission stops too.
 constexpr uint32_t kQueueByteCount = 4 << 20;
 constexpr size_t kMaxRecordsPerRead = 256;
+// The records of one read share a clock reading for this long.
+constexpr Duration kMaxClockReadingAge = 10ms;
 
 }  // namespace
 
@@ -18,8 +20,9 @@ absl::StatusOr<std::unique_ptr<ShardFastPath>> ShardFastPath::Load(
     const config::ShardConfig& config) {
   std::unique_ptr<ShardFastPath> path(new ShardFastPath(config));
   for (int index = 0; index < config.core.worker_count; ++index) {
-    ASSIGN_OR_RETURN(io::RawIpSocket uplink,
-                     io::RawIpSocket::Open(config.node.socket_buffer_bytes));
+    ASSIGN_OR_RETURN(
+        io::RawIpSocket uplink,
+        io::RawIpSocket::Open(config.node.socket_buffer_bytes, config.core.link.max_packet_age));
     path->uplinks_.push_back(std::move(uplink));
   }
   if (config.uses_xdp) {
@@ -77,33 +80,36 @@ absl::Status ShardFastPath::ConnectWorker(Worker& worker, shard::ShardWorker& co
   }
   return worker.AddDatagramInput(
       {.descriptor = kernel_->GetQueue(index).GetDescriptor(),
-       .read_datagrams = [this, index, &core](Time now) { return ReadQueue(now, index, core); },
+       .read_datagrams = [this, index, &core](Time& now) { return ReadQueue(now, index, core); },
        .add_drop_counters = [](CounterMap&) {},
        .get_next_read_time = [&wakeups = kernel_->GetWakeupState(
                                   index)] { return Time(Duration(wakeups.GetNextReadTimeNs())); }});
 }
 
-InputState ShardFastPath::ReadQueue(Time read_time, int worker_index, shard::ShardWorker& core) {
+InputState ShardFastPath::ReadQueue(Time& now, int worker_index, shard::ShardWorker& core) {
+  const auto handle_record = [&](const bpf::RecordHeader& header, Bytes body) {
+    // The queue also grows while the process is stopped. With a reading from before that, a packet
+    // would pass the checks of its age and of the lease after a pause of any length.
+    if (const Time time = os::ReadClock(); time - now > kMaxClockReadingAge) now = time;
+    const Time arrival_time = std::min(now, Time(Duration(header.arrival_time_ns)));
+    core.ReceiveFromFastPath(now, [&](Time, shard::DataPath& path) {
+      switch (header.type) {
+        case bpf::RecordType::kDatagram:
+          return path.HandleDatagram(now, arrival_time, body);
+        case bpf::RecordType::kPlainPacket:
+          return path.HandlePlainPacket(arrival_time, body);
+        case bpf::RecordType::kEvent:
+          return path.HandleEvent(LoadUnaligned<fastpath::SegmentEvent>(body.data()));
+        case bpf::RecordType::kUnroutedPacket:
+          return SendUnroutedPacket(now, arrival_time, body, path);
+      }
+    });
+  };
   bpf::WakeupState& wakeups = kernel_->GetWakeupState(worker_index);
   wakeups.StartRead();
-  size_t count = 0;
-  core.ReceiveFromFastPath(read_time, [&](Time now, shard::DataPath& path) {
-    count = kernel_->GetQueue(worker_index)
-                .ReadRecords(kMaxRecordsPerRead, [&](const bpf::RecordHeader& header, Bytes body) {
-                  const Time arrival_time = std::min(now, Time(Duration(header.arrival_time_ns)));
-                  switch (header.type) {
-                    case bpf::RecordType::kDatagram:
-                      return path.HandleDatagram(now, arrival_time, body);
-                    case bpf::RecordType::kPlainPacket:
-                      return path.HandlePlainPacket(arrival_time, body);
-                    case bpf::RecordType::kEvent:
-                      return path.HandleEvent(LoadUnaligned<fastpath::SegmentEvent>(body.data()));
-                    case bpf::RecordType::kUnroutedPacket:
-                      return SendUnroutedPacket(now, arrival_time, body, path);
-                  }
-                });
-  });
-  wakeups.FinishRead(fastpath::ToNanoseconds(read_time), count);
+  const size_t count =
+      kernel_->GetQueue(worker_index).ReadRecords(kMaxRecordsPerRead, handle_record);
+  wakeups.FinishRead(fastpath::ToNanoseconds(now), count);
   return count < kMaxRecordsPerRead ? InputState::kDrained : InputState::kBacklogged;
 }
 

@@ -44,7 +44,7 @@ class ShardFastPath {
       : uplink_filter_(config.uplink.interface, config.node.listen.address) {}
 
   absl::Status LoadProgram(const config::ShardConfig& config);
-  InputState ReadQueue(Time read_time, int worker_index, shard::ShardWorker& core);
+  InputState ReadQueue(Time& now, int worker_index, shard::ShardWorker& core);
   void SendUnroutedPacket(Time now, Time arrival_time, Bytes packet, shard::DataPath& path);
 
   UplinkFilter uplink_filter_;

@@ -55,7 +55,8 @@ void Worker::RemoveDevice(io::TunDevice& device) {
 absl::Status Worker::AddDatagramInput(const DatagramInput& input) {
   datagram_inputs_.push_back(input);
   return loop_->AddInput(core_id_, input.descriptor, [input] {
-    return std::min(input.read_datagrams(os::ReadClock()), InputState::kPrimaryDrained);
+    Time now = os::ReadClock();
+    return std::min(input.read_datagrams(now), InputState::kPrimaryDrained);
   });
 }
 
@@ -100,6 +101,7 @@ void Worker::Receive(Time now, std::span<const Datagram> datagrams) {
 }
 
 Time Worker::Poll(Time now, InputState input_state) {
+  const Time start_time = now;
   Time next_poll_time = kNever;
   for (const DatagramInput& input : datagram_inputs_) {
     if (!input.get_next_read_time) continue;
@@ -109,6 +111,10 @@ Time Worker::Poll(Time now, InputState input_state) {
     } else if (const Time read_time = input.get_next_read_time(); read_time > now) {
       next_poll_time = std::min(next_poll_time, read_time);
     }
+  }
+  if (now != start_time) {  // The sockets were last seen empty before the stall.
+    input_state = InputState::kBacklogged;
+    next_poll_time = start_time;
   }
   next_poll_time = std::min(next_poll_time, core_->Poll(now, input_state));
   for (io::TunDevice* device : devices_) device->FlushPackets();

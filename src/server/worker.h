@@ -26,7 +26,8 @@ class Worker final : private NodeCore {
   // A source of datagrams other than the worker's sockets.
   struct DatagramInput {
     int descriptor = -1;
-    std::function<InputState(Time now)> read_datagrams;  // See io::EventLoop::Reader.
+    // See io::EventLoop::Reader. It advances `now` if the thread has stalled since that reading.
+    std::function<InputState(Time& now)> read_datagrams;
     std::function<void(CounterMap& total)> add_drop_counters;
     // Set if datagrams can arrive without an event on `descriptor`. They are then read before each
     // poll, and at the returned time if that is in the future.
