@@ -137,7 +137,8 @@ void Network::SendDatagram(Node from, Endpoint source, Endpoint destination, Byt
     }
   }
   // Moving `buffer` into the task leaves its bytes where `message` points.
-  const Message message{.from = from, .to = socket->node, .datagram = buffer};
+  const Message message{
+      .from = from, .to = socket->node, .datagram = buffer, .source_port = source.port};
   SendMessage(message, [this, socket, source, send_time = world_.now() - send_delay,
                         buffer = std::move(buffer)]() mutable {
     if (arrival_observer_) arrival_observer_(socket->node, buffer, world_.now() - send_time);

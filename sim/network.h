@@ -22,6 +22,7 @@ struct Message {
   Channel channel = Channel::kDatagram;
   MutableBytes datagram;  // Empty on other channels. See sim/frames.h. A filter may corrupt it.
   const store::Transaction* transaction = nullptr;  // Of a store request or response.
+  uint16_t source_port = 0;                         // Of a datagram.
 };
 
 // Selects the messages that match every member that is set:

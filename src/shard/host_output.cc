@@ -26,6 +26,9 @@ struct PathProbe {
 constexpr uint64_t kLargeProbePeriod = 4;
 // At least one direct probe in this many leaves from the worker's own port.
 constexpr int kWorkerPortProbePeriod = 3;
+// After this many probes without an echo on any path, the last of which also tried relays, the
+// probes return to the worker's port: the host may now run 0.5.0, which answers to the source port.
+constexpr int kMaxSilentProbeCount = 3;
 
 void AppendBytes(Bytes bytes, tunnel::Buffer& buffer) {
   buffer.insert(buffer.end(), bytes.begin(), bytes.end());
@@ -85,8 +88,12 @@ void HostOutput::HandleEcho(Time now, AttachedHeader header, Bytes body) {
              fastpath::ToNanoseconds(now) - probe->send_time_ns <= settings.max_packet_age_ns) {
     const Endpoint host = header.attachment.GetHostEndpoint();
     const bool is_direct = probe->relay == probe->origin;
-    const auto entry = last_direct_probes_.find(host);
-    if (is_direct && entry != last_direct_probes_.end()) entry->second.echo_port = header.hop.round;
+    if (const auto entry = last_direct_probes_.find(host); entry != last_direct_probes_.end()) {
+      DirectProbe& direct = entry->second;
+      direct.has_direct_echo |= is_direct;
+      direct.silent_probe_count = 0;
+      if (is_direct || header.hop.round == 0) direct.echo_port = header.hop.round;
+    }
     monitor_.HandleEcho(now, host, is_direct ? std::nullopt : std::optional(probe->relay));
   }
 }
@@ -121,13 +128,17 @@ bool HostOutput::SendProbe(Time now, Endpoint host, VmId vm, std::optional<Shard
     // The worker's deliveries take the ECMP path of its own port, and XDP's take all paths. Flow
     // ports sample those, and each is kept until it works. Nothing reads their sockets.
     DirectProbe& direct = last_direct_probes_[host];
-    const uint16_t echo_port = std::exchange(direct.echo_port, 0);
-    if (echo_port != 0 && direct.flow_probe_count > 0)
-      direct.flow_port_index = (direct.flow_port_index + 1) % DatagramTrain::kFlowPortCount;
-    direct.flow_probe_count =
-        echo_port == 0 ? 0 : (direct.flow_probe_count + 1) % kWorkerPortProbePeriod;
+    if (std::exchange(direct.has_direct_echo, false)) {
+      if (direct.flow_probe_count > 0)
+        direct.flow_port_index = (direct.flow_port_index + 1) % DatagramTrain::kFlowPortCount;
+      direct.flow_probe_count = (direct.flow_probe_count + 1) % kWorkerPortProbePeriod;
+    }
+    if (direct.echo_port == 0 ||
+        (direct.flow_probe_count > 0 && ++direct.silent_probe_count > kMaxSilentProbeCount)) {
+      direct.flow_probe_count = 0;
+    }
     if (direct.flow_probe_count > 0) {
-      hop.round = echo_port;
+      hop.round = direct.echo_port;
       flow_port_index = direct.flow_port_index;
     }
   }

@@ -46,7 +46,9 @@ class HostOutput final : private HostMonitor::Handler {
   struct DirectProbe {
     int flow_probe_count = 0;  // Since the last probe from the worker's own port.
     uint8_t flow_port_index = 0;
-    uint16_t echo_port = 0;  // The port that its echo has named, or 0.
+    bool has_direct_echo = false;
+    uint16_t echo_port = 0;      // The port that the host's echoes name, or 0.
+    int silent_probe_count = 0;  // From flow ports, since the last echo on any path.
   };
 
   bool SendProbe(Time now, Endpoint host, VmId vm, std::optional<ShardId> relay) override;

@@ -19,10 +19,12 @@ class HostOutputTest : public testing::Test {
         flow_.GetLocation().key, body, datagram);
     return datagram;
   }
-  Buffer BuildEchoOfLastProbe() const {
+  Buffer BuildEchoOfLastProbe(ShardId relay = {}) const {
     const Buffer& probe = worker_.sent_datagrams.back().second;
     Buffer body(probe.begin() + sizeof(AttachedHeader) - sizeof(Ipv4Address), probe.end());
     Store32(body.data(), flow_.binding.inside_address.value);
+    constexpr size_t kRelayOffset = sizeof(Ipv4Address) + 14;
+    StoreUnaligned(&body[kRelayOffset], relay);
     return BuildDatagram(tunnel::Type::kHostMessage, tunnel::MessageType::kPathEcho, body);
   }
   // Returns the flow port index of the next probe, or nothing for the worker's own port.
@@ -109,9 +111,21 @@ TEST_F(HostOutputTest, FlowPortIsProbedUntilItsProbeIsAnswered) {
   const std::optional<uint8_t> flow_port_index = WaitForProbe(true);
   ASSERT_NE(flow_port_index, std::nullopt);
   for (int count = 0; count < 3; ++count) {
-    EXPECT_EQ(WaitForProbe(false), std::nullopt);
+    EXPECT_EQ(WaitForProbe(false), flow_port_index);
+    EXPECT_EQ(WaitForProbe(false), flow_port_index);
+    EXPECT_EQ(WaitForProbe(false), std::nullopt);  // For a host that now runs 0.5.0.
     EXPECT_EQ(WaitForProbe(true), flow_port_index);
   }
+}
+
+TEST_F(HostOutputTest, RelayedEchoThatNamesNoPortEndsTheUseOfFlowPorts) {
+  worker_.WriteVmRecord(flow_);
+  WaitForProbe(false);
+  ASSERT_NE(WaitForProbe(true), std::nullopt);
+  worker_.ReceiveDatagram(BuildEchoOfLastProbe(ShardId{1}));  // As 0.5.0 sends it.
+  worker_.RunFor(1s);
+  const Buffer& direct_probe = worker_.sent_datagrams.at(0).second;
+  EXPECT_EQ(LoadUnaligned<tunnel::HopHeader>(direct_probe.data()).round, 0);
 }
 
 }  // namespace

@@ -6,8 +6,7 @@ import time
 import pytest
 
 from harness.cluster import XDP_OPTIONS
-from harness.known_issues import check_promise, known_issue
-from harness.traffic import PROMISED_MAX_GAP_S, select_flows
+from harness.traffic import select_flows
 from harness.waiting import wait_until
 
 SHARD = "shard-0"
@@ -54,7 +53,6 @@ def test_flows_resume_during_a_one_way_cut(cluster, traffic, peers, kind, avoide
 
 
 @pytest.mark.skipif(bool(XDP_OPTIONS), reason="only XDP varies the source ports of deliveries")
-@known_issue("the relay can start too late for TCP's last retransmission within 3 s", strict=False)
 def test_flows_resume_while_an_ecmp_path_to_a_host_is_cut(cluster, traffic):
     open_flows(cluster, traffic)
     # The path of the workers' own ports stays intact.
@@ -63,10 +61,8 @@ def test_flows_resume_while_an_ecmp_path_to_a_host_is_cut(cluster, traffic):
         add chain ip fault input {{ type filter hook input priority 0; }}
         add rule ip fault input {match} jhash udp sport mod 4 seed 1 != 0 drop""")
     wait_for_problem(cluster, "shard_hosts_relayed")
-    traffic.audit_flows([flow for flow in traffic.flows if flow.protocol == "udp"])
-    traffic.audit_flows(max_gap_s=5)  # The known issue costs one retransmission, not two.
-    gap_s = traffic.get_max_gap_s()
-    check_promise(gap_s <= PROMISED_MAX_GAP_S, f"a TCP flow had a gap of {gap_s:.3f} s")
+    traffic.audit_flows()
+    print(f"longest gap: {traffic.get_max_gap_s():.3f} s")
 
 
 def test_management_route_does_not_hide_a_lost_route(start_cluster, start_traffic):
