@@ -29,8 +29,17 @@ A model tester of the clients left 1,000 UDP flows idle for 65 s, with no fault 
 **Fix.** The host has no timeout. It forgets a flow at the query that a shard sends 300 ms before the expiry, unless its answer delays that. A full set of the table evicts an entry of an
 ended attachment, or else of the attachment with the most entries there.
 
-**Cost.** A VM's own sets take up to 9 MB instead of 5. No query precedes the end of an answered DNS session, or any with `timeouts.outage_extension = 0s`, so such a tuple stays known
-until 200,000 others have followed it. A flow that resumes in its last 300 ms counts as new. When `vm refresh` follows a host's new `listen`, the table has an idle flow only under the
+**Cost.** A VM's own sets take up to 9 MB instead of 5. A flow that resumes in its last 300 ms counts as new. When `vm refresh` follows a host's new `listen`, the table has an idle flow only under the
 previous attachment until its next packet.
 
 **Tests.** `HostAgentTest.IdleFlowIsNewOnlyAfterItsSessionHasExpired`, `VmLimiterTest.BusyVmEvictsNoFlowThatTheNextLimiterOfAnotherNeeds` and `FlowsOfEndedAttachmentsAreEvictedFirst`.
+
+## That fix never forgot an answered DNS query
+
+**Cause.** A shard sent the query only if an outage could delay the expiry. So the tuple of an answered DNS session, or any with `timeouts.outage_extension = 0s`, stayed known, and its next flow bypassed the limit.
+
+**Fix.** The query precedes the expiry of every UDP and ping session.
+
+**Cost.** One datagram for each DNS session.
+
+**Test.** `test_tuple_of_an_expired_dns_session_counts_as_a_new_flow`.

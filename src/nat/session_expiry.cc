@@ -134,7 +134,8 @@ void SessionExpiry::AnnounceExpiry(Time now, Session& session, VmProber& prober)
   last_announcement_position_ = ToPosition(logger_.LogUpdate(now, session));
   announcement_positions_[table_.GetId(session)] = last_announcement_position_;
   ++uncommitted_announcement_count_;
-  if (lifetimes_.CanOutageDelayExpiry(session)) {
+  // The query also makes the host's limiter forget a UDP or ping flow.
+  if (session.protocol != packet::Protocol::kTcp || lifetimes_.CanOutageDelayExpiry(session)) {
     prober.SendReachabilityQuery(session,
                                  std::max(lifetimes_.GetIdleDuration(now, session), kTickDuration));
   }

@@ -1,6 +1,7 @@
-"""A VM's established UDP flows do not count as new ones when another agent takes it over."""
+"""A VM's UDP flow counts as new once its session has ended, and not under another agent."""
 
 import socket
+import time
 
 import pytest
 
@@ -42,3 +43,26 @@ def test_established_flows_are_not_limited(start_cluster, replace_agent):
     host_id = "host-1" if replace_agent is move_vm else "host-0"
     host = next(host for host in cluster.get_status()["hosts"] if host["id"] == host_id)
     assert host["drops"]["vm_rate_limited"] == 0
+
+
+def test_tuple_of_an_expired_dns_session_counts_as_a_new_flow(start_cluster):
+    cluster = start_cluster(shards=2, tenants=1, settings={
+        "host:vm_limits.first_packet_rate": "20", "timeouts.answered_dns": "1s",
+        "timeouts.udp": "5s"})
+    server = cluster.create_socket("internet", socket.SOCK_DGRAM)
+    server.bind((SERVER_ADDRESS, 53))
+    clients = [cluster.create_socket("vm-1-0", socket.SOCK_DGRAM) for _ in range(60)]
+    query = bytes(12)
+
+    def count_limited_packets():
+        return cluster.get_node_status("host-0")["drops"]["vm_rate_limited"]
+
+    for client in clients:
+        client.sendto(query, server.getsockname())
+        server.sendto(*server.recvfrom(100))
+        time.sleep(0.05)
+    wait_until(lambda: not cluster.run_json("session", "list")["sessions"], "all sessions end", 30)
+    assert count_limited_packets() == 0
+    for client in clients:
+        client.sendto(query, server.getsockname())
+    wait_until(count_limited_packets, "the agent limits the burst of new flows")
