@@ -33,3 +33,5 @@ A replay parses each copy. That time was not measured.
 **What stays.** The server's RST leaves no trace in the VM's segments, and upstream may send it through any router. So
 `OpenPathIssuesTest.RouterReplaysNoRequestThatTheServerHasReset` is expected to fail. The same holds if the VM's closing segments took another router.
 Only the host sees both directions, so every TCP copy would have to return to it. That changes the protocol, and was not built.
+It would also not suffice: a router replays after about 7 ms, so with a longer round trip the RST is still on its way. Only never replaying a connection's first data
+would end it, and that would lose packets of established flows in every crash.

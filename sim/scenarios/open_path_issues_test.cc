@@ -48,44 +48,76 @@ TEST(OpenPathIssuesTest, RouterReplaysNoRequestThatTheServerHasReset) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(repeats_request), "repeats_request");
 }
 
-// The greatest number of copies of five delivered segments that a server gets after a router's
-// crash. After its third duplicate ACK, a VM's conntrack shortens the connection's timeout to 300
-// s.
-int64_t CountCopiesOfDeliveredSegments(bool are_acknowledged) {
-  int64_t max_copy_count = 0;
+struct ReplayResult {
+  int64_t copy_count = 0;           // At the receiver of the data.
+  int64_t duplicate_ack_count = 0;  // At its sender.
+};
+
+// Crashes the VM's router, or else the slice's owner, after it has forwarded five segments of
+// `sender` and confirmed none. The receiver answers each copy with a duplicate ACK.
+ReplayResult ReplayDeliveredSegments(bool crashes_router, bool are_acknowledged,
+                                     Side sender = Side::kVm) {
+  const Side receiver = sender == Side::kVm ? Side::kServer : Side::kVm;
+  ReplayResult result;
   for (const Node router : {Node::Router(0), Node::Router(1)}) {
     Scenario sim;
     FlowSpec spec = sim.PlaceOnSlice({sim.GetVm(), packet::Protocol::kTcp}, kSlice);
     spec.inside_port = 40'000;
     RawFlow flow(sim, spec);
+    const auto send_ack = [&] {
+      flow.SendPacket(receiver, flow.BuildPacket(receiver, {.sequence = 1, .ack = 6}));
+      sim.RunFor(500us);
+      return std::ssize(sim.traffic().TakeRawPackets());
+    };
     sim.RunFor(200ms);
-    sim.network().DropMessages({.from = {router}, .to = {kAllHosts}});  // It confirms nothing.
+    const Node node = crashes_router ? router : Node(sim.GetOwner(kSlice));
+    sim.network().DropMessages({.from = {node}, .to = {crashes_router ? kAllHosts : kAllRouters}});
     for (uint32_t sequence = 1; sequence <= 5; ++sequence) {
-      flow.SendPacket(
-          Side::kVm, flow.BuildPacket(Side::kVm, {.sequence = sequence, .ack = 1, .payload = "x"}));
+      flow.SendPacket(sender,
+                      flow.BuildPacket(sender, {.sequence = sequence, .ack = 1, .payload = "x"}));
     }
     sim.RunFor(500us);
-    if (are_acknowledged) {
-      flow.SendPacket(Side::kServer, flow.BuildPacket(Side::kServer, {.sequence = 1, .ack = 6}));
-      sim.RunFor(500us);
-    }
-    EXPECT_EQ(sim.traffic().TakeRawPackets().size(), are_acknowledged ? 6 : 5);
-    sim.cluster().CrashNode(router);
+    EXPECT_EQ(sim.traffic().TakeRawPackets().size(), 5);
+    int64_t ack_count = are_acknowledged ? send_ack() : 0;
+    sim.cluster().CrashNode(node);
     sim.RunFor(500ms);
-    max_copy_count = std::max(
-        max_copy_count,
-        std::ranges::count_if(CollectRawPackets(sim), [](const auto& copy) { return !copy.vm; }));
+    result.copy_count = std::ranges::count_if(CollectRawPackets(sim), [&](const auto& copy) {
+      return copy.vm.has_value() == (receiver == Side::kVm);
+    });
+    if (!are_acknowledged) ack_count = send_ack();
+    EXPECT_EQ(ack_count, 1);
+    for (int64_t index = 0; index < result.copy_count; ++index) {
+      result.duplicate_ack_count += send_ack();
+    }
+    if (result.copy_count > 0) break;  // Otherwise the VM's host uses the other router.
   }
-  return max_copy_count;
+  return result;
 }
 
 TEST(OpenPathIssuesTest, HostReplaysNoAcknowledgedData) {
-  EXPECT_EQ(CountCopiesOfDeliveredSegments(/*are_acknowledged=*/true), 0);
+  EXPECT_EQ(ReplayDeliveredSegments(/*crashes_router=*/true, /*are_acknowledged=*/true).copy_count,
+            0);
 }
 
+// After its third duplicate ACK, a VM's conntrack shortens the connection's timeout to 300 s.
 TEST(OpenPathIssuesTest, HostReplayCausesFewerThanThreeDuplicateAcks) {
-  const int64_t copy_count = CountCopiesOfDeliveredSegments(/*are_acknowledged=*/false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(copy_count, 3), "copy_count");
+  const ReplayResult result =
+      ReplayDeliveredSegments(/*crashes_router=*/true, /*are_acknowledged=*/false);
+  EXPECT_EQ(result.copy_count, 5);
+  EXPECT_LT(result.duplicate_ack_count, 3);
+}
+
+TEST(OpenPathIssuesTest, RouterReplayCausesFewerThanThreeDuplicateAcks) {
+  const ReplayResult result =
+      ReplayDeliveredSegments(/*crashes_router=*/false, /*are_acknowledged=*/false);
+  EXPECT_GE(result.copy_count, 5);  // The SYN can have a copy too.
+  EXPECT_LT(result.duplicate_ack_count, 3);
+}
+
+TEST(OpenPathIssuesTest, ReplayedRepliesCauseFewerThanThreeDuplicateAcks) {
+  const ReplayResult result =
+      ReplayDeliveredSegments(/*crashes_router=*/false, /*are_acknowledged=*/true, Side::kServer);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(result.duplicate_ack_count, 3), "duplicate_ack_count");
 }
 
 }  // namespace

@@ -36,37 +36,41 @@ enum SerializedFlag : uint8_t {
   kHasRemoteSentSinceReset,
 };
 
-uint32_t ReadSackEnd(const packet::PacketView& packet) {
+void ReadOptions(const packet::PacketView& packet, Segment& segment) {
   constexpr uint8_t kSackOption = 5;
+  constexpr uint8_t kTimestampsOption = 8;
   constexpr size_t kFirstEndOffset = 6;
   constexpr size_t kBlockSize = 8;
   const Bytes header = packet.GetTransportBytes();
   const Bytes options =
       header.first(tcp::GetHeaderSize(header.data())).subspan(tcp::kMinHeaderSize);
-  uint32_t sack_end = packet.GetTcpAck();
   packet::VisitOptions(options, [&](uint8_t type, size_t option_offset, size_t size) {
+    segment.has_unknown_option |= type != kSackOption && type != kTimestampsOption;
     if (type != kSackOption) return;
     for (size_t offset = kFirstEndOffset; offset + sizeof(uint32_t) <= size; offset += kBlockSize) {
       const uint32_t block_end = Load32(&options[option_offset + offset]);
-      if (IsAfter(block_end, sack_end)) sack_end = block_end;
+      if (IsAfter(block_end, segment.sack_end)) segment.sack_end = block_end;
     }
   });
-  return sack_end;
 }
 
 }  // namespace
 
 Segment ReadSegment(Time now, const packet::PacketView& packet, packet::Direction direction) {
-  return {.time_us = static_cast<uint32_t>(now.time_since_epoch() / 1us),
-          .sequence = packet.GetTcpSequence(),
-          .sequence_end = packet.GetTcpSequenceEnd(),
-          .ack = packet.GetTcpAck(),
-          .sack_end = ReadSackEnd(packet),
-          .flags = packet.GetTransportBytes()[tcp::kFlagsOffset],
-          .direction = direction};
+  Segment segment{.time_us = static_cast<uint32_t>(now.time_since_epoch() / 1us),
+                  .sequence = packet.GetTcpSequence(),
+                  .sequence_end = packet.GetTcpSequenceEnd(),
+                  .ack = packet.GetTcpAck(),
+                  .sack_end = packet.GetTcpAck(),
+                  .window = Load16(&packet.GetTransportBytes()[tcp::kWindowOffset]),
+                  .flags = packet.GetTransportBytes()[tcp::kFlagsOffset],
+                  .direction = direction};
+  ReadOptions(packet, segment);
+  return segment;
 }
 
 void Connection::TrackSegment(const Segment& segment) {
+  is_last_segment_redundant_ = IsRedundantAck(segment);
   segment.direction == packet::Direction::kOutbound ? TrackOutbound(segment)
                                                     : TrackInbound(segment);
 }
@@ -158,6 +162,7 @@ void Connection::TrackInbound(const Segment& segment) {
   }
   if (is_ack_current) {
     remote_ack_ = segment.ack;
+    remote_window_ = segment.window;
     is_confirmed_ = has_remote_sent_since_reset_ = true;
     RevertIgnoredReset();
   }
@@ -187,6 +192,16 @@ bool Connection::IsAcceptedByVm(const Segment& reset) const {
 
 bool Connection::IsAtInboundFin(const Segment& reset) const {
   return !has_gap_ && inbound_fin_end_ == delivered_end_ && reset.sequence + 1 == delivered_end_;
+}
+
+// With no data outstanding it signals no loss. It is no keepalive, window probe or window update,
+// and has no message in an option, as Multipath TCP's ACKs can.
+bool Connection::IsRedundantAck(const Segment& segment) const {
+  return segment.direction == packet::Direction::kInbound &&
+         handshake_state_ == ConnectionState::kOpen && segment.HasFlag(tcp::kAck) &&
+         !segment.HasFlag(tcp::kRst) && segment.ack == remote_ack_ && segment.ack == sent_end_ &&
+         segment.sequence == delivered_end_ && segment.sequence_end == delivered_end_ &&
+         segment.window == remote_window_ && !segment.has_unknown_option;
 }
 
 bool Connection::IsClosed() const {

@@ -17,7 +17,9 @@ struct Segment {
   uint32_t sequence_end = 0;
   uint32_t ack = 0;
   uint32_t sack_end = 0;  // The highest of `ack` and the ends of the SACK blocks.
+  uint16_t window = 0;
   uint8_t flags = 0;
+  bool has_unknown_option = false;  // Any but timestamps and SACK.
   packet::Direction direction{};
 
   bool HasFlag(uint8_t mask) const { return (flags & mask) != 0; }
@@ -31,6 +33,11 @@ class Connection {
  public:
   // Ignores inbound segments before the first outbound one.
   void TrackSegment(const Segment& segment);
+  // Whether the untracked `segment` and the last tracked one are both redundant ACKs, with which a
+  // server answers replayed data. After three, a VM's conntrack shortens its timeout to 300 s.
+  bool RepeatsRedundantAck(const Segment& segment) const {
+    return is_last_segment_redundant_ && IsRedundantAck(segment);
+  }
 
   packet::ConnectionReport GetReport() const;
   // Whether the outbound `segment` must not be replayed: its data is acknowledged or of the tuple's
@@ -48,6 +55,7 @@ class Connection {
   void RevertIgnoredReset();
   bool IsAcceptedByVm(const Segment& reset) const;
   bool IsAtInboundFin(const Segment& reset) const;
+  bool IsRedundantAck(const Segment& segment) const;
   bool IsClosed() const;
 
   // In the VM's sequence space.
@@ -61,7 +69,10 @@ class Connection {
   std::optional<uint32_t> inbound_fin_end_;
 
   uint32_t inbound_reset_time_us_ = 0;
-  packet::ConnectionState handshake_state_ = packet::ConnectionState::kUnknown;  // Never kClosed.
+  uint16_t remote_window_ = 0;
+  // Never kClosed.
+  packet::ConnectionState handshake_state_ : 7 = packet::ConnectionState::kUnknown;
+  bool is_last_segment_redundant_ : 1 = false;
   bool has_sent_fin_ : 1 = false;
   bool has_bare_reset_ : 1 = false;
   bool is_confirmed_ : 1 = false;  // The remote endpoint has acknowledged a tracked number.

@@ -19,19 +19,21 @@ FlowTableKey MakeKey(const wire::Attachment& vm, Endpoint inside, Endpoint remot
 
 }  // namespace
 
-void ConnectionTable::TrackPacket(Time now, const wire::Attachment& vm,
+bool ConnectionTable::TrackPacket(Time now, const wire::Attachment& vm,
                                   const packet::PacketView& packet, packet::Direction direction) {
-  if (packet.kind != packet::PacketKind::kTcp) return;
+  if (packet.kind != packet::PacketKind::kTcp) return true;
   const bool is_outbound = direction == packet::Direction::kOutbound;
   const FlowTableKey key = is_outbound ? MakeKey(vm, packet.flow_source, packet.flow_destination)
                                        : MakeKey(vm, packet.flow_destination, packet.flow_source);
   const Segment segment = ReadSegment(now, packet, direction);
   LogSegment(key, segment);
   const Entry* entry = table_.FindEntry(key);
-  if (entry == nullptr && !is_outbound) return;
+  if (entry == nullptr && !is_outbound) return true;
   Connection connection = entry == nullptr ? Connection() : entry->value;
+  const bool is_forwarded = !connection.RepeatsRedundantAck(segment);
   connection.TrackSegment(segment);
   table_.WriteEntry(now, key, connection);
+  return is_forwarded;
 }
 
 packet::ConnectionReport ConnectionTable::GetReport(const wire::Attachment& vm,

@@ -22,8 +22,9 @@ class ConnectionTable {
   // See FlowTable for `entries`.
   explicit ConnectionTable(std::span<Entry> entries) : table_(entries) {}
 
-  // Call it with every valid `packet` that `vm` sends or receives, before forwarding it.
-  void TrackPacket(Time now, const wire::Attachment& vm, const packet::PacketView& packet,
+  // Call it with every valid `packet` that `vm` sends or receives, before forwarding it. Returns
+  // false if it must be dropped: see Connection::RepeatsRedundantAck().
+  bool TrackPacket(Time now, const wire::Attachment& vm, const packet::PacketView& packet,
                    packet::Direction direction);
   // A `flow` that is not in the table is ConnectionState::kUnknown.
   packet::ConnectionReport GetReport(const wire::Attachment& vm, const packet::FlowKey& flow) const;

@@ -355,9 +355,11 @@ void HostAgent::DeliverPacket(Time now, Endpoint source, AttachedVm& vm, Bytes p
   if (const std::optional<Bytes> answer =
           probe_responder_.AnswerDelivery(now, vm.token, packet, buffer)) {
     if (!answer->empty()) return SendAnswer(now, source, vm, *answer);
+    const PacketView withheld = packet::ParsePacket(packet);
+    if (withheld.kind == packet::PacketKind::kTcp) counters_.Add(HostCounter::kAcksWithheld);
     // Only an answer would delay the expiry.
-    if (const PacketView query = packet::ParsePacket(packet); IsConnectionlessExpiryQuery(query)) {
-      vm.limiter.EraseFlow(query.flow_destination, query.flow_source, admitted_flows_,
+    if (IsConnectionlessExpiryQuery(withheld)) {
+      vm.limiter.EraseFlow(withheld.flow_destination, withheld.flow_source, admitted_flows_,
                            MakeAttachmentKey(vm.token.vm, vm.token.move_counter));
     }
     return;

@@ -9,6 +9,7 @@ std::string_view GetName(HostCounter counter) {
       "packets_to_routers",
       "packets_to_vms",
       "redirects",
+      "acks_withheld",
   };
   static_assert(kNames.size() == ToNumber(HostCounter::kCount));
   return kNames.at(ToNumber(counter));

@@ -9,7 +9,13 @@
 
 namespace shardnat::host {
 
-enum class HostCounter : uint8_t { kPacketsToRouters, kPacketsToVms, kRedirects, kCount };
+enum class HostCounter : uint8_t {
+  kPacketsToRouters,
+  kPacketsToVms,
+  kRedirects,
+  kAcksWithheld,
+  kCount
+};
 std::string_view GetName(HostCounter counter);
 
 enum class HostDrop : uint8_t {

@@ -21,7 +21,7 @@ std::optional<Bytes> ProbeResponder::AnswerDelivery(Time now, const wire::Attach
                                             packet::GetQueryingSlice(packet), buffer, delay, probe);
   }
   if (packet::IsTcpKeepalive(packet)) return Bytes();
-  connections_.TrackPacket(now, vm, packet, packet::Direction::kInbound);
+  if (!connections_.TrackPacket(now, vm, packet, packet::Direction::kInbound)) return Bytes();
   return std::nullopt;
 }
 

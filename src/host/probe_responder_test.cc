@@ -28,15 +28,20 @@ class ProbeResponderTest : public ::testing::Test {
                                                             .tcp_options = std::move(options)});
     responder_.TrackVmPacket(now_, vm_, packet::ParsePacket(bytes));
   }
-  void SendToVm(uint8_t flags, uint32_t sequence, uint32_t ack, std::string payload = "") {
-    const packet::PacketBuffer bytes = packet::BuildPacket({.source = kRemote,
-                                                            .destination = kInside,
-                                                            .tcp_flags = flags,
-                                                            .sequence = sequence,
-                                                            .ack = ack,
-                                                            .payload = std::move(payload)});
+  bool IsDelivered(packet::PacketSpec spec) {
+    spec.source = kRemote;
+    spec.destination = kInside;
     packet::ResponseBuffer buffer;
-    EXPECT_FALSE(responder_.AnswerDelivery(now_, vm_, bytes, buffer));
+    return !responder_.AnswerDelivery(now_, vm_, packet::BuildPacket(spec), buffer);
+  }
+  int CountDeliveriesOfFiveCopies(const packet::PacketSpec& spec) {
+    int delivery_count = 0;
+    for (int index = 0; index < 5; ++index) delivery_count += IsDelivered(spec);
+    return delivery_count;
+  }
+  void SendToVm(uint8_t flags, uint32_t sequence, uint32_t ack, std::string payload = "") {
+    EXPECT_TRUE(IsDelivered(
+        {.tcp_flags = flags, .sequence = sequence, .ack = ack, .payload = std::move(payload)}));
   }
   std::optional<packet::ConnectionState> QueryState() { return QueryState(vm_); }
   std::optional<packet::ConnectionState> QueryState(const wire::Attachment& vm) {
@@ -82,6 +87,38 @@ TEST_F(ProbeResponderTest, ResetsOnlyTheKeepalivesOfTheVmThatHasClosed) {
   CloseSimultaneously();
   SendToVm(tcp::kAck, 501, 101);
   EXPECT_FALSE(IsKeepaliveReset({VmId{2}}));
+}
+
+TEST_F(ProbeResponderTest, DeliversOneRedundantAckAfterEachOtherSegment) {
+  SendFromVm(tcp::kAck, 100, 500, "x");
+  // Timestamps, and a D-SACK block.
+  const packet::PacketSpec ack{
+      .sequence = 500, .ack = 101, .tcp_options = {8, 10, 0, 0, 0, 1,   0, 0, 0, 1,
+                                                   5, 10, 0, 0, 0, 100, 0, 0, 0, 101}};
+  EXPECT_EQ(CountDeliveriesOfFiveCopies(ack), 2);
+  SendFromVm(tcp::kAck, 100, 500);  // A keepalive or a window probe.
+  EXPECT_EQ(CountDeliveriesOfFiveCopies(ack), 1);
+  for (const uint16_t window : {0, 1000, 0}) {
+    EXPECT_TRUE(IsDelivered({.sequence = 500, .ack = 101, .window = window}));
+  }
+}
+
+TEST_F(ProbeResponderTest, DeliversEveryDuplicateAckWhileDataIsOutstanding) {
+  SendFromVm(tcp::kAck, 100, 500, "data");
+  EXPECT_EQ(CountDeliveriesOfFiveCopies({.sequence = 500, .ack = 101}), 5);
+}
+
+TEST_F(ProbeResponderTest, DeliversEveryRepetitionOfASegmentThatIsMoreThanAnAck) {
+  constexpr uint8_t kMultipathOption = 30;
+  SendFromVm(tcp::kAck, 100, 500);
+  for (const packet::PacketSpec& spec : std::vector<packet::PacketSpec>{
+           {.sequence = 499, .ack = 100},  // A keepalive or a window probe.
+           {.sequence = 500, .ack = 100, .tcp_options = {kMultipathOption, 3, 0}},
+           {.sequence = 500, .ack = 100, .payload = "x"},
+           {.tcp_flags = kFinAck, .sequence = 501, .ack = 100},
+           {.tcp_flags = tcp::kRst | tcp::kAck, .sequence = 502, .ack = 100}}) {
+    EXPECT_EQ(CountDeliveriesOfFiveCopies(spec), 5) << spec.sequence;
+  }
 }
 
 TEST_F(ProbeResponderTest, ForgetsACloseAtTheNextSynOrAttachment) {
