@@ -26,3 +26,12 @@
 **Tests.** `test_rolling_restart_gives_no_shard_most_slices` and `test_status_is_unhealthy_while_every_slice_is_closed_or_in_quarantine`.
 
 `trace` had the same mistake, found by reading: it answered `no_route` for a relayed slice, whose new flows connect. The second test now covers it.
+
+## The test of the rolling restart could time out
+
+**Found by** a model fixer, who recorded how close each wait of the suite comes to its timeout. This one took 82 s of 90.
+
+**Cause.** Four missed heartbeats, 60 ms, restart the hold-down of 60 s, as they should. So one stall of the test machine in the second half of any of the three waits failed the test.
+
+**Fix.** The test's cluster tolerates 875 ms of silence. No shard fails in it, and its hold-down, timeout and bound are unchanged.
+With a pause of 0.3 s injected 40 s into each wait, the old test timed out and the new one passed. The new one still fails on 0.5.0, where one shard owns 13 of 16 slices.

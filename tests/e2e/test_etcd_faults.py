@@ -206,8 +206,8 @@ def test_documented_restore_of_a_backup_gives_all_nodes_one_map(start_cluster, s
     cluster.run("slice", "reopen", "--all", "--lost-flows-ended")
     wait_until(lambda: {node["map_version"] for node in list_nodes()} == {2},
                "every node has the map that follows the backup's")
-    wait_until(lambda: not any(row["ports"]["quarantined"]
+    wait_until(lambda: not any(row["ports"]["quarantined"] or row["closed_seconds"]
                                for row in cluster.wait_until_healthy()["slices"]),
-               "the quarantine has ended")
+               "every slice is open and out of quarantine")
     traffic.open_flows(80)
     traffic.audit_flows()

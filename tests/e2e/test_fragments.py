@@ -65,7 +65,8 @@ def count_drops(cluster, reason):
 
 @pytest.fixture
 def cluster(start_cluster):
-    return start_cluster(shards=2, hosts=1)
+    # With 32 public addresses, no server would give two flows one address in 1 run of 2,000.
+    return start_cluster(shards=2, hosts=1, addresses_per_shard=8)
 
 
 @pytest.mark.parametrize("has_checksum", [True, False])

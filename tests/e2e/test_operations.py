@@ -220,6 +220,7 @@ def test_reload_applies_blocked_destinations(cluster):
         path.write_text('blocked_destinations = ["203.0.113.9/32"]\n' + path.read_text())
     cluster.run_in("vm-1-0", "ping", "-nc1", "203.0.113.9")
     cluster.run("reload", *shards)
+    cluster.get_status()  # Each worker answers after it has applied the reload.
     assert cluster.run_in("vm-1-0", "ping", "-nc1", "-W1", "203.0.113.9", check=False).returncode
     cluster.run_in("vm-1-0", "ping", "-nc1", "203.0.113.8")
 

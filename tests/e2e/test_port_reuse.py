@@ -120,14 +120,16 @@ def test_prefix_that_is_added_again_reuses_no_port_early_towards_the_same_server
     for action in ("drain", "remove"):
         cluster.run("shard", action, shard, "--wait")
 
-    def is_endpoint_reused():
+    def list_reuse_times():
         flows = open_and_close_flows(traffic, 8, server_address=SERVER_ADDRESS)
-        return any(flow.public_endpoint in old_endpoints for flow in flows)
+        return [flow.start_time + flow.connect_time_s for flow in flows
+                if flow.public_endpoint in old_endpoints]
 
     with ThreadPoolExecutor() as executor:
         addition = executor.submit(cluster.run, "shard", "add", shard, "--wait")
-        wait_until(is_endpoint_reused, "a new flow has an old public endpoint", interval_s=0.25)
-        assert time.monotonic() - close_time > SAME_REMOTE_QUARANTINE_S
+        reuse_times = wait_until(list_reuse_times, "a new flow has an old public endpoint",
+                                 interval_s=0.25)
+        assert min(reuse_times) - close_time > SAME_REMOTE_QUARANTINE_S
         addition.result()
 
 

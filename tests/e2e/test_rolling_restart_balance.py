@@ -6,7 +6,10 @@ from harness.waiting import wait_until
 
 
 def test_rolling_restart_gives_no_shard_most_slices(start_cluster):
-    cluster = start_cluster(settings={"failover.hold_down": "60s"})
+    # With the default heartbeats, any stall of 60 ms on the test machine restarts the hold-down.
+    cluster = start_cluster(settings={"failover.hold_down": "60s",
+                                      "failover.shard_heartbeat_interval": "125ms",
+                                      "failover.shard_heartbeat_misses": 7})
     for shard in ("shard-0", "shard-1", "shard-2"):
         cluster.stop_node(shard)
         cluster.start_node(shard)
