@@ -14,4 +14,6 @@
 I also suspected `MAP_POPULATE`, but it yielded within 8 ms on both.
 
 **Not fixed.** The call has no flag for lazy allocation. Small arrays in a map of maps would bound it, for another lookup in each access to a table; that was not built.
-There is no test, because the result is a time and depends on the kernel.
+
+**Test.** `test_node_creates_no_array_that_can_block_a_cpu` is expected to fail. It checks the cause: no array may exceed 2.5 MiB, which at the rate above take the 5 ms
+after which a router avoids a shard. Even the tests' small tables have arrays of 4 and 13 MiB. It does not measure the stall, which depends on the kernel and would disturb concurrent tests.
