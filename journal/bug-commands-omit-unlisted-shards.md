@@ -14,7 +14,8 @@ The queries fail if a router or shard has seen more than etcd has.
 `slice reset` also took a shard that rejected the token for a stopped one (`test_slice_is_not_reset_while_its_replicas_reject_the_token`).
 
 **Wrong guesses.** The first fix expected the wrong status code from a node of 0.5.0, so `vm refresh` refused a mixed cluster
-(`test_refresh_accepts_a_router_of_a_release_that_lists_no_keys`). It relied on routers' map versions, which a BGP fabric lacks, and took a failed TLS handshake for a stopped shard.
+(`test_refresh_accepts_a_router_of_a_release_that_lists_no_keys`). It relied on routers' map versions, which a BGP fabric lacks, and took a failed TLS handshake for a stopped shard
+(`test_slice_is_not_reset_after_failed_tls_handshakes_with_its_replicas`).
 
 **Cost.** `reload`, `vm refresh`, `tenant list` and `tenant show` first ask all nodes for their status, which takes 0.6 s if one is silent.
 

@@ -7,6 +7,7 @@ from pathlib import Path
 
 from harness.admin import read_admin_token, send_admin_request
 from harness.cluster import BINARY, SERVER_ADDRESS, run_command
+from harness.tokens import use_tcp_addresses
 from harness.waiting import wait_until
 
 SECRET_PATTERN = re.compile("[0-9a-f]{64}")
@@ -85,6 +86,18 @@ def test_commands_reach_a_tls_listener_only_with_its_ca(cluster, tmp_path):
     assert "admin_ca_file" in reload_over_tcp(certificate, "tls = false")
     assert "not issued by" in reload_over_tcp(other_certificate)
     assert reload_over_tcp(certificate) == "reloaded"
+
+
+def test_slice_is_not_reset_after_failed_tls_handshakes_with_its_replicas(start_cluster, tmp_path):
+    cluster = start_cluster(shards=3, hosts=1)
+    row = cluster.get_status()["slices"][0]
+    use_tcp_addresses(cluster, [row["owner"], row["buddy"]])
+    certificate, _ = create_certificate(tmp_path / "ca", "127.0.0.1")
+    path = cluster.state_directory / "operator.toml"
+    path.write_text(f'admin_ca_file = "{certificate}"\n' + path.read_text())
+    assert "the TLS handshake failed" in cluster.run("status").stdout
+    result = cluster.run("slice", "reset", row["prefix"], "--both-replicas-lost", check=False)
+    assert result.returncode == 1 and "is running" in result.stderr
 
 
 def test_key_rotation_loses_no_packet_and_reveals_no_secret(cluster, traffic):
