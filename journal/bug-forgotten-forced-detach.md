@@ -11,6 +11,9 @@ while the first was down. So an attachment or move that leaves an earlier host u
 only a detach that every host has answered clears it. Retaining every detach while any of 2,000 hosts is silent would grow without bound. Refusing every attachment older than the page's last forgotten
 detach would need no space, but would cut off VMs from `vm sign`.
 
-**Cost.** Each such detach stays in etcd, and is as large as an attached VM's record. A write to the page by release 0.5.0 clears the flag.
+Another model tester revived a VM through a host with a full disk, which confirmed a detach that it could not save. After a removal, the commands now ask whether
+the host has unsaved state, and then mark the record as for a silent host. A detach clears the mark only if no host has any. Refusing the detach, as 0.5.0 did, would keep VMs from leaving such a host.
 
-**Test.** `test_detach_outlasts_later_detaches_on_its_page`.
+**Cost.** A move or detach makes one more status request; the detach of a marked VM makes one to every host. Each retained detach stays in etcd, and is as large as an attached VM's record. A write to the page by release 0.5.0 clears the flag.
+
+**Tests.** `test_detach_outlasts_later_detaches_on_its_page` and `test_removal_that_the_host_cannot_save_outlasts_later_detaches`.

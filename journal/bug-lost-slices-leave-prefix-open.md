@@ -14,7 +14,7 @@ The first version recorded only the shard's own prefix. With the directories of 
 
 A second tester gave a tenant a longer idle timeout than the cluster's. Its record was lost too, so the closure ended early, and 70 of 150 replies reached another tenant.
 The file and the registration now also hold the longest timeout. A first version registered it only together with lost slices, which missed a backup from before `tenant set`, and did not retry a failed write
-(`test_closure_outlasts_a_tenant_timeout_that_etcd_has_lost`).
+(`test_closure_outlasts_a_tenant_timeout_that_etcd_has_lost`, `test_shard_retries_a_failed_write_of_its_prefix_history`).
 
 **Rejected.** Starting every prefix closed would make each first start need `slice reopen`, until operators run it without thought.
 

@@ -17,6 +17,10 @@ The flow log lost 54,000 records to such a disk while `status` listed nothing, b
 **Regressions.** A model tester found two. A write that has timed out can still complete, so a failed move took effect at the destination's next start, and 40 of 40 flows died;
 such a move is now rolled back. The timeout ran from the first of several writes, so retries kept it expired on a slow disk; it now runs for each write.
 
+Another model tester found a third. An agent that got SIGTERM during a stalled write stopped its worker, but the kernel could not end the process, so no successor
+forwarded for the rest of the stall. It now forwards until the write has ended, as 0.5.0 did by blocking, and `status --check` fails with `host_state_unsaved`.
+A SIGKILL, such as systemd's after 45 s, still stops its traffic until the disk answers.
+
 **Cost.** `vm attach` fails if the host's disk needs over 3 s for one write.
 
-**Tests.** `test_stalled_disk.py`.
+**Tests.** `test_stalled_disk.py` and `StateFileTest.TimeoutRestartsWithEachWrite`.

@@ -38,6 +38,8 @@ constexpr auto kNodeRules = std::to_array<NodeRule>({
     {"router_down", "router-", kWarning, nullptr, true, "down{}; traffic depends on other routers"},
     {"host_not_ready", "host-", kCritical, "ready", false,
      "no working router, no map or an unconfirmed attachment; VMs there may have no egress"},
+    {"host_state_unsaved", "host-", kWarning, "has_unsaved_state", true,
+     "cannot write to state_directory; attaching VMs fails, and a stalled disk delays a restart"},
     {"shard_not_ready", "shard-", kWarning, "has_router", false,
      "no working link to a router; slices cannot be served there"},
     {"shard_no_uplink", "shard-", kWarning, "has_uplink", false,

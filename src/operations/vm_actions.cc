@@ -96,6 +96,13 @@ absl::Status CheckHostLacksVm(OperatorClient& client, const wire::Attachment& at
       ToNumber(attachment.vm), ToString(attachment.host));
 }
 
+// Whether one of `hosts` may load a removed attachment from its disk at its next start.
+bool MayHaveUnsavedRemoval(OperatorClient& client, const std::vector<std::string>& hosts) {
+  return std::ranges::any_of(client.CallNodes(hosts, {"/v1/status"}), [](const auto& entry) {
+    return !entry.second.ok() || entry.second->value("has_unsaved_state", false);
+  });
+}
+
 // Records `token`, which was issued to replace `replaced`. If another command has meanwhile
 // detached `replaced` or superseded `token`, ends `token` instead and fails with kAborted.
 absl::Status CommitReplacement(OperatorClient& client, VmRecorder& recorder,
@@ -103,7 +110,8 @@ absl::Status CommitReplacement(OperatorClient& client, VmRecorder& recorder,
                                const wire::Attachment& replaced, bool is_retained) {
   const auto record = recorder.RecordAttachment(token, is_retained, &replaced);
   if (!record || (!record->is_detached && record->host == token.host)) return absl::OkStatus();
-  const bool may_remain_on_host = !RemoveFromHost(client, token).ok();
+  const bool may_remain_on_host =
+      !RemoveFromHost(client, token).ok() || MayHaveUnsavedRemoval(client, {ToString(token.host)});
   if (!record->is_detached) {
     return MakeError(absl::StatusCode::kAborted, "another command has attached VM {} to {}",
                      ToNumber(token.vm), ToString(record->host));
@@ -129,7 +137,9 @@ absl::Status RestoreAttachment(OperatorClient& client, VmRecorder& recorder,
   if (is_transferring) {
     FinishFlowTransfer(client, recorder, vm.attachment, token, &failed).IgnoreError();
   }
-  return CommitReplacement(client, recorder, token, vm.attachment, may_failed_remain);
+  return CommitReplacement(
+      client, recorder, token, vm.attachment,
+      may_failed_remain || MayHaveUnsavedRemoval(client, {ToString(failed.host)}));
 }
 
 // Supersedes `failed`, the attachment of a failed move from `source`, which a shard may have seen
@@ -154,7 +164,8 @@ absl::StatusOr<HostId> RollBackMove(OperatorClient& client, VmRecorder& recorder
   if (is_superseded) latest = *record;
 
   if (latest.is_detached) {
-    recorder.RecordDetach(failed, may_remain_on_destination || latest.is_retained);
+    recorder.RecordDetach(failed, may_remain_on_destination || latest.is_retained ||
+                                      MayHaveUnsavedRemoval(client, {ToString(failed.host)}));
     return MakeError(absl::StatusCode::kAborted, "VM {} has been detached", ToNumber(failed.vm));
   }
   if (latest.Supersedes(MakeVmRecord(failed))) return latest.host;
@@ -267,8 +278,10 @@ absl::StatusOr<wire::Attachment> DetachVm(OperatorClient& client, VmId vm, bool 
   wire::Attachment attachment{vm};
   if (found.ok()) attachment = found->config.attachment;
   bool may_remain_on_host = !list.unreachable_hosts.empty();
+  std::vector<std::string> former_hosts;
   for (const AttachedVm& entry : list.vms) {
     if (entry.config.attachment.vm != vm) continue;
+    former_hosts.push_back(ToString(entry.config.attachment.host));
     const absl::Status status = RemoveFromHost(client, entry.config.attachment);
     if (!force) RETURN_IF_ERROR(status);
     may_remain_on_host |= !status.ok();
@@ -283,8 +296,14 @@ absl::StatusOr<wire::Attachment> DetachVm(OperatorClient& client, VmId vm, bool 
   const bool is_attached = found.ok() || (record && !record->is_detached);
   if (!is_attached && !force && recorder.GetError().ok()) return found.status();
   // Without `force`, the host of the last attachment has confirmed that it lacks the VM.
-  const bool is_retained = force ? may_remain_on_host || !found.ok()
-                                 : may_remain_on_host && record && record->is_retained;
+  bool is_retained = force ? may_remain_on_host || !found.ok()
+                           : may_remain_on_host && record && record->is_retained;
+  if (record && record->is_retained) {
+    former_hosts = client.ListNodes("host-");  // The record does not name the earlier host.
+  } else if (record && !found.ok()) {
+    former_hosts = {ToString(record->host)};
+  }
+  is_retained = is_retained || MayHaveUnsavedRemoval(client, former_hosts);
   wire::Attachment ended = attachment;
   // A silent or unlisted host may have an unrecorded attachment, such as that of an interrupted
   // move. One that `vm sign` issues after this detach has at least the current time.
@@ -374,7 +393,9 @@ absl::Status MoveVm(OperatorClient& client, VmRecorder& recorder, const Attached
   if (is_transferring && !may_remain_on_source) {
     FinishFlowTransfer(client, recorder, old_attachment, token).IgnoreError();
   }
-  return CommitReplacement(client, recorder, token, old_attachment, may_remain_on_source);
+  const bool is_retained =
+      may_remain_on_source || MayHaveUnsavedRemoval(client, {ToString(old_attachment.host)});
+  return CommitReplacement(client, recorder, token, old_attachment, is_retained);
 }
 
 absl::StatusOr<size_t> RefreshAttachments(OperatorClient& client, VmRecorder& recorder) {

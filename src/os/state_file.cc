@@ -23,6 +23,7 @@ struct StateFile::Writer {
       status = result;
     }
     deadline.reset();
+    has_timed_out = false;
     idle_condition.notify_all();
   }
 
@@ -32,6 +33,7 @@ struct StateFile::Writer {
   std::condition_variable idle_condition;
   std::optional<std::string> pending_content;
   std::optional<std::chrono::steady_clock::time_point> deadline;  // Set while the thread runs.
+  bool has_timed_out = false;
   absl::Status status;
 };
 
@@ -53,9 +55,20 @@ absl::Status StateFile::Write(std::string content) {
   if (writer_->idle_condition.wait_until(lock, deadline, [&] { return !writer_->deadline; })) {
     return writer_->status;
   }
+  writer_->has_timed_out = true;
   return MakeError(absl::StatusCode::kDeadlineExceeded,
                    "cannot write {}: the disk has not answered for {}", GetPath().native(),
                    FormatDuration(kWriteTimeout));
+}
+
+bool StateFile::HasPendingWrite() const {
+  const std::lock_guard lock(writer_->mutex);
+  return writer_->deadline.has_value();
+}
+
+bool StateFile::HasFailed() const {
+  const std::lock_guard lock(writer_->mutex);
+  return writer_->has_timed_out || !writer_->status.ok();
 }
 
 }  // namespace shardnat::os

@@ -22,6 +22,10 @@ class StateFile {
   // kDeadlineExceeded once this or an earlier write has taken kWriteTimeout. If the disk recovers,
   // the file then gets the `content` of the latest call.
   absl::Status Write(std::string content);
+  // Whether the disk has yet to answer a write. The kernel ends no process before then.
+  bool HasPendingWrite() const;
+  // Whether the latest write has failed, or has timed out and is still pending.
+  bool HasFailed() const;
 
  private:
   struct Writer;

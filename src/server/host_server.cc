@@ -5,12 +5,14 @@
 #include <cstdlib>
 
 #include "os/clock.h"
+#include "server/signals.h"
 
 namespace shardnat::server {
 namespace {
 
 constexpr uint16_t kDefaultPort =
     7398;  // Below the ports of a shard or router on the same machine.
+constexpr Duration kDiskPollInterval = 5ms;
 
 // Returns the ids of the entries of `vms` that are not in `old_vms`.
 std::set<VmId> FindChangedVms(const std::vector<config::VmConfig>& old_vms,
@@ -136,9 +138,24 @@ void HostServer::RunMaintenance() {
   ReportWarning(GetEventSink(), "send_clock_not_saved", send_clock_->SaveIfDue(os::ReadClock()));
   // A device's packets have no arrival time, so the expiry bounds their age, also after a pause.
   if (descriptor_store_) descriptor_store_->SetExpiry(GetConfig().core.link.max_packet_age);
-  if (!has_unsaved_changes_) return;
+  if (!changes_file_.HasFailed()) return;
   const std::lock_guard lock(mutex_);
-  has_unsaved_changes_ = !changes_.Save(changes_file_).ok();
+  changes_.Save(changes_file_).IgnoreError();
+}
+
+// No successor can start before this process has ended, so the worker forwards until it can end.
+// process.shutdown_timeout does not apply, because it would stop only the worker.
+absl::Status HostServer::BeginShutdown() {
+  while (changes_file_.HasPendingWrite() || send_clock_->GetFile().HasPendingWrite()) {
+    if (WaitForSignal(kDiskPollInterval) == Signal::kTerminate) {
+      return absl::CancelledError("a second signal interrupted the wait for state_directory");
+    }
+  }
+  return absl::OkStatus();
+}
+
+bool HostServer::HasUnsavedState() const {
+  return changes_file_.HasFailed() || send_clock_->GetFile().HasFailed();
 }
 
 absl::Status HostServer::AttachVm(const config::VmConfig& vm,
@@ -162,7 +179,7 @@ absl::Status HostServer::AttachVm(const config::VmConfig& vm,
   if (status.ok()) {
     changes_ = changes;
   } else {
-    has_unsaved_changes_ = !changes_.Save(changes_file_).ok();
+    changes_.Save(changes_file_).IgnoreError();
   }
   return status;
 }
@@ -180,9 +197,7 @@ absl::Status HostServer::DetachVm(VmId vm, uint32_t max_move_counter) {
   RETURN_IF_ERROR(CheckStateDirectory());
   RETURN_IF_ERROR(ApplyVms(changes.ApplyTo(configured_vms_), {}));
   changes_ = changes;
-  const absl::Status status = changes_.Save(changes_file_);
-  has_unsaved_changes_ = !status.ok();
-  ReportWarning(GetEventSink(), "vm_detach_not_saved", status);
+  ReportWarning(GetEventSink(), "vm_detach_not_saved", changes_.Save(changes_file_));
   return absl::OkStatus();
 }
 

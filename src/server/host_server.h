@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -39,6 +38,8 @@ class HostServer final : public CoreServer<host::HostAgent, config::HostConfig> 
   Endpoint GetUnderlayEndpoint() const { return GetConfig().node.listen; }
   // Ordered by VM id.
   std::vector<config::VmConfig> ListVms();
+  // While it is true, a restart may restore attachments that the agent has removed.
+  bool HasUnsavedState() const;
 
  private:
   using CoreServer::CoreServer;
@@ -47,6 +48,7 @@ class HostServer final : public CoreServer<host::HostAgent, config::HostConfig> 
   absl::Status StartDescriptorStore();
   absl::Status CheckStateDirectory() const;
   void RunMaintenance() override;
+  absl::Status BeginShutdown() override;
   absl::Status AddDeviceDropCounters(CounterMap& total) const override {
     total["device_queue_full"] += device_drops_.ReadTotal();
     return absl::OkStatus();
@@ -70,7 +72,6 @@ class HostServer final : public CoreServer<host::HostAgent, config::HostConfig> 
   std::vector<config::VmConfig> configured_vms_;
   config::VmChanges changes_;
   os::StateFile changes_file_{GetConfig().vm_changes_file, os::kPrivateFileMode};
-  std::atomic<bool> has_unsaved_changes_ = false;
   VmDeviceMap devices_;
   mutable DeviceDropCounter device_drops_;
 };

@@ -23,6 +23,7 @@ class SendClock {
   void SetOffset(Duration offset) { offset_ = offset; }
   // Must be called before the first datagram is sent, and then several times in kSaveInterval.
   absl::Status SaveIfDue(Time now);
+  const os::StateFile& GetFile() const { return file_; }
 
  private:
   os::StateFile file_;

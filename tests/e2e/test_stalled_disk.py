@@ -1,7 +1,9 @@
 """A disk that does not answer blocks no operation that does not need it."""
 
 import contextlib
+import os
 import re
+import signal
 
 import pytest
 
@@ -46,6 +48,24 @@ def test_shard_with_a_stalled_disk_follows_etcd(disk, start_cluster, start_traff
         traffic.audit_flows()
 
 
+def test_shard_retries_a_failed_write_of_its_prefix_history(start_cluster):
+    cluster = start_cluster(shards=2, hosts=1)
+    path, = cluster.state_directory.glob("nodes/shard-0/**/used-prefix")
+
+    def has_recorded_timeout(hour_count):
+        return path.is_file() and f"_ns {hour_count * 3600 * 10**9}\n" in path.read_text()
+
+    cluster.run("tenant", "set", 1, "--udp-timeout=9h")
+    wait_until(lambda: has_recorded_timeout(9), "shard-0 has no pending write")
+    path.unlink()
+    path.mkdir()  # rename() cannot replace it with a file.
+    cluster.run("tenant", "set", 1, "--udp-timeout=10h")
+    wait_until(lambda: "cannot_record_prefix_use" in cluster.run("events", "--limit=1000").stdout,
+               "the write has failed")
+    path.rmdir()
+    wait_until(lambda: has_recorded_timeout(10), "shard-0 has retried the write", timeout_s=10)
+
+
 def test_vms_move_away_from_a_host_with_a_stalled_disk(disk, start_cluster, start_traffic):
     cluster = start_cluster(shards=2, settings={"host-0:state_directory": disk / "state"})
     traffic = start_traffic(cluster)
@@ -63,3 +83,20 @@ def test_vms_move_away_from_a_host_with_a_stalled_disk(disk, start_cluster, star
         assert get_move_counter(cluster, 1001) > move_counter + 1
         traffic.audit_flows()
     wait_until(lambda: "detached = false" not in path.read_text(), "host-0 has saved no attachment")
+
+
+def test_stopping_agent_forwards_until_its_disk_answers(disk, start_cluster, start_traffic):
+    cluster = start_cluster(shards=2, hosts=1, settings={"host-0:state_directory": disk / "state"})
+    traffic = start_traffic(cluster)
+    traffic.open_flows(10)
+    node = cluster.describe_node("host-0")
+    log_path = cluster.state_directory / "logs/host-0.log"
+    with freeze_disk(disk):
+        wait_until(lambda: "send_clock_not_saved" in log_path.read_text(), "a write has stalled")
+        check = cluster.run("status", "--check", check=False)
+        os.kill(node["pid"], signal.SIGTERM)
+        wait_until(lambda: "shutting down" in log_path.read_text(), "the agent has the signal")
+        traffic.open_flows(10)
+        traffic.audit_flows()
+    assert check.returncode == 1 and "host-0: cannot write to state_directory" in check.stdout
+    wait_until(lambda: "the shutdown is complete" in log_path.read_text(), "the agent has stopped")

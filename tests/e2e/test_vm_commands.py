@@ -10,6 +10,7 @@ from harness.cluster import SERVER_ADDRESS, run_command
 from harness.vms import (configure_vms, distribute_keys, get_cluster_key_path, get_vm_states,
                          list_node_names, list_vms)
 from harness.waiting import wait_until
+from test_vm_command_failures import fail_saves
 
 IDENTITY = [1000, "--tenant=1", "--address=10.0.0.2"]  # Of vm-1-0, which starts on host-0.
 ADMIN_TIMEOUT_S = 5
@@ -217,15 +218,7 @@ def get_record_page(vm_id):
     return (vm_id >> 32) % 16384
 
 
-@pytest.mark.parametrize("is_forced", [True, False], ids=["forced", "on_a_second_host"])
-def test_detach_outlasts_later_detaches_on_its_page(cluster, is_forced):
-    cluster.crash_node("host-0")
-    if is_forced:
-        cluster.run("vm", "detach", 1000, "--force")
-    else:
-        cluster.run("vm", "attach", 1000, "--tenant=1", "--address=10.0.0.2", "--host=host-1",
-                    "--device=tun7")
-        cluster.run("vm", "detach", 1000)
+def check_host_is_rejected_after_later_detaches(cluster):
     vm_ids = (vm_id for vm_id in itertools.count(10_000)
               if get_record_page(vm_id) == get_record_page(1000))
     for vm_id in itertools.islice(vm_ids, 17):
@@ -236,3 +229,25 @@ def test_detach_outlasts_later_detaches_on_its_page(cluster, is_forced):
     wait_until(lambda: get_vm_states(cluster, 1000).get("host-0", "pending") != "pending",
                "a shard has answered host-0")
     assert get_vm_states(cluster, 1000) == {"host-0": "rejected"}
+
+
+@pytest.mark.parametrize("is_forced", [True, False], ids=["forced", "on_a_second_host"])
+def test_detach_outlasts_later_detaches_on_its_page(cluster, is_forced):
+    cluster.crash_node("host-0")
+    if is_forced:
+        cluster.run("vm", "detach", 1000, "--force")
+    else:
+        cluster.run("vm", "attach", 1000, "--tenant=1", "--address=10.0.0.2", "--host=host-1",
+                    "--device=tun7")
+        cluster.run("vm", "detach", 1000)
+    check_host_is_rejected_after_later_detaches(cluster)
+
+
+@pytest.mark.parametrize("is_moved", [False, True], ids=["detached", "moved_and_detached"])
+def test_removal_that_the_host_cannot_save_outlasts_later_detaches(cluster, is_moved):
+    with fail_saves(cluster, "host-0"):
+        if is_moved:
+            cluster.run("vm", "move", 1000, "--host=host-1")
+        cluster.run("vm", "detach", 1000)
+        cluster.stop_node("host-0")
+    check_host_is_rejected_after_later_detaches(cluster)

@@ -276,6 +276,7 @@ absl::StatusOr<json> BuildReport(server::HostServer& node) {
                           {"cached_flow_count", status.cached_flow_count},
                           {"vms", std::move(vms)},
                           {"vms_without_device", vms_without_device},
+                          {"has_unsaved_state", node.HasUnsavedState()},
                           {"attachment_key_ids", attachment_key_ids},
                           {"vm_count", status.vms.size()}});
 }
