@@ -44,6 +44,15 @@ def test_check_fails_on_another_port_range(start_cluster):
     wait_until(lambda: passes_check(cluster), "a harmless difference passes the check")
 
 
+def test_shard_check_refuses_a_packet_age_that_exceeds_the_quarantine_of_others(start_cluster):
+    cluster = start_cluster(shards=3, hosts=1, tenants=1, settings=SHORT_TIMERS)
+    result = cluster.run(
+        "cluster", "exec", SHARD, "--", *cluster.command, "shard", "check",
+        "--config", cluster.state_directory / "nodes" / SHARD / "config.toml",
+        "--set=timeouts.port_quarantine=15s", "--set=failover.max_packet_age=2s", check=False)
+    assert result.returncode == 1 and "with a longer quarantine" in result.stderr
+
+
 def test_deposed_shard_with_a_long_lease_stops_within_the_quarantine_of_others(start_cluster):
     cluster = start_cluster(shards=3, hosts=1, tenants=1, settings=SHORT_TIMERS)
     restart_shard(cluster, {"failover.lease": "60s", "timeouts.port_quarantine": "65s"})

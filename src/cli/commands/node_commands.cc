@@ -9,6 +9,7 @@
 #include "cli/commands/unit_sandbox.h"
 #include "cli/table.h"
 #include "config/start_checks.h"
+#include "config/timing_rules.h"
 #include "operations/reload.h"
 #include "os/scheduling.h"
 #include "store/actions.h"
@@ -87,6 +88,7 @@ absl::Status CheckNode(const Context& context, const config::Source& source) {
     if (const auto state = ReadClusterOfShard(context, config, locality.ok()); state.ok()) {
       store::ShardRegistration registration{.id = config.core.id, .prefix = config.prefix};
       RETURN_IF_ERROR(store::PlanRegistration(**state, registration).status());
+      RETURN_IF_ERROR(config::AdaptTimingToPeers(**state, config.core).status());
     } else {
       skipped_checks.push_back(fmt::format("whether the prefix agrees with etcd ({})",
                                            std::string(state.status().message())));
