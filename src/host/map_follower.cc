@@ -9,14 +9,17 @@ constexpr Duration kRollbackDelay = 3s;
 }  // namespace
 
 void MapFollower::HandleOffer(Time now, MapVersion version, Random& random) {
-  if (version == 0) return;
   if (version < highest_offered_version_) {
     first_lower_offer_time_ = std::min(first_lower_offer_time_, now);
-    if (now < first_lower_offer_time_ + kRollbackDelay) return;
+  }
+  if (version == 0) return;
+  if (first_lower_offer_time_ <= now - kRollbackDelay) {
     replaced_map_ = map();
     client_ = placement::MapClient(placement::MapDetail::kHomesOnly);
     scheduled_fetches_.clear();
+    highest_offered_version_ = 0;
   }
+  if (version < highest_offered_version_) return;
   first_lower_offer_time_ = kNever;
   if (version == highest_offered_version_) return;
   highest_offered_version_ = version;

@@ -20,7 +20,8 @@ class MapFollower {
   MapVersion GetVersion() const { return placement::GetVersion(map()); }
 
   // Schedules a fetch if a server has a `version` that no server has offered before. If all
-  // servers keep offering lower versions, as after a restore of the store, it fetches theirs.
+  // servers keep offering lower versions, as after a restore of the store, it fetches theirs,
+  // even if that has reached its own version by then. A server without a map offers 0.
   void HandleOffer(Time now, MapVersion version, Random& random);
   // Returns whether `chunk` completed a newer map.
   bool HandleChunk(Bytes chunk) { return client_.HandleChunk(chunk); }

@@ -165,6 +165,9 @@ absl::StatusOr<MapPointer> DecodeMap(const std::string& encoding, const Placemen
   if (message.base_version() != (base == nullptr ? 0 : base->version())) {
     return MakeInvalidArgument("placement map delta needs version {}", message.base_version());
   }
+  if (base != nullptr && base->contents().hash_key != contents.hash_key) {
+    return absl::InvalidArgumentError("placement map delta has another hash key than its base");
+  }
   ASSIGN_OR_RETURN(contents.slices, DecodeSlices(message, base));
   ASSIGN_OR_RETURN(contents.homes, DecodeHomes(message, base));
   ASSIGN_OR_RETURN(contents.holdings, DecodePairs(message.holdings(), contents.homes.size()));

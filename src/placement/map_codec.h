@@ -13,7 +13,7 @@ enum class MapDetail : uint8_t { kHomesOnly, kWithHolders };
 std::string EncodeMap(const PlacementMap& map, MapDetail detail = MapDetail::kWithHolders,
                       const PlacementMap* base = nullptr);
 
-// Fails if `encoding` is malformed, or is a delta from a version other than that of `base`.
+// Fails if `encoding` is malformed, or is a delta for another version or hash key than `base` has.
 absl::StatusOr<MapPointer> DecodeMap(const std::string& encoding,
                                      const PlacementMap* base = nullptr);
 

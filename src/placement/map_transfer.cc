@@ -72,7 +72,7 @@ std::optional<std::string> MapClient::TakeRequest(Time now) {
   if (now < GetDeadline()) return std::nullopt;
   request_time_ = now + kRequestTimeout;
   proto::MapRequest request;
-  request.set_known_version(GetVersion(map_));
+  request.set_known_version(needs_whole_map_ ? 0 : GetVersion(map_));
   request.set_with_holders(detail_ == MapDetail::kWithHolders);
   request.set_digest(digest_);
   request.set_offset(received_.size());
@@ -98,6 +98,7 @@ bool MapClient::HandleChunk(Bytes chunk) {
   if (received_.size() < message.total_size()) return false;
 
   auto map = DecodeMap(std::exchange(received_, {}), map_.get());
+  needs_whole_map_ = !map.ok();
   if (!map.ok() || (*map)->version() != message.version()) return false;
   map_ = *std::move(map);
   return true;

@@ -68,6 +68,7 @@ class MapClient {
   MapPointer map_;
   MapVersion required_version_ = 0;
   Time request_time_{};
+  bool needs_whole_map_ = false;  // The last complete encoding did not apply to map_.
   uint64_t digest_ = 0;
   std::string received_;  // The first bytes of the encoding that has digest_.
 };

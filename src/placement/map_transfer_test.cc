@@ -76,6 +76,16 @@ TEST_F(MapTransferTest, RestartsWhenMapChangesDuringTransfer) {
   EXPECT_EQ(client.map()->contents().homes, second_->contents().homes);
 }
 
+TEST_F(MapTransferTest, ClientWithTheMapOfALostClusterFetchesTheWholeMap) {
+  MapClient client(MapDetail::kHomesOnly);
+  client.SetMap(*CreateFirstMap(MakeSlices(264), {4, 5, 6}));
+  server_.SetMap(first_);
+  server_.SetMap(second_);
+  PullMap(client, 2);
+  EXPECT_EQ(client.map()->contents().homes, second_->contents().homes);
+  EXPECT_EQ(client.map()->contents().slices, second_->contents().slices);
+}
+
 TEST_F(MapTransferTest, RejectsDeltaWithoutItsBaseAndTruncatedMap) {
   const std::string delta = EncodeMap(*second_, MapDetail::kHomesOnly, first_.get());
   EXPECT_FALSE(DecodeMap(delta).ok());

@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+import time
 
 import pytest
 
@@ -175,6 +176,22 @@ def test_running_hosts_adopt_the_map_of_a_restored_backup(start_cluster, start_t
     reopen_slices(cluster)
     wait_until(lambda: cluster.get_node_status("host-0")["map_version"] == 1, "host-0 has map 1")
     start_traffic(cluster).open_flows(80)
+
+
+@pytest.mark.parametrize("fabric", ["router", "bgp"])
+def test_running_hosts_adopt_a_new_map_with_the_version_of_the_lost_one(
+        start_cluster, start_traffic, fabric):
+    cluster = start_cluster(shards=4, hosts=1, fabric=fabric, settings=SETTINGS)
+    replace_etcd(cluster, [*SHARDS, "shard-3"])
+    for shard in SHARDS:
+        cluster.start_node(shard)
+    time.sleep(5)  # Exceeds a host's hello interval and rollback delay.
+    cluster.run("shard", "add", *SHARDS)
+    cluster.wait_until_healthy()
+    reopen_slices(cluster)
+    start_traffic(cluster).open_flows(40)
+    # A host caches each flow that was relayed, as 15 of 16 are under the lost map.
+    assert cluster.get_node_status("host-0")["cached_flow_count"] < 10
 
 
 def test_forced_removal_of_a_retired_shard_that_a_backup_names_unblocks_new_flows(
