@@ -3,6 +3,7 @@
 #include "base/mix_bits.h"
 #include "packet/fragmenter.h"
 #include "packet/ip_header.h"
+#include "packet/rewrite.h"
 #include "tunnel/keys.h"
 #include "wire/records.h"
 
@@ -92,9 +93,14 @@ void PacketOutput::SendToSlice(Time now, const SliceInput& input, std::optional<
     if (input.bytes.size() <= mtu) return send(input.bytes);
     // Unlike a router, a BGP fabric delivers packets that exceed the tunnel's MTU.
     const packet::PacketView view = packet::ParsePacket(input.bytes);
-    const bool may_split =
-        view.kind == packet::PacketKind::kFragment || (view.IsValid() && !view.HasDontFragment());
-    return may_split ? packet::SplitIntoFragments(view.bytes, mtu, send) : send(input.bytes);
+    if (view.kind == packet::PacketKind::kFragment) {
+      return packet::SplitIntoFragments(view.bytes, mtu, send);
+    }
+    if (!view.IsValid()) return send(input.bytes);
+    // A server's IDs need not be distinct if it does not fragment (RFC 6864).
+    std::vector<uint8_t> bytes(view.bytes.begin(), view.bytes.end());
+    packet::ReplaceIpId(bytes.data(), ++last_relayed_ip_id_);
+    return packet::SplitIntoFragments(bytes, mtu, send);
   }
   SendAttachmentIfNeeded(now, *next_hop, input);
   header.message_type = MessageType::kLookup;

@@ -70,6 +70,7 @@ class PacketOutput {
   tunnel::DatagramBatch& batch_;
   Counters<ShardDrop>& drops_;
   std::vector<uint8_t> message_;
+  uint16_t last_relayed_ip_id_ = 0;  // Of the replies that are split for another shard.
   // The recorded VMs whose location was sent to a slice at `notice_time_`.
   absl::flat_hash_set<std::pair<VmId, SliceId>> recent_notices_;
   tunnel::CoarseTime notice_time_ = 0;

@@ -14,6 +14,13 @@ from harness.waiting import wait_until
 pytestmark = pytest.mark.skipif(bool(XDP_OPTIONS), reason="the BGP fabric requires XDP")
 
 
+def route_to_buddy(cluster, public_address):
+    buddy, = (row["buddy"] for row in cluster.get_status()["slices"]
+              if ipaddress.ip_address(public_address) in ipaddress.ip_network(row["prefix"]))
+    cluster.run_in("border-0", "ip", "route", "add", public_address,
+                   "via", cluster.describe_node(buddy)["address"])
+
+
 def apply_example_configuration(cluster, shard):
     config = (REPOSITORY / "deploy/examples/bird-shard.conf").read_text()
     for example_address, node in (("192.0.2.20", shard), ("192.0.2.1", "border-0")):
@@ -94,9 +101,21 @@ def test_planned_changes_and_a_killed_process_lose_no_packet(start_cluster, star
     assert client.recv(len(message)) == message
 
     # Until the owner's route has propagated, the buddy gets the fragments and relays them.
-    buddy, = (row["buddy"] for row in cluster.get_status()["slices"]
-              if ipaddress.ip_address(public_endpoint[0]) in ipaddress.ip_network(row["prefix"]))
-    cluster.run_in("border-0", "ip", "route", "add", public_endpoint[0],
-                   "via", cluster.describe_node(buddy)["address"])
+    route_to_buddy(cluster, public_endpoint[0])
     server.sendto(request, public_endpoint)
     assert client.recv(len(message)) == message
+
+
+def test_buddy_relays_large_replies_with_dont_fragment(start_cluster):
+    cluster = start_cluster(fabric="bgp", shards=2, hosts=1, tenants=1)
+    server = cluster.create_socket("internet", socket.SOCK_DGRAM)
+    server.bind((SERVER_ADDRESS, 0))
+    client = cluster.create_socket("vm-1-0", socket.SOCK_DGRAM)
+    client.sendto(b"request", server.getsockname())
+    _, public_endpoint = server.recvfrom(100)
+    route_to_buddy(cluster, public_endpoint[0])
+    # Linux sets Don't Fragment by default on a datagram that fits its MTU.
+    replies = {bytes([index]) * 1472 for index in range(10)}
+    for reply in replies:
+        server.sendto(reply, public_endpoint)
+    assert {client.recv(2000) for _ in replies} == replies
