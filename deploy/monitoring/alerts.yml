@@ -2,8 +2,11 @@
 groups:
   - name: shardnat
     rules:
+      # The count of resets starts again at 0 if etcd has lost the slice too.
       - alert: ShardnatSessionsLost
-        expr: delta(max by (slice) (shardnat_slice_resets_total)[1h:15s]) > 0
+        expr: |
+          delta(max by (slice) (shardnat_slice_resets_total)[1h:15s]) > 0
+          or max by (slice) (shardnat_slice_closed_seconds) > 0
         labels: {severity: critical}
         annotations:
           summary: "Slice {{ $labels.slice }} lost both replicas and all its sessions."

@@ -19,6 +19,21 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: shardnat_slice_resets_total{node="shard-0",slice="198.18.0.0/30"}
+        values: 0x9
+      - series: shardnat_slice_closed_seconds{node="shard-0",slice="198.18.0.0/30"}
+        values: 8400-60x4 0x4
+    alert_rule_test:
+      - alertname: ShardnatSessionsLost
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: critical, slice: 198.18.0.0/30}
+            exp_annotations:
+              summary: Slice 198.18.0.0/30 lost both replicas and all its sessions.
+      - {alertname: ShardnatSessionsLost, eval_time: 6m, exp_alerts: []}
+
+  - interval: 1m
+    input_series:
       - series: shardnat_slice_sessions{node="shard-0",slice="198.18.0.0/30"}
         values: 7x9 stale
       - series: shardnat_slice_routed{node="shard-0",slice="198.18.0.0/30"}

@@ -59,6 +59,8 @@ constexpr Definition kSliceMetrics[] = {
     {"epoch", "slice_epoch", "The number of owners that the slice has had."},
     {"reset_count", "slice_resets_total",
      "How often the slice has lost both replicas and its sessions."},
+    {"closed_seconds", "slice_closed_seconds",
+     "For how long the slice still withholds the ports of lost sessions."},
     {"session_count", "slice_sessions", "Sessions, including those that wait for the buddy."},
     {"uncommitted_record_count", "slice_uncommitted_records",
      "Log records that the buddy has not acknowledged."},

@@ -1,5 +1,6 @@
 """Operators' commands, hosts and ports after etcd has returned empty or from a backup."""
 
+import re
 import shutil
 import signal
 import time
@@ -7,6 +8,7 @@ import time
 import pytest
 
 from harness import upgrade
+from harness.admin import read_admin_token, send_admin_request
 from harness.known_issues import check_promise, known_issue
 from harness.tenants import show_tenant
 from harness.vms import distribute_keys, get_cluster_key_path, get_vm_states, list_node_names
@@ -207,6 +209,27 @@ def test_forced_removal_of_a_retired_shard_that_a_backup_names_unblocks_new_flow
     start_traffic(cluster).open_flows(80)
 
 
+def test_reset_of_slices_whose_replicas_were_both_retired_unblocks_new_flows(
+        start_cluster, start_traffic, tmp_path):
+    cluster = start_cluster(shards=4, hosts=1, settings=SETTINGS)
+    cluster.run("shard", "evacuate", "shard-0", "--wait")
+    save_backup(cluster, tmp_path / "backup")
+    slices = cluster.get_status()["slices"]
+    retired_shards = {slices[0]["owner"], slices[0]["buddy"]}
+    replace_etcd(cluster, [*SHARDS, "shard-3"], tmp_path / "backup")
+    for shard in {*SHARDS, "shard-3"} - retired_shards:
+        cluster.start_node(shard)
+    cluster.run("shard", "undrain", "shard-0")
+    for shard in retired_shards:
+        cluster.run("shard", "remove", shard, "--force")
+    for row in slices:
+        if {row["owner"], row["buddy"]} == retired_shards - {row["native_shard"]}:
+            cluster.run("slice", "reset", row["prefix"], "--both-replicas-lost")
+    cluster.wait_until_healthy()
+    reopen_slices(cluster)
+    start_traffic(cluster).open_flows(40)
+
+
 @pytest.mark.parametrize("contents", ["empty", "old_backup"])
 def test_prefix_whose_slices_etcd_has_lost_is_added_closed(start_cluster, start_traffic, tmp_path,
                                                            contents):
@@ -220,6 +243,8 @@ def test_prefix_whose_slices_etcd_has_lost_is_added_closed(start_cluster, start_
         cluster.start_node(shard)
     cluster.run("shard", "add", *shards)
     assert all(row["closed_seconds"] > 7000 for row in cluster.wait_until_healthy()["slices"])
+    _, metrics = send_admin_request(cluster, "shard-0", "/metrics", read_admin_token(cluster))
+    assert re.search(r"^shardnat_slice_closed_seconds\{.*\} [1-9]", metrics, re.MULTILINE)
     reopen_slices(cluster)
     traffic.open_flows(80)
 
