@@ -18,6 +18,27 @@ from the death of the process, because the packets of an earlier pause would the
 The second fails if the thread restarts no timer. The first passed without the startup copies once TCP segments waited for the map (see below).
 With 64 UDP packets added, it loses those without the copies.
 
+## The backlog is a burst
+
+After that fix, the tester's script still lost 42 to 72 datagrams in 3 of 72 restarts in the deployment's containers. On four busy CPUs, 70 more restarts with a gap
+under 900 ms lost at most 6 each. With four times the traffic, a backlog of about 1,800 datagrams, the loss showed:
+
+| Underlay | The agent | Runs with a gap under 900 ms | With over 20 lost |
+|---|---|---|---|
+| The containers' bridge | Is killed and started | 18 | 7 |
+| | Pauses for 720 ms | 30 | 10 |
+| The same with a pfifo towards the router | Is killed and started | 15 | 9 |
+| The [local cluster's switch](underlay-switch.md), with a ring for each CPU | Is killed and started | 18 | 0 |
+| | Pauses for 720 ms | 217 | 1 |
+
+**Cause.** The agent sends its backlog at full speed, and the veth rings to and from the router, of 256 entries each, overflow. That pair counted drops in 24 of those 26 runs on the bridge.
+In 10 more lossy pauses, with the counters of every device and node, the devices' drops covered each loss and no node's process counted one. So it needs no restart.
+That the first three losses had this cause is an inference. The one on the local switch, of 26 datagrams, was not traced.
+
+**Not fixed.** The pfifo moved the drops to the ring behind the router, because XDP frames get no backpressure. Pacing was not built: the agent does not know the underlay's
+buffers, and a backlog that is paced exceeds its maximum age. Nor does it replay a round that a live router has partly lost, which would add to an overload.
+No test covers it, because the harness's switch is built to avoid these drops.
+
 ## Many namespaces
 
 A model tester's agent with 200 VMs in their own namespaces took 1.36 s to start, against 0.27 s on 0.5.0. It read every namespace's drop counters
