@@ -27,3 +27,17 @@ The host has seen every segment of its VM, so numbers ahead of its report prove 
 **Cost.** One keepalive for each RST that follows a tuple's reuse or a FIN. The session still ends if that keepalive is lost too.
 
 **Test.** `AbortedTransferTest.LateCopiesEndNoIdleSecondConnection`.
+
+## Copies of a whole connection ended the next one
+
+**Found by** the simulator (seed 11911), during repeated pauses of all shards. The message, that both replicas lack a session, did not mean a fault of replication.
+
+**Cause.** A late SYN and SYN-ACK restarted the tracker on the previous connection, whose RST then closed the session. A copy of the live connection's SYN made it an opening one,
+which expired after `timeouts.tcp_opening`. Without that copy it expired too: the old numbers are *behind* the host's report, and a close by FINs was never verified.
+
+**Fix.** Every close that follows a restart of the tracker is verified, and any other sequence number in an "open" report reverts it. Until then, a SYN that is a copy or over 100 ms old continues the
+session as an established one. Dropping it would lose a first packet in a crash. Ignoring copies in the tracker would miss handshakes that only a failed owner has seen.
+
+**Cost.** One keepalive for such a close. Such a late SYN stays on a draining shard. The session still ends if the keepalive is lost too.
+
+**Tests.** `ReplayedConnectionTest.EndsNoIdleSecondConnection`, whose four cases all failed before, and `TcpTrackerTest.CloseMayBeStale*`.

@@ -86,5 +86,61 @@ TEST_P(AbortedTransferTest, LateCopiesEndNoIdleSecondConnection) {
       flow.IsTranslated(Side::kServer, {.sequence = server_start + 1, .ack = vm_start + 1}));
 }
 
+// Copies repeat a whole connection after the handshake of the tuple's next one. The parameters are
+// whether it has ended with a RST, and whether a copy of the next SYN follows.
+class ReplayedConnectionTest : public testing::TestWithParam<std::tuple<bool, bool>> {};
+
+INSTANTIATE_TEST_SUITE_P(, ReplayedConnectionTest,
+                         testing::Combine(testing::Bool(), testing::Bool()));
+
+TEST_P(ReplayedConnectionTest, EndsNoIdleSecondConnection) {
+  constexpr uint32_t kStart = 1'000'000;
+  const auto [is_reset, repeats_next_syn] = GetParam();
+  Options options;
+  options.shard.slice.nat.timeouts.tcp_opening = 2s;
+  options.shard.slice.nat.timeouts.tcp_closed = 1s;
+  OwnershipScenario sim(options);
+  sim.RunFor(options.shard.replication.lease);  // No session ends in the first lease.
+  FlowSpec spec = sim.MakeFlowSpec();
+  spec.inside_port = 40'000;
+  RawFlow flow(sim, spec);
+  const packet::PacketSpec fin{.tcp_flags = kFin | kAck, .sequence = 1, .ack = 1};
+  const packet::PacketSpec last_ack{.sequence = 2, .ack = 2};
+  const Segments close =
+      is_reset ? Segments{{Side::kVm, {.tcp_flags = kRst | kAck, .sequence = 1, .ack = 1}}}
+               : Segments{{Side::kVm, fin},
+                          {Side::kServer, fin},
+                          {Side::kVm, last_ack},
+                          {Side::kServer, last_ack}};
+  for (const auto& [sender, segment] : close) ASSERT_TRUE(flow.IsTranslated(sender, segment));
+  const packet::PacketSpec next_syn{.tcp_flags = kSyn, .sequence = kStart};
+  const packet::PacketSpec next_ack{.sequence = kStart + 1, .ack = kStart + 1};
+  ASSERT_TRUE(flow.IsTranslated(Side::kVm, next_syn));
+  ASSERT_TRUE(flow.IsTranslated(Side::kServer,
+                                {.tcp_flags = kSyn | kAck, .sequence = kStart, .ack = kStart + 1}));
+  ASSERT_TRUE(flow.IsTranslated(Side::kVm, next_ack));
+
+  Segments copies{{Side::kVm, {.tcp_flags = kSyn}},
+                  {Side::kServer, {.tcp_flags = kSyn | kAck, .ack = 1}}};
+  copies.insert(copies.end(), close.begin(), close.end());
+  if (repeats_next_syn) copies.emplace_back(Side::kVm, next_syn);
+  const auto mark_as_copy = [](const Message& message) {
+    if (!GetTunneledPacket(message.datagram).empty()) {
+      message.datagram[offsetof(tunnel::HopHeader, flags)] |= tunnel::HopHeader::kCopyFlag;
+    }
+    return false;
+  };
+  sim.network().DropMessages({.from = {kAllRouters}, .to = {kAllShards}, .filter = mark_as_copy});
+  for (const auto& [sender, segment] : copies) {
+    const packet::PacketBuffer copy = flow.BuildPacket(sender, segment);
+    sender == Side::kVm ? SendCopyBehindHost(sim, Node::Host(0), spec.vm.id, copy)
+                        : flow.SendPacket(sender, copy);
+    CollectRawPackets(sim);
+  }
+  sim.network().RemoveAllRules();
+  sim.RunFor(4s);
+  EXPECT_TRUE(flow.IsTranslated(Side::kServer, next_ack));
+}
+
 }  // namespace
 }  // namespace shardnat::sim

@@ -39,12 +39,15 @@ bool PacketTracker::IsReplayedSyn(Time now, const Session& session,
          lifetimes_.GetAge(now, session) <= kMaxReplayDelay;
 }
 
-void PacketTracker::Reopen(Time now, Session& session) {
-  if (ToTick(now) >= lifetimes_.GetDeposedLeaseEndTick(session)) return logger_.Delete(session);
+void PacketTracker::Reopen(Time now, Session& session, bool may_have_copy) {
+  const bool may_be_open = may_have_copy && session.tcp_tracker.MayBeStaleClose(session.flow_state);
+  if (!may_be_open && ToTick(now) >= lifetimes_.GetDeposedLeaseEndTick(session)) {
+    return logger_.Delete(session);
+  }
   RecordPacket(now, session, std::max(ToTick(now), lifetimes_.GetLastPacketTick(session)));
   session.tcp_tracker = TcpTracker();
   session.tcp_tracker.MarkUnverifiedClose();  // The SYN may be a stale copy.
-  ChangeFlowState(now, session, 0);
+  ChangeFlowState(now, session, may_be_open ? kAnswered : 0);
 }
 
 void PacketTracker::StartRenewal(Time now, Session& session) {
@@ -68,7 +71,7 @@ bool PacketTracker::TrackProbeAnswer(Time now, Session& session,
   if (is_opening && ToTick(now) < opening_end_tick) return false;
   if (!probes_.TryRecordAnswer(session, answer.id)) return false;
   if (IsClosed(session.flow_state)) {
-    VerifyReset(now, session, answer.report);
+    VerifyClose(now, session, answer.report);
     return false;
   }
   // The closed timeout counts from the closing segment if that has passed, and otherwise from now.
@@ -84,11 +87,11 @@ bool PacketTracker::TrackProbeAnswer(Time now, Session& session,
   return IsClosed(state);
 }
 
-void PacketTracker::VerifyReset(Time now, Session& session,
+void PacketTracker::VerifyClose(Time now, Session& session,
                                 const packet::ConnectionReport& report) {
   TcpTracker& tracker = session.tcp_tracker;
   // A host can miss a valid RST, so only numbers of another connection disprove one.
-  if (!tracker.IsAheadOf(report)) {
+  if (!tracker.IsContradictedBy(report)) {
     tracker.ApplyReport(session.flow_state, packet::ConnectionReport());
     return;
   }

@@ -26,8 +26,9 @@ class PacketTracker {
   bool IsReplayedSyn(Time now, const Session& session, const packet::PacketView& packet) const;
   // Prepares the closed, live `session` for the next connection on its tuple. Deletes it, unless a
   // deposed owner or a replaced buddy could still translate that connection: then the session
-  // becomes an opening one.
-  void Reopen(Time now, Session& session);
+  // becomes an opening one. It stays established if its close may be stale and the SYN
+  // `may_have_copy`, which may have started that connection already.
+  void Reopen(Time now, Session& session, bool may_have_copy);
   // See Session::NeedsRenewalFor().
   bool NeedsRenewal(Time now, Session& session, const packet::PacketView& packet) {
     AdoptIfOutdated(now, session);
@@ -65,7 +66,7 @@ class PacketTracker {
   void CancelExpiry(Time now, Session& session);
 
  private:
-  void VerifyReset(Time now, Session& session, const packet::ConnectionReport& report);
+  void VerifyClose(Time now, Session& session, const packet::ConnectionReport& report);
   Tick ToTick(Time time) const { return table_.clock().ToTick(time); }
   void RecordPacket(Time now, Session& session, Tick packet_tick);
   void TrackSegment(Time now, Session& session, const packet::PacketView& segment,

@@ -50,16 +50,15 @@ Tick ProbeSchedule::GetProbeTick(const Session& session) const {
   if (session.protocol != packet::Protocol::kTcp || (session.flow_state & kAnswered) == 0) {
     return kNeverTick;
   }
-  // On a reused tuple, late segments of the previous connection can make its RST acceptable.
-  const bool may_be_stale_reset =
-      (session.flow_state & kReset) != 0 && session.tcp_tracker.HasUnverifiedClose();
-  if (IsClosed(session.flow_state) && !may_be_stale_reset) return kNeverTick;
+  if (IsClosed(session.flow_state) && !session.tcp_tracker.MayBeStaleClose(session.flow_state)) {
+    return kNeverTick;
+  }
   const Tick idle_start = std::max(session.last_packet_tick, ownership_start_tick_);
   const uint8_t ack_count = GetAckCount(session);
   // A handoff loses the previous owner's schedule for the second probe after a FIN.
   const bool needs_first_probe = lifetimes_.IsOlderThanTakeover(session) ||
                                  (session.flow_state & (kOutboundFinished | kInboundFinished)) != 0;
-  if (session.tcp_tracker.HasUnverifiedClose()) {
+  if (IsClosed(session.flow_state) || session.tcp_tracker.HasUnverifiedClose()) {
     // The answer precedes the end of the closed timeout.
     const Duration closed_timeout = lifetimes_.GetTimeouts(session.tenant).tcp_closed;
     return idle_start + std::min(first_delay_tick_count_, ToTickCount(closed_timeout / 2));

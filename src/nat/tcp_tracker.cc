@@ -53,7 +53,10 @@ FlowState TcpTracker::TrackSegment(FlowState state, const PacketView& segment,
   }
 
   if (sender == kVm) {
-    if (HasFlag(kUnmatchedSynAck) && IsOfOtherConnection(segment, kVm)) state = RestartTracking();
+    if (HasFlag(kUnmatchedSynAck) && IsOfOtherConnection(segment, kVm)) {
+      state = RestartTracking();
+      SetFlag(kRestarted);
+    }
     state |= kAnswered;
     if (!HasFlag(kSequenceKnown, kVm)) LearnSequence(kVm, segment.GetTcpSequence());
     if (!HasFlag(kSequenceKnown, kRemote) &&
@@ -127,6 +130,7 @@ void TcpTracker::CatchUp(const LastSegments& segments, bool may_jump) {
 FlowState TcpTracker::ApplyReport(FlowState state, const packet::ConnectionReport& report) {
   using enum packet::ConnectionState;
   ClearFlag(kUnverifiedClose);
+  ClearFlag(kRestarted);
   if (report.state == kUnknown) return state;
   if (report.state != kOpen) {
     SetFlag(kReportedClose);
@@ -163,6 +167,7 @@ FlowState TcpTracker::RestartTracking() {
 FlowState TcpTracker::TrackInitialSyn(FlowState state, const PacketView& segment) {
   const uint32_t syn_end = segment.GetTcpSequence() + 1;
   if ((state & kAnswered) == 0) {
+    if (HasFlag(kSequenceKnown, kVm) && syn_end != last_acked_[kVm]) SetFlag(kRestarted);
     // With Fast Open the server may acknowledge the SYN with or without its data.
     LearnSequence(kVm, syn_end);
     syn_end_low_bits_ = static_cast<uint16_t>(syn_end);
@@ -190,6 +195,7 @@ FlowState TcpTracker::TrackSynAck(FlowState state, const PacketView& segment) {
       return state;
     }
     *this = TcpTracker(segment.GetTcpAck() - 1);
+    SetFlag(kRestarted);
   } else if (!AcknowledgesSyn(segment)) {
     return IsInherited() ? kAnswered : state;
   }

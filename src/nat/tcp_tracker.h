@@ -74,15 +74,20 @@ class TcpTracker {
   // Returns the state that follows `state` after the host's `report`, which must be more recent
   // than every tracked segment. kOpening counts as a close, which any later segment reverts.
   FlowState ApplyReport(FlowState state, const packet::ConnectionReport& report);
-  // Whether the tracker has numbers that the VM has not sent on the open connection of `report`.
-  bool IsAheadOf(const packet::ConnectionReport& report) const {
+  // Whether the tracker has other numbers than the open connection of `report`.
+  bool IsContradictedBy(const packet::ConnectionReport& report) const {
     return report.state == packet::ConnectionState::kOpen &&
-           (packet::IsAfter(contiguous_end_[0], report.sequence_end) ||
+           (contiguous_end_[0] != report.sequence_end ||
             (HasFlag(kAcked, 1) && packet::IsAfter(last_acked_[1], report.ack)));
   }
   // Whether a segment since the last report may have closed the connection unnoticed.
   bool HasUnverifiedClose() const { return HasFlag(kUnverifiedClose); }
   void MarkUnverifiedClose() { SetFlag(kUnverifiedClose); }
+  // Whether late segments of the tuple's previous connection may have caused the closed `state`.
+  bool MayBeStaleClose(FlowState state) const {
+    return (state & kAnswered) != 0 &&
+           (HasFlag(kRestarted) || ((state & kReset) != 0 && HasUnverifiedClose()));
+  }
 
   // The last segments that have passed without this tracker seeing them. Anyone can spoof the
   // remote endpoint's, so its sequence number is left out.
@@ -120,7 +125,8 @@ class TcpTracker {
     kInherited = 1 << 10,
     kReportedClose = 1 << 11,
     kUnverifiedClose = 1 << 12,
-    kNewSyn = 1 << 14,  // The repeated SYN is not a copy of the first.
+    kNewSyn = 1 << 14,     // The repeated SYN is not a copy of the first.
+    kRestarted = 1 << 15,  // A handshake has replaced the numbers since the last report.
   };
 
   bool HasFlag(Flag flag, size_t sender = 0) const { return (flags_ & flag << sender) != 0; }

@@ -59,6 +59,28 @@ TEST_F(TcpTrackerTest, ResetOfThePreviousConnectionDoesNotCloseAReusedTuple) {
   EXPECT_TRUE(tracker_.HasUnverifiedClose());
 }
 
+TEST_F(TcpTrackerTest, CloseMayBeStaleIfAnotherSynPrecedesTheSynAck) {
+  CompleteHandshake();
+  EXPECT_FALSE(tracker_.MayBeStaleClose(state_ | kReset));
+  tracker_ = TcpTracker(kVmBase + 1'000'000);
+  state_ = 0;
+  CompleteHandshake();
+  SendFromVm(kRst | kAck, 1, 1);
+  ASSERT_TRUE(IsClosed(state_));
+  EXPECT_TRUE(tracker_.MayBeStaleClose(state_));
+}
+
+TEST_F(TcpTrackerTest, CloseMayBeStaleIfAnAckHasRestartedTheTracking) {
+  constexpr uint32_t kOtherStart = 0x6000'0000;
+  CompleteHandshake();
+  SendFromVm(kSyn, 1'000'000);
+  SendFromServer(kSyn | kAck, kOtherStart, kOtherStart + 1);
+  SendFromVm(kAck, kOtherStart + 1, kOtherStart + 1);
+  SendFromVm(kRst | kAck, kOtherStart + 1, kOtherStart + 1);
+  ASSERT_TRUE(IsClosed(state_));
+  EXPECT_TRUE(tracker_.MayBeStaleClose(state_));
+}
+
 TEST_F(TcpTrackerTest, ReportMakesAResetAfterMissedDataAcceptable) {
   CompleteHandshake();
   tracker_.MarkInherited();

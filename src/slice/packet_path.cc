@@ -96,7 +96,9 @@ void PacketPath::ProcessOutbound(Time now, TransitPacket& packet, nat::Session* 
     if (is_of_other_vm) {
       logger_.Delete(*session);
     } else if (session->IsReopenedBy(packet.view)) {
-      tracker_.Reopen(now, *session);
+      const bool may_have_copy =
+          packet.IsCopy() || packet.header.history.IsExpired(now, nat::kTickDuration);
+      tracker_.Reopen(now, *session, may_have_copy);
       follows_commit = false;
     }
   } else if (session->status == nat::SessionStatus::kUnconfirmed && !is_of_other_vm) {
