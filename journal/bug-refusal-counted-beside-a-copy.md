@@ -50,3 +50,14 @@ Any packet that is older than the shortest session now counts as possibly copied
 **Open.** A packet near the tunnel's MTU has no room for fingerprints, so they still depend on the message. The lookup's header is full, an acknowledgment is a message
 that 0.5.0 never sends, and a packet that is split for this hop would leave the gateway in fragments.
 `SummaryTest.RefusedCopyIsDroppedAlthoughTheNextPacketHasNoRoomForItsFingerprint` is expected to fail.
+
+## A packet that waited through a drain
+
+**Found by** the simulator, in seeds 30352 and 32723.
+
+**Cause.** A first packet waited for admission on its home when a drain began. The scan omits waiting packets, so the slice released the bucket at once, and the new home refused a copy.
+After an undrain the original timed out. The check for a skip looked only at the current map, and only at relayed packets.
+
+**Fix.** A timeout counts as `wait_timeout` if the packet is older than a map under which the slice has published a summary or a release.
+
+**Test.** `SummaryTest.HomeCountsNoRefusalOfAPacketThatHasWaitedThroughADrain`.

@@ -47,7 +47,7 @@ bool HolderScan::CanCopySkipSlice(const TransitPacket& packet) const {
 
 void HolderScan::StartScan(Time now) {
   if (version_ != context_.map->version()) {
-    next_summary_time_ = now;
+    version_start_time_ = next_summary_time_ = now;
     released_buckets_.clear();
   }
   version_ = context_.map->version();
@@ -127,6 +127,7 @@ void HolderScan::FinishScan() {
 
 void HolderScan::PublishResults(Time now) {
   phase_ = Phase::kIdle;
+  published_version_start_time_ = version_start_time_;
   if (!candidates_.empty()) context_.output.ReleaseBuckets(version_, candidates_);
   released_buckets_.insert(candidates_.begin(), candidates_.end());
   if (!hashes_) return;

@@ -28,6 +28,11 @@ class HolderScan {
   Time Poll(Time now);
   // Whether a summary or a release may have let a copy of the relayed `packet` skip this slice.
   bool CanCopySkipSlice(const TransitPacket& packet) const;
+  // Whether `packet` is older than a map under which this slice has published a scan. A scan omits
+  // waiting packets, and a later map no longer shows what their copies could skip.
+  bool PrecedesPublishedMap(const TransitPacket& packet) const {
+    return packet.header.history.first_arrival_time < published_version_start_time_;
+  }
 
  private:
   enum class Phase : uint8_t { kIdle, kScanning, kAwaitingBarrier };
@@ -48,6 +53,8 @@ class HolderScan {
   SummarySource& summary_source_;
 
   MapVersion version_ = 0;
+  Time version_start_time_;
+  Time published_version_start_time_ = Time::min();
   Phase phase_ = Phase::kIdle;
   Time next_scan_time_ = kNever;
   Time next_summary_time_ = kNever;

@@ -373,6 +373,18 @@ TEST_F(SummaryTest, HolderCountsNoRefusalOfAFlowWhoseMissItHasConfirmed) {
   EXPECT_EQ(CountTimeoutRefusalsOfA(), 0);
 }
 
+TEST_F(SummaryTest, HomeCountsNoRefusalOfAPacketThatHasWaitedThroughADrain) {
+  a_.log.has_buddy = false;
+  syn_header_.history.first_arrival_time = a_.now;
+  a_.ReceiveFromVm(MakeSegment(kSyn), syn_header_);
+  a_.RunFor(10ms);
+  SetMaps(version_2_);
+  TransferSummary();
+  ExpectCopyIsTranslatedByB();
+  SetMaps(MakeUniformMap(3, kSliceA, {kSliceB}));
+  EXPECT_EQ(CountTimeoutRefusalsOfA(), 0);
+}
+
 TEST_F(SummaryTest, HolderCountsTheRefusalOfAFlowInItsSummary) {
   a_.log.has_buddy = false;
   a_.ReceiveFromVm(MakeSegment(kSyn));

@@ -44,6 +44,7 @@ void RefusalCounter::RecordConfirmedMiss(Time now, const TransitPacket& packet) 
 }
 
 bool RefusalCounter::CanCopyBypassSlice(const TransitPacket& packet) const {
+  if (holder_scan_.PrecedesPublishedMap(packet)) return true;
   if (!packet.IsRelayed()) return false;
   if (GetReferrer(packet) != nat::kNoReferrer) {
     return table_.referrals().IsRevoked(GetReferralSender(packet.header));
