@@ -29,8 +29,7 @@ A model tester of the clients left 1,000 UDP flows idle for 65 s, with no fault 
 **Fix.** The host has no timeout. It forgets a flow at the query that a shard sends 300 ms before the expiry, unless its answer delays that. A full set of the table evicts an entry of an
 ended attachment, or else of the attachment with the most entries there.
 
-**Cost.** A VM's own sets take up to 9 MB instead of 5. A flow that resumes in its last 300 ms counts as new. When `vm refresh` follows a host's new `listen`, the table has an idle flow only under the
-previous attachment until its next packet.
+**Cost.** A VM's own sets take up to 9 MB instead of 5. A flow that resumes in its last 300 ms counts as new.
 
 **Tests.** `HostAgentTest.IdleFlowIsNewOnlyAfterItsSessionHasExpired`, `VmLimiterTest.BusyVmEvictsNoFlowThatTheNextLimiterOfAnotherNeeds` and `FlowsOfEndedAttachmentsAreEvictedFirst`.
 
@@ -43,3 +42,13 @@ previous attachment until its next packet.
 **Cost.** One datagram for each DNS session.
 
 **Test.** `test_tuple_of_an_expired_dns_session_counts_as_a_new_flow`.
+
+## After a host's new `listen`
+
+A model tester of the clients restarted an agent on another port and ran `vm refresh`. At a limit of 200, 799 of 1,000 established flows lost their next datagram.
+
+**Cause.** That refresh issues an attachment with the next move counter, and the tables had the flows under the previous one.
+
+**Fix.** It transfers the flows and connections, as a move does.
+
+**Test.** `test_established_flows_are_not_limited[change_agent_port]`.

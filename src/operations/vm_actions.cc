@@ -203,7 +203,10 @@ absl::Status RefreshAttachment(OperatorClient& client, VmRecorder& recorder,
   const tunnel::AttachmentToken token = tunnel::IssueToken(keys.back(), attachment, endpoint);
   if (token != old_token) {
     RETURN_IF_ERROR(CheckNewestKey(client, keys, {&host, 1}));
+    const bool is_transferring = token.move_counter != old_token.move_counter &&
+                                 StartFlowTransfer(client, old_token, token).ok();
     RETURN_IF_ERROR(SendAttachment(client, {token, vm.config.device}, &old_token));
+    if (is_transferring) FinishFlowTransfer(client, recorder, old_token, token).IgnoreError();
   }
   if (!vm.HasState(AttachmentState::kNoDevice)) RETURN_IF_ERROR(WaitForAcceptance(client, token));
   store::VmRecord expected_record = MakeVmRecord(token);

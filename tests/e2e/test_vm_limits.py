@@ -20,7 +20,14 @@ def restart_agent(cluster):
     cluster.run("cluster", "start", "host-0")
 
 
-@pytest.mark.parametrize("replace_agent", [move_vm, restart_agent])
+def change_agent_port(cluster):
+    address = cluster.get_node_status("host-0")["listen"].split(":")[0]
+    cluster.run("cluster", "stop", "host-0")
+    cluster.run("cluster", "start", "host-0", "--set", f"listen={address}:7500")
+    cluster.run("vm", "refresh")
+
+
+@pytest.mark.parametrize("replace_agent", [move_vm, restart_agent, change_agent_port])
 def test_established_flows_are_not_limited(start_cluster, replace_agent):
     cluster = start_cluster(shards=2, tenants=1,
                             settings={"host:vm_limits.first_packet_rate": "20"})
