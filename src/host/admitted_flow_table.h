@@ -1,7 +1,5 @@
 #pragma once
 
-#include <functional>
-#include <variant>
 #include <vector>
 
 #include "host/flow_table.h"
@@ -13,20 +11,16 @@ namespace shardnat::host {
 // Entries have no timeout, because only the shard knows how long a session lasts.
 class AdmittedFlowTable {
  public:
-  using Entry = FlowTable<std::monostate>::Entry;
+  struct Flow {
+    bool IsEstablished() const { return true; }
+  };
+  using Entry = FlowTable<Flow>::Entry;
 
   // See FlowTable for `entries`.
-  AdmittedFlowTable(std::span<Entry> entries, std::function<bool(AttachmentKey)> is_attached)
-      : table_(entries), is_attached_(std::move(is_attached)) {}
+  AdmittedFlowTable(std::span<Entry> entries, AttachmentPredicate is_attached)
+      : table_(entries, std::move(is_attached)) {}
 
-  // A full set evicts a flow of an ended attachment, or else of the one with the most entries.
-  void RecordFlow(Time now, const FlowTableKey& key) {
-    table_.WriteEntry(now, key, {}, [&](const Entry& entry, std::span<const Entry> set) {
-      if (HasAttachmentEnded(now, entry)) return std::ssize(set);
-      return std::ranges::count(set, entry.key.attachment,
-                                [](const Entry& other) { return other.key.attachment; });
-    });
-  }
+  void RecordFlow(Time now, const FlowTableKey& key) { table_.WriteEntry(now, key, {}); }
 
   void EraseFlow(const FlowTableKey& key) { table_.EraseEntry(key); }
 
@@ -39,16 +33,7 @@ class AdmittedFlowTable {
   }
 
  private:
-  // A move imports flows before their attachment starts.
-  static constexpr Duration kAttachTimeout = 60s;
-
-  bool HasAttachmentEnded(Time now, const Entry& entry) const {
-    return now - Time(Duration(entry.write_time_ns)) >= kAttachTimeout &&
-           !is_attached_(entry.key.attachment);
-  }
-
-  FlowTable<std::monostate> table_;
-  std::function<bool(AttachmentKey)> is_attached_;
+  FlowTable<Flow> table_;
 };
 
 }  // namespace shardnat::host

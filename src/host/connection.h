@@ -40,6 +40,7 @@ class Connection {
   }
 
   packet::ConnectionReport GetReport() const;
+  bool IsEstablished() const { return GetReport().state == packet::ConnectionState::kOpen; }
   // Whether the outbound `segment` must not be replayed: its data is acknowledged or of the tuple's
   // previous connection, or this one has closed and `segment` is acknowledged or has its first
   // data. False for the empty segments that close a connection.

@@ -20,7 +20,8 @@ class ConnectionTable {
   static constexpr Duration kImportTimeout = 30s;
 
   // See FlowTable for `entries`.
-  explicit ConnectionTable(std::span<Entry> entries) : table_(entries) {}
+  ConnectionTable(std::span<Entry> entries, AttachmentPredicate is_attached)
+      : table_(entries, std::move(is_attached)) {}
 
   // Call it with every valid `packet` that `vm` sends or receives, before forwarding it. Returns
   // false if it must be dropped: see Connection::RepeatsRedundantAck().

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <atomic>
 #include <bit>
+#include <functional>
 #include <span>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -22,6 +24,8 @@ constexpr AttachmentKey MakeAttachmentKey(VmId vm, uint32_t move_counter) {
 
 constexpr VmId GetVmId(AttachmentKey key) { return static_cast<VmId>(ToNumber(key) >> 32); }
 
+using AttachmentPredicate = std::function<bool(AttachmentKey)>;
+
 struct FlowTableKey {
   AttachmentKey attachment{};
   uint64_t tuple = 0;  // The remote address and both ports.
@@ -29,8 +33,8 @@ struct FlowTableKey {
   bool operator==(const FlowTableKey&) const = default;
 };
 
-// A set-associative cache of the most recently written flows. Its memory may outlive the process,
-// even if that is killed in the middle of an update.
+// A set-associative cache of flows. Its memory may outlive the process, even if that is killed in
+// the middle of an update. `Value::IsEstablished()` is false if a flow is needed only briefly.
 template <typename Value>
 class FlowTable {
  public:
@@ -42,27 +46,21 @@ class FlowTable {
 
   // `entries` are zeroed or from an earlier table, and must outlive this one. Their count is a
   // multiple of 8. Without any, the table allocates a few thousand.
-  explicit FlowTable(std::span<Entry> entries)
+  FlowTable(std::span<Entry> entries, AttachmentPredicate is_attached)
       : own_entries_(entries.empty() ? kDefaultEntryCount : 0),
-        entries_(entries.empty() ? std::span(own_entries_) : entries) {}
+        entries_(entries.empty() ? std::span(own_entries_) : entries),
+        is_attached_(std::move(is_attached)) {}
 
   const Entry* FindEntry(const FlowTableKey& key) const { return FindInSet(GetSet(key), key); }
 
   void WriteEntry(Time now, const FlowTableKey& key, const Value& value) {
-    WriteEntry(now, key, value, [](const Entry&, std::span<const Entry>) { return 0; });
-  }
-
-  // A full set evicts the oldest of the entries with the highest `get_eviction_rank(entry, set)`.
-  void WriteEntry(Time now, const FlowTableKey& key, const Value& value,
-                  const auto& get_eviction_rank) {
     const std::span<Entry> set = GetSet(key);
     Entry* entry = FindInSet(set, key);
     if (entry == nullptr) {
       entry = &*std::ranges::min_element(set, {}, &Entry::write_time_ns);
       if (entry->write_time_ns != 0) {
-        entry = &*std::ranges::max_element(set, {}, [&](const Entry& candidate) {
-          return std::pair(get_eviction_rank(candidate, set), -candidate.write_time_ns);
-        });
+        entry = &*std::ranges::max_element(
+            set, {}, [&](const Entry& candidate) { return GetEvictionRank(now, candidate, set); });
       }
     }
     entry->write_time_ns = 0;
@@ -86,6 +84,23 @@ class FlowTable {
  private:
   static constexpr size_t kWayCount = 8;
   static constexpr size_t kDefaultEntryCount = 4096;
+  // A move imports flows before their attachment starts, and a shard probes after a close.
+  static constexpr Duration kGracePeriod = 60s;
+  // The ratio of the default `timeouts.tcp_established` to kGracePeriod.
+  static constexpr int kEstablishedAgeDivisor = 140;
+
+  // A full set evicts a flow that nobody needs any more, or else the oldest of the attachment with
+  // the most entries.
+  auto GetEvictionRank(Time now, const Entry& entry, std::span<const Entry> set) const {
+    const Duration age = now - Time(Duration(entry.write_time_ns));
+    const bool is_established = entry.value.IsEstablished();
+    const bool is_obsolete =
+        age >= kGracePeriod && !(is_established && is_attached_(entry.key.attachment));
+    const auto entry_count = std::ranges::count(
+        set, entry.key.attachment, [](const Entry& other) { return other.key.attachment; });
+    return std::tuple(is_obsolete, entry_count,
+                      is_established ? age / kEstablishedAgeDivisor : age);
+  }
 
   std::span<Entry> GetSet(const FlowTableKey& key) const {
     const uint64_t hash = MixBits(MixBits(ToNumber(key.attachment)) ^ key.tuple);
@@ -101,6 +116,7 @@ class FlowTable {
 
   std::vector<Entry> own_entries_;
   std::span<Entry> entries_;
+  AttachmentPredicate is_attached_;
 };
 
 }  // namespace shardnat::host

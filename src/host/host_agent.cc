@@ -83,9 +83,10 @@ HostAgent::HostAgent(const HostConfig& config, const HostEnvironment& environmen
              [this](Bytes copy) { return IsCopyObsolete(probe_responder_.connections(), copy); }),
       maps_(config.map_delay),
       slices_(maps_, config.flow_cache_capacity),
-      probe_responder_(environment.connection_entries),
+      probe_responder_(environment.connection_entries,
+                       std::bind_front(&HostAgent::HasAttachment, this)),
       admitted_flows_(environment.admitted_flow_entries,
-                      [this](AttachmentKey attachment) { return HasAttachment(attachment); }),
+                      std::bind_front(&HostAgent::HasAttachment, this)),
       stall_detector_(max_packet_age_) {}
 
 absl::Status HostAgent::AttachVm(const tunnel::AttachmentToken& token) {

@@ -12,7 +12,8 @@ namespace shardnat::host {
 class ProbeResponder {
  public:
   // See ConnectionTable for `entries`.
-  explicit ProbeResponder(std::span<ConnectionTable::Entry> entries) : connections_(entries) {}
+  ProbeResponder(std::span<ConnectionTable::Entry> entries, AttachmentPredicate is_attached)
+      : connections_(entries, std::move(is_attached)) {}
 
   void TrackVmPacket(Time now, const wire::Attachment& vm, const packet::PacketView& packet) {
     connections_.TrackPacket(now, vm, packet, packet::Direction::kOutbound);

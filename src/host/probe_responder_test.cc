@@ -15,6 +15,8 @@ constexpr Endpoint kInside{Ipv4Address::FromOctets(10, 0, 0, 2), 40'000};
 constexpr Endpoint kRemote{Ipv4Address::FromOctets(203, 0, 113, 1), 443};
 constexpr uint8_t kFinAck = tcp::kFin | tcp::kAck;
 
+bool IsAttached(AttachmentKey attachment) { return ToNumber(GetVmId(attachment)) < 100; }
+
 class ProbeResponderTest : public ::testing::Test {
  protected:
   void SendFromVm(uint8_t flags, uint32_t sequence, uint32_t ack, std::string payload = "",
@@ -65,6 +67,16 @@ class ProbeResponderTest : public ::testing::Test {
     EXPECT_TRUE(IsKeepaliveReset());
   }
 
+  // Adds `count` other connections of `vm` at intervals of 1 s. With a SYN they stay in kOpening.
+  void AddConnections(VmId vm, uint8_t flags, uint16_t count) {
+    for (uint16_t port = 1; port <= count; ++port) {
+      now_ += 1s;
+      const packet::PacketBuffer bytes = packet::BuildPacket(
+          {.source = {kInside.address, port}, .destination = kRemote, .tcp_flags = flags});
+      responder_.TrackVmPacket(now_, {vm}, packet::ParsePacket(bytes));
+    }
+  }
+
   AttachmentKey GetAttachmentKey() const { return MakeAttachmentKey(vm_.vm, vm_.move_counter); }
   void StartMove() {
     exported_connections_ = responder_.connections().ExportConnections(GetAttachmentKey());
@@ -80,13 +92,36 @@ class ProbeResponderTest : public ::testing::Test {
   wire::Attachment vm_ = kVm;
   std::vector<ExportedConnection> exported_connections_;
   std::array<ConnectionTable::Entry, 8> entries_;
-  ProbeResponder responder_{entries_};
+  ProbeResponder responder_{entries_, IsAttached};
 };
 
 TEST_F(ProbeResponderTest, ResetsOnlyTheKeepalivesOfTheVmThatHasClosed) {
   CloseSimultaneously();
   SendToVm(tcp::kAck, 501, 101);
   EXPECT_FALSE(IsKeepaliveReset({VmId{2}}));
+}
+
+TEST_F(ProbeResponderTest, BusyVmEvictsNoOpenOrRecentlyClosedConnectionOfAnother) {
+  SendFromVm(tcp::kAck, 100, 500);
+  AddConnections(VmId{2}, tcp::kAck, 100);
+  EXPECT_EQ(QueryState(), kOpen);
+  CloseSimultaneously();
+  AddConnections(VmId{2}, tcp::kAck, 50);
+  EXPECT_EQ(QueryState(), kClosed);
+}
+
+TEST_F(ProbeResponderTest, ShortConnectionsEvictNoIdleOneOfTheSameVm) {
+  SendFromVm(tcp::kAck, 100, 500);
+  AddConnections(vm_.vm, tcp::kSyn, 500);
+  EXPECT_EQ(QueryState(), kOpen);
+}
+
+TEST_F(ProbeResponderTest, ConnectionsOfEndedAttachmentsAreEvictedFirst) {
+  SendFromVm(tcp::kAck, 100, 500);
+  for (uint32_t vm = 100; vm < 107; ++vm) AddConnections(VmId{vm}, tcp::kAck, 1);
+  now_ += 1h;
+  AddConnections(vm_.vm, tcp::kAck, 7);
+  EXPECT_EQ(QueryState(), kOpen);
 }
 
 TEST_F(ProbeResponderTest, DeliversOneRedundantAckAfterEachOtherSegment) {
@@ -140,7 +175,7 @@ TEST_F(ProbeResponderTest, ReportsAnAbortAfterARetransmittedSynHasCrossedTheSynA
 
 TEST_F(ProbeResponderTest, NextProcessKnowsTheClose) {
   CloseSimultaneously();
-  responder_ = ProbeResponder(entries_);
+  responder_ = ProbeResponder(entries_, IsAttached);
   EXPECT_EQ(QueryState(), kClosed);
 }
 
