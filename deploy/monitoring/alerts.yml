@@ -121,7 +121,7 @@ groups:
 
       - alert: ShardnatNodeNotReady
         expr: |
-          max by (node) (max_over_time(shardnat_ready[15m]))
+          max by (node) (max_over_time(shardnat_ready[15m]) and on (instance) up)
           unless max by (node) (shardnat_ready) == 1
         for: 1m
         labels: {severity: warning}

@@ -118,7 +118,13 @@ tests:
 
   - interval: 1m
     input_series:
-      - series: shardnat_ready{node="shard-0"}
+      - series: shardnat_ready{instance="crashed",node="shard-0"}
+        values: 1x9 stale
+      - series: up{instance="crashed"}
+        values: 1x9 0x9
+      - series: shardnat_ready{instance="retired",node="shard-1"}
+        values: 1x9 stale
+      - series: up{instance="retired"}
         values: 1x9 stale
     alert_rule_test:
       - {alertname: ShardnatNodeNotReady, eval_time: 9m, exp_alerts: []}
