@@ -1,9 +1,14 @@
 """`session whois` may answer `unknown` after a fault, but never wrongly."""
 
+import contextlib
+import datetime
+import fcntl
 import json
 import re
+import signal
 import socket
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -103,3 +108,25 @@ def test_live_sessions_without_etcd(start_cluster, start_traffic, lists_all_shar
         assert len(json.loads(listing.stdout)["sessions"]) == len(flows)
     else:
         assert listing.returncode == 1 and "no reachable shard holds" in listing.stderr
+
+
+def test_queries_that_wait_for_the_disk_leave_the_status_available(start_cluster, start_traffic):
+    cluster = start_cluster(shards=3, hosts=1)
+    start_traffic(cluster).open_flows(20)
+    public = cluster.run_json("session", "list")["sessions"][0]["public"].split(":")
+    query_time = datetime.datetime.now(datetime.timezone.utc).isoformat()
+    cluster.stop_node("shard-0")
+    paths = list(cluster.state_directory.glob("nodes/shard-0/flow-log/**/*.index"))
+    assert paths
+    cluster.start_node("shard-0")
+    cluster.wait_for_failback("shard-0")
+
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(4) as executor:
+        files = [stack.enter_context(path.open("rb")) for path in paths]
+        for file in files:
+            # A write lease blocks other processes' open(). Its signal, SIGURG, is ignored.
+            fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
+            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        list(executor.map(lambda _: run_whois(cluster, public, "--at", query_time), range(4)))
+        assert any(fcntl.fcntl(file, fcntl.F_GETLEASE) != fcntl.F_WRLCK for file in files)
+        assert "shard_down" not in {row["kind"] for row in cluster.get_status()["problems"]}

@@ -1,5 +1,8 @@
 // Answers attribution queries from a shard's flow log. See docs/flow-log.md.
 
+#include <semaphore>
+
+#include "absl/cleanup/cleanup.h"
 #include "admin/handlers/handlers.h"
 #include "base/status.h"
 
@@ -7,6 +10,10 @@ namespace shardnat::admin {
 namespace {
 
 using nlohmann::json;
+
+// Leaves one of a listener's four handler threads to `status` while the disk blocks reads.
+constexpr int kMaxReaderCount = 3;
+constexpr Duration kReaderWaitTimeout = 250ms;
 
 json DescribeBinding(const flowlog::BindingRecord& binding) {
   const packet::FlowKey& flow = binding.flow;
@@ -24,10 +31,16 @@ json DescribeBinding(const flowlog::BindingRecord& binding) {
 }  // namespace
 
 void AddWhoisHandler(Server& server, server::ShardServer& node) {
-  server.AddCallHandler("/v1/whois", [&node](const json& body) -> absl::StatusOr<json> {
+  const auto readers = std::make_shared<std::counting_semaphore<>>(kMaxReaderCount);
+  server.AddCallHandler("/v1/whois", [&node, readers](const json& body) -> absl::StatusOr<json> {
     ASSIGN_OR_RETURN(const Endpoint endpoint, ParseEndpoint(body.at("public").get<std::string>()));
     ASSIGN_OR_RETURN(const auto period, flowlog::ParseWallTime(body.at("at").get<std::string>()));
     const Duration lease = node.GetConfig().core.replication.lease;
+    if (!readers->try_acquire_for(kReaderWaitTimeout)) {
+      return MakeError(absl::StatusCode::kUnavailable,
+                       "{} earlier queries are still reading the flow log", kMaxReaderCount);
+    }
+    const absl::Cleanup release = [&] { readers->release(); };
     ASSIGN_OR_RETURN(const auto attribution,
                      node.GetFlowLog().FindAttribution(endpoint, period, lease));
     json reply = attribution.binding ? DescribeBinding(*attribution.binding) : json::object();
