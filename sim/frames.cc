@@ -44,7 +44,7 @@ Frame ParseSliceMessage(Bytes datagram) {
       return {header.hop_count > 0 ? FrameType::kLookup : FrameType::kOutbound,
               body.subspan(sizeof(tunnel::LookupHeader))};
     case MessageType::kEgressPacket:
-      return {FrameType::kOutbound, body};
+      return {FrameType::kOutbound, body.subspan(sizeof(uint64_t))};
     case MessageType::kInboundPacket:
       return {FrameType::kInbound, body};
     case MessageType::kSliceTopic:

@@ -142,6 +142,29 @@ TEST_P(OutputPathTest, OwnerWithASilentUplinkSendsThroughItsBuddyWhileTheStoreIs
   EXPECT_FALSE(CollectRawPackets(sim_).empty());
 }
 
+TEST_P(OutputPathTest, BuddySendsNoTranslatedPacketThatTheNetworkHasDelayed) {
+  const FlowSpec ping = sim_.PlaceOnSlice({sim_.GetVm(), packet::Protocol::kIcmp}, kSlice);
+  const Flow& flow = sim_.ConnectFlow(ping);
+  sim_.CutLinks({kAllShards}, {kStore});
+  CutFrom(kShard, kUpstream);
+  sim_.RunFor(2s);
+  // A later slice message would show the buddy the packet's age.
+  Selector selector{.from = {kShard}};
+  selector.filter = [](const Message& message) {
+    return ContainsFrame(message.datagram, FrameType::kOutbound) ||
+           ContainsFrame(message.datagram, FrameType::kSliceMessage);
+  };
+  const Network::RuleId rule = sim_.network().HoldMessages(selector);
+  sim_.RunFor(200ms);  // Exceeds a tick of the send times in slice messages.
+  const size_t packet_index = sim_.traffic().packets().size();
+  sim_.traffic().SendPacket(flow, Side::kVm);
+  sim_.RunFor(2s);
+  sim_.network().RemoveRule(rule);
+  sim_.RunFor(100ms);
+  EXPECT_EQ(sim_.traffic().packets()[packet_index].delivery_time, kNever);
+  EXPECT_TRUE(sim_.ProbeFlow(flow, Side::kVm));
+}
+
 TEST_P(OutputPathTest, ShardThatIsCutFromAHostAndFromAllShardsLosesItsSlices) {
   sim_.CutLinks({kShard}, {kAllShards});
   CutFrom(kShard, Node::Host(0));

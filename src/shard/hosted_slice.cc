@@ -63,7 +63,9 @@ void HostedSlice::SendEgress(Bytes packet, tunnel::TransitHistory history) {
     if (link.is_up && link.uplink.probe_count > 0 && !link.uplink.HasFlag(kSilentFlag)) {
       const store::ShardRegistration& buddy =
           *context_.peers.FindRegistration(*context_.cluster_state, record.buddy->shard);
-      return output.RelayEgress(context_.now, buddy, record.id, packet, history);
+      const Time buddy_time =
+          context_.UsePeerLink(record.id, buddy.id)->EstimatePeerTime(context_.now);
+      return output.RelayEgress(context_.now, buddy, buddy_time, record.id, packet, history);
     }
   }
   output.SendEgress(context_.now, packet, history);

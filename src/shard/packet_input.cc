@@ -28,7 +28,7 @@ std::optional<SliceInput> PacketInput::DecodeDatagram(Time now, Time arrival_tim
   if (history.IsExpired(now, config_.link.max_packet_age)) return Drop(ShardDrop::kStalePacket);
   if (hop->type == Type::kOutbound) return DecodeOutbound(arrival_time, datagram, history);
   if (hop->type == Type::kSliceMessage) {
-    std::optional<SliceInput> input = DecodeSliceMessage(arrival_time, datagram, history);
+    std::optional<SliceInput> input = DecodeSliceMessage(now, arrival_time, datagram, history);
     if (input) input->relay_count = datagram[offsetof(tunnel::SliceMessageHeader, relay_count)];
     return input;
   }
@@ -84,7 +84,8 @@ std::optional<SliceInput> PacketInput::DecodeOutbound(Time arrival_time, Bytes d
       packet.first(std::max<size_t>(ipv4::GetTotalSize(packet), ipv4::kMinHeaderSize))};
 }
 
-std::optional<SliceInput> PacketInput::DecodeSliceMessage(Time arrival_time, Bytes datagram,
+std::optional<SliceInput> PacketInput::DecodeSliceMessage(Time now, Time arrival_time,
+                                                          Bytes datagram,
                                                           tunnel::TransitHistory history) {
   auto header = tunnel::ReadHeader<tunnel::SliceMessageHeader>(datagram);
   if (!header) return Drop(ShardDrop::kMalformedDatagram);
@@ -109,8 +110,14 @@ std::optional<SliceInput> PacketInput::DecodeSliceMessage(Time arrival_time, Byt
     return std::nullopt;
   }
   if (header->message_type == MessageType::kEgressPacket) {
-    if (IsTruncated(message)) return Drop(ShardDrop::kMalformedDatagram);
-    output_.SendEgress(arrival_time, message, history);
+    const auto send_time_ns = wire::DecodeRecord<uint64_t>(message);
+    const Bytes packet = message.subspan(std::min(message.size(), sizeof(uint64_t)));
+    if (!send_time_ns || IsTruncated(packet)) return Drop(ShardDrop::kMalformedDatagram);
+    // No lease or session is checked here, so only its age shows that its port is not reused yet.
+    if (std::chrono::abs(now - Time(Duration(*send_time_ns))) > config_.link.max_packet_age) {
+      return Drop(ShardDrop::kStalePacket);
+    }
+    output_.SendEgress(now, packet, history);
     return std::nullopt;
   }
   if (header->message_type == MessageType::kLookup) return DecodeLookup(*header, history, message);

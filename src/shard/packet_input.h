@@ -32,7 +32,7 @@ class PacketInput {
                                           Bytes packet);
   std::optional<SliceInput> DecodeOutbound(Time arrival_time, Bytes datagram,
                                            tunnel::TransitHistory history);
-  std::optional<SliceInput> DecodeSliceMessage(Time arrival_time, Bytes datagram,
+  std::optional<SliceInput> DecodeSliceMessage(Time now, Time arrival_time, Bytes datagram,
                                                tunnel::TransitHistory history);
   std::optional<SliceInput> DecodeLookup(const tunnel::SliceMessageHeader& header,
                                          tunnel::TransitHistory history, Bytes message);

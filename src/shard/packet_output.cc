@@ -32,15 +32,15 @@ void PacketOutput::SendEgress(Time now, Bytes packet, tunnel::TransitHistory his
   if (!DropIfExpired(now, history)) uplink_.WritePacket(packet);
 }
 
-void PacketOutput::RelayEgress(Time now, const store::ShardRegistration& shard, SliceId slice,
-                               Bytes packet, tunnel::TransitHistory history) {
+void PacketOutput::RelayEgress(Time now, const store::ShardRegistration& shard, Time shard_time,
+                               SliceId slice, Bytes packet, tunnel::TransitHistory history) {
   if (DropIfExpired(now, history)) return;
   const Endpoint worker = GetWorkerEndpoint(
       shard.endpoint, GetWorkerIndex(slice, shard.worker_count), SocketIndex::kPrimary);
   SendSliceMessage(
       now, worker,
-      {.hop = MakeHopHeader(now, slice, history), .message_type = MessageType::kEgressPacket}, {},
-      packet);
+      {.hop = MakeHopHeader(now, slice, history), .message_type = MessageType::kEgressPacket},
+      wire::EncodeRecord(fastpath::ToNanoseconds(shard_time)), packet);
 }
 
 void PacketOutput::SendDelivery(Time now, const Delivery& delivery, Bytes packet) {

@@ -38,9 +38,10 @@ class PacketOutput {
         drops_(drops) {}
 
   void SendEgress(Time now, Bytes packet, tunnel::TransitHistory history);
-  // Lets the worker of `shard` that serves `slice` send `packet` on its uplink.
-  void RelayEgress(Time now, const store::ShardRegistration& shard, SliceId slice, Bytes packet,
-                   tunnel::TransitHistory history);
+  // Lets the worker of `shard` that serves `slice` send `packet` on its uplink. `shard_time`
+  // is `now` on that shard's clock, and precedes the packet in the message.
+  void RelayEgress(Time now, const store::ShardRegistration& shard, Time shard_time, SliceId slice,
+                   Bytes packet, tunnel::TransitHistory history);
   void SendDelivery(Time now, const Delivery& delivery, Bytes packet);
   void SendRedirect(Time now, const tunnel::Redirect& redirect);
   void SendAnnouncementAck(Time now, SliceId slice, const tunnel::AttachmentMessage& location);

@@ -70,6 +70,8 @@ class Link {
   Time GetPeerActivityTime() const { return session_.GetPeerActivityTime(); }
   // The peer's worker has read a datagram that this end sent at this time.
   Time GetAcknowledgedTime() const { return session_.GetAcknowledgedTime(); }
+  // The peer's clock at `now`, less the transit time of its latest datagram. Needs IsUp().
+  Time EstimatePeerTime(Time now) const { return session_.EstimatePeerTime(now); }
   LinkStatus GetStatus() const;
 
   // Queues a frame until LinkSet::Flush(), also on a link that is down. The frame is dropped and

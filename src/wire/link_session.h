@@ -44,6 +44,7 @@ class LinkSession {
   Time GetPeerActivityTime() const { return peer_activity_time_; }
   Time GetAcknowledgedTime() const { return acknowledged_time_; }
   Time GetLastSendTime() const { return last_send_time_; }
+  Time EstimatePeerTime(Time now) const { return peer_send_time_ + (now - receive_time_); }
 
  private:
   void RecordTimes(Time now, const SessionHeader& header);
