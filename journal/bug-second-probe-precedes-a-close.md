@@ -8,3 +8,11 @@ The second answer counted as both answers for that replacement too. The old budd
 **Fix.** The pair of answers is dated by the first, so it starts again.
 
 **Test.** `ProbeScheduleTest.StartsAgainIfUnseenPacketsBeganBetweenTheTwoProbes`.
+
+## A lease that outlasts the second probe
+
+**Found by** the simulator (seed 49571), whose lease of 2 s exceeded its probe delay of 1.5 s. A deposed owner translated a RST after both probes. The product needs a `failover.lease` of over 130 s for that.
+
+**Fix.** The second probe also waits for the end of that lease.
+
+**Test.** `SecondProbeTest.FollowsTheDeposedOwnersLease`.

@@ -65,7 +65,9 @@ Tick ProbeSchedule::GetProbeTick(const Session& session) const {
   }
   if (ack_count == 0 && needs_first_probe) return idle_start + first_delay_tick_count_;
   if (ack_count != 1) return kNeverTick;
-  return std::max(idle_start, GetState(session).ack_tick) + second_delay_tick_count_;
+  // A deposed owner or a replaced buddy can translate a close until its lease ends.
+  return std::max(std::max(idle_start, GetState(session).ack_tick) + second_delay_tick_count_,
+                  lifetimes_.GetDeposedLeaseEndTick(session));
 }
 
 Tick ProbeSchedule::QueueIfDue(Tick tick, const Session& session) {
