@@ -82,7 +82,20 @@ void HostedSlice::SendRedirect(const tunnel::Redirect& redirect) {
 }
 
 void HostedSlice::SendLookup(const slice::PacketHeader& header, Bytes packet) {
-  context_.data_path.output().SendToSlice(context_.now, {Kind::kOutboundPacket, header, packet});
+  std::optional<Endpoint> worker;
+  // Without the store, an owner that is cut from the routers cannot leave its slice.
+  if (!context_.config.slice_addresses && !context_.announcer.HasReadyRouter()) {
+    const store::ClusterState& state = *context_.cluster_state;
+    const store::SliceRecord* record = state.slices.Find(header.slice);
+    if (const store::ShardRegistration* owner =
+            record == nullptr ? nullptr
+                              : context_.peers.FindRegistration(state, record->owner.shard)) {
+      worker = GetWorkerEndpoint(owner->endpoint, GetWorkerIndex(header.slice, owner->worker_count),
+                                 SocketIndex::kPrimary);
+    }
+  }
+  context_.data_path.output().SendToSlice(context_.now, {Kind::kOutboundPacket, header, packet},
+                                          worker);
 }
 
 void HostedSlice::SendMessage(SliceId destination, tunnel::Topic topic, Bytes message) {

@@ -1,0 +1,18 @@
+# An owner without routers and etcd lost its lookups
+
+**Found by** a model tester of the core. During a drain, with etcd paused, an owner was cut from both routers. 42 and 44 of 500 idle connections stalled for the whole 8 s.
+
+**Cause.** The buddy relayed the packets to the owner, which could not leave its slice, and sent their lookups to a router that it no longer reached.
+
+**Fix.** A worker without a ready router sends a lookup directly to the slice's recorded owner. Nothing keeps a copy of it.
+
+**Open.** The tester saw fragments lost likewise on the BGP fabric, in one run. That case is unchanged, and has no test.
+
+**Test.** `CutPathTest.HomeWithoutRoutersAndStoreStillLooksUpAFlow`.
+
+## Open: a cut from a host's relay
+
+**Found by** the simulator (seed 41939). A host was still relayed after an earlier fault. A cut between the two shards then lost a reply, before a probe ended the relay.
+
+No fix was built. The sender would have to keep copies until the relay confirms them, which 0.5.0 never does, and sending on both paths would duplicate most replies.
+`CutPathTest.CutFromTheRelayOfAHostLosesNoReply` is expected to fail.
