@@ -28,7 +28,7 @@ TEST(OpenFaultIssuesTest, FirstPacketThatIsRefusedAtItsCommitLeavesNoSession) {
   const Duration timeout = Options().shard.slice.first_packet_timeout;
   EXPECT_EQ(CountSessionsAfterRefusal(timeout + 10ms), 0);
   const size_t session_count = CountSessionsAfterRefusal(timeout - 10ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(session_count, 0), "Which is: 1\n");
+  EXPECT_EQ(session_count, 0);
 }
 
 bool IsFlowAdmittedAfterATakeover(bool is_network_slow) {

@@ -107,6 +107,7 @@ void Admission::CreateSession(Time now, const TransitPacket& packet) {
       RefuseAfterBarrier(now, packet, Refusal::kPortsExhausted);
     return;
   }
+  new_session_ids_.insert(sessions_.GetId(*session));
   queues_.PushPacket(now, {WaitCause::kSessionCommit, sessions_.GetId(*session)}, packet);
   if (session->protocol == packet::Protocol::kUdp)
     fast_table_.HoldSession(sessions_.GetId(*session));

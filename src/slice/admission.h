@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "absl/container/btree_map.h"
+#include "absl/container/flat_hash_set.h"
 #include "base/node_core.h"
 #include "nat/session_table.h"
 #include "quota/quota_manager.h"
@@ -41,6 +42,8 @@ class Admission : private quota::QuotaDelegate {
   bool ShouldShed(TenantId tenant) const;
   // If it creates a session, `packet` waits in that session's kSessionCommit queue.
   void AdmitPacket(Time now, const TransitPacket& packet);
+  // Returns true once for a session that AdmitPacket() has created.
+  bool TakeNewSession(nat::SessionId id) { return new_session_ids_.erase(id) > 0; }
   // Refuses `packet`, which was removed from a kAdmission queue at its timeout.
   void RefuseExpiredPacket(Time now, const TransitPacket& packet);
   void HandleCommit(Time now, replication::LogIndex commit_index);
@@ -100,6 +103,7 @@ class Admission : private quota::QuotaDelegate {
 
   // Includes every tenant with a waiting packet.
   absl::btree_map<TenantId, Backlog> waiting_tenants_;
+  absl::flat_hash_set<nat::SessionId> new_session_ids_;
   Time next_retry_time_ = kNever;
   TenantId last_served_tenant_{};
   bool is_retrying_ = false;  // The packet in AdmitPacket() has had its turn in the queue.

@@ -189,23 +189,31 @@ void Ownership::HandleCommit(Time now, replication::LogIndex commit_index) {
 void Ownership::HandleSessionConfirmed(Time now, nat::Session& session) {
   const QueueKey key{WaitCause::kSessionCommit, sessions_.GetId(session)};
   table_.fast_table().ReleaseSession(key.id);
-  if (wait_limiter_.TakeRefusedSession(key.id) && queues_.GetCount(key) == 0) {
-    table_.nat().logger().Delete(session);
-    return;
-  }
-  queues_.ReleaseAllPackets(now, key, [this, key](Time release_time, TransitPacket& packet) {
-    if (!packet.IsOutbound()) return ProcessPacket(release_time, packet);
+  const auto try_refuse_packet = [this, key](Time release_time, const TransitPacket& packet) {
     // If it expired on its way out, nothing would count it as refused.
     const Duration max_age = context_.settings.first_packet_timeout -
                              (packet.IsCopy() ? kCopyAdmissionMargin : kOutputAllowance);
-    if (packet.CanOpenSession() && packet.header.history.IsExpired(release_time, max_age) &&
-        wait_limiter_.IsTimeoutARefusal(key, packet)) {
-      return refusals_.AbandonPacket(release_time, packet, Refusal::kBuddyUnreachable,
-                                     Drop::kWaitTimeout);
+    if (!packet.CanOpenSession() || !packet.header.history.IsExpired(release_time, max_age) ||
+        !wait_limiter_.IsTimeoutARefusal(key, packet)) {
+      return false;
     }
-    packet_path_.ProcessOutbound(release_time, packet, sessions_.FindByFlow(packet.GetFlow()),
-                                 /*follows_commit=*/true);
-  });
+    refusals_.AbandonPacket(release_time, packet, Refusal::kBuddyUnreachable, Drop::kWaitTimeout);
+    return true;
+  };
+  // A new session ends if all of its packets are refused. A restored one may have a live flow.
+  if (admission_.TakeNewSession(key.id)) {
+    while (queues_.GetCount(key) > 0 && try_refuse_packet(now, queues_.GetFront(key)->packet)) {
+      queues_.PopPacket(key, [](const TransitPacket&) {});
+    }
+    if (queues_.GetCount(key) == 0) return table_.nat().logger().Delete(session);
+  }
+  queues_.ReleaseAllPackets(
+      now, key, [this, try_refuse_packet](Time release_time, TransitPacket& packet) {
+        if (!packet.IsOutbound()) return ProcessPacket(release_time, packet);
+        if (try_refuse_packet(release_time, packet)) return;
+        packet_path_.ProcessOutbound(release_time, packet, sessions_.FindByFlow(packet.GetFlow()),
+                                     /*follows_commit=*/true);
+      });
 }
 
 void Ownership::HandleSessionRemoved(Time now, nat::SessionId id, TenantId tenant) {

@@ -37,10 +37,6 @@ void WaitLimiter::DiscardPacketsUpTo(Time now, Time last_start_time) {
   while (const WaitingPacket* oldest = queues_.GetOldest()) {
     if (oldest->start_time > last_start_time) break;
     const QueueKey key = oldest->key;
-    if (key.cause == WaitCause::kSessionCommit && !oldest->is_deferred &&
-        sessions_.GetSession(key.id)->status == nat::SessionStatus::kPending) {
-      refused_session_ids_.insert(key.id);
-    }
     queues_.PopOldestPacket([&](TransitPacket& packet) {
       if (key.cause == WaitCause::kRefusalBarrier) refusals_.ForgetRefusal(packet);
       if (!context_.output.HasLease(now) || !IsTimeoutARefusal(key, packet)) {

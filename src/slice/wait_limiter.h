@@ -1,6 +1,5 @@
 #pragma once
 
-#include "absl/container/flat_hash_set.h"
 #include "slice/admission.h"
 #include "slice/emitter.h"
 #include "slice/wait_queues.h"
@@ -28,8 +27,6 @@ class WaitLimiter {
   void ReturnAllPackets(Time now);
 
   bool IsTimeoutARefusal(QueueKey key, const TransitPacket& packet) const;
-  // Returns true once for a pending session whose first packet has expired.
-  bool TakeRefusedSession(nat::SessionId id) { return refused_session_ids_.erase(id) > 0; }
 
  private:
   void DiscardPacketsUpTo(Time now, Time last_start_time);
@@ -40,7 +37,6 @@ class WaitLimiter {
   Emitter& emitter_;
   RefusalCounter& refusals_;
   Admission& admission_;
-  absl::flat_hash_set<nat::SessionId> refused_session_ids_;
 };
 
 }  // namespace shardnat::slice
