@@ -120,9 +120,10 @@ TEST_F(SaturatedWorkerTest, FlowWhosePacketsAreAllLostKeepsItsPortUntilItIsIdle)
 }
 
 TEST_F(SaturatedWorkerTest, FloodUsesOnlyItsShareOfTheSocket) {
+  for (int index = 0; index < MakeOptions().shard_count; ++index)
+    sim_.cluster().GetCore<shard::ShardWorker>(Node::Shard(index)).SetBufferUtilization(1);
   const std::vector<uint64_t> processed_counts = ReceiveBacklogs({1s}, /*wait_time=*/100ms);
-  // A known issue: shares start only after 2 s.
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(processed_counts.at(0), 1000), "actual: 10000 vs");
+  EXPECT_LT(processed_counts.at(0), 1000);
   EXPECT_EQ(processed_counts.at(1), 100);
 }
 

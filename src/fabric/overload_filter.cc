@@ -16,13 +16,15 @@ constexpr Duration kFullQueueDelay = 50ms;
 constexpr size_t kFullQueueLength = 2048;
 // One account may have 1 / kShareDivisor of a full queue. It loses its SYNs from half of that on.
 constexpr size_t kShareDivisor = 4;
-// The backlog after a fault drains without loss. So shares start only once a backlog has lasted
-// for kMaxBacklogDuration and nears the default `max_packet_age` or socket buffer. They end once
-// none has been exceeded for kMaxBacklogDuration.
+// From either of these on, the socket is about to exceed the default `max_packet_age` or overflow.
+constexpr Duration kMaxQueueDelay = 750ms;
+constexpr double kMaxBufferUtilization = 7.0 / 8;
+// The backlog after a fault drains by itself, so at first shares apply only at those limits. Once
+// it has lasted for kMaxBacklogDuration, they start at kMaxBacklogDelay too, and stay until none
+// has been exceeded for kMaxBacklogDuration.
 constexpr Duration kMaxBacklogDuration = 2s;
 constexpr Duration kMaxBacklogDelay = 600ms;
-constexpr size_t kMaxBacklogLength = 16'384;
-// Bounds `accepted_datagrams_` while only a router's device has input.
+// Bounds `records_` while only a router's device has input.
 constexpr Duration kMaxRecordAge = 1s;
 
 // A flow is bulk above kBulkFlowCount datagrams. Each flow's count halves after kHalvingInterval
@@ -58,52 +60,74 @@ bool OverloadFilter::TryAcceptDatagram(Time now, const Datagram& datagram) {
   backlog_start_time_ =
       datagram.wait_time < kFullQueueDelay ? kNever : std::min(backlog_start_time_, now);
   ForgetDatagramsUntil(now - datagram.wait_time);
-  const size_t length = accepted_datagrams_.size();
+  const auto [read_count, length] = total_counts_;
   const size_t full_length = std::max<size_t>(
       kFullQueueLength, length * kFullQueueDelay / std::min(datagram.wait_time, kFullQueueDelay));
-  // Bulk transfers fill any queue, and would take the capacity that refused connections free.
-  const bool is_mostly_bulk = 2 * bulk_length_ > length;
-  if (length == full_length && !is_mostly_bulk) recovery_end_time_ = now + kRecoveryTime;
+  const bool is_at_limit =
+      datagram.wait_time >= kMaxQueueDelay || buffer_utilization_ >= kMaxBufferUtilization;
   if (backlog_start_time_ <= now - kMaxBacklogDuration &&
-      (datagram.wait_time >= kMaxBacklogDelay || length >= kMaxBacklogLength)) {
+      (is_at_limit || datagram.wait_time >= kMaxBacklogDelay)) {
     share_end_time_ = now + kMaxBacklogDuration;
   }
+  share_start_time_ = now < share_end_time_ ? std::min(share_start_time_, now) : kNever;
+  // One account's flood lengthens the others' parts of the queue, until its share has drained it.
+  const bool has_flood_backlog = 2 * GetAccountCounts(majority_key_).read_count > read_count &&
+                                 share_start_time_ > now - kMaxBacklogDuration;
+  // Bulk transfers fill any queue, and would take the capacity that refused connections free.
+  const bool is_mostly_bulk = 2 * bulk_length_ > length;
+  if (length == full_length && !is_mostly_bulk && !has_flood_backlog)
+    recovery_end_time_ = now + kRecoveryTime;
 
   const uint64_t key =
       IdentifyAccount(hop->type, bytes.data() + sizeof(*hop), bytes.data() + bytes.size()).GetKey();
-  const auto account = account_lengths_.find(key);
-  const size_t account_length = account == account_lengths_.end() ? 0 : account->second;
+  const DatagramCounts account = GetAccountCounts(key);
+  const bool is_large_account = account.read_count >= read_count / kShareDivisor;
   const size_t share = full_length / kShareDivisor;
   const packet::PacketView view = ParseInnerPacket(hop->type, bytes);
   const bool is_bulk = CountFlowPacket(key, view);
-  if (is_bulk || !is_mostly_bulk) {
+  bool is_accepted = true;
+  if ((is_bulk || !is_mostly_bulk) && (is_large_account || !has_flood_backlog)) {
     if (hop->type == tunnel::Type::kOutbound && view.IsInitialSyn()) {
-      if (!TryAcceptSyn(account_length < share / 2 ? GetSynFraction(now) : 0)) {
-        ++syn_drop_count_;
-        return false;
-      }
-    } else if (account_length >= share && now < share_end_time_) {
-      share_end_time_ = now + kMaxBacklogDuration;
+      is_accepted = TryAcceptSyn(account.accepted_count < share / 2 ? GetSynFraction(now) : 0);
+      syn_drop_count_ += !is_accepted;
+    } else if (account.accepted_count >= share &&
+               (now < share_end_time_ || (is_at_limit && is_large_account))) {
+      if (now < share_end_time_) share_end_time_ = now + kMaxBacklogDuration;
+      is_accepted = false;
       ++share_drop_count_;
-      return false;
     }
   }
-  RecordDatagram({now, key, is_bulk});
-  syn_credit_ = std::min(syn_credit_ + kSynCreditPerDatagram, kMaxSynCredit);
-  return true;
+  RecordDatagram({now, key, is_bulk, is_accepted});
+  if (is_accepted) syn_credit_ = std::min(syn_credit_ + kSynCreditPerDatagram, kMaxSynCredit);
+  return is_accepted;
 }
 
 void OverloadFilter::RecordPlainPacket(Time now, const packet::PacketView& packet) {
   if (!IsActive(now)) return;
   ForgetDatagramsUntil(now - kMaxRecordAge);
   const uint64_t key = Account{tunnel::Type::kInbound}.GetKey();
-  RecordDatagram({now, key, CountFlowPacket(key, packet)});
+  RecordDatagram({now, key, CountFlowPacket(key, packet), /*is_accepted=*/true});
 }
 
-void OverloadFilter::RecordDatagram(const AcceptedDatagram& datagram) {
-  accepted_datagrams_.push_back(datagram);
-  bulk_length_ += datagram.is_bulk;
-  ++account_lengths_[datagram.account_key];
+OverloadFilter::DatagramCounts OverloadFilter::GetAccountCounts(uint64_t account_key) const {
+  const auto account = account_counts_.find(account_key);
+  return account == account_counts_.end() ? DatagramCounts() : account->second;
+}
+
+void OverloadFilter::RecordDatagram(const DatagramRecord& record) {
+  records_.push_back(record);
+  AdjustCounts(record, 1);
+}
+
+void OverloadFilter::AdjustCounts(const DatagramRecord& record, int change) {
+  DatagramCounts& account = account_counts_[record.account_key];
+  for (DatagramCounts* counts : {&account, &total_counts_}) {
+    counts->read_count += change;
+    if (record.is_accepted) counts->accepted_count += change;
+  }
+  if (record.is_accepted && record.is_bulk) bulk_length_ += change;
+  if (2 * account.read_count > total_counts_.read_count) majority_key_ = record.account_key;
+  if (account.read_count == 0) account_counts_.erase(record.account_key);
 }
 
 bool OverloadFilter::CountFlowPacket(uint64_t account_key, const packet::PacketView& packet) {
@@ -127,11 +151,8 @@ bool OverloadFilter::TryAcceptSyn(double fraction) {
 }
 
 void OverloadFilter::ForgetDatagramsUntil(Time time) {
-  while (!accepted_datagrams_.empty() && accepted_datagrams_.front().read_time <= time) {
-    const auto account = account_lengths_.find(accepted_datagrams_.front().account_key);
-    if (--account->second == 0) account_lengths_.erase(account);
-    bulk_length_ -= accepted_datagrams_.front().is_bulk;
-    accepted_datagrams_.pop_front();
+  for (; !records_.empty() && records_.front().read_time <= time; records_.pop_front()) {
+    AdjustCounts(records_.front(), -1);
   }
 }
 

@@ -18,6 +18,8 @@ class OverloadFilter {
  public:
   // Only a saturation starts the filter. Until then it accepts every datagram and counts none.
   void SetWorkerSaturated(bool is_saturated) { is_worker_saturated_ = is_saturated; }
+  // The used fraction of the socket's receive buffer.
+  void SetBufferUtilization(double utilization) { buffer_utilization_ = utilization; }
 
   // Returns false, and counts a drop, if the untrusted `datagram` must be dropped.
   bool TryAcceptDatagram(Time now, const Datagram& datagram);
@@ -28,29 +30,42 @@ class OverloadFilter {
   void AddDropCounters(CounterMap& total) const;
 
  private:
-  struct AcceptedDatagram {
+  struct DatagramRecord {
     Time read_time;
     uint64_t account_key;
     bool is_bulk;
+    bool is_accepted;
+  };
+  struct DatagramCounts {
+    size_t read_count = 0;
+    size_t accepted_count = 0;
   };
 
   bool IsActive(Time now) const { return is_worker_saturated_ || now < recovery_end_time_; }
   // Counts `packet`, and returns true if its flow is bulk.
   bool CountFlowPacket(uint64_t account_key, const packet::PacketView& packet);
-  void RecordDatagram(const AcceptedDatagram& datagram);
+  DatagramCounts GetAccountCounts(uint64_t account_key) const;
+  void RecordDatagram(const DatagramRecord& record);
+  void AdjustCounts(const DatagramRecord& record, int change);
   double GetSynFraction(Time now) const;
   // Returns true for at least `fraction` of its calls.
   bool TryAcceptSyn(double fraction);
   void ForgetDatagramsUntil(Time time);
 
   bool is_worker_saturated_ = false;
-  std::deque<AcceptedDatagram> accepted_datagrams_;
-  absl::flat_hash_map<uint64_t, size_t> account_lengths_;  // By Account::GetKey(). None is 0.
-  size_t bulk_length_ = 0;                                 // Of `accepted_datagrams_`.
-  absl::flat_hash_map<uint64_t, size_t> flow_counts_;      // By a hash of the flow. None is 0.
+  double buffer_utilization_ = 0;
+  std::deque<DatagramRecord> records_;
+  // These four summarize `records_`.
+  DatagramCounts total_counts_;
+  absl::flat_hash_map<uint64_t, DatagramCounts> account_counts_;  // By Account::GetKey().
+  size_t bulk_length_ = 0;     // The accepted datagrams of bulk flows.
+  uint64_t majority_key_ = 0;  // The last account that had most of the records.
+  absl::flat_hash_map<uint64_t, size_t> flow_counts_;  // By a hash of the flow. None is 0.
   uint64_t packet_count_ = 0;
   Time backlog_start_time_ = kNever;
-  Time share_end_time_ = Time::min();  // Until then, accounts are limited to their shares.
+  // Between these two, accounts are limited to their shares although the socket has room.
+  Time share_start_time_ = kNever;
+  Time share_end_time_ = Time::min();
   Time recovery_end_time_ = Time::min();
   double syn_credit_ = 0;
   uint64_t syn_drop_count_ = 0;

@@ -1,6 +1,6 @@
 #include "fabric/overload_filter.h"
 
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include "packet/testing/packet_builder.h"
 #include "tunnel/datagram.h"
@@ -48,6 +48,7 @@ void RunWorker(std::initializer_list<Stream*> streams, Duration warmup = 0s) {
       }
     }
     for (; queue.size() > kSocketCapacity; queue.pop_back()) ++queue.back().stream->lost_count;
+    filter.SetBufferUtilization(1.0 * queue.size() / kSocketCapacity);
     now = std::max(now, arrival_time);
     for (; !queue.empty() && now < arrival_time + 1ms; queue.pop_front()) {
       const QueuedDatagram& next = queue.front();
@@ -95,9 +96,8 @@ TEST(OverloadFilterTest, FloodOfOneTenantCostsOthersNoSegment) {
     Stream syns{kSyn, 5, /*first_tenant=*/3, /*tenant_count=*/5, flow_count};
     Stream established{kAck, 20, /*first_tenant=*/3, /*tenant_count=*/5, flow_count};
     RunWorker({&flood, &syns, &established});
-    // A known issue: shares start only after 2 s.
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(syns.lost_count, 0), "lost_count");
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(established.lost_count, 0), "lost_count");
+    EXPECT_EQ(syns.lost_count, 0);
+    EXPECT_EQ(established.lost_count, 0);
   }
 }
 
@@ -130,9 +130,7 @@ TEST(OverloadFilterTest, StandingBacklogOfMostOfTheSocketCostsNoSegment) {
   Stream burst{.datagrams_per_ms = 1000, .flow_count = 100, .end_time = Time(20ms)};
   Stream established{.datagrams_per_ms = 100, .flow_count = 100};
   RunWorker({&burst, &established}, /*warmup=*/1s);
-  // A known issue: the filter does not know that the socket has room, and discards the backlog.
-  EXPECT_LT(established.lost_count, 2 * burst.sent_count);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(established.lost_count, 0), "lost_count");
+  EXPECT_EQ(established.lost_count, 0);
 }
 
 TEST(OverloadFilterTest, BulkFlowsThatKeepTheQueueFullCostNoSyn) {

@@ -50,6 +50,10 @@ class Router final : public NodeCore, private wire::LinkHandler {
   void ReceivePassedDatagram(Time now, Time arrival_time, Endpoint source, Bytes datagram) {
     packet_path_.ForwardDatagram(now, arrival_time, source, datagram);
   }
+  // The used fraction of the receive buffer of the tunnel's socket.
+  void SetBufferUtilization(double utilization) {
+    overload_filter_.SetBufferUtilization(utilization);
+  }
   // Also call it when Verdict::wakes_worker is set.
   Time Poll(Time now, InputState input_state) override;
 

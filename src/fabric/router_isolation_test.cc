@@ -1,6 +1,6 @@
 // One sender's flood leaves the others a part of a router's socket, hold queue and ICMP errors.
 
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include "fabric/router.h"
 #include "packet/testing/packet_builder.h"
@@ -50,6 +50,8 @@ class RouterIsolationTest : public testing::Test, private PacketSink {
     router_.ReceivePlainPackets(poll_time_, poll_time_, std::vector<Bytes>(count, packet));
   }
 
+  void ReportFullSocket() { router_.SetBufferUtilization(1); }
+
   void PollFor(Duration duration, InputState input_state) {
     for (const Time end = poll_time_ + duration; poll_time_ < end;) {
       router_.Poll(poll_time_ += 1ms, input_state);
@@ -90,11 +92,11 @@ TEST_F(RouterIsolationTest, FloodLeavesRoomInTheHoldQueueForAnotherTenant) {
 TEST_F(RouterIsolationTest, OnlyASaturatedWorkerLimitsATenantToItsShareOfTheSocket) {
   EXPECT_EQ(SendDelayedSegments(TenantId{1}, packet::tcp::kSyn, 10'000, 300ms), 10'000);
   PollFor(200ms, InputState::kBacklogged);
+  ReportFullSocket();
   const uint64_t flood_count = SendDelayedSegments(TenantId{1}, packet::tcp::kAck, 10'000, 300ms);
   const uint64_t syn_count = SendDelayedSegments(TenantId{2}, packet::tcp::kSyn, 100, 300ms);
-  // A known issue: shares start only after 2 s.
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(flood_count, 1000), "actual: 10000 vs");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(syn_count, 100), "syn_count");
+  EXPECT_LT(flood_count, 1000);
+  EXPECT_EQ(syn_count, 100);
 }
 
 TEST_F(RouterIsolationTest, SustainedBacklogLimitsATenantToItsShareOfTheSocket) {

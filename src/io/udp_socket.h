@@ -42,6 +42,8 @@ class UdpSocket {
 
   // The smaller of the two buffers that the kernel has granted, in the unit of `buffer_bytes`.
   int GetBufferBytes() const;
+  // The used fraction of the receive buffer. The kernel drops datagrams from about 1 on.
+  double GetReceiveBufferUtilization() const;
 
   // Makes a ReceiveBatch set Datagram::wait_time. The kernel then reads its clock for each packet
   // that the machine receives.

@@ -65,6 +65,11 @@ absl::Status RouterServer::StartRouter() {
   auto core = std::make_unique<fabric::Router>(config.fabric, tables, Random::CreateFromEntropy(),
                                                worker->GetSender(), GetEventSink(),
                                                uplink_ ? &uplink_->GetQueue() : nullptr);
+  if (!config.uses_xdp) {
+    worker->ObserveBufferUtilization(
+        SocketIndex::kSecondary,
+        std::bind_front(&fabric::Router::SetBufferUtilization, core.get()));
+  }
   RETURN_IF_ERROR(fast_path_->ConnectWorker(*worker, *core));
   RETURN_IF_ERROR(StartWorker(0, std::move(core)));
   if (uplink_) RETURN_IF_ERROR(StartUplinkProbes());

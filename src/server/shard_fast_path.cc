@@ -76,6 +76,8 @@ absl::Status ShardFastPath::ConnectWorker(Worker& worker, shard::ShardWorker& co
                     [&uplink](CounterMap& total) { uplink.AddDropCounters(total); }});
   if (!kernel_) {
     worker.GetTransport().MeasureWaitTimes();
+    worker.ObserveBufferUtilization(
+        SocketIndex::kPrimary, std::bind_front(&shard::ShardWorker::SetBufferUtilization, &core));
     return absl::OkStatus();
   }
   return worker.AddDatagramInput(

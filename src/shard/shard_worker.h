@@ -36,6 +36,10 @@ class ShardWorker final : public NodeCore, private wire::LinkHandler, private Da
     context_.data_path.SetUplinkStatus(monitor.status());
     context_.uplink_report = monitor.GetReport();
   }
+  // The used fraction of the receive buffer of the tunnel's socket.
+  void SetBufferUtilization(double utilization) {
+    overload_filter_.SetBufferUtilization(utilization);
+  }
 
   Time Poll(Time now, InputState input_state) override;
 
