@@ -181,8 +181,9 @@ void UdpSocket::Send(std::span<const DatagramTrain> trains) {
       index += SendUntilError({&headers[index], train_count - index});
       if (index == train_count) break;
       // The kernel refuses GSO on an IPsec route and, in Linux 6.1, without checksum offload.
+      // After EMSGSIZE, the train's last datagram may still fit in the MTU.
       const bool uses_gso = headers[index].msg_hdr.msg_control != nullptr;
-      if (uses_gso && (errno == EIO || errno == EINVAL)) {
+      if (uses_gso && (errno == EIO || errno == EINVAL || errno == EMSGSIZE)) {
         SendWithoutGso(trains[index]);
       } else {
         CountSendError();
@@ -214,7 +215,10 @@ void UdpSocket::SendWithoutGso(const DatagramTrain& train) {
     remaining = remaining.subspan(datagram.bytes.size());
     headers.at(count) = {BuildHeader(datagram, messages.at(count)), 0};
   }
-  if (SendUntilError({headers.data(), count}) < count) CountSendError();
+  for (size_t index = 0; index < count; ++index) {
+    index += SendUntilError({&headers[index], count - index});
+    if (index < count) CountSendError();
+  }
 }
 
 void UdpSocket::CountSendError() {

@@ -19,7 +19,7 @@ namespace shardnat::io {
 
 enum class SocketCounter : uint8_t {
   kSendBufferFull,  // Trains dropped because the socket's send buffer was full.
-  kMtuExceeded,     // Trains dropped because their datagrams exceed the interface's MTU.
+  kMtuExceeded,     // Datagrams dropped because they exceed the interface's MTU.
   kSendFailed,      // Trains dropped for another error, such as a missing route.
   kCount,
 };

@@ -166,7 +166,9 @@ TEST_F(UdpInterfaceTest, DatagramsOverTheMtuHaveTheirOwnCounter) {
   socket.Send({&train, 1});
   CounterMap drops;
   socket.AddDropCounters(drops);
-  EXPECT_EQ(drops["socket_mtu_exceeded"], 1);
+  EXPECT_EQ(drops["socket_mtu_exceeded"], 2);
+  EXPECT_THAT(ReceivePayloads(socket, socket.GetLocalEndpoint(), 1),
+              ::testing::ElementsAre(std::string(56, 'x')));
 }
 
 }  // namespace
