@@ -81,9 +81,9 @@ Shares applied after 100 ms of saturation, although the socket could hold the ba
 | And at 600 ms or 16,384 datagrams. Chosen | Loss in two of four host pauses (15,970, with a socket overflow, and 3,643), and in none of six shard faults |
 | And only if another account is in the queue | In the queue model, a flood kept all others out of the full socket, and so counted as alone |
 
-The exact signal is the socket's fill level, which the driver does not pass to the core. That was not tried.
+The exact signal is the socket's fill level, which the next section uses.
 
-**Tests.** `TemporaryBacklogCostsNoSegment`, `StandingBacklogThatFitsInTheSocketCostsNoSegment`, and the expected failure `StandingBacklogOfMostOfTheSocketCostsNoSegment`.
+**Tests.** `TemporaryBacklogCostsNoSegment`, `StandingBacklogThatFitsInTheSocketCostsNoSegment`, and, then as an expected failure, `StandingBacklogOfMostOfTheSocketCostsNoSegment`.
 
 `router-overload.toml` as above, as broken flows (longest TCP stall in s):
 
@@ -92,4 +92,32 @@ The exact signal is the socket's fill level, which the driver does not pass to t
 | Router | 0 (0.2) | 0 (0.2) | 0 (6.9) |
 | Shards | 12 (17.0) | 2 (15.2), 3 (16.8) | 4 (16.2) |
 
-The loss in host pauses remains. The filter was removed for that, and restored, because the original bug breaks connections.
+The loss in host pauses remained. The filter was removed for that, and restored, because the original bug breaks connections.
+
+## Shares start by the socket's fill level
+
+**Found by** a model reviewer: the delay of 2 s let a flood overflow the socket, and three tests had been given a warmup or longer waits that hid this.
+
+**Fix.** A backlogged worker reads `SO_MEMINFO` before each poll, and 7/8 of the buffer replaces the 16,384 datagrams. At that level, or at a wait of 750 ms, an account with a quarter
+of the arrivals loses its excess at once, but only while the queue is that long. A flood's backlog also lengthens the others' parts of the queue.
+So while one account has most of the arrivals, small ones are exempt until the shares have had 2 s to drain it.
+
+Runs on 3 cores of a busy machine, fewer than above. The load runs had two generator threads, and are no timing results.
+
+| Case | Before | After |
+|---|---|---|
+| 70,000 datagrams/s: host pauses with share drops | 1 of 6. Copies repaired them | 0 of 3, and none in a shard's pause, crash or evacuation |
+| 100,000/s, about the capacity: datagrams lost without a fault; in three host pauses | 32,471; 30,182, 0, 53,023 | 0; 0, 0, 25,463 |
+| A flood of 300,000/s: another tenant's lost echoes, of 1,500 | 0, 0, 2, 0 | 0, 0, 0, 0 |
+| Its lost first UDP packets, of 1,500 | 16, 0, 62, 0 | 2, 11, 0, 5 |
+| Its longest gap between replies, s | 0.7, 0.8, 0.9, 1.2 | 1.3, 0.9, 0.8, 1.1 |
+| Connect timeouts beside downloads, of 20,000. On these cores 0.5.0 had 9,971 and 379 | 7,751, 3,685, 1,213 | 41, 126, 4,255, 111 |
+| `router-overload.toml`, router without XDP: broken flows (longest stall in s) | 197 (17.5) | 0 (14.0) |
+| Shards without XDP | 0 (10.0) | 0 (11.0) |
+
+**What remains.** In its first seconds a flood still delays all packets by up to 750 ms in each node, so two such queues can make one too old.
+A backlog that lasts for 2 s and reaches 600 ms is still dropped, although some of it could have passed.
+
+**Tests.** `FloodOfOneTenantCostsOthersNoSegment`, `OnlyASaturatedWorkerLimitsATenantToItsShareOfTheSocket` and `FloodUsesOnlyItsShareOfTheSocket` have their first
+limits and timing again. The last two now report a full socket, because with room their backlog must pass. Their weaker versions stay, with names that begin with `Sustained`.
+`StandingBacklogOfMostOfTheSocketCostsNoSegment` passes.

@@ -86,5 +86,8 @@ It would also keep a slice on a worker that only a neighboring process starves. 
 
 ### A failover over the sizing
 
-A router replays all unconfirmed packets at once, and those that the buddy's queue cannot hold have no second copy. No fix was tried.
+A router replays all unconfirmed packets at once, and those that the buddy's queue cannot hold have no second copy.
 `SaturatedWorkerTest.ReplayThatExceedsTheBuddysQueueLosesNoPacket` shows this one way to lose packets there, and is expected to fail.
+
+A prototype paced the router's replayed and held datagrams. With 10, 100 and 1,000 us between two, that test still lost packets, and from 2 ms on it lost none.
+But at 2 ms, `FailoverTest.FullShardCrashesUnderTrafficAndLosesNoPacket` lost packets, so it was dropped. The right rate depends on the buddy's free queue space, which no message reports.

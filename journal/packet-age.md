@@ -57,7 +57,7 @@ with no time left. `FailoverTest.SlowBuddyLimitsAdmissionButNotEstablishedFlows`
 | Newest first while the oldest is near its timeout, and a refusal if the commit comes too late | 8,008 | 0 |
 
 The measurement failed because such a buddy keeps counting as absent, which reset it. The last variant was chosen, and the test's minimum lowered from
-10,000 to 7,500. The session of a packet that is refused at its commit stays until its idle timeout, so a retransmission uses it.
+10,000 to 7,500. The session of a packet that is refused at its commit stayed until its idle timeout, but [is now deleted](bug-session-lifetime-leads.md).
 
 ## Timing rules
 

@@ -22,6 +22,21 @@ quarantine, and the checker counted an early reuse: the previous flow had lost i
 failover, so it ended 4 s later for its endpoints than for the gateway. The search now stops only at a
 port from the older half of the restricted ones, and otherwise takes the oldest sample.
 
+### Attempts at an exact search
+
+Two prototypes scanned the quarantine queue after the samples had failed. Both found the port in `PortAllocatorTest.FindsTheOnlyPortThatHasNotServedTheRemote`.
+Each then ran once for 200 simulated seconds on a /30, on a busy machine. One tenant opened and closed 10,000 flows/s to one server, a second 100/s to that server,
+and others 1,000/s to distinct servers.
+
+| Search | CPU time of a refusal, us | First tenant's admissions | Of which within 1 s of a quarantine's end | Others' refusals |
+|---|---|---|---|---|
+| Samples only | 8.5 | 724,961 | 107,708 | 1,976 |
+| A full scan. The first tenant stopped after two refusals in each 100 ms | 675 | 730,053 | 149,652 | 2,030 |
+| A scan that resumes from a cursor for each server | 4.6 | 728,067 | 147,273 | 2,040 |
+
+With full scans, 1,500 refused SYNs/s would saturate a worker. The cursor is cheap, but misses a port whose older release expires behind it.
+It admitted 0.4% more of the flood, helped no other tenant, and made the early reuse described above 37% more frequent. Both were dropped, and the test is still expected to fail.
+
 ## Departure from the starting design: a second threshold
 
 The starting design's rule, holdings < alpha x free ports, forgets a port after 15 s. A tenant that closes

@@ -45,7 +45,10 @@ twice as long to cause a takeover, and established flows do not wait for one. Af
 whole snapshot, as they do after a crash: 0.9 s in that entry's scenario with a round trip of 10 ms.
 
 That wait is still open. In `OpenFaultIssuesTest.FlowIsAdmittedDuringASlowSnapshot`, an expected failure, 30,000 sessions need 1.95 s at 10 Mbit/s, and a SYN that is sent at the
-takeover is lost. No new fix was tried. A learner with a partial table cannot take over, so counting its acks would confirm mappings that one more crash loses.
+takeover is lost. A learner with a partial table cannot take over, so counting its acks would confirm mappings that one more crash loses.
+
+A prototype sent only the bytes in which an entry differs from the previous one of its chunk, with a bitmap. That snapshot shrank from 2.19 to 0.98 MB, and from 1,952 to 876 ms.
+The SYN was still lost. Any encoding leaves a time that grows with the table, and 0.5.0 could not read this one, so it was dropped.
 
 ## The handshake packet that a pause lost
 

@@ -151,5 +151,26 @@ TEST(PacketAgeTest, HoldOnTheBuddyCountsTowardsTheSameBound) {
   }
 }
 
+// The number of sessions that remain of a first packet whose commit takes `commit_delay`.
+size_t CountSessionsAfterRefusal(Duration commit_delay) {
+  OwnershipScenario sim({.shard_count = 2});
+  const Network::RuleId held_records = sim.network().HoldMessages(
+      SelectStreamItems(kShardA, kShardB, replication::ItemKind::kRecord));
+  const Flow& flow = sim.traffic().OpenFlow(sim.MakeFlowSpec());
+  sim.RunFor(commit_delay);
+  sim.network().RemoveRule(held_records);
+  sim.RunFor(3s);
+  EXPECT_FALSE(flow.public_endpoint);
+  EXPECT_EQ(sim.cluster().GetCounter(kShardA, "shard.refused.buddy_unreachable"), 1);
+  return sim.cluster().ListSessions(kShardA, OwnershipScenario::kSlice).size();
+}
+
+TEST(PacketAgeTest, FirstPacketThatIsRefusedAtItsCommitLeavesNoSession) {
+  const Duration timeout = Options().shard.slice.first_packet_timeout;
+  EXPECT_EQ(CountSessionsAfterRefusal(timeout + 10ms), 0);
+  const size_t session_count = CountSessionsAfterRefusal(timeout - 10ms);
+  EXPECT_EQ(session_count, 0);
+}
+
 }  // namespace
 }  // namespace shardnat::sim
