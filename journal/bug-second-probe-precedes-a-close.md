@@ -16,3 +16,9 @@ The second answer counted as both answers for that replacement too. The old budd
 **Fix.** The second probe also waits for the end of that lease.
 
 **Test.** `SecondProbeTest.FollowsTheDeposedOwnersLease`.
+
+## Open: a handoff between the two probes
+
+**Found by** the simulator (seed 65401). The first probe overtook an unverified RST on the way to the host, and a handoff then lost the second. The probe follows after half of
+`timeouts.tcp_closed`, and the host drops a RST that is 900 ms late, so this needs a timeout below about 2 s. A fix would replicate the schedule, and was not tried.
+`SecondProbeTest.SurvivesAHandoff` is expected to fail.

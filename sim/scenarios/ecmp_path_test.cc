@@ -47,12 +47,18 @@ Duration MeasureEcmpOutage(int cut_count) {
   return max_outage;
 }
 
-TEST(EcmpPathTest, TcpRepliesResumeInTimeIfThreeQuartersOfThePathsAreCut) {
+class EcmpPathTest : public testing::Test {
+  void SetUp() override {
+    if (!Scenario().cluster().options().uses_xdp) GTEST_SKIP() << "only XDP varies source ports";
+  }
+};
+
+TEST_F(EcmpPathTest, TcpRepliesResumeInTimeIfThreeQuartersOfThePathsAreCut) {
   EXPECT_LT(MeasureEcmpOutage(/*cut_count=*/12), kLastTimelyRetransmission);
 }
 
 // A known issue: the probes sample one path at a time.
-TEST(EcmpPathTest, TcpRepliesResumeInTimeIfOnePathIsCut) {
+TEST_F(EcmpPathTest, TcpRepliesResumeInTimeIfOnePathIsCut) {
   const Duration outage = MeasureEcmpOutage(/*cut_count=*/1);
   EXPECT_LT(outage, 3s);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(outage, kLastTimelyRetransmission), "outage");
