@@ -65,3 +65,16 @@ In the last two of those, the script's own delay line dropped over 40,000 packet
 **What stays.** A flow whose session is not at its home takes a lookup until its redirect arrives, so a restart can still reorder that one. This was not measured.
 
 **Tests.** `HostAgentTest.SegmentsWaitForTheFirstMap` and `SegmentLeavesWithItsAgeIfNoMapArrives`.
+
+## That limit ended the wait too early
+
+**Found by** a model tester of the clients. When 20 VMs had queued 1,000 segments each, a restart lost thousands of packets, and up to 8 of 18,000 other connections were reset.
+
+**Cause.** The agent read 16,384 segments before its map arrived, and sent them all as lookups, which overflowed the shards' worker queues.
+
+**Fix.** The limit is 262,144, the full queues of 64 VMs. The tester's scripts then lost no message in five restarts with 20,000 or 60,000 segments, and reset no connection in seven.
+Leaving packets in the devices needs no limit, but that wait would be no part of their age. It was not built.
+
+**Cost.** Up to about 400 MB during the wait. A greater backlog still ends it.
+
+**Test.** `HostAgentTest.BacklogOfSeveralDevicesWaitsForTheFirstMap`.

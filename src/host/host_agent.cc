@@ -23,7 +23,8 @@ constexpr size_t kMaxHelloCountPerInterval = 256;
 constexpr Duration kPeriodicHelloInterval = 1s;
 // Allows for one lost hello, and is below TCP's minimum retransmission timeout.
 constexpr Duration kFirstMapTimeout = 150ms;
-constexpr size_t kMaxHeldSegmentCount = 16'384;
+// The full device queues of 64 VMs, in up to 400 MB.
+constexpr size_t kMaxHeldSegmentCount = 262'144;
 
 // All fragments of a datagram have one hash.
 uint64_t HashFlow(uint64_t seed, VmId vm, const PacketView& packet) {

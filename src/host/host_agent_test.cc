@@ -718,6 +718,17 @@ TEST_F(HostAgentTest, SegmentsWaitForTheFirstMap) {
   EXPECT_EQ(sequence, 20);
 }
 
+TEST_F(HostAgentTest, BacklogOfSeveralDevicesWaitsForTheFirstMap) {
+  CreateAgent();
+  ASSERT_TRUE(agent_->AttachVm(IssueToken(flow_)).ok());
+  SendFromVm(flow_.BuildOutboundPacket(), 20'000);
+  RunFor(20ms);
+  const auto has_slice = [](const Buffer& datagram) {
+    return LoadUnaligned<tunnel::HopHeader>(datagram.data()).slice != tunnel::kAnySlice;
+  };
+  EXPECT_EQ(std::ranges::count_if(TakePackets(), has_slice), 20'000);
+}
+
 TEST_F(HostAgentTest, SegmentLeavesWithItsAgeIfNoMapArrives) {
   map_server_ = {};
   StartAgent();
