@@ -35,3 +35,15 @@ A replay parses each copy. That time was not measured.
 Only the host sees both directions, so every TCP copy would have to return to it. That changes the protocol, and was not built.
 It would also not suffice: a router replays after about 7 ms, so with a longer round trip the RST is still on its way. Only never replaying a connection's first data
 would end it, and that would lose packets of established flows in every crash.
+
+## Fast Open
+
+**Found by** a model tester of the core: in 16 crashes of shards, a server without SYN cookies read 4 of 30,294 Fast Open requests twice.
+
+**Cause.** The copy of a SYN waits for the takeover, while its connection closes through the buddy. The new owner's session was still open, so it forwarded the copy as a retransmission.
+
+**Fix.** An owner drops a repeated SYN with data once the first has been answered. The tester's script then saw no repetition in 79,283 requests, with 16 crashes and 16 pauses.
+
+**Cost.** If the SYN-ACK is lost behind the shard, a client that repeats its SYN with the data, unlike Linux, loses its retries of the first 2 s.
+
+**Test.** `OpenPathIssuesTest.TakeoverRepeatsNoAnsweredFastOpenRequest`.

@@ -48,6 +48,32 @@ TEST(OpenPathIssuesTest, RouterReplaysNoRequestThatTheServerHasReset) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(repeats_request), "repeats_request");
 }
 
+TEST(OpenPathIssuesTest, TakeoverRepeatsNoAnsweredFastOpenRequest) {
+  using packet::tcp::kSyn;
+  Scenario sim;
+  const FlowSpec spec = sim.PlaceOnSlice({sim.GetVm(), packet::Protocol::kTcp}, kSlice);
+  const packet::PacketBuffer syn = packet::BuildPacket({.source = {spec.vm.address, 40'000},
+                                                        .destination = spec.remote,
+                                                        .tcp_flags = kSyn,
+                                                        .payload = "request"});
+  const Node owner = sim.GetOwner(kSlice);
+  sim.network().DropMessages({.from = {owner}, .to = {kAllRouters}});
+  sim.cluster().SendFromVm(spec.vm.id, syn);
+  sim.RunFor(2ms);
+  const Endpoint public_endpoint =
+      packet::ParsePacket(sim.traffic().TakeRawPackets().at(0).bytes).flow_source;
+  sim.cluster().SendFromInternet(packet::BuildPacket({.source = spec.remote,
+                                                      .destination = public_endpoint,
+                                                      .tcp_flags = kSyn | packet::tcp::kAck,
+                                                      .ack = 8}));
+  sim.RunFor(2ms);
+  ASSERT_EQ(sim.traffic().TakeRawPackets().size(), 1);
+  sim.cluster().CrashNode(owner);
+  sim.RunFor(500ms);
+  EXPECT_EQ(
+      std::ranges::count_if(CollectRawPackets(sim), [](const auto& copy) { return !copy.vm; }), 0);
+}
+
 struct ReplayResult {
   int64_t copy_count = 0;           // At the receiver of the data.
   int64_t duplicate_ack_count = 0;  // At its sender.

@@ -34,7 +34,9 @@ bool PacketTracker::ConfirmByPacket(Session& session, const packet::PacketView& 
 
 bool PacketTracker::IsReplayedSyn(Time now, const Session& session,
                                   const packet::PacketView& packet) const {
-  return (session.IsReopenedBy(packet) || session.MayBeRestartedBy(packet)) &&
+  // A server reads a Fast Open request again if its connection has closed through the buddy.
+  const bool has_data = packet.IsInitialSyn() && !packet.GetPayload().empty();
+  return (has_data || session.IsReopenedBy(packet) || session.MayBeRestartedBy(packet)) &&
          (session.flow_state & kAnswered) != 0 && session.tcp_tracker.IsStartedBy(packet) &&
          lifetimes_.GetAge(now, session) <= kMaxReplayDelay;
 }
