@@ -103,6 +103,17 @@ bool MayHaveUnsavedRemoval(OperatorClient& client, const std::vector<std::string
   });
 }
 
+// Ends `failed`, whose record has replaced a detach, unless its host may have it or another command
+// has changed that record.
+void RestoreDetach(OperatorClient& client, VmRecorder& recorder, const wire::Attachment& failed) {
+  if (!CheckHostLacksVm(client, failed).ok()) return;
+  const bool may_be_on_disk = MayHaveUnsavedRemoval(client, {ToString(failed.host)});
+  const std::optional<store::VmRecord> record = recorder.ReadRecord(failed.vm);
+  if (record && record->host == failed.host && record->move_counter == failed.move_counter) {
+    recorder.RecordDetach(failed, record->is_retained || may_be_on_disk);
+  }
+}
+
 // Records `token`, which was issued to replace `replaced`. If another command has meanwhile
 // detached `replaced` or superseded `token`, ends `token` instead and fails with kAborted.
 absl::Status CommitReplacement(OperatorClient& client, VmRecorder& recorder,
@@ -260,7 +271,10 @@ absl::Status AttachVm(OperatorClient& client, VmRecorder& recorder, const config
       VmList{FetchHostVms(client, token.host).value_or(std::vector<AttachedVm>())}.FindVm(token.vm);
   const bool is_transferring = previous.ok() && previous->HasState(AttachmentState::kAccepted) &&
                                StartFlowTransfer(client, previous->config.attachment, token).ok();
-  RETURN_IF_ERROR(InstallAttachment(client, {token, vm.device}));
+  if (absl::Status status = InstallAttachment(client, {token, vm.device}); !status.ok()) {
+    if (record && record->is_detached) RestoreDetach(client, recorder, token);
+    return status;
+  }
   if (is_transferring) {
     FinishFlowTransfer(client, recorder, previous->config.attachment, token).IgnoreError();
   }

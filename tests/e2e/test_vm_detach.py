@@ -63,3 +63,16 @@ def test_vm_commands_work_without_etcd_and_say_what_remains(cluster, traffic):
     traffic.audit_flows(moved_flows)
     cluster.crash_node("host-1")
     assert "host-1" in cluster.run("vm", "detach", moved_vm["id"], check=False).stderr
+
+
+def test_failed_attach_does_not_undo_a_detach(start_cluster, start_traffic, tmp_path):
+    cluster = start_cluster(shards=2)
+    vm = find_vm(cluster, VM)
+    start_traffic(cluster).open_flows(10, vms=[VM])
+    cluster.run("vm", "detach", vm["id"])
+    result = cluster.run("vm", "attach", vm["id"], "--host=host-1", "--tenant", vm["tenant"],
+                         "--address", vm["address"], "--device=eth0",
+                         "--network-namespace", tmp_path / "missing", check=False)
+    assert result.returncode == 1 and "missing" in result.stderr
+    wait_until(lambda: count_sessions(cluster, vm) == 0, "the VM's sessions end", 10)
+    assert "no reachable host has VM" in cluster.run("vm", "detach", vm["id"], check=False).stderr
