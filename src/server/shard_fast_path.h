@@ -25,7 +25,11 @@ class ShardFastPath {
   // Replaces the interfaces' program.
   absl::Status Start(Incarnation incarnation);
   shard::DataPathServices GetServices(int worker_index) {
-    return {tables_, &uplinks_[worker_index]};
+    // Until a host has a next hop, all its deliveries need room in the worker's queue.
+    const auto add_host = [this](Ipv4Address address) {
+      if (next_hops_) next_hops_->AddDestination(address);
+    };
+    return {tables_, &uplinks_[worker_index], add_host};
   }
   // Before the worker starts. `core` must have this object's services.
   absl::Status ConnectWorker(Worker& worker, shard::ShardWorker& core);

@@ -24,6 +24,7 @@ DataPath::DataPath(const ShardConfig& config, Incarnation incarnation, int worke
       worker_index_(worker_index),
       tables_(services.tables),
       uplink_(*services.uplink),
+      add_host_(services.add_host),
       maps_(maps),
       sender_(sender),
       handler_(handler),
@@ -63,6 +64,7 @@ void DataPath::HandleVmChange(VmId vm) {
   if (const fastpath::VmLocation location = vms_.Locate(vm); location.is_known) {
     filter_.AddNodeAddress(location.attachment.host_address);
     hosts_.monitor().AddHost(now_, location.attachment);
+    add_host_(location.attachment.host_address);
   }
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "fastpath/native_fast_path.h"
 #include "fastpath/session_writer.h"
 #include "replication/environment.h"
@@ -12,6 +14,8 @@ namespace shardnat::shard {
 struct DataPathServices {
   fastpath::TableSet tables;     // Shared by all workers of the shard.
   PacketSink* uplink = nullptr;  // Sends any IPv4 packet as the machine's routes direct it.
+  // Takes the address of a VM's host as soon as it is known, and so mostly before any delivery.
+  std::function<void(Ipv4Address)> add_host = [](Ipv4Address) {};
 };
 
 // One worker's end of the data path: its part of the fast path's tables, and its input and
@@ -72,6 +76,7 @@ class DataPath {
   const int worker_index_;
   const fastpath::TableSet tables_;
   PacketSink& uplink_;
+  const std::function<void(Ipv4Address)> add_host_;
   MapSource& maps_;
   DatagramSender& sender_;
   Handler& handler_;
