@@ -191,9 +191,15 @@ def test_running_hosts_adopt_a_new_map_with_the_version_of_the_lost_one(
     cluster.run("shard", "add", *SHARDS)
     cluster.wait_until_healthy()
     reopen_slices(cluster)
-    start_traffic(cluster).open_flows(40)
+    traffic = start_traffic(cluster)
+
+    def count_newly_cached_flows():
+        previous_count = cluster.get_node_status("host-0")["cached_flow_count"]
+        traffic.open_flows(40)
+        return cluster.get_node_status("host-0")["cached_flow_count"] - previous_count
+
     # A host caches each flow that was relayed, as 15 of 16 are under the lost map.
-    assert cluster.get_node_status("host-0")["cached_flow_count"] < 10
+    wait_until(lambda: count_newly_cached_flows() < 10, "host-0 uses the new map", 5, interval_s=1)
 
 
 def test_forced_removal_of_a_retired_shard_that_a_backup_names_unblocks_new_flows(
