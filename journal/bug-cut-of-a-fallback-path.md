@@ -10,6 +10,16 @@
 
 **Test.** `CutPathTest.HomeWithoutRoutersAndStoreStillLooksUpAFlow`.
 
+## The fix bypassed working routers
+
+**Found by** the simulator (seeds 4948, 10451 and 18012). A single crash or pause of a shard lost a lookup.
+
+**Cause.** A router counts as ready only once it has reported routes. Until then lookups went directly to the failed owner, and no router kept a copy for the buddy.
+
+**Fix.** A lookup goes directly only if the worker also has no healthy link to a router.
+
+**Test.** `CutPathTest.LookupUsesARouterThatHasNotReportedItsRoutes`.
+
 ## Open: a cut from a host's relay
 
 **Found by** the simulator (seed 41939). A host was still relayed after an earlier fault. A cut between the two shards then lost a reply, before a probe ended the relay.

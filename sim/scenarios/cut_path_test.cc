@@ -19,6 +19,17 @@ TEST(CutPathTest, HomeWithoutRoutersAndStoreStillLooksUpAFlow) {
   EXPECT_TRUE(sim.ProbeFlow(flow, Side::kVm));
 }
 
+TEST(CutPathTest, LookupUsesARouterThatHasNotReportedItsRoutes) {
+  Scenario sim;
+  const Flow& flow = sim.ConnectFlow(
+      sim.PlaceOnSlice({sim.GetVm(1, 0), packet::Protocol::kTcp}, OwnershipScenario::kSlice));
+  ASSERT_TRUE(sim.administrator().DrainShard(kShardA).ok());
+  sim.RunFor(100ms);
+  sim.cluster().CrashNode(kShardA);
+  sim.RunFor(20ms);
+  EXPECT_TRUE(sim.ProbeFlow(flow, Side::kVm));
+}
+
 // A known issue: no node keeps a copy of a delivery to a relay.
 TEST(CutPathTest, CutFromTheRelayOfAHostLosesNoReply) {
   OwnershipScenario sim({.host_count = 3});

@@ -83,8 +83,10 @@ void HostedSlice::SendRedirect(const tunnel::Redirect& redirect) {
 
 void HostedSlice::SendLookup(const slice::PacketHeader& header, Bytes packet) {
   std::optional<Endpoint> worker;
-  // Without the store, an owner that is cut from the routers cannot leave its slice.
-  if (!context_.config.slice_addresses && !context_.announcer.HasReadyRouter()) {
+  // Without the store, an owner that is cut from the routers cannot leave its slice. A router
+  // forwards lookups also before it has reported its routes.
+  if (!context_.config.slice_addresses && !context_.announcer.HasReadyRouter() &&
+      context_.announcer.GetHealthyLinkCount() == 0) {
     const store::ClusterState& state = *context_.cluster_state;
     const store::SliceRecord* record = state.slices.Find(header.slice);
     if (const store::ShardRegistration* owner =
