@@ -17,8 +17,12 @@ The second answer counted as both answers for that replacement too. The old budd
 
 **Test.** `SecondProbeTest.FollowsTheDeposedOwnersLease`.
 
-## Open: a handoff between the two probes
+## A handoff between the two probes
 
 **Found by** the simulator (seed 65401). The first probe overtook an unverified RST on the way to the host, and a handoff then lost the second. The probe follows after half of
-`timeouts.tcp_closed`, and the host drops a RST that is 900 ms late, so this needs a timeout below about 2 s. A fix would replicate the schedule, and was not tried.
-`SecondProbeTest.SurvivesAHandoff` is expected to fail.
+`timeouts.tcp_closed`, and the host drops a RST that is 900 ms late, so this needs a timeout below about 2 s.
+
+**Fix.** The first guess was that the schedule must be replicated. But the mark of an unverified close already is, and the early answer had cleared it.
+The owner now ignores the answer "open" to a probe that followed the last packet by less than 2 s, so the mark stays and any owner asks again.
+
+**Test.** `SecondProbeTest.SurvivesAHandoff`.

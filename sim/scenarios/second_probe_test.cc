@@ -1,7 +1,5 @@
 // Closes that only a connection's second probe can reveal.
 
-#include <gtest/gtest-spi.h>
-
 #include "sim/scenarios/ownership_scenario.h"
 #include "sim/scenarios/raw_flow.h"
 
@@ -51,9 +49,7 @@ size_t CountSessionsAfterDelayedReset(bool has_handoff) {
 
 TEST(SecondProbeTest, SurvivesAHandoff) {
   EXPECT_EQ(CountSessionsAfterDelayedReset(/*has_handoff=*/false), 0);
-  // A known issue: the schedule of the probes is not replicated.
-  const size_t session_count = CountSessionsAfterDelayedReset(/*has_handoff=*/true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(session_count, 0), "session_count");
+  EXPECT_EQ(CountSessionsAfterDelayedReset(/*has_handoff=*/true), 0);
 }
 
 }  // namespace

@@ -71,6 +71,13 @@ bool PacketTracker::TrackProbeAnswer(Time now, Session& session,
   const Tick opening_end_tick = GetDeadlineTick(lifetimes_.GetLastPacketTick(session),
                                                 lifetimes_.GetTimeouts(session.tenant).tcp_opening);
   if (is_opening && ToTick(now) < opening_end_tick) return false;
+  // An early probe may have overtaken the closing segment, so the close stays unverified and the
+  // probes continue, also those of the next owner. `answer.id` is the probe's tick.
+  const bool is_early = answer.id < session.last_packet_tick + ToTickCount(kMaxReplayDelay);
+  if (is_early && answer.report.state == packet::ConnectionState::kOpen &&
+      session.tcp_tracker.HasUnverifiedClose() && !IsClosed(session.flow_state)) {
+    return false;
+  }
   if (!probes_.TryRecordAnswer(session, answer.id)) return false;
   if (IsClosed(session.flow_state)) {
     VerifyClose(now, session, answer.report);
