@@ -37,7 +37,7 @@ That the first three losses had this cause is an inference. The one on the local
 
 **Not fixed.** The pfifo moved the drops to the ring behind the router, because XDP frames get no backpressure. Pacing was not built: the agent does not know the underlay's
 buffers, and a backlog that is paced exceeds its maximum age. Nor does it replay a round that a live router has partly lost, which would add to an overload.
-No test covers it, because the harness's switch is built to avoid these drops.
+`OpenFaultIssuesTest.BacklogOfAHostAgentPassesASmallUnderlayQueue` is expected to fail: after a pause, a queue of 256 loses 752 of 1,000 packets, and one of 4,096 none.
 
 ## Many namespaces
 

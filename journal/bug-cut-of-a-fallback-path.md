@@ -6,7 +6,8 @@
 
 **Fix.** A worker without a ready router sends a lookup directly to the slice's recorded owner. Nothing keeps a copy of it.
 
-**Open.** The tester saw fragments lost likewise on the BGP fabric, in one run. That case is unchanged, and has no test.
+**Open.** The tester saw fragments lost likewise on the BGP fabric, in one run. That case is unchanged.
+`test_owner_cut_from_the_border_looks_up_fragments_without_etcd` is expected to fail.
 
 **Test.** `CutPathTest.HomeWithoutRoutersAndStoreStillLooksUpAFlow`.
 

@@ -117,6 +117,8 @@ Runs on 3 cores of a busy machine, fewer than above. The load runs had two gener
 
 **What remains.** In its first seconds a flood still delays all packets by up to 750 ms in each node, so two such queues can make one too old.
 A backlog that lasts for 2 s and reaches 600 ms is still dropped, although some of it could have passed.
+`StartOfAFloodDelaysOthersByLessThanHalfOfTheMaximumAge` and `StandingBacklogBelowTheMaximumAgeCostsNoSegment` are expected to fail.
+The first checks only the delay: in the model of one queue, the other tenant lost nothing in 20 combinations of flood rate and socket size.
 
 **Tests.** `FloodOfOneTenantCostsOthersNoSegment`, `OnlyASaturatedWorkerLimitsATenantToItsShareOfTheSocket` and `FloodUsesOnlyItsShareOfTheSocket` have their first
 limits and timing again. The last two now report a full socket, because with room their backlog must pass. Their weaker versions stay, with names that begin with `Sustained`.

@@ -19,7 +19,8 @@ such a move is now rolled back. The timeout ran from the first of several writes
 
 Another model tester found a third. An agent that got SIGTERM during a stalled write stopped its worker, but the kernel could not end the process, so no successor
 forwarded for the rest of the stall. It now forwards until the write has ended, as 0.5.0 did by blocking, and `status --check` fails with `host_state_unsaved`.
-A SIGKILL, such as systemd's after 45 s, still stops its traffic until the disk answers.
+A SIGKILL, such as systemd's after 45 s, still stops its traffic until the disk answers. The process keeps its UDP port, so a successor cannot bind it.
+`test_killed_agent_has_a_successor_before_its_disk_answers` is expected to fail.
 
 **Cost.** `vm attach` fails if the host's disk needs over 3 s for one write.
 

@@ -63,6 +63,29 @@ TEST(OpenFaultIssuesTest, RouterWithoutXdpThatRestartsAtOnceLosesNoReply) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0), "lost_count");
 }
 
+// A VM sends 2,500 packets/s while its host agent is paused for 400 ms. The host's link carries
+// 100,000 packets/s, and queues up to `max_queue_length`.
+int CountLossesOfAHostPause(int max_queue_length) {
+  constexpr Node kHost = Node::Host(0);
+  OwnershipScenario sim;
+  const Flow& flow = sim.ConnectFlow(sim.MakeFlowSpec(packet::Protocol::kUdp));
+  sim.network().LimitRate({.from = {kHost}},
+                          {.service_time = 10us, .max_queue_length = max_queue_length});
+  sim.cluster().PauseNode(kHost);
+  for (const Time end = sim.now() + 400ms; sim.now() < end; sim.RunFor(400us)) {
+    sim.traffic().SendPacket(flow, Side::kVm);
+  }
+  sim.cluster().ResumeNode(kHost);
+  sim.RunFor(2s);
+  return std::ranges::count(sim.traffic().packets(), kNever, &SentPacket::delivery_time);
+}
+
+TEST(OpenFaultIssuesTest, BacklogOfAHostAgentPassesASmallUnderlayQueue) {
+  ASSERT_EQ(CountLossesOfAHostPause(/*max_queue_length=*/4096), 0);
+  const int lost_count = CountLossesOfAHostPause(/*max_queue_length=*/256);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0), "lost_count");
+}
+
 // A gateway that ignores pings at random can ignore such a run of one shard's, and no other's.
 TEST(OpenFaultIssuesTest, RunOfIgnoredPingsMovesNoSlice) {
   OwnershipScenario sim;

@@ -1,5 +1,6 @@
 #include "fabric/overload_filter.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "packet/testing/packet_builder.h"
@@ -11,6 +12,9 @@ namespace {
 using packet::tcp::kAck;
 using packet::tcp::kSyn;
 
+// The worker needs 1 s to forward this many datagrams.
+constexpr size_t kLargeSocketCapacity = 100'000;
+
 // Segments that `tenant_count` tenants send in turn.
 struct Stream {
   uint8_t tcp_flags = kAck;
@@ -21,12 +25,13 @@ struct Stream {
   Time end_time = kNever;
   int sent_count = 0;
   int lost_count = 0;
+  Duration max_wait_time{};
 };
 
 // Models 2 s of a socket whose worker forwards 100 datagrams/ms, or drops 1,000. They follow
-// `warmup`, whose losses do not count.
-void RunWorker(std::initializer_list<Stream*> streams, Duration warmup = 0s) {
-  constexpr size_t kSocketCapacity = 30'000;
+// `warmup`, whose losses and wait times do not count.
+void RunWorker(std::initializer_list<Stream*> streams, Duration warmup = 0s,
+               size_t socket_capacity = 30'000) {
   struct QueuedDatagram {
     Stream* stream;
     TenantId tenant;
@@ -39,7 +44,10 @@ void RunWorker(std::initializer_list<Stream*> streams, Duration warmup = 0s) {
   Time now;
   for (Time arrival_time; arrival_time < Time(warmup + 2s); arrival_time += 1ms) {
     for (Stream* stream : streams) {
-      if (arrival_time == Time(warmup)) stream->lost_count = 0;
+      if (arrival_time == Time(warmup)) {
+        stream->lost_count = 0;
+        stream->max_wait_time = 0s;
+      }
       if (arrival_time >= stream->end_time) continue;
       for (int count = 0; count < stream->datagrams_per_ms; ++count) {
         const TenantId tenant{stream->first_tenant + stream->sent_count++ % stream->tenant_count};
@@ -47,8 +55,8 @@ void RunWorker(std::initializer_list<Stream*> streams, Duration warmup = 0s) {
         queue.push_back({stream, tenant, port, arrival_time});
       }
     }
-    for (; queue.size() > kSocketCapacity; queue.pop_back()) ++queue.back().stream->lost_count;
-    filter.SetBufferUtilization(1.0 * queue.size() / kSocketCapacity);
+    for (; queue.size() > socket_capacity; queue.pop_back()) ++queue.back().stream->lost_count;
+    filter.SetBufferUtilization(1.0 * queue.size() / socket_capacity);
     now = std::max(now, arrival_time);
     for (; !queue.empty() && now < arrival_time + 1ms; queue.pop_front()) {
       const QueuedDatagram& next = queue.front();
@@ -60,6 +68,7 @@ void RunWorker(std::initializer_list<Stream*> streams, Duration warmup = 0s) {
       const bool is_accepted =
           filter.TryAcceptDatagram(now, {.bytes = bytes, .wait_time = now - next.arrival_time});
       next.stream->lost_count += !is_accepted;
+      next.stream->max_wait_time = std::max(next.stream->max_wait_time, now - next.arrival_time);
       now += is_accepted ? 10us : 1us;
     }
   }
@@ -131,6 +140,34 @@ TEST(OverloadFilterTest, StandingBacklogOfMostOfTheSocketCostsNoSegment) {
   Stream established{.datagrams_per_ms = 100, .flow_count = 100};
   RunWorker({&burst, &established}, /*warmup=*/1s);
   EXPECT_EQ(established.lost_count, 0);
+}
+
+// A known issue: the socket has room for the longer backlog too, and its packets would not expire.
+TEST(OverloadFilterTest, StandingBacklogBelowTheMaximumAgeCostsNoSegment) {
+  const auto count_losses = [](Duration backlog) {
+    Stream burst{.datagrams_per_ms = 1000, .flow_count = 100, .end_time = Time(backlog / 10)};
+    Stream established{.datagrams_per_ms = 100, .flow_count = 100};
+    RunWorker({&burst, &established}, /*warmup=*/1s, kLargeSocketCapacity);
+    return established.lost_count;
+  };
+  ASSERT_EQ(count_losses(550ms), 0);
+  const int lost_count = count_losses(650ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0), "lost_count");
+}
+
+// A known issue: a packet that waits for 500 ms in both a router and a shard reaches the default
+// `max_packet_age`.
+TEST(OverloadFilterTest, StartOfAFloodDelaysOthersByLessThanHalfOfTheMaximumAge) {
+  const auto measure_max_wait_ms = [](Duration warmup) {
+    Stream flood{kAck, 150, /*first_tenant=*/2};
+    Stream established{kAck, 1, /*first_tenant=*/3};
+    RunWorker({&flood, &established}, warmup, kLargeSocketCapacity);
+    EXPECT_EQ(established.lost_count, 0);
+    return ToMilliseconds(established.max_wait_time);
+  };
+  ASSERT_LT(measure_max_wait_ms(/*warmup=*/5s), 500);
+  const auto initial_wait_ms = measure_max_wait_ms(/*warmup=*/0s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(initial_wait_ms, 500), "initial_wait_ms");
 }
 
 TEST(OverloadFilterTest, BulkFlowsThatKeepTheQueueFullCostNoSyn) {

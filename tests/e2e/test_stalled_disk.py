@@ -4,10 +4,12 @@ import contextlib
 import os
 import re
 import signal
+from pathlib import Path
 
 import pytest
 
-from harness.cluster import run_command
+from harness.cluster import SERVER_ADDRESS, run_command
+from harness.known_issues import check_promise, known_issue
 from harness.waiting import wait_until
 
 
@@ -100,3 +102,27 @@ def test_stopping_agent_forwards_until_its_disk_answers(disk, start_cluster, sta
         traffic.audit_flows()
     assert check.returncode == 1 and "host-0: cannot write to state_directory" in check.stdout
     wait_until(lambda: "the shutdown is complete" in log_path.read_text(), "the agent has stopped")
+
+
+@known_issue("the thread in the stalled write keeps the killed agent's descriptors open")
+def test_killed_agent_has_a_successor_before_its_disk_answers(disk, start_cluster):
+    cluster = start_cluster(shards=2, hosts=1, settings={"host-0:state_directory": disk / "state"})
+    pid = cluster.describe_node("host-0")["pid"]
+    command = Path(f"/proc/{pid}/cmdline").read_text().split("\0")[:-1]
+    environment = f"RUNTIME_DIRECTORY=/run/{cluster.description['namespace_prefix']}runtime"
+    log_path = cluster.state_directory / "logs/host-0.log"
+
+    def try_successor():
+        # `cluster start` would start none while `pid` exists.
+        cluster.spawn_in("host-0", "env", environment, *command)
+        return cluster.run_in("vm-1-0", "ping", "-nc1", "-w3", SERVER_ADDRESS,
+                              check=False).returncode == 0
+
+    with freeze_disk(disk):
+        wait_until(lambda: "send_clock_not_saved" in log_path.read_text(), "a write has stalled")
+        os.kill(pid, signal.SIGKILL)
+        wait_until(lambda: len(os.listdir(f"/proc/{pid}/task")) <= 2,
+                   "only the writer and the exited main thread remain")
+        has_successor = try_successor()
+    wait_until(try_successor, "a successor forwards once the disk answers")
+    check_promise(has_successor, "no agent forwarded while the disk was stalled")
