@@ -25,5 +25,10 @@
 
 **Found by** the simulator (seed 41939). A host was still relayed after an earlier fault. A cut between the two shards then lost a reply, before a probe ended the relay.
 
-No fix was built. The sender would have to keep copies until the relay confirms them, which 0.5.0 never does, and sending on both paths would duplicate most replies.
+**Attempt.** The first guess, that copies need a confirmation that 0.5.0 never sends, was wrong: the echo of a later probe through the relay is one.
+A prototype in `HostOutput` kept each relayed delivery until that echo, and sent the unconfirmed ones again, with their original stamps, 20 ms after a change of path.
+It delivered the test's reply, and passed the other 639 scenarios and 200 seeds.
+
+It was not kept. When only the relay's echoes were lost, 82 of 500 replies arrived twice. It also replays packets that are already copies, which the guarantees exclude,
+had no bound on its memory, and never ran in a real cluster. A fix along these lines has to bound the copies and count them in each packet's history.
 `CutPathTest.CutFromTheRelayOfAHostLosesNoReply` is expected to fail.
