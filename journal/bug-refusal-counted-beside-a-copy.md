@@ -61,3 +61,12 @@ After an undrain the original timed out. The check for a skip looked only at the
 **Fix.** A timeout counts as `wait_timeout` if the packet is older than a map under which the slice has published a summary or a release.
 
 **Test.** `SummaryTest.HomeCountsNoRefusalOfAPacketThatHasWaitedThroughADrain`.
+
+## Open: a copy that a new buddy translated
+
+**Found by** the simulator (seed 92507 at d6d0689; the seed passes at b595a8c, although no change was aimed at it).
+
+A first UDP packet waited through overlapping partitions. A new buddy translated its copy at an age of 898 ms, and 3 ms later the owner counted the original as refused.
+The likely cause is that the owner counts at once while it has a buddy, although the fingerprint can arrive after the copy.
+
+No fix was tried, and no test shows it. In five scenarios with held or lost acknowledgments the buddy did not translate the copy. None of them replaced the buddy, as the seed did.
