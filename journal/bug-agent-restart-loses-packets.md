@@ -77,4 +77,4 @@ Leaving packets in the devices needs no limit, but that wait would be no part of
 
 **Cost.** Up to about 400 MB during the wait. A greater backlog still ends it.
 
-**Test.** `HostAgentTest.BacklogOfSeveralDevicesWaitsForTheFirstMap`.
+**Test.** `HostBacklogTest.BacklogOfSeveralDevicesWaitsForTheFirstMap`.

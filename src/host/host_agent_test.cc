@@ -1,6 +1,7 @@
 #include "host/host_agent.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -718,15 +719,27 @@ TEST_F(HostAgentTest, SegmentsWaitForTheFirstMap) {
   EXPECT_EQ(sequence, 20);
 }
 
-TEST_F(HostAgentTest, BacklogOfSeveralDevicesWaitsForTheFirstMap) {
-  CreateAgent();
-  ASSERT_TRUE(agent_->AttachVm(IssueToken(flow_)).ok());
-  SendFromVm(flow_.BuildOutboundPacket(), 20'000);
-  RunFor(20ms);
-  const auto has_slice = [](const Buffer& datagram) {
-    return LoadUnaligned<tunnel::HopHeader>(datagram.data()).slice != tunnel::kAnySlice;
-  };
-  EXPECT_EQ(std::ranges::count_if(TakePackets(), has_slice), 20'000);
+class HostBacklogTest : public HostAgentTest {
+ protected:
+  // How many of the `segment_count` segments at the agent's start leave with a slice.
+  auto CountPlacedSegments(int segment_count) {
+    CreateAgent();
+    EXPECT_TRUE(agent_->AttachVm(IssueToken(flow_)).ok());
+    SendFromVm(flow_.BuildOutboundPacket(), segment_count);
+    RunFor(20ms);
+    return std::ranges::count_if(TakePackets(), [](const Buffer& datagram) {
+      return LoadUnaligned<tunnel::HopHeader>(datagram.data()).slice != tunnel::kAnySlice;
+    });
+  }
+};
+
+TEST_F(HostBacklogTest, BacklogOfSeveralDevicesWaitsForTheFirstMap) {
+  EXPECT_EQ(CountPlacedSegments(20'000), 20'000);
+}
+
+// Known issue: the hold ends at its limit.
+TEST_F(HostBacklogTest, BacklogOfOver64FullDevicesWaitsForTheFirstMap) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(CountPlacedSegments(263'000), 263'000), "CountPlacedSegments");
 }
 
 TEST_F(HostAgentTest, SegmentLeavesWithItsAgeIfNoMapArrives) {

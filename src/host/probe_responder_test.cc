@@ -1,5 +1,6 @@
 #include "host/probe_responder.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "packet/testing/packet_builder.h"
@@ -114,6 +115,13 @@ TEST_F(ProbeResponderTest, ShortConnectionsEvictNoIdleOneOfTheSameVm) {
   SendFromVm(tcp::kAck, 100, 500);
   AddConnections(vm_.vm, tcp::kSyn, 500);
   EXPECT_EQ(QueryState(), kOpen);
+}
+
+// Known issue: a full table prefers the connections of the last minute.
+TEST_F(ProbeResponderTest, ShortConnectionsEvictNoLongIdleOneOfTheSameVm) {
+  SendFromVm(tcp::kAck, 100, 500);
+  AddConnections(vm_.vm, tcp::kSyn, 3600);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(QueryState(), kOpen), "QueryState");
 }
 
 TEST_F(ProbeResponderTest, ConnectionsOfEndedAttachmentsAreEvictedFirst) {
