@@ -6,6 +6,8 @@
 
 **Cause.** Each query waited for the disk on one of the four handler threads.
 
-**Fix.** At most three queries read at once. **Cost:** a fourth gets no answer from that shard if none ends within 250 ms.
+**Fix.** At most three queries read at once. The command repeats a refused query for 5 s.
+
+**Wrong guess.** The first fix let a fourth query wait 250 ms, and its refusal was final. A second tester then got `unknown` for 3 of 24 parallel queries on a slow disk.
 
 **Test.** `test_queries_that_wait_for_the_disk_leave_the_status_available`, which blocks the reads with file leases.

@@ -57,6 +57,7 @@ http::status GetHttpStatus(absl::StatusCode code) {
     case absl::StatusCode::kFailedPrecondition:
       return http::status::conflict;
     case absl::StatusCode::kDeadlineExceeded:
+    case absl::StatusCode::kResourceExhausted:
     case absl::StatusCode::kUnavailable:
       return http::status::service_unavailable;
     default:

@@ -1,11 +1,13 @@
 #include "operations/whois.h"
 
+#include <algorithm>
 #include <thread>
 
 #include "absl/strings/str_cat.h"
 #include "base/status.h"
 #include "flowlog/flow_log.h"
 #include "operations/sessions.h"
+#include "os/clock.h"
 
 namespace shardnat::operations {
 namespace {
@@ -15,6 +17,7 @@ using Verdict = flowlog::Attribution::Verdict;
 
 constexpr auto kMaxClockSkew = 2s;
 constexpr Duration kSlowDiskTimeout = 5s;
+constexpr Duration kBusyRetryInterval = 100ms;
 
 json MakeAnswer(Endpoint public_endpoint, std::string_view result,
                 const std::vector<std::string>& reasons = {}) {
@@ -85,12 +88,26 @@ absl::StatusOr<json> FindPastBinding(OperatorClient& client, Endpoint public_end
   const std::vector<std::string> shards = client.ListNodes("shard-");
   const auto query_shards = [&](Duration timeout) {
     const json body = {{"public", ToString(public_endpoint)}, {"at", time}};
-    return MergeReplies(public_endpoint, client.CallNodes(shards, {"/v1/whois", body, timeout}));
+    return client.CallNodes(shards, {"/v1/whois", body, timeout});
   };
   // One definite reply suffices, so the first attempt does not wait for slow or silent shards.
-  if (json answer = query_shards(kStatusTimeout); answer["result"] != "unknown") return answer;
+  json answer = MergeReplies(public_endpoint, query_shards(kStatusTimeout));
+  if (answer["result"] != "unknown") return answer;
   std::this_thread::sleep_until(period.last + flowlog::FlowLog::kMaxLogDelay);
-  return query_shards(kSlowDiskTimeout);
+  // A shard refuses a query while other queries occupy all its readers.
+  const auto is_busy = [](const auto& reply) {
+    return absl::IsResourceExhausted(reply.second.status());
+  };
+  const Time deadline = os::ReadClock() + kSlowDiskTimeout;
+  while (true) {
+    const NodeReplies replies = query_shards(kSlowDiskTimeout);
+    answer = MergeReplies(public_endpoint, replies);
+    if (answer["result"] != "unknown" || std::ranges::none_of(replies, is_busy) ||
+        os::ReadClock() >= deadline) {
+      return answer;
+    }
+    std::this_thread::sleep_for(kBusyRetryInterval);
+  }
 }
 
 }  // namespace shardnat::operations

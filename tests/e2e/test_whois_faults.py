@@ -26,6 +26,27 @@ def run_whois(cluster, public, *options):
     return answer["result"], answer["tenant"]
 
 
+def complete_flow_log(cluster, shard):
+    """Restarts `shard`, and returns the index files that it has closed."""
+    cluster.stop_node(shard)
+    paths = list(cluster.state_directory.glob(f"nodes/{shard}/flow-log/**/*.index"))
+    assert paths
+    cluster.start_node(shard)
+    cluster.wait_for_failback(shard)
+    return paths
+
+
+@contextlib.contextmanager
+def block_reads(paths):
+    with contextlib.ExitStack() as stack:
+        files = [stack.enter_context(path.open("rb")) for path in paths]
+        for file in files:
+            # A write lease blocks other processes' open(). Its signal, SIGURG, is ignored.
+            fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
+            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        yield files
+
+
 def wait_until_sessions_end(cluster):
     def is_empty():
         status = cluster.get_status()
@@ -115,18 +136,24 @@ def test_queries_that_wait_for_the_disk_leave_the_status_available(start_cluster
     start_traffic(cluster).open_flows(20)
     public = cluster.run_json("session", "list")["sessions"][0]["public"].split(":")
     query_time = datetime.datetime.now(datetime.timezone.utc).isoformat()
-    cluster.stop_node("shard-0")
-    paths = list(cluster.state_directory.glob("nodes/shard-0/flow-log/**/*.index"))
-    assert paths
-    cluster.start_node("shard-0")
-    cluster.wait_for_failback("shard-0")
+    paths = complete_flow_log(cluster, "shard-0")
 
-    with contextlib.ExitStack() as stack, ThreadPoolExecutor(4) as executor:
-        files = [stack.enter_context(path.open("rb")) for path in paths]
-        for file in files:
-            # A write lease blocks other processes' open(). Its signal, SIGURG, is ignored.
-            fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
-            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+    with block_reads(paths) as files, ThreadPoolExecutor(4) as executor:
         list(executor.map(lambda _: run_whois(cluster, public, "--at", query_time), range(4)))
         assert any(fcntl.fcntl(file, fcntl.F_GETLEASE) != fcntl.F_WRLCK for file in files)
         assert "shard_down" not in {row["kind"] for row in cluster.get_status()["problems"]}
+
+
+def test_query_waits_for_a_reader_of_the_flow_log(start_cluster, start_traffic):
+    cluster = start_cluster(shards=3, hosts=1)
+    start_traffic(cluster).open_flows(20)
+    public = cluster.run_json("session", "list")["sessions"][0]["public"].split(":")
+    query_time = datetime.datetime.now(datetime.timezone.utc).isoformat()
+    paths = [path for index in range(3) for path in complete_flow_log(cluster, f"shard-{index}")]
+
+    with ThreadPoolExecutor(4) as executor:
+        with block_reads(paths):
+            answers = executor.map(lambda _: run_whois(cluster, public, "--at", query_time),
+                                   range(4))
+            time.sleep(2.5)
+        assert [result for result, _ in answers] == ["bound"] * 4

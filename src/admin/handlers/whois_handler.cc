@@ -13,7 +13,6 @@ using nlohmann::json;
 
 // Leaves one of a listener's four handler threads to `status` while the disk blocks reads.
 constexpr int kMaxReaderCount = 3;
-constexpr Duration kReaderWaitTimeout = 250ms;
 
 json DescribeBinding(const flowlog::BindingRecord& binding) {
   const packet::FlowKey& flow = binding.flow;
@@ -36,8 +35,8 @@ void AddWhoisHandler(Server& server, server::ShardServer& node) {
     ASSIGN_OR_RETURN(const Endpoint endpoint, ParseEndpoint(body.at("public").get<std::string>()));
     ASSIGN_OR_RETURN(const auto period, flowlog::ParseWallTime(body.at("at").get<std::string>()));
     const Duration lease = node.GetConfig().core.replication.lease;
-    if (!readers->try_acquire_for(kReaderWaitTimeout)) {
-      return MakeError(absl::StatusCode::kUnavailable,
+    if (!readers->try_acquire()) {
+      return MakeError(absl::StatusCode::kResourceExhausted,
                        "{} earlier queries are still reading the flow log", kMaxReaderCount);
     }
     const absl::Cleanup release = [&] { readers->release(); };
