@@ -10,13 +10,14 @@ from pathlib import Path
 import pytest
 
 from harness.admin_proxy import delay_first_response
-from harness.cluster import SERVER_ADDRESS
+from harness.cluster import ISOLATED_OWNER_SETTINGS, SERVER_ADDRESS
 from harness.known_issues import check_promise, known_issue
 from harness.waiting import wait_until
 
 VM = "vm-1-0"
 SERVER_PORT = 7000
 SHORT_TIMERS = {"failover.lease": "3s", "timeouts.tcp_closed": "1s"}
+TAKEOVER_SETTINGS = {**SHORT_TIMERS, **ISOLATED_OWNER_SETTINGS}
 TCPI_SEGS_IN_OFFSET = 140
 
 
@@ -138,7 +139,7 @@ def get_runtime_directory(cluster):
 
 def test_restarted_agent_reports_a_close_that_a_takeover_missed(start_cluster):
     """The runtime directory is too small for the table, so only the agent's child keeps it."""
-    cluster = start_cluster(shards=3, hosts=1, settings=SHORT_TIMERS)
+    cluster = start_cluster(shards=3, hosts=1, settings=TAKEOVER_SETTINGS)
     cluster.crash_node("host-0")
     (get_runtime_directory(cluster) / "host-0-flows").unlink()
     subprocess.run(["mount", "-o", "remount,size=8m", get_runtime_directory(cluster)], check=True)
@@ -150,7 +151,7 @@ def test_restarted_agent_reports_a_close_that_a_takeover_missed(start_cluster):
 
 
 def test_agent_without_its_predecessors_child_reports_a_close(start_cluster):
-    cluster = start_cluster(shards=3, hosts=1, settings=SHORT_TIMERS)
+    cluster = start_cluster(shards=3, hosts=1, settings=TAKEOVER_SETTINGS)
     close_during_takeover_and_restart_agent(cluster, "crash")
     wait_for_keepalive(cluster)
     assert not list_sessions(cluster)
@@ -189,7 +190,7 @@ def test_next_host_reports_a_reset_that_the_shard_could_not_verify(start_cluster
 
 @known_issue("only the dead host has seen the close, and only a segment could ask the VM")
 def test_host_that_replaces_a_dead_one_reports_a_close(start_cluster):
-    cluster = start_cluster(shards=3, settings=SHORT_TIMERS)
+    cluster = start_cluster(shards=3, settings=TAKEOVER_SETTINGS)
     close_during_takeover(cluster)
     cluster.crash_node("host-0")
     attach_vm_again(cluster, "host-1")

@@ -5,13 +5,13 @@ import socket
 import struct
 import time
 
-from harness.cluster import SERVER_ADDRESS
+from harness.cluster import ISOLATED_OWNER_SETTINGS, SERVER_ADDRESS
 from harness.waiting import wait_until
 
 VM = "vm-1-0"
 SERVER_PORT = 7000
 SILENT_PORT = 7001
-SHORT_TIMERS = {"failover.lease": "3s", "timeouts.tcp_closed": "1s"}
+SHORT_TIMERS = {"failover.lease": "3s", "timeouts.tcp_closed": "1s", **ISOLATED_OWNER_SETTINGS}
 
 
 def list_sessions(cluster):

@@ -5,6 +5,7 @@ import signal
 import time
 from pathlib import Path
 
+from harness.cluster import ISOLATED_OWNER_SETTINGS
 from harness.traffic import select_flows
 from harness.waiting import wait_until
 
@@ -102,7 +103,10 @@ def test_draining_shard_keeps_old_flows_and_is_drained_after_the_last(start_clus
     traffic.audit_flows(allow_loss=False)
 
 
-def test_shard_cut_from_all_others_refuses_new_flows_and_serves_old_ones(cluster, traffic):
+def test_shard_cut_from_all_others_refuses_new_flows_and_serves_old_ones(start_cluster,
+                                                                         start_traffic):
+    cluster = start_cluster(settings=ISOLATED_OWNER_SETTINGS)
+    traffic = start_traffic(cluster)
     status = cluster.get_status()
     old_flows = traffic.open_flows(80, interval_s=0.1) + traffic.open_flows(80)
     session_count = len(select_flows(status, old_flows, owner="shard-0"))

@@ -19,6 +19,9 @@ XDP_OPTIONS = ["--set=fast_path.xdp=false"] if "SHARDNAT_TEST_WITHOUT_XDP" in os
 # CPU for over 1 s whenever a node starts, and with it the other nodes and the clients of the test.
 SMALL_TABLE_SETTINGS = {"fast_path.session_capacity": 65536, "fast_path.vm_capacity": 16384,
                         "fast_path.copy_ring_bytes": 8 << 20}
+# An owner that is cut from all shards keeps its slices only if it writes to etcd within about two
+# heartbeat intervals. A takeover is correct too, but is not the state that such tests examine.
+ISOLATED_OWNER_SETTINGS = {"failover.shard_heartbeat_interval": "100ms"}
 _UNHEALTHY_WARNINGS = ("etcd_full", "etcd_lost_data", "shard_routes_pending", "slice_relayed")
 
 Json = dict[str, Any]
