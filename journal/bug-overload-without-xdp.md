@@ -123,3 +123,8 @@ The first checks only the delay: in the model of one queue, the other tenant los
 **Tests.** `FloodOfOneTenantCostsOthersNoSegment`, `OnlyASaturatedWorkerLimitsATenantToItsShareOfTheSocket` and `FloodUsesOnlyItsShareOfTheSocket` have their first
 limits and timing again. The last two now report a full socket, because with room their backlog must pass. Their weaker versions stay, with names that begin with `Sustained`.
 `StandingBacklogOfMostOfTheSocketCostsNoSegment` passes.
+
+## Limits that ignored the configured age
+
+A model tester of the fill-level change set `failover.max_packet_age` to 3 s and paused the only router for 1.6 s. The shares then dropped up to 22,708 of 120,000 datagrams,
+because their delays were constants for the default age. They are now fractions of that setting. The test is `OverloadFilterTest.LongerMaximumAgePermitsALongerBacklog`.

@@ -16,14 +16,12 @@ constexpr Duration kFullQueueDelay = 50ms;
 constexpr size_t kFullQueueLength = 2048;
 // One account may have 1 / kShareDivisor of a full queue. It loses its SYNs from half of that on.
 constexpr size_t kShareDivisor = 4;
-// From either of these on, the socket is about to exceed the default `max_packet_age` or overflow.
-constexpr Duration kMaxQueueDelay = 750ms;
+// From this on the socket is about to overflow, and from `max_queue_delay_` on its packets expire.
 constexpr double kMaxBufferUtilization = 7.0 / 8;
 // The backlog after a fault drains by itself, so at first shares apply only at those limits. Once
-// it has lasted for kMaxBacklogDuration, they start at kMaxBacklogDelay too, and stay until none
-// has been exceeded for kMaxBacklogDuration.
+// it has lasted for kMaxBacklogDuration, they start at `max_backlog_delay_` too, and stay until
+// none has been exceeded for kMaxBacklogDuration.
 constexpr Duration kMaxBacklogDuration = 2s;
-constexpr Duration kMaxBacklogDelay = 600ms;
 // Bounds `records_` while only a router's device has input.
 constexpr Duration kMaxRecordAge = 1s;
 
@@ -49,6 +47,9 @@ packet::PacketView ParseInnerPacket(tunnel::Type type, Bytes datagram) {
 
 }  // namespace
 
+OverloadFilter::OverloadFilter(Duration max_packet_age)
+    : max_queue_delay_(max_packet_age * 5 / 6), max_backlog_delay_(max_packet_age * 2 / 3) {}
+
 bool OverloadFilter::TryAcceptDatagram(Time now, const Datagram& datagram) {
   if (!is_worker_saturated_) backlog_start_time_ = kNever;
   if (!IsActive(now) || datagram.wait_time <= 0s) return true;
@@ -64,9 +65,9 @@ bool OverloadFilter::TryAcceptDatagram(Time now, const Datagram& datagram) {
   const size_t full_length = std::max<size_t>(
       kFullQueueLength, length * kFullQueueDelay / std::min(datagram.wait_time, kFullQueueDelay));
   const bool is_at_limit =
-      datagram.wait_time >= kMaxQueueDelay || buffer_utilization_ >= kMaxBufferUtilization;
+      datagram.wait_time >= max_queue_delay_ || buffer_utilization_ >= kMaxBufferUtilization;
   if (backlog_start_time_ <= now - kMaxBacklogDuration &&
-      (is_at_limit || datagram.wait_time >= kMaxBacklogDelay)) {
+      (is_at_limit || datagram.wait_time >= max_backlog_delay_)) {
     share_end_time_ = now + kMaxBacklogDuration;
   }
   share_start_time_ = now < share_end_time_ ? std::min(share_start_time_, now) : kNever;

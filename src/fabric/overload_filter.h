@@ -16,6 +16,8 @@ namespace shardnat::fabric {
 // bounds on their number act as bounds on the queue. See journal/bug-overload-without-xdp.md.
 class OverloadFilter {
  public:
+  explicit OverloadFilter(Duration max_packet_age);
+
   // Only a saturation starts the filter. Until then it accepts every datagram and counts none.
   void SetWorkerSaturated(bool is_saturated) { is_worker_saturated_ = is_saturated; }
   // The used fraction of the socket's receive buffer.
@@ -52,6 +54,8 @@ class OverloadFilter {
   bool TryAcceptSyn(double fraction);
   void ForgetDatagramsUntil(Time time);
 
+  const Duration max_queue_delay_;
+  const Duration max_backlog_delay_;
   bool is_worker_saturated_ = false;
   double buffer_utilization_ = 0;
   std::deque<DatagramRecord> records_;

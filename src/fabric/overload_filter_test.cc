@@ -31,7 +31,7 @@ struct Stream {
 // Models 2 s of a socket whose worker forwards 100 datagrams/ms, or drops 1,000. They follow
 // `warmup`, whose losses and wait times do not count.
 void RunWorker(std::initializer_list<Stream*> streams, Duration warmup = 0s,
-               size_t socket_capacity = 30'000) {
+               size_t socket_capacity = 30'000, Duration max_packet_age = 900ms) {
   struct QueuedDatagram {
     Stream* stream;
     TenantId tenant;
@@ -39,7 +39,7 @@ void RunWorker(std::initializer_list<Stream*> streams, Duration warmup = 0s,
     Time arrival_time;
   };
   std::deque<QueuedDatagram> queue;
-  OverloadFilter filter;
+  OverloadFilter filter(max_packet_age);
   filter.SetWorkerSaturated(true);
   Time now;
   for (Time arrival_time; arrival_time < Time(warmup + 2s); arrival_time += 1ms) {
@@ -140,6 +140,13 @@ TEST(OverloadFilterTest, StandingBacklogOfMostOfTheSocketCostsNoSegment) {
   Stream established{.datagrams_per_ms = 100, .flow_count = 100};
   RunWorker({&burst, &established}, /*warmup=*/1s);
   EXPECT_EQ(established.lost_count, 0);
+}
+
+TEST(OverloadFilterTest, LongerMaximumAgePermitsALongerBacklog) {
+  Stream burst{.datagrams_per_ms = 1000, .flow_count = 100, .end_time = Time(160ms)};
+  RunWorker({&burst}, /*warmup=*/0s, /*socket_capacity=*/200'000, /*max_packet_age=*/3s);
+  EXPECT_GT(burst.max_wait_time, 1s);
+  EXPECT_EQ(burst.lost_count, 0);
 }
 
 // A known issue: the socket has room for the longer backlog too, and its packets would not expire.

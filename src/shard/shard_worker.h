@@ -86,7 +86,7 @@ class ShardWorker final : public NodeCore, private wire::LinkHandler, private Da
   WorkerContext context_;
   StoreRepairer store_repairer_;
   TenantExchange tenant_exchange_;
-  fabric::OverloadFilter overload_filter_;
+  fabric::OverloadFilter overload_filter_{context_.config.link.max_packet_age};
   SliceTable slices_;
   std::vector<HostedSlice*> slices_by_id_;  // Spares each packet a search of `slices_`.
   absl::btree_map<SliceId, store::SliceRecord> removed_slice_records_;
