@@ -143,6 +143,7 @@ TEST(OpenPathIssuesTest, RouterReplayCausesFewerThanThreeDuplicateAcks) {
 TEST(OpenPathIssuesTest, ReplayedRepliesCauseFewerThanThreeDuplicateAcks) {
   const ReplayResult result =
       ReplayDeliveredSegments(/*crashes_router=*/false, /*are_acknowledged=*/true, Side::kServer);
+  EXPECT_EQ(result.duplicate_ack_count, result.copy_count);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(result.duplicate_ack_count, 3), "duplicate_ack_count");
 }
 
