@@ -33,3 +33,8 @@ nothing was committed under the replacement. The messages are those of 0.5.0, wh
 **What stays.** Without a reachable witness the record still forks, [as after any restore](etcd-data-loss.md).
 
 **Tests.** `RepeatedRestoreTest.OutdatedReplicaThatReadsALostSwapFirstLosesNoFlow` and `SwapPrevailsOverAReplacementThatOnlyAWitnessHasSeen`.
+
+## The checker's report in a seed
+
+Seed 94026 at b595a8c restores such a backup, and fails with the report that these tests accept. The owner overwrote the swap 589 ms after the restore.
+With those reports skipped in a debugger, the seed ran to its end with no other violation. The checker is unchanged, so a seed can still fail in this way.

@@ -67,6 +67,12 @@ After an undrain the original timed out. The check for a skip looked only at the
 **Found by** the simulator (seed 92507 at d6d0689; the seed passes at b595a8c, although no change was aimed at it).
 
 A first UDP packet waited through overlapping partitions. A new buddy translated its copy at an age of 898 ms, and 3 ms later the owner counted the original as refused.
-The likely cause is that the owner counts at once while it has a buddy, although the fingerprint can arrive after the copy.
 
-No fix was tried, and no test shows it. In five scenarios with held or lost acknowledgments the buddy did not translate the copy. None of them replaced the buddy, as the seed did.
+**Cause,** in a scenario with the same symptom. The new buddy's ack commits the session too late for the original. The buddy gets the commit and a lease a round trip before the fingerprint.
+It announces its route, the router replays the copy, and the buddy's fast path translates it. The owner never learns of that.
+
+**Wrong guesses.** A buddy translates no uncommitted session, so holding or losing its acks for good shows nothing. And the scenario needs a second packet, because otherwise a Delete precedes the lease.
+
+No fix was tried. One would order the fingerprint before the commit notice and the lease.
+
+**Test.** `RefusedCopyTest.NewBuddyTranslatesACopyBeforeTheRefusalArrives` is expected to fail.

@@ -1,5 +1,7 @@
 // Closes that only a connection's second probe can reveal.
 
+#include <gtest/gtest-spi.h>
+
 #include "sim/scenarios/ownership_scenario.h"
 #include "sim/scenarios/raw_flow.h"
 
@@ -50,6 +52,29 @@ size_t CountSessionsAfterDelayedReset(bool has_handoff) {
 TEST(SecondProbeTest, SurvivesAHandoff) {
   EXPECT_EQ(CountSessionsAfterDelayedReset(/*has_handoff=*/false), 0);
   EXPECT_EQ(CountSessionsAfterDelayedReset(/*has_handoff=*/true), 0);
+}
+
+// The VM's last ACK crosses two segments, and a RST follows them before the VM sends another ACK.
+size_t CountSessionsAfterCrossedAck(bool is_reordered) {
+  OwnershipScenario sim;
+  FlowSpec spec = sim.MakeFlowSpec();
+  spec.inside_port = 40'000;
+  RawFlow flow(sim, spec);
+  for (const uint32_t sequence : {is_reordered ? 2U : 1U, is_reordered ? 1U : 2U}) {
+    EXPECT_TRUE(flow.IsTranslated(Side::kServer, {.sequence = sequence, .ack = 1, .payload = "x"}));
+  }
+  EXPECT_TRUE(flow.IsTranslated(Side::kVm, {.sequence = 1, .ack = 1}));
+  EXPECT_TRUE(flow.IsTranslated(Side::kServer, {.tcp_flags = packet::tcp::kRst, .sequence = 3}));
+  const nat::Settings& nat = sim.cluster().options().shard.slice.nat;
+  sim.RunFor(nat.second_probe_delay + nat.timeouts.tcp_closed + 5s);
+  return sim.cluster().ListSessions(kShardA, OwnershipScenario::kSlice).size();
+}
+
+TEST(SecondProbeTest, RevealsAResetAfterReorderedDataAndACrossedAck) {
+  EXPECT_EQ(CountSessionsAfterCrossedAck(/*is_reordered=*/false), 0);
+  // A known issue: after a gap, the host agent treats the ACK as a rejection of the data.
+  const size_t session_count = CountSessionsAfterCrossedAck(/*is_reordered=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(session_count, 0), "session_count");
 }
 
 }  // namespace
