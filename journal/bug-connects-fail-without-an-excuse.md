@@ -23,3 +23,14 @@ said otherwise, and was corrected; the checker was not loosened.
 3 connects failed. Four runs with three schedules, at 10% to 40% of the peak traffic, had no such failure. Two of them were valid.
 
 An untested guess: a capped tenant whose ledger is on the cut shard can be refused on other slices, which the checker does not excuse. These runs counted no `quota_unavailable`.
+
+## Later runs on an idle machine
+
+One run each at the strict tier, with seed 1:
+
+| Workload | Result | Broken flows, lost mappings, unexcused connect failures | Lost packets | Refused packets |
+|---|---|---|---|---|
+| `port-shares-in-turn` | Passed | 0 | 0 | 58,338 |
+| `peak-two-crashes` | Passed | 0 | 0 | 451 |
+| `peak-frequent-failovers` | Invalid: probes up to 87 ms late | 0 | 7 | 23,845 |
+| `peak-mass-close` | Invalid: a probe 22 ms late | 0 | 317,110 | 39,502 |

@@ -52,3 +52,5 @@ A model tester of the clients restarted an agent on another port and ran `vm ref
 **Fix.** It transfers the flows and connections, as a move does.
 
 **Test.** `test_established_flows_are_not_limited[change_agent_port]`.
+
+**What stays.** Two model reviewers read that a host with a recent outage answers the query instead of forgetting the tuple, although a DNS session expires anyway. It was not run.

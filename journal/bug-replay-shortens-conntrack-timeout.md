@@ -31,3 +31,6 @@ those of routers, and no timer. The first duplicate passes, because its D-SACK t
 **What stays.** A VM answers replayed replies in the same way, which shortens the timeout of a conntrack at the server: 2 of 6,000 connections in eight crashes of a shard.
 `ReplayedRepliesCauseFewerThanThreeDuplicateAcks` is expected to fail. The same rule does not help, because a copy precedes each of those ACKs, and deliveries have no mark that tells a copy from a retransmission, which needs its answer.
 A rate limit was not built, because it would also drop the D-SACKs of ordinary downloads.
+
+A model tester of this fix showed the same for the VM's own conntrack, once the VM has a receive queue: three runs of three crashes reset 4 of 10,500 idle masqueraded connections,
+with that timeout set to 15 s. One run on 0.5.0 shortened one entry and reset none.
