@@ -48,6 +48,34 @@ TEST(OpenPathIssuesTest, RouterReplaysNoRequestThatTheServerHasReset) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(repeats_request), "repeats_request");
 }
 
+// The VM sends data, which is not the connection's first, and its FIN to a crashed owner.
+bool IsLastDataDelivered(bool acknowledges_server_fin) {
+  constexpr uint8_t kFinAck = packet::tcp::kFin | packet::tcp::kAck;
+  Scenario sim;
+  FlowSpec spec = sim.PlaceOnSlice({sim.GetVm(), packet::Protocol::kTcp}, kSlice);
+  spec.inside_port = 40'000;
+  RawFlow flow(sim, spec);
+  EXPECT_TRUE(flow.IsTranslated(Side::kVm, {.sequence = 1, .ack = 1, .payload = "request"}));
+  sim.RunFor(1s);  // The router releases its copy of the request.
+  EXPECT_TRUE(flow.IsTranslated(Side::kServer, {.tcp_flags = kFinAck, .sequence = 1, .ack = 8}));
+  sim.cluster().CrashNode(sim.GetOwner(kSlice));
+  const packet::PacketSpec data{.sequence = 8, .ack = 1, .payload = "last"};
+  const packet::PacketSpec fin{
+      .tcp_flags = kFinAck, .sequence = 12, .ack = acknowledges_server_fin ? 2U : 1U};
+  flow.SendPacket(Side::kVm, flow.BuildPacket(Side::kVm, data));
+  flow.SendPacket(Side::kVm, flow.BuildPacket(Side::kVm, fin));
+  sim.RunFor(500ms);
+  return std::ranges::any_of(CollectRawPackets(sim), [](const auto& copy) {
+    return !copy.vm && packet::ParsePacket(copy.bytes).GetTcpSequenceEnd() == 12;
+  });
+}
+
+TEST(OpenPathIssuesTest, RouterReplaysDataThatTheServersFinHasCrossed) {
+  EXPECT_TRUE(IsLastDataDelivered(/*acknowledges_server_fin=*/false));
+  const bool is_delivered = IsLastDataDelivered(/*acknowledges_server_fin=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_delivered), "is_delivered");
+}
+
 TEST(OpenPathIssuesTest, TakeoverRepeatsNoAnsweredFastOpenRequest) {
   using packet::tcp::kSyn;
   Scenario sim;

@@ -77,5 +77,40 @@ TEST(SecondProbeTest, RevealsAResetAfterReorderedDataAndACrossedAck) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(session_count, 0), "session_count");
 }
 
+// The VM aborts a connection just before a repeated probe arrives, whose answer overtakes the RST.
+bool IsOvertakenResetDelivered(Duration closed_timeout) {
+  using packet::tcp::kRst;
+  Options options;
+  options.shard.slice.nat.timeouts.tcp_closed = closed_timeout;
+  options.shard.slice.nat.first_probe_delay = 200ms;
+  OwnershipScenario sim(options);
+  FlowSpec spec = sim.MakeFlowSpec();
+  spec.inside_port = 40'000;
+  RawFlow flow(sim, spec);
+  // The owner cannot verify this RST, so it sends probes.
+  flow.ExchangePacket(Side::kServer, {.tcp_flags = kRst, .sequence = 100});
+  sim.RunFor(600ms);
+  const auto is_probe = [](const Message& message) {
+    return packet::IsIcmpError(packet::ParsePacket(GetTunneledPacket(message.datagram)),
+                               packet::IcmpError::kReachabilityQuery);
+  };
+  const auto is_reset = [](const Message& message) {
+    return packet::ParsePacket(GetTunneledPacket(message.datagram)).HasTcpFlag(kRst);
+  };
+  const Network::RuleId rule = sim.network().HoldMessages({.to = {kAllHosts}, .filter = is_probe});
+  EXPECT_TRUE(sim.WaitForMatch(rule));
+  sim.network().ImpairMessages({.from = {kAllHosts}, .filter = is_reset}, {.delay = 2ms});
+  sim.network().RemoveRule(rule);
+  return flow.IsTranslated(Side::kVm,
+                           {.tcp_flags = kRst | packet::tcp::kAck, .sequence = 1, .ack = 1});
+}
+
+TEST(SecondProbeTest, ResetThatTheAnswerOvertakesIsDelivered) {
+  EXPECT_TRUE(IsOvertakenResetDelivered(/*closed_timeout=*/10s));
+  // A known issue: the closed timeout counts from the last packet, so it has already expired.
+  const bool is_delivered = IsOvertakenResetDelivered(/*closed_timeout=*/300ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_delivered), "is_delivered");
+}
+
 }  // namespace
 }  // namespace shardnat::sim
