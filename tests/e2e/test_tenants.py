@@ -3,7 +3,7 @@
 import socket
 import time
 
-from harness.cluster import SERVER_ADDRESS
+from harness.cluster import ISOLATED_OWNER_SETTINGS, SERVER_ADDRESS
 from harness.tenants import TENANT_2_VMS, open_admitted_flows, show_tenant
 from harness.traffic import find_slice
 from harness.waiting import wait_until
@@ -113,7 +113,9 @@ def test_show_and_trace_name_the_cause_of_a_refusal(cluster, traffic):
     assert trace_flow(2) == ("admitted", None)
 
 
-def test_list_and_trace_show_the_endpoints_that_servers_see(cluster, traffic):
+def test_list_and_trace_show_the_endpoints_that_servers_see(start_cluster, start_traffic):
+    cluster = start_cluster(settings=ISOLATED_OWNER_SETTINGS)
+    traffic = start_traffic(cluster)
     flows = traffic.open_flows(40)
 
     def list_sessions(*options):
