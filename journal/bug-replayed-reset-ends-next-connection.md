@@ -1,4 +1,4 @@
-# Open: a replayed RST ends the tuple's next connection during a partition
+# A replayed RST ended the tuple's next connection during a partition
 
 **Found by** the simulator (seed 401352 at 3689bc5, with overlapping faults).
 
@@ -6,11 +6,13 @@
 
 **Cause.** A server reset a connection, and the VM reused the tuple 6 ms later, on the same public port. Two routers then replayed both connections. The old SYN and SYN-ACK
 restarted the tracker with the old numbers, so it accepted the old RST, and ignored the new SYN-ACK. A probe corrects such a close (`MayBeStaleClose()`), but `timeouts.tcp_closed`
-does not wait for its answer. In the seed the owner never sent one: it was cut from its buddy, and later lost its lease. An owner that lacks either runs no timers,
-and `SessionExpiry::HandleTimer()` sends no probe once the timeout has passed.
+did not wait for its answer. In the seed the owner never sent one: it was cut from its buddy, and later lost its lease. An owner that lacks either runs no timers,
+and `SessionExpiry::HandleTimer()` sent no probe once the timeout had passed.
 
-No fix was tried.
+**Fix.** A close that may be stale keeps the timeout of an established connection until a probe is answered.
+
+**Cost.** Such a session stays for `timeouts.tcp_established` if its host never answers, as a dead one or one of 0.5.0.
 
 **Wrong guess.** That the seed's probe was lost because the host was cut off too. That cut has the same effect, though.
 
-**Test.** `ReplayedCloseTest.ReplayedResetDeletesNoSessionDuringAPartition` is expected to fail, with either cut. It injects the copies itself.
+**Test.** `ReplayedCloseTest.ReplayedResetDeletesNoSessionDuringAPartition`, with either cut. It injects the copies itself.

@@ -1,8 +1,6 @@
 // The close of a tuple's previous connection reaches the owner after the next connection's SYN,
 // as it does when a router replays what the buddy has translated.
 
-#include <gtest/gtest-spi.h>
-
 #include "sim/scenarios/ownership_scenario.h"
 #include "sim/scenarios/raw_flow.h"
 
@@ -79,9 +77,7 @@ TEST(ReplayedCloseTest, ReplayedResetDeletesNoSessionDuringAPartition) {
   const Selector shard_cut{.from = {kAllShards}, .to = {kAllShards, kStore}, .both_ways = true};
   for (const Selector& cut : {host_cut, shard_cut}) {
     EXPECT_TRUE(HasSessionAfterReplay(/*includes_reset=*/false, cut));
-    // A known issue: the closed timeout does not wait for the answer to a probe.
-    const bool has_session = HasSessionAfterReplay(/*includes_reset=*/true, cut);
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_session), "has_session");
+    EXPECT_TRUE(HasSessionAfterReplay(/*includes_reset=*/true, cut));
   }
 }
 

@@ -102,6 +102,7 @@ void PacketTracker::VerifyClose(Time now, Session& session,
   // A host can miss a valid RST, so only numbers of another connection disprove one.
   if (!tracker.IsContradictedBy(report)) {
     tracker.ApplyReport(session.flow_state, packet::ConnectionReport());
+    table_.timers().UpdateTimer(session);
     return;
   }
   tracker = TcpTracker();

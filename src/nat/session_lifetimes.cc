@@ -73,7 +73,10 @@ Duration SessionLifetimes::GetIdleTimeout(const Session& session) const {
     const bool is_finished = is_answered && !IsOlderThanTakeover(session);
     return is_finished ? std::min(timeouts.answered_dns, timeouts.udp) : timeouts.udp;
   }
-  if (IsClosed(session.flow_state)) return timeouts.tcp_closed;
+  // A close that may be stale counts only once a probe has been answered.
+  if (IsClosed(session.flow_state) && !session.tcp_tracker.MayBeStaleClose(session.flow_state)) {
+    return timeouts.tcp_closed;
+  }
   return is_answered ? timeouts.tcp_established : timeouts.tcp_opening;
 }
 
