@@ -16,3 +16,4 @@ and `SessionExpiry::HandleTimer()` sent no probe once the timeout had passed.
 **Wrong guess.** That the seed's probe was lost because the host was cut off too. That cut has the same effect, though.
 
 **Test.** `ReplayedCloseTest.ReplayedResetDeletesNoSessionDuringAPartition`, with either cut. It injects the copies itself.
+`OnlyAResetAtTheVmsAcknowledgmentClosesAConnection` had no host. It now answers the probe, and expects the same time of expiry.

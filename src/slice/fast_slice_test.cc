@@ -130,6 +130,23 @@ class FastSliceTest : public testing::Test {
     EXPECT_FALSE(HasSession());
   }
 
+  // The host answers the probe that follows a close.
+  void ExpectExpiryWithConfirmedClose() {
+    RunFor(6s);
+    ASSERT_FALSE(owner_->replica.deliveries.empty());
+    const packet::PacketView query = owner_->replica.deliveries.back().GetView();
+    packet::ConnectionProbe probe = packet::ReadConnectionProbe(query).value();
+    probe.report.state = packet::ConnectionState::kClosed;
+    packet::ResponseBuffer buffer;
+    owner_->replica.ReceivePacket(
+        nat::Direction::kOutbound, {kVm, kTenant},
+        packet::BuildReachabilityMessage(
+            packet::IcmpError::kReachabilityAnswer,
+            {kTenant, query.flow_protocol, query.flow_destination, query.flow_source}, {}, buffer,
+            0s, probe));
+    ExpectExpiryAfter(kTimeouts.tcp_closed - 6s);
+  }
+
   std::array<Shard, 2> shards_;
   Shard* owner_ = &shards_[0];
   Shard* buddy_ = &shards_[1];
@@ -340,7 +357,7 @@ TEST_F(FastSliceTest, OnlyAResetAtTheVmsAcknowledgmentClosesAConnection) {
   RunFor(2s);
   EXPECT_EQ(SendFromVm(*owner_, tcp::kAck, 100'000, 200'000), Counter::kOutboundTranslated);
   SendFromServer(*owner_, tcp::kRst, 200'000, 0);
-  ExpectExpiryAfter(kTimeouts.tcp_closed);
+  ExpectExpiryWithConfirmedClose();
 }
 
 TEST_F(FastSliceTest, CloseOnTheBuddyMakesTheOwnerAskTheHost) {
@@ -348,19 +365,7 @@ TEST_F(FastSliceTest, CloseOnTheBuddyMakesTheOwnerAskTheHost) {
   RunFor(60s);
   EXPECT_TRUE(owner_->replica.deliveries.empty());
   EXPECT_EQ(SendFromServer(*buddy_, tcp::kRst, 1, 0), Counter::kInboundTranslated);
-  RunFor(6s);
-  ASSERT_FALSE(owner_->replica.deliveries.empty());
-  const packet::PacketView query = owner_->replica.deliveries.back().GetView();
-  packet::ConnectionProbe probe = packet::ReadConnectionProbe(query).value();
-  probe.report.state = packet::ConnectionState::kClosed;
-  packet::ResponseBuffer buffer;
-  owner_->replica.ReceivePacket(
-      nat::Direction::kOutbound, {kVm, kTenant},
-      packet::BuildReachabilityMessage(
-          packet::IcmpError::kReachabilityAnswer,
-          {kTenant, query.flow_protocol, query.flow_destination, query.flow_source}, {}, buffer, 0s,
-          probe));
-  ExpectExpiryAfter(kTimeouts.tcp_closed - 6s);
+  ExpectExpiryWithConfirmedClose();
 }
 
 TEST_F(FastSliceTest, AnsweredDnsQueryHasTheShortTimeout) {
