@@ -12,6 +12,8 @@ and `SessionExpiry::HandleTimer()` sent no probe once the timeout had passed.
 **Fix.** A close that may be stale keeps the timeout of an established connection until a probe is answered.
 
 **Cost.** Such a session stays for `timeouts.tcp_established` if its host never answers, as a dead one or one of 0.5.0.
+Probes are also paced. A model tester made 4,000 such closes a second on two slices: there were 45,510 sessions instead of 31,147, a capped tenant had 405 refusals, and the last session ended
+within 23 s instead of 12 s. The fix stays, because the old bug ended a live connection. `FastSliceTest.DoubtfulCloseEndsOnTimeWithoutAnAnswer` is expected to fail.
 
 **Wrong guess.** That the seed's probe was lost because the host was cut off too. That cut has the same effect, though.
 
