@@ -132,12 +132,12 @@ class FastSliceTest : public testing::Test {
   }
 
   // The host answers the probe that follows a close.
-  void ExpectExpiryWithConfirmedClose() {
+  void ExpectExpiryAfterAnswer(packet::ConnectionState state) {
     RunFor(6s);
     ASSERT_FALSE(owner_->replica.deliveries.empty());
     const packet::PacketView query = owner_->replica.deliveries.back().GetView();
     packet::ConnectionProbe probe = packet::ReadConnectionProbe(query).value();
-    probe.report.state = packet::ConnectionState::kClosed;
+    probe.report.state = state;
     packet::ResponseBuffer buffer;
     owner_->replica.ReceivePacket(
         nat::Direction::kOutbound, {kVm, kTenant},
@@ -358,7 +358,7 @@ TEST_F(FastSliceTest, OnlyAResetAtTheVmsAcknowledgmentClosesAConnection) {
   RunFor(2s);
   EXPECT_EQ(SendFromVm(*owner_, tcp::kAck, 100'000, 200'000), Counter::kOutboundTranslated);
   SendFromServer(*owner_, tcp::kRst, 200'000, 0);
-  ExpectExpiryWithConfirmedClose();
+  ExpectExpiryAfterAnswer(packet::ConnectionState::kUnknown);
 }
 
 // A known issue: the close may be stale, so it waits for its probe however late the answer is.
@@ -376,7 +376,7 @@ TEST_F(FastSliceTest, CloseOnTheBuddyMakesTheOwnerAskTheHost) {
   RunFor(60s);
   EXPECT_TRUE(owner_->replica.deliveries.empty());
   EXPECT_EQ(SendFromServer(*buddy_, tcp::kRst, 1, 0), Counter::kInboundTranslated);
-  ExpectExpiryWithConfirmedClose();
+  ExpectExpiryAfterAnswer(packet::ConnectionState::kClosed);
 }
 
 TEST_F(FastSliceTest, AnsweredDnsQueryHasTheShortTimeout) {
