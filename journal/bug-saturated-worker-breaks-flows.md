@@ -92,4 +92,6 @@ A router replays all unconfirmed packets at once, and those that the buddy's que
 A prototype paced the router's replayed and held datagrams. With 10, 100 and 1,000 us between two, that test still lost packets, and from 2 ms on it lost none.
 But at 2 ms, `FailoverTest.FullShardCrashesUnderTrafficAndLosesNoPacket` lost packets, so it was dropped. The right rate depends on the buddy's free queue space, which no message reports.
 
-A later run of `shard-overload.toml` on only 8 cores of a busy machine was invalid, with a generator 4.3 s behind, and lost 1,029 mappings. That was not traced.
+A later run of `shard-overload.toml` on only 8 cores of a busy machine was invalid, with a generator 4.3 s behind, and reported 1,029 lost mappings.
+A second such run reported 563, and one on 14 cores none. I suspected that the buddy lacked these sessions. But that second run counted no `inbound_without_session`, no broken flow, and 831,000 `worker_queue_full`.
+Its eight examples were admitted 0.3 s before the crash, and ended with the timeout of an opening connection. So they are connects whose SYN-ACKs were all lost in the full queue, which the checker cannot tell from a missing session.
