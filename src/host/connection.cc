@@ -88,11 +88,15 @@ void Connection::TrackOutbound(const Segment& segment) {
                    IsInRange(segment.sequence, sent_end_, sent_end_ + kMaxUnscaledWindow);
   if (is_of_other_socket || segment.HasFlag(tcp::kSyn) ||
       handshake_state_ == ConnectionState::kUnknown) {
+    // A retransmitted SYN omits its Fast Open data, which the SYN-ACK may still acknowledge.
+    const bool is_retransmission =
+        handshake_state_ == ConnectionState::kOpening && segment.sequence == remote_ack_ + 1;
+    const uint32_t sent_end = is_retransmission ? sent_end_ : segment.sequence;
     *this = Connection();
     handshake_state_ = ConnectionState::kOpening;
-    sent_end_ = segment.sequence;
-    remote_ack_ = sent_end_ - 1;
-    first_sequence_ = sent_end_ - (segment.HasFlag(tcp::kSyn) ? 0 : kMaxWindow);
+    sent_end_ = sent_end;
+    remote_ack_ = segment.sequence - 1;
+    first_sequence_ = segment.sequence - (segment.HasFlag(tcp::kSyn) ? 0 : kMaxWindow);
   }
   if (IsAfter(segment.sequence_end, sent_end_)) {
     sent_end_ = segment.sequence_end;

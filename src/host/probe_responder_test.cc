@@ -258,6 +258,16 @@ TEST_F(ProbeResponderTest, FollowsAHandshakeAndOnlyAnExactResetOfTheServer) {
   EXPECT_EQ(QueryState(), kOpen);
 }
 
+TEST_F(ProbeResponderTest, FastOpenClosesAfterItsSynWasRetransmittedWithoutData) {
+  SendFromVm(tcp::kSyn, 99, 0, "request");
+  SendFromVm(tcp::kSyn, 99, 0);
+  SendToVm(tcp::kSyn | tcp::kAck, 499, 107);
+  SendToVm(kFinAck, 500, 107, "response");
+  SendFromVm(kFinAck, 107, 509);
+  SendToVm(tcp::kAck, 509, 108);
+  EXPECT_EQ(QueryState(), kClosed);
+}
+
 TEST_F(ProbeResponderTest, SegmentThatCrossesAResetOverrulesItOnlyByAcknowledgingLaterData) {
   SendFromVm(tcp::kAck, 100, 500);
   SendToVm(tcp::kRst, 500, 0);

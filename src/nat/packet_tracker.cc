@@ -166,6 +166,7 @@ void PacketTracker::TrackSegment(Time now, Session& session, const packet::Packe
 
 void PacketTracker::TrackActivity(Time now, Session& session, const MirroredActivity& activity) {
   AdoptIfOutdated(now, session);
+  RevertIgnoredReset(now, session, activity.last_segments);
   const Tick tick = ToTick(activity.last_packet_time);
   if (tick < session.last_packet_tick) return;
   if (session.protocol == packet::Protocol::kTcp && !IsClosed(session.flow_state)) {
@@ -184,6 +185,7 @@ void PacketTracker::TrackActivity(Time now, Session& session, const MirroredActi
 void PacketTracker::CatchUp(Time now, Session& session, const TcpTracker::LastSegments& segments) {
   // Before the handshake, the numbers are those of the tuple's previous connection.
   if ((session.flow_state & kAnswered) == 0) return;
+  RevertIgnoredReset(now, session, segments);
   // Later ones may be copies of its segments. A session whose tuple is known to be reused has an
   // unverified close.
   const bool may_be_replayed =
@@ -191,6 +193,14 @@ void PacketTracker::CatchUp(Time now, Session& session, const TcpTracker::LastSe
       lifetimes_.GetAge(now, session) <= kMaxReplayDelay ||
       (session.tcp_tracker.IsInherited() && now < lifetimes_.GetPreviousLeaseEndTime());
   session.tcp_tracker.CatchUp(segments, /*may_jump=*/!may_be_replayed);
+}
+
+// Until each replica has applied a RST, its fast path translates the VM's next segments.
+void PacketTracker::RevertIgnoredReset(Time now, Session& session,
+                                       const TcpTracker::LastSegments& segments) {
+  if (session.protocol != packet::Protocol::kTcp || !segments.vm) return;
+  const FlowState state = session.tcp_tracker.RevertIgnoredReset(session.flow_state, *segments.vm);
+  if (state != session.flow_state) ChangeFlowState(now, session, state);
 }
 
 void PacketTracker::TrackMissedEvent(Time now, Session& session) {

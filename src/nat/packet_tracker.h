@@ -67,6 +67,7 @@ class PacketTracker {
 
  private:
   void VerifyClose(Time now, Session& session, const packet::ConnectionReport& report);
+  void RevertIgnoredReset(Time now, Session& session, const TcpTracker::LastSegments& segments);
   Tick ToTick(Time time) const { return table_.clock().ToTick(time); }
   void RecordPacket(Time now, Session& session, Tick packet_tick);
   void TrackSegment(Time now, Session& session, const packet::PacketView& segment,

@@ -69,6 +69,9 @@ FlowState TcpTracker::TrackSegment(FlowState state, const PacketView& segment,
     return state;  // A challenge ACK, or a segment of an earlier connection.
   }
   if (IsOfOtherConnection(segment, sender)) return state;
+  if (sender == kVm) {
+    state = RevertIgnoredReset(state, {segment.GetTcpSequenceEnd(), segment.GetTcpAck()});
+  }
   if ((state & kReset) != 0) state = TrackAfterReset(state, segment, sender);
   return TrackAck(TrackData(state, segment, sender), segment.GetTcpAck(), peer);
 }
@@ -127,6 +130,16 @@ void TcpTracker::CatchUp(const LastSegments& segments, bool may_jump) {
   }
 }
 
+FlowState TcpTracker::RevertIgnoredReset(FlowState state, LastSegments::Numbers vm) {
+  if ((state & kReset) == 0 || HasFlag(kReportedClose) || !HasFlag(kSequenceKnown, kRemote) ||
+      !IsAfter(vm.ack, contiguous_end_[kRemote]) ||
+      AreNumbersDistant(vm.sequence_end, vm.ack, kVm)) {
+    return state;
+  }
+  SetFlag(kUnverifiedClose);  // The VM may have accepted another RST since.
+  return state & ~kReset;
+}
+
 FlowState TcpTracker::ApplyReport(FlowState state, const packet::ConnectionReport& report) {
   using enum packet::ConnectionState;
   ClearFlag(kUnverifiedClose);
@@ -154,6 +167,10 @@ FlowState TcpTracker::TrackReset(FlowState state, const PacketView& segment, siz
     SetFlag(kUnverifiedClose);
     return state;
   }
+  // The VM accepts this RST only if it lacks the data beyond it.
+  if (sender == kRemote && (state & kReset) == 0) {
+    contiguous_end_[kRemote] = segment.GetTcpSequence();
+  }
   ClearFlag(kReportedClose);
   for (const size_t side : {kVm, kRemote}) ClearFlag(kSentSinceReset, side);
   return state | kReset;
@@ -167,11 +184,15 @@ FlowState TcpTracker::RestartTracking() {
 FlowState TcpTracker::TrackInitialSyn(FlowState state, const PacketView& segment) {
   const uint32_t syn_end = segment.GetTcpSequence() + 1;
   if ((state & kAnswered) == 0) {
-    if (HasFlag(kSequenceKnown, kVm) && syn_end != last_acked_[kVm]) SetFlag(kRestarted);
-    // With Fast Open the server may acknowledge the SYN with or without its data.
-    LearnSequence(kVm, syn_end);
+    if (!HasFlag(kSequenceKnown, kVm) || syn_end != last_acked_[kVm]) {
+      if (HasFlag(kSequenceKnown, kVm)) SetFlag(kRestarted);
+      LearnSequence(kVm, syn_end);
+    }
     syn_end_low_bits_ = static_cast<uint16_t>(syn_end);
-    contiguous_end_[kVm] = segment.GetTcpSequenceEnd();
+    // With Fast Open the server may acknowledge the SYN with or without its data, which a
+    // retransmission omits.
+    const uint32_t end = segment.GetTcpSequenceEnd();
+    if (IsAfter(end, contiguous_end_[kVm])) contiguous_end_[kVm] = end;
     return state;
   }
   if (HasFlag(kSequenceKnown, kVm) && syn_end == last_acked_[kVm]) return state;

@@ -102,6 +102,9 @@ class TcpTracker {
   // Ignores numbers that are shortly behind the tracked ones. Unless it `may_jump`, it also ignores
   // those that are so distant that they may belong to another connection.
   void CatchUp(const LastSegments& segments, bool may_jump = true);
+  // Returns `state` without kReset if a segment with the numbers `vm` acknowledges data beyond the
+  // RST, which the VM then ignores (RFC 5961). The remote endpoint need not send again.
+  FlowState RevertIgnoredReset(FlowState state, LastSegments::Numbers vm);
   // Whether a FIN has been seen, but not its acknowledgment.
   bool HasUnconfirmedFin() const {
     return HasFlag(kUnconfirmedFin, 0) || HasFlag(kUnconfirmedFin, 1);

@@ -115,6 +115,16 @@ TEST_F(TcpTrackerTest, FastOpenEstablishesWhetherOrNotDataIsAccepted) {
   }
 }
 
+TEST_F(TcpTrackerTest, FastOpenClosesAfterItsSynWasRetransmittedWithoutData) {
+  SendFromVm(kSyn, 0, 0, 100);
+  SendFromVm(kSyn, 0);
+  SendFromServer(kSyn | kAck, 0, 101);
+  SendFromServer(kFin | kAck, 1, 101, 50);
+  SendFromVm(kFin | kAck, 101, 52);
+  SendFromServer(kAck, 52, 102);
+  EXPECT_TRUE(IsClosed(state_));
+}
+
 TEST_F(TcpTrackerTest, SimultaneousOpenEstablishesAndCloses) {
   SendFromVm(kSyn, 0);
   SendFromServer(kSyn, 0);
@@ -197,6 +207,20 @@ TEST_F(TcpTrackerTest, ResetNeedsExactSequenceEvenAfterSpoofedData) {
   }
   SendFromServer(kRst, 101);
   EXPECT_TRUE(IsClosed(state_));
+}
+
+TEST_F(TcpTrackerTest, OnlyAnAckBeyondTheServersResetRevertsIt) {
+  for (const uint32_t reset_sequence : {1, 101}) {
+    tracker_ = TcpTracker();
+    state_ = 0;
+    CompleteHandshake();
+    SendFromServer(kAck, 1, 1, 100);
+    SendFromServer(kRst, reset_sequence);
+    EXPECT_TRUE(IsClosed(state_));
+    SendFromVm(kAck, 1, 101);
+    EXPECT_EQ(IsClosed(state_), reset_sequence == 101);
+    EXPECT_EQ(tracker_.HasUnverifiedClose(), reset_sequence == 1);
+  }
 }
 
 TEST_F(TcpTrackerTest, OnlyTrafficInBothDirectionsRevertsReset) {

@@ -50,16 +50,19 @@ struct Shard {
                     : GetVm().EncapsulateInbound(bytes);
     const fastpath::Verdict verdict = path.ProcessDatagram(replica.now, datagram);
     event_count += verdict.has_event;
-    if (verdict.has_event && is_reading_events)
-      fast_slice.HandleEvent(replica.now, *replica.session_writer.FindBinding(verdict.event),
-                             verdict.event);
+    if (verdict.has_event) last_event = verdict.event;
+    if (verdict.has_event && is_reading_events) HandleEvent(verdict.event);
     return verdict.outcome;
+  }
+  void HandleEvent(const fastpath::SegmentEvent& event) {
+    fast_slice.HandleEvent(replica.now, *replica.session_writer.FindBinding(event), event);
   }
 
   ScriptedReplica replica;
   FastSlice& fast_slice = replica.fast_slice;
   fastpath::NativeFastPath path{replica.tables, 0};
   int event_count = 0;
+  fastpath::SegmentEvent last_event{};
   bool is_reading_events = true;
 };
 
@@ -377,6 +380,42 @@ TEST_F(FastSliceTest, CloseOnTheBuddyMakesTheOwnerAskTheHost) {
   EXPECT_TRUE(owner_->replica.deliveries.empty());
   EXPECT_EQ(SendFromServer(*buddy_, tcp::kRst, 1, 0), Counter::kInboundTranslated);
   ExpectExpiryAfterAnswer(packet::ConnectionState::kClosed);
+}
+
+// The VM has data beyond the RST, and acknowledges it only after the RST has passed.
+class IgnoredResetTest : public FastSliceTest {
+ protected:
+  IgnoredResetTest() {
+    Connect();
+    SendFromVm(*owner_, tcp::kAck, 100, 200);
+  }
+  void ExpectSessionToOutliveClosedTimeout() {
+    RunFor(2 * kTimeouts.tcp_closed);
+    EXPECT_TRUE(HasSession());
+  }
+};
+
+TEST_F(IgnoredResetTest, AckThroughTheWorkerKeepsTheSession) {
+  SendFromServer(*owner_, tcp::kRst, 200, 0);
+  ASSERT_EQ(SendFromVm(*owner_, tcp::kAck, 100, 300), Counter::kPassedToWorker);
+  owner_->replica.ReceiveFromVm(MakeNumberedSegment(tcp::kAck, 100, 300));
+  ExpectSessionToOutliveClosedTimeout();
+}
+
+TEST_F(IgnoredResetTest, AckThatTheBuddyTranslatesKeepsTheSession) {
+  SendFromServer(*owner_, tcp::kRst, 200, 0);
+  ASSERT_EQ(SendFromVm(*buddy_, tcp::kAck, 100, 300), Counter::kOutboundTranslated);
+  ExpectSessionToOutliveClosedTimeout();
+}
+
+TEST_F(IgnoredResetTest, AckThatPrecedesTheResetsEventKeepsTheSession) {
+  owner_->is_reading_events = false;
+  SendFromServer(*owner_, tcp::kRst, 200, 0);
+  const fastpath::SegmentEvent event = owner_->last_event;
+  ASSERT_EQ(SendFromVm(*owner_, tcp::kAck, 100, 300), Counter::kOutboundTranslated);
+  owner_->replica.now += 500ms;
+  owner_->HandleEvent(event);
+  ExpectSessionToOutliveClosedTimeout();
 }
 
 TEST_F(FastSliceTest, AnsweredDnsQueryHasTheShortTimeout) {
