@@ -17,8 +17,14 @@ class DestinationFilter {
     return IsInPrefix(address) || node_addresses_.contains(address.value);
   }
 
-  void SetPrefixes(const std::vector<Ipv4Prefix>& prefixes) {
-    has_changed_ |= std::exchange(prefixes_, prefixes) != prefixes;
+  void SetPrefixes(std::vector<Ipv4Prefix> prefixes) {
+    std::ranges::sort(prefixes);  // A prefix then precedes those that it contains.
+    std::vector<Ipv4Prefix> outermost;
+    for (const Ipv4Prefix prefix : prefixes) {
+      if (outermost.empty() || !outermost.back().Contains(prefix.base)) outermost.push_back(prefix);
+    }
+    has_changed_ |= outermost != prefixes_;
+    prefixes_ = std::move(outermost);
   }
   void AddNodeAddress(Ipv4Address address) {
     has_changed_ |= node_addresses_.insert(address.value).second && !IsInPrefix(address);
@@ -28,11 +34,11 @@ class DestinationFilter {
 
  private:
   bool IsInPrefix(Ipv4Address address) const {
-    return std::ranges::any_of(prefixes_,
-                               [&](Ipv4Prefix prefix) { return prefix.Contains(address); });
+    const auto next = std::ranges::upper_bound(prefixes_, address, {}, &Ipv4Prefix::base);
+    return next != prefixes_.begin() && std::prev(next)->Contains(address);
   }
 
-  std::vector<Ipv4Prefix> prefixes_;
+  std::vector<Ipv4Prefix> prefixes_;  // Sorted and disjoint.
   absl::flat_hash_set<uint32_t> node_addresses_;
   bool has_changed_ = false;
 };
