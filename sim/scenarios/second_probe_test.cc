@@ -72,9 +72,7 @@ size_t CountSessionsAfterCrossedAck(bool is_reordered) {
 
 TEST(SecondProbeTest, RevealsAResetAfterReorderedDataAndACrossedAck) {
   EXPECT_EQ(CountSessionsAfterCrossedAck(/*is_reordered=*/false), 0);
-  // A known issue: after a gap, the host agent treats the ACK as a rejection of the data.
-  const size_t session_count = CountSessionsAfterCrossedAck(/*is_reordered=*/true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(session_count, 0), "session_count");
+  EXPECT_EQ(CountSessionsAfterCrossedAck(/*is_reordered=*/true), 0);
 }
 
 // The VM aborts a connection just before a repeated probe arrives, whose answer overtakes the RST.

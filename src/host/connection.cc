@@ -107,10 +107,14 @@ void Connection::TrackOutbound(const Segment& segment) {
   const bool may_have_crossed =
       IsInRange(delivered_end_, ack, ack + (may_be_rejection ? 0 : kLargeGap));
   if (handshake_state_ != ConnectionState::kOpen || !may_have_crossed) {
-    delivered_end_ = segment.sack_end;
+    SetDeliveredEnd(segment.sack_end);
     is_reset_by_remote_ = false;
   }
-  has_gap_ = delivered_end_ != ack && (has_gap_ || segment.sack_end != ack);
+  // A SACK block that has crossed a RST may report a gap that the deliveries have filled. If that
+  // RST was spoofed and the gap remains, the remote endpoint's retransmission overrules it.
+  has_gap_ =
+      delivered_end_ != ack && (has_gap_ || (segment.sack_end != ack && !is_reset_by_remote_));
+  if (!has_gap_) gap_start_distance_ = 0;
   has_vm_sent_since_reset_ |= segment.time_us - inbound_reset_time_us_ >= kMaxCrossingDelayUs;
   RevertIgnoredReset();
   handshake_state_ = ConnectionState::kOpen;
@@ -149,7 +153,7 @@ void Connection::TrackInbound(const Segment& segment) {
     is_reset_by_remote_ = true;
     has_vm_sent_since_reset_ = has_remote_sent_since_reset_ = false;
     inbound_reset_time_us_ = segment.time_us;
-    if (!IsAtInboundFin(segment)) delivered_end_ = segment.sequence;
+    if (!IsAtInboundFin(segment)) SetDeliveredEnd(segment.sequence);
     return;
   }
   if (!segment.HasFlag(tcp::kAck)) return;
@@ -167,17 +171,45 @@ void Connection::TrackInbound(const Segment& segment) {
     RevertIgnoredReset();
   }
   if (end == segment.sequence) return;
-  if (!is_reset_by_remote_ &&
-      IsInRange(end, delivered_end_ + 1, delivered_end_ + kMaxUnscaledWindow)) {
-    has_gap_ |= !is_ack_current || IsAfter(segment.sequence, delivered_end_);
-    delivered_end_ = end;
-  }
-  if (inbound_fin_end_ == vm_ack_) return;
+  if (!is_reset_by_remote_) TrackDelivery(segment, is_ack_current);
+  if (IsInboundFinEnd(vm_ack_)) return;
   if (segment.HasFlag(tcp::kFin)) {
+    has_inbound_fin_ = true;
     inbound_fin_end_ = end;
-  } else if (inbound_fin_end_ == end) {
-    inbound_fin_end_.reset();  // Data has the FIN's sequence number, which disproves that FIN.
+  } else if (IsInboundFinEnd(end)) {
+    has_inbound_fin_ = false;  // Data has the FIN's sequence number, which disproves that FIN.
   }
+}
+
+// Reordered data that leaves no gap counts like data in order.
+void Connection::TrackDelivery(const Segment& segment, bool is_ack_current) {
+  const uint32_t start = segment.sequence;
+  const uint32_t end = segment.sequence_end;
+  const bool are_bounds_known = !has_gap_ || gap_start_distance_ != 0;
+  uint32_t gap_start = delivered_end_ - gap_start_distance_;
+  uint32_t gap_end = delivered_end_ - gap_end_distance_;
+  if (IsInRange(end, delivered_end_ + 1, delivered_end_ + kMaxUnscaledWindow)) {
+    if (!is_ack_current || IsAfter(start, delivered_end_)) {
+      has_gap_ = true;
+      gap_end = is_ack_current ? start : end;
+    }
+    SetDeliveredEnd(end);
+  }
+  if (!has_gap_ || !are_bounds_known) return;
+  if (is_ack_current && IsInRange(gap_start, start, end)) {
+    has_gap_ = IsAfter(gap_end, end);
+    gap_start = end;
+  } else if (is_ack_current && IsInRange(gap_end, start, end)) {
+    gap_end = start;
+  }
+  const uint32_t start_distance = delivered_end_ - gap_start;
+  gap_start_distance_ = has_gap_ && start_distance <= UINT16_MAX ? start_distance : 0;
+  gap_end_distance_ = delivered_end_ - gap_end;
+}
+
+void Connection::SetDeliveredEnd(uint32_t end) {
+  delivered_end_ = end;
+  gap_start_distance_ = 0;
 }
 
 // An endpoint accepts only a RST at exactly its next expected sequence number (RFC 5961). If it has
@@ -191,7 +223,7 @@ bool Connection::IsAcceptedByVm(const Segment& reset) const {
 }
 
 bool Connection::IsAtInboundFin(const Segment& reset) const {
-  return !has_gap_ && inbound_fin_end_ == delivered_end_ && reset.sequence + 1 == delivered_end_;
+  return !has_gap_ && IsInboundFinEnd(delivered_end_) && reset.sequence + 1 == delivered_end_;
 }
 
 // With no data outstanding it signals no loss. It is no keepalive, window probe or window update,
@@ -208,7 +240,7 @@ bool Connection::IsClosed() const {
   return is_aborted_ || is_reset_by_remote_ ||
          (has_bare_reset_ &&
           (bare_reset_sequence_ == sent_end_ || bare_reset_sequence_ == remote_ack_)) ||
-         (has_sent_fin_ && remote_ack_ == sent_end_ && inbound_fin_end_ == vm_ack_);
+         (has_sent_fin_ && remote_ack_ == sent_end_ && IsInboundFinEnd(vm_ack_));
 }
 
 packet::ConnectionReport Connection::GetReport() const {
@@ -235,7 +267,7 @@ SerializedConnection Connection::Serialize() const {
   flags[kIsOpening] = handshake_state_ == ConnectionState::kOpening;
   flags[kIsOpen] = handshake_state_ == ConnectionState::kOpen;
   flags[kHasBareReset] = has_bare_reset_;
-  flags[kHasInboundFin] = inbound_fin_end_.has_value();
+  flags[kHasInboundFin] = has_inbound_fin_;
   flags[kHasSentFin] = has_sent_fin_;
   flags[kIsConfirmed] = is_confirmed_;
   flags[kIsAborted] = is_aborted_;
@@ -249,7 +281,7 @@ SerializedConnection Connection::Serialize() const {
           bare_reset_sequence_,
           vm_ack_,
           delivered_end_,
-          inbound_fin_end_.value_or(0)};
+          inbound_fin_end_};
 }
 
 Connection Connection::Deserialize(const SerializedConnection& serialized) {
@@ -266,7 +298,8 @@ Connection Connection::Deserialize(const SerializedConnection& serialized) {
   if (flags[kIsOpen]) connection.handshake_state_ = ConnectionState::kOpen;
   connection.has_bare_reset_ = flags[kHasBareReset];
   connection.bare_reset_sequence_ = bare_reset_sequence;
-  if (flags[kHasInboundFin]) connection.inbound_fin_end_ = inbound_fin_end;
+  connection.has_inbound_fin_ = flags[kHasInboundFin];
+  connection.inbound_fin_end_ = inbound_fin_end;
   connection.has_sent_fin_ = flags[kHasSentFin];
   connection.is_confirmed_ = flags[kIsConfirmed];
   connection.is_aborted_ = flags[kIsAborted];

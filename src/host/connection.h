@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 
 #include "base/time.h"
 #include "host/exported_flows.h"
@@ -52,9 +51,14 @@ class Connection {
  private:
   void TrackOutbound(const Segment& segment);
   void TrackInbound(const Segment& segment);
+  void TrackDelivery(const Segment& segment, bool is_ack_current);
+  void SetDeliveredEnd(uint32_t end);
   void TrackOutboundReset(const Segment& reset);
   void RevertIgnoredReset();
   bool IsAcceptedByVm(const Segment& reset) const;
+  bool IsInboundFinEnd(uint32_t sequence) const {
+    return has_inbound_fin_ && inbound_fin_end_ == sequence;
+  }
   bool IsAtInboundFin(const Segment& reset) const;
   bool IsRedundantAck(const Segment& segment) const;
   bool IsClosed() const;
@@ -66,13 +70,18 @@ class Connection {
   uint32_t bare_reset_sequence_ = 0;  // If `has_bare_reset_`.
   // In the remote endpoint's sequence space.
   uint32_t vm_ack_ = 0;
-  uint32_t delivered_end_ = 0;  // Exceeds `vm_ack_` by data that is new or in a SACK block.
-  std::optional<uint32_t> inbound_fin_end_;
+  uint32_t delivered_end_ = 0;    // Exceeds `vm_ack_` by data that is new or in a SACK block.
+  uint32_t inbound_fin_end_ = 0;  // If `has_inbound_fin_`.
+  // The range that has all missing data, as distances before `delivered_end_`. The first is 0 if
+  // there is no gap or its bounds are unknown.
+  uint16_t gap_start_distance_ = 0;
+  uint16_t gap_end_distance_ = 0;
 
   uint32_t inbound_reset_time_us_ = 0;
   uint16_t remote_window_ = 0;
   // Never kClosed.
-  packet::ConnectionState handshake_state_ : 7 = packet::ConnectionState::kUnknown;
+  packet::ConnectionState handshake_state_ : 6 = packet::ConnectionState::kUnknown;
+  bool has_inbound_fin_ : 1 = false;
   bool is_last_segment_redundant_ : 1 = false;
   bool has_sent_fin_ : 1 = false;
   bool has_bare_reset_ : 1 = false;

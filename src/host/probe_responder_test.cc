@@ -275,6 +275,54 @@ TEST_F(ProbeResponderTest, DataThatCrossesADeliveryHidesNoLaterReset) {
   EXPECT_EQ(QueryState(), kClosed);
 }
 
+// The agent delivers reordered data and a RST before it reads the ACKs that Linux sends for those.
+TEST_F(ProbeResponderTest, LateAcksOfReorderedDataDoNotOverruleAReset) {
+  std::array<uint32_t, 3> sequences = {50, 54, 58};
+  do {
+    SendFromVm(tcp::kSyn, 99, 0);
+    SendFromVm(tcp::kAck, 100, 50);
+    for (const uint32_t sequence : sequences) SendToVm(tcp::kAck, sequence, 100, "data");
+    SendToVm(tcp::kRst, 62, 0);
+    now_ += 50ms;
+    for (int index = 0; index < 2; ++index) {
+      SendFromVm(tcp::kAck, 100, 50, "", {1, 1, 5, 10, 0, 0, 0, 58, 0, 0, 0, 62});
+    }
+    SendFromVm(tcp::kAck, 100, 62);
+    EXPECT_EQ(QueryState(), kClosed) << testing::PrintToString(sequences);
+  } while (std::ranges::next_permutation(sequences).found);
+}
+
+// Known issue: the agent tracks one gap, so it forgets the segment that splits that gap.
+TEST_F(ProbeResponderTest, LateAckOfDataWithTwoGapsDoesNotOverruleAReset) {
+  SendFromVm(tcp::kAck, 100, 500);
+  for (const uint32_t sequence : {512, 504, 500, 508}) SendToVm(tcp::kAck, sequence, 100, "data");
+  SendToVm(tcp::kRst, 516, 0);
+  SendFromVm(tcp::kAck, 100, 500);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(QueryState(), kClosed), "QueryState");
+}
+
+TEST_F(ProbeResponderTest, ChallengeAckOverrulesAResetBehindAGapThatIsNotFilled) {
+  struct Delivery {
+    uint32_t sequence;
+    uint32_t ack = 100;
+  };
+  for (const std::vector<Delivery>& deliveries :
+       std::vector<std::vector<Delivery>>{{{508}, {500}, {500}},
+                                          {{508}, {504}, {504}},
+                                          {{508}, {500}, {505}},
+                                          {{508}, {504}, {500, /*ack=*/9000}},
+                                          {{504, /*ack=*/9000}, {508}, {500}},
+                                          {{504}, {60'000}, {120'000}, {500}}}) {
+    SendFromVm(tcp::kSyn, 99, 0);
+    SendFromVm(tcp::kAck, 100, 500);
+    for (const auto& [sequence, ack] : deliveries) SendToVm(tcp::kAck, sequence, ack, "data");
+    SendToVm(tcp::kRst, std::ranges::max(deliveries, {}, &Delivery::sequence).sequence + 4, 0);
+    EXPECT_EQ(QueryState(), kClosed);
+    SendFromVm(tcp::kAck, 100, 500);
+    EXPECT_EQ(QueryState(), kOpen);
+  }
+}
+
 TEST_F(ProbeResponderTest, ImmediateChallengeAckOverrulesAReset) {
   SendFromVm(tcp::kAck, 100, 500);
   SendToVm(tcp::kAck, 900, 100, "data");

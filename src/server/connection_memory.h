@@ -25,7 +25,7 @@ struct ConnectionMemory {
   };
   struct Tables {
     // Increment it with every change of an entry, a key or the hash.
-    static constexpr uint32_t kFormatVersion = 6;
+    static constexpr uint32_t kFormatVersion = 7;
 
     uint32_t format_version = 0;
     std::array<host::ConnectionTable::Entry, 262'144> connections;
