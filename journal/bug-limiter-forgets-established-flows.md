@@ -53,4 +53,17 @@ A model tester of the clients restarted an agent on another port and ran `vm ref
 
 **Test.** `test_established_flows_are_not_limited[change_agent_port]`.
 
-**What stays.** Two model reviewers read that a host with a recent outage answers the query instead of forgetting the tuple, although a DNS session expires anyway. It was not run.
+## After an outage of the host
+
+**Found by** two model reviewers, from reading. A simulator scenario confirmed it, and for every UDP session, not only for DNS.
+
+**Cause.** A host with an outage since the session's last packet answers the announcement instead of forgetting the tuple. It also answers the announcement after the delay, so it never forgot
+the tuple, whose next flow bypassed the limit.
+
+**Rejected.** Forgetting the tuple at every announcement. The flows that an outage has delayed would all count as new when it ends.
+
+**Fix.** If the host has answered since the last packet, the shard sends one more query with the Delete. Its duration of 1 ms means that the session has expired, and it gets no answer.
+
+**Cost.** One datagram for each such session. If that or the host's answer is lost, the tuple stays known, as after a lost announcement.
+
+**Test.** `OutageExpiryTest.TupleOfAnExpiredSessionCountsAsANewFlow`.

@@ -154,7 +154,8 @@ void Cluster::StartHost(Node node, Worker& worker) {
                      : routers_,
       .host_keys = wire::DeriveNodeKeys(cluster_keys_, wire::PeerKind::kHost, node.index),
       .link = options_.shard.link,
-      .map_delay = options_.map_delay};
+      .map_delay = options_.map_delay,
+      .vm_limits = options_.vm_limits};
   AbortOnError(host::ValidateHostConfig(config));
   host::VmPacketSink& sink = *this;
   auto& connection_entries = GetOrCreateMachine(node).connection_entries;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "host/host_config.h"
 #include "shard/shard_config.h"
 #include "sim/network.h"
 
@@ -30,6 +31,7 @@ struct Options {
 
   // Its `link` applies to every node. The simulator fills in the ids, addresses and keys.
   shard::ShardConfig shard;
+  host::VmLimits vm_limits;
   Duration map_delay = 0s;
   Duration store_timeout = 500ms;
 

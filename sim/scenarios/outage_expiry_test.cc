@@ -1,5 +1,6 @@
 // An outage delays the expiry of the sessions whose packets it may have lost, and of no others.
 
+#include "sim/scenarios/raw_flow.h"
 #include "sim/scenarios/scenario.h"
 
 namespace shardnat::sim {
@@ -109,6 +110,35 @@ TEST(OutageExpiryTest, AbandonedConnectEndsDuringAnOutageOfItsHost) {
   sim.cluster().CrashNode(kRouter);
   sim.RunFor(nat::Settings().timeouts.tcp_opening + 1s);
   EXPECT_FALSE(sim.HasSession(flow));
+}
+
+// Two sessions expire during or after an outage of their host, which admits one new flow a second.
+TEST(OutageExpiryTest, TupleOfAnExpiredSessionCountsAsANewFlow) {
+  for (const uint16_t remote_port : {packet::udp::kDnsPort, uint16_t{7000}}) {
+    for (const Duration outage_duration : {0s, 1s, 20s}) {
+      SCOPED_TRACE(testing::Message() << remote_port << ", " << outage_duration / 1s << " s");
+      Options options = MakeOptions(1);
+      options.vm_limits.first_packet_rate = 1;
+      options.shard.slice.nat.timeouts.answered_dns = 3s;
+      options.shard.slice.nat.outage_extension = 5s;
+      Scenario sim(options);
+      const packet::PacketSpec datagram{.payload = std::string(12, 'x')};
+      FlowSpec spec{sim.GetVm(), packet::Protocol::kUdp};
+      spec.remote.port = remote_port;
+      std::vector<RawFlow> flows;
+      for (spec.inside_port = 40'000; spec.inside_port < 40'002; ++spec.inside_port) {
+        sim.RunFor(kStartupDuration);
+        RawFlow& flow = flows.emplace_back(sim, spec, datagram);
+        ASSERT_TRUE(flow.IsTranslated(Side::kServer, datagram));
+      }
+      sim.network().DropMessages({.from = {kAllHosts}, .to = {kAllRouters}, .both_ways = true});
+      sim.RunFor(outage_duration);
+      sim.network().RemoveAllRules();
+      sim.RunFor(15s);
+      EXPECT_TRUE(flows[0].IsTranslated(Side::kVm, datagram));
+      EXPECT_FALSE(flows[1].IsTranslated(Side::kVm, datagram));
+    }
+  }
 }
 
 TEST(OutageExpiryTest, WithTwoRoutersForEachHostOnlyTheLossOfTwoDelaysExpiry) {

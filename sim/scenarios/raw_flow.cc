@@ -2,11 +2,12 @@
 
 namespace shardnat::sim {
 
-RawFlow::RawFlow(Scenario& sim, const FlowSpec& spec) : sim_(sim), spec_(spec) {
+RawFlow::RawFlow(Scenario& sim, const FlowSpec& spec, const packet::PacketSpec& first_packet)
+    : sim_(sim), spec_(spec) {
   using packet::tcp::kAck;
   using packet::tcp::kSyn;
 
-  const std::vector<RawPacket> received = ExchangePacket(Side::kVm, {.tcp_flags = kSyn});
+  const std::vector<RawPacket> received = ExchangePacket(Side::kVm, first_packet);
   public_endpoint_ = packet::ParsePacket(received.at(0).bytes).flow_source;
   if (spec.protocol != packet::Protocol::kTcp) return;
   EXPECT_TRUE(IsTranslated(Side::kServer, {.tcp_flags = kSyn | kAck, .ack = 1}));

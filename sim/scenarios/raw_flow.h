@@ -9,7 +9,8 @@ class RawFlow {
  public:
   // Sends the first packet, and for TCP completes a handshake after which each side's next sequence
   // number is 1. `spec.inside_port` must not be 0.
-  RawFlow(Scenario& sim, const FlowSpec& spec);
+  RawFlow(Scenario& sim, const FlowSpec& spec,
+          const packet::PacketSpec& first_packet = {.tcp_flags = packet::tcp::kSyn});
 
   Endpoint GetPublicEndpoint() const { return public_endpoint_; }
 

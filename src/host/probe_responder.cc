@@ -8,6 +8,7 @@ std::optional<Bytes> ProbeResponder::AnswerDelivery(Time now, const wire::Attach
   const packet::PacketView packet = packet::ParsePacket(delivery);
   if (packet::IsIcmpError(packet, packet::IcmpError::kReachabilityQuery)) {
     const Duration idle_duration = packet::GetReachabilityDuration(packet);
+    if (idle_duration == packet::kExpiredSessionDuration) return Bytes();
     const Duration delay = outages_.GetDelay(now - idle_duration);
     if (idle_duration > 0s && delay == 0s) return Bytes();
     const packet::FlowKey flow{TenantId{}, packet.flow_protocol, packet.flow_destination,

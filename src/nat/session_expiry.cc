@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <optional>
 
+#include "packet/responses.h"
+
 namespace shardnat::nat {
 namespace {
 
@@ -100,7 +102,7 @@ void SessionExpiry::HandleTimer(Time now, Tick tick, Session& session, VmProber&
   const SessionId id = table_.GetId(session);
   tracker_.AdoptIfOutdated(now, session);
   if (session.status != SessionStatus::kLive) return timers_.SetTimer(id, tick + 1);
-  if (IsVmDetached(now, session)) return DeleteAfterLeases(tick, session);
+  if (IsVmDetached(now, session)) return DeleteAfterLeases(tick, session, prober);
   if (const std::optional<MirroredActivity> activity = table_.mirror().ReadActivity(now, id)) {
     tracker_.TrackActivity(now, session, *activity);
   }
@@ -124,7 +126,7 @@ void SessionExpiry::HandleTimer(Time now, Tick tick, Session& session, VmProber&
   } else if (lifetimes_.GetOverdueExpiryTick(session) > tick) {
     tracker_.ChangeFlowState(now, session, session.flow_state | kOverdue);
   } else {
-    DeleteAfterLeases(tick, session);
+    DeleteAfterLeases(tick, session, prober);
   }
 }
 
@@ -146,9 +148,13 @@ bool SessionExpiry::IsBuddyActivityKnown(const Session& session, Tick expiry_tic
                              : table_.clock().ToTime(expiry_tick) <= report_time_;
 }
 
-void SessionExpiry::DeleteAfterLeases(Tick tick, Session& session) {
+void SessionExpiry::DeleteAfterLeases(Tick tick, Session& session, VmProber& prober) {
   const Tick lease_end_tick = lifetimes_.GetDeposedLeaseEndTick(session);
   if (lease_end_tick > tick) return timers_.SetTimer(table_.GetId(session), lease_end_tick);
+  // A host that has answered the announcement cannot tell whether that has delayed the expiry.
+  if (session.protocol != packet::Protocol::kTcp && lifetimes_.HasHostAnswered(session)) {
+    prober.SendReachabilityQuery(session, packet::kExpiredSessionDuration);
+  }
   logger_.Delete(session);
 }
 

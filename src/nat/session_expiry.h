@@ -55,7 +55,7 @@ class SessionExpiry {
   void HandleTimer(Time now, Tick tick, Session& session, VmProber& prober);
   void AnnounceExpiry(Time now, Session& session, VmProber& prober);
   bool IsBuddyActivityKnown(const Session& session, Tick expiry_tick) const;
-  void DeleteAfterLeases(Tick tick, Session& session);
+  void DeleteAfterLeases(Tick tick, Session& session, VmProber& prober);
 
   SessionTable& table_;
   SessionLogger& logger_;

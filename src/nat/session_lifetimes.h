@@ -83,6 +83,10 @@ class SessionLifetimes {
   }
   // The outages of the session's host postpone the start of its idle timeout by `delay`.
   void RecordHostOutage(const Session& session, Duration delay);
+  // Whether the host has answered a query since the last packet of `session`.
+  bool HasHostAnswered(const Session& session) const {
+    return GetHistory(session).host_outage_tick >= session.last_packet_tick;
+  }
   // Whether this worker may have lost a packet that arrived after the start of `tick`.
   bool HasOutageSince(Tick tick) const;
   // When the timeout ends of the last packet that an outage may have lost, or 0.

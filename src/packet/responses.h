@@ -33,6 +33,9 @@ MutableBytes BuildTcpReset(const PacketView& cause, ResponseBuffer& buffer);
 // urgent pointer. No VM must get it during an upgrade.
 bool IsTcpKeepalive(const PacketView& packet);
 
+// The `duration` of a query that only reports that its session has expired. No other is so short.
+inline constexpr Duration kExpiredSessionDuration = 1ms;
+
 // Builds in `buffer` a kReachabilityQuery for the VM of `flow`, or its host's kReachabilityAnswer.
 // As ICMP errors they name the flow, bypass the fast path and refresh
 // nothing. The `duration` of a query is the idle time of a session that is about to expire, and
