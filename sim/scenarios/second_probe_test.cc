@@ -1,7 +1,5 @@
 // Closes that only a connection's second probe can reveal.
 
-#include <gtest/gtest-spi.h>
-
 #include "sim/scenarios/ownership_scenario.h"
 #include "sim/scenarios/raw_flow.h"
 
@@ -105,9 +103,7 @@ bool IsOvertakenResetDelivered(Duration closed_timeout) {
 
 TEST(SecondProbeTest, ResetThatTheAnswerOvertakesIsDelivered) {
   EXPECT_TRUE(IsOvertakenResetDelivered(/*closed_timeout=*/10s));
-  // A known issue: the closed timeout counts from the last packet, so it has already expired.
-  const bool is_delivered = IsOvertakenResetDelivered(/*closed_timeout=*/300ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_delivered), "is_delivered");
+  EXPECT_TRUE(IsOvertakenResetDelivered(/*closed_timeout=*/300ms));
 }
 
 }  // namespace

@@ -79,6 +79,11 @@ bool PacketTracker::TrackProbeAnswer(Time now, Session& session,
     return false;
   }
   if (!probes_.TryRecordAnswer(session, answer.id)) return false;
+  if (answer.report.state == packet::ConnectionState::kClosed) {
+    // The answer may have overtaken the closing segment, so some of the closed timeout must remain.
+    const Duration closed_timeout = lifetimes_.GetTimeouts(session.tenant).tcp_closed;
+    RecordPacket(now, session, ToTick(now - std::max(closed_timeout - kMaxReplayDelay, {})));
+  }
   if (IsClosed(session.flow_state)) {
     VerifyClose(now, session, answer.report);
     return false;
