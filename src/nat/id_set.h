@@ -14,6 +14,7 @@ class IdSet {
       : words_(arena.AllocateArray<uint64_t>(id_limit / kBitsPerWord + 1)) {}
 
   bool IsEmpty() const { return id_count_ == 0; }
+  size_t GetSize() const { return id_count_; }
   void InsertId(uint32_t id) {
     uint64_t& word = words_[id / kBitsPerWord];
     id_count_ += (word & GetMask(id)) == 0;

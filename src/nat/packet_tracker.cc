@@ -101,6 +101,11 @@ bool PacketTracker::TrackProbeAnswer(Time now, Session& session,
   return IsClosed(state);
 }
 
+void PacketTracker::TrackAnswerWithoutReport(Time now, Session& session) {
+  if (!IsClosed(session.flow_state)) return;
+  TrackProbeAnswer(now, session, {.id = probes_.GetPendingProbeId(session)});
+}
+
 void PacketTracker::VerifyClose(Time now, Session& session,
                                 const packet::ConnectionReport& report) {
   TcpTracker& tracker = session.tcp_tracker;

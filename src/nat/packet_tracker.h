@@ -41,6 +41,9 @@ class PacketTracker {
   // Applies the host's `answer` to a keepalive, unless it is outdated. It refreshes no open
   // session. Returns whether it has closed `session`.
   bool TrackProbeAnswer(Time now, Session& session, const packet::ConnectionProbe& answer);
+  // Every query about a closed `session` asks for a report, so such an answer comes from an agent
+  // of release 0.5.0. It counts as ConnectionState::kUnknown.
+  void TrackAnswerWithoutReport(Time now, Session& session);
   // If so, replies must be dropped, so that the session expires only after its endpoints' timeout.
   bool IsVmUnreachable(const Session& session) const {
     return reachability_.IsUnreachable(session);

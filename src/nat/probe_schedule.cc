@@ -17,12 +17,14 @@ ProbeSchedule::ProbeSchedule(const SessionStore& store, const SessionLifetimes& 
       first_delay_tick_count_(ToTickCount(settings.first_probe_delay)),
       second_delay_tick_count_(ToTickCount(settings.second_probe_delay)),
       states_(arena.AllocateArray<State>(store.GetPortSpace().GetPortCount() + 1)),
-      queue_(store, arena) {}
+      queue_(store, arena),
+      closed_queue_(store, arena, PacedQueue::Pacing::kByBacklog) {}
 
 void ProbeSchedule::StartOwning(Tick tick) { ownership_start_tick_ = tick; }
 
 void ProbeSchedule::RemoveSession(SessionId id) {
   queue_.EraseSession(id);
+  closed_queue_.EraseSession(id);
   states_[id] = {};
 }
 
@@ -61,7 +63,11 @@ Tick ProbeSchedule::GetProbeTick(const Session& session) const {
   if (IsClosed(session.flow_state) || session.tcp_tracker.HasUnverifiedClose()) {
     // The answer precedes the end of the closed timeout.
     const Duration closed_timeout = lifetimes_.GetTimeouts(session.tenant).tcp_closed;
-    return idle_start + std::min(first_delay_tick_count_, ToTickCount(closed_timeout / 2));
+    const Tick delay = std::min(first_delay_tick_count_, ToTickCount(closed_timeout / 2));
+    if (!IsClosed(session.flow_state)) return idle_start + delay;
+    // That timeout continues through a handoff.
+    return std::max(std::max(session.last_packet_tick, lifetimes_.GetUnseenPacketsTick()) + delay,
+                    ownership_start_tick_ + 1);
   }
   if (ack_count == 0 && needs_first_probe) return idle_start + first_delay_tick_count_;
   if (ack_count != 1) return kNeverTick;
@@ -73,18 +79,20 @@ Tick ProbeSchedule::GetProbeTick(const Session& session) const {
 Tick ProbeSchedule::QueueIfDue(Tick tick, const Session& session) {
   const Tick probe_tick = GetProbeTick(session);
   if (probe_tick > tick) return probe_tick;
-  queue_.InsertSession(session);
+  (IsClosed(session.flow_state) ? closed_queue_ : queue_).InsertSession(session);
   return tick + std::min(first_delay_tick_count_ + (tick - probe_tick),
                          kMaxBackoffFactor * first_delay_tick_count_);
 }
 
 Time ProbeSchedule::SendProbes(Time now, Tick tick,
                                absl::FunctionRef<void(const Session&, uint32_t)> send_probe) {
-  return queue_.TakeSessions(now, [&](Session& session) {
+  const auto send_if_due = [&](Session& session) {
     if (GetProbeTick(session) > tick) return;
     GetState(session).pending_probe_tick = tick;
     send_probe(session, tick);
-  });
+  };
+  const Time closed_step_time = closed_queue_.TakeSessions(now, send_if_due);
+  return std::min(closed_step_time, queue_.TakeSessions(now, send_if_due));
 }
 
 }  // namespace shardnat::nat

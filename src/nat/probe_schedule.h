@@ -24,6 +24,10 @@ class ProbeSchedule {
   void CancelProbe(const Session& session) { GetState(session).pending_probe_tick = 0; }
   // Returns false unless `probe_id` is that of the last probe, and no packet has followed that.
   bool TryRecordAnswer(const Session& session, uint32_t probe_id);
+  // 0 if no answer is expected.
+  uint32_t GetPendingProbeId(const Session& session) const {
+    return GetState(session).pending_probe_tick;
+  }
 
   // When `session` is due for a probe if it stays idle, or kNeverTick.
   Tick GetProbeTick(const Session& session) const;
@@ -51,6 +55,7 @@ class ProbeSchedule {
   Tick ownership_start_tick_ = 0;
   std::span<State> states_;
   PacedQueue queue_;
+  PacedQueue closed_queue_;  // Their expiry waits for the answer, so it follows the rate of closes.
 };
 
 }  // namespace shardnat::nat

@@ -46,6 +46,22 @@ class ProbeScheduleTest : public ::testing::Test {
     return delays;
   }
 
+  // The VM of a new connection sends a FIN and a RST, so its close waits for an answer.
+  Session& AbortAfterFin(TestReplica& replica, uint32_t flow_number) {
+    using packet::tcp::kAck, packet::tcp::kFin, packet::tcp::kRst;
+    const packet::FlowKey flow = MakeExampleFlow(flow_number, /*tenant=*/1 + flow_number % 8);
+    Session& session = *replica.logger().Create(now_, flow, VmId{1}).session;
+    replica.CommitLog(now_);
+    for (const packet::PacketSpec& spec :
+         std::vector<packet::PacketSpec>{{.tcp_flags = kFin | kAck, .sequence = 1, .ack = 1},
+                                         {.tcp_flags = kRst | kAck, .sequence = 2, .ack = 1}}) {
+      replica.tracker().TrackPacket(now_, session, packet::ParsePacket(packet::BuildPacket(spec)),
+                                    Direction::kOutbound);
+    }
+    EXPECT_TRUE(session.tcp_tracker.MayBeStaleClose(session.flow_state));
+    return session;
+  }
+
   static constexpr uint8_t kPrefixLength = 30;
 
   const packet::PacketBuffer ack_ = packet::BuildPacket({.sequence = 1, .ack = 1});
@@ -100,6 +116,65 @@ TEST_F(ProbeScheduleTest, SpreadsTheProbesOfAShardsSessionsEvenly) {
   for (size_t index = 1'000; index < delays.size(); ++index) {
     ASSERT_GE(delays[index] - delays[index - 1'000], 95ms);
   }
+}
+
+TEST_F(ProbeScheduleTest, ClosesThatNeedAnAnswerEndOnTimeAtAHighRate) {
+  constexpr int kStepCount = 3'000;
+  constexpr int kClosesPerStep = 30;
+  constexpr Duration kStepDuration = 10ms;
+  constexpr int kLifetimeStepCount = (IdleTimeouts().tcp_closed + 300ms) / kStepDuration;
+  owner_.StartOwning(now_);
+  for (int step = 0; step < kStepCount; ++step) {
+    for (int index = 0; index < kClosesPerStep; ++index) {
+      AbortAfterFin(owner_, step * kClosesPerStep + index);
+    }
+    for (const Time end = now_ + kStepDuration; now_ < end; now_ += 1ms) {
+      owner_.RunTimers(now_);
+      for (const SessionId id : std::exchange(owner_.keepalive_ids, {})) {
+        owner_.tracker().TrackProbeAnswer(
+            now_, *owner_.table().GetSession(id),
+            {owner_.last_probe_id, {packet::ConnectionState::kClosed}});
+      }
+      owner_.CommitLog(now_);
+    }
+    ASSERT_GE(owner_.removed_count, (step - kLifetimeStepCount) * kClosesPerStep);
+  }
+}
+
+TEST_F(ProbeScheduleTest, SpreadsTheProbesOfInheritedClosesOverOneSecond) {
+  constexpr uint32_t kSessionCount = 20'000;
+  TestReplica failed_owner({}, kPrefixLength);
+  failed_owner.StartOwning(now_);
+  for (uint32_t index = 0; index < kSessionCount; ++index) AbortAfterFin(failed_owner, index);
+  failed_owner.SendRecords(now_, owner_);
+  owner_.StartOwning(now_ += 1s, Inheritance::kRecent, 10s);
+  const std::vector<Duration> delays = CollectProbes(7s, 0s);
+  ASSERT_EQ(delays.size(), kSessionCount);
+  for (size_t index = 1'000; index < delays.size(); ++index) {
+    ASSERT_GE(delays[index] - delays[index - 1'000], 40ms);
+  }
+}
+
+TEST_F(ProbeScheduleTest, HandoffDoesNotDelayTheProbeOfAClose) {
+  TestReplica previous_owner({}, kPrefixLength);
+  previous_owner.StartOwning(now_);
+  AbortAfterFin(previous_owner, 0);
+  previous_owner.SendRecords(now_, owner_);
+  owner_.StartOwning(now_ += 8s);
+  EXPECT_THAT(CollectProbes(1s, 0s), ElementsAre(kTickDuration));
+}
+
+// The close was stale, and the VM has aborted the live connection just before the probe arrived.
+TEST_F(ProbeScheduleTest, SessionOutlivesALateAnswerThatMayHaveOvertakenAReset) {
+  owner_.StartOwning(now_);
+  Session& session = AbortAfterFin(owner_, 0);
+  while (now_ < Time(30s)) owner_.RunTimers(now_ += 10ms);
+  owner_.tracker().TrackProbeAnswer(now_, session,
+                                    {owner_.last_probe_id, {packet::ConnectionState::kClosed}});
+  while (now_ < Time(31s)) owner_.RunTimers(now_ += 10ms);
+  EXPECT_EQ(session.status, SessionStatus::kLive);
+  while (now_ < Time(33s)) owner_.RunTimers(now_ += 10ms);
+  EXPECT_EQ(session.status, SessionStatus::kDeleting);
 }
 
 }  // namespace

@@ -78,6 +78,8 @@ Time SessionExpiry::SendProbes(Time now, VmProber& prober) {
   const auto send_query = [&](const Session& session) {
     logger_.ScheduleCheckpoint(now, session);
     table_.MirrorSession(session);
+    // See PacketTracker::TrackAnswerWithoutReport(). The answer to this `probe_id` closes nothing.
+    if (IsClosed(session.flow_state)) return prober.SendKeepalive(session, /*probe_id=*/0);
     prober.SendReachabilityQuery(session, /*idle_duration=*/0s);
   };
   const Time keepalive_time = timers_.probes().SendProbes(now, tick, send_keepalive);

@@ -131,13 +131,18 @@ class FastSliceTest : public testing::Test {
     EXPECT_FALSE(HasSession());
   }
 
-  // The host answers the probe that follows a close.
-  void ExpectExpiryAfterAnswer(packet::ConnectionState state) {
+  // The host answers the probe that follows a close. An agent of release 0.5.0 reports no `state`.
+  void ExpectExpiryAfterAnswer(std::optional<packet::ConnectionState> state) {
     RunFor(6s);
     ASSERT_FALSE(owner_->replica.deliveries.empty());
     const packet::PacketView query = owner_->replica.deliveries.back().GetView();
-    packet::ConnectionProbe probe = packet::ReadConnectionProbe(query).value();
-    probe.report.state = state;
+    std::optional<packet::ConnectionProbe> probe = packet::ReadConnectionProbe(query);
+    ASSERT_TRUE(probe);
+    if (state) {
+      probe->report.state = *state;
+    } else {
+      probe.reset();
+    }
     packet::ResponseBuffer buffer;
     owner_->replica.ReceivePacket(
         nat::Direction::kOutbound, {kVm, kTenant},
@@ -359,6 +364,23 @@ TEST_F(FastSliceTest, OnlyAResetAtTheVmsAcknowledgmentClosesAConnection) {
   EXPECT_EQ(SendFromVm(*owner_, tcp::kAck, 100'000, 200'000), Counter::kOutboundTranslated);
   SendFromServer(*owner_, tcp::kRst, 200'000, 0);
   ExpectExpiryAfterAnswer(packet::ConnectionState::kUnknown);
+}
+
+TEST_F(FastSliceTest, DoubtfulCloseEndsOnTimeBehindAnAgentThatSendsNoReport) {
+  Connect();
+  SendFromVm(*owner_, tcp::kFin | tcp::kAck, 1, 1);
+  SendFromVm(*owner_, tcp::kRst | tcp::kAck, 2, 1);
+  ExpectExpiryAfterAnswer(std::nullopt);
+}
+
+// RunFor() answers only the queries without a probe, whose answers have no report either.
+TEST_F(FastSliceTest, AnswerToAReachabilityQueryVerifiesNoClose) {
+  Connect();
+  RunFor(kTimeouts.tcp_established / 5);
+  SendFromServer(*owner_, tcp::kRst, 500, 0);
+  SendFromServer(*owner_, tcp::kRst, 1, 0);
+  RunFor(kTimeouts.tcp_established / 5);
+  EXPECT_TRUE(HasSession());
 }
 
 // A known issue: the close may be stale, so it waits for its probe however late the answer is.

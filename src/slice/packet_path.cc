@@ -127,6 +127,7 @@ void PacketPath::ProcessOutbound(Time now, TransitPacket& packet, nat::Session* 
       const bool has_closed = tracker_.TrackProbeAnswer(now, *session, *answer);
       return context_.activity.Add(Activity::kKeepaliveReset, has_closed);
     }
+    tracker_.TrackAnswerWithoutReport(now, *session);
     return context_.activity.Add(Activity::kReachabilityQueryAnswered);
   }
   refusals_.RecordForwarding(now, packet);
