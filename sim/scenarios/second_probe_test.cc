@@ -1,7 +1,5 @@
 // Closes that only a connection's second probe can reveal.
 
-#include <gtest/gtest-spi.h>
-
 #include "sim/scenarios/ownership_scenario.h"
 #include "sim/scenarios/raw_flow.h"
 
@@ -72,9 +70,7 @@ size_t CountSessionsAfterCrossedAck(bool is_reordered) {
 
 TEST(SecondProbeTest, RevealsAResetAfterReorderedDataAndACrossedAck) {
   EXPECT_EQ(CountSessionsAfterCrossedAck(/*is_reordered=*/false), 0);
-  // A known issue: after a gap, the host agent treats the ACK as a rejection of the data.
-  const size_t session_count = CountSessionsAfterCrossedAck(/*is_reordered=*/true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(session_count, 0), "session_count");
+  EXPECT_EQ(CountSessionsAfterCrossedAck(/*is_reordered=*/true), 0);
 }
 
 // The VM aborts a connection just before a repeated probe arrives, whose answer overtakes the RST.
@@ -107,9 +103,7 @@ bool IsOvertakenResetDelivered(Duration closed_timeout) {
 
 TEST(SecondProbeTest, ResetThatTheAnswerOvertakesIsDelivered) {
   EXPECT_TRUE(IsOvertakenResetDelivered(/*closed_timeout=*/10s));
-  // A known issue: the closed timeout counts from the last packet, so it has already expired.
-  const bool is_delivered = IsOvertakenResetDelivered(/*closed_timeout=*/300ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_delivered), "is_delivered");
+  EXPECT_TRUE(IsOvertakenResetDelivered(/*closed_timeout=*/300ms));
 }
 
 }  // namespace

@@ -79,6 +79,11 @@ bool PacketTracker::TrackProbeAnswer(Time now, Session& session,
     return false;
   }
   if (!probes_.TryRecordAnswer(session, answer.id)) return false;
+  if (answer.report.state == packet::ConnectionState::kClosed) {
+    // The answer may have overtaken the closing segment, so some of the closed timeout must remain.
+    const Duration closed_timeout = lifetimes_.GetTimeouts(session.tenant).tcp_closed;
+    RecordPacket(now, session, ToTick(now - std::max(closed_timeout - kMaxReplayDelay, {})));
+  }
   if (IsClosed(session.flow_state)) {
     VerifyClose(now, session, answer.report);
     return false;
@@ -94,6 +99,11 @@ bool PacketTracker::TrackProbeAnswer(Time now, Session& session,
     logger_.ScheduleCheckpoint(now, session);
   }
   return IsClosed(state);
+}
+
+void PacketTracker::TrackAnswerWithoutReport(Time now, Session& session) {
+  if (!IsClosed(session.flow_state)) return;
+  TrackProbeAnswer(now, session, {.id = probes_.GetPendingProbeId(session)});
 }
 
 void PacketTracker::VerifyClose(Time now, Session& session,
