@@ -28,9 +28,46 @@ those of routers, and no timer. The first duplicate passes, because its D-SACK t
 **Tests.** `HostReplayCausesFewerThanThreeDuplicateAcks` and `RouterReplayCausesFewerThanThreeDuplicateAcks`. The first counted the copies at the server, and now has the server answer them and counts the ACKs at the VM.
 `ProbeResponderTest.Delivers*` has the segments that must pass.
 
-**What stays.** A VM answers replayed replies in the same way, which shortens the timeout of a conntrack at the server: 2 of 6,000 connections in eight crashes of a shard.
-`ReplayedRepliesCauseFewerThanThreeDuplicateAcks` is expected to fail. The same rule does not help, because a copy precedes each of those ACKs, and deliveries have no mark that tells a copy from a retransmission, which needs its answer.
-A rate limit was not built, because it would also drop the D-SACKs of ordinary downloads.
+## Replayed replies
 
-A model tester of this fix showed the same for the VM's own conntrack, once the VM has a receive queue: three runs of three crashes reset 4 of 10,500 idle masqueraded connections,
-with that timeout set to 15 s. One run on 0.5.0 shortened one entry and reset none.
+**Found by** a model tester of that fix. A VM answers replayed replies in the same way, which shortens the timeout of a conntrack at the server, and of the VM's own once the VM has a receive queue.
+With that timeout set to 15 s, three runs of three crashes of a shard reset 4 of 10,500 idle masqueraded connections.
+
+**Cause.** Conntrack counts consecutive ACK segments with the same direction, numbers and window. The VM's own sees them before the agent does, so the copies must not reach the VM.
+
+**Wrong guess.** That deliveries have no mark that tells a copy from a retransmission, which needs its answer. They have their age.
+
+**Fix.** `DeliveryHistory` keeps a hash of the headers and the arrival time of recent data segments. The agent withholds an equal segment if its age exceeds half of the time since the first arrival.
+Of an original and its copy, the later one has been in the gateway for all of that time, whereas a retransmission has just entered it. The other half is a margin for the network's delay, which no node measures.
+So the rule needs neither timestamps nor IP IDs, and no change of the shards or the protocol.
+
+| Rejected design | Reason |
+|---|---|
+| Deliveries carry the flag of a copy | After a pause without XDP the original comes last, and has no flag |
+| Equal headers within a fixed time | A server without timestamps and with IP ID 0 retransmits equal bytes |
+| Data below the connection's highest delivered number | The VM may have dropped it |
+| Data that the VM has acknowledged | A VM with a queue or a delayed ACK has not done so yet |
+| A rate limit | It would drop the D-SACKs of ordinary downloads |
+
+**Measured.** 3,000 masqueraded connections behind a queue of 3 ms each got a burst of six segments during each of eight faults. Each figure is from one run.
+
+| Fault | Short timeouts in the VM and at the server, before | After |
+|---|---|---|
+| None | 0 and 0 | Not run |
+| Crash of a shard | 7 and 8 | 0 and 0, with 58 copies withheld |
+| The same without timestamps and with IP ID 0 | Not run | 0 and 0, with 72 |
+| Pause of 40 ms without XDP | 69 and 71 | 0 and 0, with 755 |
+
+**Cost.** 1 MiB for each agent, and about 40 ns for each delivered data segment, including a second parse, in a loop on a busy machine.
+If the VM has dropped the original, the copy no longer repairs that, and the server retransmits as it would without a fault.
+A retransmission with equal bytes is withheld if it spends longer in the gateway than it took to enter it after the first arrival.
+
+**Limits.** The history is a cache. It missed none of 1,937 copies that followed 6,300 other segments, which is 7 ms at 10 Gbit/s, and 13% of those that followed 30,000.
+Segments without data pass, because equal ones can be real duplicate ACKs. So does an original that a paused shard had already stamped with its age.
+
+**Tests.** `ReplayedRepliesCauseFewerThanThreeDuplicateAcks`, `VmGetsEachReplyOnceIfItsOriginalFollowsItsCopy` and `DeliveryHistoryTest`.
+
+## What stays
+
+Copies of a VM's data reach the server, and a conntrack there sees the duplicate ACKs before any agent does. With the queue behind that conntrack and the bursts reversed, eight crashes shortened 4 timeouts there and none in the VM.
+No node that survives knows which segments the failed one had sent. `ServerGetsFewerThanThreeCopiesOfDeliveredData` is expected to fail.

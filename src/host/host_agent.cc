@@ -88,6 +88,7 @@ HostAgent::HostAgent(const HostConfig& config, const HostEnvironment& environmen
                        std::bind_front(&HostAgent::HasAttachment, this)),
       admitted_flows_(environment.admitted_flow_entries,
                       std::bind_front(&HostAgent::HasAttachment, this)),
+      delivery_history_(environment.delivery_history_capacity, flow_hash_seed_),
       stall_detector_(max_packet_age_) {}
 
 absl::Status HostAgent::AttachVm(const tunnel::AttachmentToken& token) {
@@ -333,14 +334,13 @@ void HostAgent::ReceiveDatagram(Time now, Time arrival_time, Endpoint source, By
   if (!tunnel::IsAuthentic(*header, keys->tunnel_key, body)) {
     return drops_.Add(Drop::kAuthenticationFailed);
   }
-  if (delivery_clocks_.RecordAndGetMinAge(arrival_time, header->stamp) +
-          std::chrono::microseconds(header->hop.age_us) >=
-      max_packet_age_) {
+  const Duration age = std::chrono::microseconds(header->hop.age_us);
+  if (delivery_clocks_.RecordAndGetMinAge(arrival_time, header->stamp) + age >= max_packet_age_) {
     return drops_.Add(Drop::kStalePacket);
   }
   maps_.HandleOffer(now, header->stamp.map_version, random_);
   if (header->hop.type == Type::kDelivery) {
-    DeliverPacket(now, source, *vm, body);
+    DeliverPacket(now, arrival_time, age, source, *vm, body);
   } else if (header->stamp.message_type == MessageType::kPathProbe) {
     AnswerPathProbe(now, source, *vm, *header, body);
   } else {
@@ -348,10 +348,16 @@ void HostAgent::ReceiveDatagram(Time now, Time arrival_time, Endpoint source, By
   }
 }
 
-void HostAgent::DeliverPacket(Time now, Endpoint source, AttachedVm& vm, Bytes packet) {
+void HostAgent::DeliverPacket(Time now, Time arrival_time, Duration age, Endpoint source,
+                              AttachedVm& vm, Bytes packet) {
   if (packet.size() != ipv4::GetTotalSize(packet)) return drops_.Add(Drop::kMalformedDatagram);
   if (ipv4::GetDestinationAddress(packet) != vm.token.inside_address) {
     return drops_.Add(Drop::kWrongRecipient);
+  }
+  if (!delivery_history_.RecordDelivery(arrival_time, age - (now - arrival_time),
+                                        MakeAttachmentKey(vm.token.vm, vm.token.move_counter),
+                                        packet::ParsePacket(packet))) {
+    return counters_.Add(HostCounter::kCopiesWithheld);
   }
   packet::ResponseBuffer buffer;
   if (const std::optional<Bytes> answer =

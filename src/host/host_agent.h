@@ -6,6 +6,7 @@
 #include "host/attachment_announcer.h"
 #include "host/attachment_table.h"
 #include "host/delivery_clocks.h"
+#include "host/delivery_history.h"
 #include "host/probe_responder.h"
 #include "host/router_paths.h"
 #include "host/slice_selector.h"
@@ -28,6 +29,8 @@ struct HostEnvironment {
   // See FlowTable.
   std::span<ConnectionTable::Entry> connection_entries;
   std::span<AdmittedFlowTable::Entry> admitted_flow_entries;
+  // See DeliveryHistory. The default suits a process with many agents.
+  size_t delivery_history_capacity = 4096;
 };
 
 // The output side of the VMs' devices.
@@ -104,7 +107,9 @@ class HostAgent final : public NodeCore {
   void SendHellos(Time now);
 
   void ReceiveDatagram(Time now, Time arrival_time, Endpoint source, Bytes datagram);
-  void DeliverPacket(Time now, Endpoint source, AttachedVm& vm, Bytes packet);
+  // `age` includes the time since `arrival_time`.
+  void DeliverPacket(Time now, Time arrival_time, Duration age, Endpoint source, AttachedVm& vm,
+                     Bytes packet);
   void SendAnswer(Time now, Endpoint shard, AttachedVm& vm, Bytes answer);
   void HandleMessage(Time now, const AttachedVm& vm, const tunnel::AttachedHeader& header,
                      Bytes message);
@@ -129,6 +134,7 @@ class HostAgent final : public NodeCore {
   ProbeResponder probe_responder_;
   AdmittedFlowTable admitted_flows_;
   DeliveryClocks delivery_clocks_;
+  DeliveryHistory delivery_history_;
   tunnel::StallDetector stall_detector_;
   std::vector<uint8_t> segment_;
   tunnel::DatagramBatch echoes_;

@@ -6,10 +6,7 @@ namespace shardnat::host {
 
 std::string_view GetName(HostCounter counter) {
   constexpr std::array kNames = {
-      "packets_to_routers",
-      "packets_to_vms",
-      "redirects",
-      "acks_withheld",
+      "packets_to_routers", "packets_to_vms", "redirects", "acks_withheld", "copies_withheld",
   };
   static_assert(kNames.size() == ToNumber(HostCounter::kCount));
   return kNames.at(ToNumber(counter));

@@ -14,6 +14,7 @@ enum class HostCounter : uint8_t {
   kPacketsToVms,
   kRedirects,
   kAcksWithheld,
+  kCopiesWithheld,
   kCount
 };
 std::string_view GetName(HostCounter counter);
