@@ -36,6 +36,11 @@ Only the host sees both directions, so every TCP copy would have to return to it
 It would also not suffice: a router replays after about 7 ms, so with a longer round trip the RST is still on its way. Only never replaying a connection's first data
 would end it, and that would lose packets of established flows in every crash.
 
+**A failed attempt.** The host gave a connection's first data the highest count of kept copies, so that no router or shard kept one. That needs no change of the protocol, and the request was no longer repeated.
+But a fault then loses the first data of a live connection, against the promise that a shard's crash or pause loses no packet, and `StallTest.NoPacketIsLostIfTheWatchOvertakesTheResultOfTheSwap` failed. It was not kept.
+
+A router could also match the server's RST with the request by their numbers. That was not built, because it needs both to take one router within 7 ms.
+
 ## Fast Open
 
 **Found by** a model tester of the core: in 16 crashes of shards, a server without SYN cookies read 4 of 30,294 Fast Open requests twice.
