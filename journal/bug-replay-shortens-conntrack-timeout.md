@@ -49,21 +49,21 @@ So the rule needs neither timestamps nor IP IDs, and no change of the shards or 
 | Data that the VM has acknowledged | A VM with a queue or a delayed ACK has not done so yet |
 | A rate limit | It would drop the D-SACKs of ordinary downloads |
 
-**Measured.** 3,000 masqueraded connections behind a queue of 3 ms each got a burst of six segments during each of eight faults. Each figure is from one run.
+**Measured.** 3,000 masqueraded connections behind a queue of 3 ms each got a burst of six segments during each of eight faults. The figures before the fix are from one run each, and a run without faults had none.
 
 | Fault | Short timeouts in the VM and at the server, before | After |
 |---|---|---|
-| None | 0 and 0 | Not run |
-| Crash of a shard | 7 and 8 | 0 and 0, with 58 copies withheld |
-| The same without timestamps and with IP ID 0 | Not run | 0 and 0, with 72 |
-| Pause of 40 ms without XDP | 69 and 71 | 0 and 0, with 755 |
+| Crash of a shard | 7 and 8 in 8 crashes | 0 and 0 in 32 |
+| Pause of 40 ms without XDP | 69 and 71 in 8 pauses | 12 and 16 in 48 |
+
+Half of the runs after the fix had no timestamps and IP ID 0.
 
 **Cost.** 1 MiB for each agent, and about 40 ns for each delivered data segment, including a second parse, in a loop on a busy machine.
 If the VM has dropped the original, the copy no longer repairs that, and the server retransmits as it would without a fault.
 A retransmission with equal bytes is withheld if it spends longer in the gateway than it took to enter it after the first arrival.
 
 **Limits.** The history is a cache. It missed none of 1,937 copies that followed 6,300 other segments, which is 7 ms at 10 Gbit/s, and 13% of those that followed 30,000.
-Segments without data pass, because equal ones can be real duplicate ACKs. So does an original that a paused shard had already stamped with its age.
+Segments without data pass, because equal ones can be real duplicate ACKs.
 
 **Tests.** `ReplayedRepliesCauseFewerThanThreeDuplicateAcks`, `VmGetsEachReplyOnceIfItsOriginalFollowsItsCopy` and `DeliveryHistoryTest`.
 
@@ -71,3 +71,6 @@ Segments without data pass, because equal ones can be real duplicate ACKs. So do
 
 Copies of a VM's data reach the server, and a conntrack there sees the duplicate ACKs before any agent does. With the queue behind that conntrack and the bursts reversed, eight crashes shortened 4 timeouts there and none in the VM.
 No node that survives knows which segments the failed one had sent. `ServerGetsFewerThanThreeCopiesOfDeliveredData` is expected to fail.
+
+A shard without XDP that pauses after it has written a batch's ages sends originals that look like retransmissions. That probably explains what remains after pauses, but no capture confirmed it.
+Only an IP ID or a timestamp could tell them apart, and a server may keep those constant. `DeliveryHistoryTest.WithholdsALateOriginalWhoseAgeOmitsAPause` is expected to fail.
