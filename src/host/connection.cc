@@ -137,7 +137,7 @@ void Connection::TrackOutboundReset(const Segment& reset) {
                        ? sequence == sent_end_
                        : IsInRange(sequence, remote_ack_, sent_end_ + kLargeGap) &&
                              packet::IsNear(reset.ack, vm_ack_, kLargeGap);
-  } else if (IsInRange(sequence, remote_ack_, sent_end_)) {
+  } else if (IsInRange(sequence, remote_ack_, sent_end_) || IsAtOutboundFin(sequence)) {
     // A bare RST may come from a NAT or a firewall in the VM, in answer to one segment, and then
     // ends the connection only if the remote endpoint accepts it.
     bare_reset_sequence_ = sequence;
@@ -230,6 +230,12 @@ bool Connection::IsAtInboundFin(const Segment& reset) const {
   return !has_gap_ && IsInboundFinEnd(delivered_end_) && reset.sequence + 1 == delivered_end_;
 }
 
+// Linux accepts a RST there. Another stack may ignore it and send more data, unless it has
+// finished.
+bool Connection::IsAtOutboundFin(uint32_t sequence) const {
+  return has_sent_fin_ && has_inbound_fin_ && sequence + 1 == sent_end_;
+}
+
 // With no data outstanding it signals no loss. It is no keepalive, window probe or window update,
 // and has no message in an option, as Multipath TCP's ACKs can.
 bool Connection::IsRedundantAck(const Segment& segment) const {
@@ -243,7 +249,8 @@ bool Connection::IsRedundantAck(const Segment& segment) const {
 bool Connection::IsClosed() const {
   return is_aborted_ || is_reset_by_remote_ ||
          (has_bare_reset_ &&
-          (bare_reset_sequence_ == sent_end_ || bare_reset_sequence_ == remote_ack_)) ||
+          (bare_reset_sequence_ == sent_end_ || bare_reset_sequence_ == remote_ack_ ||
+           IsAtOutboundFin(bare_reset_sequence_))) ||
          (has_sent_fin_ && remote_ack_ == sent_end_ && IsInboundFinEnd(vm_ack_));
 }
 

@@ -60,6 +60,7 @@ class Connection {
     return has_inbound_fin_ && inbound_fin_end_ == sequence;
   }
   bool IsAtInboundFin(const Segment& reset) const;
+  bool IsAtOutboundFin(uint32_t sequence) const;
   bool IsRedundantAck(const Segment& segment) const;
   bool IsClosed() const;
 

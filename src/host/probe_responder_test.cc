@@ -416,6 +416,18 @@ TEST_F(ProbeResponderTest, BareResetThatTheServerIgnoresClosesNothing) {
   EXPECT_EQ(QueryState(), kOpen);
 }
 
+TEST_F(ProbeResponderTest, BareResetAtTheVmsAcknowledgedFinClosesOnlyAfterTheServersFin) {
+  for (const uint8_t flags : {tcp::kAck, kFinAck}) {
+    SendFromVm(kFinAck, 100, 500);
+    SendToVm(tcp::kAck, 505, 101);
+    SendToVm(flags, 500, 100, "late");
+    SendFromVm(tcp::kRst, 100, 0);
+    EXPECT_EQ(QueryState(), flags == kFinAck ? kClosed : kOpen);
+  }
+  SendFromVm(tcp::kAck, 101, 504);  // The RST came from a NAT in the VM.
+  EXPECT_EQ(QueryState(), kOpen);
+}
+
 TEST_F(ProbeResponderTest, AbortAfterUnseenDataClosesAndTheRejectionOfASynDoesNot) {
   SendFromVm(tcp::kAck, 100, 500);
   SendToVm(tcp::kAck, 500, 100);
