@@ -20,7 +20,7 @@ struct Settings {
   int probe_miss_count = tunnel::NextHopMonitor::Settings().miss_count;
   // How long a slice's prefix and epoch are remembered while no shard announces them.
   Duration route_retention = 15s;
-  // It must hold what all CPUs forward until a failure is detected. This is 53 ms at 10 Gbit/s.
+  // It must hold what all CPUs forward until a pause is detected. This is 107 ms at 5 Gbit/s.
   size_t copy_ring_bytes = size_t{64} << 20;
   // The bound on the datagrams that wait for a route, and separately on the copies that do.
   size_t hold_queue_bytes = size_t{64} << 20;
