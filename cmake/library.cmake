@@ -50,7 +50,7 @@ function(shardnat_add_library name)
       add_test(NAME ${name}_test.${index} COMMAND ${name}_test
                WORKING_DIRECTORY "${PROJECT_SOURCE_DIR}")
       set_tests_properties(
-        ${name}_test.${index} PROPERTIES LABELS unit
+        ${name}_test.${index} PROPERTIES LABELS unit TIMEOUT 900
         ENVIRONMENT "GTEST_TOTAL_SHARDS=${arg_TEST_PART_COUNT};GTEST_SHARD_INDEX=${index}")
     endforeach()
     add_dependencies(unit_tests ${name}_test)

@@ -37,8 +37,8 @@ With that timeout set to 15 s, three runs of three crashes of a shard reset 4 of
 
 **Wrong guess.** That deliveries have no mark that tells a copy from a retransmission, which needs its answer. They have their age.
 
-**Fix.** `DeliveryHistory` keeps a hash of the headers and the arrival time of recent data segments. The agent withholds an equal segment if its age exceeds half of the time since the first arrival.
-Of an original and its copy, the later one has been in the gateway for all of that time, whereas a retransmission has just entered it. The other half is a margin for the network's delay, which no node measures.
+**Fix.** `DeliveryHistory` keeps a hash of the headers and the arrival time of recent data segments. The agent withholds an equal segment if its age and a margin exceed the time since the first arrival.
+Of an original and its copy, the later one has been in the gateway for all of that time, whereas a retransmission has just entered it. The margin is for the network's delay, which no node measures. It is the age again, up to 5 ms.
 So the rule needs neither timestamps nor IP IDs, and no change of the shards or the protocol.
 
 | Rejected design | Reason |
@@ -60,7 +60,7 @@ Half of the runs after the fix had no timestamps and IP ID 0.
 
 **Cost.** 1 MiB for each agent, and about 40 ns for each delivered data segment, including a second parse, in a loop on a busy machine.
 If the VM has dropped the original, the copy no longer repairs that, and the server retransmits as it would without a fault.
-A retransmission with equal bytes is withheld if it spends longer in the gateway than it took to enter it after the first arrival.
+A retransmission with equal bytes is withheld if it enters the gateway within the margin after the first arrival.
 
 **Limits.** The history is a cache. It missed none of 1,937 copies that followed 6,300 other segments, which is 7 ms at 10 Gbit/s, and 13% of those that followed 30,000.
 Segments without data pass, because equal ones can be real duplicate ACKs.
@@ -74,3 +74,7 @@ No node that survives knows which segments the failed one had sent. `ServerGetsF
 
 A shard without XDP that pauses after it has written a batch's ages sends originals that look like retransmissions. That probably explains what remains after pauses, but no capture confirmed it.
 Only an IP ID or a timestamp could tell them apart, and a server may keep those constant. `DeliveryHistoryTest.WithholdsALateOriginalWhoseAgeOmitsAPause` is expected to fail.
+
+A model tester of the fix had retransmissions withheld, with a server without timestamps and IP IDs, and shards that ran for 1 ms in 30. The margin was then the whole age, so it grew with the queue.
+The bound of 5 ms protects servers beyond that round trip, but not the tester's, whose round trip is near 0: 51 of 300 responses still waited for TCP's timeout, against none without the history.
+The fix stays, because the old bug reset connections. `DeliveryHistoryTest.DeliversTheQueuedRetransmissionOfANearbyServer` is expected to fail.

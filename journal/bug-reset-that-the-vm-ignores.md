@@ -15,3 +15,14 @@ So the numbers that they record revert the RST too.
 **Cost.** One keepalive for each such RST.
 
 **Tests.** `IgnoredResetTest`, for each of the three paths, and `TcpTrackerTest.OnlyAnAckBeyondTheServersResetRevertsIt`. The tester's script now loses 0 of 10 connections.
+
+## Regression: an aborted connection kept its session
+
+**Found by** a model tester of this fix: 2 of about 670 aborts, with half of the server's later RSTs dropped.
+
+**Cause.** After an abort, the server answers an earlier ACK of the VM with a second RST, at a lower number. The agent moved the end of the delivered data back to it, so the VM's last ACK seemed to overrule both RSTs.
+That was harmless while the shard kept its own close.
+
+**Fix.** The agent ignores a lower RST after an accepted one, unless the deliveries have a gap. If the network also swaps the two RSTs, the session still depends on the RST that answers the last ACK.
+
+**Test.** `ProbeResponderTest.SecondResetThatAnswersAnEarlierAckHidesNoClose`. The tester's script left 8 of 8 sessions, and now none.

@@ -105,6 +105,7 @@ TEST(OpenPathIssuesTest, TakeoverRepeatsNoAnsweredFastOpenRequest) {
 struct ReplayResult {
   int64_t copy_count = 0;           // At the receiver of the data.
   int64_t duplicate_ack_count = 0;  // At its sender.
+  uint64_t withheld_copy_count = 0;
 };
 
 // Crashes the VM's router, or else the slice's owner, after it has forwarded five segments of
@@ -143,6 +144,7 @@ ReplayResult ReplayDeliveredSegments(bool crashes_router, bool are_acknowledged,
     for (int64_t index = 0; index < result.copy_count; ++index) {
       result.duplicate_ack_count += send_ack();
     }
+    result.withheld_copy_count = sim.cluster().GetCounter(kAllHosts, "host.copies_withheld");
     if (result.copy_count > 0) break;  // Otherwise the VM's host uses the other router.
   }
   return result;
@@ -178,6 +180,7 @@ TEST(OpenPathIssuesTest, ServerGetsFewerThanThreeCopiesOfDeliveredData) {
 TEST(OpenPathIssuesTest, ReplayedRepliesCauseFewerThanThreeDuplicateAcks) {
   const ReplayResult result =
       ReplayDeliveredSegments(/*crashes_router=*/false, /*are_acknowledged=*/true, Side::kServer);
+  EXPECT_GE(result.withheld_copy_count, 5);
   EXPECT_EQ(result.duplicate_ack_count, result.copy_count);
   EXPECT_LT(result.duplicate_ack_count, 3);
 }

@@ -113,6 +113,8 @@ void Connection::TrackOutbound(const Segment& segment) {
   if (handshake_state_ != ConnectionState::kOpen || !may_have_crossed) {
     SetDeliveredEnd(segment.sack_end);
     is_reset_by_remote_ = false;
+  } else if (!is_reset_by_remote_ && IsAfter(segment.sack_end, delivered_end_)) {
+    SetDeliveredEnd(segment.sack_end);  // An earlier ACK has only seemed to reject that data.
   }
   // A SACK block that has crossed a RST may report a gap that the deliveries have filled. If that
   // RST was spoofed and the gap remains, the remote endpoint's retransmission overrules it.
@@ -154,6 +156,8 @@ void Connection::TrackInbound(const Segment& segment) {
   if (handshake_state_ == ConnectionState::kUnknown) return;
   if (segment.HasFlag(tcp::kRst)) {
     if (!IsAcceptedByVm(segment)) return;
+    // The RST that answers an earlier ACK finds no socket if the VM has accepted a previous one.
+    if (is_reset_by_remote_ && !has_gap_ && IsAfter(delivered_end_, segment.sequence)) return;
     is_reset_by_remote_ = true;
     has_vm_sent_since_reset_ = has_remote_sent_since_reset_ = false;
     inbound_reset_time_us_ = segment.time_us;

@@ -7,6 +7,9 @@
 namespace shardnat::host {
 namespace {
 
+// Of the underlay, which a packet's age omits.
+constexpr Duration kMaxNetworkDelay = 5ms;
+
 // The TCP checksum stands in for the options and the payload.
 uint64_t HashSegment(uint64_t seed, AttachmentKey attachment, const packet::PacketView& packet) {
   const uint8_t* header = packet.GetTransportBytes().data();
@@ -30,10 +33,10 @@ bool DeliveryHistory::RecordDelivery(Time arrival_time, Duration age, Attachment
   const uint64_t hash = HashSegment(hash_seed_, attachment, packet);
   auto& entries = sets_[(hash >> 32) * sets_.size() >> 32].entries;
   // A retransmission can have the same headers, but it enters the gateway after the first arrival.
-  // Of an original and its copy, the later one has been in the gateway since before that. The
-  // factor allows for time on the network, which `age` omits.
+  // Of an original and its copy, the later one has been in the gateway since before that.
+  const Duration max_age = age + std::min(age, kMaxNetworkDelay);
   const auto previous = std::ranges::find(entries, hash, &Entry::hash);
-  if (previous != entries.end() && arrival_time - previous->arrival_time < 2 * age) return false;
+  if (previous != entries.end() && arrival_time - previous->arrival_time < max_age) return false;
   std::shift_right(entries.begin(), entries.end(), 1);
   entries.front() = {hash, arrival_time};
   return true;

@@ -52,8 +52,16 @@ TEST_F(DeliveryHistoryTest, DeliversRetransmissionsWithTheSameHeaders) {
   EXPECT_TRUE(IsDelivered(data_));
   EXPECT_TRUE(IsDelivered(data_, 100us));
   EXPECT_TRUE(IsDelivered(data_, 1ms, 200us));
+  EXPECT_TRUE(IsDelivered(data_, 1ms + 40ms, 30ms));  // After a queue in the gateway.
   // Only as a copy.
   EXPECT_TRUE(IsDelivered(data_, 200ms + kReplayDelay, kReplayDelay));
+}
+
+// A known issue: a round trip of 1 ms outside the gateway is within the margin for the underlay.
+TEST_F(DeliveryHistoryTest, DeliversTheQueuedRetransmissionOfANearbyServer) {
+  EXPECT_TRUE(IsDelivered(data_));
+  const bool is_delivered = IsDelivered(data_, 1ms + 30ms, 30ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_delivered), "is_delivered");
 }
 
 TEST_F(DeliveryHistoryTest, DeliversCopiesOfOtherSegments) {

@@ -308,6 +308,7 @@ TEST_F(ProbeResponderTest, LateAckOfDataWithTwoGapsDoesNotOverruleAReset) {
   for (const uint32_t sequence : {512, 504, 500, 508}) SendToVm(tcp::kAck, sequence, 100, "data");
   SendToVm(tcp::kRst, 516, 0);
   SendFromVm(tcp::kAck, 100, 500);
+  ASSERT_TRUE(QueryState() == kOpen || QueryState() == kClosed);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(QueryState(), kClosed), "QueryState");
 }
 
@@ -374,6 +375,25 @@ TEST_F(ProbeResponderTest, ResetAtTheEndOfTheLastSackBlockClosesUnlessItIsChalle
   EXPECT_EQ(QueryState(), kClosed);
   SendFromVm(tcp::kAck, 100, 50, "", sack);
   EXPECT_EQ(QueryState(), kOpen);
+}
+
+TEST_F(ProbeResponderTest, ResetAtTheEndOfASackBlockClosesAfterAnAckThatCrossedItsData) {
+  SendFromVm(tcp::kAck, 100, 50);
+  for (const uint32_t sequence : {50, 58}) SendToVm(tcp::kAck, sequence, 100, "data");
+  SendFromVm(tcp::kAck, 100, 54);
+  SendFromVm(tcp::kAck, 100, 54, "", {1, 1, 5, 10, 0, 0, 0, 58, 0, 0, 0, 62});
+  SendToVm(tcp::kRst, 62, 0);
+  EXPECT_EQ(QueryState(), kClosed);
+  SendFromVm(tcp::kAck, 100, 54);
+  EXPECT_EQ(QueryState(), kOpen);
+}
+
+TEST_F(ProbeResponderTest, SecondResetThatAnswersAnEarlierAckHidesNoClose) {
+  SendFromVm(tcp::kAck, 100, 500);
+  SendToVm(tcp::kAck, 500, 100, "data");
+  for (const uint32_t sequence : {504, 500}) SendToVm(tcp::kRst, sequence, 0);
+  SendFromVm(tcp::kAck, 100, 504);
+  EXPECT_EQ(QueryState(), kClosed);
 }
 
 TEST_F(ProbeResponderTest, LateAcksOfTheDataBeforeAResetDoNotOverruleIt) {
