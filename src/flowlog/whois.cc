@@ -25,6 +25,7 @@ constexpr auto kMaxStartTimeError = 1s;
 struct Evidence {
   std::optional<BindingRecord> previous;      // The last one up to the start of the period.
   std::optional<BindingRecord> next;          // The first one after the start of the period.
+  std::vector<BindingRecord> after_next;      // Newest first.
   std::vector<CoverageRecord> coverages;      // In the order of the log.
   WallTime searched_start = WallTime::max();  // No segment since this time is missing.
 };
@@ -35,6 +36,8 @@ absl::Status AddEvidence(const SegmentReader& segment, Endpoint endpoint, WallTi
   for (const Record& record : bindings) {
     const auto* binding = std::get_if<BindingRecord>(&record);
     if (binding == nullptr || evidence.previous) break;
+    if (binding->time > period.first && evidence.next)
+      evidence.after_next.push_back(*evidence.next);
     (binding->time > period.first ? evidence.next : evidence.previous) = *binding;
   }
   // CoverageHistory needs the records of over one lease before the period.
@@ -101,8 +104,19 @@ bool IsSameBinding(const BindingRecord& earlier, const BindingRecord& later) {
          std::chrono::abs(later.start_time - earlier.start_time) < kMaxStartTimeError;
 }
 
-Attribution EvaluateEvidence(const Evidence& evidence, WallTimeRange period, Duration lease) {
-  const CoverageHistory history(evidence.coverages, lease);
+// Turns `binding` into its deletion if that follows the reports of a snapshot or a periodic scan.
+void ApplyLaterDeletion(const Evidence& evidence, const CoverageHistory& history,
+                        BindingRecord& binding) {
+  for (auto record = evidence.after_next.rbegin();
+       record != evidence.after_next.rend() && IsSameBinding(binding, *record); ++record) {
+    if (record->kind != EventKind::kDeleted || !history.HasValidTable(record->time)) continue;
+    binding.kind = record->kind;
+    binding.time = record->time;
+  }
+}
+
+Attribution EvaluateEvidence(const Evidence& evidence, const CoverageHistory& history,
+                             WallTimeRange period) {
   const bool is_next_valid = evidence.next && history.HasValidTable(evidence.next->time);
   if (is_next_valid && evidence.previous && IsSameBinding(*evidence.previous, *evidence.next)) {
     BindingRecord binding = *evidence.next;
@@ -140,7 +154,10 @@ absl::StatusOr<Attribution> FindAttribution(const std::filesystem::path& directo
                                             Duration lease) {
   ASSIGN_OR_RETURN(const Evidence evidence,
                    CollectEvidence(directory, public_endpoint, period, lease));
-  return EvaluateEvidence(evidence, period, lease);
+  const CoverageHistory history(evidence.coverages, lease);
+  Attribution attribution = EvaluateEvidence(evidence, history, period);
+  if (attribution.binding) ApplyLaterDeletion(evidence, history, *attribution.binding);
+  return attribution;
 }
 
 }  // namespace shardnat::flowlog

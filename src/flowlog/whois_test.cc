@@ -117,6 +117,29 @@ TEST_F(WhoisTest, JoinsCreationWithDeletionWhoseStartIsRounded) {
   EXPECT_EQ(QueryLog(10)->binding->time, MakeTime(20));
 }
 
+TEST_F(WhoisTest, FindsDeletionAfterActiveRecords) {
+  AddBinding(10, EventKind::kCreated, 10, 1);
+  AddBinding(20, EventKind::kActive, 10, 1);
+  AddCoverage(21);
+  FinishSegment();
+  AddBinding(30, EventKind::kActive, 10, 1);
+  AddBinding(40, EventKind::kDeleted, 10, 1);
+  AddBinding(45, EventKind::kCreated, 45, 1);
+  AddBinding(50, EventKind::kDeleted, 45, 1);
+  AddCoverage(51);
+  const BindingRecord binding = QueryLog(15).value().binding.value();
+  EXPECT_EQ(binding.kind, EventKind::kDeleted);
+  EXPECT_EQ(binding.time, MakeTime(40));
+}
+
+TEST_F(WhoisTest, DeletionOfAnotherBindingIsNotTheEnd) {
+  AddBinding(10, EventKind::kCreated, 10, 1);
+  AddBinding(20, EventKind::kActive, 10, 1);
+  AddBinding(50, EventKind::kDeleted, 45, 1);
+  AddCoverage(51);
+  EXPECT_EQ(QueryLog(15).value().binding.value().kind, EventKind::kActive);
+}
+
 TEST_F(WhoisTest, StoresDestinationOnlyIfEnabled) {
   AddBinding(10, EventKind::kDeleted, 1, 1);
   settings_.log_destinations = true;

@@ -29,6 +29,18 @@ json MakeAnswer(Endpoint public_endpoint, std::string_view result,
   return answer;
 }
 
+// Whether two replies with the result "bound" describe one session.
+bool IsSameSession(const json& left, const json& right) {
+  constexpr auto kMaxStartTimeError = 1s;
+  for (const char* key : {"tenant", "protocol", "inside_address", "inside_port"}) {
+    if (left.at(key) != right.at(key)) return false;
+  }
+  const auto left_start = flowlog::ParseWallTime(left.at("start_time").get<std::string>());
+  const auto right_start = flowlog::ParseWallTime(right.at("start_time").get<std::string>());
+  return left_start.ok() && right_start.ok() &&
+         std::chrono::abs(left_start->first - right_start->first) < kMaxStartTimeError;
+}
+
 json MergeReplies(Endpoint public_endpoint, const NodeReplies& replies) {
   std::vector<std::string> reasons = {
       "no reachable shard has a complete log of this address for that time"};
@@ -48,6 +60,9 @@ json MergeReplies(Endpoint public_endpoint, const NodeReplies& replies) {
                                         binding->at("tenant").dump(), " and tenant ",
                                         reply->at("tenant").dump(), "; check the shards' clocks")});
       }
+      // A shard that gave up its replica before the deletion has no record of it.
+      if (binding->at("end_time").is_null() && IsSameSession(*binding, *reply))
+        (*binding)["end_time"] = reply->at("end_time");
     }
     is_unbound |= result == GetName(Verdict::kUnbound);
     if (result == GetName(Verdict::kIncomplete))

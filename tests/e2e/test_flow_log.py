@@ -121,3 +121,15 @@ def test_nfcapd_collects_one_creation_and_one_deletion(start_cluster, tmp_path):
         assert (record["src4_addr"], record["src_port"]) == inside
         assert (record["src4_xlt_ip"], int(record["src_xlt_port"])) == public
         assert (record["ingress_vrf"], record["dst4_addr"]) == ("2", SERVER_ADDRESS)
+
+
+def test_whois_reports_the_end_time_after_the_first_replica_has_moved(start_cluster):
+    cluster = start_cluster(settings={"timeouts.udp": "15s"})
+    _, public = send_datagram(cluster, "vm-2-1")
+    bound_time = time.time()
+    row = next(row for row in cluster.get_status()["slices"] if row["session_count"])
+    first_shard = min(row["owner"], row["buddy"])  # Its reply is merged first.
+    time.sleep(3)  # Both replicas write coverage records for `bound_time`.
+    cluster.run("shard", "evacuate", first_shard)
+    wait_until(lambda: run_whois(cluster, public, bound_time)["end_time"],
+               "whois reports the deletion", timeout_s=40)
