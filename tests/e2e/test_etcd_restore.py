@@ -284,6 +284,52 @@ def test_closure_outlasts_a_tenant_timeout_that_etcd_has_lost(start_cluster, tmp
     assert all(row["closed_seconds"] > 35_000 for row in cluster.wait_until_healthy()["slices"])
 
 
+def set_tenant_timeout(cluster, path):
+    cluster.run("tenant", "set", 1, "--udp-timeout=10h")
+    wait_until(lambda: "longest_timeout_ns 36000000000000" in path.read_text(),
+               "shard-0 has recorded the timeout")
+
+
+def test_closure_outlasts_a_lost_timeout_of_a_tenant_that_was_changed_since(start_cluster,
+                                                                            tmp_path):
+    cluster = start_cluster(shards=3, hosts=1, settings=SETTINGS)
+    save_backup(cluster, tmp_path / "backup")
+    path, = cluster.state_directory.glob("nodes/shard-0/**/used-prefix")
+    set_tenant_timeout(cluster, path)
+    replace_etcd(cluster, SHARDS, tmp_path / "backup")
+    for timeout in ("1h", "2h"):  # The tenant's generation then exceeds the lost one.
+        cluster.run("tenant", "set", 1, f"--tcp-established-timeout={timeout}", check=False)
+    assert "2h" in cluster.run("tenant", "show", 1, check=False).stdout
+    for shard in SHARDS:
+        cluster.start_node(shard)
+    assert all(row["closed_seconds"] > 35_000 for row in cluster.wait_until_healthy()["slices"])
+
+
+@pytest.mark.parametrize("deletes_recorded_timeout", [
+    pytest.param(True, id="workaround"),
+    pytest.param(False, id="plain", marks=known_issue("it equals a timeout that etcd has lost"))])
+def test_timeout_that_was_lowered_while_a_shard_was_stopped_lengthens_no_closure(
+        start_cluster, deletes_recorded_timeout):
+    cluster = start_cluster(shards=3, hosts=1, settings=SETTINGS)
+    path, = cluster.state_directory.glob("nodes/shard-0/**/used-prefix")
+    set_tenant_timeout(cluster, path)
+    cluster.stop_node("shard-0")
+    cluster.run("tenant", "set", 1, "--udp-timeout=default")
+    other_paths = set(cluster.state_directory.glob("nodes/*/**/used-prefix")) - {path}
+    wait_until(lambda: all("longest_timeout_ns 0" in other.read_text() for other in other_paths),
+               "the running shards have recorded the change")
+    if deletes_recorded_timeout:
+        path.write_text(re.sub(r"longest_timeout_ns \d+\n", "", path.read_text()))
+    cluster.start_node("shard-0")
+    cluster.wait_until_healthy()
+    upgrade.stop_nodes_together(cluster, SHARDS, signal.SIGKILL)
+    for shard in SHARDS:
+        cluster.start_node(shard)
+    closed_seconds = [row["closed_seconds"] for row in cluster.wait_until_healthy()["slices"]]
+    assert min(closed_seconds) > 7000
+    check_promise(max(closed_seconds) < 9000, closed_seconds)
+
+
 def test_slice_that_had_no_buddy_in_the_backup_is_reset_closed(start_cluster, tmp_path):
     cluster = start_cluster(shards=3, hosts=1, settings=SETTINGS)
     replace_etcd(cluster, SHARDS)
