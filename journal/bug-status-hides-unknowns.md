@@ -23,3 +23,6 @@
 The load tool and the audit keep the narrower meaning, so that a host's fault suspends none of their checks.
 
 **Test.** `test_status_gaps.py` and `OverviewBuilderTest`. The last row has no test in the repository: it was checked with the tester's 200 agents, where `status` was then healthy and took 2.2 to 3.6 s in the last four calls.
+
+A later model tester found that `status --json` omitted `closed_seconds` for a silent owner, because the key came only from the owner's report. It is now `null`
+(`ClosedSecondsOfASilentOwnerAreNull`). `events` exited 0 for a node that neither `operator.toml` nor etcd lists. It now exits 1 (`test_events_of_an_unknown_node_fail`).

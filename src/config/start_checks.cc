@@ -1,8 +1,14 @@
 #include "config/start_checks.h"
 
+#include <linux/if_tun.h>
+#include <linux/rtnetlink.h>
 #include <sys/socket.h>
 
+#include <algorithm>
+#include <array>
+
 #include "config/vm_changes.h"
+#include "io/netlink_socket.h"
 #include "io/network_interface.h"
 #include "io/route_lookup.h"
 #include "io/socket_address.h"
@@ -20,8 +26,31 @@ absl::Status AddKey(std::string_view key, const absl::Status& status) {
   return MakeError(status.code(), "{}: {}", key, std::string(status.message()));
 }
 
-absl::Status CheckNamespace(std::string_view key, const DeviceLocation& device) {
-  return AddKey(key, os::RunInNetworkNamespace(device.network_namespace, absl::OkStatus));
+// Requires that the device `name`, if it exists, is a single-queue TUN device.
+absl::Status CheckTunDevice(const std::string& name) {
+  if (name.empty()) return absl::OkStatus();
+  ASSIGN_OR_RETURN(io::NetlinkSocket netlink, io::NetlinkSocket::Open());
+  mnl_attr_put_strz(netlink.BeginRequest(RTM_GETLINK, 0, ifinfomsg{}), IFLA_IFNAME, name.c_str());
+  bool is_usable = true;
+  const auto read_type = [&](const nlmsghdr& reply) {
+    const Bytes info =
+        io::FindAttribute(io::GetAttributes(reply, sizeof(ifinfomsg)), IFLA_LINKINFO);
+    const Bytes data = io::FindAttribute(info, IFLA_INFO_DATA);
+    is_usable = std::ranges::equal(io::FindAttribute(info, IFLA_INFO_KIND), "tun") &&
+                std::ranges::equal(io::FindAttribute(data, IFLA_TUN_TYPE), std::array{IFF_TUN}) &&
+                std::ranges::count(io::FindAttribute(data, IFLA_TUN_MULTI_QUEUE), 1) == 0;
+  };
+  netlink.SendRequest(name, read_type).IgnoreError();  // The start creates a missing device.
+  if (is_usable) return absl::OkStatus();
+  return MakeFailedPrecondition("uplink.device: {} exists and is not a single-queue TUN device",
+                                name);
+}
+
+// A start replaces only a socket.
+absl::Status CheckSocketPath(const std::filesystem::path& path) {
+  std::error_code error;
+  if (!exists(symlink_status(path, error)) || is_socket(path, error)) return absl::OkStatus();
+  return MakeFailedPrecondition("admin.socket: {} exists and is not a socket", path.native());
 }
 
 // Requires that `path` is, or can become, a directory that this process may write.
@@ -61,6 +90,7 @@ absl::Status CheckNode(const NodeSettings& node, size_t underlay_mtu) {
   if (node.admin.listen) RETURN_IF_ERROR(CheckLocalAddress("admin.listen", *node.admin.listen));
   // A service manager creates the socket's directory only while the node runs.
   RETURN_IF_ERROR(CheckDirectory("admin.socket", node.admin.socket.parent_path()));
+  RETURN_IF_ERROR(CheckSocketPath(node.admin.socket));
   const std::vector<int>& cpus = node.process.cpus;
   const auto pin_thread = [&](size_t index) { return os::PinThreadToCpu(cpus[index]); };
   const size_t used_cpu_count = std::min<size_t>(cpus.size(), node.worker_count);
@@ -101,7 +131,11 @@ absl::Status CheckMachine(const RouterConfig& config) {
   RETURN_IF_ERROR(CheckNode(config.node, config.fabric.link.underlay_mtu));
   if (const std::string& name = config.uplink_route.interface; !name.empty())
     RETURN_IF_ERROR(CheckInterface("uplink.interface", name, /*min_mtu=*/0));
-  return CheckNamespace("uplink.network_namespace", config.uplink);
+  const auto& network_namespace = config.uplink.network_namespace;
+  RETURN_IF_ERROR(AddKey("uplink.network_namespace",
+                         os::RunInNetworkNamespace(network_namespace, absl::OkStatus)));
+  return os::RunInNetworkNamespace(network_namespace,
+                                   [&] { return CheckTunDevice(config.uplink.name); });
 }
 
 absl::Status CheckMachine(const HostConfig& config) {

@@ -53,6 +53,7 @@ json ToJson(const SliceStatus& slice) {
        {"routed", slice.is_routed},
        {"protected", slice.is_protected},
        {"problem", ToNullIfEmpty(slice.problem)},
+       {"closed_seconds", slice.AreCountsKnown() ? json(slice.closed_seconds) : json()},
        {"port_utilization", slice.AreCountsKnown() ? json(slice.port_utilization) : json()},
        {"session_count", slice.AreCountsKnown() ? json(slice.session_count) : json()}});
   return entry;

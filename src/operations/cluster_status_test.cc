@@ -277,6 +277,13 @@ TEST_F(ClusterStatusTest, ClosedSliceAndMissingUplinkAreWarningsWithTheirDetails
   EXPECT_THAT(BuildStatus().problems[1].message, HasSubstr("90 s"));
 }
 
+TEST_F(ClusterStatusTest, ClosedSecondsOfASilentOwnerAreNull) {
+  (*replies_["shard-0"])["slices"][0]["closed_seconds"] = 90.5;
+  EXPECT_EQ(ToJson(BuildStatus())["slices"][0].at("closed_seconds"), 90.5);
+  replies_["shard-0"] = absl::UnavailableError("cannot connect");
+  EXPECT_TRUE(ToJson(BuildStatus())["slices"][0].at("closed_seconds").is_null());
+}
+
 TEST_F(ClusterStatusTest, PortsAreLowFromEightyPercent) {
   json& utilization = (*replies_["shard-0"])["slices"][0]["port_utilization"];
   utilization = 0.79;

@@ -1,5 +1,7 @@
 // Shows what the nodes have logged recently, in one timeline.
 
+#include <algorithm>
+
 #include "base/status.h"
 #include "cli/commands/commands.h"
 #include "cli/table.h"
@@ -24,6 +26,11 @@ absl::Status RunEvents(const Context& context, const EventOptions& options) {
   }
   context.PrintResult({{"events", recent.events}, {"errors", recent.errors}}, table.Format());
   for (const auto& [node, error] : recent.errors) fmt::print(stderr, "{}: {}\n", node, error);
+  const std::vector<std::string> known_nodes = client->ListKnownNodes("");
+  for (const std::string& node : options.nodes) {
+    if (std::ranges::count(known_nodes, node) == 0)
+      return MakeError(absl::StatusCode::kNotFound, "unknown node {}", node);
+  }
   return absl::OkStatus();
 }
 

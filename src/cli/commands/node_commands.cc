@@ -12,6 +12,7 @@
 #include "config/timing_rules.h"
 #include "operations/reload.h"
 #include "os/scheduling.h"
+#include "server/prefix_history.h"
 #include "store/actions.h"
 
 namespace shardnat::cli {
@@ -83,7 +84,10 @@ absl::Status CheckNode(const Context& context, const config::Source& source) {
         fmt::format("whether it can start on its machine ({})", std::string(locality.message())));
   }
   if constexpr (std::is_same_v<decltype(config), config::ShardConfig>) {
-    if (locality.ok()) RETURN_IF_ERROR(CheckEtcdKeyPair(config.etcd));
+    if (locality.ok()) {
+      RETURN_IF_ERROR(CheckEtcdKeyPair(config.etcd));
+      RETURN_IF_ERROR(server::PrefixHistory::Load(config.flow_log.directory).status());
+    }
     // A shard waits for an unreachable etcd, so that is no reason to refuse its start.
     if (const auto state = ReadClusterOfShard(context, config, locality.ok()); state.ok()) {
       store::ShardRegistration registration{.id = config.core.id, .prefix = config.prefix};

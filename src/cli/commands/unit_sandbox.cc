@@ -106,6 +106,41 @@ absl::Status CheckWritable(const std::string& key, const fs::path& path, const s
                                 properties["User"].front(), unit, ancestor.native());
 }
 
+// Whether `path` exists, or systemd may provide it at the start of a unit. The checked file may be
+// a copy that no unit runs, so this accepts the places of any unit's directories.
+bool CanExistAtStart(const fs::path& path, Properties& properties) {
+  const auto contains_path = [&](const fs::path& directory) { return IsWithin(path, directory); };
+  std::error_code error;
+  return fs::exists(path, error) || error ||
+         std::ranges::any_of(std::array{"/run", "/var/lib", "/var/log", "/var/cache"},
+                             contains_path) ||
+         FindContainingPath(properties, "BindPaths", "/", path);
+}
+
+// A node creates neither the directory of its socket nor the target of a symbolic link.
+absl::Status CheckMissingDirectory(const std::string& key, const WrittenDirectories& directories,
+                                   Properties& properties) {
+  std::error_code error;
+  const fs::path path = fs::absolute(directories.at(key), error);
+  fs::path ancestor = path;
+  while (ancestor.has_relative_path() && !exists(symlink_status(ancestor, error))) {
+    ancestor = ancestor.parent_path();
+  }
+  fs::path required = key == "admin.socket" ? path : fs::path();
+  if (is_symlink(ancestor, error) && !exists(ancestor, error)) {
+    required = ancestor.parent_path() / read_symlink(ancestor, error);
+  }
+  const auto creates_required = [&](const auto& entry) {
+    return entry.first != key && !entry.second.empty() && IsWithin(entry.second, required);
+  };
+  if (required.empty() || CanExistAtStart(required, properties) ||
+      (required != path && is_symlink(required, error)) ||
+      std::ranges::any_of(directories, creates_required)) {
+    return absl::OkStatus();
+  }
+  return MakeFailedPrecondition("{}: the directory {} does not exist", key, required.native());
+}
+
 }  // namespace
 
 absl::Status CheckUnitSandbox(std::string_view name, const fs::path& config_path,
@@ -118,8 +153,11 @@ absl::Status CheckUnitSandbox(std::string_view name, const fs::path& config_path
       {{"systemctl", "show", unit,
         "--property=ExecStart,ProtectSystem,PrivateTmp,ReadWritePaths,BindPaths,StateDirectory,"
         "RuntimeDirectory,LogsDirectory,CacheDirectory,ProtectHome,User"}});
-  if (!text.ok()) return absl::OkStatus();
-  auto properties = ParseProperties(*text);
+  auto properties = ParseProperties(text.value_or(""));
+  for (const char* key : {"admin.socket", "flow_log.directory"}) {
+    if (directories.contains(key) && !directories.at(key).empty())
+      RETURN_IF_ERROR(CheckMissingDirectory(key, directories, properties));
+  }
   if (std::ranges::count(properties["ExecStart"], ResolvePath(config_path).native()) == 0 ||
       std::ranges::count(properties["ProtectSystem"], "strict") == 0) {
     return absl::OkStatus();

@@ -14,7 +14,8 @@ namespace shardnat::cli {
 using WrittenDirectories = std::map<std::string, std::filesystem::path>;
 
 // Fails if the systemd unit of the node `name` runs `config_path`, and cannot write to one of
-// `directories` or read a file that `document` names. Succeeds on a machine without systemd.
+// `directories` or read a file that `document` names. With or without systemd, also fails
+// for a missing directory that neither systemd nor the node would create.
 absl::Status CheckUnitSandbox(std::string_view name, const std::filesystem::path& config_path,
                               const config::Document& document,
                               const WrittenDirectories& directories);
