@@ -9,3 +9,6 @@
 **Fix.** A SACK block beyond the end of the deliveries always advances it. It has no cost.
 
 **Test.** `ProbeResponderTest.ResetAtTheEndOfASackBlockClosesAfterAnAckThatCrossedItsData`. The tester's script left 8 of 8 sessions, and now none.
+
+**What stays.** In that tester's mixed load with loss, 2 of 9,000 connections still kept their sessions, both with the server's later RSTs dropped. In both traces the VM's last ACK has a SACK block and precedes the RST by under 10 us,
+so the agent probably read it after the RST. It then equals the challenge ACK of a VM that has rejected that RST.
