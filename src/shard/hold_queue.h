@@ -4,6 +4,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "shard/slice_input.h"
+#include "slice/arrival_times.h"
 
 namespace shardnat::shard {
 
@@ -34,6 +35,7 @@ class HoldQueue {
 
   bool IsEmpty() const { return returned_.empty() && appended_.empty(); }
   Time GetOldestArrival() const { return IsEmpty() ? kNever : GetOldest().arrival_time; }
+  Time GetEarliestArrival() const { return arrival_times_.GetEarliestTime(); }
   // The queue must not be empty for these two.
   const Entry& GetOldest() const { return (returned_.empty() ? appended_ : returned_).front(); }
   void RemoveOldest();
@@ -44,6 +46,7 @@ class HoldQueue {
 
   std::deque<Entry> returned_;
   std::deque<Entry> appended_;
+  slice::ArrivalTimes arrival_times_;
   size_t free_byte_count_;
   absl::flat_hash_map<Account, size_t> byte_counts_;  // None is 0.
 };

@@ -287,7 +287,8 @@ void HostedSlice::AnnounceRoute() {
 }
 
 Time HostedSlice::GetOldestHeldArrival() const {
-  return std::min(slice_.GetOldestHeldArrival(), hold_queue_.GetOldestArrival());
+  return std::min({slice_.GetOldestHeldArrival(), hold_queue_.GetOldestArrival(),
+                   hold_queue_.GetEarliestArrival()});
 }
 
 bool HostedSlice::CanBeDestroyed() const {

@@ -24,7 +24,7 @@ std::optional<SliceInput> PacketInput::DecodeDatagram(Time now, Time arrival_tim
   if (!hop) return Drop(ShardDrop::kMalformedDatagram);
   const tunnel::TransitHistory history{arrival_time - std::chrono::microseconds(hop->age_us),
                                        (hop->flags & tunnel::HopHeader::kCopyFlag) != 0,
-                                       hop->GetKeptCopyCount()};
+                                       hop->GetKeptCopyCount(), arrival_time};
   if (history.IsExpired(now, config_.link.max_packet_age)) return Drop(ShardDrop::kStalePacket);
   if (hop->type == Type::kOutbound) return DecodeOutbound(arrival_time, datagram, history);
   if (hop->type == Type::kSliceMessage) {
@@ -43,7 +43,8 @@ std::optional<SliceInput> PacketInput::DecodeDatagram(Time now, Time arrival_tim
 
 std::optional<SliceInput> PacketInput::DecodePlainPacket(Time arrival_time, SliceId slice,
                                                          Bytes packet) {
-  return DecodeInbound(slice, {arrival_time}, packet);
+  return DecodeInbound(slice, {.first_arrival_time = arrival_time, .arrival_time = arrival_time},
+                       packet);
 }
 
 std::optional<SliceInput> PacketInput::DecodeInbound(SliceId slice, tunnel::TransitHistory history,

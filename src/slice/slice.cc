@@ -145,8 +145,10 @@ void Slice::HandleMessage(Time now, tunnel::TopicHeader header, Bytes message) {
 
 Time Slice::GetOldestHeldArrival() const {
   if (!ownership_) return kNever;
-  const WaitingPacket* oldest = ownership_->queues().GetOldest();
-  return oldest == nullptr ? kNever : oldest->start_time;
+  const WaitQueues& queues = ownership_->queues();
+  if (queues.GetOldest() == nullptr) return kNever;
+  // A fragment that leaves the reassembler has no `arrival_time`.
+  return std::min(queues.GetOldest()->start_time, queues.GetEarliestArrival());
 }
 
 uint32_t Slice::GetSessionCount() const { return table_->sessions().GetSessionCount(); }

@@ -9,6 +9,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/inlined_vector.h"
 #include "replication/replicated_state.h"
+#include "slice/arrival_times.h"
 #include "slice/transit_packet.h"
 
 namespace shardnat::slice {
@@ -83,6 +84,7 @@ class WaitQueues {
   // These two return null if there is no packet.
   const WaitingPacket* GetFront(QueueKey key) const;
   const WaitingPacket* GetOldest() const { return oldest_; }
+  Time GetEarliestArrival() const { return arrival_times_.GetEarliestTime(); }
 
   // Removes one end of the non-empty queue `key` and calls `handle(TransitPacket&)`, which may
   // modify any queue.
@@ -158,6 +160,7 @@ class WaitQueues {
   Node* first_free_ = nullptr;
   Node* oldest_ = nullptr;
   Node* newest_ = nullptr;
+  ArrivalTimes arrival_times_;
   absl::flat_hash_map<QueueKey, Queue> queues_;  // None is empty.
   absl::flat_hash_map<TenantId, size_t> tenant_byte_counts_;
   absl::flat_hash_map<packet::FlowKey, WaitingFlow> admission_flows_;  // Each has a packet.

@@ -16,6 +16,7 @@ struct TransitHistory {
   Time first_arrival_time = kNever;  // On the local clock. kNever for a packet that is new.
   bool is_copy = false;              // The packet has been replayed, and never is again.
   uint8_t kept_copy_count = 0;       // See HopHeader::GetKeptCopyCount().
+  Time arrival_time = kNever;        // At this shard, before any of its queues. It is not sent.
 };
 
 }  // namespace shardnat::tunnel
