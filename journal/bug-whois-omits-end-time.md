@@ -7,7 +7,19 @@
 **Cause.** A shard used only the first record after the given time, which was a snapshot's. The command kept the first shard's answer, although that
 shard may have given up its replica before the deletion.
 
-**Fix.** A shard follows the binding's later records to its deletion. The command takes `end_time` from any reply that describes the same session.
+**Fix.** A shard follows the binding's later records to its deletion. The command takes the latest `end_time` of the replies that describe the same session.
 Neither changes the result or the tenant. A query reads no more segments than before.
 
 **Test.** `WhoisTest.FindsDeletionAfterActiveRecords` and `test_whois_reports_the_end_time_after_the_first_replica_has_moved`.
+
+## An `end_time` for a live session
+
+**Found by** a model tester of that fix, which at first took any reply's `end_time`: 25 of 25 answers were false in 5 of 6 one-way cuts from a buddy to its owner.
+
+**Cause.** A buddy logs a deletion before its commit. If the owner then replaces that buddy, it revokes the deletion, and the former buddy never learns of it. By reading, 0.5.0 gave the same answer if that buddy's name sorted first.
+
+**Fix.** The revocation logs the session as active. Each reply now has the time of such a last record, and a deletion counts only if it is later by over 2 s, the allowance for clock skew.
+
+**Cost.** A true deletion within 2 s of another replica's last report is omitted. Without the reply of a shard that logged the revocation, the false time remains.
+
+**Tests.** `MergeRepliesTest.IgnoresADeletionThatTheOwnerHasRevoked` and `WhoisTest.RevokedDeletionIsNotTheEnd`.

@@ -98,18 +98,22 @@ absl::StatusOr<Evidence> CollectEvidence(const std::filesystem::path& directory,
   return evidence;
 }
 
-bool IsSameBinding(const BindingRecord& earlier, const BindingRecord& later) {
-  return earlier.kind != EventKind::kDeleted && later.kind != EventKind::kCreated &&
-         earlier.flow == later.flow &&
-         std::chrono::abs(later.start_time - earlier.start_time) < kMaxStartTimeError;
+bool IsLaterRecordOf(const BindingRecord& binding, const BindingRecord& later) {
+  return later.kind != EventKind::kCreated && binding.flow == later.flow &&
+         std::chrono::abs(later.start_time - binding.start_time) < kMaxStartTimeError;
 }
 
-// Turns `binding` into its deletion if that follows the reports of a snapshot or a periodic scan.
-void ApplyLaterDeletion(const Evidence& evidence, const CoverageHistory& history,
-                        BindingRecord& binding) {
+bool IsSameBinding(const BindingRecord& earlier, const BindingRecord& later) {
+  return earlier.kind != EventKind::kDeleted && IsLaterRecordOf(earlier, later);
+}
+
+// Gives `binding` the kind and time of its last record. A deletion can follow the reports of a
+// snapshot or a periodic scan, and a report can follow a deletion that was never committed.
+void ApplyLaterRecords(const Evidence& evidence, const CoverageHistory& history,
+                       BindingRecord& binding) {
   for (auto record = evidence.after_next.rbegin();
-       record != evidence.after_next.rend() && IsSameBinding(binding, *record); ++record) {
-    if (record->kind != EventKind::kDeleted || !history.HasValidTable(record->time)) continue;
+       record != evidence.after_next.rend() && IsLaterRecordOf(binding, *record); ++record) {
+    if (!history.HasValidTable(record->time)) continue;
     binding.kind = record->kind;
     binding.time = record->time;
   }
@@ -156,7 +160,7 @@ absl::StatusOr<Attribution> FindAttribution(const std::filesystem::path& directo
                    CollectEvidence(directory, public_endpoint, period, lease));
   const CoverageHistory history(evidence.coverages, lease);
   Attribution attribution = EvaluateEvidence(evidence, history, period);
-  if (attribution.binding) ApplyLaterDeletion(evidence, history, *attribution.binding);
+  if (attribution.binding) ApplyLaterRecords(evidence, history, *attribution.binding);
   return attribution;
 }
 

@@ -18,7 +18,7 @@ struct Attribution {
   };
 
   Verdict verdict = Verdict::kNotCovered;
-  // With kBound, a record of the binding. If its kind is kDeleted, its time is the binding's end.
+  // With kBound, the binding's last record. If its kind is kDeleted, its time is the binding's end.
   std::optional<BindingRecord> binding;
 };
 

@@ -132,6 +132,16 @@ TEST_F(WhoisTest, FindsDeletionAfterActiveRecords) {
   EXPECT_EQ(binding.time, MakeTime(40));
 }
 
+TEST_F(WhoisTest, RevokedDeletionIsNotTheEnd) {
+  AddBinding(10, EventKind::kCreated, 10, 1);
+  AddBinding(20, EventKind::kDeleted, 10, 1);
+  AddBinding(21, EventKind::kActive, 10, 1);
+  AddCoverage(22);
+  const BindingRecord binding = QueryLog(15).value().binding.value();
+  EXPECT_EQ(binding.kind, EventKind::kActive);
+  EXPECT_EQ(binding.time, MakeTime(21));
+}
+
 TEST_F(WhoisTest, DeletionOfAnotherBindingIsNotTheEnd) {
   AddBinding(10, EventKind::kCreated, 10, 1);
   AddBinding(20, EventKind::kActive, 10, 1);

@@ -29,17 +29,37 @@ json MakeAnswer(Endpoint public_endpoint, std::string_view result,
   return answer;
 }
 
-// Whether two replies with the result "bound" describe one session.
-bool IsSameSession(const json& left, const json& right) {
-  constexpr auto kMaxStartTimeError = 1s;
-  for (const char* key : {"tenant", "protocol", "inside_address", "inside_port"}) {
-    if (left.at(key) != right.at(key)) return false;
-  }
-  const auto left_start = flowlog::ParseWallTime(left.at("start_time").get<std::string>());
-  const auto right_start = flowlog::ParseWallTime(right.at("start_time").get<std::string>());
-  return left_start.ok() && right_start.ok() &&
-         std::chrono::abs(left_start->first - right_start->first) < kMaxStartTimeError;
+// Returns the Unix epoch if `reply` has no time at `key`.
+flowlog::WallTime ReadTime(const json& reply, const char* key) {
+  const json text = reply.value(key, json());
+  if (!text.is_string()) return {};
+  return flowlog::ParseWallTime(text.get<std::string>()).value_or(flowlog::WallTimeRange()).first;
 }
+
+// Whether `reply` describes the session of `binding`.
+bool IsSameSession(const json& binding, const json& reply) {
+  constexpr auto kMaxStartTimeError = 1s;
+  for (const char* key : {"result", "tenant", "protocol", "inside_address", "inside_port"}) {
+    if (binding.at(key) != reply.at(key)) return false;
+  }
+  return std::chrono::abs(ReadTime(binding, "start_time") - ReadTime(reply, "start_time")) <
+         kMaxStartTimeError;
+}
+
+// A shard that gave up its replica before the deletion has no record of it. A replaced buddy may
+// have the record of one that the owner has revoked, which then logged the session as active.
+json FindEndTime(const json& binding, const NodeReplies& replies) {
+  flowlog::WallTime end_time;
+  flowlog::WallTime active_time;
+  for (const auto& [shard, reply] : replies) {
+    if (!reply.ok() || !IsSameSession(binding, *reply)) continue;
+    end_time = std::max(end_time, ReadTime(*reply, "end_time"));
+    active_time = std::max(active_time, ReadTime(*reply, "active_time"));
+  }
+  return end_time > active_time + kMaxClockSkew ? json(flowlog::FormatWallTime(end_time)) : json();
+}
+
+}  // namespace
 
 json MergeReplies(Endpoint public_endpoint, const NodeReplies& replies) {
   std::vector<std::string> reasons = {
@@ -60,20 +80,19 @@ json MergeReplies(Endpoint public_endpoint, const NodeReplies& replies) {
                                         binding->at("tenant").dump(), " and tenant ",
                                         reply->at("tenant").dump(), "; check the shards' clocks")});
       }
-      // A shard that gave up its replica before the deletion has no record of it.
-      if (binding->at("end_time").is_null() && IsSameSession(*binding, *reply))
-        (*binding)["end_time"] = reply->at("end_time");
     }
     is_unbound |= result == GetName(Verdict::kUnbound);
     if (result == GetName(Verdict::kIncomplete))
       reasons.push_back(shard + ": records were lost or deleted");
   }
-  if (binding) return *binding;
+  if (binding) {
+    (*binding)["end_time"] = FindEndTime(*binding, replies);
+    binding->erase("active_time");
+    return *binding;
+  }
   return is_unbound ? MakeAnswer(public_endpoint, GetName(Verdict::kUnbound))
                     : MakeAnswer(public_endpoint, "unknown", reasons);
 }
-
-}  // namespace
 
 json FindCurrentBinding(OperatorClient& client, Endpoint public_endpoint) {
   json answer = MakeAnswer(public_endpoint, GetName(Verdict::kUnbound));

@@ -4,12 +4,16 @@
 
 #include <string>
 
+#include "operations/cluster_status.h"
 #include "operations/operator_client.h"
 
 namespace shardnat::operations {
 
 // Asks the session table of the endpoint's owner.
 nlohmann::json FindCurrentBinding(OperatorClient& client, Endpoint public_endpoint);
+
+// Combines the shards' replies to /v1/whois.
+nlohmann::json MergeReplies(Endpoint public_endpoint, const NodeReplies& replies);
 
 // Asks the flow logs of all shards. `time` has a format of flowlog::ParseWallTime().
 absl::StatusOr<nlohmann::json> FindPastBinding(OperatorClient& client, Endpoint public_endpoint,

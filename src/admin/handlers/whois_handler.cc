@@ -16,7 +16,9 @@ constexpr int kMaxReaderCount = 3;
 
 json DescribeBinding(const flowlog::BindingRecord& binding) {
   const packet::FlowKey& flow = binding.flow;
-  const bool has_ended = binding.kind == flowlog::EventKind::kDeleted;
+  const auto format_time_of = [&](flowlog::EventKind kind) {
+    return binding.kind == kind ? json(flowlog::FormatWallTime(binding.time)) : json();
+  };
   return {{"tenant", flow.tenant},
           {"vm", binding.vm},
           {"protocol", GetName(flow.protocol)},
@@ -24,7 +26,8 @@ json DescribeBinding(const flowlog::BindingRecord& binding) {
           {"inside_port", flow.inside.port},
           {"remote", flow.remote == Endpoint{} ? json() : json(ToString(flow.remote))},
           {"start_time", flowlog::FormatWallTime(binding.start_time)},
-          {"end_time", has_ended ? json(flowlog::FormatWallTime(binding.time)) : json()}};
+          {"end_time", format_time_of(flowlog::EventKind::kDeleted)},
+          {"active_time", format_time_of(flowlog::EventKind::kActive)}};
 }
 
 }  // namespace
