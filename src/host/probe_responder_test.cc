@@ -448,6 +448,16 @@ TEST_F(ProbeResponderTest, BareResetAtTheVmsAcknowledgedFinClosesOnlyAfterTheSer
   EXPECT_EQ(QueryState(), kOpen);
 }
 
+// A known issue: the segments equal those of a closed socket, whose RST the server has accepted.
+TEST_F(ProbeResponderTest, LostResetOfAFirewallInTheVmClosesNothing) {
+  SendFromVm(kFinAck, 100, 500);
+  SendToVm(tcp::kAck, 505, 101);
+  SendToVm(kFinAck, 500, 100, "late");
+  ASSERT_EQ(QueryState(), kOpen);
+  SendFromVm(tcp::kRst, 100, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(QueryState(), kClosed), "QueryState");
+}
+
 TEST_F(ProbeResponderTest, AbortAfterUnseenDataClosesAndTheRejectionOfASynDoesNot) {
   SendFromVm(tcp::kAck, 100, 500);
   SendToVm(tcp::kAck, 500, 100);
