@@ -95,3 +95,19 @@ But at 2 ms, `FailoverTest.FullShardCrashesUnderTrafficAndLosesNoPacket` lost pa
 A later run of `shard-overload.toml` on only 8 cores of a busy machine was invalid, with a generator 4.3 s behind, and reported 1,029 lost mappings.
 A second such run reported 563, and one on 14 cores none. I suspected that the buddy lacked these sessions. But that second run counted no `inbound_without_session`, no broken flow, and 831,000 `worker_queue_full`.
 Its eight examples were admitted 0.3 s before the crash, and ended with the timeout of an opening connection. So they are connects whose SYN-ACKs were all lost in the full queue, which the checker cannot tell from a missing session.
+
+## Open: peak load on a contended machine
+
+**Found by** a model developer, with the peak workloads on 32 vCPUs that ran nothing else, but waited 256 to 346 s for their host in each of three runs of 130 s.
+
+| Workload | Code | Result |
+|---|---|---|
+| `peak-all-faults.toml` | 1636b03 | Invalid, with probes 0.9 s late. Connects failed from 2 s before the first fault. 1,697 broken flows, 360 lost mappings, a stall of 15.7 s, and 6 isolated admissions. No misdelivery, double binding or early port reuse |
+| `peak-machine-losses.toml` | 1636b03 | Losses grew from the third crash on and never ended: 36M packets. Its check was stopped |
+| The same, its first four crashes | 1636b03 | 58,000 packets lost or refused, 2 of them of admitted flows. No broken flow or lost mapping |
+| | d7c7c49 | 82,000 packets; the check was stopped |
+| | 0.5.0, with its own generator | 7.4M packets; the check was stopped |
+
+Each row is one run, so they show no regression but prove no gain. The first counted 12M `worker_queue_full`, 41,000 `outbound_without_session` and no `inbound_without_session`.
+Its examples of lost mappings are on two hosts, which suggests replies relayed through a saturated worker. All six isolated admissions are DNS flows, which may have reused the tuple of a session whose expiry the saturation had delayed.
+Neither guess was checked, and no fix was tried.
