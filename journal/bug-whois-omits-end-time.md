@@ -23,3 +23,7 @@ Neither changes the result or the tenant. A query reads no more segments than be
 **Cost.** A true deletion within 2 s of another replica's last report is omitted. Without the reply of a shard that logged the revocation, the false time remains.
 
 **Tests.** `MergeRepliesTest.IgnoresADeletionThatTheOwnerHasRevoked` and `WhoisTest.RevokedDeletionIsNotTheEnd`.
+
+**What stays.** A model tester of this fix paused the buddy for 3.5 s. It then applied the queued Delete and logged it 3 s after the revocation, so the false time counted:
+in 6 of 12 rounds with a heartbeat interval of 100 ms, and in 0 of 10 with the default. A shard could report a deletion only once a coverage record's `confirmed_time` has reached it; that was not built.
+`MergeRepliesTest.IgnoresARevokedDeletionThatAPausedBuddyLogsLate` is expected to fail.
