@@ -72,6 +72,7 @@ class HostAgent final : public NodeCore {
   Time Poll(Time now, InputState input_state) override;
 
   HostStatus GetStatus() const;
+  const MapFollower& maps() const { return maps_; }
 
  private:
   struct HeldSegment {

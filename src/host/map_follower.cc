@@ -6,6 +6,11 @@ namespace {
 // A needless rollback costs only a fetch, because a packet reaches its session under any version.
 constexpr Duration kRollbackDelay = 3s;
 
+void AddSlices(const placement::MapPointer& map, std::map<Ipv4Prefix, SliceId>& slices) {
+  if (map == nullptr) return;
+  for (const placement::SliceEntry& slice : map->contents().slices) slices[slice.prefix] = slice.id;
+}
+
 }  // namespace
 
 void MapFollower::HandleOffer(Time now, MapVersion version, Random& random) {
@@ -25,6 +30,19 @@ void MapFollower::HandleOffer(Time now, MapVersion version, Random& random) {
   highest_offered_version_ = version;
   if (client_.map() == nullptr) return client_.RequireVersion(version);
   scheduled_fetches_[now + Duration(random.DrawBelow(max_delay_.count() + 1))] = version;
+}
+
+bool MapFollower::HandleChunk(Bytes chunk) {
+  const placement::MapPointer previous_map = map();
+  if (!client_.HandleChunk(chunk)) return false;
+  AddSlices(previous_map, replaced_slices_);
+  return true;
+}
+
+std::map<Ipv4Prefix, SliceId> MapFollower::ListSeenSlices() const {
+  std::map<Ipv4Prefix, SliceId> slices = replaced_slices_;
+  AddSlices(map(), slices);
+  return slices;
 }
 
 std::optional<std::string> MapFollower::TakeRequest(Time now) {

@@ -24,7 +24,9 @@ class MapFollower {
   // even if that has reached its own version by then. A server without a map offers 0.
   void HandleOffer(Time now, MapVersion version, Random& random);
   // Returns whether `chunk` completed a newer map.
-  bool HandleChunk(Bytes chunk) { return client_.HandleChunk(chunk); }
+  bool HandleChunk(Bytes chunk);
+  // The slice that last had each prefix, in any map so far. It outlasts a store's loss of that map.
+  std::map<Ipv4Prefix, SliceId> ListSeenSlices() const;
 
   // Returns the request to send to a server, if one is due.
   std::optional<std::string> TakeRequest(Time now);
@@ -36,7 +38,8 @@ class MapFollower {
 
   const Duration max_delay_;
   placement::MapClient client_{placement::MapDetail::kHomesOnly};
-  placement::MapPointer replaced_map_;  // Serves until `client_` has a map again.
+  placement::MapPointer replaced_map_;             // Serves until `client_` has a map again.
+  std::map<Ipv4Prefix, SliceId> replaced_slices_;  // Of the maps before map().
   MapVersion highest_offered_version_ = 0;
   Time first_lower_offer_time_ = kNever;  // Since the last offer of the highest version.
   std::map<Time, MapVersion> scheduled_fetches_;
