@@ -50,6 +50,7 @@ struct FlowTimeouts {
   // The shard itself ends a session after this long without a packet.
   uint32_t tcp_established_ms = 0;
   uint32_t udp_ms = 0;
+  uint32_t icmp_ms = 0;
 
   bool operator==(const FlowTimeouts&) const = default;
 };
