@@ -22,6 +22,7 @@ if(BUILD_TESTING)
 endif()
 include(cmake/bpf.cmake)
 include(cmake/library.cmake)
+include(cmake/unity.cmake)
 
 file(GLOB module_files CONFIGURE_DEPENDS src/*/CMakeLists.txt */CMakeLists.txt)
 foreach(module_file IN LISTS module_files)

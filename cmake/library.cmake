@@ -1,14 +1,17 @@
 # Builds every NAME_test.
 add_custom_target(unit_tests)
 
-# shardnat_add_library(NAME [DEPENDS target...] [TEST_DEPENDS target...] [TEST_PART_COUNT count])
+# shardnat_add_library(NAME [DEPENDS target...] [TEST_DEPENDS target...] [TEST_PART_COUNT count]
+#                      [TEST_HEADER header])
 #
 # Defines the library shardnat::NAME from the .cc and .proto files of the current directory, and the
 # test NAME_test from its *_test.cc files. Files named *main.cc are left to the caller. CTest
-# runs the test's cases in TEST_PART_COUNT processes, by default one.
+# runs the test's cases in TEST_PART_COUNT processes, by default one. With TEST_HEADER, the
+# test files are compiled one by one with that header precompiled, instead of in unity batches.
 function(shardnat_add_library name)
-  cmake_parse_arguments(PARSE_ARGV 1 arg "" "TEST_PART_COUNT" "DEPENDS;TEST_DEPENDS")
-  file(GLOB sources CONFIGURE_DEPENDS *.cc *.h)
+  cmake_parse_arguments(PARSE_ARGV 1 arg "" "TEST_PART_COUNT;TEST_HEADER" "DEPENDS;TEST_DEPENDS")
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  file(GLOB headers CONFIGURE_DEPENDS *.h)
   file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc)
   file(GLOB schemas CONFIGURE_DEPENDS *.proto)
   list(FILTER sources EXCLUDE REGEX "(_test|main)\\.cc$")
@@ -24,10 +27,11 @@ function(shardnat_add_library name)
       COMMAND protobuf::protoc "--cpp_out=${generated_directory}" "-I${PROJECT_SOURCE_DIR}/src"
               "${schema}"
       DEPENDS "${schema}")
-    list(APPEND sources ${outputs})
+    list(APPEND generated_sources ${outputs})
   endforeach()
 
-  add_library(shardnat_${name} STATIC ${sources})
+  add_library(shardnat_${name} STATIC ${headers} ${generated_sources})
+  shardnat_add_unity_sources(shardnat_${name} SOURCES ${sources} DEPENDS shardnat_${name})
   add_library(shardnat::${name} ALIAS shardnat_${name})
   set_target_properties(shardnat_${name} PROPERTIES LINKER_LANGUAGE CXX)
   target_include_directories(shardnat_${name} PUBLIC "${PROJECT_SOURCE_DIR}/src"
@@ -39,9 +43,15 @@ function(shardnat_add_library name)
   endif()
 
   if(BUILD_TESTING AND test_sources)
-    add_executable(${name}_test ${test_sources})
-    target_link_libraries(${name}_test PRIVATE shardnat_${name} ${arg_TEST_DEPENDS} GTest::gmock
-                                               GTest::gtest_main)
+    set(test_depends shardnat_${name} ${arg_TEST_DEPENDS} GTest::gmock GTest::gtest_main)
+    add_executable(${name}_test)
+    if(arg_TEST_HEADER)
+      target_sources(${name}_test PRIVATE ${test_sources})
+      target_precompile_headers(${name}_test PRIVATE "<${arg_TEST_HEADER}>")
+    else()
+      shardnat_add_unity_sources(${name}_test SOURCES ${test_sources} DEPENDS ${test_depends})
+    endif()
+    target_link_libraries(${name}_test PRIVATE ${test_depends})
     if(NOT arg_TEST_PART_COUNT)
       set(arg_TEST_PART_COUNT 1)
     endif()

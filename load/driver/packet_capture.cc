@@ -16,7 +16,7 @@ namespace shardnat::load {
 namespace {
 
 constexpr uint32_t kQueueBytes = 4 << 20;
-constexpr size_t kMaxReadCount = 1024;
+constexpr size_t kMaxCaptureReadCount = 1024;
 
 }  // namespace
 
@@ -43,12 +43,12 @@ void PacketCapture::RemoveHostPort(uint16_t port) const {
 
 InputState PacketCapture::ReadPackets(
     size_t queue_index, absl::FunctionRef<void(Time arrival_time, Bytes packet)> receive) const {
-  const size_t count =
-      queues_.at(queue_index)
-          ->ReadRecords(kMaxReadCount, [receive](const bpf::RecordHeader& header, Bytes packet) {
-            receive(Time(Duration(header.arrival_time_ns)), packet);
-          });
-  return count < kMaxReadCount ? InputState::kDrained : InputState::kBacklogged;
+  const size_t count = queues_.at(queue_index)
+                           ->ReadRecords(kMaxCaptureReadCount,
+                                         [receive](const bpf::RecordHeader& header, Bytes packet) {
+                                           receive(Time(Duration(header.arrival_time_ns)), packet);
+                                         });
+  return count < kMaxCaptureReadCount ? InputState::kDrained : InputState::kBacklogged;
 }
 
 absl::Status PacketCapture::LoadProgram(int queue_count) {

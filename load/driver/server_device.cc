@@ -10,7 +10,7 @@ namespace shardnat::load {
 namespace {
 
 // Holds the replay of a whole shard's traffic after a failover.
-constexpr int kQueuePacketCount = 16'384;
+constexpr int kServerQueuePacketCount = 16'384;
 
 }  // namespace
 
@@ -28,7 +28,7 @@ absl::StatusOr<ServerDevice> ServerDevice::Create(const std::string& network_nam
                        io::TunDevice::Open(name, io::TunDevice::QueueMode::kMultiple));
     }
     ASSIGN_OR_RETURN(io::NetworkInterface interface, io::NetworkInterface::Open(name));
-    RETURN_IF_ERROR(interface.SetTransmitQueueLength(kQueuePacketCount));
+    RETURN_IF_ERROR(interface.SetTransmitQueueLength(kServerQueuePacketCount));
     // Otherwise the device sends router solicitations. A kernel without IPv6 lacks the file.
     std::ofstream(fmt::format("/proc/sys/net/ipv6/conf/{}/disable_ipv6", name)) << 1;
     RETURN_IF_ERROR(interface.SetLinkUp());

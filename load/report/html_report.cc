@@ -44,7 +44,7 @@ std::string EscapeHtml(const std::string& text) {
                              {{"&", "&amp;"}, {"<", "&lt;"}, {">", "&gt;"}, {"\"", "&quot;"}});
 }
 
-std::string FormatTable(const TextTable& rows) {
+std::string FormatHtmlTable(const TextTable& rows) {
   std::string html = "<table>\n";
   for (const std::vector<std::string>& row : rows) {
     html += row.back() == kFailedCell ? "<tr class=\"failed\">" : "<tr>";
@@ -135,11 +135,11 @@ std::string FormatRun(const RunResult& run) {
   html += FormatTimeline(run);
   html +=
       "<p>Grey: prefill, warmup and audit. Red: faults. Yellow: planned changes and bursts.</p>\n";
-  if (!run.verdict.events.empty()) html += FormatTable(BuildEventTable(run));
+  if (!run.verdict.events.empty()) html += FormatHtmlTable(BuildEventTable(run));
   TextTable counters = {{"DROPS AND REFUSALS THAT THE GATEWAY COUNTED", "PACKETS"}};
   for (const auto& [name, count] : run.verdict.gateway_counters)
     counters.push_back({name, FormatValue(count)});
-  return counters.size() > 1 ? html + FormatTable(counters) : html;
+  return counters.size() > 1 ? html + FormatHtmlTable(counters) : html;
 }
 
 }  // namespace
@@ -154,7 +154,7 @@ std::string FormatHtmlReport(const Summary& summary) {
       EscapeHtml(summary.GetWorkload().description));
   for (const RunResult& run : summary.runs) html += FormatRun(run);
   return html + "<h2>Metrics, worst over all seeds</h2>\n" +
-         FormatTable(BuildMetricTable(summary)) + "</html>\n";
+         FormatHtmlTable(BuildMetricTable(summary)) + "</html>\n";
 }
 
 }  // namespace shardnat::load

@@ -9,7 +9,7 @@ namespace shardnat::sim {
 namespace {
 
 constexpr Duration kMaxStall = 3s;  // Of P1.
-constexpr Duration kPollInterval = 20ms;
+constexpr Duration kFaultPollInterval = 20ms;
 
 Node DrawShard(Simulation& simulation, Random& random) {
   return Node::Shard(DrawInteger(random, 0, simulation.cluster().GetShardCount() - 1));
@@ -33,7 +33,7 @@ class TakeoverMonitor {
 
   // Returns early once the conditions have been constant for two periods.
   bool RunUntilSettled(Duration timeout) {
-    return simulation_.RunUntil([this] { return Poll(); }, timeout, kPollInterval);
+    return simulation_.RunUntil([this] { return Poll(); }, timeout, kFaultPollInterval);
   }
 
  private:

@@ -7,7 +7,7 @@ namespace {
 
 using packet::Protocol;
 
-constexpr int kServerCount = 12;
+constexpr int kWorkloadServerCount = 12;
 constexpr int kMaxBurstSize = 6;
 constexpr int kMaxEndlessFlowCount = 20;
 constexpr double kEndlessProbability = 0.3;
@@ -37,7 +37,7 @@ FlowSpec Workload::DrawFlowSpec() {
   FlowSpec spec{.vm = simulation_.GetVm(tenant, DrawInteger(random_, 0, options.host_count - 1)),
                 .protocol = DrawElement(random_, {Protocol::kTcp, Protocol::kTcp, Protocol::kTcp,
                                                   Protocol::kUdp, Protocol::kUdp, Protocol::kIcmp}),
-                .remote = {GetServerAddress(random_.DrawBelow(kServerCount)),
+                .remote = {GetServerAddress(random_.DrawBelow(kWorkloadServerCount)),
                            DrawElement<uint16_t>(random_, {443, 443, 443, 53})}};
   spec.is_server_silent = spec.protocol == Protocol::kTcp && DrawBool(random_, 0.05);
   return spec;

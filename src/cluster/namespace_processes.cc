@@ -15,7 +15,7 @@ namespace {
 
 using std::filesystem::path;
 
-constexpr Duration kExitTimeout = 10s;
+constexpr Duration kProcessExitTimeout = 10s;
 constexpr int kMaxKillRounds = 20;
 
 ino_t GetInode(const path& file) {
@@ -54,9 +54,9 @@ absl::Status KillProcessesInNamespaces(std::span<const path> files) {
     if (processes.empty()) return absl::OkStatus();
     for (const auto process : processes) os::SendSignal(process, SIGKILL).IgnoreError();
     for (const auto process : processes) {
-      if (!os::WaitForExit(process, kExitTimeout)) {
+      if (!os::WaitForExit(process, kProcessExitTimeout)) {
         return MakeFailedPrecondition("process {} survived SIGKILL for {}", process.pid,
-                                      FormatDuration(kExitTimeout));
+                                      FormatDuration(kProcessExitTimeout));
       }
     }
   }

@@ -18,7 +18,7 @@ namespace {
 // Loading an XDP program takes several seconds on a busy machine.
 constexpr Duration kStartTimeout = 30s;
 constexpr Duration kShardStartTimeout = 3s;
-constexpr Duration kPollInterval = 10ms;
+constexpr Duration kNodePollInterval = 10ms;
 
 // A takeover waits for etcd, so it runs at the nodes' default priority.
 int GetEtcdNice() { return config::ProcessSettings().nice; }
@@ -101,7 +101,7 @@ absl::Status CheckNodeIsAlive(const Manifest& manifest, const Machine& machine) 
 absl::Status WaitForNodeStart(const Manifest& manifest, const Machine& machine) {
   if (!machine.RunsShardnat()) return absl::OkStatus();
   const Duration timeout = machine.kind == MachineKind::kShard ? kShardStartTimeout : kStartTimeout;
-  const absl::Status status = os::RetryWhileUnavailable(timeout, kPollInterval, [&] {
+  const absl::Status status = os::RetryWhileUnavailable(timeout, kNodePollInterval, [&] {
     RETURN_IF_ERROR(CheckNodeIsAlive(manifest, machine));
     return admin::SendRequest(manifest.GetAdminSocketPath(machine), {}, {"/v1/status"}).status();
   });

@@ -9,8 +9,9 @@
 namespace shardnat::fabric {
 namespace {
 
-constexpr RouterId kRouter{7};
-constexpr Endpoint kRouterEndpoint = wire::GetTestEndpoint(wire::MakePeerId(kRouter, 0));
+constexpr RouterId kIsolatedRouter{7};
+constexpr Endpoint kIsolatedRouterEndpoint =
+    wire::GetTestEndpoint(wire::MakePeerId(kIsolatedRouter, 0));
 
 class RouterIsolationTest : public testing::Test, private PacketSink {
  protected:
@@ -73,11 +74,11 @@ class RouterIsolationTest : public testing::Test, private PacketSink {
   void WritePacket(Bytes /*packet*/) override { ++error_count_; }
 
   const Settings settings_{
-      .id = kRouter, .cluster_keys = {wire::kTestKey}, .hold_queue_bytes = 100'000};
+      .id = kIsolatedRouter, .cluster_keys = {wire::kTestKey}, .hold_queue_bytes = 100'000};
   wire::TestNetwork network_;
   nat::Arena arena_;
   Router router_{settings_, TableSet::Allocate(settings_, arena_),
-                 Random(1), network_.GetSender(kRouterEndpoint),
+                 Random(1), network_.GetSender(kIsolatedRouterEndpoint),
                  network_,  this};
   size_t error_count_ = 0;
   uint16_t source_port_ = 0;

@@ -14,8 +14,8 @@ namespace {
 using ::testing::HasSubstr;
 using Verdict = Attribution::Verdict;
 
-constexpr Ipv4Prefix kPrefix{Ipv4Address::FromOctets(198, 18, 0, 0), 30};
-constexpr Endpoint kEndpoint{kPrefix.base, 2000};
+constexpr Ipv4Prefix kWhoisPrefix{Ipv4Address::FromOctets(198, 18, 0, 0), 30};
+constexpr Endpoint kEndpoint{kWhoisPrefix.base, 2000};
 constexpr Endpoint kRemote{Ipv4Address::FromOctets(203, 0, 113, 1), 443};
 
 WallTime MakeTime(int seconds) { return FromUnixMilliseconds(1'700'000'000'000) + seconds * 1s; }
@@ -53,7 +53,7 @@ class WhoisTest : public ::testing::Test {
     AddBinding(record, count);
   }
   void AddCoverage(int time, int table_start = 0, WallTime last_loss_time = {}) {
-    AddCoverage({MakeTime(time), kPrefix, MakeTime(table_start), MakeTime(table_start + 1),
+    AddCoverage({MakeTime(time), kWhoisPrefix, MakeTime(table_start), MakeTime(table_start + 1),
                  last_loss_time, MakeTime(time)});
   }
   void AddCoverage(const CoverageRecord& record) {
@@ -62,13 +62,13 @@ class WhoisTest : public ::testing::Test {
   // Without `confirmed_time`, the records are those of release 0.5.0.
   void AddCoverageRun(int first_time, int last_time, WallTime confirmed_time = {}) {
     for (int time = first_time; time <= last_time; ++time)
-      AddCoverage({MakeTime(time), kPrefix, MakeTime(0), MakeTime(1), {}, confirmed_time});
+      AddCoverage({MakeTime(time), kWhoisPrefix, MakeTime(0), MakeTime(1), {}, confirmed_time});
   }
   void FinishSegment() { ASSERT_TRUE(log_->FinishSegment().ok()); }
   // Adds records of another port for each second. Returns the size of the directory.
   uint64_t FillLog(int first_time, int last_time) {
     for (int time = first_time; time <= last_time; ++time) {
-      AddBinding(time, EventKind::kActive, 1, 2, {kPrefix.base, 3000}, /*count=*/1000);
+      AddBinding(time, EventKind::kActive, 1, 2, {kWhoisPrefix.base, 3000}, /*count=*/1000);
       AddCoverage(time);
     }
     uint64_t byte_count = 0;

@@ -12,10 +12,10 @@ namespace {
 
 using packet::FlowKey;
 
-constexpr Settings kSettings{.timeouts = {.tcp_established = 20s, .tcp_opening = 5s},
-                             .port_quarantine = 2s,
-                             .port_quarantine_same_remote = 9s,
-                             .last_port = 1031};
+constexpr Settings kScanSettings{.timeouts = {.tcp_established = 20s, .tcp_opening = 5s},
+                                 .port_quarantine = 2s,
+                                 .port_quarantine_same_remote = 9s,
+                                 .last_port = 1031};
 constexpr uint8_t kPrefixLength = 31;
 
 // Runs random operations on an owner while a snapshot and the log fill a learner, then promotes the
@@ -74,7 +74,7 @@ class SnapshotModel : public FlowEventSink {
   }
 
   std::unique_ptr<TestReplica> MakeReplica() {
-    return std::make_unique<TestReplica>(kSettings, kPrefixLength, now_, this);
+    return std::make_unique<TestReplica>(kScanSettings, kPrefixLength, now_, this);
   }
 
   void RunOperation() {
@@ -112,8 +112,8 @@ class SnapshotModel : public FlowEventSink {
     if (session == nullptr) return;
     for (const auto& [other, time] : last_bound_times_[session->GetPublicEndpoint()]) {
       if (other == flow) continue;
-      EXPECT_GE(now_ - time, other.remote == flow.remote ? kSettings.port_quarantine_same_remote
-                                                         : kSettings.port_quarantine);
+      EXPECT_GE(now_ - time, other.remote == flow.remote ? kScanSettings.port_quarantine_same_remote
+                                                         : kScanSettings.port_quarantine);
     }
   }
 

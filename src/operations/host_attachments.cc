@@ -10,7 +10,7 @@ namespace {
 using host::AttachmentState;
 
 constexpr Duration kAcceptTimeout = 20s;
-constexpr Duration kPollInterval = 10ms;
+constexpr Duration kAttachmentPollInterval = 10ms;
 
 absl::StatusOr<std::vector<AttachedVm>> ParseVms(const absl::StatusOr<nlohmann::json>& reply) {
   RETURN_IF_ERROR(reply.status());
@@ -97,7 +97,7 @@ absl::Status SendAttachment(OperatorClient& client, const config::VmConfig& vm,
 }
 
 absl::Status WaitForAcceptance(OperatorClient& client, const wire::Attachment& attachment) {
-  return os::RetryWhileUnavailable(kAcceptTimeout, kPollInterval,
+  return os::RetryWhileUnavailable(kAcceptTimeout, kAttachmentPollInterval,
                                    [&] { return CheckAcceptance(client, attachment); });
 }
 

@@ -19,7 +19,7 @@ constexpr Duration kMinStatusTimeout = 200ms;  // For the shards that only etcd 
 constexpr Duration kInconsistencyDelay = 100ms;
 constexpr Duration kDiscoveryTimeout = 2s;
 constexpr Duration kRepairTimeout = 5s;
-constexpr Duration kChangeTimeout = 10s;
+constexpr Duration kClientChangeTimeout = 10s;
 constexpr size_t kMaxParallelCallCount = 256;
 constexpr size_t kMaxParallelRetryCount = 32;  // Their handshakes take one CPU about 160 ms.
 
@@ -110,7 +110,7 @@ absl::StatusOr<store::ClusterStatePointer> OperatorClient::ApplyCheckedChange(
         if (IsBehind(state, status)) return MakeLostDataError();
         return planner(state);
       },
-      kChangeTimeout, extra_keys);
+      kClientChangeTimeout, extra_keys);
 }
 
 absl::StatusOr<store::ClusterStatePointer> OperatorClient::ReadCheckedState() {

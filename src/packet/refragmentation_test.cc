@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 #include "packet/checksum.h"
 #include "packet/fragmenter.h"
 #include "packet/options.h"
@@ -67,8 +69,8 @@ TEST_F(RefragmentationTest, OptionsOfTheFirstFragmentTakeNoRoomInTheOthers) {
 
 TEST_F(RefragmentationTest, CopiedOptionStaysInEveryFragment) {
   const std::vector<uint8_t> option = {kCopiedOption, 6, 1, 2, 3, 4, 0, 0};
-  std::vector<uint8_t> first_options(32, kNoOperationOption);
-  first_options.insert(first_options.end(), option.begin(), option.end());
+  std::vector<uint8_t> first_options(40, kNoOperationOption);
+  std::ranges::copy(option, first_options.begin() + 32);
   const auto packet = AddFragments(first_options, option);
   ASSERT_TRUE(packet);
   ExpectSameFragmentCount(*packet);

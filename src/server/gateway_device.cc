@@ -7,7 +7,7 @@
 namespace shardnat::server {
 namespace {
 
-constexpr int kQueuePacketCount = 8192;
+constexpr int kGatewayQueuePacketCount = 8192;
 
 }  // namespace
 
@@ -19,7 +19,7 @@ absl::StatusOr<GatewayDevice> GatewayDevice::Open(const config::DeviceLocation& 
                      io::TunDevice::Open(location.name, io::TunDevice::QueueMode::kSingle));
     ASSIGN_OR_RETURN(auto interface, io::NetworkInterface::Open(location.name));
     RETURN_IF_ERROR(interface.SetMtu(mtu));
-    RETURN_IF_ERROR(interface.SetTransmitQueueLength(kQueuePacketCount));
+    RETURN_IF_ERROR(interface.SetTransmitQueueLength(kGatewayQueuePacketCount));
     return interface.SetLinkUp();
   }));
   return device;

@@ -6,7 +6,7 @@
 namespace shardnat::server {
 namespace {
 
-constexpr size_t kMaxRecordsPerRead = 256;
+constexpr size_t kMaxRouterRecordsPerRead = 256;
 
 }  // namespace
 
@@ -53,7 +53,7 @@ absl::Status RouterFastPath::RefreshNextHops(const std::set<Ipv4Address>& addres
 
 InputState RouterFastPath::ReadQueue(fabric::Router& core) const {
   const size_t count = kernel_->GetQueue().ReadRecords(
-      kMaxRecordsPerRead, [&](const bpf::RecordHeader& header, Bytes body) {
+      kMaxRouterRecordsPerRead, [&](const bpf::RecordHeader& header, Bytes body) {
         // For each record, because the queue also grows while the process is stopped.
         const Time now = os::ReadClock();
         const Time arrival_time{Duration(header.arrival_time_ns)};
@@ -64,7 +64,7 @@ InputState RouterFastPath::ReadQueue(fabric::Router& core) const {
           core.ReceivePlainPackets(now, arrival_time, {&body, 1});
         }
       });
-  return count < kMaxRecordsPerRead ? InputState::kDrained : InputState::kBacklogged;
+  return count < kMaxRouterRecordsPerRead ? InputState::kDrained : InputState::kBacklogged;
 }
 
 }  // namespace shardnat::server

@@ -14,7 +14,7 @@ constexpr Duration kCycleInterval = nat::kTickDuration;  // Also the timeout of 
 constexpr Duration kLastReportInterval = 5ms;
 // A CPU of the buddy reads the clock shortly before it records a packet.
 constexpr Duration kCycleOverlap = 20ms;
-constexpr size_t kMaxEntryCount = 42;
+constexpr size_t kMaxActivityEntryCount = 42;
 constexpr nat::SessionId kMaxScanCount = 4096;
 
 // Its times are on the buddy's clock.
@@ -46,7 +46,7 @@ std::vector<uint8_t> AnswerActivityRequest(Time now, const ActivityRequest& requ
   nat::SessionId id = is_idle ? sessions.GetIdLimit() : request.cursor;
   const nat::SessionId limit =
       std::min<uint64_t>(sessions.GetIdLimit(), uint64_t{id} + kMaxScanCount);
-  for (; id < limit && entries.size() < kMaxEntryCount; ++id) {
+  for (; id < limit && entries.size() < kMaxActivityEntryCount; ++id) {
     const std::optional<nat::MirroredActivity> activity = fast_table.ReadActivity(now, id);
     const bool has_missed_event = fast_table.HasMissedEventSince(since, id);
     if (!activity || (activity->last_packet_time < since && !has_missed_event)) continue;

@@ -8,7 +8,7 @@
 namespace shardnat::slice {
 namespace {
 
-constexpr Duration kRetransmissionInterval = 100ms;
+constexpr Duration kSummaryRetransmissionInterval = 100ms;
 // A summary still lists flows that have ended, and a new flow with such a tuple visits the holder.
 constexpr Duration kRefreshInterval = 60s;
 
@@ -78,7 +78,7 @@ Time HolderSummaries::Poll(Time now) {
     if (!holder.transfer) continue;
     Transfer& transfer = *holder.transfer;
     if (transfer.request_time <= now) {
-      transfer.request_time = now + kRetransmissionInterval;
+      transfer.request_time = now + kSummaryRetransmissionInterval;
       context_.output.SendMessage(
           id, tunnel::Topic::kSummaryRequest,
           wire::EncodeRecord(SummaryRequest{transfer.id, transfer.offset, holder.min_version}));

@@ -12,7 +12,7 @@ using packet::tcp::kAck;
 using packet::tcp::kRst;
 using packet::tcp::kSyn;
 
-constexpr TenantId kOtherTenant{2};
+constexpr TenantId kOtherTenantId{2};
 
 class TenantIsolationTest : public testing::Test {
  protected:
@@ -45,7 +45,7 @@ class TenantIsolationTest : public testing::Test {
                             static_cast<uint16_t>(1 + index % 50'000)};
       ConnectFlow(kTenant, inside, closes_at_once);
       if (index % 100 != 0) continue;
-      ASSERT_TRUE(ConnectFlow(kOtherTenant, inside, /*closes_at_once=*/false)) << index;
+      ASSERT_TRUE(ConnectFlow(kOtherTenantId, inside, /*closes_at_once=*/false)) << index;
       owner_.RunFor(10ms);
     }
     EXPECT_GT(owner_.GetRefusalCount(Refusal::kPortsExhausted), 0);

@@ -82,7 +82,7 @@ absl::Status RunDown(const Context& context) {
   return absl::OkStatus();
 }
 
-absl::Status RunList(const Context& context) {
+absl::Status RunClusterList(const Context& context) {
   ASSIGN_OR_RETURN(const Manifest manifest, cluster::LoadManifest(context.state_directory));
   const nlohmann::json description = DescribeCluster(manifest);
   Table table({"NODE", "STATE", "PID", "ADDRESS", "LOG"});
@@ -173,7 +173,7 @@ void AddClusterCommands(CLI::App& root) {
   CLI::App& group = GetCommandGroup(root, "cluster", "Run a local cluster and inject faults");
   AddUpCommand(group);
   AddCommand(group, "down", "Stop all processes and remove the namespaces", RunDown);
-  AddCommand(group, "list", "List the nodes, with their processes and logs", RunList);
+  AddCommand(group, "list", "List the nodes, with their processes and logs", RunClusterList);
   AddExecCommand(group);
   const auto is_spare = std::make_shared<bool>(false);
   AddCommand(group, "add-shard", "Start a new shard, add it to the placement map and print its id",

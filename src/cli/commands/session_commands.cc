@@ -26,7 +26,7 @@ void PrintSessionRow(const json& session) {
              FormatField(session, "owner"));
 }
 
-absl::Status RunList(const Context& context, const slice::SessionFilter& filter) {
+absl::Status RunSessionList(const Context& context, const slice::SessionFilter& filter) {
   ASSIGN_OR_RETURN(const auto client, OperatorClient::Open(context.state_directory));
   std::vector<std::string> errors;
   if (context.is_json) {
@@ -56,7 +56,7 @@ void AddSessionListCommand(CLI::App& root) {
   const auto filter = std::make_shared<slice::SessionFilter>();
   CLI::App& command =
       AddCommand(GetSessionGroup(root), "list", "List live sessions",
-                 [filter](const Context& context) { return RunList(context, *filter); });
+                 [filter](const Context& context) { return RunSessionList(context, *filter); });
   AddParsedOption(command, "--tenant", filter->tenant, ParseId<TenantId>, "Only this tenant's")
       ->type_name("TENANT");
   AddParsedOption(command, "--vm", filter->inside_address, ParseIpv4Address,

@@ -128,7 +128,7 @@ void WarnIfIncomplete(const operations::TenantList& list) {
              fmt::join(list.unreachable_slices, ", "));
 }
 
-absl::Status RunList(const Context& context) {
+absl::Status RunTenantList(const Context& context) {
   ASSIGN_OR_RETURN(const auto client, OperatorClient::Open(context.state_directory));
   ASSIGN_OR_RETURN(operations::TenantList list, ListTenants(*client));
   for (const operations::AttachedVm& vm : ListVms(*client).vms) {
@@ -212,7 +212,7 @@ void AddTenantArgument(CLI::App& command, TenantId& tenant) {
 
 void AddTenantCommands(CLI::App& root) {
   CLI::App& group = GetCommandGroup(root, "tenant", "Show tenants' usage, or set their limits");
-  AddCommand(group, "list", "List each tenant's sessions, limits and refusals", RunList);
+  AddCommand(group, "list", "List each tenant's sessions, limits and refusals", RunTenantList);
 
   const auto tenant = std::make_shared<TenantId>();
   CLI::App& show =
