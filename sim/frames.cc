@@ -6,7 +6,7 @@
 #include <array>
 
 #include "sim/packet_tag.h"
-#include "tunnel/datagram.h"
+#include "tunnel/lookup_message.h"
 #include "wire/datagram.h"
 
 namespace shardnat::sim {
@@ -42,7 +42,7 @@ Frame ParseSliceMessage(Bytes datagram) {
   switch (header.message_type) {
     case MessageType::kLookup:
       return {header.hop_count > 0 ? FrameType::kLookup : FrameType::kOutbound,
-              body.subspan(sizeof(tunnel::LookupHeader))};
+              tunnel::DecodeLookup(header, body).value().packet};
     case MessageType::kEgressPacket:
       return {FrameType::kOutbound, body.subspan(sizeof(uint64_t))};
     case MessageType::kInboundPacket:
@@ -97,9 +97,9 @@ std::string FormatTunnelHeader(Bytes datagram) {
       fmt::format("slice {} flags {} age {} us ", ToNumber(hop->slice), hop->flags, hop->age_us);
   if (ContainsFrame(datagram, FrameType::kLookup)) {
     const auto header = LoadUnaligned<tunnel::SliceMessageHeader>(datagram.data());
-    const auto lookup = LoadUnaligned<tunnel::LookupHeader>(datagram.data() + sizeof(header));
-    text += fmt::format("v{} lookup flags {} route length {} ", lookup.map_version,
-                        header.lookup_flags, header.route_length);
+    const auto lookup = tunnel::DecodeLookup(header, datagram.subspan(sizeof(header))).value();
+    text += fmt::format("v{} lookup flags {} route length {} ", lookup.header.map_version,
+                        header.lookup_flags, lookup.route_length);
   }
   return text;
 }

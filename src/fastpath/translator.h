@@ -60,6 +60,7 @@ class Translator {
     slice_id_ = hop.slice;
     if (hop.type == tunnel::Type::kOutbound) return ProcessOutbound(datagram, end);
     verdict_.delivery.hop.age_us = hop.age_us;
+    verdict_.delivery.hop.flags = hop.flags & tunnel::HopHeader::kCopyFlag;
     if (hop.type == tunnel::Type::kInbound) return ProcessInbound(datagram + sizeof(hop), end);
     if (hop.type >= tunnel::Type::kProbe) return Counter::kMalformedDatagram;
     return PassToWorker(IdentifySender(hop.type, datagram, end));

@@ -2,6 +2,7 @@
 
 #include "packet/ip_header.h"
 #include "tunnel/keys.h"
+#include "tunnel/lookup_message.h"
 #include "wire/records.h"
 
 namespace shardnat::shard {
@@ -23,8 +24,7 @@ std::optional<SliceInput> PacketInput::DecodeDatagram(Time now, Time arrival_tim
   const auto hop = tunnel::ReadHeader<tunnel::HopHeader>(datagram);
   if (!hop) return Drop(ShardDrop::kMalformedDatagram);
   const tunnel::TransitHistory history{arrival_time - std::chrono::microseconds(hop->age_us),
-                                       (hop->flags & tunnel::HopHeader::kCopyFlag) != 0,
-                                       hop->GetKeptCopyCount(), arrival_time};
+                                       hop->IsCopy(), hop->GetKeptCopyCount(), arrival_time};
   if (history.IsExpired(now, config_.link.max_packet_age)) return Drop(ShardDrop::kStalePacket);
   if (hop->type == Type::kOutbound) return DecodeOutbound(arrival_time, datagram, history);
   if (hop->type == Type::kSliceMessage) {
@@ -80,7 +80,8 @@ std::optional<SliceInput> PacketInput::DecodeOutbound(Time arrival_time, Bytes d
        .map_version = header->stamp.map_version,
        .slice = header->hop.slice,
        .send_tick = static_cast<uint8_t>(header->stamp.send_time),
-       .history = history},
+       .history = history,
+       .marks = header->GetMarks()},
       // Only a slice may append refusals to a packet.
       packet.first(std::max<size_t>(ipv4::GetTotalSize(packet), ipv4::kMinHeaderSize))};
 }
@@ -137,20 +138,17 @@ std::optional<SliceInput> PacketInput::DecodeSliceMessage(Time now, Time arrival
 
 std::optional<SliceInput> PacketInput::DecodeLookup(const tunnel::SliceMessageHeader& header,
                                                     tunnel::TransitHistory history, Bytes message) {
-  const auto lookup = wire::DecodeRecord<tunnel::LookupHeader>(message);
-  const Bytes packet = message.subspan(std::min(message.size(), sizeof(tunnel::LookupHeader)));
-  if (!lookup || IsTruncated(packet) || header.route_length > tunnel::kMaxRouteLength) {
-    return Drop(ShardDrop::kMalformedDatagram);
-  }
+  const auto lookup = tunnel::DecodeLookup(header, message);
+  if (!lookup || IsTruncated(lookup->packet)) return Drop(ShardDrop::kMalformedDatagram);
   // The relaying shard may block less.
-  if (filter_.IsBlocked(ipv4::GetDestinationAddress(packet))) {
+  if (filter_.IsBlocked(ipv4::GetDestinationAddress(lookup->packet))) {
     return Drop(ShardDrop::kBlockedDestination);
   }
-  return SliceInput{
-      Kind::kOutboundPacket,
-      {lookup->vm, lookup->tenant, lookup->map_version, header.hop.slice, lookup->route,
-       header.route_length, header.lookup_flags, header.hop_count, header.send_tick, history},
-      packet};
+  return SliceInput{Kind::kOutboundPacket,
+                    {lookup->header.vm, lookup->header.tenant, lookup->header.map_version,
+                     header.hop.slice, lookup->route, lookup->route_length, header.lookup_flags,
+                     header.hop_count, header.send_tick, history, lookup->marks},
+                    lookup->packet};
 }
 
 std::optional<SliceInput> PacketInput::AnswerHostMessage(Time now, Bytes datagram,

@@ -5,6 +5,7 @@
 #include "packet/ip_header.h"
 #include "packet/rewrite.h"
 #include "tunnel/keys.h"
+#include "tunnel/lookup_message.h"
 #include "wire/records.h"
 
 namespace shardnat::shard {
@@ -88,30 +89,40 @@ void PacketOutput::SendToSlice(Time now, const SliceInput& input, std::optional<
   }
   if (input.kind == SliceInput::Kind::kInboundPacket) {
     header.message_type = MessageType::kInboundPacket;
-    const auto send = [&](Bytes bytes) { SendSliceMessage(now, *next_hop, header, {}, bytes); };
-    const size_t mtu = config_.slice.nat.tunnel_mtu;
-    if (input.bytes.size() <= mtu) return send(input.bytes);
     // Unlike a router, a BGP fabric delivers packets that exceed the tunnel's MTU.
-    const packet::PacketView view = packet::ParsePacket(input.bytes);
-    if (view.kind == packet::PacketKind::kFragment) {
-      return packet::SplitIntoFragments(view.bytes, mtu, send);
-    }
-    if (!view.IsValid()) return send(input.bytes);
-    // A server's IDs need not be distinct if it does not fragment (RFC 6864).
-    std::vector<uint8_t> bytes(view.bytes.begin(), view.bytes.end());
-    packet::ReplaceIpId(bytes.data(), ++last_relayed_ip_id_);
-    return packet::SplitIntoFragments(bytes, mtu, send);
+    return SendPacketMessage(now, *next_hop, header, {}, input.bytes, config_.slice.nat.tunnel_mtu);
   }
   SendAttachmentIfNeeded(now, *next_hop, input);
   header.message_type = MessageType::kLookup;
-  header.route_length = packet.route_length;
   header.lookup_flags = packet.flags;
   header.hop_count = packet.hop_count;
   header.send_tick = packet.send_tick;
-  SendSliceMessage(now, *next_hop, header,
-                   wire::EncodeRecord(tunnel::LookupHeader{packet.vm, packet.tenant,
-                                                           packet.map_version, packet.route}),
-                   input.bytes);
+  const tunnel::Buffer prefix =
+      tunnel::EncodeLookupPrefix({{packet.vm, packet.tenant, packet.map_version},
+                                  packet.route,
+                                  packet.route_length,
+                                  packet.marks},
+                                 header);
+  // A connection number or a long route can leave less room than the tunnel's MTU.
+  SendPacketMessage(
+      now, *next_hop, header, prefix, input.bytes,
+      config_.slice.nat.tunnel_mtu + tunnel::kMaxHeaderSize - sizeof(header) - prefix.size());
+}
+
+void PacketOutput::SendPacketMessage(Time now, Endpoint next_hop,
+                                     const tunnel::SliceMessageHeader& header, Bytes prefix,
+                                     Bytes packet, size_t mtu) {
+  const auto send = [&](Bytes bytes) { SendSliceMessage(now, next_hop, header, prefix, bytes); };
+  if (packet.size() <= mtu) return send(packet);
+  const packet::PacketView view = packet::ParsePacket(packet);
+  if (view.kind == packet::PacketKind::kFragment) {
+    return packet::SplitIntoFragments(view.bytes, mtu, send);
+  }
+  if (!view.IsValid()) return send(packet);
+  // A sender's IDs need not be distinct if it does not fragment (RFC 6864).
+  std::vector<uint8_t> bytes(view.bytes.begin(), view.bytes.end());
+  packet::ReplaceIpId(bytes.data(), ++last_relayed_ip_id_);
+  packet::SplitIntoFragments(bytes, mtu, send);
 }
 
 void PacketOutput::SendAttachmentIfNeeded(Time now, Endpoint next_hop, const SliceInput& lookup) {

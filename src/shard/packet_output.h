@@ -59,6 +59,9 @@ class PacketOutput {
   bool DropIfExpired(Time now, tunnel::TransitHistory history);
   // Sends the location of the VM of `lookup` if the receiver may need it and lack it.
   void SendAttachmentIfNeeded(Time now, Endpoint next_hop, const SliceInput& lookup);
+  // Sends `packet` behind `prefix`, or each of its fragments if it exceeds `mtu`.
+  void SendPacketMessage(Time now, Endpoint next_hop, const tunnel::SliceMessageHeader& header,
+                         Bytes prefix, Bytes packet, size_t mtu);
   void SendSliceMessage(Time now, Endpoint next_hop, tunnel::SliceMessageHeader header,
                         Bytes prefix, Bytes body);
 

@@ -87,7 +87,8 @@ void ShardWorker::RedirectInput(const SliceInput& input) {
                        .slice = slices[hash % slices.size()].id,
                        .hop_count = static_cast<uint8_t>(header.hop_count + 1),
                        .send_tick = header.send_tick,
-                       .history = header.history};
+                       .history = header.history,
+                       .marks = header.marks};
   redirected.relay_count = 0;
   context_.data_path.output().SendToSlice(context_.now, redirected);
 }

@@ -74,7 +74,8 @@ void Emitter::ReturnPacket(const TransitPacket& packet) {
                             .tenant = packet.header.tenant,
                             .slice = context_.id,
                             .send_tick = packet.header.send_tick,
-                            .history = packet.header.history};
+                            .history = packet.header.history,
+                            .marks = packet.header.marks};
   packet::ForEachFragment(packet.view, GetMtu(), [&](Bytes bytes) {
     context_.output.ReturnPacket(packet.direction, header, bytes);
   });

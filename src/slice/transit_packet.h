@@ -22,6 +22,7 @@ struct PacketHeader {
   // The low bits of the host's clock. They distinguish a retransmission from a copy.
   uint8_t send_tick = 0;
   tunnel::TransitHistory history{};
+  tunnel::PacketMarks marks{};
 };
 
 // A valid, untranslated packet in writable memory.

@@ -10,6 +10,7 @@
 
 #include "base/address_types.h"
 #include "base/id_types.h"
+#include "tunnel/packet_marks.h"
 
 namespace shardnat::tunnel {
 
@@ -47,7 +48,7 @@ inline constexpr uint8_t kPacketClassCount = 32;
 
 // Starts every datagram. It is not authenticated, because each hop rewrites it.
 struct HopHeader {
-  // The datagram is a replayed copy, so it is never replayed again.
+  // The datagram is a replayed copy, so it is never replayed again. A delivery inherits the flag.
   static constexpr uint8_t kCopyFlag = 0x01;
   // A router has passed the datagram to another router, which must not pass it on to a third.
   static constexpr uint8_t kDetourFlag = 0x80;
@@ -56,6 +57,7 @@ struct HopHeader {
   static constexpr uint8_t kKeptCopyUnit = 0x02;
   static constexpr uint8_t kMaxKeptCopyCount = 17;
 
+  bool IsCopy() const { return (flags & kCopyFlag) != 0; }
   uint8_t GetKeptCopyCount() const { return flags % kDetourFlag / kKeptCopyUnit; }
 
   uint8_t version = kVersion;
@@ -104,9 +106,10 @@ constexpr CoarseTime ToCoarseTime(uint64_t time_ns) { return time_ns >> kCoarseT
 enum class MessageType : uint8_t {
   kPacket,
   // In a kHostMessage, after the VM's inside address in network byte order, which its key needs.
-  kHello,       // Empty. It asks whether the attachment is current, and for the map's version.
-  kMapRequest,  // See placement/map_transfer.h.
-  kPathEcho,    // The body of a kPathProbe. It goes to the probe's sender, not to a slice.
+  kHello,         // Empty. It asks whether the attachment is current, and for the map's version.
+  kMapRequest,    // See placement/map_transfer.h.
+  kPathEcho,      // The body of a kPathProbe. It goes to the probe's sender, not to a slice.
+  kCloseNotices,  // See tunnel/close_notice.h.
   // In a kShardMessage.
   kAccepted,    // Empty, or a reading of the host's send clock. These two answer kHello.
   kSuperseded,  // The VM has been detached or has moved on.
@@ -114,9 +117,11 @@ enum class MessageType : uint8_t {
   // Opaque to the host. See shard/host_monitor.h. The echo goes to the port in HopHeader::round, or
   // to the source port if that is 0, and has that port in its own. 0.5.0 ignores the field.
   kPathProbe,
-  kRedirect,  // A Redirect.
+  kRedirect,   // A Redirect.
+  kCloseAcks,  // See tunnel/close_notice.h for these two.
+  kFlowTimeouts,
   // In a kSliceMessage.
-  kLookup,         // A LookupHeader and an outbound packet.
+  kLookup,         // See tunnel/lookup_message.h.
   kInboundPacket,  // Only from a replica to the owner.
   kSliceTopic,     // A TopicHeader and a message.
   kAttachment,     // An AttachmentMessage, which the receiver may not have from the store.
@@ -144,9 +149,11 @@ struct Stamp {
   CoarseTime send_time = 0;
   MapVersion map_version = 0;
   Type type = Type::kOutbound;  // Authenticates HopHeader::type, and so the direction.
+  // A kOutbound datagram has PacketMarks::GetFlags() here.
   MessageType message_type = MessageType::kPacket;
-  ShardId shard{};                    // Only from a shard.
-  uint32_t incarnation_low_bits = 0;  // Only from a shard.
+  // From a shard. A host stores the connection number's counter in these 48 bits.
+  ShardId shard{};
+  uint32_t incarnation_low_bits = 0;
 };
 static_assert(sizeof(Stamp) == 16);
 
@@ -154,6 +161,21 @@ using Mac = uint64_t;
 
 // Between a host and a shard. See ComputePacketMac() and ComputeMessageMac().
 struct AttachedHeader {
+  // These three are for a kOutbound datagram.
+  ConnectionNumber GetConnectionNumber() const {
+    if ((ToNumber(stamp.message_type) & PacketMarks::kNumberFlag) == 0) return {};
+    return {attachment.move_counter, ToNumber(stamp.shard), stamp.incarnation_low_bits};
+  }
+  PacketMarks GetMarks() const {
+    return PacketMarks::FromFlags(ToNumber(stamp.message_type), GetConnectionNumber());
+  }
+  // The number's move counter is not sent: the receiver takes that of `attachment`.
+  void SetMarks(const PacketMarks& marks) {
+    stamp.message_type = MessageType{marks.GetFlags()};
+    stamp.shard = static_cast<ShardId>(marks.connection_number.counter_high);
+    stamp.incarnation_low_bits = marks.connection_number.counter_low;
+  }
+
   HopHeader hop;
   AttachmentId attachment;
   Stamp stamp;
@@ -170,9 +192,8 @@ struct SliceMessageHeader {
   KeyId key_id{};
   MessageType message_type = MessageType::kPacket;
   uint8_t relay_count = 0;  // How often a replica has relayed the content to the slice's owner.
-  // For kLookup, whose LookupHeader has no room for these within kMaxOverhead. See
-  // slice::PacketHeader.
-  uint8_t route_length = 0;
+  // Only for kLookup. See slice::PacketHeader.
+  uint8_t route_length_and_marks = 0;  // The length, plus PacketMarks::GetFlags().
   uint8_t lookup_flags = 0;
   uint8_t hop_count = 0;
   uint8_t send_tick = 0;
@@ -185,9 +206,8 @@ struct LookupHeader {
   VmId vm{};
   TenantId tenant{};
   MapVersion map_version = 0;
-  std::array<SliceId, kMaxRouteLength> route{};
 };
-static_assert(sizeof(LookupHeader) == 32);
+static_assert(sizeof(LookupHeader) == 16);
 
 enum class Topic : uint16_t {
   kQuota,
@@ -197,6 +217,7 @@ enum class Topic : uint16_t {
   kRefusedPackets,
   kReferral,
   kAnnouncement,  // The AttachmentMessage of a host's MessageType::kAnnouncement.
+  kCloseNotices,
 };
 
 // Starts a message between two slices, which may be lost, reordered or duplicated.
@@ -256,8 +277,10 @@ struct Probe {
 };
 static_assert(sizeof(Probe) == 104);
 
-// The underlay's IPv4 and UDP headers and the longest header of a packet, including a lookup's.
+// The most that precedes a packet of the tunnel's MTU: the underlay's IPv4 and UDP headers, and
+// kMaxHeaderSize.
 inline constexpr size_t kMaxOverhead = 100;
+inline constexpr size_t kMaxHeaderSize = kMaxOverhead - 28;
 
 // The source port of a flow's datagrams, which spreads flows over ECMP paths and receive queues.
 constexpr uint16_t GetSourcePort(uint32_t flow_hash) { return 0xc000 | (flow_hash & 0x3fff); }

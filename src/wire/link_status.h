@@ -10,7 +10,7 @@
 namespace shardnat::wire {
 
 // The first byte of every datagram.
-inline constexpr uint8_t kProtocolVersion = 4;
+inline constexpr uint8_t kProtocolVersion = 5;
 
 enum class LinkState : uint8_t {
   kUp,

@@ -1,0 +1,57 @@
+#pragma once
+
+// What a host says about a VM's packet. A MAC covers it on every hop. BPF programs include this.
+
+#include <compare>
+#include <cstdint>
+
+namespace shardnat::tunnel {
+
+// Orders the connections that a VM makes with one tuple. The default value means "none", and is
+// below every other.
+struct ConnectionNumber {
+  static constexpr uint64_t kMaxCounter = (uint64_t{1} << 48) - 1;
+
+  // `counter` is from 1 to kMaxCounter, and rises within one attachment.
+  static constexpr ConnectionNumber Make(uint32_t move_counter, uint64_t counter) {
+    return {move_counter, static_cast<uint32_t>(counter >> 32), static_cast<uint32_t>(counter)};
+  }
+
+  constexpr uint64_t GetCounter() const { return uint64_t{counter_high} << 32 | counter_low; }
+  constexpr bool IsSet() const { return GetCounter() != 0; }
+  constexpr auto operator<=>(const ConnectionNumber&) const = default;
+
+  uint32_t move_counter = 0;  // That of the attachment which sent the packet.
+  uint32_t counter_high = 0;  // Two halves, so that the struct has no padding.
+  uint32_t counter_low = 0;
+};
+
+// A counter that rises even across the loss of the host's table. It counts units of 16 us, which
+// lasts for 146 years after the epoch of `time_ns`.
+constexpr uint64_t ToConnectionCounter(uint64_t time_ns) { return time_ns >> 14; }
+
+struct PacketMarks {
+  // The wire form of all but the number's value. It leaves the low 5 bits of its byte free.
+  static constexpr uint8_t kNumberFlag = 0x20;
+  static constexpr uint8_t kPreviousClosedFlag = 0x40;
+  static constexpr uint8_t kFirstDataFlag = 0x80;
+
+  static constexpr PacketMarks FromFlags(uint8_t flags, ConnectionNumber number) {
+    return {number, (flags & kPreviousClosedFlag) != 0, (flags & kFirstDataFlag) != 0};
+  }
+  constexpr uint8_t GetFlags() const {
+    return (connection_number.IsSet() ? kNumberFlag : 0) |
+           (is_previous_closed ? kPreviousClosedFlag : 0) | (is_first_data ? kFirstDataFlag : 0);
+  }
+
+  // Only on a SYN or a UDP packet, or on every fragment of one.
+  ConnectionNumber connection_number;
+  // Only with a `connection_number`: the tuple's previous connection has closed.
+  bool is_previous_closed = false;
+  // The packet has a TCP connection's first data or FIN.
+  bool is_first_data = false;
+
+  bool operator==(const PacketMarks&) const = default;
+};
+
+}  // namespace shardnat::tunnel
