@@ -2,7 +2,6 @@
 
 #include <bpf/bpf.h>
 #include <bpf/libbpf.h>
-#include <linux/if_link.h>
 #include <net/if.h>
 #include <sys/mman.h>
 
@@ -123,18 +122,18 @@ absl::StatusOr<MutableBytes> Object::MapBytes(const char* map_name) {
 
 absl::Status Object::AttachTo(const std::string& interface_name) const {
   ASSIGN_OR_RETURN(const int index, FindInterfaceIndex(interface_name));
-  // The kernel's generic mode runs after GRO, which may have merged packets.
+  // Without a flag the kernel selects the mode. In generic mode it turns off the device's GRO.
   return CheckLibraryCall(
-      [&] { return bpf_xdp_attach(index, GetProgramDescriptor(), XDP_FLAGS_DRV_MODE, nullptr); },
-      fmt::format("cannot attach the XDP program to {}, which needs a driver with XDP and an MTU "
-                  "of at most about 3,500",
+      [&] { return bpf_xdp_attach(index, GetProgramDescriptor(), /*flags=*/0, nullptr); },
+      fmt::format("cannot attach the XDP program to {}, whose driver may limit the MTU to about "
+                  "3,000",
                   interface_name));
 }
 
 absl::StatusOr<uint32_t> GetAttachedProgramId(const std::string& interface_name) {
   ASSIGN_OR_RETURN(const int index, FindInterfaceIndex(interface_name));
   uint32_t id = 0;
-  RETURN_IF_ERROR(CheckSystemCall(bpf_xdp_query_id(index, XDP_FLAGS_DRV_MODE, &id),
+  RETURN_IF_ERROR(CheckSystemCall(bpf_xdp_query_id(index, /*flags=*/0, &id),
                                   "cannot query the XDP program of {}", interface_name));
   return id;
 }
@@ -146,7 +145,7 @@ absl::Status DetachProgram(const std::string& interface_name, std::string_view p
   const absl::StatusOr<bpf_prog_info> info = GetProgramInfo(program.Get());
   if (info.ok() && program_name != info->name) return absl::OkStatus();
   ASSIGN_OR_RETURN(const int index, FindInterfaceIndex(interface_name));
-  return CheckSystemCall(bpf_xdp_detach(index, XDP_FLAGS_DRV_MODE, nullptr),
+  return CheckSystemCall(bpf_xdp_detach(index, /*flags=*/0, nullptr),
                          "cannot detach the XDP program from {}", interface_name);
 }
 

@@ -47,8 +47,9 @@ class Object {
     return std::span(reinterpret_cast<Entry*>(bytes->data()), bytes->size() / sizeof(Entry));
   }
 
-  // Attaches the program in the driver's XDP mode, in place of any other. It stays attached when
-  // the process ends, because many drivers reset their link for seconds when XDP starts or stops.
+  // Attaches the program in place of any other: in the driver if that has XDP, and otherwise in the
+  // kernel's generic mode. It stays attached when the process ends, because many drivers reset
+  // their link for seconds when XDP starts or stops.
   absl::Status AttachTo(const std::string& interface_name) const;
 
  private:
@@ -61,7 +62,7 @@ class Object {
   std::vector<MutableBytes> mappings_;
 };
 
-// Returns 0 if the interface has no program in the driver's XDP mode.
+// Returns 0 if the interface has no program.
 absl::StatusOr<uint32_t> GetAttachedProgramId(const std::string& interface_name);
 
 // Undoes Object::AttachTo() of any process, unless the interface's program is known to have a name
