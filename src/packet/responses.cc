@@ -2,17 +2,17 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "packet/checksum.h"
 #include "packet/special_address.h"
 
 namespace shardnat::packet {
 namespace {
 
-// In a reachability message, a duration in milliseconds follows the quote.
 constexpr size_t kQuoteSize = ipv4::kMinHeaderSize + icmp::kMinQuotedTransportSize;
-constexpr size_t kDurationOffset = icmp::kHeaderSize + kQuoteSize;
-// A ConnectionProbe may follow, as four 32-bit fields.
-constexpr size_t kProbeIdOffset = kDurationOffset + 4;
+constexpr size_t kBodyOffset = icmp::kHeaderSize + kQuoteSize;
+// The body of a reachability message is a duration in milliseconds. A ConnectionProbe may follow.
+constexpr size_t kProbeIdOffset = 4;
 constexpr size_t kProbeStateOffset = kProbeIdOffset + 4;
 constexpr size_t kProbeSequenceOffset = kProbeStateOffset + 4;
 constexpr size_t kProbeAckOffset = kProbeSequenceOffset + 4;
@@ -62,9 +62,9 @@ bool IsTcpKeepalive(const PacketView& packet) {
          Load16(&packet.GetTransportBytes()[kUrgentPointerOffset]) == kKeepaliveMarker;
 }
 
-MutableBytes BuildReachabilityMessage(IcmpError message, const FlowKey& flow, SliceId slice,
-                                      ResponseBuffer& buffer, Duration duration,
-                                      const std::optional<ConnectionProbe>& probe) {
+MutableBytes BuildFlowMessage(IcmpError message, const FlowKey& flow, ResponseBuffer& buffer,
+                              Bytes body, SliceId slice) {
+  SHARDNAT_CHECK(ipv4::kMinHeaderSize + kBodyOffset + body.size() <= buffer.size());
   const bool is_query = message == IcmpError::kReachabilityQuery;
   const Endpoint source = is_query ? flow.remote : flow.inside;
   const Endpoint destination = is_query ? flow.inside : flow.remote;
@@ -83,19 +83,33 @@ MutableBytes BuildReachabilityMessage(IcmpError message, const FlowKey& flow, Sl
     Store16(transport + kSourcePortOffset, destination.port);
     Store16(transport + kDestinationPortOffset, source.port);
   }
-  Store32(header + kDurationOffset, std::min<int64_t>(duration / 1ms, UINT32_MAX));
-  if (probe) {
-    Store32(header + kProbeIdOffset, probe->id);
-    Store32(header + kProbeStateOffset, ToNumber(probe->report.state));
-    Store32(header + kProbeSequenceOffset, probe->report.sequence_end);
-    Store32(header + kProbeAckOffset, probe->report.ack);
-  }
+  std::ranges::copy(body, header + kBodyOffset);
   return FinishResponse(Protocol::kIcmp, source.address, destination.address, /*tos=*/0,
-                        probe ? kProbeEndOffset : kProbeIdOffset, buffer);
+                        kBodyOffset + body.size(), buffer);
+}
+
+Bytes GetFlowMessageBody(const PacketView& message) {
+  const Bytes bytes = message.GetTransportBytes();
+  return bytes.subspan(std::min(bytes.size(), kBodyOffset));
+}
+
+MutableBytes BuildReachabilityMessage(IcmpError message, const FlowKey& flow, SliceId slice,
+                                      ResponseBuffer& buffer, Duration duration,
+                                      const std::optional<ConnectionProbe>& probe) {
+  std::array<uint8_t, kProbeEndOffset> body{};
+  Store32(body.data(), std::min<int64_t>(duration / 1ms, UINT32_MAX));
+  if (probe) {
+    Store32(&body[kProbeIdOffset], probe->id);
+    Store32(&body[kProbeStateOffset], ToNumber(probe->report.state));
+    Store32(&body[kProbeSequenceOffset], probe->report.sequence_end);
+    Store32(&body[kProbeAckOffset], probe->report.ack);
+  }
+  return BuildFlowMessage(message, flow, buffer,
+                          Bytes(body).first(probe ? kProbeEndOffset : kProbeIdOffset), slice);
 }
 
 std::optional<ConnectionProbe> ReadConnectionProbe(const PacketView& message) {
-  const Bytes bytes = message.GetTransportBytes();
+  const Bytes bytes = GetFlowMessageBody(message);
   if (bytes.size() < kProbeEndOffset) return std::nullopt;
   const uint32_t state = Load32(&bytes[kProbeStateOffset]);
   if (state > ToNumber(ConnectionState::kClosed)) return std::nullopt;
@@ -106,9 +120,8 @@ std::optional<ConnectionProbe> ReadConnectionProbe(const PacketView& message) {
 }
 
 Duration GetReachabilityDuration(const PacketView& message) {
-  const Bytes bytes = message.GetTransportBytes();
-  if (bytes.size() < kDurationOffset + sizeof(uint32_t)) return 0s;
-  return Load32(&bytes[kDurationOffset]) * 1ms;
+  const Bytes body = GetFlowMessageBody(message);
+  return body.size() < sizeof(uint32_t) ? 0s : Load32(body.data()) * 1ms;
 }
 
 MutableBytes BuildIcmpError(const PacketView& cause, IcmpError error, Ipv4Address source,

@@ -20,6 +20,7 @@ enum class IcmpError : uint16_t {
   kHostUnreachable = 0x0301,  // The refusal for a quota or for ports (RFC 6888 REQ-11).
   kFragmentationNeeded = 0x0304,
   // Unassigned codes, which only a slice and a host agent exchange.
+  kCloseNotice = 0x03fd,  // Only between slices.
   kReachabilityQuery = 0x03fe,
   kReachabilityAnswer = 0x03ff,
   kTtlExceeded = 0x0b00,
@@ -32,6 +33,12 @@ MutableBytes BuildTcpReset(const PacketView& cause, ResponseBuffer& buffer);
 // Whether `packet` is the probe of a shard of release 0.5.0: an ACK with a marker in its unused
 // urgent pointer. No VM must get it during an upgrade.
 bool IsTcpKeepalive(const PacketView& packet);
+
+// Builds in `buffer` an ICMP error that names `flow` and carries `body`. It is addressed to the VM
+// if it is a kReachabilityQuery, and otherwise comes from the VM.
+MutableBytes BuildFlowMessage(IcmpError message, const FlowKey& flow, ResponseBuffer& buffer,
+                              Bytes body, SliceId slice = {});
+Bytes GetFlowMessageBody(const PacketView& message);
 
 // The `duration` of a query that only reports that its session has expired. No other is so short.
 inline constexpr Duration kExpiredSessionDuration = 1ms;

@@ -18,18 +18,19 @@
 #include <cstdint>
 
 #include "base/address_types.h"
+#include "tunnel/packet_marks.h"
 
 namespace shardnat::tunnel {
 
 // Names one TCP connection or DNS exchange. The session stores the highest `connection_number` of
 // its flow's packets, and a notice ends it only if that number is not above the notice's.
 struct CloseNotice {
-  uint64_t connection_number = 0;
+  ConnectionNumber connection_number;
   Ipv4Address remote_address;
   uint16_t inside_port = 0;
   uint16_t remote_port = 0;
   uint8_t protocol = 0;  // TCP or UDP.
-  std::array<uint8_t, 7> reserved{};
+  std::array<uint8_t, 3> reserved{};
 
   bool operator==(const CloseNotice&) const = default;
 };
