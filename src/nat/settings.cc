@@ -19,6 +19,9 @@ absl::Status ValidateIdleTimeouts(const IdleTimeouts& timeouts) {
   RETURN_IF_ERROR(ValidateTimeout("tcp_established", timeouts.tcp_established));
   RETURN_IF_ERROR(ValidateTimeout("tcp_opening", timeouts.tcp_opening));
   RETURN_IF_ERROR(ValidateTimeout("tcp_closed", timeouts.tcp_closed));
+  if (timeouts.tcp_half_closed != 0s) {
+    RETURN_IF_ERROR(ValidateTimeout("tcp_half_closed", timeouts.tcp_half_closed));
+  }
   RETURN_IF_ERROR(ValidateTimeout("udp", timeouts.udp));
   RETURN_IF_ERROR(ValidateTimeout("answered_dns", timeouts.answered_dns));
   return ValidateTimeout("icmp", timeouts.icmp);

@@ -19,6 +19,7 @@ struct IdleTimeouts {
   Duration tcp_established = 8400s;
   Duration tcp_opening = 60s;
   Duration tcp_closed = 10s;
+  Duration tcp_half_closed = 0s;  // 0 is off. Only a tenant can set it.
   Duration udp = 300s;
   Duration answered_dns = 10s;  // `udp` applies instead if it is shorter.
   Duration icmp = 60s;

@@ -3,28 +3,49 @@
 #include <algorithm>
 
 namespace shardnat::slice {
+namespace {
 
-nat::IdleTimeouts ApplyTimeoutOverrides(nat::IdleTimeouts defaults,
+nat::IdleTimeouts ApplyTimeoutOverrides(const nat::IdleTimeouts& defaults,
                                         const store::TenantSettings& overrides) {
   nat::IdleTimeouts timeouts = defaults;
   timeouts.tcp_established = overrides.tcp_established_timeout.value_or(defaults.tcp_established);
   timeouts.tcp_opening = overrides.tcp_opening_timeout.value_or(defaults.tcp_opening);
   timeouts.tcp_closed = overrides.tcp_closed_timeout.value_or(defaults.tcp_closed);
+  timeouts.tcp_half_closed = overrides.tcp_half_closed_timeout.value_or(defaults.tcp_half_closed);
   timeouts.udp = overrides.udp_timeout.value_or(defaults.udp);
   timeouts.icmp = overrides.icmp_timeout.value_or(defaults.icmp);
-  return timeouts;
+  return nat::ValidateIdleTimeouts(timeouts).ok() ? timeouts : defaults;
 }
+
+uint32_t ToMillisecondCount(Duration timeout) {
+  static_assert(nat::kMaxTimeout / 1ms <= UINT32_MAX);
+  return std::chrono::ceil<std::chrono::milliseconds>(timeout).count();
+}
+
+}  // namespace
 
 nat::TimeoutPolicy BuildTimeoutPolicy(const nat::IdleTimeouts& defaults,
                                       const TenantTable& tenants) {
   nat::TimeoutPolicy policy{.defaults = defaults};
   for (const auto& [id, record] : tenants) {
     const nat::IdleTimeouts timeouts = ApplyTimeoutOverrides(defaults, record.settings);
-    if (timeouts != defaults && nat::ValidateIdleTimeouts(timeouts).ok()) {
-      policy.by_tenant[id] = timeouts;
-    }
+    if (timeouts != defaults) policy.by_tenant[id] = timeouts;
   }
   return policy;
+}
+
+tunnel::FlowTimeouts GetFlowTimeouts(const nat::IdleTimeouts& defaults, const TenantTable& tenants,
+                                     TenantId tenant) {
+  const store::TenantRecord* record = tenants.Find(tenant);
+  const nat::IdleTimeouts timeouts =
+      record == nullptr ? defaults : ApplyTimeoutOverrides(defaults, record->settings);
+  return {.tcp_opening_ms = ToMillisecondCount(timeouts.tcp_opening),
+          .tcp_closed_ms = ToMillisecondCount(timeouts.tcp_closed),
+          .tcp_half_closed_ms = ToMillisecondCount(timeouts.tcp_half_closed),
+          .answered_dns_ms = ToMillisecondCount(std::min(timeouts.answered_dns, timeouts.udp)),
+          .tcp_established_ms = ToMillisecondCount(timeouts.tcp_established),
+          .udp_ms = ToMillisecondCount(timeouts.udp),
+          .icmp_ms = ToMillisecondCount(timeouts.icmp)};
 }
 
 nat::IdleTimeouts GetLongestTimeouts(const nat::TimeoutPolicy& policy) {

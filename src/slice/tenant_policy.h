@@ -5,17 +5,19 @@
 #include "nat/settings.h"
 #include "quota/quota_manager.h"
 #include "store/cluster_state.h"
+#include "tunnel/close_notice.h"
 
 namespace shardnat::slice {
 
 using TenantTable = store::RecordTable<store::TenantRecord>;
 
-nat::IdleTimeouts ApplyTimeoutOverrides(nat::IdleTimeouts defaults,
-                                        const store::TenantSettings& overrides);
-
 // A tenant whose timeouts are invalid gets `defaults`.
 nat::TimeoutPolicy BuildTimeoutPolicy(const nat::IdleTimeouts& defaults,
                                       const TenantTable& tenants);
+
+// The timeouts that BuildTimeoutPolicy() gives `tenant`, for its hosts.
+tunnel::FlowTimeouts GetFlowTimeouts(const nat::IdleTimeouts& defaults, const TenantTable& tenants,
+                                     TenantId tenant);
 
 // Returns the maximum of each timeout over all tenants.
 nat::IdleTimeouts GetLongestTimeouts(const nat::TimeoutPolicy& policy);

@@ -96,6 +96,8 @@ constexpr TimeoutField kTimeoutFields[] = {
      &Tenant::set_udp_timeout_ns},
     {&TenantSettings::icmp_timeout, &Tenant::has_icmp_timeout_ns, &Tenant::icmp_timeout_ns,
      &Tenant::set_icmp_timeout_ns},
+    {&TenantSettings::tcp_half_closed_timeout, &Tenant::has_tcp_half_closed_timeout_ns,
+     &Tenant::tcp_half_closed_timeout_ns, &Tenant::set_tcp_half_closed_timeout_ns},
 };
 
 }  // namespace

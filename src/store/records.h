@@ -75,6 +75,7 @@ struct TenantSettings {
   std::optional<Duration> tcp_closed_timeout;
   std::optional<Duration> udp_timeout;
   std::optional<Duration> icmp_timeout;
+  std::optional<Duration> tcp_half_closed_timeout;
 
   bool operator==(const TenantSettings&) const = default;
 };

@@ -37,9 +37,11 @@ constexpr std::array<SettingDefinition<uint64_t>, 2> kLimits = {{
     {"new_flow_rate", &TenantSettings::new_flow_rate, "New flows per second in the whole cluster"},
 }};
 
-constexpr std::array<SettingDefinition<Duration>, 5> kTimeouts = {{
+constexpr std::array<SettingDefinition<Duration>, 6> kTimeouts = {{
     {"tcp_established_timeout", &TenantSettings::tcp_established_timeout,
-     "Idle timeout of established and half-closed TCP"},
+     "Idle timeout of established TCP"},
+    {"tcp_half_closed_timeout", &TenantSettings::tcp_half_closed_timeout,
+     "Idle timeout of TCP with a FIN in one direction; by default that of established TCP"},
     {"tcp_opening_timeout", &TenantSettings::tcp_opening_timeout, "Idle timeout of TCP handshakes"},
     {"tcp_closed_timeout", &TenantSettings::tcp_closed_timeout, "Idle timeout of closed TCP"},
     {"udp_timeout", &TenantSettings::udp_timeout, "Idle timeout of UDP"},
