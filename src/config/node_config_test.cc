@@ -36,9 +36,10 @@ class NodeConfigTest : public ::testing::Test {
     return {.overrides = settings};
   }
   absl::StatusOr<ShardConfig> LoadShard(const Overrides& overrides = {}) const {
-    return LoadShardConfig(MakeSource({"id=shard-1", "listen=10.0.0.2:7000", "prefix=198.18.0.0/28",
-                                       "etcd.endpoints=http://127.0.0.1:2379"},
-                                      overrides));
+    return LoadShardConfig(
+        MakeSource({"id=shard-1", "listen=10.0.0.2:7000", "prefix=198.18.0.0/28",
+                    "failure_domain=rack-0", "etcd.endpoints=http://127.0.0.1:2379"},
+                   overrides));
   }
   absl::StatusOr<RouterConfig> LoadRouter(const Overrides& overrides = {}) const {
     return LoadRouterConfig(MakeSource({"id=router-0"}, overrides));
@@ -124,8 +125,11 @@ TEST_F(NodeConfigTest, FlowLogDefaultsToTheStateDirectoryOfTheService) {
   EXPECT_TRUE(LoadShard().value().flow_log.directory.empty());
 }
 
-TEST_F(NodeConfigTest, FailureDomainDefaultsToTheListenAddress) {
-  EXPECT_EQ(LoadShard().value().failure_domain, "10.0.0.2");
+TEST_F(NodeConfigTest, FailureDomainIsRequired) {
+  const Source source = MakeSource({"id=shard-1", "listen=10.0.0.2:7000", "prefix=198.18.0.0/28",
+                                    "etcd.endpoints=http://127.0.0.1:2379"},
+                                   {});
+  EXPECT_THAT(LoadShardConfig(source).status().ToString(), ::testing::HasSubstr("failure_domain"));
   EXPECT_EQ(LoadShard({"failure_domain=rack-1"}).value().failure_domain, "rack-1");
   EXPECT_EQ(LoadShard({"failure_domain=''"}).value().failure_domain, "");
 }

@@ -107,8 +107,8 @@ absl::StatusOr<ShardConfig> LoadShardConfig(const Source& source) {
   reader.Require("listen");
   config.node.listen = ReadListenEndpoint(reader, core.worker_count);
   reader.Read(reader.Require("prefix"), config.prefix, ParsePublicPrefix);
-  config.failure_domain = ToString(config.node.listen.address);  // Identifies the machine.
-  reader.Read("failure_domain", config.failure_domain);
+  // No default is safe: only the operator knows which machines fail together.
+  reader.Read(reader.Require("failure_domain"), config.failure_domain);
   reader.Read("hold_queue_bytes", core.hold_queue_bytes);
   const ClusterSettings cluster = ReadClusterSettings(reader);
   core.link = cluster.link;

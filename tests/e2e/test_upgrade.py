@@ -106,7 +106,8 @@ def test_example_configurations_of_a_release_need_only_the_upgrade_steps(tmp_pat
         assert re.search(r"unknown key '(routers\[0]\.workers|blocked_destinations)'",
                          run_command(*check_command, check=False).stderr)
         text = re.sub(r"(?m)^(endpoint = .*\n)workers = .*\n", r"\1", path.read_text())
-        path.write_text(blocked + text if kind == "shard" else text.replace(blocked, ""))
+        path.write_text(f'failure_domain = "rack-1"\n{blocked}{text}' if kind == "shard"
+                        else text.replace(blocked, ""))
         assert json.loads(run_command(*check_command).stdout)["valid"]
     status = json.loads(run_command(*command, "status").stdout)
     assert [router["id"] for router in status["routers"]] == ["router-0", "router-1"]
